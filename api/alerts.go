@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"net/url"
 	"slices"
 	"time"
 )
@@ -73,6 +74,11 @@ type Alert struct {
 	Down bool `json:"down,omitempty" cbor:"47,keyasint,omitempty"`
 	// Gist is the ground's own. It posts an alert again when this changes.
 	Gist string `json:"-" cbor:"46,keyasint,omitempty"`
+	// Count is set on an alert that stands for those of so many clusters. Clusters names the first few.
+	Count    int      `json:"count,omitempty" cbor:"210,keyasint,omitempty"`
+	Clusters []string `json:"clusters,omitempty" cbor:"211,keyasint,omitempty"`
+	// Within is the ground's own: the key of the alert that was posted in this one's place.
+	Within string `json:"-" cbor:"212,keyasint,omitempty"`
 }
 
 // Key is the same for as long as an alert lasts.
@@ -80,10 +86,18 @@ func (a Alert) Key() string { return string(a.Kind) + "/" + a.Subject }
 
 // Compare puts causes before symptoms.
 func (a Alert) Compare(b Alert) int {
-	return cmp.Or(slices.Index(AlertKinds, a.Kind)-slices.Index(AlertKinds, b.Kind), cmp.Compare(a.Subject, b.Subject))
+	if a.Kind != b.Kind {
+		return slices.Index(AlertKinds, a.Kind) - slices.Index(AlertKinds, b.Kind)
+	}
+	return cmp.Compare(a.Subject, b.Subject)
 }
 
-// Alerts lists what needs a person, causes before symptoms.
+// Alerts lists what needs a person, causes before symptoms. What many clusters share is one alert.
 func (c *Client) Alerts(ctx context.Context) ([]Alert, error) {
 	return get[[]Alert](ctx, c, "/v1/alerts", nil)
+}
+
+// EachAlert is Alerts with every cluster's own.
+func (c *Client) EachAlert(ctx context.Context) ([]Alert, error) {
+	return get[[]Alert](ctx, c, "/v1/alerts", url.Values{"each": {"true"}})
 }

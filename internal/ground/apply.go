@@ -46,14 +46,14 @@ func (g *Ground) compareAll(caller api.Caller, comparison api.Comparison, sameCo
 		differences := []api.Difference{}
 		var batch []ledger.Proposal
 		for _, deploy := range comparison.Deploys {
-			difference := g.compare(caller, deploy, sameCommit)
+			difference := g.compare(view.Ledger, caller, deploy, sameCommit)
 			if difference.Refusal == nil {
 				difference.Warnings = g.warningsOf(view, deploy, difference.Differing)
 				batch = append(batch, ledger.Proposal{App: deploy.App, Spec: deploy.Spec, Clusters: difference.Differing})
 			}
 			differences = append(differences, difference)
 		}
-		if app, refusal := g.ledger.CheckTogether(batch); refusal != nil {
+		if app, refusal := view.Ledger.CheckTogether(batch); refusal != nil {
 			differences[slices.IndexFunc(differences, func(d api.Difference) bool { return d.App == app })].Refusal = refusal
 		}
 		return differences, nil
@@ -64,7 +64,7 @@ func (g *Ground) warningsOf(view status.View, deploy api.Submission, clusters []
 	warnings := view.SpecWarnings(deploy.Spec)
 	next := ledger.Generation{Number: math.MaxUint64, Fingerprints: g.fingerprints(deploy)}
 	for _, cluster := range clusters {
-		site, _ := g.ledger.Fleet().Cluster(cluster)
+		site, _ := view.Ledger.Fleet().Cluster(cluster)
 		next.Spec = deploy.Spec.For(cluster, site.Labels)
 		for _, warning := range view.SpreadWarnings(cluster, deploy.App, deploy.ReleaseFor(cluster), next) {
 			warnings.Add(warning, cluster)
@@ -73,42 +73,42 @@ func (g *Ground) warningsOf(view status.View, deploy api.Submission, clusters []
 	return warnings
 }
 
-func (g *Ground) compare(caller api.Caller, deploy api.Submission, sameCommit func(checkouts) bool) api.Difference {
+func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Submission, sameCommit func(checkouts) bool) api.Difference {
 	difference := api.Difference{App: deploy.App, Targeted: []string{}}
 	deploy.Action = api.Deploy
 	if err := deploy.Validate(); err != nil {
 		difference.Refusal = api.Errorf(api.Invalid, "%v", err)
 		return difference
 	}
-	if deploy.Targets.Clusters, difference.Retired = g.ledger.SplitRetired(deploy.Targets.Clusters); g.picksNone(deploy.Targets, difference.Retired) {
+	if deploy.Targets.Clusters, difference.Retired = book.SplitRetired(deploy.Targets.Clusters); picksNone(book, deploy.Targets, difference.Retired) {
 		// The empty name refuses one who may deploy the app nowhere.
 		if refusal := caller.Check(api.Deployer, deploy.App, []string{""}); refusal != nil {
 			return api.Difference{App: deploy.App, Targeted: []string{}, Refusal: refusal}
 		}
-		difference.Vacant, difference.Newest = true, g.ledger.Latest(deploy.App)
+		difference.Vacant, difference.Newest = true, book.Latest(deploy.App)
 		difference.Refusal = api.Errorf(api.NotFound, "no cluster has those labels or names; `lodestar clusters` lists them")
 		return difference
 	}
 	// Only a deployer may ask, since the answer tells whether a guess at a secret is right.
-	clusters, refusal := g.ledger.Targets(deploy)
-	if difference.Refusal = cmp.Or(refusal, caller.CheckTargets(deploy.App, clusters, deploy.Targets.Clusters), g.checkOverrides(deploy)); difference.Refusal != nil {
+	clusters, refusal := book.Targets(deploy)
+	if difference.Refusal = cmp.Or(refusal, caller.CheckTargets(deploy.App, clusters, deploy.Targets.Clusters), checkOverrides(book, deploy)); difference.Refusal != nil {
 		return difference
 	}
-	difference.Targeted, difference.Newest = clusters, g.ledger.Latest(deploy.App)
+	difference.Targeted, difference.Newest = clusters, book.Latest(deploy.App)
 	prints, origins := g.fingerprints(deploy), map[uint64]ledger.Generation{}
 	for _, cluster := range clusters {
 		var step ledger.Step
 		skippable := false
-		if pair := g.ledger.Pair(cluster, deploy.App); pair != nil && g.ledger.Missed(pair) < pair.Newest().Generation {
+		if pair := book.Pair(cluster, deploy.App); pair != nil && book.Missed(pair) < pair.Newest().Generation {
 			step = pair.Newest()
 			skippable = !step.Required && !step.Settled() && !pair.Begun(step)
 		}
 		origin, read := origins[step.Origin]
 		if !read {
-			origin, _ = g.ledger.Generation(deploy.App, step.Origin)
+			origin, _ = book.Generation(deploy.App, step.Origin)
 			origins[step.Origin] = origin
 		}
-		site, _ := g.ledger.Fleet().Cluster(cluster)
+		site, _ := book.Fleet().Cluster(cluster)
 		wanted := origin.SpecOn(cluster)
 		// Secrets that were sealed before the ledger kept fingerprints are not known to be the same.
 		sameSecrets := len(wanted.Sealed) == len(prints) && maps.Equal(origin.Fingerprints, prints)
@@ -125,17 +125,17 @@ func (g *Ground) compare(caller api.Caller, deploy api.Submission, sameCommit fu
 			difference.TurnedBack = append(difference.TurnedBack, cluster)
 		}
 	}
-	difference.Refusal = cmp.Or(caller.CheckPrivilege(deploy.App, deploy.Spec, difference.Differing), g.ledger.CheckLevels(deploy, difference.Differing))
+	difference.Refusal = cmp.Or(caller.CheckPrivilege(deploy.App, deploy.Spec, difference.Differing), book.CheckLevels(deploy, difference.Differing))
 	return difference
 }
 
 // picksNone reports whether targets are left with no cluster by the loss of labels, or by the retirement of all that they named.
-func (g *Ground) picksNone(targets api.Targets, retired []string) bool {
+func picksNone(book *ledger.Ledger, targets api.Targets, retired []string) bool {
 	if len(retired) > 0 && len(targets.Clusters) == 0 {
 		return true
 	}
-	_, unknownName := g.ledger.Fleet().Select(api.Targets{Clusters: targets.Clusters})
-	_, unpicked := g.ledger.Fleet().Select(targets)
+	_, unknownName := book.Fleet().Select(api.Targets{Clusters: targets.Clusters})
+	_, unpicked := book.Fleet().Select(targets)
 	return unknownName == nil && unpicked != nil
 }
 

@@ -16,7 +16,7 @@ func TestAFileDiffersWhereALostGenerationHasReplacedIt(t *testing.T) {
 	d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{By: "ada"}))
 	for differing, generation := range []uint64{1, 2} {
 		d.Report("a", generation, message.Running, int(generation))
-		if got := g.compare(lt.Admin, deploy, func(checkouts) bool { return false }); got.Refusal != nil || len(got.Differing) != differing {
+		if got := g.compare(g.ledger, lt.Admin, deploy, func(checkouts) bool { return false }); got.Refusal != nil || len(got.Differing) != differing {
 			t.Errorf("with generation %d running: %+v", generation, got)
 		}
 	}

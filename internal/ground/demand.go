@@ -37,7 +37,7 @@ type told struct {
 
 // review takes up what has been deferred for long enough.
 func (d *demands) review() {
-	for _, key := range slices.SortedFunc(maps.Keys(d.told), compareChanges) {
+	for _, key := range slices.SortedFunc(maps.Keys(d.told), ledger.Change.Compare) {
 		switch last := d.told[key]; {
 		// One that is further off than any delay may have been set by a clock that was ahead.
 		case last.postponed && last.Until.After(d.clock.Now()) && last.Until.Sub(d.clock.Now()) <= mostBatchDelay:
@@ -51,7 +51,7 @@ func (d *demands) review() {
 // replan makes again each demand that rests on when things arrive. The node takes up a contact
 // plan after the ledger does, so the ledger's change was judged by the old one.
 func (d *demands) replan() {
-	for _, key := range slices.SortedFunc(maps.Keys(d.told), compareChanges) {
+	for _, key := range slices.SortedFunc(maps.Keys(d.told), ledger.Change.Compare) {
 		if pair := d.ledger.Pair(key.Cluster, key.App); pair != nil && (pair.CarriedUntil != 0 || len(pair.Steps) > mostUndeferred) {
 			d.tell(key)
 		}
@@ -60,7 +60,7 @@ func (d *demands) replan() {
 
 func (d *demands) update(change ledger.Change) {
 	if change.Cluster == "" {
-		for _, key := range slices.SortedFunc(maps.Keys(d.told), compareChanges) {
+		for _, key := range slices.SortedFunc(maps.Keys(d.told), ledger.Change.Compare) {
 			if gone := d.told[key]; d.ledger.Pair(key.Cluster, key.App) == nil {
 				d.set(planner.Demand{Cluster: gone.Cluster, App: gone.App})
 				delete(d.told, key)

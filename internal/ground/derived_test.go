@@ -40,7 +40,7 @@ func TestADeployIsReadByItsClustersLevelAndStaysUnchanged(t *testing.T) {
 			if derived := saved.SpecOn("a").Derived != (spec.Derived{}); derived != (at == level.Top) || warned == derived {
 				t.Errorf("at level %v, file %d has %+v, and warned is %v", at, i, saved.SpecOn("a").Derived, warned)
 			}
-			if difference := g.compare(lt.Admin, deploy, func(checkouts) bool { return false }); difference.Refusal != nil || len(difference.Differing) > 0 {
+			if difference := g.compare(g.ledger, lt.Admin, deploy, func(checkouts) bool { return false }); difference.Refusal != nil || len(difference.Differing) > 0 {
 				t.Errorf("at level %v, file %d gives %+v", at, i, difference)
 			}
 		}

@@ -45,7 +45,7 @@ func newFiles(g *Ground) *files {
 }
 
 // hasRoom reports whether a part would leave the disk that is held back for urgent
-// deploys. That can take a look at every pair, so the answer stands for a second.
+// deploys. That can take a look at every app, so the answer stands for a second.
 func (f *files) hasRoom() bool {
 	if now := f.g.loop.Elapsed(); now >= f.roomUntil {
 		spare, _ := f.g.spare()
@@ -114,7 +114,7 @@ func (f *files) answer() {
 		if site == nil || !site.AwaitsFile(file.ID.Request) {
 			continue
 		}
-		g.outbox.update(ledger.Change{Cluster: site.Name})
+		g.outbox.updateSite(site)
 		if file.Whole() && f.store.Copied(file) {
 			f.record(site.Name, message.Answer{ID: file.ID.Request, Time: file.Time, File: f.g.storable(file.File)})
 		}
@@ -177,8 +177,12 @@ func (g *Ground) Download(caller api.Caller, request uint64, cluster string, don
 		if err != nil {
 			return nil, err
 		}
-		id := fetched.ID{Cluster: g.ledger.Fleet().Node(cluster), Request: request, Packed: file.Packed}
-		if here := g.files.store.Find(id); here == nil || !here.Whole() {
+		id, whole := fetched.ID{Cluster: view.Ledger.Fleet().Node(cluster), Request: request, Packed: file.Packed}, false
+		g.loop.Visit(func() {
+			here := g.files.store.Find(id)
+			whole = here != nil && here.Whole()
+		})
+		if !whole {
 			return nil, api.Errorf(api.Unavailable, "ground replica %d lacks the file; if the ground was restored from a backup, fetch it again", g.config.Index)
 		}
 		return func(w io.Writer) error {

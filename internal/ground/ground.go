@@ -10,7 +10,6 @@
 package ground
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -83,13 +82,17 @@ type Keys interface {
 
 // Ground is one of the three replicas.
 type Ground struct {
-	config    Config
-	loop      loop.Loop
-	group     *replica.Group
-	ledger    *ledger.Ledger
-	decider   *decider
-	planner   *planner.Planner
+	config  Config
+	loop    loop.Loop
+	group   *replica.Group
+	ledger  *ledger.Ledger
+	decider *decider
+	planner *planner.Planner
+	network *routed
+	// view reads on the loop, and readers off it.
 	view      status.View
+	readers   *readers
+	digests   digests
 	demands   demands
 	outbox    outbox
 	retention *retention
@@ -104,8 +107,6 @@ type Ground struct {
 	changes  map[ledger.Change]bool
 	watchers []*watcher
 	peers    peerNews
-	// questions are the reads that wait for their turn.
-	questions []func()
 }
 
 type watcher struct{ changed func(cluster, app string) }
@@ -116,7 +117,8 @@ func New(config Config) (*Ground, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Ground{config: config, loop: config.Loop, group: group, changes: map[ledger.Change]bool{}}
+	g := &Ground{config: config, loop: config.Loop, group: group, changes: map[ledger.Change]bool{}, network: &routed{Node: config.Node}}
+	g.readers, g.digests = newReaders(g), digests{g: g}
 	g.ledger = ledger.New(g.note)
 	g.decider = newDecider(g.loop, group, g.ledger)
 	if err := ledger.CheckFormat(group.Register(ledger.Tag, g.ledger)); err != nil {
@@ -125,11 +127,11 @@ func New(config Config) (*Ground, error) {
 	g.planner = planner.New(planner.Config{Loop: config.Loop, Group: group, Depot: config.Depot, Node: config.Node, KeyFor: config.Keys.PatchKey})
 	g.files = newFiles(g)
 	g.view = status.View{
-		Ledger: g.ledger, Planner: g.planner, Network: config.Node, Group: group, Notice: g.notice, Mute: g.elsewhere,
+		Ledger: g.ledger, Planner: g.planner, Network: g.network, Group: group, Notice: g.notice, Mute: g.elsewhere,
 		Started: func() time.Time { return config.Node.Now().Add(-g.loop.Elapsed()).Round(time.Minute) },
-		Noted:   g.noted, Percent: g.files.percent, OpenWebhook: g.OpenWebhook, PeerAlerts: g.peerAlerts,
+		Noted:   g.ledger.NotedSince, Percent: g.files.percent, OpenWebhook: g.OpenWebhook, PeerAlerts: g.peerAlerts, Shared: &status.Shared{},
 	}
-	g.demands = demands{ledger: g.ledger, set: g.planner.Set, told: map[ledger.Change]told{}, clock: config.Node}
+	g.demands = demands{ledger: g.ledger, set: g.planner.Set, told: map[ledger.Change]told{}, clock: g.network}
 	reviewer := loop.NewAlarm(g.loop, g.demands.review)
 	// The clock may be corrected meanwhile.
 	g.demands.reviewAt = func(at time.Time) { reviewer.Within(min(at.Sub(config.Node.Now()), reviewGap)) }
@@ -172,7 +174,7 @@ func (g *Ground) note(change ledger.Change) {
 		g.loop.Post(g.flush)
 	}
 	g.changes[change] = true
-	g.view.Changed(change)
+	g.readers.changed()
 }
 
 // flush brings the planner, the node and the watchers up to date with the ledger.
@@ -182,7 +184,9 @@ func (g *Ground) flush() {
 		g.opening = true
 		g.open(func(error) { g.loop.After(loop.Wall(g.loop, retryAfter), func() { g.opening = false; g.flush() }) })
 	}
-	changes := g.takeChanges()
+	noted := ledger.Widest(g.changes)
+	g.changes = map[ledger.Change]bool{}
+	changes := slices.DeleteFunc(slices.Clone(noted), ledger.Change.IsOfApp)
 	for _, change := range changes {
 		g.demands.update(change)
 		g.retention.update(change)
@@ -202,10 +206,14 @@ func (g *Ground) flush() {
 			g.outbox.update(change)
 		}
 	}
-	for _, change := range changes {
-		for _, w := range g.watchers {
-			g.loop.Post(func() { w.changed(change.Cluster, change.App) })
-		}
+	if watchers := g.watchers; len(noted) > 0 && len(watchers) > 0 {
+		g.loop.Post(func() {
+			for _, change := range noted {
+				for _, w := range watchers {
+					w.changed(change.Cluster, change.App)
+				}
+			}
+		})
 	}
 }
 
@@ -220,16 +228,6 @@ func (g *Ground) catchUp() {
 			g.noteMove()
 		}
 	})
-}
-
-// takeChanges leaves out those that a wider one covers.
-func (g *Ground) takeChanges() []ledger.Change {
-	changes := slices.SortedFunc(maps.Keys(g.changes), compareChanges)
-	changes = slices.DeleteFunc(changes, func(c ledger.Change) bool {
-		return (c.Cluster != "" && g.changes[ledger.Change{}]) || (c.App != "" && g.changes[ledger.Change{Cluster: c.Cluster}])
-	})
-	clear(g.changes)
-	return changes
 }
 
 // stamp is the lowest of a term's notices. The ledger's epoch is above the group's once it has passed another ground's.

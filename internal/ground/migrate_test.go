@@ -32,6 +32,7 @@ func rewrite[T any](t *testing.T, kv disk.KV, name string, change func(*T)) {
 
 // reopenAtTheFirstLevel restarts the replicas on ledgers of release 1.0's format, after an edit of each.
 func (s *trio) reopenAtTheFirstLevel(edit func(index int, kv disk.KV)) {
+	s.Run(time.Minute) // a sync covers only what a follower has applied by then
 	for index, m := range s.members {
 		m.ground.config.KV.Sync(func() {})
 		m.edit = func(kv disk.KV) {

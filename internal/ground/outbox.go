@@ -72,7 +72,10 @@ func (o *outbox) update(change ledger.Change) {
 		o.updatePair(change, false)
 	case change.Cluster != "":
 		if site := o.ledger.Site(change.Cluster); site != nil {
-			o.updateSite(site, false)
+			o.updateSite(site)
+		}
+		for _, pair := range o.ledger.Touched(change) {
+			o.updatePair(ledger.Change{Cluster: pair.Cluster, App: pair.App}, false)
 		}
 	default:
 		o.updateAll()
@@ -85,26 +88,26 @@ func (o *outbox) updateAll() {
 		charters = append(charters, notice{slot: slot{message.KindCharter, message.Everyone, ""}, body: fleet.Charter})
 	}
 	o.replace(ledger.Change{}, charters)
-	for _, owner := range slices.SortedFunc(maps.Keys(o.posted), compareChanges) {
+	for _, owner := range slices.SortedFunc(maps.Keys(o.posted), ledger.Change.Compare) {
 		if owner.Cluster != "" && o.ledger.Site(owner.Cluster) == nil {
 			o.replace(owner, nil)
 		}
 	}
-	for _, owner := range slices.SortedFunc(maps.Keys(o.offers), compareChanges) {
+	for _, owner := range slices.SortedFunc(maps.Keys(o.offers), ledger.Change.Compare) {
 		if o.ledger.Pair(owner.Cluster, owner.App) == nil {
 			o.updatePair(owner, true)
 		}
 	}
 	for _, site := range o.ledger.Sites() {
-		o.updateSite(site, true)
+		o.updateSite(site)
+		for _, pair := range site.Pairs() {
+			o.updatePair(ledger.Change{Cluster: site.Name, App: pair.App}, true)
+		}
 	}
 }
 
-func compareChanges(a, b ledger.Change) int {
-	return cmp.Or(cmp.Compare(a.Cluster, b.Cluster), cmp.Compare(a.App, b.App))
-}
-
-func (o *outbox) updateSite(site *ledger.Site, afresh bool) {
+// updateSite posts all but the intents.
+func (o *outbox) updateSite(site *ledger.Site) {
 	to := o.ledger.Fleet().Node(site.Name)
 	var notices []notice
 	if receipt, wanted := o.ledger.Receipt(site); wanted {
@@ -118,9 +121,6 @@ func (o *outbox) updateSite(site *ledger.Site, afresh bool) {
 		notices = append(notices, notice{slot: slot{message.KindEpoch, to, strconv.FormatUint(offer.Epoch.Epoch, 10)}, body: o.ledger.Epoch(site, offer)})
 	}
 	o.replace(ledger.Change{Cluster: site.Name}, append(notices, o.oneOffs(site)...))
-	for _, pair := range site.Pairs() {
-		o.updatePair(ledger.Change{Cluster: site.Name, App: pair.App}, afresh)
-	}
 }
 
 func (o *outbox) oneOffs(site *ledger.Site) (notices []notice) {
@@ -138,7 +138,7 @@ func (o *outbox) weigh(heard *ledger.Heard[message.Report]) {
 	}
 	if heard.Body.Compare(site.Report) < 0 && heard.Stamp.Compare(site.Stamp) > 0 {
 		o.relapsed[site.Name] = site.Stamp
-		o.updateSite(site, false)
+		o.updateSite(site)
 	}
 }
 
@@ -151,7 +151,7 @@ func (o *outbox) repeatReceipt(cluster string) {
 	receipt := slot{message.KindReceipt, o.ledger.Fleet().Node(cluster), ""}
 	if slices.Contains(o.posted[ledger.Change{Cluster: cluster}], receipt) {
 		o.node.Withdraw(receipt.kind, receipt.to, receipt.key)
-		o.updateSite(site, false)
+		o.updateSite(site)
 	}
 }
 

@@ -32,14 +32,14 @@ func TestADeployThatMetTwoFullDisksIsSavedOnceOneIsFreed(t *testing.T) {
 		asked := s.leader()
 		index := asked.ground.config.Index
 		others := []*member{s.members[(index+1)%3], s.members[(index+2)%3]}
-		asked.ground.config.Accounts = func() []api.Replica { return []api.Replica{others[0].ground.Account(), others[1].ground.Account()} }
+		asked.ground.config.Accounts = func() []api.Replica { return []api.Replica{others[0].account(), others[1].account()} }
 		full := others
 		if askedIsFull {
 			full = []*member{asked, others[0]}
 		}
 		full[0].used, full[1].used = diskSize, diskSize
 		for _, other := range others {
-			asked.ground.HearAccount(other.ground.Account())
+			asked.ground.HearAccount(other.account())
 		}
 		deploy, urgent := lt.Deploy(1, "a"), lt.Deploy(2, "b")
 		deploy.RequestID, urgent.Priority = "sound", new(message.Urgent)
@@ -83,3 +83,6 @@ func TestAReleaseThatCannotBeReadIsNotCalledUnfit(t *testing.T) {
 	source = stored
 	s.save(deploy)
 }
+
+// account has no digest, which takes a turn of the loop.
+func (m *member) account() api.Replica { return m.ground.Health() }

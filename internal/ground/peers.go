@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
 )
@@ -47,7 +48,11 @@ func (g *Ground) HearAccount(other api.Replica) {
 	}
 	g.peers[other.Index].short = other.Short
 	if own := g.group.Status(); other.Digest != "" && other.Epoch == own.Epoch && other.Applied == own.Applied {
-		g.peers[other.Index].differs = other.Digest != g.Digest()
+		g.digests.ask(func(mark ledger.Mark, digest string) {
+			if mark == (ledger.Mark{Epoch: other.Epoch, Index: other.Applied}) {
+				g.peers[other.Index].differs = other.Digest != digest
+			}
+		})
 	}
 }
 

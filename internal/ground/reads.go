@@ -3,12 +3,59 @@ package ground
 import (
 	"runtime"
 	"runtime/debug"
+	"time"
 
 	"lodestar/api"
+	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/loop"
 )
 
+const (
+	// mostAnswering bounds the questions that are worked on at once, and so their memory.
+	mostAnswering = 8
+	// snapshotLag is the wall time by which the snapshot follows the ledger while nobody asks.
+	// The next reader then has little to wait for, even on a replica that has just become the leader.
+	snapshotLag = 2 * time.Second
+)
+
+// readers answers questions off the loop, from snapshots of the ledger. Questions
+// that are asked together share one, and one is made at a time.
+type readers struct {
+	g *Ground
+	// latest belongs to the worker while taking is set.
+	latest *ledger.Ledger
+	taking bool
+	take   *loop.Alarm
+	// asked wait for a snapshot, and ready for a worker.
+	asked, ready []question
+	answering    int
+}
+
+type question struct {
+	caller api.Caller
+	// work runs off the loop, and done on it.
+	work    func(status.View)
+	done    func()
+	sitting *sitting
+}
+
+// sitting is what the questions of one snapshot share.
+type sitting struct {
+	view  status.View
+	state disk.Frozen
+	left  int
+}
+
+func newReaders(g *Ground) *readers {
+	r := &readers{g: g}
+	r.take = loop.NewAlarm(g.loop, r.snapshot)
+	return r
+}
+
 // Read answers a question from a view that holds everything saved before the call.
+// The question runs off the loop, beside others, and must keep nothing of the view.
 func Read[T any](g *Ground, caller api.Caller, question func(status.View) (T, error), done func(T, error)) {
 	g.read(func(err error) {
 		if err != nil {
@@ -16,35 +63,99 @@ func Read[T any](g *Ground, caller api.Caller, question func(status.View) (T, er
 			done(none, err)
 			return
 		}
-		if g.questions = append(g.questions, func() { done(answer(g, caller, question)) }); len(g.questions) == 1 {
-			g.loop.Post(g.answerNext)
-		}
+		glance(g, caller, question, done)
 	})
 }
 
-// answerNext takes one question for each turn of the loop. However many wait,
-// each step of a write then waits for one of them at most.
-func (g *Ground) answerNext() {
-	g.flush()
-	g.questions[0]()
-	if g.questions[0], g.questions = nil, g.questions[1:]; len(g.questions) > 0 {
-		g.loop.Post(g.answerNext)
+// Oversee is Read for the leader's own use. It costs no message, and so may be a moment old.
+// On any other replica it gives the zero value.
+func Oversee[T any](g *Ground, question func(status.View) (T, error), done func(T, error)) {
+	if !g.group.Status().Leading || g.ledger.Fleet() == nil {
+		var none T
+		g.loop.Post(func() { done(none, nil) })
+		return
+	}
+	glance(g, api.Administrator(""), question, done)
+}
+
+// glance is Read from whatever this replica has applied.
+func glance[T any](g *Ground, caller api.Caller, ask func(status.View) (T, error), done func(T, error)) {
+	var value T
+	var err error
+	g.readers.asked = append(g.readers.asked, question{
+		caller: caller, work: func(view status.View) { value, err = answer(g.loop, view, ask) }, done: func() { done(value, err) },
+	})
+	g.readers.take.Within(0)
+}
+
+func (r *readers) changed() { r.take.Within(loop.Wall(r.g.loop, snapshotLag)) }
+
+func (r *readers) snapshot() {
+	if r.taking {
+		return
+	}
+	g, asked := r.g, r.asked
+	news, group := g.ledger.TakeNews(), g.group.Status()
+	s := &sitting{view: g.detachedView(), state: g.group.Freeze(ledger.Tag), left: len(asked) + 1}
+	r.asked, r.taking = nil, true
+	work := func() {
+		r.latest = ledger.Next(r.latest, news, s.state, ledger.Mark{Epoch: group.Epoch, Index: group.Applied})
+		s.view.Ledger, s.view.Noted = r.latest, r.latest.NotedSince
+	}
+	done := func() {
+		for _, q := range asked {
+			q.sitting = s
+			r.ready = append(r.ready, q)
+		}
+		r.taking = false
+		s.leave()
+		r.answer()
+		if len(r.asked) > 0 {
+			r.take.Within(0)
+		} else if g.ledger.HasNews() {
+			r.changed()
+		}
+	}
+	if news.IsNone() {
+		work()
+		done()
+	} else {
+		g.loop.Go(work, done)
+	}
+}
+
+func (s *sitting) leave() {
+	if s.left--; s.left == 0 {
+		s.state.Release()
+	}
+}
+
+func (r *readers) answer() {
+	for ; r.answering < mostAnswering && len(r.ready) > 0; r.ready[0], r.ready = (question{}), r.ready[1:] {
+		q := r.ready[0]
+		r.answering++
+		r.g.loop.Go(func() { q.work(r.g.visiting(q.sitting.view).For(q.caller)) }, func() {
+			r.answering--
+			q.sitting.leave()
+			r.answer()
+			q.done()
+		})
 	}
 }
 
 // answer lets no mistake in a view end the replica. A view changes nothing that is stored.
-func answer[T any](g *Ground, caller api.Caller, question func(status.View) (T, error)) (value T, err error) {
+func answer[T any](l loop.Loop, view status.View, question func(status.View) (T, error)) (value T, err error) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
 		case runtime.Error:
-			g.loop.Log().Error("a question could not be answered", "error", cause, "stack", string(debug.Stack()))
+			l.Log().Error("a question could not be answered", "error", cause, "stack", string(debug.Stack()))
 			err = api.Errorf(api.Internal, "the ground could not answer this; its log says why")
 		default:
 			panic(cause)
 		}
 	}()
-	return question(g.view.For(caller))
+	return question(view)
 }
 
 // Status is a linearizable read, in order of app and then cluster.

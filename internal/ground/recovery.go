@@ -15,10 +15,11 @@ import (
 // Health is this replica's account of itself. It is healthy once it runs, has
 // a leader, has room to write, hears its links, and holds its key and every release.
 func (g *Ground) Health() api.Replica {
+	g.flush()
 	state := g.group.Status()
 	health := api.Replica{
 		Index: g.config.Index, Phase: state.Phase.String(), Leader: state.Leader, WaitingFor: state.WaitingFor,
-		Epoch: state.Epoch, Lacking: len(g.retention.lacking()), Stalled: state.Stalled, Version: g.config.Version,
+		Epoch: state.Epoch, Lacking: g.retention.lacks(), Stalled: state.Stalled, Version: g.config.Version,
 	}
 	room := g.config.Depot.Room()
 	health.DiskFree, health.DiskSize = room.Free, room.Size
@@ -29,18 +30,6 @@ func (g *Ground) Health() api.Replica {
 	health.Healthy = g.Serving() && !health.Deaf && !health.Keyless && !state.Stalled && !health.Short && health.Lacking == 0
 	return health
 }
-
-// Account is Health with the ledger's digest, for comparing the replicas.
-func (g *Ground) Account() api.Replica {
-	account := g.Health()
-	account.Notice, account.Copy = g.notice(), g.copyOf(g.config.Index)
-	account.Applied, account.Digest = g.group.Status().Applied, g.Digest()
-	account.Note = account.Describe()
-	return account
-}
-
-// Digest sums up the ledger.
-func (g *Ground) Digest() string { return g.ledger.Digest().String() }
 
 // Steps counts the generations that the ledger has in memory, for each cluster.
 func (g *Ground) Steps() (steps int) {

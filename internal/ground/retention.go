@@ -123,7 +123,14 @@ func (r *retention) checkKept(caller api.Caller, submit ledger.Submit, now int64
 // wanted lists the releases that this replica should have, in order.
 func (r *retention) wanted() []digest.Sum { return r.pick(func(digest.Sum) bool { return true }) }
 
-// lacking lists those of them that it does not have.
+// lacks counts those of them that it does not have. Each is missing or damaged, so most often it need look at none.
+func (r *retention) lacks() int {
+	if len(r.missing) == 0 && len(r.depot.Damaged()) == 0 {
+		return 0
+	}
+	return len(r.lacking())
+}
+
 func (r *retention) lacking() []digest.Sum {
 	return r.pick(func(release digest.Sum) bool { return !r.depot.Has(release) })
 }
@@ -138,7 +145,7 @@ func (r *retention) pick(chosen func(digest.Sum) bool) (picked []digest.Sum) {
 	slices.Values(r.planned())(take)
 	for _, app := range r.ledger.Apps() {
 		if !r.expired(app) {
-			app.EachRelease(take)
+			slices.Values(r.ledger.Releases(app))(take)
 		}
 	}
 	slices.SortFunc(picked, digest.Sum.Compare)

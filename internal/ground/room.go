@@ -16,12 +16,8 @@ import (
 func (g *Ground) spare() (bytes int64, short bool) {
 	room := g.config.Depot.Room()
 	free, reserve := room.Free-g.planner.Unbuilt(), room.Reserve(release.MaxSize)
-	if free < 4*reserve { // Only then is it worth looking at every pair.
-		var largest int64
-		for _, pair := range g.ledger.Touched(ledger.Change{}) {
-			largest = max(largest, pair.Newest().Size)
-		}
-		reserve = room.Reserve(largest)
+	if free < 4*reserve { // Only then is it worth looking at every app.
+		reserve = room.Reserve(g.ledger.Largest())
 	}
 	return free - reserve, free < reserve*5/4
 }
@@ -81,5 +77,5 @@ func (g *Ground) shortPeers() (count int) {
 
 func (g *Ground) keeps(submission api.Submission) bool {
 	app := g.ledger.App(submission.App)
-	return app != nil && !slices.ContainsFunc(submission.AllReleases(), func(id digest.Sum) bool { return !slices.Contains(app.Releases(), id) })
+	return app != nil && !slices.ContainsFunc(submission.AllReleases(), func(id digest.Sum) bool { return !g.ledger.Keeps(app, id) })
 }

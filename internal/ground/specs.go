@@ -20,7 +20,7 @@ func (g *Ground) resolve(submission api.Submission, clusters []string) (map[stri
 	if refusal := g.checkConfirmed(); refusal != nil && len(submission.Secrets) > 0 {
 		return nil, refusal
 	}
-	if refusal := g.checkOverrides(submission); refusal != nil {
+	if refusal := checkOverrides(g.ledger, submission); refusal != nil {
 		return nil, refusal
 	}
 	specs := map[string]spec.App{}
@@ -69,10 +69,10 @@ func (g *Ground) seal(submit ledger.Submit, done func(ledger.Submit, error)) {
 	}, func() { done(submit, failure) })
 }
 
-func (g *Ground) checkOverrides(submission api.Submission) *api.Error {
+func checkOverrides(book *ledger.Ledger, submission api.Submission) *api.Error {
 	for _, override := range submission.Spec.Overrides {
-		named, _ := g.ledger.SplitRetired(override.Clusters)
-		if _, refusal := g.ledger.Fleet().SelectFor(submission.App, api.Targets{Clusters: named}); refusal != nil {
+		named, _ := book.SplitRetired(override.Clusters)
+		if _, refusal := book.Fleet().SelectFor(submission.App, api.Targets{Clusters: named}); refusal != nil {
 			return api.Errorf(api.Invalid, "spec.overrides: %v", refusal)
 		}
 	}

@@ -263,7 +263,7 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 func (g *Ground) hearing(submit ledger.Submit, clusters []string) *ledger.Hearing {
 	now := g.config.Node.Now()
 	hearing := g.ledger.Hearing(submit, clusters, func(from, to contact.Node) bool {
-		_, planned := g.config.Node.Arrival(from, to, now)
+		_, planned := g.network.Arrival(from, to, now)
 		return planned
 	})
 	if hearing != nil {
@@ -276,7 +276,7 @@ func (g *Ground) hearing(submit ledger.Submit, clusters []string) *ledger.Hearin
 
 func (g *Ground) away(cluster string) bool {
 	fleet, now := g.ledger.Fleet(), g.config.Node.Now()
-	arrives, planned := g.config.Node.Arrival(fleet.Spec.Ground.Node, fleet.Node(cluster), now)
+	arrives, planned := g.network.Arrival(fleet.Spec.Ground.Node, fleet.Node(cluster), now)
 	return !planned || arrives.Sub(now) > ledger.LongAbsence
 }
 

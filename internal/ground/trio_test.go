@@ -63,6 +63,7 @@ func (l *tappedLinks) Start(user link.User) {
 }
 
 func (*member) Has(digest.Sum) bool                             { return true }
+func (*member) Damaged() []message.Damage                       { return nil }
 func (*member) Watch(func())                                    {}
 func (*member) OnSurplus(func())                                {}
 func (*member) Collect() func([]digest.Sum)                     { return func([]digest.Sum) {} }

@@ -30,7 +30,7 @@ func (g *Ground) MayRead(caller api.Caller, id digest.Sum) bool {
 		if !caller.May(api.Deployer, app.Name, "") {
 			continue
 		}
-		for kept := range app.EachRelease {
+		for _, kept := range g.ledger.Releases(app) {
 			if kept == id {
 				return true
 			}

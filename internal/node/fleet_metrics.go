@@ -3,19 +3,29 @@ package node
 import (
 	"lodestar/api"
 	"lodestar/internal/ground"
+	"lodestar/internal/ground/status"
 )
+
+// fleetProbe reads a snapshot, off the loop. Only the leader's has any metrics.
+func fleetProbe(g *ground.Ground) func(done func(reading, error)) {
+	return func(done func(reading, error)) {
+		ground.Oversee(g, func(view status.View) (r reading, _ error) {
+			r.addFleet(view)
+			return r, nil
+		}, done)
+	}
+}
 
 // addFleet gives the leader's view of the fleet. It leaves out the alerts'
 // messages, which may quote an app's log, since this port asks for no token.
-func (r *reading) addFleet(g *ground.Ground) {
-	view, leading := g.LeadersView()
-	if !leading {
-		return
-	}
+func (r *reading) addFleet(view status.View) {
 	alerts, _ := view.Alerts()
+	each, _ := view.EachAlert()
 	counts := map[api.AlertKind]float64{}
-	for _, alert := range alerts {
+	for _, alert := range each {
 		counts[alert.Kind]++
+	}
+	for _, alert := range alerts {
 		r.gauge("alert", "Something that needs a person.", 1,
 			"kind", string(alert.Kind), "subject", alert.Subject, "app", alert.App, "cluster", alert.Cluster, "cause", alert.Cause)
 	}

@@ -48,7 +48,18 @@ type reading struct {
 	// which is sound if there is no other problem.
 	backlog string
 	sound   bool
-	metrics []prometheus.Metric
+	samples []sample
+	// fleetProbe is the process's, which only the loop may read.
+	fleetProbe func(done func(reading, error))
+}
+
+// sample becomes a metric off the loop, and only if it was not health that was asked for.
+type sample struct {
+	kind       prometheus.ValueType
+	name, help string
+	value      float64
+	// labels are names and values in turn.
+	labels []string
 }
 
 func (p *process) serveMetrics() error {
@@ -67,9 +78,10 @@ func (p *process) serveMetrics() error {
 	return p.serve(p.Listen.Plus(config.MetricsPort), nil, mux)
 }
 
+const readingPatience = 5 * time.Second
+
 func (p *process) read() reading {
-	const patience = 5 * time.Second
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), readingPatience)
 	defer cancel()
 	asked := time.Now()
 	r, err := loop.Ask(ctx, p.loop, func(done func(reading, error)) {
@@ -78,6 +90,7 @@ func (p *process) read() reading {
 		for _, probe := range p.probes {
 			probe(&r)
 		}
+		r.fleetProbe = p.fleetProbe
 		done(r, nil)
 	})
 	if err != nil {
@@ -95,18 +108,24 @@ type collector struct{ process *process }
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(to chan<- prometheus.Metric) {
-	for _, metric := range c.process.read().metrics {
-		to <- metric
+	r := c.process.read()
+	if r.fleetProbe != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), readingPatience)
+		defer cancel()
+		fleet, _ := loop.Ask(ctx, c.process.loop, r.fleetProbe) // the node's own metrics are still of use
+		r.samples = append(r.samples, fleet.samples...)
+	}
+	for _, s := range r.samples {
+		named := prometheus.Labels{}
+		for i := 0; i < len(s.labels); i += 2 {
+			named[s.labels[i]] = s.labels[i+1]
+		}
+		to <- prometheus.MustNewConstMetric(prometheus.NewDesc("lodestar_"+s.name, s.help, nil, named), s.kind, s.value)
 	}
 }
 
-// add takes labels as names and values in turn.
 func (r *reading) add(kind prometheus.ValueType, name, help string, value float64, labels ...string) {
-	named := prometheus.Labels{}
-	for i := 0; i < len(labels); i += 2 {
-		named[labels[i]] = labels[i+1]
-	}
-	r.metrics = append(r.metrics, prometheus.MustNewConstMetric(prometheus.NewDesc("lodestar_"+name, help, nil, named), kind, value))
+	r.samples = append(r.samples, sample{kind, name, help, value, labels})
 }
 
 func (r *reading) gauge(name, help string, value float64, labels ...string) {

@@ -2,11 +2,8 @@ package node
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
@@ -37,7 +34,7 @@ func TestASiteHearsANeighbourThatItCannotTransmitTo(t *testing.T) {
 			heard[site.Name] = func() bool {
 				var r reading
 				r.addLinks(node, links, site.Node, p.Elapsed())
-				silent := slices.ContainsFunc(r.metrics, func(m prometheus.Metric) bool { return strings.Contains(m.Desc().String(), "link_silence_seconds") })
+				silent := slices.ContainsFunc(r.samples, func(s sample) bool { return s.name == "link_silence_seconds" })
 				if silent != (site.Node == 2) {
 					t.Errorf("at %v, %s has a link_silence_seconds: %v", w.Now(), site.Name, silent)
 				}

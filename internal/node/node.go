@@ -42,6 +42,8 @@ type process struct {
 	closers []io.Closer
 	// probes fill in a reading. They run on the loop.
 	probes []func(*reading)
+	// fleetProbe, if set, adds to the metrics what would take too long for a health check.
+	fleetProbe func(done func(reading, error))
 	// onCharter are told of each charter that is adopted, on the loop.
 	onCharter []func(message.Charter)
 	// onCopy, if set, hears on the loop of a second computer with a member's identity.

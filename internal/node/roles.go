@@ -127,8 +127,8 @@ func (p *process) startGround(ctx context.Context) error {
 		r.gauge("disk_short", "Whether little is free beyond what is held back for urgent deploys.", oneIf(health.Short))
 		r.addReplica(g.Replica())
 		r.addDepot(depot)
-		r.addFleet(g)
 	})
+	p.fleetProbe = fleetProbe(g)
 	alerts := alerter.Alerter{Loop: p.loop, Ground: g, Log: p.log}
 	go alerts.Run(ctx)
 	go alerts.Compare(ctx, p.siteClient(), peers.URLs)

@@ -12,6 +12,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/ground/status"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/wait"
 )
@@ -39,7 +40,7 @@ type finding struct {
 	alerts   []api.Alert
 	noted    map[string]api.Alert
 	webhooks []ledger.Webhook
-	// canChange is set once every replica applies Alerting.Changed.
+	// canChange is set once every replica applies Alerting.Changed, and Alert.Within.
 	canChange bool
 }
 
@@ -48,7 +49,7 @@ func (a Alerter) Run(ctx context.Context) {
 	var posting sync.Map
 	sighted := map[string]time.Time{}
 	for wait.For(ctx, lookEvery) {
-		found, _ := loop.Ask(ctx, a.Loop, func(done func(finding, error)) { done(a.look(), nil) })
+		found, _ := loop.Ask(ctx, a.Loop, a.look)
 		if news := found.news(sighted, time.Now()); len(news.Begun)+len(news.Changed)+len(news.Ended) > 0 {
 			// What fails is found again by the next look, here or on the next leader.
 			if a.commit(ctx, news) == nil {
@@ -69,23 +70,26 @@ func (a Alerter) Run(ctx context.Context) {
 	}
 }
 
-func (a Alerter) look() finding {
-	view, leading := a.Ground.Alerting()
-	if !leading {
-		return finding{}
+// look reads a snapshot, off the loop.
+func (a Alerter) look(done func(finding, error)) {
+	if _, leading := a.Ground.Alerting(); !leading {
+		done(finding{}, nil)
+		return
 	}
-	found := finding{noted: map[string]api.Alert{}, webhooks: view.Ledger.Webhooks()}
-	found.canChange = view.Ledger.Allows(ledger.Command{Alerting: &ledger.Alerting{Changed: []api.Alert{{}}}}) == nil
-	found.alerts, _ = view.Alerts()
-	for alert := range view.Ledger.NotedAlerts() {
-		found.noted[alert.Key()] = alert
-	}
-	return found
+	ground.Oversee(a.Ground, func(view status.View) (found finding, err error) {
+		found = finding{noted: map[string]api.Alert{}, webhooks: view.Ledger.Webhooks()}
+		found.canChange = view.Ledger.Allows(ledger.Command{Alerting: &ledger.Alerting{Changed: []api.Alert{{}}}}) == nil
+		for alert := range view.Ledger.NotedAlerts() {
+			found.noted[alert.Key()] = alert
+		}
+		found.alerts, err = view.EachAlert()
+		return found, err
+	}, done)
 }
 
 func (a Alerter) webhooks() []ledger.Webhook {
-	if view, leading := a.Ground.Alerting(); leading {
-		return view.Ledger.Webhooks()
+	if book, leading := a.Ground.Alerting(); leading {
+		return book.Webhooks()
 	}
 	return nil
 }
@@ -94,12 +98,12 @@ func (a Alerter) webhooks() []ledger.Webhook {
 // has yet to be noted was first found.
 func (f finding) news(sighted map[string]time.Time, now time.Time) (news ledger.Alerting) {
 	holding := map[string]bool{}
-	for _, alert := range f.alerts {
+	for _, alert := range f.withMerged() {
 		key := alert.Key()
 		holding[key] = true
 		if earlier, noted := f.noted[key]; noted && earlier.Generation == alert.Generation && !ledger.Renews(alert, earlier) {
 			switch {
-			case earlier.Gist == alert.Gist || len(news.Begun)+len(news.Changed) >= mostNews:
+			case earlier.Gist == alert.Gist && earlier.Within == alert.Within || len(news.Begun)+len(news.Changed) >= mostNews:
 			case f.canChange:
 				news.Changed = append(news.Changed, alert)
 			default:

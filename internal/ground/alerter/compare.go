@@ -19,7 +19,7 @@ const compareEvery, accountPatience = 10 * time.Second, 3 * time.Second
 
 // ServeHTTP answers at AccountPath.
 func (a Alerter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	account, _ := loop.Ask(r.Context(), a.Loop, func(done func(api.Replica, error)) { done(a.Ground.Account(), nil) })
+	account, _ := loop.Ask(r.Context(), a.Loop, a.Ground.Account)
 	_ = json.NewEncoder(w).Encode(account)
 }
 

@@ -120,15 +120,15 @@ func (a Alerter) drain(ctx context.Context, id string) {
 }
 
 func (a Alerter) nextDue(id string, q *queue) *due {
-	view, leading := a.Ground.Alerting()
+	book, leading := a.Ground.Alerting()
 	if !leading {
 		return nil
 	}
-	hook, _ := view.Ledger.Webhook(id)
+	hook, _ := book.Webhook(id)
 	if hook.First == hook.Next || hook.Failure == gone {
 		return nil
 	}
-	return &due{hook, q.next(view.Ledger.Events(hook))}
+	return &due{hook, q.next(book.Events(hook))}
 }
 
 func (a Alerter) post(ctx context.Context, hook ledger.Webhook, event ledger.Event) error {

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"net/url"
 	"slices"
+	"time"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -82,7 +83,16 @@ type Event struct {
 
 // NotedAlert finds an alert that has begun and not ended.
 func (l *Ledger) NotedAlert(key string) (api.Alert, bool) {
-	return get[api.Alert](l.state, alertPrefix+key)
+	if alert := l.alerts[key]; alert != nil {
+		return *alert, true
+	}
+	return api.Alert{}, false
+}
+
+// NotedSince is when such an alert began.
+func (l *Ledger) NotedSince(key string) (time.Time, bool) {
+	alert, noted := l.NotedAlert(key)
+	return alert.Since.UTC(), noted
 }
 
 // Renews reports whether an alert of silence is of a newer report than the one noted, which came overdue already.
@@ -91,8 +101,29 @@ func Renews(alert, noted api.Alert) bool {
 	return silence && alert.Reported != nil && (noted.Reported == nil || alert.Reported.Unix() > noted.Reported.Unix())
 }
 
-// NotedAlerts yields them all.
-func (l *Ledger) NotedAlerts() iter.Seq[api.Alert] { return scan[api.Alert](l.state, alertPrefix, "") }
+// NotedAlerts yields them all, in any order.
+func (l *Ledger) NotedAlerts() iter.Seq[api.Alert] {
+	return func(yield func(api.Alert) bool) {
+		for _, alert := range l.alerts {
+			if !yield(*alert) {
+				return
+			}
+		}
+	}
+}
+
+func (u *update) saveAlert(alert api.Alert) {
+	u.alerts[alert.Key()] = &alert
+	u.put(alertPrefix+alert.Key(), alert)
+	u.noteAlerted(alert)
+}
+
+// noteAlerted is for the views, which date an alert, and call a report overdue, by what is noted.
+func (u *update) noteAlerted(alert api.Alert) {
+	if alert.Cluster != "" {
+		u.note(Change{Cluster: alert.Cluster, Heard: true})
+	}
+}
 
 // Webhooks lists them in order of ID.
 func (l *Ledger) Webhooks() []Webhook {
@@ -122,27 +153,29 @@ func (u *update) noteAlerts() {
 	}
 	var events []Event
 	for _, key := range u.Alerting.Ended {
-		if alert, noted := get[api.Alert](u.tx, alertPrefix+key); noted {
-			u.tx.Delete(alertPrefix + key)
+		if alert, noted := u.NotedAlert(key); noted {
+			delete(u.alerts, key)
+			u.delete(alertPrefix + key)
+			u.noteAlerted(alert)
 			events = append(events, Event{Ended: true, Alert: alert})
 		}
 	}
 	for _, alert := range u.Alerting.Begun {
-		earlier, noted := get[api.Alert](u.tx, alertPrefix+alert.Key())
+		earlier, noted := u.NotedAlert(alert.Key())
 		if noted && earlier.Generation != alert.Generation {
 			events, noted = append(events, Event{Ended: true, Alert: earlier}), false
 		}
 		if !noted {
-			u.put(alertPrefix+alert.Key(), alert)
+			u.saveAlert(alert)
 			events = append(events, Event{Alert: alert})
 		} else if Renews(alert, earlier) {
 			earlier.Reported = alert.Reported
-			u.put(alertPrefix+alert.Key(), earlier)
+			u.saveAlert(earlier)
 		}
 	}
 	for _, alert := range u.Alerting.Changed {
-		if _, noted := u.tx.Get(alertPrefix + alert.Key()); noted {
-			u.put(alertPrefix+alert.Key(), alert)
+		if _, noted := u.NotedAlert(alert.Key()); noted {
+			u.saveAlert(alert)
 			events = append(events, Event{Alert: alert})
 		}
 	}
@@ -153,6 +186,9 @@ func (u *update) noteAlerts() {
 
 func (u *update) enqueue(hook Webhook, events []Event) {
 	for _, event := range events {
+		if event.Alert.Within != "" {
+			continue
+		}
 		event.Number, event.Time = hook.Next, u.Time
 		u.put(eventKey(hook.ID, hook.Next), event)
 		if hook.Next++; hook.Next-hook.First > mostEvents {
@@ -165,7 +201,7 @@ func (u *update) enqueue(hook Webhook, events []Event) {
 
 func (u *update) dequeue(hook *Webhook, before uint64) {
 	for ; hook.First < min(before, hook.Next); hook.First++ {
-		u.tx.Delete(eventKey(hook.ID, hook.First))
+		u.delete(eventKey(hook.ID, hook.First))
 	}
 }
 
@@ -201,6 +237,6 @@ func (u *update) removeWebhook() *api.Error {
 		return api.Errorf(api.NotFound, "there is no webhook %q", u.Alerting.Remove)
 	}
 	u.dequeue(&hook, hook.Next)
-	u.tx.Delete(webhookPrefix + hook.ID)
+	u.delete(webhookPrefix + hook.ID)
 	return nil
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"iter"
 	"slices"
+	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -30,7 +31,8 @@ type App struct {
 	// Versioned is set once a deploy has had a metadata.version.
 	Versioned bool `cbor:"90,keyasint,omitempty"`
 
-	pairs map[string]*Pair
+	// clusters are those where it has a pair.
+	clusters map[string]bool
 }
 
 // Upgrade is how many bytes of chunks a release added to another.
@@ -42,25 +44,19 @@ type Upgrade struct {
 	Guess int64 `cbor:"85,keyasint,omitempty"`
 }
 
-// Releases lists those that the ground must keep for the app.
-func (a *App) Releases() []digest.Sum {
-	return slices.Compact(slices.SortedFunc(a.EachRelease, digest.Sum.Compare))
-}
-
-// EachRelease yields Releases in any order, and some more than once.
-func (a *App) EachRelease(yield func(digest.Sum) bool) {
-	for _, release := range a.Offered {
-		if !yield(release) {
-			return
-		}
-	}
-	for _, pair := range a.pairs {
-		for _, holding := range pair.Holdings {
-			if !holding.Gone && !yield(holding.Release) {
+// pairsOf yields an app's pairs in any order.
+func (l *Ledger) pairsOf(app *App) iter.Seq[*Pair] {
+	return func(yield func(*Pair) bool) {
+		for cluster := range app.clusters {
+			if !yield(l.sites[cluster].pairs[app.Name]) {
 				return
 			}
 		}
 	}
+}
+
+func (l *Ledger) sortedPairsOf(app *App) []*Pair {
+	return slices.SortedFunc(l.pairsOf(app), func(a, b *Pair) int { return strings.Compare(a.Cluster, b.Cluster) })
 }
 
 // A purged app can be rolled back for purgeGrace seconds. Its releases stay a
@@ -69,14 +65,14 @@ const purgeGrace, purgeSlack = 14 * 24 * 60 * 60, 24 * 60 * 60
 
 // purged is when the app's last purge was saved, if every cluster has reported its own.
 func (l *Ledger) purged(app *App) (saved int64, ok bool) {
-	for _, pair := range app.pairs {
+	for pair := range l.pairsOf(app) {
 		step := pair.Newest()
 		if !step.Purge || step.Outcome.State != message.Removed {
 			return 0, false
 		}
 		saved = max(saved, step.Saved)
 	}
-	return saved, len(app.pairs) > 0
+	return saved, len(app.clusters) > 0
 }
 
 // Expiry is the Unix time from which the ground need keep no release of a purged app.
@@ -93,7 +89,7 @@ func (l *Ledger) expired(app *App, now int64) bool {
 // forgetReleases records that an expired app's releases may have gone.
 func (u *update) forgetReleases(app *App) {
 	app.Offered, app.Upgrades = nil, nil
-	for _, pair := range sorted.Values(app.pairs) {
+	for _, pair := range u.sortedPairsOf(app) {
 		pair.forgetReleases()
 		u.savePair(pair)
 	}
@@ -157,11 +153,6 @@ func (g Generation) SpecOn(cluster string) spec.App {
 		return own
 	}
 	return g.Spec
-}
-
-// Generation reads one of an app's generations.
-func (l *Ledger) Generation(app string, number uint64) (Generation, bool) {
-	return get[Generation](l.state, generationKey(app, number))
 }
 
 // History yields an app's generations, newest first, from a number down.

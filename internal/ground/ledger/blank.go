@@ -57,7 +57,7 @@ func (l *Ledger) Latest(name string) (latest uint64) {
 	if app == nil {
 		return 0
 	}
-	for _, pair := range app.pairs {
+	for pair := range l.pairsOf(app) {
 		latest = max(latest, pair.Missed)
 	}
 	return max(latest, app.Newest, app.Seen)

@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"maps"
+	"slices"
 	"strings"
 
+	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/disk"
 )
@@ -22,7 +24,7 @@ func (l *Ledger) caches(stale func(key string) bool) []cache {
 		{fleetKey, func(_ string, data []byte) { l.fleet = read[Fleet](data).indexed() }},
 		{signOnKey, func(string, []byte) { l.loadSignOn() }},
 		{appPrefix, func(name string, data []byte) {
-			replace(l.apps, name, data, func(next, last *App) { next.pairs = orEmpty(last.pairs) })
+			replace(l.apps, name, data, func(next, last *App) { next.clusters = orEmpty(last.clusters) })
 		}},
 		{sitePrefix, func(name string, data []byte) {
 			replace(l.sites, name, data, func(next, last *Site) { next.pairs = orEmpty(last.pairs) })
@@ -31,6 +33,7 @@ func (l *Ledger) caches(stale func(key string) bool) []cache {
 		{tokenPrefix, func(name string, data []byte) { replace(l.tokens, name, data, func(_, _ *Token) {}) }},
 		{claimPrefix, l.takeClaims},
 		{sessionPrefix, l.takeSession},
+		{alertPrefix, l.takeAlert},
 	}
 }
 
@@ -39,32 +42,41 @@ func (l *Ledger) Load(state disk.Reader) {
 	if err := CheckFormat(state); err != nil {
 		panic(err)
 	}
-	*l = Ledger{
-		state: state, changed: l.changed, Refer: l.Refer, deciding: l.deciding,
-		apps: map[string]*App{}, sites: map[string]*Site{}, tokens: map[string]*Token{}, claims: map[string][]claim{}, sessions: map[digest.Sum]*Session{},
-	}
-	for _, c := range l.caches(func(string) bool { return true }) {
-		state.Scan(c.prefix, func(key string, data []byte) bool {
-			c.take(key[len(c.prefix):], data)
-			return true
-		})
-	}
+	l.load(state, func(string) bool { return false })
 	l.note(Change{})
 }
 
-// reload makes the memory match the key space again, where only the keys of some writes may differ.
-func (l *Ledger) reload(writes []write) {
-	written := make(map[string]bool, len(writes))
-	for _, w := range writes {
-		written[w.Key] = true
-		l.digest.touch(w.Key)
+// load leaves out the kinds of record whose prefixes skipped picks.
+func (l *Ledger) load(state disk.Reader, skipped func(prefix string) bool) {
+	*l = Ledger{
+		state: state, changed: l.changed, Refer: l.Refer, deciding: l.deciding, memo: newMemo(),
+		apps: map[string]*App{}, sites: map[string]*Site{}, tokens: map[string]*Token{}, claims: map[string][]claim{},
+		sessions: map[digest.Sum]*Session{}, alerts: map[string]*api.Alert{},
 	}
-	for _, c := range l.caches(func(key string) bool { return written[key] }) {
-		for _, w := range writes {
-			if name, ok := strings.CutPrefix(w.Key, c.prefix); ok {
-				data, _ := l.state.Get(w.Key)
-				c.take(name, data)
+	for _, c := range l.caches(func(string) bool { return true }) {
+		if !skipped(c.prefix) {
+			state.Scan(c.prefix, func(key string, data []byte) bool {
+				c.take(key[len(c.prefix):], data)
+				return true
+			})
+		}
+	}
+}
+
+// reload makes the memory match the key space again, where only some keys may differ. They are in order.
+func (l *Ledger) reload(keys []string) {
+	for _, key := range keys {
+		l.memo.forget(key)
+	}
+	for _, c := range l.caches(func(key string) bool { return among(keys, key) }) {
+		first, _ := slices.BinarySearch(keys, c.prefix)
+		for _, key := range keys[first:] {
+			name, ok := strings.CutPrefix(key, c.prefix)
+			if !ok {
+				break
 			}
+			data, _ := l.state.Get(key)
+			c.take(name, data)
 		}
 	}
 }
@@ -83,11 +95,11 @@ func replace[T any](records map[string]*T, name string, data []byte, carry func(
 	*records[name] = next
 }
 
-func orEmpty(pairs map[string]*Pair) map[string]*Pair {
-	if pairs == nil {
-		return map[string]*Pair{}
+func orEmpty[T any](index map[string]T) map[string]T {
+	if index == nil {
+		return map[string]T{}
 	}
-	return pairs
+	return index
 }
 
 func (l *Ledger) takePair(name string, data []byte, stale func(key string) bool) {
@@ -102,8 +114,8 @@ func (l *Ledger) takePair(name string, data []byte, stale func(key string) bool)
 	}
 	if pair := l.Pair(cluster, app); pair != nil {
 		l.index(pair)
-	} else if l.apps[app] != nil {
-		delete(l.apps[app].pairs, cluster)
+	} else if l.apps[app] != nil && l.apps[app].clusters[cluster] {
+		delete(l.apps[app].clusters, cluster)
 	}
 }
 
@@ -120,4 +132,10 @@ func (l *Ledger) takeSession(name string, data []byte) {
 	}
 	session := read[Session](data)
 	l.sessions[session.Hash] = &session
+}
+
+func (l *Ledger) takeAlert(key string, data []byte) {
+	if delete(l.alerts, key); data != nil {
+		l.alerts[key] = new(read[api.Alert](data))
+	}
 }

@@ -137,7 +137,7 @@ func (l *Ledger) Lost(pair *Pair) []digest.Sum {
 		return nil
 	}
 	report, current := pair.site.Report, pair.Reported().Release
-	return slices.DeleteFunc(l.apps[pair.App].Releases(), func(release digest.Sum) bool {
+	return slices.DeleteFunc(slices.Clone(l.Releases(l.apps[pair.App])), func(release digest.Sum) bool {
 		_, holding := pair.Holding(release)
 		damaged := slices.ContainsFunc(report.Damage, func(d message.Damage) bool { return d.Release == release })
 		return slices.Contains(report.Held, release.Short()) || release.Short() != current && (!holding || !damaged)

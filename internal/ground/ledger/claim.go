@@ -197,9 +197,10 @@ func (u *update) trimClaims(app string, saved uint64) {
 }
 
 func (u *update) saveClaims(app string, claims []claim) {
+	u.note(Change{App: app})
 	if len(claims) == 0 {
 		delete(u.claims, app)
-		u.tx.Delete(claimPrefix + app)
+		u.delete(claimPrefix + app)
 		return
 	}
 	u.claims[app] = claims

@@ -39,6 +39,14 @@ type decision struct {
 	Guesses   []dearestGuess `cbor:"5,keyasint,omitempty"`
 	// Answers are the results of the commands that came through the log, by their indexes there.
 	Answers []referredResult `cbor:"6,keyasint,omitempty"`
+
+	noted map[Change]bool
+}
+
+func (d *decision) note(change Change) {
+	if !d.noted[change] {
+		d.noted[change], d.Changes = true, append(d.Changes, change)
+	}
 }
 
 type referredResult struct {
@@ -72,7 +80,7 @@ type Referee interface {
 // Decide tries some commands in order, and leaves the ledger as it was. Their results hold
 // once the entries have been committed in order, unless the last one's Result is Void.
 func (l *Ledger) Decide(commands []Undecided) (entries [][]byte, results []Result) {
-	state, trial, d := l.state, &disk.Overlay{Base: l.state}, &decision{}
+	state, trial, d := l.state, &disk.Overlay{Base: l.state}, &decision{noted: map[Change]bool{}}
 	d.Base, _ = get[uint64](state, decidedKey)
 	l.state, l.deciding = trial, d
 	for _, undecided := range commands {
@@ -91,7 +99,7 @@ func (l *Ledger) Decide(commands []Undecided) (entries [][]byte, results []Resul
 		stored, _ := state.Get(w.Key)
 		return bytes.Equal(stored, w.Value)
 	})
-	l.reload(d.Writes)
+	l.reload(keysOf(d.Writes))
 	return d.entries(), results
 }
 
@@ -140,7 +148,7 @@ func (l *Ledger) enact(tx replica.Tx, d decision) bool {
 	if err := CheckFormat(tx); err != nil {
 		panic(err)
 	}
-	l.reload(d.Writes)
+	l.reload(keysOf(d.Writes))
 	for _, change := range d.Rewritten {
 		if pair := l.Pair(change.Cluster, change.App); pair != nil {
 			pair.rewrites++
@@ -161,13 +169,4 @@ func (l *Ledger) enact(tx replica.Tx, d decision) bool {
 func countDecision(tx replica.Tx) {
 	decided, _ := get[uint64](tx, decidedKey)
 	tx.Set(decidedKey, wire.Encode(decided+1))
-}
-
-// note tells the ledger's watcher of a change, once that has been committed.
-func (l *Ledger) note(change Change) {
-	if l.deciding != nil {
-		l.deciding.Changes = append(l.deciding.Changes, change)
-	} else {
-		l.changed(change)
-	}
 }

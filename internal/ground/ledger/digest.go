@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/disk"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
 )
@@ -17,45 +18,52 @@ var inPlay = []string{metaKey, fleetKey, signOnKey, appPrefix, sitePrefix, pairP
 // older replicas drop them, so no command's effect may depend on one.
 const firstRemark, lastRemark = 46, 49
 
-// stateDigest keeps the hash of each record in play, from the first question on.
-type stateDigest struct {
-	format Format
-	hashes map[string]digest.Short
-	stale  map[string]bool
+func isInPlay(key string) bool {
+	return slices.ContainsFunc(inPlay, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
-func (d *stateDigest) touch(key string) {
-	if d.hashes != nil && slices.ContainsFunc(inPlay, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
-		d.stale[key] = true
-	}
+// Unhashed is the keys in play that have been written. It is nil if any may have been.
+type Unhashed map[string]bool
+
+// TakeUnhashed is called between commands. Each result must go to one Digester, in order.
+func (l *Ledger) TakeUnhashed() Unhashed {
+	keys := l.unhashed
+	l.unhashed = Unhashed{}
+	return keys
+}
+
+// Digester keeps the hash of each record in play. It needs nothing of the loop.
+type Digester struct {
+	hashes map[string]digest.Short
+	sum    digest.Short
 }
 
 // Digest is the same on all replicas that have applied the same commands alike.
-// It costs as much as the records that have changed since the last call.
-func (l *Ledger) Digest() digest.Short {
-	d := &l.digest
-	if d.hashes == nil || d.format != l.Format() {
-		*d = stateDigest{format: l.Format(), hashes: map[string]digest.Short{}, stale: map[string]bool{}}
+// state is the key space as it was when the keys were taken.
+func (d *Digester) Digest(state disk.Reader, keys Unhashed) digest.Short {
+	take := func(key string, data []byte) bool {
+		d.hashes[key] = hashRecord(key, data)
+		d.sum += d.hashes[key]
+		return true
+	}
+	if keys == nil {
+		*d = Digester{hashes: map[string]digest.Short{}}
 		for _, prefix := range inPlay {
-			l.state.Scan(prefix, func(key string, data []byte) bool {
-				d.hashes[key] = hashRecord(key, data)
-				return true
-			})
+			state.Scan(prefix, take)
 		}
 	}
-	for key := range d.stale {
+	for key := range keys {
+		d.sum -= d.hashes[key]
 		delete(d.hashes, key)
-		if data, ok := l.state.Get(key); ok {
-			d.hashes[key] = hashRecord(key, data)
+		if data, ok := state.Get(key); ok {
+			take(key, data)
 		}
 	}
-	clear(d.stale)
-	var sum digest.Short
-	for _, hash := range d.hashes {
-		sum += hash
-	}
-	return sum
+	return d.sum
 }
+
+// Digest reads every record in play.
+func (l *Ledger) Digest() digest.Short { return new(Digester).Digest(l.state, nil) }
 
 // hashRecord leaves out what an older replica would have dropped in storing the
 // record, since that may lie unchanged long after the ground's level is raised:

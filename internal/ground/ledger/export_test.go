@@ -7,9 +7,10 @@ import (
 
 // Memory encodes all that the ledger holds of its records, by each way that leads to one.
 func (l *Ledger) Memory() string {
-	all := []any{l.meta, l.fleet, l.apps, l.sites, l.tokens, l.claims, l.signOn, l.sessions}
+	all := []any{l.meta, l.fleet, l.apps, l.sites, l.tokens, l.claims, l.signOn, l.sessions, l.alerts}
 	for _, app := range sorted.Values(l.apps) {
-		for _, pair := range sorted.Values(app.pairs) {
+		all = append(all, l.Releases(app))
+		for _, pair := range l.sortedPairsOf(app) {
 			all = append(all, pair, pair.Share(), pair == l.Pair(pair.Cluster, pair.App), pair.site == l.sites[pair.Cluster])
 		}
 	}

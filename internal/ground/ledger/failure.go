@@ -7,7 +7,6 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
-	"lodestar/internal/platform/sorted"
 	"lodestar/internal/protocol/message"
 )
 
@@ -27,7 +26,7 @@ func (l *Ledger) FailureOf(name string, release digest.Sum) (latest Failure, fou
 	if app == nil || release.IsZero() {
 		return latest, false
 	}
-	pairs := sorted.Values(app.pairs)
+	pairs := l.sortedPairsOf(app)
 	consider := func(pair *Pair, step Step) {
 		if step.Generation > latest.Generation && (pair.failedWhenTried(step) || l.ailsAsCanary(pair, step)) && l.isFrom(pair, step, release) {
 			latest, found = Failure{pair.Cluster, step}, true
@@ -84,7 +83,7 @@ func (l *Ledger) succeededSince(app *App, failure Failure) bool {
 		later := step.Generation > failure.Generation && step.Origin >= failure.Origin
 		return later && step.ran() && step.Release == failure.Release && !pair.doubts(step)
 	}
-	own := app.pairs[failure.Cluster]
+	own := l.Pair(failure.Cluster, app.Name)
 	for step := range l.past(own) {
 		if clears(own, step) {
 			return true
@@ -92,7 +91,7 @@ func (l *Ledger) succeededSince(app *App, failure Failure) bool {
 			break
 		}
 	}
-	return slices.ContainsFunc(sorted.Values(app.pairs), func(pair *Pair) bool { return clears(pair, pair.Steps[0]) })
+	return slices.ContainsFunc(slices.Collect(l.pairsOf(app)), func(pair *Pair) bool { return clears(pair, pair.Steps[0]) })
 }
 
 // Spared reports whether a failed deploy had yet to be let out to a cluster, before some generation.

@@ -197,7 +197,7 @@ func (u *update) saveFleet(fleet Fleet) {
 			u.deletePair(pair)
 		}
 		delete(u.sites, site.Name)
-		u.tx.Delete(sitePrefix + site.Name)
+		u.delete(sitePrefix + site.Name)
 	}
 	for _, cluster := range fleet.Spec.Clusters {
 		if u.sites[cluster.Name] == nil {

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"lodestar/api"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
@@ -49,6 +51,8 @@ func (c Command) Needs() Need {
 		return Need{fourthFormat, "a waiver other than --abandon"}
 	case c.Alerting != nil && len(c.Alerting.Changed) > 0:
 		return Need{fourthFormat, "a change to an alert"}
+	case c.Alerting != nil && slices.ContainsFunc(c.Alerting.Begun, func(alert api.Alert) bool { return alert.Count > 0 || alert.Within != "" }):
+		return Need{fourthFormat, "one alert for many clusters"}
 	}
 	if ask := c.Ask; ask != nil && (ask.Action == message.Adopt.String() || ask.Action == message.Discard.String() || ask.Replica != nil) {
 		return Need{fourthFormat, "adopting or discarding data"}

@@ -49,24 +49,34 @@ func (l *Ledger) Hearing(submit Submit, clusters []string, reaches func(from, to
 	return &Hearing{Hears: hears}
 }
 
-// firstWave is a cluster's part in a generation that is being saved.
-func (l *Ledger) firstWave(waves *Waves, cluster string) (wave message.Wave, follows bool) {
+// firstWaves gives the clusters' parts in a generation that is being saved. One that has none is left out.
+func (l *Ledger) firstWaves(waves *Waves) map[string]message.Wave {
 	if waves == nil || waves.Hearing == nil {
-		return wave, false
+		return nil
 	}
+	parts := map[string]message.Wave{}
 	for follower, heard := range waves.Hearing.Hears {
-		if slices.Contains(heard, cluster) {
-			wave.Tell = append(wave.Tell, l.fleet.Node(follower))
+		for _, canary := range slices.Compact(slices.Sorted(slices.Values(heard))) {
+			parts[canary] = message.Wave{Ticket: waves.Hearing.Ticket, Tell: append(parts[canary].Tell, l.fleet.Node(follower))}
 		}
 	}
-	slices.Sort(wave.Tell)
-	if follows = len(waves.Hearing.Hears[cluster]) > 0; follows {
-		wave.Gate = l.gate(waves, cluster, slices.Concat(waves.Clusters[:waves.Of(cluster)-1]...))
+	var earlier []string
+	for _, wave := range waves.Clusters {
+		for _, cluster := range wave {
+			part := parts[cluster]
+			if slices.Sort(part.Tell); waves.follows(cluster) {
+				part.Ticket, part.Gate = waves.Hearing.Ticket, l.gate(waves, cluster, earlier)
+				parts[cluster] = part
+			}
+		}
+		earlier = append(earlier, wave...)
 	}
-	if follows || len(wave.Tell) > 0 {
-		wave.Ticket = waves.Hearing.Ticket
-	}
-	return wave, follows
+	return parts
+}
+
+// follows reports whether a cluster may open its own wave.
+func (w *Waves) follows(cluster string) bool {
+	return w != nil && w.Hearing != nil && len(w.Hearing.Hears[cluster]) > 0
 }
 
 // gate is nil unless a cluster hears every one that has yet to succeed.
@@ -87,31 +97,43 @@ func (u *update) regate(app string, generation Generation, shorten bool) {
 	if waves == nil || waves.Hearing == nil {
 		return
 	}
+	// unproven stops growing once it is longer than any gate.
 	var unproven []string
 	halted := false
-	for _, wave := range waves.Clusters {
+	for number, wave := range waves.Clusters {
 		for _, cluster := range wave {
-			pair := u.Pair(cluster, app)
-			if pair == nil || pair.step(generation.Number) == nil || !pair.step(generation.Number).Follows || u.withdrawnOn(cluster, app, generation.Number) != 0 {
-				continue
-			}
-			step, gate := pair.step(generation.Number), u.gate(waves, cluster, unproven)
-			if halted || step.Paused || !step.Queued {
-				gate = nil
-			}
-			if u.rules().regatesNeedlessly(*step, gate) && u.mayHaveLostOrders(pair, *step) {
-				continue
-			}
-			retired := slices.ContainsFunc(step.Wave.Gate, func(node contact.Node) bool { return u.fleet.Name(node) == "" })
-			if halted || (gate == nil) != (step.Wave.Gate == nil) || (shorten || retired) && !slices.Equal(gate, step.Wave.Gate) {
-				// This revision replaces any pause that was lost, so it stands in for one unless a report rules that out.
-				unsure := step.Queued && u.mayBePaused(pair, *step)
-				u.revise(pair, generation.Number, func(step *Step) { step.Wave.Gate, step.Follows, step.Paused = gate, !halted, step.Paused || unsure })
+			if waves.follows(cluster) {
+				u.regateOne(u.Pair(cluster, app), generation, unproven, halted, shorten)
 			}
 		}
 		// A wave that opened by itself can fail before the ground has opened it.
-		so := u.Progress(app, Generation{Number: generation.Number, Waves: &Waves{Clusters: [][]string{wave}, Open: 1, TakenBack: waves.TakenBack}})
-		unproven, halted = append(unproven, so.Silent...), halted || so.halts() || len(so.Skipped) > 0
+		so := &u.tallyOf(app, generation).waves[number]
+		if halted = halted || so.halts() || so.count[resultSkipped] > 0; len(unproven) <= mostInGate {
+			unproven = so.appendThose(unproven, result.silent)
+		}
+	}
+}
+
+func (u *update) regateOne(pair *Pair, generation Generation, unproven []string, halted, shorten bool) {
+	if pair == nil {
+		return
+	}
+	step := pair.step(generation.Number)
+	if step == nil || !step.Follows || !halted && step.Wave.Gate == nil && len(unproven) > mostInGate || u.WithdrawnBy(pair, *step) != 0 {
+		return
+	}
+	gate := u.gate(generation.Waves, pair.Cluster, unproven)
+	if halted || step.Paused || !step.Queued {
+		gate = nil
+	}
+	if u.rules().regatesNeedlessly(*step, gate) && u.mayHaveLostOrders(pair, *step) {
+		return
+	}
+	retired := slices.ContainsFunc(step.Wave.Gate, func(node contact.Node) bool { return u.fleet.Name(node) == "" })
+	if halted || (gate == nil) != (step.Wave.Gate == nil) || (shorten || retired) && !slices.Equal(gate, step.Wave.Gate) {
+		// This revision replaces any pause that was lost, so it stands in for one unless a report rules that out.
+		unsure := step.Queued && u.mayBePaused(pair, *step)
+		u.revise(pair, generation.Number, func(step *Step) { step.Wave.Gate, step.Follows, step.Paused = gate, !halted, step.Paused || unsure })
 	}
 }
 

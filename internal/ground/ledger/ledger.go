@@ -61,13 +61,6 @@ type meta struct {
 	Outdone uint64 `cbor:"70,keyasint,omitempty"`
 }
 
-// Change names what a command touched: one app on a cluster, the whole cluster
-// if App is empty, and everything if Cluster is too.
-type Change struct {
-	Cluster string `cbor:"1,keyasint,omitempty"`
-	App     string `cbor:"2,keyasint,omitempty"`
-}
-
 // Ledger is a replica.Machine. What its methods return must not be changed.
 type Ledger struct {
 	// Refer must be set before the log is applied.
@@ -86,15 +79,22 @@ type Ledger struct {
 	claims   map[string][]claim
 	signOn   api.SignOn
 	sessions map[digest.Sum]*Session
-	digest   stateDigest
+	alerts   map[string]*api.Alert
 	guesses  []dearestGuess
 	// signOnSuspended is as Token.Suspended, for the settings of single sign-on.
 	signOnSuspended bool
+
+	memo *memo
+	// news and unhashed gather for TakeNews and TakeUnhashed, once those have been called.
+	news     News
+	unhashed map[string]bool
+	// timeline is a snapshot's.
+	timeline timeline
 }
 
 // New returns an empty ledger. changed is called from inside commands, so it
 // may only take note.
-func New(changed func(Change)) *Ledger { return &Ledger{changed: changed} }
+func New(changed func(Change)) *Ledger { return &Ledger{changed: changed, memo: newMemo()} }
 
 // CheckFormat refuses a key space that a newer version wrote.
 func CheckFormat(state disk.Reader) error {
@@ -174,6 +174,14 @@ type update struct {
 	tx replica.Tx
 }
 
-func (u *update) put(key string, value any) { u.tx.Set(key, wire.Encode(value)) }
+func (u *update) put(key string, value any) {
+	u.tx.Set(key, wire.Encode(value))
+	u.wrote(key)
+}
+
+func (u *update) delete(key string) {
+	u.tx.Delete(key)
+	u.wrote(key)
+}
 
 func (u *update) saveMeta() { u.put(metaKey, u.meta) }

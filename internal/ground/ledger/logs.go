@@ -18,7 +18,7 @@ func (u *update) log() {
 	}
 	if !slices.Contains(site.Logs, log.ID) {
 		site.Logs = lastOf(append(site.Logs, log.ID), rememberedLogs)
-		u.saveSite(site)
+		u.storeSite(site, true)
 	}
 }
 

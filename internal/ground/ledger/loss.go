@@ -108,7 +108,7 @@ func (u *update) outrun(status message.AppStatus) {
 	}
 	app := u.apps[status.App]
 	if app == nil {
-		app = &App{Name: status.App, pairs: map[string]*Pair{}}
+		app = &App{Name: status.App, clusters: map[string]bool{}}
 	}
 	if seen > max(app.Newest, app.Seen) {
 		app.Seen = seen

@@ -51,7 +51,7 @@ func (u *update) ask() Result {
 	for _, cluster := range clusters {
 		site := u.sites[cluster]
 		site.OneOffs = append(site.OneOffs, request)
-		u.saveSite(site)
+		u.storeSite(site, request.Action != message.Fetch) // a purge waits for a fetch
 	}
 	return Result{Number: request.ID}
 }
@@ -96,6 +96,7 @@ func (u *update) reply() {
 
 func (u *update) answer(site *Site, answer message.Answer) {
 	u.put(replyKey(answer.ID, site.Name), answer)
+	wasFetch := site.AwaitsFile(answer.ID)
 	site.OneOffs = slices.DeleteFunc(site.OneOffs, func(r message.Request) bool { return r.ID == answer.ID })
-	u.saveSite(site)
+	u.storeSite(site, !wasFetch)
 }

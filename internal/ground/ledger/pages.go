@@ -24,7 +24,7 @@ func pageKey(pair *Pair, list string, page int) string {
 // savePair stores a pair in which anything may have changed.
 func (u *update) savePair(pair *Pair) {
 	if pair.rewrites++; u.deciding != nil {
-		u.deciding.Rewritten = append(u.deciding.Rewritten, Change{pair.Cluster, pair.App})
+		u.deciding.Rewritten = append(u.deciding.Rewritten, Change{Cluster: pair.Cluster, App: pair.App})
 	}
 	u.storePair(pair, &Pair{})
 }
@@ -32,7 +32,6 @@ func (u *update) savePair(pair *Pair) {
 // storePair leaves the pages that are the same in stored. It is for a pair that
 // has since gained and lost steps, and changed none.
 func (u *update) storePair(pair, stored *Pair) {
-	pair.knownShare = 0
 	record := *pair
 	sameStep := func(a, b *Step) bool { return a.Generation == b.Generation }
 	sameHolding := func(a, b *Holding) bool { return *a == *b }
@@ -41,7 +40,7 @@ func (u *update) storePair(pair, stored *Pair) {
 	record.Pages = pair.Pages
 	u.index(pair)
 	u.put(pairPrefix+pair.Cluster+"/"+pair.App, &record)
-	u.note(Change{pair.Cluster, pair.App})
+	u.note(Change{Cluster: pair.Cluster, App: pair.App})
 }
 
 // storePages brings one list's count of pages up to date, and returns what they leave.
@@ -59,7 +58,7 @@ func storePages[T any](u *update, pair *Pair, list string, count *int, items, st
 		}
 	}
 	for page := *count; page < had; page++ {
-		u.tx.Delete(pageKey(pair, list, page))
+		u.delete(pageKey(pair, list, page))
 	}
 	return items[*count*pageLength:]
 }
@@ -67,8 +66,8 @@ func storePages[T any](u *update, pair *Pair, list string, count *int, items, st
 func (u *update) deletePair(pair *Pair) {
 	storePages[Step](u, pair, "s", &pair.Pages.Steps, nil, nil, nil)
 	storePages[Holding](u, pair, "h", &pair.Pages.Holdings, nil, nil, nil)
-	u.tx.Delete(pairPrefix + pair.Cluster + "/" + pair.App)
-	delete(u.apps[pair.App].pairs, pair.Cluster)
+	u.delete(pairPrefix + pair.Cluster + "/" + pair.App)
+	delete(u.apps[pair.App].clusters, pair.Cluster)
 }
 
 // loadPages completes a pair's record. The pages that are not stale are taken from its last copy.

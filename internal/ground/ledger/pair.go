@@ -124,7 +124,7 @@ type Pair struct {
 	site     *Site
 	rewrites int
 	purges   purgeSearch
-	// knownShare is Share, or zero if that has not been worked out since the pair changed.
+	// knownShare is Share as of when the pair was last stored, or zero for a draft.
 	knownShare int64
 }
 
@@ -339,25 +339,13 @@ func stepsOf(cluster, app string) string { return stepPrefix + app + "/" + clust
 func (l *Ledger) index(pair *Pair) {
 	pair.site = l.sites[pair.Cluster]
 	pair.site.pairs[pair.App] = pair
-	l.apps[pair.App].pairs[pair.Cluster] = pair
+	if app := l.apps[pair.App]; !app.clusters[pair.Cluster] { // a snapshot shares the map otherwise
+		app.clusters[pair.Cluster] = true
+	}
+	pair.knownShare = 0
+	pair.knownShare = pair.Share()
 }
 
 func (u *update) saveStep(pair *Pair, step Step) {
 	u.put(stepsOf(pair.Cluster, pair.App)+newestFirst(step.Generation), step)
-}
-
-// Touched lists the pairs that a change covers, in order.
-func (l *Ledger) Touched(change Change) (pairs []*Pair) {
-	switch site := l.sites[change.Cluster]; {
-	case change.Cluster == "":
-		for _, site := range l.Sites() {
-			pairs = append(pairs, site.Pairs()...)
-		}
-	case site == nil:
-	case change.App == "":
-		pairs = site.Pairs()
-	case site.pairs[change.App] != nil:
-		pairs = append(pairs, site.pairs[change.App])
-	}
-	return pairs
 }

@@ -34,6 +34,8 @@ type rules interface {
 	noteRegression(site *Site, report message.Report)
 	// checkFetch refuses a fetch for which there is no room.
 	checkFetch(u *update, clusters []string) *api.Error
+	// succession comes before a report takes the place of a site's last, and says which pairs it can pass over.
+	succession(site *Site, next message.Report) *succession
 	// share is what a pair counts for against its cluster's quota.
 	share(*Pair) int64
 	// regatesNeedlessly reports whether a step that may have lost orders is left as it is.
@@ -68,6 +70,8 @@ func (previous) admit(command Command) Command {
 	}
 	return command
 }
+
+func (previous) succession(*Site, message.Report) *succession { return nil }
 
 func (previous) auditCrew(*update, *Site, []message.CrewAction) {}
 

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"maps"
 	"slices"
 
 	"lodestar/api"
@@ -138,11 +137,11 @@ func (p *Pair) named() map[digest.Short]bool {
 // receive those that have not arrived. However many are on their way, the room takes no more than the
 // copies that the base leaves, so a pile of required steps costs only the chunks that each one adds.
 func (p *Pair) Share() int64 {
-	if p.knownShare == 0 {
-		chunks, coming, largest := p.sizes()
-		p.knownShare = min(chunks+min(coming, (baseCopies-1)*largest), p.copies()*largest)
+	if p.knownShare != 0 {
+		return p.knownShare
 	}
-	return p.knownShare
+	chunks, coming, largest := p.sizes()
+	return min(chunks+min(coming, (baseCopies-1)*largest), p.copies()*largest)
 }
 
 func (current) share(p *Pair) int64 { return p.Share() }
@@ -171,28 +170,32 @@ func (s *Site) unrecorded(next *Pair) int64 {
 	if s.Report.Stored == 0 {
 		return 0
 	}
-	pairs := maps.Clone(s.pairs)
-	if next != nil {
-		pairs[next.App] = next
-	}
-	left, known := s.Report.Stored, map[digest.Short]bool{}
-	for _, pair := range pairs {
+	left, known := s.Report.Stored, make([]digest.Short, 0, len(s.Report.Held))
+	count := func(pair *Pair) {
 		// An app's lost releases are taken to be made of the chunks that its share counts already.
-		running := pair.Reported().Release
+		running := pair.runningRelease()
 		movedOn := running != 0 && !slices.ContainsFunc(pair.Holdings, func(h Holding) bool { return h.Release.Short() == running })
 		for _, holding := range pair.Holdings {
 			if holding.Whole {
-				known[holding.Release.Short()] = true
+				known = append(known, holding.Release.Short())
 			}
 			if holding.Whole || movedOn {
 				left -= holding.Added
 			}
 		}
 	}
-	if !slices.ContainsFunc(s.Report.Held, func(release digest.Short) bool { return !known[release] }) {
+	for app, pair := range s.pairs {
+		if next == nil || app != next.App {
+			count(pair)
+		}
+	}
+	if next != nil {
+		count(next)
+	}
+	if slices.Sort(known); left <= 0 || len(without(s.Report.Held, known)) == 0 {
 		return 0 // the rest is on its way in, or out
 	}
-	return max(left, 0)
+	return left
 }
 
 // fits returns the quota left if next replaces the cluster's pair. What adds
@@ -213,4 +216,11 @@ func (l *Ledger) fits(next *Pair) (left int64, refusal *api.Error) {
 			next.App, next.Cluster, units.Size(next.Newest().Size), units.Size(more), more, units.Size(max(free, 0)), cluster.Quota, max(free, 0))
 	}
 	return free - more, nil
+}
+
+func (p *Pair) runningRelease() digest.Short {
+	if status := findStatus(p.site.Report.Apps, p.App); status != nil && !p.Unlisted {
+		return status.Release
+	}
+	return 0
 }

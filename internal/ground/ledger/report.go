@@ -35,6 +35,7 @@ func (u *update) report() {
 		return
 	}
 	site, report := u.sites[u.Report.Cluster], tidied(u.Report.Body)
+	succession := u.rules().succession(site, report)
 	if site.Recovering != nil && (report.Epoch > site.Report.Epoch || report.Time >= site.Recovering.Moment.Observed) {
 		site.Recovering = nil
 	}
@@ -56,8 +57,14 @@ func (u *update) report() {
 	site.Offers = slices.DeleteFunc(site.Offers, func(offer Offer) bool {
 		return report.Epoch >= offer.Epoch.Epoch || u.Time > offer.Made+offerLife
 	})
-	u.saveSite(site)
-	for _, pair := range site.Pairs() {
+	if gap || len(forgotten) > 0 {
+		succession = nil
+	}
+	u.storeSite(site, succession != nil)
+	for _, pair := range site.restless(succession) {
+		if succession != nil {
+			u.note(Change{Cluster: site.Name, App: pair.App})
+		}
 		before := wire.Encode(pair)
 		last := pair.Steps[0]
 		pair.Unlisted = last.Purge && last.Outcome.State == message.Removed && statusOf(report, pair.App).App == ""

@@ -16,7 +16,7 @@ func (l *Ledger) Reuse(deploy api.Submission, clusters []string) (api.Submission
 	if app == nil {
 		return deploy, api.Errorf(api.NotFound, "there is no app named %s, so it has no release to take", deploy.App)
 	}
-	kept, named := app.Releases(), deploy
+	kept, named := l.Releases(app), deploy
 	named.ReleaseOf, named.Running, named.Releases, named.Sources = 0, false, map[string]digest.Sum{}, nil
 	for i, cluster := range clusters {
 		step, from, refusal := l.reused(deploy, cluster)

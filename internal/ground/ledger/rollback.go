@@ -75,7 +75,7 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 			return Step{}, refusal
 		}
 	}
-	if app := l.apps[pair.App]; l.expired(app, now) || !slices.Contains(app.Releases(), target.Release) {
+	if app := l.apps[pair.App]; l.expired(app, now) || !l.Keeps(app, target.Release) {
 		return Step{}, api.Errorf(api.Conflict, "the ground no longer keeps the release of generation %d of %s; deploy it again", target.Origin, pair.App)
 	}
 	step := Step{Origin: target.Origin, Release: target.Release, Size: target.Size}
@@ -146,9 +146,8 @@ func (l *Ledger) blindCancellation(pair *Pair, now int64) (Step, *api.Error) {
 // reach picks, of the clusters that a rollback or a cancellation covers without naming
 // them, those where it undoes something that the operator can have meant.
 func (l *Ledger) reach(submission api.Submission, clusters []string) []string {
-	pairs := l.apps[submission.App].pairs
 	only := func(keep func(*Pair) bool) []string {
-		return slices.DeleteFunc(slices.Clone(clusters), func(cluster string) bool { return !keep(pairs[cluster]) })
+		return slices.DeleteFunc(slices.Clone(clusters), func(cluster string) bool { return !keep(l.Pair(cluster, submission.App)) })
 	}
 	if submission.Action == api.Cancel {
 		var latest uint64
@@ -166,7 +165,7 @@ func (l *Ledger) reach(submission api.Submission, clusters []string) []string {
 	}
 	var latest uint64
 	for _, cluster := range clusters {
-		latest = max(latest, pairs[cluster].Newest().Generation)
+		latest = max(latest, l.Pair(cluster, submission.App).Newest().Generation)
 	}
 	return only(func(pair *Pair) bool { return pair.Newest().Generation == latest && !pair.Newest().Purge })
 }

@@ -117,7 +117,7 @@ func (u *update) endSessions(over func(*Session) bool) (ended bool) {
 		if over(u.sessions[hash]) {
 			ended = true
 			delete(u.sessions, hash)
-			u.tx.Delete(sessionPrefix + hash.String())
+			u.delete(sessionPrefix + hash.String())
 		}
 	}
 	return ended

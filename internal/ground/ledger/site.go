@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"sort"
 	"strings"
 
 	"lodestar/internal/platform/sorted"
@@ -77,16 +78,27 @@ func tidied(report message.Report) message.Report {
 }
 
 func statusOf(report message.Report, app string) message.AppStatus {
-	at, found := slices.BinarySearchFunc(report.Apps, app, func(status message.AppStatus, app string) int { return strings.Compare(status.App, app) })
-	if !found {
-		return message.AppStatus{}
+	if status := findStatus(report.Apps, app); status != nil {
+		return *status
 	}
-	return report.Apps[at]
+	return message.AppStatus{}
 }
 
-func (u *update) saveSite(site *Site) {
+// findStatus copies none of the statuses that it passes, which are large.
+func findStatus(apps []message.AppStatus, app string) *message.AppStatus {
+	at, found := sort.Find(len(apps), func(i int) int { return strings.Compare(app, apps[i].App) })
+	if !found {
+		return nil
+	}
+	return &apps[at]
+}
+
+func (u *update) saveSite(site *Site) { u.storeSite(site, false) }
+
+// storeSite is saveSite, or with pairsAside for a change that bears on no pair.
+func (u *update) storeSite(site *Site, pairsAside bool) {
 	u.put(sitePrefix+site.Name, site)
-	u.note(Change{Cluster: site.Name})
+	u.note(Change{Cluster: site.Name, Heard: pairsAside})
 }
 
 func lastOf[T any](list []T, count int) []T { return list[max(0, len(list)-count):] }

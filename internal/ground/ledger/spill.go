@@ -189,7 +189,7 @@ func (u *update) unspill(pair *Pair) {
 // reclaim takes back the releases that a cluster proves to have, if the ground has kept them for another.
 func (u *update) reclaim(pair *Pair) {
 	for i, holding := range pair.Holdings {
-		if holding.Gone && holding.Whole && slices.Contains(u.apps[pair.App].Releases(), holding.Release) {
+		if holding.Gone && holding.Whole && u.Keeps(u.apps[pair.App], holding.Release) {
 			pair.Holdings[i].Gone = false
 		}
 	}

@@ -29,7 +29,7 @@ func winter(t *testing.T, d *lt.Fixture, versions int, vary func(version int, de
 }
 
 func keeps(d *lt.Fixture, version int) bool {
-	return slices.Contains(d.App(lt.App).Releases(), lt.Release(version))
+	return slices.Contains(d.Releases(d.App(lt.App)), lt.Release(version))
 }
 
 func TestASilentClustersPileIsBoundedAndWhatMayRunStays(t *testing.T) {
@@ -93,7 +93,7 @@ func TestAClusterInContactKeepsEveryReleaseOnItsWay(t *testing.T) {
 	for version := 2; version <= 100; version++ {
 		d.Submit(lt.Deploy(version, "a"))
 	}
-	equal(t, "the releases kept", len(d.App(lt.App).Releases()), 100)
+	equal(t, "the releases kept", len(d.Releases(d.App(lt.App))), 100)
 }
 
 func TestFailuresDoNotPileUp(t *testing.T) {
@@ -103,7 +103,7 @@ func TestFailuresDoNotPileUp(t *testing.T) {
 		d.Submit(lt.Deploy(version, "a"))
 		d.Report("a", uint64(version), message.Failed, 1)
 	}
-	if steps, releases := len(d.Pair("a", lt.App).Steps), len(d.App(lt.App).Releases()); steps > 65 || releases > 11 {
+	if steps, releases := len(d.Pair("a", lt.App).Steps), len(d.Releases(d.App(lt.App))); steps > 65 || releases > 11 {
 		t.Fatalf("%d steps and %d releases are kept", steps, releases)
 	}
 	d.Submit(lt.Act(api.Rollback, "a"))
@@ -127,5 +127,5 @@ func TestAPurgedAppsReleasesExpire(t *testing.T) {
 		t.Error("a rollback to an expired release was saved")
 	}
 	d.Submit(lt.Deploy(9, "a"))
-	equal(t, "the releases kept", len(d.App(lt.App).Releases()), 1)
+	equal(t, "the releases kept", len(d.Releases(d.App(lt.App))), 1)
 }

@@ -150,7 +150,7 @@ func (l *Ledger) aim(caller api.Caller, order *api.Steering, app *App) *api.Erro
 	clusters, _ := l.fleet.pick(order.Targets, order.App == spec.SelfApp)
 	var waiting []*Pair
 	for _, cluster := range clusters {
-		if pair := app.pairs[cluster]; pair != nil && !pair.Begun(pair.Newest()) && !pair.Newest().Settled() && caller.May(api.Viewer, app.Name, cluster) {
+		if pair := l.Pair(cluster, app.Name); pair != nil && !pair.Begun(pair.Newest()) && !pair.Newest().Settled() && caller.May(api.Viewer, app.Name, cluster) {
 			waiting = append(waiting, pair)
 		}
 	}
@@ -164,7 +164,7 @@ func (l *Ledger) aim(caller api.Caller, order *api.Steering, app *App) *api.Erro
 		}
 	}
 	// The audit log keeps no labels, and takes an order that names no cluster to be for all.
-	withApp := slices.DeleteFunc(clusters, func(cluster string) bool { return app.pairs[cluster] == nil })
+	withApp := slices.DeleteFunc(clusters, func(cluster string) bool { return l.Pair(cluster, app.Name) == nil })
 	if len(order.Targets.Labels) > 0 && len(withApp) > 0 {
 		order.Targets = api.Targets{Clusters: withApp}
 	}
@@ -176,7 +176,7 @@ func (u *update) steerSteps(order api.Steering, generation Generation) *api.Erro
 	if refusal != nil {
 		return refusal
 	}
-	clusters = slices.DeleteFunc(clusters, func(c string) bool { return !slices.Contains(generation.Clusters, c) })
+	clusters = slices.DeleteFunc(clusters, func(c string) bool { return !among(generation.Clusters, c) })
 	if refusal := u.rules().checkDeployer(*u.Caller, order.App, clusters, nil); refusal != nil {
 		return refusal
 	}

@@ -73,9 +73,17 @@ func writesOf(overlay *disk.Overlay) (writes []write) {
 	return writes
 }
 
+func keysOf(writes []write) []string {
+	keys := make([]string, len(writes))
+	for i, w := range writes {
+		keys[i] = w.Key
+	}
+	return keys
+}
+
 func (l *Ledger) store(tx replica.Tx, writes []write) {
 	for _, w := range writes {
-		if l.digest.touch(w.Key); w.Delete {
+		if l.wrote(w.Key); w.Delete {
 			tx.Delete(w.Key)
 		} else {
 			tx.Set(w.Key, w.Value)

@@ -7,6 +7,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -92,8 +93,9 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 	if draft.Generation.Waves != nil {
 		draft.Generation.Waves.Hearing = submit.Hearing
 	}
+	parts := l.firstWaves(draft.Generation.Waves)
 	for _, cluster := range clusters {
-		pair, left, refusal := l.draftPair(caller, submit, draft.Generation, cluster)
+		pair, left, refusal := l.draftPair(caller, submit, draft.Generation, cluster, parts[cluster])
 		if refusal != nil {
 			return Draft{}, refusal
 		}
@@ -154,7 +156,7 @@ func (l *Ledger) running(app string, targets api.Targets, evenLost bool, eligibl
 	return found, nil
 }
 
-func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generation, cluster string) (pair *Pair, quotaLeft int64, refusal *api.Error) {
+func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generation, cluster string, wave message.Wave) (pair *Pair, quotaLeft int64, refusal *api.Error) {
 	submission := submit.Submission
 	pair = &Pair{Cluster: cluster, App: submission.App, site: l.siteFor(cluster)}
 	if current := l.Pair(cluster, submission.App); current != nil {
@@ -186,7 +188,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	step.Generation, step.Action, step.Priority, step.Saved = generation.Number, generation.Action, generation.Priority, generation.Saved
 	step.Required, step.Purge, step.Queued = submission.Required, submission.Purge, generation.Waves.Of(cluster) > 1
 	step.Blank = l.blank(pair, generation.Saved, submission.Abandon)
-	step.Wave, step.Follows = l.firstWave(generation.Waves, cluster)
+	step.Wave, step.Follows = wave, generation.Waves.follows(cluster)
 	if !submission.NotBefore.IsZero() {
 		step.NotBefore = submission.NotBefore.Unix()
 	}
@@ -244,7 +246,7 @@ func (u *update) submit() Result {
 	submission := u.Submit.Submission
 	app := u.apps[submission.App]
 	if app == nil {
-		app = &App{Name: submission.App, pairs: map[string]*Pair{}}
+		app = &App{Name: submission.App, clusters: map[string]bool{}}
 	}
 	if u.expired(app, u.Time) {
 		u.forgetReleases(app)

@@ -190,7 +190,7 @@ func TestRollbackNeedsAReleaseThatTheGroundKeeps(t *testing.T) {
 		d.Submit(lt.Deploy(version, "a"))
 		d.Report("a", uint64(version), message.Running, version-1, version)
 	}
-	equal(t, "releases kept", len(d.App(lt.App).Releases()), 10)
+	equal(t, "releases kept", len(d.Releases(d.App(lt.App))), 10)
 	equal(t, "steps in memory", len(d.Pair("a", lt.App).Steps), 1)
 	rollback := lt.Act(api.Rollback, "a")
 	rollback.To = 5

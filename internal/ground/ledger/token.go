@@ -96,7 +96,7 @@ func (u *update) revoke() *api.Error {
 	}
 	u.put(revokedPrefix+revoked.Hash.String(), name)
 	delete(u.tokens, name)
-	u.tx.Delete(tokenPrefix + name)
+	u.delete(tokenPrefix + name)
 	return nil
 }
 

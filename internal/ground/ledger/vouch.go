@@ -48,7 +48,6 @@ func EpochAt(now int64) uint64 {
 func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
 	vouching := readVouching(note)
 	u := &update{Ledger: l, tx: tx, Command: Command{Time: vouching.Time}}
-	u.digest = stateDigest{}
 	if l.LeaderDecides() {
 		countDecision(tx)
 	}

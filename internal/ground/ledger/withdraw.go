@@ -69,7 +69,7 @@ func (p *Pair) Withdrawals() (steps []Step) {
 // replaces. They take that for a pause, which every version obeys.
 func (u *update) withdraw(app *App, generation Generation) {
 	for _, cluster := range generation.Clusters {
-		pair := app.pairs[cluster]
+		pair := u.Pair(cluster, app.Name)
 		for _, step := range pair.Withdrawals() {
 			u.revise(pair, step.Generation, func(step *Step) { step.Paused, step.Wave.Gate, step.Follows = true, nil, false })
 		}
@@ -83,7 +83,7 @@ func (u *update) withdraw(app *App, generation Generation) {
 // back on an earlier one, whatever that cluster then reports.
 func (u *update) haltWaves(app *App, retreat Generation) {
 	waiting := map[uint64]bool{}
-	for _, pair := range app.pairs {
+	for pair := range u.pairsOf(app) {
 		for _, step := range pair.Steps {
 			if step.Queued && step.Generation < retreat.Number && u.WithdrawnBy(pair, step) == 0 {
 				waiting[step.Generation] = true
@@ -92,8 +92,11 @@ func (u *update) haltWaves(app *App, retreat Generation) {
 	}
 	for _, number := range slices.Sorted(maps.Keys(waiting)) {
 		generation, _ := u.Generation(app.Name, number)
+		generation.Waves = new(*generation.Waves)
+		before := slices.Sorted(slices.Values(generation.Waves.TakenBack))
+		generation.Waves.TakenBack = slices.Clone(generation.Waves.TakenBack)
 		for _, cluster := range retreat.Clusters {
-			if u.takesBack(app.pairs[cluster], number) && !slices.Contains(generation.Waves.TakenBack, cluster) {
+			if u.takesBack(u.Pair(cluster, app.Name), number) && !among(before, cluster) {
 				generation.Waves.TakenBack = append(generation.Waves.TakenBack, cluster)
 			}
 		}

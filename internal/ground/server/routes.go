@@ -151,7 +151,7 @@ func (s *Server) addFleet() {
 	read(s, "/v1/levels", "levels", "The sites' levels", func(view status.View, _ nothing) ([]api.SiteLevel, error) { return view.Levels() })
 	write(s, http.MethodPost, "/v1/levels", "raise-levels", "Raise the levels of some sites, for good", s.ground.RaiseLevels)
 	route(s, http.MethodGet, "/v1/replica", "replica", "This replica's health, even without a majority",
-		func(_ api.Caller, _ nothing, done func(api.Replica, error)) { done(s.ground.Account(), nil) })
+		func(_ api.Caller, _ nothing, done func(api.Replica, error)) { s.ground.Account(done) })
 }
 
 func (s *Server) addAccess() {

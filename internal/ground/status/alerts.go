@@ -18,57 +18,6 @@ import (
 // nearlyFull is the share of a quota, or of a relay's storage, that raises an alert.
 const nearlyFull = 0.9
 
-// alertList is the alerts of one state of the group, kept for a second. Every open
-// console asks for them, and finding them reads every pair.
-type alertList struct {
-	found    bool
-	applied  uint64
-	troubles [lan.Replicas]replica.Trouble
-	alerts   []api.Alert
-}
-
-// Alerts lists what needs a person, causes before symptoms.
-func (v View) Alerts() ([]api.Alert, error) {
-	current := alertList{found: true, applied: v.Group.Status().Applied}
-	for index := range current.troubles {
-		current.troubles[index] = v.Group.TroubleOf(index)
-	}
-	if known := v.alerts; !known.found || known.applied != current.applied || known.troubles != current.troubles {
-		current.alerts = v.unrestricted().findAlerts(current.troubles)
-		*v.alerts = current
-	}
-	alerts := []api.Alert{}
-	for _, alert := range v.alerts.alerts {
-		if v.sees(alert.App, alert.Cluster) {
-			alerts = append(alerts, v.seenAlert(alert))
-		}
-	}
-	return alerts, nil
-}
-
-func (v View) findAlerts(troubles [lan.Replicas]replica.Trouble) []api.Alert {
-	alerts := slices.Concat(v.replicaAlerts(troubles), v.relayAlerts(), v.webhookAlerts(), v.lackAlerts())
-	for _, site := range v.Ledger.Sites() {
-		var own []api.Alert
-		if !site.Bare {
-			own = slices.Concat(v.contactAlerts(site), v.clusterAlerts(site), lossAlerts(site))
-		}
-		alerts = append(alerts, own...)
-		for _, pair := range site.Pairs() {
-			alerts = append(alerts, v.appAlerts(pair, own)...)
-		}
-		alerts = append(alerts, v.lossAlerts(site)...)
-	}
-	for i, alert := range alerts {
-		// A report dates a trouble only by its own time, which moves on with each.
-		if since, noted := v.began(alert); noted {
-			alerts[i].Since = since
-		}
-	}
-	slices.SortFunc(alerts, api.Alert.Compare)
-	return alerts
-}
-
 // began is when an alert was noted, unless what is noted under its key is another generation's.
 func (v View) began(alert api.Alert) (time.Time, bool) {
 	if earlier, noted := v.Ledger.NotedAlert(alert.Key()); noted && earlier.Generation != alert.Generation {
@@ -122,9 +71,9 @@ func (v View) relayAlerts() (alerts []api.Alert) {
 }
 
 // contactAlerts says whether a cluster is heard, and can be reached.
-func (v View) contactAlerts(site *ledger.Site) (alerts []api.Alert) {
+func (v View) contactAlerts(site *ledger.Site, notice time.Duration) (alerts []api.Alert) {
 	alert := api.Alert{Subject: site.Name, Cluster: site.Name, Since: v.now}
-	switch notice := v.planNotice(); {
+	switch {
 	case !v.inContact(site.Name, v.now.Truncate(time.Minute)):
 		alert.Kind, alert.Message = api.NoContact, "the contact plan has no route to it and back"
 		alerts = append(alerts, alert)
@@ -161,16 +110,10 @@ func (v View) inContact(cluster string, at time.Time) bool {
 
 // planNotice is how long before a plan's end that is worth an alert. Those who
 // write short plans renew them often, so it is a quarter of the plan's length.
-func (v View) planNotice() time.Duration {
+func (v View) planNotice(first, last time.Time) time.Duration {
 	const least, most = 12 * time.Hour, 7 * 24 * time.Hour
-	if v.memo.notice == 0 {
-		first, last := v.now, v.now
-		for _, planned := range v.Network.Plan().Schedule().Contacts {
-			first, last = slices.MinFunc([]time.Time{first, planned.Start}, time.Time.Compare), slices.MaxFunc([]time.Time{last, planned.End}, time.Time.Compare)
-		}
-		v.memo.notice = min(max(last.Sub(first)/4, least), most)
-	}
-	return v.memo.notice
+	first, last = slices.MinFunc([]time.Time{first, v.now}, time.Time.Compare), slices.MaxFunc([]time.Time{last, v.now}, time.Time.Compare)
+	return min(max(last.Sub(first)/4, least), most)
 }
 
 // clusterAlerts are those of a cluster's quota and of its latest report.
@@ -249,8 +192,7 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 		}
 		alerts = append(alerts, alert)
 	}
-	// Nothing else can halt it, and most steps that wait are merely on their way.
-	if pair.Begun(step) || !step.HeldBack() && step.After == 0 && len(pair.Reported().Waiting) == 0 {
+	if !mayHalt(pair) {
 		return alerts
 	}
 	if reason, halted := v.pending(pair, step); halted {
@@ -270,6 +212,12 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 		alerts = append(alerts, alert)
 	}
 	return alerts
+}
+
+// mayHalt is false for most pairs that wait, whose newest steps are merely on their way.
+func mayHalt(pair *ledger.Pair) bool {
+	step := pair.Newest()
+	return !pair.Begun(step) && (step.HeldBack() || step.After != 0 || len(pair.Reported().Waiting) > 0)
 }
 
 // causeOf picks among a cluster's alerts one that accounts for an app's. An alert with a
@@ -324,12 +272,13 @@ func pairName(app, cluster string) string { return app + " on " + cluster }
 func (v View) failedCanary(pair *ledger.Pair, step ledger.Step) string {
 	generation, _ := v.Ledger.Generation(pair.App, step.Generation)
 	progress := v.Ledger.Progress(pair.App, generation)
-	for _, cluster := range slices.Concat(progress.Failed, progress.Ailing) {
-		if !v.sees(pair.App, cluster) {
-			continue
-		}
-		if canary := v.Ledger.Pair(cluster, pair.App); canary != nil && (hasTrouble(canary, api.RolloutFailed) || v.lacksInstances(canary) || v.jobFails(canary)) {
-			return pairName(pair.App, cluster)
+	alerted := func(cluster string) bool {
+		canary := v.Ledger.Pair(cluster, pair.App)
+		return canary != nil && v.sees(pair.App, cluster) && (hasTrouble(canary, api.RolloutFailed) || v.lacksInstances(canary) || v.jobFails(canary))
+	}
+	for _, clusters := range [][]string{progress.Failed, progress.Ailing} {
+		if at := slices.IndexFunc(clusters, alerted); at >= 0 {
+			return pairName(pair.App, clusters[at])
 		}
 	}
 	return ""

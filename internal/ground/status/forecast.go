@@ -19,19 +19,22 @@ func (v View) forecast(pair *ledger.Pair) planner.Forecast {
 	if !forecast.Building || forecast.Deferred {
 		return forecast
 	}
-	if known, ok := v.shared.guesses[guessKeyOf(pair)]; !ok || !known.alone {
+	if known, ok := v.guessOf(pair); !ok || !known.alone {
 		// One booking serves all of the generation's clusters.
-		pairs := []*ledger.Pair{pair}
+		var others []*ledger.Pair
 		generation, _ := v.Ledger.Generation(pair.App, pair.Newest().Generation)
 		for _, cluster := range generation.Clusters {
 			other := v.Ledger.Pair(cluster, pair.App)
-			if other != nil && cluster != pair.Cluster && other.Newest().Generation == generation.Number && v.unbuilt(other) {
-				pairs = append(pairs, other)
+			if other != nil && cluster != pair.Cluster && other.Newest().Generation == generation.Number {
+				others = append(others, other)
 			}
 		}
-		v.shareGuesses(pairs, true)
+		v.prepare(others)
+		others = slices.DeleteFunc(others, func(other *ledger.Pair) bool { return !v.unbuilt(other) })
+		v.shareGuesses(append([]*ledger.Pair{pair}, others...), true)
 	}
-	return v.shared.guesses[guessKeyOf(pair)].Forecast
+	guessed, _ := v.guessOf(pair)
+	return guessed.Forecast
 }
 
 func (v View) unbuilt(pair *ledger.Pair) bool {

@@ -31,7 +31,6 @@ func TestReadersShareAGuessForAWhileAndOneGeneration(t *testing.T) {
 	d := lt.New()
 	plans := &builder{sky: sky{fixture: d}}
 	shared := status.View{Ledger: d.Ledger, Planner: plans, Network: plans.sky}
-	d.Changed = shared.Changed
 	want := func(quotes int) {
 		t.Helper()
 		for range 3 {

@@ -17,15 +17,27 @@ func (v View) unrestricted() View {
 	return v
 }
 
+func (v View) seesAll() bool {
+	return slices.ContainsFunc(v.caller.Grants, func(grant api.Grant) bool {
+		return len(grant.Clusters) == 0 && api.Caller{Grants: []api.Grant{grant}}.MayAll(api.Viewer, "")
+	})
+}
+
 // mayHideCanaries reports whether the shared words for a pair's wait could name a cluster that the caller may not see.
 func (v View) mayHideCanaries(pair *ledger.Pair) bool {
 	return slices.ContainsFunc(v.caller.Grants, func(grant api.Grant) bool { return len(grant.Clusters) > 0 }) &&
 		slices.ContainsFunc(pair.Steps, func(step ledger.Step) bool { return step.Queued })
 }
 
-// canaries names the clusters that the caller may see, and counts the rest.
+// canaries names the first few clusters that the caller may see, and counts the rest.
 func (v View) canaries(app string, clusters []string) string {
-	names := slices.DeleteFunc(slices.Clone(clusters), func(cluster string) bool { return !v.sees(app, cluster) })
+	const mostNamed = 5
+	var names []string
+	for i := 0; i < len(clusters) && len(names) < mostNamed; i++ {
+		if v.sees(app, clusters[i]) {
+			names = append(names, clusters[i])
+		}
+	}
 	if hidden := len(clusters) - len(names); hidden == 1 {
 		names = append(names, "1 other cluster")
 	} else if hidden > 1 {

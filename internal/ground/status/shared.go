@@ -2,6 +2,7 @@ package status
 
 import (
 	"maps"
+	"sync"
 	"time"
 
 	"lodestar/api"
@@ -14,19 +15,14 @@ import (
 // Each takes a booking of its whole region.
 const guessLife = time.Minute
 
-// shared is what all readers have in common, so that many cost little more than one.
-type shared struct {
-	now time.Time
-	// rows stand for one second, or until their pairs change.
-	rows    map[*ledger.Pair]*sharedRow
-	guesses map[guessKey]guess
-	kinds   map[ledger.Change]appKind
-}
-
-type sharedRow struct {
-	api.Status
-	eta      *time.Time
-	forecast bool
+// Shared is what all readers have in common, so that many cost little more than one. It is safe for concurrent use.
+type Shared struct {
+	guesses struct {
+		sync.Mutex
+		known map[guessKey]guess
+		swept time.Time
+	}
+	findings findings
 }
 
 type guessKey struct {
@@ -47,79 +43,92 @@ type guess struct {
 	alone bool
 }
 
-func (s *shared) at(now time.Time) *shared {
-	if s == nil {
-		return &shared{now: now, rows: map[*ledger.Pair]*sharedRow{}, guesses: map[guessKey]guess{}, kinds: map[ledger.Change]appKind{}}
-	}
-	if !now.Equal(s.now) {
-		s.now = now
-		clear(s.rows)
-		maps.DeleteFunc(s.guesses, func(_ guessKey, g guess) bool { return now.Sub(g.made).Abs() >= guessLife })
-	}
-	return s
-}
+func (g guess) stands(now time.Time) bool { return now.Sub(g.made).Abs() < guessLife }
 
-// Changed must be told of each change to the ledger. A row also speaks of its
-// app's other clusters, and of its cluster's other apps.
-func (v *View) Changed(change ledger.Change) {
-	if v.shared != nil {
-		maps.DeleteFunc(v.shared.rows, func(pair *ledger.Pair, _ *sharedRow) bool {
-			return change.Cluster == "" || pair.Cluster == change.Cluster || pair.App == change.App
-		})
+// guessOf is the same for a whole question.
+func (v View) guessOf(pair *ledger.Pair) (guess, bool) {
+	key, shared := guessKeyOf(pair), &v.Shared.guesses
+	if own, known := v.memo.guesses[key]; known {
+		return own, true
 	}
+	shared.Lock()
+	defer shared.Unlock()
+	found, known := shared.known[key]
+	if known = known && found.stands(v.now); known {
+		v.memo.guesses[key] = found
+	}
+	return found, known
 }
 
 func (v View) shareGuesses(pairs []*ledger.Pair, alone bool) {
-	if len(pairs) > 0 {
-		for key, forecast := range v.guess(pairs) {
-			v.shared.guesses[key] = guess{forecast, v.now, alone}
-		}
+	if len(pairs) == 0 {
+		return
+	}
+	forecasts, shared := v.guess(pairs), &v.Shared.guesses
+	shared.Lock()
+	defer shared.Unlock()
+	if shared.known == nil {
+		shared.known = map[guessKey]guess{}
+	}
+	if v.now.Sub(shared.swept).Abs() >= guessLife {
+		maps.DeleteFunc(shared.known, func(_ guessKey, g guess) bool { return !g.stands(v.now) })
+		shared.swept = v.now
+	}
+	for key, forecast := range forecasts {
+		shared.known[key], v.memo.guesses[key] = guess{forecast, v.now, alone}, guess{forecast, v.now, alone}
 	}
 }
 
 func (v View) rows(pairs []*ledger.Pair, forecast bool) []api.Status {
-	all := v.unrestricted()
-	for _, pair := range pairs {
-		if v.shared.rows[pair] == nil {
-			v.shared.rows[pair] = &sharedRow{Status: all.judged(pair, all.row(pair))}
-		}
-	}
-	if forecast {
-		v.forecastRows(pairs)
-	}
 	rows := make([]api.Status, len(pairs))
 	for i, pair := range pairs {
-		if rows[i] = v.shared.rows[pair].Status; v.mayHideCanaries(pair) {
-			rows[i] = v.judged(pair, v.row(pair))
-		}
-		if forecast {
-			rows[i].ETA = v.shared.rows[pair].eta
-		}
+		rows[i] = v.judged(pair, v.row(pair))
 		rows[i].Verdict.Actions = v.actions(rows[i])
+	}
+	if forecast {
+		v.forecastRows(pairs, rows)
 	}
 	return rows
 }
 
 // forecastRows books all the patches that are not made yet together.
-func (v View) forecastRows(pairs []*ledger.Pair) {
-	var building, unguessed []*ledger.Pair
-	for _, pair := range pairs {
-		row := v.shared.rows[pair]
-		if row.forecast || row.Halted || !pair.Open(pair.Newest()) {
-			continue
+func (v View) forecastRows(pairs []*ledger.Pair, rows []api.Status) {
+	var open, building []int
+	var subjects, unguessed []*ledger.Pair
+	for i, pair := range pairs {
+		if !rows[i].Halted && pair.Open(pair.Newest()) {
+			open, subjects = append(open, i), append(subjects, pair)
 		}
-		row.forecast = true
+	}
+	v.prepare(subjects)
+	for _, i := range open {
+		pair := pairs[i]
 		if planned := v.planned(pair); !planned.Building || planned.Deferred {
-			row.eta = v.eta(pair, pair.Newest(), planned)
+			rows[i].ETA = v.eta(pair, pair.Newest(), planned)
 			continue
 		}
-		building = append(building, pair)
-		if _, known := v.shared.guesses[guessKeyOf(pair)]; !known {
+		building = append(building, i)
+		if _, known := v.guessOf(pair); !known {
 			unguessed = append(unguessed, pair)
 		}
 	}
 	v.shareGuesses(unguessed, false)
-	for _, pair := range building {
-		v.shared.rows[pair].eta = v.eta(pair, pair.Newest(), v.shared.guesses[guessKeyOf(pair)].Forecast)
+	for _, i := range building {
+		guessed, _ := v.guessOf(pairs[i])
+		rows[i].ETA = v.eta(pairs[i], pairs[i].Newest(), guessed.Forecast)
 	}
+}
+
+// prepare has the planner's forecasts of some pairs fetched together.
+func (v View) prepare(pairs []*ledger.Pair) {
+	if v.Prepare == nil {
+		return
+	}
+	var subjects []Subject
+	for _, pair := range pairs {
+		if v.needsBytes(pair) {
+			subjects = append(subjects, Subject{v.Ledger.Fleet().Node(pair.Cluster), pair.App})
+		}
+	}
+	v.Prepare(subjects)
 }

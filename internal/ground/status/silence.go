@@ -123,7 +123,8 @@ func (v View) cutOffBy(site string) []string {
 }
 
 func (v View) isRelay(node contact.Node) bool {
-	return slices.ContainsFunc(v.Ledger.Fleet().Spec.Relays, func(relay spec.Relay) bool { return relay.Node == node })
+	name := v.name(node)
+	return name != spec.GroundName && v.Ledger.Fleet().IsBare(name)
 }
 
 // silentOnTheWay names the silent relays that a step's intent or bytes have yet to pass.

@@ -42,8 +42,11 @@ func (v View) Update(query api.Query, touched Touched) (api.Update, error) {
 	}
 	for change := range touched {
 		_, picked := slices.BinarySearch(clusters, change.Cluster)
-		if picked && change.App != "" && (query.App == "" || query.App == change.App) {
-			pairs = append(pairs, v.Ledger.Touched(change)...)
+		if (picked || change.IsOfApp()) && change.App != "" && (query.App == "" || query.App == change.App) {
+			pairs = append(pairs, slices.DeleteFunc(v.Ledger.Touched(change), func(pair *ledger.Pair) bool {
+				_, picked := slices.BinarySearch(clusters, pair.Cluster)
+				return !picked
+			})...)
 		}
 	}
 	slices.SortFunc(pairs, func(a, b *ledger.Pair) int {

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"lodestar/api"
-	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -17,8 +16,8 @@ func (v View) judged(pair *ledger.Pair, row api.Status) api.Status {
 	// A removal, or a return to the last good release, has no spec of its own.
 	for _, step := range slices.Backward(pair.Steps) {
 		if step.Origin != 0 {
-			kind := v.kindOf(pair, step)
-			row.Team, row.Job, row.Scheduled = step.Team, kind.job, kind.scheduled
+			app := v.specOf(pair, step, ledger.Generation{})
+			row.Team, row.Job, row.Scheduled = step.Team, app.Job, app.Schedule != ""
 			break
 		}
 	}
@@ -41,21 +40,6 @@ func (v View) judged(pair *ledger.Pair, row api.Status) api.Status {
 	ails := slices.Contains([]string{api.StateFailed, api.StateDown, api.StateStuck, api.StateDegraded}, verdict.Observed)
 	verdict.Attention = ails || row.Halted || hasTrouble(pair, api.AppMissing)
 	return row
-}
-
-// kindOf is remembered, since a spec is read from the disk and never changes.
-func (v View) kindOf(pair *ledger.Pair, step ledger.Step) appKind {
-	key := ledger.Change{Cluster: pair.Cluster, App: pair.App}
-	if known, ok := v.shared.kinds[key]; !ok || known.intent != step.Hash {
-		app := v.specOf(pair, step, ledger.Generation{})
-		v.shared.kinds[key] = appKind{step.Hash, app.Job, app.Schedule != ""}
-	}
-	return v.shared.kinds[key]
-}
-
-type appKind struct {
-	intent         digest.Short
-	job, scheduled bool
 }
 
 // waits is true until a report shows that the desired generation has begun.

@@ -42,10 +42,18 @@ type Group interface {
 	TroubleOf(index int) replica.Trouble
 }
 
-// View reads on the node's loop. Its answers share nothing that changes later.
+// Subject is an app on a cluster.
+type Subject struct {
+	Cluster contact.Node
+	App     string
+}
+
+// View is for one goroutine. Its answers share nothing that changes later.
 type View struct {
 	Ledger  *ledger.Ledger
 	Planner Planner
+	// Prepare, if set, is told of the forecasts that the Planner is about to be asked for.
+	Prepare func([]Subject)
 	Network Network
 	// Notice, if set, is what an admin has yet to do after a restore, or empty.
 	// Mute says whether the ground sends nothing until then.
@@ -61,12 +69,12 @@ type View struct {
 	// OpenWebhook unseals one. PeerAlerts, if set, are those that the replica has of the three.
 	OpenWebhook func(ledger.Webhook) (api.NewWebhook, error)
 	PeerAlerts  func(now time.Time) []api.Alert
+	// Shared is made by the first call of For, if it is not set.
+	Shared *Shared
 
 	caller api.Caller
 	now    time.Time
 	memo   *memo
-	alerts *alertList
-	shared *shared
 }
 
 // memo remembers the route searches of one answer.
@@ -77,7 +85,7 @@ type memo struct {
 	// routes are the ground's, and detours those that go round the silent relays.
 	routes  *contact.Routes
 	detours contact.Routes
-	notice  time.Duration
+	guesses map[guessKey]guess
 	// needed holds the ETAs of the steps that others need.
 	needed map[guessKey]*time.Time
 }
@@ -85,12 +93,12 @@ type memo struct {
 // For is the view that one caller has at this moment. It leaves out the apps
 // and clusters that the caller may not see.
 func (v *View) For(caller api.Caller) View {
-	if now := v.Network.Now().UTC().Truncate(time.Second); !now.Equal(v.now) {
-		v.now, v.alerts = now, &alertList{}
+	if v.Shared == nil {
+		v.Shared = &Shared{}
 	}
-	v.shared = v.shared.at(v.now)
 	view := *v
-	view.caller, view.memo = caller, &memo{overdue: map[reportOf]bool{}, failures: map[releaseOf]*ledger.Failure{}, needed: map[guessKey]*time.Time{}}
+	view.now = v.Network.Now().UTC().Truncate(time.Second)
+	view.caller, view.memo = caller, &memo{overdue: map[reportOf]bool{}, failures: map[releaseOf]*ledger.Failure{}, needed: map[guessKey]*time.Time{}, guesses: map[guessKey]guess{}}
 	return view
 }
 

@@ -23,22 +23,21 @@ func (v View) Claims() ([]api.Claim, error) {
 }
 
 // lackAlerts names the clusters that an applied file targets, and that are not to run its app.
-func (v View) lackAlerts() (alerts []api.Alert) {
+func (v View) lackAlerts(app string) (alerts []api.Alert) {
 	fleet, named := v.Ledger.Fleet(), map[string]bool{}
-	for claim := range v.Ledger.Claims() {
+	for _, claim := range v.Ledger.ClaimsTo(app) {
 		// One that was removed everywhere has ended, and is not lacking.
 		if claim.Targets.IsZero() || len(v.Ledger.WantedOn(claim.App, claim.Clusters, v.now.Unix())) == 0 {
 			continue
 		}
 		for _, cluster := range fleet.Spec.Clusters {
-			subject := pairName(claim.App, cluster.Name)
-			if named[subject] || !claim.Targets.Picks(cluster.Name, cluster.Labels) {
+			if named[cluster.Name] || !claim.Targets.Picks(cluster.Name, cluster.Labels) {
 				continue
 			}
-			named[subject] = true
+			named[cluster.Name] = true
 			if len(v.Ledger.WantedOn(claim.App, []string{cluster.Name}, v.now.Unix())) == 0 {
 				alerts = append(alerts, api.Alert{
-					Kind: api.AppLacking, Subject: subject, App: claim.App, Cluster: cluster.Name, Since: v.now,
+					Kind: api.AppLacking, Subject: pairName(app, cluster.Name), App: claim.App, Cluster: cluster.Name, Since: v.now,
 					Message: fmt.Sprintf("%s targets this cluster, which lacks the app; apply the file again", claim.File),
 				})
 			}

@@ -187,6 +187,14 @@ func (k kv) ScanFrom(prefix, start string, visit func(key string, value []byte) 
 	k.scanned = outer
 }
 
+func (k kv) Freeze() disk.Frozen {
+	return frozen{kv{k.process, &volume{name: k.name, items: k.items.clone()}}}
+}
+
+type frozen struct{ disk.Reader }
+
+func (frozen) Release() {}
+
 func (k kv) Write(b *disk.Batch) {
 	if !k.process.dead && len(b.Changes) > 0 {
 		k.apply(b.Changes)

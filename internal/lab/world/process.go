@@ -85,6 +85,9 @@ func (p *Process) Go(work, done func()) {
 	})
 }
 
+// Visit implements loop.Loop. Work runs between callbacks here, so f can run at once.
+func (p *Process) Visit(f func()) { f() }
+
 // Rand implements loop.Loop.
 func (p *Process) Rand() *rand.Rand { return p.rand }
 

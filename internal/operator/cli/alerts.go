@@ -14,9 +14,14 @@ func init() { register(newAlerts) }
 
 func newAlerts(term *terminal) *cobra.Command {
 	command := &cobra.Command{Use: "alerts", Short: "List what needs a person, causes before symptoms", GroupID: groupFleet, Args: cobra.NoArgs}
+	each := command.Flags().Bool("each", false, "list every cluster's own alert, even if many share it")
 	command.AddCommand(newWebhook(term))
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
-		alerts, err := client.Alerts(cmd.Context())
+		list := client.Alerts
+		if *each {
+			list = client.EachAlert
+		}
+		alerts, err := list(cmd.Context())
 		if err != nil {
 			return err
 		}

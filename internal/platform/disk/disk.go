@@ -37,6 +37,18 @@ type KV interface {
 	Sync(done func())
 }
 
+// Freezer is a KV that can be read off the loop.
+type Freezer interface {
+	// Freeze gives what a read would see now. Later writes do not change it.
+	Freeze() Frozen
+}
+
+// Frozen is one moment of a KV. Any number of goroutines may read it, until one releases it.
+type Frozen interface {
+	Reader
+	Release()
+}
+
 // Batch is a list of changes. It owns the values given to it.
 type Batch struct {
 	Changes []Change

@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// Loop runs a node's callbacks. Only Post may be called from off the loop.
+// Loop runs a node's callbacks. Only Post and Visit may be called from off the loop.
 type Loop interface {
 	// Now is fleet time by this node's clock. It may be wrong, and may step.
 	Now() time.Time
@@ -28,6 +28,8 @@ type Loop interface {
 	// Go runs work off the loop and then done on it. work may block, and must
 	// not touch the loop's state.
 	Go(work, done func())
+	// Visit is for such work. It runs f on the loop, and waits for that.
+	Visit(f func())
 	// Rand is the node's randomness. It differs on every start.
 	Rand() *rand.Rand
 	// Log is the node's logger.

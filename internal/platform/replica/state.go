@@ -45,6 +45,19 @@ func (u under) ScanFrom(prefix, start string, visit func(key string, value []byt
 	u.kv.ScanFrom(u.prefix+prefix, u.prefix+start, func(key string, value []byte) bool { return visit(key[len(u.prefix):], value) })
 }
 
+// Freeze gives a machine's key space as it is between two commands. The KV must be a disk.Freezer.
+func (g *Group) Freeze(tag Tag) disk.Frozen {
+	whole := g.kv.(disk.Freezer).Freeze()
+	return frozenSpace{under{whole, g.space(tag).prefix}, whole.Release}
+}
+
+type frozenSpace struct {
+	under
+	release func()
+}
+
+func (f frozenSpace) Release() { f.release() }
+
 // sweepKeys is how many keys one step of a sweep deletes.
 const sweepKeys = 4096
 

@@ -118,7 +118,7 @@ func (d *Fixture) Submit(submission api.Submission) ledger.Result {
 func (d *Fixture) SubmitAs(caller api.Caller, submission api.Submission, size, added int64) ledger.Result {
 	submit := ledger.Submit{Submission: submission, Measure: ledger.Measure{Size: size}}
 	if app := d.App(submission.App); app != nil {
-		submit.Measure.Bases = app.Releases()
+		submit.Measure.Bases = d.Releases(app)
 		submit.Measure.Added = slices.Repeat([]int64{added}, len(submit.Measure.Bases))
 	}
 	return d.Do(ledger.Command{Caller: &caller, Request: ledger.NewRequest(caller, submission.RequestID, submission), Submit: &submit})

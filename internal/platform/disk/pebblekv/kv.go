@@ -5,14 +5,12 @@
 package pebblekv
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/google/btree"
 
 	"lodestar/internal/platform/disk"
@@ -30,6 +28,8 @@ type KV struct {
 	// overlay holds each change until Pebble has it.
 	overlay *btree.BTreeG[change]
 	batches uint64
+	// users counts the KV itself, until it is closed, and each that is frozen.
+	users atomic.Int64
 
 	wake    chan struct{}
 	stop    chan struct{}
@@ -69,6 +69,7 @@ func Open(l loop.Loop, dir string, options Options) (*KV, error) {
 		database: d, loop: l, overlay: btree.NewG(16, byKey),
 		wake: make(chan struct{}, 1), stop: make(chan struct{}),
 	}
+	kv.users.Add(1)
 	kv.workers.Go(kv.writer)
 	kv.workers.Go(func() { d.scrubEvery(time.Duration(float64(scrubInterval)/l.Speed()), kv.stop) })
 	return kv, nil
@@ -82,7 +83,7 @@ func (kv *KV) Close() error {
 	closed := make(chan error, 1)
 	go func() {
 		kv.workers.Wait()
-		closed <- kv.close()
+		closed <- kv.leave()
 	}()
 	for {
 		select {
@@ -97,72 +98,14 @@ func (kv *KV) Close() error {
 }
 
 // Get returns a key's value.
-func (kv *KV) Get(key string) ([]byte, bool) {
-	if c, ok := kv.overlay.Get(keyed(key)); ok {
-		return c.Value, !c.Delete
-	}
-	value, closer, err := kv.db.Get([]byte(userPrefix + key))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, false
-	}
-	kv.must(err)
-	value = bytes.Clone(value)
-	kv.must(closer.Close())
-	return value, true
-}
+func (kv *KV) Get(key string) ([]byte, bool) { return reader{kv.db, kv.overlay, kv.must}.Get(key) }
 
 // Scan visits the keys with a prefix in order, until visit returns false.
 func (kv *KV) Scan(prefix string, visit func(string, []byte) bool) { kv.ScanFrom(prefix, "", visit) }
 
 // ScanFrom is Scan without the keys before start. It sees no write made by visit.
 func (kv *KV) ScanFrom(prefix, start string, visit func(string, []byte) bool) {
-	start = max(start, prefix)
-	if !strings.HasPrefix(start, prefix) {
-		return
-	}
-	stored, err := kv.db.NewIter(&pebble.IterOptions{
-		LowerBound: []byte(userPrefix + start), UpperBound: successor(userPrefix + prefix),
-	})
-	kv.must(err)
-	defer func() { kv.must(stored.Close()) }()
-	stored.First()
-
-	more := true
-	// visitStored visits the stored keys before limit, and passes over limit.
-	visitStored := func(limit *string) {
-		for ; more && stored.Valid(); stored.Next() {
-			key := string(stored.Key()[len(userPrefix):])
-			if limit != nil && key > *limit {
-				return
-			}
-			if limit == nil || key < *limit {
-				value, err := stored.ValueAndErr()
-				kv.must(err)
-				more = visit(key, value)
-			}
-		}
-		kv.must(stored.Error())
-	}
-	kv.overlay.Clone().AscendGreaterOrEqual(keyed(start), func(c change) bool {
-		if !strings.HasPrefix(c.Key, prefix) {
-			return false
-		}
-		visitStored(&c.Key)
-		more = more && (c.Delete || visit(c.Key, c.Value))
-		return more
-	})
-	visitStored(nil)
-}
-
-// successor is the first key after all those with a prefix, which must have a
-// byte other than 0xff.
-func successor(prefix string) []byte {
-	key := []byte(prefix)
-	for key[len(key)-1] == 0xff {
-		key = key[:len(key)-1]
-	}
-	key[len(key)-1]++
-	return key
+	reader{kv.db, kv.overlay.Clone(), kv.must}.ScanFrom(prefix, start, visit)
 }
 
 // Write applies a batch atomically.

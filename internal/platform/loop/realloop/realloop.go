@@ -121,6 +121,16 @@ func (l *Loop) Go(work, done func()) {
 	}()
 }
 
+// Visit runs f on the loop, and waits. It never returns once the loop has stopped.
+func (l *Loop) Visit(f func()) {
+	done := make(chan struct{})
+	l.Post(func() {
+		f()
+		close(done)
+	})
+	<-done
+}
+
 // never is longer than any process runs, and short enough not to overflow.
 const never = 100 * 365 * 24 * time.Hour
 

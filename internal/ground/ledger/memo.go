@@ -1,0 +1,133 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"lodestar/internal/content/digest"
+)
+
+// A memo that passes one of these bounds is emptied.
+const mostMemoGenerations, mostMemoBytes, mostTallies = 8192, 32 << 20, 128
+
+// memo remembers what costs as much to work out as an app has clusters. No answer depends on
+// what it holds. The readers of a snapshot share one, hence the lock.
+type memo struct {
+	sync.Mutex
+	// generations are decoded, by key. Their records came to generationBytes.
+	generations     map[string]*Generation
+	generationBytes int
+	extents         map[string]extent
+	// tallies are by the key of their generation.
+	tallies map[string]*tally
+}
+
+func newMemo() *memo {
+	return &memo{generations: map[string]*Generation{}, extents: map[string]extent{}, tallies: map[string]*tally{}}
+}
+
+// inherited is for the next snapshot. It leaves out the tallies, which change in place.
+func (m *memo) inherited() *memo {
+	m.Lock()
+	defer m.Unlock()
+	return &memo{generations: maps.Clone(m.generations), generationBytes: m.generationBytes, extents: maps.Clone(m.extents), tallies: map[string]*tally{}}
+}
+
+// forget must be told of each record that changes, before anything is next asked of the ledger.
+func (m *memo) forget(key string) {
+	kind, name, _ := strings.Cut(key, "/")
+	first, rest, _ := strings.Cut(name, "/")
+	switch kind + "/" {
+	case generationPrefix:
+		delete(m.generations, key)
+		delete(m.tallies, key)
+	case appPrefix:
+		delete(m.extents, name)
+	case pairPrefix:
+		delete(m.extents, rest)
+		m.recount(first, rest)
+	case stepPrefix:
+		cluster, _, _ := strings.Cut(rest, "/")
+		m.recount(cluster, first)
+	case sitePrefix:
+		m.recount(name, "")
+	}
+}
+
+// recount marks a cluster in the tallies of one app, or of all.
+func (m *memo) recount(cluster, app string) {
+	for _, t := range m.tallies {
+		if at, targeted := t.places[cluster]; targeted && (app == "" || app == t.app) {
+			t.stale[at] = true
+		}
+	}
+}
+
+// Generation reads one of an app's generations.
+func (l *Ledger) Generation(app string, number uint64) (Generation, bool) {
+	key, m := generationKey(app, number), l.memo
+	m.Lock()
+	defer m.Unlock()
+	if known := m.generations[key]; known != nil {
+		return *known, true
+	}
+	data, ok := l.state.Get(key)
+	if !ok {
+		return Generation{}, false
+	}
+	if m.generationBytes += len(data); len(m.generations) == mostMemoGenerations || m.generationBytes > mostMemoBytes {
+		m.generations, m.generationBytes = map[string]*Generation{}, len(data)
+	}
+	m.generations[key] = new(read[Generation](data))
+	return *m.generations[key], true
+}
+
+// extent is what an app takes of the ground's disk.
+type extent struct {
+	releases []digest.Sum
+	// largest is the size of the largest release that a cluster is to run.
+	largest int64
+}
+
+func (l *Ledger) extentOf(app *App) extent {
+	l.memo.Lock()
+	defer l.memo.Unlock()
+	e, known := l.memo.extents[app.Name]
+	if known {
+		return e
+	}
+	kept := map[digest.Sum]bool{}
+	for _, release := range app.Offered {
+		kept[release] = true
+	}
+	for pair := range l.pairsOf(app) {
+		e.largest = max(e.largest, pair.Steps[len(pair.Steps)-1].Size)
+		for _, holding := range pair.Holdings {
+			if !holding.Gone {
+				kept[holding.Release] = true
+			}
+		}
+	}
+	e.releases = slices.SortedFunc(maps.Keys(kept), digest.Sum.Compare)
+	l.memo.extents[app.Name] = e
+	return e
+}
+
+// Releases lists those that the ground must keep for an app, in order.
+func (l *Ledger) Releases(app *App) []digest.Sum { return l.extentOf(app).releases }
+
+// Keeps reports whether a release is among an app's Releases.
+func (l *Ledger) Keeps(app *App, release digest.Sum) bool {
+	_, found := slices.BinarySearchFunc(l.Releases(app), release, digest.Sum.Compare)
+	return found
+}
+
+// Largest is the size of the largest release that any cluster is to run.
+func (l *Ledger) Largest() (size int64) {
+	for _, app := range l.apps {
+		size = max(size, l.extentOf(app).largest)
+	}
+	return size
+}
