@@ -93,6 +93,8 @@ func (l *Ledger) cancelTarget(pair *Pair, now int64, waive bool) (Step, bool, *a
 	mayRun := func(step Step) bool { return (step.ran() || !step.Settled()) && !pair.reverts(step) }
 	target, ok := l.targetSparing(pair, now, waive, never, skipped)
 	switch spared, found := l.targetSparing(pair, now, waive, mayRun, skipped); {
+	case ok && l.rules().overshoots(pair, target):
+		return Step{}, false, nil
 	case !found, spared.Origin == target.Origin:
 		return target, ok, nil
 	case spared.ran():
@@ -118,6 +120,24 @@ func (current) skipped(pair *Pair, step Step) bool {
 		return pair.Reported().Release != 0
 	}
 	return !step.Lost || !step.LastGood && pair.Reported().Release != step.Release.Short()
+}
+
+// overshoots reports whether a cancellation's target is older than that of an unreported rollback, which
+// an unreported --to last-good follows. The cluster has then kept the rollback's release or the one that
+// it undid, and only it knows which. To count both as undone would start a release that nobody asked for.
+func (current) overshoots(pair *Pair, target Step) bool {
+	followed := false
+	for _, step := range slices.Backward(pair.Steps) {
+		switch {
+		case step.Settled() || step.Generation <= target.Generation:
+			return false
+		case step.LastGood:
+			followed = true
+		case followed && step.Action != api.Deploy && step.Origin > target.Origin:
+			return true
+		}
+	}
+	return false
 }
 
 // targetSparing is rollbackTarget with some steps that no failure bars, and some that do not count at all.

@@ -248,7 +248,10 @@ func (m *undoModel) judgeCancel(cancel naiveIntent, refusal *api.Error) error {
 		reverted := m.outcomes[in.generation] == message.Failed && !m.broken[in.version]
 		return reverted && m.known[in.generation] != message.Failed || in.lastGood && m.known[in.generation] == 0
 	})
-	if runs := m.apply(m.cluster, cancel).runs; (!late || informed) && !choiceUnheard && !slices.Contains(endings, runs) {
+	if choiceUnheard { // it must then be right for the cluster as that was last reported
+		endings = append(endings, m.endings(m.reported, m.intents[m.reported.generation:deploy.generation-1])...)
+	}
+	if runs := m.apply(m.cluster, cancel).runs; (!late || informed) && !slices.Contains(endings, runs) {
 		return fmt.Errorf("the cancellation leaves version %d, where the cluster would have run one of %v", runs, endings)
 	}
 	return nil

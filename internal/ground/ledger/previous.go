@@ -28,6 +28,8 @@ type rules interface {
 	purged(u *update, pair *Pair, purge Step)
 	// skipped reports whether a cancellation passes over a step.
 	skipped(pair *Pair, step Step) bool
+	// overshoots reports whether a cancellation must leave the choice to the cluster, and not go back to a target.
+	overshoots(pair *Pair, target Step) bool
 	// repeats lists the earlier rollbacks that returned to a deploy.
 	repeats(l *Ledger, pair *Pair, origin uint64) []uint64
 	// noteRegression comes before a report takes the place of a site's last.
@@ -131,6 +133,8 @@ func (previous) reviewCanary(*update, *Pair, *Step, bool) bool { return false }
 
 func (previous) skipped(*Pair, Step) bool { return false }
 
+func (previous) overshoots(*Pair, Step) bool { return false }
+
 // CheckCancellation refuses one that these rules would make start what a cluster has skipped.
 func (l *Ledger) CheckCancellation(submission api.Submission, clusters []string, now int64) *api.Error {
 	if submission.Action != api.Cancel || l.Format() >= fourthFormat {
@@ -141,6 +145,9 @@ func (l *Ledger) CheckCancellation(submission api.Submission, clusters []string,
 		if target, ok, _ := l.cancelTarget(pair, now, submission.Abandon); ok && (current{}).skipped(pair, target) {
 			return api.Errorf(api.Conflict, "until the ground's level is raised, this would start generation %d of %s, which %s has skipped; roll back with --to",
 				target.Generation, pair.App, cluster)
+		} else if ok && (current{}).overshoots(pair, target) {
+			return api.Errorf(api.Conflict, "until the ground's level is raised, this would take %s on %s back to generation %d, further than its rollbacks; roll back with --to",
+				pair.App, cluster, target.Generation)
 		}
 	}
 	return nil

@@ -166,6 +166,8 @@ func TestWhatARollbackOrACancellationReturnsTo(t *testing.T) {
 		{"deploy 1, runs, deploy 2, rollback last-good, runs, deploy 3, runs", "rollback", "generation 1"},
 		{"deploy 1, runs, deploy 2, runs, rollback last-good, runs, deploy 3", "rollback", "generation 2"},
 		{"deploy 1, deploy 2, rollback last-good, deploy 3", "cancel", "last good"},
+		{"deploy 1, runs, deploy 2, deploy 3, runs, rollback, rollback last-good, deploy 4", "cancel", "last good"},
+		{"deploy 1, runs, deploy 2, runs, rollback, rollback last-good, deploy 3", "cancel", "generation 1"},
 		{"deploy 1, runs, deploy 2, runs, deploy 3, runs, rollback to 1, runs", "rollback", "generation 1"},
 		{"deploy 1, runs, deploy 2, runs, rollback, runs, rollback to 2, runs", "rollback", "generation 1"},
 		{"deploy 1, runs, deploy 2, runs, rollback, fails, deploy 3", "rollback", "generation 2"},
@@ -194,6 +196,12 @@ func TestBelowTheTopLevelACancellationThatWouldStartASkippedReleaseIsRefused(t *
 	equal(t, "a plain one", d.CheckCancellation(order(d, "cancel"), []string{"a"}, d.Now.Unix()), nil)
 	play(t, d, "deploy 3, is held, deploy 4")
 	refused(t, ledger.Result{Refusal: d.CheckCancellation(order(d, "cancel"), []string{"a"}, d.Now.Unix())}, api.Conflict, "has skipped")
+}
+
+func TestBelowTheTopLevelACancellationThatWouldPassARollbacksTargetIsRefused(t *testing.T) {
+	d := lt.NewAt(level.Previous)
+	play(t, d, "deploy 1, runs, deploy 2, deploy 3, runs, rollback, rollback last-good, deploy 4")
+	refused(t, ledger.Result{Refusal: d.CheckCancellation(order(d, "cancel"), []string{"a"}, d.Now.Unix())}, api.Conflict, "further than its rollbacks")
 }
 
 func TestACancellationSparesWhatARestoredLedgerHasForgotten(t *testing.T) {
