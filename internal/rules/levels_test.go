@@ -3,6 +3,7 @@ package rules
 import (
 	"go/ast"
 	"path"
+	"regexp"
 	"slices"
 	"testing"
 )
@@ -19,5 +20,17 @@ func TestEachPackageTestsTheNewestLevelInOneFile(t *testing.T) {
 			}
 			return true
 		})
+	})
+}
+
+// A predicate such as Raised() would carry a level's test out of those files, and back among the rules.
+func TestNoRuleAsksWhetherItsSiteIsRaised(t *testing.T) {
+	predicate := regexp.MustCompile(`^(?i)(is|was|un|not)?raised$`)
+	eachFile(t, func(name string, file *ast.File) {
+		for _, declaration := range file.Decls {
+			if f, ok := declaration.(*ast.FuncDecl); ok && predicate.MatchString(f.Name.Name) {
+				t.Errorf("%s declares %s; write the rule for the newest level, and convert down in previous.go", name, f.Name.Name)
+			}
+		}
 	})
 }
