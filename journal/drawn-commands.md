@@ -75,7 +75,7 @@ The model agreed with the ledger on the target of every rollback. Its rule for a
 - **Bug 9 was drawn all along, and the checker passed it.** A cluster that had forgotten an app, and had only a staged removal waiting, broke no rule. It was found by writing the bug's story by hand and seeing it pass. Most rules have a planted violation in `usage_test.go`, but only a known bug shows a rule that is missing.
 - **Histories of up to 14 acts** never found bug 6 in 42,000. It takes about eight. A third now have up to 32.
 - **No bound on callbacks.** A controller that spun hung a sweep for ten minutes. Spinning is now a finding in both nets.
-- **Partial plans on links that never close.** A plan that missed a link's only contact could never be replaced. Those runs draw no changes of plan.
+- **Partial plans on links that never close.** A plan that missed a link's only contact could never be replaced. For a while, those runs drew no changes of plan.
 
 ## What the rules excuse
 
@@ -83,17 +83,42 @@ The model agreed with the ledger on the target of every rollback. Its rule for a
 - Nothing is judged of the way that a site takes after it is put back from images, only where it ends.
 - An empty start needs no word if every disk was lost before the ground heard that the generation ran.
 - Once the ground has asked for a machine's retirement, that machine's data counts as given up for the rest of the run, since nobody witnesses when the request arrives.
-- The model does not judge a cancellation across a `rollback --to last-good` or a crew's revert that has not been reported. The ledger can then go further back than the cluster had.
+- Across a `rollback --to last-good` or a crew's revert that has not been reported, the model lets a cancellation go by the last report. The ledger can then go further back than the cluster had.
 - Containers and Kubernetes are labels and a withdrawal that succeeds. `files`, `volumes`, `resources` and the like travel, and nothing acts on them.
 
 ## A second reading of the excuses
-A reader who had written none of the rules found eight excuses too wide. They are not yet narrowed. With 1 narrowed, part of 2 dropped, and 3, 6 and 8 undone, the 1,393 seeds that it played all passed, so each should first get a saved case that needs it.
 
-1. `unsynced`: any fault in a replica's first minute, even a pause, excuses a later loss.
-2. `nobodyKnows`: `next.Found` passes stale data even if the ground had heard, and any restore excuses.
-3. `displaced` admits earlier versions until the new generation settles.
-4. Restarts: an enlist from the ground exempts its machine for ever, any adopt ends the check of holds, and one machine's fault excuses all.
-5. Addresses: any past removal, job or need of the other app excuses for ever.
-6. `portsTaken` counts every machine that the other app ever used.
-7. The model's `choiceUnheard` accepts any ending, even a removal.
-8. Always-open links draw no change of plan at all. A plan that omits such a link's only contact is never replaced, which may be a bug.
+A reader who had written none of the rules found eight excuses too wide. Each is now narrowed. `TestAnExcuseCoversOnlyWhatThePromisesAllow` has, for 1 to 6, a log that the excuse must cover and one just beyond it. The old rules pass every one of the latter.
+
+| | It excused | It now excuses | That uncovered |
+|---|---|---|---|
+| 1 | A loss after any fault in a replica's first minute | A directory that the simulator saw never reach the disk, on a machine that went down | Nothing |
+| 2 | Any start on stale data after a loss of disks, and anything after a restore | Data of which the ground had not heard, or heard only between its backup and its restore. And the crew's retirement of which it had not heard | **Starts on stale data**, below |
+| 3 | An earlier version, until the new generation settles | Until 15 s after that is first shown, or on a machine that stood still | Nothing |
+| 4 | Restarts, for ever after an enlist or an adopt, and on all machines after a fault of one | Around the time that the cluster's answer gives, and on the machine that had the fault | One sound run, below |
+| 5 | No address, for ever after the other app's removal, job or need | While such a generation may be in force | Nothing |
+| 6 | A lack of replicas, for every machine that the other app ever used | For those where it has the port now | Nothing |
+| 7 | In the model, any ending of a cancellation across an unreported choice | An ending that is right for the cluster as it was last reported | **A wrong cancellation**, below |
+| 8 | No change of plan was drawn on links that never close | They are drawn | Nothing. In 111 runs the last plan but one omitted a link's only contact, and all were replaced. Why such runs once failed was not traced |
+
+### Stale data
+
+Excuse 2 did hide it, in about one odd seed of 400. A replica moves while its machine is off, so nobody tags the data that it left as stale. The cluster then loses the new home's disk and its memory. The old machine returns as the only claimant, and the replica runs on old data with no alert.
+
+- **The crew retired the machine, and the ground had not heard** (900002417). No node that is left can know. That is now a limit in `promises.md`.
+- **The ground had asked for the retirement, and had no answer** (900001845). Its declaration voids the request, and so puts the machine back in service.
+- **The ground had heard of everything** (423). The machine had been enlisted again while it was still off, and reports say nothing of homes.
+
+The last two are a known bug. Repeating unanswered retirements in the declaration would mend only the first, and would retire a machine by a request that the cluster may have refused. The root is that the ground never learns which machines have data that was left and not yet tagged. Reports should name those, and the declaration bring them back as doubts, with each machine whose retirement is unanswered. That takes two messages, the ledger and `homes`, so it was not done here.
+
+Seed 423 is among CI's. Failing every sweep for a listed bug would hide new ones, so `usage.KnownBugs` returns exactly this finding, and `Check` leaves it out. If the old machine was in reach at any time between the move and the loss, it is an ordinary finding.
+
+### The cancellation
+
+`deploy 1, runs, deploy 2, deploy 3, runs, rollback, rollback --to last-good, deploy 4, cancel` started version 1, where the cluster would have run 2 or 3. It came in 2 of 40,000 histories. The ledger counted the rollback as undone by the last-good, and version 3 as still undone by the rollback. [Two earlier tries](going-back.md) had picked one of the two versions, and each broke other histories. Now the cluster chooses, since only it knows. 60,000 histories agree.
+
+### What else the sweeps showed
+
+- **Too narrow, once** (930002117). A paused machine returned, so another's instance was stopped as one too many. The first machine's instance died in that instant, and the stopped one began again. `wasSpare` allows that, if more were serving than the spec asks.
+- **A bug that no excuse hid** (900001711). After a loss, an app stays down behind two removals in waves, and status names no remedy. It is shrunk to four commands and the loss, and listed. Its cause was not traced.
+- **Seed 731401363** was the checker's fault. The simulated crew retires dead machines after an override, even a refused one, and the log had no word of that. Those retirements are now logged like any command. That let a ninth excuse go: one override, at any time, had switched off `checkCrewsWord` for the whole run.

@@ -64,9 +64,14 @@ Most come from reading the code.
 - No test covers the guard in `replacedWhileAway` for a machine that has not been away.
 
 **The ground**
-- On a cluster that is not heard, one urgent rollback behind several deploys took 10 minutes.
-- An exported release may cross the links too.
-- After the replicas restarted, one `deploy` said that it waited behind 4 MB when 3 kB were queued.
+
+Its three have been tried on real processes, at 7d2481f and speed 20, over links of 125 kB/s. Times are the fleet's.
+
+| Lead | Found |
+|---|---|
+| On a cluster that is not heard, one urgent rollback behind several deploys took 10 minutes | No fault was found. With 60 MB of later deploys on their way, a rollback to a release that the cluster had ran after 10 s, in both of two runs. A plain rollback goes to the deploy before the latest, which may have yet to travel: one that needed 45 MB ran after 396 s, of which the link takes 360. The command says so, and names `--to last-good` |
+| An exported release may cross the links too | It did not, in 13 minutes of contact: with the export just after the deploy, with the bytes on the ground, with them at the relay, after a restart of all three replicas, or with a second cluster getting the same release through that relay |
+| After the replicas restarted, one `deploy` said that it waited behind 4 MB when 3 kB were queued | True, with or without a restart, if the cluster has the 4 MB and has not been heard since. The forecast's time was right. The ground cannot know, so the line now says "up to", and that they are not known to have arrived |
 
 The ground's other leads are closed in [going-back.md](going-back.md).
 

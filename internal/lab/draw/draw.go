@@ -85,9 +85,6 @@ func (d *drawer) drawCommandCase(name string, seed uint64) (c *Case, err error) 
 		return nil, err
 	}
 	c.Commands, c.Holds, c.Jobs = commands, nil, nil
-	if d.near { // a plan that missed a link's only contact would never be replaced
-		c.Plans = nil
-	}
 	if c.Restore != nil && len(c.Upgrades) == 0 {
 		c.Restore.Loses = pick(d, 0, 100)
 	}

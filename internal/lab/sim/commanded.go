@@ -116,9 +116,9 @@ func (r *runtime) startCommanded(in *instance) {
 	}
 	if in.process.Data, in.process.Found = r.directory(in.App); !in.process.Found {
 		c.directories++
-		in.process.Data = c.directories
+		in.process.Data, c.Unsynced[c.directories] = c.directories, true
 		r.data().Write(&disk.Batch{Changes: []disk.Change{{Key: dataPrefix + in.App, Value: binary.BigEndian.AppendUint64(nil, uint64(c.directories))}}})
-		r.data().Sync(func() {})
+		r.data().Sync(func() { delete(c.Unsynced, in.process.Data) })
 	}
 }
 
@@ -141,6 +141,16 @@ func (r *runtime) directory(app string) (id int, exists bool) {
 		return 0, false
 	}
 	return int(binary.BigEndian.Uint64(value)), true
+}
+
+// witnessSurvivors notes the directories that a crash has left on the disk, synced or not.
+func (r *runtime) witnessSurvivors() {
+	for _, app := range []string{usage.Web, usage.DB} {
+		if r.run.isCommanded(app) {
+			id, _ := r.directory(app)
+			delete(r.run.commander.Unsynced, id)
+		}
+	}
 }
 
 func (r *runtime) witnessDeletion(app string, setAside bool) {

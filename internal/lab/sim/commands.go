@@ -30,7 +30,7 @@ func (r *run) playCommands(commands []usage.Command) {
 		return
 	}
 	c := &commander{run: r, planned: commands}
-	c.Looks = map[string][]usage.Look{}
+	c.Looks, c.Unsynced = map[string][]usage.Look{}, map[int]bool{}
 	r.commander = c
 	r.unfinished++ // until the operator on call is done
 	for _, command := range commands {

@@ -10,6 +10,7 @@ import (
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/status"
 	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
 	"lodestar/internal/lab/usage"
 	"lodestar/internal/protocol/message"
@@ -73,10 +74,21 @@ func (c *commander) look(cluster string) {
 	c.Looks[cluster] = looks
 }
 
-func (c *commander) noteSuccess(row api.Status) {
-	if row.Observed == nil || row.Observed.State != api.StateRunning {
+// noteStatus witnesses what the ground has heard.
+func (c *commander) noteStatus(row api.Status) {
+	if row.Observed == nil {
 		return
 	}
+	asOf := row.Observed.Time.Sub(scenario.Epoch)
+	if !slices.ContainsFunc(c.Reports, func(r usage.Report) bool { return r.Cluster == row.Cluster && r.AsOf == asOf }) {
+		c.Reports = append(c.Reports, usage.Report{At: c.now(), AsOf: asOf, Cluster: row.Cluster})
+	}
+	if row.Observed.State == api.StateRunning {
+		c.noteSuccess(row)
+	}
+}
+
+func (c *commander) noteSuccess(row api.Status) {
 	same := func(s usage.Success) bool {
 		return s.Cluster == row.Cluster && s.App == row.App && s.Generation == row.Observed.Generation
 	}

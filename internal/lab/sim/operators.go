@@ -156,7 +156,7 @@ func (rd *reader) note(status api.Status, asked time.Duration) {
 		return
 	}
 	if rd.run.isCommanded(status.App) {
-		rd.run.commander.noteSuccess(status)
+		rd.run.commander.noteStatus(status)
 		return
 	}
 	if status.App == spec.SelfApp {

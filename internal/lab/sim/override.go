@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/cluster"
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/usage"
 	"lodestar/internal/protocol/message"
 )
 
@@ -52,14 +53,20 @@ func (r *run) override(o Override) {
 	}, func() { r.retire(o) })
 }
 
-// retire overrides again if the cluster cannot record that.
+// retire overrides again if the cluster cannot record that. Package usage is told of it as of any command.
 func (r *run) retire(o Override) {
 	if len(o.Gone) == 0 {
 		return
 	}
-	retired := false
+	retired, given := false, &usage.Given{}
+	if r.commander != nil {
+		given = r.commander.note(usage.Command{At: r.now(), Verb: usage.Retire, Clusters: []string{o.Cluster}, Crew: true, Machine: o.Gone[0]})
+	}
 	r.askControllers(o.Cluster, r.now(), func(c *cluster.Controller, succeeded func()) {
 		c.Assign(o.Gone[0], message.Retire, func(err error) {
+			if err == nil {
+				given.To = r.now()
+			}
 			if retired = retired || err == nil; !errors.Is(err, cluster.ErrNotLeader) {
 				succeeded()
 			}

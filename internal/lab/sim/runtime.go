@@ -64,7 +64,10 @@ func (r *runtime) Watch(events func(agent.Event)) []agent.Instance {
 }
 
 // attach hands the machine's apps to a new agent.
-func (r *runtime) attach(p *world.Process, depot *simdepot.Depot) { r.process, r.depot = p, depot }
+func (r *runtime) attach(p *world.Process, depot *simdepot.Depot) {
+	r.process, r.depot = p, depot
+	r.witnessSurvivors()
+}
 
 func (r *runtime) Prepare(_ string, release digest.Sum, done func(error)) {
 	r.depot.Install(release, done)

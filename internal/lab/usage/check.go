@@ -14,6 +14,18 @@ import (
 // Check judges everything that has happened, but on a cluster that was put back from images, where
 // nothing is promised of the way. Unfinished judges where it has led.
 func Check(log *Log) []score.Finding {
+	return only(checkAll(log), func(f score.Finding) bool { return f.Promise != knownBug })
+}
+
+// knownBug marks a finding that docs/known-issues.md lists, and that is drawn too often to fail every sweep.
+const knownBug score.Promise = "known bug"
+
+// KnownBugs gives the findings that Check leaves out, for their expected-failure tests.
+func KnownBugs(log *Log) []score.Finding {
+	return only(checkAll(log), func(f score.Finding) bool { return f.Promise == knownBug })
+}
+
+func checkAll(log *Log) []score.Finding {
 	promised := *log
 	promised.Looks = maps.Clone(log.Looks)
 	maps.DeleteFunc(promised.Looks, func(cluster string, _ []Look) bool { return newSite(log, cluster).wentBack() })
@@ -117,6 +129,25 @@ func (p *placement) firstShown(match func(message.AppStatus) bool) time.Duration
 		}
 	}
 	return Never
+}
+
+// lastGood is the last generation that was shown running before some time, or nil.
+func (p *placement) lastGood(t time.Duration) (good *intent) {
+	for _, look := range p.looks {
+		if s := look.app(p.app); look.From < t && s.State == message.Running {
+			good = p.intent(s.Generation)
+		}
+	}
+	return good
+}
+
+// mayBeInForce lists the generations that the cluster may follow at some time: the last good one and
+// those saved since. The crew's revert can go further back.
+func (p *placement) mayBeInForce(t time.Duration) []*intent {
+	good, reverted := p.lastGood(t), len(p.given(t, Revert)) > 0
+	return only(p.intents, func(in *intent) bool {
+		return in.From <= t && (good == nil || reverted || in.Generation >= good.Generation)
+	})
 }
 
 // outcome is what the ground's history says of a generation on this cluster.

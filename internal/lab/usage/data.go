@@ -36,6 +36,8 @@ func (p *placement) checkReplicas() {
 		case before == nil || p.gaveUp(before, process):
 		case before.runsAt(t) && !process.Once && !before.Once:
 			p.broke(score.Whole, t, "%v started while it ran on machine %d", process, before.Machine)
+		case before.Data != process.Data && p.returnsToUnmarkedData(before, process):
+			p.broke(knownBug, t, "%v returned to older data than it had on machine %d", process, before.Machine)
 		case before.Data != process.Data:
 			p.broke(score.Whole, t, "%v started without its data, which it had on machine %d", process, before.Machine)
 		}
@@ -53,9 +55,8 @@ func (p *placement) gaveUp(before, next *Process) bool {
 		return in.Verb == Deploy && in.From < next.From && in.settings.Replicas <= number
 	})
 	setAside := slices.ContainsFunc(p.log.Deletions, func(d Deletion) bool { return d.Data == before.Data && d.SetAside })
-	// A fault just after a replica's first start can take its directory before that is synced, or on record.
-	earliest := first(p.processes, func(e *Process) bool { return e.Data == before.Data && e.Replica == before.Replica })
-	unsynced := before.From < earliest.From+lookEvery && p.suffered(before.Machine, before.From, before.From+lookEvery)
+	// A disk keeps only what it has synced, so a machine that goes down may come back without a new directory.
+	unsynced := p.log.Unsynced[before.Data] && !next.Found && next.Machine == before.Machine && p.suffered(before.Machine, before.From, next.From, goingDown...)
 	// An old disk with an earlier directory of the same replica looks like any restart.
 	oldDirectory := next.Found && next.Machine == before.Machine && p.suffered(before.Machine, before.From, next.From, scenario.StaleDisk)
 	wiped := p.suffered(before.Machine, before.From, next.From, scenario.Wipe, scenario.StaleDisk)
@@ -72,13 +73,40 @@ func (p *placement) toldOfLoss(from, to time.Duration) bool {
 		slices.ContainsFunc(p.looksAround(from, to+lookEvery), func(l Look) bool { return slices.ContainsFunc(l.Report.Losses, says) })
 }
 
-// nobodyKnows reports whether all word of a replica's data may have gone with the cluster's disks. The
-// ground knows at most that a generation ran, and not that an older directory had been left for a newer one.
+// nobodyKnows reports whether all word of a replica's data may have gone with the cluster's disks: the
+// ground had heard of no generation that ran on it, or not of the crew's retirement of the machine that it returns to.
 func (p *placement) nobodyKnows(before, next *Process) bool {
-	heard := slices.ContainsFunc(p.log.Successes, func(s Success) bool {
-		return s.Cluster == p.cluster && s.App == p.app && s.Generation == before.Generation && s.At < before.To
+	heardOfRun := slices.ContainsFunc(p.log.Successes, func(s Success) bool {
+		onThatData := func(e *Process) bool { return e.Generation == s.Generation && e.Data == before.Data && e.Replica != "" }
+		return s.Cluster == p.cluster && s.App == p.app && p.groundKnew(s.At, before.To) && slices.ContainsFunc(p.processes, onThatData)
 	})
-	return p.mayHaveForgotten(before.From, next.From) && (!heard || next.Found || p.log.Restored != 0)
+	retiredUnheard := slices.ContainsFunc(p.site.given(before.From, Retire), func(g *Given) bool {
+		tells := func(r Report) bool { return r.Cluster == p.cluster && r.AsOf > g.To && p.groundKnew(r.At, before.To) }
+		return g.Crew && g.Machine == next.Machine && !slices.ContainsFunc(p.log.Reports, tells)
+	})
+	return !heardOfRun && p.mayHaveForgotten(before.From, next.From) || retiredUnheard && p.returnsToUnmarkedData(before, next)
+}
+
+// returnsToUnmarkedData reports whether a replica's new home was lost with the cluster's memory, and it starts on
+// its former one. That machine had been away ever since the move, so nobody could mark its data as stale.
+func (p *placement) returnsToUnmarkedData(before, next *Process) bool {
+	on := func(data int) *Process {
+		return first(p.processes, func(e *Process) bool { return e.Data == data && e.Replica == next.Replica })
+	}
+	moved := on(before.Data).From
+	for t := moved + lookEvery; t < before.To && t < next.From; t += lookEvery {
+		if !p.suffered(next.Machine, t-lookEvery, t) {
+			return false
+		}
+	}
+	lost := p.suffered(before.Machine, before.From, next.From, losingDisk...) && p.mayHaveForgotten(before.From, next.From)
+	return lost && next.Machine != before.Machine && on(next.Data).From < moved
+}
+
+// groundKnew reports whether the ground had shown something by some time, and not between a backup and its restore.
+func (s *site) groundKnew(shown, by time.Duration) bool {
+	forgotten := s.log.Restored != 0 && s.log.Backup <= shown && shown <= s.log.Restored+lookEvery
+	return shown < by && !forgotten
 }
 
 // wasStateless reports whether the app may have gone to a spec that is not stateful between two

@@ -71,10 +71,11 @@ func (p *placement) mayHaveReached(generation uint64, by time.Duration) bool {
 func (p *placement) checkAddresses() {
 	for _, process := range p.processes {
 		mayHaveNone := func(in *intent) bool {
-			return in.From <= process.From && (in.mayRemove() || in.settings.Job || in.settings.Kubernetes || in.Needed != 0)
+			return in.mayRemove() || in.origin.settings.Job || in.origin.settings.Kubernetes || in.origin.Needed != 0
 		}
 		needs := slices.ContainsFunc(p.deploysOf(process.Version), func(in *intent) bool { return in.Needed != 0 && in.Generation <= process.Generation })
-		excused := p.settingsOf(process).Kubernetes || slices.ContainsFunc(p.apps[Other(p.app)].intents, mayHaveNone) || p.disturbed(process.From, process.From)
+		others := p.apps[Other(p.app)].mayBeInForce(process.From)
+		excused := p.settingsOf(process).Kubernetes || slices.ContainsFunc(others, mayHaveNone) || p.disturbed(process.From, process.From)
 		if needs && process.Address == "" && !excused {
 			p.broke(score.Whole, process.From, "%v started without the address of %s", process, Other(p.app))
 		}

@@ -30,7 +30,7 @@ func (s *site) checkCrewsWord() {
 		until := s.inForce(g)
 		for _, look := range s.looks {
 			at := max(look.From, g.To+lookEvery)
-			if at <= look.To && at < until && len(look.Report.Problems) == 0 && !look.bearsOut(g) && !s.mayHaveForgotten(g.From, at) && len(s.log.Overrides[s.cluster]) == 0 {
+			if at <= look.To && at < until && len(look.Report.Problems) == 0 && !look.bearsOut(g) && !s.mayHaveForgotten(g.From, at) {
 				s.broke(score.Ordered, at, "the crew's %s at %.0f s no longer stands: %v", g.Verb, g.To.Seconds(), look)
 				break
 			}

@@ -24,6 +24,9 @@ type Log struct {
 	Processes []*Process
 	Deletions []Deletion
 	Successes []Success
+	Reports   []Report
+	// Unsynced has each Process.Data that has not reached its disk.
+	Unsynced map[int]bool
 	// Looks has each cluster's.
 	Looks  map[string][]Look
 	Faults []scenario.Fault
@@ -108,6 +111,12 @@ type Success struct {
 	At           time.Duration
 	Cluster, App string
 	Generation   uint64
+}
+
+// Report is when the ground first showed a cluster's status as of some time, by that cluster's clock.
+type Report struct {
+	At, AsOf time.Duration
+	Cluster  string
 }
 
 // Look is what `site status` showed the crew, each minute from From until To.

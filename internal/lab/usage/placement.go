@@ -70,36 +70,28 @@ func (p *placement) serving(t time.Duration) int {
 
 // mustServe goes by the least demanding generation since the last that was shown running.
 func (p *placement) mustServe(t time.Duration) int {
-	var good *intent
-	for _, look := range p.looks {
-		if s := look.app(p.app); look.From < t && s.State == message.Running {
-			good = p.intent(s.Generation)
-		}
-	}
-	if good == nil {
+	if p.lastGood(t) == nil {
 		return 0
 	}
-	reverted := len(p.given(t, Revert)) > 0
 	replicas, spareable := p.looks[0].Report.Machines, 0
-	for _, in := range p.intents {
-		switch {
-		case in.From > t, in.Generation < good.Generation && !reverted:
-		case in.mayRemove() || in.origin.settings.Job || in.origin.settings.Port != 0:
+	for _, in := range p.mayBeInForce(t) {
+		if in.mayRemove() || in.origin.settings.Job || in.origin.settings.Port != 0 {
 			return 0
-		default:
-			replicas = min(replicas, room(in.origin.settings, p.looksAround(t-mending, t)...))
-			spareable = max(spareable, in.origin.settings.MaxUnavailable)
 		}
+		replicas = min(replicas, room(in.origin.settings, p.looksAround(t-mending, t)...))
+		spareable = max(spareable, in.origin.settings.MaxUnavailable)
 	}
 	return replicas - spareable
 }
 
 // checkRestarts checks that a settled generation's instance is replaced in place only once for each restart or adoption.
 func (p *placement) checkRestarts() {
+	// replacing is how long after a machine's fault its instances may still be replaced for that.
+	const replacing = 5 * time.Minute
 	replaced := map[int]int{}
 	for _, process := range p.processes {
 		old, t := p.predecessor(process), process.From
-		if old == nil || old.Stopped == Never || !old.servesAt(old.Stopped-1) || t-old.Stopped > orderTime || p.machinesDisturbed(t, t) {
+		if old == nil || old.Stopped == Never || !old.servesAt(old.Stopped-1) || t-old.Stopped > orderTime || p.suffered(process.Machine, t-replacing, t) {
 			continue
 		}
 		looks := p.looksAround(old.Stopped, t)
@@ -108,14 +100,25 @@ func (p *placement) checkRestarts() {
 			return s.Generation != process.Generation || s.State != message.Running
 		}
 		// A machine that is enlisted just after it was drained or retired gets its instance back.
-		if len(looks) == 0 || slices.ContainsFunc(looks, changing) || p.justEnlisted(process.Machine, t) {
+		if len(looks) == 0 || slices.ContainsFunc(looks, changing) || p.justEnlisted(process.Machine, t) || p.wasSpare(old, t) {
 			continue
 		}
-		if p.holdAt(old.Stopped) != nil && len(p.given(t, Adopt)) == 0 {
+		adopted := slices.ContainsFunc(p.given(t, Adopt), func(g *Given) bool { return p.mayHaveActed(g, old.Stopped-orderTime, t) })
+		if p.holdAt(old.Stopped) != nil && !adopted {
 			p.broke(score.Ordered, t, "%v is a restart during the crew's hold", process)
 		}
 		if replaced[process.Machine]++; replaced[process.Machine] > len(p.given(t, Restart, Adopt)) {
 			p.broke(score.Ordered, t, "%v is restart number %d there, and fewer were asked for", process, replaced[process.Machine])
 		}
 	}
+}
+
+// wasSpare reports whether an instance may have been stopped as one too many, once a replaced machine
+// had returned, and been wanted again by some time because another had died just then.
+func (p *placement) wasSpare(old *Process, by time.Duration) bool {
+	died := func(e *Process) bool {
+		return !e.Once && e.Stopped == Never && old.Stopped-orderTime <= e.To && e.To <= by
+	}
+	replicas := room(p.settingsOf(old), Look{Report: message.Report{Machines: p.looks[0].Report.Machines}})
+	return slices.ContainsFunc(p.processes, died) && p.serving(old.Stopped-orderTime) > replicas
 }

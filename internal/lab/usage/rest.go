@@ -167,15 +167,16 @@ func (p *placement) misrun(look Look, status message.AppStatus) string {
 	return ""
 }
 
-// portsTaken counts the machines on which the other app may keep some settings' port.
+// portsTaken counts the machines that fit some settings, but where the other app has their port. One
+// of its instances that keeps crashing has the port between its starts too.
 func (p *placement) portsTaken(settings Settings) int {
-	other := p.apps[Other(p.app)]
-	if !slices.ContainsFunc(other.intents, func(in *intent) bool { return settings.Port != 0 && in.settings.Port == settings.Port }) {
-		return 0
-	}
-	machines := map[int]bool{}
+	other, machines := p.apps[Other(p.app)], map[int]bool{}
 	for _, process := range other.processes {
-		machines[process.Machine] = true
+		its := other.settingsOf(process)
+		present := process.runsAt(p.log.Now) || !its.works() && process.Stopped == Never && process.To > p.log.Now-mending
+		if settings.Port != 0 && its.Port == settings.Port && !process.Once && present && settings.fits(process.Machine) {
+			machines[process.Machine] = true
+		}
 	}
 	return len(machines)
 }

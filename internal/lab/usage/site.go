@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/api"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
 	"lodestar/internal/platform/lan"
@@ -57,14 +58,6 @@ func (s *site) disturbed(from, to time.Duration) bool {
 	return s.log.Upgraded || slices.ContainsFunc(s.faults, func(f scenario.Fault) bool { return touches(f, from-mending, to) })
 }
 
-// machinesDisturbed is disturbed for the machines alone. It leaves out what ended before their replicas were replaced.
-func (s *site) machinesDisturbed(from, to time.Duration) bool {
-	const replacing = 5 * time.Minute
-	return slices.ContainsFunc(s.faults, func(f scenario.Fault) bool {
-		return f.Target.Role == scenario.Machine && touches(f, from-replacing, to)
-	})
-}
-
 // suffered reports whether a machine had a fault in some time, of any kind unless some are given.
 func (s *site) suffered(machine int, from, to time.Duration, kinds ...scenario.FaultKind) bool {
 	return slices.ContainsFunc(s.faults, func(f scenario.Fault) bool {
@@ -73,7 +66,10 @@ func (s *site) suffered(machine int, from, to time.Duration, kinds ...scenario.F
 	})
 }
 
-var losingDisk = []scenario.FaultKind{scenario.Wipe, scenario.StaleDisk, scenario.CorruptDisk}
+var (
+	losingDisk = []scenario.FaultKind{scenario.Wipe, scenario.StaleDisk, scenario.CorruptDisk}
+	goingDown  = append([]scenario.FaultKind{scenario.Kill, scenario.KillAgent, scenario.PowerOff}, losingDisk...)
+)
 
 // mayHaveForgotten reports whether more disks were lost in some time than the promises assume,
 // or the crew gave up those that were silent.
@@ -135,5 +131,21 @@ func (s *site) mayHaveRetired(machine int, from, to time.Duration) bool {
 
 // justEnlisted reports whether a machine may have been enlisted between the looks before some time.
 func (s *site) justEnlisted(machine int, t time.Duration) bool {
-	return slices.ContainsFunc(s.given(t, Enlist), func(g *Given) bool { return g.Machine == machine && (!g.Crew || g.To > t-2*lookEvery) })
+	return slices.ContainsFunc(s.given(t, Enlist), func(g *Given) bool { return g.Machine == machine && s.mayHaveActed(g, t-2*lookEvery, t) })
+}
+
+// mayHaveActed reports whether the cluster may have carried out a one-off request in some time. Its
+// answer to the ground says when it did, by its own clock. A cluster that has forgotten one does it again.
+func (s *site) mayHaveActed(g *Given, from, to time.Duration) bool {
+	answer := first(s.log.Ground.Requests[g.Request].Clusters, func(a api.Answer) bool { return a.Name == s.cluster })
+	switch {
+	case g.From > to:
+		return false
+	case g.Crew:
+		return g.To >= from
+	case answer.Time == nil || s.skewed() || s.mayHaveForgotten(g.From, to):
+		return true
+	}
+	acted := answer.Time.Sub(scenario.Epoch)
+	return from <= acted+time.Second && acted <= to+orderTime
 }

@@ -2,6 +2,7 @@ package usage_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -74,6 +75,152 @@ func wipeMachine1(log *usage.Log) {
 	log.Faults = []scenario.Fault{{At: 3 * hour, Kind: scenario.Wipe, Target: scenario.Target{Role: scenario.Machine, Site: cluster, Index: 1}}}
 	empty := restart(log, 3*hour)
 	empty.Data, empty.Found = 3, false
+}
+
+func strike(log *usage.Log, kind scenario.FaultKind, machine int, at time.Duration) {
+	target := scenario.Target{Role: scenario.Machine, Site: cluster, Index: machine}
+	log.Faults = append(log.Faults, scenario.Fault{At: at, Kind: kind, Target: target, For: time.Second})
+}
+
+// loseEveryDisk has replica 1 start again on other data.
+func loseEveryDisk(log *usage.Log, found bool) {
+	for machine := range 3 {
+		strike(log, scenario.Wipe, machine, 3*hour)
+	}
+	next := restart(log, 3*hour+time.Minute)
+	next.Data, next.Found = 3, found
+}
+
+// retireAndReturn moves replica 1 to machine 2, and back to its old data after a loss of disks.
+func retireAndReturn(log *usage.Log, away time.Duration) *usage.Given {
+	strike(log, scenario.PowerOff, 1, 2*hour)
+	log.Faults[0].For = away
+	log.Processes[3].Machine, log.Processes[3].Data, log.Processes[3].Found = 2, 4, false
+	loseEveryDisk(log, true)
+	log.Processes[4].Machine, log.Processes[4].Data = 1, 2
+	groundHears(log, 2)
+	return give(log, usage.Command{At: 2 * hour, Verb: usage.Retire, Machine: 1})
+}
+
+func groundHears(log *usage.Log, generation uint64) {
+	log.Successes = []usage.Success{{At: time.Duration(generation)*hour + 10*time.Minute, Cluster: cluster, App: usage.Web, Generation: generation}}
+}
+
+// askAndAnswer is the ground's request about machine 1, which the cluster carries out at once.
+func askAndAnswer(log *usage.Log, verb usage.Verb, at time.Duration) {
+	give(log, usage.Command{At: at, Verb: verb, Machine: 1}).Request = 1
+	log.Ground.Requests = map[uint64]api.Request{1: {Clusters: []api.Answer{{Name: cluster, Time: new(scenario.Epoch.Add(at))}}}}
+}
+
+// saveDB saves the other app's next generation, in the first minutes.
+func saveDB(log *usage.Log, verb usage.Verb, settings usage.Settings) {
+	generation := uint64(len(log.Given) - 1)
+	given := give(log, usage.Command{At: time.Duration(generation) * time.Minute, Verb: verb, Version: int(generation), Settings: settings})
+	given.App, given.Generation, given.Targets = usage.DB, generation, []api.Target{{Name: cluster}}
+}
+
+// dbRan has its generation 1 on machine 2 until some time.
+func dbRan(log *usage.Log, until time.Duration) {
+	log.Processes = append(log.Processes, &usage.Process{
+		Cluster: cluster, App: usage.DB, Machine: 2, Generation: 1, Version: 1, Data: 9, From: time.Minute, Good: time.Minute, Stopped: until, To: until,
+	})
+}
+
+// Each excuse gets a log that it must cover, and one just beyond it.
+func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
+	type plant = func(l *usage.Log, excused bool)
+	either := func(excused bool, within, beyond time.Duration) time.Duration {
+		return map[bool]time.Duration{true: within, false: beyond}[excused]
+	}
+	for _, test := range []struct {
+		name, finding string
+		stateful      bool
+		plant         plant
+	}{
+		{"a crash takes only a directory that was not synced", "without its data", true, func(l *usage.Log, excused bool) {
+			l.Unsynced = map[int]bool{2: excused}
+			strike(l, scenario.PowerOff, 1, l.Processes[1].From)
+			l.Processes[3].Data, l.Processes[3].Found = 3, false
+		}},
+		{"a pause takes no directory", "without its data", true, func(l *usage.Log, excused bool) {
+			l.Unsynced = map[int]bool{2: true}
+			strike(l, map[bool]scenario.FaultKind{true: scenario.Kill, false: scenario.Pause}[excused], 1, l.Processes[1].From)
+			l.Processes[3].Data, l.Processes[3].Found = 3, false
+		}},
+		{"stale data needs a ground that never heard", "without its data", true, func(l *usage.Log, excused bool) {
+			if loseEveryDisk(l, true); !excused {
+				groundHears(l, 2)
+			}
+		}},
+		{"a retired machine's data needs a ground that never heard of that", "returned to older data", true, func(l *usage.Log, excused bool) {
+			retireAndReturn(l, hour).Crew = true
+			l.Reports = []usage.Report{{At: 2*hour + 10*time.Minute, AsOf: 2*hour + either(excused, -time.Minute, time.Minute), Cluster: cluster}}
+		}},
+		{"the ground knows of its own retirements", "returned to older data", true, func(l *usage.Log, excused bool) { retireAndReturn(l, hour).Crew = excused }},
+		{"a machine that was in reach knows that its data is stale", "without its data", true, func(l *usage.Log, excused bool) {
+			retireAndReturn(l, either(excused, hour, hour/2)).Crew = true
+		}},
+		{"an earlier generation on the same data counts as heard", "without its data", true, func(l *usage.Log, excused bool) {
+			if loseEveryDisk(l, false); !excused {
+				groundHears(l, 1)
+			}
+		}},
+		{"a restore forgets only what came after its backup", "without its data", true, func(l *usage.Log, excused bool) {
+			loseEveryDisk(l, false)
+			groundHears(l, 2)
+			l.Backup, l.Restored = 2*hour+either(excused, 5*time.Minute, 20*time.Minute), 2*hour+30*time.Minute
+		}},
+		{"a displaced version starts only as the next generation begins", "neither intended nor was ever good", false, func(l *usage.Log, excused bool) {
+			l.Processes[0].Good, l.Processes[1].Good = usage.Never, usage.Never
+			l.Looks[cluster][1].Report.Apps[0].State = message.RollingOut
+			late := restart(l, 2*hour+either(excused, time.Minute, 10*time.Minute))
+			late.Version, late.Machine, late.Good = 1, 2, usage.Never
+		}},
+		{"the ground's enlist ends with its answer", "restart number 1", false, func(l *usage.Log, excused bool) {
+			askAndAnswer(l, usage.Enlist, 3*hour)
+			restart(l, 3*hour+either(excused, time.Minute, hour))
+		}},
+		{"an adoption passes a hold only as it is carried out", "restart during the crew's hold", true, func(l *usage.Log, excused bool) {
+			give(l, usage.Command{At: 3 * hour, Verb: usage.Hold, Crew: true})
+			askAndAnswer(l, usage.Adopt, 4*hour)
+			restart(l, 4*hour+either(excused, time.Second, hour))
+		}},
+		{"a fault restarts only its own machine's instance", "restart number 1", false, func(l *usage.Log, excused bool) {
+			strike(l, scenario.KillAgent, map[bool]int{true: 1, false: 0}[excused], 3*hour)
+			restart(l, 3*hour+time.Minute)
+		}},
+		{"another's death brings back only an instance that was spare", "restart number 1", false, func(l *usage.Log, excused bool) {
+			if l.Processes[2].To = 3 * hour; excused {
+				l.Given[1].Settings.Replicas = 1
+			}
+			restart(l, 3*hour)
+		}},
+		{"a removed app has an address again once it runs", "without the address of db", false, func(l *usage.Log, excused bool) {
+			saveDB(l, usage.Remove, usage.Settings{})
+			saveDB(l, usage.Deploy, usage.Settings{})
+			if l.Given[1].Needed = 2; !excused {
+				report := &l.Looks[cluster][0].Report
+				report.Apps = append(report.Apps, message.AppStatus{App: usage.DB, Generation: 2, State: message.Running})
+			}
+		}},
+		{"a port is taken only while the other app has it", "lacks replicas", false, func(l *usage.Log, excused bool) {
+			l.Given[1].Settings.Replicas, l.Given[1].Settings.Port = usage.All, 80
+			saveDB(l, usage.Deploy, usage.Settings{Port: 80})
+			dbRan(l, either(excused, usage.Never, hour))
+		}},
+		{"an override undoes only the crew's earlier word", "no longer stands", false, func(l *usage.Log, excused bool) {
+			give(l, usage.Command{At: 3 * hour, Verb: usage.Drain, Crew: true})
+			l.Overrides = map[string][]time.Duration{cluster: {either(excused, 3*hour+time.Second, hour)}}
+		}},
+	} {
+		for _, excused := range []bool{true, false} {
+			log := soundLog(test.stateful)
+			test.plant(log, excused)
+			if found := slices.Concat(usage.Check(log), usage.KnownBugs(log), usage.Unfinished(log)); strings.Contains(fmt.Sprint(found), test.finding) == excused {
+				t.Errorf("%s: with the excuse %v, the findings are %v", test.name, excused, found)
+			}
+		}
+	}
 }
 
 func TestEachRuleFindsWhatIsPlantedForIt(t *testing.T) {
