@@ -89,7 +89,7 @@ func printRemarks(term *terminal, w io.Writer, saved api.Saved) {
 			said.add("On ", target.Name, fmt.Sprintf(" it withdraws generation %d, unless that begins before this arrives.", target.Withdraws))
 		}
 		if target.Forecast.Earlier > 0 {
-			said.add("On ", target.Name, fmt.Sprintf(" it waits behind %s of earlier versions.", size(target.Forecast.Earlier)))
+			said.add("On ", target.Name, fmt.Sprintf(" it waits behind up to %s of earlier versions, which are not known to have arrived.", size(target.Forecast.Earlier)))
 		}
 		for _, delay := range target.Forecast.Delays {
 			said.add("Sending it delays "+delay.App+" on ", delay.Cluster, " by "+span(delay.Seconds)+".")
