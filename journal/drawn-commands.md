@@ -103,7 +103,7 @@ A reader who had written none of the rules found eight excuses too wide. Each is
 
 ### Stale data
 
-Excuse 2 did hide it, in about one odd seed of 400. A replica moves while its machine is off, so nobody tags the data that it left as stale. The cluster then loses the new home's disk and its memory. The old machine returns as the only claimant, and the replica runs on old data with no alert.
+Excuse 2 did hide it, in five of the first 2,000 odd seeds. A replica moves while its machine is off, so nobody tags the data that it left as stale. The cluster then loses the new home's disk and its memory. The old machine returns as the only claimant, and the replica runs on old data with no alert.
 
 - **The crew retired the machine, and the ground had not heard** (900002417). No node that is left can know. That is now a limit in `promises.md`.
 - **The ground had asked for the retirement, and had no answer** (900001845). Its declaration voids the request, and so puts the machine back in service.
@@ -122,3 +122,5 @@ Seed 423 is among CI's. Failing every sweep for a listed bug would hide new ones
 - **Too narrow, once** (930002117). A paused machine returned, so another's instance was stopped as one too many. The first machine's instance died in that instant, and the stopped one began again. `wasSpare` allows that, if more were serving than the spec asks.
 - **A bug that no excuse hid** (900001711). After a loss, an app stays down behind two removals in waves, and status names no remedy. It is shrunk to four commands and the loss, and listed. Its cause was not traced.
 - **Seed 731401363** was the checker's fault. The simulated crew retires dead machines after an override, even a refused one, and the log had no word of that. Those retirements are now logged like any command. That let a ninth excuse go: one override, at any time, had switched off `checkCrewsWord` for the whole run.
+
+Over 4,000 odd seeds were played as the rules took shape. The last 2,000 were fresh, and had all of them but `wasSpare`: only 930002117 failed, and none showed the known bug. CI's 500 pass.
