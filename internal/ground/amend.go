@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"lodestar/api"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/amend"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
@@ -16,12 +17,25 @@ import (
 	"lodestar/internal/protocol/wire"
 )
 
-// ApplyPlan changes the contact plan, and sends it to every node.
+// govern gives the node the ledger's charter. After a vouching, the one that the ledger
+// was founded on may be older than this replica's files, and trust a replaced key.
+func (g *Ground) govern() {
+	if fleet := g.ledger.Fleet(); fleet != nil && fleet != g.governed && (fleet.Chartered || g.ledger.Reformed() == 0) {
+		g.governed = fleet
+		g.config.Node.Govern(fleet.Charter)
+	}
+}
+
+// ApplyPlan changes the contact plan. Each site is then sent what has changed of its share.
 func (g *Ground) ApplyPlan(caller api.Caller, input api.NewPlan, done func(api.Amendment, error)) {
 	g.amend(caller, ledger.NewRequest(caller, input.RequestID, input), input.DryRun, done, func() drafter {
 		fleet, now := g.ledger.Fleet(), g.config.Node.Now()
 		last := cmp.Or(fleet.PlanEpoch, fleet.Spec.Epoch, g.config.Fleet.Epoch, now)
+		inForce, recovered := g.config.Node.Plan(), g.config.Node.Recovered()
 		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
+			if recovered {
+				charter.Plan = contact.Inherit(inForce.Encode(), charter.PlanAsOf())
+			}
 			plan, epoch, err := amend.ReadPlan(input, charter, last)
 			if err != nil {
 				return amend.Draft{}, err

@@ -102,7 +102,9 @@ type Ground struct {
 	reporting bool
 
 	// leading is the epoch and term for which the node is active, or zero.
-	leading  message.Stamp
+	leading message.Stamp
+	// governed is the fleet whose charter the node was last given.
+	governed *ledger.Fleet
 	opening  bool
 	changes  map[ledger.Change]bool
 	watchers []*watcher
@@ -187,6 +189,7 @@ func (g *Ground) flush() {
 	noted := ledger.Widest(g.changes)
 	g.changes = map[ledger.Change]bool{}
 	changes := slices.DeleteFunc(slices.Clone(noted), ledger.Change.IsOfApp)
+	g.govern()
 	for _, change := range changes {
 		g.demands.update(change)
 		g.retention.update(change)

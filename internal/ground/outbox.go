@@ -28,7 +28,7 @@ type outbox struct {
 	alias  func(name string) string
 	// arrived is what this replica has of a cluster's files.
 	arrived func(*ledger.Site) []message.Arrived
-	// posted holds the slots in use for each pair, each cluster, and the fleet.
+	// posted holds the slots in use for each pair and each cluster.
 	posted map[ledger.Change][]slot
 	// offers holds each pair's intents.
 	offers map[ledger.Change]offers
@@ -83,11 +83,6 @@ func (o *outbox) update(change ledger.Change) {
 }
 
 func (o *outbox) updateAll() {
-	var charters []notice
-	if fleet := o.ledger.Fleet(); fleet.Chartered {
-		charters = append(charters, notice{slot: slot{message.KindCharter, message.Everyone, ""}, body: fleet.Charter})
-	}
-	o.replace(ledger.Change{}, charters)
 	for _, owner := range slices.SortedFunc(maps.Keys(o.posted), ledger.Change.Compare) {
 		if owner.Cluster != "" && o.ledger.Site(owner.Cluster) == nil {
 			o.replace(owner, nil)

@@ -56,5 +56,5 @@ func TestTheOutboxFollowsTheLedger(t *testing.T) {
 	fleet := lt.Fleet()
 	fleet.Clusters = fleet.Clusters[:1]
 	d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: fleet, Charter: &message.Charter{Version: 2}}})
-	want("3 0 ", "4 2 ")
+	want("4 2 ")
 }

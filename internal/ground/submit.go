@@ -263,8 +263,8 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 func (g *Ground) hearing(submit ledger.Submit, clusters []string) *ledger.Hearing {
 	now := g.config.Node.Now()
 	hearing := g.ledger.Hearing(submit, clusters, func(from, to contact.Node) bool {
-		_, planned := g.network.Arrival(from, to, now)
-		return planned
+		_, planned := g.config.Node.Arrival(from, to, now)
+		return planned && g.config.Node.Acquainted(from, to)
 	})
 	if hearing != nil {
 		for i := range hearing.Ticket {

@@ -18,7 +18,6 @@ import (
 	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
-	"lodestar/internal/protocol/wire"
 	agentprocess "lodestar/internal/runtime/process"
 )
 
@@ -90,8 +89,8 @@ func (p *process) whoseKV(kv disk.KV, installed message.Charter) string {
 		switch slot := notice.Slot; {
 		case err != nil:
 			continue
-		case slot.Kind == message.KindCharter:
-			charter, err := wire.Decode[message.Charter](notice.Body)
+		case slot.Kind.Charters() && (slot.To == self || slot.To == message.Everyone):
+			charter, err := notice.Charter()
 			if chartered = true; err == nil && charter.Ground().Keys.Exchange != installed.Ground().Keys.Exchange {
 				return anotherFleet
 			}

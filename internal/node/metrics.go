@@ -170,7 +170,7 @@ func (r *reading) addAgent(a *agent.Agent) {
 
 func (r *reading) addLinks(node *custody.Node, links link.Links, self contact.Node, uptime time.Duration) {
 	charter, now := node.Charter(), links.Now()
-	r.gauge("charter_version", "The version of the fleet's members and plan known here.", float64(charter.Version))
+	r.gauge("charter_version", "The version of the fleet's members and plan known here.", float64(max(charter.Version, charter.PlanVersion)))
 	for _, peer := range node.Plan().Neighbours(self) {
 		member, known := charter.Member(peer)
 		if !known {

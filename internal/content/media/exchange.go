@@ -153,7 +153,7 @@ func newest(all [][]byte) (kept [][]byte) {
 			parsed[at], kept[at] = notice, signed
 		}
 	}
-	if at := slices.IndexFunc(parsed, func(n message.Notice) bool { return n.Slot.Kind == message.KindCharter }); at > 0 {
+	if at := slices.IndexFunc(parsed, func(n message.Notice) bool { return n.Slot.Kind.Charters() }); at > 0 {
 		kept[0], kept[at] = kept[at], kept[0]
 	}
 	return kept

@@ -17,7 +17,6 @@ import (
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
-	"lodestar/internal/protocol/wire"
 )
 
 const (
@@ -55,10 +54,10 @@ func believed(notices [][]byte, ring *keys.Ring) bool {
 		notice, err := message.ParseNotice(signed)
 		switch {
 		case err != nil || !notice.Slot.Kind.FromGround():
-		case notice.Slot.Kind != message.KindCharter:
+		case !notice.Slot.Kind.Charters():
 			others = append(others, signed)
 		case verifies(signed, ring): // it may name a newer key than the installed one
-			if charter, err := wire.Decode[message.Charter](notice.Body); err == nil {
+			if charter, err := notice.Charter(); err == nil {
 				ring.Adopt(charter)
 				chartered = true
 			}

@@ -11,7 +11,10 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"sync"
 	"time"
+
+	"lodestar/internal/content/digest"
 )
 
 // Node is a site's number: the ground, a relay or a cluster.
@@ -118,6 +121,9 @@ type Plan struct {
 	// These two are set by WithBearers.
 	planned *Plan
 	bearers map[Link][]Bearer
+	// sums has the hash of each link, once a Digest has been asked for.
+	sums   map[Link]digest.Sum
+	summed sync.Once
 }
 
 // invalidContact says which contact of a Schedule is wrong.
@@ -142,25 +148,56 @@ func NewPlan(s Schedule) (*Plan, error) {
 	for i, c := range s.Contacts {
 		s.Contacts[i] = c.normal()
 	}
-	slices.SortStableFunc(s.Contacts, func(a, b Contact) int {
-		return cmp.Or(a.Link().Compare(b.Link()), a.Start.Compare(b.Start))
-	})
-
-	p := &Plan{schedule: s, byLink: map[Link][]Contact{}, neighbours: map[Node][]Node{}}
-	nodes := map[Node]bool{}
+	sortContacts(s.Contacts)
+	first := 0
 	for i, c := range s.Contacts {
-		earlier := p.byLink[c.Link()]
-		if err := cmp.Or(c.check(), checkFollows(earlier, c, s.Period)); err != nil {
+		if c.Link() != s.Contacts[first].Link() {
+			first = i
+		}
+		if err := cmp.Or(c.check(), checkFollows(s.Contacts[first:i], c, s.Period)); err != nil {
 			return nil, &invalidContact{c, err}
 		}
-		if len(earlier) == 0 {
-			p.neighbours[c.From] = append(p.neighbours[c.From], c.To)
-		}
-		p.byLink[c.Link()] = s.Contacts[i-len(earlier) : i+1 : i+1]
-		nodes[c.From], nodes[c.To] = true, true
 	}
-	p.nodes = slices.Sorted(maps.Keys(nodes))
-	return p, nil
+	return index(s), nil
+}
+
+// sortContacts is stable. It groups them by link first, which is far quicker than one sort of a long plan.
+func sortContacts(contacts []Contact) {
+	byTime := func(a, b Contact) int { return a.Start.Compare(b.Start) }
+	if slices.IsSortedFunc(contacts, func(a, b Contact) int { return cmp.Or(a.Link().Compare(b.Link()), byTime(a, b)) }) {
+		return
+	}
+	ends := map[Link]int{}
+	for _, c := range contacts {
+		ends[c.Link()]++
+	}
+	links, start := slices.SortedFunc(maps.Keys(ends), Link.Compare), 0
+	for _, l := range links {
+		ends[l], start = start, start+ends[l]
+	}
+	for _, c := range slices.Clone(contacts) {
+		contacts[ends[c.Link()]] = c
+		ends[c.Link()]++
+	}
+	start = 0
+	for _, l := range links {
+		slices.SortStableFunc(contacts[start:ends[l]], byTime)
+		start = ends[l]
+	}
+}
+
+// index takes a schedule that is sorted and sound.
+func index(s Schedule) *Plan {
+	p := &Plan{schedule: s, byLink: map[Link][]Contact{}, neighbours: map[Node][]Node{}}
+	for rest := s.Contacts; len(rest) > 0; {
+		l := rest[0].Link()
+		count := sort.Search(len(rest), func(i int) bool { return rest[i].Link() != l })
+		p.byLink[l], rest = rest[:count:count], rest[count:]
+		p.neighbours[l.From], p.nodes = append(p.neighbours[l.From], l.To), append(p.nodes, l.From, l.To)
+	}
+	slices.Sort(p.nodes)
+	p.nodes = slices.Clip(slices.Compact(p.nodes))
+	return p
 }
 
 // normal makes c comparable with ==, and equal to its own decoding.

@@ -1,24 +1,29 @@
 package custody
 
 import (
+	"bytes"
+	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/share"
 	"lodestar/internal/dtn/span"
+	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/sorted"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
-// Charter is the newest one adopted. The ground changes it by posting a
-// KindCharter notice to message.Everyone.
+// Charter is the newest one adopted: at the ground all of it, and elsewhere the site's share.
 func (n *Node) Charter() message.Charter { return n.fleet.Charter }
 
 // OnCharter registers a callback for when the node has taken up a new charter.
 func (n *Node) OnCharter(f func()) { n.onCharter = f }
 
-// Plan is the charter's contact plan.
+// Plan is the contact plan in force. A restored ground's has what the sites have given back.
 func (n *Node) Plan() *contact.Plan { return n.fleet.Plan }
 
 // Arrival is the earliest that a notice leaving one site at a given time can
@@ -27,26 +32,121 @@ func (n *Node) Arrival(from, to contact.Node, leaving time.Time) (time.Time, boo
 	return n.fleet.Arrival(from, to, leaving)
 }
 
-func (n *Node) adopt(charter message.Charter) {
-	other := n.fleet.Charter
-	if charter.Version < other.Version {
-		charter, other = other, charter // it has come only for its plan
+// chartered is a charter as it was given, and its plan.
+type chartered struct {
+	message.Charter
+	plan *contact.Plan
+}
+
+// decode keeps the last plan if the charter's is unreadable.
+func (n *Node) decode(charter message.Charter) chartered {
+	if n.given.plan != nil && bytes.Equal(charter.Plan, n.given.Plan) {
+		return chartered{charter, n.given.plan}
 	}
-	charter = charter.WithNewerPlan(other)
 	plan, err := n.config.DecodePlan(charter.Plan)
 	if err != nil {
 		n.loop.Log().Error("the charter's contact plan is unreadable; keeping the last one", "error", err)
-		if plan = n.fleet.Plan; plan == nil {
+		if plan = n.given.plan; plan == nil {
 			plan = new(contact.Plan)
 		}
 	}
-	// The charter from installation may name keys that were never applied.
-	if n.fleet.Charter.Version > 1 {
-		charter = charter.AsStrictAs(n.fleet.Charter)
+	return chartered{charter, plan}
+}
+
+// newerHalves is a charter with whichever halves of another are later.
+func newerHalves(own, other message.Charter) message.Charter {
+	merged, planned := own, own
+	if other.Version > own.Version {
+		merged = other
 	}
-	plan = plan.WithBearers(charter.Bearers())
-	was, _ := n.fleet.Charter.Member(n.config.Self)
+	if other.PlanAsOf() > own.PlanAsOf() {
+		planned = other
+	}
+	if planned.Version != merged.Version || planned.PlanVersion != 0 {
+		merged.PlanVersion = planned.PlanAsOf()
+	}
+	merged.Plan = planned.Plan
+	return merged
+}
+
+// loadCharter starts from what is stored, or from what was installed if that is later.
+func (n *Node) loadCharter() {
+	var data []byte
+	n.config.KV.Scan(charterPrefix, func(_ string, part []byte) bool {
+		data = append(data, part...)
+		return true
+	})
+	charter := n.config.Charter
+	if stored, err := wire.Decode[message.Charter](data); err == nil {
+		if charter.Version > 1 {
+			n.fleet.Charter = charter // adopt keeps what it has retired and replaced
+		}
+		charter = newerHalves(stored, charter)
+	}
+	n.adopt(n.decode(charter))
+}
+
+// The charter is stored in parts, since a store that has one large value is slow to look for any key near it.
+const charterPrefix, charterPart = "custody/charter/", 32 << 10
+
+// saveCharter leaves that to the flood at a site that takes the whole charter.
+func (n *Node) saveCharter() {
+	if !n.fleet.Self.TakesSlices() {
+		return
+	}
+	var batch disk.Batch
+	for part := range slices.Chunk(wire.Encode(n.given.Charter), charterPart) {
+		batch.Set(fmt.Sprintf("%s%05d", charterPrefix, len(batch.Changes)), part)
+	}
+	n.config.KV.ScanFrom(charterPrefix, fmt.Sprintf("%s%05d", charterPrefix, len(batch.Changes)), func(key string, _ []byte) bool {
+		batch.Delete(key)
+		return true
+	})
+	n.config.KV.Write(&batch)
+}
+
+// recharter takes up a newer charter in a node that is running.
+func (n *Node) recharter(next chartered) {
+	if rewired := n.adopt(next); rewired {
+		for _, peer := range n.fleet.Neighbours {
+			n.flood.OfferAll(peer)
+		}
+	}
+	n.saveCharter()
+	n.postInventory(true)
+	n.reviewWithin(piecesGap)
+	n.onCharter()
+}
+
+// adopt reports whether any member or link has changed, and not only the times of contacts.
+func (n *Node) adopt(next chartered) (rewired bool) {
+	charter, before := next.Charter, n.fleet.Charter
+	// The charter from installation has no signature, and so binds no later one.
+	if before.Version > 1 {
+		charter = charter.AsStrictAs(before)
+	}
+	plan := next.plan.WithBearers(charter.Bearers())
+	rewired = n.fleet.Plan == nil || !reflect.DeepEqual(charter.Members, before.Members) || !slices.Equal(plan.Links(), n.fleet.Plan.Links())
+	n.given, n.holds = next, message.Holds{}
 	n.config.Trust.Adopt(charter)
+	if rewired {
+		n.rewire(charter, plan)
+	} else {
+		n.fleet.Retime(charter, plan)
+		n.links.SetPlan(plan)
+		for _, state := range n.regions {
+			state.booking, state.order = nil, state.order.Expired()
+		}
+		n.changedEverywhere()
+	}
+	if n.fleet.Self.TakesSlices() && n.fleet.Self != n.fleet.Ground {
+		n.holds = message.Holds{Members: share.MembersDigest(next.Charter).Short(), Plan: share.PlanDigest(next.plan).Short(), PlanVersion: next.PlanAsOf()}
+	}
+	return rewired
+}
+
+func (n *Node) rewire(charter message.Charter, plan *contact.Plan) {
+	was, _ := n.fleet.Charter.Member(n.config.Self)
 	retired := n.fleet.Adopt(charter, plan)
 	n.regions = map[*fleet.Region]*regionState{}
 	for _, s := range sorted.Values(n.fleet.Sites) {
@@ -75,7 +175,7 @@ func (n *Node) adopt(charter message.Charter) {
 	}
 }
 
-// retire forgets a site that has left the fleet.
+// retire forgets a site that has left the fleet, or this site's share of it.
 func (n *Node) retire(gone *fleet.Site) {
 	n.closeContact(n.peers[gone.Node])
 	delete(n.peers, gone.Node)

@@ -10,7 +10,6 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/transfer"
 	"lodestar/internal/protocol/message"
-	"lodestar/internal/protocol/wire"
 )
 
 const (
@@ -295,7 +294,7 @@ func TestANewCharterReachesEveryNodeAndOutlivesARestart(t *testing.T) {
 	charter := net.nodes[ground].Charter()
 	charter.Version++
 	charter.Plan = planOf(t, repeated(100, 2, first...)).Encode()
-	net.nodes[ground].Post(message.KindCharter, message.Everyone, "", wire.Encode(charter))
+	net.nodes[ground].Govern(charter)
 	net.runUntil(50)
 	for _, node := range []contact.Node{ground, 2, 10} {
 		net.hosts[node].PowerOff()

@@ -13,9 +13,11 @@ import (
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
+	"lodestar/internal/dtn/share"
 	"lodestar/internal/lab/world"
 	"lodestar/internal/platform/units"
 	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -36,6 +38,8 @@ type network struct {
 	nodes     map[contact.Node]*Node
 	radios    map[contact.Node]*radio
 	patches   map[digest.Sum]*message.PieceTree
+	// installed is what each node starts from.
+	installed map[contact.Node]message.Charter
 	// drop says which bundles are lost, and alter may change one.
 	drop  func(from, to contact.Node, b bundle.Bundle) bool
 	alter func(from contact.Node, b *bundle.Bundle)
@@ -69,8 +73,13 @@ func repeated(every float64, times int, windows ...window) (all []window) {
 }
 
 func newNetwork(t *testing.T, storage units.Size, windows []window) *network {
+	return newNetworkAt(t, level.Top, storage, windows)
+}
+
+func newNetworkAt(t *testing.T, at level.Level, storage units.Size, windows []window) *network {
 	net := &network{
-		World: world.New(1), t: t, authority: keys.SeededAuthority(1),
+		installed: map[contact.Node]message.Charter{},
+		World:     world.New(1), t: t, authority: keys.SeededAuthority(1),
 		hosts: map[contact.Node]*world.Host{}, nodes: map[contact.Node]*Node{}, radios: map[contact.Node]*radio{},
 		patches: map[digest.Sum]*message.PieceTree{}, arrived: map[contact.Node][]Arrived{}, delivered: map[contact.Node][]string{},
 		ids: map[string]bool{}, sent: map[contact.Node]int{},
@@ -90,8 +99,15 @@ func newNetwork(t *testing.T, storage units.Size, windows []window) *network {
 		}
 	}
 	charter := net.authority.Charter(net.fleet, plan.Encode())
+	for i := range charter.Members {
+		charter.Members[i].Level = at
+	}
 	for _, site := range sites {
-		net.hosts[site.Node] = net.NewHost(site.Name, func(p *world.Process) { net.boot(p, site, charter) })
+		net.installed[site.Node] = charter
+		if at == level.Top {
+			net.installed[site.Node], _ = share.Cut(charter, plan, site.Node)
+		}
+		net.hosts[site.Node] = net.NewHost(site.Name, func(p *world.Process) { net.boot(p, site, net.installed[site.Node]) })
 		net.hosts[site.Node].Start()
 	}
 	return net
@@ -118,6 +134,7 @@ func planOf(t *testing.T, windows []window) *contact.Plan {
 
 func (net *network) boot(p *world.Process, site spec.Site, charter message.Charter) {
 	self := site.Node
+	site.KeyVersion++ // installed ahead, for a test to change to
 	net.radios[self] = &radio{net: net, self: self, process: p, open: map[contact.Node]*contact.Contact{}, busy: map[contact.Node]bool{}}
 	config := Config{
 		Self: self, Charter: charter, Trust: keys.NewRing(net.authority.Private(site), charter), Loop: p, KV: p.KV(), Links: net.radios[self],

@@ -41,7 +41,9 @@ func encodeInventory(s fleet.Inventory) []byte {
 
 func (n *Node) takeInventory() fleet.Inventory {
 	s := fleet.Inventory{Incarnation: n.endpoint.Incarnation, At: n.links.Now().UnixMilli(), Charter: n.fleet.Charter.Version, Shipment: n.fleet.Self.Shipped, Signals: n.routedSignals()}
+	s.Share = n.holds
 	if s.Weather = n.foulWeather(); n.fleet.Self.Role == message.Relay {
+		s.Strangers = n.fleet.Strangers()
 		s.Parked = n.fleet.ListParked()
 		s.Custody, s.Cached = n.hold.Pinned, n.hold.Used-n.hold.Pinned+n.hold.PartSpace()
 		s.Reserved, s.Status = n.fleet.Self.Reserved, n.fleet.Self.Status
@@ -86,7 +88,8 @@ func (n *Node) holdingOf(p *pieces.Patch) fleet.Holding {
 // believe replaces what was known of a site with its new inventory.
 func (n *Node) believe(from *peer, s *fleet.Inventory) {
 	taken := time.UnixMilli(s.At)
-	restarted, charterLost := from.Incarnation != s.Incarnation, s.Charter < from.SeenCharter
+	restarted, charterLost := from.Incarnation != s.Incarnation, s.Charter < from.SeenCharter || s.Share.PlanVersion < from.Holds.PlanVersion
+	unsliced := from.Unsliced()
 	first := from.InventoryAt.Before(from.Contact.Start.Add(-inventoryWait))
 	if restarted && from.Incarnation != 0 {
 		n.fleet.Restarts.Add(n.links.Now())
@@ -101,6 +104,15 @@ func (n *Node) believe(from *peer, s *fleet.Inventory) {
 	}
 	from.channel.Settle(taken)
 	n.links.SetWeather(from.Node, s.Weather[n.fleet.Self.Node])
+	if from.Unsliced() && !unsliced {
+		n.serveUnsliced()
+	}
+	for _, stranger := range s.Strangers {
+		if site := n.fleet.Sites[stranger.Node]; site != nil && site != n.fleet.Self {
+			n.meetStranger(site, stranger.Unsliced)
+		}
+	}
+	n.postSlices(from.Site)
 	if restarted || charterLost {
 		n.flood.OfferAgain(from.Site)
 	}

@@ -204,8 +204,8 @@ func (u linkUser) Receive(node contact.Node, data []byte) {
 			u.loop.Log().Warn("dropped a bundle", "from", peer.Name, "error", err)
 		}
 	} else if b, err := bundle.Decode(data); err == nil {
-		// A relay that has introduced itself can bring the charter that names it, and repeats the rest.
-		if notice, err := message.ParseNotice(b.Payload); err == nil && notice.Slot.Kind == message.KindCharter {
+		// A relay that has introduced itself can bring the slices that name it, and repeats the rest.
+		if notice, err := message.ParseNotice(b.Payload); err == nil && (notice.Slot.Kind.Charters() || notice.Slot.Kind == message.KindPlan) {
 			if err := u.Inject(b.Payload); err != nil {
 				u.loop.Log().Warn("dropped a charter", "from", node, "error", err)
 			}

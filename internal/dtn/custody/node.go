@@ -28,7 +28,7 @@ import (
 // Config is what a node is made of.
 type Config struct {
 	Self contact.Node
-	// Charter is the one from installation. A newer stored one replaces it.
+	// Charter is the one from installation, whole or a share. A newer stored one replaces it.
 	Charter message.Charter
 	Trust   message.Trust
 	Loop    loop.Loop
@@ -72,6 +72,13 @@ type Node struct {
 	// noteKeys is nil unless there is a group to tell.
 	noteKeys func()
 
+	// given is the charter before AsStrictAs, and holds names it.
+	given    chartered
+	holds    message.Holds
+	governor governor
+	// loaded is set once the stored notices have been read.
+	loaded bool
+
 	fleet    *fleet.Fleet
 	flood    *flood.Flood
 	hold     *pieces.Store
@@ -109,16 +116,19 @@ func New(config Config) *Node {
 	n.review = loop.NewAlarm(n.loop, n.reviewCustody)
 	n.flood = flood.New(flood.Config{
 		Loop: n.loop, KV: config.KV, Trust: config.Trust, Fleet: n.fleet, Links: n.links,
-		Act: n.actOn, Share: func(held *flood.Notice) { n.siblings.share(held) }, Lifted: func() { n.siblings.shareLift() },
+		Act: n.actOn, Stranger: n.meetStranger, Share: func(held *flood.Notice) { n.siblings.share(held) }, Lifted: func() { n.siblings.shareLift() },
 	})
 	n.endpoint = transfer.Endpoint{
 		Loop: n.loop, Links: n.links, KV: config.KV, Fleet: n.fleet, Flood: n.flood,
 		Changed: n.changed, Routed: func() { n.postInventory(true) },
 	}
-	n.adopt(config.Charter)
+	if n.loadCharter(); n.fleet.Self == n.fleet.Ground {
+		n.startGovernor()
+	}
 	n.hold = pieces.Open(pieces.Config{Role: n.fleet.Self.Role, Loop: n.loop, KV: config.KV, Blobs: config.Blobs, Source: config.Patches}, holder{n})
 	n.endpoint.Store = n.hold
 	n.flood.Load()
+	n.loaded = true
 	n.flood.LoadParts(n.hold)
 	if n.fleet.Self.Role == message.Relay && n.hold.Len() > 0 {
 		n.fleet.Restarts.Add(n.loop.Now()) // its own, which has made it forget the others
@@ -145,6 +155,7 @@ func (n *Node) Activate(epoch, term uint64) {
 	for _, cluster := range n.fleet.Clusters {
 		n.postShipment(cluster, false)
 	}
+	n.postShares()
 	n.postInventory(false)
 	n.siblings.askForOffers()
 	n.loop.Post(n.flood.DeliverAll)

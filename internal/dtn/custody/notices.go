@@ -1,6 +1,8 @@
 package custody
 
 import (
+	"slices"
+
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/flood"
 	"lodestar/internal/protocol/message"
@@ -24,7 +26,16 @@ func (n *Node) OnHigherEpoch(heard func(epoch uint64)) { n.flood.OnHigherEpoch(h
 func (n *Node) Lift() uint64 { return n.flood.Lift() }
 
 // Carry lists the signed notices held for a site, to be taken there by hand.
-func (n *Node) Carry(to contact.Node) [][]byte { return n.flood.Carry(to) }
+func (n *Node) Carry(to contact.Node) [][]byte {
+	signed, whole := n.flood.Carry(to), n.carryShare(to)
+	if whole == nil {
+		return signed
+	}
+	return append(whole, slices.DeleteFunc(signed, func(one []byte) bool {
+		notice, _ := message.ParseNotice(one)
+		return notice.Slot.Kind.HasEdition()
+	})...)
+}
 
 // Inject takes a notice that came by hand, as if a link had brought it. It is
 // durable after the next Sync of the node's KV.
@@ -66,14 +77,21 @@ func (n *Node) Withdraw(kind message.Kind, to contact.Node, key string) {
 func (n *Node) actOn(held *flood.Notice) {
 	switch slot := held.Slot; slot.Kind {
 	case message.KindCharter:
-		if charter, err := wire.Decode[message.Charter](held.Body); err == nil {
-			n.adopt(charter)
-			for _, peer := range n.fleet.Neighbours {
-				n.flood.OfferAll(peer)
-			}
-			n.postInventory(true)
-			n.reviewWithin(piecesGap)
-			n.onCharter()
+		if charter, err := held.Charter(); err == nil {
+			n.takeWhole(charter)
+		}
+	case message.KindMembers, message.KindPlan:
+		if err := n.takeSlice(held.Notice); err != nil {
+			n.loop.Log().Error("a slice of the charter cannot be used", "error", err)
+		}
+	case message.KindPlanWanted:
+		n.returnPlan()
+	case message.KindPlanCopy:
+		if n.fleet.Self != n.fleet.Ground {
+			return
+		}
+		if err := n.takeCopy(held.Notice); err != nil {
+			n.loop.Log().Warn("a site's copy of the plan is unreadable", "from", slot.From, "error", err)
 		}
 	case message.KindInventory:
 		n.believe(n.peers[slot.From], held.Inventory)

@@ -8,6 +8,7 @@ import (
 
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -33,7 +34,7 @@ func TestIntentsForADeadOrDeafClusterDoNotCrossTheTrunkAtEveryContact(t *testing
 
 func TestALongCharterIsNotSentBackAtEveryContact(t *testing.T) {
 	windows := repeated(60, 12, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 10, start: 20, end: 21})
-	net := newNetwork(t, ample, windows)
+	net := newNetworkAt(t, level.Previous, ample, windows)
 	for k := range 20_000 {
 		start := float64(10*minutesADay + 10*k)
 		windows = append(windows, window{a: 1, b: 10, start: start + rand.New(rand.NewPCG(1, uint64(k))).Float64(), end: start + 5})
@@ -52,21 +53,23 @@ func TestALongCharterIsNotSentBackAtEveryContact(t *testing.T) {
 }
 
 func TestAWipedRelayRegainsTheCharterOverALinkThatNeverCloses(t *testing.T) {
-	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: 10 * minutesADay}})
-	net.recharter(func(*message.Charter) {})
-	net.runUntil(120)
-	net.hosts[ground].PowerOff() // it forgets that it sent the charter, and knows only that the relay has it
-	net.hosts[ground].Start()
-	net.runUntil(240)
-	net.hosts[2].Disk().Wipe()
-	net.hosts[2].Start()
-	// Its inventories are lost, as they are when it signs them with a replaced key.
-	net.drop = func(from, _ contact.Node, b bundle.Bundle) bool {
-		return from == 2 && kindOf(b) == message.KindInventory
-	}
-	if net.runUntil(480); net.nodes[2].Charter().Version != 2 {
-		t.Fatalf("the relay has charter %d", net.nodes[2].Charter().Version)
-	}
+	eachLevel(t, func(t *testing.T, at level.Level) {
+		net := newNetworkAt(t, at, ample, []window{{a: 1, b: 2, start: 1, end: 10 * minutesADay}})
+		net.fleet.Relays[0].KeyVersion++
+		net.recharter(func(c *message.Charter) { c.Members[1].Keys = net.authority.Members(net.fleet)[1].Keys })
+		net.runUntil(120)
+		net.hosts[ground].PowerOff() // it forgets that it sent the charter, and knows only that the relay has it
+		net.hosts[ground].Start()
+		net.runUntil(240)
+		net.hosts[2].Disk().Wipe()
+		net.hosts[2].Start()
+		net.drop = func(from, _ contact.Node, b bundle.Bundle) bool {
+			return from == 2 && kindOf(b) == message.KindInventory
+		}
+		if net.runUntil(480); net.nodes[2].Charter().Version != 2 {
+			t.Fatalf("the relay has charter %d", net.nodes[2].Charter().Version)
+		}
+	})
 }
 
 // The pair's links bring nothing, so only the first replica hears, as behind a gateway.

@@ -11,7 +11,6 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
-	"lodestar/internal/protocol/wire"
 )
 
 func TestAHopThatLosesPowerAsItSignalsLosesNothing(t *testing.T) {
@@ -97,7 +96,7 @@ func TestARecallFreesARestartedRelayOfALaterClustersPieces(t *testing.T) {
 	net.fleet.Clusters = append(net.fleet.Clusters, spec.Cluster{Site: spec.Site{Name: "later", Node: 11}})
 	charter := net.authority.Charter(net.fleet, planOf(t, append(windows, window{a: 2, b: 11, start: 90, end: 100})).Encode())
 	charter.Version++
-	net.nodes[ground].Post(message.KindCharter, message.Everyone, "", wire.Encode(charter))
+	net.nodes[ground].Govern(charter)
 	net.runUntil(5)
 	net.ship(11, net.job("a", message.Routine, net.patch(20*mb)))
 	net.runUntil(30)
@@ -158,9 +157,9 @@ func TestASiteThatIsAddedWhileItsWindowIsOpenIsServed(t *testing.T) {
 	without := whole
 	without.Members = slices.DeleteFunc(slices.Clone(whole.Members), func(m message.Member) bool { return m.Node == 10 })
 	without.Version, whole.Version = whole.Version+1, whole.Version+2
-	net.nodes[ground].Post(message.KindCharter, message.Everyone, "", wire.Encode(without))
+	net.nodes[ground].Govern(without)
 	net.runUntil(20)
-	net.nodes[ground].Post(message.KindCharter, message.Everyone, "", wire.Encode(whole))
+	net.nodes[ground].Govern(whole)
 	patch := net.patch(mb)
 	net.ship(10, net.job("a", message.Routine, patch))
 	net.mustArrive(10, patch, 25)

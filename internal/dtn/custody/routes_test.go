@@ -9,7 +9,6 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/transfer"
 	"lodestar/internal/protocol/message"
-	"lodestar/internal/protocol/wire"
 )
 
 // minutesADay suits a window's times.
@@ -30,7 +29,7 @@ func (net *network) recharter(change func(*message.Charter)) {
 	charter.Members = slices.Clone(charter.Members)
 	charter.Version++
 	change(&charter)
-	net.nodes[ground].Post(message.KindCharter, message.Everyone, "", wire.Encode(charter))
+	net.nodes[ground].Govern(charter)
 }
 
 func without(node contact.Node) func(*message.Charter) {
@@ -101,7 +100,7 @@ func TestAShipmentThatOvertakesItsCharterIsActedOn(t *testing.T) {
 	net.recharter(without(10))
 	net.runUntil(5)
 	net.drop = func(_, _ contact.Node, b bundle.Bundle) bool {
-		return kindOf(b) == message.KindCharter && net.Now() < minutes(10)
+		return kindOf(b).Charters() && net.Now() < minutes(10)
 	}
 	net.recharter(func(c *message.Charter) { c.Members = whole })
 	patch := net.patch(mb)

@@ -60,6 +60,8 @@ type siblingMessage struct {
 	Surveys *map[contact.Node]contact.Survey `cbor:"55,keyasint,omitempty"`
 	// Restarts is for a replica that has been down.
 	Restarts fleet.Restarts `cbor:"56,keyasint,omitzero"`
+	// Share is a cluster's, for a replica that has been down.
+	Share *message.Charter `cbor:"240,keyasint,omitempty"`
 }
 
 type sharedFlight struct {
@@ -163,6 +165,9 @@ func (s *siblings) Up(peer lan.Peer) {
 	}
 	n := s.node
 	s.up[peer.Index] = true
+	if n.holds != (message.Holds{}) && max(n.given.Version, n.given.PlanAsOf()) > 1 {
+		s.send(peer, siblingMessage{Share: &n.given.Charter})
+	}
 	s.missed[peer.Index] = n.flood.ForSibling()
 	s.catchUp(peer)
 	if lift := n.flood.Lift(); lift > 0 {
@@ -220,6 +225,8 @@ func (s *siblings) Receive(peer lan.Peer, data []byte) {
 	switch {
 	case m.Notice != nil:
 		_, err = n.flood.Receive(m.Notice, nil)
+	case m.Share != nil:
+		n.takeShare(*m.Share)
 	case m.Piece != nil:
 		_, err = n.receivePiece(m.Piece, transfer.PieceBlock{Bound: []pieces.Bound{{Cluster: n.fleet.Self.Node, Stamp: n.fleet.Self.Shipped}}}, func(bool) {})
 		if err != nil {

@@ -47,8 +47,13 @@ type belief struct {
 	silent      time.Time
 	Incarnation uint32
 	SeenCharter uint64
+	// Holds is its share. unsliced is set if its last word was that it takes the whole charter.
+	Holds    message.Holds
+	unsliced bool
 	// Spoke is set by each inventory, and cleared as a contact to the site opens, and each RefreshGap of a long one.
-	Spoke           bool
+	Spoke bool
+	// Doubted is set if it has since been silent for so long that it may have lost its members.
+	Doubted         bool
 	SeenShipment    message.Stamp
 	Custody, Cached int64
 	// Reserved and Status are a relay's, for its own program.
@@ -151,7 +156,7 @@ func (b *belief) believe(s *Inventory, now time.Time) {
 	*b = belief{
 		Has: make(map[digest.Short]span.Set, len(s.Holdings)), Owes: map[digest.Short]pieces.Claims{},
 		InventoryAt: taken, KnownAt: taken, Spoke: true, Incarnation: s.Incarnation,
-		SeenCharter: s.Charter, SeenShipment: s.Shipment, Custody: s.Custody, Cached: s.Cached, Reserved: s.Reserved, Status: s.Status,
+		Holds: s.Share, unsliced: s.Share == message.Holds{}, SeenCharter: s.Charter, SeenShipment: s.Shipment, Custody: s.Custody, Cached: s.Cached, Reserved: s.Reserved, Status: s.Status,
 		Surveys: s.Surveys, failing: s.Failing, parks: s.Parked, recalled: b.recalled, Again: b.Again,
 		Landed: slices.DeleteFunc(b.Landed, covered),
 	}

@@ -10,6 +10,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/pieces"
+	"lodestar/internal/dtn/share"
 	"lodestar/internal/dtn/span"
 	"lodestar/internal/platform/sorted"
 	"lodestar/internal/protocol/message"
@@ -23,6 +24,8 @@ type Fleet struct {
 	Sites        map[contact.Node]*Site
 	Self, Ground *Site
 	Restarts     Restarts
+	// Shares is set only at the ground, and says what the others know.
+	Shares *share.History
 	// searches remembers routes, since jobs and forecasts ask for the same often.
 	searches map[search]contact.Routes
 	// These lists are in order of node number. Clusters are all the destinations,
@@ -43,6 +46,14 @@ func (f *Fleet) Adopt(charter message.Charter, plan *contact.Plan) (retired []*S
 		peer.Reaches = reachableFrom(peer, f.Self)
 	}
 	return retired
+}
+
+// Retime is Adopt for a charter with the same members and the same links. Regions and routes stay.
+func (f *Fleet) Retime(charter message.Charter, plan *contact.Plan) {
+	f.Charter, f.Plan, f.searches = charter, plan, map[search]contact.Routes{}
+	for _, s := range f.Relays {
+		s.silent = time.Time{}
+	}
 }
 
 // Meet makes a neighbour of a site that a link has found outside the plan. It
@@ -158,6 +169,12 @@ func (f *Fleet) Tells(relay, cluster *Site) bool {
 		}
 	}
 	return cluster.told[relay]
+}
+
+// Follows reports whether a relay has a use for a site's inventories. It frees space, and chooses what to
+// forward, by those of the clusters that it leads to and of the relays that serve them too.
+func (f *Fleet) Follows(relay, from *Site) bool {
+	return from.Region == relay.Region && (f.Shares == nil || f.Shares.Routes(relay.Node, from.Node))
 }
 
 // IsLastHop reports whether this node is a relay, and a site a cluster.

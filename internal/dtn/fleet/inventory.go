@@ -45,6 +45,9 @@ type Inventory struct {
 	Weather map[contact.Node]link.Weather `cbor:"58,keyasint,omitempty"`
 	// Asked is the steady clock of a cluster that doubts its own time, and wants the ground's.
 	Asked time.Duration `cbor:"59,keyasint,omitempty"`
+	// Share is missing if the site takes the whole charter.
+	Share     message.Holds `cbor:"240,keyasint,omitzero"`
+	Strangers []Stranger    `cbor:"241,keyasint,omitempty"`
 }
 
 // Holding is one patch's pieces at a site.

@@ -20,6 +20,8 @@ type Site struct {
 	// Region is nil for the ground.
 	Region *Region
 
+	// Unverified is set from when it signs with a key that the charter does not name, until an inventory verifies.
+	Unverified bool
 	// told holds the sites that its shipments come to, once that is worked out.
 	told map[*Site]bool
 

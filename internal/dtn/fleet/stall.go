@@ -24,6 +24,7 @@ func (s *Site) Believe(inventory *Inventory, now time.Time) {
 	had, known := s.Has, !s.InventoryAt.IsZero()
 	gained := !known || len(s.Landed) > 0
 	s.believe(inventory, now)
+	s.Unverified = false
 	for short, has := range s.Has {
 		gained = gained || has.Count() > had[short].Count()
 	}

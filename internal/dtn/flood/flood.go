@@ -1,6 +1,6 @@
 // Package flood signs, stores and passes on notices. Each slot holds only its
 // newest notice, which every neighbour with a use for it is offered. It reads only
-// the bodies of charters and inventories, and leaves the sending to its owner.
+// the bodies of charters, slices and inventories, and leaves the sending to its owner.
 package flood
 
 import (
@@ -21,10 +21,12 @@ type Config struct {
 	Trust message.Trust
 	Fleet *fleet.Fleet
 	Links link.Links
-	// Act is given each charter, inventory and shipment as it is stored.
+	// Act is given each charter, slice, inventory and shipment as it is stored.
 	Act func(*Notice)
 	// Share gives a notice to the site's other replicas.
 	Share func(*Notice)
+	// Stranger is told of a neighbour whose own inventory does not verify, and whether that showed no share.
+	Stranger func(peer *fleet.Site, unsliced bool)
 	// Lifted is called when Lift has risen, for the site's other replicas.
 	Lifted func()
 }
@@ -32,14 +34,14 @@ type Config struct {
 // Flood holds the newest verified notice of every slot, what this site has to
 // say, and what each neighbour has yet to be sent.
 type Flood struct {
-	// planAsOf is the highest PlanAsOf of the signed charters that it has.
-	planAsOf uint64
+	whole
 
 	config Config
 	loop   loop.Loop
 	fleet  *fleet.Fleet
 
-	routes   map[route]*routeNotices
+	// routes are by addressee, and then by sender.
+	routes   map[contact.Node]map[contact.Node]*routeNotices
 	handlers map[message.Kind]func(message.Notice, func())
 	outbox   outbox
 	parts    parts
@@ -56,7 +58,7 @@ type Flood struct {
 // New is empty until Load, and offers nothing until Activate.
 func New(config Config) *Flood {
 	f := &Flood{
-		config: config, loop: config.Loop, fleet: config.Fleet, routes: map[route]*routeNotices{},
+		config: config, loop: config.Loop, fleet: config.Fleet, routes: map[contact.Node]map[contact.Node]*routeNotices{},
 		handlers: map[message.Kind]func(message.Notice, func()){}, queues: map[contact.Node]*noticeQueue{},
 		addressees: map[contact.Node]*addressee{}, charterCredit: map[contact.Node]int64{},
 	}
@@ -121,8 +123,8 @@ func (f *Flood) Forget(gone contact.Node) {
 // Carry lists the signed notices held for a site.
 func (f *Flood) Carry(to contact.Node) (signed [][]byte) {
 	f.signPosted(true)
-	for _, held := range f.all() {
-		if held.Slot.To == to || held.Slot.To == message.Everyone {
+	for _, held := range f.addressedTo(to, message.Everyone) {
+		if site := f.fleet.Sites[to]; held.Slot.To == to || site == nil || f.fleet.NeedsWhole(site) {
 			signed = append(signed, held.Signed)
 		}
 	}
@@ -147,6 +149,10 @@ func (f *Flood) actOn(held *Notice) {
 		f.config.Act(held)
 		f.actOnEarlyShipments()
 	case slot.From == f.fleet.Self.Node:
+	case slot.To == f.fleet.Self.Node && (slot.Kind.HasEdition() || slot.Kind == message.KindPlanWanted):
+		held.handled = true
+		f.config.Act(held)
+		f.actOnEarlyShipments()
 	case slot.Kind == message.KindInventory, slot.Kind == message.KindShipment:
 		f.config.Act(held)
 	case slot.To == f.fleet.Self.Node:
@@ -168,7 +174,7 @@ func (f *Flood) actOnEarlyShipments() {
 
 // DeliverAll gives the receivers the notices that they have not finished with.
 func (f *Flood) DeliverAll() {
-	for _, held := range slices.Backward(f.all()) {
+	for _, held := range slices.Backward(f.addressedTo(f.fleet.Self.Node)) {
 		f.deliver(held)
 	}
 }

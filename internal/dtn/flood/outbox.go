@@ -51,6 +51,8 @@ type posting struct {
 	paidUntil time.Duration
 	// answerBy is when the other end's confirmation is overdue.
 	answerBy time.Duration
+	// stands is set if no confirmation is awaited, although its kind has one.
+	stands bool
 	// ignored counts the times that its addressee has spoken without confirming this body.
 	ignored int
 }
@@ -99,13 +101,9 @@ func (f *Flood) Post(slot message.Slot, body []byte, lazy bool) {
 	if !f.active {
 		return
 	}
-	if slot.Kind == message.KindCharter {
-		f.postCharter(slot, body)
-		return
-	}
 	p, isNew := f.posting(slot)
 	if isNew || !bytes.Equal(p.body, body) || p.waiting {
-		p.body, p.ignored = body, 0
+		p.body, p.ignored, p.stands = body, 0, false
 		f.queuePosting(p, lazy)
 	}
 }
@@ -118,19 +116,17 @@ func (f *Flood) Prioritize(slot message.Slot, priority message.Priority) {
 	}
 }
 
-// postCharter takes effect at once, and outlives this replica's leadership.
-func (f *Flood) postCharter(slot message.Slot, body []byte) {
-	f.outbox.stamp.Count++
-	held := &Notice{Notice: message.Notice{Slot: slot, Stamp: f.outbox.stamp, Body: body}}
-	if !f.isNews(held, true) {
-		return
+// Stand stops asking for an answer to a posted notice, which is still offered.
+func (f *Flood) Stand(slot message.Slot) {
+	if p := f.outbox.posted[slot]; p != nil {
+		p.answerBy, p.stands = 0, true
 	}
-	// A charter that rotates the ground's key is signed with the new one.
-	f.actOn(held)
-	held.Signed = message.Sign(held.Notice, f.config.Trust)
-	f.saveNotice(held)
-	f.keep(held)
-	f.config.Share(held)
+}
+
+// SignOnce signs a notice that is not posted.
+func (f *Flood) SignOnce(slot message.Slot, body []byte) []byte {
+	f.outbox.stamp.Count++
+	return message.Sign(message.Notice{Slot: slot, Stamp: f.outbox.stamp, Body: body}, f.config.Trust)
 }
 
 func (f *Flood) posting(slot message.Slot) (p *posting, isNew bool) {
@@ -233,6 +229,9 @@ func (f *Flood) sign(p *posting) {
 				held.Cutoff = other.Stamp
 			}
 		}
+	}
+	if p.slot.Kind.HasEdition() {
+		_ = held.parse() // this node has encoded it
 	}
 	held.Signed = message.Sign(held.Notice, f.config.Trust)
 	if p.waiting, p.parked = false, false; len(held.Signed) > message.MaxNotice {

@@ -80,8 +80,7 @@ func (f *Flood) HandleParts(receive func(part message.Notice, answer func(accept
 func (f *Flood) PostPart(key string, body []byte, handed func()) {
 	f.WithdrawPart(key)
 	held := f.newPart(key)
-	f.outbox.stamp.Count++
-	held.Signed = message.Sign(message.Notice{Slot: held.Slot, Stamp: f.outbox.stamp, Body: body}, f.config.Trust)
+	held.Signed = f.SignOnce(held.Slot, body)
 	f.parts.handed[key] = handed
 	f.offerPart(held)
 }

@@ -1,8 +1,10 @@
 package flood
 
 import (
+	"maps"
 	"slices"
 
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/dtn/link"
@@ -51,15 +53,15 @@ func (f *Flood) queue(peer *fleet.Site) *noticeQueue {
 	return f.queues[peer.Node]
 }
 
-// urgency orders the kinds of notice on a link. The charter is first since the
-// others may need its keys, and logs are last since they are large.
+// urgency orders the kinds of notice on a link. Members are first since the others
+// may need their keys, and plans and logs are last since they are large.
 func urgency(kind message.Kind) int {
 	switch kind {
-	case message.KindCharter:
+	case message.KindCharter, message.KindMembers:
 		return 0
 	case message.KindInventory, message.KindReceipt:
 		return 2
-	case message.KindLog, message.KindAnswer:
+	case message.KindLog, message.KindAnswer, message.KindPlan, message.KindPlanCopy:
 		return 3
 	default:
 		return 1
@@ -74,14 +76,15 @@ func (f *Flood) useful(slot message.Slot, peer *fleet.Site) bool {
 	case slot.Kind == message.KindPart:
 		return f.takesParts(peer)
 	case slot.To == message.Everyone:
-		return true
+		return f.fleet.NeedsWhole(peer)
+	case (slot.Kind.HasEdition() || slot.Kind == message.KindPlanWanted) && !peer.TakesSlices():
+		return false
 	case slot.Kind == message.KindSuccess && f.fleet.Self.Role == message.Cluster:
 		// A cluster does not know the ways to the others, and leaves that to its relays.
 		return slot.From == f.fleet.Self.Node && (peer.Role == message.Relay || peer.Node == slot.To)
 	case slot.Kind == message.KindInventory && peer.Role == message.Relay:
-		// A relay frees space, and chooses what to forward, by its region's inventories.
 		from := f.fleet.Sites[slot.From]
-		return peer.Reaches[slot.To] || from != nil && from.Region == peer.Region
+		return peer.Reaches[slot.To] || from != nil && f.fleet.Follows(peer, from)
 	case slot.Kind == message.KindInventory && peer.Role == message.Cluster:
 		// Over a one-way link, only an inventory can bring a cluster its signals.
 		from := f.fleet.Sites[slot.From]
@@ -108,42 +111,111 @@ func (f *Flood) Offer(held *Notice, peer *fleet.Site) {
 
 // StillToSend is false once a notice is replaced, or the neighbour has it.
 func (f *Flood) StillToSend(held *Notice, peer *fleet.Site) bool {
-	if held.Slot.Kind == message.KindCharter && peer.SeenCharter >= f.fleet.Charter.Version {
-		return false
+	return !held.gone && !slices.Contains(held.passed, peer.Node) && !held.shownBy(peer, f.fleet.Charter.Version)
+}
+
+// shownBy reports whether a neighbour's inventory shows that it has no need of a charter or a slice.
+// version is that of this node's own charter.
+func (held *Notice) shownBy(peer *fleet.Site, version uint64) bool {
+	has := func(shown uint64, sum digest.Short) bool {
+		return shown > held.edition.Version || shown == held.edition.Version && sum == held.edition.Digest.Short()
 	}
-	return !held.gone && !slices.Contains(held.passed, peer.Node)
+	switch kind := held.Slot.Kind; {
+	case kind.Charters() && peer.Doubted:
+		return false
+	case kind == message.KindCharter:
+		// One that shows a share may have got that version from a slice, and have others behind it.
+		return peer.SeenCharter >= max(held.edition.Version, version) && (peer.Unsliced() || peer.Role != message.Relay)
+	case held.Slot.To != peer.Node:
+		return false
+	case kind == message.KindMembers:
+		return has(peer.SeenCharter, peer.Holds.Members)
+	case kind == message.KindPlan:
+		return has(peer.Holds.PlanVersion, peer.Holds.Plan)
+	}
+	return false
+}
+
+// offerable lists, oldest first, the notices that a neighbour has a use for.
+func (f *Flood) offerable(peer *fleet.Site) (list []*Notice) {
+	add := func(r *routeNotices) {
+		if r == nil {
+			return
+		}
+		for slot, held := range r.slots {
+			if f.useful(slot, peer) {
+				list = append(list, held)
+			}
+		}
+	}
+	ground := f.fleet.Ground.Node
+	addressees := maps.Keys(peer.Reaches)
+	if f.fleet.Self.Role == message.Cluster {
+		addressees = maps.Keys(f.routes)
+	}
+	for to := range addressees {
+		if to != ground && to != message.Everyone {
+			for _, r := range f.routes[to] {
+				add(r)
+			}
+		}
+	}
+	add(f.routes[message.Everyone][ground])
+	if peer.Role == message.Cluster {
+		for _, from := range peer.Onward {
+			add(f.routes[ground][from.Node])
+		}
+	} else {
+		for _, r := range f.routes[ground] {
+			add(r)
+		}
+	}
+	return oldestFirst(list)
 }
 
 // OfferAll starts a neighbour's queues afresh.
 func (f *Flood) OfferAll(peer *fleet.Site) {
 	delete(f.queues, peer.Node)
 	f.offerParts(peer)
-	for _, held := range f.all() {
-		f.Offer(held, peer)
-	}
-}
-
-// OfferAgain is for a neighbour that restarted, perhaps on an old disk.
-func (f *Flood) OfferAgain(peer *fleet.Site) {
-	for _, held := range f.all() {
-		// A charter is not in passed if SeenCharter spared the sending, as after this node's own restart.
-		if slices.Contains(held.passed, peer.Node) || held.Slot.Kind == message.KindCharter {
-			held.passed = slices.DeleteFunc(held.passed, func(node contact.Node) bool { return node == peer.Node })
+	if f.active {
+		for _, held := range f.offerable(peer) {
 			f.Offer(held, peer)
 		}
 	}
 }
 
+// OfferAgain is for a neighbour that restarted, perhaps on an old disk.
+func (f *Flood) OfferAgain(peer *fleet.Site) {
+	if peer.Reaches == nil {
+		return
+	}
+	for _, held := range f.offerable(peer) {
+		// A charter or a slice is not in passed if an inventory spared the sending, as after this node's own restart.
+		spared := held.Slot.Kind == message.KindCharter || held.Slot.To == peer.Node && held.Slot.Kind.HasEdition() && !f.Queued(held, peer)
+		if slices.Contains(held.passed, peer.Node) || spared {
+			f.offerAnew(held, peer)
+		}
+	}
+}
+
+func (f *Flood) offerAnew(held *Notice, peer *fleet.Site) {
+	held.passed = slices.DeleteFunc(held.passed, func(node contact.Node) bool { return node == peer.Node })
+	f.Offer(held, peer)
+}
+
 // charterShare of a link may go to a charter that its neighbour has had already.
 const charterShare = 0.02
 
-// RepeatCharter offers it again unless an inventory since the last call has shown it. A neighbour
-// that lost it may sign with a retired key, and so cannot ask. volume is that of a contact that opens.
+// RepeatCharter offers a neighbour its members again, unless an inventory since the last call has shown them. One
+// that lost them may sign with a retired key, and so cannot ask. volume is that of a contact that opens.
 func (f *Flood) RepeatCharter(peer *fleet.Site, volume int64) {
-	shown := peer.Spoke && peer.SeenCharter >= f.fleet.Charter.Version
+	spoke := peer.Spoke
 	peer.Spoke = false
-	held := f.held(message.Slot{Kind: message.KindCharter, From: f.fleet.Ground.Node, To: message.Everyone})
-	if held == nil || shown {
+	held := f.held(message.Slot{Kind: message.KindMembers, From: f.fleet.Ground.Node, To: peer.Node})
+	if whole := f.held(f.wholeSlot()); peer.Unsliced() || held == nil && whole != nil && f.useful(whole.Slot, peer) {
+		held = whole
+	}
+	if held == nil || spoke && peer.SeenCharter >= held.edition.Version {
 		return
 	}
 	credit := f.charterCredit[peer.Node] + int64(charterShare*float64(volume))
@@ -151,9 +223,8 @@ func (f *Flood) RepeatCharter(peer *fleet.Site, volume int64) {
 		return
 	}
 	delete(f.charterCredit, peer.Node)
-	peer.SeenCharter = 0
-	held.passed = slices.DeleteFunc(held.passed, func(node contact.Node) bool { return node == peer.Node })
-	f.Offer(held, peer)
+	peer.Doubted = true
+	f.offerAnew(held, peer)
 }
 
 // Next takes the newest of the most urgent, down to a class. A cluster then never

@@ -41,7 +41,8 @@ func (f *Flood) addressee(node contact.Node) *addressee {
 }
 
 func (f *Flood) expectAnswer(p *posting) {
-	if p.slot.Kind.Standing() && p.slot.Kind != message.KindShipment {
+	confirmed := !p.slot.Kind.Standing() || p.slot.Kind == message.KindShipment || p.slot.Kind.FromGround() && p.slot.Kind.HasEdition()
+	if !confirmed || p.stands {
 		return
 	}
 	wait := f.AnswerTime(p.slot.To)

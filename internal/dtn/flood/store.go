@@ -22,9 +22,7 @@ const noticePrefix = "custody/notice/"
 // tell whether a leader has dealt with it, and its site may have had none.
 const carriedPatience = 30 * 24 * time.Hour
 
-// route is a sender and an addressee.
-type route struct{ from, to contact.Node }
-
+// routeNotices are those from one sender to one addressee.
 type routeNotices struct {
 	slots map[message.Slot]*Notice
 	// cutoff is the highest that the sender has declared.
@@ -39,6 +37,8 @@ type Notice struct {
 	Signed []byte
 	// Inventory is the body of a KindInventory notice.
 	Inventory *fleet.Inventory
+	// edition is that of a slice, or has a charter's version.
+	edition message.Edition
 	// passed lists the neighbours that have it.
 	passed []contact.Node
 	// gone is set once it is replaced or withdrawn; queues then skip it.
@@ -52,26 +52,46 @@ type Notice struct {
 }
 
 func (f *Flood) route(slot message.Slot) *routeNotices {
-	key := route{slot.From, slot.To}
-	if f.routes[key] == nil {
-		f.routes[key] = &routeNotices{slots: map[message.Slot]*Notice{}}
+	if f.routes[slot.To] == nil {
+		f.routes[slot.To] = map[contact.Node]*routeNotices{}
 	}
-	return f.routes[key]
+	bySender := f.routes[slot.To]
+	if bySender[slot.From] == nil {
+		bySender[slot.From] = &routeNotices{slots: map[message.Slot]*Notice{}}
+	}
+	return bySender[slot.From]
 }
 
 // held is nil for an empty slot. Unlike route it leaves no trace, so it suits a notice that is not yet verified.
 func (f *Flood) held(slot message.Slot) *Notice {
-	if r := f.routes[route{slot.From, slot.To}]; r != nil {
+	if r := f.routes[slot.To][slot.From]; r != nil {
 		return r.slots[slot]
 	}
 	return nil
 }
 
-// all lists the notices, each sender's oldest first.
-func (f *Flood) all() (list []*Notice) {
-	for _, r := range f.routes {
-		list = slices.AppendSeq(list, maps.Values(r.slots))
+// Held is the signed notice in a slot, or nil.
+func (f *Flood) Held(slot message.Slot) []byte {
+	if held := f.held(slot); held != nil {
+		return held.Signed
 	}
+	return nil
+}
+
+// all lists the notices, each sender's oldest first.
+func (f *Flood) all() []*Notice { return f.addressedTo(slices.Collect(maps.Keys(f.routes))...) }
+
+// addressedTo is all, for some addressees only.
+func (f *Flood) addressedTo(nodes ...contact.Node) (list []*Notice) {
+	for _, to := range nodes {
+		for _, r := range f.routes[to] {
+			list = slices.AppendSeq(list, maps.Values(r.slots))
+		}
+	}
+	return oldestFirst(list)
+}
+
+func oldestFirst(list []*Notice) []*Notice {
 	slices.SortFunc(list, func(a, b *Notice) int {
 		return cmp.Or(cmp.Compare(a.Slot.From, b.Slot.From), a.Stamp.Compare(b.Stamp), compareSlots(a.Slot, b.Slot))
 	})
@@ -121,12 +141,16 @@ func (f *Flood) Load() {
 	}
 }
 
-func (held *Notice) parse() error {
-	if held.Slot.Kind != message.KindInventory {
-		return nil
+func (held *Notice) parse() (err error) {
+	switch kind := held.Slot.Kind; {
+	case kind == message.KindInventory:
+		held.Inventory = new(fleet.Inventory)
+		*held.Inventory, err = wire.Decode[fleet.Inventory](held.Body)
+	case kind.HasEdition():
+		held.edition, err = wire.Decode[message.Edition](held.Body)
+	case kind == message.KindCharter:
+		held.edition.Version, err = versionOf(held.Body)
 	}
-	body, err := wire.Decode[fleet.Inventory](held.Body)
-	held.Inventory = &body
 	return err
 }
 
@@ -146,6 +170,9 @@ func (f *Flood) Receive(signed []byte, via *fleet.Site) (*Notice, error) {
 		if via != nil && via.Node == slot.From {
 			// It may sign with a retired key, and need the charter whatever its size.
 			f.charterCredit[via.Node] = message.MaxNotice
+			if held := (Notice{Notice: opened}); held.parse() == nil && held.Inventory != nil {
+				f.config.Stranger(via, held.Inventory.Share == message.Holds{})
+			}
 		}
 		return nil, err
 	}
@@ -164,6 +191,7 @@ func (f *Flood) Receive(signed []byte, via *fleet.Site) (*Notice, error) {
 	f.fileCharter(held)
 	news := f.isNews(held, via != nil && via.Node == slot.From)
 	if f.compare(held, via, news); !news {
+		f.returnCharter(held, via)
 		return nil, nil
 	}
 	held.PassedBy(via)
@@ -183,7 +211,7 @@ func (f *Flood) Receive(signed []byte, via *fleet.Site) (*Notice, error) {
 func (f *Flood) dropRetired(fresh *Notice) {
 	slot, r := fresh.Slot, f.route(fresh.Slot)
 	known := r.slots[slot]
-	if known == nil || f.fleet.Self.Role != message.Relay || slot.Kind == message.KindCharter || slot.To == f.fleet.Self.Node || fresh.Stamp.Compare(known.Stamp) > 0 {
+	if known == nil || f.fleet.Self.Role != message.Relay || slot.Kind == message.KindCharter || slot.To == f.fleet.Self.Node || f.isNews(fresh, false) {
 		return
 	}
 	if _, err := message.Verify(known.Signed, f.config.Trust); err != nil {
@@ -201,7 +229,7 @@ func (f *Flood) checkAddress(slot message.Slot) error {
 	switch {
 	case !known:
 		return fmt.Errorf("the notice is from node %d, which is not in the fleet", slot.From)
-	case slot.Kind.FromGround() != (from.Node == f.fleet.Ground.Node), from.Role == message.Relay && slot.Kind != message.KindInventory,
+	case slot.Kind.FromGround() != (from.Node == f.fleet.Ground.Node), from.Role == message.Relay && slot.Kind != message.KindInventory && slot.Kind != message.KindPlanCopy,
 		slot.Kind == message.KindPart, f.surplus(slot),
 		(slot.Kind == message.KindCharter) != (slot.To == message.Everyone):
 		return fmt.Errorf("%s may not send this notice of kind %d", from.Name, slot.Kind)
@@ -213,10 +241,10 @@ func (f *Flood) checkAddress(slot message.Slot) error {
 	return nil
 }
 
-// surplus reports whether a slot is an inventory's beyond the one that each site has.
+// surplus reports whether a slot is an inventory's, or a copy's, beyond the one that each site has.
 // A relay could otherwise fill every node with them.
 func (f *Flood) surplus(slot message.Slot) bool {
-	return slot.Kind == message.KindInventory && (slot.To != f.fleet.Ground.Node || slot.Key != "")
+	return (slot.Kind == message.KindInventory || slot.Kind == message.KindPlanCopy) && (slot.To != f.fleet.Ground.Node || slot.Key != "")
 }
 
 // sender finds a notice's. A cluster keeps no Site for the other clusters, and hears only of their successes.
@@ -248,7 +276,8 @@ func (f *Flood) isNews(fresh *Notice, direct bool) bool {
 	case fresh.Inventory != nil && known != nil && fresh.Inventory.Incarnation != known.Inventory.Incarnation:
 		return direct || fresh.Inventory.Follows(known.Inventory, f.config.Links.Now())
 	case known != nil:
-		return fresh.Stamp.Compare(known.Stamp) > 0
+		// A restored ground has later stamps and an older charter.
+		return cmp.Or(cmp.Compare(fresh.edition.Version, known.edition.Version), fresh.Stamp.Compare(known.Stamp)) > 0
 	default:
 		return !r.below(fresh) || fresh.Slot.To == f.fleet.Self.Node
 	}
@@ -274,11 +303,7 @@ func (f *Flood) keep(held *Notice) {
 	}
 	r.slots[held.Slot], held.kept = held, f.loop.Elapsed()
 	if held.Slot.Kind == message.KindCharter {
-		f.keepNewestPlan(held, old)
-	}
-	if held.Slot.Kind == message.KindCharter && f.fleet.Self.Role == message.Cluster && len(held.Signed) >= largeNotice {
-		// Relays nearly always have a better way to get it than a cluster's uplink.
-		held.Priority = new(message.Bulk)
+		f.keepWhole(held, old)
 	}
 	if held.Cutoff.Compare(r.cutoff) > 0 {
 		r.cutoff = held.Cutoff

@@ -88,7 +88,7 @@ func (s *Server) export(ctx context.Context, in *export) (*huma.StreamResponse, 
 // mayCarry reports whether one of the notices that wait for a cluster belongs in a caller's export.
 func mayCarry(caller api.Caller, cluster string, signed []byte) bool {
 	switch notice, _ := message.ParseNotice(signed); notice.Slot.Kind {
-	case message.KindCharter, message.KindReceipt:
+	case message.KindCharter, message.KindMembers, message.KindPlan, message.KindReceipt:
 		return true
 	case message.KindEpoch:
 		// It has a spec of every app on the cluster.

@@ -16,6 +16,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/link"
+	"lodestar/internal/dtn/share"
 	"lodestar/internal/ground"
 	"lodestar/internal/lab/emulator"
 	"lodestar/internal/lab/scenario"
@@ -40,7 +41,7 @@ type fleet struct {
 	radio      *emulator.Radio
 	authority  keys.Authority
 	charter    message.Charter
-	installed  *contact.Plan // the charter's
+	shares     *share.Atlas // the charter's
 	signatures signatures
 	spareKeys  uint32 // installed at every site, for rotations
 	nodes      map[scenario.Target]*node
@@ -77,9 +78,10 @@ func (n *node) setVoters(voters known.Voters) { n.voters = voters }
 
 func newFleet(w *world.World, s *scenario.Scenario, installed *contact.Plan, seed uint64) *fleet {
 	authority := keys.SeededAuthority(seed)
+	charter := authority.Charter(s.Fleet, installed.Encode())
 	return &fleet{
 		world: w, scenario: s, radio: emulator.NewRadio(w, s.Plan, s.Weather),
-		authority: authority, charter: authority.Charter(s.Fleet, installed.Encode()), installed: installed,
+		authority: authority, charter: charter, shares: share.NewAtlas(charter, installed),
 		signatures: signatures{maphash.MakeSeed(), map[signed]struct{}{}},
 		nodes:      map[scenario.Target]*node{}, lans: map[string]siteLAN{}, plans: map[string]*contact.Plan{}, random: w.NewRand("operators"),
 	}
@@ -232,21 +234,22 @@ func (r *run) addMachines(cluster string, first, end int) {
 
 // openCustody starts a store-and-forward node. config has what its role adds.
 func (r *run) openCustody(n *node, p *world.Process, site spec.Site, config custody.Config) ring {
-	config.Self, config.Charter, config.Loop, config.KV = site.Node, r.charter, p, p.KV()
+	installed, plan := r.shares.Share(site.Node)
+	config.Self, config.Charter, config.Loop, config.KV = site.Node, installed, p, p.KV()
 	site.KeyVersion += r.spareKeys
-	trust := ring{Ring: keys.NewRing(r.authority.Private(site), r.charter), self: site.Node, adopted: n.adopted}
+	trust := ring{Ring: keys.NewRing(r.authority.Private(site), installed), self: site.Node, adopted: n.adopted}
 	if r.spareKeys == 0 { // otherwise a real signature may be of a retired key
 		trust.signatures = &r.signatures
 	}
 	config.Trust, config.DecodePlan = trust, r.decodePlan
-	links := r.radio.Attach(p, link.Config{Self: site.Node, Ground: r.scenario.Fleet.Ground.Node, Plan: r.installed})
+	links := r.radio.Attach(p, link.Config{Self: site.Node, Ground: r.scenario.Fleet.Ground.Node, Plan: plan})
 	n.tap = r.tap(site.Node, r.corrupted(site.Name, p, links))
 	config.Links, config.Observe, config.ObserveSent = n.tap, n.tap.arrived, n.tap.sent
 	n.custody = custody.New(config)
 	return trust
 }
 
-// decodePlan gives all nodes one copy. A copy each grows with the square of the fleet.
+// decodePlan gives a site's replicas, and a backbone's relays, one copy.
 func (f *fleet) decodePlan(data []byte) (plan *contact.Plan, err error) {
 	if plan = f.plans[string(data)]; plan == nil {
 		plan, err = contact.Decode(data)

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -13,6 +12,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/link"
+	"lodestar/internal/dtn/share"
 	"lodestar/internal/dtn/udp"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/loop/realloop"
@@ -24,7 +24,6 @@ import (
 // network is what the relays and clusters of one process share.
 type network struct {
 	installation *config.Installation
-	plan         *contact.Plan
 	addresses    map[contact.Node][]netip.AddrPort
 	// plans holds a function that decodes once, for each plan's digest.
 	plans sync.Map
@@ -32,15 +31,17 @@ type network struct {
 
 // startSites plays every relay and cluster until ctx ends.
 func startSites(ctx context.Context, installation *config.Installation, plan *contact.Plan, truth *truth) (map[string]*cluster, error) {
-	n := &network{installation: installation, plan: plan, addresses: map[contact.Node][]netip.AddrPort{}}
+	n := &network{installation: installation, addresses: map[contact.Node][]netip.AddrPort{}}
 	for _, site := range installation.Fleet.Sites() {
 		var err error
 		if n.addresses[site.Node], err = spec.Resolve(site.Addresses); err != nil {
 			return nil, err
 		}
 	}
+	shares := share.NewAtlas(installation.Charter, plan)
 	for _, relay := range installation.Fleet.Relays {
-		s, err := n.open(ctx, relay.Site, installation.Charter)
+		charter, _ := shares.Share(relay.Node)
+		s, err := n.open(ctx, relay.Site, charter)
 		if err != nil {
 			return nil, err
 		}
@@ -48,10 +49,7 @@ func startSites(ctx context.Context, installation *config.Installation, plan *co
 	}
 	clusters := map[string]*cluster{}
 	for _, member := range installation.Fleet.Clusters {
-		charter, err := n.shareOf(member.Node)
-		if err != nil {
-			return nil, err
-		}
+		charter, _ := shares.Share(member.Node)
 		s, err := n.open(ctx, member.Site, charter)
 		if err != nil {
 			return nil, err
@@ -60,24 +58,6 @@ func startSites(ctx context.Context, installation *config.Installation, plan *co
 		go s.loop.Run(ctx)
 	}
 	return clusters, nil
-}
-
-// shareOf is the charter with only a cluster's own links, and its relays' trunks.
-func (n *network) shareOf(self contact.Node) (message.Charter, error) {
-	charter, near := n.installation.Charter, append([]contact.Node{self, groundNode}, n.plan.Neighbours(self)...)
-	charter.Members = slices.DeleteFunc(slices.Clone(charter.Members), func(m message.Member) bool { return !slices.Contains(near, m.Node) })
-	var schedule contact.Schedule
-	for _, from := range charter.Members {
-		for _, to := range charter.Members {
-			schedule.Contacts = slices.AppendSeq(schedule.Contacts, n.plan.Contacts(from.Node, to.Node, contact.Dawn))
-		}
-	}
-	plan, err := contact.NewPlan(schedule)
-	if err != nil {
-		return charter, err
-	}
-	charter.Plan = plan.Encode()
-	return charter, nil
 }
 
 func (n *network) decodePlan(data []byte) (*contact.Plan, error) {

@@ -5,8 +5,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-
-	"lodestar/internal/platform/disk/files"
 )
 
 // URLs are those of the ground's API.
@@ -37,7 +35,7 @@ func (in *Installation) WriteEnv(dir string) error {
 		}
 		script = fmt.Appendf(script, "export %s=%s\n", name, value)
 	}
-	return files.Replace(filepath.Join(dir, EnvFile), script, 0o600)
+	return replaceChanged(filepath.Join(dir, EnvFile), script, 0o600)
 }
 
 // plainWord matches what a shell needs no quotes around.

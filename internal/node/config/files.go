@@ -27,9 +27,11 @@ type Secrets struct {
 	Owner      Owner      `cbor:"21,keyasint,omitzero"`
 	// Introduction is a relay's, for sites whose charter does not name it yet.
 	Introduction []byte `cbor:"22,keyasint,omitempty"`
+	// Issued names what Identity was issued for.
+	Issued digest.Short `cbor:"240,keyasint,omitempty"`
 }
 
-// CharterFile is a charter file: all that is public of the fleet.
+// CharterFile is a charter file: all that is public of the fleet, or a site's share of that.
 type CharterFile struct {
 	Charter message.Charter `cbor:"1,keyasint"`
 	// Fleet is left out for relays and controllers.
@@ -71,10 +73,10 @@ func ReadAuthority(path string) (keys.Authority, error) {
 // one for news, and can pass that on, but takes no older one.
 func (n Node) KeepCharter(charter message.Charter) error {
 	kept, err := ReadCharter(n.Dir)
-	if err != nil || charter.Version <= kept.Charter.Version {
+	if err != nil || charter.Version <= kept.Charter.Version && charter.PlanVersion <= kept.Charter.PlanAsOf() {
 		return err
 	}
-	charter.Version--
+	charter.Version = max(charter.Version-1, kept.Charter.Version)
 	if bytes.Equal(wire.Encode(charter), wire.Encode(kept.Charter)) {
 		return nil
 	}
@@ -83,10 +85,20 @@ func (n Node) KeepCharter(charter message.Charter) error {
 
 func checksum(data []byte) string { return fmt.Sprintf("%.8x", sha256.Sum256(data)) }
 
+// replaceChanged leaves a file alone if it has that content and mode, so that only what has changed need be copied to a node.
+func replaceChanged(path string, data []byte, mode os.FileMode) error {
+	if info, err := os.Stat(path); err == nil && info.Size() == int64(len(data)) && info.Mode() == mode {
+		if present, err := os.ReadFile(path); err == nil && bytes.Equal(present, data) {
+			return nil
+		}
+	}
+	return files.Replace(path, data, mode)
+}
+
 func (a pemFile[T]) write(dir string, value T) error {
 	data := wire.Encode(value)
 	headers := map[string]string{"Format": pemFormat, "Checksum": checksum(data)}
-	return files.Replace(filepath.Join(dir, a.name), pem.EncodeToMemory(&pem.Block{Type: a.label, Headers: headers, Bytes: data}), a.mode)
+	return replaceChanged(filepath.Join(dir, a.name), pem.EncodeToMemory(&pem.Block{Type: a.label, Headers: headers, Bytes: data}), a.mode)
 }
 
 func (a pemFile[T]) read(dir string) (value T, err error) {

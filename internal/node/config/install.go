@@ -14,6 +14,7 @@ import (
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/share"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/exit"
 	"lodestar/internal/platform/lan"
@@ -22,6 +23,7 @@ import (
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 // Files at the top of an installation's directory, for operators.
@@ -137,7 +139,7 @@ func (in *Installation) replicas(role Role, site spec.Site, machines []spec.Addr
 }
 
 // Write writes the directories of some nodes, and then the operators' files.
-// It leaves existing data alone. A site that the directory's earlier charter
+// It leaves alone existing data, and files that would not change. A site that the directory's earlier charter
 // did not list is new, and only its replicas may found a group.
 func (in *Installation) Write(nodes []Node) error {
 	earlier, err := ReadCharter(in.Dir)
@@ -151,24 +153,39 @@ func (in *Installation) Write(nodes []Node) error {
 		}
 		sites[site.Name] = site
 	}
+	plan := new(contact.Plan)
+	if len(in.Charter.Plan) > 0 {
+		if plan, err = contact.Decode(in.Charter.Plan); err != nil {
+			return err
+		}
+	}
+	shares := share.NewAtlas(in.Charter, plan)
 	// Each file is synced, which is far quicker many at a time.
 	var writers errgroup.Group
 	writers.SetLimit(32)
 	for _, node := range nodes {
 		_, known := earlier.Charter.Member(sites[node.Site].Node)
-		writers.Go(func() error { return in.writeNode(node, sites[node.Site], !known) })
+		writers.Go(func() error { return in.writeNode(node, sites[node.Site], shares, !known) })
 	}
 	if err := writers.Wait(); err != nil {
 		return err
 	}
+	// The issuer is the one that the ground's first replica has, which stays the same from run to run.
+	issuer := in.Authority.Issuer(in.Fleet.Ground).PEM()
+	if first := slices.IndexFunc(nodes, func(n Node) bool { return n.Role == Ground }); first >= 0 {
+		written, err := secretsFile.read(nodes[first].Dir)
+		if issuer = written.Identity.Issuer; err != nil {
+			return err
+		}
+	}
 	return errors.Join(
-		files.Replace(filepath.Join(in.Dir, CAFile), in.Authority.Issuer(in.Fleet.Ground).PEM(), 0o644),
+		replaceChanged(filepath.Join(in.Dir, CAFile), issuer, 0o644),
 		in.WriteEnv(in.Dir),
 		charterFile.write(in.Dir, CharterFile{Charter: in.Charter, Fleet: in.Fleet, History: in.History}),
 	)
 }
 
-func (in *Installation) writeNode(node Node, site spec.Site, founding bool) error {
+func (in *Installation) writeNode(node Node, site spec.Site, shares *share.Atlas, founding bool) error {
 	if err := os.MkdirAll(node.Data, 0o755); err != nil {
 		return err
 	}
@@ -181,12 +198,21 @@ func (in *Installation) writeNode(node Node, site spec.Site, founding bool) erro
 		secrets.AdminToken = digest.Of([]byte(in.Authority.AdminToken()))
 		hosts, installed.Fleet = []string{site.Addresses[node.Index].Host}, in.Fleet
 	}
-	secrets.Identity = in.Authority.Issuer(site).Issue(node.Peer(), hosts...)
+	// A certificate differs each time that it is signed, so one that was issued for the same is kept.
+	secrets.Issued = digest.Of(wire.Encode([]any{secrets.Owner, site.LANKeyVersion, hosts})).Short()
+	if written, err := secretsFile.read(node.Dir); err == nil && written.Issued == secrets.Issued {
+		secrets.Identity = written.Identity
+	} else {
+		secrets.Identity = in.Authority.Issuer(site).Issue(node.Peer(), hosts...)
+	}
 	if node.Role == Relay {
 		secrets.Introduction = in.Authority.Introduction(site)
 	}
 	if node.Role != Agent {
 		secrets.Site = in.Authority.Private(site)
+		if node.Role != Ground {
+			installed.Charter = shares.Installed(site.Node)
+		}
 		if err := charterFile.write(node.Dir, installed); err != nil {
 			return err
 		}

@@ -60,6 +60,8 @@ func (n Node) inferOwner(secrets Secrets, charter message.Charter) (Owner, error
 		owner.Site, owner.Role = member.Name, map[message.Role]Role{message.Ground: Ground, message.Relay: Relay, message.Cluster: Controller}[member.Role]
 	} else if !peer.Machine && n.Role == Agent {
 		err = fmt.Errorf("these are the keys of %v of node %d, not an agent's", peer, site)
+	} else if len(charter.Members) > 0 {
+		owner.Site = fmt.Sprintf("node %d", site) // it is outside this site's share
 	}
 	if peer.Machine {
 		owner.Role = Agent

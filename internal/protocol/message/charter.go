@@ -23,8 +23,8 @@ const (
 
 func (r Role) String() string { return name(r, "unknown", "ground", "relay", "cluster") }
 
-// Charter is what every node knows of the fleet: who is in it, their keys, and
-// when they can talk. Nodes start with one, and the ground sends newer ones.
+// Charter is what a node knows of the fleet: who is in it, their keys, and when they can
+// talk. The ground has all of it, and any other site its share, which slices keep up to date.
 type Charter struct {
 	Version uint64   `cbor:"1,keyasint"`
 	Members []Member `cbor:"2,keyasint"`
@@ -33,6 +33,8 @@ type Charter struct {
 	// Retired are the numbers of former sites, in order. Keys follow the number,
 	// so none is ever given to another.
 	Retired []contact.Node `cbor:"46,keyasint,omitempty"`
+	// PlanVersion is set in a share, whose Version is only that of its members.
+	PlanVersion uint64 `cbor:"240,keyasint,omitempty"`
 }
 
 // Member is one site.

@@ -27,7 +27,7 @@ func Public(app string) bool { return app == spec.SelfApp }
 func (n Notice) encrypt(cipher Cipher) Notice {
 	var public, private []byte
 	switch n.Slot.Kind {
-	case KindCharter, KindInventory, KindReceipt:
+	case KindCharter, KindMembers, KindPlan, KindPlanWanted, KindPlanCopy, KindInventory, KindReceipt:
 		return n
 	case KindShipment:
 		shipment, _ := wire.Decode[Shipment](n.Body)

@@ -19,12 +19,15 @@ type Kind uint8
 
 // Kinds that the ground sends.
 const (
-	KindIntent   Kind = 1
-	KindShipment Kind = 2
-	KindCharter  Kind = 3
-	KindReceipt  Kind = 4
-	KindEpoch    Kind = 5
-	KindRequest  Kind = 6
+	KindIntent     Kind = 1
+	KindShipment   Kind = 2
+	KindCharter    Kind = 3
+	KindReceipt    Kind = 4
+	KindEpoch      Kind = 5
+	KindRequest    Kind = 6
+	KindMembers    Kind = 7
+	KindPlan       Kind = 8
+	KindPlanWanted Kind = 9
 )
 
 // Kinds that the ground receives.
@@ -34,6 +37,7 @@ const (
 	KindLog          Kind = 18
 	KindEpochRequest Kind = 19
 	KindAnswer       Kind = 20
+	KindPlanCopy     Kind = 24
 	KindPart         Kind = 95
 )
 
@@ -48,7 +52,7 @@ func (k Kind) FromGround() bool { return k < KindReport }
 // stands because its sender has lost the stamps that would retire it.
 func (k Kind) Standing() bool {
 	switch k {
-	case KindShipment, KindCharter, KindReceipt, KindReport, KindInventory, KindEpochRequest, KindSuccess:
+	case KindShipment, KindCharter, KindReceipt, KindReport, KindInventory, KindEpochRequest, KindSuccess, KindMembers, KindPlan, KindPlanCopy:
 		return true
 	default:
 		return false
@@ -143,8 +147,8 @@ func Verify(data []byte, trust Trust) (Notice, error) {
 		return Notice{}, err
 	}
 	var signed bool
-	if notice.Slot.Kind == KindCharter {
-		charter, err := wire.Decode[Charter](notice.Body)
+	if notice.Slot.Kind.Charters() {
+		charter, err := notice.Charter()
 		if err != nil {
 			return Notice{}, err
 		}
@@ -156,6 +160,15 @@ func Verify(data []byte, trust Trust) (Notice, error) {
 		return Notice{}, ErrUnverified
 	}
 	return notice, nil
+}
+
+// Charter is what a notice of a kind that Charters says of the fleet. A slice gives only its members.
+func (n Notice) Charter() (Charter, error) {
+	if n.Slot.Kind == KindCharter {
+		return wire.Decode[Charter](n.Body)
+	}
+	slice, err := wire.Decode[MemberSlice](n.Body)
+	return Charter{Version: slice.Version, Members: slice.Members, Retired: slice.Retired}, err
 }
 
 // ParseNotice returns a notice that this node verified before storing it.

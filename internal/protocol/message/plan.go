@@ -11,7 +11,12 @@ import (
 // charter. A node whose plan is of a later charter keeps it, and sends it back.
 
 // PlanAsOf is the last version of the charter at which its plan is known to have been the newest.
-func (c Charter) PlanAsOf() uint64 { return cmp.Or(contact.InheritedFrom(c.Plan), c.Version) }
+func (c Charter) PlanAsOf() uint64 {
+	if c.PlanVersion != 0 {
+		return c.PlanVersion
+	}
+	return cmp.Or(contact.InheritedFrom(c.Plan), c.Version)
+}
 
 // InheritsPlan reports whether the sites may have a newer plan than the charter's.
 func (c Charter) InheritsPlan() bool { return contact.InheritedFrom(c.Plan) != 0 }

@@ -1,6 +1,13 @@
 package message
 
-import "strings"
+import (
+	"strings"
+
+	"lodestar/internal/protocol/level"
+)
+
+// TakesSlices is false for a site that is sent, and stores, the whole charter, as release 2.0 needs it.
+func (m Member) TakesSlices() bool { return m.Level >= level.Third }
 
 // Release 2.0 sends and stores no Cause, and its ground reads one from these words.
 const (

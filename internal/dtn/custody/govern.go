@@ -1,0 +1,272 @@
+package custody
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/share"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/sorted"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
+)
+
+const (
+	// A charter of up to smallCharter bytes is indexed on the loop. A member counts as memberBytes.
+	smallCharter, memberBytes = 32 << 10, 200
+	// slicesInATurn bounds the sites that are dealt with before the loop does other work.
+	slicesInATurn = 16
+)
+
+// governor is the ground's part in keeping the shares up to date. It acts on state: a site
+// is offered a slice for as long as its inventory shows another share than it should have.
+type governor struct {
+	// wanted is the newest charter that this replica has been given, and adopted the one in force.
+	wanted, adopted message.Charter
+	// backup is adopted's own plan, without the copies.
+	backup *contact.Plan
+	// copies are what the sites have given back of a plan that is newer than adopted's.
+	copies map[contact.Node]share.Copy
+	// indexing is set while a worker is, and stale if there has been news since it began.
+	indexing, stale bool
+	// offers says what each posted slice was made for.
+	offers map[message.Slot]offer
+	// due are the sites whose slices are yet to be looked at.
+	due   []*fleet.Site
+	alarm *loop.Alarm
+}
+
+type offer struct {
+	edition message.Edition
+	shown   share.Shown
+}
+
+func (n *Node) startGovernor() {
+	n.governor = governor{
+		wanted: n.given.Charter, adopted: n.given.Charter, backup: n.given.plan,
+		copies: map[contact.Node]share.Copy{}, offers: map[message.Slot]offer{}, alarm: loop.NewAlarm(n.loop, n.postDue),
+	}
+	n.fleet.Shares = n.fleet.Shares.Then(share.NewAtlas(n.given.Charter, n.given.plan))
+}
+
+// Govern gives a ground replica the ledger's charter, which it adopts unless it has a later one. The
+// active replica then sends each site what has changed of its share. A large charter takes a moment.
+func (n *Node) Govern(charter message.Charter) {
+	g := &n.governor
+	next := newerWhole(g.wanted, charter)
+	news := next.Version != g.wanted.Version || next.PlanAsOf() != g.wanted.PlanAsOf()
+	if charter.Version == 1 && next.Version == 1 && !bytes.Equal(wire.Encode(charter), wire.Encode(next)) {
+		// This replica was installed with a fleet that has not been applied.
+		next, news = charter, true
+	}
+	if news {
+		g.wanted = next
+		n.index()
+	}
+}
+
+// index works out the shares of the wanted charter, and then adopts it.
+func (n *Node) index() {
+	g := &n.governor
+	if g.stale = g.indexing; g.indexing {
+		return
+	}
+	charter, known, backup, history := g.wanted, g.adopted.Plan, g.backup, n.fleet.Shares
+	maps.DeleteFunc(g.copies, func(_ contact.Node, c share.Copy) bool { return c.Version <= charter.PlanAsOf() })
+	copies, decode := slices.Collect(maps.Values(g.copies)), n.config.DecodePlan
+	var plan *contact.Plan
+	var err error
+	work := func() {
+		if !bytes.Equal(charter.Plan, known) {
+			if backup, err = decode(charter.Plan); err != nil {
+				return
+			}
+		}
+		if plan, err = share.Recover(backup, copies); err == nil {
+			history = history.Then(share.NewAtlas(charter, plan))
+		}
+	}
+	done := func() {
+		if g.indexing = false; err != nil {
+			n.loop.Log().Error("the charter's contact plan is unreadable; keeping the last one", "error", err)
+		} else {
+			g.adopted, g.backup, n.fleet.Shares = charter, backup, history
+			n.recharter(chartered{charter, plan})
+			n.postShares()
+		}
+		if g.stale {
+			n.index()
+		}
+	}
+	if g.indexing = true; n.loaded && len(charter.Plan)+memberBytes*len(charter.Members) > smallCharter {
+		n.loop.Go(work, done)
+		return
+	}
+	work()
+	done()
+}
+
+// postShares looks at every site's.
+func (n *Node) postShares() {
+	if n.fleet.Self == n.fleet.Ground && n.active() {
+		n.governor.due = n.fleet.Clusters
+		n.serveUnsliced()
+		n.postDue()
+	}
+}
+
+func (n *Node) postDue() {
+	g := &n.governor
+	turn := min(len(g.due), slicesInATurn)
+	for _, site := range g.due[:turn] {
+		n.postSlices(site)
+	}
+	if g.due = g.due[turn:]; len(g.due) > 0 {
+		g.alarm.Within(0)
+	}
+}
+
+func shown(site *fleet.Site) (members, plan share.Shown) {
+	return share.Shown{Version: site.SeenCharter, Digest: site.Holds.Members}, share.Shown{Version: site.Holds.PlanVersion, Digest: site.Holds.Plan}
+}
+
+// lacks says which halves of its share a site has yet to confirm. A site with a later one than the ground lacks nothing.
+func (n *Node) lacks(site *fleet.Site) (members, plan bool) {
+	history, charter := n.fleet.Shares, n.governor.adopted
+	shownMembers, shownPlan := shown(site)
+	switch {
+	case charter.Version == 1 && site.InventoryAt.IsZero():
+		return false, false
+	case site.Unsliced():
+		behind := max(shownMembers.Version, 1) < charter.Version
+		return behind, behind
+	}
+	// Nobody has signed what a site was installed with, so the first change is confirmed to all.
+	installed := shownMembers.Version == 1 && charter.Version > 1
+	members = shownMembers.Version <= charter.Version && (installed || !history.HasMembers(site.Node, shownMembers))
+	return members, shownPlan.Version <= n.planVersion(site) && !history.HasPlan(site.Node, shownPlan)
+}
+
+// planVersion is the one that a site's plan is known as of. A site ignores a lower one than its
+// own, so a restored ground cannot take from it a contact that it has not given back.
+func (n *Node) planVersion(site *fleet.Site) uint64 {
+	_, edition := n.fleet.Shares.Editions(site.Node)
+	if given := n.governor.copies[site.Node]; given.Plan != nil && !n.governor.indexing {
+		return max(edition.Version, given.Version)
+	}
+	return edition.Version
+}
+
+func (n *Node) slotFor(kind message.Kind, site *fleet.Site) message.Slot {
+	return message.Slot{Kind: kind, From: n.fleet.Self.Node, To: site.Node}
+}
+
+// postSlices offers a site what it lacks, and withdraws what it has confirmed.
+func (n *Node) postSlices(site *fleet.Site) {
+	if n.fleet.Self != n.fleet.Ground || !n.active() || n.fleet.Sites[site.Node] != site {
+		return
+	}
+	history, sliced := n.fleet.Shares, !site.Unsliced()
+	members, plan := history.Editions(site.Node)
+	plan.Version = n.planVersion(site)
+	shownMembers, shownPlan := shown(site)
+	lacksMembers, lacksPlan := n.lacks(site)
+
+	// A site that goes by other keys than the charter's cannot ask, so its relays must have the answer ready.
+	rekeyed := site.Unverified || site.Keys.Version+n.fleet.Ground.Keys.Version > 0 && members.Version > 1
+	slot := n.slotFor(message.KindMembers, site)
+	if lacksMembers || !n.flood.Posted(slot) || !rekeyed {
+		n.offerSlice(slot, sliced && (lacksMembers || rekeyed), offer{members, shownMembers}, func() any { return history.Members(site.Node, shownMembers) })
+	}
+	if !lacksMembers {
+		n.flood.Stand(slot)
+	}
+	slot = n.slotFor(message.KindPlan, site)
+	n.offerSlice(slot, sliced && lacksPlan, offer{plan, shownPlan}, func() any {
+		slice := history.Plan(site.Node, shownPlan)
+		slice.Edition = plan
+		return slice
+	})
+	n.flood.Prioritize(slot, message.Routine)
+
+	slot = n.slotFor(message.KindPlanWanted, site)
+	if forgotten := shownPlan.Version > max(plan.Version, n.governor.copies[site.Node].Version) && !n.governor.indexing; forgotten {
+		n.flood.Post(slot, nil, false)
+	} else {
+		n.flood.Withdraw(slot)
+	}
+}
+
+// offerSlice leaves a posted slice alone if only the charter's version has changed.
+func (n *Node) offerSlice(slot message.Slot, wanted bool, next offer, body func() any) {
+	last := n.governor.offers[slot]
+	switch same := last.shown == next.shown && last.edition.Digest == next.edition.Digest; {
+	case !wanted:
+		delete(n.governor.offers, slot)
+		n.flood.Withdraw(slot)
+	case !same || !n.flood.Posted(slot):
+		n.governor.offers[slot] = next
+		n.flood.Post(slot, wire.Encode(body()), false)
+	}
+}
+
+// carryShare is a site's whole share. Whoever carries it cannot ask what the site has.
+func (n *Node) carryShare(to contact.Node) [][]byte {
+	site := n.fleet.Sites[to]
+	if n.fleet.Self != n.fleet.Ground || !n.active() || site == nil || site == n.fleet.Ground || !site.TakesSlices() || n.governor.adopted.Version == 1 {
+		return nil
+	}
+	return [][]byte{
+		n.flood.SignOnce(n.slotFor(message.KindMembers, site), wire.Encode(n.fleet.Shares.Members(to, share.Shown{}))),
+		n.flood.SignOnce(n.slotFor(message.KindPlan, site), wire.Encode(n.fleet.Shares.Plan(to, share.Shown{}))),
+	}
+}
+
+// takeCopy learns from a site what it was sent before this ground was restored.
+func (n *Node) takeCopy(notice message.Notice) error {
+	answer, err := wire.Decode[message.PlanCopy](notice.Body)
+	if err != nil || answer.Version <= n.governor.wanted.PlanAsOf() {
+		return err
+	}
+	given := share.Copy{Site: notice.Slot.From, Version: answer.Version}
+	proof, unproven := message.Verify(answer.Proof, n.config.Trust)
+	if unproven == nil && proof.Slot == (message.Slot{Kind: message.KindPlan, From: n.fleet.Self.Node, To: given.Site}) {
+		signed, _ := wire.Decode[message.Edition](proof.Body)
+		if plan, err := contact.Decode(answer.Plan); err == nil && signed == (message.Edition{Version: answer.Version, Digest: share.PlanDigest(plan)}) {
+			given.Plan = plan
+		}
+	}
+	n.governor.copies[given.Site] = given
+	n.index()
+	return nil
+}
+
+// Recovered reports whether Plan has contacts that the sites have given back since a restore.
+func (n *Node) Recovered() bool { return n.given.plan != n.governor.backup }
+
+// Lag is a site that has yet to confirm the newest change to its share.
+type Lag struct {
+	Node          contact.Node
+	Members, Plan bool
+}
+
+// Behind lists them in order, as the ground knows.
+func (n *Node) Behind() (lags []Lag) {
+	for _, site := range sorted.Values(n.fleet.Sites) {
+		if site == n.fleet.Ground {
+			continue
+		}
+		if members, plan := n.lacks(site); members || plan {
+			lags = append(lags, Lag{site.Node, members, plan})
+		}
+	}
+	return lags
+}
+
+// Acquainted reports, at the ground, whether two clusters have each other's keys.
+func (n *Node) Acquainted(a, b contact.Node) bool {
+	return n.fleet.Shares.Knows(a, b) && n.fleet.Shares.Knows(b, a)
+}

@@ -1,0 +1,58 @@
+package custody
+
+import (
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/share"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
+)
+
+// takeSlice is for a relay or a cluster. A slice of the version that it has is taken too, since
+// it may have come by that version from a slice that was made for another state.
+func (n *Node) takeSlice(notice message.Notice) error {
+	next := n.given
+	if notice.Slot.Kind == message.KindMembers {
+		slice, err := wire.Decode[message.MemberSlice](notice.Body)
+		if err != nil || slice.Version < next.Version || slice.Version == next.Version && slice.Digest.Short() == n.holds.Members {
+			return err
+		}
+		next.Charter = share.WithMembers(next.Charter, slice)
+	} else {
+		slice, err := wire.Decode[message.PlanSlice](notice.Body)
+		if err != nil || slice.Version < next.PlanAsOf() || slice.Version == next.PlanAsOf() && slice.Digest.Short() == n.holds.Plan {
+			return err
+		}
+		if next.plan, err = share.WithPlan(next.plan, slice); err != nil {
+			return err
+		}
+		next.Plan, next.PlanVersion = next.plan.Encode(), slice.Version
+	}
+	n.recharter(next)
+	return nil
+}
+
+// takeShare takes the halves of a sibling's share that are later. This replica may have missed a slice that no slot holds any more.
+func (n *Node) takeShare(other message.Charter) {
+	if other.Version > n.given.Version || other.PlanAsOf() > n.given.PlanAsOf() {
+		n.recharter(n.decode(newerHalves(n.given.Charter, other)))
+	}
+}
+
+// meetStranger is for a site that signs with another key than the charter names. It cannot ask for its members.
+func (n *Node) meetStranger(site *fleet.Site, unsliced bool) {
+	if site != n.fleet.Ground && site.NoteStranger(unsliced) {
+		n.postInventory(true)
+		n.postSlices(site)
+		n.serveUnsliced()
+	}
+}
+
+// returnPlan answers a restored ground. If the answer is lost, the ground asks again.
+func (n *Node) returnPlan() {
+	slot := message.Slot{Kind: message.KindPlanCopy, From: n.fleet.Self.Node, To: n.fleet.Ground.Node}
+	answer := message.PlanCopy{Edition: message.Edition{Version: n.given.PlanAsOf()}, Plan: n.given.Plan}
+	answer.Proof = n.flood.Held(message.Slot{Kind: message.KindPlan, From: slot.To, To: slot.From})
+	n.flood.Withdraw(slot)
+	n.flood.Post(slot, wire.Encode(answer), false)
+	n.flood.Prioritize(slot, message.Routine)
+}
