@@ -79,7 +79,17 @@ func (c *Client) Queue(ctx context.Context) ([]Backlog, error) {
 
 // Plan returns the contact plan as a file.
 func (c *Client) Plan(ctx context.Context) (PlanFile, error) {
-	return get[PlanFile](ctx, c, "/v1/plan", nil)
+	return c.PlanAs(ctx, PlanQuery{})
+}
+
+// PlanAs returns some of the contact plan, as a file of some format.
+func (c *Client) PlanAs(ctx context.Context, query PlanQuery) (PlanFile, error) {
+	return get[PlanFile](ctx, c, "/v1/plan", url.Values{"site": {query.Site}, "format": {cmp.Or(query.Format, "ion")}})
+}
+
+// Behind lists the sites that have yet to confirm a change of the plan or the fleet.
+func (c *Client) Behind(ctx context.Context) ([]Lag, error) {
+	return get[[]Lag](ctx, c, "/v1/plan/behind", nil)
 }
 
 // ApplyPlan changes the contact plan.

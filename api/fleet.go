@@ -162,13 +162,32 @@ type Backlog struct {
 
 // PlanFile is the contact plan in force.
 type PlanFile struct {
-	// Text is in ION's form, with absolute times.
+	// Text is in ION's form or CSV, with absolute times.
 	Text string `json:"text"`
+}
+
+// PlanQuery asks for the plan as a file.
+type PlanQuery struct {
+	// Site, unless empty, keeps only the contacts to and from it.
+	Site string `query:"site"`
+	// Format is ion, the default, or csv.
+	Format string `query:"format" enum:"ion,csv"`
+}
+
+// Lag is a site that has yet to confirm the newest change that concerns it.
+type Lag struct {
+	Site string `json:"site"`
+	// Plan is set if that is of its contacts, and Fleet if it is of the sites or keys that it knows.
+	Plan  bool `json:"plan"`
+	Fleet bool `json:"fleet"`
+	// Heard is when it last said what it has. Next is when the plan can next bring it something.
+	Heard *time.Time `json:"heard"`
+	Next  *time.Time `json:"next"`
 }
 
 // NewPlan replaces the contact plan from its first contact on.
 type NewPlan struct {
-	// File is in ION's text form or HDTN's JSON. Name is for messages.
+	// File is in ION's text form, HDTN's JSON or CSV. Name is for messages.
 	Name string `json:"name"`
 	File []byte `json:"file"`
 	// Epoch is what relative times count from. It defaults to the last plan's.

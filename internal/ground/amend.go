@@ -31,16 +31,21 @@ func (g *Ground) ApplyPlan(caller api.Caller, input api.NewPlan, done func(api.A
 	g.amend(caller, ledger.NewRequest(caller, input.RequestID, input), input.DryRun, done, func() drafter {
 		fleet, now := g.ledger.Fleet(), g.config.Node.Now()
 		last := cmp.Or(fleet.PlanEpoch, fleet.Spec.Epoch, g.config.Fleet.Epoch, now)
-		inForce, recovered := g.config.Node.Plan(), g.config.Node.Recovered()
+		adopted, inForce, recovered := g.config.Node.Charter(), g.config.Node.Plan().Planned(), g.config.Node.Recovered()
 		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
-			if recovered {
+			old, err := inForce, error(nil)
+			if recovered && charter.PlanAsOf() == adopted.PlanAsOf() {
 				charter.Plan = contact.Inherit(inForce.Encode(), charter.PlanAsOf())
+			} else if !bytes.Equal(charter.Plan, adopted.Plan) {
+				if old, err = contact.Decode(charter.Plan); err != nil {
+					return amend.Draft{}, err
+				}
 			}
-			plan, epoch, err := amend.ReadPlan(input, charter, last)
+			plan, epoch, err := amend.ReadPlan(input, fleet, old, last)
 			if err != nil {
 				return amend.Draft{}, err
 			}
-			draft, err := amend.Plan(fleet, charter, plan, input.Merge, now)
+			draft, err := amend.Plan(fleet, charter, old, plan, input.Merge, now)
 			draft.Epoch = epoch
 			return draft, err
 		}
@@ -196,5 +201,36 @@ func (g *Ground) RaiseLevels(caller api.Caller, input api.Raise, done func(api.A
 				return amend.Raise(fleet, charter, input, levels)
 			}
 		})
+	})
+}
+
+// Behind lists the sites that have yet to confirm the newest change to their share of the plan or the fleet.
+func (g *Ground) Behind(caller api.Caller, done func([]api.Lag, error)) {
+	g.read(func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		fleet, node := g.ledger.Fleet(), g.config.Node
+		if node.Charter().Version < fleet.Charter.Version {
+			done(nil, api.Errorf(api.Unavailable, "the newest contact plan has not reached this replica"))
+			return
+		}
+		lags, routes := []api.Lag{}, node.RoutesFromHere()
+		for _, lag := range node.Behind() {
+			name := fleet.Name(lag.Node)
+			if name == "" || !fleet.IsBare(name) && !caller.May(api.Viewer, "", name) {
+				continue
+			}
+			row := api.Lag{Site: name, Plan: lag.Plan, Fleet: lag.Members}
+			if !lag.Heard.IsZero() {
+				row.Heard = new(lag.Heard.UTC())
+			}
+			if arrives, planned := routes.Arrival(lag.Node); planned {
+				row.Next = new(arrives.UTC())
+			}
+			lags = append(lags, row)
+		}
+		done(lags, nil)
 	})
 }

@@ -38,7 +38,7 @@ type ionReader struct {
 
 func readION(text []byte, epoch time.Time) ([]located, []Link, *ParseError) {
 	r := ionReader{reference: epoch, contacts: map[Link][]located{}, ranges: map[Link][]Contact{}}
-	for line := range strings.Lines(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))) {
+	for line := range strings.Lines(string(text)) {
 		r.line++
 		if err := r.command(line); err != nil {
 			return nil, nil, &ParseError{Line: r.line, Cause: err}
@@ -47,15 +47,12 @@ func readION(text []byte, epoch time.Time) ([]located, []Link, *ParseError) {
 	for _, ranges := range r.ranges {
 		slices.SortStableFunc(ranges, func(a, b Contact) int { return a.Start.Compare(b.Start) })
 	}
-	var all []located
+	all := make([]located, 0, r.line/2)
 	for _, link := range r.links {
-		// A file for several hosts gives each of them the same contacts.
-		seen := map[Contact]bool{}
 		for _, c := range r.contacts[link] {
-			if c.Rate == unexpected || seen[c.normal()] {
+			if c.Rate == unexpected {
 				continue
 			}
-			seen[c.normal()] = true
 			delay, ok := r.delay(c.Contact)
 			if !ok {
 				cause := fmt.Errorf("no range gives this contact's delay: add `a range START END %d %d SECONDS`", c.From, c.To)
@@ -65,7 +62,8 @@ func readION(text []byte, epoch time.Time) ([]located, []Link, *ParseError) {
 			all = append(all, c)
 		}
 	}
-	return all, r.metered, nil
+	// A file for several hosts gives each of them the same contacts.
+	return withoutRepeats(all), r.metered, nil
 }
 
 // delay finds the range in force as a contact starts, or else the first during
@@ -91,11 +89,14 @@ func (r *ionReader) delay(c Contact) (time.Duration, bool) {
 }
 
 func (r *ionReader) command(line string) error {
-	line, marked := strings.CutPrefix(strings.ToLower(strings.Join(strings.Fields(line), " ")), meteredMark+" ")
-	if mark := strings.Fields(line); len(mark) >= 3 && mark[0] == "##" && (mark[1] == "begin" || mark[1] == "end") {
-		r.foreign = mark[1] == "begin" && mark[2] != "ionadmin" && strings.HasSuffix(mark[2], "admin")
+	marked := false
+	if line = strings.ToLower(line); strings.Contains(line, "#") {
+		line, marked = strings.CutPrefix(strings.Join(strings.Fields(line), " "), meteredMark+" ")
+		if mark := strings.Fields(line); len(mark) >= 3 && mark[0] == "##" && (mark[1] == "begin" || mark[1] == "end") {
+			r.foreign = mark[1] == "begin" && mark[2] != "ionadmin" && strings.HasSuffix(mark[2], "admin")
+		}
+		line, _, _ = strings.Cut(line, "#")
 	}
-	line, _, _ = strings.Cut(line, "#")
 	words := strings.Fields(line)
 	args := &ionArguments{words: words, reference: r.reference}
 	if marked {
@@ -188,7 +189,7 @@ func (a *ionArguments) fail(err error) {
 }
 
 func (a *ionArguments) expect(verb, usage string) {
-	most := len(strings.Fields(usage))
+	most := strings.Count(usage, " ") + 1
 	if len(a.words) > most || len(a.words) < most-strings.Count(usage, "[") {
 		a.fail(fmt.Errorf("expected `%s %s`, but found %d values", verb, usage, len(a.words)))
 	}

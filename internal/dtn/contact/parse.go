@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
 
-// MaxFileSize bounds a plan file. It holds about half a million contacts.
-const MaxFileSize = 64 << 20
+// MaxFileSize bounds a plan file. It holds about a million contacts.
+const MaxFileSize = 128 << 20
 
 // ParseError is a mistake in a plan file.
 type ParseError struct {
@@ -35,10 +38,15 @@ type located struct {
 	line int
 }
 
-// Parse reads a plan file, in ION's text form or as HDTN's JSON. Relative times
+// Parse reads a plan file: ION's text form, HDTN's JSON, or CSV. Relative times
 // count from epoch. Every error is a *ParseError that carries name.
 func Parse(name string, data []byte, epoch time.Time) (*Plan, error) {
-	plan, err := parse(data, epoch)
+	return ParseFor(nil, name, data, epoch)
+}
+
+// ParseFor is Parse for a fleet, whose sites a CSV file may name.
+func ParseFor(sites map[string]Node, name string, data []byte, epoch time.Time) (*Plan, error) {
+	plan, err := parse(sites, name, data, epoch)
 	if err != nil {
 		err.File = name
 		return nil, err
@@ -46,7 +54,7 @@ func Parse(name string, data []byte, epoch time.Time) (*Plan, error) {
 	return plan, nil
 }
 
-func parse(data []byte, epoch time.Time) (*Plan, *ParseError) {
+func parse(sites map[string]Node, name string, data []byte, epoch time.Time) (*Plan, *ParseError) {
 	if len(data) > MaxFileSize {
 		return nil, &ParseError{Cause: fmt.Errorf("a plan file may hold at most %d MiB", MaxFileSize>>20)}
 	}
@@ -54,11 +62,24 @@ func parse(data []byte, epoch time.Time) (*Plan, *ParseError) {
 	if err != nil {
 		return nil, &ParseError{Cause: err}
 	}
-	read := readION
-	if bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
-		read = readHDTN
+	if bytes.ContainsRune(text, '\r') {
+		text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
 	}
-	contacts, metered, mistake := read(text, epoch)
+	var contacts []located
+	var metered []Link
+	var mistake *ParseError
+	switch t, isTable, err := findTable(text); {
+	case bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")):
+		contacts, metered, mistake = readHDTN(text, epoch)
+	case err != nil:
+		mistake = &ParseError{Line: t.line, Cause: err}
+	case isTable:
+		contacts, metered, mistake = t.read(epoch, sites)
+	case strings.EqualFold(path.Ext(name), ".csv"):
+		mistake = &ParseError{Cause: fmt.Errorf("no header names the columns; begin with %s", strings.Join(columnNames[:meteredColumn], ","))}
+	default:
+		contacts, metered, mistake = readION(text, epoch)
+	}
 	if mistake != nil {
 		return nil, mistake
 	}
@@ -66,7 +87,7 @@ func parse(data []byte, epoch time.Time) (*Plan, *ParseError) {
 		return nil, &ParseError{Cause: errors.New("the plan has no contacts")}
 	}
 
-	s := Schedule{Metered: metered}
+	s := Schedule{Metered: metered, Contacts: make([]Contact, 0, len(contacts))}
 	for _, c := range contacts {
 		s.Contacts = append(s.Contacts, c.Contact)
 	}
@@ -75,6 +96,30 @@ func parse(data []byte, epoch time.Time) (*Plan, *ParseError) {
 		return nil, &ParseError{Line: lineOf(err, contacts), Cause: err}
 	}
 	return plan, nil
+}
+
+// withoutRepeats keeps the first of the contacts that are the same in every way.
+func withoutRepeats(contacts []located) []located {
+	// Few contacts start before the last of their link has ended, and only those can be repeats.
+	ends, doubtful := map[Link]time.Time{}, map[Link]bool{}
+	for _, c := range contacts {
+		if c.Start.Before(ends[c.Link()]) {
+			doubtful[c.Link()] = true
+		}
+		ends[c.Link()] = c.End
+	}
+	if len(doubtful) == 0 {
+		return contacts
+	}
+	seen := map[Contact]bool{}
+	return slices.DeleteFunc(contacts, func(c located) bool {
+		if !doubtful[c.Link()] {
+			return false
+		}
+		repeat := seen[c.normal()]
+		seen[c.normal()] = true
+		return repeat
+	})
 }
 
 func lineOf(err error, contacts []located) (line int) {

@@ -19,6 +19,8 @@ type Query struct {
 	// rule out all of a link's: use AvoidLink for that.
 	Avoid     func(Contact) bool
 	AvoidLink func(Link) bool
+	// Onward, unless nil, lists in order the only neighbours of a node that are worth trying.
+	Onward func(Node) []Node
 }
 
 // Routes is the tree of earliest arrivals that answers a Query.
@@ -55,7 +57,11 @@ func (p *Plan) Earliest(q Query) Routes {
 		if reached[here.node].better(here) {
 			continue
 		}
-		for _, next := range p.neighbours[here.node] {
+		onward := p.neighbours[here.node]
+		if q.Onward != nil {
+			onward = q.Onward(here.node)
+		}
+		for _, next := range onward {
 			known, seen := reached[next]
 			if seen && known.at.Before(here.at) {
 				continue

@@ -3,6 +3,7 @@ package contact
 import (
 	"errors"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -37,7 +38,7 @@ func (p *Plan) FollowedBy(next *Plan, now time.Time) (*Plan, error) {
 			s.Metered = append(s.Metered, c.Link())
 		}
 	}
-	return NewPlan(s)
+	return p.spliced(s, now)
 }
 
 // Merge is the plan with part's links replaced over the time that part spans. A metered link stays so.
@@ -62,7 +63,29 @@ func (p *Plan) Merge(part *Plan, now time.Time) (*Plan, error) {
 			kept = append(kept, last)
 		}
 	}
-	return NewPlan(Schedule{Contacts: append(kept, part.schedule.Contacts...), Metered: slices.Concat(p.schedule.Metered, part.schedule.Metered)})
+	return p.spliced(Schedule{Contacts: append(kept, part.schedule.Contacts...), Metered: slices.Concat(p.schedule.Metered, part.schedule.Metered)}, now)
+}
+
+// spliced is the plan of a schedule, except that a link whose coming contacts are
+// unchanged keeps its past ones too. Dropping those would be news to all its sites.
+func (p *Plan) spliced(s Schedule, now time.Time) (*Plan, error) {
+	next, err := NewPlan(s)
+	if err != nil || p.schedule.Period != 0 || s.Period != 0 {
+		return next, err
+	}
+	coming := func(contacts []Contact) []Contact {
+		return contacts[sort.Search(len(contacts), func(i int) bool { return contacts[i].End.After(now) }):]
+	}
+	s = next.schedule
+	s.Contacts = make([]Contact, 0, max(len(s.Contacts), len(p.schedule.Contacts)))
+	for _, l := range next.Links() {
+		contacts := next.byLink[l]
+		if was := p.byLink[l]; len(was) > 0 && slices.Equal(coming(was), coming(contacts)) {
+			contacts = was
+		}
+		s.Contacts = append(s.Contacts, contacts...)
+	}
+	return index(s), nil
 }
 
 // remaining lists what is left of the contacts outside each link's gap. Those that
@@ -71,6 +94,9 @@ func (p *Plan) Merge(part *Plan, now time.Time) (*Plan, error) {
 func (p *Plan) remaining(now, horizon time.Time, gap func(Link) (from, until time.Time)) (kept []Contact, err error) {
 	for l := range p.byLink {
 		from, until := gap(l)
+		if !from.After(now) && until.Equal(Forever) && p.schedule.Period == 0 {
+			continue
+		}
 		for c := range p.Contacts(l.From, l.To, now) {
 			if repeats := p.schedule.Period > 0; repeats && c.Start.After(horizon) {
 				break

@@ -32,6 +32,9 @@ func (n *Node) Arrival(from, to contact.Node, leaving time.Time) (time.Time, boo
 	return n.fleet.Arrival(from, to, leaving)
 }
 
+// RoutesFromHere has the way to every site for a notice that leaves now.
+func (n *Node) RoutesFromHere() contact.Routes { return n.fleet.Everywhere(n.links.Now()) }
+
 // chartered is a charter as it was given, and its plan.
 type chartered struct {
 	message.Charter

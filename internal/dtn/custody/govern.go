@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"time"
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
@@ -251,6 +252,8 @@ func (n *Node) Recovered() bool { return n.given.plan != n.governor.backup }
 type Lag struct {
 	Node          contact.Node
 	Members, Plan bool
+	// Heard is when its latest inventory was taken, or zero.
+	Heard time.Time
 }
 
 // Behind lists them in order, as the ground knows.
@@ -260,7 +263,7 @@ func (n *Node) Behind() (lags []Lag) {
 			continue
 		}
 		if members, plan := n.lacks(site); members || plan {
-			lags = append(lags, Lag{site.Node, members, plan})
+			lags = append(lags, Lag{site.Node, members, plan, site.InventoryAt})
 		}
 	}
 	return lags

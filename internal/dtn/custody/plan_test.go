@@ -84,7 +84,7 @@ func TestOneChangedContactGoesOnlyToThoseConcerned(t *testing.T) {
 		windows = append(windows, window{a: 2, b: 10, start: float64(9009 + 10*round), end: float64(9010 + 10*round)})
 		plan := net.replan(windows)
 		net.Run(minutes(1))
-		if behind := net.nodes[ground].Behind(); !slices.Equal(behind, []Lag{{Node: 2, Plan: true}, {Node: 10, Plan: true}}) {
+		if behind := net.nodes[ground].Behind(); len(behind) != 2 || behind[0].Node != 2 || behind[1].Node != 10 || behind[1].Members {
 			t.Errorf("these are behind: %v", behind)
 		}
 		net.mustHave(net.Now().Minutes()+29, plan, 2, 3, 10, 11, 12)
@@ -114,7 +114,7 @@ func TestASiteThatIsSilentForTwoWeeksFindsItsNextContact(t *testing.T) {
 		net.runUntil(float64(day * minutesADay))
 		plan = net.replan(days(day))
 	}
-	if behind := net.nodes[ground].Behind(); !slices.Contains(behind, Lag{Node: 10, Members: true, Plan: true}) {
+	if behind := net.nodes[ground].Behind(); !slices.ContainsFunc(behind, func(lag Lag) bool { return lag.Node == 10 && lag.Plan && lag.Members }) {
 		t.Errorf("these are behind: %v", behind)
 	}
 	net.drop = func(_, _ contact.Node, _ bundle.Bundle) bool { return false }

@@ -93,11 +93,15 @@ func (f *Fleet) listSites() (retired []*Site) {
 	}
 	f.Self, f.Ground = f.Sites[f.node], f.Sites[f.Charter.Ground().Node]
 	f.Neighbours, f.Clusters, f.Relays = nil, nil, nil
+	for _, s := range f.Sites {
+		s.Onward, s.Region, s.silent, s.Reaches, s.told, s.feeders, s.ways = nil, nil, time.Time{}, nil, nil, nil, nil
+	}
 	for _, s := range sorted.Values(f.Sites) {
-		s.Onward, s.Region, s.silent, s.Reaches, s.told = nil, nil, time.Time{}, nil, nil
 		for _, node := range f.Plan.Neighbours(s.Node) {
 			if next := f.Sites[node]; next != nil {
-				s.Onward = append(s.Onward, next)
+				if s.Onward = append(s.Onward, next); s.Role != message.Cluster {
+					next.feeders = append(next.feeders, s)
+				}
 			}
 		}
 		switch s.Role {
@@ -161,14 +165,27 @@ func (f *Fleet) Tells(relay, cluster *Site) bool {
 	if cluster.told == nil {
 		cluster.told = map[*Site]bool{f.Ground: true}
 		for todo := []*Site{f.Ground}; len(todo) > 0; todo = todo[1:] {
-			for _, next := range todo[0].Onward {
-				if next.Role == message.Relay && next.Region == cluster.Region && !cluster.told[next] && reachableFrom(next, todo[0])[cluster.Node] {
+			for _, node := range f.waysTo(cluster.Node)[todo[0].Node] {
+				if next := f.Sites[node]; next.Role == message.Relay && !cluster.told[next] && f.leads(next, cluster, todo[0]) {
 					cluster.told[next], todo = true, append(todo, next)
 				}
 			}
 		}
 	}
 	return cluster.told[relay]
+}
+
+// leads is reachableFrom, for one site.
+func (f *Fleet) leads(relay, to, without *Site) bool {
+	ways, reached := f.waysTo(to.Node), []contact.Node{without.Node, relay.Node}
+	for k := 1; k < len(reached); k++ {
+		for _, next := range ways[reached[k]] {
+			if !slices.Contains(reached, next) {
+				reached = append(reached, next)
+			}
+		}
+	}
+	return slices.Contains(reached[1:], to.Node)
 }
 
 // Follows reports whether a relay has a use for a site's inventories. It frees space, and chooses what to

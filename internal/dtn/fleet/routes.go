@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"slices"
 	"time"
 
 	"lodestar/internal/dtn/contact"
@@ -19,22 +20,17 @@ func (f *Fleet) Arrival(from, to contact.Node, leaving time.Time) (time.Time, bo
 }
 
 type search struct {
-	from contact.Node
-	at   int64
-	// within is nil unless the search is confined to one region.
-	within *Region
+	from, to contact.Node
+	at       int64
 }
 
 // The ground remembers searches for every open pair's forecast, and other nodes
 // only those of their latest bookings.
 const groundSearchesPerSite, otherSearches = 64, 256
 
-// Routes is exact to the second, and for the sites in to's region.
+// Routes is exact to the second, for to and for the relays on a way there.
 func (f *Fleet) Routes(from, to contact.Node, leaving time.Time) contact.Routes {
-	key := search{from: from, at: leaving.Unix()}
-	if s := f.Sites[to]; s != nil && from == f.Ground.Node {
-		key.within = s.Region
-	}
+	key := search{from, to, leaving.Unix()}
 	routes, known := f.searches[key]
 	if known {
 		return routes
@@ -46,19 +42,52 @@ func (f *Fleet) Routes(from, to contact.Node, leaving time.Time) contact.Routes 
 	if len(f.searches) >= limit {
 		clear(f.searches)
 	}
+	ways := f.waysTo(to)
 	routes = f.Plan.Earliest(contact.Query{
-		From: from, At: time.Unix(key.at, 0),
-		Forwards: func(node contact.Node) bool {
-			s := f.Sites[node]
-			return s != nil && s.Role == message.Relay
-		},
-		AvoidLink: func(l contact.Link) bool {
-			s := f.Sites[l.To]
-			return key.within != nil && (s == nil || s.Region != key.within)
+		From: from, At: time.Unix(key.at, 0), Forwards: f.forwards,
+		Onward: func(node contact.Node) []contact.Node {
+			if s := f.Sites[node]; s == nil || s.Role == message.Cluster {
+				return f.Plan.Neighbours(node)
+			}
+			return ways[node]
 		},
 	})
 	f.searches[key] = routes
 	return routes
+}
+
+// Everywhere searches from this node to all sites at once.
+func (f *Fleet) Everywhere(leaving time.Time) contact.Routes {
+	return f.Plan.Earliest(contact.Query{From: f.node, At: leaving, Forwards: f.forwards})
+}
+
+func (f *Fleet) forwards(node contact.Node) bool {
+	s := f.Sites[node]
+	return s != nil && s.Role == message.Relay
+}
+
+// waysTo has, for the ground and each relay, the neighbours by which it can reach a site. One
+// search backwards finds them, and spares every search forwards the relays' other clusters.
+func (f *Fleet) waysTo(to contact.Node) map[contact.Node][]contact.Node {
+	end := f.Sites[to]
+	if end == nil {
+		return nil
+	}
+	if end.ways == nil {
+		end.ways = map[contact.Node][]contact.Node{}
+		for todo := []*Site{end}; len(todo) > 0; todo = todo[1:] {
+			for _, feeder := range todo[0].feeders {
+				if feeder.Role == message.Relay && feeder != end && end.ways[feeder.Node] == nil {
+					todo = append(todo, feeder)
+				}
+				end.ways[feeder.Node] = append(end.ways[feeder.Node], todo[0].Node)
+			}
+		}
+		for _, onward := range end.ways {
+			slices.Sort(onward)
+		}
+	}
+	return end.ways
 }
 
 // AnswerDue is when word of a piece that reaches a site at some time should be

@@ -91,7 +91,7 @@ func TestRelativeTimesKeepTheirEpochOnlyInAnEditOfThePlan(t *testing.T) {
 		"absolute times": {api.NewPlan{File: []byte("a contact 2030/01/01-01:00:00 2030/01/02-00:00:00 1 2 9\na range 2030/01/01-01:00:00 2030/01/02-00:00:00 1 2 1\n")}, later},
 		"another plan":   {api.NewPlan{File: planText(60, "1 2")}, time.Time{}},
 	} {
-		plan, _, err := amend.ReadPlan(c.input, charter, epoch)
+		plan, _, err := amend.ReadPlan(c.input, spec.Fleet{}, planOf(t, charter), epoch)
 		if c.first.IsZero() != (err != nil) || err == nil && !plan.Schedule().Contacts[0].Start.Equal(c.first) {
 			t.Errorf("%s: got %v and %v", name, plan, err)
 		}
@@ -132,7 +132,7 @@ func TestAFileReplacesOnlyWhatItCovers(t *testing.T) {
 		sites, charter := fleet(t)
 		charter.Plan = windows(t, present).Encode()
 		now := epoch.Add(20 * time.Second)
-		draft, err := amend.Plan(sites, charter, windows(t, c.file), c.merge, now)
+		draft, err := amend.Plan(sites, charter, planOf(t, charter), windows(t, c.file), c.merge, now)
 		if !strings.Contains(fmt.Sprint(err, draft.Warnings), c.mention) || (err != nil) != (c.want == "") {
 			t.Errorf("%s: %v, %q", name, err, draft.Warnings)
 		}
@@ -144,7 +144,7 @@ func TestAFileReplacesOnlyWhatItCovers(t *testing.T) {
 		if err != nil || !slices.Equal(reread.Encode(), windows(t, c.want).Encode()) {
 			t.Errorf("%s: %v; the plan is\n%s", name, err, got.Schedule().Text())
 		}
-		if again, err := amend.Plan(sites, draft.Charter, windows(t, c.file), c.merge, now); err != nil || len(again.Changes) > 0 {
+		if again, err := amend.Plan(sites, draft.Charter, planOf(t, draft.Charter), windows(t, c.file), c.merge, now); err != nil || len(again.Changes) > 0 {
 			t.Errorf("%s, again: %v, %q", name, err, again.Changes)
 		}
 	}
@@ -156,7 +156,7 @@ func TestARepeatingPlanGoesOnUntilTheNextBegins(t *testing.T) {
 	schedule.Period = 100 * time.Second
 	repeating, _ := contact.NewPlan(schedule)
 	charter.Plan = repeating.Encode()
-	draft, err := amend.Plan(sites, charter, windows(t, "1 2 305 320"), false, epoch.Add(time.Minute))
+	draft, err := amend.Plan(sites, charter, planOf(t, charter), windows(t, "1 2 305 320"), false, epoch.Add(time.Minute))
 	if err != nil || !slices.Equal(draft.Charter.Plan, windows(t, "1 2 100 110, 1 2 200 210, 1 2 300 305, 1 2 305 320").Encode()) {
 		t.Errorf("%v, %q", err, draft.Changes)
 	}
@@ -167,12 +167,12 @@ func TestAMergeWithAnotherEpochLeavesNoneToAssume(t *testing.T) {
 	later := epoch.Add(time.Hour)
 	charter.Plan = windows(t, "1 2 0 3600, 1 2 3600 9999").Encode()
 	for _, merged := range []time.Time{epoch, later} {
-		_, last, err := amend.ReadPlan(api.NewPlan{File: planText(0, "1 2"), Merge: true, Epoch: merged}, charter, epoch)
+		_, last, err := amend.ReadPlan(api.NewPlan{File: planText(0, "1 2"), Merge: true, Epoch: merged}, spec.Fleet{}, planOf(t, charter), epoch)
 		if err != nil {
 			t.Fatal(err)
 		}
 		// This may be an edit of either file.
-		_, _, err = amend.ReadPlan(api.NewPlan{File: planText(0, "1 2")}, charter, last)
+		_, _, err = amend.ReadPlan(api.NewPlan{File: planText(0, "1 2")}, spec.Fleet{}, planOf(t, charter), last)
 		if refused := strings.Contains(fmt.Sprint(err), "--epoch"); refused != merged.Equal(later) {
 			t.Errorf("after a merge at %v: %v", merged, err)
 		}
@@ -187,7 +187,7 @@ func TestALinkChangesFromWhereItsContactsFirstDiffer(t *testing.T) {
 	} {
 		sites, charter := fleet(t)
 		charter.Plan = windows(t, "1 2 0 900, 2 1 0 900, 2 3 0 900, 3 2 0 900").Encode()
-		draft, err := amend.Plan(sites, charter, windows(t, file), true, epoch.Add(time.Minute))
+		draft, err := amend.Plan(sites, charter, planOf(t, charter), windows(t, file), true, epoch.Add(time.Minute))
 		if err != nil || !slices.Equal(draft.Changes, []string{want}) || len(draft.Warnings) > 0 {
 			t.Errorf("%s: %q, %q, %v", file, draft.Changes, draft.Warnings, err)
 		}
@@ -198,7 +198,25 @@ func TestABackupsOwnPlanIsNotAppliedWithoutAWarning(t *testing.T) {
 	sites, charter := fleet(t)
 	own, _ := contact.Decode(charter.Plan)
 	charter.Plan = charter.InheritedPlan()
-	if draft, err := amend.Plan(sites, charter, own, false, epoch); err != nil || !strings.Contains(fmt.Sprint(draft.Warnings), "before a restore") {
+	if draft, err := amend.Plan(sites, charter, planOf(t, charter), own, false, epoch); err != nil || !strings.Contains(fmt.Sprint(draft.Warnings), "before a restore") {
 		t.Errorf("%q, %q, %v", draft.Changes, draft.Warnings, err)
+	}
+}
+
+func planOf(t *testing.T, charter message.Charter) *contact.Plan {
+	t.Helper()
+	plan, err := contact.Decode(charter.Plan)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return plan
+}
+
+func TestALinkThatAFileLeavesAsItIsKeepsItsPastContacts(t *testing.T) {
+	sites, charter := fleet(t)
+	charter.Plan = windows(t, "1 2 0 10, 1 2 100 110, 2 3 0 10, 2 3 100 110").Encode()
+	draft, err := amend.Plan(sites, charter, planOf(t, charter), windows(t, "1 2 100 110, 2 3 100 120"), false, epoch.Add(time.Minute))
+	if err != nil || !slices.Equal(draft.Charter.Plan, windows(t, "1 2 0 10, 1 2 100 110, 2 3 100 120").Encode()) {
+		t.Fatalf("%v: %s", err, planOf(t, draft.Charter).Schedule().Text())
 	}
 }

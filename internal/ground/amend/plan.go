@@ -11,13 +11,15 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/ground/status"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
 // horizon is how far ahead two plans are compared, since one may repeat for ever.
 const horizon = 30 * 24 * time.Hour
+
+// mostLinks are listed one by one among the changes.
+const mostLinks = 200
 
 // Draft is a fleet and its charter as they would be. The charter keeps its old version.
 type Draft struct {
@@ -55,12 +57,8 @@ type difference struct {
 }
 
 // Plan drafts a file's replacement of the contact plan from its first contact on.
-// With merge it replaces only the links that it names, over the time that it spans.
-func Plan(fleet spec.Fleet, charter message.Charter, file *contact.Plan, merge bool, now time.Time) (Draft, error) {
-	old, err := contact.Decode(charter.Plan)
-	if err != nil {
-		return Draft{}, err
-	}
+// With merge it replaces only the links that it names, over the time that it spans. old is the charter's.
+func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, merge bool, now time.Time) (Draft, error) {
 	splice, takesOver := old.FollowedBy, now
 	start, end := file.Span()
 	if merge {
@@ -73,7 +71,7 @@ func Plan(fleet spec.Fleet, charter message.Charter, file *contact.Plan, merge b
 		return Draft{}, api.Errorf(api.Invalid, "%v", err)
 	}
 	draft := newDraft(fleet, charter)
-	if bytes.Equal(file.Encode(), charter.Plan) {
+	if !charter.InheritsPlan() && slices.Equal(file.Schedule().Contacts, old.Schedule().Contacts) && slices.Equal(file.Schedule().Metered, old.Schedule().Metered) && old.Schedule().Period == 0 {
 		return draft, nil
 	}
 	if merge && !end.After(now) {
@@ -93,9 +91,13 @@ func Plan(fleet spec.Fleet, charter message.Charter, file *contact.Plan, merge b
 	routes := draft.routes(plan.WithBearers(charter.Bearers()), charter.Ground().Node, now)
 	differences := compare(old, plan, now)
 	firstChange := map[contact.Node]time.Time{}
-	for _, link := range slices.SortedFunc(maps.Keys(differences), contact.Link.Compare) {
+	for k, link := range slices.SortedFunc(maps.Keys(differences), contact.Link.Compare) {
 		d := differences[link]
-		draft.change("%s to %s: %d contacts added and %d dropped, from %s", draft.name(link.From), draft.name(link.To), d.added, d.dropped, stamp(d.first))
+		if k < mostLinks {
+			draft.change("%s to %s: %d contacts added and %d dropped, from %s", draft.name(link.From), draft.name(link.To), d.added, d.dropped, stamp(d.first))
+		} else if k == mostLinks {
+			draft.change("%d more directions change", len(differences)-k)
+		}
 		firstChange[link.From] = earlier(firstChange[link.From], d.first)
 	}
 	if len(draft.Changes) == 0 {
@@ -134,50 +136,85 @@ func (d *Draft) reachesAny(plan *contact.Plan, from time.Time) bool {
 func (d *Draft) checkReach(plan *contact.Plan, now time.Time) {
 	plan, ground := plan.WithBearers(d.Charter.Bearers()), d.Charter.Ground().Node
 	routes := d.routes(plan, ground, now)
+	// On the way back only relays and the ground count. A relay's thousand clusters would be tried for each of them.
+	carries, homeward := map[contact.Node]bool{}, map[contact.Node][]contact.Node{}
+	for _, member := range d.Charter.Members {
+		carries[member.Node] = member.Role != message.Cluster
+	}
+	for _, node := range plan.Nodes() {
+		homeward[node] = slices.DeleteFunc(slices.Clone(plan.Neighbours(node)), func(next contact.Node) bool { return !carries[next] })
+	}
+	leadsBack := func(from contact.Node, at time.Time) bool {
+		query := contact.Query{From: from, At: at, Forwards: func(node contact.Node) bool { return node != ground }, Onward: func(node contact.Node) []contact.Node { return homeward[node] }}
+		_, ok := plan.Earliest(query).Arrival(ground)
+		return ok
+	}
 	for _, member := range d.Charter.Members {
 		if member.Node == ground {
 			continue
 		}
 		if arrives, ok := routes.Arrival(member.Node); !ok {
 			d.warn("no planned contact reaches %s", member.Name)
-		} else if _, ok := d.routes(plan, member.Node, arrives).Arrival(ground); !ok {
+		} else if !leadsBack(member.Node, arrives) {
 			d.warn("no planned contact leads back from %s", member.Name)
 		}
 	}
 }
 
 func compare(old, plan *contact.Plan, now time.Time) map[contact.Link]difference {
-	type window struct {
-		link             contact.Link
-		start, end, rate int64
-		delay            time.Duration
-	}
-	balance := map[window]int{}
-	for sign, each := range map[int]*contact.Plan{-1: old, 1: plan} {
-		for c := range status.Windows(each, now, now.Add(horizon)) {
-			balance[window{c.Link(), max(c.Start.UnixMilli(), now.UnixMilli()), c.End.UnixMilli(), c.Rate, c.Delay}] += sign
-		}
-	}
-	// A contact that is cut short or split is the same until then, so a link
-	// changes from the first start or end that only one of the plans has.
-	edges := map[window]int{}
-	for w, sign := range balance {
-		edges[window{w.link, w.start, 0, w.rate, w.delay}] += sign
-		edges[window{w.link, w.end, 0, w.rate, w.delay}] -= sign
-	}
 	differences := map[contact.Link]difference{}
-	for edge, sign := range edges {
-		if sign != 0 {
-			differences[edge.link] = difference{first: earlier(differences[edge.link].first, time.UnixMilli(edge.start))}
-		}
-	}
-	for w, sign := range balance {
-		if d, differs := differences[w.link]; differs {
-			d.added, d.dropped = d.added+max(sign, 0), d.dropped+max(-sign, 0)
-			differences[w.link] = d
+	for _, link := range slices.Compact(slices.SortedFunc(slices.Values(append(old.Links(), plan.Links()...)), contact.Link.Compare)) {
+		if d := compareLink(coming(old, link, now), coming(plan, link, now)); !d.first.IsZero() {
+			differences[link] = d
 		}
 	}
 	return differences
+}
+
+// coming lists what is left of a link's contacts, up to the horizon.
+func coming(plan *contact.Plan, link contact.Link, now time.Time) (contacts []contact.Contact) {
+	for c := range plan.Contacts(link.From, link.To, now) {
+		if c.Start.Sub(now) > horizon {
+			break
+		}
+		if c.Start.Before(now) {
+			c.Start = time.UnixMilli(now.UnixMilli()).UTC()
+		}
+		contacts = append(contacts, c)
+	}
+	return contacts
+}
+
+func compareLink(was, is []contact.Contact) (d difference) {
+	// A contact that is cut short or split is the same until then, so a link
+	// changes from the first start or end that only one of the plans has.
+	type edge struct {
+		at, rate int64
+		delay    time.Duration
+	}
+	edges := map[edge]int{}
+	count := func(c contact.Contact, sign int) {
+		edges[edge{c.Start.UnixMilli(), c.Rate, c.Delay}] += sign
+		edges[edge{c.End.UnixMilli(), c.Rate, c.Delay}] -= sign
+	}
+	for len(was)+len(is) > 0 {
+		switch {
+		case len(was) > 0 && len(is) > 0 && was[0] == is[0]:
+			was, is = was[1:], is[1:]
+		case len(is) == 0 || len(was) > 0 && was[0].Start.Before(is[0].Start):
+			count(was[0], -1)
+			was, d.dropped = was[1:], d.dropped+1
+		default:
+			count(is[0], 1)
+			is, d.added = is[1:], d.added+1
+		}
+	}
+	for e, sign := range edges {
+		if sign != 0 {
+			d.first = earlier(d.first, time.UnixMilli(e.at))
+		}
+	}
+	return d
 }
 
 // earlier passes over a zero time.

@@ -141,7 +141,9 @@ func (s *Server) addFleet() {
 		return view.Contacts(in.Site, time.Duration(in.WithinSeconds)*time.Second)
 	})
 	read(s, "/v1/queue", "queue", "The backlog of each link", func(view status.View, _ nothing) ([]api.Backlog, error) { return view.Queue() })
-	read(s, "/v1/plan", "plan", "The contact plan, as a file", func(view status.View, _ nothing) (api.PlanFile, error) { return view.PlanFile() })
+	read(s, "/v1/plan", "plan", "The contact plan, as a file", func(view status.View, in api.PlanQuery) (api.PlanFile, error) { return view.PlanFile(in) })
+	route(s, http.MethodGet, "/v1/plan/behind", "behind", "The sites that have yet to confirm a change of the plan or the fleet",
+		func(caller api.Caller, _ nothing, done func([]api.Lag, error)) { s.ground.Behind(caller, done) })
 	write(s, http.MethodPut, "/v1/contacts", "apply-plan", "Change the contact plan", s.ground.ApplyPlan)
 	route(s, http.MethodPut, "/v1/fleet", "apply-fleet", "Replace the sites, their keys, quotas and labels",
 		func(caller api.Caller, in newFleet, done func(api.Amendment, error)) {

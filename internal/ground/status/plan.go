@@ -1,6 +1,7 @@
 package status
 
 import (
+	"slices"
 	"time"
 
 	"lodestar/api"
@@ -11,33 +12,33 @@ import (
 const repeatsShown = 30 * 24 * time.Hour
 
 // PlanFile is the plan in force, for the links that the caller may see.
-func (v View) PlanFile() (api.PlanFile, error) {
-	plan, err := contact.Decode(v.Ledger.Fleet().Charter.Plan)
-	if err != nil {
-		return api.PlanFile{}, err
+func (v View) PlanFile(query api.PlanQuery) (api.PlanFile, error) {
+	fleet := v.Ledger.Fleet()
+	site, known := fleet.Spec.Nodes()[query.Site]
+	if query.Site != "" && (!known || !v.seesSite(query.Site)) {
+		return api.PlanFile{}, api.Errorf(api.NotFound, "there is no site named %q", query.Site)
 	}
 	// After a restore, the node may have a newer plan from the sites.
-	if v.Network.Charter().Version >= v.Ledger.Fleet().Charter.Version {
-		plan = v.Network.Plan()
-	}
-	from, until := contact.Dawn, contact.Forever
-	if plan.Schedule().Period > 0 {
-		from, until = v.now, v.now.Add(repeatsShown)
-	}
-	var seen contact.Schedule
-	for c := range Windows(plan, from, until) {
-		if v.seesLink(c.Link()) {
-			seen.Contacts = append(seen.Contacts, c)
+	plan := v.Network.Plan().Planned()
+	if v.Network.Charter().Version < fleet.Charter.Version {
+		var err error
+		if plan, err = contact.Decode(fleet.Charter.Plan); err != nil {
+			return api.PlanFile{}, err
 		}
 	}
-	for _, l := range plan.Schedule().Metered {
-		if v.seesLink(l) {
-			seen.Metered = append(seen.Metered, l)
-		}
+	plan = plan.Only(slices.DeleteFunc(plan.Links(), func(l contact.Link) bool {
+		return !v.seesLink(l) || known && l.From != site && l.To != site
+	}))
+	seen := plan.Schedule()
+	if seen.Period > 0 {
+		seen.Contacts = slices.Collect(Windows(plan, v.now, v.now.Add(repeatsShown)))
 	}
-	text := string(seen.Text())
-	if charter := v.Ledger.Fleet().Charter; charter.Version < v.Ledger.Reformed() || charter.InheritsPlan() {
-		text = "# No plan has been applied since a restore or vouching. The sites may have a newer one.\n" + text
+	var text string
+	if charter := fleet.Charter; charter.Version < v.Ledger.Reformed() || charter.InheritsPlan() {
+		text = "# No plan has been applied since a restore or vouching. The sites may have a newer one.\n"
 	}
-	return api.PlanFile{Text: text}, nil
+	if query.Format == "csv" {
+		return api.PlanFile{Text: text + string(seen.CSV(v.name))}, nil
+	}
+	return api.PlanFile{Text: text + string(seen.Text())}, nil
 }

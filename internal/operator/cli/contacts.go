@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -24,13 +25,14 @@ func newContacts(term *terminal) *cobra.Command {
 	command.Flags().StringVar(&site, "site", "", "only those to and from this cluster or relay")
 	durationFlag(command, &within, "within", "how far ahead to look (default 24h)")
 	_ = command.RegisterFlagCompletionFunc("site", completeClusters)
-	command.AddCommand(newContactsApply(term), newContactsGet(term))
+	command.AddCommand(newContactsApply(term), newContactsGet(term), newContactsBehind(term))
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
 		contacts, err := client.Contacts(cmd.Context(), site, within)
 		if err != nil {
 			return err
 		}
 		return term.print(contacts, func(w io.Writer) {
+			defer sayWhoIsBehind(cmd.Context(), term, client, site)
 			out := newTable(w, "FROM", "TO", "OPENS", "LASTS", "RATE", "DELAY", "BOOKED", "REALLY")
 			for _, c := range contacts {
 				opens, lasts := stamp(c.Start), span(int64(c.End.Sub(c.Start).Seconds()))
@@ -74,10 +76,66 @@ func really(link *api.RealLink) string {
 	return cmp.Or(strings.Join(parts, ", "), "-")
 }
 
-func newContactsGet(term *terminal) *cobra.Command {
-	command := &cobra.Command{Use: "get", Short: "Print the contact plan, as a file to edit and apply", Args: cobra.NoArgs}
+// sayWhoIsBehind follows a list of contacts. A ground of release 2.0 does not know, and then it says nothing.
+func sayWhoIsBehind(ctx context.Context, term *terminal, client *api.Client, site string) {
+	lags, _ := client.Behind(ctx)
+	var names []string
+	for _, lag := range lags {
+		if site == "" || lag.Site == site {
+			names = append(names, lag.Site)
+		}
+	}
+	if len(names) > 0 {
+		fmt.Fprintf(term.err, "Not yet known to have the newest plan and fleet: %s. See `lodestar contacts behind`.\n", term.names(names))
+	}
+}
+
+func newContactsBehind(term *terminal) *cobra.Command {
+	command := &cobra.Command{Use: "behind", Short: "List the sites that have yet to confirm a change of the plan or the fleet", Args: cobra.NoArgs}
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
-		plan, err := client.Plan(cmd.Context())
+		lags, err := client.Behind(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return term.print(lags, func(w io.Writer) {
+			if len(lags) == 0 {
+				fmt.Fprintln(w, "No site is behind.")
+				return
+			}
+			shown, rest := cut(term, lags, "sites", trueFirst(func(lag api.Lag) bool { return lag.Next == nil }))
+			out := newTable(w, "SITE", "LACKS", "HEARD", "NEXT CONTACT")
+			for _, lag := range shown {
+				lacks, heard, next := "plan and fleet", "never", "none planned"
+				if !lag.Fleet {
+					lacks = "plan"
+				} else if !lag.Plan {
+					lacks = "fleet"
+				}
+				if lag.Heard != nil {
+					heard = stamp(*lag.Heard)
+				}
+				if lag.Next != nil {
+					next = stamp(*lag.Next)
+				}
+				out.row(lag.Site, lacks, heard, next)
+			}
+			out.end()
+			rest()
+		})
+	})
+}
+
+func newContactsGet(term *terminal) *cobra.Command {
+	var query api.PlanQuery
+	command := &cobra.Command{Use: "get", Short: "Print the contact plan, as a file to edit and apply", Args: cobra.NoArgs}
+	command.Flags().StringVar(&query.Site, "site", "", "only the contacts to and from this cluster or relay")
+	command.Flags().StringVar(&query.Format, "format", "ion", "ion or csv")
+	_ = command.RegisterFlagCompletionFunc("site", completeClusters)
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
+		if query.Format != "ion" && query.Format != "csv" {
+			return exit.BadInput.Errorf("--format is ion or csv, not %q", query.Format)
+		}
+		plan, err := client.PlanAs(cmd.Context(), query)
 		if err != nil {
 			return err
 		}

@@ -91,7 +91,7 @@ func readFirstPlan(term *terminal, fleetFile string, fleet spec.Fleet) (*contact
 	} else if err != nil {
 		return nil, err
 	}
-	plan, err := contact.Parse(path, data, fleet.Epoch)
+	plan, err := contact.ParseFor(fleet.Nodes(), path, data, fleet.Epoch)
 	if err != nil {
 		return nil, err
 	}

@@ -102,20 +102,13 @@ func per(text []byte) (amount, unit string) {
 // Rate is bytes a second.
 type Rate int64
 
-var bitsPattern = regexp.MustCompile(`^(.*?)(?:bit|b)$`)
-
 // UnmarshalText reads 250kB/s, or 2Mbit/s.
 func (r *Rate) UnmarshalText(text []byte) error {
-	amount, unit := per(text)
-	divisor := units.Size(1)
-	if bits := bitsPattern.FindStringSubmatch(amount); bits != nil {
-		amount, divisor = bits[1], 8
+	size, err := units.ParseRate(string(text))
+	if err != nil {
+		return err
 	}
-	size, err := units.ParseSize(amount)
-	if err != nil || unit != "s" {
-		return fmt.Errorf("%q is not a rate such as 250kB/s or 2Mbit/s", text)
-	}
-	if size /= divisor; size < leastLimit || size > contact.MaxRate {
+	if size < leastLimit || size > contact.MaxRate {
 		return fmt.Errorf("%q is not from %v/s to %v/s", text, leastLimit, units.Size(contact.MaxRate))
 	}
 	*r = Rate(size)

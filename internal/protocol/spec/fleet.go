@@ -229,3 +229,13 @@ func (c fleetCheck) cluster(path string, cluster Cluster) error {
 	}
 	return c.addresses(path+".machineAddresses", cluster.MachineAddresses)
 }
+
+// Nodes has each site's number, by its name.
+func (f Fleet) Nodes() map[string]contact.Node {
+	nodes := map[string]contact.Node{}
+	for _, site := range f.Sites() {
+		nodes[site.Name] = site.Node
+	}
+	nodes[GroundName] = f.Ground.Node
+	return nodes
+}
