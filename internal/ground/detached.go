@@ -23,32 +23,6 @@ import (
 // forecastsAVisit bounds how long one visit holds the loop.
 const forecastsAVisit = 128
 
-// routed is the node, with a search for arrivals that costs the same however many sites share a relay.
-type routed struct {
-	*custody.Node
-	router *contact.Router
-	// plan and charter are what the router was made from.
-	plan    *contact.Plan
-	charter uint64
-}
-
-func (r *routed) current() *contact.Router {
-	if plan, charter := r.Plan(), r.Charter(); r.router == nil || plan != r.plan || charter.Version != r.charter {
-		var relays []contact.Node
-		for _, member := range charter.Members {
-			if member.Role == message.Relay {
-				relays = append(relays, member.Node)
-			}
-		}
-		r.router, r.plan, r.charter = plan.Router(relays), plan, charter.Version
-	}
-	return r.router
-}
-
-func (r *routed) Arrival(from, to contact.Node, leaving time.Time) (time.Time, bool) {
-	return r.current().Arrival(from, to, leaving)
-}
-
 // detached is status.Network and status.Group at one moment.
 type detached struct {
 	*contact.Router
@@ -69,8 +43,8 @@ func (d *detached) TroubleOf(index int) replica.Trouble { return d.troubles[inde
 
 // detachedView lacks its ledger, and what visiting adds.
 func (g *Ground) detachedView() status.View {
-	node, view := g.network, g.view
-	d := &detached{Router: node.current(), now: node.Now(), charter: node.Charter(), plan: node.Plan(), relays: node.Relays(), group: g.group.Status()}
+	node, view := g.config.Node, g.view
+	d := &detached{Router: node.Router(), now: node.Now(), charter: node.Charter(), plan: node.Plan(), relays: node.Relays(), group: g.group.Status()}
 	for index := range d.troubles {
 		d.troubles[index] = g.group.TroubleOf(index)
 	}
@@ -138,7 +112,7 @@ func (v *visitor) PatchSize(base, target digest.Sum) (int64, bool) {
 }
 
 func (v *visitor) Survey(link contact.Link) (contact.Survey, bool) {
-	return remembered(v, v.surveys, link, func() (contact.Survey, bool) { return v.g.network.Survey(link) })
+	return remembered(v, v.surveys, link, func() (contact.Survey, bool) { return v.g.config.Node.Survey(link) })
 }
 
 // remembered visits the loop once for each key.
@@ -156,12 +130,12 @@ func remembered[K comparable, T any](v *visitor, known map[K]*T, key K, find fun
 }
 
 func (v *visitor) Setback(to contact.Node, route []schedule.Hop) (worst time.Duration, ok bool) {
-	v.visit(func() { worst, ok = v.g.network.Setback(to, route) })
+	v.visit(func() { worst, ok = v.g.config.Node.Setback(to, route) })
 	return worst, ok
 }
 
 func (v *visitor) Loads() (loads []schedule.Load) {
-	v.visit(func() { loads = v.g.network.Loads() })
+	v.visit(func() { loads = v.g.config.Node.Loads() })
 	return loads
 }
 

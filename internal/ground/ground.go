@@ -88,7 +88,6 @@ type Ground struct {
 	ledger  *ledger.Ledger
 	decider *decider
 	planner *planner.Planner
-	network *routed
 	// view reads on the loop, and readers off it.
 	view      status.View
 	readers   *readers
@@ -119,7 +118,7 @@ func New(config Config) (*Ground, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Ground{config: config, loop: config.Loop, group: group, changes: map[ledger.Change]bool{}, network: &routed{Node: config.Node}}
+	g := &Ground{config: config, loop: config.Loop, group: group, changes: map[ledger.Change]bool{}}
 	g.readers, g.digests = newReaders(g), digests{g: g}
 	g.ledger = ledger.New(g.note)
 	g.decider = newDecider(g.loop, group, g.ledger)
@@ -129,11 +128,11 @@ func New(config Config) (*Ground, error) {
 	g.planner = planner.New(planner.Config{Loop: config.Loop, Group: group, Depot: config.Depot, Node: config.Node, KeyFor: config.Keys.PatchKey})
 	g.files = newFiles(g)
 	g.view = status.View{
-		Ledger: g.ledger, Planner: g.planner, Network: g.network, Group: group, Notice: g.notice, Mute: g.elsewhere,
+		Ledger: g.ledger, Planner: g.planner, Network: g.config.Node, Group: group, Notice: g.notice, Mute: g.elsewhere,
 		Started: func() time.Time { return config.Node.Now().Add(-g.loop.Elapsed()).Round(time.Minute) },
 		Noted:   g.ledger.NotedSince, Percent: g.files.percent, OpenWebhook: g.OpenWebhook, PeerAlerts: g.peerAlerts, Shared: &status.Shared{},
 	}
-	g.demands = demands{ledger: g.ledger, set: g.planner.Set, told: map[ledger.Change]told{}, clock: g.network}
+	g.demands = demands{ledger: g.ledger, set: g.planner.Set, told: map[ledger.Change]told{}, clock: g.config.Node}
 	reviewer := loop.NewAlarm(g.loop, g.demands.review)
 	// The clock may be corrected meanwhile.
 	g.demands.reviewAt = func(at time.Time) { reviewer.Within(min(at.Sub(config.Node.Now()), reviewGap)) }

@@ -276,7 +276,7 @@ func (g *Ground) hearing(submit ledger.Submit, clusters []string) *ledger.Hearin
 
 func (g *Ground) away(cluster string) bool {
 	fleet, now := g.ledger.Fleet(), g.config.Node.Now()
-	arrives, planned := g.network.Arrival(fleet.Spec.Ground.Node, fleet.Node(cluster), now)
+	arrives, planned := g.config.Node.Arrival(fleet.Spec.Ground.Node, fleet.Node(cluster), now)
 	return !planned || arrives.Sub(now) > ledger.LongAbsence
 }
 

@@ -1,7 +1,8 @@
 package contact
 
 import (
-	"container/heap"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 )
@@ -9,8 +10,7 @@ import (
 // Router finds the earliest arrival at one node. It searches only the links that lead there, so a
 // site's way home does not visit the thousand others behind its relay. It is safe for concurrent use.
 type Router struct {
-	plan     *Plan
-	forwards map[Node]bool
+	plan *Plan
 
 	mu sync.Mutex
 	// feeders are the forwarders that ever transmit to each node.
@@ -21,9 +21,8 @@ type Router struct {
 
 // Router is for messages that only some nodes pass on.
 func (p *Plan) Router(forwarders []Node) *Router {
-	r := &Router{plan: p, forwards: map[Node]bool{}, feeders: map[Node][]Node{}, corridors: map[Node]map[Node][]Node{}}
+	r := &Router{plan: p, feeders: map[Node][]Node{}, corridors: map[Node]map[Node][]Node{}}
 	for _, node := range forwarders {
-		r.forwards[node] = true
 		for _, next := range p.neighbours[node] {
 			r.feeders[next] = append(r.feeders[next], node)
 		}
@@ -31,7 +30,8 @@ func (p *Plan) Router(forwarders []Node) *Router {
 	return r
 }
 
-// corridor searches backward, once for each destination.
+// corridor has the next hops of every forwarder that leads to a node, in order. It searches
+// backward, once for each destination. The result must not be changed.
 func (r *Router) corridor(to Node) map[Node][]Node {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -44,49 +44,41 @@ func (r *Router) corridor(to Node) map[Node][]Node {
 			if _, seen := onward[feeder]; !seen {
 				todo = append(todo, feeder)
 			}
-			onward[feeder] = append(onward[feeder], todo[0])
+			if feeder != to {
+				onward[feeder] = append(onward[feeder], todo[0])
+			}
 		}
+	}
+	for _, next := range onward {
+		slices.Sort(next)
 	}
 	r.corridors[to] = onward
 	return onward
 }
 
-// Arrival is that of Earliest, for a message of no size that leaves at the start of a second.
-func (r *Router) Arrival(from, to Node, leaving time.Time) (time.Time, bool) {
-	corridor, start := r.corridor(to), arrival{node: from, at: time.Unix(leaving.Unix(), 0)}
-	reached, queue := map[Node]time.Time{from: start.at}, &arrivals{start}
-	for queue.Len() > 0 {
-		here := heap.Pop(queue).(arrival)
-		if here.node == to {
-			return here.at, true
-		}
-		if reached[here.node].Before(here.at) {
-			continue
-		}
-		try := func(next Node) {
-			known, seen := reached[next]
-			if there, ok := r.plan.cross(Query{}, here, next); ok && (!seen || there.at.Before(known)) {
-				reached[next] = there.at
-				heap.Push(queue, there)
-			}
-		}
-		switch neighbours := r.plan.neighbours[from]; {
-		case r.forwards[here.node]:
-			for _, next := range corridor[here.node] {
-				try(next)
-			}
-		// The sender is in no corridor, so its links that lead there are found from the shorter list.
-		case len(neighbours) < len(corridor):
-			for _, next := range neighbours {
-				if _, leads := corridor[next]; leads {
-					try(next)
-				}
-			}
-		default:
-			for next := range corridor {
-				try(next)
-			}
-		}
+// Onward lists in order the neighbours by which a node can reach another.
+func (r *Router) Onward(from, to Node) []Node {
+	corridor, neighbours := r.corridor(to), r.plan.neighbours[from]
+	if next, forwards := corridor[from]; forwards {
+		return next
 	}
-	return time.Time{}, false
+	// The sender is in no corridor, so its links that lead there are found from the shorter list.
+	if len(corridor) < len(neighbours) {
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(corridor)), func(next Node) bool { return r.plan.byLink[Link{from, next}] == nil })
+	}
+	return slices.DeleteFunc(slices.Clone(neighbours), func(next Node) bool {
+		_, leads := corridor[next]
+		return !leads
+	})
+}
+
+// Routes are those of Earliest to a node and to the forwarders on a way there, for a
+// message of no size that leaves at the start of a second.
+func (r *Router) Routes(from, to Node, leaving time.Time) Routes {
+	return r.plan.Earliest(Query{From: from, At: time.Unix(leaving.Unix(), 0), Onward: func(node Node) []Node { return r.Onward(node, to) }})
+}
+
+// Arrival is that of Routes.
+func (r *Router) Arrival(from, to Node, leaving time.Time) (time.Time, bool) {
+	return r.Routes(from, to, leaving).Arrival(to)
 }

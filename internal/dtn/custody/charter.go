@@ -29,8 +29,11 @@ func (n *Node) Plan() *contact.Plan { return n.fleet.Plan }
 // Arrival is the earliest that a notice leaving one site at a given time can
 // reach another, by the plan.
 func (n *Node) Arrival(from, to contact.Node, leaving time.Time) (time.Time, bool) {
-	return n.fleet.Arrival(from, to, leaving)
+	return n.fleet.Router.Arrival(from, to, leaving)
 }
+
+// Router is that of Plan. It may be used off the loop.
+func (n *Node) Router() *contact.Router { return n.fleet.Router }
 
 // RoutesFromHere has the way to every site for a notice that leaves now.
 func (n *Node) RoutesFromHere() contact.Routes { return n.fleet.Everywhere(n.links.Now()) }

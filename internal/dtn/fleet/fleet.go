@@ -21,6 +21,7 @@ type Fleet struct {
 	node         contact.Node
 	Charter      message.Charter
 	Plan         *contact.Plan
+	Router       *contact.Router
 	Sites        map[contact.Node]*Site
 	Self, Ground *Site
 	Restarts     Restarts
@@ -39,7 +40,7 @@ func New(self contact.Node) *Fleet { return &Fleet{node: self} }
 // Adopt takes up a charter. It keeps what is known of the sites that stay, and
 // returns those that have left.
 func (f *Fleet) Adopt(charter message.Charter, plan *contact.Plan) (retired []*Site) {
-	f.Charter, f.Plan, f.searches = charter, plan, map[search]contact.Routes{}
+	f.Retime(charter, plan)
 	retired = f.listSites()
 	f.findRegions()
 	for _, peer := range f.Neighbours {
@@ -50,7 +51,7 @@ func (f *Fleet) Adopt(charter message.Charter, plan *contact.Plan) (retired []*S
 
 // Retime is Adopt for a charter with the same members and the same links. Regions and routes stay.
 func (f *Fleet) Retime(charter message.Charter, plan *contact.Plan) {
-	f.Charter, f.Plan, f.searches = charter, plan, map[search]contact.Routes{}
+	f.Charter, f.Plan, f.Router, f.searches = charter, plan, charter.Router(plan), map[search]contact.Routes{}
 	for _, s := range f.Relays {
 		s.silent = time.Time{}
 	}
@@ -93,15 +94,11 @@ func (f *Fleet) listSites() (retired []*Site) {
 	}
 	f.Self, f.Ground = f.Sites[f.node], f.Sites[f.Charter.Ground().Node]
 	f.Neighbours, f.Clusters, f.Relays = nil, nil, nil
-	for _, s := range f.Sites {
-		s.Onward, s.Region, s.silent, s.Reaches, s.told, s.feeders, s.ways = nil, nil, time.Time{}, nil, nil, nil, nil
-	}
 	for _, s := range sorted.Values(f.Sites) {
+		s.Onward, s.Region, s.silent, s.Reaches, s.told = nil, nil, time.Time{}, nil, nil
 		for _, node := range f.Plan.Neighbours(s.Node) {
 			if next := f.Sites[node]; next != nil {
-				if s.Onward = append(s.Onward, next); s.Role != message.Cluster {
-					next.feeders = append(next.feeders, s)
-				}
+				s.Onward = append(s.Onward, next)
 			}
 		}
 		switch s.Role {
@@ -165,7 +162,7 @@ func (f *Fleet) Tells(relay, cluster *Site) bool {
 	if cluster.told == nil {
 		cluster.told = map[*Site]bool{f.Ground: true}
 		for todo := []*Site{f.Ground}; len(todo) > 0; todo = todo[1:] {
-			for _, node := range f.waysTo(cluster.Node)[todo[0].Node] {
+			for _, node := range f.Router.Onward(todo[0].Node, cluster.Node) {
 				if next := f.Sites[node]; next.Role == message.Relay && !cluster.told[next] && f.leads(next, cluster, todo[0]) {
 					cluster.told[next], todo = true, append(todo, next)
 				}
@@ -177,9 +174,9 @@ func (f *Fleet) Tells(relay, cluster *Site) bool {
 
 // leads is reachableFrom, for one site.
 func (f *Fleet) leads(relay, to, without *Site) bool {
-	ways, reached := f.waysTo(to.Node), []contact.Node{without.Node, relay.Node}
+	reached := []contact.Node{without.Node, relay.Node}
 	for k := 1; k < len(reached); k++ {
-		for _, next := range ways[reached[k]] {
+		for _, next := range f.Router.Onward(reached[k], to.Node) {
 			if !slices.Contains(reached, next) {
 				reached = append(reached, next)
 			}

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"slices"
 	"time"
 
 	"lodestar/internal/dtn/contact"
@@ -42,52 +41,17 @@ func (f *Fleet) Routes(from, to contact.Node, leaving time.Time) contact.Routes 
 	if len(f.searches) >= limit {
 		clear(f.searches)
 	}
-	ways := f.waysTo(to)
-	routes = f.Plan.Earliest(contact.Query{
-		From: from, At: time.Unix(key.at, 0), Forwards: f.forwards,
-		Onward: func(node contact.Node) []contact.Node {
-			if s := f.Sites[node]; s == nil || s.Role == message.Cluster {
-				return f.Plan.Neighbours(node)
-			}
-			return ways[node]
-		},
-	})
+	routes = f.Router.Routes(from, to, leaving)
 	f.searches[key] = routes
 	return routes
 }
 
 // Everywhere searches from this node to all sites at once.
 func (f *Fleet) Everywhere(leaving time.Time) contact.Routes {
-	return f.Plan.Earliest(contact.Query{From: f.node, At: leaving, Forwards: f.forwards})
-}
-
-func (f *Fleet) forwards(node contact.Node) bool {
-	s := f.Sites[node]
-	return s != nil && s.Role == message.Relay
-}
-
-// waysTo has, for the ground and each relay, the neighbours by which it can reach a site. One
-// search backwards finds them, and spares every search forwards the relays' other clusters.
-func (f *Fleet) waysTo(to contact.Node) map[contact.Node][]contact.Node {
-	end := f.Sites[to]
-	if end == nil {
-		return nil
-	}
-	if end.ways == nil {
-		end.ways = map[contact.Node][]contact.Node{}
-		for todo := []*Site{end}; len(todo) > 0; todo = todo[1:] {
-			for _, feeder := range todo[0].feeders {
-				if feeder.Role == message.Relay && feeder != end && end.ways[feeder.Node] == nil {
-					todo = append(todo, feeder)
-				}
-				end.ways[feeder.Node] = append(end.ways[feeder.Node], todo[0].Node)
-			}
-		}
-		for _, onward := range end.ways {
-			slices.Sort(onward)
-		}
-	}
-	return end.ways
+	return f.Plan.Earliest(contact.Query{From: f.node, At: leaving, Forwards: func(node contact.Node) bool {
+		s := f.Sites[node]
+		return s != nil && s.Role == message.Relay
+	}})
 }
 
 // AnswerDue is when word of a piece that reaches a site at some time should be

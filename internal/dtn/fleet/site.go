@@ -22,9 +22,6 @@ type Site struct {
 
 	// Unverified is set from when it signs with a key that the charter does not name, until an inventory verifies.
 	Unverified bool
-	// feeders are the relays, and the ground, that can transmit to it. ways is what waysTo found.
-	feeders []*Site
-	ways    map[contact.Node][]contact.Node
 	// told holds the sites that its shipments come to, once that is worked out.
 	told map[*Site]bool
 

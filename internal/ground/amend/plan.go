@@ -136,26 +136,14 @@ func (d *Draft) reachesAny(plan *contact.Plan, from time.Time) bool {
 func (d *Draft) checkReach(plan *contact.Plan, now time.Time) {
 	plan, ground := plan.WithBearers(d.Charter.Bearers()), d.Charter.Ground().Node
 	routes := d.routes(plan, ground, now)
-	// On the way back only relays and the ground count. A relay's thousand clusters would be tried for each of them.
-	carries, homeward := map[contact.Node]bool{}, map[contact.Node][]contact.Node{}
-	for _, member := range d.Charter.Members {
-		carries[member.Node] = member.Role != message.Cluster
-	}
-	for _, node := range plan.Nodes() {
-		homeward[node] = slices.DeleteFunc(slices.Clone(plan.Neighbours(node)), func(next contact.Node) bool { return !carries[next] })
-	}
-	leadsBack := func(from contact.Node, at time.Time) bool {
-		query := contact.Query{From: from, At: at, Forwards: func(node contact.Node) bool { return node != ground }, Onward: func(node contact.Node) []contact.Node { return homeward[node] }}
-		_, ok := plan.Earliest(query).Arrival(ground)
-		return ok
-	}
+	router := d.Charter.Router(plan)
 	for _, member := range d.Charter.Members {
 		if member.Node == ground {
 			continue
 		}
 		if arrives, ok := routes.Arrival(member.Node); !ok {
 			d.warn("no planned contact reaches %s", member.Name)
-		} else if !leadsBack(member.Node, arrives) {
+		} else if _, ok := router.Arrival(member.Node, ground, arrives); !ok {
 			d.warn("no planned contact leads back from %s", member.Name)
 		}
 	}

@@ -143,3 +143,14 @@ func (c Charter) Fingerprint(fleet spec.Fleet) digest.Short {
 	}
 	return digest.Of(wire.Encode([]any{text, addresses})).Short()
 }
+
+// Router finds ways over a plan. Only relays forward.
+func (c Charter) Router(plan *contact.Plan) *contact.Router {
+	var relays []contact.Node
+	for _, member := range c.Members {
+		if member.Role == Relay {
+			relays = append(relays, member.Node)
+		}
+	}
+	return plan.Router(relays)
+}
