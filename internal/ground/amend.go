@@ -33,7 +33,8 @@ func (g *Ground) ApplyPlan(caller api.Caller, input api.NewPlan, done func(api.A
 		last := cmp.Or(fleet.PlanEpoch, fleet.Spec.Epoch, g.config.Fleet.Epoch, now)
 		adopted, inForce, recovered := g.config.Node.Charter(), g.config.Node.Plan().Planned(), g.config.Node.Recovered()
 		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
-			old, err := inForce, error(nil)
+			var err error
+			old := inForce
 			if recovered && charter.PlanAsOf() == adopted.PlanAsOf() {
 				charter.Plan = contact.Inherit(inForce.Encode(), charter.PlanAsOf())
 			} else if !bytes.Equal(charter.Plan, adopted.Plan) {

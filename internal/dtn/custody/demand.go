@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"time"
@@ -112,6 +113,7 @@ func (n *Node) want(cluster *fleet.Site, shipment message.Shipment) (grew bool) 
 		cluster.Forget(patch)
 		n.peers[cluster.Node].channel.Forget(patch)
 	}
+	n.findAgain(cluster)
 	for _, j := range old {
 		for _, p := range j.Patches {
 			if _, wanted := p.Wanted[cluster.Node]; !wanted {
@@ -139,11 +141,20 @@ func (n *Node) want(cluster *fleet.Site, shipment message.Shipment) (grew bool) 
 	return grew
 }
 
+func (n *Node) findAgain(cluster *fleet.Site) {
+	if n.fleet.Self == n.fleet.Ground && cluster.Role == message.Cluster {
+		for _, patch := range cluster.FindAgain() {
+			cluster.Forget(patch)
+		}
+	}
+}
+
 // noteAsked dates the patches that a shipment adds. Those of the first since this
 // node started may be of any age, and have no date.
 func (n *Node) noteAsked(cluster *fleet.Site, shipment message.Shipment) {
 	known, fresh := cluster.Asked, (*fleet.Asked)(nil)
-	cluster.Asked = make(map[digest.Short]*fleet.Asked, len(known))
+	from := cluster.WantedFrom
+	cluster.Asked, cluster.WantedFrom = make(map[digest.Short]*fleet.Asked, len(known)), map[digest.Short]time.Time{}
 	for _, job := range shipment.Jobs {
 		for _, named := range job.Patches {
 			asked, listed := known[named.ID.Short()]
@@ -154,6 +165,9 @@ func (n *Node) noteAsked(cluster *fleet.Site, shipment message.Shipment) {
 				asked = fresh
 			}
 			cluster.Asked[named.ID.Short()] = asked
+			if n.fleet.Self == n.fleet.Ground {
+				cluster.WantedFrom[named.ID.Short()] = cmp.Or(from[named.ID.Short()], time.Unix(job.Since, 0))
+			}
 		}
 	}
 }

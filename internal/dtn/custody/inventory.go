@@ -96,6 +96,7 @@ func (n *Node) believe(from *peer, s *fleet.Inventory) {
 	}
 	from.CheckRelays(s)
 	from.Believe(s, n.links.Now())
+	n.findAgain(from.Site)
 	n.fleet.Presume(s.Delivered, n.links.Now())
 	if signal := s.Signals[n.fleet.Self.Node]; signal != nil {
 		if err := from.channel.ReceiveSignal(signal); err != nil {

@@ -1,10 +1,8 @@
 package custody
 
 import (
-	"errors"
 	"testing"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -55,7 +53,7 @@ func TestARelayThatHasRestartedSinceARecallSendsThePatchAgain(t *testing.T) {
 	net.mustArrive(10, patch, 90)
 }
 
-func TestKnownBugARecallThatTheGroundAndTheRelayBothForgetDelaysThePatch(t *testing.T) {
+func TestAPatchIsSentAgainThoughTheGroundAndTheRelayHaveBothForgottenItsRecall(t *testing.T) {
 	net, patch := crossedRecall(t)
 	net.hosts[2].PowerOff()
 	net.hosts[ground].PowerOff()
@@ -63,13 +61,7 @@ func TestKnownBugARecallThatTheGroundAndTheRelayBothForgetDelaysThePatch(t *test
 	net.hosts[2].Start()
 	net.runUntil(65)
 	net.ship(10, net.job("a", message.Urgent, patch))
-	net.runUntil(180)
-	knownbug.Shows(t, func() error {
-		if !net.has(10, patch) {
-			return errors.New("the patch is not sent again while the cluster is unheard")
-		}
-		return nil
-	})
+	net.mustArrive(10, patch, 90)
 }
 
 func TestARecalledPatchIsSentAgainThoughItsFirstSendingWasNeverAnswered(t *testing.T) {

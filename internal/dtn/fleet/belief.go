@@ -125,6 +125,25 @@ func (b *belief) TakeAgain(again map[digest.Short]message.Stamp) (news []digest.
 	return news
 }
 
+// FindAgain is for the ground. An inventory that lists a patch, and is from before that was wanted, shows
+// a recall, even one that this node has forgotten. It adds those patches to Again, and returns them.
+func (s *Site) FindAgain() (found []digest.Short) {
+	for patch, from := range s.WantedFrom {
+		_, known := s.Again[patch]
+		if listed := len(s.Has[patch]) > 0; listed && !known && s.SeenShipment != (message.Stamp{}) && from.Sub(s.InventoryAt) > clockDoubt {
+			found = append(found, patch)
+		}
+	}
+	if len(found) > 0 {
+		s.Again = maps.Collect(maps.All(s.Again))
+	}
+	for _, patch := range found {
+		s.Again[patch] = s.SeenShipment
+	}
+	slices.Sort(found)
+	return found
+}
+
 // predates reports whether the latest inventory is from before a patch was wanted again.
 func (b *belief) predates(patch digest.Short) bool {
 	last, again := b.Again[patch]

@@ -70,6 +70,8 @@ type demand struct {
 	Jobs    []*Job
 	// Asked says, for each patch of the jobs, when this node learned that it is wanted.
 	Asked map[digest.Short]*Asked
+	// WantedFrom has, at the ground, the Since of the job that first listed each of them.
+	WantedFrom map[digest.Short]time.Time
 }
 
 // Asked is when a cluster came to want some patches. No relay sends them there
