@@ -71,6 +71,8 @@ type Submission struct {
 	Sources map[string]digest.Sum `json:"sources,omitempty" cbor:"87,keyasint,omitempty"`
 	// Claim is saved with a deploy, so that an apply which is cut short leaves nothing outside its set. Below level 3 it is ignored.
 	Claim *Claim `json:"claim,omitempty" cbor:"170,keyasint,omitzero"`
+	// Signature is what `lodestar sign` makes of a deploy's releases and spec. Keys says which apps need one.
+	Signature []byte `json:"signature,omitempty" cbor:"-"`
 	// Secrets are a deploy's, in the clear. The ground keeps them only sealed.
 	Secrets spec.Secrets `json:"secrets,omitempty" cbor:"-"`
 

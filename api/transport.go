@@ -224,6 +224,9 @@ func (c *Client) do(to route, request *http.Request) (*http.Response, error) {
 		refusal.Kind = Invalid
 	case code < http.StatusInternalServerError && !uploading && code != http.StatusRequestTimeout && code != http.StatusTooManyRequests:
 		refusal.Kind = Internal
+		if code == http.StatusNotFound {
+			return nil, strayError{noSuchPath{&refusal}}
+		}
 		return nil, strayError{&refusal}
 	}
 	return nil, &refusal

@@ -184,7 +184,8 @@ func loopback() string {
 // environment reads the variables that an env file exports.
 func environment(dir string) []string {
 	text := strings.NewReplacer("export ", "", "'", "").Replace(string(must(os.ReadFile(filepath.Join(dir, "env")))))
-	return strings.Split(strings.TrimSpace(text), "\n")
+	// A lab's file names a key of its own, which comes later and so holds.
+	return append([]string{"LODESTAR_SIGNING_KEY=" + filepath.Join(dir, "authority.key")}, strings.Split(strings.TrimSpace(text), "\n")...)
 }
 
 // writeApp writes an app whose instances note their process ids in their data.

@@ -60,6 +60,8 @@ type Config struct {
 	Version string
 	// Unseal opens a secret that was sealed to this cluster.
 	Unseal func(label string, sealed []byte) ([]byte, error)
+	// CheckSigned, if set, refuses a version that needs a signature and lacks a good one.
+	CheckSigned func(app string, release digest.Sum, wanted spec.App) error
 }
 
 // uplink is the part of the store-and-forward node that a controller uses.
@@ -221,7 +223,7 @@ func start(config Config, node uplink, newIntake func(changed func()) arrivals) 
 			c.office.HearFromGround(known.Position{Epoch: epoch}, false)
 		}
 	})
-	handle(c, message.KindEpoch, c.office.HearAnswer)
+	handle(c, message.KindEpoch, c.receiveEpoch)
 	handle(c, message.KindRequest, c.controls.receive)
 	c.net.Handle(lan.Agents, (*agents)(c))
 	handle(c, message.KindIntent, c.receiveIntent)

@@ -137,8 +137,11 @@ func (c *Controller) grant(a *tracked, s *place.Slot, permit order.Permit, versi
 		s.Refused = true
 		return
 	}
-	var err error
-	if permit.Env, err = version.Spec.Unseal(a.Name, c.config.Unseal); err != nil {
+	err := c.checkSigned(a.Name, version, value.May().Good)
+	if err == nil {
+		permit.Env, err = version.Spec.Unseal(a.Name, c.config.Unseal)
+	}
+	if err != nil {
 		c.loop.Log().Error("cannot permit a start", "app", a.Name, "error", err)
 		return
 	}

@@ -42,6 +42,8 @@ func (c *Controller) judge(a *tracked, slots []*place.Slot) bool {
 		c.change(a, func(r *app.Record) { r.Good, r.Proven = s.Detail, s.OrderedBy })
 	} else if machine, failure := a.brokenInstance(slots); failure != nil {
 		c.change(a, func(r *app.Record) { c.fail(r, message.InRollout, "the instance", machine, failure) })
+	} else if refusal := c.checkSigned(a.Name, a.Record.Version, a.Record.Good); refusal != nil {
+		c.change(a, func(r *app.Record) { r.Fail(message.Untried, refusal.Error(), c.now()) })
 	} else if c.controls.holds(a.Name) {
 		return false
 	} else if why := c.unworkable(a); why != "" {

@@ -106,6 +106,7 @@ func (g *Ground) keyCheck() func(version uint32) error {
 
 func (g *Ground) facts() amend.Facts {
 	facts := amend.Facts{Keys: map[string]uint32{}, Vouched: g.ledger.Reformed() != 0, Rollouts: map[string][]string{}}
+	facts.Root, facts.Former = g.config.Keys, g.ledger.Fleet().Former
 	for _, site := range g.ledger.Sites() {
 		if report, heard := site.Latest(); heard != nil {
 			facts.Keys[site.Name] = report.Keys
@@ -171,6 +172,9 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 				return
 			}
 			amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: next.Fleet, Summary: amend.Summary(next.Changes), Told: next.Amendment, Remarks: fleet.Remarks}
+			if next.Former != nil {
+				amendment.Former = next.Former
+			}
 			if amendment.PlanEpoch = cmp.Or(next.Epoch, fleet.PlanEpoch, fleet.Spec.Epoch); next.Whole {
 				amendment.Home, amendment.AppliedIn, amendment.Epoch = g.config.Addresses, reformed, passing
 			}

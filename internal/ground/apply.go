@@ -112,7 +112,7 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 		wanted := origin.SpecOn(cluster)
 		// Secrets that were sealed before the ledger kept fingerprints are not known to be the same.
 		sameSecrets := len(wanted.Sealed) == len(prints) && maps.Equal(origin.Fingerprints, prints)
-		wanted.Sealed, wanted.Derived = nil, deploy.Spec.Derived
+		wanted.Sealed, wanted.Derived, wanted.Signature = nil, deploy.Spec.Derived, nil
 		release := deploy.ReleaseFor(cluster)
 		sameRelease := release == step.Release || !release.IsZero() && release == origin.Sources[cluster]
 		difference.Generation = max(difference.Generation, step.Generation)

@@ -1,6 +1,7 @@
 package ground
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strings"
@@ -11,7 +12,7 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-// derive changes the spec.Derived of each of a deploy's targets. They get specs of their own only if those then differ.
+// derive changes the Derived or the Signature of each of a deploy's targets. They get specs of their own only if those then differ.
 func (g *Ground) derive(submit ledger.Submit, clusters []string, change func(cluster string, app *spec.App)) ledger.Submit {
 	specs := map[string]spec.App{}
 	maps.Copy(specs, submit.Specs)
@@ -25,7 +26,9 @@ func (g *Ground) derive(submit ledger.Submit, clusters []string, change func(clu
 		change(cluster, &app)
 		specs[cluster] = g.readableBy(cluster, app)
 	}
-	differs := func(cluster string) bool { return specs[cluster].Derived != specs[clusters[0]].Derived }
+	differs := func(cluster string) bool {
+		return specs[cluster].Derived != specs[clusters[0]].Derived || !bytes.Equal(specs[cluster].Signature, specs[clusters[0]].Signature)
+	}
 	if submit.Specs != nil || slices.ContainsFunc(clusters, differs) {
 		submit.Specs = specs
 	} else if len(clusters) > 0 {

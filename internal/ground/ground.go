@@ -19,6 +19,7 @@ import (
 	"lodestar/internal/content/release"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
+	"lodestar/internal/ground/amend"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
 	"lodestar/internal/ground/status"
@@ -73,6 +74,7 @@ type Config struct {
 // Keys is the part of a keys.Ring that the ground uses.
 type Keys interface {
 	message.Trust
+	amend.Root
 	Seal(to contact.Node, label string, secret []byte) ([]byte, error)
 	Unseal(label string, sealed []byte) ([]byte, error)
 	PatchKey(plain digest.Sum) message.PatchKey

@@ -10,9 +10,14 @@ import (
 // readableBy takes out of a spec what release 2.0 would skip, while a cluster may run that.
 func (g *Ground) readableBy(cluster string, app spec.App) spec.App {
 	if g.ledger.Fleet().Level(cluster) < level.Third {
-		app.Derived = spec.Derived{}
+		app.Derived, app.Signature = spec.Derived{}, nil
 	}
 	return app
+}
+
+// keepsSignatures is false for a cluster that readableBy takes them out for.
+func (g *Ground) keepsSignatures(cluster string) bool {
+	return g.ledger.Fleet().Level(cluster) >= level.Third
 }
 
 // storable takes out of a file's description what a replica on release 2.0 would not store.

@@ -55,7 +55,7 @@ func asGiven(submission api.Submission) api.Submission {
 }
 
 func (g *Ground) submit(caller api.Caller, submission api.Submission, request ledger.Request, done func(api.Saved, error)) {
-	g.consider(caller, submission, request, done, func(submit ledger.Submit, foreign []digest.Sum) {
+	g.consider(caller, submission, request, true, done, func(submit ledger.Submit, foreign []digest.Sum) {
 		if len(foreign) > 0 {
 			done(api.Saved{}, errForeign(caller, foreign[0]))
 			return
@@ -114,7 +114,7 @@ func (g *Ground) Try(caller api.Caller, trial api.Trial, done func(api.Saved, er
 
 func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request, done func(api.Saved, error)) {
 	submission := trial.Submission
-	g.consider(caller, submission, request, done, func(submit ledger.Submit, foreign []digest.Sum) {
+	g.consider(caller, submission, request, trial.Earnest, done, func(submit ledger.Submit, foreign []digest.Sum) {
 		var guessed []string
 		quote := func(submit ledger.Submit, err error) {
 			if err != nil {
@@ -200,8 +200,9 @@ func inTurn(submit ledger.Submit, releases []digest.Sum, done func(ledger.Submit
 }
 
 // consider answers a submission that is malformed or a retry, and otherwise
-// prepares it for the ledger, and finds its foreign releases.
-func (g *Ground) consider(caller api.Caller, submission api.Submission, request ledger.Request, done func(api.Saved, error), next func(ledger.Submit, []digest.Sum)) {
+// prepares it for the ledger, and finds its foreign releases. A dry run is not earnest,
+// and needs no signature, since whoever reviews a change seldom has the key.
+func (g *Ground) consider(caller api.Caller, submission api.Submission, request ledger.Request, earnest bool, done func(api.Saved, error), next func(ledger.Submit, []digest.Sum)) {
 	if err := submission.Validate(); err != nil {
 		g.loop.Post(func() { done(api.Saved{}, err) })
 		return
@@ -236,6 +237,14 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 		}
 		if secrets := slices.Collect(maps.Keys(submission.Secrets)); submit.Refused == nil && (submit.Specs != nil || submission.Spec.Derive() != spec.Derived{}) {
 			submit = g.derive(submit, clusters, func(_ string, app *spec.App) { app.Derived = app.Derive(secrets...) })
+		}
+		if submit.Refused == nil {
+			var refusal *api.Error
+			if submit, refusal = g.approve(submit, clusters); earnest || refusal == nil {
+				submit.Refused = cmp.Or(refusal, g.checkReturn(caller, submit))
+			} else {
+				submit.Warnings.Add(api.Warning{Kind: api.WarnUnsigned, Message: refusal.Message})
+			}
 		}
 		for _, cluster := range clusters {
 			var base digest.Sum

@@ -181,7 +181,7 @@ func (p *process) startController(ctx context.Context) error {
 	}
 	controller, err := cluster.New(cluster.Config{
 		Loop: p.loop, KV: parts.KV, Member: member, Depot: depot, Stored: depot.Stored, Node: node,
-		Ground: installed.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, PatchFormat: patch.Version, Version: Version(),
+		Ground: installed.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, CheckSigned: p.ring.CheckSigned, PatchFormat: patch.Version, Version: Version(),
 	})
 	if err != nil {
 		return err

@@ -8,6 +8,8 @@ import (
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/upgrade"
 )
 
@@ -29,8 +31,14 @@ func (p *process) allowUpgrades(ctx context.Context, depot *ondisk.Depot) {
 	}
 	if p.ring != nil {
 		p.upgrader.Level, p.upgrader.Answered = p.ring.Level, func() bool { return p.read().answered }
+		p.upgrader.CheckSigned = p.checkProgram
 	} else {
 		p.upgrader.Level = p.keptLevel
+	}
+	if running := p.upgrader.Running(); running.Settled && !running.Release.IsZero() && p.Role != config.Agent {
+		if err := p.NoteProgram(running.Release); err != nil {
+			p.log.Warn("cannot note the running program beside node.yaml", "error", err)
+		}
 	}
 	var group *upgrade.Group
 	place := p.place()
@@ -39,6 +47,25 @@ func (p *process) allowUpgrades(ctx context.Context, depot *ondisk.Depot) {
 	}
 	// Only the first of a site's nodes to try a program must hear a neighbour.
 	p.upgrader.Prove(place.Index, group, func() bool { return place != lan.Replica(0) || p.read().heard })
+}
+
+// keepChecking makes a node that has once checked signatures do so after any restart, or loss of its data.
+func (p *process) keepChecking(message.Charter) {
+	if p.ChecksSignatures() {
+		p.ring.Checks.Store(true)
+	} else if p.ring.Checks.Load() {
+		if err := p.NoteChecking(); err != nil {
+			p.log.Warn("cannot note beside node.yaml that signatures are checked", "error", err)
+		}
+	}
+}
+
+// checkProgram lets a node return to any program that it has run, even after it has lost its data.
+func (p *process) checkProgram(want upgrade.Want) error {
+	if p.HasRun(want.Release) {
+		return nil
+	}
+	return p.ring.CheckSigned(spec.SelfApp, want.Release, want.Spec)
 }
 
 // group reaches the site's three replicas.

@@ -52,7 +52,7 @@ func NewVersion(release digest.Sum, app spec.App, restart uint64) *Version {
 	instance := app
 	instance.Replicas, instance.Rollout, instance.Hooks = 0, spec.Rollout{}, spec.Hooks{}
 	instance.Machines, instance.Needs, instance.Discover, instance.Team = nil, nil, nil, ""
-	instance.OnSilence, instance.Derived.Foreign = "", 0
+	instance.OnSilence, instance.Derived.Foreign, instance.Signature = "", 0, nil
 	id := digest.Of(wire.Encode([]any{release, instance, restart})).Short()
 	return &Version{ID: id, Release: release, Spec: app, Restart: restart}
 }

@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/amend"
 	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -47,6 +48,7 @@ func fleet(t *testing.T) (spec.Fleet, message.Charter) {
 func TestAChangeThatWouldLoseOrCutOffASiteMustBeMeant(t *testing.T) {
 	old, charter := fleet(t)
 	facts := amend.Facts{Keys: map[string]uint32{"davis": 2}, Rollouts: map[string][]string{"davis": {"generation 4 of nav"}}}
+	facts.Root = keys.NewRing(authority.Private(old.Ground), charter)
 	present := charter.Fingerprint(old).String()
 	for name, c := range map[string]struct {
 		edit    func(*api.NewFleet)
@@ -58,7 +60,7 @@ func TestAChangeThatWouldLoseOrCutOffASiteMustBeMeant(t *testing.T) {
 		"the only relay":     {func(w *api.NewFleet) { w.Fleet.Relays = nil }, "davis would hear from no site"},
 		"a retired number": {func(w *api.NewFleet) {
 			w.Fleet.Relays = append(w.Fleet.Relays, spec.Relay{Site: spec.Site{Name: "new", Node: 9}, Storage: 1e9})
-		}, "node 9 was retired"},
+		}, "node 9 is shut out for good"},
 		"a key that is there":       {func(w *api.NewFleet) { w.Fleet.Clusters[0].KeyVersion = 1 }, ""},
 		"one that is not":           {func(w *api.NewFleet) { w.Fleet.Clusters[0].KeyVersion = 2 }, "--revoke-key davis"},
 		"after a theft":             {func(w *api.NewFleet) { w.Fleet.Clusters[0].KeyVersion, w.RevokeKey = 2, []string{"davis"} }, ""},
@@ -73,8 +75,51 @@ func TestAChangeThatWouldLoseOrCutOffASiteMustBeMeant(t *testing.T) {
 		if (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) {
 			t.Errorf("%s: got %v, want %q", name, err, c.refusal)
 		}
-		if err == nil && (!slices.Contains(draft.Charter.Retired, 9) || slices.Contains(draft.Charter.Retired, 3) != (input.Retire != nil)) {
-			t.Errorf("%s: retired %v", name, draft.Charter.Retired)
+		if err == nil && (!slices.Equal(draft.Charter.Retired, []contact.Node{9}) || len(draft.Former) != len(input.Retire)) {
+			t.Errorf("%s: shut out %v, and retired %v", name, draft.Charter.Retired, draft.Former)
+		}
+	}
+}
+
+func TestARetiredSiteReturnsOnlyAsItself(t *testing.T) {
+	whole, _ := fleet(t)
+	whole.Clusters[0].KeyVersion = 1
+	_, charter := fleet(t)
+	charter.Members = authority.Charter(whole, nil).Members
+	charter.Members[2].Level = level.Previous
+	facts, without := amend.Facts{Root: keys.NewRing(authority.Private(whole.Ground), charter)}, whole
+	without.Clusters = nil
+	retired, err := amend.Fleet(whole, charter, api.NewFleet{Fleet: without, Retire: []string{"davis"}}, authority.Members(without), facts, epoch)
+	if err != nil {
+		t.Fatal(err)
+	}
+	facts.Former = retired.Former
+	for name, c := range map[string]struct {
+		edit    func(*spec.Site)
+		forge   func(*message.PublicKeys)
+		refusal string
+	}{
+		"as it was":             {},
+		"with a new key":        {edit: func(s *spec.Site) { s.KeyVersion = 2 }},
+		"with its replaced key": {edit: func(s *spec.Site) { s.KeyVersion = 0 }, refusal: "a replaced key cannot come back"},
+		"under another name":    {edit: func(s *spec.Site) { s.Name = "mawson" }, refusal: "node 3 was davis"},
+		"with a forged key":     {forge: func(k *message.PublicKeys) { k.Signing[0] ^= 1 }, refusal: "another authority"},
+		"with a forged version": {forge: func(k *message.PublicKeys) { k.Version = 1 << 31 }, refusal: "has not signed key version"},
+	} {
+		again := whole
+		if again.Clusters = slices.Clone(whole.Clusters); c.edit != nil {
+			c.edit(&again.Clusters[0].Site)
+		}
+		members := authority.Charter(again, nil).Members
+		if c.forge != nil {
+			c.forge(&members[2].Keys)
+		}
+		draft, err := amend.Fleet(without, retired.Charter, api.NewFleet{Fleet: again}, members, facts, epoch)
+		if (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) {
+			t.Errorf("%s: got %v, want %q", name, err, c.refusal)
+		}
+		if err == nil && (draft.Former == nil || len(draft.Former) > 0 || draft.Charter.Level(3) != level.Previous) {
+			t.Errorf("%s: it has level %v, and the former sites are %v", name, draft.Charter.Level(3), draft.Former)
 		}
 	}
 }

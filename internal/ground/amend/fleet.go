@@ -17,7 +17,14 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 	fleet := input.Fleet
 	draft := newDraft(fleet, charter)
 	draft.Charter.Members, draft.Whole = members, true
-	draft.Charter.KeepLevels(charter)
+	// A site that returns is held to the keys and the level that it left with.
+	known := charter
+	known.Members = slices.Concat(facts.Former, charter.Members)
+	draft.Charter.KeepLevels(known)
+	draft.Former = slices.DeleteFunc(append([]message.Member{}, facts.Former...), func(m message.Member) bool {
+		_, returns := draft.Charter.Member(m.Node)
+		return returns
+	})
 	if err := fleet.Validate(); err != nil {
 		return Draft{}, api.Errorf(api.Invalid, "%v", err)
 	}
@@ -28,6 +35,9 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 		if err := draft.compareMember(charter, member, input, facts); err != nil {
 			return Draft{}, err
 		}
+	}
+	if err := draft.state(facts.Root.Rules(charter.Ground().Statements), draft.Charter.Ground().Statements); err != nil {
+		return Draft{}, err
 	}
 	if err := draft.checkBearerLevels(); err != nil {
 		return Draft{}, err
@@ -54,21 +64,36 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 
 func (d *Draft) compareMember(old message.Charter, member message.Member, input api.NewFleet, facts Facts) error {
 	if slices.Contains(old.Retired, member.Node) {
-		return api.Errorf(api.Conflict, "node %d was retired, and whoever has its keys could speak for %s; give it a number that was never used", member.Node, member.Name)
+		return api.Errorf(api.Conflict, "node %d is shut out for good, and whoever has its keys could speak for %s; give it a number that was never used", member.Node, member.Name)
 	}
 	at := slices.IndexFunc(old.Members, func(m message.Member) bool { return m.Node == member.Node || m.Name == member.Name })
-	if at < 0 {
+	former := slices.IndexFunc(facts.Former, func(m message.Member) bool { return m.Node == member.Node })
+	var was message.Member
+	switch {
+	case at >= 0:
+		was = old.Members[at]
+	case former < 0:
 		d.change("add %s %s", member.Role, member.Name)
 		return nil
+	case facts.Former[former].Name != member.Name || facts.Former[former].Role != member.Role:
+		return api.Errorf(api.Conflict, "node %d was %s, and whoever has its keys could speak for %s; give it a number that was never used", member.Node, facts.Former[former].Name, member.Name)
+	default:
+		was = member
+		was.Keys = facts.Former[former].Keys
+		d.change("add %s %s again", member.Role, member.Name)
+		if member.Role == message.Cluster {
+			d.warn("%s still runs its apps, but what was waiting for it is dropped, and a rollback reaches back only to their next deploy", member.Name)
+		}
 	}
-	was := old.Members[at]
 	switch {
 	case was.Node != member.Node || was.Name != member.Name || was.Role != member.Role:
 		return api.Errorf(api.Conflict, "%s %s is node %d, and a site keeps its name, number and role; retire it first", was.Role, was.Name, was.Node)
 	case member.Keys.Version < was.Keys.Version:
 		return api.Errorf(api.Conflict, "%s has key version %d, and a replaced key cannot come back", was.Name, was.Keys.Version)
-	case member.Keys.Exchange != was.Keys.Exchange:
+	case member.Keys.Exchange != was.Keys.Exchange, member.Keys.Version == was.Keys.Version && member.Keys.Signing != was.Keys.Signing:
 		return api.Errorf(api.Conflict, "the keys of %s come from another authority; run init in the fleet's own directory", was.Name)
+	case member.Keys.Version > was.Keys.Version && !facts.Root.Endorses(member):
+		return api.Errorf(api.Conflict, "the fleet's authority has not signed key version %d of %s; run this release's init in the fleet's own directory", member.Keys.Version, was.Name)
 	case member.Keys.Version > was.Keys.Version:
 		d.change("%s: key version %d, from %d", was.Name, member.Keys.Version, was.Keys.Version)
 		if err := d.checkKey(member, input, facts); err != nil {

@@ -29,6 +29,8 @@ type Draft struct {
 	// Epoch is a new plan's. Whole is set if the fleet was applied, and not only its plan or levels.
 	Epoch time.Time
 	Whole bool
+	// Former, unless it is nil, replaces Facts.Former.
+	Former []message.Member
 }
 
 func newDraft(fleet spec.Fleet, charter message.Charter) Draft {

@@ -21,6 +21,9 @@ type Facts struct {
 	Vouched bool
 	// Rollouts describes those that wait for a site.
 	Rollouts map[string][]string
+	// Former are the sites that were retired, and may be added again.
+	Former []message.Member
+	Root   Root
 }
 
 // checkLineage refuses a directory that has never described the fleet as it is,
@@ -51,16 +54,20 @@ func (d *Draft) checkKey(member message.Member, input api.NewFleet, facts Facts)
 	return nil
 }
 
-// retire drops the sites that the fleet no longer lists, if each was named.
+// retire drops the sites that the fleet no longer lists, if each was named. A token is enough for that, so it can be undone.
 func (d *Draft) retire(old message.Charter, plan *contact.Plan, input api.NewFleet, facts Facts, now time.Time) error {
 	var unnamed, effects []string
-	lostRelay := false
+	lostRelay, undoable := false, keepsStatements(old.Ground().Level)
 	for _, was := range old.Members {
 		if _, stays := d.Charter.Member(was.Node); stays {
 			continue
 		}
 		d.change("retire %s %s", was.Role, was.Name)
-		d.Charter.Retired, lostRelay = append(slices.Clip(d.Charter.Retired), was.Node), lostRelay || was.Role == message.Relay
+		if lostRelay = lostRelay || was.Role == message.Relay; undoable {
+			d.Former = append(slices.Clip(d.Former), message.Member{Node: was.Node, Name: was.Name, Role: was.Role, Keys: was.Keys, Level: was.Level, Machines: was.Machines})
+		} else {
+			d.Charter.Retired = append(slices.Clip(d.Charter.Retired), was.Node)
+		}
 		if !slices.Contains(input.Retire, was.Name) {
 			unnamed = append(unnamed, was.Name)
 		}
@@ -84,7 +91,10 @@ func (d *Draft) retire(old message.Charter, plan *contact.Plan, input api.NewFle
 		}
 	}
 	if len(unnamed) > 0 {
-		return api.Errorf(api.Conflict, "this would retire %s for good%s. If that is meant, give --retire %s",
+		if !undoable {
+			effects = append(effects, "at the ground's level that cannot be undone")
+		}
+		return api.Errorf(api.Conflict, "this would retire %s%s. If that is meant, give --retire %s",
 			strings.Join(unnamed, ", "), strings.Join(slices.Insert(effects, 0, ""), "; "), strings.Join(unnamed, ","))
 	}
 	d.Warnings = append(d.Warnings, effects...)

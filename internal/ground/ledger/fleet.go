@@ -38,6 +38,8 @@ type Remarks struct {
 	// and AppliedIn the epoch of the last vouching before that.
 	Home      []string `cbor:"47,keyasint,omitempty"`
 	AppliedIn uint64   `cbor:"48,keyasint,omitempty"`
+	// Former are the sites that were retired and may be added again, with the keys and levels that they had.
+	Former []message.Member `cbor:"280,keyasint,omitempty"`
 }
 
 func (f Fleet) indexed() *Fleet {

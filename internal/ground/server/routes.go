@@ -152,6 +152,12 @@ func (s *Server) addFleet() {
 		})
 	read(s, "/v1/levels", "levels", "The sites' levels", func(view status.View, _ nothing) ([]api.SiteLevel, error) { return view.Levels() })
 	write(s, http.MethodPost, "/v1/levels", "raise-levels", "Raise the levels of some sites, for good", s.ground.RaiseLevels)
+	type oneSite struct {
+		Site string `query:"site" doc:"A site whose node number is wanted"`
+	}
+	route(s, http.MethodGet, "/v1/keys", "keys", "The signers, and what needs a signature",
+		func(caller api.Caller, in oneSite, done func(api.Keys, error)) { s.ground.Keys(caller, in.Site, done) })
+	write(s, http.MethodPost, "/v1/keys", "change-keys", "Grant a signer, or revoke a signer or a site", s.ground.ChangeKeys)
 	route(s, http.MethodGet, "/v1/replica", "replica", "This replica's health, even without a majority",
 		func(_ api.Caller, _ nothing, done func(api.Replica, error)) { s.ground.Account(done) })
 }

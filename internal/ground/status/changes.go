@@ -60,7 +60,7 @@ func settingChanges(cluster string, from, to ledger.Generation) (changed []strin
 		}
 	}
 	was.Env, is.Env, was.Sealed, is.Sealed = nil, nil, nil, nil
-	was.Derived = is.Derived
+	was.Derived, was.Signature = is.Derived, is.Signature
 	old, now := reflect.ValueOf(was), reflect.ValueOf(is)
 	for i := range old.NumField() {
 		if !reflect.DeepEqual(old.Field(i).Interface(), now.Field(i).Interface()) {

@@ -25,7 +25,7 @@ func (d *drawer) drawUpgrades(script *sim.Script) {
 		}
 		switch d.IntN(6) {
 		case 0:
-			upgrade.Broken, upgrade.Flaw = true, pick(d, sim.Ends, sim.Hangs, sim.Deaf)
+			upgrade.Broken, upgrade.Flaw = true, pick(d, sim.Ends, sim.Hangs, sim.Deaf, sim.Unsigned)
 		case 1: // those that have upgraded must go back
 			upgrade.Broken, upgrade.Flaw, upgrade.Only = true, pick(d, sim.Ends, sim.Hangs), new(d.between(1, 3))
 		case 2:

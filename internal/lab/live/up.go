@@ -102,7 +102,7 @@ func (f Fleet) announce() error {
 	if err := renameio.WriteFile(filepath.Join(f.Dir, NodesFile), append(text, '\n'), 0o644); err != nil {
 		return err
 	}
-	return f.Installation.WriteEnv(f.Dir)
+	return f.Installation.WriteSigningEnv(f.Dir)
 }
 
 // retract removes what announce wrote, so that nobody signals a stale process id.

@@ -34,6 +34,8 @@ type Upgrade struct {
 	Sites             []string
 	Saved             time.Duration
 	Required, Abandon bool
+	// Unsigned is set if a stolen ground saved it, so that no node may try it.
+	Unsigned bool
 	// Deadline is how long a node may take over it.
 	Deadline time.Duration
 	// Together is how many agents may try it at once.
@@ -137,6 +139,9 @@ func (p Programs) checkChoice(c Choice, before []Choice, broke func(Promise, str
 			own = u.Version
 			p.checkTurn(c, u, broke)
 		}
+		if u.Unsigned && u.Version == c.Version {
+			broke(Whole, "it took version %d, which nobody signed", c.Version)
+		}
 		// A generation is waived from the submission on, which may be long before its answer.
 		if waived = waived || u.Abandon; u.Required && !waived && u.Generation < c.Generation && !p.tried(site, c.At, func(t Trial) bool { return t.Generation == u.Generation }) && !p.troubled(site, u.Saved, c.At) {
 			broke(Ordered, "upgrade %d passed required upgrade %d", c.Generation, u.Generation)
@@ -195,7 +200,7 @@ func (p Programs) checkOutcome(o Outcome) (problem string) {
 	u := sent[at]
 	if o.Failed {
 		failed := p.tried(o.Site, o.At, func(t Trial) bool { return t.Version == u.Version && t.Failed })
-		if overdue := u.Deadline > 0 && o.At-u.Saved >= u.Deadline; !failed && !overdue {
+		if overdue := u.Deadline > 0 && o.At-u.Saved >= u.Deadline; !failed && !overdue && !u.Unsigned {
 			return "was shown as failed, although no trial of it had failed, and its deadline had not passed"
 		}
 		return ""

@@ -61,6 +61,7 @@ type node struct {
 	host       *world.Host
 	depot      *simdepot.Depot
 	custody    *custody.Node
+	ring       *keys.Ring
 	tap        *tap
 	ground     *ground.Ground
 	controller *cluster.Controller
@@ -202,7 +203,7 @@ func (r *run) bootController(n *node, p *world.Process, c spec.Cluster, index in
 	}
 	trust := r.openCustody(n, p, c.Site, custody.Config{LAN: member.Net(), Blobs: p.Blobs()})
 	n.controller, err = cluster.New(cluster.Config{
-		Loop: p, KV: p.KV(), Member: member, Depot: n.depot, Node: n.custody, Unseal: trust.Unseal,
+		Loop: p, KV: p.KV(), Member: member, Depot: n.depot, Node: n.custody, Unseal: trust.Unseal, CheckSigned: trust.CheckSigned,
 		Ground: r.scenario.Fleet.Ground.Node, Machines: c.Machines, PatchFormat: patch.Version, Version: version,
 	})
 	n.adopted(n.custody.Charter())
@@ -237,11 +238,11 @@ func (r *run) openCustody(n *node, p *world.Process, site spec.Site, config cust
 	installed, plan := r.shares.Share(site.Node)
 	config.Self, config.Charter, config.Loop, config.KV = site.Node, installed, p, p.KV()
 	site.KeyVersion += r.spareKeys
-	trust := ring{Ring: keys.NewRing(r.authority.Private(site), installed), self: site.Node, adopted: n.adopted}
+	trust := ring{Ring: keys.NewRing(r.authority.Private(site), installed), self: site.Node, adopted: n.adopted, stolen: &r.upgrades.stolen}
 	if r.spareKeys == 0 { // otherwise a real signature may be of a retired key
 		trust.signatures = &r.signatures
 	}
-	config.Trust, config.DecodePlan = trust, r.decodePlan
+	config.Trust, config.DecodePlan, n.ring = trust, r.decodePlan, trust.Ring
 	links := r.radio.Attach(p, link.Config{Self: site.Node, Ground: r.scenario.Fleet.Ground.Node, Plan: plan})
 	n.tap = r.tap(site.Node, r.corrupted(site.Name, p, links))
 	config.Links, config.Observe, config.ObserveSent = n.tap, n.tap.arrived, n.tap.sent

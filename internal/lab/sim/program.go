@@ -95,6 +95,7 @@ func (r *run) bootProgram(n *node, p *world.Process, place int, group *upgrade.G
 		},
 	}
 	if n.tap != nil && n.tap.Links != nil {
+		u.CheckSigned = func(want upgrade.Want) error { return n.ring.CheckSigned(spec.SelfApp, want.Release, want.Spec) }
 		u.Answered = func() bool {
 			return r.upgrades.flaw(r.versionOf(u.Running().Release), n.target) != Mute && upgrade.Answered(n.tap, r.charter.Members)
 		}

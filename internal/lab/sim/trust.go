@@ -6,6 +6,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/signing"
 )
 
 // signatures remembers what each site has really signed. Checking Ed25519 again
@@ -31,6 +32,16 @@ type ring struct {
 	self       contact.Node
 	signatures *signatures
 	adopted    func(message.Charter)
+	stolen     *bool
+}
+
+// Rules is what the ground goes by. The sites' checks do not use it.
+func (r ring) Rules(statements []signing.Statement) signing.Rules {
+	rules := r.Ring.Rules(statements)
+	if *r.stolen {
+		rules.Policy.Signed = nil
+	}
+	return rules
 }
 
 func (r ring) Adopt(charter message.Charter) {

@@ -11,7 +11,9 @@ import (
 	"lodestar/internal/lab/score"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/signing"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 	"lodestar/internal/runtime/upgrade"
 )
 
@@ -39,6 +41,8 @@ const (
 	Hangs Flaw = "hangs"
 	Deaf  Flaw = "deaf" // it works on the LAN, and hears no neighbour
 	Mute  Flaw = "mute" // it hears, and no neighbour answers it
+	// Unsigned works, but comes from a stolen ground, which asks for no signature.
+	Unsigned Flaw = "unsigned"
 )
 
 // upgrades is the administrator who plays them, and what the lab has seen of them.
@@ -47,6 +51,8 @@ type upgrades struct {
 	score.Programs
 	// waiving is set while the last is deployed again, with --abandon.
 	waiving bool
+	// stolen is set while an Unsigned one is submitted.
+	stolen bool
 }
 
 // flaw is empty if a version works on a node. Version 0 is the installed program.
@@ -55,7 +61,7 @@ func (u *upgrades) flaw(version int, node scenario.Target) Flaw {
 		return ""
 	}
 	switch planned := u.planned[version-1]; {
-	case !planned.Broken || planned.Only != nil && *planned.Only != node.Index:
+	case !planned.Broken || planned.Flaw == Unsigned || planned.Only != nil && *planned.Only != node.Index:
 		return ""
 	case planned.Flaw == "":
 		return Ends
@@ -106,10 +112,15 @@ func (r *run) deployProgram(at time.Duration, deploy score.Upgrade, then func())
 	}
 	if deploy.Version > 0 {
 		submission.Action, submission.Release, submission.Spec = api.Deploy, r.catalog.Release(spec.SelfApp, deploy.Version), r.programSpec(deploy)
+		deploy.Unsigned = r.upgrades.planned[deploy.Version-1].Flaw == Unsigned
+		if r.upgrades.stolen = deploy.Unsigned; !deploy.Unsigned {
+			build := signing.NewBuild(spec.SelfApp, []digest.Sum{submission.Release}, submission.Spec, nil)
+			submission.Signature = wire.Encode(r.authority.State(signing.Claim{Build: &build}))
+		}
 		deploy.Deadline = time.Duration(submission.Spec.Rollout.Deadline)
 	}
 	r.deploy(at, submission, func(generation uint64) {
-		deploy.Generation, deploy.Saved = generation, r.now()
+		deploy.Generation, deploy.Saved, r.upgrades.stolen = generation, r.now(), false
 		r.upgrades.Upgrades = append(r.upgrades.Upgrades, deploy)
 		then()
 	})

@@ -25,10 +25,10 @@ func (in *Installation) Env() []string {
 	}
 }
 
-// WriteEnv writes Env into dir, for a shell to source.
-func (in *Installation) WriteEnv(dir string) error {
+// WriteEnv writes Env, and any further variables, into dir, for a shell to source.
+func (in *Installation) WriteEnv(dir string, further ...string) error {
 	var script []byte
-	for _, variable := range in.Env() {
+	for _, variable := range append(in.Env(), further...) {
 		name, value, _ := strings.Cut(variable, "=")
 		if !plainWord.MatchString(value) {
 			value = "'" + strings.ReplaceAll(value, "'", `'\''`) + "'"

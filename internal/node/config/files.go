@@ -76,6 +76,7 @@ func (n Node) KeepCharter(charter message.Charter) error {
 	if err != nil || charter.Version <= kept.Charter.Version && charter.PlanVersion <= kept.Charter.PlanAsOf() {
 		return err
 	}
+	charter = charter.WithStatements(kept.Charter.Ground().Statements)
 	charter.Version = max(charter.Version-1, kept.Charter.Version)
 	if bytes.Equal(wire.Encode(charter), wire.Encode(kept.Charter)) {
 		return nil
@@ -112,7 +113,7 @@ func (a pemFile[T]) read(dir string) (value T, err error) {
 	}
 	switch block, _ := pem.Decode(text); {
 	case block == nil || block.Type != a.label:
-		return value, exit.BadInput.Errorf("%s is not the file that lodestar init wrote", path)
+		return value, exit.BadInput.Errorf("%s is not the file that lodestar wrote", path)
 	case block.Headers["Format"] != pemFormat:
 		return value, exit.BadInput.Errorf("%s has format %q, and this version of Lodestar reads %s", path, block.Headers["Format"], pemFormat)
 	case block.Headers["Checksum"] != checksum(block.Bytes):

@@ -63,12 +63,15 @@ func Open(dir string, fleet spec.Fleet, plan []byte) (*Installation, error) {
 	var history []digest.Short
 	if earlier, err := ReadCharter(dir); err == nil {
 		charter.KeepLevels(earlier.Charter)
+		charter = charter.WithStatements(earlier.Charter.Ground().Statements)
 		charter.Retired = formerSites(earlier.Charter, charter)
 		history = append(earlier.History, earlier.Charter.Fingerprint(earlier.Fleet))
 	}
 	history = slices.Compact(append(history, charter.Fingerprint(fleet)))
 	history = history[max(0, len(history)-mostHistory):]
-	return &Installation{Dir: dir, Authority: authority, Fleet: fleet, Charter: charter, History: history}, nil
+	in := &Installation{Dir: dir, Authority: authority, Fleet: fleet, Charter: charter, History: history}
+	in.statePolicy()
+	return in, nil
 }
 
 // formerSites are those that this directory once had. A site that is installed

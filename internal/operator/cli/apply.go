@@ -43,6 +43,7 @@ type applier struct {
 	path, setName, message string
 	prune, dryRun, again   bool
 	priority               message.Priority
+	key                    signingKey
 }
 
 func newApply(term *terminal) *cobra.Command {
@@ -66,6 +67,7 @@ func newApply(term *terminal) *cobra.Command {
 	// Lets a release that failed on one cluster go to others. Off because any later commit would then undo what its canary
 	// was for; use it when the failure was that cluster's own. Its gain was not measured; see journal/going-back.md.
 	flags.BoolVar(&a.again, "again", false, "send what has failed on one cluster to others too")
+	a.key.bind(command, "signs each app that the fleet requires it of: "+anySigner)
 	flags.StringVar(&a.setName, "set", "", "the name under which these apps are applied and pruned together (default the host and path)")
 	flags.StringVarP(&a.message, "message", "m", "", "a note for the history")
 	priorityFlag(command, &a.priority)
@@ -289,7 +291,10 @@ func (a *applier) saveOne(ctx context.Context, c *change, needed []string) (appl
 		if err != nil {
 			return applied{}, err
 		}
-		saved, err := prepared.send(prepared.submission, a.dryRun, nil)
+		var saved api.Saved
+		if err = prepared.sign(c.file.Path, a.key); err == nil {
+			saved, err = prepared.send(prepared.submission, a.dryRun, nil)
+		}
 		prepared.close()
 		if api.KindOf(err) == api.Conflict {
 			// Another pipeline may have saved the same meanwhile.

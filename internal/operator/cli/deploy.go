@@ -22,6 +22,7 @@ func init() { register(newDeploy) }
 type deployOptions struct {
 	submitOptions
 	file, artifact, release string
+	key                     signingKey
 }
 
 func newDeploy(term *terminal) *cobra.Command {
@@ -42,6 +43,7 @@ func newDeploy(term *terminal) *cobra.Command {
 	// use it for a migration that later releases need. Its gain was not measured; see journal/intents.md.
 	command.Flags().BoolVar(&options.submission.Required, "required", false, "this generation may not be skipped")
 	command.Flags().StringVar(&options.release, "release", "", "in place of an artifact, the release of this generation, or 'running': what each cluster last reported good")
+	options.key.bind(command, "signs the deploy, if the fleet requires that: "+anySigner)
 	command.MarkFlagsMutuallyExclusive("artifact", "release")
 	requireFlags(command, "file")
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
@@ -91,6 +93,9 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 		return err
 	}
 	defer deploy.close()
+	if err := deploy.sign(o.file, o.key); err != nil {
+		return err
+	}
 	return o.report(cmd.Context(), term, deploy.submission, func(submission api.Submission) (api.Saved, error) {
 		progress, end := progressBar(term, "Uploading")
 		defer end()

@@ -15,6 +15,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/exit"
+	"lodestar/internal/protocol/signing"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -22,20 +23,22 @@ func init() { register(newInitCommand) }
 
 func newInitCommand(term *terminal) *cobra.Command {
 	var file, out string
+	var signers []string
 	cmd := &cobra.Command{
 		Use:     "init -f fleet.yaml --out DIR",
 		Short:   "Write each node's keys and configuration",
 		GroupID: groupNodes,
 		Args:    cobra.NoArgs,
-		RunE:    func(*cobra.Command, []string) error { return runInit(term, file, out) },
+		RunE:    func(*cobra.Command, []string) error { return runInit(term, file, out, signers) },
 	}
 	cmd.Flags().StringVarP(&file, "file", "f", "fleet.yaml", "the fleet file")
 	cmd.Flags().StringVar(&out, "out", "", "the directory to write to")
+	cmd.Flags().StringArrayVar(&signers, "signer", nil, "an SSH public key that may sign builds and revoke sites; may be repeated")
 	requireFlags(cmd, "out")
 	return cmd
 }
 
-func runInit(term *terminal, file, out string) error {
+func runInit(term *terminal, file, out string, signers []string) error {
 	fleet, err := spec.ReadFleet(file)
 	if err != nil {
 		return err
@@ -56,8 +59,17 @@ func runInit(term *terminal, file, out string) error {
 	if err := config.CheckAddresses(fleet, plan); err != nil {
 		return exit.BadInput.Errorf("%s: %w", file, err)
 	}
+	granted := make([]signing.Signer, len(signers))
+	for i, path := range signers {
+		if granted[i], err = config.ReadSigner(path); err != nil {
+			return err
+		}
+	}
 	installation, err := config.Open(out, fleet, plan.Encode())
 	if err != nil {
+		return err
+	}
+	if err := installation.Grant(granted...); err != nil {
 		return err
 	}
 	nodes := installation.Nodes()

@@ -78,8 +78,6 @@ func (a Authority) Private(site spec.Site) Private {
 func (a Authority) Members(fleet spec.Fleet) []message.Member {
 	ground := a.member(fleet.Ground, message.Ground)
 	ground.Name = spec.GroundName
-	seed := a.derive("authority")
-	ground.Keys.Endorsement = ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), endorsed(ground))
 	members := []message.Member{ground}
 	for _, relay := range fleet.Relays {
 		member := a.member(relay.Site, message.Relay)
@@ -121,11 +119,15 @@ func (a Authority) AdminToken() string {
 }
 
 func (a Authority) member(site spec.Site, role message.Role) message.Member {
-	return message.Member{Node: site.Node, Name: site.Name, Role: role, Keys: message.PublicKeys{
+	member := message.Member{Node: site.Node, Name: site.Name, Role: role, Keys: message.PublicKeys{
 		Version:  site.KeyVersion,
 		Signing:  signingPublic(a.derive("signing", site.Node, site.KeyVersion)),
 		Exchange: [32]byte(exchangeKey(a.derive("exchange", site.Node)).PublicKey().Bytes()),
 	}}
+	if role == message.Ground || site.KeyVersion > 0 {
+		member.Keys.Endorsement = ed25519.Sign(a.key(), endorsed(member))
+	}
+	return member
 }
 
 func (a Authority) derive(purpose ...any) [32]byte { return expand(a[:], purpose...) }
@@ -134,11 +136,6 @@ func (a Authority) derive(purpose ...any) [32]byte { return expand(a[:], purpose
 // so that no two can run together.
 func expand(secret []byte, purpose ...any) [32]byte {
 	return [32]byte(must(hkdf.Key(sha256.New, secret, []byte("lodestar keys 1"), string(wire.Encode(purpose)), 32)))
-}
-
-// endorsed is what the authority signs of the ground's entry.
-func endorsed(ground message.Member) []byte {
-	return wire.Encode([]any{"ground keys", ground.Node, ground.Keys.Version, ground.Keys.Signing, ground.Keys.Exchange})
 }
 
 func signingPublic(seed [32]byte) [32]byte {

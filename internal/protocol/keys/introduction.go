@@ -18,8 +18,8 @@ const exchangeSize = 32
 
 // Introduction is a relay's.
 func (a Authority) Introduction(relay spec.Site) []byte {
-	public, seed := a.member(relay, message.Relay).Keys.Exchange, a.derive("authority")
-	return append(public[:], ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), introduced(relay.Node, public[:]))...)
+	public := a.member(relay, message.Relay).Keys.Exchange
+	return append(public[:], ed25519.Sign(a.key(), introduced(relay.Node, public[:]))...)
 }
 
 func introduced(node contact.Node, exchange []byte) []byte {

@@ -19,8 +19,8 @@ const passLife = 10 * time.Minute
 
 // Pass makes the authority's holder an admin for a few minutes.
 func (a Authority) Pass(now time.Time) string {
-	seed, claim := a.derive("authority"), PassPrefix+strconv.FormatInt(now.Unix(), 10)
-	return claim + "." + base64.RawURLEncoding.EncodeToString(ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), []byte(claim)))
+	claim := PassPrefix + strconv.FormatInt(now.Unix(), 10)
+	return claim + "." + base64.RawURLEncoding.EncodeToString(ed25519.Sign(a.key(), []byte(claim)))
 }
 
 // CheckPass refuses a pass that this site's authority did not make just now.

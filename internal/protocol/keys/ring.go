@@ -9,12 +9,17 @@ import (
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/signing"
 )
 
 // Ring is a site's secrets and what it knows of the others' public keys. It
 // implements message.Trust. Adopt is called from the node's loop, and the
 // other methods from anywhere.
 type Ring struct {
+	// Checks is set for good once a charter has had the site at a level that is sent signatures.
+	// A later charter cannot end that by a lower level, even if the earlier one was only installed.
+	Checks atomic.Bool
+
 	private  Private
 	exchange *ecdh.PrivateKey
 	aliasKey [32]byte
@@ -26,6 +31,9 @@ type directory struct {
 	ground  message.Member
 	members map[contact.Node]message.Member
 	retired []contact.Node
+	// statements are those of every charter so far, and rules reads them once.
+	statements []signing.Statement
+	rules      func() signing.Rules
 	// met holds the exchange key of each relay that has introduced itself.
 	met sync.Map
 	// version is that of the key that this site uses.
@@ -48,9 +56,16 @@ func (r *Ring) Adopt(charter message.Charter) {
 	for _, member := range charter.Members {
 		next.members[member.Node] = member
 	}
+	if next.statements = next.ground.Statements; r.known.Load() != nil {
+		next.statements = signing.Union(next.statements, r.known.Load().statements)
+	}
+	next.rules = sync.OnceValue(func() signing.Rules { return r.Rules(next.statements) })
 	next.version = min(int(next.members[r.private.Node].Keys.Version), len(r.private.Signing)-1)
 	next.signer = ed25519.NewKeyFromSeed(r.private.Signing[next.version][:])
 	r.known.Store(next)
+	if getsSignatures(r.Level()) {
+		r.Checks.Store(true)
+	}
 }
 
 // Holds reports whether this site has the secret of one of its public keys.

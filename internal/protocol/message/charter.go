@@ -7,6 +7,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/signing"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
@@ -30,8 +31,8 @@ type Charter struct {
 	Members []Member `cbor:"2,keyasint"`
 	// Plan is a contact plan in its wire form.
 	Plan []byte `cbor:"3,keyasint"`
-	// Retired are the numbers of former sites, in order. Keys follow the number,
-	// so none is ever given to another.
+	// Retired are the numbers of the sites that are shut out for good, in order. Keys
+	// follow the number, so none is ever given to another.
 	Retired []contact.Node `cbor:"46,keyasint,omitempty"`
 	// PlanVersion is set in a share, whose Version is only that of its members.
 	PlanVersion uint64 `cbor:"240,keyasint,omitempty"`
@@ -51,6 +52,8 @@ type Member struct {
 	Machines int `cbor:"7,keyasint,omitempty"`
 	// Level says which formats the site is sent, and may write. It never falls.
 	Level level.Level `cbor:"21,keyasint,omitempty"`
+	// Statements are the root's. They are in the ground's entry, since every site is sent that.
+	Statements []signing.Statement `cbor:"280,keyasint,omitempty"`
 	// Public replace Addresses for the sites that call it.
 	Public  []string         `cbor:"230,keyasint,omitempty"`
 	Bearers []contact.Bearer `cbor:"231,keyasint,omitempty"`
@@ -63,8 +66,8 @@ type PublicKeys struct {
 	// Signing is an Ed25519 key, and Exchange an X25519 key.
 	Signing  [32]byte `cbor:"2,keyasint"`
 	Exchange [32]byte `cbor:"3,keyasint"`
-	// Endorsement is the fleet authority's signature on the ground's keys. It
-	// lets a node accept them however many versions it has missed.
+	// Endorsement is the fleet authority's signature on the ground's keys, and on any other site's
+	// after its first. It lets a node accept the ground's however many versions it has missed.
 	Endorsement []byte `cbor:"4,keyasint,omitempty"`
 }
 
@@ -109,6 +112,15 @@ func (c Charter) Ground() Member {
 		}
 	}
 	return Member{}
+}
+
+// WithStatements is the charter with some more of the root's statements.
+func (c Charter) WithStatements(statements []signing.Statement) Charter {
+	if at := slices.IndexFunc(c.Members, func(m Member) bool { return m.Role == Ground }); at >= 0 && len(statements) > 0 {
+		c.Members = slices.Clone(c.Members)
+		c.Members[at].Statements = signing.Union(c.Members[at].Statements, statements)
+	}
+	return c
 }
 
 // AsStrictAs is the charter with every retirement, replaced key and raised level of an

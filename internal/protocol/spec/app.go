@@ -59,6 +59,8 @@ type App struct {
 	OnSilence OnSilence `cbor:"130,keyasint,omitempty" yaml:"onSilence" json:"onSilence,omitempty"`
 	// Derived is set by the ground, and by no file.
 	Derived Derived `cbor:"170,keyasint,omitzero" yaml:"-" json:"-"`
+	// Signature is set by the ground too, from the one that came with the deploy. Package signing reads it.
+	Signature []byte `cbor:"280,keyasint,omitempty" yaml:"-" json:"-" level:"any"`
 }
 
 // DefaultApp is an app whose file sets nothing.

@@ -31,6 +31,8 @@ type Fleet struct {
 	Clusters []Cluster `yaml:"clusters" json:"clusters,omitempty" cbor:"3,keyasint,omitempty"`
 	// Contacts is the path of the first contact plan, relative to this file.
 	Contacts string `yaml:"contacts" json:"-" cbor:"-"`
+	// Signed lists the kinds of app that run only with a signature. It is nil for the default.
+	Signed []Class `yaml:"signed" json:"-" cbor:"-"`
 	// Epoch is what that plan's relative times count from.
 	Epoch time.Time `yaml:"epoch" json:"-" cbor:"4,keyasint,omitzero"`
 }

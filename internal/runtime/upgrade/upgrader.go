@@ -52,6 +52,9 @@ type Node struct {
 	Answered func() bool
 	// Level is the site's. It is nil on an agent, whose controllers try a program first.
 	Level func() level.Level
+	// CheckSigned refuses a program that this node may not try. It is nil on an agent and on a
+	// standby, which try only what their cluster's controllers have proved.
+	CheckSigned func(Want) error
 	// Stop stops the node, for a reason.
 	Stop func(reason error)
 	// PollGap is the wall time between looks at what should run. Zero means a second.
@@ -172,12 +175,45 @@ func (u *Upgrader) takeTurn(index int, group *Group, want Want) {
 	if u.judge != nil {
 		mayStop = func() bool { return group == nil || !group.needs(index) }
 	}
-	if mayStop() {
-		u.sweep(want.Release)
-		if err := u.begin(want, mayStop); err != nil {
-			u.log.Warn("cannot begin an upgrade yet", "error", err)
-		}
+	if !mayStop() {
+		return
 	}
+	u.sweep(want.Release)
+	var err error
+	if refusal := u.checkSigned(group, want); refusal != nil {
+		err = u.refuse(want, fmt.Errorf("the program is refused, since %w", refusal))
+	} else {
+		err = u.begin(want, mayStop)
+	}
+	if err != nil {
+		u.log.Warn("cannot begin an upgrade yet", "error", err)
+	}
+}
+
+// checkSigned needs no signature for the program before, or for one that another of the group has proved.
+// It may be from before signing began, or its signer may have been revoked since.
+func (u *Upgrader) checkSigned(group *Group, want Want) error {
+	u.mu.Lock()
+	previous := u.mu.state.Previous.Release
+	u.mu.Unlock()
+	if u.CheckSigned == nil || u.judge != nil || want.Release.IsZero() || want.Release == previous {
+		return nil
+	}
+	proved := func(m Member) bool { return m.Err == nil && m.Status.Settled && m.Status.Release == want.Release }
+	refusal := u.CheckSigned(want)
+	if refusal != nil && group != nil && slices.ContainsFunc(group.Members(), proved) {
+		return nil
+	}
+	return refusal
+}
+
+// refuse notes as failed a release that can never work here.
+func (u *Upgrader) refuse(want Want, why error) error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.mu.state.fail(Failure{Release: want.Release, Generation: want.Generation, Problem: why.Error()})
+	u.mu.failedAt = u.Loop.Elapsed()
+	return u.saveLocked()
 }
 
 // begin stops the node for a trial of another program. A release that can
@@ -200,11 +236,7 @@ func (u *Upgrader) begin(want Want, mayStop func() bool) error {
 			return err
 		}
 		if unfit := u.locate(&t.Program, want.Spec.Command); unfit != nil {
-			u.mu.Lock()
-			defer u.mu.Unlock()
-			u.mu.state.fail(Failure{Release: want.Release, Generation: want.Generation, Problem: unfit.Error()})
-			u.mu.failedAt = u.Loop.Elapsed()
-			return u.saveLocked()
+			return u.refuse(want, unfit)
 		}
 	}
 

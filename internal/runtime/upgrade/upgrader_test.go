@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -106,5 +107,46 @@ func TestAnAgentGoesBackToTheInstalledProgramOnlyWhenItIsToldTo(t *testing.T) {
 	cleared = true
 	if b.world.Run(time.Hour); !b.Running().Release.IsZero() {
 		t.Error("it kept its program")
+	}
+}
+
+func TestAnUnsignedProgramIsTriedOnlyIfTheSiteHasRunIt(t *testing.T) {
+	unsigned := func(Want) error { return errors.New("it is not signed") }
+	for name, c := range map[string]struct {
+		peer  Status
+		tried bool
+	}{
+		"nobody has":            {Status{Settled: true, Ready: true}, false},
+		"another has proved it": {Status{Settled: true, Ready: true, Release: wanted.Release}, true},
+	} {
+		b := newBench(t, func(b *bench) {
+			b.CheckSigned = unsigned
+			group := &Group{Ask: func(index int) (Status, error) {
+				return []Status{{Settled: true, Ready: true}, c.peer, c.peer}[index], nil
+			}}
+			b.Follow(0, group, func() (Want, bool) { return wanted, true })
+		})
+		b.host.Start()
+		b.world.Run(10 * time.Minute)
+		if failure := b.Running().Failure; len(b.trials) > 0 != c.tried || !c.tried && (failure == nil || !strings.Contains(failure.Problem, "not signed")) {
+			t.Errorf("%s: trials at %v, and the failure %+v", name, b.trials, failure)
+		}
+	}
+
+	want, signing := wanted, false
+	b := newBench(t, func(b *bench) {
+		if signing {
+			b.CheckSigned = unsigned
+		}
+		b.Follow(0, nil, func() (Want, bool) { return want, true })
+	})
+	b.host.Start()
+	b.world.Run(10 * time.Minute)
+	want.Release, want.Generation, signing = digest.Of([]byte("next")), 2, true
+	b.world.Run(10 * time.Minute)
+	want.Release, want.Generation = wanted.Release, 3
+	b.world.Run(10 * time.Minute)
+	if len(b.trials) != 3 || b.Running().Release != wanted.Release {
+		t.Errorf("it did not go back to the program before: trials at %v, and %+v", b.trials, b.Running())
 	}
 }

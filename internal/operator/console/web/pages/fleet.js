@@ -5,6 +5,7 @@ import {readAlerts, troubles} from '../alerts.js';
 import {withQuery} from '../api.js';
 import {h} from '../dom.js';
 import {byName, labelsOf, names, relative, size} from '../format.js';
+import {signersCard} from '../signers.js';
 import {levelsCard} from '../levels.js';
 import {deploys, hasRole, read, rows} from '../live.js';
 import {age, appLink, button, card, clusterLink, desiredBadge, empty, filter, fold, heading, lastSeen, meter, muted, sightingOf, table, warning, when} from '../parts.js';
@@ -38,6 +39,7 @@ export function fleetPage(query) {
         'Last report': relay => [relay.asOf ? relative(relay.asOf) : muted('no report yet'), relay.silent && [' ', warning('silent')]], 'Version': relay => relay.version,
       })),
     levelsCard(),
+    signersCard(),
     hasRole('admin') && webhooksCard(),
   ];
 }

@@ -1,0 +1,109 @@
+package amend
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/signing"
+	"lodestar/internal/protocol/spec"
+)
+
+// mostStatements bounds the root's, since every site is sent them all.
+const mostStatements = 200
+
+// Root checks what the fleet's root has signed.
+type Root interface {
+	Rules([]signing.Statement) signing.Rules
+	Endorses(message.Member) bool
+}
+
+// Keys drafts the effect of one statement.
+func Keys(fleet spec.Fleet, charter message.Charter, statement signing.Statement, facts Facts, now time.Time) (Draft, error) {
+	draft, rules := newDraft(fleet, charter), facts.Root.Rules(charter.Ground().Statements)
+	draft.Charter.Members, draft.Former = slices.Clone(charter.Members), append([]message.Member{}, facts.Former...)
+	claim, by, err := statement.Open()
+	switch {
+	case err != nil:
+		return Draft{}, api.Errorf(api.Invalid, "the statement is refused: %v", err)
+	case claim.ShutOut != nil:
+		signer, err := rules.CheckShutOut(statement, claim.ShutOut.Node)
+		if err != nil {
+			return Draft{}, api.Errorf(api.Forbidden, "the revocation is refused: %v", err)
+		}
+		err = draft.shutOut(charter, claim.ShutOut.Node, signer, facts, now)
+		return draft, err
+	case !by.Is(rules.Root):
+		return Draft{}, api.Errorf(api.Forbidden, "only this fleet's authority.key grants and revokes signers")
+	case claim.Grant != nil && slices.ContainsFunc(rules.Revoked, claim.Grant.Is):
+		return Draft{}, api.Errorf(api.Conflict, "that key was revoked, and cannot come back; make another")
+	}
+	err = draft.state(rules, []signing.Statement{statement})
+	return draft, err
+}
+
+// state adds the root's statements to the ground's entry, which every site gets.
+func (d *Draft) state(before signing.Rules, statements []signing.Statement) error {
+	after, ground := before.With(statements...), &d.Charter.Members[slices.IndexFunc(d.Charter.Members, func(m message.Member) bool { return m.Role == message.Ground })]
+	ground.Statements = after.Statements
+	switch {
+	case len(after.Statements) == len(before.Statements):
+		return nil
+	case !keepsStatements(ground.Level):
+		return api.Errorf(api.Conflict, "signers and `signed` need the ground at a higher level; upgrade it, and run `lodestar levels raise %s`", spec.GroundName)
+	case len(after.Statements) > mostStatements && len(after.Revoked) == len(before.Revoked):
+		return api.Errorf(api.Conflict, "a fleet has at most %d grants of signers and changes of `signed`", mostStatements)
+	}
+	if err := after.CheckNames(); err != nil {
+		return api.Errorf(api.Conflict, "%v", err)
+	}
+	for _, signer := range after.Signers {
+		if !slices.ContainsFunc(before.Signers, signer.Is) {
+			d.change("%s may sign, with %s", signer.Name, signer.Fingerprint())
+		}
+	}
+	for _, signer := range after.Revoked {
+		if !slices.ContainsFunc(before.Revoked, signer.Is) {
+			d.change("revoke the signer %s, with %s", signer.Name, signer.Fingerprint())
+			d.warn("what %s has signed goes on running, but no site that has heard of this begins it anew", signer.Name)
+		}
+	}
+	if was, is := before.Policy.Signed, after.Policy.Signed; !slices.Equal(was, is) {
+		d.change("signed: %v, from %v", is, was)
+		if slices.Contains(is, spec.Privileged) && !slices.Contains(was, spec.Privileged) {
+			d.warn("privileged apps that are not signed go on running, but cannot be rolled back to or restored on a site that has lost its disks; sign them and deploy them again")
+		}
+	}
+	return nil
+}
+
+// shutOut retires a site, unless that is done, and lists its number among those that no node will ever believe again.
+func (d *Draft) shutOut(old message.Charter, node contact.Node, by signing.Signer, facts Facts, now time.Time) error {
+	is := func(m message.Member) bool { return m.Node == node }
+	known := slices.Concat(old.Members, facts.Former)
+	at := slices.IndexFunc(known, is)
+	switch {
+	case slices.Contains(old.Retired, node):
+		return nil
+	case at < 0:
+		return api.Errorf(api.NotFound, "no site has had node number %d", node)
+	case known[at].Role == message.Ground:
+		return api.Errorf(api.Invalid, "the ground cannot be revoked; replace its key")
+	}
+	d.Charter.Members = slices.DeleteFunc(d.Charter.Members, is)
+	d.Fleet.Relays = slices.DeleteFunc(slices.Clone(d.Fleet.Relays), func(r spec.Relay) bool { return r.Node == node })
+	d.Fleet.Clusters = slices.DeleteFunc(slices.Clone(d.Fleet.Clusters), func(c spec.Cluster) bool { return c.Node == node })
+	plan, err := contact.Decode(old.Plan)
+	if err != nil {
+		return err
+	}
+	if err := d.retire(old, plan, api.NewFleet{Retire: []string{known[at].Name}}, facts, now); err != nil {
+		return err
+	}
+	d.Former = slices.DeleteFunc(d.Former, is)
+	d.Charter.Retired = slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(d.Charter.Retired), node))))
+	d.change("revoke %s %s for good, as signed by %s", known[at].Role, known[at].Name, by.Name)
+	return nil
+}

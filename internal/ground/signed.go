@@ -1,0 +1,127 @@
+package ground
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"lodestar/api"
+	"lodestar/internal/ground/amend"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/ground/status"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/signing"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
+)
+
+// The sites check signatures for themselves. The ground's check only saves a round trip, and
+// covers the sites that are too old to check.
+
+func (g *Ground) signingRules() signing.Rules {
+	return g.config.Keys.Rules(g.ledger.Fleet().Charter.Ground().Statements)
+}
+
+// approve gives each of a deploy's targets the signature that it will ask for.
+func (g *Ground) approve(submit ledger.Submit, clusters []string) (ledger.Submit, *api.Error) {
+	submission := submit.Submission
+	if submission.Spec.Class() == "" {
+		return submit, nil
+	}
+	rules, secrets := g.signingRules(), slices.Collect(maps.Keys(submission.Secrets))
+	if !rules.Requires(submission.Spec) {
+		return submit, nil
+	}
+	build, problem := rules.OpenBuild(submission.Signature)
+	var refusal *api.Error
+	submit = g.derive(submit, clusters, func(cluster string, app *spec.App) {
+		release, err := submission.ReleaseFor(cluster), problem
+		if err == nil {
+			err = build.Covers(submission.App, release, *app, secrets)
+		}
+		if err == nil {
+			app.Signature = build.Signature
+		} else if submission.Signature != nil || app.Class() != spec.Upgrades || !g.ledger.HasRun(cluster, submission.App, release) {
+			refusal = unsigned(submission.App, *app, err, "Run `lodestar sign FILE --key KEY` and deploy again, or set LODESTAR_SIGNING_KEY. "+
+				"KEY is a signer's SSH key, or the authority.key that init wrote")
+		}
+	})
+	return submit, refusal
+}
+
+func unsigned(name string, app spec.App, cause error, advice string) *api.Error {
+	why := "it replaces the nodes' own program"
+	if app.Class() == spec.Privileged {
+		why = app.Privilege()
+	}
+	return api.Errorf(api.Forbidden, "%s must be signed, since %s, and %v. %s", name, why, cause, advice)
+}
+
+// checkReturn refuses to go back to a privileged version that its cluster would refuse. An
+// upgrade is not checked, since a node may return to any program that it has run.
+func (g *Ground) checkReturn(caller api.Caller, submit ledger.Submit) *api.Error {
+	if submit.Submission.Action != api.Rollback && submit.Submission.Action != api.Cancel {
+		return nil
+	}
+	rules := g.signingRules()
+	if !slices.Contains(rules.Policy.Signed, spec.Privileged) {
+		return nil
+	}
+	draft, _ := g.ledger.Draft(caller, submit, g.config.Node.Now().Unix()) // the ledger will refuse it itself
+	for _, pair := range draft.Pairs {
+		step := pair.Newest()
+		origin, _ := g.ledger.Generation(pair.App, step.Origin)
+		app := origin.SpecOn(pair.Cluster)
+		// Until a newer generation has succeeded, the cluster has the first of the steps as its last good one.
+		if lastGood := pair.Steps[0]; app.Class() != spec.Privileged || lastGood.Origin == step.Origin && lastGood.Outcome.State == message.Running {
+			continue
+		}
+		if err := rules.Check(pair.App, step.Release, app); err != nil && g.keepsSignatures(pair.Cluster) {
+			return unsigned(fmt.Sprintf("generation %d of %s", step.Origin, pair.App), app, err,
+				fmt.Sprintf("Write its file with `lodestar get %s --generation %d`, sign that, and deploy it", pair.App, step.Origin))
+		}
+	}
+	return nil
+}
+
+// Keys lists the signers, and finds a site's number for whoever would revoke it.
+func (g *Ground) Keys(caller api.Caller, site string, done func(api.Keys, error)) {
+	Read(g, caller, func(view status.View) (api.Keys, error) {
+		fleet := view.Ledger.Fleet()
+		rules := g.config.Keys.Rules(fleet.Charter.Ground().Statements)
+		keys := api.Keys{Signed: append([]spec.Class{}, rules.Policy.Signed...), Retired: []string{}, Revoked: []uint32{}}
+		for i, signer := range slices.Concat([]signing.Signer{rules.Root}, rules.Signers, rules.Revoked) {
+			keys.Signers = append(keys.Signers, api.Signer{Name: signer.Name, Key: signer.Key, Fingerprint: signer.Fingerprint(), Revoked: i > len(rules.Signers)})
+		}
+		if caller.CheckAdmin() != nil { // sites' names are not for everyone
+			return keys, nil
+		}
+		for _, member := range fleet.Former {
+			keys.Retired = append(keys.Retired, member.Name)
+		}
+		for _, node := range fleet.Charter.Retired {
+			keys.Revoked = append(keys.Revoked, uint32(node))
+		}
+		// A name that was given again is the present site's.
+		for _, member := range slices.Concat(fleet.Former, fleet.Charter.Members) {
+			if member.Name == site {
+				keys.Node = uint32(member.Node)
+			}
+		}
+		return keys, nil
+	}, done)
+}
+
+// ChangeKeys takes up a statement of the root's or a signer's. It needs an admin as well, since a statement is no secret.
+func (g *Ground) ChangeKeys(caller api.Caller, input api.KeyChange, done func(api.Amendment, error)) {
+	g.amend(caller, ledger.NewRequest(caller, input.RequestID, input), input.DryRun, done, func() drafter {
+		now, facts := g.config.Node.Now(), g.facts()
+		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
+			statement, err := wire.Decode[signing.Statement](input.Statement)
+			if err != nil {
+				return amend.Draft{}, api.Errorf(api.Invalid, "the statement cannot be read: %v", err)
+			}
+			return amend.Keys(fleet, charter, statement, facts, now)
+		}
+	})
+}

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/crypto/ssh"
+	"golang.org/x/crypto/ssh/agent"
+
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/exit"
+	"lodestar/internal/protocol/signing"
+)
+
+// signingKey is the path of an authority.key, of an SSH private key, or of the public half of one that ssh-agent holds.
+type signingKey string
+
+func (k *signingKey) bind(command *cobra.Command, whose string) {
+	command.Flags().StringVar((*string)(k), "key", "", whose+" (default: $"+config.SigningKeyVariable+")")
+}
+
+func (k signingKey) path() string {
+	if k != "" {
+		return string(k)
+	}
+	return os.Getenv(config.SigningKeyVariable)
+}
+
+func (k signingKey) sign(claim signing.Claim) (signing.Statement, error) {
+	if k.path() == "" {
+		return signing.Statement{}, exit.BadInput.Errorf("give --key, or set %s", config.SigningKeyVariable)
+	}
+	text, err := os.ReadFile(k.path())
+	if err != nil {
+		return signing.Statement{}, exit.BadInput.Errorf("the signing key: %w", err)
+	}
+	if bytes.Contains(text, []byte("BEGIN LODESTAR")) {
+		authority, err := config.ReadAuthority(k.path())
+		return authority.State(claim), err
+	}
+	private, err := ssh.ParsePrivateKey(bytes.TrimPrefix(text, []byte("\ufeff")))
+	if err == nil {
+		return signing.Sign(private, claim)
+	}
+	if locked, ok := errors.AsType[*ssh.PassphraseMissingError](err); ok && locked.PublicKey != nil {
+		return k.signByAgent(locked.PublicKey.Marshal(), claim)
+	}
+	if public, err := config.ReadSigner(k.path()); err == nil {
+		return k.signByAgent(public.Key, claim)
+	}
+	return signing.Statement{}, exit.BadInput.Errorf("%s is neither an authority.key nor an SSH key that can be read here (%w); for a key in hardware, give its .pub file", k.path(), err)
+}
+
+func (k signingKey) signByAgent(public []byte, claim signing.Claim) (signing.Statement, error) {
+	absent := fmt.Sprintf("%s cannot sign without ssh-agent; run ssh-add with its private key", k.path())
+	conn, err := net.Dial("unix", os.Getenv("SSH_AUTH_SOCK"))
+	if err != nil {
+		return signing.Statement{}, exit.BadInput.Errorf("%s (no agent answers at $SSH_AUTH_SOCK)", absent)
+	}
+	defer conn.Close()
+	held, err := agent.NewClient(conn).Signers()
+	if err != nil {
+		return signing.Statement{}, fmt.Errorf("asking ssh-agent: %w", err)
+	}
+	at := slices.IndexFunc(held, func(key ssh.Signer) bool { return bytes.Equal(key.PublicKey().Marshal(), public) })
+	if at < 0 {
+		return signing.Statement{}, exit.BadInput.Errorf("%s", absent)
+	}
+	return signing.Sign(held[at], claim)
+}

@@ -1,0 +1,99 @@
+// Package signing decides which builds a fleet may run, whatever its ground says.
+//
+// The fleet's root key names the signers, and says which kinds of app need a signature.
+// A signer approves builds. Each of these is a Statement: public, undated, and signed as
+// `ssh-keygen -Y sign` does it. Nodes merge statements by union, so whoever passes them on
+// can withhold one, but can take none back.
+package signing
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/hiddeco/sshsig"
+	"golang.org/x/crypto/ssh"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/protocol/wire"
+)
+
+// namespace keeps a signature that a key made for anything else from counting here.
+const namespace = "lodestar"
+
+// Statement is a Claim, and somebody's signature of it.
+type Statement struct {
+	_         struct{} `cbor:",toarray"`
+	Claim     []byte
+	Signature []byte
+}
+
+// Claim has one field set. Only the root can make the first three.
+type Claim struct {
+	Grant *Signer `cbor:"1,keyasint,omitempty"`
+	// Revoke voids all that a signer has signed, and any grant of its key.
+	Revoke  *Signer  `cbor:"2,keyasint,omitempty"`
+	Policy  *Policy  `cbor:"3,keyasint,omitempty"`
+	ShutOut *ShutOut `cbor:"4,keyasint,omitempty"`
+	Build   *Build   `cbor:"5,keyasint,omitempty"`
+}
+
+// Signer is an SSH key, in its wire form, and what people call it.
+type Signer struct {
+	Name string `cbor:"1,keyasint"`
+	Key  []byte `cbor:"2,keyasint"`
+}
+
+// Fingerprint is as `ssh-keygen -l` shows it.
+func (s Signer) Fingerprint() string {
+	key, err := ssh.ParsePublicKey(s.Key)
+	if err != nil {
+		return "an unreadable key"
+	}
+	return ssh.FingerprintSHA256(key)
+}
+
+// ShutOut revokes a site's keys for good.
+type ShutOut struct {
+	// Fleet is the root's fingerprint, since one signer may serve several fleets.
+	Fleet string       `cbor:"1,keyasint"`
+	Node  contact.Node `cbor:"2,keyasint"`
+}
+
+// Sign makes a statement.
+func Sign(key ssh.Signer, claim Claim) (Statement, error) {
+	data := wire.Encode(claim)
+	signature, err := sshsig.Sign(bytes.NewReader(data), key, sshsig.HashSHA512, namespace)
+	if err != nil {
+		return Statement{}, err
+	}
+	return Statement{Claim: data, Signature: signature.Marshal()}, nil
+}
+
+// Open returns what a statement claims, and the key that signed it. Whether that key may say so is for Rules.
+func (s Statement) Open() (Claim, Signer, error) {
+	signature, err := sshsig.ParseSignature(s.Signature)
+	if err == nil {
+		err = sshsig.Verify(bytes.NewReader(s.Claim), signature, signature.PublicKey, sshsig.HashSHA512, namespace)
+	}
+	if err != nil {
+		return Claim{}, Signer{}, fmt.Errorf("its signature is damaged: %w", err)
+	}
+	claim, err := wire.Decode[Claim](s.Claim)
+	if err != nil {
+		return Claim{}, Signer{}, errors.New("its signature is of something that this version cannot read")
+	}
+	return claim, Signer{Key: signature.PublicKey.Marshal()}, nil
+}
+
+func (s Statement) compare(other Statement) int {
+	return bytes.Compare(slices.Concat(s.Claim, s.Signature), slices.Concat(other.Claim, other.Signature))
+}
+
+// Union lists each statement once, in an order that does not depend on theirs.
+func Union(lists ...[]Statement) []Statement {
+	all := slices.Concat(lists...)
+	slices.SortFunc(all, Statement.compare)
+	return slices.CompactFunc(all, func(a, b Statement) bool { return a.compare(b) == 0 })
+}

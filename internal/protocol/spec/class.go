@@ -1,0 +1,31 @@
+package spec
+
+import "fmt"
+
+// Class is a kind of app that a fleet may run only when it is signed.
+type Class string
+
+// The classes. Any other app has none.
+const (
+	Upgrades   Class = "lodestar"
+	Privileged Class = "privileged"
+)
+
+// UnmarshalText refuses an unknown class, which would protect nothing.
+func (c *Class) UnmarshalText(text []byte) error {
+	if *c = Class(text); *c != Upgrades && *c != Privileged {
+		return fmt.Errorf("expected %s or %s, not %q", Upgrades, Privileged, text)
+	}
+	return nil
+}
+
+// Class is empty for an app that cannot take its machine over.
+func (a App) Class() Class {
+	switch {
+	case a.Runtime == Self:
+		return Upgrades
+	case a.Privilege() != "":
+		return Privileged
+	}
+	return ""
+}
