@@ -87,6 +87,9 @@ func (p *process) read() reading {
 	r, err := loop.Ask(ctx, p.loop, func(done func(reading, error)) {
 		var r reading
 		r.gauge("loop_delay_seconds", "How long this reading waited for the node's loop.", time.Since(asked).Seconds())
+		use := p.loop.Use()
+		r.add(prometheus.CounterValue, "loop_busy_seconds_total", "How long the node's loop has worked.", use.Busy.Seconds())
+		r.add(prometheus.CounterValue, "loop_long_turns_total", "How often one piece of work has held the loop for over 100 ms.", float64(use.LongTurns))
 		for _, probe := range p.probes {
 			probe(&r)
 		}

@@ -7,6 +7,8 @@ import (
 	cryptorand "crypto/rand"
 	"log/slog"
 	"math/rand/v2"
+	"reflect"
+	"runtime"
 	"sync"
 	"time"
 
@@ -29,6 +31,7 @@ type Loop struct {
 	rand    *rand.Rand
 	timers  timers
 	set     uint64 // timers ever set
+	use     Use
 
 	wake chan struct{}
 	mu   struct {
@@ -68,12 +71,12 @@ func (l *Loop) Run(ctx context.Context) {
 		l.mu.posted = nil
 		l.mu.Unlock()
 		for _, f := range posted {
-			f()
+			l.turn(f)
 		}
 		for now := l.Elapsed(); len(l.timers) > 0 && l.timers[0].due <= now; {
 			t := l.timers[0]
 			t.Stop()
-			t.f()
+			l.turn(t.f)
 		}
 		sleep.Stop()
 		if len(l.timers) > 0 {
@@ -84,6 +87,28 @@ func (l *Loop) Run(ctx context.Context) {
 		case <-l.wake:
 		case <-sleep.C:
 		}
+	}
+}
+
+// LongTurn is the wall time that no callback should take, since all else waits for it.
+const LongTurn = 100 * time.Millisecond
+
+// Use is how busy a loop has been, in wall time.
+type Use struct {
+	Busy      time.Duration
+	LongTurns int
+}
+
+// Use is called on the loop.
+func (l *Loop) Use() Use { return l.use }
+
+func (l *Loop) turn(f func()) {
+	began := time.Since(l.started)
+	f()
+	took := time.Since(l.started) - began
+	if l.use.Busy += took; took > LongTurn {
+		l.use.LongTurns++
+		l.config.Log.Debug("a turn of the loop was long", "took", took, "callback", runtime.FuncForPC(reflect.ValueOf(f).Pointer()).Name())
 	}
 }
 
