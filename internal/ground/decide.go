@@ -10,24 +10,28 @@ import (
 )
 
 const (
-	// mostDecided bounds how long one batch of commands holds the loop.
-	mostDecided = 64
+	// mostDecided bounds how long one batch of commands holds the loop. ledger.Decide may take fewer.
+	mostDecided = 32
+	// mostPassed is how many batches in a row may pass the commands that wait in a less pressing lane.
+	mostPassed = 8
 	// referralPatience is how long, in wall time, a replica waits for the leader to decide its command.
 	referralPatience = 10 * time.Second
 )
 
 // decider has the leader decide each command, as ledger.Decide describes. Another replica
 // refers its commands to the leader by putting them in the log. One decision is under way at
-// a time, and what comes meanwhile shares the next.
+// a time, and what comes meanwhile in one ledger.Lane shares a later one.
 type decider struct {
 	loop   loop.Loop
 	group  *replica.Group
 	ledger *ledger.Ledger
 
-	// queue is the leader's, and busy is set while it has a decision under way.
-	queue []pending
-	busy  bool
-	next  *loop.Alarm
+	// lanes are the leader's, and busy is set while it has a decision under way.
+	lanes [ledger.Lanes][]pending
+	// passed counts the batches that have passed each lane since its last.
+	passed [ledger.Lanes]int
+	busy   bool
+	next   *loop.Alarm
 	// referred are this replica's commands that are in the log, oldest first.
 	referred []pending
 	expiry   *loop.Alarm
@@ -76,9 +80,9 @@ func (d *decider) commit(command []byte, done func(ledger.Result, error)) {
 func (d *decider) follow() replica.Status {
 	state := d.group.Status()
 	if now := (leadership{state.Epoch, state.Term, state.Leader}); now != d.leadership {
-		d.fail(d.queue, replica.ErrUnavailable)
+		d.failWaiting()
 		d.fail(d.referred, replica.ErrUnknown)
-		d.leadership, d.queue, d.referred = now, nil, nil
+		d.leadership, d.referred = now, nil
 	}
 	return state
 }
@@ -90,8 +94,37 @@ func (d *decider) fail(commands []pending, err error) {
 }
 
 func (d *decider) enqueue(command pending) {
-	d.queue = append(d.queue, command)
+	lane := ledger.LaneOf(command.Command)
+	d.lanes[lane] = append(d.lanes[lane], command)
 	d.next.Within(0)
+}
+
+func (d *decider) waiting() (count int) {
+	for _, lane := range d.lanes {
+		count += len(lane)
+	}
+	return count + len(d.referred)
+}
+
+func (d *decider) failWaiting() {
+	for lane := range d.lanes {
+		d.fail(d.lanes[lane], replica.ErrUnavailable)
+		d.lanes[lane] = nil
+	}
+}
+
+// nextLane is the most pressing that has commands, unless another has been passed too often.
+func (d *decider) nextLane() (next int, found bool) {
+	for lane, commands := range d.lanes {
+		if len(commands) == 0 {
+			continue
+		}
+		if d.passed[lane]++; !found || d.passed[lane] > mostPassed {
+			next, found = lane, true
+		}
+	}
+	d.passed[next] = 0
+	return next, found
 }
 
 // Undecided implements ledger.Referee.
@@ -121,16 +154,21 @@ func (d *decider) expire() {
 }
 
 func (d *decider) decide() {
-	if d.follow(); d.busy || len(d.queue) == 0 {
+	if d.follow(); d.busy {
 		return
 	}
-	batch := slices.Clone(d.queue[:min(len(d.queue), mostDecided)])
-	d.queue, d.busy = d.queue[len(batch):], true
-	commands := make([]ledger.Undecided, len(batch))
-	for i, command := range batch {
-		commands[i] = command.Undecided
+	lane, found := d.nextLane()
+	if !found {
+		return
+	}
+	queue := d.lanes[lane]
+	commands := make([]ledger.Undecided, min(len(queue), mostDecided))
+	for i := range commands {
+		commands[i] = queue[i].Undecided
 	}
 	entries, results := d.ledger.Decide(commands)
+	batch := slices.Clone(queue[:len(results)])
+	d.lanes[lane], d.busy = queue[len(batch):], true
 	for _, result := range results {
 		logFault(d.loop, result)
 	}
@@ -144,10 +182,9 @@ func (d *decider) decide() {
 		case err != nil:
 			// What waits behind it would only take as long again to fail.
 			d.fail(batch, err)
-			d.fail(d.queue, replica.ErrUnavailable)
-			d.queue = nil
+			d.failWaiting()
 		case applied.(ledger.Result).Void:
-			d.queue = append(batch, d.queue...)
+			d.lanes[lane] = append(batch, d.lanes[lane]...)
 		default:
 			for i, command := range batch {
 				command.done(results[i], nil)

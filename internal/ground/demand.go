@@ -20,8 +20,10 @@ import (
 type demands struct {
 	ledger *ledger.Ledger
 	set    func(planner.Demand)
-	told   map[ledger.Change]told
-	clock  clock
+	// told is by cluster and app. timed are those of them that rest on the time, or on the plan.
+	told  map[string]map[string]told
+	timed map[ledger.Change]bool
+	clock clock
 	// reviewAt has review called by some time.
 	reviewAt func(time.Time)
 }
@@ -37,8 +39,8 @@ type told struct {
 
 // review takes up what has been deferred for long enough.
 func (d *demands) review() {
-	for _, key := range slices.SortedFunc(maps.Keys(d.told), ledger.Change.Compare) {
-		switch last := d.told[key]; {
+	for _, key := range slices.SortedFunc(maps.Keys(d.timed), ledger.Change.Compare) {
+		switch last := d.told[key.Cluster][key.App]; {
 		// One that is further off than any delay may have been set by a clock that was ahead.
 		case last.postponed && last.Until.After(d.clock.Now()) && last.Until.Sub(d.clock.Now()) <= mostBatchDelay:
 			d.reviewAt(last.Until)
@@ -51,45 +53,51 @@ func (d *demands) review() {
 // replan makes again each demand that rests on when things arrive. The node takes up a contact
 // plan after the ledger does, so the ledger's change was judged by the old one.
 func (d *demands) replan() {
-	for _, key := range slices.SortedFunc(maps.Keys(d.told), ledger.Change.Compare) {
-		if pair := d.ledger.Pair(key.Cluster, key.App); pair != nil && (pair.CarriedUntil != 0 || len(pair.Steps) > mostUndeferred) {
-			d.tell(key)
+	for _, key := range slices.SortedFunc(maps.Keys(d.timed), ledger.Change.Compare) {
+		d.tell(key)
+	}
+}
+
+// forgetGone takes back the demands of a cluster's pairs that the ledger no longer has.
+func (d *demands) forgetGone(cluster string) {
+	for _, app := range slices.Sorted(maps.Keys(d.told[cluster])) {
+		if gone := d.told[cluster][app]; d.ledger.Pair(cluster, app) == nil {
+			d.set(planner.Demand{Cluster: gone.Cluster, App: app})
+			delete(d.told[cluster], app)
+			delete(d.timed, ledger.Change{Cluster: cluster, App: app})
 		}
 	}
 }
 
-func (d *demands) update(change ledger.Change) {
-	if change.Cluster == "" {
-		for _, key := range slices.SortedFunc(maps.Keys(d.told), ledger.Change.Compare) {
-			if gone := d.told[key]; d.ledger.Pair(key.Cluster, key.App) == nil {
-				d.set(planner.Demand{Cluster: gone.Cluster, App: gone.App})
-				delete(d.told, key)
-			}
-		}
+// update may postpone a demand only if the pair alone has changed.
+func (d *demands) update(pair *ledger.Pair, alone bool) {
+	if pair.Cluster == spec.GroundName {
+		return // it has its releases already
 	}
-	for _, pair := range d.ledger.Touched(change) {
-		if pair.Cluster == spec.GroundName {
-			continue // it has its releases already
-		}
-		key := ledger.Change{Cluster: pair.Cluster, App: pair.App}
-		if last := d.told[key]; change.App != "" && d.postpone(pair, &last) {
-			d.hand(key, last)
-		} else {
-			d.tell(key)
-		}
+	if last := d.told[pair.Cluster][pair.App]; alone && d.postpone(pair, &last) {
+		d.hand(pair, last)
+	} else {
+		d.tell(ledger.Change{Cluster: pair.Cluster, App: pair.App})
 	}
 }
 
 // tell makes a pair's demand anew.
 func (d *demands) tell(key ledger.Change) {
 	if pair := d.ledger.Pair(key.Cluster, key.App); pair != nil {
-		d.hand(key, told{d.of(pair), pair.Newest().Generation, pair.Site().Report.Index, pair.Rewrites(), false})
+		d.hand(pair, told{d.of(pair), pair.Newest().Generation, pair.Site().Report.Index, pair.Rewrites(), false})
 	}
 }
 
-func (d *demands) hand(key ledger.Change, next told) {
-	if d.told[key] = next; !next.Until.IsZero() {
+func (d *demands) hand(pair *ledger.Pair, next told) {
+	if d.told[pair.Cluster] == nil {
+		d.told[pair.Cluster] = map[string]told{}
+	}
+	if d.told[pair.Cluster][pair.App] = next; !next.Until.IsZero() {
 		d.reviewAt(next.Until)
+	}
+	key := ledger.Change{Cluster: pair.Cluster, App: pair.App}
+	if delete(d.timed, key); !next.Until.IsZero() || pair.CarriedUntil != 0 || len(pair.Steps) > mostUndeferred {
+		d.timed[key] = true
 	}
 	d.set(next.Demand)
 }

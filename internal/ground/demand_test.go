@@ -200,14 +200,14 @@ func TestADeployBehindAPileIsPutOffOnlyForAWhile(t *testing.T) {
 			d, version := lt.New(), 0
 			var last planner.Demand
 			demands := &demands{
-				ledger: d.Ledger, set: func(demand planner.Demand) { last = demand }, told: map[ledger.Change]told{}, clock: openSky{d}, reviewAt: func(time.Time) {},
+				ledger: d.Ledger, set: func(demand planner.Demand) { last = demand }, told: map[string]map[string]told{}, timed: map[ledger.Change]bool{}, clock: openSky{d}, reviewAt: func(time.Time) {},
 			}
 			deploy := func(priority message.Priority) {
 				version++
 				submission := lt.Deploy(version, "a")
 				submission.Required, submission.Priority = true, &priority
 				d.SubmitAs(lt.Admin, submission, 1, 1)
-				demands.update(ledger.Change{Cluster: "a", App: lt.App})
+				demands.update(d.Pair("a", lt.App), true)
 			}
 			for range mostPiled + 10 {
 				deploy(message.Routine)

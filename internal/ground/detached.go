@@ -26,6 +26,7 @@ const forecastsAVisit = 128
 // detached is status.Network and status.Group at one moment.
 type detached struct {
 	*contact.Router
+	ground   contact.Node
 	now      time.Time
 	charter  message.Charter
 	plan     *contact.Plan
@@ -41,10 +42,14 @@ func (d *detached) Relays() []custody.RelayUse          { return d.relays }
 func (d *detached) Status() replica.Status              { return d.group }
 func (d *detached) TroubleOf(index int) replica.Trouble { return d.troubles[index] }
 
+func (d *detached) Setback(to contact.Node, route []schedule.Hop) (time.Duration, bool) {
+	return schedule.Setback(d.Router, contact.Link{From: d.ground, To: to}, route, d.now)
+}
+
 // detachedView lacks its ledger, and what visiting adds.
 func (g *Ground) detachedView() status.View {
 	node, view := g.config.Node, g.view
-	d := &detached{Router: node.Router(), now: node.Now(), charter: node.Charter(), plan: node.Plan(), relays: node.Relays(), group: g.group.Status()}
+	d := &detached{Router: node.Router(), ground: node.Charter().Ground().Node, now: node.Now(), charter: node.Charter(), plan: node.Plan(), relays: node.Relays(), group: g.group.Status()}
 	for index := range d.troubles {
 		d.troubles[index] = g.group.TroubleOf(index)
 	}
@@ -90,7 +95,7 @@ func (v *visitor) prepare(subjects []status.Subject) {
 	for some := range slices.Chunk(subjects, forecastsAVisit) {
 		v.visit(func() {
 			for _, subject := range some {
-				v.forecasts[subject] = v.g.forecast(subject.Cluster, subject.App)
+				v.forecasts[subject] = v.g.view.Planner.Forecast(subject.Cluster, subject.App)
 			}
 		})
 	}
@@ -103,7 +108,7 @@ func (v *visitor) Forecast(cluster contact.Node, app string) planner.Forecast {
 }
 
 func (v *visitor) Quote(guesses []custody.Guess) (forecasts []planner.Forecast) {
-	v.visit(func() { forecasts = v.g.planner.Quote(guesses) })
+	v.visit(func() { forecasts = v.g.view.Planner.Quote(guesses) })
 	return forecasts
 }
 
@@ -129,11 +134,6 @@ func remembered[K comparable, T any](v *visitor, known map[K]*T, key K, find fun
 	return value, false
 }
 
-func (v *visitor) Setback(to contact.Node, route []schedule.Hop) (worst time.Duration, ok bool) {
-	v.visit(func() { worst, ok = v.g.config.Node.Setback(to, route) })
-	return worst, ok
-}
-
 func (v *visitor) Loads() (loads []schedule.Load) {
 	v.visit(func() { loads = v.g.config.Node.Loads() })
 	return loads
@@ -146,8 +146,4 @@ func (v *visitor) percent(site *ledger.Site, request uint64) (percent int) {
 		}
 	})
 	return percent
-}
-
-func (g *Ground) forecast(cluster contact.Node, app string) planner.Forecast {
-	return g.planner.Forecast(cluster, app)
 }

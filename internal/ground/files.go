@@ -114,7 +114,7 @@ func (f *files) answer() {
 		if site == nil || !site.AwaitsFile(file.ID.Request) {
 			continue
 		}
-		g.outbox.updateSite(site)
+		g.outbox.updateSite(site.Name)
 		if file.Whole() && f.store.Copied(file) {
 			f.record(site.Name, message.Answer{ID: file.ID.Request, Time: file.Time, File: f.g.storable(file.File)})
 		}

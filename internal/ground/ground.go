@@ -94,6 +94,7 @@ type Ground struct {
 	view      status.View
 	readers   *readers
 	digests   digests
+	follower  *follower
 	demands   demands
 	outbox    outbox
 	retention *retention
@@ -110,6 +111,8 @@ type Ground struct {
 	changes  map[ledger.Change]bool
 	watchers []*watcher
 	peers    peerNews
+	// routine counts the submissions under way that are not urgent.
+	routine, turnedAway int
 }
 
 type watcher struct{ changed func(cluster, app string) }
@@ -130,17 +133,17 @@ func New(config Config) (*Ground, error) {
 	g.planner = planner.New(planner.Config{Loop: config.Loop, Group: group, Depot: config.Depot, Node: config.Node, KeyFor: config.Keys.PatchKey})
 	g.files = newFiles(g)
 	g.view = status.View{
-		Ledger: g.ledger, Planner: g.planner, Network: g.config.Node, Group: group, Notice: g.notice, Mute: g.elsewhere,
+		Ledger: g.ledger, Planner: forecaster{g.planner, g}, Network: config.Node, Group: group, Notice: g.notice, Mute: g.elsewhere,
 		Started: func() time.Time { return config.Node.Now().Add(-g.loop.Elapsed()).Round(time.Minute) },
 		Noted:   g.ledger.NotedSince, Percent: g.files.percent, OpenWebhook: g.OpenWebhook, PeerAlerts: g.peerAlerts, Shared: &status.Shared{},
 	}
-	g.demands = demands{ledger: g.ledger, set: g.planner.Set, told: map[ledger.Change]told{}, clock: g.config.Node}
+	g.demands = demands{ledger: g.ledger, set: g.planner.Set, told: map[string]map[string]told{}, timed: map[ledger.Change]bool{}, clock: config.Node}
 	reviewer := loop.NewAlarm(g.loop, g.demands.review)
 	// The clock may be corrected meanwhile.
 	g.demands.reviewAt = func(at time.Time) { reviewer.Within(min(at.Sub(config.Node.Now()), reviewGap)) }
 	g.outbox = outbox{ledger: g.ledger, node: config.Node, alias: config.Keys.Alias, arrived: g.files.arrived}
 	g.outbox.forget()
-	g.retention = newRetention(g)
+	g.retention, g.follower = newRetention(g), newFollower(g)
 	g.relays = loop.NewAlarm(g.loop, g.reviewRelays)
 	config.Node.OnStatus(func() { g.relays.Within(0) })
 	g.listen()
@@ -180,7 +183,7 @@ func (g *Ground) note(change ledger.Change) {
 	g.readers.changed()
 }
 
-// flush brings the planner, the node and the watchers up to date with the ledger.
+// flush takes up the ledger's changes. The follower is left with those that do not fit in one slice.
 func (g *Ground) flush() {
 	state := g.group.Status()
 	if (state.Leading || g.ledger.Strayed()) && !g.opened() && !g.opening {
@@ -188,27 +191,29 @@ func (g *Ground) flush() {
 		g.open(func(error) { g.loop.After(loop.Wall(g.loop, retryAfter), func() { g.opening = false; g.flush() }) })
 	}
 	noted := ledger.Widest(g.changes)
-	g.changes = map[ledger.Change]bool{}
+	if len(noted) > 0 {
+		g.changes = map[ledger.Change]bool{}
+	}
 	changes := slices.DeleteFunc(slices.Clone(noted), ledger.Change.IsOfApp)
 	g.govern()
-	for _, change := range changes {
-		g.demands.update(change)
-		g.retention.update(change)
+	all := slices.Contains(changes, ledger.Change{})
+	if g.follower.add(changes); all {
+		g.retention.tidy.Within(tidyAfter)
+	}
+	if len(changes) > 0 {
+		g.follower.agenda.Slice()
 	}
 	activated := g.lead(state)
 	if activated || slices.ContainsFunc(changes, func(c ledger.Change) bool { return c.App == "" }) {
 		g.files.changed()
 		g.relays.Within(0)
 	}
-	if activated || g.leading != (message.Stamp{}) && slices.Contains(changes, ledger.Change{}) {
+	if activated || g.leading != (message.Stamp{}) && all {
 		g.catchUp()
 	}
 	if activated {
-		g.outbox.update(ledger.Change{})
-	} else if g.leading != (message.Stamp{}) {
-		for _, change := range changes {
-			g.outbox.update(change)
-		}
+		g.follower.lead()
+		g.follower.agenda.Slice()
 	}
 	if watchers := g.watchers; len(noted) > 0 && len(watchers) > 0 {
 		g.loop.Post(func() {
@@ -243,7 +248,8 @@ func (g *Ground) stamp(state replica.Status) message.Stamp {
 // has just been activated.
 func (g *Ground) lead(state replica.Status) bool {
 	var leading message.Stamp
-	if state.Leading && g.opened() && !g.elsewhere() {
+	// A node that was activated before the planner knew of every site would recall their patches.
+	if state.Leading && g.opened() && !g.elsewhere() && (g.follower.unread == 0 || g.leading == g.stamp(state)) {
 		leading = g.stamp(state)
 	}
 	if leading == g.leading {

@@ -2,7 +2,6 @@ package ground
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strconv"
 
@@ -66,43 +65,15 @@ type notice struct {
 	body any
 }
 
-func (o *outbox) update(change ledger.Change) {
-	switch {
-	case change.App != "":
-		o.updatePair(change, false)
-	case change.Cluster != "":
-		if site := o.ledger.Site(change.Cluster); site != nil {
-			o.updateSite(site)
-		}
-		for _, pair := range o.ledger.Touched(change) {
-			o.updatePair(ledger.Change{Cluster: pair.Cluster, App: pair.App}, false)
-		}
-	default:
-		o.updateAll()
-	}
-}
-
-func (o *outbox) updateAll() {
-	for _, owner := range slices.SortedFunc(maps.Keys(o.posted), ledger.Change.Compare) {
-		if owner.Cluster != "" && o.ledger.Site(owner.Cluster) == nil {
-			o.replace(owner, nil)
-		}
-	}
-	for _, owner := range slices.SortedFunc(maps.Keys(o.offers), ledger.Change.Compare) {
-		if o.ledger.Pair(owner.Cluster, owner.App) == nil {
-			o.updatePair(owner, true)
-		}
-	}
-	for _, site := range o.ledger.Sites() {
-		o.updateSite(site)
-		for _, pair := range site.Pairs() {
-			o.updatePair(ledger.Change{Cluster: site.Name, App: pair.App}, true)
-		}
-	}
 }
 
 // updateSite posts all but the intents.
-func (o *outbox) updateSite(site *ledger.Site) {
+func (o *outbox) updateSite(cluster string) {
+	site := o.ledger.Site(cluster)
+	if site == nil {
+		o.replace(ledger.Change{Cluster: cluster}, nil)
+		return
+	}
 	to := o.ledger.Fleet().Node(site.Name)
 	var notices []notice
 	if receipt, wanted := o.ledger.Receipt(site); wanted {
@@ -133,7 +104,7 @@ func (o *outbox) weigh(heard *ledger.Heard[message.Report]) {
 	}
 	if heard.Body.Compare(site.Report) < 0 && heard.Stamp.Compare(site.Stamp) > 0 {
 		o.relapsed[site.Name] = site.Stamp
-		o.updateSite(site)
+		o.updateSite(site.Name)
 	}
 }
 
@@ -146,7 +117,7 @@ func (o *outbox) repeatReceipt(cluster string) {
 	receipt := slot{message.KindReceipt, o.ledger.Fleet().Node(cluster), ""}
 	if slices.Contains(o.posted[ledger.Change{Cluster: cluster}], receipt) {
 		o.node.Withdraw(receipt.kind, receipt.to, receipt.key)
-		o.updateSite(site)
+		o.updateSite(site.Name)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
@@ -28,33 +29,46 @@ func (b board) Withdraw(kind message.Kind, to contact.Node, key string) {
 	delete(b, fmt.Sprint(kind, " ", to, " ", key))
 }
 
+// tap has the leader post on a new board, as it would just after its election.
+func (s *trio) tap() board {
+	g, offered := s.leader().ground, board{}
+	g.outbox.node, g.outbox.alias = offered, strings.ToUpper
+	g.outbox.forget()
+	g.follower.lead()
+	s.Run(time.Second)
+	return offered
+}
+
+func (s *trio) commit(command ledger.Command) {
+	s.leader().ground.commit(command, func(_ uint64, err error) {
+		if err != nil {
+			s.t.Error(err)
+		}
+	})
+	s.Run(time.Second)
+}
+
 func TestTheOutboxFollowsTheLedger(t *testing.T) {
-	d, offered := lt.New(), board{}
-	out := outbox{arrived: func(*ledger.Site) []message.Arrived { return nil }, ledger: d.Ledger, node: offered, alias: strings.ToUpper, posted: map[ledger.Change][]slot{}, offers: map[ledger.Change]offers{}}
-	var changes []ledger.Change
-	d.Changed = func(change ledger.Change) { changes = append(changes, change) }
+	s := newTrio(t, 3)
+	offered := s.tap()
 	want := func(slots ...string) {
 		t.Helper()
-		for _, change := range changes {
-			out.update(change)
-		}
-		changes = nil
-		successor := board{}
-		(&outbox{arrived: func(*ledger.Site) []message.Arrived { return nil }, ledger: d.Ledger, node: successor, alias: strings.ToUpper, posted: map[ledger.Change][]slot{}, offers: map[ledger.Change]offers{}}).update(ledger.Change{})
-		if got := slices.Sorted(maps.Keys(offered)); !slices.Equal(got, slots) || !maps.Equal(offered, successor) {
-			t.Fatalf("offering %q, and a new leader %v; want %q", got, successor, slots)
+		s.Run(time.Second)
+		last := offered
+		if offered = s.tap(); !slices.Equal(slices.Sorted(maps.Keys(last)), slots) || !maps.Equal(last, offered) {
+			t.Fatalf("offering %v, and a new leader %v; want %q", last, offered, slots)
 		}
 	}
-	d.Submit(lt.Deploy(1, "a", "b"))
+	s.save(lt.Deploy(1, "a", "b"))
 	want("1 2 A/NAV/1", "1 3 B/NAV/1")
-	d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running, Outcomes: []message.Outcome{{Generation: 1, State: message.Running}}}}})
+	running := message.AppStatus{App: lt.App, Generation: 1, State: message.Running, Outcomes: []message.Outcome{{Generation: 1, State: message.Running}}}
+	s.commit(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: "a", Body: message.Report{Epoch: 1, Index: 1, Apps: []message.AppStatus{running}}}})
 	want("1 3 B/NAV/1", "4 2 ")
-	d.Report("a", 1, message.Running, 1)
-	d.Do(ledger.Command{EpochRequest: &ledger.Heard[message.EpochRequest]{Cluster: "b", Body: message.EpochRequest{Nonce: 1}}})
+	s.commit(ledger.Command{EpochRequest: &ledger.Heard[message.EpochRequest]{Cluster: "b", Body: message.EpochRequest{Nonce: 1}}})
 	want("1 3 B/NAV/1", "4 2 ", "5 3 2")
 
 	fleet := lt.Fleet()
 	fleet.Clusters = fleet.Clusters[:1]
-	d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: fleet, Charter: &message.Charter{Version: 2}}})
+	s.commit(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: fleet}})
 	want("4 2 ")
 }

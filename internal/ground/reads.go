@@ -58,6 +58,9 @@ func newReaders(g *Ground) *readers {
 // The question runs off the loop, beside others, and must keep nothing of the view.
 func Read[T any](g *Ground, caller api.Caller, question func(status.View) (T, error), done func(T, error)) {
 	g.read(func(err error) {
+		if err == nil && g.readers.waiting() >= mostQuestions {
+			err = g.overloaded("takes no more questions")
+		}
 		if err != nil {
 			var none T
 			done(none, err)
@@ -87,6 +90,8 @@ func glance[T any](g *Ground, caller api.Caller, ask func(status.View) (T, error
 	})
 	g.readers.take.Within(0)
 }
+
+func (r *readers) waiting() int { return len(r.asked) + len(r.ready) }
 
 func (r *readers) changed() { r.take.Within(loop.Wall(r.g.loop, snapshotLag)) }
 

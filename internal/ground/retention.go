@@ -57,28 +57,22 @@ func newRetention(g *Ground) *retention {
 	return r
 }
 
-func (r *retention) update(change ledger.Change) {
+// update leaves the fetching to fetch.
+func (r *retention) update(pair *ledger.Pair) {
 	r.tidy.Within(tidyAfter)
-	if change.Cluster == "" {
-		r.retry()
+	app := r.ledger.App(pair.App)
+	if r.expired(app) {
 		return
 	}
-	for _, pair := range r.ledger.Touched(change) {
-		app := r.ledger.App(pair.App)
-		if r.expired(app) {
-			continue
-		}
-		for _, holding := range pair.Holdings {
-			if !holding.Gone {
-				r.want(holding.Release)
-			}
-		}
-		// A replica that catches up can miss all the time that a cluster held one.
-		for _, release := range app.Offered {
-			r.want(release)
+	for _, holding := range pair.Holdings {
+		if !holding.Gone {
+			r.want(holding.Release)
 		}
 	}
-	r.fetch()
+	// A replica that catches up can miss all the time that a cluster held one.
+	for _, release := range app.Offered {
+		r.want(release)
+	}
 }
 
 func (r *retention) want(release digest.Sum) {
@@ -123,9 +117,10 @@ func (r *retention) checkKept(caller api.Caller, submit ledger.Submit, now int64
 // wanted lists the releases that this replica should have, in order.
 func (r *retention) wanted() []digest.Sum { return r.pick(func(digest.Sum) bool { return true }) }
 
-// lacks counts those of them that it does not have. Each is missing or damaged, so most often it need look at none.
-func (r *retention) lacks() int {
-	if len(r.missing) == 0 && len(r.depot.Damaged()) == 0 {
+// lacks counts those of them that it does not have. Once the ledger has
+// been followed, each is missing or damaged, so most often it need look at none.
+func (r *retention) lacks(followed bool) int {
+	if followed && len(r.missing) == 0 && len(r.depot.Damaged()) == 0 {
 		return 0
 	}
 	return len(r.lacking())
@@ -162,7 +157,7 @@ func (r *retention) retry() {
 }
 
 func (r *retention) fetch() {
-	if r.fetching == parallelFetches {
+	if r.fetching == parallelFetches || len(r.missing) == 0 {
 		return
 	}
 	for _, release := range slices.SortedFunc(maps.Keys(r.missing), digest.Sum.Compare) {

@@ -20,8 +20,10 @@ import (
 
 // Submit saves a generation. A deploy's release must be in some replica's depot.
 func (g *Ground) Submit(caller api.Caller, submission api.Submission, done func(api.Saved, error)) {
-	redrafting(g.requestOf(caller, submission), done, func(request ledger.Request, done func(api.Saved, error)) {
-		g.submit(caller, submission, request, done)
+	admit(g, submission, done, func(done func(api.Saved, error)) {
+		redrafting(g.requestOf(caller, submission), done, func(request ledger.Request, done func(api.Saved, error)) {
+			g.submit(caller, submission, request, done)
+		})
 	})
 }
 
@@ -107,8 +109,10 @@ func withDearest(saved api.Saved, dearest []depot.Cost) api.Saved {
 
 // Try answers as Submit would, and saves nothing. The release need not be here.
 func (g *Ground) Try(caller api.Caller, trial api.Trial, done func(api.Saved, error)) {
-	redrafting(g.requestOf(caller, trial.Submission), done, func(request ledger.Request, done func(api.Saved, error)) {
-		g.try(caller, trial, request, done)
+	admit(g, trial.Submission, done, func(done func(api.Saved, error)) {
+		redrafting(g.requestOf(caller, trial.Submission), done, func(request ledger.Request, done func(api.Saved, error)) {
+			g.try(caller, trial, request, done)
+		})
 	})
 }
 
@@ -121,18 +125,28 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 				done(api.Saved{}, err)
 				return
 			}
-			draft, refusal := g.ledger.Draft(caller, submit, g.config.Node.Now().Unix())
-			switch {
-			case refusal == nil:
-				quoted := g.view.For(caller).Quote(submission.App, draft)
-				quoted.Bases, quoted.Warnings = guessed, append(quoted.Warnings, submit.Warnings...)
-				g.foreseeRemoval(submission, withDearest(quoted, submit.Dearest), done)
-			case trial.Earnest:
-				submit.Refused = refusal
-				g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, done))
-			default:
-				done(api.Saved{}, refusal)
-			}
+			var refusal *api.Error
+			targets, _ := g.ledger.Targets(submission)
+			describe(g, caller, len(targets), func(view status.View) (quoted api.Saved, _ error) {
+				var draft ledger.Draft
+				if draft, refusal = view.Ledger.Draft(caller, submit, view.Now().Unix()); refusal == nil {
+					quoted = view.Quote(submission.App, draft)
+				}
+				return quoted, nil
+			}, func(quoted api.Saved, err error) {
+				switch {
+				case err != nil:
+					done(api.Saved{}, err)
+				case refusal == nil:
+					quoted.Bases, quoted.Warnings = guessed, append(quoted.Warnings, submit.Warnings...)
+					g.foreseeRemoval(submission, withDearest(quoted, submit.Dearest), done)
+				case trial.Earnest:
+					submit.Refused = refusal
+					g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, done))
+				default:
+					done(api.Saved{}, refusal)
+				}
+			})
 		}
 		sizes := append([]api.Sizes{{Release: submission.Release, Size: trial.Size, Missing: trial.Missing, Added: trial.Added, Guess: trial.Guess}}, trial.Further...)
 		measure := func(submit ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {
@@ -295,7 +309,10 @@ func (g *Ground) saved(caller api.Caller, app string, done func(api.Saved, error
 			done(api.Saved{}, err)
 			return
 		}
-		done(withDearest(g.view.For(caller).Saved(app, generation), g.ledger.Dearest(app, generation)), nil)
+		saved, _ := g.ledger.Generation(app, generation)
+		describe(g, caller, len(saved.Clusters), func(view status.View) (api.Saved, error) {
+			return withDearest(view.Saved(app, generation), view.Ledger.Dearest(app, generation)), nil
+		}, done)
 	}
 }
 

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"github.com/prometheus/client_golang/prometheus"
+
 	"lodestar/api"
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/status"
@@ -41,4 +43,11 @@ func (r *reading) addFleet(view status.View) {
 			r.gauge("cluster_report_age_seconds", "The age of its latest report.", float64(cluster.Observed.AgeSeconds), "cluster", cluster.Name)
 		}
 	}
+}
+
+func (r *reading) addLoad(load ground.Load) {
+	for work, count := range map[string]int{"commands": load.Commands, "sites": load.Sites, "questions": load.Questions} {
+		r.gauge("ground_waiting", "Work that waits its turn on this replica.", float64(count), "work", work)
+	}
+	r.add(prometheus.CounterValue, "ground_overloaded_total", "Requests that were told to ask again, for overload.", float64(load.TurnedAway))
 }

@@ -126,6 +126,7 @@ func (p *process) startGround(ctx context.Context) error {
 		r.gauge("disk_size_bytes", "The size of that disk.", float64(health.DiskSize))
 		r.gauge("disk_short", "Whether little is free beyond what is held back for urgent deploys.", oneIf(health.Short))
 		r.addReplica(g.Replica())
+		r.addLoad(g.Load())
 		r.addDepot(depot)
 	})
 	p.fleetProbe = fleetProbe(g)

@@ -82,3 +82,6 @@ func (r *Router) Routes(from, to Node, leaving time.Time) Routes {
 func (r *Router) Arrival(from, to Node, leaving time.Time) (time.Time, bool) {
 	return r.Routes(from, to, leaving).Arrival(to)
 }
+
+// Plan is the one that it searches.
+func (r *Router) Plan() *Plan { return r.plan }

@@ -37,7 +37,7 @@ func TestARouterAgreesWithTheWholeSearch(t *testing.T) {
 			whole := plan.Earliest(Query{From: from, At: at, Forwards: func(node Node) bool { return slices.Contains(forwarders, node) }})
 			for to := Node(1); to <= nodes; to++ {
 				want, reachable := whole.Arrival(to)
-				if got, ok := router.Arrival(from, to, at); ok != reachable || !got.Equal(want) {
+				if got, ok := router.Arrival(from, to, at); ok != reachable || !got.Equal(want) || !slices.Equal(router.Routes(from, to, at).Path(to), whole.Path(to)) {
 					t.Fatalf("seed %d, from %d to %d: %v, and not %v", seed, from, to, got, want)
 				}
 				if len(whole.Path(to)) > 1 {

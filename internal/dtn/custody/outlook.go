@@ -73,36 +73,11 @@ func (n *Node) Outlook(to contact.Node, app string) (schedule.Outlook, bool) {
 }
 
 // Route is the soonest way to a site for a notice that leaves at a given time.
-func (n *Node) Route(to contact.Node, leaving time.Time) (route []schedule.Hop) {
-	for _, c := range n.fleet.Routes(n.fleet.Self.Node, to, leaving).Path(to) {
-		leaves := fleet.Later(leaving, c.Start)
-		leaving = leaves.Add(c.Delay)
-		route = append(route, schedule.Hop{From: c.From, To: c.To, Leaves: leaves, Arrives: leaving})
-	}
-	return route
+func (n *Node) Route(to contact.Node, leaving time.Time) []schedule.Hop {
+	return schedule.Hops(n.fleet.Routes(n.fleet.Self.Node, to, leaving).Path(to), leaving)
 }
 
-// Setback is how much later a route would end if any one of its windows that are
-// still to close carried nothing. With no route it takes that of a notice which
-// leaves now. It is false if no window can fail, or none would follow.
-func (n *Node) Setback(to contact.Node, route []schedule.Hop) (worst time.Duration, ok bool) {
-	now := n.links.Now()
-	if len(route) == 0 {
-		route = n.Route(to, now)
-	}
-	for _, hop := range route {
-		window, planned := n.fleet.Plan.Next(hop.From, hop.To, hop.Leaves)
-		if !planned || window.End.Before(now) || !window.End.Before(contact.Forever) {
-			continue
-		}
-		arrives, follows := n.fleet.Arrival(hop.From, to, window.End)
-		if !follows {
-			return 0, false
-		}
-		// The bytes take as long in the later window as in the booked one.
-		last := route[len(route)-1]
-		final, _ := n.fleet.Plan.Next(last.From, last.To, last.Leaves)
-		worst, ok = max(worst, arrives.Sub(fleet.Later(final.Start, now).Add(final.Delay))), true
-	}
-	return worst, ok
+// Setback is schedule.Setback from this node.
+func (n *Node) Setback(to contact.Node, route []schedule.Hop) (time.Duration, bool) {
+	return schedule.Setback(n.Router(), contact.Link{From: n.fleet.Self.Node, To: to}, route, n.links.Now())
 }

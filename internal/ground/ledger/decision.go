@@ -26,6 +26,8 @@ const (
 	partPrefix = "part/"
 	// partBytes leaves a part well within replica.MaxCommand.
 	partBytes = 1 << 20
+	// A batch takes no further command once it has made mostChanges.
+	mostChanges = 512
 )
 
 // decision is all that a batch of commands does.
@@ -77,13 +79,16 @@ type Referee interface {
 	Decided(index uint64, result Result)
 }
 
-// Decide tries some commands in order, and leaves the ledger as it was. Their results hold
-// once the entries have been committed in order, unless the last one's Result is Void.
+// Decide tries the first of some commands, and as many after it as one turn of the loop can take. It leaves the ledger
+// as it was. Their results hold once the entries have been committed in order, unless the last one's Result is Void.
 func (l *Ledger) Decide(commands []Undecided) (entries [][]byte, results []Result) {
 	state, trial, d := l.state, &disk.Overlay{Base: l.state}, &decision{noted: map[Change]bool{}}
 	d.Base, _ = get[uint64](state, decidedKey)
 	l.state, l.deciding = trial, d
 	for _, undecided := range commands {
+		if len(d.Changes) >= mostChanges {
+			break
+		}
 		command, err := wire.DecodeOwn[Command](undecided.Command)
 		result := l.execute(trial, command, err)
 		if results = append(results, result); undecided.Index != 0 {

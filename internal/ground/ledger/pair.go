@@ -124,8 +124,8 @@ type Pair struct {
 	site     *Site
 	rewrites int
 	purges   purgeSearch
-	// knownShare is Share as of when the pair was last stored, or zero for a draft.
-	knownShare int64
+	// knownUsage is as of when the pair was last stored, or zero for a draft.
+	knownUsage usage
 }
 
 // Sighting is a reported status whose generation never goes back.
@@ -254,7 +254,7 @@ func (p *Pair) step(generation uint64) *Step {
 
 func (p *Pair) clone() *Pair {
 	clone := *p
-	clone.knownShare = 0
+	clone.knownUsage = usage{}
 	// Each is about to gain one.
 	clone.Steps, clone.Holdings = append(make([]Step, 0, len(p.Steps)+1), p.Steps...), append(make([]Holding, 0, len(p.Holdings)+1), p.Holdings...)
 	return &clone
@@ -342,8 +342,8 @@ func (l *Ledger) index(pair *Pair) {
 	if app := l.apps[pair.App]; !app.clusters[pair.Cluster] { // a snapshot shares the map otherwise
 		app.clusters[pair.Cluster] = true
 	}
-	pair.knownShare = 0
-	pair.knownShare = pair.Share()
+	pair.knownUsage = usage{}
+	pair.knownUsage = pair.usage()
 }
 
 func (u *update) saveStep(pair *Pair, step Step) {

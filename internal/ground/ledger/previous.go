@@ -40,6 +40,8 @@ type rules interface {
 	succession(site *Site, next message.Report) *succession
 	// share is what a pair counts for against its cluster's quota.
 	share(*Pair) int64
+	// shares is that of all a site's pairs, whose usage is given.
+	shares(*Site, usage) int64
 	// regatesNeedlessly reports whether a step that may have lost orders is left as it is.
 	regatesNeedlessly(step Step, gate []contact.Node) bool
 }
@@ -178,6 +180,13 @@ func (previous) checkFetch(u *update, clusters []string) *api.Error {
 func (previous) share(p *Pair) int64 {
 	chunks, coming, largest := p.sizes()
 	return min(chunks+coming, p.copies()*largest)
+}
+
+func (r previous) shares(site *Site, _ usage) (sum int64) {
+	for _, pair := range site.pairs {
+		sum += r.share(pair)
+	}
+	return sum
 }
 
 func (previous) regatesNeedlessly(_ Step, gate []contact.Node) bool { return gate != nil }

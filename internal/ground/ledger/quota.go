@@ -136,15 +136,11 @@ func (p *Pair) named() map[digest.Short]bool {
 // Share is how much of its cluster's quota the app takes: the chunks of every holding, and room to
 // receive those that have not arrived. However many are on their way, the room takes no more than the
 // copies that the base leaves, so a pile of required steps costs only the chunks that each one adds.
-func (p *Pair) Share() int64 {
-	if p.knownShare != 0 {
-		return p.knownShare
-	}
-	chunks, coming, largest := p.sizes()
-	return min(chunks+min(coming, (baseCopies-1)*largest), p.copies()*largest)
-}
+func (p *Pair) Share() int64 { return p.usage().shares }
 
 func (current) share(p *Pair) int64 { return p.Share() }
+
+func (current) shares(_ *Site, taken usage) int64 { return taken.shares }
 
 // sizes bounds the distinct chunks of all the holdings, of those that have not arrived, and of the largest.
 func (p *Pair) sizes() (chunks, coming, largest int64) {
@@ -157,17 +153,35 @@ func (p *Pair) sizes() (chunks, coming, largest int64) {
 	return chunks, coming, largest
 }
 
-// Used is how much of the cluster's quota is taken.
-func (s *Site) Used() (used int64) {
-	for _, pair := range s.pairs {
-		used += pair.Share()
+// usage is what some pairs take of a site: their shares, and the chunks of the releases that it has whole.
+type usage struct{ shares, whole int64 }
+
+func (p *Pair) usage() usage {
+	if p.knownUsage != (usage{}) {
+		return p.knownUsage
 	}
-	return used + s.unrecorded(nil)
+	chunks, coming, largest := p.sizes()
+	return usage{min(chunks+min(coming, (baseCopies-1)*largest), p.copies()*largest), chunks - coming}
+}
+
+func (s *Site) usage() (sum usage) {
+	for _, pair := range s.pairs {
+		taken := pair.usage()
+		sum.shares, sum.whole = sum.shares+taken.shares, sum.whole+taken.whole
+	}
+	return sum
+}
+
+// Used is how much of the cluster's quota is taken.
+func (s *Site) Used() int64 {
+	taken := s.usage()
+	return taken.shares + s.unrecorded(nil, taken.whole)
 }
 
 // unrecorded is what the cluster stores of releases that the ledger has lost. next, if set, replaces its app's pair.
-func (s *Site) unrecorded(next *Pair) int64 {
-	if s.Report.Stored == 0 {
+// whole is the usage of the pairs, which most often accounts for all.
+func (s *Site) unrecorded(next *Pair, whole int64) int64 {
+	if s.Report.Stored == 0 || s.Report.Stored <= whole {
 		return 0
 	}
 	left, known := s.Report.Stored, make([]digest.Short, 0, len(s.Report.Held))
@@ -202,14 +216,14 @@ func (s *Site) unrecorded(next *Pair) int64 {
 // nothing always fits, even under a quota that has been lowered.
 func (l *Ledger) fits(next *Pair) (left int64, refusal *api.Error) {
 	cluster, _ := l.fleet.Cluster(next.Cluster)
-	lost, share := next.site.unrecorded(nil), l.rules().share
-	free, more := int64(cluster.Quota)-lost, share(next)-lost+next.site.unrecorded(next)
-	for _, pair := range next.site.pairs {
-		taken := share(pair)
-		if free -= taken; pair.App == next.App {
-			more -= taken
-		}
+	site, rules := next.site, l.rules()
+	taken := site.usage()
+	lost, more, whole := site.unrecorded(nil, taken.whole), rules.share(next), taken.whole+next.usage().whole
+	if last := site.pairs[next.App]; last != nil {
+		more, whole = more-rules.share(last), whole-last.usage().whole
 	}
+	free := int64(cluster.Quota) - lost - rules.shares(site, taken)
+	more += site.unrecorded(next, whole) - lost
 	if more > 0 && more > free {
 		return 0, api.Errorf(api.OverQuota,
 			"%s is over the quota of %s: a release of %s needs %s more (%d bytes, with room to receive it), and %s of %s is free (%d bytes)",

@@ -82,6 +82,9 @@ func (w *wide) commit(b *testing.B, commands ...ledger.Command) {
 		batch = append(batch, ledger.Undecided{Command: command.Encode()})
 	}
 	entries, results := w.Decide(batch)
+	if len(results) < len(batch) {
+		defer w.commit(b, commands[len(results):]...)
+	}
 	for _, entry := range entries {
 		w.logged += len(entry)
 		w.Apply(w.state, 0, entry)

@@ -191,7 +191,7 @@ func (p *Planner) propose(c command, done func(error)) {
 func (p *Planner) sweep() {
 	now := p.loop.Elapsed()
 	for _, c := range p.clusters {
-		for _, one := range c.pairs {
+		for one := range c.busy {
 			for _, e := range slices.Concat(one.path, one.weighed) {
 				e.used = now
 			}

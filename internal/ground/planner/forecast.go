@@ -34,7 +34,7 @@ type Forecast struct {
 
 // Forecast covers an app's newest intent on a cluster. It works on any replica.
 func (p *Planner) Forecast(cluster contact.Node, app string) Forecast {
-	p.planStale()
+	p.Finish(cluster)
 	if one := p.cluster(cluster).pairs[app]; one != nil && !one.Until.IsZero() {
 		return p.deferred(one)
 	}
@@ -72,7 +72,9 @@ func (p *Planner) deferred(one *pair) Forecast {
 
 // Quote forecasts deploys whose patches are not made yet.
 func (p *Planner) Quote(guesses []custody.Guess) (forecasts []Forecast) {
-	p.planStale()
+	for _, guess := range guesses {
+		p.Finish(guess.Cluster)
+	}
 	for _, outlook := range p.node.Quote(guesses) {
 		forecasts = append(forecasts, forecastOf(outlook, true))
 	}

@@ -146,7 +146,7 @@ func (w *planning) fold(steps []*edge) []*edge {
 		return steps
 	}
 	base := w.release(steps[0].From)
-	if w.gone[base.Short()] || w.pair.passing[base.Short()] && w.held[base.Short()] {
+	if w.gone[base.Short()] || w.pair.passing[base.Short()] && w.held(base.Short()) {
 		base = w.newest(slices.DeleteFunc(slices.Clone(w.bases), func(b digest.Sum) bool {
 			return w.gone[b.Short()] || w.pair.passing[b.Short()] || !w.have[b.Short()]
 		})...)
@@ -182,7 +182,7 @@ func (w *planning) sent(e *edge) bool {
 // the cluster may already have built, gone on from and deleted. A report may
 // have caught it in between.
 func (w *planning) baseStays(e *edge) bool {
-	if e.From == 0 || w.held[e.From] && !w.pair.passing[e.From] || w.pair.shipped[e] {
+	if e.From == 0 || w.held(e.From) && !w.pair.passing[e.From] || w.pair.shipped[e] {
 		return true
 	}
 	if w.sentOn == nil {

@@ -33,7 +33,7 @@ func (p *Planner) newQueue() *builds.Queue[*pair] {
 	return builds.New(builds.Config[*pair]{
 		Loop: p.loop, Depot: p.depot, Group: p.group, Links: p.node,
 		ClusterOf: func(one *pair) contact.Node { return one.Cluster },
-		Refresh:   p.planStale, Built: p.markStale, Retry: p.replanFor,
+		Refresh:   p.stale.Slice, Built: p.markStale, Retry: p.replanFor,
 	})
 }
 

@@ -21,8 +21,6 @@ type planning struct {
 	// have holds the releases that a patch may start from: those that the
 	// cluster will not delete, and those that the path so far leads to.
 	have map[digest.Short]bool
-	// held holds every release that the cluster has, of any app.
-	held map[digest.Short]bool
 	// bases are the reported releases in have, and damaged ones that can be mended.
 	bases      []digest.Sum
 	repairs    map[digest.Short]*edge
@@ -47,7 +45,7 @@ type planning struct {
 func (p *Planner) begin(c *cluster, one *pair) *planning {
 	w := &planning{
 		Planner: p, cluster: c, pair: one, lent: message.Bulk,
-		have: map[digest.Short]bool{}, held: map[digest.Short]bool{}, gone: map[digest.Short]bool{}, repairs: map[digest.Short]*edge{},
+		have: map[digest.Short]bool{}, gone: map[digest.Short]bool{}, repairs: map[digest.Short]*edge{},
 		progressOf: map[*edge]custody.Progress{}, bornAt: map[digest.Sum]int64{}, first: map[digest.Short]int{}, ready: map[int]bool{},
 	}
 	if one.Encrypted {
@@ -121,18 +119,10 @@ func (p *Planner) plan(c *cluster, one *pair) {
 // is known to be there without asking.
 func (w *planning) findBases() {
 	one := w.pair
-	for _, other := range w.cluster.pairs {
-		landed := len(one.Intents) > 0 && one.Intents[len(one.Intents)-1].Saved.Unix() > other.CarriedUntil
-		for _, release := range other.Held {
-			if other == one || landed || !slices.Contains(other.Carried, release) {
-				w.held[release.Short()] = true
-			}
-		}
-	}
 	// The cluster keeps the latest deploy that it has built, which is not the
 	// youngest release if an old one was deployed again.
 	var newest digest.Sum
-	if !slices.ContainsFunc(one.Intents, func(i Intent) bool { return !i.Rollback && w.held[i.Release.Short()] }) {
+	if !slices.ContainsFunc(one.Intents, func(i Intent) bool { return !i.Rollback && w.held(i.Release.Short()) }) {
 		newest = w.newest(one.Held...)
 	}
 	kept := func(release digest.Sum) bool {
@@ -176,7 +166,7 @@ func (w *planning) born(release digest.Sum) int64 {
 			first = e.Born
 		}
 	}
-	if k, intended := w.first[release.Short()]; first == 0 && intended && !w.held[release.Short()] {
+	if k, intended := w.first[release.Short()]; first == 0 && intended && !w.held(release.Short()) {
 		first = w.pair.Intents[k].Saved.UnixMilli()
 	}
 	w.bornAt[release] = first
@@ -305,7 +295,7 @@ func (w *planning) others() (others []digest.Sum) {
 	for _, app := range slices.Sorted(maps.Keys(w.cluster.pairs)) {
 		// Only an app at rest is sure to keep its release.
 		if other := w.cluster.pairs[app]; other != w.pair && len(other.Intents) > 0 {
-			if release := other.Intents[len(other.Intents)-1].Release; w.held[release.Short()] {
+			if release := other.Intents[len(other.Intents)-1].Release; w.held(release.Short()) {
 				others = append(others, release)
 			}
 		}
@@ -342,7 +332,7 @@ func (w *planning) priority(k int) message.Priority { return min(w.lent, w.pair.
 // usable reports whether a patch can apply on the cluster, given its From.
 func (w *planning) usable(e *edge) bool {
 	return !w.cluster.rejected[e.Patch.ID.Short()] && (e.Repair && w.repairs[e.Patch.Target] == e || !e.Repair && e.Format <= cmp.Or(w.pair.Format, version.Newest)) &&
-		!slices.ContainsFunc(e.Patch.Bases, func(base digest.Short) bool { return base != e.From && !w.held[base] }) && w.encryptedAsWanted(e)
+		!slices.ContainsFunc(e.Patch.Bases, func(base digest.Short) bool { return base != e.From && !w.held(base) }) && w.encryptedAsWanted(e)
 }
 
 // encryptedAsWanted lets a clear patch serve all the same once it has begun to

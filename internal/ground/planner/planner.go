@@ -5,7 +5,6 @@
 package planner
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground/builds"
+	"lodestar/internal/platform/agenda"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/replica"
@@ -55,8 +55,7 @@ type Planner struct {
 	leading  bool
 	clusters map[contact.Node]*cluster
 	// stale holds the clusters that have a pair to plan again.
-	stale map[contact.Node]bool
-	alarm *loop.Alarm
+	stale *agenda.Agenda[contact.Node]
 	// watchers are the unfinished pairs that a patch to each release bears on.
 	watchers map[digest.Short]map[*pair]bool
 
@@ -70,6 +69,9 @@ type Planner struct {
 
 type cluster struct {
 	pairs map[string]*pair
+	// busy are the pairs that do not rest, and holders those that have each release.
+	busy    map[*pair]bool
+	holders map[digest.Short][]holder
 	// rejected patches did not apply there.
 	rejected map[digest.Short]bool
 }
@@ -111,10 +113,10 @@ type pair struct {
 func New(config Config) *Planner {
 	p := &Planner{
 		loop: config.Loop, group: config.Group, depot: config.Depot, node: config.Node, keyFor: config.KeyFor, lookUp: config.Node.Progress,
-		clusters: map[contact.Node]*cluster{}, stale: map[contact.Node]bool{}, watchers: map[digest.Short]map[*pair]bool{},
+		clusters: map[contact.Node]*cluster{}, watchers: map[digest.Short]map[*pair]bool{},
 		fetching: map[digest.Sum]bool{},
 	}
-	p.alarm, p.sweeper = loop.NewAlarm(p.loop, p.planStale), loop.NewAlarm(p.loop, p.sweep)
+	p.stale, p.sweeper = agenda.New(p.loop, pairsASlice, p.planStale), loop.NewAlarm(p.loop, p.sweep)
 	p.builds = p.newQueue()
 	p.reviewer = loop.NewAlarm(p.loop, func() { p.replan(func(one *pair) bool { return one.review }) })
 	p.gatherer = loop.NewAlarm(p.loop, func() { p.replan(func(one *pair) bool { return one.gathering }) })
@@ -144,12 +146,21 @@ func (p *Planner) Set(demand Demand) {
 	if demand.Passed != before.Passed || !slices.Equal(demand.Held, before.Held) {
 		one.deserted = nil
 	}
-	if one.Demand = p.throughTip(one, demand); one.plannedAlike(before) {
+	demand = p.throughTip(one, demand)
+	if slices.Equal(demand.Held, before.Held) && slices.Equal(demand.Carried, before.Carried) {
+		one.Demand = demand
+	} else {
+		c.letGo(one)
+		one.Demand = demand
+		c.hold(one)
+	}
+	if one.plannedAlike(before) {
 		return
 	}
-	for app, other := range c.pairs {
+	p.replanNow(one)
+	for other := range c.busy {
 		// A first install may draw on this app's releases.
-		if app == demand.App || other.borrows {
+		if other.borrows {
 			p.replanNow(other)
 		}
 	}
@@ -159,7 +170,7 @@ func (p *Planner) Set(demand Demand) {
 func (p *Planner) Releases() (releases []digest.Sum) {
 	releases = p.builds.Releases()
 	for _, c := range p.clusters {
-		for _, one := range c.pairs {
+		for one := range c.busy {
 			if one.Batched && p.depot.Has(one.tip.Release) {
 				releases = append(releases, one.tip.Release)
 			}
@@ -171,7 +182,7 @@ func (p *Planner) Releases() (releases []digest.Sum) {
 
 func (p *Planner) cluster(node contact.Node) *cluster {
 	if p.clusters[node] == nil {
-		p.clusters[node] = &cluster{pairs: map[string]*pair{}, rejected: map[digest.Short]bool{}}
+		p.clusters[node] = &cluster{pairs: map[string]*pair{}, busy: map[*pair]bool{}, holders: map[digest.Short][]holder{}, rejected: map[digest.Short]bool{}}
 	}
 	return p.clusters[node]
 }
@@ -182,14 +193,17 @@ func (p *Planner) reject(node contact.Node, patches []digest.Short) {
 		if !c.rejected[patch] {
 			p.loop.Log().Error("a patch did not apply on a cluster; it will be sent the release another way", "node", node, "patch", patch)
 			c.rejected[patch] = true
-			p.replan(func(one *pair) bool { return one.Cluster == node })
+			for _, one := range c.pairs {
+				p.replanNow(one)
+			}
 		}
 	}
 }
 
+// replan chooses among the pairs that do not rest.
 func (p *Planner) replan(chosen func(*pair) bool) {
 	for _, c := range p.clusters {
-		for _, one := range c.pairs {
+		for one := range c.busy {
 			if chosen(one) {
 				p.replanNow(one)
 			}
@@ -248,32 +262,5 @@ func (p *Planner) watch(one *pair) {
 			p.watchers[release] = map[*pair]bool{}
 		}
 		p.watchers[release][one] = true
-	}
-}
-
-func (p *Planner) replanNow(one *pair) {
-	one.stale, p.stale[one.Cluster] = true, true
-	p.alarm.Within(0)
-}
-
-func (p *Planner) planStale() {
-	nodes := slices.Sorted(maps.Keys(p.stale))
-	clear(p.stale)
-	for _, node := range nodes {
-		c := p.clusters[node]
-		var shipment message.Shipment
-		for _, app := range slices.Sorted(maps.Keys(c.pairs)) {
-			one := c.pairs[app]
-			if one.stale {
-				one.stale, one.gathering = false, false
-				p.plan(c, one)
-				p.watch(one)
-			}
-			if len(one.Intents)+len(one.Held) == 0 && one.Until.IsZero() {
-				delete(c.pairs, app)
-			}
-			shipment.Jobs = append(shipment.Jobs, one.jobs...)
-		}
-		p.node.Ship(node, shipment)
 	}
 }

@@ -15,11 +15,13 @@ import (
 func (v View) Saved(app string, number uint64) api.Saved {
 	generation, _ := v.Ledger.Generation(app, number)
 	saved := api.Saved{App: app, Generation: number, Clusters: []api.Target{}, Warnings: v.SpecWarnings(generation.Spec)}
+	var pairs []*ledger.Pair
 	for _, cluster := range generation.Clusters {
-		pair := v.Ledger.Pair(cluster, app)
-		if pair == nil {
-			continue
-		}
+		pairs = append(pairs, v.Ledger.Touched(ledger.Change{Cluster: cluster, App: app})...)
+	}
+	v.prepare(pairs)
+	for _, pair := range pairs {
+		cluster := pair.Cluster
 		step, _ := v.Ledger.Step(cluster, app, number)
 		var forecast planner.Forecast
 		if pair.Open(step) {
@@ -62,6 +64,7 @@ func (v View) addTarget(saved *api.Saved, pair *ledger.Pair, step ledger.Step, g
 
 // guessDrafts books nothing for a step that would join others whose patches are put off.
 func (v View) guessDrafts(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
+	v.prepare(pairs)
 	var booked []*ledger.Pair
 	forecasts := map[guessKey]planner.Forecast{}
 	for _, pair := range pairs {

@@ -164,7 +164,10 @@ const (
 )
 
 func (p *packer) app(r *Report, app *AppStatus) {
-	held := slices.Index(r.Held, app.Release)
+	held := -1
+	if !p.reading {
+		held = slices.Index(r.Held, app.Release)
+	}
 	flags := app.State&stateMask | bit(len(app.Waiting) > 0, hasWaiting) | bit(len(app.Outcomes) > 0, hasOutcomes) |
 		bit(app.Note+app.Hold != "", hasTexts) | bit(held >= 0, isHeld)
 	number(p, &flags)
@@ -267,10 +270,13 @@ func (p *packer) text(value *string) {
 	}
 }
 
-// list grows as items are really read, so a declared length allocates nothing.
+// list makes room for no more items than the bytes could hold, whatever length is declared.
 func list[T any](p *packer, items *[]T, item func(*T)) {
+	const leastBytes, mostAtOnce = 4, 512
 	count := len(*items)
-	number(p, &count)
+	if number(p, &count); p.reading && count > 0 {
+		*items = make([]T, 0, min(count, len(p.data)/leastBytes, mostAtOnce))
+	}
 	for i := 0; i < count && !p.broken; i++ {
 		if p.reading {
 			*items = append(*items, *new(T))

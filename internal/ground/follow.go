@@ -1,0 +1,192 @@
+package ground
+
+import (
+	"maps"
+	"slices"
+
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/agenda"
+	"lodestar/internal/protocol/message"
+)
+
+// pairsASlice bounds one turn of following the ledger.
+const pairsASlice = 256
+
+// The ranks of a site whose pairs have changed.
+const (
+	// rankPrompt is for a change that fits in one slice, which so passes any release to all sites.
+	rankPrompt = iota
+	rankUrgent
+	rankOrdinary
+	// rankIdle is for a change to everything, most of which changes nothing.
+	rankIdle
+)
+
+// follower brings the planner, the depot and the leader's node up to date with the ledger.
+// It takes a site at a time, since a shipment is made from all of a site's demands.
+type follower struct {
+	g       *Ground
+	agenda  *agenda.Agenda[string]
+	pending map[string]*siteWork
+	// offered holds, on every replica, each site's apps that have intents to send, and the best of
+	// their priorities. A new leader need look at no other pair.
+	offered map[string]map[string]message.Priority
+	// unread counts the pending sites of which the planner has never been told.
+	unread int
+	// pairs counts the pending apps of all sites.
+	pairs int
+}
+
+// siteWork is what has changed at one site.
+type siteWork struct {
+	// record is set if the site's own has, and whole if any pair may have.
+	record, whole bool
+	apps          map[string]bool
+	// afresh has every intent made again, and repost those of the offered apps alone.
+	afresh, repost bool
+	unread         bool
+}
+
+func newFollower(g *Ground) *follower {
+	f := &follower{g: g, pending: map[string]*siteWork{}, offered: map[string]map[string]message.Priority{}}
+	f.agenda = agenda.New(g.loop, pairsASlice, f.work)
+	return f
+}
+
+func (f *follower) workAt(cluster string, rank int) *siteWork {
+	if f.pending[cluster] == nil {
+		f.pending[cluster] = &siteWork{apps: map[string]bool{}}
+	}
+	f.agenda.Add(cluster, rank)
+	return f.pending[cluster]
+}
+
+// add takes changes as ledger.Widest gives them.
+func (f *follower) add(changes []ledger.Change) {
+	for _, change := range changes {
+		if change == (ledger.Change{}) {
+			f.addAll()
+			continue
+		}
+		work := f.workAt(change.Cluster, f.rank(change, len(changes)))
+		switch {
+		case change.App == "":
+			work.record, work.whole = true, work.whole || !change.Heard
+		case !work.apps[change.App]:
+			work.apps[change.App] = true
+			f.pairs++
+		}
+	}
+}
+
+func (f *follower) rank(change ledger.Change, among int) int {
+	if among <= pairsASlice {
+		return rankPrompt
+	}
+	if pair := f.g.ledger.Pair(change.Cluster, change.App); pair != nil && pair.Newest().Priority == message.Urgent && !pair.Confirmed(pair.Newest()) {
+		return rankUrgent
+	}
+	return rankOrdinary
+}
+
+// addAll includes the sites that have been retired.
+func (f *follower) addAll() {
+	f.g.retention.retry()
+	names := slices.Collect(maps.Keys(f.offered))
+	for _, site := range f.g.ledger.Sites() {
+		names = append(names, site.Name)
+	}
+	for _, name := range names {
+		work := f.workAt(name, rankIdle)
+		work.record, work.whole, work.afresh = true, true, true
+		if f.offered[name] == nil && !work.unread {
+			work.unread = true
+			f.unread++
+		}
+	}
+}
+
+// lead has everything posted that the ledger says the sites lack, the urgent intents first.
+func (f *follower) lead() {
+	for name, apps := range f.offered {
+		rank := rankIdle
+		for _, priority := range apps {
+			if rank = min(rank, rankOrdinary); priority == message.Urgent {
+				rank = rankUrgent
+			}
+		}
+		work := f.workAt(name, rank)
+		work.record, work.repost = true, true
+	}
+}
+
+func (f *follower) work(cluster string) (cost int) {
+	g, work, site := f.g, f.pending[cluster], f.g.ledger.Site(cluster)
+	delete(f.pending, cluster)
+	f.pairs -= len(work.apps)
+	if f.offered[cluster] == nil {
+		f.offered[cluster] = map[string]message.Priority{}
+	}
+	leading, offered := g.leading != (message.Stamp{}), f.offered[cluster]
+	pairs := f.changedPairs(cluster, work)
+	if work.whole {
+		g.demands.forgetGone(cluster)
+	}
+	for _, pair := range pairs {
+		g.demands.update(pair, !work.whole)
+		g.retention.update(pair)
+		f.noteOffered(pair)
+		work.apps[pair.App] = true
+	}
+	g.retention.fetch()
+	// A pair that has gone is still among the offered, and its intents must be withdrawn.
+	for app := range offered {
+		if gone := g.ledger.Pair(cluster, app) == nil; gone || work.repost {
+			if work.apps[app] = true; gone {
+				delete(offered, app)
+			}
+		}
+	}
+	if leading {
+		if work.record {
+			g.outbox.updateSite(cluster)
+		}
+		for _, app := range slices.Sorted(maps.Keys(work.apps)) {
+			g.outbox.updatePair(ledger.Change{Cluster: cluster, App: app}, work.afresh)
+		}
+	}
+	if site == nil {
+		delete(f.offered, cluster)
+	}
+	if work.unread {
+		g.planner.Finish(g.ledger.Fleet().Node(cluster))
+		if f.unread--; f.unread == 0 {
+			g.loop.Post(g.flush)
+		}
+	}
+	return 1 + len(work.apps)
+}
+
+func (f *follower) changedPairs(cluster string, work *siteWork) (pairs []*ledger.Pair) {
+	if work.whole {
+		return f.g.ledger.Touched(ledger.Change{Cluster: cluster})
+	}
+	for _, app := range slices.Sorted(maps.Keys(work.apps)) {
+		pairs = append(pairs, f.g.ledger.Touched(ledger.Change{Cluster: cluster, App: app})...)
+	}
+	return pairs
+}
+
+// noteOffered always counts a bare site's pair, which may have a reminder to send.
+func (f *follower) noteOffered(pair *ledger.Pair) {
+	offered, best := f.offered[pair.Cluster], message.Bulk
+	steps := pair.Unsent()
+	for _, step := range pair.Steps {
+		if len(steps) > 0 && step.Generation >= steps[0].Generation {
+			best = min(best, step.Priority)
+		}
+	}
+	if delete(offered, pair.App); len(steps) > 0 || pair.Site().Bare {
+		offered[pair.App] = best
+	}
+}

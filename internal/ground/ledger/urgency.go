@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"github.com/fxamacker/cbor/v2"
+
+	"lodestar/api"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
+)
+
+// Lane is a queue of commands that wait for the leader. No answer has been given for any of them, so any order is right.
+type Lane int
+
+// The lanes, the most pressing first.
+const (
+	// UrgentLane has urgent submissions, and steering: a pause may be what stops a bad release.
+	UrgentLane Lane = iota
+	OperatorsLane
+	// SitesLane has the reports, and whatever else has no caller.
+	SitesLane
+	Lanes
+)
+
+// LaneOf reads little of an encoded command.
+func LaneOf(data []byte) Lane {
+	command, _ := wire.DecodeOwn[struct { // Decide refuses one that is unreadable
+		Caller cbor.RawMessage `cbor:"3,keyasint"`
+		Submit *struct {
+			Submission api.Submission `cbor:"1,keyasint"`
+		} `cbor:"5,keyasint"`
+		Steer cbor.RawMessage `cbor:"6,keyasint"`
+	}](data)
+	switch {
+	case command.Steer != nil, command.Submit != nil && command.Submit.Submission.EffectivePriority() == message.Urgent:
+		return UrgentLane
+	case command.Caller != nil:
+		return OperatorsLane
+	}
+	return SitesLane
+}

@@ -1,0 +1,100 @@
+package ground
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// widen adds clusters that only the ledger knows of.
+func (s *trio) widen(count int) (names []string) {
+	fleet := lt.Fleet()
+	for i := range count {
+		names = append(names, fmt.Sprintf("shop-%04d", i))
+		fleet.Clusters = append(fleet.Clusters, spec.Cluster{Site: spec.Site{Name: names[i], Node: contact.Node(100 + i)}, Machines: 1, Quota: lt.Quota})
+	}
+	s.commit(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: fleet}})
+	return names
+}
+
+func TestAReleaseToAllIsPostedInSlicesAndANewLeaderPostsTheUrgentFirst(t *testing.T) {
+	s := newTrio(t, 3)
+	names := s.widen(1000)
+	offered, most, posted := s.tap(), 0, 0
+	s.leader().ground.Submit(lt.Admin, lt.Deploy(1, names...), func(saved api.Saved, err error) {
+		if err != nil || len(saved.Clusters) != len(names) {
+			t.Errorf("%d targets were described: %v", len(saved.Clusters), err)
+		}
+	})
+	s.RunUntil(time.Minute, func() bool {
+		most, posted = max(most, len(offered)-posted), len(offered)
+		return false
+	})
+	if posted != len(names) || most > pairsASlice {
+		t.Fatalf("%d intents were posted, and %d in one turn", posted, most)
+	}
+
+	urgent := lt.Deploy(2, names[999])
+	urgent.Priority = new(message.Urgent)
+	s.save(urgent)
+	g, successor := s.leader().ground, board{}
+	g.outbox.node = successor
+	g.outbox.forget()
+	g.follower.lead()
+	if g.follower.agenda.Slice(); !successor["1 1099 SHOP-0999/NAV/2"] || len(successor) > pairsASlice {
+		t.Errorf("the first %d intents lack the urgent one", len(successor))
+	}
+}
+
+func TestOperatorsPassReportsAndStarveNone(t *testing.T) {
+	s := newTrio(t, 3)
+	names, g := s.widen(10*mostDecided), s.leader().ground
+	var heard, heardByRollback, heardByLast int
+	for _, name := range names {
+		g.commit(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: name, Body: message.Report{Epoch: 1, Index: 1}}}, func(uint64, error) { heard++ })
+	}
+	for range 2 * mostPassed * mostDecided {
+		g.commit(ledger.Command{Caller: &lt.Admin, Backup: true}, func(uint64, error) { heardByLast = heard })
+	}
+	audited := 0
+	g.commit(ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{Submission: lt.Act(api.Rollback, "a")}}, func(uint64, error) {
+		heardByRollback = heard
+		for range g.ledger.Audit("", 1<<60) {
+			audited++
+		}
+	})
+	if s.Run(time.Minute); heardByRollback != 0 || audited > 2 || heardByLast == 0 || heardByLast > 3*mostDecided || heard != len(names) {
+		t.Errorf("the rollback waited for %d reports and was audited as entry %d; the last command waited for %d reports of %d", heardByRollback, audited, heardByLast, heard)
+	}
+}
+
+func TestUnderOverloadRoutineSubmissionsAreToldToRetryAndUrgentOnesPass(t *testing.T) {
+	s := newTrio(t, 3)
+	m, secure := s.leader(), s.leader().secure
+	var held []func(error)
+	m.secure = func(_ digest.Sum, done func(error)) { held = append(held, done) }
+	for range mostRoutine {
+		m.ground.Submit(lt.Admin, lt.Deploy(1, "a"), func(api.Saved, error) {})
+	}
+	s.Run(time.Second)
+	m.secure = secure
+	routine, urgent := lt.Deploy(2, "b"), lt.Deploy(3, "b")
+	routine.RequestID, urgent.Priority = "routine", new(message.Urgent)
+	if _, err := s.submit(routine); api.KindOf(err) != api.Unavailable || m.ground.Load().TurnedAway != 1 {
+		t.Errorf("a routine deploy gave %v", err)
+	}
+	s.save(urgent)
+	for _, done := range held {
+		done(nil)
+	}
+	s.Run(time.Minute)
+	s.save(routine)
+}
