@@ -41,8 +41,11 @@ func TestAReplicaThatCatchesUpFetchesReleasesThatOnlyTheHistoryOffers(t *testing
 			stored: func(error) {}, missing: map[digest.Sum]bool{}, tidy: loop.NewAlarm(p, func() {}),
 		}
 		for _, change := range changes {
-			s.update(change)
+			for _, pair := range d.Touched(change) {
+				s.update(pair)
+			}
 		}
+		s.fetch()
 	}).Start()
 	w.Run(time.Minute)
 	if len(s.wanted()) != 5 || len(s.lacking()) > 0 {

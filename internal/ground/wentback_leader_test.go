@@ -21,7 +21,7 @@ func TestANewLeaderKnowsThatAClusterWentBackAfterADeclaration(t *testing.T) {
 		heard := &ledger.Heard[message.Report]{Cluster: "a", Stamp: message.Stamp{Epoch: 2, Term: 1}, Body: report}
 		out.weigh(heard)
 		d.Do(ledger.Command{Report: heard})
-		out.update(ledger.Change{})
+		out.updateSite("a")
 	}
 	hear(10, 2)
 	if hear(15, 1); !posted.last.WentBack {

@@ -46,7 +46,7 @@ func TestAClusterIsToldOnlyIfItHasGoneBackUnawares(t *testing.T) {
 			heard := &ledger.Heard[message.Report]{Cluster: "a", Stamp: message.Stamp{Epoch: report.Epoch, Term: term}, Body: report}
 			out.weigh(heard)
 			d.Do(ledger.Command{Report: heard})
-			out.update(ledger.Change{})
+			out.updateSite("a")
 		}
 		d.Submit(lt.Deploy(1, "a"))
 		d.Submit(lt.Deploy(2, "a"))
@@ -86,7 +86,7 @@ func TestAClusterThatGoesBackWithinTheEpochOfADeclarationIsToldUntilItsNext(t *t
 		heard := &ledger.Heard[message.Report]{Cluster: "a", Stamp: message.Stamp{Epoch: c.epoch, Term: 1}, Body: report}
 		out.weigh(heard)
 		d.Do(ledger.Command{Report: heard})
-		if out.update(ledger.Change{}); posted.last.WentBack != c.told {
+		if out.updateSite("a"); posted.last.WentBack != c.told {
 			t.Errorf("after %+v, the receipt is %+v", c, posted.last)
 		}
 	}

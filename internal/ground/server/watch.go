@@ -67,12 +67,13 @@ func (s *Server) watch(ctx context.Context, query api.Query, send sse.Sender) er
 		whole := time.Since(lastWhole) > wholeEvery
 		again := forecasts.due(time.Now())
 		update, err := onLoop(ctx, s, func(done func(api.Update, error)) {
+			// The question runs off the loop. What changes from here on is for the next one.
+			changed := touched
+			if touched = (status.Touched{}); whole {
+				changed.Add("", "")
+			}
 			ground.Read(s.ground, caller, func(view status.View) (api.Update, error) {
-				defer clear(touched)
-				if whole {
-					touched.Add("", "")
-				}
-				update, err := view.Update(query, touched)
+				update, err := view.Update(query, changed)
 				if err != nil || update.Whole {
 					return update, err
 				}
