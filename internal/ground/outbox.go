@@ -65,8 +65,6 @@ type notice struct {
 	body any
 }
 
-}
-
 // updateSite posts all but the intents.
 func (o *outbox) updateSite(cluster string) {
 	site := o.ledger.Site(cluster)
