@@ -109,9 +109,11 @@ Excuse 2 did hide it, in five of the first 2,000 odd seeds. A replica moves whil
 - **The ground had asked for the retirement, and had no answer** (900001845). Its declaration voids the request, and so puts the machine back in service.
 - **The ground had heard of everything** (423). The machine had been enlisted again while it was still off, and reports say nothing of homes.
 
-The last two are a known bug. Repeating unanswered retirements in the declaration would mend only the first, and would retire a machine by a request that the cluster may have refused. The root is that the ground never learns which machines have data that was left and not yet tagged. Reports should name those, and the declaration bring them back as doubts, with each machine whose retirement is unanswered. That takes two messages, the ledger and `homes`, so it was not done here.
+Repeating unanswered retirements in the declaration would mend only the second, and would retire a machine by a request that the cluster may have refused. The root is that the ground never learnt which machines have data that was left and not yet tagged.
 
-Seed 423 is among CI's. Failing every sweep for a listed bug would hide new ones, so `usage.KnownBugs` returns exactly this finding, and `Check` leaves it out. If the old machine was in reach at any time between the move and the loss, it is an ordinary finding.
+Reports now name those, as `Vacated`: every machine that is no home, and is unheard or still has a replica's tag. That needs no memory of former homes. The declaration brings them back, with each home whose retirement is unanswered, and a lone claimant among them waits for `data adopt` or `data discard`. Another option was to doubt any claimant that the last report did not list as a home. It needs no new field in reports, but would stop every replica that was placed or moved since that report.
+
+The cost is a needless wait if a replica moved onto a machine that was away at the last report, and the keepers were then lost while it did not run. Both seeds are saved. For a short while the checker left this finding out, so that CI stayed green; that is gone.
 
 ### The cancellation
 
@@ -120,7 +122,7 @@ Seed 423 is among CI's. Failing every sweep for a listed bug would hide new ones
 ### What else the sweeps showed
 
 - **Too narrow, once** (930002117). A paused machine returned, so another's instance was stopped as one too many. The first machine's instance died in that instant, and the stopped one began again. `wasSpare` allows that, if more were serving than the spec asks.
-- **A bug that no excuse hid** (900001711). After a loss, an app stays down behind two removals in waves, and status names no remedy. It is shrunk to four commands and the loss, and listed. Its cause was not traced.
+- **A bug that no excuse hid** (900001711). After a loss, an app stays down behind two removals in waves, and status names no remedy. The wait was right, since the first removal may have begun. The note that says so needed a floor which showed that the app had run, and the ground had made its offer before that report arrived. The note no longer asks for it.
 - **Seed 731401363** was the checker's fault. The simulated crew retires dead machines after an override, even a refused one, and the log had no word of that. Those retirements are now logged like any command. That let a ninth excuse go: one override, at any time, had switched off `checkCrewsWord` for the whole run.
 
 Over 4,000 odd seeds were played as the rules took shape. The last 2,000 were fresh, and had all of them but `wasSpare`: only 930002117 failed, and none showed the known bug. CI's 500 pass.

@@ -148,6 +148,13 @@ func (c *Controller) doubts(a *tracked) []message.DataDoubt {
 	return nil
 }
 
+func (c *Controller) vacated(a *tracked) message.Bitmap {
+	if len(a.Known.Homes.Machines) == 0 && a.Known.Floor.Vacated.Machines == "" {
+		return nil
+	}
+	return c.homesView(a, a.Known).Vacated()
+}
+
 // dataObstacle says what the app's stateful replicas wait for on account of their data, if anything.
 func (c *Controller) dataObstacle(a *tracked) string {
 	if target := a.Record.Target(); app.IsStateful(target) {

@@ -228,7 +228,7 @@ func (c *Controller) report() message.Report {
 	c.controls.describe(&report)
 	c.office.Describe(&report)
 	c.describeLevel(&report)
-	report.Equipment, report.Homes = c.equipment(), map[string]message.Bitmap{}
+	report.Equipment, report.Homes, report.Vacated = c.equipment(), map[string]message.Bitmap{}, map[string]message.Bitmap{}
 	for _, a := range c.sorted {
 		if confirmed := a.Record.Confirmed; confirmed.Epoch == report.Epoch {
 			report.Confirmed = max(report.Confirmed, confirmed.Index)
@@ -237,6 +237,9 @@ func (c *Controller) report() message.Report {
 			report.Apps = append(report.Apps, withFloor(c.status(a), a.Record))
 		}
 		report.Doubts = append(report.Doubts, c.doubts(a)...)
+		if vacated := c.vacated(a); vacated != nil {
+			report.Vacated[a.Name] = vacated
+		}
 		for _, home := range a.Known.Homes.Machines {
 			if homes := report.Homes[a.Name]; !c.controls.retired(home) {
 				homes.Add(home)
@@ -281,9 +284,10 @@ func (c *Controller) remembers() bool {
 // withFloor says so if an app's instances may not start, since a newer generation may have run and been forgotten.
 func withFloor(status message.AppStatus, r *app.Record) message.AppStatus {
 	heldBack := func(w message.Waiting) bool { return w.Reason == message.ForResume || w.Reason == message.ForNeed }
-	// With every disk lost the record has no target, and only the floor shows that the app had run.
-	hadRun := r.Target() != nil || r.Generation == 0 && r.Floor.Settled > 0 && slices.ContainsFunc(status.Waiting, heldBack)
-	if lacking := status.Healthy < status.Replicas || status.Replicas == 0; r.Behind() && lacking && hadRun {
+	// With every disk lost the record has no target. The floor may not show that the app had run either,
+	// since the report which said so can reach the ground after the request for an epoch.
+	mayHaveRun := r.Target() != nil || r.Generation == 0 && slices.ContainsFunc(status.Waiting, heldBack)
+	if lacking := status.Healthy < status.Replicas || status.Replicas == 0; r.Behind() && lacking && mayHaveRun {
 		status.Note, status.Stuck = fmt.Sprintf("nothing starts until generation %d or a newer one begins, since the cluster lost its record of whether "+
 			"that ran; if it waits for something, cancel it or deploy again", r.Floor.Generation), true
 	}

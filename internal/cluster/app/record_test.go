@@ -95,7 +95,7 @@ func TestAnEmptyRecordLearnsAllThatDecidesWhatRuns(t *testing.T) {
 func TestARollbackThatOnlyTheGroundRemembersMeetsNoNeedForWhatItUndid(t *testing.T) {
 	back, r := deploy(3), &Record{App: "web"}
 	back.Origin = 1
-	r.Learn(Declared(message.Floor{Generation: 3, Settled: 3, Good: &back}), 0)
+	r.Learn(Declared(message.Floor{Generation: 3, Settled: 3, Good: &back}, 2), 0)
 	if !r.Meets(1) || r.Meets(2) || !r.Meets(3) {
 		t.Errorf("it meets 1, 2 and 3: %v, %v, %v", r.Meets(1), r.Meets(2), r.Meets(3))
 	}

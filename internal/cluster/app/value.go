@@ -12,7 +12,7 @@ import (
 
 // Extend returns a value that also holds what the record says.
 func (r *Record) Extend(value known.App) known.App {
-	news := Declared(r.Floor)
+	news := Declared(r.Floor, 0)
 	news.Purge, news.Restart = max(news.Purge, r.Purged), r.Restart
 	news.Begun = known.Begun{
 		Generation: r.Generation, Intent: r.Intent, Version: r.Version, Required: r.Required, Rollback: r.Rollback,
@@ -73,11 +73,14 @@ func (r *Record) WithHomes(value known.App, site known.Site) known.App {
 	return value.Merge(known.App{Homes: value.Homes.Revise(site, r.Homes)})
 }
 
-// Declared is what the ground's floor says of an app.
-func Declared(floor message.Floor) known.App {
+// Declared is what the ground's floor says of an app, in its answer with some epoch.
+func Declared(floor message.Floor, epoch uint64) known.App {
 	news := known.App{Floor: known.Floor{Generation: floor.Generation, Settled: floor.Settled}, Purge: floor.Purge}
 	if floor.State == message.Failed {
 		news.Floor.Failure = message.Outcome{Generation: floor.Settled, State: message.Failed, Cause: floor.Cause, Note: floor.Note}
+	}
+	if len(floor.Vacated) > 0 || floor.Good != nil && floor.Good.Spec.Stateful {
+		news.Floor.Vacated = known.Vacated{Epoch: epoch, Machines: string(floor.Vacated)}
 	}
 	if good := floor.Good; good != nil {
 		news.Verdict = known.Verdict{Generation: good.Generation, Good: order.NewVersion(good.Release, good.Spec, 0), Proven: good.Generation, Origin: good.Origin}

@@ -50,6 +50,8 @@ func (v View) Doubts(version *order.Version) (doubts []message.DataDoubt) {
 		case !v.machine(home).Retired:
 		case home == known.NoHome && len(v.claimants(replica)) > 1:
 			add(message.DataRival, v.claimants(replica)...)
+		case home == known.NoHome && slices.ContainsFunc(v.claimants(replica), v.leftBehind):
+			add(message.DataLeft, v.claimants(replica)...)
 		case replica == first:
 			add(message.DataUntagged, v.where(func(index int, m Machine) bool {
 				return m.inService() && v.unclaimed(m) && !slices.Contains(v.homes(), index)

@@ -78,7 +78,7 @@ func (v View) Discard(machine int) (Decision, error) {
 	}
 	m, tenant := v.machine(machine), slices.Index(v.homes(), machine)
 	owner, owned := m.Owner(v.Value.Purge)
-	rival := owned && v.Value.Homes.Of(owner) == known.NoHome && len(v.claimants(owner)) > 1
+	rival := owned && v.Value.Homes.Of(owner) == known.NoHome && (len(v.claimants(owner)) > 1 || v.leftBehind(machine))
 	doubted := v.InDoubt(machine) || tenant < 0 && v.unclaimed(m)
 	if !doubted && !rival && m.Doubt == 0 {
 		return Decision{}, fmt.Errorf("the app's data on machine %d is not in doubt, so nothing was discarded", machine)

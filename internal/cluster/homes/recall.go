@@ -18,6 +18,25 @@ func (v View) claimants(replica int) []int {
 	})
 }
 
+// Vacated lists the machines that may have data which a replica has left, and which nobody has been able to tag
+// order.Stale. The ground remembers them: after a loss, such data would pass for the replica's own.
+func (v View) Vacated() (machines message.Bitmap) {
+	for index, m := range v.Machines {
+		_, owned := m.Owner(v.Value.Purge)
+		home := slices.Contains(v.homes(), index) && !m.Retired
+		if mayHaveLeft := !v.Value.HomesForgotten() || v.Value.Floor.Vacated.Has(index); mayHaveLeft && !home && (owned || !m.Heard) {
+			machines.Add(index)
+		}
+	}
+	return machines
+}
+
+// leftBehind reports whether a claimant may have older data than its replica last had, whose home is forgotten.
+func (v View) leftBehind(index int) bool {
+	m := v.Machines[index]
+	return v.Value.HomesForgotten() && v.Value.Floor.Vacated.Has(index) && (!m.Busy || !stateful(m.Detail))
+}
+
 // unclaimed reports whether a machine that is no home has data which does not say whose it is, and may be
 // a replica's. A version that is not stateful clears the tag as it starts, even if it then fails.
 func (v View) unclaimed(m Machine) bool {
@@ -59,6 +78,8 @@ func (v View) Recall() (next known.Homes, losses []message.Loss, changed bool) {
 		case !known || v.Value.Homes.Of(replica) < len(v.Machines):
 		case len(v.claimants(replica)) > 1:
 			decided = false
+		case v.leftBehind(index):
+			decided = decided && replica >= max(replicasOf(v.Target), replicasOf(v.Good))
 		case allHeard || v.ByHand || m.Busy && stateful(m.Detail):
 			homes = with(homes, replica, index)
 		}

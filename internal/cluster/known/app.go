@@ -173,13 +173,31 @@ type Floor struct {
 	Hooks uint64 `cbor:"3,keyasint,omitempty"`
 	// Failure is the outcome of Settled, or of an earlier one, if that failed. It must not pass when it begins again.
 	Failure message.Outcome `cbor:"140,keyasint,omitzero"`
+	Vacated Vacated         `cbor:"280,keyasint,omitzero"`
+}
+
+// Vacated is message.Floor.Vacated, as the ground gave it with an epoch.
+type Vacated struct {
+	Epoch uint64 `cbor:"1,keyasint"`
+	// Machines is a message.Bitmap, in a form that can be compared.
+	Machines string `cbor:"2,keyasint,omitempty"`
+}
+
+// Has reports whether a machine is listed.
+func (u Vacated) Has(machine int) bool { return message.Bitmap(u.Machines).Has(machine) }
+
+func (u Vacated) compare(o Vacated) int {
+	return cmp.Or(cmp.Compare(u.Epoch, o.Epoch), cmp.Compare(u.Machines, o.Machines))
 }
 
 func (f Floor) merge(o Floor) Floor {
 	failure := later(f.Failure, o.Failure, func(x, y message.Outcome) int {
 		return cmp.Or(cmp.Compare(x.Generation, y.Generation), cmp.Compare(x.Cause, y.Cause), cmp.Compare(x.Note, y.Note))
 	})
-	return Floor{Generation: max(f.Generation, o.Generation), Settled: max(f.Settled, o.Settled), Hooks: max(f.Hooks, o.Hooks), Failure: failure}
+	return Floor{
+		Generation: max(f.Generation, o.Generation), Settled: max(f.Settled, o.Settled), Hooks: max(f.Hooks, o.Hooks), Failure: failure,
+		Vacated: later(f.Vacated, o.Vacated, Vacated.compare),
+	}
 }
 
 // Bars reports whether a generation's hook may have run, and been forgotten.

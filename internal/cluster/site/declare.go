@@ -125,7 +125,7 @@ func (p *epochRequest) declared() known.Value {
 	site := known.Site{Log: known.Position{Epoch: p.answer.Epoch}, Request: p.answer.Request, Controls: recalled(*p.answer)}
 	news := known.Value{Site: &site, Apps: map[string]known.App{}}
 	for _, floor := range p.answer.Floors {
-		news.Apps[floor.App] = known.App{}.Extend(app.Declared(floor))
+		news.Apps[floor.App] = known.App{}.Extend(app.Declared(floor, p.answer.Epoch))
 	}
 	return news
 }

@@ -80,17 +80,17 @@ func (o *Office) givenUpBounds() known.Value {
 		}
 	}
 	if request.answer != nil {
-		o.addForgotten(news.Apps, request.answer.Floors)
+		o.addForgotten(news.Apps, *request.answer)
 		news.Site.Controls = recalled(*request.answer)
 	}
 	return news
 }
 
 // addForgotten adds the floor of each app of which the ground has seen more than is remembered here.
-func (o *Office) addForgotten(apps map[string]known.App, floors []message.Floor) {
-	for _, floor := range floors {
+func (o *Office) addForgotten(apps map[string]known.App, answer message.Epoch) {
+	for _, floor := range answer.Floors {
 		if value := o.keeper.App(floor.App); floor.Reported > value.Begun.Generation || floor.Settled > value.Settled.Generation {
-			apps[floor.App] = apps[floor.App].Extend(app.Declared(floor))
+			apps[floor.App] = apps[floor.App].Extend(app.Declared(floor, answer.Epoch))
 		}
 	}
 }
@@ -106,7 +106,7 @@ func (o *Office) resolveDoubt(answer message.Epoch, done func()) {
 	for _, floor := range answer.Floors {
 		apps[floor.App] = known.App{Floor: known.Floor{Hooks: floor.Generation}}
 	}
-	o.addForgotten(apps, answer.Floors)
+	o.addForgotten(apps, answer)
 	o.endDoubt(doubt, known.Value{Site: &known.Site{Controls: recalled(answer)}, Apps: apps}, done)
 }
 

@@ -14,18 +14,6 @@ import (
 // Check judges everything that has happened, but on a cluster that was put back from images, where
 // nothing is promised of the way. Unfinished judges where it has led.
 func Check(log *Log) []score.Finding {
-	return only(checkAll(log), func(f score.Finding) bool { return f.Promise != knownBug })
-}
-
-// knownBug marks a finding that docs/known-issues.md lists, and that is drawn too often to fail every sweep.
-const knownBug score.Promise = "known bug"
-
-// KnownBugs gives the findings that Check leaves out, for their expected-failure tests.
-func KnownBugs(log *Log) []score.Finding {
-	return only(checkAll(log), func(f score.Finding) bool { return f.Promise == knownBug })
-}
-
-func checkAll(log *Log) []score.Finding {
 	promised := *log
 	promised.Looks = maps.Clone(log.Looks)
 	maps.DeleteFunc(promised.Looks, func(cluster string, _ []Look) bool { return newSite(log, cluster).wentBack() })

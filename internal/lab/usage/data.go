@@ -36,8 +36,6 @@ func (p *placement) checkReplicas() {
 		case before == nil || p.gaveUp(before, process):
 		case before.runsAt(t) && !process.Once && !before.Once:
 			p.broke(score.Whole, t, "%v started while it ran on machine %d", process, before.Machine)
-		case before.Data != process.Data && p.returnsToUnmarkedData(before, process):
-			p.broke(knownBug, t, "%v returned to older data than it had on machine %d", process, before.Machine)
 		case before.Data != process.Data:
 			p.broke(score.Whole, t, "%v started without its data, which it had on machine %d", process, before.Machine)
 		}

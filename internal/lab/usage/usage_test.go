@@ -152,11 +152,11 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 				groundHears(l, 2)
 			}
 		}},
-		{"a retired machine's data needs a ground that never heard of that", "returned to older data", true, func(l *usage.Log, excused bool) {
+		{"a retired machine's data needs a ground that never heard of that", "started without its data", true, func(l *usage.Log, excused bool) {
 			retireAndReturn(l, hour).Crew = true
 			l.Reports = []usage.Report{{At: 2*hour + 10*time.Minute, AsOf: 2*hour + either(excused, -time.Minute, time.Minute), Cluster: cluster}}
 		}},
-		{"the ground knows of its own retirements", "returned to older data", true, func(l *usage.Log, excused bool) { retireAndReturn(l, hour).Crew = excused }},
+		{"the ground knows of its own retirements", "started without its data", true, func(l *usage.Log, excused bool) { retireAndReturn(l, hour).Crew = excused }},
 		{"a machine that was in reach knows that its data is stale", "without its data", true, func(l *usage.Log, excused bool) {
 			retireAndReturn(l, either(excused, hour, hour/2)).Crew = true
 		}},
@@ -216,7 +216,7 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 		for _, excused := range []bool{true, false} {
 			log := soundLog(test.stateful)
 			test.plant(log, excused)
-			if found := slices.Concat(usage.Check(log), usage.KnownBugs(log), usage.Unfinished(log)); strings.Contains(fmt.Sprint(found), test.finding) == excused {
+			if found := slices.Concat(usage.Check(log), usage.Unfinished(log)); strings.Contains(fmt.Sprint(found), test.finding) == excused {
 				t.Errorf("%s: with the excuse %v, the findings are %v", test.name, excused, found)
 			}
 		}

@@ -57,6 +57,8 @@ type Floor struct {
 	// Purge is the last that the ground saw begin there. A machine that was away may
 	// still have older data.
 	Purge uint64 `cbor:"30,keyasint,omitempty"`
+	// Vacated is as last reported, with each home whose retirement the ground has asked for and not seen done.
+	Vacated Bitmap `cbor:"280,keyasint,omitempty"`
 	// A relay is also told how Settled ended, and its Intent.Hash. A cluster is told only of a failure.
 	Cause  Cause        `cbor:"140,keyasint,omitempty"`
 	State  State        `cbor:"80,keyasint,omitempty"`

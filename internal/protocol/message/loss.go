@@ -56,9 +56,11 @@ const (
 	DataUntagged
 	// DataRival is of each of several machines that have data of one replica whose home is forgotten.
 	DataRival
+	// DataLeft is of the only machine with data of such a replica, if the replica may have moved on from there.
+	DataLeft
 )
 
-func (k DoubtKind) String() string { return name(k, "unknown", "missing", "untagged", "rival") }
+func (k DoubtKind) String() string { return name(k, "unknown", "missing", "untagged", "rival", "left") }
 
 // String gives the trouble and its remedies.
 func (d DataDoubt) String() string {
@@ -66,6 +68,7 @@ func (d DataDoubt) String() string {
 		DataMissing:  "has lost its data; mount it, or restore it and run `data adopt`, or run `data discard` to start empty",
 		DataUntagged: "has data of unknown age and owner; run `data adopt` to use it, or `data discard`",
 		DataRival:    "is one of several with data of it; run `data adopt` for the right one",
+		DataLeft:     "has data that it may have left for a machine which has since lost its own; run `data adopt` to use it, or `data discard` to start empty",
 	}[d.Kind]
 	return fmt.Sprintf("replica %d waits, since machine %d %s", d.Replica, d.Machine, trouble)
 }

@@ -73,6 +73,8 @@ type Report struct {
 	Crew []CrewAction `cbor:"200,keyasint,omitempty"`
 	// Homes has, for each app, the machines with its stateful replicas' data.
 	Homes map[string]Bitmap `cbor:"201,keyasint,omitempty"`
+	// Vacated has, for each app, the machines that may have data which a replica has left, and which does not yet say so.
+	Vacated map[string]Bitmap `cbor:"280,keyasint,omitempty"`
 	// RetiredUp and RetiredDown divide Retired, which Down leaves out.
 	RetiredUp   Bitmap `cbor:"202,keyasint,omitempty"`
 	RetiredDown Bitmap `cbor:"203,keyasint,omitempty"`
