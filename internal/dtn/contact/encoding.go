@@ -1,6 +1,7 @@
 package contact
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -27,6 +28,11 @@ type heritage struct {
 
 // InheritedFrom is the charter version that Inherit marked a plan's wire form with, or 0.
 func InheritedFrom(data []byte) uint64 {
+	// The mark has the highest key, and so comes last. Looking there first spares reading a long plan.
+	const longest = 2 + 9
+	if !bytes.Contains(data[max(0, len(data)-longest):], []byte{0x18, 160}) {
+		return 0
+	}
 	mark, _ := wire.Decode[heritage](data) // Decode reports a damaged plan
 	return mark.Charter
 }

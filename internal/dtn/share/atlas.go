@@ -29,9 +29,11 @@ const (
 type Atlas struct {
 	charter message.Charter
 	plan    *contact.Plan
-	ground  contact.Node
-	relays  []contact.Node
-	sites   map[contact.Node]*site
+	// planVersion is the charter's PlanAsOf.
+	planVersion uint64
+	ground      contact.Node
+	relays      []contact.Node
+	sites       map[contact.Node]*site
 }
 
 type site struct {
@@ -110,7 +112,7 @@ func Cut(charter message.Charter, plan *contact.Plan, node contact.Node) (messag
 
 // survey finds the backbones.
 func survey(charter message.Charter, plan *contact.Plan) *Atlas {
-	a := &Atlas{charter: charter, plan: plan.Planned(), ground: charter.Ground().Node, sites: make(map[contact.Node]*site, len(charter.Members))}
+	a := &Atlas{charter: charter, plan: plan.Planned(), planVersion: charter.PlanAsOf(), ground: charter.Ground().Node, sites: make(map[contact.Node]*site, len(charter.Members))}
 	for place, member := range charter.Members {
 		if a.sites[member.Node] = (&site{Member: member, place: place}); member.Role == message.Relay {
 			a.relays = append(a.relays, member.Node)
@@ -233,7 +235,7 @@ func (a *Atlas) Share(node contact.Node) (message.Charter, *contact.Plan) {
 		return share, a.plan
 	}
 	plan := a.plan.Only(s.links)
-	if share.PlanVersion = a.charter.PlanAsOf(); share.Version == 1 {
+	if share.PlanVersion = a.planVersion; share.Version == 1 {
 		share.PlanVersion = 0 // the same, and as an installation has always had it
 	}
 	share.Members, share.Plan = a.records(s, s.known), plan.Encode()

@@ -67,7 +67,7 @@ func (h *History) Then(a *Atlas) *History {
 			next.members[node] = h.members[node].then(step[contact.Node]{a.charter.Version, was.members.Short(), h.changedMembers(a, was, is)})
 		}
 		if next.plans[node] = h.plans[node]; was.plan != is.plan {
-			next.plans[node] = h.plans[node].then(step[contact.Gap]{a.charter.PlanAsOf(), was.plan.Short(), h.changedLinks(a, was, is, gaps)})
+			next.plans[node] = h.plans[node].then(step[contact.Gap]{a.planVersion, was.plan.Short(), h.changedLinks(a, was, is, gaps)})
 		}
 	}
 	return next
@@ -107,7 +107,7 @@ func (a *Atlas) changedLinks(next *Atlas, was, is *site, found map[contact.Link]
 // Editions are those that a site should have.
 func (a *Atlas) Editions(node contact.Node) (members, plan message.Edition) {
 	s := a.cut(node)
-	return message.Edition{Version: a.charter.Version, Digest: s.members}, message.Edition{Version: a.charter.PlanAsOf(), Digest: s.plan}
+	return message.Edition{Version: a.charter.Version, Digest: s.members}, message.Edition{Version: a.planVersion, Digest: s.plan}
 }
 
 // HasMembers reports whether a site that shows some state of its members needs no slice.
