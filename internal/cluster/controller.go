@@ -169,12 +169,14 @@ type tracked struct {
 // New starts a controller, with its replica group and its intake. Call it on
 // the loop. It fails on state from a newer version.
 func New(config Config) (*Controller, error) {
-	return start(config, config.Node, func(changed func()) arrivals {
-		return intake.New(config.Loop, config.Node, config.Depot, changed)
+	return start(config, config.Node, func(c *Controller) arrivals {
+		in := intake.New(config.Loop, config.Node, config.Depot, c.holdings.now)
+		in.OnApply = c.expect
+		return in
 	})
 }
 
-func start(config Config, node uplink, newIntake func(changed func()) arrivals) (*Controller, error) {
+func start(config Config, node uplink, newIntake func(*Controller) arrivals) (*Controller, error) {
 	member := config.Member
 	index, _ := member.Place()
 	group, err := replica.New(replica.Config{Loop: config.Loop, KV: config.KV, Net: member.Net(), Index: index})
@@ -206,7 +208,7 @@ func start(config Config, node uplink, newIntake func(changed func()) arrivals) 
 	for _, name := range c.keeper.Apps() {
 		c.app(name)
 	}
-	c.intake = newIntake(c.holdings.now)
+	c.intake = newIntake(c)
 	group.Register(appsTag, (*appLog)(c))
 	group.Register(controlsTag, desk)
 	group.Start()

@@ -131,7 +131,7 @@ func (s *rig) bootController(c *controllerHost, index int, p *world.Process) {
 		return
 	}
 	config := Config{Loop: p, KV: p.KV(), Member: joined, Depot: c.member, Ground: groundNode, Machines: len(s.machines) - s.uncounted, Unseal: unseal}
-	if c.Controller, err = start(config, c.node, func(func()) arrivals { return c.node }); err != nil {
+	if c.Controller, err = start(config, c.node, func(*Controller) arrivals { return c.node }); err != nil {
 		s.t.Fatal(err)
 	}
 	c.group.NoteKeys(1+c.spareKeys, 0)

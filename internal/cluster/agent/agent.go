@@ -275,6 +275,10 @@ func (h *handler) Receive(peer lan.Peer, data []byte) {
 	case received.Enlist && a.config.Copied:
 		a.config.Copied = false
 		a.config.Claim()
+	case !received.Expect.IsZero():
+		if expecter, ok := a.config.Depot.(depot.Expecter); ok {
+			expecter.Expect(received.Expect, peer)
+		}
 	case received.Read != nil:
 		a.read(peer, *received.Read)
 	case received.ReadFile != nil:

@@ -5,6 +5,7 @@ package intake
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,6 +30,9 @@ const (
 // Intake applies each patch of the cluster's shipment once its pieces and its
 // bases are here. The depot's watchers hear of the result.
 type Intake struct {
+	// OnApply, if set, is told the target of each patch that a depot.Overlapper begins to apply.
+	OnApply func(target digest.Short)
+
 	loop    loop.Loop
 	node    *custody.Node
 	store   depot.Cluster
@@ -38,7 +42,9 @@ type Intake struct {
 	applying map[use]message.Patch
 	// resting patches were tried, and are not tried again before the time given.
 	resting map[use]rest
-	needed  []digest.Sum
+	// arriving has the patches of which only some pieces are here, if the depot can begin on those.
+	arriving map[use]*arrival
+	needed   []digest.Sum
 	// surveyed is nil when it is out of date.
 	surveyed *survey
 }
@@ -71,6 +77,10 @@ func New(l loop.Loop, node *custody.Node, store depot.Cluster, changed func()) *
 		in.alarm.Within(0)
 	}
 	node.OnPieces(soon)
+	if _, overlaps := store.(depot.Overlapper); overlaps {
+		in.arriving = map[use]*arrival{}
+		node.OnAnyPiece(func() { in.alarm.Within(loop.Wall(l, lookGap)) })
+	}
 	store.Watch(soon)
 	soon()
 	return in
@@ -165,13 +175,22 @@ func (in *Intake) step() {
 	slices.SortStableFunc(jobs, func(a, b message.Job) int { return int(a.Priority) - int(b.Priority) })
 	for _, job := range jobs {
 		for _, patch := range job.Patches {
+			urgent := job.Priority == message.Urgent
+			if hurrier, ok := in.store.(depot.Hurrier); ok && urgent && waiting[useOf(patch)] {
+				hurrier.Hurry(patch.Target)
+			}
 			if _, busy := in.applying[useOf(patch)]; busy {
 				continue
 			}
 			in.node.SetBuilt(patch.ID, !unbuilt[patch.ID])
-			// Urgent work does not wait behind a large patch that is applying.
-			if room := len(in.applying) < maxApplying || job.Priority == message.Urgent && len(in.applying) <= maxApplying; room && waiting[useOf(patch)] && in.ready(patch, held) {
-				in.apply(patch)
+			if !waiting[useOf(patch)] || !in.ready(patch, held) {
+				continue
+			}
+			switch arrived, complete := in.node.Received(patch.ID); {
+			case complete && in.hasRoom(urgent):
+				in.apply(patch, in.store.Apply, in.judge)
+			case !complete && in.arriving != nil:
+				in.applyEarly(patch, arrived, urgent)
 			}
 		}
 	}
@@ -180,39 +199,54 @@ func (in *Intake) step() {
 			delete(in.resting, id)
 		}
 	}
+	maps.DeleteFunc(in.arriving, func(id use, _ *arrival) bool { return !waiting[id] })
 	if needed := in.Needed(); !slices.Equal(needed, in.needed) {
 		in.needed = needed
 		in.changed()
 	}
 }
 
+// hasRoom lets urgent work pass large patches that are applying. Those that still wait for pieces do not count.
+func (in *Intake) hasRoom(urgent bool) bool {
+	applying := len(in.applying) - in.early()
+	return applying < maxApplying || urgent && applying == maxApplying
+}
+
+// ready reports whether a patch lacks nothing but, perhaps, pieces.
 func (in *Intake) ready(patch message.Patch, held map[digest.Short]bool) bool {
 	resting := in.resting[useOf(patch)]
 	if wait := resting.until - in.loop.Elapsed(); wait > 0 {
 		in.alarm.Within(wait)
 		return false
 	}
-	_, complete := in.node.Received(patch.ID)
-	return complete && !resting.rejected && !slices.ContainsFunc(patch.Bases, func(base digest.Short) bool { return !held[base] })
+	return !resting.rejected && !slices.ContainsFunc(patch.Bases, func(base digest.Short) bool { return !held[base] })
 }
 
-func (in *Intake) apply(patch message.Patch) {
+func (in *Intake) apply(patch message.Patch, how func(message.Patch, depot.PieceReader, func(error)), then func(message.Patch, error)) {
 	in.applying[useOf(patch)] = patch
-	in.store.Apply(patch, in.node.Reader(patch), func(err error) {
+	how(patch, in.node.Reader(patch), func(err error) {
 		delete(in.applying, useOf(patch))
 		in.surveyed = nil
 		in.alarm.Within(0)
-		resting := in.resting[useOf(patch)]
-		resting.until = in.loop.Elapsed() + loop.Wall(in.loop, retryGap)<<min(resting.failures, 6)
-		resting.failures++
-		if err != nil {
-			in.loop.Log().Warn("a patch did not apply", "patch", patch.ID.Short(), "error", err)
-			in.node.Recheck(patch.ID)
-			if _, whole := in.node.Received(patch.ID); whole && resting.hopeless(err) {
-				resting.rejected = true
-				in.node.Reject(patch.ID)
-			}
-		}
-		in.resting[useOf(patch)] = resting
+		then(patch, err)
 	})
+	if in.arriving != nil && in.OnApply != nil {
+		in.OnApply(patch.Target)
+	}
+}
+
+// judge follows an attempt that had all the pieces.
+func (in *Intake) judge(patch message.Patch, err error) {
+	resting := in.resting[useOf(patch)]
+	resting.until = in.loop.Elapsed() + loop.Wall(in.loop, retryGap)<<min(resting.failures, 6)
+	resting.failures++
+	if err != nil {
+		in.loop.Log().Warn("a patch did not apply", "patch", patch.ID.Short(), "error", err)
+		in.node.Recheck(patch.ID)
+		if _, whole := in.node.Received(patch.ID); whole && resting.hopeless(err) {
+			resting.rejected = true
+			in.node.Reject(patch.ID)
+		}
+	}
+	in.resting[useOf(patch)] = resting
 }

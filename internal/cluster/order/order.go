@@ -78,6 +78,10 @@ type ToAgent struct {
 	ReadFile *ReadFile `cbor:"95,keyasint,omitempty"`
 	// Enlist tells an agent on copied data that it is now the machine.
 	Enlist bool `cbor:"33,keyasint,omitempty"`
+	// Expect is a release that the sender is building, and that the machine will probably be told to fetch.
+	Expect digest.Sum `cbor:"260,keyasint,omitzero"`
+	// Next is an app whose instance here is the next to be replaced, so that it is time to check the fetched files.
+	Next string `cbor:"261,keyasint,omitempty"`
 }
 
 // Service lists the host:port of each of an app's healthy instances.

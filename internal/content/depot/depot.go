@@ -11,6 +11,7 @@ import (
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch/version"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 )
 
@@ -193,10 +194,30 @@ var ErrBadPatch = errors.New("the patch does not apply")
 // patch inflates on the way. No quota counts that, and whole chunks need none.
 var ErrNoScratch = errors.New("the patch needs more temporary space than the disk has")
 
+// Hurrier is a depot whose work on different releases competes for a machine.
+type Hurrier interface {
+	// Hurry puts work on a release ahead of all other, for some minutes: applying
+	// its patch, and fetching it and laying it out, here and on the members that get it from here.
+	Hurry(release digest.Short)
+}
+
+// Overlapper is a Cluster that can begin on a patch before its last piece is here.
+type Overlapper interface {
+	// ApplyArriving is Apply with a reader that may have a piece only later. It fails if one is long in coming.
+	ApplyArriving(patch message.Patch, read PieceReader, done func(error))
+}
+
+// Expecter is an agent's depot that can fetch a release while a controller is still building it.
+type Expecter interface {
+	// Expect begins that, and only makes a later Fetch quicker. What it brings is deleted if none follows.
+	Expect(release digest.Sum, controller lan.Peer)
+}
+
 // Cluster is a controller's depot.
 type Cluster interface {
 	Depot
 	// Apply builds a patch's target and makes it durable. If a base proves
-	// damaged, it fails and Damaged lists that base.
+	// damaged, it fails and Damaged lists that base. It may end early, and
+	// succeed, if the target is fetched meanwhile.
 	Apply(patch message.Patch, read PieceReader, done func(error))
 }

@@ -30,6 +30,9 @@ type ApplyOptions struct {
 	TempDir string
 	// Memory is for the units being decoded, and may be shared with other calls. Nil means ApplyMemory.
 	Memory *Budget
+	// Await, if set, returns once the patch's reader has some more bytes at hand. It is for a
+	// patch that is still arriving, whose units must not take memory and then wait for a link.
+	Await func(size int) error
 }
 
 // Apply reads a patch and returns its target. held must include every release
@@ -49,7 +52,7 @@ func applyPatch(ctx context.Context, patch io.Reader, held []*release.Manifest, 
 		return nil, err
 	}
 	limit := min(cmp.Or(o.MaxSize, release.MaxSize), release.MaxSize)
-	a := &applier{forest: forest{ctx: ctx, version: header.Version, roots: []*node{nil}, source: yielding{ctx, source}, tempDir: o.TempDir}, sink: sink, limit: limit}
+	a := &applier{forest: forest{ctx: ctx, version: header.Version, roots: []*node{nil}, source: yielding{ctx, source}, tempDir: o.TempDir}, sink: sink, await: o.Await, limit: limit}
 	a.memory = cmp.Or(o.Memory, NewBudget(ApplyMemory))
 	var first *release.Manifest
 	space := limit
@@ -95,6 +98,7 @@ type applier struct {
 	forest
 	sink   release.Sink
 	memory *Budget
+	await  func(size int) error
 	// size counts the bytes of the target's files so far, and innerSize those of their parts.
 	size, innerSize   atomic.Int64
 	limit, innerLimit int64
@@ -195,6 +199,11 @@ func (a *applier) decodeUnits(r *bufio.Reader, units [][]freshRun) error {
 		length, err := readLength(r, maxDelta(u.targetSize))
 		if err != nil {
 			return err
+		}
+		if a.await != nil {
+			if err := a.await(length - r.Buffered()); err != nil {
+				return err
+			}
 		}
 		head, _ := r.Peek(min(length, delta.HeadSize)) // reading the whole will meet any error again
 		models, bulk := delta.DecodeDemand(head, length, u.sourceSize, u.targetSize)

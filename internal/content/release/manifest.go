@@ -9,7 +9,6 @@ package release
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"path"
 	"slices"
 	"strings"
@@ -218,20 +217,4 @@ func (m *Manifest) SizeAt(positions []uint32) (size int64) {
 		size += int64(m.chunks[position].Size)
 	}
 	return size
-}
-
-// Batches divides positions in Chunks into runs of about size bytes and at most count chunks.
-func (m *Manifest) Batches(positions []uint32, size, count int) iter.Seq[[]uint32] {
-	return func(yield func([]uint32) bool) {
-		for rest := positions; len(rest) > 0; {
-			n := 0
-			for bytes := 0; n < min(len(rest), count) && bytes < size; n++ {
-				bytes += int(m.chunks[rest[n]].Size)
-			}
-			if !yield(rest[:n]) {
-				return
-			}
-			rest = rest[n:]
-		}
-	}
 }

@@ -195,15 +195,25 @@ func (s *Store) use(chunk release.Chunk) bool {
 
 // Missing returns the first position of each of a release's chunks that is not
 // here. Those that are here stay while a lease taken earlier lasts.
-func (s *Store) Missing(m *release.Manifest) []uint32 {
+func (s *Store) Missing(m *release.Manifest) []uint32 { return s.missing(m.Chunks()) }
+
+func (s *Store) missing(chunks []release.Chunk) []uint32 {
 	var missing []uint32
 	seen := map[release.Chunk]bool{}
-	for i, chunk := range m.Chunks() {
+	for i, chunk := range chunks {
 		if !s.use(chunk) && !seen[chunk] {
 			missing, seen[chunk] = append(missing, uint32(i)), true
 		}
 	}
 	return missing
+}
+
+// Lacking is Missing for any chunks, and returns those themselves.
+func (s *Store) Lacking(chunks []release.Chunk) (lacking []release.Chunk) {
+	for _, position := range s.missing(chunks) {
+		lacking = append(lacking, chunks[position])
+	}
+	return lacking
 }
 
 // Arrival returns nil if a chunk is here, and otherwise a channel that is

@@ -11,6 +11,9 @@ import (
 // OnPieces registers the callback for a new shipment, or a patch's last piece.
 func (n *Node) OnPieces(f func()) { n.onPieces = f }
 
+// OnAnyPiece registers the callback for each batch of pieces that is stored.
+func (n *Node) OnAnyPiece(f func()) { n.onAnyPiece = f }
+
 // Shipment is the newest one for this cluster.
 func (n *Node) Shipment() message.Shipment { return n.fleet.Self.Shipment }
 

@@ -128,6 +128,8 @@ func (h holder) Landed(fresh []*pieces.Arrival, completed bool) {
 	if completed {
 		h.changed(h.fleet.Self)
 		h.onPieces()
+	} else if h.onAnyPiece != nil {
+		h.onAnyPiece()
 	}
 }
 

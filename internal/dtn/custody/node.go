@@ -98,6 +98,7 @@ type Node struct {
 
 	onContact  []func()
 	onPieces   func()
+	onAnyPiece func()
 	onStatus   func()
 	onCharter  func()
 	onMissing  func(patch digest.Sum)

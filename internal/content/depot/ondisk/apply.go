@@ -1,11 +1,10 @@
 package ondisk
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"lodestar/internal/content/depot"
@@ -19,25 +18,43 @@ import (
 
 // Apply implements depot.Cluster.
 func (d *Depot) Apply(patch message.Patch, read depot.PieceReader, done func(error)) {
+	d.apply(patch, read, 0, done)
+}
+
+// ApplyArriving implements depot.Overlapper.
+func (d *Depot) ApplyArriving(patch message.Patch, read depot.PieceReader, done func(error)) {
+	d.apply(patch, read, piecePatience, done)
+}
+
+func (d *Depot) apply(patch message.Patch, read depot.PieceReader, patience time.Duration, done func(error)) {
 	bases, err := d.resolve(patch.Bases...)
 	letGoBases, letGoTarget := d.store.Hold(bases...), func() {}
 	var target digest.Sum
+	ctx, under := d.drafts.begin(d.ctx, patch.Target)
 	d.config.Loop.Go(func() {
+		defer d.drafts.end(under)
 		if err != nil {
 			return
 		}
 		lease, began := d.store.Lease(), time.Now()
 		defer lease.Close()
+		ctx, end := d.work(ctx, patch.Target)
+		defer end()
 		var m *release.Manifest
-		if m, err = d.unpack(patch, bases, read.Decrypted(patch.Key)); err == nil {
+		if m, err = d.unpack(ctx, patch, bases, read.Decrypted(patch.Key), patience, under.through(d.store)); err == nil {
 			target, letGoTarget = m.ID(), d.store.Hold(m.ID())
 			err = d.withMending(append(bases, target), func() error { return d.commit(m) })
 		}
-		if err != nil {
+		var supplied suppliedError
+		switch {
+		case err == nil:
+			d.config.Loop.Log().Info("applied a patch", "release", patch.Target, "bytes", patch.Size, "took", since(began))
+		case m == nil && errors.As(context.Cause(ctx), &supplied):
+			target, err = supplied.release, nil
+			d.config.Loop.Log().Info("gave up a patch, since its release has come another way", "release", patch.Target, "after", since(began))
+		default:
 			d.garbage.Store(true)
-			return
 		}
-		d.config.Loop.Log().Info("applied a patch", "release", patch.Target, "bytes", patch.Size, "took", since(began))
 	}, func() {
 		if err == nil {
 			d.keepUntilRetain(target)
@@ -73,15 +90,15 @@ func (d *Depot) manifests(ids []digest.Sum) ([]*release.Manifest, error) {
 }
 
 // unpack puts a patch's new chunks in the store, and returns its target.
-func (d *Depot) unpack(patch message.Patch, baseIDs []digest.Sum, read depot.PieceReader) (target *release.Manifest, err error) {
+func (d *Depot) unpack(ctx context.Context, patch message.Patch, baseIDs []digest.Sum, read depot.PieceReader, patience time.Duration, sink release.Sink) (target *release.Manifest, err error) {
 	pieces := &pieceStream{}
 	err = d.withMending(baseIDs, func() error {
 		bases, err := d.manifests(baseIDs)
 		if err != nil {
 			return err
 		}
-		pieces = &pieceStream{read: read, count: message.PieceCount(patch.Size)}
-		if target, err = d.decode(pieces, bases, d.store, d.store); err != nil || target != nil {
+		pieces = &pieceStream{ctx: ctx, read: read, patience: patience, count: message.PieceCount(patch.Size)}
+		if target, err = d.decode(ctx, pieces, bases, d.store, sink); err != nil || target != nil {
 			return err
 		}
 		ids, err := d.resolve(patch.Target)
@@ -95,7 +112,7 @@ func (d *Depot) unpack(patch message.Patch, baseIDs []digest.Sum, read depot.Pie
 		return nil, fmt.Errorf("%w: it gives release %s, not %s", depot.ErrBadPatch, target.ID().Short(), patch.Target)
 	case err != nil && pieces.lost.Load():
 		return nil, errLostPiece
-	case err != nil && d.ctx.Err() == nil:
+	case err != nil && ctx.Err() == nil:
 		return nil, classify(err, d.Room())
 	}
 	return target, err
@@ -138,31 +155,4 @@ func (d *Depot) withMending(ids []digest.Sum, work func() error) error {
 		}
 	}
 	return err
-}
-
-var errLostPiece = errors.New("a piece of the patch is missing")
-
-// pieceStream reads a patch from its pieces.
-type pieceStream struct {
-	read        depot.PieceReader
-	next, count int
-	rest        []byte
-	lost        atomic.Bool
-}
-
-func (p *pieceStream) Read(buf []byte) (int, error) {
-	if len(p.rest) == 0 {
-		if p.next == p.count {
-			return 0, io.EOF
-		}
-		data, ok := p.read(p.next)
-		if !ok {
-			p.lost.Store(true)
-			return 0, errLostPiece
-		}
-		p.rest, p.next = data, p.next+1
-	}
-	n := copy(buf, p.rest)
-	p.rest = p.rest[n:]
-	return n, nil
 }

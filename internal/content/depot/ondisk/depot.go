@@ -19,6 +19,7 @@ import (
 	"lodestar/internal/platform/heaplimit"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/urgency"
 	"lodestar/internal/protocol/message"
 )
 
@@ -47,6 +48,8 @@ type Depot struct {
 	disk   *files.Watchdog
 	// memory is shared by all the patches that are being worked on.
 	memory *patch.Budget
+	// gate pauses routine work while there is urgent work.
+	gate urgency.Gate
 	// ctx ends at Close, which waits for workers.
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -60,6 +63,10 @@ type Depot struct {
 	// auditAgain follows an audit during which the disk failed.
 	auditAgain *time.Timer
 	swarms     swarms
+	hurried    hurried
+	drafts     drafts
+	// following has a context.CancelFunc for each release whose draft an agent follows.
+	following sync.Map
 	// fetches and installs run one at a time for each release and directory.
 	fetches  turns[digest.Sum]
 	installs turns[string]

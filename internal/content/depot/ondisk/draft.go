@@ -147,7 +147,7 @@ func (j job) check(written io.Reader) error {
 			cluster.has[chunk] = true
 		}
 	}
-	built, err := j.decode(written, j.bases, cluster, cluster)
+	built, err := j.decode(j.ctx, written, j.bases, cluster, cluster)
 	if err != nil {
 		return fmt.Errorf("checking the patch: %w", err)
 	}

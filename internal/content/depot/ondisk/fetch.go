@@ -2,6 +2,7 @@ package ondisk
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/urgency"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -41,6 +43,7 @@ func (d *Depot) Fetch(id digest.Sum, done func(error)) {
 // fetch makes a release whole and durable here.
 func (d *Depot) fetch(ctx context.Context, id digest.Sum) error {
 	defer d.store.Hold(id)()
+	d.stopFollowing(id)
 	defer d.fetches.take(id)()
 	lease := d.store.Lease()
 	defer lease.Close()
@@ -64,6 +67,7 @@ func (d *Depot) commit(m *release.Manifest) error {
 	if err := d.store.Commit(m); err != nil {
 		return err
 	}
+	d.drafts.supply(m.ID())
 	d.notify()
 	if len(d.store.Damaged()) > 0 {
 		d.audit.raise() // The new chunks may mend other releases.
@@ -76,13 +80,13 @@ func (d *Depot) gather(ctx context.Context, id digest.Sum, m *release.Manifest) 
 	failure, joined, unheard := depot.ErrAbsent, false, len(d.otherReplicas())
 	// pull reports whether there is no use in asking anyone else.
 	pull := func(peer lan.Peer) bool {
-		err := d.pullChunks(ctx, peer, m)
+		err := d.pullChunks(ctx, peer, m.ID(), d.store.Lacking(m.Chunks()))
 		if len(d.store.Missing(m)) == 0 {
 			failure = nil
 		} else if err != nil {
 			failure = err
 		}
-		return failure == nil || errors.As(err, new(storeError))
+		return failure == nil || isStoreError(err)
 	}
 asking:
 	for peer := range d.sources(ctx, id) {
@@ -124,8 +128,10 @@ type storeError struct{ error }
 
 func (e storeError) Unwrap() error { return e.error }
 
+func isStoreError(err error) bool { return errors.As(err, new(storeError)) }
+
 func (d *Depot) pullManifest(ctx context.Context, peer lan.Peer, id digest.Sum) (*release.Manifest, error) {
-	data, err := d.call(ctx, stallTimeout, peer, http.MethodGet, "manifests/"+id.String(), release.MaxManifest)
+	data, err := d.callFor(ctx, id, peer, "manifests/"+id.String(), release.MaxManifest)
 	if err != nil {
 		return nil, err
 	}
@@ -143,29 +149,37 @@ type chunkSource struct {
 	received atomic.Int64
 }
 
-// pullChunks takes whichever of the missing chunks a peer has. Every member
-// asks in the manifest's order, so they can be passed on as they arrive.
-func (d *Depot) pullChunks(ctx context.Context, peer lan.Peer, m *release.Manifest) error {
+// pullChunks takes whichever of some chunks of a release a peer has. Every member
+// asks in the same order, so they can be passed on as they arrive.
+func (d *Depot) pullChunks(ctx context.Context, peer lan.Peer, id digest.Sum, chunks []release.Chunk) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	source := &chunkSource{peer: peer, patience: stallTimeout}
 	if peer.Machine && d.config.Self.Machine {
 		source.patience = elderTimeout
 		go func(ctx context.Context) {
-			d.watchElder(ctx, peer, m.ID(), &source.received)
+			d.watchElder(ctx, peer, id, &source.received)
 			cancel(errStalled)
 		}(ctx)
 	}
+	if d.config.Self.Machine { // what a replica copies is never paused: a save or a report waits for it
+		var end func()
+		ctx, end = d.work(ctx, id.Short())
+		defer end()
+	}
 	streams, ctx := errgroup.WithContext(ctx)
 	streams.SetLimit(fetchStreams)
-	for batch := range m.Batches(d.store.Missing(m), batchBytes, batchChunks) {
-		streams.Go(func() error {
-			chunks := make([]release.Chunk, len(batch))
-			for i, position := range batch {
-				chunks[i] = m.Chunks()[position]
-			}
-			return d.pullBatch(ctx, source, m.ID(), chunks)
-		})
+	for len(chunks) > 0 && urgency.Yield(ctx) == nil {
+		n := 0
+		for bytes := 0; n < min(len(chunks), batchChunks) && bytes < batchBytes; n++ {
+			bytes += int(chunks[n].Size)
+		}
+		batch := chunks[:n]
+		chunks = chunks[n:]
+		streams.Go(func() error { return d.pullBatch(ctx, source, id, batch) })
+	}
+	if len(chunks) > 0 {
+		return cmp.Or(streams.Wait(), context.Cause(ctx))
 	}
 	return streams.Wait()
 }

@@ -2,6 +2,7 @@ package ondisk
 
 import (
 	"bufio"
+	"context"
 	"io"
 
 	"lodestar/internal/content/depot/chunkpatch"
@@ -17,7 +18,7 @@ const (
 )
 
 // decode gives a patch's new chunks to sink. A repair has no manifest to return.
-func (d *Depot) decode(r io.Reader, bases []*release.Manifest, source release.Source, sink release.Sink) (*release.Manifest, error) {
+func (d *Depot) decode(ctx context.Context, r io.Reader, bases []*release.Manifest, source release.Source, sink release.Sink) (*release.Manifest, error) {
 	in := bufio.NewReader(r)
 	format, err := in.ReadByte()
 	if err != nil {
@@ -25,10 +26,14 @@ func (d *Depot) decode(r io.Reader, bases []*release.Manifest, source release.So
 	}
 	switch format {
 	case formatChunks:
-		return chunkpatch.Apply(d.ctx, in, bases, sink)
+		return chunkpatch.Apply(ctx, in, bases, sink)
 	case formatRepair:
-		return nil, chunkpatch.ApplyRepair(d.ctx, in, sink)
+		return nil, chunkpatch.ApplyRepair(ctx, in, sink)
 	}
 	_ = in.UnreadByte()
-	return patch.Apply(d.ctx, in, bases, source, sink, patch.ApplyOptions{TempDir: d.config.Dir, Memory: d.memory})
+	options := patch.ApplyOptions{TempDir: d.config.Dir, Memory: d.memory}
+	if pieces, ok := r.(*pieceStream); ok {
+		options.Await = pieces.await
+	}
+	return patch.Apply(ctx, in, bases, source, sink, options)
 }

@@ -20,6 +20,7 @@ func (d *Depot) routes() *http.ServeMux {
 	mux.Handle("GET /content/v1/manifests/{id}", withID(d.serveManifest))
 	mux.Handle("POST /content/v1/chunks/{id}", withID(d.serveChunks))
 	mux.Handle("POST /content/v1/swarms/{id}/{machine}/{lacking}", withID(d.serveJoin))
+	mux.Handle("GET /content/v1/drafts/{id}/{machine}/{from}", withID(d.serveDraft))
 	return mux
 }
 
@@ -46,6 +47,7 @@ func (d *Depot) serveManifest(w http.ResponseWriter, r *http.Request, id digest.
 		http.NotFound(w, r)
 		return
 	}
+	d.markUrgent(w, id)
 	_, _ = w.Write(m.Encode())
 }
 

@@ -1,0 +1,33 @@
+package cluster
+
+import (
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/spec"
+)
+
+// expectFrom is the size of a release below which its fetch is too quick to be worth beginning early.
+const expectFrom = 4 << 20
+
+// expect tells the machines that are likely to run a release that this leader has begun to build it.
+// It is only advice. The generation has not begun, and its placement may differ.
+func (c *Controller) expect(release digest.Short) {
+	if !c.office.Established {
+		return
+	}
+	for _, a := range c.sorted {
+		for _, intent := range a.Record.Waiting {
+			due := !intent.Paused && intent.NotBefore <= c.now()
+			if intent.Release.Short() != release || !due || intent.Size < expectFrom {
+				continue
+			}
+			replicas := int(intent.Spec.Replicas)
+			if intent.Spec.Replicas == spec.All {
+				replicas = len(c.machines)
+			}
+			for _, machine := range c.view(a).Best(order.NewVersion(intent.Release, intent.Spec, a.Record.Restart), max(1, replicas), nil) {
+				c.send(machine, order.ToAgent{Expect: intent.Release})
+			}
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package ondisk
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"lodestar/internal/content/depot"
+	"lodestar/internal/platform/urgency"
+	"lodestar/internal/platform/wait"
+	"lodestar/internal/protocol/message"
+)
+
+var errLostPiece = errors.New("a piece of the patch is missing")
+
+// A piece that has yet to arrive is looked for this often, and for this long.
+const (
+	pieceGap      = 20 * time.Millisecond
+	piecePatience = time.Minute
+)
+
+// pieceStream reads a patch from its pieces.
+type pieceStream struct {
+	ctx  context.Context
+	read depot.PieceReader
+	// patience is how long it waits for a piece.
+	patience    time.Duration
+	next, count int
+	rest        []byte
+	// seen is the first piece that await has not found.
+	seen int
+	lost atomic.Bool
+}
+
+func (p *pieceStream) Read(buf []byte) (int, error) {
+	if len(p.rest) == 0 {
+		if p.next == p.count {
+			return 0, io.EOF
+		}
+		data, err := p.piece(p.next)
+		if err != nil {
+			return 0, err
+		}
+		p.rest, p.next = data, p.next+1
+	}
+	n := copy(buf, p.rest)
+	p.rest = p.rest[n:]
+	return n, nil
+}
+
+func (p *pieceStream) piece(index int) ([]byte, error) {
+	data, ok := p.read(index)
+	if !ok && p.patience > 0 {
+		urgency.Of(p.ctx).Idle(func() {
+			for began := time.Now(); !ok && time.Since(began) < p.patience && wait.For(p.ctx, pieceGap); {
+				data, ok = p.read(index)
+			}
+		})
+	}
+	if !ok {
+		p.lost.Store(true)
+		return nil, errLostPiece
+	}
+	return data, nil
+}
+
+// await is a patch.ApplyOptions.Await.
+func (p *pieceStream) await(size int) error {
+	if p.patience == 0 || size <= len(p.rest) {
+		return nil
+	}
+	end := min(p.count, p.next+message.PieceCount(int64(size-len(p.rest))))
+	for p.seen = max(p.seen, p.next); p.seen < end; p.seen++ {
+		if _, err := p.piece(p.seen); err != nil {
+			return err
+		}
+	}
+	return nil
+}
