@@ -2,9 +2,20 @@ package cluster
 
 import (
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/spec"
 )
+
+// warnNext has the machines whose turn comes next check their files while the present turns last.
+func (c *Controller) warnNext(a *tracked, plan place.Plan) {
+	for _, s := range place.Next(a.Slots, plan.Places, plan.Budget) {
+		if !s.Warned {
+			s.Warned = true
+			c.send(s.Machine, order.ToAgent{Next: a.Name})
+		}
+	}
+}
 
 // expectFrom is the size of a release below which its fetch is too quick to be worth beginning early.
 const expectFrom = 4 << 20

@@ -111,6 +111,9 @@ func (c *Controller) pursue(a *tracked) {
 		return
 	}
 	c.move(a, place.Moves(v.Present(), plan.Places, plan.Budget))
+	if r.Phase.InProgress() {
+		c.warnNext(a, plan)
+	}
 	switch {
 	case r.Target() == nil:
 		c.markEmpty(a, plan.Reached == place.Done)

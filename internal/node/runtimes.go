@@ -26,7 +26,7 @@ func StopApps(settings config.Node) error {
 // addRuntimes gives an agent the runtimes for apps, and labels it with those
 // that not every machine has.
 func (p *process) addRuntimes(ctx context.Context, config *agent.Config, depot *ondisk.Depot) error {
-	shared := agentprocess.Config{Loop: p.loop, Dir: p.dataPath(appsDir), Install: depot.Install, Read: depot.Read, User: p.AppUser, Hidden: p.Private()}
+	shared := agentprocess.Config{Loop: p.loop, Dir: p.dataPath(appsDir), Install: depot.Install, Derive: depot.Derive, Read: depot.Read, User: p.AppUser, Hidden: p.Private()}
 	agentprocess.ReapInherited()
 	processes, err := agentprocess.New(shared)
 	if err != nil {

@@ -275,6 +275,8 @@ func (h *handler) Receive(peer lan.Peer, data []byte) {
 	case received.Enlist && a.config.Copied:
 		a.config.Copied = false
 		a.config.Claim()
+	case a.slots[received.Next] != nil:
+		a.slots[received.Next].precheck()
 	case !received.Expect.IsZero():
 		if expecter, ok := a.config.Depot.(depot.Expecter); ok {
 			expecter.Expect(received.Expect, peer)

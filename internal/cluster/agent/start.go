@@ -33,6 +33,22 @@ type RoomChecker interface {
 	CheckRoom(done func(error))
 }
 
+// Prechecker is a Runtime whose Prepare is much quicker if it has lately been told of it.
+type Prechecker interface {
+	Runtime
+	Precheck(app string, release digest.Sum)
+}
+
+// precheck follows a controller's word that the slot's instance is the next to be replaced.
+func (s *slot) precheck() {
+	if s.fetch == nil || !s.fetch.ready {
+		return
+	}
+	if runtime, ok := as[Prechecker](s.fetch.runtime); ok {
+		runtime.Precheck(s.app, s.fetch.release)
+	}
+}
+
 // preparation gets a release's files ready, and keeps trying until it has.
 type preparation struct {
 	release digest.Sum

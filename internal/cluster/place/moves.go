@@ -108,3 +108,20 @@ func Moves(have []*Slot, want []Place, budget Budget) (moves []Move) {
 	}
 	return moves
 }
+
+// Next lists the slots that Moves would replace if the instances that are being replaced served again.
+func Next(slots map[int]*Slot, want []Place, budget Budget) (next []*Slot) {
+	atOnce := -budget.Available
+	for _, p := range want {
+		atOnce += oneIf(p.Run != nil && !p.Extra)
+	}
+	for _, p := range want {
+		if len(next) == max(1, atOnce) {
+			break
+		}
+		if s := slots[p.Machine]; s != nil && p.Run != nil && !p.Extra && s.Version != p.Run.ID && s.Up() && s.has(p.Run) {
+			next = append(next, s)
+		}
+	}
+	return next
+}

@@ -45,6 +45,8 @@ type Slot struct {
 	// EndedHook is one more than the ID of the hook that was told to stop, at EndedHookAt.
 	EndedHook   uint64
 	EndedHookAt time.Duration
+	// Warned is set once it has been told that its turn to run what it has fetched comes next.
+	Warned bool
 	// Judged is the last order.Order.Judge that was sent.
 	Judged uint64
 	// Abandoned and CallOff are the last order.Order.Abandon and CallOff that were sent.
@@ -74,7 +76,7 @@ func (s *Slot) Amend(o order.Order, now time.Duration) {
 		s.Settled = *o.Settled
 	}
 	if o.Stop || o.Settled != nil || o.Fetch != nil {
-		s.Fetch, s.Fetched, s.FetchStuck = 0, false, ""
+		s.Fetch, s.Fetched, s.FetchStuck, s.Warned = 0, false, "", false
 	}
 	if o.Fetch != nil {
 		s.Fetch = o.Fetch.Release.Short()

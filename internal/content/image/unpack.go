@@ -34,11 +34,17 @@ const (
 // Every path and link is resolved as if root were /. Devices and extended
 // attributes are left out, and only the root user can keep the files' owners.
 func (i *Image) Unpack(root string) error {
-	u := &unpacker{root: root, owners: os.Geteuid() == 0, buffer: make([]byte, 128<<10)}
 	if err := makeDir(root); err != nil {
 		return err
 	}
-	for n := range i.Layers {
+	return i.UnpackLayers(root, 0, len(i.Layers))
+}
+
+// UnpackLayers applies some of the image's layers to a root that has those before them. It
+// touches root only from the caller's goroutine, which may have mounts of its own.
+func (i *Image) UnpackLayers(root string, from, to int) error {
+	u := &unpacker{root: root, owners: os.Geteuid() == 0, buffer: make([]byte, 128<<10)}
+	for n := from; n < to; n++ {
 		u.added = map[string]bool{}
 		if err := i.eachEntry(n, u.apply); err != nil {
 			return err

@@ -12,10 +12,12 @@ func TestAFileIsNotReadThroughALinkNorFromAPipe(t *testing.T) {
 	ok(t, os.WriteFile(outside+"/file", text, 0o600))
 	ok(t, os.Symlink(outside, dir+"/work"))
 	ok(t, syscall.Mkfifo(dir+"/pipe", 0o600))
+	ok(t, os.Symlink(outside+"/file", dir+"/link"))
 	root := must(os.OpenRoot(dir))
 	defer root.Close()
-	for _, path := range []string{"work/file", "pipe"} {
-		if (span{path: path, chunks: []Chunk{ChunkOf(text)}}).verify(root, make([]byte, MaxChunk)) == nil {
+	for _, path := range []string{"work/file", "pipe", "link"} {
+		entry := Entry{Path: path, Mode: 0o600, Chunks: []Chunk{ChunkOf(text)}}
+		if (&verifier{root: root}).read(&folder{root: root}, &entry, span{chunks: entry.Chunks}, make([]byte, MaxChunk)) == nil {
 			t.Errorf("%s passes", path)
 		}
 	}

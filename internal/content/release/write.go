@@ -2,18 +2,14 @@ package release
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
-	"sync"
-	"syscall"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"lodestar/internal/platform/disk/files"
 )
@@ -21,6 +17,12 @@ import (
 // Write creates a release's files in dir, which must be empty or absent. It
 // does not sync them: a directory is verified before it is used.
 func Write(ctx context.Context, dir string, m *Manifest, source Source) error {
+	return WriteBeside(ctx, dir, m, source, Kept{})
+}
+
+// WriteBeside is Write, but links the files that a kept tree has already. It
+// reads none of those, so the result is only as good as that tree until it is verified.
+func WriteBeside(ctx context.Context, dir string, m *Manifest, source Source, kept Kept) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
@@ -43,7 +45,19 @@ func Write(ctx context.Context, dir string, m *Manifest, source Source) error {
 			return err
 		}
 	}
-	if err := eachSpan(ctx, m, func(s span, buf []byte) error { return s.write(root, source, buf) }); err != nil {
+	linked, err := kept.link(ctx, root, m)
+	if err != nil {
+		return err
+	}
+	if err := eachSpan(ctx, m, func() (func(span) error, func()) {
+		c, buf := &folder{root: root}, make([]byte, MaxChunk)
+		return func(s span) error {
+			if entry := &m.entries[s.index]; entry.Kind == File && !linked[s.index] {
+				return c.about("write", entry.Path, s.write(c, entry, source, buf))
+			}
+			return nil
+		}, c.close
+	}); err != nil {
 		return err
 	}
 	// Links come last, so nothing is written through one. Going backwards
@@ -53,8 +67,8 @@ func Write(ctx context.Context, dir string, m *Manifest, source Source) error {
 			return err
 		}
 	}
-	for _, entry := range slices.Backward(m.entries) {
-		if entry.Kind == Dir || entry.Kind == File && len(entry.Chunks) > spanChunks {
+	for i, entry := range slices.Backward(m.entries) {
+		if entry.Kind == Dir || len(entry.Chunks) > spanChunks && !linked[i] {
 			if err := root.Chmod(entry.Path, fileMode(entry.Mode)); err != nil {
 				return err
 			}
@@ -73,71 +87,12 @@ func writeLink(root *os.Root, entry Entry) error {
 	return nil
 }
 
-// span is a run of one file's chunks, so that a large file is worked on in parallel.
-type span struct {
-	path   string
-	offset int64
-	chunks []Chunk
-	// whole is true if it is all of its file, and last if it ends that.
-	whole, last bool
-	mode        uint32
-}
-
-const spanChunks = 32
-
-func spansOf(entry Entry) (spans []span) {
-	if len(entry.Chunks) <= spanChunks {
-		return []span{{path: entry.Path, chunks: entry.Chunks, whole: true, last: true, mode: entry.Mode}}
-	}
-	var offset int64
-	for chunks := range slices.Chunk(entry.Chunks, spanChunks) {
-		spans = append(spans, span{path: entry.Path, offset: offset, chunks: chunks})
-		offset += Entry{Chunks: chunks}.Size()
-	}
-	spans[len(spans)-1].last = true
-	return spans
-}
-
-// eachSpan works on all of a release's files, and gives work a buffer of
-// MaxChunk bytes. It lists few spans at a time, since there may be millions.
-func eachSpan(ctx context.Context, m *Manifest, work func(s span, buf []byte) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	var mu sync.Mutex
-	var spans []span
-	entries := m.entries
-	next := func() (s span, ok bool) {
-		mu.Lock()
-		defer mu.Unlock()
-		for ; len(spans) == 0 && len(entries) > 0; entries = entries[1:] {
-			if entries[0].Kind == File {
-				spans = spansOf(entries[0])
-			}
-		}
-		if ok = len(spans) > 0; ok {
-			s, spans = spans[0], spans[1:]
-		}
-		return s, ok
-	}
-	for range workers() {
-		group.Go(func() error {
-			buf := make([]byte, MaxChunk)
-			for s, ok := next(); ok; s, ok = next() {
-				if err := errors.Join(ctx.Err(), work(s, buf)); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	return group.Wait()
-}
-
-func (s span) write(root *os.Root, source Source, buf []byte) (err error) {
-	file, err := root.OpenFile(s.path, os.O_WRONLY|os.O_CREATE, 0o600)
+func (s span) write(c *folder, entry *Entry, source Source, buf []byte) (err error) {
+	file, err := c.open(entry.Path, unix.O_WRONLY|unix.O_CREAT, 0o600)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
+	defer func() { err = cmp.Or(err, unix.Close(file)) }()
 	for _, chunk := range s.chunks {
 		if buf, err = source.Append(buf[:0], chunk); err != nil {
 			return err
@@ -148,101 +103,41 @@ func (s span) write(root *os.Root, source Source, buf []byte) (err error) {
 		s.offset += int64(len(buf))
 	}
 	if s.last && len(s.chunks) > 0 && buf[len(buf)-1] == 0 { // it may end in a hole
-		if err := file.Truncate(s.offset); err != nil {
+		if err := unix.Ftruncate(file, s.offset); err != nil {
 			return err
 		}
 	}
 	if s.whole {
-		return file.Chmod(fileMode(s.mode))
+		return unix.Fchmod(file, entry.Mode)
 	}
 	return nil
 }
 
 // writeSparse leaves a hole for each block of zeros, so that a disk image takes
 // no more room on a machine than at its source.
-func writeSparse(file *os.File, data []byte, offset int64) error {
+func writeSparse(file int, data []byte, offset int64) error {
 	var zeros [4096]byte
 	pending := 0 // data from here on has yet to be written
 	for at := 0; at < len(data); {
 		end := min(len(data), at+len(zeros)-int((offset+int64(at))%int64(len(zeros))))
 		if bytes.Equal(data[at:end], zeros[:end-at]) {
-			if _, err := file.WriteAt(data[pending:at], offset+int64(pending)); err != nil {
+			if err := writeAt(file, data[pending:at], offset+int64(pending)); err != nil {
 				return err
 			}
 			pending = end
 		}
 		at = end
 	}
-	_, err := file.WriteAt(data[pending:], offset+int64(pending))
-	return err
+	return writeAt(file, data[pending:], offset+int64(pending))
 }
 
-// Verify reads every byte in dir, and says how it differs from a release, if it does.
-// Names that the release lacks are returned apart, since a running app may add some.
-func Verify(ctx context.Context, dir string, m *Manifest) (extra []string, err error) {
-	root, err := os.OpenRoot(dir)
-	if err != nil {
-		return nil, err
-	}
-	defer root.Close()
-	found := 0
-	err = files.Walk(root, func(name string, info fs.FileInfo) error {
-		entry, ok := m.Find(name)
-		if !ok {
-			if extra = append(extra, name); info.IsDir() {
-				return filepath.SkipDir
-			}
-			return nil
+func writeAt(file int, data []byte, offset int64) error {
+	for len(data) > 0 {
+		n, err := uninterrupted(func() (int, error) { return unix.Pwrite(file, data, offset) })
+		if err != nil || n == 0 {
+			return cmp.Or(err, io.ErrShortWrite)
 		}
-		if !matches(root, entry, info) {
-			return fmt.Errorf("%s differs from the release", filepath.Join(dir, name))
-		}
-		found++
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	if found < len(m.entries) {
-		return nil, fmt.Errorf("%s lacks %d of the release's files", dir, len(m.entries)-found)
-	}
-	return extra, eachSpan(ctx, m, func(s span, buf []byte) error { return s.verify(root, buf) })
-}
-
-func matches(root *os.Root, entry Entry, info fs.FileInfo) bool {
-	switch entry.Kind {
-	case Dir:
-		// A new directory inherits set-group-id from its parent.
-		return info.IsDir() && info.Mode().Perm() == fileMode(entry.Mode).Perm()
-	case Symlink:
-		target, err := root.Readlink(entry.Path)
-		return err == nil && target == entry.Link
-	case HardLink:
-		first, err := root.Lstat(entry.Link)
-		return err == nil && os.SameFile(first, info)
-	}
-	return info.Mode() == fileMode(entry.Mode) && info.Size() == entry.Size()
-}
-
-// verify stays under root, and waits for no pipe, whatever a running app has put there meanwhile.
-func (s span) verify(root *os.Root, buf []byte) error {
-	if len(s.chunks) == 0 {
-		return nil
-	}
-	file, err := root.OpenFile(s.path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	for _, chunk := range s.chunks {
-		n, err := file.ReadAt(buf[:chunk.Size], s.offset)
-		if err != nil && err != io.EOF {
-			return err
-		}
-		if ChunkOf(buf[:n]) != chunk {
-			return fmt.Errorf("%s differs from the release near byte %d", filepath.Join(root.Name(), s.path), s.offset)
-		}
-		s.offset += int64(n)
+		data, offset = data[n:], offset+int64(n)
 	}
 	return nil
 }

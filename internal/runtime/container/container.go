@@ -10,6 +10,7 @@ package container
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,6 +18,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
 
@@ -40,18 +42,26 @@ type launcher struct {
 	fallback user
 	// sync makes a file or a directory durable.
 	sync func(path string) error
+	// kept counts the installs that need each layer and have no link to it, under sweeping.
+	sweeping sync.Mutex
+	kept     map[string]int
 }
 
 // New returns the container runtime, beside the process runtime that config
 // made. It works without runc: each start then fails, and says why.
 func New(config process.Config, processes *process.Runtime) (_ *process.Runtime, err error) {
-	l := &launcher{config: config, fallback: user{uid: nobody, gid: nobody}, sync: files.SyncDir}
+	l := &launcher{config: config, fallback: user{uid: nobody, gid: nobody}, sync: files.SyncDir, kept: map[string]int{}}
 	if uid, gid := processes.User(); uid > 0 {
 		l.fallback = user{uid: uint32(uid), gid: uint32(gid)}
 	}
 	if l.Tree, err = appdir.Open(config.Loop, config.Dir, string(spec.Container), l.install); err != nil {
 		return nil, err
 	}
+	if err := errors.Join(os.MkdirAll(l.Own(layersDir), 0o700), os.MkdirAll(l.Own(viewDir), 0o700)); err != nil {
+		return nil, err
+	}
+	l.Parts, l.OnDiscard = layersOf, l.sweepLayers
+	l.sweepLayers()
 	l.Sweep(l.Own("bundles"), l.Clean)
 	return processes.Sibling(l.Tree, l)
 }
@@ -81,18 +91,23 @@ func (l *launcher) Plan(launch process.Launch) (process.Plan, error) {
 	if err := checkRunc(); err != nil {
 		return process.Plan{}, err
 	}
-	config, err := installed(launch.Files)
+	image, err := installed(launch.Files)
 	if err != nil {
 		return process.Plan{}, err
 	}
-	runAs, err := chooseUser(filepath.Join(launch.Files, rootDir), launch.Spec, config.User, l.fallback)
-	if err != nil {
+	config := image.config
+	var runAs user
+	var volumes []imageVolume
+	if err := l.view(image, func(root string) (err error) {
+		volumes = l.imageVolumes(launch, config, root)
+		runAs, err = chooseUser(root, launch.Spec, config.User, l.fallback)
+		return err
+	}); err != nil {
 		return process.Plan{}, err
 	}
 	if err := launch.ProvideVolumes(int(runAs.uid), int(runAs.gid)); err != nil {
 		return process.Plan{}, err
 	}
-	volumes := l.imageVolumes(launch, config)
 	description, err := describe(launch, config, runAs, volumes)
 	if err != nil {
 		return process.Plan{}, err
@@ -110,11 +125,12 @@ func (l *launcher) Plan(launch process.Launch) (process.Plan, error) {
 			// Any user of the container may read its files, and no other can reach them.
 			return errors.Join(l.writeBundle(launch.ID, description), launch.WriteConfig(environment(launch, config, runAs), 0o444, -1, -1))
 		})
-		if err := errors.Join(err, l.seedVolumes(launch, volumes, runAs)); err != nil {
+		if err := errors.Join(err, l.seedVolumes(launch, image, volumes, runAs)); err != nil {
 			return err
 		}
 		return shim.OnDoomedThread(func() error {
-			if err := mountRoot(l.bundle(launch.ID), filepath.Join(launch.Files, rootDir)); err != nil {
+			bundle := l.bundle(launch.ID)
+			if err := cmp.Or(image.mount(filepath.Join(bundle, bundleRoot), filepath.Join(bundle, "upper"), filepath.Join(bundle, "work")), unix.Chdir(bundle)); err != nil {
 				return err
 			}
 			if err := launch.MountData(); err != nil {
@@ -139,24 +155,6 @@ func (l *launcher) writeBundle(id string, description *specs.Spec) error {
 	text, err := json.Marshal(description)
 	// The top of the upper directory is the container's /.
 	return errors.Join(err, os.Chmod(filepath.Join(bundle, "upper"), 0o755), os.WriteFile(filepath.Join(bundle, "config.json"), text, 0o600))
-}
-
-// mountRoot lays a writable layer over the image, in this thread's own mounts.
-// The layer ends with the instance, so it is volatile. Otherwise a container's exit
-// would sync the whole disk, and no signal could shorten that wait.
-func mountRoot(bundle, image string) error {
-	if err := process.OwnMounts(); err != nil {
-		return fmt.Errorf("this machine cannot run containers: %w", err)
-	}
-	// Relative paths keep a comma or colon in the agent's directory out of the options.
-	lower, err := filepath.Rel(bundle, image)
-	if err := errors.Join(err, unix.Chdir(bundle)); err != nil {
-		return err
-	}
-	if err := unix.Mount("overlay", bundleRoot, "overlay", unix.MS_NODEV, "volatile,upperdir=upper,workdir=work,lowerdir="+lower); err != nil {
-		return fmt.Errorf("containers need overlayfs, on a file system such as ext4 or XFS: mounting it in %s: %w", bundle, err)
-	}
-	return nil
 }
 
 func (l *launcher) Clean(id string) error {

@@ -117,7 +117,7 @@ func TestAContainerSeesItsImageAndChangesNothingInIt(t *testing.T) {
 	r.prints(image, root, "echo $$ $A $PORT $(cat text); echo changed >text; cat text; test -e "+r.Dir+" || echo apart", "1 image 81 whole\nchanged\napart")
 	r.prints(image, root, "cat text; unshare -U id 2>/dev/null || echo , confined", "whole, confined")
 
-	text := must(filepath.Glob(r.containers.Own("releases", "*", rootDir, "srv/text")))[0]
+	text := must(filepath.Glob(r.containers.Own(layersDir, "*", filesDir, "srv/text")))[0]
 	must(0, os.WriteFile(text, []byte("whale"), 0))
 	r.prints(image, root, "cat text", "whole")
 }

@@ -70,7 +70,7 @@ func (m meddled) Plan(launch process.Launch) (process.Plan, error) {
 }
 
 func (r *rig) newLauncher() *launcher {
-	return &launcher{Tree: r.containers.Tree, fallback: user{uid: nobody, gid: nobody}, sync: files.SyncDir}
+	return &launcher{Tree: r.containers.Tree, kept: map[string]int{}, fallback: user{uid: nobody, gid: nobody}, sync: files.SyncDir}
 }
 
 func (r *rig) launchWith(l process.Launcher) {

@@ -30,7 +30,7 @@ type imageVolume struct{ target, dir string }
 // imageVolumes lists those that need a directory. A stateful app keeps them all,
 // outside its data directory: it could put a link there to any of the machine's
 // files. Any other app has them in its writable layer, and is given those that the image lacks.
-func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig) (volumes []imageVolume) {
+func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig, root string) (volumes []imageVolume) {
 	for _, name := range slices.Sorted(maps.Keys(config.Volumes)) {
 		target := path.Join("/", name)
 		if target == "/" || strings.HasPrefix(target+"/", "/lodestar/") || launch.Spec.HasVolumeAt(target) {
@@ -39,7 +39,7 @@ func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig) (
 		dir := url.PathEscape(target[1:])
 		if launch.Spec.Stateful {
 			volumes = append(volumes, imageVolume{target, l.Path("volumes", launch.App, dir)})
-		} else if _, err := inImage(launch, target); err != nil {
+		} else if _, err := inImage(root, target); err != nil {
 			volumes = append(volumes, imageVolume{target, filepath.Join(l.bundle(launch.ID), "volumes", dir)})
 		}
 	}
@@ -47,8 +47,8 @@ func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig) (
 }
 
 // inImage is where the unpacked image has a path. It fails if that has nothing.
-func inImage(launch process.Launch, target string) (string, error) {
-	found, err := securejoin.SecureJoin(filepath.Join(launch.Files, rootDir), target)
+func inImage(root, target string) (string, error) {
+	found, err := securejoin.SecureJoin(root, target)
 	if err == nil {
 		_, err = os.Lstat(found)
 	}
@@ -56,26 +56,26 @@ func inImage(launch process.Launch, target string) (string, error) {
 }
 
 // seedVolumes gives each new volume what the image has there, as Docker does.
-func (l *launcher) seedVolumes(launch process.Launch, volumes []imageVolume, runAs user) error {
+func (l *launcher) seedVolumes(launch process.Launch, image unpacked, volumes []imageVolume, runAs user) error {
 	for _, volume := range volumes {
 		if _, err := os.Lstat(volume.dir); !errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if err := l.seed(launch, volume, runAs); err != nil {
+		if err := l.view(image, func(root string) error { return l.seed(launch, root, volume, runAs) }); err != nil {
 			return fmt.Errorf("making the volume %s: %w", volume.target, err)
 		}
 	}
 	return nil
 }
 
-func (l *launcher) seed(launch process.Launch, volume imageVolume, runAs user) error {
+func (l *launcher) seed(launch process.Launch, root string, volume imageVolume, runAs user) error {
 	parent := filepath.Dir(volume.dir)
 	draft := filepath.Join(parent, "%draft-"+launch.ID) // no escaped name begins so
 	if err := files.MakeDir(parent); err != nil {
 		return err
 	}
 	defer os.RemoveAll(draft)
-	source, err := inImage(launch, volume.target)
+	source, err := inImage(root, volume.target)
 	if err == nil {
 		err = copyTree(source, draft)
 	} else {

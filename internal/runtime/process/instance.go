@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/cluster/agent"
+	"lodestar/internal/cluster/agent/appdir"
 	"lodestar/internal/platform/wait"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/applog"
@@ -40,6 +41,8 @@ type instance struct {
 	views views
 	// cores are those that it is bound to, if its spec limits them.
 	cores unix.CPUSet
+	// endUse is called once its processes have gone.
+	endUse func()
 	// healthy is its newest verdict, and belongs to the loop. stoppedWell is set if it was healthy when asked to stop.
 	healthy     bool
 	stoppedWell atomic.Bool
@@ -65,6 +68,7 @@ func (in *instance) run() {
 	if succeeded := in.Instance.Hook && exit.Problem == ""; !succeeded && !in.stoppedWell.Load() {
 		in.markFailed()
 	}
+	in.endUse()
 	in.cleanUp()
 	exit.Problem = strings.ToValidUTF8(exit.Problem, "?")
 	freePort() // before the next instance can want it
@@ -123,6 +127,16 @@ func (in *instance) launch() Launch {
 		Config: r.Own("run", id, "files"), common: !in.OwnUser, views: &in.views, cores: in.cores,
 		containers: r.Path(string(spec.Container), "instances"),
 	}
+}
+
+func (in *instance) access() appdir.Access {
+	switch app := in.Instance.Spec; {
+	case app.Runtime == spec.Container:
+		return appdir.ReadOnly
+	case len(app.Capabilities) > 0 || in.runtime.common == agentsOwn:
+		return appdir.Privileged
+	}
+	return appdir.ByModes
 }
 
 func (in *instance) outcomePath() string { return in.runtime.Own("run", in.Instance.ID, "outcome") }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -44,6 +45,7 @@ func openNative(config Config) (n *native, err error) {
 		if err != nil {
 			return err
 		}
+		n.derive(app, id, dir, runAs)
 		return n.install(id, dir, runAs)
 	}
 	if n.Tree, err = appdir.OpenPerApp(config.Loop, config.Dir, install); err != nil {
@@ -79,9 +81,27 @@ func openNative(config Config) (n *native, err error) {
 	return n, nil
 }
 
+// derive begins a new directory from the one that an app got last. An app that has the
+// agent's user gets files of its own, since it could write to the next release's through its own.
+func (n *native) derive(app string, id digest.Sum, dir string, runAs account) {
+	if _, err := os.Lstat(dir); n.config.Derive == nil || runAs.uid <= 0 || err == nil {
+		return
+	}
+	var kept digest.Sum
+	var newest time.Time
+	for other, keptDir := range n.Installed {
+		if info, err := os.Lstat(keptDir); err == nil && keptDir == n.ReleaseFor(app, other) && info.ModTime().After(newest) && !n.MayBeWritten(keptDir) {
+			kept, newest = other, info.ModTime()
+		}
+	}
+	if !kept.IsZero() {
+		n.Warn("cannot share files between releases", n.config.Derive(id, dir, kept, n.ReleaseFor(app, kept), runAs.uid, runAs.gid))
+	}
+}
+
 // install lays out a release that no other user can enter.
 func (n *native) install(id digest.Sum, dir string, runAs account) error {
-	if err := n.config.Install(id, dir, runAs.uid, runAs.gid); err != nil || runAs == agentsOwn {
+	if err := n.Tree.Check(dir, func() error { return n.config.Install(id, dir, runAs.uid, runAs.gid) }); err != nil || runAs == agentsOwn {
 		return err
 	}
 	return openTo(dir, runAs)

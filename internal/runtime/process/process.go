@@ -33,6 +33,9 @@ type Config struct {
 	// Install makes dir hold exactly a release's files, readable by a user. It
 	// is called off the loop.
 	Install func(release digest.Sum, dir string, uid, gid int) error
+	// Derive, if set, is a quicker way to a dir that Install will find right: it shares files with
+	// another release's directory. It is called off the loop, and only for a user who cannot write to those.
+	Derive func(release digest.Sum, dir string, kept digest.Sum, keptDir string, uid, gid int) error
 	// Read lets use read a release in place, perhaps more than once. It is called off the loop.
 	Read func(release digest.Sum, use func(filetree.Tree) error) error
 }
@@ -123,7 +126,15 @@ func (r *Runtime) supervise(in *instance) {
 	in.stopped, in.stop = context.WithCancel(context.Background())
 	in.cores = r.coresFor(in)
 	r.live[in.Instance.ID] = in
+	in.endUse = r.Use(in.launch().Files, in.access())
 	r.workers.Go(in.run)
+}
+
+// Precheck implements agent.Prechecker.
+func (r *Runtime) Precheck(app string, release digest.Sum) {
+	if r.Refresh(r.ReleaseFor(app, release)) {
+		r.Prepare(app, release, func(error) {}) // the check before the start meets any error again
+	}
 }
 
 // emit hands an event to the agent, from any goroutine.

@@ -9,6 +9,7 @@
 //	DIR/tmp/ID          a process's TMPDIR
 //	DIR/users/UID       a link to the name of the app that runs as that user
 //	OWN/releases/ID     what the runtime made of a release; ID.APP is one app's copy
+//	OWN/layers/         what containers' releases share
 //	OWN/instances/ID    a live instance's record
 //	OWN/run/ID          its configuration files, its /etc/passwd and its outcome
 //	OWN/ballast         room for records, so that a rollback starts on a full disk
@@ -25,6 +26,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
@@ -35,6 +37,9 @@ import (
 
 const ballastSize = 1 << 20
 
+// notable is how long laying a release out, or checking it, must take to be logged.
+const notable = 50 * time.Millisecond
+
 const withheld = "lodestar: this log stays on its machine, since an earlier version wrote it and did not mask secrets\n"
 
 // Install readies a release in dir, and checks it. It is called off the loop.
@@ -42,6 +47,11 @@ type Install func(release digest.Sum, dir string) error
 
 // Tree is one runtime's view of the directory.
 type Tree struct {
+	// Parts, if set, lists the directories that are checked in the place of a release's. OnDiscard, if
+	// set, is called off the loop after a release's directory has gone. They are set before any use.
+	Parts     func(dir string) []string
+	OnDiscard func()
+
 	loop     loop.Loop
 	dir, own string
 	install  func(app string, release digest.Sum, dir string) error
@@ -51,6 +61,7 @@ type Tree struct {
 	preparing map[string][]func(error)
 	// adopted has the logs of the instances that outlived an earlier agent.
 	adopted map[string]bool
+	seals   seals
 }
 
 // Open makes the directories, and empties the trash. own is relative to dir.
@@ -65,6 +76,7 @@ func OpenPerApp(l loop.Loop, dir string, install func(app string, release digest
 
 func open(s *Tree) (*Tree, error) {
 	s.preparing, s.adopted = map[string][]func(error){}, map[string]bool{}
+	s.seals.byDir, s.seals.users = map[string]*seal{}, map[use]int{}
 	modes := map[string]os.FileMode{
 		s.Path(): 0o711, s.Path("data"): 0o711, s.Path("services"): 0o755, s.Path("logs"): 0o700, s.Path("tmp"): 0o711,
 		s.Own("releases"): 0o711, s.Own("instances"): 0o700, s.Own("run"): 0o711, s.Own("trash"): 0o700,
@@ -154,7 +166,10 @@ func (s *Tree) prepare(app string, id digest.Sum, dir string) {
 	var err error
 	s.loop.Go(func() {
 		s.ballast.Restore()
-		err = s.install(app, id, dir)
+		began := time.Now()
+		if err = s.install(app, id, dir); err == nil && time.Since(began) >= notable {
+			s.loop.Log().Info("prepared a release's files", "app", app, "release", id.Short(), "took", time.Since(began).Round(time.Millisecond))
+		}
 	}, func() {
 		if s.preparing[dir] = s.preparing[dir][len(answered):]; len(s.preparing[dir]) > 0 {
 			s.prepare(app, id, dir)
@@ -234,9 +249,14 @@ func (s *Tree) Retain(releases []digest.Sum) {
 		if slices.Contains(releases, id) || s.isPreparing(id) {
 			continue
 		}
+		s.Forget(dir)
 		trash := s.Own("trash", digest.Short(s.loop.Rand().Uint64()).String())
 		s.Warn("cannot discard a release", os.Rename(dir, trash))
-		s.loop.Go(func() { s.Warn("cannot delete a release", release.Remove(trash)) }, func() {})
+		s.loop.Go(func() {
+			if s.Warn("cannot delete a release", release.Remove(trash)); s.OnDiscard != nil {
+				s.OnDiscard()
+			}
+		}, func() {})
 	}
 }
 

@@ -1,15 +1,18 @@
 package ondisk
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/filetree"
 	"lodestar/internal/content/release"
 	"lodestar/internal/platform/disk/files"
+	"lodestar/internal/platform/urgency"
 )
 
 // Install makes dir hold exactly a release's files, reading every byte to be
@@ -23,21 +26,48 @@ func (d *Depot) Install(id digest.Sum, dir string, uid, gid int) error {
 	defer d.store.Hold(id)()
 	defer d.installs.take(dir)()
 	return d.withMending([]digest.Sum{id}, func() error {
-		m, err := d.store.Manifest(id)
+		m, err := d.asInstalled(id)
 		if err != nil {
 			return err
 		}
-		if m, err = m.AsInstalled(); err != nil {
-			return err
-		}
+		// A check is never paused, since a replica may be down until it ends.
 		extra, err := release.Verify(d.ctx, dir, m)
 		if err != nil || removeAll(dir, extra) != nil {
-			if err := d.rewrite(dir, m); err != nil {
+			if err := d.rewrite(id, dir, m, release.Kept{}); err != nil {
 				return err
 			}
 		}
 		return handOver(dir, m, uid, gid)
 	})
+}
+
+// Derive lays a release out in a new dir, as Install would, with the unchanged files linked from keptDir,
+// where Install has put another. It checks none of those, so Install must follow. An app
+// can write to no file that is linked, as long as it is not this process's user.
+func (d *Depot) Derive(id digest.Sum, dir string, kept digest.Sum, keptDir string, uid, gid int) error {
+	defer d.store.Hold(id)()
+	defer d.installs.take(dir)()
+	m, err := d.asInstalled(id)
+	if err != nil {
+		return err
+	}
+	old, err := d.asInstalled(kept)
+	if err != nil {
+		return err
+	}
+	shares := func(e release.Entry) bool { return e.Mode&0o022 == 0 && !isHandedOver(e) }
+	if err := d.rewrite(id, dir, m, release.Kept{Dir: keptDir, Manifest: old, Shares: shares}); err != nil {
+		return err
+	}
+	return handOver(dir, m, uid, gid)
+}
+
+func (d *Depot) asInstalled(id digest.Sum) (*release.Manifest, error) {
+	m, err := d.store.Manifest(id)
+	if err != nil {
+		return nil, err
+	}
+	return m.AsInstalled()
 }
 
 // Read lets use read a release in place. If that meets damage, use is called again once
@@ -50,7 +80,9 @@ func (d *Depot) Read(id digest.Sum, use func(filetree.Tree) error) error {
 		if err != nil {
 			return err
 		}
-		source := &watchedSource{Source: d.store}
+		ctx, end := d.work(d.ctx, id.Short())
+		defer end()
+		source := &watchedSource{Source: d.store, ctx: ctx}
 		err = use(filetree.Release(m, source))
 		if failure := source.failure.Load(); failure != nil {
 			return *failure
@@ -61,10 +93,12 @@ func (d *Depot) Read(id digest.Sum, use func(filetree.Tree) error) error {
 
 type watchedSource struct {
 	release.Source
+	ctx     context.Context
 	failure atomic.Pointer[error]
 }
 
 func (s *watchedSource) Append(buf []byte, chunk release.Chunk) ([]byte, error) {
+	urgency.Of(s.ctx).Yield(s.ctx)
 	buf, err := s.Source.Append(buf, chunk)
 	if failure := err; err != nil {
 		s.failure.Store(&failure)
@@ -85,7 +119,9 @@ func removeAll(dir string, names []string) error {
 }
 
 // rewrite leaves the old files in place until the new ones are whole.
-func (d *Depot) rewrite(dir string, m *release.Manifest) error {
+func (d *Depot) rewrite(id digest.Sum, dir string, m *release.Manifest, kept release.Kept) error {
+	ctx, end := d.work(d.ctx, id.Short())
+	defer end()
 	draft := filepath.Clean(dir) + ".draft"
 	if err := release.Remove(draft); err != nil {
 		return err
@@ -93,7 +129,7 @@ func (d *Depot) rewrite(dir string, m *release.Manifest) error {
 	if err := errors.Join(os.MkdirAll(filepath.Dir(draft), 0o755), os.Mkdir(draft, 0o700)); err != nil {
 		return err
 	}
-	err := release.Write(d.ctx, draft, m, d.store)
+	err := release.WriteBeside(ctx, draft, m, d.store, kept)
 	if err == nil {
 		err = release.Remove(dir)
 	}
@@ -103,6 +139,13 @@ func (d *Depot) rewrite(dir string, m *release.Manifest) error {
 	return os.Rename(draft, dir)
 }
 
+// isHandedOver reports whether an entry has a use that only its owner can make of it.
+func isHandedOver(entry release.Entry) bool {
+	const readOrRun = 0o5
+	return entry.Mode>>6&readOrRun&^entry.Mode != 0
+}
+
+// handOver leaves alone what is right already, so that its ctime stays.
 func handOver(dir string, m *release.Manifest, uid, gid int) error {
 	if uid < 0 && gid < 0 {
 		return nil
@@ -111,11 +154,19 @@ func handOver(dir string, m *release.Manifest, uid, gid int) error {
 	if err != nil {
 		return err
 	}
-	const readOrRun = 0o5
 	for _, entry := range m.Entries() {
-		if entry.Mode>>6&readOrRun&^entry.Mode != 0 {
+		if isHandedOver(entry) && !isOwned(root, entry.Path, uid, gid) {
 			err = errors.Join(err, root.Lchown(entry.Path, uid, gid))
 		}
 	}
 	return errors.Join(err, root.Close())
+}
+
+func isOwned(root *os.Root, name string, uid, gid int) bool {
+	info, err := root.Lstat(name)
+	if err != nil {
+		return false
+	}
+	stat := info.Sys().(*syscall.Stat_t)
+	return int(stat.Uid) == uid && int(stat.Gid) == gid
 }

@@ -1,0 +1,50 @@
+package ondisk
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
+)
+
+// BenchmarkTrees times an agent's work on 112,000 files of 700 bytes in four directories, of which 200 change.
+func BenchmarkTrees(b *testing.B) {
+	agent, top := newSite(b, 1)[3], b.TempDir()
+	plant := func(version int) digest.Sum {
+		var entries []release.Entry
+		for i := range 112_000 {
+			if i%28_000 == 0 {
+				entries = append(entries, release.Entry{Path: fmt.Sprint(i / 28_000), Kind: release.Dir, Mode: 0o755})
+			}
+			chunks, err := release.Split(fmt.Appendf(nil, "%700d", i+version*1e6*max(0, 1-i%560)), agent.store)
+			ok(b, err)
+			entries = append(entries, release.Entry{Path: fmt.Sprintf("%d/icon-%06d.svg", i/28_000, i), Mode: 0o644, Chunks: chunks})
+		}
+		m, err := release.New(entries)
+		ok(b, err)
+		ok(b, agent.commit(m))
+		return m.ID()
+	}
+	old, next, kept, dir := plant(0), plant(1), filepath.Join(top, "kept"), filepath.Join(top, "next")
+	ok(b, agent.Install(old, kept, -1, -1))
+	for _, c := range []struct {
+		name string
+		work func() error
+	}{
+		{"write", func() error { return agent.Install(next, dir, -1, -1) }},
+		{"derive", func() error { return agent.Derive(next, dir, old, kept, -1, -1) }},
+		{"verify", func() error { return agent.Install(old, kept, -1, -1) }},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			for b.Loop() {
+				ok(b, c.work())
+				b.StopTimer()
+				ok(b, os.RemoveAll(dir))
+				b.StartTimer()
+			}
+		})
+	}
+}

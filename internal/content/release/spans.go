@@ -1,0 +1,150 @@
+package release
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"lodestar/internal/platform/urgency"
+)
+
+// span is a run of one entry's chunks, so that a large file is worked on in parallel.
+type span struct {
+	// index is the entry's.
+	index  int
+	offset int64
+	chunks []Chunk
+	// whole is true if it is all of its file, and last if it ends that.
+	whole, last bool
+}
+
+const (
+	spanChunks = 32
+	// taskEntries is how many neighbours one goroutine takes at a time. Most share a directory.
+	taskEntries = 128
+)
+
+// task is one span of a large file, or else the small entries from span.index up to end.
+type task struct {
+	span
+	end int
+}
+
+func (m *Manifest) tasks() (tasks []task) {
+	small := false // whether the last task is of small entries
+	for i, entry := range m.entries {
+		if len(entry.Chunks) <= spanChunks {
+			if last := len(tasks) - 1; !small || i-tasks[last].index == taskEntries {
+				tasks, small = append(tasks, task{span: span{index: i}}), true
+			}
+			tasks[len(tasks)-1].end = i + 1
+			continue
+		}
+		var offset int64
+		for chunks := range slices.Chunk(entry.Chunks, spanChunks) {
+			tasks = append(tasks, task{span: span{index: i, offset: offset, chunks: chunks}})
+			offset += Entry{Chunks: chunks}.Size()
+		}
+		tasks[len(tasks)-1].last, small = true, false
+	}
+	return tasks
+}
+
+// eachSpan works on all of a release's entries. newWorker is called for each goroutine.
+func eachSpan(ctx context.Context, m *Manifest, newWorker func() (work func(span) error, end func())) error {
+	group, ctx := errgroup.WithContext(ctx)
+	tasks, lanes := m.tasks(), workers()
+	// Consecutive turns are far apart in the release, since Linux makes one name at a time in a directory.
+	stride := (len(tasks) + lanes - 1) / lanes
+	var turns atomic.Int64
+	for range min(lanes, len(tasks)) {
+		group.Go(func() (err error) {
+			work, end := newWorker()
+			defer end()
+			for turn := int(turns.Add(1) - 1); turn < lanes*stride && err == nil; turn = int(turns.Add(1) - 1) {
+				if at := turn%lanes*stride + turn/lanes; at < len(tasks) {
+					if err = urgency.Yield(ctx); err == nil {
+						err = m.do(tasks[at], work)
+					}
+				}
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (m *Manifest) do(t task, work func(span) error) (err error) {
+	if t.end == 0 {
+		return work(t.span)
+	}
+	for i := t.index; i < t.end && err == nil; i++ {
+		err = work(span{index: i, chunks: m.entries[i].Chunks, whole: true, last: true})
+	}
+	return err
+}
+
+// folder keeps open the directory that one goroutine is working in. An os.Root would walk
+// each file's path again, and an os.File asks the poller about each: those were most of a small file's cost.
+type folder struct {
+	root *os.Root
+	name string
+	dir  *os.File
+	fd   int
+}
+
+// enter returns the descriptor of a path's directory, and the path's last name.
+func (c *folder) enter(name string) (dir int, base string, err error) {
+	parent, base := path.Split(name)
+	if c.dir == nil || parent != c.name {
+		c.close()
+		if c.dir, err = c.root.OpenFile(path.Clean(parent), os.O_RDONLY|unix.O_DIRECTORY, 0); err != nil {
+			return -1, base, err
+		}
+		c.name, c.fd = parent, int(c.dir.Fd())
+	}
+	return c.fd, base, nil
+}
+
+// open follows no link at the path's end, and waits for no pipe, whatever a running app has put there.
+func (c *folder) open(name string, flags int, mode uint32) (int, error) {
+	dir, base, err := c.enter(name)
+	if err != nil {
+		return -1, err
+	}
+	return uninterrupted(func() (int, error) {
+		return unix.Openat(dir, base, flags|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, mode)
+	})
+}
+
+func (c *folder) close() {
+	if c.dir != nil {
+		_ = c.dir.Close() // it was only searched
+		c.dir = nil
+	}
+}
+
+// about names the file in a bare error number.
+func (c *folder) about(op, name string, err error) error {
+	if errno, bare := err.(unix.Errno); bare { //nolint:errorlint // A wrapped one has its name already.
+		return &fs.PathError{Op: op, Path: filepath.Join(c.root.Name(), name), Err: errno}
+	}
+	return err
+}
+
+// uninterrupted repeats a call that a signal has ended, as some network file systems let one.
+func uninterrupted(call func() (int, error)) (int, error) {
+	for {
+		if n, err := call(); !errors.Is(err, unix.EINTR) {
+			return n, err
+		}
+	}
+}

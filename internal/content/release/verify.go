@@ -1,0 +1,131 @@
+package release
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// Verify reads every byte in dir, and says how it differs from a release, if it does.
+// Names that the release lacks are returned apart, since a running app may add some.
+func Verify(ctx context.Context, dir string, m *Manifest) (extra []string, err error) {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	v := &verifier{m: m, root: root}
+	if err := v.list("."); err != nil {
+		return nil, err
+	}
+	err = eachSpan(ctx, m, func() (func(span) error, func()) {
+		c, buf := &folder{root: root}, make([]byte, MaxChunk)
+		return func(s span) error { return c.about("verify", m.entries[s.index].Path, v.check(c, s, buf)) }, c.close
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(v.extra)
+	return v.extra, nil
+}
+
+type verifier struct {
+	m     *Manifest
+	root  *os.Root
+	mu    sync.Mutex
+	extra []string
+}
+
+func (v *verifier) differs(entry *Entry, where string) error {
+	return fmt.Errorf("%s differs from the release%s", filepath.Join(v.root.Name(), entry.Path), where)
+}
+
+func (v *verifier) check(c *folder, s span, buf []byte) error {
+	entry := &v.m.entries[s.index]
+	if entry.Kind == File {
+		return v.read(c, entry, s, buf)
+	}
+	info, err := v.root.Lstat(entry.Path)
+	if err != nil {
+		return err
+	}
+	switch entry.Kind {
+	case Dir: // a new one inherits set-group-id from its parent
+		if info.IsDir() && info.Mode().Perm() == fileMode(entry.Mode).Perm() {
+			return v.list(entry.Path)
+		}
+	case Symlink:
+		if target, err := v.root.Readlink(entry.Path); err == nil && target == entry.Link {
+			return nil
+		}
+	case HardLink:
+		if first, err := v.root.Lstat(entry.Link); err == nil && os.SameFile(first, info) {
+			return nil
+		}
+	}
+	return v.differs(entry, "")
+}
+
+// list notes what a directory has besides the release's own.
+func (v *verifier) list(name string) error {
+	dir, err := v.root.OpenFile(name, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	names, err := dir.Readdirnames(0)
+	for _, base := range names {
+		inner := path.Join(name, base)
+		if _, ok := v.m.Find(inner); !ok {
+			v.mu.Lock()
+			v.extra = append(v.extra, inner)
+			v.mu.Unlock()
+		}
+	}
+	return err
+}
+
+func (v *verifier) read(c *folder, entry *Entry, s span, buf []byte) error {
+	file, err := c.open(entry.Path, unix.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(file)
+	var stat unix.Stat_t
+	if err := unix.Fstat(file, &stat); err != nil {
+		return err
+	}
+	if uint32(stat.Mode) != unix.S_IFREG|entry.Mode || s.last && stat.Size != entry.Size() { //nolint:unconvert // It has 16 bits on macOS.
+		return v.differs(entry, "")
+	}
+	for _, chunk := range s.chunks {
+		if err := readAt(file, buf[:chunk.Size], s.offset); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		} else if err != nil || ChunkOf(buf[:chunk.Size]) != chunk {
+			return v.differs(entry, fmt.Sprintf(" near byte %d", s.offset))
+		}
+		s.offset += int64(chunk.Size)
+	}
+	return nil
+}
+
+func readAt(file int, data []byte, offset int64) error {
+	for len(data) > 0 {
+		n, err := uninterrupted(func() (int, error) { return unix.Pread(file, data, offset) })
+		if err != nil {
+			return err
+		} else if n == 0 {
+			return io.EOF
+		}
+		data, offset = data[n:], offset+int64(n)
+	}
+	return nil
+}
