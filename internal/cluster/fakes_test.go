@@ -104,6 +104,7 @@ type member struct {
 	site           *rig
 	whole, damaged map[digest.Sum]bool
 	full, hung     bool
+	expected       []digest.Sum
 	watcher        func()
 	// room is how many releases fit, or 0 for any number.
 	room int
@@ -208,6 +209,8 @@ type fakeRuntime struct {
 	apart bool
 	// beforeStart, if set, happens between a permit and its start.
 	beforeStart func()
+	// prechecked is when it was told to check a release ahead of its turn.
+	prechecked []time.Duration
 	// unprepared is what Prepare answers.
 	unprepared error
 }
