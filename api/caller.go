@@ -92,6 +92,9 @@ func (g Grant) covers(role Role, app, cluster string) bool {
 	return slices.Index(roles, g.Role) >= slices.Index(roles, role) && matches(g.Apps, app) && matches(g.Clusters, cluster)
 }
 
+// Sees reports whether the grant lets its holder read of an app on a cluster. An empty name stands for at least one.
+func (g Grant) Sees(app, cluster string) bool { return g.covers(Viewer, app, cluster) }
+
 func matches(patterns []string, name string) bool {
 	return len(patterns) == 0 || name == "" || slices.ContainsFunc(patterns, func(pattern string) bool {
 		matched, _ := path.Match(pattern, name)

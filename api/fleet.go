@@ -61,7 +61,7 @@ func (c Cluster) Silent() bool { return c.Observed == nil || c.Observed.Overdue 
 
 // Rank is like a Tally's, by what the cluster says of itself.
 func (c Cluster) Rank() int {
-	return rank(c.Troubled() || c.Observed != nil && c.Observed.Overdue, c.Pending > 0 || c.Observed == nil)
+	return Rank(c.Troubled() || c.Observed != nil && c.Observed.Overdue, c.Pending > 0 || c.Observed == nil)
 }
 
 // DataDoubt is why a stateful replica does not start on a machine.
@@ -116,6 +116,8 @@ type Contact struct {
 	// the caller may not see.
 	Booked int64   `json:"booked"`
 	Cargo  []Cargo `json:"cargo,omitempty"`
+	// MoreCargo counts what a request for an excerpt has left out.
+	MoreCargo int `json:"moreCargo,omitempty"`
 	// Real is what the link has really done, if that was other than planned.
 	Real *RealLink `json:"real,omitempty"`
 }
@@ -146,6 +148,8 @@ type Cargo struct {
 	Also     []string `json:"also,omitempty"`
 	Priority string   `json:"priority"`
 	Bytes    int64    `json:"bytes"`
+	// MoreClusters counts those that a request for an excerpt has left out of Also.
+	MoreClusters int `json:"moreClusters,omitempty"`
 }
 
 // Backlog is what is booked on one link, over all its coming contacts.
@@ -158,6 +162,8 @@ type Backlog struct {
 	Next  time.Time `json:"next"`
 	Clear time.Time `json:"clear"`
 	Cargo []Cargo   `json:"cargo"`
+	// MoreCargo counts what a request for an excerpt has left out.
+	MoreCargo int `json:"moreCargo,omitempty"`
 }
 
 // PlanFile is the contact plan in force.

@@ -61,6 +61,28 @@ type Status struct {
 	Verdict   Verdict `json:"verdict,omitzero"`
 }
 
+// HeardAt is the row after a newer report of its cluster that says the same of the app.
+func (s Status) HeardAt(report Sighting) Status {
+	if s.Observed != nil {
+		s.Observed = new(*s.Observed)
+		s.Observed.Time, s.Observed.Overdue = report.Time, report.Overdue
+	} else if s.Reported != nil {
+		s.Reported = &report
+	}
+	return s
+}
+
+// Aged is the row with its age as of a later time of the ground's.
+func (s Status) Aged(now time.Time) Status {
+	if s.Observed != nil {
+		s.Observed = new(*s.Observed)
+		s.Observed.AgeSeconds = max(0, now.Unix()-s.Observed.Time.Unix())
+	} else if s.Reported != nil {
+		s.Reported = &Sighting{Time: s.Reported.Time, AgeSeconds: max(0, now.Unix()-s.Reported.Time.Unix()), Overdue: s.Reported.Overdue}
+	}
+	return s
+}
+
 // Desired is the newest generation saved for a cluster. It is 0 for an app that the ground has lost.
 type Desired struct {
 	Generation uint64 `json:"generation"`

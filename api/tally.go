@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Tally counts rows of status.
@@ -79,13 +80,14 @@ func (t Tally) String() string {
 	return strings.Join(counts, ", ")
 }
 
-// Rank orders lists: 0 for what needs a person, 1 for what is under way, and 2 for the rest.
-func (t Tally) Rank() int { return rank(t.Attention > 0, t.Moving > 0) }
+// Rank is that of its most pressing row.
+func (t Tally) Rank() int { return Rank(t.Attention > 0, t.Moving > 0) }
 
 // Rank is that of a tally of one row.
-func (c Class) Rank() int { return rank(c.Attention, c.Moving()) }
+func (c Class) Rank() int { return Rank(c.Attention, c.Moving()) }
 
-func rank(attention, moving bool) int {
+// Rank orders lists: 0 for what needs a person, 1 for what is under way, and 2 for the rest.
+func Rank(attention, moving bool) int {
 	switch {
 	case attention:
 		return 0
@@ -99,28 +101,30 @@ func rank(attention, moving bool) int {
 type Progress struct {
 	App        string `json:"app"`
 	Generation uint64 `json:"generation"`
+	Version    string `json:"version,omitempty"`
 	Tally
 }
 
-// ProgressOf has an entry for each generation that one app's rows desire, the newest first.
-func ProgressOf(rows []Status) (all []Progress) {
-	for _, row := range rows {
-		at, found := slices.BinarySearchFunc(all, row.Desired.Generation, func(p Progress, generation uint64) int { return cmp.Compare(generation, p.Generation) })
-		if !found {
-			all = slices.Insert(all, at, Progress{App: row.App, Generation: row.Desired.Generation})
-		}
-		all[at].Add(row.Class(), 1)
+// Settled is true once the generation has succeeded or failed on every cluster.
+func (p Progress) Settled() bool { return p.Moving+p.States[StateHalted]+p.States[StateStuck] == 0 }
+
+// AddProgress counts some rows like this one in a list of one app's generations, which has the newest first.
+func AddProgress(all []Progress, row Status, rows int) []Progress {
+	at, found := slices.BinarySearchFunc(all, row.Desired.Generation, func(p Progress, generation uint64) int { return cmp.Compare(generation, p.Generation) })
+	if !found {
+		all = slices.Insert(all, at, Progress{App: row.App, Generation: row.Desired.Generation, Version: row.Desired.Version})
 	}
+	all[at].Add(row.Class(), rows)
 	return all
 }
 
 // CompareLast puts first the rows that will be last to have their generation: those that need
 // a person, then those under way with no ETA, and then those with the latest.
-func CompareLast(a, b Status) int {
-	if order := a.Class().Rank() - b.Class().Rank(); order != 0 {
-		return order
-	}
-	return cmp.Or(b.ETA, &latest).Compare(*cmp.Or(a.ETA, &latest))
+func CompareLast(a, b Status) int { return CompareWaits(a.Class(), b.Class(), a.ETA, b.ETA) }
+
+// CompareWaits is CompareLast by the rows' classes and ETAs.
+func CompareWaits(a, b Class, etaOfA, etaOfB *time.Time) int {
+	return cmp.Or(a.Rank()-b.Rank(), cmp.Or(etaOfB, &latest).Compare(*cmp.Or(etaOfA, &latest)))
 }
 
 // Names lists a few names, and counts the rest: "a,b,c and 7 more".

@@ -16,14 +16,14 @@ func (c *Client) Wait(ctx context.Context, query Query, generation uint64) ([]St
 	if err != nil {
 		return nil, err
 	}
-	rows, err := c.Status(ctx, query)
+	rows, err := c.Status(ctx, Query{App: query.App, Targets: query.Targets, NoForecast: true})
 	if err != nil {
 		return nil, err
 	}
 	if rows, err = awaited(rows, query, wanted); err != nil {
 		return nil, err
 	}
-	err = c.Watch(ctx, query, func(update Update) error {
+	err = c.Watch(ctx, Query{App: query.App, Targets: query.Targets, NoForecast: true}, func(update Update) error {
 		replaceRows(rows, update.Rows)
 		if update.Whole { // a cluster that is retired, or no longer selected, will never show it
 			rows = slices.DeleteFunc(rows, func(r Status) bool { return indexOf(update.Rows, r.Cluster) < 0 })
@@ -48,10 +48,13 @@ func (c *Client) Wait(ctx context.Context, query Query, generation uint64) ([]St
 	if err != nil {
 		return rows, err
 	}
-	if err := failures(query.App, wanted, rows); err != nil {
-		return rows, err
+	if err = failures(query.App, wanted, rows); err == nil {
+		err = c.takenBack(ctx, query.App, wanted, rows)
 	}
-	return rows, c.takenBack(ctx, query.App, wanted, rows)
+	if slices.ContainsFunc(rows, func(r Status) bool { return r.Class().Moving() }) {
+		c.refresh(ctx, query, rows)
+	}
+	return rows, err
 }
 
 // takenBack fails a deploy or a removal that a cluster passed over for a generation which
@@ -115,8 +118,7 @@ func replaceRows(rows, newer []Status) {
 	}
 }
 
-// refresh reads the rows of a wait that has timed out once more, since a watch does not
-// repeat one only because it has aged. If the ground does not answer, they stay as they are.
+// refresh reads the rows of a wait once more, for their ages and ETAs. If the ground does not answer, they stay as they are.
 func (c *Client) refresh(ctx context.Context, query Query, rows []Status) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.patience/10)
 	defer cancel()
@@ -130,7 +132,7 @@ func (c *Client) WaitSaved(ctx context.Context, app string, generation uint64) e
 	if err != nil || newest.Generation >= generation {
 		return err
 	}
-	return c.Watch(ctx, Query{App: app}, func(update Update) error {
+	return c.Watch(ctx, Query{App: app, NoForecast: true}, func(update Update) error {
 		if slices.ContainsFunc(update.Rows, func(r Status) bool { return r.Desired.Generation >= generation }) {
 			return ErrStop
 		}

@@ -20,6 +20,7 @@ func (p *process) serveAPI(parts server.Config, site *http.ServeMux) error {
 		return err
 	}
 	operators := server.New(parts)
+	operators.Follow()
 	own := front.Named(p.Index, operators)
 	site.Handle("/v1/", own)
 	site.HandleFunc("GET "+server.VerdictPath, operators.ServeVerdict)

@@ -129,6 +129,7 @@ func (s *Server) addFleet() {
 		Cluster string `query:"cluster" required:"true"`
 	}
 	type span struct {
+		Excerpt
 		Site          string `query:"site"`
 		WithinSeconds int64  `query:"withinSeconds" default:"86400" minimum:"0" maximum:"315360000"`
 	}
@@ -138,9 +139,11 @@ func (s *Server) addFleet() {
 		func(view status.View, in oneCluster) ([]api.Machine, error) { return view.Machines(in.Cluster) })
 	read(s, "/v1/relays", "relays", "The relays and their storage", func(view status.View, _ nothing) ([]api.Relay, error) { return view.Relays() })
 	read(s, "/v1/contacts", "contacts", "The coming contacts, with what each will carry", func(view status.View, in span) ([]api.Contact, error) {
-		return view.Contacts(in.Site, time.Duration(in.WithinSeconds)*time.Second)
+		return view.Only(status.Excerpt(in.Excerpt)).Contacts(in.Site, time.Duration(in.WithinSeconds)*time.Second)
 	})
-	read(s, "/v1/queue", "queue", "The backlog of each link", func(view status.View, _ nothing) ([]api.Backlog, error) { return view.Queue() })
+	read(s, "/v1/queue", "queue", "The backlog of each link", func(view status.View, in Excerpt) ([]api.Backlog, error) {
+		return view.Only(status.Excerpt(in)).Queue()
+	})
 	read(s, "/v1/plan", "plan", "The contact plan, as a file", func(view status.View, in api.PlanQuery) (api.PlanFile, error) { return view.PlanFile(in) })
 	route(s, http.MethodGet, "/v1/plan/behind", "behind", "The sites that have yet to confirm a change of the plan or the fleet",
 		func(caller api.Caller, _ nothing, done func([]api.Lag, error)) { s.ground.Behind(caller, done) })

@@ -5,6 +5,7 @@ package server
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/release"
 	"lodestar/internal/ground"
+	"lodestar/internal/ground/board"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/units"
 	"lodestar/internal/protocol/spec"
@@ -50,6 +52,8 @@ type Server struct {
 	ground *ground.Ground
 	api    huma.API
 	parts  *parts
+	board  *board.Board
+	news   news
 	// signingOn counts the device flows under way.
 	signingOn atomic.Int32
 }
@@ -89,7 +93,8 @@ var withoutMajority = []string{"/v1/replica", "/v1/vouch"}
 
 // New builds the routes. It may be called off the loop.
 func New(config Config) *Server {
-	s := &Server{config: config, ground: config.Ground}
+	s := &Server{config: config, ground: config.Ground, board: board.New(rand.Text()[:12])}
+	s.news.next, s.news.hurry = make(chan struct{}), make(chan struct{}, 1)
 	routes := http.NewServeMux()
 	s.api = humago.New(routes, description())
 	s.api.UseMiddleware(nameAttempt)
@@ -99,6 +104,7 @@ func New(config Config) *Server {
 	s.addAudit()
 	s.addVouch()
 	s.addWatch()
+	s.addSummaries()
 	s.addBackup()
 	s.addSignOn()
 	s.addMedia()

@@ -3,98 +3,114 @@ package server
 import (
 	"context"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/sse"
 
 	"lodestar/api"
-	"lodestar/internal/ground"
+	"lodestar/internal/ground/board"
 	"lodestar/internal/ground/status"
+	"lodestar/internal/platform/wait"
 )
 
-const (
-	// Ages, forecasts and overdue reports change with time alone, so a watch
-	// sends everything again this often.
-	wholeEvery = 30 * time.Second
-	// updateEvery gathers a burst of changes into one update.
-	updateEvery = 20 * time.Millisecond
-)
+// A watcher that gives no cursor may not work out ages by itself. So it is sent everything
+// again after wholeEvery, for each rowsPerWhole rows or part of that.
+const wholeEvery, rowsPerWhole = 30 * time.Second, 1000
+
+// pulseGap is the least time between two pulses.
+const pulseGap = 250 * time.Millisecond
 
 // A large fleet's whole status is one event, which a slow line cannot carry in huma's five seconds.
 func init() { sse.WriteTimeout = stallLimit }
 
+type watched struct {
+	Selection
+	Since string `header:"Lodestar-Since" doc:"The cursor to go on from, or start"`
+}
+
 func (s *Server) addWatch() {
-	operation := huma.Operation{OperationID: "watch", Method: http.MethodGet, Path: "/v1/watch", Summary: "The status, and then each change"}
-	sse.Register(s.api, operation, map[string]any{"message": api.Update{}, "error": api.Error{}}, func(ctx context.Context, in *Selection, send sse.Sender) {
-		if err := s.watch(ctx, in.query(), send); err != nil {
+	events(s, "/v1/watch", "watch", "The status, and then each change", api.Update{}, s.watch)
+	events(s, "/v1/pulse", "pulse", "Word that the replica is current, and whether any status has changed", api.Pulse{}, s.pulse)
+}
+
+// events registers a stream. It ends when the client goes, its token is revoked, or this
+// replica can no longer prove itself current. The client then finds another.
+func events[In any](s *Server, path, id, summary string, event any, run func(context.Context, *In, sse.Sender) error) {
+	operation := huma.Operation{OperationID: id, Method: http.MethodGet, Path: path, Summary: summary}
+	sse.Register(s.api, operation, map[string]any{"message": event, "error": api.Error{}}, func(ctx context.Context, in *In, send sse.Sender) {
+		defer s.news.join()()
+		if err := run(ctx, in, send); err != nil {
 			_ = send.Data(api.Errorf(api.KindOf(err), "%v", err))
 		}
 	})
 }
 
-// watch ends when the client goes, its token is revoked, or this replica can
-// no longer prove itself current. The client then finds another.
-func (s *Server) watch(ctx context.Context, query api.Query, send sse.Sender) error {
-	// These belong to the loop.
-	var stop func()
-	touched := status.Touched{}
-
-	wake := make(chan struct{}, 1)
-	s.config.Loop.Post(func() {
-		stop = s.ground.Watch(func(cluster, app string) {
-			otherCluster := cluster != "" && len(query.Targets.Clusters) > 0 && !slices.Contains(query.Targets.Clusters, cluster)
-			if otherCluster || (app != "" && query.App != "" && app != query.App) {
-				return
-			}
-			touched.Add(cluster, app)
-			select {
-			case wake <- struct{}{}:
-			default:
-			}
+func (s *Server) watch(ctx context.Context, in *watched, send sse.Sender) error {
+	watch := board.Watch{Query: in.query(), Since: board.ParseCursor(in.Since), Brief: in.Since != ""}
+	var wholeDue time.Time
+	for caller := callerOf(ctx); ; {
+		if !watch.Brief && time.Now().After(wholeDue) {
+			watch.Since = board.Cursor{}
+		}
+		began := time.Now()
+		type answer struct {
+			update api.Update
+			next   board.Cursor
+		}
+		asked := watch
+		got, err := ask(ctx, s, caller, func(view status.View) (got answer, err error) {
+			got.update, got.next, err = s.board.Changes(view, asked)
+			return got, err
 		})
-	})
-	defer s.config.Loop.Post(func() { stop() })
-
-	var lastWhole time.Time
-	forecasts := forecastWatch{sent: map[[2]string]time.Time{}}
-	for {
-		caller, err := s.authenticate(ctx, ctx.Value(credentialKey{}).(credential).token)
-		if err != nil {
+		if watch.Since = got.next; watch.Brief {
+			got.update.Cursor = got.next.String()
+		}
+		if err != nil || send.Data(got.update) != nil {
 			return err
 		}
-		whole := time.Since(lastWhole) > wholeEvery
-		again := forecasts.due(time.Now())
-		update, err := onLoop(ctx, s, func(done func(api.Update, error)) {
-			// The question runs off the loop. What changes from here on is for the next one.
-			changed := touched
-			if touched = (status.Touched{}); whole {
-				changed.Add("", "")
-			}
-			ground.Read(s.ground, caller, func(view status.View) (api.Update, error) {
-				update, err := view.Update(query, changed)
-				if err != nil || update.Whole {
-					return update, err
-				}
-				others, err := view.Update(query, again)
-				update.Rows = forecasts.withMoved(update.Rows, others.Rows)
-				return update, err
-			}, done)
-		})
-		if err != nil || send.Data(update) != nil {
+		if got.update.Whole {
+			wholeDue = time.Now().Add(wholeEvery * time.Duration(1+max(0, len(got.update.Rows)-1)/rowsPerWhole))
+		}
+		// A replica that is busy answers slowly, and so is asked less often.
+		if caller, err = s.await(ctx, max(updateEvery, 2*time.Since(began)), func() bool { return s.board.HasNews(watch.Query, watch.Since) }); err != nil {
 			return err
-		}
-		forecasts.note(update, !whole, time.Now())
-		if update.Whole {
-			lastWhole = time.Now()
-		}
-		select {
-		case <-wake:
-			time.Sleep(updateEvery)
-		case <-time.After(api.WatchPulse):
-		case <-ctx.Done():
-			return nil
 		}
 	}
+}
+
+func (s *Server) pulse(ctx context.Context, _ *nothing, send sse.Sender) error {
+	for told := s.board.Changed(); ; {
+		// The read also lets the board see what time has changed.
+		now, err := ask(ctx, s, api.Caller{}, func(view status.View) (time.Time, error) {
+			s.board.Advance(view)
+			return view.Now(), nil
+		})
+		changed := s.board.Changed()
+		if err != nil || send.Data(api.Pulse{Now: now, Changed: changed != told}) != nil {
+			return err
+		}
+		told = changed
+		if _, err = s.await(ctx, max(pulseGap, s.news.crowd()), func() bool { return s.board.Changed() != told }); err != nil {
+			return err
+		}
+	}
+}
+
+// await pauses, and then waits for news or for the next pulse. It gives whom the stream's token stands for by then.
+func (s *Server) await(ctx context.Context, pause time.Duration, hasNews func() bool) (api.Caller, error) {
+	pulse, cancel := context.WithTimeout(ctx, api.WatchPulse)
+	defer cancel()
+	for waiting := wait.For(pulse, pause); waiting; {
+		advanced := s.news.advanced()
+		if hasNews() {
+			break
+		}
+		select {
+		case <-advanced:
+		case <-pulse.Done():
+			waiting = false
+		}
+	}
+	return s.authenticate(ctx, ctx.Value(credentialKey{}).(credential).token)
 }

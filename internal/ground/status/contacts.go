@@ -35,11 +35,14 @@ func (v View) Contacts(site string, within time.Duration) ([]api.Contact, error)
 			loads[window{c.Link(), planned.Start.UnixMilli()}] = load.Cargo
 		}
 	}
-	contacts, sharers := []api.Contact{}, v.sharers()
+	contacts, sharers, links := []api.Contact{}, v.sharers(), map[contact.Link]bool{}
 	for planned := range Windows(v.Network.Plan(), v.now, v.now.Add(within)) {
 		from, to := v.name(planned.From), v.name(planned.To)
-		if from == "" || to == "" || !v.seesLink(planned.Link()) || (site != "" && site != from && site != to) {
+		if from == "" || to == "" || !v.seesLink(planned.Link()) || (site != "" && site != from && site != to) || !v.excerpt.finds(from, to) {
 			continue
+		}
+		if links[planned.Link()] = true; v.excerpt.Links > 0 && len(links) > v.excerpt.Links {
+			break
 		}
 		if len(contacts) == mostContacts {
 			return nil, api.Errorf(api.Invalid, "more than %d contacts match; ask for one site, or a shorter time", mostContacts)
@@ -49,7 +52,7 @@ func (v View) Contacts(site string, within time.Duration) ([]api.Contact, error)
 		for i, cargo := range entry.Cargo {
 			entry.Cargo[i].Also = sharers[[4]string{from, to, cargo.App, cargo.Cluster}]
 		}
-		entry.Cargo = v.seenCargo(entry.Cargo)
+		entry.Cargo, entry.MoreCargo = v.excerpt.cut(v.seenCargo(entry.Cargo))
 		if survey, strays := v.Network.Survey(planned.Link()); strays {
 			entry.Real = realLink(survey, planned)
 		}

@@ -76,7 +76,7 @@ func (v View) findAlerts() (each, merged []api.Alert) {
 	// A reader whose snapshot is older cannot bring them forward, and need not.
 	switch order := mark.Compare(f.mark); {
 	case mark == ledger.Mark{}, order > 0, order == 0 && (!v.now.Equal(f.now) || troubles != f.troubles):
-		f.update(v.unrestricted(), troubles)
+		f.update(v.Unrestricted(), troubles)
 	}
 	return f.each, f.merged
 }

@@ -22,10 +22,28 @@ func (v View) Clusters(targets api.Targets) ([]api.Cluster, error) {
 	clusters := []api.Cluster{}
 	for _, name := range names {
 		if v.sees("", name) {
-			clusters = append(clusters, v.cluster(v.Ledger.Site(name)))
+			clusters = append(clusters, v.Reached(v.cluster(v.Ledger.Site(name))))
 		}
 	}
 	return clusters, nil
+}
+
+// Reached adds to a cluster its Reach, which takes a search of the plan.
+func (v View) Reached(cluster api.Cluster) api.Cluster {
+	cluster.Reach = optional(v.outbound(cluster.Name, v.now))
+	return cluster
+}
+
+// Standing gives a site as a cluster with no Reach, or nil if it is none, and the report that its rows of status rest on.
+func (v View) Standing(name string) (cluster *api.Cluster, report *api.Sighting) {
+	site := v.Ledger.Site(name)
+	if site == nil {
+		return nil, nil
+	}
+	if !site.Bare {
+		cluster = new(v.cluster(site))
+	}
+	return cluster, v.sightingAt(name, site.Moment)
 }
 
 func (v View) cluster(site *ledger.Site) api.Cluster {
@@ -34,7 +52,7 @@ func (v View) cluster(site *ledger.Site) api.Cluster {
 	cluster := api.Cluster{
 		Name: site.Name, Node: uint32(limits.Node), Labels: map[string]string{}, Quota: int64(limits.Quota), QuotaUsed: site.Used(),
 		Machines: cmp.Or(report.Machines, limits.Machines), Observed: v.sighting(site),
-		Problems: slices.Clone(report.Problems), Version: report.Version, Hold: report.Hold, Recovering: site.Recovering != nil, Reach: optional(v.outbound(site.Name, v.now)),
+		Problems: slices.Clone(report.Problems), Version: report.Version, Hold: report.Hold, Recovering: site.Recovering != nil,
 	}
 	cluster.Level, cluster.Architectures = v.Ledger.Fleet().Level(site.Name).Number(), report.Architectures.Names()
 	maps.Copy(cluster.Labels, limits.Labels)

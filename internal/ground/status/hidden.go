@@ -11,8 +11,8 @@ import (
 
 // This file keeps the apps and clusters that a caller may not see out of what is said of those that it may.
 
-// unrestricted is the view from which to work out what all callers share.
-func (v View) unrestricted() View {
+// Unrestricted is the view from which to work out what all callers share.
+func (v View) Unrestricted() View {
 	v.caller = api.Caller{Grants: []api.Grant{{Role: api.Admin}}}
 	return v
 }

@@ -15,7 +15,7 @@ func (v View) Queue() ([]api.Backlog, error) {
 	for i := range queue {
 		queue[i].Cargo = v.seenCargo(queue[i].Cargo)
 	}
-	return queue, nil
+	return v.excerpt.ofQueue(queue), nil
 }
 
 // backlogs is the whole queue, whoever asks.

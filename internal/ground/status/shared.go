@@ -83,7 +83,7 @@ func (v View) rows(pairs []*ledger.Pair, forecast bool) []api.Status {
 	rows := make([]api.Status, len(pairs))
 	for i, pair := range pairs {
 		rows[i] = v.judged(pair, v.row(pair))
-		rows[i].Verdict.Actions = v.actions(rows[i])
+		rows[i].Verdict.Actions = v.Actions(rows[i])
 	}
 	if forecast {
 		v.forecastRows(pairs, rows)

@@ -14,55 +14,48 @@ import (
 
 // Status lists the matching pairs, in order of app and then cluster.
 func (v View) Status(query api.Query) ([]api.Status, error) {
-	update, err := v.Update(query, Touched{{}: true})
-	return update.Rows, err
-}
-
-// Touched gathers the ledger's changes for one watcher.
-type Touched map[ledger.Change]bool
-
-// Add notes a change. An empty name stands for all.
-func (t Touched) Add(cluster, app string) { t[ledger.Change{Cluster: cluster, App: app}] = true }
-
-// Update lists the matching pairs that were touched.
-func (v View) Update(query api.Query, touched Touched) (api.Update, error) {
-	update := api.Update{Whole: touched[ledger.Change{}], Rows: []api.Status{}, Now: v.now}
-	if len(touched) == 0 {
-		return update, nil
-	}
-	clusters, refusal := v.Ledger.Fleet().SelectFor(cmp.Or(query.App, spec.SelfApp), query.Targets)
-	if refusal != nil {
-		return update, refusal
+	clusters, err := v.Select(query)
+	if err != nil {
+		return nil, err
 	}
 	var pairs []*ledger.Pair
 	for _, cluster := range clusters {
-		if update.Whole || touched[ledger.Change{Cluster: cluster}] {
-			pairs = append(pairs, v.Ledger.Touched(ledger.Change{Cluster: cluster, App: query.App})...)
-		}
+		pairs = append(pairs, v.Ledger.Touched(ledger.Change{Cluster: cluster, App: query.App})...)
 	}
-	for change := range touched {
-		_, picked := slices.BinarySearch(clusters, change.Cluster)
-		if (picked || change.IsOfApp()) && change.App != "" && (query.App == "" || query.App == change.App) {
-			pairs = append(pairs, slices.DeleteFunc(v.Ledger.Touched(change), func(pair *ledger.Pair) bool {
-				_, picked := slices.BinarySearch(clusters, pair.Cluster)
-				return !picked
-			})...)
-		}
-	}
-	slices.SortFunc(pairs, func(a, b *ledger.Pair) int {
-		return cmp.Or(cmp.Compare(a.App, b.App), cmp.Compare(a.Cluster, b.Cluster))
-	})
-	pairs = slices.DeleteFunc(slices.Compact(pairs), func(pair *ledger.Pair) bool { return !v.sees(pair.App, pair.Cluster) })
-	update.Rows = v.rows(pairs, !query.NoForecast)
+	// The clusters are in order already.
+	slices.SortStableFunc(pairs, func(a, b *ledger.Pair) int { return cmp.Compare(a.App, b.App) })
+	rows := v.rows(slices.DeleteFunc(pairs, func(pair *ledger.Pair) bool { return !v.sees(pair.App, pair.Cluster) }), !query.NoForecast)
+	recorded := len(rows)
 	for _, cluster := range clusters {
-		if update.Whole || touched[ledger.Change{Cluster: cluster}] {
-			update.Rows = append(update.Rows, v.unrecorded(cluster, query.App)...)
+		rows = append(rows, v.unrecorded(cluster, query.App)...)
+	}
+	if len(rows) > recorded {
+		slices.SortFunc(rows, api.CompareRows)
+	}
+	return rows, nil
+}
+
+// Select names the sites that a query picks, in order.
+func (v View) Select(query api.Query) ([]string, error) {
+	sites, refusal := v.Ledger.Fleet().SelectFor(cmp.Or(query.App, spec.SelfApp), query.Targets)
+	if refusal != nil {
+		return nil, refusal
+	}
+	return sites, nil
+}
+
+// Rows is Status for some apps on some clusters, in no order. It passes over those that have no row.
+func (v View) Rows(keys []ledger.Change, forecast bool) []api.Status {
+	var pairs []*ledger.Pair
+	var lost []api.Status
+	for _, key := range keys {
+		if pair := v.Ledger.Pair(key.Cluster, key.App); pair == nil {
+			lost = append(lost, v.unrecorded(key.Cluster, key.App)...)
+		} else if v.sees(key.App, key.Cluster) {
+			pairs = append(pairs, pair)
 		}
 	}
-	if len(update.Rows) > len(pairs) {
-		slices.SortFunc(update.Rows, func(a, b api.Status) int { return cmp.Or(cmp.Compare(a.App, b.App), cmp.Compare(a.Cluster, b.Cluster)) })
-	}
-	return update, nil
+	return append(v.rows(pairs, forecast), lost...)
 }
 
 // unrecorded has a row, with nothing desired, for each app that a cluster has and the ground has lost.
@@ -72,7 +65,7 @@ func (v View) unrecorded(cluster, app string) (rows []api.Status) {
 			row := v.row(pair)
 			row.Desired = api.Desired{Action: api.Deploy, Priority: message.Routine.String()}
 			row = v.judged(pair, row)
-			row.Verdict.Actions = v.actions(row)
+			row.Verdict.Actions = v.Actions(row)
 			rows = append(rows, row)
 		}
 	}

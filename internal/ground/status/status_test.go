@@ -220,27 +220,6 @@ func TestAViewerSeesOnlyWhatItsRolesCover(t *testing.T) {
 	}
 }
 
-func TestAnUpdateHoldsEachTouchedRowOnce(t *testing.T) {
-	d := lt.New()
-	other := lt.Deploy(1, "a", "b", "c")
-	other.App = "other"
-	d.Submit(other)
-	d.Submit(lt.Deploy(1, "a", "b", "c"))
-	touched := status.Touched{}
-	touched.Add("a", "")
-	for _, cluster := range []string{"a", "b", "c"} {
-		touched.Add(cluster, lt.App)
-	}
-	update, _ := view(d, lt.Admin).Update(api.Query{Targets: lt.On("a", "b")}, touched)
-	var got []string
-	for _, row := range update.Rows {
-		got = append(got, row.App+" "+row.Cluster)
-	}
-	if update.Whole || !reflect.DeepEqual(got, []string{"nav a", "nav b", "other a"}) {
-		t.Fatal(got)
-	}
-}
-
 func TestAClusterRecoveringStillShowsItsHealthButNoOlderGeneration(t *testing.T) {
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))

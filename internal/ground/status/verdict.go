@@ -74,8 +74,8 @@ func (v View) waitingState(pair *ledger.Pair, row api.Status) string {
 	return api.StatePending
 }
 
-// actions lists what the caller could usefully do to a row.
-func (v View) actions(row api.Status) (actions []string) {
+// Actions lists what the caller could usefully do to a row.
+func (v View) Actions(row api.Status) (actions []string) {
 	if !v.caller.May(api.Deployer, row.App, row.Cluster) {
 		return nil
 	}

@@ -72,9 +72,10 @@ type View struct {
 	// Shared is made by the first call of For, if it is not set.
 	Shared *Shared
 
-	caller api.Caller
-	now    time.Time
-	memo   *memo
+	excerpt Excerpt
+	caller  api.Caller
+	now     time.Time
+	memo    *memo
 }
 
 // memo remembers the route searches of one answer.
@@ -104,6 +105,9 @@ func (v *View) For(caller api.Caller) View {
 
 // Now is the ground's time.
 func (v View) Now() time.Time { return v.now }
+
+// Caller is who asks.
+func (v View) Caller() api.Caller { return v.caller }
 
 func (v View) sees(app, cluster string) bool { return v.caller.May(api.Viewer, app, cluster) }
 

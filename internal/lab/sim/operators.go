@@ -9,6 +9,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground"
+	"lodestar/internal/ground/status"
 	"lodestar/internal/lab/play"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/world"
@@ -113,12 +114,13 @@ type reader struct {
 	process *world.Process
 	ground  *ground.Ground
 	index   int
+	board   *replicaBoard
 	// asking has the rows with a request under way: true if one changed again.
 	asking map[row]bool
 }
 
 func (r *run) newReader(p *world.Process, g *ground.Ground, index int) *reader {
-	rd := &reader{run: r, process: p, ground: g, index: index, asking: map[row]bool{}}
+	rd := &reader{run: r, process: p, ground: g, index: index, board: r.newBoard(), asking: map[row]bool{}}
 	g.Watch(func(cluster, app string) { rd.ask(row{cluster, app}) })
 	rd.ask(row{})
 	return rd
@@ -136,7 +138,11 @@ func (rd *reader) ask(wanted row) {
 	}
 	asked := rd.run.now()
 	rd.process.Post(func() {
-		rd.ground.Status(api.Administrator("watcher"), query, func(rows []api.Status, err error) {
+		question := func(view status.View) ([]api.Status, error) {
+			rd.run.checkBoard(rd.board, view)
+			return view.Status(query)
+		}
+		ground.Read(rd.ground, api.Administrator("watcher"), question, func(rows []api.Status, err error) {
 			again := rd.asking[wanted]
 			delete(rd.asking, wanted)
 			for _, status := range rows {

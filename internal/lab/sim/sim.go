@@ -106,6 +106,7 @@ type run struct {
 	kept           []Kept
 	decider        decider
 	groundWaits    bool
+	boards         boards
 	ledgersDiffer  bool
 	rescues        bool
 	rescued        time.Duration // when the crews last looked

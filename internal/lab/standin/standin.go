@@ -58,6 +58,7 @@ var phases = []struct {
 	{"waves", (*run).releaseInWaves},
 	{"steady", (*run).steady},
 	{"readers", (*run).readers},
+	{"watchers", (*run).watchers},
 	{"plan", (*run).changePlan},
 	{"failover", (*run).failover},
 }

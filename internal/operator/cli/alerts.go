@@ -51,23 +51,15 @@ func printAlerts(term *terminal, w io.Writer, alerts []api.Alert) {
 	printAnnotated(w, []any{"SUBJECT", "KIND", "SINCE", "REPORTED"}, 1, rows)
 }
 
-// firstOfEachKind prints how many there are of each kind, so that a flood of one hides no other.
-func firstOfEachKind(w io.Writer, alerts []api.Alert) (shown []api.Alert) {
-	const each = 3
-	var kinds []api.AlertKind
-	counts := map[api.AlertKind]int{}
-	for _, alert := range alerts {
-		if counts[alert.Kind]++; counts[alert.Kind] == 1 {
-			kinds = append(kinds, alert.Kind)
-		}
-		if counts[alert.Kind] <= each {
-			shown = append(shown, alert)
+// firstOfEachKind first prints how many there are of each.
+func firstOfEachKind(w io.Writer, alerts []api.Alert) []api.Alert {
+	summary := api.SumUp(alerts, shownOfLong/2)
+	var counts []string
+	for _, kind := range summary.Kinds {
+		if counts = append(counts, fmt.Sprint(kind.Count, " ", kind.Kind)); kind.Down {
+			counts[len(counts)-1] += " (down)"
 		}
 	}
-	var texts []string
-	for _, kind := range kinds {
-		texts = append(texts, fmt.Sprint(counts[kind], " ", kind))
-	}
-	printWrapped(w, "", fmt.Sprintf("%d alerts: %s.", len(alerts), strings.Join(texts, ", ")))
-	return shown
+	printWrapped(w, "", fmt.Sprintf("%d alerts: %s.", summary.Total, strings.Join(counts, ", ")))
+	return summary.Items
 }

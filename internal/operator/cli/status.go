@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -33,6 +34,14 @@ func newStatus(term *terminal) *cobra.Command {
 		}
 		if watch {
 			return watchStatus(cmd.Context(), term, client, query)
+		}
+		if query.App == "" && term.format == formatText {
+			// A ground of release 2.0 has no summaries, and any other error comes again below.
+			if summary, err := client.Summary(cmd.Context(), api.Search{Query: api.Query{Targets: query.Targets, NoForecast: true}}); err == nil && term.isLong(summary.Rows) {
+				return printOverview(cmd.Context(), term, client, query, summary)
+			} else if api.KindOf(err) == api.Unavailable {
+				return err
+			}
 		}
 		rows, err := client.Status(cmd.Context(), query)
 		if err != nil {
@@ -74,7 +83,11 @@ func printProgressOf(w io.Writer, rows []api.Status) {
 		return
 	}
 	const mostGenerations = 5
-	all, older := api.ProgressOf(rows), len(rows)
+	var all []api.Progress
+	for _, row := range rows {
+		all = api.AddProgress(all, row, 1)
+	}
+	older := len(rows)
 	for _, progress := range all[:min(len(all), mostGenerations)] {
 		fmt.Fprintf(w, "Generation %d of %s is done on %d of %d clusters: %s.\n", progress.Generation, progress.App, progress.Done, progress.Rows, progress.Tally)
 		older -= progress.Rows
@@ -86,18 +99,15 @@ func printProgressOf(w io.Writer, rows []api.Status) {
 
 // watchStatus prints the rows that are news: a table, or one JSON list a line.
 func watchStatus(ctx context.Context, term *terminal, client *api.Client, query api.Query) error {
-	printed := map[[2]string]api.Status{}
+	printed, large := map[[2]string]api.Status{}, false
 	err := client.Watch(ctx, query, func(update api.Update) error {
 		var news []api.Status
+		large = large || term.isLong(len(update.Rows))
 		for _, row := range update.Rows {
-			gist := row
-			if row.Observed != nil {
-				gist.Observed = new(*row.Observed)
-				gist.Observed.AgeSeconds = 0
-			}
-			if row.Reported != nil {
-				gist.Reported = new(*row.Reported)
-				gist.Reported.AgeSeconds = 0
+			gist := row.Aged(time.Time{})
+			// In a large fleet, some cluster has always just said that nothing has changed.
+			if large {
+				gist = gist.HeardAt(api.Sighting{Overdue: row.Observed != nil && row.Observed.Overdue || row.Reported != nil && row.Reported.Overdue})
 			}
 			if key := [2]string{row.App, row.Cluster}; !reflect.DeepEqual(printed[key], gist) {
 				printed[key], news = gist, append(news, row)
@@ -110,7 +120,9 @@ func watchStatus(ctx context.Context, term *terminal, client *api.Client, query 
 			return term.printJSON(news, "")
 		}
 		fmt.Fprintln(term.out, stamp(update.Now))
-		printStatus(term, news)
+		shown, rest := cutRows(term, news)
+		printStatus(term, shown)
+		rest()
 		_, err := fmt.Fprintln(term.out)
 		return err
 	})

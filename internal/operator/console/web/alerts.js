@@ -2,12 +2,16 @@
 
 import {h} from './dom.js';
 import {count, inConsoleWords, names, relative, sentence} from './format.js';
-import {anyApp, now, read} from './live.js';
+import {anyApp, now, read, search} from './live.js';
 import {appLink, badge, clusterLink, fold, muted, table, when} from './parts.js';
 import {href} from './route.js';
 
-// Every page asks, so the last list is still here when the ground falls silent.
-export const readAlerts = () => read('alerts', anyApp);
+// readAlerts gives their total, their count by kind, and the first of each kind.
+// Every page asks, so the last answer is still here when the ground falls silent.
+export const readAlerts = () => read('summary/alerts', anyApp);
+
+// alertsOf lists those of some clusters themselves, with none merged.
+export const alertsOf = clusters => clusters.length > 0 ? search('summary/alerts', {cluster: clusters, own: true, limit: 500})?.items : [];
 
 // Each kind has a state's looks, a title, and a noun for a count of them.
 const kinds = {
@@ -46,15 +50,17 @@ const kinds = {
 const shownKind = alert => alert.down ? 'app-down' : alert.kind;
 const kindOf = kind => kinds[kind] ?? ['degraded', kind, kind];
 
-const counted = (kind, alerts) => count(alerts.length, kindOf(kind)[2], kindOf(kind).at(-1));
-export const tally = alerts => [...Map.groupBy(alerts, shownKind)].map(([kind, found]) => counted(kind, found)).join(', ');
+const counted = (kind, number) => count(number, kindOf(kind)[2], kindOf(kind).at(-1));
+export const tally = alerts => alerts.kinds.map(kind => counted(shownKind(kind), kind.count)).join(', ');
 
 // troubles says what is wrong with a cluster itself.
 export const troubles = (alerts, cluster) => [...Map.groupBy(alerts?.filter(alert => alert.cluster === cluster && !alert.app) ?? [], alert => alert.kind)]
-  .map(([kind, found]) => found[0].subject === cluster ? found[0].message : counted(kind, found));
+  .map(([kind, found]) => found[0].subject === cluster ? found[0].message : counted(kind, found.length));
 
 function what(group) {
   const [first] = group, subjects = names(group.map(alert => alert.subject), 2);
+  if (first.count && first.app) return [appLink(first.app), muted(` on ${count(first.count, 'cluster')}`)];
+  if (first.count) return h('a', {href: href('fleet', {show: 'attention'})}, count(first.count, 'cluster'));
   if (first.app) return [appLink(first.app, first.cluster), muted(` on ${names(group.map(alert => alert.cluster), 1)}`)];
   return first.cluster ? clusterLink(first.cluster, subjects) : h('a', {href: href('fleet')}, subjects);
 }

@@ -26,8 +26,9 @@ function refusal(status, text) {
   return new Refusal('unavailable', `the ground answered with status ${status}`);
 }
 
+// withQuery leaves out what is empty, and repeats a key for each of a list's values.
 export const withQuery = (path, query) =>
-  `${path}?${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`.replace(/\?$/, '');
+  `${path}?${new URLSearchParams(Object.entries(query).flatMap(([key, values]) => [values].flat().filter(Boolean).map(value => [key, value])))}`.replace(/\?$/, '');
 
 export const pause = milliseconds => new Promise(resolve => setTimeout(resolve, milliseconds));
 

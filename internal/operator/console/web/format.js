@@ -38,9 +38,10 @@ export function relative(time) {
 }
 
 // ageOf a report is never less than the ground said, whatever the cluster's clock.
-export const ageOf = sighting => Math.max(sighting.ageSeconds * 1000, now() - (sighting.taken ?? Date.parse(sighting.time)));
+export const ageOf = sighting => Math.max(sighting.ageSeconds * 1000, now() - Date.parse(sighting.time));
 
-export const count = (n, noun, plural = `${noun}s`) => `${n.toLocaleString('en')} ${n === 1 ? noun : plural}`;
+export const figure = new Intl.NumberFormat('en').format;
+export const count = (n, noun, plural = `${noun}s`) => `${figure(n)} ${n === 1 ? noun : plural}`;
 export const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
 export const byName = new Intl.Collator('en', {numeric: true}).compare;
 export const sentence = text => text && text[0].toUpperCase() + text.slice(1);

@@ -4,7 +4,7 @@ import {confirm} from './actions/confirm.js';
 import {h} from './dom.js';
 import {names} from './format.js';
 import {hasRole, read, reread} from './live.js';
-import {button, card, muted, table} from './parts.js';
+import {button, card, fold, muted, table} from './parts.js';
 
 const raise = sites => confirm({
   title: 'Raise levels', label: 'Raise for good', path: 'levels', request: () => ({sites}), done: reread,
@@ -17,8 +17,8 @@ export function levelsCard() {
   const top = Math.max(...sites.map(site => Math.max(site.level, site.programs))), behind = sites.filter(site => site.level < top || site.note);
   const ready = behind.filter(site => site.level < top && !site.obstacle).map(site => site.site);
   return card('Levels', hasRole('admin') && ready.length > 0 && button('Raise those that are ready', () => raise(ready)),
-    behind.length === 0 ? h('p', muted(`Every site is at level ${top}.`)) : table(behind, site => site.site, {
+    behind.length === 0 ? h('p', muted(`Every site is at level ${top}.`)) : fold('levels', behind, 20, shown => table(shown, site => site.site, {
       'Site': site => site.site, 'Role': site => site.role, 'Level#': site => site.level, 'Its programs#': site => site.programs || muted('no report'),
       'Note': site => site.note,
-    }));
+    })));
 }

@@ -6,7 +6,7 @@ import {closeDialog, dialog} from './dialog.js';
 import {draw, h, mount, redraw} from './dom.js';
 import {date, iso, span} from './format.js';
 import {listenForKeys, showKeys} from './keys.js';
-import {connected, deploys, live, now, settle, signOut} from './live.js';
+import {connected, deploys, live, now, readSummary, settle, signOut} from './live.js';
 import {notices} from './notices.js';
 import {appPage} from './pages/app.js';
 import {appsPage} from './pages/apps.js';
@@ -49,15 +49,15 @@ function topBar(current, alerts) {
     h('span.brand', h('img', {src: 'web/star.svg', alt: ''}), 'Lodestar'),
     h('nav', {'aria-label': 'Pages'}, tabs.filter(tab => tab.page !== 'deploy' || deploys()).map(tab =>
       h('a', {href: href(tab.page), 'aria-current': tab.page === (current.under ?? current.page) && 'page'}, tab.title,
-        tab.page === '' && alerts?.length > 0 && h('b.count', {title: 'alerts'}, alerts.length)))),
-    live.apps && h('span.clock', {class: connected() ? 'live' : 'lost'},
+        tab.page === '' && alerts?.total > 0 && h('b.count', {title: 'alerts'}, alerts.total)))),
+    live.heard > 0 && h('span.clock', {class: connected() ? 'live' : 'lost'},
       h('b', connected() ? '● Live' : '○ Not live'), ` ${date(now())} ${iso(now()).slice(11, 19)} UTC`),
     h('span.operator', live.caller.name),
     button(`Theme: ${theme()}`, nextTheme, {key: 'theme'}), button('Keys', () => showKeys(tabs)), button('Sign out', () => signOut()));
 }
 
 function alarm({errors, stale}) {
-  if (live.apps && !connected()) {
+  if (live.heard > 0 && !connected()) {
     const remedy = noMajority();
     return [h('b', remedy ? 'The ground has no majority. ' : 'No connection to the ground. '), remedy, `This is what was known at ${iso(live.groundTime).slice(11, 19)} UTC`,
       h('span', {'aria-hidden': 'true'}, `, ${span(Date.now() - live.heard)} ago`), '. Trying again', remedy ? '.' : '; any other replica serves the console too.'];
@@ -70,12 +70,13 @@ function frame() {
   document.documentElement.dataset.theme = theme();
   if (!live.caller) return signInPage();
   const {page, query} = route(), current = [...tabs, ...details].find(candidate => candidate.page === page) ?? missing;
-  const content = live.apps ? current.describe(query) : empty('Waiting for the ground…'), modal = dialog();
-  const alerts = readAlerts(), answers = settle(), old = live.apps && (!connected() || answers.stale);
+  const content = live.heard > 0 ? current.describe(query) : empty('Waiting for the ground…'), modal = dialog();
+  readSummary();
+  const alerts = readAlerts(), answers = settle(), old = live.heard > 0 && (!connected() || answers.stale);
   document.title = `${old ? 'Not live · ' : ''}${current.title ?? query.name} · Lodestar`;
   return [
     h('div.sticky', topBar(current, alerts), h('div.alarm', {role: 'alert'}, alarm(answers)), notices()),
-    h('main', {key: `${page} ${query.name} ${page === 'deploy' && query.app}`, class: old && 'old', 'data-page': page, 'aria-busy': String(!live.apps || answers.loading)}, content),
+    h('main', {key: `${page} ${query.name} ${page === 'deploy' && query.app}`, class: old && 'old', 'data-page': page, 'aria-busy': String(!live.heard || answers.loading)}, content),
     modal,
   ];
 }

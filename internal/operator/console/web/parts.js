@@ -1,7 +1,7 @@
 // The pieces that pages share.
 
 import {h, redraw} from './dom.js';
-import {ageOf, clock, count, inConsoleWords, iso, relative, size, span} from './format.js';
+import {ageOf, clock, count, figure, inConsoleWords, iso, relative, size, span} from './format.js';
 import {href, refine, route} from './route.js';
 import {observedState, stateOf, states} from './state.js';
 
@@ -63,17 +63,31 @@ export function table(items, keyOf, columns, rowProperties) {
       entries.map(([title, cell]) => h('td', {class: kind(title)}, cell(item))))))));
 }
 
-const unfolded = new Set();
+// unfolded has how many more items each list shows than at first.
+const unfolded = new Map(), foldStep = 200;
 
 // fold draws the start of a long list, and the rest on request.
 export function fold(name, items, most, describe) {
-  const open = unfolded.has(name);
-  const toggle = () => { open ? unfolded.delete(name) : unfolded.add(name); redraw(); };
+  const more = unfolded.get(name) ?? 0, left = items.length - most - more;
+  const toggle = () => { unfolded.set(name, left > 0 ? more + foldStep : 0); redraw(); };
   return [
-    describe(open ? items : items.slice(0, most)),
-    items.length > most && h('button.more', {type: 'button', onclick: toggle, 'aria-expanded': String(open)}, open ? 'Show fewer' : `Show all ${items.length}`),
+    describe(items.slice(0, most + more)),
+    items.length > most && h('button.more', {type: 'button', onclick: toggle, 'aria-expanded': String(left <= 0)},
+      left <= 0 ? 'Show fewer' : left > foldStep ? `Show ${foldStep} more of ${figure(items.length)}` : `Show all ${figure(items.length)}`),
   ];
 }
+
+// tallyBar draws rows by state, and tallyBadges counts them. The worst come first.
+const counts = tally => Object.keys(states).filter(state => tally.states[state] > 0).map(state => [state, tally.states[state]]);
+export const tallyBar = tally => h('span.tally', meter(tally.rows, Object.fromEntries(counts(tally).reverse())));
+export const tallyBadges = tally => h('span.legend', counts(tally).map(([state, rows]) => badge(state, `${figure(rows)} ${states[state].word.toLowerCase()}`)));
+
+export const showChoice = () => choice('show', 'Show', [['all', 'All'], ['attention', 'Need attention'], ['moving', 'Under way']]);
+
+// pageQuery is what the address says of a page of a summary, and pages moves through those.
+export const pageQuery = ({show, from}) => ({show: ['attention', 'moving'].includes(show) && show, after: from});
+export const pages = ({next}) => (route().query.from || next) && h('div.pager',
+  button('First', () => refine({from: ''}), {disabled: !route().query.from}), button('Next', () => refine({from: next}), {disabled: !next}));
 
 export const filter = (name, label) => h('input', {
   key: name, name, type: 'search', placeholder: label, 'aria-label': label, value: route().query[name] ?? '', spellcheck: 'false',
@@ -85,7 +99,7 @@ export const filter = (name, label) => h('input', {
 export function choice(name, label, options) {
   const chosen = route().query[name] ?? options[0][0];
   return h('div.choice', {key: name, role: 'group', 'aria-label': label},
-    options.map(([value, text]) => button(text, () => refine({[name]: value}), {key: value, 'aria-pressed': String(value === chosen)})));
+    options.map(([value, text]) => button(text, () => refine({[name]: value, from: ''}), {key: value, 'aria-pressed': String(value === chosen)})));
 }
 
 export const logs = (list = []) => list.map(log => h('figure.log',

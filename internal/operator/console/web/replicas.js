@@ -35,7 +35,7 @@ export function noMajority() {
 
 // Only the alerts know how one replica's ledger compares with the others'.
 function troublesOf({index, account, error}) {
-  const alerts = connected() && readAlerts()?.filter(alert => alert.subject === `ground/${index}`) || [];
+  const alerts = connected() && readAlerts()?.items.filter(alert => alert.subject === `ground/${index}`) || [];
   return alerts.length > 0 ? alerts.map(alert => alert.message) : error ? [error.message] : account.healthy ? [] : [account.note ?? account.phase];
 }
 

@@ -29,3 +29,8 @@ export const allowing = (action, rows) => rows.filter(row => row.verdict.actions
 // waits is true until a report shows that the desired generation has begun.
 export const waits = row => ['pending', 'waiting', 'halted'].includes(stateOf(row));
 export const underWay = row => ['pending', 'waiting', 'rolling-out'].includes(stateOf(row));
+
+const rank = row => needsAttention(row) ? 0 : underWay(row) ? 1 : 2;
+
+// byLast puts first the rows that will be last to run their generation, as the ground's order "last" does.
+export const byLast = (a, b) => rank(a) - rank(b) || Date.parse(b.eta ?? '9999') - Date.parse(a.eta ?? '9999');

@@ -4,10 +4,13 @@ import {withQuery} from './api.js';
 import {closeDialog, openDialog} from './dialog.js';
 import {h} from './dom.js';
 import {byName, clock, count, date, day, hour, minute, size, span, sum, timeOfDay} from './format.js';
-import {anyApp, now, read} from './live.js';
+import {anyApp, isLarge, now, read} from './live.js';
 import {appLink, button, clusterLink, empty, meter, priorities, priority, table, when} from './parts.js';
 
-export const readContacts = (hours, site) => read(withQuery('contacts', {withinSeconds: hours * 3600, site}), anyApp);
+// Of a large fleet's contacts, only so many releases come.
+export const mostCargo = 20;
+
+export const readContacts = (hours, site) => read(withQuery('contacts', {withinSeconds: hours * 3600, site, cargo: isLarge() && mostCargo}), anyApp);
 
 const start = contact => Math.max(Date.parse(contact.start), now());
 const end = contact => Date.parse(contact.end);
@@ -16,7 +19,7 @@ export const linkName = link => `${link.from} → ${link.to}`;
 
 // Bytes cross a shared hop once, for all the clusters beyond it.
 export const servedBy = item => [item.cluster, ...item.also ?? []].sort(byName);
-export const servedLinks = item => servedBy(item).map((cluster, i) => [i > 0 && ', ', clusterLink(cluster)]);
+export const servedLinks = item => [servedBy(item).map((cluster, i) => [i > 0 && ', ', clusterLink(cluster)]), item.moreClusters && ` and ${item.moreClusters} more`];
 
 // loadOf splits bytes by priority. What the operator may not see counts as others'.
 export function loadOf(bytes, cargo = []) {
@@ -35,7 +38,7 @@ function hops(contacts) {
 
 // lanes groups contacts by link, those nearest to the ground first.
 export function lanes(contacts, clusters) {
-  const depth = hops(contacts), isCluster = site => clusters.some(cluster => cluster.name === site);
+  const depth = hops(contacts), named = new Set(clusters.map(cluster => cluster.name)), isCluster = site => named.has(site);
   const rank = site => site === 'ground' ? 0 : isCluster(site) ? 2 : 1;
   return [...Map.groupBy(contacts, linkName)].map(([name, list]) => {
     const {from, to} = list[0];
@@ -63,7 +66,7 @@ export function timeline(lines, hours) {
 
   function bar(contact) {
     const summary = `${linkName(contact)}, ${clock(contact.start)} to ${clock(contact.end)}: ` +
-      `${size(contact.booked)} of ${size(capacity(contact))} booked, ${count(contact.cargo?.length ?? 0, 'release')}`;
+      `${size(contact.booked)} of ${size(capacity(contact))} booked, ${count((contact.cargo?.length ?? 0) + (contact.moreCargo ?? 0), 'release')}`;
     return h('button.contact', {
       key: contact.start, type: 'button', tabindex: -1, 'data-stop': true, title: summary, 'aria-label': summary, onclick: () => showContact(contact),
       class: Date.parse(contact.start) <= from && 'open',
@@ -120,5 +123,5 @@ function manifest(contact) {
     cargo.length === 0 ? empty('No release that you may see is booked on it.') : table(cargo, item => `${item.app} ${item.cluster}`, {
       'App': item => appLink(item.app, item.cluster), 'For': servedLinks,
       'Priority': item => priority(item.priority), 'Bytes#': item => size(item.bytes),
-    }));
+    }), contact.moreCargo && h('p.muted', `It carries ${count(contact.moreCargo, 'more release')}.`));
 }

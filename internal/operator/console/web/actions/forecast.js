@@ -3,7 +3,7 @@
 import {post} from '../api.js';
 import {h, redraw} from '../dom.js';
 import {count, inConsoleWords, names, sentence, size, span, sum} from '../format.js';
-import {live} from '../live.js';
+import {follow, mostClusters} from '../live.js';
 import {fold, muted, problem, table, toSend, warning, when} from '../parts.js';
 
 const typingPause = 150, refreshEvery = 10_000;
@@ -48,9 +48,9 @@ export class Forecaster {
   }
 }
 
-const cautions = (app, {name, waits, withdraws, release}) => [
+const cautions = (removed, {name, waits, withdraws, release}) => [
   waits && `will wait: ${inConsoleWords(waits)}`, withdraws && `withdraws generation ${withdraws}, unless that begins before this arrives`,
-  release && !withdraws && live.apps.get(app)?.get(name)?.desired.removal && 'installs the app again, after its removal',
+  release && !withdraws && removed.has(name) && 'installs the app again, after its removal',
 ].filter(Boolean).map(text => ({name, text}));
 
 // removals says what a removal would do in Kubernetes, once for all the clusters on which that is the same.
@@ -68,9 +68,12 @@ function forecast({app, generation, clusters, warnings}) {
   const silent = [...new Set(clusters.flatMap(target => target.forecast.silent ?? []))];
   const total = {bytes: sum(clusters, target => target.forecast.bytes), estimated: clusters.some(target => target.forecast.estimated)};
   const delays = clusters.flatMap(target => target.forecast.delays ?? []).sort((a, b) => b.seconds - a.seconds);
+  const removed = new Set(follow({app})?.filter(row => row.desired.removal).map(row => row.cluster));
+  // Of very many, those that will be last matter most.
+  const many = clusters.length > mostClusters, order = many ? (a, b) => Date.parse(b.eta ?? '9999') - Date.parse(a.eta ?? '9999') : (a, b) => (a.wave ?? 0) - (b.wave ?? 0);
   return [
-    h('p', {role: 'status'}, 'Nothing is saved yet. This would be ', h('b', `generation ${generation} of ${app}`), ` on ${count(clusters.length, 'cluster')}, with ${toSend(total)} to deliver.`),
-    h('div.tall', table(clusters.toSorted((a, b) => (a.wave ?? 0) - (b.wave ?? 0)), target => target.name, {
+    h('p', {role: 'status'}, 'Nothing is saved yet. This would be ', h('b', `generation ${generation} of ${app}`), ` on ${count(clusters.length, 'cluster')}, with ${toSend(total)} to deliver.`, many && ' The last to run it come first.'),
+    fold('targets', clusters.toSorted(order), many ? 20 : mostClusters, shown => h('div.tall', table(shown, target => target.name, {
       'Cluster': target => [h('span.nowrap', target.name), h('small.nowrap', (target.forecast.route ?? []).slice(0, -1).map((hop, i) => `${i ? ' →' : 'by'} ${hop.to}`))],
       'Wave#': clusters.some(target => target.wave) && (target => target.wave),
       'Changes': target => target.restores ? [`back to generation ${target.restores} `, target.failedBefore && warning('it failed there')] : target.changes?.join(', ') ?? 'none',
@@ -78,8 +81,9 @@ function forecast({app, generation, clusters, warnings}) {
       'Quota left#': target => size(target.quotaLeft),
       'Should run': target => target.eta ? [when(target.eta), target.forecast.cautious && h('small.nowrap', 'if a window fails, ', when(target.forecast.cautious))] : muted(target.wave > 1 ? `after wave ${target.wave - 1}` : target.waits ? 'once its wait ends' : target.forecast.silent ? 'not while a relay is silent' : 'no contact is planned'),
       'Confirmed': target => target.forecast.confirmed && when(target.forecast.confirmed),
-    })),
-    [...Map.groupBy(clusters.flatMap(target => cautions(app, target)), caution => caution.text)].map(([text, same]) => h('p', warning(`On ${names(same.map(caution => caution.name))} it ${text}.`))),
+    }))),
+    fold('cautions', [...Map.groupBy(clusters.flatMap(target => cautions(removed, target)), caution => caution.text)], 20,
+      shown => shown.map(([text, same]) => h('p', warning(`On ${names(same.map(caution => caution.name))} it ${text}.`)))),
     warnings?.map(({clusters: where, message}) => h('p', warning(sentence(`${where ? `on ${names(where)}: ` : ''}${inConsoleWords(message)}.`)))),
     removals(clusters),
     silent.map(relay => h('p', warning(`Relay ${relay} is silent.`))),

@@ -2,9 +2,10 @@
 
 import {throughElection} from '../api.js';
 import {h, redraw} from '../dom.js';
-import {count, labelsOf} from '../format.js';
-import {reread} from '../live.js';
-import {button, priorities} from '../parts.js';
+import {byName, count, figure, labelsOf, names} from '../format.js';
+import {mostClusters, reread} from '../live.js';
+import {button, fold, muted, priorities} from '../parts.js';
+import {matcher} from '../route.js';
 
 const bound = (values, name) => ({name, value: values[name] ?? '', oninput: event => { values[name] = event.target.value; redraw(); }});
 
@@ -27,6 +28,9 @@ export const messageField = values => input(values, 'message', 'Message for the 
 export const checkbox = (values, name, label, properties) => h('label.check', {key: name},
   h('input', {type: 'checkbox', name, checked: Boolean(values[name]), onchange: event => { values[name] = event.target.checked; redraw(); }, ...properties}), label);
 
+// filters has what was typed into the picker of each Set.
+const filters = new WeakMap(), mostLabels = 40;
+
 // picker chooses among clusters, one by one or by a label. chosen is a Set of names.
 export function picker(title, clusters, chosen) {
   function toggle(group) {
@@ -34,12 +38,17 @@ export function picker(title, clusters, chosen) {
     for (const {name} of group) all ? chosen.delete(name) : chosen.add(name);
     redraw();
   }
-  const labels = [...new Set(clusters.flatMap(cluster => cluster.labels ? labelsOf(cluster) : []))].sort();
-  const shortcut = (label, group) => button(label, () => toggle(group), {'aria-pressed': String(group.every(({name}) => chosen.has(name)))});
+  const many = clusters.length > mostClusters, filter = filters.get(chosen) ?? '', wanted = matcher(filter);
+  const found = filter ? clusters.filter(cluster => wanted(cluster.name, ...cluster.labels ? labelsOf(cluster) : [])) : clusters;
+  const labelled = found.flatMap(cluster => cluster.labels ? labelsOf(cluster).map(label => ({label, name: cluster.name})) : []);
+  const groups = [...Map.groupBy(labelled, cluster => cluster.label)].sort((a, b) => b[1].length - a[1].length).slice(0, mostLabels).sort((a, b) => byName(a[0], b[0]));
+  const shortcut = (label, group) => button(label, () => toggle(group), {'aria-pressed': String(group.length > 0 && group.every(({name}) => chosen.has(name)))});
   return h('fieldset.picker', {key: title}, h('legend', title),
-    clusters.length > 1 && h('div.shortcuts', shortcut('all', clusters), labels.map(label => shortcut(label, clusters.filter(cluster => labelsOf(cluster).includes(label))))),
-    h('div.boxes', clusters.map(cluster => h('label.check', {key: cluster.name},
-      h('input', {type: 'checkbox', value: cluster.name, checked: chosen.has(cluster.name), onchange: () => toggle([cluster])}), cluster.name))));
+    many && h('p.actions', h('input', {type: 'search', 'aria-label': `Find ${title.toLowerCase()}`, placeholder: 'Names or labels', value: filter, oninput: event => { filters.set(chosen, event.target.value); redraw(); }}),
+      h('b', `${figure(chosen.size)} of ${figure(clusters.length)} chosen`), muted(names(clusters.map(({name}) => name).filter(name => chosen.has(name))))),
+    clusters.length > 1 && h('div.shortcuts', shortcut(filter ? `all ${figure(found.length)} found` : 'all', found), groups.map(([label, group]) => shortcut(label, group))),
+    fold(title, found, many ? 30 : mostClusters, shown => h('div.boxes', shown.map(cluster => h('label.check', {key: cluster.name},
+      h('input', {type: 'checkbox', value: cluster.name, checked: chosen.has(cluster.name), onchange: () => toggle([cluster])}), cluster.name)))));
 }
 
 export const clustersOf = rows => rows.map(row => ({name: row.cluster}));

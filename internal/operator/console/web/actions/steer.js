@@ -1,7 +1,7 @@
 // The actions that change a saved generation. rows are those of one generation.
 
 import {names, sentence} from '../format.js';
-import {live} from '../live.js';
+import {follow} from '../live.js';
 import {warning} from '../parts.js';
 import {confirm, targeting} from './confirm.js';
 import {clustersOf, picker, priorityField} from './form.js';
@@ -28,7 +28,10 @@ export const reprioritise = rows => steer(rows, 'reprioritise', 'Change priority
   'It goes ahead of every release of a lower priority on its links, and may delay them.', {priority: rows[0].desired.priority === 'urgent' ? 'routine' : 'urgent'});
 
 export function promoteWave(rows, wave) {
-  const stillNext = () => rows.every(row => live.apps.get(row.app)?.get(row.cluster)?.queued);
+  function stillNext() {
+    const queued = new Set((follow({app: rows[0].app}) ?? rows).filter(row => row.queued).map(row => row.cluster));
+    return rows.every(row => queued.has(row.cluster));
+  }
   confirm({
     title: titled('Promote', rows), label: 'Open the wave', path: 'steerings',
     note: `This lets it begin on ${names(rows.map(row => row.cluster), 12)}, whatever the earlier waves have reported. ${sentence(rows[0].pending)}.`,

@@ -6,30 +6,55 @@ import {cancel, remove, rollBack} from '../actions/submit.js';
 import {withQuery} from '../api.js';
 import {showAppFile} from '../appfile.js';
 import {h} from '../dom.js';
-import {byName, names} from '../format.js';
+import {byName, count, names} from '../format.js';
 import {journey} from '../journey.js';
-import {live, read} from '../live.js';
-import {age, badge, button, card, desiredBadge, empty, fold, heading, lastSeen, logs, muted, pager, priority, releaseName, sightingOf, table, when} from '../parts.js';
+import {follow, mostClusters, read} from '../live.js';
+import {age, badge, button, card, desiredBadge, empty, filter, fold, heading, lastSeen, logs, muted, pager, priority, releaseName, sightingOf, table, tallyBadges, when} from '../parts.js';
 import {requestsCard} from '../requests.js';
-import {href} from '../route.js';
-import {allowing, needsAttention, reasonOf, stateOf, underWay, waits} from '../state.js';
+import {rolloutsTable} from '../rollouts.js';
+import {href, matcher} from '../route.js';
+import {allowing, byLast, needsAttention, reasonOf, stateOf, underWay, waits} from '../state.js';
 
 const historyPage = 10;
 // Choosing a cluster brings its generation's buttons, if more than this many wait.
 const mostSteered = 3;
 
+// sorted remembers each list of rows in its order, since a list changes far less often than it is drawn.
+const sorted = new WeakMap();
+
+function inOrder(rows) {
+  if (!sorted.has(rows)) sorted.set(rows, rows.toSorted((a, b) => rows.length > mostClusters && byLast(a, b) || byName(a.cluster, b.cluster)));
+  return sorted.get(rows);
+}
+
 export function appPage(query) {
-  const app = query.name ?? '', rows = [...live.apps.get(app)?.values() ?? []].sort((a, b) => byName(a.cluster, b.cluster));
-  if (rows.length === 0) return [heading(app), empty('There is no such app, or you may not see it.')];
-  const journeys = read(withQuery('journeys', {app}), app), history = read(withQuery('history', {app, from: query.from, limit: historyPage}), app);
+  const app = query.name ?? '', followed = app ? follow({app}) : [];
+  if (!followed?.length) return [heading(app), followed && empty('There is no such app, or you may not see it.')];
+  const rows = inOrder(followed), history = read(withQuery('history', {app, from: query.from, limit: historyPage}), app);
   const chosen = rows.find(row => row.cluster === query.cluster) ?? rows.find(row => stateOf(row) === 'failed') ?? rows.find(needsAttention) ?? rows.find(underWay) ?? rows[0];
-  const journeyOf = row => journeys?.find(({status}) => status.cluster === row.cluster && status.desired.generation === row.desired.generation);
+  const trip = read(withQuery('journeys', {app, cluster: chosen.cluster}), app)?.find(({status}) => status.desired.generation === chosen.desired.generation);
+  const waveOf = history ? waves(app, rows, history) : () => undefined;
   return [
-    heading(app, h('div.actions', button('App file', () => showAppFile(app)), actions(app, rows, chosen, journeyOf))),
-    h('div.columns.wide', clustersCard(rows, chosen, journeyOf), card(`Journey to ${chosen.cluster}`, null, journeyOf(chosen) && journey(journeyOf(chosen)))),
+    heading(app, h('div.actions', button('App file', () => showAppFile(app)), actions(app, rows, chosen, waveOf))),
+    rows.length > mostClusters && progressCard(app),
+    h('div.columns.wide', clustersCard(rows, chosen, waveOf, query), card(`Journey to ${chosen.cluster}`, null, trip && journey(trip))),
     requestsCard({app}),
     history && historyCard(app, rows, history),
   ];
+}
+
+// waves gives each row's wave, by the history on the page and that of any other generation whose waves have yet to open.
+function waves(app, rows, history) {
+  const queued = new Set(rows.filter(row => row.queued).map(row => row.desired.generation));
+  const others = [...queued].filter(generation => !history.some(entry => entry.generation === generation)).flatMap(from => read(withQuery('history', {app, from, limit: 1}), app) ?? []);
+  const known = new Map([...history, ...others].flatMap(entry => entry.clusters.filter(outcome => outcome.wave).map(outcome => [`${entry.generation} ${outcome.name}`, outcome.wave])));
+  return row => known.get(`${row.desired.generation} ${row.cluster}`);
+}
+
+function progressCard(app) {
+  const [summary] = read(withQuery('summary/apps', {app}), app)?.items ?? [];
+  return summary && card(`On ${count(summary.rows, 'cluster')}`, tallyBadges(summary),
+    summary.rollouts ? fold('rollouts', summary.rollouts, 3, rolloutsTable) : h('p.muted', 'No release is under way.'));
 }
 
 // offer is a button for the rows that allow an action, if any does.
@@ -38,14 +63,14 @@ function offer(action, label, rows, open) {
   return allowed.length > 0 && button(label, () => open(allowed));
 }
 
-function actions(app, rows, chosen, journeyOf) {
+function actions(app, rows, chosen, waveOf) {
   // Clusters may wait for different generations, and each is steered by itself.
   const waiting = [...Map.groupBy(rows.filter(waits), row => row.desired.generation).values()]
     .sort((a, b) => b.includes(chosen) - a.includes(chosen) || b[0].desired.generation - a[0].desired.generation).slice(0, mostSteered);
   const alike = row => row.desired.generation === chosen.desired.generation;
   const ticked = allowed => new Set(allowed.includes(chosen) ? [chosen.cluster] : []);
   return [
-    waiting.map(group => steering(group, journeyOf, waiting.length > 1 ? ` (generation ${group[0].desired.generation})` : '')),
+    waiting.map(group => steering(group, waveOf, waiting.length > 1 ? ` (generation ${group[0].desired.generation})` : '')),
     offer('logs', 'Logs', rows, allowed => askForLogs(allowed, ticked(allowed))),
     offer('fetch', 'Fetch a file', rows, allowed => askForFile(allowed, ticked(allowed))),
     offer('restart', 'Restart', rows, allowed => restart(allowed, ticked(allowed))),
@@ -55,10 +80,9 @@ function actions(app, rows, chosen, journeyOf) {
   ];
 }
 
-function steering(waiting, journeyOf, which) {
-  const waveOf = row => journeyOf(row)?.outcome.wave;
-  const queued = waiting.filter(row => row.queued);
-  const nextWave = queued.filter(row => waveOf(row) === Math.min(...queued.map(waveOf)));
+function steering(waiting, waveOf, which) {
+  const queued = waiting.filter(row => row.queued), first = Math.min(...queued.map(waveOf));
+  const nextWave = queued.filter(row => waveOf(row) === first);
   return [
     offer('next-wave', `Promote next wave${which}`, nextWave, allowed => promoteWave(allowed, waveOf(allowed[0]))),
     offer('waive', `Waive what it waits for${which}`, waiting, waive),
@@ -69,40 +93,45 @@ function steering(waiting, journeyOf, which) {
   ];
 }
 
-function clustersCard(rows, chosen, journeyOf) {
-  const wave = row => journeyOf(row)?.outcome.wave;
-  return card('Clusters', muted('Choose one to follow its journey'), h('div.tall', table(rows, row => row.cluster, {
-    'Cluster': row => h('a.nowrap', {href: href('app', {name: row.app, cluster: row.cluster}), 'aria-current': row === chosen && 'true'}, row.cluster),
-    'Wave#': rows.some(wave) && wave,
+function clustersCard(rows, chosen, waveOf, {clusters}) {
+  const many = rows.length > mostClusters, wanted = matcher(clusters), listed = many ? rows.filter(row => wanted(row.cluster, stateOf(row))) : rows;
+  const aside = many ? [muted('The last to run it come first'), filter('clusters', 'Filter names or states')] : muted('Choose one to follow its journey');
+  return card('Clusters', aside, fold('clusters', listed, many ? 50 : mostClusters, shown => h('div.tall', table(shown, row => row.cluster, {
+    'Cluster': row => h('a.nowrap', {href: href('app', {name: row.app, cluster: row.cluster, clusters}), 'aria-current': row === chosen && 'true'}, row.cluster),
+    'Wave#': rows.some(waveOf) && waveOf,
     'Desired': row => [desiredBadge(row), reasonOf(row) && h('small.clip', {title: reasonOf(row)}, reasonOf(row))],
     'Last report': row => [h('span.nowrap', lastSeen(row)), sightingOf(row) && h('small', age(sightingOf(row)))],
     'Should run': row => row.eta && when(row.eta),
-  }, row => ({class: row === chosen && 'chosen'}))));
+  }, row => ({class: row === chosen && 'chosen'})))));
 }
 
 function historyCard(app, rows, history) {
   const allowed = allowing('rollback', rows);
   const restorable = entry => entry.action === 'deploy' && allowed.some(row => row.desired.generation > entry.generation);
   // A cluster from which the app has since been removed would get it again.
-  const stillThere = entry => allowed.filter(row => !row.desired.removal && entry.clusters.some(outcome => outcome.name === row.cluster));
+  const stillThere = entry => {
+    const targets = new Set(entry.clusters.map(outcome => outcome.name));
+    return allowed.filter(row => !row.desired.removal && targets.has(row.cluster));
+  };
+  const byCluster = new Map(rows.map(row => [row.cluster, row]));
   return card('History', h('a', {href: href('audit', {app})}, 'Audit log'), history.length === 0 ? empty('There is no older generation.') : table(history, entry => entry.generation, {
     'Generation#': entry => h('b', entry.generation),
     'Saved': entry => [when(entry.time), h('small', `by ${entry.by}`)],
     'Action': entry => [h('span.nowrap', entry.action, entry.required && ', required', entry.action === 'remove' && (entry.purge ? ', deleting its data' : ', keeping its data'), ' ', releaseName(entry)), h('small', priority(entry.priority))],
     'Message': entry => h('span.text', entry.message),
-    'Outcome': entry => outcomes(app, entry),
+    'Outcome': entry => outcomes(app, entry, byCluster),
     '': entry => restorable(entry) && button('Roll back to this', () => rollBack(allowed, stillThere(entry), entry)),
   }), pager((history.at(-1)?.generation ?? 1) - 1));
 }
 
-function outcomes(app, entry) {
-  const rowOf = outcome => live.apps.get(app).get(outcome.name);
+function outcomes(app, entry, byCluster) {
+  const rowOf = outcome => byCluster.get(outcome.name);
   // While a generation is the desired one, it has the same state here as on every other page.
   const current = outcome => rowOf(outcome)?.desired.generation === entry.generation && !(rowOf(outcome).observed?.generation > entry.generation);
   const stateIn = outcome => current(outcome) && outcome.state !== 'failed' ? stateOf(rowOf(outcome)) : outcome.state;
   const groups = [...Map.groupBy(entry.clusters, stateIn)].map(([state, group]) => {
     const all = group.map(outcome => outcome.name);
-    return h('div', {key: state, title: all.join(', ')}, badge(state, state === 'running' ? rowOf(group[0])?.scheduled ? 'Scheduled' : 'Succeeded' : undefined), ' ', names(all));
+    return h('div', {key: state, title: names(all, mostClusters)}, badge(state, state === 'running' ? rowOf(group[0])?.scheduled ? 'Scheduled' : 'Succeeded' : undefined), ' ', names(all));
   });
   const failures = entry.clusters.filter(outcome => outcome.state === 'failed');
   const late = entry.clusters.filter(outcome => outcome.pauseMissed).map(outcome => outcome.name);

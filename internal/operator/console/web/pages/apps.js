@@ -1,9 +1,9 @@
-// Every app on every cluster, in one grid.
+// Every app on every cluster: in one grid, or counted by state where there are too many for that.
 
 import {draw, h} from '../dom.js';
-import {ageOf, brief, byName, count, labelsOf, span} from '../format.js';
-import {live, read} from '../live.js';
-import {badge, choice, empty, filter, heading, muted, sightingOf, warning, wordFor} from '../parts.js';
+import {ageOf, brief, byName, count, figure, labelsOf, span} from '../format.js';
+import {follow, isLarge, mostClusters, mostRows, read, search} from '../live.js';
+import {appLink, badge, card, empty, filter, heading, muted, pageQuery, pages, showChoice, sightingOf, table, tallyBadges, tallyBar, warning, wordFor} from '../parts.js';
 import {appMatcher, href, matcher} from '../route.js';
 import {needsAttention, observedState, reasonOf, stateOf, states, underWay, waits} from '../state.js';
 
@@ -20,20 +20,33 @@ function inView(total) {
 }
 
 export function appsPage(query) {
-  const clusters = read('clusters');
+  const large = isLarge();
   return [
-    heading('Apps', filter('apps', 'Filter apps or teams'), filter('clusters', 'Clusters or labels'),
-      choice('show', 'Show', [['all', 'All'], ['attention', 'Need attention'], ['moving', 'Under way']])),
-    clusters && grid(query, clusters),
+    heading('Apps', filter('apps', 'Filter apps or teams'), filter('clusters', 'Clusters or labels'), showChoice()),
+    large ? ofLargeFleet(query) : large === false && grid(query, read('clusters'), follow({})),
   ];
 }
 
-function grid(query, clusters) {
-  if (live.apps.size === 0) return empty(['No app is deployed yet. ', h('a', {href: href('deploy')}, 'Deploy one.')]);
+// ofLargeFleet has a grid once the filter leaves few enough clusters.
+function ofLargeFleet(query) {
+  const picked = query.clusters && search('summary/clusters', {sites: query.clusters, order: 'name', limit: mostClusters});
+  if (picked?.total > 0 && !picked.next && picked.items.reduce((rows, cluster) => rows + cluster.tally.rows, 0) <= mostRows) {
+    return grid(query, picked.items, follow({cluster: picked.items.map(cluster => cluster.name)}));
+  }
+  const apps = search('summary/apps', {apps: query.apps, sites: query.clusters, ...pageQuery(query)});
+  return apps && (apps.total === 0 ? empty('No app matches.') : card(count(apps.total, 'app'), muted(`Filter down to ${mostClusters} clusters for a grid of each`), table(apps.items, app => app.app, {
+    'App': app => appLink(app.app), 'Team': apps.items.some(app => app.team) && (app => app.team),
+    'Newest#': app => [app.generation, app.version && muted(` ${app.version}`)], 'Clusters#': app => figure(app.rows), 'Share': tallyBar, 'States': tallyBadges,
+  }), pages(apps)));
+}
+
+function grid(query, clusters, all) {
+  if (!clusters || !all) return null;
+  if (all.length === 0 && !query.clusters) return empty(['No app is deployed yet. ', h('a', {href: href('deploy')}, 'Deploy one.')]);
   const wantedApp = appMatcher(query.apps), wantedCluster = matcher(query.clusters), kind = Object.hasOwn(kinds, query.show) ? kinds[query.show] : kinds.all;
   const picked = new Set(clusters.filter(cluster => wantedCluster(cluster.name, ...labelsOf(cluster))).map(cluster => cluster.name));
-  const lines = [...live.apps].filter(([, rows]) => [...rows.values()].some(wantedApp))
-    .map(([app, rows]) => ({app, rows: [...rows.values()].filter(row => picked.has(row.cluster))}))
+  const lines = [...Map.groupBy(all, row => row.app)].filter(([, rows]) => rows.some(wantedApp))
+    .map(([app, rows]) => ({app, rows: rows.filter(row => picked.has(row.cluster))}))
     .filter(line => line.rows.some(kind)).sort((a, b) => byName(a.app, b.app));
   if (lines.length === 0) return empty('No app matches.');
   const used = new Set(lines.flatMap(line => line.rows.map(row => row.cluster)));

@@ -2,10 +2,10 @@
 
 import {Forecaster} from '../actions/forecast.js';
 import {Change, checkbox, form, input, messageField, picker, priorityField, secret, select} from '../actions/form.js';
-import {post, savePatience, withQuery} from '../api.js';
+import {get, post, savePatience, withQuery} from '../api.js';
 import {draw, h, redraw} from '../dom.js';
 import {size} from '../format.js';
-import {deploys, live, read} from '../live.js';
+import {anyApp, deploys, read} from '../live.js';
 import {announce} from '../notices.js';
 import {button, card, empty, heading, muted, problem, releaseName, warning} from '../parts.js';
 import {href, route} from '../route.js';
@@ -49,17 +49,19 @@ async function chooseSpec(draft, file) {
   draft.secrets = Object.fromEntries(Object.entries(typed).filter(([name]) => sent.answer.secrets?.includes(name)));
   draft.secretsOf = sent.answer.app;
   if (draft.targets.size > 0) return;
-  const known = read('clusters') ?? [], unknown = sent.answer.targets?.clusters?.filter(name => !known.some(cluster => cluster.name === name)) ?? [];
+  const [known, rows] = await Promise.all([read('clusters') ?? get('clusters'), get(withQuery('status', {app: sent.answer.app, noForecast: true}))]).catch(() => []);
+  if (!known || sent !== draft.spec || draft.targets.size > 0) return;
+  const unknown = sent.answer.targets?.clusters?.filter(name => !known.some(cluster => cluster.name === name)) ?? [];
   if (unknown.length > 0) sent.unknown = unknown;
-  else for (const name of targetsOf(sent.answer, known)) draft.targets.add(name);
+  else for (const name of targetsOf(sent.answer, known, rows)) draft.targets.add(name);
   draft.suggested = String([...draft.targets].sort());
   redraw();
 }
 
 // targetsOf are the clusters that a file names, or else those that have its app.
-function targetsOf({app, targets}, known) {
+function targetsOf({targets}, known, rows) {
   const {clusters = [], labels} = targets ?? {};
-  if (clusters.length === 0 && !labels) return [...live.apps.get(app)?.values() ?? []].filter(row => !row.desired.removal).map(row => row.cluster);
+  if (clusters.length === 0 && !labels) return rows.filter(row => !row.desired.removal).map(row => row.cluster);
   const picks = cluster => (clusters.length === 0 || clusters.includes(cluster.name)) && Object.entries(labels ?? {}).every(([key, value]) => cluster.labels?.[key] === value);
   return known.filter(picks).map(cluster => cluster.name);
 }
@@ -107,8 +109,9 @@ function releaseOf(draft) {
 }
 
 function releaseField(draft) {
-  const app = draft.spec?.answer?.app;
-  if (!live.apps.has(app)) return void (draft.values.release = 'own');
+  const app = draft.spec?.answer?.app, apps = app ? read('apps', anyApp) : [];
+  if (!apps) return null;
+  if (!apps.includes(app)) return void (draft.values.release = 'own');
   const earlier = read(withQuery('history', {app, limit: 20}), app)?.filter(entry => entry.action === 'deploy') ?? [];
   return select(draft.values, 'release', 'Release', [
     ['own', draft.spec.answer.release ? 'that of the archive, or else of the file' : 'that of the archive'], ['running', 'what each cluster runs, with no bytes to send'],

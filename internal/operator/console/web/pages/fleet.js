@@ -1,14 +1,14 @@
 // Clusters, their machines, and the relays' storage.
 
 import {changeMachine, decide, doubtText} from '../actions/machine.js';
-import {readAlerts, troubles} from '../alerts.js';
+import {alertsOf, troubles} from '../alerts.js';
 import {withQuery} from '../api.js';
 import {h} from '../dom.js';
-import {byName, labelsOf, names, relative, size} from '../format.js';
 import {signersCard} from '../signers.js';
+import {byName, count, labelsOf, names, relative, size} from '../format.js';
 import {levelsCard} from '../levels.js';
-import {deploys, hasRole, read, rows} from '../live.js';
-import {age, appLink, button, card, clusterLink, desiredBadge, empty, filter, fold, heading, lastSeen, meter, muted, sightingOf, table, warning, when} from '../parts.js';
+import {deploys, follow, hasRole, isLarge, mostClusters, read, readIfAny, search} from '../live.js';
+import {age, appLink, button, card, clusterLink, desiredBadge, empty, filter, fold, heading, lastSeen, meter, muted, pageQuery, pages, showChoice, sightingOf, table, tallyBadges, warning, when} from '../parts.js';
 import {replicasCard} from '../replicas.js';
 import {requestsCard} from '../requests.js';
 import {matcher} from '../route.js';
@@ -21,23 +21,25 @@ const machinesUp = cluster => cluster.observed ? `${cluster.machines - cluster.m
 const reach = cluster => cluster.reach ? when(cluster.reach) : muted('not planned');
 
 export function fleetPage(query) {
-  const wanted = matcher(query.sites);
-  const clusters = read('clusters')?.filter(cluster => wanted(cluster.name, ...labelsOf(cluster))), relays = read('relays')?.filter(relay => wanted(relay.name));
+  const wanted = matcher(query.sites), large = isLarge();
+  const clusters = large !== undefined && search('summary/clusters', {sites: query.sites, ...pageQuery(query), order: !large && 'name', limit: !large && mostClusters});
+  const alerts = clusters && alertsOf(clusters.items.map(cluster => cluster.name));
+  const ails = relay => Boolean(relay.silent || relay.problem), relays = read('relays')?.filter(relay => wanted(relay.name)).sort((a, b) => large ? ails(b) - ails(a) : 0);
   return [
-    heading('Fleet', filter('sites', 'Filter names or labels')),
+    heading('Fleet', filter('sites', 'Filter names or labels'), large && showChoice()),
     replicasCard(),
-    clusters && card('Clusters', null, table(clusters, cluster => cluster.name, {
+    clusters && card('Clusters', large && muted(`${count(clusters.total, 'cluster')}; those that need a person come first`), table(clusters.items, cluster => cluster.name, {
       'Cluster': cluster => h('span.nowrap', clusterLink(cluster.name)), 'Labels': cluster => muted(labelsOf(cluster).join(' ')),
-      'Last report': cluster => age(cluster.observed), 'Machines up#': machinesUp, 'Apps#': cluster => cluster.apps, 'To settle#': cluster => cluster.pending,
+      'Last report': cluster => age(cluster.observed), 'Machines up#': machinesUp, 'Apps': cluster => tallyBadges(cluster.tally),
       'Quota': quota, 'Sent now, arrives': reach, 'Version': cluster => cluster.version,
-      'Trouble': cluster => troubles(readAlerts(), cluster.name).map(warning),
-    })),
+      'Trouble': cluster => troubles(alerts || [], cluster.name).map(warning),
+    }), pages(clusters)),
     relays?.length > 0 && card('Relay storage', h('span.legend', h('span', h('i.swatch.held'), 'in custody'), h('span', h('i.swatch.sending'), 'cached')),
-      table(relays, relay => relay.name, {
+      fold('relays', relays, 20, shown => table(shown, relay => relay.name, {
         'Relay': relay => relay.name, 'Storage': relay => h('span.gauge.long', meter(relay.storage, {held: relay.custody, sending: relay.cached}), size(relay.storage)),
         'In custody#': relay => relay.asOf && size(relay.custody), 'Cached#': relay => relay.asOf && size(relay.cached),
         'Last report': relay => [relay.asOf ? relative(relay.asOf) : muted('no report yet'), relay.silent && [' ', warning('silent')]], 'Version': relay => relay.version,
-      })),
+      }))),
     levelsCard(),
     signersCard(),
     hasRole('admin') && webhooksCard(),
@@ -45,22 +47,22 @@ export function fleetPage(query) {
 }
 
 export function clusterPage({name = ''}) {
-  const clusters = read('clusters'), cluster = clusters?.find(other => other.name === name);
-  if (!cluster) return [heading(name), clusters && empty('There is no such cluster, or you may not see it. Relays and the ground have no page of their own.')];
+  const found = readIfAny(withQuery('summary/clusters', {cluster: name})), cluster = found?.items.find(other => other.name === name);
+  if (!cluster) return [heading(name), found !== undefined && empty('There is no such cluster, or you may not see it. Relays and the ground have no page of their own.')];
   const machines = read(withQuery('machines', {cluster: name})), contacts = readContacts(24, name);
   const order = Object.keys(states);
-  const apps = rows().filter(row => row.cluster === name).sort((a, b) => order.indexOf(stateOf(a)) - order.indexOf(stateOf(b)) || byName(a.app, b.app));
+  const apps = follow({cluster: name})?.toSorted((a, b) => order.indexOf(stateOf(a)) - order.indexOf(stateOf(b)) || byName(a.app, b.app));
   const facts = {'Last report': age(cluster.observed), 'Machines up': machinesUp(cluster), 'Quota': quota(cluster), 'Sent now, arrives': reach(cluster), 'Labels': labelsOf(cluster).join(' ')};
   return [
-    heading(name, troubles(readAlerts(), name).map(warning)),
+    heading(name, troubles(alertsOf([name]), name).map(warning)),
     h('dl.facts.card', Object.entries(facts).map(([title, value]) => h('div', h('dt', title), h('dd', value)))),
     machines && machinesCard(cluster, machines),
-    contacts && card('The next 24 hours', legend(), timeline(lanes(contacts, clusters), 24)),
+    contacts && card('The next 24 hours', legend(), timeline(lanes(contacts, [cluster]), 24)),
     requestsCard({cluster: name}),
-    card('Apps', null, apps.length === 0 ? empty('No app was deployed here.') : table(apps, row => row.app, {
+    apps && card('Apps', null, apps.length === 0 ? empty('No app was deployed here.') : fold('apps', apps, 200, shown => table(shown, row => row.app, {
       'App': row => appLink(row.app, name), 'Desired': desiredBadge,
       'Last report': row => lastSeen(row), 'Age': row => age(sightingOf(row)), 'Should run': row => row.eta && when(row.eta), 'Why': reasonOf,
-    })),
+    }))),
   ];
 }
 
