@@ -32,9 +32,9 @@ Earlier attempts looked for the difference in git's index, and the bug's test st
 | Compare without the bits of group and others | `chmod 600 key` would never be deployed by `apply`, and the ground would need the offered manifest |
 | The file's ctime equals its mtime, so nobody has run `chmod` | Times move in ticks of 4 ms, or of a second. `git pull && chmod 600 key` would open the key now and then |
 | Git's objects, refs, index or HEAD show that umask | One pull under 077 would open a key that was made 0600 a year before |
-| **Both signs; and under 077, only what is committed and unmodified** | Each covers the other's gap. A checkout that never saw the umask opens nothing, whatever the timing |
+| **Both signs, and only what is committed and unmodified** | Each covers the other's gap. A checkout that never saw the umask opens nothing, whatever the timing |
 
-Git is asked only if some untouched file has such a mode. `cp -a` and `chown -R` move every ctime, so a mixed checkout that is then copied keeps its modes, as before. So does an untracked file that is built under 077 in a clone of 022: it may be a key. The test now runs `git clone` and `git pull` under 16 pairs of umasks.
+Git is asked only if some untouched file has such a mode. `cp -a` and `chown -R` move every ctime, so a mixed checkout that is then copied keeps its modes, as before. So does an untracked file that is built under the stricter umask: it may be a key. I first asked for "committed" only under 077, and a tester showed four ways in which a key of 0640 was then opened, such as a rotation in place, which makes the two times equal again. The test now runs `git clone` and `git pull` under 16 pairs of umasks.
 
 ## What is stored already
 My first plan was for the client to offer the old id too. That serves only the very same directory: a fresh clone has another `.git`. So where only the release differs, the ground reads the wanted manifest, drops version control's files, and hashes it under six umasks.

@@ -43,11 +43,11 @@ func (c *checkouts) undoPulls(ctx context.Context) {
 		if !slices.Contains(umasks[entry.top], umask) {
 			continue
 		}
-		if umask == 0o077 && committed[entry.top] == nil {
+		if committed[entry.top] == nil {
 			committed[entry.top] = c.committed(ctx, entry.top)
 		}
-		// Under 077 a key needs no chmod, so only what the repository shows anyway is opened.
-		if umask != 0o077 || committed[entry.top][entry.name] {
+		// A pull writes only what is committed. Any other file may be a key that was rewritten after its chmod.
+		if committed[entry.top][entry.name] {
 			entry.mode = remasked(entry.mode, umask, usualUmask)
 		}
 	}

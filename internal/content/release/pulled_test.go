@@ -54,12 +54,15 @@ func TestAPullOpensNoPrivateFile(t *testing.T) {
 		"chosen before a strict pull":      {0o077, chosen, "", []string{"app/key"}},
 		"chosen at once after a pull":      {0o027, "", "chmod 600 app/run", []string{"app/run"}},
 		"written by another than git":      {0o022, "", "umask 077; cp app/key new; mv new app/key; echo 1 >app/key", []string{"app/key"}},
+		"untracked and rotated":            {0o027, "echo 1 >app/tls; chmod 640 app/tls; echo 2 >app/tls", "", []string{"app/tls"}},
+		"edited after its chmod":           {0o027, "chmod 640 app/key; echo 2 >app/key", "", []string{"app/key"}},
+		"a directory of keys":              {0o027, "", "mkdir app/keys; echo 1 >app/keys/a", []string{"app/keys"}},
 		"decrypted in place":               {0o077, "", "echo secret >app/run", []string{"app/run"}},
 		"untracked, in a pulled directory": {0o077, "", "echo secret >app/new/.pgpass", []string{"app/new", "app/new/.pgpass"}},
 	} {
 		read := manifestAt(t, pulled(t, 0o022, c.pull, c.before, c.after))
 		for _, path := range c.private {
-			if entry, found := read.Find(path); !found || entry.Mode&0o077 != 0 {
+			if entry, found := read.Find(path); !found || entry.Mode&0o007 != 0 {
 				t.Errorf("%s: %s is shipped as %04o", name, path, entry.Mode)
 			}
 		}
