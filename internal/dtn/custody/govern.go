@@ -35,10 +35,15 @@ type governor struct {
 	indexing, stale bool
 	// offers says what each posted slice was made for.
 	offers map[message.Slot]offer
+	// silences say when each site will have been silent for too long.
+	silences map[contact.Node]silence
 	// due are the sites whose slices are yet to be looked at.
-	due   []*fleet.Site
-	alarm *loop.Alarm
+	due           []*fleet.Site
+	alarm, review *loop.Alarm
 }
+
+// silence is when a site that was last heard at one time will have missed two contacts.
+type silence struct{ heard, overdue time.Time }
 
 type offer struct {
 	edition message.Edition
@@ -48,7 +53,8 @@ type offer struct {
 func (n *Node) startGovernor() {
 	n.governor = governor{
 		wanted: n.given.Charter, adopted: n.given.Charter, backup: n.given.plan,
-		copies: map[contact.Node]share.Copy{}, offers: map[message.Slot]offer{}, alarm: loop.NewAlarm(n.loop, n.postDue),
+		copies: map[contact.Node]share.Copy{}, offers: map[message.Slot]offer{}, silences: map[contact.Node]silence{},
+		alarm: loop.NewAlarm(n.loop, n.postDue), review: loop.NewAlarm(n.loop, n.postShares),
 	}
 	n.fleet.Shares = n.fleet.Shares.Then(share.NewAtlas(n.given.Charter, n.given.plan))
 }
@@ -115,7 +121,9 @@ func (n *Node) postShares() {
 	if n.fleet.Self == n.fleet.Ground && n.active() {
 		n.governor.due = n.fleet.Clusters
 		n.serveUnsliced()
-		n.postDue()
+		if n.postDue(); n.governor.adopted.Version > 1 {
+			n.governor.review.Within(fleet.RefreshGap)
+		}
 	}
 }
 
@@ -134,10 +142,24 @@ func shown(site *fleet.Site) (members, plan share.Shown) {
 	return share.Shown{Version: site.SeenCharter, Digest: site.Holds.Members}, share.Shown{Version: site.Holds.PlanVersion, Digest: site.Holds.Plan}
 }
 
+// mayHaveLostShare reports whether a site has missed two contacts. It may have gone back to a plan that
+// has run out, and then cannot say so. Its last word no longer counts, and it is sent its whole share.
+func (n *Node) mayHaveLostShare(site *fleet.Site) bool {
+	now, known := n.links.Now(), n.governor.silences[site.Node]
+	if n.governor.adopted.Version == 1 || site.InventoryAt.IsZero() || now.Sub(site.InventoryAt) < fleet.RefreshGap {
+		return false
+	}
+	// It is kept, since a later plan may have dropped those contacts.
+	if !known.heard.Equal(site.InventoryAt) || known.overdue.Equal(contact.Forever) {
+		known = silence{site.InventoryAt, n.fleet.MissesTwo(site, site.InventoryAt)}
+		n.governor.silences[site.Node] = known
+	}
+	return now.After(known.overdue)
+}
+
 // lacks says which halves of its share a site has yet to confirm. A site with a later one than the ground lacks nothing.
-func (n *Node) lacks(site *fleet.Site) (members, plan bool) {
+func (n *Node) lacks(site *fleet.Site, shownMembers, shownPlan share.Shown) (members, plan bool) {
 	history, charter := n.fleet.Shares, n.governor.adopted
-	shownMembers, shownPlan := shown(site)
 	switch {
 	case charter.Version == 1 && site.InventoryAt.IsZero():
 		return false, false
@@ -174,7 +196,10 @@ func (n *Node) postSlices(site *fleet.Site) {
 	members, plan := history.Editions(site.Node)
 	plan.Version = n.planVersion(site)
 	shownMembers, shownPlan := shown(site)
-	lacksMembers, lacksPlan := n.lacks(site)
+	if n.mayHaveLostShare(site) {
+		shownMembers.Digest, shownPlan.Digest = 0, 0
+	}
+	lacksMembers, lacksPlan := n.lacks(site, shownMembers, shownPlan)
 
 	// A site that goes by other keys than the charter's cannot ask, so its relays must have the answer ready.
 	rekeyed := site.Unverified || site.Keys.Version+n.fleet.Ground.Keys.Version > 0 && members.Version > 1
@@ -262,7 +287,8 @@ func (n *Node) Behind() (lags []Lag) {
 		if site == n.fleet.Ground {
 			continue
 		}
-		if members, plan := n.lacks(site); members || plan {
+		shownMembers, shownPlan := shown(site)
+		if members, plan := n.lacks(site, shownMembers, shownPlan); members || plan {
 			lags = append(lags, Lag{site.Node, members, plan, site.InventoryAt})
 		}
 	}

@@ -248,3 +248,18 @@ func TestARestoredGroundTakesNoPlanThatItNeverSigned(t *testing.T) {
 		t.Error("the relay never answered")
 	}
 }
+
+func TestASiteThatGoesBackToAPlanThatHasRunOutGetsItsShareUnasked(t *testing.T) {
+	// It hears from one relay and speaks to another, so nothing that it hears opens a way back.
+	days := func(count int) []window {
+		return repeated(60, 24*count, window{a: ground, b: 2, start: 1, end: 4}, window{a: ground, b: 3, start: 1, end: 4},
+			window{a: 2, b: 10, start: 10, end: 15, forwardOnly: true}, window{a: 10, b: 3, start: 30, end: 35, forwardOnly: true})
+	}
+	net := newNetwork(t, ample, days(1))
+	net.replan(days(2))
+	net.runUntil(minutesADay)
+	plan := net.replan(days(3))
+	net.runUntil(minutesADay + 300)
+	net.wipe(10)
+	net.mustHave(minutesADay+300+9*60, plan, 10)
+}

@@ -227,16 +227,20 @@ func (b *belief) AsOf() time.Time {
 // One missed contact is only weather.
 func (f *Fleet) SilentFrom(relay *Site, started time.Time) time.Time {
 	if relay.silent.IsZero() {
-		relay.silent = Later(relay.InventoryAt, started)
-		for range 2 {
-			heard, ok := f.Arrival(relay.Node, f.Self.Node, relay.silent.Add(2*RefreshGap))
-			if relay.silent = heard.Add(LandingTime); !ok {
-				relay.silent = contact.Forever
-				break
-			}
-		}
+		relay.silent = f.MissesTwo(relay, Later(relay.InventoryAt, started))
 	}
 	return relay.silent
+}
+
+// MissesTwo is when a site should have been heard here twice since some time. It is contact.Forever if the plan has no way.
+func (f *Fleet) MissesTwo(s *Site, since time.Time) time.Time {
+	for range 2 {
+		heard, ok := f.Arrival(s.Node, f.Self.Node, since.Add(2*RefreshGap))
+		if since = heard.Add(LandingTime); !ok {
+			return contact.Forever
+		}
+	}
+	return since
 }
 
 // StillBound reports whether custody of a piece is worth taking.

@@ -121,7 +121,7 @@ func (held *Notice) shownBy(peer *fleet.Site, version uint64) bool {
 		return shown > held.edition.Version || shown == held.edition.Version && sum == held.edition.Digest.Short()
 	}
 	switch kind := held.Slot.Kind; {
-	case kind.Charters() && peer.Doubted:
+	case peer.Doubted:
 		return false
 	case kind == message.KindCharter:
 		// One that shows a share may have got that version from a slice, and have others behind it.
@@ -206,25 +206,41 @@ func (f *Flood) offerAnew(held *Notice, peer *fleet.Site) {
 // charterShare of a link may go to a charter that its neighbour has had already.
 const charterShare = 0.02
 
-// RepeatCharter offers a neighbour its members again, unless an inventory since the last call has shown them. One
-// that lost them may sign with a retired key, and so cannot ask. volume is that of a contact that opens.
+// RepeatCharter offers a neighbour its slices again, unless an inventory since the last call has shown them. One that lost
+// them may sign with a retired key, or know of no contact, and so cannot ask. volume is that of a contact that opens.
 func (f *Flood) RepeatCharter(peer *fleet.Site, volume int64) {
 	spoke := peer.Spoke
 	peer.Spoke = false
-	held := f.held(message.Slot{Kind: message.KindMembers, From: f.fleet.Ground.Node, To: peer.Node})
-	if whole := f.held(f.wholeSlot()); peer.Unsliced() || held == nil && whole != nil && f.useful(whole.Slot, peer) {
-		held = whole
+	members := f.held(message.Slot{Kind: message.KindMembers, From: f.fleet.Ground.Node, To: peer.Node})
+	plan := f.held(message.Slot{Kind: message.KindPlan, From: f.fleet.Ground.Node, To: peer.Node})
+	if whole := f.held(f.wholeSlot()); peer.Unsliced() || members == nil && whole != nil && f.useful(whole.Slot, peer) {
+		members = whole
 	}
-	if held == nil || spoke && peer.SeenCharter >= held.edition.Version {
+	var again []*Notice
+	if members != nil && (!spoke || peer.SeenCharter < members.edition.Version) {
+		again = append(again, members)
+	}
+	if plan != nil && !spoke && !peer.Unsliced() {
+		again = append(again, plan)
+	}
+	if len(again) == 0 {
 		return
+	}
+	size := 0
+	for _, held := range again {
+		size += len(held.Signed)
 	}
 	credit := f.charterCredit[peer.Node] + int64(charterShare*float64(volume))
-	if f.charterCredit[peer.Node] = credit; credit < int64(len(held.Signed)) && len(held.Signed) >= largeNotice {
-		return
+	if f.charterCredit[peer.Node] = credit; credit >= int64(size) || size < largeNotice {
+		delete(f.charterCredit, peer.Node)
+	} else {
+		again = slices.DeleteFunc(again, func(held *Notice) bool { return len(held.Signed) >= largeNotice })
 	}
-	delete(f.charterCredit, peer.Node)
-	peer.Doubted = true
-	f.offerAnew(held, peer)
+	for _, held := range again {
+		if peer.Doubted = true; !f.Queued(held, peer) {
+			f.offerAnew(held, peer)
+		}
+	}
 }
 
 // Next takes the newest of the most urgent, down to a class. A cluster then never
