@@ -18,7 +18,7 @@ func TestAControllerIsReportedDownOnlyIfItDoesMoreThanRestart(t *testing.T) {
 		s.leader().reporter.changed(true) // as when the upgrade has news
 		s.Run(2 * time.Second)
 		equal(t, "what is amiss during a restart", fmt.Sprint(s.report.ControllersDown.Members(), s.report.Problems), "[] []")
-		s.Run(2 * time.Minute)
-		equal(t, "the controllers that are down later", fmt.Sprint(s.report.ControllersDown.Members()), fmt.Sprint([]int{number}))
+		s.Run(10 * time.Second)
+		equal(t, "the controllers that an urgent report then has down", fmt.Sprint(s.prompt.ControllersDown.Members()), fmt.Sprint([]int{number}))
 	}
 }

@@ -86,7 +86,7 @@ type arrivals interface {
 	Progress(app string, release digest.Sum) (arrived, total int64)
 }
 
-// Controller is one of a cluster's three.
+// Controller is one of a cluster's three, or its only one.
 type Controller struct {
 	config Config
 	loop   loop.Loop
@@ -179,7 +179,7 @@ func New(config Config) (*Controller, error) {
 func start(config Config, node uplink, newIntake func(*Controller) arrivals) (*Controller, error) {
 	member := config.Member
 	index, _ := member.Place()
-	group, err := replica.New(replica.Config{Loop: config.Loop, KV: config.KV, Net: member.Net(), Index: index})
+	group, err := replica.New(replica.Config{Loop: config.Loop, KV: config.KV, Net: member.Net(), Index: index, Alone: member.Keeper().Seats().Alone})
 	if err != nil {
 		return nil, err
 	}
@@ -201,7 +201,7 @@ func start(config Config, node uplink, newIntake func(*Controller) arrivals) (*C
 			return site.Facts{Machines: c.machines, Size: c.size, Heard: c.machinesHeard, Broken: c.broken != nil}
 		},
 		OnTenure: c.beginTenure, OnEstablished: c.takeOffice, Announce: c.holdings.announceOffice,
-		OnNews: func() { c.reporter.changed(true) }, OnUnblocked: func() { c.wake.Within(0) }, OnAbsence: func() { c.reporter.changed(false) },
+		OnNews: func() { c.reporter.changed(true) }, OnUnblocked: func() { c.wake.Within(0) },
 	})
 	member.Watch(c.keeperChanged)
 	c.grow(c.keeper.Site().Size.Machines)

@@ -65,6 +65,8 @@ type holdings struct {
 	copies   map[digest.Sum]*copying
 
 	retained []digest.Sum
+	// shared are the releases of an agent that uses this controller's depot.
+	shared []digest.Sum
 	// current is set once the log is known to have caught up, and asking while that is found out.
 	// given is set if the depot has been told of retained.
 	current, asking, given bool
@@ -242,6 +244,9 @@ func (h *holdings) review() {
 // has yet to apply what was committed, and a carried release may be on no other disk.
 func (h *holdings) retain(releases []digest.Sum) {
 	c := h.c
+	if len(h.shared) > 0 {
+		releases = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(releases, h.shared)), digest.Sum.Compare))
+	}
 	h.given, h.retained = h.given && slices.Equal(releases, h.retained), releases
 	switch {
 	case h.current && !h.given:

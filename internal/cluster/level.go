@@ -13,7 +13,7 @@ func (c *Controller) describeLevel(report *message.Report) {
 	if c.heard > replica.FirstEpoch {
 		report.Raised = c.level
 	}
-	for place := range c.holdings.levels {
+	for place := range c.keeper.Seats().All() {
 		if place != c.place {
 			report.Level = min(report.Level, max(c.level, c.holdings.levels[place]))
 		}

@@ -170,6 +170,9 @@ func (r *reporter) postReport() {
 	for _, doubt := range report.Doubts {
 		troubles = append(troubles, doubt.String())
 	}
+	for _, number := range report.ControllersDown.Members() {
+		troubles = append(troubles, fmt.Sprint("controller ", number))
+	}
 	post := r.poster(troubles)
 	post(message.KindReport, c.config.Ground, "", wire.Encode(report))
 	c.office.RequestEpoch(post, c.report)

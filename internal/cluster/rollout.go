@@ -45,10 +45,10 @@ func (c *Controller) step(a *tracked) {
 		c.change(a, func(r *app.Record) { c.advance(a, r, intent) })
 		return
 	}
-	if r.Phase == app.Unborn || r.Behind() {
+	// A purge that the ground has seen done is never sent again, though a disk from before it has returned.
+	if c.catchUp(a, slots); r.Phase == app.Unborn || r.Behind() {
 		return
 	}
-	c.catchUp(a, slots)
 	c.answerRestarts(a)
 	c.leaveOutside(a)
 	if r.Phase.Undecided() && c.judge(a, slots) {
@@ -158,11 +158,13 @@ func (c *Controller) catchUp(a *tracked, slots []*place.Slot) {
 	// While a purge is the newest generation, data of unknown age is older.
 	purging := r.Phase == app.Removing && r.Purged == r.Generation
 	for _, s := range slots {
-		if older := s.DataSince != 0 && s.DataSince < r.Purged; older || purging && s.Purged < r.Purged {
+		// An agent ignores the order of an older generation than its own.
+		older := s.DataSince != 0 && s.DataSince < r.Purged && (!r.Behind() || s.Generation <= r.Purged)
+		if older || purging && s.Purged < r.Purged {
 			s.Purged = r.Purged
 			c.order(a, s, order.Order{Stop: true, Purge: true, PurgedBy: r.Purged})
 		}
-		if awaitsJudging(s, r) {
+		if awaitsJudging(s, r) && !r.Behind() {
 			c.order(a, s, order.Order{})
 		}
 	}

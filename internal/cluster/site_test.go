@@ -32,9 +32,12 @@ type rig struct {
 	controllers []*controllerHost
 	machines    []*fakeRuntime
 	members     []*member
+	// listed is how many controllers the nodes' configuration has, from their next start.
+	listed int
 	// uncounted is how many of the last machines the controllers' configuration leaves out.
 	uncounted int
 
+	network *world.Site
 	outside outside
 	// files serves the agents' fetches, from their next start.
 	files agent.DataFiles
@@ -73,6 +76,7 @@ type controllerHost struct {
 	*member
 	*Controller
 	node    *fakeNode
+	seat    *site.Member
 	founded bool
 	// spareKeys is how many it has beyond the one in use, from its next start.
 	spareKeys uint32
@@ -82,6 +86,7 @@ type controllerHost struct {
 
 func newSite(t *testing.T, seed uint64, machines int) *rig { return newSiteWith(t, seed, machines, 0) }
 
+// newSiteWith has fewer than three controllers if standbys is negative.
 func newSiteWith(t *testing.T, seed uint64, machines, standbys int) *rig {
 	s := &rig{
 		World: world.New(seed), t: t, breach: t.Errorf, answers: map[uint64]message.Answer{},
@@ -93,17 +98,12 @@ func newSiteWith(t *testing.T, seed uint64, machines, standbys int) *rig {
 		s.LogTo(t.Output(), nil)
 	}
 	network := s.NewSite("site")
-	join := func() *member {
-		s.members = append(s.members, &member{site: s, whole: map[digest.Sum]bool{}, damaged: map[digest.Sum]bool{}})
-		return s.members[len(s.members)-1]
-	}
-	for index := range lan.Replicas + standbys {
-		c := &controllerHost{member: join(), founded: index >= lan.Replicas}
-		c.Host = network.Add(lan.Replica(index), func(p *world.Process) { s.bootController(c, index, p) })
-		s.controllers = append(s.controllers, c)
+	s.network, s.listed = network, lan.Replicas+standbys
+	for index := range s.listed {
+		s.addController(index < lan.Places(s.listed))
 	}
 	for index := range machines {
-		m := &fakeRuntime{member: join(), index: index, name: fmt.Sprint("m", index), programs: map[string]*program{}, data: map[string]bool{}, tags: map[string]uint64{}, services: map[string]string{}}
+		m := &fakeRuntime{member: s.addMember(), index: index, name: fmt.Sprint("m", index), programs: map[string]*program{}, data: map[string]bool{}, tags: map[string]uint64{}, services: map[string]string{}}
 		m.Host = network.Add(lan.Machine(index), func(p *world.Process) { s.bootAgent(m, p) })
 		s.machines = append(s.machines, m)
 	}
@@ -112,20 +112,35 @@ func newSiteWith(t *testing.T, seed uint64, machines, standbys int) *rig {
 	return s
 }
 
+func (s *rig) addMember() *member {
+	s.members = append(s.members, &member{site: s, whole: map[digest.Sum]bool{}, damaged: map[digest.Sum]bool{}})
+	return s.members[len(s.members)-1]
+}
+
+func (s *rig) addController(founding bool) {
+	c, index := &controllerHost{member: s.addMember(), founded: !founding}, len(s.controllers)
+	c.Host = s.network.Add(lan.Replica(index), func(p *world.Process) { s.bootController(c, index, p) })
+	s.controllers = append(s.controllers, c)
+}
+
 func (s *rig) bootController(c *controllerHost, index int, p *world.Process) {
 	if !c.founded {
-		c.founded = true
-		replica.Init(p.KV())
+		if c.founded = true; s.listed < lan.Replicas {
+			replica.InitAlone(p.KV())
+		} else {
+			replica.Init(p.KV())
+		}
 	}
 	c.node = &fakeNode{site: s, process: p, handlers: map[message.Kind]func(message.Notice, func()){}}
 	restart := func() {
 		s.After(0, c.Kill)
 		s.After(time.Second, c.Start)
 	}
-	joined, err := site.Join(site.MemberConfig{Loop: p, KV: p.KV(), Net: p.Net(), Number: index, Count: len(s.controllers), Keys: 1 + c.spareKeys, MostEntries: c.mostEntries, Restart: restart})
+	joined, err := site.Join(site.MemberConfig{Loop: p, KV: p.KV(), Net: p.Net(), Number: index, Count: s.listed, Keys: 1 + c.spareKeys, MostEntries: c.mostEntries, Restart: restart})
 	if err != nil {
 		s.t.Fatal(err)
 	}
+	c.seat = joined
 	if _, votes := joined.Place(); !votes {
 		c.Controller = &Controller{office: &site.Office{}}
 		return
@@ -140,7 +155,7 @@ func (s *rig) bootController(c *controllerHost, index int, p *world.Process) {
 func (s *rig) bootAgent(m *fakeRuntime, p *world.Process) {
 	config := agent.Config{
 		Loop: p, KV: p.KV(), Known: p.KV(), Tags: m, Freezes: m.Freezes, Net: p.Net(), Depot: m.member, Cluster: "moon", Machine: m.index,
-		MostEntries: 1000 * m.index, Files: s.files,
+		MostEntries: 1000 * m.index, Files: s.files, Alone: s.listed < lan.Replicas,
 		Host: func() string { return m.name }, Labels: map[string]string{"odd": fmt.Sprint(m.index%2 == 1)},
 		Publish:  func(app string, addresses []string) { m.services[app] = strings.Join(addresses, " ") },
 		Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: m, spec.Self: fakeSelf{m}},

@@ -17,7 +17,7 @@ func withStandbys(t *testing.T, seed uint64, machines, standbys int) *rig {
 }
 
 func (s *rig) voters() string {
-	voters := s.leader().keeper.Site().Voters
+	voters := s.leader().keeper.Seats()
 	return fmt.Sprint(voters.Holder(0), voters.Holder(1), voters.Holder(2))
 }
 

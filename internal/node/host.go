@@ -7,7 +7,10 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"lodestar/internal/dtn/udp"
 )
@@ -22,16 +25,31 @@ type Host interface {
 }
 
 // RealHost is this computer as it is.
-type RealHost struct{}
+type RealHost struct {
+	// Unplugged lets a node listen on an address that the computer does not have yet.
+	// A site of one computer must start its apps whether or not its network is up.
+	Unplugged bool
+}
+
+func (h RealHost) listening() (config net.ListenConfig) {
+	if h.Unplugged {
+		config.Control = func(_, _ string, socket syscall.RawConn) error {
+			return socket.Control(func(fd uintptr) {
+				_ = unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_FREEBIND, 1) // if that fails, only a missing address does too
+			})
+		}
+	}
+	return config
+}
 
 // Listen listens on TCP.
-func (RealHost) Listen(address string) (net.Listener, error) {
-	return net.Listen("tcp", reachable(address))
+func (h RealHost) Listen(address string) (net.Listener, error) {
+	return new(h.listening()).Listen(context.Background(), "tcp", reachable(address))
 }
 
 // ListenPacket listens on UDP.
-func (RealHost) ListenPacket(address string) (udp.Conn, error) {
-	return udp.Listen(reachable(address))
+func (h RealHost) ListenPacket(address string) (udp.Conn, error) {
+	return udp.ListenWith(h.listening(), reachable(address))
 }
 
 // Dial connects to another member of the site.

@@ -49,7 +49,9 @@ type process struct {
 	// onCopy, if set, hears on the loop of a second computer with a member's identity.
 	onCopy func(peer lan.Peer, host string)
 	// voters is nil outside a cluster.
-	voters atomic.Pointer[known.Voters]
+	voters atomic.Pointer[known.Seats]
+	// within is the controller that runs this agent, if one does.
+	within *process
 }
 
 // Run runs a node until ctx ends. Its log goes to logs as lines of key=value,
@@ -79,7 +81,8 @@ func Run(ctx context.Context, node config.Node, host Host, logs io.Writer, asJSO
 	if _, err := p.CheckData(p.secrets.Owner); err != nil {
 		return err
 	}
-	if p.upgrader, err = upgrade.Boot(ctx, p.programs(), p.log, queue, upgrade.Site{Relay: p.Role == config.Relay, Level: p.keptLevel()}); ctx.Err() != nil {
+	site := upgrade.Site{Relay: p.Role == config.Relay, Level: p.keptLevel(), Alone: p.Alone() && p.Role == config.Controller}
+	if p.upgrader, err = upgrade.Boot(ctx, p.programs(), p.log, queue, site); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err

@@ -156,17 +156,23 @@ func (p *process) startController(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var hosted *hostedAgent
+	if p.Agent {
+		if hosted, parts.LAN, err = p.hostAgent(ctx, parts.LAN); err != nil {
+			return err
+		}
+	}
 	member, err := site.Join(site.MemberConfig{
 		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Number: p.Index, Count: len(p.Replicas), Keys: uint32(len(p.secrets.Site.Signing)),
 		MostEntries: release.EntriesWithin(footprint.Memory(), release.ControllerBytesPerEntry),
-		Restart:     func() { p.fail(upgrade.ErrRestart) }, OnSite: func(site known.Site) { p.setVoters(site.Voters) },
+		Restart:     func() { p.fail(upgrade.ErrRestart) }, OnSite: func(_ known.Site, seats known.Seats) { p.setVoters(seats) },
 	})
 	if err != nil {
 		return err
 	}
 	place, votes := member.Place()
 	if !votes {
-		return p.standBy(ctx, member)
+		return p.standBy(ctx, member, hosted)
 	}
 	parts.LAN = member.Net()
 	depot, err := p.openDepot()
@@ -201,6 +207,11 @@ func (p *process) startController(ctx context.Context) error {
 	go inbox.Run(ctx)
 	p.allowUpgrades(ctx, depot)
 	follow.Controller(p.upgrader, place, p.group(ctx), controller)
+	if hosted != nil {
+		if err := hosted.start(ctx, agentSeams{store: depot, depot: controller.SharedDepot(), passive: true}); err != nil {
+			return err
+		}
+	}
 	routes := http.NewServeMux()
 	routes.Handle("GET "+upgrade.StatusPath, p.upgrader)
 	routes.Handle("/content/", depot.Handler())
@@ -219,31 +230,37 @@ func (p *process) startAgent(ctx context.Context) error {
 	if err := p.claimData(p.whoseInstances); err != nil {
 		return err
 	}
-	kv, err := filekv.Open(p.loop, p.dataPath("kv"))
-	if err != nil {
-		return err
-	}
 	depot, err := p.openDepot()
 	if err != nil {
 		return err
 	}
 	p.allowUpgrades(ctx, depot)
-	self, err := upgrade.NewRuntime(p.upgrader, p.group(ctx))
-	if err != nil {
-		return err
-	}
 	site, err := p.joinSite(ctx)
 	if err != nil {
 		return err
 	}
+	return p.runAgent(ctx, agentSeams{net: site, store: depot, depot: depot})
+}
+
+func (p *process) runAgent(ctx context.Context, seams agentSeams) error {
+	depot := seams.store
+	kv, err := filekv.Open(p.loop, p.dataPath("kv"))
+	if err != nil {
+		return err
+	}
+	self, err := upgrade.NewRuntime(p.upgrader, p.group(ctx))
+	if err != nil {
+		return err
+	}
+	self.Passive = seams.passive
 	keeperKV, err := filekv.Open(p.loop, p.dataPath("known"))
 	if err != nil {
 		return err
 	}
 	keeperKV.Reserve(keeperReserve)
 	parts := agent.Config{
-		Loop: p.loop, KV: kv, Known: keeperKV, AskMachines: p.askMachines(ctx), OnVoters: p.setVoters, Freezes: countFreezes(ctx), Net: site, Depot: depot, Cluster: p.Site, Machine: p.Index,
-		OnLevel: p.keepLevel, Host: p.reachedAt, Runtimes: map[spec.Runtime]agent.Runtime{spec.Self: self}, Architecture: spec.ArchitectureNamed(runtime.GOARCH),
+		Loop: p.loop, KV: kv, Known: keeperKV, AskMachines: p.askMachines(ctx), OnVoters: p.setVoters, Freezes: countFreezes(ctx), Net: seams.net, Depot: seams.depot, Alone: p.Alone(), Cluster: p.Site, Machine: p.Index,
+		OnLevel: p.outermost().keepLevel, Host: p.reachedAt, Runtimes: map[spec.Runtime]agent.Runtime{spec.Self: self}, Architecture: spec.ArchitectureNamed(runtime.GOARCH),
 		MostEntries: release.EntriesWithin(footprint.Memory(), release.AgentBytesPerEntry),
 	}
 	parts.Upgraded = !p.upgrader.Running().Release.IsZero()

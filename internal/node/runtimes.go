@@ -20,13 +20,13 @@ const appsDir = "apps"
 
 // StopApps stops the processes and containers that an agent has left running.
 func StopApps(settings config.Node) error {
-	return agentprocess.StopAll(filepath.Join(settings.Data, appsDir))
+	return agentprocess.StopAll(filepath.Join(settings.AgentPart().Data, appsDir))
 }
 
 // addRuntimes gives an agent the runtimes for apps, and labels it with those
 // that not every machine has.
 func (p *process) addRuntimes(ctx context.Context, config *agent.Config, depot *ondisk.Depot) error {
-	shared := agentprocess.Config{Loop: p.loop, Dir: p.dataPath(appsDir), Install: depot.Install, Derive: depot.Derive, Read: depot.Read, User: p.AppUser, Hidden: p.Private()}
+	shared := agentprocess.Config{Loop: p.loop, Dir: p.dataPath(appsDir), Install: depot.Install, Derive: depot.Derive, Read: depot.Read, User: p.AppUser, Hidden: p.outermost().Private()}
 	agentprocess.ReapInherited()
 	processes, err := agentprocess.New(shared)
 	if err != nil {

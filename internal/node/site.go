@@ -32,7 +32,7 @@ func (p *process) openKV(charter message.Charter) (disk.KV, error) {
 	if err := p.claimData(func() string { return p.whoseKV(kv, charter) }); err != nil {
 		return nil, err
 	}
-	return kv, replica.UseMarker(p.loop, p.Data, kv)
+	return kv, replica.UseMarker(p.loop, p.Data, kv, p.Alone())
 }
 
 // joinSite keeps sessions with the site's other members.
@@ -45,6 +45,9 @@ func (p *process) joinSite(ctx context.Context) (_ lan.Net, err error) {
 	}
 	for _, address := range p.Replicas {
 		settings.Replicas = append(settings.Replicas, address.String())
+	}
+	if p.within != nil {
+		settings.Replicas[p.Index] = ""
 	}
 	if p.Role != config.Agent {
 		if settings.Listener, err = p.host.Listen(p.Listen.String()); err != nil {
@@ -68,7 +71,7 @@ func (p *process) siteClient() *http.Client {
 	}}
 }
 
-func (p *process) setVoters(voters known.Voters) { p.voters.Store(&voters) }
+func (p *process) setVoters(seats known.Seats) { p.voters.Store(&seats) }
 
 // place is this node as its site's replicas know it: a controller goes by its
 // place among the voters.
@@ -79,7 +82,7 @@ func (p *process) place() lan.Peer {
 	return p.Peer()
 }
 
-// contentURL takes a controller by its place. It is empty for a member whose address is unknown.
+// contentURL takes a controller by its place. It is empty for a member whose address is unknown, and for the agent in this process.
 func (p *process) contentURL(peer lan.Peer) string {
 	addresses := p.Replicas
 	if voters := p.voters.Load(); peer.Machine {
@@ -87,7 +90,7 @@ func (p *process) contentURL(peer lan.Peer) string {
 	} else if voters != nil {
 		peer.Index = voters.Holder(peer.Index)
 	}
-	if peer.Index < 0 || peer.Index >= len(addresses) {
+	if own := p.Agent && peer == lan.Machine(p.Index); own || peer.Index < 0 || peer.Index >= len(addresses) {
 		return ""
 	}
 	return "https://" + addresses[peer.Index].Plus(config.ContentPort).String()

@@ -11,13 +11,17 @@ import (
 )
 
 // standBy runs a controller that holds no place. It keeps its program that of the cluster, and passes on carried media.
-func (p *process) standBy(ctx context.Context, member *site.Member) error {
+func (p *process) standBy(ctx context.Context, member *site.Member, hosted *hostedAgent) error {
 	depot, err := p.openDepot()
 	if err != nil {
 		return err
 	}
 	p.allowUpgrades(ctx, depot)
-	follow.Standby(p.upgrader, member, depot)
+	if hosted == nil {
+		follow.Standby(p.upgrader, member, depot)
+	} else if err := hosted.start(ctx, agentSeams{store: depot, depot: depot}); err != nil { // it upgrades the process in its turn
+		return err
+	}
 	go media.Forwarder{Data: p.Data, Client: p.siteClient(), URLs: slices.Delete(p.ReplicaURLs(), p.Index, p.Index+1), Log: p.log}.Run(ctx)
-	return p.serveContent(crew.Standby())
+	return p.serveContent(crew.Standby(p.loop, member))
 }

@@ -68,11 +68,11 @@ func (p *process) checkProgram(want upgrade.Want) error {
 	return p.ring.CheckSigned(spec.SelfApp, want.Release, want.Spec)
 }
 
-// group reaches the site's three replicas.
+// group reaches the site's replicas.
 func (p *process) group(ctx context.Context) *upgrade.Group {
 	noun := "controller"
 	if p.Role == config.Ground {
 		noun = "replica"
 	}
-	return &upgrade.Group{Noun: noun, Ask: upgrade.AskOverHTTP(ctx, p.siteClient(), p.contentURL)}
+	return &upgrade.Group{Noun: noun, Alone: p.Alone(), Ask: upgrade.AskOverHTTP(ctx, p.siteClient(), p.contentURL)}
 }

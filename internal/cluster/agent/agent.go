@@ -38,7 +38,9 @@ type Config struct {
 	Known disk.KV
 	Tags  DataTags
 	// OnVoters, if set, is told which controllers vote, at the start and when that changes.
-	OnVoters func(known.Voters)
+	OnVoters func(known.Seats)
+	// Alone is set if the controllers' group has one place.
+	Alone bool
 	// OnLevel, if set, is told the site's level by each controller that greets the agent.
 	OnLevel func(level.Level)
 	// AskMachines soon gives all that those of some machines that are in reach know of
@@ -117,7 +119,7 @@ func New(config Config) (*Agent, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the agent's state: %w", err)
 	}
-	if a.keeper, err = keeper.New(keeper.Config{Loop: a.loop, KV: config.Known, Net: config.Net, Self: lan.Machine(config.Machine), Changed: a.tellVoters}); err != nil {
+	if a.keeper, err = keeper.New(keeper.Config{Loop: a.loop, KV: config.Known, Net: config.Net, Self: lan.Machine(config.Machine), Alone: config.Alone, Changed: a.tellVoters}); err != nil {
 		return nil, err
 	}
 	a.tellVoters("")
@@ -221,17 +223,12 @@ func (a *Agent) led() bool {
 
 // Connected reports whether any controller is in reach, other than a standby.
 func (a *Agent) Connected() bool {
-	for place := range lan.Replicas {
-		if holder := a.keeper.Site().Voters.Holder(place); holder < len(a.sessions) && a.sessions[holder].up {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(a.keeper.Seats().All(), func(voter int) bool { return voter < len(a.sessions) && a.sessions[voter].up })
 }
 
 func (a *Agent) tellVoters(string) {
 	if a.config.OnVoters != nil {
-		a.config.OnVoters(a.keeper.Site().Voters)
+		a.config.OnVoters(a.keeper.Seats())
 	}
 }
 

@@ -52,6 +52,7 @@ func askThrough(ctx context.Context, client *http.Client, controllers []string, 
 }
 
 func askLeader(ctx context.Context, client *http.Client, controllers []string, command Command) (Status, error) {
+	sentOn := false
 	for began := time.Now(); ; {
 		var failures []error
 		var leaderless *Status
@@ -71,7 +72,9 @@ func askLeader(ctx context.Context, client *http.Client, controllers []string, c
 			return *leaderless, nil
 		}
 		err := errors.Join(failures...)
-		if !errors.Is(err, cluster.ErrNotLeader) || time.Since(began) > electionWait || !wait.For(ctx, electionPoll) {
+		// A standby that takes a place is out of reach while it starts again.
+		sentOn = errors.Is(err, cluster.ErrNotLeader) || sentOn && command.Verb == Override
+		if !sentOn || time.Since(began) > electionWait || !wait.For(ctx, electionPoll) {
 			return Status{}, fmt.Errorf("no controller could answer; a change needs a leader\n%w", err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lodestar/internal/cluster"
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
@@ -52,6 +53,30 @@ type Command struct {
 
 // Handler serves a controller's crew commands.
 func Handler(l loop.Loop, controller *cluster.Controller) http.Handler {
+	return serve(l, func(command Command, done func(Status, error)) {
+		obey(controller, command, func(err error) {
+			if err != nil {
+				done(Status{}, err)
+			} else {
+				done(statusOf(controller))
+			}
+		})
+	})
+}
+
+// Standby serves the crew on a controller that stands by, which sends them on.
+func Standby(l loop.Loop, member *site.Member) http.Handler {
+	return serve(l, func(command Command, done func(Status, error)) {
+		if command.Verb == Override {
+			member.TakePlace(func(err error) { done(Status{}, err) })
+		} else {
+			done(Status{}, cluster.ErrNotLeader)
+		}
+	})
+}
+
+// serve calls act on the loop.
+func serve(l loop.Loop, act func(Command, func(Status, error))) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var command Command
 		const longest = 4 << 10
@@ -69,10 +94,8 @@ func Handler(l loop.Loop, controller *cluster.Controller) http.Handler {
 			if command.Verb != Look {
 				l.Log().Info("the crew's command", "verb", command.Verb, "app", command.App, "machine", command.Machine, "reason", command.Reason)
 			}
-			obey(controller, command, func(err error) {
-				if err == nil {
-					status, err = statusOf(controller)
-				}
+			act(command, func(after Status, err error) {
+				status = after
 				finished <- err
 			})
 		})
@@ -83,11 +106,6 @@ func Handler(l loop.Loop, controller *cluster.Controller) http.Handler {
 			http.Error(w, "no outcome in time; see the status before you repeat it", http.StatusGatewayTimeout)
 		}
 	})
-}
-
-// Standby serves the crew on a controller that stands by, which sends them on.
-func Standby() http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { respond(w, Status{}, cluster.ErrNotLeader) })
 }
 
 func obey(controller *cluster.Controller, command Command, done func(error)) {

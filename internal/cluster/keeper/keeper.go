@@ -41,6 +41,8 @@ type Config struct {
 	KV   disk.KV
 	Net  lan.Net
 	Self lan.Peer
+	// Alone is set if the cluster's group has one place.
+	Alone bool
 	// Keys counts the site's signing keys on a controller, for the others to report.
 	Keys uint32
 	// MostEntries is release.EntriesWithin a controller's memory, for the others to report.
@@ -167,6 +169,11 @@ func New(config Config) (k *Keeper, err error) {
 
 // Site is this node's copy of the site's value.
 func (k *Keeper) Site() known.Site { return k.site }
+
+// Seats is who votes, as far as this node knows.
+func (k *Keeper) Seats() known.Seats {
+	return known.Seats{Voters: k.site.Voters, Alone: k.config.Alone}
+}
 
 // App is this node's copy of an app's value.
 func (k *Keeper) App(name string) known.App { return k.apps[name] }

@@ -47,12 +47,7 @@ func (k *Keeper) InReach() (nodes []lan.Peer) {
 
 // Voterless reports whether this node neither is a voter nor has one in reach.
 func (k *Keeper) Voterless() bool {
-	for place := range lan.Replicas {
-		if k.peer(lan.Replica(k.site.Voters.Holder(place))) != nil {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(k.Seats().All(), func(voter int) bool { return k.peer(lan.Replica(voter)) != nil })
 }
 
 // AllVoterless reports whether every keeper in reach said so too, when it last answered.
@@ -67,8 +62,8 @@ func (k *Keeper) remembers(peer lan.Peer) bool {
 }
 
 func (k *Keeper) hears() (voters []int) {
-	for place := range lan.Replicas {
-		if holder := k.site.Voters.Holder(place); k.remembers(lan.Replica(holder)) {
+	for _, holder := range k.Seats().All() {
+		if k.remembers(lan.Replica(holder)) {
 			voters = append(voters, holder)
 		}
 	}

@@ -48,55 +48,6 @@ func (d Doubt) compare(o Doubt) int {
 	return cmp.Or(cmp.Compare(d.Time, o.Time), cmp.Compare(d.Nonce, o.Nonce), oneIf(d.Answered)-oneIf(o.Answered), oneIf(d.WentBack)-oneIf(o.WentBack))
 }
 
-// Voters says which controllers hold the three places in the Raft group. At
-// first, those are the ones with the places' own numbers.
-type Voters struct {
-	// Revision counts the changes.
-	Revision uint64            `cbor:"1,keyasint,omitempty"`
-	Holders  [lan.Replicas]int `cbor:"2,keyasint"`
-}
-
-// Holder is the controller in a place.
-func (v Voters) Holder(place int) int {
-	if v.Revision == 0 {
-		return place
-	}
-	return v.Holders[place]
-}
-
-// All lists the holders by place. Its length is the size of the group.
-func (v Voters) All() []int {
-	holders := make([]int, len(v.Holders))
-	for place := range holders {
-		holders[place] = v.Holder(place)
-	}
-	return holders
-}
-
-// Place is negative for a controller that stands by.
-func (v Voters) Place(controller int) int {
-	for place := range lan.Replicas {
-		if v.Holder(place) == controller {
-			return place
-		}
-	}
-	return -1
-}
-
-// Replace returns the voters with a standby in one place.
-func (v Voters) Replace(place, standby int) Voters {
-	next := Voters{Revision: v.Revision + 1}
-	for other := range next.Holders {
-		next.Holders[other] = v.Holder(other)
-	}
-	next.Holders[place] = standby
-	return next
-}
-
-func (v Voters) compare(o Voters) int {
-	return cmp.Or(cmp.Compare(v.Revision, o.Revision), slices.Compare(v.Holders[:], o.Holders[:]))
-}
-
 // Position is how far the controllers' log has been seen to come. A log that
 // is short of it has gone back.
 type Position struct {

@@ -34,6 +34,13 @@ type Census struct {
 	Site     known.Site
 	Machines []place.Machine
 	Size     int
+	// Alone is set for a group of one.
+	Alone bool
+}
+
+// sole is the roster of a group of one. A second keeper would be one more that a power cut must not take.
+func (c Census) sole() known.Roster {
+	return known.Roster{Controllers: known.Seats{Voters: c.Site.Voters, Alone: true}.All()}
 }
 
 func (c Census) answers(peer lan.Peer) bool {
@@ -76,6 +83,9 @@ func (c Census) Lasting(before Failing, now time.Duration) (members []lan.Peer, 
 
 // Next is the roster that should follow, with some of the present keepers. Others stay only so that it is not too small.
 func (c Census) Next(members []lan.Peer) known.Roster {
+	if c.Alone {
+		return c.sole()
+	}
 	next := c.fill(members)
 	for _, peer := range c.Site.Newest().Members() {
 		if len(next.Members()) < fewestKeepers && !next.Has(peer) {
@@ -97,6 +107,9 @@ func (c Census) Viable(roster known.Roster) bool {
 
 // Working is a roster of nodes that work now, with those that are keepers already first.
 func (c Census) Working() known.Roster {
+	if c.Alone {
+		return c.sole()
+	}
 	return c.fill(slices.DeleteFunc(c.Site.Newest().Members(), func(peer lan.Peer) bool { return !c.works(peer) }))
 }
 

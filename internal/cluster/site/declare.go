@@ -21,14 +21,14 @@ import (
 const (
 	// RequestEpochAfter is how long silent nodes have to return, before the ground is told.
 	RequestEpochAfter = 10 * time.Minute
-	// requestEpochSoon, in wall time, takes its place when none is silent.
+	// requestEpochSoon, in wall time, takes its place when none is silent, or none could help.
 	requestEpochSoon = 30 * time.Second
 )
 
 // patience is how long trouble lasts before an epoch request. The answer bars the hook of
 // all that was saved until the epoch request arrived, so none waits for nothing.
 func (o *Office) patience() time.Duration {
-	if read, _ := o.keeper.Quorums(); !read && len(o.keeper.InReach()) >= o.controllers()+o.config.Facts().Size {
+	if read, _ := o.keeper.Quorums(); !read && (o.alone() || len(o.keeper.InReach()) >= o.controllers()+o.config.Facts().Size) {
 		return min(RequestEpochAfter, o.wall(requestEpochSoon))
 	}
 	return RequestEpochAfter
@@ -63,7 +63,7 @@ func (o *Office) HearAnswer(epoch message.Epoch, done func()) {
 // afresh once those in reach could use an answer, and those of its request could not.
 func (o *Office) reviewEpochRequest() {
 	p, own := &o.epochRequest, &o.own
-	own.Leaderless, own.Recovering = o.Role == order.Leaderless, o.troubled && (own.Recovering || o.passed(o.since+o.patience()))
+	own.Leaderless, own.Recovering = o.Role == order.Leaderless, o.troubled && o.outOfStep() == "" && (own.Recovering || o.passed(o.since+o.patience()))
 	o.config.Announce(*own)
 	var recovering []int
 	for index, peer := range o.peers {
@@ -143,12 +143,12 @@ func recalled(answer message.Epoch) known.Controls {
 }
 
 // fences reports whether some nodes are enough to keep the rest from going on
-// without them. Where there have never been keepers, two controllers are.
+// without them. Where there have never been keepers, two controllers are, or the only one.
 func (o *Office) fences(moment uint64, partners []int) bool {
 	if rosters := o.epochRequest.groundsRosters(); len(rosters)+len(o.keeper.Site().Rosters) > 0 {
 		return o.keeper.Fences(moment, rosters...)
 	}
-	return len(partners) > 0
+	return len(partners) > 0 || o.alone()
 }
 
 // obey acts on the ground's answer. If that comes to nothing, the epoch request is made afresh.

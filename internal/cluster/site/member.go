@@ -15,7 +15,7 @@ type MemberConfig struct {
 	Loop loop.Loop
 	KV   disk.KV
 	Net  lan.Net
-	// Number is this controller's, of Count. Those from 3 up begin as standbys.
+	// Number is this controller's, of Count. Those beyond lan.Places begin as standbys.
 	Number, Count int
 	// Keys counts the signing keys that this controller holds.
 	Keys uint32
@@ -24,7 +24,7 @@ type MemberConfig struct {
 	// Restart starts the process again, which takes or leaves a place among the voters.
 	Restart func()
 	// OnSite, if set, is told the site's value at the start, and when that may have changed.
-	OnSite func(known.Site)
+	OnSite func(known.Site, known.Seats)
 }
 
 // Member is a controller's part in its site. A standby is nothing more than this: a
@@ -46,14 +46,14 @@ type Member struct {
 func Join(config MemberConfig) (m *Member, err error) {
 	m = &Member{config: config}
 	m.keeper, err = keeper.New(keeper.Config{
-		Loop: config.Loop, KV: config.KV, Net: config.Net, Self: lan.Replica(config.Number), Keys: config.Keys, Changed: m.changed,
+		Loop: config.Loop, KV: config.KV, Net: config.Net, Self: lan.Replica(config.Number), Alone: lan.Places(config.Count) == 1, Keys: config.Keys, Changed: m.changed,
 		MostEntries: config.MostEntries, TrustLog: func() bool { return m.trustsLog != nil && m.trustsLog() },
 	})
 	if err != nil {
 		return nil, err
 	}
 	m.takeover = loop.NewAlarm(config.Loop, m.takeOver)
-	current := m.keeper.Site().Voters
+	current := m.keeper.Seats()
 	m.net, m.place = voters.New(config.Loop, config.Net, config.Number, current), current.Place(config.Number)
 	m.changed("")
 	return m, nil
@@ -72,16 +72,16 @@ func (m *Member) Keeper() *keeper.Keeper { return m.keeper }
 func (m *Member) Watch(changed func(app string)) { m.watcher = changed }
 
 func (m *Member) changed(app string) {
-	current := m.keeper.Site().Voters
+	current := m.keeper.Seats()
 	if m.net.Set(current); app == "" && m.config.OnSite != nil {
-		m.config.OnSite(m.keeper.Site())
+		m.config.OnSite(m.keeper.Site(), current)
 	}
 	if place := current.Place(m.config.Number); place != m.place && !m.restarting {
 		m.restarting = true
-		m.config.Loop.Log().Warn("the voters have changed; starting again", "voters", current.Holders, "votes", place >= 0)
+		m.config.Loop.Log().Warn("the voters have changed; starting again", "voters", current.All(), "votes", place >= 0)
 		m.config.KV.Sync(m.config.Restart)
 	}
-	if m.keeper.Voterless() {
+	if m.keeper.Voterless() && !current.Alone {
 		m.takeover.Within(replacePatience(m.config.Loop))
 	} else {
 		m.takeover.Stop()

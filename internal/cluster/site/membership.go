@@ -45,7 +45,7 @@ func (o *Office) reviewMembers() {
 	}
 	next := census.Next(members)
 	// Three alone could not go on after one had died.
-	if len(site.Rosters) == 0 && len(next.Members()) <= fewestKeepers {
+	if len(site.Rosters) == 0 && len(next.Members()) <= fewestKeepers && !o.alone() {
 		o.keeper.Invite(nil)
 		return
 	}

@@ -65,8 +65,6 @@ type Config struct {
 	Announce func(Peer)
 	// OnNews calls for an urgent report, and OnUnblocked follows the end of a doubt or a change of keepers.
 	OnNews, OnUnblocked func()
-	// OnAbsence calls for a report, since a controller may now count as down.
-	OnAbsence func()
 }
 
 // Tenure is a controller's present role.
@@ -101,7 +99,7 @@ type Office struct {
 func NewOffice(config Config) *Office {
 	member := config.Member
 	o := &Office{config: config, loop: member.config.Loop, keeper: member.keeper, group: config.Group}
-	o.peers, o.duties = make([]*Peer, len(o.keeper.Site().Voters.All())), map[int]message.Request{}
+	o.peers, o.duties = make([]*Peer, len(o.keeper.Seats().All())), map[int]message.Request{}
 	o.silent, o.left = map[int]time.Duration{}, map[int]time.Duration{}
 	o.alarm, o.rosterAlarm = loop.NewAlarm(o.loop, o.review), loop.NewAlarm(o.loop, o.reviewMembers)
 	member.trustsLog = o.TrustsLog
@@ -166,7 +164,7 @@ func (o *Office) reachesMachine() bool {
 
 func (o *Office) census() Census {
 	facts := o.config.Facts()
-	return Census{Site: o.keeper.Site(), Nodes: o.keeper, Machines: facts.Machines, Size: facts.Size}
+	return Census{Site: o.keeper.Site(), Nodes: o.keeper, Machines: facts.Machines, Size: facts.Size, Alone: o.alone()}
 }
 
 func (o *Office) place() int { return o.config.Member.place }

@@ -32,11 +32,20 @@ func (o *Office) Override(reason string, done func(error)) {
 	})
 }
 
+// forgotten reports whether only the ground can say what the cluster has done. The standby of a group of one
+// is no keeper, but is sent each record. That must do for a crew that will not wait, until the ground answers.
+func (o *Office) forgotten() bool {
+	hasCopy := o.alone() && len(o.keeper.Apps()) > 0 && o.epochRequest.answer == nil
+	return o.keeper.Forgotten() && !hasCopy
+}
+
 func (o *Office) refuseOverride() error {
-	request, forgotten := &o.epochRequest, o.keeper.Forgotten()
+	request, forgotten := &o.epochRequest, o.forgotten()
 	switch {
 	case o.Role == order.Follower || !o.config.Facts().Heard || !o.reachesMachine(): // one that reaches no machine may itself be what is cut off
 		return ErrNotLeader
+	case o.outOfStep() != "":
+		return errors.New(o.outOfStep())
 	case o.CanRecord():
 		return errors.New("enough keepers answer, so there is nothing to override")
 	case forgotten && (request.nonce == 0 && o.own.Recovering || o.keeper.Outnumbered()): // another has asked the ground, or remembers
@@ -68,7 +77,7 @@ func (o *Office) override(reason string, news known.Value, whole bool, done func
 func (o *Office) givenUpBounds() known.Value {
 	request := &o.epochRequest
 	// The ground's floors then stand in. It could not declare by itself, for the keepers that are gone.
-	if o.keeper.Forgotten() {
+	if o.forgotten() {
 		news := request.declared()
 		news.Site.Rosters = request.groundsRosters()
 		return news

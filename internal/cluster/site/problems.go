@@ -22,6 +22,9 @@ func NameOf(peer lan.Peer) string {
 
 // Problems says what keeps the whole cluster from working.
 func (o *Office) Problems() (problems []string) {
+	if why := o.outOfStep(); why != "" {
+		return []string{why}
+	}
 	var all []lan.Peer
 	for _, roster := range o.keeper.Site().Rosters {
 		all = append(all, roster.Members()...)
@@ -37,7 +40,7 @@ func (o *Office) Problems() (problems []string) {
 			empty = append(empty, NameOf(peer))
 		}
 	}
-	for place, voter := range o.keeper.Site().Voters.All() {
+	for place, voter := range o.keeper.Seats().All() {
 		if trouble := o.group.TroubleOf(place); trouble != replica.Sound && trouble.Votes() {
 			problems = append(problems, fmt.Sprintf("%s is impaired: %v", NameOf(lan.Replica(voter)), trouble))
 		}
@@ -87,14 +90,18 @@ func (o *Office) noteAbsences() {
 			o.left[number] = inReach
 		} else if seen && since == inReach {
 			o.left[number] = o.loop.Elapsed()
-			o.loop.After(o.wall(place.Hiccup), o.config.OnAbsence)
+			o.loop.After(o.wall(place.Hiccup), func() {
+				if !o.restarting(number) {
+					o.config.OnNews()
+				}
+			})
 		}
 	}
 }
 
 // reaches reports whether another controller is heard, and in its place if it holds one.
 func (o *Office) reaches(number int) bool {
-	if place := o.keeper.Site().Voters.Place(number); place >= 0 {
+	if place := o.keeper.Seats().Place(number); place >= 0 {
 		return o.peers[place] != nil
 	}
 	_, answers := o.keeper.Node(lan.Replica(number))
@@ -110,8 +117,9 @@ func (o *Office) restarting(number int) bool {
 
 // Describe fills in what a report says of the keepers and the controllers.
 func (o *Office) Describe(report *message.Report) {
-	voters := o.keeper.Site().Voters.All()
+	voters := o.keeper.Seats().All()
 	report.Keys, report.Keepers, report.Losses = o.FewestKeys(), o.keepers(), o.keeper.Site().Losses.Untold()
+	report.Alone = o.alone()
 	for place, peer := range o.peers {
 		if peer == nil && place != o.place() && !o.restarting(voters[place]) {
 			report.ControllersDown.Add(voters[place])
@@ -121,8 +129,10 @@ func (o *Office) Describe(report *message.Report) {
 		report.Standbys.Add(number)
 		if !o.reaches(number) && !o.restarting(number) {
 			report.ControllersDown.Add(number)
-			report.Problems = append(report.Problems, fmt.Sprintf("controller %d is out of reach, and cannot stand by; the voters are %d, %d and %d",
-				number, voters[0], voters[1], voters[2]))
+			if !o.alone() {
+				report.Problems = append(report.Problems, fmt.Sprintf("controller %d is out of reach, and cannot stand by; the voters are %d, %d and %d",
+					number, voters[0], voters[1], voters[2]))
+			}
 		}
 	}
 }

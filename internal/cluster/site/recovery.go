@@ -100,7 +100,7 @@ func (o *Office) HearFromGround(reported known.Position, wentBack bool) {
 
 func (o *Office) review() {
 	status := o.group.Status()
-	if o.Established && (o.wentBack() || o.Declared != o.keeper.Site().Declared) {
+	if o.Established && (o.wentBack() || o.outOfStep() != "" || o.Declared != o.keeper.Site().Declared) {
 		o.become(order.Leader, o.Fence)
 	}
 	sound := o.Established || o.Role == order.Follower && status.Led()
@@ -119,7 +119,7 @@ func (o *Office) review() {
 	o.reviewDoubt()
 	o.reviewLostKeepers()
 	switch {
-	case sound, o.busy, o.config.Facts().Broken, !o.passed(o.restUntil):
+	case sound, o.busy, o.outOfStep() != "", o.config.Facts().Broken, !o.passed(o.restUntil):
 	case o.Role == order.Leader:
 		o.establish()
 	case o.stuck():
@@ -127,14 +127,14 @@ func (o *Office) review() {
 	}
 }
 
-// stuck reports whether this controller and a peer have long been unable to form
+// stuck reports whether this controller and a peer, if it should have one, have long been unable to form
 // a group. They take turns, so that one epoch is enough. The time counts from when
 // they could first have gone on, since the third is often only a moment behind.
 func (o *Office) stuck() bool {
 	status := o.group.Status()
 	_, write := o.keeper.Quorums()
 	peerIsLeaderless := slices.ContainsFunc(o.peers, func(peer *Peer) bool { return peer != nil && peer.Leaderless })
-	paired := write && (peerIsLeaderless || status.Blocked)
+	paired := write && (peerIsLeaderless || status.Blocked || o.alone() && status.Phase == replica.Waiting)
 	if paired && !o.paired && o.votersKeep() {
 		o.pairedSince = o.loop.Elapsed()
 	}
@@ -149,7 +149,7 @@ func (o *Office) stuck() bool {
 // votersKeep is false once a voter has been given up as a keeper, and so is not expected back.
 func (o *Office) votersKeep() bool {
 	site := o.keeper.Site()
-	return !slices.ContainsFunc(site.Voters.All(), func(voter int) bool { return !site.Keeps(lan.Replica(voter)) })
+	return !slices.ContainsFunc(o.keeper.Seats().All(), func(voter int) bool { return !site.Keeps(lan.Replica(voter)) })
 }
 
 // ask has the keepers record some news, while nothing else is tried.
@@ -169,6 +169,8 @@ func (o *Office) establish() {
 	o.ask(known.Site{}, func() {
 		switch {
 		case !leads():
+		case o.wentBack() && o.wasPutBack():
+			o.HearFromGround(o.keeper.Site().Log, true)
 		case o.wentBack():
 			// A leader that was deposed meanwhile would find the same.
 			o.restUntil = o.loop.Elapsed() + o.wall(time.Second)

@@ -21,17 +21,17 @@ func replacePatience(l loop.Loop) time.Duration { return max(replaceAfter, loop.
 // lose it as silent, and take it again.
 func (m *Member) takeOver() {
 	m.keeper.Survey(known.Value{}, func() {
-		next, place := m.keeper.Site().Voters, 0
+		next, place := m.keeper.Seats(), 0
 		for _, peer := range m.keeper.InReach() {
 			if node, _ := m.keeper.Node(peer); !peer.Machine && !node.Stalled && next.Place(peer.Index) < 0 {
 				next, place = next.Replace(place, peer.Index), place+1
 			}
 		}
 		if _, write := m.keeper.Quorums(); write && m.keeper.AllVoterless() && place > 0 {
-			m.config.Loop.Log().Warn("the standbys replace silent controllers", "voters", next.Holders)
+			m.config.Loop.Log().Warn("the standbys replace silent controllers", "voters", next.All())
 			// Taking a place is a restart, after which the silent keepers could be too many.
 			answering := slices.DeleteFunc(m.keeper.Site().Newest().Members(), func(peer lan.Peer) bool { _, ok := m.keeper.Node(peer); return !ok })
-			m.keeper.Change(rosterOf(answering), func() { m.keeper.Record(known.Value{Site: &known.Site{Voters: next}}, func() {}) })
+			m.keeper.Change(rosterOf(answering), func() { m.keeper.Record(known.Value{Site: &known.Site{Voters: next.Voters}}, func() {}) })
 		}
 		m.changed("")
 	})
@@ -40,7 +40,7 @@ func (m *Member) takeOver() {
 // standbys lists the controllers that hold no place.
 func (o *Office) standbys() (numbers []int) {
 	for number := range o.controllers() {
-		if o.keeper.Site().Voters.Place(number) < 0 {
+		if o.keeper.Seats().Place(number) < 0 {
 			numbers = append(numbers, number)
 		}
 	}
@@ -51,7 +51,7 @@ func (o *Office) standbys() (numbers []int) {
 // takes only the keepers' quorums, so a controller with no leader can do it too.
 func (o *Office) promote() {
 	now := o.loop.Elapsed()
-	current := o.keeper.Site().Voters
+	current := o.keeper.Seats()
 	spare := slices.DeleteFunc(o.standbys(), func(number int) bool { return !o.census().works(lan.Replica(number)) })
 	for place, holder := range current.All() {
 		since, silent := o.silent[holder]
@@ -67,7 +67,7 @@ func (o *Office) promote() {
 		} else if len(spare) > 0 && write && !o.promoting && (o.Established || o.Role == order.Leaderless) {
 			o.promoting = true
 			o.loop.Log().Warn("a standby replaces a silent controller", "silent", holder, "standby", spare[0])
-			o.keeper.Record(known.Value{Site: &known.Site{Voters: current.Replace(place, spare[0])}}, func() {
+			o.keeper.Record(known.Value{Site: &known.Site{Voters: current.Replace(place, spare[0]).Voters}}, func() {
 				o.promoting = false
 				o.ReviewMembers()
 			})
@@ -82,7 +82,7 @@ func (o *Office) FewestKeys() uint32 {
 	for number := range own.Count {
 		if node, answers := o.keeper.Node(lan.Replica(number)); answers && number != own.Number {
 			fewest = min(fewest, node.Keys)
-		} else if place := o.keeper.Site().Voters.Place(number); !answers && place >= 0 { // it is down, or has no keeper
+		} else if place := o.keeper.Seats().Place(number); !answers && place >= 0 { // it is down, or has no keeper
 			held, _ := o.group.KeysOf(place)
 			fewest = min(fewest, held)
 		}

@@ -1,4 +1,4 @@
-// Package voters lets any three of a cluster's controllers be its Raft group.
+// Package voters lets any three of a cluster's controllers, or any one, be its Raft group.
 //
 // The group and the store-and-forward node know three replicas, numbered 0 to 2.
 // Net shows them the controllers that hold those places now. To them, a standby
@@ -21,26 +21,26 @@ type Net struct {
 	inner lan.Net
 	self  int
 	// place is this controller's when it started. It has no peers while it lacks that.
-	place  int
-	voters known.Voters
+	place int
+	seats known.Seats
 	// heard holds what each controller in reach takes the voters to be.
 	heard    map[int]known.Voters
 	channels []*channel
 }
 
-// New names the peers of controller number self, which holds a place among voters or none.
-func New(l loop.Loop, inner lan.Net, self int, voters known.Voters) *Net {
-	n := &Net{loop: l, inner: inner, self: self, place: voters.Place(self), voters: voters, heard: map[int]known.Voters{}}
+// New names the peers of controller number self, which holds a place or none.
+func New(l loop.Loop, inner lan.Net, self int, seats known.Seats) *Net {
+	n := &Net{loop: l, inner: inner, self: self, place: seats.Place(self), seats: seats, heard: map[int]known.Voters{}}
 	inner.Handle(lan.Voters, (*announcer)(n))
 	return n
 }
 
 // Set takes up a change of the voters.
-func (n *Net) Set(voters known.Voters) {
-	if voters == n.voters {
+func (n *Net) Set(seats known.Seats) {
+	if seats == n.seats {
 		return
 	}
-	n.voters = voters
+	n.seats = seats
 	for _, number := range slices.Sorted(maps.Keys(n.heard)) {
 		n.announce(number)
 	}
@@ -49,18 +49,18 @@ func (n *Net) Set(voters known.Voters) {
 }
 
 func (n *Net) announce(to int) {
-	if n.voters != (known.Voters{}) {
-		n.inner.Send(lan.Replica(to), lan.Voters, order.Encode(n.voters))
+	if n.seats.Voters != (known.Voters{}) {
+		n.inner.Send(lan.Replica(to), lan.Voters, order.Encode(n.seats.Voters))
 	}
 }
 
 // placeOf is negative unless a controller holds a place, and agrees on who holds
 // the others. Otherwise two controllers could each be taken for one replica.
 func (n *Net) placeOf(number int) int {
-	if n.place < 0 || n.voters.Place(n.self) != n.place || n.heard[number] != n.voters {
+	if n.place < 0 || n.seats.Place(n.self) != n.place || n.heard[number] != n.seats.Voters {
 		return -1
 	}
-	return n.voters.Place(number)
+	return n.seats.Place(number)
 }
 
 func (n *Net) update(afresh bool) {
@@ -80,7 +80,7 @@ func (n *Net) Handle(id lan.Channel, handler lan.Handler) {
 func (n *Net) Send(to lan.Peer, id lan.Channel, message []byte) {
 	if to.Machine {
 		n.inner.Send(to, id, message)
-	} else if number := n.voters.Holder(to.Index); n.placeOf(number) == to.Index {
+	} else if number := n.seats.Holder(to.Index); n.placeOf(number) == to.Index {
 		n.inner.Send(lan.Replica(number), id, message)
 	}
 }

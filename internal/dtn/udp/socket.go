@@ -2,6 +2,7 @@ package udp
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -35,8 +36,11 @@ type Conn interface {
 
 // Listen opens a socket with large buffers, as far as the system allows, which
 // stamps what arrives and gathers trains of datagrams.
-func Listen(address string) (Conn, error) {
-	packets, err := net.ListenPacket("udp", address)
+func Listen(address string) (Conn, error) { return ListenWith(net.ListenConfig{}, address) }
+
+// ListenWith is Listen with further options.
+func ListenWith(config net.ListenConfig, address string) (Conn, error) {
+	packets, err := config.ListenPacket(context.Background(), "udp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -205,6 +205,7 @@ func (u *update) epochRequest() {
 		epoch.Floors = append(epoch.Floors, floor)
 	}
 	site.Offers = lastOf(append(site.Offers, Offer{epoch, u.Time}), mostOffers)
+	u.rules().noteAnswer(site, u.Time)
 	u.saveSite(site)
 	u.audit(api.AuditEntry{By: site.Name, Action: "new-epoch", Clusters: []string{site.Name}, Detail: "its controllers could not trust their log"})
 }
@@ -241,6 +242,13 @@ func (l *Ledger) lastGood(pair *Pair, now int64) *message.Intent {
 		}
 	}
 	return nil
+}
+
+func (current) noteAnswer(site *Site, now int64) { site.Answered = now }
+
+// mayHaveForgotten reports whether a cluster that calls a step superseded may have run it before it lost its disks.
+func (s *Site) mayHaveForgotten(step Step) bool {
+	return step.Saved <= s.Answered && !step.neverLet() && s.Report.Epoch > replica.FirstEpoch && !s.Report.Remembers
 }
 
 func (current) noteRegression(site *Site, report message.Report) {

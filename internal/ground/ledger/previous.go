@@ -32,6 +32,8 @@ type rules interface {
 	overshoots(pair *Pair, target Step) bool
 	// repeats lists the earlier rollbacks that returned to a deploy.
 	repeats(l *Ledger, pair *Pair, origin uint64) []uint64
+	// noteAnswer follows the answer to an epoch request.
+	noteAnswer(site *Site, now int64)
 	// noteRegression comes before a report takes the place of a site's last.
 	noteRegression(site *Site, report message.Report)
 	// checkFetch refuses a fetch for which there is no room.
@@ -80,6 +82,8 @@ func (previous) succession(*Site, message.Report) *succession { return nil }
 func (previous) auditCrew(*update, *Site, []message.CrewAction) {}
 
 func (previous) repeats(*Ledger, *Pair, uint64) []uint64 { return nil }
+
+func (previous) noteAnswer(*Site, int64) {}
 
 // noteRegression stores nothing, so a replica forgets it when it restarts.
 func (previous) noteRegression(site *Site, report message.Report) {

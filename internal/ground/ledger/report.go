@@ -113,7 +113,8 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 		}
 		implied := status.Generation > step.Generation && !slices.Contains(status.Outcomes, outcome)
 		seen := pair.Shown != nil && pair.Shown.Status.Generation == step.Generation
-		step.Lost = implied && (gap || seen || step.binding() || step.Generation <= u.meta.Jumped)
+		step.Lost = implied && (gap || seen || step.binding() || step.Generation <= u.meta.Jumped) ||
+			outcome.State == message.Superseded && pair.site.mayHaveForgotten(*step)
 		step.Clashed = step.clashes(status)
 		if outcome.Intent != 0 && outcome.Intent != step.Hash {
 			outcome.State, outcome.Note, step.Clashed = message.Superseded, anotherIntent, true

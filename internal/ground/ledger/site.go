@@ -47,6 +47,8 @@ type Site struct {
 	Override int64 `cbor:"40,keyasint,omitempty"`
 	// Fetched are its latest files, the oldest first.
 	Fetched []KeptFile `cbor:"96,keyasint,omitempty"`
+	// Answered is when its last epoch request was. It may have run, and forgotten, anything saved before.
+	Answered int64 `cbor:"221,keyasint,omitempty"`
 	// Regressed is the last epoch in which it reported an app below an earlier report of that epoch.
 	Regressed uint64 `cbor:"220,keyasint,omitempty"`
 

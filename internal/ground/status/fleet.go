@@ -77,6 +77,9 @@ func (v View) cluster(site *ledger.Site) api.Cluster {
 
 // controllers counts a cluster's voters and standbys, as far as a report shows them.
 func controllers(report message.Report) int {
+	if report.Alone {
+		return 1 + len(report.Standbys.Members())
+	}
 	return max(lan.Replicas+len(report.Standbys.Members()), 1+slices.Max(append(report.ControllersDown.Members(), 0)))
 }
 

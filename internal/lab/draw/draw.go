@@ -40,25 +40,32 @@ type drawer struct {
 	ambushes []sim.Ambush
 	lies     []sim.Lie
 	flips    []sim.Flip
+	// shrinking has the random numbers for small clusters, so that they change nothing in a case that has none.
+	shrinking *rand.Rand
 }
 
 type cluster struct {
 	name     string
 	machines int
 	node     int
+	// small counts its controllers, if there are fewer than three.
+	small int
 }
 
 // New draws the case of a seed.
 func New(seed uint64) (*Case, error) {
-	c, err := drawOverRadios(seed)
+	d := &drawer{Rand: rand.New(rand.NewPCG(seed, seed^0x9e3779b97f4a7c15)), files: scenario.Files{}, shrinking: rand.New(rand.NewPCG(seed, 2))}
+	c, err := d.drawOverRadios(seed)
+	if err == nil {
+		err = d.shrink(c)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return c, drawNetworks(c)
 }
 
-func drawOverRadios(seed uint64) (*Case, error) {
-	d := &drawer{Rand: rand.New(rand.NewPCG(seed, seed^0x9e3779b97f4a7c15)), files: scenario.Files{}}
+func (d *drawer) drawOverRadios(seed uint64) (*Case, error) {
 	name := fmt.Sprint("drawn-", seed)
 	if seed%2 == 1 {
 		return d.drawCommandCase(name, seed)

@@ -36,7 +36,7 @@ func (d *drawer) drawFleet(name string, seed uint64) {
 	}
 	d.line(scenario.FleetFile, "clusters:")
 	for i := range d.between(1, 3) {
-		c := cluster{fmt.Sprint("c", i), d.between(3, 6), next()}
+		c := d.drawSize(cluster{name: fmt.Sprint("c", i), machines: d.between(3, 6), node: next()})
 		d.line(scenario.FleetFile, "  - {name: %s, node: %d, machines: %d, quota: %d}", c.name, c.node, c.machines, quota)
 		d.attach(c.node, forwarders[pick(d, 0, 1, 1, 1):], failing)
 		d.clusters = append(d.clusters, c)
@@ -89,7 +89,9 @@ func (d *drawer) drawStandbys() map[string]int {
 	standbys := map[string]int{}
 	d.line(scenario.HeaderFile, "standbys:")
 	for _, cluster := range d.clusters {
-		standbys[cluster.name] = pick(d, 0, 0, 1, 2)
+		if standbys[cluster.name] = pick(d, 0, 0, 1, 2); cluster.small > 0 {
+			standbys[cluster.name] = 0
+		}
 		d.line(scenario.HeaderFile, "  %s: %d", cluster.name, standbys[cluster.name])
 	}
 	return standbys

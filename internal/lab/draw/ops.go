@@ -33,7 +33,7 @@ func (d *drawer) drawApps() []*app {
 		for _, name := range preinstalled {
 			a.past[name] = []bool{true}
 		}
-		d.line(scenario.HeaderFile, "  - {name: %s, size: %.0f, kind: binary, replicas: %d, preinstalled: %s}", a.name, size, d.between(1, 3), list(preinstalled))
+		d.line(scenario.HeaderFile, "  - {name: %s, size: %.0f, kind: binary, replicas: %d, preinstalled: %s}", a.name, size, d.between(1, mostReplicas), list(preinstalled))
 		apps = append(apps, a)
 	}
 	return apps

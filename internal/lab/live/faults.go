@@ -22,7 +22,7 @@ const (
 func (r *run) localFaults() (faults []scenario.Fault) {
 	for _, fault := range r.Scenario.Faults {
 		local := false
-		for _, target := range fault.Target.Candidates(0) {
+		for _, target := range r.Scenario.Process(fault.Target).Candidates(r.Scenario.Controllers(fault.Target.Site)) {
 			if p := r.stage.Find(target.String()); p != nil {
 				local = true
 				p.OnFaultHost = p.OnFaultHost || fault.Kind == scenario.Partition || fault.Kind == scenario.Split || fault.Kind == scenario.SkewClock
@@ -39,7 +39,7 @@ func (r *run) shortestFault() time.Duration { return time.Duration(float64(short
 
 func (r *run) playFaults(ctx context.Context, faults []scenario.Fault) {
 	player := &play.Faults{
-		Clock: r.clock,
+		Clock: r.clock, Scenario: r.Scenario,
 		Find: func(target scenario.Target) play.Victim {
 			if p := r.stage.Find(target.String()); p != nil {
 				return p
@@ -62,7 +62,7 @@ func (r *run) playFaults(ctx context.Context, faults []scenario.Fault) {
 func (r *run) leader(ctx context.Context, group scenario.Target) int {
 	var local []*stage.Process
 	remote := -1
-	for _, target := range group.Candidates(0) {
+	for _, target := range group.Candidates(r.Scenario.Controllers(group.Site)) {
 		if p := r.stage.Find(target.String()); p != nil {
 			local = append(local, p)
 		} else {
@@ -99,4 +99,5 @@ func (elsewhere) SetFull(bool)               {}
 func (elsewhere) SetSkew(time.Duration)      {}
 func (elsewhere) CopyDisk() (func(), func()) { return func() {}, func() {} }
 func (elsewhere) Wipe()                      {}
+func (elsewhere) Restored()                  {}
 func (elsewhere) Corrupt()                   {}

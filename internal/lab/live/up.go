@@ -55,7 +55,7 @@ func Up(ctx context.Context, options Options, use func(context.Context, Fleet) e
 
 func (f Fleet) start(ctx context.Context) error {
 	for _, p := range f.Processes {
-		if p.Role == config.Agent && os.Geteuid() != 0 { // so apps start even where the kernel cannot keep them apart
+		if p.AgentPart().Role == config.Agent && os.Geteuid() != 0 { // so apps start even where the kernel cannot keep them apart
 			p.AppUser = strconv.Itoa(os.Geteuid())
 		}
 	}
@@ -75,7 +75,7 @@ func (f Fleet) giveKubernetes(kubeconfig string) error {
 	}
 	path, err := filepath.Abs(kubeconfig)
 	for _, p := range f.Processes {
-		if p.Role == config.Agent && p.Site == f.Scenario.Fleet.Clusters[0].Name {
+		if p.AgentPart().Role == config.Agent && p.Site == f.Scenario.Fleet.Clusters[0].Name {
 			p.Kubernetes = spec.KubernetesAccess{Kubeconfig: path, Registry: p.Listen.Plus(config.APIPort)}
 		}
 	}

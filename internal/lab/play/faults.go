@@ -27,6 +27,8 @@ type Victim interface {
 	CopyDisk() (putBack, discard func())
 	// Wipe is called only while the process is down.
 	Wipe()
+	// Restored does as `site restored`. It is called only while a controller is down.
+	Restored()
 	// Corrupt damages some stored bytes.
 	Corrupt()
 }
@@ -65,8 +67,8 @@ type Faults struct {
 	Leader func(target scenario.Target) int
 	// Struck, if set, is told that index.
 	Struck func(fault scenario.Fault, index int)
-	// Standbys counts each cluster's.
-	Standbys map[string]int
+	// Scenario says which processes there are.
+	Scenario *scenario.Scenario
 	// Shortest is the least that a fault lasts.
 	Shortest time.Duration
 	// Age is how old a stale disk is.
@@ -90,13 +92,13 @@ type diskCopy struct{ putBack, discard func() }
 // Play schedules the faults.
 func (p *Faults) Play(faults []scenario.Fault) {
 	for _, f := range faults {
-		if f.Kind != scenario.StaleDisk {
+		if f.Target = p.Scenario.Process(f.Target); f.Kind != scenario.StaleDisk {
 			p.Clock.At(f.At, func() { p.begin(f, nil) })
 			continue
 		}
 		p.Clock.At(f.At-cmp.Or(f.By, p.Age(f)), func() {
 			copies := map[scenario.Target]diskCopy{}
-			for _, target := range f.Target.Candidates(p.Standbys[f.Target.Site]) {
+			for _, target := range f.Target.Candidates(p.Scenario.Controllers(f.Target.Site)) {
 				p.with(target, func(v *afflicted) {
 					putBack, discard := v.CopyDisk()
 					copies[target] = diskCopy{putBack, discard}
@@ -149,7 +151,9 @@ func (p *Faults) begin(f scenario.Fault, copies map[scenario.Target]diskCopy) {
 		case scenario.Wipe:
 			v.Wipe()
 		case scenario.StaleDisk:
-			copies[target].putBack()
+			if copies[target].putBack(); f.Told {
+				v.Restored()
+			}
 		case scenario.CorruptDisk:
 			v.Corrupt()
 		}

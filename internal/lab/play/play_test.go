@@ -71,6 +71,7 @@ func (v *victim) SetFull(full bool)        { v.note("full", full) }
 func (v *victim) SetSkew(by time.Duration) { v.note("skew", by) }
 func (v *victim) Wipe()                    { v.note("wipe") }
 func (v *victim) Corrupt()                 { v.note("corrupt") }
+func (v *victim) Restored()                { v.note("restored") }
 
 func (v *victim) CopyDisk() (putBack, discard func()) {
 	v.note("copy")
@@ -81,10 +82,11 @@ func TestOverlappingFaultsEndWithTheLast(t *testing.T) {
 	w := world.New(1)
 	victims := []*victim{{world: w}, {world: w}, {world: w}}
 	faults := &play.Faults{
-		Clock:  w,
-		Find:   func(target scenario.Target) play.Victim { return victims[target.Index] },
-		Leader: func(scenario.Target) int { return 1 },
-		Age:    func(scenario.Fault) time.Duration { return 2 * time.Minute },
+		Scenario: &scenario.Scenario{},
+		Clock:    w,
+		Find:     func(target scenario.Target) play.Victim { return victims[target.Index] },
+		Leader:   func(scenario.Target) int { return 1 },
+		Age:      func(scenario.Fault) time.Duration { return 2 * time.Minute },
 	}
 	on := func(kind scenario.FaultKind, at, length int) scenario.Fault {
 		return scenario.Fault{At: time.Duration(at) * time.Minute, For: time.Duration(length) * time.Minute, Kind: kind, Target: scenario.Target{Role: scenario.Ground, Index: scenario.Leader}}

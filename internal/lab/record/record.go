@@ -37,6 +37,7 @@ const (
 	Held     Kind = "held"     // Asked (the crew's hold was confirmed), T (they began to lift it), Cluster
 	Override Kind = "override" // T, Cluster: the crew has given up the silent keepers
 	Roster   Kind = "roster"   // T, Cluster, Name (the keepers, as targets with spaces between), State (Proposed or Done)
+	Grown    Kind = "grown"    // Asked, T (while a small cluster's nodes were given three controllers), Cluster
 	Voters   Kind = "voters"   // T, Cluster, Name (the controllers that vote from now on, as in a roster)
 	Seated   Kind = "seated"   // T, Cluster, Machine: that controller restarts, to take or leave a voter's place
 	Damaged  Kind = "damaged"  // T, Cluster, Machine: a bit has flipped in that machine's copy of a release
@@ -131,7 +132,7 @@ func (e Event) fields() []any {
 		}
 		return []any{"asked", e.Asked, "t", e.T, "cluster", e.Cluster, "app", e.App,
 			"generation", generation, "state", state, "observed", e.Observed}
-	case Carried, Held:
+	case Carried, Held, Grown:
 		return []any{"asked", e.Asked, "t", e.T, "cluster", e.Cluster}
 	case Found:
 		return []any{"t", e.T, "cluster", e.Cluster, "machine", e.Machine, "app", e.App, "generation", e.Generation, "writer", e.Writer}

@@ -25,6 +25,9 @@ func (s *Scenario) checkHeader() error {
 			return yamlfile.Field("standbys."+name, "it must be a cluster of %s, with 0 to %d", FleetFile, most)
 		}
 	}
+	if err := s.checkSmall(); err != nil {
+		return err
+	}
 	for i, app := range s.Apps {
 		path := fmt.Sprintf("apps[%d].", i)
 		switch {
@@ -74,7 +77,7 @@ func (s *Scenario) checkTarget(t Target) error {
 	if c := s.Cluster(t.Site); c != nil && t.Role == Machine && t.Index >= c.Machines {
 		return yamlfile.Field("target", "%s has only machines 0 to %d", t.Site, c.Machines-1)
 	}
-	if count := lan.Replicas + s.Standbys[t.Site]; t.Role == Controller && t.Index >= count {
+	if count := s.Controllers(t.Site); t.Role == Controller && t.Index >= count {
 		return yamlfile.Field("target", "%s has only controllers 0 to %d", t.Site, count-1)
 	}
 	return s.checkClusters("target", []string{t.Site})

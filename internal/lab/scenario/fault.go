@@ -42,6 +42,8 @@ type Fault struct {
 	Target Target        `yaml:"target"`
 	For    time.Duration `yaml:"for"`
 	By     time.Duration `yaml:"by"` // for SkewClock and SlowDisk; and the age of a StaleDisk, which is otherwise drawn
+	// Told is set if `site restored` follows a controller's StaleDisk.
+	Told bool `yaml:"told"`
 }
 
 // String is the fault's line.
@@ -49,6 +51,9 @@ func (f Fault) String() string {
 	line := fmt.Sprintf(`{"at":"%v","fault":%q,"target":"%v","for":"%v"`, f.At, f.Kind, f.Target, f.For)
 	if f.By != 0 {
 		line += fmt.Sprintf(`,"by":"%v"`, f.By)
+	}
+	if f.Told {
+		line += `,"told":true`
 	}
 	return line + "}"
 }
@@ -68,6 +73,8 @@ func (f Fault) Validate() error {
 		return yamlfile.Field("by", "it must say how long a sync takes")
 	case f.Kind != SkewClock && f.Kind != SlowDisk && f.Kind != StaleDisk && f.By != 0:
 		return yamlfile.Field("by", "only skew-clock, slow-disk and stale-disk have it")
+	case f.Told && (f.Kind != StaleDisk || f.Target.Role != Controller):
+		return yamlfile.Field("told", "only a controller's stale-disk has it")
 	case f.Kind == StaleDisk && f.By < 0:
 		return yamlfile.Field("by", "a disk's age cannot be negative")
 	}
@@ -100,12 +107,12 @@ type Target struct {
 	Index int
 }
 
-// Candidates lists the processes that a target may turn out to mean.
-func (t Target) Candidates(standbys int) []Target {
+// Candidates lists the processes that a target may turn out to mean, in a site of so many replicas.
+func (t Target) Candidates(replicas int) []Target {
 	if t.Index != Leader {
 		return []Target{t}
 	}
-	all := make([]Target, lan.Replicas+standbys)
+	all := make([]Target, replicas)
 	for i := range all {
 		all[i] = Target{t.Role, t.Site, i}
 	}

@@ -41,6 +41,8 @@ type Header struct {
 	Rough bool `yaml:"rough"`
 	// Standbys counts those of each cluster that has any. Only the simulator has them.
 	Standbys map[string]int `yaml:"standbys"`
+	// Small gives the clusters that have only 1 or 2 controllers. Each is one process with the machine of its number.
+	Small map[string]int `yaml:"small"`
 }
 
 // End is when the run stops at the latest.

@@ -18,7 +18,7 @@ func (s *Scenario) Tile(copies int) (*Scenario, error) {
 	}
 	big := &Scenario{Header: s.Header}
 	big.Name, big.Apps, big.Fleet.Ground = fmt.Sprintf("%s x%d", s.Name, copies), nil, s.Fleet.Ground
-	big.Standbys = map[string]int{}
+	big.Standbys, big.Small = map[string]int{}, map[string]int{}
 	schedule := contact.Schedule{Period: s.Plan.Schedule().Period}
 	var stride contact.Node
 	for _, site := range s.Fleet.Sites() {
@@ -72,6 +72,9 @@ func (t tile) addSites(big, s *Scenario) {
 		big.Fleet.Relays = append(big.Fleet.Relays, relay)
 	}
 	for _, cluster := range s.Fleet.Clusters {
+		if count := s.Small[cluster.Name]; count > 0 {
+			big.Small[t.name(cluster.Name)] = count
+		}
 		if count := s.Standbys[cluster.Name]; count > 0 {
 			big.Standbys[t.name(cluster.Name)] = count
 		}

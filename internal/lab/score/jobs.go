@@ -10,6 +10,8 @@ import (
 
 // Jobs is what the simulator witnessed of one job. Each list is in order of time.
 type Jobs struct {
+	// Small is the scenario's.
+	Small    map[string]int
 	Deploys  []JobDeploy
 	Runs     []*JobRun
 	Outcomes []Outcome
@@ -63,7 +65,7 @@ func CheckJobs(j Jobs) []Finding {
 		switch {
 		case !saved, !o.Failed && d.Every == 0 && (d.Broken || !ran):
 			result.broke(Honest, "the job on %s at %.0f s: generation %d was shown settled, and had not succeeded", o.Site, o.At.Seconds(), o.Generation)
-		case o.Failed && (!d.Broken || d.Every > 0) && !disturbed(j.Faults, o.Site, d.Saved, o.At):
+		case o.Failed && (!d.Broken || d.Every > 0) && !disturbed(j.Faults, o.Site, d.Saved, o.At) && !j.barred(o):
 			result.broke(Honest, "the job on %s at %.0f s: generation %d was shown as failed, with no cause", o.Site, o.At.Seconds(), o.Generation)
 		}
 	}
@@ -131,4 +133,16 @@ func (j Jobs) Unfinished() (problems []string) {
 		}
 	}
 	return problems
+}
+
+// barred reports whether a job may have been saved before the ground heard that a lone voter had lost its disk.
+// A failure that was shown between the loss and the save proves that it had heard.
+func (j Jobs) barred(o Outcome) bool {
+	d, _ := j.deploy(o.Site, o.Generation)
+	return j.Small[o.Site] > 0 && slices.ContainsFunc(j.Faults, func(f scenario.Fault) bool {
+		heard := slices.ContainsFunc(j.Outcomes, func(other Outcome) bool {
+			return other.Site == o.Site && other.Failed && f.At < other.At && other.At < d.Saved
+		})
+		return f.Target.Role == scenario.Controller && f.Target.Site == o.Site && losesDisk(f) && f.At <= o.At && !heard
+	})
 }

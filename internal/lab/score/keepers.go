@@ -107,7 +107,8 @@ func (k *keepers) quorums(rosters []record.Event) (read, write bool) {
 			size, silent, writing = size+1, silent+count(n.out), writing+count(!n.failing())
 			unsure, empty = unsure+count(!n.out && n.doubt != sure), empty+count(!n.out && n.doubt == emptied)
 		}
-		needed, lost := min(size, (size+3)/2), 2+count(size >= 7)
+		needed := min(size, (size+3)/2)
+		lost := min(needed-1, 2+count(size >= 7))
 		read, write = read && silent+max(empty, min(unsure, lost)) < needed, write && writing >= needed
 	}
 	return read, write
@@ -233,7 +234,7 @@ func (k *keepers) remembers(t float64) float64 {
 // roster, or taken back. Otherwise a cluster could excuse its waits by a bad roster.
 func (k *keepers) overdue(t float64) string {
 	since := t - dropping - k.patience
-	if len(k.rosters) != 1 || t > k.end || k.mayHaveWaited(t-dropping, t) {
+	if len(k.rosters) != 1 || t > k.end || k.votesAlone(since) || k.mayHaveWaited(t-dropping, t) {
 		return ""
 	}
 	names := strings.Fields(k.rosters[0].Name)

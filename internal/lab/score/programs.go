@@ -14,6 +14,8 @@ import (
 // Programs is what the simulator witnessed of Lodestar's own upgrades. Each list
 // but Running is in order of time. Version 0 is the installed program.
 type Programs struct {
+	// Small is the scenario's.
+	Small    map[string]int
 	Upgrades []Upgrade
 	Choices  []Choice
 	Trials   []Trial
@@ -212,7 +214,7 @@ func (p Programs) checkOutcome(o Outcome) (problem string) {
 	needed := lan.Replicas
 	for _, t := range p.Trials {
 		if siteOf(t.Node) == o.Site && t.To <= o.At && t.Proved && t.Version == u.Version && t.Node.Role != scenario.Machine {
-			if proved[t.Node] = true; t.Node.Role == scenario.Relay {
+			if proved[t.Node] = true; t.Node.Role == scenario.Relay || p.Small[o.Site] > 0 {
 				needed = 1
 			} else if t.Node.Role == scenario.Controller && p.disturbed(o.Site, u.Saved, o.At) {
 				needed = lan.Replicas - 1 // agents do not wait for one that is out of reach
@@ -237,7 +239,7 @@ func (p Programs) Unfinished() (problems []string) {
 	for _, site := range slices.Compact(sites) {
 		nodes := bySite[site]
 		replicas := slices.DeleteFunc(slices.Clone(nodes), func(r Running) bool { return r.Node.Role == scenario.Machine })
-		if len(replicas) >= lan.Replicas || nodes[0].Node.Role == scenario.Relay {
+		if len(replicas) >= lan.Replicas || nodes[0].Node.Role == scenario.Relay || len(replicas) > 0 && len(replicas) == p.Small[site] {
 			if problem := p.unfinishedOn(site, nodes); problem != "" {
 				problems = append(problems, problem)
 			}

@@ -38,7 +38,7 @@ type replayer struct {
 // and settled.
 func (h *history) replay(end float64) {
 	r := &replayer{
-		history: h, replicas: h.spec.Replicas, installed: h.preinstalled,
+		history: h, replicas: min(h.spec.Replicas, h.site.machines), installed: h.preinstalled,
 		live: map[string]int{}, running: map[int]int{}, stopped: map[string]float64{}, good: map[int]float64{}, complete: map[int]bool{},
 		onMachine: map[int]record.Event{}, hooked: map[uint64]bool{}, tried: map[uint64]map[int]bool{},
 	}
@@ -194,6 +194,8 @@ func (r *replayer) checkStart(e record.Event) {
 	switch own := r.intent(e.Generation); {
 	case own != nil && own.version == e.Version:
 		r.try(own, e)
+	case r.onlyGroundKnowsGood(e.T) && r.shownGood(e.Version, e.T):
+		r.good[e.Version] = never
 	case !r.stillGood(e.Version, e.T), own != nil && !own.op.Broken && r.proven(own, e.T):
 		r.broke(Whole, e.T, "started version %d, which is neither intended nor the last good one", e.Version)
 	}

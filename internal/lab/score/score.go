@@ -120,6 +120,9 @@ type history struct {
 }
 
 func (h *history) broke(promise Promise, t float64, format string, args ...any) {
+	if h.site.excusesGoingBack(promise, t) {
+		return
+	}
 	h.result.broke(promise, "%s on %s at %.0f s: %s", h.app, h.cluster, t, fmt.Sprintf(format, args...))
 }
 
@@ -150,6 +153,8 @@ type checker struct {
 func Check(s *scenario.Scenario, events []record.Event) *Result {
 	events = slices.Clone(events)
 	slices.SortStableFunc(events, func(a, b record.Event) int { return cmp.Compare(a.T, b.T) })
+	s = new(*s)
+	s.Faults = s.Felt(s.Faults)
 	c := newChecker(s, events)
 	c.checkAnswers(events)
 	for _, h := range c.histories {

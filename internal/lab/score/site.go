@@ -16,8 +16,15 @@ type site struct {
 	node     uint64
 	machines int
 	standbys int
-	rough    bool
-	end      float64
+	// small counts the controllers, if there are fewer than three at first. Until growing is over, one votes alone.
+	small   int
+	growing stretch
+	// putBack are the stretches from such a voter's return on an old disk, until the ground must have mended that.
+	putBack []stretch
+	// emptied are those from any loss of its disk.
+	emptied []stretch
+	rough   bool
+	end     float64
 
 	notice   float64 // how long a change on the LAN may go unnoticed
 	patience float64 // and how long until it must have been acted on
@@ -67,6 +74,9 @@ func (c *checker) newSite(index int, events []record.Event) *site {
 		rough: c.scenario.Rough, end: c.end, notice: noticing, returns: map[float64]float64{}, retired: map[string]float64{},
 		voters: []voters{{stretch{-never, never}, []int{0, 1, 2}}},
 	}
+	if s.small, s.growing = c.scenario.Small[cluster.Name], (stretch{never, never}); s.small > 0 {
+		s.voters[0].controllers = []int{0}
+	}
 	var own []record.Event
 	for _, e := range events {
 		switch {
@@ -81,6 +91,8 @@ func (c *checker) newSite(index int, events []record.Event) *site {
 			s.retired[scenario.Target{Role: scenario.Machine, Site: e.Cluster, Index: e.Machine}.String()] = e.T
 		case e.Kind == record.Damaged:
 			s.damaged = append(s.damaged, e.T)
+		case e.Kind == record.Grown:
+			s.growing = stretch{e.Asked, e.T}
 		case e.Kind == record.Voters:
 			s.noteVoters(e)
 		case e.Kind == record.Roster || e.Kind == record.Seated:
@@ -114,6 +126,7 @@ func (c *checker) newSite(index int, events []record.Event) *site {
 	slices.Sort(s.begins)
 	slices.Sort(s.ends)
 	s.findHeadless()
+	s.findLoneFaults()
 	if s.rough {
 		s.findWaits(cluster.Name, own, func(t float64, what string) {
 			c.broke(Available, "%s at %.0f s, long after that was due to change", what, t)
@@ -122,7 +135,12 @@ func (c *checker) newSite(index int, events []record.Event) *site {
 	return s
 }
 
-func (s *site) controllers() int { return lan.Replicas + s.standbys }
+func (s *site) controllers() int {
+	if s.small > 0 && s.growing.from == never {
+		return s.small
+	}
+	return lan.Replicas + s.standbys
+}
 
 // noteSkew notes how wrong a clock is from t until that next changes. The lab adds
 // up the faults that hold on it.

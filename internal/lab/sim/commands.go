@@ -94,7 +94,9 @@ func (c *commander) loseDisks(command usage.Command) {
 	name := command.Clusters[0]
 	victims := slices.DeleteFunc(c.machinesOf(name), func(n *node) bool { return !n.host.Reachable() })
 	for index := range c.controllers(name) {
-		victims = append(victims, c.controllerOf(name, index))
+		if n := c.controllerOf(name, index); !slices.Contains(victims, n) {
+			victims = append(victims, n)
+		}
 	}
 	for _, n := range victims {
 		c.inflict([]scenario.Fault{{At: c.now(), Kind: scenario.Wipe, For: command.For, Target: n.target}})

@@ -52,8 +52,8 @@ func (r *run) copies(name string) (hosts []*world.Host) {
 	for index := range lan.Replicas {
 		original := r.controllerOf(name, index)
 		clone(original, site.AddNamed(original.host.String()+"/copy", lan.Replica(index), func(p *world.Process) {
-			n := &node{depot: depots.Open(p, lan.Replica(index))}
-			mustStart(r.bootController(n, p, *r.scenario.Cluster(name), index))
+			n := &node{depot: depots.Open(p, lan.Replica(index)), controllers: original.controllers}
+			mustStart(r.bootController(n, p, p.Net(), *r.scenario.Cluster(name), index))
 		}))
 	}
 	return hosts

@@ -32,7 +32,7 @@ func (r *run) playFaults(ambushes []Ambush) {
 		Find:     func(target scenario.Target) play.Victim { return r.nodes[target] },
 		Leader:   r.leader,
 		Struck:   r.nameLeader,
-		Standbys: r.scenario.Standbys,
+		Scenario: r.scenario,
 		Age: func(scenario.Fault) time.Duration {
 			return staleAge[0] + time.Duration(random.Int64N(int64(staleAge[1]-staleAge[0])))
 		},
@@ -67,6 +67,7 @@ func (r *run) inflict(faults []scenario.Fault) {
 		}
 		r.world.At(f.At, func() { r.world.Logger("lab").Info("fault", "kind", f.Kind, "target", f.Target, "for", f.For) })
 	}
+	r.watchImages(faults)
 	r.faults.Play(faults)
 }
 
@@ -78,7 +79,7 @@ func (r *run) nameLeader(f scenario.Fault, index int) {
 }
 
 func (r *run) leader(group scenario.Target) int {
-	for _, target := range group.Candidates(r.scenario.Standbys[group.Site]) {
+	for _, target := range group.Candidates(r.controllers(group.Site)) {
 		if n := r.nodes[target]; n.host.Reachable() && n.tap.active {
 			return target.Index
 		}
@@ -122,6 +123,8 @@ func (n *node) SetSplit(split bool)      { n.host.SetSplit(split) }
 func (n *node) SetFull(full bool)        { n.host.Disk().SetFull(full) }
 func (n *node) SetSkew(by time.Duration) { n.host.Skew(by) }
 func (n *node) Wipe()                    { n.host.Disk().Wipe() }
+
+func (n *node) Restored() { n.host.Disk().Erase(world.StateVolume) }
 
 func (n *node) SetSyncTime(each time.Duration) { n.host.Disk().SetSyncTime(each) }
 

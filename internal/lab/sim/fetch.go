@@ -166,7 +166,7 @@ func (f *fetcher) undisturbed() bool {
 	return slices.Contains(f.scenario.App(f.App).Preinstalled, f.Cluster) &&
 		!slices.ContainsFunc(f.scenario.Ops, func(op scenario.Op) bool { return op.App == f.App && op.Kind == scenario.Remove }) &&
 		!slices.ContainsFunc(f.played, func(fault scenario.Fault) bool {
-			return fault.Target.Site == f.Cluster && fault.Target.Role == scenario.Machine && fault.At <= f.now() && fault.At+fault.For+stride >= f.At
+			return fault.Target.Site == f.Cluster && (fault.Target.Role == scenario.Machine || f.scenario.Combined(fault.Target)) && fault.At <= f.now() && fault.At+fault.For+stride >= f.At
 		})
 }
 

@@ -65,17 +65,20 @@ type node struct {
 	tap        *tap
 	ground     *ground.Ground
 	controller *cluster.Controller
-	voters     known.Voters          // as far as it knows
+	member     *site.Member
+	voters     known.Seats           // as far as it knows
 	adopted    func(message.Charter) // if set, it is told of each new charter
 	agent      *agent.Agent
 	reader     *reader
 	runtime    *runtime
 	// target is zero for a copy, and upgrader nil in a run with no upgrades.
-	target   scenario.Target
-	upgrader *upgrade.Upgrader
+	target scenario.Target
+	// controllers counts its cluster's, as its configuration has them.
+	controllers int
+	upgrader    *upgrade.Upgrader
 }
 
-func (n *node) setVoters(voters known.Voters) { n.voters = voters }
+func (n *node) setVoters(voters known.Seats) { n.voters = voters }
 
 func newFleet(w *world.World, s *scenario.Scenario, installed *contact.Plan, seed uint64) *fleet {
 	authority := keys.SeededAuthority(seed)
@@ -121,9 +124,12 @@ func (f *fleet) relay(name string) *node {
 
 // add puts a node on a LAN and starts it.
 func (r *run) add(site *world.Site, depots *simdepot.Site, target scenario.Target, boot func(*node, *world.Process) error) {
-	n, peer, founding := &node{target: target}, lan.Peer{Machine: target.Role == scenario.Machine, Index: target.Index}, true
+	n, peer := &node{target: target, controllers: r.controllers(target.Site)}, lan.Peer{Machine: target.Role == scenario.Machine, Index: target.Index}
+	founding := !peer.Machine && peer.Index < lan.Places(n.controllers) && !r.grown[target.Site]
 	n.host = site.AddNamed(target.String(), peer, func(p *world.Process) {
-		if founding && !peer.Machine && peer.Index < lan.Replicas {
+		if founding && n.alone() {
+			replica.InitAlone(p.KV())
+		} else if founding {
 			replica.Init(p.KV())
 		}
 		founding = false
@@ -131,7 +137,10 @@ func (r *run) add(site *world.Site, depots *simdepot.Site, target scenario.Targe
 		n.depot = depots.Open(p, peer)
 		mustStart(boot(n, p))
 	})
-	r.nodes[target] = n
+	if r.nodes[target] = n; r.scenario.Combined(target) {
+		site.Plug(n.host, lan.Machine(target.Index))
+		n.runtime, r.nodes[machineOf(target.Site, target.Index)] = &runtime{run: r, cluster: target.Site, machine: target.Index}, n
+	}
 	n.host.Start()
 }
 
@@ -156,20 +165,32 @@ func (r *run) addGround(self spec.Site) {
 }
 
 func (r *run) addCluster(c spec.Cluster) {
-	site, depots := r.world.NewSite(c.Name), r.catalog.NewSite(c.Machines)
-	for index := range r.controllers(c.Name) {
-		r.add(site, depots, scenario.Target{Role: scenario.Controller, Site: c.Name, Index: index}, func(n *node, p *world.Process) error {
-			return r.bootController(n, p, c, index)
+	r.lans[c.Name] = siteLAN{r.world.NewSite(c.Name), r.catalog.NewSite(c.Machines)}
+	r.addControllers(c, 0)
+	r.addMachines(c.Name, min(r.scenario.Small[c.Name], c.Machines), c.Machines)
+}
+
+// addControllers starts a cluster's, from first on.
+func (r *run) addControllers(c spec.Cluster, first int) {
+	for index := first; index < r.controllers(c.Name); index++ {
+		r.add(r.lans[c.Name].site, r.lans[c.Name].depots, scenario.Target{Role: scenario.Controller, Site: c.Name, Index: index}, func(n *node, p *world.Process) error {
+			if n.runtime != nil {
+				return r.bootCombined(n, p, c, index)
+			}
+			return r.bootController(n, p, p.Net(), c, index)
 		})
 	}
-	r.lans[c.Name] = siteLAN{site, depots}
-	r.addMachines(c.Name, 0, c.Machines)
 }
 
 // controllers counts a cluster's, with its standbys.
-func (r *run) controllers(cluster string) int { return lan.Replicas + r.scenario.Standbys[cluster] }
+func (r *run) controllers(cluster string) int {
+	if r.grown[cluster] {
+		return lan.Replicas
+	}
+	return r.scenario.Controllers(cluster)
+}
 
-func (r *run) bootController(n *node, p *world.Process, c spec.Cluster, index int) (err error) {
+func (r *run) bootController(n *node, p *world.Process, net lan.Net, c spec.Cluster, index int) (err error) {
 	n.controller, n.adopted = nil, func(charter message.Charter) {
 		if self, _ := charter.Member(c.Node); n.controller != nil {
 			n.controller.SetLevel(self.Level)
@@ -186,16 +207,17 @@ func (r *run) bootController(n *node, p *world.Process, c spec.Cluster, index in
 		})
 	}
 	member, err := site.Join(site.MemberConfig{
-		Loop: p, KV: p.KV(), Net: p.Net(), Number: index, Count: r.controllers(c.Name), Restart: restart,
-		OnSite: func(site known.Site) {
-			n.setVoters(site.Voters)
+		Loop: p, KV: p.KV(), Net: net, Number: index, Count: n.controllers, Restart: restart,
+		OnSite: func(site known.Site, seats known.Seats) {
+			n.setVoters(seats)
 			r.witnessRosters(n, c.Name, index, site.Rosters)
-			r.witnessVoters(n, c.Name, index, site.Voters)
+			r.witnessVoters(n, c.Name, index, seats)
 		},
 	})
 	if err != nil {
 		return err
 	}
+	n.member = member
 	if _, votes := member.Place(); !votes {
 		n.tap = &tap{}
 		r.upgradeController(n, p, member)
@@ -215,22 +237,27 @@ func (r *run) bootController(n *node, p *world.Process, c spec.Cluster, index in
 func (r *run) addMachines(cluster string, first, end int) {
 	for index := first; index < end; index++ {
 		apps := &runtime{run: r, cluster: cluster, machine: index}
-		r.add(r.lans[cluster].site, r.lans[cluster].depots, scenario.Target{Role: scenario.Machine, Site: cluster, Index: index}, func(n *node, p *world.Process) (err error) {
+		r.add(r.lans[cluster].site, r.lans[cluster].depots, scenario.Target{Role: scenario.Machine, Site: cluster, Index: index}, func(n *node, p *world.Process) error {
 			n.runtime = apps
-			apps.attach(p, n.depot)
-			runtimes := map[spec.Runtime]agent.Runtime{spec.Process: apps}
-			r.upgradeAgent(n, p, runtimes)
-			config := agent.Config{
-				Loop: p, KV: p.KV(), Known: p.Volume(knownVolume), Tags: apps, Freezes: n.host.Freezes, Net: p.Net(), Depot: n.depot, Cluster: cluster, Machine: index, Files: cmp.Or(r.files, agent.DataFiles(dataFiles{r, p})),
-				Runtimes: runtimes, OnVoters: n.setVoters,
-			}
-			if r.commanded {
-				apps.equip(&config)
-			}
-			n.agent, err = agent.New(config)
-			return err
+			r.bootProgram(n, p, -1, nil)
+			return r.bootAgent(n, p, agent.Config{KV: p.KV(), Net: p.Net(), Depot: n.depot})
 		})
 	}
+}
+
+// bootAgent takes a config with the agent's KV, Net and Depot.
+func (r *run) bootAgent(n *node, p *world.Process, config agent.Config) (err error) {
+	apps := n.runtime
+	apps.attach(p, n.depot)
+	config.Loop, config.Known, config.Tags, config.Freezes = p, p.Volume(knownVolume), apps, n.host.Freezes
+	config.Cluster, config.Machine, config.Alone, config.OnVoters = apps.cluster, apps.machine, n.alone(), n.setVoters
+	config.Files, config.Runtimes = cmp.Or(r.files, agent.DataFiles(dataFiles{r, p})), map[spec.Runtime]agent.Runtime{spec.Process: apps}
+	r.upgradeAgent(n, config.Runtimes)
+	if r.commanded {
+		apps.equip(&config)
+	}
+	n.agent, err = agent.New(config)
+	return err
 }
 
 // openCustody starts a store-and-forward node. config has what its role adds.

@@ -177,6 +177,9 @@ func (f *flipper) table() string {
 // endOfLog is the one flip that no checksum tells: after a power cut, damage to the
 // log's last syncs looks like a write that was never finished.
 func (f *flipper) endOfLog() string {
+	if f.scenario.Small[f.Target.Site] > 0 { // that would be a disk that does not keep what it has synced
+		return ""
+	}
 	f.whileDown(scenario.PowerOff, func() { f.disk.ForgetLastWrites(1 + f.random.IntN(mostUnwitnessed)>>f.random.IntN(8)) })
 	f.tell(scenario.StaleDisk, f.node)
 	return "last syncs"
@@ -234,7 +237,7 @@ const restartTime = 100 * time.Millisecond
 // restart takes a node's own process down for a while, but not its apps.
 func (r *run) restart(n *node, after, down time.Duration) {
 	kind := scenario.Kill
-	if n.target.Role == scenario.Machine {
+	if n.runtime != nil {
 		kind = scenario.KillAgent
 	}
 	r.inflict([]scenario.Fault{{At: r.now() + after, Kind: kind, Target: n.target, For: down}})

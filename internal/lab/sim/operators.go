@@ -212,7 +212,7 @@ func (r *run) preinstall() error {
 				failure = fmt.Errorf("exporting %s: %w", cluster.Name, err)
 				return
 			}
-			for _, target := range (scenario.Target{Role: scenario.Controller, Site: cluster.Name, Index: scenario.Leader}).Candidates(0) {
+			for _, target := range (scenario.Target{Role: scenario.Controller, Site: cluster.Name, Index: scenario.Leader}).Candidates(lan.Places(r.controllers(cluster.Name))) {
 				pending++
 				r.nodes[target].load(cargo, func(err error) { pending, failure = pending-1, errors.Join(failure, err) })
 			}

@@ -23,6 +23,7 @@ type Override struct {
 
 // override asks one controller at a time, as the command does, and tries again when it is told to.
 func (r *run) override(o Override) {
+	r.offerPlace(o)
 	asked := time.Duration(-1)
 	// One that takes a while to send the crew on is passed over in the next round.
 	var sentOn *cluster.Controller

@@ -184,7 +184,7 @@ func (r *run) restartForTrial(n *node, down time.Duration) {
 func (n *node) ready() bool {
 	var status replica.Status
 	switch {
-	case n.agent != nil:
+	case n.agent != nil && n.controller == nil:
 		return n.agent.Connected()
 	case n.ground != nil:
 		status = n.ground.Replica()
@@ -209,7 +209,7 @@ func (r *run) holder(n *node, place int) *node {
 }
 
 func (r *run) groupOf(n *node) *upgrade.Group {
-	return &upgrade.Group{Noun: "replica", Ask: func(place int) (upgrade.Status, error) {
+	return &upgrade.Group{Noun: "replica", Alone: n.alone(), Ask: func(place int) (upgrade.Status, error) {
 		other := r.holder(n, place)
 		if other == nil || other != n && !world.Connected(n.host, other.host) || n.target.Role != scenario.Ground && other.controller == nil {
 			return upgrade.Status{}, upgrade.ErrOutOfReach
@@ -242,15 +242,16 @@ func (r *run) upgradeController(n *node, p *world.Process, member *site.Member) 
 	}
 	if u := r.bootProgram(n, p, place, group); u != nil && votes {
 		follow.Controller(u, place, group, n.controller)
-	} else if u != nil {
+	} else if u != nil && n.runtime == nil { // otherwise its agent upgrades it
 		follow.Standby(u, member, n.depot)
 	}
 }
 
-func (r *run) upgradeAgent(n *node, p *world.Process, runtimes map[spec.Runtime]agent.Runtime) {
-	if u := r.bootProgram(n, p, -1, nil); u != nil {
-		self, err := upgrade.NewRuntime(u, r.groupOf(n))
+func (r *run) upgradeAgent(n *node, runtimes map[spec.Runtime]agent.Runtime) {
+	if n.upgrader != nil {
+		self, err := upgrade.NewRuntime(n.upgrader, r.groupOf(n))
 		mustStart(err)
+		self.Passive = n.controller != nil
 		runtimes[spec.Self], self.Cleared = self, func(app string) bool { return n.agent.Cleared(app) }
 	}
 }

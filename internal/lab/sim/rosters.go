@@ -39,13 +39,14 @@ func (r *run) witnessRosters(n *node, cluster string, index int, rosters []known
 	}
 }
 
-func (r *run) witnessVoters(n *node, cluster string, index int, voters known.Voters) {
+func (r *run) witnessVoters(n *node, cluster string, index int, seats known.Seats) {
 	var names []string
-	for _, holder := range voters.Holders {
+	for _, holder := range seats.All() {
 		names = append(names, scenario.Target{Role: scenario.Controller, Site: cluster, Index: holder}.String())
 	}
 	event := record.Event{Kind: record.Voters, T: record.Seconds(r.now()), Cluster: cluster, Name: strings.Join(names, " ")}
-	if seen := (seenRoster{cluster: cluster, number: voters.Revision, names: "voters " + event.Name}); voters.Revision > 0 && !r.rosters[seen] && r.controllerOf(cluster, index) == n {
+	changed := seats.Voters.Revision > 0 || r.grown[cluster] && !seats.Alone
+	if seen := (seenRoster{cluster: cluster, number: seats.Voters.Revision, names: "voters " + event.Name}); changed && !r.rosters[seen] && r.controllerOf(cluster, index) == n {
 		r.rosters[seen] = true
 		r.witnessRough(event)
 	}

@@ -54,6 +54,7 @@ type Script struct {
 	Copies    []Copy
 	Flips     []Flip     `json:",omitempty"`
 	Overrides []Override `json:",omitempty"`
+	Growths   []Growth   `json:",omitempty"`
 	Jobs      []Job      `json:",omitempty"`
 	Fetches   []Fetch    `json:",omitempty"`
 	// Commands are in order of time. Near says that every link towards a cluster is always open.
@@ -119,6 +120,10 @@ type run struct {
 	watch          watch
 	storage        map[string]*weighedBlobs // by relay
 
+	// grown has the small clusters that now have three controllers, and images those that were put back unannounced.
+	grown  map[string]bool
+	images []*image
+
 	// commanded is set if the script has commands. commander gives them from time zero on.
 	commanded, near bool
 	commander       *commander
@@ -176,6 +181,9 @@ func (r *run) schedule(script Script) {
 	for _, override := range script.Overrides {
 		r.override(override)
 	}
+	for _, growth := range script.Growths {
+		r.grow(growth)
+	}
 	for _, hold := range script.Holds {
 		r.hold(hold)
 	}
@@ -199,7 +207,7 @@ func newRun(s *scenario.Scenario, options Options) *run {
 		watch:   watch{copies: map[sitePatch][]passage{}, received: map[contact.Node][]digest.Sum{}},
 		decider: decider{halted: map[row]uint64{}, decided: map[row]uint64{}, skipped: map[row]uint64{}},
 		history: newHistory(), rosters: map[seenRoster]bool{}, etas: map[opTarget]float64{}, cautious: map[opTarget]float64{},
-		resubmitted: map[*scenario.Op]string{},
+		resubmitted: map[*scenario.Op]string{}, grown: map[string]bool{},
 	}
 	r.upgrades, r.plannedJobs = upgrades{planned: options.Upgrades}, options.Jobs
 	r.catalog, r.snapshots = simdepot.NewCatalog(withScriptApps(s, options.Script)), map[uint64][]snapshot{}
@@ -230,6 +238,7 @@ func (r *run) play(ctx context.Context, ambushes []Ambush) error {
 		r.world.Run(min(stride, end-r.now()))
 		r.vouch()
 		r.rescue()
+		r.lookAtImages()
 		r.compareLedgers()
 		r.noteKept()
 		if r.commanded {
@@ -278,6 +287,7 @@ func (r *run) events() []record.Event {
 
 func (r *run) finish() *Outcome {
 	r.checkFetches()
+	r.checkImages()
 	outcome := &Outcome{Result: r.check(), Events: r.events(), Faults: r.played, Decisions: r.decider.ops, Callbacks: r.world.Events()}
 	r.history.forget(outcome.Lost)
 	r.history.forgetUnanswered(outcome.LostAt)

@@ -9,7 +9,6 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
-	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/signing"
 	"lodestar/internal/protocol/spec"
@@ -129,7 +128,7 @@ func (r *run) deployProgram(at time.Duration, deploy score.Upgrade, then func())
 // noteChoice witnesses a node's decision to try a program.
 func (r *run) noteChoice(n *node, release digest.Sum, generation uint64, group *upgrade.Group) {
 	choice := score.Choice{Node: n.target, At: r.now(), Generation: generation, Version: r.versionOf(release)}
-	for place := 0; group != nil && place < lan.Replicas; place++ {
+	for place := 0; group != nil && place < group.Size(); place++ {
 		if other := r.holder(n, place); other != n && (!other.host.Reachable() || !other.upgrader.Running().Settled) {
 			choice.Crowded = true
 		}
@@ -156,6 +155,7 @@ func (r *run) noteUpgrade(status api.Status) {
 func (r *run) programs() score.Programs {
 	seen := r.upgrades.Programs
 	seen.Faults, seen.End, seen.Backup, seen.Restore = r.played, r.now(), r.restorer.taken, r.restorer.lost
+	seen.Small = r.scenario.Small
 	for target, n := range r.nodes {
 		if n.upgrader != nil && n.host.Reachable() {
 			status := n.upgrader.Running()

@@ -13,6 +13,7 @@ import (
 
 	"lodestar/internal/content/release"
 	"lodestar/internal/lab/family"
+	"lodestar/internal/node"
 )
 
 // CopyDisk copies the node's data as a power cut would leave it. The node is
@@ -41,6 +42,9 @@ func (p *Process) CopyDisk() (putBack, discard func()) {
 func (p *Process) Wipe() {
 	p.check("wiping", errors.Join(release.Remove(p.Data), os.Mkdir(p.Data, 0o755)))
 }
+
+// Restored does as `site restored`.
+func (p *Process) Restored() { p.check("announcing the restore of", node.Restored(p.Node)) }
 
 // Corrupt flips a few bytes in about half of the node's files, and always in
 // the largest.

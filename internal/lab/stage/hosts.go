@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 
+	"lodestar/internal/lab/scenario"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/exit"
 	"lodestar/internal/platform/lan"
@@ -72,7 +73,8 @@ func (h Hosts) shared(n int) int {
 }
 
 // place gives every node an address, and every site a radio beside its first.
-func (h Hosts) place(fleet spec.Fleet) (spec.Fleet, error) {
+func (h Hosts) place(s *scenario.Scenario) (spec.Fleet, error) {
+	fleet := s.Fleet
 	used, highest := map[string]int{}, 0
 	take := func(host string, ports int) spec.Address {
 		address := spec.Address{Host: host, Port: h.Port + 1 + used[host]}
@@ -82,7 +84,8 @@ func (h Hosts) place(fleet spec.Fleet) (spec.Fleet, error) {
 	}
 	// Relays and controllers are dealt first, so that they spread evenly.
 	grounds, servers, agents := 0, 0, len(fleet.Relays)+lan.Replicas*len(fleet.Clusters)
-	fleet = config.Place(fleet, func(role config.Role) spec.Address {
+	controllers := func(cluster string) int { return cmp.Or(s.Small[cluster], lan.Replicas) }
+	fleet = config.Place(fleet, controllers, func(role config.Role) spec.Address {
 		var host int
 		switch role {
 		case config.Ground:
@@ -100,7 +103,11 @@ func (h Hosts) place(fleet spec.Fleet) (spec.Fleet, error) {
 		addRadio(&fleet.Relays[i].Site)
 	}
 	for i := range fleet.Clusters {
-		addRadio(&fleet.Clusters[i].Site)
+		cluster := &fleet.Clusters[i]
+		for index := range min(s.Small[cluster.Name], cluster.Machines) { // it is on its controller's computer
+			cluster.MachineAddresses[index] = take(cluster.Addresses[index].Host, spec.PortsPerNode)
+		}
+		addRadio(&cluster.Site)
 	}
 	if highest > math.MaxUint16 {
 		return fleet, exit.BadInput.Errorf("a host would need %d ports from %d; use more hosts", highest-h.Port, h.Port)

@@ -19,7 +19,7 @@ func TestPlacementSpreadsGroupsAndRepeatsNoPort(t *testing.T) {
 		for i := range count {
 			hosts.Names = append(hosts.Names, fmt.Sprint("host", i))
 		}
-		fleet, err := hosts.place(played.Fleet)
+		fleet, err := hosts.place(played)
 		if err != nil {
 			t.Fatal(err)
 		}

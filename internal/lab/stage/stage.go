@@ -129,7 +129,7 @@ func exists(path string) bool {
 }
 
 func (s *Stage) install() error {
-	fleet, err := s.Hosts.place(s.Scenario.Fleet)
+	fleet, err := s.Hosts.place(s.Scenario)
 	if err != nil {
 		return err
 	}
@@ -253,10 +253,10 @@ func (s *Stage) Lodestar(ctx context.Context, dir string, args ...string) (outpu
 	return string(text), cmp.Or(context.Cause(ctx), err)
 }
 
-// WithRole lists this host's nodes of some roles.
+// WithRole lists this host's nodes that play any of some roles.
 func (s *Stage) WithRole(roles ...config.Role) (found []*Process) {
 	for _, p := range s.Processes {
-		if slices.Contains(roles, p.Role) {
+		if slices.Contains(roles, p.Role) || slices.Contains(roles, p.AgentPart().Role) {
 			found = append(found, p)
 		}
 	}

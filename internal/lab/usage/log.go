@@ -30,6 +30,8 @@ type Log struct {
 	// Looks has each cluster's.
 	Looks  map[string][]Look
 	Faults []scenario.Fault
+	// Small is the scenario's.
+	Small map[string]int
 	// Overrides are when each cluster's crew gave up its silent keepers.
 	Overrides map[string][]time.Duration
 	// Near is set if every link is open all the time, towards the clusters at least.

@@ -79,7 +79,7 @@ func (h *Host) Start() {
 		rand:    h.world.NewRand(fmt.Sprint(h.name, "#", h.starts)),
 		log:     h.world.Logger(h.name),
 	}
-	p.net.process = p
+	p.net.process, p.guest.process = p, p
 	h.process = p
 	h.rewire()
 	caller := h.world.running

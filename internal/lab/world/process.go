@@ -17,7 +17,8 @@ type Process struct {
 	started time.Duration
 	rand    *rand.Rand
 	log     *slog.Logger
-	net     endpoint
+	// guest is for the identity that Site.Plug has added, if any.
+	net, guest endpoint
 
 	dead    bool
 	backlog []*event // due while paused
@@ -33,6 +34,16 @@ func (p *Process) Dead() bool { return p.dead }
 
 // Net is the process's sessions with the rest of its site.
 func (p *Process) Net() lan.Net { return &p.net }
+
+// GuestNet is Net for the identity that Site.Plug has added.
+func (p *Process) GuestNet() lan.Net { return &p.guest }
+
+func (p *Process) netOf(self lan.Peer) *endpoint {
+	if self != p.host.peer {
+		return &p.guest
+	}
+	return &p.net
+}
 
 // KV is the node's small state.
 func (p *Process) KV() disk.KV { return p.Volume(StateVolume) }

@@ -21,8 +21,8 @@ const lanByte = 8 * time.Nanosecond
 type Site struct {
 	world    *World
 	name     string
-	replicas []*Host
-	machines []*Host
+	replicas []socket
+	machines []socket
 }
 
 // NewSite returns a LAN with no hosts.
@@ -38,20 +38,33 @@ func (s *Site) Add(peer lan.Peer, boot func(*Process)) *Host {
 func (s *Site) AddNamed(name string, peer lan.Peer, boot func(*Process)) *Host {
 	h := s.world.NewHost(name, boot)
 	h.peer = peer
-	connect := func(others []*Host) {
+	s.Plug(h, peer)
+	return h
+}
+
+// Plug gives a host one more identity, with sessions of its own to the other hosts. They come through Process.GuestNet.
+func (s *Site) Plug(h *Host, peer lan.Peer) {
+	connect := func(others []socket) {
 		for _, other := range others {
-			c := &cable{world: s.world, hosts: [2]*Host{other, h}, busy: [2]time.Duration{s.world.now, s.world.now}}
-			other.cables, h.cables = append(other.cables, c), append(h.cables, c)
+			if other.host != h {
+				c := &cable{world: s.world, hosts: [2]*Host{other.host, h}, peers: [2]lan.Peer{other.peer, peer}, busy: [2]time.Duration{s.world.now, s.world.now}}
+				other.host.cables, h.cables = append(other.host.cables, c), append(h.cables, c)
+			}
 		}
 	}
 	connect(s.replicas)
 	if peer.Machine {
-		s.machines = append(s.machines, h)
+		s.machines = append(s.machines, socket{h, peer})
 	} else {
 		connect(s.machines)
-		s.replicas = append(s.replicas, h)
+		s.replicas = append(s.replicas, socket{h, peer})
 	}
-	return h
+}
+
+// socket is one identity of a host.
+type socket struct {
+	host *Host
+	peer lan.Peer
 }
 
 // Cut parts two hosts of a site from each other alone.
@@ -79,6 +92,7 @@ func Connected(a, b *Host) bool {
 type cable struct {
 	world   *World
 	hosts   [2]*Host
+	peers   [2]lan.Peer
 	cut     bool
 	session *session
 	// timer dials if there is no session, and otherwise gives up on silence.
@@ -94,7 +108,7 @@ type session struct {
 
 func (c *cable) open() bool {
 	a, b := c.hosts[0], c.hosts[1]
-	split := (a.split || b.split) && !a.peer.Machine && !b.peer.Machine
+	split := (a.split || b.split) && !c.peers[0].Machine && !c.peers[1].Machine
 	return !c.cut && !split && !a.partitioned && !b.partitioned
 }
 
@@ -118,7 +132,7 @@ func (c *cable) update() {
 		c.timer = c.world.After(c.world.between(time.Millisecond, 100*time.Millisecond), c.dial)
 	default:
 		timeout := ReplicaTimeout
-		if c.hosts[0].peer.Machine || c.hosts[1].peer.Machine {
+		if c.peers[0].Machine || c.peers[1].Machine {
 			timeout = AgentTimeout
 		}
 		c.timer = c.world.After(c.world.between(timeout*4/5, timeout), c.hangUp)
@@ -147,15 +161,15 @@ func (c *cable) dial() {
 	s := &session{processes: [2]*Process{c.hosts[0].process, c.hosts[1].process}}
 	c.session = s
 	for side, p := range s.processes {
-		v := &view{cable: c, session: s, far: 1 - side, peer: c.hosts[1-side].peer}
-		c.deliver(p, side, 0, func() { p.net.up(v) })
+		v := &view{cable: c, session: s, far: 1 - side, peer: c.peers[1-side]}
+		c.deliver(p, side, 0, func() { p.netOf(c.peers[side]).up(v) })
 	}
 }
 
 func (c *cable) hangUp() {
 	c.stopTimer()
 	for side, p := range c.session.processes {
-		c.deliver(p, side, 0, func() { p.net.down(c.hosts[1-side].peer) })
+		c.deliver(p, side, 0, func() { p.netOf(c.peers[side]).down(c.peers[1-side]) })
 	}
 	c.session = nil
 	c.update()
@@ -193,8 +207,8 @@ func (e *endpoint) Handle(channel lan.Channel, handler lan.Handler) {
 	}
 	e.process.Post(func() {
 		for _, c := range e.process.host.cables {
-			for _, h := range c.hosts {
-				if v := e.views[h.peer]; v != nil {
+			for _, peer := range c.peers {
+				if v := e.views[peer]; v != nil {
 					e.tell(v, channel)
 				}
 			}
@@ -218,10 +232,10 @@ func (e *endpoint) Send(to lan.Peer, channel lan.Channel, message []byte) {
 }
 
 func (e *endpoint) transmit(v *view, channel lan.Channel, message []byte) {
-	far, from := v.session.processes[v.far], e.process.host.peer
+	far, from := v.session.processes[v.far], v.cable.peers[1-v.far]
 	v.cable.deliver(far, v.far, len(message), func() {
-		if far.net.tell(far.net.views[from], channel) {
-			far.net.handlers[channel].Receive(from, message)
+		if net := far.netOf(v.peer); net.tell(net.views[from], channel) {
+			net.handlers[channel].Receive(from, message)
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/exit"
 	"lodestar/internal/protocol/keys"
@@ -25,6 +26,8 @@ type Secrets struct {
 	// AdminToken is the hash of the first operator's token, on the ground.
 	AdminToken digest.Sum `cbor:"3,keyasint,omitzero"`
 	Owner      Owner      `cbor:"21,keyasint,omitzero"`
+	// Machine is the identity of the agent that a controller runs.
+	Machine keys.Identity `cbor:"220,keyasint,omitzero"`
 	// Introduction is a relay's, for sites whose charter does not name it yet.
 	Introduction []byte `cbor:"22,keyasint,omitempty"`
 	// Issued names what Identity was issued for.
@@ -39,6 +42,8 @@ type CharterFile struct {
 	// History has the fingerprints of the fleets that init has written in this
 	// directory, the present one last.
 	History []digest.Short `cbor:"40,keyasint,omitempty"`
+	// Combined is Installation.Combined, in init's output.
+	Combined map[contact.Node]int `cbor:"220,keyasint,omitempty"`
 }
 
 // pemFile is a kind of file that holds one CBOR value, as a PEM block with a

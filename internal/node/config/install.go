@@ -43,6 +43,8 @@ type Installation struct {
 	Fleet     spec.Fleet
 	Charter   message.Charter
 	History   []digest.Short
+	// Combined counts, by cluster, the first controllers that each run a machine too.
+	Combined map[contact.Node]int
 }
 
 // Open prepares an installation in dir, under the authority found there or
@@ -61,7 +63,8 @@ func Open(dir string, fleet spec.Fleet, plan []byte) (*Installation, error) {
 	}
 	charter := authority.Charter(fleet, plan)
 	var history []digest.Short
-	if earlier, err := ReadCharter(dir); err == nil {
+	earlier, err := ReadCharter(dir)
+	if err == nil {
 		charter.KeepLevels(earlier.Charter)
 		charter = charter.WithStatements(earlier.Charter.Ground().Statements)
 		charter.Retired = formerSites(earlier.Charter, charter)
@@ -71,7 +74,7 @@ func Open(dir string, fleet spec.Fleet, plan []byte) (*Installation, error) {
 	history = history[max(0, len(history)-mostHistory):]
 	in := &Installation{Dir: dir, Authority: authority, Fleet: fleet, Charter: charter, History: history}
 	in.statePolicy()
-	return in, nil
+	return in, in.keepCombined(earlier)
 }
 
 // formerSites are those that this directory once had. A site that is installed
@@ -110,10 +113,10 @@ func (in *Installation) Nodes() []Node {
 	}
 	for _, cluster := range in.Fleet.Clusters {
 		for _, controller := range in.replicas(Controller, cluster.Site, cluster.MachineAddresses) {
-			controller.MachineCount = cluster.Machines
+			controller.MachineCount, controller.Agent = cluster.Machines, controller.Index < in.combined(cluster)
 			nodes = append(nodes, controller)
 		}
-		for index := range cluster.Machines {
+		for index := in.combined(cluster); index < cluster.Machines; index++ {
 			agent := in.node(Agent, cluster.Site, index, cluster.MachineAddresses)
 			if agent.MachineCount = cluster.Machines; len(agent.Machines) > 0 {
 				agent.Listen = agent.Machines[index]
@@ -184,7 +187,7 @@ func (in *Installation) Write(nodes []Node) error {
 	return errors.Join(
 		replaceChanged(filepath.Join(in.Dir, CAFile), issuer, 0o644),
 		in.WriteEnv(in.Dir),
-		charterFile.write(in.Dir, CharterFile{Charter: in.Charter, Fleet: in.Fleet, History: in.History}),
+		charterFile.write(in.Dir, CharterFile{Charter: in.Charter, Fleet: in.Fleet, History: in.History, Combined: in.Combined}),
 	)
 }
 
@@ -202,11 +205,14 @@ func (in *Installation) writeNode(node Node, site spec.Site, shares *share.Atlas
 		hosts, installed.Fleet = []string{site.Addresses[node.Index].Host}, in.Fleet
 	}
 	// A certificate differs each time that it is signed, so one that was issued for the same is kept.
-	secrets.Issued = digest.Of(wire.Encode([]any{secrets.Owner, site.LANKeyVersion, hosts})).Short()
+	secrets.Issued = digest.Of(wire.Encode([]any{secrets.Owner, site.LANKeyVersion, hosts, node.Agent})).Short()
 	if written, err := secretsFile.read(node.Dir); err == nil && written.Issued == secrets.Issued {
-		secrets.Identity = written.Identity
+		secrets.Identity, secrets.Machine = written.Identity, written.Machine
 	} else {
-		secrets.Identity = in.Authority.Issuer(site).Issue(node.Peer(), hosts...)
+		issuer := in.Authority.Issuer(site)
+		if secrets.Identity = issuer.Issue(node.Peer(), hosts...); node.Agent {
+			secrets.Machine = issuer.Issue(node.AgentPart().Peer())
+		}
 	}
 	if node.Role == Relay {
 		secrets.Introduction = in.Authority.Introduction(site)
@@ -220,7 +226,7 @@ func (in *Installation) writeNode(node Node, site spec.Site, shares *share.Atlas
 			return err
 		}
 	}
-	if founding && (node.Role == Ground || node.Role == Controller) && node.Index < lan.Replicas {
+	if founding && (node.Role == Ground || node.Role == Controller) && node.Index < lan.Places(len(site.Addresses)) {
 		if err := replica.WriteMarker(node.Data); err != nil {
 			return err
 		}
@@ -239,6 +245,7 @@ func (n Node) update() error {
 	}
 	next := edited
 	next.Replicas, next.Machines, next.MachineCount, next.Radio, next.Gateways = n.Replicas, n.Machines, n.MachineCount, n.Radio, n.Gateways
+	next.Agent = n.Agent
 	if next.Listen = n.Listen; net.ParseIP(edited.Listen.Host).IsUnspecified() {
 		next.Listen = spec.Address{Host: edited.Listen.Host, Port: cmp.Or(n.Listen.Port, edited.Listen.Port)}
 	}

@@ -48,6 +48,8 @@ type Node struct {
 	Machines []spec.Address `yaml:"machines,omitempty,flow"`
 	// MachineCount is how many agents the cluster has.
 	MachineCount int `yaml:"machineCount,omitempty"`
+	// Agent makes a controller run the machine of its own number too, in the same process.
+	Agent bool `yaml:"agent,omitempty"`
 	// Datagrams go to Radio if there is one, and otherwise to the charter's addresses.
 	Radio    spec.Address   `yaml:"radio,omitempty"`
 	Gateways []spec.Gateway `yaml:"gateways,omitempty"`
@@ -128,14 +130,18 @@ func (n Node) Validate() error {
 		return yamlfile.Field("site", "the site's name is needed")
 	case n.Data == "":
 		return yamlfile.Field("data", "a directory is needed")
-	case n.Index < 0 || (n.Role != Agent && n.Index >= max(lan.Replicas, len(n.Replicas))):
+	case n.Index < 0 || (n.Role != Agent && n.Index >= max(1, len(n.Replicas)) && (n.Role == Controller || n.Index >= lan.Replicas)):
 		return yamlfile.Field("index", "%d is out of range", n.Index)
-	case n.Role != Relay && len(n.Replicas) < lan.Replicas, n.Role == Ground && len(n.Replicas) > lan.Replicas:
+	case n.Role != Relay && n.Role != Ground && len(n.Replicas) == 0:
+		return yamlfile.Field("replicas", "the controllers' addresses are needed")
+	case n.Role == Ground && len(n.Replicas) != lan.Replicas:
 		return yamlfile.Field("replicas", "it must list %d addresses, not %d", lan.Replicas, len(n.Replicas))
 	case len(n.Replicas) > lan.MostControllers:
 		return yamlfile.Field("replicas", "it may list %d addresses at most, not %d", lan.MostControllers, len(n.Replicas))
 	case n.Role == Controller && (n.MachineCount < 1 || n.MachineCount > spec.MaxMachines):
 		return yamlfile.Field("machineCount", "it must be from 1 to %d", spec.MaxMachines)
+	case n.Agent && (n.Role != Controller || n.Index >= n.MachineCount):
+		return yamlfile.Field("agent", "only a controller can run one, and only for a machine of its own number")
 	case n.Role != Agent && n.Listen.IsZero():
 		return yamlfile.Field("listen", "an address is needed")
 	case !n.Clock.IsZero() && (n.Clock.Speed <= 0 || n.Clock.Epoch.IsZero() || n.Clock.Start.IsZero()):

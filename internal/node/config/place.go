@@ -9,8 +9,8 @@ import (
 )
 
 // Place returns a copy of a fleet in which every node has the address that
-// next gives it. The calls come in the order of Installation.Nodes.
-func Place(fleet spec.Fleet, next func(role Role) spec.Address) spec.Fleet {
+// next gives it. The calls come in the order of Installation.Nodes. controllers counts a cluster's.
+func Place(fleet spec.Fleet, controllers func(cluster string) int, next func(role Role) spec.Address) spec.Fleet {
 	take := func(role Role, count int) []spec.Address {
 		addresses := make([]spec.Address, count)
 		for i := range addresses {
@@ -25,7 +25,7 @@ func Place(fleet spec.Fleet, next func(role Role) spec.Address) spec.Fleet {
 	}
 	for i := range fleet.Clusters {
 		cluster := &fleet.Clusters[i]
-		cluster.Addresses, cluster.MachineAddresses = take(Controller, lan.Replicas), take(Agent, cluster.Machines)
+		cluster.Addresses, cluster.MachineAddresses = take(Controller, controllers(cluster.Name)), take(Agent, cluster.Machines)
 	}
 	return fleet
 }
@@ -34,7 +34,7 @@ func Place(fleet spec.Fleet, next func(role Role) spec.Address) spec.Fleet {
 func OnLoopback(fleet spec.Fleet) spec.Fleet {
 	const perHost = 2000
 	count := -1
-	return Place(fleet, func(Role) spec.Address {
+	return Place(fleet, func(string) int { return lan.Replicas }, func(Role) spec.Address {
 		count++
 		host := 1 + count/perHost
 		return spec.Address{Host: fmt.Sprintf("127.0.%d.%d", host>>8, host&0xff), Port: spec.DefaultPort + count%perHost*spec.PortsPerNode}

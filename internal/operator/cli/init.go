@@ -43,7 +43,8 @@ func runInit(term *terminal, file, out string, signers []string) error {
 	if err != nil {
 		return err
 	}
-	if len(fleet.Ground.Addresses) == 0 {
+	addressed := len(fleet.Ground.Addresses) > 0
+	if !addressed {
 		fmt.Fprintf(term.err, "%s gives no addresses, so every node listens on this computer's loopback.\n", file)
 		fleet = config.OnLoopback(fleet)
 	}
@@ -75,6 +76,9 @@ func runInit(term *terminal, file, out string, signers []string) error {
 	nodes := installation.Nodes()
 	if err := installation.Write(nodes); err != nil {
 		return err
+	}
+	if addressed {
+		warnOfSingleDisks(term.err, fleet)
 	}
 
 	type written struct {

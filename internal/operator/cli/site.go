@@ -64,6 +64,7 @@ func newSite(term *terminal) *cobra.Command {
 		}
 		site.AddCommand(command)
 	}
+	site.AddCommand(newSiteRestored(term))
 	return site
 }
 

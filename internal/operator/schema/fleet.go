@@ -8,7 +8,7 @@ var siteKeys = map[string]string{
 	"keyVersion":    "Raised to replace its signing key.",
 	"lanKeyVersion": "Raised to replace its members' certificates.",
 
-	"addresses": "`HOST` or `HOST:PORT` of the relay, or of the three replicas and then up to two standbys.\n\n" +
+	"addresses": "`HOST` or `HOST:PORT` of the relay, or of the three replicas. A cluster has three controllers and up to two standbys, or [one controller](small-sites.md) and up to one.\n\n" +
 		"If no site has any, all nodes go on loopback. One that cannot be reached is refused, such as `0.0.0.0`, or IPv6 next to an IPv4 neighbour.",
 	"radio": "A `HOST:PORT` that takes all its datagrams. Without one, they go to each neighbour's addresses.",
 
@@ -57,6 +57,7 @@ var nodeKeys = map[string]string{
 	"replicas":     "Where its site's replicas listen.",
 	"machines":     "Where its agents listen.",
 	"machineCount": "How many agents there are.",
+	"agent":        "Whether a controller runs the machine of its own number too. `init` decides that.",
 	"radio":        "As in the fleet file.",
 	"gateways":     "As in the fleet file.",
 	"clock":        "For rehearsals: fleet time reads `epoch` at the wall time `start`, and runs `speed` times as fast.",

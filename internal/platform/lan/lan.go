@@ -7,8 +7,17 @@ package lan
 
 import "fmt"
 
-// Replicas is the size of the ground's group, and of each cluster's.
+// Replicas is the size of the ground's group, and the most places that a cluster's has.
 const Replicas = 3
+
+// Places is the size of the group of a cluster with so many controllers. The rest stand by.
+// Two could not tell a death from a broken cable, so they are no better than one.
+func Places(controllers int) int {
+	if controllers < Replicas {
+		return 1
+	}
+	return Replicas
+}
 
 // MostControllers bounds a cluster's controllers, with those that stand by.
 const MostControllers = Replicas + 2

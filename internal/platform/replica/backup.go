@@ -63,7 +63,7 @@ func (g *Group) Backup(w io.Writer, done func(error)) {
 // to the caller to sync. The group uses it only after a Reform. Restore reads
 // no further than the backup's end.
 func Restore(kv disk.KV, backup io.Reader) error {
-	if s, err := openStore(kv); err != nil {
+	if s, err := openStore(kv, everyone); err != nil {
 		return err
 	} else if s.Identity.Lineage.Epoch != 0 {
 		return errors.New("the replica already has state; restore into an empty data directory")

@@ -76,6 +76,10 @@ func (g *Group) follow() {
 	if g.node == nil {
 		return
 	}
+	if g.alone() {
+		g.observe()
+		return
+	}
 	leader := route{lead: g.node.BasicStatus().Lead}.leader()
 	if p := g.peer(leader); p != nil && (!g.running(p) || !p.heard.Leader) {
 		g.lose(p)
@@ -123,7 +127,7 @@ func (g *Group) observe() {
 		g.campaigns = max(g.campaigns, 1)
 	}
 	g.reroute(now)
-	if now.lead != raft.None || g.stalled || g.countPeers(g.useful) == 0 {
+	if now.lead != raft.None || g.stalled || !g.alone() && g.countPeers(g.useful) == 0 {
 		g.campaigns = 0
 		g.cancelElection()
 		return
@@ -337,6 +341,9 @@ func (g *Group) apply(e *raftpb.Entry) {
 		d.preserve(&b)
 	}
 	g.store.write(&b)
+	if g.alone() && len(g.barriers) > 0 { // submit may have held them back
+		g.wake()
+	}
 	if c.Proposer == g.proposer {
 		g.answer(c.Number, result)
 	}

@@ -192,7 +192,7 @@ func TestMarkerIsUsedOnceItsEffectIsDurable(t *testing.T) {
 		t.Fatal(err)
 	}
 	epoch := func(p *world.Process, kv disk.KV) uint64 {
-		if err := replica.UseMarker(p, dir, kv); err != nil {
+		if err := replica.UseMarker(p, dir, kv, false); err != nil {
 			t.Fatal(err)
 		}
 		group, err := replica.New(replica.Config{Loop: p, KV: kv})

@@ -26,6 +26,8 @@ type Config struct {
 	KV    disk.KV
 	Net   lan.Net
 	Index int // 0, 1 or 2
+	// Alone makes a group of one, whose Index is 0. Its log can later be given to a group of three.
+	Alone bool
 }
 
 // Group is one replica's part in the group.
@@ -66,7 +68,8 @@ type Group struct {
 
 // New reads the replica's disk. It fails on a format from the future.
 func New(config Config) (*Group, error) {
-	s, err := openStore(config.KV)
+	all := membersOf(config.Alone)
+	s, err := openStore(config.KV, all)
 	if err != nil {
 		return nil, fmt.Errorf("opening the replicated log: %w", err)
 	}
@@ -74,7 +77,7 @@ func New(config Config) (*Group, error) {
 		loop: config.Loop, kv: config.KV, net: config.Net, index: config.Index,
 		log: config.Loop.Log(), store: s,
 	}
-	for index := range lan.Replicas {
+	for index := range all.count() {
 		if index != g.index {
 			g.peers = append(g.peers, &peer{index: index})
 		}
@@ -96,6 +99,9 @@ func New(config Config) (*Group, error) {
 	g.expiry = loop.NewAlarm(g.loop, g.expire)
 	return g, nil
 }
+
+// alone reports whether this is a group of one.
+func (g *Group) alone() bool { return len(g.peers) == 0 }
 
 // Register adds a machine, before Start, and returns its key space.
 func (g *Group) Register(tag Tag, machine Machine) disk.Reader {

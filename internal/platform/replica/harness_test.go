@@ -70,6 +70,8 @@ type member struct {
 	*registers
 	// prepare changes the disk once, before the next start.
 	prepare func(disk.KV)
+	// alone is its Config.Alone, from its next start.
+	alone bool
 }
 
 // site is a group of three in a virtual world. It fails the test if two
@@ -111,7 +113,11 @@ func (s *site) boot(m *member, index int, p *world.Process) {
 		m.prepare(p.KV())
 		m.prepare = nil
 	}
-	group, err := replica.New(replica.Config{Loop: p, KV: p.KV(), Net: p.Net(), Index: index})
+	net := p.Net()
+	if m.alone {
+		net = p.GuestNet() // which has no sessions
+	}
+	group, err := replica.New(replica.Config{Loop: p, KV: p.KV(), Net: net, Index: index, Alone: m.alone})
 	if err != nil {
 		s.t.Fatal(err)
 	}

@@ -51,7 +51,7 @@ func (g *Group) join() {
 		}
 	}
 	g.trackFounding()
-	if g.reform.Epoch <= g.store.Identity.Lineage.Epoch || g.countPeers(isParty) == 0 {
+	if g.reform.Epoch <= g.store.Identity.Lineage.Epoch || !g.alone() && g.countPeers(isParty) == 0 {
 		g.dropReform()
 	}
 	if g.fetch != nil || g.admitting || !g.settled() {
@@ -173,7 +173,8 @@ func (g *Group) catchUp(target lineage) {
 	case all&unaware != 0:
 		// Each member must know to read this replica when it next starts.
 		g.awaited = all & unaware
-	case holders.count() == 1: // a founder, whom nobody has joined yet
+	case holders.count() == 1 && (!g.alone() || all != holders):
+		// It is a founder whom nobody has joined yet, or is alone with a log that others may have lengthened.
 		g.awaited = unaware
 	default:
 		g.store.Identity.Agreed = true

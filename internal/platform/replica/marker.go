@@ -19,12 +19,17 @@ const markerFile = "new-replica"
 //
 // A founding member is merely a disk from the first moment of the first epoch.
 // So an old disk that brings the marker back catches up like any other.
-func Init(kv disk.KV) {
+func Init(kv disk.KV) { initAs(kv, everyone) }
+
+// InitAlone is Init for a group of one.
+func InitAlone(kv disk.KV) { initAs(kv, only(0)) }
+
+func initAs(kv disk.KV, founders members) {
 	if _, ok := kv.Get(MetaKey); ok {
 		return
 	}
 	m := emptyMeta()
-	m.Identity, m.AppliedEpoch = identity{Lineage: lineage{Epoch: FirstEpoch}, Members: everyone, Agreed: true}, FirstEpoch
+	m.Identity, m.AppliedEpoch = identity{Lineage: lineage{Epoch: FirstEpoch}, Members: founders, Agreed: true}, FirstEpoch
 	var b disk.Batch
 	b.Set(MetaKey, wire.Encode(m))
 	kv.Write(&b)
@@ -39,16 +44,16 @@ func WriteMarker(dir string) error {
 	return os.WriteFile(filepath.Join(dir, markerFile), []byte(text), 0o600)
 }
 
-// UseMarker calls Init if dir holds the marker, which it removes once that is
+// UseMarker calls Init, or InitAlone, if dir holds the marker, which it removes once that is
 // durable. Call it on the loop, before New.
-func UseMarker(l loop.Loop, dir string, kv disk.KV) error {
+func UseMarker(l loop.Loop, dir string, kv disk.KV, alone bool) error {
 	path := filepath.Join(dir, markerFile)
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("looking for the new replica's marker: %w", err)
 	}
-	Init(kv)
+	initAs(kv, membersOf(alone))
 	kv.Sync(func() {
 		if err := os.Remove(path); err != nil {
 			l.Log().Error("cannot remove the new replica's marker", "error", err)
@@ -56,3 +61,6 @@ func UseMarker(l loop.Loop, dir string, kv disk.KV) error {
 	})
 	return nil
 }
+
+// RemoveMarker keeps a data directory from founding a group.
+func RemoveMarker(dir string) error { return os.RemoveAll(filepath.Join(dir, markerFile)) }

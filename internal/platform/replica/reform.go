@@ -25,14 +25,14 @@ type reform struct {
 }
 
 // Reform begins a new epoch from the best log among the replicas now in reach,
-// empty or not, and fails with ErrAlone if there is no other. The machines get
+// empty or not, and fails with ErrAlone if a group of three has no other. The machines get
 // note in NewEpoch. It does nothing unless epoch is above Status.HighestEpoch.
 //
 // One call on one replica is enough, unless one fails meanwhile, and more do no
 // harm. But a call must not outlive the situation that it was meant for: only
 // a disk remembers that an epoch has been used.
 func (g *Group) Reform(epoch uint64, note []byte) error {
-	if g.countPeers(func(p *peer) bool { return p.heard != nil }) == 0 {
+	if !g.alone() && g.countPeers(func(p *peer) bool { return p.heard != nil }) == 0 {
 		return ErrAlone
 	}
 	if epoch > g.highestEpoch() {
@@ -143,7 +143,7 @@ func (g *Group) beginEpoch(b *disk.Batch, from rank) {
 	g.spendVote(0)
 	s.Term++
 	g.invited = lineage{g.reform.Epoch, g.loop.Rand().Uint64()}
-	s.Identity = identity{Lineage: g.invited, Members: only(g.index), From: from}
+	s.Identity = identity{Lineage: g.invited, Members: only(g.index), Agreed: g.alone(), From: from}
 	first := wire.Encode(command{Epoch: g.reform.Epoch, Body: []byte(g.reform.Note)})
 	s.append(b, []entry{{position{s.Term, s.last().Index + 1}, first}})
 	g.log.Warn("beginning a new epoch", "epoch", g.reform.Epoch)

@@ -1,8 +1,10 @@
-// Package replica keeps state machines identical on a site's three replicas.
+// Package replica keeps state machines identical on a site's three replicas, or durable on its one.
 //
 // It is Raft with three changes. The group has no ticks: elections start from
 // the LAN's Down events. No disk is trusted after a start until the peers have
 // been read. And when that is impossible, two members can begin a new epoch.
+//
+// A group of one has no peer to read, so it must trust its disk, and begins a new epoch by itself.
 //
 // Everything here runs on the node's loop. Callbacks are never called from
 // inside the call that was given them.

@@ -101,6 +101,10 @@ func (g *Group) submit() {
 		}
 		g.stepRaft(m)
 	}
+	// Raft answers a group of one at once, even before it has found out what earlier terms committed.
+	if g.alone() && g.store.at(g.store.Applied).Term != g.store.Term {
+		return
+	}
 	if n := len(g.barriers); n > 0 && g.barriers[n-1].read == 0 {
 		g.numbered++
 		for i := n - 1; i >= 0 && g.barriers[i].read == 0; i-- {

@@ -39,6 +39,13 @@ type members uint8
 
 const everyone members = 0b111
 
+func membersOf(alone bool) members {
+	if alone {
+		return only(0)
+	}
+	return everyone
+}
+
 func only(index int) members         { return 1 << index }
 func (m members) has(index int) bool { return m&only(index) != 0 }
 
@@ -136,12 +143,16 @@ type store struct {
 	meta
 	kv     disk.KV
 	memory *raft.MemoryStorage
+	voters []uint64
 	// grown counts the bytes appended since the last compaction.
 	grown int
 }
 
-func openStore(kv disk.KV) (*store, error) {
+func openStore(kv disk.KV, group members) (*store, error) {
 	s := &store{meta: emptyMeta(), kv: kv}
+	for index := range group.count() {
+		s.voters = append(s.voters, raftID(index))
+	}
 	var err error
 	if data, ok := kv.Get(MetaKey); ok {
 		if s.meta, err = wire.Decode[meta](data); err != nil {
@@ -172,7 +183,7 @@ func (s *store) forget() {
 	check(s.memory.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
 		Index:     new(s.Base.Index),
 		Term:      new(s.Base.Term),
-		ConfState: &raftpb.ConfState{Voters: []uint64{raftID(0), raftID(1), raftID(2)}},
+		ConfState: &raftpb.ConfState{Voters: s.voters},
 	}}))
 }
 

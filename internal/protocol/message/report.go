@@ -36,6 +36,8 @@ type Report struct {
 	// Machines counts the cluster's machines. Down lists those out of reach.
 	Machines int    `cbor:"7,keyasint,omitempty"`
 	Down     Bitmap `cbor:"8,keyasint,omitempty"`
+	// Alone is set if the cluster's group has one place.
+	Alone bool `cbor:"220,keyasint,omitempty"`
 	// ControllersDown lists the controllers out of the reporter's reach.
 	ControllersDown Bitmap `cbor:"9,keyasint,omitempty"`
 	// Standbys lists the controllers that hold no place among the voters, in reach or not.

@@ -45,8 +45,8 @@ type Site struct {
 	KeyVersion uint32 `yaml:"keyVersion" json:"keyVersion,omitempty" cbor:"3,keyasint,omitempty"`
 	// LANKeyVersion is raised to replace every certificate inside the site.
 	LANKeyVersion uint32 `yaml:"lanKeyVersion" json:"-" cbor:"-"`
-	// Addresses are those of a relay, or of a site's three replicas and then of a
-	// cluster's standbys.
+	// Addresses are those of a relay, of the ground's three replicas, or of a cluster's
+	// controllers: one or three that vote, and then its standbys.
 	Addresses []Address `yaml:"addresses" json:"-" cbor:"-"`
 	// Radio is where the site hands over its datagrams. Without one, it sends
 	// them straight to its neighbours' Addresses.
@@ -126,7 +126,7 @@ func (f Fleet) Validate() error {
 		return yamlfile.Field("ground.name", "the ground's name is always %q", GroundName)
 	}
 	f.Ground.Name = GroundName
-	if err := check.site("ground", f.Ground, lan.Replicas, 0); err != nil {
+	if err := check.site("ground", f.Ground, lan.Replicas, lan.Replicas); err != nil {
 		return err
 	}
 	for i, relay := range f.Relays {
@@ -155,7 +155,7 @@ var (
 	labelKeyPattern = regexp.MustCompile(`^[^\s=,!]+$`)
 )
 
-func (c fleetCheck) site(path string, site Site, nodes, standbys int) error {
+func (c fleetCheck) site(path string, site Site, least, most int) error {
 	switch {
 	case site.Name == "":
 		return yamlfile.Field(path+".name", "a name is needed")
@@ -171,10 +171,10 @@ func (c fleetCheck) site(path string, site Site, nodes, standbys int) error {
 		return yamlfile.Field(path+".keyVersion", "it may be at most %d", MaxKeyVersion)
 	case !c.addressed && len(site.Addresses) > 0:
 		return yamlfile.Field(path+".addresses", "the ground has none; give addresses to every site or to none")
-	case c.addressed && standbys > 0 && (len(site.Addresses) < nodes || len(site.Addresses) > nodes+standbys):
-		return yamlfile.Field(path+".addresses", "it must list %d, and up to %d standbys after them, not %d", nodes, standbys, len(site.Addresses))
-	case c.addressed && standbys == 0 && len(site.Addresses) != nodes:
-		return yamlfile.Field(path+".addresses", "it must list %d, not %d", nodes, len(site.Addresses))
+	case c.addressed && least < most && (len(site.Addresses) < least || len(site.Addresses) > most):
+		return yamlfile.Field(path+".addresses", "it must list from %d to %d, not %d", least, most, len(site.Addresses))
+	case c.addressed && least == most && len(site.Addresses) != least:
+		return yamlfile.Field(path+".addresses", "it must list %d, not %d", least, len(site.Addresses))
 	}
 	if i := slices.IndexFunc(site.Public, Address.IsZero); i >= 0 {
 		return yamlfile.Field(fmt.Sprintf("%s.public[%d]", path, i), "an address is needed")
@@ -203,7 +203,7 @@ func (c fleetCheck) addresses(path string, addresses []Address) error {
 }
 
 func (c fleetCheck) relay(path string, relay Relay) error {
-	if err := c.site(path, relay.Site, 1, 0); err != nil {
+	if err := c.site(path, relay.Site, 1, 1); err != nil {
 		return err
 	}
 	if relay.Storage <= 0 {
@@ -213,7 +213,7 @@ func (c fleetCheck) relay(path string, relay Relay) error {
 }
 
 func (c fleetCheck) cluster(path string, cluster Cluster) error {
-	if err := c.site(path, cluster.Site, lan.Replicas, lan.MostControllers-lan.Replicas); err != nil {
+	if err := c.site(path, cluster.Site, 1, lan.MostControllers); err != nil {
 		return err
 	}
 	switch listed := len(cluster.MachineAddresses); {

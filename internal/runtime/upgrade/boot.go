@@ -34,6 +34,8 @@ const (
 // Site is what Boot must know of a node's site.
 type Site struct {
 	Relay bool
+	// Alone is set for a controller that, like a relay, has no other member to carry on for it.
+	Alone bool
 	// Level is the newest that an agent has heard of. Other nodes leave it zero, since
 	// a program below their site's level refuses their data, and so never lasts.
 	Level level.Level
@@ -77,7 +79,7 @@ func Boot(ctx context.Context, dir Dir, log *slog.Logger, logs io.Writer, site S
 		return u, nil
 	}
 	output, verdict := guard(ctx, dir.program(judge.trial.Program), judge, logs)
-	if verdict == nil && site.Relay {
+	if verdict == nil && (site.Relay || site.Alone) {
 		output, verdict = startAgain(ctx, dir.program(judge.trial.Program), *judge.trial, logs)
 	}
 	if ctx.Err() != nil { // a stop on purpose is not held against it
@@ -100,8 +102,8 @@ func (u *Upgrader) countBoot() error {
 	return os.Setenv(countedEnv, countedFirst)
 }
 
-// startAgain sees that a candidate can start on what it has written. A relay has no
-// other member to carry on, and one that hung at its start would stay so.
+// startAgain sees that a candidate can start on what it has written. A node that is
+// alone has nobody to carry on, and one that hung at its start would stay so.
 func startAgain(ctx context.Context, path string, t trial, logs io.Writer) (output []byte, verdict error) {
 	judge := newJudge(t)
 	judge.again = true

@@ -9,12 +9,22 @@ import (
 	"lodestar/internal/protocol/level"
 )
 
-// Group reaches a site's three replicas. Its methods may block.
+// Group reaches a site's replicas. Its methods may block.
 type Group struct {
 	// Noun is what operators call one.
 	Noun string
 	// Ask gives one's Status. Its error reads on from the replica's name.
 	Ask func(index int) (Status, error)
+	// Alone is set for a group of one.
+	Alone bool
+}
+
+// Size counts its places.
+func (g *Group) Size() int {
+	if g.Alone {
+		return 1
+	}
+	return lan.Replicas
 }
 
 func (g *Group) name(index int) string { return fmt.Sprint(g.Noun, " ", index) }
@@ -27,9 +37,9 @@ func (g *Group) ask(index int) (Status, error) {
 	return status, err
 }
 
-// Members asks all three.
+// Members asks them all.
 func (g *Group) Members() []Member {
-	members := make([]Member, lan.Replicas)
+	members := make([]Member, g.Size())
 	for index := range members {
 		members[index].Name = g.name(index)
 		members[index].Status, members[index].Err = g.ask(index)
@@ -37,7 +47,7 @@ func (g *Group) Members() []Member {
 	return members
 }
 
-// Check fails unless all three answer, and have a level.
+// Check fails unless all answer, and have a level.
 func (g *Group) Check(least level.Level) (err error) {
 	for _, member := range g.Members() {
 		if member.Err == nil && member.Status.Level < least {
@@ -62,7 +72,7 @@ func (g *Group) allow(index int, want Want) bool {
 // needs reports whether one replica may be half of all that is left of the group. If it
 // restarted, the group would wait for the third. Two that are holding an election are not ready either.
 func (g *Group) needs(index int) bool {
-	for other := range lan.Replicas {
+	for other := range g.Size() {
 		if other == index {
 			continue
 		}
@@ -75,7 +85,7 @@ func (g *Group) needs(index int) bool {
 
 // misses reports whether one replica cannot reach another, for which it would wait after a restart.
 func (g *Group) misses(index int) bool {
-	for other := range lan.Replicas {
+	for other := range g.Size() {
 		if other == index {
 			continue
 		}
@@ -92,7 +102,7 @@ var errHeld = errors.New("the crew holds the upgrade")
 // program, or why they never will. One that is out of reach may be excused.
 func (g *Group) awaited(want Want, excused int) (failure *Failure, waiting error) {
 	held := false
-	for index := range lan.Replicas {
+	for index := range g.Size() {
 		status, err := g.ask(index)
 		switch held = held || status.Held; {
 		case err != nil && excused > 0:

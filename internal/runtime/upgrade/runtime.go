@@ -30,6 +30,8 @@ const (
 type Runtime struct {
 	// Cleared is the agent's, and must be set before the loop runs on.
 	Cleared func(app string) bool
+	// Passive is set in a voter's process, whose program follows the log. The runtime then only says how that goes.
+	Passive bool
 
 	loop        loop.Loop
 	upgrader    *Upgrader
@@ -76,6 +78,10 @@ func (r *Runtime) Watch(events func(agent.Event)) []agent.Instance {
 
 // Prepare implements agent.Runtime.
 func (r *Runtime) Prepare(_ string, release digest.Sum, done func(error)) {
+	if r.Passive {
+		r.loop.Post(func() { done(nil) })
+		return
+	}
 	var err error
 	r.loop.Go(func() { err = r.upgrader.Install(release) }, func() { done(err) })
 }
@@ -143,16 +149,21 @@ func (r *Runtime) pursue() {
 
 func (r *Runtime) step(ctx context.Context, want Want, waited time.Duration) (event agent.Event, failure *Failure, again bool) {
 	switch status := r.upgrader.Running(); {
-	case status.Release == want.Release:
+	case status.Release == want.Release && !r.Passive:
 		return agent.Event{Healthy: status.Settled}, nil, false
-	case r.upgrader.resting(want):
+	case status.Release != want.Release && r.upgrader.resting(want):
 		return event, status.Failure, false
 	}
 	excused := 0
-	if waited > excuseAfter {
+	if waited > excuseAfter && !r.controllers.Alone {
 		excused = 1
 	}
 	failure, waiting := r.controllers.awaited(want, excused)
+	if waiting == nil && failure == nil && r.Passive {
+		own := r.upgrader.Running()
+		event.Healthy = own.Release == want.Release && own.Settled
+		return event, nil, !event.Healthy
+	}
 	if waiting == nil && failure == nil && ctx.Err() == nil {
 		// Only a new start fetches the release again, so waiting would not mend a damaged copy.
 		if err := r.upgrader.begin(want, always); err != nil {
@@ -183,6 +194,9 @@ func (r *Runtime) Retain(releases []digest.Sum) {
 // tidy leaves alone an agent that is only between two programs, or has lost its slot. The
 // installed one may be years old, and below the site's level.
 func (r *Runtime) tidy() {
+	if r.Passive {
+		return
+	}
 	running, installed := r.upgrader.Running().Release, Want{Generation: r.instance.Generation}
 	idle := r.instance.ID == "" && !running.IsZero() && !slices.Contains(r.retained, running)
 	unwanted, retained := r.confirmed(idle && r.Cleared(spec.SelfApp)), r.retained

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 )
 
@@ -14,14 +13,14 @@ func Answered(links link.Links, members []message.Member) bool {
 }
 
 // sends reports whether a candidate is known to be able to transmit, or need not show that. Of
-// a group only the leader transmits, so the last to go shows it: all three run the program then.
+// a group only the leader transmits, so the last to go shows it: all run the program then.
 func (u *Upgrader) sends(index int, group *Group) bool {
 	switch {
 	case u.Answered == nil:
 		return true
 	case group == nil:
 		return index != 0 || u.Answered()
-	case index != lan.Replicas-1:
+	case index != group.Size()-1:
 		return true
 	}
 	return slices.ContainsFunc(group.Members(), func(m Member) bool { return m.Err == nil && !m.Status.Unanswered })

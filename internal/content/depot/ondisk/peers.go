@@ -89,7 +89,7 @@ func (w *watchedBody) Close() error {
 
 func (d *Depot) otherReplicas() (peers []lan.Peer) {
 	for i := range lan.Replicas {
-		if lan.Replica(i) != d.config.Self {
+		if lan.Replica(i) != d.config.Self && d.config.URL(lan.Replica(i)) != "" { // a group of one has no further places
 			peers = append(peers, lan.Replica(i))
 		}
 	}

@@ -27,7 +27,7 @@ const firstRedial = 20 * time.Millisecond
 // Config is one node's place in its site.
 type Config struct {
 	Self lan.Peer
-	// Replicas holds the addresses of the site's replicas, by index.
+	// Replicas holds the addresses of the site's replicas, by index. One that is empty is not dialled.
 	Replicas []string
 	// Listener accepts TCP connections. An agent has none.
 	Listener net.Listener
@@ -70,7 +70,7 @@ func Start(ctx context.Context, l loop.Loop, config Config) *Net {
 		go n.accept(ctx)
 	}
 	for index, address := range config.Replicas {
-		if dials(config.Self, lan.Replica(index)) {
+		if dials(config.Self, lan.Replica(index)) && address != "" {
 			go n.dial(ctx, lan.Replica(index), address)
 		}
 	}

@@ -1,0 +1,81 @@
+package score
+
+import (
+	"slices"
+
+	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/scenario"
+)
+
+// votesAlone reports whether the cluster may have a group of one at some time.
+func (s *site) votesAlone(t float64) bool { return s.small > 0 && t <= s.growing.to+s.patience }
+
+// findLoneFaults finds what a cluster bears for having one voter: each of that one's faults stops it, and
+// only the ground can give back what its disk had.
+func (s *site) findLoneFaults() {
+	if s.growing.from != never {
+		s.headless = append(s.headless, s.growing)
+	}
+	for _, f := range s.onControllers {
+		fault := during(f)
+		votes := func(v voters) bool { return v.hit(f) && v.from <= fault.to && fault.from <= v.to }
+		if !s.votesAlone(fault.from) || !slices.ContainsFunc(s.voters, votes) || f.Kind == scenario.Split && fault.to < s.growing.from {
+			continue
+		}
+		s.headless = append(s.headless, stretch{fault.from, min(fault.to, s.takenOver(fault.from))})
+		mending := stretch{fault.from, s.recovered(fault.to)}
+		if losesDisk(f) {
+			s.waits, s.reforming, s.emptied = append(s.waits, mending), append(s.reforming, mending), append(s.emptied, mending)
+		}
+		if f.Kind == scenario.StaleDisk {
+			s.putBack = append(s.putBack, mending)
+		}
+	}
+	// A standby has only its own machine's releases, and none of the intents that waited.
+	for _, v := range s.voters[1:] {
+		if s.votesAlone(v.from) {
+			s.waits = append(s.waits, stretch{v.from, s.recovered(v.from)})
+		}
+	}
+	// No other controller has a copy of a release that is damaged.
+	for _, t := range s.damaged {
+		if s.votesAlone(t) {
+			s.waits = append(s.waits, stretch{t, s.recovered(t + findingDamage)})
+		}
+	}
+}
+
+// findingDamage is how long a controller may take to scrub its releases.
+const findingDamage = 6 * 3600
+
+// takenOver is the first override from t on.
+func (s *site) takenOver(t float64) float64 {
+	if at := slices.IndexFunc(s.overrides, func(override float64) bool { return override >= t }); at >= 0 {
+		return s.overrides[at]
+	}
+	return never
+}
+
+// excusesGoingBack reports whether a finding is what the one assumption of a small cluster rules out.
+// What status shows, and where the cluster ends, are judged all the same.
+func (s *site) excusesGoingBack(promise Promise, t float64) bool {
+	onTheWay := promise == Ordered || promise == Whole || promise == Available
+	return onTheWay && slices.ContainsFunc(s.putBack, func(back stretch) bool { return back.from <= t && t <= back.to })
+}
+
+// onlyGroundKnowsGood reports whether a lone voter has lost its disk, and no release has taken over since.
+// A broken one then goes back to the last that the ground had heard of, which may be none.
+func (r *replayer) onlyGroundKnowsGood(t float64) bool {
+	return slices.ContainsFunc(r.site.emptied, func(loss stretch) bool {
+		return loss.from <= t && !slices.ContainsFunc(r.intents, func(in *intent) bool { return in.outcome == record.Running && loss.from < in.full && in.full <= t })
+	})
+}
+
+// shownGood reports whether the ground had shown a version running by some time, or any if it is nothing.
+func (r *replayer) shownGood(version int, t float64) bool {
+	return slices.ContainsFunc(r.readings, func(e record.Event) bool {
+		in := r.intent(e.Generation)
+		its := version == nothing || in == nil && version == 0 || in != nil && in.version == version
+		return e.T <= t && e.State == record.Running && its
+	})
+}
