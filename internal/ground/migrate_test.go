@@ -15,7 +15,7 @@ import (
 )
 
 // rewrite changes one of the ledger's records on a stopped replica.
-func rewrite[T any](t *testing.T, kv disk.KV, name string, change func(*T)) {
+func rewrite[T any](t testing.TB, kv disk.KV, name string, change func(*T)) {
 	var batch disk.Batch
 	kv.Scan("", func(key string, data []byte) bool {
 		if record, err := wire.DecodeOwn[T](data); err == nil && strings.HasSuffix(key, "/ledger/"+name) {

@@ -22,15 +22,17 @@ import (
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // trio is three new ground replicas, which have no contacts.
 type trio struct {
 	*world.World
-	t       *testing.T
+	t       testing.TB
 	members []*member
 	// addresses are where they listen from their next start.
 	addresses []string
+	turns     turns
 }
 
 // member is a replica. It stands in for its own depot, which has every release and finishes no patch.
@@ -89,7 +91,11 @@ func (m *member) Build(_ depot.Order, done func(depot.Built, error)) {
 func newTrio(t *testing.T, started int) *trio { return newTrioAt(t, started, level.Top) }
 
 func newTrioAt(t *testing.T, started int, at level.Level) *trio {
-	s, fleet, authority := &trio{World: world.New(1), t: t}, lt.Fleet(), keys.SeededAuthority(1)
+	return newTrioOf(t, started, at, lt.Fleet())
+}
+
+func newTrioOf(t testing.TB, started int, at level.Level, fleet spec.Fleet) *trio {
+	s, authority := &trio{World: world.New(1), t: t}, keys.SeededAuthority(1)
 	plan, err := contact.NewPlan(contact.Schedule{})
 	if err != nil {
 		t.Fatal(err)
@@ -114,7 +120,7 @@ func newTrioAt(t *testing.T, started int, at level.Level) *trio {
 			installed.KeyVersion = m.keyVersion
 			ring := keys.NewRing(authority.Private(installed), charter)
 			node := custody.New(custody.Config{Self: 1, Charter: charter, Trust: ring, Loop: p, KV: p.KV(), Links: &m.links, LAN: p.Net()})
-			if m.ground, err = New(Config{Loop: p, KV: p.KV(), Net: p.Net(), Index: index, Depot: m, Files: p.Blobs(), Node: node, Keys: ring, Fleet: fleet, Addresses: s.addresses}); err != nil {
+			if m.ground, err = New(Config{Loop: timedLoop{p, &s.turns}, KV: p.KV(), Net: p.Net(), Index: index, Depot: m, Files: p.Blobs(), Node: node, Keys: ring, Fleet: fleet, Addresses: s.addresses}); err != nil {
 				t.Fatal(err)
 			}
 		})
