@@ -66,6 +66,8 @@ func (f *follower) add(changes []ledger.Change) {
 	for _, change := range changes {
 		if change == (ledger.Change{}) {
 			f.addAll()
+		}
+		if change.Cluster == "" {
 			continue
 		}
 		work := f.workAt(change.Cluster, f.rank(change, len(changes)))
@@ -92,6 +94,7 @@ func (f *follower) rank(change ledger.Change, among int) int {
 // addAll includes the sites that have been retired.
 func (f *follower) addAll() {
 	f.g.retention.retry()
+	f.g.retention.tidy.Within(tidyAfter)
 	names := slices.Collect(maps.Keys(f.offered))
 	for _, site := range f.g.ledger.Sites() {
 		names = append(names, site.Name)

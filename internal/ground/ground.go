@@ -190,17 +190,12 @@ func (g *Ground) flush() {
 		g.opening = true
 		g.open(func(error) { g.loop.After(loop.Wall(g.loop, retryAfter), func() { g.opening = false; g.flush() }) })
 	}
-	noted := ledger.Widest(g.changes)
-	if len(noted) > 0 {
+	changes := ledger.Widest(g.changes)
+	if len(changes) > 0 {
 		g.changes = map[ledger.Change]bool{}
 	}
-	changes := slices.DeleteFunc(slices.Clone(noted), ledger.Change.IsOfApp)
 	g.govern()
-	all := slices.Contains(changes, ledger.Change{})
-	if g.follower.add(changes); all {
-		g.retention.tidy.Within(tidyAfter)
-	}
-	if len(changes) > 0 {
+	if g.follower.add(changes); len(changes) > 0 {
 		g.follower.agenda.Slice()
 	}
 	activated := g.lead(state)
@@ -208,16 +203,16 @@ func (g *Ground) flush() {
 		g.files.changed()
 		g.relays.Within(0)
 	}
-	if activated || g.leading != (message.Stamp{}) && all {
+	if activated || g.leading != (message.Stamp{}) && slices.ContainsFunc(changes, func(c ledger.Change) bool { return c.Cluster+c.App == "" }) {
 		g.catchUp()
 	}
 	if activated {
 		g.follower.lead()
 		g.follower.agenda.Slice()
 	}
-	if watchers := g.watchers; len(noted) > 0 && len(watchers) > 0 {
+	if watchers := g.watchers; len(changes) > 0 && len(watchers) > 0 {
 		g.loop.Post(func() {
-			for _, change := range noted {
+			for _, change := range changes {
 				for _, w := range watchers {
 					w.changed(change.Cluster, change.App)
 				}

@@ -19,7 +19,7 @@ func (g *Ground) Health() api.Replica {
 	state := g.group.Status()
 	health := api.Replica{
 		Index: g.config.Index, Phase: state.Phase.String(), Leader: state.Leader, WaitingFor: state.WaitingFor,
-		Epoch: state.Epoch, Lacking: g.retention.lacks(g.follower.agenda.Len() == 0), Stalled: state.Stalled, Version: g.config.Version,
+		Epoch: state.Epoch, Lacking: g.retention.lacks(g.follower.unread == 0), Stalled: state.Stalled, Version: g.config.Version,
 	}
 	room := g.config.Depot.Room()
 	health.DiskFree, health.DiskSize = room.Free, room.Size

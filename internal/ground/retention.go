@@ -44,7 +44,7 @@ func newRetention(g *Ground) *retention {
 		loop: g.loop, depot: g.config.Depot, ledger: g.ledger, planned: g.planner.Releases, read: g.read, stored: g.group.NoteStored,
 		missing: map[digest.Sum]bool{}, pause: firstPause,
 	}
-	r.tidy, r.redo = loop.NewAlarm(g.loop, r.collect), loop.NewAlarm(g.loop, func() {
+	r.tidy, r.redo = loop.NewAlarm(g.loop, func() { r.survey(r.ledger.Apps(), r.collect) }), loop.NewAlarm(g.loop, func() {
 		r.pause = min(2*r.pause, longestPause)
 		r.retry()
 	})
@@ -61,7 +61,7 @@ func newRetention(g *Ground) *retention {
 func (r *retention) update(pair *ledger.Pair) {
 	r.tidy.Within(tidyAfter)
 	app := r.ledger.App(pair.App)
-	if r.expired(app) {
+	if pair.Newest().Purge && r.expired(app) {
 		return
 	}
 	for _, holding := range pair.Holdings {
@@ -149,11 +149,22 @@ func (r *retention) pick(chosen func(digest.Sum) bool) (picked []digest.Sum) {
 
 // retry looks afresh at everything, those that failed too.
 func (r *retention) retry() {
-	clear(r.missing)
-	for _, release := range r.lacking() {
-		r.missing[release] = false
+	r.survey(r.ledger.Apps(), func() {
+		clear(r.missing)
+		for _, release := range r.lacking() {
+			r.missing[release] = false
+		}
+		r.fetch()
+	})
+}
+
+// survey calls then once wanted would be quick, which for most ledgers is at once.
+func (r *retention) survey(apps []*ledger.App, then func()) {
+	if apps = r.ledger.Survey(apps); len(apps) == 0 {
+		then()
+		return
 	}
-	r.fetch()
+	r.loop.After(0, func() { r.survey(apps, then) })
 }
 
 func (r *retention) fetch() {

@@ -10,7 +10,6 @@ import (
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
-	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
 	"lodestar/internal/platform/loop"
@@ -271,30 +270,16 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 				submit.Measure.Bases = append(submit.Measure.Bases, base)
 			}
 		}
-		submit.Hearing = g.hearing(submit, clusters)
 		g.seal(submit, func(submit ledger.Submit, err error) {
 			if err != nil {
 				done(api.Saved{}, err)
 				return
 			}
-			g.foreign(caller, submit, func(foreign []digest.Sum) { next(submit, foreign) })
+			g.hear(submit, clusters, func(submit ledger.Submit) {
+				g.foreign(caller, submit, func(foreign []digest.Sum) { next(submit, foreign) })
+			})
 		})
 	})
-}
-
-// hearing finds the clusters that can open their waves for each other, and draws their ticket.
-func (g *Ground) hearing(submit ledger.Submit, clusters []string) *ledger.Hearing {
-	now := g.config.Node.Now()
-	hearing := g.ledger.Hearing(submit, clusters, func(from, to contact.Node) bool {
-		_, planned := g.config.Node.Arrival(from, to, now)
-		return planned && g.config.Node.Acquainted(from, to)
-	})
-	if hearing != nil {
-		for i := range hearing.Ticket {
-			hearing.Ticket[i] = byte(g.loop.Rand().Uint32())
-		}
-	}
-	return hearing
 }
 
 func (g *Ground) away(cluster string) bool {

@@ -154,15 +154,20 @@ func BenchmarkTheTurnsOfAWideGround(b *testing.B) {
 		w.submitAll(deploy)
 		w.hearAll()
 	})
-	run("a rollback of all", func() { w.submitAll(api.Submission{Action: api.Rollback, App: "app-00", To: 1}) })
+	run("a rollback of all", func() {
+		w.submitAll(api.Submission{Action: api.Rollback, App: "app-00", To: 1, Targets: lt.On(w.names...)})
+	})
 	run("a look for alerts", func() {
 		Oversee(w.leader().ground, status.View.Alerts, func([]api.Alert, error) {})
 		w.timed(2 * time.Second)
 	})
 	run("a change of the fleet", func() {
 		g := w.leader().ground
+		fleet := g.ledger.Fleet().Spec
+		fleet.Clusters = slices.Clone(fleet.Clusters)
+		fleet.Clusters[0].Quota++
 		g.loop.Post(func() {
-			g.commit(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Revision: g.ledger.Fleet().Revision, Fleet: g.ledger.Fleet().Spec}}, func(uint64, error) {})
+			g.commit(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Revision: g.ledger.Fleet().Revision, Fleet: fleet}}, func(uint64, error) {})
 		})
 		w.timed(time.Minute)
 	})

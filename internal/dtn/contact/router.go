@@ -10,7 +10,8 @@ import (
 // Router finds the earliest arrival at one node. It searches only the links that lead there, so a
 // site's way home does not visit the thousand others behind its relay. It is safe for concurrent use.
 type Router struct {
-	plan *Plan
+	plan     *Plan
+	forwards map[Node]bool
 
 	mu sync.Mutex
 	// feeders are the forwarders that ever transmit to each node.
@@ -21,8 +22,9 @@ type Router struct {
 
 // Router is for messages that only some nodes pass on.
 func (p *Plan) Router(forwarders []Node) *Router {
-	r := &Router{plan: p, feeders: map[Node][]Node{}, corridors: map[Node]map[Node][]Node{}}
+	r := &Router{plan: p, forwards: map[Node]bool{}, feeders: map[Node][]Node{}, corridors: map[Node]map[Node][]Node{}}
 	for _, node := range forwarders {
+		r.forwards[node] = true
 		for _, next := range p.neighbours[node] {
 			r.feeders[next] = append(r.feeders[next], node)
 		}
@@ -85,3 +87,8 @@ func (r *Router) Arrival(from, to Node, leaving time.Time) (time.Time, bool) {
 
 // Plan is the one that it searches.
 func (r *Router) Plan() *Plan { return r.plan }
+
+// From is Routes to every node.
+func (r *Router) From(from Node, leaving time.Time) Routes {
+	return r.plan.Earliest(Query{From: from, At: time.Unix(leaving.Unix(), 0), Forwards: func(node Node) bool { return r.forwards[node] }})
+}

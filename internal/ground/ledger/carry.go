@@ -84,15 +84,18 @@ func (p *Pair) borrows(release digest.Sum) bool {
 	return needed
 }
 
-// lenders are the other apps for whose sake the cluster may have a release that this one borrows.
+// lenders are the other apps for whose sake the cluster may have a release that this one borrows, in any order.
 func (p *Pair) lenders(release digest.Sum) []*Pair {
 	if !p.borrows(release) {
 		return nil
 	}
-	return slices.DeleteFunc(p.site.Pairs(), func(other *Pair) bool {
-		_, holds := other.Holding(release)
-		return !holds || other.App == p.App
-	})
+	var lenders []*Pair
+	for app, other := range p.site.pairs {
+		if _, holds := other.Holding(release); holds && app != p.App {
+			lenders = append(lenders, other)
+		}
+	}
+	return lenders
 }
 
 // Stays reports whether the latest report lists a release, and no intent since lets it go before it is wanted.

@@ -13,6 +13,7 @@ import (
 //	Cluster            the site and all its pairs
 //	Cluster and Heard  the site, in a way that bears on no pair but for when it was last heard
 //	App                its claims, or what its later waves wait for; nothing that a site is sent
+//	Heard              the fleet's charter, in a way that bears on no site's records
 //	nothing            everything
 type Change struct {
 	Cluster string `cbor:"1,keyasint,omitempty"`
@@ -52,11 +53,12 @@ func (l *Ledger) Touched(change Change) (pairs []*Pair) {
 		if app := l.apps[change.App]; app != nil {
 			pairs = l.sortedPairsOf(app)
 		}
+	case change.Heard:
 	case change.Cluster == "":
 		for _, site := range l.Sites() {
 			pairs = append(pairs, site.Pairs()...)
 		}
-	case site == nil, change.Heard:
+	case site == nil:
 	case change.App == "":
 		pairs = site.Pairs()
 	case site.pairs[change.App] != nil:

@@ -43,11 +43,21 @@ type decision struct {
 	Answers []referredResult `cbor:"6,keyasint,omitempty"`
 
 	noted map[Change]bool
+	// replaced holds, by key, each pair that was written, and as it was if a copy has taken its place.
+	replaced map[string]*Pair
 }
 
 func (d *decision) note(change Change) {
 	if !d.noted[change] {
 		d.noted[change], d.Changes = true, append(d.Changes, change)
+	}
+}
+
+func (d *decision) replace(key string, last, next *Pair) {
+	if _, written := d.replaced[key]; !written && last != next {
+		d.replaced[key] = last
+	} else if !written {
+		d.replaced[key] = nil
 	}
 }
 
@@ -82,7 +92,7 @@ type Referee interface {
 // Decide tries the first of some commands, and as many after it as one turn of the loop can take. It leaves the ledger
 // as it was. Their results hold once the entries have been committed in order, unless the last one's Result is Void.
 func (l *Ledger) Decide(commands []Undecided) (entries [][]byte, results []Result) {
-	state, trial, d := l.state, &disk.Overlay{Base: l.state}, &decision{noted: map[Change]bool{}}
+	state, trial, d := l.state, &disk.Overlay{Base: l.state}, &decision{noted: map[Change]bool{}, replaced: map[string]*Pair{}}
 	d.Base, _ = get[uint64](state, decidedKey)
 	l.state, l.deciding = trial, d
 	for _, undecided := range commands {
@@ -104,8 +114,19 @@ func (l *Ledger) Decide(commands []Undecided) (entries [][]byte, results []Resul
 		stored, _ := state.Get(w.Key)
 		return bytes.Equal(stored, w.Value)
 	})
-	l.reload(keysOf(d.Writes))
+	l.takeBack(d)
 	return d.entries(), results
+}
+
+// takeBack undoes a trial. A submission changes copies of its pairs, so those need not be read again.
+func (l *Ledger) takeBack(d *decision) {
+	l.reload(slices.DeleteFunc(keysOf(d.Writes), func(key string) bool { return d.replaced[key] != nil }))
+	for key, pair := range d.replaced {
+		if pair != nil {
+			l.index(pair)
+			l.memo.forget(key)
+		}
+	}
 }
 
 func (d *decision) entries() (entries [][]byte) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -187,6 +188,7 @@ func (u *update) amend() *api.Error {
 
 // saveFleet forgets what was in play on a retired cluster. Its history stays.
 func (u *update) saveFleet(fleet Fleet) {
+	last := u.fleet
 	u.fleet = fleet.indexed()
 	u.put(fleetKey, fleet)
 	var unblocked []Rollout
@@ -210,5 +212,5 @@ func (u *update) saveFleet(fleet Fleet) {
 	for _, rollout := range unblocked {
 		u.advance(rollout.App, rollout.Generation)
 	}
-	u.note(Change{})
+	u.note(Change{Heard: last != nil && reflect.DeepEqual(last.Spec, fleet.Spec) && maps.Equal(last.levels, u.fleet.levels)})
 }

@@ -21,9 +21,9 @@ type Hearing struct {
 }
 
 // Hearing is nil if no cluster of a submission could open its own wave.
-func (l *Ledger) Hearing(submit Submit, clusters []string, reaches func(from, to contact.Node) bool) *Hearing {
+func (f *Fleet) Hearing(submit Submit, clusters []string, reaches func(from, to contact.Node) bool) *Hearing {
 	app := submit.Submission.App
-	waves, refusal := l.draftWaves(app, submit.Submission.Waves, clusters)
+	waves, refusal := f.draftWaves(app, submit.Submission.Waves, clusters)
 	if refusal != nil || waves == nil || waves.Manual || message.Public(app) {
 		return nil
 	}
@@ -33,7 +33,9 @@ func (l *Ledger) Hearing(submit Submit, clusters []string, reaches func(from, to
 		for _, follower := range wave {
 			var heard []string
 			for _, canary := range earlier {
-				if len(heard) <= mostInGate && reaches(l.fleet.Node(canary), l.fleet.Node(follower)) {
+				if len(heard) > mostInGate {
+					break
+				} else if reaches(f.Node(canary), f.Node(follower)) {
 					heard = append(heard, canary)
 				}
 			}

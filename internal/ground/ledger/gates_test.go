@@ -15,7 +15,7 @@ func gated(t *testing.T, d *lt.Fixture, manual bool, reaches func(from, to strin
 	t.Helper()
 	submit := ledger.Submit{Submission: lt.Deploy(1, "a", "b", "c")}
 	submit.Submission.Waves = &api.Waves{First: []api.Targets{lt.On("a"), lt.On("b")}, Manual: manual}
-	submit.Hearing = d.Hearing(submit, []string{"a", "b", "c"}, func(from, to contact.Node) bool { return reaches(d.Fleet().Name(from), d.Fleet().Name(to)) })
+	submit.Hearing = d.Fleet().Hearing(submit, []string{"a", "b", "c"}, func(from, to contact.Node) bool { return reaches(d.Fleet().Name(from), d.Fleet().Name(to)) })
 	if submit.Hearing != nil {
 		submit.Hearing.Ticket[0] = 1
 	}

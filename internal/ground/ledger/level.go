@@ -23,9 +23,12 @@ func (l *Ledger) CheckLevels(submission api.Submission, sites []string) *api.Err
 	if submission.Action != api.Deploy {
 		return nil
 	}
-	for _, name := range sites {
-		site, _ := l.fleet.Cluster(name)
-		needed, field := submission.Spec.For(name, site.Labels).Level()
+	var needed level.Level
+	var field string
+	for i, name := range sites {
+		if site, _ := l.fleet.Cluster(name); i == 0 || len(submission.Spec.Overrides) > 0 {
+			needed, field = submission.Spec.For(name, site.Labels).Level()
+		}
 		if submission.App == spec.SelfApp && needed > level.Previous {
 			return api.Errorf(api.Invalid, "%s cannot be used in an upgrade, which every version must be able to read", field)
 		}

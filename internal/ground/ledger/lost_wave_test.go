@@ -33,7 +33,7 @@ func TestARestoredGroundOpensNoWaveOverAnOrderThatItHasLost(t *testing.T) {
 				d.Submit(lt.Deploy(1, "a", "b", "c"))
 				submit := ledger.Submit{Submission: order(d, c.waved)}
 				submit.Submission.Targets, submit.Submission.Waves = lt.On("a", "b", "c"), &api.Waves{First: []api.Targets{lt.On("b"), lt.On("c")}}
-				if submit.Hearing = d.Hearing(submit, []string{"a", "b", "c"}, func(_, _ contact.Node) bool { return c.gates }); c.gates {
+				if submit.Hearing = d.Fleet().Hearing(submit, []string{"a", "b", "c"}, func(_, _ contact.Node) bool { return c.gates }); c.gates {
 					submit.Hearing.Ticket[0] = 1
 				}
 				saved(t, d.Do(ledger.Command{Caller: &lt.Admin, Submit: &submit}), 2)
@@ -144,7 +144,7 @@ func TestAHaltAfterAWaveHasOpenedEndsNoPauseThatWasLost(t *testing.T) {
 		d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: fleet}})
 		submit := ledger.Submit{Submission: lt.Deploy(1, "a", "b", "c", "d")}
 		submit.Submission.Waves = &api.Waves{First: []api.Targets{lt.On("a", "b"), lt.On("c")}, Tolerate: 1}
-		submit.Hearing = d.Hearing(submit, submit.Submission.Targets.Clusters, func(_, _ contact.Node) bool { return true })
+		submit.Hearing = d.Fleet().Hearing(submit, submit.Submission.Targets.Clusters, func(_, _ contact.Node) bool { return true })
 		submit.Hearing.Ticket[0] = 1
 		saved(t, d.Do(ledger.Command{Caller: &lt.Admin, Submit: &submit}), 1)
 		d.Submit(lt.Deploy(2, "a"))

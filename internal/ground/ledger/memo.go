@@ -115,6 +115,18 @@ func (l *Ledger) extentOf(app *App) extent {
 	return e
 }
 
+// Survey readies Releases for the first of some apps, as many as one turn of the loop can take, and gives the rest.
+func (l *Ledger) Survey(apps []*App) []*App {
+	const mostPairs = 20_000
+	for read := 0; read < mostPairs && len(apps) > 0; apps = apps[1:] {
+		if _, known := l.memo.extents[apps[0].Name]; !known && l.apps[apps[0].Name] == apps[0] {
+			l.extentOf(apps[0])
+			read += 1 + len(apps[0].clusters)
+		}
+	}
+	return apps
+}
+
 // Releases lists those that the ground must keep for an app, in order.
 func (l *Ledger) Releases(app *App) []digest.Sum { return l.extentOf(app).releases }
 

@@ -38,8 +38,12 @@ func (u *update) storePair(pair, stored *Pair) {
 	record.Steps = storePages(u, pair, "s", &pair.Pages.Steps, pair.Steps, stored.Steps, sameStep)
 	record.Holdings = storePages(u, pair, "h", &pair.Pages.Holdings, pair.Holdings, stored.Holdings, sameHolding)
 	record.Pages = pair.Pages
+	key := pairPrefix + pair.Cluster + "/" + pair.App
+	if u.deciding != nil {
+		u.deciding.replace(key, u.Pair(pair.Cluster, pair.App), pair)
+	}
 	u.index(pair)
-	u.put(pairPrefix+pair.Cluster+"/"+pair.App, &record)
+	u.put(key, &record)
 	u.note(Change{Cluster: pair.Cluster, App: pair.App})
 }
 

@@ -153,21 +153,38 @@ func (p *Pair) sizes() (chunks, coming, largest int64) {
 	return chunks, coming, largest
 }
 
-// usage is what some pairs take of a site: their shares, and the chunks of the releases that it has whole.
-type usage struct{ shares, whole int64 }
+// usage is what some pairs take of a site.
+type usage struct {
+	// whole is the chunks of the releases that the site has whole, and wholeNames the sum of their names.
+	shares, whole int64
+	wholeNames    digest.Short
+}
+
+func (u usage) plus(other usage) usage {
+	return usage{u.shares + other.shares, u.whole + other.whole, u.wholeNames + other.wholeNames}
+}
+
+func (u usage) less(other usage) usage {
+	return usage{u.shares - other.shares, u.whole - other.whole, u.wholeNames - other.wholeNames}
+}
 
 func (p *Pair) usage() usage {
 	if p.knownUsage != (usage{}) {
 		return p.knownUsage
 	}
 	chunks, coming, largest := p.sizes()
-	return usage{min(chunks+min(coming, (baseCopies-1)*largest), p.copies()*largest), chunks - coming}
+	taken := usage{shares: min(chunks+min(coming, (baseCopies-1)*largest), p.copies()*largest), whole: chunks - coming}
+	for _, holding := range p.Holdings {
+		if holding.Whole {
+			taken.wholeNames += holding.Release.Short()
+		}
+	}
+	return taken
 }
 
 func (s *Site) usage() (sum usage) {
 	for _, pair := range s.pairs {
-		taken := pair.usage()
-		sum.shares, sum.whole = sum.shares+taken.shares, sum.whole+taken.whole
+		sum = sum.plus(pair.usage())
 	}
 	return sum
 }
@@ -175,13 +192,17 @@ func (s *Site) usage() (sum usage) {
 // Used is how much of the cluster's quota is taken.
 func (s *Site) Used() int64 {
 	taken := s.usage()
-	return taken.shares + s.unrecorded(nil, taken.whole)
+	return taken.shares + s.unrecorded(nil, taken)
 }
 
 // unrecorded is what the cluster stores of releases that the ledger has lost. next, if set, replaces its app's pair.
-// whole is the usage of the pairs, which most often accounts for all.
-func (s *Site) unrecorded(next *Pair, whole int64) int64 {
-	if s.Report.Stored == 0 || s.Report.Stored <= whole {
+// taken is the usage of those pairs, which most often accounts for every byte or every release.
+func (s *Site) unrecorded(next *Pair, taken usage) int64 {
+	var heldNames digest.Short
+	for _, release := range s.Report.Held {
+		heldNames += release
+	}
+	if s.Report.Stored == 0 || s.Report.Stored <= taken.whole || heldNames == taken.wholeNames {
 		return 0
 	}
 	left, known := s.Report.Stored, make([]digest.Short, 0, len(s.Report.Held))
@@ -218,12 +239,12 @@ func (l *Ledger) fits(next *Pair) (left int64, refusal *api.Error) {
 	cluster, _ := l.fleet.Cluster(next.Cluster)
 	site, rules := next.site, l.rules()
 	taken := site.usage()
-	lost, more, whole := site.unrecorded(nil, taken.whole), rules.share(next), taken.whole+next.usage().whole
+	lost, more, after := site.unrecorded(nil, taken), rules.share(next), taken.plus(next.usage())
 	if last := site.pairs[next.App]; last != nil {
-		more, whole = more-rules.share(last), whole-last.usage().whole
+		more, after = more-rules.share(last), after.less(last.usage())
 	}
 	free := int64(cluster.Quota) - lost - rules.shares(site, taken)
-	more += site.unrecorded(next, whole) - lost
+	more += site.unrecorded(next, after) - lost
 	if more > 0 && more > free {
 		return 0, api.Errorf(api.OverQuota,
 			"%s is over the quota of %s: a release of %s needs %s more (%d bytes, with room to receive it), and %s of %s is free (%d bytes)",

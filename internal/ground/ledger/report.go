@@ -178,6 +178,7 @@ func (p *Pair) show(previous *Moment) {
 	status := p.Reported()
 	if status.Generation < max(1, p.ShownBefore) || (p.Shown != nil && status.Generation < p.Shown.Status.Generation) {
 		if p.Shown != nil && p.Shown.Moment == nil {
+			p.Shown = new(*p.Shown) // a clone shares it
 			p.Shown.Moment = previous
 		}
 		return

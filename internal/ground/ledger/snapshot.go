@@ -105,7 +105,7 @@ func Next(last *Ledger, news News, state disk.Reader, mark Mark) *Ledger {
 func isFleet(key string) bool { return strings.HasPrefix(key, fleetKey) }
 
 func (t *timeline) add(changes map[Change]bool, index uint64) {
-	if changes[Change{}] {
+	if changes[Change{}] || changes[Change{Heard: true}] {
 		t.changes, t.from = nil, index
 		return
 	}

@@ -87,7 +87,7 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 		Abandon: submission.Abandon, Clusters: clusters, Spec: submission.Spec, Specs: submit.Specs, Version: submission.Version,
 		Fingerprints: submit.Fingerprints, Sources: submission.Sources,
 	}}
-	if draft.Generation.Waves, refusal = l.draftWaves(submission.App, submission.Waves, clusters); refusal != nil {
+	if draft.Generation.Waves, refusal = l.fleet.draftWaves(submission.App, submission.Waves, clusters); refusal != nil {
 		return Draft{}, refusal
 	}
 	if draft.Generation.Waves != nil {

@@ -29,14 +29,14 @@ func (w *Waves) Of(cluster string) int {
 }
 
 // draftWaves divides the targets. Those that no wave names come last.
-func (l *Ledger) draftWaves(app string, input *api.Waves, clusters []string) (*Waves, *api.Error) {
+func (f *Fleet) draftWaves(app string, input *api.Waves, clusters []string) (*Waves, *api.Error) {
 	if input == nil {
 		return nil, nil
 	}
 	waves := &Waves{Open: 1, Manual: input.Manual, Tolerate: input.Tolerate}
 	rest := slices.Clone(clusters)
 	for i, targets := range input.First {
-		picked, refusal := l.fleet.SelectFor(app, targets)
+		picked, refusal := f.SelectFor(app, targets)
 		if refusal != nil {
 			return nil, refusal
 		}
