@@ -97,7 +97,7 @@ func (p *placement) returnsToUnmarkedData(before, next *Process) bool {
 			return false
 		}
 	}
-	lost := p.suffered(before.Machine, before.From, next.From, losingDisk...) && p.mayHaveForgotten(before.From, next.From)
+	lost := p.suffered(before.Machine, before.From, next.From, scenario.Wipe, scenario.StaleDisk) && p.mayHaveForgotten(before.From, next.From)
 	return lost && next.Machine != before.Machine && on(next.Data).From < moved
 }
 

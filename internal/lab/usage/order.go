@@ -27,11 +27,12 @@ func (p *placement) checkStarts() {
 }
 
 // displaced reports whether a process is of a rollout that its own generation has only just
-// displaced. The order may have reached its machine just before that.
+// displaced, and before that has settled. The order may have reached its machine just before that.
 func (p *placement) displaced(process *Process) bool {
 	begun := p.firstShown(func(s message.AppStatus) bool { return s.Generation >= process.Generation })
+	settled := p.firstShown(func(s message.AppStatus) bool { return s.Generation >= process.Generation && s.State.Settled() })
 	justBefore := process.From < begun+orderTime || p.startedLate(process)
-	return justBefore && slices.ContainsFunc(p.intents, func(in *intent) bool {
+	return justBefore && process.From < settled && slices.ContainsFunc(p.intents, func(in *intent) bool {
 		brought := in.Generation < process.Generation && in.origin != nil && in.origin.Version == process.Version
 		return brought && in.Staged == 0 && in.wave <= 1 && p.outcome(in.Generation).State != api.StateFailed
 	})

@@ -84,10 +84,11 @@ func (p *placement) mustServe(t time.Duration) int {
 	return replicas - spareable
 }
 
+// replacing is how long after a machine's fault its instances may still be replaced for that.
+const replacing = 5 * time.Minute
+
 // checkRestarts checks that a settled generation's instance is replaced in place only once for each restart or adoption.
 func (p *placement) checkRestarts() {
-	// replacing is how long after a machine's fault its instances may still be replaced for that.
-	const replacing = 5 * time.Minute
 	replaced := map[int]int{}
 	for _, process := range p.processes {
 		old, t := p.predecessor(process), process.From
@@ -117,7 +118,7 @@ func (p *placement) checkRestarts() {
 // had returned, and been wanted again by some time because another had died just then.
 func (p *placement) wasSpare(old *Process, by time.Duration) bool {
 	died := func(e *Process) bool {
-		return !e.Once && e.Stopped == Never && old.Stopped-orderTime <= e.To && e.To <= by
+		return !e.Once && e.Stopped == Never && old.Stopped-orderTime <= e.To && e.To <= by && p.suffered(e.Machine, by-replacing, by)
 	}
 	replicas := room(p.settingsOf(old), Look{Report: message.Report{Machines: p.looks[0].Report.Machines}})
 	return slices.ContainsFunc(p.processes, died) && p.serving(old.Stopped-orderTime) > replicas

@@ -193,7 +193,28 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 			if l.Processes[2].To = 3 * hour; excused {
 				l.Given[1].Settings.Replicas = 1
 			}
+			strike(l, scenario.Pause, 0, 3*hour)
 			restart(l, 3*hour)
+		}},
+		{"a spare instance returns only after a fault", "restart number 1", false, func(l *usage.Log, excused bool) {
+			if l.Processes[2].To, l.Given[1].Settings.Replicas = 3*hour, 1; excused {
+				strike(l, scenario.Pause, 0, 3*hour)
+			}
+			restart(l, 3*hour)
+		}},
+		{"a displaced version starts only before the next generation settles", "neither intended nor was ever good", false, func(l *usage.Log, excused bool) {
+			l.Processes[0].Good, l.Processes[1].Good = usage.Never, usage.Never
+			if excused {
+				l.Looks[cluster][1].Report.Apps[0].State = message.RollingOut
+			}
+			strike(l, scenario.Pause, 2, 3*hour)
+			late := restart(l, 3*hour+time.Second)
+			late.Version, late.Machine, late.Good = 1, 2, usage.Never
+		}},
+		{"a return to old data follows a lost disk, and not a damaged one", "without its data", true, func(l *usage.Log, excused bool) {
+			if retireAndReturn(l, hour).Crew = true; !excused {
+				l.Faults[3].Kind = scenario.CorruptDisk
+			}
 		}},
 		{"a removed app has an address again once it runs", "without the address of db", false, func(l *usage.Log, excused bool) {
 			saveDB(l, usage.Remove, usage.Settings{})
