@@ -76,3 +76,21 @@ Its three have been tried on real processes, at 7d2481f and speed 20, over links
 The ground's other leads are closed in [going-back.md](going-back.md).
 
 **Kubernetes** had four, which [have been followed](kubernetes-plan.md). A server's hang, a bare set's rolling and U+2028 are fixed. A `restart` did not prove to be taken for an upgrade.
+
+## Snapshots, merged alerts, and the first fixes of release 3
+
+All on real processes and a busy machine, but for the seeds and the modes.
+
+| Found | How |
+|---|---|
+| A watch lost changes. Its question ran off the loop, and still cleared the loop's map of what was touched | Nine watchers beside six deployers: up to 98 rows of 600 were stale four seconds after the last deploy. A `-race` ground showed it too |
+| The shares of the charter (006ef23b) left generations undelivered or unshown | Seeds 158, 297 and 930002117, and the saved case 20007562 |
+| After one pull under umask 027, a key that had been made 0640 and then rewritten was shipped as 0644 | A write makes ctime equal mtime again |
+| A leading controller's death was told after ten minutes, where it had taken seconds | The new leader's urgent report now leaves it out, and the next is lazy |
+| A dry run of the release that is already on its way counts its bytes twice | 4.0 MB, where the saved deploy says 2.0 |
+
+**What held.** Status, history and watch never went back through five kills and pauses of the leader. With the watch mended, `-race` found nothing more. Webhooks ended with nothing open after 22 failing clusters, and after 600 ending plans that came and went in eight steps, with leaders killed. A token for some clusters got its own count. A dry run agreed with the saved deploy to 5 kB in eleven shapes of change. No replica started silently on deleted data. Instances had the right files after kills of controllers and an agent during a 30 MB release.
+
+**A cost of merging.** While 10 or more clusters keep a merged alert alive, a further cluster's is not posted until the count doubles, whatever its kind. In one run twelve clusters that had never been posted were all that was left of it.
+
+**The narrowed excuses, read by another.** Three had also grown, each at one edge, and a planted log showed it: `displaced` after the generation had settled, `wasSpare` with no fault, and the return to old data after a disk that was only damaged. Each is now within the rule that it replaced. Two others are not subsets, and were left. `unsynced` has no limit of a minute, but goes by what the simulator saw reach the disk. And a crew's retirement that got no answer is now logged, so it gives up that dead machine's data for the rest of the run.
