@@ -20,6 +20,9 @@ const (
 	NoContact         AlertKind = "no-contact"
 	RelaySilent       AlertKind = "relay-silent"
 	RelayProblem      AlertKind = "relay-problem"
+	LinkDown          AlertKind = "link-down"
+	LinkOneWay        AlertKind = "link-one-way"
+	Budget            AlertKind = "budget"
 	ClusterOverdue    AlertKind = "cluster-overdue"
 	ClusterRecovering AlertKind = "cluster-recovering"
 	ClusterProblem    AlertKind = "cluster-problem"
@@ -48,7 +51,7 @@ const (
 // it can cause, and what has gone wrong before what is about to.
 var AlertKinds = []AlertKind{
 	GroundRestored, ReplicaCopied, ReplicaDown, ReplicaDiffers, NoContact,
-	RelayProblem, RelaySilent, ClusterOverdue, ClusterWentBack, ClusterRecovering, ClusterProblem, ControllerDown, MachineDown,
+	RelayProblem, RelaySilent, LinkDown, LinkOneWay, Budget, ClusterOverdue, ClusterWentBack, ClusterRecovering, ClusterProblem, ControllerDown, MachineDown,
 	HoldLost, DataLost, DataInDoubt,
 	RolloutFailed, RolloutStuck, AppDegraded, JobFailed, AppMissing, GenerationLost, AppLacking, ClusterHeld, RolloutHalted, PlanEnding, RelayFull, QuotaFull, WebhookFailing,
 }

@@ -264,6 +264,11 @@ type Forecast struct {
 	// Silent names the relays on the way that have stopped reporting. With any,
 	// there is no route and no time.
 	Silent []string `json:"silent,omitempty"`
+	// Cost is what its bytes should cost on the bearers in PaidOver, in the fleet file's currency.
+	Cost     float64  `json:"cost,omitempty"`
+	PaidOver []string `json:"paidOver,omitempty"`
+	// Bearers says what it waits for, if no bearer takes it now. It then has no time.
+	Bearers string `json:"bearers,omitempty"`
 	// Confirmed is when the cluster's report should be back on the ground.
 	Confirmed *time.Time `json:"confirmed,omitempty"`
 	// Delays lists the releases that arrive later because of this one. Of targets

@@ -31,6 +31,7 @@ type detached struct {
 	charter  message.Charter
 	plan     *contact.Plan
 	relays   []custody.RelayUse
+	ways     *custody.Ways
 	group    replica.Status
 	troubles [lan.Replicas]replica.Trouble
 }
@@ -39,6 +40,7 @@ func (d *detached) Now() time.Time                      { return d.now }
 func (d *detached) Charter() message.Charter            { return d.charter }
 func (d *detached) Plan() *contact.Plan                 { return d.plan }
 func (d *detached) Relays() []custody.RelayUse          { return d.relays }
+func (d *detached) Ways() *custody.Ways                 { return d.ways }
 func (d *detached) Status() replica.Status              { return d.group }
 func (d *detached) TroubleOf(index int) replica.Trouble { return d.troubles[index] }
 
@@ -49,7 +51,7 @@ func (d *detached) Setback(to contact.Node, route []schedule.Hop) (time.Duration
 // detachedView lacks its ledger, and what visiting adds.
 func (g *Ground) detachedView() status.View {
 	node, view := g.config.Node, g.view
-	d := &detached{Router: node.Router(), ground: node.Charter().Ground().Node, now: node.Now(), charter: node.Charter(), plan: node.Plan(), relays: node.Relays(), group: g.group.Status()}
+	d := &detached{Router: node.Router(), ground: node.Charter().Ground().Node, now: node.Now(), charter: node.Charter(), plan: node.Plan(), relays: node.Relays(), ways: node.Ways(), group: g.group.Status()}
 	for index := range d.troubles {
 		d.troubles[index] = g.group.TroubleOf(index)
 	}

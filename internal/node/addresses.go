@@ -22,6 +22,8 @@ const (
 // It is used on the loop.
 type addressBook struct {
 	loop     loop.Loop
+	self     contact.Node
+	roles    map[contact.Node]message.Role
 	radio    spec.Address
 	siblings []spec.Address
 	members  map[contact.Node][]spec.Address
@@ -38,8 +40,13 @@ type lookup struct {
 
 func (b *addressBook) adopt(charter message.Charter) {
 	b.members = map[contact.Node][]spec.Address{}
+	b.roles = map[contact.Node]message.Role{}
 	for _, member := range charter.Members {
-		for _, text := range member.Addresses {
+		listed := member.Addresses
+		if b.roles[member.Node] = member.Role; len(member.Public) > 0 {
+			listed = member.Public
+		}
+		for _, text := range listed {
 			var address spec.Address
 			if address.UnmarshalText([]byte(text)) == nil {
 				b.members[member.Node] = append(b.members[member.Node], address)
@@ -52,7 +59,21 @@ func (b *addressBook) addresses(peer contact.Node) []netip.AddrPort {
 	if !b.radio.IsZero() {
 		return b.resolve(b.radio)
 	}
+	return b.direct(peer)
+}
+
+func (b *addressBook) direct(peer contact.Node) []netip.AddrPort {
 	return b.resolveAll(b.members[peer])
+}
+
+// dials lists where tunnels may go. They lead towards the ground, since clusters take none.
+func (b *addressBook) dials(peer contact.Node, way contact.BearerID) (hosts []string) {
+	if role := b.roles[peer]; role != message.Cluster && role <= b.roles[b.self] && (way != 0 || b.radio.IsZero()) {
+		for _, address := range b.members[peer] {
+			hosts = append(hosts, address.String())
+		}
+	}
+	return hosts
 }
 
 func (b *addressBook) siblingAddresses() []netip.AddrPort { return b.resolveAll(b.siblings) }

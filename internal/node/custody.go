@@ -7,10 +7,10 @@ import (
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/gateway"
 	"lodestar/internal/dtn/link"
+	"lodestar/internal/dtn/tunnel"
 	"lodestar/internal/dtn/udp"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/disk/blobs"
-	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
@@ -35,7 +35,7 @@ func (t watchedTrust) Adopt(charter message.Charter) {
 func (p *process) startCustody(charter message.Charter, settings custody.Config) (*custody.Node, error) {
 	p.ring = keys.NewRing(p.secrets.Site, charter)
 	p.onCharter = append(p.onCharter, p.keepChecking)
-	book := &addressBook{loop: p.loop, radio: p.Radio, lookups: map[spec.Address]*lookup{}}
+	book := &addressBook{loop: p.loop, self: p.secrets.Site.Node, radio: p.Radio, lookups: map[spec.Address]*lookup{}}
 	for index, address := range p.Replicas {
 		if index != p.Index {
 			book.siblings = append(book.siblings, address)
@@ -46,7 +46,7 @@ func (p *process) startCustody(charter message.Charter, settings custody.Config)
 	if !p.Radio.IsZero() {
 		book.resolve(p.Radio)
 	}
-	links, err := p.openLinks(charter, book, settings.LAN)
+	links, err := p.openLinks(charter, book, settings)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (p *process) keepCharter(charter message.Charter) {
 	}
 }
 
-func (p *process) openLinks(charter message.Charter, book *addressBook, siblings lan.Net) (link.Links, error) {
+func (p *process) openLinks(charter message.Charter, book *addressBook, parts custody.Config) (link.Links, error) {
 	plan, err := contact.Decode(charter.Plan)
 	if err != nil {
 		return nil, err
@@ -87,17 +87,24 @@ func (p *process) openLinks(charter message.Charter, book *addressBook, siblings
 	if err != nil {
 		return nil, err
 	}
+	if p.Role == config.Relay {
+		if p.tunnels, err = p.host.Listen(p.Listen.String()); err != nil {
+			p.log.Warn("cannot take tunnels, so only sites that UDP reaches are served", "error", err)
+		}
+	}
 	links := udp.Open(p.loop,
-		link.Config{Self: p.secrets.Site.Node, Ground: charter.Ground().Node, Plan: plan, IP: p.Radio.IsZero()},
+		link.Config{Self: p.secrets.Site.Node, Ground: charter.Ground().Node, Plan: plan, IP: p.Radio.IsZero(), KV: parts.KV},
 		udp.Config{
 			Conn: conn, Addresses: book.addresses, Siblings: book.siblingAddresses, Keys: p.ring.LinkKey,
+			Direct: book.direct, Dials: book.dials,
+			Tunnels:       tunnel.New(tunnel.Config{Listener: p.tunnels, Certificates: p.tls.Certificates, Dial: p.host.Dial}),
 			Introductions: link.Introductions{Own: p.secrets.Introduction, Meet: p.ring.Meet},
 		})
 	p.closeLater(links)
 	if len(p.Gateways) == 0 {
 		return links, nil
 	}
-	settings := gateway.Config{Self: p.secrets.Site.Node, Plan: plan, Keys: p.ring.LinkKey, Network: p.host, LAN: siblings}
+	settings := gateway.Config{Self: p.secrets.Site.Node, Plan: plan, Keys: p.ring.LinkKey, Network: p.host, LAN: parts.LAN}
 	p.onCharter = append(p.onCharter, func(newer message.Charter) { charter = newer })
 	settings.Level = func(peer contact.Node) level.Level { return charter.Level(peer) }
 	settings.Beyond = func(peer contact.Node) bool {

@@ -186,8 +186,9 @@ func (r *reading) addLinks(node *custody.Node, links link.Links, self contact.No
 		} {
 			r.add(prometheus.CounterValue, "link_sent_bytes_total", "Bytes sent, headers included.", float64(bytes), "peer", member.Name, "purpose", purpose)
 		}
-		next, planned := node.Plan().Next(self, peer, now)
+		next, planned := node.Plan().Planned().Next(self, peer, now)
 		r.gauge("link_open", "Whether a contact to the peer is open.", oneIf(planned && next.Open(now) || links.Room(peer) > 0), "peer", member.Name)
+		r.addWays(member.Name, node.Plan().Bearers(self, peer), links.Ways(peer), links.TrustedNow())
 	}
 	r.answered = upgrade.Answered(links, charter.Members)
 	// Over a one-way link, a site hears one that it cannot transmit to.

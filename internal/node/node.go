@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -29,10 +30,12 @@ import (
 // process is what every role is built from.
 type process struct {
 	config.Node
-	secrets  config.Secrets
-	ring     *keys.Ring // nil on an agent
-	tls      *tls.Config
-	host     Host
+	secrets config.Secrets
+	ring    *keys.Ring // nil on an agent
+	tls     *tls.Config
+	host    Host
+	// tunnels is nil unless the node takes them.
+	tunnels  net.Listener
 	upgrader *upgrade.Upgrader
 	copies   copies
 	log      *slog.Logger

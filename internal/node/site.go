@@ -11,6 +11,7 @@ import (
 
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/content/depot/ondisk"
+	"lodestar/internal/dtn/tunnel"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/disk/pebblekv"
@@ -53,6 +54,9 @@ func (p *process) joinSite(ctx context.Context) (_ lan.Net, err error) {
 		if settings.Listener, err = p.host.Listen(p.Listen.String()); err != nil {
 			return nil, err
 		}
+	}
+	if p.Role == config.Ground {
+		settings.Listener, p.tunnels = tunnel.Share(settings.Listener, p.tls.ServerName)
 	}
 	return tlsnet.Start(ctx, p.loop, settings), nil
 }

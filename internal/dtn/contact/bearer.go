@@ -94,6 +94,28 @@ func (b Budget) Start(period int64) time.Time {
 	return Dawn.AddDate(0, int(period), 0)
 }
 
+// Length is that of the longest period.
+func (b Budget) Length() time.Duration {
+	if b.Daily {
+		return day
+	}
+	return 31 * day
+}
+
+// Spendable is the part of an allowance that may be used. The rest pays
+// for the calls that a node makes before it has learned that the budget is spent.
+func Spendable(allowance int64) int64 { return allowance - allowance/50 - 64<<10 }
+
+// Left is how many more bytes releases and files may take in a period. The last twentieth
+// of a budget is for intents and reports.
+func (b Bearer) Left(period, used int64) int64 {
+	allowance := b.Allowance(period)
+	if allowance == 0 {
+		return math.MaxInt64
+	}
+	return max(min(allowance-allowance/20, Spendable(allowance)-b.Budget.Bytes/40)-used, 0)
+}
+
 // Unit is "month" or "day".
 func (b Budget) Unit() string {
 	if b.Daily {
@@ -122,7 +144,7 @@ func (p *Plan) WithBearers(bearers []Bearer) *Plan {
 		return p
 	}
 	with := &Plan{
-		schedule: p.schedule, planned: p, bearers: map[Link][]Bearer{},
+		schedule: p.schedule, planned: p, allBearers: bearers, bearers: map[Link][]Bearer{},
 		byLink: map[Link][]Contact{}, neighbours: map[Node][]Node{}, nodes: slices.Clone(p.nodes),
 	}
 	maps.Copy(with.byLink, p.byLink)
@@ -152,3 +174,6 @@ func (p *Plan) Planned() *Plan { return cmp.Or(p.planned, p) }
 
 // Bearers lists those between two nodes, best first.
 func (p *Plan) Bearers(a, b Node) []Bearer { return p.bearers[Link{a, b}] }
+
+// AllBearers is what WithBearers was given.
+func (p *Plan) AllBearers() []Bearer { return p.allBearers }

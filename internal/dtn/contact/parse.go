@@ -84,7 +84,7 @@ func parse(sites map[string]Node, name string, data []byte, epoch time.Time) (*P
 		return nil, mistake
 	}
 	if len(contacts) == 0 {
-		return nil, &ParseError{Cause: errors.New("the plan has no contacts")}
+		return nil, &ParseError{Cause: ErrNoContacts}
 	}
 
 	s := Schedule{Metered: metered, Contacts: make([]Contact, 0, len(contacts))}
@@ -146,3 +146,6 @@ func secondsAfter(t time.Time, seconds float64) time.Time {
 func delayOf(seconds float64) time.Duration {
 	return time.Duration(min(seconds, 2*MaxDelay.Seconds()) * float64(time.Second)).Round(time.Millisecond)
 }
+
+// ErrNoContacts refuses an empty file. A fleet that has bearers may do without contacts.
+var ErrNoContacts = errors.New("the plan has no contacts")

@@ -118,12 +118,13 @@ type Plan struct {
 	byLink     map[Link][]Contact
 	neighbours map[Node][]Node
 	nodes      []Node
-	// These two are set by WithBearers.
-	planned *Plan
-	bearers map[Link][]Bearer
 	// sums has the hash of each link, once a Digest has been asked for.
 	sums   map[Link]digest.Sum
 	summed sync.Once
+	// These are set by WithBearers.
+	planned    *Plan
+	bearers    map[Link][]Bearer
+	allBearers []Bearer
 }
 
 // invalidContact says which contact of a Schedule is wrong.

@@ -30,7 +30,7 @@ func (n *Node) postShipment(cluster *fleet.Site, lazy bool) {
 	// A cluster that was never sent anything needs no empty shipment.
 	slot := message.Slot{Kind: message.KindShipment, From: n.fleet.Self.Node, To: cluster.Node}
 	shipment := cluster.Shipment
-	shipment.Time, shipment.Again = n.peers[cluster.Node].time, cluster.Again
+	shipment.Time, shipment.Again, shipment.FreeFor = n.peers[cluster.Node].time, cluster.Again, n.freeFor(cluster)
 	if n.fleet.Self == n.fleet.Ground && n.active() && (cluster.Served() || n.flood.Posted(slot) || n.owed(cluster) || shipment.Time.Asked > 0) {
 		n.flood.Post(slot, wire.Encode(shipment), lazy)
 	}

@@ -44,7 +44,7 @@ func (n *Node) takeInventory() fleet.Inventory {
 	s.Share = n.holds
 	if s.Weather = n.foulWeather(); n.fleet.Self.Role == message.Relay {
 		s.Strangers = n.fleet.Strangers()
-		s.Parked = n.fleet.ListParked()
+		s.Parked, s.Ways = n.fleet.ListParked(), n.toldWays()
 		s.Custody, s.Cached = n.hold.Pinned, n.hold.Used-n.hold.Pinned+n.hold.PartSpace()
 		s.Reserved, s.Status = n.fleet.Self.Reserved, n.fleet.Self.Status
 		s.Delivered, s.Surveys, s.Failing = n.fleet.Delivered(), n.fleet.Self.Surveys, n.fleet.Failing(n.links.Now())
@@ -95,8 +95,10 @@ func (n *Node) believe(from *peer, s *fleet.Inventory) {
 		n.fleet.Restarts.Add(n.links.Now())
 	}
 	from.CheckRelays(s)
+	ways := from.Ways
 	from.Believe(s, n.links.Now())
 	n.findAgain(from.Site)
+	n.believeWays(from.Site, ways)
 	n.fleet.Presume(s.Delivered, n.links.Now())
 	if signal := s.Signals[n.fleet.Self.Node]; signal != nil {
 		if err := from.channel.ReceiveSignal(signal); err != nil {

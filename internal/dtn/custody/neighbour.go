@@ -34,7 +34,10 @@ type peer struct {
 	// time is the ground's answer to its question.
 	time message.TimeAnswer
 
-	closing, wake *loop.Alarm
+	// freeFor is that of the ground's last shipment.
+	freeFor contact.Carries
+
+	closing, wake, noting *loop.Alarm
 }
 
 func (n *Node) newPeer(s *fleet.Site) *peer {
@@ -50,6 +53,7 @@ func (n *Node) newPeer(s *fleet.Site) *peer {
 		n.reviewWithin(fleet.RefreshGap)
 		n.sayEverything(p)
 	})
+	p.noting = loop.NewAlarm(n.loop, func() { linkUser{n}.WaysChanged(p.Node) })
 	p.wake = loop.NewAlarm(n.loop, func() { n.links.Wake(p.Node) })
 	return p
 }
@@ -119,6 +123,7 @@ func (u linkUser) Revised(node contact.Node, c contact.Contact) {
 	u.opened[node] = c
 	u.noteSurvey(node)
 	if peer := u.peers[node]; peer != nil && peer.Open {
+		peer.noting.Within(waysGap)
 		moved := !c.End.Equal(peer.Contact.End)
 		if peer.Contact = c; moved {
 			u.awaitClosing(peer)
@@ -136,22 +141,33 @@ func (u linkUser) Closed(node contact.Node) {
 }
 
 func (u linkUser) Next(node contact.Node, worst link.Class) (link.Outgoing, bool) {
+	return u.next(node, worst, nil)
+}
+
+// next is for a bearer's offer, or for the planned link if that is nil.
+func (u linkUser) next(node contact.Node, worst link.Class, offer *link.Offer) (link.Outgoing, bool) {
 	peer := u.peers[node]
 	if peer == nil || !peer.Open {
 		return link.Outgoing{}, false
 	}
-	if out, ok := peer.channel.NextSignal(); ok {
-		return out, true
+	if u.takesNotices(peer, offer, link.Control) {
+		if out, ok := peer.channel.NextSignal(); ok {
+			return out, true
+		}
 	}
 	for class := link.Control; class <= worst; class++ {
-		for held := u.flood.Next(peer.Site, class); held != nil; held = u.flood.Next(peer.Site, class) {
+		for u.takesNotices(peer, offer, class) {
+			held := u.flood.Next(peer.Site, class)
+			if held == nil {
+				break
+			}
 			f := peer.channel.Launch(&transfer.Flight{Notice: held, Precedence: class})
 			if out, ok := peer.channel.Frame(f); ok {
 				return out, true
 			}
 			peer.channel.Drop(f)
 		}
-		for f := u.nextPiece(peer, class); f != nil; f = u.nextPiece(peer, class) {
+		for f := u.nextPiece(peer, class, offer); f != nil; f = u.nextPiece(peer, class, offer) {
 			if out, ok := peer.channel.Frame(peer.channel.Launch(f)); ok {
 				return out, true
 			}

@@ -93,6 +93,10 @@ type Node struct {
 	// unlisted has, since when, the claims that no shipment lists. review looks for them after contacts.
 	unlisted map[claimKey]time.Duration
 	review   *loop.Alarm
+	// freeWays has the ground look for clusters whose free way has failed, or is back.
+	freeWays *loop.Alarm
+	// ways is nil once it is out of date.
+	ways *Ways
 	// siblings is nil on a relay.
 	siblings *siblings
 
@@ -114,6 +118,7 @@ func New(config Config) *Node {
 	n.links, n.fleet, n.peers = config.Links, fleet.New(config.Self), map[contact.Node]*peer{}
 	n.opened = map[contact.Node]contact.Contact{}
 	n.news = loop.NewAlarm(n.loop, func() { n.changed(n.fleet.Self) })
+	n.freeWays = loop.NewAlarm(n.loop, n.reviewFreeWays)
 	n.review = loop.NewAlarm(n.loop, n.reviewCustody)
 	n.flood = flood.New(flood.Config{
 		Loop: n.loop, KV: config.KV, Trust: config.Trust, Fleet: n.fleet, Links: n.links,
@@ -134,6 +139,7 @@ func New(config Config) *Node {
 	if n.fleet.Self.Role == message.Relay && n.hold.Len() > 0 {
 		n.fleet.Restarts.Add(n.loop.Now()) // its own, which has made it forget the others
 	}
+	n.loadWays()
 	n.links.Start(linkUser{n})
 	if config.LAN != nil {
 		n.siblings = newSiblings(n)
@@ -160,6 +166,7 @@ func (n *Node) Activate(epoch, term uint64) {
 	n.postInventory(false)
 	n.siblings.askForOffers()
 	n.loop.Post(n.flood.DeliverAll)
+	n.loop.Post(n.reviewWays)
 }
 
 // Deactivate stops transmitting, and withdraws all that this replica posted.

@@ -94,7 +94,7 @@ func (n *Node) changedEverywhere() {
 	}
 }
 
-func (n *Node) nextPiece(peer *peer, worst link.Class) *transfer.Flight {
+func (n *Node) nextPiece(peer *peer, worst link.Class, offer *link.Offer) *transfer.Flight {
 	if worst == link.Control || peer.Site == n.fleet.Ground || n.fleet.Self.Role == message.Cluster {
 		return nil
 	}
@@ -103,7 +103,7 @@ func (n *Node) nextPiece(peer *peer, worst link.Class) *transfer.Flight {
 		return nil
 	}
 	n.refresh(peer)
-	for len(peer.Parcels) > 0 {
+	for len(peer.Parcels) > 0 && n.bringForward(peer, offer) {
 		next := &peer.Parcels[0]
 		if next.Precedence > worst {
 			return nil

@@ -62,6 +62,10 @@ type siblingMessage struct {
 	Restarts fleet.Restarts `cbor:"56,keyasint,omitzero"`
 	// Share is a cluster's, for a replica that has been down.
 	Share *message.Charter `cbor:"240,keyasint,omitempty"`
+	// Ways are the leader's to some neighbours, for any replica to show. With
+	// Hearsay they are from one that does not lead, and only their counts are taken.
+	Ways    map[contact.Node][]link.Way `cbor:"230,keyasint,omitempty"`
+	Hearsay bool                        `cbor:"231,keyasint,omitempty"`
 }
 
 type sharedFlight struct {
@@ -176,6 +180,9 @@ func (s *siblings) Up(peer lan.Peer) {
 	if n.active() && len(n.fleet.Self.Surveys) > 0 {
 		s.shareSurveys()
 	}
+	if len(n.fleet.Self.Ways) > 0 {
+		s.send(peer, siblingMessage{Ways: n.fleet.Self.Ways, Hearsay: !n.active()})
+	}
 	if n.fleet.Restarts.Count > 0 {
 		s.send(peer, siblingMessage{Restarts: n.fleet.Restarts})
 	}
@@ -244,6 +251,8 @@ func (s *siblings) Receive(peer lan.Peer, data []byte) {
 		if !n.active() {
 			n.fleet.Self.Surveys = *m.Surveys
 		}
+	case m.Ways != nil:
+		s.takeWays(m.Ways, m.Hearsay)
 	case m.Restarts.Count > 0:
 		if now := n.links.Now(); m.Restarts.At(now) > n.fleet.Restarts.At(now) {
 			n.fleet.Restarts = m.Restarts

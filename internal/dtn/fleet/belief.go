@@ -61,6 +61,8 @@ type belief struct {
 	Status   []byte
 	// Surveys are of its links that have left the plan, by receiver.
 	Surveys map[contact.Node]contact.Survey
+	// Ways are, by receiver, how its bearers and its short links stand.
+	Ways    map[contact.Node][]link.Way
 	failing map[contact.Node]int64
 	parks   []contact.Node
 }
@@ -176,7 +178,7 @@ func (b *belief) believe(s *Inventory, now time.Time) {
 		Has: make(map[digest.Short]span.Set, len(s.Holdings)), Owes: map[digest.Short]pieces.Claims{},
 		InventoryAt: taken, KnownAt: taken, Spoke: true, Incarnation: s.Incarnation,
 		Holds: s.Share, unsliced: s.Share == message.Holds{}, SeenCharter: s.Charter, SeenShipment: s.Shipment, Custody: s.Custody, Cached: s.Cached, Reserved: s.Reserved, Status: s.Status,
-		Surveys: s.Surveys, failing: s.Failing, parks: s.Parked, recalled: b.recalled, Again: b.Again,
+		Surveys: s.Surveys, Ways: s.Ways, failing: s.Failing, parks: s.Parked, recalled: b.recalled, Again: b.Again,
 		Landed: slices.DeleteFunc(b.Landed, covered),
 	}
 	for _, h := range s.Holdings {

@@ -26,7 +26,8 @@ type Fleet struct {
 	Self, Ground *Site
 	Restarts     Restarts
 	// Shares is set only at the ground, and says what the others know.
-	Shares *share.History
+	Shares     *share.History
+	wayChanges uint64
 	// searches remembers routes, since jobs and forecasts ask for the same often.
 	searches map[search]contact.Routes
 	// These lists are in order of node number. Clusters are all the destinations,

@@ -48,6 +48,8 @@ type Inventory struct {
 	// Share is missing if the site takes the whole charter.
 	Share     message.Holds `cbor:"240,keyasint,omitzero"`
 	Strangers []Stranger    `cbor:"241,keyasint,omitempty"`
+	// Ways are, by receiver, a relay's bearers, and its short links that do not answer.
+	Ways map[contact.Node][]link.Way `cbor:"230,keyasint,omitempty"`
 }
 
 // Holding is one patch's pieces at a site.

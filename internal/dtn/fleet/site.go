@@ -33,6 +33,7 @@ type Site struct {
 	// Relays' word of what it has got is not taken before distrustUntil.
 	distrustUntil time.Time
 	unanswered    unanswered
+	free          freeWay
 
 	// Open is set during this node's contact to the site.
 	Open    bool

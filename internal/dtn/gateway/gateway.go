@@ -117,7 +117,7 @@ func (l *Links) SetPlan(plan *contact.Plan) {
 	if err != nil {
 		panic(err) // a part of a valid plan is valid
 	}
-	l.Links.SetPlan(direct)
+	l.Links.SetPlan(direct.WithBearers(plan.AllBearers()))
 	l.wakeAll()
 }
 

@@ -40,10 +40,11 @@ func (p pipes) Dial(context.Context, string, string) (net.Conn, error) {
 
 type silentRadio struct{ runs int }
 
-func (*silentRadio) Addresses(contact.Node) []netip.AddrPort { return nil }
-func (r *silentRadio) Transmit(*link.Run, []netip.AddrPort)  { r.runs++ }
-func (*silentRadio) Behind() bool                            { return false }
-func (*silentRadio) Timing() link.Timing                     { return link.Timing{Lead: time.Second} }
+func (*silentRadio) Addresses(contact.Node, contact.BearerID) []netip.AddrPort { return nil }
+func (*silentRadio) Tunnels(contact.Node, contact.BearerID) []netip.AddrPort   { return nil }
+func (r *silentRadio) Transmit(*link.Run, []netip.AddrPort)                    { r.runs++ }
+func (*silentRadio) Behind() bool                                              { return false }
+func (*silentRadio) Timing() link.Timing                                       { return link.Timing{Lead: time.Second} }
 
 type site struct {
 	*gateway.Links

@@ -243,7 +243,7 @@ func (c *clock) observe(run *Run, busy bool, arrived time.Duration) {
 
 // originOf allows for the delay of a datagram that left when a clock showed a time.
 func (c *clock) originOf(from contact.Node, shows time.Time, arrived time.Duration) (origin time.Time, delay time.Duration, ok bool) {
-	window, ok := c.layer.nearest(from, c.layer.self, shows)
+	window, ok := nearest(c.layer.plan, from, c.layer.self, shows)
 	origin = shows.Add(window.Delay - arrived)
 	// Far from any planned contact a long delay is a guess, so only a gross error shows.
 	guess := window.Delay > shortDelay && outside(window, shows) > voteLife && !c.agree(origin, c.own.origin)
@@ -360,7 +360,7 @@ func (c *clock) evidence(origin time.Time, now time.Duration) int {
 }
 
 func (c *clock) penalty(node contact.Node, heard time.Time) int {
-	window, off := c.layer.heardIn(node, heard)
+	window, off := heardIn(c.layer.plan, node, c.layer.self, heard)
 	switch {
 	case off <= c.tolerance:
 		return 0

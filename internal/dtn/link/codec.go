@@ -24,12 +24,17 @@ type Codec struct {
 	keys    Keys
 	elapsed func() time.Duration
 	pairs   map[contact.Node]*pairKeys
-	latest  map[contact.Node]Run // what brief datagrams leave out
+	latest  map[source]Run // what brief datagrams leave out
 	introducer
 
 	run           Run
 	nonce         [12]byte
 	plain, opened []byte
+}
+
+type source struct {
+	node   contact.Node
+	bearer contact.BearerID
 }
 
 type pairKeys struct {
@@ -46,7 +51,7 @@ var ErrForeign = errors.New("the datagram is damaged, or not from a known node t
 
 // NewCodec returns a codec for one node. elapsed is its steady clock.
 func NewCodec(self contact.Node, keys Keys, elapsed func() time.Duration) *Codec {
-	return &Codec{self: self, keys: keys, elapsed: elapsed, pairs: map[contact.Node]*pairKeys{}, latest: map[contact.Node]Run{}}
+	return &Codec{self: self, keys: keys, elapsed: elapsed, pairs: map[contact.Node]*pairKeys{}, latest: map[source]Run{}}
 }
 
 func (c *Codec) pair(peer contact.Node) *pairKeys {
@@ -106,7 +111,7 @@ func (c *Codec) Hear(l *Layer, datagram []byte, how Arrival) (fresh bool, err er
 	heard := *run
 	// A replay must not become what later brief datagrams are read by.
 	if fresh = l.Hear(run, 0, 1, how); fresh && !brief {
-		c.latest[heard.From] = heard
+		c.latest[source{heard.From, heard.Bearer}] = heard
 	}
 	return fresh, nil
 }
@@ -116,10 +121,10 @@ func (c *Codec) open(datagram []byte) (run *Run, brief bool, err error) {
 	in := cursor.Over(datagram)
 	version, route := in.Fixed(1), readRoute(&in)
 	version, brief = version&^briefMark, version&briefMark != 0
-	c.run = Run{From: route.From, To: route.To, Count: 1, lanes: c.run.lanes[:0]}
+	c.run = Run{From: route.From, To: route.To, Bearer: readBearer(&in, version), Count: 1, lanes: c.run.lanes[:0]}
 	run, read := &c.run, c.run.readBody
 	if brief {
-		full := c.latest[route.From]
+		full := c.latest[source{run.From, run.Bearer}]
 		run.incarnation, run.stamp, run.oldest, run.train = full.incarnation, full.stamp, full.oldest, denseTrain
 		run.sequence = full.sequence + uint64(int16(in.Fixed(2)-full.sequence))
 		read = run.readSymbol
@@ -136,7 +141,7 @@ func (c *Codec) open(datagram []byte) (run *Run, brief bool, err error) {
 		}
 		return nil, brief, ErrForeign
 	}
-	if version != datagramVersion {
+	if version != datagramVersion && version != bearerVersion {
 		return nil, brief, fmt.Errorf("node %d seems to send link format %d, and this node reads only format %d",
 			route.From, version, datagramVersion)
 	}

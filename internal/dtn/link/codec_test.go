@@ -47,7 +47,7 @@ func TestAnySufficientSymbolsRestoreABlock(t *testing.T) {
 		bundle := randomBytes(random, 1+random.IntN(partSize>>random.IntN(12)))
 		sent := wholeCode(bundle)
 		datagrams, s := sealer.Seal(sent), stream{buffer: new(buffer)}
-		opener.latest[1] = *sent
+		opener.latest[source{node: 1}] = *sent
 		var got [][]byte
 		for _, i := range random.Perm(codeLength)[:sent.lanes[0].shape.sources] {
 			run, _, err := opener.open(datagrams[i])
@@ -179,16 +179,17 @@ func TestParityMatchesTheBinomialWithoutBursts(t *testing.T) {
 // probe is a radio that drops everything, and a user with endless work.
 type probe struct{ received, tags uint64 }
 
-func (*probe) Addresses(contact.Node) []netip.AddrPort { return nil }
-func (*probe) Transmit(*Run, []netip.AddrPort)         {}
-func (*probe) Behind() bool                            { return false }
-func (*probe) Timing() Timing                          { return Timing{Lead: time.Second} }
-func (p *probe) Receive(contact.Node, []byte)          { p.received++ }
-func (*probe) Sent(contact.Node, uint64, time.Time)    {}
-func (*probe) Lost(contact.Node, uint64)               {}
-func (*probe) Opened(contact.Node, contact.Contact)    {}
-func (*probe) Revised(contact.Node, contact.Contact)   {}
-func (*probe) Closed(contact.Node)                     {}
+func (*probe) Addresses(contact.Node, contact.BearerID) []netip.AddrPort { return nil }
+func (*probe) Tunnels(contact.Node, contact.BearerID) []netip.AddrPort   { return nil }
+func (*probe) Transmit(*Run, []netip.AddrPort)                           {}
+func (*probe) Behind() bool                                              { return false }
+func (*probe) Timing() Timing                                            { return Timing{Lead: time.Second} }
+func (p *probe) Receive(contact.Node, []byte)                            { p.received++ }
+func (*probe) Sent(contact.Node, uint64, time.Time)                      {}
+func (*probe) Lost(contact.Node, uint64)                                 {}
+func (*probe) Opened(contact.Node, contact.Contact)                      {}
+func (*probe) Revised(contact.Node, contact.Contact)                     {}
+func (*probe) Closed(contact.Node)                                       {}
 func (*probe) Again(_ contact.Node, tag uint64) (Outgoing, bool) {
 	return Outgoing{Tag: tag, Phantom: 70_000}, true
 }
@@ -249,10 +250,10 @@ func TestOldIncarnationsCannotSilenceALiveOne(t *testing.T) {
 
 func TestAnIncarnationEndsBeforeItsNoncesDo(t *testing.T) {
 	w, l, _ := probed()
-	old := l.peer(1).sender
+	old := l.trunk(1).planned.sender
 	old.sequence = maxSequence / 2
 	w.Run(time.Minute)
-	if s := l.peer(1).sender; s.incarnation == old.incarnation || s.sequence == 0 || s.sequence > 10_000 {
+	if s := l.trunk(1).planned.sender; s.incarnation == old.incarnation || s.sequence == 0 || s.sequence > 10_000 {
 		t.Errorf("the link is at datagram %d", s.sequence)
 	}
 }
@@ -260,7 +261,7 @@ func TestAnIncarnationEndsBeforeItsNoncesDo(t *testing.T) {
 func TestASenderKeepsFewBytesOfWhatIsInFlight(t *testing.T) {
 	w, l, _ := probed()
 	w.Run(24 * time.Hour)
-	s, held := l.peer(1).sender, 0
+	s, held := l.trunk(1).planned.sender, 0
 	for _, b := range s.blocks {
 		if b != nil && b.whole != nil {
 			held += b.shape.size()
@@ -274,7 +275,7 @@ func TestASenderKeepsFewBytesOfWhatIsInFlight(t *testing.T) {
 // FuzzDatagrams plays a peer that has the key, and sends anything at all.
 func FuzzDatagrams(f *testing.F) {
 	_, l, _ := probed()
-	a := &ack{incarnation: l.peer(1).sender.incarnation, heard: 100, channel: channel{9, 2}, top: 3, final: true,
+	a := &ack{incarnation: l.trunk(1).planned.sender.incarnation, heard: 100, channel: channel{9, 2}, top: 3, final: true,
 		holes: []hole{{block: 0, missing: symbolRange(3, 4)}, {block: 1, absent: 1}}}
 	symbols := wholeCode(make([]byte, 20))
 	f.Add(symbols.appendBody(nil, 0), symbols.appendBody(nil, 9), (&Run{Count: 1, status: &status{top: 4, ack: a}}).appendBody(nil, 0))

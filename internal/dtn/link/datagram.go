@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/bits"
@@ -27,6 +28,10 @@ import (
 //	hole:    blocks skipped n | 2*absent n
 //	    or:  blocks skipped n | 2*spans+1 n | each span's first 1 and count-1 1
 //
+// On a bearer the version has 64 added, the bearer's id 2 follows "to", and a status with no ack may end in:
+//
+//	credit:  2*first+granted 1 | token 4 | bytes n | owed n | period n | limit n | own n | peer's n | at n
+//
 // On a busy link most datagrams are brief, and the receiver takes the rest from
 // the last full one:
 //
@@ -42,6 +47,9 @@ const (
 	fullSize = congestion.Datagram
 
 	datagramVersion = 1
+	bearerVersion   = datagramVersion | 0x40
+	bearerIDSize    = 2
+	maxCount        = 1 << 60
 	briefMark       = 0x80
 	fullEvery       = 16 // on a busy link
 	incarnationSize = 7
@@ -97,7 +105,7 @@ func (r *Run) fullCount(n int) int {
 
 // briefOverhead is what a brief datagram has besides its symbol.
 func (r *Run) briefOverhead() int {
-	return Headers + 1 + varintSize(uint64(r.From)) + varintSize(uint64(r.To)) + 2 + tagSize
+	return Headers + 1 + varintSize(uint64(r.From)) + varintSize(uint64(r.To)) + int(bit(r.Bearer != 0, bearerIDSize)) + 2 + tagSize
 }
 
 // fullExtra is the most that a full header of the run adds to that.
@@ -131,7 +139,11 @@ func bit(set bool, flag byte) byte {
 }
 
 func (r *Run) appendClear(out []byte, i int) []byte {
-	out = appendVarints(append(out, datagramVersion|bit(r.brief(i), briefMark)), uint64(r.From), uint64(r.To))
+	version := cmp.Or(bit(r.Bearer != 0, bearerVersion), datagramVersion)
+	out = appendVarints(append(out, version|bit(r.brief(i), briefMark)), uint64(r.From), uint64(r.To))
+	if r.Bearer != 0 {
+		out = binary.BigEndian.AppendUint16(out, uint16(r.Bearer))
+	}
 	if r.brief(i) {
 		return binary.BigEndian.AppendUint16(out, uint16(r.sequence+uint64(i)))
 	}
@@ -177,6 +189,12 @@ func (s *status) append(out []byte, oldest uint64) []byte {
 		if s.echo != 0 {
 			out = binary.BigEndian.AppendUint32(out, s.echo)
 		}
+		if c := s.credit; c != nil {
+			out = binary.BigEndian.AppendUint32(append(out, bit(c.first, 2)|bit(c.granted, 1)), c.token)
+			for _, n := range c.numbers() {
+				out = appendVarints(out, uint64(max(*n, 0)))
+			}
+		}
 		return out
 	}
 	out = append(out, bit(s.poll, optionPoll)|optionAck|bit(a.final, optionFinal)|bit(a.silent, optionSilent)|bit(a.reading != nil, optionGauge)|bit(a.alive > 0, optionAlive)|bit(a.tally != nil, optionEcho))
@@ -221,6 +239,21 @@ func Route(datagram []byte) (contact.Link, bool) {
 	return route, !c.Failed()
 }
 
+// BearerOf reads which bearer a datagram is for.
+func BearerOf(datagram []byte) contact.BearerID {
+	c := cursor.Over(datagram)
+	version := c.Fixed(1)
+	readRoute(&c)
+	return readBearer(&c, version)
+}
+
+func readBearer(c *cursor.Cursor, version uint64) contact.BearerID {
+	if version&^briefMark != bearerVersion {
+		return 0
+	}
+	return contact.BearerID(c.Fixed(bearerIDSize))
+}
+
 func readRoute(c *cursor.Cursor) contact.Link {
 	return contact.Link{From: contact.Node(c.Varint(math.MaxUint32)), To: contact.Node(c.Varint(math.MaxUint32))}
 }
@@ -255,7 +288,18 @@ func (r *Run) readBody(body []byte) bool {
 	if options&optionEcho != 0 {
 		r.status.echo = uint32(c.Fixed(4))
 	}
+	if r.Bearer != 0 && c.Len() > 0 {
+		kind := c.Byte()
+		r.status.credit = &credit{first: kind&2 != 0, granted: kind&1 != 0, token: uint32(c.Fixed(4))}
+		for _, n := range r.status.credit.numbers() {
+			*n = int64(c.Varint(maxCount))
+		}
+	}
 	return !c.Failed()
+}
+
+func (c *credit) numbers() [7]*int64 {
+	return [...]*int64{&c.bytes, &c.owed, &c.Period, &c.Limit, &c.Own, &c.Peers, &c.At}
 }
 
 func (r *Run) readSymbol(body []byte) bool {

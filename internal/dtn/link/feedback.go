@@ -147,6 +147,7 @@ func (s *sender) probeIfDue() {
 		if s.receiver.current != nil && s.receiver.heard > s.awaited.left {
 			s.setIgnored(s.ignored + 1)
 		}
+		s.failsByRadio()
 		s.protect()
 		s.reviewSoon()
 		s.probe(true)
@@ -251,8 +252,8 @@ func (s *sender) heardAll(run *Run) bool {
 // roundTrip is the delay there and back, for an answer that has just come.
 func (s *sender) roundTrip(arrived time.Duration) time.Duration {
 	t := s.timeAt(arrived)
-	back, _ := s.nearest(s.node, s.self, t.Add(-s.window.Delay))
-	there, _ := s.nearest(s.self, s.node, t.Add(-back.Delay-s.window.Delay))
+	back, _ := nearest(s.plan, s.node, s.self, t.Add(-s.window.Delay))
+	there, _ := nearest(s.plan, s.self, s.node, t.Add(-back.Delay-s.window.Delay))
 	return max(there.Delay, s.window.Delay) + back.Delay
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lodestar/internal/dtn/congestion"
-	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/loop"
 )
 
@@ -53,14 +52,11 @@ func (p *peer) endFlow() {
 
 // followFlow takes up the Window's pace, and tells the user of a new rate.
 func (p *peer) followFlow() {
-	most := float64(contact.MaxRate)
-	if p.plan.Metered(p.self, p.node) {
-		most = p.pacer.planned
-	}
+	most := p.mostRate()
 	inFleetTime := func(rate float64) float64 { return math.Ceil(min(rate/p.loop.Speed(), most)) }
 	p.window.Rate = int64(inFleetTime(p.flow.Pace()))
 	if rate, measured := p.flow.Rate(); measured {
-		if rate = inFleetTime(rate); max(rate/p.pacer.rate, p.pacer.rate/rate) > worthTelling {
+		if rate = inFleetTime(rate); max(rate/p.pacer.rate, p.pacer.rate/rate) > worthTelling || p.id != 0 && !p.pacer.measured {
 			p.pacer.rate, p.pacer.measured = rate, true
 			p.strayed()
 			p.reviewSoon()
@@ -109,7 +105,7 @@ func (s *sender) coverTail(b *block) {
 	const worthCovering = 0.05
 	expected := float64(exposed) * s.flow.Loss() / max(1-s.flow.Loss(), 0.5)
 	crowded := s.inFlight > bareInFlight/2
-	thrifty := b.class >= Bulk || s.plan.Metered(s.self, s.node)
+	thrifty := b.class >= Bulk || s.thrifty()
 	if b.pass == idlePass || expected < worthCovering || thrifty && !crowded {
 		return
 	}
@@ -126,7 +122,8 @@ func (s *sender) coverTail(b *block) {
 func (s *sender) tallied(t *congestion.Tally, arrived time.Duration) {
 	if s.flow != nil {
 		s.flow.Answered(*t, s.wallTime(arrived))
-		s.path.unanswered = 0
+		s.path.unanswered, s.path.proven = 0, arrived
+		s.answers()
 		s.followFlow()
 	}
 }

@@ -1,9 +1,14 @@
 package link
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
+
+// trickleBy slows all but urgent work on a planned link whose calls go unanswered. It is
+// probably dead, but the work must still arrive if only the way back has failed.
+const trickleBy = 8
 
 // nextRun chooses the next symbols, to last until horizon at most. With none
 // ready, it returns when one will be, or 0.
@@ -58,6 +63,9 @@ func (s *sender) idle() bool {
 // the same rank or better will be ready.
 func (s *sender) choose() (blocks []*block, wake time.Duration) {
 	for _, q := range s.ranked() {
+		if q == &s.queues[Routine] && s.failed && s.free < s.trickle {
+			return nil, cmp.Or(min(wake, s.trickle), s.trickle)
+		}
 		for _, b := range q.spaced {
 			if b.ready <= s.free {
 				return []*block{b}, wake
@@ -118,16 +126,20 @@ func (s *sender) interleave(blocks []*block, horizon time.Duration) *Run {
 	if s.flow != nil {
 		run.Count = min(run.Count, max(s.flow.Room(), 1))
 	}
+	run.Count = min(run.Count, max(s.account.room(), 1))
+	if s.failed && s.roams() && blocks[0].class >= Routine {
+		s.trickle = s.free + trickleBy*time.Duration(run.Count)*slot
+	}
 	if blocks[0].gap == 0 {
 		blocks[0].queue.turn += run.Count
 	}
 	s.sequence += uint64(run.Count)
 
-	*s.account(blocks[0]) += int64(run.fullCount(run.Count) * run.fullExtra())
+	*s.column(blocks[0]) += int64(run.fullCount(run.Count) * run.fullExtra())
 	last := mark{s.sequence - 1, s.free + s.timeFor(run.Bytes(run.Count))}
 	for i, b := range blocks[:min(len(blocks), run.Count)] {
 		n := run.share(i, run.Count)
-		*s.account(b) += int64(n * (run.briefOverhead() + run.laneSize(i)))
+		*s.column(b) += int64(n * (run.briefOverhead() + run.laneSize(i)))
 		b.pending = b.pending.without(symbolRange(run.lanes[i].first, n))
 		s.advance(b, n, len(blocks), last)
 	}
@@ -137,12 +149,12 @@ func (s *sender) interleave(blocks []*block, horizon time.Duration) *Run {
 
 func (s *sender) newRun() *Run {
 	return &Run{
-		From: s.self, To: s.node, Count: 1,
+		From: s.self, To: s.node, Bearer: s.id, Count: 1,
 		incarnation: s.incarnation, sequence: s.sequence, stamp: s.clock.stamp(s.free), oldest: s.oldest, train: s.train, gauging: true, echoes: s.ip,
 	}
 }
 
-func (s *sender) account(b *block) *int64 {
+func (s *sender) column(b *block) *int64 {
 	if b.class == Spare {
 		return &s.stats.Spare
 	}

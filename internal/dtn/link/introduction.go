@@ -53,7 +53,7 @@ func (c *Codec) Introduce(l *Layer, run *Run) [][]byte {
 		return nil
 	}
 	c.owed[run.To] = owedIntroduction{c.elapsed() + introduceGap, introduceAfter}
-	header := (&Run{From: c.self, To: run.To}).appendClear(nil, 0)
+	header := (&Run{From: c.self, To: run.To, Bearer: run.Bearer}).appendClear(nil, 0)
 	return [][]byte{append(header, c.Own...)}
 }
 

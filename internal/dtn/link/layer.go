@@ -1,10 +1,12 @@
 package link
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/loop"
 )
 
@@ -18,6 +20,8 @@ type Config struct {
 	Repair Repair
 	// IP is set for a node with no radio, which sends to its peers' own addresses.
 	IP bool
+	// KV holds the counts of bearers, under "custody/bearer/".
+	KV disk.KV
 	// Slept, unless nil, is how long the machine has been suspended in all.
 	Slept func() time.Duration
 }
@@ -45,10 +49,11 @@ type Layer struct {
 	ip           bool
 	plan         *contact.Plan
 	user         User
+	kv           disk.KV
 
 	active  bool
-	peers   map[contact.Node]*peer
-	ordered []*peer
+	trunks  map[contact.Node]*trunk
+	ordered []*peer // of every trunk
 	replan  *loop.Alarm
 	clock   clock
 	parity  parityTables
@@ -62,7 +67,7 @@ func New(lp loop.Loop, config Config, radio Radio) *Layer {
 	l := &Layer{
 		loop: lp, radio: radio, timing: radio.Timing(),
 		self: config.Self, ground: config.Ground, repair: config.Repair, ip: config.IP, plan: config.Plan,
-		peers: map[contact.Node]*peer{}, parity: parityTables{},
+		kv: config.KV, trunks: map[contact.Node]*trunk{}, parity: parityTables{},
 	}
 	if l.plan == nil {
 		l.plan = new(contact.Plan)
@@ -84,29 +89,38 @@ func (l *Layer) reviewAll() {
 		return
 	}
 	for _, node := range l.plan.Neighbours(l.self) {
-		l.peer(node)
+		l.trunk(node)
 	}
 	for _, p := range l.ordered {
 		p.review()
 	}
 }
 
-func (l *Layer) peer(node contact.Node) *peer {
-	p := l.peers[node]
-	if p == nil {
-		p = newPeer(l, node)
-		l.peers[node], l.ordered = p, append(l.ordered, p)
+func (l *Layer) trunk(node contact.Node) *trunk {
+	t := l.trunks[node]
+	if t == nil {
+		t = newTrunk(l, node)
+		l.trunks[node] = t
 	}
-	return p
+	return t
+}
+
+// eachTrunk goes in the order in which they were made.
+func (l *Layer) eachTrunk(visit func(*trunk)) {
+	for _, p := range l.ordered {
+		if p.id == 0 {
+			visit(p.trunk)
+		}
+	}
 }
 
 // nearest finds the link's contact that is open at t, or else the closest.
-func (l *Layer) nearest(from, to contact.Node, t time.Time) (contact.Contact, bool) {
-	next, ahead := l.plan.Next(from, to, t)
+func nearest(plan *contact.Plan, from, to contact.Node, t time.Time) (contact.Contact, bool) {
+	next, ahead := plan.Next(from, to, t)
 	if ahead && next.Open(t) {
 		return next, true
 	}
-	last, behind := l.plan.Previous(from, to, t)
+	last, behind := plan.Previous(from, to, t)
 	if behind && (!ahead || t.Sub(last.End) < next.Start.Sub(t)) {
 		return last, true
 	}
@@ -115,9 +129,9 @@ func (l *Layer) nearest(from, to contact.Node, t time.Time) (contact.Contact, bo
 
 // heardIn finds the planned contact that best explains hearing a peer at t, and
 // how far outside it the datagram left.
-func (l *Layer) heardIn(from contact.Node, t time.Time) (contact.Contact, time.Duration) {
-	c, _ := l.nearest(from, l.self, t)
-	c, _ = l.nearest(from, l.self, t.Add(-c.Delay))
+func heardIn(plan *contact.Plan, from, to contact.Node, t time.Time) (contact.Contact, time.Duration) {
+	c, _ := nearest(plan, from, to, t)
+	c, _ = nearest(plan, from, to, t.Add(-c.Delay))
 	return c, outside(c, t.Add(-c.Delay))
 }
 
@@ -133,11 +147,15 @@ type Arrival struct {
 // Hear takes a run's datagrams from first until end, which arrived intact. It keeps
 // nothing that the codec owns, and reports whether they were new.
 func (l *Layer) Hear(run *Run, first, end int, how Arrival) bool {
-	return l.user != nil && l.peer(run.From).hear(run, first, end, how.From, l.loop.Elapsed()-how.Waited)
+	if l.user == nil {
+		return false
+	}
+	p := l.trunk(run.From).way(run.Bearer)
+	return p != nil && (!p.active || p.admits(how.From)) && p.hear(run, first, end, how.From, l.loop.Elapsed()-how.Waited)
 }
 
-// PassesOn reports whether the site's other replicas rely on this one for the new datagrams that it hears.
-func (l *Layer) PassesOn() bool { return l.ip && l.active }
+// PassesOn reports whether the site's other replicas rely on this one for the new datagrams that it hears by some way.
+func (l *Layer) PassesOn(way contact.BearerID) bool { return l.active && (l.ip || way != 0) }
 
 // Start implements Links.
 func (l *Layer) Start(user User) {
@@ -148,6 +166,7 @@ func (l *Layer) Start(user User) {
 // SetPlan implements Links.
 func (l *Layer) SetPlan(plan *contact.Plan) {
 	l.plan = plan
+	l.eachTrunk((*trunk).adopt)
 	l.replanSoon()
 }
 
@@ -157,24 +176,27 @@ func (l *Layer) SetActive(active bool) {
 		return
 	}
 	l.active = active
-	for _, p := range l.ordered {
-		p.forget()
-	}
+	l.eachTrunk((*trunk).activate)
 	l.replanSoon()
 }
 
 // Wake implements Links.
 func (l *Layer) Wake(node contact.Node) {
-	if p := l.peers[node]; p != nil && p.sending() {
-		p.sender.dry = 0
-		p.pumpSoon()
+	if t := l.trunks[node]; t != nil {
+		t.planned.wake()
+		for _, p := range t.bearers {
+			p.wake()
+		}
 	}
 }
 
 // Cancel implements Links.
 func (l *Layer) Cancel(node contact.Node, tag uint64) {
-	if p := l.peers[node]; p != nil && p.sender != nil {
-		p.sender.cancel(tag)
+	if t := l.trunks[node]; t != nil {
+		t.planned.cancel(tag)
+		for _, p := range t.bearers {
+			p.cancel(tag)
+		}
 	}
 }
 
@@ -195,22 +217,25 @@ func (l *Layer) Settle(asked time.Duration, heard time.Time) { l.clock.settle(as
 
 // Heard implements Links.
 func (l *Layer) Heard(node contact.Node) time.Time {
-	if p := l.peers[node]; p != nil && p.receiver.current != nil {
-		return l.timeAt(p.receiver.heard)
+	if t := l.trunks[node]; t != nil {
+		if heard, ever := t.heard(); ever {
+			return l.timeAt(heard)
+		}
 	}
 	return time.Time{}
 }
 
 // Goodput implements Links.
 func (l *Layer) Goodput(node contact.Node) float64 {
-	c, ok := l.nearest(l.self, node, l.Now())
-	if p := l.peers[node]; p != nil && p.open {
-		c = p.window
-	}
+	c, ok := nearest(l.plan, l.self, node, l.Now())
 	if !ok {
 		return 0
 	}
-	p := l.peer(node)
+	t := l.trunk(node)
+	p := cmp.Or(t.best(), t.planned)
+	if p.open {
+		c = p.window
+	}
 	if p.open || !p.answersInTime(c, c.Start, true) {
 		return p.goodput(c) / float64(p.path.copies())
 	}
@@ -219,8 +244,12 @@ func (l *Layer) Goodput(node contact.Node) float64 {
 
 // Room implements Links.
 func (l *Layer) Room(node contact.Node) int64 {
-	p := l.peers[node]
-	if p == nil || !p.sending() {
+	t := l.trunks[node]
+	if t == nil {
+		return 0
+	}
+	p := cmp.Or(t.best(), t.planned)
+	if !p.sending() {
 		return 0
 	}
 	const endless = 1 << 60 // a fast contact that never closes holds more than an int64
@@ -229,7 +258,8 @@ func (l *Layer) Room(node contact.Node) int64 {
 
 // Survey implements Links.
 func (l *Layer) Survey(node contact.Node) (survey contact.Survey, strays bool) {
-	if p := l.peers[node]; p != nil {
+	if t := l.trunks[node]; t != nil && len(l.plan.Bearers(l.self, node)) == 0 {
+		p := t.planned
 		survey = p.surveyor.survey()
 		if p.open && p.inPlan() && p.pacer.measured && survey.Speed == 0 {
 			survey.Speed = int(100 * p.pacer.rate / p.pacer.planned)
@@ -240,14 +270,15 @@ func (l *Layer) Survey(node contact.Node) (survey contact.Survey, strays bool) {
 }
 
 // Stats implements Links.
-func (l *Layer) Stats(node contact.Node) Stats {
-	p := l.peers[node]
-	if p == nil {
-		return Stats{}
+func (l *Layer) Stats(node contact.Node) (stats Stats) {
+	t := l.trunks[node]
+	if t == nil {
+		return stats
 	}
-	stats := p.stats
-	if !p.everAcknowledged && l.plan != nil {
-		_, stats.Unanswered = l.plan.Next(l.self, node, l.Now())
+	_, stats.Unanswered = l.plan.Next(l.self, node, l.Now())
+	for _, p := range t.ways() {
+		stats = stats.Plus(p.stats)
+		stats.Unanswered = stats.Unanswered && !p.everAcknowledged
 	}
 	return stats
 }

@@ -107,6 +107,11 @@ type Links interface {
 	// word on the link to it, which came by another way.
 	Weather(peer contact.Node) Weather
 	SetWeather(peer contact.Node, told Weather)
+	// Ways lists the bearers to a peer, best first, after the planned link if that is known to
+	// answer or to have failed, or is used beside them. Only the active replica knows of any.
+	Ways(peer contact.Node) []Way
+	// Recall takes the counts that another replica of this site has, which this one may have missed.
+	Recall(peer contact.Node, ways []Way)
 	// Stats counts what this process has sent to a peer.
 	Stats(peer contact.Node) Stats
 }
@@ -128,4 +133,12 @@ type Stats struct {
 // Total is all the bytes sent.
 func (s Stats) Total() int64 {
 	return s.Payload + s.Spare + s.SizedRepair + s.IdleRepair + s.Repeats + s.Acks + s.Probes + s.Copies
+}
+
+// Plus adds the bytes of t.
+func (s Stats) Plus(t Stats) Stats {
+	return Stats{
+		s.Payload + t.Payload, s.Spare + t.Spare, s.SizedRepair + t.SizedRepair, s.IdleRepair + t.IdleRepair,
+		s.Repeats + t.Repeats, s.Acks + t.Acks, s.Probes + t.Probes, s.Copies + t.Copies, s.Unanswered,
+	}
 }

@@ -113,10 +113,7 @@ func (c *pacer) opened(planned, expected int64) {
 }
 
 func (c *pacer) bounded(rate float64) float64 {
-	most := c.planned * maxSpeed
-	if c.plan.Metered(c.self, c.node) {
-		most = c.planned
-	}
+	most := min(c.planned*maxSpeed, c.mostRate())
 	return math.Round(min(max(rate, c.planned/maxSpeed, 1), most))
 }
 

@@ -41,6 +41,8 @@ type path struct {
 	// address last brought an echo. While it is confirmed, nothing but calls goes elsewhere.
 	address   netip.AddrPort
 	confirmed bool
+	// proven is when it last showed that it works, and moved when it was taken up.
+	proven, moved, triedUDP time.Duration
 
 	// calls went to addresses that are the peer's, and strangers to others.
 	calls, strangers []challenge
@@ -48,6 +50,14 @@ type path struct {
 	// unanswered counts the calls since the peer last showed that it hears.
 	unanswered          int
 	firstCall, lastCall time.Duration
+	// roused makes a call due at once.
+	roused   bool
+	rousedAt time.Duration
+	// callCost is the bytes from one unanswered call to the next, and spentThen the account's total at the last.
+	callCost, spentThen int64
+	// pressed counts the peer's calls that have followed one another as closely as unanswered ones do.
+	pressed    int
+	lastCalled time.Duration
 	// spoke is when anything was last sent, and worked when symbols last went either way.
 	spoke, worked time.Duration
 	calling       *loop.Alarm
@@ -79,13 +89,25 @@ func (p *peer) roams() bool {
 
 // destinations is where the peer's datagrams go now.
 func (w *path) destinations() []netip.AddrPort {
-	if w.confirmed {
+	switch {
+	case w.confirmed:
 		return []netip.AddrPort{w.address}
+	case w.id != 0:
+		return nil
 	}
 	return w.everywhere()
 }
 
-func (w *path) everywhere() []netip.AddrPort { return including(w.radio.Addresses(w.node), w.address) }
+func (w *path) everywhere() []netip.AddrPort {
+	var listed []netip.AddrPort
+	if w.id == 0 || w.isSite() {
+		listed = w.radio.Addresses(w.node, w.id)
+	}
+	if IsTunnel(w.address) && len(w.tunnels()) > 0 {
+		return listed // it would be dialled again, and again
+	}
+	return including(listed, w.address)
+}
 
 func including(addresses []netip.AddrPort, address netip.AddrPort) []netip.AddrPort {
 	if !address.IsValid() || slices.Contains(addresses, address) {
@@ -96,7 +118,7 @@ func including(addresses []netip.AddrPort, address netip.AddrPort) []netip.AddrP
 
 // copies is how many times each datagram crosses the link.
 func (w *path) copies() int64 {
-	if !w.ip || w.confirmed {
+	if !w.ip || w.confirmed || w.id != 0 {
 		return 1
 	}
 	return int64(max(len(w.everywhere()), 1))
@@ -125,8 +147,11 @@ func (w *path) heard(run *Run, end int, from netip.AddrPort, fresh bool, arrived
 // heardFrom takes the source of the peer's newest datagram. A copy of it counts
 // too, since the copy may have outrun the real one.
 func (w *path) heardFrom(from netip.AddrPort, fresh bool) {
-	if w.confirmed && from == w.address || w.receiver.delay > shortDelay {
+	if w.confirmed && from == w.address || w.receiver.delay > shortDelay || w.outranked(from) {
 		return
+	}
+	if !fresh && w.account.limit() > 0 {
+		return // or anyone could spend the budget
 	}
 	now, most := w.loop.Elapsed(), maxStrangers
 	if !fresh {
@@ -155,10 +180,11 @@ func (w *path) heardFrom(from netip.AddrPort, fresh bool) {
 func (w *path) heardStatus(run *Run, from netip.AddrPort, arrived time.Duration) {
 	if run.status.challenge {
 		to := []netip.AddrPort{from}
-		if known := w.destinations(); !slices.Contains(known, from) {
+		if known := w.destinations(); !slices.Contains(known, from) && IsTunnel(from) == IsTunnel(w.address) {
 			to = including(known, from) // a copy may have outrun the real one
 		}
 		w.send(errand{status: &status{echo: run.token()}, to: to})
+		w.called(arrived)
 	}
 	if run.status.echo == 0 || !w.roams() {
 		return
@@ -166,7 +192,7 @@ func (w *path) heardStatus(run *Run, from netip.AddrPort, arrived time.Duration)
 	for _, c := range slices.Concat(w.calls, w.strangers) {
 		switch {
 		case c.token != run.status.echo:
-		case len(c.to) == 1:
+		case len(c.to) == 1 && IsTunnel(c.to[0]) == IsTunnel(from):
 			w.confirm(c.to[0], arrived-c.left)
 		case slices.Contains(c.to, from):
 			w.confirm(from, arrived-c.left)
@@ -174,14 +200,37 @@ func (w *path) heardStatus(run *Run, from netip.AddrPort, arrived time.Duration)
 	}
 }
 
+// called calls back a peer that keeps calling, since it may not be hearing the echoes.
+func (w *path) called(arrived time.Duration) {
+	if w.pressed++; arrived-w.lastCalled > 2*w.retry() {
+		w.pressed = 1
+	}
+	if w.lastCalled = arrived; w.pressed == downCalls && w.confirmed && w.unanswered == 0 && arrived-w.lastCall > downAfter {
+		w.rouse()
+	}
+}
+
+// rouse has the peer called at once.
+func (w *path) rouse() {
+	w.unanswered, w.roused, w.rousedAt = 0, true, w.loop.Elapsed()
+	w.calling.Within(0)
+}
+
 func (w *path) confirm(address netip.AddrPort, roundTrip time.Duration) {
-	if w.unanswered = 0; w.confirmed && address == w.address {
+	if w.outranked(address) {
 		return
 	}
+	defer w.account.answered()
+	w.unanswered, w.proven, w.roused = 0, w.loop.Elapsed(), false
+	if w.answers(); w.confirmed && address == w.address {
+		return
+	}
+	w.trunk.reviewSoon()
 	if address != w.address {
 		w.loop.Log().Debug("a neighbour answers at a new address", "node", w.node, "address", address)
 	}
-	w.address, w.confirmed = address, true
+	w.address, w.confirmed, w.moved, w.triedUDP = address, true, w.proven, w.proven
+	w.wake()
 	w.startFlow(roundTrip)
 	if len(w.sender.blocks) > 0 {
 		w.sender.probe(true) // the answer shows what went astray
@@ -197,9 +246,8 @@ func (w *path) lapse() {
 // restart is for a contact that opens.
 func (w *path) restart() {
 	w.lapse()
-	w.unanswered, w.lastCall = 0, 0
 	if w.ip {
-		w.calling.Within(0)
+		w.rouse()
 	}
 }
 
@@ -249,11 +297,16 @@ func (w *path) retry() time.Duration {
 // often enough to keep a way open through NAT and firewalls.
 func (w *path) nextCall() time.Duration {
 	r := &w.receiver
+	if w.id != 0 {
+		if due, differs := w.bearerCall(); differs {
+			return due
+		}
+	}
+	if w.roused {
+		return 0
+	}
 	if w.unanswered > 0 {
 		return w.lastCall + max(min((w.lastCall-w.firstCall)/4, keepalive), w.retry())
-	}
-	if !w.confirmed && w.lastCall == 0 {
-		return 0
 	}
 	// Two replicas that both think they lead answer each call twice, and each answer makes the address lapse.
 	if !w.confirmed {
@@ -280,8 +333,11 @@ func (w *path) nextCall() time.Duration {
 
 // watch sets the alarm for the next call.
 func (w *path) watch() {
-	if w.confirmed {
-		w.calling.Within(w.nextCall() - w.loop.Elapsed())
+	if !w.confirmed {
+		return
+	}
+	if due := w.nextCall(); due != never {
+		w.calling.Within(due - w.loop.Elapsed())
 	}
 }
 
@@ -296,7 +352,13 @@ func (w *path) callIfDue() {
 	if now >= w.nextCall() {
 		w.call(now)
 	}
-	w.calling.Within(w.nextCall() - now)
+	w.tryUDP(now)
+	if w.id != 0 {
+		w.expectCall()
+	}
+	if due := w.nextCall(); due != never {
+		w.calling.Within(due - now)
+	}
 }
 
 func (w *path) call(now time.Duration) {
@@ -304,16 +366,35 @@ func (w *path) call(now time.Duration) {
 	if w.unanswered == 0 {
 		w.firstCall = now
 	} else {
+		w.callCost = w.account.total - w.spentThen
+	}
+	if w.unanswered > 0 || !w.confirmed {
 		to = w.everywhere() // the peer may have a new leader
 	}
-	if w.unanswered >= lapseCalls && now-w.firstCall > answerSlack {
+	silence := now - w.firstCall
+	if w.givesUp(silence) {
 		w.lapse()
+		w.fails(w.firstCall)
+	}
+	if w.unanswered > 0 && silence >= w.fleetTime(tunnelAfter) || IsTunnel(w.address) && !slices.Contains(to, w.address) {
+		// Its own datagram, since the peer echoes only the first copy that it hears.
+		if tunnels := w.tunnels(); len(tunnels) > 0 {
+			defer w.send(errand{status: &status{challenge: true}, to: tunnels})
+		}
 	}
 	if w.isolated(now) {
 		w.sender.setIgnored(ignoredAfter)
 	}
-	w.unanswered, w.lastCall = w.unanswered+1, now
+	w.unanswered, w.lastCall, w.roused, w.spentThen = w.unanswered+1, now, false, w.account.total
 	w.send(errand{status: &status{challenge: true, poll: w.awaitsTally()}, to: to})
+}
+
+// givesUp reports whether calls have gone unanswered for long enough to show that the way has failed.
+func (w *path) givesUp(silence time.Duration) bool {
+	if w.id == 0 {
+		return w.unanswered >= lapseCalls && silence > answerSlack
+	}
+	return silence >= downAfter && (w.unanswered >= downCalls || !w.up)
 }
 
 // isolated reports whether this computer's own way out may be broken. Behind NAT its siblings
@@ -327,7 +408,7 @@ func (w *path) isolated(now time.Duration) bool {
 		return false
 	}
 	for _, other := range w.ordered {
-		if other.receiver.heard > now-patience {
+		if other.account.spent() || other.receiver.heard > now-patience {
 			return false
 		}
 	}

@@ -12,11 +12,19 @@ import (
 // burstBytes bounds what one turn of the loop sends to one peer.
 const burstBytes = 4 << 20
 
-// peer is both directions of one link. Its durations are times on the loop's
+// peer is both directions of one way to a node. Its durations are times on the loop's
 // steady clock.
 type peer struct {
 	*Layer
-	node       contact.Node
+	trunk *trunk
+	node  contact.Node
+	// id and terms are zero for the planned link.
+	id    contact.BearerID
+	terms contact.Bearer
+	// These are the way's own, and hide the Layer's.
+	plan       *contact.Plan
+	ip, active bool
+
 	receiver   receiver
 	sender     *sender // nil until this spell of activity has used the link
 	channel    channel // what the peer last said of the way there
@@ -27,6 +35,8 @@ type peer struct {
 	everAcknowledged bool
 
 	reach
+	health
+	account  account
 	pacer    pacer
 	surveyor surveyor
 	path     path
@@ -44,8 +54,11 @@ type peer struct {
 	pumping, reviewing *loop.Alarm
 }
 
-func newPeer(l *Layer, node contact.Node) *peer {
-	p := &peer{Layer: l, node: node, channel: new(meter).estimate()}
+func newPeer(t *trunk, id contact.BearerID) *peer {
+	l := t.Layer
+	p := &peer{Layer: l, trunk: t, node: t.node, id: id, ip: l.ip || id != 0, channel: new(meter).estimate()}
+	l.ordered, p.account.peer = append(l.ordered, p), p
+	p.account.load()
 	p.pumping, p.reviewing = loop.NewAlarm(l.loop, p.pump), loop.NewAlarm(l.loop, p.review)
 	p.receiver, p.pacer, p.surveyor = receiver{peer: p}, pacer{peer: p}, surveyor{peer: p}
 	p.receiver.alarm = loop.NewAlarm(l.loop, p.receiver.ackIfDue)
@@ -54,6 +67,32 @@ func newPeer(l *Layer, node contact.Node) *peer {
 }
 
 func (p *peer) sending() bool { return p.open && !p.stale }
+
+func (p *peer) setActive(active bool) {
+	if active == p.active {
+		return
+	}
+	// While the layer stays active, the user must be told what the way had under way.
+	if p.active = active; !p.Layer.active || p.sender == nil {
+		p.forget()
+		p.account.restart()
+	}
+	p.reviewSoon()
+	p.trunk.reviewSoon()
+}
+
+func (p *peer) wake() {
+	if p.sending() {
+		p.sender.dry = 0
+		p.pumpSoon()
+	}
+}
+
+func (p *peer) cancel(tag uint64) {
+	if p.sender != nil {
+		p.sender.cancel(tag)
+	}
+}
 
 func (p *peer) forget() {
 	if p.sender != nil {
@@ -82,7 +121,7 @@ func (p *peer) begin(c contact.Contact) {
 	p.sender.opened()
 	p.receiver.opened()
 	p.pumpSoon()
-	p.user.Opened(p.node, c)
+	p.trunk.tell()
 }
 
 func (p *peer) close() {
@@ -92,7 +131,9 @@ func (p *peer) close() {
 	if p.sender != nil {
 		p.sender.closed()
 	}
-	p.user.Closed(p.node)
+	p.health = health{}
+	p.trunk.tell()
+	p.trunk.reviewSoon()
 }
 
 // timeFor is how long the link takes over bytes, with their copies.
@@ -139,6 +180,10 @@ func (p *peer) pump() {
 	if now < p.closes {
 		p.path.runErrands()
 	}
+	if p.id != 0 && !p.path.confirmed {
+		s.statuses = nil
+		return
+	}
 	if p.flow != nil {
 		p.flow.Resume(p.wallNow())
 		// The peer's window waits for these, so they do not wait for this one's.
@@ -166,7 +211,7 @@ func (p *peer) pump() {
 			p.transmit(s.statusRun(status), &p.stats.Acks)
 			continue
 		}
-		if p.flow != nil && p.flow.Room() == 0 {
+		if p.flow != nil && p.flow.Room() == 0 || p.account.room() == 0 {
 			return
 		}
 		run, wake := s.nextRun(horizon)
@@ -199,17 +244,27 @@ func (p *peer) emit(run *Run, to []netip.AddrPort) {
 	if p.path.spoke = p.loop.Elapsed(); run.status == nil {
 		p.path.worked = p.path.spoke
 	}
-	p.radio.Transmit(run, to)
+	if p.account.charge(run, to) {
+		p.radio.Transmit(run, to)
+	}
 }
 
 func (p *peer) hear(run *Run, first, end int, from netip.AddrPort, arrived time.Duration) bool {
-	before := p.receiver.current
+	before, lastHeard := p.receiver.current, p.receiver.heard
 	fresh := p.receiver.hear(run, first, end, arrived)
+	if fresh && run.status != nil && len(p.trunk.bearers) > 0 {
+		p.trunk.activate()
+		if run.status.credit != nil && p.id != 0 {
+			p.account.heard(run.status.credit, p.sending())
+		}
+	}
 	if !p.active || p.loop.Elapsed()-arrived >= answerSlack+p.timing.Jitter {
 		return fresh
 	}
 	if fresh {
-		p.noticed(run)
+		if p.noticed(run); p.failed {
+			p.heardWhileFailed(lastHeard)
+		}
 	}
 	if p.ip {
 		if before != nil && before != p.receiver.current {

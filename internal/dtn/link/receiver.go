@@ -92,7 +92,7 @@ func (r *receiver) hear(run *Run, first, end int, arrived time.Duration) bool {
 	if !late {
 		if run.stamp != r.stamp || s != r.current || run.status != nil {
 			r.clock.observe(run, run.dense(first), arrived)
-			c, _ := r.heardIn(r.node, r.timeAt(arrived))
+			c, _ := heardIn(r.plan, r.node, r.self, r.timeAt(arrived))
 			r.stamp, r.delay = run.stamp, c.Delay
 			if r.sending() && !r.sender.toldTime {
 				r.sender.tellTime()
@@ -248,7 +248,7 @@ func (r *receiver) acknowledge() {
 // another way without waiting for a later window.
 func (r *receiver) untilSilent() (wait time.Duration, expecting bool) {
 	now := r.Now()
-	near, _ := r.nearest(r.node, r.self, now)
+	near, _ := nearest(r.plan, r.node, r.self, now)
 	c, ok := r.plan.Next(r.node, r.self, now.Add(-near.Delay))
 	if !ok {
 		return 0, false

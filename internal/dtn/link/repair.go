@@ -161,7 +161,7 @@ func (s *sender) partsFor(class Class, size int) int {
 // queueIdleRepair offers a block parity for worse weather, should the link have
 // nothing better to do.
 func (s *sender) queueIdleRepair(b *block) {
-	if s.repair >= SizedOnly || b.class == Spare || s.plan.Metered(s.self, s.node) {
+	if s.repair >= SizedOnly || b.class == Spare || s.sparing() {
 		return
 	}
 	// These are mostly status and signals, which have a budget and are repeated.

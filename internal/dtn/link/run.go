@@ -12,6 +12,7 @@ import (
 // each of them; the simulator's hands over the run itself.
 type Run struct {
 	From, To contact.Node
+	Bearer   contact.BearerID
 	Count    int
 
 	incarnation uint64
@@ -64,6 +65,7 @@ type status struct {
 	hearsay *hearsay
 	gauge   *gauge
 	echo    uint32
+	credit  *credit // only on a bearer
 }
 
 // ack is a receiver's whole knowledge of the blocks from base until top, so a
@@ -92,8 +94,10 @@ type hole struct {
 // Radio is where a Layer's datagrams go.
 type Radio interface {
 	// Addresses is where a peer takes datagrams: at this site's radio, or else at
-	// each of its replicas, as the charter lists them.
-	Addresses(peer contact.Node) []netip.AddrPort
+	// each of its replicas, as the charter lists them. A bearer passes no radio.
+	Addresses(peer contact.Node, way contact.BearerID) []netip.AddrPort
+	// Tunnels are those that this node may dial to a peer, each made by Tunnel.
+	Tunnels(peer contact.Node, way contact.BearerID) []netip.AddrPort
 	// Transmit queues a copy of a run for each address, behind earlier ones to the
 	// same node. Neither side changes either afterwards.
 	Transmit(run *Run, to []netip.AddrPort)

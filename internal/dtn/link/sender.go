@@ -22,6 +22,8 @@ type sender struct {
 	cover  queue // that of bare urgent blocks, which ranks before Routine
 	dry    Class // the user has nothing in the classes below this
 	batch  batch
+	// trickle is when routine and bulk work may go on, while calls are unanswered.
+	trickle time.Duration
 
 	callbacks []callback
 	// untold are the items that callbacks will say are lost.
@@ -78,7 +80,7 @@ func (s *sender) fill() {
 			break
 		}
 		s.dry = worst + 1 // before the call, in which the user may Wake
-		out, ok := s.user.Next(s.node, worst)
+		out, ok := s.trunk.next(s.peer, worst)
 		if !ok {
 			break
 		}
@@ -95,7 +97,7 @@ func (s *sender) vacancy() (Class, bool) {
 		switch {
 		case class == Routine && s.stalled():
 			return Urgent, true
-		case class == Spare && (len(s.extra.lanes) > 0 || s.plan.Metered(s.self, s.node)):
+		case class == Spare && (len(s.extra.lanes) > 0 || s.sparing()):
 			return Bulk, true
 		case len(q.lanes) == 0 && (len(s.batch.bundles) == 0 || s.batch.bundles[0].Class != class):
 			continue

@@ -13,8 +13,8 @@ type Weather uint16
 
 // Weather implements Links.
 func (l *Layer) Weather(node contact.Node) Weather {
-	if p := l.peers[node]; p != nil {
-		if c := p.receiver.meter.estimate(); c.loss() > foulLoss {
+	if t := l.trunks[node]; t != nil {
+		if c := t.planned.receiver.meter.estimate(); c.loss() > foulLoss {
 			return Weather(c.level)<<8 | Weather(c.burst)
 		}
 	}
@@ -23,10 +23,10 @@ func (l *Layer) Weather(node contact.Node) Weather {
 
 // SetWeather implements Links.
 func (l *Layer) SetWeather(node contact.Node, told Weather) {
-	if l.peers[node] == nil && told == 0 {
+	if l.trunks[node] == nil && told == 0 {
 		return
 	}
-	p := l.peer(node)
+	p := l.trunk(node).planned
 	was := p.foul
 	if p.foul = told; told == was || p.everAcknowledged {
 		return
@@ -46,7 +46,7 @@ func (w Weather) channel() channel {
 
 // heed sets what the open contact is expected to lose. An acknowledgement then overrides it.
 func (p *peer) heed() {
-	if _, answers := p.nearest(p.node, p.self, p.window.Start); !answers {
+	if _, answers := nearest(p.plan, p.node, p.self, p.window.Start); !answers {
 		p.channel = new(meter).estimate().worse() // it will never be measured
 	}
 	if p.foul != 0 && p.foul.channel().loss() > p.channel.loss() {

@@ -96,7 +96,7 @@ func (p *peer) strayed() { p.straysUntil = p.loop.Elapsed() + strayMemory }
 func (p *peer) expected(now time.Time) contact.Contact {
 	c := p.planned
 	if !p.inPlan() {
-		c, _ = p.nearest(p.self, p.node, now)
+		c, _ = nearest(p.plan, p.self, p.node, now)
 		if end := now.Add(foundAhead); c.Start.Before(now) || c.Start.After(end.Add(foundAhead)) {
 			c.End = end
 		}
@@ -125,7 +125,7 @@ func (p *peer) revise(now time.Time) {
 	if c.Rate = int64(p.pacer.rate); c != p.told {
 		p.told = c
 		p.pumpSoon()
-		p.user.Revised(p.node, c)
+		p.trunk.tell()
 	}
 }
 
@@ -133,7 +133,7 @@ func (p *peer) revise(now time.Time) {
 func (p *peer) wayBack(t time.Time) (contact.Contact, bool) {
 	back, ok := p.plan.Next(p.node, p.self, t)
 	if p.found && p.open && (!ok || !back.Open(t)) {
-		back, ok = p.nearest(p.node, p.self, t)
+		back, ok = nearest(p.plan, p.node, p.self, t)
 		back.Start, back.End = p.window.Start, p.window.End
 	}
 	return back, ok
@@ -153,6 +153,9 @@ func (p *peer) answerTime() time.Duration {
 // leads reports whether this end is the one that probes. That is the end with
 // the faster way, since the other's is the scarcer.
 func (p *peer) leads() bool {
+	if p.id != 0 {
+		return !p.isSite()
+	}
 	there, _ := p.plan.Next(p.self, p.node, contact.Dawn)
 	back, _ := p.plan.Next(p.node, p.self, contact.Dawn)
 	return there.Rate > back.Rate || there.Rate == back.Rate && p.node != p.ground && (p.self == p.ground || p.self < p.node)
@@ -162,7 +165,7 @@ func (p *peer) leads() bool {
 func (p *peer) mayStray() bool {
 	_, there := p.plan.Next(p.self, p.node, contact.Dawn)
 	_, back := p.plan.Next(p.node, p.self, contact.Dawn)
-	return there && back && !p.plan.Metered(p.self, p.node) && !p.plan.Metered(p.node, p.self) && !p.receiver.hearsFirstRelease()
+	return p.id == 0 && there && back && !p.plan.Metered(p.self, p.node) && !p.plan.Metered(p.node, p.self) && !p.receiver.hearsFirstRelease()
 }
 
 // stranded reports whether the plan is no help in finding the peer.
@@ -174,7 +177,7 @@ func (p *peer) stranded(now time.Time) bool {
 
 func (p *peer) planRanOut(now time.Time) bool {
 	for _, node := range p.plan.Neighbours(p.self) {
-		if !p.peer(node).stranded(now) {
+		if !p.Layer.trunk(node).planned.stranded(now) {
 			return false
 		}
 	}
@@ -234,7 +237,7 @@ func (p *peer) vary(d time.Duration) time.Duration {
 
 // search probes a closed link, and returns when to do so again.
 func (p *peer) search(now time.Time, untilPlanned time.Duration) time.Duration {
-	near, _ := p.nearest(p.self, p.node, now)
+	near, _ := nearest(p.plan, p.self, p.node, now)
 	elapsed, gap := p.loop.Elapsed(), maxProbe
 	switch {
 	case p.mayStray() && p.leads() && near.Delay <= shortDelay:
@@ -283,7 +286,7 @@ func (p *peer) noticed(run *Run) {
 // invited reports whether hearing a peer shows that the way to it is open too.
 func (p *peer) invited(run *Run, now time.Time) bool {
 	elapsed := p.loop.Elapsed()
-	window, off := p.heardIn(p.node, now)
+	window, off := heardIn(p.plan, p.node, p.self, now)
 	if off <= p.clock.tolerance {
 		// The plan explains it, so only an answer to a probe says anything of the way there.
 		return p.mayStray() && window.Delay <= shortDelay && p.probed > p.ended && elapsed-p.probed < p.answerTime() && p.sender.heardAll(run)

@@ -13,9 +13,11 @@ import (
 // soonest room that is left on the contacts and in the relays. The node acts
 // only on its own open contacts, and books again whenever it hears news.
 type Booking struct {
-	in    *Input
-	fleet *fleet.Fleet
-	Made  time.Time
+	// withTerms are the edges that may refuse a job.
+	withTerms []*edge
+	in        *Input
+	fleet     *fleet.Fleet
+	Made      time.Time
 	// jobs are in the order in which they were booked.
 	jobs     []*ranked
 	vertices map[*fleet.Site]*vertex

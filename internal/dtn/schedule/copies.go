@@ -119,7 +119,7 @@ func (b *Booking) listCopies(p *pieces.Patch) {
 	list := append(make([]*copyAt, 0, usual), &copyAt{vertex: b.senders[0], pieces: p.Held})
 	for _, f := range b.in.flying[p.Short] {
 		if to := b.vertices[f.to]; to != nil {
-			list = append(list, &copyAt{vertex: to, pieces: f.pieces, at: f.at, toll: b.fleet.FailingFor(b.fleet.Self, f.to, b.Made).Seconds(), claims: f.claims})
+			list = append(list, &copyAt{vertex: to, pieces: f.pieces, at: f.at, toll: b.in.failureToll(b.fleet.Self, f.to), claims: f.claims})
 		}
 	}
 	for _, relay := range b.senders[1:] {

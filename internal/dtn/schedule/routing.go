@@ -16,6 +16,7 @@ func (b *Booking) bookJob(j *ranked, pieces []span.Set, result *outcome) (late [
 	if b.deadline < never {
 		late = make([]span.Set, len(pieces))
 	}
+	b.applyTerms(j)
 	for i, p := range j.Patches {
 		if len(pieces[i]) == 0 {
 			continue

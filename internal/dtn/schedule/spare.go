@@ -102,7 +102,7 @@ func (b *Booking) allFor(peer *fleet.Site) map[*pieces.Patch]span.Set {
 }
 
 func (in *Input) metered(peer *fleet.Site) bool {
-	return in.Fleet.Plan.Metered(in.Fleet.Self.Node, peer.Node)
+	return in.Fleet.HasTerms(in.Fleet.Self, peer)
 }
 
 // spareParcels gives the neighbour's room to the first hedges that need some.

@@ -62,6 +62,8 @@ type edge struct {
 	open *window
 	// avoid keeps routes off the open window.
 	avoid bool
+	// refuses is set while the job that is being booked may not take it.
+	refuses bool
 	// toll is what a route is charged, in seconds, for using it. That of a failing
 	// link grows, so that any other route wins in the end.
 	toll float64
@@ -108,7 +110,7 @@ func (b *Booking) addEdge(from, to *vertex, past bool) {
 		if c, ok := in.Fleet.NextContact(from.Site, to.Site, b.Made); ok {
 			since = b.Made.Add(-c.Delay)
 		}
-	case b.Made.After(in.Fleet.SilentFrom(from.Site, in.Now.Add(-in.Uptime))):
+	case b.Made.After(in.Fleet.SilentFrom(from.Site, in.Now.Add(-in.Uptime))), in.Fleet.OutOfTouch(from.Site):
 		since = b.Made.Add(silencePenalty)
 	default:
 		if news := fleet.Later(to.InventoryAt, from.AsOf()); news.IsZero() {
@@ -121,7 +123,10 @@ func (b *Booking) addEdge(from, to *vertex, past bool) {
 		since = fleet.Later(since, b.Made)
 	}
 	survey := from.Surveys[to.Node]
-	l.toll = hopCost + (1-survey.Reliability())*failureCost + in.Fleet.FailingFor(from.Site, to.Site, in.Now).Seconds()
+	l.toll = hopCost + (1-survey.Reliability())*failureCost + in.failureToll(from.Site, to.Site)
+	if in.Fleet.HasTerms(from.Site, to.Site) {
+		b.withTerms = append(b.withTerms, l)
+	}
 	after := fleet.Later(since, b.Made.Add(-72*time.Hour))
 	l.more = func(skip float64) *window {
 		if skip > 0 {
@@ -134,7 +139,7 @@ func (b *Booking) addEdge(from, to *vertex, past bool) {
 		if after = c.End; !ok {
 			return nil
 		}
-		return newWindow(survey.Expect(c), goodput, b.at(fleet.Later(c.Start, since)), b.at(c.End))
+		return newWindow(expect(from.Site, survey, c), goodput, b.at(fleet.Later(c.Start, since)), b.at(c.End))
 	}
 	if from.Site == in.Fleet.Self && to.Open {
 		// The link knows better than the plan how long this one lasts, and at what rate.
@@ -190,7 +195,7 @@ func Spans(c contact.Contact, size int64) bool { return c.Volume(c.Start) < 4*si
 // earliest finds the first room for a piece that is ready at one time, and must
 // not land before another.
 func (l *edge) earliest(ready, notBefore, size float64) (leg, bool) {
-	if notBefore == never {
+	if notBefore == never || l.refuses {
 		return leg{}, false
 	}
 	for k, tried, from := 0, 0, ready; tried < windowsPerEdge; k++ {

@@ -97,6 +97,15 @@ func (c *Channel) Forget(patch digest.Short) {
 	}
 }
 
+// TakeBack ends the flights of pieces, for a link that has stopped answering.
+func (c *Channel) TakeBack() {
+	for _, f := range c.underWay() {
+		if f.Patch != nil {
+			c.Drop(f)
+		}
+	}
+}
+
 // Orphan is for the end of an incarnation, whose link forgets them.
 func (c *Channel) Orphan() {
 	for _, f := range c.underWay() {

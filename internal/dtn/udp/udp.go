@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
+	"lodestar/internal/dtn/tunnel"
 	"lodestar/internal/platform/loop"
 )
 
@@ -44,6 +46,12 @@ type Config struct {
 	// Addresses says where to send a peer's datagrams: to the radio, or to each
 	// of the peer's replicas.
 	Addresses func(peer contact.Node) []netip.AddrPort
+	// Direct gives a peer's own addresses, for bearers. If it is nil, Addresses does.
+	Direct func(peer contact.Node) []netip.AddrPort
+	// Tunnels, unless nil, carry datagrams where UDP does not pass. Dials gives the HOST:PORT of
+	// each that may be dialled to a peer. A name is left for a proxy to look up.
+	Tunnels *tunnel.Switch
+	Dials   func(peer contact.Node, way contact.BearerID) []string
 	// Siblings, unless nil, gives the site's other replicas, for a node with no radio to pass datagrams on to.
 	Siblings func() []netip.AddrPort
 	Keys     link.Keys
@@ -53,15 +61,16 @@ type Config struct {
 // Links are link.Links on a socket.
 type Links struct {
 	*link.Layer
-	loop      loop.Loop
-	socket    *Socket
-	codec     *link.Codec
-	addresses func(contact.Node) []netip.AddrPort
-	siblings  func() []netip.AddrPort
-	outbound  chan batch
-	queued    atomic.Int64 // bytes in outbound
-	open      context.Context
-	end       context.CancelFunc
+	loop     loop.Loop
+	socket   *Socket
+	codec    *link.Codec
+	config   Config
+	vias     map[string]*viaSocket
+	room     *semaphore.Weighted // for what waits for the loop
+	outbound chan batch
+	queued   atomic.Int64 // bytes in outbound
+	open     context.Context
+	end      context.CancelFunc
 
 	complained time.Time
 }
@@ -70,14 +79,15 @@ type batch struct {
 	datagrams [][]byte
 	to        []netip.AddrPort
 	bytes     int64
+	socket    *Socket
 }
 
 // Open starts reading the socket, which it then owns. Call it on the loop, or
 // before the loop runs. Addresses, Siblings and Keys are called on the loop.
 func Open(lp loop.Loop, node link.Config, config Config) *Links {
 	l := &Links{
-		loop: lp, socket: NewSocket(config.Conn), codec: link.NewCodec(node.Self, config.Keys, lp.Elapsed), addresses: config.Addresses,
-		siblings: config.Siblings, outbound: make(chan batch, 2*outboundRuns),
+		loop: lp, socket: NewSocket(config.Conn), codec: link.NewCodec(node.Self, config.Keys, lp.Elapsed), config: config,
+		vias: map[string]*viaSocket{}, room: semaphore.NewWeighted(inboundBytes), outbound: make(chan batch, 2*outboundRuns),
 	}
 	l.codec.Use(config.Introductions)
 	if err := shortBuffer(config.Conn); err != nil {
@@ -86,7 +96,10 @@ func Open(lp loop.Loop, node link.Config, config Config) *Links {
 	l.open, l.end = context.WithCancel(context.Background())
 	node.Slept = func() time.Duration { return loop.Wall(lp, slept()) }
 	l.Layer = link.New(lp, node, radio{l})
-	go l.read()
+	if config.Tunnels != nil {
+		config.Tunnels.Start(l.open, tunnelUser{l})
+	}
+	go l.read(l.socket)
 	go l.write()
 	return l
 }
@@ -116,10 +129,39 @@ func (r radio) Behind() bool {
 	return r.queued.Load() > outboundBytes || len(r.outbound) > outboundRuns
 }
 
-func (r radio) Addresses(peer contact.Node) []netip.AddrPort { return r.addresses(peer) }
+func (r radio) Addresses(peer contact.Node, way contact.BearerID) []netip.AddrPort {
+	if way != 0 && r.config.Direct != nil {
+		return r.config.Direct(peer)
+	}
+	return r.config.Addresses(peer)
+}
+
+func (r radio) Tunnels(peer contact.Node, way contact.BearerID) (tunnels []netip.AddrPort) {
+	if r.config.Tunnels != nil {
+		for _, host := range r.config.Dials(peer, way) {
+			tunnels = append(tunnels, tunnelTo(host))
+		}
+	}
+	return tunnels
+}
 
 func (r radio) Transmit(run *link.Run, to []netip.AddrPort) {
-	r.send(batch{append(r.codec.Introduce(r.Layer, run), r.codec.Seal(run)...), to, run.Bytes(run.Count)})
+	introduction := r.codec.Introduce(r.Layer, run)
+	for _, d := range introduction {
+		r.Charge(run.To, run.Bearer, int64(len(to)*(len(d)+link.Headers)))
+	}
+	b := batch{datagrams: append(introduction, r.codec.Seal(run)...), to: to, bytes: run.Bytes(run.Count), socket: r.socket}
+	bearer, _ := r.Bearer(run)
+	if r.config.Tunnels != nil && slices.ContainsFunc(to, link.IsTunnel) {
+		b.to = slices.DeleteFunc(slices.Clone(to), link.IsTunnel)
+		r.sendByTunnel(run, bearer, b.datagrams, to)
+	}
+	if bearer.Via != "" && len(b.to) > 0 {
+		b.socket = r.via(bearer.Via)
+	}
+	if b.socket != nil && len(b.to) > 0 {
+		r.send(b)
+	}
 }
 
 func (l *Links) send(b batch) {
@@ -136,7 +178,7 @@ func (l *Links) write() {
 		case <-l.open.Done():
 			return
 		case b := <-l.outbound:
-			if err := l.socket.Write(b.datagrams, b.to); err != nil && !errors.Is(err, net.ErrClosed) {
+			if err := b.socket.Write(b.datagrams, b.to); err != nil && !errors.Is(err, net.ErrClosed) {
 				l.loop.Post(func() { l.complain(err) })
 			}
 			l.queued.Add(-b.bytes)
@@ -144,38 +186,45 @@ func (l *Links) write() {
 	}
 }
 
-func (l *Links) read() {
-	room := semaphore.NewWeighted(inboundBytes)
+func (l *Links) read(socket *Socket) {
 	for {
-		datagrams, from, arrived, err := l.socket.Read()
-		cost := int64(datagramCost)
-		for _, d := range datagrams {
-			cost += int64(len(d)) + datagramCost
-		}
-		if errors.Is(err, net.ErrClosed) || room.Acquire(l.open, cost) != nil {
+		datagrams, from, arrived, err := socket.Read()
+		if errors.Is(err, net.ErrClosed) || !l.post(datagrams, from, arrived, err) {
 			return
 		}
-		l.loop.Post(func() {
-			room.Release(cost)
-			l.complain(err)
-			l.hear(datagrams, from, arrived)
-		})
 	}
 }
 
+// post waits for room to hand datagrams to the loop. It is false once the links are closed.
+func (l *Links) post(datagrams [][]byte, from netip.AddrPort, arrived time.Time, err error) bool {
+	cost := int64(datagramCost)
+	for _, d := range datagrams {
+		cost += int64(len(d)) + datagramCost
+	}
+	if l.room.Acquire(l.open, cost) != nil {
+		return false
+	}
+	l.loop.Post(func() {
+		l.room.Release(cost)
+		l.complain(err)
+		l.hear(datagrams, from, arrived)
+	})
+	return true
+}
+
 func (l *Links) hear(datagrams [][]byte, from netip.AddrPort, arrived time.Time) {
-	news := batch{datagrams: datagrams[:0]}
+	news := batch{datagrams: datagrams[:0], socket: l.socket}
 	for _, d := range datagrams {
 		fresh, err := l.codec.Hear(l.Layer, d, link.Arrival{From: from, Waited: loop.Wall(l.loop, max(time.Since(arrived), 0))})
-		if fresh {
+		if fresh && l.PassesOn(link.BearerOf(d)) {
 			news.datagrams = append(news.datagrams, d)
 		} else if !errors.Is(err, link.ErrForeign) {
 			l.complain(err)
 		}
 	}
 	// Siblings fetch what they miss, so passing on gives way to this node's own datagrams.
-	if len(news.datagrams) > 0 && l.siblings != nil && l.PassesOn() && len(l.outbound) < outboundRuns/2 {
-		if news.to = l.siblings(); len(news.to) > 0 {
+	if len(news.datagrams) > 0 && l.config.Siblings != nil && len(l.outbound) < outboundRuns/2 {
+		if news.to = l.config.Siblings(); len(news.to) > 0 {
 			l.send(news)
 		}
 	}

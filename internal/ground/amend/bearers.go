@@ -1,13 +1,18 @@
 package amend
 
 import (
+	"cmp"
+	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/platform/units"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // compareBearers notes what changes of a site's bearers, and gives those that stay their grants.
@@ -53,4 +58,44 @@ func (d *Draft) checkBearerLevels() error {
 		}
 	}
 	return nil
+}
+
+// mostGrants bounds those of one bearer in one period, since the charter carries them.
+const mostGrants = 100
+
+// Spend drafts an exception to a bearer's terms. links has the site's, with their counts.
+func Spend(fleet spec.Fleet, charter message.Charter, input api.Spending, links []api.Link, now time.Time) (Draft, error) {
+	draft := newDraft(fleet, charter)
+	draft.Charter.Members = slices.Clone(charter.Members)
+	site := slices.IndexFunc(charter.Members, func(m message.Member) bool { return m.Name == input.Site })
+	if site < 0 {
+		return Draft{}, api.Errorf(api.NotFound, "there is no site named %q", input.Site)
+	}
+	member := &draft.Charter.Members[site]
+	at := slices.IndexFunc(member.Bearers, func(b contact.Bearer) bool { return b.Name == input.Bearer })
+	shown := slices.IndexFunc(links, func(l api.Link) bool { return l.Site == input.Site && l.Bearer == input.Bearer })
+	if at < 0 || shown < 0 {
+		return Draft{}, api.Errorf(api.NotFound, "%s has no bearer named %q", input.Site, input.Bearer)
+	}
+	member.Bearers = slices.Clone(member.Bearers)
+	b := &member.Bearers[at]
+	period := b.Budget.Period(now)
+	b.Grants = slices.DeleteFunc(slices.Clone(b.Grants), func(g contact.Grant) bool { return g.Period != period })
+	switch {
+	case input.Bytes <= 0 || input.Bytes > int64(spec.MostBudget):
+		return Draft{}, api.Errorf(api.Invalid, "the bytes to spend must be from 1 to %v", spec.MostBudget)
+	case !b.Paid() && b.Budget.Bytes == 0 && (b.Carries == contact.CarriesUnsaid || b.Carries == contact.CarriesAll):
+		return Draft{}, api.Errorf(api.Conflict, "%s has no cost, budget or carries, so it takes all work already", b.Name)
+	case len(b.Grants) >= mostGrants:
+		return Draft{}, api.Errorf(api.Conflict, "%s has had %d exceptions this %s; change its terms in the fleet file", b.Name, mostGrants, b.Budget.Unit())
+	}
+	b.Grants = append(b.Grants, contact.Grant{Period: period, Bytes: input.Bytes, Until: links[shown].Used + input.Bytes, App: input.App})
+	change := fmt.Sprintf("%s: spend %s on %s for %s", input.Site, units.Size(input.Bytes), b.Name, cmp.Or(input.App, "any app"))
+	if b.Paid() {
+		change += ", at a cost of up to " + units.Money(b.Price(input.Bytes))
+	}
+	if draft.change("%s", change); b.Budget.Bytes > 0 {
+		draft.change("%s: the budget of %s is %s this %s", input.Site, b.Name, units.Size(b.Allowance(period)), b.Budget.Unit())
+	}
+	return draft, nil
 }

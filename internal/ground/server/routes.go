@@ -125,6 +125,9 @@ type newFleet struct {
 func (f newFleet) content() any { return f.Body }
 
 func (s *Server) addFleet() {
+	type anySite struct {
+		Site string `query:"site"`
+	}
 	type oneCluster struct {
 		Cluster string `query:"cluster" required:"true"`
 	}
@@ -144,6 +147,8 @@ func (s *Server) addFleet() {
 	read(s, "/v1/queue", "queue", "The backlog of each link", func(view status.View, in Excerpt) ([]api.Backlog, error) {
 		return view.Only(status.Excerpt(in)).Queue()
 	})
+	read(s, "/v1/links", "links", "The bearers and IP links, with what they have used", func(view status.View, in anySite) ([]api.Link, error) { return view.Links(in.Site) })
+	write(s, http.MethodPost, "/v1/links/spend", "spend", "Let some bytes cross a bearer, beyond its budget and at any priority", s.ground.Spend)
 	read(s, "/v1/plan", "plan", "The contact plan, as a file", func(view status.View, in api.PlanQuery) (api.PlanFile, error) { return view.PlanFile(in) })
 	route(s, http.MethodGet, "/v1/plan/behind", "behind", "The sites that have yet to confirm a change of the plan or the fleet",
 		func(caller api.Caller, _ nothing, done func([]api.Lag, error)) { s.ground.Behind(caller, done) })

@@ -47,12 +47,16 @@ func (v View) replicaAlerts(troubles [lan.Replicas]replica.Trouble) (alerts []ap
 
 func (v View) relayAlerts() (alerts []api.Alert) {
 	relays, _ := v.Relays()
+	unanswered := v.unansweredRelays(v.relaysHeard())
 	for _, relay := range relays {
 		alert := api.Alert{Subject: relay.Name, Relay: relay.Name, Reported: relay.AsOf}
 		if since, silent := v.silentRelays()[contact.Node(relay.Node)]; silent {
 			alert.Kind, alert.Since, alert.Message = api.RelaySilent, since, "the relay has never been heard, and has missed two chances to report"
 			if relay.AsOf != nil {
 				alert.Message = "the relay is silent, and has missed two chances to report"
+			}
+			if !unanswered[contact.Node(relay.Node)].IsZero() {
+				alert.Message = "the relay is silent, and answers no call"
 			}
 			alerts = append(alerts, alert)
 		}

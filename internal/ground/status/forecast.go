@@ -124,6 +124,7 @@ func (v View) arrival(pair *ledger.Pair, step ledger.Step, forecast planner.Fore
 		arrives = forecast.Arrives
 	}
 	known = known && (forecast.Bytes == 0 || !forecast.Arrives.IsZero()) && (pair.Begun(step) || len(v.silentOnTheWay(pair, step, forecast)) == 0)
+	known = known && (pair.Confirmed(step) || !v.offTheAir(v.Ledger.Fleet().Node(pair.Cluster)))
 	if byHand := api.Unix(pair.CarriedUntil); pair.Exported(step) && (!known || byHand.Before(arrives)) {
 		return byHand, true
 	}
@@ -134,6 +135,8 @@ func (v View) arrival(pair *ledger.Pair, step ledger.Step, forecast planner.Fore
 func (v View) describe(pair *ledger.Pair, step ledger.Step, eta *time.Time, forecast planner.Forecast) api.Forecast {
 	described := api.Forecast{Bytes: forecast.Bytes, Earlier: forecast.Earlier, Estimated: forecast.Building, Dearest: Costs(forecast.Dearest)}
 	if !pair.Begun(step) && !pair.Exported(step) {
+		described.Cost, described.PaidOver = v.priceOf(pair, step, forecast)
+		described.Bearers = v.bearerWait(pair, step, func() planner.Forecast { return forecast })
 		if described.Silent = v.silentOnTheWay(pair, step, forecast); len(described.Silent) > 0 {
 			return described
 		}

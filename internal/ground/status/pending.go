@@ -9,6 +9,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/ground/planner"
 	"lodestar/internal/protocol/message"
 )
 
@@ -62,6 +63,11 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 			if wait.reason != "" && (waiting.Reason == message.ForRequired || waiting.Reason == message.ForRelease && v.Ledger.Courier(pair, v.Network).Holds(step)) {
 				return wait.reason, wait.halted
 			}
+			if waiting.Reason == message.ForRelease {
+				if bearers := v.bearerWait(pair, step, func() planner.Forecast { return v.forecast(pair) }); bearers != "" {
+					return bearers, false
+				}
+			}
 			if silent := v.cutOffBy(pair.Cluster); waiting.Reason == message.ForRelease && len(silent) > 0 {
 				return waitingReason(waiting) + "; " + silenceText(silent), false
 			}
@@ -70,6 +76,9 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 	}
 	if wait.open || wait.until.After(v.now) || v.Ledger.Courier(pair, v.Network).Holds(step) {
 		return wait.reason, wait.halted
+	}
+	if bearers := v.bearerWait(pair, step, func() planner.Forecast { return v.forecast(pair) }); bearers != "" {
+		return bearers, false
 	}
 	if silent := v.cutOffBy(pair.Cluster); len(silent) > 0 {
 		return silenceText(silent), false

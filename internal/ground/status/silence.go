@@ -67,17 +67,14 @@ func (v View) isOverdue(cluster string, moment ledger.Moment) bool {
 	return overdue
 }
 
-// silentRelays are those that have missed two chances to report, and since
-// when. One missed contact is only weather.
+// silentRelays are those that have missed two chances to report, or have stopped answering
+// a short link, and since when. One missed contact is only weather.
 func (v View) silentRelays() map[contact.Node]time.Time {
 	if v.memo.silent != nil {
 		return v.memo.silent
 	}
-	v.memo.silent = map[contact.Node]time.Time{}
-	heard := map[contact.Node]time.Time{}
-	for _, use := range v.Network.Relays() {
-		heard[use.Node] = use.AsOf
-	}
+	heard := v.relaysHeard()
+	v.memo.silent = v.unansweredRelays(heard)
 	for _, relay := range v.Ledger.Fleet().Spec.Relays {
 		last, ever := heard[relay.Node]
 		if !ever {
@@ -90,7 +87,7 @@ func (v View) silentRelays() map[contact.Node]time.Time {
 			v.memo.silent[relay.Node] = since
 			continue
 		}
-		if since := v.overdueFrom(relay.Name, v.overdueFrom(relay.Name, last)); v.now.After(since) {
+		if since := v.overdueFrom(relay.Name, v.overdueFrom(relay.Name, last)); v.now.After(since) && v.memo.silent[relay.Node].IsZero() {
 			v.memo.silent[relay.Node] = since
 		}
 	}

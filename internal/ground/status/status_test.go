@@ -25,6 +25,10 @@ type sky struct {
 	fixture *lt.Fixture
 }
 
+func (sky) Plan() *contact.Plan { return new(contact.Plan) }
+
+func (sky) Ways() *custody.Ways { return new(custody.Ways) }
+
 func (sky) Relays() []custody.RelayUse { return nil }
 
 func (sky) Setback(contact.Node, []schedule.Hop) (time.Duration, bool) { return 6 * time.Hour, true }

@@ -34,6 +34,7 @@ type Network interface {
 	Loads() []schedule.Load
 	Survey(contact.Link) (contact.Survey, bool)
 	Relays() []custody.RelayUse
+	Ways() *custody.Ways
 }
 
 // Group is the part of the ground's replica group that a view reads.

@@ -126,6 +126,8 @@ func (v View) timeWarnings(pair *ledger.Pair, step ledger.Step, app spec.App, ta
 		return []api.Warning{{Kind: api.WarnBlocked, App: wait.need, Message: "it will wait: " + wait.reason}}
 	case len(target.Forecast.Silent) > 0:
 		return warning(api.WarnNoRoute, "%s, so there is no time for it", silenceText(target.Forecast.Silent))
+	case target.Forecast.Bearers != "":
+		// The forecast says it.
 	case !routed:
 		return warning(api.WarnNoRoute, "no planned contact can bring it")
 	case step.NotBefore != 0 && begins.Sub(staged) > lateAfter:

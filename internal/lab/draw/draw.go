@@ -62,7 +62,10 @@ func New(seed uint64) (*Case, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c, drawNetworks(c)
+	if err := drawNetworks(c); err != nil {
+		return nil, err
+	}
+	return c, drawBearers(c)
 }
 
 func (d *drawer) drawOverRadios(seed uint64) (*Case, error) {

@@ -47,23 +47,24 @@ type Emulator struct {
 	running sync.WaitGroup
 
 	mutex   sync.Mutex
-	flights map[contact.Link]*flight
+	flights map[way]*flight
 
 	// frontOf is by a node's address, and behind gives that for a front's.
 	frontOf map[netip.AddrPort]netip.AddrPort
 	behind  map[netip.AddrPort][]netip.AddrPort
 	routing sync.Mutex
 	routers map[contact.Node]*router
+	bearers bearers
 	fronts  map[netip.AddrPort]*udp.Socket // nil once closed
 }
 
 // Start listens on every radio's address.
 func Start(config Config) (*Emulator, error) {
 	e := &Emulator{
-		config: config, closed: make(chan struct{}), flights: map[contact.Link]*flight{},
+		config: config, closed: make(chan struct{}), flights: map[way]*flight{},
 		sockets: map[contact.Node]*udp.Socket{}, bound: map[contact.Node]netip.AddrPort{},
 		frontOf: map[netip.AddrPort]netip.AddrPort{}, behind: map[netip.AddrPort][]netip.AddrPort{},
-		routers: newRouters(config.Weather), fronts: map[netip.AddrPort]*udp.Socket{},
+		routers: newRouters(config.Weather), bearers: newBearers(config.Weather), fronts: map[netip.AddrPort]*udp.Socket{},
 	}
 	e.plan.Store(config.Plan)
 	if err := e.openFronts(); err != nil {
@@ -93,10 +94,17 @@ func (e *Emulator) Bytes() map[contact.Link]int64 {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	bytes := map[contact.Link]int64{}
-	for l, f := range e.flights {
-		bytes[l] = f.offered.Load()
+	for w, f := range e.flights {
+		bytes[w.Link] += f.offered.Load()
 	}
 	return bytes
+}
+
+// Bills lists every bearer's.
+func (e *Emulator) Bills() []Bill {
+	e.routing.Lock()
+	defer e.routing.Unlock()
+	return e.bearers.bills()
 }
 
 // Close drops what is in flight. Call it once.
@@ -130,7 +138,7 @@ func (e *Emulator) listen(site contact.Node, socket *udp.Socket) {
 				continue
 			}
 			if flights[route.To] == nil {
-				flights[route.To] = e.flightOf(route)
+				flights[route.To] = e.flightOf(way{Link: route})
 			}
 			flights[route.To].offer(e, airborne{data: d, landing: landing{socket, e.config.Sites[route.To]}}, offered)
 		}
@@ -146,14 +154,14 @@ func (e *Emulator) offeredAt(arrived time.Time) time.Time {
 	return e.config.Now().Add(-e.fleetTime(time.Since(arrived)))
 }
 
-func (e *Emulator) flightOf(route contact.Link) *flight {
+func (e *Emulator) flightOf(route way) *flight {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if f := e.flights[route]; f != nil {
 		return f
 	}
 	random := rand.New(rand.NewPCG(e.config.Seed, uint64(route.From)<<32|uint64(route.To)))
-	f := &flight{path: newPath(route, e.config.Weather, e.config.Epoch, random), changed: make(chan struct{}, 1)}
+	f := &flight{path: route.newPath(e.config.Weather, e.config.Epoch, random), changed: make(chan struct{}, 1)}
 	e.flights[route], f.path.queue = f, e.fleetTime(f.path.queue)
 	e.running.Go(func() { e.deliver(f) })
 	return f

@@ -52,7 +52,7 @@ func (f *flight) offer(e *Emulator, a airborne, t time.Time) {
 		return
 	}
 	if leaves.Sub(t) > p.holds(c) {
-		p.overflow(int64(len(data) + link.Headers))
+		p.overflow(t, int64(len(data)+link.Headers))
 		return
 	}
 	p.occupy(c, leaves, int64(len(data)+link.Headers))

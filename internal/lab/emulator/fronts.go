@@ -1,6 +1,7 @@
 package emulator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -56,8 +57,8 @@ func (e *Emulator) openFront(address netip.AddrPort) (netip.AddrPort, error) {
 	return bound, nil
 }
 
-func (e *Emulator) openPort(inside netip.AddrPort) netip.AddrPort {
-	outside, _ := e.openFront(netip.AddrPortFrom(inside.Addr(), 0)) // a NAT with no port to spare drops the datagram
+func (e *Emulator) openPort(inside netip.AddrPort, nat netip.Addr) netip.AddrPort {
+	outside, _ := e.openFront(netip.AddrPortFrom(cmp.Or(nat, inside.Addr()), 0)) // a NAT with no port to spare drops the datagram
 	return outside
 }
 
@@ -74,16 +75,25 @@ func (e *Emulator) route(datagram []byte, sender, to netip.AddrPort, t time.Time
 	defer e.routing.Unlock()
 	route, ok := link.Route(datagram)
 	front, known := e.frontOf[sender]
+	w := way{Link: route}
+	if id := link.BearerOf(datagram); id != 0 {
+		if w.bearer = e.bearers.find(route, id, to, t.Sub(e.config.Epoch)); w.bearer == nil {
+			return
+		}
+		if !known && w.bearer.Node == route.From { // it has a socket of its own
+			front, known, e.behind[sender] = sender, true, []netip.AddrPort{sender}
+		}
+	}
 	if !ok || !known || e.fronts == nil || len(datagram)+link.Headers > link.MTU {
 		return
 	}
-	from, left := e.routers[route.From].out(front, to, t.Sub(e.config.Epoch), e)
+	from, left := w.router(route.From, e.routers).out(front, to, t.Sub(e.config.Epoch), e)
 	if !left || e.fronts[from] == nil {
 		return
 	}
-	way := landing{from: e.fronts[from]}
-	if inside, admitted := e.routers[route.To].in(to, from, t.Sub(e.config.Epoch)); admitted {
-		way.to = e.behind[inside]
+	where := landing{from: e.fronts[from]}
+	if inside, admitted := w.router(route.To, e.routers).in(to, from, t.Sub(e.config.Epoch)); admitted {
+		where.to = e.behind[inside]
 	}
-	e.flightOf(route).offer(e, airborne{data: datagram, landing: way}, t)
+	e.flightOf(w).offer(e, airborne{data: datagram, landing: where}, t)
 }

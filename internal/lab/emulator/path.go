@@ -22,8 +22,9 @@ type path struct {
 	queue     time.Duration
 	downloads []*download
 
-	free  time.Time // when the transmitter has sent all that it was given
-	bytes int64     // offered in windows
+	free  time.Time           // when the transmitter has sent all that it was given
+	bytes int64               // offered in windows
+	days  map[time.Time]int64 // a bearer's bill
 
 	// Loss is a Gilbert chain. It steps once for each datagram, and in idle time
 	// once for each full datagram that would have fitted: a fade passes whether
@@ -113,9 +114,15 @@ func (p *path) contactAt(plan *contact.Plan, t time.Time) (c contact.Contact, op
 func (p *path) holds(c contact.Contact) time.Duration { return p.queue + c.TimeFor(4*link.MTU) }
 
 // overflow is for bytes that the queue had no room for. On IP they have been paid for all the same.
-func (p *path) overflow(bytes int64) {
+func (p *path) overflow(t time.Time, bytes int64) {
 	if p.ip {
-		p.bytes += bytes
+		p.bill(t, bytes)
+	}
+}
+
+func (p *path) bill(t time.Time, bytes int64) {
+	if p.bytes += bytes; p.days != nil {
+		p.days[t.UTC().Truncate(24*time.Hour)] += bytes
 	}
 }
 
@@ -145,7 +152,7 @@ func (p *path) depart(plan *contact.Plan, t time.Time) (time.Time, contact.Conta
 // occupy charges the transmitter with bytes that start to leave at t.
 func (p *path) occupy(c contact.Contact, t time.Time, bytes int64) {
 	p.free = t.Add(c.TimeFor(bytes))
-	p.bytes += bytes
+	p.bill(t, bytes)
 }
 
 type fate uint8

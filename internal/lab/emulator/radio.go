@@ -1,7 +1,7 @@
 package emulator
 
 import (
-	"encoding/binary"
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -29,9 +29,10 @@ type Radio struct {
 	world     *world.World
 	plan      *contact.Plan
 	weather   Weather
-	paths     map[contact.Link]*path
+	paths     map[way]*path
 	listeners map[contact.Node][]listener
 	routers   map[contact.Node]*router
+	bearers   bearers
 	// A host is given an address when it first has links.
 	hosts       map[*world.Host]netip.AddrPort
 	sites       map[contact.Node][]netip.AddrPort
@@ -50,8 +51,8 @@ type stretch struct{ first, end int }
 // NewRadio enforces a plan. The weather's times count from world.Epoch.
 func NewRadio(w *world.World, plan *contact.Plan, weather Weather) *Radio {
 	return &Radio{
-		world: w, plan: plan, weather: weather, paths: map[contact.Link]*path{}, listeners: map[contact.Node][]listener{},
-		routers: newRouters(weather), hosts: map[*world.Host]netip.AddrPort{}, sites: map[contact.Node][]netip.AddrPort{},
+		world: w, plan: plan, weather: weather, paths: map[way]*path{}, listeners: map[contact.Node][]listener{},
+		routers: newRouters(weather), bearers: newBearers(weather), hosts: map[*world.Host]netip.AddrPort{}, sites: map[contact.Node][]netip.AddrPort{},
 	}
 }
 
@@ -68,11 +69,11 @@ func (r *Radio) Attach(p *world.Process, config link.Config) *link.Layer {
 func (r *Radio) AttachOn(lp loop.Loop, p *world.Process, config link.Config) *link.Layer {
 	address, known := r.hosts[p.Host()]
 	if !known {
-		address = r.openPort(address)
+		address = r.openPort(address, netip.Addr{})
 		r.hosts[p.Host()], r.sites[config.Self] = address, append(r.sites[config.Self], address)
 	}
-	config.IP = r.weather.OnIP(config.Self)
-	layer := link.New(lp, config, antenna{r, p.Host(), address, config.IP})
+	config.IP, config.KV = r.weather.OnIP(config.Self), p.KV()
+	layer := link.New(lp, config, antenna{r, p.Host(), config.Self, address, config.IP})
 	alive := slices.DeleteFunc(r.listeners[config.Self], func(l listener) bool { return l.process.Dead() })
 	r.listeners[config.Self] = append(alive, listener{p, layer, address})
 	return layer
@@ -81,15 +82,18 @@ func (r *Radio) AttachOn(lp loop.Loop, p *world.Process, config link.Config) *li
 // Bytes is what each link has been offered in its windows, lost or not.
 func (r *Radio) Bytes() map[contact.Link]int64 {
 	bytes := map[contact.Link]int64{}
-	for l, p := range r.paths {
-		bytes[l] = p.bytes
+	for w, p := range r.paths {
+		bytes[w.Link] += p.bytes
 	}
 	return bytes
 }
 
+// Bills lists every bearer's.
+func (r *Radio) Bills() []Bill { return r.bearers.bills() }
+
 // Downloaded is what a link's Downloads have carried.
 func (r *Radio) Downloaded(l contact.Link) (bytes int64) {
-	p := r.path(l)
+	p := r.path(way{Link: l})
 	p.advance(r.plan, world.Epoch.Add(r.world.Now()))
 	for _, d := range p.downloads {
 		bytes += d.bytes
@@ -97,11 +101,10 @@ func (r *Radio) Downloaded(l contact.Link) (bytes int64) {
 	return bytes
 }
 
-func (r *Radio) openPort(netip.AddrPort) netip.AddrPort {
+func (r *Radio) openPort(_ netip.AddrPort, nat netip.Addr) netip.AddrPort {
 	r.lastAddress++
-	private := [16]byte{0xfd}
-	binary.BigEndian.PutUint64(private[8:], r.lastAddress)
-	return netip.AddrPortFrom(netip.AddrFrom16(private), 1)
+	private := [4]byte{10, byte(r.lastAddress >> 32), byte(r.lastAddress >> 24), byte(r.lastAddress >> 16)}
+	return netip.AddrPortFrom(cmp.Or(nat, netip.AddrFrom4(private)), uint16(r.lastAddress))
 }
 
 func (*Radio) closePort(netip.AddrPort) {}
@@ -109,6 +112,7 @@ func (*Radio) closePort(netip.AddrPort) {}
 type antenna struct {
 	radio   *Radio
 	host    *world.Host
+	site    contact.Node
 	address netip.AddrPort
 	ip      bool
 }
@@ -117,40 +121,77 @@ func (antenna) Timing() link.Timing { return link.Timing{Lead: simulatedLead} }
 
 func (antenna) Behind() bool { return false }
 
-func (a antenna) Addresses(peer contact.Node) []netip.AddrPort {
-	if !a.ip {
+func (a antenna) Addresses(peer contact.Node, id contact.BearerID) []netip.AddrPort {
+	if !a.ip && id == 0 {
 		return nil
 	}
 	return a.radio.sites[peer]
 }
 
+func (a antenna) Tunnels(peer contact.Node, id contact.BearerID) (tunnels []netip.AddrPort) {
+	if router := a.radio.routers[a.site]; id != 0 || router != nil && router.TLS {
+		for _, address := range a.Addresses(peer, id) {
+			tunnels = append(tunnels, link.Tunnel(address))
+		}
+	}
+	return tunnels
+}
+
+// tunnelHeaders is what TCP, TLS and their acknowledgements add to a datagram.
+const tunnelHeaders = 80
+
 func (a antenna) Transmit(run *link.Run, to []netip.AddrPort) {
-	r := a.radio
+	r, w := a.radio, way{Link: contact.Link{From: run.From, To: run.To}}
 	if a.host.Partitioned() {
 		return
 	}
-	if !a.ip {
-		r.carry(run, exchange{})
+	if !a.ip && run.Bearer == 0 {
+		r.carry(run, w, exchange{})
 	}
 	for _, remote := range to {
-		if from, ok := r.routers[run.From].out(a.address, remote, r.world.Now(), r); ok {
-			r.carry(run, exchange{from, remote})
+		if run.Bearer != 0 {
+			if w.bearer = r.bearers.find(w.Link, run.Bearer, remote, r.world.Now()); w.bearer == nil {
+				continue
+			}
+		}
+		from, ok := w.router(run.From, r.routers).out(a.address, remote, r.world.Now(), r)
+		if ok && link.IsTunnel(remote) {
+			from = link.Tunnel(from)
+			a.chargeTunnel(run, w)
+		}
+		if ok {
+			r.carry(run, w, exchange{from, remote})
 		}
 	}
 }
 
-func (r *Radio) path(route contact.Link) *path {
-	p := r.paths[route]
+// chargeTunnel bills a tunnel's own bytes, and tells the sender of them as a real one does.
+func (a antenna) chargeTunnel(run *link.Run, w way) {
+	extra := int64(run.Count) * tunnelHeaders
+	a.radio.path(w).bill(world.Epoch.Add(a.radio.world.Now()), extra)
+	for _, l := range a.radio.listeners[run.From] {
+		if l.address == a.address && !l.process.Dead() {
+			l.process.Post(func() { l.layer.Charge(run.To, run.Bearer, extra) })
+		}
+	}
+}
+
+func (r *Radio) path(w way) *path {
+	p := r.paths[w]
 	if p == nil {
-		p = newPath(route, r.weather, world.Epoch, r.world.NewRand(fmt.Sprint("weather", route)))
-		r.paths[route] = p
+		name := fmt.Sprint("weather", w.Link)
+		if w.bearer != nil {
+			name += w.bearer.Name
+		}
+		p = w.newPath(r.weather, world.Epoch, r.world.NewRand(name))
+		r.paths[w] = p
 	}
 	return p
 }
 
 // carry takes a run between two addresses, or by radio if they are zero.
-func (r *Radio) carry(run *link.Run, between exchange) {
-	p := r.path(contact.Link{From: run.From, To: run.To})
+func (r *Radio) carry(run *link.Run, w way, between exchange) {
+	p := r.path(w)
 	now := world.Epoch.Add(r.world.Now())
 	start, c, open := p.depart(r.plan, now)
 	if !open {
@@ -168,7 +209,7 @@ func (r *Radio) carry(run *link.Run, between exchange) {
 		holds = simulatedQueue + c.TimeFor(4*link.MTU) // its sender's runs are simulatedLead long
 	}
 	count := min(before(c.End), before(now.Add(holds)))
-	p.overflow(run.Bytes(run.Count) - run.Bytes(count))
+	p.overflow(now, run.Bytes(run.Count)-run.Bytes(count))
 	p.occupy(c, start, run.Bytes(count))
 
 	var heard []stretch
@@ -176,7 +217,7 @@ func (r *Radio) carry(run *link.Run, between exchange) {
 		out, until := p.outage(t)
 		for end := min(before(until), count); next < end; {
 			f, n := p.draw(end - next)
-			if f == delivered && !out {
+			if (f == delivered || link.IsTunnel(between.remote)) && !out {
 				heard = p.appendFitting(heard, run, stretch{next, next + n})
 			}
 			next += n
@@ -184,7 +225,7 @@ func (r *Radio) carry(run *link.Run, between exchange) {
 		t = until
 	}
 	if len(heard) > 0 {
-		r.world.At(p.free.Add(c.Delay).Sub(world.Epoch), func() { r.deliver(run, heard, between) })
+		r.world.At(p.free.Add(c.Delay).Sub(world.Epoch), func() { r.deliver(run, w, heard, between) })
 	}
 }
 
@@ -205,11 +246,11 @@ func (p *path) appendFitting(heard []stretch, run *link.Run, s stretch) []stretc
 	return heard
 }
 
-func (r *Radio) deliver(run *link.Run, heard []stretch, between exchange) {
-	arrived, to, byRadio := r.world.Now(), between.remote, between == exchange{}
+func (r *Radio) deliver(run *link.Run, w way, heard []stretch, between exchange) {
+	arrived, to, byRadio := r.world.Now(), link.Untunnel(between.remote), between == exchange{}
 	if !byRadio {
 		var admitted bool
-		if to, admitted = r.routers[run.To].in(to, between.local, arrived); !admitted {
+		if to, admitted = w.router(run.To, r.routers).in(to, between.local, arrived); !admitted {
 			return
 		}
 	}
@@ -230,7 +271,7 @@ func (r *Radio) hand(to listener, run *link.Run, heard []stretch, from netip.Add
 				news = append(news, s)
 			}
 		}
-		if len(news) == 0 || !to.layer.PassesOn() || to.process.Host().Partitioned() {
+		if len(news) == 0 || !to.layer.PassesOn(run.Bearer) || to.process.Host().Partitioned() {
 			return
 		}
 		for _, sibling := range r.listeners[run.To] {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/link"
 )
 
 // IPSite is a site with no radio. Its nodes send to their peers' addresses, through
@@ -21,6 +22,8 @@ type IPSite struct {
 	// Moves are the times at which all those addresses change.
 	Moves []time.Duration `yaml:"moves"`
 	NoUDP []Spell         `yaml:"noUDP"`
+	// TLS lets a simulated site dial out, whatever happens to UDP.
+	TLS bool `yaml:"tls"`
 }
 
 // Spell lasts from Start until End, which count from the epoch.
@@ -58,6 +61,8 @@ func (w Weather) OnIP(node contact.Node) bool {
 // router stands between a site and its links. A nil one passes everything.
 type router struct {
 	IPSite
+	// address, if valid, is the NAT's.
+	address netip.Addr
 	// mappings are by the site's own address, and answers by the one that the remote sees.
 	mappings, answers map[exchange]*mapping
 }
@@ -71,20 +76,25 @@ type mapping struct {
 
 // ports supplies a NAT's addresses.
 type ports interface {
-	openPort(inside netip.AddrPort) netip.AddrPort
+	// openPort gives one at a NAT's own address, unless that is not valid.
+	openPort(inside netip.AddrPort, nat netip.Addr) netip.AddrPort
 	closePort(outside netip.AddrPort)
 }
 
 func newRouters(w Weather) map[contact.Node]*router {
 	routers := map[contact.Node]*router{}
 	for _, site := range w.IP {
-		routers[site.Node] = &router{IPSite: site, mappings: map[exchange]*mapping{}, answers: map[exchange]*mapping{}}
+		routers[site.Node] = newRouter(site)
 	}
 	return routers
 }
 
-func (r *router) blocks(t time.Duration) bool {
-	return r != nil && slices.ContainsFunc(r.NoUDP, func(s Spell) bool { return s.Start <= t && t < s.End })
+func newRouter(site IPSite) *router {
+	return &router{IPSite: site, mappings: map[exchange]*mapping{}, answers: map[exchange]*mapping{}}
+}
+
+func (r *router) blocks(remote netip.AddrPort, t time.Duration) bool {
+	return r != nil && !link.IsTunnel(remote) && during(r.NoUDP, t)
 }
 
 func (r *router) remembers(m *mapping, t time.Duration) bool {
@@ -93,8 +103,8 @@ func (r *router) remembers(m *mapping, t time.Duration) bool {
 
 // out returns the address that a remote sees a datagram come from, unless it is dropped.
 func (r *router) out(inside, remote netip.AddrPort, t time.Duration, nat ports) (netip.AddrPort, bool) {
-	if r == nil || r.Forgets == 0 || r.blocks(t) {
-		return inside, !r.blocks(t)
+	if r == nil || r.Forgets == 0 || r.blocks(remote, t) {
+		return inside, !r.blocks(remote, t)
 	}
 	m := r.mappings[exchange{inside, remote}]
 	if !r.remembers(m, t) {
@@ -103,7 +113,7 @@ func (r *router) out(inside, remote netip.AddrPort, t time.Duration, nat ports) 
 			nat.closePort(m.outside)
 		}
 		if m = (&mapping{inside: inside, outside: inside}); r.NAT {
-			m.outside = nat.openPort(inside)
+			m.outside = nat.openPort(inside, r.address)
 		}
 		r.mappings[exchange{inside, remote}], r.answers[exchange{m.outside, remote}] = m, m
 	}
@@ -114,8 +124,8 @@ func (r *router) out(inside, remote netip.AddrPort, t time.Duration, nat ports) 
 // in returns whom a remote's datagram reaches, unless it is dropped. As in the
 // strictest routers, it keeps no mapping alive.
 func (r *router) in(outside, remote netip.AddrPort, t time.Duration) (netip.AddrPort, bool) {
-	if r == nil || r.Forgets == 0 || r.blocks(t) {
-		return outside, !r.blocks(t)
+	if r == nil || r.Forgets == 0 || r.blocks(remote, t) {
+		return outside, !r.blocks(remote, t)
 	}
 	if m := r.answers[exchange{outside, remote}]; r.remembers(m, t) {
 		return m.inside, true

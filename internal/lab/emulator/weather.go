@@ -19,6 +19,7 @@ type Weather struct {
 	Actual    []Opening     `yaml:"actual"` // where rows overlap, the last wins
 	IP        []IPSite      `yaml:"ip"`
 	Downloads []Download    `yaml:"downloads"`
+	Bearers   []Bearer      `yaml:"bearers"`
 }
 
 // LinkWeather gives fractions of a link's datagrams.

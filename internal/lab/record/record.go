@@ -46,6 +46,7 @@ const (
 	Outcome  Kind = "outcome"  // T, Cluster, App, Generation, State: the ground's history, in the end
 
 	Link  Kind = "link"  // From, To, Bytes
+	Bill  Kind = "bill"  // T (the start of a day), From (a site), Name (its bearer), Bytes (both ways)
 	Relay Kind = "relay" // Name, PeakBytes
 )
 
@@ -152,6 +153,8 @@ func (e Event) fields() []any {
 		return []any{"t", e.T, "cluster", e.Cluster, "app", e.App, "generation", e.Generation, "state", e.State}
 	case Link:
 		return []any{"from", e.From, "to", e.To, "bytes", e.Bytes}
+	case Bill:
+		return []any{"t", e.T, "from", e.From, "name", e.Name, "bytes", e.Bytes}
 	case Relay:
 		return []any{"name", e.Name, "peak_bytes", e.PeakBytes}
 	}

@@ -111,13 +111,18 @@ func (r *reader) header(path string, data []byte) error {
 }
 
 func (r *reader) contacts(path string, data []byte) (err error) {
-	r.Plan, err = contact.Parse(path, data, Epoch)
+	if r.Plan, err = contact.Parse(path, data, Epoch); errors.Is(err, contact.ErrNoContacts) && r.Fleet.HasBearers() {
+		r.Plan, err = new(contact.Plan), nil
+	}
 	return err
 }
 
 func (r *reader) weather(path string, data []byte) error {
-	_, err := yamlfile.Parse(path, data, &r.Weather)
-	return err
+	file, err := yamlfile.Parse(path, data, &r.Weather)
+	if err != nil {
+		return err
+	}
+	return file.Locate(r.checkBearers())
 }
 
 func (r *reader) ops(path string, data []byte) error {

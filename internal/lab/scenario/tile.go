@@ -7,6 +7,7 @@ import (
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/lab/emulator"
+	"lodestar/internal/protocol/spec"
 )
 
 // Tile returns a scenario that many times as large: copies of every relay,
@@ -66,9 +67,19 @@ func (t tile) selector(s emulator.Selector) emulator.Selector {
 	return emulator.Selector(t.node(contact.Node(s)))
 }
 
+func (t tile) site(site spec.Site) spec.Site {
+	site.Name, site.Node, site.Bearers = t.name(site.Name), t.node(site.Node), slices.Clone(site.Bearers)
+	for i, b := range site.Bearers {
+		if b.To != "" && b.To != spec.GroundName {
+			site.Bearers[i].To = t.name(b.To)
+		}
+	}
+	return site
+}
+
 func (t tile) addSites(big, s *Scenario) {
 	for _, relay := range s.Fleet.Relays {
-		relay.Name, relay.Node = t.name(relay.Name), t.node(relay.Node)
+		relay.Site = t.site(relay.Site)
 		big.Fleet.Relays = append(big.Fleet.Relays, relay)
 	}
 	for _, cluster := range s.Fleet.Clusters {
@@ -78,7 +89,7 @@ func (t tile) addSites(big, s *Scenario) {
 		if count := s.Standbys[cluster.Name]; count > 0 {
 			big.Standbys[t.name(cluster.Name)] = count
 		}
-		cluster.Name, cluster.Node = t.name(cluster.Name), t.node(cluster.Node)
+		cluster.Site = t.site(cluster.Site)
 		big.Fleet.Clusters = append(big.Fleet.Clusters, cluster)
 	}
 }
@@ -111,6 +122,10 @@ func (t tile) addLinks(schedule *contact.Schedule, weather *emulator.Weather, s 
 		if site.Node = t.node(site.Node); t.index == 0 || site.Node != t.ground {
 			weather.IP = append(weather.IP, site)
 		}
+	}
+	for _, bearer := range s.Weather.Bearers {
+		bearer.Node = t.node(bearer.Node)
+		weather.Bearers = append(weather.Bearers, bearer)
 	}
 	for _, download := range s.Weather.Downloads {
 		download.From, download.To = t.node(download.From), t.node(download.To)

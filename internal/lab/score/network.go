@@ -18,6 +18,7 @@ type link struct {
 	from, to uint64
 	windows  []window // in order
 	capacity float64  // bytes, outages not deducted
+	paid     bool
 }
 
 // network finds floors. It shares no code with the system's routing, so that a
@@ -27,16 +28,30 @@ type network struct {
 	links   map[[2]uint64]*link
 	into    map[uint64][]*link
 	toRelay map[uint64][]*link // by sender
+	// free is the network without its paid links, or nil if it has none.
+	free *network
 }
 
 func newNetwork(s *scenario.Scenario) *network {
+	var links []*link
+	for _, pair := range emulator.Links(s.Plan, s.Weather) {
+		links = append(links, newLink(s, pair.From, pair.To))
+	}
+	links = append(links, bearerLinks(s)...)
+	n := join(s, links)
+	if free := slices.DeleteFunc(slices.Clone(links), func(l *link) bool { return l.paid }); len(free) < len(links) {
+		n.free = join(s, free)
+	}
+	return n
+}
+
+func join(s *scenario.Scenario, links []*link) *network {
 	n := &network{ground: uint64(s.Fleet.Ground.Node), links: map[[2]uint64]*link{}, into: map[uint64][]*link{}, toRelay: map[uint64][]*link{}}
 	relays := map[uint64]bool{}
 	for _, relay := range s.Fleet.Relays {
 		relays[uint64(relay.Node)] = true
 	}
-	for _, pair := range emulator.Links(s.Plan, s.Weather) {
-		l := newLink(s, pair.From, pair.To)
+	for _, l := range links {
 		n.links[[2]uint64{l.from, l.to}], n.into[l.to] = l, append(n.into[l.to], l)
 		if relays[l.to] {
 			n.toRelay[l.from] = append(n.toRelay[l.from], l)
@@ -46,7 +61,7 @@ func newNetwork(s *scenario.Scenario) *network {
 }
 
 func newLink(s *scenario.Scenario, from, to contact.Node) *link {
-	l := &link{from: uint64(from), to: uint64(to)}
+	l := &link{from: uint64(from), to: uint64(to), paid: s.Plan.Metered(from, to)}
 	for c := range s.Plan.Contacts(from, to, scenario.Epoch) {
 		if c.Start.After(scenario.Epoch.Add(s.End())) {
 			break

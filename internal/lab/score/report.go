@@ -62,6 +62,8 @@ type Figures struct {
 	Save        Summary            `json:"save"`
 	LinkBytes   int64              `json:"linkBytes"`
 	ReturnBytes float64            `json:"returnBytesPerMachineDay"`
+	PaidBytes   int64              `json:"paidBytes"`
+	Cost        float64            `json:"cost"`
 }
 
 // Figures sums the result up.
@@ -70,7 +72,7 @@ func (r *Result) Figures() Figures {
 	for priority := message.Urgent; priority <= message.Bulk; priority++ {
 		lateness[priority.String()] = r.Lateness(priority)
 	}
-	return Figures{r.Scenario, append([]Finding{}, r.Broken...), lateness, r.StatusLateness(), Summarize(r.Saves), r.LinkBytes, r.ReturnBytes}
+	return Figures{r.Scenario, append([]Finding{}, r.Broken...), lateness, r.StatusLateness(), Summarize(r.Saves), r.LinkBytes, r.ReturnBytes, r.PaidBytes, r.Cost}
 }
 
 // MarshalJSON writes null for a time that never came.
@@ -115,6 +117,9 @@ func (r *Result) Report() string {
 	row("status", r.StatusLateness())
 	row("save", Summarize(r.Saves))
 	say("links carried %.3f GB; clusters sent %.0f bytes per machine per day", float64(r.LinkBytes)/1e9, r.ReturnBytes)
+	if r.PaidBytes > 0 {
+		say("%.3f MB of that was paid for; bearers cost %.2f", float64(r.PaidBytes)/1e6, r.Cost)
+	}
 	if undelivered := r.undelivered(); undelivered > 0 {
 		say("%d of %d pairs were never delivered", undelivered, len(r.Pairs))
 	}
@@ -137,7 +142,7 @@ func (r *Result) tally() string {
 		counts[finding.Promise]++
 	}
 	var text string
-	for _, promise := range []Promise{Saved, Ordered, Whole, Honest, NeverDropped, Available, Possible} {
+	for _, promise := range []Promise{Saved, Ordered, Whole, Honest, NeverDropped, Available, Possible, Budget} {
 		if counts[promise] > 0 {
 			text += fmt.Sprintf("; %s %d", promise, counts[promise])
 		}

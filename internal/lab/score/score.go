@@ -12,6 +12,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
+	"lodestar/internal/protocol/message"
 )
 
 // Allowances, in seconds.
@@ -28,7 +29,7 @@ var never = math.Inf(1)
 // Promise is what a finding goes against.
 type Promise string
 
-// The five promises, and two further things that a run must get right.
+// The five promises, and three further things that a run must get right.
 const (
 	Saved        Promise = "saved"
 	Ordered      Promise = "ordered"
@@ -39,6 +40,8 @@ const (
 	Available Promise = "available"
 	// Possible is that the record fits the links and the relays' storage.
 	Possible Promise = "possible"
+	// Budget is that no bearer carries more than its own.
+	Budget Promise = "budget"
 )
 
 // Finding is one broken promise.
@@ -55,7 +58,7 @@ type Pair struct {
 	Op         *scenario.Op
 	Cluster    string
 	Generation uint64
-	Floor      float64 // when a zero-byte message could have arrived
+	Floor      float64 // when a zero-byte message could have arrived; unless it is urgent, over free links if there are any
 	Done       float64 // when it, or a permitted newer generation, had settled
 	Began      float64 // the first hook or start of the generation that settled
 	// Skipped is set if a newer generation ran in its place.
@@ -81,6 +84,9 @@ type Result struct {
 	// Saves has the seconds from each op to its answer.
 	Saves     []float64
 	LinkBytes int64
+	// PaidBytes crossed metered links, or bearers with a price, which came to Cost.
+	PaidBytes int64
+	Cost      float64
 	// ReturnBytes is what clusters sent, per machine and day.
 	ReturnBytes float64
 
@@ -180,6 +186,7 @@ func Check(s *scenario.Scenario, events []record.Event) *Result {
 	c.checkWaves()
 	c.checkHolds(events)
 	c.checkLinks(events, needed)
+	c.checkBills(c.scenario, events)
 	return c.Result
 }
 
@@ -264,6 +271,11 @@ func (h *history) pairs() []Pair {
 			continue
 		}
 		pair := Pair{Op: in.op, Cluster: h.cluster, Generation: in.generation, Floor: in.floor, Done: in.done, Began: in.doneFrom, StatusLateness: never}
+		if free := h.site.network.free; free != nil && in.op.Priority != message.Urgent && in.carried == never {
+			if floor := free.arrival(free.reach(free.ground, in.op.At.Seconds()), h.site.node); floor != never {
+				pair.Floor = floor
+			}
+		}
 		pair.Skipped = in.began == never && in.doneFrom != never
 		if in.done != never && in.shown != never {
 			// The last replica has to prove healthy before it can be reported.

@@ -7,8 +7,8 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/lab/emulator"
 	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/scenario"
 	"lodestar/internal/protocol/message"
 )
 
@@ -104,17 +104,10 @@ func (t *tap) arrived(a custody.Arrived) {
 
 func (r *run) traffic() Traffic {
 	total := r.watch.Traffic
+	plan := r.scenario.Plan.WithBearers(r.charter.Bearers())
 	for _, t := range r.watch.taps {
-		for _, peer := range r.scenario.Plan.Neighbours(t.self) {
-			s := t.Stats(peer)
-			total.Sent.Payload += s.Payload
-			total.Sent.Spare += s.Spare
-			total.Sent.SizedRepair += s.SizedRepair
-			total.Sent.IdleRepair += s.IdleRepair
-			total.Sent.Repeats += s.Repeats
-			total.Sent.Acks += s.Acks
-			total.Sent.Probes += s.Probes
-			total.Sent.Copies += s.Copies
+		for _, peer := range plan.Neighbours(t.self) {
+			total.Sent = total.Sent.Plus(t.Stats(peer))
 		}
 	}
 	return total
@@ -122,9 +115,10 @@ func (r *run) traffic() Traffic {
 
 func (r *run) linkEvents() (events []record.Event) {
 	bytes := r.radio.Bytes()
-	for _, l := range emulator.Links(r.scenario.Plan, r.scenario.Weather) {
+	for _, l := range r.scenario.Links() {
 		events = append(events, record.Event{Kind: record.Link, From: uint64(l.From), To: uint64(l.To), Bytes: bytes[l]})
 	}
+	events = append(events, scenario.BillEvents(r.radio.Bills())...)
 	for _, relay := range r.scenario.Fleet.Relays {
 		events = append(events, record.Event{Kind: record.Relay, Name: relay.Name, PeakBytes: r.storage[relay.Name].peak})
 	}

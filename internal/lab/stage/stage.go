@@ -219,6 +219,9 @@ func (s *Stage) OpenLinks(now func() time.Time, speed float64) (err error) {
 // LinkBytes is what this host's sites have offered to each link.
 func (s *Stage) LinkBytes() map[contact.Link]int64 { return s.emulator.Bytes() }
 
+// Bills is what each bearer has been given.
+func (s *Stage) Bills() []emulator.Bill { return s.emulator.Bills() }
+
 // Client is an administrator's, of some ground replicas or else of all.
 func (s *Stage) Client(urls ...string) (*api.Client, error) {
 	if len(urls) == 0 {

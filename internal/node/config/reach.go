@@ -18,7 +18,7 @@ func CheckAddresses(fleet spec.Fleet, plan *contact.Plan) error {
 	}
 	for _, site := range fleet.Sites() {
 		sites[site.Node] = site
-		for _, address := range slices.Concat(site.Addresses, machines[site.Node], []spec.Address{site.Radio}) {
+		for _, address := range slices.Concat(site.Addresses, site.Public, machines[site.Node], []spec.Address{site.Radio}) {
 			if problem := unreachable(address); problem != "" {
 				return fmt.Errorf("%s: %s %s", site.Name, address.Host, problem)
 			}
@@ -38,7 +38,11 @@ func CheckAddresses(fleet spec.Fleet, plan *contact.Plan) error {
 			if slices.ContainsFunc(site.Gateways, func(g spec.Gateway) bool { return slices.Contains(g.Peers, node) }) {
 				continue
 			}
-			if err := checkPairs(site.Name, site.Addresses, sites[node].Name, sites[node].Addresses, family, isLoopback); err != nil {
+			called := sites[node].Public
+			if len(called) == 0 {
+				called = sites[node].Addresses
+			}
+			if err := checkPairs(site.Name, site.Addresses, sites[node].Name, called, family, isLoopback); err != nil {
 				return err
 			}
 		}

@@ -132,6 +132,9 @@ func printProgress(out table, journey api.Journey) {
 		out.row("  Follows", fmt.Sprintf("required generation %d", journey.After))
 	}
 	out.row("  To arrive", bytesToSend(journey.Forecast))
+	if journey.Forecast.Cost > 0 {
+		out.row("  Cost", costText(journey.Forecast))
+	}
 	for _, place := range journey.Places {
 		text := fmt.Sprintf("holds %s, with %s on the way to it", size(place.Held), size(place.Sending))
 		if place.AsOf != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/platform/units"
 )
 
 // latestTarget puts first the targets that have no time, and then those with the latest.
@@ -28,8 +29,12 @@ func printSpread(w io.Writer, targets []api.Target) {
 			times = append(times, *target.ETA)
 		}
 		total.Bytes, total.Estimated = total.Bytes+target.Forecast.Bytes, total.Estimated || target.Forecast.Estimated
+		total.Cost += target.Forecast.Cost
 	}
 	fmt.Fprintf(w, "It goes to %d clusters, which receive %s in all.\n", len(targets), bytesToSend(total))
+	if total.Cost > 0 {
+		fmt.Fprintf(w, "It should cost %s in all.\n", units.Money(total.Cost))
+	}
 	if slices.SortFunc(times, time.Time.Compare); len(times) > 0 {
 		fmt.Fprintf(w, "It should run on the first at %s, on %d by %s, and on %d by %s.\n",
 			stamp(times[0]), (len(times)+1)/2, stamp(times[(len(times)-1)/2]), len(times), stamp(times[len(times)-1]))
@@ -84,6 +89,12 @@ func printRemarks(term *terminal, w io.Writer, saved api.Saved) {
 		}
 		if target.Waits != "" && !blocked[target.Name] {
 			said.add("On ", target.Name, fmt.Sprintf(" it will wait: %s.", plain(target.Waits)))
+		}
+		if target.Forecast.Bearers != "" {
+			said.add("On ", target.Name, " "+plain(target.Forecast.Bearers)+".")
+		}
+		if target.Forecast.Cost > 0 {
+			said.add("On ", target.Name, " it should cost "+costText(target.Forecast)+".")
 		}
 		if target.Withdraws != 0 {
 			said.add("On ", target.Name, fmt.Sprintf(" it withdraws generation %d, unless that begins before this arrives.", target.Withdraws))

@@ -102,13 +102,17 @@ func readFirstPlan(term *terminal, fleetFile string, fleet spec.Fleet) (*contact
 	path := spec.Beside(fleetFile, cmp.Or(fleet.Contacts, "contacts.ionrc"))
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) && fleet.Contacts == "" {
-		fmt.Fprintf(term.err, "There is no %s, so the fleet starts with no contacts.\n", path)
+		if !fleet.HasBearers() {
+			fmt.Fprintf(term.err, "There is no %s, so the fleet starts with no contacts.\n", path)
+		}
 		return new(contact.Plan), nil
 	} else if err != nil {
 		return nil, err
 	}
 	plan, err := contact.ParseFor(fleet.Nodes(), path, data, fleet.Epoch)
-	if err != nil {
+	if errors.Is(err, contact.ErrNoContacts) && fleet.HasBearers() {
+		return new(contact.Plan), nil
+	} else if err != nil {
 		return nil, err
 	}
 	known := map[contact.Node]bool{}

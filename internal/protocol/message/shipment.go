@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -17,6 +18,8 @@ type Shipment struct {
 	// Again has the patches that were recalled and are wanted again, each with the ground's stamp at that
 	// moment. An inventory that has seen no later shipment may list pieces that the cluster has deleted since.
 	Again map[digest.Short]Stamp `cbor:"190,keyasint,omitempty"`
+	// FreeFor is the work that has a free route to the cluster, and so keeps off paid ones.
+	FreeFor contact.Carries `cbor:"230,keyasint,omitempty"`
 }
 
 // TimeAnswer says when the ground had an inventory that asked for the time.

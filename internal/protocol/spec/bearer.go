@@ -249,3 +249,8 @@ func (b Bearer) checkBeside(path string, earlier []Bearer) error {
 	}
 	return nil
 }
+
+// HasBearers reports whether any site has one.
+func (f Fleet) HasBearers() bool {
+	return slices.ContainsFunc(f.Sites(), func(site Site) bool { return len(site.Bearers) > 0 })
+}

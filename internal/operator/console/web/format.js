@@ -42,6 +42,7 @@ export const ageOf = sighting => Math.max(sighting.ageSeconds * 1000, now() - Da
 
 export const figure = new Intl.NumberFormat('en').format;
 export const count = (n, noun, plural = `${noun}s`) => `${figure(n)} ${n === 1 ? noun : plural}`;
+export const money = amount => amount.toLocaleString('en', {maximumFractionDigits: amount < 9.995 ? 2 : 0, minimumFractionDigits: amount < 9.995 ? 2 : 0});
 export const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
 export const byName = new Intl.Collator('en', {numeric: true}).compare;
 export const sentence = text => text && text[0].toUpperCase() + text.slice(1);

@@ -1,7 +1,7 @@
 // A generation's way to one cluster. What was reported is kept apart from what is forecast.
 
 import {h} from './dom.js';
-import {relative, sentence, size} from './format.js';
+import {money, relative, sentence, size} from './format.js';
 import {now} from './live.js';
 import {age, lastSeen, logs, meter, muted, priority, releaseName, sightingOf, toSend, when} from './parts.js';
 import {needsAttention, observedState, reasonOf, states} from './state.js';
@@ -19,6 +19,7 @@ export function journey({status, saved, by, intentArrived, intentDue, after, for
       outcome.restores && `, back to generation ${outcome.restores}`),
     pending && [
       forecast.silent?.map(relay => step('stuck', `Relay ${relay} is silent`, null, 'Nothing that must pass it has a time.')),
+      forecast.cost && step('forecast', `It should cost ${money(forecast.cost)}`, null, `Over ${forecast.paidOver.join(' and ')}.`),
       hops(forecast, places),
       intentArrived ? step('running', `${cluster} has confirmed the intent`)
         : step('forecast', `The intent reaches ${cluster}`, intentDue, 'No report has confirmed it yet.'),

@@ -2,7 +2,7 @@
 
 import {post} from '../api.js';
 import {h, redraw} from '../dom.js';
-import {count, inConsoleWords, names, sentence, size, span, sum} from '../format.js';
+import {count, inConsoleWords, money, names, sentence, size, span, sum} from '../format.js';
 import {follow, mostClusters} from '../live.js';
 import {fold, muted, problem, table, toSend, warning, when} from '../parts.js';
 
@@ -48,7 +48,8 @@ export class Forecaster {
   }
 }
 
-const cautions = (removed, {name, waits, withdraws, release}) => [
+const cautions = (removed, {name, waits, withdraws, release, forecast: {bearers, cost, paidOver}}) => [
+  bearers?.replace(/^it /, ''), cost && `should cost ${money(cost)} over ${paidOver.join(' and ')}`,
   waits && `will wait: ${inConsoleWords(waits)}`, withdraws && `withdraws generation ${withdraws}, unless that begins before this arrives`,
   release && !withdraws && removed.has(name) && 'installs the app again, after its removal',
 ].filter(Boolean).map(text => ({name, text}));
@@ -79,7 +80,7 @@ function forecast({app, generation, clusters, warnings}) {
       'Changes': target => target.restores ? [`back to generation ${target.restores} `, target.failedBefore && warning('it failed there')] : target.changes?.join(', ') ?? 'none',
       'To send#': target => [toSend(target.forecast), target.forecast.earlier > 0 && h('small.nowrap', `${size(target.forecast.earlier)} of earlier versions`)],
       'Quota left#': target => size(target.quotaLeft),
-      'Should run': target => target.eta ? [when(target.eta), target.forecast.cautious && h('small.nowrap', 'if a window fails, ', when(target.forecast.cautious))] : muted(target.wave > 1 ? `after wave ${target.wave - 1}` : target.waits ? 'once its wait ends' : target.forecast.silent ? 'not while a relay is silent' : 'no contact is planned'),
+      'Should run': target => target.eta ? [when(target.eta), target.forecast.cautious && h('small.nowrap', 'if a window fails, ', when(target.forecast.cautious))] : muted(target.wave > 1 ? `after wave ${target.wave - 1}` : target.waits || target.forecast.bearers ? 'once its wait ends' : target.forecast.silent ? 'not while a relay is silent' : 'no contact is planned'),
       'Confirmed': target => target.forecast.confirmed && when(target.forecast.confirmed),
     }))),
     fold('cautions', [...Map.groupBy(clusters.flatMap(target => cautions(removed, target)), caution => caution.text)], 20,

@@ -1,0 +1,178 @@
+package link
+
+import (
+	"time"
+
+	"lodestar/internal/dtn/contact"
+)
+
+// State is how a way to a peer stands. The numbers are part of the wire format.
+type State uint8
+
+// The states.
+const (
+	Unknown State = iota // it has not had the time to answer
+	Up
+	Standby // it is silent, since a better one answers
+	Down
+	OneWay // the peer is heard, but does not hear
+	Spent  // its budget
+)
+
+func (s State) String() string {
+	return [...]string{"unknown", "up", "standby", "down", "one-way", "spent", "unknown"}[min(s, Spent+1)]
+}
+
+// Failed reports whether the way should answer, and does not.
+func (s State) Failed() bool { return s == Down || s == OneWay }
+
+// Way is one end's view of a bearer, or of a planned link that answers in seconds.
+type Way struct {
+	// Bearer is empty for the planned link.
+	Bearer string `cbor:"1,keyasint,omitempty"`
+	State  State  `cbor:"2,keyasint,omitempty"`
+	// Since is in Unix seconds.
+	Since int64 `cbor:"3,keyasint,omitempty"`
+	TLS   bool  `cbor:"4,keyasint,omitempty"`
+	// Rate is in bytes a second, and 0 until it is measured.
+	Rate      int64         `cbor:"5,keyasint,omitempty"`
+	RoundTrip time.Duration `cbor:"6,keyasint,omitempty"`
+	// Used is a bearer's IP bytes, both ways, in one Period of its budget.
+	Used   int64 `cbor:"7,keyasint,omitempty"`
+	Period int64 `cbor:"8,keyasint,omitempty"`
+	// Sent is this end's part of Used.
+	Sent int64 `cbor:"9,keyasint,omitempty"`
+}
+
+// Offer is room on one bearer, for a bundle of class Worst or better.
+type Offer struct {
+	Bearer contact.Bearer
+	Way    Way
+	Worst  Class
+	// Better are the usable bearers that rank before it. It is offered for what they
+	// will not take, and for the rest too if Helps.
+	Better []Offer
+	Helps  bool
+}
+
+// Overseer is a User that chooses what each bearer carries, and follows their states.
+type Overseer interface {
+	// NextOn replaces Next for bearers.
+	NextOn(peer contact.Node, offer Offer) (Outgoing, bool)
+	// WaysChanged says that a way's state or count may have changed.
+	WaysChanged(peer contact.Node)
+}
+
+// Ways implements Links.
+func (l *Layer) Ways(node contact.Node) (ways []Way) {
+	if t := l.trunks[node]; t != nil && l.active {
+		for _, p := range t.ways() {
+			if way := p.way(); p.listed() || p.id == 0 && (way.State != Unknown || t.plansToo()) {
+				ways = append(ways, way)
+			}
+		}
+	}
+	return ways
+}
+
+// Bearer gives a radio the terms of the bearer that a run is for, if this node is its site.
+func (l *Layer) Bearer(run *Run) (contact.Bearer, bool) {
+	if p := l.trunk(run.To).bearer(run.Bearer); p != nil && p.isSite() {
+		return p.terms, true
+	}
+	return contact.Bearer{}, false
+}
+
+func (p *peer) way() Way {
+	way := Way{Bearer: p.terms.Name, State: p.state()}
+	if way.State != p.lastState {
+		p.lastState, p.stateSince = way.State, p.loop.Elapsed()
+	}
+	since := p.stateSince
+	if way.State.Failed() {
+		since = p.failedAt
+	}
+	if way.Since = p.timeAt(since).Unix(); p.id != 0 {
+		way.Used, way.Period = p.account.used(), p.account.Period
+		way.Sent = p.account.Own - p.account.balance
+	}
+	if way.State == Up {
+		if way.TLS = IsTunnel(p.path.address); p.flow != nil {
+			way.RoundTrip = p.fleetTime(p.flow.RoundTrip())
+		}
+		if p.pacer.measured {
+			way.Rate = int64(p.pacer.rate)
+		}
+	}
+	return way
+}
+
+func (p *peer) state() State {
+	switch {
+	case !p.sending():
+		return Unknown
+	case p.account.spent():
+		return Spent
+	case p.failed && p.heardSince > 0 && p.receiver.heard > p.heardSince+answerSlack && p.loop.Elapsed()-p.receiver.heard < p.heardLately():
+		return OneWay
+	case p.failed:
+		return Down
+	case p.standsBy:
+		return Standby
+	case p.up:
+		return Up
+	}
+	return Unknown
+}
+
+// heardLately is longer than the gap between the calls of a peer that gets no answer.
+func (p *peer) heardLately() time.Duration { return 3*p.path.longestGap() + lazyAck(0) }
+
+// health is whether a way answers.
+type health struct {
+	// up is set from an answer until calls go unanswered, and failed from then until the next.
+	up, failed bool
+	failedAt   time.Duration
+	// heardSince is since when the peer has kept being heard, though the way has failed.
+	heardSince time.Duration
+	standsBy   bool
+
+	lastState  State
+	stateSince time.Duration
+}
+
+func (p *peer) answers() {
+	if !p.up || p.failed {
+		p.up, p.failed = true, false
+		p.trunk.reviewSoon()
+		p.wake()
+	}
+}
+
+// heardWhileFailed takes when the peer was heard before.
+func (p *peer) heardWhileFailed(before time.Duration) {
+	if p.heardSince == 0 || p.loop.Elapsed()-before > p.heardLately() {
+		p.heardSince = p.loop.Elapsed()
+	}
+	// A link that is not challenged can show no more than this.
+	if p.failed = p.roams(); !p.failed || p.state() != p.lastState {
+		p.trunk.reviewSoon()
+	}
+}
+
+// failsByRadio is for an acknowledgement that is overdue on a link that is not challenged. In a short
+// window that is only weather, which the survey counts.
+func (s *sender) failsByRadio() {
+	silent := max(s.began, s.receiver.heard)
+	if !s.roams() && s.converses(s.Now()) && s.window.End.Sub(s.window.Start) > time.Hour && s.patience > 0 && s.loop.Elapsed()-silent > 2*lazyAck(0) {
+		s.fails(max(silent, s.awaited.left-lazyAck(0)))
+	}
+}
+
+// fails takes when the first of the unanswered calls left.
+func (p *peer) fails(since time.Duration) {
+	if !p.failed {
+		p.up, p.failed, p.failedAt, p.heardSince = false, true, since, 0
+		p.trunk.reviewSoon()
+	}
+}

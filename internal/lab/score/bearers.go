@@ -1,0 +1,65 @@
+package score
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/scenario"
+)
+
+// bearerLinks gives both directions of each bearer that the weather has.
+func bearerLinks(s *scenario.Scenario) (links []*link) {
+	for _, real := range s.Weather.Bearers {
+		b, _ := s.Bearer(real.Node, real.Name)
+		for _, ends := range []contact.Link{{From: b.Hub, To: b.Site}, {From: b.Site, To: b.Hub}} {
+			l := &link{from: uint64(ends.From), to: uint64(ends.To), paid: b.Paid(), capacity: never} // what it drops is billed too
+			l.windows = []window{{0, s.End().Seconds(), float64(real.Rate), real.Delay}}
+			spells := real.Down
+			if ends.To == b.Site {
+				spells = slices.Concat(real.Down, real.Deaf)
+			}
+			for _, spell := range spells {
+				l.cut(spell.Start.Seconds(), spell.End.Seconds())
+			}
+			links = append(links, l)
+		}
+	}
+	return links
+}
+
+// checkBills sums what was paid for, and finds each period in which a budget was passed.
+func (r *Result) checkBills(s *scenario.Scenario, events []record.Event) {
+	type period struct {
+		site   contact.Node
+		bearer string
+		start  time.Time
+	}
+	totals := map[period]int64{}
+	for _, e := range events {
+		if e.Kind == record.Link && s.Plan.Metered(contact.Node(e.From), contact.Node(e.To)) {
+			r.PaidBytes += e.Bytes
+		}
+		b, known := s.Bearer(contact.Node(e.From), e.Name)
+		if e.Kind != record.Bill || !known {
+			continue
+		}
+		start := scenario.Epoch.Add(time.Duration(e.T) * time.Second)
+		if !b.Budget.Daily {
+			start = start.AddDate(0, 0, 1-start.Day())
+		}
+		if totals[period{b.Site, b.Name, start}] += e.Bytes; b.Paid() {
+			r.PaidBytes, r.Cost = r.PaidBytes+e.Bytes, r.Cost+b.Cost*float64(e.Bytes)/1e6
+		}
+	}
+	for _, p := range slices.SortedFunc(maps.Keys(totals), func(a, b period) int {
+		return cmp.Or(a.start.Compare(b.start), cmp.Compare(a.site, b.site), cmp.Compare(a.bearer, b.bearer))
+	}) {
+		if b, _ := s.Bearer(p.site, p.bearer); b.Budget.Bytes > 0 && totals[p] > b.Budget.Bytes {
+			r.broke(Budget, "bearer %s of node %d carried %d bytes from %s, over its budget of %d", b.Name, b.Site, totals[p], p.start.Format(time.DateOnly), b.Budget.Bytes)
+		}
+	}
+}
