@@ -131,7 +131,7 @@ func (w *path) bearerCall() (due time.Duration, differs bool) {
 // longestGap is the most time between unanswered calls. They come out of
 // the budget of every bearer that they may cross.
 func (w *path) longestGap() time.Duration {
-	gap, callers := time.Duration(0), time.Duration(1)
+	gap, callers := time.Duration(0), 1
 	for _, b := range w.trunk.bearers {
 		if w.routed(b) {
 			callers++
@@ -140,7 +140,7 @@ func (w *path) longestGap() time.Duration {
 			gap = max(gap, b.account.timeToAfford(max(w.callCost, usualCall)))
 		}
 	}
-	return max(callers*gap, keepalive)
+	return max(time.Duration(callers)*gap, keepalive)
 }
 
 // expectCall has a hub find a bearer down if its site does not call.

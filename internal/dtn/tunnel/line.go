@@ -108,7 +108,7 @@ func (l *line) run(socket *websocket.Conn) error {
 	l.mutex.Unlock()
 	l.meter(false)
 	socket.SetReadLimit(mostMessage)
-	defer socket.CloseNow()
+	defer func() { _ = socket.CloseNow() }() // what is unsent is lost, as over UDP
 	defer l.end()
 	go l.write(socket)
 	for {

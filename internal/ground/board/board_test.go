@@ -48,6 +48,8 @@ type sky struct {
 
 func (s sky) Now() time.Time           { return s.now }
 func (sky) Relays() []custody.RelayUse { return nil }
+func (sky) Plan() *contact.Plan        { return new(contact.Plan) }
+func (sky) Ways() *custody.Ways        { return new(custody.Ways) }
 func (sky) Arrival(_, _ contact.Node, at time.Time) (time.Time, bool) {
 	return at.Add(time.Minute), true
 }

@@ -215,7 +215,12 @@ func (v View) priceOf(pair *ledger.Pair, step ledger.Step, forecast planner.Fore
 func (v View) bearerWait(pair *ledger.Pair, step ledger.Step, foresee func() planner.Forecast) string {
 	node := v.Ledger.Fleet().Node(pair.Cluster)
 	ways := v.bearersTo(node)
-	if len(ways) == 0 {
+	// A forecast is dear, and most steps would fit even if they travelled whole.
+	holding, _ := pair.Holding(step.Release)
+	whole := v.workOf(pair, step, planner.Forecast{Bytes: holding.Added})
+	if len(ways) == 0 || slices.ContainsFunc(ways, func(w hubWay) bool {
+		return w.State == link.Up && fleet.Refuses(w.bearer, w.Way, whole, v.now) == fleet.Taken && whole.Bytes > 0
+	}) {
 		return ""
 	}
 	forecast := foresee()
@@ -247,4 +252,14 @@ func (v View) bearerWait(pair *ledger.Pair, step ledger.Step, foresee func() pla
 		awaited = []string{"a bearer that may take it"}
 	}
 	return strings.Join(slices.Insert(sentences, 0, "it waits for "+awaited[0]), "; ")
+}
+
+// foreseer gives bearerWait a row's forecast. Sites that are off the air may be many, and need none.
+func (v View) foreseer(pair *ledger.Pair) func() planner.Forecast {
+	return func() planner.Forecast {
+		if v.offTheAir(v.Ledger.Fleet().Node(pair.Cluster)) {
+			return planner.Forecast{}
+		}
+		return v.forecast(pair)
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
-	"lodestar/internal/ground/planner"
 	"lodestar/internal/protocol/message"
 )
 
@@ -64,7 +63,7 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 				return wait.reason, wait.halted
 			}
 			if waiting.Reason == message.ForRelease {
-				if bearers := v.bearerWait(pair, step, func() planner.Forecast { return v.forecast(pair) }); bearers != "" {
+				if bearers := v.bearerWait(pair, step, v.foreseer(pair)); bearers != "" {
 					return bearers, false
 				}
 			}
@@ -77,7 +76,7 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 	if wait.open || wait.until.After(v.now) || v.Ledger.Courier(pair, v.Network).Holds(step) {
 		return wait.reason, wait.halted
 	}
-	if bearers := v.bearerWait(pair, step, func() planner.Forecast { return v.forecast(pair) }); bearers != "" {
+	if bearers := v.bearerWait(pair, step, v.foreseer(pair)); bearers != "" {
 		return bearers, false
 	}
 	if silent := v.cutOffBy(pair.Cluster); len(silent) > 0 {

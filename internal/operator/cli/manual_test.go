@@ -86,7 +86,8 @@ func subcommand(parent *cobra.Command, name string) *cobra.Command {
 // checkLine finds the first command or flag in words that the program lacks.
 // Upper-case words are placeholders, and a|b stands for each of a and b.
 func checkLine(command *cobra.Command, words []string) error {
-	if len(words) > 0 && command.HasSubCommands() && commandName.MatchString(words[0]) {
+	isArgument := len(words) > 0 && strings.Contains(command.Use, " [") && subcommand(command, words[0]) == nil && command.HasParent()
+	if len(words) > 0 && !isArgument && command.HasSubCommands() && commandName.MatchString(words[0]) {
 		for name := range strings.SplitSeq(words[0], "|") {
 			child := subcommand(command, name)
 			if child == nil {

@@ -1,0 +1,50 @@
+# Bearers, budgets and TLS
+
+## The problem
+A peer had one address and one pace. With a dead bearer beside a live one, 25c844c had not moved an urgent release after 40 minutes, named a silent relay after 2.5 hours, delivered nothing where UDP was blocked, and could cap no spending.
+
+## Several ways under one peer
+| Option | Why not, or why |
+|---|---|
+| One stream that moves between addresses | Sequence numbers, loss and the window would mix two paths, and free bearers could not add up. Not built |
+| One `link.Layer` for each bearer, under a multiplexer | Each would elect its own clock. Not built |
+| **One `peer` for each bearer, under a `trunk`** | Each has its own incarnation, address, window and loss, with almost no change to the sender or receiver. Custody sees one contact |
+
+A datagram names its bearer by two bytes of the name's CRC, not by its position. The two ends' charters differ for a while after each `fleet apply`, and a position would count bytes against the wrong bearer meanwhile.
+
+The charter that changes the bearers must itself cross. So a hub answers on a bearer that it does not know, for notices only, and the planned link stays in use while the peer speaks on it and on no bearer. I first meant to drop the planned link at once, which would have cut off every site that was given its first bearer.
+
+To routing, a bearer is a contact that never closes (`Plan.WithBearers`). The scheduler then closes that edge for each job that no live bearer would take.
+
+## Who knows that there is a free way
+A relay cannot: it does not know how the ground's own links fare. If it guessed, a relay with a paid last hop would keep for good the routine pieces that the ground had sent it after a day's outage. So the ground decides, and each shipment says so (`FreeFor`).
+
+## Budgets
+The proposal split a budget between the directions, and had each sender reserve 1% on its own disk. A fixed split wastes the idle direction's part, and a sender's own disk is no help to the next leader, which has another. So each end asks the other for credit, out of one pool, and both store the count. A grant is at most half of what is left, which makes two crossing grants safe with no refusals.
+
+`TestNoBudgetIsPassedThroughCrashesAndLostDisks` restarts an end about a hundred times in 30 hours, with budgets from 1 MB. What it found, in order:
+
+| Change | Seeds over budget | Worst |
+|---|---|---|
+| Credit alone, with two in three of one end's restarts on an empty disk | 22 of 60 | 196% |
+| Debts for calls stored, a slow start for a node in debt, and at most eight losses of disks | at least 35 of 600 | 191% |
+| Followers sync the count. They had only written it, so two new leaders at once had both lost it | at least 7 of 1,000 | 104% |
+| The hub always answers. It had fallen silent at its limit, so a site with an empty disk never learned to stop. Calls that a router may put on another bearer are paced by that one's debt | 0 of 1,000 | |
+
+The second row also weakened the test, and no design can avoid that: a node with an empty disk must call before it knows anything, so unlimited losses cost unlimited bytes. The manual states the limit.
+
+The first version of the hub's own backstop was a wrong guess. It looked like the safe side, and was the cause of the last failures.
+
+## A dead planned link
+It cannot stop sending, since only the way back may have failed. Urgent work keeps the plan's rate, and the rest gets an eighth. Its edge gets a toll of 12 hours, so any other route wins, and its pieces are taken back if there is another neighbour.
+
+## TLS
+A tunnel's far end is just another address, so challenges, the window and budgets needed no second form. Two rules were needed to keep the ends from drawing each other back into it. A tunnel never displaces a UDP address that was proved in the last three seconds. And a call over UDP is echoed over UDP alone: the copy through the tunnel came first, made the real one a replay, and the link never returned.
+
+The ground's first TCP port already serves its replicas. They always ask for one server name, so the first TLS record tells the two apart, and no new port is needed. The kernel's own count (`TCP_INFO`) charges a budget for TCP's repeats and acknowledgements.
+
+## The status budget
+The 45 s between reports is now 0.2% of the slowest hop of the whole route, and at least 0.4 s, if that route is open, quick and free. The first hop alone would not do: a relay aboard is on a LAN. Twelve deploys in a row were each shown after 2 s, where the ninth took up to 45 s.
+
+## The standby that missed its deadline
+The simulator's leader did not pass datagrams on to its siblings, as the real one does. That case fails under 19 of 40 seeds without the passing on, and under none with it.
