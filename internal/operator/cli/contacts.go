@@ -33,8 +33,15 @@ func newContacts(term *terminal) *cobra.Command {
 		}
 		return term.print(contacts, func(w io.Writer) {
 			defer sayWhoIsBehind(cmd.Context(), term, client, site)
+			// One site's contacts, like a small fleet's, are few enough for any span.
+			shown, rest := contacts, func() {}
+			if links := linksOf(contacts); term.isLong(len(links)) {
+				fmt.Fprintf(w, "%d contacts on %d links. --site gives one site's. Those that carry something come first:\n", len(contacts), len(links))
+				shown, rest = cut(term, contacts, "contacts", trueFirst(func(c api.Contact) bool { return c.Booked > 0 }))
+			}
+			defer rest()
 			out := newTable(w, "FROM", "TO", "OPENS", "LASTS", "RATE", "DELAY", "BOOKED", "REALLY")
-			for _, c := range contacts {
+			for _, c := range shown {
 				opens, lasts := stamp(c.Start), span(int64(c.End.Sub(c.Start).Seconds()))
 				if c.Start.Equal(contact.Dawn) {
 					opens = "always"
@@ -47,6 +54,14 @@ func newContacts(term *terminal) *cobra.Command {
 			out.end()
 		})
 	})
+}
+
+func linksOf(contacts []api.Contact) map[[2]string]bool {
+	links := map[[2]string]bool{}
+	for _, c := range contacts {
+		links[[2]string{c.From, c.To}] = true
+	}
+	return links
 }
 
 // really says how a link has differed from its plan.

@@ -16,7 +16,7 @@ func init() { register(newApps) }
 
 // printOverview stands in for a status that is too long to read, and fetches only the rows that it shows.
 func printOverview(ctx context.Context, term *terminal, client *api.Client, query api.Query, summary api.Summary) error {
-	first, err := client.Rows(ctx, api.Search{Query: query, Limit: shownOfLong})
+	first, err := client.Rows(ctx, api.Search{Query: query, Show: api.ShowAttention, Limit: shownOfLong})
 	if err != nil {
 		return err
 	}
@@ -33,9 +33,11 @@ func printOverview(ctx context.Context, term *terminal, client *api.Client, quer
 			fmt.Fprintf(term.out, "... and %d more; see `lodestar apps`.\n", more)
 		}
 	}
-	fmt.Fprintln(term.out)
-	printStatus(term, first.Items)
-	term.leftOut(first.Total-len(first.Items), "rows")
+	if len(first.Items) > 0 {
+		fmt.Fprintln(term.out)
+		printStatus(term, first.Items)
+	}
+	term.leftOut(summary.Rows-len(first.Items), "rows")
 	return nil
 }
 

@@ -3,11 +3,15 @@
 import {blob, withQuery} from './api.js';
 import {announce} from './notices.js';
 
+export function save(content, name) {
+  const href = URL.createObjectURL(content);
+  Object.assign(document.createElement('a'), {href, download: name}).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}
+
 export async function download(request, cluster) {
   try {
-    const href = URL.createObjectURL(await blob(withQuery('downloads', {request: request.id, cluster})));
-    Object.assign(document.createElement('a'), {href, download: request.path.split('/').pop()}).click();
-    setTimeout(() => URL.revokeObjectURL(href), 60_000);
+    save(await blob(withQuery('downloads', {request: request.id, cluster})), request.path.split('/').pop());
   } catch (error) {
     announce(`${request.path} was not saved`, error);
   }

@@ -61,6 +61,8 @@ const remedies = [
   ['unless --abandon gives it up', 'unless “Waive required generations” is ticked'],
   ['roll back with --to, ', 'roll back to a generation of the history, '],
   ['roll back with --to ', 'roll back to generation '],
+  [' with --epoch', ''],
+  ['and --epoch', 'and what they count from'],
   ['run `lodestar login --sso`', 'sign on again'],
 ];
 export const inConsoleWords = text => remedies.reduce((changed, [flag, words]) => changed.replaceAll(flag, words), text ?? '');

@@ -11,8 +11,8 @@ const patience = 60_000, retryAfter = 500;
 const slowestUnpacking = 2000;
 
 // upload gives one replica a file as the body of a post, and returns the answer
-// and that replica's number.
-export async function upload(path, file, progress, signal) {
+// and that replica's number. With json, the file is a request's JSON, and has no name.
+export async function upload(path, file, progress, signal, {method = 'POST', json} = {}) {
   const id = crypto.randomUUID();
   let replica, held = 0, most = 0, size = leastPart, moved = Date.now(), failing = null;
   for (;;) {
@@ -25,8 +25,8 @@ export async function upload(path, file, progress, signal) {
         size = Math.min(Math.max(Date.now() - began < partTime ? size * 2 : size / 2, leastPart), mostPart);
         progress?.(held / file.size || 0);
       }
-      const headers = {'Lodestar-Body': `${id} ${file.size}`};
-      return await exchange(`${path}?${new URLSearchParams({name: file.name})}`, {method: 'POST', headers, replica, signal, patience: patience + file.size / slowestUnpacking});
+      const headers = {'Lodestar-Body': `${id} ${file.size}`, ...json && {'Content-Type': 'application/json'}};
+      return await exchange(json ? path : `${path}?${new URLSearchParams({name: file.name})}`, {method, headers, replica, signal, patience: patience + file.size / slowestUnpacking});
     } catch (error) {
       if (error.kind !== 'unavailable' || signal?.aborted || Date.now() - moved > patience) throw error;
       // Only a replica that stays away is worth sending every byte again for.

@@ -1,6 +1,7 @@
 import {h} from '../dom.js';
 import {isLarge, read, search} from '../live.js';
 import {card, choice, filter, heading} from '../parts.js';
+import {behindCard, planButtons} from '../plan.js';
 import {matcher} from '../route.js';
 import {lanes, legend, mostCargo, plannedAndReal, readContacts, timeline} from '../timeline.js';
 
@@ -22,9 +23,10 @@ export function contactsPage(query) {
   const lines = contacts && clusters && lanes(contacts, clusters).filter(lane => kind(lane) && wanted(lane.from, lane.to));
   return [
     heading('Contacts', filter('sites', 'Filter sites'),
-      choice('links', 'Links', [['outbound', 'Outbound'], ['booked', 'With cargo'], ['return', 'Return']]), choice('hours', 'Time ahead', spans)),
+      choice('links', 'Links', [['outbound', 'Outbound'], ['booked', 'With cargo'], ['return', 'Return']]), choice('hours', 'Time ahead', spans), planButtons()),
     large && h('p.muted', `These are the first ${mostLinks} links. Filter by a site’s name for its own.`),
     lines && card('What each contact will carry', legend(), timeline(lines, hours)),
     lines && card('Planned and real', null, plannedAndReal(lines)),
+    behindCard(),
   ];
 }
