@@ -77,7 +77,8 @@ type Alert struct {
 	Down bool `json:"down,omitempty" cbor:"47,keyasint,omitempty"`
 	// Gist is the ground's own. It posts an alert again when this changes.
 	Gist string `json:"-" cbor:"46,keyasint,omitempty"`
-	// Count is set on an alert that stands for those of so many clusters. Clusters names the first few.
+	// Count is set on an alert that stands for those of so many clusters. Clusters names the first few,
+	// or for a webhook all that have joined it, or got worse, since it was last posted.
 	Count    int      `json:"count,omitempty" cbor:"210,keyasint,omitempty"`
 	Clusters []string `json:"clusters,omitempty" cbor:"211,keyasint,omitempty"`
 	// Within is the ground's own: the key of the alert that was posted in this one's place.

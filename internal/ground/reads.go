@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
 	"lodestar/internal/platform/disk"
@@ -102,9 +103,10 @@ func (r *readers) snapshot() {
 	g, asked := r.g, r.asked
 	news, group := g.ledger.TakeNews(), g.group.Status()
 	s := &sitting{view: g.detachedView(), state: g.group.Freeze(ledger.Tag), left: len(asked) + 1}
+	mark := ledger.Mark{Epoch: group.Epoch, Index: group.Applied, Entry: digest.Short(g.loop.Rand().Uint64())}
 	r.asked, r.taking = nil, true
 	work := func() {
-		r.latest = ledger.Next(r.latest, news, s.state, ledger.Mark{Epoch: group.Epoch, Index: group.Applied})
+		r.latest = ledger.Next(r.latest, news, s.state, mark)
 		s.view.Ledger, s.view.Noted = r.latest, r.latest.NotedSince
 	}
 	done := func() {

@@ -47,10 +47,10 @@ type finding struct {
 // Run works whenever the replica leads, until the context ends.
 func (a Alerter) Run(ctx context.Context) {
 	var posting sync.Map
-	sighted := map[string]time.Time{}
+	sighted, merger := map[string]time.Time{}, newMerger()
 	for wait.For(ctx, lookEvery) {
 		found, _ := loop.Ask(ctx, a.Loop, a.look)
-		if news := found.news(sighted, time.Now()); len(news.Begun)+len(news.Changed)+len(news.Ended) > 0 {
+		if news := merger.news(found, sighted, time.Now()); len(news.Begun)+len(news.Changed)+len(news.Ended) > 0 {
 			// What fails is found again by the next look, here or on the next leader.
 			if a.commit(ctx, news) == nil {
 				found, _ = loop.Ask(ctx, a.Loop, func(done func(finding, error)) { done(finding{webhooks: a.webhooks()}, nil) })
@@ -98,7 +98,7 @@ func (a Alerter) webhooks() []ledger.Webhook {
 // has yet to be noted was first found.
 func (f finding) news(sighted map[string]time.Time, now time.Time) (news ledger.Alerting) {
 	holding := map[string]bool{}
-	for _, alert := range f.withMerged() {
+	for _, alert := range f.alerts {
 		key := alert.Key()
 		holding[key] = true
 		if earlier, noted := f.noted[key]; noted && earlier.Generation == alert.Generation && !ledger.Renews(alert, earlier) {

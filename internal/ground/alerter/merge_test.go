@@ -15,7 +15,9 @@ func TestWebhooksHearOfOneAlertWhileManyClustersShareIt(t *testing.T) {
 	d := lt.New()
 	d.Do(ledger.Command{Caller: &lt.Admin, Alerting: &ledger.Alerting{Add: &ledger.Webhook{ID: "chat"}}})
 	// hold makes the alert hold on some clusters, and gives what is posted.
-	hold := func(from, to int) (posted []string) {
+	merger, now := newMerger(), time.Now()
+	hold := func(after time.Duration, from, to int) (posted []string) {
+		now = now.Add(after)
 		found := finding{canChange: true}
 		for i := from; i < to; i++ {
 			name := fmt.Sprintf("s%04d", i)
@@ -26,28 +28,36 @@ func TestWebhooksHearOfOneAlertWhileManyClustersShareIt(t *testing.T) {
 			for alert := range d.NotedAlerts() {
 				found.noted[alert.Key()] = alert
 			}
-			d.Do(ledger.Command{Alerting: new(found.news(map[string]time.Time{}, time.Now()))})
+			d.Do(ledger.Command{Alerting: new(merger.news(found, map[string]time.Time{}, now))})
 		}
 		hook, _ := d.Webhook("chat")
 		for event := range d.Events(hook) {
-			posted = append(posted, fmt.Sprint(map[bool]string{false: "+", true: "-"}[event.Ended], event.Alert.Subject, " ", event.Alert.Count))
+			posted = append(posted, fmt.Sprint(map[bool]string{false: "+", true: "-"}[event.Ended], event.Alert.Subject))
+			if names := event.Alert.Clusters; len(names) > 0 && !event.Ended {
+				posted = append(posted, fmt.Sprintf("%d, with %s to %s", event.Alert.Count, names[0], names[len(names)-1]))
+			}
 		}
 		d.Do(ledger.Command{Alerting: &ledger.Alerting{Posted: &ledger.Posting{Webhook: "chat", Before: hook.Next}}})
 		return posted
 	}
 	for _, step := range []struct {
+		after    time.Duration
 		from, to int
 		posted   []string
 	}{
-		{0, 1, []string{"+s0000 0"}},
-		{0, 500, []string{"+many clusters 500"}},
-		{0, 900, nil},
-		{0, 1000, []string{"+many clusters 1000"}},
-		{1, 15, []string{"-s0000 0"}},
-		{13, 15, []string{"-many clusters 1000", "+s0013 0", "+s0014 0"}},
-		{0, 0, []string{"-s0013 0", "-s0014 0"}},
+		{0, 0, 1, []string{"+s0000"}},
+		{0, 0, 500, []string{"+many clusters", "500, with s0001 to s0499"}},
+		{time.Second, 0, 502, nil},
+		{time.Second, 0, 501, nil},
+		{time.Minute, 0, 501, []string{"+many clusters", "501, with s0500 to s0501"}},
+		{time.Hour, 0, 400, nil},
+		{time.Hour, 0, 401, []string{"+many clusters", "401, with s0400 to s0400"}},
+		{time.Second, 1, 15, []string{"-s0000"}},
+		{time.Second, 1, 16, nil},
+		{time.Second, 13, 15, []string{"-many clusters", "+s0015", "+s0013", "+s0014", "-s0015"}},
+		{time.Second, 0, 0, []string{"-s0013", "-s0014"}},
 	} {
-		if posted := hold(step.from, step.to); !slices.Equal(posted, step.posted) {
+		if posted := hold(step.after, step.from, step.to); !slices.Equal(posted, step.posted) {
 			t.Fatalf("on clusters %d to %d, it posted %q", step.from, step.to, posted)
 		}
 	}

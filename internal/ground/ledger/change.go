@@ -82,6 +82,7 @@ func (l *Ledger) note(change Change) {
 // wrote is told of each key that is written, even on trial.
 func (l *Ledger) wrote(key string) {
 	l.memo.forget(key)
+	l.written = true
 	if l.news.written != nil && (isInPlay(key) || strings.HasPrefix(key, generationPrefix)) {
 		l.news.written[key] = true
 	}

@@ -88,6 +88,8 @@ type Ledger struct {
 	// news and unhashed gather for TakeNews and TakeUnhashed, once those have been called.
 	news     News
 	unhashed map[string]bool
+	// written is set once the entry that is being applied has written anything.
+	written bool
 	// timeline is a snapshot's.
 	timeline timeline
 }
@@ -126,6 +128,12 @@ func (l *Ledger) Apply(tx replica.Tx, index uint64, data []byte) any {
 		// Skipping it would leave this replica silently different from the others.
 		panic(fmt.Sprintf("the ground's log holds a command of format %d, and this version reads up to %d", command.Format, topFormat))
 	}
+	l.written = false
+	defer func() {
+		if l.written {
+			l.noteEntry(index, data)
+		}
+	}()
 	switch {
 	case command.Part != nil:
 		return l.takePart(tx, *command.Part)

@@ -17,7 +17,8 @@ const (
 // MergedKey is the key of the alert that would stand for one and all like it, or empty if none could.
 // Those with a cause page nobody, so they are kept apart from those without.
 func MergedKey(alert api.Alert) string {
-	if alert.Cluster == "" {
+	// Each loss needs a decision of its own.
+	if alert.Cluster == "" || alert.Kind == api.DataLost || alert.Kind == api.DataInDoubt || alert.Kind == api.HoldLost {
 		return ""
 	}
 	return api.Alert{Kind: alert.Kind, Subject: mergedSubject(alert)}.Key()

@@ -189,15 +189,31 @@ func TestPassingOverThePairsThatRestChangesNoRecord(t *testing.T) {
 	}
 }
 
-func TestAMarkThatASnapshotCannotFollowStartsAgain(t *testing.T) {
-	d := lt.New()
-	first := ledger.Next(nil, d.TakeNews(), maps.Clone(d.State), ledger.Mark{Epoch: 1, Index: 5})
-	d.Submit(lt.Deploy(1, "a"))
-	next := ledger.Next(first, d.TakeNews(), d.State, ledger.Mark{Epoch: 1, Index: 9})
-	all, one := []ledger.Change{{}}, []ledger.Change{{Cluster: "a", App: lt.App}}
-	for mark, want := range map[string][]ledger.Change{"": all, "nonsense": all, "1.4": all, "1.5": one, "1.7": one, "1.9": nil, "1.10": all, "2.5": all} {
-		if got := next.Since(ledger.ParseMark(mark)); !slices.Equal(got, want) {
-			t.Errorf("since %q: %v", mark, got)
+func TestAMarkServesOnAnyReplicaThatHasHadItsEntry(t *testing.T) {
+	// replica has applied a deploy to each of some clusters, and takes a snapshot at first and at last.
+	replica := func(clusters ...string) *ledger.Ledger {
+		d := lt.New()
+		first := ledger.Next(nil, d.TakeNews(), maps.Clone(d.State), ledger.Mark{Epoch: 1, Index: 1})
+		for _, cluster := range clusters {
+			d.Submit(lt.Deploy(1, cluster))
+		}
+		return ledger.Next(first, d.TakeNews(), d.State, ledger.Mark{Epoch: 1, Index: uint64(1 + len(clusters))})
+	}
+	all, both := []ledger.Change{{}}, []ledger.Change{{Cluster: "a", App: lt.App}, {Cluster: "b", App: lt.App}}
+	for name, c := range map[string]struct {
+		mark string
+		want []ledger.Change
+	}{
+		"none":                       {"", all},
+		"nonsense":                   {"1.x", all},
+		"the first":                  {replica().Mark().String(), both},
+		"one between two snapshots":  {replica("a").Mark().String(), both},
+		"the last":                   {replica("a", "b").Mark().String(), nil},
+		"one that is yet to come":    {replica("a", "b", "c").Mark().String(), all},
+		"one of a log that was lost": {replica("a", "c").Mark().String(), all},
+	} {
+		if got := replica("a", "b").Since(ledger.ParseMark(c.mark)); !slices.Equal(got, c.want) {
+			t.Errorf("since %s: %v", name, got)
 		}
 	}
 }
