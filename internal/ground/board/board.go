@@ -51,6 +51,8 @@ type site struct {
 	index int
 	// cells are in order of app.
 	cells []*cell
+	// record is the ledger's, as of which the cells were last read. A snapshot shares it for as long as nothing there changes.
+	record *ledger.Site
 	// standing is nil for a relay or the ground.
 	standing *api.Cluster
 	// report is the sighting that its rows share, with no age. It is replaced, never changed.
@@ -150,7 +152,12 @@ func (b *Board) follow(view status.View, changes []ledger.Change) {
 		names, _ := view.Select(api.Query{}) // It refuses only targets.
 		b.setSites(names)
 		for _, site := range b.sites {
-			b.readSite(view, site)
+			if site.record == view.Ledger.Site(site.name) {
+				b.readOpen(view, site, nil)
+			} else {
+				b.readSite(view, site)
+			}
+			site.record = view.Ledger.Site(site.name)
 		}
 		return
 	}
@@ -171,7 +178,7 @@ func (b *Board) follow(view status.View, changes []ledger.Change) {
 		default:
 			b.readOpen(view, site, apps[name])
 		}
-		site.changed, b.changed = b.tick, b.tick
+		site.record, site.changed, b.changed = view.Ledger.Site(name), b.tick, b.tick
 	}
 }
 

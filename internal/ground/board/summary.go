@@ -122,13 +122,11 @@ func (b *Board) Clusters(view status.View, search api.Search) (api.Listing[api.C
 		return api.Listing[api.ClusterSummary]{}, err
 	}
 	listing := b.clusters(r)
-	for i := range listing.Items {
-		cluster := view.Reached(listing.Items[i].Cluster)
-		cluster.Doubts = slices.DeleteFunc(slices.Clone(cluster.Doubts), func(doubt api.DataDoubt) bool { return !r.caller.May(api.Viewer, doubt.App, cluster.Name) })
-		if seen := cluster.Observed; seen != nil {
-			cluster.Observed = &api.Sighting{Time: seen.Time, AgeSeconds: max(0, view.Now().Unix()-seen.Time.Unix()), Overdue: seen.Overdue}
+	for i, item := range listing.Items {
+		// The view may be from just before the cluster was added.
+		if whole, _ := view.Clusters(api.Targets{Clusters: []string{item.Name}}); len(whole) == 1 {
+			listing.Items[i].Cluster = whole[0]
 		}
-		listing.Items[i].Cluster = cluster
 	}
 	return listing, nil
 }
@@ -148,7 +146,7 @@ func (b *Board) clusters(r request) api.Listing[api.ClusterSummary] {
 		}
 		if ails := attention[site.index] || site.standing.Rank() == 0; r.Shows(ails, moving[site.index]) {
 			rank := api.Rank(ails, moving[site.index])
-			page.offer(place{rank: rank, site: site.name}, api.ClusterSummary{Cluster: *site.standing, Tally: api.Tally{States: map[string]int{}}})
+			page.offer(place{rank: rank, site: site.name}, api.ClusterSummary{Cluster: api.Cluster{Name: site.name, Labels: site.standing.Labels}, Tally: api.Tally{States: map[string]int{}}})
 		}
 	}
 	listing, tallies := page.listing(), map[string]*api.Tally{}

@@ -22,35 +22,44 @@ func (v View) Clusters(targets api.Targets) ([]api.Cluster, error) {
 	clusters := []api.Cluster{}
 	for _, name := range names {
 		if v.sees("", name) {
-			clusters = append(clusters, v.Reached(v.cluster(v.Ledger.Site(name))))
+			clusters = append(clusters, v.cluster(v.Ledger.Site(name)))
 		}
 	}
 	return clusters, nil
 }
 
-// Reached adds to a cluster its Reach, which takes a search of the plan.
-func (v View) Reached(cluster api.Cluster) api.Cluster {
-	cluster.Reach = optional(v.outbound(cluster.Name, v.now))
+func (v View) cluster(site *ledger.Site) api.Cluster {
+	cluster := v.standing(site)
+	cluster.QuotaUsed, cluster.Reach = site.Used(), optional(v.outbound(site.Name, v.now))
+	for _, pair := range site.Pairs() {
+		if !pair.Newest().Removes() {
+			cluster.Apps++
+		}
+		if pair.Open(pair.Newest()) {
+			cluster.Pending++
+		}
+	}
 	return cluster
 }
 
-// Standing gives a site as a cluster with no Reach, or nil if it is none, and the report that its rows of status rest on.
+// Standing gives a site as a cluster, or nil if it is none, and the report that its rows of status rest on.
+// It leaves out what takes a walk of the site's pairs, or a search of the plan.
 func (v View) Standing(name string) (cluster *api.Cluster, report *api.Sighting) {
 	site := v.Ledger.Site(name)
 	if site == nil {
 		return nil, nil
 	}
 	if !site.Bare {
-		cluster = new(v.cluster(site))
+		cluster = new(v.standing(site))
 	}
 	return cluster, v.sightingAt(name, site.Moment)
 }
 
-func (v View) cluster(site *ledger.Site) api.Cluster {
+func (v View) standing(site *ledger.Site) api.Cluster {
 	limits, _ := v.Ledger.Fleet().Cluster(site.Name)
 	report, _ := site.Latest()
 	cluster := api.Cluster{
-		Name: site.Name, Node: uint32(limits.Node), Labels: map[string]string{}, Quota: int64(limits.Quota), QuotaUsed: site.Used(),
+		Name: site.Name, Node: uint32(limits.Node), Labels: map[string]string{}, Quota: int64(limits.Quota),
 		Machines: cmp.Or(report.Machines, limits.Machines), Observed: v.sighting(site),
 		Problems: slices.Clone(report.Problems), Version: report.Version, Hold: report.Hold, Recovering: site.Recovering != nil,
 	}
@@ -64,14 +73,6 @@ func (v View) cluster(site *ledger.Site) api.Cluster {
 		}
 	}
 	cluster.MachinesRetired = count(report.Retired, cluster.Machines)
-	for _, pair := range site.Pairs() {
-		if !pair.Newest().Removes() {
-			cluster.Apps++
-		}
-		if pair.Open(pair.Newest()) {
-			cluster.Pending++
-		}
-	}
 	return cluster
 }
 
