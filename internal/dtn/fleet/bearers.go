@@ -92,17 +92,24 @@ func WayOf(ways []link.Way, bearer string) (link.Way, bool) {
 	return link.Way{Bearer: bearer}, false
 }
 
-// Counted reports whether bytes between two sites may be paid for, or come out of a budget.
-func (f *Fleet) Counted(from, to *Site) bool {
-	if from == nil || to == nil {
-		return true
+// FreeRate is the bytes a second that a link can carry for good at no cost, whatever its speed.
+// It is 0 if the link is paid for, and follows the budget of the bearer that is in use.
+func (f *Fleet) FreeRate(from, to *Site) int64 {
+	if from == nil || to == nil || f.Plan.Metered(from.Node, to.Node) {
+		return 0
 	}
 	for _, b := range f.Plan.Bearers(from.Node, to.Node) {
-		if way, _ := WayOf(from.Ways[to.Node], b.Name); way.State == link.Up || way.State == link.Unknown {
-			return b.Paid() || b.Budget.Bytes > 0
+		switch way, _ := WayOf(from.Ways[to.Node], b.Name); {
+		case way.State != link.Up && way.State != link.Unknown:
+		case b.Paid():
+			return 0
+		case b.Budget.Bytes > 0:
+			return b.Budget.Bytes / int64(b.Budget.Length().Seconds())
+		default:
+			return contact.MaxRate
 		}
 	}
-	return f.Plan.Metered(from.Node, to.Node)
+	return contact.MaxRate
 }
 
 // HasTerms reports whether Takes can ever be false for a link.

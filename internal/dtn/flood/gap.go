@@ -27,7 +27,8 @@ func (f *Flood) usualGap(p *posting) time.Duration {
 		if i == 0 && next != nil && next.Open {
 			hop = next.Contact // its rate is measured
 		}
-		if delay += 2 * hop.Delay; !hop.Open(now) || delay >= link.QuickRoundTrip || f.fleet.Counted(from, next) {
+		hop.Rate = min(hop.Rate, f.fleet.FreeRate(from, next))
+		if delay += 2 * hop.Delay; !hop.Open(now) || delay >= link.QuickRoundTrip || hop.Rate == 0 {
 			return statusGap
 		}
 		gap = max(gap, hop.TimeFor(int64(float64(len(p.signed.Signed))/statusShare)))

@@ -51,7 +51,7 @@ func (w *path) tryUDP(now time.Duration) {
 	if !w.confirmed || !IsTunnel(w.address) || w.state() != Up || len(w.tunnels()) == 0 {
 		return
 	}
-	gap := max(min((w.triedUDP-w.moved)/4, lastReturn), firstReturn, w.account.timeToAfford(usualCall))
+	gap := max(min((w.triedUDP-w.moved)/4, lastReturn), firstReturn)
 	if now >= w.triedUDP+gap {
 		w.triedUDP = now
 		w.send(errand{status: &status{challenge: true}, to: w.radio.Addresses(w.node, w.id)})
