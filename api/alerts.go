@@ -44,6 +44,8 @@ const (
 	PlanEnding        AlertKind = "plan-ending"
 	RelayFull         AlertKind = "relay-full"
 	QuotaFull         AlertKind = "quota-full"
+	BuilderDown       AlertKind = "builder-down"
+	BuildersBehind    AlertKind = "builders-behind"
 	WebhookFailing    AlertKind = "webhook-failing"
 )
 
@@ -53,7 +55,7 @@ var AlertKinds = []AlertKind{
 	GroundRestored, ReplicaCopied, ReplicaDown, ReplicaDiffers, NoContact,
 	RelayProblem, RelaySilent, LinkDown, LinkOneWay, Budget, ClusterOverdue, ClusterWentBack, ClusterRecovering, ClusterProblem, ControllerDown, MachineDown,
 	HoldLost, DataLost, DataInDoubt,
-	RolloutFailed, RolloutStuck, AppDegraded, JobFailed, AppMissing, GenerationLost, AppLacking, ClusterHeld, RolloutHalted, PlanEnding, RelayFull, QuotaFull, WebhookFailing,
+	RolloutFailed, RolloutStuck, AppDegraded, JobFailed, AppMissing, GenerationLost, AppLacking, ClusterHeld, RolloutHalted, BuilderDown, BuildersBehind, PlanEnding, RelayFull, QuotaFull, WebhookFailing,
 }
 
 // Alert is one thing that needs a person. Its kind and subject identify it.

@@ -256,6 +256,8 @@ type Forecast struct {
 	Bytes     int64 `json:"bytes"`
 	Estimated bool  `json:"estimated,omitempty"`
 	Route     []Hop `json:"route,omitempty"`
+	// Making is how far that patch has got, once it has been ordered.
+	Making *Making `json:"making,omitempty"`
 	// Earlier are those of Bytes that belong to earlier versions, on which this one builds.
 	Earlier int64 `json:"earlier,omitempty"`
 	// Cautious is when it should run if any one window on its way fails. It is null

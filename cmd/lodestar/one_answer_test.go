@@ -87,6 +87,9 @@ func TestADryRunTellsAnEditFromAFileThatReplacesOneAsLarge(t *testing.T) {
 		return saved.Clusters[0].Forecast.Bytes - first
 	}
 	data := must(os.ReadFile(model))
+	if got := forecast(data); got > 1000 {
+		t.Errorf("the release that is on its way is forecast as %d bytes more", got)
+	}
 	for at := 0; at < size; at += 10_000 {
 		data[at]++
 	}

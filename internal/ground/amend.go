@@ -24,6 +24,9 @@ func (g *Ground) govern() {
 		g.governed = fleet
 		g.config.Node.Govern(fleet.Charter)
 	}
+	if fleet := g.ledger.Fleet(); fleet != nil {
+		g.planner.SetBuilders(fleet.Spec.BuilderAddresses())
+	}
 }
 
 // ApplyPlan changes the contact plan. Each site is then sent what has changed of its share.

@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/schedule"
+	"lodestar/internal/ground/builds"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
 	"lodestar/internal/ground/status"
@@ -57,6 +58,8 @@ func (g *Ground) detachedView() status.View {
 	}
 	notice, mute, started, peers := view.Notice(), view.Mute(), view.Started(), view.PeerAlerts(d.now.UTC().Truncate(time.Second))
 	view.Notice, view.Mute, view.Started = func() string { return notice }, func() bool { return mute }, func() time.Time { return started }
+	board := view.Board()
+	view.Board = func() builds.Board { return board }
 	view.Group, view.PeerAlerts = d, func(time.Time) []api.Alert { return peers }
 	return view
 }

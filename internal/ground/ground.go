@@ -130,12 +130,12 @@ func New(config Config) (*Ground, error) {
 	if err := ledger.CheckFormat(group.Register(ledger.Tag, g.ledger)); err != nil {
 		return nil, err
 	}
-	g.planner = planner.New(planner.Config{Loop: config.Loop, Group: group, Depot: config.Depot, Node: config.Node, KeyFor: config.Keys.PatchKey})
+	g.planner = planner.New(planner.Config{Loop: config.Loop, Group: group, Depot: config.Depot, Node: config.Node, KeyFor: config.Keys.PatchKey, Net: config.Net, Index: config.Index})
 	g.files = newFiles(g)
 	g.view = status.View{
 		Ledger: g.ledger, Planner: forecaster{g.planner, g}, Network: config.Node, Group: group, Notice: g.notice, Mute: g.elsewhere,
 		Started: func() time.Time { return config.Node.Now().Add(-g.loop.Elapsed()).Round(time.Minute) },
-		Noted:   g.ledger.NotedSince, Percent: g.files.percent, OpenWebhook: g.OpenWebhook, PeerAlerts: g.peerAlerts, Shared: &status.Shared{},
+		Noted:   g.ledger.NotedSince, Percent: g.files.percent, OpenWebhook: g.OpenWebhook, PeerAlerts: g.peerAlerts, Board: g.planner.Board, Shared: &status.Shared{},
 	}
 	g.demands = demands{ledger: g.ledger, set: g.planner.Set, told: map[string]map[string]told{}, timed: map[ledger.Change]bool{}, clock: config.Node}
 	reviewer := loop.NewAlarm(g.loop, g.demands.review)

@@ -64,27 +64,31 @@ func (l *tappedLinks) Start(user link.User) {
 	l.Links.Start(user)
 }
 
-func (*member) Has(digest.Sum) bool                             { return true }
-func (*member) Damaged() []message.Damage                       { return nil }
-func (*member) Watch(func())                                    {}
-func (*member) OnSurplus(func())                                {}
-func (*member) Collect() func([]digest.Sum)                     { return func([]digest.Sum) {} }
-func (*member) RetainPatches([]digest.Sum)                      {}
-func (*member) Disown(digest.Sum)                               {}
-func (m *member) Room() depot.Room                              { return depot.Room{Free: diskSize - m.used, Size: diskSize} }
-func (*member) Builders() int                                   { return 1 }
-func (*member) Estimate(depot.Order, depot.Work) depot.Estimate { return depot.Estimate{Bytes: 1} }
-func (m *member) Secure(id digest.Sum, done func(error))        { m.secure(id, done) }
+func (*member) Has(digest.Sum) bool                                  { return true }
+func (*member) Damaged() []message.Damage                            { return nil }
+func (*member) Watch(func())                                         {}
+func (*member) OnSurplus(func())                                     {}
+func (*member) Collect() func([]digest.Sum)                          { return func([]digest.Sum) {} }
+func (*member) RetainPatches([]digest.Sum)                           {}
+func (*member) Disown(digest.Sum)                                    {}
+func (m *member) Room() depot.Room                                   { return depot.Room{Free: diskSize - m.used, Size: diskSize} }
+func (*member) Computer() depot.Computer                             { return depot.Computer{Cores: 1} }
+func (*member) WatchBuilders([]string, func(string, depot.Computer)) {}
+func (*member) Hurry()                                               {}
+func (*member) Cancel()                                              {}
+func (*member) Estimate(depot.Order, depot.Work) depot.Estimate      { return depot.Estimate{Bytes: 1} }
+func (m *member) Secure(id digest.Sum, done func(error))             { m.secure(id, done) }
 
 func (m *member) Measure(_ digest.Sum, bases []digest.Sum, done func(depot.Measured, error)) {
 	measured := depot.Measured{Size: lt.Size, Added: make([]int64, len(bases)), Dearest: []depot.Cost{{Path: "model", Bytes: lt.Size}}}
 	m.ground.loop.Post(func() { done(measured, nil) })
 }
 
-func (m *member) Build(_ depot.Order, done func(depot.Built, error)) {
+func (m *member) Build(_ depot.Order, done func(depot.Built, error)) depot.Job {
 	if m.full {
 		m.ground.loop.Post(func() { done(depot.Built{}, world.ErrFull) })
 	}
+	return m
 }
 
 // newTrio starts the first few replicas.

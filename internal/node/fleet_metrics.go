@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lodestar/api"
@@ -34,6 +36,7 @@ func (r *reading) addFleet(view status.View) {
 	for _, kind := range api.AlertKinds {
 		r.gauge("alerts", "How many alerts of a kind hold.", counts[kind], "kind", string(kind))
 	}
+	r.addBuilders(view)
 	clusters, _ := view.Clusters(api.Targets{})
 	for _, cluster := range clusters {
 		r.gauge("cluster_pending_apps", "Apps whose newest generation has yet to settle.", float64(cluster.Pending), "cluster", cluster.Name)
@@ -42,6 +45,21 @@ func (r *reading) addFleet(view status.View) {
 		if cluster.Observed != nil {
 			r.gauge("cluster_report_age_seconds", "The age of its latest report.", float64(cluster.Observed.AgeSeconds), "cluster", cluster.Name)
 		}
+	}
+}
+
+func (r *reading) addBuilders(view status.View) {
+	builders, _ := view.Builders()
+	var waited time.Duration
+	if builders.Oldest != nil {
+		waited = max(view.Network.Now().Sub(*builders.Oldest), 0)
+	}
+	r.gauge("patches_waiting", "Patches that wait for a computer.", float64(builders.Waiting))
+	r.gauge("patches_longest_wait_seconds", "How long the oldest of them has waited.", waited.Seconds())
+	r.gauge("patches_backlog_seconds", "How long they would take on all the cores, at the best effort.", float64(builders.WorkSeconds))
+	for _, c := range builders.Computers {
+		r.gauge("patches_making", "Patches that a replica or a builder is making.", float64(c.Making), "computer", c.Name)
+		r.gauge("patch_cores", "The cores that it has for them, or 0 if it cannot be reached.", float64(c.Cores), "computer", c.Name)
 	}
 }
 

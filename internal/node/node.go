@@ -147,6 +147,7 @@ func (p *process) start(ctx context.Context) error {
 	}
 	startRole := map[config.Role]func(context.Context) error{
 		config.Ground: p.startGround, config.Relay: p.startRelay, config.Controller: p.startController, config.Agent: p.startAgent,
+		config.Builder: p.startBuilder,
 	}[p.Role]
 	if err := startRole(ctx); err != nil {
 		return err

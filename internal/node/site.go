@@ -64,13 +64,15 @@ func (p *process) joinSite(ctx context.Context) (_ lan.Net, err error) {
 func (p *process) depotConfig() ondisk.Config {
 	return ondisk.Config{
 		Dir: p.dataPath("depot"), Loop: p.loop, Self: p.place(), Machines: p.MachineCount, URL: p.contentURL,
-		Client: p.siteClient(),
+		Client: p.siteClient(), Builders: p.builderClient(),
 	}
 }
 
-func (p *process) siteClient() *http.Client {
+func (p *process) siteClient() *http.Client { return p.client(p.tls) }
+
+func (p *process) client(secure *tls.Config) *http.Client {
 	return &http.Client{Transport: &http.Transport{
-		DialContext: p.host.Dial, TLSClientConfig: p.tls, DisableCompression: true,
+		DialContext: p.host.Dial, TLSClientConfig: secure, DisableCompression: true,
 		MaxIdleConnsPerHost: 4, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: 10 * time.Second,
 	}}
 }

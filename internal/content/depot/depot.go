@@ -53,6 +53,8 @@ type Order struct {
 	Base digest.Sum
 	// Others are releases of other apps that the patch may also draw on.
 	Others []digest.Sum
+	// Related are those of Others that are searched for files like the target's, at an effort that searches.
+	Related []digest.Sum
 	// Repair, if not empty, asks for just these chunks of Target.
 	Repair []uint32
 	// Plain asks for whole chunks, which every version of Lodestar can apply.
@@ -64,6 +66,34 @@ type Order struct {
 	// the order: two builds of one order can differ, and must not share a key.
 	KeyFor func(plain digest.Sum) message.PatchKey
 	Effort Effort
+	// Urgent pauses the other builds on the same computers.
+	Urgent bool
+	// Builder is the address of the computer that is to make the patch, or empty for this one.
+	Builder string
+}
+
+// ErrBuilder is wrapped by the failure of an order's Builder, or of the patch that it made.
+var ErrBuilder = errors.New("the builder failed")
+
+// Job is a build that has begun. Its methods are harmless once it has ended.
+type Job interface {
+	// Hurry makes it urgent.
+	Hurry()
+	// Cancel has it end soon, most likely with an error.
+	Cancel()
+}
+
+// Computer is what one has for making patches. It is zero for one that cannot be reached.
+type Computer struct {
+	Cores  int   `cbor:"1,keyasint"`
+	Memory int64 `cbor:"2,keyasint"`
+}
+
+// Likeness is what a target has in common with other apps' releases, beyond whole chunks.
+type Likeness struct {
+	Related []digest.Sum
+	// Share is the part of its new bytes that resemble theirs.
+	Share float64
 }
 
 // Effort is how much time, at both ends, a build may trade for bytes.
@@ -74,18 +104,22 @@ const (
 	Best Effort = iota
 	Quick
 	Fast
-	// Rough is only for a ground whose builds queue up.
+	// Rough predicts addresses, and leaves the rest to zstd.
 	Rough
-	// Raw is little more than the chunks that changed, compressed. It is only for a ground that is overrun.
+	// Raw opens no archive and predicts nothing.
 	Raw
 )
 
 func (e Effort) String() string { return [...]string{"best", "quick", "fast", "rough", "raw"}[e] }
 
+// Searches reports whether the effort makes use of Order.Related.
+func (e Effort) Searches() bool { return e == Best || e == Quick || e == Rough }
+
 // Estimate is about what a patch will take. Its times are fleet time.
 type Estimate struct {
-	Bytes       int64
-	Make, Apply time.Duration
+	Bytes int64
+	// Make includes the check, on a computer that has nothing else to do. Processor is the same for all its cores together.
+	Make, Processor, Apply time.Duration
 }
 
 // Built is a stored patch.
@@ -119,6 +153,8 @@ type Measured struct {
 type Work struct {
 	// Changed is the length of the chunks that its bases lack, and Guess about its own.
 	Changed, Guess int64
+	// Alike is the Likeness.Share of an order's Related.
+	Alike float64
 }
 
 // Scaled is the guess for a base that lacks added bytes, given that of a nearer one.
@@ -153,14 +189,19 @@ type Ground interface {
 	// Measure compares a release with some bases. An absent or zero base lacks all of it.
 	Measure(release digest.Sum, bases []digest.Sum, done func(Measured, error))
 	// Build makes a patch, applies it to check it, and stores it durably. It
-	// first fetches any release that it lacks. It begins at once.
-	Build(order Order, done func(Built, error))
+	// first fetches any release that it lacks. It begins at once. The check is
+	// always made here, whoever made the patch.
+	Build(order Order, done func(Built, error)) Job
+	// Liken finds an order's Related. It finds none if it fails.
+	Liken(order Order, done func(Likeness))
 	// Room is that of the disk which holds the depot.
 	Room() Room
 	// Disown ends the time for which an upload is kept, since no intent will name it.
 	Disown(release digest.Sum)
-	// Builders is how many builds keep this replica's processors busy.
-	Builders() int
+	// Computer is this replica's.
+	Computer() Computer
+	// WatchBuilders says what each of some builders has, and again whenever that changes. It replaces the last call.
+	WatchBuilders(addresses []string, tell func(address string, has Computer))
 	// Estimate says what an order would take at its effort.
 	Estimate(order Order, work Work) Estimate
 	// Piece reads one piece of a stored patch. It is false if the patch is

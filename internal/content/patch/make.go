@@ -21,7 +21,7 @@ import (
 type MakeOptions struct {
 	// Base is the release to upgrade from, or nil.
 	Base *release.Manifest
-	// Related are other apps' releases that the receiver holds, and that are opened and searched as Base is, unless the effort is Fast.
+	// Related are other apps' releases that the receiver holds, and that are opened and searched as Base is, unless the effort is Fast or Raw.
 	Related []*release.Manifest
 	// Others are further releases that the receiver holds. Only those that save bytes are used.
 	Others []*release.Manifest
@@ -45,7 +45,7 @@ func Make(ctx context.Context, w io.Writer, target *release.Manifest, source rel
 }
 
 func makePatch(ctx context.Context, w io.Writer, target *release.Manifest, source release.Source, o MakeOptions) ([]*release.Manifest, error) {
-	if o.Effort.hurried() {
+	if o.Effort == Fast || o.Effort == Raw {
 		o.Related, o.Others = nil, slices.Concat(o.Related, o.Others)
 	}
 	searched := slices.DeleteFunc(append([]*release.Manifest{o.Base}, o.Related...), func(m *release.Manifest) bool { return m == nil })

@@ -35,15 +35,16 @@ type Finder struct {
 }
 
 // Find returns the others that have most in common with target, best first, leaving aside
-// the chunks that bases have. An other that cannot be read is passed over.
-func (f *Finder) Find(ctx context.Context, target *release.Manifest, bases, others []*release.Manifest) (found []*release.Manifest, err error) {
+// the chunks that bases have, and the share of the rest that they hold. An other that cannot be read is passed over.
+func (f *Finder) Find(ctx context.Context, target *release.Manifest, bases, others []*release.Manifest) (found []*release.Manifest, share float64, err error) {
 	if len(others) == 0 {
-		return nil, nil
+		return nil, 0, nil
 	}
 	wanted, err := fingerprints(ctx, f.Source, portionsOf(target, bases))
 	if err != nil || len(wanted)*spacing < leastShared {
-		return nil, err
+		return nil, 0, err
 	}
+	all := len(wanted)
 	type candidate struct {
 		*release.Manifest
 		sample sample
@@ -70,11 +71,11 @@ func (f *Finder) Find(ctx context.Context, target *release.Manifest, bases, othe
 		slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(b.shared, a.shared), a.ID().Compare(b.ID())) })
 		best := candidates[0].Manifest
 		candidates = candidates[1:]
-		if all, err := fingerprints(ctx, f.Source, portionsOf(best, nil)); err == nil && int64(common(wanted, all))*spacing >= enough(best) {
-			found, wanted = append(found, best), slices.DeleteFunc(wanted, all.has)
+		if its, err := fingerprints(ctx, f.Source, portionsOf(best, nil)); err == nil && int64(common(wanted, its))*spacing >= enough(best) {
+			found, wanted = append(found, best), slices.DeleteFunc(wanted, its.has)
 		}
 	}
-	return found, ctx.Err()
+	return found, 1 - float64(len(wanted))/float64(all), ctx.Err()
 }
 
 func (f *Finder) sampleOf(ctx context.Context, m *release.Manifest) (sample, error) {

@@ -41,7 +41,7 @@ func TestOnlyWhatAddsSomethingIsChosenAndTheRestIsSampledOnce(t *testing.T) {
 	finder := related.Finder{Source: source, Has: func(digest.Sum) bool { return true }}
 	for _, mostRead := range []int64{15 << 20, 4 << 20} {
 		source.read.Store(0)
-		found, err := finder.Find(t.Context(), target, nil, []*release.Manifest{large, rest, alike, most})
+		found, _, err := finder.Find(t.Context(), target, nil, []*release.Manifest{large, rest, alike, most})
 		if err != nil || !slices.Equal(found, []*release.Manifest{most, rest}) || source.read.Load() > mostRead {
 			t.Fatalf("found %d, having read %d bytes: %v", len(found), source.read.Load(), err)
 		}

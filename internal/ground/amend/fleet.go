@@ -8,6 +8,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/units"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -40,6 +41,9 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 		return Draft{}, err
 	}
 	if err := draft.checkBearerLevels(); err != nil {
+		return Draft{}, err
+	}
+	if err := draft.compareBuilders(old, fleet); err != nil {
 		return Draft{}, err
 	}
 	for _, cluster := range fleet.Clusters {
@@ -106,6 +110,16 @@ func (d *Draft) compareMember(old message.Charter, member message.Member, input 
 	d.compareBearers(was, member)
 	if was.Storage != member.Storage {
 		d.change("%s: storage %s, from %s", was.Name, units.Size(member.Storage), units.Size(was.Storage))
+	}
+	return nil
+}
+
+func (d *Draft) compareBuilders(was, is spec.Fleet) error {
+	if len(is.Builders) > 0 && !hasBuilders(d.Charter.Ground().Level) {
+		return api.Errorf(api.Conflict, "builders need the ground at level %v; see `lodestar levels`", level.Top)
+	}
+	if !slices.Equal(was.Builders, is.Builders) {
+		d.change("builders %v, from %v", is.Builders, was.Builders)
 	}
 	return nil
 }

@@ -1,35 +1,24 @@
-// Package builds decides which patches are made next, and at what effort.
+// Package builds decides which patches are made next, on which computer, and at what effort.
 //
-// Nothing in it is replicated. A new leader's planner asks again for whatever
-// the catalogue lacks.
+// The leader's queue gives orders to all three replicas, and through them to builders. Nothing
+// in it is replicated: a new leader's planner asks again for whatever the catalogue lacks.
 package builds
 
 import (
-	"cmp"
-	"maps"
-	"slices"
-	"strings"
 	"time"
 
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/schedule"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
 )
 
 const (
-	// retryGap is the time between attempts at a build that failed.
-	retryGap = time.Minute
-	// failureLife is how long failures are held against an order.
-	failureLife = 3 * 24 * time.Hour
 	// After so many failures, the base is taken to be lost from the ground.
 	failuresBeforeFallback = 3
-	// After so many, another replica gets a turn: it may have a release that this one cannot fetch.
-	failuresBeforeStuck = 5
-	// briefBuild is the wall time within which a build need not wait for long ones to end.
-	briefBuild = time.Second
 	// overtaking is for how many times its own length a waiting build lets shorter ones pass.
 	overtaking = 10
 )
@@ -40,6 +29,11 @@ type Config[W comparable] struct {
 	Depot depot.Ground
 	Group Group
 	Links Links
+	// Net reaches the other replicas, of which this is number Index. Without one, it builds alone.
+	Net   lan.Net
+	Index int
+	// KeyFor is that of every order which has one.
+	KeyFor func(plain digest.Sum) message.PatchKey
 	// ClusterOf is where a waiter's patches go.
 	ClusterOf func(W) contact.Node
 	// Refresh brings the waiters' orders up to date. It is called before any build starts.
@@ -61,6 +55,7 @@ type Links interface {
 	Now() time.Time
 	Route(to contact.Node, leaving time.Time) []schedule.Hop
 	Plan() *contact.Plan
+	Survey(l contact.Link) (contact.Survey, bool)
 }
 
 // Task is a patch to build.
@@ -69,9 +64,9 @@ type Task struct {
 	Key   string
 	Order depot.Order
 	Work  depot.Work
-	// Better is set if the patch is to replace a hurried one.
-	Better bool
-	// Record puts the patch in the catalogue.
+	// Optional is set if the patch only saves bytes, since others can do its job. Better is set if it is to replace a hurried one.
+	Optional, Better bool
+	// Record puts the patch in the catalogue. It is stored on this replica by then.
 	Record func(built depot.Built, done func(error))
 }
 
@@ -81,10 +76,19 @@ type Build[W comparable] struct {
 	// waiters are those that need it, and how soon. It has the best of their
 	// priorities, and leaves the queue with the last of them.
 	waiters map[W]message.Priority
-	// takes is its wall time at the best effort, and rank its place within its priority.
-	takes, rank time.Duration
-	failures    int
-	resting     bool
+	counts  [message.Bulk + 1]int
+	// best is its estimate at the best effort, and rank its place within its priority.
+	best          depot.Estimate
+	rank, ordered time.Duration
+	likeness      likeness
+	// attempts has one while it runs, and a second if the first is overdue. recording follows the first to succeed.
+	attempts  []*attempt[W]
+	recording bool
+	lateness  lateness
+	// reach is where it may be tried next. Only failures on the leader are counted.
+	reach    reach
+	failures int
+	resting  bool
 }
 
 // Queue holds the builds of one ground replica. Only the leader's starts any.
@@ -92,39 +96,81 @@ type Queue[W comparable] struct {
 	Config[W]
 	leading bool
 	builds  map[string]*Build[W]
-	// queued are the builds that wait for a builder, and running those that have one.
-	queued, running map[*Build[W]]bool
-	// orders are the builds that each waiter waits for.
+	// queued are the builds that wait for a computer, and attempts those that have one.
+	queued   map[*Build[W]]bool
+	attempts map[uint64]*attempt[W]
+	lastID   uint64
+	// orders are the builds that each waiter waits for. needs is the last patch that it asked for, on any replica.
 	orders map[W][]*Build[W]
-	// deepest is the greatest recent backlog.
-	deepest    depth
+	needs  map[W]need
+
+	replicas [lan.Replicas]*computer
+	builders []*computer
+	// clear is about when each link will have carried the patches that were begun for it.
+	clear      map[contact.Link]time.Time
+	usage      usage
+	hand       hand
+	board      published
 	dispatcher *loop.Alarm
 }
 
 // New returns an empty queue that does not lead.
 func New[W comparable](config Config[W]) *Queue[W] {
-	q := &Queue[W]{Config: config, builds: map[string]*Build[W]{}, queued: map[*Build[W]]bool{}, running: map[*Build[W]]bool{}, orders: map[W][]*Build[W]{}}
-	q.dispatcher = loop.NewAlarm(q.Loop, q.dispatch)
+	q := &Queue[W]{
+		Config: config, builds: map[string]*Build[W]{}, queued: map[*Build[W]]bool{}, attempts: map[uint64]*attempt[W]{},
+		orders: map[W][]*Build[W]{}, needs: map[W]need{}, clear: map[contact.Link]time.Time{}, hand: hand{},
+	}
+	for i := range q.replicas {
+		q.replicas[i] = &computer{replica: i}
+	}
+	q.replicas[q.Index].Computer = q.Depot.Computer()
+	q.dispatcher, q.board.alarm = loop.NewAlarm(q.Loop, q.dispatch), loop.NewAlarm(q.Loop, q.publish)
+	if q.Net != nil {
+		q.Net.Handle(lan.Builds, sessions[W]{q})
+	}
 	return q
 }
 
-// Lead says whether this replica is the leader.
-func (q *Queue[W]) Lead(leading bool) { q.leading = leading }
-
-func (b *Build[W]) priority() message.Priority {
-	best := message.Bulk
-	for _, priority := range b.waiters {
-		best = min(best, priority)
+// Lead says whether this replica is the leader. Builds that have begun go on either way.
+func (q *Queue[W]) Lead(leading bool) {
+	if q.leading != leading {
+		q.leading = leading
+		q.watchBuilders()
+		q.changed()
 	}
-	return best
 }
 
-// class orders the queue: by priority, and then the better patches.
-func (b *Build[W]) class() int {
-	if b.Better {
-		return int(message.Bulk) + 1
+// changed follows anything that may let a build start, or that the board shows.
+func (q *Queue[W]) changed() {
+	q.dispatcher.Within(0)
+	q.board.stale = true
+}
+
+func (b *Build[W]) priority() message.Priority {
+	for priority, count := range b.counts {
+		if count > 0 {
+			return message.Priority(priority)
+		}
 	}
-	return int(b.priority())
+	return message.Bulk
+}
+
+func (b *Build[W]) leave(waiter W) {
+	b.counts[b.waiters[waiter]]--
+	delete(b.waiters, waiter)
+}
+
+// spare is the class of the builds that only take an idle computer.
+const spare = message.Bulk + 1
+
+// class orders the queue: by priority, and then what has a stand-in.
+func (b *Build[W]) class() message.Priority {
+	if b.Better || b.lateness == late {
+		return spare
+	} else if b.Optional && b.priority() != message.Urgent {
+		return message.Bulk
+	}
+	return b.priority()
 }
 
 // Hopeless reports whether a task has failed too often to wait for.
@@ -132,22 +178,23 @@ func (q *Queue[W]) Hopeless(key string) bool {
 	return q.builds[key] != nil && q.builds[key].failures >= failuresBeforeFallback
 }
 
-// Running reports whether a build has a builder.
-func (q *Queue[W]) Running(b *Build[W]) bool { return q.running[b] }
+// Running reports whether a build, which may be nil, has begun and not ended.
+func (q *Queue[W]) Running(b *Build[W]) bool { return b != nil && (len(b.attempts) > 0 || b.recording) }
 
-// Queued is how many builds wait for a builder.
+// Queued is how many builds wait for a computer.
 func (q *Queue[W]) Queued() int { return len(q.queued) }
 
 // Want has the leader build a patch, for as long as the waiter asks again after each Reorder.
 // It returns nil on another replica.
 func (q *Queue[W]) Want(waiter W, t Task, priority message.Priority) *Build[W] {
 	if !q.leading {
+		q.note(waiter, t, priority)
 		return nil
 	}
 	b := q.builds[t.Key]
 	if b == nil {
-		takes := q.Depot.Estimate(t.Order, t.Work).Make
-		b = &Build[W]{Task: t, waiters: map[W]message.Priority{}, takes: takes, rank: q.Loop.Elapsed() + overtaking*takes}
+		best, now := q.Depot.Estimate(t.Order, t.Work), q.Loop.Elapsed()
+		b = &Build[W]{Task: t, waiters: map[W]message.Priority{}, best: best, rank: now + overtaking*best.Make, ordered: now}
 		q.builds[t.Key] = b
 	}
 	q.Await(waiter, b, priority)
@@ -158,12 +205,21 @@ func (q *Queue[W]) Want(waiter W, t Task, priority message.Priority) *Build[W] {
 func (q *Queue[W]) Await(waiter W, b *Build[W], priority message.Priority) {
 	if earlier, waits := b.waiters[waiter]; waits {
 		priority = min(priority, earlier)
+		b.leave(waiter)
 	} else {
 		q.orders[waiter] = append(q.orders[waiter], b)
 	}
-	if b.waiters[waiter] = priority; !q.running[b] && !b.resting {
+	b.waiters[waiter] = priority
+	b.counts[priority]++
+	q.note(waiter, b.Task, priority)
+	if priority == message.Urgent && !b.Better {
+		for _, a := range b.attempts {
+			q.hurry(a)
+		}
+	}
+	if !q.Running(b) && !b.resting {
 		q.queued[b] = true
-		q.dispatcher.Within(0)
+		q.changed()
 	}
 }
 
@@ -171,99 +227,34 @@ func (q *Queue[W]) Await(waiter W, b *Build[W], priority message.Priority) {
 func (q *Queue[W]) Reorder(waiter W) (done func()) {
 	before := q.orders[waiter]
 	delete(q.orders, waiter)
+	delete(q.needs, waiter)
 	for _, b := range before {
-		delete(b.waiters, waiter)
+		b.leave(waiter)
 	}
 	return func() {
 		for _, b := range before {
 			if len(b.waiters) == 0 && q.queued[b] {
-				if delete(q.queued, b); b.failures == 0 {
-					delete(q.builds, b.Key)
-				}
+				delete(q.queued, b)
+				q.forgetIfIdle(b)
+				q.changed()
 			}
 		}
 	}
 }
 
-// dispatch gives each priority one builder more than the next, and brief builds
-// another, so that long builds never hold up more pressing ones.
-func (q *Queue[W]) dispatch() {
-	q.Refresh()
-	builders := q.Depot.Builders()
-	if q.backlog() > overrun*builders {
-		builders *= 2 // A hurried build keeps one core busy, and may wait for memory.
-	}
-	if !q.leading || len(q.running) > builders+1 {
-		return
-	}
-	queue := slices.SortedFunc(maps.Keys(q.queued), func(a, b *Build[W]) int {
-		return cmp.Or(cmp.Compare(a.class(), b.class()), cmp.Compare(a.rank, b.rank), strings.Compare(a.Key, b.Key))
-	})
-	for _, b := range queue {
-		limit := builders + 1 - int(b.priority())
-		if b.takes <= loop.Wall(q.Loop, briefBuild) {
-			limit++
-		}
-		// A better patch takes long, and has a stand-in. It waits for an idle ground, and leaves most of that free.
-		if b.Better {
-			limit = max(1, builders/4)
-		}
-		if len(q.running) < limit {
-			q.start(b)
-		}
-	}
-}
-
-func (q *Queue[W]) start(b *Build[W]) {
-	delete(q.queued, b)
-	order := b.Order
-	if !b.Better {
-		backlog := q.backlog()
-		for waiter, priority := range b.waiters {
-			order.Effort = max(order.Effort, q.effort(q.ClusterOf(waiter), b.Task, priority, backlog))
-		}
-	}
-	q.running[b] = true
-	q.Depot.Build(order, func(built depot.Built, err error) {
-		if q.Group.NoteStored(err); err != nil {
-			q.finish(b, err)
-			return
-		}
-		b.Record(built, func(err error) { q.finish(b, err) })
-	})
-}
-
-func (q *Queue[W]) finish(b *Build[W], err error) {
-	delete(q.running, b)
-	q.dispatcher.Within(0)
-	if b.failures >= failuresBeforeStuck {
-		q.Group.NoteStuck(err != nil)
-	}
-	if err == nil {
+// forgetIfIdle keeps a build that has failed, so that its failures add up.
+func (q *Queue[W]) forgetIfIdle(b *Build[W]) {
+	if b.failures == 0 && !q.Running(b) {
 		delete(q.builds, b.Key)
-		for waiter := range b.waiters {
-			q.Built(waiter)
-		}
-		return
 	}
-	q.Loop.Log().Warn("a patch could not be built", "release", b.Order.Target.Short(), "error", err)
-	b.failures, b.resting = b.failures+1, true
-	q.Loop.After(retryGap<<min(b.failures-1, 5)/16, func() {
-		b.resting = false
-		q.Retry(b.Order.Target.Short())
-	})
-	q.Loop.After(failureLife, func() {
-		if q.builds[b.Key] == b && !q.running[b] && !q.queued[b] {
-			delete(q.builds, b.Key)
-		}
-	})
 }
 
 // Installing finds a first install of a release that is being built. Most turn
 // out to suit every cluster, so the others wait to see.
 func (q *Queue[W]) Installing(target digest.Sum) (found *Build[W]) {
 	for _, b := range q.builds {
-		if b.failures == 0 && !b.Better && b.Order.Target == target && b.Order.Base.IsZero() && len(b.Order.Repair) == 0 && (found == nil || b.Key < found.Key) {
+		installs := b.Order.Target == target && b.Order.Base.IsZero() && len(b.Order.Repair) == 0
+		if installs && b.failures == 0 && !b.Better && (found == nil || b.Key < found.Key) {
 			found = b
 		}
 	}
@@ -274,7 +265,7 @@ func (q *Queue[W]) Installing(target digest.Sum) (found *Build[W]) {
 func (q *Queue[W]) Unbuilt() (bytes int64) {
 	for _, b := range q.builds {
 		if b.failures == 0 {
-			bytes += q.Depot.Estimate(b.Order, b.Work).Bytes
+			bytes += b.best.Bytes
 		}
 	}
 	return bytes
@@ -282,8 +273,8 @@ func (q *Queue[W]) Unbuilt() (bytes int64) {
 
 // Releases lists, in no order, those that running builds read.
 func (q *Queue[W]) Releases() (releases []digest.Sum) {
-	for b := range q.running {
-		releases = append(append(releases, b.Order.Target, b.Order.Base), b.Order.Others...)
+	for _, a := range q.attempts {
+		releases = append(append(releases, a.order.Target, a.order.Base), a.order.Others...)
 	}
 	return releases
 }

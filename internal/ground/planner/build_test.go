@@ -65,7 +65,8 @@ func TestEffortFollowsTheLink(t *testing.T) {
 		{"a slow link", 0, 100 * time.Hour, slow, "a>b", "a>b"},
 		// Nothing leaves in this rig, so each hurried patch is found to have missed its window.
 		{"a fast link", 0, 100 * time.Hour, fast, "hurried:a>b", "a>b"},
-		{"a window that is about to close", 0, time.Minute, slow * 100, "hurried:a>b", "a>b"},
+		{"a window that is about to close", 0, time.Minute, fast / 10, "hurried:a>b", "a>b"},
+		{"one that would not hold the larger patch", 0, time.Minute, slow * 100, "a>b", "a>b"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			window := func(opens, closes time.Duration) contact.Contact {
@@ -80,31 +81,6 @@ func TestEffortFollowsTheLink(t *testing.T) {
 				t.Fatalf("later shipped %s", r.shipped(10))
 			}
 		})
-	}
-}
-
-func TestEffortFollowsTheQueue(t *testing.T) {
-	r := newRig(t, nil, contact.Contact{From: 1, To: 10, Start: epoch.Add(6 * time.Hour), End: epoch.Add(100 * time.Hour), Rate: mb})
-	const apps = 40
-	for i := range apps {
-		r.queue(fmt.Sprint("app", i), fmt.Sprint("x", i), fmt.Sprintf("y%d:routine", i), 100)
-	}
-	shipped := func() (all, hurried int) {
-		for _, one := range r.planner.cluster(10).pairs {
-			for _, e := range one.path {
-				all, hurried = all+1, hurried+strings.Count(r.names[e.Patch.ID.Short()], "hurried")
-			}
-		}
-		return all, hurried
-	}
-	// At the best effort they would take 2,000 s.
-	r.Run(800 * time.Second)
-	if all, hurried := shipped(); all != apps || hurried == 0 {
-		t.Fatalf("%d patches are shipped, %d of them hurried", all, hurried)
-	}
-	r.Run(2 * time.Hour)
-	if all, hurried := shipped(); all != apps || hurried > 0 {
-		t.Fatalf("once idle, %d patches are shipped, %d of them hurried", all, hurried)
 	}
 }
 

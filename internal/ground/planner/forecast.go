@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/schedule"
+	"lodestar/internal/ground/builds"
 )
 
 // Forecast is when a release should be on its cluster, and how it gets there.
@@ -20,6 +21,8 @@ type Forecast struct {
 	Earlier int64
 	// Building is set while a patch is being made, so that Bytes is a guess.
 	Building bool
+	// Making is how far that patch has got, if it has been ordered.
+	Making *builds.Progress
 	// Deferred is set if it is not to be begun yet. Bytes then has the guess already.
 	Deferred bool
 	// Route is the way that the last piece takes.
@@ -55,6 +58,9 @@ func (p *Planner) Forecast(cluster contact.Node, app string) Forecast {
 	}
 	forecast := forecastOf(outlook, building)
 	forecast.Dearest = dearest
+	if progress, ordered := p.builds.Progress(p.cluster(cluster).pairs[app]); ordered && building {
+		forecast.Making = &progress
+	}
 	return forecast
 }
 

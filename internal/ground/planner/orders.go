@@ -29,9 +29,9 @@ func (t task) key() string {
 	return keyOf(t.order)
 }
 
-func (p *Planner) newQueue() *builds.Queue[*pair] {
+func (p *Planner) newQueue(config Config) *builds.Queue[*pair] {
 	return builds.New(builds.Config[*pair]{
-		Loop: p.loop, Depot: p.depot, Group: p.group, Links: p.node,
+		Loop: p.loop, Depot: p.depot, Group: p.group, Links: p.node, Net: config.Net, Index: config.Index, KeyFor: p.keyFor,
 		ClusterOf: func(one *pair) contact.Node { return one.Cluster },
 		Refresh:   p.stale.Slice, Built: p.markStale, Retry: p.replanFor,
 	})
@@ -47,7 +47,7 @@ func (p *Planner) hopeless(key string) bool { return p.builds.Hopeless(key) }
 
 func (p *Planner) forQueue(t task) builds.Task {
 	key, order := t.key(), t.order
-	return builds.Task{Key: key, Order: order, Work: t.work, Better: t.better, Record: func(built depot.Built, done func(error)) {
+	return builds.Task{Key: key, Order: order, Work: t.work, Better: t.better, Optional: t.merged || t.better, Record: func(built depot.Built, done func(error)) {
 		e := &edge{
 			Key: key, Patch: built.Patch, PatchKey: built.Key, Born: t.born.UnixMilli(), Repair: len(order.Repair) > 0,
 			Merged: t.merged, Plain: order.Plain, Format: formatOf(order), Hurried: built.Hurried, Dearest: built.Dearest,
@@ -60,6 +60,12 @@ func (p *Planner) forQueue(t task) builds.Task {
 		p.propose(command{Add: e}, done)
 	}}
 }
+
+// SetBuilders gives the addresses of the fleet's builders.
+func (p *Planner) SetBuilders(addresses []string) { p.builds.SetBuilders(addresses) }
+
+// Board is the state of the leader's builds. It works on any replica.
+func (p *Planner) Board() builds.Board { return p.builds.Board() }
 
 // Unbuilt is about how many bytes the patches that are ordered will take.
 func (p *Planner) Unbuilt() int64 { return p.builds.Unbuilt() }

@@ -34,8 +34,10 @@ type planning struct {
 	nearest []digest.Sum
 	// ready remembers prepare's answers, until the path grows.
 	ready map[int]bool
-	// lent is the best priority of the open intents.
-	lent message.Priority
+	// lent is, for each intent, the best priority of the open ones from it on. inherited is that
+	// of the open ones whose own releases are gone, and which so wait for a later one.
+	lent      []message.Priority
+	inherited message.Priority
 	// sentOn holds the releases from which a shipped patch has left the ground.
 	sentOn map[digest.Short]bool
 	// encrypt is the KeyFor of the pair's orders.
@@ -44,7 +46,7 @@ type planning struct {
 
 func (p *Planner) begin(c *cluster, one *pair) *planning {
 	w := &planning{
-		Planner: p, cluster: c, pair: one, lent: message.Bulk,
+		Planner: p, cluster: c, pair: one, lent: make([]message.Priority, len(one.Intents)), inherited: message.Bulk,
 		have: map[digest.Short]bool{}, gone: map[digest.Short]bool{}, repairs: map[digest.Short]*edge{},
 		progressOf: map[*edge]custody.Progress{}, bornAt: map[digest.Sum]int64{}, first: map[digest.Short]int{}, ready: map[int]bool{},
 	}
@@ -54,9 +56,13 @@ func (p *Planner) begin(c *cluster, one *pair) *planning {
 	for _, release := range one.Gone {
 		w.gone[release.Short()] = true
 	}
+	lent := message.Bulk
 	for k, intent := range slices.Backward(one.Intents) {
 		if w.first[intent.Release.Short()] = k; intent.Open {
-			w.lent = min(w.lent, intent.Priority)
+			lent = min(lent, intent.Priority)
+		}
+		if w.lent[k] = lent; intent.Open && w.gone[intent.Release.Short()] {
+			w.inherited = min(w.inherited, intent.Priority)
 		}
 	}
 	return w
@@ -326,8 +332,11 @@ func (w *planning) order(t task, priority message.Priority) {
 	w.want(w.pair, t, priority)
 }
 
-// priority is the best that may come to wait for an intent's release.
-func (w *planning) priority(k int) message.Priority { return min(w.lent, w.pair.Intents[k].Priority) }
+// priority is the best that may come to wait for an intent's release. An earlier intent does not
+// wait for it, since its own patch is shipped until this one is built.
+func (w *planning) priority(k int) message.Priority {
+	return min(w.lent[k], w.inherited, w.pair.Intents[k].Priority)
+}
 
 // usable reports whether a patch can apply on the cluster, given its From.
 func (w *planning) usable(e *edge) bool {

@@ -15,6 +15,7 @@ import (
 	"lodestar/internal/ground/builds"
 	"lodestar/internal/platform/agenda"
 	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/message"
@@ -29,6 +30,9 @@ type Config struct {
 	Group Group
 	Depot depot.Ground
 	Node  *custody.Node
+	// Net reaches the other replicas, of which this is number Index. Without one, it builds alone.
+	Net   lan.Net
+	Index int
 	// KeyFor gives a patch's key: see depot.Order.
 	KeyFor func(plain digest.Sum) message.PatchKey
 }
@@ -117,7 +121,7 @@ func New(config Config) *Planner {
 		fetching: map[digest.Sum]bool{},
 	}
 	p.stale, p.sweeper = agenda.New(p.loop, pairsASlice, p.planStale), loop.NewAlarm(p.loop, p.sweep)
-	p.builds = p.newQueue()
+	p.builds = p.newQueue(config)
 	p.reviewer = loop.NewAlarm(p.loop, func() { p.replan(func(one *pair) bool { return one.review }) })
 	p.gatherer = loop.NewAlarm(p.loop, func() { p.replan(func(one *pair) bool { return one.gathering }) })
 	p.group.Register(Tag, machine{p})

@@ -93,7 +93,17 @@ func (r *rig) Barrier(done func(error)) { done(nil) }
 
 func (r *rig) RetainPatches([]digest.Sum) {}
 
-func (r *rig) Builders() int { return 2 }
+// Computer has room for two routine builds.
+func (r *rig) Computer() depot.Computer { return depot.Computer{Cores: 2, Memory: 1 << 30} }
+
+func (r *rig) WatchBuilders([]string, func(string, depot.Computer)) {}
+
+func (r *rig) Liken(_ depot.Order, done func(depot.Likeness)) {
+	r.process.Post(func() { done(depot.Likeness{}) })
+}
+
+func (r *rig) Hurry()  {}
+func (r *rig) Cancel() {}
 
 // Estimate has the best effort take a second for each megabyte, and the others a tenth of that for twice the bytes.
 func (r *rig) Estimate(order depot.Order, work depot.Work) depot.Estimate {
@@ -102,10 +112,11 @@ func (r *rig) Estimate(order depot.Order, work depot.Work) depot.Estimate {
 	if order.Effort != depot.Best {
 		estimate.Bytes, estimate.Make = 2*estimate.Bytes, estimate.Make/10
 	}
+	estimate.Processor = estimate.Make
 	return estimate
 }
 
-func (r *rig) Build(order depot.Order, done func(depot.Built, error)) {
+func (r *rig) Build(order depot.Order, done func(depot.Built, error)) depot.Job {
 	name := r.names[order.Base.Short()] + ">" + r.names[order.Target.Short()]
 	patch := message.Patch{Size: r.sizes[name], Target: order.Target.Short()}
 	if patch.Size == 0 {
@@ -138,6 +149,7 @@ func (r *rig) Build(order depot.Order, done func(depot.Built, error)) {
 		r.built = append(r.built, name)
 		done(depot.Built{Patch: patch, Hurried: order.Effort != depot.Best}, nil)
 	})
+	return r
 }
 
 func (r *rig) release(name string) digest.Sum {

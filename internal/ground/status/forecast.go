@@ -34,7 +34,7 @@ func (v View) forecast(pair *ledger.Pair) planner.Forecast {
 		v.shareGuesses(append([]*ledger.Pair{pair}, others...), true)
 	}
 	guessed, _ := v.guessOf(pair)
-	return guessed.Forecast
+	return v.whenMade(pair, guessed.Forecast, forecast.Making)
 }
 
 func (v View) unbuilt(pair *ledger.Pair) bool {
@@ -56,6 +56,10 @@ func (v View) guess(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
 		step := pair.Newest()
 		holding, _ := pair.Holding(step.Release)
 		guesses[i] = custody.Guess{App: pair.App, Cluster: v.Ledger.Fleet().Node(pair.Cluster), Priority: step.Priority, Bytes: v.patchSize(pair, holding)}
+		// A draft of the release that is on its way adds nothing to what is shipped.
+		if saved := v.Ledger.Pair(pair.Cluster, pair.App); saved != nil && len(saved.Steps) > 0 && saved.Newest().Release == step.Release && !v.planned(saved).Building {
+			guesses[i].Bytes = 0
+		}
 	}
 	forecasts := map[guessKey]planner.Forecast{}
 	for i, forecast := range v.Planner.Quote(guesses) {
@@ -133,7 +137,7 @@ func (v View) arrival(pair *ledger.Pair, step ledger.Step, forecast planner.Fore
 
 // describe takes the step's planned time, which may have passed while its report is on the way.
 func (v View) describe(pair *ledger.Pair, step ledger.Step, eta *time.Time, forecast planner.Forecast) api.Forecast {
-	described := api.Forecast{Bytes: forecast.Bytes, Earlier: forecast.Earlier, Estimated: forecast.Building, Dearest: Costs(forecast.Dearest)}
+	described := api.Forecast{Bytes: forecast.Bytes, Earlier: forecast.Earlier, Estimated: forecast.Building, Dearest: Costs(forecast.Dearest), Making: v.making(forecast.Making)}
 	if !pair.Begun(step) && !pair.Exported(step) {
 		described.Cost, described.PaidOver = v.priceOf(pair, step, forecast)
 		described.Bearers = v.bearerWait(pair, step, func() planner.Forecast { return forecast })

@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/schedule"
+	"lodestar/internal/ground/builds"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
 	"lodestar/internal/platform/replica"
@@ -65,6 +66,8 @@ type View struct {
 	Started func() time.Time
 	// Noted is when an alert that the group has on record began.
 	Noted func(key string) (since time.Time, noted bool)
+	// Board, if set, is the state of the leader's builds.
+	Board func() builds.Board
 	// Percent, if set, is how much has come of a fetched file.
 	Percent func(site *ledger.Site, request uint64) int
 	// OpenWebhook unseals one. PeerAlerts, if set, are those that the replica has of the three.

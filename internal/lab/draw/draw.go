@@ -65,6 +65,7 @@ func New(seed uint64) (*Case, error) {
 	if err := drawNetworks(c); err != nil {
 		return nil, err
 	}
+	drawWorkshop(c)
 	return c, drawBearers(c)
 }
 

@@ -16,7 +16,7 @@ import (
 func TestDrawnSeedsKeepThePromises(t *testing.T) {
 	const count = 8
 	played := 0
-	err := draw.Sweep(t.Context(), 1, count, 2, func(v draw.Verdict) {
+	err := draw.Sweep(t.Context(), 1, count, 2, sim.Options{}, func(v draw.Verdict) {
 		if played++; v.Err != nil {
 			t.Errorf("seed %d: %v", v.Seed, v.Err)
 		}

@@ -7,7 +7,7 @@ import (
 	"lodestar/internal/lab/sim"
 )
 
-// Play draws and plays one seed. options gives only the logging.
+// Play draws and plays one seed. options gives only the logging and the costs.
 func Play(ctx context.Context, seed uint64, options sim.Options) (*Case, *sim.Outcome, error) {
 	drawn, err := New(seed)
 	if err != nil {
@@ -17,7 +17,7 @@ func Play(ctx context.Context, seed uint64, options sim.Options) (*Case, *sim.Ou
 	return drawn, outcome, err
 }
 
-// Play plays the case. options gives only the logging.
+// Play plays the case. options gives only the logging and the costs.
 func (c *Case) Play(ctx context.Context, options sim.Options) (*sim.Outcome, error) {
 	options.Script = c.Script
 	return sim.Run(ctx, c.Scenario, options)
@@ -32,14 +32,14 @@ type Verdict struct {
 
 // Sweep plays count seeds from first on, so many at once. It calls report, one
 // call at a time, as each finishes.
-func Sweep(ctx context.Context, first uint64, count, parallel int, report func(Verdict)) error {
+func Sweep(ctx context.Context, first uint64, count, parallel int, options sim.Options, report func(Verdict)) error {
 	seeds := make(chan uint64)
 	var workers sync.WaitGroup
 	var reporting sync.Mutex
 	for range parallel {
 		workers.Go(func() {
 			for seed := range seeds {
-				verdict := judge(ctx, seed)
+				verdict := judge(ctx, seed, options)
 				if ctx.Err() == nil {
 					reporting.Lock()
 					report(verdict)
@@ -56,8 +56,8 @@ func Sweep(ctx context.Context, first uint64, count, parallel int, report func(V
 	return ctx.Err()
 }
 
-func judge(ctx context.Context, seed uint64) Verdict {
-	_, outcome, err := Play(ctx, seed, sim.Options{})
+func judge(ctx context.Context, seed uint64, options sim.Options) Verdict {
+	_, outcome, err := Play(ctx, seed, options)
 	if err != nil {
 		return Verdict{Seed: seed, Err: err}
 	}

@@ -82,7 +82,7 @@ func (r *run) restartTakes() time.Duration {
 // preinstall loads each cluster from carried media, as a new site is loaded.
 // The host of a cluster's first controller does that, and waits for its apps.
 func (r *run) preinstall(ctx context.Context, o *operators) error {
-	if err := stage.Start(ctx, r.stage.WithRole(config.Ground, config.Relay)); err != nil {
+	if err := stage.Start(ctx, r.stage.WithRole(config.Ground, config.Builder, config.Relay)); err != nil {
 		return err
 	}
 	if err := o.preinstall(ctx); err != nil {

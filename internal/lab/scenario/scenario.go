@@ -43,6 +43,16 @@ type Header struct {
 	Standbys map[string]int `yaml:"standbys"`
 	// Small gives the clusters that have only 1 or 2 controllers. Each is one process with the machine of its number.
 	Small map[string]int `yaml:"small"`
+	// Computers are what the simulator makes and applies patches on.
+	Computers Computers `yaml:"computers"`
+}
+
+// Computers sizes the simulator's. What is zero has a default: 8 cores and 32 GiB on the ground, and 2 cores in a controller.
+type Computers struct {
+	// GroundCores and GroundMemory are those of each replica, and of each builder.
+	GroundCores     int        `yaml:"groundCores"`
+	GroundMemory    units.Size `yaml:"groundMemory"`
+	ControllerCores int        `yaml:"controllerCores"`
 }
 
 // End is when the run stops at the latest.

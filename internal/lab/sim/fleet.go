@@ -38,6 +38,7 @@ type fleet struct {
 	world      *world.World
 	scenario   *scenario.Scenario
 	catalog    *simdepot.Catalog
+	workshop   *Workshop
 	radio      *emulator.Radio
 	authority  keys.Authority
 	charter    message.Charter
@@ -146,6 +147,7 @@ func (r *run) add(site *world.Site, depots *simdepot.Site, target scenario.Targe
 
 func (r *run) addGround(self spec.Site) {
 	site, depots := r.world.NewSite(self.Name), r.catalog.NewSite(0)
+	r.addBuilders(depots)
 	for index := range lan.Replicas {
 		r.add(site, depots, scenario.Target{Role: scenario.Ground, Index: index}, func(n *node, p *world.Process) (err error) {
 			n.depot.KeepAWhile()

@@ -61,7 +61,8 @@ type Script struct {
 	Commands []usage.Command `json:",omitempty"`
 	Near     bool            `json:",omitempty"`
 	// Rescues lets a crew override keepers of its own accord.
-	Rescues bool `json:",omitempty"`
+	Rescues  bool      `json:",omitempty"`
+	Workshop *Workshop `json:",omitempty"`
 	// Standbys, if set, replaces the scenario's.
 	Standbys map[string]int `json:",omitempty"`
 }
@@ -72,6 +73,8 @@ type Options struct {
 	// Log gets the logs of the hosts that Logged accepts, or of all if that is nil.
 	Log    io.Writer
 	Logged func(host string) bool
+	// NominalCosts is simdepot.Catalog.Nominal.
+	NominalCosts bool
 }
 
 // Outcome is a finished run.
@@ -200,6 +203,7 @@ func newRun(s *scenario.Scenario, options Options) *run {
 		s = new(*s)
 		s.Standbys = options.Standbys
 	}
+	s = options.Workshop.replace(s)
 	w := world.NewEarly(options.Seed, setupTime)
 	w.LogTo(options.Log, options.Logged)
 	r := &run{
@@ -211,6 +215,7 @@ func newRun(s *scenario.Scenario, options Options) *run {
 	}
 	r.upgrades, r.plannedJobs = upgrades{planned: options.Upgrades}, options.Jobs
 	r.catalog, r.snapshots = simdepot.NewCatalog(withScriptApps(s, options.Script)), map[uint64][]snapshot{}
+	r.catalog.Nominal, r.workshop = options.NominalCosts, options.Workshop
 	r.rescues, r.commanded, r.near = options.Rescues, len(options.Commands) > 0, options.Near
 	r.spareKeys = uint32(len(options.Rotations))
 	r.board = play.NewBoard(&r.log)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lodestar/internal/content/depot"
+	"lodestar/internal/content/depot/cost"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/lab/artifact"
 	"lodestar/internal/lab/scenario"
@@ -26,7 +27,7 @@ const (
 	patchOverhead = 0.0001
 )
 
-// The model of time, in bytes a second.
+// The model of time, in bytes a second. Making and applying have these rates only at nominal costs.
 const (
 	hashRate  = 1.5e9 // reading and checking a whole release
 	chunkRate = 500e6 // cutting an archive, at the client
@@ -44,6 +45,11 @@ func takes(bytes int64, rate float64) time.Duration {
 
 // Catalog knows every release of a scenario, and every patch built so far.
 type Catalog struct {
+	// Nominal charges a patch only for its bytes, on as many cores as it likes, at any effort. It is off because that hides
+	// most of what making and applying cost; set it to compare with release 2.0. See journal/real-costs.md.
+	Nominal   bool
+	computers scenario.Computers
+
 	versions map[string][]*release
 	releases map[digest.Short]*release
 	recipes  map[string]*patch
@@ -55,6 +61,7 @@ type Catalog struct {
 type release struct {
 	id      digest.Sum
 	app     string
+	kind    scenario.AppKind
 	size    int64
 	history *artifact.History
 	version int
@@ -64,7 +71,8 @@ type release struct {
 // NewCatalog lists a scenario's releases.
 func NewCatalog(s *scenario.Scenario) *Catalog {
 	c := &Catalog{
-		versions: map[string][]*release{}, releases: map[digest.Short]*release{},
+		computers: s.Computers,
+		versions:  map[string][]*release{}, releases: map[digest.Short]*release{},
 		recipes: map[string]*patch{}, patches: map[digest.Sum]*patch{}, ordered: map[string][]digest.Sum{},
 	}
 	deploys := s.Deploys()
@@ -82,7 +90,7 @@ func NewCatalog(s *scenario.Scenario) *Catalog {
 				continue
 			}
 			r := &release{
-				id: digest.Of(fmt.Append(nil, app.Name, "/", version)), app: app.Name, size: int64(app.Size),
+				id: digest.Of(fmt.Append(nil, app.Name, "/", version)), app: app.Name, kind: app.Kind, size: int64(app.Size),
 				history: history, version: version, added: map[*release]int64{},
 			}
 			c.releases[r.id.Short()], line = r, append(line, r)
@@ -137,7 +145,10 @@ type patch struct {
 	target  *release
 	bases   []*release
 	repairs []uint32
-	work    int64 // bytes of chunks read and written
+	// novel is how many of its bytes are new, and hurried is set if it is larger for want of effort.
+	novel   int64
+	hurried bool
+	apply   cost.Task
 	seed    digest.Sum
 	tree    *message.PieceTree
 	built   time.Duration
@@ -168,7 +179,6 @@ func (c *Catalog) patch(order depot.Order) *patch {
 	var content int64
 	if len(p.repairs) > 0 {
 		content = min(p.target.size, int64(len(p.repairs))*chunkSize)
-		p.work = content
 	} else {
 		if base := c.release(order.Base); base != nil {
 			p.bases = []*release{base}
@@ -179,13 +189,16 @@ func (c *Catalog) patch(order depot.Order) *patch {
 		}
 		p.bases = depot.AddUseful(p.bases, others, p.target.lackedBy)
 		content = p.target.lackedBy(p.bases...)
-		p.work = p.target.chunkBytes(content)
 	}
 	p.Target = p.target.id.Short()
 	for _, base := range p.bases {
 		p.Bases = append(p.Bases, base.id.Short())
 	}
 	recipe := fmt.Sprint(p.Target, p.Bases, p.repairs)
+	charged := c.charged(p.target, order, content)
+	if p.novel, p.apply = content, charged.Apply; charged.Bytes > content {
+		p.hurried, content, recipe = true, charged.Bytes, fmt.Sprint(recipe, order.Effort, charged.Bytes)
+	}
 	p.Size, p.seed = patchHeader+int64(float64(content)*(1+patchOverhead)), digest.Of([]byte(recipe))
 	if order.KeyFor != nil {
 		p.Key = order.KeyFor(p.seed)

@@ -15,13 +15,14 @@ import (
 
 // Site is the depots on one LAN, which fetch from each other.
 type Site struct {
-	catalog *Catalog
-	members []*Depot // replicas, then machines; the latest start of each
+	catalog  *Catalog
+	builders map[string]*Builder // by address
+	members  []*Depot            // replicas, then machines; the latest start of each
 }
 
 // NewSite returns a site with no depot open.
 func (c *Catalog) NewSite(machines int) *Site {
-	return &Site{catalog: c, members: make([]*Depot, lan.MostControllers+machines)}
+	return &Site{catalog: c, builders: map[string]*Builder{}, members: make([]*Depot, lan.MostControllers+machines)}
 }
 
 // Depot is one process's depot, in any role.
@@ -33,6 +34,12 @@ type Depot struct {
 	releases, patches, installed *store
 	checked                      pins // laid-out files that were just checked
 	watchers                     []func()
+	computer                     *computer // nil until it is first used
+	watched                      []string
+	tell                         func(string, depot.Computer)
+	// applies are the patches that are being applied, by their targets, and hurried those that are urgent.
+	applies map[digest.Short]*task
+	hurried map[digest.Short]bool
 	// Full makes Room report that nothing is free.
 	Full bool
 }
@@ -46,7 +53,7 @@ var (
 
 // Open reads a depot from a process's disk.
 func (s *Site) Open(p *world.Process, self lan.Peer) *Depot {
-	d := &Depot{Catalog: s.catalog, site: s, process: p, checked: pins{}}
+	d := &Depot{Catalog: s.catalog, site: s, process: p, checked: pins{}, applies: map[digest.Short]*task{}, hurried: map[digest.Short]bool{}}
 	volume := p.Volume("depot")
 	d.releases = openStore(p, volume, "release/", d.changed)
 	d.releases.mend = func(id digest.Sum) { d.Fetch(id, func(error) {}) }
@@ -194,12 +201,9 @@ func (d *Depot) Install(id digest.Sum, done func(error)) {
 		d.process.Post(func() { done(depot.ErrAbsent) })
 		return
 	}
-	rate := writeRate
-	if _, ok := d.installed.items[id]; ok {
-		rate = hashRate
-	}
+	_, laidOut := d.installed.items[id]
 	release := d.releases.use(id)
-	d.process.After(takes(r.size, rate), func() {
+	d.process.After(takes(r.size, d.installRate(r, laidOut)), func() {
 		defer release()
 		d.process.After(justChecked, d.checked.use(id))
 		switch {

@@ -11,11 +11,8 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-const (
-	builders = 4 // patches built at once on one replica
-	// How long a new upload, and a new patch, is safe from collection.
-	grace, patchGrace = depot.Grace, time.Minute
-)
+// How long a new upload, and a new patch, is safe from collection.
+const grace, patchGrace = depot.Grace, time.Minute
 
 var (
 	errAlone        = errors.New("no other replica can be reached")
@@ -134,41 +131,6 @@ func (d *Depot) Room() depot.Room {
 // Disown implements depot.Ground. It is only asked of a disk that is short.
 func (d *Depot) Disown(digest.Sum) {}
 
-// Builders implements depot.Ground.
-func (d *Depot) Builders() int { return builders }
-
-// Estimate implements depot.Ground. No effort gains on the lab's random bytes.
-func (d *Depot) Estimate(_ depot.Order, work depot.Work) depot.Estimate {
-	return depot.Estimate{Bytes: work.Guess, Make: takes(work.Changed, buildRate), Apply: takes(work.Changed, applyRate)}
-}
-
-// Build implements depot.Ground.
-func (d *Depot) Build(order depot.Order, done func(depot.Built, error)) {
-	if len(order.Repair) > 0 {
-		order.Base = digest.Sum{}
-	}
-	letGo := d.useAll(append([]digest.Sum{order.Target, order.Base}, order.Others...))
-	finish := func(built message.Patch, err error) {
-		letGo()
-		done(depot.Built{Patch: built}, err)
-	}
-	d.fetchAll([]digest.Sum{order.Target, order.Base}, func(err error) {
-		if err != nil {
-			finish(message.Patch{}, err)
-			return
-		}
-		order.Others = slices.DeleteFunc(slices.Clone(order.Others), func(id digest.Sum) bool { return id == order.Target || !d.Has(id) })
-		p := d.patch(order)
-		d.process.After(takes(p.work, buildRate), func() {
-			if p.built == 0 {
-				p.built = d.process.Host().World().Now()
-			}
-			d.process.After(patchGrace, d.patches.use(p.ID))
-			d.patches.put(p.ID, func(err error) { finish(p.Patch, err) })
-		})
-	})
-}
-
 func (d *Depot) useAll(ids []digest.Sum) (letGo func()) {
 	var uses []func()
 	for _, id := range ids {
@@ -246,9 +208,11 @@ func (d *Depot) Apply(named message.Patch, read depot.PieceReader, done func(err
 		needed = append(needed, base.id)
 	}
 	release := d.useAll(needed)
-	d.process.After(takes(p.work, applyRate), func() {
+	d.applies[p.Target] = d.applying().run(p.apply, d.hurried[p.Target], func() {
 		defer release()
-		if err := d.applies(p, read.Decrypted(named.Key)); err != nil {
+		delete(d.applies, p.Target)
+		delete(d.hurried, p.Target)
+		if err := d.tryPatch(p, read.Decrypted(named.Key)); err != nil {
 			done(err)
 			return
 		}
@@ -256,7 +220,15 @@ func (d *Depot) Apply(named message.Patch, read depot.PieceReader, done func(err
 	})
 }
 
-func (d *Depot) applies(p *patch, read depot.PieceReader) error {
+// Hurry has a release's patch pause the others that are being applied.
+func (d *Depot) Hurry(release digest.Short) {
+	d.hurried[release] = true
+	if t := d.applies[release]; t != nil {
+		d.applying().change(func() { t.urgent = true })
+	}
+}
+
+func (d *Depot) tryPatch(p *patch, read depot.PieceReader) error {
 	for i := range message.PieceCount(p.Size) {
 		if data, ok := read(i); !ok {
 			return errMissingPiece

@@ -21,7 +21,7 @@ import (
 // Secrets is a node's keys file.
 type Secrets struct {
 	Identity keys.Identity `cbor:"1,keyasint"`
-	// Site is zero on an agent, which can sign nothing for its cluster.
+	// Site is zero on an agent or a builder, which can sign nothing.
 	Site keys.Private `cbor:"2,keyasint,omitzero"`
 	// AdminToken is the hash of the first operator's token, on the ground.
 	AdminToken digest.Sum `cbor:"3,keyasint,omitzero"`

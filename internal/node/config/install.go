@@ -106,6 +106,11 @@ func newAuthority(dir string) (keys.Authority, error) {
 // Nodes lists the configuration of every process, site by site.
 func (in *Installation) Nodes() []Node {
 	nodes := in.replicas(Ground, in.Fleet.Ground, nil)
+	for index, address := range in.Fleet.Builders {
+		builder := in.node(Builder, in.Fleet.Ground, index, nil)
+		builder.Listen, builder.Replicas = address, nil
+		nodes = append(nodes, builder)
+	}
 	for _, relay := range in.Fleet.Relays {
 		node := in.replicas(Relay, relay.Site, nil)[0]
 		node.Replicas = nil
@@ -196,6 +201,10 @@ func (in *Installation) writeNode(node Node, site spec.Site, shares *share.Atlas
 		return err
 	}
 	secrets := Secrets{Owner: Owner{Fleet: in.Authority.Public(), Node: site.Node, Site: site.Name, Role: node.Role, Index: node.Index}}
+	if node.Role == Builder {
+		secrets.Identity = in.Authority.Issuer(site).IssueBuilder(node.Index)
+		return errors.Join(secretsFile.write(node.Dir, secrets), node.update())
+	}
 	var hosts []string
 	installed := CharterFile{Charter: in.Charter}
 	if node.Role == Ground {

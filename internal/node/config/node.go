@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"lodestar/internal/platform/lan"
@@ -30,6 +31,7 @@ const (
 	Relay      Role = "relay"
 	Controller Role = "controller"
 	Agent      Role = "agent"
+	Builder    Role = "builder"
 )
 
 // Node is a node.yaml.
@@ -124,15 +126,15 @@ func (n Node) Validate() error {
 	switch {
 	case n.APIVersion == "":
 		return yamlfile.Field("apiVersion", "%s is needed", apiVersion)
-	case n.Role != Ground && n.Role != Relay && n.Role != Controller && n.Role != Agent:
-		return yamlfile.Field("role", "%q is not ground, relay, controller or agent", n.Role)
+	case !slices.Contains([]Role{Ground, Relay, Controller, Agent, Builder}, n.Role):
+		return yamlfile.Field("role", "%q is not ground, relay, controller, agent or builder", n.Role)
 	case n.Site == "":
 		return yamlfile.Field("site", "the site's name is needed")
 	case n.Data == "":
 		return yamlfile.Field("data", "a directory is needed")
-	case n.Index < 0 || (n.Role != Agent && n.Index >= max(1, len(n.Replicas)) && (n.Role == Controller || n.Index >= lan.Replicas)):
+	case n.Index < 0 || (n.Role != Agent && n.Role != Builder && n.Index >= max(1, len(n.Replicas)) && (n.Role == Controller || n.Index >= lan.Replicas)):
 		return yamlfile.Field("index", "%d is out of range", n.Index)
-	case n.Role != Relay && n.Role != Ground && len(n.Replicas) == 0:
+	case n.Role != Relay && n.Role != Ground && n.Role != Builder && len(n.Replicas) == 0:
 		return yamlfile.Field("replicas", "the controllers' addresses are needed")
 	case n.Role == Ground && len(n.Replicas) != lan.Replicas:
 		return yamlfile.Field("replicas", "it must list %d addresses, not %d", lan.Replicas, len(n.Replicas))
@@ -158,6 +160,8 @@ func (n Node) Target() string {
 	switch n.Role {
 	case Ground:
 		return fmt.Sprintf("ground/%d", n.Index)
+	case Builder:
+		return fmt.Sprintf("builder/%d", n.Index)
 	case Relay:
 		return "relay/" + n.Site
 	case Controller:

@@ -20,6 +20,9 @@ func Place(fleet spec.Fleet, controllers func(cluster string) int, next func(rol
 	}
 	fleet.Relays, fleet.Clusters = slices.Clone(fleet.Relays), slices.Clone(fleet.Clusters)
 	fleet.Ground.Addresses = take(Ground, lan.Replicas)
+	if len(fleet.Builders) > 0 {
+		fleet.Builders = take(Builder, len(fleet.Builders))
+	}
 	for i := range fleet.Relays {
 		fleet.Relays[i].Addresses = take(Relay, 1)
 	}

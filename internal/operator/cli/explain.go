@@ -131,6 +131,9 @@ func printProgress(out table, journey api.Journey) {
 	if journey.After != 0 {
 		out.row("  Follows", fmt.Sprintf("required generation %d", journey.After))
 	}
+	if making := journey.Forecast.Making; making != nil {
+		out.row("  Patch", makingText(*making))
+	}
 	out.row("  To arrive", bytesToSend(journey.Forecast))
 	if journey.Forecast.Cost > 0 {
 		out.row("  Cost", costText(journey.Forecast))

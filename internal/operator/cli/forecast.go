@@ -65,6 +65,7 @@ func printTargets(term *terminal, w io.Writer, saved api.Saved) {
 	rows.end()
 	rest()
 	printRemarks(term, w, saved)
+	printMaking(w, saved.Clusters)
 	if len(saved.Clusters) > 0 {
 		dearest := slices.MaxFunc(saved.Clusters, func(a, b api.Target) int { return cmp.Compare(a.Forecast.Bytes, b.Forecast.Bytes) })
 		printDearest(w, dearest.Forecast)

@@ -30,10 +30,10 @@ func init() { registerLab(newLabSim) }
 const sweepGCPercent = 800
 
 type labSimOptions struct {
-	out, profile     string
-	seed             uint64
-	draw, jobs, tile int
-	log              []string
+	out, profile, costs string
+	seed                uint64
+	draw, jobs, tile    int
+	log                 []string
 }
 
 func newLabSim(term *terminal) *cobra.Command {
@@ -59,6 +59,9 @@ func newLabSim(term *terminal) *cobra.Command {
 	flags.IntVar(&options.jobs, "jobs", runtime.GOMAXPROCS(0), "how many drawn scenarios to play at once")
 	flags.IntVar(&options.tile, "tile", 1, "play this many copies of the scenario around one ground")
 	flags.StringSliceVar(&options.log, "log", nil, "print the logs of the nodes whose names begin so, such as ground, relay/NAME or cluster/NAME; lab for faults; all")
+	// Nominal costs made Helm's patch in 0.07 s, where it takes a minute. Off because that hides the ground's
+	// work; use it to compare lateness with release 2.0's. See journal/real-costs.md.
+	flags.StringVar(&options.costs, "patch-costs", "real", "what making and applying a patch cost: real, as for real software on the scenario's computers, or nominal, as in release 2.0")
 	flags.StringVar(&options.profile, "cpu-profile", "", "write a CPU profile to this file")
 	return command
 }
@@ -69,6 +72,8 @@ func (o *labSimOptions) check(args []string) error {
 		return exit.BadInput.Errorf("--draw, --jobs and --tile must be at least 1")
 	case (len(args) == 1) == (o.draw > 0):
 		return exit.BadInput.Errorf("give either a scenario (%s, or a directory) or --draw", strings.Join(scenario.Builtin(), ", "))
+	case o.costs != "real" && o.costs != "nominal":
+		return exit.BadInput.Errorf("--patch-costs is real or nominal, not %q", o.costs)
 	case o.draw > 0 && o.tile > 1:
 		return exit.BadInput.Errorf("--tile needs a scenario")
 	case o.draw > 1 && (o.out != "" || len(o.log) > 0):
@@ -104,7 +109,7 @@ func (o *labSimOptions) run(ctx context.Context, term *terminal, args []string) 
 }
 
 func (o *labSimOptions) play(ctx context.Context, term *terminal, args []string) (*sim.Outcome, error) {
-	options := sim.Options{Script: sim.Script{Seed: o.seed}}
+	options := sim.Options{Script: sim.Script{Seed: o.seed}, NominalCosts: o.costs == "nominal"}
 	if len(o.log) > 0 {
 		options.Log, options.Logged = term.err, func(host string) bool {
 			return slices.ContainsFunc(o.log, func(prefix string) bool { return prefix == "all" || strings.HasPrefix(host, prefix) })
@@ -142,7 +147,7 @@ func (o *labSimOptions) sweep(ctx context.Context, term *terminal) error {
 		Failed []uint64 `json:"failed"`
 	}{Failed: []uint64{}}
 	defer debug.SetGCPercent(debug.SetGCPercent(sweepGCPercent))
-	err := draw.Sweep(ctx, o.seed, o.draw, o.jobs, func(v draw.Verdict) {
+	err := draw.Sweep(ctx, o.seed, o.draw, o.jobs, sim.Options{NominalCosts: o.costs == "nominal"}, func(v draw.Verdict) {
 		total.Seeds, total.Faults, total.Pairs = total.Seeds+1, total.Faults+v.Faults, total.Pairs+v.Pairs
 		if v.Err != nil {
 			total.Failed = append(total.Failed, v.Seed)

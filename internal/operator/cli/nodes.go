@@ -12,6 +12,7 @@ import (
 
 func init() {
 	register(nodeCommand(config.Ground, "Run one of the ground's three replicas"))
+	register(nodeCommand(config.Builder, "Run a computer that makes patches for the ground"))
 	register(nodeCommand(config.Relay, "Run a relay"))
 	register(nodeCommand(config.Controller, "Run one of a cluster's controllers"))
 	register(nodeCommand(config.Agent, "Run a machine's agent"))

@@ -31,6 +31,9 @@ var (
 // host name, so addresses can change without new certificates.
 const memberName = "member.lodestar.internal"
 
+// BuilderName is in a builder's certificate in its place, so that no member takes a builder for another member.
+const BuilderName = "builder.lodestar.internal"
+
 const issuerName = "Lodestar node %d"
 
 // Issuer is one site's certificate authority. Each site has its own, so a
@@ -79,12 +82,7 @@ type Identity struct {
 // Issue makes a member's identity. hosts are the names by which clients from
 // outside the site reach it.
 func (i *Issuer) Issue(peer lan.Peer, hosts ...string) Identity {
-	key := i.authority.tlsKey("member", i.site.Node, i.site.LANKeyVersion, peer.String())
-	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: peer.String()}, DNSNames: []string{memberName},
-		NotBefore: validFrom, NotAfter: validUntil, KeyUsage: x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}
+	template := &x509.Certificate{DNSNames: []string{memberName}, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}}
 	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
@@ -92,6 +90,17 @@ func (i *Issuer) Issue(peer lan.Peer, hosts ...string) Identity {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
+	return i.issue(peer.String(), template)
+}
+
+// IssueBuilder makes an identity that can only answer. With it a builder can ask nothing of any member.
+func (i *Issuer) IssueBuilder(index int) Identity {
+	return i.issue(fmt.Sprint("builder/", index), &x509.Certificate{DNSNames: []string{BuilderName}, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}})
+}
+
+func (i *Issuer) issue(name string, template *x509.Certificate) Identity {
+	key := i.authority.tlsKey("member", i.site.Node, i.site.LANKeyVersion, name)
+	template.Subject, template.NotBefore, template.NotAfter, template.KeyUsage = pkix.Name{CommonName: name}, validFrom, validUntil, x509.KeyUsageDigitalSignature
 	encoded := must(x509.CreateCertificate(rand.Reader, template, i.certificate, key.Public(), i.key))
 	return Identity{
 		Issuer:      i.PEM(),

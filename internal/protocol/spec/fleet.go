@@ -19,6 +19,7 @@ const (
 	MaxSites      = 10_000
 	MaxMachines   = 10_000 // in one cluster
 	MaxKeyVersion = 1_000
+	MaxBuilders   = 256
 )
 
 // GroundName is the ground's name, which no other site may take.
@@ -29,6 +30,8 @@ type Fleet struct {
 	Ground   Site      `yaml:"ground" json:"ground" cbor:"1,keyasint"`
 	Relays   []Relay   `yaml:"relays" json:"relays,omitempty" cbor:"2,keyasint,omitempty"`
 	Clusters []Cluster `yaml:"clusters" json:"clusters,omitempty" cbor:"3,keyasint,omitempty"`
+	// Builders are where the ground's further computers listen, which only make patches.
+	Builders []Address `yaml:"builders" json:"builders,omitempty" cbor:"250,keyasint,omitempty"`
 	// Contacts is the path of the first contact plan, relative to this file.
 	Contacts string `yaml:"contacts" json:"-" cbor:"-"`
 	// Signed lists the kinds of app that run only with a signature. It is nil for the default.
@@ -103,6 +106,14 @@ func (f Fleet) Sites() []Site {
 	return sites
 }
 
+// BuilderAddresses gives Builders as text.
+func (f Fleet) BuilderAddresses() (addresses []string) {
+	for _, address := range f.Builders {
+		addresses = append(addresses, address.String())
+	}
+	return addresses
+}
+
 // Cluster finds a cluster by name.
 func (f Fleet) Cluster(name string) (Cluster, bool) {
 	for _, cluster := range f.Clusters {
@@ -127,6 +138,13 @@ func (f Fleet) Validate() error {
 	}
 	f.Ground.Name = GroundName
 	if err := check.site("ground", f.Ground, lan.Replicas, lan.Replicas); err != nil {
+		return err
+	}
+	if len(f.Builders) > MaxBuilders {
+		return yamlfile.Field("builders", "it may list %d at most", MaxBuilders)
+	}
+	// They share the ground's network, and so its ports.
+	if err := check.addresses("builders", f.Builders); err != nil {
 		return err
 	}
 	for i, relay := range f.Relays {

@@ -11,20 +11,40 @@ import (
 
 // withBases adds to an order's base the other apps' releases that have the
 // target's chunks, and then those that have files like the rest.
-func (j job) withBases(base []*release.Manifest, order depot.Order) (_ job, err error) {
-	others := j.whole(order.Others)
-	j.bases = depot.AddUseful(base, sharingMost(j.target, others), j.target.UniqueSize)
-	// A patch in so great a hurry opens no other app's files.
-	if order.Plain || order.Effort >= depot.Rough {
-		return j, nil
-	}
-	j.related, err = j.finder.Find(j.ctx, j.target, j.bases, others)
+func (j job) withBases(base []*release.Manifest, order depot.Order) job {
+	j.bases = depot.AddUseful(base, sharingMost(j.target, j.whole(order.Others)), j.target.UniqueSize)
+	j.related = j.whole(order.Related)
 	for _, m := range j.related {
-		if !slices.Contains(j.bases, m) {
+		if !slices.ContainsFunc(j.bases, func(base *release.Manifest) bool { return base.ID() == m.ID() }) {
 			j.bases = append(j.bases, m)
 		}
 	}
-	return j, err
+	return j
+}
+
+// Liken implements depot.Ground.
+func (g *Ground) Liken(order depot.Order, done func(depot.Likeness)) {
+	letGo := g.store.Hold(append([]digest.Sum{order.Target}, order.Others...)...)
+	var found depot.Likeness
+	g.config.Loop.Go(func() {
+		defer letGo()
+		found, _ = g.liken(order) // The build meets the same failure, and reports it.
+	}, func() { done(found) })
+}
+
+func (g *Ground) liken(order depot.Order) (found depot.Likeness, err error) {
+	j := job{Ground: g, ctx: g.ctx}
+	if err = g.fetch(g.ctx, order.Target); err == nil {
+		j.target, err = g.store.Manifest(order.Target)
+	}
+	if err != nil {
+		return found, err
+	}
+	related, share, err := g.finder.Find(g.ctx, j.target, j.withBases(nil, order).bases, j.whole(order.Others))
+	for _, m := range related {
+		found.Related, found.Share = append(found.Related, m.ID()), share
+	}
+	return found, err
 }
 
 // whole passes over the target, and the releases that are not whole here.

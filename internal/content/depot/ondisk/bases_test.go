@@ -31,6 +31,25 @@ func TestAFirstInstallDrawsOnLikeFilesInsideOtherAppsImages(t *testing.T) {
 	}
 	controller.plant(t, plain)
 	controller.plant(t, compressed)
+	var found depot.Likeness
+	ok(t, await(func(done func(error)) {
+		ground.ground.Liken(order, func(l depot.Likeness) {
+			found = l
+			done(nil)
+		})
+	}))
+	if len(found.Related) != 2 || found.Share < 0.9 {
+		t.Fatalf("found %+v", found)
+	}
+	// The order says whether they are used, at the effort that it names.
+	if alone := ground.build(t, order); len(alone.Bases) > 0 {
+		t.Fatalf("%v was made of an order with none", alone)
+	}
+	order.Related, order.Effort = found.Related, depot.Rough
+	if swift := ground.build(t, order); swift.Size > 10_000 {
+		t.Fatalf("%v was made by the swift coder", swift)
+	}
+	order.Effort = depot.Best
 	patch := ground.build(t, order)
 	ok(t, controller.apply(patch, ground))
 	if patch.Size > 10_000 || len(patch.Bases) != 2 || !controller.whole(target) {

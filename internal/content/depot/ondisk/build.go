@@ -1,53 +1,75 @@
 package ondisk
 
 import (
-	"runtime"
+	"context"
 	"slices"
 	"time"
 
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch"
+	"lodestar/internal/platform/urgency"
 	"lodestar/internal/protocol/message"
 )
 
+// building is a depot.Job.
+type building struct {
+	*urgency.Job
+	cancel context.CancelFunc
+}
+
+func (b building) Cancel() { b.cancel() }
+
 // Build implements depot.Ground.
-func (g *Ground) Build(order depot.Order, done func(depot.Built, error)) {
+func (g *Ground) Build(order depot.Order, done func(depot.Built, error)) depot.Job {
 	needed := []digest.Sum{order.Target}
 	if !order.Base.IsZero() && len(order.Repair) == 0 {
 		needed = append(needed, order.Base)
 	}
 	letGo := g.store.Hold(slices.Concat(needed, order.Others)...)
+	ctx, cancel := context.WithCancel(g.ctx)
+	ctx, turn := g.gate.Begin(ctx, order.Urgent)
 	var built depot.Built
 	var err error
 	g.config.Loop.Go(func() {
 		defer letGo()
+		defer cancel()
+		defer turn.End()
 		began := time.Now()
-		for _, id := range needed {
-			if err = g.fetch(g.ctx, id); err != nil {
-				return
-			}
+		if turn.Idle(func() { err = g.fetchAll(ctx, needed) }); err != nil {
+			return
 		}
 		err = g.withMending(needed, func() (err error) {
-			built, err = g.build(order, needed)
+			built, err = g.build(ctx, order, needed)
 			return err
 		})
 		if err == nil {
-			g.config.Loop.Log().Info("built a patch", "release", built.Target, "bases", built.Bases, "effort", order.Effort, "bytes", built.Size, "took", since(began))
+			g.config.Loop.Log().Info("built a patch", "release", built.Target, "bases", built.Bases, "effort", order.Effort, "builder", order.Builder, "bytes", built.Size, "took", since(began))
 		}
 	}, func() { done(built, err) })
+	return building{turn, cancel}
 }
 
-func (g *Ground) build(order depot.Order, needed []digest.Sum) (depot.Built, error) {
+func (g *Ground) fetchAll(ctx context.Context, ids []digest.Sum) error {
+	for _, id := range ids {
+		if err := g.fetch(ctx, id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *Ground) build(ctx context.Context, order depot.Order, needed []digest.Sum) (depot.Built, error) {
 	manifests, err := g.manifests(needed)
 	if err != nil {
 		return depot.Built{}, err
 	}
-	job := job{Ground: g, target: manifests[0], wanted: manifests[0].Chunks()}
+	job := job{Ground: g, ctx: ctx, target: manifests[0], wanted: manifests[0].Chunks()}
 	var draft *patchDraft
 	if len(order.Repair) > 0 {
 		draft, err = job.draftRepair(order.Repair)
-	} else if job, err = job.withBases(manifests[1:], order); err == nil {
+	} else {
+		job = job.withBases(manifests[1:], order)
 		draft, err = job.draftSmallest(order)
 	}
 	if err != nil {
@@ -69,6 +91,3 @@ func (g *Ground) build(order depot.Order, needed []digest.Sum) (depot.Built, err
 	}
 	return built, g.patches.commit(draft)
 }
-
-// Builders implements depot.Ground. Each build uses several cores.
-func (g *Ground) Builders() int { return min(8, max(2, runtime.GOMAXPROCS(0)/2)) }

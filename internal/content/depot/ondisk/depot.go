@@ -34,6 +34,8 @@ type Config struct {
 	// "" for a member with no known address. Both are used off the loop.
 	Client *http.Client
 	URL    func(lan.Peer) string
+	// Builders reaches a ground's builders, by HTTPS.
+	Builders *http.Client
 }
 
 const (

@@ -1,23 +1,29 @@
 package ondisk
 
 import (
-	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/depot/chunkpatch"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch"
+	"lodestar/internal/content/patch/version"
 	"lodestar/internal/content/release"
+	"lodestar/internal/platform/urgency"
 )
 
 // job is one patch to build: it must give the wanted chunks of target to a
 // cluster that has only the bases.
 type job struct {
 	*Ground
+	ctx    context.Context
 	target *release.Manifest
 	bases  []*release.Manifest
 	wanted []release.Chunk
@@ -32,13 +38,15 @@ func (j job) draftSmallest(order depot.Order) (*patchDraft, error) {
 		return j.draft(j.writeChunks)
 	}
 	var dearest []patch.Cost
-	difference, err := j.draft(func(w io.Writer) (err error) {
-		dearest, err = j.writeDifference(w, order)
+	difference, err := j.draftFrom(func(ctx context.Context, w io.Writer) (err error) {
+		dearest, err = j.writeDifference(ctx, w, order)
 		return err
-	})
+	}, order.Builder != "")
 	if err != nil {
 		if isDamage(err) || j.ctx.Err() != nil {
 			return nil, err
+		} else if order.Builder != "" {
+			return nil, fmt.Errorf("%w: %w", depot.ErrBuilder, err)
 		}
 		j.config.Loop.Log().Warn("sending whole chunks, since the difference failed", "release", j.target.ID().Short(), "error", err)
 		return j.draft(j.writeChunks)
@@ -84,25 +92,49 @@ func (j job) writeChunks(w io.Writer) error {
 	return err
 }
 
-func (j job) writeDifference(w io.Writer, order depot.Order) (dearest []patch.Cost, err error) {
-	options := patch.MakeOptions{Effort: efforts[order.Effort], Others: j.bases, Memory: j.memory, Version: order.Format, TempDir: j.config.Dir}
-	// A like file's many near matches need the strong coder. Fast would save half the time, for nearly twice the bytes.
-	if options.Related = j.related; len(j.related) > 0 && order.Effort == depot.Fast && !j.mostlyPacked() {
-		options.Effort = patch.Quick
+func (j job) writeDifference(ctx context.Context, w io.Writer, order depot.Order) ([]patch.Cost, error) {
+	r := recipe{Target: j.target.ID(), HasBase: !order.Base.IsZero(), Bases: idsOf(j.bases), Related: idsOf(j.related), Effort: order.Effort, Format: order.Format}
+	if order.Builder != "" {
+		return j.delegate(ctx, w, order.Builder, r)
 	}
-	if !order.Base.IsZero() {
-		options.Base, options.Others = j.bases[0], j.bases[1:]
-	}
-	options.Costs = func(costs []patch.Cost) { dearest = costs }
-	_, err = patch.Make(j.ctx, w, j.target, j.store, options)
-	return dearest, err
+	return j.makeDifference(ctx, w, r)
 }
 
-// mostlyPacked reports whether most of the target is compressed, which can take minutes to open and to close again.
-func (j job) mostlyPacked() bool {
-	size := j.target.UniqueSize()
-	bytes, _ := j.guess(j.target, nil, size)
-	return bytes > size/2
+func idsOf(manifests []*release.Manifest) (ids []digest.Sum) {
+	for _, m := range manifests {
+		ids = append(ids, m.ID())
+	}
+	return ids
+}
+
+// recipe is all that decides a difference's bytes.
+type recipe struct {
+	Target digest.Sum `cbor:"1,keyasint"`
+	// The first of Bases is the same app's, if HasBase is set. Related are among them.
+	Bases   []digest.Sum   `cbor:"2,keyasint,omitempty"`
+	HasBase bool           `cbor:"3,keyasint,omitempty"`
+	Related []digest.Sum   `cbor:"4,keyasint,omitempty"`
+	Effort  depot.Effort   `cbor:"5,keyasint,omitempty"`
+	Format  version.Number `cbor:"6,keyasint,omitempty"`
+}
+
+// makeDifference makes one here, and says which files cost the most.
+func (d *Depot) makeDifference(ctx context.Context, w io.Writer, r recipe) (dearest []patch.Cost, err error) {
+	if int(r.Effort) >= len(efforts) || r.Format > version.Newest || r.HasBase && len(r.Bases) == 0 {
+		return nil, fmt.Errorf("this version of Lodestar cannot make a patch of format %d at effort %d", r.Format, r.Effort)
+	}
+	all, err := d.manifests(slices.Concat([]digest.Sum{r.Target}, r.Bases, r.Related))
+	if err != nil {
+		return nil, err
+	}
+	options := patch.MakeOptions{Effort: efforts[r.Effort], Memory: d.memory, Version: r.Format, TempDir: d.config.Dir}
+	options.Others, options.Related = all[1:1+len(r.Bases)], all[1+len(r.Bases):]
+	if r.HasBase {
+		options.Base, options.Others = options.Others[0], options.Others[1:]
+	}
+	options.Costs = func(costs []patch.Cost) { dearest = costs }
+	_, err = patch.Make(ctx, w, all[0], d.store, options)
+	return dearest, err
 }
 
 func (j job) draftRepair(positions []uint32) (*patchDraft, error) {
@@ -121,17 +153,25 @@ func (j job) draftRepair(positions []uint32) (*patchDraft, error) {
 	})
 }
 
-// draft writes a patch to disk and checks it from there.
 func (j job) draft(write func(io.Writer) error) (*patchDraft, error) {
+	return j.draftFrom(func(_ context.Context, w io.Writer) error { return write(w) }, false)
+}
+
+// draftFrom writes a patch to disk, and checks it from there as it grows. If it is
+// made elsewhere, the wait for it pauses no other build.
+func (j job) draftFrom(write func(context.Context, io.Writer) error, elsewhere bool) (*patchDraft, error) {
 	draft, err := j.patches.newDraft()
 	if err != nil {
 		return nil, err
 	}
-	out := bufio.NewWriterSize(draft, 64<<10)
-	if err = errors.Join(write(out), out.Flush()); err == nil {
-		err = j.check(draft.reader())
+	growing := newGrowing(draft)
+	if elsewhere {
+		growing.idle = urgency.Of(j.ctx).Idle
 	}
-	if err != nil {
+	both, ctx := errgroup.WithContext(j.ctx)
+	both.Go(func() error { return growing.end(write(ctx, growing)) })
+	both.Go(func() error { return j.check(ctx, growing) })
+	if err := both.Wait(); err != nil {
 		draft.Discard()
 		return nil, err
 	}
@@ -140,14 +180,14 @@ func (j job) draft(write func(io.Writer) error) (*patchDraft, error) {
 
 // check applies a patch as a cluster with only its bases would. A bad one would otherwise
 // be found out only there, and cost a round trip.
-func (j job) check(written io.Reader) error {
+func (j job) check(ctx context.Context, written io.Reader) error {
 	cluster := &rehearsal{source: j.store, has: map[release.Chunk]bool{}}
 	for _, base := range j.bases {
 		for _, chunk := range base.Chunks() {
 			cluster.has[chunk] = true
 		}
 	}
-	built, err := j.decode(j.ctx, written, j.bases, cluster, cluster)
+	built, err := j.decode(ctx, written, j.bases, cluster, cluster)
 	if err != nil {
 		return fmt.Errorf("checking the patch: %w", err)
 	}

@@ -1,6 +1,7 @@
 package ondisk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -20,9 +21,6 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// groundMemory lets two or three large programs be patched at once.
-const groundMemory = 1 << 30
-
 // Ground is a ground replica's depot. It implements depot.Ground.
 type Ground struct {
 	*Depot
@@ -33,7 +31,10 @@ type Ground struct {
 	// uploaded has the timer that ends the hold on each new upload. Depot.mu guards it.
 	uploaded map[digest.Sum]*time.Timer
 
-	finder related.Finder
+	finder   related.Finder
+	computer depot.Computer
+	// unwatch ends the last WatchBuilders. It is used on the loop.
+	unwatch context.CancelFunc
 }
 
 var (
@@ -50,9 +51,9 @@ func OpenGround(config Config) (*Ground, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Ground{Depot: d, grace: depot.Grace, uploaded: map[digest.Sum]*time.Timer{}}
+	g := &Ground{Depot: d, grace: depot.Grace, computer: thisComputer(replicaShare), unwatch: func() {}, uploaded: map[digest.Sum]*time.Timer{}}
 	// Patches are made and checked from one budget, so that a check does not wait while memory lies idle.
-	d.memory = patch.NewBudget(groundMemory)
+	d.memory = patch.NewBudget(g.computer.Memory)
 	if g.patches, err = openPatches(filepath.Join(config.Dir, "patches")); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}

@@ -248,8 +248,6 @@ func (d *patchDraft) Write(data []byte) (int, error) {
 
 func (d *patchDraft) Discard() { d.file.Discard() }
 
-func (d *patchDraft) reader() io.Reader { return io.NewSectionReader(d.file, 0, d.size) }
-
 func (d *patchDraft) allHashes() []byte { return d.piece.Sum(bytes.Clone(d.hashes)) }
 
 func (d *patchDraft) tree() *pieceTree { return newPieceTree(d.size, d.allHashes()) }

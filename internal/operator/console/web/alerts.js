@@ -45,6 +45,8 @@ const kinds = {
   'cluster-held': ['halted', 'Held', 'held'],
   'rollout-halted': ['halted', 'Halted', 'halted'],
   'plan-ending': ['degraded', 'Plan ending', 'near the plan’s end'],
+  'builder-down': ['degraded', 'Builder down', 'builder down', 'builders down'],
+  'builders-behind': ['degraded', 'Builders behind', 'backlog of patches', 'backlogs of patches'],
   'relay-full': ['degraded', 'Nearly full', 'relay nearly full', 'relays nearly full'],
   'quota-full': ['degraded', 'Quota', 'quota nearly used', 'quotas nearly used'],
   'webhook-failing': ['degraded', 'Webhook', 'webhook failing', 'webhooks failing'],

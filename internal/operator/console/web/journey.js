@@ -37,6 +37,10 @@ export function journey({status, saved, by, intentArrived, intentDue, after, for
     h('p.last', 'Last report: ', lastSeen(status), observed && [' ', releaseName(observed)], sightingOf(status) && [' ', age(sightingOf(status))]));
 }
 
+const makingStep = ({computer, since, ahead, effort, seconds = 0}) => computer
+  ? step('pending', `Its patch is being made on ${computer}`, since, `At the ${effort} effort, which should take about ${Math.max(seconds, 1)} s.`)
+  : step('pending', 'Its patch waits to be made', since, ahead > 0 ? `It is number ${ahead + 1} in the queue.` : 'It is next.');
+
 function hops(forecast, places) {
   const route = forecast.route ?? [], total = Math.max(forecast.bytes, ...places.map(place => place.held + place.sending));
   const holding = place => place && h('div',
@@ -45,6 +49,7 @@ function hops(forecast, places) {
     place.asOf && muted(` (its word from ${relative(place.asOf)})`));
   const passed = places.filter(place => !route.some(hop => hop.to === place.name));
   return [
+    forecast.making && makingStep(forecast.making),
     (forecast.bytes > 0 || passed.length > 0) && step('pending', `${toSend(forecast)} yet to arrive`, null,
       forecast.estimated && 'An estimate, until the patch is made.', passed.map(holding)),
     route.map(hop => step('forecast', `${hop.from} → ${hop.to}`, hop.arrives, 'Leaves ', when(hop.leaves), holding(places.find(place => place.name === hop.to)))),

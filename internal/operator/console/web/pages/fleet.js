@@ -10,6 +10,7 @@ import {levelsCard} from '../levels.js';
 import {deploys, follow, hasRole, isLarge, mostClusters, read, readIfAny, search} from '../live.js';
 import {age, appLink, button, card, clusterLink, desiredBadge, empty, filter, fold, heading, lastSeen, meter, muted, pageQuery, pages, showChoice, sightingOf, table, tallyBadges, warning, when} from '../parts.js';
 import {linksCard} from '../links.js';
+import {buildersCard} from '../builders.js';
 import {replicasCard} from '../replicas.js';
 import {requestsCard} from '../requests.js';
 import {matcher} from '../route.js';
@@ -29,6 +30,7 @@ export function fleetPage(query) {
   return [
     heading('Fleet', filter('sites', 'Filter names or labels'), large && showChoice()),
     replicasCard(),
+    buildersCard(),
     clusters && card('Clusters', large && muted(`${count(clusters.total, 'cluster')}; those that need a person come first`), table(clusters.items, cluster => cluster.name, {
       'Cluster': cluster => h('span.nowrap', clusterLink(cluster.name)), 'Labels': cluster => muted(labelsOf(cluster).join(' ')),
       'Last report': cluster => age(cluster.observed), 'Machines up#': machinesUp, 'Apps': cluster => tallyBadges(cluster.tally),

@@ -1,0 +1,171 @@
+// Package cost says about how many bytes and how much processor time a patch takes at each effort.
+//
+// The ground chooses efforts by it, and the simulator charges it. Its prices were fitted to
+// real releases with `patchbench -efforts`, and journal/real-costs.md says how right they are.
+package cost
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/patch/version"
+)
+
+// Cost is that of one patch. The ground makes it and then applies it, and so does each controller apply it.
+type Cost struct {
+	Bytes       int64
+	Make, Apply Task
+}
+
+// Task is some work for a computer.
+type Task struct {
+	// Seconds is its processor time, and Width how many cores it can keep busy.
+	Seconds, Width float64
+	Memory         int64
+}
+
+// On is how long it takes on some cores that have nothing else to do.
+func (t Task) On(cores int) time.Duration {
+	return seconds(t.Seconds / min(max(t.Width, 1), float64(cores)))
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// ControllerCores is what a controller is taken to have.
+const ControllerCores = 2
+
+// Estimate is for a ground whose computers have so many cores, and whose clock runs at a speed.
+func (c Cost) Estimate(cores int, speed float64) depot.Estimate {
+	scaled := func(d time.Duration) time.Duration { return time.Duration(float64(d) * speed) }
+	return depot.Estimate{
+		Bytes: c.Bytes, Make: scaled(c.Make.On(cores) + c.Apply.On(cores)), Processor: scaled(seconds(c.Make.Seconds + c.Apply.Seconds)),
+		Apply: scaled(c.Apply.On(ControllerCores)),
+	}
+}
+
+// price is in processor seconds for each MB of changed chunks, and for each MB that the best effort would send.
+type price struct{ changed, novel float64 }
+
+// tariff is one way to make a patch.
+type tariff struct {
+	make, apply price
+	// Up to slow MB of the best patch are paid for by novel, and are near times as large. The rest are far times as large.
+	slow, near, far float64
+	// leak is the share of the changed chunks that is sent besides.
+	leak float64
+}
+
+var unlimited = math.Inf(1)
+
+var (
+	upgrades = [...]tariff{
+		depot.Best:  {price{.45, 23}, price{.13, 13}, unlimited, 1, 1, 0},
+		depot.Quick: {price{.44, 23}, price{.13, 13}, 5, 1.03, 1.75, 0},
+		depot.Fast:  {price{.24, 20}, price{.10, 11}, 1.5, 1.3, 1.75, 0},
+		depot.Rough: {price{.065, 1}, price{.028, .15}, 4, 2.6, 2.2, 0},
+		depot.Raw:   {price{.013, .4}, price{.004, 0}, 4, 3.2, 2.6, .07},
+	}
+	installs = [...]tariff{
+		depot.Best:  {price{.1, 30}, price{.02, 18}, unlimited, 1, 1, 0},
+		depot.Quick: {price{.1, 30}, price{.02, 18}, 5, 1.03, 1.5, 0},
+		depot.Fast:  {price{.035, 30}, price{.01, 18}, .25, 1.03, 1.7, 0},
+		depot.Rough: {price{.04, 0}, price{.01, 0}, 0, 0, 1.5, 0},
+		depot.Raw:   {price{.015, 0}, price{.004, 0}, 0, 0, 1.85, 0},
+	}
+	// These stand in where a site cannot read the swift coder.
+	slowRough = tariff{price{.11, 6}, price{.05, 2}, 4, 2.2, 2.2, 0}
+	chunks    = tariff{price{.017, 0}, price{.005, 0}, 0, 0, 1.85, 0}
+	// Bytes that are random, or packed and left so, cost this at any effort.
+	passing = tariff{make: price{.02, 0}, apply: price{.005, 0}}
+)
+
+const (
+	mb = 1e6
+	// Programs compress to this share at worst, so no patch of them is larger.
+	compressed = 0.32
+	// At the quick effort, a first install of more than quickInstall MB goes wholly through zstd.
+	quickInstall = 64
+	// alikeSaves is the share of what resembles another app's bytes that need not be sent.
+	alikeSaves = 0.8
+)
+
+// Of prices an order at its effort.
+func Of(order depot.Order, work depot.Work) Cost {
+	changed, guess := float64(work.Changed)/mb, float64(work.Guess)/mb
+	if order.Plain || len(order.Repair) > 0 {
+		return chunks.cost(changed, 0, float64(work.Guess)/mb)
+	}
+	// A patch of half its changed chunks or more is of bytes that are packed already, or random.
+	packed := max(0, min(1, 4*guess/(changed+1/mb)-1))
+	t, novel := tariffOf(order, changed), guess*(1-packed)
+	bytes := t.bytes(changed*(1-packed), novel)
+	if !order.Base.IsZero() && t == chunks {
+		bytes = max(bytes, compressed*changed*(1-packed))
+	}
+	if len(order.Related) > 0 && order.Effort.Searches() {
+		saved := alikeSaves * work.Alike
+		if order.Effort == depot.Rough {
+			saved *= 0.7 // It finds fewer of the near matches.
+		}
+		order.Base = order.Related[0]
+		t, novel, bytes = tariffOf(order, changed), novel*(1-saved), bytes*(1-saved)
+	}
+	bytes = min(bytes, max(novel*1.85, compressed*changed)) + guess*packed
+	// Only the best effort opens what a first install has packed, and that is slow.
+	if saving := packed * max(0, changed-guess); order.Base.IsZero() && order.Effort == depot.Best {
+		novel += saving
+	} else if order.Base.IsZero() {
+		bytes += saving
+	}
+	c, rest := t.cost(changed*(1-packed), novel, bytes), passing.cost(changed*packed, 0, 0)
+	return Cost{c.Bytes, c.Make.beside(rest.Make), c.Apply.beside(rest.Apply)}
+}
+
+func tariffOf(order depot.Order, changed float64) tariff {
+	swift := cmp.Or(order.Format, version.Newest) >= version.Third
+	switch install := order.Base.IsZero(); {
+	case order.Effort == depot.Raw && !swift:
+		return chunks
+	case install && order.Effort == depot.Rough && !swift:
+		return tariff{make: installs[depot.Fast].make, apply: installs[depot.Fast].apply, far: installs[depot.Fast].far}
+	case install && order.Effort == depot.Quick && changed > quickInstall:
+		return tariff{make: price{.12, 0}, apply: installs[depot.Fast].apply, far: 1.45}
+	case install:
+		return installs[order.Effort]
+	case order.Effort == depot.Rough && !swift:
+		return slowRough
+	}
+	return upgrades[order.Effort]
+}
+
+func (t tariff) bytes(changed, novel float64) float64 {
+	slow := min(novel, t.slow)
+	return slow*t.near + (novel-slow)*t.far + changed*t.leak
+}
+
+// cost takes MB. A patch is made in units of up to 64 MB, each on a core or two, and the strong coder adds lanes.
+func (t tariff) cost(changed, novel, bytes float64) Cost {
+	const mostWidth, unit, mostMemory = 8, 64, 704
+	slow := min(novel, t.slow)
+	task := func(p price, width, copies float64) Task {
+		return Task{p.changed*changed + p.novel*slow, min(mostWidth, width+changed/unit), int64(mb * min(copies*changed, mostMemory))}
+	}
+	return Cost{int64(math.Round(bytes * mb)), task(t.make, 1.5, 6), task(t.apply, 1+min(slow*t.apply.novel/13, 1), 2.5)}
+}
+
+func (t Task) beside(other Task) Task {
+	return Task{t.Seconds + other.Seconds, max(t.Width, other.Width), max(t.Memory, other.Memory)}
+}
+
+// Weights prices a patch of floats, which have a coder of their own at every effort but depot.Raw.
+func Weights(order depot.Order, work depot.Work) Cost {
+	changed := float64(work.Changed) / mb
+	if order.Effort == depot.Raw || order.Plain || len(order.Repair) > 0 {
+		return passing.cost(changed, 0, max(float64(work.Guess)/mb, 0.78*changed))
+	}
+	// Each unit of 8 MB takes one core.
+	width, memory := max(1, min(8, changed/8)), int64(mb*min(2*changed, 128))
+	return Cost{work.Guess, Task{.14 * changed, width, memory}, Task{.088 * changed, width, memory}}
+}

@@ -1,0 +1,64 @@
+package cost
+
+import (
+	"testing"
+
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch/version"
+)
+
+func at(effort depot.Effort, guess int64) Cost {
+	return Of(depot.Order{Effort: effort}, depot.Work{Changed: 100e6, Guess: guess})
+}
+
+func TestEffortBuysBytesWithTimeOnlyWhereTheyCompress(t *testing.T) {
+	best, quick, fast := at(depot.Best, 15e6), at(depot.Quick, 15e6), at(depot.Fast, 15e6)
+	if best.Bytes >= quick.Bytes || quick.Bytes >= fast.Bytes || best.Make.Seconds <= quick.Make.Seconds || best.Apply.Seconds <= fast.Apply.Seconds {
+		t.Errorf("a program takes %+v, %+v and %+v", best, quick, fast)
+	}
+	if best, fast := at(depot.Best, 72e6), at(depot.Fast, 72e6); best.Make.Seconds < 10*fast.Make.Seconds || best.Bytes >= fast.Bytes {
+		t.Errorf("compressed packages take %+v and %+v", best, fast)
+	}
+	if best, fast := at(depot.Best, 100e6), at(depot.Fast, 100e6); best.Estimate(4, 1) != fast.Estimate(4, 1) {
+		t.Errorf("random bytes take %+v and %+v", best, fast)
+	}
+}
+
+func TestARelatedAppSavesBytesAndTakesTime(t *testing.T) {
+	work := depot.Work{Changed: 60e6, Guess: 10e6, Alike: 0.7}
+	for _, effort := range []depot.Effort{depot.Rough, depot.Fast} {
+		alone, beside := Of(depot.Order{Effort: effort}, work), Of(depot.Order{Effort: effort, Related: []digest.Sum{{1}}}, work)
+		if gains := beside.Bytes < alone.Bytes && beside.Make.Seconds > alone.Make.Seconds; gains != effort.Searches() {
+			t.Errorf("%v takes %+v alone, and %+v beside it", effort, alone, beside)
+		}
+	}
+}
+
+// These rows are what patchbench measured.
+func TestTimesAreWithinAFactorOfTwoOfRealOnes(t *testing.T) {
+	upgrade, earlier := depot.Order{Base: digest.Sum{1}}, depot.Order{Base: digest.Sum{1}, Format: version.Second}
+	helm, python := depot.Work{Changed: 56_959_993, Guess: 3_970_788}, depot.Work{Changed: 81_845_834, Guess: 874_262}
+	uv, postgres := depot.Work{Changed: 56_890_587, Guess: 929_307}, depot.Work{Changed: 17_151_231, Guess: 41_669}
+	for _, c := range []struct {
+		order       depot.Order
+		effort      depot.Effort
+		work        depot.Work
+		make, apply float64
+	}{
+		{upgrade, depot.Best, helm, 115, 58}, {upgrade, depot.Fast, helm, 50, 21}, {upgrade, depot.Rough, helm, 7.4, 2.2}, {upgrade, depot.Raw, helm, 2.5, .28},
+		{earlier, depot.Rough, helm, 30, 9.9}, {earlier, depot.Raw, helm, .91, .25},
+		{upgrade, depot.Best, python, 62, 22}, {upgrade, depot.Fast, python, 24, 12}, {upgrade, depot.Rough, python, 3.9, 1.6}, {upgrade, depot.Raw, python, 1.2, .31},
+		{upgrade, depot.Best, uv, 43, 18}, {upgrade, depot.Quick, uv, 42, 20}, {upgrade, depot.Fast, uv, 33, 20}, {upgrade, depot.Rough, uv, 5.4, 2.2},
+		{upgrade, depot.Best, postgres, 7.8, 2.8}, {upgrade, depot.Fast, postgres, 4.1, 2}, {upgrade, depot.Rough, postgres, 1.2, .44},
+		{depot.Order{}, depot.Quick, depot.Work{Changed: 19_690_571, Guess: 3_699_373}, 85, 66},
+		{depot.Order{}, depot.Rough, depot.Work{Changed: 63_328_197, Guess: 10_356_776}, 2.6, .67},
+		{depot.Order{}, depot.Raw, depot.Work{Changed: 290_035_498, Guess: 52_450_895}, 4.3, 1.3},
+	} {
+		c.order.Effort = c.effort
+		got := Of(c.order, c.work)
+		if making, applying := got.Make.Seconds/c.make, got.Apply.Seconds/c.apply; min(making, applying) < 0.5 || max(making, applying) > 2 {
+			t.Errorf("%+v is priced at %+v", c, got)
+		}
+	}
+}

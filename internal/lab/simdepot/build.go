@@ -1,0 +1,202 @@
+package simdepot
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/depot/cost"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/lab/world"
+)
+
+var errCancelled = errors.New("the build was cancelled")
+
+// job is a build on a replica. Its task is on that replica's computer, or on a builder's.
+type job struct {
+	*Depot
+	order  depot.Order
+	on     *computer
+	task   *task
+	ended  bool
+	finish func(depot.Built, error)
+}
+
+// Build implements depot.Ground.
+func (d *Depot) Build(order depot.Order, done func(depot.Built, error)) depot.Job {
+	if len(order.Repair) > 0 {
+		order.Base = digest.Sum{}
+	}
+	letGo := d.useAll(append([]digest.Sum{order.Target, order.Base}, order.Others...))
+	j := &job{Depot: d, order: order, finish: func(built depot.Built, err error) {
+		letGo()
+		done(built, err)
+	}}
+	d.fetchAll([]digest.Sum{order.Target, order.Base}, func(err error) {
+		if err != nil {
+			j.end(depot.Built{}, err)
+			return
+		}
+		order.Others = slices.DeleteFunc(slices.Clone(order.Others), func(id digest.Sum) bool { return id == order.Target || !d.Has(id) })
+		p := d.patch(order)
+		work := d.charged(p.target, order, p.novel)
+		if order.Builder == "" {
+			j.work(d.making(), work.Make, func() { j.check(p, work.Apply, true) })
+		} else {
+			j.delegate(d.site.builders[order.Builder], p, work)
+		}
+	})
+	return j
+}
+
+func (j *job) end(built depot.Built, err error) {
+	if !j.ended {
+		if j.ended = true; j.task != nil {
+			j.on.stop(j.task)
+		}
+		j.finish(built, err)
+	}
+}
+
+func (j *job) work(on *computer, work cost.Task, next func()) {
+	if !j.ended {
+		j.on, j.task = on, on.run(work, j.order.Urgent, func() { j.process.Post(next) })
+	}
+}
+
+func (j *job) check(p *patch, work cost.Task, sound bool) {
+	if j.Nominal {
+		work = cost.Task{} // The nominal rate of making includes it.
+	}
+	j.work(j.making(), work, func() {
+		if j.ended {
+			return
+		} else if !sound {
+			j.end(depot.Built{}, fmt.Errorf("%w: its patch does not give the release", depot.ErrBuilder))
+			return
+		}
+		if p.built == 0 {
+			p.built = j.process.Host().World().Now()
+		}
+		j.process.After(patchGrace, j.patches.use(p.ID))
+		j.patches.put(p.ID, func(err error) { j.end(depot.Built{Patch: p.Patch, Hurried: p.hurried}, err) })
+	})
+}
+
+// Hurry implements depot.Job.
+func (j *job) Hurry() {
+	if j.order.Urgent = true; j.task != nil {
+		j.on.change(func() { j.task.urgent = true })
+	}
+}
+
+// Cancel implements depot.Job.
+func (j *job) Cancel() { j.process.Post(func() { j.end(depot.Built{}, errCancelled) }) }
+
+// Liken implements depot.Ground. The lab's apps have only whole chunks in common.
+func (d *Depot) Liken(_ depot.Order, done func(depot.Likeness)) {
+	d.process.After(startup, func() { done(depot.Likeness{}) })
+}
+
+// Condition is how a builder behaves.
+type Condition string
+
+// The conditions. A slow builder takes a hundred times as long, and a wrong one makes patches that fail their check.
+const (
+	Sound Condition = "sound"
+	Dead  Condition = "dead"
+	Slow  Condition = "slow"
+	Wrong Condition = "wrong"
+)
+
+// builderPatience is how long a replica takes to notice that a builder has died.
+const builderPatience = 5 * time.Second
+
+// Builder is a computer that only makes patches.
+type Builder struct {
+	site      *Site
+	address   string
+	computer  *computer
+	condition Condition
+	// jobs are those that it is making, and holds the releases that it has been sent.
+	jobs  []*job
+	holds map[*release]bool
+}
+
+// AddBuilder gives the ground's site a sound builder, as large as a replica.
+func (s *Site) AddBuilder(w *world.World, address string) *Builder {
+	b := &Builder{site: s, address: address, computer: s.catalog.newComputer(s.catalog.Computer(), w.Now, w.After), condition: Sound, holds: map[*release]bool{}}
+	s.builders[address] = b
+	return b
+}
+
+// Set changes a builder's condition.
+func (b *Builder) Set(condition Condition) {
+	b.condition = condition
+	b.computer.change(func() { b.computer.slowness = map[Condition]float64{Slow: 100}[condition] })
+	if condition == Dead {
+		for _, j := range b.jobs {
+			b.computer.stop(j.task)
+			j.loseBuilder()
+		}
+		b.jobs = nil
+	}
+	for _, d := range b.site.members {
+		if d != nil {
+			d.process.After(builderPatience, func() { d.tellOf(b) })
+		}
+	}
+}
+
+func (j *job) loseBuilder() {
+	j.process.After(builderPatience, func() { j.end(depot.Built{}, fmt.Errorf("%w: it does not answer", depot.ErrBuilder)) })
+}
+
+// delegate sends a builder the releases that it lacks, and has it make a patch.
+func (j *job) delegate(b *Builder, p *patch, work cost.Cost) {
+	lacking, from := int64(0), (*release)(nil)
+	for _, r := range append(slices.Clone(p.bases), p.target) {
+		if !b.holds[r] && from != nil {
+			lacking += r.newChunkBytes(from)
+		} else if !b.holds[r] {
+			lacking += r.size
+		}
+		from = r
+	}
+	j.process.After(takes(lacking, lanRate), func() {
+		if j.ended {
+			return
+		} else if b.condition == Dead {
+			j.loseBuilder()
+			return
+		}
+		for _, r := range append(slices.Clone(p.bases), p.target) {
+			b.holds[r] = true
+		}
+		b.jobs = append(slices.DeleteFunc(b.jobs, func(other *job) bool { return other.ended || other.on != b.computer }), j)
+		j.work(b.computer, work.Make, func() { j.check(p, work.Apply, b.condition != Wrong) })
+	})
+}
+
+// WatchBuilders implements depot.Ground.
+func (d *Depot) WatchBuilders(addresses []string, tell func(string, depot.Computer)) {
+	d.watched, d.tell = addresses, tell
+	for _, address := range addresses {
+		if b := d.site.builders[address]; b != nil {
+			d.process.After(startup, func() { d.tellOf(b) })
+		}
+	}
+}
+
+func (d *Depot) tellOf(b *Builder) {
+	if !slices.Contains(d.watched, b.address) {
+		return
+	}
+	var has depot.Computer
+	if b.condition != Dead {
+		has = d.Computer()
+	}
+	d.tell(b.address, has)
+}
