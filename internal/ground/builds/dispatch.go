@@ -97,7 +97,7 @@ func (q *Queue[W]) dispatch() {
 		if b.likeness == likening || b.class == spare && blocked {
 			continue
 		}
-		maker, checker := q.place(b.Build, b.class, b.best.Make)
+		maker, _ := q.place(b.Build, b.class, b.best.Make)
 		if blocked = blocked || maker == nil; maker == nil {
 			continue
 		}
@@ -108,7 +108,7 @@ func (q *Queue[W]) dispatch() {
 		if choice := q.choose(b.Build, q.crowd(delayed, pressed(), b.class)); choice.unlikened {
 			q.liken(b.Build)
 		} else {
-			maker, checker = q.place(b.Build, b.class, min(choice.Make, b.best.Make))
+			maker, checker := q.place(b.Build, b.class, min(choice.Make, b.best.Make))
 			q.use(choice.Processor, b.delayed(), pressed())
 			q.start(b.Build, choice, maker, checker)
 		}
