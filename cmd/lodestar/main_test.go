@@ -184,8 +184,10 @@ func loopback() string {
 // environment reads the variables that an env file exports.
 func environment(dir string) []string {
 	text := strings.NewReplacer("export ", "", "'", "").Replace(string(must(os.ReadFile(filepath.Join(dir, "env")))))
-	// A lab's file names a key of its own, which comes later and so holds.
-	return append([]string{"LODESTAR_SIGNING_KEY=" + filepath.Join(dir, "authority.key")}, strings.Split(strings.TrimSpace(text), "\n")...)
+	if key := filepath.Join(dir, "authority.key"); exists(key) { // a lab's file names its own
+		text += "LODESTAR_SIGNING_KEY=" + key
+	}
+	return strings.Split(strings.TrimSpace(text), "\n")
 }
 
 // writeApp writes an app whose instances note their process ids in their data.
