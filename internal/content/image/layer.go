@@ -122,10 +122,12 @@ func (i *Image) readLayer(n int, use func(io.Reader) error) (err error) {
 		inner = content.Verifier()
 		stream = io.TeeReader(stream, inner)
 	}
-	if err := use(stream); err != nil {
+	buffered := readAhead(stream)
+	defer buffered.Close()
+	if err := use(buffered); err != nil {
 		return err
 	}
-	if _, err := io.Copy(io.Discard, stream); err != nil {
+	if _, err := io.Copy(io.Discard, buffered); err != nil {
 		return err
 	}
 	if !outer.Verified() || !inner.Verified() {

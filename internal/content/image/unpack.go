@@ -45,7 +45,7 @@ func (i *Image) Unpack(root string) error {
 func (i *Image) UnpackLayers(root string, from, to int) error {
 	u := &unpacker{root: root, owners: os.Geteuid() == 0, buffer: make([]byte, 128<<10)}
 	for n := from; n < to; n++ {
-		u.added = map[string]bool{}
+		u.added, u.parents = map[string]bool{}, map[string]string{}
 		if err := i.eachEntry(n, u.apply); err != nil {
 			return err
 		}
@@ -59,6 +59,8 @@ type unpacker struct {
 	buffer []byte
 	// added has this layer's files and their parents, which its whiteouts spare.
 	added map[string]bool
+	// parents has what directories' names have resolved to, until an entry may have changed that.
+	parents map[string]string
 	tally
 }
 
@@ -75,8 +77,26 @@ func (t *tally) add(header *tar.Header) error {
 // resolve follows the links on the way to a name, but not the name itself.
 func (u *unpacker) resolve(name string) (string, error) {
 	dir, base := path.Split(path.Clean("/" + name))
-	parent, err := securejoin.SecureJoin(u.root, dir)
-	return filepath.Join(parent, base), err
+	parent, known := u.parents[dir]
+	if !known {
+		var err error
+		if parent, err = securejoin.SecureJoin(u.root, dir); err != nil {
+			return "", err
+		}
+		u.parents[dir] = parent
+	}
+	return filepath.Join(parent, base), nil
+}
+
+// remove and link are all that can change where a name leads.
+func (u *unpacker) remove(target string) error {
+	u.parents = map[string]string{}
+	return os.RemoveAll(target)
+}
+
+func (u *unpacker) link(link func(old, name string) error, old, name string) error {
+	u.parents = map[string]string{}
+	return link(old, name)
 }
 
 func (u *unpacker) apply(header *tar.Header, content io.Reader) error {
@@ -107,7 +127,7 @@ func (u *unpacker) apply(header *tar.Header, content io.Reader) error {
 	}
 	u.added[target] = true
 	if info, err := os.Lstat(target); err == nil && (!info.IsDir() || header.Typeflag != tar.TypeDir) {
-		if err := os.RemoveAll(target); err != nil {
+		if err := u.remove(target); err != nil {
 			return err
 		}
 	}
@@ -142,7 +162,7 @@ func makeDir(dir string) error {
 // hide removes what lower layers have at a path.
 func (u *unpacker) hide(target string) error {
 	if !u.added[target] {
-		return os.RemoveAll(target)
+		return u.remove(target)
 	}
 	if info, err := os.Lstat(target); err == nil && info.IsDir() {
 		return u.hideWithin(target)
@@ -167,7 +187,7 @@ func (u *unpacker) create(target string, header *tar.Header, content io.Reader) 
 	case tar.TypeReg, tar.TypeGNUSparse:
 		err = u.write(target, content)
 	case tar.TypeSymlink:
-		err = os.Symlink(header.Linkname, target)
+		err = u.link(os.Symlink, header.Linkname, target)
 	case tar.TypeFifo:
 		err = unix.Mkfifo(target, 0o600)
 	case tar.TypeLink:
@@ -176,7 +196,7 @@ func (u *unpacker) create(target string, header *tar.Header, content io.Reader) 
 		if err != nil {
 			return err
 		}
-		return os.Link(first, target)
+		return u.link(os.Link, first, target)
 	case tar.TypeChar, tar.TypeBlock:
 		return nil
 	default:

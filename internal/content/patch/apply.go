@@ -53,6 +53,7 @@ func applyPatch(ctx context.Context, patch io.Reader, held []*release.Manifest, 
 	}
 	limit := min(cmp.Or(o.MaxSize, release.MaxSize), release.MaxSize)
 	a := &applier{forest: forest{ctx: ctx, version: header.Version, roots: []*node{nil}, source: yielding{ctx, source}, tempDir: o.TempDir}, sink: sink, await: o.Await, limit: limit}
+	a.failure = new(atomic.Pointer[error])
 	a.memory = cmp.Or(o.Memory, NewBudget(ApplyMemory))
 	var first *release.Manifest
 	space := limit
@@ -72,6 +73,9 @@ func applyPatch(ctx context.Context, patch io.Reader, held []*release.Manifest, 
 	a.innerLimit = min(space*maxExpansion*maxDepth+1<<20, maxScratch)
 	a.store = scratch.New(o.TempDir, a.innerLimit)
 	err = errors.Join(a.apply(r), a.store.Close())
+	if cause := a.failure.Load(); cause != nil {
+		err = *cause
+	}
 	if errors.Is(err, scratch.ErrFull) || isUnsuitable(err) {
 		return nil, malformed("%w", err)
 	} else if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +25,8 @@ type forest struct {
 	source  release.Source
 	store   *scratch.Store
 	tempDir string
+	// failure is nil in Make, which reads an archive too often to do so in place. See fail.
+	failure *atomic.Pointer[error]
 }
 
 // yielding is a source whose readers pause for urgent work. That covers the stages which only stream, such as inflating.
@@ -127,7 +130,9 @@ func (f *forest) open(n *node, recipes bool) error {
 		return err
 	}
 	data := f.blobOf(extent{node: n})
-	if n.isFile() && format != container.Gzip {
+	if n.isFile() && format == container.Tar && f.failure != nil && n.size >= inPlaceFrom {
+		data = f.readInPlace(n)
+	} else if n.isFile() && format != container.Gzip {
 		// Its parts will be read at random and in parallel.
 		if data, err = f.keep(data); err != nil {
 			return err

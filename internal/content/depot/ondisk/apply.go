@@ -41,14 +41,15 @@ func (d *Depot) apply(patch message.Patch, read depot.PieceReader, patience time
 		ctx, end := d.work(ctx, patch.Target)
 		defer end()
 		var m *release.Manifest
-		if m, err = d.unpack(ctx, patch, bases, read.Decrypted(patch.Key), patience, under.through(d.store)); err == nil {
+		pieces := &pieceStream{ctx: ctx, read: read.Decrypted(patch.Key), patience: patience, count: message.PieceCount(patch.Size), arrived: began}
+		if m, err = d.unpack(ctx, patch, bases, pieces, under.through(d.store)); err == nil {
 			target, letGoTarget = m.ID(), d.store.Hold(m.ID())
 			err = d.withMending(append(bases, target), func() error { return d.commit(m) })
 		}
 		var supplied suppliedError
 		switch {
 		case err == nil:
-			d.config.Loop.Log().Info("applied a patch", "release", patch.Target, "bytes", patch.Size, "took", since(began))
+			d.config.Loop.Log().Info("applied a patch", "release", patch.Target, "bytes", patch.Size, "took", since(pieces.arrived), "ahead", pieces.arrived.Sub(began).Round(time.Millisecond))
 		case m == nil && errors.As(context.Cause(ctx), &supplied):
 			target, err = supplied.release, nil
 			d.config.Loop.Log().Info("gave up a patch, since its release has come another way", "release", patch.Target, "after", since(began))
@@ -90,14 +91,13 @@ func (d *Depot) manifests(ids []digest.Sum) ([]*release.Manifest, error) {
 }
 
 // unpack puts a patch's new chunks in the store, and returns its target.
-func (d *Depot) unpack(ctx context.Context, patch message.Patch, baseIDs []digest.Sum, read depot.PieceReader, patience time.Duration, sink release.Sink) (target *release.Manifest, err error) {
-	pieces := &pieceStream{}
+func (d *Depot) unpack(ctx context.Context, patch message.Patch, baseIDs []digest.Sum, pieces *pieceStream, sink release.Sink) (target *release.Manifest, err error) {
 	err = d.withMending(baseIDs, func() error {
 		bases, err := d.manifests(baseIDs)
 		if err != nil {
 			return err
 		}
-		pieces = &pieceStream{ctx: ctx, read: read, patience: patience, count: message.PieceCount(patch.Size)}
+		pieces.rewind()
 		if target, err = d.decode(ctx, pieces, bases, d.store, sink); err != nil || target != nil {
 			return err
 		}

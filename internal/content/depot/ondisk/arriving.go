@@ -32,6 +32,13 @@ type pieceStream struct {
 	// seen is the first piece that await has not found.
 	seen int
 	lost atomic.Bool
+	// arrived is when it last had to wait.
+	arrived time.Time
+}
+
+func (p *pieceStream) rewind() {
+	p.next, p.rest = 0, nil
+	p.lost.Store(false)
 }
 
 func (p *pieceStream) Read(buf []byte) (int, error) {
@@ -58,6 +65,7 @@ func (p *pieceStream) piece(index int) ([]byte, error) {
 				data, ok = p.read(index)
 			}
 		})
+		p.arrived = time.Now()
 	}
 	if !ok {
 		p.lost.Store(true)

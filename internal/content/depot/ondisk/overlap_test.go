@@ -9,7 +9,6 @@ import (
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/patch"
 	"lodestar/internal/platform/lan"
-	"lodestar/internal/platform/nettest"
 	"lodestar/internal/protocol/message"
 )
 
@@ -89,12 +88,12 @@ func TestAPatchThatWaitsForAPieceHoldsUpNoOther(t *testing.T) {
 
 func TestAPatchWhosePiecesStopComingIsNotCalledBad(t *testing.T) {
 	t.Parallel()
-	nettest.Test(t, func(t *testing.T) {
-		p := newTrickle(t, newSample(t, noise(1, 1<<20)))
-		if err := <-p.applyAt(newSiteThatMayFreeze(t, 1)[0], 2); !errors.Is(err, errLostPiece) || errors.Is(err, depot.ErrBadPatch) {
-			t.Errorf("got %v", err)
-		}
-	})
+	controller, p := newSite(t, 1)[0], newTrickle(t, newSample(t, noise(1, 1<<20)))
+	firstTwo := func(index int) ([]byte, bool) { return p.pieces[index], index < 2 }
+	err := await(func(done func(error)) { controller.Depot.apply(p.Patch, firstTwo, 3*pieceGap, done) })
+	if !errors.Is(err, errLostPiece) || errors.Is(err, depot.ErrBadPatch) {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestAPatchIsGivenUpOnceAPeerHasSuppliedItsRelease(t *testing.T) {
