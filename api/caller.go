@@ -127,7 +127,7 @@ func (c Caller) Check(role Role, app string, clusters []string) *Error {
 // caller has named it, or has a role on it: labels may select any other.
 func (c Caller) CheckTargets(app string, clusters, named []string) *Error {
 	known := slices.DeleteFunc(slices.Clone(clusters), func(cluster string) bool {
-		return !slices.Contains(named, cluster) && !c.May(Viewer, "", cluster)
+		return !c.May(Viewer, "", cluster) && !slices.Contains(named, cluster)
 	})
 	refusal := c.Check(Deployer, app, known)
 	if refusal == nil && len(known) < len(clusters) {

@@ -46,7 +46,7 @@ type line struct {
 // begins with a given route, so that a repeated command finds its own bytes.
 func (c *Client) steadily(ctx context.Context, first int, attempt func(line) error) error {
 	for moved, tried := time.Now(), 0; ; first = int(c.preferred.Load()) + 1 {
-		found, err := hedgeFrom(ctx, c, first, c.probe)
+		found, err := c.find(ctx, first)
 		if err != nil {
 			return err
 		}
@@ -54,6 +54,9 @@ func (c *Client) steadily(ctx context.Context, first int, attempt func(line) err
 		movedHere := began
 		for {
 			err := attempt(line{client: c, route: found, moved: func() { moved, movedHere, tried = time.Now(), time.Now(), 0 }})
+			if err == nil {
+				c.proven.Store(&proven{first, found, time.Now()})
+			}
 			if KindOf(err) != Unavailable {
 				return err
 			}
@@ -70,6 +73,21 @@ func (c *Client) steadily(ctx context.Context, first int, attempt func(line) err
 			break
 		}
 	}
+}
+
+// proven is the route on which an attempt last succeeded, and the one that it was to begin with.
+type proven struct {
+	first int
+	found route
+	at    time.Time
+}
+
+// find probes the routes, unless one has only just proved to work. Each probe costs the ground a round trip between its replicas.
+func (c *Client) find(ctx context.Context, first int) (route, error) {
+	if last := c.proven.Swap(nil); last != nil && last.first == first && time.Since(last.at) < hedgeAfter/2 {
+		return last.found, nil
+	}
+	return hedgeFrom(ctx, c, first, c.probe)
 }
 
 // probe finds which replica a route leads to, if that one works.

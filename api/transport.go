@@ -50,6 +50,7 @@ type Client struct {
 	http      *http.Client
 	patience  time.Duration
 	preferred *atomic.Int32
+	proven    *atomic.Pointer[proven]
 }
 
 // route is an address and, unless any will do, the number of the replica to reach through it.
@@ -63,7 +64,7 @@ func (r route) unpinned() route { return route{url: r.url} }
 
 // NewClient checks the configuration. It makes no connection.
 func NewClient(config ClientConfig) (*Client, error) {
-	client := &Client{patience: config.Patience, preferred: new(atomic.Int32)}
+	client := &Client{patience: config.Patience, preferred: new(atomic.Int32), proven: new(atomic.Pointer[proven])}
 	if client.patience == 0 {
 		client.patience = defaultPatience
 	}

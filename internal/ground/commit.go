@@ -74,7 +74,11 @@ func outcome(result ledger.Result) (uint64, error) {
 
 // read calls done once this replica knows all that was saved before the call.
 func (g *Ground) read(done func(error)) {
-	g.group.Barrier(func(err error) {
+	barrier := g.group.Barrier
+	if g.authenticated && g.Serving() {
+		barrier = func(done func(error)) { g.loop.Post(func() { done(nil) }) }
+	}
+	barrier(func(err error) {
 		switch {
 		case err != nil:
 			done(g.unavailable(err))
@@ -85,6 +89,14 @@ func (g *Ground) read(done func(error)) {
 			done(nil)
 		}
 	})
+}
+
+// Authenticated starts an operation for a request whose token Authenticate has passed. That took
+// up all that was saved before the request came, so the operation need not ask the group again.
+func (g *Ground) Authenticated(start func()) {
+	g.authenticated = true
+	defer func() { g.authenticated = false }()
+	start()
 }
 
 func (g *Ground) unavailable(err error) error {

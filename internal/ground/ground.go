@@ -111,6 +111,8 @@ type Ground struct {
 	changes  map[ledger.Change]bool
 	watchers []*watcher
 	peers    peerNews
+	// authenticated is set during Authenticated.
+	authenticated bool
 	// routine counts the submissions under way that are not urgent.
 	routine, turnedAway int
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -39,6 +40,12 @@ type credential struct {
 }
 
 func callerOf(ctx context.Context) api.Caller { return ctx.Value(credentialKey{}).(credential).caller }
+
+// isCaughtUp reports whether a request to a path has been through ground.Authenticate.
+func isCaughtUp(ctx context.Context, path string) bool {
+	given, guarded := ctx.Value(credentialKey{}).(credential)
+	return guarded && !strings.HasPrefix(given.token, keys.PassPrefix) && !slices.Contains(withoutMajority, path)
+}
 
 func (s *Server) guard(next http.Handler, identify func(context.Context, string) (api.Caller, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

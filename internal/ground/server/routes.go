@@ -39,7 +39,13 @@ func route[In, Out any](s *Server, method, path, id, summary string, run func(ap
 		if refusal := api.CheckInput(in); refusal != nil {
 			return nil, refusal
 		}
-		out, err := onLoop(ctx, s, func(done func(Out, error)) { run(callerOf(ctx), *in, done) })
+		out, err := onLoop(ctx, s, func(done func(Out, error)) {
+			if start := func() { run(callerOf(ctx), *in, done) }; isCaughtUp(ctx, path) {
+				s.ground.Authenticated(start)
+			} else {
+				start()
+			}
+		})
 		return &body[Out]{out}, err
 	})
 }

@@ -194,6 +194,10 @@ func (g *Group) receiveRaft(p *peer, data []byte) {
 		if g.stalled {
 			return
 		}
+	case raftpb.MsgReadIndex:
+		if g.answerRead(p, m) {
+			return
+		}
 	case raftpb.MsgPreVote:
 		if g.route.lead == raft.None && g.campaigns > 1 { // p has lost its leader too
 			g.campaigns = 1

@@ -139,6 +139,21 @@ func (g *Group) answer(number uint64, result any) {
 	done(result, nil)
 }
 
+// answerRead spares a follower's read the round of heartbeats by which Raft would prove that this replica leads.
+// The follower and this replica are a majority themselves. Raft drops the answer if the follower has passed its
+// term, so one that counts shows that neither had voted in a later term when the read began.
+func (g *Group) answerRead(p *peer, m *raftpb.Message) bool {
+	status := g.node.BasicStatus()
+	// Until it has committed an entry of its own term, a leader does not know how much is committed.
+	if status.RaftState != raft.StateLeader || g.store.at(g.store.Applied).Term != status.GetTerm() || m.GetFrom() != raftID(p.index) {
+		return false
+	}
+	g.outbox = append(g.outbox, &raftpb.Message{
+		Type: raftpb.MsgReadIndexResp.Enum(), From: new(raftID(g.index)), To: m.From, Term: new(status.GetTerm()), Index: new(status.GetCommit()), Entries: m.GetEntries(),
+	})
+	return true
+}
+
 func (g *Group) confirmRead(state raft.ReadState) {
 	if len(state.RequestCtx) != 16 || binary.BigEndian.Uint64(state.RequestCtx) != g.proposer {
 		return

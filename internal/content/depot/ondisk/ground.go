@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -127,7 +128,7 @@ func (g *Ground) secure(id digest.Sum) error {
 	answers := make(chan error, len(peers))
 	for _, peer := range peers {
 		go func() {
-			response, err := g.request(g.ctx, stallTimeout, peer, http.MethodPost, "copies/"+id.String(), nil)
+			response, err := g.request(g.ctx, stallTimeout, peer, http.MethodPost, fmt.Sprintf("copies/%s?from=%d", id, g.config.Self.Index), nil)
 			if err == nil {
 				err = awaitCopy(response)
 			}
@@ -152,9 +153,12 @@ const (
 	copyDone = "done"
 )
 
-func (g *Ground) serveCopy(w http.ResponseWriter, _ *http.Request, id digest.Sum) {
-	result := make(chan error, 1)
-	go func() { result <- g.keepFor(id, func() error { return g.fetch(g.ctx, id) }) }()
+func (g *Ground) serveCopy(w http.ResponseWriter, r *http.Request, id digest.Sum) {
+	ctx, result := g.ctx, make(chan error, 1)
+	if index, err := strconv.Atoi(r.URL.Query().Get("from")); err == nil {
+		ctx = context.WithValue(ctx, holderKey{}, lan.Replica(index))
+	}
+	go func() { result <- g.keepFor(id, func() error { return g.fetch(ctx, id) }) }()
 	for tick := time.Tick(time.Second); ; {
 		select {
 		case err := <-result:

@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -129,11 +130,19 @@ func (d *Depot) holders(ctx context.Context, peers []lan.Peer, kind string, id d
 	}
 }
 
+// holderKey is for a context. It names a replica that has just said that it has the release, which saves asking.
+type holderKey struct{}
+
 // sources yields whom to ask for a release: replicas, and then, for a
 // controller, the agents, which hold the last copies if all three lost their disks.
 func (d *Depot) sources(ctx context.Context, id digest.Sum) iter.Seq[lan.Peer] {
 	return func(yield func(lan.Peer) bool) {
 		groups := [2][]lan.Peer{d.otherReplicas()}
+		if holder, named := ctx.Value(holderKey{}).(lan.Peer); named && slices.Contains(groups[0], holder) {
+			if groups[0] = slices.DeleteFunc(groups[0], func(peer lan.Peer) bool { return peer == holder }); !yield(holder) {
+				return
+			}
+		}
 		for i := 0; i < d.config.Machines && !d.config.Self.Machine; i++ {
 			groups[1] = append(groups[1], lan.Machine(i))
 		}
