@@ -131,6 +131,9 @@ func (e storeError) Unwrap() error { return e.error }
 func isStoreError(err error) bool { return errors.As(err, new(storeError)) }
 
 func (d *Depot) pullManifest(ctx context.Context, peer lan.Peer, id digest.Sum) (*release.Manifest, error) {
+	if offered, ok := ctx.Value(offerKey{}).(offer); ok && digest.Of(offered.manifest) == id {
+		return d.store.Decode(offered.manifest)
+	}
 	data, err := d.callFor(ctx, id, peer, "manifests/"+id.String(), release.MaxManifest)
 	if err != nil {
 		return nil, err

@@ -124,11 +124,17 @@ func (g *Ground) secure(id digest.Sum) error {
 	if err := g.fetch(g.ctx, id); err != nil {
 		return err
 	}
+	var manifest []byte
+	if m, err := g.store.Manifest(id); err == nil {
+		if manifest = m.Encode(); len(manifest) > mostOfferedManifest {
+			manifest = nil
+		}
+	}
 	peers := g.otherReplicas()
 	answers := make(chan error, len(peers))
 	for _, peer := range peers {
 		go func() {
-			response, err := g.request(g.ctx, stallTimeout, peer, http.MethodPost, fmt.Sprintf("copies/%s?from=%d", id, g.config.Self.Index), nil)
+			response, err := g.request(g.ctx, stallTimeout, peer, http.MethodPost, fmt.Sprintf("copies/%s?from=%d", id, g.config.Self.Index), manifest)
 			if err == nil {
 				err = awaitCopy(response)
 			}
@@ -156,7 +162,8 @@ const (
 func (g *Ground) serveCopy(w http.ResponseWriter, r *http.Request, id digest.Sum) {
 	ctx, result := g.ctx, make(chan error, 1)
 	if index, err := strconv.Atoi(r.URL.Query().Get("from")); err == nil {
-		ctx = context.WithValue(ctx, holderKey{}, lan.Replica(index))
+		manifest, _ := io.ReadAll(io.LimitReader(r.Body, mostOfferedManifest)) // one that is cut short is asked for
+		ctx = context.WithValue(ctx, offerKey{}, offer{lan.Replica(index), manifest})
 	}
 	go func() { result <- g.keepFor(id, func() error { return g.fetch(ctx, id) }) }()
 	for tick := time.Tick(time.Second); ; {

@@ -130,16 +130,24 @@ func (d *Depot) holders(ctx context.Context, peers []lan.Peer, kind string, id d
 	}
 }
 
-// holderKey is for a context. It names a replica that has just said that it has the release, which saves asking.
-type holderKey struct{}
+// offer is what a replica that sends for a copy tells the other, in a context under offerKey. Each part saves a round trip.
+type offer struct {
+	holder lan.Peer
+	// manifest is left out if it is larger than mostOfferedManifest.
+	manifest []byte
+}
+
+type offerKey struct{}
+
+const mostOfferedManifest = 64 << 10
 
 // sources yields whom to ask for a release: replicas, and then, for a
 // controller, the agents, which hold the last copies if all three lost their disks.
 func (d *Depot) sources(ctx context.Context, id digest.Sum) iter.Seq[lan.Peer] {
 	return func(yield func(lan.Peer) bool) {
 		groups := [2][]lan.Peer{d.otherReplicas()}
-		if holder, named := ctx.Value(holderKey{}).(lan.Peer); named && slices.Contains(groups[0], holder) {
-			if groups[0] = slices.DeleteFunc(groups[0], func(peer lan.Peer) bool { return peer == holder }); !yield(holder) {
+		if offered, ok := ctx.Value(offerKey{}).(offer); ok && slices.Contains(groups[0], offered.holder) {
+			if groups[0] = slices.DeleteFunc(groups[0], func(peer lan.Peer) bool { return peer == offered.holder }); !yield(offered.holder) {
 				return
 			}
 		}
