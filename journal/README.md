@@ -91,6 +91,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What users expect of a machine](everyday-on-a-machine.md)
 - [Apps that outlive their agent](process-runtime.md)
 - [Nine known bugs of machines](machines-known-bugs.md)
+- [An agent's work follows the change](agents-trees.md)
+- [Urgent work first, and stages that overlap](overlap-at-a-site.md)
 - [A shim for each instance](shim.md)
 - [Containers as supervised processes](containers.md)
 - [Kubernetes as a runtime](kubernetes.md)
