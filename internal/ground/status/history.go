@@ -39,8 +39,8 @@ func bounds(page api.Page) (from uint64, limit int) {
 	return cmp.Or(page.From, math.MaxUint64), min(cmp.Or(max(page.Limit, 0), api.MaxPage), api.MaxPage)
 }
 
-// mostOutcomes ends a page early, so that it cannot hold up the replica.
-const mostOutcomes = 400
+// mostOutcomes ends a page early, so that one of releases to thousands of clusters stays about a megabyte.
+const mostOutcomes = 8000
 
 // History lists an app's generations, newest first.
 func (v View) History(app string, page api.Page) ([]api.Generation, error) {

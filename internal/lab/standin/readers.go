@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lodestar/api"
+	"lodestar/internal/platform/wait"
 )
 
 // reader calls served once it has its first answer, and goes on until its context ends.
@@ -83,13 +84,10 @@ func (r *run) console(ctx context.Context, client *api.Client, number int, serve
 	if number%4 == 3 {
 		searches = append(searches, api.Search{Apps: fmt.Sprintf("app-*%d", number%10)})
 	}
-	if _, err := client.Caller(ctx); err != nil {
-		return err
-	}
 	var asked time.Time
 	var took time.Duration
 	changed := false
-	return client.Pulses(ctx, func(pulse api.Pulse) error {
+	onPulse := func(pulse api.Pulse) error {
 		rest := latest
 		if changed = changed || pulse.Changed; changed {
 			rest = min(max(soonest, restPerWait*took), latest)
@@ -106,7 +104,18 @@ func (r *run) console(ctx context.Context, client *api.Client, number int, serve
 			r.result.since("a later screen", began)
 		}
 		return err
-	})
+	}
+	// As the console does, it begins again when its replica stops answering, as in an election.
+	for {
+		_, err := client.Caller(ctx)
+		if err == nil {
+			err = client.Pulses(ctx, onPulse)
+		}
+		if api.KindOf(err) != api.Unavailable || !wait.For(ctx, soonest) {
+			return err
+		}
+		r.result.add("a console lost its replica", count, 1)
+	}
 }
 
 // screen gives the size of its answers.
