@@ -30,6 +30,9 @@ func (p *process) startBuilder(context.Context) error {
 
 // builderClient reaches the ground's builders, and nothing else.
 func (p *process) builderClient() *http.Client {
+	if p.tls == nil { // a restore opens the depot, and reaches nobody
+		return p.siteClient()
+	}
 	secure := p.tls.Clone()
 	secure.ServerName = keys.BuilderName
 	return p.client(secure)
