@@ -48,14 +48,16 @@ func startSites(ctx context.Context, installation *config.Installation, plan *co
 		go s.loop.Run(ctx)
 	}
 	clusters := map[string]*cluster{}
-	for _, member := range installation.Fleet.Clusters {
+	for i, member := range installation.Fleet.Clusters {
 		charter, _ := shares.Share(member.Node)
 		s, err := n.open(ctx, member.Site, charter)
 		if err != nil {
 			return nil, err
 		}
-		clusters[member.Name] = newCluster(s, member, truth)
-		go s.loop.Run(ctx)
+		// A node answers whoever it hears, whatever the plan says. So one that is out of contact must not run.
+		if clusters[member.Name] = newCluster(s, member, truth); !closed(i) {
+			go s.loop.Run(ctx)
+		}
 	}
 	return clusters, nil
 }

@@ -144,6 +144,9 @@ func (t *truth) settled(rows []api.Status, inContact func(cluster string) bool) 
 	for _, row := range rows {
 		p, observed := pair{row.App, row.Cluster}, t.shown(row, 0)
 		t.mu.Lock()
+		if observed > 0 && !inContact(row.Cluster) {
+			t.findLocked("%s is shown on %s, which has had no contact", row.App, row.Cluster)
+		}
 		if saved := t.of(p).saved; row.Desired.Generation != saved || listed[p] {
 			t.findLocked("%s on %s is listed twice, or wants generation %d and not %d", row.App, row.Cluster, row.Desired.Generation, saved)
 		}

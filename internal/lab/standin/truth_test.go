@@ -36,6 +36,7 @@ func TestEachKindOfWrongAnswerIsFound(t *testing.T) {
 		"wants generation 1":       func(truth *truth) { settle(truth, row(1, 1, first)) },
 		"listed twice":             func(truth *truth) { settle(truth, row(2, 2, second), row(2, 2, second)) },
 		"is not listed":            func(truth *truth) { settle(truth) },
+		"has had no contact":       func(truth *truth) { truth.settled([]api.Status{row(2, 2, second)}, func(string) bool { return false }) },
 		"not saved for it": func(truth *truth) {
 			truth.ran(site, 2, first)
 			settle(truth, row(2, 1, first))
