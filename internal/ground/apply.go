@@ -125,7 +125,8 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 			difference.TurnedBack = append(difference.TurnedBack, cluster)
 		}
 	}
-	difference.Refusal = cmp.Or(caller.CheckPrivilege(deploy.App, deploy.Spec, difference.Differing), book.CheckLevels(deploy, difference.Differing))
+	difference.Refusal = cmp.Or(caller.CheckPrivilege(deploy.App, deploy.Spec, difference.Differing), book.CheckLevels(deploy, difference.Differing),
+		book.CheckLimits(deploy, difference.Differing))
 	return difference
 }
 

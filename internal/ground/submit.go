@@ -240,7 +240,8 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 		submit.Refused = cmp.Or(
 			caller.CheckTargets(submission.App, clusters, submission.Targets.Clusters), unnamed, caller.CheckPrivilege(submission.App, submission.Spec, clusters), g.checkNeeds(caller, submission),
 			g.checkStaged(submission), g.ledger.CheckPurge(submission, clusters), g.ledger.CheckCancellation(submission, clusters, g.config.Node.Now().Unix()),
-			g.ledger.CheckLevels(submission, clusters), g.ledger.Allows(ledger.Command{Submit: &submit}), checkReleases(submission, clusters))
+			g.ledger.CheckLevels(submission, clusters), g.ledger.CheckLimits(submission, clusters),
+			g.ledger.Allows(ledger.Command{Submit: &submit}), checkReleases(submission, clusters))
 		if submit.Refused == nil {
 			submit.Specs, err = g.resolve(submission, clusters)
 		}

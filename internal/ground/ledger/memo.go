@@ -84,11 +84,13 @@ func (l *Ledger) Generation(app string, number uint64) (Generation, bool) {
 	return *m.generations[key], true
 }
 
-// extent is what an app takes of the ground's disk.
+// extent is what an app takes of the ground.
 type extent struct {
 	releases []digest.Sum
 	// largest is the size of the largest release that a cluster is to run.
 	largest int64
+	// counted is how many of its pairs count against MaxPairs.
+	counted int
 }
 
 func (l *Ledger) extentOf(app *App) extent {
@@ -104,6 +106,9 @@ func (l *Ledger) extentOf(app *App) extent {
 	}
 	for pair := range l.pairsOf(app) {
 		e.largest = max(e.largest, pair.Steps[len(pair.Steps)-1].Size)
+		if pair.counts() {
+			e.counted++
+		}
 		for _, holding := range pair.Holdings {
 			if !holding.Gone {
 				kept[holding.Release] = true

@@ -2,7 +2,6 @@
 package ledgertest
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -157,8 +156,15 @@ func (s State) Scan(prefix string, visit func(key string, value []byte) bool) {
 
 // ScanFrom implements disk.Reader.
 func (s State) ScanFrom(prefix, start string, visit func(key string, value []byte) bool) {
-	for _, key := range slices.Sorted(maps.Keys(s)) {
-		if strings.HasPrefix(key, prefix) && key >= start && !visit(key, s[key]) {
+	var keys []string
+	for key := range s {
+		if strings.HasPrefix(key, prefix) && key >= start {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
+		if !visit(key, s[key]) {
 			return
 		}
 	}
