@@ -38,6 +38,22 @@ It was 18 MB resident until it let go of its program's pages, as an agent does. 
 - **`$(NAME)` in commands is only for Lodestar's variables.** With any from `env`, a shell's `$(hostname)` in a spec that worked would change its meaning.
 - **Python's bytecode is not rescued.** Giving each source the time that its `.pyc` names would make it load, and would make a stale one run as well. `deploy` says what to do.
 
+## Its memory
+By release 3.0's first builds a shim held 4.1 MB private. The goal for small sites was 1 MB. It holds [1.4](../docs/figures.md#memory-of-a-site).
+
+| Step | MB |
+|---|--:|
+| Before | 4.1 |
+| No `net/http`, `regexp` or `net/url` among its imports | 3.3 |
+| No `runtime/debug` either, and no collection until 768 kB have been allocated | 1.4 |
+| A Go program that only waits for a signal, for comparison | 0.5 |
+
+- **Imports decide when its `init` runs.** Go initialises the ready package whose path sorts first. Whatever sorts after `regexp` lets nearly the whole program go before it.
+  That allocated 1.7 MB, and now 0.3. Nothing in the language says so, and a test watches the figure.
+- **The first collection costs about 1 MB** of the runtime's own tables, more than a quiet shim ever allocates. `GOGC=off` also ends the forced one every two minutes.
+  A limit alone was rejected: set low it may thrash, and set high a busy shim fills it.
+- **Not built:** a second, tiny program, which every upgrade and container would have to carry; and one shim for all instances, since a subreaper cannot tell whose an orphan was.
+
 ## What it costs
 If a shim is killed, its app is ended and started again. Its processes are then found by session, by `LODESTAR_INSTANCE`,
 and by [a mark that a daemon keeps](bugs/daemon-outlives-its-shim.md). Without a control group, memory is measured once a second, by reading all of `/proc`.

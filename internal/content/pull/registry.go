@@ -17,7 +17,7 @@ import (
 	"sync"
 	"time"
 
-	"lodestar/internal/platform/wait"
+	"lodestar/internal/platform/retryafter"
 
 	"github.com/distribution/reference"
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
@@ -137,9 +137,9 @@ func (r *retries) Retry(attempt int, response *http.Response, err error) (time.D
 	switch {
 	case err != nil:
 	case response.StatusCode == http.StatusTooManyRequests:
-		pause = cmp.Or(wait.Asked(response.Header), time.Second<<attempt)
+		pause = cmp.Or(retryafter.Asked(response.Header), time.Second<<attempt)
 	case response.StatusCode >= http.StatusInternalServerError:
-		pause = wait.Asked(response.Header)
+		pause = retryafter.Asked(response.Header)
 	}
 	if pause == 0 {
 		return afterHiccup.Retry(attempt, response, err)

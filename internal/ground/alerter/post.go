@@ -22,6 +22,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/retryafter"
 	"lodestar/internal/platform/wait"
 )
 
@@ -172,7 +173,7 @@ func (a Alerter) post(ctx context.Context, hook ledger.Webhook, event ledger.Eve
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 4096) // so that the connection serves the next
 	if response.StatusCode/100 != 2 {
-		return refusal{status: response.StatusCode, pause: wait.Asked(response.Header)}
+		return refusal{status: response.StatusCode, pause: retryafter.Asked(response.Header)}
 	}
 	return nil
 }

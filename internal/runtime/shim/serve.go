@@ -6,14 +6,13 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/cluster/agent/mask"
-	"lodestar/internal/platform/footprint"
+	"lodestar/internal/platform/footprint/pages"
 	"lodestar/internal/runtime/applog"
 )
 
@@ -25,8 +24,7 @@ func serve() {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	// Whoever kills every lodestar by name means the nodes, and not their apps.
 	_ = os.WriteFile("/proc/self/comm", []byte("app-shim"), 0)
-	debug.SetGCPercent(25)
-	time.AfterFunc(5*time.Second, footprint.Shrink)
+	time.AfterFunc(5*time.Second, pages.Drop)
 
 	var request Request
 	if gob.NewDecoder(os.Stdin).Decode(&request) != nil {
@@ -109,7 +107,7 @@ func openOutput(log string, secrets mask.Mask) (output *os.File, finish func(), 
 // copyOutput copies to a log, which never fails, until the pipe ends or its deadline passes.
 // What the pipe holds by then is still taken, since it may be the disk or the shim that was slow.
 func copyOutput(log io.Writer, printed *os.File) {
-	if _, err := io.Copy(log, struct{ io.Reader }{printed}); err == nil {
+	if _, err := io.Copy(log, collecting{printed}); err == nil {
 		return
 	}
 	pipe, err := printed.SyscallConn()

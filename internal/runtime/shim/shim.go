@@ -27,8 +27,8 @@ import (
 // Name is the one by which this program is run as a shim.
 const Name = "lodestar-shim"
 
-// Taking over here spares a shim the memory of most other packages' initialisers,
-// and makes any program that starts shims able to be one.
+// Taking over here makes any program that starts shims able to be one. It also spares a shim the
+// memory of most other packages' initialisers, while it imports nothing that Go initialises late.
 func init() {
 	if len(os.Args) > 0 && filepath.Base(os.Args[0]) == Name {
 		serve()
@@ -143,7 +143,7 @@ func IsEnding(outcome string) bool {
 // Command makes a shim, which shows the label in its arguments.
 func Command(label string) *exec.Cmd {
 	return &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{Name, label}, Dir: "/", Env: []string{"GOMAXPROCS=1"},
+		Path: "/proc/self/exe", Args: []string{Name, label}, Dir: "/", Env: frugal(),
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
 }

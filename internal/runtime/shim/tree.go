@@ -54,6 +54,7 @@ func (t *tree) attend(first int, exits, stops <-chan os.Signal) *Outcome {
 		measure = time.Tick(memoryPoll)
 	}
 	for t.reap() {
+		collect()
 		var again <-chan time.Time
 		if !t.killAt.IsZero() {
 			t.signal()

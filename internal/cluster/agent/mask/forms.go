@@ -4,7 +4,6 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
-	"net/url"
 	"strings"
 	"unicode"
 	"unicode/utf16"
@@ -46,6 +45,8 @@ func escapeUnits(text, format string, beyondASCII bool, some string) string {
 
 // urlStyles say what encoders leave as it is besides letters and digits, and how they write a space.
 var urlStyles = []struct{ kept, space string }{
+	{"-_.~$&+=:@", "%20"},           // Go's paths
+	{"-_.~$&+,;=", "%20"},           // Go's users and passwords
 	{"-_.~", "+"},                   // Go's queries, Python's quote_plus
 	{"-_.~", "%20"},                 // PHP's rawurlencode, curl, jq
 	{"-_.~/", "%20"},                // Python's quote
@@ -56,8 +57,7 @@ var urlStyles = []struct{ kept, space string }{
 	{"-_.", "+"},                    // PHP's urlencode
 }
 
-func urlForms(value string) []string {
-	forms := []string{url.PathEscape(value), url.User(value).String()}
+func urlForms(value string) (forms []string) {
 	for _, style := range urlStyles {
 		var form strings.Builder
 		for _, c := range []byte(value) {

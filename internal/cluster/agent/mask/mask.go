@@ -4,7 +4,6 @@ package mask
 import (
 	"bytes"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -77,14 +76,22 @@ func (f Form) head() string {
 	return f.Text
 }
 
-// lineBreak takes the indentation of the next line too, as in YAML.
-var lineBreak = regexp.MustCompile(`^(\r?\n[ \t]{0,32}|\r)`)
+// lineBreak is the size of the one that a text begins with. It takes the indentation of the next line too, as in YAML.
+func lineBreak(text string) int {
+	rest, ended := strings.CutPrefix(strings.TrimPrefix(text, "\r"), "\n")
+	size := len(text) - len(rest)
+	if ended {
+		indentation := rest[:min(len(rest), longestBreak-len("\r\n"))]
+		size += len(indentation) - len(strings.TrimLeft(indentation, " \t"))
+	}
+	return size
+}
 
 // match counts the bytes at the start of a text that agree with the form, and says whether they are all of it.
 func (f Form) match(text string) (size int, whole bool) {
 	for i := range len(f.Text) {
 		if f.Wraps && i > 0 && size < len(text) && text[size] != f.Text[i] {
-			size += len(lineBreak.FindString(text[size:]))
+			size += lineBreak(text[size:])
 		}
 		if size == len(text) || text[size] != f.Text[i] {
 			return size, false
@@ -134,11 +141,12 @@ func (m Mask) findDivided(text string, hidden []bool) {
 	}
 }
 
-var base64End = regexp.MustCompile(`[A-Za-z0-9+/_-]*$`)
+const base64Letters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/_-"
 
 // mayLeadToBase64 reports whether base64 could go on after a text, or begin there. It is false within an ordinary word.
 func mayLeadToBase64(text string) bool {
-	word := base64End.FindString(text[max(0, len(text)-context):])
+	end := text[max(0, len(text)-context):]
+	word := end[len(strings.TrimRight(end, base64Letters)):]
 	return word == "" || len(word) == context && word != strings.ToLower(word) && word != strings.ToUpper(word)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"math/rand/v2"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -124,6 +125,15 @@ func TestALineOfBase64MayEndAnywhereInASecret(t *testing.T) {
 		}
 		if whole := Of(password).Apply([]byte(strings.Join(lines, "")), 0); string(whole) != "key: ***." || streamed.String() != string(whole) {
 			t.Errorf("%q gives %q, and as a stream %q", lines, whole, streamed.String())
+		}
+	}
+}
+
+func TestAValueIsMaskedAsGoWritesItInAURL(t *testing.T) {
+	const value = "a !\"#$%&'()*+,-./:;<=>?@[\\]^_`{|}~é"
+	for _, text := range []string{url.PathEscape(value), url.User(value).String(), url.QueryEscape(value)} {
+		if got := string(Of(value).Apply([]byte(text), 0)); got != Stars {
+			t.Errorf("%s became %s", text, got)
 		}
 	}
 }

@@ -1,8 +1,10 @@
-package footprint
+package pages
 
 import (
+	"bytes"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -20,14 +22,14 @@ Anonymous:             0 kB
 5000-6000 r-xp 00000000 00:00 0   [vdso]
 Anonymous:             0 kB
 `
-	if got := unchangedFiles(smaps); !slices.Equal(got, []mapping{{0x1000, 0x2000}}) {
+	if got := unchangedFiles(strings.NewReader(smaps)); !slices.Equal(got, []mapping{{0x1000, 0x2000}}) {
 		t.Fatalf("%x", got)
 	}
 }
 
-func TestAProcessRunsOnAfterShrinking(t *testing.T) {
-	Shrink()
-	if smaps, err := os.ReadFile("/proc/self/smaps"); err != nil || len(unchangedFiles(string(smaps))) == 0 {
+func TestAProcessRunsOnWithoutItsPages(t *testing.T) {
+	Drop()
+	if smaps, err := os.ReadFile("/proc/self/smaps"); err != nil || len(unchangedFiles(bytes.NewReader(smaps))) == 0 {
 		t.Fatalf("the program's own mappings were not found: %v", err)
 	}
 }

@@ -1,4 +1,5 @@
-package wait
+// Package retryafter reads how long an HTTP server wants to be left alone.
+package retryafter
 
 import (
 	"net/http"
