@@ -70,6 +70,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [After a loss, nothing is guessed](after-a-loss.md)
 - [A site that is put back, and keepers that are gone for good](site-put-back.md)
 - [Seven small bugs of the cluster](seven-cluster-bugs.md)
+- [Sites of one or two computers](small-sites.md)
 - [Cutting recovery and homes out of the controller](cutting-the-site.md)
 - [What recovery and upgrade are made of](concepts.md)
 - [Nothing starts without a fresh permit](permits.md)

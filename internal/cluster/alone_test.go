@@ -129,15 +129,8 @@ func TestOneControllerGrowsToThreeAndCannotGoBack(t *testing.T) {
 
 func TestAPurgeIsRepeatedOnADiskFromBeforeItThoughNoIntentComes(t *testing.T) {
 	s := smallSite(t, 1, 1)
-	answer := answerAfter(s.report)
-	s.powerCut()
-	s.controllers[0].wipe()
-	s.startAll()
-	s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
 	equal(t, "whether there is data", s.machines[0].data[web], true)
-	answer.Nonce, answer.Floors = s.epochRequest.Nonce, []message.Floor{{App: web, Generation: 2, Reported: 2, Settled: 2, Purge: 2}}
-	s.tell(message.KindEpoch, answer)
-	s.Run(time.Hour)
+	s.lostUnder(message.Floor{App: web, Generation: 2, Reported: 2, Settled: 2, Purge: 2})
 	equal(t, "whether there is data afterwards", s.machines[0].data[web], false)
 }
 
@@ -153,4 +146,33 @@ func TestAControllerKeepsWhatTheAgentOnItsDepotNeeds(t *testing.T) {
 	c.SharedDepot().Retain(nil)
 	s.Run(time.Minute)
 	equal(t, "whether it is kept afterwards", c.Has(releaseOf("a")), false)
+}
+
+// lostUnder gives a lone controller an empty disk, and then the ground's floor.
+func (s *rig) lostUnder(floor message.Floor) {
+	answer := answerAfter(s.report)
+	s.powerCut()
+	s.controllers[0].wipe()
+	s.startAll()
+	s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
+	answer.Nonce, answer.Floors = s.epochRequest.Nonce, []message.Floor{floor}
+	s.tell(message.KindEpoch, answer)
+	s.Run(time.Hour)
+}
+
+func TestAPurgeBelowTheFloorEndsThoughNothingNewerComes(t *testing.T) {
+	s := smallSite(t, 1, 1)
+	s.lostUnder(message.Floor{App: web, Generation: 3, Reported: 1, Settled: 1})
+	s.deploy(message.Intent{App: web, Generation: 2, Remove: true, Purge: true})
+	s.expect(2, message.Removed)
+	equal(t, "whether there is data", s.machines[0].data[web], false)
+}
+
+// Lodestar's own upgrade follows Target, and not an agent's permit.
+func TestAStandbysOldRecordIsNoTarget(t *testing.T) {
+	s := smallSite(t, 2, 2)
+	s.lostUnder(message.Floor{App: web, Generation: 3, Reported: 3, Settled: 3})
+	if version, generation, ok := s.controllers[0].Target(web); ok {
+		t.Errorf("the target is %v, of generation %d", version, generation)
+	}
 }

@@ -104,7 +104,7 @@ func (d *controls) begin(e *oneOff) {
 	case ofMachine:
 		d.assign(e)
 	case a == nil || a.Record.Generation == 0:
-		d.finish(e, "the app has never run on this cluster")
+		d.finish(e, "the app has never run on this cluster, or the cluster has lost its record of it")
 	case e.Action == message.Fetch:
 		d.locate(e, a)
 	case e.Action == message.ReadLogs:

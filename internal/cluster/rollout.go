@@ -46,7 +46,7 @@ func (c *Controller) step(a *tracked) {
 		return
 	}
 	// A purge that the ground has seen done is never sent again, though a disk from before it has returned.
-	if c.catchUp(a, slots); r.Phase == app.Unborn || r.Behind() {
+	if c.catchUp(a, slots); r.Phase == app.Unborn || r.Behind() && !onlyRemoves(r, slots) {
 		return
 	}
 	c.answerRestarts(a)
@@ -168,6 +168,12 @@ func (c *Controller) catchUp(a *tracked, slots []*place.Slot) {
 			c.order(a, s, order.Order{})
 		}
 	}
+}
+
+// onlyRemoves reports whether a removal is under way, and no machine has anything newer. It may then
+// end although the ground's floor is above it, since what is there may wait for long.
+func onlyRemoves(r *app.Record, slots []*place.Slot) bool {
+	return r.Phase == app.Removing && !slices.ContainsFunc(slots, func(s *place.Slot) bool { return s.Generation > r.Generation })
 }
 
 // finish settles a generation whose instances have reached its target.

@@ -11,7 +11,7 @@ import (
 // be trusted yet.
 func (c *Controller) Target(app string) (version *order.Version, generation uint64, ok bool) {
 	a := c.apps[app]
-	if a == nil || a.Record.Generation < max(1, c.keeper.App(app).Begun.Generation) || c.group.Status().Phase != replica.Running {
+	if a == nil || a.Record.Generation < max(1, c.keeper.App(app).Begun.Generation) || a.Record.Behind() || c.group.Status().Phase != replica.Running {
 		return nil, 0, false
 	}
 	return a.Record.Target(), a.Record.Generation, true

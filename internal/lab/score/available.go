@@ -26,7 +26,7 @@ func (r *replayer) checkAvailable(next float64) {
 	site := r.site
 	wrong := max(r.replicas-r.healthy(next), len(r.live)-r.replicas)
 	switch since := next - site.patience; {
-	case wrong <= r.frozen(next), r.onlyGroundKnowsGood(next) && !r.shownGood(nothing, next):
+	case wrong <= r.frozen(next), r.knowsNoGood(next):
 		r.progress = next
 	case r.progress < since && wrong > site.down(since, next) && !site.mayHaveWaited(since, next) && !r.belowFloor(since, next):
 		r.broke(Available, next, "has been left running versions %v, not %d of a good one", r.versions(), r.replicas)

@@ -121,9 +121,10 @@ func (r *replayer) checkOrder(e record.Event) {
 			r.broke(Ordered, e.T, "generation %d passed required generation %d", e.Generation, in.generation)
 		}
 		if in.generation >= e.Generation && in.began == never && (in != own || e.Kind == record.Hook) && (in.version != nothing || !r.unasked(e)) {
-			// What looked like its outcome came too soon, unless the crew has since given up those who knew of a removal.
+			// What looked like its outcome came too soon, unless the crew has since given up those who knew of a removal,
+			// or the only disk that knew has been put back.
 			overridden := func(t float64) bool { return in.possible < t && t <= e.T }
-			if in.settled = never; in.version != nothing || !slices.ContainsFunc(r.site.overrides, overridden) {
+			if in.settled = never; !r.site.isPutBack(e.T) && (in.version != nothing || !slices.ContainsFunc(r.site.overrides, overridden)) {
 				in.possible = never
 			}
 		}
@@ -291,6 +292,7 @@ func (r *replayer) noteOutcomes(t, next float64, need int) (removal float64) {
 			could, seen = len(r.live) <= r.site.down(t, next), len(r.live) == 0 && t >= earliest
 		case in.op.Broken:
 			seen = machines > 0 && r.running[in.version] == 0 && (r.healthy(t) >= need || !r.installed)
+			seen = seen || machines > 0 && r.knowsNoGood(t) // it stays, as a first install does
 		default:
 			// A replica that a fault has just taken away still counts.
 			could = r.complete[in.version] || min(machines, r.running[in.version]+r.site.down(t, t)) >= need

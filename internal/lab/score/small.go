@@ -60,7 +60,12 @@ func (s *site) takenOver(t float64) float64 {
 // What status shows, and where the cluster ends, are judged all the same.
 func (s *site) excusesGoingBack(promise Promise, t float64) bool {
 	onTheWay := promise == Ordered || promise == Whole || promise == Available
-	return onTheWay && slices.ContainsFunc(s.putBack, func(back stretch) bool { return back.from <= t && t <= back.to })
+	return onTheWay && s.isPutBack(t)
+}
+
+// isPutBack reports whether a lone voter may be acting on an old disk.
+func (s *site) isPutBack(t float64) bool {
+	return slices.ContainsFunc(s.putBack, func(back stretch) bool { return back.from <= t && t <= back.to })
 }
 
 // onlyGroundKnowsGood reports whether a lone voter has lost its disk, and no release has taken over since.
@@ -69,6 +74,11 @@ func (r *replayer) onlyGroundKnowsGood(t float64) bool {
 	return slices.ContainsFunc(r.site.emptied, func(loss stretch) bool {
 		return loss.from <= t && !slices.ContainsFunc(r.intents, func(in *intent) bool { return in.outcome == record.Running && loss.from < in.full && in.full <= t })
 	})
+}
+
+// knowsNoGood reports whether a broken release has none to go back to for that reason.
+func (r *replayer) knowsNoGood(t float64) bool {
+	return r.onlyGroundKnowsGood(t) && !r.shownGood(nothing, t)
 }
 
 // shownGood reports whether the ground had shown a version running by some time, or any if it is nothing.

@@ -44,7 +44,22 @@ func (r *run) hold(h Hold) {
 	}
 	command(h.At, "a spacewalk", func() {
 		r.log.Add(record.Event{Kind: record.Held, Asked: record.Seconds(r.now()), T: record.Seconds(r.now() + h.For), Cluster: h.Cluster})
-		command(r.now()+h.For, "", func() {})
+		command(r.now()+h.For, "", func() { r.keepLifted(h.Cluster) })
+	})
+}
+
+// keepLifted is the crew of a small cluster. If that loses its disk, the ground gives back the hold that it last heard of.
+func (r *run) keepLifted(name string) {
+	if r.scenario.Small[name] == 0 {
+		return
+	}
+	r.world.After(4*time.Hour, func() {
+		for index := range r.controllers(name) {
+			if n := r.controllerOf(name, index); n != nil && n.host.Reachable() && n.controller != nil {
+				n.controller.Hold("", "", func(error) {}) // it is tried again
+			}
+		}
+		r.keepLifted(name)
 	})
 }
 

@@ -166,7 +166,10 @@ func (f *fetcher) undisturbed() bool {
 	return slices.Contains(f.scenario.App(f.App).Preinstalled, f.Cluster) &&
 		!slices.ContainsFunc(f.scenario.Ops, func(op scenario.Op) bool { return op.App == f.App && op.Kind == scenario.Remove }) &&
 		!slices.ContainsFunc(f.played, func(fault scenario.Fault) bool {
-			return fault.Target.Site == f.Cluster && (fault.Target.Role == scenario.Machine || f.scenario.Combined(fault.Target)) && fault.At <= f.now() && fault.At+fault.For+stride >= f.At
+			// A lone controller that has lost its disk may know nothing of the app until the ground has sent it again.
+			forgets := f.scenario.Combined(fault.Target) && slices.Contains([]scenario.FaultKind{scenario.Wipe, scenario.StaleDisk, scenario.CorruptDisk}, fault.Kind)
+			onMachine := fault.Target.Role == scenario.Machine || f.scenario.Combined(fault.Target)
+			return fault.Target.Site == f.Cluster && onMachine && fault.At <= f.now() && (forgets || fault.At+fault.For+stride >= f.At)
 		})
 }
 

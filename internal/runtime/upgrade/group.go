@@ -111,8 +111,9 @@ func (g *Group) awaited(want Want, excused int) (failure *Failure, waiting error
 			waiting = err
 		case status.Settled && status.Release == want.Release:
 		case status.Failure.bars(want.Release, want.Generation):
-			status.Failure.Problem = fmt.Sprintf("controller %d went back: %s", index, status.Failure.Problem)
-			return status.Failure, nil
+			named := *status.Failure // a controller in this process gives its own
+			named.Problem = fmt.Sprintf("controller %d went back: %s", index, named.Problem)
+			return &named, nil
 		case waiting == nil:
 			waiting = fmt.Errorf("controller %d has not yet proved the new program", index)
 		}
