@@ -53,8 +53,10 @@ func (p *placement) gaveUp(before, next *Process) bool {
 		return in.Verb == Deploy && in.From < next.From && in.settings.Replicas <= number
 	})
 	setAside := slices.ContainsFunc(p.log.Deletions, func(d Deletion) bool { return d.Data == before.Data && d.SetAside })
-	// A disk keeps only what it has synced, so a machine that goes down may come back without a new directory.
-	unsynced := p.log.Unsynced[before.Data] && !next.Found && next.Machine == before.Machine && p.suffered(before.Machine, before.From, next.From, goingDown...)
+	// A disk keeps only what it has synced, so a machine that goes down just after it has made a directory may come back without it.
+	made := first(p.processes, func(e *Process) bool { return e.Data == before.Data && e.Replica == before.Replica }).From
+	wentDown := before.From < made+lookEvery && p.suffered(before.Machine, before.From, min(made+lookEvery, next.From), goingDown...)
+	unsynced := p.log.Unsynced[before.Data] && !next.Found && next.Machine == before.Machine && wentDown
 	// An old disk with an earlier directory of the same replica looks like any restart.
 	oldDirectory := next.Found && next.Machine == before.Machine && p.suffered(before.Machine, before.From, next.From, scenario.StaleDisk)
 	wiped := p.suffered(before.Machine, before.From, next.From, scenario.Wipe, scenario.StaleDisk)

@@ -142,6 +142,15 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 			strike(l, scenario.PowerOff, 1, l.Processes[1].From)
 			l.Processes[3].Data, l.Processes[3].Found = 3, false
 		}},
+		{"a directory is synced within a minute", "without its data", true, func(l *usage.Log, excused bool) {
+			l.Unsynced = map[int]bool{2: true}
+			strike(l, scenario.PowerOff, 1, l.Processes[1].From+either(excused, time.Second, 2*time.Minute))
+			l.Processes[3].Data, l.Processes[3].Found = 3, false
+		}},
+		{"an unanswered retirement gives up only the data of its time", "without its data", true, func(l *usage.Log, excused bool) {
+			give(l, usage.Command{At: either(excused, l.Processes[1].From, time.Minute), Verb: usage.Retire, Machine: 1, Crew: true}).To = usage.Never
+			l.Processes[3].Data, l.Processes[3].Found = 3, false
+		}},
 		{"a pause takes no directory", "without its data", true, func(l *usage.Log, excused bool) {
 			l.Unsynced = map[int]bool{2: true}
 			strike(l, map[bool]scenario.FaultKind{true: scenario.Kill, false: scenario.Pause}[excused], 1, l.Processes[1].From)
