@@ -32,7 +32,7 @@ const (
 	WarnAlsoUndone WarningKind = "also-undone"
 	// WarnPurgeStays is of a rollback or a cancellation behind a purge, which it does not stop.
 	WarnPurgeStays WarningKind = "purge-stays"
-	// WarnUnsigned is a dry run's, of a deploy that would be refused for its signature.
+	// WarnUnsigned is of a dry run that would be refused for its signature, or of an unchanged app that lacks a good one.
 	WarnUnsigned WarningKind = "unsigned"
 	// WarnLevel is of a setting that means something else at the cluster's level.
 	WarnLevel WarningKind = "lower-level"

@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/ed25519"
+	"crypto/rsa"
 	"encoding/pem"
 	"net"
 	"os"
@@ -63,6 +64,7 @@ func TestATokenAloneNeitherUpgradesNorShutsASiteOut(t *testing.T) {
 	says(0, "Signed", "sign", first, "--key", ops+".pub")
 	says(0, "", "deploy", "-f", first, "--cluster", "orbiter")
 	in.operate("wait", "lodestar")
+	says(0, "signed by ops", "audit", "--match", "ops", "--app", "lodestar")
 	write(t, filepath.Join(filepath.Dir(first), "bin", "more"), "")
 	says(3, "another release", "deploy", "-f", first, "--cluster", "orbiter")
 
@@ -78,12 +80,23 @@ func TestATokenAloneNeitherUpgradesNorShutsASiteOut(t *testing.T) {
 
 	t.Log("Privileged apps can be held to the same.")
 	app := writeApp(t, 1)
-	write(t, app, strings.Replace(string(must(os.ReadFile(app))), "spec: {", "spec: {devices: [/dev/null], overrides: [{clusters: [mars], env: {A: b}}], ", 1))
+	write(t, app, strings.Replace(string(must(os.ReadFile(app))), "spec: {", "spec: {targets: {clusters: [mars]}, devices: [/dev/null], overrides: [{clusters: [mars], env: {A: b}}], ", 1))
+	says(0, "", "apply", "-f", app)
 	fleet += "signed: [lodestar, privileged]\n"
 	in.apply(fleet)
 	says(3, "a device can be", "deploy", "-f", app, "--cluster", "mars")
+	says(0, "since it is not signed", "apply", "-f", app, "--key", root)
 	says(0, "", "deploy", "-f", app, "--cluster", "mars", "--key", root)
 	in.operate("wait", "hello")
+	if said := start(t, tokenOnly, "apply", "-f", app).exits(0); strings.Contains(said, "signed") {
+		t.Errorf("apply said %q of a signed app", said)
+	}
+	says(3, "signs nothing under --release", "deploy", "-f", app, "--release", "running", "--key", root)
+
+	t.Log("Whoever signs needs no secret's value, and a weak key is not granted.")
+	says(0, "Signed", "sign", write(t, app+".secret", strings.Replace(string(must(os.ReadFile(app))), "spec: {", "spec: {secrets: {S: {file: absent}}, ", 1)), "--key", root)
+	short := must(ssh.NewPublicKey(&must(rsa.GenerateKey(nil, 1024)).PublicKey))
+	says(2, "too weak", "keys", "grant", write(t, ops+"-short.pub", string(ssh.MarshalAuthorizedKey(short))), "--key", root)
 
 	t.Log("A retirement is undone, and a revocation is not.")
 	without := fleet[:strings.Index(fleet, "clusters:")] + "signed: [lodestar, privileged]\n"
@@ -92,9 +105,10 @@ func TestATokenAloneNeitherUpgradesNorShutsASiteOut(t *testing.T) {
 	if keys := ask[api.Keys](in, "keys"); !slices.Equal(keys.Retired, []string{"mars"}) || len(keys.Revoked) > 0 {
 		t.Errorf("after a retirement: %+v", keys)
 	}
-	in.apply(fleet)
+	in.apply(strings.Replace(fleet, "storage: 1GB", "storage: 2GB", 1))
 	in.deploy(2, "mars", 1)
 	says(3, "whose key was revoked", "keys", "revoke", "mars", "--key", ops)
 	says(0, "revoke cluster mars for good", "keys", "revoke", "mars", "--key", root)
 	says(3, "shut out for good", "fleet", "apply", in.out, "--overwrite")
+	in.apply(strings.Replace(without, "storage: 1GB", "storage: 3GB", 1))
 }

@@ -49,6 +49,7 @@ func (g *Ground) compareAll(caller api.Caller, comparison api.Comparison, sameCo
 			difference := g.compare(view.Ledger, caller, deploy, sameCommit)
 			if difference.Refusal == nil {
 				difference.Warnings = g.warningsOf(view, deploy, difference.Differing)
+				g.warnUnsigned(view.Ledger, deploy, &difference)
 				batch = append(batch, ledger.Proposal{App: deploy.App, Spec: deploy.Spec, Clusters: difference.Differing})
 			}
 			differences = append(differences, difference)

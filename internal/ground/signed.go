@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/amend"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
@@ -23,7 +24,7 @@ func (g *Ground) signingRules() signing.Rules {
 }
 
 // approve gives each of a deploy's targets the signature that it will ask for.
-func (g *Ground) approve(submit ledger.Submit, clusters []string) (ledger.Submit, *api.Error) {
+func (g *Ground) approve(submit ledger.Submit, clusters []string, reuses bool) (ledger.Submit, *api.Error) {
 	submission := submit.Submission
 	if submission.Spec.Class() == "" {
 		return submit, nil
@@ -33,6 +34,13 @@ func (g *Ground) approve(submit ledger.Submit, clusters []string) (ledger.Submit
 		return submit, nil
 	}
 	build, problem := rules.OpenBuild(submission.Signature)
+	if g.keepsSignatures(spec.GroundName) {
+		submit.SignedBy = build.By.Name
+	}
+	advice := "Run `lodestar sign FILE --key KEY` and deploy again, or set LODESTAR_SIGNING_KEY. KEY is a signer's SSH key, or the authority.key that init wrote"
+	if reuses {
+		advice = "A key signs nothing under --release, so name the release in the file instead: as its artifact, or as the `release` that `lodestar get` shows"
+	}
 	var refusal *api.Error
 	submit = g.derive(submit, clusters, func(cluster string, app *spec.App) {
 		release, err := submission.ReleaseFor(cluster), problem
@@ -42,8 +50,7 @@ func (g *Ground) approve(submit ledger.Submit, clusters []string) (ledger.Submit
 		if err == nil {
 			app.Signature = build.Signature
 		} else if submission.Signature != nil || app.Class() != spec.Upgrades || !g.ledger.HasRun(cluster, submission.App, release) {
-			refusal = unsigned(submission.App, *app, err, "Run `lodestar sign FILE --key KEY` and deploy again, or set LODESTAR_SIGNING_KEY. "+
-				"KEY is a signer's SSH key, or the authority.key that init wrote")
+			refusal = unsigned(submission.App, *app, err, advice)
 		}
 	})
 	return submit, refusal
@@ -82,6 +89,37 @@ func (g *Ground) checkReturn(caller api.Caller, submit ledger.Submit) *api.Error
 		}
 	}
 	return nil
+}
+
+// warnUnsigned is for the clusters where a privileged app's file changes nothing. What they run may be
+// from before signatures were required, or its signer may have been revoked since.
+func (g *Ground) warnUnsigned(book *ledger.Ledger, deploy api.Submission, difference *api.Difference) {
+	if deploy.Spec.Class() != spec.Privileged {
+		return
+	}
+	rules := g.signingRules()
+	if !rules.Requires(deploy.Spec) {
+		return
+	}
+	// Most clusters have the same version, and a check is slow.
+	problems := map[digest.Sum]error{}
+	for _, cluster := range difference.Targeted {
+		if slices.Contains(difference.Differing, cluster) || !g.keepsSignatures(cluster) {
+			continue
+		}
+		step := book.Pair(cluster, deploy.App).Newest()
+		origin, _ := book.Generation(deploy.App, step.Origin)
+		app := origin.SpecOn(cluster)
+		problem, checked := problems[digest.Of(app.Signature)]
+		if !checked {
+			problem = rules.Check(deploy.App, step.Release, app)
+			problems[digest.Of(app.Signature)] = problem
+		}
+		if problem != nil {
+			text := fmt.Sprintf("it could not be rolled back to or restored, since %v; `lodestar deploy --key KEY` signs it", problem)
+			difference.Warnings.Add(api.Warning{Kind: api.WarnUnsigned, Message: text}, cluster)
+		}
+	}
 }
 
 // Keys lists the signers, and finds a site's number for whoever would revoke it.

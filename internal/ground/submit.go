@@ -232,7 +232,8 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 		// A target that is unknown now is refused even if the fleet gains it before the
 		// command is applied: nothing would have been checked, or sealed, for it.
 		clusters, unnamed := g.ledger.Targets(submission)
-		if submission.Reuses() && unnamed == nil {
+		reuses := submission.Reuses()
+		if reuses && unnamed == nil {
 			submission, unnamed = g.ledger.Reuse(submission, clusters)
 		}
 		submit := ledger.Submit{Submission: submission, Fingerprints: g.fingerprints(submission), Bare: slices.ContainsFunc(clusters, g.ledger.Fleet().IsBare)}
@@ -254,7 +255,7 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 		}
 		if submit.Refused == nil {
 			var refusal *api.Error
-			if submit, refusal = g.approve(submit, clusters); earnest || refusal == nil {
+			if submit, refusal = g.approve(submit, clusters, reuses); earnest || refusal == nil {
 				submit.Refused = cmp.Or(refusal, g.checkReturn(caller, submit))
 			} else {
 				submit.Warnings.Add(api.Warning{Kind: api.WarnUnsigned, Message: refusal.Message})

@@ -92,9 +92,7 @@ func (d *Draft) shutOut(old message.Charter, node contact.Node, by signing.Signe
 	case known[at].Role == message.Ground:
 		return api.Errorf(api.Invalid, "the ground cannot be revoked; replace its key")
 	}
-	d.Charter.Members = slices.DeleteFunc(d.Charter.Members, is)
-	d.Fleet.Relays = slices.DeleteFunc(slices.Clone(d.Fleet.Relays), func(r spec.Relay) bool { return r.Node == node })
-	d.Fleet.Clusters = slices.DeleteFunc(slices.Clone(d.Fleet.Clusters), func(c spec.Cluster) bool { return c.Node == node })
+	d.Charter, d.Fleet = d.Charter.Without(d.Fleet, node)
 	plan, err := contact.Decode(old.Plan)
 	if err != nil {
 		return err

@@ -108,6 +108,9 @@ func (u *update) perform() (Result, api.AuditEntry) {
 		if submission.Abandon {
 			detail += ", waiving required generations"
 		}
+		if u.Submit.SignedBy != "" {
+			detail += ", signed by " + u.Submit.SignedBy
+		}
 		u.trimClaims(submission.App, 0) // a staged removal may have come due
 		result := u.submit()
 		u.trimClaims(submission.App, result.Number)

@@ -32,6 +32,8 @@ type Submit struct {
 	Warnings api.Warnings `cbor:"-"`
 	// Further measures the submission's releases after the first.
 	Further map[digest.Short]Measure `cbor:"90,keyasint,omitempty"`
+	// SignedBy names the signer of a deploy, for the audit log.
+	SignedBy string `cbor:"280,keyasint,omitempty"`
 }
 
 // Measured records the size of one of a deploy's releases, and what it adds to each of Measure.Bases.

@@ -68,7 +68,9 @@ func Open(dir string, fleet spec.Fleet, plan []byte) (*Installation, error) {
 		charter.KeepLevels(earlier.Charter)
 		charter = charter.WithStatements(earlier.Charter.Ground().Statements)
 		charter.Retired = formerSites(earlier.Charter, charter)
-		history = append(earlier.History, earlier.Charter.Fingerprint(earlier.Fleet))
+		// `keys revoke` takes a site out of the running fleet before it is taken out here.
+		revoked, rest := earlier.Charter.Without(earlier.Fleet, charter.Retired...)
+		history = append(earlier.History, earlier.Charter.Fingerprint(earlier.Fleet), revoked.Fingerprint(rest))
 	}
 	history = slices.Compact(append(history, charter.Fingerprint(fleet)))
 	history = history[max(0, len(history)-mostHistory):]

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"crypto/rsa"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,7 +36,18 @@ func ReadSigner(path string) (signing.Signer, error) {
 	if _, certificate := key.(*ssh.Certificate); err != nil || certificate {
 		return signing.Signer{}, exit.BadInput.Errorf("%s is not an SSH public key; give the .pub file that ssh-keygen wrote", path)
 	}
+	if weak(key) {
+		return signing.Signer{}, exit.BadInput.Errorf("%s is too weak to sign programs; make another with `ssh-keygen -t ed25519`", path)
+	}
 	return signing.Signer{Name: strings.TrimSuffix(filepath.Base(path), ".pub"), Key: key.Marshal()}, nil
+}
+
+// weak is true of DSA, and of RSA under 2,048 bits.
+func weak(key ssh.PublicKey) bool {
+	if key.Type() == ssh.KeyAlgoRSA {
+		return key.(ssh.CryptoPublicKey).CryptoPublicKey().(*rsa.PublicKey).N.BitLen() < 2048
+	}
+	return key.Type() == "ssh-dss"
 }
 
 // Grant has the root name some signers, beside those that the directory has named before.

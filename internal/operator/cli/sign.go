@@ -35,7 +35,7 @@ func newSign(term *terminal) *cobra.Command {
 		Use: "sign FILE --key KEY", Short: "Sign an app file and its release, with no link to the ground", GroupID: groupApps, Args: cobra.ExactArgs(1),
 		Example: `  lodestar sign dist/upgrade.yaml --key ~/.ssh/ops`,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			file, err := spec.ReadApp(args[0])
+			file, err := spec.ReadAppToSign(args[0])
 			if err != nil {
 				return err
 			}

@@ -53,7 +53,7 @@ func (k signingKey) sign(claim signing.Claim) (signing.Statement, error) {
 	if public, err := config.ReadSigner(k.path()); err == nil {
 		return k.signByAgent(public.Key, claim)
 	}
-	return signing.Statement{}, exit.BadInput.Errorf("%s is neither an authority.key nor an SSH key that can be read here (%w); for a key in hardware, give its .pub file", k.path(), err)
+	return signing.Statement{}, exit.BadInput.Errorf("%s is neither an authority.key nor an SSH key that can be read here (%w); for a key in ssh-agent or in hardware, give its .pub file", k.path(), err)
 }
 
 func (k signingKey) signByAgent(public []byte, claim signing.Claim) (signing.Statement, error) {

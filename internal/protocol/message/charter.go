@@ -156,6 +156,14 @@ func (c Charter) Fingerprint(fleet spec.Fleet) digest.Short {
 	return digest.Of(wire.Encode([]any{text, addresses})).Short()
 }
 
+// Without is a charter and its fleet with some sites left out.
+func (c Charter) Without(fleet spec.Fleet, nodes ...contact.Node) (Charter, spec.Fleet) {
+	c.Members = slices.DeleteFunc(slices.Clone(c.Members), func(m Member) bool { return slices.Contains(nodes, m.Node) })
+	fleet.Relays = slices.DeleteFunc(slices.Clone(fleet.Relays), func(r spec.Relay) bool { return slices.Contains(nodes, r.Node) })
+	fleet.Clusters = slices.DeleteFunc(slices.Clone(fleet.Clusters), func(c spec.Cluster) bool { return slices.Contains(nodes, c.Node) })
+	return c, fleet
+}
+
 // Router finds ways over a plan. Only relays forward.
 func (c Charter) Router(plan *contact.Plan) *contact.Router {
 	var relays []contact.Node

@@ -86,6 +86,7 @@ type approval struct {
 // Approved is a Build that a good key has signed.
 type Approved struct {
 	Build
+	By Signer
 	// Signature is for each spec that it Covers.
 	Signature []byte
 }
@@ -107,7 +108,7 @@ func (r Rules) approve(statement Statement) (Approved, error) {
 	if err != nil {
 		return Approved{}, err
 	}
-	if _, err := r.Find(by); err != nil {
+	if by, err = r.Find(by); err != nil {
 		return Approved{}, err
 	}
 	if claim.Build == nil {
@@ -117,7 +118,7 @@ func (r Rules) approve(statement Statement) (Approved, error) {
 	if grant, granted := r.grants[string(by.Key)]; granted {
 		signature.Grant = &grant
 	}
-	return Approved{Build: *claim.Build, Signature: wire.Encode(signature)}, nil
+	return Approved{Build: *claim.Build, By: by, Signature: wire.Encode(signature)}, nil
 }
 
 // Check refuses a version, as its cluster runs it, that needs a signature and lacks a good one.

@@ -85,7 +85,14 @@ func (f AppFile) sources(path string) []string {
 
 // ReadApp reads and checks an app file. Its artifact may be empty, since the
 // command line can give one.
-func ReadApp(path string) (AppFile, error) {
+func ReadApp(path string) (AppFile, error) { return readApp(path, SecretSource.read) }
+
+// ReadAppToSign is ReadApp with every secret empty, since a signature covers only their names.
+func ReadAppToSign(path string) (AppFile, error) {
+	return readApp(path, func(SecretSource, string) (string, error) { return "", nil })
+}
+
+func readApp(path string, readSecret func(SecretSource, string) (string, error)) (AppFile, error) {
 	file := NewAppFile()
 	source, err := yamlfile.Read(path, &file)
 	if err != nil {
@@ -99,7 +106,7 @@ func ReadApp(path string) (AppFile, error) {
 	if err := cmp.Or(readFiles(path, file.Spec.Files), file.Validate()); err != nil {
 		return AppFile{}, source.Locate(err)
 	}
-	if file.Secrets, err = readSecrets(path, file.Spec.Secrets); err == nil {
+	if file.Secrets, err = readSecrets(path, file.Spec.Secrets, readSecret); err == nil {
 		err = file.Secrets.Validate(file.Spec.App)
 	}
 	return file, source.Locate(err)

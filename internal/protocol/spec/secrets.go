@@ -31,11 +31,11 @@ func (*SecretSource) UnmarshalText([]byte) error { return errNoSource }
 
 var errNoSource = errors.New("expected {file: PATH} or {env: VARIABLE}")
 
-func readSecrets(appFile string, sources map[string]SecretSource) (Secrets, error) {
+func readSecrets(appFile string, sources map[string]SecretSource, read func(SecretSource, string) (string, error)) (Secrets, error) {
 	secrets := Secrets{}
 	for _, name := range slices.Sorted(maps.Keys(sources)) {
 		var err error
-		if secrets[name], err = sources[name].read(appFile); err != nil {
+		if secrets[name], err = read(sources[name], appFile); err != nil {
 			return nil, yamlfile.Field("spec.secrets."+name, "%v", err)
 		}
 	}
