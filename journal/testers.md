@@ -94,3 +94,22 @@ All on real processes and a busy machine, but for the seeds and the modes.
 **A cost of merging.** While 10 or more clusters keep a merged alert alive, a further cluster's is not posted until the count doubles, whatever its kind. In one run twelve clusters that had never been posted were all that was left of it.
 
 **The narrowed excuses, read by another.** Three had also grown, each at one edge, and a planted log showed it: `displaced` after the generation had settled, `wasSpare` with no fault, and the return to old data after a disk that was only damaged. Each is now within the rule that it replaced. Two others are not subsets, and were left. `unsynced` has no limit of a minute, but goes by what the simulator saw reach the disk. And a crew's retirement that got no answer is now logged, so it gives up that dead machine's data for the rest of the run.
+
+## Shares of the charter, and signed builds
+
+On real processes and a busy machine, at speeds of 4 to 60, over links that never close. Times are the fleet's, from one run each.
+
+| Found | How | End |
+|---|---|---|
+| A cluster refused every signed privileged job that has no schedule | It keeps a job in the form of a hook, and so hashed other settings than were signed. The controller's test had a stand-in for the check | Fixed |
+| The audit log named no signer, though the steps after a theft rely on that | `audit --match` after a revocation | Fixed |
+| After `keys revoke SITE`, the directory that added its successor was "older than the fleet" | The revocation changes the fleet outside `init`'s history | Fixed |
+| `apply` called an unsigned privileged app unchanged, and said no more, also with a key | After `signed` grew, and after its signer's revocation | It warns. To deploy it unasked would run a job or a hook again |
+| `sign` needed the secrets' values, DSA and 1,024-bit RSA keys were granted, and a refusal under `--release` advised a key that it ignores | | Fixed |
+| A moved cluster whose controllers are installed again, with `init`'s old plan, returned after 112 minutes. Release 2.0 took 18 | The ground believes its last inventory, and so offers no slice. Any change of plan frees it | Sent to its author |
+| With its new relay installed again too, it had not returned after 280 minutes, on 2.0 either | Not traced | Sent to its author |
+| A restored ground does not get back the plan of a relay that was added since the backup | It hears that relay, and has no route to ask it. Applying the plan again mends it | Sent to its author |
+
+**What held.** Moves of a silent site, also to a new relay and from a revoked one. Relays that lost their data, and were all rewired at once. Mixed levels. A 2.0 fleet that upgraded over its links, went back, upgraded and was raised, and whose relay and controllers were then wiped. Changes of a cluster's and the ground's keys. Of 73 variants of a CSV plan, 35 gave the same plan and 38 were refused by their cause. Ed25519, RSA and ECDSA keys signed from files and from `ssh-agent`. Signed containers, secrets, overrides, hooks and rollbacks ran, and so did scheduled jobs after their signer's revocation. A signed Kubernetes app passed the controller's check; no Kubernetes was behind it. A site that was retired and added again showed its apps as lost to the ground, as documented. A request from before its retirement stayed unanswered.
+
+**The excuses.** Each change of 228a8fea only adds a condition or drops a kind of fault, so none is wider. `unsynced` has its minute again, beside the simulator's word. An unanswered retirement by the crew now counts for 20 minutes, and after that only while the looks show it.

@@ -93,6 +93,10 @@ func TestATokenAloneNeitherUpgradesNorShutsASiteOut(t *testing.T) {
 	}
 	says(3, "signs nothing under --release", "deploy", "-f", app, "--release", "running", "--key", root)
 
+	job := "kind: Job\nmetadata: {name: once}\nspec: {artifact: " + filepath.Dir(ops) + ", command: [/bin/true], devices: [/dev/null]}"
+	says(0, "", "deploy", "-f", write(t, app+".job", job), "--cluster", "mars", "--key", root)
+	in.operate("wait", "once")
+
 	t.Log("Whoever signs needs no secret's value, and a weak key is not granted.")
 	says(0, "Signed", "sign", write(t, app+".secret", strings.Replace(string(must(os.ReadFile(app))), "spec: {", "spec: {secrets: {S: {file: absent}}, ", 1)), "--key", root)
 	short := must(ssh.NewPublicKey(&must(rsa.GenerateKey(nil, 1024)).PublicKey))

@@ -45,6 +45,10 @@ func valueOf(env map[string]string, variable string) digest.Sum {
 }
 
 func (b Build) sum(app spec.App, secrets []string) digest.Sum {
+	// A cluster keeps a job in the form of its run. A hook that is not the job's command stays, and so is not covered.
+	if hook := app.Hooks.BeforeRollout; app.Job && (len(hook) == 0 || slices.Equal(hook, app.Command)) {
+		app = app.AsRun()
+	}
 	app.Env = maps.Clone(app.Env)
 	maps.DeleteFunc(app.Env, func(variable, _ string) bool { return b.Varying[variable] != nil })
 	app.Overrides, app.Replicas, app.Resources, app.Machines = nil, 0, spec.Resources{}, nil

@@ -139,3 +139,17 @@ func TestALaterCharterTurnsNoCheckOff(t *testing.T) {
 		t.Error("a charter with no statements and a lower level let an unsigned app in")
 	}
 }
+
+func TestAJobsSignatureCoversItsRun(t *testing.T) {
+	job, release := spec.DefaultApp(), digest.Of([]byte("release"))
+	job.Job, job.Command = true, []string{"migrate"}
+	build := signing.NewBuild("db", []digest.Sum{release}, job, nil)
+	for _, app := range []spec.App{job, job.AsRun()} {
+		if err := build.Covers("db", release, app, nil); err != nil {
+			t.Errorf("with the hooks %v: %v", app.Hooks, err)
+		}
+	}
+	if job.Hooks.BeforeRollout = []string{"steal"}; build.Covers("db", release, job, nil) == nil {
+		t.Error("it covers another hook")
+	}
+}
