@@ -48,3 +48,25 @@ The 45 s between reports is now 0.2% of the slowest hop of the whole route, and 
 
 ## The standby that missed its deadline
 The simulator's leader did not pass datagrams on to its siblings, as the real one does. That case fails under 19 of 40 seeds without the passing on, and under none with it.
+
+## On real processes
+`docs/figures.md` has the table. What it showed that the simulator had not:
+
+- **A bearer with a budget never went back to UDP** in 200 s. I had paced those probes like unanswered calls, to one in 12 minutes for 30 MB a month. They cost less than the tunnel's own keepalives, so they are no longer paced.
+- **88 kbit/s cost 1.34 times the release.** A bearer's first guess is 1 Mbit/s, and the first window is lost in the queue. A bearer that is counted now starts with ten datagrams, and any bearer starts again from its last rate. That gives 1.13 in the simulator, and was not measured again on real processes. A free one keeps the bold guess.
+- The count was never below the emulator's: 26.6 MB against 25.3 MB, after TLS, a change of address and a restart of all six replicas.
+
+Rates above 10 Mbit/s were not measured there, since this kernel has no netem and the rig's bearer is a Python loop.
+
+## Bulk under a shallow buffer
+A buffer of under 20 ms shows no queue, so its drops passed for weather. But weather falls at any delay, and drops only at a full buffer. `congestion/shallow.go` compares the loss under 3 ms of queue with that above it, and then has bulk treat a quarter of the buffer as a queue. Simulated at 20 Mbit/s and 50 ms, one seed each:
+
+| | A download keeps, with 20 ms | With 10 ms | Bulk alone, on a route that changes every 15 s |
+|---|--:|--:|--:|
+| Before | 5% | 10% | 94% |
+| Comparing the losses | 92% | 69% | 58% |
+| And taking a delay that is steady for a second as a new route | 92% | 70% | 91% |
+
+It costs bulk alone 4 to 6 points at 10% loss with a 20 ms buffer. It does nothing at 5 Mbit/s and 600 ms, where I did not trace why.
+
+For slow links I tried discounting a datagram's crossing by the path's peak rate in place of bulk's own. The download rose from 35% to 50% at 256 kbit/s and stayed at 12% at 88 kbit/s, while bulk fell to 2% at 10 Mbit/s, so I took it out. My guess is that the download's queue never empties there, and passes for the path's delay.

@@ -9,6 +9,8 @@ const (
 	// other flows make theirs rise and fall, and this one's follows what is in flight.
 	steadySpell, steadyBand = 12 * time.Second, 20 * time.Millisecond
 	steadyTallies           = 40
+	// fineSpell and fineTallies replace those, and slightQueue the band, for a shallow buffer.
+	fineSpell, fineTallies = time.Second, 8
 	// leastPatience covers a receiver that is briefly busy.
 	leastPatience = 100 * time.Millisecond
 )
@@ -33,6 +35,8 @@ type delay struct {
 	base, nextBase transit
 	renewed        time.Duration
 	steady         spell
+	// fine is set while queues of a few milliseconds count, and so do changes of route that small.
+	fine bool
 }
 
 // spell is a run of tallies with about the same round trip.
@@ -73,8 +77,12 @@ func (d *delay) sample(m mark, t Tally, crossing time.Duration, least bool, now 
 func (d *delay) noteSteady(seen transit, flight float64, least bool, now time.Duration) {
 	s := &d.steady
 	*s = spell{s.from, max(s.longest, seen.both), s.shortest.least(seen), min(s.leastFlight, flight), max(s.mostFlight, flight), s.tallies + 1}
-	varies := s.longest-s.shortest.both > steadyBand
-	lasted := now-s.from > steadySpell && s.tallies > steadyTallies
+	band, length, tallies := steadyBand, steadySpell, steadyTallies
+	if d.fine {
+		band, length, tallies = slightQueue/2, fineSpell, fineTallies
+	}
+	varies := s.longest-s.shortest.both > band
+	lasted := now-s.from > length && s.tallies > tallies
 	notOurs := least || s.mostFlight > 2*s.leastFlight
 	if lasted && notOurs && !varies {
 		d.base, d.nextBase = s.shortest, s.shortest

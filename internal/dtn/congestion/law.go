@@ -55,14 +55,14 @@ func (w *Window) sprint() { w.gain, w.found, w.calm, w.crest = 1, longestQueue, 
 
 func (w *Window) queueEmpty() bool {
 	if w.yields {
-		return w.delay.queue < emptyQueue
+		return w.delay.queue < w.empty()
 	}
 	return w.delay.queue < w.found+max(emptyQueue, w.found/4)
 }
 
 // ease ends quick growth. It begins again with a step that an almost full path can queue.
 func (w *Window) ease() {
-	w.gain, w.found = min(emptyQueue.Seconds()/w.delay.roundTrip.Seconds(), 0.25)/2, 0
+	w.gain, w.found = min(w.empty().Seconds()/w.delay.roundTrip.Seconds(), 0.25)/2, 0
 }
 
 func (w *Window) nextRound(excused bool) {
@@ -76,7 +76,7 @@ func (w *Window) adjust(step stretch, now time.Duration) {
 		w.queued, w.guess = true, 0
 		w.ease()
 	}
-	overflowed := step.lost > 0 && w.delay.queue >= emptyQueue && !w.excused
+	overflowed := step.lost > 0 && w.delay.queue >= w.empty() && !w.excused
 	w.deepest, w.overflows = max(w.deepest, w.delay.queue), w.overflows || overflowed
 	switch {
 	case w.heavy(step) && step.bytes*step.loss() > w.size/3:
@@ -110,7 +110,9 @@ func (w *Window) used() bool { return w.answered.flight >= w.size/3 }
 // modestQueue is as long as yielding work lets the queue be.
 func (w *Window) modestQueue() time.Duration {
 	queue := yieldQueue
-	if w.overflows {
+	if w.empty() < emptyQueue {
+		queue = w.empty()
+	} else if w.overflows {
 		queue = min(max(w.deepest/2, emptyQueue), queue) // or a short buffer would never be yielded
 	}
 	return queue + seconds(Datagram/max(w.rate.peak, w.rate.latest)) // a slow path's queue moves in large steps
@@ -160,7 +162,7 @@ func (w *Window) excess(limit time.Duration) float64 {
 // backOff is for loss while a queue stands. It goes no further than empties the
 // queue, so that loss which was only the weather leaves the path full.
 func (w *Window) backOff(now time.Duration) {
-	cut := min(w.excess(emptyQueue/2), 1-cubicBeta)
+	cut := min(w.excess(w.empty()/2), 1-cubicBeta)
 	w.crest, w.crestAt = w.size, now+seconds(math.Cbrt(w.size/Datagram*cut/cubicC))
 	w.size, w.guess = w.size*(1-cut), 0
 	w.rate.sample(w.round, now)

@@ -67,6 +67,7 @@ type Window struct {
 	delay    delay
 	rate     rate
 	unqueued stretch
+	shallow  shallow
 	law
 }
 
@@ -176,10 +177,12 @@ func (w *Window) Answered(t Tally, now time.Duration) {
 		step.took, step.dry = t.Arrived-w.tally.Arrived, w.answered.dry
 	}
 	w.marks, w.answered, w.tally = w.marks[i+1:], m, t
+	w.delay.fine = w.empty() < emptyQueue
 	w.delay.sample(m, t, seconds(Datagram/w.rate.latest), w.size <= w.least(), now)
 	if w.delay.lastQueue < emptyQueue {
 		w.unqueued = w.unqueued.faded(1).plus(step)
 	}
+	w.shallow.sample(step, w.delay.queue, now)
 	w.adjust(step, now)
 }
 

@@ -34,10 +34,23 @@ func (l *Layer) wallNow() time.Duration { return l.wallTime(l.loop.Elapsed()) }
 // startFlow begins afresh, since a new address may be another bearer.
 func (p *peer) startFlow(roundTrip time.Duration) {
 	if p.quick() {
-		p.flow = congestion.New(p.pacer.planned*p.loop.Speed(), p.wallTime(roundTrip), p.wallNow())
+		p.flow = congestion.New(p.firstGuess(roundTrip)*p.loop.Speed(), p.wallTime(roundTrip), p.wallNow())
 		p.free = min(p.free, p.loop.Elapsed())
 		p.followFlow()
 	}
+}
+
+// firstGuess is the rate that a new flow tries. A bearer is the same service at any address. What too
+// high a guess loses is billed, so one that is counted starts as TCP does.
+func (p *peer) firstGuess(roundTrip time.Duration) float64 {
+	const firstWindow = 10 * fullSize
+	switch {
+	case p.id != 0 && p.pacer.measured:
+		return p.pacer.rate
+	case p.id != 0 && p.thrifty():
+		return min(p.pacer.planned, firstWindow/roundTrip.Seconds())
+	}
+	return p.pacer.planned
 }
 
 func (p *peer) endFlow() {
@@ -45,7 +58,9 @@ func (p *peer) endFlow() {
 		return
 	}
 	if p.flow = nil; p.sending() {
-		p.pacer.setRate(min(p.pacer.rate, p.pacer.planned))
+		if p.id == 0 {
+			p.pacer.setRate(min(p.pacer.rate, p.pacer.planned))
+		}
 		p.pumpSoon()
 	}
 }

@@ -57,6 +57,21 @@ func TestBulkYieldsToADownloadAndUrgentWorkCompetes(t *testing.T) {
 	}
 }
 
+func TestBulkSharesARouterWithAShortQueue(t *testing.T) {
+	b := bearer{rate: 20 * mbit, roundTrip: leo, queue: 20 * time.Millisecond}
+	if _, theirs := b.beside(t, link.Bulk); theirs < 0.7 {
+		t.Errorf("a download keeps %.0f%% of the link", 100*theirs)
+	}
+	// A constellation's route changes every few seconds, by as much as this queue.
+	b.loss = 0.01
+	for i := range 10 {
+		b.becomes(time.Minute+time.Duration(i)*15*time.Second, b.rate, b.roundTrip+time.Duration(i*7%5)*6*time.Millisecond)
+	}
+	if alone := b.goodput(t, link.Bulk, 60); alone < 0.85 {
+		t.Errorf("bulk alone took %.2f", alone)
+	}
+}
+
 // BenchmarkBearers reports shares of emulated bearers, under virtual time.
 func BenchmarkBearers(b *testing.B) {
 	for _, path := range []bearer{

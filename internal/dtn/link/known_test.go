@@ -9,12 +9,20 @@ import (
 	"lodestar/internal/platform/knownbug"
 )
 
-func TestKnownBugBulkSharesARouterWithAShortQueue(t *testing.T) {
+func leavesRoom(t *testing.T, b bearer) {
 	knownbug.Shows(t, func() error {
-		b := bearer{rate: 20 * mbit, roundTrip: leo, queue: 20 * time.Millisecond}
-		if _, theirs := b.beside(t, link.Bulk); theirs < 0.7 {
+		if _, theirs := b.beside(t, link.Bulk); theirs < 0.3 {
 			return fmt.Errorf("a download keeps %.0f%% of the link", 100*theirs)
 		}
 		return nil
 	})
+}
+
+// The download gets 44% of this one even when it is alone.
+func TestKnownBugBulkSharesAShortQueueOnALongRoundTrip(t *testing.T) {
+	leavesRoom(t, bearer{rate: 5 * mbit, roundTrip: geo, queue: 20 * time.Millisecond})
+}
+
+func TestKnownBugBulkSharesAVerySlowLink(t *testing.T) {
+	leavesRoom(t, bearer{rate: 88 * kbit, roundTrip: geo})
 }

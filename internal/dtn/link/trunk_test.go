@@ -250,3 +250,11 @@ func TestAPlannedLinkThatHasDiedGetsOnlyATrickle(t *testing.T) {
 	v.expectStates(link.Up)
 	v.ship[0].expect(2000)
 }
+
+func TestASlowBearerThatIsPaidForIsNotOverrun(t *testing.T) {
+	slow := certus()
+	slow.real.Rate, slow.real.Queue = 88*kbit, 200*time.Millisecond
+	if _, cost := sail(t, 1, slow).deliver(link.Urgent, 660_000); cost > 1.15 {
+		t.Errorf("it cost %.2f times its size", cost)
+	}
+}
