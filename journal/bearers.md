@@ -70,3 +70,8 @@ A buffer of under 20 ms shows no queue, so its drops passed for weather. But wea
 It costs bulk alone 4 to 6 points at 10% loss with a 20 ms buffer. It does nothing at 5 Mbit/s and 600 ms, where I did not trace why.
 
 For slow links I tried discounting a datagram's crossing by the path's peak rate in place of bulk's own. The download rose from 35% to 50% at 256 kbit/s and stayed at 12% at 88 kbit/s, while bulk fell to 2% at 10 Mbit/s, so I took it out. My guess is that the download's queue never empties there, and passes for the path's delay.
+
+## What it costs elsewhere
+Six draws each of `day-small` and `drift` gave the same lateness and link bytes before and after the commit that added bearers. Other shapes were not run.
+
+In the simulator, one ship with two bearers, a failover and two releases takes 0.13 s of processor time. Three hundred around one ground take 40 s, with the same lateness.
