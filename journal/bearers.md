@@ -29,7 +29,7 @@ The proposal split a budget between the directions, and had each sender reserve 
 | Credit alone, with two in three of one end's restarts on an empty disk | 22 of 60 | 196% |
 | Debts for calls stored, a slow start for a node in debt, and at most eight losses of disks | at least 35 of 600 | 191% |
 | Followers sync the count. They had only written it, so two new leaders at once had both lost it | at least 7 of 1,000 | 104% |
-| The hub always answers. It had fallen silent at its limit, so a site with an empty disk never learned to stop. Calls that a router may put on another bearer are paced by that one's debt | 0 of 1,000 | |
+| The hub always answers. It had fallen silent at its limit, so a site with an empty disk never learned to stop. Calls that a router may put on another bearer are paced by that one's debt | 0 of 5,000 | |
 
 The second row also weakened the test, and no design can avoid that: a node with an empty disk must call before it knows anything, so unlimited losses cost unlimited bytes. The manual states the limit.
 

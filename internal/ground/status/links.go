@@ -114,7 +114,10 @@ func (v View) linkAlerts() (alerts []api.Alert) {
 			if _, silent := v.silentRelays()[b.Site]; silent {
 				failed.Cause = site
 			}
-			alerts = append(alerts, failed)
+			// Of a planned link that is dead both ways, relay-silent has said it all.
+			if failed.Cause == "" || b.Name != "" || w.State == link.OneWay {
+				alerts = append(alerts, failed)
+			}
 		}
 		if alert.Gist, alert.Message = v.budgetTrouble(w); alert.Gist != "" {
 			alert.Kind, alert.Since = api.Budget, v.now
