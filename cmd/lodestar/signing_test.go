@@ -105,12 +105,18 @@ func TestATokenAloneNeitherUpgradesNorShutsASiteOut(t *testing.T) {
 	t.Log("A retirement is undone, and a revocation is not.")
 	without := fleet[:strings.Index(fleet, "clusters:")] + "signed: [lodestar, privileged]\n"
 	write(t, plan, alwaysOn([2]int{1, 2}))
+	in.running["relay/orbiter"].interrupt().exits(0)
+	in.operate("restart", "hello", "--cluster", "mars")
 	in.apply(without, "--retire", "mars")
+	in.start("relay/orbiter")
 	if keys := ask[api.Keys](in, "keys"); !slices.Equal(keys.Retired, []string{"mars"}) || len(keys.Revoked) > 0 {
 		t.Errorf("after a retirement: %+v", keys)
 	}
 	in.apply(strings.Replace(fleet, "storage: 1GB", "storage: 2GB", 1))
 	in.deploy(2, "mars", 1)
+	if asked := ask[[]api.Request](in, "requests"); len(asked) != 1 || !strings.Contains(asked[0].Clusters[0].Problem, "retired before it answered") {
+		t.Errorf("the request from before the retirement: %+v", asked)
+	}
 	says(3, "whose key was revoked", "keys", "revoke", "mars", "--key", ops)
 	says(0, "revoke cluster mars for good", "keys", "revoke", "mars", "--key", root)
 	says(3, "shut out for good", "fleet", "apply", in.out, "--overwrite")

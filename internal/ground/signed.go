@@ -39,7 +39,7 @@ func (g *Ground) approve(submit ledger.Submit, clusters []string, reuses bool) (
 	}
 	advice := "Run `lodestar sign FILE --key KEY` and deploy again, or set LODESTAR_SIGNING_KEY. KEY is a signer's SSH key, or the authority.key that init wrote"
 	if reuses {
-		advice = "A key signs nothing under --release, so name the release in the file instead: as its artifact, or as the `release` that `lodestar get` shows"
+		advice = "A key signs nothing under --release, since only the ground would vouch for those files. Deploy from the artifact instead; it is not sent again"
 	}
 	var refusal *api.Error
 	submit = g.derive(submit, clusters, func(cluster string, app *spec.App) {
@@ -85,7 +85,7 @@ func (g *Ground) checkReturn(caller api.Caller, submit ledger.Submit) *api.Error
 		}
 		if err := rules.Check(pair.App, step.Release, app); err != nil && g.keepsSignatures(pair.Cluster) {
 			return unsigned(fmt.Sprintf("generation %d of %s", step.Origin, pair.App), app, err,
-				fmt.Sprintf("Write its file with `lodestar get %s --generation %d`, sign that, and deploy it", pair.App, step.Origin))
+				"Deploy that version again from your own file and artifact, signed")
 		}
 	}
 	return nil

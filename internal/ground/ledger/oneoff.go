@@ -31,7 +31,8 @@ func (l *Ledger) Reply(id uint64, cluster string) (message.Answer, bool) {
 
 func replyKey(id uint64, cluster string) string { return replyPrefix + newestFirst(id) + "/" + cluster }
 
-func (s *Site) awaits(id uint64) bool {
+// Awaits reports whether a one-off has yet to be answered. A site that was retired and added again awaits none from before.
+func (s *Site) Awaits(id uint64) bool {
 	return slices.ContainsFunc(s.OneOffs, func(r message.Request) bool { return r.ID == id })
 }
 
@@ -87,7 +88,7 @@ func (u *update) oneOffTargets(request message.Request) (clusters []string, refu
 
 func (u *update) reply() {
 	site, answer := u.sites[u.Answer.Cluster], u.Answer.Body
-	if site == nil || !site.awaits(answer.ID) {
+	if site == nil || !site.Awaits(answer.ID) {
 		return
 	}
 	answer.File = nil

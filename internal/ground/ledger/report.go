@@ -230,7 +230,7 @@ func (l *Ledger) Receipt(site *Site) (receipt message.Receipt, wanted bool) {
 		}
 	}
 	for _, id := range site.Report.Answers {
-		if !site.awaits(id) {
+		if !site.Awaits(id) {
 			receipt.Answers = append(receipt.Answers, id)
 		}
 	}

@@ -64,7 +64,7 @@ func (v View) request(oneOff ledger.OneOff, withLogs bool) api.Request {
 					answer.Logs = append(answer.Logs, logOf(log))
 				}
 			}
-		} else if site := v.Ledger.Site(cluster); site == nil {
+		} else if site := v.Ledger.Site(cluster); site == nil || !site.Awaits(sent.ID) {
 			answer.Time, answer.Problem = &request.Time, "the cluster was retired before it answered"
 		} else if v.Percent != nil && v.Percent(site, sent.ID) > 0 {
 			answer.Percent = v.Percent(site, sent.ID)

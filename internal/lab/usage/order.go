@@ -134,7 +134,9 @@ func (p *placement) mayFail(in *intent) bool {
 	flawed := !settings.works() || settings.Hook == Fails
 	// A stateful replica keeps its machine, which may lack the label or the port.
 	misplaced := settings.Stateful && (settings.Zone != "" || settings.Port != 0 || len(p.site.given(over, Retire)) > 0)
-	unequipped := settings.Kubernetes && len(p.site.given(over, Retire)) > 0
+	// Only odd machines have Kubernetes, so a site of one has none.
+	lone := slices.ContainsFunc(p.looksAround(in.From, over), func(l Look) bool { return l.Report.Machines == 1 })
+	unequipped := settings.Kubernetes && (lone || len(p.site.given(over, Retire)) > 0)
 	// A restored ground may have chosen the wrong release to go back to.
 	guessed := in.Verb != Deploy && p.log.Restored != 0
 	// A hook whose machine was retired, or that a cluster may have run and forgotten, has an unknown outcome.
