@@ -236,7 +236,8 @@ func TestConsoleArrowsReachEveryLineOfALongGrid(t *testing.T) {
 func TestConsoleMarksOverdueReports(t *testing.T) {
 	t.Parallel()
 	chromium, s := tooltest.Path(t, "chromium"), newStation(t)
-	clusters := month{station: s, client: s.client(), fleet: must(config.Open(s.dir, must(config.ReadCharter(s.dir)).Fleet, nil))}
+	installed, authority := must(config.ReadCharter(s.dir)), must(config.ReadAuthority(filepath.Join(s.dir, "authority.key")))
+	clusters := month{station: s, client: s.client(), fleet: &config.Installation{Dir: s.dir, Authority: authority, Fleet: installed.Fleet, Charter: installed.Charter}}
 	clusters.deploys = map[string]api.Submission{"hello": tinyDeploy(t, clusters.client, "hello", "one", "moon", "mars")}
 	clusters.settle()
 	b := s.browse(chromium)
