@@ -244,6 +244,14 @@ func (p *Plan) Metered(from, to Node) bool {
 	return found && p.bearers[Link{from, to}] == nil // each bearer has its own terms
 }
 
+// Length is how long a link's listed contacts last in all.
+func (p *Plan) Length(from, to Node) (length time.Duration) {
+	for _, c := range p.byLink[Link{from, to}] {
+		length += c.End.Sub(c.Start)
+	}
+	return length
+}
+
 // Next returns the link's contact that is open at t, or else its next one.
 func (p *Plan) Next(from, to Node, t time.Time) (Contact, bool) {
 	contacts := p.byLink[Link{from, to}]

@@ -58,6 +58,11 @@ func (r *Router) corridor(to Node) map[Node][]Node {
 	return onward
 }
 
+// Feeding lists in order the forwarders that lead to a node.
+func (r *Router) Feeding(to Node) []Node {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.corridor(to))), func(node Node) bool { return node == to })
+}
+
 // Onward lists in order the neighbours by which a node can reach another.
 func (r *Router) Onward(from, to Node) []Node {
 	corridor, neighbours := r.corridor(to), r.plan.neighbours[from]

@@ -143,8 +143,8 @@ func (n *Node) adopt(next chartered) (rewired bool) {
 		for _, state := range n.regions {
 			state.booking, state.order = nil, state.order.Expired()
 		}
-		n.changedEverywhere()
 	}
+	n.changedEverywhere()
 	if n.fleet.Self.TakesSlices() && n.fleet.Self != n.fleet.Ground {
 		n.holds = message.Holds{Members: share.MembersDigest(next.Charter).Short(), Plan: share.PlanDigest(next.plan).Short(), PlanVersion: next.PlanAsOf()}
 	}
@@ -159,6 +159,8 @@ func (n *Node) rewire(charter message.Charter, plan *contact.Plan) {
 		if n.peers[s.Node] == nil {
 			n.peers[s.Node] = n.newPeer(s)
 		}
+		n.peers[s.Node].Parcels = nil
+		clear(n.peers[s.Node].lanes)
 	}
 	for _, gone := range retired {
 		n.retire(gone)

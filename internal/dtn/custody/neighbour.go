@@ -25,11 +25,9 @@ type peer struct {
 	// quietUntil holds pieces back at the start of a contact.
 	quietUntil time.Duration
 
-	schedule.Queue
-	fresh                bool
-	plannedAt, life, gap time.Duration
-	// planned is the region's count of changes when the queue was made.
-	planned  uint64
+	// Parcels are what to send next. lanes say how each of its regions came by its part of them.
+	Parcels  []schedule.Parcel
+	lanes    map[*fleet.Region]*lane
 	crowding crowding
 	// time is the ground's answer to its question.
 	time message.TimeAnswer
@@ -41,7 +39,7 @@ type peer struct {
 }
 
 func (n *Node) newPeer(s *fleet.Site) *peer {
-	p := &peer{Site: s, channel: transfer.NewChannel(&n.endpoint, s)}
+	p := &peer{Site: s, lanes: map[*fleet.Region]*lane{}, channel: transfer.NewChannel(&n.endpoint, s)}
 	p.closing = loop.NewAlarm(n.loop, func() {
 		left := p.Contact.End.Sub(n.links.Now())
 		if p.AtEdge = left < 2*transfer.ClosingTime; !p.AtEdge {

@@ -11,15 +11,25 @@ import (
 
 // Loads lists the coming contacts that have bookings, in order of start.
 func (n *Node) Loads() (loads []schedule.Load) {
-	seen := map[*fleet.Region]bool{}
-	for _, cluster := range n.fleet.Clusters {
-		if seen[cluster.Region] {
-			continue
-		}
-		seen[cluster.Region] = true
-		loads = append(loads, n.recentBooking(cluster.Region).Loads()...)
+	for _, r := range n.fleet.Regions() {
+		loads = append(loads, n.recentBooking(r, r.Jobs() > crowdedJobs).Loads()...)
 	}
 	slices.SortStableFunc(loads, func(a, b schedule.Load) int { return a.Contact.Start.Compare(b.Contact.Start) })
+	// A guest's trunk is booked by each of its regions.
+	type window struct {
+		link  contact.Link
+		start int64
+	}
+	places, all := map[window]int{}, loads
+	loads = nil
+	for _, load := range all {
+		key := window{load.Contact.Link(), load.Contact.Start.UnixMilli()}
+		if at, listed := places[key]; listed {
+			loads[at].Cargo, loads[at].Left = slices.Concat(loads[at].Cargo, load.Cargo), fleet.Later(loads[at].Left, load.Left)
+		} else {
+			places[key], loads = len(loads), append(loads, load)
+		}
+	}
 	return loads
 }
 
@@ -47,12 +57,34 @@ func (n *Node) Relays() (uses []RelayUse) {
 // outlookLife is how old a booking may be when it is read for a forecast.
 const outlookLife = time.Minute
 
-func (n *Node) recentBooking(r *fleet.Region) *schedule.Booking {
-	state := n.state(r)
-	if b := state.booking; b != nil && (state.bookedAt == state.changes && n.links.Now().Sub(b.Made).Abs() < 10*outlookLife || n.links.Now().Sub(b.Made).Abs() < outlookLife) {
-		return b
+func (n *Node) isRecent(state *regionState) bool {
+	if state.booking == nil {
+		return false
 	}
-	return n.remember(r, schedule.Book(n.input(r), nil))
+	age := n.links.Now().Sub(state.booking.Made).Abs()
+	return age < outlookLife || state.bookedAt == state.changes && age < 10*outlookLife
+}
+
+// recentBooking books a region unless that was done lately. In a hurry it takes the standing
+// booking however old that is, and has a worker make the next.
+func (n *Node) recentBooking(r *fleet.Region, hurried bool) *schedule.Booking {
+	state := n.state(r)
+	switch {
+	case state.booking != nil && hurried:
+		if age := n.links.Now().Sub(state.booking.Made).Abs(); !n.isRecent(state) || state.bookedAt != state.changes && age > replanGap {
+			n.bookApart(r)
+		}
+	case !n.isRecent(state):
+		n.book(r)
+	}
+	return state.booking
+}
+
+// book makes a booking that only forecasts will read.
+func (n *Node) book(r *fleet.Region) *schedule.Booking {
+	state := n.state(r)
+	state.booking, state.bookedAt = schedule.Book(n.input(r), nil), state.changes
+	return state.booking
 }
 
 // Outlook covers an app's shipped patches. It is false if there are none.
@@ -65,9 +97,15 @@ func (n *Node) Outlook(to contact.Node, app string) (schedule.Outlook, bool) {
 	if len(jobs) == 0 {
 		return schedule.Outlook{}, false
 	}
-	b := n.recentBooking(cluster.Region)
-	if !b.Covers(jobs[0]) {
-		b = n.remember(cluster.Region, schedule.Book(n.input(cluster.Region), nil))
+	r := cluster.Region
+	crowded := r.Jobs() > crowdedJobs
+	b := n.recentBooking(r, crowded)
+	switch {
+	case b.Covers(jobs[0]) && n.isRecent(n.state(r)):
+	case crowded:
+		b = schedule.Insert(n.input(r, cluster), b, jobs)
+	default:
+		b = n.book(r)
 	}
 	return b.Outlook(cluster, jobs), true
 }

@@ -19,7 +19,8 @@ type Guess struct {
 
 // Quote gives, for each guess, the outlook of its app's shipped patches and that
 // one. Guesses are for different pairs and are booked together, once in each
-// region. Those of one app and size are taken to be one patch.
+// region. Those of one app and size are taken to be one patch. Where much
+// work waits they are fitted into the standing bookings, and then name no delays.
 func (n *Node) Quote(guesses []Guess) []schedule.Outlook {
 	outlooks, extras := make([]schedule.Outlook, len(guesses)), make([]*fleet.Job, len(guesses))
 	type content struct {
@@ -44,6 +45,10 @@ func (n *Node) Quote(guesses []Guess) []schedule.Outlook {
 		}
 		byRegion[cluster.Region] = append(byRegion[cluster.Region], extras[i])
 	}
+	waiting := 0
+	for r := range byRegion {
+		waiting += r.Jobs()
+	}
 	booked := map[*fleet.Region]*schedule.Booking{}
 	for i, extra := range extras {
 		if extra == nil {
@@ -51,8 +56,12 @@ func (n *Node) Quote(guesses []Guess) []schedule.Outlook {
 		}
 		var delays []schedule.Delay
 		r := extra.Cluster.Region
-		if booked[r] == nil {
-			before := n.recentBooking(r)
+		switch {
+		case booked[r] != nil:
+		case waiting > crowdedJobs:
+			booked[r] = schedule.Insert(n.input(r, extra.Cluster), n.recentBooking(r, true), byRegion[r])
+		default:
+			before := n.recentBooking(r, false)
 			booked[r] = schedule.Book(n.input(r), byRegion[r])
 			delays = booked[r].DelaysSince(before, byRegion[r])
 		}

@@ -67,6 +67,7 @@ func (f *Fleet) Meet(peer *Site) bool {
 	peer.Reaches = reachableFrom(peer, f.Self)
 	peer.Reaches[f.Ground.Node] = peer.Role != message.Cluster
 	f.Neighbours = append(slices.Clip(f.Neighbours), peer)
+	peer.joinPeers()
 	return true
 }
 
@@ -119,28 +120,6 @@ func (f *Fleet) linked(node contact.Node) bool {
 	return node == self || slices.Contains(f.Plan.Neighbours(self), node) || slices.Contains(f.Plan.Neighbours(node), self)
 }
 
-func (f *Fleet) findRegions() {
-	for _, s := range f.Clusters {
-		s.Region = &Region{}
-		if s.Role == message.Relay {
-			s.Region.Relays = []*Site{s}
-		}
-		if s.Role == message.Cluster || s != f.Self {
-			s.Region.Clusters = []*Site{s}
-		}
-	}
-	for _, relay := range f.Relays {
-		for _, next := range relay.Onward {
-			if into, from := relay.Region, next.Region; from != nil && from != into {
-				into.Relays, into.Clusters = append(into.Relays, from.Relays...), append(into.Clusters, from.Clusters...)
-				for _, moved := range slices.Concat(from.Relays, from.Clusters) {
-					moved.Region = into
-				}
-			}
-		}
-	}
-}
-
 func reachableFrom(peer, without *Site) map[contact.Node]bool {
 	reached := map[contact.Node]bool{peer.Node: true}
 	for todo := []*Site{peer}; len(todo) > 0; todo = todo[1:] {
@@ -164,7 +143,7 @@ func (f *Fleet) Tells(relay, cluster *Site) bool {
 		cluster.told = map[*Site]bool{f.Ground: true}
 		for todo := []*Site{f.Ground}; len(todo) > 0; todo = todo[1:] {
 			for _, node := range f.Router.Onward(todo[0].Node, cluster.Node) {
-				if next := f.Sites[node]; next.Role == message.Relay && !cluster.told[next] && f.leads(next, cluster, todo[0]) {
+				if next := f.Sites[node]; next != nil && next.Role == message.Relay && !cluster.told[next] && f.leads(next, cluster, todo[0]) {
 					cluster.told[next], todo = true, append(todo, next)
 				}
 			}
@@ -189,7 +168,10 @@ func (f *Fleet) leads(relay, to, without *Site) bool {
 // Follows reports whether a relay has a use for a site's inventories. It frees space, and chooses what to
 // forward, by those of the clusters that it leads to and of the relays that serve them too.
 func (f *Fleet) Follows(relay, from *Site) bool {
-	return from.Region == relay.Region && (f.Shares == nil || f.Shares.Routes(relay.Node, from.Node))
+	if f.Self == f.Ground {
+		return f.Shares.Routes(relay.Node, from.Node)
+	}
+	return from.Region == relay.Region
 }
 
 // IsLastHop reports whether this node is a relay, and a site a cluster.

@@ -17,8 +17,9 @@ type Site struct {
 	Onward []*Site
 	// Reaches holds the sites that it can get something to without this node.
 	Reaches map[contact.Node]bool
-	// Region is nil for the ground.
-	Region *Region
+	// Region is the one that it is a destination in, and Regions adds those that it is a guest in. The ground has none.
+	Region  *Region
+	Regions []*Region
 
 	// Unverified is set from when it signs with a key that the charter does not name, until an inventory verifies.
 	Unverified bool
@@ -42,12 +43,6 @@ type Site struct {
 	AtEdge bool
 	// Luck, from 0 to 1, is drawn for each contact, so that no two repeat alike.
 	Luck float64
-}
-
-// Region is a set of relays and clusters that share no link with the others,
-// except through the ground. Each is scheduled alone.
-type Region struct {
-	Relays, Clusters []*Site
 }
 
 // Capacity is the disk that a relay has for pieces.

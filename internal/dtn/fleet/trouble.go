@@ -29,12 +29,7 @@ func (r *Restarts) Add(now time.Time) { *r = Restarts{r.At(now) + 1, now.Unix()}
 func (f *Fleet) Trouble(r *Region, now time.Time) float64 {
 	// The usual is for each site, and of all contacts. Each weight allows for the failures that are not seen.
 	const usualRestarts, restartWeight, usualMissed, missedWeight = 0.05, 4, 0.03, 2
-	var heard, missed, links float64
-	for _, s := range f.Clusters {
-		if s.Incarnation != 0 {
-			heard++
-		}
-	}
+	var missed, links float64
 	for _, from := range append([]*Site{f.Ground}, r.Relays...) {
 		for _, to := range from.Onward {
 			if to.Region == r {
@@ -42,5 +37,15 @@ func (f *Fleet) Trouble(r *Region, now time.Time) float64 {
 			}
 		}
 	}
-	return restartWeight*max(f.Restarts.At(now)/max(heard, 1)-usualRestarts, 0) + missedWeight*max(missed/max(links, 1)-usualMissed, 0)
+	return restartWeight*max(f.Restarts.At(now)/f.heard()-usualRestarts, 0) + missedWeight*max(missed/max(links, 1)-usualMissed, 0)
+}
+
+// heard counts the sites whose restarts this node would see, and is at least 1.
+func (f *Fleet) heard() (count float64) {
+	for _, s := range f.Clusters {
+		if s.Incarnation != 0 {
+			count++
+		}
+	}
+	return max(count, 1)
 }

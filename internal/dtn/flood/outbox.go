@@ -22,6 +22,10 @@ const (
 	// cutoffDelay gives a new leader's notices time to arrive before its cutoff
 	// retires the last leader's copies.
 	cutoffDelay = time.Hour
+	// checkGap is the time between looks for overdue answers, for each thousand postings.
+	checkGap = 250 * time.Millisecond
+	// signedInATurn bounds the urgent postings that one turn of the loop signs, and also the others.
+	signedInATurn = 128
 )
 
 // outbox holds what this site has to say. A posting is signed only when a
@@ -39,6 +43,8 @@ type posting struct {
 	body []byte
 	// priority is set only for a large body.
 	priority *message.Priority
+	// urgent is set if it is not to wait for its signature behind many others.
+	urgent bool
 	// make, if set, gives the body at the moment of signing.
 	make func() []byte
 	// waiting is set while the body is not signed, and lazy if it may wait long.
@@ -92,8 +98,10 @@ func (f *Flood) Hurry(peer *fleet.Site) {
 	f.flush()
 }
 
-// CheckAnswers looks now for postings whose confirmation is overdue.
-func (f *Flood) CheckAnswers() { f.outbox.retry.Within(0) }
+// CheckAnswers looks for postings whose confirmation is overdue: at once, unless there are very many to look at.
+func (f *Flood) CheckAnswers() {
+	f.outbox.retry.Within(time.Duration(len(f.outbox.posted)/1000) * checkGap)
+}
 
 // Post offers a notice until it is replaced or withdrawn. A lazy one may wait
 // some minutes, or ride along with other news.
@@ -110,7 +118,11 @@ func (f *Flood) Post(slot message.Slot, body []byte, lazy bool) {
 
 // Prioritize has a posted notice, if it is large, wait its turn among the pieces.
 func (f *Flood) Prioritize(slot message.Slot, priority message.Priority) {
-	if p := f.outbox.posted[slot]; p != nil && len(p.body) >= largeNotice && (p.priority == nil || *p.priority != priority) {
+	p := f.outbox.posted[slot]
+	if p == nil {
+		return
+	}
+	if p.urgent = priority == message.Urgent; len(p.body) >= largeNotice && (p.priority == nil || *p.priority != priority) {
 		p.priority = &priority
 		f.queuePosting(p, false)
 	}
@@ -155,12 +167,16 @@ func (f *Flood) flush() { f.signPosted(false) }
 func (f *Flood) signPosted(all bool) {
 	list := f.outbox.unsigned
 	f.outbox.unsigned = nil
-	kept := list[:0]
+	kept, signed := list[:0], map[bool]int{}
 	for _, p := range list {
 		switch {
 		case !p.waiting:
+		case !all && !p.parked && signed[p.urgent] == signedInATurn:
+			kept = append(kept, p)
+			f.outbox.alarm.Within(0)
 		case all || !p.parked && f.signsNow(p):
 			f.sign(p)
+			signed[p.urgent]++
 		default:
 			kept = append(kept, p)
 		}

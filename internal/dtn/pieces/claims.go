@@ -99,3 +99,12 @@ func (s *Store) index(p *Patch, cluster contact.Node) {
 	}
 	s.owed[cluster][p.Short] = p
 }
+
+// Clone shares nothing that With would change.
+func (c Claims) Clone() Claims {
+	c = slices.Clone(c)
+	for k := range c {
+		c[k].Pieces = slices.Clone(c[k].Pieces)
+	}
+	return c
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/dtn/pieces"
 	"lodestar/internal/dtn/span"
@@ -47,6 +48,8 @@ type Booking struct {
 	// parcels are for the open contacts.
 	parcels  map[*fleet.Site][]Parcel
 	outcomes map[*fleet.Job]*outcome
+	// loaded is what loadedOn has found.
+	loaded map[contact.Link][]*window
 }
 
 // account is what a booking knows of one patch.
@@ -145,7 +148,7 @@ func (in *Input) newBooking(jobs int, past bool) *Booking {
 	for _, from := range b.senders {
 		onward := from.Onward
 		if from.Site == in.Fleet.Self {
-			onward = in.Fleet.Neighbours
+			onward = r.Peers
 		}
 		for _, next := range onward {
 			if to := b.vertices[next]; to != nil && next != in.Fleet.Ground && (next != in.Fleet.Self || from.Site == in.Fleet.Ground) {

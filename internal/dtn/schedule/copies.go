@@ -41,10 +41,8 @@ type flight struct {
 func (in *Input) withFlights() *Input {
 	summed := *in
 	summed.flying = map[digest.Short][]flight{}
-	for _, to := range in.Fleet.Neighbours {
-		if to.Region == in.Region {
-			summed.addFlights(to)
-		}
+	for _, to := range in.Region.Peers {
+		summed.addFlights(to)
 	}
 	return &summed
 }

@@ -25,6 +25,8 @@ type Input struct {
 	Order Order
 
 	flying map[digest.Short][]flight
+	// insertion is nil unless only some jobs are booked.
+	insertion *insertion
 }
 
 // Links is the state of this node's own links.

@@ -38,6 +38,7 @@ type Cargo struct {
 	App      string
 	Priority message.Priority
 	Bytes    int64
+	rank     place
 }
 
 // Outlook is how and when an app's patches should reach a cluster.
@@ -77,7 +78,7 @@ func (b *Booking) Outlook(cluster *fleet.Site, jobs []*fleet.Job) (result Outloo
 			for _, p := range j.Patches {
 				place.Held += pieces.Bytes(p.Size, s.Has[p.Short])
 				for _, c := range b.in.flying[p.Short] {
-					if c.to == s {
+					if c.to.Node == s.Node {
 						place.Sending += pieces.Bytes(p.Size, c.pieces.Minus(s.Has[p.Short]))
 					}
 				}

@@ -31,6 +31,8 @@ type Parcel struct {
 	Class, Precedence link.Class
 	// Doubted is set if the neighbour had them when it last spoke, but may have lost them.
 	Doubted bool
+	// Region is the one whose queue it is from, once that has been merged with others.
+	Region *fleet.Region
 	// worth is the waiting that each of its bytes can be expected to save.
 	worth float64
 }
@@ -48,7 +50,7 @@ func newQueue(parcels []Parcel, booked *Booking) Queue {
 
 // Queues gives a queue to each open contact that is no last hop. They come from
 // one booking, which is returned too, or they would each send the same.
-func Queues(in *Input) (map[*fleet.Site]Queue, *Booking, Order) {
+func Queues(in *Input) Round {
 	in = in.withFlights()
 	jobs := in.rankRegion(nil)
 	order := in.improve(jobs)
@@ -58,8 +60,8 @@ func Queues(in *Input) (map[*fleet.Site]Queue, *Booking, Order) {
 		yielding = in.bookYielding(soonest.jobs, soonest)
 	}
 	made := map[*fleet.Site]Queue{}
-	for _, peer := range in.Fleet.Neighbours {
-		if !peer.Open || peer.Region != in.Region || in.Fleet.IsLastHop(peer) {
+	for _, peer := range in.Region.Peers {
+		if !peer.Open || in.Fleet.IsLastHop(peer) {
 			continue
 		}
 		if yielding != nil && len(yielding.parcels[peer]) > 0 {
@@ -72,7 +74,7 @@ func Queues(in *Input) (map[*fleet.Site]Queue, *Booking, Order) {
 		}
 		made[peer] = newQueue(in.withSpare(peer, jobs, in.withUrgentHedges(peer, jobs, booked, soonest), soonest), soonest)
 	}
-	return made, soonest, order
+	return Round{made, soonest, order}
 }
 
 // Without leaves the first of some pieces out of a queue, up to so many of them.
@@ -89,8 +91,32 @@ func (q Queue) Without(some map[*pieces.Patch]span.Set, count int) Queue {
 	return rest
 }
 
+// Merge puts a region's new parcels in the place of its old ones, among those of the other regions
+// that a neighbour serves. Each region's keep their order, and the one that is worth more goes first.
+func Merge(queued []Parcel, r *fleet.Region, fresh []Parcel) []Parcel {
+	for k := range fresh {
+		fresh[k].Region = r
+	}
+	others := slices.DeleteFunc(queued, func(p Parcel) bool { return p.Region == r || p.Region == nil })
+	if len(others) == 0 {
+		return fresh
+	}
+	merged := make([]Parcel, 0, len(others)+len(fresh))
+	for len(others) > 0 && len(fresh) > 0 {
+		next := &others
+		if cmp.Or(cmp.Compare(fresh[0].Precedence, others[0].Precedence), cmp.Compare(others[0].worth, fresh[0].worth)) < 0 {
+			next = &fresh
+		}
+		merged, *next = append(merged, (*next)[0]), (*next)[1:]
+	}
+	return append(append(merged, others...), fresh...)
+}
+
 // ClustersFor lists those that a piece goes on to from a relay.
 func (q Queue) ClustersFor(peer *fleet.Site, p *pieces.Patch, index int) []*fleet.Site {
+	if q.booked == nil {
+		return nil
+	}
 	return q.booked.clustersVia(peer, p, index)
 }
 

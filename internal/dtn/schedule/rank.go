@@ -66,7 +66,9 @@ func (in *Input) list(clusters []*fleet.Site, extra []*fleet.Job, all bool) (job
 		}
 		last := map[string]*ranked{}
 		for _, job := range cluster.Jobs {
-			last[job.App] = add(job, last[job.App])
+			if in.insertion.books(cluster.Node, job.App) {
+				last[job.App] = add(job, last[job.App])
+			}
 		}
 		for _, job := range extra {
 			if job.Cluster == cluster {

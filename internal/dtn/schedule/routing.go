@@ -146,7 +146,7 @@ func (b *Booking) take(j *ranked, p *pieces.Patch, l lot, route []leg, result *o
 		}
 		arrives, risk = left+hop.window.delay, max(risk, b.risk(hop.window, left))
 		if b.fleet.Self == b.fleet.Ground && !b.trial {
-			hop.window.load(j, bytes, gap{hop.leaves, left})
+			hop.window.load(j, j.plainRank(b.Made), bytes, gap{hop.leaves, left})
 			hops = append(slices.Grow(hops, len(route)-k), Hop{From: hop.edge.from.Node, To: hop.edge.to.Node, Leaves: b.time(hop.leaves), Arrives: b.time(arrives)})
 		}
 		b.addCopy(p, copyAt{vertex: hop.edge.to, pieces: set, at: arrives, first: first, booked: true, route: hops})
@@ -170,7 +170,7 @@ func (b *Booking) firstHop(l lot, start leg) *fleet.Site {
 	return nil
 }
 
-func (s *window) load(j *ranked, bytes int64, sent gap) {
+func (s *window) load(j *ranked, rank place, bytes int64, sent gap) {
 	if len(s.cargo) == 0 {
 		s.loaded = sent
 	}
@@ -179,5 +179,5 @@ func (s *window) load(j *ranked, bytes int64, sent gap) {
 		s.cargo[k].Bytes += bytes
 		return
 	}
-	s.cargo = append(s.cargo, Cargo{Cluster: j.Cluster.Node, App: j.App, Priority: j.Priority, Bytes: bytes})
+	s.cargo = append(s.cargo, Cargo{Cluster: j.Cluster.Node, App: j.App, Priority: j.Priority, Bytes: bytes, rank: rank})
 }

@@ -68,10 +68,30 @@ func TestTheSameInputGivesTheSameQueues(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		in := drawInput(t)
 		relay := in.Fleet.Sites[2]
-		first, _, order := Queues(in)
-		second, _, again := Queues(in)
-		if !slices.Equal(first[relay].Parcels, second[relay].Parcels) || !reflect.DeepEqual(order, again) {
-			t.Fatalf("first %v, and then %v", first[relay].Parcels, second[relay].Parcels)
+		first, second := Queues(in), Queues(in)
+		if !slices.Equal(first.Queues[relay].Parcels, second.Queues[relay].Parcels) || !reflect.DeepEqual(first.Order, second.Order) {
+			t.Fatalf("first %v, and then %v", first.Queues[relay].Parcels, second.Queues[relay].Parcels)
+		}
+	})
+}
+
+func TestADetachedRegionIsBookedAsTheFleetsOwnIs(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		in := drawInput(t)
+		relay := in.Fleet.Sites[2]
+		apart, own := Detach(in)(), Queues(in)
+		if !slices.Equal(apart.Queues[relay].Parcels, own.Queues[relay].Parcels) || !reflect.DeepEqual(apart.Order, own.Order) {
+			t.Fatalf("apart %v, and otherwise %v", apart.Queues[relay].Parcels, own.Queues[relay].Parcels)
+		}
+		for _, p := range own.Queues[relay].Parcels {
+			if got, want := apart.Queues[relay].ClustersFor(relay, p.Patch, p.Lo), own.Queues[relay].ClustersFor(relay, p.Patch, p.Lo); !slices.Equal(got, want) {
+				t.Fatalf("a piece is bound for %v, not %v", got, want)
+			}
+		}
+		for _, cluster := range in.Region.Clusters {
+			if got, want := apart.Booking.Outlook(cluster, cluster.Jobs), own.Booking.Outlook(cluster, cluster.Jobs); !reflect.DeepEqual(got, want) {
+				t.Fatalf("the outlook is %+v, not %+v", got, want)
+			}
 		}
 	})
 }

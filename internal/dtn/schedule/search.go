@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/message"
 )
 
@@ -59,8 +59,8 @@ func (o Order) Expired() Order {
 
 // move takes an app's jobs up to one towards the front, or those from one on to the back.
 type move struct {
-	// cluster is nil for all, which may share the bytes.
-	cluster *fleet.Site
+	// cluster is 0 for all, which may share the bytes.
+	cluster contact.Node
 	app     string
 	// since names the job, since each shipment makes its jobs anew.
 	since time.Time
@@ -69,7 +69,7 @@ type move struct {
 }
 
 func (m move) takes(j *ranked) bool {
-	if m.app != j.App || m.cluster != nil && m.cluster != j.Cluster {
+	if m.app != j.App || m.cluster != 0 && m.cluster != j.Cluster.Node {
 		return false
 	}
 	return j.Since.Equal(m.since) || j.Since.After(m.since) == (m.up == 0)
@@ -255,7 +255,7 @@ func (s *orderSearch) drawUp() (move, bool) {
 			for earlier := j.before; lost > 0 && earlier != nil && s.lost(earlier) > 0; earlier = earlier.before {
 				lost += s.lost(earlier)
 			}
-			m := move{j.Cluster, j.App, j.Since, shortMove}
+			m := move{j.Cluster.Node, j.App, j.Since, shortMove}
 			if s.refused[m] {
 				m.up = longMove
 			}
@@ -269,8 +269,8 @@ func (s *orderSearch) drawBack() (move, bool) {
 	return s.draw(func(offer func(move, float64)) {
 		for _, j := range s.jobs {
 			odds := math.Pow(float64(j.bytes), 1.5)
-			if offer(move{j.Cluster, j.App, j.Since, 0}, odds); j.bytes > 0 && len(j.Patches[0].Wanted) > 1 {
-				offer(move{nil, j.App, j.Since, 0}, odds)
+			if offer(move{j.Cluster.Node, j.App, j.Since, 0}, odds); j.bytes > 0 && len(j.Patches[0].Wanted) > 1 {
+				offer(move{0, j.App, j.Since, 0}, odds)
 			}
 		}
 	})

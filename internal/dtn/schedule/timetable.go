@@ -139,7 +139,7 @@ func (b *Booking) addEdge(from, to *vertex, past bool) {
 		if after = c.End; !ok {
 			return nil
 		}
-		return newWindow(expect(from.Site, survey, c), goodput, b.at(fleet.Later(c.Start, since)), b.at(c.End))
+		return b.reserve(newWindow(expect(from.Site, survey, c), goodput, b.at(fleet.Later(c.Start, since)), b.at(c.End)))
 	}
 	if from.Site == in.Fleet.Self && to.Open {
 		// The link knows better than the plan how long this one lasts, and at what rate.
@@ -148,6 +148,7 @@ func (b *Booking) addEdge(from, to *vertex, past bool) {
 		// What the link has taken already goes first.
 		free := &l.open.free[0]
 		free.from = min(max(0, free.to-float64(in.Links.Room(to.Node))/l.open.rate), mostBacklog)
+		b.reserve(l.open)
 		b.open = append(b.open, l)
 	}
 	if to.Role == message.Relay {
@@ -177,7 +178,7 @@ func (l *edge) window(k int, ready float64) *window {
 }
 
 func (l *edge) deliversInThePast() bool {
-	return l.to.Role == message.Cluster && l.window(0, 0) != nil && l.windows[0].free[0].from < 0
+	return l.to.Role == message.Cluster && l.window(0, 0) != nil && len(l.windows[0].free) > 0 && l.windows[0].free[0].from < 0
 }
 
 func newWindow(c contact.Contact, goodput, from, to float64) *window {
