@@ -31,7 +31,13 @@ func (g *Ground) govern() {
 
 // ApplyPlan changes the contact plan. Each site is then sent what has changed of its share.
 func (g *Ground) ApplyPlan(caller api.Caller, input api.NewPlan, done func(api.Amendment, error)) {
-	g.amend(caller, ledger.NewRequest(caller, input.RequestID, input), input.DryRun, done, func() drafter {
+	var request ledger.Request
+	// Hashing a long file would hold up the loop.
+	g.loop.Go(func() { request = ledger.NewRequest(caller, input.RequestID, input) }, func() { g.applyPlan(caller, request, input, done) })
+}
+
+func (g *Ground) applyPlan(caller api.Caller, request ledger.Request, input api.NewPlan, done func(api.Amendment, error)) {
+	g.amend(caller, request, input.DryRun, done, func() drafter {
 		fleet, now := g.ledger.Fleet(), g.config.Node.Now()
 		last := cmp.Or(fleet.PlanEpoch, fleet.Spec.Epoch, g.config.Fleet.Epoch, now)
 		adopted, inForce, recovered := g.config.Node.Charter(), g.config.Node.Plan().Planned(), g.config.Node.Recovered()

@@ -86,9 +86,10 @@ func (t table) reader(text []byte) *csv.Reader {
 	return r
 }
 
-func (t table) read(epoch time.Time, sites map[string]Node) (contacts []located, metered []Link, _ *ParseError) {
+func (t table) read(epoch *origin, sites map[string]Node) (contacts []located, metered []Link, _ *ParseError) {
 	reader, marked := t.reader(t.body), map[Link]bool{}
 	reader.Comment = '#'
+	contacts = make([]located, 0, bytes.Count(t.body, []byte("\n"))/2)
 	for {
 		cells, err := reader.Read()
 		if mistake, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -117,7 +118,7 @@ func (t table) read(epoch time.Time, sites map[string]Node) (contacts []located,
 type row struct {
 	table
 	cells []string
-	epoch time.Time
+	epoch *origin
 	sites map[string]Node
 	err   error
 }
@@ -178,7 +179,7 @@ func (r *row) time(column int) time.Time {
 	text := strings.ToUpper(r.cell(column))
 	if seconds, relative := strings.CutPrefix(text, "+"); relative {
 		if n, ok := r.number(seconds); ok && n < unixFrom {
-			return secondsAfter(r.epoch, n)
+			return r.epoch.plus(n)
 		}
 	}
 	if text == "NEVER" && column == endColumn {

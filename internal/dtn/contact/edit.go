@@ -44,7 +44,11 @@ func (p *Plan) Among(nodes []Node) (links []Link) {
 // Only is the plan of some links, which must be in order.
 func (p *Plan) Only(links []Link) *Plan {
 	p = p.Planned()
-	s := Schedule{Period: p.schedule.Period}
+	count := 0
+	for _, l := range links {
+		count += len(p.byLink[l])
+	}
+	s := Schedule{Period: p.schedule.Period, Contacts: make([]Contact, 0, count)}
 	for _, l := range links {
 		if s.Contacts = append(s.Contacts, p.byLink[l]...); p.Metered(l.From, l.To) {
 			s.Metered = append(s.Metered, l)
@@ -187,5 +191,5 @@ func (p *Plan) Edit(gaps []Gap, filling *Plan) (*Plan, error) {
 		}
 		s.Contacts = append(s.Contacts, kept...)
 	}
-	return NewPlan(s)
+	return planOf(s)
 }

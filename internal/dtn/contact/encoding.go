@@ -10,6 +10,9 @@ import (
 
 const planVersion = 1
 
+// MaxSize bounds a plan's wire form, so that one notice holds it with the members of a large fleet. That is about a million contacts.
+const MaxSize = 14_000_000
+
 // encodedPlan counts time in ticks: seconds if every time is a whole number of
 // them, and milliseconds otherwise.
 type encodedPlan struct {
@@ -64,7 +67,7 @@ func (p *Plan) Encode() []byte {
 	var last Contact
 	for _, c := range s.Contacts {
 		if c.Link() != last.Link() {
-			out.Links = append(out.Links, encodedLink{From: c.From, To: c.To})
+			out.Links = append(out.Links, encodedLink{From: c.From, To: c.To, Contacts: make([][4]int64, 0, len(p.Planned().byLink[c.Link()]))})
 			last = Contact{End: Dawn}
 		}
 		link := &out.Links[len(out.Links)-1]
@@ -100,7 +103,11 @@ func Decode(data []byte) (*Plan, error) {
 		return nil, fmt.Errorf("the contact plan has format %d, and this node reads only format %d", in.Version, planVersion)
 	}
 	duration := func(ticks int64) time.Duration { return time.Duration(ticks*in.Tick) * time.Millisecond }
-	s := Schedule{Period: duration(in.Period)}
+	count := 0
+	for _, link := range in.Links {
+		count += len(link.Contacts)
+	}
+	s := Schedule{Period: duration(in.Period), Contacts: make([]Contact, 0, count)}
 	for _, link := range in.Links {
 		c := Contact{From: link.From, To: link.To, End: Dawn}
 		for _, fields := range link.Contacts {
@@ -114,5 +121,5 @@ func Decode(data []byte) (*Plan, error) {
 	for _, link := range in.Metered {
 		s.Metered = append(s.Metered, Link{link[0], link[1]})
 	}
-	return NewPlan(s)
+	return planOf(s)
 }

@@ -31,7 +31,7 @@ type hdtnContact struct {
 	Metered bool        `json:"metered"`
 }
 
-func readHDTN(text []byte, epoch time.Time) ([]located, []Link, *ParseError) {
+func readHDTN(text []byte, epoch *origin) ([]located, []Link, *ParseError) {
 	lines := lineCounter{text: text}
 	var file struct {
 		Contacts []json.RawMessage `json:"contacts"`
@@ -53,7 +53,7 @@ func readHDTN(text []byte, epoch time.Time) ([]located, []Link, *ParseError) {
 			return nil, nil, &ParseError{Line: entryLines[i], Cause: fmt.Errorf("a contact is an object of numbers: %w", err)}
 		}
 		if start, err := entries[i].Start.Float64(); err == nil && start >= unixFrom {
-			unix, epoch = true, Dawn
+			unix, epoch = true, &origin{at: Dawn}
 		}
 	}
 
@@ -130,7 +130,7 @@ func (h *fastestFirst) Pop() any {
 	return last
 }
 
-func (h hdtnContact) contact(epoch time.Time) (Contact, error) {
+func (h hdtnContact) contact(epoch *origin) (Contact, error) {
 	var failure error
 	number := func(key string, value json.Number) float64 {
 		n, err := value.Float64()
@@ -149,8 +149,8 @@ func (h hdtnContact) contact(epoch time.Time) (Contact, error) {
 	c := Contact{
 		From:  node("source", h.Source),
 		To:    node("dest", h.Dest),
-		Start: secondsAfter(epoch, number("startTime", h.Start)),
-		End:   secondsAfter(epoch, number("endTime", h.End)),
+		Start: epoch.plus(number("startTime", h.Start)),
+		End:   epoch.plus(number("endTime", h.End)),
 		Rate:  unlimitedRate,
 		Delay: delayOf(number("owlt", h.Delay)),
 	}

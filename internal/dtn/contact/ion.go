@@ -26,18 +26,20 @@ const meteredMark = "#metered"
 const unexpected = -1
 
 type ionReader struct {
-	reference time.Time
-	line      int
-	links     []Link // in order of first mention
-	contacts  map[Link][]located
-	ranges    map[Link][]Contact // only the times and the delay are set
-	metered   []Link
+	reference *origin
+	// times has the absolute ones of the last few lines, since a range and the way back repeat them.
+	times    map[string]time.Time
+	line     int
+	links    []Link // in order of first mention
+	contacts map[Link][]located
+	ranges   map[Link][]Contact // only the times and the delay are set
+	metered  []Link
 	// foreign is set within an ionstart section that is not ionadmin's.
 	foreign bool
 }
 
-func readION(text []byte, epoch time.Time) ([]located, []Link, *ParseError) {
-	r := ionReader{reference: epoch, contacts: map[Link][]located{}, ranges: map[Link][]Contact{}}
+func readION(text []byte, epoch *origin) ([]located, []Link, *ParseError) {
+	r := ionReader{reference: epoch, times: map[string]time.Time{}, contacts: map[Link][]located{}, ranges: map[Link][]Contact{}}
 	for line := range strings.Lines(string(text)) {
 		r.line++
 		if err := r.command(line); err != nil {
@@ -98,7 +100,7 @@ func (r *ionReader) command(line string) error {
 		line, _, _ = strings.Cut(line, "#")
 	}
 	words := strings.Fields(line)
-	args := &ionArguments{words: words, reference: r.reference}
+	args := &ionArguments{words: words, reference: r.reference, times: r.times}
 	if marked {
 		args.expect(meteredMark, "FROM TO")
 		r.metered = append(r.metered, args.link())
@@ -110,7 +112,7 @@ func (r *ionReader) command(line string) error {
 	if words[0] == "@" {
 		args.words = words[1:]
 		args.expect("@", "TIME")
-		r.reference = args.time()
+		r.reference = &origin{at: args.time()}
 		return args.err
 	}
 
@@ -178,7 +180,8 @@ func (r *ionReader) changeContact(args *ionArguments) {
 // ionArguments reads a command's words in order, and keeps the first error.
 type ionArguments struct {
 	words     []string
-	reference time.Time
+	reference *origin
+	times     map[string]time.Time
 	err       error
 }
 
@@ -249,12 +252,19 @@ func (a *ionArguments) link() Link {
 
 func (a *ionArguments) time() time.Time {
 	if len(a.words) > 0 && (a.words[0] == "0" || strings.HasPrefix(a.words[0], "+")) {
-		return secondsAfter(a.reference, a.number("time in seconds"))
+		return a.reference.plus(a.number("time in seconds"))
 	}
 	word := a.word()
+	if t, known := a.times[word]; known {
+		return t
+	}
+	if len(a.times) >= 4 {
+		clear(a.times)
+	}
 	for _, layout := range []string{"2006/1/2-15:04:05", time.RFC3339} {
 		if t, err := time.Parse(layout, strings.ToUpper(word)); err == nil {
-			return secondsAfter(t, 0)
+			a.times[word] = secondsAfter(t, 0)
+			return a.times[word]
 		}
 	}
 	a.fail(fmt.Errorf("%.40q is not a time: write +SECONDS, or yyyy/mm/dd-hh:mm:ss in UTC", word))
@@ -264,7 +274,7 @@ func (a *ionArguments) time() time.Time {
 func (a *ionArguments) window() Contact {
 	relative := len(a.words) > 0 && strings.HasPrefix(a.words[0], "+")
 	start, end, link := a.time(), a.time(), a.link()
-	if relative && start.Sub(a.reference).Seconds() >= unixFrom {
+	if relative && start.Sub(a.reference.at).Seconds() >= unixFrom {
 		a.fail(errors.New("the start is over 30 years after the epoch; write a Unix time as yyyy/mm/dd-hh:mm:ss"))
 	}
 	if !start.Before(end) {

@@ -41,20 +41,41 @@ type located struct {
 // Parse reads a plan file: ION's text form, HDTN's JSON, or CSV. Relative times
 // count from epoch. Every error is a *ParseError that carries name.
 func Parse(name string, data []byte, epoch time.Time) (*Plan, error) {
-	return ParseFor(nil, name, data, epoch)
+	file, err := ParseFor(nil, name, data, epoch)
+	return file.Plan, err
+}
+
+// File is what a plan file says.
+type File struct {
+	*Plan
+	// Relative is set if any of its times counts from the epoch.
+	Relative bool
+}
+
+// origin is the time that relative ones count from. It notes whether any has.
+type origin struct {
+	at   time.Time
+	used bool
+}
+
+func (o *origin) plus(seconds float64) time.Time {
+	at := secondsAfter(o.at, seconds)
+	o.used = o.used || at.Before(Forever)
+	return at
 }
 
 // ParseFor is Parse for a fleet, whose sites a CSV file may name.
-func ParseFor(sites map[string]Node, name string, data []byte, epoch time.Time) (*Plan, error) {
-	plan, err := parse(sites, name, data, epoch)
+func ParseFor(sites map[string]Node, name string, data []byte, epoch time.Time) (File, error) {
+	from := &origin{at: epoch}
+	plan, err := parse(sites, name, data, from)
 	if err != nil {
 		err.File = name
-		return nil, err
+		return File{}, err
 	}
-	return plan, nil
+	return File{plan, from.used}, nil
 }
 
-func parse(sites map[string]Node, name string, data []byte, epoch time.Time) (*Plan, *ParseError) {
+func parse(sites map[string]Node, name string, data []byte, epoch *origin) (*Plan, *ParseError) {
 	if len(data) > MaxFileSize {
 		return nil, &ParseError{Cause: fmt.Errorf("a plan file may hold at most %d MiB", MaxFileSize>>20)}
 	}
@@ -91,7 +112,7 @@ func parse(sites map[string]Node, name string, data []byte, epoch time.Time) (*P
 	for _, c := range contacts {
 		s.Contacts = append(s.Contacts, c.Contact)
 	}
-	plan, err := NewPlan(s)
+	plan, err := planOf(s)
 	if err != nil {
 		return nil, &ParseError{Line: lineOf(err, contacts), Cause: err}
 	}

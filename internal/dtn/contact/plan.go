@@ -140,12 +140,17 @@ func (e *invalidContact) Error() string {
 
 // NewPlan checks and indexes a schedule. Times are kept to the millisecond.
 func NewPlan(s Schedule) (*Plan, error) {
+	s.Contacts = slices.Clone(s.Contacts)
+	return planOf(s)
+}
+
+// planOf is NewPlan for contacts that it may keep, and change.
+func planOf(s Schedule) (*Plan, error) {
 	if s.Period < 0 {
 		return nil, errors.New("the plan's period is negative")
 	}
 	s.Period = s.Period.Truncate(time.Millisecond)
 	s.Metered = slices.Compact(slices.SortedFunc(slices.Values(s.Metered), Link.Compare))
-	s.Contacts = slices.Clone(s.Contacts)
 	for i, c := range s.Contacts {
 		s.Contacts[i] = c.normal()
 	}
@@ -289,6 +294,11 @@ func (p *Plan) Previous(from, to Node, t time.Time) (Contact, bool) {
 // must stop by itself, since a repeating plan has no last contact.
 func (p *Plan) Contacts(from, to Node, t time.Time) iter.Seq[Contact] {
 	return func(yield func(Contact) bool) {
+		if p.schedule.Period == 0 {
+			contacts := p.byLink[Link{from, to}]
+			slices.Values(contacts[sort.Search(len(contacts), func(i int) bool { return contacts[i].End.After(t) }):])(yield)
+			return
+		}
 		c, ok := p.Next(from, to, t)
 		for ok && yield(c) {
 			c, ok = p.Next(from, to, c.End)

@@ -32,7 +32,7 @@ func (p *Plan) FollowedBy(next *Plan, now time.Time) (*Plan, error) {
 		return nil, err
 	}
 	s := next.schedule
-	s.Contacts, s.Metered = append(kept, s.Contacts...), slices.Clone(s.Metered)
+	s.Contacts, s.Metered = slices.Concat(kept, s.Contacts), slices.Clone(s.Metered)
 	for _, c := range kept {
 		if p.Metered(c.From, c.To) && next.byLink[c.Link()] == nil {
 			s.Metered = append(s.Metered, c.Link())
@@ -63,13 +63,13 @@ func (p *Plan) Merge(part *Plan, now time.Time) (*Plan, error) {
 			kept = append(kept, last)
 		}
 	}
-	return p.spliced(Schedule{Contacts: append(kept, part.schedule.Contacts...), Metered: slices.Concat(p.schedule.Metered, part.schedule.Metered)}, now)
+	return p.spliced(Schedule{Contacts: slices.Concat(kept, part.schedule.Contacts), Metered: slices.Concat(p.schedule.Metered, part.schedule.Metered)}, now)
 }
 
 // spliced is the plan of a schedule, except that a link whose coming contacts are
 // unchanged keeps its past ones too. Dropping those would be news to all its sites.
 func (p *Plan) spliced(s Schedule, now time.Time) (*Plan, error) {
-	next, err := NewPlan(s)
+	next, err := planOf(s)
 	if err != nil || p.schedule.Period != 0 || s.Period != 0 {
 		return next, err
 	}

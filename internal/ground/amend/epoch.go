@@ -20,7 +20,8 @@ func ReadPlan(input api.NewPlan, fleet spec.Fleet, old *contact.Plan, last time.
 	if epoch = input.Epoch; epoch.IsZero() {
 		epoch = last
 	}
-	if plan, err = contact.ParseFor(fleet.Nodes(), input.Name, input.File, epoch); err != nil {
+	file, err := contact.ParseFor(fleet.Nodes(), input.Name, input.File, epoch)
+	if plan = file.Plan; err != nil {
 		return nil, epoch, api.Errorf(api.Invalid, "%v", err)
 	}
 	if input.Merge && !epoch.Equal(last) {
@@ -29,12 +30,12 @@ func ReadPlan(input api.NewPlan, fleet spec.Fleet, old *contact.Plan, last time.
 	if !input.Epoch.IsZero() {
 		return plan, epoch, nil
 	}
-	if sharesAStart(old, plan) {
+	if !file.Relative || sharesAStart(old, plan) {
 		return plan, epoch, nil
 	}
 	later, err := contact.ParseFor(fleet.Nodes(), input.Name, input.File, epoch.Add(time.Second))
 	if err == nil && slices.Equal(later.Schedule().Contacts, plan.Schedule().Contacts) {
-		return plan, epoch, nil // it has no relative times
+		return plan, epoch, nil // only its ranges are relative
 	}
 	if last.Equal(mixedEpochs) {
 		return nil, epoch, api.Errorf(api.Invalid, "%s has relative times, and the plan is merged from files with different epochs; say what they count from with --epoch", input.Name)

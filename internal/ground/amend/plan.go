@@ -11,6 +11,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/platform/units"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -85,6 +86,10 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 	if draft.Charter.Plan = plan.Encode(); bytes.Equal(draft.Charter.Plan, charter.Plan) {
 		return draft, nil
 	}
+	if size := len(draft.Charter.Plan); size > contact.MaxSize {
+		return Draft{}, api.Errorf(api.Invalid, "the plan would have %d contacts in %v, and the limit is %v; plan less far ahead",
+			len(plan.Schedule().Contacts), units.Size(size), units.Size(contact.MaxSize))
+	}
 	if keeps := len(plan.Schedule().Contacts) > len(file.Schedule().Contacts); keeps && charter.InheritsPlan() {
 		draft.warn("the contacts that this file leaves in place are from before a restore or vouching, and replace any that the sites have had since; check them with `lodestar contacts get`")
 	} else if charter.InheritsPlan() {
@@ -92,7 +97,7 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 	}
 	routes := draft.routes(plan.WithBearers(charter.Bearers()), charter.Ground().Node, now)
 	differences := compare(old, plan, now)
-	firstChange := map[contact.Node]time.Time{}
+	changesFrom := map[contact.Node]time.Time{}
 	for k, link := range slices.SortedFunc(maps.Keys(differences), contact.Link.Compare) {
 		d := differences[link]
 		if k < mostLinks {
@@ -100,7 +105,7 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 		} else if k == mostLinks {
 			draft.change("%d more directions change", len(differences)-k)
 		}
-		firstChange[link.From] = earlier(firstChange[link.From], d.first)
+		changesFrom[link.From] = earlier(changesFrom[link.From], d.first)
 	}
 	if len(draft.Changes) == 0 {
 		draft.change("no contact of the next %d days changes", horizon/(24*time.Hour))
@@ -114,7 +119,7 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 	for _, member := range charter.Members {
 		// A sender that has the new plan follows it, so the plan spreads by its own contacts.
 		arrives, reached := routes.Arrival(member.Node)
-		if first, changes := firstChange[member.Node]; changes && reached && member.Role != message.Ground && arrives.After(first) {
+		if first, changes := changesFrom[member.Node]; changes && reached && member.Role != message.Ground && arrives.After(first) {
 			draft.warn("%s gets this plan too late: at %s, while its own contacts change from %s", member.Name, stamp(arrives), stamp(first))
 		}
 	}
@@ -153,18 +158,22 @@ func (d *Draft) checkReach(plan *contact.Plan, now time.Time) {
 
 func compare(old, plan *contact.Plan, now time.Time) map[contact.Link]difference {
 	differences := map[contact.Link]difference{}
+	var was, is []contact.Contact
 	for _, link := range slices.Compact(slices.SortedFunc(slices.Values(append(old.Links(), plan.Links()...)), contact.Link.Compare)) {
-		if d := compareLink(coming(old, link, now), coming(plan, link, now)); !d.first.IsZero() {
+		was, is = appendComing(was[:0], old, link, now), appendComing(is[:0], plan, link, now)
+		d := count(was, is)
+		if d.first = firstChange(whole(was), whole(is)); !d.first.IsZero() {
 			differences[link] = d
 		}
 	}
 	return differences
 }
 
-// coming lists what is left of a link's contacts, up to the horizon.
-func coming(plan *contact.Plan, link contact.Link, now time.Time) (contacts []contact.Contact) {
+// appendComing lists what is left of a link's contacts, up to the horizon.
+func appendComing(contacts []contact.Contact, plan *contact.Plan, link contact.Link, now time.Time) []contact.Contact {
+	until := now.Add(horizon)
 	for c := range plan.Contacts(link.From, link.To, now) {
-		if c.Start.Sub(now) > horizon {
+		if c.Start.After(until) {
 			break
 		}
 		if c.Start.Before(now) {
@@ -175,36 +184,47 @@ func coming(plan *contact.Plan, link contact.Link, now time.Time) (contacts []co
 	return contacts
 }
 
-func compareLink(was, is []contact.Contact) (d difference) {
-	// A contact that is cut short or split is the same until then, so a link
-	// changes from the first start or end that only one of the plans has.
-	type edge struct {
-		at, rate int64
-		delay    time.Duration
-	}
-	edges := map[edge]int{}
-	count := func(c contact.Contact, sign int) {
-		edges[edge{c.Start.UnixMilli(), c.Rate, c.Delay}] += sign
-		edges[edge{c.End.UnixMilli(), c.Rate, c.Delay}] -= sign
-	}
+func count(was, is []contact.Contact) (d difference) {
 	for len(was)+len(is) > 0 {
 		switch {
 		case len(was) > 0 && len(is) > 0 && was[0] == is[0]:
 			was, is = was[1:], is[1:]
 		case len(is) == 0 || len(was) > 0 && was[0].Start.Before(is[0].Start):
-			count(was[0], -1)
 			was, d.dropped = was[1:], d.dropped+1
 		default:
-			count(is[0], 1)
 			is, d.added = is[1:], d.added+1
 		}
 	}
-	for e, sign := range edges {
-		if sign != 0 {
-			d.first = earlier(d.first, time.UnixMilli(e.at))
+	return d
+}
+
+// whole joins, in place, the contacts that are only one that was split.
+func whole(contacts []contact.Contact) []contact.Contact {
+	joined := contacts[:0]
+	for _, c := range contacts {
+		if k := len(joined) - 1; k >= 0 && joined[k].End.Equal(c.Start) && joined[k].Rate == c.Rate && joined[k].Delay == c.Delay {
+			joined[k].End = c.End
+		} else {
+			joined = append(joined, c)
 		}
 	}
-	return d
+	return joined
+}
+
+// firstChange is zero if there is none. A contact that is cut short is the same until then.
+func firstChange(was, is []contact.Contact) time.Time {
+	for len(was) > 0 && len(is) > 0 && was[0] == is[0] {
+		was, is = was[1:], is[1:]
+	}
+	switch {
+	case len(was)+len(is) == 0:
+		return time.Time{}
+	case len(was) == 0 || len(is) == 0:
+		return slices.Concat(was, is)[0].Start
+	case was[0].Start.Equal(is[0].Start) && was[0].Rate == is[0].Rate && was[0].Delay == is[0].Delay:
+		return earlier(was[0].End, is[0].End)
+	}
+	return earlier(was[0].Start, is[0].Start)
 }
 
 // earlier passes over a zero time.

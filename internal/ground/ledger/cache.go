@@ -21,7 +21,7 @@ type cache struct {
 func (l *Ledger) caches(stale func(key string) bool) []cache {
 	return []cache{
 		{metaKey, func(string, []byte) { l.meta, _ = get[meta](l.state, metaKey) }},
-		{fleetKey, func(_ string, data []byte) { l.fleet = read[Fleet](data).indexed() }},
+		{fleetKey, l.takeFleet},
 		{signOnKey, func(string, []byte) { l.loadSignOn() }},
 		{appPrefix, func(name string, data []byte) {
 			replace(l.apps, name, data, func(next, last *App) { next.clusters = orEmpty(last.clusters) })

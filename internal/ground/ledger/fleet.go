@@ -24,6 +24,8 @@ type Fleet struct {
 	Charter  message.Charter `cbor:"3,keyasint"`
 	// Chartered is set once the charter is not the one from installation.
 	Chartered bool `cbor:"4,keyasint,omitempty"`
+	// PlanParts counts those that the charter's plan is stored in, unless it is in this record.
+	PlanParts int `cbor:"240,keyasint,omitempty"`
 	Remarks
 
 	clusters, bare map[string]spec.Cluster
@@ -189,8 +191,7 @@ func (u *update) amend() *api.Error {
 // saveFleet forgets what was in play on a retired cluster. Its history stays.
 func (u *update) saveFleet(fleet Fleet) {
 	last := u.fleet
-	u.fleet = fleet.indexed()
-	u.put(fleetKey, fleet)
+	u.fleet = u.putFleet(fleet).indexed()
 	var unblocked []Rollout
 	for _, site := range u.Sites() {
 		if _, stays := u.fleet.Cluster(site.Name); stays {

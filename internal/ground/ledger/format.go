@@ -33,6 +33,10 @@ func (f Format) Level() level.Level {
 // Format is the one in force.
 func (l *Ledger) Format() Format { return l.meta.Format }
 
+func (u *update) storesPlanApart() bool {
+	return max(u.Ledger.Format(), u.Command.Format) >= fourthFormat
+}
+
 // Need is the lowest format whose replicas all understand a command.
 type Need struct {
 	Format Format

@@ -66,6 +66,12 @@ func (r *run) applyPlan(plan *contact.Plan) {
 	p.requests++
 	request := p.requests
 	input := api.NewPlan{Name: "plan.ionrc", File: ionText(plan), Epoch: scenario.Epoch, RequestID: fmt.Sprint("plan-", request)}
+	if request%2 == 0 {
+		input.Name, input.File = "plan.csv", plan.Schedule().CSV(func(node contact.Node) string {
+			member, _ := r.charter.Member(node)
+			return member.Name
+		})
+	}
 	var attempt func()
 	attempt = func() {
 		if !p.unsaved || p.requests != request {

@@ -293,6 +293,7 @@ func (r *run) events() []record.Event {
 func (r *run) finish() *Outcome {
 	r.checkFetches()
 	r.checkImages()
+	r.checkShares()
 	outcome := &Outcome{Result: r.check(), Events: r.events(), Faults: r.played, Decisions: r.decider.ops, Callbacks: r.world.Events()}
 	r.history.forget(outcome.Lost)
 	r.history.forgetUnanswered(outcome.LostAt)

@@ -83,9 +83,13 @@ func (r *run) changePlan(ctx context.Context) error {
 		return err
 	}
 	site, start := r.layout.fleet.Clusters[changed].Node, firstWindow+10*time.Minute
-	one := api.NewPlan{File: appendWindow(nil, r.layout.relayOf(changed, 0), site, start, start+10*time.Minute, trunkRate), Merge: true}
-	if err := r.measureTraffic(ctx, "one new contact", changed, func() error { return r.applyPlan(ctx, "one new contact", one) }); err != nil {
-		return err
+	// A fleet's first change is confirmed to every site, so it is measured apart.
+	for _, name := range []string{"the first change", "one new contact"} {
+		one := api.NewPlan{File: appendWindow(nil, r.layout.relayOf(changed, 0), site, start, start+4*time.Minute, trunkRate), Merge: true}
+		if err := r.measureTraffic(ctx, name, changed, func() error { return r.applyPlan(ctx, name, one) }); err != nil {
+			return err
+		}
+		start += 5 * time.Minute
 	}
 	whole := api.NewPlan{File: r.layout.planFile(time.Minute)}
 	return r.beside(ctx, time.Second, func() error {

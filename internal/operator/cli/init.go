@@ -109,20 +109,23 @@ func readFirstPlan(term *terminal, fleetFile string, fleet spec.Fleet) (*contact
 	} else if err != nil {
 		return nil, err
 	}
-	plan, err := contact.ParseFor(fleet.Nodes(), path, data, fleet.Epoch)
+	parsed, err := contact.ParseFor(fleet.Nodes(), path, data, fleet.Epoch)
 	if errors.Is(err, contact.ErrNoContacts) && fleet.HasBearers() {
 		return new(contact.Plan), nil
 	} else if err != nil {
 		return nil, err
 	}
+	if len(parsed.Encode()) > contact.MaxSize {
+		return nil, fmt.Errorf("%s has %d contacts, and a plan holds about a million; plan less far ahead", path, len(parsed.Schedule().Contacts))
+	}
 	known := map[contact.Node]bool{}
 	for _, site := range fleet.Sites() {
 		known[site.Node] = true
 	}
-	for _, node := range plan.Nodes() {
+	for _, node := range parsed.Nodes() {
 		if !known[node] {
 			return nil, fmt.Errorf("%s has contacts for node %d, which is not in %s", path, node, fleetFile)
 		}
 	}
-	return plan, nil
+	return parsed.Plan, nil
 }
