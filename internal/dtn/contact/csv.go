@@ -86,7 +86,16 @@ func (t table) reader(text []byte) *csv.Reader {
 	return r
 }
 
+var errorCell = regexp.MustCompile(`^(#N/A|#\pL[\pL/0]*[!?])[,;\t]`)
+
 func (t table) read(epoch *origin, sites map[string]Node) (contacts []located, metered []Link, _ *ParseError) {
+	// The reader would take such a row for a comment, and its contact would be missing without a word.
+	line := t.line
+	for text := range bytes.Lines(t.body) {
+		if line++; text[0] == '#' && errorCell.Match(text) {
+			return nil, nil, &ParseError{Line: line, Cause: fmt.Errorf("the first cell is a spreadsheet's error, %s", errorCell.FindSubmatch(text)[1])}
+		}
+	}
 	reader, marked := t.reader(t.body), map[Link]bool{}
 	reader.Comment = '#'
 	contacts = make([]located, 0, bytes.Count(t.body, []byte("\n"))/2)
@@ -163,9 +172,9 @@ func (r *row) site(column int) Node {
 	return Node(number)
 }
 
-// timeLayouts all begin with the year, since 01/02/2031 is a different day in different countries.
+// timeLayouts all begin with the year or name the month, since 01/02/2031 is a different day in different countries.
 var timeLayouts = func() (layouts []string) {
-	for _, date := range []string{"2006-1-2T", "2006-1-2 ", "2006/1/2 ", "2006/1/2-"} {
+	for _, date := range []string{"2006-1-2T", "2006-1-2 ", "2006/1/2 ", "2006/1/2-", "2 Jan 2006 ", "2-Jan-2006 ", "Jan 2, 2006 "} {
 		for _, clock := range []string{"15:04:05", "15:04"} {
 			for _, zone := range []string{"Z07:00", "", " UTC", "Z0700", "Z07", " Z07:00", " Z0700"} {
 				layouts = append(layouts, date+clock+zone)
@@ -208,6 +217,9 @@ func (r *row) number(text string) (float64, bool) {
 
 func (r *row) rate() int64 {
 	text := r.cell(rateColumn)
+	if spaced := strings.Fields(text); len(spaced) > 1 {
+		text = strings.Join(spaced, "")
+	}
 	if n, err := strconv.ParseInt(text, 10, 64); err == nil {
 		return n
 	}

@@ -17,7 +17,7 @@ func TestACSVPlanReadsTheSameHoweverItIsSaved(t *testing.T) {
 	}}
 	for name, text := range map[string]string{
 		"as it is written": string(want.CSV(func(node Node) string { return map[Node]string{1: "ground", 3: "davis"}[node] })),
-		"by a spreadsheet": "\ufeffsep=;\r\nWeek 1;;\r\n\r\nFrom;To;Start;End;Rate;Delay;Metered;Note\r\nGround;Hobart;2031-01-01 06:00;2031-01-01 07:00;250000;1320;FALSE;\"a; b\"\r\n" +
+		"by a spreadsheet": "\ufeffsep=;\r\nWeek 1;;\r\n\r\nFrom;To;Start;End;Rate;Delay;Metered;Note\r\nGround;Hobart;2031-01-01 06:00;1 Jan 2031 07:00;250\u00a0000;1320;FALSE;\"a; b\"\r\n" +
 			"hobart;davis;2031-01-01;never;32000,00;0,6;TRUE;\r\n;;;;;;;\r\n",
 		"with tabs and units": "delay\trate\tend\tstart\tto\tfrom\tmetered\n22m\t2 Mbit/s\t+25200\t+21600\thobart\t1\n600 ms\t32kB/s\tnever\t+0\t3\thobart\tx\n",
 		"joined, with a repeat": "# a comment\nfrom, to, start, end, rate, delay, metered\nground, hobart, 2031-01-01T08:00:00+02:00, 2031/01/01-07:00:00, 250000, 1320\n" +
@@ -41,6 +41,7 @@ func TestAMistakeInACSVPlanIsNamed(t *testing.T) {
 		header + "1;2;+0;+9;1;1\n":                    "write ipn:7 or ipn:2",
 		header + "1;3;01/02/2031 06:00;never;1;1\n":   "with the year first",
 		header + "1;3;47849,25;never;1;1\n":           "with the year first",
+		header + "#REF!;3;+0;+9;1;1\n":                "week.csv:2: the first cell is a spreadsheet's error, #REF!",
 		header + "1;3;+0;+9;32.000;1\n":               "no separators",
 		header + "1;3;+0;+9;32000;1.320\n":            "no separators",
 		header + "1;3;+0;+9;32000\n":                  `the column "delay" is empty`,

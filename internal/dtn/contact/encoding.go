@@ -10,8 +10,8 @@ import (
 
 const planVersion = 1
 
-// MaxSize bounds a plan's wire form, so that one notice holds it with the members of a large fleet. That is about a million contacts.
-const MaxSize = 14_000_000
+// MaxSize bounds a plan's wire form, so that one command of the ledger, or one notice, holds it with a large fleet. That is about 900,000 contacts.
+const MaxSize = 12_000_000
 
 // encodedPlan counts time in ticks: seconds if every time is a whole number of
 // them, and milliseconds otherwise.

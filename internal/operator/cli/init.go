@@ -116,7 +116,7 @@ func readFirstPlan(term *terminal, fleetFile string, fleet spec.Fleet) (*contact
 		return nil, err
 	}
 	if len(parsed.Encode()) > contact.MaxSize {
-		return nil, fmt.Errorf("%s has %d contacts, and a plan holds about a million; plan less far ahead", path, len(parsed.Schedule().Contacts))
+		return nil, fmt.Errorf("%s has %d contacts, and a plan holds about 900,000; plan less far ahead", path, len(parsed.Schedule().Contacts))
 	}
 	known := map[contact.Node]bool{}
 	for _, site := range fleet.Sites() {

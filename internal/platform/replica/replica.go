@@ -48,8 +48,8 @@ type Tx interface {
 // FirstEpoch is the epoch of a group that was never reformed.
 const FirstEpoch = 1
 
-// MaxCommand bounds one command.
-const MaxCommand = 8 << 20
+// MaxCommand bounds one command. One message on the LAN holds it, with the smaller ones that go in its batch.
+const MaxCommand = 14 << 20
 
 var (
 	// ErrUnavailable means that a request had no effect and never will.
