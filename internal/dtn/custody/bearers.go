@@ -105,7 +105,8 @@ func (n *Node) routeRound(peer *peer) {
 	_, unanswered := fleet.Unanswered(n.fleet.Self.Ways[peer.Node])
 	other := func(s *fleet.Site) bool {
 		_, down := fleet.Unanswered(n.fleet.Self.Ways[s.Node])
-		return s != peer.Site && s.Region == peer.Region && !down && (s.Role == message.Relay || peer.Role == message.Relay)
+		together := slices.ContainsFunc(s.Regions, func(r *fleet.Region) bool { return slices.Contains(peer.Regions, r) })
+		return s != peer.Site && together && !down && (s.Role == message.Relay || peer.Role == message.Relay)
 	}
 	if unanswered && slices.ContainsFunc(n.fleet.Neighbours, other) {
 		peer.channel.TakeBack()
@@ -117,8 +118,11 @@ func (n *Node) routeRound(peer *peer) {
 // replanNow is changed, for news that urgent work may be waiting for.
 func (n *Node) replanNow(s *fleet.Site) {
 	n.changed(s)
-	state := n.state(s.Region)
-	state.pressing, state.order, state.booking = state.changes, state.order.Expired(), nil
+	for _, r := range s.Regions {
+		state := n.state(r)
+		state.pressing = state.changes
+		state.outdate()
+	}
 }
 
 // setWays stores them, so that the length of an outage survives a restart.

@@ -39,11 +39,15 @@ type regionState struct {
 	// booking is the latest, and bookedAt the count of changes when it was made.
 	booking  *schedule.Booking
 	bookedAt uint64
+	// outdated is that count when the links last changed, so that no earlier booking is recent.
+	outdated uint64
 	// working is set while a worker books it.
 	working bool
 	// reviewed is when its clusters were last looked at for dormant and stalled jobs.
 	reviewed time.Duration
 }
+
+func (s *regionState) outdate() { s.outdated, s.order = s.changes, s.order.Expired() }
 
 // lane is one region's part of a neighbour's queue. Only a relay that is a guest in some region has several.
 type lane struct {

@@ -140,11 +140,11 @@ func (n *Node) adopt(next chartered) (rewired bool) {
 	} else {
 		n.fleet.Retime(charter, plan)
 		n.links.SetPlan(plan)
-		for _, state := range n.regions {
-			state.booking, state.order = nil, state.order.Expired()
-		}
 	}
 	n.changedEverywhere()
+	for _, state := range n.regions {
+		state.outdate()
+	}
 	if n.fleet.Self.TakesSlices() && n.fleet.Self != n.fleet.Ground {
 		n.holds = message.Holds{Members: share.MembersDigest(next.Charter).Short(), Plan: share.PlanDigest(next.plan).Short(), PlanVersion: next.PlanAsOf()}
 	}

@@ -58,7 +58,7 @@ func (n *Node) Relays() (uses []RelayUse) {
 const outlookLife = time.Minute
 
 func (n *Node) isRecent(state *regionState) bool {
-	if state.booking == nil {
+	if state.booking == nil || state.bookedAt < state.outdated {
 		return false
 	}
 	age := n.links.Now().Sub(state.booking.Made).Abs()

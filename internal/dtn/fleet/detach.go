@@ -45,7 +45,7 @@ func (f *Fleet) Detach(r *Region) *Detached {
 	d.Restarts.Count *= d.heard() / f.heard()
 	for _, s := range d.Sites {
 		s.Onward, s.told, s.Jobs, s.Landed, s.Regions, s.Region = d.copies(s.Onward), nil, nil, nil, nil, nil
-		s.presumed = maps.Clone(s.presumed)
+		s.presumed, s.Ways = maps.Clone(s.presumed), maps.Clone(s.Ways)
 	}
 	for _, s := range d.Region.Clusters {
 		s.Region = d.Region
