@@ -24,8 +24,8 @@ const (
 	pileStep, pileAge = 25, 24 * time.Hour
 	// dormantLife is how long a queue stands, but for urgent work, if it serves only clusters that do not answer.
 	dormantLife = 8 * time.Minute
-	// A region with more than crowdedJobs is booked off the loop. Its links keep their queues meanwhile.
-	crowdedJobs = 300
+	// All the clusters of a region are reviewed for each last hop, if it has no more than fewClusters.
+	fewClusters = 75
 )
 
 // regionState is what this node has planned and sent for one region.
@@ -88,11 +88,13 @@ func (n *Node) state(r *fleet.Region) *regionState {
 	return n.regions[r]
 }
 
+func (n *Node) crowded(r *fleet.Region) bool { return r.Jobs() > n.fleet.Bounds.Crowded }
+
 // input is for a booking of some clusters, or of the whole region if none is named.
 func (n *Node) input(r *fleet.Region, only ...*fleet.Site) *schedule.Input {
 	state, now := n.state(r), n.links.Now()
 	// A relay with a thousand last hops would otherwise review them all for each.
-	if only == nil || len(r.Clusters) <= crowdedJobs/4 || n.loop.Elapsed()-state.reviewed > replanGap {
+	if only == nil || len(r.Clusters) <= fewClusters || n.loop.Elapsed()-state.reviewed > replanGap {
 		only, state.reviewed = r.Clusters, n.loop.Elapsed()
 	}
 	for _, cluster := range only {
@@ -156,7 +158,7 @@ func (n *Node) refresh(peer *peer) {
 			var q schedule.Queue
 			q, state.order = schedule.LastHop(n.input(r, peer.Site), peer.Site)
 			n.setQueue(peer, r, q, state.changes)
-		case r.Jobs() > crowdedJobs:
+		case n.crowded(r):
 			n.bookApart(r)
 		default:
 			n.takeRound(r, schedule.Queues(n.input(r)), state.changes)

@@ -10,6 +10,7 @@
 package custody
 
 import (
+	"cmp"
 	"time"
 
 	"lodestar/internal/content/digest"
@@ -45,6 +46,8 @@ type Config struct {
 	Links link.Links
 	// DecodePlan replaces contact.Decode, so that nodes in one process can share a plan.
 	DecodePlan func([]byte) (*contact.Plan, error)
+	// Bounds, unless zero, replace the usual ones, so that a small simulated fleet is booked as a wide one is.
+	Bounds fleet.Bounds
 	// Observe, if set, is told of every piece that arrives.
 	Observe func(Arrived)
 	// ObserveSent, if set, is told of every piece that has left.
@@ -116,6 +119,7 @@ func New(config Config) *Node {
 	}
 	n := &Node{config: config, loop: config.Loop, onPieces: func() {}, onCharter: func() {}, onMissing: func(digest.Sum) {}}
 	n.links, n.fleet, n.peers = config.Links, fleet.New(config.Self), map[contact.Node]*peer{}
+	n.fleet.Bounds = cmp.Or(config.Bounds, fleet.UsualBounds)
 	n.opened = map[contact.Node]contact.Contact{}
 	n.news = loop.NewAlarm(n.loop, func() { n.changed(n.fleet.Self) })
 	n.freeWays = loop.NewAlarm(n.loop, n.reviewFreeWays)

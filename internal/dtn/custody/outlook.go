@@ -12,7 +12,7 @@ import (
 // Loads lists the coming contacts that have bookings, in order of start.
 func (n *Node) Loads() (loads []schedule.Load) {
 	for _, r := range n.fleet.Regions() {
-		loads = append(loads, n.recentBooking(r, r.Jobs() > crowdedJobs).Loads()...)
+		loads = append(loads, n.recentBooking(r, n.crowded(r)).Loads()...)
 	}
 	slices.SortStableFunc(loads, func(a, b schedule.Load) int { return a.Contact.Start.Compare(b.Contact.Start) })
 	// A guest's trunk is booked by each of its regions.
@@ -98,7 +98,7 @@ func (n *Node) Outlook(to contact.Node, app string) (schedule.Outlook, bool) {
 		return schedule.Outlook{}, false
 	}
 	r := cluster.Region
-	crowded := r.Jobs() > crowdedJobs
+	crowded := n.crowded(r)
 	b := n.recentBooking(r, crowded)
 	switch {
 	case b.Covers(jobs[0]) && n.isRecent(n.state(r)):

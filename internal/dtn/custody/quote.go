@@ -58,7 +58,7 @@ func (n *Node) Quote(guesses []Guess) []schedule.Outlook {
 		r := extra.Cluster.Region
 		switch {
 		case booked[r] != nil:
-		case waiting > crowdedJobs:
+		case waiting > n.fleet.Bounds.Crowded:
 			booked[r] = schedule.Insert(n.input(r, extra.Cluster), n.recentBooking(r, true), byRegion[r])
 		default:
 			before := n.recentBooking(r, false)

@@ -7,6 +7,7 @@ import (
 
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/protocol/message"
 )
 
@@ -53,7 +54,7 @@ func TestARelayIsSentOnlyTheInventoriesOfTheSitesThatItServes(t *testing.T) {
 func (net *network) crowd(large message.Patch) (small message.Patch) {
 	for ship := range contact.Node(40) {
 		jobs := []message.Job{net.job("large", message.Bulk, large)}
-		for k := range 1 + crowdedJobs/40 {
+		for k := range 1 + fleet.UsualBounds.Crowded/40 {
 			small = net.patch(int64(10_000 + k))
 			jobs = append(jobs, net.job(fmt.Sprint("small-", k), message.Routine, small))
 		}

@@ -24,6 +24,7 @@ type Fleet struct {
 	Router       *contact.Router
 	Sites        map[contact.Node]*Site
 	Self, Ground *Site
+	Bounds       Bounds
 	Restarts     Restarts
 	// Shares is set only at the ground, and says what the others know.
 	Shares     *share.History
@@ -36,7 +37,7 @@ type Fleet struct {
 }
 
 // New is empty until Adopt.
-func New(self contact.Node) *Fleet { return &Fleet{node: self} }
+func New(self contact.Node) *Fleet { return &Fleet{node: self, Bounds: UsualBounds} }
 
 // Adopt takes up a charter. It keeps what is known of the sites that stay, and
 // returns those that have left.

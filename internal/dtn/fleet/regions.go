@@ -9,9 +9,17 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// mostJoined bounds a region that the ground makes by joining relays which have only clusters in
-// common. One ship that visits the next ocean would otherwise make a single booking of both.
-const mostJoined = 64
+// Bounds say when a fleet is too large to be booked in the plain way.
+type Bounds struct {
+	// Joined bounds a region that the ground makes by joining relays which have only clusters in
+	// common. One ship that visits the next ocean would otherwise make a single booking of both.
+	Joined int
+	// A region with more than Crowded jobs is booked off the loop. Its links keep their queues meanwhile.
+	Crowded int
+}
+
+// UsualBounds keep a booking on the loop to about 10 ms. See journal/bounded-regions.md.
+var UsualBounds = Bounds{Joined: 64, Crowded: 300}
 
 // Region is a set of relays and clusters that is booked together. Relays that have a link are
 // always in one, and each destination is in just one.
@@ -42,7 +50,7 @@ func (f *Fleet) findRegions() {
 	}
 	if f.Self == f.Ground {
 		for _, whole := range f.Regions() {
-			if len(whole.Clusters)-len(whole.Relays) > mostJoined {
+			if len(whole.Clusters)-len(whole.Relays) > f.Bounds.Joined {
 				f.divide(whole)
 			}
 		}
@@ -123,7 +131,7 @@ func (f *Fleet) divide(whole *Region) {
 		}
 	}
 	for _, l := range slices.SortedFunc(maps.Keys(shared), func(a, b contact.Link) int { return cmp.Or(cmp.Compare(shared[b], shared[a]), a.Compare(b)) }) {
-		if a, b := f.Sites[l.From].Region, f.Sites[l.To].Region; len(a.Clusters)-len(a.Relays)+len(b.Clusters)-len(b.Relays) <= mostJoined {
+		if a, b := f.Sites[l.From].Region, f.Sites[l.To].Region; len(a.Clusters)-len(a.Relays)+len(b.Clusters)-len(b.Relays) <= f.Bounds.Joined {
 			join(a, b)
 		}
 	}

@@ -109,7 +109,7 @@ func (d *drawer) drawTrouble(name string, seed uint64, apps []*app) (*Case, erro
 	if err != nil {
 		return nil, err
 	}
-	c := &Case{Files: d.files, Scenario: s, Script: sim.Script{Seed: seed, Lies: d.lies, Rotations: d.drawRotations()}}
+	c := &Case{Files: d.files, Scenario: s, Script: sim.Script{Seed: seed, AsWide: seed%3 == 0, Lies: d.lies, Rotations: d.drawRotations()}}
 	d.drawPeople(&c.Script)
 	d.drawSlowDisks()
 	d.drawCrashes()

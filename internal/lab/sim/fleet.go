@@ -44,6 +44,7 @@ type fleet struct {
 	charter    message.Charter
 	shares     *share.Atlas // the charter's
 	signatures signatures
+	asWide     bool
 	spareKeys  uint32 // installed at every site, for rotations
 	nodes      map[scenario.Target]*node
 	lans       map[string]siteLAN       // by cluster
@@ -266,7 +267,9 @@ func (r *run) bootAgent(n *node, p *world.Process, config agent.Config) (err err
 func (r *run) openCustody(n *node, p *world.Process, site spec.Site, config custody.Config) ring {
 	installed, plan := r.shares.Share(site.Node)
 	config.Self, config.Charter, config.Loop, config.KV = site.Node, installed, p, p.KV()
-	site.KeyVersion += r.spareKeys
+	if site.KeyVersion += r.spareKeys; r.asWide {
+		config.Bounds.Joined, config.Bounds.Crowded = 1, 1
+	}
 	trust := ring{Ring: keys.NewRing(r.authority.Private(site), installed), self: site.Node, adopted: n.adopted, stolen: &r.upgrades.stolen}
 	if r.spareKeys == 0 { // otherwise a real signature may be of a retired key
 		trust.signatures = &r.signatures

@@ -60,6 +60,8 @@ type Script struct {
 	// Commands are in order of time. Near says that every link towards a cluster is always open.
 	Commands []usage.Command `json:",omitempty"`
 	Near     bool            `json:",omitempty"`
+	// AsWide has the fleet booked as a wide one is: in the smallest regions, and off the loop.
+	AsWide bool `json:",omitempty"`
 	// Rescues lets a crew override keepers of its own accord.
 	Rescues  bool      `json:",omitempty"`
 	Workshop *Workshop `json:",omitempty"`
@@ -217,7 +219,7 @@ func newRun(s *scenario.Scenario, options Options) *run {
 	r.catalog, r.snapshots = simdepot.NewCatalog(withScriptApps(s, options.Script)), map[uint64][]snapshot{}
 	r.catalog.Nominal, r.workshop = options.NominalCosts, options.Workshop
 	r.rescues, r.commanded, r.near = options.Rescues, len(options.Commands) > 0, options.Near
-	r.spareKeys = uint32(len(options.Rotations))
+	r.spareKeys, r.asWide = uint32(len(options.Rotations)), options.AsWide
 	r.board = play.NewBoard(&r.log)
 	return r
 }
