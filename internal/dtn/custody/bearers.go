@@ -92,6 +92,7 @@ func (n *Node) noteWays(peer *peer) {
 	}
 	if !sameStates {
 		n.routeRound(peer)
+		n.doubt(peer)
 	}
 }
 
@@ -189,6 +190,11 @@ func (n *Node) believeWays(relay *fleet.Site, before map[contact.Node][]link.Way
 	if relay.Region != nil && !maps.EqualFunc(before, relay.Ways, sameStates) {
 		n.fleet.WaysChanged()
 		n.replanNow(relay)
+		for _, to := range slices.Sorted(maps.Keys(relay.Ways)) {
+			if site := n.fleet.Sites[to]; site != nil && site != n.fleet.Ground {
+				n.postSlices(site)
+			}
+		}
 		n.freeWays.Within(0)
 	}
 }

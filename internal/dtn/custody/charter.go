@@ -44,6 +44,14 @@ type chartered struct {
 	plan *contact.Plan
 }
 
+// edition is what an inventory says of the charter.
+type edition struct {
+	version uint64
+	holds   message.Holds
+}
+
+func (n *Node) adopted() edition { return edition{n.fleet.Charter.Version, n.holds} }
+
 // decode keeps the last plan if the charter's is unreadable.
 func (n *Node) decode(charter message.Charter) chartered {
 	if n.given.plan != nil && bytes.Equal(charter.Plan, n.given.Plan) {
@@ -90,6 +98,7 @@ func (n *Node) loadCharter() {
 		charter = newerHalves(stored, charter)
 	}
 	n.adopt(n.decode(charter))
+	n.stored = n.adopted()
 }
 
 // The charter is stored in parts, since a store that has one large value is slow to look for any key near it.
@@ -119,7 +128,12 @@ func (n *Node) recharter(next chartered) {
 		}
 	}
 	n.saveCharter()
-	n.postInventory(true)
+	// The ground stops offering what an inventory shows, so none may show what a power cut could take.
+	adopted := n.adopted()
+	n.config.KV.Sync(func() {
+		n.stored = adopted
+		n.postInventory(true)
+	})
 	n.reviewWithin(piecesGap)
 	n.onCharter()
 }

@@ -142,11 +142,21 @@ func shown(site *fleet.Site) (members, plan share.Shown) {
 	return share.Shown{Version: site.SeenCharter, Digest: site.Holds.Members}, share.Shown{Version: site.Holds.PlanVersion, Digest: site.Holds.Plan}
 }
 
-// mayHaveLostShare reports whether a site has missed two contacts. It may have gone back to a plan that
-// has run out, and then cannot say so. Its last word no longer counts, and it is sent its whole share.
+// mayHaveLostShare reports whether a site has not answered a call, or has missed two contacts. It may
+// have gone back to a plan that lacks them, and then cannot say so. Its last word no longer counts, and it is sent its whole share.
 func (n *Node) mayHaveLostShare(site *fleet.Site) bool {
 	now, known := n.links.Now(), n.governor.silences[site.Node]
-	if n.governor.adopted.Version == 1 || site.InventoryAt.IsZero() || now.Sub(site.InventoryAt) < fleet.RefreshGap {
+	if n.governor.adopted.Version == 1 || site.InventoryAt.IsZero() {
+		return false
+	}
+	unanswered := func(caller *fleet.Site) bool {
+		since, failed := fleet.Unanswered(caller.Ways[site.Node])
+		return failed && !site.InventoryAt.After(since.Add(time.Second))
+	}
+	if unanswered(n.fleet.Self) || slices.ContainsFunc(site.Region.Relays, unanswered) {
+		return true
+	}
+	if now.Sub(site.InventoryAt) < fleet.RefreshGap {
 		return false
 	}
 	// It is kept, since a later plan may have dropped those contacts.

@@ -40,8 +40,8 @@ func encodeInventory(s fleet.Inventory) []byte {
 }
 
 func (n *Node) takeInventory() fleet.Inventory {
-	s := fleet.Inventory{Incarnation: n.endpoint.Incarnation, At: n.links.Now().UnixMilli(), Charter: n.fleet.Charter.Version, Shipment: n.fleet.Self.Shipped, Signals: n.routedSignals()}
-	s.Share = n.holds
+	s := fleet.Inventory{Incarnation: n.endpoint.Incarnation, At: n.links.Now().UnixMilli(), Charter: n.stored.version, Shipment: n.fleet.Self.Shipped, Signals: n.routedSignals()}
+	s.Share = n.stored.holds
 	if s.Weather = n.foulWeather(); n.fleet.Self.Role == message.Relay {
 		s.Strangers = n.fleet.Strangers()
 		s.Parked, s.Ways = n.fleet.ListParked(), n.toldWays()

@@ -85,6 +85,7 @@ func (n *Node) sayEverything(peer *peer) {
 		f()
 	}
 	n.postInventory(false)
+	n.checkGroundHeard(peer)
 	n.flood.Hurry(peer.Site)
 	peer.channel.SignalNow()
 }

@@ -76,8 +76,12 @@ type Node struct {
 	noteKeys func()
 
 	// given is the charter before AsStrictAs, and holds names it.
-	given    chartered
-	holds    message.Holds
+	given chartered
+	holds message.Holds
+	// stored is the latest that is durable.
+	stored edition
+	// reminded is the version of the plan that the ground was last sent unasked.
+	reminded uint64
 	governor governor
 	// loaded is set once the stored notices have been read.
 	loaded bool
@@ -179,7 +183,7 @@ func (n *Node) Deactivate() {
 		return
 	}
 	n.links.SetActive(false)
-	n.endpoint.Incarnation = 0
+	n.endpoint.Incarnation, n.reminded = 0, 0
 	n.flood.Deactivate()
 	clear(n.opened)
 	for _, s := range n.fleet.Neighbours {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/contact"
@@ -262,4 +263,27 @@ func TestASiteThatGoesBackToAPlanThatHasRunOutGetsItsShareUnasked(t *testing.T) 
 	net.runUntil(minutesADay + 300)
 	net.wipe(10)
 	net.mustHave(minutesADay+300+9*60, plan, 10)
+}
+
+func TestAnInventoryShowsNoShareThatAPowerCutCouldTake(t *testing.T) {
+	windows := []window{{a: ground, b: 2, start: 1, end: 20}}
+	net := newNetwork(t, ample, windows)
+	net.runUntil(5)
+	net.hosts[2].Disk().SetSyncTime(time.Hour)
+	net.replan(append(windows, window{a: ground, b: 2, start: 2000, end: 2001}))
+	if net.runUntil(20); net.nodes[2].Charter().Version != 2 || len(net.nodes[ground].Behind()) != 1 {
+		t.Errorf("the relay has charter %d, and these are behind: %v", net.nodes[2].Charter().Version, net.nodes[ground].Behind())
+	}
+}
+
+func TestARestoredGroundIsToldOfATrunkThatItsBackupLacks(t *testing.T) {
+	trunk := func(relay contact.Node) window { return window{a: ground, b: relay, start: 1, end: minutesADay} }
+	net := newNetwork(t, ample, []window{trunk(2), trunk(3), {a: 2, b: 10, start: 1, end: minutesADay}})
+	backup := net.nodes[ground].Charter()
+	backup.Plan = planOf(t, []window{trunk(2), {a: 2, b: 10, start: 1, end: minutesADay}}).Encode()
+	moved := net.replan([]window{trunk(2), trunk(3), {a: 3, b: 10, start: 1, end: minutesADay}})
+	net.runUntil(30)
+	net.installed[ground] = backup
+	net.wipe(ground)
+	net.mustHave(6*60, moved, ground, 2, 3, 10)
 }

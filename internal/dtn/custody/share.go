@@ -56,3 +56,33 @@ func (n *Node) returnPlan() {
 	n.flood.Post(slot, wire.Encode(answer), false)
 	n.flood.Prioritize(slot, message.Routine)
 }
+
+// doubt is for a link whose state has changed. A neighbour that does not answer may have lost its
+// share. If that is the ground, it may have been restored to a plan that has no way here.
+func (n *Node) doubt(peer *peer) {
+	_, unanswered := fleet.Unanswered(n.fleet.Self.Ways[peer.Node])
+	switch {
+	case !unanswered:
+	case peer.Site == n.fleet.Ground:
+		n.remindGround()
+	default:
+		peer.Doubted = true
+		n.postSlices(peer.Site)
+	}
+}
+
+// checkGroundHeard is doubt for a link that cannot tell, as its contact opens or goes on.
+func (n *Node) checkGroundHeard(peer *peer) {
+	now := n.links.Now()
+	if peer.Site == n.fleet.Ground && now.After(n.fleet.MissesTwo(peer.Site, fleet.Later(n.links.Heard(peer.Node), now.Add(-n.loop.Elapsed())))) {
+		n.remindGround()
+	}
+}
+
+// remindGround sends each edition of the plan once, unasked.
+func (n *Node) remindGround() {
+	if version := n.holds.PlanVersion; version > 1 && version != n.reminded && n.active() {
+		n.reminded = version
+		n.returnPlan()
+	}
+}
