@@ -42,3 +42,21 @@ Not tuned on, against zstd's better level, at the last step:
 | As float16 | 7,991,602 | 6,800,682 | 7,459,971 |
 
 These were printed during the tuning, but no choice was made by them. One core codes 20 to 35 MB a second each way, on a busy machine.
+
+## A swift coder
+At 20 to 35 MB a second, 2 GB of weights took 269 processor seconds to make and 165 to apply. The goal was 80 MB a second, for at most 5% more bytes.
+
+The old coder learns the scale as it goes, and so codes a bit at a time. The new one is told: the encoder sends the mean size, or the mean change, of each 64 numbers.
+That and the earlier number's exponent sort one symbol for each number into 66 streams, each with a static FSE table, and the other bits go as they are.
+
+We expected to spend most of the 5%. On the test's Gaussian rows it costs 0.2 to 0.6%, in all three formats, alone or tuned by 1% or 20%: knowing a group's
+true scale makes up for not following it. Real weights were not at hand, and rows shorter than a group will cost more.
+
+`BenchmarkCoders`, in MB a second on one core of a machine so busy that the old coder ran at half its usual speed:
+
+| | Old: encode | Decode | Swift: encode | Decode |
+|---|--:|--:|--:|--:|
+| Install | 10.8 | 11.7 | 67 | 108 |
+| Fine-tune | 11.7 | 12.5 | 49 | 77 |
+
+It is part of format 3, at the rough and raw efforts. Raw used to send floats through zstd.

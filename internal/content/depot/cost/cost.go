@@ -120,11 +120,17 @@ func Of(order depot.Order, work depot.Work) Cost {
 		bytes += saving
 	}
 	c, rest := t.cost(changed*(1-packed), novel, bytes), passing.cost(changed*packed, 0, 0)
+	// An upgrade that shrinks only so far is most likely of weights.
+	if !order.Base.IsZero() && guess < 0.9*changed {
+		part := depot.Work{Changed: int64(changed * packed * mb), Guess: int64(guess * packed * mb)}
+		rest = Weights(order, part)
+		c.Bytes += rest.Bytes - part.Guess
+	}
 	return Cost{c.Bytes, c.Make.beside(rest.Make), c.Apply.beside(rest.Apply)}
 }
 
 func tariffOf(order depot.Order, changed float64) tariff {
-	swift := cmp.Or(order.Format, version.Newest) >= version.Third
+	swift := readsSwift(order)
 	switch install := order.Base.IsZero(); {
 	case order.Effort == depot.Raw && !swift:
 		return chunks
@@ -159,13 +165,19 @@ func (t Task) beside(other Task) Task {
 	return Task{t.Seconds + other.Seconds, max(t.Width, other.Width), max(t.Memory, other.Memory)}
 }
 
-// Weights prices a patch of floats, which have a coder of their own at every effort but depot.Raw.
+// Weights prices a patch of floats, which have coders of their own.
 func Weights(order depot.Order, work depot.Work) Cost {
-	changed := float64(work.Changed) / mb
-	if order.Effort == depot.Raw || order.Plain || len(order.Repair) > 0 {
-		return passing.cost(changed, 0, max(float64(work.Guess)/mb, 0.78*changed))
+	changed, guess := float64(work.Changed)/mb, float64(work.Guess)/mb
+	making, applying := .14, .088
+	switch swift := readsSwift(order); {
+	case order.Plain || len(order.Repair) > 0 || order.Effort == depot.Raw && !swift:
+		return passing.cost(changed, 0, max(guess, 0.78*changed))
+	case order.Effort >= depot.Rough && swift:
+		making, applying, guess = .027, .015, min(1.01*guess, max(guess, changed))
 	}
 	// Each unit of 8 MB takes one core.
 	width, memory := max(1, min(8, changed/8)), int64(mb*min(2*changed, 128))
-	return Cost{work.Guess, Task{.14 * changed, width, memory}, Task{.088 * changed, width, memory}}
+	return Cost{int64(math.Round(guess * mb)), Task{making * changed, width, memory}, Task{applying * changed, width, memory}}
 }
+
+func readsSwift(order depot.Order) bool { return cmp.Or(order.Format, version.Newest) >= version.Third }

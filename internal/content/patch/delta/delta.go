@@ -21,6 +21,7 @@ import (
 	"iter"
 
 	"lodestar/internal/content/patch/exe"
+	"lodestar/internal/content/patch/floats"
 	"lodestar/internal/content/patch/mix"
 	"lodestar/internal/content/patch/offheap"
 	"lodestar/internal/content/patch/version"
@@ -110,7 +111,9 @@ func DecodeDemand(head []byte, deltaSize, sourceSize, targetSize int) (models, b
 	if bulk = deltaSize + sourceSize + targetSize; len(head) < 2 {
 		return 0, bulk
 	}
-	if isSwift(head) {
+	if string(head[:2]) == swiftFloatsHead {
+		return targetSize + targetSize/8, bulk // Its streams are on the heap.
+	} else if isSwift(head) {
 		// Each segment takes 24 bytes, and has at least three in the streams.
 		room := min(roomOf(head[0]), mostRoom(sourceSize+targetSize))
 		if models, bulk = min(8*room, 24*targetSize/leastSegment), bulk+room; head[1] == swiftExecutables {
@@ -137,7 +140,10 @@ func Decode(ctx context.Context, u Unit, delta []byte) error {
 
 func decode(ctx context.Context, u Unit, delta []byte) error {
 	if code, ok := bytes.CutPrefix(delta, []byte(floatsHead)); ok && u.Version >= version.Second {
-		return cmp.Or(u.decodeFloats(code), ctx.Err())
+		return cmp.Or(u.decodeFloats(code, floats.Decode), ctx.Err())
+	}
+	if code, ok := bytes.CutPrefix(delta, []byte(swiftFloatsHead)); ok && u.Version >= version.Third {
+		return cmp.Or(u.decodeFloats(code, floats.DecodeSwift), ctx.Err())
 	}
 	if isSwift(delta) && u.Version >= version.Third {
 		return decodeSwift(ctx, u, delta)

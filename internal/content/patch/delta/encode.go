@@ -38,7 +38,7 @@ type Options struct {
 	Thorough bool
 	// Rough uses the swift coder. Where that cannot be, it searches sparsely, and keeps nearly all edits from the models.
 	Rough bool
-	// Raw takes executables and floats for any other bytes.
+	// Raw takes executables for any other bytes, and floats too unless it uses the swift coder.
 	Raw bool
 	// Modelled is how many new bytes may go through the slow, strong coder. The rest go through zstd.
 	Modelled int
@@ -70,9 +70,9 @@ func Encode(ctx context.Context, w io.Writer, u Unit, o Options) (costs []Cost, 
 }
 
 func encode(ctx context.Context, w io.Writer, u Unit, o Options) ([]Cost, error) {
-	if !o.Raw && u.suitsFloats(o) {
-		return u.encodeFloats(w)
-	} else if o.swift(u.Version, len(u.Data)) {
+	if swiftly := o.swift(u.Version, len(u.Data)); (!o.Raw || swiftly) && u.suitsFloats(o) {
+		return u.encodeFloats(w, swiftly)
+	} else if swiftly {
 		return encodeSwift(ctx, w, u, o)
 	}
 	arena := u.arena()

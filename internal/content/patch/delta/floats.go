@@ -9,8 +9,8 @@ import (
 	"lodestar/internal/content/patch/version"
 )
 
-// floatsHead starts a delta that package floats wrote. No other has tables of no bits.
-const floatsHead = "\x00\x00"
+// One of these starts a delta that package floats wrote. No other has tables of no bits.
+const floatsHead, swiftFloatsHead = "\x00\x00", "\x01\x00"
 
 // mostFloats bounds such a delta's targets, since it is made on one core, and on the heap.
 const mostFloats = 32 << 20
@@ -33,9 +33,13 @@ func (u Unit) suitsFloats(o Options) bool {
 	return same < len(target)/2
 }
 
-func (u Unit) encodeFloats(w io.Writer) ([]Cost, error) {
+func (u Unit) encodeFloats(w io.Writer, swiftly bool) ([]Cost, error) {
 	source, target := u.Data[:u.targetAt()], u.Data[u.targetAt():]
-	code := append([]byte(floatsHead), floats.Encode(source, target)...)
+	head, encode := floatsHead, floats.Encode
+	if swiftly {
+		head, encode = swiftFloatsHead, floats.EncodeSwiftly
+	}
+	code := append([]byte(head), encode(source, target)...)
 	costs := make([]Cost, len(u.Targets))
 	for i, size := range u.Targets {
 		costs[i].Bytes = size * len(code) / len(target)
@@ -44,11 +48,11 @@ func (u Unit) encodeFloats(w io.Writer) ([]Cost, error) {
 	return costs, err
 }
 
-func (u Unit) decodeFloats(code []byte) error {
+func (u Unit) decodeFloats(code []byte, decode func(source, target, code []byte) error) error {
 	source, target := u.Data[:u.targetAt()], u.Data[u.targetAt():]
 	if len(target) > mostFloats {
 		return ErrMalformed
-	} else if err := floats.Decode(source, target, code); err != nil {
+	} else if err := decode(source, target, code); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	return nil

@@ -78,6 +78,7 @@ func TestOtherDataIsNotTakenForNumbers(t *testing.T) {
 	noise := make([]byte, 1<<18)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	for _, data := range [][]byte{noise, make([]byte, 1<<18), []byte(strings.Repeat("The quick brown fox jumps over the lazy dog. ", 6000))} {
+		swiftTrip(t, noise, data)
 		if roundTrip(t, noise, data); Likely(data) {
 			t.Errorf("%q... looks like numbers", data[:8])
 		}
@@ -108,8 +109,10 @@ func FuzzRoundTrip(f *testing.F) {
 		pair := pairs[int(kind)%len(pairs)]
 		source, target := slices.Clone(pair[0]), slices.Clone(pair[1])
 		copy([][]byte{source, target}[kind>>7][at%9000:], odd)
-		roundTrip(t, source, target)
-		roundTrip(t, nil, target[:at%9000+uint16(min(len(odd), 1000))])
+		for _, trip := range []func(testing.TB, []byte, []byte) []byte{roundTrip, swiftTrip} {
+			trip(t, source, target)
+			trip(t, nil, target[:at%9000+uint16(min(len(odd), 1000))])
+		}
 	})
 }
 

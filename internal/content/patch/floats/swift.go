@@ -1,0 +1,376 @@
+package floats
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/bits"
+
+	"github.com/klauspost/compress/fse"
+
+	"lodestar/internal/platform/cursor"
+)
+
+// A swift code has the same blocks, but no model that learns as it goes. The encoder says how large
+// each group of numbers is, or how far it has moved, and that sorts their symbols into streams,
+// each with a table of its own. It is the streams, and then the bits that go as they are.
+
+// group is how many numbers share a scale. Weights keep one along a row, and a row is seldom shorter.
+const group = 64
+
+const (
+	// streamPlain has the blocks' headers and the bytes between numbers, and streamScales the changes in the scale.
+	streamPlain = iota
+	streamScales
+	// streamAlone has the sizes of numbers with no earlier self, and streamAfresh of those whose earlier self is lost in the change.
+	streamAlone
+	streamAfresh
+	// The rest have changes, by how many representable numbers are expected to lie between, in half octaves.
+	streamChanges
+	streamCount = streamChanges + changeClasses
+
+	changeClasses, leastChange = 64, -12
+)
+
+// A size is a magnitude's exponent and first two bits. Its symbol counts from sizeBias below the scale.
+const sizeBias, sizeZero, sizeEscape = 90, 126, 127
+
+// Changes of under direct have a symbol each, for either sign. Larger ones have one for their length and two bits more.
+const direct = 16
+
+// EncodeSwiftly is Encode at several times the speed, for a few percent more bytes.
+func EncodeSwiftly(source, target []byte) []byte {
+	e, finder := &swiftEncoder{source: source, target: target}, &finder{source: source}
+	e.raw.data = make([]byte, 0, len(target)/2)
+	var last block
+	for at := 0; at < len(target); {
+		b := finder.plan(target, at, last)
+		if b == last {
+			e.streams[streamPlain] = append(e.streams[streamPlain], 0)
+		} else {
+			e.streams[streamPlain] = binary.AppendVarint(append(e.streams[streamPlain], 1, byte(b.format), byte(b.lead), byte(b.zeros), byte(count(b.based))), int64(b.shift))
+		}
+		start, end := b.span(at, len(target))
+		if b.format == plainBytes {
+			start = end
+		}
+		for i := at; i < start; i++ {
+			e.streams[streamPlain] = append(e.streams[streamPlain], target[i]-b.earlierByte(source, i))
+		}
+		for width := widths[b.format]; start < end; start += group * width {
+			e.group(b, start, min(group, (end-start)/width))
+		}
+		at, last = end, b
+	}
+	var code []byte
+	for _, stream := range e.streams {
+		code = appendStream(code, stream)
+	}
+	return append(code, e.raw.finish()...)
+}
+
+// earlierByte is what a block of plain bytes predicts at a place.
+func (b block) earlierByte(source []byte, at int) byte {
+	if b.based && b.format == plainBytes && uint(at+b.shift) < uint(len(source)) {
+		return source[at+b.shift]
+	}
+	return 0
+}
+
+// shape is what the numbers of one block have in common.
+type shape struct {
+	signBit  uint32
+	mantissa int
+	zeros    int
+	// low is how many bits of a magnitude lie below its size, and are not known to be zero.
+	low int
+}
+
+func shapeOf(b block) shape {
+	mantissa := mantissas[b.format]
+	zeros := min(b.zeros, mantissa-2)
+	return shape{b.format.signBit(), mantissa, zeros, mantissa - 2 - zeros}
+}
+
+// widened is a float32 with the same exponent field and mantissa, so its bits give a size.
+func (s shape) widened(value uint32) float32 {
+	return math.Float32frombits(value&(s.signBit-1)<<(23-s.mantissa) | uint32(count(value >= s.signBit))<<31)
+}
+
+func (s shape) ordinal(value uint32) int64 {
+	return int64(value&(s.signBit-1)>>s.zeros) ^ -int64(count(value >= s.signBit))
+}
+
+func (s shape) number(ordinal int64) uint32 {
+	negative := ordinal >> 63
+	return uint32(ordinal^negative)<<s.zeros&(s.signBit-1) | uint32(negative)&s.signBit
+}
+
+// class is the stream for the change to a number, in a group whose changes have some size.
+func (s shape) class(earlier uint32, scale int) int {
+	exponent := int(earlier & (s.signBit - 1) >> s.mantissa)
+	if scale>>2 >= exponent {
+		return streamAfresh
+	}
+	return streamChanges + min(max(scale>>1-2*(exponent-s.mantissa+s.zeros)-leastChange, 0), changeClasses-1)
+}
+
+func (f format) loadAll(into []uint32, data []byte) {
+	if f == single32 {
+		for i := range into {
+			into[i] = binary.LittleEndian.Uint32(data[4*i:])
+		}
+		return
+	}
+	for i := range into {
+		into[i] = uint32(binary.LittleEndian.Uint16(data[2*i:]))
+	}
+}
+
+type swiftEncoder struct {
+	source, target []byte
+	streams        [streamCount][]byte
+	raw            bitWriter
+	scale          int
+}
+
+func (e *swiftEncoder) group(b block, at, n int) {
+	var valueRoom, earlierRoom [group]uint32
+	s, values, earlier := shapeOf(b), valueRoom[:n], earlierRoom[:n]
+	if b.format.loadAll(values, e.target[at:]); b.based {
+		b.format.loadAll(earlier, e.source[at+b.shift:])
+	}
+	var sum float32
+	for i, value := range values {
+		sum += math.Float32frombits(math.Float32bits(s.widened(value)-s.widened(earlier[i])) &^ (1 << 31))
+	}
+	const mostSize = 255 << 2
+	scale := min(int(math.Float32bits(sum/float32(n))<<1>>22), mostSize)
+	// A step of one is mostly chance, and costs more to say than it saves.
+	if scale-e.scale >= -1 && scale-e.scale <= 1 {
+		scale = e.scale
+	}
+	e.streams[streamScales], e.scale = binary.AppendVarint(e.streams[streamScales], int64(scale-e.scale)), scale
+	for i, value := range values {
+		if !b.based {
+			e.size(streamAlone, s, value, scale)
+		} else if class := s.class(earlier[i], scale); class == streamAfresh {
+			e.size(class, s, value^earlier[i]&s.signBit, scale)
+		} else {
+			e.change(class, s.ordinal(value)-s.ordinal(earlier[i]))
+		}
+	}
+}
+
+func (e *swiftEncoder) size(stream int, s shape, value uint32, scale int) {
+	magnitude := value & (s.signBit - 1)
+	symbol := int(magnitude>>(s.mantissa-2)) - scale + sizeBias
+	switch {
+	case magnitude == 0:
+		symbol = sizeZero
+	case uint(symbol) >= sizeZero:
+		symbol = sizeEscape
+		e.raw.write(magnitude, bits.Len32(s.signBit-1))
+	default:
+		e.raw.write(magnitude>>s.zeros&(1<<s.low-1), s.low)
+	}
+	e.streams[stream] = append(e.streams[stream], byte(symbol<<1|count(value >= s.signBit)))
+}
+
+func (e *swiftEncoder) change(stream int, distance int64) {
+	negative := distance >> 63
+	size := uint32(distance ^ negative - negative)
+	symbol := int(size)
+	if size >= direct {
+		rest := bits.Len32(size) - 3
+		symbol = direct + (rest-2)<<2 + int(size>>rest&3)
+		e.raw.write(size&(1<<rest-1), rest)
+	}
+	e.streams[stream] = append(e.streams[stream], byte(symbol<<1|int(negative&1)))
+}
+
+// DecodeSwift is Decode for a code of EncodeSwiftly.
+func DecodeSwift(source, target, code []byte) error {
+	d, in := &swiftDecoder{source: source, target: target}, cursor.Over(code)
+	// No byte of the target takes more than one of the streams, and no block more than its header and scales.
+	room := len(target) + len(target)/16 + 64
+	for i := range d.streams {
+		d.streams[i] = readStream(&in, room)
+		room -= len(d.streams[i])
+	}
+	d.raw.data = in.Rest()
+	plain := cursor.Over(d.streams[streamPlain])
+	var b block
+	for at := 0; at < len(target); {
+		if plain.Byte() != 0 {
+			b = block{format(plain.Byte()), int(plain.Byte()), int(plain.Byte()), plain.Byte() != 0, signed(&plain)}
+		}
+		if in.Failed() || b.format >= formats {
+			return ErrMalformed
+		}
+		start, end := b.span(at, len(target))
+		if b.format == plainBytes {
+			start = end
+		} else if b.based && (start+b.shift < 0 || end+b.shift > len(source)) {
+			return ErrMalformed
+		}
+		for i, difference := range plain.Take(start - at) {
+			target[at+i] = difference + b.earlierByte(source, at+i)
+		}
+		for width := widths[b.format]; start < end; start += group * width {
+			d.group(b, start, min(group, (end-start)/width))
+		}
+		if end == at || plain.Failed() || d.failed || d.raw.overrun() {
+			return ErrMalformed
+		}
+		at = end
+	}
+	return nil
+}
+
+// signed reads what binary.AppendVarint wrote, of up to 32 bits.
+func signed(in *cursor.Cursor) int {
+	folded := int(in.Varint(math.MaxUint32))
+	return folded>>1 ^ -(folded & 1)
+}
+
+type swiftDecoder struct {
+	source, target []byte
+	streams        [streamCount][]byte
+	// read is how far each stream has been.
+	read   [streamCount]int
+	raw    bitReader
+	scale  int
+	failed bool
+}
+
+func (d *swiftDecoder) symbol(stream int) int {
+	at := d.read[stream]
+	if d.read[stream]++; at >= len(d.streams[stream]) {
+		d.failed = true
+		return 0
+	}
+	return int(d.streams[stream][at])
+}
+
+func (d *swiftDecoder) group(b block, at, n int) {
+	scales := cursor.Over(d.streams[streamScales])
+	d.scale += signed(&scales)
+	d.streams[streamScales], d.failed = scales.Rest(), d.failed || scales.Failed()
+	var room [group]uint32
+	s, values := shapeOf(b), room[:n]
+	if b.based {
+		b.format.loadAll(values, d.source[at+b.shift:])
+	}
+	for i, earlier := range values {
+		if !b.based {
+			values[i] = d.size(streamAlone, s)
+		} else if class := s.class(earlier, d.scale); class == streamAfresh {
+			values[i] = d.size(class, s) ^ earlier&s.signBit
+		} else {
+			values[i] = s.number(s.ordinal(earlier) + d.change(class))
+		}
+	}
+	for i, value := range values {
+		b.format.store(d.target[at+i*widths[b.format]:], value)
+	}
+}
+
+func (d *swiftDecoder) size(stream int, s shape) uint32 {
+	symbol := d.symbol(stream)
+	sign := -uint32(symbol&1) & s.signBit
+	switch symbol >> 1 {
+	case sizeZero:
+		return sign
+	case sizeEscape:
+		return sign | d.raw.read(bits.Len32(s.signBit-1))
+	}
+	return sign | (uint32(symbol>>1+d.scale-sizeBias)<<(s.mantissa-2)|d.raw.read(s.low)<<s.zeros)&(s.signBit-1)
+}
+
+func (d *swiftDecoder) change(stream int) int64 {
+	symbol := d.symbol(stream)
+	size, negative := int64(symbol>>1), -int64(symbol&1)
+	if size >= direct {
+		rest := int(size-direct)>>2 + 2
+		size = (4|size&3)<<rest | int64(d.raw.read(rest))
+	}
+	return size ^ negative - negative
+}
+
+// A stream is its length, and then its parts. Each is the length of its code and that code, which is
+// the part itself if as long, and one byte if all its bytes are that.
+const streamPart = 256 << 10
+
+func appendStream(code, stream []byte) []byte {
+	code = binary.AppendUvarint(code, uint64(len(stream)))
+	var scratch fse.Scratch
+	for ; len(stream) > 0; stream = stream[min(streamPart, len(stream)):] {
+		part := stream[:min(streamPart, len(stream))]
+		scratch.TableLog = 12
+		packed, err := fse.Compress(part, &scratch)
+		if errors.Is(err, fse.ErrUseRLE) {
+			packed = part[:1]
+		} else if err != nil || len(packed) >= len(part) || len(packed) == 1 {
+			packed = part
+		}
+		code = append(binary.AppendUvarint(code, uint64(len(packed))), packed...)
+	}
+	return code
+}
+
+func readStream(in *cursor.Cursor, most int) []byte {
+	stream := make([]byte, in.Count(most))
+	var scratch fse.Scratch
+	for rest := stream; len(rest) > 0 && !in.Failed(); rest = rest[min(streamPart, len(rest)):] {
+		part := rest[:min(streamPart, len(rest))]
+		switch packed := in.Take(in.Count(len(part))); len(packed) {
+		case len(part):
+			copy(part, packed)
+		case 1:
+			for i := range part {
+				part[i] = packed[0]
+			}
+		default:
+			scratch.DecompressLimit = len(part) + 1
+			unpacked, err := fse.Decompress(packed, &scratch)
+			in.Require(err == nil && len(unpacked) == len(part))
+			copy(part, unpacked)
+		}
+	}
+	return stream
+}
+
+// bitWriter packs bits as rawBits does, a word at a time. A value must have no others set.
+type bitWriter struct {
+	data    []byte
+	pending uint64
+	count   int
+}
+
+func (w *bitWriter) write(value uint32, bits int) {
+	w.pending |= uint64(value) << (w.count & 63)
+	if w.count += bits; w.count >= 32 {
+		w.data, w.pending, w.count = binary.LittleEndian.AppendUint32(w.data, uint32(w.pending)), w.pending>>32, w.count-32
+	}
+}
+
+// finish pads the bits, so that a reader can always load a whole word.
+func (w *bitWriter) finish() []byte {
+	return append(binary.LittleEndian.AppendUint64(w.data, w.pending), make([]byte, 4)...)
+}
+
+type bitReader struct {
+	data []byte
+	at   int
+}
+
+func (r *bitReader) read(bits int) uint32 {
+	at := r.at
+	if r.at += bits; at>>3+8 > len(r.data) {
+		return 0
+	}
+	return uint32(binary.LittleEndian.Uint64(r.data[at>>3:]) >> (at & 7) & (1<<(bits&63) - 1))
+}
+
+func (r *bitReader) overrun() bool { return r.at>>3+8 > len(r.data) }
