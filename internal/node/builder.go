@@ -7,10 +7,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"lodestar/internal/content/depot/ondisk"
+	"lodestar/internal/platform/cores"
 	"lodestar/internal/protocol/keys"
 )
 
 func (p *process) startBuilder(context.Context) error {
+	cores.Oversubscribe()
 	if err := p.claimData(func() string { return "" }); err != nil {
 		return err
 	}

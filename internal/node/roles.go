@@ -26,6 +26,7 @@ import (
 	"lodestar/internal/ground/server"
 	"lodestar/internal/node/config"
 	"lodestar/internal/node/follow"
+	"lodestar/internal/platform/cores"
 	"lodestar/internal/platform/disk/blobs"
 	"lodestar/internal/platform/disk/filekv"
 	"lodestar/internal/platform/footprint"
@@ -79,6 +80,7 @@ func (p *process) openReplica(ctx context.Context) (installed config.CharterFile
 }
 
 func (p *process) startGround(ctx context.Context) error {
+	cores.Oversubscribe()
 	installed, parts, err := p.openReplica(ctx)
 	if err != nil {
 		return err

@@ -24,11 +24,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch/scratch"
 	"lodestar/internal/content/patch/version"
+	"lodestar/internal/platform/cores"
 )
 
 // Version is the newest format. Every package below this one is part of it.
@@ -72,7 +72,7 @@ func maxUnit(v version.Number) int64 {
 	return maxScratch
 }
 
-func workers() int { return min(runtime.GOMAXPROCS(0), 8) }
+func workers() int { return min(cores.Count(), 8) }
 
 // Header names the releases that a patch joins.
 type Header struct {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"math"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -16,6 +15,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/image"
 	"lodestar/internal/content/release"
+	"lodestar/internal/platform/cores"
 )
 
 // spacing is the mean distance between fingerprints, in bytes.
@@ -98,7 +98,7 @@ func takeSample(ctx context.Context, source release.Source, m *release.Manifest)
 func fingerprints(ctx context.Context, source release.Source, portions []portion) (all prints, err error) {
 	const chunksAtOnce = 256
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(4, runtime.GOMAXPROCS(0)))
+	group.SetLimit(min(4, cores.Count()))
 	var mu sync.Mutex
 	scan := func(chunks []release.Chunk, head []byte) {
 		group.Go(func() error {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +18,7 @@ import (
 	"lodestar/internal/content/patch/ordered"
 	"lodestar/internal/content/patch/scratch"
 	"lodestar/internal/content/patch/zstd"
+	"lodestar/internal/platform/cores"
 	"lodestar/internal/platform/urgency"
 )
 
@@ -177,7 +177,7 @@ func (c cancellable) Write(p []byte) (int, error) {
 }
 
 // width is how many streams are worked on at once.
-func width() int { return min(runtime.GOMAXPROCS(0), 4) }
+func width() int { return min(cores.Count(), 4) }
 
 // packAll writes the streams, several at once. Those that must wait their turn do so in memory, or if large in scratch space.
 func packAll(ctx context.Context, w io.Writer, store *scratch.Store, trace *lz.Trace, streams []stream, recipes *bufio.Reader) error {

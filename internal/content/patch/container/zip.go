@@ -8,7 +8,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
-	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +16,7 @@ import (
 	"lodestar/internal/content/patch/offheap"
 	"lodestar/internal/content/patch/scratch"
 	"lodestar/internal/content/patch/version"
+	"lodestar/internal/platform/cores"
 )
 
 // A zip's parts are its skeleton and each entry's data, still compressed. The skeleton is:
@@ -73,7 +73,7 @@ func (e *zipEntry) toggleCentral(offset int64) {
 func sumAll(entries []zipEntry) error {
 	const maxRatio = 256
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(cores.Count())
 	for batch := range slices.Chunk(entries, 64) {
 		group.Go(offheap.Guarded(func() error {
 			for i := range batch {

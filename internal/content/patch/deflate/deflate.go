@@ -17,13 +17,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"runtime"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 
 	"lodestar/internal/content/patch/ordered"
+	"lodestar/internal/platform/cores"
 )
 
 var (
@@ -41,7 +41,7 @@ const (
 )
 
 // width is how many segments of one stream are worked on at once.
-func width() int { return min(runtime.GOMAXPROCS(0), 8) }
+func width() int { return min(cores.Count(), 8) }
 
 // inHand bounds the text, over all streams, that is being described or rebuilt.
 // Each byte of it takes about five of memory.

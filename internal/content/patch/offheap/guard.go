@@ -3,10 +3,11 @@ package offheap
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+
+	"lodestar/internal/platform/cores"
 )
 
 // failure is the panic for memory or disk space that cannot be had.
@@ -53,7 +54,7 @@ func Each(n int, work func(i int)) {
 	}
 	var wg sync.WaitGroup
 	var next atomic.Int64
-	errs := make([]error, min(n, runtime.GOMAXPROCS(0)))
+	errs := make([]error, min(n, cores.Count()))
 	for k := range errs {
 		wg.Go(func() {
 			errs[k] = Guard(func() error {
