@@ -17,6 +17,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Changes to the fleet, and a ground that has gone back](fleet-changes.md)
 - [A new plan, and an old one after a restore](splicing-plans.md)
 - [How fast the ground saves and patches](ground-speed.md)
+- [Real costs in the simulator](real-costs.md)
+- [Choosing an effort](choosing-an-effort.md)
+- [Building on every computer](builders.md)
 - [A coder for links that would otherwise idle](swift-coder.md)
 - [The operator's own line](operators-lines.md)
 - [One verdict for each row, and one audit entry for each action](verdicts.md)

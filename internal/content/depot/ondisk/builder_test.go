@@ -24,7 +24,7 @@ import (
 type remote struct {
 	*Builder
 	address string
-	// forge, if set, answers for a patch. It is given the commission, and the patch that was really made.
+	// forge, if set, answers for a patch. It is given the patch that was really made.
 	forge    atomic.Pointer[func(w io.Writer, made []byte)]
 	frozen   atomic.Bool
 	received atomic.Int64
@@ -60,9 +60,11 @@ func newRemote(t *testing.T, ground *member) *remote {
 			_ = parts.SetBoundary(c.Name)
 			first, _ := parts.CreatePart(nil)
 			(*forge)(first, made)
-			last, _ := parts.CreatePart(nil)
-			_, _ = last.Write(wire.Encode(outcome{}))
-			_ = parts.Close()
+			// The replica may have hung up on what it was sent.
+			if last, err := parts.CreatePart(nil); err == nil {
+				_, _ = last.Write(wire.Encode(outcome{}))
+				_ = parts.Close()
+			}
 		default:
 			handler.ServeHTTP(w, request)
 		}
@@ -145,7 +147,10 @@ func TestABuilderThatFreezesIsGivenUp(t *testing.T) {
 	nettest.Test(t, func(t *testing.T) {
 		ground := newSiteThatMayFreeze(t, 0)[0]
 		builder := newRemote(t, ground)
-		order, _, _ := upgradeOn(t, ground)
+		// An upload would start the process's zstd coder, which must not be done under nettest.Test.
+		target := newSample(t, noise(1, 1000))
+		ground.plant(t, target)
+		order := depot.Order{Target: target.ID()}
 		var cores atomic.Int64
 		ground.config.Loop.Post(func() {
 			ground.ground.WatchBuilders([]string{builder.address}, func(_ string, has depot.Computer) { cores.Store(int64(has.Cores)) })

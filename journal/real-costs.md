@@ -1,0 +1,34 @@
+# Real costs in the simulator
+
+**Problem.** The simulator made Helm's patch in 0.07 s, where it takes a minute or two. It shared no cores and had no efforts, so the rule that chooses
+an effort had nothing to choose there, and no lateness that we published included the ground's work.
+
+**One table for both.** `depot/cost` prices a patch from its changed chunks and its best size. The ground estimates by it and the simulator charges it, times a factor
+from 0.67 to 1.5 for each release that no estimate knows. The prices come from eleven real upgrades and five installs (`patchbench -efforts`), on a busy machine; a quiet
+one is about twice as fast. A test holds 20 measured rows to a factor of two. They are rows that the table was fitted to. Java archives are outside it: the best effort took 12 s, for 5 priced.
+
+A scenario gives only the new bytes of a version. Those are taken as its best patch, with 100 times as many changed chunks, or four times for weights. That is a guess from
+a range of 20 to 20,000, and it matters: the changed chunks are most of the price. The lab's real processes still get random bytes, which are cheap.
+
+**Wrong at first: memory.** A task took its memory whole, in order of arrival, so on a controller one long apply held up all others for an hour. Really each unit takes
+its turn. Tasks that want more than there is now slow each other in proportion.
+
+`deep-ops`, seed 1, on three replicas of 8 cores and controllers of 2. Each run takes minutes, so each is one seed, and seeds differ by about 1.6 in the mean.
+
+| | Urgent p99 | Mean | GB carried |
+|---|--:|--:|--:|
+| Nominal costs | 225 | 18.2 | 171 |
+| Real, first try (three times too many builds at once, by a slip; memory in order) | 229 | 30.1 | 183 |
+| Those mended, and bytes priced at 20 times their time on the link | 242 | 33.7 | 181 |
+| The same at 6 times | 229 | 27.5 | 185 |
+| At 6, with the three changes below | 229 | 23.9 | 176 |
+| At 2, with them | 230 | 23.7 | 178 |
+
+The goal was 8% above nominal, and this is 31%. The three changes were made together, and their shares were not measured:
+
+- **Half of all builds were urgent,** for a twelfth of the deploys. Any open urgent intent lent its priority to all later ones, even one that was long since shipped. That was harmless until urgent builds paused the others.
+- **Merged patches** were over a third of the builds, and queued with those that a release cannot do without. They are now bulk, and always at the best effort.
+- **The cores were full for ten hours,** with waits of up to 80 minutes, and yet one patch in ten was hurried. See [choosing an effort](choosing-an-effort.md).
+
+What remains is mostly the work itself. In the run at 27.5, a routine pair lost 3.6 minutes waiting for its turn, which is applying on two cores, against 0.2 at nominal costs. No builder shortens that.
+The next steps are to charge for applying while a patch arrives, which real controllers now do, and a strong coder that is quicker to decode.
