@@ -123,7 +123,7 @@ func (l *launcher) Plan(launch process.Launch) (process.Plan, error) {
 	plan.Start = func(cmd *exec.Cmd) error {
 		err := l.WithRoom(func() error {
 			// Any user of the container may read its files, and no other can reach them.
-			return errors.Join(l.writeBundle(launch.ID, description), launch.WriteConfig(environment(launch, config, runAs), 0o444, -1, -1))
+			return errors.Join(l.writeBundle(launch.ID, description), l.noteInUse(launch), launch.WriteConfig(environment(launch, config, runAs), 0o444, -1, -1))
 		})
 		if err := errors.Join(err, l.seedVolumes(launch, image, volumes, runAs)); err != nil {
 			return err
@@ -158,6 +158,7 @@ func (l *launcher) writeBundle(id string, description *specs.Spec) error {
 }
 
 func (l *launcher) Clean(id string) error {
+	defer l.sweepLayers()
 	if _, err := os.Stat(l.Own("runc", id)); err == nil { // runc keeps its state and control groups until then
 		ctx, cancel := context.WithTimeout(context.Background(), cleanTimeout)
 		defer cancel()

@@ -30,6 +30,8 @@ import (
 const (
 	layersDir = "layers"
 	filesDir  = "files"
+	// inUseFile, in an instance's bundle, names the layers that it runs on. Its release may come to link to others.
+	inUseFile = "layers"
 	// viewDir is where a thread mounts an image to look at it.
 	viewDir = "view"
 	// mostLayers keeps within what overlayfs mounts. An image's further layers are unpacked into the last.
@@ -223,7 +225,33 @@ func (l *launcher) keepLayers(layers []string) (letGo func()) {
 	return func() { add(-1) }
 }
 
-// sweepLayers deletes those that no release links to.
+// noteInUse spares a release's present layers from sweeps, for as long as an instance has its bundle.
+func (l *launcher) noteInUse(launch process.Launch) error {
+	var names []string
+	for _, files := range layersOf(launch.Files) {
+		names = append(names, filepath.Base(filepath.Dir(files)))
+	}
+	return os.WriteFile(filepath.Join(l.bundle(launch.ID), inUseFile), []byte(strings.Join(names, "\n")), 0o600)
+}
+
+func (l *launcher) layersInUse() (layers []string, err error) {
+	bundles, err := os.ReadDir(l.Own("bundles"))
+	if process.Exhausted(err) {
+		return nil, err
+	}
+	for _, bundle := range bundles {
+		names, err := os.ReadFile(filepath.Join(l.bundle(bundle.Name()), inUseFile))
+		if process.Exhausted(err) {
+			return nil, err
+		}
+		for name := range strings.FieldsSeq(string(names)) {
+			layers = append(layers, l.Own(layersDir, name, filesDir))
+		}
+	}
+	return layers, nil
+}
+
+// sweepLayers deletes those that no release links to, and no instance runs on.
 func (l *launcher) sweepLayers() {
 	trash, err := l.discardLayers()
 	for _, dir := range trash {
@@ -249,6 +277,12 @@ func (l *launcher) discardLayers() (trash []string, err error) {
 		}
 		linked = append(linked, some...)
 	}
+	// These come last, since an instance takes them from the links.
+	inUse, err := l.layersInUse()
+	if err != nil {
+		return nil, err
+	}
+	linked = append(linked, inUse...)
 	for _, entry := range layers {
 		if files := l.Own(layersDir, entry.Name(), filesDir); l.kept[files] == 0 && !slices.Contains(linked, files) {
 			l.Forget(files)

@@ -134,3 +134,33 @@ func TestStackedLayersShowWhatOneTreeWould(t *testing.T) {
 		t.Errorf("only %d images were sound", sound)
 	}
 }
+
+func TestALayerStaysWhileAContainerRunsOnIt(t *testing.T) {
+	for name, unlink := range map[string]func(r *rig, source string){
+		"it is replaced, for one damaged file": func(r *rig, source string) {
+			must(0, os.Remove(must(filepath.Glob(r.containers.Own(layersDir, "*", filesDir, "other")))[0]))
+			r.Lay("second", source)
+		},
+		"release 2.0 has unpacked the image anew": func(r *rig, source string) {
+			must(0, os.RemoveAll(filepath.Join(r.containers.Release(digest.Of([]byte(source))), stackDir)))
+			r.newLauncher().sweepLayers()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			source := r.stack(it.Layer(it.File("text", "whole"), it.File("other", "o")))
+			running := r.start(source, spec.App{}, "sleep 600")
+			r.Healthy(running)
+			text := must(filepath.Glob(r.containers.Own(layersDir, "*", filesDir, "text")))[0]
+			unlink(r, source)
+			if _, err := os.Stat(text); err != nil {
+				t.Errorf("the container has lost its files: %v", err)
+			}
+			r.Stop(running)
+			r.Loop.Await(func() bool {
+				_, err := os.Stat(text)
+				return err != nil
+			})
+		})
+	}
+}
