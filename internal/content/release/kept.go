@@ -17,7 +17,7 @@ type Kept struct {
 }
 
 // sources maps each of a release's entries to the kept one with its bytes and mode, or to -1. One that has
-// moved is found too. No kept file serves twice, or two of a release's own would seem to be one.
+// moved to a new path is found too. No kept file serves twice, or two of a release's own would seem to be one.
 func (k Kept) sources(m *Manifest) []int32 {
 	old, from := k.Manifest.entries, slices.Repeat([]int32{-1}, len(m.entries))
 	taken := make([]bool, len(old))
@@ -46,10 +46,16 @@ func (k Kept) sources(m *Manifest) []int32 {
 		}
 	}
 	for i, entry := range m.entries {
-		if n := len(entry.Chunks); n > 0 && from[i] < 0 {
-			if like := left[entry.Chunks[n-1]]; len(like) > 0 && take(i, int(like[len(like)-1])) {
-				left[entry.Chunks[n-1]] = like[:len(like)-1]
-			}
+		n := len(entry.Chunks)
+		if n == 0 || from[i] >= 0 {
+			continue
+		}
+		// A path whose bytes change needs a new time, or caches that go by that would keep the old bytes.
+		if _, replaces := k.Manifest.Find(entry.Path); replaces {
+			continue
+		}
+		if like := left[entry.Chunks[n-1]]; len(like) > 0 && take(i, int(like[len(like)-1])) {
+			left[entry.Chunks[n-1]] = like[:len(like)-1]
 		}
 	}
 	return from

@@ -41,9 +41,9 @@ func TestANewTreeSharesOnlyWhatIsUnchangedAndThatNoAppCanWrite(t *testing.T) {
 	}
 	large := string(noise(1, 12<<20))
 	old := plant(file{"changed", "1", 0o644}, file{"large", large, 0o755}, file{"mode", "m", 0o644}, file{"moves", "v", 0o644},
-		file{"open", "o", 0o666}, file{"private", "p", 0o600}, file{"same", "s", 0o644})
+		file{"open", "o", 0o666}, file{"private", "p", 0o600}, file{"same", "s", 0o644}, file{"this", "old", 0o644}, file{"this.next", "new", 0o644})
 	next := plant(file{"changed", "2", 0o644}, file{"copy", "s", 0o644}, file{"large", large, 0o755}, file{"mode", "m", 0o755}, file{"moved", "v", 0o644},
-		file{"open", "o", 0o666}, file{"private", "p", 0o600}, file{"same", "s", 0o644})
+		file{"open", "o", 0o666}, file{"private", "p", 0o600}, file{"same", "s", 0o644}, file{"this", "new", 0o644})
 	ok(t, agent.Install(old, top+"/old", -1, -1))
 	shared := func(dir string) (names []string) {
 		ok(t, errors.Join(agent.Derive(next, dir, old, top+"/old", -1, -1), agent.Install(next, dir, -1, -1)))
