@@ -43,12 +43,20 @@ func (a *arrival) endsSoon(l loop.Loop, arrived, size int64) bool {
 
 // early counts the patches that are being applied, and still lack pieces.
 func (in *Intake) early() (count int) {
-	for _, patch := range in.applying {
-		if _, complete := in.node.Received(patch.ID); !complete && in.arriving != nil {
+	for _, a := range in.applying {
+		if in.lacksPieces(a.Patch) {
 			count++
 		}
 	}
 	return count
+}
+
+func (in *Intake) lacksPieces(applying message.Patch) bool {
+	if in.arriving == nil {
+		return false
+	}
+	_, complete := in.node.Received(applying.ID)
+	return !complete
 }
 
 // applyEarly begins on one routine patch at a time, since a link sends few at once, and on one more if that is urgent.
@@ -65,7 +73,7 @@ func (in *Intake) applyEarly(patch message.Patch, arrived int64, urgent bool) {
 	}
 	a.attempts++
 	// A failure is held against nobody: the patch is applied as usual once it is whole.
-	in.apply(patch, in.store.(depot.Overlapper).ApplyArriving, func(patch message.Patch, err error) {
+	in.apply(patch, urgent, in.store.(depot.Overlapper).ApplyArriving, func(patch message.Patch, err error) {
 		if err == nil {
 			in.judge(patch, nil)
 		} else {

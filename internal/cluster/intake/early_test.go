@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/loop"
 )
 
@@ -33,5 +34,18 @@ func TestAPatchIsBegunOnlyWhenItsLastPieceIsNear(t *testing.T) {
 	}
 	if !look(time.Second, a.last+1) {
 		t.Error("the hours between two windows count against the rate")
+	}
+}
+
+func TestAnUrgentPatchHasRoomAfterAnEarlyOneHasJoinedTheRoutineOnes(t *testing.T) {
+	in := &Intake{applying: map[use]attempt{}}
+	for n := range maxApplying + 1 {
+		in.applying[use{target: digest.Short(n + 1)}] = attempt{}
+	}
+	if routine, urgent := in.hasRoom(false), in.hasRoom(true); routine || !urgent {
+		t.Errorf("a routine one has room: %v; an urgent one: %v", routine, urgent)
+	}
+	if in.applying[use{}] = (attempt{urgent: true}); in.hasRoom(true) {
+		t.Error("urgent ones have room without end")
 	}
 }

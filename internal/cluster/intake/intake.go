@@ -39,7 +39,7 @@ type Intake struct {
 	changed func()
 	alarm   *loop.Alarm
 
-	applying map[use]message.Patch
+	applying map[use]attempt
 	// resting patches were tried, and are not tried again before the time given.
 	resting map[use]rest
 	// arriving has the patches of which only some pieces are here, if the depot can begin on those.
@@ -57,6 +57,11 @@ type use struct {
 
 func useOf(patch message.Patch) use { return use{patch.ID, patch.Target} }
 
+type attempt struct {
+	message.Patch
+	urgent bool
+}
+
 type rest struct {
 	until    time.Duration
 	failures int
@@ -70,7 +75,7 @@ func (r rest) hopeless(err error) bool {
 
 // New starts an intake, which calls changed when Needed has changed.
 func New(l loop.Loop, node *custody.Node, store depot.Cluster, changed func()) *Intake {
-	in := &Intake{loop: l, node: node, store: store, changed: changed, applying: map[use]message.Patch{}, resting: map[use]rest{}}
+	in := &Intake{loop: l, node: node, store: store, changed: changed, applying: map[use]attempt{}, resting: map[use]rest{}}
 	in.alarm = loop.NewAlarm(l, in.step)
 	soon := func() {
 		in.surveyed = nil
@@ -188,7 +193,7 @@ func (in *Intake) step() {
 			}
 			switch arrived, complete := in.node.Received(patch.ID); {
 			case complete && in.hasRoom(urgent):
-				in.apply(patch, in.store.Apply, in.judge)
+				in.apply(patch, urgent, in.store.Apply, in.judge)
 			case !complete && in.arriving != nil:
 				in.applyEarly(patch, arrived, urgent)
 			}
@@ -206,10 +211,16 @@ func (in *Intake) step() {
 	}
 }
 
-// hasRoom lets urgent work pass large patches that are applying. Those that still wait for pieces do not count.
+// hasRoom lets urgent work pass large patches that are applying. Those that still wait for
+// pieces do not count, so routine ones can come to be more than maxApplying.
 func (in *Intake) hasRoom(urgent bool) bool {
-	applying := len(in.applying) - in.early()
-	return applying < maxApplying || urgent && applying == maxApplying
+	applying, anyUrgent := 0, false
+	for _, a := range in.applying {
+		if !in.lacksPieces(a.Patch) {
+			applying, anyUrgent = applying+1, anyUrgent || a.urgent
+		}
+	}
+	return applying < maxApplying || urgent && (applying == maxApplying || !anyUrgent)
 }
 
 // ready reports whether a patch lacks nothing but, perhaps, pieces.
@@ -222,8 +233,8 @@ func (in *Intake) ready(patch message.Patch, held map[digest.Short]bool) bool {
 	return !resting.rejected && !slices.ContainsFunc(patch.Bases, func(base digest.Short) bool { return !held[base] })
 }
 
-func (in *Intake) apply(patch message.Patch, how func(message.Patch, depot.PieceReader, func(error)), then func(message.Patch, error)) {
-	in.applying[useOf(patch)] = patch
+func (in *Intake) apply(patch message.Patch, urgent bool, how func(message.Patch, depot.PieceReader, func(error)), then func(message.Patch, error)) {
+	in.applying[useOf(patch)] = attempt{patch, urgent}
 	how(patch, in.node.Reader(patch), func(err error) {
 		delete(in.applying, useOf(patch))
 		in.surveyed = nil
