@@ -113,3 +113,21 @@ On real processes and a busy machine, at speeds of 4 to 60, over links that neve
 **What held.** Moves of a silent site, also to a new relay and from a revoked one. Relays that lost their data, and were all rewired at once. Mixed levels. A 2.0 fleet that upgraded over its links, went back, upgraded and was raised, and whose relay and controllers were then wiped. Changes of a cluster's and the ground's keys. Of 73 variants of a CSV plan, 35 gave the same plan and 38 were refused by their cause. Ed25519, RSA and ECDSA keys signed from files and from `ssh-agent`. Signed containers, secrets, overrides, hooks and rollbacks ran, and so did scheduled jobs after their signer's revocation. A signed Kubernetes app passed the controller's check; no Kubernetes was behind it. A site that was retired and added again showed its apps as lost to the ground, as documented. A request from before its retirement stayed unanswered.
 
 **The excuses.** Each change of 228a8fea only adds a condition or drops a kind of fault, so none is wider. `unsynced` has its minute again, beside the simulator's word. An unanswered retirement by the crew now counts for 20 minutes, and after that only while the looks show it.
+
+## Shared files, layers and overlaps at a site
+
+On real processes and a busy machine, at a speed of 20, one run each.
+
+| Found | How | End |
+|---|---|---|
+| A running container lost its files, and stayed healthy. The sweep went only by releases' links | Back to 2.0, a second app on that release, and forward: `/bin` was empty in all three replicas. Mending one damaged file did the same to its whole layer | Fixed: a bundle lists its layers |
+| A file that moved over another kept its time, so a path's bytes could change while its time did not | Read, and shown by a test | Fixed: only a new path takes a moved file |
+| An urgent patch had no room once an early patch had become whole beside three others | Read, and shown by a test | Fixed |
+
+**What held.** In 117 starts over 26 upgrades and 6 rollbacks of three replicas, no app saw a wrong tree. Modes and kinds changed, apps attacked their own files, two shared releases, agents were killed, and 214 files were damaged with their times put back. Drawn images of up to 158 layers, with whiteouts, opaque directories and links across layers, matched a model in 21 starts, through damage and kills. A full disk named its cause, and both runtimes went on once there was room. Half-arrived patches survived a cut of 70 s, kills and freezes of each controller, a newer deploy and a cancellation. An urgent 5 MB passed five routine patches in 5 s. A routine 60 MB took 11 s beside three streams of urgent deploys, and 9 s alone. On a real API server, a failed deploy that had called off a purge was reverted. Processes shared a volume that 2.0 had given to a container.
+
+**Two rewritten tests, read by another.** Both stand. The emptied directory's expects `data-lost`, which `promises.md` lists as a limit, and adds two cases that must wait. The volume's asks for less than the old one in one case: while the owning container is not running, a second app starts and cannot write, as `apps.md` implies.
+
+**Left as known bugs.** Keepers could hold the spared version in a removal's `Begun`, but that never changes, so an app's settings and sealed secrets would outlast its purge. It was not built. Hiding the three characters of base64 would hold back the ends of innocent lines.
+
+**Not changed.** Mending a process's tree still replaces the directory under an instance that runs from it, as in 2.0.
