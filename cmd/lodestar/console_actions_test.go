@@ -11,7 +11,6 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/lab/family"
-	"lodestar/internal/node/config"
 	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/level"
 )
@@ -85,7 +84,7 @@ func TestConsoleSteersAnOlderGenerationThatStillWaits(t *testing.T) {
 func TestConsoleSaysWhenAPauseIsOnItsWayAndWhenItCameTooLate(t *testing.T) {
 	t.Parallel()
 	s := newStation(t)
-	clusters := month{station: s, client: s.client(), fleet: must(config.Open(s.dir, must(config.ReadCharter(s.dir)).Fleet, nil))}
+	clusters := month{station: s, client: s.client(), fleet: readInstallation(s.dir)}
 	clusters.deploys = map[string]api.Submission{"hello": tinyDeploy(t, clusters.client, "hello", "one", "moon", "mars")}
 	b := s.console()
 	b.visit("app?name=hello")

@@ -15,7 +15,6 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/lab/family"
-	"lodestar/internal/node/config"
 	"lodestar/internal/platform/tooltest"
 )
 
@@ -236,8 +235,7 @@ func TestConsoleArrowsReachEveryLineOfALongGrid(t *testing.T) {
 func TestConsoleMarksOverdueReports(t *testing.T) {
 	t.Parallel()
 	chromium, s := tooltest.Path(t, "chromium"), newStation(t)
-	installed, authority := must(config.ReadCharter(s.dir)), must(config.ReadAuthority(filepath.Join(s.dir, "authority.key")))
-	clusters := month{station: s, client: s.client(), fleet: &config.Installation{Dir: s.dir, Authority: authority, Fleet: installed.Fleet, Charter: installed.Charter}}
+	clusters := month{station: s, client: s.client(), fleet: readInstallation(s.dir)}
 	clusters.deploys = map[string]api.Submission{"hello": tinyDeploy(t, clusters.client, "hello", "one", "moon", "mars")}
 	clusters.settle()
 	b := s.browse(chromium)

@@ -61,7 +61,7 @@ func prepareMonth(t *testing.T) *month {
 	write(t, filepath.Join(home, "contacts.ionrc"), plan.String())
 	m.station = prepare(t, home, 1)
 	m.client = m.station.client()
-	m.fleet = must(config.Open(m.dir, must(config.ReadCharter(m.dir)).Fleet, nil))
+	m.fleet = readInstallation(m.dir)
 	return m
 }
 
@@ -204,4 +204,10 @@ func TestReadsWithAMonthOfHistory(t *testing.T) {
 			t.Fail()
 		}
 	}
+}
+
+// readInstallation has the keys and the fleet that init wrote, without the sites' addresses.
+func readInstallation(dir string) *config.Installation {
+	installed, authority := must(config.ReadCharter(dir)), must(config.ReadAuthority(filepath.Join(dir, "authority.key")))
+	return &config.Installation{Dir: dir, Authority: authority, Fleet: installed.Fleet, Charter: installed.Charter}
 }
