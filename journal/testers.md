@@ -131,3 +131,13 @@ On real processes and a busy machine, at a speed of 20, one run each.
 **Left as known bugs.** Keepers could hold the spared version in a removal's `Begun`, but that never changes, so an app's settings and sealed secrets would outlast its purge. It was not built. Hiding the three characters of base64 would hold back the ends of innocent lines.
 
 **Not changed.** Mending a process's tree still replaces the directory under an instance that runs from it, as in 2.0.
+
+## Sites of one or two computers (t4)
+Tried on real processes: 12 kills and power cuts in rollouts and hooks, and 5 in upgrades; a failed upgrade on either computer, and its removal; a wiped disk, and an image told and untold; jobs, secrets, a container and a signed privileged app; a full disk; carried media, also after `site restored`; override, retire, return and enlist; growth from one to two to three with a kill; a small site added to a 2.0 fleet and raised; an app reading the node's files.
+
+Found:
+1. **A standby had only its own machine's releases.** After `site override`, an app that had run on the first could not start, which is the case that a standby is for. The checker excused it. The standby now copies every release that its record names.
+2. **A lone controller that lost its state in a trial failed the upgrade** after two minutes (seed 487, the author's find). It now waits for the ground until the deadline, but not at the second start, so that a program which loses its state at each start still fails. Rejected: withdrawing the trial, since such a program would be tried for ever.
+3. The page promised too much three times. Hooks after an override do not wait, they are barred. A first computer that returns while the second is off acts as the site, and raises `cluster-went-back`. A grown site with two machines stops while the first computer is down, since that holds two of five keepers. The page now says so.
+
+Memory: 58 MB resident, 12 MB of it anonymous, with two apps, seconds after the start. Not tried: the console, systemd, and an idle site's memory.

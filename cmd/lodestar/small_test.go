@@ -68,6 +68,12 @@ func TestASiteOfTwoComputersGoesOnWithEither(t *testing.T) {
 	t.Parallel()
 	in, _ := newShip(t, 2)
 	in.deploy(1, "ship", 2)
+	in.operate("deploy", "-f", writeApplied(t, t.TempDir(), "till", "{clusters: [ship]}", "  replicas: 1\n"))
+	eventually(t, "the standby's copy of an app that runs on the first", func() bool {
+		return len(must(filepath.Glob(filepath.Join(in.node(secondComputer).Data, "depot/store/manifests/*")))) == 2
+	})
+	in.operate("remove", "till", "--cluster", "ship")
+	in.operate("wait", "till")
 	runsOn := func(target string) func() bool {
 		return func() bool { return len(livingInstancesOf(filepath.Join(in.computers, target), 1)) == 1 }
 	}

@@ -99,6 +99,24 @@ func TestTheStandbyOfOneControllerTakesOverOnlyOnTheCrewsWord(t *testing.T) {
 	equal(t, "the voter and the keepers, once the first is back", fmt.Sprint(s.leader().keeper.Seats().All(), s.report.Keepers.Controllers.Members()), "[1] [1]")
 }
 
+func TestTheStandbyOfOneControllerKeepsWhatMayStartAndNoMore(t *testing.T) {
+	s := smallSite(t, 2, 1)
+	second := s.controllers[1]
+	held := func() string { return fmt.Sprint(second.Has(releaseOf("a")), second.Has(releaseOf("b"))) }
+	s.Run(time.Second)
+	equal(t, "what it holds", held(), "true false")
+
+	second.full = true
+	s.install(intent(2, "b"))
+	second.full = false
+	s.Run(time.Minute)
+	equal(t, "what it holds once its disk has room", held(), "false true")
+
+	s.deploy(message.Intent{App: web, Generation: 3, Remove: true})
+	s.Run(time.Minute)
+	equal(t, "what it holds after a removal", held(), "false false")
+}
+
 func TestOneControllerGrowsToThreeAndCannotGoBack(t *testing.T) {
 	s := smallSite(t, 1, 2)
 	first := s.controllers[0]

@@ -143,6 +143,7 @@ func (s *rig) bootController(c *controllerHost, index int, p *world.Process) {
 	c.seat = joined
 	if _, votes := joined.Place(); !votes {
 		c.Controller = &Controller{office: &site.Office{}}
+		joined.KeepSpares(c.member, false)
 		return
 	}
 	config := Config{Loop: p, KV: p.KV(), Member: joined, Depot: c.member, Ground: groundNode, Machines: len(s.machines) - s.uncounted, Unseal: unseal}

@@ -17,9 +17,9 @@ func (p *process) standBy(ctx context.Context, member *site.Member, hosted *host
 		return err
 	}
 	p.allowUpgrades(ctx, depot)
-	if hosted == nil {
-		follow.Standby(p.upgrader, member, depot)
-	} else if err := hosted.start(ctx, agentSeams{store: depot, depot: depot}); err != nil { // it upgrades the process in its turn
+	if spares := member.KeepSpares(depot, hosted != nil); hosted == nil {
+		follow.Standby(p.upgrader, member, spares)
+	} else if err := hosted.start(ctx, agentSeams{store: depot, depot: spares}); err != nil { // it upgrades the process in its turn
 		return err
 	}
 	go media.Forwarder{Data: p.Data, Client: p.siteClient(), URLs: slices.Delete(p.ReplicaURLs(), p.Index, p.Index+1), Log: p.log}.Run(ctx)

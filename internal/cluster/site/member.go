@@ -34,7 +34,7 @@ type Member struct {
 	keeper *keeper.Keeper
 	net    *voters.Net
 	place  int
-	// trustsLog and watcher are nil on a standby.
+	// trustsLog is nil on a standby.
 	trustsLog  func() bool
 	watcher    func(app string)
 	restarting bool

@@ -31,7 +31,7 @@ func (s *site) findLoneFaults() {
 			s.putBack = append(s.putBack, mending)
 		}
 	}
-	// A standby has only its own machine's releases, and none of the intents that waited.
+	// A standby has none of the intents that waited, and may not have copied the newest release.
 	for _, v := range s.voters[1:] {
 		if s.votesAlone(v.from) {
 			s.waits = append(s.waits, stretch{v.from, s.recovered(v.from)})

@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/site"
+	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch"
 	"lodestar/internal/dtn/contact"
@@ -62,6 +63,7 @@ type siteLAN struct {
 type node struct {
 	host       *world.Host
 	depot      *simdepot.Depot
+	spares     depot.Depot // a standby's view of it
 	custody    *custody.Node
 	ring       *keys.Ring
 	tap        *tap
@@ -222,7 +224,7 @@ func (r *run) bootController(n *node, p *world.Process, net lan.Net, c spec.Clus
 	}
 	n.member = member
 	if _, votes := member.Place(); !votes {
-		n.tap = &tap{}
+		n.tap, n.spares = &tap{}, member.KeepSpares(n.depot, n.runtime != nil)
 		r.upgradeController(n, p, member)
 		return nil
 	}

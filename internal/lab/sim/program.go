@@ -243,7 +243,7 @@ func (r *run) upgradeController(n *node, p *world.Process, member *site.Member) 
 	if u := r.bootProgram(n, p, place, group); u != nil && votes {
 		follow.Controller(u, place, group, n.controller)
 	} else if u != nil && n.runtime == nil { // otherwise its agent upgrades it
-		follow.Standby(u, member, n.depot)
+		follow.Standby(u, member, n.spares)
 	}
 }
 

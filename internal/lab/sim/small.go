@@ -26,7 +26,7 @@ func (r *run) bootCombined(n *node, p *world.Process, c spec.Cluster, index int)
 	if err := r.bootController(n, p, own, c, index); err != nil {
 		return err
 	}
-	config := agent.Config{KV: p.Volume(slotsVolume), Net: machine, Depot: n.depot}
+	config := agent.Config{KV: p.Volume(slotsVolume), Net: machine, Depot: n.spares}
 	if n.controller != nil {
 		config.Depot = n.controller.SharedDepot()
 	}

@@ -15,6 +15,7 @@ import (
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/upgrade"
 )
@@ -54,6 +55,9 @@ func Ground(u *upgrade.Upgrader, index int, group *upgrade.Group, g *ground.Grou
 func Controller(u *upgrade.Upgrader, place int, group *upgrade.Group, c *cluster.Controller) {
 	if !u.Running().Release.IsZero() {
 		c.SetUpgraded()
+	}
+	if group.Alone {
+		u.Emptied = func() bool { return c.Replica().Phase == replica.Waiting }
 	}
 	u.Follow(place, group, func() (upgrade.Want, bool) {
 		version, generation, ok := c.Target(spec.SelfApp)

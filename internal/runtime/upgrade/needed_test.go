@@ -81,3 +81,39 @@ func TestACandidateWithNoLeaderIsNeededOnlyWhileAMemberIsMissing(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneCandidateWithNoStateWaitsForTheGroundUntilItsDeadline(t *testing.T) {
+	for _, c := range []struct {
+		name            string
+		emptied, needed bool
+		after           time.Duration
+	}{
+		{"it has lost its state", true, true, time.Hour},
+		{"it is not ready for another reason", false, false, time.Hour},
+		{"the deadline has passed", true, false, 48 * time.Hour},
+	} {
+		var said strings.Builder
+		b := newBench(t, func(b *bench) {
+			b.Ready, b.Emptied = func() bool { return false }, func() bool { return c.emptied }
+			b.mu.state.Trial = &trial{Program: program{Release: wanted.Release}, Deadline: 48 * time.Hour}
+			if err := b.Stand(&said); err != nil {
+				t.Fatal(err)
+			}
+			b.Prove(0, &Group{Alone: true}, func() bool { return true })
+		})
+		b.host.Start()
+		b.world.Run(c.after + time.Minute)
+		said.Reset()
+		if b.world.Run(reprieve); strings.Contains(said.String(), saidNeeded) != c.needed {
+			t.Errorf("if %s, it says %.20q", c.name, said.String())
+		}
+	}
+}
+
+func TestACandidateGetsNoReprieveAtItsSecondStart(t *testing.T) {
+	judge := newJudge(trial{Deadline: time.Hour})
+	judge.again = true
+	if _, _ = judge.Hear(saidNeeded+"\n", readyWithin); judge.Limit() != readyWithin {
+		t.Errorf("its limit is %v", judge.Limit())
+	}
+}

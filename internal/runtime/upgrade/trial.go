@@ -15,7 +15,7 @@ import (
 const (
 	saidReady  = "ready"
 	saidProven = "proven"
-	// saidNeeded is repeated while its group could not bear its restart.
+	// saidNeeded is repeated while its group could not bear its restart, or it waits for the ground.
 	saidNeeded = "needed"
 	// saidWithdrawn ends the trial of a program that is no longer wanted. An older judge sees it fail.
 	saidWithdrawn = "withdrawn"
@@ -73,7 +73,7 @@ func (j *Judge) Hear(line string, at time.Duration) (over bool, verdict error) {
 		return true, errWithdrawn
 	case line == saidReady+"\n":
 		j.limit, j.awaited = max(j.limit, j.trial.Deadline), "steady and in touch"
-	case line == saidNeeded+"\n":
+	case line == saidNeeded+"\n" && !j.again: // one that loses its state at every start must not pass
 		j.limit = max(j.limit, (at + reprieve).Round(time.Second))
 	}
 	return false, nil
@@ -162,12 +162,18 @@ func (u *Upgrader) Prove(index int, group *Group, inTouch func() bool) {
 	var look func()
 	look = func() {
 		now := u.Loop.Elapsed()
+		emptied := u.Emptied != nil && u.Emptied()
 		u.Loop.Go(func() {
 			was := ready
 			if ready = u.Ready(); ready {
 				excusedUntil = u.wall(now) + groupPatience
 			}
 			switch {
+			case !ready && emptied:
+				// The program before could not be ready either.
+				if u.wall(now) < t.Deadline {
+					fmt.Fprintln(u.judge, saidNeeded)
+				}
 			case !ready:
 				// The other survivor may be frozen. But so it looks, too, if this program has broken its own network.
 				if u.wall(now) < excusedUntil && group != nil && group.misses(index) {

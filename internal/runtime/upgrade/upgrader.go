@@ -48,6 +48,8 @@ type Node struct {
 	// Install puts exactly a release's files on the Disk.
 	Install func(release digest.Sum) error
 	Ready   func() bool
+	// Emptied, if set, reports on the loop whether a group of one has lost its state, which only the ground can give back.
+	Emptied func() bool
 	// Answered is as the function of that name. It is nil on an agent, which has no links.
 	Answered func() bool
 	// Level is the site's. It is nil on an agent, whose controllers try a program first.
