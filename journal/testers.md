@@ -140,4 +140,4 @@ Found:
 2. **A lone controller that lost its state in a trial failed the upgrade** after two minutes (seed 487, the author's find). It now waits for the ground until the deadline, but not at the second start, so that a program which loses its state at each start still fails. Rejected: withdrawing the trial, since such a program would be tried for ever.
 3. The page promised too much three times. Hooks after an override do not wait, they are barred. A first computer that returns while the second is off acts as the site, and raises `cluster-went-back`. A grown site with two machines stops while the first computer is down, since that holds two of five keepers. The page now says so.
 
-Memory: 58 MB resident, 12 MB of it anonymous, with two apps, seconds after the start. Not tried: the console, systemd, and an idle site's memory.
+The saved case of seed 487 passes with the second fix alone. Memory with five apps, after a minute's rest: 48 MB resident, of which 8 MB is anonymous. Not tried: the console and systemd.
