@@ -46,9 +46,11 @@ type Load struct {
 	Commands, Sites, Questions int
 	// TurnedAway counts the requests that were told to ask again.
 	TurnedAway int
+	// Pairs and Clusters are all that the ledger has.
+	Pairs, Clusters int
 }
 
 // Load is for the metrics.
 func (g *Ground) Load() Load {
-	return Load{g.decider.waiting(), g.follower.agenda.Len(), g.readers.waiting(), g.turnedAway}
+	return Load{g.decider.waiting(), g.follower.agenda.Len(), g.readers.waiting(), g.turnedAway, g.ledger.Pairs(), g.ledger.SiteCount()}
 }

@@ -50,8 +50,7 @@ func (g *Ground) checkPeers(command ledger.Command, done func(error)) {
 func (g *Ground) commit(command ledger.Command, done func(uint64, error)) {
 	command.Time = g.config.Node.Now().Unix()
 	data := command.Encode()
-	// Every replica must be able to read it, at each start from now on.
-	if _, err := wire.Decode[ledger.Command](data); err != nil {
+	if err := checkReadable(command, data); err != nil {
 		g.loop.Post(func() { done(0, api.Errorf(api.Invalid, "the request cannot be stored: %v", err)) })
 		return
 	}
@@ -63,6 +62,14 @@ func (g *Ground) commit(command ledger.Command, done func(uint64, error)) {
 		g.flush()
 		done(outcome(command.Told(result)))
 	})
+}
+
+// checkReadable sees that every replica can read a command, at each start from now on. A report has just been read itself.
+func checkReadable(command ledger.Command, data []byte) (err error) {
+	if command.Report == nil {
+		_, err = wire.Decode[ledger.Command](data)
+	}
+	return err
 }
 
 func outcome(result ledger.Result) (uint64, error) {

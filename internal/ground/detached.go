@@ -26,7 +26,7 @@ const forecastsAVisit = 128
 
 // detached is status.Network and status.Group at one moment.
 type detached struct {
-	*contact.Router
+	*arrivals
 	ground   contact.Node
 	now      time.Time
 	charter  message.Charter
@@ -46,13 +46,13 @@ func (d *detached) Status() replica.Status              { return d.group }
 func (d *detached) TroubleOf(index int) replica.Trouble { return d.troubles[index] }
 
 func (d *detached) Setback(to contact.Node, route []schedule.Hop) (time.Duration, bool) {
-	return schedule.Setback(d.Router, contact.Link{From: d.ground, To: to}, route, d.now)
+	return schedule.Setback(d.router, contact.Link{From: d.ground, To: to}, route, d.now)
 }
 
 // detachedView lacks its ledger, and what visiting adds.
 func (g *Ground) detachedView() status.View {
 	node, view := g.config.Node, g.view
-	d := &detached{Router: node.Router(), ground: node.Charter().Ground().Node, now: node.Now(), charter: node.Charter(), plan: node.Plan(), relays: node.Relays(), ways: node.Ways(), group: g.group.Status()}
+	d := &detached{arrivals: g.readers.arrivalsBy(node.Router()), ground: node.Charter().Ground().Node, now: node.Now(), charter: node.Charter(), plan: node.Plan(), relays: node.Relays(), ways: node.Ways(), group: g.group.Status()}
 	for index := range d.troubles {
 		d.troubles[index] = g.group.TroubleOf(index)
 	}
@@ -113,7 +113,10 @@ func (v *visitor) Forecast(cluster contact.Node, app string) planner.Forecast {
 }
 
 func (v *visitor) Quote(guesses []custody.Guess) (forecasts []planner.Forecast) {
-	v.visit(func() { forecasts = v.g.view.Planner.Quote(guesses) })
+	// One release's guesses share its patch on the trunks, so those of a later visit would hardly have delayed the others.
+	for some := range slices.Chunk(guesses, forecastsAVisit) {
+		v.visit(func() { forecasts = append(forecasts, v.g.view.Planner.Quote(some)...) })
+	}
 	return forecasts
 }
 

@@ -32,6 +32,7 @@ type readers struct {
 	// asked wait for a snapshot, and ready for a worker.
 	asked, ready []question
 	answering    int
+	arrivals     *arrivals
 }
 
 type question struct {

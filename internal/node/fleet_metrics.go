@@ -67,5 +67,6 @@ func (r *reading) addLoad(load ground.Load) {
 	for work, count := range map[string]int{"commands": load.Commands, "sites": load.Sites, "questions": load.Questions} {
 		r.gauge("ground_waiting", "Work that waits its turn on this replica.", float64(count), "work", work)
 	}
+	r.gauge("ground_rows", "Rows of status, one for each app on each cluster.", float64(load.Pairs))
 	r.add(prometheus.CounterValue, "ground_overloaded_total", "Requests that were told to ask again, for overload.", float64(load.TurnedAway))
 }

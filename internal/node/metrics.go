@@ -48,12 +48,14 @@ type reading struct {
 	// which is sound if there is no other problem.
 	backlog string
 	sound   bool
-	samples []sample
+	// samples stays empty if healthOnly is set.
+	healthOnly bool
+	samples    []sample
 	// fleetProbe is the process's, which only the loop may read.
 	fleetProbe func(done func(reading, error))
 }
 
-// sample becomes a metric off the loop, and only if it was not health that was asked for.
+// sample becomes a metric off the loop.
 type sample struct {
 	kind       prometheus.ValueType
 	name, help string
@@ -80,12 +82,15 @@ func (p *process) serveMetrics() error {
 
 const readingPatience = 5 * time.Second
 
-func (p *process) read() reading {
+// read gives the node's health, without its metrics.
+func (p *process) read() reading { return p.measure(false) }
+
+func (p *process) measure(sampled bool) reading {
 	ctx, cancel := context.WithTimeout(context.Background(), readingPatience)
 	defer cancel()
 	asked := time.Now()
 	r, err := loop.Ask(ctx, p.loop, func(done func(reading, error)) {
-		var r reading
+		r := reading{healthOnly: !sampled}
 		r.gauge("loop_delay_seconds", "How long this reading waited for the node's loop.", time.Since(asked).Seconds())
 		use := p.loop.Use()
 		r.add(prometheus.CounterValue, "loop_busy_seconds_total", "How long the node's loop has worked.", use.Busy.Seconds())
@@ -111,7 +116,7 @@ type collector struct{ process *process }
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(to chan<- prometheus.Metric) {
-	r := c.process.read()
+	r := c.process.measure(true)
 	if r.fleetProbe != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), readingPatience)
 		defer cancel()
@@ -128,7 +133,9 @@ func (c collector) Collect(to chan<- prometheus.Metric) {
 }
 
 func (r *reading) add(kind prometheus.ValueType, name, help string, value float64, labels ...string) {
-	r.samples = append(r.samples, sample{kind, name, help, value, labels})
+	if !r.healthOnly {
+		r.samples = append(r.samples, sample{kind, name, help, value, slices.Clone(labels)})
+	}
 }
 
 func (r *reading) gauge(name, help string, value float64, labels ...string) {
@@ -176,7 +183,7 @@ func (r *reading) addLinks(node *custody.Node, links link.Links, self contact.No
 	r.gauge("charter_version", "The version of the fleet's members and plan known here.", float64(max(charter.Version, charter.PlanVersion)))
 	for _, peer := range node.Plan().Neighbours(self) {
 		member, known := charter.Member(peer)
-		if !known {
+		if !known || r.healthOnly {
 			continue
 		}
 		stats := links.Stats(peer)

@@ -30,6 +30,7 @@ import (
 	"lodestar/internal/platform/disk/blobs"
 	"lodestar/internal/platform/disk/filekv"
 	"lodestar/internal/platform/footprint"
+	"lodestar/internal/platform/heaplimit"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -109,6 +110,7 @@ func (p *process) startGround(ctx context.Context) error {
 	}
 	group, peers := p.group(ctx), server.Peers{Client: p.siteClient(), URLs: slices.Delete(p.ReplicaURLs(), p.Index, p.Index+1)}
 	uploaders := &server.Uploaders{Peers: peers}
+	heaplimit.Allow(garbageAtLoad)
 	g, err := ground.New(ground.Config{
 		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: p.Index, Depot: depot, Files: files, Node: node,
 		Open: depot.Files, Uploaded: uploaders.Uploaded, History: installed.History, Addresses: addresses,
@@ -133,6 +135,7 @@ func (p *process) startGround(ctx context.Context) error {
 	})
 	p.fleetProbe = fleetProbe(g)
 	alerts := alerter.Alerter{Loop: p.loop, Ground: g, Log: p.log}
+	go p.allowGarbage(ctx, g)
 	go alerts.Run(ctx)
 	go alerts.Compare(ctx, p.siteClient(), peers.URLs)
 	p.onCopy = func(peer lan.Peer, host string) { g.NoteCopy(peer.Index, host) }

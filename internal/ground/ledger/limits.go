@@ -24,17 +24,10 @@ func (l *Ledger) CheckLimits(submission api.Submission, clusters []string) *api.
 			return api.Errorf(api.OverQuota, "%s has %d apps, which is the most for one cluster; remove one with --purge", cluster, MaxAppsOfCluster)
 		}
 	}
-	if added == 0 {
+	if added == 0 || l.Pairs()+added <= MaxPairs {
 		return nil
 	}
 	pairs := 0
-	for _, site := range l.sites {
-		pairs += len(site.pairs)
-	}
-	if pairs+added <= MaxPairs {
-		return nil
-	}
-	pairs = 0
 	for _, app := range l.apps {
 		pairs += l.extentOf(app).counted
 	}
@@ -42,6 +35,17 @@ func (l *Ledger) CheckLimits(submission api.Submission, clusters []string) *api.
 		return api.Errorf(api.OverQuota, "status has %d rows, this would add %d, and one ground holds at most %d; remove an app with --purge", pairs, added, MaxPairs)
 	}
 	return nil
+}
+
+// SiteCount is the length of Sites.
+func (l *Ledger) SiteCount() int { return len(l.sites) }
+
+// Pairs counts them all, purged or not.
+func (l *Ledger) Pairs() (count int) {
+	for _, site := range l.sites {
+		count += len(site.pairs)
+	}
+	return count
 }
 
 func (p *Pair) counts() bool {

@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 )
 
 // The garbage allowed is the usual up to allowance, and never under leastPercent
@@ -24,7 +25,14 @@ func Start() {
 	}
 }
 
-var started sync.Once
+var (
+	started sync.Once
+	extra   atomic.Uint64
+)
+
+// Allow adds to the allowance, for a heap that is large with lasting records. Each collection
+// reads all of those, so they would otherwise take a third of the processor.
+func Allow(bytes uint64) { extra.Store(bytes) }
 
 // adjust runs again after each collection.
 func adjust(struct{}) {
@@ -35,5 +43,6 @@ func adjust(struct{}) {
 }
 
 func percentFor(live uint64) int {
-	return int(max(100*allowance/max(live, allowance), leastPercent))
+	allowed := allowance + extra.Load()
+	return int(max(100*allowed/max(live, allowed), leastPercent))
 }
