@@ -218,6 +218,8 @@ type NewFleet struct {
 	Retire []string `json:"retire,omitempty"`
 	// RevokeKey names sites whose key is replaced although they lack the new one.
 	RevokeKey []string `json:"revokeKey,omitempty"`
+	// ForceBearers names sites whose bearers change although none that works stays, or a count starts again.
+	ForceBearers []string `json:"forceBearers,omitempty"`
 	// MoveGround lets a ground that was restored at other addresses, or under an earlier clock, take the fleet over.
 	MoveGround bool   `json:"moveGround,omitempty"`
 	DryRun     bool   `json:"dryRun,omitempty"`

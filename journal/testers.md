@@ -141,3 +141,20 @@ Found:
 3. The page promised too much three times. Hooks after an override do not wait, they are barred. A first computer that returns while the second is off acts as the site, and raises `cluster-went-back`. A grown site with two machines stops while the first computer is down, since that holds two of five keepers. The page now says so.
 
 The saved case of seed 487 passes with the second fix alone. Memory with five apps, after a minute's rest: 48 MB resident, of which 8 MB is anonymous. Not tried: the console and systemd.
+
+## Bearers, budgets and TLS
+Real nodes in network namespaces, with every IP packet counted on the emulated bearers.
+
+| Find | Cause | Now |
+|---|---|---|
+| An urgent 2 MB waited for good beside a standby, while the better bearer had 1.2 MB of budget left | A standby rested while a better one had any budget at all, or refused by `carries` | The hub summons it over the better one. A threshold could not work: only the hub knows the size, and only the site can open a NAT |
+| A wiped 2.0 node took 20 MB over a budget of 3 MB | The planned link stood in with no terms | It carries notices and the upgrade alone. The upgrade is still uncounted |
+| A slip in `via`, applied, cut the site off for good | The correction needs the bearer that it corrects | `fleet apply` refuses to drop every working bearer. A fallback to the system's route would cross a paid bearer uncounted in every ordinary outage |
+| A renamed bearer used 4.2 MB of 3 | The count follows the name | Refused, unless forced |
+| A second `links spend` moved nothing for 40 s, until another bearer returned | A new charter set the region's count of changes back to 0, which the stale queue also had | Gone, since a new charter now clears every queue for another reason. It has no test of its own |
+| A bearer that the router had left was `down` for good, which raises an alert | Nothing can call on it | It is shown as `standby` while a better one is up |
+| A wrong password in `HTTPS_PROXY` left nothing in the log | Only a bearer's own proxy was complained of | Logged, without the password |
+
+The two cases that `TestNoBudgetIsPassedThroughCrashesAndLostDisks` leaves out are now known issues, with tests: 109% after 200 lost disks, and 368% of 1 MB when a router switches under an upload.
+
+These held: a budget of 3 MB over UDP and over TLS, through 14 kills of all of one end with three wiped and two old sets of disks (2.65 and 2.37 MB on the wire); a modem unplugged, plugged in and given a new address under `via`; tinyproxy with a password through each ground replica's death, and the return to UDP; a one-way bearer's alert; routine and bulk work keeping off the dear bearer. Not tried: wrong clocks, a new day, a silent relay, the console. A blank `budget:` or `cost:` is taken as none. After its ground had been wiped, a site with budgets of 3 and 4 MB made no call in the 100 s that were watched, since calls in vain slow to 3% of a budget.

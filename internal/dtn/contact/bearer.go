@@ -42,6 +42,11 @@ func (b Bearer) ID() BearerID {
 // Paid reports whether its bytes have a price.
 func (b Bearer) Paid() bool { return b.Cost > 0 }
 
+// Restricted reports whether its terms keep any work off it.
+func (b Bearer) Restricted() bool {
+	return b.Paid() || b.Budget.Bytes > 0 || b.Carries != CarriesUnsaid && b.Carries != CarriesAll
+}
+
 // Price is what so many bytes cost.
 func (b Bearer) Price(bytes int64) float64 { return b.Cost * float64(bytes) / 1e6 }
 

@@ -276,7 +276,10 @@ func (n *Node) bringForward(peer *peer, offer *link.Offer) bool {
 	}
 	refused := map[*pieces.Patch]bool{}
 	k := slices.IndexFunc(peer.Parcels, func(p schedule.Parcel) bool {
-		refused[p.Patch] = refused[p.Patch] || len(p.Patch.Wanted) > 0 && !n.takesPatch(peer, offer, p.Patch)
+		if !refused[p.Patch] && len(p.Patch.Wanted) > 0 && !n.anyWork(peer, p.Patch, func(w fleet.Work) bool { return n.takes(peer, offer, w) }) {
+			refused[p.Patch] = true
+			n.summonFor(peer, offer, p.Patch)
+		}
 		return !refused[p.Patch]
 	})
 	if k > 0 {
@@ -287,8 +290,27 @@ func (n *Node) bringForward(peer *peer, offer *link.Offer) bool {
 	return k >= 0
 }
 
-// takesPatch reports whether a way takes a patch for any of the clusters that lie beyond it.
-func (n *Node) takesPatch(peer *peer, offer *link.Offer, p *pieces.Patch) bool {
+// summonFor wakes the best standby that takes a patch, unless a bearer that is awake does.
+func (n *Node) summonFor(peer *peer, offer *link.Offer, p *pieces.Patch) {
+	if offer == nil || len(offer.Resting) == 0 {
+		return
+	}
+	now, ways := n.links.TrustedNow(), n.links.Ways(peer.Node)
+	takenBy := func(b contact.Bearer, way link.Way) bool {
+		return n.anyWork(peer, p, func(w fleet.Work) bool { return fleet.Refuses(b, way, w, now) == fleet.Taken })
+	}
+	for _, b := range n.fleet.Plan.Bearers(n.config.Self, peer.Node) {
+		if way, _ := fleet.WayOf(ways, b.Name); (way.State == link.Up || way.State == link.Unknown) && takenBy(b, way) {
+			return
+		}
+	}
+	if i := slices.IndexFunc(offer.Resting, func(o link.Offer) bool { return takenBy(o.Bearer, o.Way) }); i >= 0 {
+		n.links.Summon(peer.Node, offer.Resting[i].Bearer.ID())
+	}
+}
+
+// anyWork reports whether a patch's work passes a test, for any of the clusters that lie beyond a neighbour.
+func (n *Node) anyWork(peer *peer, p *pieces.Patch, test func(fleet.Work) bool) bool {
 	nodes := []contact.Node{peer.Node}
 	if peer.Role == message.Relay {
 		nodes = slices.Collect(maps.Keys(p.Wanted)) // any order gives one answer
@@ -302,7 +324,7 @@ func (n *Node) takesPatch(peer *peer, offer *link.Offer, p *pieces.Patch) bool {
 				continue
 			}
 			w := n.fleet.WorkOf(j, j.Priority, peer.Site, n.links.Now())
-			if n.takes(peer, offer, w.Less(j, peer.Site, peer.channel.Runs())) {
+			if test(w.Less(j, peer.Site, peer.channel.Runs())) {
 				return true
 			}
 		}

@@ -245,6 +245,7 @@ func (r *radio) Goodput(contact.Node) float64               { return 1 }
 func (r *radio) Room(peer contact.Node) int64               { return r.open[peer].Volume(r.Now()) }
 func (r *radio) Stats(contact.Node) link.Stats              { return link.Stats{} }
 func (r *radio) Ways(contact.Node) []link.Way               { return nil }
+func (r *radio) Summon(contact.Node, contact.BearerID)      {}
 func (r *radio) Recall(contact.Node, []link.Way)            {}
 func (r *radio) Weather(contact.Node) link.Weather          { return 0 }
 func (r *radio) SetWeather(contact.Node, link.Weather)      {}

@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/dtn/pieces"
 	"lodestar/internal/dtn/span"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // This file says which work may take a way that is paid for, or that has a budget.
@@ -92,6 +93,25 @@ func WayOf(ways []link.Way, bearer string) (link.Way, bool) {
 	return link.Way{Bearer: bearer}, false
 }
 
+// PassedOver reports whether a router chooses between a bearer and a better one, which is up. No node can then reach it.
+func PassedOver(b contact.Bearer, all []contact.Bearer, ways []link.Way) bool {
+	for _, better := range all {
+		if better.Name == b.Name {
+			break
+		}
+		if way, _ := WayOf(ways, better.Name); better.Via == b.Via && way.State == link.Up {
+			return true
+		}
+	}
+	return false
+}
+
+// Ready reports whether work may be planned for one of a link's bearers. A standby is woken for it.
+func Ready(b contact.Bearer, all []contact.Bearer, ways []link.Way) bool {
+	way, _ := WayOf(ways, b.Name)
+	return way.State == link.Up || way.State == link.Unknown || way.State == link.Standby && !PassedOver(b, all, ways)
+}
+
 // FreeRate is the bytes a second that a link can carry for good at no cost, whatever its speed.
 // It is 0 if the link is paid for, and follows the budget of the bearer that is in use.
 func (f *Fleet) FreeRate(from, to *Site) int64 {
@@ -125,12 +145,17 @@ func (f *Fleet) Takes(from, to *Site, w Work, now time.Time) bool {
 	}
 	return slices.ContainsFunc(bearers, func(b contact.Bearer) bool {
 		way, _ := WayOf(ways, b.Name)
-		return (way.State == link.Up || way.State == link.Unknown) && Refuses(b, way, w, now) == Taken
+		return Ready(b, bearers, ways) && Refuses(b, way, w, now) == Taken
 	})
 }
 
 // PlanTakes is Takes for the planned link alone.
 func (f *Fleet) PlanTakes(from, to *Site, w Work) bool {
+	// Only its upgrade can teach release 2.0 to count.
+	if way, _ := WayOf(from.Ways[to.Node], ""); way.Uncounted && w.App != spec.SelfApp &&
+		slices.ContainsFunc(f.Plan.Bearers(from.Node, to.Node), contact.Bearer.Restricted) {
+		return false
+	}
 	return !w.Free || w.Stalled || w.Priority == message.Urgent || !f.Plan.Planned().Metered(from.Node, to.Node)
 }
 
@@ -205,7 +230,7 @@ func (f *Fleet) IsFree(from, to *Site, p message.Priority, now time.Time) bool {
 	sound := func(way link.Way) bool {
 		return !way.State.Failed() && way.State != link.Spent || now.Sub(time.Unix(way.Since, 0)) < freeWayPatience
 	}
-	if way, listed := WayOf(ways, ""); listed || len(bearers) == 0 {
+	if way, listed := WayOf(ways, ""); listed && !way.Uncounted || len(bearers) == 0 {
 		plan := f.Plan.Planned()
 		if _, planned := plan.Next(from.Node, to.Node, now); planned && !plan.Metered(from.Node, to.Node) && sound(way) && f.FailingFor(from, to, now) == 0 {
 			return true

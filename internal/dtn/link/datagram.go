@@ -31,6 +31,7 @@ import (
 // On a bearer the version has 64 added, the bearer's id 2 follows "to", and a status with no ack may end in:
 //
 //	credit:  2*first+granted 1 | token 4 | bytes n | owed n | period n | limit n | own n | peer's n | at n
+//	summons: 4 1 | a standby's id 2
 //
 // On a busy link most datagrams are brief, and the receiver takes the rest from
 // the last full one:
@@ -194,6 +195,8 @@ func (s *status) append(out []byte, oldest uint64) []byte {
 			for _, n := range c.numbers() {
 				out = appendVarints(out, uint64(max(*n, 0)))
 			}
+		} else if s.summons != 0 {
+			out = binary.BigEndian.AppendUint16(append(out, summonsKind), uint16(s.summons))
 		}
 		return out
 	}
@@ -288,8 +291,12 @@ func (r *Run) readBody(body []byte) bool {
 	if options&optionEcho != 0 {
 		r.status.echo = uint32(c.Fixed(4))
 	}
-	if r.Bearer != 0 && c.Len() > 0 {
-		kind := c.Byte()
+	if r.Bearer == 0 || c.Len() == 0 {
+		return !c.Failed()
+	}
+	if kind := c.Byte(); kind == summonsKind {
+		r.status.summons = contact.BearerID(c.Fixed(bearerIDSize))
+	} else {
 		r.status.credit = &credit{first: kind&2 != 0, granted: kind&1 != 0, token: uint32(c.Fixed(4))}
 		for _, n := range r.status.credit.numbers() {
 			*n = int64(c.Varint(maxCount))

@@ -2,9 +2,11 @@ package link_test
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/platform/knownbug"
 )
@@ -25,4 +27,42 @@ func TestKnownBugBulkSharesAShortQueueOnALongRoundTrip(t *testing.T) {
 
 func TestKnownBugBulkSharesAVerySlowLink(t *testing.T) {
 	leavesRoom(t, bearer{rate: 88 * kbit, roundTrip: geo})
+}
+
+func keepsTo(t *testing.T, v *voyage, s service) {
+	knownbug.Shows(t, func() error {
+		if worst := v.overspent(s); worst > 1 {
+			return fmt.Errorf("%.0f%% of the budget was used", 100*worst)
+		}
+		return nil
+	})
+}
+
+func TestKnownBugASpentBudgetOutlastsAnyNumberOfLostDisks(t *testing.T) {
+	s := lte()
+	s.Budget = contact.Budget{Bytes: 1e6}
+	v := sail(t, 1, s)
+	v.shore[0].send(relay, link.Routine, 10, piece)
+	for range 200 {
+		v.Run(time.Minute)
+		for _, replica := range v.ship {
+			replica.host.Kill()
+			replica.host.Disk().Wipe()
+			replica.host.Start()
+		}
+		v.Run(time.Second)
+		v.ship[0].links.SetActive(true)
+	}
+	keepsTo(t, v, s)
+}
+
+func TestKnownBugABudgetHoldsWhenARouterSwitchesDuringAnUpload(t *testing.T) {
+	best, s := lte(), certus()
+	best.Via, best.real.Routed, best.real.Rate, best.real.Delay, best.real.Down = "", true, 200*mbit, 0.05, from(70*time.Second)
+	s.Via, s.real.Routed, s.real.Address, s.SeenFrom = "", true, netip.MustParseAddr("198.51.100.7"), []string{"198.51.100.0/24"}
+	s.Budget = contact.Budget{Bytes: 1e6}
+	v := sail(t, 1, best, s)
+	v.ship[0].send(ground, link.Urgent, 2000, piece)
+	v.Run(time.Minute)
+	keepsTo(t, v, s)
 }

@@ -110,6 +110,8 @@ type Links interface {
 	// Ways lists the bearers to a peer, best first, after the planned link if that is known to
 	// answer or to have failed, or is used beside them. Only the active replica knows of any.
 	Ways(peer contact.Node) []Way
+	// Summon wakes a standby for work that the better bearers refuse. It rests again once it is idle.
+	Summon(peer contact.Node, bearer contact.BearerID)
 	// Recall takes the counts that another replica of this site has, which this one may have missed.
 	Recall(peer contact.Node, ways []Way)
 	// Stats counts what this process has sent to a peer.

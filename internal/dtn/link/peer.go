@@ -257,6 +257,7 @@ func (p *peer) hear(run *Run, first, end int, from netip.AddrPort, arrived time.
 		if run.status.credit != nil && p.id != 0 {
 			p.account.heard(run.status.credit, p.sending())
 		}
+		p.trunk.summon(run.status.summons)
 	}
 	if !p.active || p.loop.Elapsed()-arrived >= answerSlack+p.timing.Jitter {
 		return fresh

@@ -65,7 +65,9 @@ type status struct {
 	hearsay *hearsay
 	gauge   *gauge
 	echo    uint32
-	credit  *credit // only on a bearer
+	// Only on a bearer, it may end in one of these.
+	credit  *credit
+	summons contact.BearerID
 }
 
 // ack is a receiver's whole knowledge of the blocks from base until top, so a

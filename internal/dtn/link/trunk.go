@@ -116,7 +116,8 @@ func (t *trunk) review() {
 		return
 	}
 	for i, p := range t.bearers {
-		p.setResting(p.terms.Standby && slices.ContainsFunc(t.bearers[:i], (*peer).promising))
+		p.setResting(p.terms.Standby && !p.summoned() && slices.ContainsFunc(t.bearers[:i], (*peer).promising))
+		p.repeatSummons()
 	}
 	if slices.ContainsFunc(t.bearers, (*peer).usable) {
 		for _, p := range t.ways() {
@@ -209,6 +210,11 @@ func (p *peer) offer(worst Class) (Offer, bool) {
 	for _, better := range p.trunk.bearers[:slices.Index(p.trunk.bearers, p)] {
 		if better.usable() {
 			offer.Better = append(offer.Better, Offer{Bearer: better.terms, Way: better.way()})
+		}
+	}
+	for _, other := range p.trunk.bearers {
+		if other.state() == Standby && other.terms.Via != p.terms.Via {
+			offer.Resting = append(offer.Resting, Offer{Bearer: other.terms, Way: other.way()})
 		}
 	}
 	offer.Helps = p.adds()

@@ -128,6 +128,20 @@ func TestAStandbyGoesQuietWhenTheBetterBearerIsBack(t *testing.T) {
 	t.Log(before, standby)
 }
 
+func TestASummonedStandbyWakesAndRestsAgain(t *testing.T) {
+	v := sail(t, 1, lte(), certus())
+	v.Run(time.Hour) // its NAT has forgotten the hub
+	v.shore[0].links.Summon(relay, certus().ID())
+	v.Run(5 * time.Second)
+	v.expectStates(link.Up, link.Up)
+	v.Run(time.Minute)
+	before := v.billed("certus")
+	v.expectStates(link.Up, link.Standby)
+	if v.Run(time.Hour); v.billed("certus") != before {
+		t.Errorf("it spent %d bytes in the next hour", v.billed("certus")-before)
+	}
+}
+
 func TestAStandbyThatHasDiedIsFoundOut(t *testing.T) {
 	standby := certus()
 	standby.real.Down = from(time.Hour)
@@ -226,6 +240,9 @@ func TestEndsThatDisagreeOnTheBearersStayInTouch(t *testing.T) {
 	v.shore[0].links.SetPlan(with)
 	if v.Run(time.Hour); v.latency(v.shore[0], v.ship[0], relay) > time.Second {
 		t.Error("a notice did not cross the planned link to a ship that knows no bearer")
+	}
+	if way := v.shore[0].links.Ways(relay)[0]; !way.Uncounted {
+		t.Errorf("the planned link is %+v", way)
 	}
 	v.ship[0].links.SetPlan(with)
 	v.Run(time.Minute)

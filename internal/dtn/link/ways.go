@@ -42,6 +42,8 @@ type Way struct {
 	Period int64 `cbor:"8,keyasint,omitempty"`
 	// Sent is this end's part of Used.
 	Sent int64 `cbor:"9,keyasint,omitempty"`
+	// Uncounted marks a planned IP link to a site that knows nothing of its bearers. It crosses any of them.
+	Uncounted bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Offer is room on one bearer, for a bundle of class Worst or better.
@@ -53,6 +55,8 @@ type Offer struct {
 	// will not take, and for the rest too if Helps.
 	Better []Offer
 	Helps  bool
+	// Resting are the standbys that Summon would wake.
+	Resting []Offer
 }
 
 // Overseer is a User that chooses what each bearer carries, and follows their states.
@@ -95,6 +99,8 @@ func (p *peer) way() Way {
 	if way.Since = p.timeAt(since).Unix(); p.id != 0 {
 		way.Used, way.Period = p.account.used(), p.account.Period
 		way.Sent = p.account.Own - p.account.balance
+	} else {
+		way.Uncounted = p.ip && len(p.Layer.plan.Bearers(p.self, p.node)) > 0
 	}
 	if way.State == Up {
 		if way.TLS = IsTunnel(p.path.address); p.flow != nil {
@@ -136,6 +142,8 @@ type health struct {
 	// heardSince is since when the peer has kept being heard, though the way has failed.
 	heardSince time.Duration
 	standsBy   bool
+	// A standby that was summoned stays awake at least until awakeUntil.
+	awakeUntil, summonAgain time.Duration
 
 	lastState  State
 	stateSince time.Duration

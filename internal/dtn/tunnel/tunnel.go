@@ -155,7 +155,7 @@ func (s *Switch) dial(l *line, way Way) {
 		// HTTPS_PROXY may be meant for other programs, or lie beyond another bearer.
 		proxies = append(proxies[:0], nil)
 		if proxy, _ := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: way.Host}}); proxy != nil {
-			proxies = append(proxies[:0], http.ProxyURL(proxy), nil)
+			proxies, way.Proxy = append(proxies[:0], http.ProxyURL(proxy), nil), proxy.Redacted()
 		}
 	}
 	var failure error

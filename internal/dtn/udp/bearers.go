@@ -3,6 +3,7 @@ package udp
 import (
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -87,6 +88,6 @@ func (u tunnelUser) Charge(way tunnel.Way, bytes int64) {
 func (u tunnelUser) Failed(way tunnel.Way, err error) {
 	u.loop.Log().Debug("a tunnel failed", "node", way.Peer, "address", way.To, "error", err)
 	if way.Proxy != "" {
-		u.loop.Post(func() { u.complain(err) })
+		u.loop.Post(func() { u.complain(fmt.Errorf("through the proxy %s: %w", way.Proxy, err)) })
 	}
 }

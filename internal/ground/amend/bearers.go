@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/link"
 	"lodestar/internal/platform/units"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
@@ -40,6 +43,51 @@ func (d *Draft) compareBearers(was, is message.Member) {
 	}
 }
 
+// checkBearers refuses a change that could cut a site off, or have it spend a budget twice.
+// A site takes up its new bearers at once, and only they could bring it a correction.
+func (d *Draft) checkBearers(old message.Charter, plan *contact.Plan, input api.NewFleet, facts Facts, now time.Time) error {
+	for _, is := range d.Charter.Members {
+		was, known := old.Member(is.Node)
+		if !known || slices.Contains(input.ForceBearers, is.Name) {
+			continue
+		}
+		var working []string
+		stays := false
+		for _, b := range was.Bearers {
+			way, _ := fleet.WayOf(facts.Ways[contact.Link{From: b.Hub, To: b.Site}], b.Name)
+			at := slices.IndexFunc(is.Bearers, func(next contact.Bearer) bool {
+				return next.Hub == b.Hub && next.Via == b.Via && slices.Equal(next.SeenFrom, b.SeenFrom)
+			})
+			_, used := fleet.Count(b, way, now)
+			named := func(next contact.Bearer) bool { return next.Name == b.Name }
+			if at >= 0 && used > 0 && is.Bearers[at].Budget.Bytes > 0 && !slices.ContainsFunc(is.Bearers, named) {
+				return api.Errorf(api.Conflict, "%s of %s has used %s this %s, and as %s it would start from nothing; keep its name, or give --force-bearers %[2]s",
+					b.Name, is.Name, units.Size(used), b.Budget.Unit(), is.Bearers[at].Name)
+			}
+			if !way.State.Failed() {
+				working = append(working, b.Name)
+				// A wrong seenFrom needs correcting only at the hub.
+				stays = stays || slices.ContainsFunc(is.Bearers, func(next contact.Bearer) bool {
+					return next.Hub == b.Hub && next.Via == b.Via && (next.Proxy == b.Proxy || !way.TLS)
+				})
+			}
+		}
+		planned := slices.ContainsFunc(plan.Neighbours(is.Node), func(peer contact.Node) bool {
+			_, ahead := plan.Next(peer, is.Node, now)
+			// Beside a bearer, a planned IP link to the same hub is not used.
+			return ahead && !slices.ContainsFunc(is.Bearers, func(b contact.Bearer) bool { return b.Hub == peer })
+		})
+		if len(working) > 0 && !stays && !planned {
+			return api.Errorf(api.Conflict, "%s would keep none of the ways that reach it now (%s), so a slip would cut it off until someone goes there. "+
+				"Add the new bearer first, and wait until `lodestar links` shows it up, or give --force-bearers %[1]s", is.Name, strings.Join(working, ", "))
+		}
+		if len(was.Bearers) == 0 && len(is.Bearers) > 0 && !planned {
+			d.warn("%s will leave its planned IP link; if `lodestar links` shows no bearer up, correct them before either end restarts", is.Name)
+		}
+	}
+	return nil
+}
+
 // checkBearerLevels refuses a bearer that some node on its way would not know of.
 func (d *Draft) checkBearerLevels() error {
 	ground, levels := d.Charter.Ground(), map[contact.Node]level.Level{}
@@ -64,8 +112,8 @@ func (d *Draft) checkBearerLevels() error {
 const mostGrants = 100
 
 // Spend drafts an exception to a bearer's terms. links has the site's, with their counts.
-func Spend(fleet spec.Fleet, charter message.Charter, input api.Spending, links []api.Link, now time.Time) (Draft, error) {
-	draft := newDraft(fleet, charter)
+func Spend(sites spec.Fleet, charter message.Charter, input api.Spending, links []api.Link, now time.Time) (Draft, error) {
+	draft := newDraft(sites, charter)
 	draft.Charter.Members = slices.Clone(charter.Members)
 	site := slices.IndexFunc(charter.Members, func(m message.Member) bool { return m.Name == input.Site })
 	if site < 0 {
@@ -84,7 +132,7 @@ func Spend(fleet spec.Fleet, charter message.Charter, input api.Spending, links 
 	switch {
 	case input.Bytes <= 0 || input.Bytes > int64(spec.MostBudget):
 		return Draft{}, api.Errorf(api.Invalid, "the bytes to spend must be from 1 to %v", spec.MostBudget)
-	case !b.Paid() && b.Budget.Bytes == 0 && (b.Carries == contact.CarriesUnsaid || b.Carries == contact.CarriesAll):
+	case !b.Restricted():
 		return Draft{}, api.Errorf(api.Conflict, "%s has no cost, budget or carries, so it takes all work already", b.Name)
 	case len(b.Grants) >= mostGrants:
 		return Draft{}, api.Errorf(api.Conflict, "%s has had %d exceptions this %s; change its terms in the fleet file", b.Name, mostGrants, b.Budget.Unit())
@@ -96,6 +144,9 @@ func Spend(fleet spec.Fleet, charter message.Charter, input api.Spending, links 
 	}
 	if draft.change("%s", change); b.Budget.Bytes > 0 {
 		draft.change("%s: the budget of %s is %s this %s", input.Site, b.Name, units.Size(b.Allowance(period)), b.Budget.Unit())
+	}
+	if state := links[shown].State; b.Budget.Bytes > 0 && state != link.Up.String() && state != link.Standby.String() {
+		draft.warn("%s is %s, so %s calls on it seldom, and this takes effect only at its next call", b.Name, state, input.Site)
 	}
 	return draft, nil
 }

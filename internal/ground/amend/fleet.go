@@ -59,6 +59,9 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 	if err := draft.retire(charter, plan, input, facts, now); err != nil {
 		return Draft{}, err
 	}
+	if err := draft.checkBearers(charter, plan, input, facts, now); err != nil {
+		return Draft{}, err
+	}
 	if err := draft.checkLineage(input, charter.Fingerprint(old)); err != nil {
 		return Draft{}, err
 	}

@@ -9,6 +9,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/link"
 	"lodestar/internal/protocol/message"
 )
 
@@ -24,6 +25,8 @@ type Facts struct {
 	// Former are the sites that were retired, and may be added again.
 	Former []message.Member
 	Root   Root
+	// Ways is how each link stands, by its sender's last word.
+	Ways map[contact.Link][]link.Way
 }
 
 // checkLineage refuses a directory that has never described the fleet as it is,

@@ -24,11 +24,16 @@ const downFor = 2 * time.Minute
 type hubWay struct {
 	bearer contact.Bearer
 	link.Way
+	ready bool
 }
 
 func (v View) wayOf(b contact.Bearer) hubWay {
-	way, _ := fleet.WayOf(v.Network.Ways().Of[contact.Link{From: b.Hub, To: b.Site}], b.Name)
-	return hubWay{b, way}
+	all, ways := v.Network.Plan().Bearers(b.Hub, b.Site), v.Network.Ways().Of[contact.Link{From: b.Hub, To: b.Site}]
+	way, _ := fleet.WayOf(ways, b.Name)
+	if way.State.Failed() && fleet.PassedOver(b, all, ways) {
+		way.State = link.Standby // its silence shows nothing
+	}
+	return hubWay{b, way, fleet.Ready(b, all, ways)}
 }
 
 // hubWays lists the planned links that are known to answer or to have failed, and then every bearer.
@@ -36,7 +41,7 @@ func (v View) hubWays() (all []hubWay) {
 	ground := v.Ledger.Fleet().Spec.Ground.Node
 	for l, ways := range v.Network.Ways().Of {
 		if way, _ := fleet.WayOf(ways, ""); way.State != link.Unknown && l.To != ground && v.name(l.To) != "" {
-			all = append(all, hubWay{contact.Bearer{Site: l.To, Hub: l.From}, way})
+			all = append(all, hubWay{bearer: contact.Bearer{Site: l.To, Hub: l.From}, Way: way})
 		}
 	}
 	slices.SortFunc(all, func(a, b hubWay) int {
@@ -203,7 +208,7 @@ func (v View) priceOf(pair *ledger.Pair, step ledger.Step, forecast planner.Fore
 	work := v.workOf(pair, step, forecast)
 	for _, hop := range forecast.Route {
 		for _, b := range v.Network.Plan().Bearers(hop.From, hop.To) {
-			if w := v.wayOf(b); (w.State == link.Up || w.State == link.Unknown) && fleet.Refuses(b, w.Way, work, v.now) == fleet.Taken {
+			if w := v.wayOf(b); w.ready && fleet.Refuses(b, w.Way, work, v.now) == fleet.Taken {
 				if b.Paid() {
 					cost, over = cost+b.Price(work.OnLink()), append(over, b.Name)
 				}

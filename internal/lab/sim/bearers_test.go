@@ -121,3 +121,16 @@ func TestUrgentWorkGoesRoundASilentRelayWithinMinutes(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandbyIsWokenForWorkThatTheBetterBearerRefuses(t *testing.T) {
+	for _, hub := range []string{"ground", "hub"} {
+		for _, terms := range []string{"budget: 3MB/month", "carries: urgent"} {
+			_, took := voyage{
+				relays: aRelay, plan: alwaysOpen(1e7, 1, 2), weather: fmt.Sprintf(twoBearers, "31m"), deploys: []string{"fix urgent 1h", "maps routine 2h"},
+				bearers: fmt.Sprintf("{name: lte, to: %s, via: wwan0, %s}, {name: sat, to: %[1]s, via: eth2, standby: true}", hub, terms),
+			}.play(t)
+			expectBetween(t, took, "fix", time.Second, 2*time.Minute)
+			expectBetween(t, took, "maps", time.Second, 2*time.Minute)
+		}
+	}
+}

@@ -24,6 +24,7 @@ func newFleet(term *terminal) *cobra.Command {
 	// retirement or a change of keys. Its gain was not measured, and no journal entry covers it.
 	apply.Flags().BoolVar(&change.DryRun, "dry-run", false, "show what would change and save nothing")
 	apply.Flags().Var((*names)(&change.Retire), "retire", "stop serving these sites, which DIR leaves out")
+	apply.Flags().Var((*names)(&change.ForceBearers), "force-bearers", "change the bearers of these sites although none that works stays, or a budget's count starts again")
 	apply.Flags().Var((*names)(&change.RevokeKey), "revoke-key", "replace the keys of these sites although they lack the new ones, which cuts them off meanwhile")
 	// Lets a restored ground speak for the fleet. Off so that a restore drill cannot take production over; use it once the
 	// old ground has gone for good. Its gain was not measured; see journal/fleet-changes.md.

@@ -56,11 +56,14 @@ func usedText(l api.Link) string {
 	if l.Bearer == "" {
 		return ""
 	}
-	text := size(l.Used)
+	text, period := size(l.Used), " this "+l.Period
+	if l.Period == "day" {
+		period = " today"
+	}
 	if l.Budget > 0 {
 		text += " of " + size(l.Budget)
 	}
-	if text += " this " + l.Period; l.Price > 0 {
+	if text += period; l.Price > 0 {
 		text += ", cost " + units.Money(l.Cost)
 	}
 	return text

@@ -19,7 +19,7 @@ function spend(link) {
   });
 }
 
-const used = link => link.bearer && `${size(link.used)}${link.budget ? ` of ${size(link.budget)}` : ''} this ${link.period}${link.price ? `, cost ${money(link.cost ?? 0)}` : ''}`;
+const used = link => link.bearer && `${size(link.used)}${link.budget ? ` of ${size(link.budget)}` : ''} ${link.period === 'day' ? 'today' : `this ${link.period}`}${link.price ? `, cost ${money(link.cost ?? 0)}` : ''}`;
 const hasTerms = link => Boolean(link.bearer && (link.price || link.budget || link.carries !== 'all'));
 const isWell = link => link.state === 'up' || link.state === 'standby';
 

@@ -1,0 +1,46 @@
+package fleet
+
+import (
+	"errors"
+	"testing"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/protocol/spec"
+)
+
+// unawareSiteTakes reports whether 30 MB of an app go to a site that knows nothing of its bearer.
+func unawareSiteTakes(app string, budget int64) bool {
+	hub, ship := &Site{}, &Site{}
+	hub.Node, ship.Node, hub.Ways = 1, 3, map[contact.Node][]link.Way{3: {{State: link.Up, Uncounted: true}}}
+	f := Fleet{Plan: new(contact.Plan).WithBearers([]contact.Bearer{{Name: "sat", Site: 3, Hub: 1, Budget: contact.Budget{Bytes: budget}}})}
+	return f.PlanTakes(hub, ship, Work{App: app, Bytes: 30e6})
+}
+
+func TestASiteThatKnowsNothingOfItsBudgetIsSentOnlyItsUpgrade(t *testing.T) {
+	for _, budget := range []int64{0, 50e6} {
+		if maps, upgrade := unawareSiteTakes("maps", budget), unawareSiteTakes(spec.SelfApp, budget); maps != (budget == 0) || !upgrade {
+			t.Errorf("with a budget of %d, it takes an app: %v, and an upgrade: %v", budget, maps, upgrade)
+		}
+	}
+}
+
+func TestKnownBugTheUpgradeOfAWipedNodeKeepsToTheBudget(t *testing.T) {
+	knownbug.Shows(t, func() error {
+		if unawareSiteTakes(spec.SelfApp, 3e6) {
+			return errors.New("30 MB are sent on a budget of 3 MB")
+		}
+		return nil
+	})
+}
+
+func TestOnlyItsRouterCanWakeABearerThatItHasPassedOver(t *testing.T) {
+	all := []contact.Bearer{{Name: "leo"}, {Name: "routed"}, {Name: "own", Via: "eth2"}}
+	ways := []link.Way{{Bearer: "leo", State: link.Up}, {Bearer: "routed", State: link.Standby}, {Bearer: "own", State: link.Standby}}
+	for i, passed := range []bool{false, true, false} {
+		if PassedOver(all[i], all, ways) != passed || Ready(all[i], all, ways) == passed {
+			t.Errorf("%s should be passed over: %v", all[i].Name, passed)
+		}
+	}
+}
