@@ -164,3 +164,6 @@ From the changelog and the manual.
 | P122 | A stateful container's `HOME` is kept, or its deploy is refused | `TestAStatefulContainerWhoseHomeIsNotKeptMustChooseIt` |
 | P123 | A secret is masked inside longer base64 | `TestASecretIsMaskedWhereverItLiesInLongerBase64` |
 | P124 | Apps' control groups stay in the delegated subtree | `TestNothingIsWrittenOutsideADelegatedSubtree` |
+| P125 | Urgent work takes the next bearer when one dies | Rule `urgent-fails-over` |
+| P126 | A bearer's budget is never passed, whichever end crashes or loses a disk | Rule `budget-is-kept` |
+| P127 | A change of the plan reaches each site that it concerns | Rule `nothing-is-stranded` |
