@@ -37,7 +37,7 @@ func (g *Ground) approve(submit ledger.Submit, clusters []string, reuses bool) (
 	if g.keepsSignatures(spec.GroundName) {
 		submit.SignedBy = build.By.Name
 	}
-	advice := "Run `lodestar sign FILE --key KEY` and deploy again, or set LODESTAR_SIGNING_KEY. KEY is a signer's SSH key, or the authority.key that init wrote"
+	advice := "Run `lodestar sign FILE --key KEY` and deploy again, or set LODESTAR_SIGNING_KEY. KEY is a signer's SSH key, or the authority.key that init wrote. A command line older than 3.0 sends no signature"
 	if reuses {
 		advice = "A key signs nothing under --release, since only the ground would vouch for those files. Deploy from the artifact instead; it is not sent again"
 	}
