@@ -7,7 +7,8 @@ import (
 
 // Builders is the state of the making of patches.
 type Builders struct {
-	// Computers are the ground's replicas, and then its builders.
+	// Computers are the ground's replicas, and then its builders. There are none, and the counts
+	// mean nothing, while the replica that answers has not heard them from a leader.
 	Computers []Builder `json:"computers"`
 	// Making and Waiting count patches.
 	Making  int `json:"making"`

@@ -158,3 +158,20 @@ Real nodes in network namespaces, with every IP packet counted on the emulated b
 The two cases that `TestNoBudgetIsPassedThroughCrashesAndLostDisks` leaves out are now known issues, with tests: 109% after 200 lost disks, and 368% of 1 MB when a router switches under an upload.
 
 These held: a budget of 3 MB over UDP and over TLS, through 14 kills of all of one end with three wiped and two old sets of disks (2.65 and 2.37 MB on the wire); a modem unplugged, plugged in and given a new address under `via`; tinyproxy with a password through each ground replica's death, and the return to UDP; a one-way bearer's alert; routine and bulk work keeping off the dear bearer. Not tried: wrong clocks, a new day, a silent relay, the console. A blank `budget:` or `cost:` is taken as none. After its ground had been wiped, a site with budgets of 3 and 4 MB made no call in the 100 s that were watched, since calls in vain slow to 3% of a budget.
+
+## Builders, efforts and the swift coder
+
+On real processes and a very busy machine, one run each. The releases were slices of real programs, since the corpus had not been fetched.
+
+| Found | How | End |
+|---|---|---|
+| Builds that nothing waited for kept their computers | After seven apps were removed, a patch of 4 s had not begun a minute later | Fixed: they stop once another waits. It then began at once |
+| A cancelled build went on searching | It burnt a core for over 20 s, where `builders` showed none. Only the coder looked at its context | The search stops between slices and passes. Building an index still runs to its end |
+| A rewritten data file was guessed at a thirtieth of its patch, or less | 4.8 kB for 163 kB, and 1.3 kB for 244 kB. Forecasts and efforts rest on the guess | Fixed where the base has almost nothing of the file. The other weights were not fitted again |
+| `builders` said "No patch waits" with no word from a leader, and a replica kept a former leader's backlog | While the leader runs 2.0, which sends none | Fixed |
+| After an earlier builder left the list, the others' new directories were refused their own caches | By reading, after `init` had renumbered them | Fixed |
+| A cluster that is upgraded by its package is not ready to be raised until something else makes it report | Over a minute on an open link. A deploy freed it | Left |
+| A live replica of 2.0 shows as `down` in `builders` | It offers no cores | Left |
+| A forecast gives the bytes of the best effort | A hurried patch was twice as large | Left |
+
+**What held.** Three bursts of twelve apps, with the leader, a replica (then wiped) and a builder killed: each app checked its own file's hash. Builders that were paused, had packs and manifests damaged, could write no file, or lost their directory: a replica made each patch, and `builders` and the alert named the cause. Builders were refused at level 2. A release for a level-3 cluster was made again for one of 2.0, over a link and on media. `--swift` was exact on empty, periodic, random and 1.5 GB sparse files, and applied a 57 MB program in 255 MB. Of 250 damaged patches, each was refused and wrote nothing. Two minutes of its fuzzer found nothing.

@@ -68,6 +68,8 @@ type published struct {
 	// stale is set on the leader if the queue has changed since.
 	stale bool
 	alarm *loop.Alarm
+	// from is the replica that sent it.
+	from lan.Peer
 	// places finds an entry by its releases. running counts the entries that do.
 	places  map[[2]digest.Short]int
 	running int
@@ -82,7 +84,7 @@ func (p *published) show(board Board) {
 	}
 }
 
-// Board works on any replica.
+// Board works on any replica. It is empty while no leader tells this one, as one of release 2.0 does not.
 func (q *Queue[W]) Board() Board {
 	if q.leading && q.board.stale {
 		q.board.show(q.draw())

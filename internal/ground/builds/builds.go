@@ -134,6 +134,8 @@ func New[W comparable](config Config[W]) *Queue[W] {
 // Lead says whether this replica is the leader. Builds that have begun go on either way.
 func (q *Queue[W]) Lead(leading bool) {
 	if q.leading != leading {
+		q.board.show(Board{})
+		q.publish() // One that steps down withdraws its board.
 		q.leading = leading
 		q.watchBuilders()
 		q.changed()

@@ -206,3 +206,49 @@ func TestARelatedAppIsUsedOnlyWhereItPays(t *testing.T) {
 		}
 	}
 }
+
+func TestABuildThatNothingWaitsForGivesWay(t *testing.T) {
+	const slots = 6
+	g := newSlowGround(t)
+	for waiter := range slots {
+		g.want(waiter, message.Routine)
+	}
+	g.Run(time.Second)
+	for waiter := 1; waiter < slots; waiter++ {
+		g.leader().Reorder(waiter)()
+	}
+	if g.Run(time.Second); g.leader().Board().Backlog().Running != slots {
+		t.Errorf("with nothing else to do, it ran %+v", g.ran)
+	}
+	g.want(slots, message.Routine)
+	if g.Run(time.Second); len(g.ran) != slots+1 {
+		t.Fatalf("it ran %+v", g.ran)
+	}
+	// One that was stopped may be asked for again.
+	g.want(1, message.Routine)
+	g.finish(t, 3)
+	for i, r := range g.ran {
+		if r.cancelled != (i < slots && r.Target != upgradeOf("0").Target) {
+			t.Errorf("build %d was %+v", i, r)
+		}
+	}
+}
+
+// The next leader may run release 2.0, which sends no board.
+func TestAReplicaForgetsTheBacklogOfAFormerLeader(t *testing.T) {
+	for name, end := range map[string]func(*ground) *Queue[int]{
+		"another":        func(g *ground) *Queue[int] { g.replicas[0].host.Kill(); return g.replicas[1].queue },
+		"itself":         func(g *ground) *Queue[int] { g.leader().Lead(false); return g.leader() },
+		"one that lives": func(g *ground) *Queue[int] { g.leader().Lead(false); return g.replicas[1].queue },
+	} {
+		g := newSlowGround(t)
+		for waiter := range 20 {
+			g.want(waiter, message.Routine)
+		}
+		g.Run(time.Second)
+		queue := end(g)
+		if g.Run(30 * time.Second); len(queue.Board().Builds)+len(queue.Board().Computers) > 0 {
+			t.Errorf("%s: it shows %+v", name, queue.Board().Backlog())
+		}
+	}
+}

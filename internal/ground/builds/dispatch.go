@@ -98,6 +98,9 @@ func (q *Queue[W]) dispatch() {
 			continue
 		}
 		maker, _ := q.place(b.Build, b.class, b.best.Make)
+		if maker == nil && !blocked && b.class != spare && q.abandonUnwanted() {
+			return // It has asked for another dispatch, which starts from the head of the queue.
+		}
 		if blocked = blocked || maker == nil; maker == nil {
 			continue
 		}
@@ -114,6 +117,24 @@ func (q *Queue[W]) dispatch() {
 		}
 	}
 	q.board.alarm.Within(loop.Wall(q.Loop, publishGap))
+}
+
+// abandonUnwanted stops the builds that nothing waits for any more, and reports whether there were any.
+// Until their computers are needed they run on, since a release that was withdrawn is often deployed again.
+func (q *Queue[W]) abandonUnwanted() (found bool) {
+	for _, id := range slices.Sorted(maps.Keys(q.attempts)) {
+		if a := q.attempts[id]; len(a.build.waiters) == 0 {
+			q.cancel(a)
+			q.forgetIfIdle(a.build)
+			found = true
+		}
+	}
+	return found
+}
+
+func (q *Queue[W]) cancel(a *attempt[W]) {
+	q.end(a)
+	q.send(lan.Replica(a.checker.replica), note{Cancel: a.id})
 }
 
 func (q *Queue[W]) start(b *Build[W], chosen choice, maker, checker *computer) {
@@ -201,9 +222,7 @@ func (q *Queue[W]) succeed(a *attempt[W], built depot.Built) {
 	b := a.build
 	a.maker.strikes, a.maker.failure, a.checker.strikes, a.checker.failure = 0, "", 0, ""
 	for _, other := range slices.Clone(b.attempts) {
-		q.end(other)
-		q.send(lan.Replica(other.checker.replica), note{Cancel: other.id})
-		if other.id < a.id {
+		if q.cancel(other); other.id < a.id {
 			q.strike(other.maker, errOvertaken)
 		}
 	}

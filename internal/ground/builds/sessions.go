@@ -121,8 +121,9 @@ func (q *Queue[W]) receive(from lan.Peer, n note) {
 			built, err := n.Result.outcome()
 			q.hear(a, built, err)
 		}
-	case n.Board != nil && !q.leading:
+	case n.Board != nil && !q.leading && (len(n.Board.Computers) > 0 || q.board.from == from):
 		q.board.show(*n.Board)
+		q.board.from = from
 	}
 }
 
@@ -171,6 +172,9 @@ func (s sessions[W]) Down(peer lan.Peer) {
 		if key.leader == peer {
 			s.drop(key)
 		}
+	}
+	if !s.leading && s.board.from == peer {
+		s.board.show(Board{})
 	}
 	s.lose(s.replicas[peer.Index])
 }

@@ -81,7 +81,10 @@ func (n Node) CheckData(self Owner) (claimed bool, err error) {
 		return true, n.ForeignData(found.String() + " of another fleet")
 	case found.Node != self.Node && found.Site == self.Site:
 		return true, n.ForeignData(fmt.Sprintf("%s when that was node %d", found, found.Node))
-	case found.Node != self.Node || found.Role != self.Role || found.Index != self.Index:
+	case found.Node != self.Node || found.Role != self.Role:
+		return true, n.ForeignData(found.String())
+	// A builder's number changes when an earlier one leaves the list, and its cache suits any.
+	case found.Index != self.Index && self.Role != Builder:
 		return true, n.ForeignData(found.String())
 	}
 	return true, nil

@@ -90,3 +90,16 @@ func TestAnAddressThatCannotBeReachedIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestABuilderKeepsItsCacheUnderANewNumber(t *testing.T) {
+	node, was := Node{Role: Builder, Data: t.TempDir()}, Owner{Node: 1, Site: "ground", Role: Builder, Index: 1}
+	sure(0, node.ClaimData(was))
+	renumbered, replica := was, was
+	renumbered.Index, replica.Role = 0, Ground
+	if _, err := node.CheckData(renumbered); err != nil {
+		t.Error(err)
+	}
+	if _, err := node.CheckData(replica); err == nil {
+		t.Error("a replica took a builder's data")
+	}
+}

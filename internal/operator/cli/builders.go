@@ -24,6 +24,10 @@ func newBuilders(term *terminal) *cobra.Command {
 }
 
 func printBuilders(w io.Writer, builders api.Builders) {
+	if len(builders.Computers) == 0 {
+		fmt.Fprintln(w, "The backlog is not known: the ground's leader has just changed, is out of reach, or runs an older version.")
+		return
+	}
 	rows := newTable(w, "COMPUTER", "ADDRESS", "STATE", "CORES", "MEMORY", "MAKING", "NOTE")
 	for _, c := range builders.Computers {
 		state, cores, memory := "down", "", ""

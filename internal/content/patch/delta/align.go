@@ -26,6 +26,7 @@ type alignment struct {
 	maxEdits, maxSegments int
 }
 
+// align gives nothing of use once ctx has ended.
 func align(ctx context.Context, arena *offheap.Arena, u Unit, executables bool, o Options) (a alignment) {
 	targetAt := u.targetAt()
 	a.disk = u.Disk
@@ -36,7 +37,7 @@ func align(ctx context.Context, arena *offheap.Arena, u Unit, executables bool, 
 		a.maxEdits = (len(u.Data)-targetAt)/2048 + 1<<10
 	}
 	options := searchOptions(u, o)
-	options.Pause = func() { urgency.Of(ctx).Yield(ctx) }
+	options.Pause = func() error { return urgency.Yield(ctx) }
 	if targetAt == 0 && len(u.Data) > 2*o.Modelled && !options.Random {
 		a.modelled = 0
 		return a // it all goes through zstd, which finds what repeats
@@ -76,17 +77,24 @@ func (a *alignment) alignExecutables(arena *offheap.Arena, u Unit, options match
 	references, view := u.blanked(arena, temporary)
 	if a.references = references; references == nil {
 		return false
+	} else if options.Pause() != nil {
+		return true
 	}
 	rough := options
 	rough.SourceOnly, rough.Tries, rough.Stride = true, min(options.Tries, 8), max(options.Stride, 4)
 	a.find(match.NewFinder(pass, view, targetAt, rough), view)
+	if options.Pause() != nil {
+		return true
+	}
 	a.divide(u, view, o)
 	pass.Free()
 	moves := a.references.Follow(pass, a.segments)
 	moves.Learn(u.Data, a.segments)
 	u.Disk.Copy(view, u.Data)
 	moves.Rewrite(view, a.segments)
-	pass.Free()
+	if pass.Free(); options.Pause() != nil {
+		return true
+	}
 	finder := match.NewFinder(pass, view, targetAt, options)
 	if a.find(finder, view); o.Modelled == Unlimited && len(a.lanes) > 1 && len(u.Targets) > 1 {
 		undivided := *a

@@ -87,6 +87,9 @@ func encode(ctx context.Context, w io.Writer, u Unit, o Options) ([]Cost, error)
 		flags |= flagExecutables
 	}
 	a := align(ctx, arena, u, executables, o)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 
 	targetAt, work := u.targetAt(), a.work
 	// Learning from the source takes time that only a small delta can spare.

@@ -24,6 +24,8 @@ const (
 	newCode, perEdit, debugging = 0.8, 6, 0.004
 	// What looks new in another file is mostly like its old bytes, so far as the file has not grown.
 	editedText, addedText = 0.02, 0.55
+	// A file is rewritten, and as dear as a new one, if the base has less than this for each new byte.
+	rewritten = 0.25
 	// Streams that are coded again symbol by symbol, and those that are inflated.
 	recoded, inflated = 0.14, 0.06
 	// Weights, alone and against those that they were tuned from.
@@ -66,9 +68,9 @@ type file struct {
 	// paired is set if the base has a file of much the same name, from whose length its own differs by growth.
 	paired bool
 	growth float64
-	// near is what the base has but for a few bytes. Of the rest, fresh is what
-	// compression leaves, and packed is what will not compress.
-	near, fresh, packed float64
+	// same is what the base has, and near what it has but for a few bytes. Of the rest,
+	// fresh is what compression leaves, and packed is what will not compress.
+	same, near, fresh, packed float64
 	// edits is about how many times bytes were put in, taken out or moved.
 	edits float64
 }
@@ -85,6 +87,8 @@ func (f *file) cost() patch.Cost {
 		plain = newFile * f.fresh
 	case f.program || f.format == container.Carved:
 		plain = newCode*f.fresh + perEdit*f.edits
+	case f.same+f.near < rewritten*f.fresh:
+		plain = newFile * f.fresh
 	default:
 		plain = (editedText + addedText*min(1, f.growth/(f.near+f.fresh+1))) * f.fresh
 	}

@@ -2,6 +2,7 @@ package guess_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,6 +31,14 @@ func read(t *testing.T, chunks release.Sink, files map[string][]byte) *release.M
 	return m
 }
 
+// table is rows of measurements, which share nothing with those of another seed.
+func table(seed uint64) (rows []byte) {
+	for row := range slices.Chunk(patchtest.Random(seed, 150_000), 6) {
+		rows = fmt.Appendf(rows, "%d.%d,%d.%d,%d.%d\n", row[0], row[1], row[2], row[3], row[4], row[5])
+	}
+	return rows
+}
+
 func TestAGuessIsWithinAFactorOfTwo(t *testing.T) {
 	type files = map[string][]byte
 	noise, text := patchtest.Random(1, 2<<20), patchtest.Text(2, 1<<20)
@@ -44,6 +53,7 @@ func TestAGuessIsWithinAFactorOfTwo(t *testing.T) {
 		{"a first install", "secret", "plain bytes", nil, files{"secret": noise, "notes": text}},
 		{"changes in every chunk", "secret", "plain bytes", files{"secret": noise, "notes": text}, files{"secret": holed, "notes": text}},
 		{"a file that moved and grew", "b-2", "plain bytes", files{"b-1": noise}, files{"b-2": slices.Concat(patchtest.Random(9, 100_000), noise)}},
+		{"a table that was rewritten", "a.csv", "", files{"a.csv": table(1)}, files{"a.csv": table(2)}},
 		{"one byte", "a", "", files{"a": {1}}, files{"a": {2}}},
 	} {
 		t.Run(c.name, func(t *testing.T) {

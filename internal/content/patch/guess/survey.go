@@ -136,6 +136,7 @@ func (s *survey) compare(ctx context.Context) error {
 		for w, equal := range p.best {
 			switch {
 			case equal == windowSize:
+				p.file.same += share
 			case equal >= windowSize/2, p.file.paired && p.ratio <= packedAbove && isTable(p.windows[w][:]):
 				p.file.near += share
 			case p.ratio > packedAbove:

@@ -50,8 +50,8 @@ type Options struct {
 	SourceOnly bool
 	// Hints are sorted by At.
 	Hints []Hint
-	// Pause, if set, is called before each slice is parsed.
-	Pause func()
+	// Pause, if set, is called before each slice is parsed. If it fails, nothing is found in that slice.
+	Pause func() error
 	// Sizes, if zero, are DefaultSizes.
 	Sizes
 }
@@ -134,8 +134,8 @@ func (f *Finder) Find(ranges []Range) (segments []Segment) {
 
 func (f *Finder) parseAll(jobs []*slice) {
 	offheap.Each(len(jobs), func(i int) {
-		if f.Pause != nil {
-			f.Pause()
+		if f.Pause != nil && f.Pause() != nil {
+			return
 		}
 		p := parser{Finder: f, Options: f.Options, floor: jobs[i].floor}
 		jobs[i].segments = p.parse(jobs[i].Start, jobs[i].End)

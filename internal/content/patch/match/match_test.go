@@ -2,6 +2,7 @@ package match
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"testing"
 
@@ -27,6 +28,17 @@ func TestScatteredChangesStayInOneSegmentAcrossSlices(t *testing.T) {
 	want := []Segment{{n, 0, 1000}, {n + 1300, 1000, n - 1000}}
 	if got := find(slices.Concat(old, next), len(old), Sizes{}, Range{len(old), len(old) + len(next)}); !slices.Equal(got, want) {
 		t.Fatalf("got %v, want %v", got, want)
+	}
+}
+
+func TestACancelledSearchParsesNothingMore(t *testing.T) {
+	old := patchtest.Random(1, 3*sliceSize)
+	var arena offheap.Arena
+	defer arena.Free()
+	options := Options{Stride: 2, Tries: 8, Leap: 32, Prices: Prices{Literal: 16, Miss: 36, MissAgain: 22, Switch: 64}}
+	options.Pause = func() error { return context.Canceled }
+	if got := NewFinder(&arena, slices.Concat(old, old), len(old), options).Find([]Range{{len(old), 2 * len(old)}}); len(got) > 0 {
+		t.Errorf("it found %v", got)
 	}
 }
 

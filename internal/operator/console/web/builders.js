@@ -7,7 +7,7 @@ import {badge, card, table} from './parts.js';
 
 export function buildersCard() {
   const builders = read('builders');
-  return builders && card('Making patches', `${builders.waiting} waiting`, table(builders.computers, computer => computer.name, {
+  return builders?.computers.length > 0 && card('Making patches', `${builders.waiting} waiting`, table(builders.computers, computer => computer.name, {
     'Computer': computer => computer.name,
     'State': computer => !computer.up ? badge('down') : computer.failures > 0 ? badge('degraded', 'Failing') : badge('running', 'Up'),
     'Cores#': computer => computer.up && computer.cores,
