@@ -138,7 +138,8 @@ Tried on real processes: 12 kills and power cuts in rollouts and hooks, and 5 in
 Found:
 1. **A standby had only its own machine's releases.** After `site override`, an app that had run on the first could not start, which is the case that a standby is for. The checker excused it. The standby now copies every release that its record names.
 2. **A lone controller that lost its state in a trial failed the upgrade** after two minutes (seed 487, the author's find). It now waits for the ground until the deadline, but not at the second start, so that a program which loses its state at each start still fails. Rejected: withdrawing the trial, since such a program would be tried for ever.
-3. The page promised too much three times. Hooks after an override do not wait, they are barred. A first computer that returns while the second is off acts as the site, and raises `cluster-went-back`. A grown site with two machines stops while the first computer is down, since that holds two of five keepers. The page now says so.
+3. **After a full disk was cleared, a deploy still waited**, for over 7 minutes on an open link. The sender ignores a cluster's refusal, since other replicas heard the piece too, and waits for an inventory. A lone controller's refusal is now taken as a relay's: 2 minutes. Three controllers that are all full were not tried, and still depend on the inventory.
+4. The page promised too much three times. Hooks after an override do not wait, they are barred. A first computer that returns while the second is off acts as the site, and raises `cluster-went-back`. A grown site with two machines stops while the first computer is down, since that holds two of five keepers. The page now says so.
 
 The saved case of seed 487 passes with the second fix alone. Memory with five apps, after a minute's rest: 48 MB resident, of which 8 MB is anonymous. Not tried: the console and systemd.
 

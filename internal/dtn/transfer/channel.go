@@ -12,6 +12,7 @@ import (
 	"lodestar/internal/dtn/pieces"
 	"lodestar/internal/dtn/span"
 	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
 )
@@ -123,7 +124,8 @@ func (c *Channel) handOver(f *Flight) {
 }
 
 func (c *Channel) refused(f *Flight) {
-	if c.peer.Role == message.Cluster && !c.end.Fleet.Plan.Metered(c.end.Fleet.Self.Node, c.peer.Node) {
+	alone := len(c.peer.Addresses) > 0 && lan.Places(len(c.peer.Addresses)) == 1
+	if c.peer.Role == message.Cluster && !alone && !c.end.Fleet.Plan.Metered(c.end.Fleet.Self.Node, c.peer.Node) {
 		// Only its leader has answered, and the other replicas heard the piece too.
 		// If none kept it, an inventory will say so.
 		return

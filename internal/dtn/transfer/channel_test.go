@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/dtn/pieces"
+	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
 )
 
@@ -32,5 +33,21 @@ func TestASlowPieceIsTakenBackOnlyIfOthersPassIt(t *testing.T) {
 	c.Launch(&Flight{Sending: fleet.Sending{Patch: p, Index: 1, Class: link.Bulk}, Precedence: link.Bulk})
 	if c.Expedite(); !spare.over {
 		t.Fatal("an urgent piece still waits behind bulk")
+	}
+}
+
+type stillLoop struct{ loop.Loop }
+
+func (stillLoop) Elapsed() time.Duration { return 0 }
+
+// No other replica has heard what a lone controller refuses, and its next inventory may be far off.
+func TestAPieceThatALoneControllerRefusesIsSentAgain(t *testing.T) {
+	for addresses, again := range []bool{false, true, true, false} {
+		end := &Endpoint{Loop: stillLoop{}, Links: &stillLinks{}, Fleet: &fleet.Fleet{Self: &fleet.Site{}, Plan: &contact.Plan{}}, Changed: func(*fleet.Site) {}}
+		c := NewChannel(end, &fleet.Site{Member: message.Member{Node: 10, Role: message.Cluster, Addresses: make([]string, addresses)}})
+		piece := c.Launch(&Flight{Sending: fleet.Sending{Patch: &pieces.Patch{}, Class: link.Bulk}, Precedence: link.Bulk})
+		if c.refused(piece); piece.over != again {
+			t.Errorf("with %d addresses, whether it is taken back is %v", addresses, piece.over)
+		}
 	}
 }
