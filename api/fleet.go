@@ -21,7 +21,7 @@ type Cluster struct {
 	Labels    map[string]string `json:"labels"`
 	Quota     int64             `json:"quota"`
 	QuotaUsed int64             `json:"quotaUsed"`
-	// Apps counts those installed, and Pending those with a generation to settle.
+	// Apps counts those installed, and Pending those with a generation to settle, of the apps that the caller may see.
 	Apps     int `json:"apps"`
 	Pending  int `json:"pending"`
 	Machines int `json:"machines"`

@@ -226,6 +226,11 @@ func (c *Client) do(to route, request *http.Request) (*http.Response, error) {
 	case code < http.StatusInternalServerError && !uploading && code != http.StatusRequestTimeout && code != http.StatusTooManyRequests:
 		refusal.Kind = Internal
 		if code == http.StatusNotFound {
+			hint := PortHint
+			if response.Header.Get(ReplicaHeader) != "" {
+				hint = "the ground's release may be too old for this: `lodestar version` shows it"
+			}
+			refusal.Message += "; " + hint
 			return nil, strayError{noSuchPath{&refusal}}
 		}
 		return nil, strayError{&refusal}

@@ -87,6 +87,7 @@ clusters:
 		s := s.with()
 		s.t = t
 		b := s.console()
+		b.sees("Open now to moon, ")
 		b.visit("cluster?name=moon")
 		b.sees("certus", "tls", "of 6 MB this month")
 		b.press("Spend…")

@@ -39,6 +39,11 @@ func TestConsoleAndCommandsSumUpAWideFleet(t *testing.T) {
 	s.run("contacts", 0, "240 contacts on 240 links")
 	viewer := strings.TrimSpace(s.run("token create few --role viewer --app till --cluster s00*", 0))
 	s.run("apps --token "+viewer, 0, "10 pending")
+	s.run("apps nosuch", 0, "Nothing that matches")
+	s.run("status --cluster s117x", 2, `did you mean "s117"`)
+	if said := s.run("status --cluster s117x --token "+viewer, 2); strings.Contains(said, `"s117"`) {
+		t.Errorf("a viewer of ten clusters is told of another: %s", said)
+	}
 
 	b := s.console()
 	b.sees("Under way 134", "Clusters reporting on time 0 of 120", "till 1 0 of 120", "1 halted")

@@ -10,7 +10,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/platform/yamlfile"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -131,12 +130,10 @@ func (f *Fleet) pick(targets api.Targets, bare bool) ([]string, *api.Error) {
 	return slices.Compact(picked), nil
 }
 
+// unknown suggests no other name, since the caller may not be allowed to see it.
 func (f *Fleet) unknown(name string) *api.Error {
 	if f.IsBare(name) {
 		return api.Errorf(api.NotFound, "there is no cluster named %q; relays and the ground take only upgrades of %s", name, spec.SelfApp)
-	}
-	if nearest, ok := yamlfile.Nearest(name, slices.Sorted(maps.Keys(f.clusters))); ok {
-		return api.Errorf(api.NotFound, "there is no cluster named %q; did you mean %q?", name, nearest)
 	}
 	return api.Errorf(api.NotFound, "there is no cluster named %q", name)
 }

@@ -32,6 +32,9 @@ func (v View) cluster(site *ledger.Site) api.Cluster {
 	cluster := v.standing(site)
 	cluster.QuotaUsed, cluster.Reach = site.Used(), optional(v.outbound(site.Name, v.now))
 	for _, pair := range site.Pairs() {
+		if !v.sees(pair.App, site.Name) {
+			continue
+		}
 		if !pair.Newest().Removes() {
 			cluster.Apps++
 		}

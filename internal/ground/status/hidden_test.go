@@ -68,3 +68,13 @@ func TestASteeringByLabelIsAuditedWithTheClustersThatItPicked(t *testing.T) {
 		t.Errorf("%+v", audit.Entries[0])
 	}
 }
+
+func TestAClusterCountsOnlyTheAppsThatTheCallerMaySee(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	for app, want := range map[string]int{lt.App: 1, "other": 0} {
+		if got, _ := view(d, viewerOf(app, "a")).Clusters(api.Targets{}); got[0].Apps != want || got[0].Pending != want {
+			t.Errorf("a viewer of %s is told %+v", app, got[0])
+		}
+	}
+}

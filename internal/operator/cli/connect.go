@@ -37,7 +37,7 @@ func operatorCommand(command *cobra.Command, run func(cmd *cobra.Command, client
 			return err
 		}
 		defer client.Close()
-		return explainAccess(cmd, used, run(cmd, client, args))
+		return explainAccess(cmd, used, suggestCluster(cmd.Context(), client, run(cmd, client, args)))
 	}
 	return command
 }

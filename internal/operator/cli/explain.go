@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -138,16 +139,33 @@ func printProgress(out table, journey api.Journey) {
 	if journey.Forecast.Cost > 0 {
 		out.row("  Cost", costText(journey.Forecast))
 	}
-	for _, place := range journey.Places {
+	places := placesOnTheWay(journey)
+	for _, place := range places {
 		text := fmt.Sprintf("holds %s, with %s on the way to it", size(place.Held), size(place.Sending))
 		if place.AsOf != nil {
 			text += ", as of " + stamp(*place.AsOf)
 		}
 		out.row("  "+place.Name, text)
 	}
+	if others := len(journey.Places) - len(places); others > 0 {
+		out.row("  Elsewhere", fmt.Sprintf("it also goes to %d sites that are off this route; -o json lists them", others))
+	}
 	for _, hop := range journey.Forecast.Route {
 		out.row("  Hop", fmt.Sprintf("%s to %s: leaves %s, arrives %s", hop.From, hop.To, stamp(hop.Leaves), stamp(hop.Arrives)))
 	}
+}
+
+// placesOnTheWay keeps only the route's own places, if a release that many clusters share has spread to many more.
+func placesOnTheWay(journey api.Journey) []api.Place {
+	const mostElsewhere = 5
+	own := slices.DeleteFunc(slices.Clone(journey.Places), func(place api.Place) bool {
+		return place.Name != journey.Status.Cluster &&
+			!slices.ContainsFunc(journey.Forecast.Route, func(hop api.Hop) bool { return hop.From == place.Name || hop.To == place.Name })
+	})
+	if len(journey.Places)-len(own) <= mostElsewhere {
+		return journey.Places
+	}
+	return own
 }
 
 func printLogs(w io.Writer, logs []api.Log) {

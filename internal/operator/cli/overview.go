@@ -58,6 +58,10 @@ func newApps(term *terminal) *cobra.Command {
 			}
 			apps, search.After, more = append(apps, page.Items...), page.Next, page.Next != ""
 		}
+		if len(apps) == 0 && !term.json() {
+			fmt.Fprintln(term.err, nothingDeployed)
+			return nil
+		}
 		slices.SortStableFunc(apps, func(a, b api.AppSummary) int { return a.Rank() - b.Rank() })
 		return term.print(apps, func(w io.Writer) {
 			shown, rest := cut(term, apps, "apps", nil)

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -20,24 +21,40 @@ func newQueue(term *terminal) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return term.print(queue, func(w io.Writer) {
-			if len(queue) == 0 {
-				fmt.Fprintln(w, "No link has a backlog.")
-			}
-			shown, rest := cut(term, queue, "links", func(a, b api.Backlog) int { return b.Clear.Compare(a.Clear) })
-			defer rest()
-			for _, link := range shown {
-				fmt.Fprintf(w, "%s to %s: %s, from %s until %s\n", link.From, link.To, size(link.Bytes), stamp(link.Next), stamp(link.Clear))
-				out := newTable(w, "  APP", "CLUSTERS", "PRIORITY", "BYTES")
-				first, more := cut(term, link.Cargo, "releases", nil)
-				for _, cargo := range first {
-					out.row("  "+cargo.App, term.names(append([]string{cargo.Cluster}, cargo.Also...)), cargo.Priority, size(cargo.Bytes))
-				}
-				out.end()
-				more()
-			}
-		})
+		return term.print(queue, func(io.Writer) { printQueue(term, queue) })
 	})
+}
+
+// printQueue shares the lines of a long list among the links that will be last to clear.
+func printQueue(term *terminal, queue []api.Backlog) {
+	const headings = 2
+	if len(queue) == 0 {
+		fmt.Fprintln(term.out, "No link has a backlog.")
+	}
+	lines := 0
+	for _, link := range queue {
+		lines += headings + len(link.Cargo)
+	}
+	shown, most, unlisted := queue, lines, 0
+	if term.isLong(lines) {
+		shown = slices.SortedStableFunc(slices.Values(queue), func(a, b api.Backlog) int { return b.Clear.Compare(a.Clear) })[:min(len(queue), shownOfLong)]
+		most = longList/len(shown) - headings
+	}
+	for _, link := range shown {
+		fmt.Fprintf(term.out, "%s to %s: %s, from %s until %s\n", link.From, link.To, size(link.Bytes), stamp(link.Next), stamp(link.Clear))
+		out := newTable(term.out, "  APP", "CLUSTERS", "PRIORITY", "BYTES")
+		for _, cargo := range link.Cargo[:min(len(link.Cargo), most)] {
+			out.row("  "+cargo.App, term.names(append([]string{cargo.Cluster}, cargo.Also...)), cargo.Priority, size(cargo.Bytes))
+		}
+		out.end()
+		unlisted += max(0, len(link.Cargo)-most)
+	}
+	if unlisted > 0 {
+		term.leftOut(unlisted, "releases on those links")
+	}
+	if len(shown) < len(queue) {
+		term.leftOut(len(queue)-len(shown), "links")
+	}
 }
 
 func newQueuePromote(term *terminal) *cobra.Command {

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -10,6 +13,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/platform/exit"
+	"lodestar/internal/platform/yamlfile"
 )
 
 // This file answers a slip of the hand with what was probably meant.
@@ -51,7 +55,7 @@ func meantBy(cmd *cobra.Command, args []string) string {
 	last := args[len(args)-1]
 	_, notNumber := strconv.ParseUint(last, 10, 64)
 	switch {
-	case len(args) == 1 && lacks("file"):
+	case len(args) == 1 && lacks("file") && mayBeFile(last):
 		return "-f " + last
 	case len(args) == 1 && lacks("config"):
 		return "--config " + last
@@ -65,6 +69,35 @@ func meantBy(cmd *cobra.Command, args []string) string {
 		return args[0] + " --cluster " + last
 	}
 	return ""
+}
+
+// mayBeFile tells a path from the name of an app.
+func mayBeFile(word string) bool {
+	_, err := os.Stat(word)
+	return err == nil || filepath.Ext(word) != "" || filepath.Base(word) != word
+}
+
+// noCluster finds a refusal that ends with the unknown name. Release 2.0 goes on to suggest one itself.
+var noCluster = regexp.MustCompile(`there is no cluster named "([^"]*)"$`)
+
+// suggestCluster adds to the refusal of a cluster's name the nearest that the caller may see.
+func suggestCluster(ctx context.Context, client *api.Client, err error) error {
+	if err == nil {
+		return nil
+	}
+	unknown := noCluster.FindStringSubmatch(err.Error())
+	if unknown == nil {
+		return err
+	}
+	clusters, _ := client.Clusters(ctx, api.Targets{}) // The refusal stands without them.
+	var names []string
+	for _, cluster := range clusters {
+		names = append(names, cluster.Name)
+	}
+	if nearest, ok := yamlfile.Nearest(unknown[1], names); ok {
+		return fmt.Errorf("%w; did you mean %q?", err, nearest)
+	}
+	return err
 }
 
 func unknownCommand(parent *cobra.Command, word string) error {

@@ -46,6 +46,7 @@ func TestASlipIsAnsweredWithWhatWasMeant(t *testing.T) {
 	}
 	for line, want := range map[string]string{
 		"deploy app.yaml":     "`lodestar deploy -f app.yaml`",
+		"deploy nav":          `it does not take "nav"`,
 		"ground node.yaml":    "`lodestar ground --config node.yaml`",
 		"rollback nav 1":      "`lodestar rollback nav --to 1`",
 		"wait nav 7":          "`lodestar wait nav --generation 7`",
@@ -84,10 +85,34 @@ func TestANodesOtherPortIsNamedAsSuch(t *testing.T) {
 	defer monitoring.Close()
 	within.TLS, within.Config.ErrorLog = &tls.Config{ClientAuth: tls.RequireAnyClientCert}, log.New(io.Discard, "", 0)
 	within.StartTLS()
+	tunnels := httptest.NewTLSServer(http.NotFoundHandler())
+	defer tunnels.Close()
 	logInTo(t, within)
-	for _, server := range []*httptest.Server{within, monitoring} {
+	for _, server := range []*httptest.Server{within, monitoring, tunnels} {
 		if _, said, _ := typed(t, "relays --addr "+server.Listener.Addr().String()); !strings.Contains(said, "7403") || strings.Contains(said, "did not answer") {
 			t.Errorf("it says: %s", said)
 		}
+	}
+}
+
+func TestAGroundOfTheReleaseBeforeIsNamedAsSuch(t *testing.T) {
+	logInTo(t, httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch w.Header().Set(api.ReplicaHeader, "0"); {
+		case r.URL.Path != "/v1/alerts":
+			http.NotFound(w, r)
+		case r.URL.Query().Has("each"):
+			w.WriteHeader(http.StatusBadRequest)
+			_ = json.NewEncoder(w).Encode(api.Errorf(api.Invalid, "unknown query parameter"))
+		default:
+			_ = json.NewEncoder(w).Encode([]api.Alert{{Subject: "mars"}})
+		}
+	})))
+	for _, line := range []string{"apps", "links", "builders", "contacts behind"} {
+		if _, said, _ := typed(t, line); !strings.Contains(said, "too old") || strings.Contains(said, "7403") {
+			t.Errorf("%s: %s", line, said)
+		}
+	}
+	if out, said, code := typed(t, "alerts --each"); code != exit.Done || !strings.Contains(out, "mars") {
+		t.Errorf("exit %d, with %s%s", code, out, said)
 	}
 }

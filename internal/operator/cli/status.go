@@ -19,6 +19,8 @@ import (
 
 func init() { register(newStatus) }
 
+const nothingDeployed = "Nothing that matches has been deployed."
+
 func newStatus(term *terminal) *cobra.Command {
 	var query api.Query
 	var watch bool
@@ -54,7 +56,7 @@ func newStatus(term *terminal) *cobra.Command {
 			}
 		}
 		if len(rows) == 0 && !term.json() {
-			fmt.Fprintln(term.err, "Nothing that matches has been deployed.")
+			fmt.Fprintln(term.err, nothingDeployed)
 			return nil
 		}
 		return term.print(rows, func(io.Writer) {

@@ -29,8 +29,14 @@ const dates = new Intl.DateTimeFormat('en-GB', {timeZone: 'UTC', day: 'numeric',
 export const date = time => dates.format(instant(time));
 export const timeOfDay = time => iso(time).slice(11, 16);
 
-// clock leaves out the date if it is today's.
-export const clock = time => Math.floor(instant(time) / day) === Math.floor(now() / day) ? timeOfDay(time) : `${date(time)} ${timeOfDay(time)}`;
+// clock leaves out the date if it is today's, and the year if it is near.
+export function clock(time) {
+  const at = instant(time), year = Math.abs(at - now()) > 180 * day ? ` ${iso(at).slice(0, 4)}` : '';
+  return Math.floor(at / day) === Math.floor(now() / day) ? timeOfDay(at) : `${date(at)}${year} ${timeOfDay(at)}`;
+}
+
+// A bearer's contact lasts from 1970 to 2200, which stand for always.
+export const isEndless = contact => instant(contact.start) === 0 && instant(contact.end) >= Date.UTC(2200);
 
 export function relative(time) {
   const ahead = instant(time) - now();

@@ -3,7 +3,7 @@
 import {h} from './dom.js';
 import {money, relative, sentence, size} from './format.js';
 import {now} from './live.js';
-import {age, lastSeen, logs, meter, muted, priority, releaseName, sightingOf, toSend, when} from './parts.js';
+import {age, fold, lastSeen, logs, meter, muted, priority, releaseName, sightingOf, toSend, when} from './parts.js';
 import {needsAttention, observedState, reasonOf, states} from './state.js';
 
 // step's kind is a state, or "forecast".
@@ -47,11 +47,12 @@ function hops(forecast, places) {
     meter(total, {held: place.held, sending: place.sending}),
     `${place.name} holds ${size(place.held)}`, place.sending > 0 && `, with ${size(place.sending)} on the way to it`,
     place.asOf && muted(` (its word from ${relative(place.asOf)})`));
-  const passed = places.filter(place => !route.some(hop => hop.to === place.name));
+  const passed = places.filter(place => !route.some(hop => hop.to === place.name))
+    .sort((a, b) => (b.name === route[0]?.from) - (a.name === route[0]?.from));
   return [
     forecast.making && makingStep(forecast.making),
     (forecast.bytes > 0 || passed.length > 0) && step('pending', `${toSend(forecast)} yet to arrive`, null,
-      forecast.estimated && 'An estimate, until the patch is made.', passed.map(holding)),
+      forecast.estimated && 'An estimate, until the patch is made.', fold('places', passed, 5, shown => shown.map(holding))),
     route.map(hop => step('forecast', `${hop.from} → ${hop.to}`, hop.arrives, 'Leaves ', when(hop.leaves), holding(places.find(place => place.name === hop.to)))),
   ];
 }

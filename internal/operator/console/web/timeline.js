@@ -3,7 +3,7 @@
 import {withQuery} from './api.js';
 import {closeDialog, openDialog} from './dialog.js';
 import {h} from './dom.js';
-import {byName, clock, count, date, day, hour, minute, size, span, sum, timeOfDay} from './format.js';
+import {byName, clock, count, date, day, hour, isEndless, minute, size, span, sum, timeOfDay} from './format.js';
 import {anyApp, isLarge, now, read} from './live.js';
 import {appLink, button, clusterLink, empty, meter, priorities, priority, table, when} from './parts.js';
 
@@ -65,7 +65,7 @@ export function timeline(lines, hours) {
   }
 
   function bar(contact) {
-    const summary = `${linkName(contact)}, ${clock(contact.start)} to ${clock(contact.end)}: ` +
+    const summary = `${linkName(contact)}, ${isEndless(contact) ? 'always open' : `${clock(contact.start)} to ${clock(contact.end)}`}: ` +
       `${size(contact.booked)} of ${size(capacity(contact))} booked, ${count((contact.cargo?.length ?? 0) + (contact.moreCargo ?? 0), 'release')}`;
     return h('button.contact', {
       key: contact.start, type: 'button', tabindex: -1, 'data-stop': true, title: summary, 'aria-label': summary, onclick: () => showContact(contact),
@@ -113,7 +113,8 @@ function showContact({from, to, start: opens}) {
 function manifest(contact) {
   const cargo = contact.cargo ?? [], load = loadOf(contact.booked, cargo);
   const facts = {
-    'Opens': when(contact.start), 'Closes': when(contact.end), 'Planned rate': `${size(contact.rate)}/s`, 'One way': span(contact.delaySeconds * 1000),
+    ...isEndless(contact) ? {'Open': 'always'} : {'Opens': when(contact.start), 'Closes': when(contact.end)},
+    'Planned rate': `${size(contact.rate)}/s`, 'One way': span(contact.delaySeconds * 1000),
     'Booked': `${size(contact.booked)} of ${size(capacity(contact))}`,
     ...contact.real && {'Real rate': realRate(contact), 'Really opens': realOpening(contact)},
   };

@@ -2,7 +2,7 @@
 
 import {alertsTable, readAlerts, tally} from '../alerts.js';
 import {h} from '../dom.js';
-import {clock, count, figure, relative, size} from '../format.js';
+import {clock, count, figure, isEndless, relative, size} from '../format.js';
 import {anyApp, connected, isLarge, now, read, readSummary, search} from '../live.js';
 import {appLink, card, empty, filter, fold, heading, muted, priority, table, when} from '../parts.js';
 import {rolloutsTable} from '../rollouts.js';
@@ -36,7 +36,7 @@ function tiles(apps, summary, alerts, contacts) {
       tile(href('fleet'), `${figure(summary.clusters - summary.silent)} of ${figure(summary.clusters)}`, 'Clusters reporting on time', silentText(summary), summary.silent > 0 && 'halted'),
     ],
     contacts && tile(href('queue'), uplink ? (open ? 'Open now' : relative(uplink.start)) : 'None', 'Next uplink',
-      uplink ? `to ${uplink.to} until ${clock(uplink.end)}, ${size(uplink.booked)} booked` : `in the next ${hoursAhead} hours`));
+      uplink ? `to ${uplink.to}${isEndless(uplink) ? '' : ` until ${clock(uplink.end)}`}, ${size(uplink.booked)} booked` : `in the next ${hoursAhead} hours`));
 }
 
 const silentText = ({silent, someSilent}) =>
