@@ -121,6 +121,7 @@ func TestConsoleSteersWhatWaits(t *testing.T) {
 	b.goTo("c", "Contacts")
 	b.press("3 days")
 	b.sees("ground → mars")
+	b.tabTo("Change the plan")
 	b.keys(kb.Tab + kb.ArrowDown + kb.Enter)
 	b.sees("One way 1m")
 	b.press("hello")
