@@ -176,3 +176,23 @@ On real processes and a very busy machine, one run each. The releases were slice
 | A forecast gives the bytes of the best effort | A hurried patch was twice as large | Left |
 
 **What held.** Three bursts of twelve apps, with the leader, a replica (then wiped) and a builder killed: each app checked its own file's hash. Builders that were paused, had packs and manifests damaged, could write no file, or lost their directory: a replica made each patch, and `builders` and the alert named the cause. Builders were refused at level 2. A release for a level-3 cluster was made again for one of 2.0, over a link and on media. `--swift` was exact on empty, periodic, random and 1.5 GB sparse files, and applied a 57 MB program in 255 MB. Of 250 damaged patches, each was refused and wrote nothing. Two minutes of its fuzzer found nothing.
+
+## Reading at scale, the console and the manual's new pages
+
+On real processes and a very busy machine. Readers with different grants and queries each kept a copy by a watch that moved between replicas, and compared it, the pages and the summaries with the status before and after. That made about 550 rounds: on `lab ground` with 300 sites while each replica was killed in turn, and on 150 sites, one of them real, through a change of labels, a retirement and its undoing, a failed canary, a purge and a restore. One round differed, in the second in which a restore undid a label and `fleet apply` set it again. The watch had rightly shown the state in between.
+
+| Found | Cause | End |
+|---|---|---|
+| A token for ten clusters that mistyped a name was offered a cluster that it may not see | The ledger made the suggestion, and knows no caller there | Fixed. The command line suggests, from the clusters that it is shown |
+| A viewer of one app was told how many others each cluster has, and how many are pending | `Clusters` counted every pair | Fixed. The use of quotas and links is still of all apps, and the manual says so |
+| After the ground was down for 11 s, a ship had not returned in 18 minutes. With `via` it took 3 s | Calls on routed bearers are charged to all, so they pass `firstCalls` within seconds and then go at the smallest budget's pace | Open, among the known issues. Letting the pauses go on doubling looks right, but changes what `reckon` must allow for. Not tried |
+| `explain` and the console's journey listed every relay that held a shared release | | Fixed |
+| `queue` printed 810 lines for about 60 links | It counted links, not lines | Fixed |
+| Port 7400, and new commands against a 2.0 ground, gave a bare 404. `alerts --each` was refused there | | Fixed |
+| Today called a bearer open "until 1 Jan 00:00" | That is in 2200, and no time had a year | Fixed |
+| `deploy hello` advised `-f hello`, and `apps nosuch` printed only headings | | Fixed |
+| The console's test of steering failed | The plan's new buttons took its Tab | Fixed |
+| A dry run against a 2.0 ground leaves a refusal of `guess` in its audit log | The client learns the ground's age by that refusal | Left |
+| After a restore, a cluster that shows a later generation which the ground has lost counts as done with the desired one | `Class.Done` asks only for that generation or a newer one. The row's state is right | Left |
+
+**What held.** `wait` gave 0, 4 and 5 rightly on 74 to 300 clusters. The 2.0 command line ran about 40 commands against this ground, and this one the same against 2.0. In Chromium, a deploy with a canary and its promotion worked on 2 and on 300 clusters, a rollback on 2, and the page came back by itself after the ground had been killed. The pipeline's script, machine labels and the sample scenario did as their pages say. So did a restore as root for replicas of another user; systemd itself was not running.
