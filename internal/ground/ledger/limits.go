@@ -37,6 +37,10 @@ func (l *Ledger) CheckLimits(submission api.Submission, clusters []string) *api.
 	return nil
 }
 
+func (current) checkLimits(l *Ledger, submission api.Submission, clusters []string) *api.Error {
+	return l.CheckLimits(submission, clusters)
+}
+
 // SiteCount is the length of Sites.
 func (l *Ledger) SiteCount() int { return len(l.sites) }
 

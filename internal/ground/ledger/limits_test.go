@@ -24,6 +24,7 @@ func TestAClusterTakesNoAppPastItsLimitUntilOneIsPurged(t *testing.T) {
 	if refusal := check(-1, "b", "a"); refusal == nil || !strings.HasPrefix(refusal.Message, "a has 2000 apps") {
 		t.Errorf("one more gave %v", refusal)
 	}
+	refused(t, d.SubmitAs(lt.Admin, named(lt.Deploy(1, "a"), -1), 0, 0), api.OverQuota, "a has 2000 apps")
 	if refusal := check(7, "a", "b"); refusal != nil {
 		t.Errorf("an upgrade gave %v", refusal)
 	}

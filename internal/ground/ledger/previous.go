@@ -40,6 +40,8 @@ type rules interface {
 	checkFetch(u *update, clusters []string) *api.Error
 	// succession comes before a report takes the place of a site's last, and says which pairs it can pass over.
 	succession(site *Site, next message.Report) *succession
+	// checkLimits repeats the proposer's check, which several deploys can pass at once.
+	checkLimits(l *Ledger, submission api.Submission, clusters []string) *api.Error
 	// share is what a pair counts for against its cluster's quota.
 	share(*Pair) int64
 	// shares is that of all a site's pairs, whose usage is given.
@@ -78,6 +80,8 @@ func (previous) admit(command Command) Command {
 }
 
 func (previous) succession(*Site, message.Report) *succession { return nil }
+
+func (previous) checkLimits(*Ledger, api.Submission, []string) *api.Error { return nil }
 
 func (previous) auditCrew(*update, *Site, []message.CrewAction) {}
 

@@ -77,7 +77,7 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 	if refusal := l.rules().checkDeployer(caller, submission.App, clusters, submission.Targets.Clusters); refusal != nil {
 		return Draft{}, refusal
 	}
-	if refusal := l.checkBare(submit, clusters); refusal != nil {
+	if refusal := cmp.Or(l.checkBare(submit, clusters), l.rules().checkLimits(l, submission, clusters)); refusal != nil {
 		return Draft{}, refusal
 	}
 	if want := submission.IfGeneration; want != nil && *want != l.Latest(submission.App) {
