@@ -349,3 +349,15 @@ func TestAJobThatCannotStartRaisesAnAlert(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+// A cluster gives a failure's cause until the ground confirms it, so a ground that is restored from before then never gets it.
+func TestAnAlertPromisesNoCauseThatTheReportsHaveStoppedGiving(t *testing.T) {
+	r := newRelayed(t)
+	r.Submit(lt.Deploy(1, "a"))
+	r.Report("a", 1, message.Failed)
+	alerts, _ := r.view(lt.Admin).Alerts()
+	at := slices.IndexFunc(alerts, func(alert api.Alert) bool { return alert.Kind == api.RolloutFailed })
+	if at < 0 || alerts[at].Message != "generation 1 failed: the ground has no record of the cause" {
+		t.Errorf("the alerts are %+v", alerts)
+	}
+}

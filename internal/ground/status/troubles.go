@@ -176,7 +176,7 @@ func (v View) lossAlerts(site *ledger.Site) (alerts []api.Alert) {
 func troubleText(kind api.AlertKind, seen *api.Observed, shown message.AppStatus) string {
 	switch kind {
 	case api.RolloutFailed:
-		return fmt.Sprintf("generation %d failed: %s", seen.Generation, cmp.Or(seen.Reason, "its cause has not come yet"))
+		return fmt.Sprintf("generation %d failed: %s", seen.Generation, cmp.Or(seen.Reason, "the ground has no record of the cause"))
 	case api.RolloutStuck:
 		return fmt.Sprintf("generation %d is stuck: %s", seen.Generation, strings.Trim(seen.Reason+"; "+seen.Remnant(), "; "))
 	case api.JobFailed:
