@@ -196,3 +196,23 @@ On real processes and a very busy machine. Readers with different grants and que
 | After a restore, a cluster that shows a later generation which the ground has lost counts as done with the desired one | `Class.Done` asks only for that generation or a newer one. The row's state is right | Left |
 
 **What held.** `wait` gave 0, 4 and 5 rightly on 74 to 300 clusters. The 2.0 command line ran about 40 commands against this ground, and this one the same against 2.0. In Chromium, a deploy with a canary and its promotion worked on 2 and on 300 clusters, a rollback on 2, and the page came back by itself after the ground had been killed. The pipeline's script, machine labels and the sample scenario did as their pages say. So did a restore as root for replicas of another user; systemd itself was not running.
+
+## Regions, the stored plan, waves and limits
+Real processes on a very busy machine, so no timing is recorded. The plans had 90 sites behind three relays, of which two or three ran.
+
+| Find | Cause | Now |
+|---|---|---|
+| 32 clients at once put 2,012 apps on a cluster whose limit is 2,000 | Only the replica that proposed a deploy checked | From level 3 the ledger checks too. The same run ends at 2,000 |
+| After a restore, an alert said for good that a failure's cause "has not come yet" | A cluster gives the cause only until the ground confirms it | The alert says that the ground has no record of it. The cause is still lost |
+| After a restore, a halted wave showed as `paused`, though nobody had paused it | By design: the halt's revision stands in for a pause that the backup may lack | In the manual. `rollout resume` leaves the wave halted |
+
+A wrong guess: a roaming site was forecast two minutes late, by a relay that is a guest in its region, past empty windows with its own. That looked like a fault of divided regions. With windows an hour apart, 40 and 90 sites gave the same forecasts, by the site's own relay. The gap matches `hopCost`, the 120 s that a route is charged for a further hop, and the release came before its forecast.
+
+These held:
+- A plan of some 20,000 contacts, compared on all three replicas, through an upgrade from 2.0, a raise, restarts, shrinking and growing, a new quota, a wiped leader and a restore.
+- Roaming sites on metered windows of 12 s, through a leader's death, a new plan and a wiped relay; and 1,260 waiting jobs through a leader's death. Everything arrived, and the urgent release came first.
+- `--tolerate`, `--manual` and `promote`, and failed, silent and retired canaries, through a restart and a restore.
+- 700 submissions at once through a leader's death. Only routine ones were turned away, each repeat on another replica gave the same generation, and no number was skipped.
+- `lab ground --sites 100`: all 1,001 rows were right after `plan` and `failover`.
+
+Not tried: the limits on rows and sites, relays that are linked to each other, and the console.
