@@ -103,8 +103,8 @@ func TestNoRequestStopsAReplicaOrALaterRead(t *testing.T) {
 	}
 	for _, path := range slices.Sorted(maps.Keys(described.Paths)) {
 		for _, method := range slices.Sorted(maps.Keys(described.Paths[path])) {
-			if path == "/v1/watch" {
-				continue // it never ends, and reads as status does
+			if path == "/v1/watch" || path == "/v1/pulse" {
+				continue // they never end, and read as status does
 			}
 			op := described.Paths[path][method]
 			var body any

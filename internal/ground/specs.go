@@ -7,7 +7,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
-	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -31,8 +30,12 @@ func (g *Ground) resolve(submission api.Submission, clusters []string) (map[stri
 	return specs, nil
 }
 
-// sealOverhead is the least that sealing adds to a secret.
-const sealOverhead = 48
+const (
+	// sealOverhead is the least that sealing adds to a secret.
+	sealOverhead = 48
+	// mostSealed bounds one deploy's sealed secrets, and so the time that its key exchanges take.
+	mostSealed = 8 << 20
+)
 
 // seal seals a deploy's secrets to each target, so that the log never holds them
 // in the clear. That takes a key exchange for each secret and target, and so is done off the loop.
@@ -45,8 +48,8 @@ func (g *Ground) seal(submit ledger.Submit, done func(ledger.Submit, error)) {
 		done(submit, nil)
 		return
 	}
-	if size > replica.MaxCommand {
-		done(submit, api.Errorf(api.Invalid, "sealed to each of %d clusters, the secrets take more than the limit of %d MiB; deploy to fewer at a time", len(submit.Specs), replica.MaxCommand>>20))
+	if size > mostSealed {
+		done(submit, api.Errorf(api.Invalid, "sealed to each of %d clusters, the secrets take more than the limit of %d MiB; deploy to fewer at a time", len(submit.Specs), mostSealed>>20))
 		return
 	}
 	names, nodes := slices.Sorted(maps.Keys(submit.Specs)), map[string]contact.Node{}
