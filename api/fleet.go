@@ -195,7 +195,8 @@ type Lag struct {
 type NewPlan struct {
 	// File is in ION's text form, HDTN's JSON or CSV. Name is for messages.
 	Name string `json:"name"`
-	File []byte `json:"file"`
+	// In capitals the encoding means the same, and spares the server a match of the whole file against a pattern.
+	File []byte `json:"file" encoding:"BASE64"`
 	// Epoch is what relative times count from. It defaults to the last plan's.
 	Epoch time.Time `json:"epoch,omitzero"`
 	// Merge replaces only the links that the file names, over the time that it spans.

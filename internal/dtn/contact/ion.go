@@ -34,6 +34,9 @@ type ionReader struct {
 	contacts map[Link][]located
 	ranges   map[Link][]Contact // only the times and the delay are set
 	metered  []Link
+	// words and args are used again for each line.
+	words []string
+	args  ionArguments
 	// foreign is set within an ionstart section that is not ionadmin's.
 	foreign bool
 }
@@ -99,8 +102,9 @@ func (r *ionReader) command(line string) error {
 		}
 		line, _, _ = strings.Cut(line, "#")
 	}
-	words := strings.Fields(line)
-	args := &ionArguments{words: words, reference: r.reference, times: r.times}
+	words := slices.AppendSeq(r.words[:0], strings.FieldsSeq(line))
+	r.words, r.args = words, ionArguments{words: words, reference: r.reference, times: r.times}
+	args := &r.args
 	if marked {
 		args.expect(meteredMark, "FROM TO")
 		r.metered = append(r.metered, args.link())
@@ -117,13 +121,15 @@ func (r *ionReader) command(line string) error {
 	}
 
 	n := min(2, len(words))
-	verb := strings.Join(words[:n], " ")
 	args.words = words[n:]
-	switch verb {
-	case "a contact":
+	if n == 2 && words[0] == "a" && words[1] == "contact" {
 		r.addContact(args)
-	case "a range":
+		return args.err
+	} else if n == 2 && words[0] == "a" && words[1] == "range" {
 		r.addRange(args)
+		return args.err
+	}
+	switch verb := strings.Join(words[:n], " "); verb {
 	case "c contact":
 		r.changeContact(args)
 	case "d contact":
@@ -209,6 +215,9 @@ func (a *ionArguments) word() string {
 
 func (a *ionArguments) number(what string) float64 {
 	word := a.word()
+	if n, err := strconv.Atoi(word); err == nil && n >= 0 {
+		return float64(n)
+	}
 	n, err := strconv.ParseFloat(word, 64)
 	if err != nil || n < 0 || math.IsNaN(n) || math.IsInf(n, 0) {
 		a.fail(fmt.Errorf("%.40q is not a %s: write a plain number, with no unit or separators", word, what))
