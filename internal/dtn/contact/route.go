@@ -1,7 +1,6 @@
 package contact
 
 import (
-	"container/heap"
 	"slices"
 	"time"
 )
@@ -25,8 +24,35 @@ type Query struct {
 
 // Routes is the tree of earliest arrivals that answers a Query.
 type Routes struct {
-	from    Node
-	reached map[Node]arrival
+	// reached begins with the query's own node. places is nil while that is short enough to look through.
+	reached []arrival
+	places  map[Node]int
+}
+
+// fewNodes is about as many as a search towards one site reaches.
+const fewNodes = 4
+
+func (r Routes) find(node Node) (arrival, int) {
+	place, found := r.places[node]
+	if r.places == nil {
+		place = slices.IndexFunc(r.reached, func(a arrival) bool { return a.node == node })
+		found = place >= 0
+	}
+	if !found {
+		return arrival{}, -1
+	}
+	return r.reached[place], place
+}
+
+func (r *Routes) add(a arrival) {
+	if r.reached = append(r.reached, a); r.places == nil && len(r.reached) > 4*fewNodes {
+		r.places = map[Node]int{}
+		for place, one := range r.reached {
+			r.places[one.node] = place
+		}
+	} else if r.places != nil {
+		r.places[a.node] = len(r.reached) - 1
+	}
 }
 
 type arrival struct {
@@ -49,34 +75,42 @@ func (a arrival) better(b arrival) bool {
 // Earliest searches the contact graph. A message may wait at a node, so being
 // there sooner never hurts, and Dijkstra's search over nodes is exact.
 func (p *Plan) Earliest(q Query) Routes {
-	start := arrival{node: q.From, at: q.At}
-	reached := map[Node]arrival{q.From: start}
-	queue := &arrivals{start}
-	for queue.Len() > 0 {
-		here := heap.Pop(queue).(arrival)
-		if reached[here.node].better(here) {
-			continue
+	r := Routes{reached: append(make([]arrival, 0, fewNodes), arrival{node: q.From, at: q.At})}
+	// open are the places of the forwarders that have yet to be searched from. There are too few for a heap to pay.
+	for open := append(make([]int, 0, 2*fewNodes), 0); len(open) > 0; {
+		soonest := 0
+		for k, place := range open {
+			if r.reached[place].better(r.reached[open[soonest]]) {
+				soonest = k
+			}
 		}
+		here := r.reached[open[soonest]]
+		open = slices.Delete(open, soonest, soonest+1)
 		onward := p.neighbours[here.node]
 		if q.Onward != nil {
 			onward = q.Onward(here.node)
 		}
 		for _, next := range onward {
-			known, seen := reached[next]
-			if seen && known.at.Before(here.at) {
+			known, place := r.find(next)
+			if place >= 0 && known.at.Before(here.at) {
 				continue
 			}
 			there, ok := p.cross(q, here, next)
-			if !ok || seen && !there.better(known) {
+			switch {
+			case !ok, place >= 0 && !there.better(known):
 				continue
+			case place >= 0:
+				r.reached[place] = there
+			default:
+				place = len(r.reached)
+				r.add(there)
 			}
-			reached[next] = there
-			if q.Forwards == nil || q.Forwards(next) {
-				heap.Push(queue, there)
+			if (q.Forwards == nil || q.Forwards(next)) && !slices.Contains(open, place) {
+				open = append(open, place)
 			}
 		}
 	}
-	return Routes{from: q.From, reached: reached}
+	return r
 }
 
 // cross finds a link's best contact. It need not be the first that fits, since
@@ -110,29 +144,17 @@ func (p *Plan) cross(q Query, here arrival, to Node) (best arrival, found bool) 
 
 // Arrival is the earliest time that the whole message can be at a node.
 func (r Routes) Arrival(to Node) (time.Time, bool) {
-	a, ok := r.reached[to]
-	return a.at, ok
+	a, place := r.find(to)
+	return a.at, place >= 0
 }
 
 // Path lists the contacts that achieve Arrival, first hop first. It is empty
 // if there is no route, and for the query's own node.
 func (r Routes) Path(to Node) []Contact {
 	var path []Contact
-	for a, ok := r.reached[to]; ok && a.node != r.from; a = r.reached[a.via.From] {
+	for a, place := r.find(to); place > 0; a, place = r.find(a.via.From) {
 		path = append(path, a.via)
 	}
 	slices.Reverse(path)
 	return path
-}
-
-type arrivals []arrival
-
-func (h arrivals) Len() int           { return len(h) }
-func (h arrivals) Less(i, j int) bool { return h[i].better(h[j]) }
-func (h arrivals) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *arrivals) Push(a any)        { *h = append(*h, a.(arrival)) }
-func (h *arrivals) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
 }

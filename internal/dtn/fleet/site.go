@@ -112,8 +112,13 @@ func (d *demand) Lists(short digest.Short) bool {
 }
 
 // JobsOf lists one app's jobs, in the order in which they apply.
-func (d *demand) JobsOf(app string) []*Job {
-	return slices.DeleteFunc(slices.Clone(d.Jobs), func(j *Job) bool { return j.App != app })
+func (d *demand) JobsOf(app string) (jobs []*Job) {
+	for _, j := range d.Jobs {
+		if j.App == app {
+			jobs = append(jobs, j)
+		}
+	}
+	return jobs
 }
 
 // HasJobs reports whether any of its clusters wants something.

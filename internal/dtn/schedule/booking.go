@@ -131,7 +131,10 @@ func (in *Input) newBooking(jobs int, past bool) *Booking {
 	b.senders = []*vertex{{Site: in.Fleet.Self}}
 	for _, relay := range r.Relays {
 		if relay != in.Fleet.Self {
-			b.senders = append(b.senders, &vertex{Site: relay, place: len(b.senders), used: make([]int64, periods)})
+			b.senders = append(b.senders, &vertex{Site: relay, place: len(b.senders)})
+			if in.insertion == nil { // which does not know what the others' jobs take
+				b.senders[len(b.senders)-1].used = make([]int64, periods)
+			}
 		}
 	}
 	if in.Fleet.Self != in.Fleet.Ground {

@@ -59,6 +59,9 @@ func (in *Input) addFlights(to *fleet.Site) {
 	}
 	overdue, mending := in.overdue(to), to.Open && to.Answers(in.Links.Heard(to.Node))
 	for _, f := range in.Links.Runs(to.Node) {
+		if in.insertion != nil && !in.insertion.patches[f.Patch.Short] {
+			continue
+		}
 		at := retry
 		switch {
 		case f.Arrives.IsZero():

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
 )
@@ -16,24 +17,45 @@ type insertion struct {
 	standing *Booking
 	// apps are those that are booked, for each cluster.
 	apps map[contact.Node][]string
+	// patches are those of their jobs.
+	patches map[digest.Short]bool
 	// rank is the worst among their jobs.
 	rank place
 }
 
 // Insert books some jobs, which may be extra ones, with the others of their apps and clusters.
 func Insert(in *Input, standing *Booking, jobs []*fleet.Job) *Booking {
-	in = in.withFlights()
-	ins, region := &insertion{standing: standing, apps: map[contact.Node][]string{}}, fleet.Region{Relays: in.Region.Relays, Peers: in.Region.Peers}
+	ins, region := &insertion{standing: standing, apps: map[contact.Node][]string{}, patches: map[digest.Short]bool{}}, new(fleet.Region)
 	var extra []*fleet.Job
+	leading := map[contact.Node]bool{}
 	for _, j := range jobs {
 		if ins.apps[j.Cluster.Node] == nil {
-			region.Clusters = append(region.Clusters, j.Cluster)
+			region.Clusters, leading[j.Cluster.Node] = append(region.Clusters, j.Cluster), true
+			for _, relay := range in.Fleet.Router.Feeding(j.Cluster.Node) {
+				leading[relay] = true
+			}
 		}
 		if ins.apps[j.Cluster.Node] = append(ins.apps[j.Cluster.Node], j.App); !slices.Contains(j.Cluster.Jobs, j) {
 			extra = append(extra, j)
 		}
+		for _, other := range j.Cluster.JobsOf(j.App) {
+			for _, p := range other.Patches {
+				ins.patches[p.Short] = true
+			}
+		}
 	}
-	in.Region, in.insertion = &region, ins
+	onTheWay := func(sites []*fleet.Site) (kept []*fleet.Site) {
+		for _, s := range sites {
+			if leading[s.Node] {
+				kept = append(kept, s)
+			}
+		}
+		return kept
+	}
+	region.Relays, region.Peers = onTheWay(in.Region.Relays), onTheWay(in.Region.Peers)
+	narrowed := *in
+	narrowed.Region, narrowed.insertion = region, ins
+	in = narrowed.withFlights()
 	ranked := in.rankRegion(extra)
 	for _, j := range ranked {
 		if rank := j.plainRank(in.Now); rank.compare(ins.rank) > 0 {
