@@ -31,6 +31,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What to send when](scheduling.md)
 - [The finer rules of delivery](delivery-rules.md)
 - [NAT, single copies and congestion](ip-links.md)
+- [Each site holds its share of the charter](shares.md)
+- [Bounded regions, and booking off the loop](bounded-regions.md)
 - [Yielding a contact that a job cannot use to finish](yielding.md)
 - [Searching over the order of booking](searching-the-order.md)
 - [Pieces of which there is no word](unanswered-pieces.md)
