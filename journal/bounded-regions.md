@@ -43,3 +43,12 @@ Lateness in minutes, simulated, for two oceans of 40 ships that roam, with 1,561
 | Two, with guests (955b7d37) | 4.1 / 0.4 | 23.6 / 5.9 | 25.0 GB |
 
 The added bytes are spare copies. That draw's trunks are not full, so it does not show what booking a guest's trunk twice may cost.
+
+`sweep.py day-small 801-806`, with 3,141 pairs, for each change beside its parent. The two pairs have different costs of patches, so compare only within one.
+
+| | Urgent p99 / mean | All p99 / mean |
+|---|---|---|
+| Before [shares](shares.md) (7e7854a7); after (006ef23b) | 402.4 / 9.9; the same | 493.8 / 31.3; 493.8 / 31.7 |
+| Before these changes (795d7bda); after (955b7d37) | 402.4 / 10.0; the same | 493.9 / 29.8; 493.9 / 30.5 |
+
+Both means rose a little, in routine work only. Three to six pairs that miss a window would explain that. Six draws cannot tell it from chance, and we did not trace it.
