@@ -146,3 +146,24 @@ The run gained real standbys, the profiles `released`, `owned` and `homes`, and 
 | 47474f2 | 4,500 fresh seeds, of a sweep of 5,000 | Two failed. 731401363 is the checker's: the simulated crew retires machines after a refused override, and the rule does not see that. It is not mended. 731403701 is a known issue; it passes with its IP links taken out, which may only change its timing |
 | 47474f2 | `backlog`, at a load of over 300 | Two cases failed. They compare timings, and need a quiet machine |
 | 25c844c, 58466b9 | Soak, 76 minutes each | No fault |
+
+## After slices, bearers, builders, small sites and signed builds
+
+The machine's load was between 70 and 320 throughout, on 32 cores. The run gained two profiles. `replans` moves clusters between relays by changes of the plan. `bearers` kills a ship's free bearer, and has the firewall count the bytes of the one with a budget. Its budget ran out about a quarter of the way through, so later outages tried only the count.
+
+| Commit | Check | Result |
+|---|---|---|
+| 9d2d647c | Fault run, seed 269919, all 24 profiles | Nothing broke in 17,963 operations and 2,359 faults. `released` could not go on: see below |
+| 9d2d647c | `released`, mended, on the same seed | The fleet upgraded, went back, upgraded and was raised |
+| 9d2d647c | `replans` on seed 641247, `bearers` on 310174 | Nothing broke. 22 changes of the plan arrived, and 3.46 MB of a budget of 4 MB crossed. A first `bearers` did not start, for a slip in its firewall rule |
+| 6afc4aa3 | Fault run, seed 407441, 12 of the 26 profiles, with `released` and the two new ones | Nothing broke in 11,764 operations and 1,841 faults |
+| 9d2d647c | The cases, but for `backlog` and `scale` | 363 passed and 11 failed. Nine are for work that is not done: two in `delivery`, six in `owner`, and `retired-site-frees-its-releases`. The other two are below |
+| 6afc4aa3 | `backlog` and `scale` | 20 passed. `quiet-watch-is-quiet` failed |
+
+**`released` was wrong.** It upgraded the ground alone, and then sent the other sites an unsigned upgrade from the command line of 2.0. The new ground rightly refused that, but advised a key that this command line ignores; it now says so. Signing with the new command line failed too, since the lab of 2.0 keeps no `authority.key`. The profile now does as the changelog says: one deploy in waves, which the ground of 2.0 takes. It asks the same of every node after each move. So no profile sends a signed upgrade to sites that still run 2.0. Nobody else has checked this replacement.
+
+**`link-that-answers-nothing-raises-an-alert`** had no alert after 180 s, at a load of about 250, and so had 7d2481f at the same time. Eleven copies with more output, mostly at lower loads, all alerted. Pausing the ground's leader for 4 s, 75 s into the outage, gave the failure exactly: the age of an outage lives only in the leader's memory, so the alert came between 192 and 204 s. The failed runs left no logs, so that they had an election is inferred. It is a known issue. In one of the eleven, where the link was cut before it had ever answered, a sound follower was called deaf from 80 s on. That was not traced.
+
+**`one-computer-put-back-is-noticed`** cannot be set up as written. It stops apps through `machine/0/node.yaml`, and a site of one computer now has one node for both roles. With that node's file in its place and nothing else changed, it passed three times of three, with the alert `cluster-went-back`.
+
+**`quiet-watch-is-quiet`** was sent 6.9 MB after a first status of 7.5 MB, at a load of over 150. Two copies that logged each second, at about 60, were sent under 0.05 MB. The cause was not found. The size fits most rows changing once, or a first event that came after the case's 10 s.

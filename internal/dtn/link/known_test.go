@@ -90,3 +90,27 @@ func TestKnownBugRoutedBearersReturnSoonAfterAShortOutage(t *testing.T) {
 		return nil
 	})
 }
+
+func TestKnownBugAnOutageKeepsItsAgeUnderANewLeader(t *testing.T) {
+	s := lte()
+	s.real.Down = from(70 * time.Second)
+	v := sail(t, 1, s)
+	began := func(leader *station) int64 {
+		v.Run(90 * time.Second)
+		ways := leader.links.Ways(relay)
+		if len(ways) != 1 || !ways[0].State.Failed() {
+			t.Fatalf("the dead bearer is shown as %+v", ways)
+		}
+		return ways[0].Since
+	}
+	first := began(v.shore[0])
+	v.shore[0].links.SetActive(false)
+	v.shore[1].links.SetActive(true)
+	second := began(v.shore[1])
+	knownbug.Shows(t, func() error {
+		if second > first {
+			return fmt.Errorf("the new leader dates the outage %d s later", second-first)
+		}
+		return nil
+	})
+}
