@@ -54,6 +54,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Keeping to the plan with a wrong clock](link-clocks.md)
 - [Paths with a small MTU](small-paths.md)
 - [Crossing a relay that is not ours](gateways.md)
+- [Bearers, budgets and TLS](bearers.md)
 
 ## Releases and patches
 - [Storing chunks and pieces](chunk-store.md)
@@ -115,6 +116,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Upgrading the control system with nobody there](self-upgrade.md)
 - [A relay that has forgotten its upgrades](relay-upgrades.md)
 - [Installing, tried as a user would](installing.md)
+- [Signed builds, and revoking a site](signing.md)
+- [Numbers for releases](release-numbers.md)
 
 ## What operators use
 - [One commit, one release](one-commit-one-release.md)
@@ -125,6 +128,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The console: static pages over the public API](console.md)
 - [Reading YAML by the receiving type](yaml.md)
 - [A manual that teaches](manual.md)
+- [Reading at scale](reading-at-scale.md)
 
 ## Checking it
 - [A simulator that runs the real code](simulator.md)

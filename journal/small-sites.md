@@ -32,3 +32,6 @@ The last two were in code that every site runs. Losing every controller's disk i
 - The draws give a small site no copy of its computer, and no flip at the end of its log. Both break the assumption.
 
 [The figures](../docs/figures.md#memory-of-a-site) have its memory. The fault run's profile is `small`.
+
+## Where its directory is
+`init` first wrote the one node under `controller/0`. An outside case that stops a site's apps by `machine/0/node.yaml` then failed. The node is installed as a machine is, with the agent's unit, so its directory is now `machine/0`. Its target in the lab is still the controller's.

@@ -14,7 +14,7 @@ import (
 	"lodestar/internal/lab/stage"
 )
 
-const firstComputer, secondComputer = "cluster/ship/controller/0", "cluster/ship/controller/1"
+const firstComputer, secondComputer = "cluster/ship/machine/0", "cluster/ship/machine/1"
 
 // newShip installs a fleet with a site of some computers, and returns its fleet file's text.
 func newShip(t *testing.T, computers int) (in *installation, fleet string) {
@@ -55,7 +55,7 @@ func TestASiteOfOneComputerUpgradesItselfAndGrows(t *testing.T) {
 
 	in.init(strings.TrimSuffix(fleet, "]}\n") + ", " + loopbacks(2)[1:] + "}\n")
 	in.operate("fleet", "apply", in.out)
-	in.place(secondComputer, "cluster/ship/controller/2")
+	in.place("cluster/ship/controller/1", "cluster/ship/controller/2")
 	in.install(firstComputer)
 	eventually(t, "three controllers", func() bool { ship := in.ship(); return ship.Controllers == 3 && ship.ControllersDown == 0 })
 	if !alive(instance) {

@@ -121,6 +121,10 @@ func (in *Installation) Nodes() []Node {
 	for _, cluster := range in.Fleet.Clusters {
 		for _, controller := range in.replicas(Controller, cluster.Site, cluster.MachineAddresses) {
 			controller.MachineCount, controller.Agent = cluster.Machines, controller.Index < in.combined(cluster)
+			if controller.Agent { // it is installed as a machine is, with the agent's unit
+				machine := in.node(Agent, cluster.Site, controller.Index, nil)
+				controller.Dir, controller.Data = machine.Dir, machine.Data
+			}
 			nodes = append(nodes, controller)
 		}
 		for index := in.combined(cluster); index < cluster.Machines; index++ {
