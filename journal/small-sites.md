@@ -25,6 +25,18 @@ It is the same controller, with the number of places as a value. One process hos
 
 The last two were in code that every site runs. Losing every controller's disk is only far commoner in a small one.
 
+## The checker's excuses
+A review found them wider than the assumption. Seeds 1 to 500 passed at the first try with all four narrowed, so none had hidden a bug there.
+
+| It excused | It now excuses |
+|---|---|
+| Any start on an old disk, even with damaged files | A start of a version that was once the last good one |
+| After a lost disk, any version that the ground had ever shown running | The newest that it had shown before the loss and not forgotten, or a later one |
+| A wait after damage on any machine | Only after damage on a controller's computer |
+| One controller's proof of an upgrade, barred jobs, forgetting and going back, even after growth | Those only until 20 minutes after the growth |
+
+Left: such damage still excuses the waits of every app for over 6 hours, which is the scrub's round. To narrow that, the simulated depot must say which releases a flip has hit. An untold old disk before growth still takes its cluster out of `usage.Check` for the whole run.
+
 ## What it costs
 - After a loss, the last good release is the last that the ground had seen running. If it had seen none, a broken release stays, as a first install does.
 - After growth, a controller and its machine count as two keepers, although they share a disk.

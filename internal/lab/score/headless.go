@@ -75,7 +75,7 @@ func (s *site) mayLoseReleases(a, b scenario.Fault, until float64) bool {
 	gone := slices.ContainsFunc(s.onMachines, func(f scenario.Fault) bool {
 		return lacks(f) && during(f).from <= until && (losesDisk(f) || during(b).from <= during(f).to)
 	})
-	damaged := slices.ContainsFunc(s.damaged, func(t float64) bool { return t <= during(b).to })
+	damaged := slices.ContainsFunc(s.damaged, func(e record.Event) bool { return e.T <= during(b).to })
 	return lacks(a) && lacks(b) && (losesDisk(a) || losesDisk(b)) && (gone || damaged)
 }
 

@@ -10,12 +10,12 @@ import (
 
 // Jobs is what the simulator witnessed of one job. Each list is in order of time.
 type Jobs struct {
-	// Small is the scenario's.
-	Small    map[string]int
-	Deploys  []JobDeploy
-	Runs     []*JobRun
-	Outcomes []Outcome
-	Faults   []scenario.Fault
+	// AloneUntil is when each small cluster ceased to have a single voter.
+	AloneUntil map[string]time.Duration
+	Deploys    []JobDeploy
+	Runs       []*JobRun
+	Outcomes   []Outcome
+	Faults     []scenario.Fault
 	// Calm is when the last fault ended, of those that do.
 	Calm time.Duration
 }
@@ -139,10 +139,10 @@ func (j Jobs) Unfinished() (problems []string) {
 // A failure that was shown between the loss and the save proves that it had heard.
 func (j Jobs) barred(o Outcome) bool {
 	d, _ := j.deploy(o.Site, o.Generation)
-	return j.Small[o.Site] > 0 && slices.ContainsFunc(j.Faults, func(f scenario.Fault) bool {
+	return slices.ContainsFunc(j.Faults, func(f scenario.Fault) bool {
 		heard := slices.ContainsFunc(j.Outcomes, func(other Outcome) bool {
 			return other.Site == o.Site && other.Failed && f.At < other.At && other.At < d.Saved
 		})
-		return f.Target.Role == scenario.Controller && f.Target.Site == o.Site && losesDisk(f) && f.At <= o.At && !heard
+		return f.Target.Role == scenario.Controller && f.Target.Site == o.Site && losesDisk(f) && f.At <= o.At && f.At < j.AloneUntil[o.Site] && !heard
 	})
 }

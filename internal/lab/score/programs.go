@@ -15,11 +15,13 @@ import (
 // but Running is in order of time. Version 0 is the installed program.
 type Programs struct {
 	// Small is the scenario's.
-	Small    map[string]int
-	Upgrades []Upgrade
-	Choices  []Choice
-	Trials   []Trial
-	Outcomes []Outcome
+	Small map[string]int
+	// AloneUntil is when each small cluster ceased to have a single voter.
+	AloneUntil map[string]time.Duration
+	Upgrades   []Upgrade
+	Choices    []Choice
+	Trials     []Trial
+	Outcomes   []Outcome
 	// Running has the nodes that are in reach at the End.
 	Running []Running
 	End     time.Duration
@@ -214,7 +216,7 @@ func (p Programs) checkOutcome(o Outcome) (problem string) {
 	needed := lan.Replicas
 	for _, t := range p.Trials {
 		if siteOf(t.Node) == o.Site && t.To <= o.At && t.Proved && t.Version == u.Version && t.Node.Role != scenario.Machine {
-			if proved[t.Node] = true; t.Node.Role == scenario.Relay || p.Small[o.Site] > 0 {
+			if proved[t.Node] = true; t.Node.Role == scenario.Relay || u.Saved < p.AloneUntil[o.Site] {
 				needed = 1
 			} else if t.Node.Role == scenario.Controller && p.disturbed(o.Site, u.Saved, o.At) {
 				needed = lan.Replicas - 1 // agents do not wait for one that is out of reach

@@ -197,6 +197,7 @@ func (r *replayer) checkStart(e record.Event) {
 		r.try(own, e)
 	case r.onlyGroundKnowsGood(e.T) && r.shownGood(e.Version, e.T):
 		r.good[e.Version] = never
+	case r.oldDiskKnowsGood(e.Version, e.T):
 	case !r.stillGood(e.Version, e.T), own != nil && !own.op.Broken && r.proven(own, e.T):
 		r.broke(Whole, e.T, "started version %d, which is neither intended nor the last good one", e.Version)
 	}

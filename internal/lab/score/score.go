@@ -201,11 +201,11 @@ func newChecker(s *scenario.Scenario, events []record.Event) *checker {
 		c.Run = events[i]
 		c.end = min(c.end, c.Run.Seconds)
 	}
-	for i := range s.Fleet.Clusters {
-		c.sites[s.Fleet.Clusters[i].Name] = c.newSite(i, events)
-	}
 	if s.Rough {
 		c.losses = findLosses(s.Faults, events)
+	}
+	for i := range s.Fleet.Clusters {
+		c.sites[s.Fleet.Clusters[i].Name] = c.newSite(i, events)
 	}
 	for _, app := range s.Apps {
 		for _, cluster := range app.Preinstalled {

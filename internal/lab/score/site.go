@@ -23,8 +23,10 @@ type site struct {
 	putBack []stretch
 	// emptied are those from any loss of its disk.
 	emptied []stretch
-	rough   bool
-	end     float64
+	// groundLosses are what the ground forgot, and so could not give back.
+	groundLosses []loss
+	rough        bool
+	end          float64
 
 	notice   float64 // how long a change on the LAN may go unnoticed
 	patience float64 // and how long until it must have been acted on
@@ -48,7 +50,7 @@ type site struct {
 	// retired has when each machine was first retired, by its target.
 	retired map[string]float64
 	// damaged are when a bit flipped in a machine's copy of a release.
-	damaged []float64
+	damaged []record.Event
 	// givenUp are the stretches from an override that left no keeper with its disk, until one is back.
 	givenUp []stretch
 	// misled are the stretches in which a rough scenario's reports may bear a wrong time.
@@ -72,7 +74,7 @@ func (c *checker) newSite(index int, events []record.Event) *site {
 	s := &site{
 		network: c.network, node: uint64(cluster.Node), machines: cluster.Machines, standbys: c.scenario.Standbys[cluster.Name],
 		rough: c.scenario.Rough, end: c.end, notice: noticing, returns: map[float64]float64{}, retired: map[string]float64{},
-		voters: []voters{{stretch{-never, never}, []int{0, 1, 2}}},
+		voters: []voters{{stretch{-never, never}, []int{0, 1, 2}}}, groundLosses: c.losses,
 	}
 	if s.small, s.growing = c.scenario.Small[cluster.Name], (stretch{never, never}); s.small > 0 {
 		s.voters[0].controllers = []int{0}
@@ -90,7 +92,7 @@ func (c *checker) newSite(index int, events []record.Event) *site {
 		case e.Kind == record.Retired:
 			s.retired[scenario.Target{Role: scenario.Machine, Site: e.Cluster, Index: e.Machine}.String()] = e.T
 		case e.Kind == record.Damaged:
-			s.damaged = append(s.damaged, e.T)
+			s.damaged = append(s.damaged, e)
 		case e.Kind == record.Grown:
 			s.growing = stretch{e.Asked, e.T}
 		case e.Kind == record.Voters:

@@ -37,10 +37,10 @@ func (s *site) findLoneFaults() {
 			s.waits = append(s.waits, stretch{v.from, s.recovered(v.from)})
 		}
 	}
-	// No other controller has a copy of a release that is damaged.
-	for _, t := range s.damaged {
-		if s.votesAlone(t) {
-			s.waits = append(s.waits, stretch{t, s.recovered(t + findingDamage)})
+	// A machine on a controller's computer shares its copy of a release, and no other voter has one.
+	for _, e := range s.damaged {
+		if e.Machine < s.small && s.votesAlone(e.T) {
+			s.waits = append(s.waits, stretch{e.T, s.recovered(e.T + findingDamage)})
 		}
 	}
 }
@@ -57,15 +57,21 @@ func (s *site) takenOver(t float64) float64 {
 }
 
 // excusesGoingBack reports whether a finding is what the one assumption of a small cluster rules out.
-// What status shows, and where the cluster ends, are judged all the same.
+// What it starts, what status shows, and where the cluster ends, are judged all the same.
 func (s *site) excusesGoingBack(promise Promise, t float64) bool {
-	onTheWay := promise == Ordered || promise == Whole || promise == Available
+	onTheWay := promise == Ordered || promise == Available
 	return onTheWay && s.isPutBack(t)
 }
 
 // isPutBack reports whether a lone voter may be acting on an old disk.
 func (s *site) isPutBack(t float64) bool {
 	return slices.ContainsFunc(s.putBack, func(back stretch) bool { return back.from <= t && t <= back.to })
+}
+
+// oldDiskKnowsGood reports whether a lone voter may be on a disk from when a version was the last good one.
+func (r *replayer) oldDiskKnowsGood(version int, t float64) bool {
+	_, wasGood := r.good[version]
+	return wasGood && r.site.isPutBack(t)
 }
 
 // onlyGroundKnowsGood reports whether a lone voter has lost its disk, and no release has taken over since.
@@ -82,10 +88,24 @@ func (r *replayer) knowsNoGood(t float64) bool {
 }
 
 // shownGood reports whether the ground had shown a version running by some time, or any if it is nothing.
+// One does not count if the ground had shown a newer generation running before the latest loss, and kept that.
 func (r *replayer) shownGood(version int, t float64) bool {
+	var lost float64
+	for _, loss := range r.site.emptied {
+		if loss.from <= t {
+			lost = max(lost, loss.from)
+		}
+	}
+	var newest uint64
+	for _, e := range r.readings {
+		forgotten := slices.ContainsFunc(r.site.groundLosses, func(l loss) bool { return l.from <= e.T && l.to <= t && e.Asked <= l.back })
+		if e.T < lost && e.State == record.Running && !forgotten {
+			newest = max(newest, e.Generation)
+		}
+	}
 	return slices.ContainsFunc(r.readings, func(e record.Event) bool {
 		in := r.intent(e.Generation)
 		its := version == nothing || in == nil && version == 0 || in != nil && in.version == version
-		return e.T <= t && e.State == record.Running && its
+		return e.T <= t && e.State == record.Running && e.Generation >= newest && its
 	})
 }

@@ -129,7 +129,7 @@ func (f *fleet) relay(name string) *node {
 // add puts a node on a LAN and starts it.
 func (r *run) add(site *world.Site, depots *simdepot.Site, target scenario.Target, boot func(*node, *world.Process) error) {
 	n, peer := &node{target: target, controllers: r.controllers(target.Site)}, lan.Peer{Machine: target.Role == scenario.Machine, Index: target.Index}
-	founding := !peer.Machine && peer.Index < lan.Places(n.controllers) && !r.grown[target.Site]
+	founding := !peer.Machine && peer.Index < lan.Places(n.controllers) && r.grown[target.Site] == 0
 	n.host = site.AddNamed(target.String(), peer, func(p *world.Process) {
 		if founding && n.alone() {
 			replica.InitAlone(p.KV())
@@ -189,7 +189,7 @@ func (r *run) addControllers(c spec.Cluster, first int) {
 
 // controllers counts a cluster's, with its standbys.
 func (r *run) controllers(cluster string) int {
-	if r.grown[cluster] {
+	if r.grown[cluster] > 0 {
 		return lan.Replicas
 	}
 	return r.scenario.Controllers(cluster)

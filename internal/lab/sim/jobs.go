@@ -77,6 +77,6 @@ func (r *run) withOutcome(outcomes []score.Outcome, status api.Status) []score.O
 
 func (r *run) jobsSoFar() score.Jobs {
 	jobs := r.jobs
-	jobs.Faults, jobs.Calm, jobs.Small = r.scenario.Felt(r.played), r.calmAfter, r.scenario.Small
+	jobs.Faults, jobs.Calm, jobs.AloneUntil = r.scenario.Felt(r.played), r.calmAfter, r.aloneUntil()
 	return jobs
 }

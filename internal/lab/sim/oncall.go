@@ -216,7 +216,7 @@ func (c *commander) readGround() {
 // soFar completes the log with what the rest of the simulator knows.
 func (c *commander) soFar() *usage.Log {
 	c.Now, c.Faults, c.Near, c.Upgraded = c.now(), c.scenario.Felt(c.played), c.near, len(c.upgrades.planned) > 0
-	c.Small = c.scenario.Small
+	c.AloneUntil = c.aloneUntil()
 	c.Backup, c.Restored = c.restorer.taken, c.restorer.lost
 	c.Overrides = map[string][]time.Duration{}
 	for _, e := range c.log.Events() {

@@ -45,7 +45,7 @@ func (r *run) witnessVoters(n *node, cluster string, index int, seats known.Seat
 		names = append(names, scenario.Target{Role: scenario.Controller, Site: cluster, Index: holder}.String())
 	}
 	event := record.Event{Kind: record.Voters, T: record.Seconds(r.now()), Cluster: cluster, Name: strings.Join(names, " ")}
-	changed := seats.Voters.Revision > 0 || r.grown[cluster] && !seats.Alone
+	changed := seats.Voters.Revision > 0 || r.grown[cluster] > 0 && !seats.Alone
 	if seen := (seenRoster{cluster: cluster, number: seats.Voters.Revision, names: "voters " + event.Name}); changed && !r.rosters[seen] && r.controllerOf(cluster, index) == n {
 		r.rosters[seen] = true
 		r.witnessRough(event)

@@ -125,8 +125,8 @@ type run struct {
 	watch          watch
 	storage        map[string]*weighedBlobs // by relay
 
-	// grown has the small clusters that now have three controllers, and images those that were put back unannounced.
-	grown  map[string]bool
+	// grown has when each small cluster that has begun to grow has its three controllers, and images those that were put back unannounced.
+	grown  map[string]time.Duration
 	images []*image
 
 	// commanded is set if the script has commands. commander gives them from time zero on.
@@ -213,7 +213,7 @@ func newRun(s *scenario.Scenario, options Options) *run {
 		watch:   watch{copies: map[sitePatch][]passage{}, received: map[contact.Node][]digest.Sum{}},
 		decider: decider{halted: map[row]uint64{}, decided: map[row]uint64{}, skipped: map[row]uint64{}},
 		history: newHistory(), rosters: map[seenRoster]bool{}, etas: map[opTarget]float64{}, cautious: map[opTarget]float64{},
-		resubmitted: map[*scenario.Op]string{}, grown: map[string]bool{},
+		resubmitted: map[*scenario.Op]string{}, grown: map[string]time.Duration{},
 	}
 	r.upgrades, r.plannedJobs = upgrades{planned: options.Upgrades}, options.Jobs
 	r.catalog, r.snapshots = simdepot.NewCatalog(withScriptApps(s, options.Script)), map[uint64][]snapshot{}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -65,7 +66,7 @@ func (r *run) grow(g Growth) {
 				installed = append(installed, n)
 			}
 		}
-		r.grown[g.Cluster] = true
+		r.grown[g.Cluster] = g.At + g.Takes
 		r.witnessRough(record.Event{Kind: record.Grown, Asked: record.Seconds(r.now()), T: record.Seconds(r.now() + g.Takes), Cluster: g.Cluster})
 		r.addControllers(*r.scenario.Cluster(g.Cluster), r.scenario.Small[g.Cluster])
 		for _, n := range installed {
@@ -75,6 +76,18 @@ func (r *run) grow(g Growth) {
 			})
 		}
 	})
+}
+
+// aloneUntil gives each small cluster the time by which its growth must have given it more keepers, if it has grown.
+func (r *run) aloneUntil() map[string]time.Duration {
+	const joining = 20 * time.Minute
+	until := map[string]time.Duration{}
+	for name := range r.scenario.Small {
+		if until[name] = math.MaxInt64; r.grown[name] > 0 {
+			until[name] = r.grown[name] + joining
+		}
+	}
+	return until
 }
 
 // image is a cluster's only controller, put back with nobody's word.

@@ -155,7 +155,7 @@ func (r *run) noteUpgrade(status api.Status) {
 func (r *run) programs() score.Programs {
 	seen := r.upgrades.Programs
 	seen.Faults, seen.End, seen.Backup, seen.Restore = r.played, r.now(), r.restorer.taken, r.restorer.lost
-	seen.Small = r.scenario.Small
+	seen.Small, seen.AloneUntil = r.scenario.Small, r.aloneUntil()
 	for target, n := range r.nodes {
 		if n.upgrader != nil && n.host.Reachable() {
 			status := n.upgrader.Running()

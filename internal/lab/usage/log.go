@@ -30,8 +30,8 @@ type Log struct {
 	// Looks has each cluster's.
 	Looks  map[string][]Look
 	Faults []scenario.Fault
-	// Small is the scenario's.
-	Small map[string]int
+	// AloneUntil is when each small cluster ceased to have a single voter.
+	AloneUntil map[string]time.Duration
 	// Overrides are when each cluster's crew gave up its silent keepers.
 	Overrides map[string][]time.Duration
 	// Near is set if every link is open all the time, towards the clusters at least.

@@ -76,15 +76,19 @@ var (
 func (s *site) mayHaveForgotten(from, to time.Duration) bool {
 	const borne = 2
 	lost := only(s.faults, func(f scenario.Fault) bool { return slices.Contains(losingDisk, f.Kind) && touches(f, from, to) })
-	sole := s.log.Small[s.cluster] > 0 && slices.ContainsFunc(lost, func(f scenario.Fault) bool { return f.Target.Role == scenario.Controller })
+	sole := slices.ContainsFunc(lost, s.hitsLoneVoter)
 	return len(lost) > borne || sole || slices.ContainsFunc(s.log.Overrides[s.cluster], func(t time.Duration) bool { return from <= t && t <= to })
+}
+
+func (s *site) hitsLoneVoter(f scenario.Fault) bool {
+	return f.Target.Role == scenario.Controller && f.At < s.log.AloneUntil[s.cluster]
 }
 
 // wentBack reports whether all of a cluster's computers got old disks at once, or its only keeper did.
 func (s *site) wentBack() bool {
 	old := map[time.Duration]int{}
 	for _, f := range only(s.faults, func(f scenario.Fault) bool { return f.Kind == scenario.StaleDisk }) {
-		if old[f.At]++; old[f.At] > lan.Replicas || s.log.Small[s.cluster] > 0 && f.Target.Role == scenario.Controller {
+		if old[f.At]++; old[f.At] > lan.Replicas || s.hitsLoneVoter(f) {
 			return true
 		}
 	}

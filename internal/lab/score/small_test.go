@@ -1,0 +1,60 @@
+package score_test
+
+import (
+	"testing"
+	"time"
+
+	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/score"
+)
+
+const small = "rough: true\nsmall: {c: 1}\n"
+
+func TestAnOldDiskExcusesNoStartThatWasNeverRight(t *testing.T) {
+	const putBack = `{"at":"6100s","fault":"stale-disk","target":"cluster/c/controller/0","for":"9s","by":"30m"}`
+	damaged, stray := start(6120, "x", 0, 1), start(6120, "x", 0, 1)
+	damaged.Intact, stray.Version = false, 9
+	for want, e := range map[string]record.Event{"damaged files": damaged, "neither intended": stray} {
+		if findings := checkWith(t, small, putBack, "", map[string]record.Event{"x": e}); !found(findings, want) {
+			t.Errorf("%q is not among %v", want, findings)
+		}
+	}
+	if findings := checkWith(t, small, putBack, "", map[string]record.Event{"x": start(6120, "x", 0, 1)}); found(findings, "applied after") {
+		t.Errorf("going back is not excused: %v", findings)
+	}
+}
+
+func TestALostDiskGoesBackOnlyToWhatTheGroundLastShowed(t *testing.T) {
+	for wiped, excused := range map[string]bool{"5100s": true, "6100s": false} {
+		older := start(6200, "x", 2, 1)
+		older.Generation = 3
+		findings := checkWith(t, small, fault(wiped, "wipe", "controller", 0, "9s"), "", map[string]record.Event{"x": older})
+		if found(findings, "neither intended") == excused {
+			t.Errorf("wiped at %s: %v", wiped, findings)
+		}
+	}
+}
+
+func TestOnlyDamageOnAControllersComputerExcusesASmallSitesWait(t *testing.T) {
+	for machine, excused := range []bool{true, false} {
+		changed := map[string]record.Event{"x": stop(2000, "c"), "flip": {Kind: record.Damaged, T: 1500, Cluster: "c", Machine: machine}}
+		if findings := checkWith(t, small, "", "", changed); found(findings, "left running") == excused {
+			t.Errorf("damage on machine %d: %v", machine, findings)
+		}
+	}
+}
+
+func TestOneControllersProofDoesNotDoForASiteThatHasGrown(t *testing.T) {
+	for saved, excused := range map[time.Duration]bool{time.Minute: true, 2 * time.Hour: false} {
+		findings := score.CheckPrograms(score.Programs{
+			AloneUntil: map[string]time.Duration{"c": time.Hour},
+			Upgrades:   []score.Upgrade{{Generation: 1, Version: 1, Sites: []string{"c"}, Saved: saved}},
+			Trials:     []score.Trial{{Node: scenario.Target{Role: scenario.Controller, Site: "c"}, To: 3 * time.Hour, Generation: 1, Version: 1, Proved: true}},
+			Outcomes:   []score.Outcome{{Site: "c", At: 4 * time.Hour, Generation: 1}},
+		})
+		if found(findings, "had proved it") == excused {
+			t.Errorf("saved at %v: %v", saved, findings)
+		}
+	}
+}
