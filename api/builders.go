@@ -24,8 +24,9 @@ type Builder struct {
 	Name string `json:"name"`
 	// Address is empty for a replica.
 	Address string `json:"address,omitempty"`
-	Up      bool   `json:"up"`
-	Cores   int    `json:"cores"`
+	// Up is true while it offers cores, which a replica of release 2.0 never does.
+	Up    bool `json:"up"`
+	Cores int  `json:"cores"`
 	// Memory is the bytes that it gives to patches.
 	Memory int64 `json:"memory"`
 	Making int   `json:"making"`

@@ -41,7 +41,8 @@ func (s Status) Class() Class {
 		}
 		class.Attention = s.Halted || slices.Contains([]string{StateFailed, StateDown, StateDegraded}, class.State)
 	}
-	class.Done = s.shows(s.Desired.Generation) && s.Observed.State != StateFailed
+	// A later generation is one that the ground has lost, and says nothing of the desired one.
+	class.Done = s.shows(s.Desired.Generation) && s.Observed.Generation == s.Desired.Generation && s.Observed.State != StateFailed
 	return class
 }
 

@@ -171,9 +171,9 @@ On real processes and a very busy machine, one run each. The releases were slice
 | A rewritten data file was guessed at a thirtieth of its patch, or less | 4.8 kB for 163 kB, and 1.3 kB for 244 kB. Forecasts and efforts rest on the guess | Fixed where the base has almost nothing of the file. The other weights were not fitted again |
 | `builders` said "No patch waits" with no word from a leader, and a replica kept a former leader's backlog | While the leader runs 2.0, which sends none | Fixed |
 | After an earlier builder left the list, the others' new directories were refused their own caches | By reading, after `init` had renumbered them | Fixed |
-| A cluster that is upgraded by its package is not ready to be raised until something else makes it report | Over a minute on an open link. A deploy freed it | Left |
-| A live replica of 2.0 shows as `down` in `builders` | It offers no cores | Left |
-| A forecast gives the bytes of the best effort | A hurried patch was twice as large | Left |
+| A cluster that is upgraded by its package is not ready to be raised until something else makes it report | Over a minute on an open link. A deploy freed it | Fixed: the report was posted lazily, and one that lets the site be raised is now urgent |
+| A live replica of 2.0 shows as `down` in `builders` | It offers no cores | Fixed: a replica that offers none is `unused` |
+| A forecast gives the bytes of the best effort | A hurried patch was twice as large | A known issue |
 
 **What held.** Three bursts of twelve apps, with the leader, a replica (then wiped) and a builder killed: each app checked its own file's hash. Builders that were paused, had packs and manifests damaged, could write no file, or lost their directory: a replica made each patch, and `builders` and the alert named the cause. Builders were refused at level 2. A release for a level-3 cluster was made again for one of 2.0, over a link and on media. `--swift` was exact on empty, periodic, random and 1.5 GB sparse files, and applied a 57 MB program in 255 MB. Of 250 damaged patches, each was refused and wrote nothing. Two minutes of its fuzzer found nothing.
 
@@ -192,8 +192,8 @@ On real processes and a very busy machine. Readers with different grants and que
 | Today called a bearer open "until 1 Jan 00:00" | That is in 2200, and no time had a year | Fixed |
 | `deploy hello` advised `-f hello`, and `apps nosuch` printed only headings | | Fixed |
 | The console's test of steering failed | The plan's new buttons took its Tab | Fixed |
-| A dry run against a 2.0 ground leaves a refusal of `guess` in its audit log | The client learns the ground's age by that refusal | Left |
-| After a restore, a cluster that shows a later generation which the ground has lost counts as done with the desired one | `Class.Done` asks only for that generation or a newer one. The row's state is right | Left |
+| A dry run against a 2.0 ground leaves a refusal of `guess` in its audit log | The client learns the ground's age by that refusal | A known issue |
+| After a restore, a cluster that shows a later generation which the ground has lost counts as done with the desired one | `Class.Done` asks only for that generation or a newer one. The row's state is right | Fixed |
 
 **What held.** `wait` gave 0, 4 and 5 rightly on 74 to 300 clusters. The 2.0 command line ran about 40 commands against this ground, and this one the same against 2.0. In Chromium, a deploy with a canary and its promotion worked on 2 and on 300 clusters, a rollback on 2, and the page came back by itself after the ground had been killed. The pipeline's script, machine labels and the sample scenario did as their pages say. So did a restore as root for replicas of another user; systemd itself was not running.
 

@@ -84,3 +84,16 @@ func TestAClusterTellsOnlyARestoredGroundThatItWasRaised(t *testing.T) {
 	s.Run(time.Minute)
 	equal(t, "after one", s.report.Raised, level.Top)
 }
+
+func TestAClusterSaysPromptlyThatItsPackagesLetItBeRaised(t *testing.T) {
+	s := installed(t, 1)
+	s.Run(time.Hour)
+	s.leader().machines[0].Level = level.Previous
+	s.install(intent(2, "b"))
+	s.Run(time.Hour)
+	equal(t, "the level with an old agent", s.prompt.Level, level.Previous)
+	s.machines[0].Kill()
+	s.machines[0].Host.Start()
+	s.Run(3 * lazyDelay)
+	equal(t, "the level in the last urgent report", s.prompt.Level, level.Top)
+}

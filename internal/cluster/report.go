@@ -46,6 +46,8 @@ type reporter struct {
 	overrideHeard int64
 	// losses is the sum of those last seen.
 	losses digest.Short
+	// level is the last report's.
+	level level.Level
 }
 
 func newReporter(c *Controller) *reporter {
@@ -61,7 +63,7 @@ func newReporter(c *Controller) *reporter {
 
 func (r *reporter) reset() {
 	r.alarm.Stop()
-	r.urgent, r.logs, r.answers = false, nil, nil
+	r.urgent, r.logs, r.answers, r.level = false, nil, nil, level.First
 }
 
 // changed schedules a report. An urgent one is worth a transmission of its own.
@@ -161,6 +163,8 @@ func (r *reporter) postReport() {
 	c.holdings.refresh()
 	report := c.report()
 	r.noteRecoveries(report)
+	// An operator waits for word that the site can be raised.
+	r.urgent, r.level = r.urgent || report.Level > max(r.level, c.level), report.Level
 	troubles := slices.Clone(report.Problems)
 	for _, status := range report.Apps {
 		if status.Stuck || status.Runs.Failing || status.State.Settled() && status.Note != "" {

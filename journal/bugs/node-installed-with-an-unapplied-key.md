@@ -6,6 +6,6 @@
 
 **What was tried.** `init` noted which keys were still in use and gave nodes those, until `fleet apply` cleared the note. The tester of that fix raised a relay's key, applied it, and then installed the relay from the same directory, as one would after a theft. It signed with the revoked key and trusted the others that were revoked, and no report got through. That takes only plain use and is worse, so the fix was undone. `init` cannot know whether its files will be installed before the change or after it. Having the ground always send its charter would put the whole plan on every link, and was not built.
 
-**Fix.** From level 3 the ground sends a site its members whenever they differ from its own, even if the fleet has never changed: see [shares](../shares.md). A ground replica goes by the ledger's charter and not by its files. A node that is installed with the ground's own next key still refuses the present one, which is among the limits of the promises.
+**Fix.** From level 3 the ground sends a site its members whenever they differ from its own, even if the fleet has never changed: see [shares](../shares.md). A ground replica goes by the ledger's charter and not by its files. A node that is installed with the ground's own next key still refuses the present one, which is among the known issues.
 
 **Test.** `TestANodeThatIsInstalledWithAKeyThatIsNotYetAppliedIsPutRight`.

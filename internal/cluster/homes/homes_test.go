@@ -2,6 +2,7 @@ package homes_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -80,6 +81,11 @@ func TestNoReplicaStartsOnOtherDataOrEmptyWithoutAWord(t *testing.T) {
 	check(t, func(t *rapid.T, v homes.View) {
 		before := v.Value
 		losses := settle(t, &v)
+		for _, loss := range losses {
+			if strings.Contains(loss.Text, "lost its disks") { // an override forgets homes too
+				t.Fatalf("%q names a cause that no node knows", loss.Text)
+			}
+		}
 		for index, m := range v.Machines {
 			replica, may := v.MayStart(index)
 			switch former := before.Homes.Of(replica); {

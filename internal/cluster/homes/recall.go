@@ -114,6 +114,6 @@ func (v View) lost(found known.Homes) []message.Loss {
 	if len(replicas) == 0 || v.neverRan() {
 		return nil
 	}
-	text := fmt.Sprintf("since the cluster lost its disks, no machine in service has any data of replicas %v, so they start empty", replicas)
+	text := fmt.Sprintf("the cluster has rebuilt its record, and no machine in service has any data of replicas %v, so they start empty", replicas)
 	return []message.Loss{{Kind: message.LostData, App: v.App, Text: text, Occasion: v.Declared}}
 }

@@ -30,14 +30,16 @@ func printBuilders(w io.Writer, builders api.Builders) {
 	}
 	rows := newTable(w, "COMPUTER", "ADDRESS", "STATE", "CORES", "MEMORY", "MAKING", "NOTE")
 	for _, c := range builders.Computers {
-		state, cores, memory := "down", "", ""
+		state, cores, memory, note := "down", "", "", plain(c.Failure)
 		if c.Up {
 			state, cores, memory = "up", fmt.Sprint(c.Cores), size(c.Memory)
+		} else if c.Address == "" {
+			state, note = "unused", "it is out of reach, or runs an older version"
 		}
 		if c.Up && c.Failures > 0 {
 			state = "failing"
 		}
-		rows.row(c.Name, c.Address, state, cores, memory, fmt.Sprint(c.Making), plain(c.Failure))
+		rows.row(c.Name, c.Address, state, cores, memory, fmt.Sprint(c.Making), note)
 	}
 	if rows.end(); builders.Oldest == nil {
 		fmt.Fprintln(w, "No patch waits.")

@@ -13,6 +13,7 @@ import (
 
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/platform/disk/files"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/process"
 )
@@ -131,4 +132,22 @@ func TestASecondAppSharesAVolumeThatAContainerGotWithoutAGroup(t *testing.T) {
 		t.Errorf("later apps cannot write: %s%s", r.Log("app7"), r.Log("app8"))
 	}
 	r.Stop(owner)
+}
+
+func TestKnownBugASecondAppSharesTheVolumeOfAStoppedContainer(t *testing.T) {
+	r := newRig(t)
+	image, volume := r.image(oci.ImageConfig{}), t.TempDir()
+	must(0, errors.Join(os.Chmod(volume, 0o755), os.Chown(volume, 1000, 1000))) // as release 2.0 gave it
+	volumes := []spec.Volume{{Host: volume, Path: "/v"}}
+	owner := r.start(image, spec.App{User: "1000", Volumes: volumes}, "sleep 600")
+	r.Healthy(owner)
+	r.Stop(owner)
+	second := spec.App{User: "7", Volumes: volumes, Command: []string{"sh", "-c", "touch /v/f"}}
+	second.Derived = second.Derive()
+	knownbug.Shows(t, func() error {
+		if r.Exit(r.Start(agent.Instance{App: "second", Spec: second}, image)).Problem != "" {
+			return errors.New(r.Log("second"))
+		}
+		return nil
+	})
 }
