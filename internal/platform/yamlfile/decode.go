@@ -17,6 +17,9 @@ type decoder struct {
 	lines map[string]int
 }
 
+// NeverBlank marks a type whose absence lifts a restraint, so that a key with no value is refused.
+type NeverBlank interface{ NeverBlank() }
+
 func errorAt(node *yaml.Node, path, format string, args ...any) error {
 	return &Error{Line: node.Line, Path: path, Cause: fmt.Sprintf(format, args...)}
 }
@@ -28,6 +31,8 @@ func (d *decoder) decode(node *yaml.Node, value reflect.Value, path string) erro
 		return err
 	case isMarkup(node):
 		return errorAt(node, path, "YAML drops a word that begins with ! or &; quote it if it is text")
+	case isNull(node) && value.Type().Implements(reflect.TypeFor[NeverBlank]()):
+		return errorAt(node, path, "no value is given; write one, or leave the key out")
 	case isNull(node):
 		return nil
 	}

@@ -135,6 +135,9 @@ func (c *Carries) UnmarshalText(text []byte) error {
 // Cost is the price of a megabyte.
 type Cost float64
 
+// NeverBlank implements yamlfile.NeverBlank.
+func (Cost) NeverBlank() {}
+
 // UnmarshalText reads 6/MB, 0.5/GB or 2/100kB.
 func (c *Cost) UnmarshalText(text []byte) error {
 	amount, unit := per(text)
@@ -152,6 +155,9 @@ func (c *Cost) UnmarshalText(text []byte) error {
 
 // Budget bounds a bearer's bytes.
 type Budget contact.Budget
+
+// NeverBlank implements yamlfile.NeverBlank.
+func (Budget) NeverBlank() {}
 
 // MostBudget keeps the sum of a budget and its grants far from overflow.
 const MostBudget units.Size = 1e15
