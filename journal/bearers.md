@@ -35,6 +35,36 @@ The second row also weakened the test, and no design can avoid that: a node with
 
 The first version of the hub's own backstop was a wrong guess. It looked like the safe side, and was the cause of the last failures.
 
+## Calls after a short outage
+A tester's ship stayed away for over 18 minutes after 11 s without its ground. A bearer that the router is not using holds no credit, and is charged for every call in vain on its fellows. So it passed `firstCalls` within seconds, and all calls then went at 3% of its budget.
+
+Each replica now has savings (`link/savings.go`): 0.25% of the budget, from 7 to 48 kB, which refill at that 3% and are stored with the debt. While they last, the pause is as long as the silence, and at least 20 s. An empty disk has none until it has heard the hub, and `reckon` adds three replicas' savings for each new leader at the site. That is the price: 21 to 144 kB more is counted at each such change.
+
+The time from an outage's end until a restarted ground has the ship again. Simulated, with two routed bearers, and the worst of ten phases of the keepalive:
+
+| Budget a month | Outage of 11 s | 1 min | 5 min | 1 h |
+|---|--:|--:|--:|--:|
+| 50 MB, before | 40 min | 39 min | 35 min | 31 min |
+| 50 MB, now | 18 s | 38 s | 50 s | 23 min |
+| 3 MB, before | 11 h | 11 h | 11 h | 10 h |
+| 3 MB, now | 18 s | 38 s | 50 s | 10 h |
+| 1 MB, before | over 24 h | over 24 h | over 24 h | over 24 h |
+| 1 MB, now | 18 s | 38 s | 50 s | over 24 h |
+
+One bearer with `via` was never slow, since it calls on its credit: 14 s, 40 s and 61 s, before and after. The 5-minute column is lucky in its phase, since doubling can cost as long as the outage.
+
+| Tried | Result |
+|---|---|
+| Pauses that grow with the debt, which needs no clock | Not built. A bearer that the router never chooses never pays its debt, so each outage would be slower than the last |
+| Savings in memory, for a process that was once answered | Not built. A leader that nobody answers gives way after two minutes, and the next would have none |
+| Savings, with a first pause of 10 s | 3 MB ran out within 5 minutes, and then waited 22 h, twice as long as before |
+| Counting a call's cost without its fellows' calls | 11 h again. They had been counted twice, in `callCost` and as callers. Four weeks on a deaf bearer now take 3.3% of 50 MB with the echoes, and took 1.7% |
+| Pauses that stretch once half of the savings are gone | Still 11 h, and an outage of 100 s cost 189 s in place of 71. Taken out |
+| A first pause of 20 s | 3 MB outlasts 5 minutes. An outage of 11 s costs 18 s in place of 14 |
+| A floor of 7 kB | 1 MB outlasts 5 minutes, where it had not outlasted one |
+
+`BUDGETS=1000` passes unchanged, with 98.2% at worst. A spent budget has no savings, so a site still hears of `links spend` only at its next slow call. None of this was timed on real processes, where a TLS dial may cost more than the emulator's.
+
 ## A dead planned link
 It cannot stop sending, since only the way back may have failed. Urgent work keeps the plan's rate, and the rest gets an eighth. Its edge gets a toll of 12 hours, so any other route wins, and its pieces are taken back if there is another neighbour.
 

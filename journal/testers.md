@@ -158,7 +158,7 @@ Real nodes in network namespaces, with every IP packet counted on the emulated b
 
 The two cases that `TestNoBudgetIsPassedThroughCrashesAndLostDisks` leaves out are now known issues, with tests: 109% after 200 lost disks, and 368% of 1 MB when a router switches under an upload.
 
-These held: a budget of 3 MB over UDP and over TLS, through 14 kills of all of one end with three wiped and two old sets of disks (2.65 and 2.37 MB on the wire); a modem unplugged, plugged in and given a new address under `via`; tinyproxy with a password through each ground replica's death, and the return to UDP; a one-way bearer's alert; routine and bulk work keeping off the dear bearer. Not tried: wrong clocks, a new day, a silent relay, the console. A blank `budget:` or `cost:` is taken as none. After its ground had been wiped, a site with budgets of 3 and 4 MB made no call in the 100 s that were watched, since calls in vain slow to 3% of a budget.
+These held: a budget of 3 MB over UDP and over TLS, through 14 kills of all of one end with three wiped and two old sets of disks (2.65 and 2.37 MB on the wire); a modem unplugged, plugged in and given a new address under `via`; tinyproxy with a password through each ground replica's death, and the return to UDP; a one-way bearer's alert; routine and bulk work keeping off the dear bearer. Not tried: wrong clocks, a new day, a silent relay, the console. A blank `budget:` or `cost:` was taken as none, and is now refused. After its ground had been wiped, a site with budgets of 3 and 4 MB made no call in the 100 s that were watched, since calls in vain slow to 3% of a budget.
 
 ## Builders, efforts and the swift coder
 
@@ -185,7 +185,7 @@ On real processes and a very busy machine. Readers with different grants and que
 |---|---|---|
 | A token for ten clusters that mistyped a name was offered a cluster that it may not see | The ledger made the suggestion, and knows no caller there | Fixed. The command line suggests, from the clusters that it is shown |
 | A viewer of one app was told how many others each cluster has, and how many are pending | `Clusters` counted every pair | Fixed. The use of quotas and links is still of all apps, and the manual says so |
-| After the ground was down for 11 s, a ship had not returned in 18 minutes. With `via` it took 3 s | Calls on routed bearers are charged to all, so they pass `firstCalls` within seconds and then go at the smallest budget's pace | Open, among the known issues. Letting the pauses go on doubling looks right, but changes what `reckon` must allow for. Not tried |
+| After the ground was down for 11 s, a ship had not returned in 18 minutes. With `via` it took 3 s | Calls on routed bearers are charged to all, so they pass `firstCalls` within seconds and then go at the smallest budget's pace | Fixed: see [the savings for calls](bearers.md#calls-after-a-short-outage) |
 | `explain` and the console's journey listed every relay that held a shared release | | Fixed |
 | `queue` printed 810 lines for about 60 links | It counted links, not lines | Fixed |
 | Port 7400, and new commands against a 2.0 ground, gave a bare 404. `alerts --each` was refused there | | Fixed |

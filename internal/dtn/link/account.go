@@ -54,6 +54,8 @@ type storedCount struct {
 	Count count `cbor:"1,keyasint"`
 	// Owed is what this replica has sent on no credit.
 	Owed int64 `cbor:"2,keyasint,omitempty"`
+	// Refilled is when this replica's savings will be whole again, in Unix seconds.
+	Refilled int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // credit is a request for bytes, or the grant that answers it.
@@ -75,7 +77,9 @@ type account struct {
 	balance, step int64
 	// noted is the debt that the disk has.
 	noted int64
-	// total is all that this process has sent.
+	// refilled is when the savings will be whole again.
+	refilled time.Time
+	// total is all that this process has sent for this bearer, whichever it crossed.
 	total int64
 	// asking is the open request, and asked when the last one first left. settled is set once one is granted.
 	asking  *credit
@@ -99,13 +103,14 @@ func (a *account) load() {
 	if value, ok := a.kv.Get(a.key()); ok {
 		stored, _ := wire.DecodeOwn[storedCount](value) // the peer has it too
 		a.count, a.balance, a.noted = stored.Count, -stored.Owed, stored.Owed
+		a.refilled = time.Unix(stored.Refilled, 0)
 	}
 }
 
 func (a *account) save() {
 	var batch disk.Batch
 	a.noted = max(-a.balance, 0)
-	batch.Set(a.key(), wire.Encode(storedCount{a.count, a.noted}))
+	batch.Set(a.key(), wire.Encode(storedCount{a.count, a.noted, max(a.refilled.Unix(), 0)}))
 	a.kv.Write(&batch)
 }
 
@@ -178,7 +183,7 @@ func (a *account) indebted() bool {
 
 func (a *account) spend(bytes int64) {
 	if a.id != 0 {
-		a.balance, a.total = a.balance-bytes, a.total+bytes
+		a.balance -= bytes
 		if a.limit() > 0 && -a.balance > a.noted {
 			a.save()
 		}
@@ -320,7 +325,11 @@ func (a *account) reckon(newLeader bool) {
 	now := a.TrustedNow()
 	if limit := a.limit(); limit > 0 && a.At > 0 && (newLeader || !a.reckoned) {
 		silence := now.Sub(later(time.Unix(a.At, 0), a.terms.Budget.Start(a.Period)))
-		a.Peers += max(min(3*firstCalls+int64(2*a.callRate()*silence.Seconds()), contact.Spendable(limit)-a.Own-a.Peers), 0)
+		lost := 3*firstCalls + int64(2*a.callRate()*silence.Seconds())
+		if newLeader {
+			lost += 3 * a.mostSavings()
+		}
+		a.Peers += max(min(lost, contact.Spendable(limit)-a.Own-a.Peers), 0)
 	}
 	a.At, a.reckoned = now.Unix(), true
 }
@@ -335,7 +344,7 @@ func (a *account) take(c *credit) {
 			return
 		}
 		if c.Period == a.Period {
-			a.balance += c.bytes + c.owed
+			a.balance, a.refilled = a.balance+c.bytes+c.owed, time.Time{}
 		}
 		if a.noted > 0 {
 			a.save()
@@ -374,10 +383,13 @@ func (a *account) charge(run *Run, to []netip.AddrPort) bool {
 
 // spendWherever charges every bearer that the bytes may cross.
 func (a *account) spendWherever(bytes int64) {
-	a.spend(bytes)
-	for _, other := range a.trunk.bearers {
-		if a.routed(other) && (!a.up || a.path.unanswered > 1) {
-			other.account.spend(bytes)
+	a.total += bytes
+	for _, b := range a.trunk.bearers {
+		if b == a.peer || a.routed(b) && (!a.up || a.path.unanswered > 1) {
+			if a.failed {
+				b.account.withdraw(bytes)
+			}
+			b.account.spend(bytes)
 		}
 	}
 }

@@ -121,7 +121,7 @@ func (w *path) bearerCall() (due time.Duration, differs bool) {
 		return w.lastCall + gap, true
 	case w.unanswered > 0 && w.longestGap() > keepalive:
 		if w.account.indebted() {
-			return w.lastCall + w.longestGap(), true
+			return w.lastCall + w.gapInDebt(), true
 		}
 		return w.lastCall + max(min(w.lastCall-w.firstCall, w.longestGap()), w.retry()), true
 	}

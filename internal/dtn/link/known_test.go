@@ -8,7 +8,6 @@ import (
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/lab/emulator"
 	"lodestar/internal/platform/knownbug"
 )
 
@@ -66,29 +65,6 @@ func TestKnownBugABudgetHoldsWhenARouterSwitchesDuringAnUpload(t *testing.T) {
 	v.ship[0].send(ground, link.Urgent, 2000, piece)
 	v.Run(time.Minute)
 	keepsTo(t, v, s)
-}
-
-// Each call may cross either bearer, so all are paced by the smaller budget.
-func TestKnownBugRoutedBearersReturnSoonAfterAShortOutage(t *testing.T) {
-	best, other, outage := lte(), certus(), []emulator.Spell{{Start: 2 * time.Minute, End: 3 * time.Minute}}
-	best.Via, best.real.Routed, best.real.Down = "", true, outage
-	other.Via, other.real.Routed, other.real.Down = "", true, outage
-	other.real.Address, other.SeenFrom, other.Budget = netip.MustParseAddr("198.51.100.7"), []string{"198.51.100.0/24"}, contact.Budget{Bytes: 50e6}
-	v := sail(t, 1, best, other)
-	v.Run(outage[0].End - v.Now())
-	for _, replica := range v.shore {
-		replica.host.Kill()
-		replica.host.Start()
-	}
-	v.Run(time.Second)
-	v.shore[0].links.SetActive(true)
-	v.RunUntil(6*time.Hour, func() bool { return v.shore[0].links.Ways(relay)[0].State == link.Up })
-	knownbug.Shows(t, func() error {
-		if took := v.Now() - outage[0].End; took > 2*time.Minute {
-			return fmt.Errorf("the ship was back %v after a minute's outage", took)
-		}
-		return nil
-	})
 }
 
 func TestKnownBugAnOutageKeepsItsAgeUnderANewLeader(t *testing.T) {
