@@ -13,6 +13,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Raft without ticks](quiescent-raft.md)
 - [Reads on the protocol's own loop](reads.md)
 - [Splitting the ground's loop](splitting-the-loop.md)
+- [A stand-in for 2,000 sites](stand-in.md)
 - [Deciding quota inside the state machine](quota.md)
 - [A ground that has forgotten](restore.md)
 - [Changes to the fleet, and a ground that has gone back](fleet-changes.md)
