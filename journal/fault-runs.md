@@ -167,3 +167,19 @@ The machine's load was between 70 and 320 throughout, on 32 cores. The run gaine
 **`one-computer-put-back-is-noticed`** cannot be set up as written. It stops apps through `machine/0/node.yaml`, and a site of one computer now has one node for both roles. With that node's file in its place and nothing else changed, it passed three times of three, with the alert `cluster-went-back`.
 
 **`quiet-watch-is-quiet`** was sent 6.9 MB after a first status of 7.5 MB, at a load of over 150. Two copies that logged each second, at about 60, were sent under 0.05 MB. The cause was not found. The size fits most rows changing once, or a first event that came after the case's 10 s.
+
+## After the last fixes
+
+All on fc295256, side by side, at a load of up to 180 on 32 cores. The checker wrote none of the system. Time cut each run short, and these are the results after ten minutes.
+
+| Check | Result |
+|---|---|
+| Fault run, seed 561787, 24 of the 26 profiles (`growth` and `calm` had not ended) | Nothing broke in 17,368 operations and 2,550 faults. It exercised 66 of 127 promises. `released` upgraded, went back, upgraded and was raised |
+| 1,000 seeds from 9100001, of a planned 5,000 | Two failed: 9100759 and 9100613. Both are now known issues, with no test |
+| The cases, but for `owner`, `backlog` and `scale` | Of 368, 237 had passed and three had failed, all expected: the two on fixes in `delivery`, and `retired-site-frees-its-releases` |
+
+**9100759 strands an app, and does not say why.** A stateful app has three replicas. Machine 1 is retired and enlisted again, and keeps replica 1's data. The cluster loses every other disk three times, and a deploy asks for one replica. It stays `rolling-out` for 73 hours with nothing running, no note, and not stuck. A build with a print showed that the homes stay forgotten. By the code, `homes.Recall` will not decide while left data belongs to a replica of the target *or the last good version*, so `find` gives no home. `Doubts` is asked only about the target's replicas, so the question for the operator disappears as the deploy begins. The bug loses no data. The saved case passes on 7d2481f, which may only be timing.
+
+**9100613 leaves an old instance running.** Machine 1 is cut off while generation 2 replaces a service by a job. The cluster loses its record before it can stop that instance, and generation 4 waits for a needed app for good. A record that is behind the ground's floor gives no such orders (`Behind`, in `cluster/rollout.go`), so generation 1's instance runs on. Status counts it as old, says stuck, and says what to do. The saved case fails the same way on 7d2481f.
+
+**The replacement in `released` (c0255842) was read by a second helper.** Its checks are as strict: each site must show the generation, each node must run the program, and no rule changed. Its time is tighter, since the ground and the other sites now share one 300 s. It covers less in one way: no upgrade is submitted to a new ground for sites still on 2.0. `TestThisVersionMixesWithTheReleasedOneInEveryRole` does that for a cluster, without load or faults. The two 15 s pauses with only the ground upgraded are gone too, but that mixture still arises between the waves and on the way back.
