@@ -61,6 +61,7 @@ const (
 )
 
 func TestRoutineWorkKeepsOffADearBearerForADay(t *testing.T) {
+	t.Parallel()
 	for _, hub := range []string{"ground", "hub"} {
 		v := voyage{
 			relays: aRelay, plan: alwaysOpen(1e7, 1, 2), deploys: []string{"early routine 10m", "maps routine 1h", "fix urgent 1h"},
@@ -85,6 +86,7 @@ func TestRoutineWorkKeepsOffADearBearerForADay(t *testing.T) {
 }
 
 func TestWorkThatDoesNotFitABudgetWaitsWhole(t *testing.T) {
+	t.Parallel()
 	outcome, took := voyage{
 		bearers: "{name: sat, cost: 1/MB, budget: 7MB/day}", weather: "bearers: [{node: 3, name: sat, rate: 100000, delay: 0.4}]",
 		deploys: []string{"first routine 10m", "second routine 1h"},
@@ -97,6 +99,7 @@ func TestWorkThatDoesNotFitABudgetWaitsWhole(t *testing.T) {
 }
 
 func TestABearerStandsInForARadioBetweenItsWindows(t *testing.T) {
+	t.Parallel()
 	_, took := voyage{
 		bearers: "{name: sat, cost: 6/MB}", weather: "bearers: [{node: 3, name: sat, rate: 100000, delay: 0.4}]",
 		plan:    "a contact +7200 +7800 1 3 250000\na contact +7200 +7800 3 1 32000\na range +0 +300000 1 3 3\n",
@@ -107,6 +110,7 @@ func TestABearerStandsInForARadioBetweenItsWindows(t *testing.T) {
 }
 
 func TestUrgentWorkGoesRoundASilentRelayWithinMinutes(t *testing.T) {
+	t.Parallel()
 	const onIP = "ip: [{node: 1}, {node: 2}, {node: 3}, {node: 4}]\n"
 	// By radio, only what goes unacknowledged shows that a link is dead.
 	for network, most := range map[string]time.Duration{onIP: 2 * time.Minute, "": 6 * time.Minute} {
@@ -123,6 +127,7 @@ func TestUrgentWorkGoesRoundASilentRelayWithinMinutes(t *testing.T) {
 }
 
 func TestAStandbyIsWokenForWorkThatTheBetterBearerRefuses(t *testing.T) {
+	t.Parallel()
 	for _, hub := range []string{"ground", "hub"} {
 		for _, terms := range []string{"budget: 3MB/month", "carries: urgent"} {
 			_, took := voyage{

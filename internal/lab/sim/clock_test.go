@@ -14,6 +14,7 @@ import (
 
 // Every controller's clock is wrong when it starts again, so it has seen no step. Each link has a window every six hours.
 func TestAClusterBehindARelayDatesItsReportsRightThoughItsClockIsFarOut(t *testing.T) {
+	t.Parallel()
 	const day, saved = 24 * time.Hour, 36 * time.Hour
 	var plan string
 	for start := time.Duration(0); start < 4*day; start += 6 * time.Hour {

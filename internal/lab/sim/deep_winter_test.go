@@ -78,6 +78,7 @@ func deepWinter(t *testing.T, days int, how silence) *scenario.Scenario {
 
 // Each part takes about ten seconds and 70 MB for each day, so run them as separate processes.
 func TestAWinterOfDeepOps(t *testing.T) {
+	t.Parallel()
 	// It gives the figures for a long silence in journal/measurements.md. Off for the time that it takes; set it
 	// after changing what the ground keeps.
 	days, _ := strconv.Atoi(os.Getenv("LODESTAR_WINTER_DAYS"))

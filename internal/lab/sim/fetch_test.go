@@ -193,6 +193,7 @@ func (f fetching) play(t *testing.T) (got fetched) {
 }
 
 func TestAFileSpansLossyContactsAndDelaysNoReport(t *testing.T) {
+	t.Parallel()
 	with, without := fetching{}.play(t), fetching{skipped: true}.play(t)
 	if with.shown == 0 || with.shown > with.whole || with.shown > without.shown+time.Minute {
 		t.Errorf("the deploy was shown at %v, and at %v with no fetch", with.shown, without.shown)
@@ -210,6 +211,7 @@ func kills(target string, at ...string) (faults string) {
 }
 
 func TestAFileIsNotSentAgainForANewGroundLeaderOrARestartedRelay(t *testing.T) {
+	t.Parallel()
 	for _, target := range []string{"ground/leader", "relay/orbiter"} {
 		if got := (fetching{faults: kills(target, "3h5m", "3h35m")}).play(t); got.sent > 1.7 {
 			t.Errorf("with %s killed, the cluster sent %.2f times the file", target, got.sent)
@@ -218,6 +220,7 @@ func TestAFileIsNotSentAgainForANewGroundLeaderOrARestartedRelay(t *testing.T) {
 }
 
 func TestAClustersNewLeaderGoesOnWithAFile(t *testing.T) {
+	t.Parallel()
 	calm, got := fetching{}.play(t), fetching{faults: kills("cluster/mars/leader", "3h5m", "3h35m")}.play(t)
 	if got.whole > calm.whole+30*time.Minute || got.sent > 1.7 {
 		t.Errorf("with two changes of leader, %.2f times the file was sent, and it was whole at %v, not %v", got.sent, got.whole, calm.whole)
@@ -225,14 +228,17 @@ func TestAClustersNewLeaderGoesOnWithAFile(t *testing.T) {
 }
 
 func TestAFileArrivesAsItsSnapshotWasWhateverBecomesOfIt(t *testing.T) {
+	t.Parallel()
 	fetching{faults: kills("cluster/mars/leader", "2h35m"), changes: true}.play(t)
 }
 
 func TestAMachineThatLostItsSnapshotSendsANewOneUnmixed(t *testing.T) {
+	t.Parallel()
 	fetching{faults: kills("cluster/mars/leader", "2h20m"), changes: true, wipes: 2*time.Hour + 20*time.Minute}.play(t)
 }
 
 func TestAFileGoesThroughARelayThatHasRoomForATenthOfIt(t *testing.T) {
+	t.Parallel()
 	with, without := fetching{storage: "2MB"}.play(t), fetching{storage: "2MB", skipped: true}.play(t)
 	if with.shown == 0 || with.shown > without.shown+time.Minute {
 		t.Errorf("the deploy was shown at %v, and at %v with no fetch", with.shown, without.shown)
@@ -240,6 +246,7 @@ func TestAFileGoesThroughARelayThatHasRoomForATenthOfIt(t *testing.T) {
 }
 
 func TestAFileOutlivesTheDisksOfARelayAndOfTheGroundsLeader(t *testing.T) {
+	t.Parallel()
 	for _, target := range []string{"ground/leader", "relay/orbiter"} {
 		fetching{faults: fmt.Sprintf(`{"at":"2h45m","fault":"wipe","target":%q,"for":"5m"}`, target)}.play(t)
 	}
@@ -247,11 +254,13 @@ func TestAFileOutlivesTheDisksOfARelayAndOfTheGroundsLeader(t *testing.T) {
 
 // No part has arrived by then, so only the cluster's log says where the snapshot is.
 func TestAFileWaitsForItsMachineUnderANewLeader(t *testing.T) {
+	t.Parallel()
 	down := `{"at":"36m","fault":"kill","target":"cluster/mars/machine/%d","for":"12m"}` + "\n"
 	fetching{faults: fmt.Sprintf(down+down, 0, 1) + kills("cluster/mars/leader", "37m")}.play(t)
 }
 
 func TestAFileLeavesTheGroundsDisksAfterSevenDaysWhateverIsPurged(t *testing.T) {
+	t.Parallel()
 	const day, whole = 24 * time.Hour, lan.Replicas * (fetchSize/message.PartSize + 1)
 	const purge = `{"at":"12h","operator":"o","op":"remove","app":"web","clusters":["mars"],"purge":true}`
 	for name, c := range map[string]struct {
@@ -270,6 +279,7 @@ func TestAFileLeavesTheGroundsDisksAfterSevenDaysWhateverIsPurged(t *testing.T) 
 }
 
 func TestAFetchIsGivenUpOnceItsMachineHasBeenAwayForADay(t *testing.T) {
+	t.Parallel()
 	faults := `{"at":"1h30m","fault":"kill","target":"cluster/mars/machine/0","for":"40h"}` + "\n" + kills("cluster/mars/leader", "2h")
 	if got := (fetching{faults: faults, problem: outOfReach}).play(t); got.whole < 25*time.Hour || got.left != 0 {
 		t.Errorf("it was given up at %v, and %d parts are left", got.whole, got.left)
@@ -277,6 +287,7 @@ func TestAFetchIsGivenUpOnceItsMachineHasBeenAwayForADay(t *testing.T) {
 }
 
 func TestAGroundThatIsShortOfDiskEndsAFetchAndFreesItsParts(t *testing.T) {
+	t.Parallel()
 	if got := (fetching{full: true, problem: "short of disk"}).play(t); got.left != 0 {
 		t.Errorf("%d parts are left", got.left)
 	}
@@ -284,5 +295,6 @@ func TestAGroundThatIsShortOfDiskEndsAFetchAndFreesItsParts(t *testing.T) {
 
 // The ground is heard by the cluster alone, so the relay gets neither signals nor receipts.
 func TestAFileGoesThroughARelayThatTheGroundCannotAnswer(t *testing.T) {
+	t.Parallel()
 	fetching{storage: "4MB", links: []hourly{{1, 3, 0, 240}, {2, 1, 0, 240}, {2, 3, 1800, 1}, {3, 2, 1800, 1}}}.play(t)
 }

@@ -54,6 +54,7 @@ func crowd(t *testing.T, seed uint64, count int, gap time.Duration, faults []sce
 }
 
 func TestConcurrentSubmissionsAreLinearizableUnderFaults(t *testing.T) {
+	t.Parallel()
 	leader := scenario.Target{Role: scenario.Ground, Index: scenario.Leader}
 	for i, kind := range scenario.FaultKinds {
 		if kind == scenario.CrashApps { // the ground has none
@@ -69,6 +70,7 @@ func TestConcurrentSubmissionsAreLinearizableUnderFaults(t *testing.T) {
 }
 
 func TestALeadersDeathUnderLoadDelaysNoSubmissionByThreeSeconds(t *testing.T) {
+	t.Parallel()
 	death := scenario.Fault{At: time.Second, Kind: scenario.Kill, Target: scenario.Target{Role: scenario.Ground, Index: scenario.Leader}, For: time.Minute}
 	if longest := crowd(t, 1, 200, 10*time.Millisecond, []scenario.Fault{death}); longest > 3*time.Second {
 		t.Errorf("a submission waited %v", longest)
@@ -76,6 +78,7 @@ func TestALeadersDeathUnderLoadDelaysNoSubmissionByThreeSeconds(t *testing.T) {
 }
 
 func TestTheModelRejectsAStaleRead(t *testing.T) {
+	t.Parallel()
 	for desired, findings := range []int{1, 0, 1} {
 		t.Run(fmt.Sprint(desired), func(t *testing.T) {
 			h, op := newHistory(), &scenario.Op{App: "a", Clusters: []string{"c"}}
@@ -90,6 +93,7 @@ func TestTheModelRejectsAStaleRead(t *testing.T) {
 }
 
 func TestAnUnansweredOpMayBeForgottenOnlyWithEveryDiskThatHeldIt(t *testing.T) {
+	t.Parallel()
 	const call, loss, answer = 10 * time.Second, 20 * time.Second, 30 * time.Second
 	type reads map[time.Duration]uint64
 	for name, c := range map[string]struct {
@@ -119,6 +123,7 @@ func TestAnUnansweredOpMayBeForgottenOnlyWithEveryDiskThatHeldIt(t *testing.T) {
 
 // Number 1 is read before the loss. After it another op is saved, and then the first is answered.
 func TestALossExcusesNoReadOfARefusedOpAndAVouchNoNumberUsedTwice(t *testing.T) {
+	t.Parallel()
 	const loss = 20 * time.Second
 	for name, c := range map[string]struct {
 		vouched       bool
@@ -190,6 +195,7 @@ func drawHistory(random *rand.Rand) (operations []operation) {
 }
 
 func TestTheCheckAgreesWithAFullSearch(t *testing.T) {
+	t.Parallel()
 	random, verdicts := rand.New(rand.NewPCG(1, 2)), map[bool]int{}
 	for range 20_000 {
 		operations := drawHistory(random)
@@ -208,6 +214,7 @@ func TestTheCheckAgreesWithAFullSearch(t *testing.T) {
 }
 
 func TestBurstsOfSubmissionsUnderAFailingLeaderAreChecked(t *testing.T) {
+	t.Parallel()
 	leader := scenario.Target{Role: scenario.Ground, Index: scenario.Leader}
 	crowd(t, 3, 400, time.Millisecond, []scenario.Fault{{At: 50 * time.Millisecond, Kind: scenario.Pause, Target: leader, For: 20 * time.Second}})
 }

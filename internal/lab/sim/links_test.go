@@ -39,22 +39,26 @@ func metered(rate int, links ...string) (plan string) {
 }
 
 func TestAMeteredLinkCarriesPiecesThatNoWindowHolds(t *testing.T) {
+	t.Parallel()
 	const fair = "{links: [], outages: []}"
 	deliver(t, 500_000, metered(200, "1 3", "3 1"), fair)
 	deliver(t, 500_000, metered(200, "1 2", "2 1")+metered(100_000, "2 3", "3 2"), fair)
 }
 
 func TestAOneWayLinkLearnsOfItsLossByAnotherWay(t *testing.T) {
+	t.Parallel()
 	deliver(t, 10_000_000, metered(250_000, "1 3", "3 2", "2 1"), "{links: [{from: 1, to: 3, loss: 0.4, burst: 3}], outages: []}")
 }
 
 func TestAOneWayContactThatNeverEndsLearnsOfItsLoss(t *testing.T) {
+	t.Parallel()
 	const endless = "#metered 1 3\na range +0 +200000 1 3 3\na contact +0 +200000 1 3 5000\n"
 	deliver(t, 10_000_000, endless+metered(250_000, "3 2", "2 1"), "{links: [{from: 1, to: 3, loss: 0.6, burst: 3}], outages: []}")
 }
 
 // The ground hears the relay, which never hears it. Each piece needs four windows of the other link.
 func TestALinkThatIsDeadOneWayStopsNoThinLinkBesideIt(t *testing.T) {
+	t.Parallel()
 	const beside = "a range +0 +200000 1 2 1\na range +0 +200000 2 1 1\na contact +0 +200000 1 2 1000\na contact +0 +200000 2 1 1000\n"
 	deliver(t, 250_000, metered(150, "1 3", "3 1")+beside, "{links: [], outages: [{from: 1, to: 2, start: 0s, end: 60h}]}")
 }

@@ -9,9 +9,13 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-func TestNoSiteKeepsAProgramThatCannotSend(t *testing.T) { failEverywhere(t, sim.Mute) }
+func TestNoSiteKeepsAProgramThatCannotSend(t *testing.T) {
+	t.Parallel()
+	failEverywhere(t, sim.Mute)
+}
 
 func TestNoNodeTriesAProgramFromAStolenGround(t *testing.T) {
+	t.Parallel()
 	if tried := failEverywhere(t, sim.Unsigned).Programs.Choices; len(tried) > 0 {
 		t.Errorf("it was tried: %v", tried)
 	}

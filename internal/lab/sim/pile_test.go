@@ -142,6 +142,7 @@ func TestWorkPerDeployDoesNotGrowWithWhatWaits(t *testing.T) {
 }
 
 func TestOtherWorkWaitsForOneReadAtMostHoweverManyAreWaiting(t *testing.T) {
+	t.Parallel()
 	r := newRun(pile{fields: "clusters: [pole]"}.scenario(t, 1), Options{Script: Script{Seed: 1}})
 	r.build()
 	if err := r.preinstall(); err != nil {

@@ -13,6 +13,7 @@ import (
 
 // The quota is four archives, and twice the new bytes with a chunk's rounding for each deploy.
 func TestRequiredDeploysForASilentClusterFitFourArchivesAndTwiceTheirChanges(t *testing.T) {
+	t.Parallel()
 	var ops strings.Builder
 	for version := 1; version <= 30; version++ {
 		fmt.Fprintf(&ops, "{at: %[1]dm, operator: a, op: deploy, app: web, version: %[1]d, change: 0.1, priority: routine, required: true, clusters: [pole]}\n", version)

@@ -16,6 +16,7 @@ import (
 )
 
 func TestAfter400DaysOfSilenceAndTwoRotationsAppsRunAndTheNextIntentIsAccepted(t *testing.T) {
+	t.Parallel()
 	const day, silence = 24 * time.Hour, 401 * 24 * time.Hour
 	var plan string
 	for _, start := range []time.Duration{0, silence} {

@@ -26,6 +26,7 @@ func run(t *testing.T, name string, seed uint64) *sim.Outcome {
 }
 
 func TestOneSeedGivesOneRecord(t *testing.T) {
+	t.Parallel()
 	first := run(t, "smoke", 1)
 	if again := run(t, "smoke", 1); !reflect.DeepEqual(first.Events, again.Events) || first.Callbacks != again.Callbacks {
 		t.Error("one seed gave two records")
@@ -36,6 +37,7 @@ func TestOneSeedGivesOneRecord(t *testing.T) {
 }
 
 func TestStagesAddUpToEachPairsLateness(t *testing.T) {
+	t.Parallel()
 	outcome := run(t, "smoke", 1)
 	if len(outcome.Delays) != 38 {
 		t.Fatalf("%d pairs, want 38", len(outcome.Delays))

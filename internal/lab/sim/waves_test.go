@@ -75,12 +75,14 @@ func playWaves(t *testing.T, more, ops, faults string, script sim.Script) map[st
 const never = time.Duration(math.MaxInt64)
 
 func TestWavesOpenWithinOnePassOfTheOrbiter(t *testing.T) {
+	t.Parallel()
 	if began := playWaves(t, "", "", "", sim.Script{Seed: 1}); began["c"]-began["a"] > 30*time.Minute {
 		t.Errorf("the waves began at %v", began)
 	}
 }
 
 func TestAFailedCanaryOpensNoWaveWhateverTheRelayDoes(t *testing.T) {
+	t.Parallel()
 	const rollback = `{"at":"40h","operator":"o","op":"rollback","app":"web","clusters":["a","b","c"],"priority":"urgent"}`
 	tried := 0
 	for seed := range uint64(4) {
@@ -97,6 +99,7 @@ func TestAFailedCanaryOpensNoWaveWhateverTheRelayDoes(t *testing.T) {
 }
 
 func TestALyingRelayCostsWavesOnlyTime(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		script := sim.Script{Seed: seed, Lies: []sim.Lie{{Relay: "orbiter", From: time.Duration(seed) * 35 * time.Minute, Until: 20 * time.Hour}}}
 		if began := playWaves(t, "", "", "", script); began["c"] == never {
@@ -107,12 +110,14 @@ func TestALyingRelayCostsWavesOnlyTime(t *testing.T) {
 
 // The pause overtakes the intents at the orbiter.
 func TestAPauseThatArrivesFirstHoldsTheGates(t *testing.T) {
+	t.Parallel()
 	if began := playWaves(t, `,"pausedAfter":"10m","pausedFor":"20h"`, "", "", sim.Script{Seed: 1}); began["a"] < 20*time.Hour || began["c"]-began["a"] > 30*time.Minute {
 		t.Errorf("the waves began at %v", began)
 	}
 }
 
 func TestWavesOutliveTheLossOfAClustersLog(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []struct{ cluster, at string }{{"a", "62m"}, {"b", "69m"}, {"b", "73m"}, {"c", "90m"}} {
 		var faults string
 		for index := range 3 {

@@ -66,6 +66,7 @@ func winter(t *testing.T, days int, planned bool, outages ...[2]int) *sim.Outcom
 }
 
 func TestWhatTheGroundKeepsForASilentClusterLevelsOff(t *testing.T) {
+	t.Parallel()
 	const days = 48
 	for name, c := range map[string]struct {
 		planned bool
