@@ -113,7 +113,7 @@ Repeating unanswered retirements in the declaration would mend only the second, 
 
 Reports now name those, as `Vacated`: every machine that is no home, and is unheard or still has a replica's tag. That needs no memory of former homes. The declaration brings them back, with each home whose retirement is unanswered, and a lone claimant among them waits for `data adopt` or `data discard`. Another option was to doubt any claimant that the last report did not list as a home. It needs no new field in reports, but would stop every replica that was placed or moved since that report.
 
-The cost is a needless wait if a replica moved onto a machine that was away at the last report, and the keepers were then lost while it did not run. Both seeds are saved. For a short while the checker left this finding out, so that CI stayed green; that is gone.
+The cost is a needless wait if a replica moved onto a machine that was away at the last report, and the keepers were then lost while it did not run. The first version also waited for a replica that only the last good version had, for which no doubt is listed, so a deploy with fewer replicas stood still with no note (9100759). Only a listed replica waits now. All three seeds are saved. For a short while the checker left this finding out, so that CI stayed green; that is gone.
 
 ### The cancellation
 

@@ -78,8 +78,8 @@ func (v View) Recall() (next known.Homes, losses []message.Loss, changed bool) {
 		case !known || v.Value.Homes.Of(replica) < len(v.Machines):
 		case len(v.claimants(replica)) > 1:
 			decided = false
-		case v.leftBehind(index):
-			decided = decided && replica >= max(replicasOf(v.Target), replicasOf(v.Good))
+		case v.leftBehind(index): // only a replica that Doubts lists may wait, or nobody would be asked
+			decided = decided && replica >= cmp.Or(replicasOf(v.Target), replicasOf(v.Good))
 		case allHeard || v.ByHand || m.Busy && stateful(m.Detail):
 			homes = with(homes, replica, index)
 		}
