@@ -183,3 +183,5 @@ All on fc295256, side by side, at a load of up to 180 on 32 cores. The checker w
 **9100613 leaves an old instance running.** Machine 1 is cut off while generation 2 replaces a service by a job. The cluster loses its record before it can stop that instance, and generation 4 waits for a needed app for good. A record that is behind the ground's floor gives no such orders (`Behind`, in `cluster/rollout.go`), so generation 1's instance runs on. Status counts it as old, says stuck, and says what to do. The saved case fails the same way on 7d2481f.
 
 **The replacement in `released` (c0255842) was read by a second helper.** Its checks are as strict: each site must show the generation, each node must run the program, and no rule changed. Its time is tighter, since the ground and the other sites now share one 300 s. It covers less in one way: no upgrade is submitted to a new ground for sites still on 2.0. `TestThisVersionMixesWithTheReleasedOneInEveryRole` does that for a cluster, without load or faults. The two 15 s pauses with only the ground upgraded are gone too, but that mixture still arises between the waves and on the way back.
+
+Seed 9100759 came from the fix for data that a replica has left, and was mended after that run ([drawn-commands.md](drawn-commands.md)). Its case is saved. That one line is the only change to the system since.
