@@ -184,6 +184,6 @@ All on fc295256, side by side, at a load of up to 180 on 32 cores. The checker w
 
 **The replacement in `released` (c0255842) was read by a second helper.** Its checks are as strict: each site must show the generation, each node must run the program, and no rule changed. Its time is tighter, since the ground and the other sites now share one 300 s. It covers less in one way: no upgrade is submitted to a new ground for sites still on 2.0. `TestThisVersionMixesWithTheReleasedOneInEveryRole` does that for a cluster, without load or faults. The two 15 s pauses with only the ground upgraded are gone too, but that mixture still arises between the waves and on the way back.
 
-Seed 9100759 came from the fix for data that a replica has left, and was mended after that run ([drawn-commands.md](drawn-commands.md)). Its case is saved. That one line is the only change to the system since.
+Seed 9100759 came from the fix for data that a replica has left, and was mended after that run ([drawn-commands.md](drawn-commands.md)). Its case is saved.
 
-When those runs were stopped, the fault run (seed 561787, all 26 profiles) had broken nothing, and 302 of the 305 cases that had run passed; the other three are of later work. Of 3,007 seeds, three had failed. In 9102583 a replica's machine is wiped after an override, and the replica starts there empty with no alert. The override may lose the note that the replica had data. That is a guess: it was not traced, and no fix was tried. The case passes at 7d2481f, perhaps only through timing. It and 9100613 are saved as expected failures.
+When those runs were stopped, the fault run (seed 561787, all 26 profiles) had broken nothing, and 302 of the 305 cases that had run passed; the other three are of later work. Of 3,007 seeds, three had failed. In 9102583 a replica's machine is wiped after an override, and the replica starts there empty with no alert. The guess that the override had lost the note of its data was nearly right. The home was recalled from the data's tag in one record, and noted as written in the next, and the wipe came between them. They are now one record, and the replica waits with a doubt. That fix too came after the outside runs. 9100613 is saved as an expected failure.

@@ -86,7 +86,14 @@ func (v View) Recall() (next known.Homes, losses []message.Loss, changed bool) {
 	}
 	// Most apps have never had a home, and need no record of that. One that is removed has yet to say how many it wants.
 	matters := stateful(v.Target) || stateful(v.Good) || v.Good != nil && len(homes) > 0
-	if next = v.Moved(homes); decided && matters {
+	next = v.Moved(homes)
+	// A home is recalled together with word of its data. If it lost its disk between two records, it would look unused.
+	for replica, home := range homes {
+		if home != v.Value.Homes.Of(replica) {
+			next.Written[replica] = v.machine(home).DataSince
+		}
+	}
+	if decided && matters {
 		next.Forgotten = 0
 		return next, v.lost(next), true
 	}

@@ -21,11 +21,6 @@ func showsKnownBug(t *testing.T, dir string) {
 	knownbug.Shows(t, outcome.Err)
 }
 
-func TestKnownBugAReplicasMachineIsWipedAroundAnOverride(t *testing.T) {
-	t.Parallel()
-	showsKnownBug(t, "testdata/known/9102583")
-}
-
 func TestKnownBugAnOldInstanceRunsOnBehindALostRecord(t *testing.T) {
 	t.Parallel()
 	showsKnownBug(t, "testdata/known/9100613")
