@@ -133,6 +133,7 @@ func New(config Config) (*Agent, error) {
 		}
 	}
 	for _, s := range a.sorted() {
+		s.recall()
 		if s.hook == nil && s.Hook.State.Open() {
 			s.Hook.State = order.HookLost
 		}

@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 
+	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/spec"
 )
@@ -40,4 +41,27 @@ func (r absent) Start(instance Instance) {
 	r.agent.loop.Post(func() {
 		r.agent.hear(Event{ID: instance.ID, Exited: true, Problem: fmt.Sprintf("this machine has no %s runtime; set it up in the agent's node.yaml", r.name)})
 	})
+}
+
+// Recaller is a Runtime that must know of what has run on the machine, though it has stopped.
+type Recaller interface {
+	Runtime
+	// Recall is called before any Start.
+	Recall(app string, ran spec.App)
+}
+
+// recall tells the runtimes of the versions that an earlier agent ran in the slot.
+func (s *slot) recall() {
+	ran := []*order.Version{s.Good}
+	if s.Ran {
+		ran = append(ran, s.Version)
+	}
+	for _, version := range ran {
+		if version == nil {
+			continue
+		}
+		if runtime, ok := as[Recaller](s.agent.runtime(version.Spec.Runtime)); ok {
+			runtime.Recall(s.app, version.Spec)
+		}
+	}
 }

@@ -13,7 +13,6 @@ import (
 
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/platform/disk/files"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/process"
 )
@@ -134,7 +133,7 @@ func TestASecondAppSharesAVolumeThatAContainerGotWithoutAGroup(t *testing.T) {
 	r.Stop(owner)
 }
 
-func TestKnownBugASecondAppSharesTheVolumeOfAStoppedContainer(t *testing.T) {
+func TestASecondAppSharesTheVolumeOfAStoppedContainer(t *testing.T) {
 	r := newRig(t)
 	image, volume := r.image(oci.ImageConfig{}), t.TempDir()
 	must(0, errors.Join(os.Chmod(volume, 0o755), os.Chown(volume, 1000, 1000))) // as release 2.0 gave it
@@ -144,10 +143,23 @@ func TestKnownBugASecondAppSharesTheVolumeOfAStoppedContainer(t *testing.T) {
 	r.Stop(owner)
 	second := spec.App{User: "7", Volumes: volumes, Command: []string{"sh", "-c", "touch /v/f"}}
 	second.Derived = second.Derive()
-	knownbug.Shows(t, func() error {
-		if r.Exit(r.Start(agent.Instance{App: "second", Spec: second}, image)).Problem != "" {
-			return errors.New(r.Log("second"))
+	if r.Exit(r.Start(agent.Instance{App: "second", Spec: second}, image)).Problem != "" {
+		t.Error(r.Log("second"))
+	}
+}
+
+func TestASecondAppSharesTheVolumeOfAContainerThatOnlyTheAgentRecalls(t *testing.T) {
+	r := newRig(t)
+	image, given, home := r.image(oci.ImageConfig{}), t.TempDir(), t.TempDir()
+	for _, dir := range []string{given, home, r.containers.Path("data", "web")} { // as release 2.0 left them
+		must(0, errors.Join(os.MkdirAll(dir, 0o755), os.Chmod(dir, 0o755), os.Chown(dir, 1000, 1000)))
+	}
+	r.containers.Recall("web", spec.App{Runtime: spec.Container, Volumes: []spec.Volume{{Host: given}, {Host: home, ReadOnly: true}}})
+	for _, volume := range []string{given, home} {
+		second := spec.App{User: "7", Volumes: []spec.Volume{{Host: volume, Path: "/v"}}, Command: []string{"sh", "-c", "touch /v/f"}}
+		second.Derived = second.Derive()
+		if wrote := r.Exit(r.Start(agent.Instance{App: "second", Spec: second}, image)).Problem == ""; wrote != (volume == given) {
+			t.Errorf("it wrote is %v, and the container had it to write is %v", wrote, volume == given)
 		}
-		return nil
-	})
+	}
 }

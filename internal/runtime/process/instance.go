@@ -103,6 +103,7 @@ func (in *instance) start() error {
 	if unlock(); err != nil {
 		return Unfit(err)
 	}
+	r.Recall(launch.App, launch.Spec)
 	cmd := shim.Command(launch.ID)
 	if in.shim, err = shim.Start(cmd, plan.Start); err != nil {
 		return err
@@ -125,7 +126,7 @@ func (in *instance) launch() Launch {
 	return Launch{
 		Instance: in.Instance, Port: in.Port, Files: files, Data: r.Path("data", in.Instance.App), Services: r.Path("services"),
 		Config: r.Own("run", id, "files"), common: !in.OwnUser, views: &in.views, cores: in.cores,
-		containers: r.Path(string(spec.Container), "instances"),
+		writers: r.writers(),
 	}
 }
 

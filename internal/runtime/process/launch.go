@@ -23,11 +23,10 @@ type Launch struct {
 	// Files is the release's directory, and Config that of the spec's files.
 	Files, Data, Services, Config string
 	// common runs it as the common user, even if its app has its own.
-	common bool
-	// containers has the records of the machine's containers.
-	containers string
-	views      *views
-	cores      unix.CPUSet
+	common  bool
+	writers writers
+	views   *views
+	cores   unix.CPUSet
 }
 
 // MountData shows a hook the app's data as its own. It follows OwnMounts.

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/content/digest"
-	"lodestar/internal/platform/procs"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/hostpath"
 )
@@ -87,8 +86,7 @@ func (l Launch) provideVolume(path string, uid, gid int) error {
 		return unix.Fchmod(int(dir.Fd()), stat.Mode&0o7777|unix.S_ISGID|unix.S_IRWXG)
 	}
 	ofAnotherApp := owner != uid && (IsAppUser(owner) || int(stat.Gid) == group)
-	// Release 2.0 gave a container's volume no group, so only that container shows whose it is.
-	ofAContainer := owner != uid && owner != 0 && !ofAnotherApp && stat.Mode&(unix.S_ISGID|0o070) == 0o050 && l.containerWrites(path, owner)
+	ofAContainer := owner != uid && owner != 0 && !ofAnotherApp && stat.Mode&(unix.S_ISGID|0o070) == 0o050 && l.writers.besides(l.App, path, owner)
 	switch othersWrite := stat.Mode&0o022 != 0; {
 	case othersWrite:
 		return nil
@@ -103,20 +101,6 @@ func (l Launch) provideVolume(path string, uid, gid int) error {
 		return share()
 	}
 	return fmt.Errorf("another app owns it, and has given it the mode %04o; set readOnly, or run chmod g+rwx on it", stat.Mode&0o777)
-}
-
-// containerWrites reports whether another app's container runs as a user, and names a path as a writable volume.
-func (l Launch) containerWrites(path string, uid int) bool {
-	entries, _ := os.ReadDir(l.containers) // most machines have none
-	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		r, err := readRecord(filepath.Join(l.containers, entry.Name()), entry.Name())
-		names := func(v spec.Volume) bool { return !v.ReadOnly && filepath.Clean(v.Source()) == filepath.Clean(path) }
-		if err != nil || r.Instance.App == l.App || !slices.ContainsFunc(r.Instance.Spec.Volumes, names) {
-			return false
-		}
-		main, lives := procs.Find(r.PID)
-		return lives && birth(r.PID) == r.Birth && main.User() == uid
-	})
 }
 
 // Umask lets the group write if the launch has a writable volume that is shared through one. The
