@@ -37,4 +37,4 @@ A volume that 2.0 gave to a container looks exactly like one that an administrat
 That evidence was a living process, so it went when the container stopped. It is now a note on disk, made at each start of a container, and at each start of the agent from the versions that its slots last ran. The owner of any app's data directory was weighed as evidence by itself, since that also outlasts a removal under 2.0. It was refused: many images run as 1000, and so does the owner of `/home`'s first directory. A container that 2.0 itself removed has left no record of its volumes on the machine, so its directory is taken for an administrator's.
 
 ## Base64
-Finding a form that is divided in its first four characters is easy in a whole text. A stream would have to hold back the last letters of about one innocent line in ten, until the next is printed. So it waits only where the line ends in twelve mixed-case characters of base64, or the form begins a word. A secret's base64 that is glued to an ordinary word, and divided within three characters, still shows those three in a stream.
+Finding a form that is divided in its first four characters is easy in a whole text. A stream would have to hold back the last letters of about one innocent line in ten, until the next is printed. So it waits only where the line ends in twelve mixed-case characters of base64, or the form begins a word. A secret's base64 that is glued to an ordinary word, and divided within three characters, showed those three in a stream. No rule for an append-only stream can mend that, since `keyY29` and `in sync` look alike until the next line. A timer would only narrow it. So the log now takes its last write back: such an end is shown at once, and truncated away if the next line goes on with the secret. Between the two lines a reader can still see it, as it can any innocent line. The extra forms that began at the fourth character went.

@@ -15,6 +15,8 @@ type Writer struct {
 	file *os.File
 	// lost counts the bytes that could not be written since the last that were.
 	lost int
+	// written is how much of the last write is in the file.
+	written int
 }
 
 // NewWriter writes to the log that Create made at a path.
@@ -27,12 +29,19 @@ func (w *Writer) Write(data []byte) (int, error) {
 			w.lost = 0
 		}
 	}
-	written := 0
-	if err == nil {
-		written, _ = w.file.Write(data)
+	if w.written = 0; err == nil {
+		w.written, _ = w.file.Write(data)
 	}
-	w.lost += len(data) - written
+	w.lost += len(data) - w.written
 	return len(data), nil
+}
+
+// Retract takes back the last write, which had so many bytes.
+func (w *Writer) Retract(size int) {
+	w.lost -= size - w.written
+	if info, err := w.file.Stat(); err == nil && w.written > 0 {
+		_ = w.file.Truncate(max(0, info.Size()-int64(w.written))) // if it fails, those few bytes show twice
+	}
 }
 
 // ready opens the log, and begins another if it is full or has been deleted.

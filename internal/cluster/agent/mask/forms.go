@@ -90,8 +90,7 @@ func base64Forms(value string) (forms []string) {
 	for before := range 3 {
 		first, end := (8*before+5)/6, 8*(before+len(value))/6
 		inner := encode(strings.Repeat(" ", before) + value)[min(first, end):end]
-		// The second is for a stream that has let the start of the first go, at the end of what looked like an ordinary word.
-		standard = append(standard, inner, inner[min(unbroken-1, len(inner)):])
+		standard = append(standard, inner)
 	}
 	for _, form := range standard {
 		for _, spelling := range base64Spellings {

@@ -15,8 +15,8 @@ const Stars = "***"
 // masked wherever they occur.
 const shortestLine = 6
 
-// unbroken is how much of a wrapping form is searched for at once. Where a line ends after less, Writer
-// waits for the next only if it looks like base64, or it would often hold back the end of an innocent one.
+// unbroken is how much of a wrapping form is searched for at once. One innocent line in ten ends with less
+// of one. So Writer shows such an end unless it looks like base64, and takes it back if the next line goes on with it.
 const unbroken = 4
 
 // context is how much of a line's end is judged for that.
@@ -151,10 +151,11 @@ func mayLeadToBase64(text string) bool {
 }
 
 // unfinished is where the longest end of a text begins that may yet become a secret. before led up to the text.
-func (m Mask) unfinished(before, text string) int {
-	first := len(text)
+// likely is the same without the ends that are more probably an ordinary word's.
+func (m Mask) unfinished(before, text string) (first, likely int) {
+	first, likely = len(text), len(text)
 	for _, form := range m {
-		for start := max(0, len(text)-2*len(form.Text)-longestBreak); start < first; start++ {
+		for start := max(0, len(text)-2*len(form.Text)-longestBreak); start < likely; start++ {
 			if text[start] != form.Text[0] {
 				continue
 			}
@@ -162,13 +163,16 @@ func (m Mask) unfinished(before, text string) int {
 				continue
 			}
 			divided := form.Wraps && strings.ContainsAny(text[start:min(start+unbroken, len(text))], "\r\n")
-			if !divided || mayLeadToBase64(before+text[max(0, start-context):start]) {
-				first = start
+			if first = min(first, start); !divided || mayLeadToBase64(before+text[max(0, start-context):start]) || goesOn(text[start:]) {
+				likely = start
 			}
 		}
 	}
-	return first
+	return first, likely
 }
+
+// goesOn reports whether the start of a form, with its line breaks, has grown to a whole head.
+func goesOn(text string) bool { return len(strings.Join(strings.Fields(text), "")) >= unbroken }
 
 // star replaces each run of hidden bytes. If one was begun before the text, it has its stars.
 func star(text string, hidden []bool, begun bool) []byte {
@@ -191,12 +195,21 @@ func (m Mask) Apply(text []byte, from int) []byte {
 	return star(whole[from:], m.find(whole)[from:], false)
 }
 
+// Log is what a Writer writes to.
+type Log interface {
+	io.Writer
+	// Retract takes back the last write, which had so many bytes.
+	Retract(size int)
+}
+
 // Writer masks a stream, however its writes divide a secret. It holds back what
 // may be the start of one, until it can tell.
 type Writer struct {
 	mask Mask
-	to   io.Writer
+	to   Log
 	held string
+	// shown is the size of the last write, if that was of bytes which are still held.
+	shown int
 	// sent is the end of what came before held.
 	sent string
 	// hidden marks what of held is known to be secret, and begun whether the byte before it was.
@@ -205,7 +218,7 @@ type Writer struct {
 }
 
 // Writer returns one that writes to another.
-func (m Mask) Writer(to io.Writer) *Writer { return &Writer{mask: m, to: to} }
+func (m Mask) Writer(to Log) *Writer { return &Writer{mask: m, to: to} }
 
 func (w *Writer) Write(data []byte) (int, error) {
 	if len(w.mask) == 0 {
@@ -217,19 +230,28 @@ func (w *Writer) Write(data []byte) (int, error) {
 		found[i] = found[i] || hidden
 	}
 	w.hidden = found
-	return len(data), w.release(w.mask.unfinished(w.sent, w.held))
+	first, likely := w.mask.unfinished(w.sent, w.held)
+	err := w.release(first)
+	if err == nil && likely > first {
+		w.shown, err = w.to.Write(star(w.held[:likely-first], w.hidden, w.begun))
+	}
+	return len(data), err
 }
 
 // Flush ends the stream. Much of a secret is masked like the whole, since a
 // program can be killed as it prints one.
 func (w *Writer) Flush() error {
-	if len(w.held) >= shortestLine {
+	if _, likely := w.mask.unfinished(w.sent, w.held); len(w.held)-likely >= shortestLine {
 		w.hidden = slices.Repeat([]bool{true}, len(w.held))
 	}
 	return w.release(len(w.held))
 }
 
 func (w *Writer) release(size int) error {
+	if w.shown > 0 {
+		w.to.Retract(w.shown)
+		w.shown = 0
+	}
 	if size == 0 {
 		return nil
 	}

@@ -44,7 +44,7 @@ func TestAStreamIsMaskedAsItsWholeTextIsHoweverItIsDivided(t *testing.T) {
 	}
 	for range 5000 {
 		m, text := Of(string(draw(1+random.IntN(8))), string(draw(3+random.IntN(6)))), append(draw(60), '.')
-		var out bytes.Buffer
+		var out buffer
 		w := m.Writer(&out)
 		for rest := text; len(rest) > 0; {
 			n, _ := w.Write(rest[:min(len(rest), random.IntN(7))])
@@ -89,7 +89,7 @@ func TestASecretIsMaskedWhereverItLiesInLongerBase64(t *testing.T) {
 			for before := range 120 {
 				encoded := encoding.AppendEncode(nil, []byte(strings.Repeat("u", before)+password+"@host"))
 				text := bytes.Join(slices.Collect(slices.Chunk(encoded, 76)), []byte(lineEnd))
-				var out bytes.Buffer
+				var out buffer
 				w := m.Writer(&out)
 				for piece := range slices.Chunk(append(text, '.'), 1+before%5) {
 					_, _ = w.Write(piece)
@@ -104,7 +104,7 @@ func TestASecretIsMaskedWhereverItLiesInLongerBase64(t *testing.T) {
 }
 
 func TestAnInnocentLineIsNotHeldBack(t *testing.T) {
-	var out bytes.Buffer
+	var out buffer
 	w := Of("postgres://admin:sesame@db").Writer(&out)
 	for _, line := range []string{"waiting for postgres\n", "in sync\n"} { // its base64 begins with c
 		if _, _ = w.Write([]byte(line)); !strings.HasSuffix(out.String(), line) {
@@ -118,7 +118,7 @@ func TestALineOfBase64MayEndAnywhereInASecret(t *testing.T) {
 	encoded := base64.RawStdEncoding.EncodeToString([]byte(password))
 	for at := 1; at < len(encoded); at++ {
 		lines := []string{"key: " + encoded[:at] + "\n", encoded[at:] + "."}
-		var streamed bytes.Buffer
+		var streamed buffer
 		w := Of(password).Writer(&streamed)
 		for _, line := range lines {
 			_, _ = w.Write([]byte(line))
@@ -134,6 +134,43 @@ func TestAValueIsMaskedAsGoWritesItInAURL(t *testing.T) {
 	for _, text := range []string{url.PathEscape(value), url.User(value).String(), url.QueryEscape(value)} {
 		if got := string(Of(value).Apply([]byte(text), 0)); got != Stars {
 			t.Errorf("%s became %s", text, got)
+		}
+	}
+}
+
+type buffer struct{ bytes.Buffer }
+
+func (b *buffer) Retract(size int) { b.Truncate(b.Len() - size) }
+
+func TestBase64ThatIsGluedToAWordMayBeDividedAnywhere(t *testing.T) {
+	const password = "correct horse battery staple"
+	encoded := base64.RawStdEncoding.EncodeToString([]byte(password))
+	for at := 1; at < len(encoded); at++ {
+		for _, end := range []string{"\n", "\r\n", "\n    "} {
+			text := "key" + encoded[:at] + end + encoded[at:] + ".\n"
+			for _, writes := range [][]string{strings.SplitAfter(text, "\n"), strings.Split(text, "")} {
+				var out buffer
+				w := Of(password).Writer(&out)
+				for _, data := range writes {
+					_, _ = w.Write([]byte(data))
+				}
+				if out.String() != "key***.\n" {
+					t.Errorf("%q gives %q", writes, out.String())
+				}
+			}
+		}
+	}
+}
+
+func TestAnInnocentEndIsWrittenOnce(t *testing.T) {
+	for _, lines := range [][]string{{"in sync\n"}, {"in sync\n", "      "}, {"in sync\n", "in sync\n", "done\n"}} {
+		var out buffer
+		w := Of("postgres://admin:sesame@db").Writer(&out)
+		for _, line := range lines {
+			_, _ = w.Write([]byte(line))
+		}
+		if _ = w.Flush(); out.String() != strings.Join(lines, "") {
+			t.Errorf("%q gives %q", lines, out.String())
 		}
 	}
 }
