@@ -11,6 +11,7 @@ import (
 type (
 	AppDocument = spec.AppFile
 	AppHealth   = spec.Health
+	AppMetrics  = spec.Metrics
 	AppRollout  = spec.Rollout
 	Capability  = spec.Capability
 	Digest      = digest.Sum

@@ -53,6 +53,7 @@ func NewVersion(release digest.Sum, app spec.App, restart uint64) *Version {
 	instance.Replicas, instance.Rollout, instance.Hooks = 0, spec.Rollout{}, spec.Hooks{}
 	instance.Machines, instance.Needs, instance.Discover, instance.Team = nil, nil, nil, ""
 	instance.OnSilence, instance.Derived.Foreign, instance.Signature = "", 0, nil
+	instance.Metrics = spec.Metrics{}
 	id := digest.Of(wire.Encode([]any{release, instance, restart})).Short()
 	return &Version{ID: id, Release: release, Spec: app, Restart: restart}
 }

@@ -39,6 +39,11 @@ var appKeys = map[string]string{
 	"spec.health.exec": "A command that exits with 0.",
 	"spec.health.tcp":  "`true`: the port accepts a connection.",
 
+	"spec.metrics":      "The app's own metrics, which each machine reads every minute for the logbook.",
+	"spec.metrics.http": "A path on `127.0.0.1:$PORT` that answers in Prometheus's text format.",
+	"spec.metrics.keep": "Up to 32 names of metrics, as that page prints them.\n\n" +
+		"A histogram's name keeps its `_bucket`, `_sum` and `_count`. Of an instance's series the first 100 are kept, and the rest counted.",
+
 	"spec.rollout.maxUnavailable": "Replicas replaced at once, or a percentage; default 1.\n\nA percentage is rounded down, but never to none.",
 	"spec.rollout.minHealthy":     "How long a new instance must stay healthy to be proven; default `10s`.",
 	"spec.rollout.deadline":       "How long each has to become healthy; default `5m`.",

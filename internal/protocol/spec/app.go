@@ -57,6 +57,7 @@ type App struct {
 	Timeout  Duration `cbor:"82,keyasint,omitempty" yaml:"timeout" json:"timeout,omitempty"`
 	// OnSilence is empty for GiveUp.
 	OnSilence OnSilence `cbor:"130,keyasint,omitempty" yaml:"onSilence" json:"onSilence,omitempty"`
+	Metrics   Metrics   `cbor:"340,keyasint,omitzero" yaml:"metrics" json:"metrics,omitzero"`
 	// Derived is set by the ground, and by no file.
 	Derived Derived `cbor:"170,keyasint,omitzero" yaml:"-" json:"-"`
 	// Signature is set by the ground too, from the one that came with the deploy. Package signing reads it.

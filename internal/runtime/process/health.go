@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -48,7 +49,10 @@ var prober = &http.Client{
 }
 
 func (in *instance) get(ctx context.Context) error {
-	path := in.Instance.Spec.Health.HTTP
+	return in.fetch(ctx, in.Instance.Spec.Health.HTTP, func(io.Reader) {})
+}
+
+func (in *instance) fetch(ctx context.Context, path string, read func(body io.Reader)) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+loopback(in.Port)+path, nil)
 	if err != nil {
 		return err
@@ -65,6 +69,7 @@ func (in *instance) get(ctx context.Context) error {
 	if response.StatusCode >= http.StatusBadRequest {
 		return fmt.Errorf("GET %s answered %d", path, response.StatusCode)
 	}
+	read(response.Body)
 	return nil
 }
 

@@ -46,6 +46,8 @@ type instance struct {
 	// healthy is its newest verdict, and belongs to the loop. stoppedWell is set if it was healthy when asked to stop.
 	healthy     bool
 	stoppedWell atomic.Bool
+	// running is set once the command has started, after which Port and Shim do not change.
+	running atomic.Bool
 }
 
 func (in *instance) run() {
@@ -187,7 +189,7 @@ func (in *instance) attend() (exited bool) {
 	defer helpers.Wait()
 	defer ended()
 	running := sync.OnceFunc(func() {
-		if !in.Instance.Hook {
+		if in.running.Store(true); !in.Instance.Hook {
 			helpers.Go(func() { in.watchHealth(alive) })
 		}
 	})

@@ -1,0 +1,42 @@
+package process
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/logbook/scrape"
+	"lodestar/internal/protocol/spec"
+)
+
+const scrapeTimeout = 5 * time.Second
+
+var _ agent.Scraper = (*Runtime)(nil)
+
+// Scrape implements agent.Scraper.
+func (r *Runtime) Scrape(id string, chosen spec.Metrics, done func(scrape.Result)) {
+	in, result := r.live[id], scrape.Result{Problem: "it has not started"}
+	r.config.Loop.Go(func() {
+		if in == nil || !in.running.Load() {
+			return
+		}
+		ctx, cancel := context.WithTimeout(r.closed, scrapeTimeout)
+		defer cancel()
+		if err := in.fetch(ctx, chosen.HTTP, func(page io.Reader) { result = scrape.Read(page, chosen) }); err != nil {
+			result = scrape.Failed(err)
+		}
+	}, func() { done(result) })
+}
+
+// Root implements agent.Parent.
+func (r *Runtime) Root(id string) int {
+	in := r.live[id]
+	if in == nil || !in.running.Load() {
+		return 0
+	}
+	if in.Shim != 0 {
+		return in.Shim
+	}
+	return in.PID
+}
