@@ -142,6 +142,13 @@ func (d *demands) of(pair *ledger.Pair) planner.Demand {
 // nearly every app would otherwise be as urgent as today's fix.
 const lendsFor = 14 * 24 * 60 * 60
 
+// lend gives the priority of a step that needs no bytes to the required one that it waits for.
+func lend(intents []planner.Intent, step ledger.Step) {
+	if at := slices.IndexFunc(intents, func(i planner.Intent) bool { return i.Generation == step.After && i.Needed }); at >= 0 {
+		intents[at].Priority = min(intents[at].Priority, step.Priority)
+	}
+}
+
 func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, courier ledger.Courier) {
 	needed, removal := pair.Shipped(), pair.LastRemoval()
 	holdings := make(map[digest.Sum]ledger.Holding, len(pair.Holdings))
@@ -157,6 +164,9 @@ func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, courier 
 	var work depot.Work
 	for i, step := range pair.Steps {
 		need, open := step.Among(needed) || pair.Regains(step), pair.Open(step)
+		if step.Release.IsZero() && open && !step.Removes() {
+			lend(demand.Intents, step)
+		}
 		if step.Release.IsZero() || (step.Generation < removal && !need) {
 			continue
 		}

@@ -188,6 +188,8 @@ type Ground interface {
 	Secure(release digest.Sum, done func(error))
 	// Measure compares a release with some bases. An absent or zero base lacks all of it.
 	Measure(release digest.Sum, bases []digest.Sum, done func(Measured, error))
+	// Compare gives only Measured.Added, for which it reads no chunks. A release that no replica within reach has is as far as can be.
+	Compare(release digest.Sum, bases []digest.Sum, done func(added []int64))
 	// Build makes a patch, applies it to check it, and stores it durably. It
 	// first fetches any release that it lacks. It begins at once. The check is
 	// always made here, whoever made the patch.

@@ -143,6 +143,19 @@ func (p *Planner) throughTip(one *pair, demand Demand) Demand {
 	return demand
 }
 
+// withOvertakenTip puts back the intent to which the shipped path leads, if the cluster has run a later
+// fix before the next release's patch is made. That patch may well start from the tip.
+func (p *Planner) withOvertakenTip(one *pair, demand Demand) Demand {
+	tip, next := one.tip, slices.IndexFunc(demand.Intents, func(i Intent) bool { return i.Open && !i.Rollback })
+	listed := slices.Contains(demand.Held, tip.Release) || slices.ContainsFunc(demand.Intents, func(i Intent) bool { return i.Release == tip.Release })
+	overtaken := !tip.Release.IsZero() && tip.Generation < demand.Passed && !listed
+	if overtaken && next >= 0 && p.depot.Has(tip.Release) {
+		tip.Needed, tip.Open, tip.AfterGap, tip.Priority = false, true, true, message.Bulk
+		demand.Intents = slices.Insert(slices.Clone(demand.Intents), next, tip)
+	}
+	return demand
+}
+
 // findTip is the newest intent for the release at the end of a pair's path.
 func (one *pair) findTip() Intent {
 	if len(one.path) > 0 {

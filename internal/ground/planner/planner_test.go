@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -47,6 +48,10 @@ type rig struct {
 	work   map[digest.Sum]depot.Work
 	failOn string
 	stuck  bool
+	// Compare takes comparing, finds at least leastChanged, and counts its bases in compared.
+	comparing    time.Duration
+	leastChanged int64
+	compared     int
 }
 
 func newRig(t *testing.T, sizes map[string]int64, windows ...contact.Contact) *rig {
@@ -102,6 +107,24 @@ func (r *rig) Liken(_ depot.Order, done func(depot.Likeness)) {
 	r.process.Post(func() { done(depot.Likeness{}) })
 }
 
+// size is that of a patch. Any that the table lacks is large.
+func (r *rig) size(base, target digest.Sum) int64 {
+	return cmp.Or(r.sizes[r.names[base.Short()]+">"+r.names[target.Short()]], 100*mb)
+}
+
+func (r *rig) Compare(target digest.Sum, bases []digest.Sum, done func([]int64)) {
+	var added []int64
+	for _, base := range bases {
+		added = append(added, max(2*r.size(base, target), r.leastChanged))
+	}
+	r.compared += len(bases)
+	r.process.After(r.comparing, func() { done(added) })
+}
+
+func (r *rig) Measure(target digest.Sum, bases []digest.Sum, done func(depot.Measured, error)) {
+	r.process.Post(func() { done(depot.Measured{Guesses: []int64{r.size(bases[0], target)}}, nil) })
+}
+
 func (r *rig) Hurry()  {}
 func (r *rig) Cancel() {}
 
@@ -118,10 +141,7 @@ func (r *rig) Estimate(order depot.Order, work depot.Work) depot.Estimate {
 
 func (r *rig) Build(order depot.Order, done func(depot.Built, error)) depot.Job {
 	name := r.names[order.Base.Short()] + ">" + r.names[order.Target.Short()]
-	patch := message.Patch{Size: r.sizes[name], Target: order.Target.Short()}
-	if patch.Size == 0 {
-		patch.Size = 100 * mb
-	}
+	patch := message.Patch{Size: r.size(order.Base, order.Target), Target: order.Target.Short()}
 	if !order.Base.IsZero() {
 		patch.Bases = []digest.Short{order.Base.Short()}
 	}

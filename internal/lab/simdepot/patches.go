@@ -88,13 +88,32 @@ func (d *Depot) Measure(id digest.Sum, bases []digest.Sum, done func(depot.Measu
 		m := depot.Measured{Size: r.size}
 		for _, base := range bases {
 			added, guess := r.size, r.size
-			if _, ok := d.releases.items[base]; ok || d.obtainable(base) { // as the real depot asks its peers for the manifest
+			if d.hasManifest(base) {
 				added, guess = r.newChunkBytes(d.release(base)), r.newBytes(d.release(base))
 			}
 			m.Added, m.Guesses = append(m.Added, added), append(m.Guesses, patchHeader+guess)
 		}
 		done(m, nil)
 	})
+}
+
+// Compare implements depot.Ground.
+func (d *Depot) Compare(id digest.Sum, bases []digest.Sum, done func([]int64)) {
+	d.process.After(startup, func() {
+		added := slices.Repeat([]int64{message.MaxPatchSize}, len(bases))
+		for i, base := range bases {
+			if d.hasManifest(id) && d.hasManifest(base) {
+				added[i] = d.release(id).newChunkBytes(d.release(base))
+			}
+		}
+		done(added)
+	})
+}
+
+// hasManifest counts the other replicas', since the real depot asks them.
+func (d *Depot) hasManifest(id digest.Sum) bool {
+	_, here := d.releases.items[id]
+	return here || d.obtainable(id)
 }
 
 // Stored is the bytes of the chunks and of the patches that are here. Each

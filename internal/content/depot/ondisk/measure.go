@@ -19,6 +19,22 @@ func (g *Ground) Measure(id digest.Sum, bases []digest.Sum, done func(depot.Meas
 	g.config.Loop.Go(func() { measured, err = g.measure(id, bases) }, func() { done(measured, err) })
 }
 
+// Compare implements depot.Ground.
+func (g *Ground) Compare(id digest.Sum, bases []digest.Sum, done func([]int64)) {
+	added := slices.Repeat([]int64{release.MaxSize}, len(bases))
+	g.config.Loop.Go(func() {
+		target, err := g.baseManifest(g.ctx, id)
+		if err != nil {
+			return
+		}
+		for i, baseID := range bases {
+			if base, err := g.baseManifest(g.ctx, baseID); err == nil {
+				added[i] = target.UniqueSize(base)
+			}
+		}
+	}, func() { done(added) })
+}
+
 func (g *Ground) measure(id digest.Sum, bases []digest.Sum) (depot.Measured, error) {
 	target, err := g.store.Manifest(id)
 	if err != nil {

@@ -1,0 +1,197 @@
+package planner
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+)
+
+// Most releases build on the one before, and are patched from it. A fix to the running release
+// does not, nor does the upgrade that follows such a fix. See journal/soonest-base.md.
+
+const (
+	// mostForkSteps is how many intents back a release's base is looked for, besides the held releases.
+	mostForkSteps = 16
+	// forkShare is how small a patch must be, against the largest that it passes over, to show a fork.
+	// Where each release builds on the last it is hardly ever smaller, and merge decides.
+	forkShare = 0.9
+)
+
+// fork is a better base for a release than the one before it. Its zero value says that there is none.
+type fork struct {
+	base digest.Sum
+	work depot.Work
+}
+
+// candidate is a possible fork. passes is the largest of the patches that would otherwise lead on from it.
+type candidate struct {
+	base   digest.Sum
+	passes int64
+}
+
+// forkOf chooses once for each release, and again only if the base is lost.
+// known is false while the releases are being compared.
+func (w *planning) forkOf(k int) (chosen fork, known bool) {
+	one, target := w.pair, w.pair.Intents[k].Release
+	if chosen, known = one.forks[target]; known && (chosen.base.IsZero() || w.precedes(chosen.base, k)) {
+		return chosen, true
+	}
+	if chosen, known = w.chooseFork(k); !known {
+		one.building = true
+		return fork{}, false
+	}
+	if one.forks == nil {
+		one.forks = map[digest.Sum]fork{}
+	}
+	one.forks[target] = chosen
+	return chosen, true
+}
+
+// forgetForks drops the choices for releases that no longer travel.
+func (w *planning) forgetForks() {
+	maps.DeleteFunc(w.pair.forks, func(target digest.Sum, _ fork) bool { return !w.intended(target) || slices.Contains(w.bases, target) })
+	if len(w.pair.forks) == 0 {
+		w.pair.forks = nil
+	}
+}
+
+// precedes reports whether the cluster has a release, or can be sent it for an intent before k.
+func (w *planning) precedes(release digest.Sum, k int) bool {
+	first, intended := w.first[release.Short()]
+	coming := intended && first < k && (w.pair.Intents[first].Open || release == w.pair.tip.Release)
+	return (w.have[release.Short()] || coming) && !w.gone[release.Short()]
+}
+
+// chooseFork takes the base from which the fewest bytes have yet to travel, those that lead to it included.
+func (w *planning) chooseFork(k int) (best fork, known bool) {
+	intent, usual := w.pair.Intents[k], w.nearestTo(k)
+	// Comparing releases takes time, which only an urgent deploy spends on a cluster that waits for nothing else.
+	if usual.IsZero() || slices.Contains(w.bases, usual) && len(w.pair.path) == 0 && intent.Priority != message.Urgent {
+		return fork{}, true
+	}
+	candidates, bases := w.candidates(k), []digest.Sum{usual}
+	for _, c := range candidates {
+		bases = append(bases, c.base)
+	}
+	if len(candidates) == 0 || !w.gaps.compare(intent.Release, bases) {
+		return fork{}, len(candidates) == 0
+	}
+	gapFrom := func(base digest.Sum) depot.Work { return w.gaps.between(base, intent.Release) }
+	// A small change to a program renews most of its chunks, so the likeliest base gets a closer look.
+	nearest := slices.MinFunc(candidates, func(a, b candidate) int { return cmp.Compare(gapFrom(a.base).Changed, gapFrom(b.base).Changed) })
+	if gapFrom(nearest.base).Changed <= gapFrom(usual).Changed && !w.gaps.guess(nearest.base, intent.Release) {
+		return fork{}, false
+	}
+	least := w.costTo(usual) + unsentCost(intent.Work.Guess)
+	for _, c := range candidates {
+		if work := gapFrom(c.base); float64(work.Guess) < forkShare*float64(c.passes) {
+			if cost := w.costTo(c.base) + unsentCost(work.Guess); cost < least {
+				best, least = fork{c.base, work}, cost
+			}
+		}
+	}
+	return best, true
+}
+
+// candidates lists the held releases first, and then those on their way, newest first.
+func (w *planning) candidates(k int) []candidate {
+	var held, coming []candidate
+	intents, usual := w.pair.Intents, w.nearestTo(k)
+	passes := intents[k].Work.Guess
+	suits := func(base digest.Sum) bool { return base != usual && passes >= minMergeSaving && w.precedes(base, k) }
+	for _, earlier := range slices.Backward(intents[max(0, k-mostForkSteps):k]) {
+		if slices.Contains(w.bases, earlier.Release) {
+			continue
+		}
+		if suits(earlier.Release) {
+			coming = append(coming, candidate{earlier.Release, passes})
+		}
+		passes = max(passes, earlier.Work.Guess)
+	}
+	for _, base := range slices.Backward(w.bases) {
+		if suits(base) {
+			held = append(held, candidate{base, passes})
+		}
+	}
+	return append(held, coming...)
+}
+
+// costTo is the cost of the way to a base. Where that is not built yet, the guesses stand in for it.
+func (w *planning) costTo(base digest.Sum) (total float64) {
+	if steps := w.cheapest(base.Short()); len(steps) > 0 || w.have[base.Short()] {
+		return w.costOf(steps)
+	}
+	for _, intent := range w.pair.Intents[:w.first[base.Short()]+1] {
+		if !w.have[intent.Release.Short()] {
+			total += unsentCost(intent.Work.Guess)
+		}
+	}
+	return total
+}
+
+// forkTask is the patch from a fork to an intent's release. It is false if there is no fork, or its patch cannot serve.
+func (w *planning) forkTask(k int, from fork) (task, bool) {
+	if from.base.IsZero() {
+		return task{}, false
+	}
+	t := w.taskFor(k, from.base)
+	t.work = from.work
+	e := w.answer(t.key())
+	return t, !w.hopeless(t.key()) && (e == nil || w.usable(e))
+}
+
+// sure reports whether the cluster will have a task's base when its patch arrives,
+// however far it has followed the shipped path unheard.
+func (w *planning) sure(t task) bool {
+	one, base := w.pair, t.order.Base
+	switch {
+	case one.shipped[w.answer(t.key())]:
+		return true
+	case !slices.Contains(w.bases, base):
+		return w.stays(base.Short())
+	case one.keeps(base) && !slices.Contains(one.Recalled, base):
+		return true
+	}
+	onPath := slices.ContainsFunc(one.path, func(e *edge) bool { return e.From == base.Short() || e.Patch.Target == base.Short() })
+	return (onPath || len(one.path) == 0) && w.stays(base.Short())
+}
+
+// venture ships an intent's patch from a fork that the cluster may have deleted, ahead of the sure way
+// and as well as it. The cluster builds the release by whichever it can, and then asks for neither.
+func (w *planning) venture(k int) {
+	target := w.pair.Intents[k].Release.Short()
+	if w.have[target] || w.gone[target] {
+		return
+	}
+	from, _ := w.forkOf(w.first[target])
+	t, ok := w.forkTask(w.first[target], from)
+	if !ok || w.sure(t) {
+		return
+	}
+	e := w.answer(t.key())
+	if w.ventured[k] = true; e == nil {
+		w.order(t, w.priority(k))
+	} else if steps := w.cheapest(e.From); len(steps) > 0 || w.have[e.From] {
+		w.extend(steps)
+		w.ventures[len(w.path)], w.path = k, append(w.path, e)
+	}
+}
+
+// keepTip goes on shipping an upgrade while the patch that may lead on from it is made. Without it, a fix that
+// branches off earlier would be the whole path for that time, and the cluster would drop the upgrade's pieces.
+// goal is the intent that the path has reached, or -1.
+func (w *planning) keepTip(goal int) {
+	one := w.pair
+	if goal >= 0 {
+		if release := one.Intents[goal].Release; one.forks[release].base.IsZero() && !slices.Contains(w.bases, release) {
+			return // The path leads to a release that builds on the tip.
+		}
+	}
+	if steps := w.cheapest(one.tip.Release.Short()); w.intended(one.tip.Release) && !slices.ContainsFunc(steps, func(e *edge) bool { return !one.shipped[e] }) {
+		w.extend(steps)
+	}
+}
