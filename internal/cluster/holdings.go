@@ -304,6 +304,10 @@ func (h *holdings) wanted(names map[digest.Short]digest.Sum) map[digest.Sum]bool
 		if value := h.c.keeper.App(a.Name); value.Begun.Generation > r.Generation { // the log has yet to catch up
 			versions = append(versions, value.Begun.Version, value.LastVerdict().Good)
 		}
+		if r.Phase == app.Removing || r.Spared.CalledOff {
+			keep(r.Leaving.Short())
+			versions = append(versions, r.Spared.Good)
+		}
 		for _, version := range versions {
 			if version != nil {
 				wanted[version.Release] = true
@@ -311,9 +315,6 @@ func (h *holdings) wanted(names map[digest.Short]digest.Sum) map[digest.Sum]bool
 		}
 		if r.Prior != nil { // for the crew's revert
 			keep(r.Prior.Release.Short())
-		}
-		if r.Phase == app.Removing || r.Spared.CalledOff {
-			keep(r.Leaving.Short())
 		}
 		for _, short := range r.Keep {
 			keep(short)

@@ -162,3 +162,21 @@ func TestADeployThatFailsAfterARemovalWasCalledOffIsReverted(t *testing.T) {
 		})
 	}
 }
+
+func TestACalledOffRemovalIsRevertedThoughTheLogWasLostDuringIt(t *testing.T) {
+	s := newSite(t, 1, 4)
+	s.install(manifests(1, "a"))
+	s.outside.down = true // as if its hook failed
+	s.send(message.Intent{App: web, Generation: 2, Remove: true})
+	s.Run(time.Hour)
+	s.wipeControllers()
+	broken := manifests(3, "b", "APP=crash")
+	broken.Abandon = true
+	s.deploy(broken)
+	s.Run(time.Hour)
+	s.outside.down = false
+	s.expect(3, message.Failed)
+	s.Run(time.Hour)
+	equal(t, "the release", s.status().Release, releaseOf("a").Short())
+	equal(t, "whether it is healthy", s.status().Healthy > 0, true)
+}

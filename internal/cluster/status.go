@@ -33,6 +33,9 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 	if r.GoodOrigin() != r.Generation {
 		status.Good = r.GoodOrigin()
 	}
+	if r.Purged < r.Generation {
+		status.Purged = r.Purged
+	}
 	status.Note, status.Stuck = c.explain(a, tally)
 	if (a.committing || len(r.Waiting) > 0 || r.Phase.InProgress() || status.Healthy < status.Replicas) && !c.office.CanRecord() {
 		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), app.LongestNote), true

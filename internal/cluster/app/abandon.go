@@ -31,8 +31,8 @@ func (r *Record) CallsOff(reached func(when int64) bool) uint64 {
 	return 0
 }
 
-// Spared is the last good version in Kubernetes from before a removal. Only the log has it,
-// until a generation follows a removal that was called off, and makes it Record.Good again.
+// Spared is the last good version in Kubernetes from before a removal. A generation
+// that follows a removal that was called off makes it Record.Good again.
 type Spared struct {
 	Good   *order.Version `cbor:"1,keyasint"`
 	Proven uint64         `cbor:"2,keyasint"`
@@ -57,5 +57,13 @@ func (r *Record) noteSpared(intent message.Intent) {
 	}
 	if intent.Remove || r.Restored.Proven != r.Proven && r.Restored.Proven != r.PriorProven {
 		r.Restored = known.Restored{}
+	}
+}
+
+// learnSpared takes from the keepers what an unfinished removal has spared, which a lost log no longer says.
+func (r *Record) learnSpared(value known.App) {
+	if begun := value.Begun; begun.Spared != nil && r.Phase != Removed {
+		r.Spared = Spared{Good: begun.Spared, Proven: begun.SparedProven, CalledOff: value.AtRest() && value.Settled.CalledOff}
+		r.Leaving = begun.Spared.Release
 	}
 }

@@ -17,6 +17,7 @@ func (r *Record) Extend(value known.App) known.App {
 	news.Begun = known.Begun{
 		Generation: r.Generation, Intent: r.Intent, Version: r.Version, Required: r.Required, Rollback: r.Rollback,
 		Remove: r.Phase == Removing || r.Phase == Removed, Former: r.Former, Left: r.Left, NeverGood: r.NeverGood, Origins: r.Origins, Restored: r.Restored,
+		Spared: r.Spared.Good, SparedProven: r.Spared.Proven,
 	}
 	verdict := known.Verdict{Generation: r.Settled, Failed: r.SettledState == message.Failed, Good: r.Good, Proven: r.Proven, Prior: r.Prior, PriorProven: r.PriorProven}
 	if r.Proven > r.Settled {
@@ -37,7 +38,7 @@ func (r *Record) Extend(value known.App) known.App {
 		news.Verdict = verdict
 	}
 	news.Settled = known.Settled{Generation: r.Settled, State: r.SettledState, Intent: r.SettledIntent, Held: r.Phase == Held || verdict.Reverted}
-	news.Settled.Scheduled, news.Settled.ScheduledBy = r.Scheduled, r.ScheduledBy
+	news.Settled.Scheduled, news.Settled.ScheduledBy, news.Settled.CalledOff = r.Scheduled, r.ScheduledBy, r.Spared.CalledOff
 	for _, o := range r.Outcomes {
 		if o.Outcome.State != message.Superseded {
 			news.Settled.Outcomes = append(news.Settled.Outcomes, o.Outcome)
@@ -140,6 +141,7 @@ func (r *Record) Learn(value known.App, now int64) bool {
 		r.Scheduled, r.ScheduledBy = settled.Scheduled, settled.ScheduledBy
 	}
 	r.Phase, r.Homes, r.Recorded = phaseOf(value), value.Homes.Machines, true
+	r.learnSpared(value)
 	r.Floor = message.Floor{Generation: value.Floor.Generation, Settled: value.Floor.Settled}
 	if open := value.OpenClaims(); len(open) == 0 {
 		r.Hook = nil

@@ -72,6 +72,9 @@ type Begun struct {
 	// Origins has the deploy that this generation returns to if it is a rollback, and the same for the last few that were good.
 	Origins  map[uint64]uint64 `cbor:"131,keyasint,omitempty"`
 	Restored Restored          `cbor:"260,keyasint,omitzero"`
+	// Spared is the last good version in Kubernetes, if this generation removes it, and SparedProven the generation that proved it.
+	Spared       *order.Version `cbor:"360,keyasint,omitempty"`
+	SparedProven uint64         `cbor:"361,keyasint,omitempty"`
 }
 
 // Restored is a version that is good again, since the removal that followed it was called off in Kubernetes.
@@ -122,6 +125,8 @@ type Settled struct {
 	// Scheduled is when a job's schedule last came into force, and ScheduledBy the generation then.
 	Scheduled   int64  `cbor:"7,keyasint,omitempty"`
 	ScheduledBy uint64 `cbor:"8,keyasint,omitempty"`
+	// CalledOff marks a removal that ended without being done, so that Begun.Spared is good again.
+	CalledOff bool `cbor:"360,keyasint,omitempty"`
 }
 
 // Claim is one attempt at a hook. Only that start of that machine's agent may make it.

@@ -76,7 +76,7 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 			continue
 		}
 		epoch.Floors[i].Vacated = site.vacated(floor.App)
-		epoch.Floors[i].Purge = cmp.Or(l.lastPurge(pair), floor.Purge)
+		epoch.Floors[i].Purge = cmp.Or(max(l.lastPurge(pair), pair.Purged), floor.Purge)
 		epoch.Floors[i].Generation, epoch.Floors[i].Settled = l.lastReleased(pair, floor.Generation), 0
 		for step := range l.past(pair) {
 			if step.Generation <= floor.Settled && step.Settled() && step.Outcome.State != message.Superseded {

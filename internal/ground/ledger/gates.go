@@ -145,10 +145,13 @@ func (current) regatesNeedlessly(step Step, gate []contact.Node) bool {
 	return gate != nil || !step.Queued
 }
 
-// noticeOpening records that a cluster has opened its own wave.
+// noticeOpening records that a cluster has begun a step that was held back, having opened its own wave or outrun a pause.
 func (u *update) noticeOpening(pair *Pair, step *Step) {
 	status := pair.Reported()
 	ran := status.Generation == step.Generation && !step.clashes(status) || step.Settled() && step.Outcome.State != message.Superseded
+	if ran && step.Paused {
+		u.rules().endMissedPause(u, pair, step)
+	}
 	if ran && step.Queued && step.Wave.Ticket != (message.Ticket{}) {
 		step.Queued, step.Wave.Gate, step.Revision = false, nil, step.Revision+1
 		u.saveStep(pair, *step)

@@ -37,6 +37,8 @@ type Step struct {
 	Revision  uint32 `cbor:"17,keyasint,omitempty"`
 	Revised   int64  `cbor:"18,keyasint,omitempty"`
 	NotBefore int64  `cbor:"19,keyasint,omitempty"`
+	// PauseMissed takes the place of Paused once the cluster has reported that the step began.
+	PauseMissed bool `cbor:"360,keyasint,omitempty"`
 	// Wave is its intent's. Follows is set while it has a gate, or may yet be given one.
 	Wave    message.Wave `cbor:"86,keyasint,omitzero"`
 	Follows bool         `cbor:"87,keyasint,omitempty"`
@@ -112,7 +114,7 @@ type Pair struct {
 	ShownBefore uint64 `cbor:"8,keyasint,omitempty"`
 	// Unlisted is set while reports leave the app out, its purge being confirmed.
 	Unlisted bool `cbor:"40,keyasint,omitempty"`
-	// Purged is the last purge that the cluster has reported done.
+	// Purged is the last purge that the cluster has reported done, or begun and superseded.
 	Purged  uint64  `cbor:"41,keyasint,omitempty"`
 	Spilled Spilled `cbor:"85,keyasint,omitzero"`
 	Pages   pages   `cbor:"87,keyasint,omitzero"`

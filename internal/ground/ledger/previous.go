@@ -24,6 +24,8 @@ type rules interface {
 	auditCrew(u *update, site *Site, actions []message.CrewAction)
 	// reviewCanary notes what a report says against a step's opening a wave.
 	reviewCanary(u *update, pair *Pair, step *Step, justSettled bool) (changed bool)
+	// endMissedPause follows the news that a paused step has begun.
+	endMissedPause(u *update, pair *Pair, step *Step)
 	// purged is called once a cluster has carried out a purge.
 	purged(u *update, pair *Pair, purge Step)
 	// skipped reports whether a cancellation passes over a step.
@@ -98,7 +100,7 @@ func (previous) noteRegression(site *Site, report message.Report) {
 
 func dropCauses(apps []message.AppStatus) {
 	for i := range apps {
-		apps[i].Cause, apps[i].Good, apps[i].Unproven = 0, 0, false
+		apps[i].Cause, apps[i].Good, apps[i].Unproven, apps[i].Purged = 0, 0, false, 0
 		for j := range apps[i].Outcomes {
 			apps[i].Outcomes[j].Cause = 0
 		}
@@ -140,6 +142,9 @@ func (previous) purged(u *update, pair *Pair, purge Step) {
 
 // reviewCanary leaves waves to go by outcomes alone.
 func (previous) reviewCanary(*update, *Pair, *Step, bool) bool { return false }
+
+// endMissedPause leaves it to an operator, who can resume the step once its cluster has lost it.
+func (previous) endMissedPause(*update, *Pair, *Step) {}
 
 func (previous) skipped(*Pair, Step) bool { return false }
 

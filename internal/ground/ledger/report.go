@@ -128,7 +128,9 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 		if step.Purge && (outcome.State == message.Removed || outcome.State == message.Superseded && !step.HeldBack()) {
 			u.rules().purged(u, pair, *step)
 		}
-		if step.Purge && outcome.State == message.Removed && !step.Clashed {
+		// One that began must be repeated on any disk that comes back from before it.
+		overtaken := outcome.State == message.Superseded && status.Purged == step.Generation
+		if step.Purge && (outcome.State == message.Removed || overtaken) && !step.Clashed {
 			pair.Purged = max(pair.Purged, step.Generation)
 		}
 		u.saveStep(pair, *step)

@@ -35,6 +35,13 @@ func (u *update) revise(pair *Pair, generation uint64, change func(*Step)) bool 
 	return true
 }
 
+// endMissedPause lifts a pause that came too late, which nobody can resume. Left in place, it would travel
+// with the intent to a cluster that has lost its disks, and keep the generation that was running from starting again.
+func (current) endMissedPause(u *update, pair *Pair, step *Step) {
+	step.Paused, step.PauseMissed, step.Revision = false, true, step.Revision+1
+	u.saveStep(pair, *step)
+}
+
 // mayHaveLostOrders reports whether the cluster may have a revision of a step that the ledger lacks.
 func (l *Ledger) mayHaveLostOrders(pair *Pair, step Step) bool {
 	return step.Generation <= l.meta.Jumped || pair.ReportedRevision(step.Generation) > step.Revision

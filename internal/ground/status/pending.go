@@ -115,6 +115,9 @@ func (v View) pauseRaces(pair *ledger.Pair, step ledger.Step) bool {
 
 // pauseMissed reports whether a step began although an operator had paused it.
 func pauseMissed(pair *ledger.Pair, step ledger.Step) bool {
+	if step.PauseMissed {
+		return true
+	}
 	if step.Settled() {
 		return step.Paused && step.Outcome.State != message.Superseded
 	}

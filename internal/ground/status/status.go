@@ -140,7 +140,8 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 	}
 	if recovering := pair.Site().Recovering; recovering != nil {
 		if seen := recovering.StatusOf(pair.App); seen.Generation == shown.Status.Generation && seen.State == shown.Status.State {
-			observed.Healthy, moment = seen.Healthy, &recovering.Moment
+			// Every count must be as new as the time that is shown with it.
+			observed.Healthy, observed.Old, moment = seen.Healthy, seen.Old, &recovering.Moment
 		}
 		observed.Reason = cmp.Or(observed.Reason, "the cluster's controllers have asked for a new epoch")
 	}

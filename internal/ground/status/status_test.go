@@ -250,6 +250,19 @@ func TestAClusterRecoveringStillShowsItsHealthButNoOlderGeneration(t *testing.T)
 	}
 }
 
+func TestAClusterRecoveringShowsNoOldInstanceFromItsLastReport(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	stuck := message.AppStatus{App: lt.App, Generation: 1, State: message.RollingOut, Replicas: 2, Old: 1, Stuck: true}
+	d.Hear("a", message.Report{Apps: []message.AppStatus{stuck}})
+	d.Now, stuck.Old = d.Now.Add(time.Hour), 0
+	report := message.Report{Time: d.Now.Unix(), Apps: []message.AppStatus{stuck}}
+	d.Do(ledger.Command{EpochRequest: &ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 1, Report: report}}})
+	if seen := row(t, d, "a").Observed; seen.AgeSeconds != 0 || seen.Healthy+seen.Old+seen.Serving != 0 {
+		t.Fatalf("%+v", seen)
+	}
+}
+
 func TestAWaveIsHaltedOnceItsCanaryHasSkippedTheGeneration(t *testing.T) {
 	d := lt.New()
 	submission := lt.Deploy(1, "a", "b")

@@ -82,11 +82,13 @@ func (r *run) retire(o Override) {
 	})
 }
 
+const rescueAfter = time.Hour
+
 // rescue is the crew of a cluster that has lost a node for good, once the run has
-// gone on for an hour after every passing fault. Keepers that were away for long are
+// gone on for rescueAfter beyond every passing fault. Keepers that were away for long are
 // dropped, so one death can leave too few.
 func (r *run) rescue() {
-	if !r.rescues || r.rescued > r.calmAfter || r.now() < r.calmAfter+time.Hour {
+	if !r.rescues || r.rescued > r.calmAfter || r.now() < r.calmAfter+rescueAfter {
 		return
 	}
 	r.rescued = r.now()

@@ -266,7 +266,9 @@ func (r *run) play(ctx context.Context, ambushes []Ambush) error {
 	}
 	if r.readOutcomes(); r.check().Err() != nil {
 		// A cluster that lost its log may still be putting right what the ground
-		// showed as settled long ago.
+		// showed as settled long ago, or be waiting for its crew.
+		r.world.Run(max(0, min(end, r.calmAfter+rescueAfter)-r.now()))
+		r.rescue()
 		r.world.Run(max(0, end-r.now()))
 		r.readOutcomes()
 	}

@@ -175,6 +175,8 @@ type AppStatus struct {
 	Forgotten uint64 `cbor:"63,keyasint,omitempty"`
 	// Good is the deploy that brought the last good release, unless that is Generation.
 	Good uint64 `cbor:"133,keyasint,omitempty"`
+	// Purged is the last purge that began before Generation. Its data goes even if its outcome is superseded.
+	Purged uint64 `cbor:"360,keyasint,omitempty"`
 }
 
 // Down reports whether a service has no healthy instance of its Release.

@@ -29,6 +29,7 @@ type wireReport struct {
 	Unproven   Bitmap          `cbor:"153,keyasint,omitempty"`
 	LastDown   map[int]int64   `cbor:"154,keyasint,omitempty"`
 	Flapping   Bitmap          `cbor:"155,keyasint,omitempty"`
+	Purged     map[int]uint64  `cbor:"360,keyasint,omitempty"`
 	// Causes is by place in Report.causes.
 	Causes map[int]Cause `cbor:"190,keyasint,omitempty"`
 }
@@ -49,7 +50,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	}
 	rollouts, runs, forgotten, reverting := map[int]rollout{}, map[int]Runs{}, map[int]uint64{}, map[int]bool{}
 	var restarting, unproven, flapping Bitmap
-	good := map[int]uint64{}
+	good, purged := map[int]uint64{}, map[int]uint64{}
 	lastDown := map[int]int64{}
 	for i, app := range r.Apps {
 		if app.LastDown != 0 {
@@ -76,6 +77,9 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		if app.Good != 0 {
 			good[i] = app.Good
 		}
+		if app.Purged != 0 {
+			purged[i] = app.Purged
+		}
 		if app.Forgotten != 0 {
 			forgotten[i] = app.Forgotten
 		}
@@ -88,7 +92,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	}
 	return wire.Encode(wireReport{
 		reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs, Forgotten: forgotten, Reverting: reverting, Restarting: restarting, Unproven: unproven,
-		Causes: causes, Good: good, LastDown: lastDown, Flapping: flapping,
+		Causes: causes, Good: good, LastDown: lastDown, Flapping: flapping, Purged: purged,
 	}), nil
 }
 
@@ -107,7 +111,7 @@ func (r *Report) UnmarshalCBOR(data []byte) error {
 		r.Apps[i].Old, r.Apps[i].Stuck, r.Apps[i].Runs = read.Rollouts[i].Old, read.Rollouts[i].Stuck, read.Runs[i]
 		r.Apps[i].Forgotten, r.Apps[i].Reverting, r.Apps[i].Good = read.Forgotten[i], read.Reverting[i], read.Good[i]
 		r.Apps[i].Restarting, r.Apps[i].Unproven = read.Restarting.Has(i), read.Unproven.Has(i)
-		r.Apps[i].LastDown, r.Apps[i].Flapping = read.LastDown[i], read.Flapping.Has(i)
+		r.Apps[i].LastDown, r.Apps[i].Flapping, r.Apps[i].Purged = read.LastDown[i], read.Flapping.Has(i), read.Purged[i]
 	}
 	for i, cause := range r.causes() {
 		*cause = read.Causes[i]
