@@ -17,6 +17,8 @@ const (
 	// preparation is how long before a cluster's return its patches are
 	// made. The links to its relays have that long to carry them.
 	preparation = 7 * 24 * time.Hour
+	// eve is how long before a planned return each deploy is patched at once.
+	eve = 24 * time.Hour
 	// A pair with no more steps than this is never deferred.
 	mostUndeferred = 4
 	// reviewGap is the longest between two looks at what is deferred.
@@ -60,6 +62,10 @@ func (d *demands) deferralOf(pair *ledger.Pair) deferral {
 	var allowed time.Duration
 	if due, ok := d.clock.Arrival(cluster, ground, time.Unix(pair.Heard(), 0).Add(ledger.LongAbsence/2)); ok && now.Sub(due) > ledger.LongAbsence/2 {
 		allowed = mostBatchDelay
+	}
+	// On the eve of its return, the contacts on the way to it count too, since a later one may fail.
+	if allowed == 0 && arrives.Sub(now) < eve {
+		return deferral{batched: true}
 	}
 	closes := time.Unix(ledger.BatchEnd(pair.Newest().Saved), 0)
 	if later, ok := d.clock.Arrival(ground, cluster, closes.Add(time.Hour)); !closes.After(now) || !ok || later.Sub(arrives) > allowed {

@@ -269,3 +269,42 @@ func TestAReleaseThatARemovalsReportStillListsIsNotTakenForHeld(t *testing.T) {
 		}
 	}
 }
+
+// absence reaches every site at one time.
+type absence struct {
+	*lt.Fixture
+	ends time.Time
+}
+
+func (a absence) Now() time.Time { return a.Fixture.Now }
+
+func (a absence) Arrival(_, _ contact.Node, _ time.Time) (time.Time, bool) { return a.ends, true }
+
+func TestNoDeployWaitsForItsBatchOnTheEveOfAPlannedReturn(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.Report("a", 1, message.Running, 1)
+	for version := 2; version < 9; version++ {
+		d.Now = d.Now.Add(13 * time.Hour)
+		d.Submit(lt.Deploy(version, "a"))
+	}
+	for left, waits := range map[time.Duration]bool{2 * eve: true, eve / 2: false} {
+		demand := (&demands{ledger: d.Ledger, clock: absence{d, d.Now.Add(left)}}).of(d.Pair("a", lt.App))
+		if !demand.Batched || demand.Until.IsZero() == waits {
+			t.Errorf("%v before the return, batched is %v, until %v", left, demand.Batched, demand.Until)
+		}
+	}
+}
+
+func TestAStepWithNoReleaseLendsItsPriorityToTheRequiredOneBeforeIt(t *testing.T) {
+	d, required := lt.New(), lt.Deploy(2, "a")
+	required.Required = true
+	d.Submit(lt.Deploy(1, "a"))
+	d.Report("a", 1, message.Running, 1)
+	d.Submit(required)
+	pair := d.Pair("a", lt.App)
+	pair.Steps = append(pair.Steps, ledger.Step{Generation: 3, Action: api.Rollback, LastGood: true, After: 2, Priority: message.Urgent})
+	if intents := (&demands{ledger: d.Ledger}).of(pair).Intents; intents[1].Priority != message.Urgent {
+		t.Errorf("the required generation is %v", intents[1].Priority)
+	}
+}

@@ -43,6 +43,8 @@ type network struct {
 	// drop says which bundles are lost, and alter may change one.
 	drop  func(from, to contact.Node, b bundle.Bundle) bool
 	alter func(from contact.Node, b *bundle.Bundle)
+	// listening has the radios tell when they last heard each peer.
+	listening bool
 
 	arrived   map[contact.Node][]Arrived
 	delivered map[contact.Node][]string
@@ -227,6 +229,8 @@ type radio struct {
 	active  bool
 	open    map[contact.Node]*contact.Contact
 	busy    map[contact.Node]bool
+	// heard is kept only if the network is listening.
+	heard map[contact.Node]time.Time
 	// settle is told of the ground's answers while disputed is set.
 	disputed bool
 	settle   func(asked time.Duration, heard time.Time)
@@ -240,7 +244,7 @@ func (r *radio) TrustedNow() time.Time                      { return r.Now() }
 func (r *radio) Disputed() bool                             { return r.disputed }
 func (r *radio) Seconded() bool                             { return false }
 func (r *radio) Survey(contact.Node) (contact.Survey, bool) { return contact.Survey{}, false }
-func (r *radio) Heard(contact.Node) time.Time               { return time.Time{} }
+func (r *radio) Heard(peer contact.Node) time.Time          { return r.heard[peer] }
 func (r *radio) Goodput(contact.Node) float64               { return 1 }
 func (r *radio) Room(peer contact.Node) int64               { return r.open[peer].Volume(r.Now()) }
 func (r *radio) Stats(contact.Node) link.Stats              { return link.Stats{} }
@@ -305,6 +309,15 @@ func (r *radio) send(peer contact.Node) {
 	})
 }
 
+func (r *radio) hear(peer contact.Node) {
+	if r.heard == nil {
+		r.heard = map[contact.Node]time.Time{}
+	}
+	if r.net.listening {
+		r.heard[peer] = r.Now()
+	}
+}
+
 func (net *network) carry(from, to contact.Node, data []byte, delay time.Duration) {
 	b, err := bundle.Decode(data)
 	id := fmt.Sprint(b.Source, b.Created, b.Sequence)
@@ -319,6 +332,7 @@ func (net *network) carry(from, to contact.Node, data []byte, delay time.Duratio
 	}
 	net.After(delay, func() {
 		if r := net.radios[to]; net.hosts[to].Reachable() {
+			r.hear(from)
 			r.process.Post(func() { r.user.Receive(from, b.Encode()) })
 		}
 	})

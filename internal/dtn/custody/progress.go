@@ -26,6 +26,8 @@ type Progress struct {
 	// Replaceable bytes wait at relays for a crowded window, which a smaller patch
 	// that is sent now would make too.
 	Replaceable int64
+	// Doubted are those of Unsent that left in a window which seems to have failed. They may have arrived all the same.
+	Doubted int64
 }
 
 // Progress looks up one patch, listed in a shipment or not.
@@ -44,8 +46,9 @@ func (n *Node) Progress(to contact.Node, named message.Patch) Progress {
 	if p := n.hold.Find(short); p != nil {
 		unsent = unsent.Minus(cluster.Presumed(p))
 	}
-	waiting := unsent
+	waiting, doubted := unsent, n.peers[to].channel.Doubted()[short]
 	for _, relay := range cluster.Region.Relays {
+		doubted = doubted.Or(n.peers[relay.Node].channel.Doubted()[short])
 		if held := relay.Has[short].Or(n.peers[relay.Node].channel.PiecesUnderWay()[short]); len(held) > 0 {
 			if unsent = unsent.Minus(held); len(waiting) > 0 && !n.canOvertake(relay, cluster, cluster.Asked[short]) {
 				waiting = waiting.Minus(held)
@@ -53,7 +56,7 @@ func (n *Node) Progress(to contact.Node, named message.Patch) Progress {
 		}
 	}
 	bytes := func(some span.Set) int64 { return pieces.Bytes(named.Size, some) }
-	return Progress{Lacking: bytes(lacking), Unsent: bytes(unsent), Replaceable: bytes(waiting.Minus(unsent))}
+	return Progress{Lacking: bytes(lacking), Unsent: bytes(unsent), Replaceable: bytes(waiting.Minus(unsent)), Doubted: bytes(unsent.And(doubted))}
 }
 
 // canOvertake reports whether a new patch could reach a cluster as soon as one that a

@@ -45,3 +45,17 @@ func TestAJobThatBuildsOnOneThatYieldsYieldsToo(t *testing.T) {
 	net.ship(10, first, second, net.job("b", message.Routine, other))
 	net.mustArrive(10, other, 12)
 }
+
+// Cluster 10 can wait for the trunk's second window, and cluster 11 cannot.
+func TestASharedPatchDoesNotYieldForOneClusterIfAnotherNeedsItSooner(t *testing.T) {
+	net := newNetwork(t, ample, repeated(600, 3,
+		window{a: 1, b: 2, start: 1, end: 11, delay: mars}, window{a: 1, b: 2, start: 121, end: 151, delay: mars},
+		window{a: 2, b: 10, start: 200, end: 230}, window{a: 2, b: 11, start: 60, end: 90}))
+	shared := net.patch(5 * mb)
+	net.ship(10, net.job("a", message.Urgent, shared))
+	net.ship(11, net.job("a", message.Routine, shared), net.job("b", message.Routine, net.patch(20*mb)), net.job("c", message.Routine, net.patch(100*mb)))
+	net.mustArrive(11, shared, 90)
+	if net.mustArrive(10, shared, 230); net.count(2, sentAgain) > 0 {
+		t.Errorf("%d bytes crossed the trunk twice", net.count(2, sentAgain))
+	}
+}

@@ -61,6 +61,18 @@ type account struct {
 	stays []stay
 	// bound says whom the pieces that this node sends are for.
 	bound []boundPieces
+	// queued are the pieces that are in each neighbour's parcels.
+	queued map[*fleet.Site]span.Set
+}
+
+// queue gives those of some pieces that are not yet in a neighbour's parcels, and notes that they will be.
+func (a *account) queue(peer *fleet.Site, some span.Set) span.Set {
+	if a.queued == nil {
+		a.queued = map[*fleet.Site]span.Set{}
+	}
+	fresh := some.Minus(a.queued[peer])
+	a.queued[peer] = a.queued[peer].Or(fresh)
+	return fresh
 }
 
 func (b *Booking) account(p *pieces.Patch) *account {

@@ -24,6 +24,8 @@ type copyAt struct {
 	// neighbour by which they go, unless they have left this node already.
 	booked bool
 	first  *fleet.Site
+	// yielded is set if they go later than they could, since the job that booked them can wait.
+	yielded bool
 	// route is the booked way there. Only the ground keeps it.
 	route []Hop
 }
@@ -146,7 +148,8 @@ func (b *Booking) listCopies(p *pieces.Patch) {
 func (b *Booking) addCopy(p *pieces.Patch, fresh copyAt) {
 	a := b.account(p)
 	for _, c := range slices.Backward(a.copies) {
-		if c.booked && c.vertex == fresh.vertex && c.first == fresh.first && (c.vertex.Role == message.Cluster || periodOf(c.at) == periodOf(fresh.at)) {
+		alike := c.booked && c.vertex == fresh.vertex && c.first == fresh.first && c.yielded == fresh.yielded
+		if alike && (c.vertex.Role == message.Cluster || periodOf(c.at) == periodOf(fresh.at)) {
 			if c.pieces = c.pieces.Or(fresh.pieces); fresh.at > c.at {
 				c.at, c.route = fresh.at, fresh.route
 			}

@@ -39,8 +39,7 @@ func (b *Booking) bookLot(j *ranked, p *pieces.Patch, l lot, result *outcome) (l
 	}
 	for len(l.pieces) > 0 {
 		size := float64(message.PieceLen(p.Size, l.pieces[0].Lo)) + pieceFraming
-		b.seed(j, l, asked)
-		route, ok := b.search(cluster, size)
+		route, ok := b.route(j, l, asked, size)
 		if b.deadline < never && (len(route) == 0 || route[len(route)-1].lands > b.deadline) {
 			return l.pieces
 		}
@@ -66,15 +65,36 @@ func (b *Booking) bookLot(j *ranked, p *pieces.Patch, l lot, result *outcome) (l
 // pieceFraming is what a bundle and a proof add to a piece.
 const pieceFraming = 400
 
-// seed starts a search from the sites that have a lot.
-func (b *Booking) seed(j *ranked, l lot, asked *fleet.Asked) {
+// route finds a lot's soonest way. A relay is sent a piece once, for all the clusters beyond it. But if
+// one of those has left it for a later contact, and another would be late by that, it goes sooner.
+func (b *Booking) route(j *ranked, l lot, asked *fleet.Asked, size float64) ([]leg, bool) {
+	search := func(overtaking bool) (route []leg, ok bool, lands float64) {
+		b.seed(j, l, asked, overtaking)
+		if route, ok = b.search(b.vertices[j.Cluster], size); len(route) == 0 {
+			return nil, ok, never
+		}
+		return route, ok, route[len(route)-1].lands
+	}
+	overtaking := false
+	if slices.ContainsFunc(l.copies, func(c *copyAt) bool { return c.yielded }) {
+		_, _, waiting := search(false)
+		_, _, sooner := search(true)
+		overtaking = waiting < never && sooner < waiting-hopCost
+	}
+	route, ok, _ := search(overtaking)
+	return route, ok
+}
+
+// seed starts a search from the sites that have a lot. If overtaking, those that get it late may be sent it sooner.
+func (b *Booking) seed(j *ranked, l lot, asked *fleet.Asked, overtaking bool) {
 	for _, s := range b.senders {
 		s.at, s.toll, s.via, s.holder, s.done = never, 0, leg{}, false, false
 	}
 	cluster := b.vertices[j.Cluster]
 	cluster.at, cluster.toll, cluster.holder = never, 0, false
 	for _, c := range l.copies {
-		if c.vertex.holder = true; c.at+c.toll < c.vertex.at+c.vertex.toll {
+		c.vertex.holder = c.vertex.holder || !overtaking || !c.yielded
+		if c.at+c.toll < c.vertex.at+c.vertex.toll {
 			c.vertex.at, c.vertex.toll = c.at, c.toll
 		}
 	}
@@ -123,7 +143,11 @@ func (b *Booking) take(j *ranked, p *pieces.Patch, l lot, route []leg, result *o
 	b.postpone(j, route, framed)
 	first := b.firstHop(l, route[0])
 	if route[0].window == route[0].edge.open {
-		for _, r := range set.And(p.Held) {
+		sent := set.And(p.Held)
+		if b.yields { // Only then can a piece be booked twice.
+			sent = b.account(p).queue(first, sent)
+		}
+		for _, r := range sent {
 			b.parcels[first] = append(b.parcels[first], Parcel{Patch: p, Span: r, Class: fleet.ClassOf(j.Priority), worth: 1 / (j.score + pieceFraming)})
 		}
 	}
@@ -149,7 +173,8 @@ func (b *Booking) take(j *ranked, p *pieces.Patch, l lot, route []leg, result *o
 			hop.window.load(j, j.plainRank(b.Made), bytes, gap{hop.leaves, left})
 			hops = append(slices.Grow(hops, len(route)-k), Hop{From: hop.edge.from.Node, To: hop.edge.to.Node, Leaves: b.time(hop.leaves), Arrives: b.time(arrives)})
 		}
-		b.addCopy(p, copyAt{vertex: hop.edge.to, pieces: set, at: arrives, first: first, booked: true, route: hops})
+		yielded := b.yields && b.deadline < never && k < len(route)-1
+		b.addCopy(p, copyAt{vertex: hop.edge.to, pieces: set, at: arrives, first: first, booked: true, yielded: yielded, route: hops})
 	}
 	if arrives > result.arrives {
 		*result = outcome{arrives: arrives, risk: risk, route: hops, window: route[len(route)-1].window}

@@ -51,6 +51,7 @@ type Channel struct {
 	flights
 	signals
 	losses
+	silence
 }
 
 // NewChannel starts with nothing under way.
@@ -58,18 +59,23 @@ func NewChannel(end *Endpoint, peer *fleet.Site) *Channel {
 	c := &Channel{end: end, peer: peer}
 	c.signalAlarm = loop.NewAlarm(end.Loop, c.SignalNow)
 	c.repeatAlarm = loop.NewAlarm(end.Loop, c.RepeatNotices)
+	c.silenceAlarm = loop.NewAlarm(end.Loop, c.doubtSilentWindow)
 	return c
 }
 
 // Opened is for the start of a contact.
 func (c *Channel) Opened() {
 	c.forgetOld()
+	c.doubtSilentWindow()
 	c.drawPlace()
 	c.RepeatNotices()
 }
 
 // Closed is for the end of a contact.
-func (c *Channel) Closed() { c.repeatAlarm.Stop() }
+func (c *Channel) Closed() {
+	c.repeatAlarm.Stop()
+	c.awaitLastWord()
+}
 
 // Sent notes that a flight's first pass has left.
 func (c *Channel) Sent(f *Flight, arrives time.Time) {
@@ -92,6 +98,7 @@ func (c *Channel) Repairing(f *Flight) {
 }
 
 func (c *Channel) accepted(f *Flight) {
+	c.failsOneWay = c.failsOneWay || f.silent
 	c.Drop(f)
 	if f.Notice != nil {
 		c.end.Flood.Accepted(f.Notice, c.peer)

@@ -26,15 +26,17 @@ type Flight struct {
 	Precedence link.Class
 	// Orphan is set if an earlier incarnation sent it. Only an inventory settles it.
 	Orphan bool
-	over   bool
+	// silent is set if nothing was heard in its window, and doubted if it therefore no longer counts as under way.
+	silent, doubted bool
+	over            bool
 }
 
 // flights are one neighbour's bundles under way.
 type flights struct {
 	// flying is in order of number, and may hold some that are over.
 	flying []*Flight
-	// pieces sums up flying, and is nil when that has changed.
-	pieces map[digest.Short]span.Set
+	// pieces and doubted sum up flying. pieces is nil when that has changed.
+	pieces, doubted map[digest.Short]span.Set
 	// runs does too, and is also nil when a flight has changed.
 	runs       []fleet.Run
 	overCount  int
@@ -150,16 +152,19 @@ func (c *Channel) Settle(taken time.Time) {
 		switch {
 		case f.Patch == nil:
 		case c.peer.Has[f.Patch.Short].Has(f.Index):
+			c.failsOneWay = c.failsOneWay || f.silent
 			c.Drop(f)
 			if c.peer.Role == message.Cluster || c.tookCustody(f) {
 				c.handOver(f)
 			}
 		case f.Arrives.IsZero() || taken.Before(f.Arrives.Add(fleet.LandingTime)):
-		case f.Orphan || c.end.Links.Heard(c.peer.Node).Before(f.Arrives):
+		case f.Orphan || f.doubted || c.end.Links.Heard(c.peer.Node).Before(f.Arrives):
 			// No acknowledgement has come back that the link could repair from.
+			c.failsOneWay = c.failsOneWay && !f.silent
 			c.Drop(f)
 			c.noteLoss(f)
 		case f.Missed.IsZero():
+			c.failsOneWay = c.failsOneWay && !f.silent
 			f.Missed, c.runs, c.latest = now, nil, fleet.Later(c.latest, now)
 		default:
 			if next, ok := c.end.Fleet.NextContact(c.end.Fleet.Self, c.peer, f.Missed); !ok || taken.After(fleet.Later(next.Start, f.Missed).Add(next.Delay+repairTime)) {
@@ -200,16 +205,19 @@ func (s *flights) PiecesUnderWay() map[digest.Short]span.Set {
 	if s.pieces != nil {
 		return s.pieces
 	}
-	pieces := map[digest.Short]span.Set{}
-	s.pieces = pieces
+	s.pieces, s.doubted = map[digest.Short]span.Set{}, map[digest.Short]span.Set{}
 	for _, f := range s.underWay() {
 		if f.Patch != nil {
+			pieces := s.pieces
+			if f.doubted {
+				pieces = s.doubted
+			}
 			set := pieces[f.Patch.Short]
 			set.Add(f.Index, f.Index+1)
 			pieces[f.Patch.Short] = set
 		}
 	}
-	return pieces
+	return s.pieces
 }
 
 // Sendings yields the pieces under way.
@@ -221,17 +229,20 @@ func (s *flights) Sendings(yield func(*fleet.Sending) bool) {
 	}
 }
 
-// Runs is Sendings in few words. A silent neighbour's are many, and seldom change.
+// Runs is Sendings in few words, without the doubted ones. A silent neighbour's are many, and seldom change.
 // The caller must not change it.
 func (s *flights) Runs() []fleet.Run {
 	if s.runs != nil {
 		return s.runs
 	}
-	for f := range s.Sendings {
-		if k := len(s.runs) - 1; k >= 0 && continues(s.runs[k], f) {
+	for _, f := range s.underWay() {
+		if f.Patch == nil || f.doubted {
+			continue
+		}
+		if k := len(s.runs) - 1; k >= 0 && continues(s.runs[k], &f.Sending) {
 			s.runs[k].Hi++
 		} else {
-			s.runs = append(s.runs, fleet.Run{Sending: f, Span: span.Span{Lo: f.Index, Hi: f.Index + 1}})
+			s.runs = append(s.runs, fleet.Run{Sending: &f.Sending, Span: span.Span{Lo: f.Index, Hi: f.Index + 1}})
 		}
 	}
 	return s.runs

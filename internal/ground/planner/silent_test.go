@@ -86,3 +86,47 @@ func TestAPileOfRequiredReleasesWithNoPatchesTakesAsManyPlansHoweverHighItIs(t *
 		t.Errorf("each of 200 patches was looked up %d times, and each of 800 %d times", low, high)
 	}
 }
+
+// rewrites ships a silent cluster a release that is rewritten again and again, and calls between before each.
+func rewrites(t *testing.T, between func(r *rig, next string)) *rig {
+	r, intents := newRig(t, nil), ""
+	for _, name := range strings.Fields("b c d e") {
+		between(r, name)
+		intents += " " + name + ":routine"
+		d := r.measured(10, "a", intents)
+		d.Batched = name != "b"
+		r.ship(d)
+	}
+	return r
+}
+
+func TestASilentClustersMergedPatchIsReplacedUntilItLeaves(t *testing.T) {
+	if got := rewrites(t, func(*rig, string) {}).shipped(10); got != "routine [a>e]" {
+		t.Errorf("though nothing had left, shipped %s", got)
+	}
+	r := rewrites(t, func(r *rig, next string) {
+		if next == "d" {
+			r.atRelay("a>c")
+		}
+	})
+	if got := r.shipped(10); got != "routine [a>c] routine [c>e]" || slices.Contains(r.built, "a>d") {
+		t.Errorf("after a>c had left, shipped %s and built %v", got, r.built)
+	}
+}
+
+func TestADoubtedPatchMayHaveTakenTheClusterPastItsBase(t *testing.T) {
+	r := newRig(t, map[string]int64{"a>b": 2 * mb, "b>c": 20 * mb, "a>c": 22 * mb, "c>d": 20 * mb, "b>d": 20 * mb, "a>d": 42 * mb})
+	r.ship(r.demand(10, "a", "b:routine c:routine"))
+	r.planner.lookUp = func(_ contact.Node, patch message.Patch) custody.Progress {
+		switch r.names[patch.ID.Short()] {
+		case "a>b":
+			return custody.Progress{Lacking: patch.Size}
+		case "b>c":
+			return custody.Progress{Lacking: patch.Size, Unsent: patch.Size, Doubted: patch.Size}
+		}
+		return custody.Progress{Lacking: patch.Size, Unsent: patch.Size}
+	}
+	if got := r.ship(r.demand(10, "a", "b:routine c:routine d:routine")); got != "routine [a>b] routine [b>c] routine [c>d]" {
+		t.Fatalf("shipped %q", got)
+	}
+}
