@@ -36,6 +36,7 @@ const (
 	RolloutStuck      AlertKind = "rollout-stuck"
 	AppDegraded       AlertKind = "app-degraded"
 	JobFailed         AlertKind = "job-failed"
+	MetricsMissing    AlertKind = "metrics-missing"
 	AppMissing        AlertKind = "app-missing"
 	GenerationLost    AlertKind = "generation-lost"
 	AppLacking        AlertKind = "app-lacking"
@@ -55,7 +56,7 @@ var AlertKinds = []AlertKind{
 	GroundRestored, ReplicaCopied, ReplicaDown, ReplicaDiffers, NoContact,
 	RelayProblem, RelaySilent, LinkDown, LinkOneWay, Budget, ClusterOverdue, ClusterWentBack, ClusterRecovering, ClusterProblem, ControllerDown, MachineDown,
 	HoldLost, DataLost, DataInDoubt,
-	RolloutFailed, RolloutStuck, AppDegraded, JobFailed, AppMissing, GenerationLost, AppLacking, ClusterHeld, RolloutHalted, BuilderDown, BuildersBehind, PlanEnding, RelayFull, QuotaFull, WebhookFailing,
+	RolloutFailed, RolloutStuck, AppDegraded, JobFailed, MetricsMissing, AppMissing, GenerationLost, AppLacking, ClusterHeld, RolloutHalted, BuilderDown, BuildersBehind, PlanEnding, RelayFull, QuotaFull, WebhookFailing,
 }
 
 // Alert is one thing that needs a person. Its kind and subject identify it.

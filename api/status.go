@@ -110,6 +110,8 @@ type Observed struct {
 	AgeSeconds int64     `json:"ageSeconds"`
 	// Runs is set for a job with a schedule, once it has run.
 	Runs *Runs `json:"runs,omitempty"`
+	// Probation is set while the cluster may yet fail a generation that is running.
+	Probation *Probation `json:"probation,omitempty"`
 	// Stuck is set if the rollout cannot go on by itself.
 	Stuck bool `json:"stuck,omitempty"`
 	// Old counts the healthy instances of earlier generations that are still up.

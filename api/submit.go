@@ -245,6 +245,8 @@ type Target struct {
 	Changes []string `json:"changes,omitempty"`
 	// Removal is set in the trial of one, if the app runs in Kubernetes.
 	Removal *Removal `json:"removal,omitempty"`
+	// Probation is set for a deploy that has one, if it has an ETA.
+	Probation *ProbationForecast `json:"probation,omitempty"`
 	// QuotaLeft counts this generation as held.
 	QuotaLeft int64    `json:"quotaLeft"`
 	Forecast  Forecast `json:"forecast"`

@@ -160,6 +160,7 @@ type tracked struct {
 	scheduledCorrection int64
 	// burstEnds is a burst after the app last left a settled state, if this leader saw that.
 	burstEnds time.Duration
+	probation *probationer
 	// wait is what its starts last waited for.
 	wait place.Reason
 	// stuck is whether its last step found that it cannot go on by itself.
@@ -351,7 +352,7 @@ func (c *Controller) beginTenure() {
 	for _, a := range c.sorted {
 		a.ForgetAll()
 		a.requests, a.committing, a.Progressed = nil, false, c.loop.Elapsed()
-		a.decisions = nil
+		a.decisions, a.probation.judge = nil, nil
 	}
 	for index := range c.machines {
 		m := &c.machines[index]
@@ -366,6 +367,7 @@ func (c *Controller) beginTenure() {
 func (c *Controller) app(name string) *tracked {
 	if c.apps[name] == nil {
 		a := &tracked{App: place.App{Name: name, Record: &app.Record{App: name}}}
+		a.probation = newProbationer(c, a)
 		c.placed[name] = &a.App
 		at, _ := slices.BinarySearchFunc(c.sorted, name, func(a *tracked, name string) int { return cmp.Compare(a.Name, name) })
 		c.apps[name], c.sorted = a, slices.Insert(c.sorted, at, a)
@@ -392,6 +394,9 @@ func (c *Controller) recorded(a *tracked, previous *app.Record) {
 	}
 	if previous.HomePort() != 0 && (r.Phase != previous.Phase || r.Generation != previous.Generation || !slices.Equal(r.Homes, previous.Homes)) {
 		c.wake.Within(0) // an app may be waiting for a port that was promised
+	}
+	if r.Progress().Stage != previous.Progress().Stage && r.Generation == previous.Generation { // a wave may be waiting
+		c.reporter.changed(true)
 	}
 	c.touch(a)
 	c.touchUsers(a)

@@ -308,6 +308,9 @@ func (h *holdings) wanted(names map[digest.Short]digest.Sum) map[digest.Sum]bool
 			keep(r.Leaving.Short())
 			versions = append(versions, r.Spared.Good)
 		}
+		if r.OnProbation() {
+			versions = append(versions, r.Prior)
+		}
 		for _, version := range versions {
 			if version != nil {
 				wanted[version.Release] = true

@@ -98,6 +98,9 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 	if news.Tail != nil {
 		c.controls.hear(peer.Index, *news.Tail)
 	}
+	if read := news.Readings; read != nil && c.apps[read.App] != nil {
+		c.apps[read.App].probation.hear(peer.Index, *read)
+	}
 	if news.File != nil {
 		c.controls.hearFile(peer.Index, *news.File)
 	}

@@ -52,7 +52,7 @@ func (c *Controller) step(a *tracked) {
 	}
 	c.answerRestarts(a)
 	c.leaveOutside(a)
-	if r.Phase.Undecided() && c.judge(a, slots) {
+	if r.Phase.Undecided() && c.judge(a, slots) || a.probation.review(slots) {
 		return
 	}
 	c.pursue(a)
@@ -221,9 +221,10 @@ func (c *Controller) mark(a *tracked) {
 	if settled := r.Phase == app.Running || r.Phase == app.Failed; !settled || target == nil || r.Behind() {
 		return
 	}
-	settled := order.Settled{Generation: r.Generation, Intent: r.Intent, State: r.Phase.State(), Good: target.ID, Homes: r.Homes}
+	settled := order.Settled{Generation: r.Generation, Intent: r.Intent, State: r.Phase.State(), Good: target.ID, Homes: r.Homes, Watch: a.probation.watch()}
 	for _, s := range c.present(a) {
 		marked := s.Settled.Generation == r.Generation && s.Settled.Good == target.ID && slices.Equal(s.Settled.Homes, r.Homes)
+		marked = marked && (s.Settled.Watch == nil) == (settled.Watch == nil)
 		forRuns := app.Scheduled(target) && s.Fetch == target.Release.Short()
 		if s.Version == target.ID && !marked {
 			c.order(a, s, order.Order{Run: target, Settled: &settled})

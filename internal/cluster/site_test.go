@@ -60,6 +60,9 @@ type rig struct {
 	skewed bool
 	// settled is the newest generation of each app that has been reported settled.
 	settled map[string]uint64
+	// outage is when every request fails, and unmetered is set while no program has metrics.
+	outage    [2]time.Duration
+	unmetered bool
 	// fewest is the least number of healthy instances since it was last set.
 	fewest int
 	// breach is told of a broken promise. It fails the test, unless a history replaces it.

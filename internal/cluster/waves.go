@@ -27,8 +27,8 @@ func (a *tracked) succeeded(generation uint64) bool {
 func (c *Controller) postSuccesses(report message.Report) {
 	ailing := map[string]bool{}
 	for _, status := range report.Apps {
-		jobAils := status.Unproven || status.Runs.Failing || status.Stuck
-		ailing[status.App] = status.Down() || report.Crashing(status) || jobAils
+		unproven := status.Unproven || status.Runs.Failing || status.Stuck
+		ailing[status.App] = status.Down() || report.Crashing(status) || unproven
 	}
 	ticketed := slices.DeleteFunc(slices.Clone(c.sorted), func(a *tracked) bool { return len(a.Known.Followers) == 0 })
 	slices.SortStableFunc(ticketed, func(a, b *tracked) int { return cmp.Compare(b.Record.Wave.Began, a.Record.Wave.Began) })

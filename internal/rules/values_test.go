@@ -9,7 +9,7 @@ import (
 )
 
 func TestTheControllersValuesReachNoLoopDiskOrNetwork(t *testing.T) {
-	values := []string{"cluster/app", "cluster/homes", "cluster/place"}
+	values := []string{"cluster/app", "cluster/homes", "cluster/place", "cluster/probation"}
 	const internal = "lodestar/internal/"
 	allowed := append([]string{"cluster/known", "cluster/order", "content/digest", "dtn/contact"}, values...)
 	eachFile(t, func(name string, file *ast.File) {

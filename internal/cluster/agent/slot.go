@@ -58,6 +58,8 @@ type stored struct {
 	Used order.Use `cbor:"60,keyasint,omitzero"`
 	// Wanted is when a leader last ordered Version, or saw it and let it stay.
 	Wanted order.Moment `cbor:"61,keyasint,omitzero"`
+	// Incidents is as in order.Slot.
+	Incidents []order.Incident `cbor:"300,keyasint,omitempty"`
 	// Relapses are those of Version.
 	Relapses relapses `cbor:"150,keyasint,omitzero"`
 }
@@ -82,6 +84,7 @@ type slot struct {
 	trial             trial
 	fetch             *preparation
 	hook              *hook
+	metering          *metering
 	// heardOf is what other machines knew of the app, when no controller was in reach.
 	heardOf known.App
 	// hooks holds how each one ended, so that none is attempted twice.
@@ -138,6 +141,7 @@ func (s *slot) changed() {
 		s.stepData()
 		s.stepWithdrawal()
 		s.stepConfirmation()
+		s.stepMetering()
 		s.agent.retain()
 		s.publish()
 	})
@@ -184,6 +188,9 @@ func (s *slot) status() order.Slot {
 	}
 	if s.Version != nil {
 		status.Version, status.Flapping = s.Version.ID, s.Relapses.flapping()
+	}
+	if s.watched() {
+		status.Incidents = s.Incidents
 	}
 	if s.current() && !s.instance.ending {
 		status.Phase, status.Port, status.Unchecked = s.instance.phase, s.instance.port, s.instance.unchecked
@@ -261,6 +268,7 @@ func (s *slot) obey(o order.Order) {
 			if s.Good != nil && o.Run != nil && s.Good.Release != o.Run.Release {
 				s.Previous = s.Good.Release
 			}
+			s.noteSettlement(*o.Settled)
 			s.Settled, s.Good = *o.Settled, o.Run
 			if s.current() && o.Run.Spec.Stateful { // the hook of a failed version may have cleared its tag
 				s.claimData(o.Run, s.instance.granted)

@@ -213,6 +213,9 @@ func (s *slot) missDeadline() {
 	if !s.current() {
 		return
 	}
+	if s.instance.phase == order.Unhealthy {
+		s.noteIncident(false, cmp.Or(s.trial.problem, "no answer to its health check"))
+	}
 	hung := s.trial.proved && s.instance.phase == order.Unhealthy
 	s.judge()
 	if hung {
@@ -225,6 +228,7 @@ func (s *slot) missDeadline() {
 func (s *slot) crashed(problem string) {
 	t := &s.trial
 	s.agent.loop.Log().Warn("an instance exited", "app", s.app, "problem", problem)
+	s.noteIncident(true, problem)
 	t.end() // the next instance has its own deadline, however long it waits for a permit
 	s.restFor(min(lastRestart, firstRestart<<min(t.crashes, 10)))
 	if t.crashes++; t.crashes >= mostCrashes || t.overdue {

@@ -70,7 +70,7 @@ func (r *Record) hasWorked(version *order.Version, since uint64, last known.Work
 // since the version before it is the one that somebody rolled back from.
 func (r *Record) ReviewGood(last known.Worked, unseal Unseal, now int64) {
 	switch {
-	case r.Phase != Running:
+	case r.Phase != Running, r.OnProbation():
 	case !r.Unproven(last, unseal):
 		lineage := known.Lineage(r.Version)
 		others := slices.DeleteFunc(slices.Clone(r.Served), func(other digest.Short) bool { return other == lineage })

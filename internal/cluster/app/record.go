@@ -80,6 +80,8 @@ type Record struct {
 	NeverGood uint64 `cbor:"131,keyasint,omitempty"`
 	// Dropped is that generation's schedule, unless the log has missed it.
 	Dropped DroppedSchedule `cbor:"133,keyasint,omitzero"`
+	// Probation may be an earlier generation's. Read it through Progress.
+	Probation known.Probation `cbor:"300,keyasint,omitzero"`
 	// Served has the lineage of each of the last versions that were good here, oldest first.
 	Served []digest.Short `cbor:"132,keyasint,omitempty"`
 	// Restart is the last request to restart the app.
@@ -223,8 +225,9 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 	r.noteSpared(intent)
 	r.noteOutside(intent.Generation)
 	r.noteAbandon(intent)
-	r.noteLeft()
-	untouched := !r.Behind() && (r.Phase == Running || r.Phase.TurnedBack() || r.NothingTried())
+	unproven := r.endProbation(intent)
+	r.noteLeft(unproven)
+	untouched := !r.Behind() && !unproven && (r.Phase == Running || r.Phase.TurnedBack() || r.NothingTried())
 	r.Protected = r.Phase.InProgress()
 	if r.Phase == Reverting {
 		r.Settle(Failed, now)
@@ -272,11 +275,11 @@ func (r *Record) NothingTried() bool {
 	return r.Untried && r.Hook == nil && (r.Phase == Hooking || r.Phase == Rolling && len(r.Version.Spec.Hooks.BeforeRollout) == 0)
 }
 
-// noteLeft comes before a generation takes the record's place.
-func (r *Record) noteLeft() {
+// noteLeft comes before a generation takes the record's place. unproven is set if that ends a probation.
+func (r *Record) noteLeft(unproven bool) {
 	switch {
 	case r.Phase == Hooking, r.Phase == Rolling && (r.NothingTried() || Scheduled(r.Version)): // its version has reached no machine
-	case r.Version != nil && (r.Phase == Rolling || r.Phase == Held):
+	case unproven, r.Version != nil && (r.Phase == Rolling || r.Phase == Held):
 		if lineage := known.Lineage(r.Version); !slices.Contains(r.Left, lineage) {
 			r.Left = append(slices.Clone(r.Left[max(0, len(r.Left)+1-mostLeft):]), lineage)
 		}
@@ -406,10 +409,10 @@ func (r *Record) WithCause(note string) string {
 
 // KeptPort is the fixed port that an app's instances may have to go back to, or 0.
 func (r *Record) KeptPort() int {
-	if r.Good == nil || r.Phase == Running {
-		return 0
+	if fallback := r.fallback(); fallback != nil {
+		return fallback.Spec.Port
 	}
-	return r.Good.Spec.Port
+	return 0
 }
 
 // HomePort is the fixed port that an app's replicas need at their homes, or 0.

@@ -46,6 +46,7 @@ func (r *Record) Extend(value known.App) known.App {
 	}
 	news.Claims, news.Over = r.claims(value.Merge(known.App{Floor: news.Floor}).Floor)
 	news.Shut, news.Staged, news.Followers = r.shut(value.Staged), r.staged(), r.Wave.Tell
+	news.Probation = r.Probation
 	return value.Extend(news)
 }
 
@@ -148,7 +149,8 @@ func (r *Record) Learn(value known.App, now int64) bool {
 	} else if r.Hook == nil || !slices.ContainsFunc(open, func(c known.Claim) bool { return c.ID == r.Hook.ID }) {
 		r.Hook = &OpenHook{ID: open[0].ID, Machine: open[0].Machine, Incarnation: open[0].Incarnation, Generation: open[0].Generation}
 	}
-	return r.summary() != before.summary() || !slices.Equal(r.Homes, before.Homes)
+	r.Probation = value.Probation
+	return r.summary() != before.summary() || r.Probation.Compare(before.Probation) != 0 || !slices.Equal(r.Homes, before.Homes)
 }
 
 // summary is what learn may change in a record, in a form that compares.

@@ -1,6 +1,7 @@
 package crew
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -68,7 +69,7 @@ func statusOf(controller *cluster.Controller) (Status, error) {
 	for _, reported := range report.Apps {
 		app := App{
 			Name: reported.App, Generation: reported.Generation, State: reported.State.String(),
-			Healthy: reported.Healthy, Replicas: reported.Replicas, Note: reported.Note, Hold: reported.Hold,
+			Healthy: reported.Healthy, Replicas: reported.Replicas, Note: cmp.Or(reported.Note, reported.Probation.String()), Hold: reported.Hold,
 		}
 		if reported.Generation == 0 {
 			app.State = "waiting"

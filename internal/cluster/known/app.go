@@ -39,6 +39,7 @@ type App struct {
 	Staged []uint64 `cbor:"86,keyasint,omitempty"`
 	// Followers lists, in order, the clusters that may hold a ticket from this one.
 	Followers []contact.Node `cbor:"87,keyasint,omitempty"`
+	Probation Probation      `cbor:"300,keyasint,omitzero"`
 }
 
 // Revision is one posting of an intent.
@@ -67,7 +68,7 @@ type Begun struct {
 	Former []map[string][]byte `cbor:"8,keyasint,omitempty"`
 	// Left has the Lineage of each version that earlier generations left unproven and unreverted.
 	Left []digest.Short `cbor:"9,keyasint,omitempty"`
-	// NeverGood is the last generation whose scheduled job was replaced before any run had succeeded.
+	// NeverGood is the last generation that was replaced on probation, or before any run of its scheduled job had succeeded.
 	NeverGood uint64 `cbor:"130,keyasint,omitempty"`
 	// Origins has the deploy that this generation returns to if it is a rollback, and the same for the last few that were good.
 	Origins  map[uint64]uint64 `cbor:"131,keyasint,omitempty"`
@@ -252,8 +253,8 @@ func (a App) Merge(b App) App {
 		Begun: later(a.Begun, b.Begun, Begun.compare), Verdict: later(a.Verdict, b.Verdict, Verdict.compare), Settled: later(a.Settled, b.Settled, Settled.compare),
 		Purge: max(a.Purge, b.Purge), Over: max(a.Over, b.Over), Restart: max(a.Restart, b.Restart), Homes: later(a.Homes, b.Homes, Homes.Compare),
 		Run: a.Run.Merge(b.Run), Worked: later(a.Worked, b.Worked, Worked.Compare),
-		Floor: a.Floor.merge(b.Floor),
-		Shut:  later(a.Shut, b.Shut, Revision.Compare), Followers: union(a.Followers, b.Followers),
+		Floor: a.Floor.merge(b.Floor), Probation: later(a.Probation, b.Probation, Probation.Compare),
+		Shut: later(a.Shut, b.Shut, Revision.Compare), Followers: union(a.Followers, b.Followers),
 	}
 	merged.Staged = slices.DeleteFunc(union(a.Staged, b.Staged), func(staged uint64) bool { return staged <= max(merged.Shut.Generation, merged.Begun.Generation) })
 	claims := slices.DeleteFunc(slices.Concat(a.Claims, b.Claims), func(c Claim) bool { return c.Generation <= merged.Over })
@@ -265,6 +266,7 @@ func (a App) Merge(b App) App {
 // Equal reports whether two values know the same.
 func (a App) Equal(b App) bool {
 	return a.Begun.compare(b.Begun) == 0 && a.Verdict.compare(b.Verdict) == 0 && a.Settled.compare(b.Settled) == 0 &&
+		a.Probation.Compare(b.Probation) == 0 &&
 		a.Homes.Compare(b.Homes) == 0 && slices.Equal(a.Claims, b.Claims) && slices.Equal(a.Staged, b.Staged) && slices.Equal(a.Followers, b.Followers) &&
 		a.Purge == b.Purge && a.Over == b.Over && a.Restart == b.Restart && a.Floor == b.Floor && a.Shut == b.Shut && a.Run == b.Run && a.Worked == b.Worked
 }

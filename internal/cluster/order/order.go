@@ -178,6 +178,8 @@ type Settled struct {
 	Good digest.Short `cbor:"4,keyasint"`
 	// Homes are the machines of a stateful app's replicas.
 	Homes []int `cbor:"5,keyasint,omitempty"`
+	// Watch is set while Good is on probation, or is compared with a version that has failed that.
+	Watch *Watch `cbor:"300,keyasint,omitempty"`
 }
 
 // Fetch names a release to get ready.
@@ -233,9 +235,10 @@ type FromAgent struct {
 	Slots []Slot `cbor:"3,keyasint,omitempty"`
 	// Host and Labels describe the machine, in the answer to a Hello. Host comes
 	// with later news too, since a machine can be renamed.
-	Host   string            `cbor:"4,keyasint,omitempty"`
-	Labels map[string]string `cbor:"5,keyasint,omitempty"`
-	Tail   *Tail             `cbor:"6,keyasint,omitempty"`
+	Host     string            `cbor:"4,keyasint,omitempty"`
+	Labels   map[string]string `cbor:"5,keyasint,omitempty"`
+	Tail     *Tail             `cbor:"6,keyasint,omitempty"`
+	Readings *Readings         `cbor:"300,keyasint,omitempty"`
 	// Epoch and Term, sent alone, refuse a leader from before them.
 	Epoch uint64 `cbor:"7,keyasint,omitempty"`
 	Term  uint64 `cbor:"30,keyasint,omitempty"`
@@ -323,6 +326,8 @@ type Slot struct {
 	Sick string `cbor:"50,keyasint,omitempty"`
 	// Flapping is true from when Version has twice lost its health after a proof, until it has lasted longer.
 	Flapping bool `cbor:"155,keyasint,omitempty"`
+	// Incidents are the last few under Settled.Watch, oldest first.
+	Incidents []Incident `cbor:"300,keyasint,omitempty"`
 	// Unchecked is true from when the agent adopts an instance until its first check has ended.
 	Unchecked bool `cbor:"41,keyasint,omitempty"`
 	// Grace is the longer stop.grace of the instance and the hook that are there, in wall time. It is 0 for the default.

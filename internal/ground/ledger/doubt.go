@@ -8,7 +8,7 @@ type Doubt uint8
 
 // The doubts. Their numbers are stored.
 const (
-	// unproven may end by itself: a scheduled job has yet to run, or an instance is being restarted.
+	// unproven may end by itself: a scheduled job has yet to run, a probation to pass, or an instance is being restarted.
 	unproven Doubt = iota + 1
 	// ailing has succeeded, and is now down, crashing or failing its runs.
 	ailing
@@ -32,8 +32,8 @@ func (current) reviewCanary(u *update, pair *Pair, step *Step, justSettled bool)
 	if generation, _ := u.Generation(pair.App, step.Generation); generation.Waves == nil {
 		return false
 	}
-	// A scheduled job's outcome says only that it was installed.
-	if origin, _ := u.Generation(pair.App, step.Origin); unseen && origin.Spec.Schedule != "" {
+	// A scheduled job's outcome says only that it was installed, and none says whether a probation was passed.
+	if origin, _ := u.Generation(pair.App, step.Origin); unseen && (origin.Spec.Schedule != "" || origin.Spec.Rollout.Probation > 0 && step.Origin == step.Generation) {
 		doubt = unproven
 	}
 	step.Doubt = doubt

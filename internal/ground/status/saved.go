@@ -49,6 +49,7 @@ func (v View) addTarget(saved *api.Saved, pair *ledger.Pair, step ledger.Step, g
 	if target.QuotaLeft = quotaLeft; pair.Open(step) {
 		ends := v.plannedEnd(pair, step, app, forecast)
 		target.ETA, target.Forecast = v.notPast(ends), v.describe(pair, step, ends, forecast)
+		target.Probation = v.forecastProbation(step.Action, app, target)
 	}
 	if !pair.Begun(step) {
 		warnings := v.warnings(pair, step, app, target, forecast)

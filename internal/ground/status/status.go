@@ -150,6 +150,7 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 		observed.Healthy = observed.Serving
 	}
 	observed.Time, observed.AgeSeconds, observed.Overdue = taken(*moment), v.age(*moment), v.isOverdue(pair.Cluster, *moment)
+	observed.Probation = probationOf(shown.Status.Probation, *moment)
 	return observed
 }
 

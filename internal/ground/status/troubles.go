@@ -32,6 +32,8 @@ func troublesOf(pair *ledger.Pair) (kinds []api.AlertKind) {
 		return []api.AlertKind{api.RolloutFailed, api.RolloutStuck}
 	case shown.Reverting, shown.State == message.Failed:
 		return []api.AlertKind{api.RolloutFailed}
+	case shown.Probation.Blind:
+		return []api.AlertKind{api.MetricsMissing}
 	case shown.State == message.RollingOut && (shown.Stuck || hindered),
 		shown.State == message.Removed && shown.Stuck && len(pair.Reported().Waiting) == 0:
 		return []api.AlertKind{api.RolloutStuck}
@@ -184,6 +186,8 @@ func troubleText(kind api.AlertKind, seen *api.Observed, shown message.AppStatus
 			return "no run can start: " + seen.Reason
 		}
 		return seen.Runs.String()
+	case api.MetricsMissing:
+		return fmt.Sprintf("generation %d stays on probation: %s", seen.Generation, shown.Probation.Waits)
 	case api.AppMissing:
 		return fmt.Sprintf("the cluster has lost its record of generation %d", seen.Generation)
 	}

@@ -56,7 +56,7 @@ func observedState(reported message.AppStatus, seen *api.Observed) (state, cause
 	case reported.State == message.Running && reported.Stuck && reported.Replicas == 0:
 		return api.StateFailed, "no run can start: " + seen.Reason
 	}
-	return seen.Condition(), cmp.Or(seen.Reason, seen.Ailment())
+	return seen.Condition(), cmp.Or(seen.Reason, seen.Ailment(), seen.Probation.String())
 }
 
 func (v View) waitingState(pair *ledger.Pair, row api.Status) string {

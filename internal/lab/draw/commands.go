@@ -40,6 +40,7 @@ var themes = []theme{
 	{steps: "deploy deploy gated rollback staged-removal staged-removal", afterLoss: "deploy rollback cancel logs old-disk lose-disks", keys: "flaw flaw hook kind", quiet: true},
 	{steps: "deploy deploy rollback remove restart hold drain images", keys: "replicas stateful flaw hook kind", quiet: true},
 	{steps: "deploy deploy restart rollback dead dead retire blackout", keys: "replicas stateful zone hook kind", quiet: true},
+	{steps: "deploy deploy deploy gated gated scale reuse rollback cancel restart revert hold release off", keys: "probation probation probation probation late-flaw late-flaw flaw needs onFailure replicas stateful port hook"},
 }
 
 // commandDrawer draws a theme's steps, one at each of some times.

@@ -42,15 +42,20 @@ func (c *commandDrawer) change(s *usage.Settings, key string) {
 		s.MaxUnavailable = d.between(1, 3)
 	case "minHealthy":
 		s.MinHealthy = d.span(time.Second, 4*time.Minute)
+	case "probation":
+		s.Probation, s.Rule = pick(d, 0, d.span(5*time.Minute, 2*time.Hour), d.span(time.Hour, 2*time.Hour)), d.chance(0.7)
+	case "late-flaw":
+		s.Program = pick(d, "", usage.Leaks, usage.Errs)
 	case "kind":
 		s.Job, s.Every = d.chance(0.6), pick(d, 0, 0, 10, 30)
+	case "onSilence":
+		s.Job, s.Every, s.WaitsOnSilence = true, pick(d, 10, 30), !s.WaitsOnSilence
 	case "override":
 		s.Override = usage.Override{Cluster: pick(d, d.clusters...).name, Replicas: d.IntN(4), Zone: pick(d, "", "even", "odd")}
 	default:
 		flag := map[string]*bool{
 			"stateful": &s.Stateful, "onUnknown": &s.FailsOnUnknown, "onFailure": &s.HoldsOnFailure, "secret": &s.Secret,
 			"needs": &s.Needs, "discover": &s.Discover, "kubernetes": &s.Kubernetes, "container": &s.Container, "furnished": &s.Furnished,
-			"onSilence": &s.WaitsOnSilence,
 		}[key]
 		*flag = !*flag
 	}
@@ -64,6 +69,12 @@ func validated(s usage.Settings) usage.Settings {
 	if s.Job || s.Kubernetes {
 		s.Replicas, s.Override.Replicas, s.Port, s.Hook = 1, 0, 0, ""
 	}
+	if s.Job || s.Kubernetes {
+		if s.Probation = 0; s.Program == usage.Leaks || s.Program == usage.Errs {
+			s.Program = ""
+		}
+	}
+	s.Rule = s.Rule && s.Probation > 0
 	if s.Job && s.Program == usage.Sick {
 		s.Program = usage.Fails
 	}

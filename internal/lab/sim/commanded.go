@@ -86,6 +86,7 @@ func SpecOf(deploy *usage.Given) (app spec.App, secrets spec.Secrets) {
 		app.Resources, app.Stop = spec.Resources{Memory: 512 << 20, CPU: 0.5}, spec.Stop{Signal: "SIGINT", Grace: spec.Duration(time.Minute)}
 		app.Volumes, app.Devices, app.Capabilities = []spec.Volume{{Host: "/srv/samples"}}, []string{"/dev/ttyUSB0"}, []spec.Capability{"NET_RAW"}
 	}
+	putOnProbation(&app, s)
 	if s.Secret {
 		secrets = spec.Secrets{play.SecretEnv: play.Secret(deploy.App, deploy.Version)}
 	}
@@ -177,6 +178,7 @@ func (r *runtime) followCommanded(in *instance) {
 				r.exit(in, "")
 			} else {
 				r.events(agent.Event{ID: in.ID, Healthy: true, Port: cmp.Or(in.Spec.Port, 20000+r.machine)})
+				r.leak(in)
 			}
 		}
 	})

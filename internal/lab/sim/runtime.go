@@ -43,8 +43,9 @@ type instance struct {
 	run        *score.JobRun // nil unless it is a job's
 	witnessed  string        // its id in the record; a hook has none
 	// process and conduct are set for the apps of a script's Commands.
-	process *usage.Process
-	conduct usage.Conduct
+	process  *usage.Process
+	conduct  usage.Conduct
+	counters counters
 }
 
 func (r *runtime) Watch(events func(agent.Event)) []agent.Instance {

@@ -21,7 +21,7 @@ func Check(log *Log) []score.Finding {
 		(*placement).checkStarts, (*placement).checkOrder, (*placement).checkOutcomes,
 		(*placement).checkGates, (*placement).checkAddresses, (*placement).checkPromptness, (*placement).checkHolds,
 		(*placement).checkMachines, (*placement).checkAvailability, (*placement).checkRestarts,
-		(*placement).checkReplicas, (*placement).checkPurges,
+		(*placement).checkReplicas, (*placement).checkPurges, (*placement).checkProbation,
 	})
 }
 

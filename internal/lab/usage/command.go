@@ -126,6 +126,8 @@ const (
 	Slow  Conduct = "slow"  // it succeeds after SlowTime
 	Fails Conduct = "fails" // it exits with an error
 	Sick  Conduct = "sick"  // it stays up, and is never healthy
+	Leaks Conduct = "leaks" // each instance exits at its Onset
+	Errs  Conduct = "errs"  // it stays healthy, and fails its requests from its Onset
 )
 
 // SlowTime is longer than a cluster waits for a silent machine, and than a short schedule's period.
@@ -145,7 +147,10 @@ type Settings struct {
 	HoldsOnFailure bool          `json:",omitempty"`
 	MaxUnavailable int           `json:",omitempty"`
 	MinHealthy     time.Duration `json:",omitempty"`
-	Job            bool          `json:",omitempty"`
+	Probation      time.Duration `json:",omitempty"`
+	// Rule fails a probation on the share of requests that fail.
+	Rule bool `json:",omitempty"`
+	Job  bool `json:",omitempty"`
 	// Every is a job's schedule, in minutes that divide an hour.
 	Every          int  `json:",omitempty"`
 	WaitsOnSilence bool `json:",omitempty"`

@@ -47,7 +47,7 @@ func (p *placement) steered(in *intent, verb Verb, by time.Duration) bool {
 func (p *placement) checkWave(in *intent, began time.Duration) {
 	var unproven []string
 	for _, canary := range in.Canaries[:in.wave-1] {
-		if in.Verb == Deploy && !newSite(p.log, canary).apps[p.app].worked(in.Version, began) {
+		if there := newSite(p.log, canary).apps[p.app]; in.Verb == Deploy && (!there.worked(in.Version, began) || !there.servedProbation(in, began)) {
 			unproven = append(unproven, canary)
 		}
 	}

@@ -151,6 +151,11 @@ func (l Look) String() string {
 func describe(s message.AppStatus) string {
 	text := fmt.Sprintf("generation %d is %v with release %v, %d+%d of %d healthy, stuck %v, hold %q, note %q",
 		s.Generation, s.State, s.Release, s.Healthy, s.Old, s.Replicas, s.Stuck, s.Hold, s.Note)
+	if s.Probation.Open() {
+		text += fmt.Sprintf(", on probation (%q)", s.Probation.Waits)
+	} else if s.Cause == message.OnProbation {
+		text += ", after its probation"
+	}
 	for _, w := range s.Waiting {
 		text += fmt.Sprintf(", %d waits (%v)", w.Generation, w.Reason)
 	}

@@ -118,7 +118,7 @@ func (p *placement) succeededOnCanaries(in *intent) bool {
 	return !overtaken && !slices.ContainsFunc(in.Canaries[:in.wave-1], func(canary string) bool {
 		look, _ := newSite(p.log, canary).steadyLook(p.log.Now, p.log.Now)
 		s := look.app(p.app)
-		works := in.origin == nil || in.origin.settings.works()
+		works := in.origin == nil || in.origin.settings.works() && in.origin.settings.Program != Leaks && (in.Needed == 0 || s.Probation.Waits == "")
 		return s.Generation != in.Generation || s.State != message.Running && s.State != message.Removed || s.Healthy < s.Replicas || !works
 	})
 }

@@ -97,6 +97,9 @@ func printRemarks(term *terminal, w io.Writer, saved api.Saved) {
 		if target.Forecast.Cost > 0 {
 			said.add("On ", target.Name, " it should cost "+costText(target.Forecast)+".")
 		}
+		if p := target.Probation; p != nil && p.Rollback != nil {
+			said.add("On ", target.Name, fmt.Sprintf(" its probation should end at %s. Earliest human rollback %s; unattended for %s.", stamp(p.Ends), stamp(*p.Rollback), span(p.UnattendedSeconds)))
+		}
 		if target.Withdraws != 0 {
 			said.add("On ", target.Name, fmt.Sprintf(" it withdraws generation %d, unless that begins before this arrives.", target.Withdraws))
 		}

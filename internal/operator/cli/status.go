@@ -198,6 +198,9 @@ func statusNotes(row api.Status) (notes []string) {
 	if row.Observed != nil && row.Observed.Reason != "" {
 		notes = append(notes, row.Observed.Reason)
 	}
+	if row.Observed != nil && row.Observed.Probation != nil {
+		notes = append(notes, row.Observed.Probation.String())
+	}
 	if row.Observed != nil && row.Observed.Runs != nil {
 		notes = append(notes, row.Observed.Runs.String())
 	}

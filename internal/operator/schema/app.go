@@ -47,6 +47,8 @@ var appKeys = map[string]string{
 	"spec.rollout.maxUnavailable": "Replicas replaced at once, or a percentage; default 1.\n\nA percentage is rounded down, but never to none.",
 	"spec.rollout.minHealthy":     "How long a new instance must stay healthy to be proven; default `10s`.",
 	"spec.rollout.deadline":       "How long each has to become healthy; default `5m`.",
+	"spec.rollout.probation":      "How long a generation must run before it is the last good one, and opens a wave; default none.\n\nMeanwhile three exits, ill health for `deadline`, or a rule under `failIf` fails it.",
+	"spec.rollout.failIf":         "Rules in PromQL's syntax on the metrics under `metrics.keep`, such as `rate(errors_total[5m]) > 1`. Any that holds on probation fails the generation.",
 	"spec.rollout.onFailure":      "`revert` (the default), or `hold`, which leaves the instances as they are.",
 
 	"spec.hooks.beforeRollout": "A command that runs before any instance is replaced.\n\nIt runs on one machine, one with the app's data if there is any, and ends with its first process.",

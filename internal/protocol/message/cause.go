@@ -13,6 +13,8 @@ const (
 	ByCrew
 	// Untried says nothing of a release, since none was started.
 	Untried
+	// OnProbation is the cluster's verdict on a generation that was running.
+	OnProbation
 )
 
-func (c Cause) String() string { return name(c, "", "rollout", "hook", "crew", "untried") }
+func (c Cause) String() string { return name(c, "", "rollout", "hook", "crew", "untried", "probation") }

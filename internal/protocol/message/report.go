@@ -160,8 +160,9 @@ type AppStatus struct {
 	Stuck bool `cbor:"31,keyasint,omitempty"`
 	// Reverting is true while a generation that has failed gives way to the last good release.
 	Reverting bool `cbor:"32,keyasint,omitempty"`
-	// Unproven is true until a scheduled job has succeeded in a run of this generation's version. It opens no wave meanwhile.
-	Unproven bool `cbor:"33,keyasint,omitempty"`
+	// Unproven is true until a scheduled job has succeeded in a run of this generation's version, or a probation is over. It opens no wave meanwhile.
+	Unproven  bool      `cbor:"33,keyasint,omitempty"`
+	Probation Probation `cbor:"300,keyasint,omitzero"`
 	// LastDown is when the app last came back from having no healthy instance, outside a rollout or a
 	// restart, in Unix seconds. So a report that replaces another hides no outage.
 	LastDown int64 `cbor:"154,keyasint,omitempty"`
@@ -256,7 +257,7 @@ func (r Reason) String() string {
 		"a file of the app is still being fetched, and the purge would lose it; wait, or discard that request")
 }
 
-// Outcome is how one generation ended. The crew's revert turns one that was
+// Outcome is how one generation ended. The crew's revert, or a failure on probation, turns one that was
 // Running into Failed.
 type Outcome struct {
 	Generation uint64 `cbor:"1,keyasint"`

@@ -32,6 +32,8 @@ type wireReport struct {
 	Purged     map[int]uint64  `cbor:"360,keyasint,omitempty"`
 	// Causes is by place in Report.causes.
 	Causes map[int]Cause `cbor:"190,keyasint,omitempty"`
+
+	Probation map[int]Probation `cbor:"300,keyasint,omitempty"`
 }
 
 type rollout struct {
@@ -51,8 +53,13 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	rollouts, runs, forgotten, reverting := map[int]rollout{}, map[int]Runs{}, map[int]uint64{}, map[int]bool{}
 	var restarting, unproven, flapping Bitmap
 	good, purged := map[int]uint64{}, map[int]uint64{}
+	probation := map[int]Probation{}
 	lastDown := map[int]int64{}
 	for i, app := range r.Apps {
+		if app.Probation != (Probation{}) {
+			app.Probation.Waits = legible(app.Probation.Waits)
+			probation[i] = app.Probation
+		}
 		if app.LastDown != 0 {
 			lastDown[i] = app.LastDown
 		}
@@ -92,7 +99,8 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	}
 	return wire.Encode(wireReport{
 		reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs, Forgotten: forgotten, Reverting: reverting, Restarting: restarting, Unproven: unproven,
-		Causes: causes, Good: good, LastDown: lastDown, Flapping: flapping, Purged: purged,
+		Probation: probation,
+		Causes:    causes, Good: good, LastDown: lastDown, Flapping: flapping, Purged: purged,
 	}), nil
 }
 
@@ -110,6 +118,7 @@ func (r *Report) UnmarshalCBOR(data []byte) error {
 	for i := range r.Apps {
 		r.Apps[i].Old, r.Apps[i].Stuck, r.Apps[i].Runs = read.Rollouts[i].Old, read.Rollouts[i].Stuck, read.Runs[i]
 		r.Apps[i].Forgotten, r.Apps[i].Reverting, r.Apps[i].Good = read.Forgotten[i], read.Reverting[i], read.Good[i]
+		r.Apps[i].Probation = read.Probation[i]
 		r.Apps[i].Restarting, r.Apps[i].Unproven = read.Restarting.Has(i), read.Unproven.Has(i)
 		r.Apps[i].LastDown, r.Apps[i].Flapping, r.Apps[i].Purged = read.LastDown[i], read.Flapping.Has(i), read.Purged[i]
 	}

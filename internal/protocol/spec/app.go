@@ -174,6 +174,12 @@ type Rollout struct {
 	// Deadline is how long each new instance has to become healthy.
 	Deadline  Duration  `cbor:"3,keyasint,omitempty" yaml:"deadline"  json:"deadline"`
 	OnFailure OnFailure `cbor:"4,keyasint,omitempty" yaml:"onFailure" json:"onFailure"`
+	// Probation is how long a generation must run before it is the last good one, and opens a wave.
+	// So a cluster reverts a late fault with nobody watching. It is off because each wave then waits that long; set
+	// it where contacts are rare. See journal/probation.md.
+	Probation Duration `cbor:"300,keyasint,omitempty" yaml:"probation" json:"probation,omitempty"`
+	// FailIf are rules on the app's metrics, any of which fails it on probation. Package rule reads them.
+	FailIf []string `cbor:"301,keyasint,omitempty" yaml:"failIf" json:"failIf,omitempty"`
 }
 
 // OnFailure says what follows a failed rollout.

@@ -132,6 +132,7 @@ func (a App) checkRollout() error {
 		checkDuration("spec.rollout.minHealthy", a.Rollout.MinHealthy, 0),
 		checkDuration("spec.rollout.deadline", a.Rollout.Deadline, Duration(time.Second)),
 		checkDuration("spec.hooks.timeout", a.Hooks.Timeout, Duration(time.Second)),
+		a.checkProbation(),
 		oneOf("spec.rollout.onFailure", a.Rollout.OnFailure, Revert, Hold),
 		oneOf("spec.hooks.onUnknown", a.Hooks.OnUnknown, Fail, Continue),
 	)

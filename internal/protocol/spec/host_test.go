@@ -2,6 +2,7 @@ package spec_test
 
 import (
 	"encoding/json"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -43,7 +44,7 @@ func TestAPercentageIsKeptAndReadsAsOneToAnOlderProgram(t *testing.T) {
 	var fromJSON spec.Rollout
 	text, _ := json.Marshal(rollout)
 	fromWire, _ := wire.Decode[spec.Rollout](wire.Encode(rollout))
-	if err := json.Unmarshal(text, &fromJSON); err != nil || fromJSON != rollout || fromWire != rollout {
+	if err := json.Unmarshal(text, &fromJSON); err != nil || !reflect.DeepEqual(fromJSON, rollout) || !reflect.DeepEqual(fromWire, rollout) {
 		t.Errorf("got %+v and %+v: %v", fromJSON, fromWire, err)
 	}
 	if older, err := wire.Decode[map[int]any](wire.Encode(rollout)); err != nil || older[1] != uint64(1) {

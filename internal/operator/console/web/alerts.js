@@ -38,6 +38,7 @@ const kinds = {
   'rollout-stuck': ['stuck', 'Stuck', 'stuck'],
   'app-degraded': ['degraded', 'Degraded', 'degraded'],
   'app-down': ['down', 'Down', 'down'],
+  'metrics-missing': ['stuck', 'Metrics missing', 'probation without metrics', 'probations without metrics'],
   'job-failed': ['failed', 'Job failed', 'job failed', 'jobs failed'],
   'generation-lost': ['failed', 'Lost generation', 'generation lost', 'generations lost'],
   'app-missing': ['degraded', 'Missing', 'missing'],

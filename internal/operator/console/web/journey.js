@@ -31,6 +31,8 @@ export function journey({status, saved, by, intentArrived, intentDue, after, for
     problems.map(problem => step('stuck', sentence(problem))),
     !pending && step(state, `${state === 'running' ? status.scheduled ? 'Scheduled' : 'Succeeded' : states[state].word} on ${cluster}`, outcome.time,
       h('span.text', sentence(outcome.reason ?? (state === 'running' ? '' : observed?.reason))), status.hold && h('div', `Held by the crew: ${status.hold}`), logs(outcome.logs)),
+    !pending && observed?.probation && step('forecast', 'Its probation ends', observed.probation.until,
+      h('span.text', sentence([observed.probation.waits, observed.probation.fallsBackTo && `a failure brings back generation ${observed.probation.fallsBackTo}`].filter(Boolean).join('; ')))),
     state === 'running' && needsAttention(status) && step(latest, `Now ${states[latest].word.toLowerCase()}`, null, h('span.text', sentence(reasonOf(status)))),
     outcome.state === 'failed' && observed?.release && observed.release !== outcome.release && step('superseded', 'Turned back to the last good release', null, releaseName(observed)),
     forecast.confirmed && step('forecast', 'Its report is back on the ground', forecast.confirmed)),

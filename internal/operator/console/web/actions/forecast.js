@@ -48,9 +48,10 @@ export class Forecaster {
   }
 }
 
-const cautions = (removed, {name, waits, withdraws, release, forecast: {bearers, cost, paidOver}}) => [
+const cautions = (removed, {name, waits, withdraws, release, probation, forecast: {bearers, cost, paidOver}}) => [
   bearers?.replace(/^it /, ''), cost && `should cost ${money(cost)} over ${paidOver.join(' and ')}`,
   waits && `will wait: ${inConsoleWords(waits)}`, withdraws && `withdraws generation ${withdraws}, unless that begins before this arrives`,
+  probation?.rollback && `is on probation, and runs for ${span((probation.unattendedSeconds ?? 0) * 1000)} before any rollback of yours could arrive`,
   release && !withdraws && removed.has(name) && 'installs the app again, after its removal',
 ].filter(Boolean).map(text => ({name, text}));
 

@@ -1,0 +1,86 @@
+package app
+
+import (
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// A generation with rollout.probation settles as Running when any other would, so its version is Good.
+// Until it has passed, Prior is the one that counts: a failure, or the next generation, makes that Good again.
+
+// OnProbation reports whether the generation runs, and may yet fail for how it does so.
+func (r *Record) OnProbation() bool {
+	return r.Phase == Running && !r.Rollback && r.Version.Spec.Rollout.Probation > 0 && r.Progress().Stage == known.Trying
+}
+
+// Watched reports whether the generation is on probation, or has failed that and its fallback is being compared.
+func (r *Record) Watched() bool {
+	return r.OnProbation() || r.Phase == Failed && r.Progress().Stage == known.Comparing
+}
+
+// Progress is that of the current generation's probation.
+func (r *Record) Progress() known.Probation {
+	if r.Probation.Generation != r.Generation {
+		return known.Probation{Generation: r.Generation}
+	}
+	return r.Probation
+}
+
+// FallbackOrigin is the deploy that a failure on probation would return to, or 0.
+func (r *Record) FallbackOrigin() uint64 {
+	if r.Version.Spec.Rollout.OnFailure == spec.Hold {
+		return 0
+	}
+	return r.originOf(r.PriorProven)
+}
+
+// PassProbation makes a generation that is OnProbation the last good one.
+func (r *Record) PassProbation() {
+	r.Probation = known.Probation{Generation: r.Generation, Stage: known.Passed}
+}
+
+// FailProbation fails a generation that is OnProbation. obstacle, if there is one, says why Prior could
+// not start. A release that works in part then runs on, as it does where nothing was good before it.
+func (r *Record) FailProbation(note, obstacle string, now int64) {
+	switch {
+	case r.Version.Spec.Rollout.OnFailure == spec.Hold:
+		r.restorePrior()
+	case r.Prior == nil:
+		note += "; it runs on, since no earlier release has been good here"
+	case obstacle != "":
+		note += "; it runs on, since the earlier release could not start: " + obstacle
+	default:
+		if r.restorePrior(); r.Good.ID != r.Version.ID {
+			r.Probation = known.Probation{Generation: r.Generation, Stage: known.Comparing}
+		}
+	}
+	r.Fail(message.OnProbation, note, now)
+}
+
+func (r *Record) restorePrior() {
+	r.Good, r.Proven, r.Prior, r.PriorProven = r.Prior, r.PriorProven, nil, 0
+}
+
+// endProbation comes before an intent takes the place of the generation, and reports whether it inherits
+// the fallback. It does not from one with onFailure: hold, whose data the older code must not meet unasked.
+func (r *Record) endProbation(next message.Intent) (inherits bool) {
+	if !r.OnProbation() || r.Prior == nil || r.Version.Spec.Rollout.OnFailure == spec.Hold && !next.LastGood {
+		return false
+	}
+	r.NeverGood, r.Dropped = r.Proven, DroppedSchedule{}
+	r.restorePrior()
+	return true
+}
+
+// fallback is the version that the instances may have to go back to, or nil.
+func (r *Record) fallback() *order.Version {
+	switch {
+	case r.OnProbation():
+		return r.Prior
+	case r.Phase == Running:
+		return nil
+	}
+	return r.Good
+}

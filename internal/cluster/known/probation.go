@@ -1,0 +1,38 @@
+package known
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Probation is how far the watch over a generation that has settled has come.
+type Probation struct {
+	Generation uint64 `cbor:"1,keyasint"`
+	Stage      Stage  `cbor:"2,keyasint,omitempty"`
+	// Served is the running time that leaders have counted in this stage, each on a clock that is never set.
+	Served time.Duration `cbor:"3,keyasint,omitempty"`
+	// Exits has the ID of each order.Incident that has counted as one in this stage.
+	Exits []uint64 `cbor:"4,keyasint,omitempty"`
+	// Alike says how the last good version has failed too.
+	Alike string `cbor:"5,keyasint,omitempty"`
+}
+
+// Stage is what a Probation is for.
+type Stage uint8
+
+// The stages. Their numbers are stored, and the higher one wins a merge.
+const (
+	// Trying is the probation itself.
+	Trying Stage = iota
+	Passed
+	// Comparing follows a failure. The last good version is put to the same test, which reverts nothing.
+	Comparing
+	Compared
+)
+
+// Compare orders them, oldest first.
+func (p Probation) Compare(o Probation) int {
+	return cmp.Or(cmp.Compare(p.Generation, o.Generation), cmp.Compare(p.Stage, o.Stage), len(p.Exits)-len(o.Exits),
+		cmp.Compare(p.Served, o.Served), slices.Compare(p.Exits, o.Exits), cmp.Compare(p.Alike, o.Alike))
+}

@@ -1,0 +1,84 @@
+package usage
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/score"
+	"lodestar/internal/protocol/message"
+)
+
+// Onset is how long an instance that Leaks or Errs runs well.
+const Onset = 20 * time.Minute
+
+// verdictTime is ample for a rule's window to fill, and for a cluster to act on it.
+const verdictTime = 8 * time.Minute
+
+// checkProbation checks that a deploy passes only once it has run for its time, fails on probation only
+// for a fault of its own, and does fail for one that shows meanwhile.
+func (p *placement) checkProbation() {
+	for _, in := range only(p.intents, func(in *intent) bool { return in.Verb == Deploy && in.settings.Probation > 0 }) {
+		shown := func(match func(message.AppStatus) bool) time.Duration {
+			return p.firstShown(func(s message.AppStatus) bool { return s.Generation == in.Generation && match(s) })
+		}
+		passed := shown(func(s message.AppStatus) bool { return s.State == message.Running && !s.Probation.Open() })
+		if passed != Never && !p.servedProbation(in, passed) {
+			p.broke(score.Honest, passed, "generation %d passed before it had run for %v", in.Generation, in.settings.Probation)
+		}
+		if failed := shown(func(s message.AppStatus) bool { return s.Cause == message.OnProbation }); failed != Never && !p.wentWrong(in, failed) {
+			p.broke(score.Available, failed, "generation %d failed on probation through no fault of its own", in.Generation)
+		}
+		began := shown(func(s message.AppStatus) bool { return s.Probation.Open() })
+		due := p.convicted(in, began) + verdictTime
+		if look, ok := p.steadyLook(due, due); ok && due < began+in.settings.Probation && in.Needed == 0 && !p.disturbed(began, due) {
+			if s := look.app(p.app); s.Generation == in.Generation && s.State == message.Running {
+				p.broke(score.Available, due, "generation %d still runs, although it went wrong on probation", in.Generation)
+			}
+		}
+	}
+}
+
+// servedProbation reports whether a deploy's version had a healthy instance for its whole probation, all told, by some time.
+func (p *placement) servedProbation(in *intent, by time.Duration) bool {
+	var served, until time.Duration
+	for _, process := range p.instancesOf(in) {
+		end := min(process.To, by)
+		if process.Good < end {
+			served, until = served+max(0, end-max(process.Good, until)), max(until, end)
+		}
+	}
+	// A machine's death is noticed only after some seconds.
+	return served >= in.Settings.Probation-lookEvery
+}
+
+func (p *placement) instancesOf(in *intent) []*Process {
+	return only(p.processes, func(process *Process) bool { return process.Version == in.Version && !process.Once })
+}
+
+// convicted is when a deploy's version had exited three times since some moment, or first broke its rule for good. It may be Never.
+func (p *placement) convicted(in *intent, since time.Duration) time.Duration {
+	convicted, exits := Never, []time.Duration{Never, Never, Never}
+	for _, process := range p.instancesOf(in) {
+		if process.Stopped == Never && process.To > since {
+			exits = append(exits, process.To)
+		}
+		erring := max(since, process.From+Onset)
+		if in.settings.Program == Errs && in.settings.Rule && process.servesAt(erring+verdictTime) {
+			convicted = min(convicted, erring)
+		}
+	}
+	slices.Sort(exits)
+	return min(convicted, exits[2])
+}
+
+func (p *placement) wentWrong(in *intent, by time.Duration) bool {
+	crashed := slices.ContainsFunc(p.faults, func(f scenario.Fault) bool { return f.Kind == scenario.CrashApps && touches(f, in.From, by) })
+	pastOnset := slices.ContainsFunc(p.instancesOf(in), func(process *Process) bool { return min(process.To, by) >= process.From+Onset })
+	return crashed || in.settings.failsLate() && pastOnset
+}
+
+// failsLate reports whether a probation would find the command's flaw.
+func (s Settings) failsLate() bool {
+	return s.Program == Leaks || s.Program == Errs && s.Rule
+}

@@ -1,0 +1,142 @@
+package rule
+
+import (
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Term is a selector, with the rate or increase around it if it has one.
+type Term struct {
+	Text, Metric string
+	// Window is 0 for the metric's latest value.
+	Window    time.Duration
+	perSecond bool
+	matchers  []matcher
+	// summed is set if only the sum of its series matters, so that a machine need send no more.
+	summed bool
+}
+
+type matcher struct {
+	label   string
+	values  *regexp.Regexp
+	negated bool
+}
+
+// selects reports whether a series of the term's metric is chosen. known is false if it lacks a
+// label that the term needs, such as the `job` that a Prometheus server would have added.
+func (t *Term) selects(labels map[string]string) (chosen, known bool) {
+	chosen, known = true, true
+	for _, m := range t.matchers {
+		if value, has := labels[m.label]; m.values.MatchString(value) == m.negated {
+			chosen, known = false, known && has
+		}
+	}
+	return chosen, known
+}
+
+// Point is one series of a scrape.
+type Point struct {
+	Name   string
+	Labels map[string]string
+	Value  float64
+}
+
+// Reading is a term's value on one instance.
+type Reading struct {
+	// Absent is set if the instance has no such metric, or none with the labels that the term asks about.
+	Absent bool `cbor:"1,keyasint,omitempty"`
+	// Early is set until the instance has been sampled for the term's whole window.
+	Early  bool     `cbor:"2,keyasint,omitempty"`
+	Series []Series `cbor:"3,keyasint,omitempty"`
+}
+
+// Steps is how many samples of a window a Meter keeps.
+const Steps = 10
+
+// Meter follows one term on one instance.
+type Meter struct {
+	term *Term
+	// raw has each series' last value, and risen its rise since the first sample, across resets.
+	raw, risen map[string]float64
+	// marks are oldest first. Only the first is older than the window.
+	marks []mark
+}
+
+type mark struct {
+	at    time.Duration
+	risen map[string]float64
+}
+
+// NewMeter returns one that has seen nothing.
+func NewMeter(term *Term) *Meter { return &Meter{term: term} }
+
+// Read takes the next scrape. now is on a clock that is never set.
+func (m *Meter) Read(now time.Duration, points []Point) Reading {
+	reading, values := Reading{Absent: true}, map[string]float64{}
+	for _, point := range points {
+		if point.Name != m.term.Metric {
+			continue
+		}
+		chosen, known := m.term.selects(point.Labels)
+		if reading.Absent = reading.Absent && !known; chosen && !math.IsNaN(point.Value) {
+			values[labelText(point.Labels)] += point.Value // masking a secret can make two series one
+		}
+	}
+	if m.term.Window > 0 {
+		values, reading.Early = m.rise(now, values)
+	}
+	for _, labels := range slices.Sorted(maps.Keys(values)) {
+		reading.Series = append(reading.Series, Series{Labels: labels, Value: values[labels]})
+	}
+	if m.term.summed {
+		reading.Series = reduce("sum", reading.Series)
+	}
+	return reading
+}
+
+// rise counts a series that appears between two scrapes from zero. Prometheus would miss
+// its first rise, but most libraries make the series of an error code at its first error.
+func (m *Meter) rise(now time.Duration, raw map[string]float64) (rises map[string]float64, early bool) {
+	risen := make(map[string]float64, len(raw))
+	for labels, value := range raw {
+		if last := m.raw[labels]; m.raw == nil {
+			value = 0
+		} else if value >= last {
+			value -= last
+		}
+		risen[labels] = m.risen[labels] + value
+	}
+	window := m.term.Window
+	if m.raw, m.risen = raw, risen; len(m.marks) == 0 || now-m.marks[len(m.marks)-1].at >= window/Steps {
+		m.marks = append(m.marks, mark{now, risen})
+	}
+	for len(m.marks) > 1 && now-m.marks[1].at >= window {
+		m.marks = m.marks[1:]
+	}
+	span := now - m.marks[0].at
+	if span < window {
+		return nil, true
+	}
+	rises = make(map[string]float64, len(risen))
+	for labels, total := range risen {
+		if rises[labels] = (total - m.marks[0].risen[labels]) / span.Seconds(); !m.term.perSecond {
+			rises[labels] *= window.Seconds()
+		}
+	}
+	return rises, false
+}
+
+func labelText(labels map[string]string) string {
+	var pairs []string
+	for _, name := range slices.Sorted(maps.Keys(labels)) {
+		if labels[name] != "" { // to Prometheus, that is no label
+			pairs = append(pairs, name+"="+strconv.Quote(labels[name]))
+		}
+	}
+	return strings.Join(pairs, ",")
+}

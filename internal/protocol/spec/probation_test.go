@@ -1,0 +1,36 @@
+package spec
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/internal/protocol/level"
+)
+
+func TestAProbationThatCouldNotWorkIsRefused(t *testing.T) {
+	sound := DefaultApp()
+	sound.Command, sound.Rollout.Probation = []string{"./api"}, Duration(time.Hour)
+	if needed, field := sound.Level(); needed != level.Top || field != "spec.rollout.probation" {
+		t.Errorf("it needs level %v, for %q", needed, field)
+	}
+	sound.Metrics, sound.Rollout.FailIf = Metrics{HTTP: "/metrics", Keep: []string{"errors_total"}}, []string{"rate(errors_total[5m]) > 1"}
+	if err := sound.Validate(); err != nil {
+		t.Fatal(err)
+	}
+	for want, change := range map[string]func(*App){
+		"set rollout.probation too":   func(a *App) { a.Rollout.Probation = 0 },
+		"longer than the probation":   func(a *App) { a.Rollout.Probation = Duration(time.Minute) },
+		"probation: expected":         func(a *App) { a.Rollout.Probation = -1 },
+		"errors_total is not sampled": func(a *App) { a.Metrics = Metrics{} },
+		"failIf[1]":                   func(a *App) { a.Rollout.FailIf = []string{"errors_total > 1", "errors_total >"} },
+		"a job is judged by its runs": func(a *App) { a.Job, a.Metrics = true, Metrics{} },
+		"a kubernetes app has none":   func(a *App) { a.Runtime, a.Command, a.Metrics = Kubernetes, nil, Metrics{} },
+	} {
+		app := sound
+		change(&app)
+		if err := app.Validate(); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, not %q", err, want)
+		}
+	}
+}
