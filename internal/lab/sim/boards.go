@@ -34,12 +34,18 @@ func (r *run) newBoard() *replicaBoard {
 
 // checkBoard rides on a question that is asked anyway, and so changes no run.
 func (r *run) checkBoard(b *replicaBoard, view status.View) {
-	apps, _ := view.Apps()
 	clusters := r.scenario.Fleet.Clusters
-	if r.boards.failed || len(apps) == 0 || len(apps)*len(clusters) > mostBoardRows || !view.Now().After(b.checked) || b.IsAheadOf(view) {
+	if r.boards.failed || len(clusters) > mostBoardRows || !view.Now().After(b.checked) || b.IsAheadOf(view) {
 		return
 	}
-	if b.checked = view.Now(); r.boards.readers == nil {
+	apps, _ := view.Apps()
+	if len(apps) == 0 {
+		return
+	}
+	if b.checked = view.Now(); len(apps)*len(clusters) > mostBoardRows {
+		return
+	}
+	if r.boards.readers == nil {
 		r.boards.readers = boardtest.Readers(apps[0], []string{clusters[0].Name, clusters[len(clusters)-1].Name})
 	}
 	for _, reader := range r.boards.readers {

@@ -139,7 +139,9 @@ func (rd *reader) ask(wanted row) {
 	asked := rd.run.now()
 	rd.process.Post(func() {
 		question := func(view status.View) ([]api.Status, error) {
-			rd.run.checkBoard(rd.board, view)
+			if rd.run.checkBoard(rd.board, view); asked < 0 {
+				return nil, nil // Nothing goes on record before time zero.
+			}
 			return view.Status(query)
 		}
 		ground.Read(rd.ground, api.Administrator("watcher"), question, func(rows []api.Status, err error) {
@@ -158,9 +160,6 @@ func (rd *reader) ask(wanted row) {
 }
 
 func (rd *reader) note(status api.Status, asked time.Duration) {
-	if asked < 0 {
-		return
-	}
 	if rd.run.isCommanded(status.App) {
 		rd.run.commander.noteStatus(status)
 		return
