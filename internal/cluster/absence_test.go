@@ -7,6 +7,7 @@ import (
 )
 
 func TestAControllerIsReportedDownOnlyIfItDoesMoreThanRestart(t *testing.T) {
+	t.Parallel()
 	for _, number := range []int{0, 3} {
 		s := newSiteWith(t, 1, 3, 1)
 		s.install(intent(1, "a"))

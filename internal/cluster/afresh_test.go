@@ -33,6 +33,7 @@ func (s *rig) hang(p *program) {
 }
 
 func TestAGenerationIsNotFailedForExitsFromBeforeIt(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.spoil()
 	s.Run(time.Hour)
@@ -46,6 +47,7 @@ func TestAGenerationIsNotFailedForExitsFromBeforeIt(t *testing.T) {
 }
 
 func TestAHeldFailureIsJudgedAfreshByTheNextGeneration(t *testing.T) {
+	t.Parallel()
 	for _, mended := range []bool{true, false} {
 		s := installed(t, 3)
 		for _, m := range s.machines {
@@ -67,6 +69,7 @@ func TestAHeldFailureIsJudgedAfreshByTheNextGeneration(t *testing.T) {
 }
 
 func TestAnInstanceThatWasSickBeforeAGenerationIsStartedAgainForIt(t *testing.T) {
+	t.Parallel()
 	for _, sickFor := range []time.Duration{0, time.Hour} {
 		s := installed(t, 3)
 		next := intent(2, "b")
@@ -82,6 +85,7 @@ func TestAnInstanceThatWasSickBeforeAGenerationIsStartedAgainForIt(t *testing.T)
 }
 
 func TestAHungInstanceIsRestartedThoughItsAgentHasRestarted(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	hung := s.instances(web)[0]
 	s.hang(hung)
@@ -90,6 +94,7 @@ func TestAHungInstanceIsRestartedThoughItsAgentHasRestarted(t *testing.T) {
 }
 
 func TestStatusSaysHowAProvenInstanceFailsItsCheck(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	hung := s.instances(web)[0]
 	s.hang(hung)
@@ -99,6 +104,7 @@ func TestStatusSaysHowAProvenInstanceFailsItsCheck(t *testing.T) {
 
 // Each leader numbers its orders anew, so an answer may be the very one that the last leader had.
 func TestARolloutSettlesThoughItsLeaderChangesDuringAProof(t *testing.T) {
+	t.Parallel()
 	for changes := range 6 {
 		s, first := newSite(t, 1, 3), intent(1, "a")
 		first.Spec.Rollout.MinHealthy = spec.Duration(time.Hour)

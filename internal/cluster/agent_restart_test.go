@@ -20,6 +20,7 @@ func (s *rig) restartAgent(m *fakeRuntime) {
 }
 
 func TestRestartsOfAgentsGiveAnUnprovenVersionNoFurtherMachine(t *testing.T) {
+	t.Parallel()
 	for _, machines := range []int{3, 5} {
 		s := installed(t, machines)
 		s.deploy(intent(2, "b", "APP=sick"))
@@ -38,6 +39,7 @@ func TestRestartsOfAgentsGiveAnUnprovenVersionNoFurtherMachine(t *testing.T) {
 }
 
 func TestAnInstanceIsNotReplacedOutOfTurnBeforeItsNewAgentHasCheckedIt(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.deploy(intent(2, "b"))
 	s.await("the second new instance", func() bool { return len(s.starts) == 5 })
@@ -53,6 +55,7 @@ func TestAnInstanceIsNotReplacedOutOfTurnBeforeItsNewAgentHasCheckedIt(t *testin
 }
 
 func TestAnInstanceWhoseAgentWasLongAwayIsNotReplacedOutOfTurn(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	next := intent(2, "b")
 	next.Spec.Rollout.MinHealthy = spec.Duration(5 * time.Minute)

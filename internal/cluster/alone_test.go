@@ -18,6 +18,7 @@ func smallSite(t *testing.T, controllers, machines int) *rig {
 }
 
 func TestOneControllerNeedsNoOtherComputerAfterAPowerCut(t *testing.T) {
+	t.Parallel()
 	for controllers := 1; controllers <= 2; controllers++ {
 		s := smallSite(t, controllers, 3)
 		equal(t, "the keepers", fmt.Sprint(s.report.Keepers.Controllers.Members(), s.report.Keepers.Machines.Members(), s.report.Alone), "[0] [] true")
@@ -32,6 +33,7 @@ func TestOneControllerNeedsNoOtherComputerAfterAPowerCut(t *testing.T) {
 }
 
 func TestOneControllerWithAnEmptyDiskStartsNothingUntilTheGroundAnswers(t *testing.T) {
+	t.Parallel()
 	s := smallSite(t, 1, 1)
 	s.install(intent(2, "b"))
 	answer := answerAfter(s.report)
@@ -51,6 +53,7 @@ func TestOneControllerWithAnEmptyDiskStartsNothingUntilTheGroundAnswers(t *testi
 }
 
 func TestAMachineShowsThatTheOnlyControllerWasPutBack(t *testing.T) {
+	t.Parallel()
 	s := smallSite(t, 1, 2)
 	image := s.controllers[0].Disk().Snapshot()
 	for range 2 {
@@ -67,6 +70,7 @@ func TestAMachineShowsThatTheOnlyControllerWasPutBack(t *testing.T) {
 }
 
 func TestTheStandbyOfOneControllerTakesOverOnlyOnTheCrewsWord(t *testing.T) {
+	t.Parallel()
 	s := smallSite(t, 2, 2)
 	first, second := s.controllers[0], s.controllers[1]
 	votes := func() bool { _, votes := second.seat.Place(); return votes }
@@ -100,6 +104,7 @@ func TestTheStandbyOfOneControllerTakesOverOnlyOnTheCrewsWord(t *testing.T) {
 }
 
 func TestTheStandbyOfOneControllerKeepsWhatMayStartAndNoMore(t *testing.T) {
+	t.Parallel()
 	s := smallSite(t, 2, 1)
 	second := s.controllers[1]
 	held := func() string { return fmt.Sprint(second.Has(releaseOf("a")), second.Has(releaseOf("b"))) }
@@ -118,6 +123,7 @@ func TestTheStandbyOfOneControllerKeepsWhatMayStartAndNoMore(t *testing.T) {
 }
 
 func TestOneControllerGrowsToThreeAndCannotGoBack(t *testing.T) {
+	t.Parallel()
 	s := smallSite(t, 1, 2)
 	first := s.controllers[0]
 	s.listed = lan.Replicas
@@ -146,6 +152,7 @@ func TestOneControllerGrowsToThreeAndCannotGoBack(t *testing.T) {
 }
 
 func TestAPurgeIsRepeatedOnADiskFromBeforeItThoughNoIntentComes(t *testing.T) {
+	t.Parallel()
 	s := smallSite(t, 1, 1)
 	equal(t, "whether there is data", s.machines[0].data[web], true)
 	s.lostUnder(message.Floor{App: web, Generation: 2, Reported: 2, Settled: 2, Purge: 2})
@@ -153,6 +160,7 @@ func TestAPurgeIsRepeatedOnADiskFromBeforeItThoughNoIntentComes(t *testing.T) {
 }
 
 func TestAControllerKeepsWhatTheAgentOnItsDepotNeeds(t *testing.T) {
+	t.Parallel()
 	s := smallSite(t, 1, 1)
 	c := s.controllers[0]
 	c.SharedDepot().Retain([]digest.Sum{releaseOf("a")})
@@ -179,6 +187,7 @@ func (s *rig) lostUnder(floor message.Floor) {
 }
 
 func TestAPurgeBelowTheFloorEndsThoughNothingNewerComes(t *testing.T) {
+	t.Parallel()
 	s := smallSite(t, 1, 1)
 	s.lostUnder(message.Floor{App: web, Generation: 3, Reported: 1, Settled: 1})
 	s.deploy(message.Intent{App: web, Generation: 2, Remove: true, Purge: true})
@@ -188,6 +197,7 @@ func TestAPurgeBelowTheFloorEndsThoughNothingNewerComes(t *testing.T) {
 
 // Lodestar's own upgrade follows Target, and not an agent's permit.
 func TestAStandbysOldRecordIsNoTarget(t *testing.T) {
+	t.Parallel()
 	s := smallSite(t, 2, 2)
 	s.lostUnder(message.Floor{App: web, Generation: 3, Reported: 3, Settled: 3})
 	if version, generation, ok := s.controllers[0].Target(web); ok {

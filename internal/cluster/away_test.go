@@ -14,6 +14,7 @@ func unhooked(next message.Intent) message.Intent {
 }
 
 func TestAnAppThatBecomesStatefulWaitsForAMachineThatRestarts(t *testing.T) {
+	t.Parallel()
 	for name, pair := range map[string][2]message.Intent{
 		"with a hook":    {stateless(1, 1), stateful(2, 1)},
 		"with none":      {stateless(1, 1), unhooked(stateful(2, 1))},
@@ -47,6 +48,7 @@ func TestAnAppThatBecomesStatefulWaitsForAMachineThatRestarts(t *testing.T) {
 }
 
 func TestAnAppBecomesStatefulElsewhereOnceItsMachineIsRetired(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 5)
 	s.install(stateless(1, 1))
 	s.machines[0].powerOff()
@@ -60,6 +62,7 @@ func TestAnAppBecomesStatefulElsewhereOnceItsMachineIsRetired(t *testing.T) {
 }
 
 func TestAJobThatBecomesStatefulWaitsForAMachineThatRestarts(t *testing.T) {
+	t.Parallel()
 	for _, schedule := range schedules {
 		s := newSite(t, 1, 5)
 		home := s.workOf(job(1, schedule))
@@ -70,6 +73,7 @@ func TestAJobThatBecomesStatefulWaitsForAMachineThatRestarts(t *testing.T) {
 }
 
 func TestAHookWaitsForTheOnlyReplicaThatHasData(t *testing.T) {
+	t.Parallel()
 	for _, newLeader := range []bool{false, true} {
 		s := newSite(t, 1, 5)
 		s.install(stateful(1, 1))
@@ -89,6 +93,7 @@ func TestAHookWaitsForTheOnlyReplicaThatHasData(t *testing.T) {
 }
 
 func TestAHookTakesNoDataThatWasSetAsideForTheApps(t *testing.T) {
+	t.Parallel()
 	s := vacated(t)
 	s.machines[1].Kill()
 	s.machines[2].Kill()
@@ -100,6 +105,7 @@ func TestAHookTakesNoDataThatWasSetAsideForTheApps(t *testing.T) {
 }
 
 func TestAJobStaysWithItsDataAfterAnAgentsRestartBetweenRuns(t *testing.T) {
+	t.Parallel()
 	for _, becomesStateful := range []bool{false, true} {
 		s := newSite(t, 1, 3)
 		next := job(1, "0 * * * *")

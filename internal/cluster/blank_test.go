@@ -20,6 +20,7 @@ func (s *rig) afterRestore(next message.Intent) message.Intent {
 func (s *rig) in(d time.Duration) int64 { return s.leader().node.Now().Add(d).Unix() }
 
 func TestAPurgeStaysPausedThoughTheGroundHasLostThePause(t *testing.T) {
+	t.Parallel()
 	for known, data := range map[uint32]string{0: "[1 1 1]", 1: "[1 1 1]", 2: "[1001 1001 1001]"} {
 		s := installed(t, 3)
 		paused, next := purge(2), intent(restoredAt, "c")
@@ -31,6 +32,7 @@ func TestAPurgeStaysPausedThoughTheGroundHasLostThePause(t *testing.T) {
 }
 
 func TestALostRemovalIsWithdrawnAsAKnownOneIs(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		purge, arrivesLate bool
 		savedIn, nextIn    time.Duration
@@ -60,6 +62,7 @@ func TestALostRemovalIsWithdrawnAsAKnownOneIs(t *testing.T) {
 }
 
 func TestALostRequiredGenerationIsSkippedOnlyIfItIsWaived(t *testing.T) {
+	t.Parallel()
 	for waived, outcome := range map[bool]message.State{false: message.Running, true: message.Superseded} {
 		s := installed(t, 3)
 		required, next := intent(2, "b"), s.afterRestore(intent(restoredAt, "c"))
@@ -78,6 +81,7 @@ func TestALostRequiredGenerationIsSkippedOnlyIfItIsWaived(t *testing.T) {
 }
 
 func TestALostRequiredGenerationThatHasStalledDoesNotGiveWay(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	nowhere := intent(2, "b")
 	nowhere.Required, nowhere.Spec.Machines = true, map[string]string{"odd": "maybe"}
@@ -87,6 +91,7 @@ func TestALostRequiredGenerationThatHasStalledDoesNotGiveWay(t *testing.T) {
 }
 
 func TestAPauseOutranksAnEarlierIntentThatNamesItsPurge(t *testing.T) {
+	t.Parallel()
 	for _, pauseFirst := range []bool{true, false} {
 		s := installed(t, 3)
 		staged, next := purge(2), intent(3, "c")
@@ -102,6 +107,7 @@ func TestAPauseOutranksAnEarlierIntentThatNamesItsPurge(t *testing.T) {
 }
 
 func TestAStagedPurgeThatALaterIntentNamesIsDue(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	staged, next := purge(2), intent(3, "c")
 	staged.NotBefore, next.LastPurge = s.in(24*time.Hour), 2
@@ -111,6 +117,7 @@ func TestAStagedPurgeThatALaterIntentNamesIsDue(t *testing.T) {
 }
 
 func TestARollbackThatWasChosenWithoutALostGenerationFails(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		lost, guessed bool
 		outcome       message.State
@@ -138,6 +145,7 @@ func TestARollbackThatWasChosenWithoutALostGenerationFails(t *testing.T) {
 }
 
 func TestARequiredGenerationStaysWaivedThoughTheGroundHasLostTheWaiver(t *testing.T) {
+	t.Parallel()
 	for waived, hooks := range map[bool]string{true: "[1 1001]", false: "[1 2 1001]"} {
 		s := installed(t, 3)
 		s.holdWeb("docking")
@@ -158,6 +166,7 @@ func TestARequiredGenerationStaysWaivedThoughTheGroundHasLostTheWaiver(t *testin
 }
 
 func TestAWaiverOutlastsTheLostRemovalThatBroughtIt(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.holdWeb("docking")
 	required, next := intent(2, "b"), intent(restoredAt, "d")

@@ -8,6 +8,7 @@ import (
 )
 
 func TestAFailureGivesItsCauseAsACode(t *testing.T) {
+	t.Parallel()
 	unreadable := intent(2, "b")
 	unreadable.Spec.Sealed = map[string][]byte{"KEY": []byte("for another cluster")}
 	for name, c := range map[string]struct {

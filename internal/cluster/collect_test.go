@@ -8,6 +8,7 @@ import (
 )
 
 func TestAControllerDeletesNothingUntilItsLogHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	s.install(intent(1, "a"))
 	s.powerCut()

@@ -18,6 +18,7 @@ func (s *rig) bootCopy(m *fakeRuntime) {
 }
 
 func TestCopyOfAMachineRunsNoStatefulReplicaUntilItIsEnlisted(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	stateful := intent(1, "a")
 	stateful.Spec.Stateful = true
@@ -42,6 +43,7 @@ func TestCopyOfAMachineRunsNoStatefulReplicaUntilItIsEnlisted(t *testing.T) {
 }
 
 func TestCopyOfAMachineDoesNotEndTheOriginalsHook(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	slow := intent(2, "b", "HOOK=slow")
 	slow.Spec.Hooks.OnUnknown = spec.Continue

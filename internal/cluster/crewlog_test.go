@@ -9,6 +9,7 @@ import (
 )
 
 func TestAReportNamesEachMachinesDataAndADeadRetiredOne(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(stateful(1, 1))
 	equal(t, "the data on machine 0", fmt.Sprint(s.report.DataOn(0)), "[web]")

@@ -9,6 +9,7 @@ import (
 )
 
 func TestADirectoryThatItsAppEmptiedIsPutBackFromACopy(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		apart, refilled bool
 		want            string
@@ -33,6 +34,7 @@ func TestADirectoryThatItsAppEmptiedIsPutBackFromACopy(t *testing.T) {
 }
 
 func TestAPurgeByTheReleasedAgentVoidsAFoldersTag(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	s.install(stateful(1, 1))
 	const folderTag = web + "@contents"
@@ -47,6 +49,7 @@ func TestAPurgeByTheReleasedAgentVoidsAFoldersTag(t *testing.T) {
 }
 
 func TestADirectoryThatIsReplacedUnderAStartIsNamed(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	s.install(stateful(1, 1))
 	home := s.machines[0]
@@ -58,6 +61,7 @@ func TestADirectoryThatIsReplacedUnderAStartIsNamed(t *testing.T) {
 }
 
 func TestNoReplicaStartsOnDataThatChangedAfterItsInspection(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		change func(*fakeRuntime)
 		want   string

@@ -74,6 +74,7 @@ var dataLosses = map[string]func(*fakeRuntime){
 }
 
 func TestAReplicaThatLostItsDataWaitsForADecision(t *testing.T) {
+	t.Parallel()
 	for how, lose := range dataLosses {
 		for kind, first := range map[string]message.Intent{"a service": stateful(1, 1), "a job": statefulJob(1, "*/30 * * * *")} {
 			for _, action := range []message.Action{message.Adopt, message.Discard, message.Retire} {
@@ -98,6 +99,7 @@ func TestAReplicaThatLostItsDataWaitsForADecision(t *testing.T) {
 }
 
 func TestAReplicaStartsOnceItsDiskIsMountedAndALateDiscardSparesIt(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 1))
 	home, writer := s.machines[0], s.machines[0].writer
@@ -110,6 +112,7 @@ func TestAReplicaStartsOnceItsDiskIsMountedAndALateDiscardSparesIt(t *testing.T)
 }
 
 func TestNoHookRunsOnLostDataAndAPurgeEndsTheDoubt(t *testing.T) {
+	t.Parallel()
 	for how, lose := range dataLosses {
 		t.Run(how, func(t *testing.T) {
 			s := newSite(t, 1, 4)
@@ -128,6 +131,7 @@ func TestNoHookRunsOnLostDataAndAPurgeEndsTheDoubt(t *testing.T) {
 }
 
 func TestAReplicaWhoseDirectoryWasEmptiedStartsAndTheGroundIsToldForADay(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 1))
 	s.machines[0].data[web] = false
@@ -143,6 +147,7 @@ func TestAReplicaWhoseDirectoryWasEmptiedStartsAndTheGroundIsToldForADay(t *test
 }
 
 func TestDataWithoutTagsWaitsForADecision(t *testing.T) {
+	t.Parallel()
 	for _, purged := range []bool{false, true} {
 		for _, action := range []message.Action{message.Adopt, message.Discard} {
 			s := newSite(t, 1, 1)
@@ -165,6 +170,7 @@ func TestDataWithoutTagsWaitsForADecision(t *testing.T) {
 }
 
 func TestNoOtherReplicaStartsOnDataWithoutTags(t *testing.T) {
+	t.Parallel()
 	s := vacated(t)
 	s.machines[0].reinstall(true)
 	s.assign(message.Retire, 1)
@@ -176,6 +182,7 @@ func TestNoOtherReplicaStartsOnDataWithoutTags(t *testing.T) {
 }
 
 func TestFilesThatAwaitAnAppsFirstStartAreNotInDoubt(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	s.machines[0].data[web], s.machines[0].writer = true, "a person"
 	s.install(stateful(1, 1))
@@ -183,6 +190,7 @@ func TestFilesThatAwaitAnAppsFirstStartAreNotInDoubt(t *testing.T) {
 }
 
 func TestAdoptingTakesAReplicaBackToTheMachineThatWasRetiredByMistake(t *testing.T) {
+	t.Parallel()
 	s := vacated(t)
 	left := s.machines[0].writer
 	contains(t, s.decide(message.Adopt, 1, new(0)), "is the home of replica 1")
@@ -212,6 +220,7 @@ func (s *rig) forgetAll(heard message.Report, current message.Intent, off ...int
 }
 
 func TestAfterALossNoReplicaIsGuessedToBeAtAHomeThatItLeft(t *testing.T) {
+	t.Parallel()
 	s, one := newSite(t, 1, 3), unhooked(stateful(1, 1))
 	s.install(one)
 	heard := s.report
@@ -230,6 +239,7 @@ func TestAfterALossNoReplicaIsGuessedToBeAtAHomeThatItLeft(t *testing.T) {
 }
 
 func TestAfterALossDataThatAReplicaWasSeenToLeaveRaisesNoDoubt(t *testing.T) {
+	t.Parallel()
 	s := vacated(t)
 	s.install(unhooked(stateful(2, 2)))
 	s.forgetAll(s.report, unhooked(stateful(2, 2)))
@@ -237,6 +247,7 @@ func TestAfterALossDataThatAReplicaWasSeenToLeaveRaisesNoDoubt(t *testing.T) {
 }
 
 func TestAReplicaThatStartsEmptyAfterEveryDiskWasLostIsNamed(t *testing.T) {
+	t.Parallel()
 	s, one := newSite(t, 1, 3), unhooked(stateful(1, 2))
 	s.install(one)
 	s.powerCut()
@@ -248,6 +259,7 @@ func TestAReplicaThatStartsEmptyAfterEveryDiskWasLostIsNamed(t *testing.T) {
 }
 
 func TestAReplicaThatStartsEmptyIsNamedThoughItsAppWasRemovedOrNeverReported(t *testing.T) {
+	t.Parallel()
 	for _, removed := range []bool{false, true} {
 		s, floor := newSite(t, 1, 3), message.Floor{App: web, Generation: 1}
 		s.install(unhooked(stateful(1, 2)))
@@ -268,6 +280,7 @@ func TestAReplicaThatStartsEmptyIsNamedThoughItsAppWasRemovedOrNeverReported(t *
 }
 
 func TestAnAppThatBecomesStatefulWaitsForItsDataHoweverLong(t *testing.T) {
+	t.Parallel()
 	for name, next := range map[string]message.Intent{"with a hook": stateful(3, 1), "with none": unhooked(stateful(3, 1))} {
 		for _, removed := range []bool{false, true} {
 			for _, newLeader := range []bool{false, true} {
@@ -298,6 +311,7 @@ func TestAnAppThatBecomesStatefulWaitsForItsDataHoweverLong(t *testing.T) {
 }
 
 func TestDataThatGoesJustAfterASlowFirstStartIsMissed(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	home := s.machines[0]
 	home.full = true
@@ -311,6 +325,7 @@ func TestDataThatGoesJustAfterASlowFirstStartIsMissed(t *testing.T) {
 }
 
 func TestAFailedStatelessDeployEndsNoDoubt(t *testing.T) {
+	t.Parallel()
 	for how, lose := range dataLosses {
 		for _, failure := range []string{"HOOK=fail", "APP=crash"} {
 			t.Run(how+", "+failure, func(t *testing.T) {
@@ -333,6 +348,7 @@ func TestAFailedStatelessDeployEndsNoDoubt(t *testing.T) {
 }
 
 func TestAReplicasDataIsFoundAfterALossThoughAStatelessHookHasRunOnIt(t *testing.T) {
+	t.Parallel()
 	for name, first := range map[string]message.Intent{"a service": unhooked(stateful(1, 1)), "a job": statefulJob(1, "0 1 1 1 *")} {
 		t.Run(name, func(t *testing.T) {
 			s, broken := newSite(t, 1, 1), stateless(2, 1)
@@ -361,6 +377,7 @@ func (r *fakeRuntime) whileOff(change func()) {
 }
 
 func TestAReplicaStartsOnNoHalfRestoredFilesWhenItsAgentRestarts(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 1))
 	home := s.machines[0]
@@ -373,6 +390,7 @@ func TestAReplicaStartsOnNoHalfRestoredFilesWhenItsAgentRestarts(t *testing.T) {
 }
 
 func TestAReplicaReturnsToADirectoryThatItLeftOnlyIfThatIsAdopted(t *testing.T) {
+	t.Parallel()
 	for _, adopted := range []bool{false, true} {
 		s := newSite(t, 1, 3)
 		s.install(stateful(1, 1))
@@ -392,6 +410,7 @@ func TestAReplicaReturnsToADirectoryThatItLeftOnlyIfThatIsAdopted(t *testing.T) 
 }
 
 func TestFilesInOneFolderHideNoLossOfAnother(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		change func(*fakeRuntime)
 		want   string
@@ -414,6 +433,7 @@ func TestFilesInOneFolderHideNoLossOfAnother(t *testing.T) {
 }
 
 func TestAnAgentsRestartFindsNoLossInWhatARunningReplicaHasEmptied(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 1))
 	home := s.machines[0]
@@ -427,6 +447,7 @@ func TestAnAgentsRestartFindsNoLossInWhatARunningReplicaHasEmptied(t *testing.T)
 }
 
 func TestAPurgedAppWaitsForNoMachineThatHadItsData(t *testing.T) {
+	t.Parallel()
 	for _, skipped := range []bool{false, true} {
 		s, next := newSite(t, 1, 5), unhooked(stateful(3, 2))
 		s.install(stateless(1, 2))
@@ -443,6 +464,7 @@ func TestAPurgedAppWaitsForNoMachineThatHadItsData(t *testing.T) {
 }
 
 func TestALossIsShownForADayThoughTheSiteRestartsAndMoreFollow(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 1))
 	for range 5 {
@@ -457,6 +479,7 @@ func TestALossIsShownForADayThoughTheSiteRestartsAndMoreFollow(t *testing.T) {
 }
 
 func TestAnAppThatBecomesStatefulKeepsItsDataThoughAnOldHomeWasRetired(t *testing.T) {
+	t.Parallel()
 	story, err := parseStory("deploy replicas=2 on=even +3m; deploy replicas=2 stateful on=even hook=fail +3m; off 0 +30s; retire 0 +30m; " +
 		"deploy replicas=2 on=even hook=ok +45s; deploy stateful on=even hook=ok +30m")
 	equal(t, "the error", err, nil)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestWhatACutOffLeaderWasToldUndoesNoLaterCommand(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	deposed := s.leader()
 	deposed.Partition()

@@ -9,6 +9,7 @@ import (
 )
 
 func TestADrainedInstanceStaysUntilItsReplacementIsProven(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	one := intent(1, "a")
 	one.Spec.Replicas, one.Spec.Rollout.MinHealthy = 1, spec.Duration(2*time.Minute)
@@ -23,6 +24,7 @@ func TestADrainedInstanceStaysUntilItsReplacementIsProven(t *testing.T) {
 }
 
 func TestADrainedInstanceStaysUntilThenUnderAHookToo(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	two, next := intent(1, "a"), intent(2, "b", "HOOK=slow")
 	two.Spec.Replicas, two.Spec.Rollout.MinHealthy, next.Spec.Replicas = 2, spec.Duration(2*time.Minute), 2

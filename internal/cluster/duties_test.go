@@ -11,6 +11,7 @@ import (
 )
 
 func TestARetirementIsAnsweredOnceItsInstancesHaveLeft(t *testing.T) {
+	t.Parallel()
 	for _, first := range []message.Intent{stateless(1, 1), stateful(1, 1)} {
 		s := newSite(t, 1, 3)
 		s.install(first)
@@ -25,6 +26,7 @@ func TestARetirementIsAnsweredOnceItsInstancesHaveLeft(t *testing.T) {
 }
 
 func TestUnderAHeldFailureARetirementLeavesOnlyTheLastInstanceAndNamesIt(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	held := intent(2, "b", "HOOK=fail")
 	held.Spec.Rollout.OnFailure = spec.Hold
@@ -38,6 +40,7 @@ func TestUnderAHeldFailureARetirementLeavesOnlyTheLastInstanceAndNamesIt(t *test
 }
 
 func TestARetiredReplicaIsReplacedWhileARolloutIsHeldUp(t *testing.T) {
+	t.Parallel()
 	// Each returns the machine that the rollout has reached.
 	for name, holdUp := range map[string]func(*rig) int{
 		"by the crew": func(s *rig) int {
@@ -67,6 +70,7 @@ func TestARetiredReplicaIsReplacedWhileARolloutIsHeldUp(t *testing.T) {
 }
 
 func TestADrainWaitsForAnAgentThatIsRestarting(t *testing.T) {
+	t.Parallel()
 	for _, action := range []message.Action{message.Drain, message.Retire} {
 		s := newSite(t, 1, 4)
 		s.install(stateless(1, 1))
@@ -80,6 +84,7 @@ func TestADrainWaitsForAnAgentThatIsRestarting(t *testing.T) {
 }
 
 func TestADrainSaysThatItsMachineStayedSilent(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(stateless(1, 1))
 	s.machines[0].Partition()
@@ -89,6 +94,7 @@ func TestADrainSaysThatItsMachineStayedSilent(t *testing.T) {
 }
 
 func TestALateDrainUndoesNoRetirement(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(stateful(1, 1))
 	s.machines[0].powerOff()
@@ -99,6 +105,7 @@ func TestALateDrainUndoesNoRetirement(t *testing.T) {
 }
 
 func TestRetiredMachinesCanBeSwitchedOffAsSoonAsThatIsAnswered(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 8)
 	s.install(stateless(1, 1))
 	for machine := 1; machine < 8; machine++ {
@@ -117,6 +124,7 @@ func TestRetiredMachinesCanBeSwitchedOffAsSoonAsThatIsAnswered(t *testing.T) {
 }
 
 func TestADrainIsAnsweredOnAClusterWithNoApp(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.machines[0].powerOff()
 	for _, c := range s.controllers {
@@ -128,6 +136,7 @@ func TestADrainIsAnsweredOnAClusterWithNoApp(t *testing.T) {
 }
 
 func TestARetirementJustAfterTwoDeathsStopsNoDeploy(t *testing.T) {
+	t.Parallel()
 	for _, since := range []time.Duration{0, time.Minute} { // before and after the leader notices
 		s := newSite(t, 1, 3)
 		s.install(stateless(1, 1))
@@ -143,6 +152,7 @@ func TestARetirementJustAfterTwoDeathsStopsNoDeploy(t *testing.T) {
 }
 
 func TestADrainSaysThatItsMachineWasEnlisted(t *testing.T) {
+	t.Parallel()
 	for _, action := range []message.Action{message.Drain, message.Retire} {
 		s := newSite(t, 1, 2)
 		slow := stateless(1, 1)
@@ -157,6 +167,7 @@ func TestADrainSaysThatItsMachineWasEnlisted(t *testing.T) {
 }
 
 func TestADrainNamesTheStatefulReplicasThatStay(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 1))
 	for id, c := range []struct {
@@ -170,6 +181,7 @@ func TestADrainNamesTheStatefulReplicasThatStay(t *testing.T) {
 }
 
 func TestADrainNamesAStatefulScheduledJobThatStays(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	home := s.workOf(statefulJob(1, "0 * * * *"))
 	equal(t, "the note elsewhere", s.ask(message.Request{ID: 1, Action: message.Drain, Machine: (home + 1) % 3}).Note, "")

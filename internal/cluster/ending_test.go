@@ -19,6 +19,7 @@ func (s *rig) instancesOf(release string) []*program {
 func (s *rig) crashInstance(p *program) { s.machines[p.machine].exit(p.ID, 0, "exit status 1") }
 
 func TestStalledRequiredGenerationGivesWayOnlyIfAbandoned(t *testing.T) {
+	t.Parallel()
 	for _, next := range []message.Intent{intent(4, "c"), {App: web, Generation: 4, Remove: true}, {App: web, Generation: 4, Rollback: true, LastGood: true}} {
 		s := installed(t, 3)
 		nowhere, after := intent(2, "b"), intent(3, "c")
@@ -33,6 +34,7 @@ func TestStalledRequiredGenerationGivesWayOnlyIfAbandoned(t *testing.T) {
 }
 
 func TestReleaseThatExitsAfterEachProofFails(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.deploy(intent(2, "b"))
 	doomed := map[string]bool{}
@@ -50,6 +52,7 @@ func TestReleaseThatExitsAfterEachProofFails(t *testing.T) {
 }
 
 func TestRetiringAMachineInReachEndsItsHook(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	slow := intent(2, "b", "HOOK=slow")
 	slow.Spec.Hooks.Timeout = spec.Duration(24 * time.Hour)
@@ -77,6 +80,7 @@ func (s *rig) fell(release string) (felled []int) {
 }
 
 func TestReleaseThatBringsMachinesDownStopsSpreading(t *testing.T) {
+	t.Parallel()
 	for name, end := range map[string]func(s *rig, felled []int){
 		"a rollback": func(s *rig, _ []int) {
 			s.install(message.Intent{App: web, Generation: 3, Rollback: true, LastGood: true})
@@ -106,6 +110,7 @@ func TestReleaseThatBringsMachinesDownStopsSpreading(t *testing.T) {
 }
 
 func TestFirstInstallThatBringsMachinesDownStopsSpreading(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 12)
 	first := intent(1, "a")
 	first.Spec.Replicas = 1
@@ -114,6 +119,7 @@ func TestFirstInstallThatBringsMachinesDownStopsSpreading(t *testing.T) {
 }
 
 func TestOldReplicasRestartDuringALongTrial(t *testing.T) {
+	t.Parallel()
 	for _, onFailure := range []spec.OnFailure{spec.Revert, spec.Hold} {
 		s := installed(t, 3)
 		next := intent(2, "b")
@@ -129,6 +135,7 @@ func TestOldReplicasRestartDuringALongTrial(t *testing.T) {
 }
 
 func TestCrewsRevertUndoesOneGeneration(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	second, scaled := intent(2, "b"), intent(3, "b")
 	second.Keep, scaled.Keep, scaled.Spec.Replicas = []digest.Short{releaseOf("a").Short()}, []digest.Short{releaseOf("a").Short()}, 1
@@ -140,6 +147,7 @@ func TestCrewsRevertUndoesOneGeneration(t *testing.T) {
 }
 
 func TestStatusCountsOnlyTheReleaseThatItNames(t *testing.T) {
+	t.Parallel()
 	describe := func(s *rig) string { return fmt.Sprint(s.status().Release, s.status().Healthy, s.status().Old) }
 	s := installed(t, 3)
 	held := intent(2, "b", "HOOK=fail")
@@ -159,6 +167,7 @@ func TestStatusCountsOnlyTheReleaseThatItNames(t *testing.T) {
 }
 
 func TestDrainIsAnsweredOnceItHasHadItsEffect(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Drain, Machine: 0})
 	s.await("an answer", func() bool { return s.answers[1].ID != 0 })
@@ -177,6 +186,7 @@ type fakeSelf struct{ *fakeRuntime }
 func (fakeSelf) Watch(func(agent.Event)) []agent.Instance { return nil }
 
 func TestRolloutWaitsForTheMachineThatHasItsRuntime(t *testing.T) {
+	t.Parallel()
 	for _, powerCut := range []bool{false, true} {
 		s := newSite(t, 1, 3)
 		s.install(manifests(1, "a"))
@@ -196,6 +206,7 @@ func TestRolloutWaitsForTheMachineThatHasItsRuntime(t *testing.T) {
 }
 
 func TestMachineOutOfServiceKeepsLodestarsUpgrade(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	upgrade := intent(1, "new")
 	upgrade.App, upgrade.Spec.Runtime, upgrade.Spec.Replicas, upgrade.Spec.Hooks = spec.SelfApp, spec.Self, spec.All, spec.Hooks{}
@@ -208,6 +219,7 @@ func TestMachineOutOfServiceKeepsLodestarsUpgrade(t *testing.T) {
 }
 
 func TestStatusNamesTheMachinesThatAGenerationHasNotReached(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	away := s.host(0)
 	away.Partition()
@@ -225,6 +237,7 @@ func TestStatusNamesTheMachinesThatAGenerationHasNotReached(t *testing.T) {
 }
 
 func TestOnlyReplicaOfADisplacedRolloutReturnsToTheGoodRelease(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	s.install(intent(1, "a"))
 	s.deploy(intent(2, "b", "APP=sick"))
@@ -237,6 +250,7 @@ func TestOnlyReplicaOfADisplacedRolloutReturnsToTheGoodRelease(t *testing.T) {
 }
 
 func TestMachinesThatReturnTryASuspectedReleaseInTurn(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.deploy(intent(2, "b", "APP=sick"))
 	for _, index := range s.fell("b") {
@@ -248,6 +262,7 @@ func TestMachinesThatReturnTryASuspectedReleaseInTurn(t *testing.T) {
 }
 
 func TestRetiringGivesUpWhatCannotBeKilled(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.machines[0].unkillable = true
 	s.send(message.Intent{App: web, Generation: 2, Remove: true})
@@ -267,6 +282,7 @@ func TestRetiringGivesUpWhatCannotBeKilled(t *testing.T) {
 }
 
 func TestFirstInstallWaitsForAMachineThatMayHaveItsRuntime(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.machines[1].Partition()
 	s.powerCut()

@@ -6,12 +6,14 @@ import (
 )
 
 func TestAReportHasTheBoundOfTheMachineWithTheLeastMemory(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(intent(1, "a"))
 	equal(t, "the most entries", s.report.Equipment.MostEntries, 1000)
 }
 
 func TestAReportHasTheBoundOfTheControllerWithTheLeastMemory(t *testing.T) {
+	t.Parallel()
 	for smallest := range 4 { // 3 stands by
 		s := newSiteWith(t, 1, 3, 1)
 		c := s.controllers[smallest]

@@ -16,6 +16,7 @@ func (r *fakeRuntime) Precheck(string, digest.Sum) { r.prechecked = append(r.pre
 func (m *member) Expect(release digest.Sum, _ lan.Peer) { m.expected = append(m.expected, release) }
 
 func TestEachMachineChecksItsFilesDuringTheTurnBeforeItsOwn(t *testing.T) {
+	t.Parallel()
 	const replicas = 6
 	s, first, next := newSite(t, 1, replicas), unhooked(intent(1, "a")), unhooked(intent(2, "b"))
 	first.Spec.Replicas, next.Spec.Replicas = replicas, replicas
@@ -33,6 +34,7 @@ func TestEachMachineChecksItsFilesDuringTheTurnBeforeItsOwn(t *testing.T) {
 }
 
 func TestOnlyTheMachinesThatWillRunAReleaseSoonExpectIt(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 5)
 	s.install(intent(1, "a"))
 	small, staged, due := intent(2, "small"), intent(3, "staged"), intent(4, "due")

@@ -11,6 +11,7 @@ import (
 )
 
 func TestReconnectionDisturbsNothing(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 5)
 	host, applied := s.host(0), s.leader().Replica().Applied
 	host.Partition()
@@ -31,6 +32,7 @@ func TestReconnectionDisturbsNothing(t *testing.T) {
 }
 
 func TestAppsOutliveTheirAgentAndAllControllers(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.machines[0].Kill()
 	s.machines[1].wipe()
@@ -46,6 +48,7 @@ func TestAppsOutliveTheirAgentAndAllControllers(t *testing.T) {
 }
 
 func TestCrashedInstanceRestartsWithNoControllerInReach(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	host := s.host(0)
 	host.Partition()
@@ -61,6 +64,7 @@ func TestCrashedInstanceRestartsWithNoControllerInReach(t *testing.T) {
 }
 
 func TestPowerCycleNeedsNoGround(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 5)
 	s.powerCut()
 	s.startAll()
@@ -70,6 +74,7 @@ func TestPowerCycleNeedsNoGround(t *testing.T) {
 }
 
 func TestLeaderDiesAtEachStepOfARollout(t *testing.T) {
+	t.Parallel()
 	for at := time.Duration(0); at < 40*time.Second; at += at/3 + 20*time.Millisecond {
 		s := installed(t, 4)
 		s.deploy(intent(2, "b"))
@@ -81,6 +86,7 @@ func TestLeaderDiesAtEachStepOfARollout(t *testing.T) {
 }
 
 func TestAgentThatFreezesBeforeAHookNeverRunsItLate(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.deploy(intent(2, "b"))
 	a := s.leader().apps[web]
@@ -97,6 +103,7 @@ func TestAgentThatFreezesBeforeAHookNeverRunsItLate(t *testing.T) {
 }
 
 func TestAgentThatFreezesBeforeAStartWakesAGenerationLater(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.deploy(intent(2, "b"))
 	a, host := s.leader().apps[web], s.host(0)
@@ -111,6 +118,7 @@ func TestAgentThatFreezesBeforeAStartWakesAGenerationLater(t *testing.T) {
 }
 
 func TestMachineThatFreezesBeforeARestartWakesAGenerationLater(t *testing.T) {
+	t.Parallel()
 	for _, freezesAfter := range []time.Duration{500 * time.Millisecond, 5 * time.Second} {
 		s := installed(t, 4)
 		host, crashing := s.host(0), s.instances(web)[0].ID
@@ -129,6 +137,7 @@ func TestMachineThatFreezesBeforeARestartWakesAGenerationLater(t *testing.T) {
 }
 
 func TestRestartWithNoControllerChecksItsFilesAfterItsWait(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	host, crashing := s.host(0), s.instances(web)[0].ID
 	host.Partition()
@@ -144,6 +153,7 @@ func TestRestartWithNoControllerChecksItsFilesAfterItsWait(t *testing.T) {
 }
 
 func TestTimeSpentWaitingForAPermitIsNotHeldAgainstARelease(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.deploy(intent(2, "b"))
 	s.await("the first new instance", func() bool { return len(s.starts) == 4 })
@@ -157,6 +167,7 @@ func TestTimeSpentWaitingForAPermitIsNotHeldAgainstARelease(t *testing.T) {
 }
 
 func TestHookOutlivesItsAgentButNotItsMachine(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.deploy(intent(2, "b", "HOOK=slow"))
 	s.Run(time.Minute)
@@ -177,6 +188,7 @@ func TestHookOutlivesItsAgentButNotItsMachine(t *testing.T) {
 }
 
 func TestMachineThatRebootsDuringATrialRunsTheGoodRelease(t *testing.T) {
+	t.Parallel()
 	for _, machines := range []int{3, 5} {
 		s := installed(t, machines)
 		s.deploy(intent(2, "b", "APP=sick"))
@@ -191,6 +203,7 @@ func TestMachineThatRebootsDuringATrialRunsTheGoodRelease(t *testing.T) {
 }
 
 func TestGenerationDisplacedBeforeItStartedNeverStarts(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.deploy(intent(2, "b"))
 	s.await("a stop", func() bool { return s.running() == "a a" })
@@ -203,6 +216,7 @@ func TestGenerationDisplacedBeforeItStartedNeverStarts(t *testing.T) {
 }
 
 func TestMachineThatDiedUnderAHookDoesNotBringTheOldReleaseBack(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	next := intent(2, "b", "HOOK=slow")
 	next.Spec.Hooks.OnUnknown = spec.Continue
@@ -224,6 +238,7 @@ func TestMachineThatDiedUnderAHookDoesNotBringTheOldReleaseBack(t *testing.T) {
 }
 
 func TestMachineThatMissedARemovalDoesNotBringTheAppBack(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.machines[0].powerOff()
 	s.send(message.Intent{App: web, Generation: 2, Remove: true})
@@ -242,6 +257,7 @@ func TestMachineThatMissedARemovalDoesNotBringTheAppBack(t *testing.T) {
 }
 
 func TestHookHasATimeLimit(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	slow := intent(2, "b", "HOOK=slow")
 	slow.Spec.Hooks.Timeout = spec.Duration(time.Minute)
@@ -251,6 +267,7 @@ func TestHookHasATimeLimit(t *testing.T) {
 }
 
 func TestMachineWithAFullDiskIsPassedOver(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.host(0).full = true
 	s.install(intent(2, "b"))
@@ -268,6 +285,7 @@ func TestMachineWithAFullDiskIsPassedOver(t *testing.T) {
 }
 
 func TestMachineThatHangsIsPassedOver(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.host(0).hung = true
 	s.install(intent(2, "b"))
@@ -275,6 +293,7 @@ func TestMachineThatHangsIsPassedOver(t *testing.T) {
 }
 
 func TestRevertToALostReleaseStillSettles(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.deploy(intent(2, "b", "APP=sick"))
 	s.Run(time.Minute)
@@ -295,6 +314,7 @@ func TestRevertToALostReleaseStillSettles(t *testing.T) {
 }
 
 func TestDamageIsRepairedNearbyBeforeItIsReported(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	for _, c := range s.controllers {
 		c.damage(releaseOf("a"))
@@ -310,6 +330,7 @@ func TestDamageIsRepairedNearbyBeforeItIsReported(t *testing.T) {
 }
 
 func TestWrongClocksChangeNothing(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	for i, skew := range []time.Duration{-60 * 365 * 24 * time.Hour, 365 * 24 * time.Hour} {
 		for _, m := range s.members {
@@ -324,6 +345,7 @@ func TestWrongClocksChangeNothing(t *testing.T) {
 
 // TestDrawnFaults relies on the site's standing checks, and then on convergence.
 func TestDrawnFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(80) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -370,6 +392,7 @@ func (s *rig) strike(victim, fault int, lasting time.Duration) {
 }
 
 func TestDisplacedVersionNeverRestartsUnderTheNextOnesNumber(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.deploy(intent(2, "b", "APP=sick"))
 	s.await("the trial", func() bool { return s.running() == "a a b" })
@@ -388,6 +411,7 @@ func TestDisplacedVersionNeverRestartsUnderTheNextOnesNumber(t *testing.T) {
 }
 
 func TestFailedFirstInstallNeverRestartsUnderTheNextOnesNumber(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	s.deploy(intent(1, "a", "APP=sick"))
 	s.await("the trial", func() bool { return s.running() == "a" })

@@ -14,6 +14,7 @@ func (s *rig) follower() *controllerHost {
 }
 
 func TestAgentIgnoresADeposedLeadersOrders(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	deposed, fence := s.follower(), s.leader().office.Fence
 	fence.Term--
@@ -24,6 +25,7 @@ func TestAgentIgnoresADeposedLeadersOrders(t *testing.T) {
 }
 
 func TestDecisionFromAnOldRecordIsNotApplied(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	stale := s.follower().apps[web].Record.Clone()
 	s.install(intent(2, "b"))
@@ -34,6 +36,7 @@ func TestDecisionFromAnOldRecordIsNotApplied(t *testing.T) {
 }
 
 func TestControllerThatIsCutOffFromTheKeepersPermitsNothing(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	leader, host := s.leader(), s.host(0)
 	for _, m := range s.members {
@@ -50,6 +53,7 @@ func TestControllerThatIsCutOffFromTheKeepersPermitsNothing(t *testing.T) {
 }
 
 func TestReplayedIntentDoesNothing(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.send(message.Intent{App: web, Generation: 2, Remove: true})
 	s.deploy(intent(1, "a"))
@@ -59,6 +63,7 @@ func TestReplayedIntentDoesNothing(t *testing.T) {
 }
 
 func TestLeadersOfTwoEpochsDoNotNumberTheirOrdersAlike(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	for range 3 {
 		last := s.leader().sessions[0].greeting

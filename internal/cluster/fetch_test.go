@@ -8,6 +8,7 @@ import (
 )
 
 func TestAFetchTakesNoCopyWhileANewerOneMayBeOutOfReach(t *testing.T) {
+	t.Parallel()
 	for _, newLeader := range []bool{false, true} {
 		s := installed(t, 3)
 		s.machines[2].powerOff()
@@ -21,6 +22,7 @@ func TestAFetchTakesNoCopyWhileANewerOneMayBeOutOfReach(t *testing.T) {
 }
 
 func TestAFetchDoubtsAnUnheardMachineThoughTheAppWasOnceStateful(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	once := intent(1, "a")
 	once.Spec.Stateful, once.Spec.Replicas = true, 1
@@ -33,6 +35,7 @@ func TestAFetchDoubtsAnUnheardMachineThoughTheAppWasOnceStateful(t *testing.T) {
 }
 
 func TestAFetchReadsNoDataThatAPurgeHasMissedOrAReplicaHasLeft(t *testing.T) {
+	t.Parallel()
 	fetch := message.Request{ID: 1, Action: message.Fetch, App: web, Machine: message.AnyMachine, Path: "rows"}
 	s := installed(t, 3)
 	s.machines[0].powerOff()
@@ -64,6 +67,7 @@ func (onePart) Part(uint64, string, int) (message.File, []byte, error) {
 }
 
 func TestAPurgeThatComesDueWaitsForAFileOnItsWay(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.files = onePart{}
 	s.powerCut()

@@ -8,6 +8,7 @@ import (
 )
 
 func TestAJobsFirstRunIsMadeUpForAfterAPowerCut(t *testing.T) {
+	t.Parallel()
 	for outage, want := range map[time.Duration]int{time.Hour: 0, 5 * time.Hour: 1} {
 		s := newSite(t, 1, 3)
 		s.deploy(job(1, "30 2 * * *"))
@@ -22,6 +23,7 @@ func TestAJobsFirstRunIsMadeUpForAfterAPowerCut(t *testing.T) {
 }
 
 func TestAJobMakesUpForNoTimeThatPassedWhileItWasRemoved(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(job(1, "30 2 * * *"))
 	s.send(message.Intent{App: web, Generation: 2, Remove: true})

@@ -9,6 +9,7 @@ import (
 )
 
 func TestACanaryThatKeepsRelapsingHasNoTicketWhileItIsUp(t *testing.T) {
+	t.Parallel()
 	for name, relapse := range map[string]func(*rig, *program){
 		"it exits": (*rig).crashInstance,
 		"it fails its check": func(s *rig, p *program) {
@@ -45,6 +46,7 @@ func TestACanaryThatKeepsRelapsingHasNoTicketWhileItIsUp(t *testing.T) {
 }
 
 func TestAnAgentThatRestartsRemembersItsCanarysRelapses(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(asCanary(stateless(1, 1)))
 	for range 3 {

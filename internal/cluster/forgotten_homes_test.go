@@ -39,6 +39,7 @@ func (s *rig) loseAllButMachine1(floor message.Floor, spared ...*fakeRuntime) {
 }
 
 func TestAReplicaWaitsForAMachineThatMayBeItsForgottenHome(t *testing.T) {
+	t.Parallel()
 	one, two := unhooked(stateful(1, 1)), unhooked(stateful(2, 2))
 	for name, scene := range map[string]struct {
 		before []message.Intent
@@ -84,6 +85,7 @@ func TestAReplicaWaitsForAMachineThatMayBeItsForgottenHome(t *testing.T) {
 }
 
 func TestAnAppWithNoHomeToForgetWaitsForNoMachine(t *testing.T) {
+	t.Parallel()
 	plain := unhooked(stateless(1, 1))
 	for name, floor := range map[string]message.Floor{
 		"new":       {App: "other", Generation: 1},
@@ -123,6 +125,7 @@ func loseAllButARetiredHome(s *rig, offWhenRetired bool) (string, int) {
 }
 
 func TestAMachineThatMissedItsRetirementHasNoReplicaStartEmptyAfterALoss(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	loseAllButARetiredHome(s, true)
 	s.machines[1].Host.Start()
@@ -131,6 +134,7 @@ func TestAMachineThatMissedItsRetirementHasNoReplicaStartEmptyAfterALoss(t *test
 }
 
 func TestARetiredMachinesMemoryOfTheHomesEndsNoWait(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	homes, starts := loseAllButARetiredHome(s, false)
 	equal(t, "the starts", len(s.starts), starts)
@@ -142,6 +146,7 @@ func TestARetiredMachinesMemoryOfTheHomesEndsNoWait(t *testing.T) {
 }
 
 func TestAGenerationThatFailedBeforeALossHasStillFailedAfterIt(t *testing.T) {
+	t.Parallel()
 	failingJob := job(2, "")
 	failingJob.Spec.Env["HOOK"] = "fail"
 	for name, broken := range map[string]message.Intent{"a hook": intent(2, "b", "HOOK=fail"), "an instance": unhooked(intent(2, "b", "APP=crash")), "a job": failingJob} {
@@ -161,6 +166,7 @@ func TestAGenerationThatFailedBeforeALossHasStillFailedAfterIt(t *testing.T) {
 }
 
 func TestAFirstDeployDuringALossOfKeepersLosesDataOnlyIfAMachineMayHave(t *testing.T) {
+	t.Parallel()
 	for _, wiped := range []bool{false, true} {
 		s := newSite(t, 1, 3)
 		s.Run(time.Minute)

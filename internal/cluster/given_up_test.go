@@ -34,6 +34,7 @@ func leftBehind(t *testing.T, seed uint64) (s *rig, old world.Snapshot) {
 }
 
 func TestOverrideGoesToTheControllersThatKnowMore(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		s, old := leftBehind(t, seed)
 		if s.controllers[0].Disk().Restore(old); seed%2 == 0 {
@@ -52,6 +53,7 @@ func TestOverrideGoesToTheControllersThatKnowMore(t *testing.T) {
 }
 
 func TestMachineThatWasDroppedIsNoMemoryForAnOverride(t *testing.T) {
+	t.Parallel()
 	s, _ := leftBehind(t, 1)
 	s.controllers[0].Start() // the machine hears that it was dropped
 	s.Run(time.Minute)
@@ -67,6 +69,7 @@ func TestMachineThatWasDroppedIsNoMemoryForAnOverride(t *testing.T) {
 }
 
 func TestOverrideRunsNoHookThatTheMissingMayHaveRun(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 5)
 	s.machines[4].powerOff()
 	s.deploy(intent(2, "b"))
@@ -89,6 +92,7 @@ func TestOverrideRunsNoHookThatTheMissingMayHaveRun(t *testing.T) {
 }
 
 func TestDeclarationThatTooFewCanStoreLeavesNoFloor(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.powerCut()
 	for _, m := range s.members[:5] {
@@ -107,6 +111,7 @@ func TestDeclarationThatTooFewCanStoreLeavesNoFloor(t *testing.T) {
 }
 
 func TestRequestThatWaitedForAMachineFindsItsData(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	only := intent(1, "a")
 	only.Spec.Replicas = 1
@@ -122,6 +127,7 @@ func TestRequestThatWaitedForAMachineFindsItsData(t *testing.T) {
 }
 
 func TestGroundsAnswerBringsBackTheCrewsControlsOnlyIfAllForgot(t *testing.T) {
+	t.Parallel()
 	for emptied, want := range map[int]string{7: "docking true true", 6: " false false"} {
 		s := installed(t, 4)
 		s.assign(message.Enlist, 0)

@@ -17,6 +17,7 @@ func onMachines(next message.Intent, odd string) message.Intent {
 }
 
 func TestTheLastGoodReleaseIsHealedWhileItsUpgradeIsStuck(t *testing.T) {
+	t.Parallel()
 	for name, next := range map[string]message.Intent{
 		"no machine fits":            onMachines(unhooked(stateless(2, 1)), "none"),
 		"none fits a job":            onMachines(job(2, "0 * * * *"), "none"),
@@ -46,6 +47,7 @@ func TestTheLastGoodReleaseIsHealedWhileItsUpgradeIsStuck(t *testing.T) {
 }
 
 func TestTheLastGoodJobRunsWhileNoMachineFitsItsUpgrade(t *testing.T) {
+	t.Parallel()
 	for name, next := range map[string]message.Intent{
 		"a schedule": holding(job(2, "*/10 * * * *")), "one run": job(2, ""), "a service": unhooked(stateless(2, 1)),
 	} {
@@ -66,6 +68,7 @@ func TestTheLastGoodJobRunsWhileNoMachineFitsItsUpgrade(t *testing.T) {
 }
 
 func TestAnAgentsRestartMovesNothingWhileARolloutWaits(t *testing.T) {
+	t.Parallel()
 	slow := stateless(2, 1)
 	slow.Spec.Env["HOOK"], slow.Spec.Hooks.Timeout = "slow", spec.Duration(time.Hour)
 	for name, next := range map[string]message.Intent{"a long hook": slow, "no machine fits": onMachines(unhooked(stateless(2, 1)), "none")} {
@@ -86,6 +89,7 @@ func TestAnAgentsRestartMovesNothingWhileARolloutWaits(t *testing.T) {
 }
 
 func TestUnderHoldAStuckUpgradeResumesNoJobThatAFailureStopped(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		second message.Intent
 		runs   int
@@ -108,6 +112,7 @@ func TestUnderHoldAStuckUpgradeResumesNoJobThatAFailureStopped(t *testing.T) {
 }
 
 func TestAReplacedReplicaThatReturnsDuringATrialElsewhereIsNotStarted(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(onMachines(stateless(1, 1), "false"))
 	s.machines[0].powerOff()
@@ -122,6 +127,7 @@ func TestAReplacedReplicaThatReturnsDuringATrialElsewhereIsNotStarted(t *testing
 }
 
 func TestHealingStopsNothingThatTheLastGoodReleaseCannotReplace(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(onMachines(stateless(1, 1), "true"))
 	s.machines[1].powerOff()
@@ -136,6 +142,7 @@ func TestHealingStopsNothingThatTheLastGoodReleaseCannotReplace(t *testing.T) {
 }
 
 func TestNoMachineIsGivenTheLastGoodReleaseWithoutItsLabels(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(onMachines(stateless(1, 1), "false"))
 	second := holding(onMachines(stateless(2, 1), "true"))
@@ -148,6 +155,7 @@ func TestNoMachineIsGivenTheLastGoodReleaseWithoutItsLabels(t *testing.T) {
 }
 
 func TestUnderHoldTheLastGoodReleaseIsHealedUntilItsUpgradeHasRun(t *testing.T) {
+	t.Parallel()
 	for name, upgrades := range map[string][]message.Intent{
 		"no machine fits":            {onMachines(unhooked(stateless(2, 1)), "none")},
 		"none fits its hook":         {onMachines(stateless(2, 1), "none")},
@@ -174,6 +182,7 @@ func TestUnderHoldTheLastGoodReleaseIsHealedUntilItsUpgradeHasRun(t *testing.T) 
 }
 
 func TestUnderHoldNothingOldStartsAnewOnceTheUpgradeMayHaveRun(t *testing.T) {
+	t.Parallel()
 	for name, strike := range map[string]func(*rig){
 		"its machine dies": func(*rig) {},
 		"a new leader":     func(s *rig) { s.leader().Kill() },
@@ -209,6 +218,7 @@ func TestUnderHoldNothingOldStartsAnewOnceTheUpgradeMayHaveRun(t *testing.T) {
 }
 
 func TestUnderHoldARecordOfTheReleasedProgramHealsNothing(t *testing.T) {
+	t.Parallel()
 	for _, another := range []bool{false, true} {
 		s := newSite(t, 1, 3)
 		s.install(stateless(1, 1))
@@ -241,16 +251,19 @@ func loseMachineBehind(t *testing.T, first message.Intent) *rig {
 }
 
 func TestUnderHoldAnEarlierHookThatNeverRanStopsNoHealing(t *testing.T) {
+	t.Parallel()
 	loseMachineBehind(t, stateless(2, 1)).expectRunning("1")
 }
 
 func TestUnderHoldAnEarlierUpgradeThatNeverRanStopsNoHealing(t *testing.T) {
+	t.Parallel()
 	s := loseMachineBehind(t, unhooked(stateless(2, 1)))
 	equal(t, "the starts of the second release", s.startsOf("2"), 0)
 	s.expectRunning("1")
 }
 
 func TestTheLastGoodReleaseReplacesWhatADisplacedUpgradeBroke(t *testing.T) {
+	t.Parallel()
 	slow := stateless(3, 2)
 	slow.Spec.Env["HOOK"] = "slow"
 	for name, next := range map[string]message.Intent{"no machine fits": onMachines(unhooked(stateless(3, 2)), "none"), "a long hook": slow} {
@@ -273,6 +286,7 @@ func TestTheLastGoodReleaseReplacesWhatADisplacedUpgradeBroke(t *testing.T) {
 }
 
 func TestUnderHoldAHealedReplicaThatHasYetToStartIsCalledOffWithTheHooksClaim(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(onMachines(stateless(1, 1), "false"))
 	s.assign(message.Drain, 1)
@@ -291,6 +305,7 @@ func TestUnderHoldAHealedReplicaThatHasYetToStartIsCalledOffWithTheHooksClaim(t 
 }
 
 func TestAStatefulUpgradeCountsARebootingReplicaAsUnavailable(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 2))
 	s.host(1).powerOff()

@@ -22,6 +22,7 @@ func (s *rig) startsOf(release string) (count int) {
 }
 
 func TestUnderHoldNoOldReleaseStartsWhileTheNextHookRuns(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(holding(stateful(1, 1)))
 	s.deploy(holding(stateful(2, 1, "APP=crash")))
@@ -31,6 +32,7 @@ func TestUnderHoldNoOldReleaseStartsWhileTheNextHookRuns(t *testing.T) {
 }
 
 func TestUnderHoldAReleaseWhoseHookFailedNeverStarts(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.deploy(holding(stateful(1, 1, "APP=crash")))
 	s.expect(1, message.Failed)
@@ -53,6 +55,7 @@ func heldTwice(t *testing.T) *rig {
 }
 
 func TestUnderHoldAnEarlierHeldReleaseRestartsAsItself(t *testing.T) {
+	t.Parallel()
 	crash := func(s *rig) { s.crashInstance(s.instances(web)[0]) }
 	for name, strike := range map[string]func(*rig){
 		"a crash":     crash,
@@ -81,6 +84,7 @@ func TestUnderHoldAnEarlierHeldReleaseRestartsAsItself(t *testing.T) {
 }
 
 func TestAHeldReleaseStartsNoMoreOnceItHasBeenReplaced(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(holding(stateless(1, 1)))
 	sick := holding(stateless(2, 1))
@@ -99,6 +103,7 @@ func TestAHeldReleaseStartsNoMoreOnceItHasBeenReplaced(t *testing.T) {
 }
 
 func TestUnderAHeldFailureAReplicaThatWasReplacedStopsWhenItReturns(t *testing.T) {
+	t.Parallel()
 	for name, leave := range map[string]func(*fakeRuntime){"a reboot": (*fakeRuntime).powerOff, "its agent": func(m *fakeRuntime) { m.Kill() }} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 1, 5)
@@ -126,6 +131,7 @@ func TestUnderAHeldFailureAReplicaThatWasReplacedStopsWhenItReturns(t *testing.T
 }
 
 func TestAHeldFailureLeavesAReturningReplicaThatIsStillNeeded(t *testing.T) {
+	t.Parallel()
 	crashing := func(next message.Intent) message.Intent {
 		next.Spec.Env["APP"] = "crash"
 		return holding(unhooked(next))
@@ -155,6 +161,7 @@ func TestAHeldFailureLeavesAReturningReplicaThatIsStillNeeded(t *testing.T) {
 }
 
 func TestABrokenReleaseTakesNoGoodInstancesPlaceUnderAHeldFailure(t *testing.T) {
+	t.Parallel()
 	for name, history := range map[string]func(*rig){
 		"it looks healthy between crashes": func(s *rig) {
 			s.machines[0].Kill()
@@ -204,6 +211,7 @@ func TestABrokenReleaseTakesNoGoodInstancesPlaceUnderAHeldFailure(t *testing.T) 
 }
 
 func TestAReplacedReplicaStopsThoughTheHeldFailureHasItsRelease(t *testing.T) {
+	t.Parallel()
 	for name, after := range map[string]time.Duration{"it returns at once": 0, "it returns later": time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 1, 3)
@@ -225,6 +233,7 @@ func TestAReplacedReplicaStopsThoughTheHeldFailureHasItsRelease(t *testing.T) {
 }
 
 func TestAHeldFailureKeepsItsCauseBesideAnEarlierReleasesCrash(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(holding(stateful(1, 1)))
 	s.deploy(holding(stateful(2, 1, "APP=crash")))
@@ -236,6 +245,7 @@ func TestAHeldFailureKeepsItsCauseBesideAnEarlierReleasesCrash(t *testing.T) {
 }
 
 func TestAReplacedReplicaStopsUnderAHeldFailureThoughNoReleaseHasBeenGood(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.deploy(holding(sickly(1, 1)))
 	s.expect(1, message.Failed)
@@ -256,6 +266,7 @@ func sickly(generation uint64, replicas spec.Replicas) message.Intent {
 }
 
 func TestAReplicaOfTheFailedReleaseThatWasReplacedStopsWhenItReturns(t *testing.T) {
+	t.Parallel()
 	for want, history := range map[string]func(*rig){
 		"2 2": func(*rig) {},
 		"1 2": func(s *rig) { s.install(stateless(1, 2)) },
@@ -280,6 +291,7 @@ func TestAReplicaOfTheFailedReleaseThatWasReplacedStopsWhenItReturns(t *testing.
 }
 
 func TestAHeldFailureKeepsItsOwnInstancesThroughAReboot(t *testing.T) {
+	t.Parallel()
 	for name, history := range map[string]func(*rig){
 		"a first install": func(*rig) {},
 		"an upgrade":      func(s *rig) { s.install(stateless(1, 2)) },
@@ -319,6 +331,7 @@ func TestAHeldFailureKeepsItsOwnInstancesThroughAReboot(t *testing.T) {
 }
 
 func TestAFailureThatIsHeldStopsNoInstanceThatRunsAsItComes(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.assign(message.Drain, 0)
 	s.install(stateless(1, 1))
@@ -335,6 +348,7 @@ func TestAFailureThatIsHeldStopsNoInstanceThatRunsAsItComes(t *testing.T) {
 }
 
 func TestAHeldFailureShowsTheEarlierReleaseThatItLeavesServing(t *testing.T) {
+	t.Parallel()
 	s := heldTwice(t)
 	p := s.instances(web)[0]
 	s.machines[p.machine].emit(agent.Event{ID: p.ID, Healthy: true})
@@ -344,6 +358,7 @@ func TestAHeldFailureShowsTheEarlierReleaseThatItLeavesServing(t *testing.T) {
 }
 
 func TestAnOldInstancesReturnStopsNoFailedOneThatWasNeverAway(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateless(1, 2))
 	s.machines[0].Kill()
@@ -360,6 +375,7 @@ func TestAnOldInstancesReturnStopsNoFailedOneThatWasNeverAway(t *testing.T) {
 }
 
 func TestAFailedReleasesReplicaThatWasReplacedAfterItsProofStaysStopped(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(stateless(1, 3))
 	s.machines[3].data[web+" is spoilt"] = true

@@ -15,6 +15,7 @@ import (
 //	HISTORY='deploy +3m; off host +30m' go test -run GivenHistory -v # one, with its starts and stops
 
 func TestDrawnHistoriesKeepTheRules(t *testing.T) {
+	t.Parallel()
 	first, end := uint64(0), uint64(200)
 	seeds := os.Getenv("HISTORIES")
 	if _, err := fmt.Sscanf(seeds, "%d-%d", &first, &end); seeds != "" && err != nil {
@@ -40,6 +41,7 @@ func TestDrawnHistoriesKeepTheRules(t *testing.T) {
 }
 
 func TestGivenHistoryKeepsTheRules(t *testing.T) {
+	t.Parallel()
 	text := os.Getenv("HISTORY")
 	if text == "" {
 		text = "deploy replicas=3 hook=ok +3m; deploy replicas=3 app=crash +3m; off host +30m; restart +3m; purge +3m"
@@ -79,6 +81,7 @@ func shrinkStory(t *testing.T, story story, broken brokenRule) (story, brokenRul
 }
 
 func TestHistoriesThatOnceBrokeARuleOfPlacement(t *testing.T) {
+	t.Parallel()
 	for _, text := range []string{
 		"deploy +3m; drain host +0s; deploy on=none +12s",
 		"deploy replicas=3 +3m; off 0 +12s; restart +12s",

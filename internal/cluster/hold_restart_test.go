@@ -9,6 +9,7 @@ import (
 )
 
 func TestARestartWaitsForTheEndOfAHold(t *testing.T) {
+	t.Parallel()
 	for _, held := range []string{web, ""} {
 		s := installed(t, 3)
 		hold := func(reason string) {
@@ -27,6 +28,7 @@ func TestARestartWaitsForTheEndOfAHold(t *testing.T) {
 }
 
 func TestAHoldStopsARestartThatIsUnderWay(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Restart, App: web})
 	s.await("the first new instance", func() bool { return len(s.starts) == 4 })

@@ -96,6 +96,7 @@ func vacated(t *testing.T) *rig {
 }
 
 func TestReplicaNeverStartsOnDataThatWasLeftBehind(t *testing.T) {
+	t.Parallel()
 	for name, move := range map[string]func(*rig){
 		"another replica": func(s *rig) { s.assign(message.Retire, 1) },
 		"the same one":    func(s *rig) { s.assign(message.Retire, 2) },
@@ -114,6 +115,7 @@ func TestReplicaNeverStartsOnDataThatWasLeftBehind(t *testing.T) {
 }
 
 func TestMovedReplicaPrefersAMachineWithNoData(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(stateful(1, 1))
 	s.assign(message.Retire, 0)
@@ -125,6 +127,7 @@ func TestMovedReplicaPrefersAMachineWithNoData(t *testing.T) {
 }
 
 func TestReplicaWaitsWhileLeftDataCannotBeSetAside(t *testing.T) {
+	t.Parallel()
 	s := vacated(t)
 	s.machines[0].undeletable = true
 	s.assign(message.Retire, 1)
@@ -137,6 +140,7 @@ func TestReplicaWaitsWhileLeftDataCannotBeSetAside(t *testing.T) {
 }
 
 func TestCorrectedRetirementRunsEachReplicaOnce(t *testing.T) {
+	t.Parallel()
 	for _, pause := range []time.Duration{0, time.Second, 5 * time.Second} {
 		s := newSite(t, 1, 3)
 		s.install(stateful(1, 2))
@@ -150,6 +154,7 @@ func TestCorrectedRetirementRunsEachReplicaOnce(t *testing.T) {
 }
 
 func TestRetiredMachineRunsNoReplicaWhateverHoldsTheApp(t *testing.T) {
+	t.Parallel()
 	held := stateful(2, 1, "HOOK=fail")
 	held.Spec.Rollout.OnFailure = spec.Hold
 	slow := stateful(2, 1, "HOOK=slow")
@@ -176,6 +181,7 @@ func TestRetiredMachineRunsNoReplicaWhateverHoldsTheApp(t *testing.T) {
 }
 
 func TestDataNamesItsReplicaWhenAllElseIsForgotten(t *testing.T) {
+	t.Parallel()
 	s := vacated(t)
 	writers := fmt.Sprint(s.machines[1].writer, s.machines[2].writer)
 	s.assign(message.Retire, 0)
@@ -194,6 +200,7 @@ func TestDataNamesItsReplicaWhenAllElseIsForgotten(t *testing.T) {
 }
 
 func TestGenerationFailsIfAReplicasHomeCannotTakeIt(t *testing.T) {
+	t.Parallel()
 	for why, edit := range map[string]func(*spec.App){
 		"lacks the labels":           func(app *spec.App) { app.Machines = map[string]string{"odd": "true"} },
 		"has given port 80 to rival": func(app *spec.App) { app.Port = 80 },
@@ -215,6 +222,7 @@ func TestGenerationFailsIfAReplicasHomeCannotTakeIt(t *testing.T) {
 }
 
 func TestHomeThatWasAwayStartsNothingThatItsLabelsForbid(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 2))
 	s.machines[0].powerOff()
@@ -229,6 +237,7 @@ func TestHomeThatWasAwayStartsNothingThatItsLabelsForbid(t *testing.T) {
 }
 
 func TestBecomingStatefulAgainTakesNothingFromTheGoodRelease(t *testing.T) {
+	t.Parallel()
 	s := vacated(t)
 	s.install(intent(2, "b"))
 	s.fewest = 3
@@ -239,6 +248,7 @@ func TestBecomingStatefulAgainTakesNothingFromTheGoodRelease(t *testing.T) {
 }
 
 func TestRolloutSaysWhichHomeItWaitsFor(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(stateful(1, 1))
 	s.machines[0].powerOff()
@@ -249,6 +259,7 @@ func TestRolloutSaysWhichHomeItWaitsFor(t *testing.T) {
 }
 
 func TestPurgeReachesDataThatWasSetAsideOnAMachineThatWasAway(t *testing.T) {
+	t.Parallel()
 	s := vacated(t)
 	cleared := s.machines[0]
 	s.assign(message.Retire, 1)

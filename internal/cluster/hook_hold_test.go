@@ -15,6 +15,7 @@ func (s *rig) holdWeb(reason string) {
 }
 
 func TestAHookThatWasClaimedBeforeAHoldWaitsForItsEnd(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(*rig){
 		"nothing":      func(*rig) {},
 		"a new leader": func(s *rig) { s.leader().Kill() },
@@ -42,6 +43,7 @@ func TestAHookThatWasClaimedBeforeAHoldWaitsForItsEnd(t *testing.T) {
 }
 
 func TestAHookThatRunsWhenAHoldComesIsLeftToEnd(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	next := intent(2, "b", "HOOK=slow")
 	next.Spec.Hooks.Timeout *= 100
@@ -54,6 +56,7 @@ func TestAHookThatRunsWhenAHoldComesIsLeftToEnd(t *testing.T) {
 }
 
 func TestARunThatAHoldCalledOffStaysWithItsData(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	m := s.machines[s.workOf(job(1, "*/10 * * * *"))]
 	run := func() message.RunState { return s.leader().apps[web].Known.Run.Runs.State }
@@ -68,6 +71,7 @@ func TestARunThatAHoldCalledOffStaysWithItsData(t *testing.T) {
 }
 
 func TestAHookStaysWithItsDataThoughTheHoldEndsBeforeItIsDeclined(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateless(1, 1))
 	m := s.host(0)
@@ -88,6 +92,7 @@ func TestAHookStaysWithItsDataThoughTheHoldEndsBeforeItIsDeclined(t *testing.T) 
 }
 
 func TestANewLeaderKnowsThatAHoldCalledAHookOff(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateless(1, 1))
 	m, leader := s.host(0), s.leader()

@@ -8,6 +8,7 @@ import (
 )
 
 func TestARenamedMachineIsListedByItsNewName(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	for generation, name := range []string{"as-imaged", "as-installed"} {
 		next := intent(uint64(generation+1), name)
@@ -18,6 +19,7 @@ func TestARenamedMachineIsListedByItsNewName(t *testing.T) {
 }
 
 func TestAThirdReleaseFitsWhereTwoDo(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	for _, m := range s.machines {
 		m.room = 2
@@ -29,6 +31,7 @@ func TestAThirdReleaseFitsWhereTwoDo(t *testing.T) {
 }
 
 func TestAPercentageOfTheReplicasIsReplacedAtOnce(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 10)
 	for generation, release := range []string{"a", "b"} {
 		next := intent(uint64(generation+1), release)

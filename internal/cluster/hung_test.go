@@ -10,6 +10,7 @@ import (
 )
 
 func TestARolloutNamesAHungMachineThatItCannotPassOver(t *testing.T) {
+	t.Parallel()
 	for name, pin := range map[string]func(*spec.App){
 		"on every machine": func(app *spec.App) { app.Replicas = spec.All },
 		"stateful":         func(app *spec.App) { app.Stateful = true },
@@ -39,6 +40,7 @@ func TestARolloutNamesAHungMachineThatItCannotPassOver(t *testing.T) {
 }
 
 func TestARolloutThatHasPassedOverAHungMachineIsNotStuck(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.host(0).hung = true
 	slow := intent(2, "b")

@@ -26,6 +26,7 @@ func (d noRoom) Fetch(_ digest.Sum, done func(error)) {
 }
 
 func TestALeadingControllerThatCannotStoreAReleaseGivesWay(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	full := s.leader()
 	full.config.Depot = noRoom{full.member}
@@ -45,6 +46,7 @@ func TestALeadingControllerThatCannotStoreAReleaseGivesWay(t *testing.T) {
 }
 
 func TestAControllerIsImpairedOnlyWhileItLastinglyReachesFewMachines(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 1)
 	follower := s.controllers[(s.leader().place+1)%lan.Replicas]
 	impaired := func() bool { return strings.Contains(strings.Join(s.leader().report().Problems, "; "), "impaired") }
@@ -71,6 +73,7 @@ func (l *tappedLinks) Start(user link.User) {
 }
 
 func TestAControllerWatchesHowItsLinksAreHeard(t *testing.T) {
+	t.Parallel()
 	plan, err := contact.NewPlan(contact.Schedule{})
 	if err != nil {
 		t.Fatal(err)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAGenerationWaitsForARunWhoseAgentIsDown(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(job(1, "*/30 * * * *", "HOOK=slow"))
 	s.await("a run", func() bool { return len(s.runs) == 1 })
@@ -24,6 +25,7 @@ func TestAGenerationWaitsForARunWhoseAgentIsDown(t *testing.T) {
 }
 
 func TestTheCrewsRevertOfAScheduleStartsNoRun(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(job(1, "30 * * * *"))
 	next := job(2, "0 23 * * *")

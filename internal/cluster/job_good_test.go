@@ -18,6 +18,7 @@ func asCanary(next message.Intent) message.Intent {
 }
 
 func TestAScheduledJobOpensAWaveOnlyOnceARunHasSucceeded(t *testing.T) {
+	t.Parallel()
 	for outcome, tickets := range map[string]int{"ok": 1, "fail": 0} {
 		s := newSite(t, 1, 3)
 		s.install(job(1, everyTenMinutes))
@@ -38,6 +39,7 @@ func TestAScheduledJobOpensAWaveOnlyOnceARunHasSucceeded(t *testing.T) {
 }
 
 func TestAScheduledJobIsTheLastGoodOneOnlyOnceARunHasSucceeded(t *testing.T) {
+	t.Parallel()
 	for name, third := range map[string]message.Intent{
 		"a rollback":      {App: web, Generation: 3, Rollback: true, LastGood: true},
 		"a failure":       job(3, "", "HOOK=fail"),
@@ -64,6 +66,7 @@ func TestAScheduledJobIsTheLastGoodOneOnlyOnceARunHasSucceeded(t *testing.T) {
 }
 
 func TestAJobThatWasRolledBackFromDoesNotBecomeTheLastGoodOneAgain(t *testing.T) {
+	t.Parallel()
 	s, back := newSite(t, 1, 3), job(1, "0 0 1 6 *")
 	s.install(back)
 	s.install(job(2, everyTenMinutes))
@@ -76,6 +79,7 @@ func TestAJobThatWasRolledBackFromDoesNotBecomeTheLastGoodOneAgain(t *testing.T)
 }
 
 func TestACanaryThatAilsWithdrawsItsTicket(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		strike  func(*rig)
 		tickets int
@@ -105,6 +109,7 @@ func TestACanaryThatAilsWithdrawsItsTicket(t *testing.T) {
 const inJune = "0 0 1 6 *"
 
 func TestAJobThatOnlyChangesItsScheduleStaysGood(t *testing.T) {
+	t.Parallel()
 	for name, last := range map[string]message.Intent{"a failure": job(4, "", "HOOK=fail"), "a stuck upgrade": onMachines(job(4, inJune), "none")} {
 		t.Run(name, func(t *testing.T) {
 			s, next := newSite(t, 1, 3), job(1, everyTenMinutes)
@@ -123,6 +128,7 @@ func TestAJobThatOnlyChangesItsScheduleStaysGood(t *testing.T) {
 }
 
 func TestAScheduleThatReturnsPastAJobThatNeverRanMakesUpForNoTime(t *testing.T) {
+	t.Parallel()
 	const hourly = "10 * * * *"
 	for name, third := range map[string]message.Intent{
 		"a deploy":        job(3, hourly),
@@ -146,6 +152,7 @@ func TestAScheduleThatReturnsPastAJobThatNeverRanMakesUpForNoTime(t *testing.T) 
 }
 
 func TestANewGenerationMakesUpForTheFirstTimeOfItsPredecessor(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(job(1, "10 * * * *"))
 	s.Run(20 * time.Minute)

@@ -28,6 +28,7 @@ func (s *rig) workOf(next message.Intent) int {
 }
 
 func TestAJobThatBecomesStatefulAgainKeepsItsLatestData(t *testing.T) {
+	t.Parallel()
 	for name, first := range map[string]func(*rig, spec.Schedule){
 		"a stateful job":      func(s *rig, schedule spec.Schedule) { s.workOf(statefulJob(1, schedule)) },
 		"a job that was not":  func(s *rig, schedule spec.Schedule) { s.workOf(job(1, schedule)) },
@@ -54,6 +55,7 @@ func TestAJobThatBecomesStatefulAgainKeepsItsLatestData(t *testing.T) {
 }
 
 func TestAJobsHomeFollowsItThoughTheNextGenerationWaitsForItsRun(t *testing.T) {
+	t.Parallel()
 	for _, schedule := range schedules {
 		s := newSite(t, 1, 3)
 		s.workOf(statefulJob(1, schedule))
@@ -70,6 +72,7 @@ func TestAJobsHomeFollowsItThoughTheNextGenerationWaitsForItsRun(t *testing.T) {
 }
 
 func TestAJobThatOnlyFailedElsewhereKeepsItsHome(t *testing.T) {
+	t.Parallel()
 	for _, schedule := range schedules {
 		s := newSite(t, 1, 3)
 		home := s.workOf(statefulJob(1, schedule))
@@ -82,6 +85,7 @@ func TestAJobThatOnlyFailedElsewhereKeepsItsHome(t *testing.T) {
 }
 
 func TestAServiceThatBecomesAStatefulJobStaysWhereItRuns(t *testing.T) {
+	t.Parallel()
 	for _, schedule := range schedules {
 		s := newSite(t, 1, 3)
 		s.install(stateless(1, 1))
@@ -92,6 +96,7 @@ func TestAServiceThatBecomesAStatefulJobStaysWhereItRuns(t *testing.T) {
 }
 
 func TestAJobsOneRunCountsAfterThoseOfTheScheduleThatItReplaced(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.machines[1].powerOff()
 	s.workOf(job(1, "*/10 * * * *"))
@@ -103,6 +108,7 @@ func TestAJobsOneRunCountsAfterThoseOfTheScheduleThatItReplaced(t *testing.T) {
 }
 
 func TestABackupKeepsOffItsDatabasesMachineThoughThatIsTheEmptiest(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	db := service(1)
 	db.Spec.Replicas, db.Spec.Stateful = 1, true

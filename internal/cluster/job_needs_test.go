@@ -23,6 +23,7 @@ func needingDB(t *testing.T, schedule spec.Schedule, settings ...string) *rig {
 }
 
 func TestARunningJobIsToldThatAnAppHasGone(t *testing.T) {
+	t.Parallel()
 	for _, schedule := range []spec.Schedule{"", "*/10 * * * *"} {
 		s := needingDB(t, schedule, "HOOK=slow")
 		var runner *fakeRuntime
@@ -44,6 +45,7 @@ func TestARunningJobIsToldThatAnAppHasGone(t *testing.T) {
 }
 
 func TestAScheduledJobWaitsForAnAppThatWasRemovedAndSaysSo(t *testing.T) {
+	t.Parallel()
 	s := needingDB(t, "*/10 * * * *")
 	s.await("a run", func() bool { return len(s.runs) == 1 })
 	s.send(ofDB(purge(2)))
@@ -57,6 +59,7 @@ func TestAScheduledJobWaitsForAnAppThatWasRemovedAndSaysSo(t *testing.T) {
 }
 
 func TestAScheduledJobWithNoMachineSaysSo(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.install(job(1, "*/10 * * * *"))
 	for machine := range 2 {
@@ -69,6 +72,7 @@ func TestAScheduledJobWithNoMachineSaysSo(t *testing.T) {
 }
 
 func TestAJobKeepsItsOneRunWhileWhatItWaitedForIsInstalledAnew(t *testing.T) {
+	t.Parallel()
 	s, user := needingADatabase(t)
 	s.cutPowerOf(s.instances("db"))
 	s.deploy(user(job(2, "")))

@@ -7,6 +7,7 @@ import (
 )
 
 func TestFailedRunsCountAgainstTheirOwnDeployAndLaterOnes(t *testing.T) {
+	t.Parallel()
 	s, good, bad := newSite(t, 1, 3), job(1, everyTenMinutes), job(2, everyTenMinutes, "HOOK=fail")
 	s.install(good)
 	s.Run(15 * time.Minute)
@@ -24,6 +25,7 @@ func TestFailedRunsCountAgainstTheirOwnDeployAndLaterOnes(t *testing.T) {
 }
 
 func TestAJobWithSecretsNeedsNoRunToChangeItsSchedule(t *testing.T) {
+	t.Parallel()
 	for secret, stays := range map[string]bool{"same, sealed anew": true, "other, sealed anew": false} {
 		s, next := newSite(t, 1, 3), job(1, everyTenMinutes)
 		for _, c := range s.controllers {

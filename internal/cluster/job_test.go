@@ -34,6 +34,7 @@ func (s *rig) ranOnSchedule(p *program) {
 }
 
 func TestAJobRunsOnceForEachGenerationAndTakesAServicesPlace(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.deploy(job(2, ""))
 	s.expect(2, message.Running)
@@ -55,6 +56,7 @@ func TestAJobRunsOnceForEachGenerationAndTakesAServicesPlace(t *testing.T) {
 }
 
 func TestAScheduledJobRunsAtEachTimeAndReportsItsFailures(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.deploy(job(1, "*/10 * * * *"))
 	s.expect(1, message.Running)
@@ -86,6 +88,7 @@ func TestAScheduledJobRunsAtEachTimeAndReportsItsFailures(t *testing.T) {
 }
 
 func TestRunsNeverOverlapAndOneMakesUpForThoseMissed(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 2, 3)
 	s.deploy(job(1, "*/10 * * * *", "HOOK=slow"))
 	s.Run(75*time.Minute - s.Now())
@@ -93,6 +96,7 @@ func TestRunsNeverOverlapAndOneMakesUpForThoseMissed(t *testing.T) {
 }
 
 func TestARunUnderAWrongClockBarsNoLaterOne(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 3, 3)
 	s.deploy(job(1, "*/10 * * * *"))
 	s.Run(15 * time.Minute)
@@ -110,6 +114,7 @@ func TestARunUnderAWrongClockBarsNoLaterOne(t *testing.T) {
 }
 
 func TestNoFaultMakesAScheduledJobRunTwice(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(25) {
 		s, random := newSite(t, seed, 4), rand.New(rand.NewPCG(seed, 1))
 		s.deploy(job(1, "*/10 * * * *"))
@@ -137,6 +142,7 @@ func TestNoFaultMakesAScheduledJobRunTwice(t *testing.T) {
 }
 
 func TestTwoClaimsToOneRunVoidEachOtherInAnyOrder(t *testing.T) {
+	t.Parallel()
 	claim := func(id uint64) known.App {
 		return known.App{Run: known.Run{Number: 3, Claim: known.Claim{ID: id}, Runs: message.Runs{State: message.RunOpen}}}
 	}
@@ -148,6 +154,7 @@ func TestTwoClaimsToOneRunVoidEachOtherInAnyOrder(t *testing.T) {
 }
 
 func TestARunThatWasClaimedBeforeAHoldWaitsForItsEnd(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	s.deploy(job(1, "*/10 * * * *"))
 	s.Run(10*time.Minute - time.Second - s.Now())

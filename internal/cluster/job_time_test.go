@@ -12,6 +12,7 @@ import (
 )
 
 func TestANewScheduleMakesUpForNoTimeFromBeforeIt(t *testing.T) {
+	t.Parallel()
 	for _, first := range []spec.Schedule{"10 * * * *", "50 * * * *"} { // one has run by then, and one has not
 		s := newSite(t, 1, 3)
 		s.deploy(job(1, first))
@@ -29,6 +30,7 @@ func TestANewScheduleMakesUpForNoTimeFromBeforeIt(t *testing.T) {
 }
 
 func TestANewGenerationMakesUpForATimeOfTheSameSchedule(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.deploy(job(1, "*/10 * * * *", "HOOK=slow"))
 	s.Run(25*time.Minute - s.Now())
@@ -51,6 +53,7 @@ func (s *rig) busyMachine() (busy *fakeRuntime) {
 }
 
 func TestDrainIsAnsweredOnlyOnceAHookOrARunHasEnded(t *testing.T) {
+	t.Parallel()
 	stateful := job(1, "", "HOOK=slow")
 	stateful.Spec.Stateful = true
 	for _, in := range []message.Intent{job(1, "", "HOOK=slow"), job(1, "*/10 * * * *", "HOOK=slow"), stateful} {
@@ -66,6 +69,7 @@ func TestDrainIsAnsweredOnlyOnceAHookOrARunHasEnded(t *testing.T) {
 }
 
 func TestARunOnASilentMachineIsGivenItsGracePeriodToo(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	in := job(1, "*/10 * * * *", "HOOK=slow")
 	in.Spec.Timeout, in.Spec.Stop.Grace = spec.Duration(time.Minute), spec.Duration(30*time.Minute)
@@ -78,6 +82,7 @@ func TestARunOnASilentMachineIsGivenItsGracePeriodToo(t *testing.T) {
 }
 
 func TestANewScheduleStartsNoRunThoughTheLogLosesItsSettling(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(*rig){
 		"the leader dies": func(s *rig) { s.leader().PowerOff() },
 		"the log is lost": (*rig).wipeControllers,
@@ -108,6 +113,7 @@ func (c corrected) Now() time.Time     { return c.uplink.Now().Add(c.by) }
 func (corrected) TimeIsSeconded() bool { return true }
 
 func TestAJumpBetweenAWrongClockAndTheGroundsStartsNoRun(t *testing.T) {
+	t.Parallel()
 	for _, wrong := range []time.Duration{48 * time.Hour, -48 * time.Hour} {
 		s := newSite(t, 1, 3)
 		for _, c := range s.controllers {
@@ -134,6 +140,7 @@ func TestAJumpBetweenAWrongClockAndTheGroundsStartsNoRun(t *testing.T) {
 }
 
 func TestAMissedRunIsMadeUpForAfterAFastClockHasBeenSetRight(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	for _, c := range s.controllers {
 		c.Skew(3 * time.Hour)
@@ -173,6 +180,7 @@ func missARun(t *testing.T, before, after time.Duration) *rig {
 }
 
 func TestAMissedRunIsMadeUpForOnceOthersAgreeOnTheTime(t *testing.T) {
+	t.Parallel()
 	const day = 24 * time.Hour
 	for name, wrong := range map[string]struct{ before, after time.Duration }{
 		"a fast clock is set right": {before: 30 * day},
@@ -204,6 +212,7 @@ func TestKnownBugOutOfContactAClockThatWasSetRightDelaysAMissedRun(t *testing.T)
 }
 
 func TestAJobMayChooseToWaitForTheMachineOfASilentRun(t *testing.T) {
+	t.Parallel()
 	for name, end := range map[string]func(*rig, *fakeRuntime){
 		"it returns":    func(_ *rig, m *fakeRuntime) { m.Host.Start() },
 		"it is retired": func(s *rig, m *fakeRuntime) { s.assign(message.Retire, m.index) },

@@ -7,6 +7,7 @@ import (
 )
 
 func TestAClusterReportsOnlyTheKeysThatEveryControllerHolds(t *testing.T) {
+	t.Parallel()
 	for last := range 4 { // 3 stands by
 		s := newSiteWith(t, 1, 3, 1)
 		install := func(c *controllerHost) {
@@ -31,6 +32,7 @@ func TestAClusterReportsOnlyTheKeysThatEveryControllerHolds(t *testing.T) {
 }
 
 func TestALeadingControllerThatLacksTheKeyGivesWayAndIsNamed(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	lacking := s.leader()
 	for _, c := range s.controllers[:3] {

@@ -35,6 +35,7 @@ func (s *rig) cutPowerOf(instances []*program) {
 }
 
 func TestReleaseThatBringsMachinesDownAfterItsProofStopsSpreading(t *testing.T) {
+	t.Parallel()
 	for replicas, most := range map[spec.Replicas]int{1: 3, 3: 6} {
 		s := installed(t, 20)
 		next := intent(2, "b")
@@ -48,6 +49,7 @@ func TestReleaseThatBringsMachinesDownAfterItsProofStopsSpreading(t *testing.T) 
 }
 
 func TestALoneReplicaStopsSpreadingThoughEachLossHasANewLeader(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 20)
 	next := intent(2, "b")
 	next.Spec.Replicas = 1
@@ -61,6 +63,7 @@ func TestALoneReplicaStopsSpreadingThoughEachLossHasANewLeader(t *testing.T) {
 }
 
 func TestALeaderThatTakesOfficeBetweenTheLossesGoesOnCounting(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 20)
 	s.deploy(intent(2, "b"))
 	s.After(35*time.Minute, func() {
@@ -72,6 +75,7 @@ func TestALeaderThatTakesOfficeBetweenTheLossesGoesOnCounting(t *testing.T) {
 }
 
 func TestAReleaseThatWasWithheldGoesOnOnceItsCauseHasGone(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		end     func(s *rig, felled []int)
 		running string
@@ -101,6 +105,7 @@ func TestAReleaseThatWasWithheldGoesOnOnceItsCauseHasGone(t *testing.T) {
 
 // Up to the replacement, the leader sees here just what it sees of a release that brings machines down.
 func TestReplicasAreReplacedIfTheirRackFailsSoonAfterARollout(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 8)
 	s.install(intent(2, "b"))
 	s.Run(20 * time.Minute)
@@ -114,6 +119,7 @@ func TestReplicasAreReplacedIfTheirRackFailsSoonAfterARollout(t *testing.T) {
 }
 
 func TestLossesThatAreNoSignOfTheReleaseWithholdNothing(t *testing.T) {
+	t.Parallel()
 	t.Run("each long after its start", func(t *testing.T) {
 		s := installed(t, 20)
 		for range 4 {

@@ -75,6 +75,7 @@ var moves = map[string]func(*rig){
 }
 
 func TestARedeployAfterARemovalReturnsToTheLatestData(t *testing.T) {
+	t.Parallel()
 	for name, move := range moves {
 		for kind, next := range map[string]message.Intent{"a hook": stateless(7, 1), "no hook": unhooked(stateless(7, 1)), "stateful": stateful(7, 1)} {
 			for _, faults := range []bool{false, true} {
@@ -100,6 +101,7 @@ func TestARedeployAfterARemovalReturnsToTheLatestData(t *testing.T) {
 }
 
 func TestAServiceThatBecomesAJobKeepsItsLatestData(t *testing.T) {
+	t.Parallel()
 	for name, move := range moves {
 		for _, schedule := range schedules {
 			t.Run(fmt.Sprint(name, schedule), func(t *testing.T) {
@@ -114,6 +116,7 @@ func TestAServiceThatBecomesAJobKeepsItsLatestData(t *testing.T) {
 }
 
 func TestAMachineThatMissesARemovalKeepsItsRank(t *testing.T) {
+	t.Parallel()
 	for name, leave := range map[string]func(*rig) *fakeRuntime{
 		"the stale one was dead": func(s *rig) *fakeRuntime {
 			s.machines[0].powerOff()
@@ -145,6 +148,7 @@ func TestAMachineThatMissesARemovalKeepsItsRank(t *testing.T) {
 }
 
 func TestAFailedRedeployElsewhereDoesNotDrawTheNextOne(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	moves["a drain"](s)
 	s.remove(2)
@@ -155,6 +159,7 @@ func TestAFailedRedeployElsewhereDoesNotDrawTheNextOne(t *testing.T) {
 }
 
 func TestARedeployStaysWithItsHookWhicheverMachineComesAndGoes(t *testing.T) {
+	t.Parallel()
 	for machine := range 2 {
 		t.Run(fmt.Sprint(machine), func(t *testing.T) { redeployWhileAway(t, machine) })
 	}
@@ -184,6 +189,7 @@ func redeployWhileAway(t *testing.T, machine int) {
 }
 
 func TestAJobKeepsItsMachineThoughAServiceHasRunThereAndElsewhere(t *testing.T) {
+	t.Parallel()
 	for name, back := range map[string]func(*rig){
 		"a deploy": func(s *rig) {
 			s.install(unhooked(stateless(2, 2)))
@@ -210,6 +216,7 @@ func TestAJobKeepsItsMachineThoughAServiceHasRunThereAndElsewhere(t *testing.T) 
 }
 
 func TestARedeployReturnsToAMachineThatWasDrainedWithNowhereToGo(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.install(onMachines(stateless(1, 1), "false"))
 	s.install(onMachines(stateless(2, 1), "true"))
@@ -223,6 +230,7 @@ func TestARedeployReturnsToAMachineThatWasDrainedWithNowhereToGo(t *testing.T) {
 }
 
 func TestOfTwoMachinesThatMissedARemovalAlikeTheLastToServeHasTheLatestData(t *testing.T) {
+	t.Parallel()
 	for _, firstReturns := range []bool{false, true} {
 		s := newSite(t, 1, 3)
 		s.assign(message.Drain, 2)

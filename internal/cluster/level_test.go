@@ -11,6 +11,7 @@ import (
 )
 
 func TestAClusterClaimsNoLevelWhileAControllerHasYetToGoBack(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	upgrade := intent(1, "new")
 	upgrade.App, upgrade.Spec.Runtime, upgrade.Spec.Replicas, upgrade.Spec.Hooks = spec.SelfApp, spec.Self, spec.All, spec.Hooks{}
@@ -38,6 +39,7 @@ func TestAClusterClaimsNoLevelWhileAControllerHasYetToGoBack(t *testing.T) {
 }
 
 func TestAClusterClaimsNoLevelWhileAnAgentMayHaveYetToGoBack(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	upgrade := intent(1, "new")
 	upgrade.App, upgrade.Spec.Runtime, upgrade.Spec.Replicas, upgrade.Spec.Hooks = spec.SelfApp, spec.Self, spec.All, spec.Hooks{}
@@ -69,6 +71,7 @@ func TestAClusterClaimsNoLevelWhileAnAgentMayHaveYetToGoBack(t *testing.T) {
 }
 
 func TestAClusterTellsOnlyARestoredGroundThatItWasRaised(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 1)
 	for _, c := range s.controllers {
 		c.SetLevel(level.Top)
@@ -86,6 +89,7 @@ func TestAClusterTellsOnlyARestoredGroundThatItWasRaised(t *testing.T) {
 }
 
 func TestAClusterSaysPromptlyThatItsPackagesLetItBeRaised(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 1)
 	s.Run(time.Hour)
 	s.leader().machines[0].Level = level.Previous

@@ -8,6 +8,7 @@ import (
 )
 
 func TestOnlyAReceiptAboveTheClustersOwnStampBeginsAnEpoch(t *testing.T) {
+	t.Parallel()
 	const lift = 2
 	s := installed(t, 3)
 	for _, c := range s.controllers {

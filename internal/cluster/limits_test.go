@@ -11,6 +11,7 @@ import (
 )
 
 func TestAHooksTimeoutOutlastsItsAgent(t *testing.T) {
+	t.Parallel()
 	s, next := newSite(t, 1, 1), intent(1, "a", "HOOK=slow")
 	next.Spec.Hooks.Timeout = spec.Duration(15 * time.Minute)
 	s.deploy(next)
@@ -22,6 +23,7 @@ func TestAHooksTimeoutOutlastsItsAgent(t *testing.T) {
 }
 
 func TestAReleaseThatLosesItsHealthPastTheDeadlineIsSaidTo(t *testing.T) {
+	t.Parallel()
 	s, next := newSite(t, 1, 1), stateless(1, 1)
 	next.Spec.Rollout.MinHealthy, next.Spec.Rollout.Deadline = spec.Duration(10*time.Minute), spec.Duration(5*time.Minute)
 	s.deploy(next)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAReturnToALastGoodReleaseThatNoDiskHasReportsItsLoss(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	for _, m := range s.members {
 		delete(m.whole, releaseOf("a"))

@@ -35,6 +35,7 @@ func hookless(generation uint64, release string) message.Intent {
 }
 
 func TestARolloutWhoseReleaseNoDiskHasEndsOnTheGroundsWord(t *testing.T) {
+	t.Parallel()
 	for name, begun := range map[string]message.Intent{"with a hook": intent(2, "b"), "without": hookless(2, "b")} {
 		t.Run(name, func(t *testing.T) {
 			s := loseBegunRelease(t, begun)
@@ -51,6 +52,7 @@ func TestARolloutWhoseReleaseNoDiskHasEndsOnTheGroundsWord(t *testing.T) {
 }
 
 func TestAGenerationThatTheGroundForgotGoesOnIfTheSiteHasItsRelease(t *testing.T) {
+	t.Parallel()
 	s := loseBegunRelease(t, hookless(2, "b"))
 	for _, c := range s.controllers {
 		c.full = true
@@ -62,6 +64,7 @@ func TestAGenerationThatTheGroundForgotGoesOnIfTheSiteHasItsRelease(t *testing.T
 }
 
 func TestANewerDeployGetsPastARolloutWhoseReleaseNoDiskHas(t *testing.T) {
+	t.Parallel()
 	for name, begun := range map[string]message.Intent{"with a hook": intent(2, "b"), "without": hookless(2, "b")} {
 		t.Run(name, func(t *testing.T) {
 			s := loseBegunRelease(t, begun)

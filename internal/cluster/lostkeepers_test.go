@@ -33,6 +33,7 @@ func (s *rig) retireFromTheGround(machines ...int) {
 }
 
 func TestRetiringLostKeepersFromTheGroundEndsTheWait(t *testing.T) {
+	t.Parallel()
 	s, lost := withoutFourKeepers(t, false)
 	s.deploy(intent(2, "b"))
 	s.Run(time.Hour)
@@ -44,6 +45,7 @@ func TestRetiringLostKeepersFromTheGroundEndsTheWait(t *testing.T) {
 
 // The others are all unsure then, so the silent may alone know of a newer generation.
 func TestAfterAPowerCutEveryLostKeeperMustBeRetiredAndTheGroundsFloorsApply(t *testing.T) {
+	t.Parallel()
 	s, lost := withoutFourKeepers(t, true)
 	starts, floor := len(s.starts), message.Floor{Generation: 2, Reported: 1, Settled: 1}
 	s.answerOverride(floor)
@@ -56,6 +58,7 @@ func TestAfterAPowerCutEveryLostKeeperMustBeRetiredAndTheGroundsFloorsApply(t *t
 }
 
 func TestAReplayedRetirementOverridesNoKeeper(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 6)
 	retire := message.Request{ID: 1, Action: message.Retire, Machine: 5}
 	s.ask(retire)
@@ -70,6 +73,7 @@ func TestAReplayedRetirementOverridesNoKeeper(t *testing.T) {
 }
 
 func TestASiteThatIsPutBackBeginsAnEpochSaysSoAndRunsNoHookAgain(t *testing.T) {
+	t.Parallel()
 	for _, cue := range []string{"the ground's word", "a later epoch"} {
 		t.Run(cue, func(t *testing.T) {
 			s := installed(t, 1)

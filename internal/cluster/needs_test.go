@@ -13,6 +13,7 @@ import (
 )
 
 func TestARollbackDoesNotMeetANeedForWhatItUndid(t *testing.T) {
+	t.Parallel()
 	db := func(generation uint64, settings ...string) message.Intent {
 		next := intent(generation, "db", settings...)
 		next.App = "db"
@@ -39,6 +40,7 @@ func TestARollbackDoesNotMeetANeedForWhatItUndid(t *testing.T) {
 }
 
 func TestANeedForARollbackIsStillMetAfterASecondReturnToTheSameDeploy(t *testing.T) {
+	t.Parallel()
 	s, user := newSite(t, 1, 3), intent(1, "a")
 	for generation := range uint64(5) {
 		next := service(generation+1, fmt.Sprint("VERSION=", generation%2))
@@ -73,6 +75,7 @@ func needingASickService(t *testing.T) (s *rig, user message.Intent, heal func()
 }
 
 func TestAStartWaitsForTheAddressOfWhatItNeeds(t *testing.T) {
+	t.Parallel()
 	for _, hook := range []bool{false, true} {
 		s, user, heal := needingASickService(t)
 		if !hook {
@@ -93,6 +96,7 @@ func TestAStartWaitsForTheAddressOfWhatItNeeds(t *testing.T) {
 }
 
 func TestAStartWaitsForHealthNoLongerThanWhatItNeedsMayTake(t *testing.T) {
+	t.Parallel()
 	s, user, _ := needingASickService(t)
 	s.deploy(service(2, "APP=sick"))
 	s.Run(10 * time.Second)
@@ -119,6 +123,7 @@ func needingADatabase(t *testing.T) (s *rig, user func(message.Intent) message.I
 }
 
 func TestNothingStartsWithoutTheAddressOfWhatItNeeds(t *testing.T) {
+	t.Parallel()
 	for name, next := range map[string]message.Intent{"an upgrade": unhooked(stateless(2, 2)), "a hook": stateless(2, 2), "a job": job(2, ""), "a crash": {}} {
 		t.Run(name, func(t *testing.T) {
 			s, user := needingADatabase(t)
@@ -145,6 +150,7 @@ func TestNothingStartsWithoutTheAddressOfWhatItNeeds(t *testing.T) {
 }
 
 func TestAHookThatWaitsForWhatItNeedsHoldsUpNoRemoval(t *testing.T) {
+	t.Parallel()
 	s, user := needingADatabase(t)
 	s.deploy(user(stateless(2, 2)))
 	for s.leader().apps[web].Record.Hook == nil {
@@ -159,6 +165,7 @@ func TestAHookThatWaitsForWhatItNeedsHoldsUpNoRemoval(t *testing.T) {
 }
 
 func TestAppsThatNeedEachOtherInACircleStartAfterAPowerCut(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	for generation := range uint64(2) {
 		for at, name := range []string{"x", "y", "z"} {
@@ -177,6 +184,7 @@ func TestAppsThatNeedEachOtherInACircleStartAfterAPowerCut(t *testing.T) {
 }
 
 func TestAnAddressOutlastsItsAgentsRestart(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(*rig){"alone": func(*rig) {}, "with the leader": func(s *rig) { s.leader().Kill() }} {
 		t.Run(name, func(t *testing.T) {
 			s, _ := needingADatabase(t)
@@ -195,6 +203,7 @@ func TestAnAddressOutlastsItsAgentsRestart(t *testing.T) {
 }
 
 func TestADeadMachinesAddressGoesSoonIfAnotherServes(t *testing.T) {
+	t.Parallel()
 	s, user := newSite(t, 1, 3), intent(1, "a")
 	user.Spec.Discover = []string{"db"}
 	s.deploy(service(1))
@@ -207,6 +216,7 @@ func TestADeadMachinesAddressGoesSoonIfAnotherServes(t *testing.T) {
 }
 
 func TestANewLeaderPublishesNoAddressesBeforeItHasHeardTheMachines(t *testing.T) {
+	t.Parallel()
 	s, db, user := newSite(t, 1, 3), service(1), intent(1, "a")
 	db.Spec.Replicas, user.Spec.Replicas, user.Spec.Discover = 3, 3, []string{"db"}
 	s.deploy(db)
@@ -229,6 +239,7 @@ func TestANewLeaderPublishesNoAddressesBeforeItHasHeardTheMachines(t *testing.T)
 }
 
 func TestAnUpgradeStopsNothingWhileItWouldWaitForWhatItNeeds(t *testing.T) {
+	t.Parallel()
 	s, user, heal := needingASickService(t)
 	heal()
 	user.Spec.Hooks.BeforeRollout = nil
@@ -244,6 +255,7 @@ func TestAnUpgradeStopsNothingWhileItWouldWaitForWhatItNeeds(t *testing.T) {
 }
 
 func TestAHookWaitsForWhatItNeedsAlsoOnceItIsClaimed(t *testing.T) {
+	t.Parallel()
 	s, user, heal := needingASickService(t)
 	heal()
 	s.deploy(user)
@@ -259,6 +271,7 @@ func TestAHookWaitsForWhatItNeedsAlsoOnceItIsClaimed(t *testing.T) {
 }
 
 func TestAServiceThatIsHealthyOnlyForMomentsDoesNotProlongTheWait(t *testing.T) {
+	t.Parallel()
 	s, user, heal := needingASickService(t)
 	user.Spec.Hooks.BeforeRollout = nil
 	s.deploy(user)
@@ -272,6 +285,7 @@ func TestAServiceThatIsHealthyOnlyForMomentsDoesNotProlongTheWait(t *testing.T) 
 }
 
 func TestARevertThatWaitsForWhatItNeedsStillEndsItsGeneration(t *testing.T) {
+	t.Parallel()
 	s, user := needingADatabase(t)
 	broken, fix := user(unhooked(sickly(2, 2))), unhooked(stateless(3, 2))
 	broken.Required, fix.After = true, 2
@@ -284,6 +298,7 @@ func TestARevertThatWaitsForWhatItNeedsStillEndsItsGeneration(t *testing.T) {
 }
 
 func TestARestartOrADrainThatWaitsForWhatItNeedsSaysSo(t *testing.T) {
+	t.Parallel()
 	for name, request := range map[string]message.Request{
 		"a restart": {ID: 1, Action: message.Restart, App: web},
 		"a drain":   {ID: 1, Action: message.Drain, Machine: 1},
@@ -303,6 +318,7 @@ func TestARestartOrADrainThatWaitsForWhatItNeedsSaysSo(t *testing.T) {
 }
 
 func TestAStartThatHasWaitedLongTakesTheFirstUnhealthyAddress(t *testing.T) {
+	t.Parallel()
 	s, user, _ := needingASickService(t)
 	s.deploy(service(2, "APP=sick"))
 	s.Run(10 * time.Second)
@@ -315,6 +331,7 @@ func TestAStartThatHasWaitedLongTakesTheFirstUnhealthyAddress(t *testing.T) {
 }
 
 func TestLastGoodReleasesThatNeedEachOtherStartBehindStuckUpgrades(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	for generation := range uint64(3) {
 		for _, pair := range [][2]string{{"x", "y"}, {"y", "x"}} {
@@ -335,6 +352,7 @@ func TestLastGoodReleasesThatNeedEachOtherStartBehindStuckUpgrades(t *testing.T)
 }
 
 func TestAJobClosesNoCircleOfNeeds(t *testing.T) {
+	t.Parallel()
 	s, _ := needingADatabase(t)
 	seed, db := job(1, ""), service(2)
 	seed.App, seed.Spec.Needs = "seed", map[string]uint64{web: 1}
@@ -350,6 +368,7 @@ func TestAJobClosesNoCircleOfNeeds(t *testing.T) {
 }
 
 func TestAMigrationWaitsForADatabaseThatNeedsAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	s := needingDB(t, "")
 	s.expect(1, message.Running)
 	db, next := service(2), job(2, "")
@@ -367,6 +386,7 @@ func TestAMigrationWaitsForADatabaseThatNeedsAnEarlierOne(t *testing.T) {
 }
 
 func TestARollbackMeetsANeedForASkippedOneThatItRepeats(t *testing.T) {
+	t.Parallel()
 	s, user := newSite(t, 1, 3), intent(1, "a")
 	// Generation 3 returned to 1 as well. It and 4 were superseded on their way.
 	back := service(5, "VERSION=0")

@@ -25,6 +25,7 @@ func withHookAndSecret(generation uint64, release, secret string) message.Intent
 }
 
 func TestNewSecretsRunOnADiskThatTakesNoWrites(t *testing.T) {
+	t.Parallel()
 	for _, stateful := range []bool{false, true} {
 		for _, exits := range []bool{false, true} {
 			t.Run(fmt.Sprint("stateful=", stateful, ",exits=", exits), func(t *testing.T) {
@@ -45,6 +46,7 @@ func TestNewSecretsRunOnADiskThatTakesNoWrites(t *testing.T) {
 }
 
 func TestAHookWithNewSecretsBeginsThoughEachSyncTakesTwelveSeconds(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	s.install(withSecret(1, "v1", "first secret", false))
 	s.machines[0].Disk().SetSyncTime(12 * time.Second)
@@ -53,6 +55,7 @@ func TestAHookWithNewSecretsBeginsThoughEachSyncTakesTwelveSeconds(t *testing.T)
 }
 
 func TestAnInstanceThatOutlastsNewSecretsRestartsAloneWithItsOwn(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	s.install(withSecret(1, "v1", "first secret", false))
 	m, old := s.machines[0], s.instances(web)[0]
@@ -76,6 +79,7 @@ func TestAnInstanceThatOutlastsNewSecretsRestartsAloneWithItsOwn(t *testing.T) {
 }
 
 func TestNewSecretsLeaveEveryReplicaUpThoughOneDiskTakesNoWrites(t *testing.T) {
+	t.Parallel()
 	for _, machines := range []int{3, 4} {
 		s := newSite(t, 1, machines)
 		first, second := withSecret(1, "v1", "first secret", false), withSecret(2, "v2", "second secret", false)
@@ -109,10 +113,12 @@ func shownAfterAReboot(t *testing.T, others uint64) string {
 }
 
 func TestTheSecretBeforeIsStillMaskedAfterAReboot(t *testing.T) {
+	t.Parallel()
 	equal(t, "what the log shows", shownAfterAReboot(t, 1), "***")
 }
 
 func TestTheSecretFromBeforeARemovalIsStillMaskedAfterAReboot(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	s.install(withSecret(1, "v", "first secret", false))
 	s.send(message.Intent{App: web, Generation: 2, Remove: true})
@@ -124,11 +130,13 @@ func TestTheSecretFromBeforeARemovalIsStillMaskedAfterAReboot(t *testing.T) {
 }
 
 func TestASecretOfTwoGenerationsAgoIsMaskedAfterAReboot(t *testing.T) {
+	t.Parallel()
 	equal(t, "what the log shows", shownAfterAReboot(t, 2), "***")
 	equal(t, "what the log shows of the oldest set", shownAfterAReboot(t, order.FormerSecrets), "***")
 }
 
 func TestDeploysThatKeepTheirSecretsPushNoFormerOneOut(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	s.install(withSecret(1, "v", "first secret", false))
 	for generation := range uint64(2 * order.FormerSecrets) {
@@ -141,6 +149,7 @@ func TestDeploysThatKeepTheirSecretsPushNoFormerOneOut(t *testing.T) {
 }
 
 func TestAPurgeForgetsTheFormerSecrets(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	s.install(withSecret(1, "v", "first secret", false))
 	s.install(withSecret(2, "v", "second secret", false))
@@ -150,6 +159,7 @@ func TestAPurgeForgetsTheFormerSecrets(t *testing.T) {
 }
 
 func TestFormerSecretsOutlastTheControllersDisks(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(withSecret(1, "v", "first secret", false))
 	s.send(message.Intent{App: web, Generation: 2, Remove: true})

@@ -9,6 +9,7 @@ import (
 )
 
 func TestANoteHidesNeitherACrashNorACause(t *testing.T) {
+	t.Parallel()
 	spoil := func(s *rig, p *program) {
 		host := s.machines[p.machine]
 		host.data[web+" is spoilt"] = true

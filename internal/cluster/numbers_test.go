@@ -3,6 +3,7 @@ package cluster
 import "testing"
 
 func TestALeaderNumbersItsOrdersAboveTheLastLeaders(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	s.install(intent(1, "a"))
 	old := s.leader()

@@ -18,6 +18,7 @@ var oddTexts = map[string]string{
 }
 
 func TestAnyProblemOfAnInstanceOrAHookFailsItsGeneration(t *testing.T) {
+	t.Parallel()
 	for name, text := range oddTexts {
 		for _, setting := range []string{"APP=sick", "HOOK=slow"} {
 			t.Run(name+"/"+setting, func(t *testing.T) {
@@ -44,6 +45,7 @@ func TestAnyProblemOfAnInstanceOrAHookFailsItsGeneration(t *testing.T) {
 }
 
 func TestAMachineIsHeardWhateverKeepsItFromARelease(t *testing.T) {
+	t.Parallel()
 	for name, text := range oddTexts {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 1, 1)

@@ -64,6 +64,7 @@ func (s *rig) emptyKeepersAfter(heard message.Report, outsider *fakeRuntime, the
 }
 
 func TestAHoldOutlivesEveryKeeperThoughAnotherMachineKnewOlderControls(t *testing.T) {
+	t.Parallel()
 	s, outsider := withOldControls(t)
 	s.holdAll("docking")
 	s.emptyKeepers(outsider, func() {})
@@ -71,6 +72,7 @@ func TestAHoldOutlivesEveryKeeperThoughAnotherMachineKnewOlderControls(t *testin
 }
 
 func TestAMachineThatReturnsWithOldControlsLiftsNoHold(t *testing.T) {
+	t.Parallel()
 	for _, when := range []string{"before the loss", "after the loss"} {
 		s, outsider := withOldControls(t)
 		outsider.Partition()
@@ -88,6 +90,7 @@ func TestAMachineThatReturnsWithOldControlsLiftsNoHold(t *testing.T) {
 }
 
 func TestAHoldOutlivesEveryKeeperThoughAMachineThatMissedItReturnsWithThem(t *testing.T) {
+	t.Parallel()
 	s, outsider := withOldControls(t)
 	outsider.Partition()
 	s.holdAll("docking")
@@ -99,6 +102,7 @@ func TestAHoldOutlivesEveryKeeperThoughAMachineThatMissedItReturnsWithThem(t *te
 }
 
 func TestAMachineThatMissedAHoldsEndDoesNotBringItBack(t *testing.T) {
+	t.Parallel()
 	s, outsider := withOldControls(t)
 	s.holdAll("docking")
 	outsider.Partition()
@@ -108,6 +112,7 @@ func TestAMachineThatMissedAHoldsEndDoesNotBringItBack(t *testing.T) {
 }
 
 func TestAMachineThatKnowsALaterHoldThanTheGroundKeepsItOrNamesItAsLost(t *testing.T) {
+	t.Parallel()
 	for _, late := range []bool{false, true} {
 		s, outsider := withOldControls(t)
 		s.holdAll("an experiment")
@@ -129,6 +134,7 @@ func TestAMachineThatKnowsALaterHoldThanTheGroundKeepsItOrNamesItAsLost(t *testi
 
 // An answer in the clear has no reasons.
 func TestAMachinesOwnCopyOfAHoldOutranksTheGrounds(t *testing.T) {
+	t.Parallel()
 	for reason := range 8 { // whichever sum is higher
 		s, outsider := withOldControls(t)
 		s.holdAll("docking")
@@ -141,6 +147,7 @@ func TestAMachinesOwnCopyOfAHoldOutranksTheGrounds(t *testing.T) {
 
 // A ground replica on 1.0 drops the last change when it stores a report.
 func TestAHoldThatTheGroundCannotDateOutlivesAMachinesReturn(t *testing.T) {
+	t.Parallel()
 	s, outsider := withOldControls(t)
 	outsider.Partition()
 	s.holdAll("docking")
@@ -153,6 +160,7 @@ func TestAHoldThatTheGroundCannotDateOutlivesAMachinesReturn(t *testing.T) {
 }
 
 func TestAnOverrideOnAnOldDiskKeepsTheHoldThatTheGroundKnows(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 5)
 	old := s.controllers[0].Disk().Snapshot()
 	s.machines[0].powerOff()
@@ -175,6 +183,7 @@ func TestAnOverrideOnAnOldDiskKeepsTheHoldThatTheGroundKnows(t *testing.T) {
 }
 
 func TestAnOldHoldDoesNotReturnThoughTheGroundKnewOfNoKeepers(t *testing.T) {
+	t.Parallel()
 	s, outsider := withOldControls(t)
 	s.holdAll("docking")
 	outsider.Partition()

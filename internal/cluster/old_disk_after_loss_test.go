@@ -42,6 +42,7 @@ func (s *rig) loseEveryDisk(heard message.Report, current message.Intent) (retur
 }
 
 func TestAnOldDiskMovesNoReplicaAfterEveryDiskWasLost(t *testing.T) {
+	t.Parallel()
 	for name, history := range map[string]func(*rig) (heard message.Report, current message.Intent){
 		"one replica": func(s *rig) (message.Report, message.Intent) {
 			return s.report, unhooked(stateful(1, 1))
@@ -77,6 +78,7 @@ func TestAnOldDiskMovesNoReplicaAfterEveryDiskWasLost(t *testing.T) {
 }
 
 func TestAnOldDiskRepeatsNoRunAfterEveryDiskWasLost(t *testing.T) {
+	t.Parallel()
 	s, often := newSite(t, 1, 3), job(1, "*/10 * * * *")
 	s.assign(message.Drain, 0)
 	s.install(often)
@@ -97,6 +99,7 @@ func TestAnOldDiskRepeatsNoRunAfterEveryDiskWasLost(t *testing.T) {
 }
 
 func TestAnOldDiskRepeatsNoRestartAfterEveryDiskWasLost(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(unhooked(stateless(1, 1)))
 	s.ask(message.Request{ID: 1, Action: message.Restart, App: web})
@@ -109,6 +112,7 @@ func TestAnOldDiskRepeatsNoRestartAfterEveryDiskWasLost(t *testing.T) {
 }
 
 func TestARetirementFromBeforeEveryDiskWasLostIsNotRepeated(t *testing.T) {
+	t.Parallel()
 	s, retire := newSite(t, 1, 3), message.Request{ID: 1, Action: message.Retire, Machine: 0}
 	s.ask(retire)
 	s.ask(message.Request{ID: 2, Action: message.Enlist, Machine: 0})
@@ -123,6 +127,7 @@ func TestARetirementFromBeforeEveryDiskWasLostIsNotRepeated(t *testing.T) {
 }
 
 func TestAnOldDiskWithUnreportedControlsLiftsNoLaterHold(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(unhooked(stateless(1, 1)))
 	heard := s.report

@@ -38,6 +38,7 @@ func (s *rig) answerOverride(floor message.Floor) {
 }
 
 func TestOverrideWithOnlyAnOldDiskRunsNoHookAgain(t *testing.T) {
+	t.Parallel()
 	for outcome, floor := range map[message.State]message.Floor{
 		message.Running: {Generation: 2, Reported: 2, Settled: 2},
 		message.Failed:  {Generation: 2, Reported: 1, Settled: 1},
@@ -58,6 +59,7 @@ func TestOverrideWithOnlyAnOldDiskRunsNoHookAgain(t *testing.T) {
 
 // The missing keepers may have gone on after the earlier request was answered.
 func TestOnlyAnAnswerFromAfterTheOverrideLetsHooksRun(t *testing.T) {
+	t.Parallel()
 	s, earlier := overriddenOnAnOldDisk(t)
 	s.tell(message.KindEpoch, message.Epoch{Nonce: earlier, Epoch: 2, Floors: []message.Floor{{App: web, Generation: 1}}})
 	s.deploy(intent(3, "c"))
@@ -74,6 +76,7 @@ func TestOnlyAnAnswerFromAfterTheOverrideLetsHooksRun(t *testing.T) {
 }
 
 func TestAReleaseWithNoHookNeedsNoAnswerToTheOverride(t *testing.T) {
+	t.Parallel()
 	s, _ := overriddenOnAnOldDisk(t)
 	plain := intent(3, "c")
 	plain.Spec.Hooks.BeforeRollout = nil
@@ -81,6 +84,7 @@ func TestAReleaseWithNoHookNeedsNoAnswerToTheOverride(t *testing.T) {
 }
 
 func TestAnUnansweredOverrideKeepsNothingFromHealing(t *testing.T) {
+	t.Parallel()
 	s, _ := overriddenOnAnOldDisk(t)
 	s.deploy(intent(3, "c"))
 	s.expectWaiting(3, message.ForGround)
@@ -106,6 +110,7 @@ func TestKnownBugAnOverrideWithOnlyAnOldDiskStartsTheReleaseBefore(t *testing.T)
 }
 
 func TestARequiredHookThatAnOverrideBarsWaitsForADecision(t *testing.T) {
+	t.Parallel()
 	for _, onUnknown := range []spec.OnUnknown{spec.DefaultApp().Hooks.OnUnknown, spec.Continue} {
 		s, _ := overriddenOnAnOldDisk(t)
 		required := intent(2, "b")
@@ -123,6 +128,7 @@ func TestARequiredHookThatAnOverrideBarsWaitsForADecision(t *testing.T) {
 }
 
 func TestAnOverrideThatGivesUpNoRecordKeepsNoHookWaiting(t *testing.T) {
+	t.Parallel()
 	for _, gone := range []int{3, 4} { // with three, the rest can still look
 		s := installed(t, 5)
 		if gone == 3 {
@@ -139,6 +145,7 @@ func TestAnOverrideThatGivesUpNoRecordKeepsNoHookWaiting(t *testing.T) {
 }
 
 func TestAnOverrideRepeatsNoScheduledRun(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 5)
 	s.install(job(1, "0 */6 * * *"))
 	s.Run(7*time.Hour - s.Now())
@@ -161,6 +168,7 @@ func TestAnOverrideRepeatsNoScheduledRun(t *testing.T) {
 }
 
 func TestStatusSaysWhyNothingHealsBelowAFloor(t *testing.T) {
+	t.Parallel()
 	s, _ := overriddenOnAnOldDisk(t)
 	s.answerOverride(message.Floor{Generation: 3, Reported: 2, Settled: 2})
 	staged := intent(3, "c")

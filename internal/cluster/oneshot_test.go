@@ -14,6 +14,7 @@ func undoing(generation uint64, to message.Intent) message.Intent {
 }
 
 func TestCancellingAJobThatNeverBeganRunsNoEarlierOneAgain(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.deploy(job(1, ""))
 	s.expect(1, message.Running)
@@ -30,6 +31,7 @@ func TestCancellingAJobThatNeverBeganRunsNoEarlierOneAgain(t *testing.T) {
 }
 
 func TestACancellationBehindAHeldHookRunsNoEarlierJobAgain(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.deploy(job(1, ""))
 	s.expect(1, message.Running)
@@ -43,6 +45,7 @@ func TestACancellationBehindAHeldHookRunsNoEarlierJobAgain(t *testing.T) {
 }
 
 func TestAReturnThatSupersedesARollbackRunsItsJobOnce(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		// undone is the generation that the first rollback undoes, and begun whether that rollback began.
 		undone uint64
@@ -70,6 +73,7 @@ func TestAReturnThatSupersedesARollbackRunsItsJobOnce(t *testing.T) {
 }
 
 func TestACancellationRunsNoJobForAnEarlierOneThatTheClusterHasPassed(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(job(1, ""))
 	s.deploy(job(4, "", "HOOK=fail"))
@@ -82,6 +86,7 @@ func TestACancellationRunsNoJobForAnEarlierOneThatTheClusterHasPassed(t *testing
 }
 
 func TestARollbackRunsAJobThatHasNotRunOrThatALaterOneFollowed(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.deploy(undoing(3, job(1, "")))
 	s.expect(3, message.Running)
@@ -93,6 +98,7 @@ func TestARollbackRunsAJobThatHasNotRunOrThatALaterOneFollowed(t *testing.T) {
 }
 
 func TestAJobThatSucceededIsNotCalledSuperseded(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(job(1, ""))
 	s.deploy(job(2, "", "HOOK=slow"))
@@ -103,6 +109,7 @@ func TestAJobThatSucceededIsNotCalledSuperseded(t *testing.T) {
 }
 
 func TestARollbackPastAJobThatRanRunsItsOwnThoughALaterOneWasQueued(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(job(1, ""))
 	s.install(job(2, ""))

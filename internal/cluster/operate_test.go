@@ -39,6 +39,7 @@ func (s *rig) crew(do func(c *Controller, done func(error))) (err error) {
 }
 
 func TestRestartHappensOnceAndIsNotSwallowed(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	restart := message.Request{ID: 1, Action: message.Restart, App: web}
 	s.tell(message.KindRequest, restart)
@@ -52,6 +53,7 @@ func TestRestartHappensOnceAndIsNotSwallowed(t *testing.T) {
 }
 
 func TestLogsAnswerWithinTheirBudget(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	read := message.Request{ID: 1, Action: message.ReadLogs, App: web, Machine: message.AnyMachine}
 	equal(t, "logs", len(s.ask(read).Logs), 3)
@@ -66,6 +68,7 @@ func TestLogsAnswerWithinTheirBudget(t *testing.T) {
 }
 
 func TestDrainStartsTheNewInstanceBeforeItStopsTheOld(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.ask(message.Request{ID: 3, Action: message.Drain, Machine: 1})
 	s.ask(message.Request{ID: 2, Action: message.Enlist, Machine: 1}) // overtaken
@@ -74,6 +77,7 @@ func TestDrainStartsTheNewInstanceBeforeItStopsTheOld(t *testing.T) {
 }
 
 func TestRetiringADeadMachineReleasesItsHook(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.deploy(intent(2, "b", "HOOK=slow"))
 	s.Run(time.Minute)
@@ -88,6 +92,7 @@ func TestRetiringADeadMachineReleasesItsHook(t *testing.T) {
 }
 
 func TestCrewsHoldSurvivesAPowerCut(t *testing.T) {
+	t.Parallel()
 	for _, app := range []string{web, ""} {
 		s := installed(t, 3)
 		equal(t, "hold", s.crew(func(c *Controller, done func(error)) { c.Hold(app, "docking", done) }), nil)
@@ -103,6 +108,7 @@ func TestCrewsHoldSurvivesAPowerCut(t *testing.T) {
 }
 
 func TestCrewsHoldKeepsNoBrokenInstance(t *testing.T) {
+	t.Parallel()
 	for _, behaviour := range []string{"APP=sick", "APP=crash"} {
 		s := installed(t, 3)
 		s.deploy(intent(2, "b", behaviour))
@@ -116,6 +122,7 @@ func TestCrewsHoldKeepsNoBrokenInstance(t *testing.T) {
 }
 
 func TestCrewsHoldStopsAHealthyRolloutWhereItIs(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.deploy(intent(2, "b"))
 	s.await("the first new instance", func() bool { return len(s.starts) > 3 })
@@ -125,6 +132,7 @@ func TestCrewsHoldStopsAHealthyRolloutWhereItIs(t *testing.T) {
 }
 
 func TestCrewsHoldLetsARolloutWithNothingLeftToChangeEnd(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.deploy(intent(2, "b"))
 	s.await("the last new instance", func() bool { return len(s.starts) == 6 })
@@ -137,6 +145,7 @@ func TestCrewsHoldLetsARolloutWithNothingLeftToChangeEnd(t *testing.T) {
 }
 
 func TestCrewsHoldGivesAnUnsettledReleaseNoFurtherMachine(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.deploy(intent(2, "b"))
 	s.await("the last new instance", func() bool { return len(s.starts) == 6 })
@@ -151,6 +160,7 @@ func TestCrewsHoldGivesAnUnsettledReleaseNoFurtherMachine(t *testing.T) {
 }
 
 func TestCrewsRevert(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	revert := func(c *Controller, done func(error)) { c.Revert(web, 0, "it is slow", done) }
 	contains(t, s.crew(revert).Error(), "no earlier release")
@@ -172,6 +182,7 @@ func TestCrewsRevert(t *testing.T) {
 }
 
 func TestSecretsReachInstancesAndNoDisk(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	next := intent(2, "b")
 	next.Spec.Sealed = map[string][]byte{"KEY": []byte("web/KEY=")}
@@ -195,6 +206,7 @@ func TestSecretsReachInstancesAndNoDisk(t *testing.T) {
 }
 
 func TestSelectorsAndFixedPortsChooseMachines(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 6)
 	nowhere := intent(2, "b")
 	nowhere.Spec.Machines = map[string]string{"odd": "maybe"}
@@ -215,6 +227,7 @@ func TestSelectorsAndFixedPortsChooseMachines(t *testing.T) {
 }
 
 func TestNeedsWaitAndAddressesFollowHealth(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	user := intent(1, "a")
 	user.Spec.Needs = map[string]uint64{"db": 2}
@@ -237,6 +250,7 @@ func TestNeedsWaitAndAddressesFollowHealth(t *testing.T) {
 }
 
 func TestStatefulReplicasStayWithTheirData(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 5)
 	stateful := func(generation uint64) message.Intent {
 		next := intent(generation, fmt.Sprint(generation))
@@ -270,6 +284,7 @@ func TestStatefulReplicasStayWithTheirData(t *testing.T) {
 }
 
 func TestCrewRevertsAHeldFailure(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(*rig){
 		"nothing":     func(*rig) {},
 		"a power cut": func(s *rig) { s.powerCut(); s.startAll() },

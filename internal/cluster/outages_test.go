@@ -10,6 +10,7 @@ import (
 )
 
 func TestAReportRecallsEveryOutageAndNothingElse(t *testing.T) {
+	t.Parallel()
 	crashOne := func(s *rig) { s.crashInstance(s.instances(web)[0]) }
 	for name, c := range map[string]struct {
 		replicas spec.Replicas
@@ -54,6 +55,7 @@ func TestAReportRecallsEveryOutageAndNothingElse(t *testing.T) {
 }
 
 func TestTheEndOfAReportedOutageIsPostedPromptly(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	tell := func(healthy bool) {
 		for _, p := range s.instances(web) {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestAnInstanceKnowsWhetherItsGenerationAbandons(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))
 	next := manifests(2, "b")
@@ -31,6 +32,7 @@ func TestAnInstanceKnowsWhetherItsGenerationAbandons(t *testing.T) {
 }
 
 func TestAnAbandonThatWaitsBehindAStuckPurgeCallsItOff(t *testing.T) {
+	t.Parallel()
 	for _, next := range []message.Intent{{App: web, Generation: 3, Remove: true}, manifests(3, "b")} {
 		s := newSite(t, 1, 4)
 		s.install(manifests(1, "a"))
@@ -52,6 +54,7 @@ func TestAnAbandonThatWaitsBehindAStuckPurgeCallsItOff(t *testing.T) {
 }
 
 func TestAStagedAbandonCallsOffAStuckPurgeAtItsTime(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))
 	s.outside.down = true
@@ -66,6 +69,7 @@ func TestAStagedAbandonCallsOffAStuckPurgeAtItsTime(t *testing.T) {
 }
 
 func TestALaterAbandonLeavesAPurgeItsOwn(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))
 	s.outside.down = true // as if its hook failed
@@ -83,6 +87,7 @@ func TestALaterAbandonLeavesAPurgeItsOwn(t *testing.T) {
 }
 
 func TestARemovalInheritsNoAbandon(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))
 	s.outside.down = true
@@ -95,6 +100,7 @@ func TestARemovalInheritsNoAbandon(t *testing.T) {
 }
 
 func TestStatusNamesWhatARunningAppCannotPrune(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))
 	for _, c := range [][2]string{{"a Widget", "still to prune: a Widget"}, {"", ""}} {
@@ -105,6 +111,7 @@ func TestStatusNamesWhatARunningAppCannotPrune(t *testing.T) {
 }
 
 func TestARemovalSaysWhatItCouldNotDeleteOutside(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))
 	s.outside.left = "a Widget stays"
@@ -114,6 +121,7 @@ func TestARemovalSaysWhatItCouldNotDeleteOutside(t *testing.T) {
 }
 
 func TestARestartedInstanceIsStillOfTheLastGoodVersion(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))
 	s.ask(message.Request{ID: 1, Action: message.Restart, App: web})
@@ -122,6 +130,7 @@ func TestARestartedInstanceIsStillOfTheLastGoodVersion(t *testing.T) {
 }
 
 func TestADeployThatFailsAfterARemovalWasCalledOffIsReverted(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		purge    bool
 		removals uint64
@@ -164,6 +173,7 @@ func TestADeployThatFailsAfterARemovalWasCalledOffIsReverted(t *testing.T) {
 }
 
 func TestACalledOffRemovalIsRevertedThoughTheLogWasLostDuringIt(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))
 	s.outside.down = true // as if its hook failed

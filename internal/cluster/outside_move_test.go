@@ -22,6 +22,7 @@ func onTrialOutside(t *testing.T, machines int) *rig {
 }
 
 func TestTheLossOfAMachineTurnsNoRolloutBackOutside(t *testing.T) {
+	t.Parallel()
 	for lost := 1; lost <= 2; lost++ {
 		s := onTrialOutside(t, 6)
 		for range lost {
@@ -34,6 +35,7 @@ func TestTheLossOfAMachineTurnsNoRolloutBackOutside(t *testing.T) {
 }
 
 func TestAHoldTurnsNoRolloutBackOutside(t *testing.T) {
+	t.Parallel()
 	s := onTrialOutside(t, 4)
 	s.holdAll("a spacewalk")
 	s.machines[1].powerOff()
@@ -44,6 +46,7 @@ func TestAHoldTurnsNoRolloutBackOutside(t *testing.T) {
 }
 
 func TestAMachineThatReturnsTurnsNoRolloutBackOutside(t *testing.T) {
+	t.Parallel()
 	for onFailure, want := range map[spec.OnFailure]string{spec.Revert: "a", spec.Hold: "b"} {
 		s := newSite(t, 1, 4)
 		s.install(manifests(1, "a"))
@@ -63,6 +66,7 @@ func TestAMachineThatReturnsTurnsNoRolloutBackOutside(t *testing.T) {
 }
 
 func TestAnInstanceKnowsWhetherItIsARevert(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))
 	s.deploy(manifests(2, "b", "APP=crash"))
@@ -80,6 +84,7 @@ func TestAnInstanceKnowsWhetherItIsARevert(t *testing.T) {
 }
 
 func TestAMoveToKubernetesWaitsWhileItsOnlyMachineIsDrained(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateless(1, 1))
 	s.assign(message.Drain, 1)

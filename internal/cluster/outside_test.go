@@ -66,6 +66,7 @@ func manifests(generation uint64, release string, settings ...string) message.In
 }
 
 func TestOnlyARemovalTakesDownWhatRunsOutside(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))
 	equal(t, "the machine", s.where(web), "[1]")
@@ -89,6 +90,7 @@ func TestOnlyARemovalTakesDownWhatRunsOutside(t *testing.T) {
 }
 
 func TestALatePurgeNamesItsOwnGeneration(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))
 	s.machines[1].powerOff()
@@ -102,6 +104,7 @@ func TestALatePurgeNamesItsOwnGeneration(t *testing.T) {
 }
 
 func TestAPurgeLongAfterARemovalNeedsNoMachineThatRanTheApp(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))
 	s.send(message.Intent{App: web, Generation: 2, Remove: true})
@@ -120,6 +123,7 @@ func TestAPurgeLongAfterARemovalNeedsNoMachineThatRanTheApp(t *testing.T) {
 }
 
 func TestAPurgeAfterALostLogNeedsNoMachineThatRanTheApp(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 6)
 	s.install(manifests(1, "a"))
 	s.send(message.Intent{App: web, Generation: 2, Remove: true})
@@ -138,6 +142,7 @@ func TestAPurgeAfterALostLogNeedsNoMachineThatRanTheApp(t *testing.T) {
 }
 
 func TestAnInstanceKnowsWhetherItsGenerationIsARollback(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	for i, rollback := range []bool{false, true, false} {
 		next := manifests(uint64(i+1), fmt.Sprint(i))
@@ -148,6 +153,7 @@ func TestAnInstanceKnowsWhetherItsGenerationIsARollback(t *testing.T) {
 }
 
 func TestAnInstanceIsConfirmedOnlyOnceItsGenerationRuns(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	confirmed := func() string { return fmt.Sprint(slices.Compact(slices.Clone(s.outside.confirmed))) }
 	s.install(manifests(1, "a"))
@@ -162,6 +168,7 @@ func TestAnInstanceIsConfirmedOnlyOnceItsGenerationRuns(t *testing.T) {
 }
 
 func TestARollbackOfAHeldInstallIsNoRemoval(t *testing.T) {
+	t.Parallel()
 	for _, away := range []bool{false, true} {
 		s := newSite(t, 1, 4)
 		first := manifests(1, "a", "APP=crash")
@@ -182,6 +189,7 @@ func TestARollbackOfAHeldInstallIsNoRemoval(t *testing.T) {
 }
 
 func TestARemovalWaitsForAMachineThatReachesKubernetes(t *testing.T) {
+	t.Parallel()
 	for name, end := range map[string]func(*rig){
 		"[2 false]": func(s *rig) { s.machines[3].Host.Start() },
 		"[]": func(s *rig) {
@@ -204,6 +212,7 @@ func TestARemovalWaitsForAMachineThatReachesKubernetes(t *testing.T) {
 }
 
 func TestAChangeOfRuntimeAndMachineTakesItDown(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))
 	s.ask(message.Request{ID: 1, Action: message.Drain, Machine: 3})
@@ -214,6 +223,7 @@ func TestAChangeOfRuntimeAndMachineTakesItDown(t *testing.T) {
 }
 
 func TestAChangeOfRuntimeTakesItDownOnceItHasWorked(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))
 	s.deploy(intent(2, "b", "APP=crash"))
@@ -224,6 +234,7 @@ func TestAChangeOfRuntimeTakesItDownOnceItHasWorked(t *testing.T) {
 }
 
 func TestTheMachineThatCarriesOutARemovalHasItsHooksImages(t *testing.T) {
+	t.Parallel()
 	for _, away := range []bool{false, true} {
 		s := newSite(t, 1, 4)
 		s.install(manifests(1, "a"))
@@ -239,6 +250,7 @@ func TestTheMachineThatCarriesOutARemovalHasItsHooksImages(t *testing.T) {
 }
 
 func TestARemovalGoesOnWithoutAReleaseThatCannotBeFetched(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))
 	s.machines[1].powerOff()
@@ -248,6 +260,7 @@ func TestARemovalGoesOnWithoutAReleaseThatCannotBeFetched(t *testing.T) {
 }
 
 func TestTheDeadlineStandsStillWhileAnInstanceCannotBeChecked(t *testing.T) {
+	t.Parallel()
 	for _, recovers := range []bool{true, false} {
 		s := newSite(t, 1, 2)
 		s.install(manifests(1, "a"))
@@ -272,6 +285,7 @@ func TestTheDeadlineStandsStillWhileAnInstanceCannotBeChecked(t *testing.T) {
 }
 
 func TestAServerThatHangsOverTheDeadlineFailsNoRelease(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.install(manifests(1, "a"))
 	next := manifests(2, "b", "APP=sick")
@@ -300,6 +314,7 @@ func TestAServerThatHangsOverTheDeadlineFailsNoRelease(t *testing.T) {
 }
 
 func TestAMachineThatCanAskNobodyAppliesNothingAgain(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.install(manifests(1, "a"))
 	s.controllers[0].PowerOff()
@@ -314,6 +329,7 @@ func TestAMachineThatCanAskNobodyAppliesNothingAgain(t *testing.T) {
 }
 
 func TestAPurgeSaysWhatItMayHaveLeftOutside(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	remove := func(generation uint64, purge bool, want string) {
 		s.send(message.Intent{App: web, Generation: generation, Remove: true, Purge: purge})

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAnOverrideNeedsNoMachineToObeyTheOldLog(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	var old []world.Snapshot
 	for _, c := range s.controllers {

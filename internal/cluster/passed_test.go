@@ -10,6 +10,7 @@ import (
 )
 
 func TestGenerationsPassedOverByALeaderThatDiesAreSuperseded(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.deploy(intent(2, "b", "APP=sick"))
 	s.Run(10 * time.Second)
@@ -25,6 +26,7 @@ func TestGenerationsPassedOverByALeaderThatDiesAreSuperseded(t *testing.T) {
 }
 
 func TestRollbackBegunByALeaderThatDiesMeetsNoNeedForWhatItUndid(t *testing.T) {
+	t.Parallel()
 	for _, waited := range []bool{false, true} {
 		s := installed(t, 3)
 		second, back, user := intent(2, "b"), intent(3, "a"), intent(1, "user")

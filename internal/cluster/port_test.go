@@ -36,6 +36,7 @@ func leavingAPort(t *testing.T) *rig {
 }
 
 func TestARolloutKeepsItsOldPortToGoBackTo(t *testing.T) {
+	t.Parallel()
 	s := leavingAPort(t)
 	equal(t, "revert", s.crew(func(c *Controller, done func(error)) { c.Revert(web, 0, "no", done) }), nil)
 	s.Run(time.Hour)
@@ -43,6 +44,7 @@ func TestARolloutKeepsItsOldPortToGoBackTo(t *testing.T) {
 }
 
 func TestAnOldPortIsFreeOnceTheRolloutHasSettled(t *testing.T) {
+	t.Parallel()
 	s := leavingAPort(t)
 	s.expect(2, message.Running)
 	s.Run(time.Second)
@@ -50,6 +52,7 @@ func TestAnOldPortIsFreeOnceTheRolloutHasSettled(t *testing.T) {
 }
 
 func TestARolloutTakesNoPortFromAnAppThatHasIt(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.install(onPort(stateless(1, 1), 80))
 	s.deploy(proxyOn(80))
@@ -60,6 +63,7 @@ func TestARolloutTakesNoPortFromAnAppThatHasIt(t *testing.T) {
 }
 
 func TestAHeldFailureKeepsItsOldPortForTheCrewsRevert(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.install(onPort(stateful(1, 1), 80))
 	next := onPort(stateful(2, 1, "APP=crash"), 81)
@@ -74,6 +78,7 @@ func TestAHeldFailureKeepsItsOldPortForTheCrewsRevert(t *testing.T) {
 }
 
 func TestARevertToAPortThatIsTakenIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, version := range []func(uint64, spec.Replicas) message.Intent{
 		stateless, func(generation uint64, replicas spec.Replicas) message.Intent { return stateful(generation, replicas) },
 	} {
@@ -91,6 +96,7 @@ func TestARevertToAPortThatIsTakenIsRefused(t *testing.T) {
 }
 
 func TestAFailureKeepsItsCauseBesideWhatKeepsAReplicaDown(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.install(stateful(1, 1))
 	s.deploy(stateful(2, 1, "HOOK=fail"))
@@ -103,6 +109,7 @@ func TestAFailureKeepsItsCauseBesideWhatKeepsAReplicaDown(t *testing.T) {
 }
 
 func TestARevertIsTakenWhileTheOnlyMachineThatFitsIsAway(t *testing.T) {
+	t.Parallel()
 	for name, leave := range map[string]func(*rig){
 		"down":    func(s *rig) { s.machines[1].powerOff() },
 		"drained": func(s *rig) { s.assign(message.Drain, 1) },
@@ -120,6 +127,7 @@ func TestARevertIsTakenWhileTheOnlyMachineThatFitsIsAway(t *testing.T) {
 }
 
 func TestAMachineThatIsDownAndKnownNotToFitExcusesNoRevert(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	for generation := range uint64(2) {
 		next := onPort(stateless(generation+1, 1), 80+int(generation))
@@ -142,6 +150,7 @@ func TestAMachineThatIsDownAndKnownNotToFitExcusesNoRevert(t *testing.T) {
 }
 
 func TestARetiredMachinesLabelsRefuseNoRevert(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 5)
 	s.assign(message.Retire, 3)
 	for generation := range uint64(2) {
@@ -159,6 +168,7 @@ func TestARetiredMachinesLabelsRefuseNoRevert(t *testing.T) {
 }
 
 func TestARevertThatWouldStopWhatServesAndStartNothingIsRefused(t *testing.T) {
+	t.Parallel()
 	forget := func(s *rig) {
 		s.machines[1].powerOff()
 		for _, c := range s.controllers {
@@ -197,6 +207,7 @@ func TestARevertThatWouldStopWhatServesAndStartNothingIsRefused(t *testing.T) {
 }
 
 func TestAnInstanceWaitsForOneThatIsStoppingOnItsPort(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	s.install(onPort(stateless(1, 1), 80))
 	m, old := s.machines[0], s.instances(web)[0]
@@ -211,6 +222,7 @@ func TestAnInstanceWaitsForOneThatIsStoppingOnItsPort(t *testing.T) {
 }
 
 func TestARolloutThatWaitsForAPortStartsOnceItIsFree(t *testing.T) {
+	t.Parallel()
 	for name, next := range map[string]message.Intent{"removed": {App: web, Generation: 2, Remove: true}, "moved": onPort(stateless(2, 1), 81)} {
 		s := newSite(t, 1, 1)
 		s.install(onPort(stateless(1, 1), 80))

@@ -6,6 +6,7 @@ import (
 )
 
 func TestTheCrewCanRevertToWhatRanThoughTheGroundKeepsAnother(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.install(stateless(1, 1))
 	next := stateless(3, 1)

@@ -22,6 +22,7 @@ func (s *rig) dataSince() string {
 }
 
 func TestPurgeThatNeverArrivesIsDoneOnce(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	next := intent(3, "c")
 	next.LastPurge = 2
@@ -36,6 +37,7 @@ func TestPurgeThatNeverArrivesIsDoneOnce(t *testing.T) {
 }
 
 func TestAForgottenPurgeIsDoneOnce(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	for _, next := range []message.Intent{intent(3, "c"), intent(4, "d")} {
 		next.Purged = 2
@@ -45,6 +47,7 @@ func TestAForgottenPurgeIsDoneOnce(t *testing.T) {
 }
 
 func TestPurgeGoesByTheDatasOwnTag(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	forgetful := s.machines[0]
 	forgetful.powerOff()
@@ -70,6 +73,7 @@ func TestPurgeGoesByTheDatasOwnTag(t *testing.T) {
 }
 
 func TestPurgeOutlivesEveryKeeper(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	away := s.machines[0]
 	away.powerOff()
@@ -88,6 +92,7 @@ func TestPurgeOutlivesEveryKeeper(t *testing.T) {
 }
 
 func TestPurgeThatFailsSaysSoAndBlocksNothing(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	host := s.host(0)
 	host.undeletable = true
@@ -102,6 +107,7 @@ func TestPurgeThatFailsSaysSoAndBlocksNothing(t *testing.T) {
 }
 
 func TestPurgedAppLeavesReportsWhileTheGroundRemembersIt(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.send(purge(2))
 	s.expect(2, message.Removed)
@@ -119,6 +125,7 @@ func TestPurgedAppLeavesReportsWhileTheGroundRemembersIt(t *testing.T) {
 }
 
 func TestARestartOfTheAgentDoesNotEndABlockedPurge(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	host := s.host(0)
 	host.undeletable = true
@@ -130,6 +137,7 @@ func TestARestartOfTheAgentDoesNotEndABlockedPurge(t *testing.T) {
 }
 
 func TestARemovedAppIsReportedWhileAMachineCannotPurgeIt(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	away := s.host(0)
 	away.undeletable = true

@@ -41,6 +41,7 @@ func (s *rig) wipeControllers() {
 }
 
 func TestPowerCutWithOneControllerDeadForGood(t *testing.T) {
+	t.Parallel()
 	for machines := 1; machines <= 7; machines++ {
 		s := installed(t, machines)
 		s.controllers[0].PowerOff()
@@ -57,6 +58,7 @@ func TestPowerCutWithOneControllerDeadForGood(t *testing.T) {
 }
 
 func TestLeaderInOfficeRequestsAnEpochWhenItsKeepersReturnEmpty(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 5)
 	s.powerOffMachines()
 	for _, m := range s.machines {
@@ -76,6 +78,7 @@ func TestLeaderInOfficeRequestsAnEpochWhenItsKeepersReturnEmpty(t *testing.T) {
 }
 
 func TestControllerWithAnOldRosterDoesNotDeclareOverASoundCluster(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.controllers[2].SetSplit(true)
 	s.machines[3].Partition()
@@ -90,6 +93,7 @@ func TestControllerWithAnOldRosterDoesNotDeclareOverASoundCluster(t *testing.T) 
 }
 
 func TestReplayedAnswerDeclaresNothing(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.powerCut()
 	for _, m := range s.members {
@@ -112,6 +116,7 @@ func TestReplayedAnswerDeclaresNothing(t *testing.T) {
 }
 
 func TestAnswerToALoneEpochRequestIsNotUsedOnceTheOthersHaveGoneOn(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	lone := s.controllers[0]
 	for _, m := range s.members[1:] {
@@ -144,6 +149,7 @@ func (s *rig) powerOffMachines() {
 }
 
 func TestControllersThatLostEverythingLearnFromTheMachines(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	broken := intent(2, "b", "APP=crash")
 	s.deploy(broken)
@@ -162,6 +168,7 @@ func TestControllersThatLostEverythingLearnFromTheMachines(t *testing.T) {
 }
 
 func TestRolloutThatFailsAfterTheLogWasLostStillTurnsBack(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	broken := intent(2, "b", "APP=sick")
 	broken.Spec.Hooks.OnUnknown = spec.Continue
@@ -173,6 +180,7 @@ func TestRolloutThatFailsAfterTheLogWasLostStillTurnsBack(t *testing.T) {
 }
 
 func TestOnlyReplicaRemembersWhatToTurnBackTo(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	s.install(intent(1, "a"))
 	broken := intent(3, "c", "APP=sick")
@@ -192,6 +200,7 @@ func TestOnlyReplicaRemembersWhatToTurnBackTo(t *testing.T) {
 }
 
 func TestClusterThatLostEveryDiskTurnsBackToWhatTheGroundSaw(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.powerCut()
 	for _, m := range s.members {
@@ -209,6 +218,7 @@ func TestClusterThatLostEveryDiskTurnsBackToWhatTheGroundSaw(t *testing.T) {
 }
 
 func TestRemovalOutlivesTheLog(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	for _, m := range s.machines[:3] {
 		m.powerOff()
@@ -225,6 +235,7 @@ func TestRemovalOutlivesTheLog(t *testing.T) {
 }
 
 func TestForgottenRequiredGenerationWaitsForAnOperator(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 1)
 	for _, c := range s.controllers {
 		c.wipe()
@@ -240,6 +251,7 @@ func TestForgottenRequiredGenerationWaitsForAnOperator(t *testing.T) {
 }
 
 func TestMachineWithAnOldDiskStartsNothingOld(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	host := s.host(0)
 	old := host.Disk().Snapshot()
@@ -255,6 +267,7 @@ func TestMachineWithAnOldDiskStartsNothingOld(t *testing.T) {
 }
 
 func TestOtherMachinesKeepAnOnlyReplicaFromGoingBack(t *testing.T) {
+	t.Parallel()
 	single := func(generation uint64, release string) message.Intent {
 		one := intent(generation, release)
 		one.Spec.Replicas = 1
@@ -286,6 +299,7 @@ func TestOtherMachinesKeepAnOnlyReplicaFromGoingBack(t *testing.T) {
 }
 
 func TestAnyTwoDisksMayGoBackAtAnyMomentOfARollout(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(80) {
 		s := newSite(t, seed, 3)
 		s.install(intent(1, "a"))
@@ -311,6 +325,7 @@ func TestAnyTwoDisksMayGoBackAtAnyMomentOfARollout(t *testing.T) {
 }
 
 func TestNothingStartsUntilANewerGenerationIsRuledOut(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	late := []*member{s.controllers[2].member, s.machines[2].member}
 	s.controllers[2].PowerOff()
@@ -329,6 +344,7 @@ func TestNothingStartsUntilANewerGenerationIsRuledOut(t *testing.T) {
 }
 
 func TestCrewsOverrideGoesOnWithThoseInReach(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.leader().Override("nothing is wrong", func(err error) { contains(t, err.Error(), "nothing to override") })
 	s.powerCut()
@@ -352,6 +368,7 @@ func TestCrewsOverrideGoesOnWithThoseInReach(t *testing.T) {
 }
 
 func TestRestartsNeedNoLeader(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.controllers[0].PowerOff()
 	s.controllers[1].PowerOff()
@@ -363,6 +380,7 @@ func TestRestartsNeedNoLeader(t *testing.T) {
 }
 
 func TestIntentThatCannotBeRecordedDoesNotStopRestarts(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 5)
 	s.follower().PowerOff()
 	s.Run(time.Second)
@@ -383,6 +401,7 @@ func TestIntentThatCannotBeRecordedDoesNotStopRestarts(t *testing.T) {
 }
 
 func TestRetiredMachineDoesNotRestartAReplicaThatHasMoved(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	stateful := intent(1, "a")
 	stateful.Spec.Stateful = true
@@ -399,6 +418,7 @@ func TestRetiredMachineDoesNotRestartAReplicaThatHasMoved(t *testing.T) {
 }
 
 func TestKeepersThatFallSilentAreReplaced(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 20)
 	s.Run(time.Hour)
 	for range 4 {
@@ -414,6 +434,7 @@ func TestKeepersThatFallSilentAreReplaced(t *testing.T) {
 }
 
 func TestHoldsAndRetirementsOutliveTheLog(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.leader().Hold(web, "an experiment", func(error) {})
 	s.ask(message.Request{ID: 1, Action: message.Retire, Machine: 3})
@@ -424,6 +445,7 @@ func TestHoldsAndRetirementsOutliveTheLog(t *testing.T) {
 }
 
 func TestOutcomesOutliveTheLog(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.install(intent(2, "b"))
 	s.install(intent(3, "c"))
@@ -433,6 +455,7 @@ func TestOutcomesOutliveTheLog(t *testing.T) {
 }
 
 func TestControllersThatReviveAnOldEpochBeginANewOne(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	var old []world.Snapshot
 	for _, c := range s.controllers {
@@ -455,6 +478,7 @@ func TestControllersThatReviveAnOldEpochBeginANewOne(t *testing.T) {
 }
 
 func TestControllersThatAreFoundedTwiceLearnFromTheMachines(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.install(intent(2, "b"))
 	for _, c := range s.controllers {
@@ -467,6 +491,7 @@ func TestControllersThatAreFoundedTwiceLearnFromTheMachines(t *testing.T) {
 }
 
 func TestWordOfACopyOfTheControllersBeginsANewEpoch(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.tell(message.KindReceipt, message.Receipt{Epoch: 1, Term: s.leader().office.Fence.Term + 3})
 	s.await("a new epoch", func() bool { return s.report.Epoch > 1 })
@@ -480,6 +505,7 @@ func TestWordOfACopyOfTheControllersBeginsANewEpoch(t *testing.T) {
 }
 
 func TestMachineThatMissedARemovalRestartsNothingUnasked(t *testing.T) {
+	t.Parallel()
 	for _, frozen := range []bool{true, false} {
 		s := installed(t, 3)
 		host := s.host(0)
@@ -503,6 +529,7 @@ func TestMachineThatMissedARemovalRestartsNothingUnasked(t *testing.T) {
 }
 
 func TestPowerCutWhileTheFirstRosterIsMadeNeedsNoGround(t *testing.T) {
+	t.Parallel()
 	for after := time.Duration(0); after < 250*time.Millisecond; after += 2 * time.Millisecond {
 		s := newSite(t, uint64(after), 1)
 		s.powerCut()
@@ -527,6 +554,7 @@ func TestPowerCutWhileTheFirstRosterIsMadeNeedsNoGround(t *testing.T) {
 }
 
 func TestFailureReturnsToAFirstReleaseThatOnlySomeReplicasHadProven(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	first := intent(1, "a")
 	first.Spec.Rollout.MinHealthy = spec.Duration(time.Minute)
@@ -553,6 +581,7 @@ func TestFailureReturnsToAFirstReleaseThatOnlySomeReplicasHadProven(t *testing.T
 }
 
 func TestClusterRequestsAnEpochSoonOnlyIfNobodyIsSilent(t *testing.T) {
+	t.Parallel()
 	for _, silent := range []int{0, 1} {
 		s := installed(t, 3)
 		s.powerCut()
@@ -566,6 +595,7 @@ func TestClusterRequestsAnEpochSoonOnlyIfNobodyIsSilent(t *testing.T) {
 }
 
 func TestControllersThatHealWithinSecondsKeepTheirEpoch(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	for _, c := range s.controllers {
 		c.Kill()
@@ -582,6 +612,7 @@ func TestControllersThatHealWithinSecondsKeepTheirEpoch(t *testing.T) {
 }
 
 func TestOverrideWithEveryDiskEmptyRestsOnTheGroundsAnswer(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.powerCut()
 	for _, m := range s.members[:4] {
@@ -606,6 +637,7 @@ func TestOverrideWithEveryDiskEmptyRestsOnTheGroundsAnswer(t *testing.T) {
 }
 
 func TestFounderWithAFullDiskDoesNotHoldUpTheOtherTwo(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	s.controllers[2].wipe()
 	s.controllers[1].PowerOff()
@@ -626,6 +658,7 @@ func TestFounderWithAFullDiskDoesNotHoldUpTheOtherTwo(t *testing.T) {
 
 // The third cannot join until both founders have stored that it is a member.
 func TestAControllerJoinsAnEpochThoughAFoundersDiskHasFilledSince(t *testing.T) {
+	t.Parallel()
 	for _, leads := range []bool{true, false} {
 		s := installed(t, 4)
 		s.controllers[1].PowerOff()

@@ -25,6 +25,7 @@ func (s *rig) data() (text string) {
 }
 
 func TestAnAppThatBecomesStatefulAgainKeepsTheDataThatItRunsOn(t *testing.T) {
+	t.Parallel()
 	failedAttempt := func(s *rig, replicas spec.Replicas) {
 		s.install(stateless(1, replicas))
 		s.deploy(stateful(2, replicas, "APP=crash"))
@@ -76,6 +77,7 @@ func TestAnAppThatBecomesStatefulAgainKeepsTheDataThatItRunsOn(t *testing.T) {
 }
 
 func TestReplicasThatStayedKeepTheirNumbersAfterATimeWithout(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(stateful(1, 3))
 	s.install(stateless(2, 3))
@@ -85,6 +87,7 @@ func TestReplicasThatStayedKeepTheirNumbersAfterATimeWithout(t *testing.T) {
 }
 
 func TestAReplicaWhoseDataLayUntouchedStillWaitsForIt(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(stateful(1, 2))
 	s.assign(message.Drain, 1)
@@ -101,6 +104,7 @@ func TestAReplicaWhoseDataLayUntouchedStillWaitsForIt(t *testing.T) {
 }
 
 func TestAReplicaWithNowhereElseToGoTakesTheMachineOfOneThatWasStopped(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 3))
 	s.install(stateful(2, 1))
@@ -114,6 +118,7 @@ func TestAReplicaWithNowhereElseToGoTakesTheMachineOfOneThatWasStopped(t *testin
 }
 
 func TestAStoppedReplicasMachineIsTakenThoughItsHomeWasDropped(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 3))
 	s.install(stateful(2, 1))
@@ -128,6 +133,7 @@ func TestAStoppedReplicasMachineIsTakenThoughItsHomeWasDropped(t *testing.T) {
 }
 
 func TestAStoppedReplicaKeepsItsDataWhileAnotherMachineWillDo(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 2))
 	s.install(stateful(2, 1))
@@ -140,6 +146,7 @@ func TestAStoppedReplicaKeepsItsDataWhileAnotherMachineWillDo(t *testing.T) {
 }
 
 func TestFewerReplicasTakeNoDataThatARevertWouldNeed(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 3))
 	s.assign(message.Retire, 0)
@@ -150,6 +157,7 @@ func TestFewerReplicasTakeNoDataThatARevertWouldNeed(t *testing.T) {
 }
 
 func TestAFailedStatelessDeployMovesNoHome(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 1))
 	before := s.data()
@@ -166,6 +174,7 @@ func TestAFailedStatelessDeployMovesNoHome(t *testing.T) {
 }
 
 func TestAnAppThatRunsAtAHigherReplicasHomeStaysThere(t *testing.T) {
+	t.Parallel()
 	for replicas, want := range map[spec.Replicas]string{1: "1=0 ", 2: "0=0 1=1 "} {
 		s := newSite(t, 1, 3)
 		s.install(stateful(1, 2))
@@ -178,6 +187,7 @@ func TestAnAppThatRunsAtAHigherReplicasHomeStaysThere(t *testing.T) {
 }
 
 func TestHealingTakesNoDataFromAHeldRolloutsNewReplica(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.install(stateful(1, 1))
 	s.deploy(stateful(2, 2))
@@ -189,6 +199,7 @@ func TestHealingTakesNoDataFromAHeldRolloutsNewReplica(t *testing.T) {
 }
 
 func TestAStatefulReleaseIsNotOfferedAwayFromItsHomes(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 6)
 	s.install(stateful(1, 2))
 	s.machines[0].powerOff()
@@ -204,6 +215,7 @@ func TestAStatefulReleaseIsNotOfferedAwayFromItsHomes(t *testing.T) {
 }
 
 func TestARedeployStartsWhereItsHookRanThoughItsFormerMachineReturns(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateless(1, 1))
 	s.send(message.Intent{App: web, Generation: 2, Remove: true})
@@ -218,6 +230,7 @@ func TestARedeployStartsWhereItsHookRanThoughItsFormerMachineReturns(t *testing.
 }
 
 func TestADeadMachineIsNotWhereAJobLastRan(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateless(1, 1))
 	s.machines[0].powerOff()
@@ -230,6 +243,7 @@ func TestADeadMachineIsNotWhereAJobLastRan(t *testing.T) {
 }
 
 func TestAnAppThatWasHealedAtAHigherReplicasHomeStaysThere(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.install(stateful(1, 2))
 	s.install(stateless(2, 1))
@@ -241,6 +255,7 @@ func TestAnAppThatWasHealedAtAHigherReplicasHomeStaysThere(t *testing.T) {
 }
 
 func TestAStoppedReplicaKeepsItsHomeWhenALowerOnesMachineIsTaken(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 5)
 	s.install(stateful(1, 3))
 	s.install(stateful(2, 1))

@@ -8,6 +8,7 @@ import (
 )
 
 func TestANewEpochSaysWhetherTheKeepersRememberEveryOutcome(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	first := s.report.Epoch
 	s.powerCut()

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAGateThatANewerGenerationShutStaysShutAfterALostLog(t *testing.T) {
+	t.Parallel()
 	back, unbuilt := intent(3, "a"), intent(3, "c")
 	back.Rollback, back.Paused = true, true
 	removal := message.Intent{App: web, Generation: 3, Remove: true, Paused: true}
@@ -32,6 +33,7 @@ func TestAGateThatANewerGenerationShutStaysShutAfterALostLog(t *testing.T) {
 
 // The staged deploy's time has come, but not its release, so only the log knows of it.
 func TestAGateThatAStagedDeployShutStaysShutAfterALostLog(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.deploy(gatedIntent(2, 8))
 	staged := intent(3, "c")
@@ -51,6 +53,7 @@ func TestAGateThatAStagedDeployShutStaysShutAfterALostLog(t *testing.T) {
 }
 
 func TestACanaryThatLostItsLogWithdrawsItsTicket(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	canary := intent(2, "b")
 	canary.Keep = []digest.Short{releaseOf("a").Short()}
@@ -70,6 +73,7 @@ func TestACanaryThatLostItsLogWithdrawsItsTicket(t *testing.T) {
 
 // The log goes before the time comes, and only the later of two staged deploys is sent again.
 func TestAGateStaysShutIfTheLogLostADeployThatWasStagedBehindIt(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.deploy(gatedIntent(2, 8))
 	soon, late := intent(3, "c"), intent(4, "d")

@@ -10,6 +10,7 @@ import (
 )
 
 func TestABlockedRevertIsReportedWithTheEndOfItsReason(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.deploy(intent(2, "b", "APP=spoil"))
 	s.Run(time.Hour)
@@ -20,6 +21,7 @@ func TestABlockedRevertIsReportedWithTheEndOfItsReason(t *testing.T) {
 }
 
 func TestACrashLoopIsReportedWithItsCauseAndLastLine(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	host, id := s.host(1), s.instances(web)[1].ID
 	host.data[web+" is spoilt"] = true
@@ -34,6 +36,7 @@ func TestACrashLoopIsReportedWithItsCauseAndLastLine(t *testing.T) {
 }
 
 func TestAnUpgradeStalledByFullDisksIsReportedWithItsOldInstances(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.machines[1].full, s.machines[2].full = true, true
 	next := intent(2, "b")
@@ -49,6 +52,7 @@ func TestAnUpgradeStalledByFullDisksIsReportedWithItsOldInstances(t *testing.T) 
 }
 
 func TestAReportSaysThatARestartIsUnderWay(t *testing.T) {
+	t.Parallel()
 	s, slow := newSite(t, 1, 3), intent(1, "a")
 	slow.Spec.Rollout.MinHealthy *= 12
 	s.install(slow)
@@ -59,6 +63,7 @@ func TestAReportSaysThatARestartIsUnderWay(t *testing.T) {
 }
 
 func TestAReportNamesTheStandbysAndCountsTheMachinesInService(t *testing.T) {
+	t.Parallel()
 	s := newSiteWith(t, 1, 4, 1)
 	s.install(intent(1, "a"))
 	s.ask(message.Request{ID: 1, Action: message.Drain, Machine: 0})

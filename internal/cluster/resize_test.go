@@ -21,6 +21,7 @@ func (s *rig) dropLastMachine() {
 }
 
 func TestAMachineThatIsNoLongerCountedIsGivenUp(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.assign(message.Drain, 0)
 	s.assign(message.Drain, 1)
@@ -37,6 +38,7 @@ func TestAMachineThatIsNoLongerCountedIsGivenUp(t *testing.T) {
 }
 
 func TestAMachineIsUsedOnceTheGroundCountsIt(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(intent(1, "a"))
 	s.uncounted++

@@ -9,6 +9,7 @@ import (
 )
 
 func TestARestartIsNotDoneWhileAnInstanceIsOutOfReach(t *testing.T) {
+	t.Parallel()
 	for _, returns := range []bool{true, false} {
 		s := installed(t, 3)
 		s.machines[2].Kill()
@@ -30,6 +31,7 @@ func TestARestartIsNotDoneWhileAnInstanceIsOutOfReach(t *testing.T) {
 }
 
 func TestANewLeaderTooNamesTheInstanceThatARestartMissed(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.machines[2].Kill()
 	s.leader().Kill()
@@ -38,6 +40,7 @@ func TestANewLeaderTooNamesTheInstanceThatARestartMissed(t *testing.T) {
 }
 
 func TestARestartOutlastsAHiccupOfEveryMachine(t *testing.T) {
+	t.Parallel()
 	for _, returns := range []bool{true, false} {
 		s := installed(t, 3)
 		s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Restart, App: web})

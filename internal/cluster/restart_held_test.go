@@ -9,6 +9,7 @@ import (
 )
 
 func TestAnInstanceThatARestartNeverReachedComesBackUnderAHeldFailure(t *testing.T) {
+	t.Parallel()
 	for name, strike := range map[string]func(*rig){
 		"a crash": func(s *rig) {
 			for _, p := range s.instancesOf("a") {

@@ -33,6 +33,7 @@ func (s *rig) expectNoStart(release string, generation uint64) {
 }
 
 func TestPowerCutUnderAHookNeverBringsBackTheDisplacedVersion(t *testing.T) {
+	t.Parallel()
 	// A lost log takes the waiting intent with it, until the ground sends that again.
 	for lost, want := range map[bool]string{false: "c c c", true: "a a a"} {
 		s, next := hookOver(t, 3, intent(2, "b", "APP=sick"))
@@ -51,6 +52,7 @@ func TestPowerCutUnderAHookNeverBringsBackTheDisplacedVersion(t *testing.T) {
 }
 
 func TestPowerCutInMidRolloutWithOneControllerDeadAfterIt(t *testing.T) {
+	t.Parallel()
 	for setting, want := range map[string]string{"APP=well": "b b b", "APP=sick": "a a a"} {
 		s := installed(t, 3)
 		s.deploy(intent(2, "b", setting))
@@ -66,6 +68,7 @@ func TestPowerCutInMidRolloutWithOneControllerDeadAfterIt(t *testing.T) {
 }
 
 func TestDisplacedVersionStaysDownOnceTheHookIsOver(t *testing.T) {
+	t.Parallel()
 	s, _ := hookOver(t, 1, intent(2, "b", "APP=sick"))
 	s.powerCut()
 	for _, c := range s.controllers {
@@ -78,6 +81,7 @@ func TestDisplacedVersionStaysDownOnceTheHookIsOver(t *testing.T) {
 }
 
 func TestAPermitThatAHookOvertakesIsVoid(t *testing.T) {
+	t.Parallel()
 	for lag := 30 * time.Millisecond; lag < 60*time.Millisecond; lag += time.Millisecond {
 		s := newSite(t, 1, 1)
 		s.install(intent(1, "a"))
@@ -97,6 +101,7 @@ func TestAPermitThatAHookOvertakesIsVoid(t *testing.T) {
 }
 
 func TestAnOldLogDoesNotRestartADisplacedVersion(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	s.install(intent(1, "a"))
 	s.deploy(intent(2, "b", "APP=sick"))
@@ -118,6 +123,7 @@ func TestAnOldLogDoesNotRestartADisplacedVersion(t *testing.T) {
 }
 
 func TestTheGoodVersionRestartsUnderTheNewestNumberSeen(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	s.install(intent(1, "a"))
 	s.Run(time.Minute)
@@ -139,6 +145,7 @@ func TestTheGoodVersionRestartsUnderTheNewestNumberSeen(t *testing.T) {
 }
 
 func TestPowerCutAtTheInstantOfAStartForgetsNoNumber(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		s := newSite(t, seed, 1)
 		s.install(intent(1, "a"))
@@ -160,6 +167,7 @@ func TestPowerCutAtTheInstantOfAStartForgetsNoNumber(t *testing.T) {
 }
 
 func TestStuckRolloutKeepsNoSurplusOfTheGoodRelease(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	single := func(generation uint64, release string) message.Intent {
 		one := intent(generation, release)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestRetiringWaitsOutTheGracePeriodOfAReplicaOrARun(t *testing.T) {
+	t.Parallel()
 	replica := intent(1, "a")
 	replica.Spec.Stateful, replica.Spec.Replicas, replica.Spec.Hooks.BeforeRollout = true, 1, nil
 	for _, in := range []message.Intent{replica, job(1, "*/10 * * * *", "HOOK=slow")} {

@@ -23,6 +23,7 @@ func overriddenOnOneRack(s *rig) (missing []*member) {
 }
 
 func TestAHookRunsOnceTheKeepersThatWereGivenUpAreBack(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		s := installed(t, 3)
 		s.powerCut()
@@ -44,6 +45,7 @@ func TestAHookRunsOnceTheKeepersThatWereGivenUpAreBack(t *testing.T) {
 }
 
 func TestOnlyTheReturnOfEveryKeeperWithItsDiskEndsADoubt(t *testing.T) {
+	t.Parallel()
 	for name, comeBack := range map[string]func(s *rig, missing []*member){
 		"one stays away": func(_ *rig, missing []*member) { startEach(missing[1:]...) },
 		"they are empty": func(s *rig, missing []*member) {
@@ -75,6 +77,7 @@ func TestOnlyTheReturnOfEveryKeeperWithItsDiskEndsADoubt(t *testing.T) {
 
 // The survivors know only an old roster, and neither generation 2 nor its hook.
 func TestKeepersThatReturnTellOfTheHookThatTheyRan(t *testing.T) {
+	t.Parallel()
 	s, _ := overriddenOnAnOldDisk(t)
 	s.deploy(intent(2, "b"))
 	s.expectWaiting(2, message.ForGround)

@@ -19,6 +19,7 @@ func installed(t *testing.T, machines int) *rig {
 }
 
 func TestFirstInstallStartsItsReplicasTogether(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 5)
 	s.send(intent(1, "a"))
 	s.expectWaiting(1, message.ForRelease)
@@ -38,6 +39,7 @@ func TestFirstInstallStartsItsReplicasTogether(t *testing.T) {
 }
 
 func TestUpgradeReplacesOneAtATime(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 5)
 	s.install(intent(2, "b"))
 	s.expectRunning("b b b")
@@ -47,6 +49,7 @@ func TestUpgradeReplacesOneAtATime(t *testing.T) {
 }
 
 func TestFailedRolloutReturnsToTheLastGoodReleaseUnderItsOwnNumber(t *testing.T) {
+	t.Parallel()
 	for behaviour, note := range map[string]string{"APP=sick": "not healthy within 5m", "APP=crash": "exited 3 times: exit status 1", "HOOK=fail": "the hook on machine"} {
 		t.Run(behaviour, func(t *testing.T) {
 			s := installed(t, 5)
@@ -69,6 +72,7 @@ func TestFailedRolloutReturnsToTheLastGoodReleaseUnderItsOwnNumber(t *testing.T)
 }
 
 func TestFailedFirstInstallLeavesNothingRunning(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.deploy(intent(1, "a", "APP=sick"))
 	s.expect(1, message.Failed)
@@ -76,6 +80,7 @@ func TestFailedFirstInstallLeavesNothingRunning(t *testing.T) {
 }
 
 func TestMissingRuntimeFailsTheGenerationAndSaysSo(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	next := intent(2, "b")
 	next.Spec.Runtime = spec.Container
@@ -86,6 +91,7 @@ func TestMissingRuntimeFailsTheGenerationAndSaysSo(t *testing.T) {
 }
 
 func TestHoldStartsNoOldCode(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 5)
 	next := intent(2, "b", "APP=sick")
 	next.Spec.Rollout.OnFailure = spec.Hold
@@ -99,6 +105,7 @@ func TestHoldStartsNoOldCode(t *testing.T) {
 }
 
 func TestRollbackAndScalingRestartNothingNeedlessly(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 5)
 	back := intent(2, "a")
 	back.Rollback = true
@@ -114,6 +121,7 @@ func TestRollbackAndScalingRestartNothingNeedlessly(t *testing.T) {
 }
 
 func TestLastGoodIsResolvedOnTheCluster(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.deploy(intent(2, "b", "APP=sick"))
 	s.Run(20 * time.Second)
@@ -129,6 +137,7 @@ func TestLastGoodIsResolvedOnTheCluster(t *testing.T) {
 }
 
 func TestNewestWholeGenerationWinsAndTheRestAreRecorded(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	for _, generation := range []uint64{4, 2, 3, 4} {
 		s.send(intent(generation, fmt.Sprint(generation)))
@@ -142,6 +151,7 @@ func TestNewestWholeGenerationWinsAndTheRestAreRecorded(t *testing.T) {
 }
 
 func TestBurstOfGenerationsGoesStraightToTheLast(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	for generation := uint64(2); generation <= 5; generation++ {
 		s.deploy(intent(generation, fmt.Sprint(generation)))
@@ -155,6 +165,7 @@ func TestBurstOfGenerationsGoesStraightToTheLast(t *testing.T) {
 }
 
 func TestStreamOfGenerationsDoesNotStarveTheApp(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	for generation := uint64(2); generation < 60; generation++ {
 		s.deploy(intent(generation, fmt.Sprint(generation)))
@@ -167,6 +178,7 @@ func TestStreamOfGenerationsDoesNotStarveTheApp(t *testing.T) {
 }
 
 func TestRequiredGenerationIsNeverSkippedUnlessAbandoned(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	required, after := intent(2, "b"), intent(3, "c")
 	required.Required, after.After = true, 2
@@ -184,6 +196,7 @@ func TestRequiredGenerationIsNeverSkippedUnlessAbandoned(t *testing.T) {
 }
 
 func TestRemovalKeepsDataUnlessPurged(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	away, near := s.host(0), s.host(1)
 	away.Partition()
@@ -208,6 +221,7 @@ func TestRemovalKeepsDataUnlessPurged(t *testing.T) {
 }
 
 func TestStagedGenerationWaitsForItsTimeOrForResume(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	staged := intent(2, "b")
 	staged.NotBefore = s.leader().now() + 2*3600
@@ -226,6 +240,7 @@ func TestStagedGenerationWaitsForItsTimeOrForResume(t *testing.T) {
 }
 
 func TestOutcomesAndLogsRepeatUntilConfirmed(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	early := s.report
 	s.deploy(intent(2, "b", "APP=crash"))
@@ -241,6 +256,7 @@ func TestOutcomesAndLogsRepeatUntilConfirmed(t *testing.T) {
 }
 
 func TestControllersKeepOnlyWhatIsNeeded(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.install(intent(2, "b"))
 	keeping := intent(3, "c")
@@ -259,6 +275,7 @@ func TestControllersKeepOnlyWhatIsNeeded(t *testing.T) {
 }
 
 func TestAppsSpreadOverTheMachines(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 6)
 	for i := range 8 {
 		app := intent(1, "a")
@@ -272,6 +289,7 @@ func TestAppsSpreadOverTheMachines(t *testing.T) {
 }
 
 func TestPurgeBehindAnAbandonedGenerationBlocksNothing(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	required := intent(2, "b")
 	required.Required = true
@@ -284,6 +302,7 @@ func TestPurgeBehindAnAbandonedGenerationBlocksNothing(t *testing.T) {
 }
 
 func TestPurgeThatIsHeldBackIsSuperseded(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.send(message.Intent{App: web, Generation: 2, Remove: true, Purge: true, Paused: true})
 	s.install(intent(3, "b"))

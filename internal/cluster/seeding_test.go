@@ -13,6 +13,7 @@ import (
 
 // A leader of release 1.0 writes the log, and tells no keeper.
 func TestWhatAnOlderLeaderLoggedReachesTheKeepers(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	leader := s.leader()
 	older := leader.apps[web].Record.Clone()
@@ -36,6 +37,7 @@ func TestWhatAnOlderLeaderLoggedReachesTheKeepers(t *testing.T) {
 }
 
 func TestTheLastHoldStaysLiftedIfAnOlderLeaderLiftedIt(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 4)
 	leader := s.leader()
 	leader.Hold(web, "an experiment", func(err error) { equal(t, "the hold's error", err, nil) })

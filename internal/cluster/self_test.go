@@ -8,6 +8,7 @@ import (
 )
 
 func TestEveryControllerKnowsThatAHoldStopsARolloutAndNotItsRevert(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	hold := func(reason string) {
 		equal(t, "the hold", s.crew(func(c *Controller, done func(error)) { c.Hold("", reason, done) }), nil)

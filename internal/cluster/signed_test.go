@@ -11,6 +11,7 @@ import (
 )
 
 func TestAPrivilegedAppBeginsOnlyIfItIsSigned(t *testing.T) {
+	t.Parallel()
 	privileged := func(generation uint64, release, signature string) message.Intent {
 		next := intent(generation, release)
 		next.Spec.Devices, next.Spec.Signature = []string{"/dev/null"}, []byte(signature)

@@ -24,6 +24,7 @@ func deployWithTwo(t *testing.T, slow int, each time.Duration, restarted int) er
 }
 
 func TestTwoLoneControllersGoOnThoughOneHasASlowDisk(t *testing.T) {
+	t.Parallel()
 	for _, each := range []time.Duration{500 * time.Millisecond, 1400 * time.Millisecond, 2 * time.Second, 3 * time.Second, 5 * time.Second, 8 * time.Second, 12 * time.Second, 25 * time.Second, 45 * time.Second} {
 		for slow := range 2 {
 			for restarted := range 2 {
@@ -36,6 +37,7 @@ func TestTwoLoneControllersGoOnThoughOneHasASlowDisk(t *testing.T) {
 }
 
 func TestTwoLoneControllersGoOnThoughTheFirstTakesEightSecondsToSync(t *testing.T) {
+	t.Parallel()
 	if err := deployWithTwo(t, 0, 8*time.Second, 0); err != nil {
 		t.Error(err)
 	}

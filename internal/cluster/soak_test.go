@@ -22,6 +22,7 @@ func (s *rig) rollBackTo(release string) {
 }
 
 func TestGoingBackDoesNotWaitOutMinHealthyBetweenReplicas(t *testing.T) {
+	t.Parallel()
 	for name, goBack := range map[string]func(*rig){
 		"a rollback":            func(s *rig) { s.expect(2, message.Running); s.rollBackTo("a") },
 		"past two releases":     func(s *rig) { s.expect(2, message.Running); s.install(soaking(3, "c")); s.rollBackTo("a") },
@@ -53,6 +54,7 @@ func TestGoingBackDoesNotWaitOutMinHealthyBetweenReplicas(t *testing.T) {
 }
 
 func TestARollbackToAReleaseThatNeverServedHereIsProvenInFull(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(soaking(2, "b"))
 	s.rollBackTo("a")
@@ -61,6 +63,7 @@ func TestARollbackToAReleaseThatNeverServedHereIsProvenInFull(t *testing.T) {
 }
 
 func TestARollbackThatCannotStartTakesOneReplica(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(soaking(1, "a"))
 	s.install(soaking(2, "b"))

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAnUpgradeThatIsReplacedInItsTrialIsSuperseded(t *testing.T) {
+	t.Parallel()
 	var s Solo
 	for generation := range uint64(2) {
 		next := intent(generation+1, string(rune('a'+generation)))

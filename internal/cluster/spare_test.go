@@ -14,6 +14,7 @@ func (s *rig) revert() {
 }
 
 func TestARevertKeepsWhatServesUntilItIsReplaced(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ first, next message.Intent }{
 		"other machines": {onMachines(stateless(1, 3), "false"), onMachines(stateless(2, 3), "true")},
 		"more replicas":  {stateless(1, 3), stateless(2, 6)},
@@ -48,6 +49,7 @@ func TestARevertKeepsWhatServesUntilItIsReplaced(t *testing.T) {
 }
 
 func TestADrainDuringARestartKeepsMaxUnavailable(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(stateless(1, 2))
 	s.fewest = 2
@@ -72,6 +74,7 @@ func growing(t *testing.T, first, next message.Intent) *rig {
 }
 
 func TestAHoldStopsNoInstanceThatItsRolloutHasAdded(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string][2]message.Intent{
 		"stateful":       {stateful(1, 2), stateful(2, 4)},
 		"not stateful":   {stateless(1, 2), stateless(2, 4)},
@@ -91,6 +94,7 @@ func TestAHoldStopsNoInstanceThatItsRolloutHasAdded(t *testing.T) {
 }
 
 func TestALongHookStopsNoReplicaThatADisplacedRolloutHasAdded(t *testing.T) {
+	t.Parallel()
 	s := growing(t, stateful(1, 2), stateful(2, 4))
 	next := stateful(3, 4, "HOOK=slow")
 	next.Spec.Hooks.Timeout *= 100
@@ -100,6 +104,7 @@ func TestALongHookStopsNoReplicaThatADisplacedRolloutHasAdded(t *testing.T) {
 }
 
 func TestUnderAHoldADrainStillStopsAnAddedInstance(t *testing.T) {
+	t.Parallel()
 	s := growing(t, stateless(1, 2), stateless(2, 4))
 	s.holdWeb("docking")
 	m := s.machines[s.instancesOf("2")[0].machine]
@@ -109,6 +114,7 @@ func TestUnderAHoldADrainStillStopsAnAddedInstance(t *testing.T) {
 }
 
 func TestAStuckChangeOfMachinesGivesWayAtOnce(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	s.deploy(onMachines(unhooked(intent(2, "a")), "none"))
 	s.Run(2 * time.Minute)
@@ -118,6 +124,7 @@ func TestAStuckChangeOfMachinesGivesWayAtOnce(t *testing.T) {
 }
 
 func TestADrainOrARetirementEndsARevertedReleaseThatNothingReplaces(t *testing.T) {
+	t.Parallel()
 	for _, action := range []message.Action{message.Drain, message.Retire} {
 		s := newSite(t, 1, 4)
 		s.install(onMachines(stateless(1, 2), "false"))

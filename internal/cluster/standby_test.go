@@ -22,6 +22,7 @@ func (s *rig) voters() string {
 }
 
 func TestStandbyReplacesADeadControllerWithNoWordFromTheGround(t *testing.T) {
+	t.Parallel()
 	for machines := 1; machines <= 4; machines++ {
 		s := withStandbys(t, uint64(machines), machines, 1)
 		s.controllers[1].PowerOff()
@@ -46,6 +47,7 @@ func TestStandbyReplacesADeadControllerWithNoWordFromTheGround(t *testing.T) {
 }
 
 func TestReplacedControllerReturnsAsAStandby(t *testing.T) {
+	t.Parallel()
 	s := withStandbys(t, 1, 3, 1)
 	s.controllers[0].Partition()
 	s.Run(10 * time.Minute)
@@ -61,6 +63,7 @@ func TestReplacedControllerReturnsAsAStandby(t *testing.T) {
 }
 
 func TestLastControllerReplacesTheOtherTwo(t *testing.T) {
+	t.Parallel()
 	s := withStandbys(t, 1, 3, 2)
 	s.controllers[0].PowerOff()
 	s.controllers[1].PowerOff()
@@ -69,6 +72,7 @@ func TestLastControllerReplacesTheOtherTwo(t *testing.T) {
 }
 
 func TestStandbysReplaceAllThreeVoters(t *testing.T) {
+	t.Parallel()
 	s := withStandbys(t, 1, 3, 2)
 	for _, c := range s.controllers[:lan.Replicas] {
 		c.PowerOff()
@@ -79,6 +83,7 @@ func TestStandbysReplaceAllThreeVoters(t *testing.T) {
 }
 
 func TestStandbyThatIsOnlyCutOffFromTheVotersTakesNoPlace(t *testing.T) {
+	t.Parallel()
 	s := withStandbys(t, 1, 6, 1)
 	for _, c := range s.controllers[:lan.Replicas] {
 		world.Cut(c.Host, s.controllers[lan.Replicas].Host)
@@ -89,6 +94,7 @@ func TestStandbyThatIsOnlyCutOffFromTheVotersTakesNoPlace(t *testing.T) {
 
 // The site's standing checks do the work, as in TestDrawnFaults.
 func TestDrawnFaultsWithStandbys(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -111,6 +117,7 @@ func TestDrawnFaultsWithStandbys(t *testing.T) {
 }
 
 func TestCopyOfAMachineIsNamedWhileItKeepsTrying(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	leader := s.leader()
 	for range 20 {

@@ -17,6 +17,7 @@ func withoutReplicaZero(t *testing.T) (s *rig, one, two string) {
 }
 
 func TestLoweringReplicasGoesOnThoughNoneThatRemainsHasAHome(t *testing.T) {
+	t.Parallel()
 	same := stateful(1, 1)
 	same.Generation = 2
 	for _, next := range []message.Intent{stateful(2, 1), same} {
@@ -34,6 +35,7 @@ func TestLoweringReplicasGoesOnThoughNoneThatRemainsHasAHome(t *testing.T) {
 }
 
 func TestALoweringThatFailsOnAStandInSetsNothingAside(t *testing.T) {
+	t.Parallel()
 	s, one, two := withoutReplicaZero(t)
 	s.deploy(unhooked(stateful(2, 1, "APP=crash")))
 	s.expect(2, message.Failed)
@@ -43,6 +45,7 @@ func TestALoweringThatFailsOnAStandInSetsNothingAside(t *testing.T) {
 }
 
 func TestNoReplicaStandsInForOneThatMayYetRun(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(stateful(1, 3))
 	s.machines[0].powerOff()
@@ -66,6 +69,7 @@ func TestNoReplicaStandsInForOneThatMayYetRun(t *testing.T) {
 }
 
 func TestAHookOrAJobFailsSoonerThanRunOnAStandIn(t *testing.T) {
+	t.Parallel()
 	for _, next := range []message.Intent{statefulJob(2, ""), stateful(2, 1)} {
 		s, one, two := withoutReplicaZero(t)
 		s.deploy(next)
@@ -81,6 +85,7 @@ func TestAHookOrAJobFailsSoonerThanRunOnAStandIn(t *testing.T) {
 }
 
 func TestAGenerationThatFollowsALoweringAtOnceTakesItsStandInsMachine(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.install(holding(stateful(1, 2)))
 	s.assign(message.Retire, 0)

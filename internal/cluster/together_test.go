@@ -34,6 +34,7 @@ func (s *rig) hostsOf(count int) string {
 }
 
 func TestStatefulAppsThatBeginTogetherSpreadOut(t *testing.T) {
+	t.Parallel()
 	for name, edit := range map[string]func(message.Intent) message.Intent{"a hook": func(next message.Intent) message.Intent { return next }, "no hook": unhooked} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 1, 3)
@@ -47,6 +48,7 @@ func TestStatefulAppsThatBeginTogetherSpreadOut(t *testing.T) {
 }
 
 func TestAHomeKeepsItsPortBeforeItsReplicaStarts(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	for index := range 2 { // so that the first machine stays the emptier
 		other := onMachines(stateless(1, 1), "true")
@@ -69,6 +71,7 @@ func TestAHomeKeepsItsPortBeforeItsReplicaStarts(t *testing.T) {
 }
 
 func TestAPortIsFreeOnceTheAppThatKeptItHasFailed(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 1)
 	first := onPort(stateful(1, 1, "HOOK=slow"), 80)
 	first.Spec.Hooks.Timeout = spec.Duration(10 * time.Minute)
@@ -83,6 +86,7 @@ func TestAPortIsFreeOnceTheAppThatKeptItHasFailed(t *testing.T) {
 }
 
 func TestAnAppSaysWhoseHomeKeepsItsPortAndGetsItOnceThatIsHeld(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 2)
 	s.install(onPort(stateless(1, 1), 80))
 	db := holding(onPort(stateful(1, 1, "HOOK=slow"), 80))

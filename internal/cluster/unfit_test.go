@@ -28,6 +28,7 @@ func revertPast(t *testing.T, machines int, spoilt ...int) (s *rig, fewest int) 
 }
 
 func TestRevertGetsPastAMachineOnWhichTheGoodReleaseFails(t *testing.T) {
+	t.Parallel()
 	for machines, spoilt := range map[int][]int{4: {0}, 6: {0, 3, 4}} {
 		s, fewest := revertPast(t, machines, spoilt...)
 		s.expectRunning("a a a")
@@ -37,6 +38,7 @@ func TestRevertGetsPastAMachineOnWhichTheGoodReleaseFails(t *testing.T) {
 }
 
 func TestRevertWithNowhereToGoKeepsMaxUnavailableUntilTheMachineIsDrained(t *testing.T) {
+	t.Parallel()
 	for machines, spoilt := range map[int][]int{3: {0}, 5: {0, 3, 4}} {
 		s, fewest := revertPast(t, machines, spoilt...)
 		contains(t, s.status().Note, "the revert is blocked on machine")
@@ -51,6 +53,7 @@ func TestRevertWithNowhereToGoKeepsMaxUnavailableUntilTheMachineIsDrained(t *tes
 }
 
 func TestAMachineThatWasMendedKeepsItsReplicaThroughACrash(t *testing.T) {
+	t.Parallel()
 	s, _ := revertPast(t, 3, 0)
 	delete(s.machines[0].data, web+" is spoilt")
 	s.Run(time.Hour)

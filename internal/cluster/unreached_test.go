@@ -16,6 +16,7 @@ func (s *rig) restartLeader() {
 }
 
 func TestNewLeaderNamesTheMachineThatARolloutLeftBehind(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(*rig){"a restart": (*rig).restartLeader, "a lost log": (*rig).wipeControllers} {
 		t.Run(name, func(t *testing.T) {
 			s := installed(t, 6)
@@ -34,6 +35,7 @@ func TestNewLeaderNamesTheMachineThatARolloutLeftBehind(t *testing.T) {
 }
 
 func TestLeaderNamesAMachineThatLeftBeforeItsReign(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 6)
 	s.host(0).Partition()
 	s.restartLeader()
@@ -43,6 +45,7 @@ func TestLeaderNamesAMachineThatLeftBeforeItsReign(t *testing.T) {
 }
 
 func TestNewLeaderNamesNoMachineThatLeftAfterTheRollout(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 6)
 	s.install(intent(2, "b"))
 	s.host(0).Partition()

@@ -12,6 +12,7 @@ import (
 
 // Together they are more than one command of the log can hold.
 func TestHundredsOfLargeRequiredIntentsWait(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	const last = 280
 	large := func(generation uint64) message.Intent {
@@ -40,6 +41,7 @@ func TestHundredsOfLargeRequiredIntentsWait(t *testing.T) {
 }
 
 func TestDeployThatARollbackUndidDoesNotRunWhileThatWaits(t *testing.T) {
+	t.Parallel()
 	s := installed(t, 3)
 	back := intent(3, "z")
 	back.Rollback = true
@@ -53,6 +55,7 @@ func TestDeployThatARollbackUndidDoesNotRunWhileThatWaits(t *testing.T) {
 }
 
 func TestAnIntentReplacesALostOneThatWaitsUnderItsNumber(t *testing.T) {
+	t.Parallel()
 	for _, waiting := range []uint64{1, 2 * app.InRecord} {
 		s := installed(t, 3)
 		last := 1 + waiting

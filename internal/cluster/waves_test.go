@@ -23,6 +23,7 @@ func (s *rig) hearSuccess(from contact.Node, tickets ...message.Ticket) {
 }
 
 func TestAGateOpensOnlyOnEveryCanarysTicket(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(intent(1, "a"))
 	s.deploy(gatedIntent(2, 8, 9))
@@ -37,6 +38,7 @@ func TestAGateOpensOnlyOnEveryCanarysTicket(t *testing.T) {
 }
 
 func TestAGateStaysShutOnceALaterRollbackWaits(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(intent(1, "a"))
 	s.deploy(gatedIntent(2, 8))
@@ -48,6 +50,7 @@ func TestAGateStaysShutOnceALaterRollbackWaits(t *testing.T) {
 }
 
 func TestAGateStaysShutOnceANewerWaveWaits(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(intent(1, "a"))
 	s.deploy(gatedIntent(2, 8))
@@ -59,6 +62,7 @@ func TestAGateStaysShutOnceANewerWaveWaits(t *testing.T) {
 }
 
 func TestAReplayAfterALostLogRevivesNoGate(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(intent(1, "a"))
 	paused := gatedIntent(2)
@@ -77,6 +81,7 @@ func TestAReplayAfterALostLogRevivesNoGate(t *testing.T) {
 }
 
 func TestACanaryListsItsTicketOnlyWhileTheGenerationRuns(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(intent(1, "a"))
 	canary := intent(2, "b")
@@ -90,6 +95,7 @@ func TestACanaryListsItsTicketOnlyWhileTheGenerationRuns(t *testing.T) {
 }
 
 func TestACanaryThatIsBeingTakenBackListsNoTicket(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, 3)
 	s.install(intent(1, "a"))
 	canary, back := intent(2, "b"), intent(3, "a")

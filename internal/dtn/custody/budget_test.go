@@ -9,6 +9,7 @@ import (
 )
 
 func TestAFewReportsLeaveAtOnceAndManyKeepToTheBudget(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, []window{{a: 1, b: 10, start: 1, end: 600}})
 	report := func(n int) { net.nodes[10].Post(message.KindReport, ground, "", fmt.Append(nil, n)) }
 	net.runUntil(10)

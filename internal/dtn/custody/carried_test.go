@@ -9,6 +9,7 @@ import (
 )
 
 func TestACarriedNoticeWaitsForALeaderThoughTheGroundSpeaksMeanwhile(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, chain())
 	net.Run(2 * time.Hour)
 	net.nodes[10].Deactivate()

@@ -13,6 +13,7 @@ import (
 )
 
 func TestARecallInMidTransferLeavesNoCustodyBehind(t *testing.T) {
+	t.Parallel()
 	for k := range 12 {
 		net := newNetwork(t, ample, chain())
 		kept := net.job("b", message.Bulk, net.patch(mb))
@@ -29,6 +30,7 @@ func TestARecallInMidTransferLeavesNoCustodyBehind(t *testing.T) {
 }
 
 func TestClaimsThatNoShipmentListsDoNotFillARelayForGood(t *testing.T) {
+	t.Parallel()
 	for _, cluster := range []contact.Node{10, 99} {
 		net := newNetwork(t, 20*mb, repeated(120, 16, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 10, start: 60, end: 70}))
 		relay := net.nodes[relayNode]

@@ -13,6 +13,7 @@ import (
 )
 
 func TestWhatWasSentByAClockThatRanAheadIsNotAwaitedUntilThen(t *testing.T) {
+	t.Parallel()
 	for _, ahead := range []time.Duration{6 * time.Hour, 365 * 24 * time.Hour} {
 		for _, wiped := range []bool{false, true} {
 			net := newNetwork(t, ample, []window{{a: 1, b: 10, start: 1, end: 500 * minutesADay, metered: true}})
@@ -36,6 +37,7 @@ func TestWhatWasSentByAClockThatRanAheadIsNotAwaitedUntilThen(t *testing.T) {
 }
 
 func TestTheGroundTellsTheTimeHourlyToTheLeaderThatAsked(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: minutesADay}, {a: 2, b: 10, start: 1, end: minutesADay}})
 	answers := map[time.Duration]bool{}
 	net.radios[10].disputed = true
@@ -56,6 +58,7 @@ func TestTheGroundTellsTheTimeHourlyToTheLeaderThatAsked(t *testing.T) {
 }
 
 func TestAClusterAsksTheTimeAtOnceOnAnIdleLink(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: minutesADay}, {a: 2, b: 10, start: 1, end: minutesADay}})
 	net.runUntil(10)
 	radio, answered := net.radios[10], false

@@ -25,6 +25,7 @@ func chain() []window {
 }
 
 func TestAPatchRunsWithNoRoundTripAndCustodyIsThenReleased(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, chain())
 	patch := net.patch(20 * mb)
 	net.ship(10, net.job("a", message.Routine, patch))
@@ -40,6 +41,7 @@ func TestAPatchRunsWithNoRoundTripAndCustodyIsThenReleased(t *testing.T) {
 }
 
 func TestLostSignalsCauseNoResendAndStrandNothing(t *testing.T) {
+	t.Parallel()
 	for _, lostOfTen := range []int{3, 7, 10} {
 		t.Run(fmt.Sprint(lostOfTen), func(t *testing.T) {
 			net := newNetwork(t, ample, chain())
@@ -59,6 +61,7 @@ func TestLostSignalsCauseNoResendAndStrandNothing(t *testing.T) {
 }
 
 func TestKillingTheReceiverAtEveryTenthKeepsWhatArrived(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, repeated(70, 4, window{a: 1, b: 10, start: 1, end: 61}))
 	patch := net.patch(100 * mb)
 	net.ship(10, net.job("a", message.Routine, patch))
@@ -75,6 +78,7 @@ func TestKillingTheReceiverAtEveryTenthKeepsWhatArrived(t *testing.T) {
 }
 
 func TestWhatARelayLosesIsSentAgain(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(net *network){
 		"wiped":   func(net *network) { net.hosts[2].Disk().Wipe() },
 		"damaged": func(net *network) { net.hosts[2].Disk().DamageBlobs(5) },
@@ -99,6 +103,7 @@ func TestWhatARelayLosesIsSentAgain(t *testing.T) {
 }
 
 func TestAcceptedCustodySurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, repeated(120, 1, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 10, start: 60, end: 70}))
 	patch := net.patch(10 * mb)
 	net.ship(10, net.job("a", message.Routine, patch))
@@ -123,6 +128,7 @@ func TestAcceptedCustodySurvivesPowerLoss(t *testing.T) {
 }
 
 func TestAOneWayLinkWorksThroughAnotherWayBack(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, repeated(120, 6,
 		window{a: 1, b: 2, start: 1, end: 11, forwardOnly: true}, window{a: 2, b: 10, start: 20, end: 30, forwardOnly: true},
 		window{a: 10, b: 3, start: 40, end: 50, forwardOnly: true}, window{a: 3, b: 2, start: 55, end: 60, forwardOnly: true},
@@ -141,6 +147,7 @@ func TestAOneWayLinkWorksThroughAnotherWayBack(t *testing.T) {
 }
 
 func TestAnOverbookedWindowSpillsToASecondRoute(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, []window{
 		{a: 1, b: 2, start: 1, end: 11}, {a: 2, b: 10, start: 20, end: 30},
 		{a: 1, b: 3, start: 1, end: 11}, {a: 3, b: 10, start: 40, end: 50},
@@ -151,6 +158,7 @@ func TestAnOverbookedWindowSpillsToASecondRoute(t *testing.T) {
 }
 
 func TestAPieceCrossesASharedHopOnce(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, []window{
 		{a: 1, b: 2, start: 1, end: 31}, {a: 2, b: 3, start: 35, end: 55},
 		{a: 2, b: 10, start: 60, end: 70}, {a: 3, b: 11, start: 60, end: 70}, {a: 3, b: 12, start: 80, end: 90},
@@ -167,6 +175,7 @@ func TestAPieceCrossesASharedHopOnce(t *testing.T) {
 }
 
 func TestBulkCannotFillARelay(t *testing.T) {
+	t.Parallel()
 	const storage = 30 * mb
 	net := newNetwork(t, storage, repeated(120, 12, window{a: 1, b: 2, start: 1, end: 41}, window{a: 2, b: 10, start: 60, end: 70}))
 	bulk, urgent := net.patch(100*mb), net.patch(2*mb)
@@ -185,6 +194,7 @@ func TestBulkCannotFillARelay(t *testing.T) {
 }
 
 func TestARecallFreesARelay(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: 41}, {a: 2, b: 10, start: 60, end: 70}})
 	net.ship(10, net.job("a", message.Routine, net.patch(20*mb)))
 	net.runUntil(20)
@@ -197,6 +207,7 @@ func TestARecallFreesARelay(t *testing.T) {
 }
 
 func TestAFullDiskRefusesAndThenRecovers(t *testing.T) {
+	t.Parallel()
 	for _, full := range []contact.Node{2, 10} {
 		net := newNetwork(t, ample, chain())
 		net.hosts[full].Disk().SetFull(true)
@@ -213,6 +224,7 @@ func TestAFullDiskRefusesAndThenRecovers(t *testing.T) {
 }
 
 func TestANewerNoticeReplacesAnOlderOneInEveryQueue(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, []window{{a: 2, b: 10, start: 1, end: 61}, {a: 1, b: 2, start: 70, end: 80}})
 	for version := range 3000 {
 		net.nodes[10].Post(message.KindReport, ground, "", fmt.Append(bytes.Repeat([]byte(" "), 500), version))
@@ -228,6 +240,7 @@ func TestANewerNoticeReplacesAnOlderOneInEveryQueue(t *testing.T) {
 }
 
 func TestRelaysForgetWithdrawnNotices(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, chain())
 	for k := range 8 {
 		net.nodes[ground].Withdraw(message.KindIntent, 10, fmt.Sprint(k-1))
@@ -241,6 +254,7 @@ func TestRelaysForgetWithdrawnNotices(t *testing.T) {
 }
 
 func TestANoticeWaitsForALeader(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, chain())
 	net.nodes[10].Deactivate()
 	net.nodes[ground].Post(message.KindIntent, 10, "a", []byte("intent"))
@@ -254,6 +268,7 @@ func TestANoticeWaitsForALeader(t *testing.T) {
 }
 
 func TestARelayCannotForgeAlterOrRedirect(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, repeated(120, 3, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 10, start: 20, end: 30}, window{a: 2, b: 11, start: 20, end: 30}))
 	patch := net.patch(2 * mb)
 	net.ship(10, net.job("a", message.Routine, patch))
@@ -289,6 +304,7 @@ func TestARelayCannotForgeAlterOrRedirect(t *testing.T) {
 }
 
 func TestANewCharterReachesEveryNodeAndOutlivesARestart(t *testing.T) {
+	t.Parallel()
 	first := []window{{a: 1, b: 2, start: 1, end: 11}, {a: 2, b: 10, start: 20, end: 30}}
 	net := newNetwork(t, ample, first)
 	charter := net.nodes[ground].Charter()
@@ -306,6 +322,7 @@ func TestANewCharterReachesEveryNodeAndOutlivesARestart(t *testing.T) {
 }
 
 func TestTheOutlookNamesTheWindow(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, chain())
 	patch := net.patch(80 * mb)
 	net.ship(10, net.job("a", message.Routine, patch))
@@ -340,6 +357,7 @@ func FuzzReceive(f *testing.F) {
 }
 
 func TestASmallJobOvertakesALargeOneOfItsPriority(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, chain())
 	large, small := net.patch(200*mb), net.patch(3*mb)
 	net.ship(10, net.job("a", message.Routine, large), net.job("b", message.Routine, small))
@@ -347,6 +365,7 @@ func TestASmallJobOvertakesALargeOneOfItsPriority(t *testing.T) {
 }
 
 func TestASpareCopyCoversAMissedWindow(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, []window{
 		{a: 1, b: 2, start: 1, end: 11}, {a: 2, b: 10, start: 20, end: 30},
 		{a: 1, b: 3, start: 1, end: 11}, {a: 3, b: 10, start: 40, end: 50},
@@ -358,6 +377,7 @@ func TestASpareCopyCoversAMissedWindow(t *testing.T) {
 }
 
 func TestAHalfSentPatchFinishesOverAnotherRelay(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, repeated(360, 6,
 		window{a: 1, b: 2, start: 1, end: 31}, window{a: 2, b: 10, start: 40, end: 50},
 		window{a: 1, b: 3, start: 100, end: 110}, window{a: 3, b: 10, start: 120, end: 150}))
@@ -372,6 +392,7 @@ func TestAHalfSentPatchFinishesOverAnotherRelay(t *testing.T) {
 }
 
 func TestAnAppliedPatchCostsItsWholeSizeAgain(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, []window{{a: 1, b: 10, start: 1, end: 11}})
 	patch := net.patch(5 * mb)
 	net.ship(10, net.job("a", message.Routine, patch))
@@ -386,6 +407,7 @@ func TestAnAppliedPatchCostsItsWholeSizeAgain(t *testing.T) {
 }
 
 func TestOneTeamsFloodDoesNotCrowdOutAnother(t *testing.T) {
+	t.Parallel()
 	for team, wanted := range map[string]bool{"other": true, "flood": false} {
 		net := newNetwork(t, ample, chain())
 		var jobs []message.Job
@@ -404,6 +426,7 @@ func TestOneTeamsFloodDoesNotCrowdOutAnother(t *testing.T) {
 }
 
 func TestAnOpenLastHopTakesEachPieceAsItComes(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: 30}, {a: 2, b: 10, start: 1, end: 30}})
 	patch := net.patch(20 * message.PieceSize)
 	net.ship(10, net.job("a", message.Routine, patch))

@@ -10,6 +10,7 @@ import (
 )
 
 func TestWhatWaitsAtALastHopIsNotBookedUntilTheClusterAnswersOrItIsUrgent(t *testing.T) {
+	t.Parallel()
 	const day = 24 * 60
 	net := newNetwork(t, 100e6, repeated(360, 40, window{a: ground, b: 2, start: 1, end: 20}, window{a: 2, b: 10, start: 60, end: 80}))
 	net.drop = func(from, to contact.Node, _ bundle.Bundle) bool {
@@ -38,6 +39,7 @@ func TestWhatWaitsAtALastHopIsNotBookedUntilTheClusterAnswersOrItIsUrgent(t *tes
 }
 
 func TestARelayCachesOnlySoManyPatchesThatNobodyWants(t *testing.T) {
+	t.Parallel()
 	const rounds, each = 6, 1000
 	net := newNetwork(t, 1e9, repeated(60, rounds+1, window{a: ground, b: 2, start: 1, end: 20}, window{a: 2, b: 10, start: 21, end: 50}))
 	for round := range rounds {

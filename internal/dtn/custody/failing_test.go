@@ -11,6 +11,7 @@ import (
 
 // In each fleet the dead link is always on the soonest route, and the other route takes no spare copies.
 func TestALinkThatIsDeadForGoodGivesWayToAMeteredOne(t *testing.T) {
+	t.Parallel()
 	w := func(a, b contact.Node, start float64) window {
 		return window{a: a, b: b, start: start, end: start + 10}
 	}
@@ -55,6 +56,7 @@ func TestALinkThatIsDeadForGoodGivesWayToAMeteredOne(t *testing.T) {
 
 // The cluster is never heard, and the other route opens only after its patches could be dormant.
 func TestADeadLastHopGivesWayToARareOneWayRoute(t *testing.T) {
+	t.Parallel()
 	const day = 24 * 60
 	net := newNetwork(t, ample, append(
 		repeated(120, 12*8, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 10, start: 40, end: 50}),
@@ -66,6 +68,7 @@ func TestADeadLastHopGivesWayToARareOneWayRoute(t *testing.T) {
 }
 
 func TestAMeteredRouteIsLeftOnceTheOtherWorksAgain(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, repeated(120, 24,
 		window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 10, start: 40, end: 50},
 		window{a: 1, b: 3, start: 20, end: 30, metered: true}, window{a: 3, b: 10, start: 80, end: 90, metered: true}))

@@ -10,6 +10,7 @@ import (
 )
 
 func TestTheStatusBudgetFollowsTheWholeRoute(t *testing.T) {
+	t.Parallel()
 	const relay, cluster contact.Node = 2, 10
 	quick := func(a, b contact.Node) window { return window{a: a, b: b, end: 600, delay: time.Second / 10} }
 	far, paid := quick(ground, relay), quick(ground, relay)

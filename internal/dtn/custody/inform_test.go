@@ -26,6 +26,7 @@ func (i *informed) NoteIgnored(neighbour uint64, ignored bool) {
 }
 
 func TestAGroupIsToldOfItsReplicasLinksAndOfPiecesThatItCannotStore(t *testing.T) {
+	t.Parallel()
 	net, group := newNetwork(t, ample, chain()), &informed{}
 	net.runUntil(1)
 	net.nodes[10].Inform(group)

@@ -7,6 +7,7 @@ import (
 )
 
 func TestALoadLeavesARelayOnlyOnceItHasCome(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 600, end: 620}, {a: 2, b: 10, start: 0, end: minutesADay}})
 	net.ship(10, net.job("a", message.Routine, net.patch(5*mb)))
 	net.runUntil(10)

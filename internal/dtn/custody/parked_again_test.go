@@ -12,6 +12,7 @@ import (
 
 // Relay 2 cannot reach relay 3 or cluster 12, and its restart makes it forget whom it had parked.
 func TestARestartedRelayWithTwoDeadLinksServesItsOtherCluster(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, 40*mb, repeated(360, 100, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 11, start: 100, end: 110},
 		window{a: 2, b: 3, start: 20, end: 30}, window{a: 3, b: 10, start: 40, end: 50}, window{a: 2, b: 12, start: 60, end: 70}))
 	net.drop = func(from, to contact.Node, _ bundle.Bundle) bool { return from+to == 5 || from == 12 || to == 12 }
@@ -27,6 +28,7 @@ func TestARestartedRelayWithTwoDeadLinksServesItsOtherCluster(t *testing.T) {
 
 // Each of the silent clusters wants enough to fill relay 2, and has for two days when the fix is saved.
 func TestSilentClustersDoNotFillARelayInTurn(t *testing.T) {
+	t.Parallel()
 	windows := repeated(360, 40, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 11, start: 100, end: 110},
 		window{a: 2, b: 3, start: 20, end: 30}, window{a: 3, b: 10, start: 40, end: 50},
 		window{a: 2, b: 12, start: 60, end: 70}, window{a: 2, b: 13, start: 60, end: 70}, window{a: 2, b: 14, start: 60, end: 70})

@@ -15,6 +15,7 @@ import (
 
 // Cluster 10 is out of reach for six days, and wants more than relay 2 holds.
 func TestASilentClusterLeavesItsNeighbourRoom(t *testing.T) {
+	t.Parallel()
 	const returns = 6 * minutesADay
 	shared := repeated(360, 36, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 11, start: 400, end: 410})
 	for name, windows := range map[string][]window{
@@ -41,6 +42,7 @@ func TestASilentClusterLeavesItsNeighbourRoom(t *testing.T) {
 }
 
 func TestARelayIsFreedOfAShipThatHasMovedOn(t *testing.T) {
+	t.Parallel()
 	stays := repeated(60, 4, window{a: 1, b: 2, start: 1, end: 11}, window{a: 1, b: 3, start: 1, end: 11}, window{a: 2, b: 11, start: 20, end: 30})
 	net := newNetwork(t, ample, append(slices.Clone(stays), window{a: 2, b: 10, start: 200, end: 210}))
 	patch := net.patch(5 * mb)
@@ -56,6 +58,7 @@ func TestARelayIsFreedOfAShipThatHasMovedOn(t *testing.T) {
 }
 
 func TestNoCustodyIsTakenForARetiredCluster(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: 11}, {a: 2, b: 10, start: 60, end: 70}})
 	net.recharter(func(c *message.Charter) {
 		without(10)(c)
@@ -73,6 +76,7 @@ func TestNoCustodyIsTakenForARetiredCluster(t *testing.T) {
 
 // The share of each is less than a piece, so no piece can move to show that it is back.
 func TestOneOfManyParkedClustersIsServedOnItsReturn(t *testing.T) {
+	t.Parallel()
 	const returns = 4 * minutesADay
 	windows := append(repeated(360, 32, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 11, start: 40, end: 50}),
 		repeated(360, 16, window{a: 2, b: 10, start: returns, end: returns + 10})...)

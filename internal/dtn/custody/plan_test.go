@@ -72,6 +72,7 @@ func twoBranches(times int) []window {
 }
 
 func TestOneChangedContactGoesOnlyToThoseConcerned(t *testing.T) {
+	t.Parallel()
 	windows := twoBranches(1000)
 	net := newNetwork(t, ample, windows)
 	net.recharter(func(*message.Charter) {})
@@ -99,6 +100,7 @@ func TestOneChangedContactGoesOnlyToThoseConcerned(t *testing.T) {
 }
 
 func TestASiteThatIsSilentForTwoWeeksFindsItsNextContact(t *testing.T) {
+	t.Parallel()
 	trunks := []window{{a: ground, b: 2, start: 1, end: 30 * minutesADay}, {a: ground, b: 3, start: 1, end: 30 * minutesADay}}
 	// The plan reaches three days ahead, and the site moves to another relay on the tenth.
 	days := func(first int) (windows []window) {
@@ -126,6 +128,7 @@ func TestASiteThatIsSilentForTwoWeeksFindsItsNextContact(t *testing.T) {
 }
 
 func TestASiteThatGoesBackToAnOlderShareIsMended(t *testing.T) {
+	t.Parallel()
 	windows := twoBranches(100)
 	net := newNetwork(t, ample, windows)
 	var plan *contact.Plan
@@ -140,6 +143,7 @@ func TestASiteThatGoesBackToAnOlderShareIsMended(t *testing.T) {
 }
 
 func TestAChangeThatIsUndoneOnItsWayDoesNotStay(t *testing.T) {
+	t.Parallel()
 	windows := twoBranches(100)
 	net := newNetwork(t, ample, windows)
 	net.recharter(func(*message.Charter) {})
@@ -150,6 +154,7 @@ func TestAChangeThatIsUndoneOnItsWayDoesNotStay(t *testing.T) {
 }
 
 func TestOnlyTheWayToASiteThatTakesNoSlicesCarriesTheWholeCharter(t *testing.T) {
+	t.Parallel()
 	for _, old := range []contact.Node{2, 10} {
 		windows := twoBranches(100)
 		net := newNetworkAt(t, level.Previous, ample, windows)
@@ -175,6 +180,7 @@ func TestOnlyTheWayToASiteThatTakesNoSlicesCarriesTheWholeCharter(t *testing.T) 
 }
 
 func TestANodeThatIsInstalledWithAKeyThatIsNotYetAppliedIsPutRight(t *testing.T) {
+	t.Parallel()
 	for _, node := range []contact.Node{2, 10} {
 		net := newNetwork(t, ample, twoBranches(100))
 		net.runUntil(20)
@@ -191,6 +197,7 @@ func TestANodeThatIsInstalledWithAKeyThatIsNotYetAppliedIsPutRight(t *testing.T)
 }
 
 func TestARestoredGroundGetsTheNewerPlanBack(t *testing.T) {
+	t.Parallel()
 	const relay, cluster, away contact.Node = 2, 10, 11
 	often := repeated(10, 40, window{a: ground, b: relay, start: 1, end: 4}, window{a: relay, b: cluster, start: 5, end: 8})
 	windows := append(often, window{a: relay, b: away, start: 150, end: 155}, window{a: relay, b: away, start: 250, end: 255})
@@ -220,6 +227,7 @@ func TestARestoredGroundGetsTheNewerPlanBack(t *testing.T) {
 }
 
 func TestAGroundThatIsRestoredInPlaceGivesAWipedRelayTheNewerPlan(t *testing.T) {
+	t.Parallel()
 	const relay, cluster contact.Node = 2, 10
 	windows := []window{{a: ground, b: relay, start: 1, end: minutesADay}, {a: relay, b: cluster, start: 1, end: minutesADay}}
 	eachLevel(t, func(t *testing.T, at level.Level) {
@@ -237,6 +245,7 @@ func TestAGroundThatIsRestoredInPlaceGivesAWipedRelayTheNewerPlan(t *testing.T) 
 }
 
 func TestARestoredGroundTakesNoPlanThatItNeverSigned(t *testing.T) {
+	t.Parallel()
 	windows := []window{{a: ground, b: 2, start: 1, end: minutesADay}, {a: 2, b: 10, start: 1, end: minutesADay}}
 	net := newNetwork(t, ample, windows)
 	net.replan(append(windows, window{a: 2, b: 10, start: 2000, end: 2010}))
@@ -251,6 +260,7 @@ func TestARestoredGroundTakesNoPlanThatItNeverSigned(t *testing.T) {
 }
 
 func TestASiteThatGoesBackToAPlanThatHasRunOutGetsItsShareUnasked(t *testing.T) {
+	t.Parallel()
 	// It hears from one relay and speaks to another, so nothing that it hears opens a way back.
 	days := func(count int) []window {
 		return repeated(60, 24*count, window{a: ground, b: 2, start: 1, end: 4}, window{a: ground, b: 3, start: 1, end: 4},
@@ -266,6 +276,7 @@ func TestASiteThatGoesBackToAPlanThatHasRunOutGetsItsShareUnasked(t *testing.T) 
 }
 
 func TestAnInventoryShowsNoShareThatAPowerCutCouldTake(t *testing.T) {
+	t.Parallel()
 	windows := []window{{a: ground, b: 2, start: 1, end: 20}}
 	net := newNetwork(t, ample, windows)
 	net.runUntil(5)
@@ -277,6 +288,7 @@ func TestAnInventoryShowsNoShareThatAPowerCutCouldTake(t *testing.T) {
 }
 
 func TestARestoredGroundIsToldOfATrunkThatItsBackupLacks(t *testing.T) {
+	t.Parallel()
 	trunk := func(relay contact.Node) window { return window{a: ground, b: relay, start: 1, end: minutesADay} }
 	net := newNetwork(t, ample, []window{trunk(2), trunk(3), {a: 2, b: 10, start: 1, end: minutesADay}})
 	backup := net.nodes[ground].Charter()

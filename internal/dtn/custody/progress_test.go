@@ -9,6 +9,7 @@ import (
 )
 
 func TestAPatchIsReplaceableOnlyWhileItWaitsForACrowdedWindow(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		size    int64
 		minute  float64

@@ -9,6 +9,7 @@ import (
 )
 
 func TestADeploysClustersShareTheTrunkInAQuote(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, append(chain(), repeated(120, 12, window{a: 2, b: 11, start: 60, end: 70})...))
 	late := func(second int64) (count int) {
 		node := net.nodes[ground]
@@ -25,6 +26,7 @@ func TestADeploysClustersShareTheTrunkInAQuote(t *testing.T) {
 }
 
 func TestEachClusterThatSharesAHopHasItInItsRoute(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, append(chain(), repeated(120, 12, window{a: 2, b: 11, start: 60, end: 70})...))
 	guesses := []Guess{{10, message.Routine, mb, "a"}, {11, message.Routine, mb, "a"}, {2, message.Bulk, mb, "a"}}
 	for i, outlook := range net.nodes[ground].Quote(guesses) {
@@ -35,6 +37,7 @@ func TestEachClusterThatSharesAHopHasItInItsRoute(t *testing.T) {
 }
 
 func TestAQuoteKnowsItsRiskAndWhatItWaitsBehind(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, chain())
 	node := net.nodes[ground]
 	net.ship(10, net.job("a", message.Bulk, net.patch(20*mb)))
@@ -50,6 +53,7 @@ func TestAQuoteKnowsItsRiskAndWhatItWaitsBehind(t *testing.T) {
 }
 
 func TestSeveralAppsOfOneClusterAreQuotedTogether(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, chain())
 	outlooks := net.nodes[ground].Quote([]Guess{{10, message.Routine, 2 * mb, "a"}, {10, message.Urgent, 2 * mb, "b"}})
 	if !outlooks[1].Arrives.Before(outlooks[0].Arrives) || outlooks[1].Arrives.IsZero() {

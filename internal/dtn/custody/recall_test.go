@@ -7,6 +7,7 @@ import (
 )
 
 func TestARecallOutlivesAChangeOfLeader(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(*network){
 		"one that has heard the relay": func(net *network) { net.nodes[ground].Activate(1, 99) },
 		"one that has just started": func(net *network) {

@@ -10,6 +10,7 @@ import (
 
 // The world finishes work off the loop in a drawn order.
 func TestPiecesHashedOffTheLoopAreTakenInOrder(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, chain())
 	relay, want := net.nodes[relayNode], []int(nil)
 	for number := range 100 {

@@ -22,6 +22,7 @@ func oceans() []window {
 }
 
 func TestAShipThatRoamsJoinsNoRegionsAndIsStillServedAbroad(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, oceans())
 	if regions := net.nodes[ground].fleet.Regions(); len(regions) != 2 {
 		t.Fatalf("there are %d regions", len(regions))
@@ -37,6 +38,7 @@ func TestAShipThatRoamsJoinsNoRegionsAndIsStillServedAbroad(t *testing.T) {
 }
 
 func TestARelayIsSentOnlyTheInventoriesOfTheSitesThatItServes(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, oceans())
 	heard := map[contact.Node]bool{}
 	net.drop = func(_, to contact.Node, b bundle.Bundle) bool {
@@ -64,6 +66,7 @@ func (net *network) crowd(large message.Patch) (small message.Patch) {
 }
 
 func TestACrowdedRegionIsBookedOffTheLoopAndSendsEachPieceOnce(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, oceans())
 	large := net.patch(20 * mb)
 	small := net.crowd(large)
@@ -75,6 +78,7 @@ func TestACrowdedRegionIsBookedOffTheLoopAndSendsEachPieceOnce(t *testing.T) {
 }
 
 func TestAForecastInACrowdedRegionAllowsForTheWorkThatGoesFirst(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, oceans())
 	net.crowd(net.patch(100 * mb))
 	net.runUntil(10)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestIntentsForADeadOrDeafClusterDoNotCrossTheTrunkAtEveryContact(t *testing.T) {
+	t.Parallel()
 	const intents, size = 100, 2000
 	for name, mute := range map[string]bool{"dead": true, "deaf": false} {
 		net := newNetwork(t, ample, repeated(360, 24, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 10, start: 20, end: 21}))
@@ -33,6 +34,7 @@ func TestIntentsForADeadOrDeafClusterDoNotCrossTheTrunkAtEveryContact(t *testing
 }
 
 func TestALongCharterIsNotSentBackAtEveryContact(t *testing.T) {
+	t.Parallel()
 	windows := repeated(60, 12, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 10, start: 20, end: 21})
 	net := newNetworkAt(t, level.Previous, ample, windows)
 	for k := range 20_000 {
@@ -53,6 +55,7 @@ func TestALongCharterIsNotSentBackAtEveryContact(t *testing.T) {
 }
 
 func TestAWipedRelayRegainsTheCharterOverALinkThatNeverCloses(t *testing.T) {
+	t.Parallel()
 	eachLevel(t, func(t *testing.T, at level.Level) {
 		net := newNetworkAt(t, at, ample, []window{{a: 1, b: 2, start: 1, end: 10 * minutesADay}})
 		net.fleet.Relays[0].KeyVersion++
@@ -74,6 +77,7 @@ func TestAWipedRelayRegainsTheCharterOverALinkThatNeverCloses(t *testing.T) {
 
 // The pair's links bring nothing, so only the first replica hears, as behind a gateway.
 func TestWhatOnlyTheLeaderHearsReachesItsSibling(t *testing.T) {
+	t.Parallel()
 	net := idleChain(t)
 	_, nodes := groundPair(net)
 	nodes[0].Activate(1, 1)

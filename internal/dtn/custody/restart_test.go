@@ -14,6 +14,7 @@ import (
 )
 
 func TestAHopThatLosesPowerAsItSignalsLosesNothing(t *testing.T) {
+	t.Parallel()
 	for _, hop := range []contact.Node{2, 10} {
 		for _, signalLeft := range []bool{false, true} {
 			t.Run(fmt.Sprint(hop, signalLeft), func(t *testing.T) {
@@ -42,6 +43,7 @@ func TestAHopThatLosesPowerAsItSignalsLosesNothing(t *testing.T) {
 
 // The network fails the test on any bundle id that it sees twice.
 func TestAnOldDiskAndASteppedClockReuseNoBundleID(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, repeated(20, 6, window{a: 1, b: 2, start: 1, end: 19}, window{a: 2, b: 10, start: 1, end: 19}))
 	net.runUntil(2)
 	relay := net.hosts[2]
@@ -59,6 +61,7 @@ func TestAnOldDiskAndASteppedClockReuseNoBundleID(t *testing.T) {
 }
 
 func TestNothingExpiresIn400DaysOfSilence(t *testing.T) {
+	t.Parallel()
 	const later = 400 * 24 * 60
 	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: 11}, {a: 2, b: 10, start: later, end: later + 10}})
 	patch := net.patch(mb)
@@ -71,6 +74,7 @@ func TestNothingExpiresIn400DaysOfSilence(t *testing.T) {
 }
 
 func TestNullAddressesHarmNothing(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(*bundle.Bundle){
 		"source":      func(b *bundle.Bundle) { b.Source = bundle.EID{} },
 		"destination": func(b *bundle.Bundle) { b.Destination = bundle.EID{} },
@@ -91,6 +95,7 @@ func TestNullAddressesHarmNothing(t *testing.T) {
 
 // A relay starts from the charter that it was installed with.
 func TestARecallFreesARestartedRelayOfALaterClustersPieces(t *testing.T) {
+	t.Parallel()
 	windows := []window{{a: 1, b: 2, start: 1, end: 61}, {a: 2, b: 10, start: 600, end: 610}}
 	net := newNetwork(t, ample, windows)
 	net.fleet.Clusters = append(net.fleet.Clusters, spec.Cluster{Site: spec.Site{Name: "later", Node: 11}})
@@ -111,6 +116,7 @@ func TestARecallFreesARestartedRelayOfALaterClustersPieces(t *testing.T) {
 }
 
 func TestDamageIsFoundEarlyEvenIfTheClaimsWentWithIt(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, append(repeated(120, 4, window{a: 1, b: 2, start: 1, end: 11}), window{a: 2, b: 10, start: 200, end: 210}))
 	patch := net.patch(20 * mb)
 	net.ship(10, net.job("a", message.Routine, patch))
@@ -122,6 +128,7 @@ func TestDamageIsFoundEarlyEvenIfTheClaimsWentWithIt(t *testing.T) {
 }
 
 func TestASiteRecoversFromACopyThatSignedWithHigherStamps(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		from, to contact.Node
 		kind     message.Kind
@@ -152,6 +159,7 @@ func TestASiteRecoversFromACopyThatSignedWithHigherStamps(t *testing.T) {
 }
 
 func TestASiteThatIsAddedWhileItsWindowIsOpenIsServed(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: 60}, {a: 2, b: 10, start: 10, end: 60}})
 	whole := net.nodes[ground].Charter()
 	without := whole

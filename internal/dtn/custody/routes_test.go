@@ -47,6 +47,7 @@ func kindOf(b bundle.Bundle) message.Kind {
 }
 
 func TestARouteMayEndOnAFrequentLinkDaysAhead(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, allMetered(
 		[]window{{a: 1, b: 2, start: 1, end: 11}, {a: 2, b: 3, start: 3 * minutesADay, end: 3*minutesADay + 10}},
 		repeated(60, 4*24, window{a: 3, b: 10, start: 20, end: 25})))
@@ -56,6 +57,7 @@ func TestARouteMayEndOnAFrequentLinkDaysAhead(t *testing.T) {
 }
 
 func TestAWipedRelayIsRefilledThoughAnotherBranchHasACopy(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, allMetered(
 		repeated(120, 12, window{a: 1, b: 2, start: 1, end: 11, delay: mars}, window{a: 2, b: 3, start: 20, end: 30}, window{a: 3, b: 10, start: 40, end: 50}, window{a: 4, b: 11, start: 80, end: 90}),
 		repeated(120, 6, window{a: 2, b: 4, start: 660, end: 670})))
@@ -71,6 +73,7 @@ func TestAWipedRelayIsRefilledThoughAnotherBranchHasACopy(t *testing.T) {
 
 // Relay 2 answers every notice, so no link counts as failing.
 func TestAStalledJobIsTriedOnceByAMeteredRoute(t *testing.T) {
+	t.Parallel()
 	for _, broken := range []bool{true, false} {
 		net := newNetwork(t, ample, allMetered(repeated(360, 16,
 			window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 10, start: 20, end: 30}, window{a: 1, b: 3, start: 40, end: 50}, window{a: 3, b: 10, start: 100, end: 110})))
@@ -88,6 +91,7 @@ func TestAStalledJobIsTriedOnceByAMeteredRoute(t *testing.T) {
 }
 
 func TestAMeteredWindowMayBeShorterThanItsDelay(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, allMetered(repeated(60, 3, window{a: 1, b: 10, start: 1, end: 1.4, delay: 28 * time.Second})))
 	patch := net.patch(mb)
 	net.ship(10, net.job("a", message.Routine, patch))
@@ -95,6 +99,7 @@ func TestAMeteredWindowMayBeShorterThanItsDelay(t *testing.T) {
 }
 
 func TestAShipmentThatOvertakesItsCharterIsActedOn(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: 60}, {a: 2, b: 10, start: 30, end: 60}})
 	whole := net.nodes[ground].Charter().Members
 	net.recharter(without(10))
@@ -109,6 +114,7 @@ func TestAShipmentThatOvertakesItsCharterIsActedOn(t *testing.T) {
 }
 
 func TestARelayThatAClusterDoesNotKnowBringsItTheCharter(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: 60}, {a: 2, b: 10, start: 1, end: 4}, {a: 1, b: 3, start: 1, end: 60}, {a: 3, b: 10, start: 30, end: 60}})
 	whole := net.nodes[ground].Charter().Members
 	net.recharter(without(3))

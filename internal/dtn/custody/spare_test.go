@@ -9,6 +9,7 @@ import (
 )
 
 func TestASmallPatchOutlastsALongLinksLateStart(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, repeated(120, 4, window{a: 1, b: 2, start: 1, end: 21, delay: mars}, window{a: 2, b: 10, start: 60, end: 70}))
 	net.drop = func(from, _ contact.Node, _ bundle.Bundle) bool { return from == ground && net.Now() < minutes(9) }
 	patch := net.patch(2 * mb)
@@ -18,6 +19,7 @@ func TestASmallPatchOutlastsALongLinksLateStart(t *testing.T) {
 
 // The urgent patch is booked by relay 2, which then dies. Bulk work fills the trunk to relay 3.
 func TestAnUrgentPatchIsCopiedAheadOfBulkOnceRelaysHaveFailed(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ restarted, metered, want bool }{{restarted: true, want: true}, {restarted: true, metered: true}, {}} {
 		net := newNetwork(t, 1<<40, repeated(300, 4,
 			window{a: 1, b: 2, start: 1, end: 11}, window{a: 1, b: 3, start: 20, end: 30, metered: c.metered},

@@ -7,6 +7,7 @@ import (
 )
 
 func TestAPatchThatWasRecalledIsSentAgainToAClusterThatIsNotHeard(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, []window{
 		{a: 1, b: 2, start: 1, end: minutesADay}, {a: 2, b: 10, start: 1, end: 20}, {a: 2, b: 10, start: 30, end: minutesADay, forwardOnly: true},
 	})
@@ -40,12 +41,14 @@ func crossedRecall(t *testing.T) (*network, message.Patch) {
 }
 
 func TestAnInventoryFromBeforeARecallDoesNotKeepAPatchFromBeingSentAgain(t *testing.T) {
+	t.Parallel()
 	net, patch := crossedRecall(t)
 	net.ship(10, net.job("a", message.Urgent, patch))
 	net.mustArrive(10, patch, 90)
 }
 
 func TestARelayThatHasRestartedSinceARecallSendsThePatchAgain(t *testing.T) {
+	t.Parallel()
 	net, patch := crossedRecall(t)
 	net.hosts[2].PowerOff()
 	net.ship(10, net.job("a", message.Urgent, patch))
@@ -54,6 +57,7 @@ func TestARelayThatHasRestartedSinceARecallSendsThePatchAgain(t *testing.T) {
 }
 
 func TestAPatchIsSentAgainThoughTheGroundAndTheRelayHaveBothForgottenItsRecall(t *testing.T) {
+	t.Parallel()
 	net, patch := crossedRecall(t)
 	net.hosts[2].PowerOff()
 	net.hosts[ground].PowerOff()
@@ -65,6 +69,7 @@ func TestAPatchIsSentAgainThoughTheGroundAndTheRelayHaveBothForgottenItsRecall(t
 }
 
 func TestARecalledPatchIsSentAgainThoughItsFirstSendingWasNeverAnswered(t *testing.T) {
+	t.Parallel()
 	for name, windows := range map[string][]window{
 		"through a relay": {{a: 1, b: 2, start: 1, end: minutesADay}, {a: 2, b: 10, start: 1, end: minutesADay, forwardOnly: true}},
 		"directly":        {{a: 1, b: 10, start: 1, end: minutesADay, forwardOnly: true}},

@@ -12,6 +12,7 @@ func twoRelays() []window {
 }
 
 func TestRelaysAreDestinationsAndShareAPatchWithTheClusterBehindThem(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, twoRelays())
 	shared, own := net.patch(20*mb), net.patch(10*mb)
 	net.ship(2, net.job("lodestar", message.Routine, shared))
@@ -35,6 +36,7 @@ func TestRelaysAreDestinationsAndShareAPatchWithTheClusterBehindThem(t *testing.
 }
 
 func TestAWipedRelayIsSentItsOwnPatchAgain(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, twoRelays())
 	patch := net.patch(10 * mb)
 	net.ship(3, net.job("lodestar", message.Routine, patch))
@@ -51,6 +53,7 @@ func TestAWipedRelayIsSentItsOwnPatchAgain(t *testing.T) {
 }
 
 func TestAReservationWaitsForCustodyAndThenHolds(t *testing.T) {
+	t.Parallel()
 	const storage, reserved = 100 * mb, 50 * mb
 	net := newNetwork(t, storage, chain())
 	patch := net.patch(150 * mb)
@@ -76,6 +79,7 @@ func TestAReservationWaitsForCustodyAndThenHolds(t *testing.T) {
 }
 
 func TestARelayTakesIntentsOnlyFromTheGround(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, twoRelays())
 	for _, forger := range []contact.Node{2, 10} {
 		for _, from := range []contact.Node{ground, forger} {
@@ -93,6 +97,7 @@ func TestARelayTakesIntentsOnlyFromTheGround(t *testing.T) {
 
 // Each waiting upgrade is reckoned at its whole size, though the ground's quota counts shared chunks once.
 func TestNoReservationStopsARelay(t *testing.T) {
+	t.Parallel()
 	const storage = 100 * mb
 	net := newNetwork(t, storage, chain())
 	net.nodes[2].Reserve(2 * storage)

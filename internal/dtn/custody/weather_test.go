@@ -19,6 +19,7 @@ import (
 
 // Each window is full of other work, so no idle time repeats anything.
 func TestADeadStretchInEveryWindowStopsNothing(t *testing.T) {
+	t.Parallel()
 	for name, dead := range map[string]func(minute float64) bool{
 		"start":              func(minute float64) bool { return minute < 3 },
 		"all but the middle": func(minute float64) bool { return minute < 3 || minute > 6 },
@@ -42,6 +43,7 @@ func TestADeadStretchInEveryWindowStopsNothing(t *testing.T) {
 }
 
 func TestIdleTimeRepeatsALargePatchOnALongLink(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, repeated(120, 4, window{a: 1, b: 2, start: 1, end: 31, delay: mars}, window{a: 2, b: 10, start: 60, end: 90, delay: mars}))
 	net.drop = func(_, _ contact.Node, _ bundle.Bundle) bool { return math.Mod(net.Now().Minutes(), 60) < 4 }
 	patch := net.patch(40 * mb)
@@ -50,6 +52,7 @@ func TestIdleTimeRepeatsALargePatchOnALongLink(t *testing.T) {
 }
 
 func TestAClusterThatIsNotHeardGoesOnReceiving(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, 50*mb, repeated(120, 100, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 10, start: 60, end: 70}))
 	net.drop = func(from, _ contact.Node, _ bundle.Bundle) bool { return from == 10 }
 	var jobs []message.Job
@@ -63,6 +66,7 @@ func TestAClusterThatIsNotHeardGoesOnReceiving(t *testing.T) {
 }
 
 func TestWhatWasPresumedDeliveredIsSentAgainIfItWasNot(t *testing.T) {
+	t.Parallel()
 	for _, urgent := range []bool{false, true} {
 		const silence = 48 * 60
 		net := newNetwork(t, 50*mb, repeated(120, 100, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 10, start: 60, end: 70}))
@@ -88,6 +92,7 @@ func TestWhatWasPresumedDeliveredIsSentAgainIfItWasNot(t *testing.T) {
 }
 
 func TestCustodyOfACachedPieceKeepsToItsShare(t *testing.T) {
+	t.Parallel()
 	const storage = 20 * mb
 	net := newNetwork(t, storage, chain())
 	relay := net.nodes[relayNode]
@@ -104,6 +109,7 @@ func TestCustodyOfACachedPieceKeepsToItsShare(t *testing.T) {
 }
 
 func TestALargeIntentWaitsItsTurnOnEveryHop(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, repeated(120, 4, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 10, start: 60, end: 61}))
 	fix := net.patch(5 * mb)
 	net.nodes[ground].PostWithPriority(message.KindIntent, 10, "b", make([]byte, 3*mb), message.Bulk)
@@ -116,6 +122,7 @@ func TestALargeIntentWaitsItsTurnOnEveryHop(t *testing.T) {
 
 // The leader refuses each piece, and the other controllers would keep it.
 func TestAFullLeaderDoesNotPauseItsLink(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, chain())
 	net.hosts[10].Disk().SetFull(true)
 	patch := net.patch(30 * mb)
@@ -133,6 +140,7 @@ func TestAFullLeaderDoesNotPauseItsLink(t *testing.T) {
 // Relay 2 delivers nothing, and says that the cluster has it all. Spare copies are
 // lost, so that none hides the lie.
 func TestARelayThatLiesAboutDeliveryStopsNoOtherRoute(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, repeated(120, 12,
 		window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 10, start: 100, end: 110},
 		window{a: 1, b: 3, start: 40, end: 70}, window{a: 3, b: 10, start: 60, end: 70}))

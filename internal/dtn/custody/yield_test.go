@@ -8,6 +8,7 @@ import (
 
 // Each window of ten minutes carries 60 MB.
 func TestAJobThatNeedsTwoWindowsLetsOthersUseTheFirst(t *testing.T) {
+	t.Parallel()
 	lastHop := window{a: 2, b: 10, start: 60, end: 70}
 	longLastHop := window{a: 2, b: 10, start: 60, end: 90}
 	for name, windows := range map[string][]window{
@@ -26,6 +27,7 @@ func TestAJobThatNeedsTwoWindowsLetsOthersUseTheFirst(t *testing.T) {
 }
 
 func TestAJobGivesUpNothingThatWouldCostItAWindow(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		size     int64
 		byMinute float64
@@ -39,6 +41,7 @@ func TestAJobGivesUpNothingThatWouldCostItAWindow(t *testing.T) {
 
 // The second job of app a is of no use without the first, which cannot end in this window.
 func TestAJobThatBuildsOnOneThatYieldsYieldsToo(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, ample, repeated(120, 4, window{a: 1, b: 10, start: 1, end: 11}))
 	other := net.patch(44 * mb)
 	first, second := net.job("a", message.Urgent, net.patch(62*mb)), net.job("a", message.Urgent, net.patch(8*mb))

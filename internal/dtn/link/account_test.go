@@ -33,6 +33,7 @@ func (v *voyage) overspent(s service) (worst float64) {
 }
 
 func TestABudgetIsUsedUpAndRenewed(t *testing.T) {
+	t.Parallel()
 	s := lte()
 	s.Budget = contact.Budget{Bytes: 20e6, Daily: true}
 	v := sail(t, 1, s)
@@ -51,6 +52,7 @@ func TestABudgetIsUsedUpAndRenewed(t *testing.T) {
 }
 
 func TestAGrantReachesASiteWhoseBudgetIsSpent(t *testing.T) {
+	t.Parallel()
 	s := lte()
 	s.Budget = contact.Budget{Bytes: 50e6}
 	v := sail(t, 1, s)
@@ -64,6 +66,7 @@ func TestAGrantReachesASiteWhoseBudgetIsSpent(t *testing.T) {
 
 // BUDGETS=5000 plays that many seeds.
 func TestNoBudgetIsPassedThroughCrashesAndLostDisks(t *testing.T) {
+	t.Parallel()
 	seeds, _ := strconv.Atoi(cmp.Or(os.Getenv("BUDGETS"), "60"))
 	for seed := range uint64(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAPeerThatIsOnlyHeardHasNotAnswered(t *testing.T) {
+	t.Parallel()
 	for _, transmits := range []bool{true, false} {
 		r := newRig(t, 1, sixHourly(10*time.Minute, slowest, far), emulator.Weather{})
 		a, b := r.station(ground, true), r.station(relay, transmits)
@@ -23,6 +24,7 @@ func TestAPeerThatIsOnlyHeardHasNotAnswered(t *testing.T) {
 }
 
 func TestNoAnswerIsAwaitedWhereNothingCanBeSent(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, contact.Schedule{Contacts: oneWay(ground, relay, time.Minute, time.Hour, slowest, near), Period: 6 * time.Hour}, emulator.Weather{})
 	a, b := r.pair()
 	a.send(relay, link.Control, 1, 100)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAClusterBehindARelayLearnsTheTimeForItsReports(t *testing.T) {
+	t.Parallel()
 	r, stations := chain(t)
 	s := stations[2]
 	s.host.Kill()

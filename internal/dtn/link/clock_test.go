@@ -33,6 +33,7 @@ func expectRightClocks(r *rig, stations []*station) {
 }
 
 func TestASteppedClockIsOutvotedAndDragsNobody(t *testing.T) {
+	t.Parallel()
 	for victim := range 3 {
 		for _, skew := range []time.Duration{5 * time.Minute, -5 * time.Minute, 6 * time.Hour, year} {
 			r, stations := chain(t)
@@ -49,6 +50,7 @@ func TestASteppedClockIsOutvotedAndDragsNobody(t *testing.T) {
 }
 
 func TestANodeThatBootsWithAWrongClockLearnsTheTime(t *testing.T) {
+	t.Parallel()
 	in1970 := contact.Dawn.Sub(world.Epoch)
 	for victim := range 3 {
 		for _, skew := range []time.Duration{in1970, year + time.Hour, -7 * time.Minute, 2 * time.Hour} {
@@ -70,6 +72,7 @@ func TestANodeThatBootsWithAWrongClockLearnsTheTime(t *testing.T) {
 }
 
 func TestDatagramsThatWaitedOutAPauseMoveNoClock(t *testing.T) {
+	t.Parallel()
 	r, stations := chain(t)
 	stations[1].host.Pause()
 	r.Run(4 * time.Hour)
@@ -79,6 +82,7 @@ func TestDatagramsThatWaitedOutAPauseMoveNoClock(t *testing.T) {
 }
 
 func TestAnySetOfWrongClocksRecovers(t *testing.T) {
+	t.Parallel()
 	skews := []time.Duration{0, contact.Dawn.Sub(world.Epoch), year + time.Hour, 2 * time.Hour, -7 * time.Minute}
 	for n := range 125 {
 		set := []time.Duration{skews[n%5], skews[n/5%5], skews[n/25]}
@@ -99,6 +103,7 @@ func TestAnySetOfWrongClocksRecovers(t *testing.T) {
 }
 
 func TestRelaysCannotMoveTheTrustedTime(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, contact.Schedule{Period: 6 * time.Hour, Contacts: slices.Concat(
 		bothWays(ground, 2, 0, time.Hour, slowest, near), bothWays(ground, 3, 0, time.Hour, slowest, near),
 	)}, emulator.Weather{})
@@ -121,6 +126,7 @@ func TestRelaysCannotMoveTheTrustedTime(t *testing.T) {
 
 // The cluster first hears the ground after its clock has stepped, and so sees no step.
 func TestAClockThatTheGroundHasDisownedIsNotTrusted(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, contact.Schedule{Contacts: slices.Concat(
 		bothWays(ground, relay, 0, time.Hour, slowest, near), bothWays(ground, cluster, 2*time.Hour, time.Hour, slowest, near),
 	)}, emulator.Weather{})
@@ -135,6 +141,7 @@ func TestAClockThatTheGroundHasDisownedIsNotTrusted(t *testing.T) {
 }
 
 func TestAClockThatIsSetBackAgainstAllOthersIsNotTrusted(t *testing.T) {
+	t.Parallel()
 	r, stations := chain(t)
 	r.Run(6 * time.Hour)
 	for _, skew := range []time.Duration{-12 * time.Minute, 0} {
@@ -156,6 +163,7 @@ type dozing struct {
 func (d dozing) Elapsed() time.Duration { return d.Process.Elapsed() - *d.slept }
 
 func TestANodeThatSleptKeepsItsRightClock(t *testing.T) {
+	t.Parallel()
 	for _, kernelKnows := range []bool{true, false} {
 		r := newRig(t, 1, sixHourly(30*time.Minute, slowest, near), emulator.Weather{})
 		var slept time.Duration
@@ -182,6 +190,7 @@ func TestANodeThatSleptKeepsItsRightClock(t *testing.T) {
 }
 
 func TestOnlyAGroundsTimeThatRulesOutTheOwnClockRefutesIt(t *testing.T) {
+	t.Parallel()
 	const skew = 7 * time.Hour
 	for name, c := range map[string]struct {
 		// The question left, and the ground heard it, this long before the answer came.
@@ -217,6 +226,7 @@ func TestOnlyAGroundsTimeThatRulesOutTheOwnClockRefutesIt(t *testing.T) {
 }
 
 func TestAGroundWhoseClockAloneIsWrongRefutesNoCluster(t *testing.T) {
+	t.Parallel()
 	r, stations := chain(t)
 	stations[0].host.Kill()
 	stations[0].host.Skew(year)
@@ -231,6 +241,7 @@ func TestAGroundWhoseClockAloneIsWrongRefutesNoCluster(t *testing.T) {
 }
 
 func TestOnlyATimeThatAnotherNodeHasShownIsSeconded(t *testing.T) {
+	t.Parallel()
 	for skew, want := range map[time.Duration]bool{0: true, contact.Dawn.Sub(world.Epoch): true, 2 * time.Hour: false} {
 		r, stations := chain(t)
 		s := stations[2]
@@ -257,6 +268,7 @@ type borrowing struct {
 func (b borrowing) Borrowed() { *b.disputes = append(*b.disputes, b.links.Disputed()) }
 
 func TestAUserIsToldWhenItsClockIsFirstDisputed(t *testing.T) {
+	t.Parallel()
 	r, stations := chain(t)
 	s, disputes := stations[2], []bool{}
 	s.host.Kill()

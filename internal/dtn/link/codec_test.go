@@ -41,6 +41,7 @@ func wholeCode(bundle []byte) *Run {
 }
 
 func TestAnySufficientSymbolsRestoreABlock(t *testing.T) {
+	t.Parallel()
 	sealer, opener := codecs(1, 2)
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -63,6 +64,7 @@ func TestAnySufficientSymbolsRestoreABlock(t *testing.T) {
 }
 
 func TestDatagramsFitTheMTUAndTheirCharge(t *testing.T) {
+	t.Parallel()
 	run := wholeCode(make([]byte, maxSources*maxSymbol-5))
 	run.From, run.To, run.sequence, run.oldest = math.MaxUint32, math.MaxUint32-1, maxSequence/2, maxSequence/2
 	run.lanes[0].block = run.oldest + maxBlocks - 1
@@ -78,6 +80,7 @@ func TestDatagramsFitTheMTUAndTheirCharge(t *testing.T) {
 }
 
 func TestOnlyThePeersOwnDatagramsOpen(t *testing.T) {
+	t.Parallel()
 	sealer, opener := codecs(1, 2)
 	secret := []byte("the release's secret settings")
 	datagram := sealer.Seal(wholeCode(secret))[0]
@@ -104,6 +107,7 @@ func TestOnlyThePeersOwnDatagramsOpen(t *testing.T) {
 }
 
 func TestARetiredPeerIsSoonShutOut(t *testing.T) {
+	t.Parallel()
 	var now time.Duration
 	sealer, _ := codecs(1, 2)
 	opener := NewCodec(2, func(contact.Node) ([32]byte, bool) { return [32]byte{1}, now == 0 }, func() time.Duration { return now })
@@ -116,6 +120,7 @@ func TestARetiredPeerIsSoonShutOut(t *testing.T) {
 }
 
 func TestLongAcknowledgementsAreSplitAndSurviveTheWire(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 0))
 	s := stream{buffer: new(buffer), incarnation: 9, next: 1 << 30, oldest: 1000}
 	for block := range uint64(3000) {
@@ -136,6 +141,7 @@ func TestLongAcknowledgementsAreSplitAndSurviveTheWire(t *testing.T) {
 }
 
 func TestUnfinishedBlocksHaveBoundedMemory(t *testing.T) {
+	t.Parallel()
 	s := stream{buffer: new(buffer)}
 	for block := range uint64(7000) { // 22 minutes at 10 Mbit/s
 		s.add(&lane{block: block, shape: shape{maxSources, maxSymbol}}, symbolRange(0, 100))
@@ -146,6 +152,7 @@ func TestUnfinishedBlocksHaveBoundedMemory(t *testing.T) {
 }
 
 func TestTheMeterErrsOnTheBadSideAndIgnoresReordering(t *testing.T) {
+	t.Parallel()
 	var m meter
 	s := stream{}
 	for sequence := uint64(0); sequence < 150_000; sequence += 400 {
@@ -159,6 +166,7 @@ func TestTheMeterErrsOnTheBadSideAndIgnoresReordering(t *testing.T) {
 }
 
 func TestParityMatchesTheBinomialWithoutBursts(t *testing.T) {
+	t.Parallel()
 	c := channel{level: 40, burst: 4}
 	fails := func(n, parity int) float64 {
 		chance, term := 1.0, math.Pow(1-c.loss(), float64(n))
@@ -211,6 +219,7 @@ func probed() (*world.World, *Layer, *probe) {
 }
 
 func TestReplaysDoNothing(t *testing.T) {
+	t.Parallel()
 	w, l, p := probed()
 	sealer, opener := codecs(1, 2)
 	var recorded [][]byte
@@ -237,6 +246,7 @@ func TestReplaysDoNothing(t *testing.T) {
 }
 
 func TestOldIncarnationsCannotSilenceALiveOne(t *testing.T) {
+	t.Parallel()
 	_, l, p := probed()
 	for i, incarnation := range []uint64{9, 1, 2, 3, 9} {
 		run := wholeCode([]byte("intent"))
@@ -249,6 +259,7 @@ func TestOldIncarnationsCannotSilenceALiveOne(t *testing.T) {
 }
 
 func TestAnIncarnationEndsBeforeItsNoncesDo(t *testing.T) {
+	t.Parallel()
 	w, l, _ := probed()
 	old := l.trunk(1).planned.sender
 	old.sequence = maxSequence / 2
@@ -259,6 +270,7 @@ func TestAnIncarnationEndsBeforeItsNoncesDo(t *testing.T) {
 }
 
 func TestASenderKeepsFewBytesOfWhatIsInFlight(t *testing.T) {
+	t.Parallel()
 	w, l, _ := probed()
 	w.Run(24 * time.Hour)
 	s, held := l.trunk(1).planned.sender, 0

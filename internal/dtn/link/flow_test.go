@@ -24,6 +24,7 @@ func (b bearer) beside(t testing.TB, class link.Class) (ours, theirs float64) {
 }
 
 func TestABearerIsFilledWhateverItsLossAndItsPlannedRate(t *testing.T) {
+	t.Parallel()
 	for _, b := range []bearer{
 		{rate: 88 * kbit, roundTrip: geo}, {rate: 10 * mbit, roundTrip: leo}, {rate: 10 * mbit, roundTrip: geo},
 		{rate: 352 * kbit, planned: 20 * mbit, roundTrip: geo}, {rate: 20 * mbit, planned: 88 * kbit, roundTrip: leo},
@@ -37,12 +38,14 @@ func TestABearerIsFilledWhateverItsLossAndItsPlannedRate(t *testing.T) {
 }
 
 func TestAMeteredBearerKeepsToItsPlannedRate(t *testing.T) {
+	t.Parallel()
 	if share := (bearer{rate: 8 * mbit, planned: 2 * mbit, metered: true, roundTrip: leo}).goodput(t, link.Urgent, 20); share > 0.25 {
 		t.Errorf("it took %.2f of the real rate", share)
 	}
 }
 
 func TestBulkYieldsToADownloadAndUrgentWorkCompetes(t *testing.T) {
+	t.Parallel()
 	for _, roundTrip := range []time.Duration{leo, geo} {
 		b := bearer{rate: 2 * mbit, roundTrip: roundTrip}
 		if ours, theirs := b.beside(t, link.Bulk); theirs < 0.7 || ours < 0.03 {
@@ -58,6 +61,7 @@ func TestBulkYieldsToADownloadAndUrgentWorkCompetes(t *testing.T) {
 }
 
 func TestBulkSharesARouterWithAShortQueue(t *testing.T) {
+	t.Parallel()
 	b := bearer{rate: 20 * mbit, roundTrip: leo, queue: 20 * time.Millisecond}
 	if _, theirs := b.beside(t, link.Bulk); theirs < 0.7 {
 		t.Errorf("a download keeps %.0f%% of the link", 100*theirs)

@@ -17,6 +17,7 @@ type watching struct {
 func (w watching) Ignored(_ contact.Node, ignored bool) { *w.ignored = ignored }
 
 func TestASenderLearnsThatAPeerWhichItHearsDoesNotHearIt(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ hears, transmits, ignored bool }{{true, true, false}, {false, false, false}, {false, true, true}} {
 		planned := contact.Schedule{Contacts: bothWays(ground, relay, time.Minute, 5*time.Hour, slowest, near), Period: 6 * time.Hour}
 		r := newRig(t, 1, planned, emulator.Weather{})

@@ -12,6 +12,7 @@ import (
 )
 
 func TestEverythingArrivesInAnyWeather(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(200) {
 		r := newRig(t, seed, contact.Schedule{}, emulator.Weather{})
 		random := r.NewRand("test")
@@ -51,6 +52,7 @@ func TestEverythingArrivesInAnyWeather(t *testing.T) {
 }
 
 func TestAnIdleLinkSendsOneHelloAWindow(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, sixHourly(40*time.Minute, slowest, far), emulator.Weather{})
 	a, b := r.pair()
 	r.Run(24 * time.Hour)
@@ -68,6 +70,7 @@ func TestAnIdleLinkSendsOneHelloAWindow(t *testing.T) {
 }
 
 func TestAnUrgentBundleOvertakesOneThatHasStarted(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, sixHourly(time.Hour, slowest, near), emulator.Weather{})
 	a, b := r.pair()
 	a.send(relay, link.Bulk, 3, 8_000_000)
@@ -81,6 +84,7 @@ func TestAnUrgentBundleOvertakesOneThatHasStarted(t *testing.T) {
 }
 
 func TestRepeatsDoNotStarveBehindABetterClass(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, sixHourly(time.Hour, 250_000, near), lossy(0.02, 3))
 	a, b := r.pair()
 	a.send(relay, link.Bulk, 10, piece)
@@ -95,6 +99,7 @@ func TestRepeatsDoNotStarveBehindABetterClass(t *testing.T) {
 }
 
 func TestAWindowIsFilledAndStrandsOneBundleAtMost(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{near, far} {
 		r := newRig(t, 1, sixHourly(20*time.Minute, 100_000, delay), emulator.Weather{})
 		a, b := r.pair()
@@ -110,6 +115,7 @@ func TestAWindowIsFilledAndStrandsOneBundleAtMost(t *testing.T) {
 }
 
 func TestABundleGoesOnInTheNextWindow(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, sixHourly(time.Minute, slowest, far), emulator.Weather{})
 	a, b := r.pair()
 	const size = 5_000_000
@@ -122,6 +128,7 @@ func TestABundleGoesOnInTheNextWindow(t *testing.T) {
 }
 
 func TestSilenceAloneResendsNothing(t *testing.T) {
+	t.Parallel()
 	s := contact.Schedule{Contacts: oneWay(ground, relay, time.Minute, time.Hour, slowest, near), Period: 6 * time.Hour}
 	r := newRig(t, 1, s, emulator.Weather{})
 	a, b := r.pair()
@@ -136,6 +143,7 @@ func TestSilenceAloneResendsNothing(t *testing.T) {
 }
 
 func TestLostAcknowledgementsCauseNoResending(t *testing.T) {
+	t.Parallel()
 	weather := emulator.Weather{
 		Links:   []emulator.LinkWeather{{From: emulator.Selector(relay), Loss: 0.5, Burst: 4}},
 		Outages: []emulator.Outage{{From: emulator.Selector(relay), Start: 6 * time.Hour, End: 7 * time.Hour}},
@@ -151,6 +159,7 @@ func TestLostAcknowledgementsCauseNoResending(t *testing.T) {
 }
 
 func TestASilentWindowIsReportedWithinIt(t *testing.T) {
+	t.Parallel()
 	weather := emulator.Weather{Outages: []emulator.Outage{{From: emulator.Selector(ground), End: time.Hour}}}
 	r := newRig(t, 1, sixHourly(30*time.Minute, slowest, near), weather)
 	a, b := r.pair()
@@ -163,6 +172,7 @@ func TestASilentWindowIsReportedWithinIt(t *testing.T) {
 }
 
 func TestAFollowerTakesOverInMidWindow(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, sixHourly(30*time.Minute, slowest, near), lossy(0.01, 3))
 	a, leader := r.pair()
 	follower := r.station(relay, false)
@@ -178,6 +188,7 @@ func TestAFollowerTakesOverInMidWindow(t *testing.T) {
 }
 
 func TestKillingTheReceiverAtEveryTenthWastesLittle(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{near, time.Minute} {
 		r := newRig(t, 1, sixHourly(5*time.Hour, 500_000, delay), lossy(0.005, 3))
 		a, b := r.pair()
@@ -206,6 +217,7 @@ func TestKillingTheReceiverAtEveryTenthWastesLittle(t *testing.T) {
 }
 
 func TestCancelStopsABundle(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, sixHourly(time.Hour, slowest, near), emulator.Weather{})
 	a, b := r.pair()
 	unwanted := a.send(relay, link.Routine, 1, 10_000_000)
@@ -220,6 +232,7 @@ func TestCancelStopsABundle(t *testing.T) {
 }
 
 func TestAcknowledgementsAreFrugal(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{near, far} {
 		r := newRig(t, 1, sixHourly(40*time.Minute, 100_000, delay), lossy(0.007, 3))
 		a, b := r.pair()
@@ -232,6 +245,7 @@ func TestAcknowledgementsAreFrugal(t *testing.T) {
 }
 
 func TestANodeWhosePlanRanOutBeaconsAndAnswers(t *testing.T) {
+	t.Parallel()
 	old := bothWays(ground, relay, time.Minute, 10*time.Minute, slowest, near)
 	r := newRig(t, 1, contact.Schedule{Contacts: old}, emulator.Weather{})
 	a, b := r.pair()
@@ -254,6 +268,7 @@ func TestANodeWhosePlanRanOutBeaconsAndAnswers(t *testing.T) {
 }
 
 func TestALinkSlowerThanPlannedDoesNotCollapse(t *testing.T) {
+	t.Parallel()
 	const pieces, actual = 4000, 400_000
 	r := newRig(t, 1, sixHourly(5*time.Hour, 1_250_000, near), emulator.Weather{})
 	slower, err := contact.NewPlan(sixHourly(5*time.Hour, actual, near))
@@ -268,6 +283,7 @@ func TestALinkSlowerThanPlannedDoesNotCollapse(t *testing.T) {
 }
 
 func TestAFastShortLinkIsNotHeldBack(t *testing.T) {
+	t.Parallel()
 	const pieces, rate = 20_000, 125_000_000
 	plan := contact.Schedule{Contacts: []contact.Contact{
 		contact.Always(ground, relay, rate, 50*time.Millisecond), contact.Always(relay, ground, slowest, 50*time.Millisecond),

@@ -122,6 +122,7 @@ func BenchmarkSaturated(b *testing.B) {
 }
 
 func TestALongLinkDeliversInTheFirstWindow(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{1000, 10_000, 200_000, 5_000_000} {
 		if late, _ := hops[1].release(t, link.Adaptive, size, 300); late[len(late)-1] > time.Minute {
 			t.Errorf("one release of %d bytes was %v late", size, late[len(late)-1])
@@ -130,12 +131,14 @@ func TestALongLinkDeliversInTheFirstWindow(t *testing.T) {
 }
 
 func TestABusyLongLinkLosesAlmostNothing(t *testing.T) {
+	t.Parallel()
 	if goodput, missed := hops[0].saturate(t, link.Adaptive, 2, 8); goodput < 0.88 || missed > 5e-4 {
 		t.Errorf("goodput %.3f, and %.5f of the pieces missed their window", goodput, missed)
 	}
 }
 
 func TestAThirdOfALongLinkCanBeLost(t *testing.T) {
+	t.Parallel()
 	foul := hop{far, 30 * time.Minute, 100_000, 0.33, 4}
 	r, a, b := foul.rig(t, 1, link.Adaptive)
 	a.send(relay, link.Routine, 50, piece)
@@ -147,6 +150,7 @@ func TestAThirdOfALongLinkCanBeLost(t *testing.T) {
 }
 
 func TestAMeteredLinkLeavesIdleTimeIdle(t *testing.T) {
+	t.Parallel()
 	for _, metered := range []bool{false, true} {
 		s := sixHourly(time.Hour, slowest, far)
 		if metered {
@@ -164,6 +168,7 @@ func TestAMeteredLinkLeavesIdleTimeIdle(t *testing.T) {
 }
 
 func TestOneLostAnswerCostsASmallBundleFewCopies(t *testing.T) {
+	t.Parallel()
 	weather := emulator.Weather{Outages: []emulator.Outage{{From: emulator.Selector(relay), End: time.Hour}}}
 	r := newRig(t, 1, sixHourly(30*time.Minute, slowest, near), weather)
 	a, _ := r.pair()
@@ -175,6 +180,7 @@ func TestOneLostAnswerCostsASmallBundleFewCopies(t *testing.T) {
 }
 
 func TestABareBlockGetsParityWhenNoAnswerComes(t *testing.T) {
+	t.Parallel()
 	weather := lossy(0.01, 2)
 	weather.Outages = []emulator.Outage{{From: emulator.Selector(relay), End: time.Hour}}
 	r := newRig(t, 1, sixHourly(30*time.Minute, slowest, near), weather)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAnOversizedBundleCostsOnlyItself(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, 1, sixHourly(time.Hour, 1_000_000, near), emulator.Weather{})
 	a, b := r.pair()
 	a.send(relay, link.Control, 1, link.MaxBundle+1)

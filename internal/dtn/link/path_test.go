@@ -14,6 +14,7 @@ var (
 )
 
 func TestAReleaseCrossesOnceWhateverTheShipsRouter(t *testing.T) {
+	t.Parallel()
 	for _, ship := range []emulator.IPSite{{}, firewall, nat} {
 		if _, cost := (bearer{rate: 10 * mbit, roundTrip: leo, ship: ship}).start(t).deliver(link.Routine, 20e6); cost > 1.08 {
 			t.Errorf("behind %+v, it cost %.2f times its size", ship, cost)
@@ -22,6 +23,7 @@ func TestAReleaseCrossesOnceWhateverTheShipsRouter(t *testing.T) {
 }
 
 func TestAnIdleShipStaysInReachForFewBytes(t *testing.T) {
+	t.Parallel()
 	for _, ship := range []emulator.IPSite{firewall, nat} {
 		v := bearer{rate: 2 * mbit, roundTrip: geo, ship: ship}.start(t)
 		before := v.bytes()
@@ -37,6 +39,7 @@ func TestAnIdleShipStaysInReachForFewBytes(t *testing.T) {
 }
 
 func TestATransferGoesOnSoonAfterAChangeOfAddress(t *testing.T) {
+	t.Parallel()
 	for _, roundTrip := range []time.Duration{leo, geo} {
 		b := bearer{rate: 2 * mbit, roundTrip: roundTrip, ship: nat}
 		steady, _ := b.start(t).deliver(link.Routine, 10e6)
@@ -48,6 +51,7 @@ func TestATransferGoesOnSoonAfterAChangeOfAddress(t *testing.T) {
 }
 
 func TestANewLeaderAtEitherEndIsFoundThroughNAT(t *testing.T) {
+	t.Parallel()
 	for _, end := range []string{"shore", "ship"} {
 		v := bearer{rate: 2 * mbit, roundTrip: leo, ship: nat}.start(t)
 		v.deliver(link.Routine, 1e6)
@@ -68,12 +72,14 @@ func TestANewLeaderAtEitherEndIsFoundThroughNAT(t *testing.T) {
 }
 
 func TestALinkWithNoWayBackStillSends(t *testing.T) {
+	t.Parallel()
 	b := bearer{rate: 2 * mbit, roundTrip: leo}
 	b.weather.Outages = []emulator.Outage{{From: emulator.Selector(relay), Start: 30 * time.Second, End: week}}
 	b.start(t).deliver(link.Routine, 5e6)
 }
 
 func TestAShipIsFoundAgainOnceUDPPasses(t *testing.T) {
+	t.Parallel()
 	b := bearer{rate: 2 * mbit, roundTrip: leo, ship: nat}
 	b.ship.NoUDP = []emulator.Spell{{Start: 50 * time.Second, End: 10 * time.Minute}}
 	v := b.start(t)
@@ -84,6 +90,7 @@ func TestAShipIsFoundAgainOnceUDPPasses(t *testing.T) {
 }
 
 func TestALinkThatSendsCopiesFindsItsRealRate(t *testing.T) {
+	t.Parallel()
 	const rate = 4 * mbit
 	for _, planned := range []int64{rate / 4, rate * 2} {
 		v := bearer{rate: rate, planned: planned, roundTrip: leo, queue: 5 * time.Second, mute: true}.start(t)
@@ -97,6 +104,7 @@ func TestALinkThatSendsCopiesFindsItsRealRate(t *testing.T) {
 
 // Behind NAT no sibling hears what the leader misses, so only a turn can show whether the fault is the leader's.
 func TestAShipsLeaderThatNobodyAnswersLetsAnotherTry(t *testing.T) {
+	t.Parallel()
 	for outage, want := range map[time.Duration]bool{time.Minute: false, 5 * time.Minute: true} {
 		b := bearer{rate: 2 * mbit, roundTrip: leo, ship: nat}
 		b.ship.NoUDP = []emulator.Spell{{Start: time.Minute, End: time.Minute + outage}}
@@ -115,6 +123,7 @@ func TestAShipsLeaderThatNobodyAnswersLetsAnotherTry(t *testing.T) {
 }
 
 func TestAGroundBehindNATLetsAnotherLeaderTryWhenNobodyAnswers(t *testing.T) {
+	t.Parallel()
 	b := bearer{rate: 2 * mbit, roundTrip: leo, shore: nat}
 	b.shore.NoUDP = []emulator.Spell{{Start: time.Minute, End: week}}
 	v := b.start(t)
@@ -126,6 +135,7 @@ func TestAGroundBehindNATLetsAnotherLeaderTryWhenNobodyAnswers(t *testing.T) {
 }
 
 func TestALeadersSiblingsGetWhatCrossedOnce(t *testing.T) {
+	t.Parallel()
 	v := bearer{rate: 2 * mbit, roundTrip: leo, ship: nat}.start(t)
 	v.deliver(link.Routine, 4*piece)
 	v.Run(time.Second)

@@ -36,6 +36,7 @@ func (v *voyage) backAfter(outage emulator.Spell) time.Duration {
 }
 
 func TestRoutedBearersReturnSoonAfterAShortOutage(t *testing.T) {
+	t.Parallel()
 	for _, budget := range []int64{1e6, 3e6, 50e6} {
 		for _, length := range []time.Duration{11 * time.Second, time.Minute, 100 * time.Second} {
 			outage := emulator.Spell{Start: 2 * time.Minute, End: 2*time.Minute + length}
@@ -49,6 +50,7 @@ func TestRoutedBearersReturnSoonAfterAShortOutage(t *testing.T) {
 }
 
 func TestSavingsLastForAnOutageEveryFewHours(t *testing.T) {
+	t.Parallel()
 	var outages []emulator.Spell
 	for start := time.Hour; start < week; start += 6 * time.Hour {
 		outages = append(outages, emulator.Spell{Start: start, End: start + time.Minute})
@@ -63,6 +65,7 @@ func TestSavingsLastForAnOutageEveryFewHours(t *testing.T) {
 }
 
 func TestALeaderThatTookOverInAnOutageHasSavingsToo(t *testing.T) {
+	t.Parallel()
 	outage := emulator.Spell{Start: 2 * time.Minute, End: 5 * time.Minute}
 	best, other := routedPair(50e6, outage)
 	v := sail(t, 1, best, other)
@@ -75,6 +78,7 @@ func TestALeaderThatTookOverInAnOutageHasSavingsToo(t *testing.T) {
 }
 
 func TestCallsInALongOutageKeepToTheirShare(t *testing.T) {
+	t.Parallel()
 	for _, budget := range []int64{1e6, 3e6, 50e6} {
 		best, other := routedPair(budget, from(2*time.Minute)...)
 		other.real.Down, other.real.Deaf = nil, from(2*time.Minute)

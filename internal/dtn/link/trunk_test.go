@@ -73,6 +73,7 @@ func (v *voyage) expectStates(want ...link.State) {
 }
 
 func TestAReleaseTakesTheBestBearerOnce(t *testing.T) {
+	t.Parallel()
 	v := sail(t, 1, lte(), certus())
 	v.expectStates(link.Up, link.Standby)
 	before := v.billed("certus")
@@ -82,6 +83,7 @@ func TestAReleaseTakesTheBestBearerOnce(t *testing.T) {
 }
 
 func TestUrgentWorkChangesBearer(t *testing.T) {
+	t.Parallel()
 	for offset := time.Duration(0); offset < 30*time.Second; offset += 1300 * time.Millisecond {
 		best := lte()
 		best.real.Down = from(5*time.Minute + offset)
@@ -100,6 +102,7 @@ func TestUrgentWorkChangesBearer(t *testing.T) {
 }
 
 func TestADeadBearerIsSentOnlyCallsAndIsFoundAgain(t *testing.T) {
+	t.Parallel()
 	best := lte()
 	best.real.Down = []emulator.Spell{{Start: 70 * time.Second, End: time.Hour}}
 	v := sail(t, 1, best)
@@ -114,6 +117,7 @@ func TestADeadBearerIsSentOnlyCallsAndIsFoundAgain(t *testing.T) {
 }
 
 func TestAStandbyGoesQuietWhenTheBetterBearerIsBack(t *testing.T) {
+	t.Parallel()
 	best := lte()
 	best.real.Down = []emulator.Spell{{Start: 2 * time.Minute, End: 10 * time.Minute}}
 	v := sail(t, 1, best, certus())
@@ -129,6 +133,7 @@ func TestAStandbyGoesQuietWhenTheBetterBearerIsBack(t *testing.T) {
 }
 
 func TestASummonedStandbyWakesAndRestsAgain(t *testing.T) {
+	t.Parallel()
 	v := sail(t, 1, lte(), certus())
 	v.Run(time.Hour) // its NAT has forgotten the hub
 	v.shore[0].links.Summon(relay, certus().ID())
@@ -143,6 +148,7 @@ func TestASummonedStandbyWakesAndRestsAgain(t *testing.T) {
 }
 
 func TestAStandbyThatHasDiedIsFoundOut(t *testing.T) {
+	t.Parallel()
 	standby := certus()
 	standby.real.Down = from(time.Hour)
 	v := sail(t, 1, lte(), standby)
@@ -151,6 +157,7 @@ func TestAStandbyThatHasDiedIsFoundOut(t *testing.T) {
 }
 
 func TestABearerThatPassesOnlyOneWayIsNamed(t *testing.T) {
+	t.Parallel()
 	best := lte()
 	best.real.Deaf = from(5 * time.Minute)
 	v := sail(t, 1, best, certus())
@@ -159,6 +166,7 @@ func TestABearerThatPassesOnlyOneWayIsNamed(t *testing.T) {
 }
 
 func TestFreeBearersAddUp(t *testing.T) {
+	t.Parallel()
 	second := lte()
 	second.Name, second.Via = "leo", "eth1"
 	if took, _ := sail(t, 1, lte(), second).deliver(link.Routine, 60e6); took > 36*time.Second {
@@ -167,6 +175,7 @@ func TestFreeBearersAddUp(t *testing.T) {
 }
 
 func TestALimitBoundsTheRate(t *testing.T) {
+	t.Parallel()
 	limited := lte()
 	limited.Limit = 100_000
 	if took, _ := sail(t, 1, limited).deliver(link.Urgent, 5e6); took < 50*time.Second || took > 60*time.Second {
@@ -175,6 +184,7 @@ func TestALimitBoundsTheRate(t *testing.T) {
 }
 
 func TestTheBearerThatARouterChoseIsKnownByItsAddress(t *testing.T) {
+	t.Parallel()
 	best, other := lte(), certus()
 	best.Via, best.real.Routed, best.real.Down = "", true, []emulator.Spell{{Start: 5 * time.Minute, End: 20 * time.Minute}}
 	other.Via, other.real.Routed, other.real.Address, other.SeenFrom = "", true, netip.MustParseAddr("198.51.100.7"), []string{"198.51.100.0/24"}
@@ -192,6 +202,7 @@ func TestTheBearerThatARouterChoseIsKnownByItsAddress(t *testing.T) {
 }
 
 func TestTLSStandsInForUDPAndGivesWayAgain(t *testing.T) {
+	t.Parallel()
 	best := lte()
 	best.real.NoUDP = []emulator.Spell{{Start: 65 * time.Second, End: 10 * time.Minute}}
 	v := sail(t, 1, best)
@@ -205,6 +216,7 @@ func TestTLSStandsInForUDPAndGivesWayAgain(t *testing.T) {
 }
 
 func TestANewLeaderAtEitherEndFindsTheBearers(t *testing.T) {
+	t.Parallel()
 	for _, end := range []string{"shore", "ship"} {
 		v := sail(t, 1, lte(), certus())
 		shore, ship := v.shore[0], v.ship[0]
@@ -225,6 +237,7 @@ func TestANewLeaderAtEitherEndFindsTheBearers(t *testing.T) {
 
 // The charter that tells a site of a change must cross by the ways that it still knows.
 func TestEndsThatDisagreeOnTheBearersStayInTouch(t *testing.T) {
+	t.Parallel()
 	renamed := lte()
 	renamed.Name = "5g"
 	v := sail(t, 1, lte())
@@ -253,6 +266,7 @@ func TestEndsThatDisagreeOnTheBearersStayInTouch(t *testing.T) {
 }
 
 func TestAPlannedLinkThatHasDiedGetsOnlyATrickle(t *testing.T) {
+	t.Parallel()
 	b := bearer{rate: 8 * mbit, roundTrip: leo}
 	b.weather.Outages = []emulator.Outage{{Start: 70 * time.Second, End: 12 * time.Minute}}
 	v := b.start(t)
@@ -269,6 +283,7 @@ func TestAPlannedLinkThatHasDiedGetsOnlyATrickle(t *testing.T) {
 }
 
 func TestASlowBearerThatIsPaidForIsNotOverrun(t *testing.T) {
+	t.Parallel()
 	slow := certus()
 	slow.real.Rate, slow.real.Queue = 88*kbit, 200*time.Millisecond
 	if _, cost := sail(t, 1, slow).deliver(link.Urgent, 660_000); cost > 1.15 {

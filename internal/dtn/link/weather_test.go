@@ -10,6 +10,7 @@ import (
 
 // The plan has a way back, but nothing comes by it.
 func TestAnUnansweredSenderForgetsAStormThatHasPassed(t *testing.T) {
+	t.Parallel()
 	const storm = link.Weather(8<<8 | 3) // half is lost
 	r := newRig(t, 1, sixHourly(10*time.Minute, 250_000, far), emulator.Weather{})
 	sender := r.station(ground, true)

@@ -23,6 +23,7 @@ func really(w *emulator.Weather, start, end time.Duration, rate int64, delay tim
 func (s *station) carried(bytes float64) float64 { return float64(len(s.received)) * piece / bytes }
 
 func TestAShortLinkFindsItsRateWithoutFlooding(t *testing.T) {
+	t.Parallel()
 	const planned, length = 100_000, 20 * time.Minute
 	for _, speed := range []float64{0.1, 0.35, 0.9, 1, 2.8} {
 		for _, sky := range [][2]float64{{0.01, 5}, {0.03, 25}, {0.05, 1}, {0.25, 2}} {
@@ -52,6 +53,7 @@ func TestAShortLinkFindsItsRateWithoutFlooding(t *testing.T) {
 }
 
 func TestAShortLinkFollowsARateThatChanges(t *testing.T) {
+	t.Parallel()
 	weather := lossy(0.01, 5)
 	rates := []int64{100_000, 30_000, 200_000}
 	for i, rate := range rates {
@@ -70,6 +72,7 @@ func TestAShortLinkFollowsARateThatChanges(t *testing.T) {
 }
 
 func TestContactsOutsideThePlanAreFoundAndSurveyed(t *testing.T) {
+	t.Parallel()
 	const rate, length = 100_000, 20 * time.Minute
 	weather := lossy(0.01, 5)
 	for window := time.Duration(0); window < 24*time.Hour; window += 6 * time.Hour {
@@ -96,6 +99,7 @@ func TestContactsOutsideThePlanAreFoundAndSurveyed(t *testing.T) {
 }
 
 func TestAContactThatEndsUnannouncedGivesItsBundlesBack(t *testing.T) {
+	t.Parallel()
 	var weather emulator.Weather
 	really(&weather, 0, 10*time.Minute, 100_000, near)
 	really(&weather, 20*time.Minute, time.Hour, 100_000, near)
@@ -113,6 +117,7 @@ func TestAContactThatEndsUnannouncedGivesItsBundlesBack(t *testing.T) {
 }
 
 func TestAMeteredLinkKeepsToItsPlan(t *testing.T) {
+	t.Parallel()
 	var weather emulator.Weather
 	really(&weather, 0, 5*time.Hour, 1_000_000, near)
 	s := sixHourly(10*time.Minute, 100_000, near)
@@ -128,6 +133,7 @@ func TestAMeteredLinkKeepsToItsPlan(t *testing.T) {
 }
 
 func TestALongLinkIsUsedOutsideThePlanOnceItHasLasted(t *testing.T) {
+	t.Parallel()
 	for length, want := range map[time.Duration]int{15 * time.Minute: 0, 3 * time.Hour: 1} {
 		var weather emulator.Weather
 		really(&weather, 2*time.Hour, 2*time.Hour+length, 100_000, far)
@@ -143,6 +149,7 @@ func TestALongLinkIsUsedOutsideThePlanOnceItHasLasted(t *testing.T) {
 }
 
 func TestEverythingCrossesTheLeastMTU(t *testing.T) {
+	t.Parallel()
 	const ipv6Extra = 20
 	weather := emulator.Weather{Links: []emulator.LinkWeather{{Loss: 0.1, Burst: 2, MTU: 1280 - ipv6Extra}}}
 	r := newRig(t, 1, sixHourly(time.Hour, 1_000_000, near), weather)
@@ -154,6 +161,7 @@ func TestEverythingCrossesTheLeastMTU(t *testing.T) {
 }
 
 func TestFittingTheLeastMTUCostsAFullLinkUnderTwoPercent(t *testing.T) {
+	t.Parallel()
 	// These are what the same calls give at 1.0, whose datagrams fill 1,500 bytes.
 	for i, before := range []float64{0.9185, 0.8689, 0.9095, 0.8648, 0.9565, 0.9331} {
 		if goodput, _ := hops[i].saturate(t, link.Adaptive, 2, 8); goodput < 0.98*before {
@@ -163,6 +171,7 @@ func TestFittingTheLeastMTUCostsAFullLinkUnderTwoPercent(t *testing.T) {
 }
 
 func TestALinkThatIsMostlyDeadStillDelivers(t *testing.T) {
+	t.Parallel()
 	const length = 30 * time.Minute
 	for _, delay := range []time.Duration{near, far} {
 		// Each is the seconds alive, the period, and the pieces to send.

@@ -12,6 +12,7 @@ import (
 )
 
 func TestEachAlertEntersAWebhooksQueueOnceAndLeavesOnlyWhenTaken(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	note := func(news ledger.Alerting) { d.Do(ledger.Command{Alerting: &news}) }
 	machine, relay := api.Alert{Kind: api.MachineDown, Subject: "a/machine/0"}, api.Alert{Kind: api.RelaySilent, Subject: "hub"}
@@ -51,6 +52,7 @@ func TestEachAlertEntersAWebhooksQueueOnceAndLeavesOnlyWhenTaken(t *testing.T) {
 }
 
 func TestAnotherGenerationsAlertEndsTheOneBefore(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Do(ledger.Command{Caller: &lt.Admin, Alerting: &ledger.Alerting{Add: &ledger.Webhook{ID: "x"}}})
 	for _, generation := range []uint64{2, 3, 3} {
@@ -66,6 +68,7 @@ func TestAnotherGenerationsAlertEndsTheOneBefore(t *testing.T) {
 }
 
 func TestAChangedAlertBeginsAgainWithNoEnd(t *testing.T) {
+	t.Parallel()
 	d, alert := lt.New(), api.Alert{Kind: api.AppDegraded, Subject: "nav on a"}
 	d.Do(ledger.Command{Caller: &lt.Admin, Alerting: &ledger.Alerting{Add: &ledger.Webhook{ID: "x"}}})
 	d.Do(ledger.Command{Alerting: &ledger.Alerting{Begun: []api.Alert{alert}}})

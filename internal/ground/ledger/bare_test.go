@@ -25,6 +25,7 @@ func upgrade(d *lt.Fixture, version int, size int64, site string) ledger.Result 
 }
 
 func TestARelayTakesOnlyUpgradesThatFitItsStorage(t *testing.T) {
+	t.Parallel()
 	d := withRelay(t)
 	refused(t, d.Submit(lt.Deploy(1, "orbiter")), api.NotFound, "only upgrades")
 	refused(t, upgrade(d, 1, lt.Size+1, "orbiter"), api.OverQuota, "orbiter")
@@ -37,6 +38,7 @@ func TestARelayTakesOnlyUpgradesThatFitItsStorage(t *testing.T) {
 }
 
 func TestTheGroundsStandingFollowsItsReports(t *testing.T) {
+	t.Parallel()
 	d := lt.NewAt(level.Previous)
 	hear := func(generation uint64, state message.State) {
 		d.Hear(spec.GroundName, message.Report{Apps: []message.AppStatus{{App: spec.SelfApp, Generation: generation, State: state}}})
@@ -52,6 +54,7 @@ func TestTheGroundsStandingFollowsItsReports(t *testing.T) {
 }
 
 func TestAnUpgradeThatRanOnARelayStaysGoodThoughAnOldDiskFailsIt(t *testing.T) {
+	t.Parallel()
 	d, fleet := lt.New(), lt.Fleet()
 	fleet.Relays = []spec.Relay{{Site: spec.Site{Name: "orbiter", Node: 9}, Storage: 8 * lt.Size}}
 	saved(t, d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: fleet}}), 0)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestIntentsNameWhatARestoreMayHaveLostUntilTheClusterIsPastIt(t *testing.T) {
+	t.Parallel()
 	for script, want := range map[string]struct{ has, binds bool }{
 		"deploy 2":                                 {false, false},
 		"vouch, deploy 2":                          {true, true},
@@ -35,6 +36,7 @@ func hearWaiting(d *lt.Fixture, generation uint64, version int, waiting message.
 }
 
 func TestAPurgeWhosePauseWasLostIsNotCalledForOnceItIsReported(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	play(t, d, "deploy 1, runs, remove purge at 5, vouch, a day")
 	hearWaiting(d, 1, 1, message.Waiting{Generation: 2, Reason: message.ForResume, Revision: 1})
@@ -43,6 +45,7 @@ func TestAPurgeWhosePauseWasLostIsNotCalledForOnceItIsReported(t *testing.T) {
 }
 
 func TestAnIntentNamesTheRevisionOfItsPurge(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	play(t, d, "deploy 1, runs, remove purge, pause")
 	equal(t, "the resumption", steer(d, api.Resume, 2).Refusal, nil)
@@ -61,6 +64,7 @@ func running(d *lt.Fixture) (int, *api.Error) {
 }
 
 func TestNoReleaseIsChosenPastAGenerationThatWasLost(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		then     func(d *lt.Fixture)
 		running  int // -1 for a refusal
@@ -93,6 +97,7 @@ func TestNoReleaseIsChosenPastAGenerationThatWasLost(t *testing.T) {
 }
 
 func TestANewClusterInheritsNothingFromARetiredOneOfItsName(t *testing.T) {
+	t.Parallel()
 	for line, want := range map[string]string{"cancel": "removal", "rollback": "refused", "rollback to 1": "refused"} {
 		d, fleet := lt.New(), lt.Fleet()
 		play(t, d, "deploy 1, runs")
@@ -109,6 +114,7 @@ func TestANewClusterInheritsNothingFromARetiredOneOfItsName(t *testing.T) {
 }
 
 func TestARollbackAcrossALossIsCheckedByTheClusterOrItsReport(t *testing.T) {
+	t.Parallel()
 	for script, want := range map[string]uint64{
 		"rollback":                          0,
 		"vouch, rollback":                   1,
@@ -128,6 +134,7 @@ func TestARollbackAcrossALossIsCheckedByTheClusterOrItsReport(t *testing.T) {
 }
 
 func TestIfGenerationCountsOneThatWasLost(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	play(t, d, "deploy 1, runs, vouch")
 	d.Report("a", 2, message.Running, 2)
@@ -141,6 +148,7 @@ func TestIfGenerationCountsOneThatWasLost(t *testing.T) {
 }
 
 func TestAReturnToAGuessIsAGuess(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	play(t, d, "deploy 1, runs, deploy 2, runs, vouch, deploy 4, cancel, deploy 5, cancel")
 	equal(t, "the second cancellation's guess", newest(d, "a").Guess, 2)
@@ -153,6 +161,7 @@ func TestAReturnToAGuessIsAGuess(t *testing.T) {
 }
 
 func TestASecondRestoreKeepsARollbacksMark(t *testing.T) {
+	t.Parallel()
 	for _, script := range []string{"vouch, deploy 4, vouch, rollback", "vouch, rollback, vouch, deploy 5, cancel", "vouch, rollback, deploy 5, vouch, rollback"} {
 		d := lt.New()
 		play(t, d, "deploy 1, runs, deploy 2, runs, "+script)
@@ -164,6 +173,7 @@ func TestASecondRestoreKeepsARollbacksMark(t *testing.T) {
 }
 
 func TestEachRestoreHasItsOwnStretchOfLostGenerations(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	play(t, d, "deploy 1, runs, vouch, deploy 2")
 	first, between := d.Now.Unix(), newest(d, "a").Generation

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAClaimLastsUntilARemovalComesIntoEffect(t *testing.T) {
+	t.Parallel()
 	for script, want := range map[string]int{
 		"remove":                            0,
 		"remove, deploy 2":                  0,
@@ -41,6 +42,7 @@ func TestAClaimLastsUntilARemovalComesIntoEffect(t *testing.T) {
 }
 
 func TestWhatAnApplyDoesToAClaimWhileAReturnIsStaged(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		targets api.Targets
 		then    string

@@ -69,6 +69,7 @@ func drawCommand(random *rand.Rand, d *lt.Fixture, step int) ledger.Command {
 }
 
 func TestDecidingChangesNothingAndItsWritesAloneBringEveryReplicaAlong(t *testing.T) {
+	t.Parallel()
 	paged := false
 	for seed := range uint64(4) {
 		random, leader := rand.New(rand.NewPCG(seed, 0)), lt.New()
@@ -95,6 +96,7 @@ func TestDecidingChangesNothingAndItsWritesAloneBringEveryReplicaAlong(t *testin
 }
 
 func TestADecisionIsVoidOnceTheLedgerHasChanged(t *testing.T) {
+	t.Parallel()
 	for name, overtake := range map[string]func(*lt.Fixture){"another decision": func(d *lt.Fixture) { d.Submit(lt.Deploy(2, "b")) }, "a vouching": vouch} {
 		d := lt.New()
 		entries := decide(d, submitting(lt.Deploy(1, "a")))
@@ -105,6 +107,7 @@ func TestADecisionIsVoidOnceTheLedgerHasChanged(t *testing.T) {
 }
 
 func TestALargeDecisionTakesEffectWholeOrNotAtAll(t *testing.T) {
+	t.Parallel()
 	d, large := lt.New(), lt.Deploy(1, "a")
 	large.Message = strings.Repeat("x", replica.MaxCommand/2)
 	before, entries := maps.Clone(d.State), decide(d, submitting(large), submitting(large), submitting(large))

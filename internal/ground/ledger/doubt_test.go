@@ -23,6 +23,7 @@ func canaries(at level.Level) (d *lt.Fixture, hear func(message.AppStatus), open
 }
 
 func TestAnUnhealthyCanaryHaltsTheWavesWhateverIsTolerated(t *testing.T) {
+	t.Parallel()
 	for name, status := range map[string]message.AppStatus{
 		"down":          {State: message.Running, Replicas: 1},
 		"crashing":      {State: message.Running, Replicas: 3, Healthy: 1, Note: "machine 1: exit status 1"},
@@ -51,6 +52,7 @@ func TestAnUnhealthyCanaryHaltsTheWavesWhateverIsTolerated(t *testing.T) {
 }
 
 func TestAWaveOpensOnceItsCanaryIsSeenToWork(t *testing.T) {
+	t.Parallel()
 	for name, statuses := range map[string][2]message.AppStatus{
 		"it recovers":           {{Replicas: 1}, {Replicas: 1, Healthy: 1}},
 		"one machine is down":   {{Replicas: 3}, {Replicas: 3, Healthy: 2, Note: "machine 0 is out of reach"}},
@@ -68,6 +70,7 @@ func TestAWaveOpensOnceItsCanaryIsSeenToWork(t *testing.T) {
 }
 
 func TestAScheduledJobThatWasReplacedUnseenOpensNoWave(t *testing.T) {
+	t.Parallel()
 	d, job := lt.New(), lt.Deploy(1, "a", "b")
 	job.Spec.Job, job.Spec.Schedule, job.Waves = true, "0 3 * * *", &api.Waves{First: []api.Targets{lt.On("a")}}
 	d.Submit(job)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestAnEpochRepeatsTheCrewsControls(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	report := message.Report{Hold: "docking", Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running, Hold: "in use"}}}

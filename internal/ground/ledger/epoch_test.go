@@ -21,6 +21,7 @@ func offered(site *ledger.Site, nonce uint64) bool {
 }
 
 func TestARepeatedEpochRequestIsAnsweredUnlessItsOfferStands(t *testing.T) {
+	t.Parallel()
 	d := lt.NewAt(level.Previous)
 	d.Do(epochRequest(d, 100, 1))
 	d.Do(epochRequest(d, 100, 2))
@@ -37,6 +38,7 @@ func TestARepeatedEpochRequestIsAnsweredUnlessItsOfferStands(t *testing.T) {
 }
 
 func TestAReplayedEpochRequestChangesNothing(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	hear := func() {
 		for nonce := range uint64(10) {
@@ -55,6 +57,7 @@ func TestAReplayedEpochRequestChangesNothing(t *testing.T) {
 }
 
 func TestASupersededGenerationIsNotAFloorsSettledOne(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	for release := range 3 {
 		d.Submit(lt.Deploy(1+release, "a"))
@@ -69,6 +72,7 @@ func TestASupersededGenerationIsNotAFloorsSettledOne(t *testing.T) {
 }
 
 func TestAPurgeIsNamedByLaterIntentsAndThenByFloors(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	purge := lt.Act(api.Remove, "a")
 	purge.Purge = true

@@ -24,6 +24,7 @@ func takeFile(d *ledgertest.Fixture, id uint64) {
 }
 
 func TestOnlyTheLastFilesAreKeptAndOnlyForAWeek(t *testing.T) {
+	t.Parallel()
 	d := ledgertest.New()
 	d.Submit(ledgertest.Deploy(1, "a"))
 	for range ledger.KeptFiles + 1 {
@@ -43,6 +44,7 @@ func TestOnlyTheLastFilesAreKeptAndOnlyForAWeek(t *testing.T) {
 }
 
 func TestAPurgeSparesTheFilesThatWereAskedForBeforeIt(t *testing.T) {
+	t.Parallel()
 	d, purge := ledgertest.New(), ledgertest.Act(api.Remove, "a")
 	d.Submit(ledgertest.Deploy(1, "a", "b"))
 	id := askForFile(d).Number
@@ -62,6 +64,7 @@ func TestAPurgeSparesTheFilesThatWereAskedForBeforeIt(t *testing.T) {
 }
 
 func TestUntilTheGroundIsRaisedFilesGoOnceTheClusterHasPurgedTheirApp(t *testing.T) {
+	t.Parallel()
 	d := ledgertest.NewAt(level.Previous)
 	d.Submit(ledgertest.Deploy(1, "a"))
 	whole, open := askForFile(d).Number, askForFile(d).Number
@@ -80,6 +83,7 @@ func TestUntilTheGroundIsRaisedFilesGoOnceTheClusterHasPurgedTheirApp(t *testing
 }
 
 func TestFetchesAreRefusedPastTheLimit(t *testing.T) {
+	t.Parallel()
 	d := ledgertest.New()
 	d.Submit(ledgertest.Deploy(1, "a"))
 	askForFile(d)
@@ -90,6 +94,7 @@ func TestFetchesAreRefusedPastTheLimit(t *testing.T) {
 }
 
 func TestADiscardedFetchEndsAndGivesUpItsTurn(t *testing.T) {
+	t.Parallel()
 	d := ledgertest.New()
 	d.Submit(ledgertest.Deploy(1, "a"))
 	first, second := askForFile(d).Number, askForFile(d).Number
@@ -103,6 +108,7 @@ func TestADiscardedFetchEndsAndGivesUpItsTurn(t *testing.T) {
 }
 
 func TestALeadersSlowClockDoesNotShortenAFilesWeek(t *testing.T) {
+	t.Parallel()
 	const week = ledger.KeptDays * 24 * 60 * 60
 	for _, slowWhenAsked := range []bool{false, true} {
 		d := ledgertest.New()
@@ -122,6 +128,7 @@ func TestALeadersSlowClockDoesNotShortenAFilesWeek(t *testing.T) {
 }
 
 func TestAFetchMayGoToEveryCluster(t *testing.T) {
+	t.Parallel()
 	d, fleet := ledgertest.New(), ledgertest.Fleet()
 	field := api.Targets{Labels: map[string]string{"ring": "field"}}
 	for node := range contact.Node(20) {

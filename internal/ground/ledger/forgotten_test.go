@@ -11,6 +11,7 @@ import (
 )
 
 func TestAReceiptNamesTheRolloutsWhoseReleasesWillNotCome(t *testing.T) {
+	t.Parallel()
 	rolling := func(app string, generation uint64, intent digest.Short) message.AppStatus {
 		return message.AppStatus{App: app, Generation: generation, Intent: intent, State: message.RollingOut, Release: 7}
 	}

@@ -15,6 +15,7 @@ func raise(d *lt.Fixture, caller api.Caller) ledger.Result {
 }
 
 func TestOnlyAFoundingOrAnAdminRaisesTheLedger(t *testing.T) {
+	t.Parallel()
 	equal(t, "a new fleet", lt.New().Format().Level(), level.Top)
 	d := lt.NewAt(level.Previous)
 	d.Submit(lt.Deploy(1, "a"))

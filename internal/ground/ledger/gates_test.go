@@ -32,6 +32,7 @@ func gateOf(d *lt.Fixture, cluster string) (names string) {
 }
 
 func TestAGateNamesEveryEarlierClusterThatHasNotSucceeded(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	gated(t, d, false, everywhere)
 	equal(t, "gates", []string{gateOf(d, "a"), gateOf(d, "b"), gateOf(d, "c")}, []string{"", "a", "ab"})
@@ -53,6 +54,7 @@ func TestAGateNamesEveryEarlierClusterThatHasNotSucceeded(t *testing.T) {
 }
 
 func TestThereIsNoGateUnderManualAPauseOrAFailure(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	gated(t, d, true, everywhere)
 	equal(t, "manual", newest(d, "b").Wave, message.Wave{})
@@ -74,6 +76,7 @@ func TestThereIsNoGateUnderManualAPauseOrAFailure(t *testing.T) {
 }
 
 func TestAWaveThatReportsBeforeItsCanaryStillOpensTheNext(t *testing.T) {
+	t.Parallel()
 	for state, opens := range map[message.State]bool{message.Running: true, message.Failed: false} {
 		d := lt.New()
 		gated(t, d, false, everywhere)
@@ -87,6 +90,7 @@ func TestAWaveThatReportsBeforeItsCanaryStillOpensTheNext(t *testing.T) {
 }
 
 func TestAFloorLeavesOutAWaveThatCouldNeverHaveOpened(t *testing.T) {
+	t.Parallel()
 	for _, manual := range []bool{false, true} {
 		d := lt.New()
 		gated(t, d, manual, everywhere)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestARefusalNamesNoClusterThatItsCallerCannotSee(t *testing.T) {
+	t.Parallel()
 	onlyA := api.Caller{Name: "bo", Grants: []api.Grant{{Role: api.Deployer, Clusters: []string{"a"}}}}
 	deploy := lt.Deploy(1)
 	deploy.Targets = api.Targets{Labels: map[string]string{"ring": "main"}}

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAnEmptiedClusterIsToldTheReleaseThatItKeptAsLastGood(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Report("a", 1, message.Running, 1)
@@ -32,6 +33,7 @@ func TestAnEmptiedClusterIsToldTheReleaseThatItKeptAsLastGood(t *testing.T) {
 }
 
 func TestTheReleaseThatAClusterKeptIsFoundThoughItsSuccessWasNeverHeard(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Report("a", 1, message.Running, 1)
@@ -57,6 +59,7 @@ func TestTheReleaseThatAClusterKeptIsFoundThoughItsSuccessWasNeverHeard(t *testi
 }
 
 func TestTheClustersOwnWordOnItsLastGoodReleaseOutlastsALaterGeneration(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Report("a", 1, message.Running, 1)
@@ -78,6 +81,7 @@ func TestTheClustersOwnWordOnItsLastGoodReleaseOutlastsALaterGeneration(t *testi
 }
 
 func TestAnEmptiedClusterIsToldTheReleaseThatItsCrewWentBackTo(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	for version := 1; version <= 2; version++ {
 		d.Submit(lt.Deploy(version, "a"))
@@ -91,6 +95,7 @@ func TestAnEmptiedClusterIsToldTheReleaseThatItsCrewWentBackTo(t *testing.T) {
 }
 
 func TestTheCrewsRevertOfAHeldFailureReachesItsOutcome(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	hear := func(note string, outcomes ...message.Outcome) string {
@@ -104,6 +109,7 @@ func TestTheCrewsRevertOfAHeldFailureReachesItsOutcome(t *testing.T) {
 }
 
 func TestACancellationDoesNotUndoAHeldFailure(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		onFailure spec.OnFailure
 		note      string

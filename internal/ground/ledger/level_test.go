@@ -19,6 +19,7 @@ func raiseAll(d *lt.Fixture) *api.Error {
 }
 
 func TestASpecThatASiteWouldMisreadIsRefusedUntilItIsRaised(t *testing.T) {
+	t.Parallel()
 	d, later := lt.NewAt(level.Previous), lt.Deploy(1, "a")
 	if refusal := d.CheckLevels(later, []string{"a"}); refusal != nil {
 		t.Fatal(refusal)
@@ -36,6 +37,7 @@ func TestASpecThatASiteWouldMisreadIsRefusedUntilItIsRaised(t *testing.T) {
 }
 
 func TestARaisedSiteCannotGoBackToAnEarlierProgram(t *testing.T) {
+	t.Parallel()
 	d := lt.NewAt(level.Previous)
 	submit := func(submission api.Submission) ledger.Result {
 		submission.App = spec.SelfApp
@@ -68,6 +70,7 @@ func TestARaisedSiteCannotGoBackToAnEarlierProgram(t *testing.T) {
 }
 
 func TestAClearEpochRequestIsAnsweredInTheClearWithoutSpecs(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		at                level.Level
 		encrypted, public bool
@@ -82,6 +85,7 @@ func TestAClearEpochRequestIsAnsweredInTheClearWithoutSpecs(t *testing.T) {
 }
 
 func TestALedgerThatHasLostARaiseRemovesNoUpgrade(t *testing.T) {
+	t.Parallel()
 	for _, knowsUpgrade := range []bool{true, false} {
 		d, upgrade, removal := lt.NewAt(level.Previous), lt.Deploy(1, "a"), lt.Act(api.Remove, "a")
 		if upgrade.App, removal.App = spec.SelfApp, spec.SelfApp; knowsUpgrade {

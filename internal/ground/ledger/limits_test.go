@@ -12,6 +12,7 @@ import (
 )
 
 func TestAClusterTakesNoAppPastItsLimitUntilOneIsPurged(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	named := func(submission api.Submission, app int) api.Submission {
 		submission.App = fmt.Sprint("app", app)

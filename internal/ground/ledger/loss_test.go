@@ -31,6 +31,7 @@ func wentBack(at level.Level) (d *lt.Fixture, forgotten message.AppStatus) {
 }
 
 func TestAReportThatKnowsMoreMakesEveryCounterJumpOnce(t *testing.T) {
+	t.Parallel()
 	for name, report := range map[string]message.Report{
 		"a generation that began": {Apps: []message.AppStatus{{App: lt.App, Generation: 2, State: message.Running}}},
 		"one that waits":          {Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running, Waiting: []message.Waiting{{Generation: 2}}}}},
@@ -48,6 +49,7 @@ func TestAReportThatKnowsMoreMakesEveryCounterJumpOnce(t *testing.T) {
 }
 
 func TestTwoIntentsWithOneNumberAreToldApart(t *testing.T) {
+	t.Parallel()
 	d, forgotten := wentBack(level.Top)
 	saved(t, d.Submit(lt.Deploy(3, "a")), 2)
 	d.Hear("a", message.Report{Apps: []message.AppStatus{forgotten}})
@@ -56,6 +58,7 @@ func TestTwoIntentsWithOneNumberAreToldApart(t *testing.T) {
 }
 
 func TestTheOutcomeOfAForgottenIntentIsNotTakenForAnothers(t *testing.T) {
+	t.Parallel()
 	d, _ := wentBack(level.Top)
 	d.Submit(lt.Deploy(3, "a"))
 	d.Hear("a", message.Report{Apps: []message.AppStatus{{
@@ -65,6 +68,7 @@ func TestTheOutcomeOfAForgottenIntentIsNotTakenForAnothers(t *testing.T) {
 }
 
 func TestOnlyAGenerationThatCannotHaveRunIsCalledSuperseded(t *testing.T) {
+	t.Parallel()
 	for _, restored := range []bool{false, true} {
 		d := lt.New()
 		d.Submit(lt.Deploy(1, "a"))
@@ -78,6 +82,7 @@ func TestOnlyAGenerationThatCannotHaveRunIsCalledSuperseded(t *testing.T) {
 }
 
 func TestAConfirmedPurgeMayLeaveTheReports(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	purge := lt.Act(api.Remove, "a")
@@ -96,6 +101,7 @@ func TestAConfirmedPurgeMayLeaveTheReports(t *testing.T) {
 }
 
 func TestAnOverrideIsAuditedOnceAndConfirmed(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	for range 2 {
 		d.Hear("a", message.Report{Override: message.Override{Time: 7, Reason: "the rack burnt"}})
@@ -106,6 +112,7 @@ func TestAnOverrideIsAuditedOnceAndConfirmed(t *testing.T) {
 }
 
 func TestAnOutcomeOrAWaitOfALostIntentIsNotItsSuccessors(t *testing.T) {
+	t.Parallel()
 	d, lost := wentBack(level.Top)
 	d.Submit(lt.Deploy(3, "a"))
 	d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running, Waiting: []message.Waiting{{Generation: 2, Intent: lost.Intent}}}}})
@@ -121,6 +128,7 @@ func TestAnOutcomeOrAWaitOfALostIntentIsNotItsSuccessors(t *testing.T) {
 }
 
 func TestAnOutcomeThatTheLedgerConfirmedAndForgotIsUnknown(t *testing.T) {
+	t.Parallel()
 	for confirmed, lost := range map[uint64]bool{0: false, 1 << 20: true} {
 		d := lt.New()
 		d.Submit(lt.Deploy(1, "a"))

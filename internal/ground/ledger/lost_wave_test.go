@@ -17,6 +17,7 @@ import (
 
 // The waves are b, c and a. An order holds a's back, and is then lost in a restore.
 func TestARestoredGroundOpensNoWaveOverAnOrderThatItHasLost(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		waved, order string
 		gates        bool
@@ -75,6 +76,7 @@ func TestARestoredGroundOpensNoWaveOverAnOrderThatItHasLost(t *testing.T) {
 }
 
 func TestARestoredGroundOpensAWaveThatNobodyHeldBack(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	gated(t, d, false, everywhere)
 	play(t, d, "a day, vouch")
@@ -86,6 +88,7 @@ func TestARestoredGroundOpensAWaveThatNobodyHeldBack(t *testing.T) {
 }
 
 func TestANewEpochKeepsTheGoodReleaseBehindWhatCannotHaveBegun(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		script string
 		// ahead is how far the cluster's clock is.
@@ -120,6 +123,7 @@ func TestANewEpochKeepsTheGoodReleaseBehindWhatCannotHaveBegun(t *testing.T) {
 }
 
 func TestAHaltAndAPromotionEndNoPauseThatWasLost(t *testing.T) {
+	t.Parallel()
 	const unheard = -1
 	for reported, held := range map[int]bool{unheard: true, 1: true, 0: false} {
 		d := lt.New()
@@ -138,6 +142,7 @@ func TestAHaltAndAPromotionEndNoPauseThatWasLost(t *testing.T) {
 
 // Cluster c has a pause, as revision 1, that the ground has lost. Its wave opens, and the rollout then halts.
 func TestAHaltAfterAWaveHasOpenedEndsNoPauseThatWasLost(t *testing.T) {
+	t.Parallel()
 	for _, outcome := range []message.State{message.Superseded, message.Failed} {
 		d, fleet := lt.New(), lt.Fleet()
 		fleet.Clusters = append(fleet.Clusters, spec.Cluster{Site: spec.Site{Name: "d", Node: 5}, Machines: 1, Quota: lt.Quota})
@@ -159,6 +164,7 @@ func TestAHaltAfterAWaveHasOpenedEndsNoPauseThatWasLost(t *testing.T) {
 }
 
 func TestAWaiverEndsNoPauseThatWasLost(t *testing.T) {
+	t.Parallel()
 	const unheard = -1
 	for reported, paused := range map[int]bool{unheard: true, 1: true, 0: false} {
 		d := lt.New()

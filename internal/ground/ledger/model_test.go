@@ -20,6 +20,7 @@ import (
 // same drawn history. HISTORIES=0-100000 plays more.
 
 func TestRollbackAndCancelAgreeWithANaiveModel(t *testing.T) {
+	t.Parallel()
 	first, end := uint64(0), uint64(500)
 	if _, err := fmt.Sscanf(os.Getenv("HISTORIES"), "%d-%d", &first, &end); err != nil && os.Getenv("HISTORIES") != "" {
 		t.Fatal("HISTORIES is not FIRST-END")

@@ -18,6 +18,7 @@ func needing(app string, needs map[string]uint64) api.Submission {
 }
 
 func TestAppsMayNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	for _, app := range []string{"web", "db", "cache"} {
 		saved(t, d.Submit(needing(app, nil)), 1)
@@ -32,12 +33,14 @@ func TestAppsMayNotWaitForEachOther(t *testing.T) {
 }
 
 func TestARollbackNamesTheDeployThatItReturnsTo(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	play(t, d, "deploy 1, runs, deploy 2, fails, rollback")
 	equal(t, "origin", newest(d, "a").Origin, 1)
 }
 
 func TestARollbackNamesTheEarlierOnesThatItRepeats(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	play(t, d, "deploy 1, runs, deploy 2, fails, rollback, deploy 4, runs, rollback, deploy 6, fails, rollback")
 	equal(t, "its origin, and what it repeats", fmt.Sprint(newest(d, "a").Origin, newest(d, "a").Repeats), "1 [3 5]")
@@ -46,6 +49,7 @@ func TestARollbackNamesTheEarlierOnesThatItRepeats(t *testing.T) {
 }
 
 func TestWhatMayRunWhileLaterStepsWaitIsNeeded(t *testing.T) {
+	t.Parallel()
 	type step struct {
 		// client is the generation of it that the step needs, and at is in hours from now.
 		client uint64
@@ -101,6 +105,7 @@ func TestWhatMayRunWhileLaterStepsWaitIsNeeded(t *testing.T) {
 }
 
 func TestAStagedDeployIsNeededWhileANewerOneWaitsForItsWave(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	play(t, d, "deploy 1, runs, deploy 2 at 5")
 	waved := lt.Deploy(3, "a", "b")

@@ -32,6 +32,7 @@ func (m metered) ScanFrom(prefix, start string, visit func(string, []byte) bool)
 }
 
 func TestADeployReadsAndWritesNoMoreBehindAPile(t *testing.T) {
+	t.Parallel()
 	for name, kind := range map[string]func(*api.Submission){
 		"required": func(s *api.Submission) { s.Required = true },
 		"staged":   func(s *api.Submission) { s.NotBefore = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC) },
@@ -89,6 +90,7 @@ func wantStoredWhole(t *testing.T, d *lt.Fixture) {
 }
 
 func TestASpilledCanaryIsStillWaitedFor(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	for version := 1; version <= 80; version++ {
 		deploy := lt.Deploy(version, "a", "b")
@@ -103,6 +105,7 @@ func TestASpilledCanaryIsStillWaitedFor(t *testing.T) {
 }
 
 func TestFailuresAndOffersReadNoMoreAsHistoryGrows(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	state := metered{d.State, new(int), new(int)}
 	d.Load(state)
@@ -130,6 +133,7 @@ func TestFailuresAndOffersReadNoMoreAsHistoryGrows(t *testing.T) {
 }
 
 func TestTheOldestPageOfAListIsReachedByASeek(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	state := metered{d.State, new(int), new(int)}
 	d.Load(state)

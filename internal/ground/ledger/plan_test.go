@@ -10,6 +10,7 @@ import (
 )
 
 func TestALongPlanIsStoredInPartsFromTheThirdLevel(t *testing.T) {
+	t.Parallel()
 	for _, at := range []level.Level{level.Previous, level.Top} {
 		d := lt.NewAt(at)
 		for _, size := range []int{300_000, 300_000, 70_000, 0} {

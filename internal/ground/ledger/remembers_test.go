@@ -8,6 +8,7 @@ import (
 )
 
 func TestANewEpochLosesNoOutcomeThatTheKeepersRemember(t *testing.T) {
+	t.Parallel()
 	for _, remembers := range []bool{true, false} {
 		d := lt.New()
 		for version := 1; version <= 3; version++ {

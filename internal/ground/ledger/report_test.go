@@ -23,6 +23,7 @@ func outcome(d *lt.Fixture, cluster string, generation uint64) message.State {
 }
 
 func TestIntentsTravelUntilConfirmedAndAgainIfLost(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Submit(lt.Deploy(2, "a"))
@@ -42,6 +43,7 @@ func TestIntentsTravelUntilConfirmedAndAgainIfLost(t *testing.T) {
 }
 
 func TestAnOlderReportChangesNothing(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Report("a", 1, message.RollingOut, 1)
@@ -54,6 +56,7 @@ func TestAnOlderReportChangesNothing(t *testing.T) {
 }
 
 func TestAnotherIntentWithTheSameNumberIsNotTakenForOurs(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a", "b"))
 	for cluster, hash := range map[string]message.Intent{"a": newest(d, "a"), "b": {App: "else"}} {
@@ -64,6 +67,7 @@ func TestAnotherIntentWithTheSameNumberIsNotTakenForOurs(t *testing.T) {
 }
 
 func TestReceipts(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	failed := message.AppStatus{App: lt.App, Generation: 1, State: message.Failed, Outcomes: []message.Outcome{{Generation: 1, State: message.Failed}}}
@@ -78,6 +82,7 @@ func TestReceipts(t *testing.T) {
 }
 
 func TestEachEpochRequestGetsOneEpoch(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Report("a", 1, message.Running, 1)
@@ -95,6 +100,7 @@ func TestEachEpochRequestGetsOneEpoch(t *testing.T) {
 }
 
 func TestARestoredGroundReusesNoGenerationAndShowsNoOldReport(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Report("a", 1, message.Running, 1)
@@ -120,6 +126,7 @@ func TestARestoredGroundReusesNoGenerationAndShowsNoOldReport(t *testing.T) {
 }
 
 func TestAVouchLetsNoLowerGenerationShowAndAnswersEpochRequestsAgain(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Submit(lt.Deploy(2, "a"))
@@ -139,6 +146,7 @@ func TestAVouchLetsNoLowerGenerationShowAndAnswersEpochRequestsAgain(t *testing.
 }
 
 func TestAnExportIsTrustedUntilItShouldHaveArrived(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Do(ledger.Command{Caller: &lt.Admin, Carry: &ledger.Carry{Cluster: "a", Generations: map[string]uint64{lt.App: 1}, Until: d.Now.Add(time.Hour).Unix()}})
@@ -154,6 +162,7 @@ func TestAnExportIsTrustedUntilItShouldHaveArrived(t *testing.T) {
 }
 
 func TestAnExportByAClockThatWasAheadIsNotWaitedFor(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	right := d.Now
@@ -174,6 +183,7 @@ func inWaves(waves api.Waves, first ...string) api.Submission {
 }
 
 func TestWaves(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		submission api.Submission
 		canary     message.State
@@ -204,6 +214,7 @@ func TestWaves(t *testing.T) {
 }
 
 func TestAPromotionThatRacesAnOpeningOpensNoFurtherWave(t *testing.T) {
+	t.Parallel()
 	d, submission := lt.New(), inWaves(api.Waves{}, "a")
 	submission.Waves.First = append(submission.Waves.First, lt.On("b"))
 	promote := func(wave int) ledger.Result {
@@ -226,12 +237,14 @@ func TestAPromotionThatRacesAnOpeningOpensNoFurtherWave(t *testing.T) {
 }
 
 func TestNothingSlipsPastARequiredGenerationThatIsHeldBack(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(required(inWaves(api.Waves{}, "a")))
 	refused(t, d.Submit(lt.Deploy(2, "b")), api.Conflict, "--abandon")
 }
 
 func TestPauseAndResume(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	steer := func(verb api.Verb, clusters ...string) ledger.Result {
 		return d.Do(ledger.Command{Caller: &lt.Admin, Steer: &api.Steering{Verb: verb, App: lt.App, Targets: lt.On(clusters...)}})
@@ -248,6 +261,7 @@ func TestPauseAndResume(t *testing.T) {
 // A replica that reloads from disk at any point must stay identical to one that
 // never does, and neither may break a promise on any history.
 func TestAnyHistoryKeepsThePromises(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		steady, restarting := lt.New(), lt.New()
 		var shown, last uint64

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAfterARestoreAnExportTakesNoReleaseForStillThere(t *testing.T) {
+	t.Parallel()
 	for script, retained := range map[string]bool{"deploy 1": true, "vouch, deploy 1": false} {
 		d := lt.New()
 		play(t, d, "deploy 1")
@@ -23,6 +24,7 @@ func TestAfterARestoreAnExportTakesNoReleaseForStillThere(t *testing.T) {
 }
 
 func TestAfterARestoreTheQuotaCountsTheReleasesThatTheGroundHasLost(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	play(t, d, "vouch")
 	hear := func(held ...digest.Short) {
@@ -41,6 +43,7 @@ func TestAfterARestoreTheQuotaCountsTheReleasesThatTheGroundHasLost(t *testing.T
 }
 
 func TestAfterARestoreAnAppThatHasMovedOnIsNotCountedAgain(t *testing.T) {
+	t.Parallel()
 	for _, backedUp := range []bool{true, false} {
 		d := lt.New()
 		if backedUp {

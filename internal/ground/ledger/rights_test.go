@@ -18,6 +18,7 @@ func proposedAs(d *lt.Fixture, caller api.Caller, submission api.Submission) led
 }
 
 func TestARollbackSendsNoBytesAsUrgentWithoutThePermission(t *testing.T) {
+	t.Parallel()
 	for _, at := range []level.Level{level.Previous, level.Top} {
 		d := lt.NewAt(at)
 		priority := func(caller api.Caller, submission api.Submission) message.Priority {
@@ -53,6 +54,7 @@ func generationPriority(d *lt.Fixture, number uint64) message.Priority {
 }
 
 func TestARollbackToAPrivilegedSpecNeedsThePermission(t *testing.T) {
+	t.Parallel()
 	for _, at := range []level.Level{level.Previous, level.Top} {
 		d, root := lt.NewAt(at), lt.Deploy(1, "a")
 		root.Spec.Runtime, root.Spec.User = spec.Container, "root"

@@ -14,6 +14,7 @@ import (
 )
 
 func TestTheQuotaCountsEveryReleaseThatMustWait(t *testing.T) {
+	t.Parallel()
 	for name, wait := range map[string]func(*api.Submission){
 		"required": func(s *api.Submission) { s.Required = true },
 		"staged":   func(s *api.Submission) { s.NotBefore = time.Unix(2e9, 0) },
@@ -43,12 +44,14 @@ func badReleaseTwice(at level.Level) *lt.Fixture {
 }
 
 func TestARollbackPassesOverAReleaseThatFailedUnderAnotherNumber(t *testing.T) {
+	t.Parallel()
 	d := badReleaseTwice(level.Top)
 	d.Submit(lt.Act(api.Rollback, "a"))
 	equal(t, "release", newest(d, "a").Release, lt.Release(1))
 }
 
 func TestARollbackReturnsToAGoodReleaseThatFailedWithAnotherSpec(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Report("a", 1, message.Running, 1)
@@ -61,6 +64,7 @@ func TestARollbackReturnsToAGoodReleaseThatFailedWithAnotherSpec(t *testing.T) {
 }
 
 func TestARollbackReturnsToTheUntriedMendingOfASpec(t *testing.T) {
+	t.Parallel()
 	d, mended := lt.New(), lt.Deploy(1, "a")
 	mended.Spec.Env = map[string]string{"MODE": "right"}
 	d.Submit(lt.Deploy(1, "a"))
@@ -72,6 +76,7 @@ func TestARollbackReturnsToTheUntriedMendingOfASpec(t *testing.T) {
 }
 
 func TestNoCommandReturnsToAnUntriedReleaseThatFailedElsewhere(t *testing.T) {
+	t.Parallel()
 	for _, action := range []api.Action{api.Rollback, api.Cancel} {
 		d := lt.New()
 		d.Submit(lt.Deploy(1, "b"))
@@ -94,6 +99,7 @@ func TestNoCommandReturnsToAnUntriedReleaseThatFailedElsewhere(t *testing.T) {
 }
 
 func TestACancellationSparesWhatHasBegunThoughItFailedElsewhere(t *testing.T) {
+	t.Parallel()
 	for script, origin := range map[string]uint64{"": 2, "rollback to 1, ": 1} {
 		d := lt.New()
 		d.Submit(lt.Deploy(1, "a", "b"))
@@ -114,6 +120,7 @@ func retire(d *lt.Fixture, name string) {
 }
 
 func TestARetiredClusterHoldsNoWave(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		first   []api.Targets
 		retired string

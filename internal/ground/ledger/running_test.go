@@ -9,6 +9,7 @@ import (
 )
 
 func TestNewSettingsTakeNoReleaseThatTheClusterHasLeftOrMustLeave(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		script, flags string
 		refused       bool

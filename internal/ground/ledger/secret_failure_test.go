@@ -12,6 +12,7 @@ import (
 )
 
 func TestAWrongSecretDoesNotBarTheReleaseThatRanWithTheRightOne(t *testing.T) {
+	t.Parallel()
 	for name, fingerprinted := range map[string]bool{"with fingerprints": true, "sealed before there were any": false} {
 		t.Run(name, func(t *testing.T) {
 			d := lt.New()
@@ -43,6 +44,7 @@ func seal(submit *ledger.Submit, password byte, fingerprinted bool) {
 }
 
 func TestAReturnToAJobNamesWhatTheOnesThatItMaySupersedeUndo(t *testing.T) {
+	t.Parallel()
 	for script, want := range map[string][]uint64{
 		"rollback":                                     nil,
 		"deploy 3, cancel":                             nil,
@@ -64,6 +66,7 @@ func TestAReturnToAJobNamesWhatTheOnesThatItMaySupersedeUndo(t *testing.T) {
 }
 
 func TestTheCancellationOfAJobNamesWhatItUndoes(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	for version := 1; version <= 2; version++ {
 		job := lt.Deploy(version, "a")

@@ -33,6 +33,7 @@ func keeps(d *lt.Fixture, version int) bool {
 }
 
 func TestASilentClustersPileIsBoundedAndWhatMayRunStays(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	winter(t, d, 400, func(version int, deploy *api.Submission) {
 		if deploy.Required = version == 20; version == 30 {
@@ -55,6 +56,7 @@ func TestASilentClustersPileIsBoundedAndWhatMayRunStays(t *testing.T) {
 }
 
 func TestSpillingLeavesTheQuotaAlone(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	winter(t, d, 120, nil)
 	// The first release is there. Each other adds a byte, and needs one more to be received.
@@ -65,6 +67,7 @@ func TestSpillingLeavesTheQuotaAlone(t *testing.T) {
 }
 
 func TestAReportSettlesSpilledGenerations(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	winter(t, d, 200, nil)
 	outcome := func(generation uint64) message.State {
@@ -88,6 +91,7 @@ func TestAReportSettlesSpilledGenerations(t *testing.T) {
 }
 
 func TestAClusterInContactKeepsEveryReleaseOnItsWay(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	winter(t, d, 1, nil)
 	for version := 2; version <= 100; version++ {
@@ -97,6 +101,7 @@ func TestAClusterInContactKeepsEveryReleaseOnItsWay(t *testing.T) {
 }
 
 func TestFailuresDoNotPileUp(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	winter(t, d, 1, nil)
 	for version := 2; version <= 150; version++ {
@@ -111,6 +116,7 @@ func TestFailuresDoNotPileUp(t *testing.T) {
 }
 
 func TestAPurgedAppsReleasesExpire(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	winter(t, d, 3, nil)
 	purge := lt.Act(api.Remove, "a")

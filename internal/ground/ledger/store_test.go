@@ -21,6 +21,7 @@ func actions(d *lt.Fixture) (actions []string) {
 }
 
 func TestALogWithNamesThatAreNotTextApplies(t *testing.T) {
+	t.Parallel()
 	d := lt.NewAt(level.Previous)
 	d.Do(ledger.Command{Caller: &lt.Admin, Revoke: new("jos\xe9"), Request: ledger.NewRequest(lt.Admin, "id", 0)})
 	d.Do(ledger.Command{Caller: &lt.Admin, Carry: &ledger.Carry{Cluster: "m\xe4rs"}})
@@ -29,6 +30,7 @@ func TestALogWithNamesThatAreNotTextApplies(t *testing.T) {
 }
 
 func TestACommandThatFaultsHalfwayLeavesNothing(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	before, digest := maps.Clone(d.State), d.Digest()
@@ -42,6 +44,7 @@ func TestACommandThatFaultsHalfwayLeavesNothing(t *testing.T) {
 }
 
 func TestWritesBeforeAFaultAreUndone(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	for key := range d.State {
@@ -87,6 +90,7 @@ func FuzzApply(f *testing.F) {
 }
 
 func TestTheDigestFollowsDecisionsAndNotWhatAnOlderReplicaDrops(t *testing.T) {
+	t.Parallel()
 	play := func(state message.State, report message.Report, vouching ledger.Vouching) *lt.Fixture {
 		d := lt.NewAt(level.Previous)
 		d.Digest()

@@ -52,6 +52,7 @@ func required(submission api.Submission) api.Submission {
 }
 
 func TestARetryGetsTheFirstAnswer(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	first := lt.Deploy(1, "a")
 	first.RequestID, first.IfGeneration = "x", new(uint64(0))
@@ -68,6 +69,7 @@ func TestARetryGetsTheFirstAnswer(t *testing.T) {
 }
 
 func TestALateCopyOfARefusedRequestIsNotSaved(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	early := lt.Deploy(2, "a")
 	early.RequestID, early.IfGeneration = "x", new(uint64(1))
@@ -77,6 +79,7 @@ func TestALateCopyOfARefusedRequestIsNotSaved(t *testing.T) {
 }
 
 func TestASubmissionIsAllOrNothing(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	filler := lt.Deploy(9, "c")
 	filler.App = "filler"
@@ -89,6 +92,7 @@ func TestASubmissionIsAllOrNothing(t *testing.T) {
 }
 
 func TestSelectors(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	deploy := lt.Deploy(1)
 	deploy.Targets.Labels = map[string]string{"ring": "none"}
@@ -104,6 +108,7 @@ func TestSelectors(t *testing.T) {
 }
 
 func TestQuotaIsExactToTheByte(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	refused(t, d.SubmitAs(lt.Admin, lt.Deploy(1, "a"), lt.Quota/2+1, 0), api.OverQuota, "1002 bytes")
 	saved(t, d.SubmitAs(lt.Admin, lt.Deploy(1, "a"), lt.Quota/2, 0), 1)
@@ -117,6 +122,7 @@ func TestQuotaIsExactToTheByte(t *testing.T) {
 }
 
 func TestAFullClusterTakesARollbackAndARemoval(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	saved(t, d.SubmitAs(lt.Admin, lt.Deploy(1, "a"), 400, 0), 1)
 	d.Report("a", 1, message.Running, 1)
@@ -131,6 +137,7 @@ func TestAFullClusterTakesARollbackAndARemoval(t *testing.T) {
 }
 
 func TestManyRewritesInFlightTakeFourCopies(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	for version := 1; version <= 20; version++ {
 		saved(t, d.SubmitAs(lt.Admin, lt.Deploy(version, "a"), lt.Quota/4, lt.Quota/4), uint64(version))
@@ -142,6 +149,7 @@ func TestManyRewritesInFlightTakeFourCopies(t *testing.T) {
 }
 
 func TestRollbackRules(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	restores := func(submission api.Submission, version int) {
 		t.Helper()
@@ -185,6 +193,7 @@ func shorts(versions ...int) (list []digest.Short) {
 }
 
 func TestRollbackNeedsAReleaseThatTheGroundKeeps(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	for version := 1; version <= 15; version++ {
 		d.Submit(lt.Deploy(version, "a"))
@@ -200,6 +209,7 @@ func TestRollbackNeedsAReleaseThatTheGroundKeeps(t *testing.T) {
 }
 
 func TestRequiredGenerationsChain(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(required(lt.Deploy(1, "a")))
 	d.Submit(required(lt.Deploy(2, "a")))
@@ -219,6 +229,7 @@ func TestRequiredGenerationsChain(t *testing.T) {
 }
 
 func TestCancelPassesOverAWaitingRollbackOrRemoval(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a", "b", "c"))
 	d.Submit(lt.Deploy(2, "a", "b", "c"))
@@ -232,6 +243,7 @@ func TestCancelPassesOverAWaitingRollbackOrRemoval(t *testing.T) {
 }
 
 func TestCancel(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a", "b"))
 	d.Submit(lt.Deploy(2, "a", "b", "c"))
@@ -248,6 +260,7 @@ func TestCancel(t *testing.T) {
 }
 
 func TestRoles(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	bo := api.Caller{Name: "bo", Grants: []api.Grant{{Role: api.Deployer, Apps: []string{"n*"}, Clusters: []string{"a"}}, {Role: api.Viewer}}}
 	as := func(submission api.Submission) ledger.Result { return d.SubmitAs(bo, submission, lt.Size, lt.Added) }
@@ -270,6 +283,7 @@ func TestRoles(t *testing.T) {
 }
 
 func TestARollbackDoesNotLetOutAStagedRelease(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	staged := lt.Deploy(2, "a")

@@ -11,6 +11,7 @@ import (
 )
 
 func TestWhatIsSuspendedIsRefusedWithoutItsRemarksAndResumesAsItWas(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	expires, viewer := d.Now.Unix()+1000, []api.Grant{{Role: api.Viewer}}
 	settings := api.SignOn{Provider: api.Provider{Issuer: "https://id.example", ClientID: "lodestar"}, Groups: map[string][]api.Grant{"ops": viewer}}
@@ -49,6 +50,7 @@ func TestWhatIsSuspendedIsRefusedWithoutItsRemarksAndResumesAsItWas(t *testing.T
 }
 
 func TestAnOlderReplicaCanApplyOnlyAVouchingThatSuspendsNothing(t *testing.T) {
+	t.Parallel()
 	type released struct {
 		By   string `cbor:"1,keyasint"`
 		Time int64  `cbor:"2,keyasint"`
@@ -60,6 +62,7 @@ func TestAnOlderReplicaCanApplyOnlyAVouchingThatSuspendsNothing(t *testing.T) {
 }
 
 func TestTheOnlyAdminWhoCanResumeTheOthersIsNotRevoked(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	do := func(command ledger.Command) ledger.Result {
 		command.Caller = &lt.Admin
@@ -75,6 +78,7 @@ func TestTheOnlyAdminWhoCanResumeTheOthersIsNotRevoked(t *testing.T) {
 }
 
 func TestAnAdminsTokenThatExpiresIsRevokedWhileAnotherWorks(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	for n, name := range []string{"ada", "bob"} {
 		d.Do(ledger.Command{Caller: &lt.Admin, Issue: &ledger.Token{Name: name, Hash: digest.Sum{byte(n + 1)}, Grants: lt.Admin.Grants, Expires: d.Now.Unix() + 1000}})
@@ -86,6 +90,7 @@ func TestAnAdminsTokenThatExpiresIsRevokedWhileAnotherWorks(t *testing.T) {
 }
 
 func TestAChangeOfRolesLeavesSignOnSuspended(t *testing.T) {
+	t.Parallel()
 	d, viewer := lt.New(), []api.Grant{{Role: api.Viewer}}
 	provider := api.Provider{Issuer: "https://id.example", ClientID: "lodestar"}
 	configure := func(groups ...string) ledger.Command {

@@ -110,6 +110,7 @@ func choice(d *lt.Fixture, result ledger.Result) string {
 }
 
 func TestWhatARollbackOrACancellationReturnsTo(t *testing.T) {
+	t.Parallel()
 	for _, c := range [][3]string{
 		{"deploy 1", "cancel", "removal"},
 		{"deploy 1 at 5, deploy 2", "cancel", "removal"},
@@ -191,6 +192,7 @@ func TestWhatARollbackOrACancellationReturnsTo(t *testing.T) {
 }
 
 func TestBelowTheTopLevelACancellationThatWouldStartASkippedReleaseIsRefused(t *testing.T) {
+	t.Parallel()
 	d := lt.NewAt(level.Previous)
 	play(t, d, "deploy 1, runs, deploy 2")
 	equal(t, "a plain one", d.CheckCancellation(order(d, "cancel"), []string{"a"}, d.Now.Unix()), nil)
@@ -199,12 +201,14 @@ func TestBelowTheTopLevelACancellationThatWouldStartASkippedReleaseIsRefused(t *
 }
 
 func TestBelowTheTopLevelACancellationThatWouldPassARollbacksTargetIsRefused(t *testing.T) {
+	t.Parallel()
 	d := lt.NewAt(level.Previous)
 	play(t, d, "deploy 1, runs, deploy 2, deploy 3, runs, rollback, rollback last-good, deploy 4")
 	refused(t, ledger.Result{Refusal: d.CheckCancellation(order(d, "cancel"), []string{"a"}, d.Now.Unix())}, api.Conflict, "further than its rollbacks")
 }
 
 func TestACancellationSparesWhatARestoredLedgerHasForgotten(t *testing.T) {
+	t.Parallel()
 	for _, script := range []string{"vouch", "deploy 1, runs, vouch"} {
 		d := lt.New()
 		play(t, d, script)
@@ -223,6 +227,7 @@ func clustersOf(t *testing.T, d *lt.Fixture, submission api.Submission) []string
 }
 
 func TestACancellationWithNoTargetsUndoesOnlyTheLatestDeploy(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Submit(lt.Deploy(2, "b", "c"))
@@ -231,6 +236,7 @@ func TestACancellationWithNoTargetsUndoesOnlyTheLatestDeploy(t *testing.T) {
 }
 
 func TestARollbackByLabelReinstallsNothingUnasked(t *testing.T) {
+	t.Parallel()
 	rollback, purge := lt.Act(api.Rollback), lt.Act(api.Remove, "c")
 	rollback.Targets.Labels, purge.Purge = map[string]string{"ring": "main"}, true
 	d := lt.New()
@@ -254,6 +260,7 @@ func posted(d *lt.Fixture, cluster string) map[uint64]message.Intent {
 }
 
 func TestARemovalThatIsSupersededBeforeItsTimeNeverBegins(t *testing.T) {
+	t.Parallel()
 	for script, happens := range map[string]bool{
 		"remove purge at 5, deploy 2, a day, deploy 3": false,
 		"remove purge at 5, remove purge at 50":        false,
@@ -283,6 +290,7 @@ func TestARemovalThatIsSupersededBeforeItsTimeNeverBegins(t *testing.T) {
 }
 
 func TestAPauseIsSentWhateverHasFollowed(t *testing.T) {
+	t.Parallel()
 	for _, later := range []string{"rollback at 50", "rollback", "remove waved"} {
 		d := lt.New()
 		d.Submit(lt.Deploy(1, "a", "b"))
@@ -297,6 +305,7 @@ func TestAPauseIsSentWhateverHasFollowed(t *testing.T) {
 }
 
 func TestAnOrderAfterARestoreOutranksThoseThatWereLost(t *testing.T) {
+	t.Parallel()
 	for _, verb := range []api.Verb{api.Pause, api.Resume} {
 		d := lt.New()
 		play(t, d, "deploy 1 at 500")
@@ -316,6 +325,7 @@ func TestAnOrderAfterARestoreOutranksThoseThatWereLost(t *testing.T) {
 }
 
 func TestAPauseLeavesOutNoClusterThatItNames(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Submit(lt.Deploy(1, "b"))
@@ -324,6 +334,7 @@ func TestAPauseLeavesOutNoClusterThatItNames(t *testing.T) {
 }
 
 func TestASupersededGateIsNotRevised(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	gated(t, d, false, everywhere)
 	d.Submit(lt.Deploy(2, "b", "c"))
@@ -332,6 +343,7 @@ func TestASupersededGateIsNotRevised(t *testing.T) {
 }
 
 func TestASupersededWaveNeverOpens(t *testing.T) {
+	t.Parallel()
 	for later, opens := range map[string]bool{"rollback waved": false, "deploy 3 waved": false, "deploy 3": false, "remove waved": false, "deploy 3 at 50": true} {
 		d := lt.New()
 		d.Submit(lt.Deploy(1, "a", "b"))
@@ -347,6 +359,7 @@ func TestASupersededWaveNeverOpens(t *testing.T) {
 }
 
 func TestACanaryThatWasTakenBackOpensNoWave(t *testing.T) {
+	t.Parallel()
 	for _, action := range []api.Action{api.Rollback, api.Cancel, api.Remove} {
 		for _, state := range []message.State{message.Running, message.Superseded} {
 			d, waved := lt.New(), inWaves(api.Waves{Tolerate: 1}, "a", "b")
@@ -367,6 +380,7 @@ func TestACanaryThatWasTakenBackOpensNoWave(t *testing.T) {
 }
 
 func TestAWithdrawnPurgeKeepsFetchedFiles(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	play(t, d, "deploy 1, runs")
 	file := askForFile(d).Number
@@ -377,6 +391,7 @@ func TestAWithdrawnPurgeKeepsFetchedFiles(t *testing.T) {
 }
 
 func TestAPurgeIsWithdrawnAlthoughItsResumptionWasLost(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	play(t, d, "deploy 1, runs, remove purge at 5, pause, vouch, deploy 2")
 	if purge := posted(d, "a")[2]; !purge.Paused || purge.Revision <= 2 {
@@ -385,6 +400,7 @@ func TestAPurgeIsWithdrawnAlthoughItsResumptionWasLost(t *testing.T) {
 }
 
 func TestARemovalThatCannotHaveBegunHidesNoGoodReleaseFromANewEpoch(t *testing.T) {
+	t.Parallel()
 	for script, told := range map[string]bool{"remove at 50": true, "remove at 50, deploy 2": true, "remove at 5, a day": false, "remove": false} {
 		d := lt.New()
 		play(t, d, "deploy 1, runs, "+script)
@@ -394,6 +410,7 @@ func TestARemovalThatCannotHaveBegunHidesNoGoodReleaseFromANewEpoch(t *testing.T
 }
 
 func TestAWaiverCoversTheRequiredGenerationsThatARestoreHasLost(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	play(t, d, "deploy 1, runs, vouch, deploy 3")
 	generation := newest(d, "a").Generation
@@ -405,6 +422,7 @@ func TestAWaiverCoversTheRequiredGenerationsThatARestoreHasLost(t *testing.T) {
 }
 
 func TestAnIntentsListOfWhatItAlsoUndoesIsBounded(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	play(t, d, "deploy 1, runs"+strings.Repeat(", rollback last-good required", 300))
 	equal(t, "its length", len(newest(d, "a").AlsoUndoes), 256)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestARollbackPassesOverAGenerationThatItsNeedsKeptFromRunning(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		db         message.State
 		superseded bool
@@ -46,6 +47,7 @@ func TestARollbackPassesOverAGenerationThatItsNeedsKeptFromRunning(t *testing.T)
 }
 
 func TestARollbackPassesOverAGenerationWhoseNeedIsStagedForLater(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	staged := needing("db", nil)
 	staged.NotBefore = d.Now.Add(24 * time.Hour)
@@ -57,6 +59,7 @@ func TestARollbackPassesOverAGenerationWhoseNeedIsStagedForLater(t *testing.T) {
 }
 
 func TestANeedStaysMetOnceTheCrewHasRevertedToWhatMetIt(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	for version := 1; version <= 2; version++ {
 		d.Submit(lt.Deploy(version, "a"))

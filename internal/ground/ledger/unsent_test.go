@@ -9,6 +9,7 @@ import (
 )
 
 func TestAnUrgentIntentTravelsBehindAnyPileAndTheRestAreBounded(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	fix := lt.Deploy(1, "a")
 	fix.Priority = new(message.Urgent)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestARestorePassesEveryNumberHoweverManyVouchingsItsBackupMissed(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	vouchAndDeploy := func() uint64 {
 		d.Now = d.Now.Add(2 * time.Second)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestAWaiverIsSentToJustItsClustersAndKeepsLaterRequirements(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	for version := 1; version <= 4; version++ {
 		submission := lt.Deploy(version, "a", "b")

@@ -129,6 +129,7 @@ func app(generation uint64, state message.State, healthy int, note string) []mes
 }
 
 func TestAlertsPutCausesBeforeSymptoms(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	r.want()
 	r.Submit(lt.Deploy(1, "a", "b", "c"))
@@ -148,6 +149,7 @@ func TestAlertsPutCausesBeforeSymptoms(t *testing.T) {
 }
 
 func TestAStuckRolloutHasNoETA(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	hasETA := func() bool {
 		rows, err := r.view(api.Caller{Grants: []api.Grant{{Role: api.Admin}}}).Status(api.Query{App: lt.App})
@@ -172,6 +174,7 @@ func TestAStuckRolloutHasNoETA(t *testing.T) {
 }
 
 func TestAFailedCanaryExplainsItsHaltedWave(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	submission := lt.Deploy(1, "a", "b")
 	submission.Waves = &api.Waves{First: []api.Targets{lt.On("a")}}
@@ -190,6 +193,7 @@ func TestAFailedCanaryExplainsItsHaltedWave(t *testing.T) {
 }
 
 func TestASilentRelayIsNamedAndNothingIsPromisedThroughIt(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	r.Fixture.Now = r.began.Add(2 * time.Hour)
 	r.Hear("c", message.Report{})
@@ -213,6 +217,7 @@ func TestASilentRelayIsNamedAndNothingIsPromisedThroughIt(t *testing.T) {
 }
 
 func TestSilenceOutlastsAPlanThatLeavesOutTheMissedWindows(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	r.Submit(lt.Deploy(1, "c"))
 	r.Report("c", 1, message.Running, 1)
@@ -243,6 +248,7 @@ func TestSilenceOutlastsAPlanThatLeavesOutTheMissedWindows(t *testing.T) {
 }
 
 func TestAPlanThatRunsOut(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	r.open(0, 20*24*time.Hour)
 	for day, want := range map[int][]string{
@@ -255,6 +261,7 @@ func TestAPlanThatRunsOut(t *testing.T) {
 }
 
 func TestAnAlertKeepsTheBeginningThatIsOnRecord(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	r.noted["machine-down/a/machine/0"] = r.began
 	r.Fixture.Now = r.began.Add(time.Minute)
@@ -265,6 +272,7 @@ func TestAnAlertKeepsTheBeginningThatIsOnRecord(t *testing.T) {
 }
 
 func TestANeedThatNothingWillMeetHaltsARollout(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	submission := lt.Deploy(1, "a")
 	submission.Spec.Needs = map[string]uint64{"db": 2}
@@ -276,6 +284,7 @@ func TestANeedThatNothingWillMeetHaltsARollout(t *testing.T) {
 }
 
 func TestAPauseIsAFactOnlyOnceNothingCanOvertakeIt(t *testing.T) {
+	t.Parallel()
 	pause := ledger.Command{Caller: &lt.Admin, Steer: &api.Steering{Verb: api.Pause, App: lt.App}}
 	r := newRelayed(t)
 	r.Submit(lt.Deploy(1, "a", "b"))
@@ -299,6 +308,7 @@ func TestAPauseIsAFactOnlyOnceNothingCanOvertakeIt(t *testing.T) {
 }
 
 func TestASharedHopNamesEveryClusterThatItServes(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	r.Submit(lt.Deploy(1, "a", "b"))
 	for _, hop := range [][3]contact.Node{{1, relayNode, 2}, {relayNode, 2, 2}, {relayNode, 3, 3}} {
@@ -311,6 +321,7 @@ func TestASharedHopNamesEveryClusterThatItServes(t *testing.T) {
 }
 
 func TestRollingBackACanaryCancelsALaterWavesFirstInstall(t *testing.T) {
+	t.Parallel()
 	for _, lastGood := range []bool{false, true} {
 		r := newRelayed(t)
 		r.Submit(lt.Deploy(1, "a"))
@@ -332,6 +343,7 @@ func TestRollingBackACanaryCancelsALaterWavesFirstInstall(t *testing.T) {
 }
 
 func TestADeadMachineExplainsOnlyWhatItCanHaveCaused(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	r.Submit(lt.Deploy(1, "a", "b"))
 	r.noted["app-degraded/nav on b"] = r.began
@@ -342,6 +354,7 @@ func TestADeadMachineExplainsOnlyWhatItCanHaveCaused(t *testing.T) {
 }
 
 func TestAJobThatCannotStartRaisesAnAlert(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	r.Submit(lt.Deploy(1, "a"))
 	r.Hear("a", message.Report{Machines: 3, Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running, Stuck: true, Note: "no machine"}}})
@@ -352,6 +365,7 @@ func TestAJobThatCannotStartRaisesAnAlert(t *testing.T) {
 
 // A cluster gives a failure's cause until the ground confirms it, so a ground that is restored from before then never gets it.
 func TestAnAlertPromisesNoCauseThatTheReportsHaveStoppedGiving(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	r.Submit(lt.Deploy(1, "a"))
 	r.Report("a", 1, message.Failed)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestTwoBoardsSayWhatStatusSaysThroughDrawnHistories(t *testing.T) {
+	t.Parallel()
 	const steps = 150
 	for seed := range uint64(12) {
 		h, boards, readers := newHistory(t, seed), []*board.Board{board.New("one"), board.New("two")}, boardtest.Readers("nav", []string{"a", "c"})

@@ -20,6 +20,7 @@ func slow(version int) api.Submission {
 }
 
 func TestAForecastCountsTheTrialsOfItsKindOfRollout(t *testing.T) {
+	t.Parallel()
 	job, wide := slow(2), slow(2)
 	job.Spec.Job, wide.Spec.Rollout.MaxUnavailable = true, 2
 	for name, c := range map[string]struct {
@@ -43,6 +44,7 @@ func TestAForecastCountsTheTrialsOfItsKindOfRollout(t *testing.T) {
 }
 
 func TestARolloutUnderWayCountsOnlyTheTrialsThatRemain(t *testing.T) {
+	t.Parallel()
 	r := installed(t)
 	r.Submit(slow(2))
 	want := func(healthy, old int, left time.Duration) {
@@ -60,6 +62,7 @@ func TestARolloutUnderWayCountsOnlyTheTrialsThatRemain(t *testing.T) {
 }
 
 func TestNoForecastIsInThePast(t *testing.T) {
+	t.Parallel()
 	r := installed(t)
 	r.Submit(lt.Act(api.Remove, "a"))
 	for minute := range 40 {
@@ -76,6 +79,7 @@ func TestNoForecastIsInThePast(t *testing.T) {
 }
 
 func TestASmallEarlierPatchDoesNotShrinkALargeChange(t *testing.T) {
+	t.Parallel()
 	// A trial may have no sample of the release.
 	for _, guesses := range [][]int64{nil, {500}} {
 		d := lt.New()
@@ -95,6 +99,7 @@ func TestASmallEarlierPatchDoesNotShrinkALargeChange(t *testing.T) {
 }
 
 func TestAForecastCountsTheRequiredRolloutsBeforeIt(t *testing.T) {
+	t.Parallel()
 	r := installed(t)
 	for version := 2; version <= 4; version++ {
 		required := slow(version)
@@ -108,6 +113,7 @@ func TestAForecastCountsTheRequiredRolloutsBeforeIt(t *testing.T) {
 }
 
 func TestARollbackToWhatHasServedCountsOneWholeTrial(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	for version := 1; version <= 2; version++ {
 		r.Submit(slow(version))
@@ -120,6 +126,7 @@ func TestARollbackToWhatHasServedCountsOneWholeTrial(t *testing.T) {
 }
 
 func TestWithNoSampleEveryChangedChunkCounts(t *testing.T) {
+	t.Parallel()
 	// The new file replaces one as large, or is added.
 	for _, size := range []int64{100, 180} {
 		d := lt.New()

@@ -11,6 +11,7 @@ import (
 )
 
 func TestAFailuresAlertHidesNoLaterTrouble(t *testing.T) {
+	t.Parallel()
 	const failed = "rollout-failed/nav on a"
 	r := newRelayed(t)
 	hear := func(generation uint64, status message.AppStatus) {
@@ -39,6 +40,7 @@ func TestAFailuresAlertHidesNoLaterTrouble(t *testing.T) {
 }
 
 func TestARolloutHidesNoAppThatIsDown(t *testing.T) {
+	t.Parallel()
 	const stuck, degraded = "rollout-stuck/nav on a", "app-degraded/nav on a"
 	r := newRelayed(t)
 	hear := func(generation uint64, state message.State, status message.AppStatus) {
@@ -72,6 +74,7 @@ func TestARolloutHidesNoAppThatIsDown(t *testing.T) {
 }
 
 func TestAPurgeThatAMachineCannotFinishRaisesAnAlert(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	r.Submit(lt.Deploy(1, "a"))
 	r.Hear("a", message.Report{Apps: []message.AppStatus{{App: "nav", Generation: 1, State: message.Removed, Stuck: true, Note: "machine 0 cannot delete the app's data"}}})
@@ -79,6 +82,7 @@ func TestAPurgeThatAMachineCannotFinishRaisesAnAlert(t *testing.T) {
 }
 
 func TestAStuckRolloutCallsNeitherAJobNorAnUncountedAppDown(t *testing.T) {
+	t.Parallel()
 	for _, job := range []bool{false, true} {
 		r := newRelayed(t)
 		save := func(submission api.Submission, status message.AppStatus) {

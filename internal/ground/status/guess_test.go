@@ -28,6 +28,7 @@ func (b *builder) Quote(guesses []custody.Guess) []planner.Forecast {
 }
 
 func TestReadersShareAGuessForAWhileAndOneGeneration(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	plans := &builder{sky: sky{fixture: d}}
 	shared := status.View{Ledger: d.Ledger, Planner: plans, Network: plans.sky}

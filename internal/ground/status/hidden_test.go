@@ -15,6 +15,7 @@ func viewerOf(app, cluster string) api.Caller {
 }
 
 func TestAWaveNamesOnlyTheCanariesThatTheCallerMaySee(t *testing.T) {
+	t.Parallel()
 	d := newRelayed(t)
 	submission := lt.Deploy(1, "a", "b", "c")
 	submission.Waves = &api.Waves{First: []api.Targets{lt.On("a", "b")}}
@@ -45,6 +46,7 @@ func TestAWaveNamesOnlyTheCanariesThatTheCallerMaySee(t *testing.T) {
 }
 
 func TestADrainsAnswerNamesOnlyTheAppsThatTheCallerMaySee(t *testing.T) {
+	t.Parallel()
 	const stay = "stateful replicas stay on the machine: "
 	d := lt.New()
 	id := d.Do(ledger.Command{Caller: &lt.Admin, Ask: &api.OneOff{Action: "drain", Targets: lt.On("a"), Machine: new(0)}}).Number
@@ -57,6 +59,7 @@ func TestADrainsAnswerNamesOnlyTheAppsThatTheCallerMaySee(t *testing.T) {
 }
 
 func TestASteeringByLabelIsAuditedWithTheClustersThatItPicked(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a", "b", "c"))
 	canaries := api.Targets{Labels: map[string]string{"ring": "canary"}}
@@ -70,6 +73,7 @@ func TestASteeringByLabelIsAuditedWithTheClustersThatItPicked(t *testing.T) {
 }
 
 func TestAClusterCountsOnlyTheAppsThatTheCallerMaySee(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	for app, want := range map[string]int{lt.App: 1, "other": 0} {

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAnAlertThatManyClustersShareIsOneOfThoseThatItsReaderMaySee(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	fleet := r.Fleet().Spec
 	var added []string

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAForecastAllowsForWhatIsKnownToHoldAGenerationBack(t *testing.T) {
+	t.Parallel()
 	week := lt.New().Now.AddDate(0, 0, 7)
 	staged := func(app string, required bool) api.Submission {
 		submission := lt.Deploy(2, "a")
@@ -67,6 +68,7 @@ func TestAForecastAllowsForWhatIsKnownToHoldAGenerationBack(t *testing.T) {
 }
 
 func TestADeployAfterAJourneyIsNotSaidToWaitForItsMedia(t *testing.T) {
+	t.Parallel()
 	for after, waits := range map[time.Duration]bool{time.Hour: true, 73 * time.Hour: false} {
 		d := lt.New()
 		d.Submit(lt.Deploy(1, "a"))
@@ -80,6 +82,7 @@ func TestADeployAfterAJourneyIsNotSaidToWaitForItsMedia(t *testing.T) {
 }
 
 func TestAForecastPastTheLastYearCanBeShown(t *testing.T) {
+	t.Parallel()
 	d, late := lt.New(), lt.Deploy(1, "a")
 	late.NotBefore = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
 	d.Submit(late)
@@ -89,6 +92,7 @@ func TestAForecastPastTheLastYearCanBeShown(t *testing.T) {
 }
 
 func TestWhatAGenerationWithdrawsIsNamed(t *testing.T) {
+	t.Parallel()
 	d, purge := lt.New(), lt.Act(api.Remove, "a")
 	purge.Purge, purge.NotBefore = true, d.Now.AddDate(0, 0, 7)
 	d.Submit(lt.Deploy(1, "a"))
@@ -102,6 +106,7 @@ func TestWhatAGenerationWithdrawsIsNamed(t *testing.T) {
 }
 
 func TestAPauseThatALostResumptionEndedIsNotShown(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Do(ledger.Command{Caller: &lt.Admin, Steer: &api.Steering{Verb: api.Pause, App: lt.App}})
@@ -112,6 +117,7 @@ func TestAPauseThatALostResumptionEndedIsNotShown(t *testing.T) {
 }
 
 func TestAFetchIsSaidToHoldUpADuePurgeAndWhatFollowsIt(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	purge := lt.Act(api.Remove, "a")

@@ -11,6 +11,7 @@ import (
 )
 
 func TestTheQueueLeavesOutLinksToOtherClusters(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	toC := contact.Contact{From: 1, To: 4, Start: r.began, End: r.began.Add(time.Hour), Rate: 400}
 	r.loads = []schedule.Load{{Contact: toC, Cargo: []schedule.Cargo{{Cluster: 4, App: lt.App, Bytes: 77}}}}
@@ -23,6 +24,7 @@ func TestTheQueueLeavesOutLinksToOtherClusters(t *testing.T) {
 }
 
 func TestSharedCargoIsShownToAViewerOfAnyClusterThatItServes(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	r.Submit(lt.Deploy(1, "a", "b"))
 	for _, hop := range [][3]contact.Node{{1, relayNode, 2}, {relayNode, 2, 2}, {relayNode, 3, 3}} {

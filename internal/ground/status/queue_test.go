@@ -10,6 +10,7 @@ import (
 )
 
 func TestTheQueueDatesAnOpenSecondHopByItsCargo(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	load := schedule.Load{
 		Contact: contact.Contact{From: relayNode, To: 2, Start: r.began, End: r.began.Add(1000 * time.Hour), Rate: 400},

@@ -11,6 +11,7 @@ import (
 )
 
 func TestContactsShowPlannedBesideReal(t *testing.T) {
+	t.Parallel()
 	r := newRelayed(t)
 	r.open(time.Minute, 21*time.Minute)
 	r.surveys = map[contact.Link]contact.Survey{{From: 1, To: 4}: {Speed: 40, Planned: 5, Kept: 4, Unplanned: 1, Late: -60, Length: 150}}

@@ -14,6 +14,7 @@ import (
 )
 
 func TestADeployBehindARequiredGenerationThatCannotEnd(t *testing.T) {
+	t.Parallel()
 	rolling := message.AppStatus{Generation: 2, State: message.RollingOut, Old: 3, Replicas: 3}
 	stuck := rolling
 	stuck.Stuck, stuck.Note = true, "the disk is full"
@@ -51,6 +52,7 @@ func TestADeployBehindARequiredGenerationThatCannotEnd(t *testing.T) {
 }
 
 func TestARequiredGenerationThatGetsOnHaltsNothing(t *testing.T) {
+	t.Parallel()
 	r, required := installed(t), slow(2)
 	required.Required, required.Spec.Hooks.BeforeRollout = true, []string{"./migrate"}
 	r.Submit(required)
@@ -66,6 +68,7 @@ func TestARequiredGenerationThatGetsOnHaltsNothing(t *testing.T) {
 }
 
 func TestANewAppThatWaitsIsOverdueOnceItsClusterFallsSilent(t *testing.T) {
+	t.Parallel()
 	staged := lt.Deploy(1, "a")
 	staged.NotBefore = lt.New().Now.AddDate(0, 0, 7)
 	for _, submission := range []api.Submission{staged, deployWith(lt.App, func(a *spec.App) { a.Needs = map[string]uint64{"db": 1} })} {

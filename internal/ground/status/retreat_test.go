@@ -71,6 +71,7 @@ func expectWarnings(t *testing.T, kind api.WarningKind, scripts map[string]strin
 }
 
 func TestARollbackSaysWhereTheReleaseStays(t *testing.T) {
+	t.Parallel()
 	release := "release " + lt.Release(2).String()[:12]
 	expectWarnings(t, api.WarnReleaseStays, map[string]string{
 		"deploy a,b 2, deploy b 2 GAIN=3, rollback a,b":        "[b] " + release + " stays, and only its settings go back (env.GAIN)",
@@ -86,6 +87,7 @@ func TestARollbackSaysWhereTheReleaseStays(t *testing.T) {
 }
 
 func TestADeploySaysThatItSpreadsAFailure(t *testing.T) {
+	t.Parallel()
 	release := "[b] release " + lt.Release(2).String()[:12] + " failed on a, as generation 2"
 	expectWarnings(t, api.WarnFailedElsewhere, map[string]string{
 		"canary a,b 2, fails a, deploy a,b 2 LOG=debug":                     release,
@@ -104,6 +106,7 @@ func TestADeploySaysThatItSpreadsAFailure(t *testing.T) {
 }
 
 func TestACanaryThatSucceededAndThenDiedHasFailed(t *testing.T) {
+	t.Parallel()
 	release := "[b] release " + lt.Release(2).String()[:12] + " failed on a, as generation 2"
 	expectWarnings(t, api.WarnFailedElsewhere, map[string]string{
 		"canary a,b 2, dies a, deploy a,b 2 LOG=1":                               release,
@@ -118,6 +121,7 @@ func TestACanaryThatSucceededAndThenDiedHasFailed(t *testing.T) {
 }
 
 func TestACancellationSaysWhatElseItUndoes(t *testing.T) {
+	t.Parallel()
 	expectWarnings(t, api.WarnAlsoUndone, map[string]string{
 		"stage a 2, deploy a,b 3, cancel a,b":           "[a] staged generation 2",
 		"stage c 2, deploy c 3, cancel c":               "[c] staged generation 2",
@@ -135,6 +139,7 @@ func TestACancellationSaysWhatElseItUndoes(t *testing.T) {
 }
 
 func TestGoingBackSaysThatAPurgeStays(t *testing.T) {
+	t.Parallel()
 	expectWarnings(t, api.WarnPurgeStays, map[string]string{
 		"purge a, rollback a":           "[a] generation 2 still deletes the data",
 		"purge a, last-good a":          "[a] generation 2 still deletes the data",
@@ -146,6 +151,7 @@ func TestGoingBackSaysThatAPurgeStays(t *testing.T) {
 }
 
 func TestGoingBackInKubernetesSaysThatAStuckPurgeIsCalledOff(t *testing.T) {
+	t.Parallel()
 	for runtime, want := range map[spec.Runtime]bool{spec.Kubernetes: true, spec.Process: false} {
 		d := lt.New()
 		install, purge, rollback := lt.Deploy(1, "a"), lt.Act(api.Remove, "a"), lt.Act(api.Rollback, "a")

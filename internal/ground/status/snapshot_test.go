@@ -128,6 +128,7 @@ func undated(book *ledger.Ledger, alerts []api.Alert) []api.Alert {
 }
 
 func TestSnapshotsShowTheLedgerStayAsTheyWereAndTellAllThatChanged(t *testing.T) {
+	t.Parallel()
 	kinds, narrow := map[api.AlertKind]bool{}, 0
 	for seed := range uint64(12) {
 		h, shared := newHistory(t, seed), &status.Shared{}
@@ -174,6 +175,7 @@ func TestSnapshotsShowTheLedgerStayAsTheyWereAndTellAllThatChanged(t *testing.T)
 }
 
 func TestPassingOverThePairsThatRestChangesNoRecord(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		passing, walking := newHistory(t, seed), newHistory(t, seed)
 		walking.restless = true
@@ -190,6 +192,7 @@ func TestPassingOverThePairsThatRestChangesNoRecord(t *testing.T) {
 }
 
 func TestAMarkServesOnAnyReplicaThatHasHadItsEntry(t *testing.T) {
+	t.Parallel()
 	// replica has applied a deploy to each of some clusters, and takes a snapshot at first and at last.
 	replica := func(clusters ...string) *ledger.Ledger {
 		d := lt.New()

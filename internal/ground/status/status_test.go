@@ -58,6 +58,7 @@ func (s sky) PatchSize(base, target digest.Sum) (int64, bool) {
 }
 
 func TestAGuessFollowsTheAppsEarlierPatches(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Do(ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{
@@ -85,6 +86,7 @@ func row(t *testing.T, d *lt.Fixture, cluster string) api.Status {
 }
 
 func TestETA(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	start := d.Now
 	want := func(after time.Duration) {
@@ -112,6 +114,7 @@ func TestETA(t *testing.T) {
 }
 
 func TestWhatIsCarriedIsDueAtTheEndOfItsJourney(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Report("a", 1, message.Running, 1)
@@ -124,6 +127,7 @@ func TestWhatIsCarriedIsDueAtTheEndOfItsJourney(t *testing.T) {
 }
 
 func TestASilentClusterIsShownOverdue(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Report("a", 1, message.Running, 1)
@@ -141,6 +145,7 @@ func TestASilentClusterIsShownOverdue(t *testing.T) {
 }
 
 func TestAFastClockDoesNotKeepAReportFresh(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	report := message.Report{Epoch: 1, Time: d.Now.AddDate(1, 0, 0).Unix(), Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running}}}
@@ -152,6 +157,7 @@ func TestAFastClockDoesNotKeepAReportFresh(t *testing.T) {
 }
 
 func TestALaterWaveNamesWhatItWaitsFor(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	submission := lt.Deploy(1, "a", "b", "c")
 	submission.Waves = &api.Waves{First: []api.Targets{lt.On("a", "b")}}
@@ -167,6 +173,7 @@ func TestALaterWaveNamesWhatItWaitsFor(t *testing.T) {
 }
 
 func TestHistoryPagesAndHoldsAFailuresLog(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	for version := 1; version <= 4; version++ {
 		d.Submit(lt.Deploy(version, "a"))
@@ -183,6 +190,7 @@ func TestHistoryPagesAndHoldsAFailuresLog(t *testing.T) {
 }
 
 func TestChangesNameFieldsAndNotValues(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	next := lt.Deploy(1, "a", "b")
@@ -195,6 +203,7 @@ func TestChangesNameFieldsAndNotValues(t *testing.T) {
 }
 
 func TestAViewerSeesOnlyWhatItsRolesCover(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	other := lt.Deploy(1, "a")
 	other.App = "other"
@@ -225,6 +234,7 @@ func TestAViewerSeesOnlyWhatItsRolesCover(t *testing.T) {
 }
 
 func TestAClusterRecoveringStillShowsItsHealthButNoOlderGeneration(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Submit(lt.Deploy(2, "a"))
@@ -251,6 +261,7 @@ func TestAClusterRecoveringStillShowsItsHealthButNoOlderGeneration(t *testing.T)
 }
 
 func TestAClusterRecoveringShowsNoOldInstanceFromItsLastReport(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	stuck := message.AppStatus{App: lt.App, Generation: 1, State: message.RollingOut, Replicas: 2, Old: 1, Stuck: true}
@@ -264,6 +275,7 @@ func TestAClusterRecoveringShowsNoOldInstanceFromItsLastReport(t *testing.T) {
 }
 
 func TestAWaveIsHaltedOnceItsCanaryHasSkippedTheGeneration(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	submission := lt.Deploy(1, "a", "b")
 	submission.Waves = &api.Waves{First: []api.Targets{lt.On("a")}}
@@ -280,6 +292,7 @@ func TestAWaveIsHaltedOnceItsCanaryHasSkippedTheGeneration(t *testing.T) {
 func (sky) Charter() message.Charter { return message.Charter{Version: 1} }
 
 func TestAReplicaThatLacksTheNewestPlanDoesNotShowTheOld(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: lt.Fleet(), Charter: &message.Charter{Version: 2}}})
 	if _, err := view(d, lt.Admin).Contacts("", time.Hour); api.KindOf(err) != api.Unavailable {
@@ -288,6 +301,7 @@ func TestAReplicaThatLacksTheNewestPlanDoesNotShowTheOld(t *testing.T) {
 }
 
 func TestAFastClockCannotDateAReportAfterItsArrival(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	report := message.Report{Index: 1, Time: d.Now.Add(time.Hour).Unix(), Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running}}}
@@ -299,6 +313,7 @@ func TestAFastClockCannotDateAReportAfterItsArrival(t *testing.T) {
 }
 
 func TestAForecastSaysWhenAFailedWindowWouldHaveItRun(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	if target := view(d, lt.Admin).Saved(lt.App, 1).Clusters[0]; target.Forecast.Cautious == nil || target.Forecast.Cautious.Sub(*target.ETA) != 6*time.Hour {
@@ -307,6 +322,7 @@ func TestAForecastSaysWhenAFailedWindowWouldHaveItRun(t *testing.T) {
 }
 
 func TestAFirstInstallThatIsReportedWaitingHasItsReportsTime(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Hear("a", message.Report{})
@@ -325,6 +341,7 @@ func TestAFirstInstallThatIsReportedWaitingHasItsReportsTime(t *testing.T) {
 }
 
 func TestBehindAStuckUpgradeTheOlderInstancesCountAsHealthy(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		stuck, reverting bool
 		healthy          int

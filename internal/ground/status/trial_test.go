@@ -15,6 +15,7 @@ import (
 )
 
 func TestTheGroundsUpgradeIsStuckOnlyWhileAReplicaIsOutOfReach(t *testing.T) {
+	t.Parallel()
 	d, deploy := newRelayed(t), lt.Deploy(1, spec.GroundName)
 	deploy.App, deploy.Spec.Runtime, deploy.Spec.Hooks = spec.SelfApp, spec.Self, spec.Hooks{}
 	if refusal := d.Do(ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{Submission: deploy, Bare: true}}).Refusal; refusal != nil {

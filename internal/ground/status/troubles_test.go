@@ -51,6 +51,7 @@ func installed(t *testing.T) *relayed {
 }
 
 func TestEveryControllerIsListedAndAlerted(t *testing.T) {
+	t.Parallel()
 	// The second report is from a cluster that does not name its standbys.
 	for standbys, want := range map[byte]string{0b10001: "[down/standby up/ up/ down/ up/standby]", 0: "[down/ up/ up/ down/]"} {
 		r := installed(t)
@@ -68,6 +69,7 @@ func TestEveryControllerIsListedAndAlerted(t *testing.T) {
 }
 
 func TestAClustersProblemExplainsOnlyTheAppsThatItHoldsUp(t *testing.T) {
+	t.Parallel()
 	r, report := installed(t), message.Report{Problems: []string{"nothing may start", "controller 0 cannot stand by"}}
 	for note, cause := range map[string]string{"machine 0: exit status 1": "", "": "", "nothing may start": " < a", "nothing … by": " < a"} {
 		r.later(report, serving(2, note))
@@ -76,6 +78,7 @@ func TestAClustersProblemExplainsOnlyTheAppsThatItHoldsUp(t *testing.T) {
 }
 
 func TestAMachineThatDiedEarlierExplainsNoCrash(t *testing.T) {
+	t.Parallel()
 	r, report := installed(t), message.Report{Down: message.Bitmap{1}}
 	r.later(report, serving(3, ""))
 	r.note("machine-down/a/machine/0")
@@ -84,6 +87,7 @@ func TestAMachineThatDiedEarlierExplainsNoCrash(t *testing.T) {
 }
 
 func TestAnAlertsGistChangesWhenThereIsMoreToTell(t *testing.T) {
+	t.Parallel()
 	type sight struct {
 		report message.Report
 		status message.AppStatus
@@ -123,6 +127,7 @@ func TestAnAlertsGistChangesWhenThereIsMoreToTell(t *testing.T) {
 }
 
 func TestARunThatFailedBetweenReportsIsAlerted(t *testing.T) {
+	t.Parallel()
 	r := installed(t)
 	hear := func(count, failures uint64, failing bool) {
 		r.later(message.Report{}, message.AppStatus{Generation: 1, State: message.Running, Runs: message.Runs{Count: count, Failures: failures, Failing: failing, Why: "exit status 3"}})
@@ -145,6 +150,7 @@ func TestARunThatFailedBetweenReportsIsAlerted(t *testing.T) {
 }
 
 func TestAGenerationThatFailedBetweenReportsIsAlerted(t *testing.T) {
+	t.Parallel()
 	for _, seenFailed := range []bool{false, true} {
 		r := installed(t)
 		r.Submit(lt.Deploy(2, "a"))
@@ -165,6 +171,7 @@ func TestAGenerationThatFailedBetweenReportsIsAlerted(t *testing.T) {
 }
 
 func TestARestartAlertsOnlyIfItGoesWrong(t *testing.T) {
+	t.Parallel()
 	restarting := func(healthy int, note string) message.AppStatus {
 		status := serving(healthy, note)
 		status.Restarting = true
@@ -182,6 +189,7 @@ func TestARestartAlertsOnlyIfItGoesWrong(t *testing.T) {
 }
 
 func TestAJobThatWaitsHidesNoServiceThatIsDown(t *testing.T) {
+	t.Parallel()
 	r, job := installed(t), lt.Deploy(3, "a")
 	job.Spec.Job, job.NotBefore = true, r.Fixture.Now.Add(time.Hour)
 	r.Submit(lt.Deploy(2, "a"))
@@ -191,6 +199,7 @@ func TestAJobThatWaitsHidesNoServiceThatIsDown(t *testing.T) {
 }
 
 func TestEachGenerationThatTheGroundHasLostIsAlertedUntilItIsReplaced(t *testing.T) {
+	t.Parallel()
 	ran, waits := serving(3, ""), serving(3, "")
 	ran.Generation, waits.Waiting = 2, []message.Waiting{{Generation: 2}}
 	for _, status := range []message.AppStatus{ran, waits} {
@@ -210,6 +219,7 @@ func TestEachGenerationThatTheGroundHasLostIsAlertedUntilItIsReplaced(t *testing
 }
 
 func TestARolloutThatIsNotStuckExcusesOnlyTheOutageThatItNeeds(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{1, 3} {
 		r := newRelayed(t)
 		for version := range 2 {
@@ -229,6 +239,7 @@ func TestARolloutThatIsNotStuckExcusesOnlyTheOutageThatItNeeds(t *testing.T) {
 }
 
 func TestAnOutageBetweenReportsIsAlertedOnce(t *testing.T) {
+	t.Parallel()
 	r := installed(t)
 	hear := func(healthy int, lastDown int64) {
 		status := serving(healthy, "")
@@ -247,6 +258,7 @@ func TestAnOutageBetweenReportsIsAlertedOnce(t *testing.T) {
 }
 
 func TestAnOutageIsAlertedThoughTheNextReportFindsARestartUnderWay(t *testing.T) {
+	t.Parallel()
 	r, status := installed(t), serving(0, "")
 	status.Replicas, status.Restarting, status.LastDown = 1, true, 1
 	r.later(message.Report{}, status)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAnAppThatTheGroundHasLostIsShownAndCanBeRemoved(t *testing.T) {
+	t.Parallel()
 	for _, targets := range []api.Targets{lt.On("a"), {}} {
 		d := lt.New()
 		d.Submit(lt.Deploy(1, "b"))

@@ -14,6 +14,7 @@ import (
 )
 
 func TestAVerdictFollowsTheReport(t *testing.T) {
+	t.Parallel()
 	running := func(healthy int) message.AppStatus {
 		return message.AppStatus{Generation: 1, State: message.Running, Healthy: healthy, Replicas: 2}
 	}
@@ -43,6 +44,7 @@ func TestAVerdictFollowsTheReport(t *testing.T) {
 }
 
 func TestActionsFollowTheCallersRolesOnEachCluster(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a", "b"))
 	rows, _ := view(d, api.Caller{Name: "bo", Grants: []api.Grant{{Role: api.Viewer}, {Role: api.Deployer, Clusters: []string{"a"}}}}).Status(api.Query{})
@@ -52,6 +54,7 @@ func TestActionsFollowTheCallersRolesOnEachCluster(t *testing.T) {
 }
 
 func TestAViewerOfOneClusterReadsEveryEntryThatTouchedIt(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	both := lt.Deploy(1, "a", "b")
 	both.Message = "the night fix"
@@ -72,6 +75,7 @@ func TestAViewerOfOneClusterReadsEveryEntryThatTouchedIt(t *testing.T) {
 }
 
 func TestARaisedSiteWithANodeOnAnOlderProgramHasANote(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Hear("a", message.Report{Level: level.Previous})
 	d.Hear("b", message.Report{Level: level.Top})

@@ -22,6 +22,7 @@ func deployWith(app string, change func(*spec.App)) api.Submission {
 }
 
 func TestWhatWillNotWorkIsSaidAlikeByADryRunAndASubmission(t *testing.T) {
+	t.Parallel()
 	gpu := map[string]string{"gpu": "yes"}
 	nav := func(change func(*spec.App)) api.Submission { return deployWith(lt.App, change) }
 	staged := func(submission api.Submission, after time.Duration) api.Submission {
@@ -79,6 +80,7 @@ func TestWhatWillNotWorkIsSaidAlikeByADryRunAndASubmission(t *testing.T) {
 }
 
 func TestAWarningNamesAllItsClustersAndPresumesNothingOfUnheardMachines(t *testing.T) {
+	t.Parallel()
 	d, submission := lt.New(), lt.Deploy(1, "a", "b", "c")
 	d.Hear("c", message.Report{Machines: 4, Equipment: message.EquipmentOf(nil)})
 	submission.Spec.Runtime, submission.Spec.Replicas = spec.Container, 4
@@ -89,6 +91,7 @@ func TestAWarningNamesAllItsClustersAndPresumesNothingOfUnheardMachines(t *testi
 }
 
 func TestAWarningNamesNoAppThatItsReaderMayNotSee(t *testing.T) {
+	t.Parallel()
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Submit(deployWith("covert", func(a *spec.App) { a.Needs = map[string]uint64{lt.App: 1} }))

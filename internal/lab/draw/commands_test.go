@@ -12,6 +12,7 @@ import (
 
 // A new key of a spec fails this test until it is drawn.
 func TestSeedsDrawEveryKeyAndEveryFlag(t *testing.T) {
+	t.Parallel()
 	set := map[string]bool{"App.Sealed": true, "App.Derived": true, "App.Signature": true} // no file has these
 	note := func(value any) {
 		for field, v := range reflect.ValueOf(value).Fields() {
@@ -44,6 +45,7 @@ func TestSeedsDrawEveryKeyAndEveryFlag(t *testing.T) {
 }
 
 func TestASavedCaseOfCommandsReplaysExactly(t *testing.T) {
+	t.Parallel()
 	drawn, outcome, err := draw.Play(t.Context(), 1, sim.Options{})
 	if err != nil {
 		t.Fatal(err)

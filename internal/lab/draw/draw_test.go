@@ -14,9 +14,10 @@ import (
 
 // The checks play a few hundred more, without the race detector.
 func TestDrawnSeedsKeepThePromises(t *testing.T) {
+	t.Parallel()
 	const count = 8
 	played := 0
-	err := draw.Sweep(t.Context(), 1, count, 2, sim.Options{}, func(v draw.Verdict) {
+	err := draw.Sweep(t.Context(), 1, count, count, sim.Options{}, func(v draw.Verdict) {
 		if played++; v.Err != nil {
 			t.Errorf("seed %d: %v", v.Seed, v.Err)
 		}
@@ -27,6 +28,7 @@ func TestDrawnSeedsKeepThePromises(t *testing.T) {
 }
 
 func TestASeedWithFaultsReplaysExactly(t *testing.T) {
+	t.Parallel()
 	var outcomes [2]*sim.Outcome
 	for i := range outcomes {
 		var err error
@@ -41,6 +43,7 @@ func TestASeedWithFaultsReplaysExactly(t *testing.T) {
 }
 
 func TestSeedsCoverEveryFaultOnEveryRole(t *testing.T) {
+	t.Parallel()
 	seen := map[[2]string]bool{}
 	for seed := range uint64(100) {
 		drawn, err := draw.New(2 * seed)
@@ -63,6 +66,7 @@ func TestSeedsCoverEveryFaultOnEveryRole(t *testing.T) {
 
 // Each saved case once broke a promise.
 func TestTheSavedCasesKeepThePromises(t *testing.T) {
+	t.Parallel()
 	scripts, err := filepath.Glob("testdata/*/script.json")
 	if err != nil || len(scripts) == 0 {
 		t.Fatalf("no saved cases: %v", err)
@@ -86,6 +90,7 @@ func TestTheSavedCasesKeepThePromises(t *testing.T) {
 }
 
 func TestASeedSurvivesARestoreAndNewPlans(t *testing.T) {
+	t.Parallel()
 	seed := uint64(2)
 	for ; ; seed += 2 {
 		drawn, err := draw.New(seed)
@@ -113,6 +118,7 @@ func TestASeedSurvivesARestoreAndNewPlans(t *testing.T) {
 
 // The logs of a few seeds show that what is drawn also happens.
 func TestSeedsPlayWhatTheyDraw(t *testing.T) {
+	t.Parallel()
 	awaited := []string{"state is damaged", `proved itself" host=ground`, `proved itself" host=cluster`, "the crew's override", "a standby replaces", "msg=fetched", "app=job"}
 	for seed, played := uint64(2), 0; len(awaited) > 0; seed += 2 {
 		drawn, err := draw.New(seed)

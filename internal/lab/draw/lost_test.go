@@ -8,6 +8,7 @@ import (
 )
 
 func TestASeedLosesAnOpAndGoesOn(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(2); seed < 4000; seed += 2 {
 		drawn, err := draw.New(seed)
 		if err != nil {

@@ -20,6 +20,7 @@ func loneSite(t *testing.T, seed uint64) (*site, *member) {
 }
 
 func TestAGroupOfOneKeepsWhatItHasConfirmedThroughPowerCuts(t *testing.T) {
+	t.Parallel()
 	s, m := loneSite(t, 1)
 	for round := range 50 {
 		s.put(m, fmt.Sprint("k=", round))
@@ -30,6 +31,7 @@ func TestAGroupOfOneKeepsWhatItHasConfirmedThroughPowerCuts(t *testing.T) {
 }
 
 func TestAGroupOfOneWaitsForAReformIfItIsEmptyOrWasOneOfThree(t *testing.T) {
+	t.Parallel()
 	for name, want := range map[string]string{"empty": "", "one of three": "v"} {
 		s := runningSite(t, 1)
 		s.put(s.leader(), "k=v")
@@ -53,6 +55,7 @@ func TestAGroupOfOneWaitsForAReformIfItIsEmptyOrWasOneOfThree(t *testing.T) {
 }
 
 func TestAGroupOfOneGrowsToThreeWithItsLog(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		s, m := loneSite(t, seed)
 		s.fill(m, "before", int(seed)*100, 10)

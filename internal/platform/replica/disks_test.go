@@ -29,6 +29,7 @@ func (s *site) expectWaiting(m *member, peers ...*member) {
 // A command is on the leader and one follower. The leader dies, and that
 // follower forgets it. Stock Raft would elect one of the two that lack it.
 func TestOldDiskCannotOutvoteASavedCommand(t *testing.T) {
+	t.Parallel()
 	for _, loss := range []string{"old", "empty", "marker"} {
 		for seed := range uint64(10) {
 			s := runningSite(t, seed)
@@ -64,6 +65,7 @@ func TestOldDiskCannotOutvoteASavedCommand(t *testing.T) {
 
 // The leader's Match for a member never falls, so stock Raft would panic.
 func TestOldDiskRejoinsALiveLeader(t *testing.T) {
+	t.Parallel()
 	for _, commands := range []int{1, 5000} {
 		s := runningSite(t, 1)
 		leader, forgetful, other := s.roles()
@@ -82,6 +84,7 @@ func TestOldDiskRejoinsALiveLeader(t *testing.T) {
 // A leader's entry is stored by a follower that then forgets it, and its
 // acknowledgement is used only later. Copying up to the commit index is too little.
 func TestOldDiskKeepsItsUnusedAcknowledgements(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	leader, forgetful, behind := s.roles()
 	old := forgetful.Disk().Snapshot()
@@ -107,6 +110,7 @@ func TestOldDiskKeepsItsUnusedAcknowledgements(t *testing.T) {
 // A candidate holds a vote, but cannot count its own until its disk has room.
 // The voter loses its disk, and a second candidate asks for the same term.
 func TestForgottenVoteIsNotCastAgain(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1)
 	first, second, voter := s.members[0], s.members[1], s.members[2]
 	s.startAll()
@@ -131,6 +135,7 @@ func TestForgottenVoteIsNotCastAgain(t *testing.T) {
 }
 
 func TestEmptyDisksNeverStartAGroup(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	s.put(s.members[0], "k=saved")
 	for _, m := range s.members[:2] {
@@ -148,6 +153,7 @@ func TestEmptyDisksNeverStartAGroup(t *testing.T) {
 // One replica, or all three, die after every number of events of a commit, an election and
 // a recovery from an empty disk in turn.
 func TestCrashAtEveryStep(t *testing.T) {
+	t.Parallel()
 	for _, victims := range [][]int{{0}, {1}, {2}, {0, 1, 2}} {
 		t.Run(fmt.Sprint(victims), func(t *testing.T) {
 			t.Parallel()
@@ -187,6 +193,7 @@ func TestCrashAtEveryStep(t *testing.T) {
 }
 
 func TestMarkerIsUsedOnceItsEffectIsDurable(t *testing.T) {
+	t.Parallel()
 	s, dir := newSite(t, 1), t.TempDir()
 	if err := replica.WriteMarker(dir); err != nil {
 		t.Fatal(err)

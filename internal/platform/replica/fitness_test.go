@@ -19,6 +19,7 @@ func (s *site) expectLeader(want *member, why string) {
 }
 
 func TestALeaderThatCannotStoreGivesWayToOneThatCan(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	leader, alsoFull, sound := s.roles()
 	index := leader.Status().Leader
@@ -41,6 +42,7 @@ func TestALeaderThatCannotStoreGivesWayToOneThatCan(t *testing.T) {
 }
 
 func TestALeaderGoesOnIfItsSuccessorFails(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	leader, alsoFull, successor := s.roles()
 	alsoFull.NoteStored(world.ErrFull)
@@ -51,6 +53,7 @@ func TestALeaderGoesOnIfItsSuccessorFails(t *testing.T) {
 }
 
 func TestALeaderThatIsDeafToALinkGivesWay(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	s.Run(time.Hour)
 	leader, alsoDeaf, hears := s.roles()
@@ -74,6 +77,7 @@ func TestALeaderThatIsDeafToALinkGivesWay(t *testing.T) {
 }
 
 func TestALeaderThatReachesFewerMachinesGivesWay(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	leader, _, reaches := s.roles()
 	reaches.Sessions().Up(lan.Machine(0))
@@ -89,6 +93,7 @@ func TestALeaderThatReachesFewerMachinesGivesWay(t *testing.T) {
 }
 
 func TestEachReplicaGetsATurnWhileANeighbourHearsNoLeader(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	led := map[*member]bool{}
 	for range 3 {

@@ -29,6 +29,7 @@ func TestAnyReplicaWritesAndReads(t *testing.T) {
 }
 
 func TestProposalsKeepTheirOrderAndShareSyncs(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	_, follower, _ := s.roles()
 	began, answers := s.Now(), 0
@@ -46,6 +47,7 @@ func TestProposalsKeepTheirOrderAndShareSyncs(t *testing.T) {
 }
 
 func TestLeaderIsReplaced(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name  string
 		fault func(*member)
@@ -80,6 +82,7 @@ func TestLeaderIsReplaced(t *testing.T) {
 }
 
 func TestErrorsSayWhetherACommandMayApply(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	leader := s.leader()
 	leader.Partition()
@@ -101,6 +104,7 @@ func TestErrorsSayWhetherACommandMayApply(t *testing.T) {
 }
 
 func TestRejoiningLeavesTheLeaderAlone(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	leader, follower, _ := s.roles()
 	term := leader.Status().Term
@@ -118,6 +122,7 @@ func TestRejoiningLeavesTheLeaderAlone(t *testing.T) {
 }
 
 func TestFullFollowerStallsNobody(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	leader, full, other := s.roles()
 	full.Disk().SetFull(true)
@@ -166,6 +171,7 @@ func TestLogIsCompactedAndALaggardGetsACopy(t *testing.T) {
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
+	t.Parallel()
 	host := world.New(1).NewHost("h", func(p *world.Process) {
 		var b disk.Batch
 		b.Set("replica/meta", wire.Encode(map[int]int{1: 2}))

@@ -207,6 +207,7 @@ func observed(history []porcupine.Operation) (kept []porcupine.Operation) {
 }
 
 func TestRandomSchedulesAreLinearizable(t *testing.T) {
+	t.Parallel()
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -224,6 +225,7 @@ func TestRandomSchedulesAreLinearizable(t *testing.T) {
 }
 
 func TestOneSeedGivesOneHistory(t *testing.T) {
+	t.Parallel()
 	first, second := newSchedule(t, 1), newSchedule(t, 1)
 	first.play()
 	second.play()
@@ -235,6 +237,7 @@ func TestOneSeedGivesOneHistory(t *testing.T) {
 // Reforms are asked for at drawn moments, needed or not. What they may lose is
 // not checked. That an epoch has one history, and that the group recovers, is.
 func TestRandomReformsKeepOneHistoryAnEpoch(t *testing.T) {
+	t.Parallel()
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -21,6 +21,7 @@ func (s *site) reform(m *member, epoch uint64, note string) {
 }
 
 func TestReformOutlivesADeadMember(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		s := runningSite(t, seed)
 		dead, ahead, behind := s.roles()
@@ -65,6 +66,7 @@ func TestReformOutlivesADeadMember(t *testing.T) {
 }
 
 func TestAnOldDiskCannotReviveAnEarlierEpoch(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	c, a, b := s.roles()
 	c.Kill()
@@ -88,6 +90,7 @@ func TestAnOldDiskCannotReviveAnEarlierEpoch(t *testing.T) {
 }
 
 func TestOldEpochMemberDiscardsItsState(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	survivor, first, second := s.roles()
 	s.fill(survivor, "old", 50, 1)
@@ -106,6 +109,7 @@ func TestOldEpochMemberDiscardsItsState(t *testing.T) {
 }
 
 func TestLoneSurvivorNeedsAnotherToReform(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	first, second, survivor := s.roles()
 	s.put(survivor, "k=saved")
@@ -123,6 +127,7 @@ func TestLoneSurvivorNeedsAnotherToReform(t *testing.T) {
 }
 
 func TestEmptyDisksDoNotGoOnWithoutTheSurvivorThatWasVouchedFor(t *testing.T) {
+	t.Parallel()
 	for step := range 60 {
 		s := runningSite(t, uint64(step))
 		s.put(s.leader(), "k=saved")
@@ -264,6 +269,7 @@ func smallBackup(t testing.TB) []byte {
 }
 
 func TestDamagedBackupIsRefused(t *testing.T) {
+	t.Parallel()
 	file := smallBackup(t)
 	for i := range file {
 		flipped := bytes.Clone(file)
@@ -286,6 +292,7 @@ func FuzzRestore(f *testing.F) {
 
 // A founder dies before anyone has joined it, and the others carry on.
 func TestAbandonedReformDiscardsNothing(t *testing.T) {
+	t.Parallel()
 	for _, reformAgain := range []bool{false, true} {
 		s := runningSite(t, 1)
 		founder, first, second := s.members[0], s.members[1], s.members[2]

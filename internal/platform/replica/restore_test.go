@@ -19,6 +19,7 @@ func (m *member) restores(t *testing.T, file []byte) {
 }
 
 func TestABackupIsNotGivenUpForReplicasThatWereMadeAnew(t *testing.T) {
+	t.Parallel()
 	for epoch := uint64(1); epoch <= 2; epoch++ {
 		for restored := range 3 {
 			s := runningSite(t, 1)
@@ -52,6 +53,7 @@ func TestABackupIsNotGivenUpForReplicasThatWereMadeAnew(t *testing.T) {
 }
 
 func TestABackupGivesWayToTheGroupThatItCameFrom(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	leader, restored, _ := s.roles()
 	s.put(leader, "k=older")
@@ -64,6 +66,7 @@ func TestABackupGivesWayToTheGroupThatItCameFrom(t *testing.T) {
 }
 
 func TestABackupIsNotGivenUpForOlderDisks(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	restored, first, second := s.roles()
 	s.put(restored, "k=older")

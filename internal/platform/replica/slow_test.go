@@ -18,6 +18,7 @@ func (s *site) saves() (saved bool) {
 }
 
 func TestSlowDisksElectALeader(t *testing.T) {
+	t.Parallel()
 	for _, each := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, 1400 * time.Millisecond, 2 * time.Second, 4 * time.Second} {
 		for slow := 1; slow < 8; slow++ {
 			for _, returns := range []bool{false, true} {
@@ -45,6 +46,7 @@ func TestSlowDisksElectALeader(t *testing.T) {
 }
 
 func TestAnEmptyDiskThatStallsAtEverySyncCatchesUp(t *testing.T) {
+	t.Parallel()
 	s := runningSite(t, 1)
 	leader, slow, _ := s.roles()
 	s.fill(leader, "k", 300, 10_000)
@@ -85,6 +87,7 @@ func forAnyPace(t *testing.T, test func(t *testing.T, s *site, slow int, each ti
 }
 
 func TestDisksOfAnyPaceElectALeaderAndKeepIt(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		forAnyPace(t, func(t *testing.T, s *site, slow int, each time.Duration) {
 			leader, limit := s.leader(), s.slowDown(slow, each)
@@ -104,6 +107,7 @@ func TestDisksOfAnyPaceElectALeaderAndKeepIt(t *testing.T) {
 
 // A pair needs one call unless a sync takes minutes. Otherwise the first calls only show the pace.
 func TestDisksOfAnyPaceBeginAnEpoch(t *testing.T) {
+	t.Parallel()
 	for _, pair := range []bool{false, true} {
 		forAnyPace(t, func(t *testing.T, s *site, slow int, each time.Duration) {
 			s.put(s.leader(), "k=kept")

@@ -13,6 +13,7 @@ import (
 )
 
 func TestTxReadsItsOwnWrites(t *testing.T) {
+	t.Parallel()
 	host := world.New(1).NewHost("h", func(*world.Process) {})
 	host.Start()
 	tx := &space{store: &store{kv: host.Process().KV()}, tag: "t"}
