@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	goruntime "runtime"
 	"strings"
@@ -122,8 +123,24 @@ func (p pile) measure(t *testing.T, waiting ...int) (allocations []int) {
 	return allocations
 }
 
-// It is not parallel, since allocations are counted for the whole process.
+// alone runs a subtest in a process of its own, since allocations are counted for the whole process.
+func alone(t *testing.T, test func()) {
+	const marker = "LODESTAR_TEST_ALONE"
+	if os.Getenv(marker) != "" {
+		test()
+		return
+	}
+	t.Parallel()
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
+	child.Env = append(os.Environ(), marker+"=1")
+	output, err := child.CombinedOutput()
+	if t.Logf("%s", output); err != nil || !strings.Contains(string(output), "--- PASS: "+t.Name()+" ") {
+		t.Errorf("it did not pass: %v", err)
+	}
+}
+
 func TestWorkPerDeployDoesNotGrowWithWhatWaits(t *testing.T) {
+	t.Parallel()
 	const pole, both = "clusters: [pole]", "clusters: [pole, camp]"
 	for name, p := range map[string]pile{
 		"required":               {fields: pole + ", required: true", away: true},
@@ -132,11 +149,13 @@ func TestWorkPerDeployDoesNotGrowWithWhatWaits(t *testing.T) {
 		"held":                   {fields: both + ", waves: [[pole]]", away: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if counts := p.measure(t, 80, 320); counts[1] > counts[0]*5/4 {
-				t.Errorf("a deploy took %d allocations with 80 waiting, and %d with 320", counts[0], counts[1])
-			} else {
-				t.Log(counts)
-			}
+			alone(t, func() {
+				if counts := p.measure(t, 80, 320); counts[1] > counts[0]*5/4 {
+					t.Errorf("a deploy took %d allocations with 80 waiting, and %d with 320", counts[0], counts[1])
+				} else {
+					t.Log(counts)
+				}
+			})
 		})
 	}
 }
