@@ -162,3 +162,17 @@ In the second, the machines reached all three controllers and could have passed 
 | 7,000,001 | 0 | | |
 
 A few hundred seeds before each change had found none of these. The first sweep also showed that simulated copies of a site had always booted empty.
+
+## Six seeds at 16eeec2
+Two were left from an earlier sweep. The others came from a sweep of 1,500 from 9300001, and one from 9301501 that was stopped early. Each case is saved, and in each a cluster loses its record.
+
+| Seeds | First guess | Cause | Change |
+|---|---|---|---|
+| 9200982, 9200092 | Something of sites with one computer | A pause came after the generation had begun. The ledger kept it, and refused `resume`, since nothing waited. After the loss the intent travelled again, paused, and the floor barred all that was older | The system: the report that shows a step begun ends its pause, with a new revision, so that a relay's paused copy loses |
+| 9300397 | The ground had not heard of the purge | A purge below the floor began, and the next generation displaced it at once. The data went, but its outcome was `superseded`, so the ground never ordered it again, and an old disk brought the data back | The system: a report names the last purge that began |
+| 9300602 | An empty standby cannot take over | The standby that had taken over was wiped, and needed the crew again. The simulated crew comes after an hour, and a run that looks settled stopped sending it after 20 minutes | The lab: it comes in the extra time too |
+| 9301887 | The restored ground had heard of generation 6, and still gave 1 as the floor | It had not heard. The restore took generations 2 to 7, and the cluster then lost every disk | The checker excuses just that, and the limits name it. But the guess was a real bug beside it: the floor ignored a reported generation that the ledger lacked. That is mended, with a test of the ledger; no seed has shown it |
+| 9302207 | | A standby took over with a record from generation 1, below a floor whose generation waited for another app. Status said stuck, and what to do | The checker: such a rollout may stay, if a newer generation had really begun before a loss |
+
+For the pause, deriving `HeldBack` from the outcome would have needed no new field. But rules that 2.0 also applies read it, so replicas would have differed. For the purge, the ground could have
+taken every superseded one for done. A purge that was paused in time and resumed too late would then have deleted live data. So both are rules of level 3, and known issues below it.

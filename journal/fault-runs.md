@@ -187,3 +187,15 @@ All on fc295256, side by side, at a load of up to 180 on 32 cores. The checker w
 Seed 9100759 came from the fix for data that a replica has left, and was mended after that run ([drawn-commands.md](drawn-commands.md)). Its case is saved.
 
 When those runs were stopped, the fault run (seed 561787, all 26 profiles) had broken nothing, and 302 of the 305 cases that had run passed; the other three are of later work. Of 3,007 seeds, three had failed. In 9102583 a replica's machine is wiped after an override, and the replica starts there empty with no alert. The guess that the override had lost the note of its data was nearly right. The home was recalled from the data's tag in one record, and noted as written in the next, and the wipe came between them. They are now one record, and the replica waits with a doubt. That fix too came after the outside runs. 9100613 is saved as an expected failure.
+
+## What was left at 16eeec2
+
+**P44 on seed 683164 was the product's.** The saved record has it: the last report showed one healthy instance in a rollout, and then every node lost power. The two controllers that returned had no leader, and asked for an epoch. Status took the healthy count and the time from that request, but the count of old instances from the report before, and a stuck rollout shows their sum. It now takes both from the request. A test of `status` has the same steps; the profile was not played again.
+
+**The old instance of 9100613.** A record below the floor gave no orders at all. A settled one now gives its plan's stops, which cannot break the order. Stopping every old instance was rejected: one that is to be replaced may be all that serves, and nothing can start in its place. So that one still runs on, and status counts it as old.
+
+**A removal that is called off after a lost log.** What it had spared was only in the log. The keepers now hold it. That alone gave the right release and no instance, since emptied controllers kept the release only if they had it. They now copy it from a machine while the removal lasts.
+
+**A grown site's first computer.** A leader may not report until the keepers have recorded that it leads, so the first word was the epoch request, after ten minutes. Asking sooner was rejected, since the answer bars hooks. So was leaving that computer's machine out of the keepers: with a machine on each of two controllers, three keepers would be left, and all would be needed. The leader now sends its problems after 30 s, in a request that asks for nothing. The site still begins nothing meanwhile, as its manual says.
+
+**16eeec20, e064a176 and 62dbd34d were read by a second helper.** No test is looser: the two cases that they saved run plainly now. One doubt, from reading only: after 62dbd34d, a deploy with fewer replicas settles the homes while a higher replica's left data is still on a machine. `data-lost` is raised for it, but says that no machine has any of its data.

@@ -35,7 +35,7 @@ A review found them wider than the assumption. Seeds 1 to 500 passed at the firs
 | A wait after damage on any machine | Only after damage on a controller's computer |
 | One controller's proof of an upgrade, barred jobs, forgetting and going back, even after growth | Those only until 20 minutes after the growth |
 
-Left: such damage still excuses the waits of every app for over 6 hours, which is the scrub's round. To narrow that, the simulated depot must say which releases a flip has hit. An untold old disk before growth still takes its cluster out of `usage.Check` for the whole run.
+Left: such damage still excuses the waits of every app for over 6 hours, which is the scrub's round. To narrow that, the simulated depot must say which releases a flip has hit. An old disk before growth took its cluster out of `usage.Check` for the whole run. It now does so from when the image was taken, and still to the end of the run.
 
 ## What it costs
 - After a loss, the last good release is the last that the ground had seen running. If it had seen none, a broken release stays, as a first install does.

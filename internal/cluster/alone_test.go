@@ -7,6 +7,7 @@ import (
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -149,6 +150,27 @@ func TestOneControllerGrowsToThreeAndCannotGoBack(t *testing.T) {
 	contains(t, fmt.Sprint(first.problems()), "node.yaml lists fewer")
 	s.install(intent(4, "d"))
 	equal(t, "the epoch beside its old node.yaml", s.report.Epoch, epoch)
+}
+
+// A site that has grown has a controller and a machine on its first computer.
+func TestALeaderThatTooFewKeepersAnswerSoonTellsTheGround(t *testing.T) {
+	t.Parallel()
+	for machines := 1; machines <= 2; machines++ {
+		s := newSite(t, 1, machines)
+		s.install(intent(1, "a"))
+		for _, c := range s.controllers {
+			c.SetLevel(level.Top)
+		}
+		first := s.leader()
+		first.PowerOff()
+		s.machines[0].PowerOff()
+		s.Run(time.Minute)
+		equal(t, "its word, and the nonce", fmt.Sprint(s.epochRequest.Stalled, s.epochRequest.Nonce), "true 0")
+		contains(t, fmt.Sprint(s.epochRequest.Report.Problems), "too few keepers")
+		s.startAll()
+		s.install(intent(2, "b"))
+		equal(t, "the epoch", s.report.Epoch, 1)
+	}
 }
 
 func TestAPurgeIsRepeatedOnADiskFromBeforeItThoughNoIntentComes(t *testing.T) {

@@ -7,3 +7,6 @@ import (
 
 // retags is false for an agent of release 2.0, which ignores order.Order.Retag.
 func retags(m *place.Machine) bool { return m.Level >= level.Third }
+
+// mayTellStalled is false while the ground may run release 2.0, which answers any epoch request.
+func (c *Controller) mayTellStalled() bool { return c.level >= level.Third }

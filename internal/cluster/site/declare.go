@@ -79,6 +79,7 @@ func (o *Office) reviewEpochRequest() {
 	}
 	if requestsEpoch && p.nonce == 0 {
 		o.loop.Log().Warn("the cluster cannot recover by itself; asking the ground", "problems", o.Problems())
+		o.endStalled()
 		*p = epochRequest{nonce: o.loop.Rand().Uint64() | 1, moment: o.keeper.Moment(), partners: recovering}
 		if !o.Established { // the lowest stamp displaces nothing, in case these controllers are only a copy
 			o.config.Link.Activate(0, 0)
@@ -199,9 +200,9 @@ func (o *Office) RequestEpoch(post func(kind message.Kind, to contact.Node, key 
 	site := o.keeper.Site()
 	ask := func(nonce uint64) {
 		epoch := max(o.group.Status().HighestEpoch, site.Log.Epoch, site.Declared)
-		post(message.KindEpochRequest, o.config.Ground, keyOf(nonce), wire.Encode(message.EpochRequest{Nonce: nonce, Epoch: epoch, Report: report()}))
+		post(message.KindEpochRequest, o.config.Ground, keyOf(nonce), wire.Encode(message.EpochRequest{Nonce: nonce, Epoch: epoch, Report: report(), Stalled: nonce == 0}))
 	}
-	if nonce := o.epochRequest.nonce; nonce != 0 {
+	if nonce := o.epochRequest.nonce; nonce != 0 || o.stalled {
 		ask(nonce)
 	}
 	if site.Doubt.Open() && o.Established {

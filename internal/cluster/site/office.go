@@ -39,6 +39,8 @@ type Facts struct {
 	Heard bool
 	// Broken is set if a newer version has written the log.
 	Broken bool
+	// MayTellStalled is set if the ground knows an epoch request with no nonce to ask for nothing.
+	MayTellStalled bool
 }
 
 // Peer is what a controller tells the others of its office.
@@ -128,7 +130,7 @@ func (o *Office) HearPeer(place int, peer *Peer) {
 }
 
 func (o *Office) become(role order.Role, fence order.Fence) {
-	if o.Established {
+	if o.endStalled(); o.Established {
 		o.endEpochRequest()
 		o.config.Link.Deactivate()
 	}

@@ -36,6 +36,8 @@ type recovery struct {
 	// marked is the last position of this controller's own that the keepers recorded.
 	marked       known.Position
 	epochRequest epochRequest
+	// stalled is set while the ground is told, with no epoch request, that this leader cannot take office.
+	stalled bool
 	// gathering is set while the keepers that have returned are asked, and for a rest after that.
 	gathering bool
 	// duties has the ground's last request to retire or enlist each machine.
@@ -116,6 +118,7 @@ func (o *Office) review() {
 		o.become(order.Leaderless, order.Fence{})
 	}
 	o.reviewEpochRequest()
+	o.reviewStalled()
 	o.reviewDoubt()
 	o.reviewLostKeepers()
 	switch {
@@ -183,6 +186,7 @@ func (o *Office) establish() {
 			o.marked = o.Position()
 			o.ask(o.config.Desk.Seed(o.marked, o.keeper.Site().Controls), func() {
 				if leads() && !o.wentBack() {
+					o.endStalled()
 					o.endEpochRequest()
 					o.Established, o.Declared = true, o.keeper.Site().Declared
 					o.config.Link.Activate(o.Fence.Epoch, o.Fence.Term)

@@ -35,10 +35,15 @@ const (
 type Recovering struct {
 	Report message.Report `cbor:"1,keyasint"`
 	Moment Moment         `cbor:"2,keyasint"`
+	// Stalled is set if it only waits for its keepers, and has asked for no epoch.
+	Stalled bool `cbor:"360,keyasint,omitempty"`
 }
 
 // StatusOf is empty for an app that the controller does not know.
 func (r *Recovering) StatusOf(app string) message.AppStatus { return statusOf(r.Report, app) }
+
+// AsksForEpoch reports whether the cluster's last word was a request for one.
+func (s *Site) AsksForEpoch() bool { return s.Recovering != nil && !s.Recovering.Stalled }
 
 // Latest is the cluster's last word on its machines. The moment is nil if there is none.
 func (s *Site) Latest() (message.Report, *Moment) {
@@ -169,8 +174,11 @@ func (u *update) epochRequest() {
 	}
 	// An epoch request has no place in any log, so only its clock can say that it is news.
 	if _, last := site.Latest(); last == nil || epochRequest.Report.Time > last.Observed {
-		site.Recovering = &Recovering{Report: tidied(epochRequest.Report), Moment: Moment{Observed: epochRequest.Report.Time, Received: u.Time}}
+		site.Recovering = &Recovering{Report: tidied(epochRequest.Report), Moment: Moment{Observed: epochRequest.Report.Time, Received: u.Time}, Stalled: epochRequest.Stalled}
 		u.saveSite(site)
+	}
+	if epochRequest.Stalled {
+		return
 	}
 	if !site.replayed(u.EpochRequest) {
 		others := slices.DeleteFunc(site.Copies, func(p HeardRequest) bool { return p.Nonce == epochRequest.Nonce })
@@ -190,7 +198,9 @@ func (u *update) epochRequest() {
 	for _, pair := range site.Pairs() {
 		floor := message.Floor{App: pair.App, Generation: pair.Newest().Generation}
 		if pair.Shown != nil {
+			// After a restore, a report may have shown a generation that the ledger lacks.
 			floor.Reported = pair.Shown.Status.Generation
+			floor.Generation = max(floor.Generation, floor.Reported)
 		}
 		for _, step := range pair.Steps {
 			if step.Settled() && step.Generation <= floor.Reported {

@@ -71,6 +71,15 @@ func TestASupersededGenerationIsNotAFloorsSettledOne(t *testing.T) {
 	equal(t, "settled", floor.Settled, 1)
 }
 
+func TestAFloorCoversAReportedGenerationThatTheLedgerHasLost(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 6, State: message.Running}}})
+	d.Do(epochRequest(d, 5, 1))
+	equal(t, "the floor", d.Epoch(d.Site("a"), d.Site("a").Offers[0]).Floors[0].Generation, 6)
+}
+
 func TestAPurgeIsNamedByLaterIntentsAndThenByFloors(t *testing.T) {
 	t.Parallel()
 	d := lt.New()

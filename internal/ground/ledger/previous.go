@@ -75,6 +75,9 @@ func (previous) admit(command Command) Command {
 		command.Submit = new(*command.Submit)
 		command.Submit.Submission.Claim = nil
 	}
+	if command.EpochRequest != nil {
+		command.EpochRequest.Body.Stalled = false
+	}
 	if command.Report != nil {
 		dropCauses(command.Report.Body.Apps)
 	}

@@ -135,7 +135,7 @@ func (v View) clusterAlerts(site *ledger.Site) (alerts []api.Alert) {
 	add := func(kind api.AlertKind, subject, text string) {
 		alerts = append(alerts, api.Alert{Kind: kind, Subject: subject, Cluster: site.Name, Since: taken(*moment), Reported: new(taken(*moment)), Message: text})
 	}
-	if site.Recovering != nil {
+	if site.AsksForEpoch() {
 		add(api.ClusterRecovering, site.Name, "its controllers have lost their state, and have asked for a new epoch")
 	}
 	if len(report.Problems) > 0 {

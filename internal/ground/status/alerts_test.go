@@ -283,6 +283,16 @@ func TestANeedThatNothingWillMeetHaltsARollout(t *testing.T) {
 	}
 }
 
+func TestAStalledLeadersWordRaisesItsProblemAndGetsNoEpoch(t *testing.T) {
+	t.Parallel()
+	r := newRelayed(t)
+	report := message.Report{Time: r.Fixture.Now.Unix() + 1, Problems: []string{"too few keepers"}}
+	r.Do(ledger.Command{EpochRequest: &ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Stalled: true, Report: report}}})
+	if r.want("cluster-problem/a"); len(r.Site("a").Offers) > 0 {
+		t.Error("it was offered an epoch")
+	}
+}
+
 func TestAPauseIsAFactOnlyOnceNothingCanOvertakeIt(t *testing.T) {
 	t.Parallel()
 	pause := ledger.Command{Caller: &lt.Admin, Steer: &api.Steering{Verb: api.Pause, App: lt.App}}

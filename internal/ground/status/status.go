@@ -136,6 +136,8 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 		observed.Reason = "the cluster has since lost its record of this generation"
 		if now := pair.Reported(); now.Stuck {
 			observed.Reason += "; " + now.Note
+		} else if observed.Generation > pair.Newest().Generation {
+			observed.Reason += "; so has the ground, and nothing older may start, so deploy again"
 		}
 	}
 	if recovering := pair.Site().Recovering; recovering != nil {
@@ -143,6 +145,8 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 			// Every count must be as new as the time that is shown with it.
 			observed.Healthy, observed.Old, moment = seen.Healthy, seen.Old, &recovering.Moment
 		}
+	}
+	if pair.Site().AsksForEpoch() {
 		observed.Reason = cmp.Or(observed.Reason, "the cluster's controllers have asked for a new epoch")
 	}
 	observed.Serving = observed.Healthy + observed.Old

@@ -11,13 +11,10 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// Check judges everything that has happened, but on a cluster that was put back from images, where
-// nothing is promised of the way. Unfinished judges where it has led.
+// Check judges everything that has happened. A cluster that was put back from images is judged only until
+// those were taken, since nothing is promised of the way from there. Unfinished judges where it has led.
 func Check(log *Log) []score.Finding {
-	promised := *log
-	promised.Looks = maps.Clone(log.Looks)
-	maps.DeleteFunc(promised.Looks, func(cluster string, _ []Look) bool { return newSite(log, cluster).wentBack() })
-	return judge(&promised, []func(*site){(*site).checkCrewsWord}, []func(*placement){
+	return judge(log, (*site).imaged, []func(*site){(*site).checkCrewsWord}, []func(*placement){
 		(*placement).checkStarts, (*placement).checkOrder, (*placement).checkOutcomes,
 		(*placement).checkGates, (*placement).checkAddresses, (*placement).checkPromptness, (*placement).checkHolds,
 		(*placement).checkMachines, (*placement).checkAvailability, (*placement).checkRestarts,
@@ -25,9 +22,11 @@ func Check(log *Log) []score.Finding {
 	})
 }
 
-func judge(log *Log, siteRules []func(*site), appRules []func(*placement)) (findings []score.Finding) {
+// judge applies rules to each cluster, and keeps what they find before some time.
+func judge(log *Log, until func(*site) time.Duration, siteRules []func(*site), appRules []func(*placement)) (findings []score.Finding) {
 	for _, cluster := range slices.Sorted(maps.Keys(log.Looks)) {
 		s := newSite(log, cluster)
+		s.judgedUntil = until(s)
 		for _, rule := range siteRules {
 			rule(s)
 		}

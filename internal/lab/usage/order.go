@@ -84,13 +84,26 @@ func (p *placement) checkOrder() {
 				p.broke(score.Ordered, process.From, "%v ran after generation %d had acted", process, earlier.Generation)
 			}
 		}
-		passed := p.firstShown(func(s message.AppStatus) bool { return s.Generation > process.Generation && s.State.Settled() })
+		passed := p.firstShown(func(s message.AppStatus) bool {
+			return s.Generation > process.Generation && s.State.Settled() && !p.lostAtBothEnds(s.Generation, process.From)
+		})
 		// A machine that can ask nobody restarts what crashes, and one that was frozen starts late.
 		alone := p.predecessor(process) != nil && p.disturbed(process.From, process.From) || p.startedLate(process)
 		if passed < process.From && !alone && len(p.log.Overrides[p.cluster]) == 0 {
 			p.broke(score.Ordered, process.From, "%v started after a newer generation had settled", process)
 		}
 	}
+}
+
+// lostAtBothEnds reports whether nobody knew of a generation by some time: a restore has taken it from the
+// ground, which has shown no report of this cluster since, and the cluster has lost its disks after it began.
+func (p *placement) lostAtBothEnds(generation uint64, by time.Duration) bool {
+	if in := p.intent(generation); in == nil || !p.lost(in.Given) || by < p.log.Restored {
+		return false
+	}
+	heard := func(r Report) bool { return r.Cluster == p.cluster && p.log.Restored < r.At && r.At < by }
+	begun := p.firstShown(func(s message.AppStatus) bool { return s.Generation == generation })
+	return !slices.ContainsFunc(p.log.Reports, heard) && p.mayHaveForgotten(begun, by)
 }
 
 // mayBeGivenUp reports whether the cluster may rightly have stopped waiting for a process by some time.

@@ -14,7 +14,7 @@ import (
 // Unfinished says what has yet to end. It is for a time when the commands and faults are over,
 // the holds lifted, and the machines back in service. It must then come to be empty.
 func Unfinished(log *Log) []score.Finding {
-	return judge(log, []func(*site){(*site).checkLeads, (*site).checkAnswered}, []func(*placement){(*placement).checkAtRest})
+	return judge(log, func(*site) time.Duration { return Never }, []func(*site){(*site).checkLeads, (*site).checkAnswered}, []func(*placement){(*placement).checkAtRest})
 }
 
 func (s *site) checkLeads() {
@@ -72,10 +72,18 @@ func (p *placement) undelivered(look Look, status message.AppStatus) string {
 			break
 		}
 	}
-	if status.State == message.RollingOut && !awaitsDecision(status) && (!status.Stuck || !p.mayStick(look, status)) {
+	rightlyStuck := status.Stuck && (p.mayStick(look, status) || p.overtakenBeforeLoss(status))
+	if status.State == message.RollingOut && !awaitsDecision(status) && !rightlyStuck {
 		return "its rollout has not ended"
 	}
 	return ""
+}
+
+// overtakenBeforeLoss reports whether status is from an old record, whose rollout must not go on
+// since the cluster had begun a newer generation, and whether one waits to take its place.
+func (p *placement) overtakenBeforeLoss(status message.AppStatus) bool {
+	passed := p.firstShown(func(s message.AppStatus) bool { return s.Generation > status.Generation })
+	return len(status.Waiting) > 0 && passed != Never && p.mayHaveForgotten(passed, p.log.Now)
 }
 
 // awaitsDecision reports whether a cluster starts nothing of an app, since it may once have begun a generation that now waits.
@@ -202,11 +210,20 @@ func (p *placement) ranSince(version int, t time.Duration) bool {
 	return slices.ContainsFunc(p.processes, func(process *Process) bool { return process.Version == version && process.From >= t })
 }
 
+// asksForDeploy reports whether the ground passes on the cluster's note, or has its own for a generation that both have lost.
+func (p *placement) asksForDeploy(status message.AppStatus, seen *api.Observed) bool {
+	if status.Note != "" {
+		return strings.Contains(seen.Reason, status.Note)
+	}
+	in := p.intent(seen.Generation)
+	return in != nil && p.lost(in.Given) && strings.Contains(seen.Reason, "deploy again")
+}
+
 // misreported says how the ground's status differs from the cluster's own.
 func (p *placement) misreported(status message.AppStatus) string {
 	seen := first(p.log.Ground.Rows, func(row api.Status) bool { return row.Cluster == p.cluster && row.App == p.app }).Observed
 	forgotten := status.Generation == 0 && seen != nil && seen.Release != ""
-	asks := awaitsDecision(status) || forgotten && status.Note != "" && strings.Contains(seen.Reason, status.Note)
+	asks := awaitsDecision(status) || forgotten && p.asksForDeploy(status, seen)
 	switch {
 	case forgotten && !asks:
 		return fmt.Sprintf("it has been down since its cluster lost generation %d, which was %s, and status asks for nothing", seen.Generation, seen.State)

@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -29,6 +30,8 @@ type site struct {
 	faults   []scenario.Fault
 	apps     map[string]*placement
 	findings []score.Finding
+	// judgedUntil is the time from which findings are dropped, unless it is Never.
+	judgedUntil time.Duration
 }
 
 func newSite(log *Log, cluster string) *site {
@@ -39,6 +42,9 @@ func newSite(log *Log, cluster string) *site {
 }
 
 func (s *site) broke(promise score.Promise, t time.Duration, format string, args ...any) {
+	if s.judgedUntil != Never && t >= s.judgedUntil {
+		return
+	}
 	text := fmt.Sprintf("on %s at %.0f s: %s", s.cluster, t.Seconds(), fmt.Sprintf(format, args...))
 	s.findings = append(s.findings, score.Finding{Promise: promise, Text: text})
 }
@@ -84,15 +90,15 @@ func (s *site) hitsLoneVoter(f scenario.Fault) bool {
 	return f.Target.Role == scenario.Controller && f.At < s.log.AloneUntil[s.cluster]
 }
 
-// wentBack reports whether all of a cluster's computers got old disks at once, or its only keeper did.
-func (s *site) wentBack() bool {
-	old := map[time.Duration]int{}
+// imaged is the earliest time to which all of a cluster's computers were put back at once, or its only keeper was. It may be Never.
+func (s *site) imaged() time.Duration {
+	old, taken := map[time.Duration]int{}, Never
 	for _, f := range only(s.faults, func(f scenario.Fault) bool { return f.Kind == scenario.StaleDisk }) {
 		if old[f.At]++; old[f.At] > lan.Replicas || s.hitsLoneVoter(f) {
-			return true
+			taken = min(taken, f.At-cmp.Or(f.By, f.At))
 		}
 	}
-	return false
+	return taken
 }
 
 // skewed counts every node's clock, since sites set theirs by their neighbours'.

@@ -142,6 +142,28 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 			strike(l, scenario.PowerOff, 1, l.Processes[1].From)
 			l.Processes[3].Data, l.Processes[3].Found = 3, false
 		}},
+		{"an image excuses nothing from before it was taken", "without its data", true, func(l *usage.Log, excused bool) {
+			l.AloneUntil = map[string]time.Duration{cluster: usage.Never}
+			controller := scenario.Target{Role: scenario.Controller, Site: cluster}
+			l.Faults = []scenario.Fault{{At: 5 * hour, Kind: scenario.StaleDisk, Target: controller, By: either(excused, 4*hour, hour)}}
+			l.Processes[3].Data, l.Processes[3].Found = 3, false
+		}},
+		{"an old record's rollout stays only if a newer generation had begun", "has not ended", false, func(l *usage.Log, excused bool) {
+			for machine := range 3 {
+				strike(l, scenario.Wipe, machine, 3*hour)
+			}
+			staged := give(l, usage.Command{At: 2 * hour, Verb: usage.Deploy, Version: 3, Staged: 1000 * hour})
+			staged.Generation, staged.Targets = 3, []api.Target{{Name: cluster}}
+			old := message.AppStatus{App: usage.Web, State: message.RollingOut, Stuck: true, Waiting: []message.Waiting{{Generation: 3, Reason: message.ForNeed}}}
+			old.Generation, l.Looks[cluster][1].To = map[bool]uint64{true: 1, false: 2}[excused], 3*hour
+			l.Looks[cluster] = append(l.Looks[cluster], usage.Look{From: 4 * hour, To: l.Now, Report: message.Report{Machines: 3, Apps: []message.AppStatus{old}}})
+		}},
+		{"an older generation starts only if neither end knows of the newer", "after a newer generation", false, func(l *usage.Log, excused bool) {
+			loseEveryDisk(l, false)
+			l.Processes[4].Generation, l.Processes[4].Version = 1, 1
+			l.Backup, l.Restored = hour+hour/2, 2*hour+hour/2
+			l.Reports = []usage.Report{{At: l.Restored + either(excused, -time.Minute, time.Minute), Cluster: cluster}}
+		}},
 		{"a directory is synced within a minute", "without its data", true, func(l *usage.Log, excused bool) {
 			l.Unsynced = map[int]bool{2: true}
 			strike(l, scenario.PowerOff, 1, l.Processes[1].From+either(excused, time.Second, 2*time.Minute))

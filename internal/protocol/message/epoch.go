@@ -13,6 +13,8 @@ type EpochRequest struct {
 	// Report is fresh on machines and health, but its generations may be old,
 	// and it may leave out releases that are held.
 	Report Report `cbor:"3,keyasint"`
+	// Stalled marks one that asks for nothing, and has no Nonce. It only brings the Report of a leader that cannot take office.
+	Stalled bool `cbor:"360,keyasint,omitempty"`
 }
 
 // Epoch answers an EpochRequest, under the empty key. The cluster ignores it if it has
@@ -44,7 +46,7 @@ type Epoch struct {
 // Floor bounds what a cluster may have done with an app, and forgotten.
 type Floor struct {
 	App string `cbor:"1,keyasint"`
-	// Generation is the newest that was saved for this cluster. Its hook does
+	// Generation is the newest that was saved for this cluster, or that it has reported. Its hook does
 	// not run, and no older generation begins.
 	Generation uint64 `cbor:"2,keyasint"`
 	// Reported is the newest generation that the ground has seen begin there.
