@@ -33,25 +33,68 @@ func (g *Ground) listen() {
 }
 
 func handle[Body any](g *Ground, kind message.Kind, toCommand func(*ledger.Heard[Body]) (command ledger.Command, news bool)) {
-	g.config.Node.Handle(kind, func(notice message.Notice, done func()) {
+	read := func(notice message.Notice) (ledger.Command, bool) {
 		cluster := g.ledger.Fleet().Name(notice.Slot.From)
 		body, err := wire.Decode[Body](notice.Body)
 		if err != nil {
 			g.loop.Log().Warn("dropping a notice that cannot be read", "from", cluster, "kind", kind, "error", err)
-			done()
-			return
+			return ledger.Command{}, false
 		}
 		command, news := toCommand(&ledger.Heard[Body]{Cluster: cluster, Stamp: notice.Stamp, Body: body, Clear: len(notice.Encrypted) == 0})
-		if !news || g.ledger.Site(cluster) == nil {
-			done()
-			return
-		}
-		g.record(command, g.leading, done)
-	})
+		return command, news && g.ledger.Site(cluster) != nil
+	}
+	g.config.Node.Handle(kind, func(notice message.Notice, done func()) { g.inbox.add(unread{notice, read, done}) })
 }
 
-// record commits a command, for as long as this replica leads in one term. The
-// next leader's node is given the notice again.
+// mostRecording is enough for the next decision to be full while one is under way.
+const mostRecording = 2 * mostDecided
+
+// inbox puts one term's notices through the log, a few at a time. One that waits gives its place to a
+// newer one of its slot, as on any relay. So a ground that falls behind has one report to read for each site.
+type inbox struct {
+	g         *Ground
+	waiting   map[message.Slot]unread
+	line      []message.Slot
+	recording int
+}
+
+type unread struct {
+	message.Notice
+	read func(message.Notice) (command ledger.Command, news bool)
+	// done says that its effect is durable.
+	done func()
+}
+
+func newInbox(g *Ground) *inbox { return &inbox{g: g, waiting: map[message.Slot]unread{}} }
+
+func (in *inbox) add(notice unread) {
+	if _, waits := in.waiting[notice.Slot]; !waits {
+		in.line = append(in.line, notice.Slot)
+	}
+	in.waiting[notice.Slot] = notice
+	in.advance()
+}
+
+// advance stops when this replica's term does. The next leader's node is given the notices again.
+func (in *inbox) advance() {
+	for in.g.inbox == in && in.recording < mostRecording && len(in.line) > 0 {
+		next := in.waiting[in.line[0]]
+		delete(in.waiting, next.Slot)
+		in.line = in.line[1:]
+		if command, news := next.read(next.Notice); news {
+			in.recording++
+			in.g.record(command, in.g.leading, func() {
+				next.done()
+				in.recording--
+				in.advance()
+			})
+		} else {
+			next.done()
+		}
+	}
+}
+
+// record commits a command, for as long as this replica leads in one term.
 func (g *Ground) record(command ledger.Command, term message.Stamp, done func()) {
 	if g.leading != term {
 		return

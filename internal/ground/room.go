@@ -5,7 +5,6 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
-	"lodestar/internal/content/release"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
@@ -15,7 +14,7 @@ import (
 // ordered have been made. short is set a little before none is left.
 func (g *Ground) spare() (bytes int64, short bool) {
 	room := g.config.Depot.Room()
-	free, reserve := room.Free-g.planner.Unbuilt(), room.Reserve(release.MaxSize)
+	free, reserve := room.Free-g.planner.Unbuilt(), room.Reserve(g.ledger.LargestSeen())
 	if free < 4*reserve { // Only then is it worth looking at every app.
 		reserve = room.Reserve(g.ledger.Largest())
 	}

@@ -88,7 +88,10 @@ func (n *Node) state(r *fleet.Region) *regionState {
 	return n.regions[r]
 }
 
-func (n *Node) crowded(r *fleet.Region) bool { return r.Jobs() > n.fleet.Bounds.Crowded }
+// crowded allows a region less if there are very many, since one release to all sites has each of them booked.
+func (n *Node) crowded(r *fleet.Region) bool {
+	return r.Jobs()*max(1, len(n.fleet.Clusters)/fewClusters) > n.fleet.Bounds.Crowded
+}
 
 // input is for a booking of some clusters, or of the whole region if none is named.
 func (n *Node) input(r *fleet.Region, only ...*fleet.Site) *schedule.Input {

@@ -30,6 +30,7 @@ type Fleet struct {
 	Shares     *share.History
 	wayChanges uint64
 	// searches remembers routes, since jobs and forecasts ask for the same often.
+	toward   map[contact.Node][]*Site
 	searches map[search]contact.Routes
 	// These lists are in order of node number. Clusters are all the destinations,
 	// and so include the relays.
@@ -48,6 +49,7 @@ func (f *Fleet) Adopt(charter message.Charter, plan *contact.Plan) (retired []*S
 	for _, peer := range f.Neighbours {
 		peer.Reaches = reachableFrom(peer, f.Self)
 	}
+	f.toward = nil
 	return retired
 }
 
@@ -67,9 +69,24 @@ func (f *Fleet) Meet(peer *Site) bool {
 	}
 	peer.Reaches = reachableFrom(peer, f.Self)
 	peer.Reaches[f.Ground.Node] = peer.Role != message.Cluster
-	f.Neighbours = append(slices.Clip(f.Neighbours), peer)
+	f.Neighbours, f.toward = append(slices.Clip(f.Neighbours), peer), nil
 	peer.joinPeers()
 	return true
+}
+
+// Toward lists the neighbours that reach a node.
+func (f *Fleet) Toward(to contact.Node) []*Site {
+	if f.toward == nil {
+		f.toward = map[contact.Node][]*Site{}
+		for _, peer := range f.Neighbours {
+			for node, reached := range peer.Reaches {
+				if reached {
+					f.toward[node] = append(f.toward[node], peer)
+				}
+			}
+		}
+	}
+	return f.toward[to]
 }
 
 func (f *Fleet) listSites() (retired []*Site) {

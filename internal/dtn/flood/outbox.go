@@ -2,6 +2,8 @@ package flood
 
 import (
 	"bytes"
+	"math"
+	"slices"
 	"time"
 
 	"lodestar/internal/dtn/fleet"
@@ -167,38 +169,56 @@ func (f *Flood) flush() { f.signPosted(false) }
 func (f *Flood) signPosted(all bool) {
 	list := f.outbox.unsigned
 	f.outbox.unsigned = nil
-	kept, signed := list[:0], map[bool]int{}
+	kept, now, soonest := list[:0], f.loop.Elapsed(), untilAContact
+	var batch []stamped
+	var urgent, others int
 	for _, p := range list {
-		switch {
-		case !p.waiting:
-		case !all && !p.parked && signed[p.urgent] == signedInATurn:
-			kept = append(kept, p)
-			f.outbox.alarm.Within(0)
-		case all || !p.parked && f.signsNow(p):
-			f.sign(p)
-			signed[p.urgent]++
-		default:
-			kept = append(kept, p)
+		if !p.waiting {
+			continue
 		}
+		taken := &others
+		if p.urgent {
+			taken = &urgent
+		}
+		if wait := f.waitOf(p, now); !all && (wait > 0 || *taken == signedInATurn) {
+			kept, soonest = append(kept, p), min(soonest, wait)
+			continue
+		}
+		batch = append(batch, stamped{p, f.stamp(p, batch)})
+		*taken++
 	}
 	clear(list[len(kept):])
 	f.outbox.unsigned = append(kept, f.outbox.unsigned...)
+	if soonest < untilAContact {
+		f.outbox.alarm.Within(max(soonest, 0))
+	}
+	f.loop.Each(len(batch), func(i int) { batch[i].held.Signed = message.Sign(batch[i].held.Notice, f.config.Trust) })
+	for _, one := range batch {
+		// A charter before it may have retired its addressee.
+		if f.outbox.posted[one.slot] == one.posting {
+			f.offerSigned(one.posting, one.held)
+		}
+	}
 }
 
-// signsNow otherwise has the posting wait for its time, or for a contact.
-func (f *Flood) signsNow(p *posting) bool {
-	open, closing := f.contactFor(p.slot)
-	wait := f.signWait(p, closing)
-	if p.parked = !open; open && wait > 0 {
-		f.outbox.alarm.Within(wait)
+const untilAContact time.Duration = math.MaxInt64
+
+// waitOf is how long a posting must wait for its signature. It parks one that no open contact can take.
+func (f *Flood) waitOf(p *posting, now time.Duration) time.Duration {
+	if p.parked {
+		return untilAContact
 	}
-	return open && wait <= 0
+	open, atEdge := f.contactFor(p.slot)
+	if p.parked = !open; p.parked {
+		return untilAContact
+	}
+	return f.signWait(p, atEdge, now)
 }
 
 // contactFor reports whether an open contact can take a slot's notice, and
 // whether one such has only just opened or is about to close.
 func (f *Flood) contactFor(slot message.Slot) (open, atEdge bool) {
-	for _, peer := range f.fleet.Neighbours {
+	for _, peer := range f.audience(slot) {
 		if peer.Open && f.useful(slot, peer) {
 			open, atEdge = true, atEdge || peer.AtEdge
 		}
@@ -206,8 +226,8 @@ func (f *Flood) contactFor(slot message.Slot) (open, atEdge bool) {
 	return open, atEdge
 }
 
-func (f *Flood) signWait(p *posting, atEdge bool) time.Duration {
-	if p.signed == nil || !p.lazy && f.loop.Elapsed()-p.signedAt >= statusGap {
+func (f *Flood) signWait(p *posting, atEdge bool, now time.Duration) time.Duration {
+	if p.signed == nil || !p.lazy && now-p.signedAt >= statusGap {
 		return 0
 	}
 	gap := f.usualGap(p)
@@ -221,10 +241,17 @@ func (f *Flood) signWait(p *posting, atEdge bool) time.Duration {
 	case p.slot.Kind == message.KindReport:
 		gap = min(max(min(commandGap, gap/4), p.paidUntil-p.signedAt-statusBurst*gap), gap)
 	}
-	return p.signedAt + gap - f.loop.Elapsed()
+	return p.signedAt + gap - now
 }
 
-func (f *Flood) sign(p *posting) {
+// stamped is a posting's next notice, which has yet to be signed and kept.
+type stamped struct {
+	*posting
+	held *Notice
+}
+
+// stamp makes a posting's notice, after those of a batch.
+func (f *Flood) stamp(p *posting, batch []stamped) *Notice {
 	if p.make != nil {
 		p.body = p.make()
 	}
@@ -239,18 +266,38 @@ func (f *Flood) sign(p *posting) {
 	}
 	held := &Notice{Notice: message.Notice{Slot: p.slot, Stamp: f.outbox.stamp, Body: p.body, Priority: p.priority}}
 	if f.fleet.Self.Role != message.Relay && f.loop.Elapsed()-f.outbox.activated > cutoffDelay {
-		held.Cutoff = held.Stamp
-		for slot, other := range f.route(p.slot).slots {
-			if !slot.Kind.Standing() && other.Stamp.Compare(held.Cutoff) < 0 {
-				held.Cutoff = other.Stamp
-			}
-		}
+		held.Cutoff = f.cutoff(held, batch)
 	}
 	if p.slot.Kind.HasEdition() {
 		_ = held.parse() // this node has encoded it
 	}
-	held.Signed = message.Sign(held.Notice, f.config.Trust)
-	if p.waiting, p.parked = false, false; len(held.Signed) > message.MaxNotice {
+	p.waiting, p.parked = false, false
+	return held
+}
+
+// cutoff is the lowest stamp that a notice's addressee is still offered, once a batch has been kept.
+func (f *Flood) cutoff(held *Notice, batch []stamped) message.Stamp {
+	lowest := held.Stamp
+	lower := func(other *Notice) bool { return !other.Slot.Kind.Standing() && other.Stamp.Compare(lowest) < 0 }
+	var replaced []message.Slot
+	for _, one := range batch {
+		if one.slot.To != held.Slot.To {
+			continue
+		}
+		if replaced = append(replaced, one.slot); lower(one.held) {
+			lowest = one.held.Stamp
+		}
+	}
+	for slot, other := range f.route(held.Slot).slots {
+		if lower(other) && !slices.Contains(replaced, slot) {
+			lowest = other.Stamp
+		}
+	}
+	return lowest
+}
+
+func (f *Flood) offerSigned(p *posting, held *Notice) {
+	if len(held.Signed) > message.MaxNotice {
 		f.loop.Log().Error("a notice cannot be sent", "kind", p.slot.Kind, "to", p.slot.To, "error", message.ErrTooLarge)
 		return
 	}

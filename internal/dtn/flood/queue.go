@@ -68,6 +68,16 @@ func urgency(kind message.Kind) int {
 	}
 }
 
+// audience lists the neighbours for which useful may be true.
+func (f *Flood) audience(slot message.Slot) []*fleet.Site {
+	switch slot.Kind {
+	case message.KindCharter, message.KindPart, message.KindSuccess, message.KindInventory:
+		return f.fleet.Neighbours
+	default:
+		return f.fleet.Toward(slot.To)
+	}
+}
+
 // useful reports whether a neighbour needs a slot's notice or can pass it on.
 func (f *Flood) useful(slot message.Slot, peer *fleet.Site) bool {
 	switch {

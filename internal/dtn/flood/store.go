@@ -310,7 +310,7 @@ func (f *Flood) keep(held *Notice) {
 		f.dropWithdrawn(r)
 	}
 	f.actOn(held)
-	for _, peer := range f.fleet.Neighbours {
+	for _, peer := range f.audience(held.Slot) {
 		f.Offer(held, peer)
 	}
 }

@@ -84,7 +84,8 @@ type Ledger struct {
 	// signOnSuspended is as Token.Suspended, for the settings of single sign-on.
 	signOnSuspended bool
 
-	memo *memo
+	memo        *memo
+	largestSeen int64
 	// news and unhashed gather for TakeNews and TakeUnhashed, once those have been called.
 	news     News
 	unhashed map[string]bool

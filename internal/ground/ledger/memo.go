@@ -141,6 +141,9 @@ func (l *Ledger) Keeps(app *App, release digest.Sum) bool {
 	return found
 }
 
+// LargestSeen is at least Largest, and costs no look at the pairs.
+func (l *Ledger) LargestSeen() int64 { return l.largestSeen }
+
 // Largest is the size of the largest release that any cluster is to run.
 func (l *Ledger) Largest() (size int64) {
 	for _, app := range l.apps {

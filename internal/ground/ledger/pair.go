@@ -344,6 +344,7 @@ func (l *Ledger) index(pair *Pair) {
 	if app := l.apps[pair.App]; !app.clusters[pair.Cluster] { // a snapshot shares the map otherwise
 		app.clusters[pair.Cluster] = true
 	}
+	l.largestSeen = max(l.largestSeen, pair.Steps[len(pair.Steps)-1].Size)
 	pair.knownUsage = usage{}
 	pair.knownUsage = pair.usage()
 }

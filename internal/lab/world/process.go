@@ -87,6 +87,16 @@ const never = 200 * 365 * 24 * time.Hour
 // Post implements loop.Loop.
 func (p *Process) Post(f func()) { p.After(0, f) }
 
+// Spare implements loop.Loop. Callbacks take no time here, so none needs to pass it.
+func (p *Process) Spare(f func()) loop.Timer { return p.After(0, f) }
+
+// Each implements loop.Loop.
+func (*Process) Each(count int, work func(int)) {
+	for i := range count {
+		work(i)
+	}
+}
+
 // Go implements loop.Loop. Other callbacks may run before and after work.
 func (p *Process) Go(work, done func()) {
 	step := func() time.Duration { return p.host.world.between(20*time.Microsecond, 500*time.Microsecond) }

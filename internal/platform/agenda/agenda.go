@@ -46,7 +46,7 @@ func (a *Agenda[K]) Add(key K, rank int) {
 	}
 	a.items[key] = item[K]{rank, a.slices, key}
 	a.order.ReplaceOrInsert(a.items[key])
-	a.alarm.Within(0)
+	a.alarm.Spare()
 }
 
 // Len counts the keys that wait.
@@ -71,6 +71,6 @@ func (a *Agenda[K]) Slice() {
 		spent += a.Finish(next.key)
 	}
 	if a.alarm.Stop(); a.Len() > 0 {
-		a.alarm.Within(0)
+		a.alarm.Spare()
 	}
 }

@@ -25,10 +25,16 @@ type Loop interface {
 	After(d time.Duration, f func()) Timer
 	// Post calls f soon, after the current callback and earlier posts.
 	Post(f func())
+	// Spare calls f for one slice of bulk work. Slices take turns, and whatever is
+	// posted or due passes them, so it waits for one slice however many kinds there are.
+	Spare(f func()) Timer
+	// Each calls work with every number below count, on several cores, and waits.
+	// The calls may read the loop's state, and each writes only what is its own.
+	Each(count int, work func(int))
 	// Go runs work off the loop and then done on it. work may block, and must
 	// not touch the loop's state.
 	Go(work, done func())
-	// Visit is for such work. It runs f on the loop, and waits for that.
+	// Visit is for such work. It runs f on the loop as Spare does, and waits for that.
 	Visit(f func())
 	// Rand is the node's randomness. It differs on every start.
 	Rand() *rand.Rand
@@ -68,10 +74,20 @@ func (a *Alarm) Within(d time.Duration) {
 	}
 	a.Stop()
 	a.due = due
-	a.timer = a.loop.After(d, func() {
-		a.timer = nil
-		a.ring()
-	})
+	a.timer = a.loop.After(d, a.fire)
+}
+
+// Spare makes the alarm ring as Loop.Spare does, unless it is due already. Within(0) does not hurry it then.
+func (a *Alarm) Spare() {
+	if now := a.loop.Elapsed(); a.timer == nil || a.due > now {
+		a.Stop()
+		a.due, a.timer = now, a.loop.Spare(a.fire)
+	}
+}
+
+func (a *Alarm) fire() {
+	a.timer = nil
+	a.ring()
 }
 
 // Stop clears the alarm.

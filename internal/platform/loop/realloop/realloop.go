@@ -10,8 +10,10 @@ import (
 	"reflect"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"lodestar/internal/platform/cores"
 	"lodestar/internal/platform/loop"
 )
 
@@ -31,6 +33,7 @@ type Loop struct {
 	rand    *rand.Rand
 	timers  timers
 	set     uint64 // timers ever set
+	spare   []*slice
 	use     Use
 
 	wake chan struct{}
@@ -77,6 +80,9 @@ func (l *Loop) Run(ctx context.Context) {
 			t := l.timers[0]
 			t.Stop()
 			l.turn(t.f)
+		}
+		if l.runSpare() {
+			continue
 		}
 		sleep.Stop()
 		if len(l.timers) > 0 {
@@ -150,10 +156,53 @@ func (l *Loop) Go(work, done func()) {
 func (l *Loop) Visit(f func()) {
 	done := make(chan struct{})
 	l.Post(func() {
-		f()
-		close(done)
+		l.Spare(func() {
+			f()
+			close(done)
+		})
 	})
 	<-done
+}
+
+// slice has no function once it is stopped.
+type slice struct{ f func() }
+
+func (s *slice) Stop() { s.f = nil }
+
+// Spare calls f after the earlier slices. Posts and timers run between any two.
+func (l *Loop) Spare(f func()) loop.Timer {
+	l.spare = append(l.spare, &slice{f})
+	return l.spare[len(l.spare)-1]
+}
+
+func (l *Loop) runSpare() (ran bool) {
+	for len(l.spare) > 0 && !ran {
+		f := l.spare[0].f
+		l.spare[0], l.spare = nil, l.spare[1:]
+		if ran = f != nil; ran {
+			l.turn(f)
+		}
+	}
+	return ran
+}
+
+// Each takes part in the work, so a busy computer makes it no slower than a plain loop.
+func (*Loop) Each(count int, work func(int)) {
+	const leastShare = 4
+	var taken atomic.Int64
+	var left sync.WaitGroup
+	left.Add(count)
+	take := func() {
+		for i := int(taken.Add(1)); i <= count; i = int(taken.Add(1)) {
+			work(i - 1)
+			left.Done()
+		}
+	}
+	for range min(count/leastShare, cores.Count()) - 1 {
+		go take()
+	}
+	take()
+	left.Wait()
 }
 
 // never is longer than any process runs, and short enough not to overflow.
