@@ -164,7 +164,7 @@ func (r *retention) survey(apps []*ledger.App, then func()) {
 		then()
 		return
 	}
-	r.loop.After(0, func() { r.survey(apps, then) })
+	r.loop.Spare(func() { r.survey(apps, then) })
 }
 
 func (r *retention) fetch() {

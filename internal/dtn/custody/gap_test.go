@@ -30,3 +30,28 @@ func TestTheStatusBudgetFollowsTheWholeRoute(t *testing.T) {
 		}
 	}
 }
+
+func TestTheAnswerToAnIntentDoesNotWaitOutTheStatusBudget(t *testing.T) {
+	t.Parallel()
+	const cluster contact.Node = 10
+	for _, asked := range []bool{false, true} {
+		net := newNetwork(t, 1e9, []window{{a: ground, b: cluster, end: 600, delay: time.Second / 10}})
+		net.runUntil(5)
+		// Each takes a tenth of a second of the link, so the burst is soon spent.
+		report := func(i int) {
+			net.nodes[cluster].Post(message.KindReport, ground, "", fmt.Append(make([]byte, testRate/10), i))
+		}
+		for i := 0; len(net.delivered[ground]) < 20; i++ {
+			report(i)
+			net.Run(time.Second)
+		}
+		if asked {
+			net.nodes[ground].Post(message.KindIntent, cluster, "app/1", []byte("run"))
+		}
+		net.Run(time.Second)
+		report(-1)
+		if net.Run(10 * time.Second); (len(net.delivered[ground]) > 20) != asked {
+			t.Errorf("with an intent %v, %d reports have arrived", asked, len(net.delivered[ground]))
+		}
+	}
+}

@@ -5,6 +5,7 @@ package flood
 
 import (
 	"slices"
+	"time"
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
@@ -53,6 +54,8 @@ type Flood struct {
 	active        bool
 	lift          uint64
 	onEpoch       func(uint64)
+	// answerUntil is when the last intent stops being recent.
+	answerUntil time.Duration
 }
 
 // New is empty until Load, and offers nothing until Activate.
@@ -156,6 +159,10 @@ func (f *Flood) actOn(held *Notice) {
 	case slot.Kind == message.KindInventory, slot.Kind == message.KindShipment:
 		f.config.Act(held)
 	case slot.To == f.fleet.Self.Node:
+		if slot.Kind == message.KindIntent {
+			f.answerUntil = f.loop.Elapsed() + statusGap
+			f.outbox.alarm.Within(leastGap) // a report may be waiting out the longer gap
+		}
 		f.loop.Post(func() { f.deliver(held) })
 	case slot.Kind == message.KindReceipt:
 		f.dropArrived(held)

@@ -9,6 +9,8 @@ import (
 const (
 	// statusShare is the part of a quick route that one slot's versions may take.
 	statusShare = 0.002
+	// answerShare takes its place for a statusGap after an intent has come, since somebody waits for the answer.
+	answerShare = 0.02
 	// leastGap bounds the work that one site can make for the ground, however fast its links.
 	leastGap = 400 * time.Millisecond
 )
@@ -21,6 +23,10 @@ func (f *Flood) usualGap(p *posting) time.Duration {
 		return statusGap
 	}
 	now, gap, delay := f.config.Links.Now(), leastGap, time.Duration(0)
+	share := statusShare
+	if f.loop.Elapsed() < f.answerUntil {
+		share = answerShare
+	}
 	route := f.fleet.Routes(f.fleet.Self.Node, to.Node, now).Path(to.Node)
 	for i, hop := range route {
 		from, next := f.fleet.Sites[hop.From], f.fleet.Sites[hop.To]
@@ -31,7 +37,7 @@ func (f *Flood) usualGap(p *posting) time.Duration {
 		if delay += 2 * hop.Delay; !hop.Open(now) || delay >= link.QuickRoundTrip || hop.Rate == 0 {
 			return statusGap
 		}
-		gap = max(gap, hop.TimeFor(int64(float64(len(p.signed.Signed))/statusShare)))
+		gap = max(gap, hop.TimeFor(int64(float64(len(p.signed.Signed))/share)))
 	}
 	if len(route) == 0 {
 		return statusGap

@@ -42,3 +42,40 @@ func TestPostsAndTimersDoNotStarveEachOther(t *testing.T) {
 	tick()
 	l.Await(func() bool { return posts > 100 && ticks > 100 })
 }
+
+func TestAPostWaitsForOneSliceOfBulkWork(t *testing.T) {
+	l := looptest.New(t, 1)
+	var got []string
+	note := func(s string) func() { return func() { got = append(got, s) } }
+	l.Spare(func() {
+		l.Post(note("post"))
+		note("first slice")()
+	})
+	l.Spare(note("stopped")).Stop()
+	l.Spare(note("second slice"))
+	l.Await(func() bool { return len(got) == 3 })
+	if want := []string{"first slice", "post", "second slice"}; !slices.Equal(got, want) {
+		t.Fatalf("got %q, want %q", got, want)
+	}
+}
+
+func TestPostsDoNotStarveBulkWork(t *testing.T) {
+	l := looptest.New(t, 1)
+	var post, slice func()
+	sliced := 0
+	post = func() { l.Post(post) }
+	slice = func() { sliced++; l.Spare(slice) }
+	post()
+	slice()
+	l.Await(func() bool { return sliced > 100 })
+}
+
+func TestEachNumberIsWorkedOnOnce(t *testing.T) {
+	l := looptest.New(t, 1)
+	for _, count := range []int{0, 1, 7, 1000} {
+		calls := make([]int, count)
+		if l.Each(count, func(i int) { calls[i]++ }); !slices.Equal(calls, slices.Repeat([]int{1}, count)) {
+			t.Errorf("the calls for %d numbers were %v", count, calls)
+		}
+	}
+}
