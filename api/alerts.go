@@ -35,6 +35,9 @@ const (
 	RolloutFailed     AlertKind = "rollout-failed"
 	RolloutStuck      AlertKind = "rollout-stuck"
 	AppDegraded       AlertKind = "app-degraded"
+	AppRestarting     AlertKind = "app-restarting"
+	AppWasDown        AlertKind = "app-was-down"
+	DiskFilling       AlertKind = "disk-filling"
 	JobFailed         AlertKind = "job-failed"
 	MetricsMissing    AlertKind = "metrics-missing"
 	AppMissing        AlertKind = "app-missing"
@@ -56,7 +59,8 @@ var AlertKinds = []AlertKind{
 	GroundRestored, ReplicaCopied, ReplicaDown, ReplicaDiffers, NoContact,
 	RelayProblem, RelaySilent, LinkDown, LinkOneWay, Budget, ClusterOverdue, ClusterWentBack, ClusterRecovering, ClusterProblem, ControllerDown, MachineDown,
 	HoldLost, DataLost, DataInDoubt,
-	RolloutFailed, RolloutStuck, AppDegraded, JobFailed, MetricsMissing, AppMissing, GenerationLost, AppLacking, ClusterHeld, RolloutHalted, BuilderDown, BuildersBehind, PlanEnding, RelayFull, QuotaFull, WebhookFailing,
+	RolloutFailed, RolloutStuck, AppDegraded, AppRestarting, AppWasDown, JobFailed, MetricsMissing, AppMissing, GenerationLost, AppLacking, ClusterHeld, RolloutHalted,
+	BuilderDown, BuildersBehind, DiskFilling, PlanEnding, RelayFull, QuotaFull, WebhookFailing,
 }
 
 // Alert is one thing that needs a person. Its kind and subject identify it.

@@ -112,6 +112,8 @@ type Observed struct {
 	Runs *Runs `json:"runs,omitempty"`
 	// Probation is set while the cluster may yet fail a generation that is running.
 	Probation *Probation `json:"probation,omitempty"`
+	// Restarts is set once an instance of what runs has ended unasked.
+	Restarts *Restarts `json:"restarts,omitempty"`
 	// Stuck is set if the rollout cannot go on by itself.
 	Stuck bool `json:"stuck,omitempty"`
 	// Old counts the healthy instances of earlier generations that are still up.

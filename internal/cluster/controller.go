@@ -26,6 +26,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
+	"lodestar/internal/logbook/binder"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
@@ -67,6 +68,7 @@ type Config struct {
 // uplink is the part of the store-and-forward node that a controller uses.
 type uplink interface {
 	site.Link
+	binder.Link
 	OnHigherEpoch(heard func(epoch uint64))
 	Lift() uint64
 	Post(kind message.Kind, to contact.Node, key string, body []byte)
@@ -135,6 +137,7 @@ type Controller struct {
 	reporter *reporter
 	office   *site.Office
 	controls *controls
+	binder   *binder.Binder
 }
 
 // tracked is one app's record, and what the leader knows besides.
@@ -150,6 +153,7 @@ type tracked struct {
 	dirty, committing bool
 	// outageEnded is set until recordOutage has seen it.
 	outageEnded bool
+	outage      message.Outage
 	// relapses has each machine that has proven the target in this phase, and counts how
 	// often its proven instance has exited.
 	relapses map[int]int
@@ -191,11 +195,12 @@ func start(config Config, node uplink, newIntake func(*Controller) arrivals) (*C
 	}
 	c.track(config.Machines)
 	c.wake = loop.NewAlarm(c.loop, c.touchAll)
-	desk := &site.Desk{OnUnreadable: c.unreadable, OnSize: c.grow, OnApplied: func(news bool) {
+	desk := &site.Desk{OnUnreadable: c.unreadable, OnSize: c.grow, OnCrew: c.noteCrew, OnApplied: func(news bool) {
 		c.reporter.changed(news)
 		c.wake.Within(0)
 	}}
 	c.holdings, c.reporter, c.controls = newHoldings(c), newReporter(c), &controls{c: c, Desk: desk}
+	c.binder = newBinder(c)
 	c.office = site.NewOffice(site.Config{
 		Member: member, Group: group, Link: node, Ground: config.Ground, Desk: desk,
 		Facts: func() site.Facts {
@@ -300,6 +305,7 @@ func (c *Controller) takeOffice() {
 	for _, a := range c.sorted {
 		a.Known, a.agreed = c.keeper.App(a.Name), nil
 	}
+	c.binder.Lead(true)
 	c.controls.markSeeded()
 	c.commitSize()
 	c.office.ReviewMembers()
@@ -348,6 +354,7 @@ func (c *Controller) beginTenure() {
 	c.seq += uint64(digest.Of(wire.Encode(c.office.Fence)).Short()) >> 32
 	clear(c.successes)
 	c.reporter.reset()
+	c.binder.Lead(false)
 	c.controls.oneOffs, c.forgotten = nil, nil
 	for _, a := range c.sorted {
 		a.ForgetAll()

@@ -337,3 +337,7 @@ func unseal(label string, sealed []byte) ([]byte, error) {
 	}
 	return []byte(secret), nil
 }
+
+func (n *fakeNode) Self() contact.Node             { return 0 }
+func (n *fakeNode) ParcelRoom() int64              { return 0 }
+func (n *fakeNode) PostParcel(int, []byte, func()) {}

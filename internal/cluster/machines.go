@@ -43,6 +43,7 @@ func (h *agents) Up(peer lan.Peer) {
 		if now := c.loop.Elapsed(); !m.Up && now-m.Since > c.grace() {
 			m.Rejoined = now
 		}
+		c.noteReturn(peer.Index)
 		m.Up = true
 		if c.office.Role != order.Follower {
 			c.greet(peer.Index)
@@ -53,6 +54,7 @@ func (h *agents) Up(peer lan.Peer) {
 func (h *agents) Down(peer lan.Peer) {
 	if c := (*Controller)(h); h.knows(peer) {
 		m := &c.machines[peer.Index]
+		c.noteDeparture(peer.Index)
 		m.Up, m.Present, m.Since, c.sessions[peer.Index].answer = false, false, c.loop.Elapsed(), nil
 		c.machinesChanged()
 	}
@@ -95,6 +97,9 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 		m.Host = news.Host
 		c.machinesChanged()
 	}
+	if news.Entry != nil {
+		c.binder.Take(peer.Index, *news.Entry)
+	}
 	if news.Tail != nil {
 		c.controls.hear(peer.Index, *news.Tail)
 	}
@@ -121,7 +126,7 @@ func (c *Controller) machinesChanged() {
 func (c *Controller) greet(index int) {
 	c.seq++
 	c.sessions[index].greeting = c.seq
-	c.send(index, order.ToAgent{Hello: &order.Hello{Role: c.office.Role, Fence: c.office.Fence, Seq: c.seq, Level: c.level}})
+	c.send(index, order.ToAgent{Hello: &order.Hello{Role: c.office.Role, Fence: c.office.Fence, Seq: c.seq, Level: c.level, Logbook: c.askForEntries(index)}})
 }
 
 func (c *Controller) send(index int, m order.ToAgent) {
@@ -140,7 +145,9 @@ func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 	}
 	status.Port = s.PortAfter(status)
 	a.noteProof(s, status, c.loop.Elapsed())
-	a.outageEnded = a.outageEnded || c.endsOutage(a, s, status)
+	if c.endsOutage(a, s, status) {
+		a.outageEnded, a.outage = true, c.noteOutage(a)
+	}
 	if status.Stuck != "" || status.FetchStuck != "" {
 		s.ShunnedUntil = c.loop.Elapsed() + shunFor
 	} else if status.Fetched && !s.Fetched {

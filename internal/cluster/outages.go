@@ -43,7 +43,9 @@ func (c *Controller) recordOutage(a *tracked) {
 		return
 	}
 	a.outageEnded = false
-	if now := c.now(); now-a.Record.LastDown > outageSpacing || now < a.Record.LastDown {
+	if now, outage := c.now(), a.outage; outweighs(outage, a.Record.Outage) {
+		c.change(a, func(r *app.Record) { r.LastDown, r.Outage = now, outage })
+	} else if now-a.Record.LastDown > outageSpacing || now < a.Record.LastDown {
 		c.change(a, func(r *app.Record) { r.LastDown = now })
 	}
 }

@@ -257,6 +257,8 @@ func (c *Controller) report() message.Report {
 			report.Logs = append(report.Logs, log.ID)
 		}
 	}
+	report.Disks = c.binder.Disks()
+	report.TrimSummary()
 	return report
 }
 

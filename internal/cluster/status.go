@@ -26,6 +26,7 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 		status.Flapping = tally.Flapping
 	}
 	status.Restarting, status.LastDown = c.restarting(a), c.lastDown(r)
+	c.summarize(a, tally, &status)
 	if app.Scheduled(target) {
 		status.Runs, status.Unproven = shownRuns(a), r.Unproven(a.Known.Worked, c.config.Unseal)
 	}

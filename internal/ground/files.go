@@ -36,6 +36,10 @@ func newFiles(g *Ground) *files {
 		Wanted: func(id fetched.ID) bool { return f.wanted(id) && f.hasRoom() }, Failed: g.group.NoteStored,
 	})
 	g.config.Node.HandleParts(func(part message.Notice, answer func(bool)) {
+		if _, _, isParcel := message.ParseParcelKey(part.Slot.Key); isParcel {
+			g.logbooks.take(part, answer)
+			return
+		}
 		if g.ledger.Fleet() != nil && !f.hasRoom() {
 			f.refuse(g.ledger.Fleet().Name(part.Slot.From))
 		}

@@ -39,6 +39,7 @@ type process struct {
 	upgrader *upgrade.Upgrader
 	copies   copies
 	log      *slog.Logger
+	warnings warnings
 	loop     *realloop.Loop
 	// fail stops the node, from any goroutine.
 	fail    context.CancelCauseFunc
@@ -69,8 +70,9 @@ func Run(ctx context.Context, node config.Node, host Host, logs io.Writer, asJSO
 		logTo(w).Warn("the log was not read, and lines were dropped", "lines", lines)
 	})
 	defer queue.flush(flushPatience)
-	p.log = logTo(queue)
+	p.log = slog.New(warningHandler{logTo(queue).Handler(), &p.warnings})
 	p.loop = realloop.New(realloop.Config{Now: now, Speed: node.Clock.Speed, Log: p.log})
+	p.warnings.loop = p.loop
 	if p.secrets, err = node.Secrets(); err != nil {
 		return err
 	}

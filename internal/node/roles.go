@@ -63,6 +63,7 @@ func (p *process) startRelay(ctx context.Context) error {
 	}
 	self.Keys = uint32(len(p.secrets.Site.Signing))
 	self.Copy = p.copies.seen
+	p.keepRelaysLogbook(kv, node)
 	p.allowUpgrades(ctx, depot)
 	follow.Relay(p.upgrader, self, node)
 	return p.serveContent(http.NotFoundHandler())
@@ -112,7 +113,7 @@ func (p *process) startGround(ctx context.Context) error {
 	uploaders := &server.Uploaders{Peers: peers}
 	heaplimit.Allow(garbageAtLoad)
 	g, err := ground.New(ground.Config{
-		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: p.Index, Depot: depot, Files: files, Node: node,
+		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: p.Index, Depot: depot, Files: files, Node: node, Annex: p.openAnnex(ctx, depot.Room().Size),
 		Open: depot.Files, Uploaded: uploaders.Uploaded, History: installed.History, Addresses: addresses,
 		Keys: p.ring, Fleet: installed.Fleet, AdminToken: p.secrets.AdminToken,
 		Version: Version(), CheckPeers: group.Check, MostEntries: release.EntriesWithin(footprint.Memory(), release.GroundBytesPerEntry),
@@ -131,6 +132,7 @@ func (p *process) startGround(ctx context.Context) error {
 		r.gauge("disk_short", "Whether little is free beyond what is held back for urgent deploys.", oneIf(health.Short))
 		r.addReplica(g.Replica())
 		r.addLoad(g.Load())
+		r.addLogbooks(g.LogbookUse())
 		r.addDepot(depot)
 	})
 	p.fleetProbe = fleetProbe(g)
@@ -204,6 +206,10 @@ func (p *process) startController(ctx context.Context) error {
 		controller.Resize(charter.Version, self.Machines)
 	}
 	resize(node.Charter())
+	source := fmt.Sprint("controller/", p.Index)
+	if p.warnings.into(source, controller.Note); hosted == nil {
+		p.sampleSelf(p.newGauge(source), controller.Sample)
+	}
 	p.onCopy = controller.NoteCopy
 	p.onCharter = append(p.onCharter, resize)
 	p.probes = append(p.probes, func(r *reading) { r.addReplica(controller.Replica()) })
@@ -279,9 +285,15 @@ func (p *process) runAgent(ctx context.Context, seams agentSeams) error {
 	if err := p.checkOrigin(&parts); err != nil {
 		return err
 	}
+	if parts.Logbook, err = filekv.Open(p.loop, p.dataPath("logbook")); err != nil {
+		return err
+	}
 	a, err := agent.New(parts)
 	if err != nil {
 		return err
+	}
+	if p.within == nil {
+		p.warnings.into("", a.Note)
 	}
 	self.Cleared = a.Cleared
 	p.probes = append(p.probes, func(r *reading) { r.addAgent(a) })

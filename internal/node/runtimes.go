@@ -34,6 +34,8 @@ func (p *process) addRuntimes(ctx context.Context, config *agent.Config, depot *
 	}
 	context.AfterFunc(ctx, processes.Close)
 	config.Runtimes[spec.Process], config.Publish = processes, processes.Publish
+	gauge := p.newGauge(p.Peer().String())
+	gauge.AppData, config.Measure = processes.Path("data"), gauge.Read
 	config.Files = datafile.Open(processes.Path("data"), processes.Path("fetched"))
 	if config.Runtimes[spec.Container], err = container.New(shared, processes); err != nil {
 		return err

@@ -6,6 +6,7 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,6 +18,8 @@ import (
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/span"
+	"lodestar/internal/logbook"
+	"lodestar/internal/logbook/recorder"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
@@ -73,6 +76,10 @@ type Config struct {
 	Upgraded bool
 	// Files is nil where apps have none.
 	Files DataFiles
+	// Logbook holds the events that no leader has yet. Without it, KV does.
+	Logbook disk.KV
+	// Measure blocks, and reads the machine and its apps. Without it, nothing is sampled.
+	Measure func(apps map[string]logbook.Footing) []logbook.Reading
 }
 
 // Agent is one machine's agent. Its slots need not outlive it: the keepers, who are
@@ -89,6 +96,8 @@ type Agent struct {
 	// listeners hear the events of live instances, by ID.
 	listeners map[string]func(Event)
 	retained  []digest.Sum
+	recorder  *recorder.Recorder
+	sampling  bool
 
 	sessions [lan.MostControllers]session
 	// fence is the newest leader's. Orders from any other are dropped.
@@ -109,7 +118,7 @@ type session struct {
 func New(config Config) (*Agent, error) {
 	config.Runtimes = maskAll(config.Runtimes)
 	a := &Agent{handed: map[uint64]span.Runs{}, config: config, loop: config.Loop, slots: map[string]*slot{}, listeners: map[string]func(Event){}}
-	a.incarnation = a.draw()
+	a.incarnation, a.recorder = a.draw(), recorder.Open(a.loop, cmp.Or(config.Logbook, config.KV))
 	var err error
 	config.KV.Scan(slotPrefix, func(key string, value []byte) bool {
 		s := a.slot(key[len(slotPrefix):])
@@ -137,6 +146,7 @@ func New(config Config) (*Agent, error) {
 		if s.hook == nil && s.Hook.State.Open() {
 			s.Hook.State = order.HookLost
 		}
+		s.recordLoss()
 		s.changed()
 	}
 	config.Net.Handle(lan.Agents, (*handler)(a))
@@ -279,6 +289,8 @@ func (h *handler) Receive(peer lan.Peer, data []byte) {
 		if expecter, ok := a.config.Depot.(depot.Expecter); ok {
 			expecter.Expect(received.Expect, peer)
 		}
+	case received.Ack != nil && a.sessions[peer.Index].role == order.Leader:
+		a.recorder.Acknowledge(*received.Ack)
 	case received.Read != nil:
 		a.read(peer, *received.Read)
 	case received.ReadFile != nil:
@@ -332,4 +344,5 @@ func (a *Agent) greet(controller int, hello order.Hello) {
 		answer.Slots = append(answer.Slots, status)
 	}
 	a.config.Net.Send(lan.Replica(controller), lan.Agents, order.Encode(answer))
+	a.followLeader(controller, hello)
 }

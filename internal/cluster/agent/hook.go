@@ -22,6 +22,7 @@ type hook struct {
 	// id is its instance's, once that has started. stopped is set if a controller has ended it.
 	id      string
 	stopped bool
+	began   time.Duration
 }
 
 func (s *slot) acceptHook(ordered order.Hook) {
@@ -101,6 +102,7 @@ func (s *slot) adoptHook(runtime Runtime, survivor Instance, version *order.Vers
 func (s *slot) followHook(id string, age time.Duration) {
 	h, limit := s.hook, s.hook.Version.Spec.Hooks.Timeout
 	s.Hook.State, s.edited, h.id = order.HookRunning, true, id
+	h.began = s.agent.loop.Elapsed() - age
 	s.agent.awake(&h.timeout, max(s.agent.wall(lastWord), s.agent.limit(limit)-age), func() {
 		h.timedOut = true
 		h.runtime.Stop(id)
@@ -141,6 +143,7 @@ func (s *slot) failHook(problem string) {
 
 func (s *slot) endHook(state order.HookState, failure *order.Failure) {
 	s.hook.launch.cancel()
+	s.recordRun(state, failure)
 	s.hook, s.Hook.State, s.Hook.Failure, s.edited = nil, state, failure, true
 	if s.hooks == nil || len(s.hooks) > rememberedHooks {
 		s.hooks = map[uint64]order.HookStatus{}

@@ -56,6 +56,8 @@ type Event struct {
 	// Problem says why it is unhealthy or has exited. It is empty for an exit
 	// with status 0.
 	Problem string
+	// OutOfMemory marks an exit at the limit of its memory.
+	OutOfMemory bool
 	// Lost marks an exit whose status nobody saw.
 	Lost bool
 	// Refused marks the exit of an instance that never started, through a fault

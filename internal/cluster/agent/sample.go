@@ -1,7 +1,10 @@
 package agent
 
 import (
+	"cmp"
+
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/logbook"
 	"lodestar/internal/logbook/scrape"
 	"lodestar/internal/protocol/spec"
 )
@@ -33,4 +36,73 @@ func (s *slot) scrape(chosen spec.Metrics, done func(scrape.Result)) {
 		}
 		done(result)
 	})
+}
+
+// Parent is a Runtime whose instances are this machine's processes.
+type Parent interface {
+	Runtime
+	// Root is the process that all of an instance's descend from, or 0.
+	Root(id string) int
+}
+
+// startSampling does nothing in the simulator, whose agents must sleep for days.
+func (a *Agent) startSampling() {
+	if a.config.Measure != nil && !a.sampling {
+		a.sampling = true
+		a.sample()
+	}
+}
+
+func (a *Agent) sample() {
+	at, apps := a.recorder.Now(), map[string]logbook.Footing{}
+	for _, s := range a.sorted() {
+		if s.app != spec.SelfApp && (s.DataSince != 0 || s.instance != nil) {
+			apps[s.app] = s.footing()
+			s.sampleMetrics()
+		}
+	}
+	var readings []logbook.Reading
+	a.loop.Go(func() { readings = a.config.Measure(apps) }, func() {
+		a.recorder.Sample(at, readings)
+		a.loop.After(logbook.SampleGap(a.loop), a.sample)
+	})
+}
+
+func (s *slot) sampleMetrics() {
+	if !s.current() || s.Version.Spec.Metrics.IsZero() || s.scraping {
+		return
+	}
+	a, asked := s.agent, s.instance
+	s.scraping = true
+	s.scrape(s.Version.Spec.Metrics, func(result scrape.Result) {
+		var readings []logbook.Reading
+		for _, point := range result.Points {
+			readings = append(readings, logbook.Reading{Key: logbook.KeyOf(a.source(), s.app, point.Name, point.Labels), Value: point.Value})
+		}
+		if s.scraping = false; result.Excess > 0 {
+			readings = append(readings, logbook.Reading{Key: logbook.KeyOf(a.source(), s.app, logbook.AppExcess, nil), Value: float64(result.Excess)})
+		}
+		if len(readings) > 0 {
+			a.recorder.Sample(a.recorder.Now(), readings)
+			s.unsampled = ""
+		} else if problem := cmp.Or(result.Problem, "its page has none that metrics.keep names"); problem != s.unsampled && s.instance == asked && asked.phase == order.Proven {
+			s.unsampled = problem
+			a.Note(logbook.Event{Kind: logbook.Warning, App: s.app, Generation: s.OrderedBy, Text: "no metrics: " + problem})
+		}
+	})
+}
+
+func (s *slot) footing() (footing logbook.Footing) {
+	if s.instance == nil {
+		return footing
+	}
+	if parent, ok := as[Parent](s.instance.runtime); ok {
+		footing.Root = parent.Root(s.instance.id)
+	}
+	for _, volume := range s.instance.version.Spec.Volumes {
+		if !volume.ReadOnly {
+			footing.Volumes = append(footing.Volumes, volume.Source())
+		}
+	}
+	return footing
 }

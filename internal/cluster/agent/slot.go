@@ -14,6 +14,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -60,6 +61,9 @@ type stored struct {
 	Wanted order.Moment `cbor:"61,keyasint,omitzero"`
 	// Incidents is as in order.Slot.
 	Incidents []order.Incident `cbor:"300,keyasint,omitempty"`
+	// Exits and Ailing are as in order.Slot.
+	Exits  message.Exits `cbor:"340,keyasint,omitzero"`
+	Ailing int64         `cbor:"341,keyasint,omitempty"`
 	// Relapses are those of Version.
 	Relapses relapses `cbor:"150,keyasint,omitzero"`
 }
@@ -99,6 +103,10 @@ type slot struct {
 	// withdrawing is set during a try, and the rest after a failed one.
 	withdrawing     bool
 	withdrawalStuck string
+
+	// scraping is set during a sample of its metrics. unsampled is why the last found none.
+	scraping  bool
+	unsampled string
 
 	stepping bool
 	// edited is set when stored may have changed. told is the last status sent.
@@ -188,6 +196,7 @@ func (s *slot) status() order.Slot {
 	}
 	if s.Version != nil {
 		status.Version, status.Flapping = s.Version.ID, s.Relapses.flapping()
+		status.Exits, status.Ailing = s.Exits, s.Ailing
 	}
 	if s.watched() {
 		status.Incidents = s.Incidents
@@ -314,6 +323,7 @@ func (s *slot) setVersion(version *order.Version) {
 	s.launch.cancel()
 	s.trial.end()
 	s.Relapses.clear()
+	s.Exits, s.Ailing = message.Exits{}, 0
 	stop(&s.rest)
 	s.launch, s.trial, s.granted, s.Ran = nil, trial{}, nil, s.current()
 	if s.Ran { // the order before was taken back in time

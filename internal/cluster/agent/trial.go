@@ -67,6 +67,7 @@ func (s *slot) hear(event Event) {
 	current := s.current()
 	if current {
 		s.trackRelapses(event)
+		s.record(event)
 	}
 	if event.Exited {
 		s.agent.freePort(s.instance.version.Spec.Port)
@@ -219,6 +220,7 @@ func (s *slot) missDeadline() {
 	hung := s.trial.proved && s.instance.phase == order.Unhealthy
 	s.judge()
 	if hung {
+		s.recordHang()
 		s.stopInstance()
 		s.trial.overdue = false
 		s.changed()
@@ -227,7 +229,7 @@ func (s *slot) missDeadline() {
 
 func (s *slot) crashed(problem string) {
 	t := &s.trial
-	s.agent.loop.Log().Warn("an instance exited", "app", s.app, "problem", problem)
+	s.agent.loop.Log().Warn(ExitWarning, "app", s.app, "problem", problem)
 	s.noteIncident(true, problem)
 	t.end() // the next instance has its own deadline, however long it waits for a permit
 	s.restFor(min(lastRestart, firstRestart<<min(t.crashes, 10)))

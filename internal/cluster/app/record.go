@@ -143,8 +143,9 @@ type Record struct {
 
 	// Forgotten is the newest generation that came here and that the ground may have lost.
 	Forgotten uint64 `cbor:"63,keyasint,omitempty"`
-	// LastDown is as in message.AppStatus.
-	LastDown int64 `cbor:"154,keyasint,omitempty"`
+	// LastDown and Outage are as in message.AppStatus.
+	LastDown int64          `cbor:"154,keyasint,omitempty"`
+	Outage   message.Outage `cbor:"340,keyasint,omitzero"`
 
 	// Inline counts the waiting intents that are stored in the record itself.
 	Inline int `cbor:"-"`
@@ -250,7 +251,7 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 	switch {
 	case intent.Remove:
 		r.Phase, r.Version, r.Good, r.Prior, r.Proven, r.PriorProven = Removing, nil, nil, nil, 0, 0
-		r.LastDown = 0
+		r.LastDown, r.Outage = 0, message.Outage{}
 		if len(r.Waiting) == 0 {
 			r.Recent = nil
 		}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/logbook"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -83,6 +84,8 @@ type ToAgent struct {
 	Expect digest.Sum `cbor:"260,keyasint,omitzero"`
 	// Next is an app whose instance here is the next to be replaced, so that it is time to check the fetched files.
 	Next string `cbor:"261,keyasint,omitempty"`
+	// Ack is for the entries of the machine's logbook.
+	Ack *logbook.Ack `cbor:"340,keyasint,omitempty"`
 }
 
 // Service lists the host:port of each of an app's healthy instances.
@@ -123,6 +126,8 @@ type Hello struct {
 	Fence Fence `cbor:"2,keyasint,omitzero"`
 	// Seq starts the numbers of the orders that follow.
 	Seq uint64 `cbor:"3,keyasint,omitempty"`
+	// Logbook, from a leader that keeps one, asks for the machine's entries.
+	Logbook *logbook.Ack `cbor:"340,keyasint,omitempty"`
 	// Level is the site's.
 	Level level.Level `cbor:"32,keyasint,omitempty"`
 }
@@ -255,6 +260,8 @@ type FromAgent struct {
 	FirstEpoch uint64 `cbor:"220,keyasint,omitempty"`
 	// MostEntries is release.EntriesWithin the machine's memory, in the answer to a Hello.
 	MostEntries int `cbor:"170,keyasint,omitempty"`
+	// Entry is one of the machine's logbook, and is sent alone.
+	Entry *logbook.Entry `cbor:"340,keyasint,omitempty"`
 	// Architecture is the machine's, in the answer to a Hello.
 	Architecture spec.Architectures `cbor:"90,keyasint,omitempty"`
 	File         *File              `cbor:"95,keyasint,omitempty"`
@@ -328,6 +335,9 @@ type Slot struct {
 	Flapping bool `cbor:"155,keyasint,omitempty"`
 	// Incidents are the last few under Settled.Watch, oldest first.
 	Incidents []Incident `cbor:"300,keyasint,omitempty"`
+	// Exits are those of Version here. Ailing is since when it has had no healthy instance after a proof, in Unix seconds.
+	Exits  message.Exits `cbor:"340,keyasint,omitzero"`
+	Ailing int64         `cbor:"341,keyasint,omitempty"`
 	// Unchecked is true from when the agent adopts an instance until its first check has ended.
 	Unchecked bool `cbor:"41,keyasint,omitempty"`
 	// Grace is the longer stop.grace of the instance and the hook that are there, in wall time. It is 0 for the default.

@@ -31,6 +31,8 @@ type Desk struct {
 	OnUnreadable func(error)
 	OnSize       func(machines int)
 	OnApplied    func(news bool)
+	// OnCrew, if set, is told of each of the crew's actions.
+	OnCrew func(message.CrewAction)
 
 	stored disk.Reader
 	state  deskState
@@ -130,6 +132,9 @@ func (d *Desk) Apply(tx replica.Tx, _ uint64, data []byte) any {
 	}
 	if d.state.Crew = d.state.Crew.after(command.ConfirmCrew); command.Crew != nil {
 		d.state.Crew = d.state.Crew.with(*command.Crew)
+		if d.OnCrew != nil {
+			d.OnCrew(*command.Crew)
+		}
 	}
 	tx.Set(stateKey, order.Encode(d.state))
 	d.OnApplied(command.Confirm == nil && command.ConfirmCrew == 0)

@@ -35,6 +35,9 @@ type peer struct {
 	// freeFor is that of the ground's last shipment.
 	freeFor contact.Carries
 
+	// parcelCredit is the bytes of other work that parcels have yet to take their share of.
+	parcelCredit int
+
 	closing, wake, noting *loop.Alarm
 }
 
@@ -143,8 +146,8 @@ func (u linkUser) Next(node contact.Node, worst link.Class) (link.Outgoing, bool
 	return u.next(node, worst, nil)
 }
 
-// next is for a bearer's offer, or for the planned link if that is nil.
-func (u linkUser) next(node contact.Node, worst link.Class, offer *link.Offer) (link.Outgoing, bool) {
+// nextWork is for a bearer's offer, or for the planned link if that is nil.
+func (u linkUser) nextWork(node contact.Node, worst link.Class, offer *link.Offer) (link.Outgoing, bool) {
 	peer := u.peers[node]
 	if peer == nil || !peer.Open {
 		return link.Outgoing{}, false

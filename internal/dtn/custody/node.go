@@ -198,6 +198,9 @@ func (n *Node) active() bool { return n.endpoint.Incarnation != 0 }
 // for shortly before its end: the moments to post a fresh report.
 func (n *Node) OnContact(f func()) { n.onContact = append(n.onContact, f) }
 
+// Self is this site's number.
+func (n *Node) Self() contact.Node { return n.config.Self }
+
 // Now is fleet time. It expires tokens and fires schedules, so no relay can move it.
 func (n *Node) Now() time.Time { return n.links.TrustedNow() }
 

@@ -65,7 +65,7 @@ func New(config Config) *Flood {
 		handlers: map[message.Kind]func(message.Notice, func()){}, queues: map[contact.Node]*noticeQueue{},
 		addressees: map[contact.Node]*addressee{}, charterCredit: map[contact.Node]int64{},
 	}
-	f.parts = parts{waiting: map[string]*Notice{}, handed: map[string]func(){}}
+	f.parts = parts{waiting: map[string]*Notice{}, handed: map[string]func(){}, refusing: map[contact.Node]bool{}}
 	f.outbox = outbox{posted: map[message.Slot]*posting{}, alarm: loop.NewAlarm(f.loop, f.flush), retry: loop.NewAlarm(f.loop, f.retry)}
 	return f
 }

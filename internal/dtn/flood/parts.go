@@ -34,6 +34,8 @@ type parts struct {
 	store   PartStore
 	// handed is a cluster's, by the same keys.
 	handed map[string]func()
+	// refusing has the neighbours that are sent no parcels for now.
+	refusing map[contact.Node]bool
 	// receive is the ground's.
 	receive func(part message.Notice, answer func(accept bool))
 }
@@ -96,7 +98,7 @@ func (f *Flood) WithdrawPart(key string) {
 
 func (f *Flood) newPart(key string) *Notice {
 	slot := message.Slot{Kind: message.KindPart, From: f.fleet.Self.Node, To: f.fleet.Ground.Node, Key: key}
-	return &Notice{Notice: message.Notice{Slot: slot, Priority: new(message.Bulk)}}
+	return &Notice{Notice: message.Notice{Slot: slot, Priority: new(message.Bulk)}, parcelLine: parcelLine(key)}
 }
 
 func (f *Flood) offerPart(held *Notice) {

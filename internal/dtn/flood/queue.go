@@ -14,6 +14,8 @@ import (
 const (
 	// urgencies is the number of lines that a neighbour's small notices wait in.
 	urgencies = 4
+	// noticeLines adds one for the large notices of each priority.
+	noticeLines = urgencies + int(message.Bulk) + 1
 	// largeNotice is the size from which a notice that has a priority waits its
 	// turn among the pieces. Otherwise a bulk spec could hold up an urgent fix.
 	largeNotice = 16 << 10
@@ -21,13 +23,16 @@ const (
 
 // noticeQueue is what waits for one neighbour.
 type noticeQueue struct {
-	// lines holds small notices by urgency, and then large ones by priority.
-	lines [urgencies + message.Bulk + 1][]*Notice
+	// lines holds small notices by urgency, large ones by priority, and then parcels by tier.
+	lines [noticeLines + message.ParcelTiers][]*Notice
 	// back is to be sent once, towards its sender.
 	back *Notice
 }
 
 func (held *Notice) line() int {
+	if held.parcelLine != 0 {
+		return held.parcelLine
+	}
 	if held.Priority == nil {
 		return urgency(held.Slot.Kind)
 	}
@@ -61,7 +66,7 @@ func urgency(kind message.Kind) int {
 		return 0
 	case message.KindInventory, message.KindReceipt:
 		return 2
-	case message.KindLog, message.KindAnswer, message.KindPlan, message.KindPlanCopy:
+	case message.KindLog, message.KindAnswer, message.KindPlan, message.KindPlanCopy, message.KindPagesWanted:
 		return 3
 	default:
 		return 1
@@ -107,6 +112,9 @@ func (f *Flood) useful(slot message.Slot, peer *fleet.Site) bool {
 // Offer queues a notice for a neighbour that has a use for it.
 func (f *Flood) Offer(held *Notice, peer *fleet.Site) {
 	if !f.active || !f.StillToSend(held, peer) || !f.useful(held.Slot, peer) {
+		return
+	}
+	if held.parcelLine != 0 && !f.TakesParcels(peer) {
 		return
 	}
 	queue := &f.queue(peer).lines[held.line()]
@@ -261,7 +269,7 @@ func (f *Flood) Next(peer *fleet.Site, worst link.Class) *Notice {
 		q.back = nil
 		return back
 	}
-	for k := 0; k < len(q.lines) && classOf(k) <= worst; k++ {
+	for k := 0; k < noticeLines && classOf(k) <= worst; k++ {
 		for line := &q.lines[k]; len(*line) > 0; {
 			held := (*line)[len(*line)-1]
 			*line = (*line)[:len(*line)-1]

@@ -49,6 +49,7 @@ func (s *Store) listPatches() (patches []*Patch) {
 	s.config.Blobs.Keys(func(key string) {
 		if part, ok := strings.CutPrefix(key, partPrefix); ok {
 			s.parts = append(s.parts, part)
+			s.countPart(part, 1)
 			return
 		}
 		if len(key) != blobKeyLen {

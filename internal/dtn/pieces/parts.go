@@ -2,6 +2,7 @@ package pieces
 
 import (
 	"slices"
+	"strings"
 
 	"lodestar/internal/protocol/message"
 )
@@ -18,23 +19,47 @@ const (
 	partSpace = maxPart + Overhead
 	// partShare is the part of a relay's capacity that parts may take, so that most of its cache stays.
 	partShare = 4
+	// parcelShare is the part that logbooks may take, which leaves half of that to fetches.
+	parcelShare = 8
 )
 
 // Parts lists the keys of those held, the oldest first. The caller must not change it.
 func (s *Store) Parts() []string { return s.parts }
 
 // PartSpace is the disk that they take.
-func (s *Store) PartSpace() int64 { return int64(len(s.parts)) * partSpace }
+func (s *Store) PartSpace() int64 { return int64(len(s.parts)-s.parcels)*partSpace + s.parcelSpace }
+
+// spaceOf is the room that a part is given. Its key is its sender, and then that of its slot.
+func spaceOf(key string) (space int64, isParcel bool) {
+	_, sent, _ := strings.Cut(key, "/")
+	if _, bytes, ok := message.ParseParcelKey(sent); ok {
+		return int64(bytes) + partSpace - message.PartSize, true
+	}
+	return partSpace, false
+}
+
+// countPart follows the coming (1) or going (-1) of a part.
+func (s *Store) countPart(key string, change int) {
+	if space, isParcel := spaceOf(key); isParcel {
+		s.parcels, s.parcelSpace = s.parcels+change, s.parcelSpace+int64(change)*space
+	}
+}
 
 // KeepPart stores a part that is not held, if there is room, and says whether it is durable.
 func (s *Store) KeepPart(key string, sealed []byte, done func(stored bool)) {
-	needed, capacity := s.PartSpace()+partSpace, s.owner.Capacity()
+	space, isParcel := spaceOf(key)
+	needed, capacity := s.PartSpace()+space, s.owner.Capacity()
+	if isParcel && s.parcelSpace+space > capacity/parcelShare {
+		done(false)
+		return
+	}
 	short := s.Used + needed - capacity
-	if len(sealed) > maxPart || needed > capacity/partShare || short > 0 && !s.evict(short, false) || s.config.Blobs.Put(partPrefix+key, sealed) != nil {
+	if int64(len(sealed)) > space-Overhead || needed > capacity/partShare || short > 0 && !s.evict(short, false) || s.config.Blobs.Put(partPrefix+key, sealed) != nil {
 		done(false)
 		return
 	}
 	s.parts = append(s.parts, key)
+	s.countPart(key, 1)
 	s.config.Blobs.Sync(func(err error) {
 		if err != nil {
 			s.DropPart(key)
@@ -50,6 +75,7 @@ func (s *Store) ReadPart(key string) ([]byte, bool) { return s.config.Blobs.Get(
 func (s *Store) DropPart(key string) {
 	if at := slices.Index(s.parts, key); at >= 0 {
 		s.parts = slices.Delete(s.parts, at, at+1)
+		s.countPart(key, -1)
 		s.config.Blobs.Delete(partPrefix + key)
 		// One that came back after a crash would cross the link again.
 		s.config.Blobs.Sync(func(error) {})

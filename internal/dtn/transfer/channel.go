@@ -131,6 +131,9 @@ func (c *Channel) handOver(f *Flight) {
 }
 
 func (c *Channel) refused(f *Flight) {
+	if f.Notice != nil {
+		c.end.Flood.Refused(f.Notice, c.peer)
+	}
 	alone := len(c.peer.Addresses) > 0 && lan.Places(len(c.peer.Addresses)) == 1
 	if c.peer.Role == message.Cluster && !alone && !c.end.Fleet.Plan.Metered(c.end.Fleet.Self.Node, c.peer.Node) {
 		// Only its leader has answered, and the other replicas heard the piece too.

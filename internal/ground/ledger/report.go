@@ -185,7 +185,7 @@ func (p *Pair) show(previous *Moment) {
 		}
 		return
 	}
-	trend := p.trend(status)
+	trend := p.trend(status, previous)
 	status.Outcomes, status.Waiting = nil, nil
 	p.Shown = &Sighting{Status: status, Trend: trend}
 	for _, holding := range p.Holdings {

@@ -13,6 +13,8 @@ type Trend struct {
 	Rollout PastFailure `cbor:"3,keyasint,omitzero"`
 	Run     PastFailure `cbor:"4,keyasint,omitzero"`
 	Outage  PastFailure `cbor:"5,keyasint,omitzero"`
+	// Exit is the latest of an instance.
+	Exit PastFailure `cbor:"340,keyasint,omitzero"`
 }
 
 // PastFailure is one that was over by the time that the ground heard of it.
@@ -22,7 +24,11 @@ type PastFailure struct {
 }
 
 // trend compares the latest report's status with what was shown before it.
-func (p *Pair) trend(status message.AppStatus) Trend {
+func (p *Pair) trend(status message.AppStatus, previous *Moment) Trend {
+	var lastReport int64
+	if previous != nil {
+		lastReport = previous.Observed
+	}
 	var before Sighting
 	if p.Shown != nil {
 		before = *p.Shown
@@ -40,6 +46,9 @@ func (p *Pair) trend(status message.AppStatus) Trend {
 	}
 	if ended := status.LastDown != 0 && status.LastDown != was.LastDown; ended && !showsOutage(was) && !showsOutage(status) {
 		trend.Outage = PastFailure{Heard: moment.Received}
+	}
+	if status.Exits.Last > was.Exits.Last && status.Exits.Last >= lastReport {
+		trend.Exit = PastFailure{Heard: moment.Received}
 	}
 	for _, outcome := range status.Outcomes {
 		wasOpen := outcome.Generation == was.Generation && was.State == message.RollingOut && !was.Reverting

@@ -111,6 +111,7 @@ func New(config Config) *Server {
 	s.addFiles()
 	s.addParts()
 	s.addAlerts()
+	s.addLogbooks()
 	routes.Handle("/v1/uploads/", s.forDeployers(http.StripPrefix("/v1/uploads", s.guardingBases(s.notingManifests(config.Uploads)))))
 
 	outer := http.NewServeMux()

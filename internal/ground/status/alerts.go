@@ -170,6 +170,9 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 	} else if pair.Shown != nil && v.isRecent(pair.Shown.Trend.Outage) {
 		alerts = append(alerts, pastOutage(pair))
 	}
+	if alert, is := v.restarting(pair, kinds); is {
+		alerts = append(alerts, alert)
+	}
 	if v.jobFails(pair) {
 		kinds = append(kinds, api.JobFailed)
 	}

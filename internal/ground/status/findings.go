@@ -162,7 +162,7 @@ func (f *findings) appendSite(alerts []api.Alert, v View, site *ledger.Site) []a
 func (v View) findSite(site *ledger.Site) *siteFindings {
 	found := &siteFindings{steady: v.lossAlerts(site)}
 	if !site.Bare {
-		found.own = slices.Concat(v.clusterAlerts(site), lossAlerts(site))
+		found.own = slices.Concat(v.clusterAlerts(site), v.diskAlerts(site), lossAlerts(site))
 	}
 	for _, pair := range site.Pairs() {
 		if v.isRestless(pair) {
@@ -183,5 +183,5 @@ func (v View) isRestless(pair *ledger.Pair) bool {
 		return false
 	}
 	trend := pair.Shown.Trend
-	return v.now.Sub(api.Unix(max(trend.Rollout.Heard, trend.Run.Heard, trend.Outage.Heard))) < pastFailureLife
+	return v.now.Sub(api.Unix(max(trend.Rollout.Heard, trend.Run.Heard, trend.Outage.Heard, trend.Exit.Heard))) < pastFailureLife
 }

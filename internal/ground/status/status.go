@@ -105,6 +105,7 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 	observed := &api.Observed{
 		Generation: shown.Status.Generation, State: shown.Status.State.String(), Release: releaseName(shown.Release),
 		Healthy: shown.Status.Healthy, Replicas: shown.Status.Replicas, Old: shown.Status.Old, Reason: shown.Status.Note,
+		Restarts: restartsOf(shown.Status.Exits),
 	}
 	if runs := shown.Status.Runs; runs.Count > 0 {
 		observed.Runs = &api.Runs{Count: runs.Count, Failures: runs.Failures, Last: api.Unix(runs.Last), State: runs.State.String(), Failing: runs.Failing, Reason: runs.Why}

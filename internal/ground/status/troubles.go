@@ -146,10 +146,13 @@ func (v View) pastFailure(pair *ledger.Pair) (alert api.Alert, recent bool) {
 
 // pastOutage is the alert of an app that went down, and came back, between two reports.
 func pastOutage(pair *ledger.Pair) api.Alert {
-	alert, shown := alertOn(pair, api.AppDegraded), pair.Shown.Status
+	alert, shown := alertOn(pair, api.AppWasDown), pair.Shown.Status
 	alert.Since, alert.Gist = api.Unix(pair.Shown.Trend.Outage.Heard), "was down"
 	alert.Message = fmt.Sprintf("it was down between two reports, with 0 of %d healthy", max(1, shown.Replicas))
-	if shown.LastDown != 0 {
+	if shown.Outage.To != 0 {
+		alert.Message += " " + outageText(shown.Outage)
+	}
+	if shown.LastDown > shown.Outage.To+60 {
 		alert.Message += ", last at " + api.Unix(shown.LastDown).Format(time.RFC3339)
 	}
 	return alert

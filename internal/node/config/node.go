@@ -65,6 +65,7 @@ type Node struct {
 	AppUser string `yaml:"appUser,omitempty"`
 	// Kubernetes lets an agent run kubernetes apps.
 	Kubernetes spec.KubernetesAccess `yaml:"kubernetes,omitempty"`
+	Logbook    Logbook               `yaml:"logbook,omitempty"`
 	LogLevel   slog.Level            `yaml:"logLevel,omitempty"`
 
 	// Dir holds the file.
@@ -148,6 +149,9 @@ func (n Node) Validate() error {
 		return yamlfile.Field("listen", "an address is needed")
 	case !n.Clock.IsZero() && (n.Clock.Speed <= 0 || n.Clock.Epoch.IsZero() || n.Clock.Start.IsZero()):
 		return yamlfile.Field("clock", "it needs an epoch, a start and a speed above 0")
+	}
+	if err := n.Logbook.check(n.Role); err != nil {
+		return err
 	}
 	return n.Kubernetes.Check()
 }

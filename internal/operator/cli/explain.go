@@ -91,6 +91,9 @@ func printJourney(w io.Writer, journey api.Journey) {
 		if seen.Runs != nil {
 			out.row("  Runs", seen.Runs.String())
 		}
+		if seen.Restarts != nil {
+			out.row("  Restarts", seen.Restarts.String())
+		}
 		if seen.Old > 0 {
 			out.row("  Still up", fmt.Sprintf("%d of an older generation", seen.Old))
 		}

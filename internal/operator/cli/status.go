@@ -204,6 +204,9 @@ func statusNotes(row api.Status) (notes []string) {
 	if row.Observed != nil && row.Observed.Runs != nil {
 		notes = append(notes, row.Observed.Runs.String())
 	}
+	if row.Observed != nil && row.Observed.Restarts != nil {
+		notes = append(notes, row.Observed.Restarts.String())
+	}
 	if remnant := row.Observed.Remnant(); remnant != "" {
 		notes = append(notes, remnant)
 	}

@@ -77,5 +77,9 @@ var nodeKeys = map[string]string{
 	"kubernetes.certificate": "The registry's PEM file. Without one, the nodes must allow plain HTTP.",
 	"kubernetes.key":         "Its key.",
 
-	"logLevel": "`debug`, `info` (the default), `warn` or `error`.",
+	"logbook":             "What a ground replica does with the sites' logbooks. Give all three the same.",
+	"logbook.size":        "The most that it keeps of them; default `10GB`, or 2% of a disk under 500 GB.",
+	"logbook.remoteWrite": "A URL that takes Prometheus's remote write. The leader sends it every sample.",
+	"logbook.headers":     "Headers for that, such as `Authorization`.",
+	"logLevel":            "`debug`, `info` (the default), `warn` or `error`.",
 }

@@ -55,6 +55,7 @@ const (
 	Files
 	Gateways
 	Builds
+	Logbook
 )
 
 // Handler hears one channel, on the node's loop.

@@ -13,6 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const tick = 10 * time.Millisecond // on every architecture that Linux now has
+
 // Process is one as it was when it was read.
 type Process struct {
 	PID, Parent, Group, Session int
@@ -22,12 +24,14 @@ type Process struct {
 	Start int64
 	// Resident is in bytes, and counts pages that it shares with others.
 	Resident int64
+	// CPU is its processor time, with that of the children which it has waited for.
+	CPU time.Duration
 }
 
 // Find reads one process. It is false if there is none.
 func Find(pid int) (Process, bool) {
 	// Positions among the fields after the name, which may hold anything.
-	const state, parent, group, session, threads, start, resident = 0, 1, 2, 3, 17, 19, 21
+	const state, parent, group, session, times, threads, start, resident = 0, 1, 2, 3, 11, 17, 19, 21
 	stat := read(pid, "stat")
 	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
 	if len(fields) <= resident {
@@ -42,6 +46,7 @@ func Find(pid int) (Process, bool) {
 		// A first thread that has ended shows as a zombie while the others run on.
 		Zombie: fields[state] == "Z" && number(threads) <= 1,
 		Start:  number(start), Resident: number(resident) * int64(os.Getpagesize()),
+		CPU: time.Duration(number(times)+number(times+1)+number(times+2)+number(times+3)) * tick,
 	}, true
 }
 
@@ -108,6 +113,25 @@ func List() (all Table) {
 	return all
 }
 
+// Descendants reads those of one process. Where the kernel lists each thread's children, it reads no others.
+func Descendants(root int) (found Table) {
+	if _, err := os.Stat("/proc/thread-self/children"); err != nil {
+		return List().Trees(func(p Process) bool { return p.Parent == root })
+	}
+	for parents := []int{root}; len(parents) > 0; parents = parents[1:] {
+		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", parents[0])) // it may have ended
+		for _, thread := range threads {
+			for child := range strings.FieldsSeq(string(read(parents[0], "task/"+thread.Name()+"/children"))) {
+				pid, _ := strconv.Atoi(child) // the kernel wrote it
+				if p, ok := Find(pid); ok {
+					found, parents = append(found, p), append(parents, pid)
+				}
+			}
+		}
+	}
+	return found
+}
+
 // Where keeps the processes that match.
 func (t Table) Where(matches func(Process) bool) Table {
 	return slices.DeleteFunc(slices.Clone(t), func(p Process) bool { return !matches(p) })
@@ -131,7 +155,6 @@ func (t Table) Trees(matches func(Process) bool) (found Table) {
 
 // Age is how long ago the process started.
 func (p Process) Age() time.Duration {
-	const tick = 10 * time.Millisecond // on every architecture that Linux now has
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // it fails only for an unknown clock
 	return max(0, time.Duration(now.Nano())-time.Duration(p.Start)*tick)

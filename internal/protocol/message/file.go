@@ -56,6 +56,9 @@ func PartKey(request uint64, packed digest.Short, index int) string {
 
 // Covers reports whether the ground has no more use for the part with a key.
 func (r Receipt) Covers(partKey string) bool {
+	if _, _, isParcel := ParseParcelKey(partKey); isParcel {
+		return false
+	}
 	var request, packed uint64
 	var index int
 	_, err := fmt.Sscanf(partKey, "%d/%x/%d", &request, &packed, &index)

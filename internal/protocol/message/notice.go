@@ -19,15 +19,16 @@ type Kind uint8
 
 // Kinds that the ground sends.
 const (
-	KindIntent     Kind = 1
-	KindShipment   Kind = 2
-	KindCharter    Kind = 3
-	KindReceipt    Kind = 4
-	KindEpoch      Kind = 5
-	KindRequest    Kind = 6
-	KindMembers    Kind = 7
-	KindPlan       Kind = 8
-	KindPlanWanted Kind = 9
+	KindIntent      Kind = 1
+	KindShipment    Kind = 2
+	KindCharter     Kind = 3
+	KindReceipt     Kind = 4
+	KindEpoch       Kind = 5
+	KindRequest     Kind = 6
+	KindMembers     Kind = 7
+	KindPlan        Kind = 8
+	KindPlanWanted  Kind = 9
+	KindPagesWanted Kind = 14
 )
 
 // Kinds that the ground receives.
@@ -52,7 +53,7 @@ func (k Kind) FromGround() bool { return k < KindReport }
 // stands because its sender has lost the stamps that would retire it.
 func (k Kind) Standing() bool {
 	switch k {
-	case KindShipment, KindCharter, KindReceipt, KindReport, KindInventory, KindEpochRequest, KindSuccess, KindMembers, KindPlan, KindPlanCopy:
+	case KindShipment, KindCharter, KindReceipt, KindReport, KindInventory, KindEpochRequest, KindSuccess, KindMembers, KindPlan, KindPlanCopy, KindPagesWanted:
 		return true
 	default:
 		return false

@@ -80,6 +80,9 @@ type Report struct {
 	// RetiredUp and RetiredDown divide Retired, which Down leaves out.
 	RetiredUp   Bitmap `cbor:"202,keyasint,omitempty"`
 	RetiredDown Bitmap `cbor:"203,keyasint,omitempty"`
+	// Disks are those that are full or filling. MoreDisks counts those that the summary had no room for.
+	Disks     []Disk `cbor:"340,keyasint,omitempty"`
+	MoreDisks int    `cbor:"341,keyasint,omitempty"`
 	// Nonce asks the ground for an Epoch with what it knows of a relay's upgrades.
 	Nonce uint64 `cbor:"80,keyasint,omitempty"`
 	// Version is that of the reporter's program.
@@ -166,6 +169,9 @@ type AppStatus struct {
 	// LastDown is when the app last came back from having no healthy instance, outside a rollout or a
 	// restart, in Unix seconds. So a report that replaces another hides no outage.
 	LastDown int64 `cbor:"154,keyasint,omitempty"`
+	// Outage is the longest of the day up to LastDown. Exits are those of the version that Release runs as.
+	Outage Outage `cbor:"342,keyasint,omitzero"`
+	Exits  Exits  `cbor:"343,keyasint,omitzero"`
 	// Flapping is true while an instance keeps losing its health after it is proven, even if it is healthy just now.
 	Flapping bool `cbor:"155,keyasint,omitempty"`
 	// Restarting is true while an operator's restart replaces the instances.

@@ -30,6 +30,8 @@ type wireReport struct {
 	LastDown   map[int]int64   `cbor:"154,keyasint,omitempty"`
 	Flapping   Bitmap          `cbor:"155,keyasint,omitempty"`
 	Purged     map[int]uint64  `cbor:"360,keyasint,omitempty"`
+	Outages    map[int]Outage  `cbor:"342,keyasint,omitempty"`
+	Exits      map[int]Exits   `cbor:"343,keyasint,omitempty"`
 	// Causes is by place in Report.causes.
 	Causes map[int]Cause `cbor:"190,keyasint,omitempty"`
 
@@ -55,10 +57,17 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	good, purged := map[int]uint64{}, map[int]uint64{}
 	probation := map[int]Probation{}
 	lastDown := map[int]int64{}
+	outages, exits := map[int]Outage{}, map[int]Exits{}
 	for i, app := range r.Apps {
 		if app.Probation != (Probation{}) {
 			app.Probation.Waits = legible(app.Probation.Waits)
 			probation[i] = app.Probation
+		}
+		if app.Outage != (Outage{}) {
+			outages[i] = app.Outage
+		}
+		if app.Exits != (Exits{}) {
+			exits[i] = app.Exits
 		}
 		if app.LastDown != 0 {
 			lastDown[i] = app.LastDown
@@ -101,6 +110,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs, Forgotten: forgotten, Reverting: reverting, Restarting: restarting, Unproven: unproven,
 		Probation: probation,
 		Causes:    causes, Good: good, LastDown: lastDown, Flapping: flapping, Purged: purged,
+		Outages: outages, Exits: exits,
 	}), nil
 }
 
@@ -121,6 +131,7 @@ func (r *Report) UnmarshalCBOR(data []byte) error {
 		r.Apps[i].Probation = read.Probation[i]
 		r.Apps[i].Restarting, r.Apps[i].Unproven = read.Restarting.Has(i), read.Unproven.Has(i)
 		r.Apps[i].LastDown, r.Apps[i].Flapping, r.Apps[i].Purged = read.LastDown[i], read.Flapping.Has(i), read.Purged[i]
+		r.Apps[i].Outage, r.Apps[i].Exits = read.Outages[i], read.Exits[i]
 	}
 	for i, cause := range r.causes() {
 		*cause = read.Causes[i]

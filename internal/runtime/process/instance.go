@@ -66,6 +66,7 @@ func (in *instance) run() {
 	default:
 		in.reap()
 		exit.Lost, exit.Refused, exit.Problem = in.judge()
+		exit.OutOfMemory = in.outcome != nil && in.outcome.OutOfMemory
 	}
 	if succeeded := in.Instance.Hook && exit.Problem == ""; !succeeded && !in.stoppedWell.Load() {
 		in.markFailed()

@@ -31,12 +31,8 @@ func (r *Runtime) Scrape(id string, chosen spec.Metrics, done func(scrape.Result
 
 // Root implements agent.Parent.
 func (r *Runtime) Root(id string) int {
-	in := r.live[id]
-	if in == nil || !in.running.Load() {
-		return 0
-	}
-	if in.Shim != 0 {
+	if in := r.live[id]; in != nil && in.running.Load() {
 		return in.Shim
 	}
-	return in.PID
+	return 0
 }

@@ -48,7 +48,11 @@ function patchChildren(parent, trees) {
   });
 }
 
-const create = tree => typeof tree === 'string' ? document.createTextNode('') : document.createElement(tree.tag.split('.')[0]);
+function create(tree) {
+  if (typeof tree === 'string') return document.createTextNode('');
+  const [name] = tree.tag.split('.');
+  return name === 'svg' || name === 'path' ? document.createElementNS('http://www.w3.org/2000/svg', name) : document.createElement(name);
+}
 
 function patch(node, tree) {
   const was = node[drawnAs];
@@ -66,7 +70,7 @@ function patch(node, tree) {
   const before = was?.properties ?? {}, after = tree.properties;
   if (!was || before.class !== after.class) {
     const classes = [...tree.tag.split('.').slice(1), after.class || ''].join(' ').trim();
-    if (was || classes) node.className = classes;
+    if (was || classes) node.setAttribute('class', classes);
   }
   for (const name in before) if (!(name in after)) set(node, name, undefined);
   for (const name in after) if (after[name] !== before[name]) set(node, name, after[name]);

@@ -14,6 +14,7 @@ import {auditPage} from './pages/audit.js';
 import {clusterPage, fleetPage} from './pages/fleet.js';
 import {contactsPage} from './pages/contacts.js';
 import {deployPage} from './pages/deploy.js';
+import {logbookPage} from './pages/logbook.js';
 import {queuePage} from './pages/queue.js';
 import {beginSignIn, signInPage} from './pages/signin.js';
 import {todayPage} from './pages/today.js';
@@ -30,7 +31,7 @@ const tabs = [
   {page: 'audit', title: 'Audit', key: 'u', describe: auditPage},
   {page: 'deploy', title: 'Deploy', key: 'd', describe: deployPage},
 ];
-const details = [{page: 'app', under: 'apps', describe: appPage}, {page: 'cluster', under: 'fleet', describe: clusterPage}];
+const details = [{page: 'app', under: 'apps', describe: appPage}, {page: 'cluster', under: 'fleet', describe: clusterPage}, {page: 'logbook', under: 'fleet', describe: logbookPage}];
 const missing = {title: 'Not found', describe: () => [heading('Not found'), empty('There is no such page.')]};
 
 const themes = ['auto', 'light', 'dark'];

@@ -17,6 +17,7 @@ export const problem = error => error && h('p.problem', {role: 'alert'}, inConso
 
 export const appLink = (name, cluster) => h('a', {href: href('app', {name, cluster})}, name);
 export const clusterLink = (name, text = name) => h('a', {href: href('cluster', {name})}, text);
+export const logbookLink = (name, text = 'Logbook', app) => h('a', {href: href('logbook', {name, app})}, text);
 export const releaseName = ({release, version}) => [release && h('code', {title: release}, release.slice(0, 12)), version && ` ${version}`];
 
 export const when = time => h('time', {datetime: iso(time), title: iso(time)}, clock(time), ' ', muted(relative(time)));
@@ -36,6 +37,7 @@ export function lastSeen(row) {
   const seen = row.observed;
   if (!seen) return muted(row.reported ? 'waiting to begin' : 'nothing yet');
   return [badge(observedState(row), `${wordFor(row, observedState(row))} ${seen.generation}`), ' ', seen.replicas > 0 && muted(`${seen.healthy}/${seen.replicas} healthy${seen.old ? `, ${seen.old} older still up` : ''}`),
+    seen.restarts && muted(', ', logbookLink(row.cluster, count(seen.restarts.count, 'restart'), row.app)),
     seen.runs && muted(`run ${seen.runs.count} ${seen.runs.state}${seen.runs.failures ? `, ${seen.runs.failures} did not succeed` : ''}`)];
 }
 

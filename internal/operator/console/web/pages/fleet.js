@@ -39,7 +39,7 @@ export function fleetPage(query) {
     }), pages(clusters)),
     relays?.length > 0 && card('Relay storage', h('span.legend', h('span', h('i.swatch.held'), 'in custody'), h('span', h('i.swatch.sending'), 'cached')),
       fold('relays', relays, 20, shown => table(shown, relay => relay.name, {
-        'Relay': relay => relay.name, 'Storage': relay => h('span.gauge.long', meter(relay.storage, {held: relay.custody, sending: relay.cached}), size(relay.storage)),
+        'Relay': relay => logbookLink(relay.name, relay.name), 'Storage': relay => h('span.gauge.long', meter(relay.storage, {held: relay.custody, sending: relay.cached}), size(relay.storage)),
         'In custody#': relay => relay.asOf && size(relay.custody), 'Cached#': relay => relay.asOf && size(relay.cached),
         'Last report': relay => [relay.asOf ? relative(relay.asOf) : muted('no report yet'), relay.silent && [' ', warning('silent')]], 'Version': relay => relay.version,
       }))),
@@ -58,7 +58,7 @@ export function clusterPage({name = ''}) {
   const apps = follow({cluster: name})?.toSorted((a, b) => order.indexOf(stateOf(a)) - order.indexOf(stateOf(b)) || byName(a.app, b.app));
   const facts = {'Last report': age(cluster.observed), 'Machines up': machinesUp(cluster), 'Quota': quota(cluster), 'Sent now, arrives': reach(cluster), 'Labels': labelsOf(cluster).join(' ')};
   return [
-    heading(name, troubles(alertsOf([name]), name).map(warning)),
+    heading(name, troubles(alertsOf([name]), name).map(warning), logbookLink(name)),
     h('dl.facts.card', Object.entries(facts).map(([title, value]) => h('div', h('dt', title), h('dd', value)))),
     machines && machinesCard(cluster, machines),
     contacts && card('The next 24 hours', legend(), timeline(lanes(contacts, [cluster]), 24)),

@@ -1,0 +1,118 @@
+package agent
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/logbook"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// longestProblem is how much of the last exit's cause goes into a report.
+const longestProblem = 100
+
+// ExitWarning is in the log for each exit. The logbook has that already, with more.
+const ExitWarning = "an instance exited"
+
+// Note adds an event of this machine to the logbook.
+func (a *Agent) Note(event logbook.Event) {
+	event.Source = a.source()
+	a.recorder.Note(event)
+}
+
+func (a *Agent) source() string { return lan.Machine(a.config.Machine).String() }
+
+// followLeader has the recorder send to a controller that has just been answered, if that leads and keeps a logbook.
+func (a *Agent) followLeader(controller int, hello order.Hello) {
+	if hello.Role != order.Leader {
+		return
+	}
+	if a.recorder.Connect(nil); hello.Logbook == nil {
+		return
+	}
+	a.recorder.Acknowledge(*hello.Logbook)
+	a.recorder.Connect(func(entry logbook.Entry) {
+		if a.sessions[controller].role == order.Leader {
+			a.config.Net.Send(lan.Replica(controller), lan.Agents, order.Encode(order.FromAgent{Entry: &entry}))
+		}
+	})
+	a.startSampling()
+}
+
+// record comes before an event changes the current instance's phase. Health that comes and goes
+// before a version's first proof is its rollout's story, so a sound deploy writes nothing.
+func (s *slot) record(event Event) {
+	if s.app == spec.SelfApp || event.Ending {
+		return
+	}
+	noted := logbook.Event{App: s.app, Generation: s.OrderedBy, Text: event.Problem}
+	wasHealthy := s.instance.phase >= order.Healthy
+	if !event.Healthy && s.Ailing == 0 && s.trial.proved && (wasHealthy || event.Exited) {
+		s.Ailing, s.edited = s.agent.recorder.Now(), true
+	}
+	switch {
+	case event.Exited && event.Refused:
+	case event.Exited:
+		s.recordExit(noted, event.OutOfMemory)
+	case event.Healthy && s.Ailing != 0:
+		noted.Kind, s.Ailing, s.edited = logbook.Healthy, 0, true
+		s.agent.Note(noted)
+	case !event.Healthy && wasHealthy && s.trial.proved:
+		noted.Kind = logbook.Unhealthy
+		s.agent.Note(noted)
+	}
+}
+
+func (s *slot) recordExit(exit logbook.Event, outOfMemory bool) {
+	if exit.Kind, exit.Text = logbook.Exit, cmp.Or(exit.Text, "exit status 0"); outOfMemory {
+		exit.Kind = logbook.OutOfMemory
+	}
+	exit.Time = s.agent.recorder.Now()
+	if exit.Time-s.Exits.Last > message.StreakGap {
+		s.Exits.Streak = 0
+	}
+	s.edited = true
+	s.Exits = message.Exits{Count: s.Exits.Count + 1, Streak: s.Exits.Streak + 1, Last: exit.Time, Problem: logbook.Clip(exit.Text, longestProblem)}
+	s.instance.runtime.Tail(s.app, false, logbook.LongestTail, func(tail []byte, _ int64) {
+		exit.Tail = tail
+		s.agent.Note(exit)
+	})
+}
+
+// recordHang comes before an instance is stopped for staying unhealthy.
+func (s *slot) recordHang() {
+	text := fmt.Sprintf("restarted, since it stayed unhealthy for %v: %s", s.Version.Spec.Rollout.Deadline, s.trial.problem)
+	s.recordExit(logbook.Event{App: s.app, Generation: s.OrderedBy, Text: text}, false)
+}
+
+// recordLoss is for a slot whose instance ended while no agent ran, as in a power cut. That was after the machine's last sample.
+func (s *slot) recordLoss() {
+	if s.app != spec.SelfApp && s.Version != nil && s.Proved == s.Version.ID && s.instance == nil && s.Outside == "" {
+		s.Ailing = cmp.Or(s.Ailing, s.agent.recorder.LastAlive())
+	}
+}
+
+// recordRun comes before a hook or a job's run ends. A hook that works is part of its rollout.
+func (s *slot) recordRun(state order.HookState, failure *order.Failure) {
+	h := s.hook
+	run := logbook.Event{Kind: logbook.RunFailed, App: s.app, Generation: h.Generation}
+	switch {
+	case failure != nil:
+		run.Text, run.Tail = failure.Problem, failure.Tail
+	case state == order.HookLost:
+		run.Text = "its outcome is unknown"
+	case state == order.HookSucceeded && h.Version.Spec.Job:
+		run.Kind = logbook.Run
+	default:
+		return
+	}
+	if !h.Version.Spec.Job {
+		run.Text = "the hook: " + run.Text
+	}
+	run.Since = s.agent.recorder.Now() - int64((s.agent.loop.Elapsed()-h.began)/time.Second)
+	s.agent.Note(run)
+}

@@ -1,0 +1,132 @@
+package cluster
+
+import (
+	"strings"
+	"time"
+
+	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
+	"lodestar/internal/logbook"
+	"lodestar/internal/logbook/binder"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/message"
+)
+
+// A controller's shelf takes leastShelf bytes at most, and shelfPerMachine for each machine.
+const leastShelf, shelfPerMachine = 16 << 20, 256 << 10
+
+// outageLife is how many seconds the summary prefers an outage to a later and shorter one.
+const outageLife = 24 * 60 * 60
+
+func newBinder(c *Controller) *binder.Binder {
+	return binder.New(binder.Config{
+		Loop: c.loop, KV: c.config.KV, Link: c.node, Net: c.net,
+		Limit:   func() int64 { return leastShelf + shelfPerMachine*int64(c.size) },
+		OnDisks: func() { c.reporter.changed(true) },
+		Acknowledge: func(machine int, seq uint64) {
+			c.send(machine, order.ToAgent{Ack: &logbook.Ack{Seq: seq, Time: c.now()}})
+		},
+	})
+}
+
+func (c *Controller) keepsLogbook() bool { return logbook.KeptAt(c.level) }
+
+// Note adds an event to the logbook.
+func (c *Controller) Note(event logbook.Event) {
+	if c.keepsLogbook() {
+		c.binder.Note(event)
+	}
+}
+
+// Sample adds readings of this controller's own computer.
+func (c *Controller) Sample(readings []logbook.Reading) {
+	if c.keepsLogbook() {
+		c.binder.Sample(c.now(), readings)
+	}
+}
+
+// askForEntries is the part of a greeting that has a machine send its logbook.
+func (c *Controller) askForEntries(index int) *logbook.Ack {
+	if c.binder.Forget(index); c.office.Role != order.Leader || !c.keepsLogbook() {
+		return nil
+	}
+	return &logbook.Ack{Time: c.now()}
+}
+
+// noteDeparture comes before a machine is marked as out of reach.
+func (c *Controller) noteDeparture(index int) {
+	if c.binder.Forget(index); c.office.Established && c.machines[index].Present {
+		c.Note(logbook.Event{Kind: logbook.MachineDown, Source: lan.Machine(index).String()})
+	}
+}
+
+// noteReturn comes before a machine is marked as in reach.
+func (c *Controller) noteReturn(index int) {
+	if m := c.machines[index]; c.office.Established && c.machinesHeard && !m.Up {
+		c.Note(logbook.Event{Kind: logbook.MachineUp, Source: lan.Machine(index).String(), Since: c.timeOf(m.Since)})
+	}
+}
+
+// timeOf converts a moment of this process to Unix seconds, and leaves 0 as it is.
+func (c *Controller) timeOf(moment time.Duration) int64 {
+	if moment == 0 {
+		return 0
+	}
+	return c.now() - int64((c.loop.Elapsed()-moment)/time.Second)
+}
+
+func (c *Controller) noteCrew(action message.CrewAction) {
+	if c.office.Established {
+		c.Note(logbook.Event{Kind: logbook.Crew, App: action.App, Text: strings.TrimSuffix(action.Action+": "+action.Detail, ": ")})
+	}
+}
+
+// noteOutage comes before the news of a slot that ends one. It began when the last instance
+// lost its health, or its machine. If nobody knows when that was, the result is empty.
+func (c *Controller) noteOutage(a *tracked) (outage message.Outage) {
+	for index, m := range c.machines {
+		if s := a.Slots[index]; s != nil && s.Up() && !m.Present {
+			outage.From = max(outage.From, c.timeOf(m.Since))
+		} else if s != nil {
+			outage.From = max(outage.From, s.Ailing)
+		}
+	}
+	outage.From = min(outage.From, c.now())
+	c.Note(logbook.Event{Kind: logbook.Outage, App: a.Name, Generation: a.Record.Generation, Since: outage.From})
+	if outage.From == 0 || !c.keepsLogbook() {
+		return message.Outage{}
+	}
+	return message.Outage{From: outage.From, To: c.now()}
+}
+
+// outweighs reports whether an outage should replace an earlier one in the summary. It
+// must be longer by a minute, or a crash loop would cost a log entry for each crash.
+func outweighs(outage, earlier message.Outage) bool {
+	stale := max(outage.To-earlier.To, earlier.To-outage.To) > outageLife
+	return outage.To != 0 && (stale || outage.To-outage.From > earlier.To-earlier.From+60)
+}
+
+// summarize adds an app's part of the summary to its status.
+func (c *Controller) summarize(a *tracked, tally place.Tally, status *message.AppStatus) {
+	if !c.keepsLogbook() {
+		return
+	}
+	if status.LastDown != 0 && status.LastDown-a.Record.Outage.To <= outageLife {
+		status.Outage = a.Record.Outage
+	}
+	sum, streaks := &status.Exits, []message.Exits{}
+	for _, s := range c.present(a) {
+		if s.Exits.Count == 0 || s.Version != app.IDOf(tally.Version) {
+			continue
+		}
+		if sum.Count, streaks = sum.Count+s.Exits.Count, append(streaks, s.Exits); s.Exits.Last >= sum.Last {
+			sum.Last, sum.Problem = s.Exits.Last, s.Exits.Problem
+		}
+	}
+	for _, exits := range streaks {
+		if sum.Last-exits.Last <= message.StreakGap {
+			sum.Streak = max(sum.Streak, exits.Streak)
+		}
+	}
+}

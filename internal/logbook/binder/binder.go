@@ -1,0 +1,302 @@
+// Package binder turns a site's events and samples into pages, and sends those to the
+// ground, coarse to fine. Each controller and each relay has one. All write pages, and
+// the one that leads also takes the machines' entries, and sends.
+//
+// It sets no timer while nothing is noted or sampled.
+package binder
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/logbook"
+	"lodestar/internal/logbook/shelf"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
+)
+
+const (
+	// An event waits eventDelay for others. Pages of events are eventsGap apart, since each costs a parcel.
+	eventDelay, eventsGap = 2 * time.Second, time.Minute
+	// samplesSpan is how long samples are gathered. A series' name costs as much as several of them.
+	samplesSpan = 10 * time.Minute
+	// mostSeries are gathered at once.
+	mostSeries = 100_000
+	hour       = 60 * 60
+)
+
+// Link is the part of a store-and-forward node that a binder uses.
+type Link interface {
+	Self() contact.Node
+	Now() time.Time
+	ParcelRoom() int64
+	PostParcel(tier int, body []byte, handed func())
+	AnswerTime() time.Duration
+	OnContact(f func())
+	Handle(kind message.Kind, receive func(notice message.Notice, done func()))
+}
+
+// Config is what a binder is made of.
+type Config struct {
+	Loop loop.Loop
+	// KV and Limit are the shelf's.
+	KV    disk.KV
+	Limit func() int64
+	Link  Link
+	// Net reaches the other controllers. A relay has none.
+	Net lan.Net
+	// Acknowledge tells a machine what is safe. OnDisks is called when Disks has changed. A relay needs neither.
+	Acknowledge func(machine int, seq uint64)
+	OnDisks     func()
+}
+
+// Binder is one node's.
+type Binder struct {
+	*logbook.Pen
+	config Config
+	loop   loop.Loop
+	shelf  *shelf.Shelf
+	writer uint64
+	next   [logbook.Tiers]int
+
+	events     []logbook.Event
+	eventsDue  *loop.Alarm
+	eventsNext time.Duration
+	samples    logbook.Series
+	samplesDue *loop.Alarm
+	// eventful has the sources and apps of the events since samples were last bound, and of the span before.
+	eventful [2]map[[2]string]bool
+	// rolled is the end of the last hour that has its page.
+	rolled int64
+
+	machines map[int]*machine
+	// unsafe are the bindings that are not yet on two disks, oldest first.
+	unsafe []*binding
+
+	disks disks
+	sender
+}
+
+// machine is what a leader has had in one session with a machine.
+type machine struct {
+	seq, acknowledged uint64
+	// open has, for events and for samples, the first Seq that is on no page yet. It is 0 for none.
+	open [2]uint64
+}
+
+// binding is some pages, and what can be acknowledged once they and all before them are safe.
+type binding struct {
+	pages   []logbook.ID
+	durable bool
+	acks    []ack
+}
+
+type ack struct {
+	index   int
+	session *machine
+	seq     uint64
+}
+
+// New starts a binder, which sends nothing until Lead.
+func New(config Config) *Binder {
+	b := &Binder{config: config, loop: config.Loop, samples: logbook.Series{}, machines: map[int]*machine{}, disks: disks{}}
+	b.eventful[0] = map[[2]string]bool{}
+	b.Pen = logbook.NewPen(b.loop, b.now, b.addEvent)
+	b.eventsDue, b.samplesDue, b.sending = loop.NewAlarm(b.loop, b.bindEvents), loop.NewAlarm(b.loop, b.bindSamples), loop.NewAlarm(b.loop, b.send)
+	b.shelf = shelf.Open(shelf.Config{
+		Loop: b.loop, KV: config.KV, Limit: config.Limit, OnPage: b.shelved, OnCopies: b.acknowledge,
+		Send: func(to lan.Peer, message []byte) { config.Net.Send(to, lan.Logbook, message) },
+	})
+	if config.Net != nil {
+		config.Net.Handle(lan.Logbook, b.shelf)
+	}
+	b.recallDisks()
+	config.Link.OnContact(b.atContact)
+	config.Link.Handle(message.KindPagesWanted, b.receiveWanted)
+	return b
+}
+
+func (b *Binder) now() int64 { return b.config.Link.Now().Unix() }
+
+// Forget is for a machine whose session has ended. It sends again what was not acknowledged.
+func (b *Binder) Forget(index int) { delete(b.machines, index) }
+
+// Take is for a leader, with a machine's entry.
+func (b *Binder) Take(index int, entry logbook.Entry) {
+	if b.machines[index] == nil {
+		b.machines[index] = &machine{}
+	}
+	m := b.machines[index]
+	open := &m.open[1]
+	if entry.Event != nil {
+		open = &m.open[0]
+		b.addEvent(*entry.Event)
+	} else {
+		b.Sample(entry.Time, entry.Readings)
+	}
+	if m.seq = entry.Seq; *open == 0 {
+		*open = entry.Seq
+	}
+}
+
+func (b *Binder) addEvent(event logbook.Event) {
+	b.events = append(b.events, event)
+	if event.Kind != logbook.Run && event.Kind != logbook.Warning {
+		b.eventful[0][[2]string{event.Source, event.App}], b.eventful[0][[2]string{event.Source, ""}] = true, true
+	}
+	b.eventsDue.Within(max(eventDelay, b.eventsNext-b.loop.Elapsed()))
+}
+
+// Sample records the readings of one moment.
+func (b *Binder) Sample(at int64, readings []logbook.Reading) {
+	for _, r := range readings {
+		isNumber := !math.IsNaN(r.Value) && !math.IsInf(r.Value, 0)
+		if earlier := b.samples[r.Key]; isNumber && (earlier != nil || len(b.samples) < mostSeries) {
+			b.samples[r.Key] = append(earlier, logbook.Sample{Time: at, Value: r.Value})
+		}
+	}
+	b.samplesDue.Within(samplesSpan)
+}
+
+func (b *Binder) atContact() {
+	b.bindEvents()
+	b.bindSamples()
+	b.sendSoon()
+}
+
+func (b *Binder) bindEvents() {
+	if b.eventsDue.Stop(); len(b.events) == 0 {
+		return
+	}
+	if ids, all := b.shelve(logbook.Events, logbook.EventPages(b.events)); all {
+		b.events, b.eventsNext = nil, b.loop.Elapsed()+eventsGap
+		b.bound(ids, 0)
+		return
+	}
+	// The disk is full. They wait, within reason.
+	const mostWaiting = 4096
+	if excess := len(b.events) - mostWaiting; excess > 0 {
+		since := b.events[0].Time
+		b.events = b.events[excess:]
+		b.Note(logbook.Event{Kind: logbook.Gap, Since: since, Text: "events were dropped, since the controller's disk was full"})
+	}
+	b.eventsDue.Stop()
+	b.eventsDue.Within(eventsGap)
+}
+
+func (b *Binder) bindSamples() {
+	if b.samplesDue.Stop(); len(b.samples) == 0 {
+		return
+	}
+	near := logbook.Series{}
+	maps.DeleteFunc(b.samples, func(key logbook.Key, samples []logbook.Sample) bool {
+		source, app, _ := key.Parts()
+		if subject := [2]string{source, app}; b.eventful[0][subject] || b.eventful[1][subject] {
+			near[key] = samples
+		}
+		return near[key] != nil
+	})
+	nearIDs, _ := b.shelve(logbook.Near, near.Pages())
+	ids, _ := b.shelve(logbook.Minutes, b.samples.Pages())
+	b.samples, b.eventful[0], b.eventful[1] = logbook.Series{}, map[[2]string]bool{}, b.eventful[0]
+	b.bound(append(ids, nearIDs...), 1)
+	b.rollUp()
+}
+
+func (b *Binder) shelve(tier logbook.Tier, pages []logbook.Page) (ids []logbook.ID, all bool) {
+	for _, page := range pages {
+		if b.writer == 0 {
+			b.writer = logbook.NewWriter(page.From, b.loop.Rand().Uint64())
+		}
+		page.ID = logbook.ID{Stream: logbook.Stream{Site: b.config.Link.Self(), Writer: b.writer, Tier: tier}, Number: b.next[tier]}
+		if !b.shelf.Put(page) {
+			return ids, false
+		}
+		ids = append(ids, page.ID)
+		b.next[tier]++
+	}
+	return ids, true
+}
+
+func (b *Binder) shelved(page logbook.Page) {
+	b.sendSoon()
+	if tier := page.ID.Stream.Tier; (tier == logbook.Near || tier == logbook.Minutes) && b.config.OnDisks != nil && b.disks.read(page) {
+		b.config.OnDisks()
+	}
+}
+
+// bound follows the binding of all open events (0) or samples (1).
+func (b *Binder) bound(pages []logbook.ID, which int) {
+	made := &binding{pages: pages}
+	for _, index := range slices.Sorted(maps.Keys(b.machines)) {
+		m := b.machines[index]
+		m.open[which] = 0
+		upTo := m.seq
+		if first := m.open[1-which]; first != 0 {
+			upTo = first - 1
+		}
+		if upTo > m.acknowledged {
+			made.acks, m.acknowledged = append(made.acks, ack{index, m, upTo}), upTo
+		}
+	}
+	// A replica that is in reach and copies nothing must not make these pile up.
+	const mostUnsafe = 64
+	b.unsafe = append(b.unsafe[max(0, len(b.unsafe)-mostUnsafe):], made)
+	b.config.KV.Sync(func() {
+		made.durable = true
+		b.acknowledge()
+	})
+}
+
+func (b *Binder) acknowledge() {
+	lone := func(id logbook.ID) bool { return !b.shelf.Copied(id) }
+	for ; len(b.unsafe) > 0 && b.unsafe[0].durable && !slices.ContainsFunc(b.unsafe[0].pages, lone); b.unsafe = b.unsafe[1:] {
+		for _, a := range b.unsafe[0].acks {
+			if b.machines[a.index] == a.session {
+				b.config.Acknowledge(a.index, a.seq)
+			}
+		}
+	}
+}
+
+// rollUp gives an hour that has ended its page. It reads the shelf, so a new leader goes on where the last one stopped.
+func (b *Binder) rollUp() {
+	const mostHours = 3
+	end := b.now() / hour * hour
+	if !b.leading || b.rolled == end {
+		return
+	}
+	start := end - mostHours*hour
+	for page := range shelf.Between(b.config.KV, b.config.Link.Self(), logbook.Hours, start, end-1) {
+		start = (page.To/hour + 1) * hour
+		break
+	}
+	for b.rolled = end; start < end; start += hour {
+		fine, from := b.finePages(start, start+hour-1), start
+		var coarse []logbook.Page
+		b.loop.Go(func() { coarse = extremes(fine, from).Pages() }, func() { b.shelve(logbook.Hours, coarse) })
+	}
+}
+
+func (b *Binder) finePages(from, to int64) []logbook.Page {
+	near := slices.Collect(shelf.Between(b.config.KV, b.config.Link.Self(), logbook.Near, from, to))
+	return slices.AppendSeq(near, shelf.Between(b.config.KV, b.config.Link.Self(), logbook.Minutes, from, to))
+}
+
+func extremes(pages []logbook.Page, start int64) logbook.Series {
+	series := logbook.Series{}
+	for _, page := range pages {
+		_ = page.Samples(func(key logbook.Key, samples []logbook.Sample) { // one that cannot be read adds nothing
+			samples = slices.DeleteFunc(samples, func(s logbook.Sample) bool { return s.Time < start || s.Time >= start+hour })
+			if len(samples) > 0 {
+				series[key] = logbook.Extremes(append(series[key], logbook.Extremes(samples)...))
+			}
+		})
+	}
+	return series
+}

@@ -1,0 +1,104 @@
+package shelf
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/logbook"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/protocol/wire"
+)
+
+// Each page has two cards: one by site and time for readers, and one by age for making room.
+const (
+	pagePrefix     = "logbook/p/"
+	timePrefix     = "logbook/t/"
+	agePrefix      = "logbook/a/"
+	statePrefix    = "logbook/s/"
+	contentsPrefix = "logbook/c/"
+	usedKey        = "logbook/used"
+)
+
+type card struct {
+	_        struct{} `cbor:",toarray"`
+	ID       logbook.ID
+	From, To int64
+	Size     int
+}
+
+func streamName(s logbook.Stream) string { return fmt.Sprintf("%d/%x/%d", s.Site, s.Writer, s.Tier) }
+
+func pageName(id logbook.ID) string { return fmt.Sprintf("%s/%08x", streamName(id.Stream), id.Number) }
+
+func pageKey(id logbook.ID) string { return pagePrefix + pageName(id) }
+
+func stateKey(s logbook.Stream) string { return statePrefix + streamName(s) }
+
+func contentsKey(site contact.Node) string { return fmt.Sprintf("%s%d", contentsPrefix, site) }
+
+func timesOf(site contact.Node, tier logbook.Tier) string {
+	return fmt.Sprintf("%s%d/%d/", timePrefix, site, tier)
+}
+
+func sortable(time int64) string { return fmt.Sprintf("%09x/", max(0, time)) }
+
+func (c card) timeKey() string {
+	return timesOf(c.ID.Stream.Site, c.ID.Stream.Tier) + sortable(c.To) + pageName(c.ID)
+}
+
+func (c card) ageKey() string {
+	return fmt.Sprintf("%s%d/%s%s", agePrefix, c.ID.Stream.Tier, sortable(c.To), pageName(c.ID))
+}
+
+// get and scan pass over what they cannot read, since no node should stop for its logbook.
+func get[T any](kv disk.Reader, key string) (T, bool) {
+	data, _ := kv.Get(key)
+	value, err := wire.DecodeOwn[T](data)
+	return value, err == nil
+}
+
+func scan[T any](kv disk.Reader, prefix, start string) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		kv.ScanFrom(prefix, start, func(_ string, data []byte) bool {
+			value, err := wire.DecodeOwn[T](data)
+			return err != nil || yield(value)
+		})
+	}
+}
+
+// The functions below take a shelf's KV, or a frozen copy of it.
+
+// Read is false for a page that is not held.
+func Read(kv disk.Reader, id logbook.ID) (logbook.Page, bool) {
+	return get[logbook.Page](kv, pageKey(id))
+}
+
+// Between yields a site's pages of one tier that reach into a span of time, the latest first.
+func Between(kv disk.Reader, site contact.Node, tier logbook.Tier, from, to int64) iter.Seq[logbook.Page] {
+	return func(yield func(logbook.Page) bool) {
+		var ids []logbook.ID
+		for filed := range scan[card](kv, timesOf(site, tier), timesOf(site, tier)+sortable(from)) {
+			if filed.From <= to {
+				ids = append(ids, filed.ID)
+			}
+		}
+		for _, id := range slices.Backward(ids) {
+			if page, ok := Read(kv, id); ok && !yield(page) {
+				return
+			}
+		}
+	}
+}
+
+// StatesOf lists a site's.
+func StatesOf(kv disk.Reader, site contact.Node) []State {
+	return slices.Collect(scan[State](kv, fmt.Sprintf("%s%d/", statePrefix, site), ""))
+}
+
+// ContentsOf are a site's latest, or empty.
+func ContentsOf(kv disk.Reader, site contact.Node) logbook.Contents {
+	contents, _ := get[logbook.Contents](kv, contentsKey(site))
+	return contents
+}

@@ -1,0 +1,192 @@
+package shelf
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/span"
+	"lodestar/internal/logbook"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/wire"
+)
+
+const (
+	// tellAfter is in wall time. Most pages reach every ground replica by themselves meanwhile.
+	tellAfter = time.Second
+	// statesPerMessage and pullWindow bound a message, and the work that it causes.
+	statesPerMessage = 1000
+	pullWindow       = 64
+	// pullAgainAfter is how long a shelf waits whose disk was behind.
+	pullAgainAfter = time.Minute
+)
+
+// sibling is what is known of another replica.
+type sibling struct {
+	up, asked bool
+	// has is what it last said that it holds, and more the part of that which this shelf may lack.
+	has, more map[logbook.Stream]span.Set
+}
+
+// siblingMessage is news, a Pull, or the answer to one.
+type siblingMessage struct {
+	States   []State                           `cbor:"1,keyasint,omitempty"`
+	Contents map[contact.Node]logbook.Contents `cbor:"2,keyasint,omitempty"`
+	Pull     []logbook.ID                      `cbor:"3,keyasint,omitempty"`
+	Pages    []logbook.Page                    `cbor:"4,keyasint,omitempty"`
+	Pulled   bool                              `cbor:"5,keyasint,omitempty"`
+}
+
+var _ lan.Handler = (*Shelf)(nil)
+
+// Copied reports whether another replica has a page on its disk, or none is in reach.
+func (s *Shelf) Copied(id logbook.ID) bool {
+	alone := true
+	for _, other := range s.siblings {
+		if other.has[id.Stream].Has(id.Number) {
+			return true
+		}
+		alone = alone && !other.up
+	}
+	return alone || !s.State(id.Stream).Held.Has(id.Number)
+}
+
+func (s *Shelf) note(stream logbook.Stream) {
+	s.news[stream] = true
+	s.tellSoon()
+}
+
+func (s *Shelf) tellSoon() { s.telling.Within(loop.Wall(s.config.Loop, tellAfter)) }
+
+func (s *Shelf) tell() {
+	s.offer(inOrder(s.news), slices.Sorted(maps.Keys(s.newContents)), 0, 1, 2)
+	clear(s.news)
+	clear(s.newContents)
+}
+
+// offer waits until what it says is durable, since a source forgets its entries on that word.
+func (s *Shelf) offer(streams []logbook.Stream, sites []contact.Node, to ...int) {
+	var messages [][]byte
+	for some := range slices.Chunk(streams, statesPerMessage) {
+		var m siblingMessage
+		for _, stream := range some {
+			if state := s.State(stream); len(state.Held) > 0 {
+				m.States = append(m.States, state)
+			}
+		}
+		messages = append(messages, wire.Encode(m))
+	}
+	for some := range slices.Chunk(sites, statesPerMessage) {
+		m := siblingMessage{Contents: map[contact.Node]logbook.Contents{}}
+		for _, site := range some {
+			m.Contents[site] = ContentsOf(s.config.KV, site)
+		}
+		messages = append(messages, wire.Encode(m))
+	}
+	if len(messages) == 0 {
+		return
+	}
+	s.config.KV.Sync(func() {
+		for _, index := range to {
+			for _, message := range messages {
+				if s.siblings[index].up {
+					s.config.Send(lan.Replica(index), message)
+				}
+			}
+		}
+	})
+}
+
+// Up implements lan.Handler.
+func (s *Shelf) Up(peer lan.Peer) {
+	if peer.Machine {
+		return
+	}
+	s.siblings[peer.Index] = sibling{up: true, has: map[logbook.Stream]span.Set{}, more: map[logbook.Stream]span.Set{}}
+	var streams []logbook.Stream
+	sites := slices.Sorted(maps.Keys(s.sites))
+	for _, site := range sites {
+		streams = append(streams, s.Streams(site)...)
+	}
+	s.offer(streams, sites, peer.Index)
+}
+
+// Down implements lan.Handler.
+func (s *Shelf) Down(peer lan.Peer) {
+	if !peer.Machine {
+		s.siblings[peer.Index] = sibling{}
+	}
+}
+
+// Receive implements lan.Handler.
+func (s *Shelf) Receive(peer lan.Peer, data []byte) {
+	m, err := wire.DecodeOwn[siblingMessage](data)
+	if err != nil || peer.Machine || !s.siblings[peer.Index].up {
+		return
+	}
+	other := &s.siblings[peer.Index]
+	for _, state := range m.States {
+		other.has[state.Stream], other.more[state.Stream] = state.Held, state.Held
+		s.mergeSent(state.Stream, state.Sent)
+	}
+	for _, site := range slices.Sorted(maps.Keys(m.Contents)) {
+		s.SetContents(site, m.Contents[site])
+	}
+	if m.Pull != nil {
+		s.serve(peer, m.Pull)
+	}
+	other.asked = other.asked && !m.Pulled
+	if s.take(other, m.Pages) {
+		s.pull(peer)
+	} else {
+		s.config.Loop.After(pullAgainAfter, func() { s.pull(peer) })
+	}
+	if m.States != nil {
+		s.config.OnCopies()
+	}
+}
+
+func (s *Shelf) take(other *sibling, pages []logbook.Page) (all bool) {
+	all = true
+	for _, page := range pages {
+		if id := page.ID; page.Sound() && !s.Put(page) {
+			other.more[id.Stream], all = other.more[id.Stream].Or(span.One(id.Number)), false
+		}
+	}
+	return all
+}
+
+func (s *Shelf) serve(peer lan.Peer, ids []logbook.ID) {
+	answer := siblingMessage{Pulled: true}
+	for _, id := range ids {
+		if page, ok := Read(s.config.KV, id); ok {
+			answer.Pages = append(answer.Pages, page)
+		}
+	}
+	s.config.Send(peer, wire.Encode(answer))
+}
+
+// pull asks for the next pages that another replica has, and this one never had.
+func (s *Shelf) pull(peer lan.Peer) {
+	other := &s.siblings[peer.Index]
+	if other.asked {
+		return
+	}
+	var ids []logbook.ID
+	for _, stream := range inOrder(other.more) {
+		lacking := other.more[stream].Minus(s.State(stream).Had)
+		asked := lacking.First(pullWindow - len(ids))
+		for number := range asked.All {
+			ids = append(ids, logbook.ID{Stream: stream, Number: number})
+		}
+		if other.more[stream] = lacking.Minus(asked); len(ids) == pullWindow {
+			break
+		}
+		delete(other.more, stream)
+	}
+	if other.asked = len(ids) > 0; other.asked {
+		s.config.Send(peer, wire.Encode(siblingMessage{Pull: ids}))
+	}
+}
