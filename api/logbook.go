@@ -70,6 +70,8 @@ type Series struct {
 	Source string            `json:"source"`
 	App    string            `json:"app,omitempty"`
 	Labels map[string]string `json:"labels,omitempty"`
+	// Size is that of the disk, in a series of its free bytes.
+	Size float64 `json:"size,omitempty"`
 	// Times, in Unix seconds, and Values are the lowest and the highest sample of each 120th of the span.
 	Times  []int64   `json:"times"`
 	Values []float64 `json:"values"`

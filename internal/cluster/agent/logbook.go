@@ -68,19 +68,25 @@ func (s *slot) record(event Event) {
 }
 
 func (s *slot) recordExit(exit logbook.Event, outOfMemory bool) {
-	if exit.Kind, exit.Text = logbook.Exit, cmp.Or(exit.Text, "exit status 0"); outOfMemory {
-		exit.Kind = logbook.OutOfMemory
-	}
-	exit.Time = s.agent.recorder.Now()
+	exit = s.noteExit(exit, outOfMemory)
 	if exit.Time-s.Exits.Last > message.StreakGap {
 		s.Exits.Streak = 0
 	}
 	s.edited = true
 	s.Exits = message.Exits{Count: s.Exits.Count + 1, Streak: s.Exits.Streak + 1, Last: exit.Time, Problem: logbook.Clip(exit.Text, longestProblem)}
+}
+
+// noteExit is for any instance, even one that is about to be replaced.
+func (s *slot) noteExit(exit logbook.Event, outOfMemory bool) logbook.Event {
+	if exit.Kind, exit.Text = logbook.Exit, cmp.Or(exit.Text, "exit status 0"); outOfMemory {
+		exit.Kind = logbook.OutOfMemory
+	}
+	exit.Time = s.agent.recorder.Now()
 	s.instance.runtime.Tail(s.app, false, logbook.LongestTail, func(tail []byte, _ int64) {
 		exit.Tail = tail
 		s.agent.Note(exit)
 	})
+	return exit
 }
 
 // recordHang comes before an instance is stopped for staying unhealthy.

@@ -84,9 +84,14 @@ func (s *slot) sampleMetrics() {
 		}
 		if len(readings) > 0 {
 			a.recorder.Sample(a.recorder.Now(), readings)
-			s.unsampled = ""
-		} else if problem := cmp.Or(result.Problem, "its page has none that metrics.keep names"); problem != s.unsampled && s.instance == asked && asked.phase == order.Proven {
-			s.unsampled = problem
+			s.unsampled = 0
+			return
+		}
+		if s.instance != asked || asked.phase != order.Proven {
+			return
+		}
+		if s.unsampled++; s.unsampled == 2 { // the first may have met an exit
+			problem := cmp.Or(result.Problem, "its page has none that metrics.keep names")
 			a.Note(logbook.Event{Kind: logbook.Warning, App: s.app, Generation: s.OrderedBy, Text: "no metrics: " + problem})
 		}
 	})

@@ -104,9 +104,9 @@ type slot struct {
 	withdrawing     bool
 	withdrawalStuck string
 
-	// scraping is set during a sample of its metrics. unsampled is why the last found none.
+	// scraping is set during a sample of its metrics. unsampled counts the latest that found none.
 	scraping  bool
-	unsampled string
+	unsampled int
 
 	stepping bool
 	// edited is set when stored may have changed. told is the last status sent.

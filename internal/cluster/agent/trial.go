@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/logbook"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/spec"
 )
@@ -68,6 +69,8 @@ func (s *slot) hear(event Event) {
 	if current {
 		s.trackRelapses(event)
 		s.record(event)
+	} else if event.Exited && !event.Refused && !s.instance.stopping && s.app != spec.SelfApp {
+		s.noteExit(logbook.Event{App: s.app, Text: event.Problem}, event.OutOfMemory)
 	}
 	if event.Exited {
 		s.agent.freePort(s.instance.version.Spec.Port)

@@ -40,6 +40,7 @@ func Plots(kv disk.Reader, q Question) []api.Plot {
 		_, _, name := key.Parts()
 		byName[name] = append(byName[name], key)
 	}
+	delete(byName, logbook.DiskSize)
 	names := slices.SortedFunc(maps.Keys(byName), ownFirst)
 	names = names[:min(len(names), mostPlots)]
 	chosen := map[logbook.Key]*[buckets][]logbook.Sample{}
@@ -63,7 +64,9 @@ func Plots(kv disk.Reader, q Question) []api.Plot {
 		keys := byName[name]
 		plot := api.Plot{Name: name, More: max(0, len(keys)-mostSeries)}
 		for _, key := range keys[:len(keys)-plot.More] {
-			plot.Series = append(plot.Series, seriesOf(key, slices.Concat(chosen[key][:]...)))
+			series := seriesOf(key, slices.Concat(chosen[key][:]...))
+			series.Size = concern[logbook.KeyOf(series.Source, series.App, logbook.DiskSize, series.Labels)]
+			plot.Series = append(plot.Series, series)
 		}
 		plots = append(plots, plot)
 	}

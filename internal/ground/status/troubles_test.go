@@ -251,7 +251,7 @@ func TestAnOutageBetweenReportsIsAlertedOnce(t *testing.T) {
 	hear(3, 2)
 	r.note() // that one was seen
 	hear(3, 3)
-	r.note(degraded)
+	r.note(wasDown)
 	r.Fixture.Now = r.Fixture.Now.Add(15 * time.Minute)
 	hear(3, 3)
 	r.note()
@@ -262,5 +262,5 @@ func TestAnOutageIsAlertedThoughTheNextReportFindsARestartUnderWay(t *testing.T)
 	r, status := installed(t), serving(0, "")
 	status.Replicas, status.Restarting, status.LastDown = 1, true, 1
 	r.later(message.Report{}, status)
-	r.want(degraded)
+	r.want(wasDown)
 }

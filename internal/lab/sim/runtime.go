@@ -142,6 +142,7 @@ func (r *runtime) Stop(id string) {
 func (r *runtime) exit(in *instance, problem string) {
 	r.instances = slices.DeleteFunc(r.instances, func(other *instance) bool { return other == in })
 	r.witnessStop(in)
+	r.witnessCrash(in)
 	r.events(agent.Event{ID: in.ID, Exited: true, Problem: problem, Lost: in.adopted})
 }
 

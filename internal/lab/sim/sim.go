@@ -102,6 +102,9 @@ type Outcome struct {
 
 // run is one simulation.
 type run struct {
+	crashes []crash
+	// tampered is set if the script harms or replaces nodes in ways that are not among the faults.
+	tampered bool
 	*fleet
 	log            record.Log
 	board          *play.Board
@@ -178,6 +181,7 @@ func (r *run) schedule(script Script) {
 	r.scheduleRestore(script.Restore)
 	r.playUpgrades()
 	r.playFlips(script.Flips)
+	r.tampered = len(script.Flips)+len(script.Copies)+len(script.Growths) > 0
 	r.playJobs()
 	r.playCommands(script.Commands)
 	for _, fetch := range script.Fetches {
@@ -298,6 +302,7 @@ func (r *run) finish() *Outcome {
 	r.checkFetches()
 	r.checkImages()
 	r.checkShares()
+	r.checkLogbooks()
 	outcome := &Outcome{Result: r.check(), Events: r.events(), Faults: r.played, Decisions: r.decider.ops, Callbacks: r.world.Events()}
 	r.history.forget(outcome.Lost)
 	r.history.forgetUnanswered(outcome.LostAt)

@@ -38,6 +38,9 @@ type ground struct {
 func startGround(options Options, children *family.Family, installation *config.Installation) (*ground, error) {
 	g := &ground{options: options, children: children, installation: installation}
 	g.nodes = slices.DeleteFunc(installation.Nodes(), func(n config.Node) bool { return n.Role != config.Ground })
+	for index := range g.nodes {
+		g.nodes[index].Logbook.Size = options.LogbookSize
+	}
 	err := installation.Write(g.nodes)
 	for index := 0; err == nil && index < replicas; index++ {
 		err = g.start(index)

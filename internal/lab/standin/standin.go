@@ -22,6 +22,7 @@ import (
 	"lodestar/internal/lab/stage"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/exit"
+	"lodestar/internal/platform/units"
 )
 
 // Options size a run.
@@ -39,6 +40,9 @@ type Options struct {
 	// Rate is the submissions a second of the phase "steady", which lasts for Steady.
 	Rate   float64
 	Steady time.Duration
+	// Logbooks is how many times faster than real sites these write theirs. LogbookSize is the replicas' logbook.size.
+	Logbooks    float64
+	LogbookSize units.Size
 	// Repeats is how often each short measurement is taken.
 	Repeats int
 	// Patience bounds each wait for the ground.
@@ -61,6 +65,7 @@ var phases = []struct {
 	{"watchers", (*run).watchers},
 	{"plan", (*run).changePlan},
 	{"failover", (*run).failover},
+	{"logbooks", (*run).logbooks},
 }
 
 // Phases names every phase.
@@ -82,6 +87,8 @@ func (o Options) check() error {
 		return fmt.Errorf("--sites must be from %d to %d", fewestSites, mostSites)
 	case min(o.Apps, o.Windows, o.Readers, o.Repeats) < 1 || !(o.Rate > 0):
 		return errors.New("--apps, --windows, --readers, --repeats and --rate must be above 0")
+	case !(o.Logbooks == 0 || o.Logbooks >= 1 && o.Logbooks <= 1000):
+		return errors.New("--logbooks must be 0, or from 1 to 1000")
 	case len(o.Cores) != 0 && len(o.Cores) != replicas:
 		return fmt.Errorf("give --cores once for each of the %d replicas, or not at all", replicas)
 	}
@@ -97,6 +104,8 @@ type run struct {
 	client *api.Client
 	truth  *truth
 	result *Result
+	// diarists are those of the sites in contact.
+	diarists map[string]*diarist
 }
 
 // Run fills a fleet with apps, plays the phases, and compares the ground's answers
@@ -167,6 +176,7 @@ func (r *run) start(ctx context.Context, children *family.Family, dir string) er
 	if r.sites, err = startSites(ctx, installation, plan, r.truth); err != nil {
 		return err
 	}
+	r.startLogbooks()
 	r.client, err = r.ground.client()
 	fmt.Fprintf(r.Progress, "%d sites, %d relays and %d contacts. To look on: source %s\n",
 		r.Sites, len(r.layout.fleet.Relays), len(plan.Schedule().Contacts), filepath.Join(dir, config.EnvFile))

@@ -6,14 +6,16 @@ import {muted} from './parts.js';
 
 const number = value => value.toLocaleString('en', {maximumSignificantDigits: 3, notation: Math.abs(value) < 1e5 ? 'standard' : 'compact'});
 
+const percent = value => `${Math.round(100 * value)}%`;
+
 const metrics = {
   lodestar_app_cpu_cores: ['Apps’ processor', value => `${number(value)} cores`],
   lodestar_app_memory_bytes: ['Apps’ memory', size],
   lodestar_app_data_bytes: ['Apps’ data', size],
   lodestar_app_series_dropped: ['Series past the limit', number],
-  lodestar_machine_cpu_ratio: ['Processors busy', value => `${Math.round(100 * value)}%`],
+  lodestar_machine_cpu_ratio: ['Processors busy', percent],
   lodestar_machine_memory_available_bytes: ['Memory available', size],
-  lodestar_machine_disk_free_bytes: ['Disk free', size],
+  lodestar_machine_disk_free_bytes: ['Disk free', percent],
 };
 
 const isCounter = name => /_(total|count|sum|bucket)$/.test(name);
@@ -33,9 +35,18 @@ function pathOf(points, x, y, length) {
 
 const nameOf = series => [series.app, series.source, ...Object.entries(series.labels ?? {}).map(([name, value]) => name === 'path' ? value : `${name}=${value}`)].filter(Boolean).join(' ');
 
-export function plot({name, series, more}, from, to, marks) {
+// plots draws free disk as a share, since a small disk that fills would lie flat beside a large one.
+export function plots(all, from, to, marks) {
+  const shares = one => one.name !== 'lodestar_machine_disk_free_bytes' ? one : {...one, series: one.series.map(series => {
+    const whole = series.size || Math.max(1, ...series.values);
+    return {...series, values: series.values.map(value => value / whole), last: size(series.values.at(-1))};
+  })};
+  return h('div.plots', all.map(one => plot(shares(one), from, to, marks)));
+}
+
+function plot({name, series, more}, from, to, marks) {
   const counts = isCounter(name), [title, unit] = metrics[name] ?? (counts ? [`${name}, a second`, number] : [name, name.endsWith('_bytes') ? size : number]);
-  const lines = series.map(one => ({name: nameOf(one), points: pointsOf(one, counts)})).filter(line => line.points.length > 0);
+  const lines = series.map(one => ({name: nameOf(one), last: one.last, points: pointsOf(one, counts)})).filter(line => line.points.length > 0);
   const values = lines.flatMap(line => line.points.map(([, value]) => value)), low = Math.min(0, ...values), high = Math.max(0, ...values);
   const x = time => (1000 * (time - from) / (to - from)).toFixed(1), y = value => (98 - 94 * (value - low) / (high - low || 1)).toFixed(1);
   return h('figure.plot', {key: name},
@@ -45,6 +56,6 @@ export function plot({name, series, more}, from, to, marks) {
       lines.map((line, i) => h('path.line', {class: `series${i}`, d: pathOf(line.points, x, y, to - from)}))),
     h('div.ends', [from, (from + to) / 2, to].map(time => muted(clock(time)))),
     h('ul', lines.map((line, i) => h('li', h('svg', {viewBox: '0 0 20 2', 'aria-hidden': 'true'}, h('path.line', {class: `series${i}`, d: 'M0 1h20'})),
-      h('span', {title: line.name}, line.name), h('b', {title: `at ${clock(line.points.at(-1)[0])}`}, unit(line.points.at(-1)[1]))))),
+      h('span', {title: line.name}, line.name), h('b', {title: `at ${clock(line.points.at(-1)[0])}`}, line.last ?? unit(line.points.at(-1)[1]))))),
     more > 0 && muted(`and ${count(more, 'other')}`));
 }

@@ -2,10 +2,10 @@
 
 import {withQuery} from '../api.js';
 import {h} from '../dom.js';
-import {clock, hour, iso, sentence} from '../format.js';
+import {clock, hour, instant, iso, minute, sentence} from '../format.js';
 import {now, readIfAny} from '../live.js';
 import {badge, button, card, choice, empty, fold, heading, muted, table, when} from '../parts.js';
-import {plot} from '../plot.js';
+import {plots} from '../plot.js';
 import {href, refine} from '../route.js';
 
 const spans = [['24', '24 hours'], ['1', '1 hour'], ['6', '6 hours'], ['168', '7 days'], ['720', '30 days']];
@@ -21,13 +21,13 @@ const kindOf = event => Object.hasOwn(kinds, event.kind) ? kinds[event.kind] : [
 function completeness({note, completeTo, moreDue}) {
   if (note) return muted(`Only its rollouts are known: ${note}.`);
   return muted(completeTo ? ['Complete to ', when(completeTo), '. '] : 'No logbook has come. Over a paid or metered link, only the summary does. ',
-    moreDue ? ['More can come at ', when(moreDue), '.'] : 'No contact is planned.');
+    !moreDue ? 'No contact is planned.' : instant(moreDue) < now() + minute ? 'It is in contact.' : ['More can come at ', when(moreDue), '.']);
 }
 
 export function logbookPage(query) {
   const {name = '', app, source} = query, hours = Number((spans.find(([value]) => value === query.hours) ?? spans[0])[0]);
   const filters = {cluster: name, app, source, sinceSeconds: hours * 3600};
-  const books = name && readIfAny(withQuery('events', filters)), plots = books && readIfAny(withQuery('samples', filters)), book = books?.[0];
+  const books = name && readIfAny(withQuery('events', filters)), samples = books && readIfAny(withQuery('samples', filters)), book = books?.[0];
   const narrow = (text, change) => h('a.nowrap', {href: href('logbook', {...query, ...change})}, text);
   const events = book?.events.toReversed() ?? [], to = now();
   const marks = events.map(event => ({time: event.time, look: kindOf(event)[0]})).filter(mark => ['failed', 'down', 'rolling-out'].includes(mark.look)).slice(0, mostMarks);
@@ -35,8 +35,8 @@ export function logbookPage(query) {
     heading(`Logbook of ${name}`,
       app && button(`Only ${app} ×`, () => refine({app: ''})), source && button(`Only ${source} ×`, () => refine({source: ''})), choice('hours', 'Span', spans)),
     books === null && empty('There is no such site or app.'),
-    plots && card('Samples', muted('Upright lines mark rollouts, and the latest of each failure.'), plots.length === 0 ? empty('No sample has come from this time.')
-      : h('div.plots', plots.filter(one => one.name !== 'lodestar_machine_disk_size_bytes').map(one => plot(one, to - hours * hour, to, marks)))),
+    samples && card('Samples', muted('Upright lines mark rollouts, and the latest of each failure.'), samples.length === 0 ? empty('No sample has come from this time.')
+      : plots(samples, to - hours * hour, to, marks)),
     book && card('Events', completeness(book), events.length === 0 ? empty('No event has come from this time.') : fold('events', events, 50, shown => table(shown, event => `${event.time} ${event.kind} ${event.app}`, {
       'When': event => h('time', {title: iso(event.time)}, event.since && clock(event.since) !== clock(event.time) && `${clock(event.since)} to `, clock(event.time)),
       'Kind': event => badge(...kindOf(event)), 'App': event => event.app && narrow(event.app, {app: event.app}), 'Generation#': event => event.generation,

@@ -1,0 +1,77 @@
+package status_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/api"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/message"
+)
+
+const wasDown, restarting = "app-was-down/nav on a", "app-restarting/nav on a"
+
+func TestAnAppIsRestartingFromItsThirdExitUntilAQuietHour(t *testing.T) {
+	r := installed(t)
+	var exits message.Exits
+	hear := func(after time.Duration, healthy int) {
+		status := serving(healthy, "")
+		status.Exits, r.Fixture.Now = exits, r.Fixture.Now.Add(after)
+		r.later(message.Report{}, status)
+	}
+	exits = message.Exits{Count: 9, Streak: 2, Last: r.Fixture.Now.Unix()}
+	hear(0, 3)
+	r.note()
+	exits = message.Exits{Count: 10, Streak: 3, Last: r.Fixture.Now.Unix()}
+	hear(0, 3)
+	r.note(restarting)
+	hear(30*time.Minute, 2)
+	r.note(degraded, restarting)
+	hear(30*time.Minute, 3)
+	r.note()
+
+	// A streak that was over long before the next contact is still told.
+	exits = message.Exits{Count: 28, Streak: 21, Last: r.Fixture.Now.Unix() + 600}
+	hear(6*time.Hour, 3)
+	r.note(restarting)
+	r.Fixture.Now = r.Fixture.Now.Add(15 * time.Minute)
+	r.note()
+}
+
+func TestAFillingDiskIsOneAlertForItsMachine(t *testing.T) {
+	r := installed(t)
+	r.later(message.Report{Disks: []message.Disk{
+		{Source: "machine/1", Path: "/data", Full: r.Fixture.Now.Unix()},
+		{Source: "machine/1", Path: "/other", Free: 5e9, Full: r.Fixture.Now.Unix() + 60},
+		{Source: "machine/2", Path: "/data", Free: 5e9, Full: r.Fixture.Now.Unix() + 60},
+	}}, serving(3, ""))
+	alerts := r.want("disk-filling/a/machine/1", "disk-filling/a/machine/2")
+	if alerts[0].Message != "the disk of /data is full" || !strings.Contains(alerts[1].Message, "5 GB free") {
+		t.Errorf("%+v", alerts)
+	}
+	for until, want := range map[time.Duration]string{
+		3*time.Hour + 5*time.Minute: "a fix must leave the ground by " + r.began.Add(3*time.Hour).Format(time.RFC3339),
+		time.Second:                 "no contact can bring a fix",
+	} {
+		r.open(0, until)
+		r.later(message.Report{Disks: []message.Disk{{Source: "machine/2", Path: "/data", Free: 5e9, Full: r.began.Unix() + 9*3600}}}, serving(3, ""))
+		alerts, _ = r.view(lt.Admin).Alerts()
+		if !slices.ContainsFunc(alerts, func(a api.Alert) bool { return strings.Contains(a.Message, want) }) {
+			t.Errorf("no alert says %q: %+v", want, alerts)
+		}
+	}
+}
+
+func TestAViewerReadsOnlyItsOwnLogbooks(t *testing.T) {
+	view := installed(t).view(api.Caller{Name: "ann", Grants: []api.Grant{{Role: api.Viewer, Apps: []string{"other"}, Clusters: []string{"a"}}}})
+	if questions, err := view.Logbooks(api.LogbookQuery{}); err != nil || len(questions) != 1 || questions[0].Sees(lt.App) || questions[0].SeesAll {
+		t.Errorf("%+v: %v", questions, err)
+	}
+	for _, query := range []api.LogbookQuery{{Targets: lt.On("b")}, {Targets: lt.On("hub")}, {App: lt.App, Targets: lt.On("a")}} {
+		if _, err := view.Logbooks(query); api.KindOf(err) != api.Forbidden {
+			t.Errorf("%+v: %v", query, err)
+		}
+	}
+}
