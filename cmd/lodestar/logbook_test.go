@@ -32,7 +32,7 @@ func TestExitsComeUnaskedWithTheirLastLinesAndOutliveTheGroundsLeader(t *testing
 	}
 	s.shows("status", "restarted 3 times", "exit status 7")
 	s.shows("events hello --since 30d", "hello on machine/0: exited: exit status 7", "| <b>no login</b> with ***", "no healthy instance", "generation 1 running", "Complete to")
-	s.run("events absent", 1, "no such cluster has an app")
+	s.run("events absent", 2, "no such cluster has an app")
 	s.run("events --since 1h --until 2h", 2, "must begin")
 	s.run("events --cluster mars", 0, "No logbook has come")
 

@@ -61,7 +61,7 @@ func (l *link) PostParcel(_ int, body []byte, handed func()) {
 	}
 }
 
-func (r *rig) time() time.Time { return world.Epoch.Add(r.World.Now()) }
+func (r *rig) time() time.Time { return world.Epoch.Add(r.Now()) }
 
 func newRig(seed uint64, limit int64) *rig {
 	r := &rig{World: world.New(seed), room: 1 << 20, limit: limit, forward: func(logbook.Series) error { return nil }}

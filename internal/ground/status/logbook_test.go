@@ -20,6 +20,9 @@ func TestAnAppIsRestartingFromItsThirdExitUntilAQuietHour(t *testing.T) {
 		status := serving(healthy, "")
 		status.Exits, r.Fixture.Now = exits, r.Fixture.Now.Add(after)
 		r.later(message.Report{}, status)
+		r.Hear("b", message.Report{})
+		r.Hear("c", message.Report{})
+		r.relay.AsOf = r.Fixture.Now
 	}
 	exits = message.Exits{Count: 9, Streak: 2, Last: r.Fixture.Now.Unix()}
 	hear(0, 3)

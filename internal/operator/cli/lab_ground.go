@@ -40,7 +40,7 @@ func newLabGroundCommand(term *terminal) *cobra.Command {
 	flags.Float64Var(&options.Rate, "rate", 1.2, "releases a second in the phase 'steady'")
 	flags.DurationVar(&options.Steady, "steady", time.Minute, "how long that phase lasts")
 	flags.Float64Var(&options.Logbooks, "logbooks", 1, "how many times faster than real sites these write their logbooks; 0 for none")
-	flags.TextVar(&options.LogbookSize, "logbook-size", options.LogbookSize, "the replicas' logbook.size")
+	flags.Int64Var((*int64)(&options.LogbookSize), "logbook-size", 0, "the most bytes of logbooks that a replica keeps (default: as in node.yaml)")
 	flags.IntVar(&options.Repeats, "repeats", 3, "how often to take each short measurement")
 	flags.DurationVar(&options.Patience, "patience", 5*time.Minute, "how long to wait for any one thing")
 	flags.StringSliceVar(&options.Phases, "phases", standin.Phases(), "what to measure")
