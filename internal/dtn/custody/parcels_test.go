@@ -30,6 +30,7 @@ func (net *network) postParcels(from contact.Node, tiers ...int) {
 }
 
 func TestParcelsOutlastARelaysRestartAndGoOnCoarseToFine(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, 100e6, []window{{a: 2, b: 10, start: 1, end: 5}, {a: 2, b: 11, start: 6, end: 10}, {a: 1, b: 2, start: 20, end: 30}})
 	heard := net.hearParts()
 	net.postParcels(10, 3, 1)
@@ -45,6 +46,7 @@ func TestParcelsOutlastARelaysRestartAndGoOnCoarseToFine(t *testing.T) {
 }
 
 func TestParcelsTakeAFiftiethOfABusyLink(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, 0, []window{{a: 1, b: 10, start: 1, end: 6}})
 	heard := net.hearParts()
 	net.postParcels(10, make([]int, 100)...)
@@ -59,6 +61,7 @@ func TestParcelsTakeAFiftiethOfABusyLink(t *testing.T) {
 }
 
 func TestNoParcelTakesAMeteredLinkOrGoesToAnEarlierRelease(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		at           level.Level
 		first, trunk bool
@@ -75,6 +78,7 @@ func TestNoParcelTakesAMeteredLinkOrGoesToAnEarlierRelease(t *testing.T) {
 }
 
 func TestARelayBoundsItsParcelsAndTakesTheRestLater(t *testing.T) {
+	t.Parallel()
 	net := newNetwork(t, 20e6, append(repeated(40, 9, window{a: 1, b: 2, start: 60, end: 70}), window{a: 2, b: 10, start: 1, end: 500}))
 	heard := net.hearParts()
 	net.postParcels(10, make([]int, 100)...)

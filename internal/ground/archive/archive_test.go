@@ -149,6 +149,7 @@ func texts(book api.Logbook) (all []string) {
 }
 
 func TestEveryEventArrivesOnceAndEverySampleIsForwardedThroughDrawnFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		r, forwarded := newRig(seed, 1<<30), map[int64]bool{}
 		r.forward = func(series logbook.Series) error {
@@ -205,6 +206,7 @@ func TestEveryEventArrivesOnceAndEverySampleIsForwardedThroughDrawnFaults(t *tes
 }
 
 func TestWhatAMachineOrASiteCouldNotKeepIsShownAsAGap(t *testing.T) {
+	t.Parallel()
 	r := newRig(1, 1<<30)
 	r.recorder.Connect(nil)
 	for i := range 250 {
@@ -236,6 +238,7 @@ func TestWhatAMachineOrASiteCouldNotKeepIsShownAsAGap(t *testing.T) {
 }
 
 func TestAnAppThatFloodsHidesNoOtherAndIsOneLine(t *testing.T) {
+	t.Parallel()
 	r := newRig(1, 1<<30)
 	for range 500 {
 		r.recorder.Note(logbook.Event{Kind: logbook.Exit, App: "noisy", Text: "exit status 1"})
@@ -256,6 +259,7 @@ func TestAnAppThatFloodsHidesNoOtherAndIsOneLine(t *testing.T) {
 }
 
 func TestAShortWindowBringsTheExtremesAndTheMinutesAroundAnEvent(t *testing.T) {
+	t.Parallel()
 	r := newRig(1, 1<<30)
 	r.room = 0
 	r.sampleFor(95, 200)
@@ -281,6 +285,7 @@ func TestAShortWindowBringsTheExtremesAndTheMinutesAroundAnEvent(t *testing.T) {
 }
 
 func TestEveryStoreLevelsOffAndDropsMinutesFirst(t *testing.T) {
+	t.Parallel()
 	const limit = 100_000
 	r := newRig(1, limit)
 	r.recorder.Note(logbook.Event{Kind: logbook.Warning, Text: "early"})
@@ -300,6 +305,7 @@ func TestEveryStoreLevelsOffAndDropsMinutesFirst(t *testing.T) {
 }
 
 func TestSamplesThatAreRefusedHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
 	r, taken := newRig(1, 1<<30), map[int64]bool{}
 	r.forward = func(series logbook.Series) error {
 		for _, samples := range series {

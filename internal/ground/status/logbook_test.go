@@ -14,6 +14,7 @@ import (
 const wasDown, restarting = "app-was-down/nav on a", "app-restarting/nav on a"
 
 func TestAnAppIsRestartingFromItsThirdExitUntilAQuietHour(t *testing.T) {
+	t.Parallel()
 	r := installed(t)
 	var exits message.Exits
 	hear := func(after time.Duration, healthy int) {
@@ -44,6 +45,7 @@ func TestAnAppIsRestartingFromItsThirdExitUntilAQuietHour(t *testing.T) {
 }
 
 func TestAFillingDiskIsOneAlertForItsMachine(t *testing.T) {
+	t.Parallel()
 	r := installed(t)
 	r.later(message.Report{Disks: []message.Disk{
 		{Source: "machine/1", Path: "/data", Full: r.Fixture.Now.Unix()},
@@ -68,6 +70,7 @@ func TestAFillingDiskIsOneAlertForItsMachine(t *testing.T) {
 }
 
 func TestAViewerReadsOnlyItsOwnLogbooks(t *testing.T) {
+	t.Parallel()
 	view := installed(t).view(api.Caller{Name: "ann", Grants: []api.Grant{{Role: api.Viewer, Apps: []string{"other"}, Clusters: []string{"a"}}}})
 	if questions, err := view.Logbooks(api.LogbookQuery{}); err != nil || len(questions) != 1 || questions[0].Sees(lt.App) || questions[0].SeesAll {
 		t.Errorf("%+v: %v", questions, err)
