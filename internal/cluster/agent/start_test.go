@@ -61,6 +61,8 @@ type benchRuntime struct {
 func (r benchRuntime) Retain([]digest.Sum) {}
 func (r benchRuntime) Start(Instance)      { r.steps = append(r.steps, "start") }
 
+func (r benchRuntime) Tail(string, bool, int, func([]byte, int64)) {}
+
 func (r benchRuntime) Watch(events func(Event)) []Instance {
 	r.events = events
 	return nil

@@ -8,7 +8,7 @@ import {signersCard} from '../signers.js';
 import {byName, count, labelsOf, names, relative, size} from '../format.js';
 import {levelsCard} from '../levels.js';
 import {deploys, follow, hasRole, isLarge, mostClusters, read, readIfAny, search} from '../live.js';
-import {age, appLink, button, card, clusterLink, desiredBadge, empty, filter, fold, heading, lastSeen, meter, muted, pageQuery, pages, showChoice, sightingOf, table, tallyBadges, warning, when} from '../parts.js';
+import {age, appLink, button, card, clusterLink, desiredBadge, empty, filter, fold, heading, lastSeen, logbookLink, meter, muted, pageQuery, pages, showChoice, sightingOf, table, tallyBadges, warning, when} from '../parts.js';
 import {linksCard} from '../links.js';
 import {buildersCard} from '../builders.js';
 import {replicasCard} from '../replicas.js';
