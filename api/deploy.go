@@ -30,21 +30,40 @@ const slowestCopy = 5_000_000
 // Artifacts gives each of a deploy's targets its release, by the target's name.
 type Artifacts map[string]*release.Artifact
 
-// name fills in a submission's releases, and returns each of them once, in the order of AllReleases.
-func (a Artifacts) name(submission *Submission) (distinct []*release.Artifact) {
-	submission.Action, submission.Releases = Deploy, map[string]digest.Sum{}
+// name fills in a submission's releases, and returns each of them once, in the order of Uploads.
+func (a Artifacts) name(submission *Submission, fixes Artifacts) (distinct []*release.Artifact) {
 	byID := map[digest.Sum]*release.Artifact{}
-	for _, cluster := range slices.Backward(slices.Sorted(maps.Keys(a))) {
-		submission.Release = a[cluster].ID()
-		submission.Releases[cluster], byID[submission.Release] = submission.Release, a[cluster]
+	submission.Action = Deploy
+	if len(a) > 0 {
+		submission.Release, submission.Releases = a.releases(byID)
 	}
-	if len(byID) == 1 {
-		submission.Releases = nil
+	if len(fixes) > 0 {
+		fix := new(*cmp.Or(submission.Hotfix, &Hotfix{}))
+		if fix.Release, fix.Releases = fixes.releases(byID); fix.Releases != nil {
+			fix.Release = digest.Sum{}
+		}
+		submission.Hotfix = fix
 	}
-	for _, id := range submission.AllReleases() {
-		distinct = append(distinct, byID[id])
+	for _, id := range submission.Uploads() {
+		if byID[id] != nil {
+			distinct = append(distinct, byID[id])
+		}
 	}
 	return distinct
+}
+
+// releases gives the first target's release, and each target's if they differ. It adds them to an index.
+func (a Artifacts) releases(byID map[digest.Sum]*release.Artifact) (first digest.Sum, each map[string]digest.Sum) {
+	each, differ := map[string]digest.Sum{}, false
+	for _, cluster := range slices.Sorted(maps.Keys(a)) {
+		id := a[cluster].ID()
+		first = cmp.Or(first, id)
+		each[cluster], byID[id], differ = id, a[cluster], differ || id != first
+	}
+	if !differ {
+		return first, nil
+	}
+	return first, each
 }
 
 // Deploy uploads what the ground lacks of an artifact, and saves a generation.
@@ -55,11 +74,16 @@ func (c *Client) Deploy(ctx context.Context, submission Submission, artifact *re
 
 // DeployEach is Deploy for targets whose releases may differ.
 func (c *Client) DeployEach(ctx context.Context, submission Submission, artifacts Artifacts, progress func(sent, total int64)) (Saved, error) {
+	return c.DeployHotfix(ctx, submission, artifacts, nil, progress)
+}
+
+// DeployHotfix is DeployEach with the releases of its Hotfix too. artifacts is empty if the submission names a release that the ground has.
+func (c *Client) DeployHotfix(ctx context.Context, submission Submission, artifacts, fixes Artifacts, progress func(sent, total int64)) (Saved, error) {
 	submission.RequestID = cmp.Or(submission.RequestID, rand.Text())
-	if _, err := c.tryDeploy(ctx, submission, artifacts, true); err != nil {
+	if _, err := c.tryDeploy(ctx, submission, artifacts, fixes, true); err != nil {
 		return Saved{}, err
 	}
-	patient, distinct := *c, artifacts.name(&submission)
+	patient, distinct := *c, artifacts.name(&submission, fixes)
 	for _, artifact := range distinct {
 		patient.patience += time.Duration(artifact.UniqueSize()/slowestCopy) * time.Second
 	}
@@ -79,11 +103,16 @@ func (c *Client) DeployEach(ctx context.Context, submission Submission, artifact
 
 // TryDeployEach answers as DeployEach would, and neither uploads nor saves anything.
 func (c *Client) TryDeployEach(ctx context.Context, submission Submission, artifacts Artifacts) (Saved, error) {
-	return c.tryDeploy(ctx, submission, artifacts, false)
+	return c.TryDeployHotfix(ctx, submission, artifacts, nil)
 }
 
-func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts Artifacts, earnest bool) (Saved, error) {
-	distinct := artifacts.name(&submission)
+// TryDeployHotfix does the same for DeployHotfix.
+func (c *Client) TryDeployHotfix(ctx context.Context, submission Submission, artifacts, fixes Artifacts) (Saved, error) {
+	return c.tryDeploy(ctx, submission, artifacts, fixes, false)
+}
+
+func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts, fixes Artifacts, earnest bool) (Saved, error) {
+	distinct := artifacts.name(&submission, fixes)
 	if err := submission.Validate(); err != nil {
 		return Saved{}, err
 	}
@@ -99,6 +128,9 @@ func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts
 		}
 	}
 	try := func(sizes []Sizes, earnest bool) (Saved, error) {
+		if len(artifacts) == 0 { // only the hotfix is to be uploaded
+			return c.Try(ctx, Trial{Submission: submission, Further: sizes, Earnest: earnest})
+		}
 		return c.Try(ctx, Trial{Submission: submission, Size: sizes[0].Size, Missing: sizes[0].Missing, Added: sizes[0].Added, Guess: sizes[0].Guess, Further: sizes[1:], Earnest: earnest})
 	}
 	// What one replica lacks is only a guess at what a cluster lacks. It will do to let an upload begin.
@@ -128,7 +160,7 @@ func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts
 	for i, artifact := range distinct {
 		sampled[i].Guess = c.guess(ctx, artifact, sizes[i].Added)
 	}
-	// A ground of release 2.0 refuses the guesses.
+	// During an upgrade, the trial may reach a replica of release 2.0, which refuses the guesses.
 	if measured, err := try(sampled, false); KindOf(err) != Invalid {
 		return measured, err
 	}
@@ -138,18 +170,24 @@ func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts
 // guess samples an artifact as the ground does a saved one, against the nearest of some bases.
 // What cannot be guessed is left zero, which only makes the forecast cautious.
 func (c *Client) guess(ctx context.Context, artifact *release.Artifact, added map[string]int64) (guessed Guess) {
-	guessed.Install, _, _ = guess.Patch(ctx, artifact.Manifest, nil, artifact)
 	var nearest string
 	for _, base := range slices.Sorted(maps.Keys(added)) {
 		if added[base] > 0 && (nearest == "" || added[base] < added[nearest]) {
 			nearest = base
 		}
 	}
-	if nearest != "" && c.steadily(ctx, c.home(artifact), func(l line) (err error) {
-		guessed.Upgrade, err = l.uploader().Guess(ctx, artifact.Manifest, artifact, nearest)
+	taken := false
+	_ = c.steadily(ctx, c.home(artifact), func(l line) (err error) {
+		if taken, err = l.takesGuesses(ctx); !taken || nearest == "" {
+			return err
+		}
+		if guessed.Upgrade, err = l.uploader().Guess(ctx, artifact.Manifest, artifact, nearest); err == nil {
+			guessed.Changed = added[nearest]
+		}
 		return uploadError(err)
-	}) == nil {
-		guessed.Changed = added[nearest]
+	})
+	if taken {
+		guessed.Install, _, _ = guess.Patch(ctx, artifact.Manifest, nil, artifact)
 	}
 	return guessed
 }

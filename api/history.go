@@ -23,6 +23,8 @@ type Generation struct {
 	Priority   string    `json:"priority"`
 	Required   bool      `json:"required,omitempty"`
 	Abandon    bool      `json:"abandon,omitempty"`
+	// Hotfix is set for the urgent one of two generations that were saved together.
+	Hotfix bool `json:"hotfix,omitempty"`
 	// Purge is set for a removal that deletes the data too.
 	Purge bool `json:"purge,omitempty"`
 	// Release is empty for a removal, or if it differs between the clusters.

@@ -37,6 +37,8 @@ type (
 type (
 	AppDerived    = spec.Derived
 	Architectures = spec.Architectures
+	Generations   = spec.Generations
+	GenerationRun = spec.Run
 )
 
 // AllMachines is replicas: all.

@@ -87,6 +87,7 @@ type Submission struct {
 	// NotBefore stages the generation: it travels now, and begins at this time.
 	NotBefore time.Time `json:"notBefore,omitzero" cbor:"15,keyasint,omitzero"`
 	Waves     *Waves    `json:"waves,omitempty" cbor:"16,keyasint,omitzero"`
+	Hotfix    *Hotfix   `json:"hotfix,omitempty" cbor:"290,keyasint,omitzero"`
 }
 
 // Reuses reports whether a deploy takes a release that the app has had.
@@ -107,6 +108,17 @@ func (s *Submission) NoteSource(cluster string, source digest.Sum) {
 func (s Submission) AllReleases() []digest.Sum {
 	further := slices.Compact(slices.SortedFunc(maps.Values(s.Releases), digest.Sum.Compare))
 	return append([]digest.Sum{s.Release}, slices.DeleteFunc(further, func(id digest.Sum) bool { return id == s.Release })...)
+}
+
+// Uploads is AllReleases, and then the hotfix's others.
+func (s Submission) Uploads() []digest.Sum {
+	own := s.AllReleases()
+	return append(own, slices.DeleteFunc(s.Hotfix.AllReleases(), func(id digest.Sum) bool { return slices.Contains(own, id) })...)
+}
+
+// IsUrgent reports whether it saves an urgent generation.
+func (s Submission) IsUrgent() bool {
+	return s.Hotfix != nil || s.EffectivePriority() == message.Urgent
 }
 
 // ReleaseFor is what a deploy runs on a target. It is zero for one that Releases leaves out.
@@ -218,6 +230,8 @@ type Saved struct {
 	Clusters []Target `json:"clusters"`
 	// Warnings say what is known not to work as asked. None keeps a submission from being saved.
 	Warnings Warnings `json:"warnings,omitempty"`
+	// Hotfix is the urgent generation that was saved before this one, if any target could take it.
+	Hotfix *Saved `json:"hotfix,omitempty"`
 }
 
 // Target is what a submission means for one cluster.
@@ -247,6 +261,8 @@ type Target struct {
 	Removal *Removal `json:"removal,omitempty"`
 	// Probation is set for a deploy that has one, if it has an ETA.
 	Probation *ProbationForecast `json:"probation,omitempty"`
+	// HotfixETA is when a hotfix would run, if earlier versions' bytes make this urgent generation later than that.
+	HotfixETA *time.Time `json:"hotfixEta,omitempty"`
 	// QuotaLeft counts this generation as held.
 	QuotaLeft int64    `json:"quotaLeft"`
 	Forecast  Forecast `json:"forecast"`

@@ -56,7 +56,7 @@ func (s Submission) Validate() error {
 			return Errorf(Invalid, "%v", err)
 		}
 	}
-	return nil
+	return s.checkHotfix()
 }
 
 // Validate returns a steering's first mistake, as an Invalid error.

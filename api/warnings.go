@@ -34,6 +34,8 @@ const (
 	WarnPurgeStays WarningKind = "purge-stays"
 	// WarnUnsigned is of a dry run that would be refused for its signature, or of an unchanged app that lacks a good one.
 	WarnUnsigned WarningKind = "unsigned"
+	// WarnNoHotfix is of a cluster that gets only the second generation of a hotfix.
+	WarnNoHotfix WarningKind = "no-hotfix"
 	// WarnLevel is of a setting that means something else at the cluster's level.
 	WarnLevel WarningKind = "lower-level"
 )

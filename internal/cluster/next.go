@@ -37,7 +37,7 @@ func (c *Controller) obstacle(a *tracked, r *app.Record, intent message.Intent) 
 	if reason, waits = r.Obstacle(intent, c.config.Depot.Has, c.reached); waits {
 		return reason, true
 	}
-	hooked, barred := len(intent.Spec.Hooks.BeforeRollout) > 0, a.Known.Floor.Bars(intent.Generation)
+	hooked, barred := r.RunsHook(intent), a.Known.Floor.Bars(intent.Generation)
 	switch {
 	case hooked && !barred && c.keeper.Site().Doubt.Open():
 		return message.ForGround, true
@@ -48,7 +48,7 @@ func (c *Controller) obstacle(a *tracked, r *app.Record, intent message.Intent) 
 		return message.ForCrew, true
 	case intent.Purge && c.controls.fetches(a.Name):
 		return message.ForFetch, true
-	case !c.view(a).NeedsMet(intent.Spec):
+	case intent.Hotfix == nil && !c.view(a).NeedsMet(intent.Spec): // a hotfix keeps the needs of the version that runs
 		return message.ForNeed, true
 	case r.Hook != nil || a.Known.Run.Runs.State == message.RunOpen || slices.ContainsFunc(slots, func(s *place.Slot) bool { return s.Hook.State.Open() && !c.unstoppable(s) }):
 		return message.ForHook, true

@@ -62,7 +62,7 @@ func (c *Controller) gateOpen(a *tracked, r *app.Record, intent message.Intent) 
 	replayed := known.Revision{Generation: intent.Generation, Revision: intent.Revision}.Compare(a.Known.Shut) < 0 || intent.Generation <= r.Floor.Generation
 	// Only a deploy that is staged for later leaves an older wave to open.
 	supersedes := func(w message.Intent) bool {
-		return w.Generation > intent.Generation && (w.Paused || c.reached(w.NotBefore))
+		return w.Generation > intent.Generation && !intent.IsFollowedBy(w) && (w.Paused || c.reached(w.NotBefore))
 	}
 	return len(intent.Wave.Gate) > 0 && !replayed && !slices.ContainsFunc(intent.Wave.Gate, silent) &&
 		!r.TakesBack(intent.Generation) && !slices.ContainsFunc(r.Waiting, supersedes)

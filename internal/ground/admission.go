@@ -2,7 +2,6 @@ package ground
 
 import (
 	"lodestar/api"
-	"lodestar/internal/protocol/message"
 )
 
 // A ground that is given more than it can do says so at once, and the client asks again. Work that
@@ -19,7 +18,7 @@ const (
 
 // admit starts a submission, unless it can wait and the replica is overloaded.
 func admit[T any](g *Ground, submission api.Submission, done func(T, error), start func(done func(T, error))) {
-	if submission.EffectivePriority() == message.Urgent {
+	if submission.IsUrgent() {
 		start(done)
 		return
 	}

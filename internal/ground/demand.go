@@ -170,6 +170,12 @@ func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, courier 
 		if step.Release.IsZero() || (step.Generation < removal && !need) {
 			continue
 		}
+		if pair.Misfits(step) && !need {
+			continue
+		}
+		if i > 0 && pair.Misfits(pair.Steps[i-1]) { // the urgent change waits for this one
+			step.Priority = min(step.Priority, pair.Steps[i-1].Priority)
+		}
 		holding, held := holdings[step.Release]
 		work = depot.Work{Changed: min(work.Changed+holding.Added, step.Size), Guess: min(work.Guess+cmp.Or(holding.Guess, holding.Added), step.Size)}
 		if !courier.Base && slices.Contains(courier.Releases, step.Release) {
@@ -182,7 +188,7 @@ func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, courier 
 			(!need || i == len(pair.Steps)-1 && !wait.until.IsZero())
 		intent := planner.Intent{
 			Generation: step.Generation, Release: step.Release, Priority: step.Priority, Saved: api.Unix(step.Saved), Needed: need, Open: open,
-			Rollback: step.Action != api.Deploy, Size: step.Size, Work: work, AfterGap: wait.batched || pair.FollowsGap(i),
+			Rollback: step.Action != api.Deploy, Hotfix: step.Hotfix != nil, Size: step.Size, Work: work, AfterGap: wait.batched || pair.FollowsGap(i),
 		}
 		if open && (wait.all || inBatch) {
 			if need {

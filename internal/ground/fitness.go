@@ -32,7 +32,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		if unread = err; err == nil && len(manifest.Entries()) > mostEntries {
 			fault = fmt.Errorf("it has %d files, and %s has the memory for %d; pack small files together, or add memory", len(manifest.Entries()), smallest, mostEntries)
 		} else if err == nil {
-			_, fault = inspect.Release(submit.Submission.Spec, manifest, chunks)
+			_, fault = inspect.Release(submit.Submission.SpecOf(id), manifest, chunks)
 			fault = cmp.Or(fault, inspect.Secrets(submit.Submission.Secrets, manifest, chunks))
 			foreign = inspect.Foreign(submit.Submission.Spec, manifest, chunks)
 		}
@@ -57,7 +57,7 @@ func (g *Ground) mostEntries(submission api.Submission, id digest.Sum) (most int
 	most, site = cmp.Or(g.config.MostEntries, release.MaxEntries), "the ground"
 	clusters, _ := g.ledger.Targets(submission)
 	for _, cluster := range clusters {
-		if known := g.ledger.Site(cluster); known != nil && submission.ReleaseFor(cluster) == id && cmp.Or(known.Report.Equipment.MostEntries, most) < most {
+		if known := g.ledger.Site(cluster); known != nil && submission.Sends(cluster, id) && cmp.Or(known.Report.Equipment.MostEntries, most) < most {
 			most, site = known.Report.Equipment.MostEntries, cluster
 		}
 	}

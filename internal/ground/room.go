@@ -7,7 +7,6 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/lan"
-	"lodestar/internal/protocol/message"
 )
 
 // spare is the room left for work that is not urgent, once the patches that are
@@ -26,7 +25,7 @@ func (g *Ground) spare() (bytes int64, short bool) {
 // crowded is called first if no other replica would save the deploy either.
 func (g *Ground) checkRoom(submit ledger.Submit, coming int64, crowded func(), done func(error)) {
 	submission := submit.Submission
-	if submit.Refused != nil || submission.Action != api.Deploy || submission.EffectivePriority() == message.Urgent {
+	if submit.Refused != nil || submission.Action != api.Deploy || submission.IsUrgent() {
 		done(nil)
 		return
 	}

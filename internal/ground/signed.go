@@ -1,6 +1,7 @@
 package ground
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -41,11 +42,17 @@ func (g *Ground) approve(submit ledger.Submit, clusters []string, reuses bool) (
 	if reuses {
 		advice = "A key signs nothing under --release, since only the ground would vouch for those files. Deploy from the artifact instead; it is not sent again"
 	}
+	if submission.Hotfix != nil && len(submission.Hotfix.AllReleases()) == 0 {
+		problem, advice = errors.New("no signature covers whatever release a cluster runs"), "Give --hotfix the running release's artifact, and sign with --key; it is not sent again"
+	}
 	var refusal *api.Error
 	submit = g.derive(submit, clusters, func(cluster string, app *spec.App) {
 		release, err := submission.ReleaseFor(cluster), problem
 		if err == nil {
 			err = build.Covers(submission.App, release, *app, secrets)
+		}
+		if fix := submission.Hotfix; err == nil && fix != nil && !fix.ReleaseFor(cluster).IsZero() {
+			err = build.Covers(submission.App, fix.ReleaseFor(cluster), *app, secrets)
 		}
 		if err == nil {
 			app.Signature = build.Signature

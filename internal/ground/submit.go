@@ -68,7 +68,7 @@ func (g *Ground) submit(caller api.Caller, submission api.Submission, request le
 			}
 			g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, func(saved api.Saved, err error) {
 				if err == nil {
-					saved.Warnings = append(saved.Warnings, submit.Warnings...)
+					saved.Warnings = slices.Concat(saved.Warnings, submit.Warnings, status.HotfixWarnings(submission, saved))
 				}
 				done(saved, err)
 			}))
@@ -78,7 +78,7 @@ func (g *Ground) submit(caller api.Caller, submission api.Submission, request le
 			return
 		}
 		disown := func() {
-			for _, release := range submission.AllReleases() {
+			for _, release := range submission.Uploads() {
 				g.config.Depot.Disown(release)
 			}
 		}
@@ -127,9 +127,9 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 			var refusal *api.Error
 			targets, _ := g.ledger.Targets(submission)
 			describe(g, caller, len(targets), func(view status.View) (quoted api.Saved, _ error) {
-				var draft ledger.Draft
-				if draft, refusal = view.Ledger.Draft(caller, submit, view.Now().Unix()); refusal == nil {
-					quoted = view.Quote(submission.App, draft)
+				var all []api.Saved
+				if all, refusal = view.Rehearse(submit); refusal == nil {
+					quoted = all[0]
 				}
 				return quoted, nil
 			}, func(quoted api.Saved, err error) {
@@ -137,7 +137,7 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 				case err != nil:
 					done(api.Saved{}, err)
 				case refusal == nil:
-					quoted.Bases, quoted.Warnings = guessed, append(quoted.Warnings, submit.Warnings...)
+					quoted.Bases, quoted.Warnings = guessed, slices.Concat(quoted.Warnings, submit.Warnings, status.HotfixWarnings(submission, quoted))
 					g.foreseeRemoval(submission, withDearest(quoted, submit.Dearest), done)
 				case trial.Earnest:
 					submit.Refused = refusal
@@ -174,7 +174,7 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 				done(api.Saved{}, err)
 				return
 			}
-			inTurn(submit, submit.Submission.AllReleases(), quote, measure)
+			inTurn(submit, submit.Submission.Uploads(), quote, measure)
 		})
 	})
 }
@@ -272,6 +272,7 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 				submit.Measure.Bases = append(submit.Measure.Bases, base)
 			}
 		}
+		submit.Measure.Bases = g.withHotfixBases(submit.Measure.Bases, submission, clusters)
 		g.seal(submit, func(submit ledger.Submit, err error) {
 			if err != nil {
 				done(api.Saved{}, err)
@@ -282,6 +283,20 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 			})
 		})
 	})
+}
+
+// withHotfixBases adds the releases that a submission's fixes were built on, so that those are measured against them.
+func (g *Ground) withHotfixBases(releases []digest.Sum, submission api.Submission, clusters []string) []digest.Sum {
+	if len(submission.Hotfix.AllReleases()) == 0 {
+		return releases
+	}
+	bases, _ := g.ledger.HotfixBases(submission, clusters, g.config.Node.Now().Unix()) // the ledger repeats a refusal
+	for _, cluster := range clusters {
+		if base := bases[cluster].Release; !base.IsZero() && !slices.Contains(releases, base) && g.ledger.Keeps(g.ledger.App(submission.App), base) {
+			releases = append(releases, base)
+		}
+	}
+	return releases
 }
 
 func (g *Ground) away(cluster string) bool {
@@ -307,7 +322,7 @@ func (g *Ground) saved(caller api.Caller, app string, done func(api.Saved, error
 // the first may be collected before the intent is saved, it secures them all again.
 func (g *Ground) secureAll(submit ledger.Submit, step func(ledger.Submit, digest.Sum, func(ledger.Submit, error)), done func(ledger.Submit, error)) {
 	began := g.loop.Elapsed()
-	inTurn(submit, submit.Submission.AllReleases(), func(submit ledger.Submit, err error) {
+	inTurn(submit, submit.Submission.Uploads(), func(submit ledger.Submit, err error) {
 		if err == nil && submit.Refused == nil && g.loop.Elapsed()-began > loop.Wall(g.loop, depot.Grace/2) {
 			g.secureAll(submit, g.replicate, done)
 			return

@@ -15,7 +15,7 @@ func (g *Ground) foreign(caller api.Caller, submit ledger.Submit, done func([]di
 		done(nil)
 		return
 	}
-	releases := slices.DeleteFunc(submit.Submission.AllReleases(), func(id digest.Sum) bool { return g.MayRead(caller, id) })
+	releases := slices.DeleteFunc(submit.Submission.Uploads(), func(id digest.Sum) bool { return g.MayRead(caller, id) })
 	g.loop.Go(func() {
 		releases = slices.DeleteFunc(releases, func(id digest.Sum) bool { return g.config.Uploaded(caller.Name, id) })
 	}, func() { done(releases) })

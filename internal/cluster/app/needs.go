@@ -17,7 +17,8 @@ func (r *Record) Meets(need uint64) bool {
 	if need < r.Proven {
 		need = r.originOf(need)
 	}
-	return r.Proven > 0 && message.Meets(r.Proven, r.GoodOrigin(), need)
+	lacked := r.Good != nil && r.Good.Spec.Lacks.Has(need)
+	return r.Proven > 0 && !lacked && message.Meets(r.Proven, r.GoodOrigin(), need)
 }
 
 // GoodOrigin is the deploy that brought the last good version, or 0 if there is none.

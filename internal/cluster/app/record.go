@@ -223,6 +223,8 @@ func (r *Record) conclude(o message.Outcome) {
 
 // Begin makes a waiting intent the current generation.
 func (r *Record) Begin(intent message.Intent, now int64) {
+	hash := intent.Hash()
+	intent, _ = r.resolve(intent) // Obstacle has seen that it fits
 	r.noteSpared(intent)
 	r.noteOutside(intent.Generation)
 	r.noteAbandon(intent)
@@ -239,7 +241,7 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 	r.Waiting = r.Waiting[1:]
 	r.noteWave(intent, now)
 	r.noteOrigin(intent)
-	r.Generation, r.Intent, r.Note, r.Cause, r.Unlisted = intent.Generation, intent.Hash(), "", 0, 0
+	r.Generation, r.Intent, r.Note, r.Cause, r.Unlisted = intent.Generation, hash, "", 0, 0
 	r.Required, r.Rollback, r.Passed, r.Lost = intent.Required, intent.Rollback, false, nil
 	// After an override, the cluster may have forgotten a purge that the ground no longer
 	// sends. This generation would start on its data. Data made since has a later tag, and stays.

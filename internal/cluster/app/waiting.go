@@ -109,7 +109,7 @@ func (r *Record) Obstacle(intent message.Intent, has func(digest.Sum) bool, reac
 		return message.ForDecision, true
 	case unsettled(after) || slices.ContainsFunc(r.Waiting, purgesFirst):
 		return message.ForRequired, true
-	case !intent.Required && !intent.Remove && slices.ContainsFunc(r.Waiting, undoes):
+	case !intent.Required && !intent.Remove && slices.ContainsFunc(r.Waiting, undoes), r.awaitsFix(intent, reached):
 		return message.ForRollout, true
 	case !intent.Release.IsZero() && !has(intent.Release):
 		return message.ForRelease, true
@@ -119,6 +119,8 @@ func (r *Record) Obstacle(intent message.Intent, has func(digest.Sum) bool, reac
 		return message.ForTimeAfterLoss, true
 	case !reached(intent.NotBefore):
 		return message.ForTime, true
+	case r.misfits(intent, has):
+		return message.ForSecond, true
 	}
 	return 0, false
 }

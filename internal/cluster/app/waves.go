@@ -31,10 +31,10 @@ func (r *Record) TakesBack(generation uint64) bool {
 // awaitsWave reports whether an intent is of a later wave, which has yet to open.
 func awaitsWave(w message.Intent) bool { return w.Paused && w.Wave.Ticket != message.Ticket{} }
 
-// behindGate is the intents that wait behind the first of a later wave.
+// behindGate is the intents that wait behind the first of a later wave, and will supersede it.
 func (r *Record) behindGate() []message.Intent {
 	if first := slices.IndexFunc(r.Waiting, awaitsWave); first >= 0 {
-		return r.Waiting[first+1:]
+		return slices.DeleteFunc(slices.Clone(r.Waiting[first+1:]), r.Waiting[first].IsFollowedBy)
 	}
 	return nil
 }

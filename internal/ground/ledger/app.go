@@ -145,6 +145,8 @@ type Generation struct {
 	Sources      map[string]digest.Sum   `cbor:"87,keyasint,omitempty"`
 	// Version is a deploy's metadata.version.
 	Version string `cbor:"90,keyasint,omitempty"`
+	// Hotfix is set on the first of a submission's two generations.
+	Hotfix bool `cbor:"290,keyasint,omitempty"`
 }
 
 // SpecOn is how a deploy runs on one of its clusters.

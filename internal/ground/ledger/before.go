@@ -132,7 +132,7 @@ func (current) overshoots(pair *Pair, target Step) bool {
 		case step.Settled() || step.Generation <= target.Generation:
 			return false
 		case step.LastGood:
-			followed = true
+			followed = followed || step.Hotfix == nil
 		case followed && step.Action != api.Deploy && step.Origin > target.Origin:
 			return true
 		}
@@ -143,7 +143,8 @@ func (current) overshoots(pair *Pair, target Step) bool {
 // targetSparing is rollbackTarget with some steps that no failure bars, and some that do not count at all.
 func (l *Ledger) targetSparing(pair *Pair, now int64, waive bool, spare, omit func(Step) bool) (Step, bool) {
 	var failed, retreats []Step
-	before, nextRan := false, uint64(math.MaxUint64)
+	// latest is the deploy or removal that is undone, and its hotfix with it.
+	latest, nextRan := Step{}, uint64(math.MaxUint64)
 	for step, inEffect := range l.effects(pair, now) {
 		inEffect = inEffect && !omit(step)
 		if step.Outcome.State == message.Failed || pair.reverts(step) {
@@ -154,16 +155,18 @@ func (l *Ledger) targetSparing(pair *Pair, now int64, waive bool, spare, omit fu
 			nextRan = step.Generation
 		}
 		switch {
-		case !before:
-			before = step.Action == api.Deploy || step.Action == api.Remove
-		case !inEffect, waive && step.binding() && !pair.Begun(step):
+		case latest.Generation == 0:
+			if step.Action == api.Deploy || step.Action == api.Remove {
+				latest = step
+			}
+		case step.isFollowedBy(latest), !inEffect, waive && step.binding() && !pair.Begun(step):
 		case step.Removes():
 			return Step{}, false
 		case step.LastGood, slices.ContainsFunc(retreats, step.takenBackBy):
 		case spare(step), !l.hasFailed(pair, step, failed) && !l.failedElsewhere(pair, step):
 			return step, true
 		}
-		if inEffect && step.Action != api.Deploy && !step.Removes() {
+		if inEffect && step.retreats() {
 			retreats = append(retreats, step)
 		}
 	}

@@ -105,6 +105,9 @@ func (u *update) perform() (Result, api.AuditEntry) {
 		submission := u.Submit.Submission
 		clusters, _ := u.Targets(submission)
 		detail := submission.EffectivePriority().String()
+		if submission.Hotfix != nil {
+			detail += ", with a hotfix"
+		}
 		if submission.Abandon {
 			detail += ", waiving required generations"
 		}
@@ -112,11 +115,8 @@ func (u *update) perform() (Result, api.AuditEntry) {
 			detail += ", signed by " + u.Submit.SignedBy
 		}
 		u.trimClaims(submission.App, 0) // a staged removal may have come due
-		result := u.submit()
-		u.trimClaims(submission.App, result.Number)
-		if result.Refusal == nil {
-			u.claimDeployed(submission)
-		}
+		numbers, refusal := u.submit([]Submit{*u.Submit}, nil)
+		result := Result{Number: cmp.Or(numbers...), Refusal: refusal}
 		return result, api.AuditEntry{Action: string(submission.Action), App: submission.App, Clusters: clusters, Detail: detail}
 	case u.Steer != nil:
 		entry := api.AuditEntry{Action: string(u.Steer.Verb), App: u.Steer.App, Clusters: u.Steer.Targets.Clusters}

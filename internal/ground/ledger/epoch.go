@@ -233,8 +233,7 @@ func (l *Ledger) lastGood(pair *Pair, now int64) *message.Intent {
 		}
 		if pair.Shown != nil && step.Generation <= pair.Shown.Status.Generation {
 			if stated, proven, ok := l.statedGood(pair); ok {
-				intent := l.Intent(pair, stated)
-				return &message.Intent{Generation: proven, Origin: stated.Origin, Release: intent.Release, Spec: intent.Spec}
+				return &message.Intent{Generation: proven, Origin: stated.Origin, Release: stated.Release, Spec: l.SpecAsOf(pair, stated, proven)}
 			}
 		}
 		ran := step

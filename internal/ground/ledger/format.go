@@ -51,6 +51,8 @@ func (c Command) Needs() Need {
 		return Need{fourthFormat, "a decision"}
 	case c.Level() >= level.Third:
 		return Need{fourthFormat, "raising the ground's level"}
+	case c.Submit != nil && c.Submit.Submission.Hotfix != nil:
+		return Need{fourthFormat, "a hotfix"}
 	case c.Steer != nil && c.Steer.Verb == api.Waive:
 		return Need{fourthFormat, "a waiver other than --abandon"}
 	case c.Alerting != nil && len(c.Alerting.Changed) > 0:

@@ -20,6 +20,10 @@ func (l *Ledger) CheckLevels(submission api.Submission, sites []string) *api.Err
 			return api.Errorf(api.Conflict, "%s cannot go back: its level was raised, and the ground has lost that; run `lodestar levels raise --all`", sites[at])
 		}
 	}
+	if at := slices.IndexFunc(sites, func(site string) bool { return !l.TakesHotfixes(site) }); at >= 0 && submission.Hotfix != nil {
+		return api.Errorf(api.Conflict, "a hotfix needs level %v, and %s has level %v; upgrade it and run `lodestar levels raise %[2]s`, or deploy twice, first with --release running",
+			level.Third, sites[at], l.fleet.Level(sites[at]))
+	}
 	if submission.Action != api.Deploy {
 		return nil
 	}
@@ -37,6 +41,11 @@ func (l *Ledger) CheckLevels(submission api.Submission, sites []string) *api.Err
 		}
 	}
 	return nil
+}
+
+// TakesHotfixes reports whether a site, and the ground, know message.Hotfix.
+func (l *Ledger) TakesHotfixes(site string) bool {
+	return l.fleet.Level(site) >= level.Third && l.LeaderDecides()
 }
 
 // LostRaise reports whether a cluster has said that it has a higher level than a restored ledger gives it.

@@ -8,6 +8,8 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -35,4 +37,30 @@ func TestAClusterTakesNoAppPastItsLimitUntilOneIsPurged(t *testing.T) {
 	if refusal := check(-1, "a"); refusal != nil {
 		t.Errorf("after a purge, one more gave %v", refusal)
 	}
+}
+
+// Only a proposer may check the limit while a replica can run release 2.0, whose rules have none.
+func TestKnownBugConcurrentDeploysKeepToTheLimitOfAppsBelowLevel3(t *testing.T) {
+	t.Parallel()
+	d := lt.NewAt(level.Previous)
+	deploy := func(app int) api.Submission {
+		submission := lt.Deploy(1, "a")
+		submission.App = fmt.Sprint("app", app)
+		return submission
+	}
+	for app := range ledger.MaxAppsOfCluster - 1 {
+		d.SubmitAs(lt.Admin, deploy(app), 0, 0)
+	}
+	for _, app := range []int{-1, -2} {
+		if refusal := d.CheckLimits(deploy(app), []string{"a"}); refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+	saved(t, d.SubmitAs(lt.Admin, deploy(-1), 0, 0), 1)
+	knownbug.Shows(t, func() error {
+		if d.SubmitAs(lt.Admin, deploy(-2), 0, 0).Refusal == nil {
+			return fmt.Errorf("the cluster has %d apps", d.Pairs())
+		}
+		return nil
+	})
 }

@@ -13,7 +13,7 @@ import (
 
 // Meets reports whether an app that needs a generation of this one may begin once the step has run.
 func (s Step) Meets(need uint64) bool {
-	return !s.Removes() && (message.Meets(s.Generation, s.Origin, need) || slices.Contains(s.Repeats, need))
+	return !s.Removes() && !s.Lacks.Has(need) && (message.Meets(s.Generation, s.Origin, need) || slices.Contains(s.Repeats, need))
 }
 
 // mostRepeats bounds Step.Repeats, and repeatSearch the steps that are read to find them.
@@ -35,7 +35,12 @@ func (current) repeats(l *Ledger, pair *Pair, origin uint64) []uint64 {
 
 // Provides reports whether the cluster is known to have met a need of the pair's app.
 func (p *Pair) Provides(need uint64) bool {
-	return slices.ContainsFunc(p.Steps, func(s Step) bool { return s.ran() && (s.LastGood && s.Generation >= need || s.Meets(need)) })
+	return slices.ContainsFunc(p.Steps, func(s Step) bool { return s.ran() && (p.keptMeets(s, need) || s.Meets(need)) })
+}
+
+// keptMeets is Step.Meets for a step that left the release to the cluster.
+func (p *Pair) keptMeets(step Step, need uint64) bool {
+	return step.LastGood && step.Generation >= need && (step.Hotfix == nil || p.Reported().Good >= need)
 }
 
 // lacksNeed reports whether a step cannot have begun for want of another app: one has not met
@@ -60,7 +65,7 @@ func (l *Ledger) lacksNeed(pair *Pair, step Step, now int64) bool {
 // everMet is Provides with the steps that are no longer in play, as after the crew's revert.
 func (l *Ledger) everMet(pair *Pair, need uint64) bool {
 	for step := range l.past(pair) {
-		if step.Generation < need || step.ran() && (step.LastGood || step.Meets(need)) {
+		if step.Generation < need || step.ran() && (pair.keptMeets(step, need) || step.Meets(need)) {
 			return step.Generation >= need
 		}
 	}

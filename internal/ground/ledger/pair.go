@@ -7,6 +7,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // Step is one generation on one cluster. Times are Unix seconds.
@@ -16,7 +17,7 @@ type Step struct {
 	Priority   message.Priority `cbor:"3,keyasint,omitempty"`
 	Saved      int64            `cbor:"4,keyasint,omitempty"`
 	// Origin is the deploy whose release and spec it runs. It is zero for a
-	// removal, and for a rollback to the last good release.
+	// removal, and where LastGood leaves the release to the cluster.
 	Origin   uint64     `cbor:"5,keyasint,omitempty"`
 	Release  digest.Sum `cbor:"6,keyasint,omitzero"`
 	Size     int64      `cbor:"7,keyasint,omitempty"`
@@ -65,6 +66,9 @@ type Step struct {
 	Meanwhile uint64 `cbor:"59,keyasint,omitempty"`
 	// Yields is set if it was saved above the first level. While it is held back, the step before it is then needed.
 	Yields bool `cbor:"58,keyasint,omitempty"`
+	// Hotfix is its intent's, and Lacks its spec's.
+	Hotfix *message.Hotfix  `cbor:"290,keyasint,omitzero"`
+	Lacks  spec.Generations `cbor:"291,keyasint,omitempty"`
 }
 
 func (s Step) clashes(status message.AppStatus) bool {
@@ -211,7 +215,9 @@ func (p *Pair) Unsent() []*Step {
 		if (useful || stopped || step.Among(needed)) && !p.Confirmed(*step) {
 			unsent = append(unsent, step)
 		}
-		undone = undone || step.Action != api.Deploy && !step.HeldBack() && step.NotBefore <= step.Saved
+		if i == 0 || !p.Steps[i-1].isFollowedBy(*step) {
+			undone = undone || step.Action != api.Deploy && !step.HeldBack() && step.NotBefore <= step.Saved
+		}
 	}
 	slices.Reverse(unsent)
 	return unsent
@@ -274,6 +280,9 @@ func (l *Ledger) Pair(cluster, app string) *Pair {
 func (l *Ledger) Intent(pair *Pair, step Step) message.Intent {
 	origin, _ := l.Generation(pair.App, step.Origin)
 	own, _ := l.Generation(pair.App, step.Generation)
+	if step.ChangesSettings() {
+		origin = own
+	}
 	intent := intentOf(pair, step, origin)
 	intent.Abandon = own.Abandon
 	return intent
@@ -287,6 +296,7 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 		Remove: step.Removes(), Purge: step.Purge,
 		Revision: step.Revision, Paused: step.HeldBack(), NotBefore: step.NotBefore, Wave: step.Wave, Blank: step.Blank, Guess: step.Guess,
 	}
+	intent.Hotfix, intent.Spec.Lacks = step.Hotfix, step.Lacks
 	for i := range pair.Steps {
 		if earlier := &pair.Steps[i]; earlier.Purge && earlier.Generation < step.Generation && !earlier.Settled() && !earlier.HeldBack() && earlier.NotBefore <= step.Saved {
 			intent.LastPurge, intent.PurgeRevision = earlier.Generation, earlier.Revision

@@ -39,11 +39,14 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 	var target Step
 	var ok bool
 	newest := pair.Newest()
+	hotfix, hotfixBegun := pair.begunHotfix()
 	// A later wave's first install has nothing to go back to, and must not hold up the canary's rollback.
 	unopened := newest.HeldBack() && l.cancellable(pair)
 	switch {
 	case submission.To != 0:
-		if target, ok = l.Step(pair.Cluster, pair.App, submission.To); !ok || target.Origin == 0 || target.Generation < pair.Since {
+		if target, ok = l.Step(pair.Cluster, pair.App, submission.To); target.ChangesSettings() {
+			return Step{}, api.Errorf(api.NotFound, "generation %d of %s is a hotfix with no release of its own; deploy its file with --release and a generation", submission.To, pair.App)
+		} else if !ok || target.Origin == 0 || target.Generation < pair.Since {
 			return Step{}, api.Errorf(api.NotFound, "generation %d of %s put no release on %s", submission.To, pair.App, pair.Cluster)
 		}
 	case unopened && l.firstInstall(pair, now) && submission.LastGood:
@@ -54,6 +57,10 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 		}
 	case submission.Action == api.Cancel && !l.cancellable(pair):
 		return Step{}, api.Errorf(api.Conflict, "no deploy of %s is waiting for %s; rollback undoes one that has begun", pair.App, pair.Cluster)
+	case submission.Action == api.Cancel && hotfixBegun: // only the second generation is cancelled
+		if target = hotfix; hotfix.LastGood {
+			return Step{LastGood: true}, nil
+		}
 	case submission.Action == api.Cancel, unopened:
 		var refusal *api.Error
 		if submission.Action != api.Cancel {
@@ -78,7 +85,7 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 	if app := l.apps[pair.App]; l.expired(app, now) || !l.Keeps(app, target.Release) {
 		return Step{}, api.Errorf(api.Conflict, "the ground no longer keeps the release of generation %d of %s; deploy it again", target.Origin, pair.App)
 	}
-	step := Step{Origin: target.Origin, Release: target.Release, Size: target.Size}
+	step := Step{Origin: target.Origin, Release: target.Release, Size: target.Size, Lacks: target.Lacks}
 	if submission.To == 0 {
 		step.Guess = l.guess(target)
 	}
@@ -194,8 +201,10 @@ func (l *Ledger) keep(pair *Pair) []digest.Short {
 				break
 			}
 			if step.Generation < newest.Generation && !step.LastGood {
-				steps = append(steps, &step)
-				break
+				// The next patch starts from the release before a fix, which is only a branch.
+				if steps = append(steps, &step); step.Hotfix == nil {
+					break
+				}
 			}
 		}
 		if target, ok := l.rollbackTarget(pair, max(newest.Saved, newest.NotBefore), false); ok {

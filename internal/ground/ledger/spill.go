@@ -45,7 +45,10 @@ func (p *Pair) recent(i, latest int) bool {
 	return i == len(p.Steps)-1 || i >= len(p.Steps)-latest && p.Newest().Saved-p.Steps[i+1].Saved <= recentSeconds
 }
 
-func (s Step) pinned() bool { return !s.Settled() && (s.NotBefore != 0 || s.Needs || s.gated()) }
+func (s Step) pinned() bool {
+	mayWait := s.NotBefore != 0 || s.Needs || s.gated()
+	return !s.Settled() && (mayWait || s.Hotfix != nil && s.Origin != 0)
+}
 
 // lasting marks the steps that bear on a decision however old they are.
 func (p *Pair) lasting() []bool {

@@ -106,6 +106,7 @@ func (u *update) steerWaves(order api.Steering, generation Generation) *api.Erro
 	if refusal := u.checkWithdrawn(order.App, generation.Number, slices.Concat(waves.Clusters[waves.Open:]...)); refusal != nil {
 		return refusal
 	}
+	u.promoteHotfix(order.App, generation)
 	u.openWave(order.App, generation)
 	return nil
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"lodestar/api"
@@ -34,6 +35,9 @@ type Submit struct {
 	Further map[digest.Short]Measure `cbor:"90,keyasint,omitempty"`
 	// SignedBy names the signer of a deploy, for the audit log.
 	SignedBy string `cbor:"280,keyasint,omitempty"`
+
+	// hotfix is HotfixBases, in the Submit that stands for the first of a hotfix's generations.
+	hotfix map[string]Step
 }
 
 // Measured records the size of one of a deploy's releases, and what it adds to each of Measure.Bases.
@@ -92,11 +96,14 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 	if draft.Generation.Waves, refusal = l.fleet.draftWaves(submission.App, submission.Waves, clusters); refusal != nil {
 		return Draft{}, refusal
 	}
+	if submit.hotfix != nil { // its waves keep every target, since the second generation speaks for the others
+		draft.Generation.Hotfix, draft.Generation.Clusters = true, slices.Sorted(maps.Keys(submit.hotfix))
+	}
 	if draft.Generation.Waves != nil {
 		draft.Generation.Waves.Hearing = submit.Hearing
 	}
 	parts := l.firstWaves(draft.Generation.Waves)
-	for _, cluster := range clusters {
+	for _, cluster := range draft.Generation.Clusters {
 		pair, left, refusal := l.draftPair(caller, submit, draft.Generation, cluster, parts[cluster])
 		if refusal != nil {
 			return Draft{}, refusal
@@ -169,20 +176,20 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		pair.Since = generation.Number
 	}
 	step, origin := Step{}, generation
-	switch submission.Action {
-	case api.Deploy:
-		if _, resolved := submit.Specs[cluster]; submit.Specs != nil && !resolved || submission.ReleaseFor(cluster).IsZero() && len(submission.Releases) > 0 {
-			return nil, 0, errDeployOvertaken
-		}
+	switch _, resolved := submit.Specs[cluster]; {
+	case submit.Specs != nil && !resolved, submission.ReleaseFor(cluster).IsZero() && len(submission.Releases) > 0:
+		return nil, 0, errDeployOvertaken
+	case submit.hotfix != nil:
+		step = l.hotfixStep(pair, submit, generation)
+	case submission.Action == api.Deploy:
 		submit.Measure = submit.measureOf(submission.ReleaseFor(cluster))
 		step = Step{Origin: generation.Number, Release: submission.ReleaseFor(cluster), Size: submit.Measure.Size}
-	case api.Rollback, api.Cancel:
+	case submission.Action != api.Remove:
 		if step, refusal = l.restoration(pair, submission, generation.Saved); refusal != nil {
 			return nil, 0, refusal
 		}
 		origin, _ = l.Generation(pair.App, step.Origin)
 		submit.Measure, step.Repeats = Measure{Size: step.Size}, l.rules().repeats(l, pair, step.Origin)
-	case api.Remove:
 	}
 	if refusal = l.checkRetreat(pair, step); refusal != nil {
 		return nil, 0, refusal
@@ -194,7 +201,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	if !submission.NotBefore.IsZero() {
 		step.NotBefore = submission.NotBefore.Unix()
 	}
-	step.Team, step.Needs = origin.Spec.Team, len(origin.Spec.Needs) > 0
+	step.Team, step.Needs = origin.Spec.Team, len(origin.Spec.Needs) > 0 && step.Hotfix == nil
 	if step.Origin != 0 {
 		step.Version = origin.Version
 	}
@@ -240,12 +247,8 @@ func (p *Pair) append(step Step, submission api.Submission) *api.Error {
 	return nil
 }
 
-func (u *update) submit() Result {
-	draft, refusal := u.Draft(*u.Caller, *u.Submit, u.Time)
-	if refusal != nil {
-		return Result{Refusal: refusal}
-	}
-	submission := u.Submit.Submission
+func (u *update) save(submit Submit, draft Draft) {
+	submission := submit.Submission
 	app := u.apps[submission.App]
 	if app == nil {
 		app = &App{Name: submission.App, clusters: map[string]bool{}}
@@ -254,9 +257,9 @@ func (u *update) submit() Result {
 		u.forgetReleases(app)
 	}
 	app.Newest, app.Versioned = draft.Generation.Number, app.Versioned || submission.Version != ""
-	if submission.Action == api.Deploy {
-		for _, release := range submission.AllReleases() {
-			app.offer(release, u.Submit.measureOf(release))
+	if submission.Action == api.Deploy && !draft.Generation.Hotfix {
+		for _, release := range submission.Uploads() {
+			app.offer(release, submit.measureOf(release))
 		}
 	}
 	u.saveApp(app)
@@ -279,8 +282,7 @@ func (u *update) submit() Result {
 		u.savePair(pair)
 	}
 	u.withdraw(app, draft.Generation)
-	u.noteDearest(dearestGuess{App: app.Name, Generation: app.Newest, Files: u.Submit.Dearest})
-	return Result{Number: app.Newest}
+	u.noteDearest(dearestGuess{App: app.Name, Generation: app.Newest, Files: submit.Dearest})
 }
 
 func (current) checkDeployer(caller api.Caller, app string, clusters, named []string) *api.Error {

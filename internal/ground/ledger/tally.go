@@ -55,6 +55,15 @@ func (l *Ledger) resultOf(cluster, app string, number uint64) result {
 	return resultSilent
 }
 
+// resultFor is resultOf, but where a hotfix was skipped or never sent, its second generation speaks for it.
+func (l *Ledger) resultFor(cluster, app string, generation Generation) result {
+	own := l.resultOf(cluster, app, generation.Number)
+	if generation.Hotfix && (own == resultSkipped || !among(generation.Clusters, cluster)) {
+		return l.resultOf(cluster, app, generation.Number+1)
+	}
+	return own
+}
+
 // tally holds the results of one generation.
 type tally struct {
 	app    string
@@ -126,7 +135,7 @@ func (l *Ledger) tallyOf(app string, generation Generation) *tally {
 	}
 	for at := range t.stale {
 		wave := &t.waves[at.wave]
-		if was, is := wave.results[at.index], l.resultOf(wave.clusters[at.index], app, generation.Number); is != was {
+		if was, is := wave.results[at.index], l.resultFor(wave.clusters[at.index], app, generation); is != was {
 			wave.count[was]--
 			wave.count[is]++
 			wave.results[at.index], t.progress = is, nil

@@ -4,7 +4,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"lodestar/api"
-	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -31,7 +30,7 @@ func LaneOf(data []byte) Lane {
 		Steer cbor.RawMessage `cbor:"6,keyasint"`
 	}](data)
 	switch {
-	case command.Steer != nil, command.Submit != nil && command.Submit.Submission.EffectivePriority() == message.Urgent:
+	case command.Steer != nil, command.Submit != nil && command.Submit.Submission.IsUrgent():
 		return UrgentLane
 	case command.Caller != nil:
 		return OperatorsLane

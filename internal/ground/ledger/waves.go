@@ -82,6 +82,9 @@ func (l *Ledger) WaitingOn(cluster string) (rollouts []Rollout) {
 func (u *update) advance(app string, number uint64) {
 	generation, _ := u.Generation(app, number)
 	waves := generation.Waves
+	if first, ok := u.wavedHotfix(app, generation); ok {
+		u.advance(app, first.Number)
+	}
 	if waves == nil || waves.Manual || waves.Open == len(waves.Clusters) {
 		return
 	}

@@ -16,6 +16,8 @@ import (
 func (s Step) Withdraws(earlier Step) bool {
 	early := s.Saved < earlier.NotBefore
 	switch {
+	case earlier.isFollowedBy(s):
+		return false
 	case earlier.Purge:
 		return early || earlier.HeldBack()
 	case earlier.Queued:
@@ -109,5 +111,5 @@ func (u *update) haltWaves(app *App, retreat Generation) {
 func (l *Ledger) takesBack(pair *Pair, generation uint64) bool {
 	step, sent := l.Step(pair.Cluster, pair.App, generation)
 	back := pair.Newest()
-	return sent && back.Action != api.Deploy && (!step.Queued || step.Wave.Ticket != message.Ticket{}) && (back.Origin != step.Origin || back.LastGood != step.LastGood)
+	return sent && !step.isFollowedBy(back) && back.Action != api.Deploy && (!step.Queued || step.Wave.Ticket != message.Ticket{}) && (back.Origin != step.Origin || back.LastGood != step.LastGood || step.ChangesSettings())
 }

@@ -65,6 +65,8 @@ type Intent struct {
 	Open bool
 	// Rollback is set if it is no deploy.
 	Rollback bool
+	// Hotfix is set if it was made to run before the next intent, however urgent that is.
+	Hotfix bool
 	// AfterGap is set if superseded intents before it have been left out.
 	AfterGap bool
 	// Size is that of the release's chunks, and Work that of its patch from the one before.

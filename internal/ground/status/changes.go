@@ -17,6 +17,12 @@ func changes(cluster string, before, after ledger.Step, from, to ledger.Generati
 		return []string{"removal, deleting its data"}
 	case after.Removes():
 		return []string{"removal, keeping its data"}
+	case after.ChangesSettings():
+		to.Spec, _ = to.SpecOn(cluster).Onto(from.SpecOn(cluster))
+		to.Specs = nil
+		return append(settingChanges(cluster, from, to), "on the running release")
+	case after.LastGood && after.Hotfix != nil:
+		return []string{"back to a good release that is there"}
 	case after.LastGood:
 		return []string{"back to the last good release"}
 	case before.Removes():

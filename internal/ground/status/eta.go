@@ -51,7 +51,7 @@ func (v View) plannedEnd(pair *ledger.Pair, step ledger.Step, app spec.App, fore
 func (v View) plannedStart(pair *ledger.Pair, step ledger.Step, app spec.App, forecast planner.Forecast) (time.Time, bool) {
 	arrives, known := v.arrival(pair, step, forecast)
 	wait := v.obstacleOf(pair, step, app)
-	heldBack := !pair.Begun(step) && (step.HeldBack() || v.misfit(pair, step, app) != "")
+	heldBack := !pair.Begun(step) && (step.HeldBack() || pair.Misfits(step) || v.misfit(pair, step, app) != "")
 	return slices.MaxFunc([]time.Time{arrives, wait.until, api.Unix(step.NotBefore), v.requiredEnd(pair, step)}, time.Time.Compare), known && !wait.open && !heldBack
 }
 
@@ -77,7 +77,7 @@ func (v View) lastAdvance(pair *ledger.Pair) time.Time {
 
 // trials is how long the instances that a step has yet to prove must stay healthy, all told.
 func (v View) trials(pair *ledger.Pair, step ledger.Step, app spec.App) time.Duration {
-	if step.Origin == 0 || app.Job {
+	if step.Origin == 0 && !step.ChangesSettings() || app.Job {
 		return 0
 	}
 	each := time.Duration(app.Rollout.MinHealthy)

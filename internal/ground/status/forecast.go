@@ -7,6 +7,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
@@ -57,7 +58,7 @@ func (v View) guess(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
 		holding, _ := pair.Holding(step.Release)
 		guesses[i] = custody.Guess{App: pair.App, Cluster: v.Ledger.Fleet().Node(pair.Cluster), Priority: step.Priority, Bytes: v.patchSize(pair, holding)}
 		// A draft of the release that is on its way adds nothing to what is shipped.
-		if saved := v.Ledger.Pair(pair.Cluster, pair.App); saved != nil && len(saved.Steps) > 0 && saved.Newest().Release == step.Release && !v.planned(saved).Building {
+		if saved := v.Ledger.Pair(pair.Cluster, pair.App); saved != nil && lastRelease(saved) == step.Release && !v.planned(saved).Building {
 			guesses[i].Bytes = 0
 		}
 	}
@@ -66,6 +67,16 @@ func (v View) guess(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
 		forecasts[guessKeyOf(pairs[i])] = forecast
 	}
 	return forecasts
+}
+
+// lastRelease is that of the newest step, not counting a hotfix whose second generation is being drafted.
+func lastRelease(pair *ledger.Pair) digest.Sum {
+	for _, step := range slices.Backward(pair.Steps) {
+		if step.Hotfix == nil {
+			return step.Release
+		}
+	}
+	return digest.Sum{}
 }
 
 func (v View) needsBytes(pair *ledger.Pair) bool {

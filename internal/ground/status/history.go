@@ -52,7 +52,7 @@ func (v View) History(app string, page api.Page) ([]api.Generation, error) {
 	for generation := range v.Ledger.History(app, from) {
 		entry := api.Generation{
 			Generation: generation.Number, Action: generation.Action, By: generation.By, Time: api.Unix(generation.Saved),
-			Message: generation.Message, Priority: generation.Priority.String(), Required: generation.Required, Abandon: generation.Abandon,
+			Message: generation.Message, Priority: generation.Priority.String(), Required: generation.Required, Abandon: generation.Abandon, Hotfix: generation.Hotfix,
 		}
 		read += len(generation.Clusters)
 		for _, cluster := range generation.Clusters {

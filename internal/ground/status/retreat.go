@@ -15,10 +15,10 @@ import (
 
 // stayWarnings says where a rollback leaves in place the release that it seems to undo.
 func (v View) stayWarnings(pair *ledger.Pair, step ledger.Step, target api.Target) []api.Warning {
-	if step.Action != api.Rollback {
+	if step.Action != api.Rollback || step.Hotfix != nil {
 		return nil
 	}
-	before, _ := v.Ledger.StepBefore(pair.Cluster, pair.App, step.Generation)
+	before := v.stepBefore(pair, step)
 	good, hasGood := v.Ledger.ReportedGood(pair)
 	if before.LastGood && hasGood {
 		before = good
@@ -65,7 +65,7 @@ func undoneWarnings(pair *ledger.Pair, step ledger.Step) []api.Warning {
 	clusterChose := false
 	for _, earlier := range slices.Backward(pair.Steps[:max(cancelled, 0)]) {
 		switch {
-		case earlier.Generation <= step.Origin, earlier.Settled(), earlier.HeldBack():
+		case earlier.Generation <= step.Origin, earlier.Settled(), earlier.HeldBack(), earlier.Hotfix != nil:
 		case earlier.LastGood:
 			clusterChose = !step.LastGood
 		case earlier.Action == api.Rollback && clusterChose:

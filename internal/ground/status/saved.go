@@ -20,11 +20,17 @@ func (v View) Saved(app string, number uint64) api.Saved {
 		pairs = append(pairs, v.Ledger.Touched(ledger.Change{Cluster: cluster, App: app})...)
 	}
 	v.prepare(pairs)
+	var fixes map[string]planner.Forecast
+	if first, _ := v.Ledger.Generation(app, number-1); first.Hotfix {
+		saved.Hotfix = new(v.Saved(app, first.Number))
+	} else if generation.Hotfix {
+		fixes = v.guessFixes(pairs, generation)
+	}
 	for _, pair := range pairs {
 		cluster := pair.Cluster
 		step, _ := v.Ledger.Step(cluster, app, number)
-		var forecast planner.Forecast
-		if pair.Open(step) {
+		forecast := fixes[cluster]
+		if pair.Open(step) && (!generation.Hotfix || step.After != 0) {
 			forecast = v.forecast(pair)
 		}
 		limits, _ := v.Ledger.Fleet().Cluster(cluster)
@@ -37,7 +43,14 @@ func (v View) Saved(app string, number uint64) api.Saved {
 func (v View) Quote(app string, draft ledger.Draft) api.Saved {
 	saved := api.Saved{App: app, Generation: draft.Generation.Number, Follows: new(v.Ledger.Latest(app)), Warnings: v.SpecWarnings(draft.Generation.Spec)}
 	forecasts := v.guessDrafts(draft.Pairs)
+	var fixes map[string]planner.Forecast
+	if draft.Generation.Hotfix {
+		fixes = v.guessFixes(draft.Pairs, draft.Generation)
+	}
 	for i, pair := range draft.Pairs {
+		if draft.Generation.Hotfix && pair.Newest().After == 0 {
+			forecasts[guessKeyOf(pair)] = fixes[pair.Cluster]
+		}
 		v.addTarget(&saved, pair, pair.Newest(), draft.Generation, forecasts[guessKeyOf(pair)], draft.QuotaLeft[i])
 	}
 	return withRelease(saved)
@@ -50,6 +63,7 @@ func (v View) addTarget(saved *api.Saved, pair *ledger.Pair, step ledger.Step, g
 		ends := v.plannedEnd(pair, step, app, forecast)
 		target.ETA, target.Forecast = v.notPast(ends), v.describe(pair, step, ends, forecast)
 		target.Probation = v.forecastProbation(step.Action, app, target)
+		target.HotfixETA = v.hotfixETA(pair, step, app, target.ETA, forecast)
 	}
 	if !pair.Begun(step) {
 		warnings := v.warnings(pair, step, app, target, forecast)
@@ -90,7 +104,7 @@ func (v View) target(pair *ledger.Pair, step ledger.Step, generation ledger.Gene
 		restored, _ := v.Ledger.Step(pair.Cluster, pair.App, step.Origin)
 		target.FailedBefore = restored.Outcome.State == message.Failed
 	}
-	before, _ := v.Ledger.StepBefore(pair.Cluster, pair.App, step.Generation)
+	before := v.stepBefore(pair, step)
 	if before.Generation < pair.Since {
 		before = ledger.Step{}
 	}
@@ -102,7 +116,7 @@ func (v View) target(pair *ledger.Pair, step ledger.Step, generation ledger.Gene
 		target.Waits, target.Behind = wait.reason, firstRequired(pair, step)
 	}
 	target.Changes = changes(pair.Cluster, before, step, v.originOf(pair, before, generation), v.originOf(pair, step, generation))
-	if step.LastGood && !v.Ledger.HasGood(pair) {
+	if step.LastGood && step.Hotfix == nil && !v.Ledger.HasGood(pair) {
 		target.Changes = []string{"a stop, unless a release has succeeded there unreported"}
 	}
 	return target
@@ -110,6 +124,9 @@ func (v View) target(pair *ledger.Pair, step ledger.Step, generation ledger.Gene
 
 // originOf is the deploy that a step runs. That may be latest, which may be unsaved.
 func (v View) originOf(pair *ledger.Pair, step ledger.Step, latest ledger.Generation) ledger.Generation {
+	if step.ChangesSettings() {
+		step.Origin = step.Generation
+	}
 	if step.Origin != latest.Number {
 		latest, _ = v.Ledger.Generation(pair.App, step.Origin)
 	}
@@ -117,7 +134,11 @@ func (v View) originOf(pair *ledger.Pair, step ledger.Step, latest ledger.Genera
 }
 
 func (v View) specOf(pair *ledger.Pair, step ledger.Step, latest ledger.Generation) spec.App {
-	return v.originOf(pair, step, latest).SpecOn(pair.Cluster)
+	app := v.originOf(pair, step, latest).SpecOn(pair.Cluster)
+	if step.Hotfix != nil { // it keeps those of the version that runs
+		app.Needs = nil
+	}
+	return app
 }
 
 // common is the value that all items share, or else empty.

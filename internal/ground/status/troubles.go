@@ -107,6 +107,9 @@ func (v View) servingSpec(pair *ledger.Pair) spec.App {
 	for found && (step.LastGood || step.Outcome.State != message.Running) {
 		step, found = v.Ledger.StepBefore(pair.Cluster, pair.App, step.Generation)
 	}
+	if pair.Steps[0].LastGood {
+		return v.Ledger.SpecAsOf(pair, step, pair.Steps[0].Generation)
+	}
 	return v.specOf(pair, step, ledger.Generation{})
 }
 

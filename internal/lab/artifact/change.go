@@ -10,8 +10,11 @@ import (
 const shortestRun, longestRun = 64, 1_000_000
 
 // Next returns the following version, in which a fraction of the bytes is new.
-func (v Version) Next(change float64) Version {
-	next := Version{app: v.app, number: v.number + 1, files: slices.Clone(v.files)}
+func (v Version) Next(change float64) Version { return v.Edit(v.number+1, change) }
+
+// Edit makes the change of one version to any other.
+func (v Version) Edit(number int, change float64) Version {
+	next := Version{app: v.app, number: number, files: slices.Clone(v.files)}
 	e := editor{fresh: extent{stream: v.app.stream(next.number)}}
 	random := rand.New(rand.NewPCG(v.app.Seed, e.fresh.stream))
 	left := v.app.newBytes(change)

@@ -14,12 +14,20 @@ type Content struct {
 // History gives the contents of an app's versions. One that has been edited for
 // months takes a megabyte, so most are worked out again when asked for.
 type History struct {
-	changes []float64
-	// marks has every markGap-th version, as far as asked. last is the one last reached.
+	revisions []revision
+	// marks has every markGap-th version, as far as asked. last is the one last reached, whose index is at.
 	marks []Version
 	last  Version
+	at    int
 	// recent and older hold what was asked for lately.
 	recent, older map[int]Content
+}
+
+// revision makes a version from the one before it, or else from on.
+type revision struct {
+	on     *Version
+	number int
+	change float64
 }
 
 const markGap, mostRecent = 64, 128
@@ -31,12 +39,26 @@ func (a App) History(changes ...float64) *History {
 		a.Kind = "binary"
 	}
 	first := a.first()
-	return &History{changes: changes, marks: []Version{first}, last: first, recent: map[int]Content{}}
+	h := &History{marks: []Version{first}, last: first, recent: map[int]Content{}}
+	for i, change := range changes {
+		h.Add(i, i+1, change)
+	}
+	return h
 }
 
-// Renews reports whether a version has bytes that the one before it lacks.
+// Add appends what Version.Edit makes of the version at an index, and returns its own index.
+func (h *History) Add(on, number int, change float64) int {
+	e := revision{number: number, change: change}
+	if on != len(h.revisions) {
+		e.on = new(h.reach(on))
+	}
+	h.revisions = append(h.revisions, e)
+	return len(h.revisions)
+}
+
+// Renews reports whether a version has bytes that the one which it was made from lacks.
 func (h *History) Renews(version int) bool {
-	return version == 0 || h.last.app.newBytes(h.changes[version-1]) > 0
+	return version == 0 || h.last.app.newBytes(h.revisions[version-1].change) > 0
 }
 
 // Content is one version's.
@@ -56,11 +78,12 @@ func (h *History) Content(version int) Content {
 }
 
 func (h *History) reach(version int) Version {
-	if mark := h.marks[min(version/markGap, len(h.marks)-1)]; h.last.number > version || h.last.number < mark.number {
-		h.last = mark
+	if mark := min(version/markGap, len(h.marks)-1); h.at > version || h.at < mark*markGap {
+		h.last, h.at = h.marks[mark], mark*markGap
 	}
-	for h.last.number < version {
-		if h.last = h.last.Next(h.changes[h.last.number]); h.last.number == len(h.marks)*markGap {
+	for h.at < version {
+		e := h.revisions[h.at]
+		if h.last, h.at = cmp.Or(e.on, &h.last).Edit(e.number, e.change), h.at+1; h.at == len(h.marks)*markGap {
 			h.marks = append(h.marks, h.last)
 		}
 	}

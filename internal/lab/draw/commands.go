@@ -39,6 +39,7 @@ var themes = []theme{
 	{steps: "empty-controllers empty-controllers drain hold restart", afterLoss: "hold release drain old-disk old-disk lose-disks", keys: "replicas", quiet: true},
 	{steps: "deploy deploy gated rollback staged-removal staged-removal", afterLoss: "deploy rollback cancel logs old-disk lose-disks", keys: "flaw flaw hook kind", quiet: true},
 	{steps: "deploy deploy rollback remove restart hold drain images", keys: "replicas stateful flaw hook kind", quiet: true},
+	{steps: "deploy hotfix hotfix hotfix gated required rollback hotfix-rollback cancel remove pause resume next-wave hold release revert crash", keys: "replicas flaw onFailure secret override"},
 	{steps: "deploy deploy restart rollback dead dead retire blackout", keys: "replicas stateful zone hook kind", quiet: true},
 	{steps: "deploy deploy deploy gated gated scale reuse rollback cancel restart revert hold release off", keys: "probation probation probation probation late-flaw late-flaw flaw needs onFailure replicas stateful port hook"},
 }
@@ -112,6 +113,9 @@ func (c *commandDrawer) targets() []string {
 
 func (c *commandDrawer) install(app string) {
 	settings := usage.Settings{Replicas: c.between(1, 3), Stateful: c.chance(0.3) || strings.Contains(c.steps, "off off")}
+	if strings.Contains(c.steps, "hotfix") {
+		settings.Hook = pick(c.drawer, "", usage.Quick, usage.Slow)
+	}
 	c.add(usage.Command{Verb: usage.Deploy, App: app, Clusters: c.targets(), Version: 1, Settings: settings, Priority: message.Routine})
 }
 
@@ -122,6 +126,12 @@ func (c *commandDrawer) step(kind, app string) {
 	switch kind {
 	case "deploy", "gated", "required", "scale", "reuse":
 		c.deploy(kind, command)
+	case "hotfix":
+		command.Hotfix = true
+		c.deploy(pick(d, "deploy", "deploy", "gated", "required"), command)
+	case "hotfix-rollback":
+		command.Verb, command.Hotfix, command.Back = usage.Rollback, true, pick(d, 0, 0, d.between(1, 4))
+		c.add(pick(d, command, command, c.gate(command)))
 	case "rollback":
 		command.Abandon = d.chance(0.2)
 		if command.LastGood = d.chance(0.3); !command.LastGood {

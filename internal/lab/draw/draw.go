@@ -42,6 +42,8 @@ type drawer struct {
 	flips    []sim.Flip
 	// shrinking has the random numbers for small clusters, so that they change nothing in a case that has none.
 	shrinking *rand.Rand
+	// fixing has those for hotfixes.
+	fixing *rand.Rand
 }
 
 type cluster struct {
@@ -55,6 +57,7 @@ type cluster struct {
 // New draws the case of a seed.
 func New(seed uint64) (*Case, error) {
 	d := &drawer{Rand: rand.New(rand.NewPCG(seed, seed^0x9e3779b97f4a7c15)), files: scenario.Files{}, shrinking: rand.New(rand.NewPCG(seed, 2))}
+	d.fixing = rand.New(rand.NewPCG(seed, 290))
 	c, err := d.drawOverRadios(seed)
 	if err == nil {
 		err = d.shrink(c)

@@ -91,7 +91,7 @@ func (d *drawer) drawOp(a *app) string {
 		waves := d.drawWaves(targets)
 		extras, deferred, a.waved = extras+waves, deferred || waves != "", a.waved || waves != ""
 	}
-	text += extras
+	text += extras + d.drawFix(kind, a.versions)
 	flag := pick(d, `,"broken":true`, `,"required":true`, "", "", "", "")
 	if deferred && flag == `,"required":true` {
 		flag = "" // the ground would refuse whatever followed it

@@ -17,6 +17,7 @@ import (
 	"lodestar/internal/lab/play"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/witness"
+	"lodestar/internal/platform/exit"
 	"lodestar/internal/platform/wait"
 	"lodestar/internal/protocol/spec"
 )
@@ -64,8 +65,15 @@ func (r *run) newOperators(ctx context.Context, fail func(error)) (_ *operators,
 		o.addBuild(op, nil)
 	}
 	for _, op := range o.ops {
+		if op.Hotfix {
+			return nil, exit.BadInput.Errorf("op %d has a hotfix, which only `lab sim` plays", op.Line)
+		}
 		if op.Kind == scenario.Deploy {
-			o.addBuild(&op, deploys[op.App][:op.Version])
+			var history []*scenario.Op
+			for version := op.Version; version > 0; version = history[0].Parent() {
+				history = slices.Insert(history, 0, deploys[op.App][version-1])
+			}
+			o.addBuild(&op, history)
 		}
 	}
 	o.client, err = r.stage.Client()
@@ -78,7 +86,7 @@ func (o *operators) addBuild(op *scenario.Op, history []*scenario.Op) {
 	o.builds[buildName(op)] = &build{dir: dir, write: sync.OnceValues(func() (string, error) {
 		version := artifact.App{Seed: o.Scenario.Seed, Name: app.Name, Kind: string(app.Kind), Size: int64(app.Size)}.Version()
 		for _, deploy := range history {
-			version = version.Next(deploy.Change)
+			version = version.Edit(deploy.Version, deploy.Change)
 		}
 		if err := version.Write(dir); err != nil {
 			return "", err

@@ -31,6 +31,8 @@ const (
 	Stop    Kind = "stop"    // T, ID
 	Shown   Kind = "shown"   // Asked, T, Cluster, App; and after a first report Generation, State, Observed
 	// The simulator alone witnesses these.
+	Hotfix   Kind = "hotfix"   // T, Line, Cluster, Generation: the first of an op's two
+	Chosen   Kind = "chosen"   // T, Cluster, App, Generation, Version, On: what a hotfix's hook ran on
 	Carried  Kind = "carried"  // Asked (the export), T (the import), Cluster
 	Found    Kind = "found"    // T, Cluster, Machine, App, Generation, Writer (the oldest of the data)
 	Purged   Kind = "purged"   // T, Cluster, Machine, App, Writer (the newest of the data)
@@ -92,6 +94,8 @@ type Event struct {
 	Machine int    `json:"machine"`
 	Version int    `json:"version"`
 	Intact  bool   `json:"intact"`
+	// On is set in a hotfix's start: the older version whose files have the settings, and perhaps the change, of Version.
+	On *int `json:"on"`
 
 	Writer uint64 `json:"writer"` // a generation that wrote to a data directory
 
@@ -122,8 +126,16 @@ func (e Event) fields() []any {
 	case Hook:
 		return []any{"t", e.T, "cluster", e.Cluster, "app", e.App, "generation", e.Generation}
 	case Start:
-		return []any{"t", e.T, "id", e.ID, "cluster", e.Cluster, "machine", e.Machine, "app", e.App,
+		fields := []any{"t", e.T, "id", e.ID, "cluster", e.Cluster, "machine", e.Machine, "app", e.App,
 			"generation", e.Generation, "version", e.Version, "intact", e.Intact}
+		if e.On != nil {
+			fields = append(fields, "on", e.On)
+		}
+		return fields
+	case Hotfix:
+		return []any{"t", e.T, "line", e.Line, "cluster", e.Cluster, "generation", e.Generation}
+	case Chosen:
+		return []any{"t", e.T, "cluster", e.Cluster, "app", e.App, "generation", e.Generation, "version", e.Version, "on", e.On}
 	case Stop:
 		return []any{"t", e.T, "id", e.ID}
 	case Shown:

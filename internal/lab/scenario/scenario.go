@@ -113,9 +113,11 @@ type Op struct {
 	// The rest is for deploys. An app's versions run 1, 2, 3 and so on.
 	Version int `yaml:"version"`
 	// Change is the fraction of the bytes that is new since the version before.
-	Change   float64 `yaml:"change"`
-	Broken   bool    `yaml:"broken"` // it fails its health check
-	Required bool    `yaml:"required"`
+	Change float64 `yaml:"change"`
+	// BuiltOn, if it is set, is the older version that Change is made to.
+	BuiltOn  *int `yaml:"builtOn"`
+	Broken   bool `yaml:"broken"` // it fails its health check
+	Required bool `yaml:"required"`
 	// Abandon deploys version 0 again, to free an app that waits for a decision.
 	Abandon bool `yaml:"abandon"`
 	// Secret gives the app one, which it checks.
@@ -126,6 +128,9 @@ type Op struct {
 	PausedAfter time.Duration `yaml:"pausedAfter"`
 	PausedFor   time.Duration `yaml:"pausedFor"`
 
+	// Hotfix gives a deploy or a rollback --hotfix: running, unless the deploy has a Change. The simulator's
+	// operator then makes that change to the release that each cluster runs, too.
+	Hotfix bool `yaml:"hotfix"`
 	// Waves are the clusters that go first, in order. The others come last.
 	Waves [][]string `yaml:"waves"`
 	// Purge makes a removal delete the app's data.
@@ -149,12 +154,36 @@ func (op *Op) Validate() error {
 		return yamlfile.Field("op", "only a deploy has version, change, broken, required or abandon")
 	case op.Kind != Deploy && (op.Secret || op.Staged != 0 || op.PausedFor != 0):
 		return yamlfile.Field("op", "only a deploy has secret, staged or pausedFor")
+	case op.Hotfix && (op.Kind == Remove || op.Abandon):
+		return yamlfile.Field("hotfix", "only a rollback or the deploy of a new version has one")
+	case op.BuiltOn != nil && (*op.BuiltOn < 0 || *op.BuiltOn >= op.Version):
+		return yamlfile.Field("builtOn", "it must be a version before the deploy's own")
 	case op.Purge && op.Kind != Remove:
 		return yamlfile.Field("purge", "only a removal has it")
 	case op.Abandon && (op.Version != 0 || op.Change != 0):
 		return yamlfile.Field("abandon", "it deploys version 0, so it takes no version or change")
 	}
 	return nil
+}
+
+// Parent is the version that a deploy's Change is made to.
+func (op *Op) Parent() int {
+	if op.BuiltOn != nil {
+		return *op.BuiltOn
+	}
+	return op.Version - 1
+}
+
+// WithHotfixes gives every urgent deploy and rollback a hotfix. Its second generation gets a priority.
+func (s *Scenario) WithHotfixes(second message.Priority) *Scenario {
+	s = new(*s)
+	s.Ops = slices.Clone(s.Ops)
+	for i, op := range s.Ops {
+		if op.Priority == message.Urgent && op.Kind != Remove && !op.Abandon {
+			s.Ops[i].Hotfix, s.Ops[i].Priority = true, second
+		}
+	}
+	return s
 }
 
 // Cluster returns the cluster of that name, or nil.

@@ -17,6 +17,9 @@ type intent struct {
 	version    int
 	outcome    string // the state that it should settle in
 	lost       bool   // with every copy of the ground's, so it need not arrive
+	// second is set on the first intent of a hotfix. counted is the op of its pair, or nil if it has none.
+	second  *intent
+	counted *scenario.Op
 
 	floor    float64
 	carried  float64 // the earliest that media can have brought it
@@ -79,7 +82,7 @@ func (c *checker) addIntents(op *scenario.Op, generation uint64) {
 	for _, cluster := range op.Clusters {
 		h := c.history(placement{cluster, op.App})
 		in := &intent{
-			op: op, generation: generation, version: op.Version, outcome: record.Running,
+			op: op, counted: op, generation: generation, version: op.Version, outcome: record.Running,
 			floor:   c.network.arrival(reach, h.site.node),
 			carried: never, waived: never, began: never, possible: never, settled: never, full: never, done: never, shown: never,
 		}
@@ -105,6 +108,9 @@ func (c *checker) addIntents(op *scenario.Op, generation uint64) {
 		if op.Abandon {
 			h.abandon(op.At.Seconds())
 		}
+		if op.Hotfix {
+			h.addHotfix(in, c.hotfixes)
+		}
 		h.intents = append(h.intents, in)
 	}
 }
@@ -122,7 +128,11 @@ func (h *history) abandon(t float64) {
 }
 
 func (h *history) versionBeforeLatest() int {
-	switch n := len(h.intents); {
+	n := len(h.intents)
+	if n > 1 && h.intents[n-2].second != nil { // it is undone with its second generation
+		n--
+	}
+	switch {
 	case n > 1:
 		return h.intents[n-2].version
 	case n == 1 && h.preinstalled:

@@ -22,7 +22,9 @@ func (h *history) checkCarried() (least int64) {
 		if bytes == 0 || first < 0 || h.acts[first].T >= in.carried-rounding {
 			continue
 		}
-		least += int64(bytes)
+		if in.second == nil { // a hotfix has the same bytes as its second generation
+			least += int64(bytes)
+		}
 		if t := h.acts[first].T; t < network.sized(network.reach(network.ground, in.op.At.Seconds()), h.site.node, bytes)-rounding {
 			h.broke(Possible, t, "version %d started before its bytes could have arrived", in.version)
 		}

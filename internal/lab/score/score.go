@@ -153,6 +153,7 @@ type checker struct {
 	histories map[placement]*history
 	// firstSaved is each app's lowest saved generation.
 	firstSaved map[string]uint64
+	hotfixes   []record.Event
 }
 
 // Check judges a record.
@@ -162,6 +163,7 @@ func Check(s *scenario.Scenario, events []record.Event) *Result {
 	s = new(*s)
 	s.Faults = s.Felt(s.Faults)
 	c := newChecker(s, events)
+	c.hotfixes = hotfixEvents(events)
 	c.checkAnswers(events)
 	for _, h := range c.histories {
 		h.addUnanswered(events)
@@ -169,13 +171,14 @@ func Check(s *scenario.Scenario, events []record.Event) *Result {
 	}
 	c.distribute(events)
 
-	needed := map[uint64]int64{}
+	needed, deploys := map[uint64]int64{}, s.Deploys()
 	for _, key := range slices.SortedFunc(maps.Keys(c.histories), func(a, b placement) int {
 		return cmp.Or(cmp.Compare(a.cluster, b.cluster), cmp.Compare(a.app, b.app))
 	}) {
 		h := c.histories[key]
 		h.replay(c.end)
 		h.checkData()
+		h.checkHotfixes(deploys[h.app])
 		h.checkStaged(slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.SkewClock }))
 		h.checkReadings()
 		h.checkDelivered(c.end)
@@ -267,11 +270,11 @@ func (c *checker) known(h *history, generation uint64) bool {
 func (h *history) pairs() []Pair {
 	var pairs []Pair
 	for _, in := range h.intents {
-		if in.outcome != record.Running || in.lost {
+		if in.outcome != record.Running || in.lost || in.counted == nil {
 			continue
 		}
-		pair := Pair{Op: in.op, Cluster: h.cluster, Generation: in.generation, Floor: in.floor, Done: in.done, Began: in.doneFrom, StatusLateness: never}
-		if free := h.site.network.free; free != nil && in.op.Priority != message.Urgent && in.carried == never {
+		pair := Pair{Op: in.counted, Cluster: h.cluster, Generation: in.generation, Floor: in.floor, Done: in.done, Began: in.doneFrom, StatusLateness: never}
+		if free := h.site.network.free; free != nil && in.counted.Priority != message.Urgent && in.carried == never {
 			if floor := free.arrival(free.reach(free.ground, in.op.At.Seconds()), h.site.node); floor != never {
 				pair.Floor = floor
 			}

@@ -79,18 +79,27 @@ func (h *history) noteShown(e record.Event) {
 
 // checkDelivered sets each intent's done.
 func (h *history) checkDelivered(end float64) {
-	newer, newerBegan := never, never
+	// newer is the later intent that settled first, and fixed the same with hotfixes counted.
+	type ending struct{ done, began float64 }
+	newer, fixed := ending{never, never}, ending{never, never}
 	for _, in := range slices.Backward(h.intents) {
 		in.done = in.settled
 		if in.possible != never && !in.op.Broken {
 			// With no hook and nothing to restart, only the ground witnesses it.
 			in.done = min(in.done, h.firstShownSettled(in.generation))
 		}
-		if in.doneFrom = in.began; in.done < newer {
-			newer, newerBegan = in.done, in.began
+		if in.doneFrom = in.began; in.done < newer.done && in.second == nil {
+			newer = ending{in.done, in.began}
 		}
-		if !in.op.Required || in.waived != never {
-			in.done, in.doneFrom = newer, newerBegan
+		if in.done < fixed.done {
+			fixed = ending{in.done, in.began}
+		}
+		switch {
+		case in.second != nil && (in.op.Change == 0 || in.began != never): // a later hotfix has its settings, and any code that it began to run
+			in.done, in.doneFrom = fixed.done, fixed.began
+		case in.second != nil && in.done < newer.done:
+		case !in.op.Required || in.waived != never:
+			in.done, in.doneFrom = newer.done, newer.began
 		}
 		if in.lost {
 			continue

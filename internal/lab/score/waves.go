@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/scenario"
 )
 
 // checkWaves checks that a generation began on a cluster only once it can have
@@ -11,32 +12,39 @@ import (
 // those promotes it by hand. The histories must have been replayed.
 func (c *checker) checkWaves() {
 	for i := range c.scenario.Ops {
-		op := &c.scenario.Ops[i]
-		if len(op.Waves) == 0 {
-			continue
+		if op := &c.scenario.Ops[i]; len(op.Waves) > 0 {
+			c.checkWavesOf(op, func(in *intent) bool { return in.op == op })
+			c.checkWavesOf(op, func(in *intent) bool { return in.second != nil && in.second.op == op })
 		}
-		intentOn := func(cluster string) (*history, *intent) {
-			if h := c.histories[placement{cluster, op.App}]; h != nil {
-				if at := slices.IndexFunc(h.intents, func(in *intent) bool { return in.op == op }); at >= 0 {
-					return h, h.intents[at]
-				}
+	}
+}
+
+// checkWavesOf is for the intents of one of an op's generations.
+func (c *checker) checkWavesOf(op *scenario.Op, chosen func(*intent) bool) {
+	intentOn := func(cluster string) (*history, *intent) {
+		if h := c.histories[placement{cluster, op.App}]; h != nil {
+			if at := slices.IndexFunc(h.intents, chosen); at >= 0 {
+				return h, h.intents[at]
 			}
-			return nil, nil
 		}
-		for _, cluster := range op.Clusters {
-			h, own := intentOn(cluster)
-			promoted := own != nil && slices.ContainsFunc(slices.Concat(op.Waves...), func(canary string) bool {
-				_, earlier := intentOn(canary)
-				return earlier != nil && earlier.waived <= own.began
-			})
-			for _, wave := range op.Waves {
-				if own == nil || own.began == never || promoted || slices.Contains(wave, cluster) {
-					break
-				}
-				for _, canary := range wave {
-					if _, earlier := intentOn(canary); earlier.outcome != record.Running || own.began < earlier.possible {
-						h.broke(Ordered, own.began, "generation %d began before it had succeeded on %s, in an earlier wave", own.generation, canary)
-					}
+		return nil, nil
+	}
+	for _, cluster := range op.Clusters {
+		h, own := intentOn(cluster)
+		promoted := own != nil && slices.ContainsFunc(slices.Concat(op.Waves...), func(canary string) bool {
+			_, earlier := intentOn(canary)
+			return earlier != nil && earlier.waived <= own.began
+		})
+		succeeded := func(in *intent) bool { return in != nil && in.outcome == record.Running && own.began >= in.possible }
+		for _, wave := range op.Waves {
+			if own == nil || own.began == never || promoted || slices.Contains(wave, cluster) {
+				break
+			}
+			for _, canary := range wave {
+				// A canary that lacks the app, or has a hotfix's second generation at once, runs only that.
+				second := func(in *intent) bool { return in.op == op && succeeded(in) }
+				if _, earlier := intentOn(canary); !succeeded(earlier) && !slices.ContainsFunc(c.histories[placement{canary, op.App}].intents, second) {
+					h.broke(Ordered, own.began, "generation %d began before it had succeeded on %s, in an earlier wave", own.generation, canary)
 				}
 			}
 		}

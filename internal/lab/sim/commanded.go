@@ -106,7 +106,7 @@ func (r *runtime) startCommanded(in *instance) {
 	in.process.Flaw = "a release that no deploy of its version gave this cluster"
 	for _, deploy := range c.Given {
 		gave := func(t api.Target) bool {
-			return t.Name == r.cluster && strings.HasPrefix(t.Release, in.Release.String())
+			return t.Name == r.cluster && (deploy.First || strings.HasPrefix(t.Release, in.Release.String())) // package usage judges a hotfix's
 		}
 		if deploy.Verb == usage.Deploy && deploy.App == in.App && deploy.Version == version && (deploy.To == usage.Never || slices.ContainsFunc(deploy.Targets, gave)) {
 			in.process.Flaw, in.conduct = r.flawOf(in, deploy), deploy.Settings.Program

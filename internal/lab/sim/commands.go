@@ -176,6 +176,11 @@ func (c *commander) giveNext() {
 			} else {
 				given.Generation, given.Targets, given.Request = saved.Generation, saved.Clusters, request
 			}
+			if saved.Hotfix != nil {
+				first := *given
+				first.First, first.Required, first.Generation, first.Targets = true, false, saved.Hotfix.Generation, saved.Hotfix.Clusters
+				c.Given = slices.Insert(c.Given, slices.Index(c.Given, given), &first)
+			}
 			answered()
 		})
 	}, func() {
@@ -238,6 +243,9 @@ func (c *commander) submissionOf(given *usage.Given, id string) api.Submission {
 		Action: api.Action(given.Verb), App: given.App, Targets: api.Targets{Clusters: given.Clusters}, RequestID: id, Priority: &given.Priority,
 		Abandon: given.Abandon, Required: given.Required, Running: given.Running, LastGood: given.LastGood, Purge: given.Purge,
 	}
+	if given.Hotfix {
+		submission.Hotfix = &api.Hotfix{}
+	}
 	if given.Staged > 0 {
 		submission.NotBefore = scenario.Epoch.Add(given.At + given.Staged)
 	}
@@ -264,7 +272,7 @@ func (c *commander) submissionOf(given *usage.Given, id string) api.Submission {
 // savedDeploy is the generation of an app's latest deploy if back is 1, and so on. It is 0 if there is none.
 func (c *commander) savedDeploy(app string, back int) uint64 {
 	for _, given := range slices.Backward(c.Given) {
-		if given.App == app && given.Verb == usage.Deploy && given.Generation != 0 {
+		if given.App == app && given.Verb == usage.Deploy && given.Generation != 0 && !given.First {
 			if back--; back == 0 {
 				return given.Generation
 			}

@@ -49,6 +49,11 @@ func (h *history) submitted(op *scenario.Op, now time.Duration) {
 	}
 }
 
+// answeredHotfix comes before answered. The write names no cluster, since no read may find a hotfix the newest generation.
+func (h *history) answeredHotfix(op *scenario.Op, generation uint64, now time.Duration) {
+	h.apps[op.App] = append(h.apps[op.App], operation{true, nil, generation, h.called[op], now})
+}
+
 func (h *history) answered(op *scenario.Op, generation uint64, now time.Duration) {
 	h.apps[op.App] = append(h.apps[op.App], operation{true, op.Clusters, generation, h.called[op], now})
 	delete(h.called, op)

@@ -45,12 +45,16 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 		return
 	}
 	p, finished := n.host.Process(), false
+	var hotfix *api.Saved
 	finish := func(answer play.Answer) {
 		if finished {
 			return
 		}
 		finished = true
 		if answer != (play.Answer{}) {
+			if hotfix != nil {
+				r.witnessHotfix(op, hotfix)
+			}
 			r.history.answered(op, answer.Generation, r.now())
 			r.probe(op)
 		}
@@ -76,7 +80,7 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 			return
 		}
 		submission := appProgram.Submission(r.scenario.App(op.App), op, release)
-		submission.RequestID = cmp.Or(r.resubmitted[op], submission.RequestID)
+		submission.RequestID, submission.Hotfix = cmp.Or(r.resubmitted[op], submission.RequestID), r.hotfixes.made[op]
 		n.ground.Submit(api.Administrator(op.Operator), submission, func(saved api.Saved, err error) {
 			if op.Purge && api.KindOf(err) == api.Conflict && r.discardFetch(n.ground, op.App, err) {
 				r.resubmitted[op] = submission.RequestID + "-again" // the ground would repeat its refusal of the same one
@@ -84,15 +88,24 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 				return
 			}
 			r.noteForecasts(op, saved)
+			if hotfix = saved.Hotfix; hotfix != nil {
+				r.noteForecasts(op, *hotfix)
+			}
 			finish(play.AnswerOf(saved, err))
 		})
 	}
 	if op.Kind != scenario.Deploy {
-		p.Post(func() { save(nil) })
+		p.Post(func() { r.prepareHotfix(n, op, save) })
 		return
 	}
 	release = r.catalog.Release(op.App, op.Version)
-	n.depot.Upload(release, save)
+	n.depot.Upload(release, func(err error) {
+		if err != nil {
+			save(err)
+			return
+		}
+		r.prepareHotfix(n, op, save)
+	})
 }
 
 // probe asks every replica at once about an op that was just answered, even

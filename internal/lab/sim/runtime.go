@@ -116,12 +116,18 @@ func (r *runtime) follow(in *instance) {
 
 func (r *runtime) witness(in *instance) {
 	event := record.Event{Kind: record.Hook, T: record.Seconds(r.run.now()), Cluster: r.cluster, App: in.App, Generation: in.Generation}
+	version, err := strconv.Atoi(in.Env[play.VersionEnv])
+	on, right := r.run.filesOf(in.App, version, in.Release)
+	if in.Hook && r.run.hotfixes.apps[in.App] {
+		chosen := event
+		chosen.Kind, chosen.Version, chosen.On = record.Chosen, version, on
+		r.run.witness(chosen)
+	}
 	if !in.Hook {
 		r.run.started++
 		in.witnessed = fmt.Sprint("p", r.run.started)
-		version, err := strconv.Atoi(in.Env[play.VersionEnv])
-		event.Kind, event.ID, event.Machine, event.Version = record.Start, in.witnessed, r.machine, version
-		event.Intact = err == nil && in.Release == r.run.catalog.Release(in.App, version) && r.depot.Intact(in.Release) &&
+		event.Kind, event.ID, event.Machine, event.Version, event.On = record.Start, in.witnessed, r.machine, version, on
+		event.Intact = err == nil && right && r.depot.Intact(in.Release) &&
 			(in.Env[play.WantsSecretEnv] == "" || in.Env[play.SecretEnv] == play.Secret(in.App, version))
 	}
 	r.run.witness(event)

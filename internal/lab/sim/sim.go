@@ -142,6 +142,7 @@ type run struct {
 	snapshots   map[uint64][]snapshot // by request
 	// resubmitted has the new request id of each purge that was refused for a fetch.
 	resubmitted map[*scenario.Op]string
+	hotfixes    hotfixes
 	// findings are those of the simulator's own checks.
 	findings []score.Finding
 
@@ -217,6 +218,7 @@ func newRun(s *scenario.Scenario, options Options) *run {
 		watch:   watch{copies: map[sitePatch][]passage{}, received: map[contact.Node][]digest.Sum{}},
 		decider: decider{halted: map[row]uint64{}, decided: map[row]uint64{}, skipped: map[row]uint64{}},
 		history: newHistory(), rosters: map[seenRoster]bool{}, etas: map[opTarget]float64{}, cautious: map[opTarget]float64{},
+		hotfixes:    newHotfixes(),
 		resubmitted: map[*scenario.Op]string{}, grown: map[string]time.Duration{},
 	}
 	r.upgrades, r.plannedJobs = upgrades{planned: options.Upgrades}, options.Jobs

@@ -64,7 +64,8 @@ type release struct {
 	kind    scenario.AppKind
 	size    int64
 	history *artifact.History
-	version int
+	version int // its index in history
+	code    int
 	added   map[*release]int64 // newBytes, as far as asked
 }
 
@@ -77,28 +78,51 @@ func NewCatalog(s *scenario.Scenario) *Catalog {
 	}
 	deploys := s.Deploys()
 	for _, app := range s.Apps {
-		var changes []float64
-		for _, op := range deploys[app.Name] {
-			changes = append(changes, op.Change)
+		first := &release{
+			id: digest.Of(fmt.Append(nil, app.Name, "/", 0)), app: app.Name, kind: app.Kind, size: int64(app.Size), added: map[*release]int64{},
+			history: artifact.App{Seed: s.Seed, Name: app.Name, Kind: string(app.Kind), Size: int64(app.Size)}.History(),
 		}
-		generator := artifact.App{Seed: s.Seed, Name: app.Name, Kind: string(app.Kind), Size: int64(app.Size)}
-		var line []*release
-		history := generator.History(changes...)
-		for version := range len(changes) + 1 {
-			if !history.Renews(version) {
-				line = append(line, line[version-1])
-				continue
+		line := []*release{first}
+		for i, op := range deploys[app.Name] {
+			numbered := *op
+			numbered.Version = i + 1
+			next := c.edit(line[numbered.Parent()], fmt.Sprint(app.Name, "/", numbered.Version), &numbered)
+			if next != line[numbered.Parent()] {
+				next.code = numbered.Version
 			}
-			r := &release{
-				id: digest.Of(fmt.Append(nil, app.Name, "/", version)), app: app.Name, kind: app.Kind, size: int64(app.Size),
-				history: history, version: version, added: map[*release]int64{},
-			}
-			c.releases[r.id.Short()], line = r, append(line, r)
+			line = append(line, next)
 		}
-		c.versions[app.Name] = line
+		c.releases[first.id.Short()], c.versions[app.Name] = first, line
 	}
 	return c
 }
+
+// edit makes a deploy's change to a release. It returns that release if no byte changes.
+func (c *Catalog) edit(base *release, name string, op *scenario.Op) *release {
+	r := new(*base)
+	r.id, r.version, r.added = digest.Of([]byte(name)), base.history.Add(base.version, op.Version, op.Change), map[*release]int64{}
+	if !r.history.Renews(r.version) {
+		return base
+	}
+	c.releases[r.id.Short()] = r
+	return r
+}
+
+// Fix names a deploy's change as it is made to an older release, or gives zero if it changes no byte.
+func (c *Catalog) Fix(op *scenario.Op, on digest.Sum) digest.Sum {
+	name := fmt.Sprint(on, "+", op.Version)
+	if known := c.release(digest.Of([]byte(name))); known != nil {
+		return known.id
+	}
+	fix := c.edit(c.release(on), name, op)
+	if fix.id == on {
+		return digest.Sum{}
+	}
+	return fix.id
+}
+
+// Code is the version that brought a release's files, leaving aside any Fix.
+func (c *Catalog) Code(id digest.Sum) int { return c.release(id).code }
 
 // Release names the content of one version.
 func (c *Catalog) Release(app string, version int) digest.Sum { return c.versions[app][version].id }

@@ -97,8 +97,10 @@ type Command struct {
 	// one, and a deploy takes its release.
 	Back int `json:",omitempty"`
 	// Running is a deploy's --release running, and LastGood a rollback's --to last-good.
-	Running  bool             `json:",omitempty"`
-	LastGood bool             `json:",omitempty"`
+	Running  bool `json:",omitempty"`
+	LastGood bool `json:",omitempty"`
+	// Hotfix is --hotfix running.
+	Hotfix   bool             `json:",omitempty"`
 	Purge    bool             `json:",omitempty"`
 	Required bool             `json:",omitempty"`
 	Abandon  bool             `json:",omitempty"`

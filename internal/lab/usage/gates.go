@@ -41,7 +41,9 @@ func waitsFor(s message.AppStatus, generation uint64, reason message.Reason) boo
 }
 
 func (p *placement) steered(in *intent, verb Verb, by time.Duration) bool {
-	return slices.ContainsFunc(p.given(by, verb), func(g *Given) bool { return g.Generation == in.Generation })
+	return slices.ContainsFunc(p.given(by, verb), func(g *Given) bool {
+		return g.Generation == in.Generation || verb == NextWave && in.First && g.Generation == in.Generation+1
+	})
 }
 
 func (p *placement) checkWave(in *intent, began time.Duration) {

@@ -55,6 +55,8 @@ type Given struct {
 	Needed  uint64
 	Targets []api.Target
 	Request uint64
+	// First is set on a copy of a hotfix's command, which stands for its first generation.
+	First bool
 }
 
 func (g *Given) accepted() bool { return g.To != Never && g.Refusal == "" }

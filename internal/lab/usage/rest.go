@@ -111,6 +111,8 @@ func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status
 		return !met
 	case message.ForRequired, message.ForRollout:
 		return status.State == message.RollingOut || len(status.Waiting) > 1
+	case message.ForSecond:
+		return in.First
 	case message.ForDecision:
 		return p.changedEpoch(0, p.log.Now) || p.log.Restored != 0
 	}

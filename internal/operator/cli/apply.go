@@ -29,6 +29,9 @@ type applied struct {
 	Generation uint64       `json:"generation"`
 	Clusters   []api.Target `json:"clusters,omitempty"`
 	Warnings   api.Warnings `json:"warnings,omitempty"`
+	Hotfix     *api.Saved   `json:"hotfix,omitempty"`
+	// path is its file's.
+	path string
 }
 
 const actionSaved, actionUnchanged, actionRemoved = "saved", "unchanged", "removed"
@@ -44,6 +47,9 @@ type applier struct {
 	prune, dryRun, again   bool
 	priority               message.Priority
 	key                    signingKey
+	hotfix                 hotfixFlags
+	// typed is the command, for the offer of a hotfix.
+	typed string
 }
 
 func newApply(term *terminal) *cobra.Command {
@@ -67,6 +73,8 @@ func newApply(term *terminal) *cobra.Command {
 	// Lets a release that failed on one cluster go to others. Off because any later commit would then undo what its canary
 	// was for; use it when the failure was that cluster's own. Its gain was not measured; see journal/going-back.md.
 	flags.BoolVar(&a.again, "again", false, "send what has failed on one cluster to others too")
+	a.hotfix.bind(command, "'running': first, and urgently, put each changed app's settings on the release that it runs")
+	completeWords(command, "hotfix", onRunning)
 	a.key.bind(command, "signs each app that the fleet requires it of: "+anySigner)
 	flags.StringVar(&a.setName, "set", "", "the name under which these apps are applied and pruned together (default the host and path)")
 	flags.StringVarP(&a.message, "message", "m", "", "a note for the history")
@@ -74,6 +82,10 @@ func newApply(term *terminal) *cobra.Command {
 	requireFlags(command, "file")
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
 		a.client, a.term = client, &terminal{out: term.out, err: &lockedWriter{to: term.err}, format: term.format}
+		if _, err := a.hotfix.hotfix(false); err != nil {
+			return err
+		}
+		a.typed = retyped(cmd)
 		return a.run(cmd.Context())
 	})
 }
@@ -283,6 +295,9 @@ func (a *applier) saveOne(ctx context.Context, c *change, needed []string) (appl
 			deploy.Claim = &c.claim
 		}
 		deploy.Targets, deploy.IfGeneration, deploy.Message, deploy.Priority = api.Targets{Clusters: c.Differing}, &c.Newest, a.message, &a.priority
+		if c.Newest > 0 && c.App != spec.SelfApp && !deploy.Spec.RunsOnce() {
+			deploy.Hotfix, _ = a.hotfix.hotfix(false)
+		}
 		if a.dryRun && len(needed) > 0 {
 			// The ground would refuse it for needing apps that this trial has not saved.
 			deploy.Spec.Needs = a.savedNeeds(ctx, deploy.Spec.Needs, needed)
@@ -306,7 +321,7 @@ func (a *applier) saveOne(ctx context.Context, c *change, needed []string) (appl
 		if err == nil && len(c.TurnedBack) > 0 {
 			fmt.Fprintf(a.term.err, "%s was rolled back on %s, and %s undoes that.\n", c.App, strings.Join(c.TurnedBack, ","), plain(c.file.Path))
 		}
-		return applied{App: c.App, Action: actionSaved, Generation: saved.Generation, Clusters: saved.Clusters, Warnings: saved.Warnings}, err
+		return applied{App: c.App, Action: actionSaved, Generation: saved.Generation, Clusters: saved.Clusters, Warnings: saved.Warnings, Hotfix: saved.Hotfix, path: c.file.Path}, err
 	}
 	return applied{App: c.App, Action: actionUnchanged, Generation: c.Generation, Warnings: c.Warnings}, nil
 }
@@ -373,7 +388,8 @@ func (a *applier) print(w io.Writer, results []applied) {
 	for _, result := range results {
 		if count[result.Action]++; result.Action != actionUnchanged {
 			fmt.Fprintf(w, "%s, generation %d:\n", result.App, result.Generation)
-			printTargets(a.term, w, api.Saved{App: result.App, Clusters: result.Clusters, Warnings: result.Warnings})
+			printSaved(a.term, w, api.Saved{App: result.App, Generation: result.Generation, Clusters: result.Clusters, Warnings: result.Warnings, Hotfix: result.Hotfix})
+			offerHotfix(a.term, w, a.hotfixCommand(result), result.Clusters)
 			fmt.Fprintln(w)
 		} else if len(result.Warnings) > 0 {
 			fmt.Fprintf(w, "%s is unchanged.\n", result.App)

@@ -32,7 +32,7 @@ func newDeploy(term *terminal) *cobra.Command {
 		Short: "Install or upgrade an app",
 		Example: `  lodestar deploy -f app.yaml --cluster moon-01 --dry-run
   lodestar deploy -f app.yaml -l region=mars --wave ring=canary -m "new maps"
-  lodestar deploy -f app.yaml -l region=mars --release running --priority urgent`,
+  lodestar deploy -f app.yaml -l region=mars --hotfix running`,
 		GroupID: groupApps,
 		Args:    cobra.NoArgs,
 	}
@@ -43,6 +43,8 @@ func newDeploy(term *terminal) *cobra.Command {
 	// use it for a migration that later releases need. Its gain was not measured; see journal/intents.md.
 	command.Flags().BoolVar(&options.submission.Required, "required", false, "this generation may not be skipped")
 	command.Flags().StringVar(&options.release, "release", "", "in place of an artifact, the release of this generation, or 'running': what each cluster last reported good")
+	options.hotfix.bind(command, "first, and urgently, put the settings on the release that is 'running', or on this artifact, a fix built on that release")
+	command.Flags().Uint64Var(&options.hotfix.builtOn, "built-on", 0, "the generation whose release that fix was built on (default the oldest that a target runs)")
 	options.key.bind(command, "signs the deploy, if the fleet requires that: "+anySigner)
 	command.MarkFlagsMutuallyExclusive("artifact", "release")
 	requireFlags(command, "file")
@@ -93,10 +95,13 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 		return err
 	}
 	defer deploy.close()
+	if err := deploy.openFix(o.hotfix); err != nil {
+		return err
+	}
 	if err := deploy.sign(o.file, o.key); err != nil {
 		return err
 	}
-	return o.report(cmd.Context(), term, deploy.submission, func(submission api.Submission) (api.Saved, error) {
+	return o.report(cmd, term, deploy.submission, func(submission api.Submission) (api.Saved, error) {
 		progress, end := progressBar(term, "Uploading")
 		defer end()
 		return deploy.send(submission, o.dryRun, progress)
@@ -107,6 +112,14 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 type preparedDeploy struct {
 	artifactOpener
 	artifacts api.Artifacts
+	// fixes are those of its hotfix, which fix has opened.
+	fixes api.Artifacts
+	fix   artifactOpener
+}
+
+func (d *preparedDeploy) close() {
+	d.artifactOpener.close()
+	d.fix.close()
 }
 
 func prepareDeploy(ctx context.Context, term *terminal, client *api.Client, submission api.Submission, sources artifactSources) (_ *preparedDeploy, err error) {
@@ -125,12 +138,12 @@ func prepareDeploy(ctx context.Context, term *terminal, client *api.Client, subm
 
 func (d *preparedDeploy) send(submission api.Submission, dryRun bool, progress func(sent, total int64)) (api.Saved, error) {
 	switch {
-	case d.artifacts == nil:
+	case d.artifacts == nil && d.fixes == nil:
 		return sendPlain(d.ctx, d.client, submission, dryRun)
 	case dryRun:
-		return d.client.TryDeployEach(d.ctx, submission, d.artifacts)
+		return d.client.TryDeployHotfix(d.ctx, submission, d.artifacts, d.fixes)
 	}
-	return d.client.DeployEach(d.ctx, submission, d.artifacts, progress)
+	return d.client.DeployHotfix(d.ctx, submission, d.artifacts, d.fixes, progress)
 }
 
 // progressBar draws only on a terminal, and only once there is something to move.

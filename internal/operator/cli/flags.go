@@ -75,7 +75,7 @@ func (s single) Set(text string) error {
 
 // refuseEmpty keeps a script's unset variable from standing for a default, such as the working directory.
 func refuseEmpty(cmd *cobra.Command) error {
-	for _, name := range []string{"artifact", "at", "config", "dir", "epoch", "out", "request-id", "set", "to"} {
+	for _, name := range []string{"artifact", "at", "config", "dir", "epoch", "hotfix", "out", "request-id", "set", "to"} {
 		if flag := cmd.Flag(name); flag != nil && flag.Changed && flag.Value.String() == "" {
 			return exit.BadInput.Errorf("--%s is empty", name)
 		}

@@ -85,7 +85,7 @@ func printRemarks(term *terminal, w io.Writer, saved api.Saved) {
 	}
 	var said remarks
 	for _, target := range saved.Clusters {
-		if target.Restores != 0 && target.Forecast.Bytes > 0 {
+		if target.Restores != 0 && target.Forecast.Bytes > 0 && saved.Hotfix == nil {
 			said.add("That release is not known to be on ", target.Name, fmt.Sprintf(", so %s must travel first. --to last-good needs no bytes.", bytesToSend(target.Forecast)))
 		}
 		if target.Waits != "" && !blocked[target.Name] {

@@ -41,6 +41,9 @@ func printHistory(w io.Writer, history []api.Generation) {
 		if generation.Required {
 			action += " (required)"
 		}
+		if generation.Hotfix {
+			action += " (hotfix)"
+		}
 		if generation.Purge {
 			action += " (purge)"
 		}

@@ -22,6 +22,7 @@ import (
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/sim"
 	"lodestar/internal/platform/exit"
+	"lodestar/internal/protocol/message"
 )
 
 func init() { registerLab(newLabSim) }
@@ -34,6 +35,7 @@ type labSimOptions struct {
 	seed                uint64
 	draw, jobs, tile    int
 	log                 []string
+	hotfixes            string
 }
 
 func newLabSim(term *terminal) *cobra.Command {
@@ -62,6 +64,8 @@ func newLabSim(term *terminal) *cobra.Command {
 	// Nominal costs made Helm's patch in 0.07 s, where it takes a minute. Off because that hides the ground's
 	// work; use it to compare lateness with release 2.0's. See journal/real-costs.md.
 	flags.StringVar(&options.costs, "patch-costs", "real", "what making and applying a patch cost: real, as for real software on the scenario's computers, or nominal, as in release 2.0")
+	// Shows what --hotfix would gain a scenario. Off because a hotfix changes what runs. See journal/hotfix.md.
+	flags.StringVar(&options.hotfixes, "hotfixes", "", "give every urgent op of the scenario a hotfix, and its second generation this priority")
 	flags.StringVar(&options.profile, "cpu-profile", "", "write a CPU profile to this file")
 	return command
 }
@@ -76,6 +80,8 @@ func (o *labSimOptions) check(args []string) error {
 		return exit.BadInput.Errorf("--patch-costs is real or nominal, not %q", o.costs)
 	case o.draw > 0 && o.tile > 1:
 		return exit.BadInput.Errorf("--tile needs a scenario")
+	case o.draw > 0 && o.hotfixes != "":
+		return exit.BadInput.Errorf("--hotfixes needs a scenario")
 	case o.draw > 1 && (o.out != "" || len(o.log) > 0):
 		return exit.BadInput.Errorf("--out and --log are for one run: use --draw 1 --seed N")
 	case o.out != "":
@@ -128,6 +134,12 @@ func (o *labSimOptions) play(ctx context.Context, term *terminal, args []string)
 		}
 		if err != nil {
 			return nil, err
+		}
+		if second := new(message.Priority); o.hotfixes != "" {
+			if err := second.UnmarshalText([]byte(o.hotfixes)); err != nil {
+				return nil, exit.BadInput.Errorf("--hotfixes: %v", err)
+			}
+			s = s.WithHotfixes(*second)
 		}
 		defer sim.TuneHeap(s)()
 		return sim.Run(ctx, s, options)

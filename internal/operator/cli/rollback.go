@@ -18,6 +18,8 @@ func newRollback(term *terminal) *cobra.Command {
 	options.bind(command, api.Rollback)
 	command.Flags().StringVar(&to, "to", "", "a generation, or last-good, which the cluster resolves and which needs no bytes")
 	completeWords(command, "to", "last-good")
+	options.hotfix.bind(command, "'running': where the release has not arrived, first return to the newest good one that has")
+	completeWords(command, "hotfix", onRunning)
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		if options.submission.LastGood = to == "last-good"; to != "" && to != "last-good" {
 			generation, err := strconv.ParseUint(to, 10, 64)

@@ -122,6 +122,9 @@ func (d *preparedDeploy) sign(path string, key signingKey) error {
 		for _, artifact := range d.artifacts {
 			releases = append(releases, artifact.ID())
 		}
+		for _, artifact := range d.fixes {
+			releases = append(releases, artifact.ID())
+		}
 		statement, err = key.sign(buildOf(d.submission, slices.DeleteFunc(releases, digest.Sum.IsZero)))
 	} else if statement, err = config.ReadSignature(path); errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -23,6 +23,7 @@ type submitOptions struct {
 	manual       bool
 	tolerate     int
 	dryRun       bool
+	hotfix       hotfixFlags
 }
 
 func (o *submitOptions) bind(command *cobra.Command, action api.Action) {
@@ -63,6 +64,9 @@ func (o *submitOptions) finish(command *cobra.Command, app string) (api.Submissi
 	if submission.NotBefore, err = parseTime("--at", o.at); err != nil {
 		return submission, err
 	}
+	if submission.Hotfix, err = o.hotfix.hotfix(submission.Action == api.Deploy); err != nil {
+		return submission, err
+	}
 	if len(o.waves) == 0 {
 		if o.manual || o.tolerate != 0 {
 			return submission, exit.BadInput.Errorf("--manual and --tolerate need a --wave")
@@ -89,7 +93,7 @@ func (o *submitOptions) run(cmd *cobra.Command, term *terminal, client *api.Clie
 	if err != nil {
 		return err
 	}
-	return o.report(cmd.Context(), term, submission, func(submission api.Submission) (api.Saved, error) {
+	return o.report(cmd, term, submission, func(submission api.Submission) (api.Saved, error) {
 		return sendPlain(cmd.Context(), client, submission, o.dryRun)
 	})
 }
@@ -104,10 +108,10 @@ func sendPlain(ctx context.Context, client *api.Client, submission api.Submissio
 
 // report sends a submission and prints the answer. If none comes, it says how
 // to ask again without making a second generation.
-func (o *submitOptions) report(ctx context.Context, term *terminal, submission api.Submission, send func(api.Submission) (api.Saved, error)) error {
+func (o *submitOptions) report(cmd *cobra.Command, term *terminal, submission api.Submission, send func(api.Submission) (api.Saved, error)) error {
 	submission.RequestID = cmp.Or(submission.RequestID, rand.Text())
 	saved, err := send(submission)
-	if !o.dryRun && (api.KindOf(err) == api.Unavailable || (err != nil && errors.Is(err, ctx.Err()))) {
+	if !o.dryRun && (api.KindOf(err) == api.Unavailable || (err != nil && errors.Is(err, cmd.Context().Err()))) {
 		return fmt.Errorf("%w; it may or may not be saved: repeat the command with --request-id %s", err, plain(submission.RequestID))
 	}
 	if err != nil {
@@ -119,7 +123,8 @@ func (o *submitOptions) report(ctx context.Context, term *terminal, submission a
 			heading = "Nothing was saved. This would be generation %d of %s.\n"
 		}
 		fmt.Fprintf(w, heading, saved.Generation, saved.App)
-		printTargets(term, w, saved)
+		printSaved(term, w, saved)
+		offerHotfix(term, w, retyped(cmd), saved.Clusters)
 		printRemovals(w, saved.Clusters, submission)
 	})
 }

@@ -55,7 +55,8 @@ type Intent struct {
 	AlsoUndoes []uint64 `cbor:"51,keyasint,omitempty"`
 	// Guess is set on a rollback whose release the ground chose across a Blank. It is the generation
 	// that was chosen. If the cluster had a later one that the ground has lost, the choice is wrong.
-	Guess uint64 `cbor:"63,keyasint,omitempty"`
+	Guess  uint64  `cbor:"63,keyasint,omitempty"`
+	Hotfix *Hotfix `cbor:"290,keyasint,omitzero"`
 }
 
 // Meets reports whether a generation that runs some deploy is one that another app needs.

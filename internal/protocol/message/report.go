@@ -245,6 +245,7 @@ const (
 	ForGround
 	ForTimeAfterLoss
 	ForFetch
+	ForSecond
 )
 
 func (r Reason) String() string {
@@ -260,7 +261,8 @@ func (r Reason) String() string {
 		"an app that it needs has not reached its generation",
 		"it has a hook, and the ground has yet to say whether that may have run",
 		"it is staged, and nothing older starts, since the cluster lost its record of whether it began; cancel it, or deploy again",
-		"a file of the app is still being fetched, and the purge would lose it; wait, or discard that request")
+		"a file of the app is still being fetched, and the purge would lose it; wait, or discard that request",
+		"this hotfix does not fit what the cluster runs, so the change comes with the next generation")
 }
 
 // Outcome is how one generation ended. The crew's revert, or a failure on probation, turns one that was

@@ -52,7 +52,7 @@ func (b Build) sum(app spec.App, secrets []string) digest.Sum {
 	app.Env = maps.Clone(app.Env)
 	maps.DeleteFunc(app.Env, func(variable, _ string) bool { return b.Varying[variable] != nil })
 	app.Overrides, app.Replicas, app.Resources, app.Machines = nil, 0, spec.Resources{}, nil
-	app.Sealed, app.Derived, app.Signature = nil, spec.Derived{}, nil
+	app.Sealed, app.Derived, app.Signature, app.Lacks = nil, spec.Derived{}, nil, nil
 	return digest.Of(wire.Encode([]any{app, append([]string{}, slices.Sorted(slices.Values(secrets))...)}))
 }
 

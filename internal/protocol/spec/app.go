@@ -62,6 +62,9 @@ type App struct {
 	Derived Derived `cbor:"170,keyasint,omitzero" yaml:"-" json:"-"`
 	// Signature is set by the ground too, from the one that came with the deploy. Package signing reads it.
 	Signature []byte `cbor:"280,keyasint,omitempty" yaml:"-" json:"-" level:"any"`
+	// Lacks is set by the ground for one cluster, if the release is older than the deploy. It has the
+	// generations between that brought other releases. No app that needs one of those begins on this.
+	Lacks Generations `cbor:"290,keyasint,omitempty" yaml:"-" json:"-"`
 }
 
 // DefaultApp is an app whose file sets nothing.

@@ -66,7 +66,19 @@ const removals = clusters => [...Map.groupBy(clusters.filter(target => target.re
   ];
 });
 
-function forecast({app, generation, clusters, warnings}) {
+const latest = times => times.filter(Boolean).sort().at(-1);
+
+// hotfixNotes describes the first of two generations, or offers one.
+function hotfixNotes(hotfix, clusters) {
+  const sooner = clusters.filter(target => target.hotfixEta), runs = hotfix && latest(hotfix.clusters.map(target => target.eta));
+  return [
+    hotfix && h('p', 'First comes its hotfix, as ', h('b', `generation ${hotfix.generation}`), ` on ${count(hotfix.clusters.length, 'cluster')}`, runs && [', which should run by ', when(runs)], '.'),
+    sooner.length > 0 && h('p', warning(`On ${names(sooner.map(target => target.name))} it waits for other versions’ bytes.`),
+      ' Choose a hotfix, and that should run by ', when(latest(sooner.map(target => target.hotfixEta))), '.'),
+  ];
+}
+
+function forecast({app, generation, clusters, warnings, hotfix}) {
   const silent = [...new Set(clusters.flatMap(target => target.forecast.silent ?? []))];
   const total = {bytes: sum(clusters, target => target.forecast.bytes), estimated: clusters.some(target => target.forecast.estimated)};
   const delays = clusters.flatMap(target => target.forecast.delays ?? []).sort((a, b) => b.seconds - a.seconds);
@@ -75,6 +87,7 @@ function forecast({app, generation, clusters, warnings}) {
   const many = clusters.length > mostClusters, order = many ? (a, b) => Date.parse(b.eta ?? '9999') - Date.parse(a.eta ?? '9999') : (a, b) => (a.wave ?? 0) - (b.wave ?? 0);
   return [
     h('p', {role: 'status'}, 'Nothing is saved yet. This would be ', h('b', `generation ${generation} of ${app}`), ` on ${count(clusters.length, 'cluster')}, with ${toSend(total)} to deliver.`, many && ' The last to run it come first.'),
+    hotfixNotes(hotfix, clusters),
     fold('targets', clusters.toSorted(order), many ? 20 : mostClusters, shown => h('div.tall', table(shown, target => target.name, {
       'Cluster': target => [h('span.nowrap', target.name), h('small.nowrap', (target.forecast.route ?? []).slice(0, -1).map((hop, i) => `${i ? ' →' : 'by'} ${hop.to}`))],
       'Wave#': clusters.some(target => target.wave) && (target => target.wave),
@@ -86,7 +99,7 @@ function forecast({app, generation, clusters, warnings}) {
     }))),
     fold('cautions', [...Map.groupBy(clusters.flatMap(target => cautions(removed, target)), caution => caution.text)], 20,
       shown => shown.map(([text, same]) => h('p', warning(`On ${names(same.map(caution => caution.name))} it ${text}.`)))),
-    warnings?.map(({clusters: where, message}) => h('p', warning(sentence(`${where ? `on ${names(where)}: ` : ''}${inConsoleWords(message)}.`)))),
+    [...hotfix?.warnings?.filter(({kind}) => kind === 'no-hotfix') ?? [], ...warnings ?? []].map(({clusters: where, message}) => h('p', warning(sentence(`${where ? `on ${names(where)}: ` : ''}${inConsoleWords(message)}.`)))),
     removals(clusters),
     silent.map(relay => h('p', warning(`Relay ${relay} is silent.`))),
     clusters.some(target => target.restores && target.forecast.bytes > 0) && h('p', 'Some clusters are not known to hold that release, so it must travel first. The last good release needs no bytes.'),

@@ -19,10 +19,12 @@ export function rollBack(rows, ticked, entry) {
   };
   confirm({
     title: `Roll back ${app}`, label: () => failed().length > 0 ? 'Roll back anyway' : 'Roll back', path: 'generations', note,
-    fields: () => [picker('Clusters', clustersOf(rows), chosen), select(values, 'to', 'Back to', choices), priorityField(values), messageField(values), abandonField(values)],
+    fields: () => [picker('Clusters', clustersOf(rows), chosen), select(values, 'to', 'Back to', choices), priorityField(values), messageField(values), abandonField(values),
+      values.to !== 'last-good' && checkbox(values, 'hotfix', 'Hotfix: where that release has not arrived, first go to the newest good one that has')],
     request: () => targeting(chosen, {
       action: 'rollback', app, priority: values.priority, message: values.message, abandon: values.abandon,
       to: values.to === 'generation' ? generation : undefined, lastGood: values.to === 'last-good',
+      hotfix: values.hotfix && values.to !== 'last-good' ? {} : undefined,
     }),
   });
 }

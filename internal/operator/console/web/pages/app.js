@@ -117,7 +117,7 @@ function historyCard(app, rows, history) {
   return card('History', h('a', {href: href('audit', {app})}, 'Audit log'), history.length === 0 ? empty('There is no older generation.') : table(history, entry => entry.generation, {
     'Generation#': entry => h('b', entry.generation),
     'Saved': entry => [when(entry.time), h('small', `by ${entry.by}`)],
-    'Action': entry => [h('span.nowrap', entry.action, entry.required && ', required', entry.action === 'remove' && (entry.purge ? ', deleting its data' : ', keeping its data'), ' ', releaseName(entry)), h('small', priority(entry.priority))],
+    'Action': entry => [h('span.nowrap', entry.action, entry.required && ', required', entry.hotfix && ', hotfix', entry.action === 'remove' && (entry.purge ? ', deleting its data' : ', keeping its data'), ' ', releaseName(entry)), h('small', priority(entry.priority))],
     'Message': entry => h('span.text', entry.message),
     'Outcome': entry => outcomes(app, entry, byCluster),
     '': entry => restorable(entry) && button('Roll back to this', () => rollBack(allowed, stillThere(entry), entry)),

@@ -12,7 +12,7 @@ import {href, route} from '../route.js';
 import {upload} from '../upload.js';
 
 const blank = app => ({
-  app, spec: null, archive: null, secrets: {}, targets: new Set(), waves: [], values: {priority: 'routine', release: 'own'}, change: new Change(), forecaster: new Forecaster(),
+  app, spec: null, archive: null, fix: null, secrets: {}, targets: new Set(), waves: [], values: {priority: 'routine', release: 'own', hotfix: 'none'}, change: new Change(), forecaster: new Forecaster(),
 });
 
 // Each app has its own draft, which outlives a visit to another page.
@@ -89,6 +89,7 @@ function missing(draft) {
   return [
     !spec?.answer && 'an app file', !releaseOf(draft) && 'an archive', targets.size === 0 && 'at least one cluster',
     spec?.answer?.secrets?.some(name => !secrets[name]) && 'a value for each secret', waves(draft).some(wave => wave.clusters.length === 0) && 'a cluster for each wave',
+    draft.values.hotfix === 'archive' && !draft.fix?.answer && 'the hotfix’s archive',
   ].filter(Boolean);
 }
 
@@ -112,7 +113,7 @@ function releaseField(draft) {
   const app = draft.spec?.answer?.app, apps = app ? read('apps', anyApp) : [];
   if (!apps) return null;
   if (!apps.includes(app)) return void (draft.values.release = 'own');
-  const earlier = read(withQuery('history', {app, limit: 20}), app)?.filter(entry => entry.action === 'deploy') ?? [];
+  const earlier = read(withQuery('history', {app, limit: 20}), app)?.filter(entry => entry.action === 'deploy' && entry.clusters.some(outcome => outcome.release)) ?? [];
   return select(draft.values, 'release', 'Release', [
     ['own', draft.spec.answer.release ? 'that of the archive, or else of the file' : 'that of the archive'], ['running', 'what each cluster runs, with no bytes to send'],
     ...earlier.map(entry => [String(entry.generation), `that of generation ${entry.generation} ${entry.version ?? ''}`.trim()]),
@@ -121,7 +122,7 @@ function releaseField(draft) {
 
 // narrow drops the clusters that would get nothing new, as lodestar apply does.
 async function narrow(draft) {
-  const deploy = {...submission(draft), waves: undefined};
+  const deploy = {...submission(draft), waves: undefined, hotfix: undefined};
   const [found] = await post('comparisons', {deploys: [deploy]}).catch(refusal => [{refusal}]);
   if (found.refusal) return announce(`Compare ${deploy.app}`, found.refusal);
   draft.targets = new Set(found.differing);
@@ -134,6 +135,7 @@ function submission(draft) {
   return {
     action: 'deploy', app: file.app, version: file.version, spec: file.spec, ...releaseOf(draft), secrets: draft.secrets, targets: {clusters: [...draft.targets].sort()},
     priority: values.priority, message: values.message, required: file.required || values.required, abandon: values.abandon,
+    hotfix: {running: {}, archive: {release: draft.fix?.answer?.release, builtOn: Number(values.builtOn) || undefined}}[values.hotfix],
     notBefore: values.at ? `${values.at}:00Z` : undefined,
     waves: first.length > 0 ? {first, manual: values.manual, tolerate: Number(values.tolerate || 0)} : undefined,
   };
@@ -148,8 +150,8 @@ async function deliver(draft, request) {
   try {
     return await save();
   } catch (error) {
-    if (error.kind !== 'incomplete' || !draft.archive) throw error;
-    await upload('archives', draft.archive.file);
+    if (error.kind !== 'incomplete' || !(draft.archive ?? draft.fix)) throw error;
+    for (const {file} of [draft.archive, draft.fix].filter(Boolean)) await upload('archives', file);
     return save();
   }
 }
@@ -187,10 +189,18 @@ export function deployPage({app = ''}) {
           draft.unchanged && draft.targets.size === 0 && muted('Nothing differs on those clusters.')),
         waveFields(draft, clusters))),
       card('3. How', null, h('div.fields', priorityField(values), input(values, 'at', 'Send now, but begin at (UTC)', {type: 'datetime-local'}), messageField(values),
-        requiredField(draft), checkbox(values, 'abandon', 'Waive required generations that have not begun, and what is stuck in Kubernetes')))),
+        requiredField(draft), checkbox(values, 'abandon', 'Waive required generations that have not begun, and what is stuck in Kubernetes'), hotfixFields(draft)))),
     card('4. Forecast', null, needed.length > 0 && empty(`A forecast needs ${new Intl.ListFormat('en-GB').format(needed)}.`), forecaster.describe(), problem(change.error),
       h('footer', change.button(forecaster.answer ? `Deploy generation ${forecaster.answer.generation}` : 'Deploy', forecaster.answer, () => commit(draft))))))];
 }
+
+const hotfixFields = draft => [
+  select(draft.values, 'hotfix', 'Hotfix', [['none', 'none'], ['running', 'first, these settings on what runs'], ['archive', 'first, a fix built on what runs']]),
+  draft.values.hotfix === 'archive' && [
+    fileField(draft, 'fix', 'The hotfix’s archive', file => send(draft, 'fix', 'archives', file), 'The change, made to the release that runs.', fix => ['release ', releaseName(fix)]),
+    input(draft.values, 'builtOn', 'Built on generation', {type: 'number', min: 1, placeholder: 'the oldest that runs'}),
+  ],
+];
 
 const requiredField = ({spec, values}) => spec?.answer?.required
   ? checkbox(spec.answer, 'required', 'Required, as the file says: no later generation may skip it', {disabled: true})

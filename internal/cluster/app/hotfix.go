@@ -1,0 +1,78 @@
+package app
+
+import (
+	"slices"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+)
+
+// resolve turns a hotfix into the ordinary intent that it stands for here and now, and is false if there is none.
+// Any other intent stays as it is. Reports must name the Hash of the intent as it came.
+func (r *Record) resolve(intent message.Intent) (message.Intent, bool) {
+	if intent.Hotfix == nil {
+		return intent, true
+	}
+	base, generation := r.hotfixBase(intent)
+	// After a loss, a newer generation than the record's may have run here, and with it newer code.
+	if base == nil || r.Behind() && r.Floor.Generation != intent.Generation {
+		return intent, false
+	}
+	settings, fits := base.Spec, true
+	if !intent.Rollback {
+		settings, fits = intent.Spec.Onto(base.Spec)
+	}
+	if intent.Release.IsZero() {
+		intent.Release, intent.Origin, settings.Lacks = base.Release, r.originOf(generation), base.Spec.Lacks
+	} else {
+		fits = fits && slices.Contains(intent.Hotfix.Replaces, base.Release.Short())
+	}
+	intent.Spec, intent.LastGood = settings, false
+	return intent, fits
+}
+
+// hotfixBase is the version that a hotfix starts from, and the generation that ran it. It is nil if none will do.
+func (r *Record) hotfixBase(intent message.Intent) (*order.Version, uint64) {
+	undone := func(generation uint64) bool {
+		return slices.Contains(intent.Hotfix.Undone, generation) || slices.Contains(intent.Hotfix.Undone, r.originOf(generation))
+	}
+	version, generation := r.Good, r.Proven
+	switch heldInHook := r.Phase == Held && r.Cause == message.InHook; {
+	case intent.Rollback && (undone(generation) || r.OnProbation()):
+		version, generation = r.Prior, r.PriorProven
+	case intent.Rollback, r.Phase.TurnedBack():
+	case heldInHook && len(r.Left) > 0: // instances of several versions are left
+		return nil, 0
+	case !heldInHook: // a failed hook has replaced no instance
+		version, generation = r.Version, r.Generation
+	}
+	if undone(generation) {
+		return nil, 0
+	}
+	return version, generation
+}
+
+// misfits reports whether an intent is a hotfix that cannot begin on what the cluster has now.
+func (r *Record) misfits(intent message.Intent, has func(digest.Sum) bool) bool {
+	resolved, fits := r.resolve(intent)
+	return intent.Hotfix != nil && (!fits || intent.Release.IsZero() && !has(resolved.Release))
+}
+
+// awaitsFix reports whether an intent is a hotfix of settings, behind one of code that fits. By superseding that, it would drop the fix.
+func (r *Record) awaitsFix(intent message.Intent, reached func(when int64) bool) bool {
+	return intent.Hotfix != nil && intent.LastGood && !intent.Rollback && slices.ContainsFunc(r.Waiting, func(w message.Intent) bool {
+		if w.Hotfix == nil || w.LastGood || w.Generation > intent.Generation {
+			return false
+		}
+		_, fits := r.resolve(w)
+		due := !w.Paused && reached(w.NotBefore)
+		return fits && due && !slices.Contains(intent.Hotfix.Undone, w.Generation)
+	})
+}
+
+// RunsHook reports whether a waiting intent has a hook, be it one that a hotfix takes from the running version.
+func (r *Record) RunsHook(intent message.Intent) bool {
+	resolved, _ := r.resolve(intent)
+	return len(resolved.Spec.Hooks.BeforeRollout) > 0
+}

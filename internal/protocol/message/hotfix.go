@@ -1,0 +1,21 @@
+package message
+
+import "lodestar/internal/content/digest"
+
+// Hotfix marks the first of the two generations that one submission saves. The next number is the second.
+//
+// The ground's knowledge of a cluster is hours old, so the cluster chooses what the first runs. A deploy
+// puts its settings on the version that runs there, with the intent's release in place of that
+// version's if it has one. A rollback takes the newest good version. If no version will do, the
+// generation waits until one does, or until the second supersedes it.
+type Hotfix struct {
+	// Undone lists the generations that a rollback has taken back. Their versions will not do.
+	Undone []uint64 `cbor:"1,keyasint,omitempty"`
+	// Replaces lists the releases that the intent's own may replace: the one that it was built on, and then older ones.
+	Replaces []digest.Short `cbor:"2,keyasint,omitempty"`
+}
+
+// IsFollowedBy reports whether the intent is a hotfix, and another is its second generation.
+func (i Intent) IsFollowedBy(other Intent) bool {
+	return i.Hotfix != nil && other.Generation == i.Generation+1
+}

@@ -1,0 +1,36 @@
+package spec
+
+import (
+	"maps"
+	"slices"
+)
+
+// RunsOnce reports whether the app is a job with no schedule.
+func (a App) RunsOnce() bool { return a.Job && a.Schedule == "" }
+
+// Onto gives the app's settings to an older release, which ran as old says. Whatever names that release's
+// files or depends on its code stays as it was: the command, the hooks, the health check, the metrics, the signal and the needs.
+// It is false if the two are not the same kind of app, so that the settings of one may be wrong for the other.
+func (a App) Onto(old App) (App, bool) {
+	if a.Runtime != old.Runtime || a.Stateful != old.Stateful || a.Job != old.Job || old.RunsOnce() {
+		return old, false
+	}
+	// The settings may refer to the address of an app that only the new release needs.
+	for _, name := range slices.Sorted(maps.Keys(a.Needs)) {
+		if _, needed := old.Needs[name]; !needed && !slices.Contains(a.Discover, name) {
+			a.Discover = append(slices.Clip(a.Discover), name)
+		}
+	}
+	a.Command, a.Hooks, a.Health, a.Stop.Signal, a.Needs = old.Command, old.Hooks, old.Health, old.Stop.Signal, old.Needs
+	a.Metrics, a.Rollout.FailIf, a.Derived.Foreign = old.Metrics, old.Rollout.FailIf, old.Derived.Foreign
+	return a, true
+}
+
+// WithoutCommands leaves out all that names a program in the release.
+func (a App) WithoutCommands() App {
+	a.Hooks.BeforeRollout, a.Health.Exec = nil, nil
+	if a.Runtime == Process { // a container with no command must have one in its image
+		a.Command = nil
+	}
+	return a
+}

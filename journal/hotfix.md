@@ -1,0 +1,29 @@
+# An urgent change on what the cluster has
+
+**Problem.** Urgent pairs were late for earlier versions' bytes, hardly ever for their own. `--release running` passed those bytes, but dropped the upgrade, and went by a report that could be six hours old.
+
+## Who chooses the release
+| Option | What happens when the cluster has moved on unheard |
+|---|---|
+| The ground names the reported release, as `--release running` does | The cluster goes back to older code |
+| The same, with a guard that skips it | It is safe, and the change waits for the whole upgrade. Upgrades and hotfixes often share a window, so this is common |
+| **The cluster puts the settings on whatever it runs** | Nothing special |
+
+Only the last was built. The first generation is a step with no release, like `--to last-good`, so the planner and the quota needed nothing new. Its origin on the cluster is the deploy whose release it took, so it meets no need for the upgrade.
+The price is that `rollback --to` cannot name it. The ground rebuilds its spec, with the same `spec.App.Onto`, for a cluster that has lost every disk.
+
+A fix of code cannot be resolved so, since it has one base. It carries the list of releases that it may replace. The base could be guessed from content, but a small change to a Go program renews nearly every chunk.
+So it is the oldest release that a target reports, which errs towards not applying, and `--built-on` overrides that.
+
+The old release's hook runs again. Running none would break a hook that renders settings, and a deploy of settings alone runs it too.
+
+## Two generations or none
+Each is drafted and saved in turn, so the second is judged with the first in place, and the leader takes the writes back on a refusal. A dry run does the same on a scratch copy of its snapshot.
+Drafting both purely was considered: every rule that reads a generation, a step or the quota would have had to know of unsaved ones. Copying the ledger on the leader would cost a turn of the loop at 200,000 pairs.
+
+## What the lab found
+- **My scorer flattered and then punished.** A hotfix is a newer generation, so it ended the pairs of the upgrades that it passed, although it lacks their code. It no longer does. The first repair forgot a fix's own success.
+- **A fix took an app back.** The simulated operator had given the upgrade itself as an earlier "fix", and the next fix was allowed to replace earlier fixes. A release that a newer step shares is now never replaceable.
+- **A refusal for waves was useless.** A canary that lacked the app could not try the hotfix, so I refused it. Four of the first 100 seeds met that. The canary's second generation now speaks for it.
+- **With both generations urgent, the planner skipped the fix,** as it skips any step that a later one of the same priority replaces. Two pairs of 677 waited 12 and 19 hours for it.
+- **A fix with a routine second generation can be worse than no hotfix.** Where the cluster had moved on, the change travelled as routine. The second now inherits the urgency once the ground has heard of that. Before it has heard, nothing tells it.
