@@ -39,7 +39,7 @@ var update = flag.Bool("update", false, "rewrite the stored patch of the newest 
 // A patch already on its way must apply after an upgrade, and on every architecture.
 // If this fails, the format has changed, and needs a new Version.
 func TestStoredPatchesStillApply(t *testing.T) {
-	// Format 3 differs from 2 only in the swift coder, so it shares its releases.
+	// Format 3 shares the releases of 2. This is its swift coder, and package delta stores the rest.
 	const swiftPatch = "testdata/format3/patch"
 	if *update {
 		var s store

@@ -25,14 +25,6 @@ const (
 // hurried reports whether an effort leaves out what is slow to find.
 func (e Effort) hurried() bool { return e == Fast || e >= Rough }
 
-// needs is the oldest format that serves an effort as well as the newest that is allowed.
-func (e Effort) needs(allowed version.Number) version.Number {
-	if e < Rough {
-		return min(allowed, version.Second)
-	}
-	return allowed
-}
-
 // deltaOptions gives a unit its share, part over whole, of the strong coder's time.
 func (m *maker) deltaOptions(part, whole int64) delta.Options {
 	const least, quickAbove = 32 << 10, 1 << 30

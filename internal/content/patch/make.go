@@ -50,7 +50,7 @@ func makePatch(ctx context.Context, w io.Writer, target *release.Manifest, sourc
 	}
 	searched := slices.DeleteFunc(append([]*release.Manifest{o.Base}, o.Related...), func(m *release.Manifest) bool { return m == nil })
 	bases := chooseBases(target, searched, o.Others)
-	header := Header{Version: o.Effort.needs(cmp.Or(o.Version, version.Newest)), Target: target.ID().Short()}
+	header := Header{Version: cmp.Or(o.Version, version.Newest), Target: target.ID().Short()}
 	m := &maker{forest: forest{ctx: ctx, version: header.Version, source: yielding{ctx, source}, tempDir: o.TempDir, roots: []*node{newRoot(0, target.Entries()).filled()}}, effort: o.Effort, searched: len(searched)}
 	var first *release.Manifest
 	for _, base := range bases {

@@ -93,7 +93,7 @@ func newPatchMake(term *terminal) *cobra.Command {
 	// Keeps an image's digests. Off because a Node.js upgrade with gzip layers took 3,891,549 bytes in place of
 	// 8,540; use it where the result is pulled or verified by digest. See journal/inflated-images.md.
 	cmd.Flags().BoolVar(&exact, "exact", false, "keep images' compressed layers bit for bit, for a larger patch")
-	cmd.Flags().Uint8Var(&format, "format", patch.Version, "the newest patch format to use; only --swift needs 3")
+	cmd.Flags().Uint8Var(&format, "format", patch.Version, "the patch format; release 2.0 reads up to 2")
 	return cmd
 }
 

@@ -98,8 +98,10 @@ func TestPatchesOfTheFirstFormatPassBothWaysWithTheFirstRelease(t *testing.T) {
 			}
 		}
 	}
-	succeeds(current("patch", "make", at("old.tar"), at("new.tar"), at("second")))
-	if why, ok := released("patch", "apply", at("old.tar"), at("second"), at("refused")); ok || !strings.Contains(why, "has format 2") {
-		t.Errorf("the released program met format 2 with: %s", why)
+	for format, flags := range map[string][]string{"2": {"--format", "2"}, "3": nil} {
+		succeeds(current(append([]string{"patch", "make", at("old.tar"), at("new.tar"), at("later")}, flags...)...))
+		if why, ok := released("patch", "apply", at("old.tar"), at("later"), at("refused")); ok || !strings.Contains(why, "has format "+format) {
+			t.Errorf("the released program met format %s with: %s", format, why)
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"lodestar/internal/content/patch/derive"
 	"lodestar/internal/content/patch/exe"
 	"lodestar/internal/content/patch/match"
 	"lodestar/internal/content/patch/mix"
@@ -39,6 +40,7 @@ type job struct {
 	fileEnds        []int // of the targets
 	fixes           []fix
 	mostFixes       int
+	tables          *derive.Tables // nil unless they are derived
 
 	// Only an encoder uses these.
 	targetRegions regionList
@@ -97,6 +99,7 @@ type lane struct {
 
 	// Only an encoder uses these.
 	tally     tally
+	guard     []byte // as it was before any tables were put back
 	expected  []byte
 	allowance int  // how many more literals it may model
 	overspent bool // it has stored bytes that could be compressed
@@ -104,6 +107,7 @@ type lane struct {
 
 func (j *job) addLane(r match.Range, coder *mix.Coder) *lane {
 	l := &lane{job: j, Range: r, walk: offheap.NewWalk(j.arena.Disk, j.data), coder: coder.For(j.version), numbers: coder.NewNumbers(numberKinds)}
+	l.guard = slices.Clone(j.data[max(r.Start-guardSize, 0):r.Start])
 	orders := []int{5, 12}
 	if j.version >= version.Second {
 		orders = []int{3, 6, 16}
@@ -127,17 +131,24 @@ func (j *job) code(segments []match.Segment, references *exe.References, correct
 	if err := j.codeFixes(j.lanes[0].coder, j.lanes[0].numbers); err != nil {
 		return err
 	}
-	if references != nil {
-		var all []match.Segment
+	var all []match.Segment
+	if references != nil || j.tables != nil {
 		for _, l := range j.lanes {
 			all = offheap.Append(j.arena, all, l.segments...)
 		}
+	}
+	if references != nil {
 		j.moves = references.Follow(j.arena, all)
 		if err := codeCorrections(j.lanes[0].coder, j.lanes[0].numbers, j.moves, corrections); err != nil {
 			return err
 		}
 	}
-	return j.eachLane((*lane).codeBytes)
+	if err := j.eachLane((*lane).codeBytes); err != nil || j.tables == nil {
+		return err
+	}
+	first := j.lanes[0]
+	first.coder.Forget()
+	return j.tables.Code(first.coder, all, first.check, func(end int) { first.charge(max(end-1, j.targetAt), end) })
 }
 
 func (j *job) eachLane(work func(*lane) error) error {

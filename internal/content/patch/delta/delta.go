@@ -9,7 +9,8 @@
 // Each of those but the very last has its length in front. Stored bytes are
 // literals that bypass the models, perhaps as a zstd frame. A lane's code
 // has its segments, then (in the first) fixes and the corrections to the moves
-// that all segments imply, then its bytes. Or a delta is floatsHead and a code of package floats, or is swift.
+// that all segments imply, then its bytes, then (in the first) what package derive codes.
+// Or a delta is floatsHead and a code of package floats, or is swift.
 package delta
 
 import (
@@ -20,6 +21,7 @@ import (
 	"fmt"
 	"iter"
 
+	"lodestar/internal/content/patch/derive"
 	"lodestar/internal/content/patch/exe"
 	"lodestar/internal/content/patch/floats"
 	"lodestar/internal/content/patch/mix"
@@ -40,6 +42,9 @@ type Unit struct {
 	Sources, Targets []int
 	// Disk holds Data, if that is too large for memory, and takes the tables that grow with it.
 	Disk *offheap.Disk
+
+	// derives is set if the executables' tables are coded after the rest, by package derive.
+	derives bool
 }
 
 const (
@@ -88,7 +93,9 @@ func (u Unit) eachFile(start int, sizes []int, visit func(file []byte)) {
 	offheap.Each(len(executables), func(i int) { visit(executables[i]) })
 }
 
-func (u Unit) reader() exe.Reader { return exe.Reader{Version: u.Version, Disk: u.Disk} }
+func (u Unit) reader() exe.Reader {
+	return exe.Reader{Version: u.Version, Disk: u.Disk, Derives: u.derives}
+}
 
 func (u Unit) arena() *offheap.Arena { return &offheap.Arena{Disk: u.Disk} }
 
@@ -100,6 +107,16 @@ func (u Unit) regions(start int, sizes []int) (regions regionList) {
 		}
 	}
 	return regions
+}
+
+// derivedBits is taken from the table bits of a delta whose tables are derived. That leaves fewer than any other has, and more than a swift one.
+const derivedBits = 12
+
+func tableBitsOf(b byte) (tableBits int, derives bool) {
+	if tableBits = int(b & 31); tableBits < mix.MinTableBits && tableBits+derivedBits >= mix.MinTableBits {
+		return tableBits + derivedBits, true
+	}
+	return tableBits, false
 }
 
 // HeadSize is how much of a delta DecodeDemand needs.
@@ -121,8 +138,11 @@ func DecodeDemand(head []byte, deltaSize, sourceSize, targetSize int) (models, b
 		}
 		return models, bulk
 	}
-	lanes, tableBits := 1+int(head[1]>>5), min(int(head[1]&31), mix.MaxTableBits)
-	models = lanes * 13 << tableBits / 8
+	lanes := 1 + int(head[1]>>5)
+	tableBits, derives := tableBitsOf(head[1])
+	if models = lanes * 13 << min(tableBits, mix.MaxTableBits) / 8; derives {
+		models += derive.Demand(sourceSize, targetSize)
+	}
 	if head[0]&flagExecutables != 0 {
 		models, bulk = models+min(sourceSize/3, 64<<20), bulk+sourceSize/2
 	}
@@ -150,6 +170,9 @@ func decode(ctx context.Context, u Unit, delta []byte) error {
 	}
 	arena := u.arena()
 	defer arena.Free()
+	if len(delta) >= HeadSize && u.Version >= version.Third {
+		_, u.derives = tableBitsOf(delta[1])
+	}
 	job, err := parse(ctx, arena, u, delta)
 	if err != nil {
 		return err
@@ -157,6 +180,9 @@ func decode(ctx context.Context, u Unit, delta []byte) error {
 	var references *exe.References
 	if job.flags&flagExecutables != 0 {
 		u.eachFile(0, u.Sources, u.reader().Normalize)
+		if u.derives {
+			job.tables = derive.New(u.reader(), u.Data, u.Sources, u.Targets)
+		}
 		references = u.reader().Scan(arena, u.Data[:job.targetAt], u.Sources)
 	}
 	job.sourceRegions = u.regions(0, u.Sources)
@@ -178,6 +204,9 @@ func parse(ctx context.Context, arena *offheap.Arena, u Unit, delta []byte) (*jo
 		return nil, ErrMalformed
 	}
 	tableBits, lanes := int(delta[1]&31), 1+int(delta[1]>>5)
+	if u.derives {
+		tableBits += derivedBits
+	}
 	if tableBits < mix.MinTableBits || tableBits > maxTableBits(u.Version, lanes) {
 		return nil, ErrMalformed
 	}

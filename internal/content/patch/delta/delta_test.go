@@ -125,6 +125,7 @@ func FuzzRoundTrip(f *testing.F) {
 	f.Add(text, patchtest.Edit(1, text, 5), true)
 	f.Add(text, slices.Concat(text[100:], patchtest.Random(1, 300), make([]byte, 99)), false)
 	f.Add(patchtest.Library(f, 1), patchtest.Library(f, 2), false)
+	f.Add(patchtest.Program(f, "throwing", 1), patchtest.Program(f, "throwing", 2), true)
 	f.Fuzz(func(t *testing.T, old, next []byte, modelled bool) {
 		o := Options{}
 		if modelled {

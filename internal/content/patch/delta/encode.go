@@ -10,6 +10,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"lodestar/internal/content/patch/derive"
 	"lodestar/internal/content/patch/match"
 	"lodestar/internal/content/patch/mix"
 	"lodestar/internal/content/patch/offheap"
@@ -80,11 +81,17 @@ func encode(ctx context.Context, w io.Writer, u Unit, o Options) ([]Cost, error)
 	var flags byte
 	var fixes []fix
 	executables := false
+	u.derives = u.Version >= version.Third && o.Thorough && (u.targetAt() > 0 || len(u.Data) <= 2*o.Modelled)
 	if !o.Raw {
 		fixes, executables = normalize(u)
 	}
 	if executables {
 		flags |= flagExecutables
+	}
+	var tables *derive.Tables
+	if executables && u.derives {
+		tables = derive.New(u.reader(), u.Data, u.Sources, u.Targets)
+		tables.Withhold(arena)
 	}
 	a := align(ctx, arena, u, executables, o)
 	if err := ctx.Err(); err != nil {
@@ -113,7 +120,7 @@ func encode(ctx context.Context, w io.Writer, u Unit, o Options) ([]Cost, error)
 
 	j := newJob(ctx, arena, u, flags, tableBits)
 	j.sourceRegions, j.targetRegions = u.regions(0, u.Sources), u.regions(targetAt, u.Targets)
-	j.bulk, j.fixes = a.bulk, fixes
+	j.bulk, j.fixes, j.tables = a.bulk, fixes, tables
 	for _, r := range a.lanes {
 		l := j.addLane(r, mix.NewEncoder(arena, tableBits))
 		l.allowance = a.modelled / len(a.lanes)
@@ -162,8 +169,11 @@ func (j *job) frame(w io.Writer, level zstd.EncoderLevel) error {
 		}
 	}
 	out := []byte{j.flags, byte(j.tableBits | (len(j.lanes)-1)<<5)}
+	if j.tables != nil {
+		out[1] -= derivedBits
+	}
 	for i, l := range j.lanes[1:] {
-		out = append(binary.AppendUvarint(out, uint64(l.Start-j.lanes[i].Start)), j.data[l.Start-guardSize:l.Start]...)
+		out = append(binary.AppendUvarint(out, uint64(l.Start-j.lanes[i].Start)), l.guard...)
 	}
 	parts := [][]byte{out}
 	length := func(part []byte) []byte { return binary.AppendUvarint(nil, uint64(len(part))) }

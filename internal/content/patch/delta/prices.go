@@ -6,6 +6,7 @@ import (
 
 	"lodestar/internal/content/patch/exe"
 	"lodestar/internal/content/patch/match"
+
 	"lodestar/internal/content/patch/version"
 )
 
@@ -24,7 +25,7 @@ var (
 	// Each segment takes the models' time, so a rough search makes fewer.
 	roughPrices   = match.Prices{Literal: 16, Miss: 36, MissAgain: 22, Switch: 250}
 	sectionPrices = [exe.Kinds]match.Prices{
-		exe.X86Code: {Literal: 16, Miss: 28, MissAgain: 25, Switch: 150},
+		exe.X86Code: {Literal: 16, Miss: 28, MissAgain: 25, Switch: 110},
 		exe.ARMCode: {Literal: 16, Miss: 28, MissAgain: 22, Switch: 150},
 		exe.Table:   {Literal: 15, Miss: 26, MissAgain: 21, Switch: 180},
 		exe.Varints: {Literal: 15, Miss: 23, MissAgain: 20, Switch: 210},

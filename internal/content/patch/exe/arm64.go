@@ -71,11 +71,11 @@ func (s *scanner) scanARM(section *elf64.Section) {
 		case isARMCall(w):
 			s.address(at, branch26, 0, int64(w&(1<<26-1))<<2)
 		case w>>26 == 0b000101:
-			s.distance(at, branch26, section, addr+int64(signedBits(w, 0, 26))<<2)
+			s.jump(at, branch26, section, addr, int64(signedBits(w, 0, 26))<<2)
 		case w>>24 == 0x54 || w>>25&0x3f == 0b011010:
-			s.distance(at, branch19, section, addr+int64(signedBits(w, 5, 19))<<2)
+			s.jump(at, branch19, section, addr, int64(signedBits(w, 5, 19))<<2)
 		case w>>25&0x3f == 0b011011:
-			s.distance(at, branch14, section, addr+int64(signedBits(w, 5, 14))<<2)
+			s.jump(at, branch14, section, addr, int64(signedBits(w, 5, 14))<<2)
 		case isARMPage(w):
 			pages[w&31] = pageLoad{at: at, page: int64(armPage(w)) << 12}
 		default:

@@ -57,7 +57,7 @@ var goAlignments = [...]int{goStackObjects: 1, 4: 2, goArgumentInfo: 2, 6: 2, go
 
 // chain converts the records of Go 1.18 and later. It shows each function's funcdata to visit, unless that is nil.
 func (m *goModule) chain(d direction, visit func(kind, start int64)) {
-	if m.entrySize != 4 || m.version < version.Second {
+	if m.entrySize != 4 || m.version < version.Second || m.derived() {
 		return
 	}
 	c := &goChain{goModule: m, direction: d, name: 1, table: 1, steps: int64(len(m.data))}

@@ -31,20 +31,20 @@ type goLayout struct {
 	inlineName int64 // the place of the name in a node
 }
 
-const go12Magic = -5
+const go12Magic, go120Magic = -5, -15
 
 // goLayouts is keyed by the table's magic number.
 var goLayouts = map[int64]goLayout{
-	go12Magic: {8, 40, 9, 25, 4, 20, 12},
-	-6:        {8, 44, 19, 35, 3, 20, 12}, // Go 1.16
-	-16:       {4, 40, 19, 35, 3, 20, 12}, // Go 1.18
-	-15:       {4, 44, 19, 37, 3, 16, 4},  // Go 1.20
+	go12Magic:  {8, 40, 9, 25, 4, 20, 12},
+	-6:         {8, 44, 19, 35, 3, 20, 12}, // Go 1.16
+	-16:        {4, 40, 19, 35, 3, 20, 12}, // Go 1.18
+	go120Magic: {4, 44, 19, 37, 3, 16, 4},
 }
 
 // findGoModule looks for writable data that points first at a function table,
 // and later at the code. It returns nil if there is none.
 func (im *image) findGoModule() *goModule {
-	if im.Section(".go.buildinfo") == nil {
+	if im.Section(".go.buildinfo") == nil && (im.version < version.Third || im.Section(".gopclntab") == nil) {
 		return nil
 	}
 	for _, s := range im.loaded {
@@ -142,6 +142,13 @@ func (s *scanner) scanGo(m *goModule) {
 	for i := range m.unitCount {
 		s.index(m.units+4*i, m.files)
 	}
+	if !m.derived() {
+		s.scanGoFunctions(m)
+	}
+	s.scanGoTypes(m)
+}
+
+func (s *scanner) scanGoFunctions(m *goModule) {
 	funcData := map[int64]int64{} // which kind of funcdata starts at each offset
 	for i, function := range m.records() {
 		if s.pass(function); m.entrySize == 8 {
@@ -157,6 +164,9 @@ func (s *scanner) scanGo(m *goModule) {
 		s.pass(start)
 		s.scanGoFuncData(m, funcData[start], start, starts[min(i+1, len(starts)-1)])
 	}
+}
+
+func (s *scanner) scanGoTypes(m *goModule) {
 	for _, name := range []string{".typelink", ".data.rel.ro.typelink"} {
 		if links := s.Section(name); links != nil {
 			for at := links.Offset; at < links.Offset+links.Size; at += 4 {

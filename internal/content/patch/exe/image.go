@@ -26,6 +26,7 @@ var le = binary.LittleEndian
 type image struct {
 	*elf64.File
 	version version.Number
+	derives bool
 	data    []byte
 	disk    *offheap.Disk
 	// walk serves the one pass through the file that is under way.
@@ -40,6 +41,8 @@ type Reader struct {
 	Version version.Number
 	// Disk holds the files, if they are not in memory, and takes large tables.
 	Disk *offheap.Disk
+	// Derives leaves alone the tables that package derive codes.
+	Derives bool
 }
 
 // MayKnow reports whether a file starts like an executable of a known architecture.
@@ -60,7 +63,7 @@ func (r Reader) load(data []byte) *image {
 	if f == nil {
 		return nil
 	}
-	im := &image{File: f, version: r.Version, data: data, disk: r.Disk, walk: offheap.NewWalk(r.Disk, data)}
+	im := &image{File: f, version: r.Version, derives: r.Derives, data: data, disk: r.Disk, walk: offheap.NewWalk(r.Disk, data)}
 	for i := range f.Sections {
 		s := &f.Sections[i]
 		threadLocalZeros := s.Type == elf.SHT_NOBITS && s.Flags&elf.SHF_TLS != 0

@@ -39,7 +39,7 @@ func (im *image) relate(at, base int64, keepZero, undo bool) (plain, next int64)
 func (im *image) relateCallSites(undo bool) {
 	const omitted, inLEB128 = 0xff, 1
 	frames, tables := im.Section(".eh_frame"), im.Section(".gcc_except_table")
-	if frames == nil || tables == nil {
+	if frames == nil || tables == nil || im.derives {
 		return
 	}
 	var starts []int64

@@ -81,7 +81,9 @@ func (r *References) scan(file []byte, start int) {
 		case isCode(section):
 			s.scanARM(section)
 		case section.Name == ".eh_frame":
-			s.scanFrames(section)
+			if !s.derives {
+				s.scanFrames(section)
+			}
 		case section.Type == elf.SHT_SYMTAB || section.Type == elf.SHT_DYNSYM:
 			s.scanSymbols(section)
 		case section.Type == relocations:
@@ -161,6 +163,13 @@ func (s *scanner) address(at int64, f form, aux uint8, addr int64) {
 func (s *scanner) distance(at int64, f form, section *elf64.Section, addr int64) {
 	if target, bias, ok := s.locate(addr); ok {
 		s.add(at, f, 0, target, anchor{ownPosition, bias - (section.Addr - section.Offset)})
+	}
+}
+
+// jump records a jump's distance from an origin, unless that is withheld.
+func (s *scanner) jump(at int64, f form, section *elf64.Section, origin, distance int64) {
+	if distance != 0 || !s.derives {
+		s.distance(at, f, section, origin+distance)
 	}
 }
 

@@ -141,7 +141,7 @@ func (im *image) hasHandlers(section *elf64.Section, at int64) bool {
 // chainFrames makes each entry of .eh_frame count from the one before, or undoes that.
 func (im *image) chainFrames(undo bool) {
 	section := im.Section(".eh_frame")
-	if section == nil {
+	if section == nil || im.derives {
 		return
 	}
 	var chain frameChain

@@ -164,8 +164,8 @@ func (x *X86) finish() {
 	x.Next, x.Left, x.immediate = Immediate, x.immediate, 0
 }
 
-// sweepX86 calls visit at each number of four bytes whose Part is from or later. What it visits
-// does not depend on their values.
+// sweepX86 calls visit at each number of four bytes whose Part is from or later, and from
+// ShortJump at those too. What it visits does not depend on their values.
 func sweepX86(code []byte, from Part, visit func(at int, x X86)) {
 	var x X86
 	for at := 0; at+4 <= len(code); {
@@ -174,7 +174,7 @@ func sweepX86(code []byte, from Part, visit func(at int, x X86)) {
 			at++
 			continue
 		}
-		if x.Next >= from && x.Left == 4 {
+		if x.Next >= from && (x.Left == 4 || from == ShortJump) {
 			visit(at, x)
 		}
 		at += int(x.Left)
@@ -249,7 +249,7 @@ func (s *scanner) scanSite(section *elf64.Section, offset int64, part Part) {
 	value := s.i32(at)
 	switch part {
 	case LongJump:
-		s.distance(at, word, section, addr+4+value)
+		s.jump(at, word, section, addr+4, value)
 	case Displacement, Immediate:
 		// Round numbers are seldom addresses.
 		if value&0xfff != 0 && value&0xfff != 0xfff {

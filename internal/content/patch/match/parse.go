@@ -1,6 +1,7 @@
 package match
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -17,12 +18,20 @@ const (
 	hurryAfter = sliceSize / 3
 	// compared is how many bytes of each candidate a search looks at.
 	compared = 256
+	// A run of longRun equal bytes copies itself. A search would find only shorter runs, of which there are many.
+	longRun = 1024
 	// widestGap is the most random bytes between two searches.
 	widestGap = 2048
 
 	// Costs, in quarters of a bit: of going back to a recent alignment, of each
-	// bit in the distance to a new one, and of starting literals.
-	returnCost, distanceBitCost, literalRunCost = 12, 6, 20
+	// bit in the distance to a new one, of counting that from an earlier one, and of starting literals.
+	returnCost, distanceBitCost, rankCost, literalRunCost = 12, 10, 6, 20
+	// A candidate is followed until it has lost giveUpCost.
+	giveUpCost = 240
+	// While the cheapest path fits, the search waits until it is foresight bytes from a mismatch.
+	foresight = 2
+	// An instruction or two that come or go shift an alignment by up to slip.
+	slip = 48
 )
 
 // A path is the cheapest known way to code the target up to the current
@@ -65,7 +74,10 @@ type parser struct {
 	historyFrom int
 	lastOffset  int // of the newest alignment that led
 	lastLed     int
-	closed      []closedSegment
+	// ledOffset is that of the last lane to be cheapest, and leaders those of the last that stayed so, each far from the others.
+	ledOffset int
+	leaders   [4]int
+	closed    []closedSegment
 }
 
 func (p *parser) parse(start, end int) []Segment {
@@ -83,11 +95,16 @@ func (p *parser) parse(start, end int) []Segment {
 			p.lastOffset = p.Hints[hint].From - p.Hints[hint].At
 			p.admit(p.lastOffset, at, at)
 		}
+		if at%64 == 0 && at > p.floor && at+longRun <= end && CommonPrefix(p.data[at-1:], p.data[at:at+longRun]) == longRun {
+			p.admit(-1, at, at)
+		}
 		if p.best.offset != 0 {
 			if run := CommonPrefix(p.data[at+p.best.offset:], p.data[at:end]); run >= p.Leap {
 				p.leap(at, run)
 				at += run
 				continue
+			} else if run > foresight {
+				looked = max(looked, at+run-foresight+p.Stride) // admit reaches back over the run
 			}
 		}
 		if at-p.lastLed > memory {
@@ -150,7 +167,12 @@ func (p *parser) switchCost(l *lane) int {
 
 func (p *parser) distanceCost(offset int) int {
 	d := offset - p.lastOffset
-	return distanceBitCost * bits.Len(uint(max(d, -d)))
+	cost := distanceBitCost*bits.Len(uint(max(d, -d))) + rankCost
+	for i, led := range p.leaders {
+		d = offset - led
+		cost = min(cost, distanceBitCost*bits.Len(uint(max(d, -d)))+rankCost*min(i, 2))
+	}
+	return cost
 }
 
 // step advances every path over the byte at at.
@@ -184,7 +206,12 @@ func (p *parser) step(at int) {
 	p.best = *best
 	if leader >= 0 {
 		p.lanes[leader].lastUse = at
-		p.lastLed = at
+		p.lastLed, p.ledOffset = at, best.offset
+		if d := best.offset - p.leaders[0]; d != 0 && at-best.start >= 16 {
+			i := slices.IndexFunc(p.leaders[:3], func(led int) bool { return max(led-best.offset, best.offset-led) < 256 }) & 3
+			copy(p.leaders[1:], p.leaders[:i])
+			p.leaders[0] = best.offset
+		}
 	}
 }
 
@@ -271,7 +298,10 @@ func (p *parser) search(from, upTo, at int) (bestOffset, bestAt int) {
 			if source >= q || at+source-q < 0 || source >= p.targetAt && source < p.floor || binary.LittleEndian.Uint64(p.data[source:]) != key {
 				return
 			}
-			gain := CommonPrefix(p.data[source:], ahead)*p.Literal - p.distanceCost(source-q)
+			gain := p.worth(p.data[source:], ahead)
+			if gain > bestGain {
+				gain -= p.distanceCost(source - q)
+			}
 			if gain > bestGain {
 				bestGain, bestOffset, bestAt = gain, source-q, q
 			}
@@ -301,7 +331,43 @@ func (p *parser) search(from, upTo, at int) (bestOffset, bestAt int) {
 		}
 		tryAll(bucket)
 	}
+	if offset := p.slipped(from, at, bestGain); offset != 0 {
+		return offset, from
+	}
 	return bestOffset, bestAt
+}
+
+// slipped looks beside the last alignment, once that fails, for one that gains more than least. The index
+// would miss it where no eight bytes in a row are the same.
+func (p *parser) slipped(from, at, least int) (offset int) {
+	base := cmp.Or(p.best.offset, p.ledOffset)
+	if base == 0 || p.Random || p.Tries < 8 || from+compared > len(p.data) {
+		return 0
+	}
+	ahead := p.data[from : from+compared]
+	if p.best.offset != 0 && CommonPrefix(p.data[from+base:], ahead[:shortKey]) == shortKey {
+		return 0
+	}
+	for source := max(from+base-slip, from-at); source < min(from+base+slip, from); source++ {
+		if p.data[source] != ahead[0] || p.data[source+1] != ahead[1] || source == from+base || source >= p.targetAt && source < p.floor {
+			continue
+		}
+		if gain := p.worth(p.data[source:], ahead) - p.distanceCost(source-from); gain > least {
+			least, offset = gain, source-from
+		}
+	}
+	return offset
+}
+
+// worth is about what an alignment would save over literals, up to where that is most.
+func (p *parser) worth(source, target []byte) (most int) {
+	const low7 = 0x7f7f7f7f7f7f7f7f
+	for i, saved := 0, 0; i+8 <= len(target) && saved > most-giveUpCost; i += 8 {
+		x := binary.LittleEndian.Uint64(source[i:]) ^ binary.LittleEndian.Uint64(target[i:])
+		most = max(most, saved+bits.TrailingZeros64(x)/8*p.Literal)
+		saved += 8*p.Literal - bits.OnesCount64((x&low7+low7|x)&^low7)*(p.Miss+p.Literal)
+	}
+	return most
 }
 
 // foresee starts to load what the searches a little after a position will read. Most

@@ -106,6 +106,12 @@ func newStatistics(arena *offheap.Arena, tableBits int) statistics {
 	return statistics{usage: 0xffff, buckets: offheap.Make[bucket](arena, 1<<(tableBits-6)), flags: offheap.Make[flagEntry](arena, 1<<(tableBits-5))}
 }
 
+// Forget empties the statistics, for models that have nothing in common with those so far.
+func (s *statistics) Forget() {
+	clear(s.buckets)
+	clear(s.flags)
+}
+
 // bucket finds a context's bucket, or evicts the less used of two for it.
 func (s *statistics) bucket(hash uint32) *bucket {
 	i := uint64(hash) * uint64(len(s.buckets)) >> 32

@@ -127,11 +127,7 @@ func GoProgram(t testing.TB, arch string, version int) []byte {
 var libraries embed.FS
 
 // Library returns version 1 or 2 of a small C library for x86-64, with compressed DWARF.
-func Library(t testing.TB, version int) []byte {
-	library, err := libraries.ReadFile(fmt.Sprintf("testdata/library%d.so", version))
-	Must(t, err)
-	return library
-}
+func Library(t testing.TB, version int) []byte { return Program(t, "library", version) }
 
 // Embed returns an ELF file with text, as a zlib stream, in place of its constants.
 func Embed(t testing.TB, file, text []byte) []byte {

@@ -12,7 +12,7 @@ const (
 	// First is that of release 1.0.
 	First Number = 1 + iota
 	Second
-	// Third adds the swift coder. It differs from Second only at the efforts that use that.
+	// Third adds the swift coder, and derives the tables that describe a program's code.
 	Third
 
 	Newest = Third
