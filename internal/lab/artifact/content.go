@@ -3,6 +3,7 @@ package artifact
 import (
 	"cmp"
 	"slices"
+	"sync"
 )
 
 // Content says which bytes a version has, wherever they lie in its files. No
@@ -14,6 +15,7 @@ type Content struct {
 // History gives the contents of an app's versions. One that has been edited for
 // months takes a megabyte, so most are worked out again when asked for.
 type History struct {
+	mu        sync.Mutex // guards Content
 	revisions []revision
 	// marks has every markGap-th version, as far as asked. last is the one last reached, whose index is at.
 	marks []Version
@@ -63,6 +65,8 @@ func (h *History) Renews(version int) bool {
 
 // Content is one version's.
 func (h *History) Content(version int) Content {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	content, ok := h.recent[version]
 	if ok {
 		return content

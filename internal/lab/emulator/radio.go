@@ -26,17 +26,33 @@ const (
 // bytes. A corrupt datagram is a lost one, and none is duplicated or reordered,
 // since neither changes what a receiver can decode.
 type Radio struct {
-	world     *world.World
-	plan      *contact.Plan
-	weather   Weather
-	paths     map[way]*path
-	listeners map[contact.Node][]listener
-	routers   map[contact.Node]*router
-	bearers   bearers
+	world   *world.World
+	plan    *contact.Plan
+	weather Weather
+	// stations gains each site when it first has links. Sites in parts of the world must all have before it plays.
+	stations map[contact.Node]*station
+	routers  map[contact.Node]*router
+	bearers  bearers
 	// A host is given an address when it first has links.
 	hosts       map[*world.Host]netip.AddrPort
 	sites       map[contact.Node][]netip.AddrPort
 	lastAddress uint64
+}
+
+// station is one site's share of the radio. Only that site's world touches it.
+type station struct {
+	world     *world.World
+	paths     map[way]*path // from here
+	listeners []listener
+}
+
+func (r *Radio) station(site contact.Node) *station {
+	s := r.stations[site]
+	if s == nil {
+		s = &station{world: r.world, paths: map[way]*path{}}
+		r.stations[site] = s
+	}
+	return s
 }
 
 type listener struct {
@@ -51,7 +67,7 @@ type stretch struct{ first, end int }
 // NewRadio enforces a plan. The weather's times count from world.Epoch.
 func NewRadio(w *world.World, plan *contact.Plan, weather Weather) *Radio {
 	return &Radio{
-		world: w, plan: plan, weather: weather, paths: map[way]*path{}, listeners: map[contact.Node][]listener{},
+		world: w, plan: plan, weather: weather, stations: map[contact.Node]*station{},
 		routers: newRouters(weather), bearers: newBearers(weather), hosts: map[*world.Host]netip.AddrPort{}, sites: map[contact.Node][]netip.AddrPort{},
 	}
 }
@@ -74,16 +90,22 @@ func (r *Radio) AttachOn(lp loop.Loop, p *world.Process, config link.Config) *li
 	}
 	config.IP, config.KV = r.weather.OnIP(config.Self), p.KV()
 	layer := link.New(lp, config, antenna{r, p.Host(), config.Self, address, config.IP})
-	alive := slices.DeleteFunc(r.listeners[config.Self], func(l listener) bool { return l.process.Dead() })
-	r.listeners[config.Self] = append(alive, listener{p, layer, address})
+	here := r.station(config.Self)
+	if !known {
+		here.world = p.Host().World()
+	}
+	alive := slices.DeleteFunc(here.listeners, func(l listener) bool { return l.process.Dead() })
+	here.listeners = append(alive, listener{p, layer, address})
 	return layer
 }
 
 // Bytes is what each link has been offered in its windows, lost or not.
 func (r *Radio) Bytes() map[contact.Link]int64 {
 	bytes := map[contact.Link]int64{}
-	for w, p := range r.paths {
-		bytes[w.Link] += p.bytes
+	for _, s := range r.stations {
+		for w, p := range s.paths {
+			bytes[w.Link] += p.bytes
+		}
 	}
 	return bytes
 }
@@ -169,7 +191,7 @@ func (a antenna) Transmit(run *link.Run, to []netip.AddrPort) {
 func (a antenna) chargeTunnel(run *link.Run, w way) {
 	extra := int64(run.Count) * tunnelHeaders
 	a.radio.path(w).bill(world.Epoch.Add(a.radio.world.Now()), extra)
-	for _, l := range a.radio.listeners[run.From] {
+	for _, l := range a.radio.station(run.From).listeners {
 		if l.address == a.address && !l.process.Dead() {
 			l.process.Post(func() { l.layer.Charge(run.To, run.Bearer, extra) })
 		}
@@ -177,22 +199,23 @@ func (a antenna) chargeTunnel(run *link.Run, w way) {
 }
 
 func (r *Radio) path(w way) *path {
-	p := r.paths[w]
+	paths := r.station(w.From).paths
+	p := paths[w]
 	if p == nil {
 		name := fmt.Sprint("weather", w.Link)
 		if w.bearer != nil {
 			name += w.bearer.Name
 		}
 		p = w.newPath(r.weather, world.Epoch, r.world.NewRand(name))
-		r.paths[w] = p
+		paths[w] = p
 	}
 	return p
 }
 
 // carry takes a run between two addresses, or by radio if they are zero.
 func (r *Radio) carry(run *link.Run, w way, between exchange) {
-	p := r.path(w)
-	now := world.Epoch.Add(r.world.Now())
+	p, here := r.path(w), r.station(run.From).world
+	now := world.Epoch.Add(here.Now())
 	start, c, open := p.depart(r.plan, now)
 	if !open {
 		return
@@ -225,7 +248,7 @@ func (r *Radio) carry(run *link.Run, w way, between exchange) {
 		t = until
 	}
 	if len(heard) > 0 {
-		r.world.At(p.free.Add(c.Delay).Sub(world.Epoch), func() { r.deliver(run, w, heard, between) })
+		here.Send(r.station(run.To).world, p.free.Add(c.Delay).Sub(world.Epoch), func() { r.deliver(run, w, heard, between) })
 	}
 }
 
@@ -247,14 +270,14 @@ func (p *path) appendFitting(heard []stretch, run *link.Run, s stretch) []stretc
 }
 
 func (r *Radio) deliver(run *link.Run, w way, heard []stretch, between exchange) {
-	arrived, to, byRadio := r.world.Now(), link.Untunnel(between.remote), between == exchange{}
+	arrived, to, byRadio := r.station(run.To).world.Now(), link.Untunnel(between.remote), between == exchange{}
 	if !byRadio {
 		var admitted bool
 		if to, admitted = w.router(run.To, r.routers).in(to, between.local, arrived); !admitted {
 			return
 		}
 	}
-	for _, l := range r.listeners[run.To] {
+	for _, l := range r.station(run.To).listeners {
 		if l.process.Dead() || l.process.Host().Partitioned() || !byRadio && l.address != to {
 			continue
 		}
@@ -266,17 +289,18 @@ func (r *Radio) deliver(run *link.Run, w way, heard []stretch, between exchange)
 func (r *Radio) hand(to listener, run *link.Run, heard []stretch, from netip.AddrPort, arrived time.Duration) {
 	to.process.Post(func() {
 		var news []stretch
+		now := to.process.Host().World().Now()
 		for _, s := range heard {
-			if to.layer.Hear(run, s.first, s.end, link.Arrival{From: from, Waited: r.world.Now() - arrived}) {
+			if to.layer.Hear(run, s.first, s.end, link.Arrival{From: from, Waited: now - arrived}) {
 				news = append(news, s)
 			}
 		}
 		if len(news) == 0 || !to.layer.PassesOn(run.Bearer) || to.process.Host().Partitioned() {
 			return
 		}
-		for _, sibling := range r.listeners[run.To] {
+		for _, sibling := range r.station(run.To).listeners {
 			if sibling.address != to.address && !sibling.process.Dead() && !sibling.process.Host().Partitioned() {
-				r.hand(sibling, run, news, to.address, r.world.Now())
+				r.hand(sibling, run, news, to.address, now)
 			}
 		}
 	})

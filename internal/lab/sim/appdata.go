@@ -3,7 +3,6 @@ package sim
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/cluster/agent/datatag"
@@ -19,6 +18,16 @@ const (
 	dataPrefix = "data/"
 	tagPrefix  = "since/"
 )
+
+func purgedApps(s *scenario.Scenario) map[string]bool {
+	purged := map[string]bool{}
+	for _, op := range s.Ops {
+		if op.Purge {
+			purged[op.App] = true
+		}
+	}
+	return purged
+}
 
 // All implements agent.DataTags.
 func (r *runtime) All() (map[string]uint64, error) {
@@ -74,7 +83,7 @@ func (r *runtime) dataEvent(kind record.Kind, app string, generation, writer uin
 
 // useData is an instance or a hook reading its data directory, and writing to it.
 func (r *runtime) useData(app string, generation uint64) {
-	if !slices.ContainsFunc(r.run.scenario.Ops, func(op scenario.Op) bool { return op.Purge && op.App == app }) {
+	if !r.run.purged[app] {
 		return
 	}
 	oldest, newest, exists := r.writers(app)

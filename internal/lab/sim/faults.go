@@ -27,15 +27,17 @@ var staleAge = [2]time.Duration{time.Hour + time.Minute, 6 * time.Hour}
 
 func (r *run) playFaults(ambushes []Ambush) {
 	random := r.world.NewRand("faults")
-	r.faults = &play.Faults{
-		Clock:    r.world,
-		Find:     func(target scenario.Target) play.Victim { return r.nodes[target] },
-		Leader:   r.leader,
-		Struck:   r.nameLeader,
-		Scenario: r.scenario,
-		Age: func(scenario.Fault) time.Duration {
-			return staleAge[0] + time.Duration(random.Int64N(int64(staleAge[1]-staleAge[0])))
-		},
+	for _, part := range append([]*run{r}, r.ordered...) {
+		part.faults = &play.Faults{
+			Clock:    part.world,
+			Find:     func(target scenario.Target) play.Victim { return r.nodes[target] },
+			Leader:   r.leader,
+			Struck:   r.nameLeader,
+			Scenario: r.scenario,
+			Age: func(scenario.Fault) time.Duration {
+				return staleAge[0] + time.Duration(random.Int64N(int64(staleAge[1]-staleAge[0])))
+			},
+		}
 	}
 	r.inflict(r.scenario.Faults)
 	for _, ambush := range ambushes {
@@ -68,11 +70,15 @@ func (r *run) inflict(faults []scenario.Fault) {
 		r.world.At(f.At, func() { r.world.Logger("lab").Info("fault", "kind", f.Kind, "target", f.Target, "for", f.For) })
 	}
 	r.watchImages(faults)
-	r.faults.Play(faults)
+	for i, f := range faults {
+		r.at(f.Target.Site).faults.Play(faults[i : i+1])
+	}
 }
 
 // nameLeader tells the checker which replica a fault on the leader has hit.
 func (r *run) nameLeader(f scenario.Fault, index int) {
+	r.naming.Lock()
+	defer r.naming.Unlock()
 	if at := slices.Index(r.played, f); at >= 0 {
 		r.played[at].Target.Index = index
 	}

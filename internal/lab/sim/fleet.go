@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
+	"sync"
 
 	"lodestar/internal/cluster"
 	"lodestar/internal/cluster/agent"
@@ -44,13 +45,14 @@ type fleet struct {
 	authority  keys.Authority
 	charter    message.Charter
 	shares     *share.Atlas // the charter's
-	signatures signatures
+	signatures *signatures
 	asWide     bool
 	spareKeys  uint32 // installed at every site, for rotations
 	nodes      map[scenario.Target]*node
-	lans       map[string]siteLAN       // by cluster
-	plans      map[string]*contact.Plan // by wire form
-	random     *rand.Rand               // the operators'
+	lans       map[string]siteLAN // by cluster
+	plans      *sync.Map          // of *contact.Plan, by the hash of its wire form
+	purged     map[string]bool    // the apps that an op purges
+	random     *rand.Rand         // the operators'
 }
 
 // siteLAN is where a cluster's further machines are plugged in.
@@ -90,8 +92,8 @@ func newFleet(w *world.World, s *scenario.Scenario, installed *contact.Plan, see
 	return &fleet{
 		world: w, scenario: s, radio: emulator.NewRadio(w, s.Plan, s.Weather),
 		authority: authority, charter: charter, shares: share.NewAtlas(charter, installed),
-		signatures: signatures{maphash.MakeSeed(), map[signed]struct{}{}},
-		nodes:      map[scenario.Target]*node{}, lans: map[string]siteLAN{}, plans: map[string]*contact.Plan{}, random: w.NewRand("operators"),
+		signatures: &signatures{seed: maphash.MakeSeed(), made: map[signed]struct{}{}}, purged: purgedApps(s),
+		nodes: map[scenario.Target]*node{}, lans: map[string]siteLAN{}, plans: &sync.Map{}, random: w.NewRand("operators"),
 	}
 }
 
@@ -100,19 +102,23 @@ func (r *run) build() {
 	fleet := r.scenario.Fleet
 	r.addGround(fleet.Ground)
 	for _, relay := range fleet.Relays {
-		target := scenario.Target{Role: scenario.Relay, Site: relay.Name}
-		n := &node{target: target}
-		n.host = r.world.NewHost(target.String(), func(p *world.Process) {
-			r.openDisk(n, p)
-			r.openCustody(n, p, relay.Site, custody.Config{Blobs: r.storage[relay.Name].open(p)})
-			r.upgradeRelay(n, p)
-		})
-		r.nodes[target], r.storage[relay.Name] = n, &weighedBlobs{}
-		n.host.Start()
+		r.at(relay.Name).addRelay(relay)
 	}
 	for _, c := range fleet.Clusters {
-		r.addCluster(c)
+		r.at(c.Name).addCluster(c)
 	}
+}
+
+func (r *run) addRelay(relay spec.Relay) {
+	target := scenario.Target{Role: scenario.Relay, Site: relay.Name}
+	n := &node{target: target}
+	n.host = r.world.NewHost(target.String(), func(p *world.Process) {
+		r.openDisk(n, p)
+		r.openCustody(n, p, relay.Site, custody.Config{Blobs: r.storage[relay.Name].open(p)})
+		r.upgradeRelay(n, p)
+	})
+	r.nodes[target], r.storage[relay.Name] = n, &weighedBlobs{}
+	n.host.Start()
 }
 
 // mustStart takes a boot's result. One that fails is a bug.
@@ -274,7 +280,7 @@ func (r *run) openCustody(n *node, p *world.Process, site spec.Site, config cust
 	}
 	trust := ring{Ring: keys.NewRing(r.authority.Private(site), installed), self: site.Node, adopted: n.adopted, stolen: &r.upgrades.stolen}
 	if r.spareKeys == 0 { // otherwise a real signature may be of a retired key
-		trust.signatures = &r.signatures
+		trust.signatures = r.signatures
 	}
 	config.Trust, config.DecodePlan, n.ring = trust, r.decodePlan, trust.Ring
 	links := r.radio.Attach(p, link.Config{Self: site.Node, Ground: r.scenario.Fleet.Ground.Node, Plan: plan})
@@ -285,10 +291,14 @@ func (r *run) openCustody(n *node, p *world.Process, site spec.Site, config cust
 }
 
 // decodePlan gives a site's replicas, and a backbone's relays, one copy.
-func (f *fleet) decodePlan(data []byte) (plan *contact.Plan, err error) {
-	if plan = f.plans[string(data)]; plan == nil {
-		plan, err = contact.Decode(data)
-		f.plans[string(data)] = plan
+func (f *fleet) decodePlan(data []byte) (*contact.Plan, error) {
+	key := digest.Of(data)
+	if known, ok := f.plans.Load(key); ok {
+		return known.(*contact.Plan), nil
+	}
+	plan, err := contact.Decode(data)
+	if err == nil {
+		f.plans.Store(key, plan)
 	}
 	return plan, err
 }

@@ -226,7 +226,11 @@ func (r *run) preinstall() error {
 			}
 			for _, target := range (scenario.Target{Role: scenario.Controller, Site: cluster.Name, Index: scenario.Leader}).Candidates(lan.Places(r.controllers(cluster.Name))) {
 				pending++
-				r.nodes[target].load(cargo, func(err error) { pending, failure = pending-1, errors.Join(failure, err) })
+				there := r.at(cluster.Name)
+				loaded := func(err error) {
+					there.visit(r, func() { pending, failure = pending-1, errors.Join(failure, err) })
+				}
+				r.visit(there, func() { r.nodes[target].load(cargo, loaded) })
 			}
 		})
 	}

@@ -125,7 +125,7 @@ func (r *runtime) witness(in *instance) {
 	}
 	if !in.Hook {
 		r.run.started++
-		in.witnessed = fmt.Sprint("p", r.run.started)
+		in.witnessed = fmt.Sprint(r.run.idPrefix, "p", r.run.started)
 		event.Kind, event.ID, event.Machine, event.Version, event.On = record.Start, in.witnessed, r.machine, version, on
 		event.Intact = err == nil && right && r.depot.Intact(in.Release) &&
 			(in.Env[play.WantsSecretEnv] == "" || in.Env[play.SecretEnv] == play.Secret(in.App, version))

@@ -1,5 +1,5 @@
-// Package sim plays a scenario with the system's own protocol code, in one
-// goroutine under virtual time. One seed gives one record.
+// Package sim plays a scenario with the system's own protocol code, under virtual
+// time. One seed gives one record, also when a wide fleet's sites play on several cores.
 //
 // It stands in for computers and people. It may read a node's state only to witness
 // it, and tells a node nothing that a real one would not know.
@@ -11,6 +11,7 @@ import (
 	"io"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"time"
 
 	"lodestar/internal/cluster/agent"
@@ -77,6 +78,9 @@ type Options struct {
 	Logged func(host string) bool
 	// NominalCosts is simdepot.Catalog.Nominal.
 	NominalCosts bool
+	// Apart plays a small fleet's sites on several cores, as a wide one's are. It is off because few sites
+	// are seldom busy at once; tests set it. See journal/simulator.md.
+	Apart bool
 }
 
 // Outcome is a finished run.
@@ -128,6 +132,11 @@ type run struct {
 	watch          watch
 	storage        map[string]*weighedBlobs // by relay
 
+	// parts has the runs of sites that play apart, and ordered lists them. idPrefix keeps their processes' ids distinct.
+	parts    map[string]*run
+	ordered  []*run
+	idPrefix string
+
 	// grown has when each small cluster that has begun to grow has its three controllers, and images those that were put back unannounced.
 	grown  map[string]time.Duration
 	images []*image
@@ -152,6 +161,7 @@ type run struct {
 	faults    *play.Faults
 	lies      []Lie
 	played    []scenario.Fault
+	naming    sync.Mutex    // guards nameLeader, which parts call
 	over      bool          // so that no further fault begins
 	calmAfter time.Duration // when the last fault ends, of those that do
 }
@@ -213,21 +223,30 @@ func newRun(s *scenario.Scenario, options Options) *run {
 	s = options.Workshop.replace(s)
 	w := world.NewEarly(options.Seed, setupTime)
 	w.LogTo(options.Log, options.Logged)
-	r := &run{
-		fleet: newFleet(w, s, options.installedPlan(s), options.Seed), lies: options.Lies, storage: map[string]*weighedBlobs{},
-		watch:   watch{copies: map[sitePatch][]passage{}, received: map[contact.Node][]digest.Sum{}},
-		decider: decider{halted: map[row]uint64{}, decided: map[row]uint64{}, skipped: map[row]uint64{}},
-		history: newHistory(), rosters: map[seenRoster]bool{}, etas: map[opTarget]float64{}, cautious: map[opTarget]float64{},
-		hotfixes:    newHotfixes(),
-		resubmitted: map[*scenario.Op]string{}, grown: map[string]time.Duration{},
-	}
+	r := newWitnesses(newFleet(w, s, options.installedPlan(s), options.Seed))
+	r.lies = options.Lies
 	r.upgrades, r.plannedJobs = upgrades{planned: options.Upgrades}, options.Jobs
 	r.catalog, r.snapshots = simdepot.NewCatalog(withScriptApps(s, options.Script)), map[uint64][]snapshot{}
 	r.catalog.Nominal, r.workshop = options.NominalCosts, options.Workshop
 	r.rescues, r.commanded, r.near = options.Rescues, len(options.Commands) > 0, options.Near
 	r.spareKeys, r.asWide = uint32(len(options.Rotations)), options.AsWide
 	r.board = play.NewBoard(&r.log)
+	if ahead := lookahead(s, options); ahead > 0 {
+		r.playApart(ahead)
+	}
 	return r
+}
+
+// newWitnesses is a run that has seen nothing yet.
+func newWitnesses(f *fleet) *run {
+	return &run{
+		fleet: f, storage: map[string]*weighedBlobs{},
+		watch:   watch{copies: map[sitePatch][]passage{}, received: map[contact.Node][]digest.Sum{}},
+		decider: decider{halted: map[row]uint64{}, decided: map[row]uint64{}, skipped: map[row]uint64{}},
+		history: newHistory(), rosters: map[seenRoster]bool{}, etas: map[opTarget]float64{}, cautious: map[opTarget]float64{},
+		hotfixes:    newHotfixes(),
+		resubmitted: map[*scenario.Op]string{}, grown: map[string]time.Duration{},
+	}
 }
 
 func (r *run) now() time.Duration { return r.world.Now() }
@@ -297,10 +316,11 @@ func (r *run) check() *score.Result {
 
 func (r *run) events() []record.Event {
 	run := record.Event{Kind: record.Run, Mode: record.Simulated, Speed: 1, Seconds: record.Seconds(r.now())}
-	return slices.Concat(r.log.Events(), r.leftData(), r.outcomes, []record.Event{run}, r.linkEvents())
+	return r.witnessed(r.leftData(), r.outcomes, []record.Event{run}, r.linkEvents())
 }
 
 func (r *run) finish() *Outcome {
+	r.gather()
 	r.checkFetches()
 	r.checkImages()
 	r.checkShares()

@@ -58,6 +58,31 @@ func (r *run) passage(site contact.Node, patch digest.Sum, index int) *passage {
 	return &copies[index]
 }
 
+// adoptWatch empties a part's. A piece's sender has seen when it was due, and its receiver when it arrived.
+func (r *run) adoptWatch(part *watch) {
+	total := &r.watch
+	total.Arrived, total.Again = total.Arrived+part.Arrived, total.Again+part.Again
+	total.SpareAgain, total.Refused = total.SpareAgain+part.SpareAgain, total.Refused+part.Refused
+	total.taps = append(total.taps, part.taps...)
+	for site, patches := range part.received {
+		for _, patch := range patches {
+			for index, seen := range part.copies[sitePatch{site, patch}] {
+				j := r.passage(site, patch, index)
+				if j.expect(seen.due); seen.arrived != 0 {
+					j.arrived, j.from = seen.arrived, seen.from
+				}
+			}
+		}
+	}
+	*part = watch{}
+}
+
+func (j *passage) expect(due time.Duration) {
+	if j.due == 0 || due != 0 && due < j.due {
+		j.due = due
+	}
+}
+
 // tap sits between one process and its links.
 type tap struct {
 	link.Links
@@ -78,10 +103,7 @@ func (t *tap) SetActive(active bool) {
 }
 
 func (t *tap) sent(to contact.Node, patch digest.Sum, index int, arrives time.Time) {
-	due := t.run.now() + arrives.Sub(t.Now())
-	if j := t.run.passage(to, patch, index); j.due == 0 || due < j.due {
-		j.due = due
-	}
+	t.run.passage(to, patch, index).expect(t.run.now() + arrives.Sub(t.Now()))
 }
 
 func (t *tap) arrived(a custody.Arrived) {

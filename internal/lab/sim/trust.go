@@ -2,6 +2,7 @@ package sim
 
 import (
 	"hash/maphash"
+	"sync"
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/keys"
@@ -14,6 +15,7 @@ import (
 // such as a forgery, still gets the real check.
 type signatures struct {
 	seed maphash.Seed
+	mu   sync.RWMutex
 	made map[signed]struct{}
 }
 
@@ -24,6 +26,19 @@ type signed struct {
 
 func (s *signatures) key(by contact.Node, data, signature []byte) signed {
 	return signed{by, maphash.Bytes(s.seed, data), maphash.Bytes(s.seed, signature)}
+}
+
+func (s *signatures) add(made signed) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.made[made] = struct{}{}
+}
+
+func (s *signatures) has(claimed signed) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	_, made := s.made[claimed]
+	return made
 }
 
 // ring is a site's keys. It has signatures in a run in which they never change.
@@ -53,16 +68,11 @@ func (r ring) Adopt(charter message.Charter) {
 func (r ring) Sign(data []byte) []byte {
 	signature := r.Ring.Sign(data)
 	if r.signatures != nil {
-		r.signatures.made[r.signatures.key(r.self, data, signature)] = struct{}{}
+		r.signatures.add(r.signatures.key(r.self, data, signature))
 	}
 	return signature
 }
 
 func (r ring) Verify(from contact.Node, data, signature []byte) bool {
-	if r.signatures != nil {
-		if _, made := r.signatures.made[r.signatures.key(from, data, signature)]; made {
-			return true
-		}
-	}
-	return r.Ring.Verify(from, data, signature)
+	return r.signatures != nil && r.signatures.has(r.signatures.key(from, data, signature)) || r.Ring.Verify(from, data, signature)
 }

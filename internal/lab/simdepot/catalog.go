@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"lodestar/internal/content/depot"
@@ -53,7 +54,7 @@ type Catalog struct {
 	versions map[string][]*release
 	releases map[digest.Short]*release
 	recipes  map[string]*patch
-	patches  map[digest.Sum]*patch
+	patches  sync.Map                // of *patch, by its id. Sites read it while the ground adds to it.
 	ordered  map[string][]digest.Sum // by app
 }
 
@@ -66,7 +67,7 @@ type release struct {
 	history *artifact.History
 	version int // its index in history
 	code    int
-	added   map[*release]int64 // newBytes, as far as asked
+	added   *sync.Map // newBytes by base, as far as any site has asked
 }
 
 // NewCatalog lists a scenario's releases.
@@ -74,12 +75,12 @@ func NewCatalog(s *scenario.Scenario) *Catalog {
 	c := &Catalog{
 		computers: s.Computers,
 		versions:  map[string][]*release{}, releases: map[digest.Short]*release{},
-		recipes: map[string]*patch{}, patches: map[digest.Sum]*patch{}, ordered: map[string][]digest.Sum{},
+		recipes: map[string]*patch{}, ordered: map[string][]digest.Sum{},
 	}
 	deploys := s.Deploys()
 	for _, app := range s.Apps {
 		first := &release{
-			id: digest.Of(fmt.Append(nil, app.Name, "/", 0)), app: app.Name, kind: app.Kind, size: int64(app.Size), added: map[*release]int64{},
+			id: digest.Of(fmt.Append(nil, app.Name, "/", 0)), app: app.Name, kind: app.Kind, size: int64(app.Size), added: &sync.Map{},
 			history: artifact.App{Seed: s.Seed, Name: app.Name, Kind: string(app.Kind), Size: int64(app.Size)}.History(),
 		}
 		line := []*release{first}
@@ -100,7 +101,7 @@ func NewCatalog(s *scenario.Scenario) *Catalog {
 // edit makes a deploy's change to a release. It returns that release if no byte changes.
 func (c *Catalog) edit(base *release, name string, op *scenario.Op) *release {
 	r := new(*base)
-	r.id, r.version, r.added = digest.Of([]byte(name)), base.history.Add(base.version, op.Version, op.Change), map[*release]int64{}
+	r.id, r.version, r.added = digest.Of([]byte(name)), base.history.Add(base.version, op.Version, op.Change), &sync.Map{}
 	if !r.history.Renews(r.version) {
 		return base
 	}
@@ -144,12 +145,11 @@ func (r *release) lackedBy(bases ...*release) int64 {
 
 // newBytes remembers lackedBy, since every machine asks.
 func (r *release) newBytes(base *release) int64 {
-	added, known := r.added[base]
+	added, known := r.added.Load(base)
 	if !known {
-		added = r.lackedBy(base)
-		r.added[base] = added
+		added, _ = r.added.LoadOrStore(base, r.lackedBy(base))
 	}
-	return added
+	return added.(int64)
 }
 
 // chunkBytes is the size of r's chunks that hold so many new bytes.
@@ -178,6 +178,13 @@ type patch struct {
 	built   time.Duration
 }
 
+// built is nil for a patch that never was.
+func (c *Catalog) built(id digest.Sum) *patch {
+	found, _ := c.patches.Load(id)
+	p, _ := found.(*patch)
+	return p
+}
+
 // Description is what the lab knows of a patch.
 type Description struct {
 	App   string
@@ -190,7 +197,7 @@ func (c *Catalog) Patches(app string) []digest.Sum { return c.ordered[app] }
 
 // Describe returns the zero Description for a patch that was never built.
 func (c *Catalog) Describe(id digest.Sum) Description {
-	p := c.patches[id]
+	p := c.built(id)
 	if p == nil {
 		return Description{}
 	}
@@ -237,7 +244,8 @@ func (c *Catalog) patch(order depot.Order) *patch {
 	}
 	p.tree = message.NewPieceTree(p.Size, leaves)
 	p.ID = p.tree.PatchID()
-	c.recipes[recipe], c.patches[p.ID] = p, p
+	c.recipes[recipe] = p
+	c.patches.Store(p.ID, p)
 	c.ordered[p.target.app] = append(c.ordered[p.target.app], p.ID)
 	return p
 }

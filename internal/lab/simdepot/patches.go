@@ -134,7 +134,7 @@ func (d *Depot) Stored() (releases, patches int64) {
 		}
 	}
 	for id := range d.patches.items {
-		patches += d.Catalog.patches[id].Size
+		patches += d.built(id).Size
 	}
 	return releases, patches
 }
@@ -182,7 +182,7 @@ func (d *Depot) HasPatch(id digest.Sum) bool { return d.patches.has(id) }
 
 // Piece implements depot.Ground.
 func (d *Depot) Piece(id digest.Sum, index int) (message.Piece, bool) {
-	p := d.Catalog.patches[id]
+	p := d.built(id)
 	if !d.patches.check(id) || index < 0 || index >= message.PieceCount(p.Size) {
 		return message.Piece{}, false
 	}
@@ -201,7 +201,7 @@ func (d *Depot) FetchPatch(id digest.Sum, done func(error)) {
 		case !held():
 			done(depot.ErrAbsent)
 		default:
-			d.process.After(takes(d.Catalog.patches[id].Size, lanRate), func() {
+			d.process.After(takes(d.built(id).Size, lanRate), func() {
 				if held() {
 					d.patches.put(id, done)
 				} else {
@@ -217,7 +217,7 @@ func (d *Depot) RetainPatches(ids []digest.Sum) { d.patches.retain(ids) }
 
 // Apply implements depot.Cluster.
 func (d *Depot) Apply(named message.Patch, read depot.PieceReader, done func(error)) {
-	p := d.Catalog.patches[named.ID]
+	p := d.built(named.ID)
 	if p == nil || p.Target != named.Target {
 		d.process.Post(func() { done(depot.ErrBadPatch) })
 		return

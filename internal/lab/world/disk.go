@@ -197,7 +197,7 @@ func (frozen) Release() {}
 
 func (k kv) Write(b *disk.Batch) {
 	if !k.process.dead && len(b.Changes) > 0 {
-		k.apply(b.Changes)
+		k.apply(b.Changes, &k.process.host.world.written)
 		k.process.host.did(Write)
 	}
 }

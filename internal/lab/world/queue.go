@@ -48,6 +48,17 @@ func (q *queue) push(e *event, now time.Duration) {
 	q.settle(len(q.heap)-1, entry{e.at, q.pushed, e})
 }
 
+// due is the time of the first event, or never.
+func (q *queue) due(now time.Duration) time.Duration {
+	switch {
+	case q.next < len(q.present):
+		return now
+	case len(q.heap) > 0:
+		return q.heap[0].at
+	}
+	return never
+}
+
 // pop returns the first event, or nil if none is due by end.
 func (q *queue) pop(now, end time.Duration) *event {
 	waiting := q.next < len(q.present)

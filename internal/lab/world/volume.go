@@ -1,6 +1,8 @@
 package world
 
 import (
+	"bytes"
+	"hash/maphash"
 	"maps"
 	"slices"
 
@@ -85,13 +87,31 @@ type replaced struct {
 	existed bool
 }
 
-func (v *volume) apply(changes []disk.Change) {
+// recent has values that were written lately, by their hashes. A site's replicas write the
+// same bytes at about the same time, and so come to share one copy.
+type recent [256][]byte
+
+var recentSeed = maphash.MakeSeed()
+
+func (r *recent) share(value []byte) []byte {
+	const leastWorthIt = 64
+	if len(value) < leastWorthIt {
+		return value
+	}
+	slot := &r[maphash.Bytes(recentSeed, value)%uint64(len(r))]
+	if !bytes.Equal(*slot, value) {
+		*slot = slices.Clip(value)
+	}
+	return *slot
+}
+
+func (v *volume) apply(changes []disk.Change, written *recent) {
 	if v.scanned == v.items {
 		v.items = v.items.clone()
 	}
 	batch := make([]replaced, len(changes))
 	for i, change := range changes {
-		old, fresh := &batch[i], item{key: change.Key, value: change.Value}
+		old, fresh := &batch[i], item{key: change.Key, value: written.share(change.Value)}
 		if change.Delete {
 			old.item, old.existed = v.items.Delete(fresh)
 		} else {

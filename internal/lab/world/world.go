@@ -2,7 +2,7 @@
 //
 // It implements the seams: a loop.Loop for each process, a lan.Net for each
 // site, and a disk.KV and disk.Blobs that lose unsynced writes. One seed gives
-// one history. An idle process costs nothing.
+// one history. An idle process costs nothing. A Part plays on another core.
 //
 //	w := world.New(seed)
 //	site := w.NewSite("ground")
@@ -31,14 +31,21 @@ const livelock = 1_000_000
 
 // World is a virtual clock and everything that waits on it.
 type World struct {
-	seed  uint64
-	rand  *rand.Rand
-	now   time.Duration
-	queue queue
+	seed    uint64
+	rand    *rand.Rand
+	now     time.Duration
+	queue   queue
+	written recent
 
 	events       uint64
 	instantBegan uint64 // events when time last moved
 	running      *Process
+
+	parts parts
+	// place is a part's index in its whole. letters and failure are what it has for the end of the round.
+	place   int
+	letters []letter
+	failure string
 
 	logOutput io.Writer
 	logged    func(host string) bool
@@ -67,7 +74,13 @@ func (w *World) NewRand(name string) *rand.Rand {
 func (w *World) Now() time.Duration { return w.now }
 
 // Events counts the callbacks run so far.
-func (w *World) Events() uint64 { return w.events }
+func (w *World) Events() uint64 {
+	events := w.events
+	for _, part := range w.parts.worlds {
+		events += part.events
+	}
+	return events
+}
 
 // Running is the host whose callback is running, or nil.
 func (w *World) Running() *Host {
@@ -89,9 +102,15 @@ func (w *World) Run(d time.Duration) {
 }
 
 // RunUntil plays until done holds or limit has passed, and reports whether
-// done holds. It asks after every callback.
+// done holds. It asks after every callback, or with parts, after every round.
 func (w *World) RunUntil(limit time.Duration, done func() bool) bool {
-	end := w.now + limit
+	if len(w.parts.worlds) > 0 {
+		return w.runApart(w.now+limit, done)
+	}
+	return w.runUntil(w.now+limit, done)
+}
+
+func (w *World) runUntil(end time.Duration, done func() bool) bool {
 	for !done() {
 		e := w.queue.pop(w.now, end)
 		if e == nil {
