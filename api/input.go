@@ -49,7 +49,7 @@ func checkValue(value reflect.Value, name string, longest int) *Error {
 		return nil
 	case reflect.TypeFor[spec.App]():
 		longest = spec.MaxAppSize
-	case reflect.TypeFor[spec.Secrets](), reflect.TypeFor[[]byte]():
+	case reflect.TypeFor[spec.Secrets](), reflect.TypeFor[Headers](), reflect.TypeFor[[]byte]():
 		return nil
 	}
 	switch kind := value.Kind(); {

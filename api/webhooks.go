@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
@@ -14,8 +15,12 @@ import (
 type Webhook struct {
 	ID string `json:"id"`
 	// URL has any password masked.
-	URL   string    `json:"url"`
-	Added time.Time `json:"added"`
+	URL    string        `json:"url"`
+	Added  time.Time     `json:"added"`
+	Format WebhookFormat `json:"format,omitempty"`
+	Filter AlertFilter   `json:"filter,omitzero"`
+	// Headers has only their names.
+	Headers []string `json:"headers,omitempty"`
 	// Waiting counts the events that it has yet to take, and Dropped those that
 	// gave way to newer ones.
 	Waiting uint64 `json:"waiting"`
@@ -30,6 +35,7 @@ type NewWebhook struct {
 	// Secret is WebhookSecretPrefix, and then 24 to 64 bytes in base64.
 	Secret    string `json:"secret" cbor:"2,keyasint"`
 	RequestID string `json:"requestId,omitempty" cbor:"3,keyasint,omitempty"`
+	WebhookSettings
 }
 
 // WebhookSecretPrefix is that of the Standard Webhooks specification.
@@ -37,7 +43,7 @@ const WebhookSecretPrefix = "whsec_"
 
 const longestWebhookURL = 2048
 
-// Validate refuses an address that nothing could be posted to, or a weak secret.
+// Validate refuses an address that nothing could be posted to, a weak secret, or wrong settings.
 func (w NewWebhook) Validate() error {
 	address, err := url.Parse(w.URL)
 	if err != nil || address.Scheme != "https" && address.Scheme != "http" || address.Hostname() == "" || len(w.URL) > longestWebhookURL {
@@ -47,7 +53,7 @@ func (w NewWebhook) Validate() error {
 	if key, err := base64.StdEncoding.DecodeString(encoded); !prefixed || err != nil || len(key) < 24 || len(key) > 64 {
 		return Errorf(Invalid, "a webhook's secret is %s and then 24 to 64 bytes in base64", WebhookSecretPrefix)
 	}
-	return nil
+	return w.validate()
 }
 
 // The types of AlertEvent.
@@ -74,11 +80,27 @@ func (c *Client) Webhooks(ctx context.Context) ([]Webhook, error) {
 
 // AddWebhook draws the secret that will sign its posts, and registers it.
 func (c *Client) AddWebhook(ctx context.Context, address string) (webhook Webhook, secret string, err error) {
-	key := make([]byte, 32)
-	rand.Read(key)
-	change := NewWebhook{URL: strings.TrimSpace(address), Secret: WebhookSecretPrefix + base64.StdEncoding.EncodeToString(key), RequestID: rand.Text()}
+	return c.AddWebhookWith(ctx, address, WebhookSettings{})
+}
+
+// AddWebhookWith is AddWebhook with a format, headers or a filter.
+func (c *Client) AddWebhookWith(ctx context.Context, address string, settings WebhookSettings) (webhook Webhook, secret string, err error) {
+	change := NewWebhook{URL: strings.TrimSpace(address), Secret: NewWebhookSecret(), RequestID: rand.Text(), WebhookSettings: settings}
 	webhook, err = call[Webhook](ctx, c, http.MethodPost, "/v1/webhooks", change)
 	return webhook, change.Secret, err
+}
+
+// NewWebhookSecret draws one.
+func NewWebhookSecret() string {
+	key := make([]byte, 32)
+	rand.Read(key)
+	return WebhookSecretPrefix + base64.StdEncoding.EncodeToString(key)
+}
+
+// UpdateWebhook replaces some of a webhook's secrets.
+func (c *Client) UpdateWebhook(ctx context.Context, update WebhookUpdate) (Webhook, error) {
+	update.RequestID = cmp.Or(update.RequestID, rand.Text())
+	return call[Webhook](ctx, c, http.MethodPost, "/v1/webhooks/updates", update)
 }
 
 // RemoveWebhook drops one, with the events that wait for it.

@@ -123,6 +123,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## What operators use
 - [One commit, one release](one-commit-one-release.md)
+- [Webhooks for Alertmanager, PagerDuty and Slack](webhook-formats.md)
 - [A webhook that refuses one event](refused-webhooks.md)
 - [Applying a directory](apply.md)
 - [Alerts: found from the views, noted in the ledger](alerts.md)

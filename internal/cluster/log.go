@@ -57,6 +57,7 @@ func (l *appLog) Apply(tx replica.Tx, index uint64, command []byte) any {
 			next.Outcomes[i].Index = index
 		}
 	}
+	next.Version, next.Good, next.Prior = next.Version.Shared(), next.Good.Shared(), next.Prior.Shared()
 	previous := a.Record
 	c.store(tx, a, &next)
 	c.recorded(a, previous)

@@ -185,9 +185,17 @@ func (a *Agent) hear(event Event) {
 
 // retain tells the depot and the runtimes which releases are still of use.
 func (a *Agent) retain() {
-	var releases []digest.Sum
+	releases, changed := make([]digest.Sum, 0, 8), false
 	for _, s := range a.slots {
-		releases = s.appendReleases(releases)
+		if own := s.appendReleases(releases); !slices.Equal(own, s.retained) {
+			s.retained, changed = slices.Clone(own), true
+		}
+	}
+	if !changed {
+		return
+	}
+	for _, s := range a.slots {
+		releases = append(releases, s.retained...)
 	}
 	slices.SortFunc(releases, digest.Sum.Compare)
 	releases = slices.Compact(slices.DeleteFunc(releases, digest.Sum.IsZero))

@@ -70,6 +70,9 @@ type stored struct {
 
 // slot is one app on this machine. It has at most one instance and one hook.
 type slot struct {
+	// retained is what appendReleases gave at the last Agent.retain.
+	retained []digest.Sum
+
 	agent *Agent
 	app   string
 	stored
@@ -255,7 +258,7 @@ func (s *slot) appendReleases(releases []digest.Sum) []digest.Sum {
 }
 
 func (s *slot) obey(o order.Order) {
-	s.ack = o.Seq
+	s.ack, o.Run = o.Seq, o.Run.Shared()
 	s.changed()
 	if (o.Run != nil || o.Stop) && o.Generation >= s.Generation {
 		if o.Generation > s.Generation {

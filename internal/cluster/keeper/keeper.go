@@ -240,7 +240,7 @@ func (k *Keeper) merge(value known.Value, from *peer) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(value.Apps)) {
 		if merged := k.apps[name].Merge(value.Apps[name]); !merged.Equal(k.apps[name]) {
-			k.apps[name] = merged
+			k.apps[name] = merged.Shared()
 			batch.Set(appPrefix+name, order.Encode(merged))
 			for _, p := range k.peers {
 				delete(p.has, name)

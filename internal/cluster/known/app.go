@@ -42,6 +42,12 @@ type App struct {
 	Probation Probation      `cbor:"300,keyasint,omitzero"`
 }
 
+// Shared is an equal value, whose usual versions are order.Version.Shared.
+func (a App) Shared() App {
+	a.Begun.Version, a.Verdict.Good, a.Verdict.Prior = a.Begun.Version.Shared(), a.Verdict.Good.Shared(), a.Verdict.Prior.Shared()
+	return a
+}
+
 // Revision is one posting of an intent.
 type Revision struct {
 	Generation uint64 `cbor:"1,keyasint"`

@@ -46,7 +46,7 @@ type finding struct {
 
 // Run works whenever the replica leads, until the context ends.
 func (a Alerter) Run(ctx context.Context) {
-	var posting sync.Map
+	posters := map[string]*poster{}
 	sighted, merger := map[string]time.Time{}, newMerger()
 	for wait.For(ctx, lookEvery) {
 		found, _ := loop.Ask(ctx, a.Loop, a.look)
@@ -57,16 +57,29 @@ func (a Alerter) Run(ctx context.Context) {
 			}
 		}
 		for _, hook := range found.webhooks {
-			if hook.Next == hook.First {
-				continue
+			if posters[hook.ID] == nil {
+				posters[hook.ID] = &poster{}
 			}
-			if _, busy := posting.LoadOrStore(hook.ID, true); !busy {
-				go func() {
-					defer posting.Delete(hook.ID)
-					a.drain(ctx, hook.ID)
-				}()
+			if p := posters[hook.ID]; p.busy.TryLock() {
+				go a.serve(ctx, hook, p)
 			}
 		}
+	}
+}
+
+// poster makes one webhook's posts, one at a time.
+type poster struct {
+	busy     sync.Mutex
+	reminder reminder
+}
+
+func (a Alerter) serve(ctx context.Context, hook ledger.Webhook, p *poster) {
+	defer p.busy.Unlock()
+	if hook.Next != hook.First {
+		a.drain(ctx, hook.ID)
+	}
+	if p.reminder.isDue(hook) {
+		a.remind(ctx, hook.ID, &p.reminder)
 	}
 }
 

@@ -19,7 +19,6 @@ import (
 
 	webhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
-	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/retryafter"
@@ -70,10 +69,16 @@ func isSilence(err error) bool {
 	return byProxy && answer.pause == 0 || errors.As(err, new(unanswered))
 }
 
+func isGone(err error) bool {
+	answer, _ := errors.AsType[refusal](err)
+	return answer.status == http.StatusGone
+}
+
 // due is a webhook that has events, and the one to post now, if any.
 type due struct {
 	hook  ledger.Webhook
 	event *ledger.Event
+	now   time.Time // fleet time
 }
 
 // drain posts a webhook's events, until it has none or this replica no longer leads.
@@ -94,15 +99,15 @@ func (a Alerter) drain(ctx context.Context, id string) {
 		}
 		failure := next.hook.Failure
 		if next.event != nil {
-			err := a.post(ctx, next.hook, *next.event)
+			err := a.post(ctx, *next)
 			if givenUp := q.record(*next.event, err, time.Now()); givenUp {
 				a.Log.Warn("a webhook refuses an event for good", "webhook", id, "alert", next.event.Alert.Key(), "error", err)
 			}
-			if answer, _ := errors.AsType[refusal](err); answer.status == http.StatusGone {
+			if isGone(err) {
 				failure = gone
 			} else if err != nil && q.failures[next.event.Number] > failuresBorne {
 				// Only the first cause is kept, since one that names a port would differ each time.
-				failure = cmp.Or(failure, strings.ToValidUTF8(fmt.Sprintf("%.*s", longestFailure, err), "?"))
+				failure = cmp.Or(failure, failureOf(err))
 			}
 		}
 		posted := ledger.Posting{Webhook: id, Before: q.advance(next.hook.First), Failure: failure}
@@ -129,25 +134,49 @@ func (a Alerter) nextDue(id string, q *queue) *due {
 	if hook.First == hook.Next || hook.Failure == gone {
 		return nil
 	}
-	return &due{hook, q.next(book.Events(hook))}
+	return &due{hook, q.next(book.Events(hook)), a.Loop.Now()}
 }
 
-func (a Alerter) post(ctx context.Context, hook ledger.Webhook, event ledger.Event) error {
-	body, err := json.Marshal(describe(event))
-	if err != nil {
-		return err
-	}
-	opened, err := a.Ground.OpenWebhook(hook)
-	if err != nil {
-		return err
-	}
-	signer, err := webhooks.NewWebhook(opened.Secret)
-	if err != nil {
-		return err
-	}
+func failureOf(err error) string {
+	return strings.ToValidUTF8(fmt.Sprintf("%.*s", longestFailure, err), "?")
+}
+
+func (a Alerter) post(ctx context.Context, d due) error {
 	// A restored ground counts again from its backup, but at a later time.
-	id, now := fmt.Sprintf("%s-%d-%d", hook.ID, event.Time, event.Number), time.Now()
-	signature, err := signer.Sign(id, now, body)
+	id := fmt.Sprintf("%s-%d-%d", d.hook.ID, d.event.Time, d.event.Number)
+	return a.send(ctx, d, id, func(to receiver, now time.Time) any { return to.body(*d.event, now) })
+}
+
+// sign gives a signature for each secret that is in force at fleetTime.
+func (r receiver) sign(id string, now, fleetTime time.Time, body []byte) (string, error) {
+	secrets := []string{r.Secret}
+	if fleetTime.Unix() < r.FormerUntil {
+		secrets = append(secrets, r.Former)
+	}
+	signatures := make([]string, len(secrets))
+	for i, secret := range secrets {
+		signer, err := webhooks.NewWebhook(secret)
+		if err != nil {
+			return "", err
+		}
+		if signatures[i], err = signer.Sign(id, now, body); err != nil {
+			return "", err
+		}
+	}
+	return strings.Join(signatures, " "), nil
+}
+
+func (a Alerter) send(ctx context.Context, d due, id string, content func(to receiver, now time.Time) any) error {
+	opened, err := a.Ground.OpenWebhook(d.hook)
+	if err != nil {
+		return err
+	}
+	to, now := receiver{opened, a.Ground.FleetMark()}, time.Now()
+	body, err := json.Marshal(content(to, now))
+	if err != nil {
+		return err
+	}
+	signature, err := to.sign(id, now, d.now, body)
 	if err != nil {
 		return err
 	}
@@ -156,9 +185,12 @@ func (a Alerter) post(ctx context.Context, hook ledger.Webhook, event ledger.Eve
 		GetConn:      func(string) { sent.Store(false) },
 		WroteRequest: func(info httptrace.WroteRequestInfo) { sent.Store(info.Err == nil) },
 	})
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, opened.URL, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, to.address(), bytes.NewReader(body))
 	if err != nil {
 		return withoutURL(err)
+	}
+	for name, value := range to.Headers {
+		request.Header.Set(name, value)
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(webhooks.HeaderWebhookID, id)
@@ -184,20 +216,4 @@ func withoutURL(err error) error {
 		return failure.Err
 	}
 	return err
-}
-
-// A chat would take these in an app's last words for links and mentions.
-var chatMarkup = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
-
-func describe(event ledger.Event) api.AlertEvent {
-	alert := event.Alert
-	if alert.Since = alert.Since.UTC(); alert.Reported != nil {
-		alert.Reported = new(alert.Reported.UTC())
-	}
-	described := api.AlertEvent{Type: api.AlertBegan, Timestamp: api.Unix(event.Time), Data: alert, Text: fmt.Sprintf("%s (%s): %s", alert.Subject, alert.Kind, alert.Message)}
-	if event.Ended {
-		described.Type, described.Text = api.AlertEnded, fmt.Sprintf("%s (%s): resolved", alert.Subject, alert.Kind)
-	}
-	described.Text = chatMarkup.Replace(described.Text)
-	return described
 }

@@ -83,7 +83,7 @@ func (q *queue) record(event ledger.Event, err error, now time.Time) (givenUp bo
 	q.silent[n] = isSilence(err)
 	mayBeOfEvent := q.silent[n] || answer.mayBeOfEvent()
 	if q.failures[n]++; q.round.pause == 0 {
-		q.round = round{pause: min(firstPause<<min(q.failures[n]-1, 10), longestPause), passing: q.failures[n] > failuresBorne}
+		q.round = round{pause: backoff(q.failures[n]), passing: q.failures[n] > failuresBorne}
 	} else {
 		q.round.passing = q.failures[n] == 1
 	}
@@ -97,6 +97,8 @@ func (q *queue) record(event ledger.Event, err error, now time.Time) (givenUp bo
 	q.settled[n] = now.Sub(q.passed[n]) >= patience
 	return q.settled[n]
 }
+
+func backoff(failures int) time.Duration { return min(firstPause<<min(failures-1, 10), longestPause) }
 
 // endRound says how long to wait before the next.
 func (q *queue) endRound() (pause time.Duration) {

@@ -33,8 +33,17 @@ type Alerting struct {
 	// Changed are noted alerts whose gist is new. Each begins again, with no end between. It needs level 3.
 	Changed []api.Alert `cbor:"6,keyasint,omitempty"`
 	// Add and Remove are an operator's.
-	Add    *Webhook `cbor:"4,keyasint,omitzero"`
-	Remove string   `cbor:"5,keyasint,omitempty"`
+	Add    *Webhook   `cbor:"4,keyasint,omitzero"`
+	Remove string     `cbor:"5,keyasint,omitempty"`
+	Reseal *Resealing `cbor:"350,keyasint,omitzero"`
+}
+
+// Resealing is an operator's change to a webhook's secrets. It needs level 3.
+type Resealing struct {
+	// Webhook gives its ID, and its new Sealed and Fingerprint.
+	Webhook Webhook `cbor:"1,keyasint"`
+	// Was is the hash of the Sealed that was changed, so that of two changes at once neither undoes the other.
+	Was digest.Sum `cbor:"2,keyasint"`
 }
 
 // Posting is how far a webhook has taken its events, and why no further.
@@ -49,7 +58,7 @@ type Posting struct {
 type Webhook struct {
 	ID   string `cbor:"1,keyasint"`
 	Host string `cbor:"2,keyasint"`
-	// Sealed has the address and the secret, for the ground's key alone. Fingerprint is the address's.
+	// Sealed is an OpenedWebhook, for the ground's key alone. Fingerprint is that of its address and routing key.
 	Sealed      []byte       `cbor:"3,keyasint"`
 	Fingerprint digest.Short `cbor:"9,keyasint"`
 	Added       int64        `cbor:"4,keyasint"`
@@ -57,6 +66,23 @@ type Webhook struct {
 	Next        uint64       `cbor:"6,keyasint,omitempty"`
 	Dropped     uint64       `cbor:"7,keyasint,omitempty"`
 	Failure     string       `cbor:"8,keyasint,omitempty"`
+	// Format is set, if only to the standard one, for a webhook with any settings. Those need level 3.
+	Format api.WebhookFormat `cbor:"350,keyasint,omitempty"`
+	Filter api.AlertFilter   `cbor:"351,keyasint,omitzero"`
+}
+
+// OpenedWebhook is what a Webhook has sealed.
+type OpenedWebhook struct {
+	api.NewWebhook
+	// Former is the secret before, which also signs until FormerUntil.
+	Former      string `cbor:"354,keyasint,omitempty"`
+	FormerUntil int64  `cbor:"355,keyasint,omitempty"`
+}
+
+// Wants reports whether the webhook is told of an alert. One for some clusters hears of each by
+// itself, since an alert that many share may begin and end with none of those.
+func (w Webhook) Wants(alert api.Alert) bool {
+	return (alert.Within == "" || len(w.Filter.Clusters) > 0) && w.Filter.Picks(alert)
 }
 
 // WebhookID follows from the secret too, so that a late Posting cannot empty
@@ -186,7 +212,7 @@ func (u *update) noteAlerts() {
 
 func (u *update) enqueue(hook Webhook, events []Event) {
 	for _, event := range events {
-		if event.Alert.Within != "" {
+		if !hook.Wants(event.Alert) {
 			continue
 		}
 		event.Number, event.Time = hook.Next, u.Time
@@ -209,6 +235,9 @@ func (u *update) changeWebhooks() (Result, api.AuditEntry) {
 	if input := u.Alerting.Add; input != nil {
 		return u.administer(u.addWebhook), api.AuditEntry{Action: "add-webhook", Detail: input.ID + ": " + input.Host}
 	}
+	if change := u.Alerting.Reseal; change != nil {
+		return u.administer(u.resealWebhook), api.AuditEntry{Action: "update-webhook", Detail: change.Webhook.ID}
+	}
 	return u.administer(u.removeWebhook), api.AuditEntry{Action: "remove-webhook", Detail: u.Alerting.Remove}
 }
 
@@ -216,8 +245,8 @@ func (u *update) changeWebhooks() (Result, api.AuditEntry) {
 // of no end without its beginning.
 func (u *update) addWebhook() *api.Error {
 	input, hooks := *u.Alerting.Add, u.Webhooks()
-	if at := slices.IndexFunc(hooks, func(hook Webhook) bool { return hook.Fingerprint == input.Fingerprint }); at >= 0 {
-		return api.Errorf(api.Conflict, "webhook %s has that address already", hooks[at].ID)
+	if refusal := u.refuseTwin(input.Fingerprint); refusal != nil {
+		return refusal
 	}
 	if len(hooks) >= mostWebhooks {
 		return api.Errorf(api.OverQuota, "there are %d webhooks already, which is the most", mostWebhooks)
@@ -228,6 +257,31 @@ func (u *update) addWebhook() *api.Error {
 	}
 	input.Added = u.Time
 	u.enqueue(input, events)
+	return nil
+}
+
+func (u *update) refuseTwin(fingerprint digest.Short) *api.Error {
+	for _, hook := range u.Webhooks() {
+		if hook.Fingerprint == fingerprint {
+			return api.Errorf(api.Conflict, "webhook %s has that address already", hook.ID)
+		}
+	}
+	return nil
+}
+
+func (u *update) resealWebhook() *api.Error {
+	input := u.Alerting.Reseal.Webhook
+	hook, ok := u.Webhook(input.ID)
+	switch twin := u.refuseTwin(input.Fingerprint); {
+	case !ok:
+		return api.Errorf(api.NotFound, "there is no webhook %q", input.ID)
+	case digest.Of(hook.Sealed) != u.Alerting.Reseal.Was:
+		return api.Errorf(api.Conflict, "webhook %s was changed meanwhile; try again", hook.ID)
+	case twin != nil && hook.Fingerprint != input.Fingerprint:
+		return twin
+	}
+	hook.Sealed, hook.Fingerprint = input.Sealed, input.Fingerprint
+	u.put(webhookPrefix+hook.ID, hook)
 	return nil
 }
 

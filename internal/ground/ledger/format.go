@@ -55,6 +55,10 @@ func (c Command) Needs() Need {
 		return Need{fourthFormat, "a hotfix"}
 	case c.Steer != nil && c.Steer.Verb == api.Waive:
 		return Need{fourthFormat, "a waiver other than --abandon"}
+	case c.Alerting != nil && c.Alerting.Add != nil && c.Alerting.Add.Format != "":
+		return Need{fourthFormat, "a webhook with a format, headers or a filter"}
+	case c.Alerting != nil && c.Alerting.Reseal != nil:
+		return Need{fourthFormat, "updating a webhook"}
 	case c.Alerting != nil && len(c.Alerting.Changed) > 0:
 		return Need{fourthFormat, "a change to an alert"}
 	case c.Alerting != nil && slices.ContainsFunc(c.Alerting.Begun, func(alert api.Alert) bool { return alert.Count > 0 || alert.Within != "" }):

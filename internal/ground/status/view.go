@@ -71,7 +71,7 @@ type View struct {
 	// Percent, if set, is how much has come of a fetched file.
 	Percent func(site *ledger.Site, request uint64) int
 	// OpenWebhook unseals one. PeerAlerts, if set, are those that the replica has of the three.
-	OpenWebhook func(ledger.Webhook) (api.NewWebhook, error)
+	OpenWebhook func(ledger.Webhook) (ledger.OpenedWebhook, error)
 	PeerAlerts  func(now time.Time) []api.Alert
 	// Shared is made by the first call of For, if it is not set.
 	Shared *Shared

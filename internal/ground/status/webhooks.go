@@ -3,7 +3,9 @@ package status
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/url"
+	"slices"
 
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
@@ -25,7 +27,10 @@ func (v View) Webhooks() ([]api.Webhook, error) {
 func (v View) Webhook(hook ledger.Webhook) api.Webhook {
 	opened, _ := v.OpenWebhook(hook)                            // One that cannot be opened fails, and says why.
 	address, _ := url.Parse(cmp.Or(opened.URL, "//"+hook.Host)) // It was checked, and nil prints as nothing.
-	return api.Webhook{ID: hook.ID, URL: address.Redacted(), Added: api.Unix(hook.Added), Waiting: hook.Next - hook.First, Dropped: hook.Dropped, Failure: hook.Failure}
+	return api.Webhook{
+		ID: hook.ID, URL: address.Redacted(), Added: api.Unix(hook.Added), Waiting: hook.Next - hook.First, Dropped: hook.Dropped, Failure: hook.Failure,
+		Format: cmp.Or(hook.Format, api.StandardFormat), Filter: hook.Filter, Headers: slices.Sorted(maps.Keys(opened.Headers)),
+	}
 }
 
 func (v View) webhookAlerts() (alerts []api.Alert) {

@@ -43,6 +43,9 @@ func lookahead(s *scenario.Scenario, options Options) time.Duration {
 // people stay in r. A part witnesses only its own site, and r gathers what they have all seen.
 func (r *run) playApart(lookahead time.Duration) {
 	r.parts = map[string]*run{}
+	if !r.scenario.Rough { // so the ground loses no op
+		r.history.lastRead = map[row]int{}
+	}
 	for _, site := range r.scenario.Fleet.Sites() {
 		if site.Node == r.scenario.Fleet.Ground.Node {
 			continue

@@ -19,6 +19,9 @@ type history struct {
 	apps        map[string][]operation
 	called      map[*scenario.Op]time.Duration // the first attempt
 	submissions int                            // attempts
+	// lastRead, if not nil, has the place of each row's latest read, which takes in those that repeat
+	// its answer. That loses nothing that linearizable asks, but forget could not part them again.
+	lastRead map[row]int
 }
 
 func newHistory() history {
@@ -60,6 +63,13 @@ func (h *history) answered(op *scenario.Op, generation uint64, now time.Duration
 }
 
 func (h *history) read(status api.Status, asked, now time.Duration) {
+	if key, operations := (row{status.Cluster, status.App}), h.apps[status.App]; h.lastRead != nil {
+		if at, ok := h.lastRead[key]; ok && operations[at].generation == status.Desired.Generation {
+			operations[at].call = max(operations[at].call, asked)
+			return
+		}
+		h.lastRead[key] = len(operations)
+	}
 	h.apps[status.App] = append(h.apps[status.App], operation{false, []string{status.Cluster}, status.Desired.Generation, asked, now})
 }
 

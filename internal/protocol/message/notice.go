@@ -6,6 +6,7 @@
 package message
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -188,7 +189,16 @@ func Admit(data []byte) (notice Notice, unpadded []byte, err error) {
 	if unpadded = wire.Encode(outer); len(unpadded) > MaxNotice {
 		return Notice{}, nil, ErrTooLarge
 	}
+	notice.Body, notice.Encrypted = within(unpadded, notice.Body), within(unpadded, notice.Encrypted)
 	return notice, unpadded, nil
+}
+
+// within finds part's bytes in whole, so that whoever keeps both keeps one copy.
+func within(whole, part []byte) []byte {
+	if at := bytes.Index(whole, part); at >= 0 && len(part) > 0 {
+		return whole[at : at+len(part) : at+len(part)]
+	}
+	return part
 }
 
 func parseSigned(data []byte) (signed, Notice, error) {

@@ -11,6 +11,9 @@ const bound = (values, name) => ({name, value: values[name] ?? '', oninput: even
 
 export const input = (values, name, label, properties) => h('label.field', {key: name}, label, h('input', {...bound(values, name), ...properties}));
 
+export const lines = (values, name, label, properties) =>
+  h('label.field', {key: name}, label, h('textarea', {...bound(values, name), rows: 2, autocomplete: 'off', spellcheck: 'false', ...properties}));
+
 // secret is a text area, since an input would join the lines of a key in silence.
 export function secret(values, name) {
   const lines = values[name]?.replace(/\n$/, '').split('\n').length;
