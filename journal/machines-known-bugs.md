@@ -17,9 +17,10 @@ The installed 2.0 counts the starts and changes the program itself, so the new p
 | Option | Outcome |
 |---|---|
 | Store `Spare = Current`, so that 2.0 counts nothing | A program that dies at every start could never be replaced from the ground. 2.0 gets no work on a raised cluster, but it can be sent an upgrade |
-| Clear the count at the tenth start, up to nine times | Built. A fault that passes costs no fallback, and one that lasts still reaches 2.0 after 100 starts |
+| Clear the count at the tenth start, up to nine times | Built first. If that one start was killed early, the next fell back ([testers.md](testers.md#probation-the-tenth-start-and-three-excuses)) |
+| At each start, move the earlier ones out of the count, up to 90 | Built. A fault that passes costs no fallback, and one that lasts still reaches 2.0 after 100 starts |
 
-The rounds have their own file, since 2.0 rewrites the state without fields that it does not know.
+The moved starts have their own file, since 2.0 rewrites the state without fields that it does not know.
 
 ## Kubernetes
 **No revert after a call-off.** It was thought to need `Purge` to rise later, which changes the keepers' rule. It needs only an exception to "a purge voids every version before it". The log keeps the good version through the removal (`Spared`). The generation that follows a call-off records it in `Begun.Restored`, with the purge that it has outlived. 2.0 skips both fields, and behaves as before. If the log is lost during the removal, there is still no revert. The cluster keeps that release through the next deploy, which the ground's quota may have counted as freed: one release at most.

@@ -41,30 +41,34 @@ func (u *Upgrader) countStart() {
 }
 
 // putOffFallback keeps an agent from an installed program that is below its site's level, and
-// would be given no work. That program counts the starts, so the count is cleared just before it
-// would act. It stays the last resort, since it can still be sent an upgrade: it takes over after
-// mostRounds, or from a program that hangs, or dies before it gets here.
+// would be given no work. That program counts the starts, so each start that gets here moves the earlier
+// ones out of its count: any one may be cut short. It stays the last resort, since it can still be sent an
+// upgrade: it takes over after mostRounds, or from a program that hangs, or keeps dying before it gets here.
 func (u *Upgrader) putOffFallback() {
 	s := &u.mu.state
-	if s.Starts < mostStarts || s.Hangs > 0 || s.Current.Release.IsZero() || !s.Spare.Release.IsZero() {
+	if s.Hangs > 0 || s.Current.Release.IsZero() || !s.Spare.Release.IsZero() {
 		return
 	}
-	// The rounds have a file of their own, since the installed program drops the fields of state that it does not know.
-	rounds, err := load[int](u.disk, roundsFile)
-	if rounds++; err != nil || rounds >= mostRounds {
+	// They have a file of their own, since the installed program drops the fields of state that it does not know.
+	moved, err := load[int](u.disk, startsFile)
+	moving := min(s.Starts-1, (mostRounds-1)*mostStarts-moved) // this start may yet be excused
+	if err != nil || moving <= 0 {
 		return
 	}
-	u.log.Error("the program keeps failing, and no other here can run the node", "starts", rounds*mostStarts)
-	s.Starts = 0
+	before, all := moved+1, moved+s.Starts
+	s.Starts -= moving
 	u.noteStartsLocked()
-	u.noteRounds(rounds)
+	u.noteMovedStarts(moved + moving)
+	if all/mostStarts > before/mostStarts {
+		u.log.Error("the program keeps failing, and no other here can run the node", "starts", all)
+	}
 }
 
-func (u *Upgrader) noteRounds(rounds int) {
-	if was, _ := load[int](u.disk, roundsFile); was == rounds {
+func (u *Upgrader) noteMovedStarts(starts int) {
+	if was, _ := load[int](u.disk, startsFile); was == starts {
 		return
 	}
-	if err := save(u.disk, roundsFile, rounds); err != nil {
+	if err := save(u.disk, startsFile, starts); err != nil {
 		u.log.Warn("cannot count the program's starts", "error", err)
 	}
 }
@@ -84,7 +88,7 @@ func (u *Upgrader) Steady() {
 		u.mu.state = steady
 		u.noteStartsLocked()
 	}
-	u.noteRounds(0)
+	u.noteMovedStarts(0)
 }
 
 // Excuse takes back a start that any program would have failed. It reads the

@@ -137,3 +137,25 @@ func TestAnInstalledProgramBelowTheSitesLevelIsOnlyTheLastResort(t *testing.T) {
 		}
 	}
 }
+
+func TestStartsThatEndBeforeTheUpgradeBeginsCallForTheLastResortOnlyInARow(t *testing.T) {
+	t.Setenv(installedEnv, "older")
+	t.Setenv(installedLevelEnv, "")
+	t.Setenv(programEnv, upgraded.name())
+	t.Setenv(countedEnv, countedFirst)
+	dir := stored(t, state{Current: upgraded})
+	for starts := 1; starts <= mostRounds*mostStarts; starts++ {
+		if start(t, dir, 1).Running().Release != upgraded.Release {
+			t.Fatalf("the upgrade was given up at start %d", starts)
+		}
+		if starts%(mostStarts-1) != 0 { // killed just after the installed program has counted it
+			continue
+		}
+		if _, err := Boot(t.Context(), dir, slog.New(slog.DiscardHandler), io.Discard, Site{Level: level.Top}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if status := start(t, dir, 1).Running(); !status.Release.IsZero() {
+		t.Errorf("it was never given up: %+v", status)
+	}
+}

@@ -98,7 +98,7 @@ const (
 	stateFile    = "state"
 	progressFile = "course"
 	instanceFile = "instance"
-	roundsFile   = "rounds"
+	startsFile   = "starts"
 	fileFormat   = 1
 )
 
