@@ -216,3 +216,26 @@ These held:
 - `lab ground --sites 100`: all 1,001 rows were right after `plan` and `failover`.
 
 Not tried: the limits on rows and sites, relays that are linked to each other, and the console.
+
+## Probation, the tenth start and three excuses
+Probation at 1be33bca, on real processes at 20 times the speed. Each find went to its author.
+
+| Find | Cause |
+|---|---|
+| A sound release was reverted after a counter had missed two scrapes | The meter forgot the series, and took its whole value for a rise |
+| `rollout-failed` dated from when the release first ran | By reading: during the revert, the ledger's outcome is still `running`, and the alert takes its time |
+| A release passed after three exits, and opened its wave | Each came while the agent was down, and only an agent that hears of an exit counts it |
+| A first install that had failed was the next one's fallback | A failure with nothing to return to leaves the release as the good one |
+| A plain `rollback` made good a release that had been displaced on probation | The ground knows it only as `running` |
+
+These held: power cuts, restarts of all controllers, and a site of one computer; wiped controllers; counters that reset; `restart`; lasting ill health; missing metrics; an outage of a needed app; waves, with `--tolerate` too; newer deploys, removals and the crew's revert; a stateful app; and some twenty slips in rules and keys. Not tried: containers, wrong clocks, a fleet from 2.0, and the console.
+
+**An agent fell back to 2.0 in CI, under load.** It was the product. The upgrade cleared 2.0's count only at the tenth start, and said so before it had stored that. The test killed it between the two. Swapping them would have mended the test alone: any kill early in that one start still led to 2.0, which gets no work. Now every start moves the earlier ones out of the count.
+
+**The checker's excuses of 1be33bca were wider than the limit that they stand for.**
+
+| Excuse | It took | Now |
+|---|---|---|
+| `lostAtBothEnds` | Any three disk faults, or an override; any older generation | Each machine lost its disk or was away; only a generation in the backup |
+| `overtakenBeforeLoss` | A loss at any later time; anything that waits | A loss before status went back; one waits that is as new as any that had begun |
+| `asksForDeploy` | A cluster that forgot with no cause | One that lost disks |

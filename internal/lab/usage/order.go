@@ -85,7 +85,7 @@ func (p *placement) checkOrder() {
 			}
 		}
 		passed := p.firstShown(func(s message.AppStatus) bool {
-			return s.Generation > process.Generation && s.State.Settled() && !p.lostAtBothEnds(s.Generation, process.From)
+			return s.Generation > process.Generation && s.State.Settled() && !p.lostAtBothEnds(s.Generation, process)
 		})
 		// A machine that can ask nobody restarts what crashes, and one that was frozen starts late.
 		alone := p.predecessor(process) != nil && p.disturbed(process.From, process.From) || p.startedLate(process)
@@ -95,15 +95,16 @@ func (p *placement) checkOrder() {
 	}
 }
 
-// lostAtBothEnds reports whether nobody knew of a generation by some time: a restore has taken it from the
-// ground, which has shown no report of this cluster since, and the cluster has lost its disks after it began.
-func (p *placement) lostAtBothEnds(generation uint64, by time.Duration) bool {
-	if in := p.intent(generation); in == nil || !p.lost(in.Given) || by < p.log.Restored {
+// lostAtBothEnds reports whether a process is of the ground's backup, and nobody knew of a newer generation at its start: the
+// restore has taken that from the ground, which has shown no report of this cluster since, and the cluster has lost every disk after it began.
+func (p *placement) lostAtBothEnds(generation uint64, process *Process) bool {
+	newer, own, by := p.intent(generation), p.intent(process.Generation), process.From
+	if newer == nil || !p.lost(newer.Given) || own == nil || own.From > p.log.Backup || by < p.log.Restored {
 		return false
 	}
 	heard := func(r Report) bool { return r.Cluster == p.cluster && p.log.Restored < r.At && r.At < by }
 	begun := p.firstShown(func(s message.AppStatus) bool { return s.Generation == generation })
-	return !slices.ContainsFunc(p.log.Reports, heard) && p.mayHaveForgotten(begun, by)
+	return !slices.ContainsFunc(p.log.Reports, heard) && p.lostEveryDisk(begun, by)
 }
 
 // mayBeGivenUp reports whether the cluster may rightly have stopped waiting for a process by some time.

@@ -79,11 +79,17 @@ func (p *placement) undelivered(look Look, status message.AppStatus) string {
 	return ""
 }
 
-// overtakenBeforeLoss reports whether status is from an old record, whose rollout must not go on
-// since the cluster had begun a newer generation, and whether one waits to take its place.
+// overtakenBeforeLoss reports whether a loss has taken status back to an old record, whose rollout must not go
+// on since the cluster had begun a newer generation, and whether one at least as new waits to take its place.
 func (p *placement) overtakenBeforeLoss(status message.AppStatus) bool {
+	newest := status.Generation
+	for _, look := range p.looks {
+		newest = max(newest, look.app(p.app).Generation)
+	}
 	passed := p.firstShown(func(s message.AppStatus) bool { return s.Generation > status.Generation })
-	return len(status.Waiting) > 0 && passed != Never && p.mayHaveForgotten(passed, p.log.Now)
+	back := first(p.looks, func(l Look) bool { return l.From > passed && l.app(p.app).Generation == status.Generation })
+	replaces := func(w message.Waiting) bool { return w.Generation >= newest }
+	return passed != Never && p.mayHaveForgotten(passed, back.From) && slices.ContainsFunc(status.Waiting, replaces)
 }
 
 // awaitsDecision reports whether a cluster starts nothing of an app, since it may once have begun a generation that now waits.
@@ -218,7 +224,7 @@ func (p *placement) asksForDeploy(status message.AppStatus, seen *api.Observed) 
 		return strings.Contains(seen.Reason, status.Note)
 	}
 	in := p.intent(seen.Generation)
-	return in != nil && p.lost(in.Given) && strings.Contains(seen.Reason, "deploy again")
+	return in != nil && p.lost(in.Given) && p.mayHaveForgotten(in.From, p.log.Now) && strings.Contains(seen.Reason, "deploy again")
 }
 
 // misreported says how the ground's status differs from the cluster's own.

@@ -91,6 +91,39 @@ func loseEveryDisk(log *usage.Log, found bool) {
 	next.Data, next.Found = 3, found
 }
 
+// loseAtBothEnds has a restore and a loss of disks take generation 2, and generation 1 start again.
+func loseAtBothEnds(log *usage.Log) {
+	loseEveryDisk(log, false)
+	log.Processes[4].Generation, log.Processes[4].Version = 1, 1
+	log.Backup, log.Restored = hour+hour/2, 2*hour+hour/2
+}
+
+// forgetAtBothEnds is the same loss, but nothing starts, and the ground asks for a deploy.
+func forgetAtBothEnds(log *usage.Log) {
+	loseAtBothEnds(log)
+	log.Processes = log.Processes[:4]
+	showFromHour4(log, message.AppStatus{App: usage.Web})
+	log.Ground.Rows[0].Observed.Reason = "deploy again"
+}
+
+// returnToOldRecord has the rollout of generation 1 stuck, while generation 3 waits.
+func returnToOldRecord(log *usage.Log, loss time.Duration) *message.AppStatus {
+	for machine := range 3 {
+		strike(log, scenario.Wipe, machine, loss)
+	}
+	staged := give(log, usage.Command{At: 2 * hour, Verb: usage.Deploy, Version: 3, Staged: 1000 * hour})
+	staged.Generation, staged.Targets = 3, []api.Target{{Name: cluster}}
+	waiting := []message.Waiting{{Generation: 3, Reason: message.ForNeed}}
+	return showFromHour4(log, message.AppStatus{App: usage.Web, Generation: 1, State: message.RollingOut, Stuck: true, Waiting: waiting})
+}
+
+func showFromHour4(log *usage.Log, status message.AppStatus) *message.AppStatus {
+	look := usage.Look{From: 4 * hour, To: log.Now, Report: message.Report{Machines: 3, Apps: []message.AppStatus{status}}}
+	log.Looks[cluster][1].To = 3 * hour
+	log.Looks[cluster] = append(log.Looks[cluster], look)
+	return &look.Report.Apps[0]
+}
+
 // retireAndReturn moves replica 1 to machine 2, and back to its old data after a loss of disks.
 func retireAndReturn(log *usage.Log, away time.Duration) *usage.Given {
 	strike(log, scenario.PowerOff, 1, 2*hour)
@@ -149,20 +182,50 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 			l.Processes[3].Data, l.Processes[3].Found = 3, false
 		}},
 		{"an old record's rollout stays only if a newer generation had begun", "has not ended", false, func(l *usage.Log, excused bool) {
-			for machine := range 3 {
-				strike(l, scenario.Wipe, machine, 3*hour)
+			if old := returnToOldRecord(l, 3*hour); !excused {
+				old.Generation = 2
 			}
-			staged := give(l, usage.Command{At: 2 * hour, Verb: usage.Deploy, Version: 3, Staged: 1000 * hour})
-			staged.Generation, staged.Targets = 3, []api.Target{{Name: cluster}}
-			old := message.AppStatus{App: usage.Web, State: message.RollingOut, Stuck: true, Waiting: []message.Waiting{{Generation: 3, Reason: message.ForNeed}}}
-			old.Generation, l.Looks[cluster][1].To = map[bool]uint64{true: 1, false: 2}[excused], 3*hour
-			l.Looks[cluster] = append(l.Looks[cluster], usage.Look{From: 4 * hour, To: l.Now, Report: message.Report{Machines: 3, Apps: []message.AppStatus{old}}})
+		}},
+		{"an old record's rollout stays only if the loss came first", "has not ended", false, func(l *usage.Log, excused bool) {
+			returnToOldRecord(l, either(excused, 3*hour, 5*hour))
+		}},
+		{"an old record's rollout stays only for a generation that can follow it", "has not ended", false, func(l *usage.Log, excused bool) {
+			if returnToOldRecord(l, 3*hour); !excused {
+				l.Looks[cluster][1].Report.Apps[0].Generation = 4
+			}
 		}},
 		{"an older generation starts only if neither end knows of the newer", "after a newer generation", false, func(l *usage.Log, excused bool) {
-			loseEveryDisk(l, false)
-			l.Processes[4].Generation, l.Processes[4].Version = 1, 1
-			l.Backup, l.Restored = hour+hour/2, 2*hour+hour/2
+			loseAtBothEnds(l)
 			l.Reports = []usage.Report{{At: l.Restored + either(excused, -time.Minute, time.Minute), Cluster: cluster}}
+		}},
+		{"a machine that keeps its disk knows of the newer generation", "after a newer generation", false, func(l *usage.Log, excused bool) {
+			if loseAtBothEnds(l); !excused {
+				l.Faults[0].Target.Role = scenario.Controller
+			}
+		}},
+		{"a damaged disk is not a lost one", "after a newer generation", false, func(l *usage.Log, excused bool) {
+			if loseAtBothEnds(l); !excused {
+				l.Faults[0].Kind, l.Faults[0].At = scenario.CorruptDisk, l.Restored
+			}
+		}},
+		{"only a generation in the backup starts again", "after a newer generation", false, func(l *usage.Log, excused bool) {
+			loseAtBothEnds(l)
+			l.Backup = either(excused, l.Backup, hour/2)
+		}},
+		{"the ground asks for a deploy of what both ends have lost", "asks for nothing", false, func(l *usage.Log, excused bool) {
+			if forgetAtBothEnds(l); !excused {
+				l.Ground.Rows[0].Observed.Reason = ""
+			}
+		}},
+		{"the ground's request for a deploy needs a restore", "asks for nothing", false, func(l *usage.Log, excused bool) {
+			forgetAtBothEnds(l)
+			l.Backup = either(excused, l.Backup, l.Restored)
+			give(l, usage.Command{At: l.Restored, Verb: usage.Restart}) // something is lost either way
+		}},
+		{"the ground's request for a deploy needs lost disks", "asks for nothing", false, func(l *usage.Log, excused bool) {
+			if forgetAtBothEnds(l); !excused {
+				l.Faults = l.Faults[1:]
+			}
 		}},
 		{"a directory is synced within a minute", "without its data", true, func(l *usage.Log, excused bool) {
 			l.Unsynced = map[int]bool{2: true}
