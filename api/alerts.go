@@ -42,6 +42,7 @@ const (
 	MetricsMissing    AlertKind = "metrics-missing"
 	AppMissing        AlertKind = "app-missing"
 	GenerationLost    AlertKind = "generation-lost"
+	ReleaseGone       AlertKind = "release-gone"
 	AppLacking        AlertKind = "app-lacking"
 	RolloutHalted     AlertKind = "rollout-halted"
 	ClusterHeld       AlertKind = "cluster-held"
@@ -59,7 +60,7 @@ var AlertKinds = []AlertKind{
 	GroundRestored, ReplicaCopied, ReplicaDown, ReplicaDiffers, NoContact,
 	RelayProblem, RelaySilent, LinkDown, LinkOneWay, Budget, ClusterOverdue, ClusterWentBack, ClusterRecovering, ClusterProblem, ControllerDown, MachineDown,
 	HoldLost, DataLost, DataInDoubt,
-	RolloutFailed, RolloutStuck, AppDegraded, AppRestarting, AppWasDown, JobFailed, MetricsMissing, AppMissing, GenerationLost, AppLacking, ClusterHeld, RolloutHalted,
+	RolloutFailed, RolloutStuck, AppDegraded, AppRestarting, AppWasDown, JobFailed, MetricsMissing, AppMissing, GenerationLost, ReleaseGone, AppLacking, ClusterHeld, RolloutHalted,
 	BuilderDown, BuildersBehind, DiskFilling, PlanEnding, RelayFull, QuotaFull, WebhookFailing,
 }
 

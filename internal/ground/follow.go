@@ -68,6 +68,7 @@ func (f *follower) add(changes []ledger.Change) {
 			f.addAll()
 		}
 		if change.Cluster == "" {
+			f.g.retention.tidy.Within(tidyAfter)
 			continue
 		}
 		work := f.workAt(change.Cluster, f.rank(change, len(changes)))
@@ -94,7 +95,6 @@ func (f *follower) rank(change ledger.Change, among int) int {
 // addAll includes the sites that have been retired.
 func (f *follower) addAll() {
 	f.g.retention.retry()
-	f.g.retention.tidy.Within(tidyAfter)
 	names := slices.Collect(maps.Keys(f.offered))
 	for _, site := range f.g.ledger.Sites() {
 		names = append(names, site.Name)

@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -20,7 +21,7 @@ type securingDepot struct {
 func (s securingDepot) Secure(_ digest.Sum, done func(error)) { done(s.err) }
 
 func TestAPurgedAppIsNotRolledBackToAReleaseThatAWrongClockCollected(t *testing.T) {
-	d := lt.New()
+	d := lt.NewAt(level.Previous)
 	d.Submit(lt.Deploy(1, "a"))
 	d.Report("a", 1, message.Running, 1)
 	back := lt.Act(api.Rollback, "a")

@@ -175,7 +175,7 @@ func TestADeployThatOutlastsOneOfItsReleasesIsNotSaved(t *testing.T) {
 }
 
 func TestARollbackOfAPurgedAppIsRefusedIfItsReleaseHasGone(t *testing.T) {
-	s := newTrio(t, 3)
+	s := newTrioAt(t, 3, level.Previous)
 	report := func(generation uint64, state message.State) {
 		status := message.AppStatus{App: lt.App, Generation: generation, State: state}
 		if state == message.Running {

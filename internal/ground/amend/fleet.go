@@ -46,6 +46,9 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 	if err := draft.compareBuilders(old, fleet); err != nil {
 		return Draft{}, err
 	}
+	if err := draft.compareRetention(old.Retention.Or(spec.DefaultRetention), fleet.Retention.Or(spec.DefaultRetention)); err != nil {
+		return Draft{}, err
+	}
 	for _, cluster := range fleet.Clusters {
 		if was, ok := old.Cluster(cluster.Name); ok {
 			member, _ := charter.Member(was.Node)
@@ -124,6 +127,19 @@ func (d *Draft) compareBuilders(was, is spec.Fleet) error {
 	if !slices.Equal(was.Builders, is.Builders) {
 		d.change("builders %v, from %v", is.Builders, was.Builders)
 	}
+	return nil
+}
+
+func (d *Draft) compareRetention(was, is spec.Retention) error {
+	switch {
+	case is == was:
+		return nil
+	case !hasRetention(d.Charter.Ground().Level):
+		return api.Errorf(api.Conflict, "retention needs the ground at level %v; see `lodestar levels`", level.Top)
+	case is.Releases < was.Releases || is.Unused < was.Unused:
+		d.warn("releases go for good; `lodestar storage --releases %d --unused %v` lists them before this is applied", is.Releases, is.Unused)
+	}
+	d.change("retention %v, from %v", is, was)
 	return nil
 }
 

@@ -48,3 +48,5 @@ func Raise(fleet spec.Fleet, charter message.Charter, input api.Raise, levels []
 func hasBearers(l level.Level) bool { return l >= level.Third }
 
 func hasBuilders(l level.Level) bool { return l >= level.Third }
+
+func hasRetention(l level.Level) bool { return l >= level.Third }

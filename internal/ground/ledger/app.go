@@ -12,9 +12,8 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-// offered is how many of an app's latest releases the ground keeps for
-// rollbacks, beyond those that a cluster may hold.
-const offered = 10
+// recent is how many of an app's latest upgrades are remembered, and how many of a pair's latest steps never spill.
+const recent = 10
 
 // App is an app's generation counter, and the releases that its history offers.
 type App struct {
@@ -30,6 +29,9 @@ type App struct {
 	Failures []digest.Short `cbor:"40,keyasint,omitempty"`
 	// Versioned is set once a deploy has had a metadata.version.
 	Versioned bool `cbor:"90,keyasint,omitempty"`
+	// Left is when the last site that had it was retired.
+	Left   int64    `cbor:"370,keyasint,omitempty"`
+	Parted []Parted `cbor:"371,keyasint,omitempty"`
 
 	// clusters are those where it has a pair.
 	clusters map[string]bool
@@ -59,33 +61,6 @@ func (l *Ledger) sortedPairsOf(app *App) []*Pair {
 	return slices.SortedFunc(l.pairsOf(app), func(a, b *Pair) int { return strings.Compare(a.Cluster, b.Cluster) })
 }
 
-// A purged app can be rolled back for purgeGrace seconds. Its releases stay a
-// day longer, so that replicas whose clocks differ still have what one accepts.
-const purgeGrace, purgeSlack = 14 * 24 * 60 * 60, 24 * 60 * 60
-
-// purged is when the app's last purge was saved, if every cluster has reported its own.
-func (l *Ledger) purged(app *App) (saved int64, ok bool) {
-	for pair := range l.pairsOf(app) {
-		step := pair.Newest()
-		if !step.Purge || step.Outcome.State != message.Removed {
-			return 0, false
-		}
-		saved = max(saved, step.Saved)
-	}
-	return saved, len(app.clusters) > 0
-}
-
-// Expiry is the Unix time from which the ground need keep no release of a purged app.
-func (l *Ledger) Expiry(app *App) (at int64, ok bool) {
-	saved, ok := l.purged(app)
-	return saved + purgeGrace + purgeSlack, ok
-}
-
-func (l *Ledger) expired(app *App, now int64) bool {
-	saved, ok := l.purged(app)
-	return ok && now >= saved+purgeGrace
-}
-
 // forgetReleases records that an expired app's releases may have gone.
 func (u *update) forgetReleases(app *App) {
 	app.Offered, app.Upgrades = nil, nil
@@ -101,15 +76,15 @@ func (p *Pair) forgetReleases() {
 	}
 }
 
-func (a *App) offer(release digest.Sum, measure Measure) {
+func (a *App) offer(release digest.Sum, measure Measure, most int) {
 	a.Offered = append(slices.DeleteFunc(a.Offered, func(r digest.Sum) bool { return r == release }), release)
-	a.Offered = lastOf(a.Offered, offered)
+	a.Offered = lastOf(a.Offered, most)
 	if len(measure.Added) == 0 {
 		return
 	}
 	if least := slices.Min(measure.Added); least > 0 {
 		base := measure.Bases[slices.Index(measure.Added, least)]
-		a.Upgrades = lastOf(append(a.Upgrades, Upgrade{base, release, least, measure.guessFrom(base)}), offered)
+		a.Upgrades = lastOf(append(a.Upgrades, Upgrade{base, release, least, measure.guessFrom(base)}), recent)
 	}
 }
 

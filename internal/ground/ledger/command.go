@@ -53,6 +53,7 @@ type Command struct {
 	Alerting *Alerting `cbor:"60,keyasint,omitzero"`
 	// Fetched is the ground's own answer to a fetch.
 	Fetched *Heard[message.Answer] `cbor:"95,keyasint,omitempty"`
+	Expire  *Expiring              `cbor:"370,keyasint,omitempty"`
 	// Discard is the ID of a fetch.
 	Discard *uint64 `cbor:"96,keyasint,omitempty"`
 }
@@ -185,5 +186,7 @@ func (u *update) record() {
 		u.reply()
 	case u.Alerting != nil:
 		u.noteAlerts()
+	case u.Expire != nil:
+		u.expire()
 	}
 }

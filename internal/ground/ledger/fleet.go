@@ -190,10 +190,13 @@ func (u *update) saveFleet(fleet Fleet) {
 	last := u.fleet
 	u.fleet = u.putFleet(fleet).indexed()
 	var unblocked []Rollout
-	for _, site := range u.Sites() {
-		if _, stays := u.fleet.Cluster(site.Name); stays {
-			continue
-		}
+	retired := slices.DeleteFunc(u.Sites(), func(site *Site) bool {
+		_, stays := u.fleet.Cluster(site.Name)
+		return stays
+	})
+	u.rules().part(u, retired)
+	u.trimOffers()
+	for _, site := range retired {
 		unblocked = append(unblocked, u.WaitingOn(site.Name)...)
 		for _, pair := range site.Pairs() {
 			u.deletePair(pair)

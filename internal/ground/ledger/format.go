@@ -49,6 +49,8 @@ func (c Command) Needs() Need {
 	switch {
 	case c.Part != nil:
 		return Need{fourthFormat, "a decision"}
+	case c.Expire != nil:
+		return Need{fourthFormat, "retention"}
 	case c.Level() >= level.Third:
 		return Need{fourthFormat, "raising the ground's level"}
 	case c.Submit != nil && c.Submit.Submission.Hotfix != nil:

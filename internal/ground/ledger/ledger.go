@@ -59,6 +59,8 @@ type meta struct {
 	AtHome uint64 `cbor:"48,keyasint,omitempty"`
 	// Outdone is the highest epoch of the ground that a cluster has heard, if that was above this ledger's.
 	Outdone uint64 `cbor:"70,keyasint,omitempty"`
+	// RetainsFrom is when the ledger took the retention up. No app counts as unused from before.
+	RetainsFrom int64 `cbor:"370,keyasint,omitempty"`
 }
 
 // Ledger is a replica.Machine. What its methods return must not be changed.
@@ -167,6 +169,9 @@ func (u *update) apply() (result Result) {
 		u.record()
 	}
 	if result.Refusal == nil && u.Command.Format > u.Ledger.Format() {
+		if u.Command.Format == topFormat {
+			u.leavePrevious()
+		}
 		u.meta.Format = u.Command.Format
 		u.saveMeta()
 	}

@@ -87,6 +87,8 @@ func (l *Ledger) Generation(app string, number uint64) (Generation, bool) {
 // extent is what an app takes of the ground.
 type extent struct {
 	releases []digest.Sum
+	// held are those of them that some pair has among its holdings.
+	held map[digest.Sum]bool
 	// largest is the size of the largest release that a cluster is to run.
 	largest int64
 	// counted is how many of its pairs count against MaxPairs.
@@ -100,10 +102,7 @@ func (l *Ledger) extentOf(app *App) extent {
 	if known {
 		return e
 	}
-	kept := map[digest.Sum]bool{}
-	for _, release := range app.Offered {
-		kept[release] = true
-	}
+	e.held = map[digest.Sum]bool{}
 	for pair := range l.pairsOf(app) {
 		e.largest = max(e.largest, pair.Steps[len(pair.Steps)-1].Size)
 		if pair.counts() {
@@ -111,11 +110,16 @@ func (l *Ledger) extentOf(app *App) extent {
 		}
 		for _, holding := range pair.Holdings {
 			if !holding.Gone {
-				kept[holding.Release] = true
+				e.held[holding.Release] = true
 			}
 		}
 	}
-	e.releases = slices.SortedFunc(maps.Keys(kept), digest.Sum.Compare)
+	e.releases = slices.AppendSeq(slices.Clone(app.Offered), maps.Keys(e.held))
+	for _, parted := range app.Parted {
+		e.releases = append(e.releases, parted.Release)
+	}
+	slices.SortFunc(e.releases, digest.Sum.Compare)
+	e.releases = slices.Compact(e.releases)
 	l.memo.extents[app.Name] = e
 	return e
 }

@@ -7,6 +7,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // Until the ground's level is raised, a replica may run release 2.0, or go back to it.
@@ -48,6 +49,12 @@ type rules interface {
 	share(*Pair) int64
 	// shares is that of all a site's pairs, whose usage is given.
 	shares(*Site, usage) int64
+	// endOf is when all of an app's releases may go, if no site wants it.
+	endOf(l *Ledger, app *App, retention spec.Retention) (at int64, unused bool)
+	// lapsed reports whether they may have gone by the replicas' clocks, with no command.
+	lapsed(l *Ledger, app *App, now int64) bool
+	// part comes before the pairs of some retired sites are dropped.
+	part(u *update, retired []*Site)
 	// regatesNeedlessly reports whether a step that may have lost orders is left as it is.
 	regatesNeedlessly(step Step, gate []contact.Node) bool
 }
@@ -234,4 +241,46 @@ func (c Command) Told(result Result) Result {
 	result.Refusal = new(*result.Refusal)
 	result.Refusal.Message = Tell(*c.Caller, result.Refusal.Message, named)
 	return result
+}
+
+// A purged app can be rolled back for purgeGrace seconds. Its releases stay a
+// day longer, so that replicas whose clocks differ still have what one accepts.
+const purgeGrace, purgeSlack = 14 * 24 * 60 * 60, 24 * 60 * 60
+
+// endOf counts from the last purge, if every cluster has reported its own.
+func (previous) endOf(l *Ledger, app *App, _ spec.Retention) (at int64, unused bool) {
+	for pair := range l.pairsOf(app) {
+		step := pair.Newest()
+		if !step.Purge || step.Outcome.State != message.Removed {
+			return 0, false
+		}
+		at = max(at, step.Saved+purgeGrace+purgeSlack)
+	}
+	return at, at != 0
+}
+
+func (r previous) lapsed(l *Ledger, app *App, now int64) bool {
+	at, unused := r.endOf(l, app, spec.Retention{})
+	return unused && now >= at-purgeSlack
+}
+
+func (previous) part(*update, []*Site) {}
+
+// Expiry is the Unix time from which each replica lets a purged app's releases go by its own clock, if it does.
+func (l *Ledger) Expiry(app *App) (at int64, ok bool) {
+	if l.Format() >= fourthFormat {
+		return 0, false
+	}
+	return previous{}.endOf(l, app, spec.Retention{})
+}
+
+// leavePrevious records what has gone by these rules, and starts the retention's days.
+func (u *update) leavePrevious() {
+	for _, app := range u.Apps() {
+		if (previous{}).lapsed(u.Ledger, app, u.Time) {
+			u.forgetReleases(app)
+			u.saveApp(app)
+		}
+	}
+	u.meta.RetainsFrom = u.Time
 }

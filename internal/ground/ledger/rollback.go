@@ -82,7 +82,7 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 			return Step{}, refusal
 		}
 	}
-	if app := l.apps[pair.App]; l.expired(app, now) || !l.Keeps(app, target.Release) {
+	if app := l.apps[pair.App]; l.rules().lapsed(l, app, now) || !l.Keeps(app, target.Release) {
 		return Step{}, api.Errorf(api.Conflict, "the ground no longer keeps the release of generation %d of %s; deploy it again", target.Origin, pair.App)
 	}
 	step := Step{Origin: target.Origin, Release: target.Release, Size: target.Size, Lacks: target.Lacks}

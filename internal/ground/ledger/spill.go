@@ -61,7 +61,7 @@ func (p *Pair) lasting() []bool {
 		switch {
 		case len(needed) > 0 && needed[len(needed)-1].Generation == step.Generation:
 			lasting[i], needed = true, needed[:len(needed)-1]
-		case i >= len(p.Steps)-offered, step.Generation == reported, step.Removes() && !removal:
+		case i >= len(p.Steps)-recent, step.Generation == reported, step.Removes() && !removal:
 			lasting[i] = true
 		case step.Settled():
 			lasting[i] = !settled || step.Outcome.State == message.Running || step.Outcome.State == message.Removed
@@ -106,7 +106,7 @@ func (p *Pair) EndsBatch(i int) bool {
 // spill bounds what the pair holds. Its share of the quota stays the same,
 // since a cluster that is not heard may have received everything.
 func (p *Pair) spill(silent bool) {
-	if len(p.Steps) <= offered || p.site.Bare {
+	if len(p.Steps) <= recent || p.site.Bare {
 		return
 	}
 	lasting, kept := p.lasting(), make(map[digest.Short]bool, len(p.Steps))

@@ -8,6 +8,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -115,9 +116,9 @@ func TestFailuresDoNotPileUp(t *testing.T) {
 	equal(t, "the rollback's release", d.Pair("a", lt.App).Newest().Release, lt.Release(1))
 }
 
-func TestAPurgedAppsReleasesExpire(t *testing.T) {
+func TestBelowTheTopLevelAPurgedAppsReleasesExpire(t *testing.T) {
 	t.Parallel()
-	d := lt.New()
+	d := lt.NewAt(level.Previous)
 	winter(t, d, 3, nil)
 	purge := lt.Act(api.Remove, "a")
 	purge.Purge = true

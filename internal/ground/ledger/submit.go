@@ -169,7 +169,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	submission := submit.Submission
 	pair = &Pair{Cluster: cluster, App: submission.App, site: l.siteFor(cluster)}
 	if current := l.Pair(cluster, submission.App); current != nil {
-		if pair = current.clone(); l.expired(l.apps[pair.App], generation.Saved) {
+		if pair = current.clone(); l.rules().lapsed(l, l.apps[pair.App], generation.Saved) {
 			pair.forgetReleases()
 		}
 	} else {
@@ -253,13 +253,13 @@ func (u *update) save(submit Submit, draft Draft) {
 	if app == nil {
 		app = &App{Name: submission.App, clusters: map[string]bool{}}
 	}
-	if u.expired(app, u.Time) {
+	if u.rules().lapsed(u.Ledger, app, u.Time) {
 		u.forgetReleases(app)
 	}
 	app.Newest, app.Versioned = draft.Generation.Number, app.Versioned || submission.Version != ""
 	if submission.Action == api.Deploy && !draft.Generation.Hotfix {
 		for _, release := range submission.Uploads() {
-			app.offer(release, submit.measureOf(release))
+			app.offer(release, submit.measureOf(release), u.Retention().Releases)
 		}
 	}
 	u.saveApp(app)

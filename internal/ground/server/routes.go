@@ -146,6 +146,12 @@ func (s *Server) addFleet() {
 		func(view status.View, in Selection) ([]api.Cluster, error) { return view.Clusters(in.query().Targets) })
 	read(s, "/v1/machines", "machines", "A cluster's controllers and workers",
 		func(view status.View, in oneCluster) ([]api.Machine, error) { return view.Machines(in.Cluster) })
+	read(s, "/v1/storage", "storage", "The releases that the ground keeps, and which a retention lets go", func(view status.View, in struct {
+		Releases int          `query:"releases"`
+		Unused   api.Duration `query:"unused"`
+	}) (api.Storage, error) {
+		return view.Storage(api.Retention(in))
+	})
 	read(s, "/v1/builders", "builders", "The computers that make patches, and their backlog", func(view status.View, _ nothing) (api.Builders, error) { return view.Builders() })
 	read(s, "/v1/relays", "relays", "The relays and their storage", func(view status.View, _ nothing) ([]api.Relay, error) { return view.Relays() })
 	read(s, "/v1/contacts", "contacts", "The coming contacts, with what each will carry", func(view status.View, in span) ([]api.Contact, error) {

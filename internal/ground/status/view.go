@@ -57,6 +57,8 @@ type View struct {
 	// Prepare, if set, is told of the forecasts that the Planner is about to be asked for.
 	Prepare func([]Subject)
 	Network Network
+	// Weigh blocks. It gives the bytes of an app's releases, and those that only the going ones have.
+	Weigh func(app string, staying, going []digest.Sum) (all, freed int64)
 	// Notice, if set, is what an admin has yet to do after a restore, or empty.
 	// Mute says whether the ground sends nothing until then.
 	Notice func() string

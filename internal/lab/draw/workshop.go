@@ -7,6 +7,7 @@ import (
 	"lodestar/internal/lab/sim"
 	"lodestar/internal/lab/simdepot"
 	"lodestar/internal/platform/units"
+	"lodestar/internal/protocol/spec"
 )
 
 // drawWorkshop sizes the computers, and adds builders that die, crawl or go wrong, most often just after a deploy.
@@ -23,6 +24,9 @@ func drawWorkshop(c *Case) {
 			}
 			w.Builders[i] = append(w.Builders[i], sim.Spell{At: at, Condition: pick(d, simdepot.Sound, simdepot.Dead, simdepot.Slow, simdepot.Wrong)})
 		}
+	}
+	if d.chance(0.3) {
+		w.Retention = spec.Retention{Releases: pick(d, 1, 2, 10), Unused: spec.Duration(time.Hour)}
 	}
 	c.Workshop = w
 }

@@ -14,6 +14,8 @@ type Workshop struct {
 	scenario.Computers
 	// Builders has, for each, the changes in its condition.
 	Builders [][]Spell
+	// Retention is the fleet's.
+	Retention spec.Retention `json:",omitzero"`
 }
 
 // Spell is a builder's condition from some time on.
@@ -27,7 +29,7 @@ func (w *Workshop) replace(s *scenario.Scenario) *scenario.Scenario {
 		return s
 	}
 	s = new(*s)
-	s.Computers, s.Fleet.Builders = w.Computers, nil
+	s.Computers, s.Fleet.Builders, s.Fleet.Retention = w.Computers, nil, w.Retention
 	for i := range w.Builders {
 		s.Fleet.Builders = append(s.Fleet.Builders, spec.Address{Host: fmt.Sprint("builder-", i), Port: spec.DefaultPort})
 	}

@@ -32,6 +32,8 @@ type Fleet struct {
 	Clusters []Cluster `yaml:"clusters" json:"clusters,omitempty" cbor:"3,keyasint,omitempty"`
 	// Builders are where the ground's further computers listen, which only make patches.
 	Builders []Address `yaml:"builders" json:"builders,omitempty" cbor:"250,keyasint,omitempty"`
+	// Retention is zero for the default.
+	Retention Retention `yaml:"retention" json:"retention,omitzero" cbor:"370,keyasint,omitzero"`
 	// Contacts is the path of the first contact plan, relative to this file.
 	Contacts string `yaml:"contacts" json:"-" cbor:"-"`
 	// Signed lists the kinds of app that run only with a signature. It is nil for the default.
@@ -89,9 +91,20 @@ func ReadFleet(path string) (Fleet, error) {
 
 // ParseFleet is ReadFleet for a file in memory.
 func ParseFleet(name string, data []byte) (Fleet, error) {
-	fleet := Fleet{Ground: Site{Name: GroundName}}
-	_, err := yamlfile.Parse(name, data, &fleet)
-	return fleet, err
+	file := fleetFile{Ground: Site{Name: GroundName}, Retention: DefaultRetention}
+	_, err := yamlfile.Parse(name, data, &file)
+	if file.Retention == DefaultRetention {
+		file.Retention = Retention{}
+	}
+	return Fleet(file), err
+}
+
+// fleetFile begins with the defaults, so a zero in it was written there.
+type fleetFile Fleet
+
+// Validate reports the first mistake.
+func (f fleetFile) Validate() error {
+	return cmp.Or(f.Retention.Check(), Fleet(f).Validate())
 }
 
 // Sites lists the ground, the relays and the clusters, in that order.
@@ -157,7 +170,7 @@ func (f Fleet) Validate() error {
 			return err
 		}
 	}
-	return cmp.Or(check.gateways(f), check.bearers(f))
+	return cmp.Or(check.gateways(f), check.bearers(f), f.Retention.Or(DefaultRetention).Check())
 }
 
 // fleetCheck remembers which field took each name, node number and port.

@@ -45,6 +45,7 @@ const kinds = {
   'job-failed': ['failed', 'Job failed', 'job failed', 'jobs failed'],
   'generation-lost': ['failed', 'Lost generation', 'generation lost', 'generations lost'],
   'app-missing': ['degraded', 'Missing', 'missing'],
+  'release-gone': ['degraded', 'Release gone', 'release gone', 'releases gone'],
   'app-lacking': ['degraded', 'Not applied', 'not applied'],
   'cluster-held': ['halted', 'Held', 'held'],
   'rollout-halted': ['halted', 'Halted', 'halted'],

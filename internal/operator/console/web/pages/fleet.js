@@ -15,6 +15,7 @@ import {replicasCard} from '../replicas.js';
 import {requestsCard} from '../requests.js';
 import {matcher} from '../route.js';
 import {reasonOf, stateOf, states} from '../state.js';
+import {storageCard} from '../storage.js';
 import {lanes, legend, readContacts, timeline} from '../timeline.js';
 import {webhooksCard} from '../webhooks.js';
 
@@ -46,6 +47,7 @@ export function fleetPage(query) {
     linksCard(),
     levelsCard(),
     signersCard(),
+    hasRole('admin') && storageCard(),
     hasRole('admin') && webhooksCard(),
   ];
 }

@@ -1,0 +1,46 @@
+package ground
+
+import (
+	"time"
+
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
+)
+
+// expiryGap is the time between two looks for releases that have had their time.
+const expiryGap = 30 * time.Minute
+
+// expiry has the leader end the releases that were due at two looks in a row. The
+// gap is counted without the clock, so one that jumps and is soon put right costs nothing.
+type expiry struct {
+	g    *Ground
+	next *loop.Alarm
+	// looked is the Unix time of the last look.
+	looked int64
+}
+
+func newExpiry(g *Ground) *expiry {
+	e := &expiry{g: g}
+	e.next = loop.NewAlarm(g.loop, func() { g.retention.survey(g.ledger.Apps(), e.look) })
+	return e
+}
+
+// begin counts as a look. It is for a new leader.
+func (e *expiry) begin() {
+	e.looked = e.g.config.Node.Now().Unix()
+	e.next.Stop()
+	e.next.Within(expiryGap)
+}
+
+func (e *expiry) look() {
+	g, before := e.g, e.looked
+	if g.leading == (message.Stamp{}) {
+		return
+	}
+	e.begin()
+	due := min(before, e.looked)
+	for _, app := range g.ledger.Due(due) {
+		g.record(ledger.Command{Expire: &ledger.Expiring{App: app, Due: due}}, g.leading, func() {})
+	}
+}
