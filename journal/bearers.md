@@ -101,6 +101,23 @@ It costs bulk alone 4 to 6 points at 10% loss with a 20 ms buffer. It does nothi
 
 For slow links I tried discounting a datagram's crossing by the path's peak rate in place of bulk's own. The download rose from 35% to 50% at 256 kbit/s and stayed at 12% at 88 kbit/s, while bulk fell to 2% at 10 Mbit/s, so I took it out. My guess is that the download's queue never empties there, and passes for the path's delay.
 
+## Bulk in a small buffer
+That guess was wrong. Bulk allowed itself 50 ms and a datagram's crossing, and overlooked another crossing at its own rate: together more than the router held. And a download that backs off empties a small buffer, which bulk took for room. What a download keeps, and in brackets bulk alone with no loss and at 10%, simulated with one seed:
+
+| | 88 kbit/s, 600 ms | 256 kbit/s, 600 ms | 5 Mbit/s, 600 ms, queue 20 ms | 10 Mbit/s, 600 ms |
+|---|--:|--:|--:|--:|
+| Before | 12 (94, 93) | 24 (94, 92) | 1 (92, 82) | 89 (93, 82) |
+| Halve at every second loss, and grow slowly for 20 s | 82 (94, 75) | 81 (89, 72) | 46 (54, 45) | 89 (93, 52) |
+| Instead, a quarter of a crossing, at the peak rate | 41 (90, 87) | 72 (94, 92) | 2 (92, 80) | 89 (93, 86) |
+| And slow growth for 20 round trips after a loss in a longer queue than bulk makes | 65 (94, 84) | 83 (94, 85) | 45 (88, 79) | 89 (86, 72) |
+
+The last row took bulk's own first overshoot for a rival, so the rule that was kept applies only to small buffers. The download gets 44% of the third link when alone. Bulk pays up to ten points where a tenth of all datagrams is lost.
+
+## Three ways past a budget
+- **A router switches under an upload.** The hub could count exactly what arrives from the other bearer's address, but then a copied datagram could spend a budget, and what the bearer dropped is billed too. So the site bounds its flight, and charges it at each stall. 3.7 MB became under 64 kB. With a budget of 50 MB beside it, the free bearer's uploads are held to 330 kB a round trip.
+- **A wiped node of release 2.0.** The hub counts for it. An upgrade that does not fit now waits, even if a free bearer would have carried it: waiting can be ended with a command, and a bill cannot.
+- **Lost disks.** Learning of a spent budget took a call, a challenge each way, a request and a grant. The hub's echo now carries the count, and a loss costs 424 bytes where it cost 875. What is left is the first call to three replicas and its answer, which a node that knows nothing cannot leave out. So the known bug stays, at 400 losses in place of 200.
+
 ## What it costs elsewhere
 Six draws each of `day-small` and `drift` gave the same lateness and link bytes before and after the commit that added bearers. Other shapes were not run.
 

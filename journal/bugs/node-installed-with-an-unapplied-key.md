@@ -9,3 +9,5 @@
 **Fix.** From level 3 the ground sends a site its members whenever they differ from its own, even if the fleet has never changed: see [shares](../shares.md). A ground replica goes by the ledger's charter and not by its files. A node that is installed with the ground's own next key still refuses the present one, which is among the known issues.
 
 **Test.** `TestANodeThatIsInstalledWithAKeyThatIsNotYetAppliedIsPutRight`.
+
+**Why the ground's key stays open.** The node could trust the key before its installed one until it has seen the newer sign. But a node that is installed after a theft would then obey the thief, and its files look the same in both cases. It needs a statement of which key is in force that is signed by neither. `TestKnownBugANodeIsInstalledWithAKeyThatItCannotBeToldIsEarly` shows it.

@@ -20,6 +20,10 @@ const (
 	heavyLoss = 0.3
 	// calmRounds follow a cut for loss. They add little, and what they lose is the weather.
 	calmRounds = 4
+	// crowdedRounds is longer than a download with a small window goes without a loss.
+	crowdedRounds = 20
+	// smallBuffer datagrams, or an eighth of the round trip, is too little for delay alone to show another flow.
+	smallBuffer = 12
 	// drainEvery is how often yielding work empties its own queue, which would otherwise come to pass for the path's delay.
 	drainEvery = baseLife / 3
 )
@@ -48,6 +52,9 @@ type law struct {
 	// deepest is the longest queue since drained, and overflows is set if one has dropped datagrams.
 	deepest, drained time.Duration
 	overflows        bool
+	// crowded is until when another flow is taken to be there, since it overflowed a longer queue than
+	// yielding work makes. That flow empties a small buffer as it backs off, which is no room to take.
+	crowded time.Duration
 }
 
 // sprint doubles the window each round trip, until that lengthens the queue or causes loss.
@@ -66,7 +73,7 @@ func (w *Window) ease() {
 }
 
 func (w *Window) nextRound(excused bool) {
-	w.round, w.roundEnd, w.excused, w.queued = stretch{}, w.sent, excused && w.flight() > 0, false
+	w.round, w.roundEnd, w.excused, w.queued = stretch{}, w.sent, excused && w.Flight() > 0, false
 }
 
 // adjust sizes the window after a tally.
@@ -92,7 +99,7 @@ func (w *Window) adjust(step stretch, now time.Duration) {
 			w.endRound(now)
 		}
 	}
-	w.size = min(max(w.size, w.least()), mostWindow)
+	w.size = min(max(w.size, w.least()), mostWindow, w.bound)
 }
 
 func (w *Window) least() float64 {
@@ -115,7 +122,16 @@ func (w *Window) modestQueue() time.Duration {
 	} else if w.overflows {
 		queue = min(max(w.deepest/2, emptyQueue), queue) // or a short buffer would never be yielded
 	}
-	return queue + seconds(Datagram/max(w.rate.peak, w.rate.latest)) // a slow path's queue moves in large steps
+	return queue + w.crossing()/4 // a slow path's queue moves in large steps
+}
+
+// crossing is how long the path takes over a full datagram. Yielding work must not go by
+// its own rate: the more it gave way, the more of the queue it would overlook.
+func (w *Window) crossing() time.Duration {
+	if w.yields {
+		return seconds(Datagram / max(w.rate.peak, w.rate.latest))
+	}
+	return seconds(Datagram / w.rate.latest)
 }
 
 // follow moves the window by the queue, for bytes that have arrived.
@@ -139,6 +155,8 @@ func (w *Window) growth(now time.Duration) float64 {
 	const reno = renoGain * Datagram
 	filling := -w.excess(w.modestQueue()) * w.size / 4
 	switch {
+	case w.yields && now < w.crowded:
+		return reno / 4
 	case w.calm > 0:
 		return reno / 2
 	case w.queueEmpty():
@@ -163,6 +181,9 @@ func (w *Window) excess(limit time.Duration) float64 {
 // queue, so that loss which was only the weather leaves the path full.
 func (w *Window) backOff(now time.Duration) {
 	cut := min(w.excess(w.empty()/2), 1-cubicBeta)
+	if small := w.deepest < max(smallBuffer*w.crossing(), w.delay.base.both/8); small && w.yields && w.delay.queue > w.modestQueue() {
+		w.crowded, cut = now+crowdedRounds*w.delay.roundTrip, max(cut, min(leastFlight/2/w.size, 0.5))
+	}
 	w.crest, w.crestAt = w.size, now+seconds(math.Cbrt(w.size/Datagram*cut/cubicC))
 	w.size, w.guess = w.size*(1-cut), 0
 	w.rate.sample(w.round, now)

@@ -52,7 +52,7 @@ type mark struct {
 
 // Window bounds the bytes in flight on one path, and paces them.
 type Window struct {
-	size float64
+	size, bound float64
 	// guess is a rate that is on trial, or 0.
 	guess  float64
 	yields bool
@@ -73,7 +73,7 @@ type Window struct {
 
 // New starts from a guess at a path's rate, and one measurement of its round trip.
 func New(guess float64, roundTrip, now time.Duration) *Window {
-	w := &Window{delay: newDelay(roundTrip, now), rate: rate{latest: guess, planned: guess, peak: guess, peakAt: now}, lastSent: now}
+	w := &Window{bound: mostWindow, delay: newDelay(roundTrip, now), rate: rate{latest: guess, planned: guess, peak: guess, peakAt: now}, lastSent: now}
 	w.weather, w.drained = unknownWeather, now
 	w.restart()
 	return w
@@ -82,18 +82,22 @@ func New(guess float64, roundTrip, now time.Duration) *Window {
 // restart puts the last known rate on trial.
 func (w *Window) restart() {
 	w.guess = w.rate.latest
-	w.size = min(max(w.guess*w.delay.roundTrip.Seconds(), leastFlight), trialWindow)
+	w.size = min(max(w.guess*w.delay.roundTrip.Seconds(), leastFlight), trialWindow, w.bound)
 	w.sprint()
 	w.nextRound(true)
 }
 
-func (w *Window) flight() float64 { return w.sent - w.answered.sent }
+// Flight is the bytes that no tally has answered for.
+func (w *Window) Flight() float64 { return w.sent - w.answered.sent }
+
+// Bound keeps Flight under some bytes, slack included, until the next tally.
+func (w *Window) Bound(bytes float64) { w.bound, w.size = bytes*2/3, min(w.size, bytes*2/3) }
 
 // Room is how many datagrams may leave before the next mark. It is 0 while the window is full.
 func (w *Window) Room() int {
 	// The slack rides out late and lost tallies. Pace keeps it from being used otherwise.
 	slack := max(w.size/3, min(30*w.Loss(), 3)*w.markEvery())
-	room, unmarked := max(w.size, leastFlight)+slack-w.flight(), w.sent-w.marked
+	room, unmarked := max(w.size, leastFlight)+slack-w.Flight(), w.sent-w.marked
 	// Stopping only at a mark leaves nothing in flight that no tally would answer for.
 	if unmarked == 0 && room < w.markEvery()/2 {
 		return 0
@@ -109,7 +113,7 @@ func (w *Window) markEvery() float64 {
 func (w *Window) Pace() float64 {
 	// Above 1, so that the window and not the pace sets the rate.
 	headroom := 1.25
-	if w.flight() > max(w.size, leastFlight) {
+	if w.Flight() > max(w.size, leastFlight) {
 		headroom = 0.9
 	} else if w.queueEmpty() {
 		headroom = max(headroom, 1+w.gain)
@@ -127,7 +131,7 @@ func (w *Window) Yield(yields bool) {
 
 // Resume is called before sending. A path may have changed while it was not used.
 func (w *Window) Resume(now time.Duration) {
-	if now-w.lastSent > staleAfter+w.delay.roundTrip && w.flight() == 0 {
+	if now-w.lastSent > staleAfter+w.delay.roundTrip && w.Flight() == 0 {
 		w.lastSent = now
 		w.restart()
 	}
@@ -142,7 +146,7 @@ func (w *Window) Sent(bytes int64, now time.Duration) bool {
 // Mark notes a datagram that asks for a tally. dry says that nothing waits behind it.
 func (w *Window) Mark(sequence uint64, dry bool, now time.Duration) {
 	w.marked = w.sent
-	w.marks = append(w.marks[max(len(w.marks)+1-mostMarks, 0):], mark{sequence, now, w.sent, w.flight(), w.size, dry})
+	w.marks = append(w.marks[max(len(w.marks)+1-mostMarks, 0):], mark{sequence, now, w.sent, w.Flight(), w.size, dry})
 }
 
 // Overdue is when the last mark should have been answered. It is false if it has been.
@@ -150,7 +154,7 @@ func (w *Window) Overdue() (time.Duration, bool) {
 	if len(w.marks) == 0 {
 		return 0, false
 	}
-	crossing := seconds(min(w.flight(), leastFlight) / w.rate.latest)
+	crossing := seconds(min(w.Flight(), leastFlight) / w.rate.latest)
 	return max(w.marks[len(w.marks)-1].left, w.delay.sampled) + w.delay.patience() + crossing, true
 }
 
@@ -178,7 +182,7 @@ func (w *Window) Answered(t Tally, now time.Duration) {
 	}
 	w.marks, w.answered, w.tally = w.marks[i+1:], m, t
 	w.delay.fine = w.empty() < emptyQueue
-	w.delay.sample(m, t, seconds(Datagram/w.rate.latest), w.size <= w.least(), now)
+	w.delay.sample(m, t, w.crossing(), w.size <= w.least(), now)
 	if w.delay.lastQueue < emptyQueue {
 		w.unqueued = w.unqueued.faded(1).plus(step)
 	}

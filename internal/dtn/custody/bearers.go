@@ -69,10 +69,6 @@ func (n *Node) noteWays(peer *peer) {
 	for i := range ways {
 		way := &ways[i]
 		was, _ := fleet.WayOf(known, way.Bearer)
-		// An outage outlasts a leader, which takes a while to find out about it.
-		if way.State == link.Unknown && way.Bearer != "" && was.State.Failed() {
-			way.State = was.State
-		}
 		if way.State == was.State || way.State.Failed() && was.State.Failed() {
 			way.Since = was.Since
 		}
@@ -83,8 +79,7 @@ func (n *Node) noteWays(peer *peer) {
 	n.setWays(peer.Node, ways)
 	n.siblings.shareWays(map[contact.Node][]link.Way{peer.Node: ways})
 	sameStates := slices.EqualFunc(ways, known, func(a, b link.Way) bool { return a.State == b.State })
-	failed := func(way link.Way) bool { return way.State.Failed() }
-	if len(n.fleet.Plan.Bearers(n.config.Self, peer.Node)) == 0 && slices.ContainsFunc(ways, failed) == slices.ContainsFunc(known, failed) {
+	if len(n.fleet.Plan.Bearers(n.config.Self, peer.Node)) == 0 && anyFailed(ways) == anyFailed(known) {
 		return // a planned link has opened or closed
 	}
 	if n.fleet.Self.Role == message.Relay {
@@ -94,6 +89,10 @@ func (n *Node) noteWays(peer *peer) {
 		n.routeRound(peer)
 		n.doubt(peer)
 	}
+}
+
+func anyFailed(ways []link.Way) bool {
+	return slices.ContainsFunc(ways, func(way link.Way) bool { return way.State.Failed() })
 }
 
 // routeRound plans again for a link whose state has changed. If it no longer answers,
@@ -133,6 +132,7 @@ func (n *Node) setWays(to contact.Node, ways []link.Way) {
 		self.Ways = map[contact.Node][]link.Way{}
 	}
 	n.ways = nil
+	outage := anyFailed(ways) || anyFailed(self.Ways[to])
 	var batch disk.Batch
 	if key := waysPrefix + strconv.Itoa(int(to)); len(ways) == 0 {
 		delete(self.Ways, to)
@@ -141,7 +141,7 @@ func (n *Node) setWays(to contact.Node, ways []link.Way) {
 		self.Ways[to] = ways
 		batch.Set(key, wire.Encode(ways))
 	}
-	if len(n.fleet.Plan.Bearers(self.Node, to)) > 0 {
+	if outage || len(n.fleet.Plan.Bearers(self.Node, to)) > 0 {
 		n.config.KV.Write(&batch)
 	}
 }
@@ -155,6 +155,12 @@ func (n *Node) loadWays() {
 		}
 		return true
 	})
+}
+
+func (n *Node) inheritWays() {
+	for _, to := range slices.Sorted(maps.Keys(n.fleet.Self.Ways)) {
+		n.links.Inherit(to, n.fleet.Self.Ways[to])
+	}
 }
 
 // reviewWays drops what an earlier leader or charter has left of planned links.
@@ -237,7 +243,7 @@ func (u linkUser) NextOn(node contact.Node, offer link.Offer) (link.Outgoing, bo
 // takes reports whether a way should carry some work. offer is nil for the planned link.
 func (n *Node) takes(peer *peer, offer *link.Offer, w fleet.Work) bool {
 	if offer == nil {
-		return n.fleet.PlanTakes(n.fleet.Self, peer.Site, w)
+		return n.fleet.PlanTakes(n.fleet.Self, peer.Site, w, n.links.TrustedNow())
 	}
 	taken := func(o link.Offer) bool { return fleet.Refuses(o.Bearer, o.Way, w, n.links.TrustedNow()) == fleet.Taken }
 	// Until its rate is known, a helper could hold an urgent piece for long.

@@ -251,6 +251,7 @@ func (r *radio) Stats(contact.Node) link.Stats              { return link.Stats{
 func (r *radio) Ways(contact.Node) []link.Way               { return nil }
 func (r *radio) Summon(contact.Node, contact.BearerID)      {}
 func (r *radio) Recall(contact.Node, []link.Way)            {}
+func (r *radio) Inherit(contact.Node, []link.Way)           {}
 func (r *radio) Weather(contact.Node) link.Weather          { return 0 }
 func (r *radio) SetWeather(contact.Node, link.Weather)      {}
 func (r *radio) Wake(peer contact.Node)                     { r.process.Post(func() { r.send(peer) }) }

@@ -116,6 +116,7 @@ func (n *Node) believe(from *peer, s *fleet.Inventory) {
 		}
 	}
 	n.postSlices(from.Site)
+	n.flood.AskForWhole(from.Site)
 	if restarted || charterLost {
 		n.flood.OfferAgain(from.Site)
 	}

@@ -166,6 +166,7 @@ func (n *Node) Activate(epoch, term uint64) {
 	n.Deactivate()
 	n.endpoint.Incarnation = n.loop.Rand().Uint32() | 1
 	n.links.SetActive(true)
+	n.inheritWays()
 	n.flood.Activate(epoch, term)
 	for _, cluster := range n.fleet.Clusters {
 		n.postShipment(cluster, false)

@@ -299,3 +299,15 @@ func TestARestoredGroundIsToldOfATrunkThatItsBackupLacks(t *testing.T) {
 	net.wipe(ground)
 	net.mustHave(6*60, moved, ground, 2, 3, 10)
 }
+
+func TestAGroundThatIsRestoredToItsInstallationGetsTheNewerPlanBack(t *testing.T) {
+	t.Parallel()
+	windows := twoBranches(100)
+	eachLevel(t, func(t *testing.T, at level.Level) {
+		net := newNetworkAt(t, at, ample, windows)
+		newer := net.replan(append(slices.Clone(windows), window{a: 2, b: 10, start: 2000, end: 2010}))
+		net.runUntil(29)
+		net.wipe(ground)
+		net.mustHave(69, newer, ground, 2, 10)
+	})
+}

@@ -42,6 +42,14 @@ func (w Work) OnLink() int64 {
 	return int64(overhead * float64(w.Bytes))
 }
 
+// Over is OnLink for one way. Release 2.0 does not say which replica leads, so all three are sent each byte.
+func (w Work) Over(way link.Way) int64 {
+	if way.Crossed {
+		return 3 * w.OnLink()
+	}
+	return w.OnLink()
+}
+
 // Refusal is why a bearer does not take some work.
 type Refusal uint8
 
@@ -66,7 +74,7 @@ func Refuses(b contact.Bearer, way link.Way, w Work, now time.Time) Refusal {
 	case b.Carries == contact.CarriesUnsaid && b.Paid() && w.Free && w.Priority != message.Urgent:
 		return Dear
 	}
-	if w.OnLink() > b.Left(period, used) {
+	if w.Over(way) > b.Left(period, used) {
 		return OverBudget
 	}
 	return Taken
@@ -140,7 +148,7 @@ func (f *Fleet) HasTerms(from, to *Site) bool {
 // Takes reports whether a link would carry some work as it now stands. A bearer that is down has no promised opening.
 func (f *Fleet) Takes(from, to *Site, w Work, now time.Time) bool {
 	bearers, ways := f.Plan.Bearers(from.Node, to.Node), from.Ways[to.Node]
-	if _, planned := WayOf(ways, ""); (planned || len(bearers) == 0) && f.PlanTakes(from, to, w) {
+	if _, planned := WayOf(ways, ""); (planned || len(bearers) == 0) && f.PlanTakes(from, to, w, now) {
 		return true
 	}
 	return slices.ContainsFunc(bearers, func(b contact.Bearer) bool {
@@ -150,10 +158,16 @@ func (f *Fleet) Takes(from, to *Site, w Work, now time.Time) bool {
 }
 
 // PlanTakes is Takes for the planned link alone.
-func (f *Fleet) PlanTakes(from, to *Site, w Work) bool {
-	// Only its upgrade can teach release 2.0 to count.
-	if way, _ := WayOf(from.Ways[to.Node], ""); way.Uncounted && w.App != spec.SelfApp &&
-		slices.ContainsFunc(f.Plan.Bearers(from.Node, to.Node), contact.Bearer.Restricted) {
+func (f *Fleet) PlanTakes(from, to *Site, w Work, now time.Time) bool {
+	// Only its upgrade can teach release 2.0 to choose a bearer, so that goes wherever a budget has room.
+	objects := func(b contact.Bearer) bool {
+		if w.App != spec.SelfApp {
+			return b.Restricted()
+		}
+		way, _ := WayOf(from.Ways[to.Node], b.Name)
+		return way.Crossed && w.Over(way) > b.Left(Count(b, way, now))
+	}
+	if way, _ := WayOf(from.Ways[to.Node], ""); way.Uncounted && slices.ContainsFunc(f.Plan.Bearers(from.Node, to.Node), objects) {
 		return false
 	}
 	return !w.Free || w.Stalled || w.Priority == message.Urgent || !f.Plan.Planned().Metered(from.Node, to.Node)

@@ -1,38 +1,27 @@
 package fleet
 
 import (
-	"errors"
 	"testing"
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/spec"
 )
 
 // unawareSiteTakes reports whether 30 MB of an app go to a site that knows nothing of its bearer.
 func unawareSiteTakes(app string, budget int64) bool {
 	hub, ship := &Site{}, &Site{}
-	hub.Node, ship.Node, hub.Ways = 1, 3, map[contact.Node][]link.Way{3: {{State: link.Up, Uncounted: true}}}
+	hub.Node, ship.Node, hub.Ways = 1, 3, map[contact.Node][]link.Way{3: {{State: link.Up, Uncounted: true}, {Bearer: "sat", Crossed: true}}}
 	f := Fleet{Plan: new(contact.Plan).WithBearers([]contact.Bearer{{Name: "sat", Site: 3, Hub: 1, Budget: contact.Budget{Bytes: budget}}})}
-	return f.PlanTakes(hub, ship, Work{App: app, Bytes: 30e6})
+	return f.PlanTakes(hub, ship, Work{App: app, Bytes: 30e6}, contact.Dawn)
 }
 
 func TestASiteThatKnowsNothingOfItsBudgetIsSentOnlyItsUpgrade(t *testing.T) {
-	for _, budget := range []int64{0, 50e6} {
+	for _, budget := range []int64{0, 150e6} {
 		if maps, upgrade := unawareSiteTakes("maps", budget), unawareSiteTakes(spec.SelfApp, budget); maps != (budget == 0) || !upgrade {
 			t.Errorf("with a budget of %d, it takes an app: %v, and an upgrade: %v", budget, maps, upgrade)
 		}
 	}
-}
-
-func TestKnownBugTheUpgradeOfAWipedNodeKeepsToTheBudget(t *testing.T) {
-	knownbug.Shows(t, func() error {
-		if unawareSiteTakes(spec.SelfApp, 3e6) {
-			return errors.New("30 MB are sent on a budget of 3 MB")
-		}
-		return nil
-	})
 }
 
 func TestOnlyItsRouterCanWakeABearerThatItHasPassedOver(t *testing.T) {
@@ -41,6 +30,14 @@ func TestOnlyItsRouterCanWakeABearerThatItHasPassedOver(t *testing.T) {
 	for i, passed := range []bool{false, true, false} {
 		if PassedOver(all[i], all, ways) != passed || Ready(all[i], all, ways) == passed {
 			t.Errorf("%s should be passed over: %v", all[i].Name, passed)
+		}
+	}
+}
+
+func TestTheUpgradeOfAWipedNodeKeepsToTheBudget(t *testing.T) {
+	for _, budget := range []int64{3e6, 50e6} {
+		if unawareSiteTakes(spec.SelfApp, budget) {
+			t.Errorf("30 MB are sent to three replicas on a budget of %d", budget)
 		}
 	}
 }

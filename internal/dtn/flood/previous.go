@@ -61,6 +61,20 @@ func (f *Flood) OfferWhole() {
 	}
 }
 
+// AskForWhole is for a ground that was restored to its installation, and so has no charter to send. Showing
+// a neighbour that one has it return its own. No site takes up version 1, so the plan is left out.
+func (f *Flood) AskForWhole(peer *fleet.Site) {
+	charter := f.fleet.Charter
+	if !f.active || f.fleet.Self != f.fleet.Ground || charter.Version > 1 || peer.SeenCharter <= 1 || !peer.Unsliced() {
+		return
+	}
+	charter.Plan = nil
+	held := &Notice{Notice: message.Notice{Slot: f.wholeSlot()}}
+	held.Signed = f.SignOnce(held.Slot, wire.Encode(charter))
+	f.queue(peer).back = held
+	f.config.Links.Wake(peer.Node)
+}
+
 // returnCharter gives a ground that was restored in place the charter that it has forgotten.
 func (f *Flood) returnCharter(stale *Notice, via *fleet.Site) {
 	if held := f.held(f.wholeSlot()); f.active && via == f.fleet.Ground && stale.Slot == f.wholeSlot() && stale.edition.Version < f.wholeVersion() {

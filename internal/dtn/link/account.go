@@ -88,6 +88,8 @@ type account struct {
 	// given is the last grant, which is repeated if its request is. It is not sent until stored.
 	given  *credit
 	stored bool
+	// refused is set while the hub's last echo has said that the budget is spent.
+	refused bool
 	// reckoned is set once a hub has allowed for what earlier leaders may have owed.
 	reckoned bool
 	alarm    *loop.Alarm
@@ -235,15 +237,24 @@ func (a *account) answered() {
 	a.watch()
 }
 
-// askIfDue sends a request, or the open one again.
+// refusal is what a hub adds to each echo once the budget is spent. A site that has lost
+// its disk then learns to stop from one call, where a request would take three round trips.
+func (a *account) refusal() *credit {
+	if a.isSite() || !a.spent() {
+		return nil
+	}
+	return &credit{count: a.count, granted: true}
+}
+
+// askIfDue sends a request, or the open one again. A site that was refused asks only to pay its debt.
 func (a *account) askIfDue() {
-	if !a.sending() || !a.path.confirmed {
+	if !a.sending() || !a.path.confirmed || a.refused && a.asking == nil && a.balance > -firstCalls/2 {
 		return
 	}
 	now, limit := a.loop.Elapsed(), a.limit()
 	if a.asking == nil {
 		if since := now - a.asked; a.settled && since < 2*a.path.retry() {
-			a.step = min(4*a.step, max(int64(mostCredit*float64(limit)), 4*leastCredit))
+			a.step = min(4*a.step, a.mostStep())
 		} else if since > 8*a.path.retry() {
 			a.step = leastCredit
 		}
@@ -255,6 +266,8 @@ func (a *account) askIfDue() {
 	a.say(*a.asking)
 	a.alarm.Within(a.path.retry() + (now-a.asked)/2)
 }
+
+func (a *account) mostStep() int64 { return max(int64(mostCredit*float64(a.limit())), 4*leastCredit) }
 
 func (a *account) say(c credit) {
 	a.limit()
@@ -365,7 +378,7 @@ func (a *account) commit(done func()) {
 
 // charge counts a run that is about to leave for some addresses, and reports whether it may.
 func (a *account) charge(run *Run, to []netip.AddrPort) bool {
-	if a.id == 0 {
+	if len(a.trunk.bearers) == 0 {
 		return true
 	}
 	bytes := int64(len(to)) * run.Bytes(run.Count)
@@ -373,6 +386,13 @@ func (a *account) charge(run *Run, to []netip.AddrPort) bool {
 		if address.Addr().Is6() {
 			bytes += int64(run.Count) * longerHeaders
 		}
+	}
+	if a.id == 0 {
+		// Calls to a site that is off cross nothing, and would use up its budgets.
+		if run.status == nil || a.justHeard() {
+			a.trunk.chargePlanned(bytes)
+		}
+		return true
 	}
 	if !a.affords(bytes) {
 		return false

@@ -139,3 +139,29 @@ func playBudget(t *testing.T, seed uint64) (worst float64) {
 	}
 	return v.overspent(s)
 }
+
+// loseDisks gives the share of a budget of 1 MB that is used, if its site loses them all so many times after spending it.
+func loseDisks(t *testing.T, times int) float64 {
+	s := lte()
+	s.Budget = contact.Budget{Bytes: 1e6}
+	v := sail(t, 1, s)
+	v.shore[0].send(relay, link.Routine, 10, piece)
+	for range times {
+		v.Run(time.Minute)
+		for _, replica := range v.ship {
+			replica.host.Kill()
+			replica.host.Disk().Wipe()
+			replica.host.Start()
+		}
+		v.Run(time.Second)
+		v.ship[0].links.SetActive(true)
+	}
+	return v.overspent(s)
+}
+
+func TestASpentBudgetOutlastsTwoHundredLostDisks(t *testing.T) {
+	t.Parallel()
+	if used := loseDisks(t, 200); used > 1 {
+		t.Errorf("%.0f%% was used", 100*used)
+	}
+}

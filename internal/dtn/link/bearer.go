@@ -79,16 +79,18 @@ func (p *peer) routed(other *peer) bool {
 // admits reports whether a datagram from an address has really crossed this bearer. The hub ignores
 // the others, so of the bearers that a router chooses between, only the one in use is up.
 func (p *peer) admits(from netip.AddrPort) bool {
+	return !p.listed() || p.isSite() || p.path.confirmed && from == p.path.address || p.mayComeFrom(from)
+}
+
+// mayComeFrom is false if the bearers' seenFrom show that an address is another's.
+func (p *peer) mayComeFrom(from netip.AddrPort) bool {
 	sees := func(b *peer) bool {
 		return slices.ContainsFunc(b.terms.SeenFrom, func(text string) bool {
 			prefix, err := netip.ParsePrefix(text)
 			return err == nil && prefix.Contains(Untunnel(from).Addr())
 		})
 	}
-	switch {
-	case !p.listed() || p.isSite() || p.path.confirmed && from == p.path.address:
-		return true
-	case len(p.terms.SeenFrom) > 0:
+	if len(p.terms.SeenFrom) > 0 {
 		return sees(p)
 	}
 	return !slices.ContainsFunc(p.trunk.bearers, func(b *peer) bool { return b.terms.Via == p.terms.Via && sees(b) })

@@ -68,6 +68,7 @@ func (p *peer) endFlow() {
 // followFlow takes up the Window's pace, and tells the user of a new rate.
 func (p *peer) followFlow() {
 	most := p.mostRate()
+	p.flow.Bound(p.mostAstray())
 	inFleetTime := func(rate float64) float64 { return math.Ceil(min(rate/p.loop.Speed(), most)) }
 	p.window.Rate = int64(inFleetTime(p.flow.Pace()))
 	if rate, measured := p.flow.Rate(); measured {

@@ -76,6 +76,17 @@ func TestBulkSharesARouterWithAShortQueue(t *testing.T) {
 	}
 }
 
+// A download gets only 44% of the last of these when it is alone.
+func TestBulkSharesASmallBuffer(t *testing.T) {
+	t.Parallel()
+	for _, b := range []bearer{{rate: 88 * kbit, roundTrip: geo}, {rate: 256 * kbit, roundTrip: geo}, {rate: 5 * mbit, roundTrip: geo, queue: 20 * time.Millisecond}} {
+		_, theirs := b.beside(t, link.Bulk)
+		if alone := b.goodput(t, link.Bulk, 60); theirs < 0.3 || alone < 0.85 {
+			t.Errorf("%v: a download keeps %.2f of the link, and bulk alone takes %.2f", b, theirs, alone)
+		}
+	}
+}
+
 // BenchmarkBearers reports shares of emulated bearers, under virtual time.
 func BenchmarkBearers(b *testing.B) {
 	for _, path := range []bearer{

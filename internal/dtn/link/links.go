@@ -114,6 +114,8 @@ type Links interface {
 	Summon(peer contact.Node, bearer contact.BearerID)
 	// Recall takes the counts that another replica of this site has, which this one may have missed.
 	Recall(peer contact.Node, ways []Way)
+	// Inherit gives a replica that has just become active its predecessor's ways, so that an outage keeps its age.
+	Inherit(peer contact.Node, ways []Way)
 	// Stats counts what this process has sent to a peer.
 	Stats(peer contact.Node) Stats
 }

@@ -135,7 +135,9 @@ func (w *path) heard(run *Run, end int, from netip.AddrPort, fresh bool, arrived
 	} else if fresh {
 		w.worked = arrived
 	}
-	if run.sequence+uint64(end) == s.next {
+	// A hub whose budget is spent has no use for an address, until it must answer a request.
+	needless := w.account.refusal() != nil && run.status != nil && run.status.credit == nil
+	if run.sequence+uint64(end) == s.next && !needless {
 		w.heardFrom(from, fresh)
 	}
 	if w.confirmed {
@@ -183,12 +185,13 @@ func (w *path) heardStatus(run *Run, from netip.AddrPort, arrived time.Duration)
 		if known := w.destinations(); !slices.Contains(known, from) && IsTunnel(from) == IsTunnel(w.address) {
 			to = including(known, from) // a copy may have outrun the real one
 		}
-		w.send(errand{status: &status{echo: run.token()}, to: to})
+		w.send(errand{status: &status{echo: run.token(), credit: w.account.refusal()}, to: to})
 		w.called(arrived)
 	}
 	if run.status.echo == 0 || !w.roams() {
 		return
 	}
+	w.account.refused = run.status.credit != nil
 	for _, c := range slices.Concat(w.calls, w.strangers) {
 		switch {
 		case c.token != run.status.echo:
@@ -370,6 +373,9 @@ func (w *path) call(now time.Duration) {
 	}
 	if w.unanswered > 0 || !w.confirmed {
 		to = w.everywhere() // the peer may have a new leader
+	}
+	if w.unanswered == 1 {
+		w.chargeAstray()
 	}
 	silence := now - w.firstCall
 	if w.givesUp(silence) {

@@ -34,6 +34,9 @@ type peer struct {
 	// everAcknowledged is set once the peer has heard something of this process.
 	everAcknowledged bool
 
+	// inherited is an outage that the last leader knew of. It lasts until the way answers or its contact ends.
+	inherited outage
+
 	reach
 	health
 	account  account
@@ -72,6 +75,7 @@ func (p *peer) setActive(active bool) {
 	if active == p.active {
 		return
 	}
+	p.inherited = outage{}
 	// While the layer stays active, the user must be told what the way had under way.
 	if p.active = active; !p.Layer.active || p.sender == nil {
 		p.forget()
@@ -252,6 +256,9 @@ func (p *peer) emit(run *Run, to []netip.AddrPort) {
 func (p *peer) hear(run *Run, first, end int, from netip.AddrPort, arrived time.Duration) bool {
 	before, lastHeard := p.receiver.current, p.receiver.heard
 	fresh := p.receiver.hear(run, first, end, arrived)
+	if fresh && p.id == 0 && len(p.trunk.bearers) > 0 {
+		p.trunk.heardPlanned(run.Bytes(end)-run.Bytes(first), from)
+	}
 	if fresh && run.status != nil && len(p.trunk.bearers) > 0 {
 		p.trunk.activate()
 		if run.status.credit != nil && p.id != 0 {
@@ -263,7 +270,7 @@ func (p *peer) hear(run *Run, first, end int, from netip.AddrPort, arrived time.
 		return fresh
 	}
 	if fresh {
-		if p.noticed(run); p.failed {
+		if p.noticed(run); p.failed || p.inherited.state.Failed() && p.sending() {
 			p.heardWhileFailed(lastHeard)
 		}
 	}

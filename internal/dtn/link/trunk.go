@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type trunk struct {
 	*Layer
 	node    contact.Node
 	planned *peer
+	// plannedFrom is where the planned link was last heard from.
+	plannedFrom netip.AddrPort
 	// bearers are best first, and end with any that are unlisted.
 	bearers []*peer
 

@@ -290,3 +290,28 @@ func TestASlowBearerThatIsPaidForIsNotOverrun(t *testing.T) {
 		t.Errorf("it cost %.2f times its size", cost)
 	}
 }
+
+func TestAnOutageKeepsItsAgeUnderANewLeader(t *testing.T) {
+	t.Parallel()
+	outage := []emulator.Spell{{Start: 70 * time.Second, End: 7 * time.Hour}}
+	dead, deaf, standby, planned := lte(), lte(), certus(), bearer{rate: mbit, roundTrip: leo}
+	dead.real.Down, deaf.real.Deaf, standby.real.Down = outage, outage, outage
+	planned.weather.Outages = []emulator.Outage{{Start: outage[0].Start, End: outage[0].End}}
+	for name, v := range map[string]*voyage{"dead": sail(t, 1, dead), "deaf": sail(t, 1, deaf), "standby": sail(t, 1, lte(), standby), "planned": planned.start(t)} {
+		v.Run(6 * time.Hour)
+		known := v.shore[0].links.Ways(relay)
+		last := len(known) - 1
+		v.shore[0].links.SetActive(false)
+		v.shore[1].links.SetActive(true)
+		v.shore[1].links.Inherit(relay, known)
+		for range 300 {
+			if way := v.shore[1].links.Ways(relay)[last]; !way.State.Failed() || way.State != known[last].State || way.Since != known[last].Since {
+				t.Fatalf("%s: at %v the new leader has %+v, and the old had %+v", name, v.Now(), way, known[last])
+			}
+			v.Run(time.Second)
+		}
+		if v.Run(4 * time.Hour); v.shore[1].links.Ways(relay)[last].State.Failed() {
+			t.Errorf("%s: the outage has not ended", name)
+		}
+	}
+}

@@ -44,6 +44,8 @@ type Way struct {
 	Sent int64 `cbor:"9,keyasint,omitempty"`
 	// Uncounted marks a planned IP link to a site that knows nothing of its bearers. It crosses any of them.
 	Uncounted bool `cbor:"10,keyasint,omitempty"`
+	// Crossed marks each bearer that such a link may be crossing. The hub counts the link's bytes against it.
+	Crossed bool `cbor:"310,keyasint,omitempty"`
 }
 
 // Offer is room on one bearer, for a bundle of class Worst or better.
@@ -98,9 +100,12 @@ func (p *peer) way() Way {
 	}
 	if way.Since = p.timeAt(since).Unix(); p.id != 0 {
 		way.Used, way.Period = p.account.used(), p.account.Period
-		way.Sent = p.account.Own - p.account.balance
+		way.Sent, way.Crossed = p.account.Own-p.account.balance, p.crossed()
 	} else {
 		way.Uncounted = p.ip && len(p.Layer.plan.Bearers(p.self, p.node)) > 0
+	}
+	if way.State.Failed() && p.inherited.state.Failed() {
+		way.Since = p.inherited.since
 	}
 	if way.State == Up {
 		if way.TLS = IsTunnel(p.path.address); p.flow != nil {
@@ -116,12 +121,14 @@ func (p *peer) way() Way {
 func (p *peer) state() State {
 	switch {
 	case !p.sending():
-		return Unknown
+		return p.inherited.state
 	case p.account.spent():
 		return Spent
+	case p.inherited.state == OneWay && p.loop.Elapsed()-max(p.receiver.heard, p.inherited.at) < p.heardLately():
+		return OneWay
 	case p.failed && p.heardSince > 0 && p.receiver.heard > p.heardSince+answerSlack && p.loop.Elapsed()-p.receiver.heard < p.heardLately():
 		return OneWay
-	case p.failed:
+	case p.failed || p.inherited.state.Failed():
 		return Down
 	case p.standsBy:
 		return Standby
@@ -149,9 +156,29 @@ type health struct {
 	stateSince time.Duration
 }
 
+// outage is a failed state, with its beginning in Unix seconds and when it was inherited.
+type outage struct {
+	state State
+	since int64
+	at    time.Duration
+}
+
+// Inherit implements Links.
+func (l *Layer) Inherit(node contact.Node, ways []Way) {
+	for _, p := range l.trunk(node).ways() {
+		c, planned := p.plan.Next(l.self, node, l.Now())
+		for _, way := range ways {
+			sameContact := planned && c.Open(l.Now()) && c.Start.Unix() <= way.Since
+			if way.Bearer == p.terms.Name && way.State.Failed() && p.active && (p.listed() || p.id == 0 && sameContact) {
+				p.inherited = outage{way.State, way.Since, l.loop.Elapsed()}
+			}
+		}
+	}
+}
+
 func (p *peer) answers() {
 	if !p.up || p.failed {
-		p.up, p.failed = true, false
+		p.up, p.failed, p.inherited = true, false, outage{}
 		p.trunk.reviewSoon()
 		p.wake()
 	}
@@ -163,7 +190,10 @@ func (p *peer) heardWhileFailed(before time.Duration) {
 		p.heardSince = p.loop.Elapsed()
 	}
 	// A link that is not challenged can show no more than this.
-	if p.failed = p.roams(); !p.failed || p.state() != p.lastState {
+	if !p.roams() {
+		p.failed, p.inherited = false, outage{}
+	}
+	if !p.failed || p.state() != p.lastState {
 		p.trunk.reviewSoon()
 	}
 }

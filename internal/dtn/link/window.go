@@ -62,6 +62,9 @@ func (p *peer) followPlan() time.Duration {
 		if p.inPlan() {
 			p.surveyor.windowEnded(p.planned, now)
 			p.found, p.stale = false, p.open
+			if !planned.Open(time.Unix(p.inherited.since, 0)) {
+				p.inherited = outage{}
+			}
 		}
 		p.planned = planned
 	}

@@ -241,6 +241,8 @@ func (v View) bearerWait(pair *ledger.Pair, step ledger.Step, foresee func() pla
 		b, refusal := w.bearer, fleet.Refuses(w.bearer, w.Way, work, v.now)
 		period, used := fleet.Count(b, w.Way, v.now)
 		switch {
+		case w.Crossed && b.Budget.Bytes > 0:
+			sentences = append(sentences, fmt.Sprintf("a node there runs release 2.0, whose upgrade must fit three times in the %s that %s has left", units.Size(b.Left(period, used)), b.Name))
 		case w.State == link.Spent, refusal == fleet.OverBudget && work.OnLink() <= b.Left(period+1, 0):
 			sentences = append(sentences, fmt.Sprintf("%s has %s left for releases until %s", b.Name, units.Size(b.Left(period, used)), b.Budget.Start(period+1).Format(time.DateOnly)))
 		case refusal == fleet.Taken || work.Bytes == 0:
