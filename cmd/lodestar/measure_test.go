@@ -36,7 +36,9 @@ func build(t *testing.T) string {
 
 // pin shares this process's cores equally among some copies of a program, at
 // most eight each, and returns the command line for each.
-func pin(t *testing.T, program string, copies int) (programs [][]string) {
+func pin(t *testing.T, program string, copies int) [][]string { return pinEach(t, program, copies, 8) }
+
+func pinEach(t *testing.T, program string, copies, most int) (programs [][]string) {
 	t.Helper()
 	var allowed unix.CPUSet
 	must(0, unix.SchedGetaffinity(0, &allowed))
@@ -46,7 +48,7 @@ func pin(t *testing.T, program string, copies int) (programs [][]string) {
 			cores = append(cores, strconv.Itoa(core))
 		}
 	}
-	each := min(8, len(cores)/copies)
+	each := min(most, len(cores)/copies)
 	if each == 0 {
 		t.Skipf("it needs %d cores", copies)
 	}
