@@ -28,7 +28,7 @@ type session struct {
 	// answer gathers an answer to a Hello that takes several messages.
 	answer *order.FromAgent
 	// services holds the addresses that it has been told.
-	services map[string][]string
+	services map[string]order.Service
 }
 
 // agents is the controller as the agents' channel sees it.
@@ -168,7 +168,7 @@ func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 	if status.Flapping != s.Flapping {
 		c.reporter.changed(false)
 	}
-	if status.Port != s.Port { // a start may be waiting for an address in any health
+	if status.Port != s.Port || status.Outgoing != s.Outgoing { // a start may be waiting for an address in any health
 		c.touchUsers(a)
 	}
 	if s.Ask != 0 {

@@ -46,16 +46,17 @@ func (c *Controller) publish(a *tracked, s *place.Slot, version *order.Version) 
 	m, starting := &c.sessions[s.Machine], s.Ask != 0 || s.Hook.Ask != 0
 	for _, name := range version.Spec.Uses() {
 		addresses, complete := c.view(a).AddressesOf(name)
+		service := order.Service{App: name, Addresses: addresses, Spread: c.view(a).Interchangeable(name)}
 		told, ok := m.services[name]
 		hasBetter := !ok && !complete && !starting // from an earlier leader
-		if hasBetter || ok && slices.Equal(told, addresses) {
+		if hasBetter || ok && slices.Equal(told.Addresses, addresses) && told.Spread == service.Spread {
 			continue
 		}
 		if m.services == nil {
-			m.services = map[string][]string{}
+			m.services = map[string]order.Service{}
 		}
-		m.services[name] = addresses
-		c.send(s.Machine, order.ToAgent{Service: &order.Service{App: name, Addresses: addresses}})
+		m.services[name] = service
+		c.send(s.Machine, order.ToAgent{Service: &service})
 	}
 }
 

@@ -161,7 +161,7 @@ func (s *rig) bootAgent(m *fakeRuntime, p *world.Process) {
 		Loop: p, KV: p.KV(), Known: p.KV(), Tags: m, Freezes: m.Freezes, Net: p.Net(), Depot: m.member, Cluster: "moon", Machine: m.index,
 		MostEntries: 1000 * m.index, Files: s.files, Alone: s.listed < lan.Replicas,
 		Host: func() string { return m.name }, Labels: map[string]string{"odd": fmt.Sprint(m.index%2 == 1)},
-		Publish:  func(app string, addresses []string) { m.services[app] = strings.Join(addresses, " ") },
+		Publish:  func(service order.Service) { m.services[service.App] = strings.Join(service.Addresses, " ") },
 		Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: m, spec.Self: fakeSelf{m}},
 	}
 	config.AskMachines = func(machines []int, app string, done func(known.App)) {

@@ -68,7 +68,7 @@ type Config struct {
 	Architecture spec.Architectures
 	// Publish tells this machine's instances the addresses of an app. It is nil
 	// where no instance could read them.
-	Publish func(app string, addresses []string)
+	Publish func(order.Service)
 	// Copied is set if the data was last used elsewhere. Claim ends that, for later starts too.
 	Copied bool
 	Claim  func()
@@ -287,7 +287,7 @@ func (h *handler) Receive(peer lan.Peer, data []byte) {
 	case received.Permit != nil && a.slots[received.Permit.App] != nil:
 		a.slots[received.Permit.App].permit(peer.Index, *received.Permit)
 	case received.Service != nil && a.sessions[peer.Index].role != order.Follower && a.config.Publish != nil:
-		a.config.Publish(received.Service.App, received.Service.Addresses)
+		a.config.Publish(*received.Service)
 	case received.Enlist && a.config.Copied:
 		a.config.Copied = false
 		a.config.Claim()

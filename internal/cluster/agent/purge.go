@@ -94,7 +94,7 @@ func (s *slot) stepPurge() {
 	if !s.Purge || s.purging {
 		return
 	}
-	if s.stopInstance(); s.instance != nil || s.hook != nil && s.Hook.State == order.HookRunning {
+	if s.stopInstance(); s.occupied() || s.hook != nil && s.Hook.State == order.HookRunning {
 		return
 	}
 	s.purging = true

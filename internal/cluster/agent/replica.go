@@ -52,7 +52,7 @@ type aside struct {
 
 func (s *slot) stepAside() {
 	a, try := s.agent, s.aside
-	if try == nil || try.moving || s.Purge || s.instance != nil || s.Hook.State == order.HookRunning {
+	if try == nil || try.moving || s.Purge || s.occupied() || s.Hook.State == order.HookRunning {
 		return
 	}
 	try.moving = true

@@ -68,7 +68,7 @@ type stored struct {
 	Relapses relapses `cbor:"150,keyasint,omitzero"`
 }
 
-// slot is one app on this machine. It has at most one instance and one hook.
+// slot is one app on this machine. It has at most one instance and one hook, besides the instances that a surge is replacing.
 type slot struct {
 	// retained is what appendReleases gave at the last Agent.retain.
 	retained []digest.Sum
@@ -80,6 +80,7 @@ type slot struct {
 	ack      uint64
 	instance *instance
 	launch   *launch
+	outgoing []*instance
 	// rest delays the next launch.
 	rest loop.Timer
 	// granted is what the last permit added to the version's environment. It is
@@ -145,6 +146,7 @@ func (s *slot) changed() {
 	s.stepping = true
 	s.agent.loop.Post(func() {
 		s.stepping = false
+		s.stepSurge()
 		s.stepInstance()
 		s.stepHook()
 		s.stepPurge()
@@ -227,6 +229,7 @@ func (s *slot) status() order.Slot {
 	if s.instance != nil {
 		status.Grace = max(status.Grace, s.instance.version.Spec.Stop.Grace)
 	}
+	s.describeSurge(&status)
 	return status
 }
 
@@ -244,6 +247,9 @@ func (s *slot) appendReleases(releases []digest.Sum) []digest.Sum {
 	}
 	if s.instance != nil {
 		releases = append(releases, s.instance.version.Release)
+	}
+	for _, in := range s.outgoing {
+		releases = append(releases, in.version.Release)
 	}
 	if s.Withdrawal != nil {
 		releases = append(releases, s.Withdrawal.Releases...)
@@ -323,6 +329,7 @@ func (s *slot) setVersion(version *order.Version) {
 	if old != nil && version != nil && old.ID == version.ID {
 		return
 	}
+	s.reinstate()
 	s.launch.cancel()
 	s.trial.end()
 	s.Relapses.clear()
@@ -359,7 +366,7 @@ func (s *slot) stepInstance() {
 	case !s.launch.files.ready, s.lacksData(s.Version):
 	case s.instance != nil:
 		s.stopInstance()
-	case s.awaitsPort():
+	case s.awaitsPort(), slices.ContainsFunc(s.outgoing, func(in *instance) bool { return !order.Overlaps(in.version, s.Version) }):
 	case s.mayStartAlone():
 		s.startAlone()
 	default:
@@ -388,9 +395,8 @@ func (a *Agent) freePort(port int) {
 }
 
 func (s *slot) stopInstance() {
-	if s.instance != nil && !s.instance.stopping {
-		s.instance.stopping = true
-		s.instance.runtime.Stop(s.instance.id)
+	if in := s.instance; in != nil {
+		in.stop(in.version.Spec.Rollout.MaxSurge != 0)
 	}
 }
 
@@ -475,14 +481,13 @@ func (s *slot) adopt(runtime Runtime, survivor Instance) {
 	case survivor.Hook:
 		s.adoptHook(runtime, survivor, version)
 		s.raiseForHook(survivor.Generation, version)
-	case s.instance != nil:
-		runtime.Stop(survivor.ID)
+	case s.instance != nil && s.adoptBeside(&instance{id: survivor.ID, version: version, runtime: runtime, phase: order.Unhealthy, granted: survivor.Env, unchecked: true}):
 	default:
 		if survivor.Generation > s.Generation {
 			s.Generation, s.OrderedBy, s.Version = survivor.Generation, survivor.Generation, version
 		}
-		if s.follow(runtime, survivor.ID, version, survivor.Env); s.current() {
-			s.instance.unchecked = true
+		s.follow(runtime, survivor.ID, version, survivor.Env)
+		if s.instance.unchecked = true; s.current() {
 			s.granted, s.trial.proved = survivor.Env, version.ID == s.Proved || version.ID == s.Settled.Good
 		}
 	}

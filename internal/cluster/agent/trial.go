@@ -94,21 +94,25 @@ func (s *slot) hear(event Event) {
 		}
 		return
 	}
-	s.instance.port, s.instance.unchecked, s.instance.unpruned = event.Port, false, order.Brief(event.Unpruned)
 	if current && !event.Healthy && !s.trial.proved && s.instance.phase == order.Healthy {
 		s.trial.lapsed = true
 	}
-	if !event.Healthy {
-		s.instance.phase = order.Unhealthy
-	} else if s.instance.phase == order.Unhealthy {
-		s.instance.phase = order.Healthy
-	}
-	if current {
+	if s.instance.note(event); current {
 		s.trial.checkBegan = s.agent.loop.Elapsed() - event.Took
 		if s.trial.note(event); s.trial.lasted {
 			s.prove()
 		}
 		s.judge()
+	}
+}
+
+// note takes a check's result.
+func (in *instance) note(event Event) {
+	in.port, in.unchecked, in.unpruned = event.Port, false, order.Brief(event.Unpruned)
+	if !event.Healthy {
+		in.phase = order.Unhealthy
+	} else if in.phase == order.Unhealthy {
+		in.phase = order.Healthy
 	}
 }
 

@@ -93,6 +93,8 @@ type ToAgent struct {
 type Service struct {
 	App       string   `cbor:"1,keyasint"`
 	Addresses []string `cbor:"2,keyasint,omitempty"`
+	// Spread is set if none is a stateful replica, so that a connection may go to any.
+	Spread bool `cbor:"300,keyasint,omitempty"`
 }
 
 // Read asks for the end of a log.
@@ -339,6 +341,8 @@ type Slot struct {
 	// Exits are those of Version here. Ailing is since when it has had no healthy instance after a proof, in Unix seconds.
 	Exits  message.Exits `cbor:"340,keyasint,omitzero"`
 	Ailing int64         `cbor:"341,keyasint,omitempty"`
+	// Outgoing is set during a surge.
+	Outgoing Outgoing `cbor:"301,keyasint,omitzero"`
 	// Unchecked is true from when the agent adopts an instance until its first check has ended.
 	Unchecked bool `cbor:"41,keyasint,omitempty"`
 	// Grace is the longer stop.grace of the instance and the hook that are there, in wall time. It is 0 for the default.

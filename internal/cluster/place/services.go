@@ -33,10 +33,10 @@ func (v *View) shownOf(name string) *order.Version {
 }
 
 // Serves reports whether the app has a healthy instance in reach.
-func (v *View) Serves() bool { return slices.ContainsFunc(v.Present(), (*Slot).healthy) }
+func (v *View) Serves() bool { return slices.ContainsFunc(v.Present(), (*Slot).serving) }
 
-func (v *View) address(s *Slot) string {
-	return net.JoinHostPort(v.Machines[s.Machine].Host, strconv.Itoa(s.Port))
+func (v *View) address(s *Slot, port int) string {
+	return net.JoinHostPort(v.Machines[s.Machine].Host, strconv.Itoa(port))
 }
 
 // AddressesOf lists the host:port of each healthy instance of an app. An instance outlives its
@@ -53,17 +53,38 @@ func (v *View) AddressesOf(name string) (addresses []string, complete bool) {
 	complete = true
 	for machine := range v.Machines {
 		m, s := &v.Machines[machine], v.Slots[machine]
-		up := s != nil && s.Up()
+		var ports []int
+		if s != nil {
+			ports = s.ports()
+		}
 		switch {
-		case m.Heard && !up:
+		case m.Heard && len(ports) == 0:
 		case !m.Present && (v.Retired(machine) || v.passed(m.Since, patience)):
-		case !up, s.Port == 0 && s.Unchecked:
-			complete = false
-		case s.Port != 0:
-			addresses = append(addresses, v.address(s))
+		default:
+			complete = complete && len(ports) > 0 && !slices.Contains(ports, 0)
+			for _, port := range slices.DeleteFunc(ports, func(port int) bool { return port == 0 }) {
+				addresses = append(addresses, v.address(s, port))
+			}
 		}
 	}
 	return addresses, complete
+}
+
+// ports has that of each instance that is up and has one. It is 0 until an agent that has restarted has checked the instance.
+func (s *Slot) ports() (ports []int) {
+	if s.Up() && (s.Port != 0 || s.Unchecked) {
+		ports = append(ports, s.Port)
+	}
+	if s.Outgoing.Version != 0 {
+		ports = append(ports, s.Outgoing.Port)
+	}
+	return ports
+}
+
+// Interchangeable reports whether any instance of an app can stand in for any other.
+func (v *View) Interchangeable(name string) bool {
+	other := v.Apps[name]
+	return other != nil && !slices.ContainsFunc(other.inOrder, func(s *Slot) bool { return s.occupied() && (s.Detail == nil || s.Detail.Spec.Stateful) })
 }
 
 // AddressOf is the one address of an app that a start is given: a healthy instance's
@@ -76,9 +97,11 @@ func (v *View) AddressOf(name string, evenUnhealthy bool) string {
 	var unhealthy string
 	for _, s := range other.Present() {
 		if s.Port != 0 && s.healthy() {
-			return v.address(s)
+			return v.address(s, s.Port)
+		} else if s.Outgoing.Port != 0 {
+			return v.address(s, s.Outgoing.Port)
 		} else if s.Port != 0 && s.Phase == order.Unhealthy && evenUnhealthy {
-			unhealthy = cmp.Or(unhealthy, v.address(s))
+			unhealthy = cmp.Or(unhealthy, v.address(s, s.Port))
 		}
 	}
 	if listed, _ := v.AddressesOf(name); len(listed) > 0 {

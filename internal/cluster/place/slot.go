@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
@@ -60,6 +61,7 @@ func (s *Slot) Amend(o order.Order, now time.Duration) {
 		s.Generation, s.OrderedBy = o.Generation, o.Generation
 	}
 	if s.ChangedBy(o) {
+		s.Outgoing = s.outgoingAfter(o.Run)
 		s.Newcomer = o.Run != nil && (s.Detail == nil || known.Lineage(s.Detail) != known.Lineage(o.Run))
 		s.Version, s.Detail, s.Phase, s.Ask, s.Failure, s.Stuck, s.Ran = 0, nil, order.Idle, 0, nil, "", false
 	}
@@ -89,6 +91,20 @@ func (s *Slot) Amend(o order.Order, now time.Duration) {
 	}
 	s.Busy = s.Busy || o.SetAside
 }
+
+// outgoingAfter is what will go on serving once the slot has another version, or none.
+func (s *Slot) outgoingAfter(next *order.Version) order.Outgoing {
+	switch overlaps := order.Overlaps(s.Detail, next); {
+	case s.Outgoing.Version != 0 && (overlaps || s.Outgoing.Version == app.IDOf(next)):
+		return s.Outgoing
+	case overlaps && s.Up():
+		return order.Outgoing{Version: s.Version, Port: s.Port}
+	}
+	return order.Outgoing{}
+}
+
+// serving reports whether the slot has any healthy instance.
+func (s *Slot) serving() bool { return s.healthy() || s.Outgoing.Version != 0 }
 
 // ChangedBy reports whether an order stops the slot, or gives it another version.
 func (s *Slot) ChangedBy(o order.Order) bool { return o.Stop || o.Run != nil && o.Run.ID != s.Version }

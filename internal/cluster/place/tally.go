@@ -42,7 +42,7 @@ func (v *View) tally(slots []*Slot) Tally {
 		same := s.Version == t.Version.ID || !v.Record.Phase.InProgress() && app.IDOf(v.Known.Restarted(s.Detail)) == t.Version.ID
 		t.Healthy += oneIf(s.Phase >= order.Healthy && same)
 		t.Flapping = t.Flapping || s.Flapping && same
-		t.Old += oneIf(s.Phase >= order.Healthy && !same)
+		t.Old += oneIf(s.serving() && (!s.healthy() || !same))
 	}
 	return t
 }

@@ -42,6 +42,7 @@ var themes = []theme{
 	{steps: "deploy hotfix hotfix hotfix gated required rollback hotfix-rollback cancel remove pause resume next-wave hold release revert crash", keys: "replicas flaw onFailure secret override"},
 	{steps: "deploy deploy restart rollback dead dead retire blackout", keys: "replicas stateful zone hook kind", quiet: true},
 	{steps: "deploy deploy deploy gated gated scale reuse rollback cancel restart revert hold release off", keys: "probation probation probation probation late-flaw late-flaw flaw needs onFailure replicas stateful port hook"},
+	{steps: "deploy deploy deploy deploy scale rollback cancel remove restart revert hold release drain crash", keys: "maxSurge maxSurge maxSurge maxSurge minHealthy minHealthy flaw flaw replicas stateful port container kind hook onFailure needs probation"},
 }
 
 // commandDrawer draws a theme's steps, one at each of some times.

@@ -40,6 +40,8 @@ func (c *commandDrawer) change(s *usage.Settings, key string) {
 		s.Hook = pick(d, "", usage.Quick, usage.Quick, usage.Slow, usage.Fails)
 	case "maxUnavailable":
 		s.MaxUnavailable = d.between(1, 3)
+	case "maxSurge":
+		s.MaxSurge, s.Stateful, s.Port = pick(d, 0, 1, 1, 2), false, 0
 	case "minHealthy":
 		s.MinHealthy = d.span(time.Second, 4*time.Minute)
 	case "probation":
@@ -73,6 +75,9 @@ func validated(s usage.Settings) usage.Settings {
 		if s.Probation = 0; s.Program == usage.Leaks || s.Program == usage.Errs {
 			s.Program = ""
 		}
+	}
+	if s.Job || s.Kubernetes || s.Stateful || s.Port != 0 {
+		s.MaxSurge = 0
 	}
 	s.Rule = s.Rule && s.Probation > 0
 	if s.Job && s.Program == usage.Sick {

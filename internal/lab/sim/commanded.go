@@ -43,6 +43,7 @@ func SpecOf(deploy *usage.Given) (app spec.App, secrets spec.Secrets) {
 	app.Env = map[string]string{play.VersionEnv: strconv.Itoa(deploy.Version)}
 	app.Replicas, app.Stateful, app.Machines, app.Port = spec.Replicas(cmp.Or(s.Replicas, 1)), s.Stateful, inZone(s.Zone), s.Port
 	app.Rollout.MaxUnavailable = spec.Portion(cmp.Or(s.MaxUnavailable, 1))
+	app.Rollout.MaxSurge = spec.Portion(s.MaxSurge)
 	app.Rollout.MinHealthy = cmp.Or(spec.Duration(s.MinHealthy), app.Rollout.MinHealthy)
 	switch {
 	case s.Kubernetes:
@@ -208,7 +209,7 @@ func (r *runtime) equip(config *agent.Config) {
 	config.Labels = inZone(usage.ZoneOf(r.machine))
 	config.Host = func() string { return fmt.Sprint("m", r.machine) }
 	config.Runtimes[spec.Container], config.Labels[spec.Container.Label()] = containers{r}, "true"
-	config.Publish = func(string, []string) {}
+	config.Publish = func(order.Service) {}
 	if usage.ZoneOf(r.machine) == "odd" {
 		config.Runtimes[spec.Kubernetes], config.Labels[spec.Kubernetes.Label()] = kubernetes{containers{r}}, "true"
 	}

@@ -148,6 +148,7 @@ type Settings struct {
 	FailsOnUnknown bool          `json:",omitempty"`
 	HoldsOnFailure bool          `json:",omitempty"`
 	MaxUnavailable int           `json:",omitempty"`
+	MaxSurge       int           `json:",omitempty"`
 	MinHealthy     time.Duration `json:",omitempty"`
 	Probation      time.Duration `json:",omitempty"`
 	// Rule fails a probation on the share of requests that fail.

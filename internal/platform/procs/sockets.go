@@ -40,20 +40,42 @@ func (p Process) Sockets() (inodes []uint64, err error) {
 
 // LoopbackListeners lists the inodes of the sockets that may take a TCP connection to a port of 127.0.0.1.
 func LoopbackListeners(port int) (inodes []uint64) {
-	const local, state, inode, listening = 1, 3, 9, "0A"
-	const any4, loopback4 = "00000000", "0100007F"
+	const listening, any4, loopback4 = "0A", "00000000", "0100007F"
 	addresses := []string{any4, loopback4, any4 + any4 + any4 + any4, any4 + any4 + "FFFF0000" + loopback4}
-	for _, table := range []string{"net/tcp", "net/tcp6"} {
-		for line := range strings.Lines(string(read(os.Getpid(), table))) {
-			fields := strings.Fields(line)
-			if len(fields) <= inode || fields[state] != listening {
-				continue
-			}
-			if address, ok := strings.CutSuffix(fields[local], fmt.Sprintf(":%04X", port)); ok && slices.Contains(addresses, address) {
-				number, _ := strconv.ParseUint(fields[inode], 10, 64) // the kernel wrote it
-				inodes = append(inodes, number)
-			}
+	for _, s := range socketsOn(port) {
+		if s.state == listening && slices.Contains(addresses, s.address) {
+			inodes = append(inodes, s.inode)
 		}
 	}
 	return inodes
+}
+
+// HasClients reports whether any TCP connection to a port may be waiting for an answer.
+func HasClients(port int) bool {
+	const established, opening, halfClosed = "01", "03", "08"
+	return slices.ContainsFunc(socketsOn(port), func(s socket) bool { return s.state == established || s.state == opening || s.state == halfClosed })
+}
+
+// socket has its local address and its state as the kernel writes them.
+type socket struct {
+	address, state string
+	inode          uint64
+}
+
+// socketsOn lists the TCP sockets with one local port.
+func socketsOn(port int) (sockets []socket) {
+	const local, state, inode = 1, 3, 9
+	suffix := fmt.Sprintf(":%04X", port)
+	for _, table := range []string{"net/tcp", "net/tcp6"} {
+		for line := range strings.Lines(string(read(os.Getpid(), table))) {
+			if !strings.Contains(line, suffix) {
+				continue
+			}
+			if fields := strings.Fields(line); len(fields) > inode && strings.HasSuffix(fields[local], suffix) {
+				number, _ := strconv.ParseUint(fields[inode], 10, 64) // the kernel wrote it
+				sockets = append(sockets, socket{strings.TrimSuffix(fields[local], suffix), fields[state], number})
+			}
+		}
+	}
+	return sockets
 }

@@ -172,6 +172,10 @@ func (h Health) checks() (count int) {
 // Rollout says how instances are replaced.
 type Rollout struct {
 	MaxUnavailable Portion `cbor:"1,keyasint,omitempty" yaml:"maxUnavailable" json:"maxUnavailable"`
+	// MaxSurge is how many successors start before the instances that they replace stop. It takes the place of MaxUnavailable.
+	// So one replica is upgraded with no failed request. It is off because two instances then share a machine's memory and
+	// the app's data directory; set it for a server that bears that. See journal/stable-addresses.md.
+	MaxSurge Portion `cbor:"302,keyasint,omitempty" yaml:"maxSurge" json:"maxSurge,omitempty"`
 	// MinHealthy is how long a new instance must stay healthy before it counts.
 	MinHealthy Duration `cbor:"2,keyasint,omitempty" yaml:"minHealthy" json:"minHealthy"`
 	// Deadline is how long each new instance has to become healthy.

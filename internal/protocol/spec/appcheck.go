@@ -125,14 +125,15 @@ func (a App) checkRollout() error {
 	}
 	if most := a.Rollout.MaxUnavailable; most < Percent(100) {
 		return yamlfile.Field("spec.rollout.maxUnavailable", "expected up to 100%%, not %v", most)
-	} else if most == 0 {
-		return yamlfile.Field("spec.rollout.maxUnavailable", "it must be at least 1, since an instance stops before its successor starts")
+	} else if most == 0 && a.Rollout.MaxSurge == 0 {
+		return yamlfile.Field("spec.rollout.maxUnavailable", "it must be at least 1, since an instance stops before its successor starts; or set maxSurge")
 	}
 	return cmp.Or(
 		checkDuration("spec.rollout.minHealthy", a.Rollout.MinHealthy, 0),
 		checkDuration("spec.rollout.deadline", a.Rollout.Deadline, Duration(time.Second)),
 		checkDuration("spec.hooks.timeout", a.Hooks.Timeout, Duration(time.Second)),
 		a.checkProbation(),
+		a.checkSurge(),
 		oneOf("spec.rollout.onFailure", a.Rollout.OnFailure, Revert, Hold),
 		oneOf("spec.hooks.onUnknown", a.Hooks.OnUnknown, Fail, Continue),
 	)

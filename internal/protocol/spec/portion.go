@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"strconv"
@@ -81,8 +82,9 @@ func (r *Rollout) UnmarshalCBOR(data []byte) error {
 
 // Batch is how many of some replicas are replaced at once. A percentage is rounded down, but never to none.
 func (r Rollout) Batch(replicas int) int {
-	if r.MaxUnavailable < 0 {
-		return max(1, replicas*int(-r.MaxUnavailable)/100)
+	most := cmp.Or(r.MaxSurge, r.MaxUnavailable)
+	if most < 0 {
+		return max(1, replicas*int(-most)/100)
 	}
-	return max(1, int(r.MaxUnavailable))
+	return max(1, int(most))
 }

@@ -19,6 +19,7 @@ import (
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/applog"
 	"lodestar/internal/runtime/cgroup"
+	"lodestar/internal/runtime/forward"
 	"lodestar/internal/runtime/shim"
 )
 
@@ -80,6 +81,13 @@ func (in *instance) run() {
 
 // start starts and records the shim.
 func (in *instance) start() error {
+	ports, err := in.openForwards()
+	for _, port := range ports {
+		defer port.Close()
+	}
+	if err != nil {
+		return Unfit(err)
+	}
 	r, launch := in.runtime, in.launch()
 	if err := in.checkData(); err != nil { // so that no directory is made in the way of a restore
 		return Unfit(err)
@@ -108,6 +116,7 @@ func (in *instance) start() error {
 	}
 	r.Recall(launch.App, launch.Spec)
 	cmd := shim.Command(launch.ID)
+	forward.Hand(cmd, ports)
 	if in.shim, err = shim.Start(cmd, plan.Start); err != nil {
 		return err
 	}
@@ -129,7 +138,7 @@ func (in *instance) launch() Launch {
 	return Launch{
 		Instance: in.Instance, Port: in.Port, Files: files, Data: r.Path("data", in.Instance.App), Services: r.Path("services"),
 		Config: r.Own("run", id, "files"), common: !in.OwnUser, views: &in.views, cores: in.cores,
-		writers: r.writers(),
+		writers: r.writers(), forwards: in.Forwards,
 	}
 }
 

@@ -22,6 +22,8 @@ type Launch struct {
 	Port int
 	// Files is the release's directory, and Config that of the spec's files.
 	Files, Data, Services, Config string
+	// forwards takes the place of the addresses in Env.
+	forwards map[string]string
 	// common runs it as the common user, even if its app has its own.
 	common  bool
 	writers writers
@@ -50,6 +52,7 @@ func (l Launch) StopSignal(inImage string) unix.Signal {
 func (l Launch) Environment(defaults map[string]string) map[string]string {
 	env := maps.Clone(defaults)
 	maps.Copy(env, l.Env)
+	maps.Copy(env, l.forwards)
 	env["PORT"], env["LODESTAR_DATA"], env["LODESTAR_SERVICES"] = strconv.Itoa(l.Port), l.Data, l.Services
 	if len(l.Spec.Files) > 0 {
 		env[spec.FilesVariable] = l.Config

@@ -8,7 +8,6 @@ package process
 
 import (
 	"context"
-	"strings"
 	"sync"
 
 	"lodestar/internal/cluster/agent"
@@ -155,13 +154,4 @@ func (r *Runtime) Stop(id string) {
 		in.stoppedWell.Store(in.healthy)
 		in.stop()
 	}
-}
-
-// Publish is an agent.Config.Publish. It writes a host:port on each line.
-func (r *Runtime) Publish(app string, addresses []string) {
-	var text strings.Builder
-	for _, address := range addresses {
-		text.WriteString(address + "\n")
-	}
-	r.Warn("cannot publish addresses", r.Replace(r.Path("services", app), []byte(text.String()), 0o644))
 }

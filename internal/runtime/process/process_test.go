@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/agent"
+	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/loop/looptest"
 	"lodestar/internal/protocol/spec"
@@ -152,7 +153,7 @@ func TestAppOfARootAgentIsNotRootAndCannotReachItsFiles(t *testing.T) {
 
 func TestLimitsFixedPortAndAddresses(t *testing.T) {
 	r := newRig(t)
-	r.Publish("db", []string{"a:1", "b:2"})
+	r.Publish(order.Service{App: "db", Addresses: []string{"a:1", "b:2"}})
 	instance := script("a", `nproc; echo $PORT; cat "$LODESTAR_SERVICES/db"`)
 	instance.Spec.Port, instance.Spec.Resources = 8080, spec.Resources{Memory: 64 << 20, CPU: 0.5}
 	r.Start(instance)

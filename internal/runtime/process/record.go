@@ -43,6 +43,8 @@ type record struct {
 	Cgroup    cgroup.Dir `cbor:"12,keyasint,omitempty"`
 	// AsRoot is set for a container that runs as root.
 	AsRoot bool `cbor:"13,keyasint,omitempty"`
+	// Forwards has the port that the shim holds for each variable with an address. Its key must be below that of Sum.
+	Forwards map[string]string `cbor:"14,keyasint,omitempty"`
 	// Sum has the highest key, so it ends the file. It covers all the bytes
 	// before it, a later program's fields too. Release 1.0 writes none.
 	Sum []byte `cbor:"255,keyasint,omitempty"`

@@ -17,7 +17,7 @@ import (
 )
 
 // serve is a shim's whole life.
-func serve() {
+func serve(finishErrand func(), unbegun error) {
 	// Unlike ignoring a signal, catching it leaves the command its default.
 	stops := make(chan os.Signal, 1)
 	signal.Notify(stops, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP)
@@ -38,11 +38,18 @@ func serve() {
 	}
 	// The agent may be gone, or the disk full. Either way is enough, and without both the outcome is unknown.
 	agent := gob.NewEncoder(os.Stdout)
-	last := News{Outcome: run(request, stops, func(pid int) {
+	started := func(pid int) {
 		if _ = agent.Encode(News{Main: pid}); pid == 0 && request.Kind != Check && request.Outcome != "" {
 			_ = os.WriteFile(request.Outcome+endingSuffix, nil, 0o600)
 		}
-	})}
+	}
+	var last News
+	if unbegun != nil {
+		last.Outcome = failure(unbegun)
+	} else {
+		last.Outcome = run(request, stops, started)
+		finishErrand()
+	}
 	if file, err := os.OpenFile(request.Outcome, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
 		_ = errors.Join(gob.NewEncoder(file).Encode(last), file.Close())
 	}

@@ -15,7 +15,6 @@ import (
 	"errors"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"syscall"
 	"time"
 
@@ -30,9 +29,8 @@ const Name = "lodestar-shim"
 // Taking over here makes any program that starts shims able to be one. It also spares a shim the
 // memory of most other packages' initialisers, while it imports nothing that Go initialises late.
 func init() {
-	if len(os.Args) > 0 && filepath.Base(os.Args[0]) == Name {
-		serve()
-		syscall.Exit(0)
+	if isShim() && Errand() == "" {
+		Serve(func() {}, nil)
 	}
 }
 

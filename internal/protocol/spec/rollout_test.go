@@ -34,3 +34,25 @@ func TestAProbationThatCouldNotWorkIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASurgeThatCouldNotWorkIsRefused(t *testing.T) {
+	sound := DefaultApp()
+	sound.Command, sound.Rollout.MaxSurge, sound.Rollout.MaxUnavailable = []string{"./api"}, Percent(25), 0
+	if err := sound.Validate(); err != nil || sound.Rollout.Batch(9) != 2 {
+		t.Fatalf("got %v, and a batch of %d", err, sound.Rollout.Batch(9))
+	}
+	for want, change := range map[string]func(*App){
+		"or set maxSurge":  func(a *App) { a.Rollout.MaxSurge = 0 },
+		"up to 100%":       func(a *App) { a.Rollout.MaxSurge = Percent(101) },
+		"a stateful app":   func(a *App) { a.Stateful = true },
+		"a fixed port":     func(a *App) { a.Port = 80 },
+		"a job":            func(a *App) { a.Job = true },
+		"a kubernetes app": func(a *App) { a.Runtime, a.Command = Kubernetes, nil },
+	} {
+		app := sound
+		change(&app)
+		if err := app.Validate(); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, not %q", err, want)
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package forward
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// retryAfter paces the readings of the list, and the attempts of a connection that waits.
+	retryAfter = 25 * time.Millisecond
+	// dialTimeout lets a lost packet be sent again once.
+	dialTimeout = 2 * time.Second
+	// shunFor is how long an instance that did not accept is tried last. A dead machine is listed for about as long.
+	shunFor = 15 * time.Second
+	// holdFor is how long connections wait for an instance, as during a restart. After that they fail at once.
+	holdFor = 15 * time.Second
+)
+
+// routes chooses among an app's instances.
+type routes struct {
+	mutex   sync.Mutex
+	service Service
+	read    time.Time
+	listed  []string
+	spread  bool
+	turn    int
+	// notes has only listed addresses.
+	notes map[string]note
+	// failing is when a connection first found no instance, since one last did or the list changed.
+	failing time.Time
+}
+
+// note is how the last attempt at an address went. resolved saves the next a look-up of the machine's name.
+type note struct {
+	resolved string
+	failed   time.Time
+}
+
+// refresh needs the mutex, once there are goroutines.
+func (r *routes) refresh() {
+	if time.Since(r.read) < retryAfter {
+		return
+	}
+	r.read = time.Now()
+	text, err := os.ReadFile(r.service.List)
+	if err != nil && r.notes != nil { // the last list is the best guess
+		return
+	}
+	listed := strings.Fields(string(text))
+	if len(listed) > 0 {
+		r.service.Initial = ""
+	} else {
+		listed = strings.Fields(r.service.Initial)
+	}
+	_, err = os.Lstat(r.service.Spread)
+	if r.spread = err == nil; r.notes == nil || !slices.Equal(listed, r.listed) {
+		r.listed, r.notes, r.failing = listed, map[string]note{}, time.Time{}
+	}
+}
+
+// usable needs the mutex.
+func (r *routes) usable() []string {
+	if r.refresh(); r.spread {
+		return r.listed
+	}
+	return r.listed[:min(1, len(r.listed))]
+}
+
+func (r *routes) lists(address string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Contains(r.usable(), address)
+}
+
+// route is an instance's address as it is listed, and as it is dialled.
+type route struct{ listed, dialled string }
+
+// next orders the instances for one attempt.
+func (r *routes) next() []route {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var sound, shunned []route
+	for _, address := range r.usable() {
+		if last := r.notes[address]; time.Since(last.failed) < shunFor {
+			shunned = append(shunned, route{address, address})
+		} else {
+			sound = append(sound, route{address, cmp.Or(last.resolved, address)})
+		}
+	}
+	r.turn++
+	first := r.turn % max(1, len(sound))
+	return slices.Concat(sound[first:], sound[:first], shunned)
+}
+
+// try connects to the first instance that accepts. It gives nil if none does.
+func (r *routes) try(network string) (conn net.Conn, address string) {
+	for _, route := range r.next() {
+		conn, _ = net.DialTimeout(network, route.dialled, dialTimeout) // nobody is there to be told why
+		if r.note(route.listed, conn); conn != nil {
+			return conn, route.listed
+		}
+	}
+	return nil, ""
+}
+
+func (r *routes) note(address string, conn net.Conn) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	outcome := note{failed: time.Now()}
+	if conn != nil {
+		outcome, r.failing = note{resolved: conn.RemoteAddr().String()}, time.Time{}
+	}
+	if slices.Contains(r.listed, address) {
+		r.notes[address] = outcome
+	}
+}
+
+// dial waits for an instance, unless the app has had none for holdFor.
+func (r *routes) dial() (net.Conn, error) {
+	for began := time.Now(); ; time.Sleep(retryAfter) {
+		if conn, _ := r.try("tcp"); conn != nil {
+			return conn, nil
+		}
+		if max(r.outage(), time.Since(began)) > holdFor {
+			return nil, errors.New("no instance accepts")
+		}
+	}
+}
+
+// outage follows an attempt that has failed.
+func (r *routes) outage() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.failing.IsZero() {
+		r.failing = time.Now()
+	}
+	return time.Since(r.failing)
+}
