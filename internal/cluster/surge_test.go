@@ -99,3 +99,12 @@ func TestWhatMayNotOverlapWaitsForBothInstancesOfASurge(t *testing.T) {
 	s.await("the third", func() bool { return len(s.starts) == 3 })
 	s.expectRunning("c")
 }
+
+func TestWhatCannotOverlapKeepsToMaxUnavailable(t *testing.T) {
+	t.Parallel()
+	s, fixed := withFront(newSite(t, 1, 3)), intent(1, "a")
+	fixed.Spec.Port = 80
+	s.install(fixed)
+	s.deploy(surging(2, "b", 3, 3))
+	equal(t, "instances", s.observeSurge(time.Hour), "2 to 3")
+}

@@ -202,7 +202,7 @@ func (d *draft) advance() {
 	r, target, seats := d.Record, d.target, d.seats
 	d.hurried = d.goesBack()
 	away := d.restarting(target)
-	batch := target.Spec.Rollout.Batch(len(seats) + away)
+	batch := d.atOnce(len(seats) + away)
 	// A replica whose machine has only just left, or been retired, has no seat, and is unavailable all the same.
 	d.Budget.Available = len(seats) + away + d.awaited(target, d.slots) + d.homesRebooting(target) + d.leavingHome(target) - batch
 	if target.Spec.Runtime == spec.Self {
@@ -229,6 +229,20 @@ func (d *draft) advance() {
 	d.reach(Passed, d.pace == onTrial && passed)
 	d.reach(Done, r.Phase == app.Reverting && d.revertBlocked())
 	d.reach(Done, away == 0 && d.arrived())
+}
+
+// atOnce is how many of some replicas are replaced together. While any instance must stop
+// before its successor can start, as a stateful one must, maxUnavailable bounds a surge too.
+func (d *draft) atOnce(replicas int) int {
+	rollout := d.target.Spec.Rollout
+	batch := rollout.Batch(replicas)
+	stopsFirst := func(s *Slot) bool {
+		return s.occupied() && s.Version != d.target.ID && !order.Overlaps(s.Detail, d.target)
+	}
+	if rollout.MaxSurge != 0 && slices.ContainsFunc(d.slots, stopsFirst) {
+		rollout.MaxSurge = 0
+	}
+	return min(batch, rollout.Batch(replicas))
 }
 
 // turns is how many seats may have the target. A machine that has just left keeps its turn.

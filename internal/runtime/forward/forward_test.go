@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,6 +15,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lodestar/internal/runtime/shim"
 )
 
 func must[T any](value T, err error) T {
@@ -162,12 +165,16 @@ func TestDatagramsFollowTheListAndAreAnswered(t *testing.T) {
 	}
 }
 
-// BenchmarkRoundTrip gives the 99th percentile of an exchange of 100 bytes. The forwarder is in the same process.
+// BenchmarkRoundTrip gives the 99th percentile of an exchange of 100 bytes. The forwarder is a real shim.
 func BenchmarkRoundTrip(b *testing.B) {
 	service, direct := newService(b, true), listen(b, func(conn *net.TCPConn) { pass(conn, conn) })
 	service.publish(direct)
-	_, forwarded := forward(b, service)
-	for name, address := range map[string]string{"direct": direct, "forwarded": forwarded} {
+	port, cmd := must(Open(service)), shim.Command("benchmark")
+	defer port.Close()
+	Hand(cmd, []Port{port})
+	defer func() { _ = cmd.Wait() }()
+	defer must(shim.Start(cmd, (*exec.Cmd).Start)).Close()
+	for name, address := range map[string]string{"direct": direct, "forwarded": port.Address} {
 		for kind, reuses := range map[string]bool{"open": true, "new": false} {
 			b.Run(name+"/"+kind, func(b *testing.B) {
 				conn, buffer := must(net.Dial("tcp", address)), make([]byte, 100)
