@@ -191,6 +191,7 @@ func BenchmarkRoundTrip(b *testing.B) {
 				}
 				conn.Close()
 				slices.Sort(took)
+				b.ReportMetric(float64(took[len(took)/2].Microseconds()), "µs/p50")
 				b.ReportMetric(float64(took[len(took)*99/100].Microseconds()), "µs/p99")
 			})
 		}
