@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -40,11 +41,11 @@ func (s Service) publish(addresses ...string) {
 	time.Sleep(retryAfter)
 }
 
-func forward(t testing.TB, service Service) (*Forwarder, string) {
+func forward(t testing.TB, service Service) string {
 	port := must(Open(service))
 	f := must(Serve(port))
 	t.Cleanup(func() { f.Close(0) })
-	return f, port.Address
+	return port.Address
 }
 
 func listen(t testing.TB, serve func(*net.TCPConn)) string {
@@ -59,6 +60,15 @@ func listen(t testing.TB, serve func(*net.TCPConn)) string {
 		}
 	}()
 	return listener.Addr().String()
+}
+
+func echo(conn *net.TCPConn) {
+	_, _ = io.CopyBuffer(struct{ io.Writer }{conn}, struct{ io.Reader }{conn}, make([]byte, 512))
+}
+
+func reset(conn *net.TCPConn) {
+	must(0, conn.SetLinger(0))
+	conn.Close()
 }
 
 // named answers with its name and all that it was sent, once that has ended.
@@ -93,7 +103,7 @@ func TestConnectionsFollowTheList(t *testing.T) {
 	for spread, wants := range map[bool][]string{true: {"cccc", "aabb", "bbbb"}, false: {"cccc", "aaaa", "bbbb"}} {
 		service := newService(t, spread)
 		service.Initial = c
-		_, address := forward(t, service)
+		address := forward(t, service)
 		for i, list := range [][]string{nil, {a, b}, {strings.Replace(b, "127.0.0.1", "localhost", 1), dead}} {
 			service.publish(list...)
 			var got []string
@@ -111,7 +121,7 @@ func TestAConnectionWaitsOutARestartAndArrivesWhole(t *testing.T) {
 	service, request := newService(t, true), make([]byte, 8<<20)
 	must(rand.Read(request))
 	service.publish(refusing(t))
-	_, address := forward(t, service)
+	address := forward(t, service)
 	next := named(t, "")
 	go func() {
 		service.publish()
@@ -120,6 +130,32 @@ func TestAConnectionWaitsOutARestartAndArrivesWhole(t *testing.T) {
 	if answer, err := ask(address, request); err != nil || !bytes.Equal([]byte(answer), request) {
 		t.Errorf("got %d bytes, and %v", len(answer), err)
 	}
+}
+
+func TestManyConnectionsArriveWholeWhileInstancesComeAndGo(t *testing.T) {
+	service, stays := newService(t, true), named(t, "")
+	leaves := must(net.Listen("tcp", "127.0.0.1:0"))
+	service.publish(leaves.Addr().String(), stays)
+	address := forward(t, service)
+	// The first connection proves an instance that then dies, and is still listed.
+	go func() {
+		defer must(leaves.Accept()).Close()
+		leaves.Close()
+	}()
+	must(ask(address, nil))
+	var clients sync.WaitGroup
+	for client := range 16 {
+		clients.Go(func() {
+			for round := range 20 {
+				request := make([]byte, 1<<((client+round)%23)-1)
+				must(rand.Read(request))
+				if answer, err := ask(address, request); err != nil || answer != string(request) {
+					t.Errorf("got %d of %d bytes, and %v", len(answer), len(request), err)
+				}
+			}
+		})
+	}
+	clients.Wait()
 }
 
 func TestOnlyTheStartOfAnOutageIsWaitedOut(t *testing.T) {
@@ -141,7 +177,7 @@ func TestABrokenAnswerDoesNotLookWhole(t *testing.T) {
 		_, _ = conn.Write([]byte("half"))
 		reset(conn)
 	}))
-	_, address := forward(t, service)
+	address := forward(t, service)
 	if answer, err := ask(address, nil); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("got %q and %v", answer, err)
 	}
@@ -149,7 +185,7 @@ func TestABrokenAnswerDoesNotLookWhole(t *testing.T) {
 
 func TestDatagramsFollowTheListAndAreAnswered(t *testing.T) {
 	service := newService(t, true)
-	_, address := forward(t, service)
+	address := forward(t, service)
 	client, buffer := must(net.Dial("udp", address)), make([]byte, 10)
 	defer client.Close()
 	for _, name := range []string{"a", "b"} {
@@ -167,7 +203,7 @@ func TestDatagramsFollowTheListAndAreAnswered(t *testing.T) {
 
 // BenchmarkRoundTrip gives the 99th percentile of an exchange of 100 bytes. The forwarder is a real shim.
 func BenchmarkRoundTrip(b *testing.B) {
-	service, direct := newService(b, true), listen(b, func(conn *net.TCPConn) { pass(conn, conn) })
+	service, direct := newService(b, true), listen(b, echo)
 	service.publish(direct)
 	port, cmd := must(Open(service)), shim.Command("benchmark")
 	defer port.Close()

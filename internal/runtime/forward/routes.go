@@ -1,9 +1,9 @@
 package forward
 
 import (
-	"cmp"
 	"errors"
 	"net"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -38,7 +38,7 @@ type routes struct {
 
 // note is how the last attempt at an address went. resolved saves the next a look-up of the machine's name.
 type note struct {
-	resolved string
+	resolved netip.AddrPort
 	failed   time.Time
 }
 
@@ -78,46 +78,66 @@ func (r *routes) lists(address string) bool {
 	return slices.Contains(r.usable(), address)
 }
 
-// route is an instance's address as it is listed, and as it is dialled.
-type route struct{ listed, dialled string }
+func (r *routes) shunned(address string) bool { return time.Since(r.notes[address].failed) < shunFor }
 
-// next orders the instances for one attempt.
-func (r *routes) next() []route {
+// proven is the instance whose turn it is, if the last connection to that worked. Otherwise resolved is not valid, and its turn waits for try.
+func (r *routes) proven() (address string, resolved netip.AddrPort) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var sound, shunned []route
-	for _, address := range r.usable() {
-		if last := r.notes[address]; time.Since(last.failed) < shunFor {
-			shunned = append(shunned, route{address, address})
+	usable := r.usable()
+	for range usable {
+		if address = usable[r.turn%len(usable)]; !r.shunned(address) {
+			break
+		}
+		r.turn++
+	}
+	if resolved = r.notes[address].resolved; resolved.IsValid() {
+		r.turn++
+	}
+	return address, resolved
+}
+
+// next orders the instances for one attempt.
+func (r *routes) next() []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	usable := r.usable()
+	first := r.turn % max(1, len(usable))
+	r.turn++
+	var sound, shunned []string
+	for _, address := range slices.Concat(usable[first:], usable[:first]) {
+		if r.shunned(address) {
+			shunned = append(shunned, address)
 		} else {
-			sound = append(sound, route{address, cmp.Or(last.resolved, address)})
+			sound = append(sound, address)
 		}
 	}
-	r.turn++
-	first := r.turn % max(1, len(sound))
-	return slices.Concat(sound[first:], sound[:first], shunned)
+	return append(sound, shunned...)
 }
 
 // try connects to the first instance that accepts. It gives nil if none does.
 func (r *routes) try(network string) (conn net.Conn, address string) {
-	for _, route := range r.next() {
-		conn, _ = net.DialTimeout(network, route.dialled, dialTimeout) // nobody is there to be told why
-		if r.note(route.listed, conn); conn != nil {
-			return conn, route.listed
+	for _, address := range r.next() {
+		conn, _ = net.DialTimeout(network, address, dialTimeout) // nobody is there to be told why
+		if r.note(address, conn); conn != nil {
+			return conn, address
 		}
 	}
 	return nil, ""
 }
 
+// note takes the connection that was made to an address, or nil.
 func (r *routes) note(address string, conn net.Conn) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	outcome := note{failed: time.Now()}
-	if conn != nil {
-		outcome, r.failing = note{resolved: conn.RemoteAddr().String()}, time.Time{}
-	}
-	if slices.Contains(r.listed, address) {
-		r.notes[address] = outcome
+	stream, accepted := conn.(*net.TCPConn)
+	switch {
+	case !slices.Contains(r.listed, address):
+	case conn == nil:
+		r.notes[address] = note{failed: time.Now()}
+	case accepted:
+		remote := stream.RemoteAddr().(*net.TCPAddr).AddrPort()
+		r.notes[address], r.failing = note{resolved: netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())}, time.Time{}
 	}
 }
 
