@@ -268,13 +268,44 @@ func TestAFailureOnProbationWithNowhereToGoStopsNothing(t *testing.T) {
 func TestAFallbackThatFailsAlikeIsToldOfAndStays(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, 3)
-	s.install(intent(1, "z"))
-	old := onProbation(2, "a", 2, "LATE=errs")
-	old.Rollback = true
+	s.install(intent(2, "z"))
+	old := onProbation(3, "a", 2, "LATE=errs")
+	old.Rollback, old.Origin = true, 1
 	s.install(old)
 	equal(t, "a rollback is on probation", s.status().Probation.Open(), false)
-	s.install(onProbation(3, "b", 2, "LATE=errs"))
+	s.install(onProbation(4, "b", 2, "LATE=errs"))
 	s.live(3 * time.Hour)
 	s.expectRunning("a a")
 	contains(t, s.status().Note, "the last good release fails alike")
+}
+
+func TestARollbackLetsNoDeployOffItsProbation(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 3)
+	s.pass(onProbation(1, "a", 2))
+	s.install(onProbation(2, "b", 2, "LATE=errs"))
+	s.install(onProbation(3, "c", 2))
+	back := onProbation(4, "b", 2, "LATE=errs")
+	back.Rollback, back.Origin = true, 2
+	s.install(back)
+	equal(t, "a wave opened", s.live(time.Hour), false)
+	s.expectRunning("a a")
+}
+
+func TestAFailureThatRanOnIsNoFallbackWhileThereIsAnother(t *testing.T) {
+	t.Parallel()
+	s, good := newSite(t, 1, 2), onProbation(1, "a", 1)
+	good.Spec.Machines = map[string]string{"odd": "true"}
+	s.pass(good)
+	assign := func(duty message.Action) {
+		equal(t, "the crew's answer", s.crew(func(c *Controller, done func(error)) { c.Assign(1, duty, done) }), nil)
+	}
+	s.install(onProbation(2, "b", 1, "LATE=errs"))
+	assign(message.Drain)
+	s.live(time.Hour)
+	contains(t, s.outcomes[2].Note, "it runs on")
+	assign(message.Enlist)
+	s.deploy(intent(3, "c", "APP=crash"))
+	s.Run(time.Hour)
+	s.expectRunning("a")
 }

@@ -1,6 +1,8 @@
 package app
 
 import (
+	"slices"
+
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
@@ -12,7 +14,16 @@ import (
 
 // OnProbation reports whether the generation runs, and may yet fail for how it does so.
 func (r *Record) OnProbation() bool {
-	return r.Phase == Running && !r.Rollback && r.Version.Spec.Rollout.Probation > 0 && r.Progress().Stage == known.Trying
+	return r.Phase == Running && r.Version.Spec.Rollout.Probation > 0 && r.Progress().Stage == known.Trying && !r.retreats()
+}
+
+// retreats reports whether the generation is a rollback that needs no probation. One does if it goes to a deploy
+// that is newer than the last good one and has never passed. Or undoing 8 would let 7 off the probation that 8 cut short.
+func (r *Record) retreats() bool {
+	if !r.Rollback {
+		return false
+	}
+	return r.Prior == nil || r.originOf(r.Generation) <= r.originOf(r.PriorProven) || slices.Contains(r.Served, known.Lineage(r.Version))
 }
 
 // Watched reports whether the generation is on probation, or has failed that and its fallback is being compared.
@@ -66,7 +77,11 @@ func (r *Record) restorePrior() {
 // endProbation comes before an intent takes the place of the generation, and reports whether it inherits
 // the fallback. It does not from one with onFailure: hold, whose data the older code must not meet unasked.
 func (r *Record) endProbation(next message.Intent) (inherits bool) {
-	if !r.OnProbation() || r.Prior == nil || r.Version.Spec.Rollout.OnFailure == spec.Hold && !next.LastGood {
+	ranOn := r.Phase.TurnedBack() && r.Cause == message.OnProbation && r.Proven == r.Generation
+	if unproven := r.OnProbation() || ranOn; !unproven || r.Prior == nil {
+		return false
+	}
+	if r.Version.Spec.Rollout.OnFailure == spec.Hold && !next.LastGood {
 		return false
 	}
 	r.NeverGood, r.Dropped = r.Proven, DroppedSchedule{}

@@ -185,7 +185,7 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 			alert.Generation = seen.Generation
 		}
 		alert.Message, alert.Since, alert.Reported, alert.Cause = troubleText(kind, seen, pair.Shown.Status), seen.Time, &seen.Time, v.causeOf(alert, seen, site)
-		if failed, _ := v.Ledger.Step(pair.Cluster, pair.App, seen.Generation); kind == api.RolloutFailed && failed.Settled() {
+		if failed, _ := v.Ledger.Step(pair.Cluster, pair.App, seen.Generation); kind == api.RolloutFailed && failed.Outcome.State == message.Failed {
 			alert.Since, alert.Cause = api.Unix(min(failed.Outcome.Time, seen.Time.Unix())), ""
 		}
 		alert.Down = kind == api.AppDegraded && seen.Serving == 0

@@ -60,11 +60,19 @@ const Steps = 10
 
 // Meter follows one term on one instance.
 type Meter struct {
-	term *Term
-	// raw has each series' last value, and risen its rise since the first sample, across resets.
-	raw, risen map[string]float64
+	term     *Term
+	counters map[string]counter
 	// marks are oldest first. Only the first is older than the window.
 	marks []mark
+}
+
+// mostCounters bounds a Meter whose series keep changing their labels.
+const mostCounters = 400
+
+// counter is one series as it was last seen, and its rise since it first was, across resets.
+type counter struct {
+	seen       time.Duration
+	raw, risen float64
 }
 
 type mark struct {
@@ -73,7 +81,7 @@ type mark struct {
 }
 
 // NewMeter returns one that has seen nothing.
-func NewMeter(term *Term) *Meter { return &Meter{term: term} }
+func NewMeter(term *Term) *Meter { return &Meter{term: term, counters: map[string]counter{}} }
 
 // Read takes the next scrape. now is on a clock that is never set.
 func (m *Meter) Read(now time.Duration, points []Point) Reading {
@@ -90,6 +98,9 @@ func (m *Meter) Read(now time.Duration, points []Point) Reading {
 	if m.term.Window > 0 {
 		values, reading.Early = m.rise(now, values)
 	}
+	if reading.Absent { // what it last rose by says nothing of the present
+		return reading
+	}
 	for _, labels := range slices.Sorted(maps.Keys(values)) {
 		reading.Series = append(reading.Series, Series{Labels: labels, Value: values[labels]})
 	}
@@ -99,20 +110,38 @@ func (m *Meter) Read(now time.Duration, points []Point) Reading {
 	return reading
 }
 
-// rise counts a series that appears between two scrapes from zero. Prometheus would miss
-// its first rise, but most libraries make the series of an error code at its first error.
-func (m *Meter) rise(now time.Duration, raw map[string]float64) (rises map[string]float64, early bool) {
-	risen := make(map[string]float64, len(raw))
-	for labels, value := range raw {
-		if last := m.raw[labels]; m.raw == nil {
-			value = 0
-		} else if value >= last {
-			value -= last
+// count remembers a series for a window after it was last seen, and takes a new one's first value for
+// no rise. A counter that is missing from a few scrapes would otherwise seem to rise by its whole total.
+func (m *Meter) count(now time.Duration, raw map[string]float64) (risen map[string]float64) {
+	for labels, c := range m.counters {
+		if _, present := raw[labels]; !present && now-c.seen > m.term.Window {
+			delete(m.counters, labels)
+			for _, mark := range m.marks {
+				delete(mark.risen, labels)
+			}
 		}
-		risen[labels] = m.risen[labels] + value
 	}
-	window := m.term.Window
-	if m.raw, m.risen = raw, risen; len(m.marks) == 0 || now-m.marks[len(m.marks)-1].at >= window/Steps {
+	for _, labels := range slices.Sorted(maps.Keys(raw)) {
+		value := raw[labels]
+		switch c, known := m.counters[labels]; {
+		case known && value >= c.raw:
+			m.counters[labels] = counter{now, value, c.risen + value - c.raw}
+		case known:
+			m.counters[labels] = counter{now, value, c.risen + value}
+		case len(m.counters) < mostCounters:
+			m.counters[labels] = counter{now, value, 0}
+		}
+	}
+	risen = make(map[string]float64, len(m.counters))
+	for labels, c := range m.counters {
+		risen[labels] = c.risen
+	}
+	return risen
+}
+
+func (m *Meter) rise(now time.Duration, raw map[string]float64) (rises map[string]float64, early bool) {
+	risen, window := m.count(now, raw), m.term.Window
+	if len(m.marks) == 0 || now-m.marks[len(m.marks)-1].at >= window/Steps {
 		m.marks = append(m.marks, mark{now, risen})
 	}
 	for len(m.marks) > 1 && now-m.marks[1].at >= window {

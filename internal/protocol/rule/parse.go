@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"lodestar/internal/platform/units"
 )
 
 // Bounds on a rule.
@@ -188,7 +190,7 @@ func (p *parser) window() time.Duration {
 		p.unexpected("a range such as [5m]")
 	}
 	token := p.take()
-	window, err := time.ParseDuration(strings.Trim(token, "[ ]"))
+	window, err := units.ParseDuration(strings.Trim(token, "[ ]"))
 	if err != nil || window < shortestWindow {
 		p.fail("expected a range of %v or more, such as [30s], [5m] or [1h], not %s", shortestWindow, token)
 	}

@@ -2,6 +2,7 @@ package rule
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -111,19 +112,31 @@ func TestAMistakeIsNamed(t *testing.T) {
 	}
 }
 
-func TestAMeterFollowsResetsAndNewSeriesOverAWholeWindow(t *testing.T) {
-	meter := NewMeter(&Term{Metric: "a", Window: 2 * time.Minute, summed: true})
-	var got []string
-	for minute, values := range [][]float64{{1000}, {1010}, {5}, {5, 7}, {5, 7}, {5, 7}} {
-		var page []Point
-		for i, value := range values {
-			page = append(page, Point{Name: "a", Labels: map[string]string{"i": fmt.Sprint(i)}, Value: value})
+func TestAMeterCountsOnlyWhatRoseInItsWindow(t *testing.T) {
+	// Each case has a scrape a minute, and the increase from the third on.
+	for name, c := range map[string]struct {
+		scrapes [][]float64
+		want    string
+	}{
+		"a reset":              {[][]float64{{1000}, {1010}, {5}, {5}, {5}}, "[15][5][0]"},
+		"a new series":         {[][]float64{{5}, {5}, {5, 700}, {5, 701}, {5, 701}, {5, 701}}, "[0][1][1][0]"},
+		"a brief gap":          {[][]float64{{500}, {}, {500}, {math.NaN()}, {503}}, "[0][0][3]"},
+		"a long gap":           {[][]float64{{490}, {500}, {}, {}, {}, {}, {500}, {501}}, "[][][][][0][1]"},
+		"a gap in some series": {[][]float64{{1, 490}, {1, 500}, {1}, {1}, {1}, {1, 500}}, "[10][0][0][0]"},
+	} {
+		meter, got := NewMeter(&Term{Metric: "a", Window: 2 * time.Minute, summed: true}), ""
+		for minute, values := range c.scrapes {
+			var page []Point
+			for i, value := range values {
+				page = append(page, Point{Name: "a", Labels: map[string]string{"i": fmt.Sprint(i)}, Value: value})
+			}
+			if reading := meter.Read(time.Duration(minute)*time.Minute, page); !reading.Early {
+				got += fmt.Sprint(reading.Series)
+			}
 		}
-		reading := meter.Read(time.Duration(minute)*time.Minute, page)
-		got = append(got, fmt.Sprint(reading.Early, reading.Series))
-	}
-	if want := "true [],true [],false [15],false [12],false [7],false [0]"; strings.Join(got, ",") != want {
-		t.Errorf("got %q", got)
+		if got != c.want {
+			t.Errorf("%s gives %s, not %s", name, got, c.want)
+		}
 	}
 }
 

@@ -41,7 +41,7 @@ func (r *Runtime) findSurvivors() (survivors []*instance, err error) {
 				in.PID, in.Birth = cmp.Or(in.PID, p.PID), cmp.Or(in.Birth, birth(p.PID))
 			}
 		}
-		if in.lives() && in.open() == nil || in.Instance.Hook && isOfThisBoot(in.ShimBirth) && shim.ReadOutcome(in.outcomePath()) != nil {
+		if in.lives() && in.open() == nil || in.endIsNews() {
 			survivors = append(survivors, in)
 			continue
 		}
@@ -54,6 +54,16 @@ func (r *Runtime) findSurvivors() (survivors []*instance, err error) {
 		})
 	}
 	return survivors, nil
+}
+
+// endIsNews reports whether an instance has ended, in this boot, in a way that its agent must hear of: a
+// hook's outcome, or an exit that counts against a probation.
+func (in *instance) endIsNews() bool {
+	outcome := shim.ReadOutcome(in.outcomePath())
+	if outcome == nil || !isOfThisBoot(in.ShimBirth) {
+		return false
+	}
+	return in.Instance.Hook || in.Instance.Spec.Rollout.Probation > 0 && !outcome.Interrupted
 }
 
 // Marker is the variable by which an instance's processes can be found.

@@ -169,3 +169,17 @@ func TestASurvivorKnowsItsAge(t *testing.T) {
 		t.Errorf("it is %v old, after %v", age, time.Since(began))
 	}
 }
+
+func TestTheNextAgentHearsOfAnExitThatCountsAgainstAProbation(t *testing.T) {
+	r, tried := newRig(t), script("tried", `until [ -e $LODESTAR_DATA/end ]; do sleep 0.01; done; exit 3`)
+	tried.Spec.Rollout.Probation = 1
+	r.Start(tried)
+	r.awaitHealth("tried", true)
+	r.Close()
+	left := must(readRecord(r.Own("instances", tried.ID), tried.ID))
+	must(0, os.WriteFile(r.Path("data", "web", "end"), nil, 0o644))
+	r.loop.Await(func() bool { return !left.lives() })
+	if r.open(); len(r.survivors) != 1 || r.awaitExit("tried").Problem != "exit status 3" {
+		t.Errorf("it heard %+v", r.last)
+	}
+}
