@@ -40,6 +40,7 @@ type detached struct {
 func (d *detached) Now() time.Time                      { return d.now }
 func (d *detached) Charter() message.Charter            { return d.charter }
 func (d *detached) Plan() *contact.Plan                 { return d.plan }
+func (d *detached) Router() *contact.Router             { return d.router }
 func (d *detached) Relays() []custody.RelayUse          { return d.relays }
 func (d *detached) Ways() *custody.Ways                 { return d.ways }
 func (d *detached) Status() replica.Status              { return d.group }

@@ -43,7 +43,8 @@ type RelayUse struct {
 }
 
 // Relays lists every relay that the ground has heard from.
-func (n *Node) Relays() (uses []RelayUse) {
+func (n *Node) Relays() []RelayUse {
+	uses := make([]RelayUse, 0, len(n.fleet.Relays))
 	for _, relay := range n.fleet.Relays {
 		if !relay.InventoryAt.IsZero() {
 			uses = append(uses, RelayUse{

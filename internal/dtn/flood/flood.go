@@ -99,9 +99,7 @@ func (f *Flood) Handle(kind message.Kind, receive func(notice message.Notice, do
 // Rechartered is for a new charter. Nodes that have it no longer take what a
 // replaced key signed, so with a new key all is signed again.
 func (f *Flood) Rechartered(newKey bool) {
-	for _, p := range f.outbox.unsigned {
-		p.parked = false
-	}
+	f.outbox.unpark(anyPosting)
 	if newKey {
 		f.signAgain()
 	}

@@ -2,6 +2,7 @@ package flood
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -33,8 +34,11 @@ const (
 // outbox holds what this site has to say. A posting is signed only when a
 // contact can take it, so most versions of a report are never signed at all.
 type outbox struct {
-	posted       map[message.Slot]*posting
-	unsigned     []*posting
+	posted   map[message.Slot]*posting
+	unsigned []*posting
+	// parked are the unsigned that no open contact could take. queued counts all that have joined either list.
+	parked       []*posting
+	queued       uint64
 	stamp        message.Stamp
 	activated    time.Duration
 	alarm, retry *loop.Alarm
@@ -51,8 +55,8 @@ type posting struct {
 	make func() []byte
 	// waiting is set while the body is not signed, and lazy if it may wait long.
 	waiting, lazy bool
-	// parked is set while no open contact could take it.
-	parked   bool
+	// turn is the outbox's queued when it joined, and orders the signatures.
+	turn     uint64
 	signed   *Notice
 	signedAt time.Duration
 	// paidUntil is when the versions so far would have ended, a usualGap apart.
@@ -92,13 +96,28 @@ func (f *Flood) PostFresh(slot message.Slot, body func() []byte, lazy bool) {
 
 // Hurry signs what a neighbour has a use for, however lazily it was posted.
 func (f *Flood) Hurry(peer *fleet.Site) {
+	f.outbox.unpark(func(p *posting) bool { return f.useful(p.slot, peer) })
 	for _, p := range f.outbox.unsigned {
 		if f.useful(p.slot, peer) {
-			p.lazy, p.parked = false, false
+			p.lazy = false
 		}
 	}
 	f.flush()
 }
+
+// unpark gives the chosen postings their old places among the unsigned.
+func (o *outbox) unpark(chosen func(*posting) bool) {
+	o.parked = slices.DeleteFunc(o.parked, func(p *posting) bool {
+		leaves := p.waiting && chosen(p)
+		if leaves {
+			o.unsigned = append(o.unsigned, p)
+		}
+		return leaves || !p.waiting
+	})
+	slices.SortFunc(o.unsigned, func(a, b *posting) int { return cmp.Compare(a.turn, b.turn) })
+}
+
+func anyPosting(*posting) bool { return true }
 
 // CheckAnswers looks for postings whose confirmation is overdue: at once, unless there are very many to look at.
 func (f *Flood) CheckAnswers() {
@@ -157,7 +176,8 @@ func (f *Flood) queuePosting(p *posting, lazy bool) {
 		return
 	}
 	if !p.waiting {
-		f.outbox.unsigned = append(f.outbox.unsigned, p)
+		f.outbox.queued++
+		p.turn, f.outbox.unsigned = f.outbox.queued, append(f.outbox.unsigned, p)
 	}
 	p.waiting, p.lazy = true, lazy
 	f.outbox.alarm.Within(0)
@@ -167,6 +187,9 @@ func (f *Flood) flush() { f.signPosted(false) }
 
 // signPosted signs the postings that are due and have a contact, or all.
 func (f *Flood) signPosted(all bool) {
+	if all {
+		f.outbox.unpark(anyPosting)
+	}
 	list := f.outbox.unsigned
 	f.outbox.unsigned = nil
 	kept, now, soonest := list[:0], f.loop.Elapsed(), untilAContact
@@ -180,7 +203,12 @@ func (f *Flood) signPosted(all bool) {
 		if p.urgent {
 			taken = &urgent
 		}
-		if wait := f.waitOf(p, now); !all && (wait > 0 || *taken == signedInATurn) {
+		wait := f.waitOf(p, now)
+		if !all && wait == untilAContact {
+			f.outbox.parked = append(f.outbox.parked, p)
+			continue
+		}
+		if !all && (wait > 0 || *taken == signedInATurn) {
 			kept, soonest = append(kept, p), min(soonest, wait)
 			continue
 		}
@@ -203,13 +231,10 @@ func (f *Flood) signPosted(all bool) {
 
 const untilAContact time.Duration = math.MaxInt64
 
-// waitOf is how long a posting must wait for its signature. It parks one that no open contact can take.
+// waitOf is how long a posting must wait for its signature.
 func (f *Flood) waitOf(p *posting, now time.Duration) time.Duration {
-	if p.parked {
-		return untilAContact
-	}
 	open, atEdge := f.contactFor(p.slot)
-	if p.parked = !open; p.parked {
+	if !open {
 		return untilAContact
 	}
 	return f.signWait(p, atEdge, now)
@@ -271,7 +296,7 @@ func (f *Flood) stamp(p *posting, batch []stamped) *Notice {
 	if p.slot.Kind.HasEdition() {
 		_ = held.parse() // this node has encoded it
 	}
-	p.waiting, p.parked = false, false
+	p.waiting = false
 	return held
 }
 

@@ -177,7 +177,7 @@ func TestParityMatchesTheBinomialWithoutBursts(t *testing.T) {
 		return chance
 	}
 	for _, sources := range []int{2, 10, 100, maxSources} {
-		parity := parityTables{}.need(c, sources, 1000, false, false)
+		parity := parities.need(c, sources, 1000, false, false)
 		if fails(sources+parity, parity) > residual || fails(sources+parity-1, parity-1) < residual {
 			t.Errorf("%d sources get %d parity", sources, parity)
 		}

@@ -56,7 +56,6 @@ type Layer struct {
 	ordered []*peer // of every trunk
 	replan  *loop.Alarm
 	clock   clock
-	parity  parityTables
 	buffer  buffer
 }
 
@@ -67,7 +66,7 @@ func New(lp loop.Loop, config Config, radio Radio) *Layer {
 	l := &Layer{
 		loop: lp, radio: radio, timing: radio.Timing(),
 		self: config.Self, ground: config.Ground, repair: config.Repair, ip: config.IP, plan: config.Plan,
-		kv: config.KV, trunks: map[contact.Node]*trunk{}, parity: parityTables{},
+		kv: config.KV, trunks: map[contact.Node]*trunk{},
 	}
 	if l.plan == nil {
 		l.plan = new(contact.Plan)

@@ -1,6 +1,9 @@
 package link
 
-import "math"
+import (
+	"math"
+	"sync"
+)
 
 const (
 	// denseTrain is how many datagrams must have gone without a pause before a
@@ -77,8 +80,11 @@ const (
 	backResidual = 1e-3
 )
 
-// parityTables remembers how much parity each size of block needs.
-type parityTables map[parityKey]*[codeLength]uint8
+// parityTables remembers how much parity each size of block needs, by parityKey.
+type parityTables struct{ sync.Map }
+
+// parities follow from their keys alone, so all of a simulation's nodes share them.
+var parities parityTables
 
 type parityKey struct {
 	channel    channel
@@ -88,14 +94,13 @@ type parityKey struct {
 
 // need is the parity for a block whose symbols leave spacing datagrams apart.
 // It may be more than the code has.
-func (t parityTables) need(c channel, sources, spacing int, soon, back bool) int {
+func (t *parityTables) need(c channel, sources, spacing int, soon, back bool) int {
 	key := parityKey{c, min(max(spacing, 1), 8*int(c.burst)), soon, back}
-	table := t[key]
-	if table == nil {
-		table = key.table()
-		t[key] = table
+	table, known := t.Load(key)
+	if !known {
+		table, _ = t.LoadOrStore(key, key.table())
 	}
-	return int(table[sources])
+	return int(table.(*[codeLength]uint8)[sources])
 }
 
 // table follows the exact distribution of the losses among n symbols.

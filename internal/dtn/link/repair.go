@@ -62,7 +62,7 @@ func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, 
 
 // need is the parity for a block whose symbols leave spacing datagrams apart.
 func (p *peer) need(c channel, sources, spacing int) int {
-	return p.parity.need(c, sources, spacing, p.soon, p.back)
+	return parities.need(c, sources, spacing, p.soon, p.back)
 }
 
 // repeatsAtOnce reports whether tallies show each loss in time for several repeats.

@@ -30,6 +30,8 @@ type Booking struct {
 	accounts map[*pieces.Patch]*account
 	latest   *account
 	scratch  scratch
+	copies   slab[copyAt]
+	opened   slab[account]
 
 	// limited is set if relays' storage restricts routes, and held is then
 	// the custody that they have already.
@@ -78,11 +80,22 @@ func (a *account) queue(peer *fleet.Site, some span.Set) span.Set {
 func (b *Booking) account(p *pieces.Patch) *account {
 	if b.latest == nil || b.latest.patch != p {
 		if b.latest = b.accounts[p]; b.latest == nil {
-			b.latest = &account{patch: p}
+			b.latest = b.opened.keep(account{patch: p})
 			b.accounts[p] = b.latest
 		}
 	}
 	return b.latest
+}
+
+// slab allocates many values at once, for those that last as long as their booking.
+type slab[T any] []T
+
+func (s *slab[T]) keep(value T) *T {
+	if len(*s) == cap(*s) {
+		*s = make([]T, 0, min(2*cap(*s)+4, 128))
+	}
+	*s = append(*s, value)
+	return &(*s)[len(*s)-1]
 }
 
 // scratch is memory that each search and each division into lots uses again.
@@ -145,7 +158,7 @@ func (in *Input) newBooking(jobs int, past bool) *Booking {
 		if relay != in.Fleet.Self {
 			b.senders = append(b.senders, &vertex{Site: relay, place: len(b.senders)})
 			if in.insertion == nil { // which does not know what the others' jobs take
-				b.senders[len(b.senders)-1].used = make([]int64, periods)
+				b.senders[len(b.senders)-1].used = unused
 			}
 		}
 	}

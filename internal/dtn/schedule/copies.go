@@ -119,15 +119,15 @@ func (b *Booking) listCopies(p *pieces.Patch) {
 		return
 	}
 	const usual = 8
-	list := append(make([]*copyAt, 0, usual), &copyAt{vertex: b.senders[0], pieces: p.Held})
+	list := append(make([]*copyAt, 0, usual), b.copies.keep(copyAt{vertex: b.senders[0], pieces: p.Held}))
 	for _, f := range b.in.flying[p.Short] {
 		if to := b.vertices[f.to]; to != nil {
-			list = append(list, &copyAt{vertex: to, pieces: f.pieces, at: f.at, toll: b.in.failureToll(b.fleet.Self, f.to), claims: f.claims})
+			list = append(list, b.copies.keep(copyAt{vertex: to, pieces: f.pieces, at: f.at, toll: b.in.failureToll(b.fleet.Self, f.to), claims: f.claims}))
 		}
 	}
 	for _, relay := range b.senders[1:] {
 		if has := relay.Has[p.Short]; len(has) > 0 {
-			list = append(list, &copyAt{vertex: relay, pieces: has, at: min(0, b.at(relay.AsOf())), claims: relay.Owes[p.Short]})
+			list = append(list, b.copies.keep(copyAt{vertex: relay, pieces: has, at: min(0, b.at(relay.AsOf())), claims: relay.Owes[p.Short]}))
 		}
 	}
 	if b.fleet.Self != b.fleet.Ground {
@@ -138,7 +138,7 @@ func (b *Booking) listCopies(p *pieces.Patch) {
 				unsent = unsent.Minus(c.pieces)
 			}
 		}
-		list = append(list, &copyAt{vertex: b.vertices[b.fleet.Ground], pieces: unsent, at: -never})
+		list = append(list, b.copies.keep(copyAt{vertex: b.vertices[b.fleet.Ground], pieces: unsent, at: -never}))
 	}
 	a.copies = list
 }
@@ -156,7 +156,7 @@ func (b *Booking) addCopy(p *pieces.Patch, fresh copyAt) {
 			return
 		}
 	}
-	a.copies = append(a.copies, new(fresh))
+	a.copies = append(a.copies, b.copies.keep(fresh))
 }
 
 // lot is the pieces of a patch that just the same copies hold, so that one

@@ -21,6 +21,9 @@ func (b *Booking) occupy(relay *vertex, p *pieces.Patch, set span.Set, from, unt
 	if relay.used == nil || b.trial || until <= 0 {
 		return
 	}
+	if &relay.used[0] == &unused[0] {
+		relay.used = make([]int64, periods)
+	}
 	a := b.account(p)
 	if a.stays == nil {
 		a.stays = make([]stay, len(b.senders))

@@ -35,6 +35,9 @@ const (
 	periods = 1024
 )
 
+// unused is the vertex.used of every relay in which nothing is booked yet. It is never written.
+var unused = make([]int64, periods)
+
 // vertex is a site in a booking.
 type vertex struct {
 	*fleet.Site

@@ -75,6 +75,7 @@ type network struct {
 }
 
 func (n network) Plan() *contact.Plan        { return n.plan }
+func (n network) Router() *contact.Router    { return n.plan.Router([]contact.Node{relayNode}) }
 func (n network) Loads() []schedule.Load     { return n.loads }
 func (n network) Relays() []custody.RelayUse { return []custody.RelayUse{n.relay} }
 func (n network) Status() replica.Status     { return replica.Status{} }

@@ -97,25 +97,24 @@ func (v View) silentRelays() map[contact.Node]time.Time {
 // cutOffBy names the silent relays on the way to a site, if no planned route goes round them.
 func (v View) cutOffBy(site string) []string {
 	silent := v.silentRelays()
-	if len(silent) == 0 {
-		return nil
+	names, known := v.memo.cutOff[site]
+	if len(silent) == 0 || known {
+		return names
 	}
-	fleet := v.Ledger.Fleet()
-	if v.memo.routes == nil {
-		query := contact.Query{From: fleet.Spec.Ground.Node, At: v.now, Forwards: v.isRelay}
-		v.memo.routes = new(v.Network.Plan().Earliest(query))
-		query.AvoidLink = func(link contact.Link) bool { return !silent[link.To].IsZero() }
-		v.memo.detours = v.Network.Plan().Earliest(query)
-	}
-	if _, detour := v.memo.detours.Arrival(fleet.Node(site)); detour {
-		return nil
-	}
-	var names []string
-	for _, hop := range v.memo.routes.Path(fleet.Node(site)) {
+	fleet, router := v.Ledger.Fleet(), v.Network.Router()
+	to := fleet.Node(site)
+	query := contact.Query{From: fleet.Spec.Ground.Node, At: v.now, Onward: func(node contact.Node) []contact.Node { return router.Onward(node, to) }}
+	for _, hop := range router.Plan().Earliest(query).Path(to) {
 		if !silent[hop.To].IsZero() {
 			names = append(names, v.name(hop.To))
 		}
 	}
+	if query.AvoidLink = func(link contact.Link) bool { return !silent[link.To].IsZero() }; len(names) > 0 {
+		if _, detour := router.Plan().Earliest(query).Arrival(to); detour {
+			names = nil
+		}
+	}
+	v.memo.cutOff[site] = names
 	return names
 }
 

@@ -32,6 +32,7 @@ type Network interface {
 	Setback(to contact.Node, route []schedule.Hop) (time.Duration, bool)
 	Charter() message.Charter
 	Plan() *contact.Plan
+	Router() *contact.Router
 	Loads() []schedule.Load
 	Survey(contact.Link) (contact.Survey, bool)
 	Relays() []custody.RelayUse
@@ -89,10 +90,8 @@ type memo struct {
 	overdue  map[reportOf]bool
 	failures map[releaseOf]*ledger.Failure
 	silent   map[contact.Node]time.Time
-	// routes are the ground's, and detours those that go round the silent relays.
-	routes  *contact.Routes
-	detours contact.Routes
-	guesses map[guessKey]guess
+	cutOff   map[string][]string
+	guesses  map[guessKey]guess
 	// needed holds the ETAs of the steps that others need.
 	needed map[guessKey]*time.Time
 }
@@ -105,7 +104,7 @@ func (v *View) For(caller api.Caller) View {
 	}
 	view := *v
 	view.now = v.Network.Now().UTC().Truncate(time.Second)
-	view.caller, view.memo = caller, &memo{overdue: map[reportOf]bool{}, failures: map[releaseOf]*ledger.Failure{}, needed: map[guessKey]*time.Time{}, guesses: map[guessKey]guess{}}
+	view.caller, view.memo = caller, &memo{cutOff: map[string][]string{}, overdue: map[reportOf]bool{}, failures: map[releaseOf]*ledger.Failure{}, needed: map[guessKey]*time.Time{}, guesses: map[guessKey]guess{}}
 	return view
 }
 

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/content/digest"
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
+	"lodestar/internal/platform/lan"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	leastApart = 100
 	// leastLookahead is the shortest delay for which that is worth the exchanges between them.
 	leastLookahead = time.Second
+	// installing is the time over which such sites get their first apps. All at once, they would need twice the memory.
+	installing = setupTime / 8
 )
 
 // lookahead is how long sites can play without hearing of each other, or zero if they must share a world.
@@ -58,6 +62,19 @@ func (r *run) playApart(lookahead time.Duration) {
 	}
 }
 
+// stockGround puts every preinstalled release on each ground replica, so that all are saved at one moment. Were they
+// uploaded, the ground would plan each site again for each of its apps, and make patches that the exports then replace.
+func (r *run) stockGround() {
+	for _, app := range r.scenario.Apps {
+		for index := range lan.Replicas {
+			if len(app.Preinstalled) > 0 {
+				r.groundReplica(index).depot.Import([]digest.Sum{r.catalog.Release(app.Name, 0)}, mustStart)
+			}
+		}
+	}
+	r.world.Run(stride)
+}
+
 // at is the run that a site's nodes are in.
 func (r *run) at(site string) *run {
 	if part := r.parts[site]; part != nil {
@@ -66,12 +83,12 @@ func (r *run) at(site string) *run {
 	return r
 }
 
-// visit calls f in another's world: at once if that is r's own, and otherwise within the lookahead.
-func (r *run) visit(other *run, f func()) {
+// visit calls f in another's world: at once if that is r's own, and otherwise after a delay.
+func (r *run) visit(other *run, delay time.Duration, f func()) {
 	if other == r {
 		f()
 	} else {
-		r.world.Send(other.world, r.now(), f)
+		r.world.Send(other.world, r.now()+delay, f)
 	}
 }
 

@@ -279,9 +279,7 @@ func (r *run) openCustody(n *node, p *world.Process, site spec.Site, config cust
 		config.Bounds.Joined, config.Bounds.Crowded = 1, 1
 	}
 	trust := ring{Ring: keys.NewRing(r.authority.Private(site), installed), self: site.Node, adopted: n.adopted, stolen: &r.upgrades.stolen}
-	if r.spareKeys == 0 { // otherwise a real signature may be of a retired key
-		trust.signatures = r.signatures
-	}
+	trust.signatures, trust.rotates = r.signatures, r.spareKeys > 0
 	config.Trust, config.DecodePlan, n.ring = trust, r.decodePlan, trust.Ring
 	links := r.radio.Attach(p, link.Config{Self: site.Node, Ground: r.scenario.Fleet.Ground.Node, Plan: plan})
 	n.tap = r.tap(site.Node, r.corrupted(site.Name, p, links))

@@ -99,6 +99,10 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 		return
 	}
 	release = r.catalog.Release(op.App, op.Version)
+	if r.parts != nil && r.now() < 0 {
+		p.Post(func() { save(nil) }) // see stockGround
+		return
+	}
 	n.depot.Upload(release, func(err error) {
 		if err != nil {
 			save(err)
@@ -204,6 +208,9 @@ func (r *run) preinstall() error {
 		}
 		return failure
 	}
+	if r.parts != nil {
+		r.stockGround()
+	}
 	for i := range r.scenario.Apps {
 		if app := &r.scenario.Apps[i]; len(app.Preinstalled) > 0 {
 			pending++
@@ -217,7 +224,7 @@ func (r *run) preinstall() error {
 	if err := await("deploys"); err != nil {
 		return err
 	}
-	for _, cluster := range r.scenario.Fleet.Clusters {
+	for i, cluster := range r.scenario.Fleet.Clusters {
 		pending++
 		r.groundReplica(0).ground.Export(api.Administrator("installer"), cluster.Name, setupTime, func(cargo ground.Cargo, err error) {
 			if pending--; err != nil {
@@ -228,9 +235,9 @@ func (r *run) preinstall() error {
 				pending++
 				there := r.at(cluster.Name)
 				loaded := func(err error) {
-					there.visit(r, func() { pending, failure = pending-1, errors.Join(failure, err) })
+					there.visit(r, 0, func() { pending, failure = pending-1, errors.Join(failure, err) })
 				}
-				r.visit(there, func() { r.nodes[target].load(cargo, loaded) })
+				r.visit(there, installing/time.Duration(len(r.scenario.Fleet.Clusters))*time.Duration(i), func() { r.nodes[target].load(cargo, loaded) })
 			}
 		})
 	}

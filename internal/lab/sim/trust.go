@@ -22,10 +22,12 @@ type signatures struct {
 type signed struct {
 	by              contact.Node
 	data, signature uint64
+	// under is the hash of the key that it was checked with, in a run in which keys change.
+	under uint64
 }
 
 func (s *signatures) key(by contact.Node, data, signature []byte) signed {
-	return signed{by, maphash.Bytes(s.seed, data), maphash.Bytes(s.seed, signature)}
+	return signed{by: by, data: maphash.Bytes(s.seed, data), signature: maphash.Bytes(s.seed, signature)}
 }
 
 func (s *signatures) add(made signed) {
@@ -41,13 +43,15 @@ func (s *signatures) has(claimed signed) bool {
 	return made
 }
 
-// ring is a site's keys. It has signatures in a run in which they never change.
+// ring is a site's keys.
 type ring struct {
 	*keys.Ring
 	self       contact.Node
 	signatures *signatures
-	adopted    func(message.Charter)
-	stolen     *bool
+	// rotates is set if a real signature may be of a retired key. Each is then checked once with each key.
+	rotates bool
+	adopted func(message.Charter)
+	stolen  *bool
 }
 
 // Rules is what the ground goes by. The sites' checks do not use it.
@@ -67,12 +71,23 @@ func (r ring) Adopt(charter message.Charter) {
 
 func (r ring) Sign(data []byte) []byte {
 	signature := r.Ring.Sign(data)
-	if r.signatures != nil {
+	if !r.rotates {
 		r.signatures.add(r.signatures.key(r.self, data, signature))
 	}
 	return signature
 }
 
 func (r ring) Verify(from contact.Node, data, signature []byte) bool {
-	return r.signatures != nil && r.signatures.has(r.signatures.key(from, data, signature)) || r.Ring.Verify(from, data, signature)
+	claimed := r.signatures.key(from, data, signature)
+	if r.rotates {
+		claimed.under = maphash.Comparable(r.signatures.seed, r.SigningKey(from))
+	}
+	if r.signatures.has(claimed) {
+		return true
+	}
+	sound := r.Ring.Verify(from, data, signature)
+	if sound && r.rotates {
+		r.signatures.add(claimed)
+	}
+	return sound
 }

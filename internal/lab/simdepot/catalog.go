@@ -52,6 +52,7 @@ type Catalog struct {
 	computers scenario.Computers
 
 	versions map[string][]*release
+	edits    map[string][]*release // all of an app's but its first
 	releases map[digest.Short]*release
 	recipes  map[string]*patch
 	patches  sync.Map                // of *patch, by its id. Sites read it while the ground adds to it.
@@ -74,7 +75,7 @@ type release struct {
 func NewCatalog(s *scenario.Scenario) *Catalog {
 	c := &Catalog{
 		computers: s.Computers,
-		versions:  map[string][]*release{}, releases: map[digest.Short]*release{},
+		versions:  map[string][]*release{}, edits: map[string][]*release{}, releases: map[digest.Short]*release{},
 		recipes: map[string]*patch{}, ordered: map[string][]digest.Sum{},
 	}
 	deploys := s.Deploys()
@@ -105,7 +106,7 @@ func (c *Catalog) edit(base *release, name string, op *scenario.Op) *release {
 	if !r.history.Renews(r.version) {
 		return base
 	}
-	c.releases[r.id.Short()] = r
+	c.releases[r.id.Short()], c.edits[r.app] = r, append(c.edits[r.app], r)
 	return r
 }
 

@@ -109,9 +109,9 @@ func (d *Depot) lacks(r *release) int64 {
 	// Bytes that have gone never come back, so the nearest version on each side has the most.
 	least := r.size
 	var before, after *release
-	for _, id := range d.releases.order {
-		switch other := d.release(id); {
-		case other == nil || other.history != r.history:
+	for _, other := range slices.Concat(d.versions[r.app][:1], d.edits[r.app]) {
+		switch _, here := d.releases.items[other.id]; {
+		case !here:
 		case other.version < r.version && (before == nil || other.version > before.version):
 			before = other
 		case other.version > r.version && (after == nil || other.version < after.version):

@@ -32,6 +32,7 @@ type store struct {
 	lastUse       map[digest.Sum]uint64
 	// surplus, if set, asks for a newer kept.
 	surplus func()
+	asking  bool
 	sweep   *loop.Alarm
 }
 
@@ -147,8 +148,22 @@ func (s *store) use(id digest.Sum) (release func()) {
 		s.ended++
 		s.lastUse[id] = s.ended
 		if s.surplus != nil && s.pins[id] == 0 && !slices.Contains(s.kept, id) {
-			s.process.Post(s.surplus)
+			s.noteSurplus()
 		}
+	}
+}
+
+// noteSurplus gathers a large store's requests, since each has the ground list every release that it wants.
+func (s *store) noteSurplus() {
+	const large, gap = 5000, 10 * time.Minute
+	if len(s.order) < large {
+		s.process.Post(s.surplus)
+	} else if !s.asking {
+		s.asking = true
+		s.process.After(gap, func() {
+			s.asking = false
+			s.surplus()
+		})
 	}
 }
 
@@ -167,7 +182,7 @@ func (s *store) collect() {
 	for _, id := range s.ids() {
 		if !kept[id] && s.pins[id] == 0 && s.lastUse[id] <= s.keptAt {
 			if s.drop(id); s.surplus != nil {
-				s.process.Post(s.surplus)
+				s.noteSurplus()
 			}
 		}
 	}

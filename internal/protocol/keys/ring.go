@@ -85,6 +85,9 @@ func (r *Ring) Verify(from contact.Node, data, signature []byte) bool {
 	return ok && ed25519.Verify(member.Keys.Signing[:], data, signature)
 }
 
+// SigningKey is the one that Verify checks a site's signatures with, or zero.
+func (r *Ring) SigningKey(of contact.Node) [32]byte { return r.known.Load().members[of].Keys.Signing }
+
 // VerifyCharter reports whether the ground signed data, which holds charter,
 // with the key known here or with a later one that the authority has endorsed.
 // An earlier key is refused, or whoever stole one could undo its replacement.

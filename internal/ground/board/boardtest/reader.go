@@ -137,7 +137,7 @@ func checkTallies(b *board.Board, view status.View, search api.Search, rows []ap
 	}
 	for _, cluster := range clusters {
 		got["cluster "+cluster.Name] = cluster.Tally
-		if !slices.ContainsFunc(listed, func(c api.Cluster) bool { return asJSON(c) == asJSON(cluster.Cluster) }) {
+		if !slices.ContainsFunc(listed, func(c api.Cluster) bool { return c.Name == cluster.Name && asJSON(c) == asJSON(cluster.Cluster) }) {
 			return fmt.Errorf("the summary has the cluster %s, and the list %s", asJSON(cluster.Cluster), asJSON(listed))
 		}
 	}
