@@ -14,11 +14,13 @@ import (
 // Webhook is an address that is told of each alert as it begins and ends.
 type Webhook struct {
 	ID string `json:"id"`
-	// URL has any password masked.
+	// URL has any password masked, and the path of Slack's, which is its secret.
 	URL    string        `json:"url"`
 	Added  time.Time     `json:"added"`
 	Format WebhookFormat `json:"format,omitempty"`
 	Filter AlertFilter   `json:"filter,omitzero"`
+	// Unmatched are the filter's names and patterns that fit no app or cluster at present.
+	Unmatched []string `json:"unmatched,omitempty"`
 	// Headers has only their names.
 	Headers []string `json:"headers,omitempty"`
 	// Waiting counts the events that it has yet to take, and Dropped those that

@@ -239,3 +239,12 @@ These held: power cuts, restarts of all controllers, and a site of one computer;
 | `lostAtBothEnds` | Any three disk faults, or an override; any older generation | Each machine lost its disk or was away; only a generation in the backup |
 | `overtakenBeforeLoss` | A loss at any later time; anything that waits | A loss before status went back; one waits that is as new as any that had begun |
 | `asksForDeploy` | A cluster that forgot with no cause | One that lost disks |
+
+## Webhooks' formats
+At b24995d4, tried by someone other than their author. A real Alertmanager, a mock of PagerDuty, files with a BOM and CRLF, and three restarts held.
+
+| Find | Now |
+|---|---|
+| A misspelt `--cluster` or `--app` was taken in silence, so nobody would ever be called | `add`, `list` and the console warn while a pattern matches nothing |
+| `--kind 'a, b'` was refused for its space, and so were the other two | Spaces are dropped |
+| `list` and the console showed Slack's whole address, which is its secret | Its path is hidden |

@@ -121,9 +121,9 @@ func TestAWebhooksSecretsChangeAndWhatWaitsIsKept(t *testing.T) {
 	var first, second struct{ ID, Secret string }
 	must(0, json.Unmarshal([]byte(s.run(add+"--routing-key "+firstKey+" --kind rollout-halted --header authorization:first-token --header X-Team:nav -o json", 0)), &first))
 	s.run(add+"--routing-key "+firstKey, 3, "already")
-	s.run(add+"--routing-key "+otherKey+" --cluster venus", 0)
+	s.run(add+"--routing-key "+otherKey+" --cluster venus", 0, "venus, which no app or cluster matches")
 	s.run("alerts webhook remove "+duty.URL, 2, "give an ID")
-	s.run("alerts webhook add --format slack --cluster ma* "+chat.URL, 0)
+	s.run("alerts webhook add --format slack --cluster ma* "+chat.URL+"/private-path", 0)
 
 	s.run("deploy --cluster mars,moon --wave moon --manual -f "+writeApp(t, 1), 0)
 	s.run("rollout pause hello --cluster mars", 0)
@@ -149,7 +149,7 @@ func TestAWebhooksSecretsChangeAndWhatWaitsIsKept(t *testing.T) {
 		}
 	}
 
-	secrets := []string{first.Secret, second.Secret, firstKey, secondKey, "first-token", "second-token"}
+	secrets := []string{first.Secret, second.Secret, firstKey, secondKey, "first-token", "second-token", "private-path"}
 	shown := s.run("audit", 0, "update-webhook") + s.run("alerts webhook list -o json", 0, "Authorization") + s.run("alerts webhook list", 0, "kind=rollout-halted")
 	if slices.ContainsFunc(secrets, func(secret string) bool { return strings.Contains(shown, secret) }) {
 		t.Errorf("a secret is shown:\n%s", shown)
@@ -171,7 +171,7 @@ func TestConsoleAddsAndUpdatesAWebhook(t *testing.T) {
 	b.fill("Headers", "Authorization: Bearer wrong")
 	b.fill("Only these apps", "nav-*, hello")
 	b.confirm("Add")
-	b.sees("slack", "nav-*, hello", "401 Unauthorized")
+	b.sees("slack", "nav-*, hello", "Nothing matches nav-*", "401 Unauthorized")
 	b.press("Update webhook")
 	b.fill("Draw a new signing secret", " ")
 	b.fill("Headers", "Authorization: Bearer right")

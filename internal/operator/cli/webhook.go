@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -38,6 +39,11 @@ func newWebhookAdd(term *terminal) *cobra.Command {
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) (err error) {
 		if settings.Headers, settings.RoutingKey, err = secrets.read(); err != nil {
 			return err
+		}
+		for _, list := range [][]string{kinds, settings.Filter.Apps, settings.Filter.Clusters} {
+			for i := range list {
+				list[i] = strings.TrimSpace(list[i])
+			}
 		}
 		for _, kind := range kinds {
 			settings.Filter.Kinds = append(settings.Filter.Kinds, api.AlertKind(kind))
@@ -78,6 +84,7 @@ func newWebhookUpdate(term *terminal) *cobra.Command {
 }
 
 func printWebhook(term *terminal, done string, hook api.Webhook, secret string) error {
+	warnUnmatched(term, hook)
 	return term.print(struct {
 		api.Webhook
 		Secret string `json:"secret,omitempty"`
@@ -91,6 +98,12 @@ func printWebhook(term *terminal, done string, hook api.Webhook, secret string) 
 	})
 }
 
+func warnUnmatched(term *terminal, hook api.Webhook) {
+	if len(hook.Unmatched) > 0 {
+		fmt.Fprintf(term.err, "Warning: the filter of webhook %s has %s, which no app or cluster matches.\n", hook.ID, strings.Join(hook.Unmatched, ", "))
+	}
+}
+
 func findWebhook(ctx context.Context, client *api.Client, name string) (api.Webhook, error) {
 	hooks, err := client.Webhooks(ctx)
 	if err != nil {
@@ -99,7 +112,7 @@ func findWebhook(ctx context.Context, client *api.Client, name string) (api.Webh
 	address, _ := url.Parse(name) // nil matches none
 	switch hooks = slices.DeleteFunc(hooks, func(hook api.Webhook) bool { return hook.ID != name && hook.URL != address.Redacted() }); len(hooks) {
 	case 0:
-		return api.Webhook{}, exit.BadInput.Errorf("there is no such webhook; `lodestar alerts webhook list` shows them")
+		return api.Webhook{}, exit.BadInput.Errorf("there is no such webhook; `lodestar alerts webhook list` shows their IDs")
 	case 1:
 		return hooks[0], nil
 	}
@@ -112,6 +125,9 @@ func newWebhookList(term *terminal) *cobra.Command {
 		hooks, err := client.Webhooks(cmd.Context())
 		if err != nil {
 			return err
+		}
+		for _, hook := range hooks {
+			warnUnmatched(term, hook)
 		}
 		return term.print(hooks, func(w io.Writer) {
 			out := newTable(w, "ID", "URL", "FORMAT", "FILTER", "WAITING", "DROPPED", "FAILURE")

@@ -11,7 +11,8 @@ export function webhooksCard() {
   const hooks = read('webhooks');
   return hooks && card('Webhooks for alerts', button('Add a webhook', add), hooks.length === 0 ? empty('No one is told when an alert begins.') : table(hooks, hook => hook.id, {
     'Webhook': hook => h('code', hook.id), 'Address': hook => h('span.text', hook.url), 'Format': hook => hook.format,
-    'Only': hook => Object.values(hook.filter ?? {}).map(list => list.join(', ')).join('; ') || muted('every alert'), 'Waiting#': hook => hook.waiting,
+    'Only': hook => [Object.values(hook.filter ?? {}).map(list => list.join(', ')).join('; ') || muted('every alert'), ' ', hook.unmatched && badge('degraded', `Nothing matches ${hook.unmatched.join(', ')}`)],
+    'Waiting#': hook => hook.waiting,
     'State': hook => hook.failure ? [badge('failed', 'Failing'), ' ', hook.failure] : muted('no failure'),
     '': hook => [button('Update', () => update(hook), {'aria-label': `Update webhook ${hook.id}`}), ' ', button('Remove', () => remove(hook), {'aria-label': `Remove webhook ${hook.id}`})],
   }));
