@@ -18,6 +18,7 @@ type (
 	Duration    = spec.Duration
 	ConfigFile  = spec.File
 	Hooks       = spec.Hooks
+	SendAhead   = spec.SendAhead
 	OnFailure   = spec.OnFailure
 	OnSilence   = spec.OnSilence
 	OnUnknown   = spec.OnUnknown

@@ -78,6 +78,7 @@ type visitor struct {
 func (g *Ground) visiting(view status.View) *status.View {
 	v := &visitor{view.Group.(*detached), g, map[status.Subject]planner.Forecast{}, map[contact.Link]*contact.Survey{}, map[[2]digest.Sum]*int64{}}
 	view.Network, view.Planner, view.Prepare, view.Percent = v, v, v.prepare, v.percent
+	view.SentAhead = v.sentAhead
 	return &view
 }
 
@@ -119,6 +120,13 @@ func (v *visitor) Quote(guesses []custody.Guess) (forecasts []planner.Forecast) 
 		v.visit(func() { forecasts = append(forecasts, v.g.view.Planner.Quote(some)...) })
 	}
 	return forecasts
+}
+
+func (v *visitor) sentAhead(clusters []contact.Node, app string) (all []planner.Ahead) {
+	for some := range slices.Chunk(clusters, forecastsAVisit) {
+		v.visit(func() { all = append(all, v.g.sentAhead(some, app)...) })
+	}
+	return all
 }
 
 func (v *visitor) PatchSize(base, target digest.Sum) (int64, bool) {

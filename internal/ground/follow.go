@@ -137,11 +137,13 @@ func (f *follower) work(cluster string) (cost int) {
 	}
 	for _, pair := range pairs {
 		g.demands.update(pair, !work.whole)
+		g.prospects.update(pair)
 		g.retention.update(pair)
 		f.noteOffered(pair)
 		work.apps[pair.App] = true
 	}
 	g.retention.fetch()
+	g.planner.ReviewRoom(g.ledger.Fleet().Node(cluster))
 	// A pair that has gone is still among the offered, and its intents must be withdrawn.
 	for app := range offered {
 		if gone := g.ledger.Pair(cluster, app) == nil; gone || work.repost {

@@ -2,6 +2,7 @@ package ground
 
 import (
 	"lodestar/internal/content/patch/version"
+	"lodestar/internal/ground/ledger"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -18,6 +19,11 @@ func (g *Ground) readableBy(cluster string, app spec.App) spec.App {
 // keepsSignatures is false for a cluster that readableBy takes them out for.
 func (g *Ground) keepsSignatures(cluster string) bool {
 	return g.ledger.Fleet().Level(cluster) >= level.Third
+}
+
+// knowsSendAhead is false for a cluster that would drop what it is sent ahead, and that refuses the key rollout.sendAhead.
+func knowsSendAhead(fleet *ledger.Fleet, cluster string) bool {
+	return fleet.Level(cluster) >= level.Third
 }
 
 // storable takes out of a file's description what a replica on release 2.0 would not store.

@@ -56,7 +56,7 @@ func TestASharedPatchDoesNotYieldForOneClusterIfAnotherNeedsItSooner(t *testing.
 		window{a: 2, b: 10, start: 200, end: 230}, window{a: 2, b: 11, start: 60, end: 90}))
 	shared := net.patch(5 * mb)
 	net.ship(10, net.job("a", message.Urgent, shared))
-	net.ship(11, net.job("a", message.Routine, shared), net.job("b", message.Routine, net.patch(20*mb)), net.job("c", message.Routine, net.patch(100*mb)))
+	net.ship(11, net.job("a", message.Routine, shared), net.job("b", message.Routine, net.patch(56*mb)), net.job("c", message.Routine, net.patch(100*mb)))
 	net.mustArrive(11, shared, 90)
 	if net.mustArrive(10, shared, 230); net.count(2, sentAgain) > 0 {
 		t.Errorf("%d bytes crossed the trunk twice", net.count(2, sentAgain))

@@ -45,12 +45,15 @@ func (f *Fleet) Detach(r *Region) *Detached {
 	d.Restarts.Count *= d.heard() / f.heard()
 	for _, s := range d.Sites {
 		s.Onward, s.told, s.Jobs, s.Landed, s.Regions, s.Region = d.copies(s.Onward), nil, nil, nil, nil, nil
-		s.presumed, s.Ways = maps.Clone(s.presumed), maps.Clone(s.Ways)
+		s.presumed, s.Ways, s.Ahead = maps.Clone(s.presumed), maps.Clone(s.Ways), nil
 	}
 	for _, s := range d.Region.Clusters {
 		s.Region = d.Region
 		for _, j := range d.SiteOf[s].Jobs {
 			s.Jobs = append(s.Jobs, d.job(j, s))
+		}
+		for _, j := range d.SiteOf[s].Ahead {
+			s.Ahead = append(s.Ahead, d.job(j, s))
 		}
 	}
 	for _, s := range d.Sites {

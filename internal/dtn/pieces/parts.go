@@ -54,7 +54,7 @@ func (s *Store) KeepPart(key string, sealed []byte, done func(stored bool)) {
 		return
 	}
 	short := s.Used + needed - capacity
-	if int64(len(sealed)) > space-Overhead || needed > capacity/partShare || short > 0 && !s.evict(short, false) || s.config.Blobs.Put(partPrefix+key, sealed) != nil {
+	if int64(len(sealed)) > space-Overhead || needed > capacity/partShare || short > 0 && !s.evict(short, sentAhead) || s.config.Blobs.Put(partPrefix+key, sealed) != nil {
 		done(false)
 		return
 	}
@@ -85,7 +85,7 @@ func (s *Store) DropPart(key string) {
 // displaceParts frees the room that pieces need and parts have taken, from idle cache if it can.
 func (s *Store) displaceParts(space int64) {
 	short := func() int64 { return s.Used + space + s.PartSpace() - s.owner.Capacity() }
-	if len(s.parts) == 0 || short() <= 0 || s.evict(short(), false) {
+	if len(s.parts) == 0 || short() <= 0 || s.evict(short(), sentAhead) {
 		return
 	}
 	for len(s.parts) > 0 && short() > 0 {

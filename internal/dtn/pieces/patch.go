@@ -54,9 +54,12 @@ func (p *Patch) Space(pieces span.Set) int64 {
 	return Bytes(p.Size, pieces) + int64(pieces.Count())*Overhead
 }
 
-// Priority is the best at which any cluster wants the patch.
+// Unasked is the priority at which a patch that is sent ahead is wanted.
+const Unasked = message.Bulk + 1
+
+// Priority is the best at which any cluster wants the patch, and Unasked if none does.
 func (p *Patch) Priority() message.Priority {
-	best := message.Bulk
+	best := Unasked
 	for _, priority := range p.Wanted {
 		best = min(best, priority)
 	}

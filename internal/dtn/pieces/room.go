@@ -36,7 +36,7 @@ func CustodyLimit(capacity int64, priority message.Priority) int64 {
 // Shrink evicts cache until the pieces fit a smaller capacity, if they can.
 func (s *Store) Shrink() bool {
 	short := s.Used - s.owner.Capacity()
-	fits := short <= 0 || s.evict(short, true)
+	fits := short <= 0 || s.evict(short, anyCache)
 	s.displaceParts(0)
 	return fits
 }
@@ -51,7 +51,13 @@ func (s *Store) makeRoom(p *Patch, space int64, priority message.Priority, custo
 		return false
 	}
 	short := s.Used + space - s.owner.Capacity()
-	if short > 0 && !s.evict(short, custody) {
+	most := sentAhead
+	if custody {
+		most = anyCache
+	} else if p.idleness() >= Unasked {
+		most = unwanted
+	}
+	if short > 0 && !s.evict(short, most) {
 		return false
 	}
 	s.displaceParts(space)
@@ -73,24 +79,29 @@ func (s *Store) unlistedSpace() (total int64) {
 	return total
 }
 
-// evict frees cache for a piece, and reports whether it freed
-// enough. Cache that some cluster still lacks gives way only to custody.
-func (s *Store) evict(space int64, custody bool) bool {
+// eviction is how dear the cache may be that gives way. What some cluster has asked for and lacks gives way only to custody.
+type eviction uint8
+
+const (
+	unwanted eviction = iota
+	sentAhead
+	anyCache
+)
+
+// evict frees cache for a piece, and reports whether it freed enough.
+func (s *Store) evict(space int64, most eviction) bool {
 	target := s.Used - space
-	for _, evenWanted := range []bool{false, true} {
-		if evenWanted && !custody {
-			break
-		}
+	for kind := range most + 1 {
 		for fresh := false; s.Used > target; {
 			if len(s.victims) == 0 {
 				if fresh {
 					break
 				}
-				s.victims, fresh = s.listVictims(evenWanted), true
+				s.victims, fresh = s.listVictims(kind), true
 				continue
 			}
 			p := s.victims[len(s.victims)-1]
-			loose := s.evictable(p, evenWanted)
+			loose := s.evictable(p, kind)
 			if len(loose) == 0 {
 				s.victims = s.victims[:len(s.victims)-1]
 				continue
@@ -104,10 +115,10 @@ func (s *Store) evict(space int64, custody bool) bool {
 	return s.Used <= target
 }
 
-func (s *Store) evictable(p *Patch, evenWanted bool) span.Set {
+func (s *Store) evictable(p *Patch, kind eviction) span.Set {
 	loose := p.Held.Minus(p.Claims.all())
-	if !evenWanted {
-		for node := range p.Wanted {
+	for node, priority := range p.Wanted {
+		if kind == unwanted || kind == sentAhead && priority != Unasked {
 			loose = loose.Minus(s.owner.Lacks(node, p))
 		}
 	}
@@ -115,10 +126,10 @@ func (s *Store) evictable(p *Patch, evenWanted bool) span.Set {
 }
 
 // listVictims puts last what is least urgent, then largest or longest unused.
-func (s *Store) listVictims(evenWanted bool) []*Patch {
-	list := slices.DeleteFunc(sorted.Values(s.patches), func(p *Patch) bool { return len(s.evictable(p, evenWanted)) == 0 })
+func (s *Store) listVictims(kind eviction) []*Patch {
+	list := slices.DeleteFunc(sorted.Values(s.patches), func(p *Patch) bool { return len(s.evictable(p, kind)) == 0 })
 	slices.SortStableFunc(list, func(a, b *Patch) int {
-		if evenWanted {
+		if kind != unwanted {
 			return cmp.Or(cmp.Compare(a.Priority(), b.Priority()), cmp.Compare(a.Size, b.Size))
 		}
 		// What is wanted here is only presumed delivered, and a cluster that was deaf needs it first.
@@ -130,7 +141,7 @@ func (s *Store) listVictims(evenWanted bool) []*Patch {
 // idleness is a patch's priority, or beyond the worst if nobody wants it.
 func (p *Patch) idleness() message.Priority {
 	if len(p.Wanted) == 0 {
-		return message.Bulk + 1
+		return Unasked + 1
 	}
 	return p.Priority()
 }

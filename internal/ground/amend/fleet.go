@@ -1,6 +1,7 @@
 package amend
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -50,6 +51,9 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 		return Draft{}, err
 	}
 	for _, cluster := range fleet.Clusters {
+		if cluster.SendAhead != "" && !sendsAhead(draft.Charter.Ground().Level) {
+			return Draft{}, api.Errorf(api.Conflict, "sendAhead needs the ground at level %v, and nothing is sent ahead until then; see `lodestar levels`", level.Top)
+		}
 		if was, ok := old.Cluster(cluster.Name); ok {
 			member, _ := charter.Member(was.Node)
 			draft.compareCluster(was, cluster, member.Machines)
@@ -154,6 +158,9 @@ func (d *Draft) compareCluster(was, is spec.Cluster, chartered int) {
 	}
 	if is.Machines < was.Machines {
 		d.warn("%s goes on using machines %d and up until its controllers restart with the new node.yaml, and then gives them up with their data; `lodestar machines retire` gives one up at once", is.Name, is.Machines)
+	}
+	if was.SendAhead != is.SendAhead {
+		d.change("%s: sendAhead %s, from %s", is.Name, cmp.Or(is.SendAhead, spec.WhenIdle), cmp.Or(was.SendAhead, spec.WhenIdle))
 	}
 	if !maps.Equal(was.Labels, is.Labels) {
 		d.change("%s: labels %s, from %s", is.Name, api.LabelText(is.Labels), api.LabelText(was.Labels))

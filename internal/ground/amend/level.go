@@ -50,3 +50,5 @@ func hasBearers(l level.Level) bool { return l >= level.Third }
 func hasBuilders(l level.Level) bool { return l >= level.Third }
 
 func hasRetention(l level.Level) bool { return l >= level.Third }
+
+func sendsAhead(l level.Level) bool { return l >= level.Third }

@@ -122,6 +122,8 @@ type Generation struct {
 	Version string `cbor:"90,keyasint,omitempty"`
 	// Hotfix is set on the first of a submission's two generations.
 	Hotfix bool `cbor:"290,keyasint,omitempty"`
+	// Reach has the patterns of the clusters that its caller could have chosen. Its release is sent ahead to no other.
+	Reach []string `cbor:"320,keyasint,omitempty"`
 }
 
 // SpecOn is how a deploy runs on one of its clusters.

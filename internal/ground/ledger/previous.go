@@ -19,6 +19,8 @@ import (
 type rules interface {
 	// checkDeployer words a refusal, which the audit stores.
 	checkDeployer(caller api.Caller, app string, clusters, named []string) *api.Error
+	// reach is a generation's Reach.
+	reach(caller api.Caller, app string) []string
 	// admit takes out of a command what these rules do not act on.
 	admit(Command) Command
 	// auditCrew enters each of the crew's actions once.
@@ -90,6 +92,8 @@ func (previous) admit(command Command) Command {
 	}
 	return command
 }
+
+func (previous) reach(api.Caller, string) []string { return nil }
 
 func (previous) succession(*Site, message.Report) *succession { return nil }
 

@@ -91,7 +91,7 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 		Number: l.nextGeneration(submission.App), Action: submission.Action, By: caller.Name, Saved: now,
 		Message: submission.Message, Priority: submission.EffectivePriority(), Required: submission.Required,
 		Abandon: submission.Abandon, Clusters: clusters, Spec: submission.Spec, Specs: submit.Specs, Version: submission.Version,
-		Fingerprints: submit.Fingerprints, Sources: submission.Sources,
+		Fingerprints: submit.Fingerprints, Sources: submission.Sources, Reach: l.rules().reach(caller, submission.App),
 	}}
 	if draft.Generation.Waves, refusal = l.fleet.draftWaves(submission.App, submission.Waves, clusters); refusal != nil {
 		return Draft{}, refusal

@@ -12,9 +12,11 @@ import (
 // pairsASlice bounds one turn of planning.
 const pairsASlice = 256
 
+const restingRank = int(message.Bulk) + 1
+
 // rank is the priority that a pair's plan may bear on. It is below Bulk if the pair waits for nothing.
 func (one *pair) rank() int {
-	rank := int(message.Bulk) + 1
+	rank := restingRank
 	for _, intent := range one.Intents {
 		if intent.Open {
 			rank = min(rank, int(intent.Priority))
@@ -25,7 +27,7 @@ func (one *pair) rank() int {
 
 // rests reports whether a pair has nothing to ship, to build or to take back, whoever leads.
 func (one *pair) rests() bool {
-	return !one.stale && !one.building && !one.review && !one.Batched && len(one.path)+len(one.weighed)+len(one.Damaged) == 0 && len(one.jobs) == 0
+	return !one.stale && !one.building && !one.review && !one.Batched && len(one.path)+len(one.ahead)+len(one.weighed)+len(one.Damaged) == 0 && len(one.jobs) == 0
 }
 
 func (p *Planner) replanNow(one *pair) {
@@ -61,6 +63,7 @@ func (p *Planner) planStale(node contact.Node) (planned int) {
 		}
 		shipment.Jobs = append(shipment.Jobs, one.jobs...)
 	}
+	shipment.Ahead = p.listAhead(node, busy)
 	p.node.Ship(node, shipment)
 	return planned + len(busy)/4
 }

@@ -117,6 +117,8 @@ func (s *Server) addApps() {
 	read(s, "/v1/apps", "apps", "Name the apps", func(view status.View, _ nothing) ([]string, error) { return view.Apps() })
 	read(s, "/v1/status", "status", "What is desired and what was observed, for each app and cluster",
 		func(view status.View, in Selection) ([]api.Status, error) { return view.Status(in.query()) })
+	read(s, "/v1/ahead", "ahead", "The releases that clusters are sent in idle time, before any deploy asks for them",
+		func(view status.View, in Selection) ([]api.Ahead, error) { return view.Ahead(in.query()) })
 	read(s, "/v1/journeys", "explain", "Where an app's newest generation is, and what it waits for",
 		func(view status.View, in Selection) ([]api.Journey, error) { return view.Explain(in.query()) })
 	read(s, "/v1/history", "history", "An app's generations, newest first",

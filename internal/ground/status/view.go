@@ -55,6 +55,8 @@ type Subject struct {
 type View struct {
 	Ledger  *ledger.Ledger
 	Planner Planner
+	// SentAhead is the planner's Ahead for some clusters.
+	SentAhead func(clusters []contact.Node, app string) []planner.Ahead
 	// Prepare, if set, is told of the forecasts that the Planner is about to be asked for.
 	Prepare func([]Subject)
 	Network Network

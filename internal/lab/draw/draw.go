@@ -69,6 +69,7 @@ func New(seed uint64) (*Case, error) {
 		return nil, err
 	}
 	drawWorkshop(c)
+	drawNeverAhead(c)
 	return c, drawBearers(c)
 }
 

@@ -42,6 +42,8 @@ const (
 	Possible Promise = "possible"
 	// Budget is that no bearer carries more than its own.
 	Budget Promise = "budget"
+	// Unasked is that a release is sent ahead only where it may be, and cannot be read there.
+	Unasked Promise = "unasked"
 )
 
 // Finding is one broken promise.

@@ -206,7 +206,7 @@ func (c *commander) attemptOf(given *usage.Given, id string) attempt {
 			ground := n.ground
 			submit := func(err error) {
 				if err == nil {
-					ground.Submit(administrator, submission, func(saved api.Saved, err error) { done(saved, 0, err) })
+					ground.Submit(administrator, c.neverAhead.mark(submission), func(saved api.Saved, err error) { done(saved, 0, err) })
 				}
 			}
 			if submission.Release.IsZero() {

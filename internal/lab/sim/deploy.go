@@ -46,7 +46,7 @@ func (r *run) deploy(at time.Duration, submission api.Submission, then func(gene
 		}
 		ground := n.ground
 		submit := func(error) { // after a failed upload, the submission fails in turn
-			ground.Submit(administrator, submission, func(saved api.Saved, err error) {
+			ground.Submit(administrator, r.neverAhead.mark(submission), func(saved api.Saved, err error) {
 				r.world.Logger("lab").Info("deploying", "app", submission.App, "sites", submission.Targets.Clusters, "generation", saved.Generation, "error", err)
 				if r.history.submissions++; err == nil {
 					generation = saved.Generation

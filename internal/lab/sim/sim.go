@@ -64,8 +64,9 @@ type Script struct {
 	// AsWide has the fleet booked as a wide one is: in the smallest regions, and off the loop.
 	AsWide bool `json:",omitempty"`
 	// Rescues lets a crew override keepers of its own accord.
-	Rescues  bool      `json:",omitempty"`
-	Workshop *Workshop `json:",omitempty"`
+	Rescues    bool       `json:",omitempty"`
+	Workshop   *Workshop  `json:",omitempty"`
+	NeverAhead NeverAhead `json:",omitempty"`
 	// Standbys, if set, replaces the scenario's.
 	Standbys map[string]int `json:",omitempty"`
 }
@@ -155,6 +156,9 @@ type run struct {
 	// findings are those of the simulator's own checks.
 	findings []score.Finding
 
+	neverAhead  NeverAhead
+	aheadFailed bool
+
 	// files, if a test sets it, replaces every machine's.
 	files agent.DataFiles
 
@@ -220,7 +224,7 @@ func newRun(s *scenario.Scenario, options Options) *run {
 		s = new(*s)
 		s.Standbys = options.Standbys
 	}
-	s = options.Workshop.replace(s)
+	s = options.NeverAhead.replace(options.Workshop.replace(s))
 	w := world.NewEarly(options.Seed, setupTime)
 	w.LogTo(options.Log, options.Logged)
 	r := newWitnesses(newFleet(w, s, options.installedPlan(s), options.Seed))
@@ -230,6 +234,7 @@ func newRun(s *scenario.Scenario, options Options) *run {
 	r.catalog.Nominal, r.workshop = options.NominalCosts, options.Workshop
 	r.rescues, r.commanded, r.near = options.Rescues, len(options.Commands) > 0, options.Near
 	r.spareKeys, r.asWide = uint32(len(options.Rotations)), options.AsWide
+	r.neverAhead = options.NeverAhead
 	r.board = play.NewBoard(&r.log)
 	if ahead := lookahead(s, options); ahead > 0 {
 		r.playApart(ahead)
@@ -272,6 +277,7 @@ func (r *run) play(ctx context.Context, ambushes []Ambush) error {
 		r.rescue()
 		r.lookAtImages()
 		r.compareLedgers()
+		r.checkAhead()
 		r.noteKept()
 		if r.commanded {
 			r.commander.watchCommands()

@@ -59,10 +59,16 @@ func newStatus(term *terminal) *cobra.Command {
 			fmt.Fprintln(term.err, nothingDeployed)
 			return nil
 		}
-		return term.print(rows, func(io.Writer) {
+		// The rows are worth showing without it, and a ground of release 2.0 has none. An app on one cluster has no other to be sent to.
+		var ahead []api.Ahead
+		if len(rows) > 1 || len(query.Targets.Clusters)+len(query.Targets.Labels) > 0 {
+			ahead, _ = client.Ahead(cmd.Context(), query)
+		}
+		return term.print(withAhead(rows, ahead), func(io.Writer) {
 			shown, rest := cutRows(term, rows)
 			printStatus(term, shown)
 			rest()
+			printAhead(term, ahead)
 		})
 	})
 }

@@ -36,6 +36,7 @@ var siteKeys = map[string]string{
 var fleetKeys = map[string]string{
 	"relays.storage":            "The disk that it may use.\n\nNotices and its own state take 1%, and a fifth up to 32 MiB. Bulk work may fill 80% of the rest, routine 95%, and urgent all.",
 	"clusters.machines":         "How many agents, numbered from 0; at most 10,000.",
+	"clusters.sendAhead":        "`idle` (the default) lets it be sent its apps' newest releases before they are deployed there. `never` does not.",
 	"clusters.quota":            "The most content that it holds, counted once.",
 	"clusters.labels":           "What `-l key=value` selects.",
 	"clusters.machineAddresses": "One for each machine, so that agents can serve releases and metrics. Without them, agents only dial out.\n\nA node fetches from machines that you add only once it has started with the new `node.yaml`.",

@@ -20,6 +20,10 @@ type Shipment struct {
 	Again map[digest.Short]Stamp `cbor:"190,keyasint,omitempty"`
 	// FreeFor is the work that has a free route to the cluster, and so keeps off paid ones.
 	FreeFor contact.Carries `cbor:"230,keyasint,omitempty"`
+	// Ahead are the patches that it will probably need, which travel only in idle time. Each has just its
+	// id and size, so the cluster can store its pieces but cannot read them. A job that is no Goal
+	// has been stopped: its pieces stay where they are. Relays read these jobs, so they name no app.
+	Ahead []Job `cbor:"320,keyasint,omitempty"`
 }
 
 // TimeAnswer says when the ground had an inventory that asked for the time.

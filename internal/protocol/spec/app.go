@@ -187,6 +187,8 @@ type Rollout struct {
 	Probation Duration `cbor:"300,keyasint,omitempty" yaml:"probation" json:"probation,omitempty"`
 	// FailIf are rules on the app's metrics, any of which fails it on probation. Package rule reads them.
 	FailIf []string `cbor:"301,keyasint,omitempty" yaml:"failIf" json:"failIf,omitempty"`
+	// SendAhead is read only by the ground.
+	SendAhead SendAhead `cbor:"320,keyasint,omitempty" yaml:"sendAhead" json:"sendAhead,omitempty"`
 }
 
 // OnFailure says what follows a failed rollout.

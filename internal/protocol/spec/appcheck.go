@@ -135,6 +135,7 @@ func (a App) checkRollout() error {
 		a.checkProbation(),
 		a.checkSurge(),
 		oneOf("spec.rollout.onFailure", a.Rollout.OnFailure, Revert, Hold),
+		a.Rollout.SendAhead.check("spec.rollout.sendAhead"),
 		oneOf("spec.hooks.onUnknown", a.Hooks.OnUnknown, Fail, Continue),
 	)
 }

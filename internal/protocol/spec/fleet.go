@@ -76,8 +76,9 @@ type Cluster struct {
 	// Machines counts the agents, which are numbered from 0.
 	Machines int `yaml:"machines" json:"machines" cbor:"10,keyasint"`
 	// Quota bounds one copy of the cluster's content.
-	Quota  units.Size        `yaml:"quota" json:"quota" cbor:"11,keyasint"`
-	Labels map[string]string `yaml:"labels" json:"labels,omitempty" cbor:"12,keyasint,omitempty"`
+	Quota     units.Size        `yaml:"quota" json:"quota" cbor:"11,keyasint"`
+	Labels    map[string]string `yaml:"labels" json:"labels,omitempty" cbor:"12,keyasint,omitempty"`
+	SendAhead SendAhead         `yaml:"sendAhead" json:"sendAhead,omitempty" cbor:"320,keyasint,omitempty"`
 	// MachineAddresses, if given, lets agents fetch from each other.
 	MachineAddresses []Address `yaml:"machineAddresses" json:"-" cbor:"-"`
 }
@@ -244,7 +245,7 @@ func (c fleetCheck) relay(path string, relay Relay) error {
 }
 
 func (c fleetCheck) cluster(path string, cluster Cluster) error {
-	if err := c.site(path, cluster.Site, 1, lan.MostControllers); err != nil {
+	if err := cmp.Or(c.site(path, cluster.Site, 1, lan.MostControllers), cluster.SendAhead.check(path+".sendAhead")); err != nil {
 		return err
 	}
 	switch listed := len(cluster.MachineAddresses); {

@@ -3,6 +3,7 @@
 import {askForFile, askForLogs, restart} from '../actions/request.js';
 import {pause, promoteWave, reprioritise, resume, waive} from '../actions/steer.js';
 import {cancel, remove, rollBack} from '../actions/submit.js';
+import {aheadCard} from '../ahead.js';
 import {withQuery} from '../api.js';
 import {showAppFile} from '../appfile.js';
 import {h} from '../dom.js';
@@ -38,6 +39,7 @@ export function appPage(query) {
     heading(app, h('div.actions', button('App file', () => showAppFile(app)), actions(app, rows, chosen, waveOf))),
     rows.length > mostClusters && progressCard(app),
     h('div.columns.wide', clustersCard(rows, chosen, waveOf, query), card(`Journey to ${chosen.cluster}`, null, trip && journey(trip))),
+    aheadCard(app),
     requestsCard({app}),
     history && historyCard(app, rows, history),
   ];

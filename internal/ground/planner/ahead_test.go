@@ -1,0 +1,130 @@
+package planner
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/internal/dtn/contact"
+)
+
+// aheadRig has a canary, 10, and another cluster, 11, that both run a.
+type aheadRig struct {
+	*rig
+	room int64
+}
+
+func newAheadRig(t *testing.T) *aheadRig {
+	r := &aheadRig{newRig(t, map[string]int64{"a>b": 10 * mb, "b>c": 2 * mb, "a>c": 12 * mb, "Z>b": 15 * mb}), 1000 * mb}
+	r.planner.unpromised = func(contact.Node) int64 { return r.room }
+	r.ship(r.demand(11, "a", ""))
+	return r
+}
+
+// try deploys to the canary.
+func (r *aheadRig) try(intents string) {
+	d := r.demand(10, "a", intents)
+	r.planner.Set(d)
+	r.expect(Prospect{Release: d.Intents[len(d.Intents)-1].Release, Size: 100 * mb})
+}
+
+func (r *aheadRig) expect(prospect Prospect) {
+	prospect.Until = epoch.Add(10 * 24 * time.Hour).Unix()
+	r.planner.Expect(11, "app", prospect)
+	r.Run(time.Hour)
+}
+
+func (r *aheadRig) mustSend(t *testing.T, want string) {
+	t.Helper()
+	var names []string
+	for _, job := range r.planner.listAhead(11, []*pair{r.planner.cluster(11).pairs["app"]}) {
+		for _, patch := range job.Patches {
+			names = append(names, r.names[patch.ID.Short()])
+		}
+		if !job.Goal {
+			names = append(names, "stopped")
+		}
+	}
+	if got := strings.Join(names, " "); got != want {
+		t.Fatalf("%q is sent ahead, not %q, after building %v", got, want, r.built)
+	}
+}
+
+func TestAPromotionTakesThePatchesThatWereSentAhead(t *testing.T) {
+	r := newAheadRig(t)
+	r.try("b:routine")
+	r.atRelay("a>b", "b>c")
+	r.try("b:routine c:routine")
+	r.mustSend(t, "a>b b>c")
+	if got := r.ship(r.demand(11, "a", "c:routine")); got != "routine [a>b b>c]" || len(r.built) != 2 {
+		t.Fatalf("shipped %q, after building %v", got, r.built)
+	}
+	r.mustSend(t, "")
+}
+
+func TestALaterReleaseIsPatchedFromTheOneThatWasSentAhead(t *testing.T) {
+	r := newAheadRig(t)
+	r.try("b:routine")
+	r.atRelay("a>b")
+	r.planner.Set(r.demand(11, "a", "c:routine"))
+	r.planner.Expect(11, "app", Prospect{})
+	if r.Run(time.Hour); r.shipped(11) != "routine [a>b b>c]" {
+		t.Fatalf("shipped %q, after building %v", r.shipped(11), r.built)
+	}
+}
+
+func TestAClusterThatIsBehindGetsAPatchOfItsOwnAfterTheCanarys(t *testing.T) {
+	r := newAheadRig(t)
+	r.ship(r.demand(11, "Z", ""))
+	r.try("b:routine")
+	if r.mustSend(t, "Z>b"); !slices.Equal(r.built, []string{"a>b", "Z>b"}) {
+		t.Fatalf("built %v", r.built)
+	}
+}
+
+func TestSendingAheadKeepsToTheUnpromisedQuota(t *testing.T) {
+	r := newAheadRig(t)
+	r.try("b:routine")
+	r.atRelay("a>b", "b>c")
+	r.try("b:routine c:routine")
+	for _, c := range []struct{ room, sent int64 }{{11 * mb, 10 * mb}, {9 * mb, 0}, {12 * mb, 12 * mb}} {
+		r.room = c.room
+		r.planner.ReviewRoom(11)
+		r.Run(time.Second)
+		var sent int64
+		for _, ahead := range r.planner.Ahead(11, "") {
+			sent += ahead.Bytes
+		}
+		if sent != c.sent {
+			t.Errorf("with room for %d bytes, %d are sent", c.room, sent)
+		}
+	}
+}
+
+func TestWhatWasSentAheadStaysAfterAStopUntilItsTimeIsUp(t *testing.T) {
+	r := newAheadRig(t)
+	r.try("b:routine")
+	r.atRelay("a>b")
+	r.try("b:routine c:routine")
+	r.expect(Prospect{})
+	r.Run(9 * 24 * time.Hour)
+	r.mustSend(t, "a>b stopped")
+	r.Run(24 * time.Hour)
+	if r.mustSend(t, ""); len(r.planner.cluster(11).busy) > 0 {
+		t.Error("the pair does not rest")
+	}
+}
+
+func TestAClusterThatIsLeftBehindIsSentOnlySoMuch(t *testing.T) {
+	r, intents := newAheadRig(t), ""
+	r.planner.lookUp = allSent
+	for name := 'b'; name <= 'z'; name++ {
+		r.sizes[string([]rune{name - 1, '>', name})] = mb
+		intents += " " + string(name) + ":routine"
+		r.try(intents)
+	}
+	if ahead := r.planner.Ahead(11, "app"); len(ahead) != 1 || ahead[0].Bytes != mostAhead*mb || len(r.built) != 25 {
+		t.Errorf("it is sent %+v, after %d builds", ahead, len(r.built))
+	}
+}

@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+
+	"lodestar/api"
+)
+
+// rowAhead is a row of status in JSON, with what its cluster is being sent ahead.
+type rowAhead struct {
+	api.Status
+	Ahead *api.Ahead `json:"ahead,omitempty"`
+}
+
+func withAhead(rows []api.Status, ahead []api.Ahead) []rowAhead {
+	byRow, joined := map[[2]string]*api.Ahead{}, make([]rowAhead, len(rows))
+	for i, one := range ahead {
+		byRow[[2]string{one.App, one.Cluster}] = &ahead[i]
+	}
+	for i, row := range rows {
+		joined[i] = rowAhead{row, byRow[[2]string{row.App, row.Cluster}]}
+	}
+	return joined
+}
+
+func printAhead(term *terminal, ahead []api.Ahead) {
+	if len(ahead) == 0 {
+		return
+	}
+	fmt.Fprintln(term.out, "\nSent ahead, in idle time:")
+	shown, rest := cut(term, ahead, "rows", func(a, b api.Ahead) int { return cmp.Compare(b.Bytes-b.Arrived, a.Bytes-a.Arrived) })
+	out := newTable(term.out, "APP", "CLUSTER", "RELEASE", "ARRIVED")
+	for _, one := range shown {
+		arrived := size(one.Arrived) + " of " + size(one.Bytes)
+		if one.Stopped {
+			arrived += ", stopped"
+		}
+		out.row(one.App, one.Cluster, versioned(one.Release, one.Version), arrived)
+	}
+	out.end()
+	rest()
+}
