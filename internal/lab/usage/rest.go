@@ -72,7 +72,7 @@ func (p *placement) undelivered(look Look, status message.AppStatus) string {
 			break
 		}
 	}
-	rightlyStuck := status.Stuck && (p.mayStick(look, status) || p.overtakenBeforeLoss(status))
+	rightlyStuck := status.Stuck && (p.mayStick(look, status) || p.overtakenBeforeLoss(status) || p.belowFloor(status))
 	if status.State == message.RollingOut && !awaitsDecision(status) && !rightlyStuck {
 		return "its rollout has not ended"
 	}
@@ -90,6 +90,21 @@ func (p *placement) overtakenBeforeLoss(status message.AppStatus) bool {
 	back := first(p.looks, func(l Look) bool { return l.From > passed && l.app(p.app).Generation == status.Generation })
 	replaces := func(w message.Waiting) bool { return w.Generation >= newest }
 	return passed != Never && p.mayHaveForgotten(passed, back.From) && slices.ContainsFunc(status.Waiting, replaces)
+}
+
+// belowFloor reports whether a rollout must not go on since a waiting generation may have begun, for all that the
+// cluster can know: that was sent before a loss which took a new epoch, and status has named it only since.
+func (p *placement) belowFloor(status message.AppStatus) bool {
+	return slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool {
+		names := func(s message.AppStatus) bool {
+			return strings.Contains(s.Note, fmt.Sprintf("nothing starts until generation %d ", w.Generation))
+		}
+		in, named := p.intent(w.Generation), p.firstShown(names)
+		if in == nil || !names(status) || in.wave > 1 && w.Reason == message.ForResume {
+			return false
+		}
+		return p.mayHaveForgotten(in.From, named) && p.changedEpoch(in.From, named)
+	})
 }
 
 // awaitsDecision reports whether a cluster starts nothing of an app, since it may once have begun a generation that now waits.

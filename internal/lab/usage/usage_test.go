@@ -117,6 +117,14 @@ func returnToOldRecord(log *usage.Log, loss time.Duration) *message.AppStatus {
 	return showFromHour4(log, message.AppStatus{App: usage.Web, Generation: 1, State: message.RollingOut, Stuck: true, Waiting: waiting})
 }
 
+// stickBelowFloor has the rollout of generation 2 stuck in a new epoch, for generation 3, which never began.
+func stickBelowFloor(log *usage.Log, loss time.Duration) *message.AppStatus {
+	status := returnToOldRecord(log, loss)
+	status.Generation, status.Note = 2, "nothing starts until generation 3 or a newer one begins"
+	log.Looks[cluster][2].Report.Epoch = 2
+	return status
+}
+
 func showFromHour4(log *usage.Log, status message.AppStatus) *message.AppStatus {
 	look := usage.Look{From: 4 * hour, To: log.Now, Report: message.Report{Machines: 3, Apps: []message.AppStatus{status}}}
 	log.Looks[cluster][1].To = 3 * hour
@@ -181,7 +189,7 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 			l.Faults = []scenario.Fault{{At: 5 * hour, Kind: scenario.StaleDisk, Target: controller, By: either(excused, 4*hour, hour)}}
 			l.Processes[3].Data, l.Processes[3].Found = 3, false
 		}},
-		{"an old record's rollout stays only if a newer generation had begun", "has not ended", false, func(l *usage.Log, excused bool) {
+		{"with no floor, an old record's rollout stays only if a newer generation had begun", "has not ended", false, func(l *usage.Log, excused bool) {
 			if old := returnToOldRecord(l, 3*hour); !excused {
 				old.Generation = 2
 			}
@@ -192,6 +200,33 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 		{"an old record's rollout stays only for a generation that can follow it", "has not ended", false, func(l *usage.Log, excused bool) {
 			if returnToOldRecord(l, 3*hour); !excused {
 				l.Looks[cluster][1].Report.Apps[0].Generation = 4
+			}
+		}},
+		{"a floor is a generation from before the loss", "has not ended", false, func(l *usage.Log, excused bool) {
+			stickBelowFloor(l, either(excused, 3*hour, hour))
+		}},
+		{"a floor comes only after the loss", "has not ended", false, func(l *usage.Log, excused bool) {
+			stickBelowFloor(l, either(excused, 3*hour, 5*hour))
+		}},
+		{"a floor needs more lost disks than are borne", "has not ended", false, func(l *usage.Log, excused bool) {
+			if stickBelowFloor(l, 3*hour); !excused {
+				l.Faults = l.Faults[1:]
+			}
+		}},
+		{"a floor needs a new epoch", "has not ended", false, func(l *usage.Log, excused bool) {
+			if stickBelowFloor(l, 3*hour); !excused {
+				l.Looks[cluster][2].Report.Epoch = 0
+			}
+		}},
+		{"status names the floor, which waits", "has not ended", false, func(l *usage.Log, excused bool) {
+			if status := stickBelowFloor(l, 3*hour); !excused {
+				status.Note = strings.Replace(status.Note, "3", "30", 1)
+			}
+		}},
+		{"a wave that has not opened is no floor", "has not ended", false, func(l *usage.Log, excused bool) {
+			stickBelowFloor(l, 3*hour).Waiting[0].Reason = message.ForResume
+			if !excused {
+				l.Given[2].Targets[0].Wave, l.Given[2].Canaries = 2, []string{"mars"}
 			}
 		}},
 		{"an older generation starts only if neither end knows of the newer", "after a newer generation", false, func(l *usage.Log, excused bool) {
