@@ -328,3 +328,30 @@ func TestSamplesThatAreRefusedHoldUpNoOthers(t *testing.T) {
 		t.Errorf("%d samples were taken, with %+v, and %d callbacks ran at rest", len(taken), r.archives[0].Forwarded(), r.Events()-before)
 	}
 }
+
+func TestASiteThatLostItsWholeLogbookShowsAGap(t *testing.T) {
+	t.Parallel()
+	for _, wiped := range []bool{true, false} {
+		r := newRig(1, 1<<30)
+		r.sampleFor(61, 1)
+		r.room = 0
+		image := r.controllers[0].Disk().Snapshot()
+		r.recorder.Note(logbook.Event{Kind: logbook.Warning, Text: "never sent"})
+		r.sampleFor(120, 1)
+		for _, h := range r.controllers {
+			h.Kill()
+			if h.Disk().Restore(image); wiped {
+				h.Disk().Wipe()
+			}
+			h.Start()
+		}
+		r.binders[0].Lead(true)
+		r.connect()
+		r.room = 1 << 20
+		r.sampleFor(30, 1)
+		got := r.ask(0, r.question()).Events
+		if len(got) != 1 || got[0].Kind != "gap" || (got[0].Time.Sub(*got[0].Since)-2*time.Hour).Abs() > 2*time.Minute {
+			t.Errorf("wiped %v: %+v", wiped, got)
+		}
+	}
+}

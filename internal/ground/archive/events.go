@@ -93,6 +93,12 @@ func (q Question) read(kv disk.Reader, most int) (events []logbook.Event, all bo
 			events = append(events, logbook.Event{Kind: logbook.Gap, Since: page.From, Time: page.To, Text: "events cannot be read: " + err.Error()})
 		}
 		for _, event := range onPage {
+			// A site that remembers nothing cannot tell whether it is new. The archive can.
+			if event.Kind == logbook.Gap && event.Since == 0 {
+				if event.Since = shelf.LastSampleBefore(kv, q.Site, event.Time); event.Since == 0 {
+					continue
+				}
+			}
 			if id := (identity{event.Epoch, event.Number, event.Kind}); q.wants(event) && !seen[id] {
 				seen[id], events = true, append(events, event)
 			}

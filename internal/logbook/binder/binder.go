@@ -25,6 +25,8 @@ const (
 	eventDelay, eventsGap = 2 * time.Second, time.Minute
 	// samplesSpan is how long samples are gathered. A series' name costs as much as several of them.
 	samplesSpan = 10 * time.Minute
+	// copyTime, in wall time, is ample for a shelf that is empty to copy another.
+	copyTime = 10 * time.Second
 	// mostSeries are gathered at once.
 	mostSeries = 100_000
 	hour       = 60 * 60
@@ -71,6 +73,8 @@ type Binder struct {
 	samplesDue *loop.Alarm
 	// eventful has the sources and apps of the events since samples were last bound, and of the span before.
 	eventful [2]map[[2]string]bool
+	// sampled is set from this process's first sample.
+	sampled bool
 	// rolled is the end of the last hour that has its page.
 	rolled int64
 
@@ -160,7 +164,19 @@ func (b *Binder) Sample(at int64, readings []logbook.Reading) {
 			b.samples[r.Key] = append(earlier, logbook.Sample{Time: at, Value: r.Value})
 		}
 	}
-	b.samplesDue.Within(samplesSpan)
+	if b.samplesDue.Within(samplesSpan); !b.sampled {
+		b.sampled = true
+		b.loop.After(max(samplesSpan, loop.Wall(b.loop, copyTime)), func() { b.noteBlank(at) })
+	}
+}
+
+// noteBlank notes a gap if no sample leads up to this process's first. The site was then off, or has
+// lost what it wrote, and nothing else would show that: it has no numbers to miss.
+func (b *Binder) noteBlank(first int64) {
+	last := shelf.LastSampleBefore(b.config.KV, b.config.Link.Self(), first)
+	if b.leading && first-last > 2*int64(max(samplesSpan, logbook.SampleGap(b.loop)).Seconds()) {
+		b.Note(logbook.Event{Kind: logbook.Gap, Since: last, Time: first, Text: "the site has no record of this time: it was off, or has lost its disks"})
+	}
 }
 
 func (b *Binder) atContact() {

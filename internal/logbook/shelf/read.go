@@ -92,6 +92,19 @@ func Between(kv disk.Reader, site contact.Node, tier logbook.Tier, from, to int6
 	}
 }
 
+// LastSampleBefore is the end of the latest page that began well before some time, or 0. The
+// slack passes over the first pages of controllers that started together.
+func LastSampleBefore(kv disk.Reader, site contact.Node, time int64) (last int64) {
+	const slack = 5 * 60
+	for tier := logbook.Events + 1; tier < logbook.Tiers; tier++ {
+		for page := range Between(kv, site, tier, 0, time-slack) {
+			last = max(last, min(page.To, time))
+			break
+		}
+	}
+	return last
+}
+
 // StatesOf lists a site's.
 func StatesOf(kv disk.Reader, site contact.Node) []State {
 	return slices.Collect(scan[State](kv, fmt.Sprintf("%s%d/", statePrefix, site), ""))
