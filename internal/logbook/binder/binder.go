@@ -23,6 +23,8 @@ import (
 const (
 	// An event waits eventDelay for others. Pages of events are eventsGap apart, since each costs a parcel.
 	eventDelay, eventsGap = 2 * time.Second, time.Minute
+	// An event that reports tell of anyway waits for the next samples or contact, and at most routineDelay.
+	routineDelay = time.Hour
 	// samplesSpan is how long samples are gathered. A series' name costs as much as several of them.
 	samplesSpan = 10 * time.Minute
 	// copyTime, in wall time, is ample for a shelf that is empty to copy another.
@@ -111,7 +113,7 @@ func New(config Config) *Binder {
 	b := &Binder{config: config, loop: config.Loop, samples: logbook.Series{}, machines: map[int]*machine{}, disks: disks{}}
 	b.eventful[0] = map[[2]string]bool{}
 	b.Pen = logbook.NewPen(b.loop, b.now, b.addEvent)
-	b.eventsDue, b.samplesDue, b.sending = loop.NewAlarm(b.loop, b.bindEvents), loop.NewAlarm(b.loop, b.bindSamples), loop.NewAlarm(b.loop, b.send)
+	b.eventsDue, b.samplesDue, b.sending = loop.NewAlarm(b.loop, b.bindEvents), loop.NewAlarm(b.loop, b.bindAll), loop.NewAlarm(b.loop, b.send)
 	b.shelf = shelf.Open(shelf.Config{
 		Loop: b.loop, KV: config.KV, Limit: config.Limit, OnPage: b.shelved, OnCopies: b.acknowledge,
 		Send: func(to lan.Peer, message []byte) { config.Net.Send(to, lan.Logbook, message) },
@@ -120,7 +122,7 @@ func New(config Config) *Binder {
 		config.Net.Handle(lan.Logbook, b.shelf)
 	}
 	b.recallDisks()
-	config.Link.OnContact(b.atContact)
+	config.Link.OnContact(b.bindAll)
 	config.Link.Handle(message.KindPagesWanted, b.receiveWanted)
 	return b
 }
@@ -153,6 +155,10 @@ func (b *Binder) addEvent(event logbook.Event) {
 	if event.Kind != logbook.Run && event.Kind != logbook.Warning {
 		b.eventful[0][[2]string{event.Source, event.App}], b.eventful[0][[2]string{event.Source, ""}] = true, true
 	}
+	if event.Kind == logbook.MachineDown || event.Kind == logbook.MachineUp || event.Kind == logbook.Run {
+		b.eventsDue.Within(routineDelay)
+		return
+	}
 	b.eventsDue.Within(max(eventDelay, b.eventsNext-b.loop.Elapsed()))
 }
 
@@ -179,7 +185,7 @@ func (b *Binder) noteBlank(first int64) {
 	}
 }
 
-func (b *Binder) atContact() {
+func (b *Binder) bindAll() {
 	b.bindEvents()
 	b.bindSamples()
 	b.sendSoon()
