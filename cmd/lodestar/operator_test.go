@@ -21,12 +21,14 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
 )
 
-func (s *station) startMoon() {
+func (s *station) startMoon() { s.startCluster("moon") }
+
+func (s *station) startCluster(name string) {
 	for index := range 3 {
-		start(s.t, nil, "controller", "--config", s.config(fmt.Sprint("cluster/moon/controller/", index)))
+		start(s.t, nil, "controller", "--config", s.config(fmt.Sprint("cluster/", name, "/controller/", index)))
 	}
 	s.letAppsIn()
-	start(s.t, nil, "agent", "--config", s.config("cluster/moon/machine/0"))
+	start(s.t, nil, "agent", "--config", s.config("cluster/"+name+"/machine/0"))
 }
 
 // letAppsIn opens the directories to the user that an agent that is root runs apps as.
