@@ -31,6 +31,9 @@ type Difference struct {
 	Differing []string `json:"differing,omitempty"`
 	// TurnedBack are those of Differing whose newest generation is a rollback or a cancellation.
 	TurnedBack []string `json:"turnedBack,omitempty"`
+	// RevertedWith has, for each target where the app was reverted only because another of its group failed, that group's other apps.
+	// It should be sent again there with any of those.
+	RevertedWith map[string][]string `json:"revertedWith,omitempty"`
 	// Warnings are those of the spec itself, which hold even if nothing differs.
 	Warnings Warnings `json:"warnings,omitempty"`
 	// Retired are the clusters that the targets name and that have left the fleet. They are not among Targeted.
@@ -76,9 +79,24 @@ type Wanted struct {
 // DeployOf is the submission that an app file describes.
 func DeployOf(file spec.AppFile) Submission {
 	return Submission{
-		Action: Deploy, App: file.Metadata.Name, Targets: Targets(file.Spec.Targets), Release: file.Spec.Release, Version: file.Metadata.Version,
-		Spec: file.Spec.App, Required: file.Spec.Required, Secrets: file.Secrets,
+		Action: Deploy, App: file.Metadata.Name, Targets: TargetsOf(file), Release: file.Spec.Release, Version: file.Metadata.Version,
+		Spec: file.Spec.App, Required: file.Spec.Required, Secrets: file.Secrets, Waves: WavesOf(file),
 	}
+}
+
+// TargetsOf gives an app file's.
+func TargetsOf(file spec.AppFile) Targets { return Targets(file.Spec.Targets.Targets) }
+
+// WavesOf gives an app file's, or nil.
+func WavesOf(file spec.AppFile) *Waves {
+	if len(file.Spec.Targets.Waves) == 0 {
+		return nil
+	}
+	waves := &Waves{}
+	for _, labels := range file.Spec.Targets.Waves {
+		waves.First = append(waves.First, Targets{Labels: labels})
+	}
+	return waves
 }
 
 // Compare answers for each deploy in turn, and saves nothing.

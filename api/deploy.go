@@ -80,25 +80,38 @@ func (c *Client) DeployEach(ctx context.Context, submission Submission, artifact
 // DeployHotfix is DeployEach with the releases of its Hotfix too. artifacts is empty if the submission names a release that the ground has.
 func (c *Client) DeployHotfix(ctx context.Context, submission Submission, artifacts, fixes Artifacts, progress func(sent, total int64)) (Saved, error) {
 	submission.RequestID = cmp.Or(submission.RequestID, rand.Text())
-	if _, err := c.tryDeploy(ctx, submission, artifacts, fixes, true); err != nil {
+	if _, _, err := c.tryDeploy(ctx, submission, artifacts, fixes, trialOf{earnest: true}); err != nil {
 		return Saved{}, err
 	}
-	patient, distinct := *c, artifacts.name(&submission, fixes)
-	for _, artifact := range distinct {
-		patient.patience += time.Duration(artifact.UniqueSize()/slowestCopy) * time.Second
-	}
+	distinct := artifacts.name(&submission, fixes)
 	for round := 1; ; round++ {
-		for _, artifact := range distinct {
-			// A replica that has lost the release once may be unable to read what it stores.
-			if err := c.upload(ctx, c.home(artifact)+round-1, artifact, progress); err != nil {
-				return Saved{}, err
-			}
+		if err := c.uploadAll(ctx, distinct, round-1, progress); err != nil {
+			return Saved{}, err
 		}
-		saved, err := patient.Submit(ctx, submission)
+		saved, err := c.patientFor(distinct).Submit(ctx, submission)
 		if KindOf(err) != Incomplete || round == uploadRounds {
 			return saved, err
 		}
 	}
+}
+
+// uploadAll takes another replica in each round, since one that has lost a release once may be unable to read what it stores.
+func (c *Client) uploadAll(ctx context.Context, artifacts []*release.Artifact, round int, progress func(sent, total int64)) error {
+	for _, artifact := range artifacts {
+		if err := c.upload(ctx, c.home(artifact)+round, artifact, progress); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// patientFor is the client for a request that waits until some artifacts are on a second replica.
+func (c *Client) patientFor(artifacts []*release.Artifact) *Client {
+	patient := *c
+	for _, artifact := range artifacts {
+		patient.patience += time.Duration(artifact.UniqueSize()/slowestCopy) * time.Second
+	}
+	return &patient
 }
 
 // TryDeployEach answers as DeployEach would, and neither uploads nor saves anything.
@@ -108,13 +121,21 @@ func (c *Client) TryDeployEach(ctx context.Context, submission Submission, artif
 
 // TryDeployHotfix does the same for DeployHotfix.
 func (c *Client) TryDeployHotfix(ctx context.Context, submission Submission, artifacts, fixes Artifacts) (Saved, error) {
-	return c.tryDeploy(ctx, submission, artifacts, fixes, false)
+	saved, _, err := c.tryDeploy(ctx, submission, artifacts, fixes, trialOf{forecast: true})
+	return saved, err
 }
 
-func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts, fixes Artifacts, earnest bool) (Saved, error) {
+// trialOf says what a trial is for. forecast samples the artifacts, and the others are as in Trial.
+type trialOf struct {
+	forecast, earnest bool
+	with              []string
+}
+
+// tryDeploy also returns the sizes that its answer rests on.
+func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts, fixes Artifacts, kind trialOf) (Saved, []Sizes, error) {
 	distinct := artifacts.name(&submission, fixes)
 	if err := submission.Validate(); err != nil {
-		return Saved{}, err
+		return Saved{}, nil, err
 	}
 	ctx = WithPurpose(ctx, submission)
 	sizes := make([]Sizes, len(distinct))
@@ -124,45 +145,47 @@ func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts
 			sizes[i].Missing, err = l.uploader().Missing(ctx, artifact.Manifest)
 			return uploadError(err)
 		}); err != nil {
-			return Saved{}, err
+			return Saved{}, nil, err
 		}
 	}
-	try := func(sizes []Sizes, earnest bool) (Saved, error) {
-		if len(artifacts) == 0 { // only the hotfix is to be uploaded
-			return c.Try(ctx, Trial{Submission: submission, Further: sizes, Earnest: earnest})
+	try := func(sizes []Sizes, earnest bool) (Saved, []Sizes, error) {
+		trial := Trial{Submission: submission, Further: sizes, Earnest: earnest, With: kind.with}
+		if len(artifacts) > 0 { // otherwise only the hotfix is to be uploaded
+			trial.Size, trial.Missing, trial.Added, trial.Guess, trial.Further = sizes[0].Size, sizes[0].Missing, sizes[0].Added, sizes[0].Guess, sizes[1:]
 		}
-		return c.Try(ctx, Trial{Submission: submission, Size: sizes[0].Size, Missing: sizes[0].Missing, Added: sizes[0].Added, Guess: sizes[0].Guess, Further: sizes[1:], Earnest: earnest})
+		saved, err := c.Try(ctx, trial)
+		return saved, sizes, err
 	}
 	// What one replica lacks is only a guess at what a cluster lacks. It will do to let an upload begin.
-	guessed, err := try(sizes, false)
+	guessed, _, err := try(sizes, false)
 	switch {
-	case err == nil && earnest, KindOf(err) == Unavailable, KindOf(err) == Forbidden:
-		return guessed, err
+	case err == nil && !kind.forecast, KindOf(err) == Unavailable, KindOf(err) == Forbidden:
+		return guessed, sizes, err
 	case KindOf(err) == OverQuota:
 		least := slices.Clone(sizes)
 		for i := range least {
 			least[i].Missing = 0
 		}
-		guessed, _ = try(least, false)
+		guessed, _, _ = try(least, false)
 	}
 	for i, artifact := range distinct {
 		sizes[i].Added = map[string]int64{}
 		for _, base := range guessed.Bases {
 			if sizes[i].Added[base], err = c.added(ctx, artifact, base); err != nil {
-				return Saved{}, err
+				return Saved{}, nil, err
 			}
 		}
 	}
-	if earnest {
-		return try(sizes, true)
+	if !kind.forecast {
+		return try(sizes, kind.earnest)
 	}
 	sampled := slices.Clone(sizes)
 	for i, artifact := range distinct {
 		sampled[i].Guess = c.guess(ctx, artifact, sizes[i].Added)
 	}
 	// During an upgrade, the trial may reach a replica of release 2.0, which refuses the guesses.
-	if measured, err := try(sampled, false); KindOf(err) != Invalid {
-		return measured, err
+	if measured, _, err := try(sampled, false); KindOf(err) != Invalid {
+		return measured, sampled, err
 	}
 	return try(sizes, false)
 }

@@ -23,6 +23,8 @@ type Generation struct {
 	Priority   string    `json:"priority"`
 	Required   bool      `json:"required,omitempty"`
 	Abandon    bool      `json:"abandon,omitempty"`
+	// Change is the number of the one that it was saved in, if any.
+	Change uint64 `json:"change,omitempty"`
 	// Hotfix is set for the urgent one of two generations that were saved together.
 	Hotfix bool `json:"hotfix,omitempty"`
 	// Purge is set for a removal that deletes the data too.

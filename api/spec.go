@@ -29,6 +29,7 @@ type (
 	Runtime     = spec.Runtime
 	JobSchedule = spec.Schedule
 	Secrets     = spec.Secrets
+	Needs       = spec.Needs
 	Size        = units.Size
 	Stop        = spec.Stop
 	Volume      = spec.Volume

@@ -194,6 +194,8 @@ type Trial struct {
 	Further []Sizes `json:"further,omitempty"`
 	// Stored says that no upload will follow, so the ground must have a deploy's release already.
 	Stored bool `json:"stored,omitempty"`
+	// With names apps that will be saved with it, so that it may need them although the ground has never had them.
+	With []string `json:"with,omitempty"`
 	// Earnest marks the check before an upload, whose refusal is audited.
 	Earnest bool `json:"earnest,omitempty"`
 }
@@ -261,6 +263,8 @@ type Target struct {
 	Removal *Removal `json:"removal,omitempty"`
 	// Probation is set for a deploy that has one, if it has an ETA.
 	Probation *ProbationForecast `json:"probation,omitempty"`
+	// Group lists the other apps of its change that it begins and reverts with, as far as the caller may see.
+	Group []string `json:"group,omitempty"`
 	// HotfixETA is when a hotfix would run, if earlier versions' bytes make this urgent generation later than that.
 	HotfixETA *time.Time `json:"hotfixEta,omitempty"`
 	// QuotaLeft counts this generation as held.

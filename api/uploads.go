@@ -12,6 +12,7 @@ type AppFile struct {
 	Spec     spec.App `json:"spec"`
 	Required bool     `json:"required,omitempty"`
 	Targets  Targets  `json:"targets,omitzero"`
+	Waves    *Waves   `json:"waves,omitempty"`
 	// Release is set if the file names one that the ground has.
 	Release digest.Sum `json:"release,omitzero"`
 	// Secrets names those whose values the submission must give.

@@ -11,6 +11,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Each side states its own facts](own-facts.md)
 - [Going back, and not going on](going-back.md)
 - [An urgent change on what the cluster has](hotfix.md)
+- [A commit as one change](one-change.md)
 - [Raft without ticks](quiescent-raft.md)
 - [Reads on the protocol's own loop](reads.md)
 - [Splitting the ground's loop](splitting-the-loop.md)

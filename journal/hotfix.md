@@ -27,3 +27,4 @@ Drafting both purely was considered: every rule that reads a generation, a step 
 - **A refusal for waves was useless.** A canary that lacked the app could not try the hotfix, so I refused it. Four of the first 100 seeds met that. The canary's second generation now speaks for it.
 - **With both generations urgent, the planner skipped the fix,** as it skips any step that a later one of the same priority replaces. Two pairs of 677 waited 12 and 19 hours for it.
 - **A fix with a routine second generation can be worse than no hotfix.** Where the cluster had moved on, the change travelled as routine. The second now inherits the urgency once the ground has heard of that. Before it has heard, nothing tells it.
+- **A hotfix took two whole releases of quota** behind more than ten generations. The first generation's draft holds the second's release, to measure it, and the bound on a pair dropped that, since no step named it yet. A fresh draw of `day-small` was refused.

@@ -37,6 +37,7 @@ func (c *Controller) obstacle(a *tracked, r *app.Record, intent message.Intent) 
 	if reason, waits = r.Obstacle(intent, c.config.Depot.Has, c.reached); waits {
 		return reason, true
 	}
+	tie, tied := c.tiedUp(a, r, intent)
 	hooked, barred := r.RunsHook(intent), a.Known.Floor.Bars(intent.Generation)
 	switch {
 	case hooked && !barred && c.keeper.Site().Doubt.Open():
@@ -50,6 +51,8 @@ func (c *Controller) obstacle(a *tracked, r *app.Record, intent message.Intent) 
 		return message.ForFetch, true
 	case intent.Hotfix == nil && !c.view(a).NeedsMet(intent.Spec): // a hotfix keeps the needs of the version that runs
 		return message.ForNeed, true
+	case tied:
+		return tie, true
 	case r.Hook != nil || a.Known.Run.Runs.State == message.RunOpen || slices.ContainsFunc(slots, func(s *place.Slot) bool { return s.Hook.State.Open() && !c.unstoppable(s) }):
 		return message.ForHook, true
 	case r.Phase.InProgress() && !r.Behind() && !c.yields(a, r, intent, slots):

@@ -52,7 +52,7 @@ func (c *Controller) step(a *tracked) {
 	}
 	c.answerRestarts(a)
 	c.leaveOutside(a)
-	if r.Phase.Undecided() && c.judge(a, slots) || a.probation.review(slots) {
+	if r.Phase.Undecided() && c.judge(a, slots) || a.probation.review(slots) || c.followGroup(a) {
 		return
 	}
 	c.pursue(a)

@@ -20,8 +20,9 @@ func (c *Controller) touchUsers(used *tracked) {
 		return slices.Contains(version.Spec.Uses(), used.Name)
 	}
 	for _, a := range c.sorted {
-		needs := slices.ContainsFunc(a.Record.Waiting, func(w message.Intent) bool { return len(w.Spec.Needs) > 0 })
-		if needs || uses(a.Record.Version) || uses(a.Record.Good) {
+		needs := slices.ContainsFunc(a.Record.Waiting, func(w message.Intent) bool { return len(w.Spec.Needs) > 0 || !w.Ties.IsZero() })
+		_, grouped := a.Record.Group[used.Name]
+		if needs || grouped || uses(a.Record.Version) || uses(a.Record.Good) {
 			c.touch(a)
 		}
 	}

@@ -96,9 +96,9 @@ func checkReleases(submission api.Submission, clusters []string) *api.Error {
 
 // checkNeeds refuses a deploy that would wait for an app that the fleet has
 // never had.
-func (g *Ground) checkNeeds(caller api.Caller, submission api.Submission) *api.Error {
+func (g *Ground) checkNeeds(caller api.Caller, submission api.Submission, peers []string) *api.Error {
 	for _, name := range slices.Sorted(maps.Keys(submission.Spec.Needs)) {
-		if g.ledger.App(name) != nil || submission.Spec.Needs[name] == 0 {
+		if g.ledger.App(name) != nil || slices.Contains(peers, name) || submission.Spec.Needs[name] == 0 {
 			continue
 		}
 		known, _ := g.view.For(caller).Apps()

@@ -56,25 +56,31 @@ func asGiven(submission api.Submission) api.Submission {
 }
 
 func (g *Ground) submit(caller api.Caller, submission api.Submission, request ledger.Request, done func(api.Saved, error)) {
-	g.consider(caller, submission, request, true, done, func(submit ledger.Submit, foreign []digest.Sum) {
-		if len(foreign) > 0 {
-			done(api.Saved{}, errForeign(caller, foreign[0]))
-			return
-		}
-		save := func(submit ledger.Submit, err error) {
+	g.consider(caller, submission, request, done, func() {
+		g.prepare(caller, submission, nil, func(submit ledger.Submit, err error) {
 			if err != nil {
 				done(api.Saved{}, err)
 				return
 			}
 			g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, func(saved api.Saved, err error) {
 				if err == nil {
-					saved.Warnings = slices.Concat(saved.Warnings, submit.Warnings, status.HotfixWarnings(submission, saved))
+					saved = withWarnings(saved, submit)
 				}
 				done(saved, err)
 			}))
+		})
+	})
+}
+
+// prepare makes a submission ready for the log, with its releases on a majority. peers are the apps that are saved with it.
+func (g *Ground) prepare(caller api.Caller, submission api.Submission, peers []string, done func(ledger.Submit, error)) {
+	g.examine(caller, submission, peers, true, done, func(submit ledger.Submit, foreign []digest.Sum) {
+		if len(foreign) > 0 {
+			done(submit, errForeign(caller, foreign[0]))
+			return
 		}
 		if submission.Action != api.Deploy {
-			g.retention.checkKept(caller, submit, g.config.Node.Now().Unix(), save)
+			g.retention.checkKept(caller, submit, g.config.Node.Now().Unix(), done)
 			return
 		}
 		disown := func() {
@@ -84,12 +90,18 @@ func (g *Ground) submit(caller api.Caller, submission api.Submission, request le
 		}
 		g.checkRoom(submit, 0, disown, func(err error) {
 			if err != nil {
-				done(api.Saved{}, err)
+				done(submit, err)
 				return
 			}
-			g.secureAll(submit, g.secure, save)
+			g.secureAll(submit, g.secure, done)
 		})
 	})
+}
+
+// withWarnings adds what only the proposer knows.
+func withWarnings(saved api.Saved, submit ledger.Submit) api.Saved {
+	saved.Warnings = slices.Concat(saved.Warnings, submit.Warnings, status.HotfixWarnings(submit.Submission, saved))
+	return saved
 }
 
 func errForeign(caller api.Caller, id digest.Sum) error {
@@ -117,28 +129,24 @@ func (g *Ground) Try(caller api.Caller, trial api.Trial, done func(api.Saved, er
 
 func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request, done func(api.Saved, error)) {
 	submission := trial.Submission
-	g.consider(caller, submission, request, trial.Earnest, done, func(submit ledger.Submit, foreign []digest.Sum) {
-		var guessed []string
-		quote := func(submit ledger.Submit, err error) {
+	g.consider(caller, submission, request, done, func() {
+		g.prepareTrial(caller, trial, func(submit ledger.Submit, guessed []string, err error) {
 			if err != nil {
 				done(api.Saved{}, err)
 				return
 			}
 			var refusal *api.Error
 			targets, _ := g.ledger.Targets(submission)
-			describe(g, caller, len(targets), func(view status.View) (quoted api.Saved, _ error) {
-				var all []api.Saved
-				if all, refusal = view.Rehearse(submit); refusal == nil {
-					quoted = all[0]
-				}
+			describe(g, caller, len(targets), func(view status.View) (quoted []api.Saved, _ error) {
+				quoted, refusal = view.Rehearse(submit)
 				return quoted, nil
-			}, func(quoted api.Saved, err error) {
+			}, func(quoted []api.Saved, err error) {
 				switch {
 				case err != nil:
 					done(api.Saved{}, err)
 				case refusal == nil:
-					quoted.Bases, quoted.Warnings = guessed, slices.Concat(quoted.Warnings, submit.Warnings, status.HotfixWarnings(submission, quoted))
-					g.foreseeRemoval(submission, withDearest(quoted, submit.Dearest), done)
+					quoted[0].Bases = guessed
+					g.foreseeRemoval(submission, withDearest(withWarnings(quoted[0], submit), submit.Dearest), done)
 				case trial.Earnest:
 					submit.Refused = refusal
 					g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, done))
@@ -146,14 +154,26 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 					done(api.Saved{}, refusal)
 				}
 			})
-		}
-		sizes := append([]api.Sizes{{Release: submission.Release, Size: trial.Size, Missing: trial.Missing, Added: trial.Added, Guess: trial.Guess}}, trial.Further...)
+		})
+	})
+}
+
+// prepareTrial is prepare for releases that need not be here. guessed is as in asTold.
+func (g *Ground) prepareTrial(caller api.Caller, trial api.Trial, done func(_ ledger.Submit, guessed []string, _ error)) {
+	var guessed []string
+	submission, finish := trial.Submission, func(submit ledger.Submit, err error) { done(submit, guessed, err) }
+	g.examine(caller, submission, trial.With, trial.Earnest, finish, func(submit ledger.Submit, foreign []digest.Sum) {
+		sizes := append(slices.Clip(trial.Further), api.Sizes{Release: submission.Release, Size: trial.Size, Missing: trial.Missing, Added: trial.Added, Guess: trial.Guess})
 		measure := func(submit ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {
 			if submit.Refused == nil && !slices.Contains(foreign, id) && g.config.Depot.Has(id) {
 				g.measure(submit, id, done)
 				return
 			}
-			measured, unknown := asTold(sizes[max(slices.IndexFunc(sizes, func(s api.Sizes) bool { return s.Release == id }), 0)], submit.Measure.Bases)
+			told := sizes[len(sizes)-1]
+			if at := slices.IndexFunc(sizes, func(s api.Sizes) bool { return s.Release == id }); at >= 0 {
+				told = sizes[at]
+			}
+			measured, unknown := asTold(told, submit.Measure.Bases)
 			if submit.Measured(id, measured); guessed == nil {
 				guessed = unknown
 			}
@@ -161,20 +181,20 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 		}
 		switch {
 		case submission.Action != api.Deploy:
-			g.retention.checkKept(caller, submit, g.config.Node.Now().Unix(), quote)
+			g.retention.checkKept(caller, submit, g.config.Node.Now().Unix(), finish)
 			return
 		case trial.Stored && len(foreign) > 0:
-			done(api.Saved{}, errForeign(caller, foreign[0]))
+			finish(submit, errForeign(caller, foreign[0]))
 			return
 		case trial.Stored:
 			measure = g.secure
 		}
 		g.checkRoom(submit, min(max(trial.Missing, 0), release.MaxSize), func() {}, func(err error) {
 			if err != nil {
-				done(api.Saved{}, err)
+				finish(submit, err)
 				return
 			}
-			inTurn(submit, submit.Submission.Uploads(), quote, measure)
+			inTurn(submit, submit.Submission.Uploads(), finish, measure)
 		})
 	})
 }
@@ -212,10 +232,8 @@ func inTurn(submit ledger.Submit, releases []digest.Sum, done func(ledger.Submit
 	})
 }
 
-// consider answers a submission that is malformed or a retry, and otherwise
-// prepares it for the ledger, and finds its foreign releases. A dry run is not earnest,
-// and needs no signature, since whoever reviews a change seldom has the key.
-func (g *Ground) consider(caller api.Caller, submission api.Submission, request ledger.Request, earnest bool, done func(api.Saved, error), next func(ledger.Submit, []digest.Sum)) {
+// consider answers a submission that is malformed or a retry, and otherwise calls next once this replica is up to date.
+func (g *Ground) consider(caller api.Caller, submission api.Submission, request ledger.Request, done func(api.Saved, error), next func()) {
 	if err := submission.Validate(); err != nil {
 		g.loop.Post(func() { done(api.Saved{}, err) })
 		return
@@ -223,64 +241,69 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 	g.read(func(err error) {
 		if err != nil {
 			done(api.Saved{}, err)
-			return
-		}
-		if earlier, ok := g.ledger.Answered(request); ok {
+		} else if earlier, ok := g.ledger.Answered(request); ok {
 			g.saved(caller, submission.App, done)(outcome(earlier))
-			return
+		} else {
+			next()
 		}
-		// A target that is unknown now is refused even if the fleet gains it before the
-		// command is applied: nothing would have been checked, or sealed, for it.
-		clusters, unnamed := g.ledger.Targets(submission)
-		reuses := submission.Reuses()
-		if reuses && unnamed == nil {
-			submission, unnamed = g.ledger.Reuse(submission, clusters)
+	})
+}
+
+// examine finds out what the ledger needs to know of a submission, and its foreign releases. A dry run
+// is not earnest, and needs no signature, since whoever reviews a change seldom has the key.
+func (g *Ground) examine(caller api.Caller, submission api.Submission, peers []string, earnest bool, fail func(ledger.Submit, error), next func(ledger.Submit, []digest.Sum)) {
+	// A target that is unknown now is refused even if the fleet gains it before the
+	// command is applied: nothing would have been checked, or sealed, for it.
+	clusters, unnamed := g.ledger.Targets(submission)
+	reuses := submission.Reuses()
+	if reuses && unnamed == nil {
+		submission, unnamed = g.ledger.Reuse(submission, clusters)
+	}
+	submit := ledger.Submit{Submission: submission, Fingerprints: g.fingerprints(submission), Bare: slices.ContainsFunc(clusters, g.ledger.Fleet().IsBare)}
+	// The ledger does not check these, since its log may hold deploys from before the rules.
+	submit.Refused = cmp.Or(
+		caller.CheckTargets(submission.App, clusters, submission.Targets.Clusters), unnamed, caller.CheckPrivilege(submission.App, submission.Spec, clusters), g.checkNeeds(caller, submission, peers),
+		g.checkStaged(submission), g.ledger.CheckPurge(submission, clusters), g.ledger.CheckCancellation(submission, clusters, g.config.Node.Now().Unix()),
+		g.ledger.CheckLevels(submission, clusters), g.ledger.CheckLimits(submission, clusters),
+		g.ledger.Allows(ledger.Command{Submit: &submit}), checkReleases(submission, clusters))
+	var err error
+	if submit.Refused == nil {
+		submit.Specs, err = g.resolve(submission, clusters)
+	}
+	if err != nil {
+		fail(submit, err)
+		return
+	}
+	if secrets := slices.Collect(maps.Keys(submission.Secrets)); submit.Refused == nil && (submit.Specs != nil || submission.Spec.Derive() != spec.Derived{}) {
+		submit = g.derive(submit, clusters, func(_ string, app *spec.App) { app.Derived = app.Derive(secrets...) })
+	}
+	if submit.Refused == nil {
+		var refusal *api.Error
+		if submit, refusal = g.approve(submit, clusters, reuses); earnest || refusal == nil {
+			submit.Refused = cmp.Or(refusal, g.checkReturn(caller, submit))
+		} else {
+			submit.Warnings.Add(api.Warning{Kind: api.WarnUnsigned, Message: refusal.Message})
 		}
-		submit := ledger.Submit{Submission: submission, Fingerprints: g.fingerprints(submission), Bare: slices.ContainsFunc(clusters, g.ledger.Fleet().IsBare)}
-		// The ledger does not check these, since its log may hold deploys from before the rules.
-		submit.Refused = cmp.Or(
-			caller.CheckTargets(submission.App, clusters, submission.Targets.Clusters), unnamed, caller.CheckPrivilege(submission.App, submission.Spec, clusters), g.checkNeeds(caller, submission),
-			g.checkStaged(submission), g.ledger.CheckPurge(submission, clusters), g.ledger.CheckCancellation(submission, clusters, g.config.Node.Now().Unix()),
-			g.ledger.CheckLevels(submission, clusters), g.ledger.CheckLimits(submission, clusters),
-			g.ledger.Allows(ledger.Command{Submit: &submit}), checkReleases(submission, clusters))
-		if submit.Refused == nil {
-			submit.Specs, err = g.resolve(submission, clusters)
+	}
+	for _, cluster := range clusters {
+		var base digest.Sum
+		if pair := g.ledger.Pair(cluster, submission.App); pair != nil {
+			if base, _ = pair.Base(); len(pair.Steps) > 1 && g.away(cluster) {
+				submit.Away = append(submit.Away, cluster)
+			}
 		}
+		if !slices.Contains(submit.Measure.Bases, base) {
+			submit.Measure.Bases = append(submit.Measure.Bases, base)
+		}
+	}
+	submit.Measure.Bases = g.withHotfixBases(submit.Measure.Bases, submission, clusters)
+	g.seal(submit, func(submit ledger.Submit, err error) {
 		if err != nil {
-			done(api.Saved{}, err)
+			fail(submit, err)
 			return
 		}
-		if secrets := slices.Collect(maps.Keys(submission.Secrets)); submit.Refused == nil && (submit.Specs != nil || submission.Spec.Derive() != spec.Derived{}) {
-			submit = g.derive(submit, clusters, func(_ string, app *spec.App) { app.Derived = app.Derive(secrets...) })
-		}
-		if submit.Refused == nil {
-			var refusal *api.Error
-			if submit, refusal = g.approve(submit, clusters, reuses); earnest || refusal == nil {
-				submit.Refused = cmp.Or(refusal, g.checkReturn(caller, submit))
-			} else {
-				submit.Warnings.Add(api.Warning{Kind: api.WarnUnsigned, Message: refusal.Message})
-			}
-		}
-		for _, cluster := range clusters {
-			var base digest.Sum
-			if pair := g.ledger.Pair(cluster, submission.App); pair != nil {
-				if base, _ = pair.Base(); len(pair.Steps) > 1 && g.away(cluster) {
-					submit.Away = append(submit.Away, cluster)
-				}
-			}
-			if !slices.Contains(submit.Measure.Bases, base) {
-				submit.Measure.Bases = append(submit.Measure.Bases, base)
-			}
-		}
-		submit.Measure.Bases = g.withHotfixBases(submit.Measure.Bases, submission, clusters)
-		g.seal(submit, func(submit ledger.Submit, err error) {
-			if err != nil {
-				done(api.Saved{}, err)
-				return
-			}
-			g.hear(submit, clusters, func(submit ledger.Submit) {
-				g.foreign(caller, submit, func(foreign []digest.Sum) { next(submit, foreign) })
-			})
+		g.hear(submit, clusters, func(submit ledger.Submit) {
+			g.foreign(caller, submit, func(foreign []digest.Sum) { next(submit, foreign) })
 		})
 	})
 }

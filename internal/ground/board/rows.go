@@ -2,6 +2,7 @@ package board
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"lodestar/api"
@@ -39,7 +40,7 @@ func rowsOf(view status.View, entries []entry) []api.Status {
 			row.ETA = new(view.Now())
 		}
 		row.Verdict.Actions = view.Actions(row)
-		if row.Pending != "" && hidesClusters(view.Caller()) {
+		if row.Pending != "" && (hidesClusters(view.Caller()) || strings.Contains(row.Pending, status.WaitsForGroup) && hidesApps(view.Caller())) {
 			hideCanaries(view, &row)
 		}
 		rows[i] = row
@@ -51,7 +52,11 @@ func hidesClusters(caller api.Caller) bool {
 	return slices.ContainsFunc(caller.Grants, func(grant api.Grant) bool { return len(grant.Clusters) > 0 })
 }
 
-// hideCanaries has the view say again what a row waits for, since the board's words may name any cluster.
+func hidesApps(caller api.Caller) bool {
+	return slices.ContainsFunc(caller.Grants, func(grant api.Grant) bool { return len(grant.Apps) > 0 })
+}
+
+// hideCanaries has the view say again what a row waits for, since the board's words may name any cluster, or any app of its group.
 func hideCanaries(view status.View, row *api.Status) {
 	row.Pending, row.Verdict.Cause = "it has not begun", "it has not begun"
 	for _, own := range view.Rows([]ledger.Change{{Cluster: row.Cluster, App: row.App}}, false) {

@@ -124,6 +124,8 @@ type Generation struct {
 	Hotfix bool `cbor:"290,keyasint,omitempty"`
 	// Reach has the patterns of the clusters that its caller could have chosen. Its release is sent ahead to no other.
 	Reach []string `cbor:"320,keyasint,omitempty"`
+	// Change is the number of the Batch that it was saved in, if any.
+	Change uint64 `cbor:"291,keyasint,omitempty"`
 }
 
 // SpecOn is how a deploy runs on one of its clusters.

@@ -35,6 +35,9 @@ func contentOf(release digest.Sum, origin Generation) digest.Short {
 }
 
 func (u *update) noteFailure(pair *Pair, step Step) {
+	if step.Outcome.Why() == message.WithGroup {
+		return
+	}
 	app := u.apps[pair.App]
 	if content := u.content(pair.App, step); step.Origin != 0 && !step.misguided(pair) && !slices.Contains(app.Failures, content) {
 		app.Failures = lastOf(append(app.Failures, content), rememberedFailures)

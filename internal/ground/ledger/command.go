@@ -36,6 +36,7 @@ type Command struct {
 	Backup bool            `cbor:"14,keyasint,omitempty"`
 	Resume *api.Resumption `cbor:"40,keyasint,omitzero"`
 	Claims *api.Claims     `cbor:"85,keyasint,omitzero"`
+	Batch  *Batch          `cbor:"290,keyasint,omitzero"`
 
 	Found        *Founding                    `cbor:"20,keyasint,omitzero"`
 	Report       *Heard[message.Report]       `cbor:"21,keyasint,omitzero"`
@@ -103,22 +104,12 @@ func (u *update) operate() Result {
 func (u *update) perform() (Result, api.AuditEntry) {
 	switch {
 	case u.Submit != nil:
-		submission := u.Submit.Submission
-		clusters, _ := u.Targets(submission)
-		detail := submission.EffectivePriority().String()
-		if submission.Hotfix != nil {
-			detail += ", with a hotfix"
-		}
-		if submission.Abandon {
-			detail += ", waiving required generations"
-		}
-		if u.Submit.SignedBy != "" {
-			detail += ", signed by " + u.Submit.SignedBy
-		}
-		u.trimClaims(submission.App, 0) // a staged removal may have come due
+		entry := u.entryOf(*u.Submit)
+		u.trimClaims(entry.App, 0) // a staged removal may have come due
 		numbers, refusal := u.submit([]Submit{*u.Submit}, nil)
-		result := Result{Number: cmp.Or(numbers...), Refusal: refusal}
-		return result, api.AuditEntry{Action: string(submission.Action), App: submission.App, Clusters: clusters, Detail: detail}
+		return Result{Number: cmp.Or(numbers...), Refusal: refusal}, entry
+	case u.Batch != nil:
+		return u.saveBatch()
 	case u.Steer != nil:
 		entry := api.AuditEntry{Action: string(u.Steer.Verb), App: u.Steer.App, Clusters: u.Steer.Targets.Clusters}
 		if u.Steer.Priority != nil {
@@ -159,6 +150,22 @@ func (u *update) perform() (Result, api.AuditEntry) {
 		return u.administer(u.amend), api.AuditEntry{Action: "amend-fleet", Detail: u.Amend.Summary}
 	}
 	return Result{Refusal: api.Errorf(api.Invalid, "the request has no operation")}, api.AuditEntry{}
+}
+
+func (l *Ledger) entryOf(submit Submit) api.AuditEntry {
+	submission := submit.Submission
+	clusters, _ := l.Targets(submission)
+	detail := submission.EffectivePriority().String()
+	if submission.Hotfix != nil {
+		detail += ", with a hotfix"
+	}
+	if submission.Abandon {
+		detail += ", waiving required generations"
+	}
+	if submit.SignedBy != "" {
+		detail += ", signed by " + submit.SignedBy
+	}
+	return api.AuditEntry{Action: string(submission.Action), App: submission.App, Clusters: clusters, Detail: detail}
 }
 
 func (u *update) administer(operation func() *api.Error) Result {

@@ -48,7 +48,8 @@ func (l *Ledger) FailureOf(name string, release digest.Sum) (latest Failure, fou
 
 func (p *Pair) failedWhenTried(step Step) bool {
 	failed := step.Outcome.State == message.Failed || p.reverts(step)
-	return failed && step.Action == api.Deploy && step.Outcome.Why() != message.Untried
+	blameless := step.Outcome.Why() == message.Untried || p.RevertedWithGroup(step)
+	return failed && step.Action == api.Deploy && !blameless
 }
 
 func (l *Ledger) isFrom(pair *Pair, step Step, release digest.Sum) bool {

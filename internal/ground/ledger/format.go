@@ -55,6 +55,8 @@ func (c Command) Needs() Need {
 		return Need{fourthFormat, "raising the ground's level"}
 	case c.Submit != nil && c.Submit.Submission.Hotfix != nil:
 		return Need{fourthFormat, "a hotfix"}
+	case c.Batch != nil:
+		return Need{fourthFormat, "a change of several apps"}
 	case c.Steer != nil && c.Steer.Verb == api.Waive:
 		return Need{fourthFormat, "a waiver other than --abandon"}
 	case c.Alerting != nil && c.Alerting.Add != nil && c.Alerting.Add.Format != "":

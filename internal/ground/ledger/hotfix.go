@@ -144,16 +144,21 @@ func (l *Ledger) hotfixStep(pair *Pair, submit Submit, generation Generation) St
 		return Step{LastGood: true, Hotfix: &message.Hotfix{Undone: l.undone(pair, submission.Action == api.Rollback, generation.Saved)}}
 	}
 	measure := submit.measureOf(fix)
-	pair.holdBeside(fix, base.Release, measure)
+	pair.holdBeside(fix, measure)
 	return Step{
 		Origin: generation.Number, Release: fix, Size: measure.Size, Lacks: base.Lacks.With(base.Origin+1, generation.Number-1),
 		Hotfix: &message.Hotfix{Replaces: l.replaceable(pair, base)},
 	}
 }
 
-// holdBeside holds a release that branches off another.
-func (p *Pair) holdBeside(release, base digest.Sum, measure Measure) {
-	at := slices.IndexFunc(p.Holdings, func(h Holding) bool { return h.Release == base })
+// holdBeside holds a release after the holding that it adds least to, of those that it was measured against.
+func (p *Pair) holdBeside(release digest.Sum, measure Measure) {
+	at, least := -1, measure.Size
+	for i, holding := range p.Holdings {
+		if base := slices.Index(measure.Bases, holding.Release); base >= 0 && !holding.Release.IsZero() && measure.Added[base] <= least {
+			at, least = i, measure.Added[base]
+		}
+	}
 	_, held := p.Holding(release)
 	if held || at < 0 || at == len(p.Holdings)-1 {
 		p.hold(release, measure)

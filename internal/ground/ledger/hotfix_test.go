@@ -162,3 +162,14 @@ func TestTheGroundKnowsTheSettingsThatAHotfixLeftRunning(t *testing.T) {
 	app := d.SpecAsOf(d.Pair("a", lt.App), good, 3)
 	equal(t, "what runs", []any{good.Release, app.Command[0], app.Env["MODE"]}, []any{lt.Release(1), "./nav", "shut"})
 }
+
+func TestAHotfixBehindManyGenerationsTakesOnlyItsOwnQuota(t *testing.T) {
+	t.Parallel()
+	d := upgrading()
+	for version := range 12 {
+		d.SubmitAs(lt.Admin, lt.Deploy(3+version, "a"), lt.Size, 1)
+	}
+	before := d.Site("a").Used()
+	saved(t, d.SubmitAs(lt.Admin, hotfix(lt.Deploy(20, "a")), lt.Size, 1), 16)
+	equal(t, "the quota that it takes, with room to receive it", d.Site("a").Used()-before, 2)
+}

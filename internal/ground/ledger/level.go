@@ -48,6 +48,9 @@ func (l *Ledger) TakesHotfixes(site string) bool {
 	return l.fleet.Level(site) >= level.Third && l.LeaderDecides()
 }
 
+// TakesTies reports whether they know message.Ties and spec.App.Lacks.
+func (l *Ledger) TakesTies(site string) bool { return l.TakesHotfixes(site) }
+
 // LostRaise reports whether a cluster has said that it has a higher level than a restored ledger gives it.
 func (l *Ledger) LostRaise(name string) bool {
 	site := l.sites[name]

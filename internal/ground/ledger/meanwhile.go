@@ -18,9 +18,12 @@ func (l *Ledger) meanwhile(pair *Pair, step Step, needs map[string]uint64) uint6
 	}
 	last := pair.Newest()
 	waits, longer := step.NotBefore > step.Saved, step.NotBefore > max(step.Saved, last.NotBefore)
+	if len(step.Ties.Group) > 0 { // the group before it may run while this one is on its way, but need not be sent for that
+		waits, longer = true, longer || len(last.Ties.Group) == 0
+	}
 	if step.Needs && step.Action == api.Deploy {
 		origin, _ := l.Generation(pair.App, last.Origin)
-		before := origin.SpecOn(pair.Cluster).Needs
+		before := last.NeedsWith(origin)
 		for app, need := range needs {
 			if other := l.Pair(pair.Cluster, app); app != pair.App && (other == nil || !other.Provides(need)) {
 				had, named := before[app]

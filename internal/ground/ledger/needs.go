@@ -16,6 +16,11 @@ func (s Step) Meets(need uint64) bool {
 	return !s.Removes() && !s.Lacks.Has(need) && (message.Meets(s.Generation, s.Origin, need) || slices.Contains(s.Repeats, need))
 }
 
+// NeedsWith is all that must have run before the step begins, given the deploy whose spec it has.
+func (s Step) NeedsWith(origin Generation) spec.Needs {
+	return origin.Spec.Needs.AtLeast(s.Ties.Awaits)
+}
+
 // mostRepeats bounds Step.Repeats, and repeatSearch the steps that are read to find them.
 const mostRepeats, repeatSearch = 8, 64
 
@@ -50,7 +55,7 @@ func (l *Ledger) lacksNeed(pair *Pair, step Step, now int64) bool {
 		return false
 	}
 	origin, _ := l.Generation(pair.App, step.Origin)
-	for app, need := range origin.SpecOn(pair.Cluster).Needs {
+	for app, need := range step.NeedsWith(origin) {
 		other := l.Pair(pair.Cluster, app)
 		if app == pair.App || other != nil && l.everMet(other, need) {
 			continue
@@ -175,7 +180,7 @@ func (c circle) waiter() (app string) {
 
 func (c circle) needsOf(pair *Pair, step Step) map[string]uint64 {
 	if origin, saved := c.Generation(pair.App, step.Origin); saved {
-		return origin.SpecOn(pair.Cluster).Needs
+		return step.NeedsWith(origin)
 	}
 	return c.others[pair.App].needs
 }

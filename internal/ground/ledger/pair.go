@@ -56,7 +56,7 @@ type Step struct {
 	// marks one whose number the cluster had given to another intent.
 	Lost    bool `cbor:"46,keyasint,omitempty"`
 	Clashed bool `cbor:"47,keyasint,omitempty"`
-	// Needs is set if its spec waits for other apps.
+	// Needs is set if its spec or its Ties wait for other apps.
 	Needs bool `cbor:"40,keyasint,omitempty"`
 	// Repeats, Blank and Guess are its intent's.
 	Repeats []uint64      `cbor:"220,keyasint,omitempty"`
@@ -66,9 +66,10 @@ type Step struct {
 	Meanwhile uint64 `cbor:"59,keyasint,omitempty"`
 	// Yields is set if it was saved above the first level. While it is held back, the step before it is then needed.
 	Yields bool `cbor:"58,keyasint,omitempty"`
-	// Hotfix is its intent's, and Lacks its spec's.
+	// Hotfix and Ties are its intent's, and Lacks its spec's.
 	Hotfix *message.Hotfix  `cbor:"290,keyasint,omitzero"`
 	Lacks  spec.Generations `cbor:"291,keyasint,omitempty"`
+	Ties   message.Ties     `cbor:"292,keyasint,omitzero"`
 }
 
 func (s Step) clashes(status message.AppStatus) bool {
@@ -296,7 +297,7 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 		Remove: step.Removes(), Purge: step.Purge,
 		Revision: step.Revision, Paused: step.HeldBack(), NotBefore: step.NotBefore, Wave: step.Wave, Blank: step.Blank, Guess: step.Guess,
 	}
-	intent.Hotfix, intent.Spec.Lacks = step.Hotfix, step.Lacks
+	intent.Hotfix, intent.Ties, intent.Spec.Lacks = step.Hotfix, step.Ties, step.Lacks
 	for i := range pair.Steps {
 		if earlier := &pair.Steps[i]; earlier.Purge && earlier.Generation < step.Generation && !earlier.Settled() && !earlier.HeldBack() && earlier.NotBefore <= step.Saved {
 			intent.LastPurge, intent.PurgeRevision = earlier.Generation, earlier.Revision

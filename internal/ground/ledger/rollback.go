@@ -86,6 +86,9 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 		return Step{}, api.Errorf(api.Conflict, "the ground no longer keeps the release of generation %d of %s; deploy it again", target.Origin, pair.App)
 	}
 	step := Step{Origin: target.Origin, Release: target.Release, Size: target.Size, Lacks: target.Lacks}
+	if deployed, _ := l.Step(pair.Cluster, pair.App, target.Origin); !deployed.ran() && !target.ran() { // it may never have had what it needs
+		step.Ties.Awaits = deployed.Ties.Awaits
+	}
 	if submission.To == 0 {
 		step.Guess = l.guess(target)
 	}

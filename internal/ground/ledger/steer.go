@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -28,6 +29,8 @@ func (u *update) revise(pair *Pair, generation uint64, change func(*Step)) bool 
 		step.Revision, step.Revised = max(step.Revision+1, pair.ReportedRevision(generation)+1, revisionAt(u.Time)), u.Time
 	// A purge's pause is sent even while it waits for its wave, so that it outlasts the ledger.
 	case step.HeldBack() != was.HeldBack(), step.After != was.After, !slices.Equal(step.Blank, was.Blank), !slices.Equal(step.Wave.Gate, was.Wave.Gate), step.Purge && step.Paused != was.Paused:
+		step.Revision, step.Revised = step.Revision+1, u.Time
+	case !maps.Equal(step.Ties.Awaits, was.Ties.Awaits), !maps.Equal(step.Ties.Group, was.Ties.Group):
 		step.Revision, step.Revised = step.Revision+1, u.Time
 	}
 	u.saveStep(pair, *step)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"lodestar/api"
 	"lodestar/internal/content/depot"
@@ -35,7 +36,12 @@ type Submit struct {
 	Further map[digest.Short]Measure `cbor:"90,keyasint,omitempty"`
 	// SignedBy names the signer of a deploy, for the audit log.
 	SignedBy string `cbor:"280,keyasint,omitempty"`
+	// Described is as in api.Member.
+	Described []string `cbor:"290,keyasint,omitempty"`
 
+	member membership
+	// alike is sameCode, worked out once for a draft.
+	alike func() []uint64
 	// hotfix is HotfixBases, in the Submit that stands for the first of a hotfix's generations.
 	hotfix map[string]Step
 }
@@ -92,6 +98,7 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 		Message: submission.Message, Priority: submission.EffectivePriority(), Required: submission.Required,
 		Abandon: submission.Abandon, Clusters: clusters, Spec: submission.Spec, Specs: submit.Specs, Version: submission.Version,
 		Fingerprints: submit.Fingerprints, Sources: submission.Sources, Reach: l.rules().reach(caller, submission.App),
+		Change: submit.member.change,
 	}}
 	if draft.Generation.Waves, refusal = l.fleet.draftWaves(submission.App, submission.Waves, clusters); refusal != nil {
 		return Draft{}, refusal
@@ -102,6 +109,7 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 	if draft.Generation.Waves != nil {
 		draft.Generation.Waves.Hearing = submit.Hearing
 	}
+	submit.alike = sync.OnceValue(func() []uint64 { return l.sameCode(submission, draft.Generation.Number) })
 	parts := l.firstWaves(draft.Generation.Waves)
 	for _, cluster := range draft.Generation.Clusters {
 		pair, left, refusal := l.draftPair(caller, submit, draft.Generation, cluster, parts[cluster])
@@ -183,7 +191,8 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		step = l.hotfixStep(pair, submit, generation)
 	case submission.Action == api.Deploy:
 		submit.Measure = submit.measureOf(submission.ReleaseFor(cluster))
-		step = Step{Origin: generation.Number, Release: submission.ReleaseFor(cluster), Size: submit.Measure.Size}
+		step = Step{Origin: generation.Number, Release: submission.ReleaseFor(cluster), Size: submit.Measure.Size, Ties: l.ties(pair, submit)}
+		step.Lacks = l.lacks(pair, step.Release, generation.Number, submit.alike)
 	case submission.Action != api.Remove:
 		if step, refusal = l.restoration(pair, submission, generation.Saved); refusal != nil {
 			return nil, 0, refusal
@@ -201,11 +210,11 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	if !submission.NotBefore.IsZero() {
 		step.NotBefore = submission.NotBefore.Unix()
 	}
-	step.Team, step.Needs = origin.Spec.Team, len(origin.Spec.Needs) > 0 && step.Hotfix == nil
+	step.Team, step.Needs = origin.Spec.Team, len(origin.Spec.Needs) > 0 && step.Hotfix == nil || !step.Ties.IsZero()
 	if step.Origin != 0 {
 		step.Version = origin.Version
 	}
-	step.Meanwhile, step.Yields = l.meanwhile(pair, step, origin.SpecOn(cluster).Needs), true
+	step.Meanwhile, step.Yields = l.meanwhile(pair, step, step.NeedsWith(origin)), true
 	step.Hash = intentOf(pair, step, origin).Hash()
 
 	if step.Priority, refusal = l.permit(caller, submission, pair, step, origin); refusal != nil {
@@ -215,7 +224,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		return nil, 0, refusal
 	}
 	if step.Needs && step.Action == api.Deploy {
-		if refusal = l.checkCircle(pair, origin.SpecOn(cluster).Needs); refusal != nil {
+		if refusal = l.checkCircle(pair, step.NeedsWith(origin)); refusal != nil {
 			return nil, 0, refusal
 		}
 	}
@@ -223,7 +232,9 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	if !step.Release.IsZero() {
 		pair.hold(step.Release, submit.Measure)
 	}
-	pair.spill(pair.Silent() || slices.Contains(submit.Away, cluster))
+	if step.Hotfix == nil { // no step names the second generation's release yet
+		pair.spill(pair.Silent() || slices.Contains(submit.Away, cluster))
+	}
 	quotaLeft, refusal = l.fits(pair)
 	return pair, quotaLeft, refusal
 }

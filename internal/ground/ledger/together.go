@@ -22,7 +22,9 @@ func (u *update) submit(submits []Submit, drafted func(app string, draft Draft))
 			}
 			for _, part := range parts {
 				draft, refusal := u.Draft(*u.Caller, part, u.Time)
-				if refusal != nil {
+				if refusal != nil && len(submits) > 1 && !Overtaken(refusal) {
+					return api.Errorf(refusal.Kind, "%s: %s", part.Submission.App, refusal.Message)
+				} else if refusal != nil {
 					return refusal
 				}
 				if drafted != nil {
@@ -30,11 +32,14 @@ func (u *update) submit(submits []Submit, drafted func(app string, draft Draft))
 				}
 				u.save(part, draft)
 				u.trimClaims(part.Submission.App, draft.Generation.Number)
+				if part.member.change != 0 && part.Submission.Action == api.Deploy && !draft.Generation.Hotfix {
+					u.retie(part.Submission.App, draft.Generation)
+				}
 			}
 			u.claimDeployed(submit.Submission)
 			numbers = append(numbers, u.apps[submit.Submission.App].Newest)
 		}
-		return nil
+		return u.checkPruned(*u.Caller, submits)
 	})
 	return numbers, refusal
 }

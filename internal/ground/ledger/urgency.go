@@ -28,9 +28,12 @@ func LaneOf(data []byte) Lane {
 			Submission api.Submission `cbor:"1,keyasint"`
 		} `cbor:"5,keyasint"`
 		Steer cbor.RawMessage `cbor:"6,keyasint"`
+		Batch struct {
+			Urgent bool `cbor:"4,keyasint"`
+		} `cbor:"290,keyasint"`
 	}](data)
 	switch {
-	case command.Steer != nil, command.Submit != nil && command.Submit.Submission.IsUrgent():
+	case command.Steer != nil, command.Batch.Urgent, command.Submit != nil && command.Submit.Submission.IsUrgent():
 		return UrgentLane
 	case command.Caller != nil:
 		return OperatorsLane

@@ -1,5 +1,56 @@
 package ledger
 
+import (
+	"slices"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/spec"
+)
+
+// A deploy of an earlier release has a new number and old code. spec.App.Lacks keeps it from meeting a need for what came between.
+
+// vintageSearch bounds the generations that are read for that. Older ones are taken to have had other releases.
+const vintageSearch = 32
+
+// lacks is the Step.Lacks of a deploy that is about to join the pair. alike is sameCode.
+func (l *Ledger) lacks(pair *Pair, release digest.Sum, number uint64, alike func() []uint64) spec.Generations {
+	if _, held := pair.Holding(release); !held || !l.TakesTies(pair.Cluster) || pair.App == spec.SelfApp {
+		return nil
+	}
+	read := 0
+	for step := range l.past(pair) {
+		if read++; read > vintageSearch {
+			break
+		} else if step.Release != release {
+			continue
+		}
+		lacks, from := step.Lacks, step.Origin+1
+		for _, same := range append(slices.Clip(alike()), number) {
+			if same >= from {
+				lacks, from = lacks.With(from, same-1), same+1
+			}
+		}
+		return lacks
+	}
+	return nil
+}
+
+// sameCode lists an app's latest generations that brought no other release than a deploy's, oldest first.
+func (l *Ledger) sameCode(deploy api.Submission, before uint64) (numbers []uint64) {
+	releases, read := deploy.AllReleases(), 0
+	for generation := range l.History(deploy.App, before) {
+		if step, _ := l.Step(generation.Clusters[0], deploy.App, generation.Number); generation.Hotfix || step.Origin == 0 || slices.Contains(releases, step.Release) {
+			numbers = append(numbers, generation.Number)
+		}
+		if read++; read == vintageSearch {
+			break
+		}
+	}
+	slices.Reverse(numbers)
+	return numbers
+}
+
 // vintage is the last generation up to which the step has all the code. Of two steps, the one with the lower has the older code.
 func (s Step) vintage() uint64 {
 	if len(s.Lacks) > 0 {

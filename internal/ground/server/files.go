@@ -60,7 +60,7 @@ func readSpec(_ context.Context, in *file) (api.AppFile, error) {
 	}
 	return api.AppFile{
 		App: parsed.Metadata.Name, Version: parsed.Metadata.Version, Spec: parsed.Spec.App, Required: parsed.Spec.Required, Secrets: slices.Sorted(maps.Keys(parsed.Spec.Secrets)),
-		Targets: api.Targets(parsed.Spec.Targets), Release: parsed.Spec.Release,
+		Targets: api.TargetsOf(parsed), Waves: api.WavesOf(parsed), Release: parsed.Spec.Release,
 	}, nil
 }
 

@@ -94,6 +94,13 @@ func (p paged) page() api.Page { return api.Page{From: p.From, Limit: p.Limit} }
 func (s *Server) addApps() {
 	write(s, http.MethodPost, "/v1/generations", "submit", "Save a deploy, rollback, removal or cancellation", s.ground.Submit)
 	write(s, http.MethodPost, "/v1/trials", "try", "Forecast a submission without saving it", s.ground.Try)
+	write(s, http.MethodPost, "/v1/changes", "apply", "Save several submissions or none, or undo such a change", s.ground.SaveChange)
+	type changeOf struct {
+		Change uint64 `query:"change"`
+	}
+	read(s, "/v1/changes", "change", "The generations of one change, and their outcomes", func(view status.View, in changeOf) (api.ChangeRecord, error) {
+		return view.Change(in.Change)
+	})
 	write(s, http.MethodPost, "/v1/steerings", "steer", "Pause, resume or hasten a generation, or open its next wave", s.ground.Steer)
 	write(s, http.MethodPost, "/v1/requests", "ask", "Save a one-off: logs, a file, a restart, or a change to a machine", s.ground.Ask)
 	read(s, "/v1/requests", "requests", "The latest one-offs and their answers; with a limit of 1, their logs too",

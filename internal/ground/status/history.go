@@ -50,27 +50,37 @@ func (v View) History(app string, page api.Page) ([]api.Generation, error) {
 	from, limit := bounds(page)
 	history, read := []api.Generation{}, 0
 	for generation := range v.Ledger.History(app, from) {
-		entry := api.Generation{
-			Generation: generation.Number, Action: generation.Action, By: generation.By, Time: api.Unix(generation.Saved),
-			Message: generation.Message, Priority: generation.Priority.String(), Required: generation.Required, Abandon: generation.Abandon, Hotfix: generation.Hotfix,
-		}
 		read += len(generation.Clusters)
-		for _, cluster := range generation.Clusters {
-			if v.sees(app, cluster) {
-				entry.Clusters = append(entry.Clusters, v.outcome(app, cluster, generation))
-			}
-		}
-		if len(entry.Clusters) == 0 {
+		entry, seen := v.generation(app, generation)
+		if !seen {
 			continue
 		}
-		entry.Release = common(entry.Clusters, func(o api.Outcome) string { return o.Release })
-		entry.Version = common(entry.Clusters, func(o api.Outcome) string { return o.Version })
-		entry.Purge = entry.Clusters[0].Purge
 		if history = append(history, entry); len(history) == limit || read >= mostOutcomes {
 			break
 		}
 	}
 	return history, nil
+}
+
+// generation is false if the caller may see none of its clusters.
+func (v View) generation(app string, generation ledger.Generation) (api.Generation, bool) {
+	entry := api.Generation{
+		Generation: generation.Number, Action: generation.Action, By: generation.By, Time: api.Unix(generation.Saved),
+		Message: generation.Message, Priority: generation.Priority.String(), Required: generation.Required, Abandon: generation.Abandon,
+		Hotfix: generation.Hotfix, Change: generation.Change,
+	}
+	for _, cluster := range generation.Clusters {
+		if v.sees(app, cluster) {
+			entry.Clusters = append(entry.Clusters, v.outcome(app, cluster, generation))
+		}
+	}
+	if len(entry.Clusters) == 0 {
+		return entry, false
+	}
+	entry.Release = common(entry.Clusters, func(o api.Outcome) string { return o.Release })
+	entry.Version = common(entry.Clusters, func(o api.Outcome) string { return o.Version })
+	entry.Purge = entry.Clusters[0].Purge
+	return entry, true
 }
 
 const clashed = "the cluster has another intent under this number, which the ground had lost; deploy again"

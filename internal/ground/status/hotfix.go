@@ -18,6 +18,7 @@ const worthAHotfix = 2 * time.Minute
 // Rehearse describes what some submissions would save, up to the first that is refused.
 func (v View) Rehearse(submits ...ledger.Submit) (quoted []api.Saved, refusal *api.Error) {
 	var hotfix *api.Saved
+	v.memo.arrivals = map[ledger.Change]time.Time{}
 	refusal = v.Ledger.Rehearse(v.caller, submits, v.now.Unix(), func(before *ledger.Ledger, app string, draft ledger.Draft) {
 		view := v
 		if view.Ledger = before; before != v.Ledger {
@@ -30,6 +31,7 @@ func (v View) Rehearse(submits ...ledger.Submit) (quoted []api.Saved, refusal *a
 			quoted = append(quoted, saved)
 		}
 	})
+	alignGroups(quoted, v.memo.arrivals)
 	return quoted, refusal
 }
 

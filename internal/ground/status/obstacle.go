@@ -56,7 +56,7 @@ func (v View) obstacleOf(pair *ledger.Pair, step ledger.Step, app spec.App) (lon
 	}
 	need := v.needsOf(pair, app)
 	need.halted = false // what it needs may be the next thing to be deployed, so only a report halts it
-	longest = longest.or(need)
+	longest = longest.or(need).or(v.groupWait(pair, step))
 	for i, required := range requiredBefore(pair, step) {
 		longest = longest.or(v.behind(pair, required, i == 0))
 	}
@@ -109,6 +109,8 @@ func provider(pair *ledger.Pair, generation uint64) (step ledger.Step, hopeless 
 	switch newest := pair.Newest(); {
 	case newest.Removes():
 		return step, "is being removed there"
+	case newest.Action == api.Deploy && newest.Lacks.Has(generation):
+		return step, "has other code than is wanted there"
 	case newest.Outcome.State == message.Failed:
 		return step, "has failed there"
 	}

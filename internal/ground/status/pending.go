@@ -56,7 +56,7 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 			if v.Ledger.BehindLost(pair, step, waiting.Reason) {
 				return "a required generation that the ground has lost must settle first, unless --abandon waives it", false
 			}
-			if wait.halted || v.awaitsFetch(pair, step) && waiting.Reason == message.ForTime {
+			if wait.halted || waiting.Reason == message.ForGroup && wait.reason != "" || v.awaitsFetch(pair, step) && waiting.Reason == message.ForTime {
 				return wait.reason, wait.halted
 			}
 			if wait.reason != "" && (waiting.Reason == message.ForRequired || waiting.Reason == message.ForRelease && v.Ledger.Courier(pair, v.Network).Holds(step)) {
@@ -127,7 +127,7 @@ func pauseMissed(pair *ledger.Pair, step ledger.Step) bool {
 // unmetNeed says which app a step needs that is not on its way to the generation needed.
 func (v View) unmetNeed(pair *ledger.Pair, step ledger.Step) string {
 	origin, _ := v.Ledger.Generation(pair.App, step.Origin)
-	needs := origin.SpecOn(pair.Cluster).Needs
+	needs := step.NeedsWith(origin)
 	for _, app := range slices.Sorted(maps.Keys(needs)) {
 		if other := v.Ledger.Pair(pair.Cluster, app); app != pair.App && (other == nil || !other.Provides(needs[app])) {
 			if _, hopeless := provider(other, needs[app]); hopeless != "" {

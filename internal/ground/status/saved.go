@@ -63,6 +63,12 @@ func (v View) addTarget(saved *api.Saved, pair *ledger.Pair, step ledger.Step, g
 		ends := v.plannedEnd(pair, step, app, forecast)
 		target.ETA, target.Forecast = v.notPast(ends), v.describe(pair, step, ends, forecast)
 		target.Probation = v.forecastProbation(step.Action, app, target)
+		if v.memo.arrivals != nil { // the planner knows nothing of a draft, so the ones that follow must not ask it
+			v.memo.needed[guessKey{cluster: pair.Cluster, app: pair.App, generation: step.Generation}] = target.ETA
+			if arrives, known := v.arrival(pair, step, forecast); known {
+				v.memo.arrivals[ledger.Change{Cluster: pair.Cluster, App: pair.App}] = arrives
+			}
+		}
 		target.HotfixETA = v.hotfixETA(pair, step, app, target.ETA, forecast)
 	}
 	if !pair.Begun(step) {
@@ -111,7 +117,7 @@ func (v View) target(pair *ledger.Pair, step ledger.Step, generation ledger.Gene
 	if step.Withdraws(before) && !before.Settled() && !pair.Begun(before) {
 		target.Withdraws = before.Generation
 	}
-	target.Paused = step.Paused && !pair.Begun(step)
+	target.Paused, target.Group = step.Paused && !pair.Begun(step), v.groupOf(pair, step)
 	if wait := v.obstacleOf(pair, step, v.specOf(pair, step, generation)); !step.Settled() {
 		target.Waits, target.Behind = wait.reason, firstRequired(pair, step)
 	}
@@ -138,6 +144,7 @@ func (v View) specOf(pair *ledger.Pair, step ledger.Step, latest ledger.Generati
 	if step.Hotfix != nil { // it keeps those of the version that runs
 		app.Needs = nil
 	}
+	app.Needs = app.Needs.AtLeast(step.Ties.Awaits)
 	return app
 }
 

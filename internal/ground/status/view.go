@@ -96,6 +96,8 @@ type memo struct {
 	guesses  map[guessKey]guess
 	// needed holds the ETAs of the steps that others need.
 	needed map[guessKey]*time.Time
+	// arrivals is set during a dry run, and has when each drafted generation should be on its cluster.
+	arrivals map[ledger.Change]time.Time
 }
 
 // For is the view that one caller has at this moment. It leaves out the apps

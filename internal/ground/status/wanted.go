@@ -77,7 +77,7 @@ func (v View) Wanted(query api.Query, number uint64) ([]api.Wanted, error) {
 	}
 	var all []api.Wanted
 	for wanted, file := range files {
-		file.Spec.Targets = spec.Targets(v.targetsOf(app, wanted.Clusters))
+		file.Spec.Targets.Targets = spec.Targets(v.targetsOf(app, wanted.Clusters))
 		wanted.File = file.Text()
 		all = append(all, *wanted)
 	}

@@ -40,6 +40,7 @@ var themes = []theme{
 	{steps: "deploy deploy gated rollback staged-removal staged-removal", afterLoss: "deploy rollback cancel logs old-disk lose-disks", keys: "flaw flaw hook kind", quiet: true},
 	{steps: "deploy deploy rollback remove restart hold drain images", keys: "replicas stateful flaw hook kind", quiet: true},
 	{steps: "deploy hotfix hotfix hotfix gated required rollback hotfix-rollback cancel remove pause resume next-wave hold release revert crash", keys: "replicas flaw onFailure secret override"},
+	{steps: "apply apply apply apply deploy rollback remove pause resume hold release crash off blackout", keys: "replicas stateful flaw flaw hook kind onFailure"},
 	{steps: "deploy deploy restart rollback dead dead retire blackout", keys: "replicas stateful zone hook kind", quiet: true},
 	{steps: "deploy deploy deploy gated gated scale reuse rollback cancel restart revert hold release off", keys: "probation probation probation probation late-flaw late-flaw flaw needs onFailure replicas stateful port hook"},
 	{steps: "deploy deploy deploy deploy scale rollback cancel remove restart revert hold release drain crash", keys: "maxSurge maxSurge maxSurge maxSurge minHealthy minHealthy flaw flaw replicas stateful port container kind hook onFailure needs probation"},
@@ -80,6 +81,9 @@ func (d *drawer) drawCommands(theme theme) []usage.Command {
 	c := &commandDrawer{drawer: d, theme: theme, apps: []string{usage.Web}, last: map[string]usage.Command{}}
 	if strings.Contains(theme.keys, "needs") || strings.Contains(theme.keys, "port") {
 		c.apps = pick(d, c.apps, []string{usage.DB, usage.Web}, []string{usage.DB, usage.Web})
+	}
+	if strings.Contains(theme.steps, "apply") {
+		c.apps = []string{usage.DB, usage.Web}
 	}
 	loss := len(d.opTimes)
 	if theme.afterLoss != "" {
@@ -127,6 +131,12 @@ func (c *commandDrawer) step(kind, app string) {
 	switch kind {
 	case "deploy", "gated", "required", "scale", "reuse":
 		c.deploy(kind, command)
+	case "apply":
+		needed, user := command, command
+		needed.App, needed.Leads, user.App = usage.DB, true, usage.Web
+		c.deploy(pick(d, "deploy", "deploy", "required"), needed)
+		c.deploy(pick(d, "deploy", "deploy", "gated"), user)
+		c.commands[len(c.commands)-1].Settings.Needs = true
 	case "hotfix":
 		command.Hotfix = true
 		c.deploy(pick(d, "deploy", "deploy", "gated", "required"), command)

@@ -103,7 +103,7 @@ func (r *runtime) startCommanded(in *instance) {
 		Once: in.Hook, Replica: in.Env[order.ReplicaVariable], From: c.now(), Good: usage.Never, Stopped: usage.Never, To: usage.Never,
 		Address: in.Env[spec.ServiceVariable(usage.Other(in.App))],
 	}
-	c.Processes = append(c.Processes, in.process)
+	c.Processes, in.process.Early = append(c.Processes, in.process), c.startsEarly(r.cluster, in.App, in.Generation)
 	in.process.Flaw = "a release that no deploy of its version gave this cluster"
 	for _, deploy := range c.Given {
 		gave := func(t api.Target) bool {

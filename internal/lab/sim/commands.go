@@ -51,7 +51,7 @@ func (c *commander) give(command usage.Command) {
 	case command.Crew:
 		c.giveAsCrew(command)
 	default:
-		if c.queue = append(c.queue, command); len(c.queue) == 1 {
+		if c.queue = append(c.queue, command); len(c.queue) == changeLength(c.queue[0]) {
 			c.giveNext()
 		}
 	}
@@ -161,6 +161,9 @@ var actions = map[usage.Verb]message.Action{
 func (c *commander) giveNext() {
 	given := c.note(c.queue[0])
 	attempt := c.attemptOf(given, fmt.Sprint("command-", len(c.Given)))
+	if given.Leads {
+		attempt = c.attemptTogether(given, c.note(c.queue[1]))
+	}
 	c.insist(c.now(), func(answered func()) {
 		c.history.submissions++
 		n := c.lastingReplica()
@@ -184,7 +187,7 @@ func (c *commander) giveNext() {
 			answered()
 		})
 	}, func() {
-		if c.queue = c.queue[1:]; len(c.queue) > 0 {
+		if c.queue = c.queue[changeLength(given.Command):]; len(c.queue) > 0 {
 			c.giveNext()
 		}
 	})

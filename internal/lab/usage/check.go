@@ -19,7 +19,7 @@ func Check(log *Log) []score.Finding {
 		(*placement).checkGates, (*placement).checkAddresses, (*placement).checkPromptness, (*placement).checkHolds,
 		(*placement).checkMachines, (*placement).checkAvailability, (*placement).checkRestarts,
 		(*placement).checkReplicas, (*placement).checkPurges, (*placement).checkProbation, (*placement).checkSurge,
-		(*placement).checkHotfixes,
+		(*placement).checkHotfixes, (*placement).checkChanges,
 	})
 }
 

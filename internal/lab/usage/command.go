@@ -99,6 +99,8 @@ type Command struct {
 	// Running is a deploy's --release running, and LastGood a rollback's --to last-good.
 	Running  bool `json:",omitempty"`
 	LastGood bool `json:",omitempty"`
+	// Leads marks a deploy of DB that is saved in one change with the next command, a deploy of Web that needs it.
+	Leads bool `json:",omitempty"`
 	// Hotfix is --hotfix running.
 	Hotfix   bool             `json:",omitempty"`
 	Purge    bool             `json:",omitempty"`

@@ -30,7 +30,8 @@ func (p *placement) checkHotfixes() {
 		}
 		brings := func(other *intent) bool {
 			target := first(other.Targets, func(t api.Target) bool { return t.Name == p.cluster })
-			between := other.Generation > since && other.Generation < in.Generation
+			leftInPlace := other.Generation == since && other.settings.HoldsOnFailure // status may name the good release
+			between := (other.Generation > since || leftInPlace) && other.Generation < in.Generation
 			return between && (strings.HasPrefix(target.Release, process.Release) || other.origin == nil)
 		}
 		wentBack := len(p.given(process.From, Revert)) > 0 || p.mayHaveForgotten(0, process.From)

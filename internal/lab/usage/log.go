@@ -57,6 +57,8 @@ type Given struct {
 	Request uint64
 	// First is set on a copy of a hotfix's command, which stands for its first generation.
 	First bool
+	// With is the other deploy of its change, if there is one.
+	With *Given
 }
 
 func (g *Given) accepted() bool { return g.To != Never && g.Refusal == "" }
@@ -75,6 +77,8 @@ type Process struct {
 	Replica string
 	// Address is the other app's, if it was given one.
 	Address string
+	// Early is set if it is of a change whose other release, or a later one, was on none of the cluster's controllers.
+	Early bool
 	// Flaw says what was wrong with its files or its environment.
 	Flaw string
 	// Data identifies its data directory's content, which it made unless Found is set.

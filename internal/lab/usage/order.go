@@ -132,7 +132,7 @@ func (p *placement) checkOutcomes() {
 		case in.origin == nil:
 		case outcome.State == api.StateRunning && in.Verb == Deploy && !p.mayBeGood(in.Version, p.log.Now):
 			p.broke(score.Honest, p.log.Now, "history says that generation %d is running, which never worked", in.Generation)
-		case outcome.State == api.StateFailed && !p.mayFail(in):
+		case outcome.State == api.StateFailed && !p.mayFail(in) && !p.mayFollow(in):
 			p.broke(score.Honest, p.log.Now, "generation %d failed with no cause: %s", in.Generation, outcome.Reason)
 		}
 	}

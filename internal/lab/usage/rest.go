@@ -47,7 +47,7 @@ func (p *placement) checkAtRest() {
 	if newest := p.intents[len(p.intents)-1]; status.App == "" && newest.Purge && p.outcome(newest.Generation).State == api.StateRemoved {
 		return // a purged app leaves the reports
 	}
-	for _, problem := range []string{p.undelivered(look, status), p.misrun(look, status), p.misreported(status)} {
+	for _, problem := range []string{p.undelivered(look, status), p.misrun(look, status), p.unfollowed(look, status), p.misreported(status)} {
 		if problem != "" {
 			p.broke(score.NeverDropped, p.log.Now, "%s; %s", problem, describe(status))
 			return
@@ -132,6 +132,8 @@ func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status
 		return !met
 	case message.ForRequired, message.ForRollout:
 		return status.State == message.RollingOut || len(status.Waiting) > 1
+	case message.ForGroup:
+		return mayAwaitChange(in, look)
 	case message.ForSecond:
 		return in.First
 	case message.ForDecision:

@@ -126,17 +126,17 @@ func (s *Set) find(claims []api.Claim) {
 
 // meets reports whether a file and a claim are about some of the same clusters.
 func (s Set) meets(file File, claim api.Claim) bool {
-	return sameTargets(api.Targets(file.Spec.Targets), claim.Targets) || len(without(claim.Clusters, s.picked(file))) < len(claim.Clusters)
+	return sameTargets(api.TargetsOf(file.AppFile), claim.Targets) || len(without(claim.Clusters, s.picked(file))) < len(claim.Clusters)
 }
 
 // within reports whether a file is about no other clusters than a claim.
 func (s Set) within(file File, claim api.Claim) bool {
-	return sameTargets(api.Targets(file.Spec.Targets), claim.Targets) || len(without(s.picked(file), claim.Clusters)) == 0
+	return sameTargets(api.TargetsOf(file.AppFile), claim.Targets) || len(without(s.picked(file), claim.Clusters)) == 0
 }
 
 // picked are the clusters that a file targets, as far as the caller sees.
 func (s Set) picked(file File) (picked []string) {
-	targets := api.Targets(file.Spec.Targets)
+	targets := api.TargetsOf(file.AppFile)
 	if len(targets.Labels) == 0 {
 		return targets.Clusters
 	}
@@ -155,7 +155,7 @@ func sameTargets(a, b api.Targets) bool {
 // Claim is what the ground should hold of a file, and whether it does, given the clusters that it targets and its artifacts.
 func (s Set) Claim(file File, targeted []string, identities []Identity) (claim api.Claim, held bool) {
 	old := s.claims[file.Metadata.Name]
-	claim = api.Claim{App: file.Metadata.Name, Set: s.Name, File: file.Name, Targets: api.Targets(file.Spec.Targets)}
+	claim = api.Claim{App: file.Metadata.Name, Set: s.Name, File: file.Name, Targets: api.TargetsOf(file.AppFile)}
 	claim.Archives = map[string]digest.Sum{}
 	for _, identity := range identities {
 		if !identity.Archive.IsZero() {

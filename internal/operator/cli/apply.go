@@ -1,13 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"maps"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -27,6 +27,7 @@ type applied struct {
 	App        string       `json:"app"`
 	Action     string       `json:"action"`
 	Generation uint64       `json:"generation"`
+	Change     uint64       `json:"change,omitempty"`
 	Clusters   []api.Target `json:"clusters,omitempty"`
 	Warnings   api.Warnings `json:"warnings,omitempty"`
 	Hotfix     *api.Saved   `json:"hotfix,omitempty"`
@@ -40,14 +41,15 @@ type applier struct {
 	term   *terminal
 	client *api.Client
 	// clusters are those that the caller sees.
-	clusters    []api.Cluster
-	takesClaims bool
+	clusters []api.Cluster
 
 	path, setName, message string
 	prune, dryRun, again   bool
 	priority               message.Priority
 	key                    signingKey
 	hotfix                 hotfixFlags
+	waveFlags              []string
+	waves                  *api.Waves
 	// typed is the command, for the offer of a hotfix.
 	typed string
 }
@@ -75,6 +77,7 @@ func newApply(term *terminal) *cobra.Command {
 	flags.BoolVar(&a.again, "again", false, "send what has failed on one cluster to others too")
 	a.hotfix.bind(command, "'running': first, and urgently, put each changed app's settings on the release that it runs")
 	completeWords(command, "hotfix", onRunning)
+	flags.StringArrayVar(&a.waveFlags, "wave", nil, "targets that go first, as a,b or key=value, in place of each file's; repeat for more waves")
 	a.key.bind(command, "signs each app that the fleet requires it of: "+anySigner)
 	flags.StringVar(&a.setName, "set", "", "the name under which these apps are applied and pruned together (default the host and path)")
 	flags.StringVarP(&a.message, "message", "m", "", "a note for the history")
@@ -83,6 +86,10 @@ func newApply(term *terminal) *cobra.Command {
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
 		a.client, a.term = client, &terminal{out: term.out, err: &lockedWriter{to: term.err}, format: term.format}
 		if _, err := a.hotfix.hotfix(false); err != nil {
+			return err
+		}
+		var err error
+		if a.waves, err = parseWaves(a.waveFlags); err != nil {
 			return err
 		}
 		a.typed = retyped(cmd)
@@ -114,7 +121,8 @@ func (a *applier) run(ctx context.Context) error {
 	if a.clusters, err = a.client.Clusters(ctx, api.Targets{}); err != nil {
 		return err
 	}
-	if a.takesClaims, err = takesClaims(ctx, a.client); err != nil {
+	takesChanges, err := takesChanges(ctx, a.client)
+	if err != nil {
 		return err
 	}
 	set := dir.Set(a.setName, claims, a.clusters)
@@ -137,17 +145,15 @@ func (a *applier) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := a.rehearse(ctx, changes); err != nil {
-		return err
+	save := a.saveTogether
+	if !takesChanges {
+		save = a.saveEach
 	}
-	results, failures := a.save(ctx, changes)
-	if len(failures) > 0 && a.prune {
-		// An app that failed may be the replacement of one that is gone.
-		a.prune = false
-		failures = append(failures, fmt.Errorf("nothing was pruned, since %d of the apps failed", len(failures)))
+	results, claims, failures := save(ctx, set, changes)
+	if results == nil {
+		return apply.Join(failures)
 	}
-	results, claims, more := a.tidy(ctx, set, changes, results)
-	if failures = append(failures, more...); !a.dryRun {
+	if !a.dryRun {
 		if err := a.client.Claim(ctx, claims); err != nil {
 			failures = append(failures, err)
 		}
@@ -177,7 +183,7 @@ func (a *applier) compare(ctx context.Context, files []apply.File, set apply.Set
 	for i, file := range files {
 		changes[i] = &change{file: file}
 		readers.Go(func() error {
-			if err := a.describe(changes[i], identities); err != nil {
+			if err := cmp.Or(a.checkWaves(api.WavesOf(file.AppFile)), a.describe(changes[i], identities)); err != nil {
 				mistakes[i] = fmt.Errorf("%s: %w", file.Path, err)
 			}
 			deploys[i] = changes[i].deploy
@@ -235,111 +241,8 @@ func (a *applier) describe(c *change, identities apply.Identities) error {
 	return nil
 }
 
-// rehearse tries each deploy, so that a mistake in one stops the others. A refusal that is no file's mistake does not.
-func (a *applier) rehearse(ctx context.Context, changes []*change) error {
-	differing := slices.DeleteFunc(slices.Clone(changes), func(c *change) bool { return len(c.Differing) == 0 })
-	if a.dryRun || len(differing) < 2 {
-		return nil
-	}
-	trial := *a
-	trial.dryRun, trial.term = true, &terminal{out: io.Discard, err: io.Discard}
-	_, failures := trial.save(ctx, differing)
-	return apply.Join(slices.DeleteFunc(failures, func(err error) bool { return api.KindOf(err) == api.OverQuota || api.KindOf(err) == api.Conflict }))
-}
-
-// save deploys what differs, a few apps at once, and each after those that it needs.
-func (a *applier) save(ctx context.Context, changes []*change) (results []applied, failures []error) {
-	const atOnce = 4
-	all, errs, ended := make([]applied, len(changes)), make([]error, len(changes)), map[string]chan struct{}{}
-	var savers errgroup.Group
-	savers.SetLimit(atOnce)
-	for i, c := range changes {
-		needed := map[string]chan struct{}{}
-		for app := range c.deploy.Spec.Needs {
-			if ended[app] != nil {
-				needed[app] = ended[app]
-			}
-		}
-		end := make(chan struct{})
-		ended[c.App] = end
-		savers.Go(func() error {
-			defer close(end)
-			for _, other := range needed {
-				<-other
-			}
-			all[i], errs[i] = a.saveOne(ctx, c, slices.Collect(maps.Keys(needed)))
-			return nil
-		})
-	}
-	_ = savers.Wait()
-	results = []applied{}
-	for i, c := range changes {
-		if c.failed = errs[i] != nil; c.failed {
-			failures = append(failures, fmt.Errorf("%s: %w", c.file.Path, errs[i]))
-		} else {
-			results = append(results, all[i])
-		}
-	}
-	return results, failures
-}
-
-// saveOne takes the apps that this one needs among those that are being saved.
-func (a *applier) saveOne(ctx context.Context, c *change, needed []string) (applied, error) {
-	if at := slices.IndexFunc(c.Warnings, func(w api.Warning) bool { return w.Kind == api.WarnFailedElsewhere }); at >= 0 && !a.again {
-		return applied{}, api.Errorf(api.Conflict, "%s, so it is not sent to %s; deploy it there until it succeeds, or give --again",
-			c.Warnings[at].Message, a.term.names(c.Warnings[at].Clusters))
-	}
-	for len(c.Differing) > 0 {
-		deploy := api.DeployOf(c.file.AppFile)
-		if a.takesClaims {
-			deploy.Claim = &c.claim
-		}
-		deploy.Targets, deploy.IfGeneration, deploy.Message, deploy.Priority = api.Targets{Clusters: c.Differing}, &c.Newest, a.message, &a.priority
-		if c.Newest > 0 && c.App != spec.SelfApp && !deploy.Spec.RunsOnce() {
-			deploy.Hotfix, _ = a.hotfix.hotfix(false)
-		}
-		if a.dryRun && len(needed) > 0 {
-			// The ground would refuse it for needing apps that this trial has not saved.
-			deploy.Spec.Needs = a.savedNeeds(ctx, deploy.Spec.Needs, needed)
-		}
-		prepared, err := prepareDeploy(ctx, a.term, a.client, deploy, sourcesOf(c.file.AppFile))
-		if err != nil {
-			return applied{}, err
-		}
-		var saved api.Saved
-		if err = prepared.sign(c.file.Path, a.key); err == nil {
-			saved, err = prepared.send(prepared.submission, a.dryRun, nil)
-		}
-		prepared.close()
-		if api.KindOf(err) == api.Conflict {
-			// Another pipeline may have saved the same meanwhile.
-			if again, _ := a.client.Compare(ctx, []api.Submission{c.deploy}); len(again) == 1 && again[0].Refusal == nil && len(again[0].Differing) == 0 {
-				c.Difference = again[0]
-				continue
-			}
-		}
-		if err == nil && len(c.TurnedBack) > 0 {
-			fmt.Fprintf(a.term.err, "%s was rolled back on %s, and %s undoes that.\n", c.App, strings.Join(c.TurnedBack, ","), plain(c.file.Path))
-		}
-		return applied{App: c.App, Action: actionSaved, Generation: saved.Generation, Clusters: saved.Clusters, Warnings: saved.Warnings, Hotfix: saved.Hotfix, path: c.file.Path}, err
-	}
-	return applied{App: c.App, Action: actionUnchanged, Generation: c.Generation, Warnings: c.Warnings}, nil
-}
-
-// savedNeeds leaves out those of some apps that the ground has never had.
-func (a *applier) savedNeeds(ctx context.Context, needs map[string]uint64, some []string) map[string]uint64 {
-	apps, _ := a.client.Apps(ctx)
-	known := map[string]uint64{}
-	for app, generation := range needs {
-		if slices.Contains(apps, app) || !slices.Contains(some, app) {
-			known[app] = generation
-		}
-	}
-	return known
-}
-
-// tidy removes what is no longer described, or says that it stays, and gives the claims that must change.
-func (a *applier) tidy(ctx context.Context, set apply.Set, changes []*change, results []applied) (_ []applied, claims []api.Claim, failures []error) {
+// tidy has what is no longer described removed, or says that it stays, and gives the claims that must change.
+func (a *applier) tidy(set apply.Set, changes []*change, send func(removal api.Submission) (removed bool)) (claims []api.Claim) {
 	remove := func(app string, clusters []string) (removed bool) {
 		// Dropping an upgrade's file must not take a site back to the program that it was installed with.
 		if len(clusters) == 0 || app == spec.SelfApp {
@@ -349,15 +252,7 @@ func (a *applier) tidy(ctx context.Context, set apply.Set, changes []*change, re
 			fmt.Fprintf(a.term.err, "No file puts %s on %s any more; --prune removes it.\n", app, a.term.names(clusters))
 			return false
 		}
-		removal := api.Submission{Action: api.Remove, App: app, Targets: api.Targets{Clusters: clusters}, Message: a.message, Priority: &a.priority}
-		saved, err := sendPlain(ctx, a.client, removal, a.dryRun)
-		if err != nil {
-			failures = append(failures, fmt.Errorf("removing %s: %w", app, err))
-			return false
-		}
-		results = slices.DeleteFunc(results, func(r applied) bool { return r.App == app && r.Action == actionUnchanged })
-		results = append(results, applied{App: app, Action: actionRemoved, Generation: saved.Generation, Clusters: saved.Clusters, Warnings: saved.Warnings})
-		return true
+		return send(api.Submission{Action: api.Remove, App: app, Targets: api.Targets{Clusters: clusters}, Message: a.message, Priority: &a.priority})
 	}
 	for _, c := range changes {
 		if c.failed {
@@ -380,7 +275,13 @@ func (a *applier) tidy(ctx context.Context, set apply.Set, changes []*change, re
 			claims = append(claims, api.Claim{App: claim.App, Set: claim.Set, File: claim.File})
 		}
 	}
-	return results, claims, failures
+	return claims
+}
+
+// withRemoval adds one to some results, in place of any that calls its app unchanged.
+func withRemoval(results []applied, saved api.Saved, change uint64) []applied {
+	results = slices.DeleteFunc(results, func(r applied) bool { return r.App == saved.App && r.Action == actionUnchanged })
+	return append(results, applied{App: saved.App, Action: actionRemoved, Generation: saved.Generation, Change: change, Clusters: saved.Clusters, Warnings: saved.Warnings})
 }
 
 func (a *applier) print(w io.Writer, results []applied) {
@@ -396,6 +297,7 @@ func (a *applier) print(w io.Writer, results []applied) {
 			printWarnings(a.term, w, result.Warnings)
 		}
 	}
+	a.printChanges(w, results)
 	summary := "%d saved, %d removed, %d unchanged.\n"
 	if a.dryRun {
 		summary = "Nothing was saved. %d would be saved, %d removed and %d unchanged.\n"

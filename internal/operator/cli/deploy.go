@@ -63,7 +63,7 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 		return err
 	}
 	if submission.Targets.IsZero() {
-		submission.Targets = api.Targets(file.Spec.Targets)
+		submission.Targets, submission.Waves = api.TargetsOf(file), cmp.Or(submission.Waves, api.WavesOf(file))
 	}
 	if submission.Targets.IsZero() {
 		return api.ErrNoTargets

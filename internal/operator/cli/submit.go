@@ -73,15 +73,24 @@ func (o *submitOptions) finish(command *cobra.Command, app string) (api.Submissi
 		}
 		return submission, nil
 	}
-	submission.Waves = &api.Waves{Manual: o.manual, Tolerate: o.tolerate}
-	for _, wave := range o.waves {
-		targets, err := parseWave(wave)
-		if err != nil {
-			return submission, exit.BadInput.Errorf("--wave %q: %v", wave, err)
-		}
-		submission.Waves.First = append(submission.Waves.First, targets)
+	if submission.Waves, err = parseWaves(o.waves); err != nil {
+		return submission, err
 	}
+	submission.Waves.Manual, submission.Waves.Tolerate = o.manual, o.tolerate
 	return submission, nil
+}
+
+// parseWaves reads the values of --wave. It gives nil for none.
+func parseWaves(values []string) (waves *api.Waves, _ error) {
+	for _, value := range values {
+		targets, err := parseWave(value)
+		if err != nil {
+			return nil, exit.BadInput.Errorf("--wave %q: %v", value, err)
+		}
+		waves = cmp.Or(waves, &api.Waves{})
+		waves.First = append(waves.First, targets)
+	}
+	return waves, nil
 }
 
 // run submits what needs no upload.
@@ -106,16 +115,20 @@ func sendPlain(ctx context.Context, client *api.Client, submission api.Submissio
 	return client.Submit(ctx, submission)
 }
 
-// report sends a submission and prints the answer. If none comes, it says how
-// to ask again without making a second generation.
+// unsure says, of an error that may have come after the save, how to ask again without saving twice.
+func (o *submitOptions) unsure(cmd *cobra.Command, err error, requestID string) error {
+	if !o.dryRun && (api.KindOf(err) == api.Unavailable || errors.Is(err, cmd.Context().Err())) {
+		return fmt.Errorf("%w; it may or may not be saved: repeat the command with --request-id %s", err, plain(requestID))
+	}
+	return err
+}
+
+// report sends a submission and prints the answer.
 func (o *submitOptions) report(cmd *cobra.Command, term *terminal, submission api.Submission, send func(api.Submission) (api.Saved, error)) error {
 	submission.RequestID = cmp.Or(submission.RequestID, rand.Text())
 	saved, err := send(submission)
-	if !o.dryRun && (api.KindOf(err) == api.Unavailable || (err != nil && errors.Is(err, cmd.Context().Err()))) {
-		return fmt.Errorf("%w; it may or may not be saved: repeat the command with --request-id %s", err, plain(submission.RequestID))
-	}
 	if err != nil {
-		return err
+		return o.unsure(cmd, err, submission.RequestID)
 	}
 	return term.print(saved, func(w io.Writer) {
 		heading := "Saved generation %d of %s.\n"

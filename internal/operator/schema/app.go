@@ -19,9 +19,10 @@ var appKeys = map[string]string{
 	"spec.artifacts": "In its place, one for each architecture: `{amd64: x86.tar, arm64: arm.tar}`.\n\n" +
 		"Each cluster gets the one for the architecture that it has reported. Its label `architecture` overrides that, and serves before its first report or below level 2. " +
 		"A cluster runs one release, so one with mixed machines needs a multi-platform image, or `machines`.",
-	"spec.release":  "In their place, the hash of a release that the ground has.",
-	"spec.targets":  "`{clusters: [a, b]}` or `{labels: {key: value}}`. `apply` needs it.",
-	"spec.required": "`true`: this generation is never skipped.",
+	"spec.release":       "In their place, the hash of a release that the ground has.",
+	"spec.targets":       "`{clusters: [a, b]}` or `{labels: {key: value}}`. `apply` needs it.",
+	"spec.targets.waves": "Such as `[{ring: test}, {kind: ship}]`: the labels of the targets that go first, in order.",
+	"spec.required":      "`true`: this generation is never skipped.",
 	"spec.secrets": "Variables that only the cluster can read, each `{file: PATH}` or `{env: NAME}`. 16 KiB in all.\n\n" +
 		"A file loses its last line ending. A release that has a file with just a secret of six or more bytes in it is refused.",
 	"spec.runtime": "`process` (the default), `container` or `kubernetes`.",
@@ -65,7 +66,7 @@ var appKeys = map[string]string{
 	"spec.resources.cpu": "A number of cores.\n\n" +
 		"A container may have a fraction. A process is bound to that many, rounded up, of those that other limited apps use least at its start. It can unbind itself: this guards against mistakes, not a hostile app.",
 	"spec.stateful":  "`true`: each replica keeps its number and its machine.",
-	"spec.needs":     "`{db: 4}`: begin only once `db` has run here at generation 4 or later.\n\nA failed generation does not count. An app that was never deployed is refused.",
+	"spec.needs":     "`[db]`: begin only once `db` has run here, and under `apply` as the same files describe it. `{db: 4}` also asks for generation 4 or later.\n\nA failed generation does not count. An app that was never deployed is refused.",
 	"spec.discover":  "Apps whose addresses it is given, with no waiting. It may list itself.",
 	"spec.overrides": "Values for some `clusters` or `labels`, applied in order. `env` adds to the app's; `replicas`, `machines` and `resources` replace.",
 	"spec.user": "Who a container runs as: `NAME`, `UID` or `USER:GROUP`.\n\n" +

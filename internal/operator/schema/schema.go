@@ -80,6 +80,10 @@ func scalar(t reflect.Type) *jsonschema.Schema {
 		return words(spec.GiveUp, spec.Wait)
 	case reflect.TypeFor[spec.Replicas]():
 		return &jsonschema.Schema{AnyOf: []*jsonschema.Schema{{Type: "integer", Minimum: "1"}, {Const: "all"}}}
+	case reflect.TypeFor[spec.Needs]():
+		return &jsonschema.Schema{AnyOf: []*jsonschema.Schema{
+			{Type: "array", Items: &jsonschema.Schema{Type: "string"}}, {Type: "object", AdditionalProperties: &jsonschema.Schema{Type: "integer"}},
+		}}
 	case reflect.TypeFor[spec.Portion]():
 		return &jsonschema.Schema{AnyOf: []*jsonschema.Schema{{Type: "integer", Minimum: "1"}, {Type: "string", Pattern: "^[0-9]+ ?%$"}}}
 	case reflect.TypeFor[spec.Duration]():

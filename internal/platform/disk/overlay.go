@@ -4,13 +4,19 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/google/btree"
 )
 
 // Overlay holds changes in memory, and reads as if they had been made to Base.
 type Overlay struct {
 	Base    Reader
 	changed map[string]Change
+	// sorted has the keys of changed, once there are more than mostUnsorted.
+	sorted *btree.BTreeG[string]
 }
+
+const mostUnsorted = 64
 
 // Set stores value under key. The overlay owns it.
 func (o *Overlay) Set(key string, value []byte) { o.add(Change{Key: key, Value: value}) }
@@ -23,12 +29,20 @@ func (o *Overlay) add(change Change) {
 		o.changed = map[string]Change{}
 	}
 	o.changed[change.Key] = change
+	if o.sorted != nil {
+		o.sorted.ReplaceOrInsert(change.Key)
+	} else if len(o.changed) > mostUnsorted {
+		o.sorted = btree.NewOrderedG[string](16)
+		for key := range o.changed {
+			o.sorted.ReplaceOrInsert(key)
+		}
+	}
 }
 
 // Drain returns the last change of each key, in order of key, and forgets them.
 func (o *Overlay) Drain() []Change {
 	changes := slices.SortedFunc(maps.Values(o.changed), func(a, b Change) int { return strings.Compare(a.Key, b.Key) })
-	o.changed = nil
+	o.changed, o.sorted = nil, nil
 	return changes
 }
 
@@ -47,14 +61,7 @@ func (o *Overlay) Scan(prefix string, visit func(key string, value []byte) bool)
 
 // ScanFrom implements Reader.
 func (o *Overlay) ScanFrom(prefix, start string, visit func(key string, value []byte) bool) {
-	var fresh []string
-	for key := range o.changed {
-		if strings.HasPrefix(key, prefix) && key >= start {
-			fresh = append(fresh, key)
-		}
-	}
-	slices.Sort(fresh)
-	more := true
+	fresh, more := o.changedFrom(prefix, start), true
 	offer := func(key string, value []byte) {
 		c, changed := o.changed[key]
 		if changed {
@@ -74,4 +81,25 @@ func (o *Overlay) ScanFrom(prefix, start string, visit func(key string, value []
 	for _, key := range fresh {
 		offer(key, nil)
 	}
+}
+
+// changedFrom lists the changed keys that a scan covers, in order.
+func (o *Overlay) changedFrom(prefix, start string) (keys []string) {
+	if o.sorted != nil {
+		o.sorted.AscendGreaterOrEqual(max(prefix, start), func(key string) bool {
+			covered := strings.HasPrefix(key, prefix)
+			if covered {
+				keys = append(keys, key)
+			}
+			return covered
+		})
+		return keys
+	}
+	for key := range o.changed {
+		if strings.HasPrefix(key, prefix) && key >= start {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
 }

@@ -20,6 +20,9 @@ type decoder struct {
 // NeverBlank marks a type whose absence lifts a restraint, so that a key with no value is refused.
 type NeverBlank interface{ NeverBlank() }
 
+// Listable is a map that may be written as a list of its keys.
+type Listable interface{ SetKeys([]string) }
+
 func errorAt(node *yaml.Node, path, format string, args ...any) error {
 	return &Error{Line: node.Line, Path: path, Cause: fmt.Sprintf(format, args...)}
 }
@@ -46,6 +49,12 @@ func (d *decoder) decode(node *yaml.Node, value reflect.Value, path string) erro
 	case yaml.SequenceNode:
 		if value.Kind() == reflect.Slice {
 			return d.decodeList(node, value, path)
+		}
+		if keyed, ok := reflect.TypeAssert[Listable](value.Addr()); ok {
+			var keys []string
+			err := d.decodeList(node, reflect.ValueOf(&keys).Elem(), path)
+			keyed.SetKeys(keys)
+			return err
 		}
 		return errorAt(node, path, "expected %s, not a list", expected(value))
 	case yaml.MappingNode:

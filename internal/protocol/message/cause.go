@@ -15,6 +15,10 @@ const (
 	Untried
 	// OnProbation is the cluster's verdict on a generation that was running.
 	OnProbation
+	// WithGroup says nothing of a release either: it was reverted because another app of its Ties.Group failed.
+	WithGroup
 )
 
-func (c Cause) String() string { return name(c, "", "rollout", "hook", "crew", "untried", "probation") }
+func (c Cause) String() string {
+	return name(c, "", "rollout", "hook", "crew", "untried", "probation", "group")
+}

@@ -57,6 +57,7 @@ type Intent struct {
 	// that was chosen. If the cluster had a later one that the ground has lost, the choice is wrong.
 	Guess  uint64  `cbor:"63,keyasint,omitempty"`
 	Hotfix *Hotfix `cbor:"290,keyasint,omitzero"`
+	Ties   Ties    `cbor:"291,keyasint,omitzero"`
 }
 
 // Meets reports whether a generation that runs some deploy is one that another app needs.

@@ -246,6 +246,7 @@ const (
 	ForTimeAfterLoss
 	ForFetch
 	ForSecond
+	ForGroup
 )
 
 func (r Reason) String() string {
@@ -262,7 +263,8 @@ func (r Reason) String() string {
 		"it has a hook, and the ground has yet to say whether that may have run",
 		"it is staged, and nothing older starts, since the cluster lost its record of whether it began; cancel it, or deploy again",
 		"a file of the app is still being fetched, and the purge would lose it; wait, or discard that request",
-		"this hotfix does not fit what the cluster runs, so the change comes with the next generation")
+		"this hotfix does not fit what the cluster runs, so the change comes with the next generation",
+		"another app of its change has not arrived, is held back, or has failed")
 }
 
 // Outcome is how one generation ended. The crew's revert, or a failure on probation, turns one that was

@@ -32,7 +32,7 @@ type App struct {
 	Stateful bool `cbor:"11,keyasint,omitempty" yaml:"stateful" json:"stateful,omitempty"`
 	// Needs maps other apps to the least generation that must have run on the
 	// cluster before this one begins.
-	Needs map[string]uint64 `cbor:"12,keyasint,omitempty" yaml:"needs" json:"needs,omitempty"`
+	Needs Needs `cbor:"12,keyasint,omitempty" yaml:"needs" json:"needs,omitempty"`
 	// Discover lists further apps whose addresses the instances are told.
 	Discover []string `cbor:"13,keyasint,omitempty" yaml:"discover" json:"discover,omitempty"`
 	// Overrides are resolved on the ground, by For.

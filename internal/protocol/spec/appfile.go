@@ -42,8 +42,8 @@ type AppFile struct {
 		// Artifacts has one for each architecture, in its place.
 		Artifacts map[string]string `yaml:"artifacts"`
 		// Release names one that the ground has, in place of either.
-		Release digest.Sum `yaml:"release"`
-		Targets Targets    `yaml:"targets"`
+		Release digest.Sum  `yaml:"release"`
+		Targets FileTargets `yaml:"targets"`
 		// Required makes every target run the generation. It is off because newer ones must then wait for it; set it
 		// for a migration that later releases need. Its gain was not measured; see journal/intents.md.
 		Required bool                    `yaml:"required"`
@@ -62,6 +62,13 @@ type AppFile struct {
 type Targets struct {
 	Clusters []string          `yaml:"clusters" json:"clusters,omitempty"`
 	Labels   map[string]string `yaml:"labels" json:"labels,omitempty"`
+}
+
+// FileTargets are an app file's.
+type FileTargets struct {
+	Targets `yaml:",inline"`
+	// Waves has the labels of the targets that go first, the canaries' first. The other targets come last.
+	Waves []map[string]string `yaml:"waves"`
 }
 
 // IsZero reports whether no target is given.
@@ -168,6 +175,9 @@ func (f *AppFile) Validate() error {
 		case f.Spec.Artifacts[architecture] == "":
 			return yamlfile.Field(field, "expected a directory, an archive or an image")
 		}
+	}
+	if at := slices.IndexFunc(f.Spec.Targets.Waves, func(labels map[string]string) bool { return len(labels) == 0 }); at >= 0 {
+		return yamlfile.Field(fmt.Sprintf("spec.targets.waves[%d]", at), "a wave needs a label, such as {ring: canary}")
 	}
 	if _, ok := f.Spec.Needs[f.Metadata.Name]; ok {
 		return yamlfile.Field("spec.needs."+f.Metadata.Name, "an app cannot wait for itself; to find its other replicas, list it under discover")

@@ -26,7 +26,7 @@ func (f AppFile) Text() string {
 	// Plain data always encodes, and JSON is YAML.
 	text, _ := json.Marshal(map[string]any{
 		"apiVersion": f.APIVersion, "kind": f.Kind, "metadata": metadata{f.Metadata.Name, f.Metadata.Version},
-		"spec": body{f.Spec.Release, f.Spec.Targets, f.Spec.Required, f.Spec.Secrets, f.Spec.App},
+		"spec": body{f.Spec.Release, f.Spec.Targets.Targets, f.Spec.Required, f.Spec.Secrets, f.Spec.App},
 	})
 	if pretty, err := yamlfile.FromJSON(text); err == nil {
 		return string(pretty)

@@ -1,5 +1,6 @@
 // One app: where it stands, its journey to a cluster, its history and its logs.
 
+import {rollBackChange} from '../actions/change.js';
 import {askForFile, askForLogs, restart} from '../actions/request.js';
 import {pause, promoteWave, reprioritise, resume, waive} from '../actions/steer.js';
 import {cancel, remove, rollBack} from '../actions/submit.js';
@@ -122,7 +123,8 @@ function historyCard(app, rows, history) {
     'Action': entry => [h('span.nowrap', entry.action, entry.required && ', required', entry.hotfix && ', hotfix', entry.action === 'remove' && (entry.purge ? ', deleting its data' : ', keeping its data'), ' ', releaseName(entry)), h('small', priority(entry.priority))],
     'Message': entry => h('span.text', entry.message),
     'Outcome': entry => outcomes(app, entry, byCluster),
-    '': entry => restorable(entry) && button('Roll back to this', () => rollBack(allowed, stillThere(entry), entry)),
+    '': entry => [restorable(entry) && button('Roll back to this', () => rollBack(allowed, stillThere(entry), entry)),
+      entry.change && allowed.length > 0 && button(`Change ${entry.change}`, () => rollBackChange(entry.change))],
   }), pager((history.at(-1)?.generation ?? 1) - 1));
 }
 

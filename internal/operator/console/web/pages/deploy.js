@@ -55,6 +55,7 @@ async function chooseSpec(draft, file) {
   if (unknown.length > 0) sent.unknown = unknown;
   else for (const name of targetsOf(sent.answer, known, rows)) draft.targets.add(name);
   draft.suggested = String([...draft.targets].sort());
+  if (sent.answer.waves) draft.waves = sent.answer.waves.first.map(targets => new Set(targetsOf({targets}, known, rows)));
   redraw();
 }
 

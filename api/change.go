@@ -1,0 +1,184 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lodestar/internal/protocol/message"
+)
+
+// The limits of one Change, which the ground decides while it does nothing else. A pair is an app on a cluster.
+const (
+	MaxChangeApps  = 2_000
+	MaxChangePairs = 10_000
+	// MaxGroup bounds the apps that begin and revert together. More than that only start in order.
+	MaxGroup = 32
+)
+
+// Change saves several submissions, or none. Its deploys that are joined by needs arrive, start and revert together on each cluster.
+type Change struct {
+	// Members are in order, each after those that it needs. An app has at most one deploy, which is its first.
+	Members []Member `json:"members,omitempty" cbor:"1,keyasint,omitempty"`
+	// Undo takes the place of Members.
+	Undo      *Undo  `json:"undo,omitempty" cbor:"2,keyasint,omitzero"`
+	Message   string `json:"message,omitempty" cbor:"3,keyasint,omitempty"`
+	RequestID string `json:"requestId,omitempty" cbor:"4,keyasint,omitempty"`
+	DryRun    bool   `json:"dryRun,omitempty" cbor:"-"`
+}
+
+// Member is one submission of a Change.
+type Member struct {
+	Submission Submission `json:"submission" cbor:"1,keyasint"`
+	// Described lists those of a deploy's needs that mean the app as it is wanted once the change is saved, whether or not it is a member.
+	Described []string `json:"described,omitempty" cbor:"2,keyasint,omitempty"`
+	// Sizes stand in, in a dry run, for releases that are not uploaded.
+	Sizes []Sizes `json:"sizes,omitempty" cbor:"-"`
+}
+
+// Undo rolls back each app of a change, and removes those that it installed. A job with no schedule is not undone.
+type Undo struct {
+	Change uint64 `json:"change" cbor:"1,keyasint"`
+	// Targets default to all of the change's.
+	Targets  Targets           `json:"targets,omitzero" cbor:"2,keyasint,omitzero"`
+	Priority *message.Priority `json:"priority,omitempty" cbor:"3,keyasint,omitzero"`
+	Abandon  bool              `json:"abandon,omitempty" cbor:"4,keyasint,omitempty"`
+	Hotfix   bool              `json:"hotfix,omitempty" cbor:"5,keyasint,omitempty"`
+}
+
+// SavedChange is the answer to a Change, with one entry for each member.
+type SavedChange struct {
+	Change uint64  `json:"change"`
+	Apps   []Saved `json:"apps"`
+}
+
+// ChangeRecord is a saved change, as far as the caller may see.
+type ChangeRecord struct {
+	Change  uint64       `json:"change"`
+	By      string       `json:"by"`
+	Time    time.Time    `json:"time"`
+	Message string       `json:"message,omitempty"`
+	Apps    []ChangedApp `json:"apps"`
+}
+
+// ChangedApp is one generation of a change, and what came of it.
+type ChangedApp struct {
+	App string `json:"app"`
+	Generation
+}
+
+// Validate returns a change's first mistake, as an Invalid error.
+func (c Change) Validate() error {
+	switch {
+	case (len(c.Members) == 0) == (c.Undo == nil):
+		return Errorf(Invalid, "a change has either members or undo")
+	case len(c.Members) > MaxChangeApps:
+		return Errorf(Invalid, "a change has at most %d members", MaxChangeApps)
+	case len(c.Message) > MaxMessage || len(c.RequestID) > MaxRequestID:
+		return Errorf(Invalid, "the message must be at most %d bytes, and the request id %d", MaxMessage, MaxRequestID)
+	}
+	seen := map[string]bool{}
+	for _, member := range c.Members {
+		submission := member.Submission
+		if err := submission.Validate(); err != nil {
+			return Errorf(Invalid, "%s: %v", Excerpt(submission.App), err)
+		}
+		if seen[submission.App] && submission.Action == Deploy {
+			return Errorf(Invalid, "the deploy of %s must be its first member", submission.App)
+		}
+		seen[submission.App] = true
+	}
+	return nil
+}
+
+// Prepare names the releases of a member that is a deploy, and refuses one that could not be saved even alone. Unless it is for
+// a dry run, it uploads the artifacts, if there are any. The ground keeps those for some minutes, which Renew starts again.
+func (c *Client) Prepare(ctx context.Context, member Member, artifacts Artifacts, dryRun bool) (Member, error) {
+	if len(artifacts) == 0 {
+		return member, nil
+	}
+	distinct := artifacts.name(&member.Submission, nil)
+	_, sizes, err := c.tryDeploy(ctx, member.Submission, artifacts, nil, trialOf{forecast: dryRun, earnest: !dryRun, with: member.Described})
+	if err != nil || dryRun {
+		member.Sizes = sizes
+		return member, err
+	}
+	for round := 1; ; round++ {
+		if err := c.uploadAll(ctx, distinct, round-1, nil); err != nil {
+			return member, err
+		}
+		if err := c.patientFor(distinct).Renew(ctx, member); KindOf(err) != Incomplete || round == uploadRounds {
+			return member, err
+		}
+	}
+}
+
+// Renew has the ground store a prepared deploy's releases on two replicas, and keep them a while longer.
+func (c *Client) Renew(ctx context.Context, member Member) error {
+	_, err := c.Try(ctx, Trial{Submission: member.Submission, Stored: true, With: member.Described})
+	return err
+}
+
+// SaveChange saves a change, or answers as it would if it is a dry run.
+func (c *Client) SaveChange(ctx context.Context, change Change) (SavedChange, error) {
+	const eachMember = 50 * time.Millisecond
+	change.RequestID = cmp.Or(change.RequestID, rand.Text())
+	patient := *c
+	patient.patience += time.Duration(len(change.Members)) * eachMember
+	return call[SavedChange](ctx, &patient, http.MethodPost, "/v1/changes", change)
+}
+
+// Change reads one that was saved.
+func (c *Client) Change(ctx context.Context, number uint64) (ChangeRecord, error) {
+	return get[ChangeRecord](ctx, c, "/v1/changes", url.Values{"change": {strconv.FormatUint(number, 10)}})
+}
+
+// WaitChange is Wait for each generation of a change. It ends at the first that fails, since those that need it would wait for ever.
+func (c *Client) WaitChange(ctx context.Context, number uint64, targets Targets) ([]Status, error) {
+	const atOnce = 2 * MaxGroup
+	record, err := c.Change(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	picked, err := c.Clusters(ctx, targets)
+	if err != nil {
+		return nil, err
+	}
+	chosen := map[string]bool{}
+	for _, cluster := range picked {
+		chosen[cluster.Name] = true
+	}
+	members := slices.DeleteFunc(record.Apps, func(member ChangedApp) bool {
+		return !targets.IsZero() && !slices.ContainsFunc(member.Clusters, func(o Outcome) bool { return chosen[o.Name] })
+	})
+	if len(members) == 0 {
+		return nil, Errorf(NotFound, "change %d was sent to none of those clusters", number)
+	}
+	rows := make([][]Status, len(members))
+	waits, ctx := errgroup.WithContext(ctx)
+	waits.SetLimit(atOnce)
+	for i, member := range members {
+		query := Query{App: member.App, Targets: Targets{Labels: targets.Labels}}
+		for _, outcome := range member.Clusters {
+			if chosen[outcome.Name] && len(targets.Clusters) > 0 {
+				query.Targets.Clusters = append(query.Targets.Clusters, outcome.Name)
+			}
+		}
+		waits.Go(func() (err error) {
+			if rows[i], err = c.Wait(ctx, query, member.Generation.Generation); KindOf(err) == Failed {
+				return fmt.Errorf("change %d: %w", number, err)
+			}
+			return err
+		})
+	}
+	err = waits.Wait()
+	return slices.Concat(rows...), err
+}

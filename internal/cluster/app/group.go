@@ -1,0 +1,55 @@
+package app
+
+import (
+	"cmp"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// StandsFor reports whether an intent is a generation that some group names, or a later one that takes its place there.
+// A removal does, so that the others go on without the app. Whatever runs older code does not.
+func StandsFor(intent message.Intent, member uint64) bool {
+	if intent.Generation < member || intent.Hotfix != nil || intent.LastGood {
+		return false
+	}
+	return cmp.Or(intent.Origin, intent.Generation) >= member && !intent.Spec.Lacks.Has(member)
+}
+
+// HasBegun reports whether a generation that StandsFor a member has begun, and has not been turned back to an older one.
+func (r *Record) HasBegun(member uint64) bool {
+	if r.Phase == Removing || r.Phase == Removed {
+		return r.Generation >= member
+	}
+	target := r.Target()
+	return target != nil && r.Phase != Held && r.TargetOrigin() >= member && !target.Spec.Lacks.Has(member)
+}
+
+// FailedAs reports whether a generation that some group names is the current one, and has failed. The crew reverts only the app that it names.
+func (r *Record) FailedAs(member uint64) bool {
+	return r.Generation == member && (r.Phase.TurnedBack() || r.Phase == Held) && r.Cause != message.ByCrew
+}
+
+// GroupFallback is the version that the failure of another app of its group returns this one to. It is nil if the app is
+// to stay as it is: its data may have changed, it is a job that has run, it has nothing to go back to, or it has gone back.
+func (r *Record) GroupFallback() *order.Version {
+	if r.Phase != Rolling && r.Phase != Running {
+		return nil
+	}
+	switch own := r.Version.Spec; {
+	case own.Stateful, own.Rollout.OnFailure == spec.Hold, own.RunsOnce():
+		return nil
+	case r.Phase == Running:
+		return r.Prior
+	}
+	return r.Good
+}
+
+// RevertWithGroup begins the return to GroupFallback.
+func (r *Record) RevertWithGroup(note string, now int64) {
+	if r.Phase == Running {
+		r.restorePrior()
+	}
+	r.Fail(message.WithGroup, note, now)
+}

@@ -1,0 +1,125 @@
+package cluster
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"lodestar/internal/cluster/app"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// The apps of one change that need each other arrive, start and revert together, as message.Ties says. Nothing
+// is stored about a group as a whole. Each app decides from the others' records, so any leader comes to the same.
+
+// tiedUp says what an intent waits for because of its Ties, if anything.
+func (c *Controller) tiedUp(a *tracked, r *app.Record, intent message.Intent) (reason message.Reason, waits bool) {
+	switch ties := intent.Ties; {
+	// One that began before the cluster lost its record must come back, whatever has become of the others since.
+	case ties.IsZero(), intent.Generation <= r.Floor.Generation:
+	case !c.view(a).NeedsMet(spec.App{Needs: ties.Awaits}):
+		return message.ForNeed, true
+	case !c.groupReady(ties.Group, map[memberOf]bool{{a.Name, intent.Generation}: true}):
+		return message.ForGroup, true
+	}
+	return 0, false
+}
+
+type memberOf struct {
+	app        string
+	generation uint64
+}
+
+// groupReady reports whether each member has begun, or waits only for others of its group. A later generation that
+// stands for a member may have a group of its own, which must be ready too. ready has the answers so far.
+func (c *Controller) groupReady(group spec.Needs, ready map[memberOf]bool) bool {
+	for _, name := range slices.Sorted(maps.Keys(group)) {
+		other := c.apps[name]
+		if other == nil {
+			return false
+		}
+		isReady := func(w message.Intent) bool {
+			key := memberOf{name, w.Generation}
+			if _, known := ready[key]; !known && app.StandsFor(w, group[name]) {
+				ready[key] = true // for the members that lead back to it
+				ready[key] = c.hasArrived(other, w) && c.groupReady(w.Ties.Group, ready)
+			}
+			return ready[key] && app.StandsFor(w, group[name])
+		}
+		if !other.Record.HasBegun(group[name]) && !slices.ContainsFunc(other.Record.Waiting, isReady) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasArrived reports whether a waiting intent has its release, and that of any required one before it, and nobody holds it back.
+func (c *Controller) hasArrived(a *tracked, intent message.Intent) bool {
+	lacks := func(w message.Intent) bool {
+		counts := w.Generation == intent.Generation || w.Required && w.Generation <= a.Record.After(intent)
+		return counts && !w.Release.IsZero() && !c.config.Depot.Has(w.Release)
+	}
+	paused := intent.Paused && !c.gateOpen(a, a.Record, intent)
+	return !slices.ContainsFunc(a.Record.Waiting, lacks) && !paused && c.reached(intent.NotBefore) && !c.controls.holds(a.Name)
+}
+
+// followGroup reverts an app because another of its group has failed, and reports whether it has committed.
+func (c *Controller) followGroup(a *tracked) bool {
+	culprit := c.culprit(a.Record)
+	if culprit == "" || !c.mayFollowGroup(a) || !c.office.CanRecord() {
+		return false
+	}
+	// Its users go first, and one that stays keeps it too. Of apps that need each other, the first by name goes first.
+	for _, name := range slices.Sorted(maps.Keys(a.Record.Group)) {
+		user := c.apps[name]
+		if user == nil || !c.needsDirectly(user, a.Name) {
+			continue
+		}
+		inCircle := a.Name < name && c.mayFollowGroup(user) && c.needsThrough(a, name, map[string]bool{})
+		reverting := user.Record.Phase == app.Reverting && !c.passed(user.Progressed, stallAfter)
+		if reverting || !inCircle && (user.Record.HasBegun(a.Record.Group[name]) || user.Record.Phase == app.Held) {
+			return false
+		}
+	}
+	note := fmt.Sprintf("generation %d of %s, which changed with it, has failed", a.Record.Group[culprit], culprit)
+	c.change(a, func(r *app.Record) { r.RevertWithGroup(note, c.now()) })
+	return true
+}
+
+// culprit names another app of a record's group that has failed by its own fault, unless a generation that may mend it is here.
+func (c *Controller) culprit(r *app.Record) string {
+	for _, name := range slices.Sorted(maps.Keys(r.Group)) {
+		other := c.apps[name]
+		if other == nil || !other.Record.FailedAs(r.Group[name]) || other.Record.Cause == message.WithGroup {
+			continue
+		}
+		if !slices.ContainsFunc(other.Record.Waiting, func(w message.Intent) bool { return app.StandsFor(w, r.Group[name]) && c.hasArrived(other, w) }) {
+			return name
+		}
+	}
+	return ""
+}
+
+func (c *Controller) mayFollowGroup(a *tracked) bool {
+	fallback := a.Record.GroupFallback()
+	if fallback == nil || c.controls.holds(a.Name) {
+		return false
+	}
+	return c.config.Depot.Has(fallback.Release) && c.cannotReturn(a, fallback) == ""
+}
+
+func (c *Controller) needsDirectly(user *tracked, name string) (needs bool) {
+	if version := user.Record.Version; version != nil {
+		_, needs = version.Spec.Needs[name]
+	}
+	return needs
+}
+
+// needsThrough reports whether an app needs another, or needs one of its group that does.
+func (c *Controller) needsThrough(user *tracked, name string, seen map[string]bool) bool {
+	seen[user.Name] = true
+	return c.needsDirectly(user, name) || slices.ContainsFunc(slices.Sorted(maps.Keys(user.Record.Group)), func(next string) bool {
+		return !seen[next] && c.apps[next] != nil && c.needsDirectly(user, next) && c.needsThrough(c.apps[next], name, seen)
+	})
+}

@@ -1,0 +1,110 @@
+package cluster
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// stack is one generation of db, cache and web, each of which needs the one before it.
+func stack(generation uint64, release string) []message.Intent {
+	apps := []string{"db", "cache", web}
+	members := make([]message.Intent, len(apps))
+	for i, name := range apps {
+		member := &members[i]
+		*member = intent(generation, name+release)
+		member.App, member.Ties.Group = name, spec.Needs{"db": generation, "cache": generation, web: generation}
+		if delete(member.Ties.Group, name); i > 0 {
+			member.Spec.Needs, member.Ties.Awaits = spec.Needs{apps[i-1]: 0}, spec.Needs{apps[i-1]: generation}
+		}
+	}
+	return members
+}
+
+func newStack(t *testing.T, seed uint64, stateful bool) *rig {
+	s := newSite(t, seed, 4)
+	for _, member := range stack(1, "a") {
+		member.Spec.Stateful = stateful && member.App == "db"
+		s.deploy(member)
+	}
+	s.expect(1, message.Running)
+	return s
+}
+
+func TestNoOrderOfArrivalsAndCrashesStartsAMemberEarly(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(24) {
+		s, random := newStack(t, seed, false), rand.New(rand.NewPCG(seed, 0))
+		var arrivals []func()
+		for _, member := range stack(2, "b") {
+			arrivals = append(arrivals, func() { s.send(member) }, func() { s.deploy(member) })
+		}
+		lacking := len(arrivals) / 2
+		for _, next := range random.Perm(len(arrivals)) {
+			for _, name := range []string{"db", "cache", web} {
+				if generation := s.leader().apps[name].Record.Generation; lacking > 0 && generation != 1 {
+					t.Fatalf("seed %d: %s began with %d releases lacking", seed, name, lacking)
+				}
+			}
+			arrivals[next]()
+			lacking -= next % 2
+			if s.Run(time.Duration(1+random.IntN(30)) * time.Second); random.IntN(3) == 0 {
+				s.powerCut()
+				s.startAll()
+			}
+			s.Run(5 * time.Minute)
+		}
+		s.expect(2, message.Running)
+	}
+}
+
+func TestAGroupRevertsInReverseButForWhatHasData(t *testing.T) {
+	t.Parallel()
+	for _, stateful := range []bool{false, true} {
+		s, members := newStack(t, 1, stateful), stack(2, "b")
+		members[0].Spec.Stateful, members[2].Spec.Env = stateful, map[string]string{"APP": "crash"}
+		for _, member := range members {
+			s.deploy(member)
+		}
+		s.await("the revert of the cache", func() bool { return s.leader().apps["cache"].Record.Cause == message.WithGroup })
+		equal(t, "the cause of the database's revert so far", s.leader().apps["db"].Record.Cause, 0)
+		s.wipeControllers()
+		s.build(releaseOf("dba")) // it went with their disks
+		s.Run(time.Hour)
+		equal(t, "the cache's release", s.statusOf("cache").Release, releaseOf("cachea").Short())
+		equal(t, "whether the database stayed", s.statusOf("db").Release == releaseOf("dbb").Short(), stateful)
+	}
+}
+
+func TestAMemberThatIsLeftInPlaceKeepsWhatItNeeds(t *testing.T) {
+	t.Parallel()
+	s, members := newStack(t, 1, false), stack(2, "b")
+	members[2].Spec.Env, members[2].Spec.Rollout.OnFailure = map[string]string{"APP": "crash"}, spec.Hold
+	for _, member := range members {
+		s.deploy(member)
+	}
+	s.expect(2, message.Failed)
+	s.Run(time.Hour)
+	equal(t, "the cache", s.statusOf("cache").State, message.Running)
+	equal(t, "the database", s.statusOf("db").State, message.Running)
+}
+
+func TestARollbackPassesAWaitingGroupWhichALaterDeployThenCompletes(t *testing.T) {
+	t.Parallel()
+	s, members := newStack(t, 1, false), stack(2, "b")
+	s.deploy(members[0])
+	s.deploy(members[1])
+	s.send(members[2])
+	back := intent(3, web+"a")
+	back.Rollback, back.Origin = true, 1
+	s.install(back)
+	s.Run(time.Hour)
+	equal(t, "what the database waits for", s.statusOf("db").Waiting[0].Reason, message.ForGroup)
+	later := intent(4, "c")
+	later.Ties.Awaits = spec.Needs{"cache": 2}
+	s.install(later)
+	equal(t, "the database's generation", s.statusOf("db").Generation, 2)
+}

@@ -1,0 +1,214 @@
+package ground
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/ground/status"
+	"lodestar/internal/platform/loop"
+)
+
+// membersAtOnce is how many members of a change are prepared side by side.
+const membersAtOnce = 8
+
+// SaveChange saves several submissions as one command, or none of them.
+func (g *Ground) SaveChange(caller api.Caller, change api.Change, done func(api.SavedChange, error)) {
+	if err := change.Validate(); err != nil {
+		g.loop.Post(func() { done(api.SavedChange{}, err) })
+		return
+	}
+	pressing, contents := api.Submission{Action: api.Rollback}, []any{change.Undo, change.Message}
+	for i, member := range change.Members {
+		if i == 0 || member.Submission.IsUrgent() {
+			pressing = member.Submission
+		}
+		member.Submission.RequestID = change.RequestID
+		contents = append(contents, g.requestOf(caller, member.Submission).Content, member.Described)
+	}
+	admit(g, pressing, done, func(done func(api.SavedChange, error)) {
+		redrafting(ledger.NewRequest(caller, change.RequestID, contents), done, func(request ledger.Request, done func(api.SavedChange, error)) {
+			c := &changing{Ground: g, caller: caller, Change: change, request: request, done: done}
+			g.read(c.unless(c.begin))
+		})
+	})
+}
+
+// changing is one attempt at a change.
+type changing struct {
+	*Ground
+	api.Change
+	caller  api.Caller
+	request ledger.Request
+	batch   ledger.Batch
+	done    func(api.SavedChange, error)
+}
+
+// unless gives a callback that goes on, unless it is told of an error.
+func (c *changing) unless(next func()) func(error) {
+	return func(err error) {
+		if err != nil {
+			c.done(api.SavedChange{}, err)
+			return
+		}
+		next()
+	}
+}
+
+func (c *changing) begin() {
+	if earlier, ok := c.ledger.Answered(c.request); ok {
+		c.answer(outcome(earlier))
+		return
+	}
+	if refusal := c.listMembers(); refusal != nil {
+		c.done(api.SavedChange{}, refusal)
+		return
+	}
+	peers, began := []string{}, c.loop.Elapsed()
+	for _, member := range c.Members {
+		peers, c.batch.Urgent = append(peers, member.Submission.App), c.batch.Urgent || member.Submission.IsUrgent()
+	}
+	c.batch.Submits, c.batch.Message = make([]ledger.Submit, len(c.Members)), c.Message
+	c.eachMember(func(i int, done func(error)) { c.prepareMember(i, peers, done) }, c.unless(func() {
+		if c.DryRun {
+			c.rehearse()
+		} else {
+			c.save(began)
+		}
+	}))
+}
+
+// listMembers finds those of an Undo, and checks the size of the change.
+func (c *changing) listMembers() *api.Error {
+	if c.Undo != nil {
+		submissions, refusal := c.ledger.Undoing(c.caller, *c.Undo, c.Message)
+		if refusal != nil {
+			return refusal
+		}
+		c.batch.Undoes = c.Undo.Change
+		for _, submission := range submissions {
+			c.Members = append(c.Members, api.Member{Submission: submission})
+		}
+	}
+	pairs := 0
+	for _, member := range c.Members {
+		clusters, _ := c.ledger.Targets(member.Submission) // the ledger refuses it, and audits that
+		if pairs += len(clusters); pairs > api.MaxChangePairs {
+			return api.Errorf(api.Invalid, "a change covers at most %d apps on clusters; divide it", api.MaxChangePairs)
+		}
+	}
+	return c.ledger.Allows(ledger.Command{Batch: &c.batch})
+}
+
+func (c *changing) prepareMember(i int, peers []string, done func(error)) {
+	member := c.Members[i]
+	take := func(submit ledger.Submit, err error) {
+		submit.Described = member.Described
+		c.batch.Submits[i] = submit
+		done(err)
+	}
+	if !c.DryRun {
+		c.prepare(c.caller, member.Submission, peers, take)
+		return
+	}
+	trial := api.Trial{Submission: member.Submission, Further: member.Sizes, Stored: len(member.Sizes) == 0, With: slices.Concat(peers, member.Described)}
+	c.prepareTrial(c.caller, trial, func(submit ledger.Submit, _ []string, err error) { take(submit, err) })
+}
+
+// eachMember takes a few members at a time through a step, each in a turn of its own, until one fails.
+func (c *changing) eachMember(step func(i int, done func(error)), done func(error)) {
+	var failure error
+	next, busy := 0, 0
+	var more func()
+	more = func() {
+		for ; failure == nil && next < len(c.Members) && busy < membersAtOnce; next, busy = next+1, busy+1 {
+			i := next
+			c.loop.Post(func() {
+				step(i, func(err error) {
+					failure, busy = cmp.Or(failure, err), busy-1
+					more()
+				})
+			})
+		}
+		if busy == 0 {
+			done(failure)
+		}
+	}
+	more()
+}
+
+// save secures the releases again if so long has passed since a time that the first may be collected.
+func (c *changing) save(secured time.Duration) {
+	now := c.loop.Elapsed()
+	if now-secured <= loop.Wall(c.loop, depot.Grace/2) {
+		c.propose(ledger.Command{Caller: &c.caller, Request: c.request, Batch: &c.batch}, c.answer)
+		return
+	}
+	c.eachMember(func(i int, done func(error)) {
+		if submit := c.batch.Submits[i]; submit.Submission.Action == api.Deploy && submit.Refused == nil {
+			c.secureAll(submit, c.replicate, func(_ ledger.Submit, err error) { done(err) })
+		} else {
+			done(nil)
+		}
+	}, c.unless(func() { c.save(now) }))
+}
+
+func (c *changing) answer(number uint64, err error) {
+	if err != nil {
+		c.done(api.SavedChange{}, err)
+		return
+	}
+	glance(c.Ground, c.caller, func(view status.View) (api.SavedChange, error) {
+		record, _ := view.Ledger.SavedBatch(number)
+		answer := api.SavedChange{Change: number}
+		for i, member := range record.Members {
+			saved := withDearest(view.Saved(member.App, member.Generation), view.Ledger.Dearest(member.App, member.Generation))
+			if len(c.batch.Submits) == len(record.Members) { // a retry has prepared nothing
+				saved = withWarnings(saved, c.batch.Submits[i])
+			}
+			answer.Apps = append(answer.Apps, saved)
+		}
+		return answer, nil
+	}, c.done)
+}
+
+func (c *changing) rehearse() {
+	glance(c.Ground, c.caller, func(view status.View) (api.SavedChange, error) {
+		quoted, refusal := view.Rehearse(view.Ledger.Join(c.batch, view.Now().Unix())...)
+		if refusal != nil {
+			return api.SavedChange{}, refusal
+		}
+		return api.SavedChange{Change: view.Ledger.NextBatch(), Apps: quoted}, nil
+	}, func(answer api.SavedChange, err error) {
+		c.unless(func() {
+			c.eachMember(func(i int, done func(error)) {
+				submit := c.batch.Submits[i]
+				c.foreseeRemoval(submit.Submission, withDearest(withWarnings(answer.Apps[i], submit), submit.Dearest), func(saved api.Saved, err error) {
+					answer.Apps[i] = saved
+					done(err)
+				})
+			}, c.unless(func() { c.done(answer, nil) }))
+		})(err)
+	})
+}
+
+// noteReverted fills in a difference for a cluster where what is wanted is the same as the file, but was reverted with
+// its group. It reports whether the deploy should be sent again, since another of that group has been changed since.
+func noteReverted(book *ledger.Ledger, pair *ledger.Pair, difference *api.Difference) (again bool) {
+	step := pair.Newest()
+	if !pair.RevertedWithGroup(step) {
+		return false
+	}
+	if difference.RevertedWith == nil {
+		difference.RevertedWith = map[string][]string{}
+	}
+	difference.RevertedWith[pair.Cluster] = slices.Sorted(maps.Keys(step.Ties.Group))
+	return slices.ContainsFunc(difference.RevertedWith[pair.Cluster], func(app string) bool {
+		other := book.Pair(pair.Cluster, app)
+		return other != nil && other.Newest().Generation > step.Ties.Group[app] && (other.Newest().Action == api.Deploy || other.Removed())
+	})
+}

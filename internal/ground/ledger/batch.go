@@ -1,0 +1,271 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"lodestar/api"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+const batchPrefix = "change/" // NUMBER
+
+// Batch is an api.Change, as its proposer has prepared it. Here a Change is what a command touched.
+type Batch struct {
+	Submits []Submit `cbor:"1,keyasint"`
+	Message string   `cbor:"2,keyasint,omitempty"`
+	// Undoes is the change that it rolls back, if any.
+	Undoes uint64 `cbor:"3,keyasint,omitempty"`
+	// Urgent is set if any of Submits is, so that LaneOf need not read them.
+	Urgent bool `cbor:"4,keyasint,omitempty"`
+}
+
+// SavedBatch is the record of one. Members has the last generation of each submission.
+type SavedBatch struct {
+	By      string    `cbor:"1,keyasint"`
+	Saved   int64     `cbor:"2,keyasint"`
+	Message string    `cbor:"3,keyasint,omitempty"`
+	Members []Rollout `cbor:"4,keyasint"`
+}
+
+// SavedBatch reads a change by its number.
+func (l *Ledger) SavedBatch(number uint64) (SavedBatch, bool) {
+	return get[SavedBatch](l.state, batchPrefix+newestFirst(number))
+}
+
+// NextBatch is the number that the next change gets.
+func (l *Ledger) NextBatch() uint64 { return max(l.meta.Batches, l.meta.Jumped) + 1 }
+
+// saveBatch audits each generation by itself, or else the submission that is refused.
+func (u *update) saveBatch() (Result, api.AuditEntry) {
+	number, entries := u.NextBatch(), make([]api.AuditEntry, len(u.Batch.Submits))
+	for i, submit := range u.Batch.Submits {
+		entries[i] = u.entryOf(submit)
+		u.trimClaims(submit.Submission.App, 0) // a staged removal may have come due
+	}
+	generations, refusal := u.submit(u.Join(*u.Batch, u.Time), nil)
+	if refusal != nil {
+		return Result{Refusal: refusal}, entries[min(len(generations), len(entries)-1)]
+	}
+	record := SavedBatch{By: u.Caller.Name, Saved: u.Time, Message: u.Batch.Message}
+	for i, entry := range entries {
+		record.Members = append(record.Members, Rollout{entry.App, generations[i]})
+		entries[i].By, entries[i].Generation, entries[i].Detail = u.Caller.Name, generations[i], fmt.Sprintf("%s, in change %d", entry.Detail, number)
+		if i < len(entries)-1 {
+			u.audit(entries[i])
+		}
+	}
+	u.meta.Batches = number
+	u.saveMeta()
+	u.put(batchPrefix+newestFirst(number), record)
+	return Result{Number: number}, entries[len(entries)-1]
+}
+
+// membership is what a Submit knows of its batch.
+type membership struct {
+	change uint64
+	// groups has, by cluster, the generations of the deploys that needs join to this one there, itself included.
+	groups map[string]spec.Needs
+	// awaited is Submit.Described without the apps that are deployed later in the batch, which must need this one in turn.
+	awaited []string
+	// prunes is set for a removal that no other app may be left needing.
+	prunes bool
+}
+
+// Join gives a batch's submissions their parts in it, for Rehearse or to be saved.
+func (l *Ledger) Join(batch Batch, now int64) []Submit {
+	submits, position, numbers := slices.Clone(batch.Submits), map[string]int{}, map[string]uint64{}
+	deployed := map[string][]int{}
+	for i, submit := range submits {
+		if submission := submit.Submission; submission.Action == api.Deploy && submission.App != spec.SelfApp {
+			parts, _ := l.generations(submit, now)
+			position[submission.App], numbers[submission.App] = i, l.nextGeneration(submission.App)+uint64(len(parts))-1
+			clusters, _ := l.Targets(submission)
+			for _, cluster := range clusters {
+				deployed[cluster] = append(deployed[cluster], i)
+			}
+		}
+	}
+	for i, submit := range submits {
+		awaited := slices.DeleteFunc(slices.Clone(submit.Described), func(app string) bool { return position[app] > i })
+		submits[i].member = membership{l.NextBatch(), map[string]spec.Needs{}, awaited, batch.Undoes == 0 && submit.Submission.Action == api.Remove}
+	}
+	for cluster, members := range deployed {
+		for app, group := range groupsOf(submits, members, numbers) {
+			if len(group) > 1 && len(group) <= api.MaxGroup {
+				submits[position[app]].member.groups[cluster] = group
+			}
+		}
+	}
+	return submits
+}
+
+// groupsOf gives each of some deploys its group, by app.
+func groupsOf(submits []Submit, members []int, numbers map[string]uint64) map[string]spec.Needs {
+	groups := map[string]spec.Needs{}
+	for _, i := range members {
+		app := submits[i].Submission.App
+		groups[app] = spec.Needs{app: numbers[app]}
+	}
+	for _, i := range members {
+		for needed := range submits[i].Submission.Spec.Needs {
+			larger, smaller := groups[submits[i].Submission.App], groups[needed]
+			if _, joined := larger[needed]; joined {
+				continue
+			} else if len(larger) < len(smaller) {
+				larger, smaller = smaller, larger
+			}
+			for app, number := range smaller {
+				larger[app], groups[app] = number, larger
+			}
+		}
+	}
+	return groups
+}
+
+// ties are those of a deploy that is about to join the pair. The apps that it needs have been saved before it.
+func (l *Ledger) ties(pair *Pair, submit Submit) (ties message.Ties) {
+	if submit.member.change == 0 || !l.TakesTies(pair.Cluster) {
+		return ties
+	}
+	if ties.Group = maps.Clone(submit.member.groups[pair.Cluster]); ties.Group != nil {
+		delete(ties.Group, pair.App)
+	}
+	for _, app := range submit.member.awaited {
+		other := l.Pair(pair.Cluster, app)
+		if written, needed := submit.Submission.Spec.Needs[app]; needed && other != nil && other.Newest().Origin > written {
+			ties.Awaits = ties.Awaits.AtLeast(spec.Needs{app: other.Newest().Origin})
+		}
+	}
+	return ties
+}
+
+// retie follows a change that has put back an older release of an app. The generations that wait for what that
+// replaced would do so for ever, although the files now describe them with this one.
+func (u *update) retie(app string, generation Generation) {
+	for _, cluster := range generation.Clusters {
+		pair := u.Pair(cluster, app)
+		lacks := pair.Newest().Lacks
+		if len(lacks) == 0 {
+			continue
+		}
+		moved := func(ties spec.Needs) spec.Needs {
+			if !lacks.Has(ties[app]) {
+				return ties
+			}
+			return ties.AtLeast(spec.Needs{app: generation.Number})
+		}
+		for _, other := range pair.site.Pairs() {
+			if ties := other.Newest().Ties; lacks.Has(ties.Awaits[app]) || lacks.Has(ties.Group[app]) {
+				u.revise(other.clone(), other.Newest().Generation, func(step *Step) { step.Ties = message.Ties{Awaits: moved(ties.Awaits), Group: moved(ties.Group)} })
+			}
+		}
+	}
+}
+
+// checkPruned refuses a batch that has left an app needing one that it removes.
+func (l *Ledger) checkPruned(caller api.Caller, submits []Submit) *api.Error {
+	for _, submit := range submits {
+		if !submit.member.prunes {
+			continue
+		}
+		removed := submit.Submission.App
+		clusters, _ := l.Targets(submit.Submission)
+		for _, cluster := range clusters {
+			for _, other := range l.sites[cluster].Pairs() {
+				if !other.Newest().Needs {
+					continue
+				}
+				origin, _ := l.Generation(other.App, other.Newest().Origin)
+				if _, needs := origin.Spec.Needs[removed]; !needs {
+					continue
+				}
+				user := "another app"
+				if caller.May(api.Viewer, other.App, cluster) {
+					user = other.App
+				}
+				return api.Errorf(api.Conflict, "%s needs %s on %s, so it is not pruned; drop that need, or use `lodestar remove`", user, removed, cluster)
+			}
+		}
+	}
+	return nil
+}
+
+// Undoing lists the submissions that undo a change, last member first.
+func (l *Ledger) Undoing(caller api.Caller, undo api.Undo, note string) (submissions []api.Submission, refusal *api.Error) {
+	record, ok := l.SavedBatch(undo.Change)
+	if !ok {
+		return nil, api.Errorf(api.NotFound, "there is no change %d", undo.Change)
+	}
+	chosen, refusal := l.fleet.pick(undo.Targets, true)
+	if refusal != nil {
+		return nil, refusal
+	}
+	pinned := map[string]bool{}
+	for _, member := range slices.Backward(record.Members) {
+		generation, _ := l.Generation(member.App, member.Generation)
+		targets := map[api.Action][]string{}
+		for _, cluster := range generation.Clusters {
+			pair := l.Pair(cluster, member.App)
+			if pair == nil || !among(chosen, cluster) {
+				continue
+			}
+			if !caller.May(api.Deployer, member.App, cluster) {
+				return nil, api.Errorf(api.Forbidden, "%s is not a deployer of every app of change %d on those clusters", caller.Name, undo.Change)
+			}
+			action, refusal := l.undoing(pair, generation)
+			if refusal != nil {
+				return nil, refusal
+			}
+			targets[action] = append(targets[action], cluster)
+		}
+		for _, action := range []api.Action{api.Rollback, api.Remove} {
+			if len(targets[action]) == 0 {
+				continue
+			}
+			submission := api.Submission{Action: action, App: member.App, Targets: api.Targets{Clusters: targets[action]}, Message: note, Abandon: undo.Abandon}
+			if action == api.Rollback {
+				if submission.Priority = undo.Priority; undo.Hotfix && member.App != spec.SelfApp {
+					submission.Hotfix = &api.Hotfix{}
+				}
+			}
+			if !pinned[member.App] { // a deploy that is saved meanwhile must not be taken for the change's
+				submission.IfGeneration, pinned[member.App] = new(l.Latest(member.App)), true
+			}
+			submissions = append(submissions, submission)
+		}
+	}
+	if len(submissions) == 0 {
+		return nil, api.Errorf(api.Conflict, "nothing of change %d is left to undo on those clusters", undo.Change)
+	}
+	return submissions, nil
+}
+
+// undoing is the action that undoes a generation of a change on one cluster, or is empty if none is needed.
+func (l *Ledger) undoing(pair *Pair, generation Generation) (api.Action, *api.Error) {
+	before, installed := l.StepBefore(pair.Cluster, pair.App, generation.Number)
+	origin, _ := l.Generation(pair.App, before.Origin)
+	// A ground that has gone back may have forgotten an install.
+	installed = installed && before.Generation >= pair.Since && !before.Removes() || !installed && l.meta.Jumped > 0
+	switch newest := pair.Newest(); {
+	case generation.Action == api.Rollback:
+		return "", api.Errorf(api.Conflict, "change %d is a rollback; to undo that, apply the files again", generation.Change)
+	case generation.Spec.RunsOnce(), generation.Action == api.Remove && origin.Spec.RunsOnce(): // a return would run the earlier job again
+		return "", nil
+	case newest.Generation != generation.Number && newest.Origin < generation.Number: // it has been undone already
+		return "", nil
+	case newest.Generation != generation.Number:
+		return "", api.Errorf(api.Conflict, "%s has had generation %d on %s since change %d; roll each app back by itself, with --to",
+			pair.App, newest.Generation, pair.Cluster, generation.Change)
+	case generation.Action == api.Deploy && !installed:
+		return api.Remove, nil
+	}
+	return api.Rollback, nil
+}
+
+// RevertedWithGroup reports whether a step has been turned back, or is being, only because another app of its group failed.
+func (p *Pair) RevertedWithGroup(step Step) bool {
+	return step.Outcome.Why() == message.WithGroup || p.reverts(step) && p.Reported().Why() == message.WithGroup
+}

@@ -1,0 +1,108 @@
+package ledger_test
+
+import (
+	"fmt"
+	"testing"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// member is a deploy to some clusters, whose needs are described by its change.
+func member(app string, version int, clusters []string, needs ...string) ledger.Submit {
+	deploy := lt.Deploy(version, clusters...)
+	deploy.App = app
+	deploy.Spec.Needs.SetKeys(needs)
+	return ledger.Submit{Submission: deploy, Described: needs, Measure: ledger.Measure{Size: 1}}
+}
+
+func change(d *lt.Fixture, members ...ledger.Submit) ledger.Result {
+	return d.Do(ledger.Command{Caller: &lt.Admin, Batch: &ledger.Batch{Submits: members}})
+}
+
+var onA, onBoth = []string{"a"}, []string{"a", "b"}
+
+func TestAChangeIsSavedWholeOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	d := upgrading()
+	before, large := wantedState(d), member("maps", 1, onA)
+	large.Measure.Size = lt.Quota
+	refused(t, change(d, member("db", 1, onBoth), member(lt.App, 3, onBoth, "db"), large), api.OverQuota, "maps")
+	equal(t, "the key space", wantedState(d), before)
+	equal(t, "in memory", []any{d.App("db") == nil, d.Pair("a", "db") == nil, newest(d, "a").Generation}, []any{true, true, uint64(2)})
+
+	saved(t, change(d, member("db", 1, onBoth), member(lt.App, 3, onBoth, "db")), 1)
+	prune := ledger.Submit{Submission: api.Submission{Action: api.Remove, App: "db", Targets: lt.On("a")}}
+	refused(t, change(d, prune), api.Conflict, "nav needs db on a")
+	saved(t, change(d, prune, ledger.Submit{Submission: lt.Act(api.Remove, "a")}), 2)
+}
+
+func TestAChangeTiesItsAppsOnEachCluster(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	saved(t, change(d, member("db", 1, onBoth)), 1)
+	saved(t, change(d, member("db", 2, onA), member("maps", 1, onBoth), member("logs", 1, onA, "db"), member(lt.App, 1, onBoth, "db")), 2)
+	equal(t, "on a", newest(d, "a").Ties, message.Ties{Awaits: spec.Needs{"db": 2}, Group: spec.Needs{"db": 2, "logs": 1}})
+	equal(t, "on b", newest(d, "b").Ties, message.Ties{Awaits: spec.Needs{"db": 1}})
+	equal(t, "of an app that nothing joins", d.Pair("a", "maps").Newest().Ties.IsZero(), true)
+
+	saved(t, change(d, member("db", 1, onA)), 3) // the commit's migration is taken back
+	equal(t, "after that", newest(d, "a").Ties, message.Ties{Awaits: spec.Needs{"db": 3}, Group: spec.Needs{"db": 3, "logs": 1}})
+	equal(t, "its revision", newest(d, "a").Revision, 1)
+}
+
+func TestAnEarlierReleaseMeetsNoNeedForWhatCameBetween(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	for _, deploy := range []api.Submission{lt.Deploy(1, "a", "b"), lt.Deploy(2, "b"), lt.Deploy(1, "c"), lt.Deploy(1, "a"), lt.Deploy(3, "b"), lt.Deploy(1, "a")} {
+		d.Submit(deploy)
+	}
+	var met []uint64
+	for need := range uint64(8) {
+		if d.Pair("a", lt.App).Newest().Meets(need) {
+			met = append(met, need)
+		}
+	}
+	equal(t, "met", met, []uint64{0, 1, 3, 4, 6})
+}
+
+func TestUndoingAChangeLeavesItsJobsAndRemovesWhatItInstalled(t *testing.T) {
+	t.Parallel()
+	d, job := upgrading(), member("schema", 1, onA)
+	job.Submission.Spec.Job = true
+	saved(t, change(d, job, member(lt.App, 3, []string{"a", "c"}, "schema")), 1)
+	undoing := func() string {
+		submissions, refusal := d.Undoing(lt.Admin, api.Undo{Change: 1}, "")
+		text := fmt.Sprint(refusal)
+		for _, submission := range submissions {
+			text += fmt.Sprint("; ", submission.Action, " ", submission.App, submission.Targets.Clusters)
+		}
+		return text
+	}
+	equal(t, "at once", undoing(), "<nil>; rollback nav[a]; remove nav[c]")
+	d.Submit(lt.Deploy(4, "a"))
+	equal(t, "later", undoing(), "nav has had generation 4 on a since change 1; roll each app back by itself, with --to")
+}
+
+func BenchmarkAChangeAtItsLimitOfPairs(b *testing.B) {
+	w, version := lt.NewWide(b), 1000
+	for b.Loop() {
+		var batch ledger.Batch
+		for app := range api.MaxChangePairs / len(w.Names) {
+			version++
+			batch.Submits = append(batch.Submits, member(fmt.Sprintf("app-%02d", app+1), version, w.Names, fmt.Sprintf("app-%02d", app)))
+		}
+		w.Commit(b, ledger.Command{Caller: &lt.Admin, Batch: &batch})
+	}
+}
+
+func BenchmarkAHotfixToEverySite(b *testing.B) {
+	w, version := lt.NewWide(b), 1000
+	for b.Loop() {
+		version++
+		w.Commit(b, ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{Submission: hotfix(member("app-01", version, w.Names).Submission)}})
+	}
+}

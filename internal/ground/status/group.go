@@ -1,0 +1,101 @@
+package status
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/protocol/message"
+)
+
+// Change describes one that was saved.
+func (v View) Change(number uint64) (api.ChangeRecord, error) {
+	saved, _ := v.Ledger.SavedBatch(number)
+	record := api.ChangeRecord{Change: number, By: saved.By, Time: api.Unix(saved.Saved), Message: saved.Message}
+	for _, member := range saved.Members {
+		generation, _ := v.Ledger.Generation(member.App, member.Generation)
+		if entry, seen := v.generation(member.App, generation); seen {
+			record.Apps = append(record.Apps, api.ChangedApp{App: member.App, Generation: entry})
+		}
+	}
+	if len(record.Apps) == 0 {
+		return api.ChangeRecord{}, api.Errorf(api.NotFound, "there is no change %d", number)
+	}
+	return record, nil
+}
+
+// groupOf names the other apps of a step's group that the caller may see.
+func (v View) groupOf(pair *ledger.Pair, step ledger.Step) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(step.Ties.Group)), func(app string) bool { return !v.sees(app, pair.Cluster) })
+}
+
+// WaitsForGroup begins the reason of a generation that waits for another app of its group.
+const WaitsForGroup = "it begins with generation "
+
+// groupWait is the wait for the other apps of a step's group to arrive.
+func (v View) groupWait(pair *ledger.Pair, step ledger.Step) (longest obstacle) {
+	for _, name := range slices.Sorted(maps.Keys(step.Ties.Group)) {
+		other, member := v.Ledger.Pair(pair.Cluster, name), step.Ties.Group[name]
+		if other == nil || other.Newest().Generation < member { // a dry run has yet to draft it
+			continue
+		}
+		if !v.sees(name, pair.Cluster) {
+			name = "another app"
+		}
+		wait, newest := obstacle{open: true, halted: true}, other.Newest()
+		because := func(why string) {
+			wait.reason = fmt.Sprintf(WaitsForGroup+"%d of %s, which %s", member, name, why)
+		}
+		switch {
+		case newest.Removes(), other.Provides(member):
+			continue
+		case !newest.Meets(member):
+			because("was rolled back there")
+		case newest.Outcome.State == message.Failed:
+			because("has failed there")
+		case other.Begun(newest), newest.Queued && step.Queued:
+			continue
+		case newest.HeldBack():
+			because("is paused, or waits for its wave")
+			wait.halted = false
+		default:
+			arrives, known := v.memo.arrivals[ledger.Change{Cluster: other.Cluster, App: other.App}]
+			if !known {
+				arrives, known = v.arrival(other, newest, v.forecast(other))
+			}
+			wait = obstacle{until: slices.MaxFunc([]time.Time{arrives, api.Unix(newest.NotBefore)}, time.Time.Compare), open: !known}
+			because("has yet to arrive")
+		}
+		longest = longest.or(wait)
+	}
+	return longest
+}
+
+// alignGroups delays each target of a dry run until its group should have arrived. The later
+// members were not drafted yet when it was forecast. arrivals has each one's own, by app and cluster.
+func alignGroups(quoted []api.Saved, arrivals map[ledger.Change]time.Time) {
+	earlier := map[string]bool{}
+	for _, saved := range quoted {
+		earlier[saved.App] = true
+		for i := range saved.Clusters {
+			target := &saved.Clusters[i]
+			own := arrivals[ledger.Change{Cluster: target.Name, App: saved.App}]
+			for _, app := range target.Group {
+				if other := arrivals[ledger.Change{Cluster: target.Name, App: app}]; earlier[app] && other.After(own) {
+					own = other // its forecast has allowed for that
+				}
+			}
+			for _, app := range target.Group {
+				if other, known := arrivals[ledger.Change{Cluster: target.Name, App: app}]; !known {
+					target.ETA = nil
+				} else if target.ETA != nil && other.After(own) {
+					target.ETA, own = new(target.ETA.Add(other.Sub(own).Truncate(time.Second))), other
+					target.Forecast.Cautious, target.Forecast.Confirmed = nil, nil
+				}
+			}
+		}
+	}
+}

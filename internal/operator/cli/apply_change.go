@@ -1,0 +1,290 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lodestar/api"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/operator/apply"
+	"lodestar/internal/platform/wait"
+	"lodestar/internal/protocol/spec"
+)
+
+// saveTogether saves what differs, and what is pruned, as one change. results is nil if nothing was saved.
+func (a *applier) saveTogether(ctx context.Context, set apply.Set, changes []*change) (results []applied, claims []api.Claim, failures []error) {
+	carryReverted(changes)
+	var removals []api.Member
+	claims = a.tidy(set, changes, func(removal api.Submission) bool {
+		removals = append(removals, api.Member{Submission: removal})
+		return true
+	})
+	saved, failures := a.send(ctx, changes, removals)
+	if len(saved) == 0 && len(failures) > 0 {
+		if api.KindOf(failures[0]) == api.Conflict && a.savedMeanwhile(ctx, changes) {
+			return a.saveTogether(ctx, set, changes)
+		}
+		if api.KindOf(failures[0]) == api.Unavailable || ctx.Err() != nil {
+			return nil, nil, append(failures, errors.New("all of it was saved, or none; apply again"))
+		}
+		return nil, nil, append(failures, errors.New("nothing was saved, and nothing was pruned"))
+	}
+	type answer struct {
+		api.Saved
+		change uint64
+	}
+	var answers []answer
+	for _, part := range saved {
+		for _, app := range part.Apps {
+			answers = append(answers, answer{app, part.Change})
+		}
+	}
+	results = []applied{}
+	for _, c := range changes {
+		// An app's deploy comes before its removal from other clusters.
+		if at := slices.IndexFunc(answers, func(r answer) bool { return r.App == c.App }); len(c.Differing) == 0 {
+			results = append(results, c.unchanged())
+		} else if at >= 0 {
+			result := a.savedAs(c, answers[at].Saved)
+			result.Change = answers[at].change
+			results, answers = append(results, result), slices.Delete(answers, at, at+1)
+		}
+	}
+	for _, removal := range answers {
+		results = withRemoval(results, removal.Saved, removal.change)
+	}
+	if len(failures) > 0 { // each deploy that was saved has its claim
+		claims = nil
+	}
+	return results, claims, failures
+}
+
+// carryReverted sends an app again where it was reverted with its group, if another of that group is being changed there.
+func carryReverted(changes []*change) {
+	differs := map[[2]string]bool{}
+	for _, c := range changes {
+		for _, cluster := range c.Differing {
+			differs[[2]string{c.App, cluster}] = true
+		}
+	}
+	for _, c := range changes {
+		for cluster, group := range c.RevertedWith {
+			if !differs[[2]string{c.App, cluster}] && slices.ContainsFunc(group, func(app string) bool { return differs[[2]string{app, cluster}] }) {
+				c.Differing = append(c.Differing, cluster)
+			}
+		}
+		slices.Sort(c.Differing)
+	}
+}
+
+// savedMeanwhile reports whether another pipeline has saved all that differed. The changes then say so.
+func (a *applier) savedMeanwhile(ctx context.Context, changes []*change) bool {
+	differing := slices.DeleteFunc(slices.Clone(changes), func(c *change) bool { return len(c.Differing) == 0 })
+	var deploys []api.Submission
+	for _, c := range differing {
+		deploys = append(deploys, c.deploy)
+	}
+	again, _ := a.client.Compare(ctx, deploys)
+	if len(again) == 0 || slices.ContainsFunc(again, func(d api.Difference) bool { return d.Refusal != nil || len(d.Differing) > 0 }) {
+		return false
+	}
+	for i, c := range differing {
+		c.Difference = again[i]
+	}
+	return true
+}
+
+// send prepares each deploy, a few at once, and then saves them all.
+func (a *applier) send(ctx context.Context, changes []*change, removals []api.Member) (saved []api.SavedChange, failures []error) {
+	const atOnce = 4
+	var renewers sync.WaitGroup
+	defer renewers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	described := map[string]bool{}
+	for _, c := range changes {
+		if described[c.App] = true; a.checkSpread(c) != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", c.file.Path, a.checkSpread(c)))
+		}
+	}
+	if failures != nil {
+		return nil, failures
+	}
+	differing := slices.DeleteFunc(slices.Clone(changes), func(c *change) bool { return len(c.Differing) == 0 })
+	members, failures := make([]api.Member, len(differing)), make([]error, len(differing))
+	var preparers errgroup.Group
+	preparers.SetLimit(atOnce)
+	for i, c := range differing {
+		preparers.Go(func() (err error) {
+			if members[i], err = a.prepare(ctx, c, described); err != nil {
+				failures[i] = fmt.Errorf("%s: %w", c.file.Path, err)
+				return nil
+			}
+			// The other uploads may take longer than the ground keeps a release that nothing names.
+			renewers.Go(func() {
+				for !a.dryRun && wait.For(ctx, depot.Grace/3) {
+					_ = a.client.Renew(ctx, members[i]) // the change is refused if it has gone
+				}
+			})
+			return nil
+		})
+	}
+	_ = preparers.Wait()
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 0 {
+		return nil, failures
+	}
+	parts := divide(slices.Concat(members, removals))
+	if len(parts) > 1 {
+		fmt.Fprintf(a.term.err, "This is more than one change can hold, so it is saved as %d, one after another.\n", len(parts))
+	}
+	for _, part := range parts {
+		answer, err := a.client.SaveChange(ctx, api.Change{Members: part, Message: a.message, DryRun: a.dryRun})
+		if err != nil {
+			return saved, []error{err}
+		}
+		saved = append(saved, answer)
+	}
+	return saved, nil
+}
+
+func (a *applier) prepare(ctx context.Context, c *change, described map[string]bool) (api.Member, error) {
+	deploy := a.deployOf(c)
+	deploy.Claim = &c.claim
+	prepared, err := prepareDeploy(ctx, a.term, a.client, deploy, sourcesOf(c.file.AppFile))
+	if err != nil {
+		return api.Member{}, err
+	}
+	defer prepared.close()
+	if err := prepared.sign(c.file.Path, a.key); err != nil {
+		return api.Member{}, err
+	}
+	member := api.Member{Submission: prepared.submission}
+	member.Described = slices.DeleteFunc(slices.Sorted(maps.Keys(deploy.Spec.Needs)), func(app string) bool { return !described[app] })
+	return a.client.Prepare(ctx, member, prepared.artifacts, a.dryRun)
+}
+
+// divide keeps each part within the limits of a change, and of a request. Nearly always there is one.
+func divide(members []api.Member) (parts [][]api.Member) {
+	const mostBytes, mostStored = 3 << 20, 6 << 20
+	var pairs, bytes, stored int
+	for _, member := range members {
+		deploy, copies := member.Submission, 1
+		encoded, _ := json.Marshal(member)
+		settings, _ := json.Marshal([]any{deploy.Spec, deploy.Secrets})
+		if len(deploy.Secrets)+len(deploy.Spec.Overrides) > 0 || deploy.Spec.Privilege() != "" { // each cluster has its own
+			copies += len(deploy.Targets.Clusters)
+		}
+		pairs, bytes, stored = pairs+len(deploy.Targets.Clusters), bytes+len(encoded), stored+copies*len(settings)
+		full := pairs > api.MaxChangePairs || bytes > mostBytes || stored > mostStored
+		if parts == nil || full || len(parts[len(parts)-1]) == api.MaxChangeApps {
+			parts, pairs, bytes, stored = append(parts, nil), len(deploy.Targets.Clusters), len(encoded), copies*len(settings)
+		}
+		parts[len(parts)-1] = append(parts[len(parts)-1], member)
+	}
+	return parts
+}
+
+// checkSpread refuses to take a failure to further clusters.
+func (a *applier) checkSpread(c *change) error {
+	if at := slices.IndexFunc(c.Warnings, func(w api.Warning) bool { return w.Kind == api.WarnFailedElsewhere }); at >= 0 && !a.again {
+		return api.Errorf(api.Conflict, "%s, so it is not sent to %s; deploy it there until it succeeds, or give --again",
+			c.Warnings[at].Message, a.term.names(c.Warnings[at].Clusters))
+	}
+	return nil
+}
+
+// deployOf is a file's deploy, for the clusters where it differs.
+func (a *applier) deployOf(c *change) api.Submission {
+	deploy := api.DeployOf(c.file.AppFile)
+	deploy.Targets, deploy.IfGeneration, deploy.Message, deploy.Priority = api.Targets{Clusters: c.Differing}, &c.Newest, a.message, &a.priority
+	deploy.Waves = wavesAmong(cmp.Or(a.waves, deploy.Waves), c.Differing, a.clusters)
+	if c.Newest > 0 && c.App != spec.SelfApp && !deploy.Spec.RunsOnce() {
+		deploy.Hotfix, _ = a.hotfix.hotfix(false)
+	}
+	return deploy
+}
+
+// wavesAmong leaves only some clusters, which are in order, in the waves. It is nil if those are all in one.
+func wavesAmong(waves *api.Waves, names []string, clusters []api.Cluster) *api.Waves {
+	if waves == nil {
+		return nil
+	}
+	var first []api.Targets
+	left := slices.DeleteFunc(slices.Clone(clusters), func(cluster api.Cluster) bool {
+		_, named := slices.BinarySearch(names, cluster.Name)
+		return !named
+	})
+	for _, targets := range waves.First {
+		var wave api.Targets
+		left = slices.DeleteFunc(left, func(cluster api.Cluster) bool {
+			picked := targets.Picks(cluster.Name, cluster.Labels)
+			if picked {
+				wave.Clusters = append(wave.Clusters, cluster.Name)
+			}
+			return picked
+		})
+		if !wave.IsZero() && len(left) > 0 {
+			first = append(first, wave)
+		}
+	}
+	if first == nil {
+		return nil
+	}
+	return &api.Waves{First: first}
+}
+
+// checkWaves refuses a wave that no cluster is in. A misspelt canary would let all the others go at once.
+func (a *applier) checkWaves(waves *api.Waves) error {
+	for i, targets := range cmp.Or(a.waves, waves, &api.Waves{}).First {
+		if !slices.ContainsFunc(a.clusters, func(cluster api.Cluster) bool { return targets.Picks(cluster.Name, cluster.Labels) }) {
+			return api.Errorf(api.Invalid, "wave %d picks no cluster; `lodestar clusters` lists them", i+1)
+		}
+	}
+	return nil
+}
+
+func (c *change) unchanged() applied {
+	return applied{App: c.App, Action: actionUnchanged, Generation: c.Generation, Warnings: c.Warnings}
+}
+
+func (a *applier) savedAs(c *change, saved api.Saved) applied {
+	if len(c.TurnedBack) > 0 {
+		fmt.Fprintf(a.term.err, "%s was rolled back on %s, and %s undoes that.\n", c.App, strings.Join(c.TurnedBack, ","), plain(c.file.Path))
+	}
+	return applied{App: c.App, Action: actionSaved, Generation: saved.Generation, Clusters: saved.Clusters, Warnings: saved.Warnings, Hotfix: saved.Hotfix, path: c.file.Path}
+}
+
+// printChanges names each change, its apps, and when the last of them should run.
+func (a *applier) printChanges(w io.Writer, results []applied) {
+	apps, ends, untimed := map[uint64][]string{}, map[uint64]time.Time{}, map[uint64]bool{}
+	for _, result := range results {
+		apps[result.Change] = append(apps[result.Change], result.App)
+		for _, target := range result.Clusters {
+			if target.ETA == nil {
+				untimed[result.Change] = true
+			} else if target.ETA.After(ends[result.Change]) {
+				ends[result.Change] = *target.ETA
+			}
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(apps)) {
+		if number == 0 || a.dryRun {
+			continue
+		}
+		if fmt.Fprintf(w, "Change %d: %s.", number, a.term.names(apps[number])); !untimed[number] {
+			fmt.Fprintf(w, " All of it should run by %s.", stamp(ends[number]))
+		}
+		fmt.Fprintln(w)
+	}
+}
