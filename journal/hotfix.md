@@ -10,10 +10,10 @@
 | **The cluster puts the settings on whatever it runs** | Nothing special |
 
 Only the last was built. The first generation is a step with no release, like `--to last-good`, so the planner and the quota needed nothing new. Its origin on the cluster is the deploy whose release it took, so it meets no need for the upgrade.
-The price is that `rollback --to` cannot name it. The ground rebuilds its spec, with the same `spec.App.Onto`, for a cluster that has lost every disk.
+The ground rebuilds its spec, with the same `spec.App.Onto`, for a rollback to it and for a cluster that has lost every disk.
 
 A fix of code cannot be resolved so, since it has one base. It carries the list of releases that it may replace. The base could be guessed from content, but a small change to a Go program renews nearly every chunk.
-So it is the oldest release that a target reports, which errs towards not applying, and `--built-on` overrides that.
+So it was first the oldest release that a target reports, which I thought erred only towards not applying. `--built-on` overrides it.
 
 The old release's hook runs again. Running none would break a hook that renders settings, and a deploy of settings alone runs it too.
 
@@ -28,3 +28,8 @@ Drafting both purely was considered: every rule that reads a generation, a step 
 - **With both generations urgent, the planner skipped the fix,** as it skips any step that a later one of the same priority replaces. Two pairs of 677 waited 12 and 19 hours for it.
 - **A fix with a routine second generation can be worse than no hotfix.** Where the cluster had moved on, the change travelled as routine. The second now inherits the urgency once the ground has heard of that. Before it has heard, nothing tells it.
 - **A hotfix took two whole releases of quota** behind more than ten generations. The first generation's draft holds the second's release, to measure it, and the bound on a pair dropped that, since no step named it yet. A fresh draw of `day-small` was refused.
+
+## What a tester found
+- **The upgrade was reported just before the fix was submitted.** It was then the oldest running release, and the fix took it back. Content now has a say: an earlier release that the fix is nearer to is its base. So is one that is as near, if no upgrade is on its way and the fix saves no bytes.
+- **A return to a fix ran the file's command on the old files.** Only the cluster had merged the two specs. The ground knows a fix's base, so it now stores the merged spec.
+- **A rollback dropped a hotfix of settings that had run,** since a step with no release could be no target. It now returns to the release under it, with its settings.

@@ -49,7 +49,7 @@ func (c *Controller) obstacle(a *tracked, r *app.Record, intent message.Intent) 
 		return message.ForCrew, true
 	case intent.Purge && c.controls.fetches(a.Name):
 		return message.ForFetch, true
-	case intent.Hotfix == nil && !c.view(a).NeedsMet(intent.Spec): // a hotfix keeps the needs of the version that runs
+	case !intent.LastGood && !c.view(a).NeedsMet(intent.Spec): // a hotfix keeps the needs of the version that runs
 		return message.ForNeed, true
 	case tied:
 		return tie, true

@@ -119,7 +119,7 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 		difference.Generation = max(difference.Generation, step.Generation)
 		sameSettings := sameSecrets && step.Version == deploy.Version && (!deploy.Required || !skippable) &&
 			bytes.Equal(wire.Encode(wanted), wire.Encode(deploy.Spec.For(cluster, site.Labels)))
-		same := step.Origin != 0 && sameSettings && (sameRelease || sameCommit(checkouts{step.Release, release}))
+		same := step.Origin != 0 && step.Settings == 0 && sameSettings && (sameRelease || sameCommit(checkouts{step.Release, release}))
 		if same && !noteReverted(book, book.Pair(cluster, deploy.App), &difference) {
 			continue
 		}

@@ -308,16 +308,20 @@ func (g *Ground) examine(caller api.Caller, submission api.Submission, peers []s
 	})
 }
 
-// withHotfixBases adds the releases that a submission's fixes were built on, so that those are measured against them.
+// withHotfixBases adds the releases that a submission's fixes may have been built on, so that those are measured against them.
 func (g *Ground) withHotfixBases(releases []digest.Sum, submission api.Submission, clusters []string) []digest.Sum {
+	const latest = 6
 	if len(submission.Hotfix.AllReleases()) == 0 {
 		return releases
 	}
-	bases, _ := g.ledger.HotfixBases(submission, clusters, g.config.Node.Now().Unix()) // the ledger repeats a refusal
+	bases, _ := g.ledger.HotfixBases(ledger.Submit{Submission: submission}, clusters, g.config.Node.Now().Unix()) // the ledger repeats a refusal
 	for _, cluster := range clusters {
 		if base := bases[cluster].Release; !base.IsZero() && !slices.Contains(releases, base) && g.ledger.Keeps(g.ledger.App(submission.App), base) {
 			releases = append(releases, base)
 		}
+	}
+	if app := g.ledger.App(submission.App); app != nil {
+		releases = append(releases, slices.DeleteFunc(slices.Clone(app.Offered[max(0, len(app.Offered)-latest):]), func(id digest.Sum) bool { return slices.Contains(releases, id) })...)
 	}
 	return releases
 }

@@ -19,15 +19,14 @@ func (r *Record) resolve(intent message.Intent) (message.Intent, bool) {
 	if base == nil || r.Behind() && r.Floor.Generation != intent.Generation {
 		return intent, false
 	}
+	if !intent.Release.IsZero() {
+		return intent, slices.Contains(intent.Hotfix.Replaces, base.Release.Short())
+	}
 	settings, fits := base.Spec, true
 	if !intent.Rollback {
 		settings, fits = intent.Spec.Onto(base.Spec)
 	}
-	if intent.Release.IsZero() {
-		intent.Release, intent.Origin, settings.Lacks = base.Release, r.originOf(generation), base.Spec.Lacks
-	} else {
-		fits = fits && slices.Contains(intent.Hotfix.Replaces, base.Release.Short())
-	}
+	intent.Release, intent.Origin, settings.Lacks = base.Release, r.originOf(generation), base.Spec.Lacks
 	intent.Spec, intent.LastGood = settings, false
 	return intent, fits
 }

@@ -165,7 +165,10 @@ func (l *Ledger) targetSparing(pair *Pair, now int64, waive bool, spare, omit fu
 		case step.isFollowedBy(latest), !inEffect, waive && step.binding() && !pair.Begun(step):
 		case step.Removes():
 			return Step{}, false
-		case step.LastGood, slices.ContainsFunc(retreats, step.takenBackBy):
+		case slices.ContainsFunc(retreats, step.takenBackBy):
+		case step.ChangesSettings() && step.ran():
+			return l.asReturn(pair, step)
+		case step.LastGood:
 		case spare(step), !l.hasFailed(pair, step, failed) && !l.failedElsewhere(pair, step):
 			return step, true
 		}
@@ -179,7 +182,8 @@ func (l *Ledger) targetSparing(pair *Pair, now int64, waive bool, spare, omit fu
 // takenBackBy reports whether a later rollback or cancellation went back past the step.
 // One that failed, or that left the choice to the cluster, spares what had succeeded.
 func (s Step) takenBackBy(retreat Step) bool {
-	return s.Origin > retreat.Origin && (!s.ran() || !retreat.LastGood && retreat.Outcome.State != message.Failed)
+	past := s.Origin > retreat.Origin || s.ChangesSettings() && s.Generation > max(retreat.Origin, retreat.Settings)
+	return past && (!s.ran() || !retreat.LastGood && retreat.Outcome.State != message.Failed)
 }
 
 // hasFailed reports whether a step's release is known to be bad with its spec,

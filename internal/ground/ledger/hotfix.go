@@ -30,7 +30,7 @@ func (l *Ledger) generations(submit Submit, now int64) ([]Submit, *api.Error) {
 		return []Submit{submit}, nil
 	}
 	clusters, _ := l.Targets(submit.Submission) // Draft refuses it
-	bases, refusal := l.HotfixBases(submit.Submission, clusters, now)
+	bases, refusal := l.HotfixBases(submit, clusters, now)
 	if len(bases) == 0 {
 		return []Submit{submit}, refusal
 	}
@@ -48,7 +48,8 @@ func (l *Ledger) generations(submit Submit, now int64) ([]Submit, *api.Error) {
 }
 
 // HotfixBases has the targets that get a submission's hotfix. If that has releases, it gives the step that each was built on.
-func (l *Ledger) HotfixBases(submission api.Submission, clusters []string, now int64) (map[string]Step, *api.Error) {
+func (l *Ledger) HotfixBases(submit Submit, clusters []string, now int64) (map[string]Step, *api.Error) {
+	submission, laggards := submit.Submission, map[digest.Sum]*Pair{}
 	fix, ofCode := submission.Hotfix, len(submission.Hotfix.AllReleases()) > 0
 	bases, oldest := map[string]Step{}, map[digest.Sum]Step{}
 	for _, cluster := range clusters {
@@ -60,9 +61,12 @@ func (l *Ledger) HotfixBases(submission api.Submission, clusters []string, now i
 			bases[cluster] = Step{}
 		} else if running, known := l.reportedRunning(pair); known && !release.IsZero() {
 			if bases[cluster] = running; oldest[release].Origin == 0 || running.vintage() < oldest[release].vintage() {
-				oldest[release] = running
+				oldest[release], laggards[release] = running, pair
 			}
 		}
+	}
+	for release, pair := range laggards {
+		oldest[release] = l.likelyBase(pair, submit, oldest[release])
 	}
 	for _, cluster := range clusters {
 		running, base := bases[cluster], oldest[fix.ReleaseFor(cluster)]
@@ -79,8 +83,60 @@ func (l *Ledger) HotfixBases(submission api.Submission, clusters []string, now i
 		if running.Release != base.Release {
 			bases[cluster] = base
 		}
+		if origin, _ := l.Generation(submission.App, base.Origin); !submission.Spec.IsLike(origin.Spec) {
+			delete(bases, cluster)
+		}
 	}
 	return bases, nil
+}
+
+// likelyBase is the step that a fix is taken to be built on: the one that runs, unless the fix is nearer to an earlier
+// release. The upgrade may have been reported while the fix was being made, and the fix would then take it back.
+func (l *Ledger) likelyBase(pair *Pair, submit Submit, running Step) Step {
+	// A small change to a program renews most of its chunks, so two distances count as equal within a tenth.
+	nearer := func(a, b int64) bool { return a < b-b/10 }
+	fix, second := submit.measureOf(submit.Submission.Hotfix.ReleaseFor(pair.Cluster)), submit.measureOf(submit.Submission.ReleaseFor(pair.Cluster))
+	least, measured := fix.addedTo(running.Release)
+	whole, _ := second.addedTo(running.Release)
+	// With no upgrade on its way, a fix that is no smaller than the file's own release gains nothing. A tie then counts against it.
+	needless := pair.Newest().Release == running.Release && !nearer(least, whole)
+	base, read := running, 0
+	for step := range l.past(pair) {
+		if read++; read > vintageSearch || !measured {
+			break
+		}
+		added, known := fix.addedTo(step.Release)
+		if !known || step.Origin == 0 || step.Release == running.Release || step.vintage() >= running.vintage() {
+			continue
+		}
+		if nearer(added, least) || needless && !nearer(least, added) {
+			base, least, needless = step, added, false
+		}
+	}
+	return base
+}
+
+// keepCommands gives a fix's generation the commands of the deploys that it was built on, so that a return to it has them too.
+func (l *Ledger) keepCommands(app string, generation *Generation, bases map[string]Step) {
+	first := bases[generation.Clusters[0]]
+	if first.Origin == 0 {
+		return
+	}
+	onto := func(settings spec.App, base Step, cluster string) spec.App {
+		origin, _ := l.Generation(app, base.Origin)
+		settings, _ = settings.Onto(origin.SpecOn(cluster))
+		return settings
+	}
+	origin, _ := l.Generation(app, first.Origin)
+	differ := slices.ContainsFunc(generation.Clusters, func(cluster string) bool { return bases[cluster].Origin != first.Origin })
+	if generation.Specs != nil || origin.Specs != nil || differ {
+		specs := map[string]spec.App{}
+		for cluster, base := range bases {
+			specs[cluster] = onto(generation.SpecOn(cluster), base, cluster)
+		}
+		generation.Specs = specs
+	}
+	generation.Spec = onto(generation.Spec, first, generation.Clusters[0])
 }
 
 // takesHotfix reports whether a cluster may run a service or a schedule of the pair's app, and is meant to.
@@ -146,7 +202,7 @@ func (l *Ledger) hotfixStep(pair *Pair, submit Submit, generation Generation) St
 	measure := submit.measureOf(fix)
 	pair.holdBeside(fix, measure)
 	return Step{
-		Origin: generation.Number, Release: fix, Size: measure.Size, Lacks: base.Lacks.With(base.Origin+1, generation.Number-1),
+		Origin: generation.Number, Base: base.Origin, Release: fix, Size: measure.Size, Lacks: base.Lacks.With(base.Origin+1, generation.Number-1),
 		Hotfix: &message.Hotfix{Replaces: l.replaceable(pair, base)},
 	}
 }
@@ -155,8 +211,8 @@ func (l *Ledger) hotfixStep(pair *Pair, submit Submit, generation Generation) St
 func (p *Pair) holdBeside(release digest.Sum, measure Measure) {
 	at, least := -1, measure.Size
 	for i, holding := range p.Holdings {
-		if base := slices.Index(measure.Bases, holding.Release); base >= 0 && !holding.Release.IsZero() && measure.Added[base] <= least {
-			at, least = i, measure.Added[base]
+		if added, known := measure.addedTo(holding.Release); known && !holding.Release.IsZero() && added <= least {
+			at, least = i, added
 		}
 	}
 	_, held := p.Holding(release)
@@ -179,13 +235,11 @@ func (l *Ledger) undone(pair *Pair, rollback bool, now int64) (generations []uin
 	var latest Step
 	read := 0
 	for step, inEffect := range l.effects(pair, now) {
-		brought := Step{Origin: step.Origin, Outcome: step.Outcome}
-		if step.ChangesSettings() {
-			brought.Origin = step.Generation
-		}
 		// The newest retreat that bears on it decides, since a rollback may return to what an earlier one undid.
-		at := slices.IndexFunc(retreats, func(retreat Step) bool { return brought.takenBackBy(retreat) || retreat.Origin == brought.Origin })
-		if at >= 0 && brought.takenBackBy(retreats[at]) || rollback && (latest.Generation == 0 || step.isFollowedBy(latest)) {
+		at := slices.IndexFunc(retreats, func(retreat Step) bool {
+			return step.takenBackBy(retreat) || retreat.Origin == step.Origin || retreat.Settings == step.Generation
+		})
+		if at >= 0 && step.takenBackBy(retreats[at]) || rollback && (latest.Generation == 0 || step.isFollowedBy(latest)) {
 			generations = append(generations, step.Generation)
 		}
 		if latest.Generation == 0 && (step.Action == api.Deploy || step.Action == api.Remove) {
@@ -211,6 +265,47 @@ func (p *Pair) begunHotfix() (Step, bool) {
 		return Step{}, false
 	}
 	return *first, p.Begun(*first) && first.Outcome.State != message.Failed && !p.Reported().Reverting
+}
+
+// OriginOf is the deploy that a step runs, with the settings of any hotfix that it returns to as well.
+func (l *Ledger) OriginOf(cluster, app string, step Step) Generation {
+	origin, _ := l.Generation(app, step.Origin)
+	if step.Settings == 0 {
+		return origin
+	}
+	hotfix, _ := l.Generation(app, step.Settings)
+	own, _ := hotfix.SpecOn(cluster).Onto(origin.SpecOn(cluster))
+	origin.Spec, _ = hotfix.Spec.Onto(origin.Spec)
+	origin.Specs, origin.Fingerprints = map[string]spec.App{cluster: own}, hotfix.Fingerprints
+	return origin
+}
+
+// asReturn is the step that a rollback to a hotfix of settings returns to: that of the release under it, with its Settings.
+// If no report has named that release, the last that ran before it stands in.
+func (l *Ledger) asReturn(pair *Pair, hotfix Step) (Step, bool) {
+	for step := range l.past(pair) {
+		switch {
+		case step.Generation >= hotfix.Generation:
+		case step.Outcome.State == message.Removed:
+			return Step{}, false
+		case step.Origin == 0:
+		case step.Origin == hotfix.Base, hotfix.Base == 0 && step.ran():
+			step.Settings = hotfix.Generation
+			return step, true
+		}
+	}
+	return Step{}, false
+}
+
+// noteBase keeps which deploy's release a cluster has put a hotfix's settings on.
+func (u *update) noteBase(pair *Pair, step *Step) {
+	if !step.ChangesSettings() || step.Base != 0 || pair.Reported().Generation != step.Generation {
+		return
+	}
+	if base, known := u.reportedRunning(pair); known && !pair.Reported().Reverting {
+		step.Base = base.Origin
+		u.saveStep(pair, *step)
+	}
 }
 
 // SpecAsOf is how a good step's release ran as of a later generation: with the settings of the last hotfix that succeeded on it.

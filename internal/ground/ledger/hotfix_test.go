@@ -173,3 +173,58 @@ func TestAHotfixBehindManyGenerationsTakesOnlyItsOwnQuota(t *testing.T) {
 	saved(t, d.SubmitAs(lt.Admin, hotfix(lt.Deploy(20, "a")), lt.Size, 1), 16)
 	equal(t, "the quota that it takes, with room to receive it", d.Site("a").Used()-before, 2)
 }
+
+func TestAReturnToAHotfixHasItsSettingsAndTheOldCommand(t *testing.T) {
+	t.Parallel()
+	for want, fix := range map[int][]int{1: nil, 11: {11}} {
+		d, deploy := upgrading(), hotfix(lt.Deploy(2, "a"), fix...)
+		deploy.Spec.Command, deploy.Spec.Env = []string{"./new"}, map[string]string{"MODE": "shut"}
+		saved(t, d.Submit(deploy), 4)
+		d.Report("a", 3, message.Running, want)
+		named := lt.Act(api.Rollback, "a")
+		named.To = 3
+		for _, back := range []api.Submission{lt.Act(api.Cancel, "a"), lt.Act(api.Rollback, "a"), named} {
+			if back.Action == api.Rollback {
+				d.Submit(lt.Deploy(5, "a"))
+			}
+			if refusal := d.Submit(back).Refusal; refusal != nil {
+				t.Fatal(refusal)
+			}
+			got := newest(d, "a")
+			equal(t, string(back.Action), []any{got.Release, got.Spec.Command[0], got.Spec.Env["MODE"], got.Hash()}, []any{lt.Release(want), "./nav", "shut", d.Pair("a", lt.App).Newest().Hash})
+		}
+	}
+}
+
+func TestARollbackPastAFailedUpgradeKeepsTheHotfixThatRan(t *testing.T) {
+	t.Parallel()
+	d, deploy := upgrading(), hotfix(lt.Deploy(2, "a"))
+	deploy.Spec.Env = map[string]string{"MODE": "shut"}
+	d.Submit(deploy)
+	d.Report("a", 3, message.Running, 1)
+	d.Report("a", 4, message.Failed, 1)
+	d.Submit(lt.Deploy(3, "a"))
+	saved(t, d.Submit(lt.Act(api.Rollback, "a")), 6)
+	equal(t, "it returns to", []any{newest(d, "a").Release, newest(d, "a").Spec.Env["MODE"]}, []any{lt.Release(1), "shut"})
+}
+
+func TestAFixDoesNotTakeBackAnUpgradeThatWasJustReported(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		fix, second []int64 // what each adds to versions 1 and 2
+		base        uint64
+	}{
+		"nearer to the old release":        {[]int64{2, 50}, []int64{50, 2}, 1},
+		"no nearer to either, and no gain": {[]int64{90, 88}, []int64{90, 91}, 1},
+		"built on the upgrade":             {[]int64{50, 2}, []int64{90, 60}, 2},
+	} {
+		d, bases := upgrading(), []digest.Sum{lt.Release(1), lt.Release(2)}
+		d.Report("a", 2, message.Running, 1, 2)
+		saved(t, d.Do(ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{
+			Submission: hotfix(lt.Deploy(3, "a"), 11), Measure: ledger.Measure{Size: lt.Size, Bases: bases, Added: c.second},
+			Further: map[digest.Short]ledger.Measure{lt.Release(11).Short(): {Size: lt.Size, Bases: bases, Added: c.fix}},
+		}}), 4)
+		fix, _ := d.Step("a", lt.App, 3)
+		equal(t, name, []any{fix.Base, d.Pair("a", lt.App).Misfits(fix)}, []any{c.base, c.base == 1})
+	}
+}

@@ -66,6 +66,10 @@ type Step struct {
 	Meanwhile uint64 `cbor:"59,keyasint,omitempty"`
 	// Yields is set if it was saved above the first level. While it is held back, the step before it is then needed.
 	Yields bool `cbor:"58,keyasint,omitempty"`
+	// Base is the deploy that a hotfix was built on, or that its cluster has put it on.
+	Base uint64 `cbor:"293,keyasint,omitempty"`
+	// Settings is the hotfix whose settings a rollback or a cancellation brings back, on the release of its Origin.
+	Settings uint64 `cbor:"294,keyasint,omitempty"`
 	// Hotfix and Ties are its intent's, and Lacks its spec's.
 	Hotfix *message.Hotfix  `cbor:"290,keyasint,omitzero"`
 	Lacks  spec.Generations `cbor:"291,keyasint,omitempty"`
@@ -279,7 +283,7 @@ func (l *Ledger) Pair(cluster, app string) *Pair {
 
 // Intent is what a step tells its cluster.
 func (l *Ledger) Intent(pair *Pair, step Step) message.Intent {
-	origin, _ := l.Generation(pair.App, step.Origin)
+	origin := l.OriginOf(pair.Cluster, pair.App, step)
 	own, _ := l.Generation(pair.App, step.Generation)
 	if step.ChangesSettings() {
 		origin = own

@@ -139,6 +139,7 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 	for i := range pair.Steps {
 		step := &pair.Steps[i]
 		u.noticeOpening(pair, step)
+		u.noteBase(pair, step)
 		if settled := slices.Contains(generations, step.Generation); u.rules().reviewCanary(u, pair, step, settled) && !settled {
 			generations = append(generations, step.Generation)
 		}

@@ -24,6 +24,9 @@ func (l *Ledger) permit(caller api.Caller, submission api.Submission, pair *Pair
 	case retreat && submission.Priority == nil:
 		return message.Routine, nil
 	}
+	if step.Hotfix != nil {
+		refusal = api.Errorf(api.Forbidden, "a hotfix is urgent, and %s may not use that priority for %s on %s", caller.Name, pair.App, pair.Cluster)
+	}
 	return step.Priority, refusal
 }
 

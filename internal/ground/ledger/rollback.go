@@ -45,8 +45,9 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 	switch {
 	case submission.To != 0:
 		if target, ok = l.Step(pair.Cluster, pair.App, submission.To); target.ChangesSettings() {
-			return Step{}, api.Errorf(api.NotFound, "generation %d of %s is a hotfix with no release of its own; deploy its file with --release and a generation", submission.To, pair.App)
-		} else if !ok || target.Origin == 0 || target.Generation < pair.Since {
+			target, ok = l.asReturn(pair, target)
+		}
+		if !ok || target.Origin == 0 || target.Generation < pair.Since {
 			return Step{}, api.Errorf(api.NotFound, "generation %d of %s put no release on %s", submission.To, pair.App, pair.Cluster)
 		}
 	case unopened && l.firstInstall(pair, now) && submission.LastGood:
@@ -58,7 +59,10 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 	case submission.Action == api.Cancel && !l.cancellable(pair):
 		return Step{}, api.Errorf(api.Conflict, "no deploy of %s is waiting for %s; rollback undoes one that has begun", pair.App, pair.Cluster)
 	case submission.Action == api.Cancel && hotfixBegun: // only the second generation is cancelled
-		if target = hotfix; hotfix.LastGood {
+		if target, ok = hotfix, true; hotfix.LastGood {
+			target, ok = l.asReturn(pair, hotfix)
+		}
+		if !ok {
 			return Step{LastGood: true}, nil
 		}
 	case submission.Action == api.Cancel, unopened:
@@ -85,7 +89,7 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 	if app := l.apps[pair.App]; l.rules().lapsed(l, app, now) || !l.Keeps(app, target.Release) {
 		return Step{}, api.Errorf(api.Conflict, "the ground no longer keeps the release of generation %d of %s; deploy it again", target.Origin, pair.App)
 	}
-	step := Step{Origin: target.Origin, Release: target.Release, Size: target.Size, Lacks: target.Lacks}
+	step := Step{Origin: target.Origin, Release: target.Release, Size: target.Size, Lacks: target.Lacks, Settings: target.Settings}
 	if deployed, _ := l.Step(pair.Cluster, pair.App, target.Origin); !deployed.ran() && !target.ran() { // it may never have had what it needs
 		step.Ties.Awaits = deployed.Ties.Awaits
 	}

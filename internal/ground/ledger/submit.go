@@ -105,6 +105,7 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 	}
 	if submit.hotfix != nil { // its waves keep every target, since the second generation speaks for the others
 		draft.Generation.Hotfix, draft.Generation.Clusters = true, slices.Sorted(maps.Keys(submit.hotfix))
+		l.keepCommands(submission.App, &draft.Generation, submit.hotfix)
 	}
 	if draft.Generation.Waves != nil {
 		draft.Generation.Waves.Hearing = submit.Hearing
@@ -197,7 +198,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		if step, refusal = l.restoration(pair, submission, generation.Saved); refusal != nil {
 			return nil, 0, refusal
 		}
-		origin, _ = l.Generation(pair.App, step.Origin)
+		origin = l.OriginOf(cluster, pair.App, step)
 		submit.Measure, step.Repeats = Measure{Size: step.Size}, l.rules().repeats(l, pair, step.Origin)
 	}
 	if refusal = l.checkRetreat(pair, step); refusal != nil {
@@ -210,7 +211,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	if !submission.NotBefore.IsZero() {
 		step.NotBefore = submission.NotBefore.Unix()
 	}
-	step.Team, step.Needs = origin.Spec.Team, len(origin.Spec.Needs) > 0 && step.Hotfix == nil || !step.Ties.IsZero()
+	step.Team, step.Needs = origin.Spec.Team, len(origin.Spec.Needs) > 0 && !step.LastGood || !step.Ties.IsZero()
 	if step.Origin != 0 {
 		step.Version = origin.Version
 	}

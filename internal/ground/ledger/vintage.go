@@ -22,7 +22,7 @@ func (l *Ledger) lacks(pair *Pair, release digest.Sum, number uint64, alike func
 	for step := range l.past(pair) {
 		if read++; read > vintageSearch {
 			break
-		} else if step.Release != release {
+		} else if step.Release != release || step.isFollowedBy(Step{Generation: number}) {
 			continue
 		}
 		lacks, from := step.Lacks, step.Origin+1

@@ -89,7 +89,7 @@ func (v View) outcome(app, cluster string, generation ledger.Generation) api.Out
 	step, _ := v.Ledger.Step(cluster, app, generation.Number)
 	outcome := api.Outcome{Name: cluster, State: api.StatePending, Release: releaseName(step.Release), Version: step.Version, Wave: generation.Waves.Of(cluster)}
 	if step.Origin != step.Generation {
-		outcome.Restores = step.Origin
+		outcome.Restores = cmp.Or(step.Settings, step.Origin)
 	}
 	pair := v.Ledger.Pair(cluster, app)
 	outcome.Purge, outcome.PauseMissed = step.Purge, pauseMissed(pair, step)

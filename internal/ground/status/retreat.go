@@ -30,7 +30,7 @@ func (v View) stayWarnings(pair *ledger.Pair, step ledger.Step, target api.Targe
 		return warning(api.WarnReleaseStays, "generation %d is already the last good one, so release %.12s stays; %s", before.Generation, release, advice)
 	case step.LastGood && before.Action == api.Deploy && before.MayHaveBegun(max(v.now.Unix(), step.NotBefore)) && !pair.Reported().Reverting:
 		return warning(api.WarnReleaseStays, "if generation %d succeeds before this arrives, its release %.12s stays", before.Generation, release)
-	case step.Origin == before.Origin:
+	case step.Origin == before.Origin && step.Settings == before.Settings:
 		return warning(api.WarnReleaseStays, "nothing changes, and release %.12s stays; %s", release, advice)
 	case step.Release == before.Release:
 		settings := slices.DeleteFunc(slices.Clone(target.Changes), func(change string) bool { return change == "release" })
@@ -65,7 +65,10 @@ func undoneWarnings(pair *ledger.Pair, step ledger.Step) []api.Warning {
 	clusterChose := false
 	for _, earlier := range slices.Backward(pair.Steps[:max(cancelled, 0)]) {
 		switch {
-		case earlier.Generation <= step.Origin, earlier.Settled(), earlier.HeldBack(), earlier.Hotfix != nil:
+		case earlier.Generation <= step.Origin, earlier.Settled(), earlier.HeldBack(), earlier.Generation == step.Settings:
+		case earlier.Hotfix != nil && earlier.Generation+1 == pair.Steps[cancelled].Generation:
+			return warning(api.WarnAlsoUndone, "no report has shown its hotfix, generation %d, and this undoes that too; roll back with --to %[1]d to keep it", earlier.Generation)
+		case earlier.Hotfix != nil:
 		case earlier.LastGood:
 			clusterChose = !step.LastGood
 		case earlier.Action == api.Rollback && clusterChose:

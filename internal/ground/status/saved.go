@@ -1,6 +1,8 @@
 package status
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -106,7 +108,7 @@ func (v View) guessDrafts(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
 func (v View) target(pair *ledger.Pair, step ledger.Step, generation ledger.Generation) api.Target {
 	target := api.Target{Name: pair.Cluster, Release: releaseName(step.Release), Version: step.Version, Wave: generation.Waves.Of(pair.Cluster)}
 	if step.Origin != step.Generation {
-		target.Restores = step.Origin
+		target.Restores = cmp.Or(step.Settings, step.Origin)
 		restored, _ := v.Ledger.Step(pair.Cluster, pair.App, step.Origin)
 		target.FailedBefore = restored.Outcome.State == message.Failed
 	}
@@ -122,6 +124,10 @@ func (v View) target(pair *ledger.Pair, step ledger.Step, generation ledger.Gene
 		target.Waits, target.Behind = wait.reason, firstRequired(pair, step)
 	}
 	target.Changes = changes(pair.Cluster, before, step, v.originOf(pair, before, generation), v.originOf(pair, step, generation))
+	if step.Hotfix != nil && step.Origin != 0 {
+		base, _ := v.Ledger.Generation(pair.App, step.Base)
+		target.Changes = append([]string{fmt.Sprintf("a fix to generation %d", step.Base)}, settingChanges(pair.Cluster, base, generation)...)
+	}
 	if step.LastGood && step.Hotfix == nil && !v.Ledger.HasGood(pair) {
 		target.Changes = []string{"a stop, unless a release has succeeded there unreported"}
 	}
@@ -134,14 +140,14 @@ func (v View) originOf(pair *ledger.Pair, step ledger.Step, latest ledger.Genera
 		step.Origin = step.Generation
 	}
 	if step.Origin != latest.Number {
-		latest, _ = v.Ledger.Generation(pair.App, step.Origin)
+		latest = v.Ledger.OriginOf(pair.Cluster, pair.App, step)
 	}
 	return latest
 }
 
 func (v View) specOf(pair *ledger.Pair, step ledger.Step, latest ledger.Generation) spec.App {
 	app := v.originOf(pair, step, latest).SpecOn(pair.Cluster)
-	if step.Hotfix != nil { // it keeps those of the version that runs
+	if step.LastGood { // it keeps those of the version that runs
 		app.Needs = nil
 	}
 	app.Needs = app.Needs.AtLeast(step.Ties.Awaits)

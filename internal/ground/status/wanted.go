@@ -66,7 +66,7 @@ func (v View) Wanted(query api.Query, number uint64) ([]api.Wanted, error) {
 		if step.Origin == 0 || !v.sees(app, cluster) {
 			continue
 		}
-		origin, _ := v.Ledger.Generation(app, step.Origin)
+		origin := v.Ledger.OriginOf(cluster, app, step)
 		file := fileOf(app, cluster, step, origin)
 		key := content{file.Text(), fmt.Sprint(origin.Fingerprints)}
 		if groups[key] == nil {

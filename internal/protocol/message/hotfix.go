@@ -5,8 +5,8 @@ import "lodestar/internal/content/digest"
 // Hotfix marks the first of the two generations that one submission saves. The next number is the second.
 //
 // The ground's knowledge of a cluster is hours old, so the cluster chooses what the first runs. A deploy
-// puts its settings on the version that runs there, with the intent's release in place of that
-// version's if it has one. A rollback takes the newest good version. If no version will do, the
+// puts its settings on the version that runs there, unless it has a release of its own, which
+// may only replace some. A rollback takes the newest good version. If no version will do, the
 // generation waits until one does, or until the second supersedes it.
 type Hotfix struct {
 	// Undone lists the generations that a rollback has taken back. Their versions will not do.

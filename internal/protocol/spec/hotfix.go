@@ -8,11 +8,17 @@ import (
 // RunsOnce reports whether the app is a job with no schedule.
 func (a App) RunsOnce() bool { return a.Job && a.Schedule == "" }
 
+// IsLike reports whether another is the same kind of service or schedule. Otherwise the settings of one may be wrong for the other.
+func (a App) IsLike(other App) bool {
+	sameKind := a.Runtime == other.Runtime && a.Stateful == other.Stateful && a.Job == other.Job
+	return sameKind && !other.RunsOnce()
+}
+
 // Onto gives the app's settings to an older release, which ran as old says. Whatever names that release's
 // files or depends on its code stays as it was: the command, the hooks, the health check, the metrics, the signal and the needs.
-// It is false if the two are not the same kind of app, so that the settings of one may be wrong for the other.
+// It is false unless the app IsLike the old one.
 func (a App) Onto(old App) (App, bool) {
-	if a.Runtime != old.Runtime || a.Stateful != old.Stateful || a.Job != old.Job || old.RunsOnce() {
+	if !a.IsLike(old) {
 		return old, false
 	}
 	// The settings may refer to the address of an app that only the new release needs.
