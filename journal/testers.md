@@ -248,3 +248,19 @@ At b24995d4, tried by someone other than their author. A real Alertmanager, a mo
 | A misspelt `--cluster` or `--app` was taken in silence, so nobody would ever be called | `add`, `list` and the console warn while a pattern matches nothing |
 | `--kind 'a, b'` was refused for its space, and so were the other two | Spaces are dropped |
 | `list` and the console showed Slack's whole address, which is its secret | Its path is hidden |
+
+## Hotfixes, and a floor that never began
+`--hotfix` at 33e62921, on real processes at 10 times the speed, on a busy machine. Each release had its own command and hook, which logged the files that they met. Each find went to its author.
+
+| Find | Cause |
+|---|---|
+| After a fix of code, `queue cancel`, a rollback or lost disks ran the new command on the fix's old files; the first two ran the new hook too | By reading: only the cluster puts the settings onto the running spec, and a return to that generation sends the file's |
+| A fix replaced an upgrade that had been reported just before | It is taken to be built on what is reported, whatever it holds |
+| A hotfix that `queue cancel` had kept was dropped by a later deploy's rollback | That returns to the release's own generation, with its settings |
+| `queue cancel` undid a hotfix that ran unheard, with no warning | It keeps only one that is reported |
+| A fix of code made a half-sent upgrade start again: 78 s, against 50 s for a plain deploy (at 0d463006) | Not traced |
+| A second fix waited for the upgrade, and 8 MB were to arrive in place of 4 | The thresholds on `passes` in the planner's forks. Exempting hotfixes cured it in a trial |
+
+These held: both forms on a cluster that had moved on unheard; a failing first generation; required generations, holds, waves, quota and permissions; secrets and overrides; clusters on different releases; one request id while the ground's replicas died in turn; controllers that died in turn; `apply`; `rollback --hotfix`; a fleet from 2.0, before and after its levels were raised; the forecast's hint; and a plain fix that travels alone. Not tried: the console, signed apps, `--at`, jobs and containers.
+
+**Saved case 9302207 failed, and the checker was wrong.** A cluster lost its record after generation 10 was sent. That one waits for a need and never began, but nobody can know so, and Ordered forbids going on with generation 1. `belowFloor` excuses the stuck rollout only if status names a waiting generation that was saved before a loss which took a new epoch, and which is not held for its wave.
