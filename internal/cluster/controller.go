@@ -176,7 +176,7 @@ type tracked struct {
 func New(config Config) (*Controller, error) {
 	return start(config, config.Node, func(c *Controller) arrivals {
 		in := intake.New(config.Loop, config.Node, config.Depot, c.holdings.now)
-		in.OnApply = c.expect
+		in.OnApply, in.Share = c.expect, c.holdings.share
 		return in
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/intake"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/site"
 	"lodestar/internal/content/depot"
@@ -18,7 +19,7 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// All three controllers build each release from the same pieces, so one that
+// Controllers that have no backlog all build each release from the same pieces, so one that
 // is a little slower waits this long, in wall time, before it copies a peer's.
 const (
 	leaderPatience   = time.Second
@@ -153,6 +154,17 @@ func (h *holdings) hear(peer lan.Peer, heard *peerState) {
 	} else {
 		h.soon()
 	}
+}
+
+// share places this controller among those in reach.
+func (h *holdings) share() intake.Share {
+	s := intake.Share{Of: 1}
+	for index, peer := range h.peers {
+		if peer != nil && index != h.c.place {
+			s.Place, s.Of = s.Place+min(max(h.c.place-index, 0), 1), s.Of+1
+		}
+	}
+	return s
 }
 
 func (h *holdings) lacks(release digest.Sum) bool {

@@ -60,20 +60,21 @@ func (in *Intake) lacksPieces(applying message.Patch) bool {
 }
 
 // applyEarly begins on one routine patch at a time, since a link sends few at once, and on one more if that is urgent.
-func (in *Intake) applyEarly(patch message.Patch, arrived int64, urgent bool) {
+func (in *Intake) applyEarly(t task, arrived int64) {
+	patch := t.Patch
 	a := in.arriving[useOf(patch)]
 	if a == nil {
 		a = &arrival{}
 		in.arriving[useOf(patch)] = a
 	}
 	early := in.early()
-	room := in.hasRoom(urgent) && (early == 0 || urgent && early == 1)
+	room := in.hasRoom(t) && (early == 0 || t.urgent() && early == 1)
 	if !a.endsSoon(in.loop, arrived, patch.Size) || !room || a.attempts == earlyAttempts {
 		return
 	}
 	a.attempts++
 	// A failure is held against nobody: the patch is applied as usual once it is whole.
-	in.apply(patch, urgent, in.store.(depot.Overlapper).ApplyArriving, func(patch message.Patch, err error) {
+	in.apply(t, in.store.(depot.Overlapper).ApplyArriving, func(patch message.Patch, err error) {
 		if err == nil {
 			in.judge(patch, nil)
 		} else {

@@ -6,6 +6,7 @@ import (
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
 )
 
 type clock struct {
@@ -38,14 +39,14 @@ func TestAPatchIsBegunOnlyWhenItsLastPieceIsNear(t *testing.T) {
 }
 
 func TestAnUrgentPatchHasRoomAfterAnEarlyOneHasJoinedTheRoutineOnes(t *testing.T) {
-	in := &Intake{applying: map[use]attempt{}}
+	in := &Intake{applying: map[use]task{}}
 	for n := range maxApplying + 1 {
-		in.applying[use{target: digest.Short(n + 1)}] = attempt{}
+		in.applying[use{target: digest.Short(n + 1)}] = task{priority: message.Routine}
 	}
-	if routine, urgent := in.hasRoom(false), in.hasRoom(true); routine || !urgent {
+	if routine, urgent := in.hasRoom(task{priority: message.Routine}), in.hasRoom(task{priority: message.Urgent}); routine || !urgent {
 		t.Errorf("a routine one has room: %v; an urgent one: %v", routine, urgent)
 	}
-	if in.applying[use{}] = (attempt{urgent: true}); in.hasRoom(true) {
+	if in.applying[use{}] = (task{priority: message.Urgent}); in.hasRoom(task{priority: message.Urgent}) {
 		t.Error("urgent ones have room without end")
 	}
 }

@@ -1,6 +1,6 @@
 // Package intake turns the pieces that reach a controller into releases.
 //
-// Every controller runs one, leader or not, since all three hear the radio.
+// Every controller runs one, leader or not, since all three hear the radio. They share out a backlog.
 package intake
 
 import (
@@ -32,6 +32,8 @@ const (
 type Intake struct {
 	// OnApply, if set, is told the target of each patch that a depot.Overlapper begins to apply.
 	OnApply func(target digest.Short)
+	// Share may give more than one place only if the depot is a depot.Abandoner.
+	Share func() Share
 
 	loop    loop.Loop
 	node    *custody.Node
@@ -39,7 +41,9 @@ type Intake struct {
 	changed func()
 	alarm   *loop.Alarm
 
-	applying map[use]attempt
+	applying map[use]task
+	// whole has when each waiting patch was first seen to have all its pieces.
+	whole map[use]time.Duration
 	// resting patches were tried, and are not tried again before the time given.
 	resting map[use]rest
 	// arriving has the patches of which only some pieces are here, if the depot can begin on those.
@@ -57,11 +61,6 @@ type use struct {
 
 func useOf(patch message.Patch) use { return use{patch.ID, patch.Target} }
 
-type attempt struct {
-	message.Patch
-	urgent bool
-}
-
 type rest struct {
 	until    time.Duration
 	failures int
@@ -75,7 +74,7 @@ func (r rest) hopeless(err error) bool {
 
 // New starts an intake, which calls changed when Needed has changed.
 func New(l loop.Loop, node *custody.Node, store depot.Cluster, changed func()) *Intake {
-	in := &Intake{loop: l, node: node, store: store, changed: changed, applying: map[use]attempt{}, resting: map[use]rest{}}
+	in := &Intake{loop: l, node: node, store: store, Share: func() Share { return Share{Of: 1} }, changed: changed, applying: map[use]task{}, whole: map[use]time.Duration{}, resting: map[use]rest{}}
 	in.alarm = loop.NewAlarm(l, in.step)
 	soon := func() {
 		in.surveyed = nil
@@ -175,30 +174,20 @@ func surveyOf(shipment message.Shipment, releases []digest.Sum) *survey {
 }
 
 func (in *Intake) step() {
-	held, waiting, unbuilt := in.survey().held, in.survey().waiting, in.survey().unbuilt
-	jobs := slices.Clone(in.node.Shipment().Jobs)
-	slices.SortStableFunc(jobs, func(a, b message.Job) int { return int(a.Priority) - int(b.Priority) })
-	for _, job := range jobs {
-		for _, patch := range job.Patches {
-			urgent := job.Priority == message.Urgent
-			if hurrier, ok := in.store.(depot.Hurrier); ok && urgent && waiting[useOf(patch)] {
-				hurrier.Hurry(patch.Target)
-			}
-			if _, busy := in.applying[useOf(patch)]; busy {
-				continue
-			}
-			in.node.SetBuilt(patch.ID, !unbuilt[patch.ID])
-			if !waiting[useOf(patch)] || !in.ready(patch, held) {
-				continue
-			}
-			switch arrived, complete := in.node.Received(patch.ID); {
-			case complete && in.hasRoom(urgent):
-				in.apply(patch, urgent, in.store.Apply, in.judge)
-			case !complete && in.arriving != nil:
-				in.applyEarly(patch, arrived, urgent)
-			}
+	waiting := in.survey().waiting
+	for _, t := range in.tasks() {
+		if _, busy := in.applying[useOf(t.Patch)]; busy {
+			continue // Two apps have the same change.
+		}
+		switch arrived, complete := in.node.Received(t.ID); {
+		case complete && in.hasRoom(t):
+			in.dropSpare()
+			in.apply(t, in.store.Apply, in.judge)
+		case !complete && in.arriving != nil:
+			in.applyEarly(t, arrived)
 		}
 	}
+	maps.DeleteFunc(in.whole, func(id use, _ time.Duration) bool { return !waiting[id] })
 	for id := range in.resting {
 		if !waiting[id] {
 			delete(in.resting, id)
@@ -211,16 +200,52 @@ func (in *Intake) step() {
 	}
 }
 
-// hasRoom lets urgent work pass large patches that are applying. Those that still wait for
-// pieces do not count, so routine ones can come to be more than maxApplying.
-func (in *Intake) hasRoom(urgent bool) bool {
-	applying, anyUrgent := 0, false
-	for _, a := range in.applying {
-		if !in.lacksPieces(a.Patch) {
-			applying, anyUrgent = applying+1, anyUrgent || a.urgent
+// tasks lists, in turn, the patches that are ready and not yet begun. It brings those that are up to date.
+func (in *Intake) tasks() (tasks []task) {
+	s, share, now := in.survey(), in.Share(), in.loop.Elapsed()
+	for _, job := range in.node.Shipment().Jobs {
+		for _, patch := range job.Patches {
+			id := useOf(patch)
+			begun, busy := in.applying[id]
+			if !busy {
+				in.node.SetBuilt(patch.ID, !s.unbuilt[patch.ID])
+			}
+			if !s.waiting[id] {
+				continue
+			}
+			t := task{Patch: patch, priority: job.Priority, distance: share.distance(job.App)}
+			if hurrier, ok := in.store.(depot.Hurrier); ok && t.urgent() {
+				hurrier.Hurry(patch.Target)
+			}
+			since, whole := in.whole[id]
+			if _, complete := in.node.Received(patch.ID); complete && !whole {
+				in.whole[id] = now
+			}
+			t.spare = t.distance > 0 && !t.urgent() && (!whole || now-since < claimAfter)
+			if busy {
+				begun.spare = begun.spare && t.spare
+				in.applying[id] = begun
+			} else if in.ready(patch, s.held) {
+				tasks = append(tasks, t)
+			}
 		}
 	}
-	return applying < maxApplying || urgent && (applying == maxApplying || !anyUrgent)
+	inTurn(tasks)
+	return tasks
+}
+
+// dropSpare ends the work that was only begun for want of other.
+func (in *Intake) dropSpare() {
+	var targets []digest.Short
+	for _, t := range in.applying {
+		if t.spare && !in.lacksPieces(t.Patch) {
+			targets = append(targets, t.Target)
+		}
+	}
+	slices.Sort(targets)
+	for _, target := range targets {
+		in.store.(depot.Abandoner).Abandon(target)
+	}
 }
 
 // ready reports whether a patch lacks nothing but, perhaps, pieces.
@@ -233,13 +258,16 @@ func (in *Intake) ready(patch message.Patch, held map[digest.Short]bool) bool {
 	return !resting.rejected && !slices.ContainsFunc(patch.Bases, func(base digest.Short) bool { return !held[base] })
 }
 
-func (in *Intake) apply(patch message.Patch, urgent bool, how func(message.Patch, depot.PieceReader, func(error)), then func(message.Patch, error)) {
-	in.applying[useOf(patch)] = attempt{patch, urgent}
+func (in *Intake) apply(t task, how func(message.Patch, depot.PieceReader, func(error)), then func(message.Patch, error)) {
+	patch := t.Patch
+	in.applying[useOf(patch)] = t
 	how(patch, in.node.Reader(patch), func(err error) {
 		delete(in.applying, useOf(patch))
 		in.surveyed = nil
 		in.alarm.Within(0)
-		then(patch, err)
+		if !errors.Is(err, depot.ErrAbandoned) {
+			then(patch, err)
+		}
 	})
 	if in.arriving != nil && in.OnApply != nil {
 		in.OnApply(patch.Target)

@@ -237,6 +237,15 @@ var ErrBadPatch = errors.New("the patch does not apply")
 // patch inflates on the way. No quota counts that, and whole chunks need none.
 var ErrNoScratch = errors.New("the patch needs more temporary space than the disk has")
 
+// Abandoner is a Cluster that can leave a patch to another controller.
+type Abandoner interface {
+	// Abandon has the applying of any patch that leads to a release end soon, most likely with ErrAbandoned.
+	Abandon(release digest.Short)
+}
+
+// ErrAbandoned follows Abandon, and says nothing of the patch.
+var ErrAbandoned = errors.New("the patch was left to another controller")
+
 // Hurrier is a depot whose work on different releases competes for a machine.
 type Hurrier interface {
 	// Hurry puts work on a release ahead of all other, for some minutes: applying

@@ -17,6 +17,13 @@ import (
 // 20 to 20,000 bytes of chunks for each such byte, and retrained weights about four.
 const softwareGrowth, weightsGrowth = 100, 4
 
+func (r *release) growth() int64 {
+	if r.kind == scenario.Model {
+		return weightsGrowth
+	}
+	return softwareGrowth
+}
+
 // Real rates of laying files out and of checking them, in bytes a second.
 const manyFilesRate, recheckRate = 160e6, 500e6
 
@@ -32,9 +39,9 @@ func (c *Catalog) priced(r *release, order depot.Order, novel int64) cost.Cost {
 	case len(order.Repair) > 0:
 		return cost.Of(order, depot.Work{Changed: novel, Guess: novel})
 	case r.kind == scenario.Model:
-		return cost.Weights(order, depot.Work{Changed: min(r.size, weightsGrowth*novel), Guess: novel})
+		return cost.Weights(order, depot.Work{Changed: min(r.size, r.growth()*novel), Guess: novel})
 	}
-	return cost.Of(order, depot.Work{Changed: min(r.size, softwareGrowth*novel), Guess: novel})
+	return cost.Of(order, depot.Work{Changed: min(r.size, r.growth()*novel), Guess: novel})
 }
 
 // charged is priced, but for an error of up to a factor of 1.5 either way, which no estimate knows.

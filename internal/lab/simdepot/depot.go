@@ -37,9 +37,11 @@ type Depot struct {
 	computer                     *computer // nil until it is first used
 	watched                      []string
 	tell                         func(string, depot.Computer)
-	// applies are the patches that are being applied, by their targets, and hurried those that are urgent.
-	applies map[digest.Short]*task
+	// applies are the patches that are being applied, and hurried the targets of those that are urgent.
+	applies []*application
 	hurried map[digest.Short]bool
+	// controller is set once it has applied a patch.
+	controller bool
 	// Full makes Room report that nothing is free.
 	Full bool
 }
@@ -53,7 +55,7 @@ var (
 
 // Open reads a depot from a process's disk.
 func (s *Site) Open(p *world.Process, self lan.Peer) *Depot {
-	d := &Depot{Catalog: s.catalog, site: s, process: p, checked: pins{}, applies: map[digest.Short]*task{}, hurried: map[digest.Short]bool{}}
+	d := &Depot{Catalog: s.catalog, site: s, process: p, checked: pins{}, hurried: map[digest.Short]bool{}}
 	volume := p.Volume("depot")
 	d.releases = openStore(p, volume, "release/", d.changed)
 	d.releases.mend = func(id digest.Sum) { d.Fetch(id, func(error) {}) }
@@ -164,14 +166,26 @@ func (d *Depot) Fetch(id digest.Sum, done func(error)) {
 			done(depot.ErrAbsent)
 			return
 		}
-		d.process.After(takes(d.lacks(d.release(id)), lanRate), func() {
+		d.process.After(takes(d.copied(d.release(id)), lanRate), func() {
 			if d.obtainable(id) {
-				d.releases.put(id, done)
+				d.releases.put(id, func(err error) {
+					if done(err); err == nil {
+						d.stopApplying(id.Short(), nil)
+					}
+				})
 			} else {
 				done(depot.ErrAbsent)
 			}
 		})
 	})
+}
+
+// copied is the bytes that a fetch takes. A controller's stands in for applying a patch, so it is charged for as many changed chunks.
+func (d *Depot) copied(r *release) int64 {
+	if d.controller && !d.Nominal {
+		return min(r.size, d.lacks(r)/chunkGrowth*r.growth())
+	}
+	return d.lacks(r)
 }
 
 // Import puts releases here from carried media.

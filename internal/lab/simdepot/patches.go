@@ -227,23 +227,51 @@ func (d *Depot) Apply(named message.Patch, read depot.PieceReader, done func(err
 		needed = append(needed, base.id)
 	}
 	release := d.useAll(needed)
-	d.applies[p.Target] = d.applying().run(p.apply, d.hurried[p.Target], func() {
-		defer release()
-		delete(d.applies, p.Target)
+	a := &application{target: p.Target}
+	a.end = func(made bool, err error) {
+		d.applies = slices.DeleteFunc(d.applies, func(other *application) bool { return other == a })
 		delete(d.hurried, p.Target)
-		if err := d.tryPatch(p, read.Decrypted(named.Key)); err != nil {
-			done(err)
-			return
+		if made && err == nil {
+			d.releases.put(p.target.id, done)
+		} else {
+			d.process.Post(func() { done(err) })
 		}
-		d.releases.put(p.target.id, done)
+		release()
+	}
+	a.task = d.applying().run(p.apply, d.hurried[p.Target], func() {
+		if slices.Contains(d.applies, a) {
+			a.end(true, d.tryPatch(p, read.Decrypted(named.Key)))
+		}
 	})
+	d.applies, d.controller = append(d.applies, a), true
+}
+
+// An application is a patch that is being applied.
+type application struct {
+	*task
+	target digest.Short
+	end    func(made bool, err error)
+}
+
+// Abandon implements depot.Abandoner.
+func (d *Depot) Abandon(release digest.Short) { d.stopApplying(release, depot.ErrAbandoned) }
+
+func (d *Depot) stopApplying(release digest.Short, err error) {
+	for _, a := range slices.Clone(d.applies) {
+		if a.target == release {
+			d.applying().stop(a.task)
+			a.end(false, err)
+		}
+	}
 }
 
 // Hurry has a release's patch pause the others that are being applied.
 func (d *Depot) Hurry(release digest.Short) {
 	d.hurried[release] = true
-	if t := d.applies[release]; t != nil {
-		d.applying().change(func() { t.urgent = true })
+	for _, a := range d.applies {
+		if a.target == release {
+			d.applying().change(func() { a.urgent = true })
+		}
 	}
 }
 

@@ -23,6 +23,7 @@ func TestEitherDepot(t *testing.T) {
 		"a bad patch is told from passing trouble": badPatch,
 		"damage is found on use, and repaired":     repairing,
 		"damage is mended from the site":           mending,
+		"an abandoned patch can be applied later":  abandoning,
 		"only what is not retained is collected":   collecting,
 	} {
 		for kind, open := range map[string]func(*testing.T) *pair{"real": newRealPair, "simulated": newSimulatedPair} {
@@ -112,6 +113,24 @@ func (p *pair) install() {
 		p.upload(0, version)
 	}
 	p.must(p.apply(p.build(0, depot.Order{Target: p.versions[0]}), 0))
+}
+
+func abandoning(p *pair) {
+	p.install()
+	patch, abandoned := p.build(0, depot.Order{Target: p.versions[1], Base: p.versions[0]}), make(chan struct{})
+	err := p.await(func(done func(error)) {
+		p.controllers[0].Apply(patch, func(index int) ([]byte, bool) {
+			<-abandoned
+			piece, ok := p.ground[0].Piece(patch.ID, index)
+			return piece.Data, ok
+		}, done)
+		p.controllers[0].(depot.Abandoner).Abandon(patch.Target)
+		close(abandoned)
+	})
+	if !errors.Is(err, depot.ErrAbandoned) || p.has(p.controllers[0], 1) {
+		p.Errorf("it ended with %v", err)
+	}
+	p.must(p.apply(patch, 0))
 }
 
 func absent(p *pair) {

@@ -26,6 +26,13 @@ func (d *Depot) ApplyArriving(patch message.Patch, read depot.PieceReader, done 
 	d.apply(patch, read, piecePatience, done)
 }
 
+// Abandon implements depot.Abandoner.
+func (d *Depot) Abandon(release digest.Short) {
+	for _, draft := range d.drafts.of(release) {
+		draft.cancel(depot.ErrAbandoned)
+	}
+}
+
 func (d *Depot) apply(patch message.Patch, read depot.PieceReader, patience time.Duration, done func(error)) {
 	bases, err := d.resolve(patch.Bases...)
 	letGoBases, letGoTarget := d.store.Hold(bases...), func() {}
@@ -53,6 +60,9 @@ func (d *Depot) apply(patch message.Patch, read depot.PieceReader, patience time
 		case m == nil && errors.As(context.Cause(ctx), &supplied):
 			target, err = supplied.release, nil
 			d.config.Loop.Log().Info("gave up a patch, since its release has come another way", "release", patch.Target, "after", since(began))
+		case errors.Is(context.Cause(ctx), depot.ErrAbandoned):
+			err = depot.ErrAbandoned
+			fallthrough
 		default:
 			d.garbage.Store(true)
 		}
