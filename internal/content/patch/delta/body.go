@@ -85,6 +85,7 @@ type lane struct {
 
 	kind    exe.Kind // of the bytes being coded
 	file    int      // the index of the target that holds them
+	origin  int      // the position from which their alignment counts
 	x86     x86Tracker
 	varints varintTracker
 	repeats []repeatFinder
@@ -106,7 +107,7 @@ type lane struct {
 }
 
 func (j *job) addLane(r match.Range, coder *mix.Coder) *lane {
-	l := &lane{job: j, Range: r, walk: offheap.NewWalk(j.arena.Disk, j.data), coder: coder.For(j.version), numbers: coder.NewNumbers(numberKinds)}
+	l := &lane{job: j, origin: j.targetAt, Range: r, walk: offheap.NewWalk(j.arena.Disk, j.data), coder: coder.For(j.version), numbers: coder.NewNumbers(numberKinds)}
 	l.guard = slices.Clone(j.data[max(r.Start-guardSize, 0):r.Start])
 	orders := []int{5, 12}
 	if j.version >= version.Second {
@@ -187,6 +188,15 @@ func (b *lane) codeBytes() error {
 		return err
 	}
 	return b.check()
+}
+
+// enter goes on to the file that holds a position.
+func (b *lane) enter(at int) {
+	for ; b.fileEnds[b.file] <= at; b.file++ {
+		if b.version >= version.Third {
+			b.origin = b.fileEnds[b.file]
+		}
+	}
 }
 
 // check reports why coding must stop, if it must.

@@ -67,7 +67,11 @@ func (b *lane) widenLiteral(m *mix.Model, at, left int, old, next mix.Guess) {
 			}
 		}
 	case exe.ARMCode:
-		role := (at - b.targetAt) & 3
+		if b.tables != nil {
+			b.fillTurned(m, at)
+			break
+		}
+		role := (at - b.origin) & 3
 		word, earlier := m.Contexts[6], b.before(at-role)
 		c[0] = mix.Hash(word, earlier>>16&0xffff)
 		c[1] = mix.Hash(word, earlier>>32)
@@ -75,16 +79,16 @@ func (b *lane) widenLiteral(m *mix.Model, at, left int, old, next mix.Guess) {
 		c[3] = mix.Hash(word, earlier>>24&0xff|earlier>>56<<8|earlier>>16&3<<16)
 	case exe.Table:
 		// Its rows are likely to be words.
-		column := (at - b.targetAt) & 3
+		column := (at - b.origin) & 3
 		word := past&(1<<(8*column)-1) | uint64(column)<<24
 		earlier := func(n int) uint64 { return b.before(at-column-4*(n-1)) & 0xffffffff << 32 }
 		c[0] = word | b.back(at, 16)<<32 | b.back(at, 32)<<40
-		c[1] = b.back(at, 24) | b.back(at, 48)<<8 | uint64(at-b.targetAt)&7<<16
+		c[1] = b.back(at, 24) | b.back(at, 48)<<8 | uint64(at-b.origin)&7<<16
 		c[2] = word | earlier(2)
 		c[3] = word | earlier(4)
 		m.Contexts[8] = word | earlier(1)
-		m.Contexts[6] = word | uint64(at-b.targetAt)&15<<32
-		m.Fine = int(b.kind)*32 + 8 + (at-b.targetAt)&15
+		m.Contexts[6] = word | uint64(at-b.origin)&15<<32
+		m.Fine = int(b.kind)*32 + 8 + (at-b.origin)&15
 	case exe.Varints:
 	default:
 		c[0] = past

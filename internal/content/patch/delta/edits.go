@@ -320,17 +320,22 @@ func (b *lane) prepare(sp *span, i int) {
 		e.value = b.coder.NewModel(mix.Shape{Contexts: 14, Guesses: 2, Coarse: 4 * 2, Fine: 64})
 	}
 	b.followKind(sp, i)
+	b.enter(at)
 	b.recall(at, sp.From-sp.At, 0)
 	b.foresee(at)
 	var window [4]byte
 	copy(window[:], sp.expected[i:])
 	ahead, past := uint64(binary.LittleEndian.Uint32(window[:])), b.before(at)
 	_, e.place = b.fieldAt(sp, i)
-	e.role, e.instruction = (at-b.targetAt)&3, uint64(at-b.targetAt)&7
+	e.role, e.instruction = (at-b.origin)&3, uint64(at-b.origin)&7
 	switch b.kind {
 	case exe.X86Code:
 		b.x86.advance(b.data, at)
 		e.role, e.instruction = 4+b.x86.role(), b.x86.instruction()
+	case exe.ARMCode:
+		if b.tables != nil {
+			e.instruction = turnedOperation(past, e.role)
+		}
 	case exe.Varints:
 		b.varints.advance(b.data, at)
 		e.role = 4 + b.varints.role()
@@ -344,9 +349,6 @@ func (b *lane) prepare(sp *span, i int) {
 		carry = uint64(1 + e.carry)
 	}
 	where := uint64(e.place)<<8 | uint64(e.role)
-	for b.fileEnds[b.file] <= at {
-		b.file++
-	}
 	e.local, e.wasExpected = uint64(b.file+1)<<40, past
 	if e.changed&1 != 0 {
 		e.wasExpected = e.replaced

@@ -137,6 +137,7 @@ func (b *lane) modelLiterals(at, end, alignment, coming int) error {
 // literal codes data[at], the first of left literals. old is the byte that it replaces, and next what the next segment would make of it.
 func (b *lane) literal(at, left int, old, next mix.Guess) {
 	m := b.literals.Model
+	b.enter(at)
 	b.foresee(at)
 	if b.fillLiteral(m, at, old); b.version >= version.Second {
 		b.widenLiteral(m, at, left, old, next)
@@ -175,7 +176,7 @@ func (b *lane) fillLiteral(m *mix.Model, at int, old mix.Guess) {
 		c[11] = mix.Hash(instruction&0xffff, uint64(t.previous&0xff00ff00))
 		c[12] = uint64(old.Value) | instruction&0xffff<<8
 	case exe.ARMCode:
-		role = (at - b.targetAt) & 3
+		role = (at - b.origin) & 3
 		word, earlier := past&(1<<(8*role)-1)|1<<(8*role), b.before(at-role)
 		c[0] |= uint64(role) << 8
 		c[6] = word
@@ -198,8 +199,8 @@ func (b *lane) fillLiteral(m *mix.Model, at int, old mix.Guess) {
 		c[7] = word
 		c[8] = mix.Hash(word, previous)
 		c[9] = past & 0xffff00
-		c[10] = past&0xff000000 | uint64(at-b.targetAt)&3
-		c[11] = past>>56 | past&0xff<<8 | uint64(at-b.targetAt)&7<<16
+		c[10] = past&0xff000000 | uint64(at-b.origin)&3
+		c[11] = past>>56 | past&0xff<<8 | uint64(at-b.origin)&7<<16
 		c[12] = uint64(old.Value) | past&0xff<<8
 	}
 	for i := 6; i < len(c); i++ {

@@ -18,16 +18,16 @@ var (
 		randomTexture: {Literal: 32, Miss: 100, MissAgain: 48, Switch: 64},
 	}
 	plainPrices = [...]match.Prices{
-		binaryTexture: {Literal: 17, Miss: 21, MissAgain: 22, Switch: 200},
-		textTexture:   {Literal: 7, Miss: 33, MissAgain: 17, Switch: 420},
+		binaryTexture: {Literal: 17, Miss: 18, MissAgain: 20, Switch: 220},
+		textTexture:   {Literal: 5, Miss: 33, MissAgain: 17, Switch: 420},
 		randomTexture: firstPrices[randomTexture],
 	}
 	// Each segment takes the models' time, so a rough search makes fewer.
 	roughPrices   = match.Prices{Literal: 16, Miss: 36, MissAgain: 22, Switch: 250}
 	sectionPrices = [exe.Kinds]match.Prices{
 		exe.X86Code: {Literal: 16, Miss: 28, MissAgain: 25, Switch: 110},
-		exe.ARMCode: {Literal: 16, Miss: 28, MissAgain: 22, Switch: 150},
-		exe.Table:   {Literal: 15, Miss: 26, MissAgain: 21, Switch: 180},
+		exe.ARMCode: {Literal: 16, Miss: 28, MissAgain: 22, Switch: 110},
+		exe.Table:   {Literal: 15, Miss: 26, MissAgain: 21, Switch: 130},
 		exe.Varints: {Literal: 15, Miss: 23, MissAgain: 20, Switch: 210},
 		exe.Names:   {Literal: 8, Miss: 33, MissAgain: 20, Switch: 220},
 	}

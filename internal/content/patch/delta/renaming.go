@@ -16,8 +16,10 @@ type registerField struct{ shift, mask, table uint8 }
 // registerFields returns those of the byte that a lane is about to code.
 func (b *lane) registerFields(at int) []registerField {
 	switch {
+	case b.kind == exe.ARMCode && b.tables != nil:
+		return armRegisters[^(at-b.origin)&3]
 	case b.kind == exe.ARMCode:
-		return armRegisters[(at-b.targetAt)&3]
+		return armRegisters[(at-b.origin)&3]
 	case b.kind == exe.X86Code && (b.x86.Next == exe.ModRM || b.x86.Next == exe.SIB):
 		return x86Registers
 	}

@@ -72,6 +72,7 @@ func New(reader exe.Reader, data []byte, sources, targets []int) *Tables {
 		p := t.programs[i]
 		p.Outline = reader.Outline(p.file)
 		p.withheld.jumps = p.withholdJumps()
+		reader.Turn(p.file)
 	})
 	return t
 }
@@ -97,6 +98,7 @@ func (t *Tables) Withhold(arena *offheap.Arena) {
 			}
 			*p = program{at: p.at, file: p.file}
 		}
+		t.reader.Turn(p.file)
 	}
 }
 
@@ -123,7 +125,7 @@ func (t *Tables) Code(c *mix.Coder, segments []match.Segment, check func() error
 	j := &job{Tables: t, coder: coder{Coder: c, memory: make([]recollection, 1<<min(bits.Len(uint(len(t.data))), 19))}, alignment: newAlignment(segments, t.targetAt), check: check, steps: 16 * len(t.data)}
 	jumps, frames, handlers, functions := &jumpCoder{job: j}, &frameCoder{job: j}, &handlerCoder{job: j}, newGoCoder(j)
 	for i, p := range t.programs {
-		if i < t.sources {
+		if t.reader.Turn(p.file); i < t.sources {
 			p.restoreJumps()
 			p.frames = p.readFrames()
 			p.frames.measureHandlers()

@@ -80,6 +80,7 @@ func TestTablesLeaveZerosAndCostLittleBesideTheirOlderSelves(t *testing.T) {
 				t.Errorf("%s: %d bytes are left in %+v", name, left, e)
 			}
 		}
+		reader.Turn(alone.rest)
 		if code := o.Code.Of(alone.rest); len(exe.Jumps(code, o.ARM, 0)) < 200 || len(exe.Jumps(code, o.ARM, 0)) != len(exe.Jumps(code, o.ARM, jumpReach)) {
 			t.Errorf("%s: jumps are left", name)
 		}

@@ -1,6 +1,7 @@
 package derive
 
 import (
+	"bytes"
 	"slices"
 
 	"lodestar/internal/content/patch/mix"
@@ -313,19 +314,35 @@ func (c *goCoder) moveMask(from *goTables, old int) int {
 func (c *goCoder) refile(unit int, from *goTables, oldUnit, file int) int {
 	k := key(fileFromOld, from.at, oldUnit+file, c.p.at, unit)
 	found := c.recall(k)
-	if found == none {
-		name := c.hashText(from.Go.Files.Of(from.file), wordAt(from.Go.Units.Of(from.file), 4*(oldUnit+file)))
-		if found = c.fileNumber(unit, lookUp(c.files, name)); found == none {
-			found = file // A module's version is in its files' names.
+	if c.steps < 0 {
+		return file
+	} else if found == none {
+		names, old := from.Go.Files.Of(from.file), wordAt(from.Go.Units.Of(from.file), 4*(oldUnit+file))
+		if found = c.fileNumber(unit, lookUp(c.files, c.hashText(names, old))); found == none {
+			found = c.fileLike(unit, file, text(names, old))
 		}
 		c.remember(k, found)
 	}
 	return found
 }
 
+// fileLike finds the nearest file that has a path's last part. The rest has its module's version, which may have changed.
+func (c *goCoder) fileLike(unit, near int, path []byte) int {
+	const reach = 32
+	last := path[max(bytes.LastIndexByte(path, '/'), 0):]
+	for step := 0; step < 2*reach && c.steps >= 0; step++ {
+		file := near + (step+1)/2*(step&1*2-1)
+		other := text(c.p.Go.Files.Of(c.p.file), wordAt(c.p.Go.Units.Of(c.p.file), 4*(unit+file)))
+		if c.steps -= len(other) / 16; file >= 0 && bytes.HasSuffix(other, last) {
+			return file
+		}
+	}
+	return near
+}
+
 // fileNumber finds a file in a compilation unit's list, by the place of its name.
 func (c *goCoder) fileNumber(unit, name int) int {
-	const mostFiles = 512
+	const mostFiles = 2048
 	list := from(c.p.Go.Units.Of(c.p.file), 4*unit)
 	for i := 0; i < min(len(list)/4, mostFiles) && name != none; i++ {
 		if wordAt(list, 4*i) == name {

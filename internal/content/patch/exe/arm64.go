@@ -1,6 +1,9 @@
 package exe
 
 import (
+	"debug/elf"
+	"math/bits"
+
 	"lodestar/internal/content/patch/elf64"
 	"lodestar/internal/content/patch/offheap"
 )
@@ -54,6 +57,28 @@ func (im *image) rebaseARM(code []byte, addr, sign int64) {
 	}
 }
 
+// Turn reverses the bytes of each arm64 instruction, so that a model meets its operation before its operands. It is its own inverse.
+// With Derives, Scan and Blank take code that is turned, and Normalize and Restore code that is not.
+func (r Reader) Turn(data []byte) {
+	im := r.load(data)
+	if im == nil || im.Machine != elf.EM_AARCH64 {
+		return
+	}
+	for _, s := range im.loaded {
+		for at := s.Offset; isCode(s) && at+4 <= s.Offset+s.Size; at += 4 {
+			im.pass(at)
+			le.PutUint32(data[at:], turnIf(true, le.Uint32(data[at:])))
+		}
+	}
+}
+
+func turnIf(turned bool, w uint32) uint32 {
+	if turned {
+		return bits.ReverseBytes32(w)
+	}
+	return w
+}
+
 // scanARM finds the references in normalized code.
 func (s *scanner) scanARM(section *elf64.Section) {
 	// An ADRP names a page, and later instructions the offsets in it.
@@ -66,7 +91,7 @@ func (s *scanner) scanARM(section *elf64.Section) {
 	for i := int64(0); i+4 <= section.Size; i += 4 {
 		at, addr := section.Offset+i, section.Addr+i
 		s.pass(at)
-		w := uint32(s.i32(at))
+		w := turnIf(s.derives, uint32(s.i32(at)))
 		switch {
 		case isARMCall(w):
 			s.address(at, branch26, 0, int64(w&(1<<26-1))<<2)

@@ -36,13 +36,19 @@ func (f *field) width() int {
 	return 4
 }
 
+// turned reports whether the field is in an arm64 instruction that Reader.Turn has turned.
+func (r *Reader) turned(f *field) bool { return r.Derives && f.form >= branch26 }
+
+// word reads the field's word, or another in its code, at the start of b.
+func (r *Reader) word(f *field, b []byte) uint32 { return turnIf(r.turned(f), le.Uint32(b)) }
+
 // lowBits reads the offset that completes an ADRP at the start of b.
-func (f *field) lowBits(b []byte) int32 {
+func (r *Reader) lowBits(f *field, b []byte) int32 {
 	at := 4 * int(f.aux)
 	if at+4 > len(b) {
 		return 0
 	}
-	offset, _, _ := armOffset(le.Uint32(b[at:]))
+	offset, _, _ := armOffset(r.word(f, b[at:]))
 	return int32(offset)
 }
 
@@ -54,7 +60,7 @@ func (f *field) readVarIndex(b []byte) (n int32) {
 }
 
 // move writes to out the field at the start of old, with its target moved by change bytes.
-func (f *field) move(out, old []byte, change int32) {
+func (r *Reader) move(f *field, out, old []byte, change int32) {
 	if f.form == varIndex {
 		n := f.readVarIndex(old) + change>>3
 		for i := range f.aux {
@@ -62,7 +68,7 @@ func (f *field) move(out, old []byte, change int32) {
 		}
 		return
 	}
-	w := le.Uint32(old)
+	w := r.word(f, old)
 	switch f.form {
 	case implied:
 	case wordIndex:
@@ -74,49 +80,49 @@ func (f *field) move(out, old []byte, change int32) {
 	case branch14:
 		w = addBits(w, 5, 14, change>>2)
 	case page:
-		w = withARMPage(w, armPage(w)+uint32((f.lowBits(old)+change)>>12))
+		w = withARMPage(w, armPage(w)+uint32((r.lowBits(f, old)+change)>>12))
 	case pageOffset:
 		w = addBits(w, 10, 12-f.aux, change>>f.aux)
 	default:
 		w += uint32(change)
 	}
-	le.PutUint32(out, w)
+	le.PutUint32(out, turnIf(r.turned(f), w))
 }
 
 // observe tells how far the target moved between the fields at the starts of
 // old and next, unless this field cannot tell.
-func (f *field) observe(old, next []byte) (change int32, ok bool) {
+func (r *Reader) observe(f *field, old, next []byte) (change int32, ok bool) {
 	switch f.form {
 	case implied, pageOffset, length, branch19, branch14:
 		return 0, false
 	case varIndex:
 		return (f.readVarIndex(next) - f.readVarIndex(old)) << 3, true
 	}
-	was, now := le.Uint32(old), le.Uint32(next)
+	was, now := r.word(f, old), r.word(f, next)
 	switch f.form {
 	case wordIndex:
 		return int32(now-was) << 2, true
 	case branch26:
 		return signedBits(now-was, 0, 26) << 2, was>>26 == now>>26
 	case page:
-		return int32(armPage(now)-armPage(was))<<12 + f.lowBits(next) - f.lowBits(old), isARMPage(now)
+		return int32(armPage(now)-armPage(was))<<12 + r.lowBits(f, next) - r.lowBits(f, old), isARMPage(now)
 	default:
 		return int32(now - was), true
 	}
 }
 
 // blank clears the bits of the field at the start of b that depend on its target.
-func (f *field) blank(b []byte) {
+func (r *Reader) blank(f *field, b []byte) {
 	keep := [...]uint32{implied: 0xffffffff, branch26: 0xfc000000, branch19: 0xff00001f, branch14: 0xfff8001f, page: 0x9f00001f, pageOffset: 0xffc003ff}[f.form]
 	for i := range f.width() {
-		b[i] &= byte(keep >> (8 * i))
+		b[i] &= byte(turnIf(r.turned(f), keep) >> (8 * i))
 	}
 }
 
 // isLocal reports whether a field that counts from itself is likely to be a jump within a function.
-func (f *field) isLocal(data []byte) bool {
+func (r *Reader) isLocal(f *field, data []byte) bool {
 	const near = 4 << 10
-	switch w := le.Uint32(data[f.at:]); f.form {
+	switch w := r.word(f, data[f.at:]); f.form {
 	case branch19, branch14:
 		return true
 	case branch26:

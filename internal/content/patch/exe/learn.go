@@ -23,7 +23,7 @@ func (m *Moves) eachChange(data []byte, segments []match.Segment, visit func(f *
 			if f := &m.fields[i]; f.end() <= s.From+s.Len {
 				sourceWalk.At(int(f.at) - s.From)
 				targetWalk.At(int(f.at) + own)
-				if change, ok := f.observe(m.data[f.at:], data[int(f.at)+own:]); ok {
+				if change, ok := m.observe(f, m.data[f.at:], data[int(f.at)+own:]); ok {
 					visit(f, change+m.origin(f, int32(own)))
 				}
 			}

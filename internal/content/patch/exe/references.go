@@ -99,7 +99,7 @@ func (r *References) BlankCopy(data []byte) {
 	for i := range r.fields {
 		walk.At(i)
 		bytesWalk.At(int(r.fields[i].at))
-		r.fields[i].blank(data[r.fields[i].at:])
+		r.blank(&r.fields[i], data[r.fields[i].at:])
 	}
 }
 
@@ -226,12 +226,12 @@ func (m *Moves) Predict(out []byte, s match.Segment) {
 			// It travels with its target, even if another copy of the two is longer.
 		default:
 			change = m.shifts[f.target] - m.origin(f, own)
-			if max(change, -change) > 16<<10 && a.origin == ownPosition && m.Version >= version.Second && f.isLocal(m.data) {
+			if max(change, -change) > 16<<10 && a.origin == ownPosition && m.Version >= version.Second && m.isLocal(f, m.data) {
 				change = 0 // it is in a copy of its function, which has its own target
 			}
 		}
 		if change != 0 && f.end() <= s.From+s.Len {
-			f.move(out[int(f.at)-s.From:], m.data[f.at:], change)
+			m.move(f, out[int(f.at)-s.From:], m.data[f.at:], change)
 		}
 	}
 }
