@@ -179,3 +179,28 @@ func FuzzGoProgram(f *testing.F) {
 		exercise(damaged, uint16(which)<<8)
 	})
 }
+
+func TestASweepVisitsWhatSteppingThroughEveryByteDoes(t *testing.T) {
+	t.Parallel()
+	type visit struct {
+		at int
+		X86
+	}
+	for _, code := range [][]byte{patchtest.Random(1, 2<<20), patchtest.Program(t, "go-amd64-", 1)} {
+		for from := Displacement; from <= Call; from++ {
+			var got, want []visit
+			sweepX86(code, from, func(at int, x X86) { got = append(got, visit{at, x}) })
+			var x X86
+			for at, begins := 0, true; at+4 <= len(code); at++ {
+				if begins && x.Next >= from && (x.Left == 4 || from == ShortJump) {
+					want = append(want, visit{at, x})
+				}
+				begins = x.Next < Displacement || x.Left == 1
+				x.Step(code[at])
+			}
+			if !slices.Equal(got, want) {
+				t.Errorf("from part %d it made %d visits, and stepping %d", from, len(got), len(want))
+			}
+		}
+	}
+}

@@ -3,6 +3,8 @@ package exe
 import (
 	"debug/elf"
 	"slices"
+	"strings"
+	"sync"
 
 	"lodestar/internal/content/patch/elf64"
 	"lodestar/internal/content/patch/offheap"
@@ -164,11 +166,57 @@ func (x *X86) finish() {
 	x.Next, x.Left, x.immediate = Immediate, x.immediate, 0
 }
 
+// shapeTable describes an instruction by whether it is escaped, its opcode and the byte after: its
+// length from the opcode on, plus 16 times the latest Part of its numbers. It is 0xff if those do not tell.
+type shapeTable [2 << 16]uint8
+
+var x86Shapes = sync.OnceValue(func() *shapeTable {
+	shapes := new(shapeTable)
+	for i := range shapes {
+		shapes[i] = 0xff
+		class := [2]byte{oneByteOps[i&0xff], twoByteOps[i&0xff]}[i>>16]
+		if strings.IndexByte("pxvVEq", class) >= 0 {
+			continue
+		}
+		x, length, latest := X86{Next: Part(i >> 16), Map: uint8(i >> 16)}, uint8(0), Opcode
+		for rest := i & 0xffff; length == 0 || x != (X86{}); rest, length = rest>>8, length+1 {
+			if latest = max(latest, x.Next); x.Next == SIB && x.Operand < 0x40 {
+				latest = 15 // That byte says whether a displacement follows.
+			}
+			x.Step(byte(rest))
+		}
+		shapes[i] = uint8(latest)<<4 | length
+	}
+	return shapes
+})
+
+// skip passes the plain instructions that have no Part from some one on.
+func (t *shapeTable) skip(code []byte, at int, from Part) int {
+	for at+32 <= len(code) {
+		w, before, escaped := le.Uint32(code[at:]), 0, uint32(0)
+		if w&0xf0 == 0x40 {
+			before = 1
+		}
+		if w >>= 8 * uint(before); w&0xff == 0x0f {
+			escaped = 1
+		}
+		shape := t[w>>(8*escaped)&0xffff|escaped<<16]
+		if Part(shape>>4) >= from {
+			break
+		}
+		at += before + int(escaped) + int(shape&15)
+	}
+	return at
+}
+
 // sweepX86 calls visit at each number of four bytes whose Part is from or later, and from
 // ShortJump at those too. What it visits does not depend on their values.
 func sweepX86(code []byte, from Part, visit func(at int, x X86)) {
 	var x X86
-	for at := 0; at+4 <= len(code); {
+	for at, shapes := 0, x86Shapes(); at+4 <= len(code); {
+		if x.Next == Opcode && x.Prefix == 0 {
+			at = shapes.skip(code, at, from)
+		}
 		if x.Next < Displacement {
 			x.Step(code[at])
 			at++

@@ -113,7 +113,7 @@ func (f *finder) plan(target []byte, at int, last block) block {
 	}
 	if b.format != plainBytes {
 		var set uint32
-		for i := start; i < end; i += widths[b.format] {
+		for i := start; i < end && set&1 == 0; i += widths[b.format] {
 			if set |= b.format.load(target[i:]); b.based {
 				set |= b.format.load(f.source[i+b.shift:])
 			}

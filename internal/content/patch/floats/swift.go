@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/klauspost/compress/fse"
 
@@ -41,7 +42,10 @@ const direct = 16
 // EncodeSwiftly is Encode at several times the speed, for a few percent more bytes.
 func EncodeSwiftly(source, target []byte) []byte {
 	e, finder := &swiftEncoder{source: source, target: target}, &finder{source: source}
-	e.raw.data = make([]byte, 0, len(target)/2)
+	e.raw = make([]byte, 0, len(target)/2)
+	if len(source) == 0 {
+		e.streams[streamAlone] = make([]byte, 0, len(target)/2)
+	}
 	var last block
 	for at := 0; at < len(target); {
 		b := finder.plan(target, at, last)
@@ -62,11 +66,11 @@ func EncodeSwiftly(source, target []byte) []byte {
 		}
 		at, last = end, b
 	}
-	var code []byte
+	code := make([]byte, 0, len(target)/2+e.bits.at)
 	for _, stream := range e.streams {
 		code = appendStream(code, stream)
 	}
-	return append(code, e.raw.finish()...)
+	return append(code, e.bits.finish(e.raw)...)
 }
 
 // earlierByte is what a block of plain bytes predicts at a place.
@@ -94,11 +98,11 @@ func shapeOf(b block) shape {
 
 // widened is a float32 with the same exponent field and mantissa, so its bits give a size.
 func (s shape) widened(value uint32) float32 {
-	return math.Float32frombits(value&(s.signBit-1)<<(23-s.mantissa) | uint32(count(value >= s.signBit))<<31)
+	return math.Float32frombits(value&^s.signBit<<((23-s.mantissa)&31) | -(value&s.signBit)&(1<<31))
 }
 
 func (s shape) ordinal(value uint32) int64 {
-	return int64(value&(s.signBit-1)>>s.zeros) ^ -int64(count(value >= s.signBit))
+	return int64(value&^s.signBit>>(s.zeros&31)) ^ -int64(value&s.signBit)>>63
 }
 
 func (s shape) number(ordinal int64) uint32 {
@@ -108,7 +112,7 @@ func (s shape) number(ordinal int64) uint32 {
 
 // class is the stream for the change to a number, in a group whose changes have some size.
 func (s shape) class(earlier uint32, scale int) int {
-	exponent := int(earlier & (s.signBit - 1) >> s.mantissa)
+	exponent := int(earlier & (s.signBit - 1) >> (s.mantissa & 31))
 	if scale>>2 >= exponent {
 		return streamAfresh
 	}
@@ -130,7 +134,8 @@ func (f format) loadAll(into []uint32, data []byte) {
 type swiftEncoder struct {
 	source, target []byte
 	streams        [streamCount][]byte
-	raw            bitWriter
+	raw            []byte
+	bits           bitWriter
 	scale          int
 }
 
@@ -151,42 +156,47 @@ func (e *swiftEncoder) group(b block, at, n int) {
 		scale = e.scale
 	}
 	e.streams[streamScales], e.scale = binary.AppendVarint(e.streams[streamScales], int64(scale-e.scale)), scale
-	for i, value := range values {
-		if !b.based {
-			e.size(streamAlone, s, value, scale)
-		} else if class := s.class(earlier[i], scale); class == streamAfresh {
-			e.size(class, s, value^earlier[i]&s.signBit, scale)
-		} else {
-			e.change(class, s.ordinal(value)-s.ordinal(earlier[i]))
+	// No number leaves more than a word of bits.
+	e.raw = slices.Grow(e.raw[:e.bits.at], 4*group+8)
+	raw, w := e.raw[:cap(e.raw)], e.bits
+	if !b.based {
+		var symbols [group]byte
+		for i, value := range values {
+			symbol, rest, width := s.size(value, scale)
+			symbols[i], w = symbol, w.write(raw, rest, width)
 		}
+		e.streams[streamAlone], e.bits = append(e.streams[streamAlone], symbols[:n]...), w
+		return
 	}
+	for i, value := range values {
+		class := s.class(earlier[i], scale)
+		symbol, rest, width := change(s.ordinal(value) - s.ordinal(earlier[i]))
+		if class == streamAfresh {
+			symbol, rest, width = s.size(value^earlier[i]&s.signBit, scale)
+		}
+		e.streams[class], w = append(e.streams[class], symbol), w.write(raw, rest, width)
+	}
+	e.bits = w
 }
 
-func (e *swiftEncoder) size(stream int, s shape, value uint32, scale int) {
-	magnitude := value & (s.signBit - 1)
-	symbol := int(magnitude>>(s.mantissa-2)) - scale + sizeBias
-	switch {
-	case magnitude == 0:
-		symbol = sizeZero
-	case uint(symbol) >= sizeZero:
-		symbol = sizeEscape
-		e.raw.write(magnitude, bits.Len32(s.signBit-1))
-	default:
-		e.raw.write(magnitude>>s.zeros&(1<<s.low-1), s.low)
+// size gives a number's symbol, and the bits that go as they are: the low width of rest. So does change for a distance.
+func (s shape) size(value uint32, scale int) (symbol byte, rest uint32, width int) {
+	magnitude := value &^ s.signBit
+	size, sign := int(magnitude>>((s.mantissa-2)&31))-scale+sizeBias, byte((magnitude-value)>>31)
+	if magnitude == 0 {
+		return sizeZero<<1 | sign, 0, 0
+	} else if uint(size) >= sizeZero {
+		return sizeEscape<<1 | sign, magnitude, bits.Len32(s.signBit - 1)
 	}
-	e.streams[stream] = append(e.streams[stream], byte(symbol<<1|count(value >= s.signBit)))
+	return byte(size<<1) | sign, magnitude >> (s.zeros & 31), s.low
 }
 
-func (e *swiftEncoder) change(stream int, distance int64) {
+// change has no branch, since a processor could not foresee one.
+func change(distance int64) (symbol byte, rest uint32, width int) {
 	negative := distance >> 63
-	size := uint32(distance ^ negative - negative)
-	symbol := int(size)
-	if size >= direct {
-		rest := bits.Len32(size) - 3
-		symbol = direct + (rest-2)<<2 + int(size>>rest&3)
-		e.raw.write(size&(1<<rest-1), rest)
-	}
-	e.streams[stream] = append(e.streams[stream], byte(symbol<<1|int(negative&1)))
+	rest = uint32(distance ^ negative - negative)
+	width = (bits.Len32(rest) - 3) & ((direct - 1 - int(rest)) >> 63)
+	return byte((width+min(width, 1))<<3 + int(rest>>(width&31))<<1 - int(negative)), rest, width
 }
 
 // DecodeSwift is Decode for a code of EncodeSwiftly.
@@ -341,23 +351,23 @@ func readStream(in *cursor.Cursor, most int) []byte {
 	return stream
 }
 
-// bitWriter packs bits as rawBits does, a word at a time. A value must have no others set.
+// bitWriter packs bits as rawBits does. It is a value, so that it stays in registers.
 type bitWriter struct {
-	data    []byte
-	pending uint64
-	count   int
+	// pending has count bits, which belong at a place.
+	at, count int
+	pending   uint64
 }
 
-func (w *bitWriter) write(value uint32, bits int) {
-	w.pending |= uint64(value) << (w.count & 63)
-	if w.count += bits; w.count >= 32 {
-		w.data, w.pending, w.count = binary.LittleEndian.AppendUint32(w.data, uint32(w.pending)), w.pending>>32, w.count-32
-	}
+// write takes the low width bits of a value. out must have eight bytes of room.
+func (w bitWriter) write(out []byte, value uint32, width int) bitWriter {
+	pending, count := w.pending|uint64(value)&(1<<(width&63)-1)<<(w.count&7), w.count+width
+	binary.LittleEndian.PutUint64(out[w.at:], pending)
+	return bitWriter{w.at + count>>3, count & 7, pending >> (count & 56)}
 }
 
 // finish pads the bits, so that a reader can always load a whole word.
-func (w *bitWriter) finish() []byte {
-	return append(binary.LittleEndian.AppendUint64(w.data, w.pending), make([]byte, 4)...)
+func (w bitWriter) finish(out []byte) []byte {
+	return append(append(out[:w.at], byte(w.pending)), make([]byte, 11-w.at&3)...)
 }
 
 type bitReader struct {
