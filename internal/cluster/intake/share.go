@@ -66,6 +66,8 @@ func (in *Intake) hasRoom(t task) bool {
 	}
 	if t.spare {
 		return applying == 0
+	} else if t.urgent() && t.distance > 0 {
+		return !anyUrgent // Beside its own, it would only slow both.
 	}
 	return applying < maxApplying || t.urgent() && (applying == maxApplying || !anyUrgent)
 }

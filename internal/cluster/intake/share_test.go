@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
 )
 
@@ -57,5 +58,19 @@ func TestSpareWorkTakesOnlyAnIdleControllerAndNobodysPlace(t *testing.T) {
 	}
 	if in.applying[use{target: 1}], in.applying[use{target: 2}] = own, own; !in.hasRoom(own) {
 		t.Error("its own waits for another's")
+	}
+}
+
+func TestAnothersUrgentPatchPassesRoutineOnesButJoinsNoUrgentOne(t *testing.T) {
+	t.Parallel()
+	in, anothers := &Intake{applying: map[use]task{}}, task{priority: message.Urgent, distance: 1}
+	for n := range maxApplying {
+		in.applying[use{target: digest.Short(n + 1)}] = task{priority: message.Routine}
+	}
+	if !in.hasRoom(anothers) {
+		t.Error("it waits for its owner")
+	}
+	if in.applying = map[use]task{{}: {priority: message.Urgent}}; in.hasRoom(anothers) {
+		t.Error("it slows this controller's own")
 	}
 }
