@@ -31,7 +31,8 @@ type decider struct {
 	// passed counts the batches that have passed each lane since its last.
 	passed [ledger.Lanes]int
 	busy   bool
-	next   *loop.Alarm
+	// next decides for operators, and bulk for sites.
+	next, bulk *loop.Alarm
 	// referred are this replica's commands that are in the log, oldest first.
 	referred []pending
 	expiry   *loop.Alarm
@@ -53,7 +54,7 @@ type pending struct {
 
 func newDecider(l loop.Loop, group *replica.Group, book *ledger.Ledger) *decider {
 	d := &decider{loop: l, group: group, ledger: book}
-	d.next, d.expiry = loop.NewAlarm(l, d.decide), loop.NewAlarm(l, d.expire)
+	d.next, d.bulk, d.expiry = loop.NewAlarm(l, d.decide), loop.NewAlarm(l, d.decide), loop.NewAlarm(l, d.expire)
 	book.Refer = d
 	return d
 }
@@ -96,7 +97,15 @@ func (d *decider) fail(commands []pending, err error) {
 func (d *decider) enqueue(command pending) {
 	lane := ledger.LaneOf(command.Command)
 	d.lanes[lane] = append(d.lanes[lane], command)
-	d.next.Within(0)
+	d.wake()
+}
+
+func (d *decider) wake() {
+	if len(d.lanes[ledger.UrgentLane])+len(d.lanes[ledger.OperatorsLane]) > 0 {
+		d.next.Within(0)
+	} else {
+		d.bulk.Spare()
+	}
 }
 
 func (d *decider) waiting() (count int) {
@@ -177,7 +186,7 @@ func (d *decider) decide() {
 	}
 	d.group.Propose(ledger.Tag, entries[len(entries)-1], func(applied any, err error) {
 		d.busy = false
-		d.next.Within(0)
+		d.wake()
 		switch {
 		case err != nil:
 			// What waits behind it would only take as long again to fail.

@@ -204,7 +204,8 @@ func (l *Links) post(datagrams [][]byte, from netip.AddrPort, arrived time.Time,
 	if l.room.Acquire(l.open, cost) != nil {
 		return false
 	}
-	l.loop.Post(func() {
+	// The reports of a whole fleet come at once, and must not hold up the site's own log.
+	loop.PostSpare(l.loop, func() {
 		l.room.Release(cost)
 		l.complain(err)
 		l.hear(datagrams, from, arrived)

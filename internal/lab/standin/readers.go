@@ -114,6 +114,7 @@ func (r *run) console(ctx context.Context, client *api.Client, number int, serve
 		if api.KindOf(err) != api.Unavailable || !wait.For(ctx, soonest) {
 			return err
 		}
+		fmt.Fprintln(r.Progress, "a console lost its replica:", err)
 		r.result.add("a console lost its replica", count, 1)
 	}
 }

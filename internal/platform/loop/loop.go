@@ -53,6 +53,9 @@ func Wall(l Loop, d time.Duration) time.Duration {
 	return time.Duration(float64(d) * l.Speed())
 }
 
+// PostSpare is Spare from off the loop.
+func PostSpare(l Loop, f func()) { l.Post(func() { l.Spare(f) }) }
+
 // Alarm calls one function at the earliest time that anyone has asked for.
 type Alarm struct {
 	loop  Loop

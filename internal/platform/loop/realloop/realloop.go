@@ -155,11 +155,9 @@ func (l *Loop) Go(work, done func()) {
 // Visit runs f on the loop, and waits. It never returns once the loop has stopped.
 func (l *Loop) Visit(f func()) {
 	done := make(chan struct{})
-	l.Post(func() {
-		l.Spare(func() {
-			f()
-			close(done)
-		})
+	loop.PostSpare(l, func() {
+		f()
+		close(done)
 	})
 	<-done
 }
@@ -169,21 +167,23 @@ type slice struct{ f func() }
 
 func (s *slice) Stop() { s.f = nil }
 
-// Spare calls f after the earlier slices. Posts and timers run between any two.
+// Spare calls f after the earlier slices. Posts and timers pass those that wait.
 func (l *Loop) Spare(f func()) loop.Timer {
 	l.spare = append(l.spare, &slice{f})
 	return l.spare[len(l.spare)-1]
 }
 
-func (l *Loop) runSpare() (ran bool) {
-	for len(l.spare) > 0 && !ran {
+// spareRound is the wall time after which slices give way. Tiny ones would otherwise each wait for a whole round.
+const spareRound = 2 * time.Millisecond
+
+func (l *Loop) runSpare() (more bool) {
+	for until, left := l.use.Busy+spareRound, len(l.spare); left > 0 && l.use.Busy < until; left-- {
 		f := l.spare[0].f
-		l.spare[0], l.spare = nil, l.spare[1:]
-		if ran = f != nil; ran {
+		if l.spare[0], l.spare = nil, l.spare[1:]; f != nil {
 			l.turn(f)
 		}
 	}
-	return ran
+	return len(l.spare) > 0
 }
 
 // Each takes part in the work, so a busy computer makes it no slower than a plain loop.

@@ -50,6 +50,7 @@ func TestAPostWaitsForOneSliceOfBulkWork(t *testing.T) {
 	l.Spare(func() {
 		l.Post(note("post"))
 		note("first slice")()
+		time.Sleep(5 * time.Millisecond)
 	})
 	l.Spare(note("stopped")).Stop()
 	l.Spare(note("second slice"))
