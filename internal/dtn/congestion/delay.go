@@ -13,6 +13,8 @@ const (
 	fineSpell, fineTallies = time.Second, 8
 	// leastPatience covers a receiver that is briefly busy.
 	leastPatience = 100 * time.Millisecond
+	// leastTransit stands for a round trip too short to measure, since the rules divide by it.
+	leastTransit = 10 * time.Microsecond
 )
 
 // transit is a datagram's time there and back, and there alone. The latter is out
@@ -48,8 +50,9 @@ type spell struct {
 }
 
 func newDelay(roundTrip, now time.Duration) delay {
-	base := transit{roundTrip, unmeasured}
-	return delay{roundTrip: max(roundTrip, time.Millisecond), deviation: roundTrip / 4, base: base, nextBase: base, renewed: now}
+	base := transit{max(roundTrip, leastTransit), unmeasured}
+	none := spell{from: now, shortest: transit{unmeasured, unmeasured}, leastFlight: mostWindow}
+	return delay{roundTrip: max(roundTrip, time.Millisecond), deviation: roundTrip / 4, base: base, nextBase: base, renewed: now, steady: none}
 }
 
 func (d *delay) patience() time.Duration { return d.roundTrip + max(4*d.deviation, leastPatience) }
@@ -61,7 +64,7 @@ func (d *delay) sample(m mark, t Tally, crossing time.Duration, least bool, now 
 	d.deviation += ((whole - d.roundTrip).Abs() - d.deviation) / 4
 	d.roundTrip = min(d.roundTrip+(whole-d.roundTrip)/4, 2*whole)
 
-	seen := transit{max(whole-t.Held, 0), t.Arrived - m.left}
+	seen := transit{max(whole-t.Held, leastTransit), t.Arrived - m.left}
 	if now-d.renewed > baseLife {
 		d.base, d.nextBase, d.renewed = d.nextBase, seen, now
 	}
