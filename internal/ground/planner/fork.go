@@ -25,12 +25,8 @@ const (
 type fork struct {
 	base digest.Sum
 	work depot.Work
-}
-
-// candidate is a possible fork. passes is the largest of the patches that would otherwise lead on from it.
-type candidate struct {
-	base   digest.Sum
-	passes int64
+	// share is what the way by it cost, against the usual one.
+	share float64
 }
 
 // forkOf chooses once for each release, and again only if the base is lost.
@@ -73,64 +69,85 @@ func (w *planning) chooseFork(k int) (best fork, known bool) {
 	if usual.IsZero() || slices.Contains(w.bases, usual) && len(w.pair.path) == 0 && intent.Priority != message.Urgent {
 		return fork{}, true
 	}
-	candidates, bases := w.candidates(k), []digest.Sum{usual}
-	for _, c := range candidates {
-		bases = append(bases, c.base)
-	}
-	if len(candidates) == 0 || !w.gaps.compare(intent.Release, bases) {
+	candidates := w.candidates(k)
+	if len(candidates) == 0 || !w.gaps.compare(intent.Release, append(candidates, usual)) {
 		return fork{}, len(candidates) == 0
 	}
 	gapFrom := func(base digest.Sum) depot.Work { return w.gaps.between(base, intent.Release) }
-	// A small change to a program renews most of its chunks, so the likeliest base gets a closer look.
-	nearest := slices.MinFunc(candidates, func(a, b candidate) int { return cmp.Compare(gapFrom(a.base).Changed, gapFrom(b.base).Changed) })
-	if gapFrom(nearest.base).Changed <= gapFrom(usual).Changed && !w.gaps.guess(nearest.base, intent.Release) {
-		return fork{}, false
+	// The intent's own Work may have been measured against any base. A small change to a program
+	// renews most of its chunks, so if another base looks as near as the usual one, both get a closer look.
+	usualBytes := min(intent.Work.Guess, gapFrom(usual).Guess)
+	nearest := slices.MinFunc(candidates, func(a, b digest.Sum) int { return cmp.Compare(gapFrom(a).Changed, gapFrom(b).Changed) })
+	if gapFrom(nearest).Changed <= gapFrom(usual).Changed {
+		if one, other := w.gaps.guess(nearest, intent.Release), w.gaps.guess(usual, intent.Release); !one || !other {
+			return fork{}, false
+		}
+		usualBytes = gapFrom(usual).Guess
 	}
-	least := w.costTo(usual) + unsentCost(intent.Work.Guess)
-	for _, c := range candidates {
-		if work := gapFrom(c.base); float64(work.Guess) < forkShare*float64(c.passes) {
-			if cost := w.costTo(c.base) + unsentCost(work.Guess); cost < least {
-				best, least = fork{c.base, work}, cost
+	way := w.wayTo(usual)
+	usualCost := way.cost + unsentCost(usualBytes)
+	least := usualCost
+	shows := func(work depot.Work, passed int64) bool {
+		passed = max(passed, usualBytes)
+		return passed >= minMergeSaving && float64(work.Guess) < forkShare*float64(passed)
+	}
+	for _, base := range candidates {
+		if work := gapFrom(base); shows(work, way.largestAfter(base)) {
+			if cost := w.wayTo(base).cost + unsentCost(work.Guess); cost < least {
+				best, least = fork{base, work, cost / usualCost}, cost
 			}
 		}
 	}
 	return best, true
 }
 
-// candidates lists the held releases first, and then those on their way, newest first.
-func (w *planning) candidates(k int) []candidate {
-	var held, coming []candidate
-	intents, usual := w.pair.Intents, w.nearestTo(k)
-	passes := intents[k].Work.Guess
-	suits := func(base digest.Sum) bool { return base != usual && passes >= minMergeSaving && w.precedes(base, k) }
-	for _, earlier := range slices.Backward(intents[max(0, k-mostForkSteps):k]) {
-		if slices.Contains(w.bases, earlier.Release) {
-			continue
+// candidates lists the bases besides the usual one: the held releases, and then those on their way, newest first.
+func (w *planning) candidates(k int) (candidates []digest.Sum) {
+	add := func(base digest.Sum) {
+		if base != w.nearestTo(k) && w.precedes(base, k) && !slices.Contains(candidates, base) {
+			candidates = append(candidates, base)
 		}
-		if suits(earlier.Release) {
-			coming = append(coming, candidate{earlier.Release, passes})
-		}
-		passes = max(passes, earlier.Work.Guess)
 	}
 	for _, base := range slices.Backward(w.bases) {
-		if suits(base) {
-			held = append(held, candidate{base, passes})
-		}
+		add(base)
 	}
-	return append(held, coming...)
+	for _, earlier := range slices.Backward(w.pair.Intents[max(0, k-mostForkSteps):k]) {
+		add(earlier.Release)
+	}
+	return slices.Clip(candidates)
 }
 
-// costTo is the cost of the way to a base. Where that is not built yet, the guesses stand in for it.
-func (w *planning) costTo(base digest.Sum) (total float64) {
+// way is the patches that lead to a release: their cost, and each one's target and size.
+type way struct {
+	cost  float64
+	steps []message.Patch
+}
+
+// wayTo lets the intents' guesses stand in for patches that are not built yet.
+func (w *planning) wayTo(base digest.Sum) (found way) {
 	if steps := w.cheapest(base.Short()); len(steps) > 0 || w.have[base.Short()] {
-		return w.costOf(steps)
+		for _, e := range steps {
+			found.cost, found.steps = found.cost+w.cost(e), append(found.steps, e.Patch)
+		}
+		return found
 	}
 	for _, intent := range w.pair.Intents[:w.first[base.Short()]+1] {
 		if !w.have[intent.Release.Short()] {
-			total += unsentCost(intent.Work.Guess)
+			found.cost, found.steps = found.cost+unsentCost(intent.Work.Guess), append(found.steps, message.Patch{Target: intent.Release.Short(), Size: intent.Work.Guess})
 		}
 	}
-	return total
+	return found
+}
+
+// largestAfter is the size of the largest step that a patch from a base would pass over.
+func (w way) largestAfter(base digest.Sum) (largest int64) {
+	for _, step := range slices.Backward(w.steps) {
+		if step.Target == base.Short() {
+			break
+		}
+		largest = max(largest, step.Size)
+	}
+	return largest
 }
 
 // forkTask is the patch from a fork to an intent's release. It is false if there is no fork, or its patch cannot serve.
@@ -169,7 +186,7 @@ func (w *planning) venture(k int) {
 	}
 	from, _ := w.forkOf(w.first[target])
 	t, ok := w.forkTask(w.first[target], from)
-	if !ok || w.sure(t) {
+	if !ok || w.sure(t) || from.share > detourShare {
 		return
 	}
 	e := w.answer(t.key())

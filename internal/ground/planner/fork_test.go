@@ -156,3 +156,30 @@ func TestReleasesAreComparedOnceForAllClusters(t *testing.T) {
 		t.Errorf("shipped %q after %d more comparisons", got, r.compared-before)
 	}
 }
+
+// The ledger measures a fix against the running release, and its second generation against the upgrade.
+func TestTwoHotfixesWhoseWorkLooksSmallNeitherRecallNorHastenTheUpgrade(t *testing.T) {
+	r := newRig(t, map[string]int64{
+		"a>c": 20 * mb, "a>f": 100, "c>f": 100, "c>g": 100, "f>g": 20 * mb, "a>g": 20 * mb,
+		"f>h": 100, "g>h": 100, "a>h": 200, "g>i": 100, "h>i": 20 * mb, "f>i": 20 * mb, "a>i": 20 * mb,
+	})
+	r.ship(r.measured(10, "a", "c:bulk"))
+	r.atRelay("a>c")
+	r.comparing = 5 * time.Second
+	for _, c := range [][3]string{
+		{"a", "c:bulk f:urgent g:bulk", "urgent [a>f] bulk [a>c c>g]"},
+		{"a f", "g:bulk h:urgent i:bulk", "urgent [f>h] bulk [a>c c>g g>i]"},
+	} {
+		d := r.demand(10, c[0], c[1])
+		for k := range d.Intents {
+			d.Intents[k].Size, d.Intents[k].Work, d.Intents[k].Hotfix = 20*mb, depot.Work{Changed: 100, Guess: 100}, d.Intents[k].Open && d.Intents[k].Priority == message.Urgent
+		}
+		r.planner.Set(d)
+		for range 60 {
+			r.keepsShipping(t, time.Second, "bulk [a>c")
+		}
+		if r.shipped(10) != c[2] {
+			t.Fatalf("shipped %q, not %q", r.shipped(10), c[2])
+		}
+	}
+}
