@@ -27,9 +27,9 @@ type Codec struct {
 	latest  map[source]Run // what brief datagrams leave out
 	introducer
 
-	run           Run
-	nonce         [12]byte
-	plain, opened []byte
+	run    Run
+	nonce  nonce
+	opened []byte
 }
 
 type source struct {
@@ -79,29 +79,6 @@ func directionCipher(secret [32]byte, from contact.Node) cipher.AEAD {
 	return aead
 }
 
-func (c *Codec) nonceFor(incarnation, sequence uint64) []byte {
-	return append(appendIncarnation(c.nonce[:0], incarnation),
-		byte(sequence>>32), byte(sequence>>24), byte(sequence>>16), byte(sequence>>8), byte(sequence))
-}
-
-// Seal returns a run's datagrams, or none if there is no key for its receiver.
-func (c *Codec) Seal(run *Run) [][]byte {
-	keys := c.pair(run.To)
-	if keys == nil {
-		return nil
-	}
-	datagrams := make([][]byte, run.Count)
-	buffer := make([]byte, 0, run.Bytes(run.Count))
-	for i := range datagrams {
-		header := run.appendClear(buffer[len(buffer):], i)
-		c.plain = run.appendBody(c.plain[:0], i)
-		sealed := keys.out.Seal(header[len(header):], c.nonceFor(run.incarnation, run.sequence+uint64(i)), c.plain, header)
-		datagrams[i] = header[:len(header)+len(sealed)]
-		buffer = buffer[:len(buffer)+len(datagrams[i])]
-	}
-	return datagrams
-}
-
 // Hear opens a datagram and hands it to a layer. It reports whether the datagram was new.
 func (c *Codec) Hear(l *Layer, datagram []byte, how Arrival) (fresh bool, err error) {
 	run, brief, err := c.open(datagram)
@@ -146,7 +123,7 @@ func (c *Codec) open(datagram []byte) (run *Run, brief bool, err error) {
 			route.From, version, datagramVersion)
 	}
 	header := datagram[:len(datagram)-in.Len()]
-	body, err := keys.in.Open(c.opened[:0], c.nonceFor(run.incarnation, run.sequence), in.Rest(), header)
+	body, err := keys.in.Open(c.opened[:0], c.nonce.of(run.incarnation, run.sequence), in.Rest(), header)
 	if err != nil || !read(body) {
 		return nil, brief, ErrForeign
 	}

@@ -173,7 +173,7 @@ func (r *Run) appendBody(out []byte, i int) []byte {
 	l := r.lanes[i%len(r.lanes)]
 	index := l.first + i/len(r.lanes)
 	out = append(appendVarints(out, l.block), byte(l.shape.sources-1), byte(index))
-	return appendSymbol(out, l.whole.flatten(l.shape), l.shape, index)
+	return appendSymbol(out, l.whole.symbols, l.shape, index)
 }
 
 func (s *status) append(out []byte, oldest uint64) []byte {
@@ -362,15 +362,35 @@ func contentOverhead(part, parts int) int {
 
 func chunkSize(length int) int { return varintSize(uint64(length)+1) + length }
 
-func (c *content) flatten(s shape) []byte {
-	if c.flat == nil {
-		flat := appendVarints(make([]byte, 0, s.size()), uint64(c.part), uint64(c.parts))
-		for _, chunk := range c.chunks {
-			flat = append(appendVarints(flat, uint64(len(chunk))+1), chunk...)
-		}
-		c.flat = flat[:cap(flat)]
+// cut makes the source symbols. Only those that span a chunk's edge are copies.
+func (c *content) cut(s shape) {
+	if c.symbols != nil {
+		return
 	}
-	return c.flat
+	c.symbols = make([][]byte, 0, s.sources)
+	var unfilled []byte
+	add := func(data []byte) {
+		for len(data) > 0 {
+			if len(unfilled) == 0 && len(data) >= s.symbolSize {
+				c.symbols, data = append(c.symbols, data[:s.symbolSize]), data[s.symbolSize:]
+				continue
+			}
+			if len(unfilled) == 0 {
+				unfilled = make([]byte, s.symbolSize)
+				c.symbols = append(c.symbols, unfilled)
+			}
+			n := copy(unfilled, data)
+			unfilled, data = unfilled[n:], data[n:]
+		}
+	}
+	add(appendVarints(nil, uint64(c.part), uint64(c.parts)))
+	for _, chunk := range c.chunks {
+		add(appendVarints(nil, uint64(len(chunk))+1))
+		add(chunk)
+	}
+	for len(c.symbols) < s.sources {
+		c.symbols = append(c.symbols, make([]byte, s.symbolSize))
+	}
 }
 
 func readContent(flat []byte) (*content, bool) {

@@ -15,14 +15,14 @@ func (s shape) symbol(flat []byte, index int) []byte {
 	return flat[index*s.symbolSize : (index+1)*s.symbolSize]
 }
 
-func appendSymbol(out, flat []byte, s shape, index int) []byte {
+func appendSymbol(out []byte, symbols [][]byte, s shape, index int) []byte {
 	if index < s.sources {
-		return append(out, s.symbol(flat, index)...)
+		return append(out, symbols[index]...)
 	}
 	start := len(out)
 	out = append(out, make([]byte, s.symbolSize)...)
 	for source := range s.sources {
-		field.GalMulSliceXor(coefficient(index, source), s.symbol(flat, source), out[start:])
+		field.GalMulSliceXor(coefficient(index, source), symbols[source], out[start:])
 	}
 	return out
 }

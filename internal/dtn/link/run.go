@@ -51,7 +51,7 @@ func (s shape) size() int { return s.sources * s.symbolSize }
 type content struct {
 	part, parts int
 	chunks      [][]byte
-	flat        []byte // the wire form, once the codec has needed it
+	symbols     [][]byte // the wire form, once the codec has needed it
 }
 
 // status is a datagram that carries no symbol.

@@ -117,13 +117,10 @@ func Plain(address netip.AddrPort) netip.AddrPort {
 
 // Write sends datagrams to each address. It goes on after an error.
 func (s *Socket) Write(datagrams [][]byte, addresses []netip.AddrPort) (failure error) {
-	var joined []byte
 	for len(datagrams) > 0 {
 		train := datagrams[:trainLength(datagrams)]
-		datagrams, joined = datagrams[len(train):], joined[:0]
-		for _, d := range train {
-			joined = append(joined, d...)
-		}
+		joined := join(train)
+		datagrams = datagrams[len(train):]
 		for _, to := range addresses {
 			if err := s.writeTrain(train, joined, to); err != nil {
 				failure = err
@@ -131,6 +128,18 @@ func (s *Socket) Write(datagrams [][]byte, addresses []netip.AddrPort) (failure 
 		}
 	}
 	return failure
+}
+
+// join copies nothing if the datagrams lie end to end already, as a Sealer's and Read's do.
+func join(train [][]byte) []byte {
+	joined := train[0]
+	for _, d := range train[1:] {
+		if len(d) == 0 || cap(joined)-len(joined) < len(d) || &joined[:len(joined)+1][len(joined)] != &d[0] {
+			return bytes.Join(train, nil)
+		}
+		joined = joined[:len(joined)+len(d)]
+	}
+	return joined
 }
 
 // trainLength counts the datagrams of one size at the front.

@@ -3,6 +3,7 @@
 package udp
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -77,9 +78,11 @@ type Links struct {
 
 type batch struct {
 	datagrams [][]byte
-	to        []netip.AddrPort
-	bytes     int64
-	socket    *Socket
+	// unsealed follows them. The writer seals it, which spares the loop.
+	unsealed link.Keyed
+	to       []netip.AddrPort
+	bytes    int64
+	socket   *Socket
 }
 
 // Open starts reading the socket, which it then owns. Call it on the loop, or
@@ -150,9 +153,15 @@ func (r radio) Transmit(run *link.Run, to []netip.AddrPort) {
 	for _, d := range introduction {
 		r.Charge(run.To, run.Bearer, int64(len(to)*(len(d)+link.Headers)))
 	}
-	b := batch{datagrams: append(introduction, r.codec.Seal(run)...), to: to, bytes: run.Bytes(run.Count), socket: r.socket}
+	b := batch{datagrams: introduction, to: to, bytes: run.Bytes(run.Count), socket: r.socket}
 	bearer, _ := r.Bearer(run)
-	if r.config.Tunnels != nil && slices.ContainsFunc(to, link.IsTunnel) {
+	tunnelled := r.config.Tunnels != nil && slices.ContainsFunc(to, link.IsTunnel)
+	if run.Count == 1 || tunnelled {
+		b.datagrams = append(b.datagrams, r.codec.Seal(run)...)
+	} else {
+		b.unsealed = r.codec.Key(run)
+	}
+	if tunnelled {
 		b.to = slices.DeleteFunc(slices.Clone(to), link.IsTunnel)
 		r.sendByTunnel(run, bearer, b.datagrams, to)
 	}
@@ -173,16 +182,28 @@ func (l *Links) send(b batch) {
 }
 
 func (l *Links) write() {
+	var sealer link.Sealer
 	for {
 		select {
 		case <-l.open.Done():
 			return
 		case b := <-l.outbound:
-			if err := b.socket.Write(b.datagrams, b.to); err != nil && !errors.Is(err, net.ErrClosed) {
+			if err := b.write(&sealer); err != nil && !errors.Is(err, net.ErrClosed) {
 				l.loop.Post(func() { l.complain(err) })
 			}
 			l.queued.Add(-b.bytes)
 		}
+	}
+}
+
+func (b batch) write(sealer *link.Sealer) error {
+	err := b.socket.Write(b.datagrams, b.to)
+	for first := 0; ; first += maxTrain {
+		train := sealer.Seal(b.unsealed, first, maxTrain)
+		if len(train) == 0 {
+			return err
+		}
+		err = cmp.Or(b.socket.Write(train, b.to), err)
 	}
 }
 
