@@ -52,7 +52,6 @@ const (
 	bearerIDSize    = 2
 	maxCount        = 1 << 60
 	briefMark       = 0x80
-	fullEvery       = 16 // on a busy link
 	incarnationSize = 7
 	tagSize         = 12
 	maxSequence     = 1 << 40 // the nonce has five bytes for it
@@ -85,9 +84,18 @@ const (
 
 func varintSize(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
 
+// fullEvery is how often a busy link's datagram has the full header. Each is longer than
+// its neighbours, and so ends a train that the kernel would take in one call.
+func (r *Run) fullEvery() uint64 {
+	if r.fast {
+		return 512
+	}
+	return 16
+}
+
 // brief says whether a run's datagram has the short header.
 func (r *Run) brief(i int) bool {
-	return r.status == nil && r.dense(i) && (r.sequence+uint64(i))%fullEvery != 0 && (!r.endsFull() || i < r.Count-1)
+	return r.status == nil && r.dense(i) && (r.sequence+uint64(i))%r.fullEvery() != 0 && (!r.endsFull() || i < r.Count-1)
 }
 
 // endsFull says whether the last datagram has a flag to carry.
@@ -96,9 +104,9 @@ func (r *Run) endsFull() bool { return r.idle || r.asks }
 // fullCount is how many of the run's first n datagrams are not brief.
 func (r *Run) fullCount(n int) int {
 	sparse := min(max(denseTrain-r.train, 0), n)
-	before := func(i int) int { return int((r.sequence + uint64(i) + fullEvery - 1) / fullEvery) }
+	before := func(i int) int { return int((r.sequence + uint64(i) + r.fullEvery() - 1) / r.fullEvery()) }
 	full := sparse + before(n) - before(sparse)
-	if last := n - 1; r.endsFull() && n == r.Count && r.dense(last) && (r.sequence+uint64(last))%fullEvery != 0 {
+	if last := n - 1; r.endsFull() && n == r.Count && r.dense(last) && (r.sequence+uint64(last))%r.fullEvery() != 0 {
 		full++
 	}
 	return full

@@ -15,6 +15,8 @@ const (
 	QuickRoundTrip = 3 * time.Second
 	// quickLead, a wall time, bounds a burst into a router's queue.
 	quickLead = 4 * time.Millisecond
+	// fastRate, in bytes a second, is where system calls begin to count.
+	fastRate = 20_000_000
 	// worthTelling is the change of rate for which the user plans again.
 	worthTelling = 1.25
 )

@@ -23,6 +23,7 @@ type Run struct {
 	idle        bool   // the sender has nothing to follow the last
 	gauging     bool   // the sender knows gauges and readings, which the first release does not
 	echoes      bool   // the sender has no radio, echoes challenges, and passes datagrams on within its site
+	fast        bool   // the link is paced above fastRate
 	asks        bool   // the last wants a tally at once
 
 	// A run is one status, or else datagram i is from lane i % len(lanes).
