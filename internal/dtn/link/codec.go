@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lodestar/internal/dtn/contact"
@@ -30,6 +31,9 @@ type Codec struct {
 	run    Run
 	nonce  nonce
 	opened []byte
+	// train is brief datagrams that the layer has yet to hear.
+	train   Run
+	symbols [][]byte
 }
 
 type source struct {
@@ -79,21 +83,7 @@ func directionCipher(secret [32]byte, from contact.Node) cipher.AEAD {
 	return aead
 }
 
-// Hear opens a datagram and hands it to a layer. It reports whether the datagram was new.
-func (c *Codec) Hear(l *Layer, datagram []byte, how Arrival) (fresh bool, err error) {
-	run, brief, err := c.open(datagram)
-	if err != nil {
-		return false, err
-	}
-	heard := *run
-	// A replay must not become what later brief datagrams are read by.
-	if fresh = l.Hear(run, 0, 1, how); fresh && !brief {
-		c.latest[source{heard.From, heard.Bearer}] = heard
-	}
-	return fresh, nil
-}
-
-// open returns a run that is valid until it is next called.
+// open returns a run that is valid until it is next called. Its symbol lasts until opened is emptied.
 func (c *Codec) open(datagram []byte) (run *Run, brief bool, err error) {
 	in := cursor.Over(datagram)
 	version, route := in.Fixed(1), readRoute(&in)
@@ -123,10 +113,10 @@ func (c *Codec) open(datagram []byte) (run *Run, brief bool, err error) {
 			route.From, version, datagramVersion)
 	}
 	header := datagram[:len(datagram)-in.Len()]
-	body, err := keys.in.Open(c.opened[:0], c.nonce.of(run.incarnation, run.sequence), in.Rest(), header)
-	if err != nil || !read(body) {
+	opened, err := keys.in.Open(slices.Grow(c.opened, in.Len()), c.nonce.of(run.incarnation, run.sequence), in.Rest(), header)
+	if err != nil || !read(opened[len(c.opened):]) {
 		return nil, brief, ErrForeign
 	}
-	c.opened = body
+	c.opened = opened
 	return run, brief, nil
 }

@@ -231,7 +231,7 @@ func TestReplaysDoNothing(t *testing.T) {
 	var heard time.Time
 	for round := range 2 {
 		for _, d := range recorded {
-			if _, err := opener.Hear(l, d, Arrival{}); err != nil {
+			if _, err := opener.Hear(l, [][]byte{d}, Arrival{}); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -294,7 +294,7 @@ func FuzzDatagrams(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second, third []byte) {
 		w, l, _ := probed()
 		_, opener := codecs(1, 2)
-		if _, err := opener.Hear(l, first, Arrival{}); err == nil {
+		if _, err := opener.Hear(l, [][]byte{first}, Arrival{}); err == nil {
 			t.Error("an unsealed datagram was accepted")
 		}
 		for i, body := range [][]byte{first, second, third} {

@@ -38,6 +38,8 @@ type lane struct {
 	first  int
 	whole  *content // from the sender
 	symbol []byte   // from the wire
+	// following are the symbols after that, if a train is heard at once.
+	following [][]byte
 }
 
 // shape is how a block's bytes are cut up.

@@ -169,8 +169,11 @@ func (s *stream) add(l *lane, symbols symbolSet) [][]byte {
 	if p == complete || p.shape != l.shape {
 		return nil
 	}
-	if l.symbol != nil && !p.have.has(l.first) {
+	if l.symbol != nil {
 		p.store(l.first, l.symbol)
+	}
+	for i, symbol := range l.following {
+		p.store(l.first+1+i, symbol)
 	}
 	if p.have = p.have.with(symbols); p.have.count() < p.shape.sources {
 		return nil
@@ -192,6 +195,9 @@ func (s *stream) add(l *lane, symbols symbolSet) [][]byte {
 }
 
 func (p *partial) store(index int, symbol []byte) {
+	if p.have.has(index) {
+		return
+	}
 	if p.flat == nil {
 		p.flat = make([]byte, p.shape.size())
 	}

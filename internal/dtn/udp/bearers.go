@@ -78,7 +78,7 @@ func tunnelTo(host string) netip.AddrPort {
 type tunnelUser struct{ *Links }
 
 func (u tunnelUser) Receive(datagrams [][]byte, from netip.AddrPort) {
-	u.post(datagrams, link.Tunnel(from), time.Now(), nil)
+	u.post(arrival{datagrams: datagrams, from: link.Tunnel(from), at: time.Now()}, nil)
 }
 
 func (u tunnelUser) Charge(way tunnel.Way, bytes int64) {

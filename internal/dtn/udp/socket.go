@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -80,22 +80,47 @@ func shortBuffer(conn Conn) error {
 // Socket moves datagrams in trains. One goroutine may read while others write.
 type Socket struct {
 	Conn
-	data, control []byte
+	data    *buffer
+	control []byte
 	// singly is set once the network device has refused a train.
 	singly atomic.Bool
 }
 
+// buffer holds the longest train.
+type buffer [1 << 16]byte
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
+
+func (b *buffer) release() {
+	if b != nil {
+		buffers.Put(b)
+	}
+}
+
+// arrival is datagrams from one address. If lent is set they lie in it, until that is released.
+type arrival struct {
+	datagrams [][]byte
+	from      netip.AddrPort
+	at        time.Time
+	lent      *buffer
+}
+
 // NewSocket takes over conn.
 func NewSocket(conn Conn) *Socket {
-	return &Socket{Conn: conn, data: make([]byte, 1<<16), control: make([]byte, 128)}
+	return &Socket{Conn: conn, data: new(buffer), control: make([]byte, 128)}
 }
 
 // Read waits for datagrams, which the caller owns. arrived is when the kernel
 // got them, which may be long before they are read.
 func (s *Socket) Read() (datagrams [][]byte, from netip.AddrPort, arrived time.Time, err error) {
-	size, controlSize, _, from, err := s.ReadMsgUDPAddrPort(s.data, s.control)
+	a, err := s.read(false)
+	return a.datagrams, a.from, a.at, err
+}
+
+func (s *Socket) read(mayLend bool) (arrival, error) {
+	size, controlSize, _, from, err := s.ReadMsgUDPAddrPort(s.data[:], s.control)
 	if err != nil {
-		return nil, from, arrived, err
+		return arrival{}, err
 	}
 	each, arrived := size, time.Now()
 	messages, err := unix.ParseSocketControlMessage(s.control[:controlSize])
@@ -107,7 +132,18 @@ func (s *Socket) Read() (datagrams [][]byte, from netip.AddrPort, arrived time.T
 			arrived = time.Unix((*unix.Timespec)(unsafe.Pointer(&m.Data[0])).Unix())
 		}
 	}
-	return slices.Collect(slices.Chunk(bytes.Clone(s.data[:size]), max(each, 1))), Plain(from), arrived, err
+	a, data := arrival{datagrams: make([][]byte, 0, size/max(each, 1)+1), from: Plain(from), at: arrived}, s.data[:size]
+	if mayLend && size > len(s.data)/2 { // a short train would waste most of one
+		a.lent = s.data
+		s.data, _ = buffers.Get().(*buffer)
+	} else {
+		data = bytes.Clone(data)
+	}
+	for len(data) > 0 {
+		n := min(max(each, 1), len(data))
+		a.datagrams, data = append(a.datagrams, data[:n]), data[n:]
+	}
+	return a, err
 }
 
 // Plain gives an IPv4 address one form, so that addresses can be compared.

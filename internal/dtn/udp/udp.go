@@ -83,6 +83,7 @@ type batch struct {
 	to       []netip.AddrPort
 	bytes    int64
 	socket   *Socket
+	lent     *buffer
 }
 
 // Open starts reading the socket, which it then owns. Call it on the loop, or
@@ -192,6 +193,7 @@ func (l *Links) write() {
 				l.loop.Post(func() { l.complain(err) })
 			}
 			l.queued.Add(-b.bytes)
+			b.lent.release()
 		}
 	}
 }
@@ -209,17 +211,17 @@ func (b batch) write(sealer *link.Sealer) error {
 
 func (l *Links) read(socket *Socket) {
 	for {
-		datagrams, from, arrived, err := socket.Read()
-		if errors.Is(err, net.ErrClosed) || !l.post(datagrams, from, arrived, err) {
+		a, err := socket.read(true)
+		if errors.Is(err, net.ErrClosed) || !l.post(a, err) {
 			return
 		}
 	}
 }
 
 // post waits for room to hand datagrams to the loop. It is false once the links are closed.
-func (l *Links) post(datagrams [][]byte, from netip.AddrPort, arrived time.Time, err error) bool {
+func (l *Links) post(a arrival, err error) bool {
 	cost := int64(datagramCost)
-	for _, d := range datagrams {
+	for _, d := range a.datagrams {
 		cost += int64(len(d)) + datagramCost
 	}
 	if l.room.Acquire(l.open, cost) != nil {
@@ -229,27 +231,26 @@ func (l *Links) post(datagrams [][]byte, from netip.AddrPort, arrived time.Time,
 	loop.PostSpare(l.loop, func() {
 		l.room.Release(cost)
 		l.complain(err)
-		l.hear(datagrams, from, arrived)
+		l.hear(a)
 	})
 	return true
 }
 
-func (l *Links) hear(datagrams [][]byte, from netip.AddrPort, arrived time.Time) {
-	news := batch{datagrams: datagrams[:0], socket: l.socket}
-	for _, d := range datagrams {
-		fresh, err := l.codec.Hear(l.Layer, d, link.Arrival{From: from, Waited: loop.Wall(l.loop, max(time.Since(arrived), 0))})
-		if fresh && l.PassesOn(link.BearerOf(d)) {
-			news.datagrams = append(news.datagrams, d)
-		} else if !errors.Is(err, link.ErrForeign) {
-			l.complain(err)
-		}
+func (l *Links) hear(a arrival) {
+	fresh, err := l.codec.Hear(l.Layer, a.datagrams, link.Arrival{From: a.from, Waited: loop.Wall(l.loop, max(time.Since(a.at), 0))})
+	if !errors.Is(err, link.ErrForeign) {
+		l.complain(err)
 	}
 	// Siblings fetch what they miss, so passing on gives way to this node's own datagrams.
-	if len(news.datagrams) > 0 && l.config.Siblings != nil && len(l.outbound) < outboundRuns/2 {
-		if news.to = l.config.Siblings(); len(news.to) > 0 {
-			l.send(news)
+	if len(fresh) > 0 && l.config.Siblings != nil && len(l.outbound) < outboundRuns/2 {
+		if to := l.config.Siblings(); len(to) > 0 {
+			if fresh = slices.DeleteFunc(fresh, func(d []byte) bool { return !l.PassesOn(link.BearerOf(d)) }); len(fresh) > 0 {
+				l.send(batch{datagrams: fresh, to: to, socket: l.socket, lent: a.lent})
+				return
+			}
 		}
 	}
+	a.lent.release()
 }
 
 func (l *Links) complain(err error) {
