@@ -9,10 +9,12 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/lab/family"
 )
 
 // measuredProgram is this checkout's build, or the one that LODESTAR_MEASURE names by its path.
@@ -77,11 +79,13 @@ func TestGigabitsThroughARelay(t *testing.T) {
 	trunks(later)
 	in.init(strings.ReplaceAll(strings.Replace(fleet, "clusters:", relayLine("lander", 4)+"clusters:", 1), "1GB", "10GB"))
 	roles := [][]string{three("ground"), {"relay/orbiter"}, {"relay/lander"}}
-	for i, role := range roles {
+	for i, role := range slices.Backward(roles) {
 		if runtime.NumCPU() >= 4*len(roles) { // or else they share what there is
 			in.program = wrapped(t, pinEach(t, program, len(roles), 4)[i]...)
 		}
-		in.install(role...)
+		if in.install(role...); i == 1 {
+			family.Signal(syscall.SIGSTOP, in.running[role[0]].PID) // or the ground would find the link open early
+		}
 	}
 	in.program = program
 	in.operate("deploy", "--cluster", "mars", "-f", heavyApp(t, "maps", size))
@@ -108,6 +112,7 @@ func TestGigabitsThroughARelay(t *testing.T) {
 		return time.Now()
 	}
 	first, second := in.stored("relay/orbiter"), in.stored("relay/lander")
+	family.Signal(syscall.SIGCONT, in.running["relay/orbiter"].PID)
 	opening := launch(t, []string{program}, environment(in.out), "contacts", "apply", trunks(0))
 	began := passes(first, size/1000)
 	took := passes(second, size).Sub(began)
