@@ -54,6 +54,8 @@ type lane struct {
 	queue                schedule.Queue
 	fresh                bool
 	plannedAt, life, gap time.Duration
+	// fed is set if pieces that may go by a trunk have landed since.
+	fed bool
 	// planned is the region's count of changes when the queue was made.
 	planned uint64
 	// sent are the pieces that have gone to the neighbour without the queue's knowing: by another lane,
@@ -180,7 +182,7 @@ func (n *Node) stands(peer *peer, r *fleet.Region) bool {
 	} else if lane.planned != state.changes {
 		life = min(life, lane.gap)
 	}
-	wait := lane.plannedAt + life - n.loop.Elapsed()
+	wait := lane.plannedAt + n.lifeIfFed(peer, r, life) - n.loop.Elapsed()
 	if !lane.fresh || wait <= 0 {
 		return false
 	}
@@ -255,6 +257,7 @@ func (n *Node) setQueue(peer *peer, r *fleet.Region, q schedule.Queue, changes u
 		lane.sent = map[*pieces.Patch]span.Set{}
 	}
 	peer.Parcels, q.Parcels = schedule.Merge(peer.Parcels, r, q.Parcels), nil
+	lane.fed = false
 	lane.queue, lane.fresh, lane.plannedAt, lane.planned = q, true, n.loop.Elapsed(), changes
 	if len(peer.Parcels) > 0 {
 		n.links.Wake(peer.Node)

@@ -69,6 +69,8 @@ func (n *Node) passOn(a *pieces.Arrival) {
 			place := sort.Search(len(peer.Parcels), func(k int) bool { return peer.Parcels[k].Precedence > class })
 			peer.Parcels = slices.Insert(peer.Parcels, place, schedule.Parcel{Patch: a.Patch, Span: span.Span{Lo: a.Index, Hi: a.Index + 1}, Class: class, Precedence: class})
 			n.links.Wake(peer.Node)
+		} else if wanted && peer != nil {
+			n.feed(peer.Site)
 		}
 	}
 }

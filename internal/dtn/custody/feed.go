@@ -1,0 +1,39 @@
+package custody
+
+import (
+	"time"
+
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/protocol/message"
+)
+
+// Only a booking can say whether a piece goes on to another relay. A fast trunk would
+// stand idle for most of piecesGap, so it is booked again as soon as its queue is empty.
+const (
+	// trunkRate, in bytes a second, is where a booking costs little beside the pieces that it sends.
+	trunkRate = 4_000_000
+	// The gap between such bookings grows with what each costs.
+	feedGap, feedGapAJob = 20 * time.Millisecond, 10 * time.Millisecond
+)
+
+// feed is for a new piece whose cluster is not in contact.
+func (n *Node) feed(cluster *fleet.Site) {
+	if cluster.Region == nil || n.fleet.Self.Role != message.Relay {
+		return
+	}
+	for _, next := range cluster.Region.Relays {
+		if next.Open && next.Contact.Rate >= trunkRate && next.Reaches[cluster.Node] {
+			n.peers[next.Node].lane(cluster.Region).fed = true
+			n.links.Wake(next.Node)
+		}
+	}
+}
+
+// lifeIfFed shortens a queue's life if the link has run out of pieces, and more have landed.
+func (n *Node) lifeIfFed(peer *peer, r *fleet.Region, life time.Duration) time.Duration {
+	if busy := len(peer.Parcels) > 0 && peer.Parcels[0].Class != link.Spare; busy || !peer.lane(r).fed {
+		return life
+	}
+	return min(life, max(feedGap, feedGapAJob*time.Duration(r.Jobs()), gapForEachPatch*time.Duration(n.hold.Len())))
+}
