@@ -15,7 +15,7 @@ const (
 	QuickRoundTrip = 3 * time.Second
 	// quickLead, a wall time, bounds a burst into a router's queue.
 	quickLead = 4 * time.Millisecond
-	// fastRate, in bytes a second, is where system calls begin to count.
+	// fastRate, in bytes a second, is where system calls and copies begin to count.
 	fastRate = 20_000_000
 	// worthTelling is the change of rate for which the user plans again.
 	worthTelling = 1.25
@@ -23,6 +23,8 @@ const (
 
 // quick reports whether the plan has the open contact on such a link.
 func (p *peer) quick() bool { return p.ip && p.window.Delay+p.receiver.delay < QuickRoundTrip }
+
+func (p *peer) fast() bool { return p.flow != nil && p.window.Rate > fastRate }
 
 // Queues are not sped up with the fleet's clock, so a Window works in wall time.
 func (l *Layer) wallTime(d time.Duration) time.Duration {

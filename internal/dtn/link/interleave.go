@@ -151,7 +151,7 @@ func (s *sender) newRun() *Run {
 	return &Run{
 		From: s.self, To: s.node, Bearer: s.id, Count: 1,
 		incarnation: s.incarnation, sequence: s.sequence, stamp: s.clock.stamp(s.free), oldest: s.oldest, train: s.train, gauging: true, echoes: s.ip,
-		fast: s.flow != nil && s.window.Rate > fastRate,
+		fast: s.fast(),
 	}
 }
 
