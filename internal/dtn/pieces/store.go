@@ -266,25 +266,53 @@ func (s *Store) land(arrivals []*Arrival, stored bool) {
 }
 
 // Read returns a piece in its wire form. One that proves damaged is forgotten.
-func (s *Store) Read(p *Patch, index int) (encoded []byte, ok bool) {
+func (s *Store) Read(p *Patch, index int) (encoded []byte, ok bool) { return s.ReadInto(nil, p, index) }
+
+// ReadInto is Read, which may overwrite a buffer to save making one. That must not be an earlier result.
+func (s *Store) ReadInto(buffer []byte, p *Patch, index int) (encoded []byte, ok bool) {
 	if !p.Held.Has(index) {
 		return nil, false
 	}
 	if s.config.Role == message.Ground {
-		piece, ok := s.config.Source.Piece(p.ID, index)
-		if !ok {
+		if encoded, ok = s.fromSource(buffer, p, index); !ok {
 			p.Held = nil
 			s.owner.Damaged(p)
-			return nil, false
 		}
-		return piece.Encode(), true
+		return encoded, ok
 	}
-	if encoded, ok = s.config.Blobs.Get(p.BlobKey(index)); !ok {
+	if encoded, ok = s.fromBlobs(buffer, p.BlobKey(index)); !ok {
 		s.config.Loop.Log().Warn("a stored piece is damaged", "patch", p.Short, "index", index)
 		s.Discard(p, span.One(index))
 		s.owner.Damaged(p)
 	}
 	return encoded, ok
+}
+
+// The stores on a real disk can fill a buffer.
+type (
+	fillingSource interface {
+		EncodePiece(buffer []byte, patch digest.Sum, index int) ([]byte, bool)
+	}
+	fillingBlobs interface {
+		GetInto(buffer []byte, key string) ([]byte, bool)
+	}
+)
+
+func (s *Store) fromSource(buffer []byte, p *Patch, index int) ([]byte, bool) {
+	if source, fills := s.config.Source.(fillingSource); fills {
+		return source.EncodePiece(buffer, p.ID, index)
+	}
+	if piece, ok := s.config.Source.Piece(p.ID, index); ok {
+		return piece.Encode(), true
+	}
+	return nil, false
+}
+
+func (s *Store) fromBlobs(buffer []byte, key string) ([]byte, bool) {
+	if blobs, fills := s.config.Blobs.(fillingBlobs); fills {
+		return blobs.GetInto(buffer, key)
+	}
+	return s.config.Blobs.Get(key)
 }
 
 // Discard deletes held pieces, with any claims on them.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"lodestar/internal/dtn/bundle"
@@ -64,6 +65,11 @@ func (c *Channel) envelope(service, number uint64, created time.Time) bundle.Bun
 	return b
 }
 
+// pieceBuffer holds a piece and its proof until they are framed.
+type pieceBuffer [message.PieceSize + 2<<10]byte
+
+var pieceBuffers = sync.Pool{New: func() any { return new(pieceBuffer) }}
+
 // Frame gives the same bytes each time for one flight, as the link's repair needs.
 func (c *Channel) Frame(f *Flight) (link.Outgoing, bool) {
 	out := link.Outgoing{Tag: f.number, Class: f.Precedence}
@@ -80,7 +86,9 @@ func (c *Channel) Frame(f *Flight) (link.Outgoing, bool) {
 		b = c.envelope(service, f.number, f.Created)
 		b.Payload = signed
 	} else {
-		encoded, ok := c.end.Store.Read(f.Patch, f.Index)
+		buffer, _ := pieceBuffers.Get().(*pieceBuffer)
+		defer pieceBuffers.Put(buffer)
+		encoded, ok := c.end.Store.ReadInto(buffer[:], f.Patch, f.Index)
 		piece, err := message.ParsePiece(encoded)
 		if !ok || err != nil {
 			return out, false

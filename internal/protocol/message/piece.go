@@ -37,8 +37,11 @@ const (
 )
 
 // Encode returns the piece's wire form.
-func (p Piece) Encode() []byte {
-	data := append(make([]byte, 0, pieceHeaderLen+len(p.Proof)*sha256.Size+len(p.Data)), pieceFormat)
+func (p Piece) Encode() []byte { return p.Append(nil) }
+
+// Append adds the wire form to data.
+func (p Piece) Append(data []byte) []byte {
+	data = append(slices.Grow(data, pieceHeaderLen+len(p.Proof)*sha256.Size+len(p.Data)), pieceFormat)
 	data = binary.BigEndian.AppendUint64(data, uint64(p.Size))
 	data = append(binary.BigEndian.AppendUint32(data, p.Index), byte(len(p.Proof)))
 	for _, sum := range p.Proof {

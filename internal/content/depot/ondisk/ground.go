@@ -26,6 +26,7 @@ import (
 type Ground struct {
 	*Depot
 	patches *patches
+	ahead   readAhead
 	uploads *upload.Server
 	// grace is depot.Grace, except in tests.
 	grace time.Duration

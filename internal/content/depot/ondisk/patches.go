@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -72,6 +73,10 @@ func (p *patches) has(id digest.Sum) bool {
 
 // piece drops a patch that proves damaged.
 func (p *patches) piece(id digest.Sum, index int) (message.Piece, bool) {
+	return p.pieceInto([]byte{}, id, index)
+}
+
+func (p *patches) pieceInto(buffer []byte, id digest.Sum, index int) (message.Piece, bool) {
 	p.mu.Lock()
 	stored := p.all[id]
 	p.mu.Unlock()
@@ -84,7 +89,8 @@ func (p *patches) piece(id digest.Sum, index int) (message.Piece, bool) {
 			if index < 0 || index >= message.PieceCount(tree.size) {
 				return message.Piece{}, false
 			}
-			piece := tree.Piece(index, make([]byte, message.PieceLen(tree.size, index)))
+			size := message.PieceLen(tree.size, index)
+			piece := tree.Piece(index, slices.Grow(buffer[:0], size)[:size])
 			_, err := file.ReadAt(piece.Data, int64(index)*message.PieceSize)
 			if proven, ok := piece.PatchID(); err == nil && ok && proven == id {
 				return piece, true

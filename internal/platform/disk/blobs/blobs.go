@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"slices"
 	"sync"
 
 	"lodestar/internal/platform/disk/files"
@@ -170,7 +171,10 @@ func (s *Store) activeLocked() (*segment, error) {
 }
 
 // Get implements disk.Blobs.
-func (s *Store) Get(key string) ([]byte, bool) {
+func (s *Store) Get(key string) ([]byte, bool) { return s.GetInto([]byte{}, key) }
+
+// GetInto is Get, which overwrites a buffer if that has room.
+func (s *Store) GetInto(buffer []byte, key string) ([]byte, bool) {
 	for {
 		s.mu.Lock()
 		at, ok := s.index.part(key)[key]
@@ -178,7 +182,7 @@ func (s *Store) Get(key string) ([]byte, bool) {
 		if !ok {
 			return nil, false
 		}
-		data := make([]byte, at.size)
+		data := slices.Grow(buffer[:0], int(at.size))[:at.size]
 		_, err := at.segment.data.ReadAt(data, int64(at.offset))
 		if err == nil && crc32.Checksum(data, castagnoli) == at.crc {
 			return data, true
