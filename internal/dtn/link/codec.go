@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"lodestar/internal/dtn/contact"
@@ -25,7 +26,9 @@ type Codec struct {
 	keys    Keys
 	elapsed func() time.Duration
 	pairs   map[contact.Node]*pairKeys
-	latest  map[source]Run // what brief datagrams leave out
+	// latest is changed only on the loop, and under sharing, since OpenEarly reads it.
+	latest  map[source]leftOut
+	sharing sync.Mutex
 	introducer
 
 	run    Run
@@ -39,6 +42,17 @@ type Codec struct {
 type source struct {
 	node   contact.Node
 	bearer contact.BearerID
+}
+
+// leftOut is what brief datagrams take from the last full one, and the key that opened it.
+type leftOut struct {
+	incarnation, sequence, oldest uint64
+	stamp                         uint32
+	key                           cipher.AEAD
+}
+
+func (full leftOut) sequenceOf(low uint64) uint64 {
+	return full.sequence + uint64(int16(low-full.sequence))
 }
 
 type pairKeys struct {
@@ -55,7 +69,7 @@ var ErrForeign = errors.New("the datagram is damaged, or not from a known node t
 
 // NewCodec returns a codec for one node. elapsed is its steady clock.
 func NewCodec(self contact.Node, keys Keys, elapsed func() time.Duration) *Codec {
-	return &Codec{self: self, keys: keys, elapsed: elapsed, pairs: map[contact.Node]*pairKeys{}, latest: map[source]Run{}}
+	return &Codec{self: self, keys: keys, elapsed: elapsed, pairs: map[contact.Node]*pairKeys{}, latest: map[source]leftOut{}}
 }
 
 func (c *Codec) pair(peer contact.Node) *pairKeys {
@@ -84,7 +98,7 @@ func directionCipher(secret [32]byte, from contact.Node) cipher.AEAD {
 }
 
 // open returns a run that is valid until it is next called. Its symbol lasts until opened is emptied.
-func (c *Codec) open(datagram []byte) (run *Run, brief bool, err error) {
+func (c *Codec) open(datagram []byte, early Opened) (run *Run, brief bool, err error) {
 	in := cursor.Over(datagram)
 	version, route := in.Fixed(1), readRoute(&in)
 	version, brief = version&^briefMark, version&briefMark != 0
@@ -93,7 +107,7 @@ func (c *Codec) open(datagram []byte) (run *Run, brief bool, err error) {
 	if brief {
 		full := c.latest[source{run.From, run.Bearer}]
 		run.incarnation, run.stamp, run.oldest, run.train = full.incarnation, full.stamp, full.oldest, denseTrain
-		run.sequence = full.sequence + uint64(int16(in.Fixed(2)-full.sequence))
+		run.sequence = full.sequenceOf(in.Fixed(2))
 		read = run.readSymbol
 	} else {
 		run.incarnation, run.sequence = in.Fixed(incarnationSize), in.Varint(maxSequence-1)
@@ -111,6 +125,9 @@ func (c *Codec) open(datagram []byte) (run *Run, brief bool, err error) {
 	if version != datagramVersion && version != bearerVersion {
 		return nil, brief, fmt.Errorf("node %d seems to send link format %d, and this node reads only format %d",
 			route.From, version, datagramVersion)
+	}
+	if early.key == keys.in && early.incarnation == run.incarnation && early.sequence == run.sequence && read(early.body) {
+		return run, brief, nil
 	}
 	header := datagram[:len(datagram)-in.Len()]
 	opened, err := keys.in.Open(slices.Grow(c.opened, in.Len()), c.nonce.of(run.incarnation, run.sequence), in.Rest(), header)

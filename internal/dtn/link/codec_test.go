@@ -48,10 +48,10 @@ func TestAnySufficientSymbolsRestoreABlock(t *testing.T) {
 		bundle := randomBytes(random, 1+random.IntN(partSize>>random.IntN(12)))
 		sent := wholeCode(bundle)
 		datagrams, s := sealer.Seal(sent), stream{buffer: new(buffer)}
-		opener.latest[source{node: 1}] = *sent
+		opener.latest[source{node: 1}] = leftOut{incarnation: sent.incarnation, sequence: sent.sequence, oldest: sent.oldest, stamp: sent.stamp}
 		var got [][]byte
 		for _, i := range random.Perm(codeLength)[:sent.lanes[0].shape.sources] {
-			run, _, err := opener.open(datagrams[i])
+			run, _, err := opener.open(datagrams[i], Opened{})
 			if err != nil || len(got) > 0 {
 				t.Fatalf("seed %d: %v, or complete too soon", seed, err)
 			}
@@ -90,18 +90,18 @@ func TestOnlyThePeersOwnDatagramsOpen(t *testing.T) {
 	for i := range datagram {
 		damaged := slices.Clone(datagram)
 		damaged[i] ^= 4
-		_, _, flipped := opener.open(damaged)
-		if _, _, cut := opener.open(datagram[:i]); flipped == nil || cut == nil {
+		_, _, flipped := opener.open(damaged, Opened{})
+		if _, _, cut := opener.open(datagram[:i], Opened{}); flipped == nil || cut == nil {
 			t.Fatalf("damage at byte %d passed", i)
 		}
 	}
 	reflected := slices.Clone(datagram)
 	reflected[1], reflected[2] = 2, 1
-	if _, _, err := sealer.open(reflected); !errors.Is(err, ErrForeign) {
+	if _, _, err := sealer.open(reflected, Opened{}); !errors.Is(err, ErrForeign) {
 		t.Errorf("a reflected datagram gives %v", err)
 	}
 	datagram[0]++
-	if _, _, err := opener.open(datagram); err == nil || !strings.Contains(err.Error(), "link format 2") {
+	if _, _, err := opener.open(datagram, Opened{}); err == nil || !strings.Contains(err.Error(), "link format 2") {
 		t.Errorf("a newer format gives %v", err)
 	}
 }
@@ -112,9 +112,9 @@ func TestARetiredPeerIsSoonShutOut(t *testing.T) {
 	sealer, _ := codecs(1, 2)
 	opener := NewCodec(2, func(contact.Node) ([32]byte, bool) { return [32]byte{1}, now == 0 }, func() time.Duration { return now })
 	datagram := sealer.Seal(wholeCode([]byte("x")))[0]
-	_, _, before := opener.open(datagram)
+	_, _, before := opener.open(datagram, Opened{})
 	now = keyRefresh
-	if _, _, after := opener.open(datagram); before != nil || after == nil {
+	if _, _, after := opener.open(datagram, Opened{}); before != nil || after == nil {
 		t.Errorf("before: %v; after: %v", before, after)
 	}
 }
@@ -132,7 +132,7 @@ func TestLongAcknowledgementsAreSplitAndSurviveTheWire(t *testing.T) {
 	next := s.oldest
 	for _, a := range s.acks(channel{20, 3}) {
 		datagram := sealer.Seal(&Run{From: 1, To: 2, Count: 1, status: &status{ack: a}})[0]
-		run, _, err := opener.open(datagram)
+		run, _, err := opener.open(datagram, Opened{})
 		if err != nil || !reflect.DeepEqual(run.status.ack, a) || len(datagram)+Headers > fullSize || a.base != next || a.final != (a.top == s.top()) {
 			t.Fatalf("the acknowledgement from block %d, of %d bytes: %v", a.base, len(datagram), err)
 		}
@@ -231,7 +231,7 @@ func TestReplaysDoNothing(t *testing.T) {
 	var heard time.Time
 	for round := range 2 {
 		for _, d := range recorded {
-			if _, err := opener.Hear(l, [][]byte{d}, Arrival{}); err != nil {
+			if _, err := opener.Hear(l, [][]byte{d}, nil, Arrival{}); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -294,7 +294,7 @@ func FuzzDatagrams(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second, third []byte) {
 		w, l, _ := probed()
 		_, opener := codecs(1, 2)
-		if _, err := opener.Hear(l, [][]byte{first}, Arrival{}); err == nil {
+		if _, err := opener.Hear(l, [][]byte{first}, nil, Arrival{}); err == nil {
 			t.Error("an unsealed datagram was accepted")
 		}
 		for i, body := range [][]byte{first, second, third} {

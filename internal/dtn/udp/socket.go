@@ -15,6 +15,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"lodestar/internal/dtn/link"
 )
 
 const (
@@ -91,6 +93,11 @@ type buffer [1 << 16]byte
 
 var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
+func borrow() *buffer {
+	b, _ := buffers.Get().(*buffer)
+	return b
+}
+
 func (b *buffer) release() {
 	if b != nil {
 		buffers.Put(b)
@@ -103,6 +110,9 @@ type arrival struct {
 	from      netip.AddrPort
 	at        time.Time
 	lent      *buffer
+	// opened lie in bodies, if the reader has opened the datagrams.
+	opened []link.Opened
+	bodies *buffer
 }
 
 // NewSocket takes over conn.
@@ -134,8 +144,7 @@ func (s *Socket) read(mayLend bool) (arrival, error) {
 	}
 	a, data := arrival{datagrams: make([][]byte, 0, size/max(each, 1)+1), from: Plain(from), at: arrived}, s.data[:size]
 	if mayLend && size > len(s.data)/2 { // a short train would waste most of one
-		a.lent = s.data
-		s.data, _ = buffers.Get().(*buffer)
+		a.lent, s.data = s.data, borrow()
 	} else {
 		data = bytes.Clone(data)
 	}

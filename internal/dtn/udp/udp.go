@@ -212,6 +212,10 @@ func (b batch) write(sealer *link.Sealer) error {
 func (l *Links) read(socket *Socket) {
 	for {
 		a, err := socket.read(true)
+		if a.lent != nil {
+			a.bodies = borrow()
+			a.opened = l.codec.OpenEarly(a.datagrams, a.bodies[:])
+		}
 		if errors.Is(err, net.ErrClosed) || !l.post(a, err) {
 			return
 		}
@@ -237,7 +241,8 @@ func (l *Links) post(a arrival, err error) bool {
 }
 
 func (l *Links) hear(a arrival) {
-	fresh, err := l.codec.Hear(l.Layer, a.datagrams, link.Arrival{From: a.from, Waited: loop.Wall(l.loop, max(time.Since(a.at), 0))})
+	fresh, err := l.codec.Hear(l.Layer, a.datagrams, a.opened, link.Arrival{From: a.from, Waited: loop.Wall(l.loop, max(time.Since(a.at), 0))})
+	a.bodies.release()
 	if !errors.Is(err, link.ErrForeign) {
 		l.complain(err)
 	}
