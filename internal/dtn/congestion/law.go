@@ -24,6 +24,8 @@ const (
 	crowdedRounds = 20
 	// smallBuffer datagrams, or an eighth of the round trip, is too little for delay alone to show another flow.
 	smallBuffer = 12
+	// mostBacklog, in bytes, keeps a receiver busy.
+	mostBacklog = 4 << 20
 	// drainEvery is how often yielding work empties its own queue, which would otherwise come to pass for the path's delay.
 	drainEvery = baseLife / 3
 )
@@ -112,7 +114,11 @@ func (w *Window) least() float64 {
 }
 
 // used reports whether the window is what holds the sender back. One that is not has proved nothing.
-func (w *Window) used() bool { return w.answered.flight >= w.size/3 }
+// If it is the receiver's processor, a larger window would only fill that one's memory.
+func (w *Window) used() bool {
+	backlog := w.tally.Held.Seconds() * w.rate.latest
+	return w.answered.flight >= w.size/3 && backlog < mostBacklog
+}
 
 // modestQueue is as long as yielding work lets the queue be.
 func (w *Window) modestQueue() time.Duration {
