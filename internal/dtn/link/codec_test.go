@@ -290,6 +290,7 @@ func FuzzDatagrams(f *testing.F) {
 	a := &ack{incarnation: l.trunk(1).planned.sender.incarnation, heard: 100, channel: channel{9, 2}, top: 3, final: true,
 		holes: []hole{{block: 0, missing: symbolRange(3, 4)}, {block: 1, absent: 1}}}
 	symbols := wholeCode(make([]byte, 20))
+	symbols.lanes[0].whole.cut(symbols.lanes[0].shape)
 	f.Add(symbols.appendBody(nil, 0), symbols.appendBody(nil, 9), (&Run{Count: 1, status: &status{top: 4, ack: a}}).appendBody(nil, 0))
 	f.Fuzz(func(t *testing.T, first, second, third []byte) {
 		w, l, _ := probed()
