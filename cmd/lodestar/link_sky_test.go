@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -34,9 +33,7 @@ type sky struct {
 const shipAddress, skyQueue = "10.0.2.1", 200 * time.Millisecond
 
 func (s *sky) ip(format string, args ...any) {
-	if said, err := exec.Command(tooltest.Path(s.t, "ip"), strings.Fields(fmt.Sprintf(format, args...))...).CombinedOutput(); err != nil {
-		s.t.Fatalf("ip %s: %v: %s", format, err, said)
-	}
+	launch(s.t, []string{tooltest.Path(s.t, "ip")}, nil, strings.Fields(fmt.Sprintf(format, args...))...).exits(0)
 }
 
 // inside runs f in a namespace, on a thread that ends with it.

@@ -80,6 +80,7 @@ type uplink interface {
 	Handle(kind message.Kind, receive func(notice message.Notice, done func()))
 	OnContact(f func())
 	TimeIsSeconded() bool
+	ReportsQuickly() bool
 }
 
 // arrivals is the part of the intake that a controller uses.
@@ -407,6 +408,9 @@ func (c *Controller) recorded(a *tracked, previous *app.Record) {
 	}
 	c.touch(a)
 	c.touchUsers(a)
+	if len(r.Outcomes) > len(previous.Outcomes) {
+		c.reporter.settled()
+	}
 	c.reporter.changed(len(r.Outcomes) > len(previous.Outcomes) || r.Phase != previous.Phase && !r.Phase.InProgress() || len(r.Logs) > len(previous.Logs))
 }
 

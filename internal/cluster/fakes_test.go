@@ -341,3 +341,5 @@ func unseal(label string, sealed []byte) ([]byte, error) {
 func (n *fakeNode) Self() contact.Node             { return 0 }
 func (n *fakeNode) ParcelRoom() int64              { return 0 }
 func (n *fakeNode) PostParcel(int, []byte, func()) {}
+
+func (*fakeNode) ReportsQuickly() bool { return false }

@@ -21,8 +21,10 @@ import (
 
 // How long a report waits for further changes.
 const (
-	urgentDelay = time.Second
-	lazyDelay   = time.Minute
+	// outcomeDelay is for the end of a rollout, which somebody on a quick route is waiting for.
+	outcomeDelay = 20 * time.Millisecond
+	urgentDelay  = time.Second
+	lazyDelay    = time.Minute
 	// quietDelay tells the ground that nothing has changed.
 	quietDelay = time.Hour
 )
@@ -75,6 +77,13 @@ func (r *reporter) changed(urgent bool) {
 		r.alarm.Within(urgentDelay)
 	default:
 		r.alarm.Within(lazyDelay)
+	}
+}
+
+// settled hurries the report of an outcome.
+func (r *reporter) settled() {
+	if r.c.office.Role != order.Follower && r.c.node.ReportsQuickly() {
+		r.alarm.Within(outcomeDelay)
 	}
 }
 

@@ -59,6 +59,7 @@ type window struct {
 	delay       time.Duration
 	forwardOnly bool
 	metered     bool
+	rate        int64
 }
 
 func minutes(m float64) time.Duration { return time.Duration(m * float64(time.Minute)) }
@@ -118,7 +119,7 @@ func newNetworkAt(t *testing.T, at level.Level, storage units.Size, windows []wi
 func planOf(t *testing.T, windows []window) *contact.Plan {
 	var schedule contact.Schedule
 	for _, w := range windows {
-		c := contact.Contact{From: w.a, To: w.b, Start: world.Epoch.Add(minutes(w.start)), End: world.Epoch.Add(minutes(w.end)), Rate: testRate, Delay: cmp.Or(w.delay, 3*time.Second)}
+		c := contact.Contact{From: w.a, To: w.b, Start: world.Epoch.Add(minutes(w.start)), End: world.Epoch.Add(minutes(w.end)), Rate: cmp.Or(w.rate, testRate), Delay: cmp.Or(w.delay, 3*time.Second)}
 		if w.metered {
 			schedule.Metered = append(schedule.Metered, contact.Link{From: w.a, To: w.b})
 		}

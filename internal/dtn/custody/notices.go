@@ -68,6 +68,11 @@ func (n *Node) PostLazily(kind message.Kind, to contact.Node, key string, body [
 	n.flood.Post(message.Slot{Kind: kind, From: n.fleet.Self.Node, To: to, Key: key}, body, true)
 }
 
+// ReportsQuickly reports whether the route to the ground is so short and cheap that a report need not wait for further news.
+func (n *Node) ReportsQuickly() bool {
+	return n.flood.Quick(message.Slot{Kind: message.KindReport, From: n.fleet.Self.Node, To: n.fleet.Ground.Node})
+}
+
 // Withdraw stops offering a notice. Copies under way may still arrive.
 func (n *Node) Withdraw(kind message.Kind, to contact.Node, key string) {
 	n.flood.Withdraw(message.Slot{Kind: kind, From: n.fleet.Self.Node, To: to, Key: key})

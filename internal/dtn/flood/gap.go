@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lodestar/internal/dtn/link"
+	"lodestar/internal/protocol/message"
 )
 
 const (
@@ -43,4 +44,10 @@ func (f *Flood) usualGap(p *posting) time.Duration {
 		return statusGap
 	}
 	return min(gap, statusGap)
+}
+
+// Quick reports whether a posted slot's versions may follow each other as closely as any do.
+func (f *Flood) Quick(slot message.Slot) bool {
+	p := f.outbox.posted[slot]
+	return p != nil && f.usualGap(p) == leastGap
 }
