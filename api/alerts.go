@@ -51,6 +51,7 @@ const (
 	QuotaFull         AlertKind = "quota-full"
 	BuilderDown       AlertKind = "builder-down"
 	BuildersBehind    AlertKind = "builders-behind"
+	BackupOld         AlertKind = "backup-old"
 	WebhookFailing    AlertKind = "webhook-failing"
 )
 
@@ -61,7 +62,7 @@ var AlertKinds = []AlertKind{
 	RelayProblem, RelaySilent, LinkDown, LinkOneWay, Budget, ClusterOverdue, ClusterWentBack, ClusterRecovering, ClusterProblem, ControllerDown, MachineDown,
 	HoldLost, DataLost, DataInDoubt,
 	RolloutFailed, RolloutStuck, AppDegraded, AppRestarting, AppWasDown, JobFailed, MetricsMissing, AppMissing, GenerationLost, ReleaseGone, AppLacking, ClusterHeld, RolloutHalted,
-	BuilderDown, BuildersBehind, DiskFilling, PlanEnding, RelayFull, QuotaFull, WebhookFailing,
+	BuilderDown, BuildersBehind, DiskFilling, PlanEnding, RelayFull, QuotaFull, BackupOld, WebhookFailing,
 }
 
 // Alert is one thing that needs a person. Its kind and subject identify it.

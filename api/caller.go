@@ -16,11 +16,13 @@ const (
 	Viewer   Role = "viewer"   // reads
 	Deployer Role = "deployer" // makes and steers generations
 	Admin    Role = "admin"    // changes the fleet and who may use it
+	// Backup stands apart: it copies the ground's state and releases, as only an admin otherwise may.
+	Backup Role = "backup"
 )
 
 // Grant gives a role over some apps on some clusters.
 type Grant struct {
-	Role Role `json:"role" enum:"viewer,deployer,admin" cbor:"1,keyasint"`
+	Role Role `json:"role" enum:"viewer,deployer,admin,backup" cbor:"1,keyasint"`
 	// Apps and Clusters hold names or patterns such as "nav-*". An empty list
 	// matches every name.
 	Apps     []string `json:"apps,omitempty" cbor:"2,keyasint,omitempty"`
@@ -45,11 +47,14 @@ var roles = []Role{Viewer, Deployer, Admin}
 
 // Validate refuses an unknown role or a malformed pattern.
 func (g Grant) Validate() error {
-	if !slices.Contains(roles, g.Role) {
-		return Errorf(Invalid, "the role %q is not viewer, deployer or admin", g.Role)
+	if !slices.Contains(roles, g.Role) && g.Role != Backup {
+		return Errorf(Invalid, "the role %q is not viewer, deployer, admin or backup", g.Role)
 	}
 	if g.Role == Admin && len(g.Apps)+len(g.Clusters) > 0 {
 		return Errorf(Invalid, "an admin's role covers every app and cluster")
+	}
+	if g.Role == Backup && (len(g.Apps)+len(g.Clusters) > 0 || g.Urgent || g.Privileged) {
+		return Errorf(Invalid, "the role backup covers every app and cluster, and deploys none")
 	}
 	for _, pattern := range slices.Concat(g.Apps, g.Clusters) {
 		if _, err := path.Match(pattern, ""); err != nil || pattern == "" {
@@ -162,4 +167,17 @@ func (c Caller) CheckAdmin() *Error {
 		return nil
 	}
 	return Errorf(Forbidden, "%s is not an admin", c.Name)
+}
+
+// BacksUp reports whether the caller has the role Backup.
+func (c Caller) BacksUp() bool {
+	return slices.ContainsFunc(c.Grants, func(g Grant) bool { return g.Role == Backup })
+}
+
+// CheckBackup refuses a caller who has neither that role nor an admin's.
+func (c Caller) CheckBackup() *Error {
+	if c.BacksUp() {
+		return nil
+	}
+	return c.CheckAdmin()
 }

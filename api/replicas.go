@@ -129,6 +129,17 @@ func (c *Client) Vouch(ctx context.Context) error {
 // Backup gives take a backup from the replica that has the most releases. If that
 // replica, or take, fails with Unavailable, it begins again with another.
 func (c *Client) Backup(ctx context.Context, take func(file io.Reader, from Replica) error) error {
+	return c.Mirror(ctx, func(source BackupSource) error {
+		file, err := source.open(ctx, http.MethodGet, "", nil)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		return take(file, source.replica)
+	})
+}
+
+func (c *Client) fromFullest(ctx context.Context, take func(Replica) error) error {
 	failures := map[int]int{}
 	for began, attempts := time.Now(), 1; ; attempts++ {
 		if _, err := c.Caller(ctx); err != nil {
@@ -145,7 +156,7 @@ func (c *Client) Backup(ctx context.Context, take func(file io.Reader, from Repl
 }
 
 // backupOnce asks one of the replicas that have failed least often.
-func (c *Client) backupOnce(ctx context.Context, failures map[int]int, take func(io.Reader, Replica) error) error {
+func (c *Client) backupOnce(ctx context.Context, failures map[int]int, take func(Replica) error) error {
 	replicas, err := c.Replicas(ctx)
 	if err != nil {
 		return err
@@ -156,12 +167,7 @@ func (c *Client) backupOnce(ctx context.Context, failures map[int]int, take func
 	}
 	best := slices.MinFunc(replicas, func(a, b Replica) int { return cmp.Or(failures[a.Index]-failures[b.Index], a.Lacking-b.Lacking) })
 	failures[best.Index]++
-	response, err := c.open(ctx, best.route(), http.MethodGet, "/v1/backup", nil)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	return take(response.Body, best)
+	return take(best)
 }
 
 func (r Replica) serving() bool { return r.Phase == "running" && r.Leader >= 0 }

@@ -72,14 +72,19 @@ func (g *Ground) Backup(caller api.Caller, w io.Writer, done func(media.Label, e
 			done(media.Label{}, err)
 			return
 		}
-		wanted := g.retention.wanted()
-		g.group.Backup(w, func(err error) {
-			if err != nil {
-				done(media.Label{}, err)
-				return
-			}
-			g.gather(media.Label{Lacking: new(int)}, wanted, func(label media.Label) { done(label, nil) })
-		})
+		g.CopyState(w, done)
+	})
+}
+
+// CopyState is Backup, for a caller who has been audited.
+func (g *Ground) CopyState(w io.Writer, done func(media.Label, error)) {
+	wanted := g.retention.wanted()
+	g.group.Backup(w, func(err error) {
+		if err != nil {
+			done(media.Label{}, err)
+			return
+		}
+		g.gather(media.Label{Lacking: new(int)}, wanted, func(label media.Label) { done(label, nil) })
 	})
 }
 

@@ -3,8 +3,8 @@ package node
 import (
 	"context"
 	"errors"
-	"io"
 	"log/slog"
+	"os"
 	"time"
 
 	"lodestar/internal/content/depot/ondisk"
@@ -15,7 +15,7 @@ import (
 )
 
 // Restore loads a backup into a stopped ground replica that has no state.
-func Restore(ctx context.Context, node config.Node, file io.ReadSeeker) (err error) {
+func Restore(ctx context.Context, node config.Node, file *os.File) (err error) {
 	p := &process{Node: node, host: RealHost{}}
 	p.loop = realloop.New(realloop.Config{Now: time.Now, Speed: 1, Log: slog.New(slog.DiscardHandler)})
 	if p.secrets, err = node.Secrets(); err != nil {
@@ -41,7 +41,7 @@ func Restore(ctx context.Context, node config.Node, file io.ReadSeeker) (err err
 		return err
 	}
 	p.closeLater(depot)
-	if err := backup.Restore(file, kv, depot, p.secrets.Site.BelongsTo); err != nil {
+	if err := backup.Restore(ctx, file, backup.Target{KV: kv, Depot: depot, Ours: p.secrets.Site.BelongsTo}); err != nil {
 		return err
 	}
 	err = errors.New("the restore ended before its state was on disk")

@@ -153,7 +153,7 @@ func (p *process) startGround(ctx context.Context) error {
 	}
 	return p.serveAPI(server.Config{
 		Loop: p.loop, Ground: g, Uploads: depot.Uploads(), Receive: depot.Receive,
-		Media: server.Media{Gather: gather, Inject: exchange.Inject, Load: depot.Load},
+		Media: server.Media{Gather: gather, Inject: exchange.Inject, Load: depot.Load, Releases: depot.Source()},
 		Peers: peers, Uploaders: uploaders, CheckPass: p.secrets.Site.CheckPass,
 	}, routes)
 }

@@ -59,6 +59,8 @@ type Label struct {
 	Lacking *int `cbor:"20,keyasint,omitempty"`
 	// Absent names them.
 	Absent []digest.Sum `cbor:"21,keyasint,omitempty"`
+	// Mirrored are the releases of a mirror's ledger, which lie beside the file.
+	Mirrored []digest.Sum `cbor:"310,keyasint,omitempty"`
 
 	key message.PatchKey
 }

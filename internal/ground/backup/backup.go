@@ -1,13 +1,15 @@
-// Package backup reads a backup of the ground.
+// Package backup reads a backup of the ground, and keeps a mirror of it.
 //
 // A backup is the replica group's state, followed by a media file with every
 // release that the state refers to. Both parts check themselves.
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 
 	"lodestar/internal/content/media"
@@ -18,16 +20,49 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
+// head is what a backup says of itself.
+type head struct {
+	media.Label
+	version replica.Version
+	// keys are the ground's.
+	keys message.PublicKeys
+}
+
+// continues reports whether a backup has all that an earlier one had.
+func (h head) continues(earlier head) bool {
+	sameFleet := h.keys.Signing == earlier.keys.Signing || h.keys.Version > earlier.keys.Version
+	return sameFleet && h.version.Continues(earlier.version)
+}
+
 // Check reads a whole backup, and returns the label of its releases.
 func Check(ctx context.Context, r io.Reader) (media.Label, error) {
-	if err := replica.Restore(sieve{}, r); err != nil {
-		return media.Label{}, err
+	checked, err := check(ctx, r)
+	return checked.Label, err
+}
+
+func check(ctx context.Context, r io.Reader) (h head, err error) {
+	state := sieve{}
+	if h.version, err = replica.RestoreVersion(state, r); err != nil {
+		return h, err
 	}
-	label, _, err := media.Check(ctx, r, media.Any)
-	if err != nil {
-		return label, fmt.Errorf("the backup's releases: %w", err)
+	if charter, ok := ledger.CharterIn(state); ok {
+		h.keys = charter.Ground().Keys
 	}
-	return label, nil
+	if h.Label, _, err = media.Check(ctx, r, media.Any); err != nil {
+		return h, fmt.Errorf("the backup's releases: %w", err)
+	}
+	return h, nil
+}
+
+var errOnlyLedger = exit.BadInput.Errorf("this is only a mirror's ledger; name the mirror's directory")
+
+// Verify is Mirror.Verify for a file.
+func Verify(ctx context.Context, r io.Reader) (Summary, error) {
+	label, err := Check(ctx, r)
+	if err == nil && len(label.Mirrored) > 0 {
+		err = errOnlyLedger
+	}
+	return Summary{Releases: len(label.Releases), Lacking: *cmp.Or(label.Lacking, new(0))}, err
 }
 
 // Label reads a backup as far as the label of its releases.
@@ -47,21 +82,43 @@ type Depot interface {
 	Unload(file *media.Reader) (letGo func(), err error)
 }
 
-// Restore loads a backup into the empty KV and the depot of a stopped replica.
-// The state goes last, so that a restore that fails can be repeated. The caller
-// syncs the KV. ours says whether a charter is that of the replica's fleet.
-func Restore(file io.ReadSeeker, kv disk.KV, depot Depot, ours func(message.Charter) bool) error {
+// Target is the empty KV and the depot of a stopped replica.
+type Target struct {
+	KV    disk.KV
+	Depot Depot
+	// Ours says whether a charter is that of the replica's fleet.
+	Ours func(message.Charter) bool
+}
+
+// Restore loads a backup's file, or a mirror's directory. The caller syncs the KV.
+func Restore(ctx context.Context, file *os.File, into Target) error {
+	if info, err := file.Stat(); err == nil && info.IsDir() {
+		return Mirror(file.Name()).Restore(ctx, into)
+	}
+	return into.load(file, func(own *media.Reader) (*media.Reader, error) {
+		if len(own.Mirrored) > 0 {
+			return nil, errOnlyLedger
+		}
+		return own, nil
+	})
+}
+
+// load stores the state last, so that a restore that fails can be repeated. find gives the releases for the file's label.
+func (t Target) load(file io.ReadSeeker, find func(*media.Reader) (*media.Reader, error)) error {
 	state := sieve{}
 	if err := replica.Restore(state, file); err != nil {
 		return err
 	}
-	if charter, ok := ledger.CharterIn(state); ok && !ours(charter) {
+	if charter, ok := ledger.CharterIn(state); ok && !t.Ours(charter) {
 		return exit.BadInput.Errorf("this backup is of another fleet than the replica's keys")
 	}
 	releases, err := media.NewReader(file)
 	if err == nil {
+		releases, err = find(releases)
+	}
+	if err == nil {
 		// They stay held until the process ends, since no ledger retains them yet.
-		_, err = depot.Unload(releases)
+		_, err = t.Depot.Unload(releases)
 	}
 	if err != nil {
 		return fmt.Errorf("the backup's releases: %w", err)
@@ -69,7 +126,7 @@ func Restore(file io.ReadSeeker, kv disk.KV, depot Depot, ours func(message.Char
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	return replica.Restore(kv, file)
+	return replica.Restore(t.KV, file)
 }
 
 // sieve is a KV that keeps only what says which fleet a backup is of.

@@ -55,6 +55,8 @@ type Command struct {
 	// Fetched is the ground's own answer to a fetch.
 	Fetched *Heard[message.Answer] `cbor:"95,keyasint,omitempty"`
 	Expire  *Expiring              `cbor:"370,keyasint,omitempty"`
+	// BackedUp names a token that has finished a backup.
+	BackedUp string `cbor:"310,keyasint,omitempty"`
 	// Discard is the ID of a fetch.
 	Discard *uint64 `cbor:"96,keyasint,omitempty"`
 }
@@ -145,7 +147,7 @@ func (u *update) perform() (Result, api.AuditEntry) {
 	case u.Command.Claims != nil:
 		return u.claim()
 	case u.Backup:
-		return Result{Refusal: u.Caller.CheckAdmin()}, api.AuditEntry{Action: "backup"}
+		return Result{Refusal: u.Caller.CheckBackup()}, api.AuditEntry{Action: "backup"}
 	case u.Amend != nil:
 		return u.administer(u.amend), api.AuditEntry{Action: "amend-fleet", Detail: u.Amend.Summary}
 	}
@@ -193,6 +195,8 @@ func (u *update) record() {
 		u.reply()
 	case u.Alerting != nil:
 		u.noteAlerts()
+	case u.BackedUp != "":
+		u.noteBackup()
 	case u.Expire != nil:
 		u.expire()
 	}

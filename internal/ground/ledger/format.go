@@ -49,6 +49,8 @@ func (c Command) Needs() Need {
 	switch {
 	case c.Part != nil:
 		return Need{fourthFormat, "a decision"}
+	case c.BackedUp != "", c.Issue != nil && c.Issue.Caller().BacksUp(), c.Backup && c.Caller != nil && c.Caller.BacksUp():
+		return Need{fourthFormat, "the role backup"}
 	case c.Expire != nil:
 		return Need{fourthFormat, "retention"}
 	case c.Level() >= level.Third:

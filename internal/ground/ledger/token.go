@@ -23,6 +23,8 @@ type Token struct {
 	// no remark, so Expires is then long past, and WouldExpire keeps what it was.
 	Suspended   bool  `cbor:"46,keyasint,omitempty"`
 	WouldExpire int64 `cbor:"47,keyasint,omitempty"`
+	// BackedUp is about when it last finished a backup, if it has that role.
+	BackedUp int64 `cbor:"310,keyasint,omitempty"`
 }
 
 // longPast is a Unix time that every clock has passed.
@@ -50,6 +52,17 @@ func (l *Ledger) Token(hash digest.Sum) *Token {
 		}
 	}
 	return nil
+}
+
+// TokenNamed returns nil if there is none.
+func (l *Ledger) TokenNamed(name string) *Token { return l.tokens[name] }
+
+func (u *update) noteBackup() {
+	if token := u.tokens[u.BackedUp]; token != nil {
+		noted := *token
+		noted.BackedUp = u.Time
+		u.saveToken(noted)
+	}
 }
 
 // Revoked gives the name of a token that was revoked, so that its use can be audited.

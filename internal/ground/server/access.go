@@ -52,7 +52,7 @@ func (s *Server) guard(next http.Handler, identify func(context.Context, string)
 		_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 		caller, err := identify(r.Context(), token)
 		s.auditRefusal(caller, w, r, func(w http.ResponseWriter, r *http.Request) {
-			if refusal := api.CheckInput(r.URL.Query()); err == nil && refusal != nil {
+			if refusal := cmp.Or(api.CheckInput(r.URL.Query()), beyondBackups(caller, r.URL.Path)); err == nil && refusal != nil {
 				err = refusal
 			}
 			if err != nil {

@@ -14,27 +14,29 @@ import (
 func (s *Server) addBackup() {
 	operation := huma.Operation{OperationID: "backup", Method: http.MethodGet, Path: "/v1/backup", Summary: "The ground's state and its releases, in one file"}
 	huma.Register(s.api, operation, func(ctx context.Context, _ *nothing) (*huma.StreamResponse, error) {
-		if refusal := callerOf(ctx).CheckAdmin(); refusal != nil {
+		if refusal := callerOf(ctx).CheckBackup(); refusal != nil {
 			return nil, refusal
 		}
-		return &huma.StreamResponse{Body: func(response huma.Context) {
-			response.SetHeader("Content-Type", "application/octet-stream")
-			// The client checks the file, and so notices one that stops short.
-			if err := s.backup(ctx, response.BodyWriter()); err != nil {
-				s.config.Loop.Log().Warn("a backup failed", "error", err)
+		return s.backupStream(func(w *revocable) error {
+			label, err := onLoop(ctx, s, func(done func(media.Label, error)) { s.ground.Backup(callerOf(ctx), w, done) })
+			if err != nil {
+				return err
 			}
-		}}, nil
+			return s.config.Media.Load(ctx, w, label)
+		}), nil
 	})
 }
 
-func (s *Server) backup(ctx context.Context, w io.Writer) error {
-	state := &revocable{w: w}
-	defer state.revoke()
-	label, err := onLoop(ctx, s, func(done func(media.Label, error)) { s.ground.Backup(callerOf(ctx), state, done) })
-	if err != nil {
-		return err
-	}
-	return s.config.Media.Load(ctx, w, label)
+// backupStream only logs a failure. The client checks what it gets, and so notices if that stops short.
+func (s *Server) backupStream(write func(*revocable) error) *huma.StreamResponse {
+	return &huma.StreamResponse{Body: func(response huma.Context) {
+		response.SetHeader("Content-Type", "application/octet-stream")
+		w := &revocable{w: response.BodyWriter()}
+		defer w.revoke()
+		if err := write(w); err != nil {
+			s.config.Loop.Log().Warn("a backup failed", "error", err)
+		}
+	}}
 }
 
 // revocable keeps the loop's writer from using a response that has ended.

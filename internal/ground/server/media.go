@@ -22,6 +22,8 @@ type Media struct {
 	Gather func(ctx context.Context, site string) (media.Label, error)
 	Inject func(ctx context.Context, notices [][]byte) error
 	Load   func(ctx context.Context, w io.Writer, label media.Label) error
+	// Releases are those that a mirror copies.
+	Releases media.Source
 }
 
 type export struct {

@@ -106,6 +106,7 @@ func New(config Config) *Server {
 	s.addWatch()
 	s.addSummaries()
 	s.addBackup()
+	s.addMirror()
 	s.addSignOn()
 	s.addMedia()
 	s.addFiles()

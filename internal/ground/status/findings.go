@@ -105,7 +105,7 @@ func (f *findings) update(v View, troubles [lan.Replicas]replica.Trouble) {
 	}
 	f.measure(plan)
 
-	alerts := slices.Concat(v.replicaAlerts(troubles), v.builderAlerts(), v.relayAlerts(), v.linkAlerts(), v.webhookAlerts())
+	alerts := slices.Concat(v.replicaAlerts(troubles), v.builderAlerts(), v.relayAlerts(), v.linkAlerts(), v.backupAlerts(), v.webhookAlerts())
 	for _, site := range v.Ledger.Sites() {
 		alerts = f.appendSite(alerts, v, site)
 	}

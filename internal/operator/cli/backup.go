@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	xterm "golang.org/x/term"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -24,25 +25,81 @@ import (
 func init() { register(newBackup) }
 
 func newBackup(term *terminal) *cobra.Command {
+	var dir string
+	var follow bool
 	command := &cobra.Command{
-		Use: "backup FILE", Short: "Copy the ground's state and releases into one file", GroupID: groupFleet, Args: cobra.ExactArgs(1),
+		Use: "backup [FILE]", Short: "Copy the ground's state and releases into a file or a mirror", GroupID: groupFleet,
+		Example: "  lodestar backup ground.bak\n  lodestar backup --mirror /srv/mirror --follow",
+		Args:    cobra.MaximumNArgs(1),
+		PreRunE: func(_ *cobra.Command, args []string) error {
+			switch {
+			case (len(args) == 1) == (dir != ""):
+				return exit.BadInput.Errorf("give one FILE, or --mirror DIR")
+			case follow && dir == "":
+				return exit.BadInput.Errorf("--follow needs --mirror")
+			}
+			return nil
+		},
 	}
+	command.Flags().StringVar(&dir, "mirror", "", "a `directory` to bring up to date, in place of a file")
+	// It cuts what a fire loses from the time since the last run to under a minute. Off because the command then
+	// never ends; turn it on under a service manager. See journal/mirrors.md.
+	command.Flags().BoolVar(&follow, "follow", false, "keep the mirror up to date until interrupted")
+	command.AddCommand(newBackupVerify(term))
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, args []string) error {
-		if err := media.Writable(args[0]); err != nil {
-			return exit.BadInput.Wrap(err)
+		switch {
+		case dir != "":
+			return mirror(cmd.Context(), term, client, dir, follow)
+		case args[0] == "-":
+			return pipeBackup(cmd.Context(), term, client)
 		}
-		var releases int
-		err := client.Backup(cmd.Context(), func(stream io.Reader, from api.Replica) (err error) {
-			releases, err = saveBackup(cmd.Context(), args[0], stream, from)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		return term.print(map[string]any{"file": args[0], "releases": releases}, func(w io.Writer) {
-			fmt.Fprintf(w, "Wrote %s: the ground's state and %d releases.\n", plain(args[0]), releases)
-		})
+		return backUpToFile(cmd.Context(), term, client, args[0])
 	})
+}
+
+func backUpToFile(ctx context.Context, term *terminal, client *api.Client, path string) error {
+	if err := media.Writable(path); err != nil {
+		return exit.BadInput.Wrap(err)
+	}
+	var releases int
+	err := client.Backup(ctx, func(stream io.Reader, from api.Replica) (err error) {
+		releases, err = saveBackup(ctx, path, stream, from)
+		return err
+	})
+	if err == nil {
+		err = client.BackedUp(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return term.print(map[string]any{"file": path, "releases": releases}, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote %s: the ground's state and %d releases.\n", plain(path), releases)
+	})
+}
+
+// pipeBackup cannot begin again once it has written, so no failure of its own is api.Unavailable.
+func pipeBackup(ctx context.Context, term *terminal, client *api.Client) error {
+	if file, ok := term.out.(*os.File); ok && xterm.IsTerminal(int(file.Fd())) {
+		return exit.BadInput.Errorf("a backup is not text; send it to a file or a pipe")
+	}
+	err := client.Backup(ctx, func(stream io.Reader, from api.Replica) error {
+		label, err := backup.Check(ctx, io.TeeReader(stream, term.out))
+		if err != nil {
+			return errors.New("what was written is not a whole backup: " + err.Error())
+		}
+		if lacking := *cmp.Or(label.Lacking, &from.Lacking); lacking > 0 {
+			return writtenWithout("the backup", lacking)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return client.BackedUp(ctx)
+}
+
+func writtenWithout(what string, lacking int) error {
+	return fmt.Errorf("%s was written, but without %d releases that the replica lacks; see `lodestar replicas`", what, lacking)
 }
 
 // saveBackup never lets a backup that lacks a release replace a file that may hold its last copy.
@@ -71,7 +128,7 @@ func saveBackup(ctx context.Context, path string, stream io.Reader, from api.Rep
 	if err := draft.Commit(filepath.Base(written)); err != nil {
 		return 0, err
 	}
-	return 0, fmt.Errorf("%s was written, but without %d releases that the replica lacks; see `lodestar replicas`", written, lacking)
+	return 0, writtenWithout(written, lacking)
 }
 
 // outdates reports whether a file is a partial backup with none of the releases that a newer one lacks.

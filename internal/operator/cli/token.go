@@ -27,7 +27,7 @@ type grantOptions struct {
 
 func (o *grantOptions) bind(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringVar((*string)(&o.grant.Role), "role", string(api.Viewer), "viewer, deployer or admin")
+	flags.StringVar((*string)(&o.grant.Role), "role", string(api.Viewer), "viewer, deployer, admin or backup")
 	flags.Var((*names)(&o.grant.Apps), "app", "only these apps; names or patterns such as 'nav-*'")
 	flags.Var((*names)(&o.grant.Clusters), "cluster", "only these clusters; names or patterns")
 	// Lets a fix pass others in a window. Off because urgent work delays every other team's; grant it to those who
@@ -41,7 +41,7 @@ func (o *grantOptions) bind(command *cobra.Command) {
 	// it where teams hide nothing from each other. Its gain was not measured; see
 	// journal/bugs/views-past-a-role.md.
 	flags.BoolVar(&o.viewAll, "view-all", false, "also a viewer of every other app and cluster")
-	completeWords(command, "role", "viewer", "deployer", "admin")
+	completeWords(command, "role", "viewer", "deployer", "admin", "backup")
 }
 
 func (o *grantOptions) grants() []api.Grant {

@@ -63,14 +63,20 @@ func (g *Group) Backup(w io.Writer, done func(error)) {
 // to the caller to sync. The group uses it only after a Reform. Restore reads
 // no further than the backup's end.
 func Restore(kv disk.KV, backup io.Reader) error {
+	_, err := RestoreVersion(kv, backup)
+	return err
+}
+
+// RestoreVersion is Restore, and says which state that was.
+func RestoreVersion(kv disk.KV, backup io.Reader) (version Version, _ error) {
 	if s, err := openStore(kv, everyone); err != nil {
-		return err
+		return version, err
 	} else if s.Identity.Lineage.Epoch != 0 {
-		return errors.New("the replica already has state; restore into an empty data directory")
+		return version, errors.New("the replica already has state; restore into an empty data directory")
 	}
 	magic := make([]byte, len(backupMagic))
 	if _, err := io.ReadFull(backup, magic); err != nil || string(magic) != backupMagic {
-		return errors.New("this is not a Lodestar backup")
+		return version, errors.New("this is not a Lodestar backup")
 	}
 	var leftovers disk.Batch // of a restore that failed
 	kv.Scan(statePrefix, func(key string, _ []byte) bool {
@@ -86,16 +92,17 @@ func Restore(kv disk.KV, backup io.Reader) error {
 		var err error
 		first := sum == nil
 		if in, sum, err = readFrame(backup, sum); err != nil {
-			return err
+			return version, err
 		}
 		if first != (in.Header != nil) {
-			return errDamagedBackup
+			return version, errDamagedBackup
 		}
 		if h := in.Header; first {
 			if err := checkVersion("the backup", h.Meta.Version); err != nil {
-				return err
+				return version, err
 			}
 			restored.Identity.Lineage.Epoch, restored.Term = h.Meta.Identity.Lineage.Epoch, h.Meta.Term
+			version = Version{h.Meta.Identity.Lineage, h.Last.Index}
 			restored.Base, restored.Applied, restored.AppliedEpoch = h.Last, h.Last.Index, h.Meta.AppliedEpoch
 		}
 		var b disk.Batch
@@ -105,10 +112,28 @@ func Restore(kv disk.KV, backup io.Reader) error {
 		}
 		kv.Write(&b)
 		if in.Final {
-			return nil
+			return version, nil
 		}
 	}
 }
+
+// Version names one state of a group.
+type Version struct {
+	lineage lineage
+	applied uint64
+}
+
+func (v Version) String() string {
+	return fmt.Sprintf("%d-%x-%d", v.lineage.Epoch, v.lineage.ID, v.applied)
+}
+
+// Continues reports whether a state has all of an earlier one's commands. After a Reform it may not.
+func (v Version) Continues(earlier Version) bool {
+	return v.lineage == earlier.lineage && v.applied >= earlier.applied
+}
+
+// Version is that of a Backup that began now.
+func (g *Group) Version() Version { return Version{g.store.Identity.Lineage, g.store.Applied} }
 
 func readFrame(r io.Reader, previous []byte) (in part, sum []byte, err error) {
 	var length uint32

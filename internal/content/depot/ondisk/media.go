@@ -20,6 +20,9 @@ func (g *Ground) Load(ctx context.Context, w io.Writer, label media.Label) error
 	return media.Write(ctx, w, label, g.store)
 }
 
+// Source reads the releases that are here. It keeps none from collection.
+func (g *Ground) Source() media.Source { return g.store }
+
 // Unload implements media.Depot.
 func (d *Depot) Unload(file *media.Reader) (letGo func(), err error) {
 	unhold := d.store.Hold(file.Releases...)

@@ -19,6 +19,7 @@ const kinds = {
   'replica-copied': ['failed', 'Replica copied', 'replica copied', 'replicas copied'],
   'replica-differs': ['failed', 'Ledger differs', 'ledger differs', 'ledgers differ'],
   'ground-restored': ['halted', 'Restored', 'restore to confirm', 'restores to confirm'],
+  'backup-old': ['halted', 'Backup old', 'old backup', 'old backups'],
   'no-contact': ['failed', 'No contact', 'without contact'],
   'relay-problem': ['failed', 'Relay problem', 'relay problem', 'relay problems'],
   'relay-silent': ['failed', 'Relay silent', 'relay silent', 'relays silent'],

@@ -1,0 +1,149 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/media"
+	"lodestar/internal/content/release"
+	"lodestar/internal/lab/world"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/replica"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// ground is a Source whose line breaks once it has sent so many bytes.
+type ground struct {
+	state     bytes.Buffer
+	label     media.Label
+	manifests map[string]*release.Manifest
+	chunks    map[release.Chunk][]byte
+	left      int
+}
+
+const plenty = 1 << 30
+
+func newGround() *ground {
+	g, w := &ground{manifests: map[string]*release.Manifest{}, chunks: map[release.Chunk][]byte{}}, world.New(1)
+	w.NewSite("ground").Add(lan.Replica(0), func(p *world.Process) {
+		must(replica.New(replica.Config{Loop: p, KV: p.KV(), Net: p.Net()})).Backup(&g.state, func(error) {})
+	}).Start()
+	w.Run(time.Minute)
+	return g
+}
+
+func (g *ground) Put(chunk release.Chunk, data []byte) error {
+	g.chunks[chunk] = bytes.Clone(data)
+	return nil
+}
+
+// deploy adds a release with a file of 1,000 bytes for each letter.
+func (g *ground) deploy(letters string) *release.Manifest {
+	files := map[string][]release.Chunk{}
+	for _, letter := range letters {
+		files[string(letter)] = must(release.Split(bytes.Repeat([]byte{byte(letter)}, 1000), g))
+	}
+	m := must(release.OfFiles(files))
+	g.manifests[m.ID().String()], g.label.Mirrored = m, append(g.label.Mirrored, m.ID())
+	return m
+}
+
+func (g *ground) send(data []byte) (io.ReadCloser, error) {
+	data = data[:min(len(data), g.left)]
+	g.left -= len(data)
+	return io.NopCloser(bytes.NewReader(data)), nil
+}
+
+func (g *ground) Ledger(ctx context.Context, _ string) (io.ReadCloser, error) {
+	file := bytes.NewBuffer(bytes.Clone(g.state.Bytes()))
+	must(0, media.Write(ctx, file, g.label, nil))
+	return g.send(file.Bytes())
+}
+
+func (g *ground) Manifest(_ context.Context, id string) (io.ReadCloser, error) {
+	return g.send(g.manifests[id].Encode())
+}
+
+func (g *ground) Chunks(_ context.Context, id string, positions []uint32) (io.ReadCloser, error) {
+	var data []byte
+	for _, position := range positions {
+		data = append(data, g.chunks[g.manifests[id].Chunks()[position]]...)
+	}
+	return g.send(data)
+}
+
+// update is one run of the command.
+func (g *ground) update(t *testing.T, m Mirror, bytes int) (Summary, error) {
+	u := must(m.Update())
+	defer u.Close()
+	g.left = bytes
+	return u.From(t.Context(), g)
+}
+
+func TestAMirrorThatIsCutOffStaysWholeAndGoesOn(t *testing.T) {
+	t.Parallel()
+	g, m := newGround(), Mirror(t.TempDir())
+	g.deploy("ab")
+	must(g.update(t, m, plenty))
+	g.deploy("bcdefghi")
+	g.deploy("ijklmnop")
+	// No attempt has room for half of what is new.
+	for bytes := 0; bytes < 7000; bytes += 97 {
+		_, err := g.update(t, m, bytes)
+		has := must(m.Verify(t.Context())).Releases
+		if err == nil && has == 3 {
+			return
+		} else if api.KindOf(err) != api.Unavailable || has != 1 {
+			t.Fatalf("cut off after %d bytes, it has %d releases: %v", bytes, has, err)
+		}
+	}
+	t.Error("it never finished")
+}
+
+func TestDamageIsNamedAndMendedOnceDeleted(t *testing.T) {
+	t.Parallel()
+	g, m := newGround(), Mirror(t.TempDir())
+	first := g.deploy("ab")
+	must(g.update(t, m, plenty))
+	for _, path := range []string{m.chunkPath(first.Chunks()[1].Sum), m.manifestPath(first.ID()), m.path(ledgerFile)} {
+		data := must(os.ReadFile(path))
+		data[len(data)/3]++
+		must(0, os.WriteFile(path, data, 0o600))
+		if _, err := m.Verify(t.Context()); err == nil || !strings.Contains(err.Error(), path) {
+			t.Errorf("with %s damaged: %v", path, err)
+		}
+		must(0, os.Remove(path))
+		must(g.update(t, m, plenty))
+		must(m.Verify(t.Context()))
+	}
+}
+
+func TestAMirrorKeepsWhatTheGroundHasLostAndDropsWhatItHasLetGo(t *testing.T) {
+	t.Parallel()
+	g, m := newGround(), Mirror(t.TempDir())
+	kept, lost := g.deploy("ab"), g.deploy("bc")
+	g.deploy("cd")
+	must(g.update(t, m, plenty))
+	g.label = media.Label{Mirrored: []digest.Sum{kept.ID()}, Absent: []digest.Sum{lost.ID(), {1}}}
+	for _, want := range []int{4, 3} { // someone may be copying the ledger before
+		summary := must(g.update(t, m, plenty))
+		chunks := must(filepath.Glob(m.path(storeDir, "*", "*")))
+		if summary != (Summary{Releases: 2, Lacking: 1}) || summary != must(m.Verify(t.Context())) || len(chunks) != want {
+			t.Errorf("it has %+v, in %d chunks and not %d", summary, len(chunks), want)
+		}
+	}
+}

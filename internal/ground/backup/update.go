@@ -1,0 +1,300 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
+	"lodestar/internal/platform/disk/files"
+	"lodestar/internal/platform/exit"
+)
+
+const (
+	// keepFor is how long a release outlives the last ledger that listed it, which someone may be copying.
+	keepFor = 24 * time.Hour
+	// writers share the file system's commits.
+	writers = 64
+)
+
+// Source is one ground replica.
+type Source interface {
+	// Ledger is nil if it has not changed since a version.
+	Ledger(ctx context.Context, since string) (io.ReadCloser, error)
+	Manifest(ctx context.Context, id string) (io.ReadCloser, error)
+	Chunks(ctx context.Context, id string, positions []uint32) (io.ReadCloser, error)
+}
+
+// Updater is the one writer of a mirror.
+type Updater struct {
+	mirror Mirror
+	lock   *os.File
+	// last is the mirror's ledger, if it has a sound one.
+	last *head
+	// This process has seen the files of the whole releases, and of the present chunks.
+	whole, present map[digest.Sum]bool
+	// listed is when each release was last in a ledger.
+	listed map[digest.Sum]time.Time
+	swept  time.Time
+}
+
+// Update makes the mirror if need be, and locks it.
+func (m Mirror) Update() (_ *Updater, err error) {
+	entries, _ := os.ReadDir(string(m)) // MakeDir says what is wrong
+	other := func(e fs.DirEntry) bool { return e.Name() != "lost+found" }
+	if _, err := os.Stat(m.path(markerDir)); err != nil && slices.ContainsFunc(entries, other) {
+		return nil, exit.BadInput.Errorf("%s is neither empty nor a mirror", m)
+	}
+	if err := files.MakeDir(m.path(markerDir)); err != nil {
+		return nil, exit.BadInput.Wrap(err)
+	}
+	u := &Updater{mirror: m, whole: map[digest.Sum]bool{}, present: map[digest.Sum]bool{}, listed: map[digest.Sum]time.Time{}}
+	if u.lock, err = os.OpenFile(m.path(markerDir, "lock"), os.O_CREATE|os.O_RDWR, 0o600); err != nil {
+		return nil, err
+	}
+	if err = unix.Flock(int(u.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		err = fmt.Errorf("another backup is writing to %s", m)
+	} else if err == nil {
+		err = u.open()
+	}
+	if err != nil {
+		return nil, errors.Join(err, u.Close())
+	}
+	return u, nil
+}
+
+func (u *Updater) open() error {
+	if err := files.CheckFormat(u.mirror.path(markerDir), 1); err != nil {
+		return err
+	}
+	if _, err := files.Names(string(u.mirror)); err != nil { // which deletes a crash's draft
+		return err
+	}
+	file, err := os.Open(u.mirror.path(ledgerFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	if last, err := check(context.Background(), bufio.NewReader(file)); err == nil { // or else it is replaced
+		u.last = &last
+	}
+	return nil
+}
+
+// Close lets go of the lock.
+func (u *Updater) Close() error { return u.lock.Close() }
+
+// From brings the mirror up to date. After an error that is api.Unavailable, another call goes on from where it stopped.
+func (u *Updater) From(ctx context.Context, source Source) (Summary, error) {
+	draft, err := files.NewDraft(string(u.mirror))
+	if err != nil {
+		return Summary{}, err
+	}
+	defer draft.Discard()
+	next, err := u.fetchLedger(ctx, source, draft)
+	if err != nil {
+		return Summary{}, err
+	}
+	var summary Summary
+	for _, id := range next.Mirrored {
+		copied, err := u.fetchRelease(ctx, source, id)
+		if summary.Copied += copied; err != nil {
+			return summary, err
+		}
+	}
+	if next != u.last {
+		if err := draft.Commit(ledgerFile); err != nil {
+			return summary, err
+		}
+	}
+	for _, ledger := range []*head{u.last, next} {
+		if ledger != nil {
+			for _, id := range slices.Concat(ledger.Mirrored, ledger.Absent) {
+				u.listed[id] = time.Now()
+			}
+		}
+	}
+	held, lacking := u.mirror.holds(next.Label)
+	u.last, summary.Releases, summary.Lacking = next, len(held), lacking
+	return summary, u.sweep()
+}
+
+// cutOff marks an error as the replica's, unless it is this disk's.
+func cutOff(err error) error {
+	if _, local := errors.AsType[*fs.PathError](err); local {
+		return err
+	}
+	return api.Errorf(api.Unavailable, "copying from the ground: %v", err)
+}
+
+// fetchLedger returns last if nothing has changed.
+func (u *Updater) fetchLedger(ctx context.Context, source Source, draft io.Writer) (*head, error) {
+	since := ""
+	// Another fleet may have the same version, so a process's first ledger comes whole.
+	if !u.swept.IsZero() && len(u.last.Absent) == 0 {
+		since = u.last.version.String()
+	}
+	body, err := source.Ledger(ctx, since)
+	if err != nil {
+		return nil, err
+	} else if body == nil {
+		return u.last, nil
+	}
+	defer body.Close()
+	next, err := check(ctx, io.TeeReader(body, draft))
+	if err != nil {
+		return nil, cutOff(err)
+	}
+	if u.last != nil && !next.continues(*u.last) {
+		return nil, api.Errorf(api.Conflict, "%s may hold what this ground lacks: the ground is another, or has been restored or vouched for since. "+
+			"Use a new directory, or delete %s to give that up", u.mirror, u.mirror.path(ledgerFile))
+	}
+	return &next, nil
+}
+
+func (u *Updater) fetchRelease(ctx context.Context, source Source, id digest.Sum) (copied int64, err error) {
+	if u.whole[id] {
+		return 0, nil
+	}
+	manifest, absent := u.mirror.Manifest(id)
+	if absent != nil {
+		if manifest, err = fetchManifest(ctx, source, id); err != nil {
+			return 0, err
+		}
+	}
+	for positions := range slices.Chunk(u.missing(manifest), api.MostBackupChunks) {
+		if err := u.fetchChunks(ctx, source, manifest, positions); err != nil {
+			return copied, err
+		}
+		copied += manifest.SizeAt(positions)
+	}
+	if absent != nil {
+		err = save(u.mirror.manifestPath(id), manifest.Encode())
+	}
+	u.whole[id] = err == nil
+	return copied, err
+}
+
+func fetchManifest(ctx context.Context, source Source, id digest.Sum) (*release.Manifest, error) {
+	body, err := source.Manifest(ctx, id.String())
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	data, err := io.ReadAll(io.LimitReader(body, release.MaxManifest))
+	if err != nil || digest.Of(data) != id {
+		return nil, cutOff(fmt.Errorf("the manifest of %s did not arrive whole", id.Short()))
+	}
+	return release.Decode(data)
+}
+
+func (u *Updater) missing(manifest *release.Manifest) (positions []uint32) {
+	asked := map[digest.Sum]bool{}
+	for i, chunk := range manifest.Chunks() {
+		if u.present[chunk.Sum] || asked[chunk.Sum] {
+			continue
+		}
+		if info, err := os.Stat(u.mirror.chunkPath(chunk.Sum)); err == nil && info.Size() == int64(chunk.Size) {
+			u.present[chunk.Sum] = true
+		} else {
+			positions, asked[chunk.Sum] = append(positions, uint32(i)), true
+		}
+	}
+	return positions
+}
+
+func (u *Updater) fetchChunks(ctx context.Context, source Source, manifest *release.Manifest, positions []uint32) error {
+	body, err := source.Chunks(ctx, manifest.ID().String(), positions)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	saving, failed := errgroup.WithContext(context.WithoutCancel(ctx))
+	saving.SetLimit(writers)
+	chunks := manifest.Chunks()
+	for i := 0; i < len(positions) && failed.Err() == nil; i++ {
+		chunk := chunks[positions[i]]
+		data := make([]byte, chunk.Size)
+		_, err := io.ReadFull(body, data)
+		saving.Go(func() error {
+			if err != nil || release.ChunkOf(data) != chunk {
+				return cutOff(fmt.Errorf("the release %s did not arrive whole", manifest.ID().Short()))
+			}
+			return save(u.mirror.chunkPath(chunk.Sum), data)
+		})
+	}
+	return saving.Wait()
+}
+
+func save(path string, data []byte) error {
+	err := files.Replace(path, data, 0o600)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = files.MakeDir(filepath.Dir(path)); err == nil {
+			err = files.Replace(path, data, 0o600)
+		}
+	}
+	return err
+}
+
+// sweep deletes, once in keepFor, the releases that no recent ledger lists, and then the chunks of none.
+func (u *Updater) sweep() error {
+	if time.Since(u.swept) < keepFor {
+		return nil
+	}
+	u.swept = time.Now()
+	maps.DeleteFunc(u.listed, func(_ digest.Sum, at time.Time) bool { return time.Since(at) > keepFor })
+	clear(u.whole)
+	clear(u.present)
+	if err := keepOnly(u.mirror.path(releasesDir), u.listed); err != nil {
+		return err
+	}
+	used := map[digest.Sum]struct{}{}
+	for id := range u.listed {
+		if manifest, err := u.mirror.Manifest(id); err == nil {
+			for _, chunk := range manifest.Chunks() {
+				used[chunk.Sum] = struct{}{}
+			}
+		} else if _, absent := os.Stat(u.mirror.manifestPath(id)); !errors.Is(absent, fs.ErrNotExist) {
+			return nil // its chunks cannot be told from garbage
+		}
+	}
+	for first := range 256 {
+		if err := keepOnly(filepath.Dir(u.mirror.chunkPath(digest.Sum{byte(first)})), used); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func keepOnly[T any](dir string, kept map[digest.Sum]T) error {
+	names, err := files.Names(dir)
+	removed := false
+	for _, name := range names {
+		var sum digest.Sum
+		if sum.UnmarshalText([]byte(name)) != nil {
+			continue
+		}
+		if _, keep := kept[sum]; !keep {
+			removed, err = true, errors.Join(err, os.Remove(filepath.Join(dir, name)))
+		}
+	}
+	if removed {
+		err = errors.Join(err, files.SyncDir(dir))
+	}
+	return err
+}
