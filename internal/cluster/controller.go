@@ -152,6 +152,8 @@ type tracked struct {
 	doubts    []message.DataDoubt
 
 	dirty, committing bool
+	// lostSight is when an instance was last known to be healthy on a machine that then left, in Unix seconds.
+	lostSight int64
 	// outageEnded is set until recordOutage has seen it.
 	outageEnded bool
 	outage      message.Outage
@@ -359,6 +361,7 @@ func (c *Controller) beginTenure() {
 	c.controls.oneOffs, c.forgotten = nil, nil
 	for _, a := range c.sorted {
 		a.ForgetAll()
+		a.lostSight = 0
 		a.requests, a.committing, a.Progressed = nil, false, c.loop.Elapsed()
 		a.decisions, a.probation.judge = nil, nil
 	}

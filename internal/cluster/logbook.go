@@ -56,8 +56,16 @@ func (c *Controller) askForEntries(index int) *logbook.Ack {
 
 // noteDeparture comes before a machine is marked as out of reach.
 func (c *Controller) noteDeparture(index int) {
-	if c.binder.Forget(index); c.office.Established && c.machines[index].Present {
-		c.Note(logbook.Event{Kind: logbook.MachineDown, Source: lan.Machine(index).String()})
+	if c.binder.Forget(index); !c.office.Established || !c.machines[index].Present {
+		return
+	}
+	c.Note(logbook.Event{Kind: logbook.MachineDown, Source: lan.Machine(index).String()})
+	for _, s := range c.machines[index].Slots {
+		if a := c.apps[s.App]; s.Up() {
+			a.lostSight = c.now()
+		} else {
+			a.lostSight = max(a.lostSight, s.Ailing)
+		}
 	}
 }
 
@@ -85,12 +93,9 @@ func (c *Controller) noteCrew(action message.CrewAction) {
 // noteOutage comes before the news of a slot that ends one. It began when the last instance
 // lost its health, or its machine. If nobody knows when that was, the result is empty.
 func (c *Controller) noteOutage(a *tracked) (outage message.Outage) {
-	for index, m := range c.machines {
-		if s := a.Slots[index]; s != nil && s.Up() && !m.Present {
-			outage.From = max(outage.From, c.timeOf(m.Since))
-		} else if s != nil {
-			outage.From = max(outage.From, s.Ailing)
-		}
+	outage.From, a.lostSight = a.lostSight, 0
+	for _, s := range c.present(a) {
+		outage.From = max(outage.From, s.Ailing)
 	}
 	outage.From = min(outage.From, c.now())
 	c.Note(logbook.Event{Kind: logbook.Outage, App: a.Name, Generation: a.Record.Generation, Since: outage.From})

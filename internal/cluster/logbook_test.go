@@ -48,3 +48,22 @@ func TestTheSummaryOutlivesLeadersAndBeginsAgainWithAVersion(t *testing.T) {
 	s.install(intent(2, "b"))
 	equal(t, "the next version's exits", s.status().Exits, message.Exits{})
 }
+
+func TestAnInstanceThatEndsWhileNoAgentRunsIsCountedOnce(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 1)
+	s.install(stateless(1, 1))
+	for _, c := range s.controllers {
+		c.SetLevel(level.Top)
+	}
+	s.Run(time.Hour)
+	s.machines[0].powerOff()
+	s.Run(3 * time.Minute)
+	for range 2 {
+		s.startAll()
+		s.Run(10 * time.Minute)
+		equal(t, "the exits", s.status().Exits.Count, 1)
+		equal(t, "the outage, in minutes", (s.status().Outage.To-s.status().Outage.From+30)/60, 3)
+		s.machines[0].Kill()
+	}
+}

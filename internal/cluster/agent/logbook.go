@@ -54,6 +54,9 @@ func (s *slot) record(event Event) {
 	if !event.Healthy && s.Ailing == 0 && s.trial.proved && (wasHealthy || event.Exited) {
 		s.Ailing, s.edited = s.agent.recorder.Now(), true
 	}
+	if s.Well = cmp.Or(s.Well, s.agent.recorder.Now()); !event.Healthy {
+		s.Well = 0
+	}
 	switch {
 	case event.Exited && event.Refused:
 	case event.Exited:
@@ -82,7 +85,11 @@ func (s *slot) noteExit(exit logbook.Event, outOfMemory bool) logbook.Event {
 		exit.Kind = logbook.OutOfMemory
 	}
 	exit.Time = s.agent.recorder.Now()
-	s.instance.runtime.Tail(s.app, false, logbook.LongestTail, func(tail []byte, _ int64) {
+	runtime := s.agent.runtime(s.Runtime)
+	if s.instance != nil {
+		runtime = s.instance.runtime
+	}
+	runtime.Tail(s.app, false, logbook.LongestTail, func(tail []byte, _ int64) {
 		exit.Tail = tail
 		s.agent.Note(exit)
 	})
@@ -95,11 +102,16 @@ func (s *slot) recordHang() {
 	s.recordExit(logbook.Event{App: s.app, Generation: s.OrderedBy, Text: text}, false)
 }
 
-// recordLoss is for a slot whose instance ended while no agent ran, as in a power cut. That was after the machine's last sample.
+// recordLoss is for a healthy instance that ended while no agent ran, as in a power cut. That was after the machine's last sample.
 func (s *slot) recordLoss() {
-	if s.app != spec.SelfApp && s.Version != nil && s.Proved == s.Version.ID && s.instance == nil && s.Outside == "" {
-		s.Ailing = cmp.Or(s.Ailing, s.agent.recorder.LastAlive())
+	if s.Well == 0 || s.Version == nil || s.instance != nil || s.Outside != "" {
+		return
 	}
+	if alive := s.agent.recorder.LastAlive(); alive != 0 {
+		s.Ailing = max(alive, s.Well)
+	}
+	s.Well = 0
+	s.recordExit(logbook.Event{App: s.app, Generation: s.OrderedBy, Since: s.Ailing, Text: "it ended while no agent ran"}, false)
 }
 
 // recordRun comes before a hook or a job's run ends. A hook that works is part of its rollout.

@@ -64,6 +64,8 @@ type stored struct {
 	// Exits and Ailing are as in order.Slot.
 	Exits  message.Exits `cbor:"340,keyasint,omitzero"`
 	Ailing int64         `cbor:"341,keyasint,omitempty"`
+	// Well is since when its instance has been healthy, in Unix seconds, or 0. It is saved with the proof.
+	Well int64 `cbor:"342,keyasint,omitempty"`
 	// Relapses are those of Version.
 	Relapses relapses `cbor:"150,keyasint,omitzero"`
 }
@@ -333,7 +335,7 @@ func (s *slot) setVersion(version *order.Version) {
 	s.launch.cancel()
 	s.trial.end()
 	s.Relapses.clear()
-	s.Exits, s.Ailing = message.Exits{}, 0
+	s.Exits, s.Ailing, s.Well = message.Exits{}, 0, 0
 	stop(&s.rest)
 	s.launch, s.trial, s.granted, s.Ran = nil, trial{}, nil, s.current()
 	if s.Ran { // the order before was taken back in time

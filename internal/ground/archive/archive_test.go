@@ -331,9 +331,14 @@ func TestSamplesThatAreRefusedHoldUpNoOthers(t *testing.T) {
 
 func TestASiteThatLostItsWholeLogbookShowsAGap(t *testing.T) {
 	t.Parallel()
-	for _, wiped := range []bool{true, false} {
-		r := newRig(1, 1<<30)
-		r.sampleFor(61, 1)
+	for _, past := range []string{"an image", "samples", "an event"} {
+		r, wiped := newRig(1, 1<<30), past != "an image"
+		if past == "an event" {
+			r.recorder.Note(logbook.Event{Kind: logbook.Exit, App: "other"})
+			r.sampleFor(1, 1)
+		} else {
+			r.sampleFor(61, 1)
+		}
 		r.room = 0
 		image := r.controllers[0].Disk().Snapshot()
 		r.recorder.Note(logbook.Event{Kind: logbook.Warning, Text: "never sent"})
@@ -349,9 +354,11 @@ func TestASiteThatLostItsWholeLogbookShowsAGap(t *testing.T) {
 		r.connect()
 		r.room = 1 << 20
 		r.sampleFor(30, 1)
-		got := r.ask(0, r.question()).Events
+		q := r.question()
+		q.App = "api"
+		got := r.ask(0, q).Events
 		if len(got) != 1 || got[0].Kind != "gap" || (got[0].Time.Sub(*got[0].Since)-2*time.Hour).Abs() > 2*time.Minute {
-			t.Errorf("wiped %v: %+v", wiped, got)
+			t.Errorf("after %s: %+v", past, got)
 		}
 	}
 }

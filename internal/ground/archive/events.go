@@ -95,9 +95,12 @@ func (q Question) read(kv disk.Reader, most int) (events []logbook.Event, all bo
 		for _, event := range onPage {
 			// A site that remembers nothing cannot tell whether it is new. The archive can.
 			if event.Kind == logbook.Gap && event.Since == 0 {
-				if event.Since = shelf.LastSampleBefore(kv, q.Site, event.Time); event.Since == 0 {
+				if event.Since = lastKnown(kv, q.Site, event.Time); event.Since == 0 {
 					continue
 				}
+			}
+			if event.Kind == logbook.Gap && event.Source+event.App == "" { // each leader may find the same one
+				event.Epoch, event.Number = 0, uint64(event.Since)
 			}
 			if id := (identity{event.Epoch, event.Number, event.Kind}); q.wants(event) && !seen[id] {
 				seen[id], events = true, append(events, event)
@@ -105,6 +108,17 @@ func (q Question) read(kv disk.Reader, most int) (events []logbook.Event, all bo
 		}
 	}
 	return events, true
+}
+
+// lastKnown is the time of a site's last sample before some time, or else of its first event. It is 0 for a site that was new then.
+func lastKnown(kv disk.Reader, site contact.Node, before int64) int64 {
+	last := shelf.LastSampleBefore(kv, site, before)
+	for _, state := range shelf.StatesOf(kv, site) {
+		if begun := state.Stream.Begun(); last == 0 && begun < before-shelf.StartSlack {
+			last = begun
+		}
+	}
+	return last
 }
 
 // findGaps has a gap for each run of pages that the site has written, and the archive never had.

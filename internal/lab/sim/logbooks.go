@@ -2,8 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"lodestar/api"
@@ -13,6 +13,9 @@ import (
 	"lodestar/internal/lab/world"
 	"lodestar/internal/platform/lan"
 )
+
+// agentsOwnExits are those that an agent notes with no word from the simulated runtime.
+var agentsOwnExits = regexp.MustCompile(`stayed unhealthy|no agent ran|has no \w+ runtime`)
 
 // crash is an exit that no agent asked for.
 type crash struct {
@@ -49,13 +52,13 @@ func (r *run) checkLogbook(book api.Logbook) {
 	whole := book.CompleteTo != nil && !book.Earlier && !r.tampered &&
 		!slices.ContainsFunc(r.played, func(f scenario.Fault) bool { return f.Target.Site == book.Site })
 	for _, event := range book.Events {
-		if whole = whole && event.Kind != "gap"; !strings.HasPrefix(event.Text, "exited: exit status") {
+		if whole = whole && event.Kind != "gap"; agentsOwnExits.MatchString(event.Text) || event.Kind != "exit" && event.Kind != "out-of-memory" {
 			continue
 		}
 		subject := event.App + " on " + event.Sources[0]
 		at := slices.IndexFunc(untold, func(c crash) bool { return c.subject == subject })
 		if at < 0 {
-			broke(" has an exit of %s at %v that did not happen", subject, event.Time)
+			broke(" has an exit of %s at %v that did not happen: %s", subject, event.Time, event.Text)
 			return
 		}
 		untold = slices.Delete(untold, at, at+1)

@@ -6,6 +6,7 @@
 package binder
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -27,8 +28,8 @@ const (
 	routineDelay = time.Hour
 	// samplesSpan is how long samples are gathered. A series' name costs as much as several of them.
 	samplesSpan = 10 * time.Minute
-	// copyTime, in wall time, is ample for a shelf that is empty to copy another.
-	copyTime = 10 * time.Second
+	// offerTime, in wall time, lets a shelf that is empty hear what the others have.
+	offerTime = 3 * time.Second
 	// mostSeries are gathered at once.
 	mostSeries = 100_000
 	hour       = 60 * 60
@@ -75,8 +76,10 @@ type Binder struct {
 	samplesDue *loop.Alarm
 	// eventful has the sources and apps of the events since samples were last bound, and of the span before.
 	eventful [2]map[[2]string]bool
-	// sampled is set from this process's first sample.
-	sampled bool
+	// firstSample is the time of this process's. joined is set once noteBlank has looked at what came before.
+	firstSample int64
+	joined      bool
+	joining     *loop.Alarm
 	// rolled is the end of the last hour that has its page.
 	rolled int64
 
@@ -114,6 +117,7 @@ func New(config Config) *Binder {
 	b.eventful[0] = map[[2]string]bool{}
 	b.Pen = logbook.NewPen(b.loop, b.now, b.addEvent)
 	b.eventsDue, b.samplesDue, b.sending = loop.NewAlarm(b.loop, b.bindEvents), loop.NewAlarm(b.loop, b.bindAll), loop.NewAlarm(b.loop, b.send)
+	b.joining = loop.NewAlarm(b.loop, b.noteBlank)
 	b.shelf = shelf.Open(shelf.Config{
 		Loop: b.loop, KV: config.KV, Limit: config.Limit, OnPage: b.shelved, OnCopies: b.acknowledge,
 		Send: func(to lan.Peer, message []byte) { config.Net.Send(to, lan.Logbook, message) },
@@ -170,17 +174,21 @@ func (b *Binder) Sample(at int64, readings []logbook.Reading) {
 			b.samples[r.Key] = append(earlier, logbook.Sample{Time: at, Value: r.Value})
 		}
 	}
-	if b.samplesDue.Within(samplesSpan); !b.sampled {
-		b.sampled = true
-		b.loop.After(max(samplesSpan, loop.Wall(b.loop, copyTime)), func() { b.noteBlank(at) })
+	b.samplesDue.Within(samplesSpan)
+	if b.firstSample = cmp.Or(b.firstSample, at); !b.joined && b.leading {
+		b.joining.Within(loop.Wall(b.loop, offerTime))
 	}
 }
 
 // noteBlank notes a gap if no sample leads up to this process's first. The site was then off, or has
 // lost what it wrote, and nothing else would show that: it has no numbers to miss.
-func (b *Binder) noteBlank(first int64) {
+func (b *Binder) noteBlank() {
+	if b.joined = !b.shelf.Copying(); !b.joined {
+		return
+	}
+	first := b.firstSample
 	last := shelf.LastSampleBefore(b.config.KV, b.config.Link.Self(), first)
-	if b.leading && first-last > 2*int64(max(samplesSpan, logbook.SampleGap(b.loop)).Seconds()) {
+	if first-last > 2*int64(max(samplesSpan, logbook.SampleGap(b.loop)).Seconds()) {
 		b.Note(logbook.Event{Kind: logbook.Gap, Since: last, Time: first, Text: "the site has no record of this time: it was off, or has lost its disks"})
 	}
 }

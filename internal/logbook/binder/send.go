@@ -144,6 +144,12 @@ func (b *Binder) contents(streams []logbook.Stream, withSamples bool) *logbook.C
 	contents, now := &logbook.Contents{Time: b.now()}, b.loop.Elapsed()
 	for _, event := range b.events {
 		contents.Time = min(contents.Time, event.Time-1)
+		if event.Kind == logbook.Gap {
+			contents.Time = min(contents.Time, event.Since)
+		}
+	}
+	if b.firstSample != 0 && !b.joined {
+		contents.Time = 0
 	}
 	if b.earlierDue == 0 {
 		b.earlierDue = now + b.patience(logbook.Events)

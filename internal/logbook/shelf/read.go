@@ -92,12 +92,13 @@ func Between(kv disk.Reader, site contact.Node, tier logbook.Tier, from, to int6
 	}
 }
 
-// LastSampleBefore is the end of the latest page that began well before some time, or 0. The
-// slack passes over the first pages of controllers that started together.
+// StartSlack, in seconds, passes over the first pages of controllers that started together.
+const StartSlack = 5 * 60
+
+// LastSampleBefore is the end of the latest page that began a StartSlack before some time, or 0.
 func LastSampleBefore(kv disk.Reader, site contact.Node, time int64) (last int64) {
-	const slack = 5 * 60
 	for tier := logbook.Events + 1; tier < logbook.Tiers; tier++ {
-		for page := range Between(kv, site, tier, 0, time-slack) {
+		for page := range Between(kv, site, tier, 0, time-StartSlack) {
 			last = max(last, min(page.To, time))
 			break
 		}

@@ -53,6 +53,11 @@ func (s *Shelf) Copied(id logbook.ID) bool {
 	return alone || !s.State(id.Stream).Held.Has(id.Number)
 }
 
+// Copying reports whether it is fetching pages from another replica.
+func (s *Shelf) Copying() bool {
+	return slices.ContainsFunc(s.siblings[:], func(other sibling) bool { return other.asked })
+}
+
 func (s *Shelf) note(stream logbook.Stream) {
 	s.news[stream] = true
 	s.tellSoon()
