@@ -90,9 +90,11 @@ func labelsOf(site string, key logbook.Key) map[string]string {
 	source, app, metric := key.Parts()
 	labels := key.Labels()
 	for name, value := range map[string]string{"__name__": metric, "site": site, "instance": source, "app": app} {
-		if theirs, clashes := labels[name]; clashes {
-			labels["exported_"+name] = theirs
+		free := name
+		for labels[free] != "" {
+			free = "exported_" + free
 		}
+		labels[free] = labels[name]
 		labels[name] = value
 	}
 	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })

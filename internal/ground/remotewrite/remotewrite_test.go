@@ -26,8 +26,8 @@ func TestOnlyAnAnswerAboutTheSamplesGivesThemUp(t *testing.T) {
 }
 
 func TestAnAppsLabelsCannotPassForOurs(t *testing.T) {
-	key := logbook.KeyOf("machine/3", "api", "up", map[string]string{"site": "other", "empty": ""})
-	if got := fmt.Sprint(labelsOf("pole", key)); got != "map[__name__:up app:api exported_site:other instance:machine/3 site:pole]" {
+	key := logbook.KeyOf("machine/3", "api", "up", map[string]string{"site": "other", "exported_site": "third", "empty": ""})
+	if got := fmt.Sprint(labelsOf("pole", key)); got != "map[__name__:up app:api exported_exported_site:other exported_site:third instance:machine/3 site:pole]" {
 		t.Error(got)
 	}
 }
