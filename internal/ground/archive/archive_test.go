@@ -290,6 +290,10 @@ func TestEveryStoreLevelsOffAndDropsMinutesFirst(t *testing.T) {
 	r := newRig(1, limit)
 	r.recorder.Note(logbook.Event{Kind: logbook.Warning, Text: "early"})
 	r.sampleFor(3*24*60, 20)
+	restart(r.controllers[0], false)
+	r.binders[0].Lead(true)
+	r.connect()
+	r.sampleFor(30, 20)
 	for _, h := range slices.Concat(r.controllers[:], r.replicas[:]) {
 		bytes := 0
 		h.Process().KV().Scan("", func(key string, value []byte) bool { bytes += len(key) + len(value); return true })
@@ -350,7 +354,10 @@ func TestASiteThatLostItsWholeLogbookShowsAGap(t *testing.T) {
 			}
 			h.Start()
 		}
-		r.binders[0].Lead(true)
+		r.connect()
+		r.sampleFor(15, 1) // while the cluster recovers
+		r.leader = 1
+		r.binders[1].Lead(true)
 		r.connect()
 		r.room = 1 << 20
 		r.sampleFor(30, 1)

@@ -175,20 +175,19 @@ func (b *Binder) Sample(at int64, readings []logbook.Reading) {
 		}
 	}
 	b.samplesDue.Within(samplesSpan)
-	if b.firstSample = cmp.Or(b.firstSample, at); !b.joined && b.leading {
+	if b.firstSample = min(cmp.Or(b.firstSample, at), at); !b.joined && b.leading {
 		b.joining.Within(loop.Wall(b.loop, offerTime))
 	}
 }
 
-// noteBlank notes a gap if no sample leads up to this process's first. The site was then off, or has
+// noteBlank notes a gap where the samples that lead up to this process's first break off. The site was then off, or has
 // lost what it wrote, and nothing else would show that: it has no numbers to miss.
 func (b *Binder) noteBlank() {
 	if b.joined = !b.shelf.Copying(); !b.joined {
 		return
 	}
-	first := b.firstSample
-	last := shelf.LastSampleBefore(b.config.KV, b.config.Link.Self(), first)
-	if first-last > 2*int64(max(samplesSpan, logbook.SampleGap(b.loop)).Seconds()) {
+	shortest := int64(max(samplesSpan, 5*logbook.SampleGap(b.loop)).Seconds())
+	if last, first := b.shelf.LastBreak(b.config.Link.Self(), b.firstSample, shortest); first != 0 {
 		b.Note(logbook.Event{Kind: logbook.Gap, Since: last, Time: first, Text: "the site has no record of this time: it was off, or has lost its disks"})
 	}
 }

@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -66,6 +67,28 @@ func scan[T any](kv disk.Reader, prefix, start string) iter.Seq[T] {
 			return err != nil || yield(value)
 		})
 	}
+}
+
+// LastBreak goes back from some time to the latest stretch with no samples that is longer than
+// shortest. from is 0 if there are none before it, and to is 0 if that is because they were dropped for room.
+func (s *Shelf) LastBreak(site contact.Node, time, shortest int64) (from, to int64) {
+	near := slices.Collect(scan[card](s.config.KV, timesOf(site, logbook.Near), ""))
+	cards := slices.AppendSeq(near, scan[card](s.config.KV, timesOf(site, logbook.Minutes), ""))
+	slices.SortFunc(cards, func(a, b card) int { return cmp.Compare(b.To, a.To) })
+	for _, filed := range cards {
+		if time-filed.To > shortest {
+			from = filed.To
+			break
+		}
+		time = min(time, filed.From)
+	}
+	for stream, state := range s.sites[site] {
+		isBefore := func(c card) bool { return c.ID.Stream.Tier == stream.Tier && c.To <= from }
+		if stream.Tier == logbook.Minutes && state.Had.Count() > state.Held.Count() && !slices.ContainsFunc(cards, isBefore) {
+			return 0, 0
+		}
+	}
+	return from, time
 }
 
 // The functions below take a shelf's KV, or a frozen copy of it.
