@@ -29,7 +29,7 @@ The simulator charges protocol logic no time, so it cannot show a ground that st
 The slow rollbacks fit [a release to all being decided in one turn](splitting-the-loop.md), but they were not profiled. Release 2.0 was not run against the stand-in.
 
 ## The next wall
-We expected the first install of 100 apps to take two or three minutes. It was stopped after 474 s, with 52 apps shown. Twenty apps take under 3 s each, and these took about 9 s each, with more than four times the memory. So the cost of a pair seems to grow with the pairs that are under way or already there. The replicas used 4.8 of their 24 cores, which points to one loop. The cause was not traced. That run was on a slightly earlier build than the run with 20 apps.
+We expected the first install of 100 apps to take two or three minutes. It was stopped after 474 s, with 52 apps shown. Twenty apps take under 3 s each, and these took about 9 s each, with more than four times the memory. So the cost of a pair seems to grow with the pairs that are under way or already there. The replicas used 4.8 of their 24 cores, which points to one loop. [The cause was found later](full-size-ground.md), and was another. That run was on a slightly earlier build than the run with 20 apps.
 
 ## What the work for scale cost in lateness
 [Pooled over fresh draws](../docs/figures.md#lateness) at equal costs, `rush` and `storm` are within 3.5% of release 2.0 in the published columns. The p99 of bulk releases in `storm` rose from 818 to 904 minutes. Urgent releases in `day-small` are 6% later, so the same 60 draws were played on four builds between the two releases, oldest first:
