@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/dtn/pieces"
@@ -15,6 +16,9 @@ type Guess struct {
 	Priority message.Priority
 	Bytes    int64
 	App      string
+	// Release is its target, and Changed the length of the chunks that its base lacks. The planner judges its effort by them.
+	Release digest.Sum
+	Changed int64
 }
 
 // Quote gives, for each guess, the outlook of its app's shipped patches and that

@@ -13,7 +13,7 @@ func TestADeploysClustersShareTheTrunkInAQuote(t *testing.T) {
 	net := newNetwork(t, ample, append(chain(), repeated(120, 12, window{a: 2, b: 11, start: 60, end: 70})...))
 	late := func(second int64) (count int) {
 		node := net.nodes[ground]
-		for _, outlook := range node.Quote([]Guess{{10, message.Routine, 40 * mb, "a"}, {11, message.Routine, second, "a"}}) {
+		for _, outlook := range node.Quote([]Guess{{Cluster: 10, Priority: message.Routine, Bytes: 40 * mb, App: "a"}, {Cluster: 11, Priority: message.Routine, Bytes: second, App: "a"}}) {
 			if outlook.Arrives.Sub(node.Now()) > 2*time.Hour {
 				count++
 			}
@@ -28,7 +28,7 @@ func TestADeploysClustersShareTheTrunkInAQuote(t *testing.T) {
 func TestEachClusterThatSharesAHopHasItInItsRoute(t *testing.T) {
 	t.Parallel()
 	net := newNetwork(t, ample, append(chain(), repeated(120, 12, window{a: 2, b: 11, start: 60, end: 70})...))
-	guesses := []Guess{{10, message.Routine, mb, "a"}, {11, message.Routine, mb, "a"}, {2, message.Bulk, mb, "a"}}
+	guesses := []Guess{{Cluster: 10, Priority: message.Routine, Bytes: mb, App: "a"}, {Cluster: 11, Priority: message.Routine, Bytes: mb, App: "a"}, {Cluster: 2, Priority: message.Bulk, Bytes: mb, App: "a"}}
 	for i, outlook := range net.nodes[ground].Quote(guesses) {
 		if route := outlook.Route; len(route) == 0 || route[0].From != ground || route[len(route)-1].To != guesses[i].Cluster {
 			t.Errorf("the route to %d is %+v", guesses[i].Cluster, route)
@@ -41,7 +41,7 @@ func TestAQuoteKnowsItsRiskAndWhatItWaitsBehind(t *testing.T) {
 	net := newNetwork(t, ample, chain())
 	node := net.nodes[ground]
 	net.ship(10, net.job("a", message.Bulk, net.patch(20*mb)))
-	quote := node.Quote([]Guess{{10, message.Urgent, mb, "a"}})[0]
+	quote := node.Quote([]Guess{{Cluster: 10, Priority: message.Urgent, Bytes: mb, App: "a"}})[0]
 	if quote.Earlier != 20*mb || quote.Bytes != 21*mb {
 		t.Errorf("%d of %d bytes are said to be of earlier versions", quote.Earlier, quote.Bytes)
 	}
@@ -55,7 +55,7 @@ func TestAQuoteKnowsItsRiskAndWhatItWaitsBehind(t *testing.T) {
 func TestSeveralAppsOfOneClusterAreQuotedTogether(t *testing.T) {
 	t.Parallel()
 	net := newNetwork(t, ample, chain())
-	outlooks := net.nodes[ground].Quote([]Guess{{10, message.Routine, 2 * mb, "a"}, {10, message.Urgent, 2 * mb, "b"}})
+	outlooks := net.nodes[ground].Quote([]Guess{{Cluster: 10, Priority: message.Routine, Bytes: 2 * mb, App: "a"}, {Cluster: 10, Priority: message.Urgent, Bytes: 2 * mb, App: "b"}})
 	if !outlooks[1].Arrives.Before(outlooks[0].Arrives) || outlooks[1].Arrives.IsZero() {
 		t.Errorf("the routine one arrives at %v, and the urgent one at %v", outlooks[0].Arrives, outlooks[1].Arrives)
 	}

@@ -9,6 +9,8 @@ import (
 
 	"lodestar/internal/content/depot"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/custody"
+	"lodestar/internal/protocol/message"
 )
 
 // queue sets a demand for an app of its own, each of whose patches takes some seconds to build.
@@ -148,5 +150,22 @@ func TestMergedPatchesTakeBoundedRoom(t *testing.T) {
 	}
 	if merged := r.planner.keys(func(e *edge) bool { return e.Merged }); len(merged) > idleMerged+2 || r.shipped(10) != "routine [a>z]" {
 		t.Fatalf("%d merged patches are kept, and %s is shipped", len(merged), r.shipped(10))
+	}
+}
+
+func TestAForecastHasTheBytesOfTheEffortThatThePatchIsThenMadeAt(t *testing.T) {
+	for rate, want := range map[int64]int64{10_000: 20 * mb, 100_000_000: 40 * mb} {
+		r := newRig(t, map[string]int64{"a>b": 20 * mb}, contact.Contact{From: 1, To: 10, Start: epoch, End: epoch.Add(100 * time.Hour), Rate: rate})
+		r.Run(time.Second)
+		forecast := r.planner.Quote([]custody.Guess{{Cluster: 10, App: "app", Priority: message.Routine, Release: r.release("b"), Bytes: 20 * mb, Changed: 100 * mb}})
+		d := r.demand(10, "a", "b:routine")
+		d.Intents[1].Size, d.Intents[1].Work = 100*mb, depot.Work{Changed: 100 * mb, Guess: 20 * mb}
+		r.planner.Set(d)
+		for len(r.built) == 0 {
+			r.Run(time.Second)
+		}
+		if made, _ := r.planner.PatchSize(r.release("a"), r.release("b")); forecast[0].Bytes != want || made != want {
+			t.Errorf("at %d bytes a second, %d were forecast and %d made", rate, forecast[0].Bytes, made)
+		}
 	}
 }

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"lodestar/internal/content/depot"
@@ -81,10 +83,38 @@ func (p *Planner) Quote(guesses []custody.Guess) (forecasts []Forecast) {
 	for _, guess := range guesses {
 		p.Finish(guess.Cluster)
 	}
-	for _, outlook := range p.node.Quote(guesses) {
+	for _, outlook := range p.node.Quote(p.atTheirEfforts(guesses)) {
 		forecasts = append(forecasts, forecastOf(outlook, true))
 	}
 	return forecasts
+}
+
+// atTheirEfforts scales guesses, which are of the best effort, to the one that each patch is likely to be made at.
+func (p *Planner) atTheirEfforts(guesses []custody.Guess) []custody.Guess {
+	shared := func(guess custody.Guess) custody.Guess {
+		guess.Cluster = 0
+		return guess
+	}
+	clusters, growth := map[custody.Guess][]contact.Node{}, map[custody.Guess]float64{}
+	for _, guess := range guesses {
+		clusters[shared(guess)] = append(clusters[shared(guess)], guess.Cluster)
+	}
+	guesses = slices.Clone(guesses)
+	for i, guess := range guesses {
+		if guess.Bytes == 0 || guess.Changed <= guess.Bytes {
+			continue
+		}
+		if growth[shared(guess)] == 0 {
+			t := builds.Task{Order: depot.Order{Target: guess.Release}, Work: depot.Work{Changed: guess.Changed, Guess: guess.Bytes}}
+			if one := p.cluster(guess.Cluster).pairs[guess.App]; one != nil {
+				// An estimate asks only whether there is a base.
+				t.Order.Format, t.Order.Base = one.Format, cmp.Or(cmp.Or(one.Held...), one.tip.Release)
+			}
+			growth[shared(guess)] = p.builds.Growth(clusters[shared(guess)], t, guess.Priority)
+		}
+		guesses[i].Bytes = min(int64(float64(guess.Bytes)*growth[shared(guess)]), guess.Changed)
+	}
+	return guesses
 }
 
 func forecastOf(o schedule.Outlook, building bool) Forecast {

@@ -56,7 +56,10 @@ func (v View) guess(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
 	for i, pair := range pairs {
 		step := pair.Newest()
 		holding, _ := pair.Holding(step.Release)
-		guesses[i] = custody.Guess{App: pair.App, Cluster: v.Ledger.Fleet().Node(pair.Cluster), Priority: step.Priority, Bytes: v.patchSize(pair, holding)}
+		guesses[i] = custody.Guess{
+			App: pair.App, Cluster: v.Ledger.Fleet().Node(pair.Cluster), Priority: step.Priority,
+			Bytes: v.patchSize(pair, holding), Release: step.Release, Changed: holding.Added,
+		}
 		// A draft of the release that is on its way adds nothing to what is shipped.
 		if saved := v.Ledger.Pair(pair.Cluster, pair.App); saved != nil && lastRelease(saved) == step.Release && !v.planned(saved).Building {
 			guesses[i].Bytes = 0

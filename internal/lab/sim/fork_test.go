@@ -1,25 +1,25 @@
 package sim_test
 
 import (
+	"fmt"
 	"testing"
 
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/sim"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
-// The upgrade's 200 MB take over half an hour, and each fix comes while they are crossing.
-func TestFixesPassAnUpgradeWhichCrossesOnlyOnce(t *testing.T) {
-	t.Parallel()
+// playOverOpenLink has an app of 400 MB, of which half takes over half an hour to cross.
+func playOverOpenLink(t *testing.T, ops string) *sim.Outcome {
+	t.Helper()
 	files := scenario.Files{}
 	for name, text := range map[string]string{
 		"fleet.yaml":     "{ground: {node: 1}, clusters: [{name: a, node: 3, machines: 1, quota: 10GB}]}",
 		"scenario.yaml":  "{name: fork, seed: 1, duration: 1h, drain: 3h, apps: [{name: web, size: 400000000, kind: model, replicas: 1, preinstalled: [a]}]}",
 		"contacts.ionrc": "a contact +0 +20000 1 3 100000\na range +0 +20000 1 3 3\na contact +0 +20000 3 1 100000\na range +0 +20000 3 1 3\n",
 		"weather.yaml":   "{links: [], outages: []}", "faults.jsonl": "",
-		"ops.jsonl": `{at: 1m, operator: o, op: deploy, app: web, version: 1, change: 0.5, clusters: [a], priority: bulk}
-{at: 12m, operator: o, op: deploy, app: web, version: 2, change: 0.0001, clusters: [a], priority: bulk, hotfix: true}
-{at: 22m, operator: o, op: deploy, app: web, version: 3, change: 0.0001, clusters: [a], priority: bulk, hotfix: true}`,
+		"ops.jsonl": ops,
 	} {
 		files[name] = []byte(text)
 	}
@@ -31,7 +31,18 @@ func TestFixesPassAnUpgradeWhichCrossesOnlyOnce(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if outcome.Err() != nil || outcome.Traffic.Arrived > 205e6 {
+	if outcome.Err() != nil {
+		t.Fatal(outcome.Report())
+	}
+	return outcome
+}
+
+func TestFixesPassAnUpgradeWhichCrossesOnlyOnce(t *testing.T) {
+	t.Parallel()
+	outcome := playOverOpenLink(t, `{at: 1m, operator: o, op: deploy, app: web, version: 1, change: 0.5, clusters: [a], priority: bulk}
+{at: 12m, operator: o, op: deploy, app: web, version: 2, change: 0.0001, clusters: [a], priority: bulk, hotfix: true}
+{at: 22m, operator: o, op: deploy, app: web, version: 3, change: 0.0001, clusters: [a], priority: bulk, hotfix: true}`)
+	if outcome.Traffic.Arrived > 205e6 {
 		t.Fatal(outcome.Report())
 	}
 	fixes := 0
@@ -43,4 +54,20 @@ func TestFixesPassAnUpgradeWhichCrossesOnlyOnce(t *testing.T) {
 	if fixes != 2 {
 		t.Errorf("%d fixes ran within three minutes:\n%s", fixes, outcome.Report())
 	}
+}
+
+func TestKnownBugTheFirstForecastOfAFixCountsTheUpgradeThatItPasses(t *testing.T) {
+	t.Parallel()
+	outcome := playOverOpenLink(t, `{at: 1m, operator: o, op: deploy, app: web, version: 1, change: 0.5, clusters: [a], priority: bulk}
+{at: 5m, operator: o, op: deploy, app: web, version: 2, change: 0.0001, clusters: [a], priority: urgent, builtOn: 0}`)
+	fix := outcome.Delays[1]
+	if fix.Op.Version != 2 || fix.Lateness() > 180 {
+		t.Fatal(outcome.Report())
+	}
+	knownbug.Shows(t, func() error {
+		if fix.ETA > fix.Done+300 {
+			return fmt.Errorf("it ran at %.0f s, and was forecast for %.0f s", fix.Done, fix.ETA)
+		}
+		return nil
+	})
 }
