@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,8 +15,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"lodestar/internal/runtime/shim"
 )
 
 func must[T any](value T, err error) T {
@@ -60,10 +57,6 @@ func listen(t testing.TB, serve func(*net.TCPConn)) string {
 		}
 	}()
 	return listener.Addr().String()
-}
-
-func echo(conn *net.TCPConn) {
-	_, _ = io.CopyBuffer(struct{ io.Writer }{conn}, struct{ io.Reader }{conn}, make([]byte, 512))
 }
 
 func reset(conn *net.TCPConn) {
@@ -197,39 +190,6 @@ func TestDatagramsFollowTheListAndAreAnswered(t *testing.T) {
 		must(server.WriteTo(append(buffer[:must(size, err)], name...), from))
 		if got := string(buffer[:must(client.Read(buffer))]); got != "to "+name {
 			t.Errorf("got %q from %s", got, name)
-		}
-	}
-}
-
-// BenchmarkRoundTrip gives the 99th percentile of an exchange of 100 bytes. The forwarder is a real shim.
-func BenchmarkRoundTrip(b *testing.B) {
-	service, direct := newService(b, true), listen(b, echo)
-	service.publish(direct)
-	port, cmd := must(Open(service)), shim.Command("benchmark")
-	defer port.Close()
-	Hand(cmd, []Port{port})
-	defer func() { _ = cmd.Wait() }()
-	defer must(shim.Start(cmd, (*exec.Cmd).Start)).Close()
-	for name, address := range map[string]string{"direct": direct, "forwarded": port.Address} {
-		for kind, reuses := range map[string]bool{"open": true, "new": false} {
-			b.Run(name+"/"+kind, func(b *testing.B) {
-				conn, buffer := must(net.Dial("tcp", address)), make([]byte, 100)
-				var took []time.Duration
-				for b.Loop() {
-					began := time.Now()
-					if !reuses {
-						reset(conn.(*net.TCPConn))
-						conn = must(net.Dial("tcp", address))
-					}
-					must(conn.Write(buffer))
-					must(io.ReadFull(conn, buffer))
-					took = append(took, time.Since(began))
-				}
-				conn.Close()
-				slices.Sort(took)
-				b.ReportMetric(float64(took[len(took)/2].Microseconds()), "µs/p50")
-				b.ReportMetric(float64(took[len(took)*99/100].Microseconds()), "µs/p99")
-			})
 		}
 	}
 }
