@@ -89,6 +89,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Replacing a controller with no round trip](standbys.md)
 - [Local state on a full or damaged disk](local-state.md)
 - [Placement is not in the log](placement.md)
+- [Probation](probation.md)
 - [One function says what runs where](one-plan.md)
 - [When a release counts as good, and how fast it returns](good-releases.md)
 - [When a rollout gives way](displacing-rollouts.md)
@@ -97,6 +98,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [An agent in one large binary](agent-footprint.md)
 
 ## Running apps
+- [An address that stays](stable-addresses.md)
 - [Where apps' control groups lie](delegated-cgroups.md)
 - [Pulling over bad lines, from any registry](pulling.md)
 - [What users expect of a machine](everyday-on-a-machine.md)

@@ -167,3 +167,5 @@ From the changelog and the manual.
 | P125 | Urgent work takes the next bearer when one dies | Rule `urgent-fails-over` |
 | P126 | A bearer's budget is never passed, whichever end crashes or loses a disk | Rule `budget-is-kept` |
 | P127 | A change of the plan reaches each site that it concerns | Rule `nothing-is-stranded` |
+| P128 | A deploy on probation opens no wave until it has run well for that long | Rule `probation-holds-the-wave`. `TestOnlyRunningTimeCountsWhateverHappensToTheLeaders` |
+| P129 | An app's address outlasts that app's instances, and its user's agent | `TestAnAddressOutlastsItsServicesInstanceAndItsOwnAgent` |

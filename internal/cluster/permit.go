@@ -154,7 +154,7 @@ func (c *Controller) grant(a *tracked, s *place.Slot, permit order.Permit, versi
 		}
 		permit.Env[order.ReplicaVariable] = strconv.Itoa(replica)
 	}
-	c.publish(a, s, version)
+	c.publish(a, s, version, addressLists{})
 	addServices(c.view(a), permit.Env, version.Spec)
 	c.send(s.Machine, order.ToAgent{Permit: &permit})
 }

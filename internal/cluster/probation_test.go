@@ -309,3 +309,19 @@ func TestAFailureThatRanOnIsNoFallbackWhileThereIsAnother(t *testing.T) {
 	s.Run(time.Hour)
 	s.expectRunning("a")
 }
+
+func TestAProbationDelaysNoStartNorTheNextGeneration(t *testing.T) {
+	t.Parallel()
+	took := func(probation time.Duration) time.Duration {
+		s := newSite(t, 1, 3)
+		for i, release := range []string{"a", "b", "c"} {
+			in := onProbation(uint64(i+1), release, 3)
+			in.Spec.Rollout.Probation = spec.Duration(probation)
+			s.install(in)
+		}
+		return s.Now()
+	}
+	if with, without := took(time.Hour), took(0); (with - without).Abs() > time.Second {
+		t.Errorf("three deploys took %v with it, and %v without", with, without)
+	}
+}

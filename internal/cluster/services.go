@@ -30,27 +30,45 @@ func (c *Controller) touchUsers(used *tracked) {
 
 // publishAll keeps the addresses that an app uses up to date, and returns its slots in reach.
 func (c *Controller) publishAll(a *tracked) []*place.Slot {
-	slots := c.present(a)
+	slots, lists := c.present(a), addressLists{}
 	for _, s := range slots {
-		if c.publish(a, s, s.Detail); s.Hook.State.Open() {
-			c.publish(a, s, a.Record.Target())
+		if c.publish(a, s, s.Detail, lists); s.Hook.State.Open() {
+			c.publish(a, s, a.Record.Target(), lists)
 		}
 	}
 	return slots
 }
 
+// addressLists works each app's list out once, for however many machines are told it at one moment.
+type addressLists map[string]addressList
+
+type addressList struct {
+	order.Service
+	// complete is as in place.View.AddressesOf.
+	complete bool
+}
+
+func (l addressLists) of(v *place.View, name string) (service order.Service, complete bool) {
+	list, known := l[name]
+	if !known {
+		list.App, list.Spread = name, v.Interchangeable(name)
+		list.Addresses, list.complete = v.AddressesOf(name)
+		l[name] = list
+	}
+	return list.Service, list.complete
+}
+
 // publish brings a machine's lists of the addresses that a version uses up to date.
-func (c *Controller) publish(a *tracked, s *place.Slot, version *order.Version) {
+func (c *Controller) publish(a *tracked, s *place.Slot, version *order.Version, lists addressLists) {
 	if version == nil || !c.machinesHeard { // a list would lack the machines that have yet to answer
 		return
 	}
 	m, starting := &c.sessions[s.Machine], s.Ask != 0 || s.Hook.Ask != 0
 	for _, name := range version.Spec.Uses() {
-		addresses, complete := c.view(a).AddressesOf(name)
-		service := order.Service{App: name, Addresses: addresses, Spread: c.view(a).Interchangeable(name)}
+		service, complete := lists.of(c.view(a), name)
 		told, ok := m.services[name]
 		hasBetter := !ok && !complete && !starting // from an earlier leader
-		if hasBetter || ok && slices.Equal(told.Addresses, addresses) && told.Spread == service.Spread {
+		if hasBetter || ok && slices.Equal(told.Addresses, service.Addresses) && told.Spread == service.Spread {
 			continue
 		}
 		if m.services == nil {

@@ -2,7 +2,7 @@
 import base64, hashlib, hmac, http.server, itertools, json, random, shutil, time
 
 from clients import hold, settled
-from fleet import until, write
+from fleet import SPEED, until, write
 
 
 def app(f, name, script, clusters, kind='App', **spec):
@@ -60,6 +60,19 @@ def scheduler(f):
     for n in range(3):
         install(f, f'own-failing-{n}', 'note began; exit 1', f.clusters, '--wave', f.clusters[0], kind='Job', schedule='*/5 * * * *')
         f.log('canary', app=f'own-failing-{n}', cluster=f.clusters[0])
+        if f.stop.wait(40):
+            return
+
+
+def prober(f):
+    """Deploys behind a canary with ten minutes of probation. Every other release exits after four."""
+    name = 'own-tried'
+    install(f, name, 'exec sleep 100000', f.clusters)
+    for n in itertools.count():
+        script = f'note began; sleep {240 / SPEED if n % 2 else 100000}; exit 1 # {n}'
+        at = write(f.work / 'owned', app(f, name, script, f.clusters, rollout={'probation': '10m'}))
+        saved = f.must('deploy', '-f', at / f'{name}.yaml', '--wave', f.clusters[0], '--request-id', f'{name}-{n}', '-o', 'json')
+        f.log('probation', app=name, gen=json.loads(saved.stdout)['generation'], cluster=f.clusters[0], seconds=600 / SPEED, leaks=bool(n % 2))
         if f.stop.wait(40):
             return
 
