@@ -264,3 +264,7 @@ At b24995d4, tried by someone other than their author. A real Alertmanager, a mo
 These held: both forms on a cluster that had moved on unheard; a failing first generation; required generations, holds, waves, quota and permissions; secrets and overrides; clusters on different releases; one request id while the ground's replicas died in turn; controllers that died in turn; `apply`; `rollback --hotfix`; a fleet from 2.0, before and after its levels were raised; the forecast's hint; and a plain fix that travels alone. Not tried: the console, signed apps, `--at`, jobs and containers.
 
 **Saved case 9302207 failed, and the checker was wrong.** A cluster lost its record after generation 10 was sent. That one waits for a need and never began, but nobody can know so, and Ordered forbids going on with generation 1. `belowFloor` excuses the stuck rollout only if status names a waiting generation that was saved before a loss which took a new epoch, and which is not held for its wave.
+## Stable addresses and surges
+Tried by someone other than their author, behind nginx under load: one and three replicas, `50%`, agents or all controllers killed in a surge, a newer deploy, a rollback or a removal in one, and scaling down. No POST failed, and no instance strayed.
+
+With `keepalive` in nginx's upstream, the old instance never drained, and 1 to 6 POSTs failed when it was stopped, since that server dies at its signal. A forwarder of bytes cannot tell where a request ends. The page now says what such an app or client must do.

@@ -1,11 +1,15 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"lodestar/internal/content/image/imagetest"
@@ -26,16 +30,67 @@ func (o operator) portOf(app string) (port string) {
 	return port
 }
 
+func nginxConf(server string) string {
+	conf := `pid $(TMPDIR)/pid; error_log /dev/stderr notice; events {} http { access_log /dev/stdout;`
+	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		conf += kind + "_temp_path $(TMPDIR);"
+	}
+	return conf + `server { ` + server + ` } }`
+}
+
+func TestOneReplicaBehindNginxUpgradesWithNoFailedPost(t *testing.T) {
+	t.Parallel()
+	nginx, api := tooltest.Path(t, "nginx"), operateLab(t, "api", nil)
+	front := operator{t: t, dir: api.dir, app: "front"}
+	file := func(o operator, directives, keys string) string {
+		return o.file(imagetest.Files{"f/empty": nil, "nginx.conf": []byte(nginxConf(directives))}, `artifact: f, health: {tcp: true}, stop: {grace: 5m},
+  command: [`+nginx+`, -e, stderr, -c, $(LODESTAR_FILES)/nginx.conf], files: {nginx.conf: {file: nginx.conf}}, `+keys)
+	}
+	// An answer takes a second, so some are always under way.
+	version := func(text string) string {
+		return file(api, `listen $(PORT); limit_rate 400; return 200 "`+strings.Repeat(" ", 500)+text+`";`, "rollout: {maxSurge: 1, deadline: 5h}")
+	}
+	api.settles(1, 0, "deploy", "-f", version("one"))
+	front.settles(1, 0, "deploy", "-f", file(front, "listen 127.0.0.1:$(PORT); location / { proxy_pass http://$(LODESTAR_SERVICE_API); }", "needs: {api: 1}, discover: [front], replicas: all, rollout: {deadline: 5h}"))
+	url := "http://127.0.0.1:" + front.portOf("front")
+	post := func() string {
+		response, err := http.Post(url, "text/plain", strings.NewReader("row"))
+		if err != nil {
+			return err.Error()
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body) // one that is cut short lacks its text
+		return strings.TrimSpace(string(body))
+	}
+	operator{t: t, dir: api.dir, app: "lodestar"}.settles(1, 0, "deploy", "-f", writeUpgrade(t, "good", ""))
+	eventually(t, "an answer after the agents' upgrade", func() bool { return post() == "one" })
+
+	loaded, unload := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer unload()
+	for range 8 {
+		clients.Go(func() {
+			for loaded.Err() == nil {
+				if got := post(); got != "one" && got != "two" {
+					t.Errorf("a POST got %q", got)
+					return
+				}
+			}
+		})
+	}
+	api.settles(2, 0, "deploy", "-f", version("two"))
+	if got := post(); got != "two" {
+		t.Errorf("afterwards, a POST got %q", got)
+	}
+}
+
 func TestNginxRunsAsADaemonFromAFileInItsSpec(t *testing.T) {
 	t.Parallel()
 	nginx := tooltest.Path(t, "nginx")
 	o := operateLab(t, "web", nil)
 	version := func(text string) string {
-		conf := `pid $(TMPDIR)/pid; error_log /dev/stderr notice; events {} http { access_log /dev/stdout;`
-		for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
-			conf += kind + "_temp_path $(TMPDIR);"
-		}
-		conf += `server { listen 127.0.0.1:$(PORT); return 200 "` + text + ` $(KEY) $uri"; } }`
+		conf := nginxConf(`listen 127.0.0.1:$(PORT); return 200 "` + text + ` $(KEY) $uri";`)
 		return o.file(imagetest.Files{"f/empty": nil, "nginx.conf": []byte(conf), "key": []byte("sesame")}, `artifact: f, discover: [web],
   command: [`+nginx+`, -e, stderr, -c, $(LODESTAR_FILES)/nginx.conf], files: {nginx.conf: {file: nginx.conf}}, secrets: {KEY: {file: key}},
   health: {tcp: true}, stop: {signal: SIGQUIT}, rollout: {maxUnavailable: 50%, deadline: 5h}`)
