@@ -45,6 +45,8 @@ type Config struct {
 	Loop loop.Loop
 	// KV is shared with the node, and has had replica.Init if the group is new.
 	KV disk.KV
+	// KeptEntries is as in replica.Config.
+	KeptEntries uint64
 	// Member must hold a place among the voters.
 	Member *site.Member
 	Depot  depot.Cluster
@@ -187,7 +189,7 @@ func New(config Config) (*Controller, error) {
 func start(config Config, node uplink, newIntake func(*Controller) arrivals) (*Controller, error) {
 	member := config.Member
 	index, _ := member.Place()
-	group, err := replica.New(replica.Config{Loop: config.Loop, KV: config.KV, Net: member.Net(), Index: index, Alone: member.Keeper().Seats().Alone})
+	group, err := replica.New(replica.Config{Loop: config.Loop, KV: config.KV, Net: member.Net(), Index: index, Alone: member.Keeper().Seats().Alone, KeptEntries: config.KeptEntries})
 	if err != nil {
 		return nil, err
 	}

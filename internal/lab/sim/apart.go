@@ -18,6 +18,8 @@ const (
 	leastLookahead = time.Second
 	// installing is the time over which such sites get their first apps. All at once, they would need twice the memory.
 	installing = setupTime / 8
+	// shortLog is how many entries such a site's controllers keep. At their usual length, 6,000 logs take 3 GB.
+	shortLog = 16
 )
 
 // lookahead is how long sites can play without hearing of each other, or zero if they must share a world.
@@ -57,7 +59,7 @@ func (r *run) playApart(lookahead time.Duration) {
 		fleet := *r.fleet
 		fleet.world, fleet.random = r.world.Part(site.Name, lookahead), nil
 		part := newWitnesses(&fleet)
-		part.storage, part.idPrefix = r.storage, site.Name+"/"
+		part.storage, part.idPrefix, part.keptEntries = r.storage, site.Name+"/", shortLog
 		r.parts[site.Name], r.ordered = part, append(r.ordered, part)
 	}
 }

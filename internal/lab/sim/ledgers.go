@@ -13,12 +13,17 @@ import (
 func (r *run) compareLedgers() {
 	type place struct{ epoch, term, applied uint64 }
 	digests := map[place]string{}
-	for index := range lan.Replicas {
-		n := r.groundReplica(index)
-		if r.ledgersDiffer || !n.host.Reachable() || n.ground.Replica().Phase != replica.Running {
+	var taken [lan.Replicas]string
+	r.world.Each(lan.Replicas, func(index int) {
+		if n := r.groundReplica(index); !r.ledgersDiffer && n.host.Reachable() && n.ground.Replica().Phase == replica.Running {
+			taken[index] = n.ground.Digest()
+		}
+	})
+	for index, digest := range taken {
+		if digest == "" {
 			continue
 		}
-		state, digest := n.ground.Replica(), n.ground.Digest()
+		state := r.groundReplica(index).ground.Replica()
 		at := place{state.Epoch, state.Term, state.Applied}
 		if other, ok := digests[at]; ok && other != digest {
 			text := fmt.Sprintf("at %v, ground replica %d has another ledger after entry %d", r.now(), index, at.applied)

@@ -137,6 +137,8 @@ type run struct {
 	parts    map[string]*run
 	ordered  []*run
 	idPrefix string
+	// keptEntries is a part's cluster.Config.KeptEntries.
+	keptEntries uint64
 
 	// grown has when each small cluster that has begun to grow has its three controllers, and images those that were put back unannounced.
 	grown  map[string]time.Duration

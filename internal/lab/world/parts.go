@@ -75,18 +75,7 @@ func (w *World) playRound(end time.Duration) {
 			busy = append(busy, w.parts.worlds[i])
 		}
 	}
-	var taken atomic.Int64
-	work := func() {
-		for i := taken.Add(1); i <= int64(len(busy)); i = taken.Add(1) {
-			busy[i-1].playAlone(end)
-		}
-	}
-	var workers sync.WaitGroup
-	for range min(len(busy), w.cores()) - 1 {
-		workers.Go(work)
-	}
-	work()
-	workers.Wait()
+	w.Each(len(busy), func(i int) { busy[i].playAlone(end) })
 	for _, part := range busy[1:] {
 		w.parts.due[part.place] = part.queue.due(part.now)
 	}
@@ -99,9 +88,25 @@ func (w *World) playRound(end time.Duration) {
 	}
 }
 
+// Each calls work for each number below count. In a world with parts, it does so on all cores.
+func (w *World) Each(count int, work func(int)) {
+	var taken atomic.Int64
+	take := func() {
+		for i := int(taken.Add(1)); i <= count; i = int(taken.Add(1)) {
+			work(i - 1)
+		}
+	}
+	var workers sync.WaitGroup
+	for range min(count, w.cores()) - 1 {
+		workers.Go(take)
+	}
+	take()
+	workers.Wait()
+}
+
 // cores is one while logs are printed, so that their lines keep an order.
 func (w *World) cores() int {
-	if w.logOutput != nil {
+	if w.logOutput != nil || len(w.parts.worlds) == 0 {
 		return 1
 	}
 	return runtime.GOMAXPROCS(0)

@@ -91,7 +91,12 @@ func (p *Process) Post(f func()) { p.After(0, f) }
 func (p *Process) Spare(f func()) loop.Timer { return p.After(0, f) }
 
 // Each implements loop.Loop.
-func (*Process) Each(count int, work func(int)) {
+func (p *Process) Each(count int, work func(int)) {
+	const leastWorthIt = 8
+	if count >= leastWorthIt {
+		p.host.world.Each(count, work)
+		return
+	}
 	for i := range count {
 		work(i)
 	}

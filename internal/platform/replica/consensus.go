@@ -239,7 +239,7 @@ func (g *Group) advance() {
 	}
 	g.observe()
 	if !g.pinned() {
-		g.store.compact()
+		g.store.compact(g.kept)
 	}
 	if g.lagging() {
 		g.nudge.Within(g.wall(nudgeAfter))

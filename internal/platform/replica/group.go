@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"reflect"
@@ -28,6 +29,8 @@ type Config struct {
 	Index int // 0, 1 or 2
 	// Alone makes a group of one, whose Index is 0. Its log can later be given to a group of three.
 	Alone bool
+	// KeptEntries replaces keptEntries if it is set. A replica that is further behind copies the whole state.
+	KeptEntries uint64
 }
 
 // Group is one replica's part in the group.
@@ -40,6 +43,7 @@ type Group struct {
 	net   lan.Net
 	log   *slog.Logger
 	index int
+	kept  uint64 // entries
 
 	store   *store
 	spaces  []*space
@@ -74,6 +78,7 @@ func New(config Config) (*Group, error) {
 		return nil, fmt.Errorf("opening the replicated log: %w", err)
 	}
 	g := &Group{
+		kept: cmp.Or(config.KeptEntries, keptEntries),
 		loop: config.Loop, kv: config.KV, net: config.Net, index: config.Index,
 		log: config.Loop.Log(), store: s,
 	}

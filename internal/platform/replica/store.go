@@ -246,13 +246,13 @@ func (s *store) replaceLog(b *disk.Batch, base position, entries []entry) {
 }
 
 // compact drops applied entries if the log has grown long.
-func (s *store) compact() {
-	if s.Applied-s.Base.Index < 2*keptEntries && s.grown < 2*keptBytes {
+func (s *store) compact(kept uint64) {
+	if s.Applied-s.Base.Index < 2*kept && s.grown < 2*keptBytes {
 		return
 	}
 	entries := s.after(s.Base.Index)
 	cut, size := s.Applied, 0
-	for ; cut > s.Base.Index && s.Applied-cut < keptEntries; cut-- {
+	for ; cut > s.Base.Index && s.Applied-cut < kept; cut-- {
 		if size += len(entries[cut-s.Base.Index-1].Data); size > keptBytes {
 			break
 		}
