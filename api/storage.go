@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"math"
 	"net/url"
 	"strconv"
 	"time"
@@ -52,5 +53,5 @@ const (
 
 // Storage lists what the ground keeps. The fields of trial that are set take the place of the fleet's, for this answer only.
 func (c *Client) Storage(ctx context.Context, trial Retention) (Storage, error) {
-	return get[Storage](ctx, c, "/v1/storage", url.Values{"releases": {strconv.Itoa(trial.Releases)}, "unused": {trial.Unused.String()}})
+	return get[Storage](ctx, c, "/v1/storage", url.Values{"releases": {strconv.Itoa(trial.Releases)}, "unusedSeconds": {strconv.FormatInt(int64(math.Ceil(time.Duration(trial.Unused).Seconds())), 10)}})
 }

@@ -156,10 +156,10 @@ func (s *Server) addFleet() {
 	read(s, "/v1/machines", "machines", "A cluster's controllers and workers",
 		func(view status.View, in oneCluster) ([]api.Machine, error) { return view.Machines(in.Cluster) })
 	read(s, "/v1/storage", "storage", "The releases that the ground keeps, and which a retention lets go", func(view status.View, in struct {
-		Releases int          `query:"releases"`
-		Unused   api.Duration `query:"unused"`
+		Releases      int   `query:"releases"`
+		UnusedSeconds int64 `query:"unusedSeconds" minimum:"0" maximum:"9000000000"`
 	}) (api.Storage, error) {
-		return view.Storage(api.Retention(in))
+		return view.Storage(api.Retention{Releases: in.Releases, Unused: api.Duration(time.Duration(in.UnusedSeconds) * time.Second)})
 	})
 	read(s, "/v1/builders", "builders", "The computers that make patches, and their backlog", func(view status.View, _ nothing) (api.Builders, error) { return view.Builders() })
 	read(s, "/v1/relays", "relays", "The relays and their storage", func(view status.View, _ nothing) ([]api.Relay, error) { return view.Relays() })
