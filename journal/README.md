@@ -138,6 +138,8 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Checking it
 - [A simulator that runs the real code](simulator.md)
+- [Simulating 2,000 sites](wide-simulation.md)
+- [The time that the checks take](ci-time.md)
 - [Drawing faults that find something](drawn-seeds.md)
 - [Status that went back](seeds-status.md)
 - [What the checker allows](allowances.md)

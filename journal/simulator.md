@@ -104,7 +104,7 @@ Constant factors, in single runs of `deep-ops` side by side on a busy virtual ma
 | A faster sort of jobs, fewer allocations, and no storage account in yielding bookings | 1% less time, which is within the noise | No |
 | Booking again less often, by 50 ms for each job, unless the news is urgent | 15% less time; mean lateness 29.4 against 28.7, and one more pair of `relay-full` missed its window | No: lateness matters more. Never committed |
 
-Playing regions on several cores was not built. About half of the time is the ground's, whose replicas cannot be parted, so it could at best halve the run.
+Playing regions on several cores was not built. About half of the time is the ground's, whose replicas cannot be parted, so it could at best halve the run. It was later built for [wide fleets](wide-simulation.md).
 
 ## Agreement with a second checker
 

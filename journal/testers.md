@@ -268,3 +268,19 @@ These held: both forms on a cluster that had moved on unheard; a failing first g
 Tried by someone other than their author, behind nginx under load: one and three replicas, `50%`, agents or all controllers killed in a surge, a newer deploy, a rollback or a removal in one, and scaling down. No POST failed, and no instance strayed.
 
 With `keepalive` in nginx's upstream, the old instance never drained, and 1 to 6 POSTs failed when it was stopped, since that server dies at its signal. A forwarder of bytes cannot tell where a request ends. The page now says what such an app or client must do.
+
+## The logbook and retention
+On real processes, with numbered crashes whose truth the script knew.
+
+| Find | Kind | Then |
+|---|---|---|
+| An exit while the agent was down was in no event and no count of restarts, and its outage began before the app's last `healthy again` | Wrong answer | Sent to its author |
+| After all controllers lost their disks with the link down, two exits were missing, with no gap, under a later "Complete to" | Wrong answer | The same |
+| `app-was-down` outlasted its app's removal; an app's own `exported_site` label was dropped beside its `site` | Small | The same |
+| `lodestar storage` was refused whatever its flags. The client sent `0s` where the ground read an integer, and no test ran the command | Unusable | Fixed, with a test that also opens the console's card |
+
+The logbook held through the death of all controllers; a wiped relay while the ground was down; controllers, and then ground replicas, wiped in turn; secrets, escapes and bad UTF-8 in tails; a viewer of one
+app; failed runs; and a real Prometheus that started late. Not tried: `disk-filling`, metered links, running out of memory, and its console page.
+
+Retention held through rollbacks and `--release` after an expiry, which are refused by name; deploying expired content again, to the same app and to another; a retired site's return; a ground of 2.0 that was raised
+above clusters of 2.0; a silent site's rollback; and a backup from before an expiry that was restored. Backups shrank. The disk itself was not seen to, since no run outlasted the ten minutes of `depot.Grace`.

@@ -80,7 +80,7 @@ type Options struct {
 	// NominalCosts is simdepot.Catalog.Nominal.
 	NominalCosts bool
 	// Apart plays a small fleet's sites on several cores, as a wide one's are. It is off because few sites
-	// are seldom busy at once; tests set it. See journal/simulator.md.
+	// are seldom busy at once; tests set it. See journal/wide-simulation.md.
 	Apart bool
 }
 
