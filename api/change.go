@@ -163,7 +163,7 @@ func (c *Client) WaitChange(ctx context.Context, number uint64, targets Targets)
 		return nil, Errorf(NotFound, "change %d was sent to none of those clusters", number)
 	}
 	rows := make([][]Status, len(members))
-	waits, ctx := errgroup.WithContext(ctx)
+	waits, untilFailure := errgroup.WithContext(ctx)
 	waits.SetLimit(atOnce)
 	for i, member := range members {
 		query := Query{App: member.App, Targets: Targets{Labels: targets.Labels}}
@@ -173,12 +173,28 @@ func (c *Client) WaitChange(ctx context.Context, number uint64, targets Targets)
 			}
 		}
 		waits.Go(func() (err error) {
-			if rows[i], err = c.Wait(ctx, query, member.Generation.Generation); KindOf(err) == Failed {
-				return fmt.Errorf("change %d: %w", number, err)
-			}
+			rows[i], err = c.Wait(untilFailure, query, member.Generation.Generation)
 			return err
 		})
 	}
-	err = waits.Wait()
+	if err = waits.Wait(); KindOf(err) == Failed {
+		err = fmt.Errorf("change %d: %w", number, cmp.Or(c.failedTogether(ctx, number, chosen), err))
+	}
 	return slices.Concat(rows...), err
+}
+
+// failedTogether names the apps of a change that have failed on some clusters, if there are several.
+// The first to be noticed may only have been reverted for another.
+func (c *Client) failedTogether(ctx context.Context, number uint64, chosen map[string]bool) error {
+	record, _ := c.Change(ctx, number) // without an answer, the first will do
+	var apps []string
+	for _, member := range record.Apps {
+		if at := slices.IndexFunc(member.Clusters, func(o Outcome) bool { return chosen[o.Name] && o.State == StateFailed }); at >= 0 {
+			apps = append(apps, fmt.Sprintf("generation %d of %s failed on %s", member.Generation.Generation, member.App, member.Clusters[at].Name))
+		}
+	}
+	if len(apps) < 2 {
+		return nil
+	}
+	return Errorf(Failed, "%s; `lodestar explain APP` says why", Names(apps, ", "))
 }

@@ -284,3 +284,26 @@ app; failed runs; and a real Prometheus that started late. Not tried: `disk-fill
 
 Retention held through rollbacks and `--release` after an expiry, which are refused by name; deploying expired content again, to the same app and to another; a retired site's return; a ground of 2.0 that was raised
 above clusters of 2.0; a silent site's rollback; and a backup from before an expiry that was restored. Backups shrank. The disk itself was not seen to, since no run outlasted the ten minutes of `depot.Grace`.
+## A commit as one change
+At a011e122, 42 stories on real processes at 20 times the speed. Each release logged its own start, so the order comes from the apps and not from status. These went to the author:
+
+| Find | Cause |
+|---|---|
+| After a site lost its disks, an app started although its migration had failed | Ties are skipped up to the floor's generation, which is the newest saved, not the newest begun |
+| `rollback --change` after a failed canary ran the commit's migration on the later waves | It leaves jobs alone, and the app's removal releases the group |
+| After a canary's group reverted, the commit that mended it never reached the later waves | The blameless app is sent again only where it reverted, and stays halted elsewhere |
+| A later commit's member ran before the others were free, and they did not revert together | It has no group of its own, and a failure is matched by its exact number |
+| `deploy --hotfix`, or `apply` of one file, started an app that waited for a failed migration | The new generation has no ties |
+| A database was reverted under a stateful user from a later commit | Only users within the group are asked |
+| Undoing a commit that pruned a migration waited for ever | The job is not brought back, and the old app needs it |
+| A rollback to a generation that still waits for its migration waits too | It keeps the ties; that is safe, but the page says otherwise |
+| Pruning the failed member does not send the reverted one again in that commit | Removals are not counted as changes of the group |
+| Apps that need each other cannot be mended alone; opposite waves never begin | Both are in the known issues |
+
+Mended here: `wait --change` named whichever failure it saw first, often the blameless one; a need that a revert's release meets was said to block; status spoke of "generation 0"; and a 2.0 site ignored `needs: [schema]` with no warning.
+
+These held: a failed migration and its fix, with and without waves; a git revert and a second landing; stateful and held members; `apply --hotfix`; a cluster that joins; a refusal for quota that saves nothing; a wipe after success, a rollback or a revert; 2.0's command on a raised ground.
+
+One run each, with three replicas and the command on four cores of a machine under a load of 80 to 330. 200 apps on 50 clusters took 12.5 s to install, 22.6 s to upgrade in waves, 17.1 s to undo and 0.4 s unchanged.
+On 200 clusters they took 43.5 s to install, 89.2 s to upgrade and 1.6 s unchanged. The slowest `history` meanwhile took 3.0 s and 7.1 s.
+There, undoing one of the commit's four changes exited 1 after 30 s, with a request id to repeat: an undo lists no members, so the client allows it no extra time.

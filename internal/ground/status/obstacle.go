@@ -82,10 +82,10 @@ func stagedUntil(step ledger.Step) string {
 func (v View) needsOf(pair *ledger.Pair, app spec.App) (longest obstacle) {
 	for _, name := range slices.Sorted(maps.Keys(app.Needs)) {
 		other := v.Ledger.Pair(pair.Cluster, name)
-		if name == pair.App || other != nil && other.Provides(app.Needs[name]) {
+		if name == pair.App || v.isMet(other, app.Needs[name]) {
 			continue
 		}
-		need := obstacle{reason: fmt.Sprintf("it needs generation %d of %s", app.Needs[name], name), open: true, need: name}
+		need := obstacle{reason: needText(name, app.Needs[name]), open: true, need: name}
 		if step, hopeless := provider(other, app.Needs[name]); hopeless != "" {
 			need.reason, need.halted = need.reason+", which "+hopeless, true
 		} else if eta := v.etaOfNeeded(other, step); eta != nil {
@@ -94,6 +94,27 @@ func (v View) needsOf(pair *ledger.Pair, app spec.App) (longest obstacle) {
 		longest = longest.or(need)
 	}
 	return longest
+}
+
+// needText words a need. Generation 0 is any.
+func needText(app string, generation uint64) string {
+	if generation == 0 {
+		return "it needs " + app
+	}
+	return fmt.Sprintf("it needs generation %d of %s", generation, app)
+}
+
+// isMet reports whether a cluster is known to meet a need of the pair's app, if only with the release that a failure returned it to.
+func (v View) isMet(pair *ledger.Pair, need uint64) bool {
+	if pair == nil {
+		return false
+	}
+	if reported := pair.Reported(); reported.State == message.Failed && reported.Good > 0 {
+		if good, known := v.Ledger.Step(pair.Cluster, pair.App, reported.Good); known && good.Meets(need) {
+			return true
+		}
+	}
+	return pair.Provides(need)
 }
 
 // provider is the step that should meet a need, or else why none will.

@@ -129,9 +129,9 @@ func (v View) unmetNeed(pair *ledger.Pair, step ledger.Step) string {
 	origin, _ := v.Ledger.Generation(pair.App, step.Origin)
 	needs := step.NeedsWith(origin)
 	for _, app := range slices.Sorted(maps.Keys(needs)) {
-		if other := v.Ledger.Pair(pair.Cluster, app); app != pair.App && (other == nil || !other.Provides(needs[app])) {
+		if other := v.Ledger.Pair(pair.Cluster, app); app != pair.App && !v.isMet(other, needs[app]) {
 			if _, hopeless := provider(other, needs[app]); hopeless != "" {
-				return fmt.Sprintf("it needs generation %d of %s, which %s", needs[app], app, hopeless)
+				return needText(app, needs[app]) + ", which " + hopeless
 			}
 		}
 	}
