@@ -342,3 +342,11 @@ func (u *update) promoteHotfix(app string, second Generation) {
 		u.openWave(app, first)
 	}
 }
+
+// newestSize is that of the release which a drafted step brings. A hotfix brings its second generation's too.
+func (p *Pair) newestSize() int64 {
+	if p.Newest().Hotfix == nil || len(p.Holdings) == 0 {
+		return p.Newest().Size
+	}
+	return max(p.Newest().Size, p.Holdings[len(p.Holdings)-1].Size)
+}
