@@ -31,8 +31,8 @@ type Difference struct {
 	Differing []string `json:"differing,omitempty"`
 	// TurnedBack are those of Differing whose newest generation is a rollback or a cancellation.
 	TurnedBack []string `json:"turnedBack,omitempty"`
-	// RevertedWith has, for each target where the app was reverted only because another of its group failed, that group's other apps.
-	// It should be sent again there with any of those.
+	// RevertedWith has, for each target where the app was reverted only because another of its group failed, or that waits
+	// behind such a wave, that group's other apps. It should be sent again there with any of those.
 	RevertedWith map[string][]string `json:"revertedWith,omitempty"`
 	// Warnings are those of the spec itself, which hold even if nothing differs.
 	Warnings Warnings `json:"warnings,omitempty"`

@@ -33,3 +33,18 @@ Drafting both purely was considered: every rule that reads a generation, a step 
 - **The upgrade was reported just before the fix was submitted.** It was then the oldest running release, and the fix took it back. Content now has a say: an earlier release that the fix is nearer to is its base. So is one that is as near, if no upgrade is on its way and the fix saves no bytes.
 - **A return to a fix ran the file's command on the old files.** Only the cluster had merged the two specs. The ground knows a fix's base, so it now stores the merged spec.
 - **A rollback dropped a hotfix of settings that had run,** since a step with no release could be no target. It now returns to the release under it, with its settings.
+
+## What it gains
+[The figures](../docs/figures.md#hotfixes) are from draws 3001 to 3040. Here they are as ratios to commit 25c844c on the same draws, with the goal in brackets:
+
+| Shape | Urgent p99 | Urgent mean | Mean of all, with no hotfix |
+|---|--:|--:|--:|
+| `day-small` | 0.04 (0.05) | 0.45 (0.2) | 1.02 (0.97) |
+| `ack-loss` | 0.68 (0.1) | 0.37 (0.15) | ACKNONE (0.98) |
+| `storm` | 0.50 (0.5) | 0.47 (0.4) | 0.96 (0.97) |
+| `rush` | 0.93 (0.5) | 0.68 (0.25) | 1.01 (1.0) |
+
+The goals came from a model that gave each urgent change to a twin of its app. In 20 other draws of `day-small`, the pairs that stayed late waited behind a required generation, had too many bytes of their own, or had an intent that missed the trunk's window. A twin has no required generation before it.
+With a routine second generation those draws gained nothing: 17 of 677 urgent pairs were late, against 14 with no hotfix and 8 with an urgent second. That was before the planner stopped skipping fixes. The misses of the other shapes were not traced.
+
+Three of the 160 draws broke my rule that a hotfix brings no older code. In each, a rollback's hotfix came just before. In the one whose log I read, it gave way to the next hotfix after 11 ms, so that nothing recorded it. The rule now allows the release before for that.

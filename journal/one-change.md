@@ -28,3 +28,15 @@ So a later generation stands for a member on the cluster, and the ground sends n
 
 Whether a member's needs outside the group are met is not part of "arrived". An outside app may be waiting for another member, and then all would wait for ever.
 A shared probation needed no code: a member that has passed its own is still reverted while it is the current generation.
+
+## What a tester found
+The lab's changes have two apps and one commit, and all of these needed a second commit or a loss:
+- **A wipe started the app of a failed migration.** Ties were void up to the newest generation that was saved. They now are only up to the newest that had settled.
+- **Undoing a change ran its migration on the later waves,** since the removal of the new app stood for it. Pausing the job was considered, but the pause could arrive after the removal, and the next commit would have had to lift it. The removal is marked instead.
+- **A fix never reached the later waves.** The reverted member was sent again only to the canary.
+- **A generation in a member's place had no group of its own,** so it began early and reverted nobody. It now inherits the members that are not known to have begun.
+
+On a loaded machine, the ledger took 1.0 s for a change of 10,000 pairs, and 0.3 s for a hotfix to 2,000 sites (`go test -bench . ./internal/ground/ledger`).
+
+## Not built
+`kind: Files` and `uses`. A version would name two releases, and fetching, retention, signatures, recovery and each runtime assume one. Merging the files into the user's release in `apply` would be small, but sends a shared model once for each user.

@@ -16,8 +16,8 @@ import (
 // tiedUp says what an intent waits for because of its Ties, if anything.
 func (c *Controller) tiedUp(a *tracked, r *app.Record, intent message.Intent) (reason message.Reason, waits bool) {
 	switch ties := intent.Ties; {
-	// One that began before the cluster lost its record must come back, whatever has become of the others since.
-	case ties.IsZero(), intent.Generation <= r.Floor.Generation:
+	// One that ran before the cluster lost its record must come back, whatever has become of the others since.
+	case ties.IsZero(), intent.Generation <= max(r.Floor.Settled, r.Generation):
 	case !c.view(a).NeedsMet(spec.App{Needs: ties.Awaits}):
 		return message.ForNeed, true
 	case !c.groupReady(ties.Group, map[memberOf]bool{{a.Name, intent.Generation}: true}):
@@ -66,39 +66,51 @@ func (c *Controller) hasArrived(a *tracked, intent message.Intent) bool {
 
 // followGroup reverts an app because another of its group has failed, and reports whether it has committed.
 func (c *Controller) followGroup(a *tracked) bool {
-	culprit := c.culprit(a.Record)
-	if culprit == "" || !c.mayFollowGroup(a) || !c.office.CanRecord() {
+	culprit := c.culprit(a)
+	if culprit == "" || !c.mayFollowGroup(a) || !c.office.CanRecord() || c.awaitedOutside(a) {
 		return false
 	}
 	// Its users go first, and one that stays keeps it too. Of apps that need each other, the first by name goes first.
-	for _, name := range slices.Sorted(maps.Keys(a.Record.Group)) {
+	for _, name := range slices.Sorted(maps.Keys(a.Record.Ties.Group)) {
 		user := c.apps[name]
 		if user == nil || !c.needsDirectly(user, a.Name) {
 			continue
 		}
 		inCircle := a.Name < name && c.mayFollowGroup(user) && c.needsThrough(a, name, map[string]bool{})
 		reverting := user.Record.Phase == app.Reverting && !c.passed(user.Progressed, stallAfter)
-		if reverting || !inCircle && (user.Record.HasBegun(a.Record.Group[name]) || user.Record.Phase == app.Held) {
+		if reverting || !inCircle && (user.Record.HasBegun(a.Record.Ties.Group[name]) || user.Record.Phase == app.Held) {
 			return false
 		}
 	}
-	note := fmt.Sprintf("generation %d of %s, which changed with it, has failed", a.Record.Group[culprit], culprit)
+	note := fmt.Sprintf("generation %d of %s, which changed with it, has failed", a.Record.Ties.Group[culprit], culprit)
 	c.change(a, func(r *app.Record) { r.RevertWithGroup(note, c.now()) })
 	return true
 }
 
-// culprit names another app of a record's group that has failed by its own fault, unless a generation that may mend it is here.
-func (c *Controller) culprit(r *app.Record) string {
-	for _, name := range slices.Sorted(maps.Keys(r.Group)) {
+// culprit names another app of an app's group that has failed by its own fault, unless a generation that may mend it is here.
+func (c *Controller) culprit(a *tracked) string {
+	r := a.Record
+	for _, name := range slices.Sorted(maps.Keys(r.Ties.Group)) {
 		other := c.apps[name]
-		if other == nil || !other.Record.FailedAs(r.Group[name]) || other.Record.Cause == message.WithGroup {
+		if other == nil || !other.Record.FailedAs(r.Ties.Group[name], other.Record.Ties.Group[a.Name] == r.Generation) || other.Record.Cause == message.WithGroup {
 			continue
 		}
-		if !slices.ContainsFunc(other.Record.Waiting, func(w message.Intent) bool { return app.StandsFor(w, r.Group[name]) && c.hasArrived(other, w) }) {
+		if !slices.ContainsFunc(other.Record.Waiting, func(w message.Intent) bool { return app.StandsFor(w, r.Ties.Group[name]) && c.hasArrived(other, w) }) {
 			return name
 		}
 	}
 	return ""
+}
+
+// awaitedOutside reports whether an app of a later change has begun on the strength of this one's generation.
+func (c *Controller) awaitedOutside(a *tracked) bool {
+	for _, name := range slices.Sorted(maps.Keys(c.apps)) {
+		user := c.apps[name].Record
+		if a.Record.Ties.Group[name] == 0 && user.Ties.Awaits[a.Name] == a.Record.Generation && !user.Phase.TurnedBack() {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Controller) mayFollowGroup(a *tracked) bool {
@@ -119,7 +131,7 @@ func (c *Controller) needsDirectly(user *tracked, name string) (needs bool) {
 // needsThrough reports whether an app needs another, or needs one of its group that does.
 func (c *Controller) needsThrough(user *tracked, name string, seen map[string]bool) bool {
 	seen[user.Name] = true
-	return c.needsDirectly(user, name) || slices.ContainsFunc(slices.Sorted(maps.Keys(user.Record.Group)), func(next string) bool {
+	return c.needsDirectly(user, name) || slices.ContainsFunc(slices.Sorted(maps.Keys(user.Record.Ties.Group)), func(next string) bool {
 		return !seen[next] && c.apps[next] != nil && c.needsDirectly(user, next) && c.needsThrough(c.apps[next], name, seen)
 	})
 }

@@ -108,3 +108,41 @@ func TestARollbackPassesAWaitingGroupWhichALaterDeployThenCompletes(t *testing.T
 	s.install(later)
 	equal(t, "the database's generation", s.statusOf("db").Generation, 2)
 }
+
+func TestOnlyARemovalThatUndoesNothingLetsAGroupGoOn(t *testing.T) {
+	t.Parallel()
+	for undoes, want := range map[bool]uint64{false: 2, true: 1} {
+		s, members := newStack(t, 1, false), stack(2, "b")
+		s.deploy(members[0])
+		s.deploy(members[1])
+		s.send(message.Intent{App: web, Generation: 3, Remove: true, Ties: message.Ties{Undoes: undoes}})
+		s.Run(time.Hour)
+		equal(t, "the database's generation", s.statusOf("db").Generation, want)
+	}
+}
+
+func TestAGroupRevertsForTheGenerationInAMembersPlaceUnlessAnotherAppHasComeToNeedIt(t *testing.T) {
+	t.Parallel()
+	s, members, later, store := newStack(t, 1, false), stack(2, "b"), intent(3, "c"), intent(1, "store")
+	later.Spec.Needs, later.Spec.Env, later.Ties = members[2].Spec.Needs, map[string]string{"APP": "crash"}, members[2].Ties
+	store.App, store.Ties.Awaits = "store", spec.Needs{"db": 2}
+	for _, member := range []message.Intent{store, members[0], members[1], later} {
+		s.deploy(member)
+	}
+	s.Run(time.Hour)
+	equal(t, "the cause of the cache's revert", s.statusOf("cache").Cause, message.WithGroup)
+	equal(t, "the database", s.statusOf("db").State, message.Running)
+}
+
+func TestALostRecordFreesOnlyWhatHadRunOfItsTies(t *testing.T) {
+	t.Parallel()
+	for settled := uint64(1); settled <= 2; settled++ {
+		s := smallSite(t, 1, 1)
+		s.lostUnder(message.Floor{App: web, Generation: 2, Reported: settled, Settled: settled})
+		member := intent(2, "b")
+		member.Ties.Awaits = spec.Needs{"schema": 2}
+		s.deploy(member)
+		s.Run(time.Hour)
+		equal(t, "whether it has begun", s.statusOf(web).Generation == 2, settled == 2)
+	}
+}

@@ -21,7 +21,7 @@ func (c *Controller) touchUsers(used *tracked) {
 	}
 	for _, a := range c.sorted {
 		needs := slices.ContainsFunc(a.Record.Waiting, func(w message.Intent) bool { return len(w.Spec.Needs) > 0 || !w.Ties.IsZero() })
-		_, grouped := a.Record.Group[used.Name]
+		_, grouped := a.Record.Ties.Group[used.Name]
 		if needs || grouped || uses(a.Record.Version) || uses(a.Record.Good) {
 			c.touch(a)
 		}

@@ -96,7 +96,7 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 		return difference
 	}
 	difference.Targeted, difference.Newest = clusters, book.Latest(deploy.App)
-	prints, origins := g.fingerprints(deploy), map[uint64]ledger.Generation{}
+	prints, origins, halted := g.fingerprints(deploy), map[uint64]ledger.Generation{}, map[uint64]bool{}
 	for _, cluster := range clusters {
 		var step ledger.Step
 		skippable := false
@@ -107,7 +107,7 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 		origin, read := origins[step.Origin]
 		if !read {
 			origin, _ = book.Generation(deploy.App, step.Origin)
-			origins[step.Origin] = origin
+			origins[step.Origin], halted[step.Origin] = origin, origin.Change != 0 && book.HaltedByGroup(deploy.App, origin)
 		}
 		site, _ := book.Fleet().Cluster(cluster)
 		wanted := origin.SpecOn(cluster)
@@ -120,7 +120,7 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 		sameSettings := sameSecrets && step.Version == deploy.Version && (!deploy.Required || !skippable) &&
 			bytes.Equal(wire.Encode(wanted), wire.Encode(deploy.Spec.For(cluster, site.Labels)))
 		same := step.Origin != 0 && step.Settings == 0 && sameSettings && (sameRelease || sameCommit(checkouts{step.Release, release}))
-		if same && !noteReverted(book, book.Pair(cluster, deploy.App), &difference) {
+		if same && !noteReverted(book, book.Pair(cluster, deploy.App), halted[step.Origin], &difference) {
 			continue
 		}
 		if difference.Differing = append(difference.Differing, cluster); step.Action == api.Rollback || step.Action == api.Cancel {

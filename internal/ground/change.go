@@ -197,10 +197,11 @@ func (c *changing) rehearse() {
 }
 
 // noteReverted fills in a difference for a cluster where what is wanted is the same as the file, but was reverted with
-// its group. It reports whether the deploy should be sent again, since another of that group has been changed since.
-func noteReverted(book *ledger.Ledger, pair *ledger.Pair, difference *api.Difference) (again bool) {
+// its group, or is halted since it was on another. It reports whether the deploy
+// should be sent again, since another of that group has been changed since.
+func noteReverted(book *ledger.Ledger, pair *ledger.Pair, halted bool, difference *api.Difference) (again bool) {
 	step := pair.Newest()
-	if !pair.RevertedWithGroup(step) {
+	if !pair.RevertedWithGroup(step) && (!halted || !step.Queued || pair.Begun(step)) {
 		return false
 	}
 	if difference.RevertedWith == nil {

@@ -11,7 +11,7 @@ import (
 // StandsFor reports whether an intent is a generation that some group names, or a later one that takes its place there.
 // A removal does, so that the others go on without the app. Whatever runs older code does not.
 func StandsFor(intent message.Intent, member uint64) bool {
-	if intent.Generation < member || intent.Hotfix != nil || intent.LastGood {
+	if intent.Generation < member || intent.Hotfix != nil || intent.LastGood || intent.Ties.Undoes {
 		return false
 	}
 	return cmp.Or(intent.Origin, intent.Generation) >= member && !intent.Spec.Lacks.Has(member)
@@ -20,15 +20,17 @@ func StandsFor(intent message.Intent, member uint64) bool {
 // HasBegun reports whether a generation that StandsFor a member has begun, and has not been turned back to an older one.
 func (r *Record) HasBegun(member uint64) bool {
 	if r.Phase == Removing || r.Phase == Removed {
-		return r.Generation >= member
+		return r.Generation >= member && !r.Ties.Undoes
 	}
 	target := r.Target()
 	return target != nil && r.Phase != Held && r.TargetOrigin() >= member && !target.Spec.Lacks.Has(member)
 }
 
-// FailedAs reports whether a generation that some group names is the current one, and has failed. The crew reverts only the app that it names.
-func (r *Record) FailedAs(member uint64) bool {
-	return r.Generation == member && (r.Phase.TurnedBack() || r.Phase == Held) && r.Cause != message.ByCrew
+// FailedAs reports whether a generation that some group names has failed, or a later one that joined
+// the group in its place before it had run. The crew reverts only the app that it names.
+func (r *Record) FailedAs(member uint64, joined bool) bool {
+	inPlace := r.Generation == member || joined && r.Generation > member && r.GoodOrigin() < member
+	return inPlace && (r.Phase.TurnedBack() || r.Phase == Held) && r.Cause != message.ByCrew
 }
 
 // GroupFallback is the version that the failure of another app of its group returns this one to. It is nil if the app is

@@ -120,8 +120,8 @@ type Record struct {
 	// Origins is as in known.Begun.
 	Origins map[uint64]uint64 `cbor:"86,keyasint,omitempty"`
 
-	// Group is the current generation's, as in message.Ties.
-	Group spec.Needs `cbor:"290,keyasint,omitempty"`
+	// Ties are the current generation's.
+	Ties message.Ties `cbor:"291,keyasint,omitzero"`
 
 	Wave WaveTicket `cbor:"85,keyasint,omitzero"`
 
@@ -244,7 +244,7 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 	r.Waiting = r.Waiting[1:]
 	r.noteWave(intent, now)
 	r.noteOrigin(intent)
-	r.Group = intent.Ties.Group
+	r.Ties = intent.Ties
 	r.Generation, r.Intent, r.Note, r.Cause, r.Unlisted = intent.Generation, hash, "", 0, 0
 	r.Required, r.Rollback, r.Passed, r.Lost = intent.Required, intent.Rollback, false, nil
 	// After an override, the cluster may have forgotten a purge that the ground no longer

@@ -15,7 +15,7 @@ func (r *Record) Extend(value known.App) known.App {
 	news := Declared(r.Floor, 0)
 	news.Purge, news.Restart = max(news.Purge, r.Purged), r.Restart
 	news.Begun = known.Begun{
-		Generation: r.Generation, Intent: r.Intent, Version: r.Version, Required: r.Required, Rollback: r.Rollback, Group: r.Group,
+		Generation: r.Generation, Intent: r.Intent, Version: r.Version, Required: r.Required, Rollback: r.Rollback, Ties: r.Ties,
 		Remove: r.Phase == Removing || r.Phase == Removed, Former: r.Former, Left: r.Left, NeverGood: r.NeverGood, Origins: r.Origins, Restored: r.Restored,
 		Spared: r.Spared.Good, SparedProven: r.Spared.Proven,
 	}
@@ -102,7 +102,7 @@ func (r *Record) Learn(value known.App, now int64) bool {
 	}
 	if begun.Generation != r.Generation || begun.Intent != r.Intent {
 		r.noteOutside(begun.Generation)
-		r.Group = begun.Group
+		r.Ties = begun.Ties
 		r.Spared, r.Restored = Spared{}, begun.Restored
 		if r.Cause = 0; r.NeverGood != begun.NeverGood {
 			r.NeverGood, r.Dropped = begun.NeverGood, DroppedSchedule{Until: now}

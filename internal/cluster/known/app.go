@@ -82,8 +82,8 @@ type Begun struct {
 	// Spared is the last good version in Kubernetes, if this generation removes it, and SparedProven the generation that proved it.
 	Spared       *order.Version `cbor:"360,keyasint,omitempty"`
 	SparedProven uint64         `cbor:"361,keyasint,omitempty"`
-	// Group is as in message.Ties.
-	Group map[string]uint64 `cbor:"290,keyasint,omitempty"`
+	// Ties are its intent's.
+	Ties message.Ties `cbor:"291,keyasint,omitzero"`
 }
 
 // Restored is a version that is good again, since the removal that followed it was called off in Kubernetes.

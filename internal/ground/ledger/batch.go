@@ -72,13 +72,18 @@ type membership struct {
 	awaited []string
 	// prunes is set for a removal that no other app may be left needing.
 	prunes bool
+	// undoes is set if the batch takes another back.
+	undoes bool
+	// changes has every app of the batch.
+	changes map[string]bool
 }
 
 // Join gives a batch's submissions their parts in it, for Rehearse or to be saved.
 func (l *Ledger) Join(batch Batch, now int64) []Submit {
 	submits, position, numbers := slices.Clone(batch.Submits), map[string]int{}, map[string]uint64{}
-	deployed := map[string][]int{}
+	deployed, changes := map[string][]int{}, map[string]bool{}
 	for i, submit := range submits {
+		changes[submit.Submission.App] = true
 		if submission := submit.Submission; submission.Action == api.Deploy && submission.App != spec.SelfApp {
 			parts, _ := l.generations(submit, now)
 			position[submission.App], numbers[submission.App] = i, l.nextGeneration(submission.App)+uint64(len(parts))-1
@@ -90,7 +95,7 @@ func (l *Ledger) Join(batch Batch, now int64) []Submit {
 	}
 	for i, submit := range submits {
 		awaited := slices.DeleteFunc(slices.Clone(submit.Described), func(app string) bool { return position[app] > i })
-		submits[i].member = membership{l.NextBatch(), map[string]spec.Needs{}, awaited, batch.Undoes == 0 && submit.Submission.Action == api.Remove}
+		submits[i].member = membership{l.NextBatch(), map[string]spec.Needs{}, awaited, batch.Undoes == 0 && submit.Submission.Action == api.Remove, batch.Undoes != 0, changes}
 	}
 	for cluster, members := range deployed {
 		for app, group := range groupsOf(submits, members, numbers) {
@@ -126,20 +131,62 @@ func groupsOf(submits []Submit, members []int, numbers map[string]uint64) map[st
 }
 
 // ties are those of a deploy that is about to join the pair. The apps that it needs have been saved before it.
+// It keeps what is still open of the last deploy's, unless it was made by hand and with no hotfix.
 func (l *Ledger) ties(pair *Pair, submit Submit) (ties message.Ties) {
-	if submit.member.change == 0 || !l.TakesTies(pair.Cluster) {
+	if submit.member.change == 0 && submit.Submission.Hotfix == nil || !l.TakesTies(pair.Cluster) {
 		return ties
 	}
+	last := l.lastTies(pair)
 	if ties.Group = maps.Clone(submit.member.groups[pair.Cluster]); ties.Group != nil {
 		delete(ties.Group, pair.App)
 	}
-	for _, app := range submit.member.awaited {
+	for _, app := range slices.Sorted(maps.Keys(last.Group)) {
 		other := l.Pair(pair.Cluster, app)
-		if written, needed := submit.Submission.Spec.Needs[app]; needed && other != nil && other.Newest().Origin > written {
+		if other != nil && other.waitingTies().Group[pair.App] != 0 && len(ties.Group) < api.MaxGroup-1 && !submit.member.changes[app] {
+			ties.Group = ties.Group.AtLeast(spec.Needs{app: other.Newest().Generation})
+		}
+	}
+	for _, app := range slices.Sorted(maps.Keys(submit.Submission.Spec.Needs)) {
+		other := l.Pair(pair.Cluster, app)
+		if other == nil || other.Newest().Origin <= submit.Submission.Spec.Needs[app] {
+			continue
+		}
+		kept := last.Awaits[app] != 0 && !slices.Contains(submit.Described, app) && !other.Provides(last.Awaits[app])
+		if (kept || slices.Contains(submit.member.awaited, app)) && !l.awaits(other, pair.App, map[string]bool{}) {
 			ties.Awaits = ties.Awaits.AtLeast(spec.Needs{app: other.Newest().Origin})
 		}
 	}
 	return ties
+}
+
+// lastTies are those of the pair's latest deploy.
+func (l *Ledger) lastTies(pair *Pair) message.Ties {
+	if len(pair.Steps) == 0 {
+		return message.Ties{}
+	}
+	for step := range l.past(pair) {
+		if step.Action == api.Deploy && step.Hotfix == nil {
+			return step.Ties
+		}
+	}
+	return message.Ties{}
+}
+
+// waitingTies are those of the newest step, unless that is known to have begun.
+func (p *Pair) waitingTies() message.Ties {
+	if p.Begun(p.Newest()) {
+		return message.Ties{}
+	}
+	return p.Newest().Ties
+}
+
+// awaits reports whether the pair waits for an app, or for one of a group's worth of others that does.
+func (l *Ledger) awaits(pair *Pair, app string, seen map[string]bool) bool {
+	seen[pair.App] = true
+	return slices.ContainsFunc(slices.Sorted(maps.Keys(pair.waitingTies().Awaits)), func(next string) bool {
+		other := l.Pair(pair.Cluster, next)
+		return next == app || other != nil && !seen[next] && len(seen) < api.MaxGroup && l.awaits(other, app, seen)
+	})
 }
 
 // retie follows a change that has put back an older release of an app. The generations that wait for what that
@@ -262,7 +309,34 @@ func (l *Ledger) undoing(pair *Pair, generation Generation) (api.Action, *api.Er
 	case generation.Action == api.Deploy && !installed:
 		return api.Remove, nil
 	}
+	for _, app := range slices.Sorted(maps.Keys(origin.Spec.Needs)) {
+		if l.prunedJob(pair.Cluster, app, generation.Change) {
+			return "", api.Errorf(api.Conflict, "%s would wait for the job %s on %s, which change %d removed; deploy that first, which runs it again",
+				pair.App, app, pair.Cluster, generation.Change)
+		}
+	}
 	return api.Rollback, nil
+}
+
+// prunedJob reports whether an app is a job with no schedule, which a change has removed from a cluster.
+func (l *Ledger) prunedJob(cluster, app string, change uint64) bool {
+	pair := l.Pair(cluster, app)
+	if pair == nil || !pair.Newest().Removes() {
+		return false
+	}
+	removal, _ := l.Generation(app, pair.Newest().Generation)
+	before, _ := l.StepBefore(cluster, app, removal.Number)
+	origin, _ := l.Generation(app, before.Origin)
+	return removal.Change == change && origin.Spec.RunsOnce()
+}
+
+// HaltedByGroup reports whether a generation has been reverted with its group in one of its open waves, which halts the rest.
+func (l *Ledger) HaltedByGroup(app string, generation Generation) bool {
+	waves := generation.Waves
+	return waves != nil && slices.ContainsFunc(slices.Concat(waves.Clusters[:waves.Open]...), func(cluster string) bool {
+		step, known := l.Step(cluster, app, generation.Number)
+		return known && l.Pair(cluster, app) != nil && l.Pair(cluster, app).RevertedWithGroup(step)
+	})
 }
 
 // RevertedWithGroup reports whether a step has been turned back, or is being, only because another app of its group failed.

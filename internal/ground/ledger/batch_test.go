@@ -106,3 +106,37 @@ func BenchmarkAHotfixToEverySite(b *testing.B) {
 		w.Commit(b, ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{Submission: hotfix(member("app-01", version, w.Names).Submission)}})
 	}
 }
+
+func TestALaterDeployTakesAWaitingMembersPlace(t *testing.T) {
+	t.Parallel()
+	d := upgrading()
+	saved(t, change(d, member("db", 1, onA), member(lt.App, 3, onA, "db")), 1)
+	saved(t, change(d, member("db", 2, onA)), 2)
+	equal(t, "the database's group", d.Pair("a", "db").Newest().Ties.Group, spec.Needs{lt.App: 3})
+	alone, kept := member(lt.App, 4, onA, "db"), message.Ties{Awaits: spec.Needs{"db": 2}, Group: spec.Needs{"db": 2}}
+	alone.Described = nil
+	saved(t, change(d, alone), 3)
+	equal(t, "applied alone", newest(d, "a").Ties, kept)
+	saved(t, d.SubmitAs(lt.Admin, hotfix(alone.Submission), 1, 1), 6)
+	equal(t, "after a hotfix", newest(d, "a").Ties, kept)
+	saved(t, d.SubmitAs(lt.Admin, alone.Submission, 1, 1), 7)
+	equal(t, "deployed by hand", newest(d, "a").Ties.IsZero(), true)
+}
+
+func TestOneOfTwoAppsThatNeedEachOtherCanBeMended(t *testing.T) {
+	t.Parallel()
+	d := upgrading()
+	saved(t, change(d, member("db", 1, onA, lt.App), member(lt.App, 3, onA, "db")), 1)
+	saved(t, change(d, member("db", 2, onA, lt.App)), 2)
+	equal(t, "what it awaits", len(d.Pair("a", "db").Newest().Ties.Awaits), 0)
+}
+
+func TestAChangeThatPrunedANeededJobIsNotUndone(t *testing.T) {
+	t.Parallel()
+	d, job := lt.New(), member("schema", 1, onA)
+	job.Submission.Spec.Job = true
+	saved(t, change(d, job, member(lt.App, 1, onA, "schema")), 1)
+	saved(t, change(d, member(lt.App, 2, onA), ledger.Submit{Submission: api.Submission{Action: api.Remove, App: "schema", Targets: lt.On("a")}}), 2)
+	_, refusal := d.Undoing(lt.Admin, api.Undo{Change: 2}, "")
+	refused(t, ledger.Result{Refusal: refusal}, api.Conflict, "would wait for the job schema")
+}

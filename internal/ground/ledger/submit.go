@@ -200,6 +200,8 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		}
 		origin = l.OriginOf(cluster, pair.App, step)
 		submit.Measure, step.Repeats = Measure{Size: step.Size}, l.rules().repeats(l, pair, step.Origin)
+	default:
+		step.Ties.Undoes = submit.member.undoes && len(l.lastTies(pair).Group) > 0
 	}
 	if refusal = l.checkRetreat(pair, step); refusal != nil {
 		return nil, 0, refusal
@@ -211,7 +213,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	if !submission.NotBefore.IsZero() {
 		step.NotBefore = submission.NotBefore.Unix()
 	}
-	step.Team, step.Needs = origin.Spec.Team, len(origin.Spec.Needs) > 0 && !step.LastGood || !step.Ties.IsZero()
+	step.Team, step.Needs = origin.Spec.Team, len(origin.Spec.Needs) > 0 && !step.LastGood || !step.Ties.IsZero() && !step.Ties.Undoes
 	if step.Origin != 0 {
 		step.Version = origin.Version
 	}

@@ -91,10 +91,15 @@ func (h *history) checkHotfixes(deploys []*scenario.Op) {
 			continue
 		}
 		// Any since the last that had surely settled may have been running.
-		oldest := 0
+		oldest, prior := 0, 0
 		for at, earlier := range h.intents[:i] {
 			if sure := earlier.outcome == record.Running && earlier.full < in.began; earlier.version >= 0 && (sure || at > 0 && code(earlier.version) < oldest) {
+				if sure {
+					prior = oldest
+				}
 				oldest = code(earlier.version)
+			} else if earlier.op.Kind == scenario.Rollback && earlier.version == unchosen { // it may have given way before it started anything
+				oldest = min(oldest, prior)
 			}
 		}
 		if code(in.version) < oldest && !h.site.mayHaveReformed(0, in.began) {

@@ -21,8 +21,8 @@ type hotfixFlags struct {
 	builtOn uint64
 }
 
-// Lets an urgent change pass an upgrade that is on its way, which cut the simulated p99 of urgent lateness from hours to
-// minutes. Off because the cluster then runs a pairing of release and settings that nobody has tested, and rolls out
+// Lets an urgent change pass an upgrade that is on its way, which cut the simulated mean of urgent lateness by a third to
+// a half. Off because the cluster then runs a pairing of release and settings that nobody has tested, and rolls out
 // twice; use it when the forecast offers it. See journal/hotfix.md.
 func (h *hotfixFlags) bind(command *cobra.Command, usage string) {
 	command.Flags().StringVar(&h.value, "hotfix", "", usage)

@@ -9,7 +9,9 @@ type Ties struct {
 	// Group has the generation of each other app that changed with it, and is joined to it by needs, in either
 	// direction. None begins until all have arrived. If one fails, the others are reverted, or do not begin.
 	Group spec.Needs `cbor:"2,keyasint,omitempty"`
+	// Undoes marks a removal that takes a change back. Unlike any other, it does not let the rest of the app's group go on.
+	Undoes bool `cbor:"3,keyasint,omitempty"`
 }
 
 // IsZero reports whether there are none.
-func (t Ties) IsZero() bool { return len(t.Awaits)+len(t.Group) == 0 }
+func (t Ties) IsZero() bool { return len(t.Awaits)+len(t.Group) == 0 && !t.Undoes }
