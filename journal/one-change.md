@@ -31,7 +31,7 @@ A shared probation needed no code: a member that has passed its own is still rev
 
 ## What a tester found
 The lab's changes have two apps and one commit, and all of these needed a second commit or a loss:
-- **A wipe started the app of a failed migration.** Ties were void up to the newest generation that was saved. They now are only up to the newest that had settled.
+- **A wipe started the app of a failed migration.** Ties were void up to the newest generation that was saved. What it awaits now binds above the newest that had settled. The wait for arrivals stays void, since the app would be down meanwhile.
 - **Undoing a change ran its migration on the later waves,** since the removal of the new app stood for it. Pausing the job was considered, but the pause could arrive after the removal, and the next commit would have had to lift it. The removal is marked instead.
 - **A fix never reached the later waves.** The reverted member was sent again only to the canary.
 - **A generation in a member's place had no group of its own,** so it began early and reverted nobody. It now inherits the members that are not known to have begun.

@@ -20,6 +20,7 @@ func (c *Controller) tiedUp(a *tracked, r *app.Record, intent message.Intent) (r
 	case ties.IsZero(), intent.Generation <= max(r.Floor.Settled, r.Generation):
 	case !c.view(a).NeedsMet(spec.App{Needs: ties.Awaits}):
 		return message.ForNeed, true
+	case intent.Generation <= r.Floor.Generation: // nothing older may start after that loss, so the app would be down while it waited
 	case !c.groupReady(ties.Group, map[memberOf]bool{{a.Name, intent.Generation}: true}):
 		return message.ForGroup, true
 	}
