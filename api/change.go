@@ -133,6 +133,9 @@ func (c *Client) SaveChange(ctx context.Context, change Change) (SavedChange, er
 	change.RequestID = cmp.Or(change.RequestID, rand.Text())
 	patient := *c
 	patient.patience += time.Duration(len(change.Members)) * eachMember
+	if change.Undo != nil { // only the ground knows its members
+		patient.patience += MaxChangeApps * eachMember
+	}
 	return call[SavedChange](ctx, &patient, http.MethodPost, "/v1/changes", change)
 }
 

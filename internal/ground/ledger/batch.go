@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -234,6 +235,33 @@ func (l *Ledger) checkPruned(caller api.Caller, submits []Submit) *api.Error {
 					user = other.App
 				}
 				return api.Errorf(api.Conflict, "%s needs %s on %s, so it is not pruned; drop that need, or use `lodestar remove`", user, removed, cluster)
+			}
+		}
+	}
+	return nil
+}
+
+// checkGroupWaves refuses a batch that has given two apps of a group their waves in opposite orders. Each canary would wait for the other.
+func (l *Ledger) checkGroupWaves(submits []Submit) *api.Error {
+	waves := map[string]*Waves{}
+	for _, submit := range submits {
+		if app := submit.Submission.App; len(submit.member.groups) > 0 {
+			generation, _ := l.Generation(app, l.Latest(app))
+			waves[app] = generation.Waves
+		}
+	}
+	for _, submit := range submits {
+		// latest has each other app's last wave among the clusters so far, and earlier that among this one's earlier waves.
+		app, latest := submit.Submission.App, map[string]int{}
+		for _, wave := range cmp.Or(waves[app], &Waves{}).Clusters {
+			earlier := maps.Clone(latest)
+			for _, cluster := range wave {
+				for _, other := range slices.Sorted(maps.Keys(submit.member.groups[cluster])) {
+					number := waves[other].Of(cluster)
+					if latest[other] = max(latest[other], number); number < earlier[other] {
+						return api.Errorf(api.Invalid, "%s and %s begin together, but their waves are in opposite orders, so neither could begin on %s; give them the same waves", app, other, cluster)
+					}
+				}
 			}
 		}
 	}

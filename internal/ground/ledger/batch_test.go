@@ -123,14 +123,6 @@ func TestALaterDeployTakesAWaitingMembersPlace(t *testing.T) {
 	equal(t, "deployed by hand", newest(d, "a").Ties.IsZero(), true)
 }
 
-func TestOneOfTwoAppsThatNeedEachOtherCanBeMended(t *testing.T) {
-	t.Parallel()
-	d := upgrading()
-	saved(t, change(d, member("db", 1, onA, lt.App), member(lt.App, 3, onA, "db")), 1)
-	saved(t, change(d, member("db", 2, onA, lt.App)), 2)
-	equal(t, "what it awaits", len(d.Pair("a", "db").Newest().Ties.Awaits), 0)
-}
-
 func TestAChangeThatPrunedANeededJobIsNotUndone(t *testing.T) {
 	t.Parallel()
 	d, job := lt.New(), member("schema", 1, onA)

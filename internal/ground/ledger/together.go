@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -39,7 +40,7 @@ func (u *update) submit(submits []Submit, drafted func(app string, draft Draft))
 			u.claimDeployed(submit.Submission)
 			numbers = append(numbers, u.apps[submit.Submission.App].Newest)
 		}
-		return u.checkPruned(*u.Caller, submits)
+		return cmp.Or(u.checkPruned(*u.Caller, submits), u.checkGroupWaves(submits))
 	})
 	return numbers, refusal
 }
