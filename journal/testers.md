@@ -298,7 +298,9 @@ At a011e122, 42 stories on real processes at 20 times the speed. Each release lo
 | Undoing a commit that pruned a migration waited for ever | The job is not brought back, and the old app needs it |
 | A rollback to a generation that still waits for its migration waits too | It keeps the ties; that is safe, but the page says otherwise |
 | Pruning the failed member does not send the reverted one again in that commit | Removals are not counted as changes of the group |
-| Apps that need each other cannot be mended alone; opposite waves never begin | Both are in the known issues |
+| Apps that need each other cannot be mended alone; opposite waves never begin | The mended one awaits the one that waits for it; nothing compares a group's waves |
+
+The first seven were played again with the author's fixes, and no longer show. A wiped site now keeps such an app down while it waits, and the undoing of a pruned migration is refused.
 
 Mended here: `wait --change` named whichever failure it saw first, often the blameless one; a need that a revert's release meets was said to block; status spoke of "generation 0"; and a 2.0 site ignored `needs: [schema]` with no warning.
 
