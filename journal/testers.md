@@ -309,3 +309,13 @@ These held: a failed migration and its fix, with and without waves; a git revert
 One run each, with three replicas and the command on four cores of a machine under a load of 80 to 330. 200 apps on 50 clusters took 12.5 s to install, 22.6 s to upgrade in waves, 17.1 s to undo and 0.4 s unchanged.
 On 200 clusters they took 43.5 s to install, 89.2 s to upgrade and 1.6 s unchanged. The slowest `history` meanwhile took 3.0 s and 7.1 s.
 There, undoing one of the commit's four changes exited 1 after 30 s, with a request id to repeat: an undo lists no members, so the client allows it no extra time.
+
+## Sending ahead, and patches of programs
+At 329738a6, tried by someone other than their authors. Nothing was lost.
+
+Sending ahead held through restarts of the ground and the controllers, a wiped relay, wiped controllers, a failed canary, `sendAhead: never`, a removal and a rollback. Two forecasts were wrong, and went to the author:
+
+- A dry run counted 3.15 MB that had all arrived ahead. The deploy itself said 0.
+- After six upgrades and a purge, a fresh install of 7.3 MB was forecast at 26.2 MB, the sum of all the patches so far.
+
+`patch make` and `patch apply` gave the exact files for 473 pairs: a C program, Go programs for amd64 and arm64, and those cut short or with wild values in their headers and tables, on either side. Three deploys of such programs ran intact at level 3, and on a site of 2.0 under this ground. Quotas, metered links and roles were not tried, nor any program over 3 MB.
