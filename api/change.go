@@ -67,6 +67,8 @@ type ChangeRecord struct {
 	Time    time.Time    `json:"time"`
 	Message string       `json:"message,omitempty"`
 	Apps    []ChangedApp `json:"apps"`
+	// Joined has the waiting generations of earlier changes whose groups it joined, each with the clusters where it did.
+	Joined []ChangedApp `json:"joined,omitempty"`
 }
 
 // ChangedApp is one generation of a change, and what came of it.
@@ -144,7 +146,8 @@ func (c *Client) Change(ctx context.Context, number uint64) (ChangeRecord, error
 	return get[ChangeRecord](ctx, c, "/v1/changes", url.Values{"change": {strconv.FormatUint(number, 10)}})
 }
 
-// WaitChange is Wait for each generation of a change. It ends at the first that fails, since those that need it would wait for ever.
+// WaitChange is Wait for each generation of a change, and each that it has joined.
+// It ends at the first that fails, since those that need it would wait for ever.
 func (c *Client) WaitChange(ctx context.Context, number uint64, targets Targets) ([]Status, error) {
 	const atOnce = 2 * MaxGroup
 	record, err := c.Change(ctx, number)
@@ -159,7 +162,7 @@ func (c *Client) WaitChange(ctx context.Context, number uint64, targets Targets)
 	for _, cluster := range picked {
 		chosen[cluster.Name] = true
 	}
-	members := slices.DeleteFunc(record.Apps, func(member ChangedApp) bool {
+	members := slices.DeleteFunc(slices.Concat(record.Apps, record.Joined), func(member ChangedApp) bool {
 		return !targets.IsZero() && !slices.ContainsFunc(member.Clusters, func(o Outcome) bool { return chosen[o.Name] })
 	})
 	if len(members) == 0 {
@@ -170,8 +173,9 @@ func (c *Client) WaitChange(ctx context.Context, number uint64, targets Targets)
 	waits.SetLimit(atOnce)
 	for i, member := range members {
 		query := Query{App: member.App, Targets: Targets{Labels: targets.Labels}}
+		joined := slices.ContainsFunc(record.Joined, func(j ChangedApp) bool { return j.App == member.App })
 		for _, outcome := range member.Clusters {
-			if chosen[outcome.Name] && len(targets.Clusters) > 0 {
+			if chosen[outcome.Name] && (len(targets.Clusters) > 0 || joined) {
 				query.Targets.Clusters = append(query.Targets.Clusters, outcome.Name)
 			}
 		}
@@ -191,7 +195,7 @@ func (c *Client) WaitChange(ctx context.Context, number uint64, targets Targets)
 func (c *Client) failedTogether(ctx context.Context, number uint64, chosen map[string]bool) error {
 	record, _ := c.Change(ctx, number) // without an answer, the first will do
 	var apps []string
-	for _, member := range record.Apps {
+	for _, member := range slices.Concat(record.Apps, record.Joined) {
 		if at := slices.IndexFunc(member.Clusters, func(o Outcome) bool { return chosen[o.Name] && o.State == StateFailed }); at >= 0 {
 			apps = append(apps, fmt.Sprintf("generation %d of %s failed on %s", member.Generation.Generation, member.App, member.Clusters[at].Name))
 		}

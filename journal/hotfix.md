@@ -45,6 +45,6 @@ Drafting both purely was considered: every rule that reads a generation, a step 
 | `rush` | 0.93 (0.5) | 0.68 (0.25) | 1.01 (1.0) |
 
 The goals came from a model that gave each urgent change to a twin of its app. In 20 other draws of `day-small`, the pairs that stayed late waited behind a required generation, had too many bytes of their own, or had an intent that missed the trunk's window. A twin has no required generation before it.
-With a routine second generation those draws gained nothing: 17 of 677 urgent pairs were late, against 14 with no hotfix and 8 with an urgent second. That was before the planner stopped skipping fixes. The misses of the other shapes were not traced.
+The ratios are for an urgent second generation. With a routine one, `day-small` has 0.60 and 0.62. The misses of the other shapes were not traced, and `deep-ops` was not measured.
 
-Three of the 160 draws broke my rule that a hotfix brings no older code. In each, a rollback's hotfix came just before. In the one whose log I read, it gave way to the next hotfix after 11 ms, so that nothing recorded it. The rule now allows the release before for that.
+Three of the 160 draws with an urgent second broke my rule that a hotfix brings no older code. In each, a rollback's hotfix came just before. In the one whose log I read, it gave way to the next hotfix after 11 ms, so that nothing recorded it. The rule now allows the release before for that.

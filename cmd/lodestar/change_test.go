@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -49,4 +50,38 @@ func TestACommitIsSavedAwaitedAndUndoneAsOneChange(t *testing.T) {
 	b.sees("These were saved together", "db")
 	b.confirm("Roll back the change")
 	s.run("audit", 0, "in change 4")
+}
+
+func TestALaterCommitSharesTheFateOfTheGroupThatItJoins(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	s.startMoon()
+	describe := func(app, mode, hook, needs string) {
+		writeApplied(t, dir, app, "{clusters: [moon]}", "  "+neverLate+"\n  env: {MODE: "+mode+"}\n  hooks: {beforeRollout: ['"+hook+"']}\n  needs: ["+needs+"]\n")
+	}
+	describe("db", "one", "true", "")
+	s.run("apply -f "+dir, 0)
+	s.run("wait --change 1", 0)
+	describe("db", "two", "false", "")
+	describe("api", "two", "false", "db")
+	s.run("apply -f "+dir, 0)
+	s.run("wait --change 2", 4, "of db failed")
+	describe("db", "three", "true", "")
+	s.run("apply -f "+dir, 0, "Change 3: db.")
+	s.run("wait --change 3", 4, "of api failed")
+	eventually(t, "the revert", func() bool { return strings.Contains(s.run("status db", 0), "failed") })
+	must(0, os.Remove(filepath.Join(dir, "api.yaml")))
+	s.run("apply --prune -f "+dir, 0, "Change 4: db,api.")
+	s.run("wait --change 4", 0)
+}
+
+func TestAJobOfAnUndoneChangeIsShownToWait(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	writeApplied(t, dir, "api", "{clusters: [mars]}", "  needs: [schema]\n")
+	write(t, filepath.Join(dir, "sql", "up"), "")
+	write(t, filepath.Join(dir, "schema.yaml"), "kind: Job\nmetadata: {name: schema}\nspec: {artifact: sql, command: [sh], targets: {clusters: [mars]}}\n")
+	s.run("apply -f "+dir, 0)
+	s.run("rollback --change 1", 0)
+	s.run("explain schema", 0, "api, which was rolled back there")
 }

@@ -83,7 +83,7 @@ func (c *Controller) followGroup(a *tracked) bool {
 			return false
 		}
 	}
-	note := fmt.Sprintf("generation %d of %s, which changed with it, has failed", a.Record.Ties.Group[culprit], culprit)
+	note := fmt.Sprintf("generation %d of %s, which changed with it, has failed", c.apps[culprit].Record.Generation, culprit)
 	c.change(a, func(r *app.Record) { r.RevertWithGroup(note, c.now()) })
 	return true
 }

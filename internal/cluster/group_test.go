@@ -1,10 +1,13 @@
 package cluster
 
 import (
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -131,6 +134,7 @@ func TestAGroupRevertsForTheGenerationInAMembersPlaceUnlessAnotherAppHasComeToNe
 	}
 	s.Run(time.Hour)
 	equal(t, "the cause of the cache's revert", s.statusOf("cache").Cause, message.WithGroup)
+	contains(t, fmt.Sprint(s.statusOf("cache").Outcomes), "generation 3 of web")
 	equal(t, "the database", s.statusOf("db").State, message.Running)
 }
 
@@ -145,4 +149,21 @@ func TestALostRecordFreesOnlyWhatHadRunOfItsTies(t *testing.T) {
 		s.Run(time.Hour)
 		equal(t, "whether it has begun", s.statusOf(web).Generation == 2, settled == 2)
 	}
+}
+
+func TestKnownBugAnAppThatAwaitsAFailedJobRestartsAfterALoss(t *testing.T) {
+	t.Parallel()
+	s, member := smallSite(t, 1, 1), intent(2, "b")
+	s.lostUnder(message.Floor{App: web, Generation: 2, Reported: 1, Settled: 1, Good: new(intent(1, "a"))})
+	member.Ties.Awaits = spec.Needs{"schema": 2}
+	s.deploy(intent(1, "a"))
+	s.deploy(member)
+	s.Run(time.Hour)
+	equal(t, "whether it asks for an operator", s.status().Stuck, true)
+	knownbug.Shows(t, func() error {
+		if s.status().Healthy == 0 {
+			return errors.New("it is down, although generation 2 can never have begun")
+		}
+		return nil
+	})
 }

@@ -24,7 +24,39 @@ func (v View) Change(number uint64) (api.ChangeRecord, error) {
 	if len(record.Apps) == 0 {
 		return api.ChangeRecord{}, api.Errorf(api.NotFound, "there is no change %d", number)
 	}
+	record.Joined = v.joined(saved)
 	return record, nil
+}
+
+// joined is a change's api.ChangeRecord.Joined.
+func (v View) joined(saved ledger.SavedBatch) (apps []api.ChangedApp) {
+	own, clusters := map[string]bool{}, map[ledger.Rollout]map[string]bool{}
+	for _, member := range saved.Members {
+		own[member.App] = true
+	}
+	var others []ledger.Rollout
+	for _, member := range saved.Members {
+		generation, _ := v.Ledger.Generation(member.App, member.Generation)
+		for _, cluster := range generation.Clusters {
+			step, _ := v.Ledger.Step(cluster, member.App, member.Generation)
+			for _, app := range slices.DeleteFunc(slices.Sorted(maps.Keys(step.Ties.Group)), func(app string) bool { return own[app] }) {
+				other := ledger.Rollout{App: app, Generation: step.Ties.Group[app]}
+				if clusters[other] == nil {
+					clusters[other], others = map[string]bool{}, append(others, other)
+				}
+				clusters[other][cluster] = true
+			}
+		}
+	}
+	for _, other := range others {
+		generation, _ := v.Ledger.Generation(other.App, other.Generation)
+		entry, _ := v.generation(other.App, generation)
+		entry.Clusters = slices.DeleteFunc(slices.Clone(entry.Clusters), func(o api.Outcome) bool { return !clusters[other][o.Name] })
+		if len(entry.Clusters) > 0 {
+			apps = append(apps, api.ChangedApp{App: other.App, Generation: entry})
+		}
+	}
+	return apps
 }
 
 // groupOf names the other apps of a step's group that the caller may see.
@@ -50,7 +82,7 @@ func (v View) groupWait(pair *ledger.Pair, step ledger.Step) (longest obstacle) 
 			wait.reason = fmt.Sprintf(WaitsForGroup+"%d of %s, which %s", member, name, why)
 		}
 		switch {
-		case newest.Removes(), other.Provides(member):
+		case newest.Removes() && !newest.Ties.Undoes, other.Provides(member):
 			continue
 		case !newest.Meets(member):
 			because("was rolled back there")

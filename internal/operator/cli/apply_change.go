@@ -24,12 +24,12 @@ import (
 
 // saveTogether saves what differs, and what is pruned, as one change. results is nil if nothing was saved.
 func (a *applier) saveTogether(ctx context.Context, set apply.Set, changes []*change) (results []applied, claims []api.Claim, failures []error) {
-	carryReverted(changes)
 	var removals []api.Member
 	claims = a.tidy(set, changes, func(removal api.Submission) bool {
 		removals = append(removals, api.Member{Submission: removal})
 		return true
 	})
+	carryReverted(changes, removals)
 	saved, failures := a.send(ctx, changes, removals)
 	if len(saved) == 0 && len(failures) > 0 {
 		if api.KindOf(failures[0]) == api.Conflict && a.savedMeanwhile(ctx, changes) {
@@ -70,9 +70,14 @@ func (a *applier) saveTogether(ctx context.Context, set apply.Set, changes []*ch
 	return results, claims, failures
 }
 
-// carryReverted sends an app again where it was reverted with its group, if another of that group is being changed there.
-func carryReverted(changes []*change) {
+// carryReverted sends an app again where it was reverted with its group, if another of that group is being changed or removed there.
+func carryReverted(changes []*change, removals []api.Member) {
 	differs := map[[2]string]bool{}
+	for _, removal := range removals {
+		for _, cluster := range removal.Submission.Targets.Clusters {
+			differs[[2]string{removal.Submission.App, cluster}] = true
+		}
+	}
 	for _, c := range changes {
 		for _, cluster := range c.Differing {
 			differs[[2]string{c.App, cluster}] = true
