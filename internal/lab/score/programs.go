@@ -258,6 +258,19 @@ func (p Programs) forgotten(o Outcome) bool {
 	}))
 }
 
+// judgedAgain reports whether a site's only controller lost a success before the ground had heard of
+// it, and then failed the upgrade for the trial of an agent that was out of reach the first time.
+func (p Programs) judgedAgain(o Outcome) bool {
+	failed := slices.ContainsFunc(p.Outcomes, func(later Outcome) bool {
+		return later.Site == o.Site && later.Generation == o.Generation && later.Failed && later.At > o.At &&
+			p.tried(o.Site, later.At, func(t Trial) bool { return t.Generation == o.Generation && t.Failed && t.Node.Role == scenario.Machine })
+	})
+	return failed && slices.ContainsFunc(p.Faults, func(f scenario.Fault) bool {
+		return f.Target == scenario.Target{Role: scenario.Controller, Site: o.Site} && losesDisk(f) && f.At < min(o.At, p.AloneUntil[o.Site]) &&
+			p.tried(o.Site, f.At, func(t Trial) bool { return t.Generation == o.Generation && t.Proved })
+	})
+}
+
 // good reports whether a version can have settled as running on a site.
 func (p Programs) good(site string, version int) bool {
 	return p.tried(site, p.End, func(t Trial) bool { return t.Proved && t.Version == version })
@@ -268,7 +281,7 @@ func (p Programs) unfinishedOn(site string, nodes []Running) (problem string) {
 	for _, last = range p.sent(site) {
 		settled = false
 		for _, o := range p.Outcomes {
-			if o.Site != site || o.Generation != last.Generation {
+			if o.Site != site || o.Generation != last.Generation || p.judgedAgain(o) {
 				continue
 			}
 			if settled = true; !o.Failed && !p.forgotten(o) || last.Version == 0 {
