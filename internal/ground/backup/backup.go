@@ -5,6 +5,7 @@
 package backup
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"fmt"
@@ -24,14 +25,13 @@ import (
 type head struct {
 	media.Label
 	version replica.Version
-	// keys are the ground's.
-	keys message.PublicKeys
+	// fleet is the ground's exchange key, which is never replaced.
+	fleet [32]byte
 }
 
 // continues reports whether a backup has all that an earlier one had.
 func (h head) continues(earlier head) bool {
-	sameFleet := h.keys.Signing == earlier.keys.Signing || h.keys.Version > earlier.keys.Version
-	return sameFleet && h.version.Continues(earlier.version)
+	return h.fleet == earlier.fleet && h.version.Continues(earlier.version)
 }
 
 // Check reads a whole backup, and returns the label of its releases.
@@ -40,13 +40,25 @@ func Check(ctx context.Context, r io.Reader) (media.Label, error) {
 	return checked.Label, err
 }
 
+// Copy is Check, and writes what it reads. If that fails, the error is the writer's own.
+func Copy(ctx context.Context, to io.Writer, from io.Reader) (media.Label, error) {
+	copied, err := copyChecked(ctx, to, from)
+	return copied.Label, err
+}
+
+func copyChecked(ctx context.Context, to io.Writer, from io.Reader) (head, error) {
+	buffered := bufio.NewWriter(to) // which keeps its first error
+	h, err := check(ctx, io.TeeReader(from, buffered))
+	return h, cmp.Or(buffered.Flush(), err)
+}
+
 func check(ctx context.Context, r io.Reader) (h head, err error) {
 	state := sieve{}
 	if h.version, err = replica.RestoreVersion(state, r); err != nil {
 		return h, err
 	}
 	if charter, ok := ledger.CharterIn(state); ok {
-		h.keys = charter.Ground().Keys
+		h.fleet = charter.Ground().Keys.Exchange
 	}
 	if h.Label, _, err = media.Check(ctx, r, media.Any); err != nil {
 		return h, fmt.Errorf("the backup's releases: %w", err)

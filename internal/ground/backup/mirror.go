@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,23 @@ func (m Mirror) manifestPath(id digest.Sum) string { return m.path(releasesDir, 
 func (m Mirror) chunkPath(sum digest.Sum) string {
 	name := sum.String()
 	return m.path(storeDir, name[:2], name)
+}
+
+func (m Mirror) chunkDirs() (dirs []string) {
+	for first := range 256 {
+		dirs = append(dirs, filepath.Dir(m.chunkPath(digest.Sum{byte(first)})))
+	}
+	return dirs
+}
+
+// stamp changes when a manifest or a chunk comes or goes.
+func (m Mirror) stamp() (sum int64) {
+	for _, dir := range append(m.chunkDirs(), m.path(storeDir), m.path(releasesDir)) {
+		if info, err := os.Stat(dir); err == nil {
+			sum += info.ModTime().UnixNano()
+		}
+	}
+	return sum
 }
 
 func readChecked(path string, sum digest.Sum) ([]byte, error) {
@@ -138,12 +156,23 @@ func (m Mirror) Restore(ctx context.Context, into Target) error {
 	defer file.Close()
 	reader, writer := io.Pipe()
 	defer reader.Close()
-	return into.load(file, func(listed *media.Reader) (*media.Reader, error) {
+	unread := make(chan error, 1)
+	err = into.load(file, func(listed *media.Reader) (*media.Reader, error) {
 		if len(listed.Releases) > 0 {
 			return listed, nil // somebody has put a whole backup there
 		}
 		held, _ := m.holds(listed.Label)
-		go func() { writer.CloseWithError(media.Write(ctx, writer, media.Label{Releases: held}, m)) }()
+		go func() {
+			err := media.Write(ctx, writer, media.Label{Releases: held}, m)
+			unread <- err
+			writer.CloseWithError(err)
+		}()
 		return media.NewReader(reader)
 	})
+	select {
+	case cause := <-unread: // which names the file
+		return cmp.Or(cause, err)
+	default:
+		return err
+	}
 }

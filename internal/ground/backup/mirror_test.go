@@ -3,10 +3,12 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -145,5 +147,46 @@ func TestAMirrorKeepsWhatTheGroundHasLostAndDropsWhatItHasLetGo(t *testing.T) {
 		if summary != (Summary{Releases: 2, Lacking: 1}) || summary != must(m.Verify(t.Context())) || len(chunks) != want {
 			t.Errorf("it has %+v, in %d chunks and not %d", summary, len(chunks), want)
 		}
+	}
+}
+
+func TestAFollowerCopiesAgainWhatIsDeleted(t *testing.T) {
+	t.Parallel()
+	g, m := newGround(), Mirror(t.TempDir())
+	first := g.deploy("ab")
+	must(g.update(t, m, plenty))
+	u := must(m.Update())
+	defer u.Close()
+	for _, path := range []string{m.chunkPath(first.Chunks()[1].Sum), m.manifestPath(first.ID()), m.path(ledgerFile), m.path(storeDir)} {
+		must(0, os.Chtimes(filepath.Dir(path), time.Time{}, time.Now().Add(-time.Minute))) // a file system's clock is coarse
+		must(u.From(t.Context(), idle{g}))
+		must(0, os.RemoveAll(path))
+		must(u.From(t.Context(), idle{g}))
+		if _, err := m.Verify(t.Context()); err != nil {
+			t.Errorf("after deleting %s: %v", path, err)
+		}
+	}
+}
+
+// idle is a ground whose ledger never changes.
+type idle struct{ *ground }
+
+func (g idle) Ledger(ctx context.Context, since string) (io.ReadCloser, error) {
+	if since != "" {
+		return nil, nil
+	}
+	return g.ground.Ledger(ctx, since)
+}
+
+type fullDisk struct{}
+
+func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
+
+func TestAFullDiskIsNotTakenForABadBackup(t *testing.T) {
+	t.Parallel()
+	g := newGround()
+	g.left = plenty
+	if _, err := Copy(t.Context(), fullDisk{}, must(g.Ledger(t.Context(), ""))); !errors.Is(err, syscall.ENOSPC) {
+		t.Error(err)
 	}
 }

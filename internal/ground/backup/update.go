@@ -46,6 +46,8 @@ type Updater struct {
 	last *head
 	// This process has seen the files of the whole releases, and of the present chunks.
 	whole, present map[digest.Sum]bool
+	// stamp is the mirror's as of then.
+	stamp int64
 	// listed is when each release was last in a ledger.
 	listed map[digest.Sum]time.Time
 	swept  time.Time
@@ -110,12 +112,20 @@ func (u *Updater) From(ctx context.Context, source Source) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
+	if stamp := u.mirror.stamp(); stamp != u.stamp { // someone may have deleted a damaged file
+		u.stamp = stamp
+		clear(u.whole)
+		clear(u.present)
+	}
 	var summary Summary
 	for _, id := range next.Mirrored {
 		copied, err := u.fetchRelease(ctx, source, id)
 		if summary.Copied += copied; err != nil {
 			return summary, err
 		}
+	}
+	if summary.Copied > 0 { // its own writes are no reason to look at every chunk again
+		u.stamp = u.mirror.stamp()
 	}
 	if next != u.last {
 		if err := draft.Commit(ledgerFile); err != nil {
@@ -146,7 +156,7 @@ func cutOff(err error) error {
 func (u *Updater) fetchLedger(ctx context.Context, source Source, draft io.Writer) (*head, error) {
 	since := ""
 	// Another fleet may have the same version, so a process's first ledger comes whole.
-	if !u.swept.IsZero() && len(u.last.Absent) == 0 {
+	if _, err := os.Stat(u.mirror.path(ledgerFile)); err == nil && !u.swept.IsZero() && len(u.last.Absent) == 0 {
 		since = u.last.version.String()
 	}
 	body, err := source.Ledger(ctx, since)
@@ -156,7 +166,7 @@ func (u *Updater) fetchLedger(ctx context.Context, source Source, draft io.Write
 		return u.last, nil
 	}
 	defer body.Close()
-	next, err := check(ctx, io.TeeReader(body, draft))
+	next, err := copyChecked(ctx, draft, body)
 	if err != nil {
 		return nil, cutOff(err)
 	}
@@ -241,14 +251,23 @@ func (u *Updater) fetchChunks(ctx context.Context, source Source, manifest *rele
 	return saving.Wait()
 }
 
+// save goes by way of a draft, so that a sweep deletes what a crash leaves of it.
 func save(path string, data []byte) error {
-	err := files.Replace(path, data, 0o600)
+	dir, name := filepath.Dir(path), filepath.Base(path)
+	draft, err := files.NewDraft(dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = files.MakeDir(filepath.Dir(path)); err == nil {
-			err = files.Replace(path, data, 0o600)
+		if err = files.MakeDir(dir); err == nil {
+			draft, err = files.NewDraft(dir)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	if _, err := draft.Write(data); err != nil {
+		return err
+	}
+	return draft.Commit(name)
 }
 
 // sweep deletes, once in keepFor, the releases that no recent ledger lists, and then the chunks of none.
@@ -273,8 +292,8 @@ func (u *Updater) sweep() error {
 			return nil // its chunks cannot be told from garbage
 		}
 	}
-	for first := range 256 {
-		if err := keepOnly(filepath.Dir(u.mirror.chunkPath(digest.Sum{byte(first)})), used); err != nil {
+	for _, dir := range u.mirror.chunkDirs() {
+		if err := keepOnly(dir, used); err != nil {
 			return err
 		}
 	}

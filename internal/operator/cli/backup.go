@@ -83,7 +83,7 @@ func pipeBackup(ctx context.Context, term *terminal, client *api.Client) error {
 		return exit.BadInput.Errorf("a backup is not text; send it to a file or a pipe")
 	}
 	err := client.Backup(ctx, func(stream io.Reader, from api.Replica) error {
-		label, err := backup.Check(ctx, io.TeeReader(stream, term.out))
+		label, err := backup.Copy(ctx, term.out, stream)
 		if err != nil {
 			return errors.New("what was written is not a whole backup: " + err.Error())
 		}
@@ -109,7 +109,7 @@ func saveBackup(ctx context.Context, path string, stream io.Reader, from api.Rep
 		return 0, err
 	}
 	defer draft.Discard()
-	label, err := backup.Check(ctx, io.TeeReader(stream, draft))
+	label, err := backup.Copy(ctx, draft, stream)
 	if _, local := errors.AsType[*fs.PathError](err); local {
 		return 0, err
 	} else if err != nil {
