@@ -119,10 +119,10 @@ func (p *placement) firstShown(match func(message.AppStatus) bool) time.Duration
 	return Never
 }
 
-// lastGood is the last generation that was shown running before some time, or nil.
+// lastGood is the last generation that was shown running before some time, or nil. One on probation displaces no other.
 func (p *placement) lastGood(t time.Duration) (good *intent) {
 	for _, look := range p.looks {
-		if s := look.app(p.app); look.From < t && s.State == message.Running {
+		if s := look.app(p.app); look.From < t && s.State == message.Running && (good == nil || !s.Probation.Open()) {
 			good = p.intent(s.Generation)
 		}
 	}
