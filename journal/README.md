@@ -47,6 +47,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Piles of waiting generations](piles.md)
 - [A cluster that is silent against the plan](outages.md)
 - [Packing the report](report-size.md)
+- [A logbook that comes unasked](logbook.md)
 - [A relay's speed, and its restart](relay-speed.md)
 - [Warnings at submission](warnings.md)
 - [Waves with no round trip](waves.md)
