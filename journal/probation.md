@@ -30,7 +30,7 @@ Each agent reduces its own samples to the values of the terms. So the leader kee
 - **"Rollbacks have none" was a hole.** With 7 on probation, 8 and then its rollback made 7 good untried. A rollback to a deploy that is newer than the last good one, and never passed, now has one.
 - An exit while the agent was down was never heard of. The shim's outcome is now passed on, for apps with the key.
 - The report first had only the seconds left. Two reports within one tick then had the same status and different times, and the ground's board kept the older end. Five of 80 drawn runs of this theme showed it. The report now has the end itself.
-- The checker took a generation on probation for the last good one, and so held a revert from four replicas to one to the availability of four. One of 120 runs of this theme showed it.
+- The checker took a generation on probation for the last good one, and so held a revert from four replicas to one to the availability of four. One of 120 runs of this theme showed it. It also expected a wave to open behind a canary whose `--to last-good` had chosen a release that leaks.
 - `status.Good` was going to name the fallback. `--release running` would then have downgraded a cluster on probation.
 
 ## Not built

@@ -133,8 +133,10 @@ func (p *placement) lastGood(t time.Duration) (good *intent) {
 // those saved since. The crew's revert can go further back.
 func (p *placement) mayBeInForce(t time.Duration) []*intent {
 	good, reverted := p.lastGood(t), len(p.given(t, Revert)) > 0
+	// If none was seen to pass, the fallback may be one that settled and was replaced between two looks.
+	nonePassed := p.firstShown(func(s message.AppStatus) bool { return s.State == message.Running && !s.Probation.Open() }) >= t
 	return only(p.intents, func(in *intent) bool {
-		return in.From <= t && (good == nil || reverted || in.Generation >= good.Generation)
+		return in.From <= t && (nonePassed || reverted || in.Generation >= good.Generation)
 	})
 }
 

@@ -149,9 +149,14 @@ const farOff = 500 * time.Hour
 func (p *placement) succeededOnCanaries(in *intent) bool {
 	overtaken := slices.ContainsFunc(p.log.Given, func(g *Given) bool { return g.App == p.app && g.Generation > in.Generation })
 	return !overtaken && !slices.ContainsFunc(in.Canaries[:in.wave-1], func(canary string) bool {
-		look, _ := newSite(p.log, canary).steadyLook(p.log.Now, p.log.Now)
+		there := newSite(p.log, canary).apps[p.app]
+		look, _ := there.steadyLook(p.log.Now, p.log.Now)
 		s := look.app(p.app)
-		works := in.origin == nil || in.origin.settings.works() && in.origin.settings.Program != Leaks && (in.Needed == 0 || s.Probation.Waits == "")
+		// It goes by what runs, since the cluster may have chosen that.
+		if last := len(there.processes) - 1; last >= 0 && there.settingsOf(there.processes[last]).Program == Leaks {
+			return true
+		}
+		works := in.origin == nil || in.origin.settings.works() && (in.Needed == 0 || s.Probation.Waits == "")
 		return s.Generation != in.Generation || s.State != message.Running && s.State != message.Removed || s.Healthy < s.Replicas || !works
 	})
 }
