@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/custody"
+	"lodestar/internal/protocol/message"
 )
 
 // aheadRig has a canary, 10, and another cluster, 11, that both run a.
@@ -126,5 +128,16 @@ func TestAClusterThatIsLeftBehindIsSentOnlySoMuch(t *testing.T) {
 	}
 	if ahead := r.planner.Ahead(11, "app"); len(ahead) != 1 || ahead[0].Bytes != mostAhead*mb || len(r.built) != 25 {
 		t.Errorf("it is sent %+v, after %d builds", ahead, len(r.built))
+	}
+}
+
+func TestAForecastLeavesOutWhatHasArrivedAhead(t *testing.T) {
+	r := newAheadRig(t)
+	r.try("b:routine")
+	r.planner.lookUp = func(contact.Node, message.Patch) custody.Progress { return custody.Progress{Lacking: mb} }
+	for name, bytes := range map[string][2]int64{"b": {11 * mb, mb}, "c": {12 * mb, 3 * mb}, "a fix of a": {1000, 1000}} {
+		if got := r.planner.Quote([]custody.Guess{{Cluster: 11, App: "app", Release: r.release(name), Bytes: bytes[0]}})[0].Bytes; got != bytes[1] {
+			t.Errorf("for %s, %d bytes are forecast, not %d", name, got, bytes[1])
+		}
 	}
 }

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"lodestar/internal/content/depot"
@@ -83,13 +82,13 @@ func (p *Planner) Quote(guesses []custody.Guess) (forecasts []Forecast) {
 	for _, guess := range guesses {
 		p.Finish(guess.Cluster)
 	}
-	for _, outlook := range p.node.Quote(p.atTheirEfforts(guesses)) {
+	for _, outlook := range p.node.Quote(p.atTheirEfforts(p.lessAhead(guesses))) {
 		forecasts = append(forecasts, forecastOf(outlook, true))
 	}
 	return forecasts
 }
 
-// atTheirEfforts scales guesses, which are of the best effort, to the one that each patch is likely to be made at.
+// atTheirEfforts scales guesses in place, from the best effort to the one that each patch is likely to be made at.
 func (p *Planner) atTheirEfforts(guesses []custody.Guess) []custody.Guess {
 	shared := func(guess custody.Guess) custody.Guess {
 		guess.Cluster = 0
@@ -99,7 +98,6 @@ func (p *Planner) atTheirEfforts(guesses []custody.Guess) []custody.Guess {
 	for _, guess := range guesses {
 		clusters[shared(guess)] = append(clusters[shared(guess)], guess.Cluster)
 	}
-	guesses = slices.Clone(guesses)
 	for i, guess := range guesses {
 		if guess.Bytes == 0 || guess.Changed <= guess.Bytes {
 			continue

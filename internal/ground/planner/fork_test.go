@@ -183,3 +183,11 @@ func TestTwoHotfixesWhoseWorkLooksSmallNeitherRecallNorHastenTheUpgrade(t *testi
 		}
 	}
 }
+
+func TestANewClusterIsNotSentAnOldInstallAndEveryPatchSince(t *testing.T) {
+	r := newRig(t, map[string]int64{"a>b": mb, "b>c": mb})
+	r.ship(r.demand(11, "", "a:routine b:routine c:routine"))
+	if got := r.ship(r.demand(10, "", "c:routine")); got != "routine [>c]" {
+		t.Errorf("shipped %q", got)
+	}
+}
