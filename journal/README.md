@@ -39,6 +39,10 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Yielding a contact that a job cannot use to finish](yielding.md)
 - [Searching over the order of booking](searching-the-order.md)
 - [Pieces of which there is no word](unanswered-pieces.md)
+- [The base that makes a release run soonest](soonest-base.md)
+- [After a planned absence](silent-windows.md)
+- [Sending ahead](sending-ahead.md)
+- [Lateness against its targets](lateness-table.md)
 - [Hedging on a full contact](hedging-ahead.md)
 - [Links that are dead for good](dead-links.md)
 - [Links that do not follow their plan](plan-as-forecast.md)

@@ -1,0 +1,20 @@
+# Lateness against its targets
+
+These are ratios of 3cd1d420 to release 2.0, with nominal costs, on seeds from 74001. Nothing was tuned on those. Each cell gives the result and then the target. [The figures](../docs/figures.md#lateness) have the minutes. Runs with hotfixes were scored from the simulator's `pairs.csv`, since the outside scorer knows only one generation for each op.
+
+| Shape | Draws | Urgent p99 with hotfixes | Urgent mean with hotfixes | Mean, unchanged | Urgent p99 and mean, unchanged |
+|---|--:|---|---|---|---|
+| `day-small` | 40 | 0.45 (0.05) | 0.55 (0.2) | 0.97 (0.97) | 0.99, 0.94 |
+| `ack-loss` | 20 | 0.65 (0.1) | 0.26 (0.15) | 1.05 (0.98) | 1.12, 1.15 |
+| `storm` | 16 | 0.56 (0.5) | 0.54 (0.4) | 0.97 (0.97) | 1.32, 1.04 |
+| `storm` | 20 | | | 0.96 (0.97) | 1.00, 1.03 |
+| `staged` | 40 | | | 0.80 (0.72) | 0.85, 0.70 |
+| `eclipse` | 40 | | | 0.39 (0.47) | 0.62 (0.35), 0.11 (0.12) |
+
+The sweep was stopped on an overloaded machine. So `rush`, `deep-ops`, half the draws of two shapes, and real costs were not measured. A later commit changed how a new pair's first install is chosen.
+
+## What is open
+- **Every target with hotfixes was missed.** Between 1.2% and 1.9% of urgent pairs still lose a window, and a p99 falls only once that is under 1%. [Their causes](soonest-base.md#who-is-still-late-with-a-hotfix) are mostly required generations. The draws that we worked on flattered it: on an earlier build, 20 of `ack-loss` from seed 73001 gave a p99 of 16 minutes, and 12 of `day-small` gave 9.
+- **`ack-loss` is worse with the ops unchanged.** Seed 74014 accounts for all of the mean's loss, and was not traced. The shape loses return windows whole, so [doubting a silent window](silent-windows.md) is the first suspect. To tell, replay that seed with `doubtSilentWindow` returning at once, and on 16eeec2.
+- **`eclipse`'s urgent p99.** Of six draws that we traced, three had a first install that needed two trunk windows, and two a last hop that closed as the trunk's bytes were arriving.
+- `storm`'s bulk p99 is 1.00 of 2.0's on 16 draws and 1.09 on 20, while its bulk mean is 0.95. So a rise of 11% is within what a few draws do.
