@@ -108,7 +108,9 @@ func (c *changing) prepareMember(i int, peers []string, done func(error)) {
 	member := c.Members[i]
 	take := func(submit ledger.Submit, err error) {
 		submit.Described = member.Described
-		c.batch.Submits[i] = submit
+		if c.batch.Submits[i] = submit; err != nil {
+			err = api.Errorf(api.KindOf(err), "%s: %v", member.Submission.App, err)
+		}
 		done(err)
 	}
 	if !c.DryRun {

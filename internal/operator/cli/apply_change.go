@@ -156,11 +156,21 @@ func (a *applier) send(ctx context.Context, changes []*change, removals []api.Me
 	for _, part := range parts {
 		answer, err := a.client.SaveChange(ctx, api.Change{Members: part, Message: a.message, DryRun: a.dryRun})
 		if err != nil {
-			return saved, []error{err}
+			return saved, []error{withFile(err, differing)}
 		}
 		saved = append(saved, answer)
 	}
 	return saved, nil
+}
+
+// withFile names the file of the app that the ground's error begins with, if it begins with one.
+func withFile(err error, changes []*change) error {
+	for _, c := range changes {
+		if strings.HasPrefix(err.Error(), c.App+": ") {
+			return fmt.Errorf("%s: %w", c.file.Path, err)
+		}
+	}
+	return err
 }
 
 func (a *applier) prepare(ctx context.Context, c *change, described map[string]bool) (api.Member, error) {
