@@ -22,7 +22,7 @@ func changeLength(first usage.Command) int {
 func (c *commander) attemptTogether(needed, user *usage.Given) attempt {
 	needed.With, user.With = user, needed
 	change := api.Change{RequestID: fmt.Sprint("change-", len(c.Given)), Members: []api.Member{
-		{Submission: c.neverAhead.mark(c.submissionOf(needed, ""))}, {Submission: c.submissionOf(user, ""), Described: []string{needed.App}},
+		{Submission: c.neverAhead.mark(c.submissionOf(needed, ""))}, {Submission: c.neverAhead.mark(c.submissionOf(user, "")), Described: []string{needed.App}},
 	}}
 	change.Members[1].Submission.Spec.Needs = spec.Needs{needed.App: 0}
 	return func(n *node, done func(api.Saved, uint64, error)) {
