@@ -48,6 +48,18 @@ The last makes a lagging controller copy the state where a real one would be sen
 The preinstall took 946 s, and takes 675 s now that the releases are on the ground before any is submitted, so that few patches are ordered. The guess that this would also spare the
 planning was wrong: a site is still planned again for each of its 100 apps, since each answer has a forecast. At 120 sites that fell only from 7.2 to 5.7 s.
 
+## How far it got
+
+| Run | Result |
+|---|---|
+| `armada-120`, whole, with parts but before most of the savings | 429 s, 4.5 GB, no broken promise |
+| `armada-400` | Stopped after hour 12 of about 38, at 414 s and 4.5 GB live |
+| `armada`, the furthest of three tries | Stopped after hour 5, at 1,217 s and 27.6 GB, with 42% of its time in the collector |
+
+So no promise has been checked above 120 sites. The heap of `armada` had grown by some 6 GB in two hours, and the guess was the 200,000 intents under way. The profile of `armada-400` showed another
+cause: twice the ledgers that three replicas have. The simulator kept each dead process's links for their statistics, and its timers, and so all its memory, and `armada` has 46 faults on the ground.
+That is mended, with a test. Neither fleet has been played to its end since.
+
 ## Small runs
 
 Drawn seeds are flat too: CBOR 18%, allocation 14%, the boards' check 11%. Remembering checked signatures when keys rotate (3.6% of a sweep), sharing parity tables (2.0%), comparing only

@@ -42,6 +42,7 @@ type fleet struct {
 	catalog    *simdepot.Catalog
 	workshop   *Workshop
 	radio      *emulator.Radio
+	links      *contact.Plan // the scenario's, with its bearers
 	authority  keys.Authority
 	charter    message.Charter
 	shares     *share.Atlas // the charter's
@@ -90,7 +91,7 @@ func newFleet(w *world.World, s *scenario.Scenario, installed *contact.Plan, see
 	authority := keys.SeededAuthority(seed)
 	charter := authority.Charter(s.Fleet, installed.Encode())
 	return &fleet{
-		world: w, scenario: s, radio: emulator.NewRadio(w, s.Plan, s.Weather),
+		world: w, scenario: s, links: s.Plan.WithBearers(charter.Bearers()), radio: emulator.NewRadio(w, s.Plan, s.Weather),
 		authority: authority, charter: charter, shares: share.NewAtlas(charter, installed),
 		signatures: &signatures{seed: maphash.MakeSeed(), made: map[signed]struct{}{}}, purged: purgedApps(s),
 		nodes: map[scenario.Target]*node{}, lans: map[string]siteLAN{}, plans: &sync.Map{}, random: w.NewRand("operators"),
@@ -282,7 +283,7 @@ func (r *run) openCustody(n *node, p *world.Process, site spec.Site, config cust
 	trust.signatures, trust.rotates = r.signatures, r.spareKeys > 0
 	config.Trust, config.DecodePlan, n.ring = trust, r.decodePlan, trust.Ring
 	links := r.radio.Attach(p, link.Config{Self: site.Node, Ground: r.scenario.Fleet.Ground.Node, Plan: plan})
-	n.tap = r.tap(site.Node, r.corrupted(site.Name, p, links))
+	n.tap = r.tap(p, site.Node, r.corrupted(site.Name, p, links))
 	config.Links, config.Observe, config.ObserveSent = n.tap, n.tap.arrived, n.tap.sent
 	n.custody = custody.New(config)
 	return trust

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"lodestar/internal/content/digest"
@@ -9,6 +10,7 @@ import (
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/world"
 	"lodestar/internal/protocol/message"
 )
 
@@ -63,7 +65,7 @@ func (r *run) adoptWatch(part *watch) {
 	total := &r.watch
 	total.Arrived, total.Again = total.Arrived+part.Arrived, total.Again+part.Again
 	total.SpareAgain, total.Refused = total.SpareAgain+part.SpareAgain, total.Refused+part.Refused
-	total.taps = append(total.taps, part.taps...)
+	total.Sent, total.taps = total.Sent.Plus(part.Sent), append(total.taps, part.taps...)
 	for site, patches := range part.received {
 		for _, patch := range patches {
 			for index, seen := range part.copies[sitePatch{site, patch}] {
@@ -86,15 +88,30 @@ func (j *passage) expect(due time.Duration) {
 // tap sits between one process and its links.
 type tap struct {
 	link.Links
-	run    *run
-	self   contact.Node
-	active bool
+	run     *run
+	process *world.Process
+	self    contact.Node
+	active  bool
 }
 
-func (r *run) tap(self contact.Node, links link.Links) *tap {
-	t := &tap{Links: links, run: r, self: self}
+// tap lets go of those of dead processes. Each would keep all its node's memory, which for the ground is a whole ledger.
+func (r *run) tap(p *world.Process, self contact.Node, links link.Links) *tap {
+	r.watch.taps = slices.DeleteFunc(r.watch.taps, func(old *tap) bool {
+		if old.process.Dead() {
+			r.watch.Sent = r.watch.Sent.Plus(old.total())
+		}
+		return old.process.Dead()
+	})
+	t := &tap{Links: links, run: r, process: p, self: self}
 	r.watch.taps = append(r.watch.taps, t)
 	return t
+}
+
+func (t *tap) total() (sent link.Stats) {
+	for _, peer := range t.run.links.Neighbours(t.self) {
+		sent = sent.Plus(t.Stats(peer))
+	}
+	return sent
 }
 
 func (t *tap) SetActive(active bool) {
@@ -126,11 +143,8 @@ func (t *tap) arrived(a custody.Arrived) {
 
 func (r *run) traffic() Traffic {
 	total := r.watch.Traffic
-	plan := r.scenario.Plan.WithBearers(r.charter.Bearers())
 	for _, t := range r.watch.taps {
-		for _, peer := range plan.Neighbours(t.self) {
-			total.Sent = total.Sent.Plus(t.Stats(peer))
-		}
+		total.Sent = total.Sent.Plus(t.total())
 	}
 	return total
 }

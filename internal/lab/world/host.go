@@ -95,6 +95,7 @@ func (h *Host) Kill() {
 		return
 	}
 	h.process.dead = true
+	h.world.queue.forget(h.process)
 	h.process, h.paused = nil, false
 	h.disk.crash()
 	h.rewire()

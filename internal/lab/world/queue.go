@@ -48,6 +48,15 @@ func (q *queue) push(e *event, now time.Duration) {
 	q.settle(len(q.heap)-1, entry{e.at, q.pushed, e})
 }
 
+// forget empties a dead process's timers, which could keep its memory for days.
+func (q *queue) forget(dead *Process) {
+	for _, waiting := range q.heap {
+		if e := waiting.event; e.process == dead {
+			e.process, e.f = nil, nil
+		}
+	}
+}
+
 // due is the time of the first event, or never.
 func (q *queue) due(now time.Duration) time.Duration {
 	switch {
