@@ -1,14 +1,18 @@
 package main
 
 import (
+	"crypto/rand"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/platform/tooltest"
 )
 
 func TestAMirrorThatFollowsTheGroundOutlivesIt(t *testing.T) {
@@ -80,4 +84,40 @@ func TestATokenThatHasMadeNoBackupRaisesAnAlert(t *testing.T) {
 	s.shows("alerts", "backup-old", "backup/nightly")
 	nightly.run("backup "+filepath.Join(t.TempDir(), "file"), 0)
 	eventually(t, "the alert's end", func() bool { return old() == 0 })
+}
+
+// Four releases of 250 MB of noise are mirrored, and then one in which 1 MB has changed.
+func TestWhatResticStoresOfAMirror(t *testing.T) {
+	in, fleet, _ := newInstallationOf(t, measuredProgram(t))
+	in.out, in.clock.Speed = t.TempDir(), 1
+	in.init(strings.ReplaceAll(fleet, "1GB", "10GB"))
+	in.install(three("ground")...)
+	dir, repository := t.TempDir(), t.TempDir()
+	restic := func(args ...string) string {
+		return launch(t, []string{tooltest.Path(t, "restic"), "--no-cache", "--repo", repository}, []string{"RESTIC_PASSWORD=test"}, args...).exits(0)
+	}
+	timed := func(args ...string) {
+		began := time.Now()
+		t.Log(strings.TrimSpace(in.operate(args...)), time.Since(began).Round(10*time.Millisecond))
+	}
+	backUp := func() {
+		timed("backup", "--mirror", dir)
+		t.Log(regexp.MustCompile("Added to.*").FindString(restic("backup", dir)))
+	}
+	restic("init")
+	var app string
+	for _, name := range []string{"a", "b", "c", "d"} {
+		app = heavyApp(t, name, 250e6)
+		in.operate("deploy", "--cluster", "mars", "-f", app)
+	}
+	backUp()
+	data := must(os.OpenFile(filepath.Join(filepath.Dir(app), "files", "data"), os.O_WRONLY, 0))
+	must(io.CopyN(io.NewOffsetWriter(data, 100e6), rand.Reader, 1e6))
+	must(0, data.Close())
+	in.operate("deploy", "--cluster", "mars", "-f", app)
+	backUp()
+	backUp()
+	restored := t.TempDir()
+	restic("restore", "latest", "--target", restored)
+	timed("backup", "verify", filepath.Join(restored, dir))
 }
