@@ -109,3 +109,24 @@ func BenchmarkBearers(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkFindingANewRate counts round trips, in the midst of a transfer, until what is sent in one is 70 to 140% of the new rate.
+func BenchmarkFindingANewRate(b *testing.B) {
+	const change = 2 * time.Minute
+	for _, rates := range [][2]int64{{88 * kbit, 10 * mbit}, {10 * mbit, 1200 * mbit}, {88 * kbit, 1200 * mbit}, {10 * mbit, 88 * kbit}, {1200 * mbit, 10 * mbit}, {1200 * mbit, 88 * kbit}} {
+		b.Run(fmt.Sprintf("%dto%dkbit", rates[0]/kbit, rates[1]/kbit), func(b *testing.B) {
+			path := bearer{rate: rates[0], roundTrip: geo}
+			path.becomes(change, rates[1], geo)
+			v := path.start(b)
+			v.shore[0].send(relay, link.Routine, int(100*max(rates[0], rates[1])/piece), piece)
+			v.Run(change - v.Now())
+			trips := 0.0
+			for share := 0.0; (share < 0.7 || share > 1.4) && trips < 200; trips++ {
+				before := v.radio.Bytes()[down]
+				v.Run(geo)
+				share = float64(v.radio.Bytes()[down]-before) / geo.Seconds() / float64(rates[1])
+			}
+			b.ReportMetric(trips, "round-trips")
+		})
+	}
+}
