@@ -23,11 +23,17 @@ func (n *Node) feed(cluster *fleet.Site) {
 		return
 	}
 	for _, next := range cluster.Region.Relays {
-		if next.Open && next.Contact.Rate >= trunkRate && next.Reaches[cluster.Node] {
+		if next.Open && next.Reaches[cluster.Node] && n.isTrunk(next) {
 			n.peers[next.Node].lane(cluster.Region).fed = true
 			n.links.Wake(next.Node)
 		}
 	}
+}
+
+// isTrunk goes by the plan too. The first few pieces measure a low rate, and a link that was then left idle would keep it.
+func (n *Node) isTrunk(to *fleet.Site) bool {
+	planned, _ := n.fleet.Plan.Next(n.config.Self, to.Node, n.links.Now())
+	return max(planned.Rate, to.Contact.Rate) >= trunkRate
 }
 
 // lifeIfFed shortens a queue's life if the link has run out of pieces, and more have landed.

@@ -17,6 +17,8 @@ const (
 	quickLead = 4 * time.Millisecond
 	// fastRate, in bytes a second, is where system calls and copies begin to count.
 	fastRate = 20_000_000
+	// cleanLoss is as much as the parity of a block with a whole piece covers with ease.
+	cleanLoss = 0.02
 	// worthTelling is the change of rate for which the user plans again.
 	worthTelling = 1.25
 )

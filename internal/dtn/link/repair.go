@@ -141,7 +141,7 @@ func (s *sender) partsFor(class Class, size int) int {
 		return parts
 	case s.choppy():
 		return min(parts*maxCuts, maxParts)
-	case s.fast() && s.repeatsAtOnce():
+	case s.fast() && s.repeatsAtOnce() && s.flow.Loss() < cleanLoss:
 		return parts // joining parts would cost the receiver a copy
 	case s.goesBare():
 		// It will need room for parity after all, should no answer come.
