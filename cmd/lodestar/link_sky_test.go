@@ -36,18 +36,18 @@ func (s *sky) ip(format string, args ...any) {
 	launch(s.t, []string{tooltest.Path(s.t, "ip")}, nil, strings.Fields(fmt.Sprintf(format, args...))...).exits(0)
 }
 
-// inside runs f in a namespace, on a thread that ends with it.
+
+// inside runs f in a namespace. Its thread must come back, since the nodes that it has started would end with it.
 func inside(namespace string, f func()) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		runtime.LockOSThread()
-		file := must(os.Open("/run/netns/" + namespace))
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	enter := func(file *os.File) {
 		defer file.Close()
 		must(0, unix.Setns(int(file.Fd()), unix.CLONE_NEWNET))
-		f()
-	}()
-	<-done
+	}
+	defer enter(must(os.Open("/proc/thread-self/ns/net")))
+	enter(must(os.Open("/run/netns/" + namespace)))
+	f()
 }
 
 func (s *sky) end(addresses ...string) (namespace string, device *os.File) {

@@ -26,8 +26,9 @@ const (
 	smallBuffer = 12
 	// mostBacklog, in bytes, keeps a receiver busy.
 	mostBacklog = 4 << 20
-	// A window under smallWindow grows more slowly. At TCP's pace it would lose up to one datagram in eight, and those are billed.
-	smallWindow = 32 * Datagram
+	// On a path under slowPath bytes a second, a window under smallWindow grows more slowly. At TCP's
+	// pace it would lose up to one datagram in eight, and those are billed.
+	smallWindow, slowPath = 16 * Datagram, 64_000
 	// drainEvery is how often yielding work empties its own queue, which would otherwise come to pass for the path's delay.
 	drainEvery = baseLife / 3
 )
@@ -90,8 +91,6 @@ func (w *Window) adjust(step stretch, now time.Duration) {
 	overflowed := step.lost > 0 && w.delay.queue >= w.empty() && !w.excused
 	w.deepest, w.overflows = max(w.deepest, w.delay.queue), w.overflows || overflowed
 	switch {
-	case step.datagrams == 0:
-		// The first tally cannot say how much of what it answers for has arrived.
 	case w.heavy(step) && step.bytes*step.loss() > w.size/3:
 		w.collapse(step)
 	case overflowed:
@@ -175,8 +174,8 @@ func (w *Window) growth(now time.Duration) float64 {
 	case w.yields:
 		return max(filling, reno/2)
 	}
-	if w.overflows && w.size < smallWindow {
-		return reno * w.size / smallWindow
+	if w.overflows && w.size < smallWindow && w.rate.peak < slowPath {
+		return reno * math.Pow(w.size/smallWindow, 2)
 	}
 	if w.crest == 0 {
 		w.crest, w.crestAt = w.size, now

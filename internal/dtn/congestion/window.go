@@ -106,7 +106,7 @@ func (w *Window) Room() int {
 }
 
 func (w *Window) markEvery() float64 {
-	return max(w.size/marksInWindow, min(w.size/2, cheapMarks), leastFlight/2)
+	return max(w.size/marksInWindow, min(w.size/3, cheapMarks), leastFlight/2)
 }
 
 // Pace is the rate to send at, in bytes a second.
