@@ -28,7 +28,7 @@ const (
 	mostBacklog = 4 << 20
 	// On a path under slowPath bytes a second, a window under smallWindow grows more slowly. At TCP's
 	// pace it would lose up to one datagram in eight, and those are billed.
-	smallWindow, slowPath = 16 * Datagram, 64_000
+	smallWindow, slowPath = 16 * Datagram, 40_000
 	// drainEvery is how often yielding work empties its own queue, which would otherwise come to pass for the path's delay.
 	drainEvery = baseLife / 3
 )
@@ -174,7 +174,7 @@ func (w *Window) growth(now time.Duration) float64 {
 	case w.yields:
 		return max(filling, reno/2)
 	}
-	if w.overflows && w.size < smallWindow && w.rate.peak < slowPath {
+	if w.overflows && w.size < smallWindow && w.rate.best < slowPath {
 		return reno * math.Pow(w.size/smallWindow, 2)
 	}
 	if w.crest == 0 {

@@ -53,6 +53,8 @@ const (
 // rate is what a path carries, in bytes a second.
 type rate struct {
 	latest, usual float64
+	// best is the highest that usual has been.
+	best float64
 	// peak stands for what the whole path can carry.
 	peak, planned float64
 	peakAt        time.Duration
@@ -67,6 +69,7 @@ func (r *rate) sample(s stretch, now time.Duration) {
 		r.usual = r.latest
 	}
 	r.usual += (r.latest - r.usual) * min(s.took.Seconds()/usualOver.Seconds(), 0.5)
+	r.best = max(r.best, r.usual)
 	if r.usual > r.peak || now-r.peakAt > peakLife {
 		r.peak, r.peakAt = max(r.usual, min(r.peak, r.planned)), now
 	}

@@ -16,7 +16,8 @@ const (
 	// quickLead, a wall time, bounds a burst into a router's queue.
 	quickLead = 4 * time.Millisecond
 	// fastRate, in bytes a second, is where system calls and copies begin to count.
-	fastRate = 20_000_000
+	// Beyond fastRoundTrip, bareInFlight is the limit before they are.
+	fastRate, fastRoundTrip = 20_000_000, 300 * time.Millisecond
 	// cleanLoss is as much as the parity of a block with a whole piece covers with ease.
 	cleanLoss = 0.02
 	// worthTelling is the change of rate for which the user plans again.
@@ -26,7 +27,9 @@ const (
 // quick reports whether the plan has the open contact on such a link.
 func (p *peer) quick() bool { return p.ip && p.window.Delay+p.receiver.delay < QuickRoundTrip }
 
-func (p *peer) fast() bool { return p.flow != nil && p.window.Rate > fastRate }
+func (p *peer) fast() bool {
+	return p.flow != nil && p.window.Rate > fastRate && p.flow.RoundTrip() < fastRoundTrip
+}
 
 // Queues are not sped up with the fleet's clock, so a Window works in wall time.
 func (l *Layer) wallTime(d time.Duration) time.Duration {
