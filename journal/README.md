@@ -18,6 +18,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A stand-in for 2,000 sites](stand-in.md)
 - [Deciding quota inside the state machine](quota.md)
 - [A ground that has forgotten](restore.md)
+- [Backups that follow the change](mirrors.md)
 - [Changes to the fleet, and a ground that has gone back](fleet-changes.md)
 - [A new plan, and an old one after a restore](splicing-plans.md)
 - [How fast the ground saves and patches](ground-speed.md)
@@ -53,6 +54,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Packing the report](report-size.md)
 - [A logbook that comes unasked](logbook.md)
 - [A relay's speed, and its restart](relay-speed.md)
+- [Gigabits through a relay](gigabits.md)
 - [Warnings at submission](warnings.md)
 - [Waves with no round trip](waves.md)
 - [Carried media](carried-media.md)

@@ -42,5 +42,21 @@ These were changed in batches, so no gain is isolated.
 | Shrink on each sample of the queue | Bulk oscillated, 87% | Anchor on the size at the mark | 95% |
 | Parity only when idle | 30 to 50% at 1.2 Gbit/s and 600 ms with loss | At once, when many blocks await repeats | 78 to 82% |
 
+## Three goals that had been missed
+**A one-line change** was shown after 2.2 to 2.3 s, on real processes at 50 ms. A report waited a second for further news, and the trial ended just after one had left. An outcome now leaves after 20 ms if the route is quick and free. Nineteen changes in a row took 1.21 to 1.30 s on a busy machine, after a first installation of 1.6 s.
+
+**Finding a new rate** now has `BenchmarkFindingANewRate`. At 600 ms it takes 13 to 20 round trips upwards and 4 to 9 downwards, with no change made for it. From 88 kbit/s to 1.2 Gbit/s is 14 doublings. It stops counting at the first round trip within 70 to 140% of the rate, which may be kinder than the count above.
+
+**Bytes on slow bearers** still miss 1.08. Headers take 4.5%, and tallies 1 to 4%, since a window of four datagrams needs one for every two. The rest is overflow: at TCP's pace so small a window loses up to one datagram in eight. Simulated, for a minute's bytes on a counted bearer, and on a free one in brackets:
+
+| | 88 kbit/s, 50 ms | 88 kbit/s, 600 ms | 256 kbit/s, 50 ms | 256 kbit/s, 600 ms | Cost |
+|---|--:|--:|--:|--:|---|
+| Before | 1.23 (1.24) | 1.11 (1.64) | 1.09 | 1.09 (1.14) | |
+| Slower growth under 32 datagrams, and fewer tallies | 1.11 | 1.13 (1.56) | 1.07 | 1.07 (1.10) | |
+| And no growth on the first tally | 1.14 (1.15) | 1.15 (1.33) | 1.07 | 1.07 (1.10) | Urgent work kept 26% of 2 Mbit/s beside a download, and three tests failed |
+| **Instead, slower growth under 16 datagrams, on paths under 320 kbit/s** | 1.10 | 1.08 (1.55) | 1.08 | 1.09 (1.14) | |
+
+A free bearer's excess is its first guess of 1 Mbit/s, which loses some 200 datagrams once. I kept it: it saves a small urgent release about two round trips, and the bytes are free.
+
 ## What the draws found
 Three seeds in ten now put every site on IP, with routers, blocked UDP and a download where a cluster can call out. The first 500 found one fault (187, saved). Two of a cluster's controllers answered at once, each answer counted as a new leader, and each new leader was called at once: ten million callbacks. A change of leader now waits one retry since the last call. Three leaders on the link's own rig did not reproduce it, so the saved case is its only test.
