@@ -36,7 +36,6 @@ func (s *sky) ip(format string, args ...any) {
 	launch(s.t, []string{tooltest.Path(s.t, "ip")}, nil, strings.Fields(fmt.Sprintf(format, args...))...).exits(0)
 }
 
-
 // inside runs f in a namespace. Its thread must come back, since the nodes that it has started would end with it.
 func inside(namespace string, f func()) {
 	runtime.LockOSThread()

@@ -175,7 +175,7 @@ func (w *Window) growth(now time.Duration) float64 {
 		return max(filling, reno/2)
 	}
 	if w.overflows && w.size < smallWindow && w.rate.best < slowPath {
-		return reno * math.Pow(w.size/smallWindow, 2)
+		return reno * ((w.size / smallWindow) * (w.size / smallWindow))
 	}
 	if w.crest == 0 {
 		w.crest, w.crestAt = w.size, now
