@@ -70,6 +70,8 @@ type Order struct {
 	Urgent bool
 	// Builder is the address of the computer that is to make the patch, or empty for this one.
 	Builder string
+	// Made, unless it is nil, is called on the loop once Builder has no more to do. The check may go on.
+	Made func()
 }
 
 // ErrBuilder is wrapped by the failure of an order's Builder, or of the patch that it made.

@@ -25,6 +25,17 @@ func TestABurstIsSharedByEveryComputer(t *testing.T) {
 	}
 }
 
+func TestABuilderDoesNotIdleWhileItsPatchIsChecked(t *testing.T) {
+	const count = 90
+	g := newSlowGround(t)
+	g.freeAt = map[string]time.Duration{}
+	g.addBuilders("a", "b", "c")
+	one := count * g.replicas[0].Estimate(upgradeOf(""), helm).Make
+	if took := g.burst(t, count); float64(one) < 5.5*float64(took) {
+		t.Errorf("six computers took %v, and one would take %v", took, one)
+	}
+}
+
 func TestAComputerThatFailsCostsOnlyTime(t *testing.T) {
 	const count = 60
 	sound := newSlowGround(t).burst(t, count)

@@ -29,6 +29,8 @@ type computer struct {
 	address string
 	// load counts all its attempts, and urgentLoad the urgent ones.
 	load, urgentLoad int
+	// checks counts the patches that builders have finished, and that it has yet to pass.
+	checks int
 	// strikes counts its failures since it last succeeded, and failure is the latest.
 	strikes int
 	failure string
@@ -64,13 +66,16 @@ func (c *computer) takes(class message.Priority, brief bool) bool {
 	if brief && class != spare {
 		room += whole
 	}
+	if class != message.Urgent && !brief {
+		room -= making * c.checks // Nobody else can do those, and each takes as many cores as a build.
+	}
 	switch class {
 	case message.Urgent:
 		return c.urgentLoad < room
 	case message.Routine:
 		return c.load < room
 	case message.Bulk:
-		return c.load < max(room-whole, whole)
+		return c.load < min(room, max(room-whole, whole))
 	}
 	return c.load < max(room/4, 1)
 }

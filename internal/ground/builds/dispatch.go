@@ -47,11 +47,17 @@ type attempt[W comparable] struct {
 	began          time.Time
 	takes          time.Duration
 	alarm          loop.Timer
+	// made is set once only its check is left.
+	made bool
 }
 
 // charge adds the attempt's load to its computers, or with a sign of -1 takes it off.
 func (a *attempt[W]) charge(sign int) {
-	a.maker.charge(sign*making, a.order.Urgent)
+	if a.made {
+		a.checker.checks += sign
+	} else {
+		a.maker.charge(sign*making, a.order.Urgent)
+	}
 	a.checker.charge(sign*checking, a.order.Urgent)
 }
 
@@ -178,6 +184,14 @@ func (q *Queue[W]) hurry(a *attempt[W]) {
 		a.charge(1)
 		q.send(lan.Replica(a.checker.replica), note{Hurry: a.id})
 	}
+}
+
+// freeMaker lets a builder begin its next patch while a replica checks the last.
+func (q *Queue[W]) freeMaker(a *attempt[W]) {
+	a.charge(-1)
+	a.made = true
+	a.charge(1)
+	q.changed()
 }
 
 // end frees an attempt's computers.

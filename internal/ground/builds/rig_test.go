@@ -33,6 +33,8 @@ type ground struct {
 	slow, wrong map[string]bool
 	likeness    depot.Likeness
 	likenings   int
+	// freeAt, unless it is nil, has each computer do one thing at a time, and half of a build's time go to its check.
+	freeAt map[string]time.Duration
 }
 
 type run struct {
@@ -195,7 +197,7 @@ func (r *replica) Build(order depot.Order, done func(depot.Built, error)) depot.
 	if r.g.slow[on] {
 		takes *= 1000
 	}
-	r.g.ran = append(r.g.ran, run{Order: order, on: on, timer: r.process.After(takes, func() {
+	finish := func() {
 		if r.g.wrong[on] {
 			done(depot.Built{}, failure)
 			return
@@ -205,7 +207,21 @@ func (r *replica) Build(order depot.Order, done func(depot.Built, error)) depot.
 			built.Key = order.KeyFor(built.ID)
 		}
 		done(built, nil)
-	})})
+	}
+	if r.g.freeAt != nil {
+		half, checked := takes/2, finish
+		inTurn := func(on string) time.Duration {
+			r.g.freeAt[on] = max(r.g.freeAt[on], r.g.Now()) + half
+			return r.g.freeAt[on] - r.g.Now()
+		}
+		takes, finish = inTurn(on), func() {
+			if order.Builder != "" {
+				order.Made()
+			}
+			r.process.After(inTurn(fmt.Sprint("ground/", r.index)), checked)
+		}
+	}
+	r.g.ran = append(r.g.ran, run{Order: order, on: on, timer: r.process.After(takes, finish)})
 	return job{r.g, len(r.g.ran) - 1}
 }
 

@@ -24,6 +24,8 @@ type note struct {
 	Cancel uint64          `cbor:"4,keyasint,omitempty"`
 	Result *result         `cbor:"5,keyasint,omitempty"`
 	Board  *Board          `cbor:"6,keyasint,omitempty"`
+	// Made says that an assignment's builder is free.
+	Made uint64 `cbor:"330,keyasint,omitempty"`
 }
 
 // assignment is a depot.Order as it travels.
@@ -116,6 +118,10 @@ func (q *Queue[W]) receive(from lan.Peer, n note) {
 		}
 	case n.Cancel != 0:
 		q.drop(held{from, n.Cancel})
+	case n.Made != 0:
+		if a := q.attempts[n.Made]; a != nil && a.checker == q.replicas[from.Index] {
+			q.freeMaker(a)
+		}
 	case n.Result != nil:
 		if a := q.attempts[n.Result.ID]; a != nil && a.checker == q.replicas[from.Index] {
 			built, err := n.Result.outcome()
@@ -130,7 +136,13 @@ func (q *Queue[W]) receive(from lan.Peer, n note) {
 func (q *Queue[W]) run(leader lan.Peer, a *assignment) {
 	key, job := held{leader, a.ID}, &running{}
 	q.hand[key] = job
-	job.Job = q.Depot.Build(a.order(q.KeyFor), func(built depot.Built, err error) {
+	order := a.order(q.KeyFor)
+	order.Made = func() {
+		if q.hand[key] == job {
+			q.send(leader, note{Made: a.ID})
+		}
+	}
+	job.Job = q.Depot.Build(order, func(built depot.Built, err error) {
 		if q.hand[key] != job {
 			return
 		}

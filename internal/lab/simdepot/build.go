@@ -176,7 +176,12 @@ func (j *job) delegate(b *Builder, p *patch, work cost.Cost) {
 			b.holds[r] = true
 		}
 		b.jobs = append(slices.DeleteFunc(b.jobs, func(other *job) bool { return other.ended || other.on != b.computer }), j)
-		j.work(b.computer, work.Make, func() { j.check(p, work.Apply, b.condition != Wrong) })
+		j.work(b.computer, work.Make, func() {
+			if j.order.Made != nil {
+				j.order.Made()
+			}
+			j.check(p, work.Apply, b.condition != Wrong)
+		})
 	})
 }
 

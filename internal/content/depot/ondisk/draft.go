@@ -95,6 +95,9 @@ func (j job) writeChunks(w io.Writer) error {
 func (j job) writeDifference(ctx context.Context, w io.Writer, order depot.Order) ([]patch.Cost, error) {
 	r := recipe{Target: j.target.ID(), HasBase: !order.Base.IsZero(), Bases: idsOf(j.bases), Related: idsOf(j.related), Effort: order.Effort, Format: order.Format}
 	if order.Builder != "" {
+		if order.Made != nil {
+			defer j.config.Loop.Post(order.Made)
+		}
 		return j.delegate(ctx, w, order.Builder, r)
 	}
 	return j.makeDifference(ctx, w, r)
