@@ -111,7 +111,7 @@ type job struct {
 	// p is the target being coded, and room how many more bytes may be coded for it.
 	p    *program
 	room int
-	// steps bounds the reading of older tables, which a hostile file could make endless.
+	// steps bounds the reading of older tables and the searches, which a hostile file could make endless.
 	steps int
 	// listing is that of the code from listed on.
 	listing           listing

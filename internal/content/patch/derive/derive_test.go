@@ -165,3 +165,13 @@ func TestEveryWordIsANumber(t *testing.T) {
 		through(mix.NewDecoder(&arena, mix.MinTableBits, encoder.Finish()), 0)
 	})
 }
+
+func TestPackedCodeStaysAsRandomAsItWas(t *testing.T) {
+	t.Parallel()
+	file := patchtest.Program(t, "go-amd64-", 2)
+	code := reader.Outline(file).Code
+	copy(code.Of(file), patchtest.Random(1, len(file)))
+	if s := roundTrip(t, nil, file); !bytes.Equal(code.Of(s.rest), code.Of(file)) {
+		t.Error("jumps were taken out of it")
+	}
+}

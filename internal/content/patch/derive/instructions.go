@@ -195,6 +195,7 @@ func (j *job) codeSize(t *topic, start, size int, candidates []int, fit int) int
 				return end
 			}
 		}
+		j.room = -1 // No encoder comes here.
 	}
 	return j.number(t, size, 0, nil, 0)
 }

@@ -1,6 +1,7 @@
 package derive
 
 import (
+	"bytes"
 	"slices"
 	"sort"
 
@@ -18,6 +19,9 @@ type jumps struct {
 
 func (p *program) withholdJumps() (j jumps) {
 	code := p.Code.Of(p.file)
+	if bytes.Count(code, []byte{0}) < len(code)/128 {
+		return j // It is packed, and zeros would only keep it from passing as random bytes.
+	}
 	j.places = exe.Jumps(code, p.ARM, jumpReach)
 	j.distances = make([]int16, len(j.places))
 	for i, jump := range j.places {
@@ -232,7 +236,7 @@ func (c *jumpCoder) codeLead(i, want int) {
 		s.near = old - c.origin(c.p.at+c.p.Code.Start+jump.At()) + jump.At() - offset
 	}
 	to := -1
-	if s.from >= 0 {
+	if s.from >= 0 && c.steps >= 0 {
 		to = c.search(&s, l.index(c.recall(key(leadFromOld, old))*bit(old != 0)-offset), offset)
 	}
 	if to >= 0 {
@@ -284,7 +288,7 @@ func (c *jumpCoder) search(s *lead, alias, offset int) int {
 		return -1
 	}
 	for i := s.from + bit(step > 0); i >= 0 && i < len(l); i += step {
-		if class != anyClass && (isShort(int(l[i].at-l[s.from+1].at)) || c.class(i) != class) {
+		if c.steps--; class != anyClass && (isShort(int(l[i].at-l[s.from+1].at)) || c.class(i) != class) {
 			continue
 		} else if rank == mostAsked || max(i-s.from, s.from-i) > jumpReach/8 {
 			return c.codeBeyond(s, i, step, class)
@@ -304,6 +308,7 @@ func (c *jumpCoder) codeBeyond(s *lead, i, step, class int) int {
 		}
 		return n
 	}
+	c.steps -= jumpReach / 4
 	expected := 0
 	if s.near != none && max(s.near-int(c.listing[i].at), int(c.listing[i].at)-s.near) < jumpReach {
 		expected = count(sort.Search(len(c.listing), func(k int) bool { return int(c.listing[k].at) >= s.near }))
