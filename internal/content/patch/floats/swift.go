@@ -170,13 +170,18 @@ func (e *swiftEncoder) group(b block, at, n int) {
 	}
 	for i, value := range values {
 		class := s.class(earlier[i], scale)
-		symbol, rest, width := change(s.ordinal(value) - s.ordinal(earlier[i]))
+		var symbol byte
+		var rest uint32
+		var width int
 		if class == streamAfresh {
 			symbol, rest, width = s.size(value^earlier[i]&s.signBit, scale)
+		} else {
+			symbol, rest, width = change(s.ordinal(value) - s.ordinal(earlier[i]))
 		}
-		e.streams[class], w = append(e.streams[class], symbol), w.write(raw, rest, width)
+		if e.streams[class] = append(e.streams[class], symbol); width > 0 {
+			e.bits = e.bits.write(raw, rest, width)
+		}
 	}
-	e.bits = w
 }
 
 // size gives a number's symbol, and the bits that go as they are: the low width of rest. So does change for a distance.
@@ -191,12 +196,14 @@ func (s shape) size(value uint32, scale int) (symbol byte, rest uint32, width in
 	return byte(size<<1) | sign, magnitude >> (s.zeros & 31), s.low
 }
 
-// change has no branch, since a processor could not foresee one.
 func change(distance int64) (symbol byte, rest uint32, width int) {
 	negative := distance >> 63
 	rest = uint32(distance ^ negative - negative)
-	width = (bits.Len32(rest) - 3) & ((direct - 1 - int(rest)) >> 63)
-	return byte((width+min(width, 1))<<3 + int(rest>>(width&31))<<1 - int(negative)), rest, width
+	if rest < direct {
+		return byte(int64(rest)<<1 - negative), 0, 0
+	}
+	width = bits.Len32(rest) - 3
+	return byte((width+1)<<3 + int(rest>>(width&31))<<1 - int(negative)), rest, width
 }
 
 // DecodeSwift is Decode for a code of EncodeSwiftly.
