@@ -61,22 +61,22 @@ var unlimited = math.Inf(1)
 
 var (
 	upgrades = [...]tariff{
-		depot.Best:  {price{.45, 23}, price{.13, 13}, unlimited, 1, 1, 0},
-		depot.Quick: {price{.44, 23}, price{.13, 13}, 5, 1.03, 1.75, 0},
-		depot.Fast:  {price{.24, 20}, price{.10, 11}, 1.5, 1.3, 1.75, 0},
-		depot.Rough: {price{.065, 1}, price{.028, .15}, 4, 2.6, 2.2, 0},
-		depot.Raw:   {price{.013, .4}, price{.004, 0}, 4, 3.2, 2.6, .07},
+		depot.Best:  {price{.42, 19}, price{.13, 14}, unlimited, 1, 1, 0},
+		depot.Quick: {price{.41, 19}, price{.13, 14}, 5, 1.03, 2, 0},
+		depot.Fast:  {price{.24, 20}, price{.10, 11}, 1.5, 1.45, 2.3, 0},
+		depot.Rough: {price{.065, 1}, price{.028, .15}, 4, 3.3, 2.9, 0},
+		depot.Raw:   {price{.013, .4}, price{.004, 0}, 4, 4.1, 3.3, .07},
 	}
 	installs = [...]tariff{
 		depot.Best:  {price{.1, 30}, price{.02, 18}, unlimited, 1, 1, 0},
-		depot.Quick: {price{.1, 30}, price{.02, 18}, 5, 1.03, 1.5, 0},
-		depot.Fast:  {price{.035, 30}, price{.01, 18}, .25, 1.03, 1.7, 0},
-		depot.Rough: {price{.04, 0}, price{.01, 0}, 0, 0, 1.5, 0},
-		depot.Raw:   {price{.015, 0}, price{.004, 0}, 0, 0, 1.85, 0},
+		depot.Quick: {price{.1, 30}, price{.02, 18}, 5, 1.03, 1.75, 0},
+		depot.Fast:  {price{.035, 30}, price{.01, 18}, .25, 1.03, 2, 0},
+		depot.Rough: {price{.04, 0}, price{.01, 0}, 0, 0, 1.75, 0},
+		depot.Raw:   {price{.015, 0}, price{.004, 0}, 0, 0, 2.15, 0},
 	}
 	// These stand in where a site cannot read the swift coder.
-	slowRough = tariff{price{.11, 6}, price{.05, 2}, 4, 2.2, 2.2, 0}
-	chunks    = tariff{price{.017, 0}, price{.005, 0}, 0, 0, 1.85, 0}
+	slowRough = tariff{price{.11, 6}, price{.05, 2}, 4, 2.9, 2.9, 0}
+	chunks    = tariff{price{.017, 0}, price{.005, 0}, 0, 0, 2.15, 0}
 	// Bytes that are random, or packed and left so, cost this at any effort.
 	passing = tariff{make: price{.02, 0}, apply: price{.005, 0}}
 )
@@ -112,7 +112,7 @@ func Of(order depot.Order, work depot.Work) Cost {
 		order.Base = order.Related[0]
 		t, novel, bytes = tariffOf(order, changed), novel*(1-saved), bytes*(1-saved)
 	}
-	bytes = min(bytes, max(novel*1.85, compressed*changed)) + guess*packed
+	bytes = min(bytes, max(novel*chunks.far, compressed*changed)) + guess*packed
 	// Only the best effort opens what a first install has packed, and that is slow.
 	if saving := packed * max(0, changed-guess); order.Base.IsZero() && order.Effort == depot.Best {
 		novel += saving
@@ -137,7 +137,7 @@ func tariffOf(order depot.Order, changed float64) tariff {
 	case install && order.Effort == depot.Rough && !swift:
 		return tariff{make: installs[depot.Fast].make, apply: installs[depot.Fast].apply, far: installs[depot.Fast].far}
 	case install && order.Effort == depot.Quick && changed > quickInstall:
-		return tariff{make: price{.12, 0}, apply: installs[depot.Fast].apply, far: 1.45}
+		return tariff{make: price{.12, 0}, apply: installs[depot.Fast].apply, far: 1.7}
 	case install:
 		return installs[order.Effort]
 	case order.Effort == depot.Rough && !swift:

@@ -38,22 +38,22 @@ func TestARelatedAppSavesBytesAndTakesTime(t *testing.T) {
 // These rows are what patchbench measured.
 func TestTimesAreWithinAFactorOfTwoOfRealOnes(t *testing.T) {
 	upgrade, earlier := depot.Order{Base: digest.Sum{1}}, depot.Order{Base: digest.Sum{1}, Format: version.Second}
-	helm, python := depot.Work{Changed: 56_959_993, Guess: 3_970_788}, depot.Work{Changed: 81_845_834, Guess: 874_262}
-	uv, postgres := depot.Work{Changed: 56_890_587, Guess: 929_307}, depot.Work{Changed: 17_151_231, Guess: 41_669}
+	helm, python := depot.Work{Changed: 56_959_993, Guess: 2_875_468}, depot.Work{Changed: 81_845_834, Guess: 651_218}
+	uv, postgres := depot.Work{Changed: 56_890_587, Guess: 672_428}, depot.Work{Changed: 17_151_231, Guess: 30_741}
 	for _, c := range []struct {
 		order       depot.Order
 		effort      depot.Effort
 		work        depot.Work
 		make, apply float64
 	}{
-		{upgrade, depot.Best, helm, 115, 58}, {upgrade, depot.Fast, helm, 50, 21}, {upgrade, depot.Rough, helm, 7.4, 2.2}, {upgrade, depot.Raw, helm, 2.5, .28},
-		{earlier, depot.Rough, helm, 30, 9.9}, {earlier, depot.Raw, helm, .91, .25},
-		{upgrade, depot.Best, python, 62, 22}, {upgrade, depot.Fast, python, 24, 12}, {upgrade, depot.Rough, python, 3.9, 1.6}, {upgrade, depot.Raw, python, 1.2, .31},
-		{upgrade, depot.Best, uv, 43, 18}, {upgrade, depot.Quick, uv, 42, 20}, {upgrade, depot.Fast, uv, 33, 20}, {upgrade, depot.Rough, uv, 5.4, 2.2},
-		{upgrade, depot.Best, postgres, 7.8, 2.8}, {upgrade, depot.Fast, postgres, 4.1, 2}, {upgrade, depot.Rough, postgres, 1.2, .44},
-		{depot.Order{}, depot.Quick, depot.Work{Changed: 19_690_571, Guess: 3_699_373}, 85, 66},
-		{depot.Order{}, depot.Rough, depot.Work{Changed: 63_328_197, Guess: 10_356_776}, 2.6, .67},
-		{depot.Order{}, depot.Raw, depot.Work{Changed: 290_035_498, Guess: 52_450_895}, 4.3, 1.3},
+		{upgrade, depot.Best, helm, 78, 45}, {upgrade, depot.Fast, helm, 47, 24}, {upgrade, depot.Rough, helm, 7.4, 2.2}, {upgrade, depot.Raw, helm, 2.5, .28},
+		{earlier, depot.Best, helm, 115, 58}, {earlier, depot.Rough, helm, 30, 9.9}, {earlier, depot.Raw, helm, .91, .25},
+		{upgrade, depot.Best, python, 48, 22}, {upgrade, depot.Fast, python, 22, 10}, {upgrade, depot.Rough, python, 3.9, 1.6}, {upgrade, depot.Raw, python, 1.2, .31},
+		{upgrade, depot.Best, uv, 41, 23}, {upgrade, depot.Quick, uv, 42, 20}, {upgrade, depot.Fast, uv, 32, 18}, {upgrade, depot.Rough, uv, 5.4, 2.2},
+		{upgrade, depot.Best, postgres, 6.4, 2.5}, {upgrade, depot.Fast, postgres, 3.9, 1.6}, {upgrade, depot.Rough, postgres, 1.2, .44},
+		{depot.Order{}, depot.Quick, depot.Work{Changed: 19_690_571, Guess: 3_144_070}, 78, 57},
+		{depot.Order{}, depot.Rough, depot.Work{Changed: 63_328_197, Guess: 8_829_437}, 2.6, .67},
+		{depot.Order{}, depot.Raw, depot.Work{Changed: 290_035_498, Guess: 47_870_414}, 4.3, 1.3},
 	} {
 		c.order.Effort = c.effort
 		got := Of(c.order, c.work)

@@ -19,9 +19,9 @@ import (
 // real releases, and journal/measurements.md says how right they are.
 const (
 	// A new file, against what zstd makes of its samples alone.
-	newFile = 0.45
+	newFile, newProgram = 0.45, 0.38
 	// A program's new bytes, its edits, and its compressed debugging sections.
-	newCode, perEdit, debugging = 0.8, 6, 0.004
+	newCode, perEdit, debugging = 0.58, 4.3, 0.004
 	// What looks new in another file is mostly like its old bytes, so far as the file has not grown.
 	editedText, addedText = 0.02, 0.55
 	// A file is rewritten, and as dear as a new one, if the base has less than this for each new byte.
@@ -83,6 +83,8 @@ func (f *file) cost() patch.Cost {
 		plain = tunedFloats * f.fresh
 	case f.floats:
 		plain = newFloats * f.fresh
+	case !f.paired && f.program:
+		plain = newProgram * f.fresh
 	case !f.paired:
 		plain = newFile * f.fresh
 	case f.program || f.format == container.Carved:
