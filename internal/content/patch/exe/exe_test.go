@@ -204,3 +204,17 @@ func TestASweepVisitsWhatSteppingThroughEveryByteDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestTheModuleOfGo127IsRead(t *testing.T) {
+	t.Parallel()
+	file := patchtest.Program(t, "go-amd64-", 1)
+	want := newest.Outline(file).Go
+	want.ReadOnly = want.Names.Start
+	words := file[newest.load(file).Section(".noptrdata").Offset+8*goLayouts[go120Magic].typesAt:]
+	for i, v := range []int{want.Files.Start, 48, want.Files.Start + 96, 64, 32, want.ReadOnly, want.Data.Start} {
+		le.PutUint64(words[8*i:], uint64(v))
+	}
+	if got, m := newest.Outline(file).Go, newest.load(file).findGoModule(); got != want || m.typesEnd-m.types != 96 {
+		t.Errorf("it has %d bytes of types, and %+v", m.typesEnd-m.types, got)
+	}
+}

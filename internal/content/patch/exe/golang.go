@@ -70,9 +70,14 @@ func (im *image) readGoModule(at, header int64, layout goLayout) *goModule {
 		image: im, goLayout: layout, functions: im.i64(header + 8),
 		buckets: place(layout.bucketsAt), minPC: value(layout.bucketsAt + 1), maxPC: value(layout.bucketsAt + 2),
 		text: place(layout.bucketsAt + 3), textAddr: value(layout.bucketsAt + 3),
-		types: place(layout.typesAt), readOnly: place(layout.typesAt + 2), funcData: place(layout.typesAt + 3),
 	}
-	m.typesEnd = min(m.types+value(layout.typesAt+1)-value(layout.typesAt), int64(len(im.data)))
+	end, readOnly := layout.typesAt+1, layout.typesAt+2
+	if im.version >= version.Third && value(end) < value(layout.typesAt) {
+		// Go 1.27 keeps the magic number, but has a length before the types' end, and two more after it.
+		end, readOnly = end+1, readOnly+3
+	}
+	m.types, m.readOnly, m.funcData = place(layout.typesAt), place(readOnly), place(readOnly+1)
+	m.typesEnd = min(m.types+value(end)-value(layout.typesAt), int64(len(im.data)))
 	if im.i32(header) == go12Magic {
 		m.names, m.files, m.pcTables, m.funcs = header, header, header, header
 		m.funcIndex, m.units, m.unitCount = place(3), place(6), value(7)
