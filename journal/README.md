@@ -73,6 +73,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Choosing what to send for a release](choosing-a-patch.md)
 - [How hard to try, and how large it will be](effort-and-guesses.md)
 - [A stronger coder for format 2](strong-coder.md)
+- [Deriving a program's tables from its code](derived-tables.md)
 - [Executables of any size, in bounded memory](large-executables.md)
 - [When a coder has a bug](bugs-in-coders.md)
 - [Searching random bytes sparsely](sparse-search.md)

@@ -26,3 +26,24 @@ In the queue's own test, where each computer is as large and checks are free, it
 | The same, with four threads for each core and four more | 128 ms | 205 ms |
 
 With spare threads the kernel does the sharing, and it favours what has slept. A child process at a low priority would do better still, but it needs the chunk store across a socket, and would starve on a shared computer. Neither was a leader lost in these runs.
+
+## Three builders more, on cores of their own
+On a quiet machine, with one core for each process, a burst of 60 first installs of 200 kB, three times:
+
+| | Seconds | Against one core |
+|---|---|--:|
+| Three replicas that share one core | 101.5, 101.7, 105.9 | 1 |
+| Three replicas | 30.7, 32.3, 32.8 | 3.2 |
+| With three builders | 26.2, 26.4, 26.8 | 3.9 |
+
+The replicas worked for 24 s each, and the builders for 13. A builder counted as busy until its patch had been *checked*, and replicas took builds of their own while checks waited, which nobody else can do.
+The queue's test had hidden both, since its checks were free. Now it has one in which each computer does one thing at a time, and half of the work is the check:
+
+| In that test | Times as fast as one |
+|---|--:|
+| As it was | 4.86 |
+| A builder is freed once it has sent its patch | 5.45 |
+| A waiting check takes a build's room on its replica | 5.63 |
+
+Letting more checks pile up changed nothing, and moving the builder's whole load to the replica gave 5.29, since that shut out builders too.
+**The real burst was not run again on six cores,** so five times is still not shown on real processes.

@@ -30,3 +30,21 @@ It is scaled by how much a wait would really cost those waiters: nothing, if all
 
 Helm's upgrade at 10 Mbit/s is 0.8 s of saving, 4.6 of making and checking, 5.4 on the link and 1.4 of applying after that. It is one unit, so its check cannot overlap its making.
 Sending before the check would save about a second, and we did not: nothing unchecked is shipped.
+
+## On a quiet machine
+Three runs of `stages`, each pair on seven cores of its own, gave 1.05, 1.07 and 1.13 for upgrades, and 1.04 to 1.06 for first installs. Bytes were 0.42. Median seconds:
+
+| Upgrade | Save | Make and check | Link | Apply | Agent, and report | All | zstd's path |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Helm | 0.6 | 4.5 | 5.4 | 1.4 | 1.8 | 14.0 | 13.1 |
+| Python | 1.0 | 1.5 | 1.0 | 0.5 | 1.7 | 5.7 | 5.5 |
+| 112,000 files | 1.7 | 0.8 | 0 | 0.2 | 3.2 | 6.0 | 5.3 |
+
+One second of each was the report waiting for others to join it. On a quick route an outcome now waits 20 ms. By subtraction that gives about 0.93 and 1.0; the quiet runs were not repeated.
+
+**0.8 is missed, and no one stage has it.** zstd's path syncs nothing, keeps one copy, and checks nothing. Ours does each in turn, as the promises ask.
+
+- **Sending during the check** could hide only the check, which is as long as the apply: a tenth at most, to about 0.86. A patch is named by the hash of all its pieces, and keyed by that, so none can leave before all are made.
+  A builder is not trusted, and a wrong patch costs a window and a round trip. We left it.
+- **Raw for Helm** would save 4 s of work, and take 4.7 more on the link.
+- Sweeping x86 code by whole instructions took a fifth off making Python's patch, and is in the figures above.

@@ -30,3 +30,7 @@ The simulator plays the controller's word to the next machines, but none of thes
 **Twenty seconds lost in first installs: not found.** 25c844c lost none in 8 installs beside six busy loops, nor in 8 with the controllers, relay, ground or radio frozen for 2 to 4 s. Freezes that overflowed the sockets cost 3 to 5 s more. A disk that others keep busy was not tried.
 
 **1 GB to many machines: not found.** 60 MB reached 45 machines in 1.20 times the time for one. The earlier runs work out at 9 MB of delay for each hop with 1 GB, and 160 kB with 80 MB. Every link of a chain runs at its limit, so a machine that stalls never catches up, and stalls on disks would add up along it. That is a guess: one computer cannot hold the run.
+
+## The leads, again
+**The twenty seconds** did not come back in twelve more first installs under `stages`, nine on a quiet machine and three at a load of about 100. What lay outside the timed stages was 1.7 to 5 s when quiet, and at most 7 when busy.
+The logs account for it: 3% of the link's time is framing, the agent takes 1.5 to 3 s, and the report took 1.

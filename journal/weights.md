@@ -60,3 +60,6 @@ true scale makes up for not following it. Real weights were not at hand, and row
 | Fine-tune | 11.7 | 12.5 | 49 | 77 |
 
 It is part of format 3, at the rough and raw efforts. Raw used to send floats through zstd.
+
+**The goal was missed by the machine.** On a quiet core the same encoder does 101 MB a second for an install and 85 to 87 for a fine-tune, in three runs. Keeping the bit writer in registers
+took the install to 134 to 137, with the same bytes. Taking the branches out of a change gave 73 to 88, no gain: most changes are small, and leave no bits to write. That was put back.
