@@ -79,6 +79,8 @@ Scripts and Java gain nothing to speak of. They have no such tables, and nothing
 Helm takes 78 processor seconds to make and 45 to apply, where it took 109 and 58. uv takes 41 and 23, for 43 and 18. But **the tables are coded on one core,** since each offset follows from all before it: 20 of Helm's 45.
 Lanes would each need a layout of their own and a pass to join them, and would learn apart. They were not built.
 
+traefik's minor upgrade was applied with at most 301 MB resident, 189 of them private. It was not tried in a control group.
+
 A very small patch pays for many cold models. kubectl's went from 1,646 to 1,984 bytes. It was 120,383 at first: before Go 1.26 funcdata are sorted by size, and every place was an escape.
 
 ## What did not pay

@@ -34,3 +34,7 @@ The simulator plays the controller's word to the next machines, but none of thes
 ## The leads, again
 **The twenty seconds** did not come back in twelve more first installs under `stages`, nine on a quiet machine and three at a load of about 100. What lay outside the timed stages was 1.7 to 5 s when quiet, and at most 7 when busy.
 The logs account for it: 3% of the link's time is framing, the agent takes 1.5 to 3 s, and the report took 1.
+
+**The gigabytes written** can be pages that never reach a disk. Applying traefik's minor upgrade, a program of 266 MB, counted 2,897 MB in `write_bytes`, which is what `stages` reads.
+`cancelled_write_bytes` was 2,631, which leaves just the result. A large unit lives in mapped temporary files, and those were deleted before the kernel wrote them.
+That computer had memory to spare: a small one would really write some. The leader's 7 GB were not measured again, but it makes and checks in the same way.
