@@ -25,6 +25,9 @@ func (c *commander) attemptTogether(needed, user *usage.Given) attempt {
 		{Submission: c.neverAhead.mark(c.submissionOf(needed, ""))}, {Submission: c.neverAhead.mark(c.submissionOf(user, "")), Described: []string{needed.App}},
 	}}
 	change.Members[1].Submission.Spec.Needs = spec.Needs{needed.App: 0}
+	for i, member := range change.Members {
+		change.Members[i].Submission = c.neverAhead.mark(member.Submission)
+	}
 	return func(n *node, done func(api.Saved, uint64, error)) {
 		ground, left := n.ground, len(change.Members)
 		answer := func(saved api.SavedChange, err error) {
