@@ -91,7 +91,8 @@ func (n *Node) believe(from *peer, s *fleet.Inventory) {
 	restarted, charterLost := from.Incarnation != s.Incarnation, s.Charter < from.SeenCharter || s.Share.PlanVersion < from.Holds.PlanVersion
 	unsliced := from.Unsliced()
 	first := from.InventoryAt.Before(from.Contact.Start.Add(-inventoryWait))
-	if restarted && from.Incarnation != 0 {
+	died := restarted && from.Incarnation != 0
+	if died {
 		n.fleet.Restarts.Add(n.links.Now())
 	}
 	from.CheckRelays(s)
@@ -105,7 +106,9 @@ func (n *Node) believe(from *peer, s *fleet.Inventory) {
 			n.loop.Log().Warn("dropped a signal", "from", from.Name, "error", err)
 		}
 	}
-	from.channel.Settle(taken)
+	if from.channel.Settle(taken); died {
+		from.channel.Restarted(taken)
+	}
 	n.links.SetWeather(from.Node, s.Weather[n.fleet.Self.Node])
 	if from.Unsliced() && !unsliced {
 		n.serveUnsliced()

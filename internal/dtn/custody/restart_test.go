@@ -172,3 +172,23 @@ func TestASiteThatIsAddedWhileItsWindowIsOpenIsServed(t *testing.T) {
 	net.ship(10, net.job("a", message.Routine, patch))
 	net.mustArrive(10, patch, 25)
 }
+
+func TestARelayThatRestartsInAFastTransferIsSentWhatItLostAtOnce(t *testing.T) {
+	t.Parallel()
+	windows := []window{{a: ground, b: 2}, {a: 2, b: 10}}
+	for i := range windows {
+		windows[i].end, windows[i].rate, windows[i].delay = minutesADay, 10*mb, 10*time.Millisecond
+	}
+	net := newNetwork(t, ample, windows)
+	net.runUntil(10)
+	patch := net.patch(60 * mb)
+	net.ship(10, net.job("maps", message.Routine, patch))
+	net.RunUntil(time.Minute, func() bool { return len(net.arrived[2]) > 20 })
+	began := net.Now()
+	net.hosts[2].PowerOff()
+	net.After(2*time.Second, func() { net.hosts[2].Start() })
+	net.mustArrive(10, patch, 120)
+	if took := net.Now() - began; took > 20*time.Second {
+		t.Errorf("6 s of pieces took %v", took)
+	}
+}

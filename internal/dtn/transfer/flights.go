@@ -175,6 +175,17 @@ func (c *Channel) Settle(taken time.Time) {
 	}
 }
 
+// Restarted is for a neighbour's first inventory, once it is settled. The pieces that it lacks died with the
+// process before. The link will not send again what that acknowledged, so there is no repair to wait for.
+func (c *Channel) Restarted(taken time.Time) {
+	for _, f := range c.underWay() {
+		if f.Patch != nil && !f.Arrives.IsZero() && f.Arrives.Before(taken) {
+			c.Drop(f)
+			c.noteLoss(f)
+		}
+	}
+}
+
 // tookCustody reports whether a relay's inventory has the claims that went with a
 // piece. It may have refused them, and hold the piece only as cache.
 func (c *Channel) tookCustody(f *Flight) bool {
