@@ -319,3 +319,21 @@ Sending ahead held through restarts of the ground and the controllers, a wiped r
 - After six upgrades and a purge, a fresh install of 7.3 MB was forecast at 26.2 MB, the sum of all the patches so far.
 
 `patch make` and `patch apply` gave the exact files for 473 pairs: a C program, Go programs for amd64 and arm64, and those cut short or with wild values in their headers and tables, on either side. Three deploys of such programs ran intact at level 3, and on a site of 2.0 under this ground. Quotas, metered links and roles were not tried, nor any program over 3 MB.
+
+## Mirrors, and a relay killed in a fast transfer
+
+Real processes, one run each, on a machine under a load of 80 to 450.
+
+| Find | Cause | State |
+|---|---|---|
+| Another fleet replaced a mirror's ledger, with exit 0 | Any later key version passed for the same fleet, and all fleets are founded with one lineage | Mended: the exchange key names the fleet |
+| `--follow` did not copy a deleted chunk again, and went on reporting success | It remembered for a day what it had seen | Mended: it watches its directories' times. A deletion during an update that copies chunks still waits for the daily sweep |
+| Five kills left 67 temporary files for good | The sweep knows only drafts | Mended |
+| A full disk read as "not a Lodestar backup", and a failed restore named no file | Readers replaced the cause | Mended |
+| One missing chunk keeps a whole mirror from restoring | As for a file, a restore is all or nothing | In the manual |
+| 120 MB at 100 Mbit/s had not arrived 425 s after its first relay was killed for 2 s. 16eeec2 stalled too | Pieces that died with the process waited for the link's repair, and then for an inventory five minutes later, which an idle relay is slow to send | Mended: a restart's inventory ends those flights. It took 33 s through two relays. In the harness it fell from 64 s to 8 s |
+| With that, a wiped relay still costs two minutes | Not traced. Before the fix, each relay was seen to hold its pieces for about a minute | Open |
+
+These held: kill -9 and a full disk, each followed by a restore; a replica frozen in mid-stream (29 s) or a dead leader under `--follow`; 43 deploys under a retention of one; two writers; a 2.0 ground and its upgrade; the role's limits. restic stored 1.06 MiB for a change of 1 MB, and its copy restored.
+
+Seed 9400421 was the checker's. A small site's agent was cut off for its whole trial, and failed it. The controller called the upgrade running without it, and then lost its disk. The ground answered its request just before the report of that success arrived, so the answer named the upgrade before as good. The site judged the upgrade again, met the failed trial, went back, and said so. The checker now bears exactly that, with eight near misses in its test. It goes by when the disk was lost, not by when the ground answered, which it does not record.
