@@ -169,3 +169,8 @@ From the changelog and the manual.
 | P127 | A change of the plan reaches each site that it concerns | Rule `nothing-is-stranded` |
 | P128 | A deploy on probation opens no wave until it has run well for that long | Rule `probation-holds-the-wave`. `TestOnlyRunningTimeCountsWhateverHappensToTheLeaders` |
 | P129 | An app's address outlasts that app's instances, and its user's agent | `TestAnAddressOutlastsItsServicesInstanceAndItsOwnAgent` |
+| P130 | A hotfix is saved as two generations or none | Rule `hotfix-is-whole` |
+| P131 | A hotfix never takes a cluster back to older code, nor runs the new release's command | Rules `hotfix-never-goes-back`, `hotfix-keeps-its-command` |
+| P132 | A change is saved whole or not at all | Rule `change-is-whole` |
+| P133 | No app of a change begins before what it needs has run | Rule `migration-comes-first` |
+| P134 | A plain rollback works under any retention | Rule `rollback-outlasts-retention` |

@@ -18,6 +18,11 @@ def install(f, name, script, clusters, *flags, **spec):
     until(lambda: f.stop.is_set() or settled(f, name, clusters[0], generation), 120, 1)
 
 
+def take_notes(f):
+    (write(f.work, {'notes': ''}) / 'notes').chmod(0o666)
+    f.spawn(notes, f)
+
+
 def notes(f):
     """Copies what the apps note into the record."""
     rest = ''
