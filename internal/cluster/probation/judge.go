@@ -25,6 +25,8 @@ const (
 	hindsight = 30 * time.Second
 	// recovery is how long an app has to find a needed one again.
 	recovery = time.Minute
+	// steady is the longest that an instance must last to answer for exits that its machine does not know of.
+	steady = time.Hour
 	// steps is how often in one probation its time is recorded, within these bounds.
 	steps                     = 20
 	shortestStep, longestStep = 10 * time.Second, 10 * time.Minute
@@ -188,8 +190,10 @@ func (j *Judge) pause(f Facts, healthy int, read reading) string {
 // doubt says why a release that has served its time does not pass yet. One that has exited twice, say,
 // may be about to do so again.
 func (j *Judge) doubt(f Facts, read reading) string {
+	unwitnessed := j.exitsAreForgotten(f)
 	for _, s := range f.Slots {
-		if ails := s.Ran && s.Phase != order.Proven && s.Stuck == ""; s.Version != 0 && (ails || s.Flapping) {
+		untried := unwitnessed && s.Phase >= order.Healthy && f.Now-s.HealthySince < min(j.length(), steady)
+		if ails := s.Ran && s.Phase != order.Proven && s.Stuck == ""; s.Version != 0 && (ails || s.Flapping || untried) {
 			return fmt.Sprintf("the instance on machine %d has yet to stay healthy", s.Machine)
 		}
 	}
@@ -197,6 +201,16 @@ func (j *Judge) doubt(f Facts, read reading) string {
 		return "a fault may be that of " + f.Needs.App + ", which it needs"
 	}
 	return read.unjudged
+}
+
+// exitsAreForgotten reports whether the release has exited repeatedly, and the machines that run it do not know
+// that. After a move or a lost disk, none of them would say that it is flapping.
+func (j *Judge) exitsAreForgotten(f Facts) bool {
+	return len(j.progress.Exits) > 1 && slices.ContainsFunc(j.progress.Exits, func(exit uint64) bool {
+		return !slices.ContainsFunc(f.Slots, func(s *place.Slot) bool {
+			return s.Version != 0 && slices.ContainsFunc(s.Incidents, func(i order.Incident) bool { return i.ID == exit })
+		})
+	})
 }
 
 // noteIncidents takes up those that are new. One from before its machine was last out of sight has no

@@ -51,6 +51,27 @@ func TestASumSaysNothingUntilEveryInstanceIsHeard(t *testing.T) {
 	}
 }
 
+func TestTwoExitsStillCastDoubtOnceTheirMachineHasForgottenThem(t *testing.T) {
+	for _, c := range []struct {
+		name       string
+		remembered []order.Incident
+		healthy    time.Duration
+		passes     bool
+	}{
+		{"both are forgotten", nil, time.Minute, false},
+		{"one is forgotten", []order.Incident{{ID: 2, Exit: true}}, time.Minute, false},
+		{"the new instance has lasted", nil, time.Hour, true},
+		{"the machine knows both, and calls it steady", []order.Incident{{ID: 1, Exit: true}, {ID: 2, Exit: true}}, time.Minute, true},
+	} {
+		fresh, slots := newCase(1)
+		served, now := known.Probation{Generation: 1, Served: time.Hour, Exits: []uint64{1, 2}}, 2*time.Hour
+		slots[0].Incidents, slots[0].HealthySince = c.remembered, now-c.healthy
+		if finding := New(fresh.rollout, true, served, 1).Review(served, Facts{Now: now, Slots: slots}); finding.Passes != c.passes || finding.Charge != nil {
+			t.Errorf("%s: it found %+v", c.name, finding)
+		}
+	}
+}
+
 // BenchmarkOneTick hears every machine once, and reviews.
 func BenchmarkOneTick(b *testing.B) {
 	for _, machines := range []int{2, 1000} {
