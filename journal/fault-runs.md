@@ -199,3 +199,23 @@ When those runs were stopped, the fault run (seed 561787, all 26 profiles) had b
 **A grown site's first computer.** A leader may not report until the keepers have recorded that it leads, so the first word was the epoch request, after ten minutes. Asking sooner was rejected, since the answer bars hooks. So was leaving that computer's machine out of the keepers: with a machine on each of two controllers, three keepers would be left, and all would be needed. The leader now sends its problems after 30 s, in a request that asks for nothing. The site still begins nothing meanwhile, as its manual says.
 
 **16eeec20, e064a176 and 62dbd34d were read by a second helper.** No test is looser: the two cases that they saved run plainly now. One doubt, from reading only: after 62dbd34d, a deploy with fewer replicas settles the homes while a higher replica's left data is still on a machine. `data-lost` is raised for it, but says that no machine has any of its data.
+
+## Hotfixes, probation, changes and retention
+
+On 306285b6, at a load of 300 to 550 on 32 cores. The checker wrote none of the system but the fix below.
+
+| Run | Result |
+|---|---|
+| Seed 158546, the 26 earlier profiles | Nothing broke in 17,955 operations and 2,615 faults. It exercised 67 of 129 promises |
+| Seed 752133, the new `shipping` | **P128 broke.** The new rules held: 60 hotfixes and 53 changes were whole or absent, 47 starts of hotfixes had the right code and command, and 63 starts followed their migration |
+| The same, with the fix (d0824416) | Nothing broke in 523 operations and 186 faults. A seed does not fix the timing, so the unit test is the evidence for the fix |
+| Seed 752133, the new `retention` | Nine rollbacks worked, but the profile's proof failed: the audit log had no `expire` |
+| The same, with an app that is removed | Nothing broke in 541 operations and 148 faults. Eight rollbacks worked, and each of those apps ended with two releases |
+
+**P128 was the product's.** A release that exits after four minutes passed a probation of ten, and opened the next wave. Its first and third instances exited. A power cut ended the second, and an emptied disk the fourth. Only the agent knew that the release kept relapsing, so the fifth looked sound, although the leader's record had both exits. Now, if the machines that run a release do not know of both its exits, its instances must last for a whole probation or an hour. The agent's own wait, twice the longest healthy spell, would have needed a new stored field.
+
+`probation-holds-the-wave` is unchanged, and asks more than the manual promises. If faults end nearly every instance before it can exit, the running time adds up with fewer than two exits, and the rule would break. No run has shown that.
+
+**The failed proof was a wrong guess from the manual,** which said that the audit log has each release that goes. One that newer deploys displace has no entry. The manual now says so.
+
+**What these profiles see little of.** Under this load, only 2 of the first run's 27 killed submissions had been saved, both of them hotfixes. No rule judges a group's wait for all its apps, its revert, or a hotfix's hook. In `retention` the ground loses no disk, and the rule does not tell whether a rollback's bytes came from the ground or were still on the cluster.
