@@ -88,13 +88,15 @@ func (f *flipper) fall() {
 
 func (f *flipper) stores() []store {
 	stores := []store{{"program", f.bytesIn(programVolume, "")}}
+	// A small site's controller shares its releases with the machine on its computer.
+	holdsMachinesCopy := f.Target.Role == scenario.Machine || f.Target.Role == scenario.Controller && f.Target.Index < f.scenario.Small[f.Target.Site]
 	if f.node.depot != nil {
 		for _, part := range []simdepot.Part{simdepot.Chunk, simdepot.Manifest, simdepot.Patch, simdepot.File} {
 			stores = append(stores, store{"depot", func() string {
 				if !f.node.depot.Flip(part, f.random) {
 					return ""
 				}
-				if f.Target.Role == scenario.Machine && (part == simdepot.Chunk || part == simdepot.Manifest) {
+				if holdsMachinesCopy && (part == simdepot.Chunk || part == simdepot.Manifest) {
 					f.witnessRough(record.Event{Kind: record.Damaged, T: record.Seconds(f.now()), Cluster: f.Target.Site, Machine: f.Target.Index})
 				}
 				return string(part)
