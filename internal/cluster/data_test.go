@@ -213,6 +213,7 @@ func (s *rig) forgetAll(heard message.Report, current message.Intent, off ...int
 	s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
 	answer, generation := answerAfter(heard), current.Generation
 	answer.Nonce, answer.Floors = s.epochRequest.Nonce, []message.Floor{{App: web, Generation: generation, Reported: generation, Settled: generation, Good: &current}}
+	answer.Floors[0].Homes = len(heard.Homes[web].Members())
 	s.tell(message.KindEpoch, answer)
 	s.await("the new epoch", func() bool { return s.report.Epoch >= answer.Epoch })
 	s.deploy(current)
@@ -256,6 +257,25 @@ func TestAReplicaThatStartsEmptyAfterEveryDiskWasLostIsNamed(t *testing.T) {
 	s.forgetAll(s.report, one)
 	equal(t, "the replicas", s.replicas(), "0=0 1=1 ")
 	contains(t, s.losses(), "any data of replicas [0], so they start empty")
+}
+
+func TestAStoppedReplicaWhoseDataWasLostWithEveryDiskIsNamed(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{false, true} {
+		s, fewer := newSite(t, 1, 3), unhooked(stateful(2, 1))
+		s.install(unhooked(stateful(1, 2)))
+		s.install(fewer)
+		if s.powerCut(); lost {
+			clear(s.machines[1].tags)
+			s.machines[1].loseData()
+		}
+		s.forgetAll(s.report, fewer)
+		if s.install(unhooked(stateful(3, 3))); lost {
+			contains(t, s.losses(), "any data of replicas [1], so they start empty")
+		} else {
+			equal(t, "the losses", s.losses(), "")
+		}
+	}
 }
 
 func TestAReplicaThatStartsEmptyIsNamedThoughItsAppWasRemovedOrNeverReported(t *testing.T) {

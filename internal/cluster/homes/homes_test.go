@@ -134,3 +134,15 @@ func TestEveryDoubtCanBeEndedByEitherDecision(t *testing.T) {
 		t.Fatalf("%v is still in doubt", v.Doubts(v.Target))
 	})
 }
+
+func TestADeclarationKeepsCountOfTheHomesOfStoppedReplicas(t *testing.T) {
+	version := order.NewVersion(digest.Of(nil), spec.App{Stateful: true, Replicas: 1}, 0)
+	before := known.App{Begun: known.Begun{Generation: 5}, Homes: known.Homes{Revision: 1}.Moved([]int{0, 1})}
+	v := homes.View{App: "db", Good: version, Target: version, Value: known.Value{Apps: map[string]known.App{"db": before}}.Declare(2, true).Apps["db"]}
+	for _, slot := range []*order.Slot{{DataSince: 3, Replica: 1}, {}} {
+		v.Machines = append(v.Machines, homes.Machine{Slot: slot, Present: true, Heard: true})
+	}
+	if next, losses, _ := v.Recall(); next.Sought != 0 || len(losses) != 1 || !strings.Contains(losses[0].Text, "replicas [1]") {
+		t.Errorf("the homes are %+v, and the losses %v", next, losses)
+	}
+}

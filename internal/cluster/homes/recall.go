@@ -94,7 +94,7 @@ func (v View) Recall() (next known.Homes, losses []message.Loss, changed bool) {
 		}
 	}
 	if decided && matters {
-		next.Forgotten = 0
+		next.Forgotten, next.Sought = 0, 0
 		return next, v.lost(next), true
 	}
 	return next, nil, !slices.Equal(homes, v.homes())
@@ -112,8 +112,12 @@ func (v View) neverRan() bool {
 
 // lost names the replicas that may have run, and of which no machine has any data.
 func (v View) lost(found known.Homes) []message.Loss {
+	count := replicasOf(cmp.Or(v.Good, v.Target))
+	if count > 0 { // one that a lower `replicas` has stopped would later look like one that never ran
+		count = max(count, v.Value.Homes.Sought, v.Value.Floor.Vacated.Homes)
+	}
 	var replicas []int
-	for replica := range replicasOf(cmp.Or(v.Good, v.Target)) {
+	for replica := range count {
 		if found.Of(replica) == known.NoHome {
 			replicas = append(replicas, replica)
 		}

@@ -190,18 +190,19 @@ type Floor struct {
 	Vacated Vacated         `cbor:"280,keyasint,omitzero"`
 }
 
-// Vacated is message.Floor.Vacated, as the ground gave it with an epoch.
+// Vacated is message.Floor.Vacated and Homes, as the ground gave them with an epoch.
 type Vacated struct {
 	Epoch uint64 `cbor:"1,keyasint"`
 	// Machines is a message.Bitmap, in a form that can be compared.
 	Machines string `cbor:"2,keyasint,omitempty"`
+	Homes    int    `cbor:"3,keyasint,omitempty"`
 }
 
 // Has reports whether a machine is listed.
 func (u Vacated) Has(machine int) bool { return message.Bitmap(u.Machines).Has(machine) }
 
 func (u Vacated) compare(o Vacated) int {
-	return cmp.Or(cmp.Compare(u.Epoch, o.Epoch), cmp.Compare(u.Machines, o.Machines))
+	return cmp.Or(cmp.Compare(u.Epoch, o.Epoch), cmp.Compare(u.Machines, o.Machines), cmp.Compare(u.Homes, o.Homes))
 }
 
 func (f Floor) merge(o Floor) Floor {

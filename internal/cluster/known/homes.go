@@ -23,6 +23,8 @@ type Homes struct {
 	Written []uint64 `cbor:"5,keyasint,omitempty"`
 	// Forgotten is the newest generation that may have had homes which are still to be found.
 	Forgotten uint64 `cbor:"6,keyasint,omitempty"`
+	// Sought is how many homes those are, if a keeper still knew.
+	Sought int `cbor:"7,keyasint,omitempty"`
 }
 
 // Of is a replica's home, or NoHome.
@@ -60,7 +62,7 @@ func (h Homes) Moved(machines []int) Homes {
 // Compare orders homes, oldest first.
 func (h Homes) Compare(o Homes) int {
 	return cmp.Or(cmp.Compare(h.Declared, o.Declared), cmp.Compare(h.Epoch, o.Epoch), cmp.Compare(h.Revision, o.Revision),
-		slices.Compare(h.Machines, o.Machines), slices.Compare(h.Written, o.Written), cmp.Compare(h.Forgotten, o.Forgotten))
+		slices.Compare(h.Machines, o.Machines), slices.Compare(h.Written, o.Written), cmp.Compare(h.Forgotten, o.Forgotten), cmp.Compare(h.Sought, o.Sought))
 }
 
 // HomesForgotten reports whether the app may have had homes that the keepers no longer know.

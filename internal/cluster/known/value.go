@@ -60,6 +60,10 @@ func (v Value) Declare(declared uint64, byHand bool) Value {
 
 func (a App) forgetHomes() App {
 	if len(a.Homes.Machines) > 0 || a.Homes.Revision > 0 && a.Floor.Generation > a.Purge {
+		if !a.HomesForgotten() { // a purge may have ended the last search
+			a.Homes.Sought = 0
+		}
+		a.Homes.Sought = max(a.Homes.Sought, len(a.Homes.Machines))
 		a.Homes = a.Homes.Revise(Site{}, nil)
 		a.Homes.Forgotten = max(a.Begun.Generation, a.Floor.Generation)
 	}

@@ -26,7 +26,7 @@ var values = rapid.Custom(func(t *rapid.T) known.Value {
 	}
 	app := gossip(t, facts.Draw(t, "facts")).Merge(known.App{
 		Restart: n(), Run: known.Run{Number: n(), Claim: known.Claim{ID: 1 + n()}}, Worked: known.Worked{Generation: n(), Machine: int(n())},
-		Homes: known.Homes{Epoch: n(), Revision: n(), Machines: []int{int(n())}, Written: []uint64{n()}, Forgotten: n()},
+		Homes: known.Homes{Epoch: n(), Revision: n(), Machines: []int{int(n())}, Written: []uint64{n()}, Forgotten: n(), Sought: int(n())},
 	})
 	return known.Value{Site: &site, Apps: map[string]known.App{"": app}, Declared: site.Declared}
 })

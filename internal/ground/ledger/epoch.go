@@ -80,7 +80,7 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 		if pair == nil {
 			continue
 		}
-		epoch.Floors[i].Vacated = site.vacated(floor.App)
+		epoch.Floors[i].Vacated, epoch.Floors[i].Homes = site.vacated(floor.App), len(site.Report.Homes[floor.App].Members())
 		epoch.Floors[i].Purge = cmp.Or(max(l.lastPurge(pair), pair.Purged), floor.Purge)
 		epoch.Floors[i].Generation, epoch.Floors[i].Settled = l.lastReleased(pair, floor.Generation), 0
 		for step := range l.past(pair) {
@@ -91,17 +91,6 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 		}
 	}
 	return epoch
-}
-
-// vacated lists the machines whose data an app's replicas may have left, as far as the ground can tell.
-func (s *Site) vacated(app string) message.Bitmap {
-	machines := slices.Clone(s.Report.Vacated[app])
-	for _, request := range s.OneOffs {
-		if request.Action == message.Retire && s.Report.Homes[app].Has(request.Machine) {
-			machines.Add(request.Machine)
-		}
-	}
-	return machines
 }
 
 // settledBy gives a floor its last settled step. The words of a failure are not for relays to read.

@@ -98,6 +98,7 @@ func (u *update) reply() {
 func (u *update) answer(site *Site, answer message.Answer) {
 	u.put(replyKey(answer.ID, site.Name), answer)
 	wasFetch := site.AwaitsFile(answer.ID)
+	u.rules().noteRetirement(site, answer.ID)
 	site.OneOffs = slices.DeleteFunc(site.OneOffs, func(r message.Request) bool { return r.ID == answer.ID })
 	u.storeSite(site, !wasFetch)
 }

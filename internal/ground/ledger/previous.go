@@ -39,6 +39,10 @@ type rules interface {
 	repeats(l *Ledger, pair *Pair, origin uint64) []uint64
 	// noteAnswer follows the answer to an epoch request.
 	noteAnswer(site *Site, now int64)
+	// noteRetirement comes before an answered one-off is dropped.
+	noteRetirement(site *Site, answered uint64)
+	// keptAtVouch is what stays of a site's last report.
+	keptAtVouch(report message.Report) message.Report
 	// noteRegression comes before a report takes the place of a site's last.
 	noteRegression(site *Site, report message.Report)
 	// checkFetch refuses a fetch for which there is no room.
@@ -104,6 +108,10 @@ func (previous) auditCrew(*update, *Site, []message.CrewAction) {}
 func (previous) repeats(*Ledger, *Pair, uint64) []uint64 { return nil }
 
 func (previous) noteAnswer(*Site, int64) {}
+
+func (previous) noteRetirement(*Site, uint64) {}
+
+func (previous) keptAtVouch(message.Report) message.Report { return message.Report{} }
 
 // noteRegression stores nothing, so a replica forgets it when it restarts.
 func (previous) noteRegression(site *Site, report message.Report) {

@@ -54,6 +54,7 @@ func (u *update) report() {
 	wentBack := !newEpoch && report.Confirmed > site.Report.Index
 	gap := wentBack || newEpoch && previous != nil && !report.Remembers
 	site.Report, site.Stamp, site.Moment = report, u.Report.Stamp, &Moment{Observed: report.Time, Received: u.Time}
+	site.dropRetirements()
 	site.Offers = slices.DeleteFunc(site.Offers, func(offer Offer) bool {
 		return report.Epoch >= offer.Epoch.Epoch || u.Time > offer.Made+offerLife
 	})

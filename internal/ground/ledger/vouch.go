@@ -68,7 +68,7 @@ func (l *Ledger) VouchedAtHome() bool { return l.meta.AtHome == l.meta.Reformed 
 func (u *update) beginEpoch(epoch uint64) {
 	u.meta.Reformed, u.meta.Jumped = epoch, max(u.highestNumber()+generationJump, epoch)
 	for _, site := range u.Sites() {
-		site.Moment, site.Report, site.Stamp, site.Offers, site.Recovering = nil, message.Report{}, message.Stamp{}, nil, nil
+		site.Moment, site.Report, site.Stamp, site.Offers, site.Recovering = nil, u.rules().keptAtVouch(site.Report), message.Stamp{}, nil, nil
 		site.EpochRequests = nil // their answers are gone, so they must be answered again
 		u.saveSite(site)
 		for _, pair := range site.Pairs() {

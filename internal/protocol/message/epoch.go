@@ -59,8 +59,10 @@ type Floor struct {
 	// Purge is the last that the ground saw begin there. A machine that was away may
 	// still have older data.
 	Purge uint64 `cbor:"30,keyasint,omitempty"`
-	// Vacated is as last reported, with each home whose retirement the ground has asked for and not seen done.
+	// Vacated is as last reported, with each machine whose retirement the ground has asked for and no report has shown.
 	Vacated Bitmap `cbor:"280,keyasint,omitempty"`
+	// Homes is how many were last reported. It counts those of replicas that a lower `replicas` has stopped.
+	Homes int `cbor:"380,keyasint,omitempty"`
 	// A relay is also told how Settled ended, and its Intent.Hash. A cluster is told only of a failure.
 	Cause  Cause        `cbor:"140,keyasint,omitempty"`
 	State  State        `cbor:"80,keyasint,omitempty"`

@@ -1,0 +1,64 @@
+package ledger_test
+
+import (
+	"errors"
+	"testing"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
+)
+
+// offeredFloor is the app's, in the answer to a new epoch request.
+func offeredFloor(d *lt.Fixture, nonce uint64) message.Floor {
+	d.Do(epochRequest(d, nonce, 1))
+	site := d.Site("a")
+	return d.Epoch(site, site.Offers[len(site.Offers)-1]).Floors[0]
+}
+
+func TestAnEpochNamesARetiredMachineUntilAReportHasToldOfIt(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	id := d.Do(ledger.Command{Caller: &lt.Admin, Ask: &api.OneOff{Action: "retire", Targets: lt.On("a"), Machine: new(0)}}).Number
+	equal(t, "vacated, with no report of any home", offeredFloor(d, 100).Vacated.Members(), []int{0})
+	d.Do(ledger.Command{Answer: &ledger.Heard[message.Answer]{Cluster: "a", Body: message.Answer{ID: id}}})
+	d.Hear("a", message.Report{})
+	equal(t, "vacated, after the answer and an earlier report", offeredFloor(d, 101).Vacated.Members(), []int{0})
+	d.Hear("a", message.Report{Answers: []uint64{id}})
+	equal(t, "vacated, after a later report", offeredFloor(d, 102).Vacated.Has(0), false)
+}
+
+// floorAfterAVouch follows a report of two homes, and of one that was vacated.
+func floorAfterAVouch(at level.Level) message.Floor {
+	d := lt.NewAt(at)
+	d.Submit(lt.Deploy(1, "a"))
+	var homes, vacated message.Bitmap
+	homes.Add(1)
+	homes.Add(2)
+	vacated.Add(0)
+	d.Hear("a", message.Report{Homes: map[string]message.Bitmap{lt.App: homes}, Vacated: map[string]message.Bitmap{lt.App: vacated}})
+	d.NewEpoch(d.State, 5, wire.Encode(ledger.Vouching{By: "ada"}))
+	return offeredFloor(d, 100)
+}
+
+func TestKnownBugAnEpochRepeatsTheHomesFromBeforeAVouchBelowLevel3(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, func() error {
+		if !floorAfterAVouch(level.Previous).Vacated.Has(0) {
+			return errors.New("the vacated machine is forgotten")
+		}
+		return nil
+	})
+}
+
+func TestAnEpochRepeatsTheHomesFromBeforeAVouch(t *testing.T) {
+	t.Parallel()
+	floor := floorAfterAVouch(level.Top)
+	equal(t, "vacated", floor.Vacated.Members(), []int{0})
+	equal(t, "homes", floor.Homes, 2)
+}
