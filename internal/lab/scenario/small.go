@@ -45,7 +45,7 @@ func (s *Scenario) Felt(faults []Fault) (felt []Fault) {
 			f.Target.Index = 0
 		}
 		controller, machine := f, f
-		controller.Target, machine.Target.Role, machine.Told = s.Process(f.Target), Machine, false
+		controller.Target, machine.Target.Role = s.Process(f.Target), Machine
 		switch {
 		case f.Told:
 			controller.Kind, controller.By, controller.Told = Wipe, 0, false

@@ -57,6 +57,9 @@ func (n *keeperNode) update(t float64) {
 			n.out, n.doubt = true, emptied
 		case scenario.Kill, scenario.KillAgent, scenario.PowerOff, scenario.StaleDisk:
 			n.out, n.doubt = true, max(n.doubt, restarted)
+			if f.Told { // `site restored` empties both keepers on that computer
+				n.doubt = emptied
+			}
 		// Machines pass on no answers, so the leader cannot count a controller that only they reach.
 		case scenario.Pause, scenario.Partition, scenario.Split:
 			n.out = true

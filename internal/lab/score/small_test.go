@@ -1,6 +1,7 @@
 package score_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -32,6 +33,25 @@ func TestALostDiskGoesBackOnlyToWhatTheGroundLastShowed(t *testing.T) {
 		findings := checkWith(t, small, fault(wiped, "wipe", "controller", 0, "9s"), "", map[string]record.Event{"x": older})
 		if found(findings, "neither intended") == excused {
 			t.Errorf("wiped at %s: %v", wiped, findings)
+		}
+	}
+}
+
+func TestAnOldDiskEmptiesItsMachinesKeeperOnlyIfTheCrewSaysSo(t *testing.T) {
+	const (
+		putBack = `{"at":"110s","fault":"stale-disk","target":"cluster/c/controller/0","for":"9s","told":%v}` + "\n"
+		abandon = `{"at":"3000s","op":"deploy","app":"a","clusters":["c"],"priority":"routine","abandon":true}`
+	)
+	voters := roster(0, "controller/0 controller/1 controller/2")
+	voters.Kind = record.Voters
+	changed := map[string]record.Event{
+		"saved 3": {Kind: record.Saved, T: 3001, Line: 3, Generation: 4}, "voters": voters, "grown": {Kind: record.Grown, Asked: -7200, T: -7100, Cluster: "c"},
+		"roster": roster(0, "controller/0 controller/1 controller/2 machine/0"),
+	}
+	for _, told := range []bool{true, false} {
+		faults := fmt.Sprintf(putBack, told) + fault("110s", "wipe", "controller", 1, "9s")
+		if findings := checkWith(t, "rough: true\nsmall: {c: 2}\n", faults, abandon, changed); found(findings, "waited for an operator") == told {
+			t.Errorf("told is %v, and the findings are %v", told, findings)
 		}
 	}
 }
