@@ -95,6 +95,21 @@ func (p *placement) overtakenBeforeLoss(status message.AppStatus) bool {
 // belowFloor reports whether a rollout must not go on since a waiting generation may have begun, for all that the
 // cluster can know: that was sent before a loss which took a new epoch, and status has named it only since.
 func (p *placement) belowFloor(status message.AppStatus) bool {
+	return p.namesFloor(status, func(in *intent, _ message.Reason, named time.Duration) bool {
+		return p.mayHaveForgotten(in.From, named)
+	})
+}
+
+// floorAwaitsDecision reports whether the floor of a new epoch waits for an app that it needs, which awaitsDecision.
+func (p *placement) floorAwaitsDecision(look Look, status message.AppStatus) bool {
+	return awaitsDecision(look.app(Other(p.app))) &&
+		p.namesFloor(status, func(in *intent, reason message.Reason, _ time.Duration) bool {
+			return in.Needed != 0 && reason == message.ForNeed
+		})
+}
+
+// namesFloor reports whether status names as its floor a waiting generation from before a new epoch, and that is justified.
+func (p *placement) namesFloor(status message.AppStatus, justified func(in *intent, reason message.Reason, named time.Duration) bool) bool {
 	return slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool {
 		names := func(s message.AppStatus) bool {
 			return strings.Contains(s.Note, fmt.Sprintf("nothing starts until generation %d ", w.Generation))
@@ -103,7 +118,7 @@ func (p *placement) belowFloor(status message.AppStatus) bool {
 		if in == nil || !names(status) || in.wave > 1 && w.Reason == message.ForResume {
 			return false
 		}
-		return p.mayHaveForgotten(in.From, named) && p.changedEpoch(in.From, named)
+		return justified(in, w.Reason, named) && p.changedEpoch(in.From, named)
 	})
 }
 
@@ -230,7 +245,7 @@ func (p *placement) misreverted(look Look, status message.AppStatus) string {
 			wanted, found = min(wanted, room(in.settings, look)), true
 		}
 	}
-	if found && wanted > 0 && p.serving(p.log.Now) == 0 {
+	if found && wanted > 0 && p.serving(p.log.Now) == 0 && !p.floorAwaitsDecision(look, status) {
 		return "its good release does not run"
 	}
 	return ""

@@ -125,6 +125,16 @@ func stickBelowFloor(log *usage.Log, loss time.Duration) *message.AppStatus {
 	return status
 }
 
+// failBelowFloor has nothing run after generation 2 has failed, since generation 3 needs db, which awaits a decision.
+func failBelowFloor(log *usage.Log) *message.Report {
+	status := stickBelowFloor(log, 3*hour)
+	status.State, status.Release, log.Given[2].Needed = message.Failed, digest.Short(1), 1
+	log.Processes[2].To, log.Processes[3].To = 3*hour, 3*hour
+	report := &log.Looks[cluster][2].Report
+	report.Apps = append(report.Apps, message.AppStatus{App: usage.DB, Waiting: []message.Waiting{{Generation: 1, Reason: message.ForDecision}}})
+	return report
+}
+
 func showFromHour4(log *usage.Log, status message.AppStatus) *message.AppStatus {
 	look := usage.Look{From: 4 * hour, To: log.Now, Report: message.Report{Machines: 3, Apps: []message.AppStatus{status}}}
 	log.Looks[cluster][1].To = 3 * hour
@@ -221,6 +231,21 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 		{"status names the floor, which waits", "has not ended", false, func(l *usage.Log, excused bool) {
 			if status := stickBelowFloor(l, 3*hour); !excused {
 				status.Note = strings.Replace(status.Note, "3", "30", 1)
+			}
+		}},
+		{"a good release waits for a floor's need only if that awaits a decision", "good release does not run", false, func(l *usage.Log, excused bool) {
+			if report := failBelowFloor(l); !excused {
+				report.Apps[1].Waiting[0].Reason = message.ForRelease
+			}
+		}},
+		{"a good release waits only for a decision that its floor needs", "good release does not run", false, func(l *usage.Log, excused bool) {
+			if failBelowFloor(l); !excused {
+				l.Given[2].Needed = 0
+			}
+		}},
+		{"a good release waits for another's decision only in a new epoch", "good release does not run", false, func(l *usage.Log, excused bool) {
+			if report := failBelowFloor(l); !excused {
+				report.Epoch = 0
 			}
 		}},
 		{"a wave that has not opened is no floor", "has not ended", false, func(l *usage.Log, excused bool) {
