@@ -91,18 +91,18 @@ func (h *history) checkHotfixes(deploys []*scenario.Op) {
 			continue
 		}
 		// Any since the last that had surely settled may have been running.
-		oldest, prior := 0, 0
+		oldest, prior, since := 0, 0, 0.0
 		for at, earlier := range h.intents[:i] {
 			if sure := earlier.outcome == record.Running && earlier.full < in.began; earlier.version >= 0 && (sure || at > 0 && code(earlier.version) < oldest) {
 				if sure {
-					prior = oldest
+					prior, since = oldest, earlier.op.At.Seconds()
 				}
 				oldest = code(earlier.version)
 			} else if earlier.op.Kind == scenario.Rollback && earlier.version == unchosen { // it may have given way before it started anything
 				oldest = min(oldest, prior)
 			}
 		}
-		if code(in.version) < oldest && !h.site.mayHaveReformed(0, in.began) {
+		if code(in.version) < oldest && !h.site.mayHaveReformed(since, in.began) {
 			h.broke(Ordered, in.began, "the hotfix of generation %d took the app back from the code of version %d to that of %d", in.generation, oldest, code(in.version))
 		}
 	}

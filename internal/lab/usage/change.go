@@ -61,7 +61,7 @@ func (p *placement) unfollowed(look Look, status message.AppStatus) string {
 	other, before := look.app(in.With.App), p.lastGood(p.began(in))
 	failed := other.Generation == in.With.Generation && other.State == message.Failed && other.Cause != message.ByCrew
 	stays := in.With.Settings.HoldsOnFailure || len(other.Waiting) > 0 || len(p.given(p.log.Now, Remove, Revert, Cancel)) > 0
-	if !failed || stays || before == nil || p.mayHaveForgotten(0, p.log.Now) {
+	if !failed || stays || before == nil || p.mayHaveForgotten(before.From, p.log.Now) {
 		return ""
 	}
 	return "it has not been reverted with its change"

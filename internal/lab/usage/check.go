@@ -19,7 +19,7 @@ func Check(log *Log) []score.Finding {
 		(*placement).checkGates, (*placement).checkAddresses, (*placement).checkPromptness, (*placement).checkHolds,
 		(*placement).checkMachines, (*placement).checkAvailability, (*placement).checkRestarts,
 		(*placement).checkReplicas, (*placement).checkPurges, (*placement).checkProbation, (*placement).checkSurge,
-		(*placement).checkHotfixes, (*placement).checkChanges,
+		(*placement).checkHotfixes, (*placement).checkSeconds, (*placement).checkChanges,
 	})
 }
 
@@ -136,7 +136,7 @@ func (p *placement) mayBeInForce(t time.Duration) []*intent {
 	// If none was seen to pass, the fallback may be one that settled and was replaced between two looks.
 	nonePassed := p.firstShown(func(s message.AppStatus) bool { return s.State == message.Running && !s.Probation.Open() }) >= t
 	return only(p.intents, func(in *intent) bool {
-		return in.From <= t && (nonePassed || reverted || in.Generation >= good.Generation)
+		return in.From <= t && (good == nil || nonePassed || reverted || in.Generation >= good.Generation)
 	})
 }
 

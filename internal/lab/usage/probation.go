@@ -74,11 +74,12 @@ func (p *placement) convicted(in *intent, since time.Duration) time.Duration {
 
 func (p *placement) wentWrong(in *intent, by time.Duration) bool {
 	crashed := slices.ContainsFunc(p.faults, func(f scenario.Fault) bool { return f.Kind == scenario.CrashApps && touches(f, in.From, by) })
-	pastOnset := slices.ContainsFunc(p.instancesOf(in), func(process *Process) bool { return min(process.To, by) >= process.From+Onset })
-	return crashed || in.settings.failsLate() && pastOnset
+	return crashed || p.showedLateFlaw(in, by)
 }
 
-// failsLate reports whether a probation would find the command's flaw.
-func (s Settings) failsLate() bool {
-	return s.Program == Leaks || s.Program == Errs && s.Rule
+// showedLateFlaw reports whether a deploy has a flaw that a probation would find, and had run into it by some time.
+func (p *placement) showedLateFlaw(in *intent, by time.Duration) bool {
+	pastOnset := func(process *Process) bool { return min(process.To, by) >= process.From+Onset }
+	flawed := in.settings.Program == Leaks || in.settings.Program == Errs && in.settings.Rule
+	return flawed && slices.ContainsFunc(p.instancesOf(in), pastOnset)
 }

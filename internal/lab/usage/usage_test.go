@@ -421,6 +421,13 @@ func TestEachRuleFindsWhatIsPlantedForIt(t *testing.T) {
 			l.Given[0].Required, l.Ground.History[usage.Web][0].Clusters[0].State = true, api.StateSuperseded
 		}},
 		{"failed with no cause", false, func(l *usage.Log) { l.Ground.History[usage.Web][0].Clusters[0].State = api.StateFailed }},
+		{"failed with no cause", false, func(l *usage.Log) { // its leak had yet to show
+			l.Given[1].Settings.Program, newest(l).State = usage.Leaks, message.Failed
+			l.Ground.History[usage.Web][1].Clusters[0].State = api.StateFailed
+		}},
+		{"no instance has had its release", false, func(l *usage.Log) {
+			l.Given[1].Hotfix, l.Given[1].Targets[0].Release = true, digest.Short(3).String()
+		}},
 		{"before its time", false, func(l *usage.Log) { l.Given[1].Staged = hour }},
 		{"before db had run", false, func(l *usage.Log) { l.Given[1].Needed = 1 }},
 		{"without the address of db", false, func(l *usage.Log) { l.Given[1].Needed = 1 }},
