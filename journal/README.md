@@ -16,6 +16,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Reads on the protocol's own loop](reads.md)
 - [Splitting the ground's loop](splitting-the-loop.md)
 - [A stand-in for 2,000 sites](stand-in.md)
+- [The ground at 200,000 rows](full-size-ground.md)
+- [Retention](retention.md)
 - [Deciding quota inside the state machine](quota.md)
 - [A ground that has forgotten](restore.md)
 - [Backups that follow the change](mirrors.md)
@@ -142,6 +144,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The console: static pages over the public API](console.md)
 - [Reading YAML by the receiving type](yaml.md)
 - [A manual that teaches](manual.md)
+- [Redis by hand, from the manual alone](by-hand.md)
 - [Reading at scale](reading-at-scale.md)
 
 ## Checking it

@@ -9,7 +9,9 @@ import (
 
 // Logbook is what a ground replica does with the sites' logbooks.
 type Logbook struct {
-	Size        units.Size        `yaml:"size,omitempty"`
+	Size units.Size `yaml:"size,omitempty"`
+	// RemoteWrite puts the samples in your own dashboards. It is off because it needs a receiver that takes
+	// late samples; set it once you have one. See journal/logbook.md.
 	RemoteWrite string            `yaml:"remoteWrite,omitempty"`
 	Headers     map[string]string `yaml:"headers,omitempty"`
 }
