@@ -22,3 +22,9 @@ processor. A quiet run has yet to be timed.
 | Looking for a hot spot under `-race` | It is the detector itself. `cluster` takes 37 s without it |
 
 Running `cluster`, `lab/draw` and `dtn/link` without the detector would save the most, and each of their tests has one goroutine. But parallel tests do show state that nodes share by mistake, so it stays.
+
+## Failures under a load of 200 to 600
+- **A stray instance was killed with no stop signal.** Its grace began before the search of all processes, which by reading can outlast it; the test took 46 s. The grace now begins after the first search. No test forces so slow a search.
+- **The manual's `lab sim` block ran out of its four minutes** twice under the race detector. It is six seconds of work without that.
+- **A submission waited 4.1 s for a frozen leader,** against the test's 3 s, which is checked only without the race detector.
+- **Not traced:** once, in `TestThisVersionMixesWithTheReleasedOneInEveryRole`, a healthy program on trial under 2.0's guard got SIGKILL. That guard sends it only after SIGTERM, and none was logged. Process ids were being reused quickly, so a kill by a stale id from another fleet on the machine is our guess.

@@ -21,3 +21,6 @@ A returned site already raised `generation-lost` for each app. A first version a
 
 ## Sizes
 The ledger knows each release's whole size, but ten versions of one app share most chunks, so a sum would be several times too large. `storage` reads the manifests, and remembers each app's answer until its releases change. The console asks only on request.
+
+## What went wrong
+`lodestar storage` landed with tests of the ledger alone, and its author had never run it. A tester found that every call was refused: the route took the duration for an integer.

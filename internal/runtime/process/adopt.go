@@ -95,15 +95,13 @@ func (in *instance) strays() procs.Table {
 // runs no more, so a disk that hangs and keeps it from exiting is not waited for.
 func (in *instance) endStrays(grace time.Duration) {
 	const poll, patience = 50 * time.Millisecond, 5 * time.Second
+	// A search can take seconds on a busy computer, which must not come out of the grace.
+	strays := in.strays()
 	killAt, signalled := time.Now().Add(grace), map[int]bool{}
 	if !in.killAt.IsZero() { // its group has had the signal
 		killAt, signalled[in.PID] = in.killAt, true
 	}
-	for giveUpAt := time.Now().Add(grace + patience); time.Now().Before(giveUpAt); time.Sleep(poll) {
-		strays := in.strays()
-		if len(strays) == 0 {
-			return
-		}
+	for giveUpAt := time.Now().Add(grace + patience); len(strays) > 0; strays = in.strays() {
 		for _, p := range strays {
 			hasParent := slices.ContainsFunc(strays, func(other procs.Process) bool { return other.PID == p.Parent })
 			if time.Now().After(killAt) { // a process may be gone already
@@ -113,6 +111,10 @@ func (in *instance) endStrays(grace time.Duration) {
 				_ = unix.Kill(-p.Group, cmp.Or(in.StopSignal, unix.SIGTERM))
 			}
 		}
+		if time.Now().After(giveUpAt) {
+			return
+		}
+		time.Sleep(poll)
 	}
 }
 
