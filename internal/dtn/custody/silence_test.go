@@ -76,3 +76,19 @@ func TestSilenceCountsAgainOnceAWindowWasReallyLost(t *testing.T) {
 	net.runUntil(6*120 - 10)
 	net.mustArrive(10, net.shipBacklog(41*mb), 7*120+90)
 }
+
+func TestSilenceIsNotDoubtedIfWordCanComeWithinTheNextWindow(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t, ample, repeated(120, 12, window{a: 1, b: 2, start: 1, end: 41, delay: mars}, window{a: 2, b: 10, start: 100, end: 115}))
+	net.listening = true
+	net.drop = func(_, to contact.Node, _ bundle.Bundle) bool { return to == ground && net.Now() > minutes(120) }
+	net.runUntil(100)
+	urgent, routine := net.patch(4*mb), net.patch(5*mb)
+	net.ship(10, net.job("a", message.Urgent, urgent), net.job("b", message.Routine, routine))
+	net.runUntil(200)
+	for _, patch := range []message.Patch{urgent, routine} {
+		if got := net.nodes[ground].Progress(10, patch); got.Lacking != patch.Size || got.Unsent != 0 {
+			t.Errorf("after the silent window, the planner is told %+v", got)
+		}
+	}
+}

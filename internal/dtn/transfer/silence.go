@@ -9,7 +9,7 @@ import (
 	"lodestar/internal/platform/loop"
 )
 
-// A far neighbour's word of a failed window comes only after the next one has closed, so the best-ranked
+// A far neighbour's word of a failed window may come only after the next one has closed, so the best-ranked
 // work would lose two. But windows mostly fail both ways at once, and a neighbour speaks in each that works.
 // So what was sent into a window from which nothing came back is doubted, and is booked again.
 // It stays on record, since it may have arrived. See journal/silent-windows.md.
@@ -32,10 +32,10 @@ func (c *Channel) doubtSilentWindow() {
 	if !silent {
 		return
 	}
-	doubted := false
+	doubted, canWait := false, c.wordComesInTime(to)
 	for _, f := range c.underWay() {
 		if f.Patch != nil && !f.silent && !f.Orphan && !f.Created.Before(from) && f.Created.Before(to) {
-			f.silent, f.doubted = true, !c.failsOneWay
+			f.silent, f.doubted = true, !c.failsOneWay && !canWait
 			doubted = f.doubted
 		}
 	}
@@ -43,6 +43,15 @@ func (c *Channel) doubtSilentWindow() {
 		c.pieces, c.runs = nil, nil
 		c.end.Changed(c.peer)
 	}
+}
+
+// wordComesInTime reports whether the neighbour can say what it lacks while the first contact after
+// some time is still open. Nothing is then worth sending again on a guess.
+func (c *Channel) wordComesInTime(after time.Time) bool {
+	self := c.end.Fleet.Self
+	out, sends := c.end.Fleet.NextContact(self, c.peer, after)
+	back, answers := c.end.Fleet.NextContact(c.peer, self, after)
+	return sends && answers && back.Start.Add(back.Delay).Before(out.End)
 }
 
 // silentWindow is the latest contact from the neighbour, if that is the first in which it was not heard.
