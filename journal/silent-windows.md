@@ -19,6 +19,27 @@ A silent cluster's leading merged patch was never replaced, for the sake of one 
 ## Silent windows
 The prototype dropped the flights of every silent window. That forgets that they may have arrived, and repeats them in each window for a relay that hears unheard. Here they stay on record as doubted: the booking sends them again, and the planner still takes their bases for possibly deleted. Only the first silent window after a heard one counts. If doubted pieces prove to have arrived, the link is not doubted again until it really loses a window. So a return window that is lost whole costs one window of repeats, once; nothing can tell it from an outage beforehand.
 
+### When word can come in time
+That one window made `ack-loss` later than in 2.0. Seed 74014 loses only return windows, so no doubt there is right. Its mean was 97.2 with the doubt, 63.7 without, and 65.3 at 16eeec2. Each row is one change by itself. Cells are urgent p99, urgent mean and mean, on 7a42adb9, except the first row, which is from a slightly earlier build.
+
+| | Seed 74014, mean | `ack-loss` 74001 to 74020 | `eclipse` 1 to 24 |
+|---|--:|---|---|
+| No doubt | 63.7 | | 604, 12.6, 114.4 |
+| Doubt on every far link | 97.2 | 474, 22.7, 37.0 | 181, 7.1, 76.0 |
+| Doubt only urgent flights | 63.7 | 426, 19.9, 35.0 | 604, 11.4, 116.3 |
+| Others go again only as hedges, and the planner takes them for unsent | 81.3 | 455, 20.6, 36.8 | 604, 11.4, 116.3 |
+| A doubted job has a third of its worth | 97.1 | | 181, 7.1, 76.6 |
+| A thousandth, so that it follows new work | 100.5 | | 181, 7.1, 76.8 |
+| Doubt others only after a day's absence | 63.7 | | 604, 11.4, 104.2 |
+| Doubt others only on a link that has missed windows | 63.7 | | 604, 11.4, 116.3 |
+| **Doubt only if word cannot come before the next window closes** | **63.7** | **426, 19.8, 34.5** | **181, 7.1, 76.0** |
+| That, but always doubt urgent flights | 63.7 | 426, 19.8, 34.5 | 181, 7.1, 76.0 |
+| That, but always doubt urgent patches, spare copies too | 89.1 | 552, 22.3, 36.6 | 181, 7.1, 76.0 |
+
+We guessed that repeats crowded out new work of their priority, but ranking them last gained nothing. About half of the loss stays when only the planner doubts. The rest was not traced. Doubting urgent flights looks harmless, but a test showed a patch still under way after it, until its spare copies were doubted too.
+
+`eclipse`'s windows are shorter than their delay, and most of `ack-loss`'s are longer. There the neighbour says what it lacks while there is time to send some of it, so no guess is needed. The rule does not ask how much time. On `storm` 74001 to 74008 it gave 528, 13.6, 29.1 against 528, 13.6, 29.3. It was chosen on these seeds, and not tried on fresh ones. Only it was committed.
+
 ## The eve
 One trace had a deploy wait for its batch past a trunk window, since the plan had another in time. That one failed.
 
