@@ -219,3 +219,6 @@ On 306285b6, at a load of 300 to 550 on 32 cores. The checker wrote none of the 
 **The failed proof was a wrong guess from the manual,** which said that the audit log has each release that goes. One that newer deploys displace has no entry. The manual now says so.
 
 **What these profiles see little of.** Under this load, only 2 of the first run's 27 killed submissions had been saved, both of them hotfixes. No rule judges a group's wait for all its apps, its revert, or a hotfix's hook. In `retention` the ground loses no disk, and the rule does not tell whether a rollback's bytes came from the ground or were still on the cluster.
+
+## The directed cases, with hotfixes, probation and changes
+At 7a42adb9, 372 of 374 passed under a load of 75 to 380; `backlog` and `scale` were left out. Both failures also occur at 16eeec2. With distant replicas a save took 1.24 s against 1.2, and 1.17 to 1.24 s in reruns of either build. In Firefox's case, the first `status` against a starting ground abandoned a TLS handshake, which the case takes for the browser's refusal: 1 of 14 reruns, and 2 of 14 on the older build. At 32435702, the 240 that there was time for all passed.

@@ -18,3 +18,13 @@ The sweep was stopped on an overloaded machine. So `rush`, `deep-ops`, half the 
 - **`ack-loss` was worse with the ops unchanged, and has since been mended.** The cause was doubting a silent window: seed 74014's mean was 97.2 minutes with it and 63.7 without. With [a narrower rule](silent-windows.md#when-word-can-come-in-time), the mean is 0.98 of 2.0's, the urgent p99 1.01 and the urgent mean 1.00. That entry has each option's numbers. The rule was chosen on these same draws, and the table above is from before it.
 - **`eclipse`'s urgent p99.** Of six draws that we traced, three had a first install that needed two trunk windows, and two a last hop that closed as the trunk's bytes were arriving.
 - `storm`'s bulk p99 is 1.00 of 2.0's on 16 draws and 1.09 on 20, while its bulk mean is 0.95. So a rise of 11% is within what a few draws do.
+
+## Fresh draws of the last build
+The rule for silent windows was chosen on seeds 74001 to 74020, so 5b59a75e was played on 75001 to 75040, with nominal costs and the ops unchanged. No promise broke.
+
+| Urgent p99 / urgent mean / mean | 2.0 | 5b59a75e |
+|---|---|---|
+| `ack-loss` | 344 / 14.2 / 36.7 | 344 / 15.0 / 35.6 |
+| `day-small` | 388 / 11.8 / 19.2 | 388 / 12.0 / 19.7 |
+
+`ack-loss`'s mean is 0.97 of 2.0's, and its urgent mean 1.06, just past the 5% allowed. `day-small`'s mean is 1.03 here and 0.97 above, so no gain is shown there.
