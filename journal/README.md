@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, what failed, and the choice. Each is as it was written, so paths and figures may be old.
 
-[Closing bugs at their roots](roots.md) sums up the latest redesigns, and [tested/](tested/) has what their testers found.
+To learn the design, begin with [custody](custody-by-state.md), [scheduling](scheduling.md), [patches](patches.md), [keepers](keepers.md) and [the simulator](simulator.md). Entries name releases by commit: 7496711 is 1.0, and 25c844c is 2.0.
 
 ## The ground
 - [Which intents travel, and how a rollout is steered](intents.md)
@@ -15,7 +15,6 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Raft without ticks](quiescent-raft.md)
 - [Reads on the protocol's own loop](reads.md)
 - [Splitting the ground's loop](splitting-the-loop.md)
-- [A stand-in for 2,000 sites](stand-in.md)
 - [The ground at 200,000 rows](full-size-ground.md)
 - [Retention](retention.md)
 - [Deciding quota inside the state machine](quota.md)
@@ -24,19 +23,13 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Changes to the fleet, and a ground that has gone back](fleet-changes.md)
 - [A new plan, and an old one after a restore](splicing-plans.md)
 - [How fast the ground saves and patches](ground-speed.md)
-- [Real costs in the simulator](real-costs.md)
-- [Choosing an effort](choosing-an-effort.md)
-- [Building on every computer](builders.md)
-- [A coder for links that would otherwise idle](swift-coder.md)
-- [The operator's own line](operators-lines.md)
-- [One verdict for each row, and one audit entry for each action](verdicts.md)
 
 ## Delivery
 - [The baseline](first-delivery.md)
 - [Custody that acts on state](custody-by-state.md)
 - [What to send when](scheduling.md)
 - [The finer rules of delivery](delivery-rules.md)
-- [NAT, single copies and congestion](ip-links.md)
+- [Lateness against its targets](lateness-table.md)
 - [Each site holds its share of the charter](shares.md)
 - [Bounded regions, and booking off the loop](bounded-regions.md)
 - [Yielding a contact that a job cannot use to finish](yielding.md)
@@ -45,7 +38,6 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The base that makes a release run soonest](soonest-base.md)
 - [After a planned absence](silent-windows.md)
 - [Sending ahead](sending-ahead.md)
-- [Lateness against its targets](lateness-table.md)
 - [Hedging on a full contact](hedging-ahead.md)
 - [Links that are dead for good](dead-links.md)
 - [Links that do not follow their plan](plan-as-forecast.md)
@@ -54,15 +46,14 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Piles of waiting generations](piles.md)
 - [A cluster that is silent against the plan](outages.md)
 - [Packing the report](report-size.md)
-- [A logbook that comes unasked](logbook.md)
-- [A relay's speed, and its restart](relay-speed.md)
-- [Gigabits through a relay](gigabits.md)
-- [Warnings at submission](warnings.md)
 - [Waves with no round trip](waves.md)
 - [Carried media](carried-media.md)
 
 ## Links
 - [Repairing a link without a round trip](link-repair.md)
+- [NAT, single copies and congestion](ip-links.md)
+- [A relay's speed, and its restart](relay-speed.md)
+- [Gigabits through a relay](gigabits.md)
 - [Keeping to the plan with a wrong clock](link-clocks.md)
 - [Paths with a small MTU](small-paths.md)
 - [Crossing a relay that is not ours](gateways.md)
@@ -74,6 +65,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Patches in the fewest bytes](patches.md)
 - [Choosing what to send for a release](choosing-a-patch.md)
 - [How hard to try, and how large it will be](effort-and-guesses.md)
+- [Choosing an effort](choosing-an-effort.md)
+- [Building on every computer](builders.md)
+- [A coder for links that would otherwise idle](swift-coder.md)
 - [A stronger coder for format 2](strong-coder.md)
 - [Deriving a program's tables from its code](derived-tables.md)
 - [Executables of any size, in bounded memory](large-executables.md)
@@ -140,6 +134,10 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A webhook that refuses one event](refused-webhooks.md)
 - [Applying a directory](apply.md)
 - [Alerts: found from the views, noted in the ledger](alerts.md)
+- [A logbook that comes unasked](logbook.md)
+- [Warnings at submission](warnings.md)
+- [One verdict for each row, and one audit entry for each action](verdicts.md)
+- [The operator's own line](operators-lines.md)
 - [Fetching a file](fetching-files.md)
 - [The console: static pages over the public API](console.md)
 - [Reading YAML by the receiving type](yaml.md)
@@ -149,7 +147,9 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Checking it
 - [A simulator that runs the real code](simulator.md)
+- [Real costs in the simulator](real-costs.md)
 - [Simulating 2,000 sites](wide-simulation.md)
+- [A stand-in for 2,000 sites](stand-in.md)
 - [The time that the checks take](ci-time.md)
 - [Drawing faults that find something](drawn-seeds.md)
 - [Status that went back](seeds-status.md)
@@ -162,14 +162,14 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The whole fleet on separate machines, again](whole-fleet.md)
 - [`deep-ops` and `status-flood` on part of one machine](largest-on-one-machine.md)
 - [The independent check](independent-check.md)
+- [The promises that are checked](promises.md)
+- [Runs of the independent check](fault-runs.md)
 - [Reading every package](the-read.md)
 - [The measurements that the long manual held](measurements.md)
 
 ## Bugs
-[bugs/](bugs/) has one file for each: how it showed, its cause, its fix, its cost and its test.
-
-- [The promises that are checked](promises.md)
-- [Runs of the independent check](fault-runs.md)
+- [Every bug, by subject](bugs/README.md)
+- [Closing bugs at their roots](roots.md)
 - [Attempts to break the fixes](breaking-the-fixes.md)
 - [What the testers found](testers.md)
 - [What the fixes cost](cost-of-the-fixes.md)

@@ -1,0 +1,325 @@
+# Bugs
+
+One file for each: how it showed, its cause, its fix, its cost and its test. Those that are still open are in [the known issues](../../docs/known-issues.md). Commit 7496711 is release 1.0.
+
+## The ground's ledger: rollbacks, cancellations and waves
+- [`queue cancel` ran a finished job again](cancel-runs-an-old-job.md)
+- [`queue cancel` started the old release on migrated data](cancel-undoes-a-held-failure.md)
+- [`queue cancel` also undid the generation before, if that had failed on another cluster](cancel-undoes-what-failed-elsewhere.md)
+- [A cancellation's failed hook made a later rollback skip a good release](failed-hook-bars-the-good-release.md)
+- [A rollback or a cancellation went back to the wrong thing](going-back-to-the-wrong-thing.md)
+- [A need that was met wrongly, or could never be](needs-met-wrongly-or-never.md)
+- [A new cluster inherited the past of a retired one with its name](new-cluster-inherits-a-retired-one.md)
+- [One request had two answers](one-request-two-answers.md)
+- [A pause or a resumption that had no effect](pause-without-effect.md)
+- [`--release running` went back to an older release](release-running-starts-old-code.md)
+- [A rollback chose a generation that `needs` had kept from running](rollback-to-what-never-could-run.md)
+- [A saved release was collected](saved-release-collected.md)
+- [A staged purge that was superseded still deleted](superseded-purge-deletes.md)
+- [A wave opened for a release that had been taken back](wave-opens-after-a-rollback.md)
+- [A rollback passed over a healthy release after a mistyped secret](wrong-secret-bars-its-release.md)
+
+## The ground's replicas and its API
+- [An upload that was left behind used its request's response](body-outlives-its-response.md)
+- [A busy member was taken for a frozen one](busy-member-taken-for-frozen.md)
+- [A fault of the ground was given as a refusal](fault-given-as-a-refusal.md)
+- [Another fleet's data kept a replica out](foreign-data-stops-the-ground.md)
+- [A hiccup of seconds reached the operator as a failure](hiccups-that-reached-the-operator.md)
+- [An impaired leader led for ever](impaired-leader.md)
+- [The only replica in reach had three seconds to answer](only-replica-has-three-seconds.md)
+- [An oversized notice stopped every replica, at every start](oversized-notices.md)
+- [Slow disks elected nobody](slow-disks-elect-nobody.md)
+- [Small requests cost the ground much](small-requests-large-costs.md)
+- [A deploy uploaded to one replica three times](uploads-to-one-replica.md)
+- [A watch was cut on a slow line](watch-cut-on-a-slow-line.md)
+
+## Backups and restores
+- [The `fleet apply` of a restore put a key in force that its site lacked](a-restore-applies-a-pending-key.md)
+- [After a restore, revoking one group let all the others sign on](a-revocation-resumes-sign-on.md)
+- [A restored ground hid the apps that were newer than its backup](apps-that-a-restore-forgot.md)
+- [A backup or a restore lost what it had](backup-and-restore-lose.md)
+- [After a restore, the only working admin could be revoked](last-working-admin-revoked.md)
+- [After a restore, a deploy waited for a generation that had been waived](lost-waiver-holds-up-a-deploy.md)
+- [The safeguard against a drill kept a moved ground's old addresses](moved-ground-keeps-its-old-home.md)
+- [A restored ground could send a raised cluster's agents back to 7496711](removal-after-a-lost-raise.md)
+- [A backup from before a raise turned encryption off](restore-lowers-levels.md)
+- [After a restore, the ground went by what a cluster held at the backup](restore-trusts-old-holdings.md)
+- [A restore under an earlier clock was ignored, and could reuse numbers](restore-under-an-earlier-clock.md)
+- [A restored ground acted as if what it had lost had never been sent](restored-ground-forgets-orders.md)
+- [After a restore, a rollback passed a lost generation that no report had shown](rollback-past-an-unreported-loss.md)
+- [A second restore blurred what the first had lost](second-restore-blurs-the-first.md)
+- [A revoked token worked on two replicas after a vouching](vouch-beside-an-older-replica.md)
+
+## Commands and the console
+- [`apply` ignored a `required` that was added to a file](apply-ignores-required.md)
+- [`apply` lost track of a file in a subdirectory, and passed over a link in silence](apply-one-file-or-a-link.md)
+- [`apply` saved part of a commit whose apps need each other's new generations](apply-saves-half-a-circle.md)
+- [`apply` saved the other apps despite a mistake in one file](apply-saves-half-a-commit.md)
+- [The console's deploy form sent a release that it did not show](console-hides-a-chosen-release.md)
+- [The console deployed to other clusters than the file named](console-keeps-another-files-clusters.md)
+- [A file was read as something that it does not say](file-read-as-another.md)
+- [A command that gave up could hide the ground's reason](giving-up-hides-the-reason.md)
+- [Mistakes that passed for success](mistakes-taken-for-success.md)
+- [`..` in an app file led out of a link, not out of its directory](parent-of-a-linked-directory.md)
+- [`apply --prune` removed an app whose file had moved into a chart, or become `.json`](prune-misses-a-moved-file.md)
+- [`apply --prune` left an app whose removal was staged](prune-overlooks-a-staged-removal.md)
+- [`apply --prune` removed an app that another directory had applied](prune-takes-another-sets-app.md)
+- [A retried deploy of an image was taken for another request](retry-of-an-image-refused.md)
+- [Three small wrong answers of `deploy` and `wait`](small-wrong-answers-of-deploy-and-wait.md)
+- [`wait` never ended behind a failed canary](wait-behind-a-halted-wave.md)
+- [A wait never ended once its cluster was retired](wait-for-a-retired-cluster.md)
+- [`wait` exited 0 for a deploy that was taken back before it ran](wait-passes-a-deploy-that-was-taken-back.md)
+- [A zip from Windows was deployed with garbled names](zip-names-in-a-code-page.md)
+
+## Status, alerts and forecasts
+- [An open `rollout-failed` alert hid the app's later troubles](failure-hides-later-alerts.md)
+- [A job that had succeeded was recorded as superseded](finished-job-called-superseded.md)
+- [A forecast ignored what the ground knew](forecast-ignores-known-waits.md)
+- [A leader that woke from a freeze posted alerts that had ended](frozen-leader-posts-old-alerts.md)
+- [A hedged deploy was answered without the dearest files](hedged-deploy-has-no-guess.md)
+- [A scheduled job missed every run in silence](job-with-no-machine.md)
+- [A failure's reason hid that the release had been healthy](lapse-past-the-deadline.md)
+- [The next plan ended a silent cluster's alert](new-plan-ends-overdue.md)
+- [A leader's death left a generation's outcome unknown](outcome-lost-with-a-leader.md)
+- [History called an outcome unknown although no disk was lost](outcome-unknown-with-nothing-lost.md)
+- [After a restart, a sound controller was called impaired](restart-called-a-controller-impaired.md)
+- [`restart --wait` said "done" although an instance had not been restarted](restart-done-too-soon.md)
+- [Status named a release that did not run, and a drain was done too soon](status-named-what-did-not-run.md)
+
+## Delivery and links
+- [A return to an earlier release waited for a report](earlier-release-waits-for-a-report.md)
+- [Whoever called a gateway's port was sent bundles](gateway-caller-takes-the-link.md)
+- [A site could not hear a relay that was added while it was away](new-relay-is-not-heard.md)
+- [A new leader sent nothing to a gateway that the last had proved](next-leader-has-no-proved-gateway.md)
+- [Piled deploys missed a contact that was added](pile-misses-an-added-contact.md)
+- [A recall was lost with its leader](recall-lost-with-its-leader.md)
+- [A deploy after a reported removal can wait until the cluster is heard again](removed-release-is-taken-for-held.md)
+- [Repeated notices filled thin links](repeated-notices-fill-links.md)
+- [Usable paths that never delivered](routes-that-never-deliver.md)
+- [A cluster that was away filled its relay](silent-cluster-fills-a-relay.md)
+
+## Carried media
+- [A release that was lost at both ends failed every export](export-fails-for-a-lost-release.md)
+- [An export held back more than its own bytes](export-holds-back-too-much.md)
+- [An export left out a release that the cluster had lost](export-lacks-a-lost-release.md)
+- [An export carried no one-off requests](export-lacks-requests.md)
+- [An export tried one replica](export-tries-one-replica.md)
+- [An import at a standby did nothing](import-at-a-standby.md)
+- [`import` took media whose intents were signed with a replaced key](import-under-a-replaced-key.md)
+- [Imports that were refused cost the ground, and foreign ones were called imported](imports.md)
+- [Media that were imported while the controllers had no group never ran](media-dropped-with-no-group.md)
+
+## Releases and patches
+- [An accepted release could not be installed or started](accepted-release-cannot-start.md)
+- [An image past the limit was refused only on the machine](image-limit-is-checked-late.md)
+- [Memory grows with a release's count of files](memory-for-each-file.md)
+- [A coder's panic lost its type](panic-loses-its-type.md)
+- [A patch could fill or end its node](patch-fails-its-node.md)
+
+## Clocks
+- [A change of leader started a scheduled job under a wrong clock](clock-jump-starts-a-run.md)
+- [A cluster behind relays kept its wrong clock](cluster-keeps-a-wrong-clock.md)
+- [A piece that was dated by a wrong clock was awaited until that date](pieces-dated-by-a-wrong-clock.md)
+- [A leader's slow clock expired a fetched file as it came](slow-clock-expires-a-fetched-file.md)
+
+## Keepers, and a cluster's lost disks
+- [Holds and retirements were forgotten with the last keeper's disk](controls-lost-with-every-keeper.md)
+- [A hook failed as unknown though the missing keepers were back](doubt-outlives-the-keepers-return.md)
+- [A cluster began a new epoch after every receipt](epoch-after-every-receipt.md)
+- [A failed read was taken for damage](error-taken-for-damage.md)
+- [After a cluster lost its disks, an app stayed down behind a generation that could not begin](floor-covers-what-never-began.md)
+- [A declaration that failed still left its floors](floors-of-a-failed-declaration.md)
+- [A controller whose disk filled as it began an epoch held up the other two](full-leader-holds-up-a-new-epoch.md)
+- [An order was never acknowledged](order-never-acknowledged.md)
+- [The crew's override gave up more than it had to](override-gave-up-too-much.md)
+- [A retirement could be repeated after every keeper was emptied](replayed-retirement.md)
+- [A rollout whose release no disk had never ended](rollout-whose-release-is-lost.md)
+- [The log stood in for a change of keepers](the-log-stood-in-for-a-change-of-keepers.md)
+
+## Rollouts, reverts and holds
+- [The crew's revert undid two generations](crew-revert-undid-too-much.md)
+- [A generation was judged by starts that were not its own](generation-judged-by-older-starts.md)
+- [`onFailure: hold` started the wrong release, or none](hold-starts-what-it-should-not.md)
+- [A claimed hook started under the crew's hold](hook-starts-under-a-hold.md)
+- [A rollout waited in silence for a machine whose disk hung](hung-machine-is-not-named.md)
+- [The last good release was forgotten after a return to it](last-good-forgotten-after-a-return.md)
+- [A deploy that lowered `replicas` waited for ever](lowering-waits-for-its-own-machines.md)
+- [A release that fells machines after its proof took all of them](release-fells-machines-late.md)
+- [A release was skipped for a newer one that could not begin yet](release-skipped-behind-a-wait.md)
+- [After a restart and a held failure, crashed instances stayed down](restart-before-a-held-failure.md)
+- [One sick machine kept a failed release on the others](revert-blocked-by-one-machine.md)
+- [The crew could not revert after two deploys in one window](revert-has-no-release.md)
+- [The crew's revert of a held failure did nothing](revert-of-a-held-failure.md)
+- [`site revert` of a new schedule started a run at once](revert-of-a-schedule-runs-it.md)
+- [`site revert` stopped a working app and started nothing](revert-stops-what-serves.md)
+- [Rollouts that could not be ended, or took too much down](rollouts-that-never-ended.md)
+- [Instances that served were stopped as spare](spare-instances-stopped-too-soon.md)
+- [A rollout ordered and stopped a replica without end](stateful-release-offered-in-a-loop.md)
+- [A stuck change of `machines` held up a rollback](stuck-move-holds-up-a-rollback.md)
+- [The last good release was not kept up behind a stuck upgrade](stuck-upgrade-heals-nothing.md)
+
+## Placement, drains and retirements
+- [A drain answered "done" while an instance stayed](drain-names-nothing-that-stays.md)
+- [A drain was called done while a hook or a job ran](drain-overlooks-a-hook.md)
+- [A drain stopped the only good instance too soon](drain-stops-before-the-proof.md)
+- [A drain that overtook a retirement voided it](drain-voids-an-earlier-retirement.md)
+- [A fixed port did not pass from one app to the next](fixed-port-handover.md)
+- [A machine that was no longer counted ran on](machine-beyond-the-count.md)
+- [Another app took the port that a revert needed](old-port-taken-during-a-rollout.md)
+- [A retirement ran a replica twice during a long `stop.grace`](retirement-overlooks-the-grace.md)
+- [A retirement did too little while an app was held](retirement-under-a-hold.md)
+- [Starts on machines that did not fit](start-on-a-machine-that-does-not-fit.md)
+- [A start lacked the address of an app that it needs](start-without-a-needed-address.md)
+- [A replica stayed down beside idle machines](stopped-replicas-bar-their-machines.md)
+
+## Stateful replicas and their data
+- [A replica whose machine was off while every other disk was lost started empty elsewhere](forgotten-home-is-guessed.md)
+- [An app that became stateful left its data during an agent's restart](home-chosen-while-its-machine-restarts.md)
+- [Stateful apps that began together took one machine](homes-chosen-together.md)
+- [An app that became stateful again went back to stale data](homes-outlive-a-stateless-time.md)
+- [A migration ran on a new, empty replica](hook-runs-on-an-empty-replica.md)
+- [A job that became stateful went back to stale data](job-returns-to-stale-data.md)
+- [A data disk that outlived its system disk was taken for empty](kept-data-disk.md)
+- [After every disk was lost, one old disk moved replicas off their data](old-homes-outrank-new-ones.md)
+- [After a removal, an app returned to stale data](redeploy-picks-stale-data.md)
+- [A stateful replica ran twice, or on data that was not its own](replica-on-the-wrong-data.md)
+- [Stale replica tags set live data aside](stale-replica-tag.md)
+- [A purged directory could keep the copy of its tags](tags-outlive-a-purge.md)
+
+## Jobs and hooks
+- [A job's first scheduled run could be lost](first-scheduled-run-is-lost.md)
+- [A generation began while a scheduled run was open](generation-under-an-open-run.md)
+- [A job was misled about the apps that it needs](job-and-what-it-needs.md)
+- [A changed schedule started a run at once](new-schedule-runs-at-once.md)
+- [Two runs of a scheduled job could overlap](scheduled-runs-overlap.md)
+- [A hook that was stopped could count as a success](stopped-hook-succeeds.md)
+- [An agent's restart gave a hook its whole timeout again](timeout-begins-again.md)
+
+## Machines, processes and containers
+- [An agent's text that could not be sent](agent-text-that-cannot-be-sent.md)
+- [A container that failed at once could pass for a success](container-exit-is-lost.md)
+- [A container's exit synced the whole disk](container-exit-syncs-the-disk.md)
+- [A container's `HOME` is not always its data directory](container-home.md)
+- [A daemon outlived its instance if the shim was killed](daemon-outlives-its-shim.md)
+- [A flipped bit made an agent take itself for a copy](damaged-origin.md)
+- [A damaged record kept an agent from starting](damaged-record-names-a-stranger.md)
+- [A command that had exited counted as healthy](dead-command-counts-as-healthy.md)
+- [A command that had exited was proven](dead-command-is-proven.md)
+- [A drawn port was held by a fork](drawn-port-held-by-a-fork.md)
+- [A fetch was told that no machine had the data](fetch-before-the-slots.md)
+- [`fetch` tore a file that was written through a mapping](fetch-of-a-mapped-file.md)
+- [`fetch` gave an old machine's copy as the newest](fetch-takes-a-stale-copy.md)
+- [A start used files that the instance before had changed](files-checked-before-the-stop.md)
+- [A hook gave an app's new data directory back to root](hook-returns-data-to-root.md)
+- [A hook of a new user took the data from the serving instance](hook-takes-the-data.md)
+- [A release that hung before `minHealthy` had passed was proven](hung-check-is-proven.md)
+- [An app's last words were lost if its log was slow](last-words-lost-on-a-slow-disk.md)
+- [A node's log could stop it](log-holds-up-its-node.md)
+- [Deleting in an app's folders crossed mounts and followed links](purge-crosses-a-mount.md)
+- [A root container left data that the next release could not read](root-container-keeps-the-data.md)
+- [Another program's answer counted as health](strangers-answer-is-health.md)
+- [A new volume was not its app's until the second start](volume-of-another-user.md)
+
+## Kubernetes
+- [An aggregated API that is down was taken for an outage](aggregated-api-is-an-outage.md)
+- [A Gateway API object was deleted after its operator](custom-kinds-under-k8s-io.md)
+- [A machine that was cut off undid a revert, or a purge, in Kubernetes](cut-off-machine-applies-again.md)
+- [A removal's hook could not pull its image](delete-hook-has-no-image.md)
+- [Any 404 was taken for a deleted object](kubernetes-404.md)
+- [A new bare ReplicaSet passes its trial on the Pod that it adopts](kubernetes-bare-set-adopts-a-pod.md)
+- [A bare ReplicaSet's upgrade was running while its pods were the old ones](kubernetes-bare-set-never-rolls.md)
+- [No deploy could mend a StatefulSet whose pod crashed](kubernetes-broken-set-cannot-be-mended.md)
+- [A StatefulSet took along a claim that lacked its labels](kubernetes-claim-without-its-labels.md)
+- [A plain removal deleted the claims that a custom object owned](kubernetes-custom-object-takes-its-claims.md)
+- [A revert deletes the good ReplicaSet that a failed Deployment has adopted](kubernetes-deployment-adopts-a-set.md)
+- [A rollback did not restore a field that a later release had dropped](kubernetes-dropped-field-not-restored.md)
+- [A change that did not fit took what others had set](kubernetes-fields-of-others-lost.md)
+- [A slow finalizer keeps a failed release's workloads for a while](kubernetes-finalizer-delays-a-revert.md)
+- [Objects that a Kubernetes app did not make](kubernetes-handed-over-objects.md)
+- [A handed-over object stayed broken, or was deleted by a rollback](kubernetes-handover-not-undone.md)
+- [A newer deploy deleted a migration in mid-run](kubernetes-hook-deleted-in-mid-run.md)
+- [A Job that ran again when its app moved](kubernetes-job-in-mid-run.md)
+- [A withdrawal that was tried again deleted a reverted app](kubernetes-late-withdrawal.md)
+- [A machine that woke from a freeze wrote over a newer release](kubernetes-late-writes.md)
+- [A manifest had no effect, and the generation was running](kubernetes-manifest-without-effect.md)
+- [The loss of a machine rolled a Kubernetes upgrade back, and ran its hooks twice](kubernetes-move-turns-a-rollout-back.md)
+- [A List with a name was taken for an object](kubernetes-named-list.md)
+- [A failed release's label on a Namespace blocked its revert](kubernetes-namespace-label-outlives-its-release.md)
+- [Pruning what pods still use](kubernetes-objects-in-use.md)
+- [An instance was proven on another version's pods](kubernetes-overtaken-instance-is-proven.md)
+- [An update that a policy refused was made by deleting the object](kubernetes-policy-got-round.md)
+- [An upgrade pruned a database, and then failed](kubernetes-pruned-before-proof.md)
+- [A failed upgrade destroyed a StatefulSet's claims](kubernetes-pruned-set-takes-its-claims.md)
+- [A purge left a StatefulSet's claims](kubernetes-purge-leaves-claims.md)
+- [A removal needed the right to read Secrets](kubernetes-removal-needed-secrets.md)
+- [A Kubernetes removal whose machine was down](kubernetes-removal-without-its-machine.md)
+- [A revert deleted every unready pod of a StatefulSet at once](kubernetes-revert-deletes-unready-pods.md)
+- [A revert drops a field that the failed release had taken from someone else](kubernetes-revert-drops-others-fields.md)
+- [A revert leaves a failed release's content in a ConfigMap that is an upgrade hook](kubernetes-revert-leaves-a-hooks-settings.md)
+- [A revert scaled a workload to one, and its claims were deleted](kubernetes-revert-scales-to-one.md)
+- [What a failed release added kept its revert from ever being ready](kubernetes-revert-waits-for-its-own-pruning.md)
+- [A CronJob's run waited for an image from a machine that had gone](kubernetes-scheduled-run-is-stranded.md)
+- [A StatefulSet was ready before its pods were available](kubernetes-set-ready-too-soon.md)
+- [An app that was unready at the upgrade from 7496711 was installed again](kubernetes-sick-app-is-installed-again.md)
+- [A claim whose owner could not be read was left to the garbage collector](kubernetes-unknown-owner.md)
+- [An object that could not be read stopped the deadline, and blocked the revert](kubernetes-unreadable-object.md)
+- [A Job never expired, and a Pod was not restarted](kubernetes-unwatched-work.md)
+- [The upgrade from 7496711 ran a chart's migration again](kubernetes-upgrade-repeats-a-hook.md)
+- [An outage of the Kubernetes API failed a sound release](outage-fails-a-release.md)
+
+## Keys, secrets and access
+- [An app could get more than its own rights](app-gains-rights.md)
+- [Apps that share a user can signal each other, and change each other's modes](apps-that-share-a-user.md)
+- [A secret from two deploys ago was not masked](former-secrets.md)
+- [JSON output could drive a terminal](json-controls.md)
+- [A replica without the new key made its site mute](key-that-one-replica-lacks.md)
+- [A log could outlive the mask of its secrets](log-outlives-its-mask.md)
+- [A deployer read any release by naming it](naming-a-release.md)
+- [A computer that is replaced during a change of keys can silence a cluster](node-installed-with-an-unapplied-key.md)
+- [A refusal was missing from the audit log](refusal-not-audited.md)
+- [A retired relay could introduce itself to a site with new files](retired-relay-introduces-itself.md)
+- [A rollback was a way round two permissions](rollback-permissions.md)
+- [A secret was masked only as Go encodes it](secrets-in-other-encodings.md)
+- [The console's single sign-on failed in an election](sign-on-fails-in-an-election.md)
+- [Views and exports went past a role](views-past-a-role.md)
+- [A host volume gave more than its spec said](volumes-give-too-much.md)
+
+## Upgrades of Lodestar
+- [A raised level was taken for proof that an agent on 7496711 had been wiped](a-raised-level-was-taken-for-a-wiped-disk.md)
+- [Agents that were dropped while on 7496711 returned as a quorum, and a hook ran twice](dropped-agents-returned-as-a-quorum.md)
+- [A dry run was refused while the ground was mixed](dry-run-in-a-mixed-ground.md)
+- [An election ended a survivor's trial, and stopped the ground](election-ends-a-survivors-trial.md)
+- [An upgrade from 7496711 takes all of a cluster's agents together](first-upgrade-takes-all-agents.md)
+- [An upgraded program that ran a minute between hangs was kept](hangs-a-minute-apart.md)
+- [The crew's hold did not stop an upgrade of Lodestar](hold-misses-an-upgrade.md)
+- [Emptied controllers on the old package overlooked a hold](old-package-overlooks-a-hold.md)
+- [Agents on 7496711 counted as silent keepers, and stopped their own upgrade](older-agents-were-silent-keepers.md)
+- [A cluster was raised while it went back to 7496711](raised-while-going-back.md)
+- [A relay gave up an upgrade that it had proved](relay-fails-a-proven-upgrade.md)
+- [A purge that was replaced under 7496711 still deleted the data](replaced-purge-outlives-the-upgrade.md)
+- [An upgrade that was replaced in its trial was shown as `unknown`](replaced-upgrade-is-unknown.md)
+- [Adding a standby stopped the nodes whose package was 7496711](standby-stops-the-old-package.md)
+- [An agent tried an older upgrade of Lodestar](upgrade-from-an-old-disk.md)
+- [An upgrade could lose a site that nobody can visit](upgrade-loses-a-site.md)
+
+## Tests and checkers
+- [The lab's fast clock shortened the test apps' deadlines](fast-clock-shortens-deadlines.md)
+- [A save that a test held back timed out](held-save-times-out.md)
+- [The checker took a held rollout for settled](hold-over-a-lost-proof.md)
+- [A test interrupted an agent that was changing its program](interrupted-while-going-back.md)
+- [A known bug's test could miss its bug](known-bug-hidden-by-pooled-memory.md)
+- [Tests that share a cluster waited for one kubelet](one-kubelet-for-all.md)
+- [A dial outlived its pull, and read a test's variable](registry-patience-race.md)
+- [A test's only scrub came before its damage](scrub-before-the-damage.md)
+- [The real run of `smoke` had about a second to spare](smoke-has-seconds-to-spare.md)
+- [A test left Pebble writing in a folder that was being removed](test-leaves-pebble-running.md)
+- [A test read its own memory without root](test-reads-its-own-memory.md)
+- [Tests raced a failing app's exit against `minHealthy`](tests-race-an-exit-against-min-healthy.md)
+- [Tests that a stall of a few seconds could fail](tests-raced-real-timeouts.md)
+- [Two runs of the process runtime's tests shared instance IDs](tests-share-instance-ids.md)
+- [Tests began before the ground listened](tests-start-before-the-ground.md)
+- [Tests of real processes that could not bear a stall](tests-that-could-not-bear-a-stall.md)
+- [Tests that took a chance](tests-that-looked-once.md)
+- [A test took a stranger for an instance that had ended](tests-trust-process-numbers.md)
+- [Two tests failed when the machine was very busy](tests-wait-on-a-slow-disk.md)
+- [The checker did not know of an op that was read, and lost before its answer](unanswered-op-lost-with-two-disks.md)
