@@ -67,44 +67,44 @@ func TestRetiringAMachineInReachEndsItsHook(t *testing.T) {
 	equal(t, "the hook runs", s.machines[hook.machine].programs[hook.ID] != nil, false)
 }
 
-// fell switches off each machine that starts a release, for an hour, and lists them.
-func (s *rig) fell(release string) (felled []int) {
+// crashMachinesOf switches off each machine that starts a release, for an hour, and lists them.
+func (s *rig) crashMachinesOf(release string) (crashed []int) {
 	s.RunUntil(time.Hour, func() bool {
 		for _, p := range s.instancesOf(release) {
 			s.machines[p.machine].powerOff()
-			felled = append(felled, p.machine)
+			crashed = append(crashed, p.machine)
 		}
 		return false
 	})
-	return felled
+	return crashed
 }
 
 func TestReleaseThatBringsMachinesDownStopsSpreading(t *testing.T) {
 	t.Parallel()
-	for name, end := range map[string]func(s *rig, felled []int){
+	for name, end := range map[string]func(s *rig, crashed []int){
 		"a rollback": func(s *rig, _ []int) {
 			s.install(message.Intent{App: web, Generation: 3, Rollback: true, LastGood: true})
 			s.expectRunning("a a a")
 		},
-		"a machine's return": func(s *rig, felled []int) {
-			s.machines[felled[0]].Host.Start()
+		"a machine's return": func(s *rig, crashed []int) {
+			s.machines[crashed[0]].Host.Start()
 			s.expect(2, message.Running)
 			s.expectRunning("b b b")
 		},
-		"a retirement": func(s *rig, felled []int) {
-			s.assign(message.Retire, felled[0])
+		"a retirement": func(s *rig, crashed []int) {
+			s.assign(message.Retire, crashed[0])
 			s.expect(2, message.Running)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := installed(t, 8)
 			s.deploy(intent(2, "b"))
-			felled := s.fell("b")
+			crashed := s.crashMachinesOf("b")
 			s.leader().Kill()
-			equal(t, "machines brought down", len(felled)+len(s.fell("b")), 2)
+			equal(t, "machines brought down", len(crashed)+len(s.crashMachinesOf("b")), 2)
 			s.expectRunning("a a a")
 			contains(t, s.status().Note, "went silent while they tried this release")
-			end(s, felled)
+			end(s, crashed)
 		})
 	}
 }
@@ -115,7 +115,7 @@ func TestFirstInstallThatBringsMachinesDownStopsSpreading(t *testing.T) {
 	first := intent(1, "a")
 	first.Spec.Replicas = 1
 	s.deploy(first)
-	equal(t, "machines brought down", len(s.fell("a")), 2)
+	equal(t, "machines brought down", len(s.crashMachinesOf("a")), 2)
 }
 
 func TestOldReplicasRestartDuringALongTrial(t *testing.T) {
@@ -253,7 +253,7 @@ func TestMachinesThatReturnTryASuspectedReleaseInTurn(t *testing.T) {
 	t.Parallel()
 	s := installed(t, 3)
 	s.deploy(intent(2, "b", "APP=sick"))
-	for _, index := range s.fell("b") {
+	for _, index := range s.crashMachinesOf("b") {
 		s.machines[index].Host.Start()
 		s.Run(time.Minute)
 	}

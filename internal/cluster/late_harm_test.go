@@ -10,21 +10,21 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-// fellLate switches off each machine 20 minutes after it starts release b, and lists them.
-func (s *rig) fellLate() []int { return s.fellFirst(len(s.machines)) }
+// crashLate switches off each machine 20 minutes after it starts release b, and lists them.
+func (s *rig) crashLate() []int { return s.crashFirst(len(s.machines)) }
 
-func (s *rig) fellFirst(most int) []int {
-	felled := map[int]bool{}
+func (s *rig) crashFirst(most int) []int {
+	crashed := map[int]bool{}
 	s.RunUntil(6*time.Hour, func() bool {
 		for _, p := range s.instancesOf("b") {
-			if !felled[p.machine] && len(felled) < most {
-				felled[p.machine] = true
+			if !crashed[p.machine] && len(crashed) < most {
+				crashed[p.machine] = true
 				s.After(20*time.Minute, s.machines[p.machine].powerOff)
 			}
 		}
 		return false
 	})
-	return slices.Sorted(maps.Keys(felled))
+	return slices.Sorted(maps.Keys(crashed))
 }
 
 func (s *rig) cutPowerOf(instances []*program) {
@@ -41,9 +41,9 @@ func TestReleaseThatBringsMachinesDownAfterItsProofStopsSpreading(t *testing.T) 
 		next := intent(2, "b")
 		next.Spec.Replicas = replicas
 		s.deploy(next)
-		equal(t, "machines brought down", len(s.fellLate()), most)
+		equal(t, "machines brought down", len(s.crashLate()), most)
 		s.restartLeader()
-		equal(t, "machines brought down under the next leader", len(s.fellLate()), 0)
+		equal(t, "machines brought down under the next leader", len(s.crashLate()), 0)
 		contains(t, s.status().Note, "went silent soon after they started this release")
 	}
 }
@@ -54,12 +54,12 @@ func TestALoneReplicaStopsSpreadingThoughEachLossHasANewLeader(t *testing.T) {
 	next := intent(2, "b")
 	next.Spec.Replicas = 1
 	s.install(next)
-	felled := 0
-	for ; felled < 10 && len(s.instancesOf("b")) > 0; felled++ {
+	crashed := 0
+	for ; crashed < 10 && len(s.instancesOf("b")) > 0; crashed++ {
 		s.cutPowerOf(s.instancesOf("b"))
 		s.restartLeader()
 	}
-	equal(t, "machines brought down", felled, 3)
+	equal(t, "machines brought down", crashed, 3)
 }
 
 func TestALeaderThatTakesOfficeBetweenTheLossesGoesOnCounting(t *testing.T) {
@@ -71,24 +71,24 @@ func TestALeaderThatTakesOfficeBetweenTheLossesGoesOnCounting(t *testing.T) {
 		leader.Kill()
 		s.After(time.Minute, leader.Start)
 	})
-	equal(t, "the machines that 3 replicas brought down", len(s.fellLate()), 6)
+	equal(t, "the machines that 3 replicas brought down", len(s.crashLate()), 6)
 }
 
 func TestAReleaseThatWasWithheldGoesOnOnceItsCauseHasGone(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		end     func(s *rig, felled []int)
+		end     func(s *rig, crashed []int)
 		running string
 	}{
 		"a deploy":           {func(s *rig, _ []int) { s.install(intent(3, "c")) }, "c c c"},
-		"a machine's return": {func(s *rig, felled []int) { s.machines[felled[0]].Host.Start() }, "b"},
-		"the power's return": {func(s *rig, felled []int) {
-			for _, index := range felled[3:] {
+		"a machine's return": {func(s *rig, crashed []int) { s.machines[crashed[0]].Host.Start() }, "b"},
+		"the power's return": {func(s *rig, crashed []int) {
+			for _, index := range crashed[3:] {
 				s.machines[index].Host.Start()
 			}
 		}, "b b b"},
-		"retirements": {func(s *rig, felled []int) {
-			for at, index := range felled[3:] {
+		"retirements": {func(s *rig, crashed []int) {
+			for at, index := range crashed[3:] {
 				s.ask(message.Request{ID: uint64(at + 1), Action: message.Retire, Machine: index})
 			}
 		}, "b b b"},
@@ -96,7 +96,7 @@ func TestAReleaseThatWasWithheldGoesOnOnceItsCauseHasGone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := installed(t, 20)
 			s.deploy(intent(2, "b"))
-			c.end(s, s.fellLate())
+			c.end(s, s.crashLate())
 			s.Run(time.Hour)
 			s.expectRunning(c.running)
 		})
@@ -114,7 +114,7 @@ func TestReplicasAreReplacedIfTheirRackFailsSoonAfterARollout(t *testing.T) {
 
 	s = installed(t, 8)
 	s.deploy(intent(2, "b"))
-	equal(t, "the machines that fail at the very same times", len(s.fellFirst(3)), 3)
+	equal(t, "the machines that fail at the very same times", len(s.crashFirst(3)), 3)
 	s.expectRunning("b b b")
 }
 

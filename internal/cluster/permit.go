@@ -40,13 +40,13 @@ func (c *Controller) permitStart(a *tracked, s *place.Slot) {
 		switch {
 		case asked == app.IDOf(may.Own):
 			return may.Own, false
-		case app.UndoesOutside(may.Good, may.Own):
+		case app.UndoesInKubernetes(may.Good, may.Own):
 			return nil, false
 		case asked == app.IDOf(may.Good):
 			return may.Good, false
 		case may.Good == nil && a.Name == spec.SelfApp: // its agent runs anyway, and waits for its turn
 			return nil, false
-		case may.Leaves(detail) && !app.UndoesOutside(detail, may.Own):
+		case may.Leaves(detail) && !app.UndoesInKubernetes(detail, may.Own):
 			return detail, false
 		case may.Good == nil && !value.Held() && !c.view(a).OnHold(): // a held failure may be its hook's
 			return offer(may.Own)

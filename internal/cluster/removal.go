@@ -46,7 +46,7 @@ func (c *Controller) markEmpty(a *tracked, done bool) {
 			r.Settle(app.Failed, c.now())
 		})
 	case away != "" || !anyPresent || slices.ContainsFunc(slots, v.Stopping):
-	case !c.clearedOutside(a):
+	case !c.clearedKubernetes(a):
 	case r.Phase == app.Removing && slices.ContainsFunc(slots, func(s *place.Slot) bool { return s.CalledOff == r.Generation }):
 		note := c.outlivedPurge(a)
 		c.change(a, func(r *app.Record) { r.CallOff(note, c.now()) })

@@ -51,7 +51,7 @@ func (c *Controller) step(a *tracked) {
 		return
 	}
 	c.answerRestarts(a)
-	c.leaveOutside(a)
+	c.leaveKubernetes(a)
 	if r.Phase.Undecided() && c.judge(a, slots) || a.probation.review(slots) || c.followGroup(a) {
 		return
 	}

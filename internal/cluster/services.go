@@ -94,7 +94,7 @@ func addServices(v *place.View, env map[string]string, user spec.App) {
 
 // awaitsServices reports whether a start is to wait for the addresses that it is given.
 func (c *Controller) awaitsServices(a *tracked, version *order.Version) bool {
-	if len(version.Spec.Uses()) == 0 || app.RunsOutside(version) {
+	if len(version.Spec.Uses()) == 0 || app.RunsInKubernetes(version) {
 		return false
 	}
 	if !c.machinesHeard {

@@ -34,7 +34,7 @@ func TestNewLeaderNamesTheMachineThatARolloutLeftBehind(t *testing.T) {
 	}
 }
 
-func TestLeaderNamesAMachineThatLeftBeforeItsReign(t *testing.T) {
+func TestLeaderNamesAMachineThatLeftBeforeItsTerm(t *testing.T) {
 	t.Parallel()
 	s := installed(t, 6)
 	s.host(0).Partition()

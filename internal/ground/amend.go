@@ -233,7 +233,7 @@ func (g *Ground) Behind(caller api.Caller, done func([]api.Lag, error)) {
 		lags, routes := []api.Lag{}, node.RoutesFromHere()
 		for _, lag := range node.Behind() {
 			name := fleet.Name(lag.Node)
-			if name == "" || !fleet.IsBare(name) && !caller.May(api.Viewer, "", name) {
+			if name == "" || !fleet.IsRelayOrGround(name) && !caller.May(api.Viewer, "", name) {
 				continue
 			}
 			row := api.Lag{Site: name, Plan: lag.Plan, Fleet: lag.Members}

@@ -168,7 +168,7 @@ func (c *changing) answer(number uint64, err error) {
 		record, _ := view.Ledger.SavedBatch(number)
 		answer := api.SavedChange{Change: number}
 		for i, member := range record.Members {
-			saved := withDearest(view.Saved(member.App, member.Generation), view.Ledger.Dearest(member.App, member.Generation))
+			saved := withLargest(view.Saved(member.App, member.Generation), view.Ledger.LargestFiles(member.App, member.Generation))
 			if len(c.batch.Submits) == len(record.Members) { // a retry has prepared nothing
 				saved = withWarnings(saved, c.batch.Submits[i])
 			}
@@ -189,7 +189,7 @@ func (c *changing) rehearse() {
 		c.unless(func() {
 			c.eachMember(func(i int, done func(error)) {
 				submit := c.batch.Submits[i]
-				c.foreseeRemoval(submit.Submission, withDearest(withWarnings(answer.Apps[i], submit), submit.Dearest), func(saved api.Saved, err error) {
+				c.foreseeRemoval(submit.Submission, withLargest(withWarnings(answer.Apps[i], submit), submit.Largest), func(saved api.Saved, err error) {
 					answer.Apps[i] = saved
 					done(err)
 				})

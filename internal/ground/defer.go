@@ -45,7 +45,7 @@ type deferral struct {
 }
 
 func (d *demands) deferralOf(pair *ledger.Pair) deferral {
-	if d.clock == nil || pair.Site().Bare || len(pair.Steps) <= mostUndeferred {
+	if d.clock == nil || pair.Site().RelayOrGround || len(pair.Steps) <= mostUndeferred {
 		return deferral{}
 	}
 	fleet, now := d.ledger.Fleet(), d.clock.Now()

@@ -94,7 +94,7 @@ func TestEachReleaseThatWasStagedAtTheFirstLevelAndMayRunIsSent(t *testing.T) {
 			d.Submit(deploy)
 		}
 		for i, steps := 0, d.Pair("a", lt.App).Steps; i < len(steps); i++ {
-			steps[i].Meanwhile, steps[i].Yields = 0, false
+			steps[i].Interim, steps[i].Yields = 0, false
 		}
 		var needed []int
 		for _, intent := range (&demands{ledger: d.Ledger}).of(d.Pair("a", lt.App)).Intents {

@@ -38,7 +38,7 @@ func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration
 		}
 		carry := ledger.Carry{Cluster: cluster, Generations: map[string]uint64{}, Until: g.config.Node.Now().Add(journey).Unix()}
 		var cargo Cargo
-		if site := g.ledger.Site(cluster); site != nil && !site.Bare {
+		if site := g.ledger.Site(cluster); site != nil && !site.RelayOrGround {
 			for _, pair := range site.Pairs() {
 				if caller.May(api.Deployer, pair.App, cluster) {
 					g.addCargo(&cargo, pair)

@@ -182,7 +182,7 @@ func (f *follower) changedPairs(cluster string, work *siteWork) (pairs []*ledger
 	return pairs
 }
 
-// noteOffered always counts a bare site's pair, which may have a reminder to send.
+// noteOffered always counts the pair of a relay or the ground, which may have a reminder to send.
 func (f *follower) noteOffered(pair *ledger.Pair) {
 	offered, best := f.offered[pair.Cluster], message.Bulk
 	steps := pair.Unsent()
@@ -191,7 +191,7 @@ func (f *follower) noteOffered(pair *ledger.Pair) {
 			best = min(best, step.Priority)
 		}
 	}
-	if delete(offered, pair.App); len(steps) > 0 || pair.Site().Bare {
+	if delete(offered, pair.App); len(steps) > 0 || pair.Site().RelayOrGround {
 		offered[pair.App] = best
 	}
 }

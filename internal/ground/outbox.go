@@ -97,7 +97,7 @@ func (o *outbox) oneOffs(site *ledger.Site) (notices []notice) {
 // weigh tells a cluster if its log has gone back. Its reports are no news until it begins a new epoch.
 func (o *outbox) weigh(heard *ledger.Heard[message.Report]) {
 	site := o.ledger.Site(heard.Cluster)
-	if site == nil || site.Bare {
+	if site == nil || site.RelayOrGround {
 		return
 	}
 	if heard.Body.Compare(site.Report) < 0 && heard.Stamp.Compare(site.Stamp) > 0 {
@@ -126,7 +126,7 @@ func (o *outbox) updatePair(owner ledger.Change, afresh bool) {
 	if pair := o.ledger.Pair(owner.Cluster, owner.App); pair != nil && pair.Cluster != spec.GroundName {
 		unchanged := before.list
 		now.rewrites = pair.Rewrites()
-		if afresh || now.rewrites != before.rewrites || pair.Site().Bare {
+		if afresh || now.rewrites != before.rewrites || pair.Site().RelayOrGround {
 			unchanged = nil
 		}
 		now.list = o.postIntents(pair, unchanged)

@@ -16,14 +16,14 @@ import (
 
 const elsewhereText = "this ground was restored at other addresses than the fleet knows, so it sends nothing; if it is no drill, run `lodestar fleet apply DIR --move-ground`"
 
-const outdoneText = "the clusters have heard a ground that was vouched for at a later time, and ignore this one; if no other ground is running, run `lodestar fleet apply DIR --move-ground`"
+const newerGroundText = "the clusters have heard a ground that was vouched for at a later time, and ignore this one; if no other ground is running, run `lodestar fleet apply DIR --move-ground`"
 
 // rival says why this ground does not steer the fleet until an admin lets it take over, or is empty.
 func (g *Ground) rival() string {
 	if g.elsewhere() {
 		return elsewhereText
 	} else if g.ledger.Passing() != 0 {
-		return outdoneText
+		return newerGroundText
 	}
 	return ""
 }

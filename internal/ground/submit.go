@@ -108,11 +108,11 @@ func errForeign(caller api.Caller, id digest.Sum) error {
 	return api.Errorf(api.Incomplete, "release %s is neither one that %s has uploaded nor one of an app that it may deploy; upload it first", id.Short(), caller.Name)
 }
 
-// withDearest adds the files that were guessed to cost the most, for targets whose patches are not made yet.
-func withDearest(saved api.Saved, dearest []depot.Cost) api.Saved {
+// withLargest adds the files that were guessed to cost the most, for targets whose patches are not made yet.
+func withLargest(saved api.Saved, largest []depot.Cost) api.Saved {
 	for i := range saved.Clusters {
-		if forecast := &saved.Clusters[i].Forecast; forecast.Estimated && len(dearest) > 0 {
-			forecast.Dearest = status.Costs(dearest)
+		if forecast := &saved.Clusters[i].Forecast; forecast.Estimated && len(largest) > 0 {
+			forecast.Dearest = status.Costs(largest)
 		}
 	}
 	return saved
@@ -146,7 +146,7 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 					done(api.Saved{}, err)
 				case refusal == nil:
 					quoted[0].Bases = guessed
-					g.foreseeRemoval(submission, withDearest(withWarnings(quoted[0], submit), submit.Dearest), done)
+					g.foreseeRemoval(submission, withLargest(withWarnings(quoted[0], submit), submit.Largest), done)
 				case trial.Earnest:
 					submit.Refused = refusal
 					g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, done))
@@ -259,7 +259,7 @@ func (g *Ground) examine(caller api.Caller, submission api.Submission, peers []s
 	if reuses && unnamed == nil {
 		submission, unnamed = g.ledger.Reuse(submission, clusters)
 	}
-	submit := ledger.Submit{Submission: submission, Fingerprints: g.fingerprints(submission), Bare: slices.ContainsFunc(clusters, g.ledger.Fleet().IsBare)}
+	submit := ledger.Submit{Submission: submission, Fingerprints: g.fingerprints(submission), RelayOrGround: slices.ContainsFunc(clusters, g.ledger.Fleet().IsRelayOrGround)}
 	// The ledger does not check these, since its log may hold deploys from before the rules.
 	submit.Refused = cmp.Or(
 		caller.CheckTargets(submission.App, clusters, submission.Targets.Clusters), unnamed, caller.CheckPrivilege(submission.App, submission.Spec, clusters), g.checkNeeds(caller, submission, peers),
@@ -340,7 +340,7 @@ func (g *Ground) saved(caller api.Caller, app string, done func(api.Saved, error
 		}
 		saved, _ := g.ledger.Generation(app, generation)
 		describe(g, caller, len(saved.Clusters), func(view status.View) (api.Saved, error) {
-			return withDearest(view.Saved(app, generation), view.Ledger.Dearest(app, generation)), nil
+			return withLargest(view.Saved(app, generation), view.Ledger.LargestFiles(app, generation)), nil
 		}, done)
 	}
 }

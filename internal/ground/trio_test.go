@@ -80,7 +80,7 @@ func (*member) Estimate(depot.Order, depot.Work) depot.Estimate      { return de
 func (m *member) Secure(id digest.Sum, done func(error))             { m.secure(id, done) }
 
 func (m *member) Measure(_ digest.Sum, bases []digest.Sum, done func(depot.Measured, error)) {
-	measured := depot.Measured{Size: lt.Size, Added: make([]int64, len(bases)), Dearest: []depot.Cost{{Path: "model", Bytes: lt.Size}}}
+	measured := depot.Measured{Size: lt.Size, Added: make([]int64, len(bases)), Largest: []depot.Cost{{Path: "model", Bytes: lt.Size}}}
 	m.ground.loop.Post(func() { done(measured, nil) })
 }
 

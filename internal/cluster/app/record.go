@@ -229,7 +229,7 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 	hash := intent.Hash()
 	intent, _ = r.resolve(intent) // Obstacle has seen that it fits
 	r.noteSpared(intent)
-	r.noteOutside(intent.Generation)
+	r.noteKubernetes(intent.Generation)
 	r.noteAbandon(intent)
 	unproven := r.endProbation(intent)
 	r.noteLeft(unproven)
@@ -274,7 +274,7 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 	default:
 		r.roll(order.NewVersion(intent.Release, intent.Spec, r.Restart))
 	}
-	r.Untried = untouched && r.Good != nil && !UndoesOutside(r.Good, r.Version)
+	r.Untried = untouched && r.Good != nil && !UndoesInKubernetes(r.Good, r.Version)
 }
 
 // NothingTried reports whether it is certain that no hook or instance later than Good has run.
@@ -445,14 +445,14 @@ func (r *Record) Replicated() *order.Version {
 	return nil
 }
 
-// noteOutside comes before a generation takes the record's place.
-func (r *Record) noteOutside(generation uint64) {
-	if RunsOutside(r.Good) {
+// noteKubernetes comes before a generation takes the record's place.
+func (r *Record) noteKubernetes(generation uint64) {
+	if RunsInKubernetes(r.Good) {
 		r.Leaving = r.Good.Release
 	} else if r.Phase != Removing {
 		r.Leaving = digest.Sum{}
 	}
-	if RunsOutside(r.Version) || RunsOutside(r.Good) {
+	if RunsInKubernetes(r.Version) || RunsInKubernetes(r.Good) {
 		r.Outside = generation
 	} else if r.Phase == Removed && r.Purged == r.Generation {
 		r.Outside, r.Gap = 0, false

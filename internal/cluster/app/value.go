@@ -101,7 +101,7 @@ func (r *Record) Learn(value known.App, now int64) bool {
 		r.conclude(message.Outcome{Generation: r.Generation, State: message.Superseded, Time: now})
 	}
 	if begun.Generation != r.Generation || begun.Intent != r.Intent {
-		r.noteOutside(begun.Generation)
+		r.noteKubernetes(begun.Generation)
 		r.Ties = begun.Ties
 		r.Spared, r.Restored = Spared{}, begun.Restored
 		if r.Cause = 0; r.NeverGood != begun.NeverGood {

@@ -20,13 +20,13 @@ func Scheduled(version *order.Version) bool { return version != nil && version.S
 // IsStateful reports whether a version's replicas stay with their data.
 func IsStateful(version *order.Version) bool { return version != nil && version.Spec.Stateful }
 
-// RunsOutside reports whether a version runs in Kubernetes.
-func RunsOutside(version *order.Version) bool {
+// RunsInKubernetes reports whether a version runs in Kubernetes.
+func RunsInKubernetes(version *order.Version) bool {
 	return version != nil && version.Spec.Runtime == spec.Kubernetes
 }
 
-// UndoesOutside reports whether a start of the last good version would turn a generation's own back.
+// UndoesInKubernetes reports whether a start of the last good version would turn a generation's own back.
 // They have the same objects, so one cannot stand in for a lost instance of the other.
-func UndoesOutside(good, own *order.Version) bool {
-	return RunsOutside(good) && RunsOutside(own) && good.ID != own.ID
+func UndoesInKubernetes(good, own *order.Version) bool {
+	return RunsInKubernetes(good) && RunsInKubernetes(own) && good.ID != own.ID
 }

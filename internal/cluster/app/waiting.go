@@ -26,7 +26,7 @@ func (r *Record) Accept(intent message.Intent, now int64) bool {
 	news := r.file(intent, now)
 	// A required generation after the purge comes first, and names it too.
 	if purge := intent.LastPurge; purge != 0 && intent.After < purge {
-		named := message.Intent{App: r.App, Generation: purge, Remove: true, Purge: true, After: intent.After, Keep: intent.Keep, Blank: intent.Blank}
+		named := message.Intent{App: r.App, Generation: purge, Remove: true, Purge: true, After: intent.After, Keep: intent.Keep, LostGenerations: intent.LostGenerations}
 		named.Revision = intent.PurgeRevision // so that it ends only an earlier pause, and yields to a later one
 		news = r.file(named, now) || news
 		// It was due by the ground's clock.
@@ -61,7 +61,7 @@ func (r *Record) file(intent message.Intent, now int64) bool {
 	r.Waiting = slices.Insert(r.Waiting, at, intent)
 	newest, excess := r.Waiting[len(r.Waiting)-1], len(r.Waiting)-mostWaiting
 	after := r.follows(newest)
-	r.noteForgotten(newest.Blank)
+	r.noteForgotten(newest.LostGenerations)
 	r.withdrawLost(newest)
 	r.skip(now, func(w message.Intent) bool {
 		if w.Required || w.Purge {

@@ -19,7 +19,7 @@ func (d *draft) fallBack() {
 	if app.Scheduled(good) {
 		d.keepSchedule(good)
 	}
-	if good == nil || good.Spec.Job || d.barsOldCode() || app.UndoesOutside(good, d.target) {
+	if good == nil || good.Spec.Job || d.barsOldCode() || app.UndoesInKubernetes(good, d.target) {
 		return
 	}
 	seats, _ := d.chooseSeats(good, d.slots)

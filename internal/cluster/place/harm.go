@@ -75,7 +75,7 @@ func (v *View) batch(version *order.Version) int {
 // fail. What runs in Kubernetes does so whichever machine follows it.
 func (v *View) suspected() bool {
 	r := v.Record
-	onTrial := r.Phase == app.Rolling && !r.Passed && !app.RunsOutside(r.Version)
+	onTrial := r.Phase == app.Rolling && !r.Passed && !app.RunsInKubernetes(r.Version)
 	return onTrial && len(v.lostInService()) >= max(2, v.batch(r.Version))
 }
 

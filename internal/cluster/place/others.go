@@ -107,7 +107,7 @@ func (d *draft) fateOnceDecided(s *Slot) fate {
 	if s.Version == d.target.ID {
 		return extra
 	}
-	clashes := app.RunsOutside(s.Detail) || s.Detail.Spec.Stateful && d.target.Spec.Stateful
+	clashes := app.RunsInKubernetes(s.Detail) || s.Detail.Spec.Stateful && d.target.Spec.Stateful
 	// A drain is how an operator ends a failed release that nothing can replace.
 	drained := d.Excused(s.Machine) && !d.isOf(s, d.target)
 	obsolete := !d.isOf(s, d.target, d.Record.Version) && !d.isOf(s, d.left...)

@@ -143,7 +143,7 @@ func (v *View) NeedGone(user spec.App) string {
 // Unserved lists the services that a version needs and that have no healthy instance.
 // It leaves out those that need this app in turn, or neither could start first.
 func (v *View) Unserved(version *order.Version) (unserved []*View) {
-	if version == nil || app.RunsOutside(version) {
+	if version == nil || app.RunsInKubernetes(version) {
 		return nil
 	}
 	for _, name := range slices.Sorted(maps.Keys(version.Spec.Needs)) {
@@ -157,7 +157,7 @@ func (v *View) Unserved(version *order.Version) (unserved []*View) {
 // hasAddress reports whether an app is of a kind that starts wait for.
 func (v *View) hasAddress(name string) bool {
 	shown := v.shownOf(name)
-	return shown != nil && !shown.Spec.Job && !app.RunsOutside(shown)
+	return shown != nil && !shown.Spec.Job && !app.RunsInKubernetes(shown)
 }
 
 // neededBy reports whether an app is this one, or may wait for it, directly or through others.

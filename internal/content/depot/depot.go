@@ -129,8 +129,8 @@ type Built struct {
 	message.Patch
 	// Hurried is set if Best would make it smaller.
 	Hurried bool
-	// Dearest are the files that cost the most, in order.
-	Dearest []Cost
+	// Largest are the files that cost the most, in order.
+	Largest []Cost
 }
 
 // Cost is about what one file adds to a patch.
@@ -146,9 +146,9 @@ type Measured struct {
 	// Size is the length of its distinct chunks, and Added of those that each base lacks.
 	Size  int64
 	Added []int64
-	// Guesses are of the patch from each base. Dearest is for the nearest one.
+	// Guesses are of the patch from each base. Largest is for the nearest one.
 	Guesses []int64
-	Dearest []Cost
+	Largest []Cost
 }
 
 // Work is what is known of a patch before it is made.

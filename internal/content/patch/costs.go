@@ -51,8 +51,8 @@ func (a account) add(u *unit, costs []delta.Cost) {
 	}
 }
 
-// dearest lists the leaves that cost the most.
-func (m *maker) dearest(a account) (costs []Cost, err error) {
+// largest lists the leaves that cost the most.
+func (m *maker) largest(a account) (costs []Cost, err error) {
 	leaves := slices.SortedFunc(maps.Keys(a), func(x, y *node) int {
 		if a[x].Bytes != a[y].Bytes {
 			return cmp.Compare(a[y].Bytes, a[x].Bytes)

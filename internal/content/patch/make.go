@@ -33,7 +33,7 @@ type MakeOptions struct {
 	Memory *Budget
 	// TempDir holds what is inflated. "" means the system's.
 	TempDir string
-	// Costs, unless it is nil, is told which files cost the most, the dearest first.
+	// Costs, unless it is nil, is told which files cost the most, the largest first.
 	Costs func([]Cost)
 }
 

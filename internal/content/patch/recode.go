@@ -123,7 +123,7 @@ func (m *maker) write(w io.Writer, memory *Budget, tell func([]Cost)) error {
 		if err != nil || tell == nil {
 			return err
 		}
-		costs, err := m.dearest(spent)
+		costs, err := m.largest(spent)
 		tell(costs)
 		return err
 	}

@@ -65,7 +65,7 @@ type result struct {
 	// Key is the patch's, which its own encoding leaves out.
 	Key     message.PatchKey `cbor:"3,keyasint,omitzero"`
 	Hurried bool             `cbor:"4,keyasint,omitempty"`
-	Dearest []depot.Cost     `cbor:"5,keyasint,omitempty"`
+	Largest []depot.Cost     `cbor:"5,keyasint,omitempty"`
 	// Error is empty if it succeeded. OfBuilder says that it was depot.ErrBuilder.
 	Error     string `cbor:"6,keyasint,omitempty"`
 	OfBuilder bool   `cbor:"7,keyasint,omitempty"`
@@ -81,7 +81,7 @@ func (r *result) outcome() (depot.Built, error) {
 	if r.Error != "" {
 		return depot.Built{}, remoteError{r}
 	}
-	built := depot.Built{Patch: r.Patch, Hurried: r.Hurried, Dearest: r.Dearest}
+	built := depot.Built{Patch: r.Patch, Hurried: r.Hurried, Largest: r.Largest}
 	built.Key = r.Key
 	return built, nil
 }
@@ -147,7 +147,7 @@ func (q *Queue[W]) run(leader lan.Peer, a *assignment) {
 			return
 		}
 		delete(q.hand, key)
-		r := &result{ID: a.ID, Patch: built.Patch, Key: built.Key, Hurried: built.Hurried, Dearest: built.Dearest, OfBuilder: errors.Is(err, depot.ErrBuilder)}
+		r := &result{ID: a.ID, Patch: built.Patch, Key: built.Key, Hurried: built.Hurried, Largest: built.Largest, OfBuilder: errors.Is(err, depot.ErrBuilder)}
 		if err != nil {
 			r.Error = fmt.Sprint(err)
 		}

@@ -37,7 +37,7 @@ func (l *Ledger) SavedBatch(number uint64) (SavedBatch, bool) {
 }
 
 // NextBatch is the number that the next change gets.
-func (l *Ledger) NextBatch() uint64 { return max(l.meta.Batches, l.meta.Jumped) + 1 }
+func (l *Ledger) NextBatch() uint64 { return max(l.meta.Batches, l.meta.RestoreBoundary) + 1 }
 
 // saveBatch audits each generation by itself, or else the submission that is refused.
 func (u *update) saveBatch() (Result, api.AuditEntry) {
@@ -323,7 +323,7 @@ func (l *Ledger) undoing(pair *Pair, generation Generation) (api.Action, *api.Er
 	before, installed := l.StepBefore(pair.Cluster, pair.App, generation.Number)
 	origin, _ := l.Generation(pair.App, before.Origin)
 	// A ground that has gone back may have forgotten an install.
-	installed = installed && before.Generation >= pair.Since && !before.Removes() || !installed && l.meta.Jumped > 0
+	installed = installed && before.Generation >= pair.Since && !before.Removes() || !installed && l.meta.RestoreBoundary > 0
 	switch newest := pair.Newest(); {
 	case generation.Action == api.Rollback:
 		return "", api.Errorf(api.Conflict, "change %d is a rollback; to undo that, apply the files again", generation.Change)

@@ -30,7 +30,7 @@ func (p *Pair) underWay(now int64) bool {
 
 func (u *update) carry() Result {
 	site := u.sites[u.Carry.Cluster]
-	if site == nil || site.Bare {
+	if site == nil || site.RelayOrGround {
 		return Result{Refusal: u.fleet.unknown(u.Carry.Cluster)}
 	}
 	for _, pair := range site.Pairs() {

@@ -38,7 +38,7 @@ type decision struct {
 	// Changes are for the ledger's watchers. Rewritten are the pairs that count one more of Pair.Rewrites.
 	Changes   []Change       `cbor:"3,keyasint,omitempty"`
 	Rewritten []Change       `cbor:"4,keyasint,omitempty"`
-	Guesses   []dearestGuess `cbor:"5,keyasint,omitempty"`
+	Guesses   []largestGuess `cbor:"5,keyasint,omitempty"`
 	// Answers are the results of the commands that came through the log, by their indexes there.
 	Answers []referredResult `cbor:"6,keyasint,omitempty"`
 
@@ -181,7 +181,7 @@ func (l *Ledger) enact(tx replica.Tx, d decision) bool {
 		}
 	}
 	for _, guess := range d.Guesses {
-		l.noteDearest(guess)
+		l.noteLargest(guess)
 	}
 	for _, change := range d.Changes {
 		l.note(change)

@@ -147,7 +147,7 @@ func (l *Ledger) lastReleased(pair *Pair, floor uint64) uint64 {
 		return floor
 	}
 	for step := range l.past(pair) {
-		unreleased := step.Generation > l.meta.Jumped && step.neverLet()
+		unreleased := step.Generation > l.meta.RestoreBoundary && step.neverLet()
 		if step.Generation <= floor && !unreleased {
 			return step.Generation
 		}
@@ -180,7 +180,7 @@ func (u *update) epochRequest() {
 		return
 	}
 	site.Issued = max(site.Issued, epochRequest.Epoch, site.Report.Epoch, replica.FirstEpoch, u.meta.Reformed) + 1
-	epoch := message.Epoch{Nonce: epochRequest.Nonce, Epoch: site.Issued, Request: max(u.meta.OneOffs, u.meta.Jumped)}
+	epoch := message.Epoch{Nonce: epochRequest.Nonce, Epoch: site.Issued, Request: max(u.meta.OneOffs, u.meta.RestoreBoundary)}
 	// A controller that was wiped runs its installed program, and may not decrypt.
 	epoch.Public = u.EpochRequest.Clear
 	room := roomForGood
@@ -226,10 +226,10 @@ func (l *Ledger) lastGood(pair *Pair, now int64) *message.Intent {
 			}
 		}
 		ran := step
-		if step.LastGood && step.Outcome.State == message.Running && !pair.site.Bare {
+		if step.LastGood && step.Outcome.State == message.Running && !pair.site.RelayOrGround {
 			// It names no release, and the step that brought the one that it kept is no longer in play.
 			ran, _ = l.ReportedGood(pair)
-		} else if i == 0 && step.Outcome.State == message.Failed && !pair.site.Bare {
+		} else if i == 0 && step.Outcome.State == message.Failed && !pair.site.RelayOrGround {
 			// It ran until the crew reverted it, so the steps before it are no longer in play.
 			step, _ = l.ReportedGood(pair)
 			ran = step

@@ -27,9 +27,9 @@ type Fleet struct {
 	PlanParts int `cbor:"240,keyasint,omitempty"`
 	Remarks
 
-	clusters, bare map[string]spec.Cluster
-	names          map[contact.Node]string
-	levels         map[string]level.Level
+	clusters, relaysAndGround map[string]spec.Cluster
+	names                     map[contact.Node]string
+	levels                    map[string]level.Level
 }
 
 // Remarks are what the next proposer needs to know of a fleet.
@@ -57,7 +57,7 @@ func (f Fleet) indexed() *Fleet {
 	for _, member := range f.Charter.Members {
 		f.levels[member.Name] = member.Level
 	}
-	f.indexBare()
+	f.indexRelaysAndGround()
 	return &f
 }
 
@@ -77,11 +77,11 @@ func (f *Fleet) IsHome(addresses []string) bool {
 // Fleet is nil until the ledger has been founded.
 func (l *Ledger) Fleet() *Fleet { return l.fleet }
 
-// Cluster finds one by name, or a bare site as if it were one.
+// Cluster finds one by name, or a relay or the ground as if it were one.
 func (f *Fleet) Cluster(name string) (spec.Cluster, bool) {
 	cluster, ok := f.clusters[name]
 	if !ok {
-		cluster, ok = f.bare[name]
+		cluster, ok = f.relaysAndGround[name]
 	}
 	return cluster, ok
 }
@@ -98,25 +98,25 @@ func (f *Fleet) Name(node contact.Node) string { return f.names[node] }
 // Select names the clusters that targets pick, in order. No target picks all.
 func (f *Fleet) Select(targets api.Targets) ([]string, *api.Error) { return f.pick(targets, false) }
 
-// SelectFor is Select for one app. Lodestar itself also runs on the bare sites,
+// SelectFor is Select for one app. Lodestar itself also runs on the relays and the ground,
 // which have no labels to be picked by.
 func (f *Fleet) SelectFor(app string, targets api.Targets) ([]string, *api.Error) {
 	return f.pick(targets, app == spec.SelfApp)
 }
 
-func (f *Fleet) pick(targets api.Targets, bare bool) ([]string, *api.Error) {
+func (f *Fleet) pick(targets api.Targets, withRelaysAndGround bool) ([]string, *api.Error) {
 	names := targets.Clusters
 	if len(names) == 0 {
 		names = slices.Collect(maps.Keys(f.clusters))
 	}
-	if bare && targets.IsZero() {
-		names = slices.AppendSeq(names, maps.Keys(f.bare))
+	if withRelaysAndGround && targets.IsZero() {
+		names = slices.AppendSeq(names, maps.Keys(f.relaysAndGround))
 	}
 	var picked []string
 	for _, name := range names {
 		name = strings.TrimSpace(name)
 		cluster, ok := f.Cluster(name)
-		if !ok || !bare && f.IsBare(name) {
+		if !ok || !withRelaysAndGround && f.IsRelayOrGround(name) {
 			return nil, f.unknown(name)
 		}
 		if spec.Selects(targets.Labels, cluster.Labels) {
@@ -132,7 +132,7 @@ func (f *Fleet) pick(targets api.Targets, bare bool) ([]string, *api.Error) {
 
 // unknown suggests no other name, since the caller may not be allowed to see it.
 func (f *Fleet) unknown(name string) *api.Error {
-	if f.IsBare(name) {
+	if f.IsRelayOrGround(name) {
 		return api.Errorf(api.NotFound, "there is no cluster named %q; relays and the ground take only upgrades of %s", name, spec.SelfApp)
 	}
 	return api.Errorf(api.NotFound, "there is no cluster named %q", name)

@@ -35,7 +35,7 @@ func (l *Ledger) generations(submit Submit, now int64) ([]Submit, *api.Error) {
 		return []Submit{submit}, refusal
 	}
 	first, second := submit, submit
-	first.hotfix, first.Dearest, first.Submission.Required = bases, nil, false
+	first.hotfix, first.Largest, first.Submission.Required = bases, nil, false
 	if first.Submission.EffectivePriority() != message.Urgent {
 		first.Submission.Priority = new(message.Urgent)
 	}

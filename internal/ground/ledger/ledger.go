@@ -50,15 +50,15 @@ type meta struct {
 	// Audited counts the audit log's entries.
 	Audited uint64 `cbor:"2,keyasint,omitempty"`
 	// Reformed is the epoch of the last restore or vouching, if there was one.
-	// Every later generation and one-off is above Jumped.
-	Reformed uint64 `cbor:"3,keyasint,omitempty"`
-	Jumped   uint64 `cbor:"4,keyasint,omitempty"`
+	// Every later generation and one-off is above RestoreBoundary.
+	Reformed        uint64 `cbor:"3,keyasint,omitempty"`
+	RestoreBoundary uint64 `cbor:"4,keyasint,omitempty"`
 	// OneOffs is the ID of the latest one-off.
 	OneOffs uint64 `cbor:"5,keyasint,omitempty"`
 	// AtHome is the epoch of the last vouching that was made at the ground's own addresses.
 	AtHome uint64 `cbor:"48,keyasint,omitempty"`
-	// Outdone is the highest epoch of the ground that a cluster has heard, if that was above this ledger's.
-	Outdone uint64 `cbor:"70,keyasint,omitempty"`
+	// NewerGround is the highest epoch of the ground that a cluster has heard, if that was above this ledger's.
+	NewerGround uint64 `cbor:"70,keyasint,omitempty"`
 	// RetainsFrom is when the ledger took the retention up. No app counts as unused from before.
 	RetainsFrom int64 `cbor:"370,keyasint,omitempty"`
 	// Batches is the number of the latest change.
@@ -84,7 +84,7 @@ type Ledger struct {
 	signOn   api.SignOn
 	sessions map[digest.Sum]*Session
 	alerts   map[string]*api.Alert
-	guesses  []dearestGuess
+	guesses  []largestGuess
 	// signOnSuspended is as Token.Suspended, for the settings of single sign-on.
 	signOnSuspended bool
 

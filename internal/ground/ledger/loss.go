@@ -24,7 +24,7 @@ const (
 
 // highestNumber is the highest generation or one-off that the ledger knows of.
 func (l *Ledger) highestNumber() uint64 {
-	highest := max(l.meta.Jumped, l.meta.OneOffs)
+	highest := max(l.meta.RestoreBoundary, l.meta.OneOffs)
 	for _, app := range l.apps {
 		highest = max(highest, app.Newest, app.Seen)
 	}
@@ -43,7 +43,7 @@ func newestIn(status message.AppStatus) uint64 {
 // app, or knows already that it may have forgotten it.
 func (l *Ledger) explains(cluster string, status message.AppStatus) bool {
 	newest := newestIn(status)
-	if newest <= l.meta.Jumped || newest > believable {
+	if newest <= l.meta.RestoreBoundary || newest > believable {
 		return true
 	}
 	pair := l.Pair(cluster, status.App)
@@ -52,10 +52,10 @@ func (l *Ledger) explains(cluster string, status message.AppStatus) bool {
 		return sent
 	}
 	if step := pair.step(status.Generation); step != nil {
-		return status.Generation <= l.meta.Jumped || !step.clashes(status)
+		return status.Generation <= l.meta.RestoreBoundary || !step.clashes(status)
 	}
 	_, sent := l.Step(cluster, status.App, status.Generation)
-	return sent || status.Generation <= l.meta.Jumped
+	return sent || status.Generation <= l.meta.RestoreBoundary
 }
 
 // orphaned lists the generations that a cluster is rolling out without their releases, and
@@ -87,12 +87,12 @@ func (u *update) noticeLoss(site *Site, report message.Report) (forgotten map[st
 		}
 	}
 	for _, id := range report.Answers {
-		if id > max(u.meta.OneOffs, u.meta.Jumped) && id <= believable {
+		if id > max(u.meta.OneOffs, u.meta.RestoreBoundary) && id <= believable {
 			seen = max(seen, id)
 		}
 	}
 	if seen != 0 {
-		u.meta.Jumped = max(u.highestNumber(), seen) + generationJump
+		u.meta.RestoreBoundary = max(u.highestNumber(), seen) + generationJump
 		lost := strings.Join(slices.Sorted(maps.Keys(forgotten)), ", ")
 		u.audit(api.AuditEntry{By: site.Name, Action: "ledger-went-back", Clusters: []string{site.Name}, Detail: api.Excerpt(
 			fmt.Sprintf("it has generations or requests that the ground has lost [%s]; revocations and changes to the fleet may be lost too", lost))})

@@ -45,7 +45,7 @@ func (u *update) ask() Result {
 	if refusal != nil {
 		return Result{Refusal: refusal}
 	}
-	request.ID = max(u.meta.OneOffs, u.meta.Jumped) + 1
+	request.ID = max(u.meta.OneOffs, u.meta.RestoreBoundary) + 1
 	u.meta.OneOffs = request.ID
 	u.saveMeta()
 	u.put(oneOffPrefix+newestFirst(request.ID), OneOff{Request: request, By: u.Caller.Name, Saved: u.Time, Clusters: clusters})
@@ -69,7 +69,7 @@ func (u *update) oneOffTargets(request message.Request) (clusters []string, refu
 		return nil, refusal
 	}
 	for _, name := range clusters {
-		if u.fleet.IsBare(name) {
+		if u.fleet.IsRelayOrGround(name) {
 			return nil, u.fleet.unknown(name)
 		}
 		cluster, _ := u.fleet.Cluster(name)

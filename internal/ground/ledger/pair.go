@@ -58,12 +58,12 @@ type Step struct {
 	Clashed bool `cbor:"47,keyasint,omitempty"`
 	// Needs is set if its spec or its Ties wait for other apps.
 	Needs bool `cbor:"40,keyasint,omitempty"`
-	// Repeats, Blank and Guess are its intent's.
-	Repeats []uint64      `cbor:"220,keyasint,omitempty"`
-	Blank   message.Blank `cbor:"60,keyasint,omitempty"`
-	Guess   uint64        `cbor:"63,keyasint,omitempty"`
-	// Meanwhile is the newest generation that may begin while this one waits for its time or its needs.
-	Meanwhile uint64 `cbor:"59,keyasint,omitempty"`
+	// Repeats, LostGenerations and Guess are its intent's.
+	Repeats         []uint64                `cbor:"220,keyasint,omitempty"`
+	LostGenerations message.LostGenerations `cbor:"60,keyasint,omitempty"`
+	Guess           uint64                  `cbor:"63,keyasint,omitempty"`
+	// Interim is the newest generation that may begin while this one waits for its time or its needs.
+	Interim uint64 `cbor:"59,keyasint,omitempty"`
 	// Yields is set if it was saved above the first level. While it is held back, the step before it is then needed.
 	Yields bool `cbor:"58,keyasint,omitempty"`
 	// Base is the deploy that a hotfix was built on, or that its cluster has put it on.
@@ -299,7 +299,7 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 		Required: step.Required, After: step.After, Keep: step.Keep,
 		Rollback: step.Action != api.Deploy && !step.Removes(), LastGood: step.LastGood,
 		Remove: step.Removes(), Purge: step.Purge,
-		Revision: step.Revision, Paused: step.HeldBack(), NotBefore: step.NotBefore, Wave: step.Wave, Blank: step.Blank, Guess: step.Guess,
+		Revision: step.Revision, Paused: step.HeldBack(), NotBefore: step.NotBefore, Wave: step.Wave, LostGenerations: step.LostGenerations, Guess: step.Guess,
 	}
 	intent.Hotfix, intent.Ties, intent.Spec.Lacks = step.Hotfix, step.Ties, step.Lacks
 	for i := range pair.Steps {
@@ -316,7 +316,7 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 	if pair.Purged < step.Generation {
 		intent.Purged = pair.Purged
 	}
-	if pair.site.Bare {
+	if pair.site.RelayOrGround {
 		intent.Size = step.Size
 	}
 	return intent

@@ -129,7 +129,7 @@ func dropCauses(apps []message.AppStatus) {
 	}
 }
 
-// Shipped is Needed, and the staged steps that may run before a later one that has no Meanwhile
+// Shipped is Needed, and the staged steps that may run before a later one that has no Interim
 // because it was saved at the first level. Release 2.0 did not convert those, so neither can
 // a replica beside it. It is for what is sent, and no rule may use it.
 func (p *Pair) Shipped() []*Step {

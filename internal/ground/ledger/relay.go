@@ -12,7 +12,7 @@ import (
 // Reminder answers the question in a relay's latest report, if there is one.
 func (l *Ledger) Reminder(pair *Pair) (message.Epoch, bool) {
 	site := pair.site
-	if !site.Bare || site.Report.Nonce == 0 {
+	if !site.RelayOrGround || site.Report.Nonce == 0 {
 		return message.Epoch{}, false
 	}
 	floor := message.Floor{App: pair.App}
@@ -24,7 +24,7 @@ func (l *Ledger) Reminder(pair *Pair) (message.Epoch, bool) {
 			floor.Generation = step.Generation
 		}
 		// A restore may have forgotten that outcome, and an operator then decides.
-		if step.binding() && step.Generation > l.meta.Jumped {
+		if step.binding() && step.Generation > l.meta.RestoreBoundary {
 			break
 		}
 	}
@@ -56,7 +56,7 @@ func (l *Ledger) lastOutcome(pair *Pair) (last, good Step) {
 // LostGood is the step whose release a relay should be running under a later
 // generation's number, and no longer has.
 func (l *Ledger) LostGood(pair *Pair) (Step, bool) {
-	if !pair.site.Bare {
+	if !pair.site.RelayOrGround {
 		return Step{}, false
 	}
 	last, good := l.lastOutcome(pair)
@@ -70,7 +70,7 @@ func (l *Ledger) LostGood(pair *Pair) (Step, bool) {
 // and none that waits for a required one which has settled.
 func (l *Ledger) Offered(pair *Pair) []*Step {
 	steps := pair.Unsent()
-	if !pair.site.Bare {
+	if !pair.site.RelayOrGround {
 		return steps
 	}
 	steps = slices.DeleteFunc(steps, func(s *Step) bool { return s.Outcome.State == message.Failed || s.LastGood && s.Settled() })

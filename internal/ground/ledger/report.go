@@ -108,13 +108,13 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 		if !ok || step.Clashed || outcome.State == step.Outcome.State || (step.Settled() && outcome.State == message.Superseded) {
 			continue
 		}
-		// No crew reverts a bare site. Only an old disk fails there what had succeeded, and Reminder corrects that.
-		if pair.site.Bare && outcome.State == message.Failed && (step.Outcome.State == message.Running || step.Outcome.State == message.Removed) {
+		// No crew reverts a relay or the ground. Only an old disk fails there what had succeeded, and Reminder corrects that.
+		if pair.site.RelayOrGround && outcome.State == message.Failed && (step.Outcome.State == message.Running || step.Outcome.State == message.Removed) {
 			continue
 		}
 		implied := status.Generation > step.Generation && !slices.Contains(status.Outcomes, outcome)
 		seen := pair.Shown != nil && pair.Shown.Status.Generation == step.Generation
-		step.Lost = implied && (gap || seen || step.binding() || step.Generation <= u.meta.Jumped) ||
+		step.Lost = implied && (gap || seen || step.binding() || step.Generation <= u.meta.RestoreBoundary) ||
 			outcome.State == message.Superseded && pair.site.mayHaveForgotten(*step)
 		step.Clashed = step.clashes(status)
 		if outcome.Intent != 0 && outcome.Intent != step.Hash {
@@ -211,7 +211,7 @@ func (p *Pair) takeInventory(now int64) {
 
 // Receipt is what the ground should tell the cluster that it has stored.
 func (l *Ledger) Receipt(site *Site) (receipt message.Receipt, wanted bool) {
-	if site.Bare {
+	if site.RelayOrGround {
 		return receipt, false
 	}
 	if site.Moment == nil {

@@ -25,7 +25,7 @@ type succession struct {
 // succession is nil if something has changed that may bear on any pair of the site.
 func (current) succession(site *Site, next message.Report) *succession {
 	last := site.Report
-	if site.Moment == nil || site.Bare || site.Recovering != nil || len(next.Damage) > 0 || !reflect.DeepEqual(siteWide(last), siteWide(next)) {
+	if site.Moment == nil || site.RelayOrGround || site.Recovering != nil || len(next.Damage) > 0 || !reflect.DeepEqual(siteWide(last), siteWide(next)) {
 		return nil
 	}
 	unrecorded := func(status message.AppStatus) bool { return site.pairs[status.App] == nil }

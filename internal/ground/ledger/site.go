@@ -38,8 +38,8 @@ type Site struct {
 	OneOffs []message.Request `cbor:"9,keyasint,omitempty"`
 	// Recovering is from its latest epoch request, until it reports again.
 	Recovering *Recovering `cbor:"10,keyasint,omitzero"`
-	// Bare is set for a relay or the ground.
-	Bare bool `cbor:"11,keyasint,omitempty"`
+	// RelayOrGround is set for a relay or the ground.
+	RelayOrGround bool `cbor:"11,keyasint,omitempty"`
 	// RaisedUnder is the deploy of Lodestar that ran when the site's level was
 	// raised, or 0 for the installed program.
 	RaisedUnder uint64 `cbor:"21,keyasint,omitempty"`

@@ -23,7 +23,7 @@ type News struct {
 	entries []digest.Short
 	// The ledger replaces these, and never changes one, so they are shared.
 	fleet   *Fleet
-	guesses []dearestGuess
+	guesses []largestGuess
 }
 
 // IsNone reports whether a snapshot would take no work.

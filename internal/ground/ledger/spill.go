@@ -106,7 +106,7 @@ func (p *Pair) EndsBatch(i int) bool {
 // spill bounds what the pair holds. Its share of the quota stays the same,
 // since a cluster that is not heard may have received everything.
 func (p *Pair) spill(silent bool) {
-	if len(p.Steps) <= recent || p.site.Bare {
+	if len(p.Steps) <= recent || p.site.RelayOrGround {
 		return
 	}
 	lasting, kept := p.lasting(), make(map[digest.Short]bool, len(p.Steps))

@@ -28,7 +28,7 @@ func (u *update) revise(pair *Pair, generation uint64, change func(*Step)) bool 
 	case u.mayHaveLostOrders(pair, was) && !opens && (u.Steer == nil || u.Steer.Verb != api.Reprioritise):
 		step.Revision, step.Revised = max(step.Revision+1, pair.ReportedRevision(generation)+1, revisionAt(u.Time)), u.Time
 	// A purge's pause is sent even while it waits for its wave, so that it outlasts the ledger.
-	case step.HeldBack() != was.HeldBack(), step.After != was.After, !slices.Equal(step.Blank, was.Blank), !slices.Equal(step.Wave.Gate, was.Wave.Gate), step.Purge && step.Paused != was.Paused:
+	case step.HeldBack() != was.HeldBack(), step.After != was.After, !slices.Equal(step.LostGenerations, was.LostGenerations), !slices.Equal(step.Wave.Gate, was.Wave.Gate), step.Purge && step.Paused != was.Paused:
 		step.Revision, step.Revised = step.Revision+1, u.Time
 	case !maps.Equal(step.Ties.Awaits, was.Ties.Awaits), !maps.Equal(step.Ties.Group, was.Ties.Group):
 		step.Revision, step.Revised = step.Revision+1, u.Time
@@ -47,7 +47,7 @@ func (current) endMissedPause(u *update, pair *Pair, step *Step) {
 
 // mayHaveLostOrders reports whether the cluster may have a revision of a step that the ledger lacks.
 func (l *Ledger) mayHaveLostOrders(pair *Pair, step Step) bool {
-	return step.Generation <= l.meta.Jumped || pair.ReportedRevision(step.Generation) > step.Revision
+	return step.Generation <= l.meta.RestoreBoundary || pair.ReportedRevision(step.Generation) > step.Revision
 }
 
 // mayBePaused reports whether no report has ruled out that the cluster has a pause which the ledger lacks.

@@ -21,12 +21,12 @@ type Submit struct {
 	Specs map[string]spec.App `cbor:"3,keyasint,omitempty"`
 	// Refused only puts on record a refusal that the proposer made.
 	Refused *api.Error `cbor:"4,keyasint,omitzero"`
-	// Bare is set if the targets include a relay or the ground.
-	Bare bool `cbor:"10,keyasint,omitempty"`
+	// RelayOrGround is set if the targets include a relay or the ground.
+	RelayOrGround bool `cbor:"10,keyasint,omitempty"`
 	// Away are the targets that the plan does not reach within LongAbsence.
 	Away []string `cbor:"85,keyasint,omitempty"`
-	// Dearest is for the answer, which any replica may give. It stays out of the state.
-	Dearest []depot.Cost `cbor:"88,keyasint,omitempty"`
+	// Largest is for the answer, which any replica may give. It stays out of the state.
+	Largest []depot.Cost `cbor:"88,keyasint,omitempty"`
 	// Fingerprints becomes Generation.Fingerprints.
 	Fingerprints map[string]digest.Short `cbor:"86,keyasint,omitempty"`
 	Hearing      *Hearing                `cbor:"87,keyasint,omitzero"`
@@ -50,7 +50,7 @@ type Submit struct {
 func (s *Submit) Measured(release digest.Sum, m depot.Measured) {
 	measure := Measure{Size: m.Size, Bases: s.Measure.Bases, Added: m.Added, Guesses: m.Guesses}
 	if release == s.Submission.Release {
-		s.Measure, s.Dearest = measure, m.Dearest
+		s.Measure, s.Largest = measure, m.Largest
 		return
 	}
 	if s.Further == nil {
@@ -87,7 +87,7 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 	if refusal := l.rules().checkDeployer(caller, submission.App, clusters, submission.Targets.Clusters); refusal != nil {
 		return Draft{}, refusal
 	}
-	if refusal := cmp.Or(l.checkBare(submit, clusters), l.rules().checkLimits(l, submission, clusters)); refusal != nil {
+	if refusal := cmp.Or(l.checkRelaysAndGround(submit, clusters), l.rules().checkLimits(l, submission, clusters)); refusal != nil {
 		return Draft{}, refusal
 	}
 	if want := submission.IfGeneration; want != nil && *want != l.Latest(submission.App) {
@@ -127,7 +127,7 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 
 func (l *Ledger) nextGeneration(name string) uint64 {
 	app := cmp.Or(l.apps[name], &App{})
-	return max(app.Newest, app.Seen, l.meta.Jumped) + 1
+	return max(app.Newest, app.Seen, l.meta.RestoreBoundary) + 1
 }
 
 // Targets names a submission's clusters.
@@ -208,7 +208,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	}
 	step.Generation, step.Action, step.Priority, step.Saved = generation.Number, generation.Action, generation.Priority, generation.Saved
 	step.Required, step.Purge, step.Queued = submission.Required, submission.Purge, generation.Waves.Of(cluster) > 1
-	step.Blank = l.blank(pair, generation.Saved, submission.Abandon)
+	step.LostGenerations = l.lostGenerations(pair, generation.Saved, submission.Abandon)
 	step.Wave, step.Follows = wave, generation.Waves.follows(cluster)
 	if !submission.NotBefore.IsZero() {
 		step.NotBefore = submission.NotBefore.Unix()
@@ -217,7 +217,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	if step.Origin != 0 {
 		step.Version = origin.Version
 	}
-	step.Meanwhile, step.Yields = l.meanwhile(pair, step, step.NeedsWith(origin)), true
+	step.Interim, step.Yields = l.interimGeneration(pair, step, step.NeedsWith(origin)), true
 	step.Hash = intentOf(pair, step, origin).Hash()
 
 	if step.Priority, refusal = l.permit(caller, submission, pair, step, origin); refusal != nil {
@@ -296,7 +296,7 @@ func (u *update) save(submit Submit, draft Draft) {
 		u.savePair(pair)
 	}
 	u.withdraw(app, draft.Generation)
-	u.noteDearest(dearestGuess{App: app.Name, Generation: app.Newest, Files: submit.Dearest})
+	u.noteLargest(largestGuess{App: app.Name, Generation: app.Newest, Files: submit.Largest})
 }
 
 func (current) checkDeployer(caller api.Caller, app string, clusters, named []string) *api.Error {

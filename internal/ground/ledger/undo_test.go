@@ -414,9 +414,9 @@ func TestAWaiverCoversTheRequiredGenerationsThatARestoreHasLost(t *testing.T) {
 	d := lt.New()
 	play(t, d, "deploy 1, runs, vouch, deploy 3")
 	generation := newest(d, "a").Generation
-	equal(t, "whether a lost one binds", newest(d, "a").Blank.Binds(2), true)
+	equal(t, "whether a lost one binds", newest(d, "a").LostGenerations.Binds(2), true)
 	saved(t, steer(d, api.Waive, 0), generation)
-	equal(t, "whether it binds once waived", newest(d, "a").Blank.Binds(2), false)
+	equal(t, "whether it binds once waived", newest(d, "a").LostGenerations.Binds(2), false)
 	equal(t, "the revision", newest(d, "a").Revision, 1)
 	refused(t, steer(d, api.Waive, 0), api.Conflict, "no required one")
 }

@@ -66,7 +66,7 @@ func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
 func (l *Ledger) VouchedAtHome() bool { return l.meta.AtHome == l.meta.Reformed }
 
 func (u *update) beginEpoch(epoch uint64) {
-	u.meta.Reformed, u.meta.Jumped = epoch, max(u.highestNumber()+generationJump, epoch)
+	u.meta.Reformed, u.meta.RestoreBoundary = epoch, max(u.highestNumber()+generationJump, epoch)
 	for _, site := range u.Sites() {
 		site.Moment, site.Report, site.Stamp, site.Offers, site.Recovering = nil, u.rules().keptAtVouch(site.Report), message.Stamp{}, nil, nil
 		site.EpochRequests = nil // their answers are gone, so they must be answered again

@@ -27,7 +27,7 @@ func (u *update) waiveOn(pair *Pair, generation uint64) bool {
 	if waiting == nil || pair.Begun(*waiting) {
 		return false
 	}
-	mayFollowLost := slices.ContainsFunc(waiting.Blank, func(lost message.Stretch) bool { return !lost.Waived })
+	mayFollowLost := slices.ContainsFunc(waiting.LostGenerations, func(lost message.Stretch) bool { return !lost.Waived })
 	if !mayFollowLost && !slices.ContainsFunc(pair.Steps, holdsUp) {
 		return false
 	}
@@ -43,7 +43,7 @@ func (u *update) waiveOn(pair *Pair, generation uint64) bool {
 			// The new revision replaces any pause that was lost, so it must stand in for one.
 			unsure := u.mayBePaused(pair, step)
 			u.revise(pair, step.Generation, func(step *Step) {
-				if step.After, step.Blank = 0, step.Blank.Waive(); unsure {
+				if step.After, step.LostGenerations = 0, step.LostGenerations.Waive(); unsure {
 					step.Paused, step.Wave.Gate = true, nil
 				}
 			})

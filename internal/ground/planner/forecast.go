@@ -32,8 +32,8 @@ type Forecast struct {
 	Places []schedule.Place
 	// Delays names the apps and clusters that would arrive later for it.
 	Delays []schedule.Delay
-	// Dearest are the files that cost the most in the last patch.
-	Dearest []depot.Cost
+	// Largest are the files that cost the most in the last patch.
+	Largest []depot.Cost
 }
 
 // Forecast covers an app's newest intent on a cluster. It works on any replica.
@@ -43,11 +43,11 @@ func (p *Planner) Forecast(cluster contact.Node, app string) Forecast {
 		return p.deferred(one)
 	}
 	leaving, building := p.node.Now(), false
-	var dearest []depot.Cost
+	var largest []depot.Cost
 	if one := p.cluster(cluster).pairs[app]; one != nil && len(one.Intents) > 0 {
 		leaving, building = one.Intents[len(one.Intents)-1].Saved, one.building
 		if last := len(one.path) - 1; last >= 0 && !building {
-			dearest = one.path[last].Dearest
+			largest = one.path[last].Largest
 		}
 	}
 	outlook, shipped := p.node.Outlook(cluster, app)
@@ -58,7 +58,7 @@ func (p *Planner) Forecast(cluster contact.Node, app string) Forecast {
 		}
 	}
 	forecast := forecastOf(outlook, building)
-	forecast.Dearest = dearest
+	forecast.Largest = largest
 	if progress, ordered := p.builds.Progress(p.cluster(cluster).pairs[app]); ordered && building {
 		forecast.Making = &progress
 	}

@@ -52,7 +52,7 @@ func (p *Planner) forQueue(t task) builds.Task {
 	return builds.Task{Key: key, Order: order, Work: t.work, Better: t.better || t.unasked, Optional: t.merged || t.better || t.unasked, Record: func(built depot.Built, done func(error)) {
 		e := &edge{
 			Key: key, Patch: built.Patch, PatchKey: built.Key, Born: t.born.UnixMilli(), Repair: len(order.Repair) > 0,
-			Merged: t.merged, Plain: order.Plain, Format: formatOf(order), Hurried: built.Hurried, Dearest: built.Dearest,
+			Merged: t.merged, Plain: order.Plain, Format: formatOf(order), Hurried: built.Hurried, Largest: built.Largest,
 		}
 		// A patch of a rewrite may have had no use for its base.
 		if !order.Base.IsZero() && slices.Contains(built.Bases, order.Base.Short()) {

@@ -78,7 +78,9 @@ func (v View) seesLink(link contact.Link) bool {
 	return v.seesSite(v.name(link.From)) && v.seesSite(v.name(link.To))
 }
 
-func (v View) seesSite(site string) bool { return v.Ledger.Fleet().IsBare(site) || v.sees("", site) }
+func (v View) seesSite(site string) bool {
+	return v.Ledger.Fleet().IsRelayOrGround(site) || v.sees("", site)
+}
 
 func realLink(s contact.Survey, planned contact.Contact) *api.RealLink {
 	link := &api.RealLink{Planned: s.Planned, Kept: s.Kept, Unplanned: s.Unplanned, LateSeconds: int64(s.Late)}

@@ -141,7 +141,7 @@ func (f *findings) measure(plan *contact.Plan) {
 }
 
 func (f *findings) appendSite(alerts []api.Alert, v View, site *ledger.Site) []api.Alert {
-	if _, known := f.contacts[site.Name]; !known && !site.Bare {
+	if _, known := f.contacts[site.Name]; !known && !site.RelayOrGround {
 		f.contacts[site.Name] = v.contactAlerts(site, v.planNotice(f.first, f.last))
 	}
 	found := f.sites[site.Name]
@@ -161,7 +161,7 @@ func (f *findings) appendSite(alerts []api.Alert, v View, site *ledger.Site) []a
 
 func (v View) findSite(site *ledger.Site) *siteFindings {
 	found := &siteFindings{steady: v.lossAlerts(site)}
-	if !site.Bare {
+	if !site.RelayOrGround {
 		found.own = slices.Concat(v.clusterAlerts(site), v.diskAlerts(site), lossAlerts(site))
 	}
 	for _, pair := range site.Pairs() {

@@ -52,7 +52,7 @@ func (v View) Standing(name string) (cluster *api.Cluster, report *api.Sighting)
 	if site == nil {
 		return nil, nil
 	}
-	if !site.Bare {
+	if !site.RelayOrGround {
 		cluster = new(v.standing(site))
 	}
 	return cluster, v.sightingAt(name, site.Moment)

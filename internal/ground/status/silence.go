@@ -120,7 +120,7 @@ func (v View) cutOffBy(site string) []string {
 
 func (v View) isRelay(node contact.Node) bool {
 	name := v.name(node)
-	return name != spec.GroundName && v.Ledger.Fleet().IsBare(name)
+	return name != spec.GroundName && v.Ledger.Fleet().IsRelayOrGround(name)
 }
 
 // silentOnTheWay names the silent relays that a step's intent or bytes have yet to pass.

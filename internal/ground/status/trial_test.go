@@ -18,7 +18,7 @@ func TestTheGroundsUpgradeIsStuckOnlyWhileAReplicaIsOutOfReach(t *testing.T) {
 	t.Parallel()
 	d, deploy := newRelayed(t), lt.Deploy(1, spec.GroundName)
 	deploy.App, deploy.Spec.Runtime, deploy.Spec.Hooks = spec.SelfApp, spec.Self, spec.Hooks{}
-	if refusal := d.Do(ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{Submission: deploy, Bare: true}}).Refusal; refusal != nil {
+	if refusal := d.Do(ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{Submission: deploy, RelayOrGround: true}}).Refusal; refusal != nil {
 		t.Fatal(refusal)
 	}
 	pair, progress := d.Pair(spec.GroundName, spec.SelfApp), upgrade.Progress{}

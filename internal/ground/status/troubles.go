@@ -24,7 +24,7 @@ func troublesOf(pair *ledger.Pair) (kinds []api.AlertKind) {
 		return nil
 	}
 	// A relay and the ground note each sound trial too.
-	hindered := pair.Shown.Status.Note != "" && !pair.Site().Bare
+	hindered := pair.Shown.Status.Note != "" && !pair.Site().RelayOrGround
 	switch shown := pair.Shown.Status; {
 	case pair.Shown.Moment != nil && shown.State != message.Removed:
 		return []api.AlertKind{api.AppMissing}

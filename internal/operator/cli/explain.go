@@ -118,7 +118,7 @@ func printJourney(w io.Writer, journey api.Journey) {
 		out.row("  Confirmed at", stamp(*journey.Forecast.Confirmed))
 	}
 	out.end()
-	printDearest(w, journey.Forecast)
+	printLargest(w, journey.Forecast)
 	printLogs(w, outcome.Logs)
 }
 

@@ -67,8 +67,8 @@ func printTargets(term *terminal, w io.Writer, saved api.Saved) {
 	printRemarks(term, w, saved)
 	printMaking(w, saved.Clusters)
 	if len(saved.Clusters) > 0 {
-		dearest := slices.MaxFunc(saved.Clusters, func(a, b api.Target) int { return cmp.Compare(a.Forecast.Bytes, b.Forecast.Bytes) })
-		printDearest(w, dearest.Forecast)
+		largest := slices.MaxFunc(saved.Clusters, func(a, b api.Target) int { return cmp.Compare(a.Forecast.Bytes, b.Forecast.Bytes) })
+		printLargest(w, largest.Forecast)
 	}
 	printWarnings(term, w, saved.Warnings)
 	if slices.ContainsFunc(saved.Clusters, func(t api.Target) bool { return t.Behind != 0 && t.Waits != "" }) {
@@ -125,7 +125,7 @@ func printWarnings(term *terminal, w io.Writer, warnings api.Warnings) {
 	}
 }
 
-func printDearest(w io.Writer, forecast api.Forecast) {
+func printLargest(w io.Writer, forecast api.Forecast) {
 	const worthTelling = 16 << 10
 	if len(forecast.Dearest) == 0 || forecast.Dearest[0].Bytes < worthTelling {
 		return

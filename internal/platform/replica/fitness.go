@@ -83,12 +83,12 @@ type ability struct {
 	troubles  [lan.Replicas]Trouble
 	onTrouble func()
 
-	// outdone is set, with outdoneSince, while this replica leads and another is fitter.
-	outdone      bool
-	outdoneSince time.Duration
-	gaveWay      time.Duration
-	rest         time.Duration
-	reconsider   *loop.Alarm
+	// outranked is set, with outrankedSince, while this replica leads and another is fitter.
+	outranked      bool
+	outrankedSince time.Duration
+	gaveWay        time.Duration
+	rest           time.Duration
+	reconsider     *loop.Alarm
 }
 
 func newAbility(g *Group) ability {
@@ -216,15 +216,15 @@ func (g *Group) giveWay() {
 	if g.node != nil && g.route.leader() == g.index {
 		g.lastLed, successor = now, g.fitter()
 	}
-	if outdone := successor != nil; outdone != g.outdone {
-		g.outdone, g.outdoneSince = outdone, now
+	if outranked := successor != nil; outranked != g.outranked {
+		g.outranked, g.outrankedSince = outranked, now
 	}
 	if successor == nil {
 		return
 	}
 	due, own := g.gaveWay+g.rest, g.fitness()
 	if !own.Failing && !own.Keyless && own.Deaf == 0 && own.Ignored == 0 {
-		due = max(due, g.outdoneSince+g.wall(reachSettles))
+		due = max(due, g.outrankedSince+g.wall(reachSettles))
 	}
 	if now < due {
 		g.reconsider.Within(due - now)

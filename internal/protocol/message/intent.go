@@ -39,8 +39,8 @@ type Intent struct {
 	// released and not seen done. So no order of arrival can skip it.
 	LastPurge uint64 `cbor:"30,keyasint,omitempty"`
 	// PurgeRevision is that purge's revision, as far as the ground remembers.
-	PurgeRevision uint32 `cbor:"60,keyasint,omitempty"`
-	Blank         Blank  `cbor:"61,keyasint,omitempty"`
+	PurgeRevision   uint32          `cbor:"60,keyasint,omitempty"`
+	LostGenerations LostGenerations `cbor:"61,keyasint,omitempty"`
 	// Purged is the last that the ground has seen done. A cluster may forget that,
 	// while a machine that was away still has the data.
 	Purged uint64 `cbor:"31,keyasint,omitempty"`
@@ -53,7 +53,7 @@ type Intent struct {
 	Undoes uint64 `cbor:"50,keyasint,omitempty"`
 	// AlsoUndoes has the Undoes of each earlier return to that job, which this one may supersede.
 	AlsoUndoes []uint64 `cbor:"51,keyasint,omitempty"`
-	// Guess is set on a rollback whose release the ground chose across a Blank. It is the generation
+	// Guess is set on a rollback whose release the ground chose across a LostGenerations. It is the generation
 	// that was chosen. If the cluster had a later one that the ground has lost, the choice is wrong.
 	Guess  uint64  `cbor:"63,keyasint,omitempty"`
 	Hotfix *Hotfix `cbor:"290,keyasint,omitzero"`

@@ -178,7 +178,7 @@ type AppStatus struct {
 	Restarting bool `cbor:"152,keyasint,omitempty"`
 	// Cause is that of Generation's failure, from the moment that it begins to be reverted.
 	Cause Cause `cbor:"190,keyasint,omitempty"`
-	// Forgotten is the newest generation that the cluster has had within an intent's Blank.
+	// Forgotten is the newest generation that the cluster has had within an intent's LostGenerations.
 	Forgotten uint64 `cbor:"63,keyasint,omitempty"`
 	// Good is the deploy that brought the last good release, unless that is Generation.
 	Good uint64 `cbor:"133,keyasint,omitempty"`

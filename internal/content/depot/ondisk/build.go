@@ -76,8 +76,8 @@ func (g *Ground) build(ctx context.Context, order depot.Order, needed []digest.S
 		return depot.Built{}, err
 	}
 	defer draft.Discard()
-	built := depot.Built{Patch: message.Patch{Size: draft.size, Target: job.target.ID().Short()}, Dearest: costsOf(draft.dearest)}
-	built.Hurried = order.Effort != depot.Best && slices.ContainsFunc(draft.dearest, func(c patch.Cost) bool { return !c.Incompressible() })
+	built := depot.Built{Patch: message.Patch{Size: draft.size, Target: job.target.ID().Short()}, Largest: costsOf(draft.largest)}
+	built.Hurried = order.Effort != depot.Best && slices.ContainsFunc(draft.largest, func(c patch.Cost) bool { return !c.Incompressible() })
 	if order.KeyFor != nil {
 		built.Key = order.KeyFor(draft.tree().PatchID())
 		if draft, err = g.patches.encrypted(draft, built.Key); err != nil {

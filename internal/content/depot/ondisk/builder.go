@@ -44,7 +44,7 @@ type commission struct {
 // outcome follows the patch in the answer.
 type outcome struct {
 	Error   string       `cbor:"1,keyasint,omitempty"`
-	Dearest []patch.Cost `cbor:"2,keyasint,omitempty"`
+	Largest []patch.Cost `cbor:"2,keyasint,omitempty"`
 }
 
 // Builder is the depot of a computer that only makes patches. It asks nobody for anything,
@@ -145,7 +145,7 @@ func (b *Builder) servePatch(w http.ResponseWriter, r *http.Request) {
 	var ended outcome
 	made, err := parts.CreatePart(nil)
 	if err == nil {
-		ended.Dearest, err = b.make(r.Context(), made, c)
+		ended.Largest, err = b.make(r.Context(), made, c)
 	}
 	if err != nil {
 		ended.Error = err.Error()
@@ -165,7 +165,7 @@ func (b *Builder) make(ctx context.Context, w io.Writer, c commission) ([]patch.
 	defer b.jobs.Delete(c.Name)
 	b.Making.Add(1)
 	defer b.Making.Add(-1)
-	dearest, err := b.makeDifference(ctx, w, c.Recipe)
+	largest, err := b.makeDifference(ctx, w, c.Recipe)
 	log := b.config.Loop.Log().With("release", c.Recipe.Target.Short(), "effort", c.Recipe.Effort)
 	switch {
 	case err == nil:
@@ -179,7 +179,7 @@ func (b *Builder) make(ctx context.Context, w io.Writer, c commission) ([]patch.
 	for i := 0; isDamage(err) && i < len(ids); i++ {
 		b.store.Examine(ids[i])
 	}
-	return dearest, err
+	return largest, err
 }
 
 // flushing sends each write at once, so that the patch can be checked as it is made.

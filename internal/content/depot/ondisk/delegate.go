@@ -124,11 +124,11 @@ func (j job) delegate(ctx context.Context, w io.Writer, address string, r recipe
 			}
 		}
 	}()
-	dearest, err := j.exchange(ctx, w, b, commission{r, name, turn.Urgent()})
+	largest, err := j.exchange(ctx, w, b, commission{r, name, turn.Urgent()})
 	if err != nil {
 		err = cmp.Or(context.Cause(ctx), err)
 	}
-	return dearest, err
+	return largest, err
 }
 
 func (j job) exchange(ctx context.Context, w io.Writer, b builderAt, c commission) ([]patch.Cost, error) {
@@ -162,5 +162,5 @@ func (j job) exchange(ctx context.Context, w io.Writer, b builderAt, c commissio
 	if err == nil && ended.Error != "" {
 		err = errors.New(ended.Error)
 	}
-	return ended.Dearest[:min(len(ended.Dearest), patch.MostCosts)], err
+	return ended.Largest[:min(len(ended.Largest), patch.MostCosts)], err
 }

@@ -37,9 +37,9 @@ func (j job) draftSmallest(order depot.Order) (*patchDraft, error) {
 	if order.Plain {
 		return j.draft(j.writeChunks)
 	}
-	var dearest []patch.Cost
+	var largest []patch.Cost
 	difference, err := j.draftFrom(func(ctx context.Context, w io.Writer) (err error) {
-		dearest, err = j.writeDifference(ctx, w, order)
+		largest, err = j.writeDifference(ctx, w, order)
 		return err
 	}, order.Builder != "")
 	if err != nil {
@@ -51,7 +51,7 @@ func (j job) draftSmallest(order depot.Order) (*patchDraft, error) {
 		j.config.Loop.Log().Warn("sending whole chunks, since the difference failed", "release", j.target.ID().Short(), "error", err)
 		return j.draft(j.writeChunks)
 	}
-	difference.dearest = dearest
+	difference.largest = largest
 	// Whole chunks win only by their shorter header.
 	if j.target.UniqueSize(j.bases...) > release.MaxChunk {
 		return difference, nil
@@ -61,7 +61,7 @@ func (j job) draftSmallest(order depot.Order) (*patchDraft, error) {
 		return difference, nil //nolint:nilerr // The difference is good whatever stopped the other.
 	}
 	difference.Discard()
-	chunks.dearest = dearest
+	chunks.largest = largest
 	return chunks, nil
 }
 
@@ -122,7 +122,7 @@ type recipe struct {
 }
 
 // makeDifference makes one here, and says which files cost the most.
-func (d *Depot) makeDifference(ctx context.Context, w io.Writer, r recipe) (dearest []patch.Cost, err error) {
+func (d *Depot) makeDifference(ctx context.Context, w io.Writer, r recipe) (largest []patch.Cost, err error) {
 	if int(r.Effort) >= len(efforts) || r.Format > version.Newest || r.HasBase && len(r.Bases) == 0 {
 		return nil, fmt.Errorf("this version of Lodestar cannot make a patch of format %d at effort %d", r.Format, r.Effort)
 	}
@@ -135,9 +135,9 @@ func (d *Depot) makeDifference(ctx context.Context, w io.Writer, r recipe) (dear
 	if r.HasBase {
 		options.Base, options.Others = options.Others[0], options.Others[1:]
 	}
-	options.Costs = func(costs []patch.Cost) { dearest = costs }
+	options.Costs = func(costs []patch.Cost) { largest = costs }
 	_, err = patch.Make(ctx, w, all[0], d.store, options)
-	return dearest, err
+	return largest, err
 }
 
 func (j job) draftRepair(positions []uint32) (*patchDraft, error) {

@@ -54,12 +54,12 @@ func (g *Ground) measure(id digest.Sum, bases []digest.Sum) (depot.Measured, err
 	}
 	// A guess reads all that changed, so that of the nearest base stands for the others.
 	var upgrade, install int64
-	var dearest []patch.Cost
+	var largest []patch.Cost
 	if slices.Contains(manifests, nil) {
-		install, dearest = g.guess(target, nil, size)
+		install, largest = g.guess(target, nil, size)
 	}
 	if nearest >= 0 {
-		upgrade, dearest = g.guess(target, manifests[nearest], m.Added[nearest])
+		upgrade, largest = g.guess(target, manifests[nearest], m.Added[nearest])
 	}
 	for i, base := range manifests {
 		switch {
@@ -71,7 +71,7 @@ func (g *Ground) measure(id digest.Sum, bases []digest.Sum) (depot.Measured, err
 			m.Guesses[i] = depot.Work{Changed: m.Added[nearest], Guess: upgrade}.Scaled(m.Added[i])
 		}
 	}
-	m.Dearest = costsOf(dearest)
+	m.Largest = costsOf(largest)
 	return m, nil
 }
 
@@ -92,11 +92,11 @@ func (g *Ground) baseManifest(ctx context.Context, id digest.Sum) (*release.Mani
 
 // guess falls back on the changed chunks, since a base may be only partly here.
 func (g *Ground) guess(target, base *release.Manifest, changed int64) (int64, []patch.Cost) {
-	bytes, dearest, err := guess.Patch(g.ctx, target, base, g.store)
+	bytes, largest, err := guess.Patch(g.ctx, target, base, g.store)
 	if err != nil {
 		return changed, nil
 	}
-	return bytes, dearest
+	return bytes, largest
 }
 
 func costsOf(costs []patch.Cost) (same []depot.Cost) {

@@ -201,8 +201,8 @@ type patchDraft struct {
 	size   int64
 	piece  hash.Hash
 	hashes []byte
-	// dearest are the files that cost the most.
-	dearest []patch.Cost
+	// largest are the files that cost the most.
+	largest []patch.Cost
 }
 
 func (p *patches) newDraft() (*patchDraft, error) {

@@ -38,7 +38,7 @@ const (
 const Least = 100
 
 // Patch guesses the length of the patch from base, which may be nil, to target, and which files cost the most.
-func Patch(ctx context.Context, target, base *release.Manifest, source release.Source) (bytes int64, dearest []patch.Cost, err error) {
+func Patch(ctx context.Context, target, base *release.Manifest, source release.Source) (bytes int64, largest []patch.Cost, err error) {
 	s := surveyAgainst(target, base, source)
 	if err := s.sample(); err != nil {
 		return 0, nil, err
@@ -46,18 +46,18 @@ func Patch(ctx context.Context, target, base *release.Manifest, source release.S
 	return s.guess(ctx)
 }
 
-func (s *survey) guess(ctx context.Context) (bytes int64, dearest []patch.Cost, err error) {
+func (s *survey) guess(ctx context.Context) (bytes int64, largest []patch.Cost, err error) {
 	if err := offheap.Guard(func() error { return s.compare(ctx) }); err != nil {
 		return 0, nil, err
 	}
 	bytes = Least + perFile*int64(s.changedFiles)
 	for _, f := range s.files {
 		if cost := f.cost(); cost.Bytes > 0 {
-			bytes, dearest = bytes+cost.Bytes, append(dearest, cost)
+			bytes, largest = bytes+cost.Bytes, append(largest, cost)
 		}
 	}
-	slices.SortStableFunc(dearest, func(a, b patch.Cost) int { return cmp.Compare(b.Bytes, a.Bytes) })
-	return bytes, dearest[:min(len(dearest), patch.MostCosts)], nil
+	slices.SortStableFunc(largest, func(a, b patch.Cost) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	return bytes, largest[:min(len(largest), patch.MostCosts)], nil
 }
 
 // file is what the samples show of one that changed. Its lengths are in bytes.

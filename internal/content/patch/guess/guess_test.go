@@ -47,7 +47,7 @@ func TestAGuessIsWithinAFactorOfTwo(t *testing.T) {
 		copy(holed[at:], patchtest.Random(uint64(at+2), 4000))
 	}
 	for _, c := range []struct {
-		name, dearest, why string
+		name, largest, why string
 		base, target       files
 	}{
 		{"a first install", "secret", "plain bytes", nil, files{"secret": noise, "notes": text}},
@@ -59,7 +59,7 @@ func TestAGuessIsWithinAFactorOfTwo(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			chunks := &releasetest.Memory{}
 			base, target := read(t, chunks, c.base), read(t, chunks, c.target)
-			guessed, dearest, err := guess.Patch(t.Context(), target, base, chunks)
+			guessed, largest, err := guess.Patch(t.Context(), target, base, chunks)
 			var made bytes.Buffer
 			_, makeErr := patch.Make(t.Context(), &made, target, chunks, patch.MakeOptions{Base: base, Effort: patch.Fast})
 			patchtest.Must(t, err, makeErr)
@@ -70,8 +70,8 @@ func TestAGuessIsWithinAFactorOfTwo(t *testing.T) {
 			if size := int64(made.Len()); guessed > 2*size+slack || guessed < size/2 {
 				t.Errorf("guessed %d for %d", guessed, size)
 			}
-			if c.why != "" && (dearest[0].Path != c.dearest || !strings.Contains(dearest[0].Why, c.why)) {
-				t.Errorf("the dearest are %v", dearest)
+			if c.why != "" && (largest[0].Path != c.largest || !strings.Contains(largest[0].Why, c.why)) {
+				t.Errorf("the largest are %v", largest)
 			}
 		})
 	}
@@ -81,8 +81,8 @@ func TestNothingChangedAndNothingThere(t *testing.T) {
 	chunks := &releasetest.Memory{}
 	m, empty := read(t, chunks, map[string][]byte{"a": patchtest.Text(1, 100_000)}), read(t, chunks, map[string][]byte{"a": {}})
 	for _, pair := range [][2]*release.Manifest{{m, m}, {empty, m}, {empty, nil}} {
-		if guessed, dearest, err := guess.Patch(t.Context(), pair[0], pair[1], chunks); guessed > 200 || len(dearest) > 0 || err != nil {
-			t.Errorf("guessed %d, %v, %v", guessed, dearest, err)
+		if guessed, largest, err := guess.Patch(t.Context(), pair[0], pair[1], chunks); guessed > 200 || len(largest) > 0 || err != nil {
+			t.Errorf("guessed %d, %v, %v", guessed, largest, err)
 		}
 	}
 }

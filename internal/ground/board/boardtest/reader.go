@@ -143,7 +143,7 @@ func checkTallies(b *board.Board, view status.View, search api.Search, rows []ap
 	}
 	maps.DeleteFunc(got, func(_ string, tally api.Tally) bool { return tally.Rows == 0 })
 	for _, row := range rows {
-		if view.Ledger.Fleet().IsBare(row.Cluster) {
+		if view.Ledger.Fleet().IsRelayOrGround(row.Cluster) {
 			delete(want, "cluster "+row.Cluster)
 		}
 	}

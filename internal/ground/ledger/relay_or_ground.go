@@ -11,7 +11,7 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-// A bare site is a relay or the ground. It runs no app but Lodestar itself, for
+// A relay or the ground runs no app but Lodestar itself, for
 // which the ledger treats it as a cluster. It has a Site from its first upgrade on.
 
 const (
@@ -21,34 +21,34 @@ const (
 	groundQuota = units.Size(1e12)
 )
 
-func (f *Fleet) indexBare() {
+func (f *Fleet) indexRelaysAndGround() {
 	ground := spec.Cluster{Site: f.Spec.Ground, Machines: lan.Replicas, Quota: groundQuota}
 	ground.Name = spec.GroundName
-	f.bare = map[string]spec.Cluster{ground.Name: ground}
+	f.relaysAndGround = map[string]spec.Cluster{ground.Name: ground}
 	for _, relay := range f.Spec.Relays {
-		f.bare[relay.Name] = spec.Cluster{Site: relay.Site, Machines: 1, Quota: relay.Storage / relayShare}
+		f.relaysAndGround[relay.Name] = spec.Cluster{Site: relay.Site, Machines: 1, Quota: relay.Storage / relayShare}
 	}
 }
 
-// IsBare reports whether a name is a relay's or the ground's.
-func (f *Fleet) IsBare(name string) bool {
-	_, bare := f.bare[name]
-	return bare
+// IsRelayOrGround reports whether a name is a relay's or the ground's.
+func (f *Fleet) IsRelayOrGround(name string) bool {
+	_, is := f.relaysAndGround[name]
+	return is
 }
 
-// siteFor is a stand-in for a bare site that has none yet.
+// siteFor is a stand-in for a relay or the ground that has none yet.
 func (l *Ledger) siteFor(name string) *Site {
 	if site := l.sites[name]; site != nil {
 		return site
 	}
-	return &Site{Name: name, Bare: true, pairs: map[string]*Pair{}}
+	return &Site{Name: name, RelayOrGround: true, pairs: map[string]*Pair{}}
 }
 
-func (l *Ledger) checkBare(submit Submit, sites []string) *api.Error {
-	at, app := slices.IndexFunc(sites, l.fleet.IsBare), submit.Submission.Spec
+func (l *Ledger) checkRelaysAndGround(submit Submit, sites []string) *api.Error {
+	at, app := slices.IndexFunc(sites, l.fleet.IsRelayOrGround), submit.Submission.Spec
 	switch {
 	case at < 0:
-	case !submit.Bare:
+	case !submit.RelayOrGround:
 		// An older replica proposed it, and refused it.
 		return l.fleet.unknown(sites[at])
 	case submit.Submission.Action == api.Deploy && (app.Runtime != spec.Self || len(app.Hooks.BeforeRollout) > 0):
@@ -80,7 +80,7 @@ func (l *Ledger) Standing(pair *Pair) Standing {
 		s.Status = message.AppStatus{App: pair.App, Generation: last.Generation, Intent: last.Hash, State: last.Outcome.State, Note: last.Outcome.Note, Replicas: lan.Replicas}
 	}
 	for step := range l.past(pair) {
-		if s.Floor == 0 && step.Generation <= l.meta.Jumped && step.wasFree(pair.site) {
+		if s.Floor == 0 && step.Generation <= l.meta.RestoreBoundary && step.wasFree(pair.site) {
 			s.Floor = step.Generation
 		}
 		if step.Generation > s.Status.Generation && step.Generation >= s.Floor {
@@ -103,7 +103,7 @@ func (l *Ledger) Standing(pair *Pair) Standing {
 	return s
 }
 
-// wasFree reports whether nothing but earlier generations can have kept a bare site from beginning a step.
+// wasFree reports whether nothing but earlier generations can have kept a relay or the ground from beginning a step.
 func (s Step) wasFree(site *Site) bool {
 	return (!s.HeldBack() || s.Revision > 0) && (s.NotBefore == 0 || site.Moment != nil && s.NotBefore <= site.Moment.Received)
 }

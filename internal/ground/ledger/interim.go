@@ -10,9 +10,10 @@ import (
 // A step that waits for its time, another app or the ground's word does not supersede the ones before it
 // yet. One of those may run meanwhile, and may be just what the other app waits for.
 
-// meanwhile is the Meanwhile of a step that is about to join the pair. Steps that wait
-// for no more than the last one share its, so that a run of them needs only one release.
-func (l *Ledger) meanwhile(pair *Pair, step Step, needs map[string]uint64) uint64 {
+// interimGeneration returns the older generation that may run while step, which is about to join the pair, waits.
+// With 7 staged for Monday and 8 for Friday, 7 runs between them, so its release must be sent as well as 8's.
+// A step that waits for no more than the last one shares its Interim, so that a run of them needs only one release.
+func (l *Ledger) interimGeneration(pair *Pair, step Step, needs map[string]uint64) uint64 {
 	if len(pair.Steps) == 0 {
 		return 0
 	}
@@ -35,7 +36,7 @@ func (l *Ledger) meanwhile(pair *Pair, step Step, needs map[string]uint64) uint6
 	case longer:
 		return last.Generation
 	case waits:
-		return last.Meanwhile
+		return last.Interim
 	}
 	return 0
 }
@@ -47,7 +48,7 @@ func (p *Pair) yieldsTo(step *Step) uint64 {
 	case step.Yields && step.HeldBack():
 		before = step.Generation - 1
 	case step.Needs || step.NotBefore > p.Newest().Saved:
-		before = step.Meanwhile
+		before = step.Interim
 	}
 	if before == 0 || step.Settled() || p.Begun(*step) {
 		return 0

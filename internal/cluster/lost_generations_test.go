@@ -12,7 +12,7 @@ import (
 const restoredAt = 1001
 
 func (s *rig) afterRestore(next message.Intent) message.Intent {
-	next.Blank = message.Blank{{After: 1, Until: restoredAt - 1, Ended: s.in(0)}}
+	next.LostGenerations = message.LostGenerations{{After: 1, Until: restoredAt - 1, Ended: s.in(0)}}
 	return next
 }
 
@@ -47,7 +47,7 @@ func TestALostRemovalIsWithdrawnAsAKnownOneIs(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := installed(t, 3)
 			lost, next := purge(2), s.afterRestore(intent(restoredAt, "c"))
-			lost.Purge, lost.NotBefore, next.NotBefore, next.Blank[0].Ended = c.purge, s.in(time.Hour), s.in(c.nextIn), s.in(c.savedIn)
+			lost.Purge, lost.NotBefore, next.NotBefore, next.LostGenerations[0].Ended = c.purge, s.in(time.Hour), s.in(c.nextIn), s.in(c.savedIn)
 			if c.arrivesLate {
 				s.send(next)
 			}
@@ -72,7 +72,7 @@ func TestALostRequiredGenerationIsSkippedOnlyIfItIsWaived(t *testing.T) {
 		s.expectWaiting(restoredAt, message.ForDecision) // the ground cannot send its release
 		s.build(required.Release)
 		s.expectWaiting(restoredAt, message.ForRequired)
-		next.Generation, next.Blank[0].Waived = restoredAt+1, waived
+		next.Generation, next.LostGenerations[0].Waived = restoredAt+1, waived
 		s.send(next)
 		s.Run(3 * time.Hour)
 		s.expect(restoredAt+1, message.Running)
@@ -151,7 +151,7 @@ func TestARequiredGenerationStaysWaivedThoughTheGroundHasLostTheWaiver(t *testin
 		s.holdWeb("docking")
 		required, lost, next := intent(2, "b"), intent(3, "c"), intent(restoredAt, "d")
 		required.Required, lost.After, next.After = true, uint64(2*oneIf(!waived)), 2
-		next.Blank = message.Blank{{After: 2, Until: restoredAt - 1, Ended: s.in(0)}}
+		next.LostGenerations = message.LostGenerations{{After: 2, Until: restoredAt - 1, Ended: s.in(0)}}
 		s.deploy(required)
 		s.send(lost)
 		s.deploy(next)
@@ -171,7 +171,7 @@ func TestAWaiverOutlastsTheLostRemovalThatBroughtIt(t *testing.T) {
 	s.holdWeb("docking")
 	required, next := intent(2, "b"), intent(restoredAt, "d")
 	required.Required, next.After = true, 2
-	next.Blank = message.Blank{{After: 2, Until: restoredAt - 1, Ended: s.in(0)}}
+	next.LostGenerations = message.LostGenerations{{After: 2, Until: restoredAt - 1, Ended: s.in(0)}}
 	s.deploy(required)
 	s.send(message.Intent{App: web, Generation: 3, Remove: true, NotBefore: s.in(48 * time.Hour)})
 	s.deploy(next)

@@ -226,7 +226,7 @@ func (l *Ledger) firstInstall(pair *Pair, now int64) bool {
 	}
 	// A ledger that went back may have forgotten the install.
 	if pair.site.Moment == nil {
-		return l.meta.Jumped <= removal
+		return l.meta.RestoreBoundary <= removal
 	}
 	reported := pair.Reported()
 	return reported.Release == 0 || reported.Generation <= removal

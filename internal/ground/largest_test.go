@@ -8,7 +8,7 @@ import (
 	lt "lodestar/internal/ground/ledger/ledgertest"
 )
 
-func TestEveryReplicaNamesTheDearestFilesOfADeployThatAnotherSaved(t *testing.T) {
+func TestEveryReplicaNamesTheLargestFilesOfADeployThatAnotherSaved(t *testing.T) {
 	s, submission := newTrio(t, 3), lt.Deploy(1, "a")
 	submission.RequestID = "hedged"
 	s.save(submission)

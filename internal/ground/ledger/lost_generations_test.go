@@ -24,8 +24,8 @@ func TestIntentsNameWhatARestoreMayHaveLostUntilTheClusterIsPastIt(t *testing.T)
 		d := lt.New()
 		began := d.Now.Unix()
 		play(t, d, "deploy 1, runs, "+script)
-		if blank := newest(d, "a").Blank; blank.Has(1) || blank.Has(2) != want.has || blank.Binds(2) != want.binds || want.has && blank.Of(2).Ended != began {
-			t.Errorf("%s: %+v", script, blank)
+		if lost := newest(d, "a").LostGenerations; lost.Has(1) || lost.Has(2) != want.has || lost.Binds(2) != want.binds || want.has && lost.Of(2).Ended != began {
+			t.Errorf("%s: %+v", script, lost)
 		}
 	}
 }
@@ -178,13 +178,13 @@ func TestEachRestoreHasItsOwnStretchOfLostGenerations(t *testing.T) {
 	play(t, d, "deploy 1, runs, vouch, deploy 2")
 	first, between := d.Now.Unix(), newest(d, "a").Generation
 	play(t, d, "a day, vouch, deploy 3")
-	blank := newest(d, "a").Blank
-	equal(t, "a remembered generation counts as lost", blank.Has(between), false)
-	equal(t, "the end of the first", blank.Of(2).Ended, first)
-	equal(t, "the end of the second", blank.Of(between+1).Ended, d.Now.Unix())
+	lost := newest(d, "a").LostGenerations
+	equal(t, "a remembered generation counts as lost", lost.Has(between), false)
+	equal(t, "the end of the first", lost.Of(2).Ended, first)
+	equal(t, "the end of the second", lost.Of(between+1).Ended, d.Now.Unix())
 
 	d.Report("a", between, message.Running)
 	play(t, d, "deploy 4")
-	equal(t, "the first, once the cluster is past it", newest(d, "a").Blank.Has(2), false)
-	equal(t, "the second", newest(d, "a").Blank.Binds(between+1), true)
+	equal(t, "the first, once the cluster is past it", newest(d, "a").LostGenerations.Has(2), false)
+	equal(t, "the second", newest(d, "a").LostGenerations.Binds(between+1), true)
 }

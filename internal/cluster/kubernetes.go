@@ -14,13 +14,13 @@ import (
 // An app's objects in Kubernetes are on no machine. Those that have run the app take
 // them down by themselves, but may be away, so one that is in reach is always told to.
 
-const awaitsOutside = "no machine that reaches Kubernetes is up"
+const awaitsKubernetes = "no machine that reaches Kubernetes is up"
 
-// leaveOutside takes down what a generation that has settled on another runtime left in Kubernetes.
-func (c *Controller) leaveOutside(a *tracked) {
+// leaveKubernetes takes down what a generation that has settled on another runtime left in Kubernetes.
+func (c *Controller) leaveKubernetes(a *tracked) {
 	r, target := a.Record, a.Record.Target()
 	c.passAbandon(a)
-	if (r.Phase == app.Running || r.Phase == app.Failed) && target != nil && !app.RunsOutside(target) && (r.Outside == r.Generation || app.RunsOutside(r.Version)) {
+	if (r.Phase == app.Running || r.Phase == app.Failed) && target != nil && !app.RunsInKubernetes(target) && (r.Outside == r.Generation || app.RunsInKubernetes(r.Version)) {
 		c.withdraw(a, target)
 	}
 }
@@ -39,11 +39,11 @@ func (c *Controller) passAbandon(a *tracked) {
 	}
 }
 
-// clearedOutside reports whether an app with no instance left has nothing in Kubernetes either.
-func (c *Controller) clearedOutside(a *tracked) bool {
+// clearedKubernetes reports whether an app with no instance left has nothing in Kubernetes either.
+func (c *Controller) clearedKubernetes(a *tracked) bool {
 	r := a.Record
-	ranOutside := r.Outside != 0 || app.RunsOutside(r.Version)
-	if !ranOutside && (!r.Gap || r.Purged != r.Generation) {
+	ranInKubernetes := r.Outside != 0 || app.RunsInKubernetes(r.Version)
+	if !ranInKubernetes && (!r.Gap || r.Purged != r.Generation) {
 		return true
 	}
 	if s := c.withdraw(a, nil); s != nil && !s.Acknowledged() {
@@ -51,17 +51,17 @@ func (c *Controller) clearedOutside(a *tracked) bool {
 	} else if s == nil && r.Phase == app.Removing {
 		for index, m := range c.machines {
 			// On a mere doubt, a machine that has not been heard is not waited for. It purges what it has run when it returns.
-			mayReach := m.Labels[spec.Kubernetes.Label()] != "" || !m.Told && ranOutside
+			mayReach := m.Labels[spec.Kubernetes.Label()] != "" || !m.Told && ranInKubernetes
 			if m.Present || c.controls.retired(index) || !mayReach {
 				continue
 			}
-			if note := fmt.Sprintf("%s; bring machine %d back, or retire it", awaitsOutside, index); r.Note != note {
+			if note := fmt.Sprintf("%s; bring machine %d back, or retire it", awaitsKubernetes, index); r.Note != note {
 				c.change(a, func(r *app.Record) { r.Note = note })
 			}
 			return false
 		}
 	}
-	if strings.HasPrefix(r.Note, awaitsOutside) {
+	if strings.HasPrefix(r.Note, awaitsKubernetes) {
 		c.change(a, func(r *app.Record) { r.Note = "" })
 	}
 	return !a.committing

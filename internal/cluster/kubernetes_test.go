@@ -65,7 +65,7 @@ func manifests(generation uint64, release string, settings ...string) message.In
 	return next
 }
 
-func TestOnlyARemovalTakesDownWhatRunsOutside(t *testing.T) {
+func TestOnlyARemovalTakesDownWhatRunsInKubernetes(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, 4)
 	s.install(manifests(1, "a"))

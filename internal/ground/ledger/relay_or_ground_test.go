@@ -21,7 +21,7 @@ func withRelay(t *testing.T) *lt.Fixture {
 func upgrade(d *lt.Fixture, version int, size int64, site string) ledger.Result {
 	submission := lt.Deploy(version, site)
 	submission.App, submission.Spec.Runtime = spec.SelfApp, spec.Self
-	return d.Do(ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{Submission: submission, Measure: ledger.Measure{Size: size}, Bare: true}})
+	return d.Do(ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{Submission: submission, Measure: ledger.Measure{Size: size}, RelayOrGround: true}})
 }
 
 func TestARelayTakesOnlyUpgradesThatFitItsStorage(t *testing.T) {

@@ -8,34 +8,34 @@ import (
 // After a loss, a cluster may have generations that the ledger lacks. The cluster is told
 // which numbers those can have, and the ground chooses no release past one that it has heard of.
 
-// blank is what the ledger may have lost before a pair's next step, less what the cluster is past.
-func (l *Ledger) blank(pair *Pair, saved int64, waive bool) (blank message.Blank) {
-	if l.meta.Jumped == 0 {
-		return blank
+// lostGenerations is what the ledger may have lost before a pair's next step, less what the cluster is past.
+func (l *Ledger) lostGenerations(pair *Pair, saved int64, waive bool) (lost message.LostGenerations) {
+	if l.meta.RestoreBoundary == 0 {
+		return lost
 	}
 	var last Step
 	if len(pair.Steps) > 0 {
 		last = pair.Newest()
 	}
-	for _, stretch := range last.Blank {
+	for _, stretch := range last.LostGenerations {
 		if pair.Shown == nil || pair.Shown.Status.Generation <= stretch.Until {
-			blank = append(blank, stretch)
+			lost = append(lost, stretch)
 		}
 	}
-	if last.Generation <= l.meta.Jumped {
-		blank = append(blank, message.Stretch{After: last.Generation, Until: l.meta.Jumped, Ended: saved})
+	if last.Generation <= l.meta.RestoreBoundary {
+		lost = append(lost, message.Stretch{After: last.Generation, Until: l.meta.RestoreBoundary, Ended: saved})
 	}
 	if waive {
-		return blank.Waive()
+		return lost.Waive()
 	}
-	return blank
+	return lost
 }
 
 // Missed is the newest generation that the pair's cluster has reported and the ledger lacks, or zero.
 func (l *Ledger) Missed(pair *Pair) uint64 {
 	missed, status := pair.Missed, pair.Reported()
 	note := func(generation uint64, same func(Step) bool) {
-		if generation <= missed || generation > believable || generation > l.meta.Jumped {
+		if generation <= missed || generation > believable || generation > l.meta.RestoreBoundary {
 			return
 		}
 		if step, sent := l.Step(pair.Cluster, pair.App, generation); !sent || !same(step) {
@@ -68,7 +68,7 @@ func (l *Ledger) guess(target Step) uint64 {
 	switch {
 	case target.Guess != 0 && !target.ran():
 		return target.Guess
-	case target.Generation <= l.meta.Jumped:
+	case target.Generation <= l.meta.RestoreBoundary:
 		return target.Generation
 	}
 	return 0
@@ -83,7 +83,7 @@ func (u *update) noteMissed(pair *Pair) {
 			continue
 		}
 		// The opening of a wave may have been given the lost pause's revision.
-		if waiting.Revision > step.Revision || waiting.Revision == step.Revision && !step.Queued && step.Generation <= u.meta.Jumped {
+		if waiting.Revision > step.Revision || waiting.Revision == step.Revision && !step.Queued && step.Generation <= u.meta.RestoreBoundary {
 			step.Paused, step.Revision, step.Revised = true, waiting.Revision, u.Time
 			if step.Wave.Ticket != (message.Ticket{}) { // what was lost may have been a new gate, which must now be shut
 				step.Wave.Gate, step.Revision = nil, max(step.Revision+1, revisionAt(u.Time))
@@ -106,10 +106,10 @@ func (l *Ledger) checkTarget(pair *Pair, target Step) *api.Error {
 func (l *Ledger) checkRunning(pair *Pair, step Step) *api.Error {
 	reported := pair.Reported()
 	switch {
-	case pair.site.Moment == nil && step.Generation <= l.meta.Jumped:
+	case pair.site.Moment == nil && step.Generation <= l.meta.RestoreBoundary:
 		return api.Errorf(api.Conflict, "%s has not reported since the ground was restored, so what it runs is not known; name a generation, or give the artifact", pair.Cluster)
 	case reported.Release == step.Release.Short():
-	case step.Generation <= l.Missed(pair), step.Generation <= l.meta.Jumped && reported.Generation > l.meta.Jumped:
+	case step.Generation <= l.Missed(pair), step.Generation <= l.meta.RestoreBoundary && reported.Generation > l.meta.RestoreBoundary:
 		return api.Errorf(api.Conflict, "%s may run a release of %s that the ground has lost; name a generation, or give the artifact", pair.Cluster, pair.App)
 	}
 	return nil
@@ -120,5 +120,5 @@ func (l *Ledger) BehindLost(pair *Pair, step Step, reason message.Reason) bool {
 	reported, missed := pair.Reported(), l.Missed(pair)
 	open := missed > reported.Generation || missed == reported.Generation && !reported.State.Settled()
 	known := pair.step(step.After)
-	return reason == message.ForRequired && (known == nil || !known.binding()) && step.Blank.Binds(missed) && open
+	return reason == message.ForRequired && (known == nil || !known.binding()) && step.LostGenerations.Binds(missed) && open
 }

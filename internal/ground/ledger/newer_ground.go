@@ -12,17 +12,17 @@ import (
 
 // noticeLaterEpoch returns the least number that a ground may have used, of which a report is the first to tell.
 func (u *update) noticeLaterEpoch(report message.Report) uint64 {
-	if report.Heard <= max(u.meta.Reformed, u.meta.Outdone, replica.FirstEpoch) || report.Heard > believable {
+	if report.Heard <= max(u.meta.Reformed, u.meta.NewerGround, replica.FirstEpoch) || report.Heard > believable {
 		return 0
 	}
-	u.meta.Outdone = report.Heard
+	u.meta.NewerGround = report.Heard
 	return report.Heard
 }
 
 // Passing is the epoch with which this ground would pass a later one that a cluster has heard, or zero if none has.
 func (l *Ledger) Passing() uint64 {
-	if l.meta.Outdone <= l.meta.Reformed {
+	if l.meta.NewerGround <= l.meta.Reformed {
 		return 0
 	}
-	return l.meta.Outdone + generationJump // its charters were numbered from its epoch too
+	return l.meta.NewerGround + generationJump // its charters were numbered from its epoch too
 }

@@ -2,9 +2,9 @@ package message
 
 import "slices"
 
-// Blank is the generations that the ground may have given a cluster and then lost, as in a restore.
+// LostGenerations is the generations that the ground may have given a cluster and then lost, as in a restore.
 // What a later intent says of earlier ones cannot speak for these. It has a stretch for each loss, oldest first.
-type Blank []Stretch
+type LostGenerations []Stretch
 
 // Stretch holds the generations above After, up to Until.
 type Stretch struct {
@@ -17,7 +17,7 @@ type Stretch struct {
 }
 
 // Of is the stretch that holds a generation, or zero.
-func (b Blank) Of(generation uint64) Stretch {
+func (b LostGenerations) Of(generation uint64) Stretch {
 	for _, stretch := range b {
 		if stretch.After < generation && generation <= stretch.Until {
 			return stretch
@@ -27,13 +27,15 @@ func (b Blank) Of(generation uint64) Stretch {
 }
 
 // Has reports whether a generation may be lost.
-func (b Blank) Has(generation uint64) bool { return b.Of(generation).Until != 0 }
+func (b LostGenerations) Has(generation uint64) bool { return b.Of(generation).Until != 0 }
 
 // Binds reports whether a generation, if it is required, must settle first.
-func (b Blank) Binds(generation uint64) bool { return b.Has(generation) && !b.Of(generation).Waived }
+func (b LostGenerations) Binds(generation uint64) bool {
+	return b.Has(generation) && !b.Of(generation).Waived
+}
 
 // Waive returns a copy in which no generation binds.
-func (b Blank) Waive() Blank {
+func (b LostGenerations) Waive() LostGenerations {
 	b = slices.Clone(b)
 	for i := range b {
 		b[i].Waived = true

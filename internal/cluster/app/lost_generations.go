@@ -12,19 +12,19 @@ import (
 // follows is an intent's After, unless a lost generation has waived that, or a later required one that the ground has lost.
 func (r *Record) follows(intent message.Intent) uint64 {
 	after := intent.After
-	if len(intent.Blank) == 0 {
+	if len(intent.LostGenerations) == 0 {
 		return after
 	}
 	for _, w := range r.Waiting {
-		if after < w.Generation && w.Generation < intent.Generation && intent.Blank.Has(w.Generation) && !w.Blank.Binds(after) {
+		if after < w.Generation && w.Generation < intent.Generation && intent.LostGenerations.Has(w.Generation) && !w.LostGenerations.Binds(after) {
 			after = min(after, w.After)
 		}
 	}
-	if r.Required && r.Phase.InProgress() && intent.Blank.Binds(r.Generation) {
+	if r.Required && r.Phase.InProgress() && intent.LostGenerations.Binds(r.Generation) {
 		after = max(after, r.Generation)
 	}
 	for _, w := range r.Waiting {
-		if w.Required && w.Generation < intent.Generation && intent.Blank.Binds(w.Generation) {
+		if w.Required && w.Generation < intent.Generation && intent.LostGenerations.Binds(w.Generation) {
 			after = max(after, w.Generation)
 		}
 	}
@@ -34,7 +34,7 @@ func (r *Record) follows(intent message.Intent) uint64 {
 // stranded reports whether an intent follows a lost generation that may need the ground in order to begin.
 func (r *Record) stranded(intent message.Intent, has func(digest.Sum) bool) bool {
 	return r.After(intent) > intent.After && slices.ContainsFunc(r.Waiting, func(w message.Intent) bool {
-		return w.Required && w.Generation < intent.Generation && intent.Blank.Binds(w.Generation) && (w.Paused || !has(w.Release) || !r.knows(w.After))
+		return w.Required && w.Generation < intent.Generation && intent.LostGenerations.Binds(w.Generation) && (w.Paused || !has(w.Release) || !r.knows(w.After))
 	})
 }
 
@@ -58,10 +58,10 @@ func (r *Record) withdrawLost(intent message.Intent) {
 
 // withdrawsLost reports whether an intent replaced a removal that the ground has lost, before that was due.
 func withdrawsLost(intent, removal message.Intent) bool {
-	if !removal.Remove || !intent.Blank.Has(removal.Generation) || removal.Generation >= intent.Generation {
+	if !removal.Remove || !intent.LostGenerations.Has(removal.Generation) || removal.Generation >= intent.Generation {
 		return false
 	}
-	early := intent.Blank.Of(removal.Generation).Ended < removal.NotBefore
+	early := intent.LostGenerations.Of(removal.Generation).Ended < removal.NotBefore
 	if removal.Purge {
 		return early || removal.Paused
 	}
@@ -69,9 +69,9 @@ func withdrawsLost(intent, removal message.Intent) bool {
 }
 
 // noteForgotten keeps what the ground must know before it chooses a release, though later generations replace it.
-func (r *Record) noteForgotten(blank message.Blank) {
+func (r *Record) noteForgotten(lost message.LostGenerations) {
 	note := func(generation uint64) {
-		if blank.Has(generation) {
+		if lost.Has(generation) {
 			r.Forgotten = max(r.Forgotten, generation)
 		}
 	}
