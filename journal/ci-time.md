@@ -27,4 +27,4 @@ Running `cluster`, `lab/draw` and `dtn/link` without the detector would save the
 - **A stray instance was killed with no stop signal.** Its grace began before the search of all processes, which by reading can outlast it; the test took 46 s. The grace now begins after the first search. No test forces so slow a search.
 - **The manual's `lab sim` block ran out of its four minutes** twice under the race detector. It is six seconds of work without that.
 - **A submission waited 4.1 s for a frozen leader,** against the test's 3 s, which is checked only without the race detector.
-- **Not traced:** once, in `TestThisVersionMixesWithTheReleasedOneInEveryRole`, a healthy program on trial under 2.0's guard got SIGKILL. That guard sends it only after SIGTERM, and none was logged. Process ids were being reused quickly, so a kill by a stale id from another fleet on the machine is our guess.
+- **Not traced:** once, in `TestThisVersionMixesWithTheReleasedOneInEveryRole`, a healthy program on trial under 2.0's guard got SIGKILL. That guard sends it only after SIGTERM, and none was logged. Process ids were being reused quickly, so a kill by a stale id from another fleet on the machine is our guess. `Pdeathsig` was a second suspect: Linux sends it when the *thread* that forked ends, and Go ends a thread on which a locked goroutine returns. All three uses had that flaw, and now fork on a lasting thread (`procs.StartTethered`). It does not explain this kill, though: only the runtimes end threads, and a guard starts none.

@@ -69,11 +69,16 @@ func (f *Family) Start(command Command) (*Child, error) {
 	if f.mu.ended {
 		return nil, errors.New("the lab is stopping")
 	}
-	pid, err := syscall.ForkExec(command.Argv[0], command.Argv, &syscall.ProcAttr{
+	attr := &syscall.ProcAttr{
 		Env:   command.Env,
 		Dir:   command.Dir,
 		Files: []uintptr{os.Stdin.Fd(), command.Output.Fd(), command.Output.Fd()},
-		Sys:   &syscall.SysProcAttr{Setpgid: true, Pdeathsig: unix.SIGKILL},
+		Sys:   &syscall.SysProcAttr{Setpgid: true},
+	}
+	var pid int
+	err := procs.StartTethered(attr.Sys, func() (err error) {
+		pid, err = syscall.ForkExec(command.Argv[0], command.Argv, attr)
+		return err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("starting %s: %w", command.Argv[0], err)

@@ -10,6 +10,8 @@ import (
 	"os/exec"
 	"syscall"
 	"time"
+
+	"lodestar/internal/platform/procs"
 )
 
 const (
@@ -31,10 +33,10 @@ func guard(ctx context.Context, path string, judge *Judge, logs io.Writer) (outp
 	candidate := exec.CommandContext(ctx, path, os.Args[1:]...)
 	candidate.Env = append(os.Environ(), trialEnv+"=1")
 	candidate.Stdout, candidate.Stderr, candidate.ExtraFiles = printed, printed, []*os.File{mouth}
-	candidate.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	candidate.SysProcAttr = &syscall.SysProcAttr{}
 	candidate.Cancel = func() error { return candidate.Process.Signal(syscall.SIGTERM) }
 	candidate.WaitDelay = stopWithin
-	err = candidate.Start()
+	err = procs.StartTethered(candidate.SysProcAttr, candidate.Start)
 	mouth.Close()
 	if err != nil {
 		return nil, fmt.Errorf("the new program cannot start: %w", err)

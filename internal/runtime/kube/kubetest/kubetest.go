@@ -26,6 +26,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/platform/procs"
 	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/platform/wait"
 	"lodestar/internal/runtime/kube"
@@ -47,8 +48,11 @@ type Run func(ctx context.Context, output *os.File, argv ...string) error
 // Exec is the usual Run.
 func Exec(ctx context.Context, output *os.File, argv ...string) error {
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = output, output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	return cmd.Run()
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = output, output, &syscall.SysProcAttr{}
+	if err := procs.StartTethered(cmd.SysProcAttr, cmd.Start); err != nil {
+		return err
+	}
+	return cmd.Wait()
 }
 
 // Cluster lasts as long as its test.
