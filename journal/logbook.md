@@ -85,4 +85,17 @@ At 60 times the rate, the three replicas took 1.5 cores in all. With a bound of 
 
 ## Not built
 
-Machines' labels, and logs other than an exit's last lines, are not sent. Kubernetes' pods and jobs' runs are not measured. The leading controller's own events are in its memory alone until they are bound, which is a known issue.
+Machines' labels, and logs other than an exit's last lines, are not sent. Kubernetes' pods and jobs' runs are not measured.
+
+## A controller's own events
+
+They were in its memory alone until they were bound, which is up to an hour for a machine's coming or going. A machine sends its own again, and nobody did so for a controller.
+
+| Option | Outcome |
+|---|---|
+| Bind each at once | Not built. A page and a parcel for each machine that flaps is what had cost the simulator 5.5% |
+| Show a gap after each change of leader | Not built. It is nearly always empty, and says nothing of what was lost |
+| Keep each on disk until it is bound | Built. It covers a restart, a power cut of the whole site, and a site of one computer |
+| Tell the other controllers, which bind it if they lose sight of its writer | Built too. It covers a lost disk, and a controller that never returns. Both heirs bind it, and the ground drops the repeat by its number |
+
+An event now costs one synced write and two messages on the LAN, and nothing on a link unless a controller dies.

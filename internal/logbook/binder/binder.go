@@ -30,6 +30,8 @@ const (
 	samplesSpan = 10 * time.Minute
 	// offerTime, in wall time, lets a shelf that is empty hear what the others have.
 	offerTime = 3 * time.Second
+	// mostWaiting events wait for a disk that is full.
+	mostWaiting = shelf.MostLoose
 	// mostSeries are gathered at once.
 	mostSeries = 100_000
 	hour       = 60 * 60
@@ -69,11 +71,12 @@ type Binder struct {
 	writer uint64
 	next   [logbook.Tiers]int
 
-	events     []logbook.Event
-	eventsDue  *loop.Alarm
-	eventsNext time.Duration
-	samples    logbook.Series
-	samplesDue *loop.Alarm
+	// events are on no page yet, and loose are those of them that no machine would send again.
+	events, loose []logbook.Event
+	eventsDue     *loop.Alarm
+	eventsNext    time.Duration
+	samples       logbook.Series
+	samplesDue    *loop.Alarm
 	// eventful has the sources and apps of the events since samples were last bound, and of the span before.
 	eventful [2]map[[2]string]bool
 	// firstSample is the time of this process's. joined is set once noteBlank has looked at what came before.
@@ -115,17 +118,19 @@ type ack struct {
 func New(config Config) *Binder {
 	b := &Binder{config: config, loop: config.Loop, samples: logbook.Series{}, machines: map[int]*machine{}, disks: disks{}}
 	b.eventful[0] = map[[2]string]bool{}
-	b.Pen = logbook.NewPen(b.loop, b.now, b.addEvent)
+	b.Pen = logbook.NewPen(b.loop, b.now, b.addOwn)
 	b.eventsDue, b.samplesDue, b.sending = loop.NewAlarm(b.loop, b.bindEvents), loop.NewAlarm(b.loop, b.bindAll), loop.NewAlarm(b.loop, b.send)
 	b.joining = loop.NewAlarm(b.loop, b.noteBlank)
 	b.shelf = shelf.Open(shelf.Config{
 		Loop: b.loop, KV: config.KV, Limit: config.Limit, OnPage: b.shelved, OnCopies: b.acknowledge,
+		Loose: func() []logbook.Event { return b.loose }, OnOrphans: b.inherit,
 		Send: func(to lan.Peer, message []byte) { config.Net.Send(to, lan.Logbook, message) },
 	})
 	if config.Net != nil {
 		config.Net.Handle(lan.Logbook, b.shelf)
 	}
 	b.recallDisks()
+	b.recallLoose()
 	config.Link.OnContact(b.bindAll)
 	config.Link.Handle(message.KindPagesWanted, b.receiveWanted)
 	return b
@@ -204,11 +209,11 @@ func (b *Binder) bindEvents() {
 	}
 	if ids, all := b.shelve(logbook.Events, logbook.EventPages(b.events)); all {
 		b.events, b.eventsNext = nil, b.loop.Elapsed()+eventsGap
+		b.dropLoose()
 		b.bound(ids, 0)
 		return
 	}
 	// The disk is full. They wait, within reason.
-	const mostWaiting = 4096
 	if excess := len(b.events) - mostWaiting; excess > 0 {
 		since := b.events[0].Time
 		b.events = b.events[excess:]

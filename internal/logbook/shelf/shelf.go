@@ -43,6 +43,10 @@ type Config struct {
 	// OnPage is told of each new page, and OnCopies that another replica may have more than before.
 	OnPage   func(logbook.Page)
 	OnCopies func()
+	// Loose lists the events that were given to Entrust, and have no page yet. OnOrphans gets
+	// those of another replica when that goes out of reach. The ground needs neither.
+	Loose     func() []logbook.Event
+	OnOrphans func([]logbook.Event)
 }
 
 // Shelf is one replica's pages.
@@ -160,6 +164,7 @@ func (s *Shelf) Put(page logbook.Page) bool {
 	s.unsynced += filed.Size
 	s.config.KV.Sync(func() { s.unsynced -= filed.Size })
 	s.note(id.Stream)
+	s.forgetBound(page)
 	s.config.OnPage(page)
 	return true
 }

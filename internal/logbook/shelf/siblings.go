@@ -28,6 +28,8 @@ type sibling struct {
 	up, asked bool
 	// has is what it last said that it holds, and more the part of that which this shelf may lack.
 	has, more map[logbook.Stream]span.Set
+	// loose are its own events, until this shelf has a page with them.
+	loose []logbook.Event
 }
 
 // siblingMessage is news, a Pull, or the answer to one.
@@ -37,6 +39,7 @@ type siblingMessage struct {
 	Pull     []logbook.ID                      `cbor:"3,keyasint,omitempty"`
 	Pages    []logbook.Page                    `cbor:"4,keyasint,omitempty"`
 	Pulled   bool                              `cbor:"5,keyasint,omitempty"`
+	Loose    []logbook.Event                   `cbor:"430,keyasint,omitempty"`
 }
 
 var _ lan.Handler = (*Shelf)(nil)
@@ -116,12 +119,19 @@ func (s *Shelf) Up(peer lan.Peer) {
 		streams = append(streams, s.Streams(site)...)
 	}
 	s.offer(streams, sites, peer.Index)
+	if s.config.Loose != nil {
+		s.entrustTo(peer.Index, s.config.Loose())
+	}
 }
 
 // Down implements lan.Handler.
 func (s *Shelf) Down(peer lan.Peer) {
-	if !peer.Machine {
-		s.siblings[peer.Index] = sibling{}
+	if peer.Machine {
+		return
+	}
+	orphans := s.siblings[peer.Index].loose
+	if s.siblings[peer.Index] = (sibling{}); len(orphans) > 0 {
+		s.config.OnOrphans(orphans)
 	}
 }
 
@@ -132,6 +142,9 @@ func (s *Shelf) Receive(peer lan.Peer, data []byte) {
 		return
 	}
 	other := &s.siblings[peer.Index]
+	if s.config.OnOrphans != nil {
+		other.loose = append(other.loose[max(0, len(other.loose)-MostLoose):], m.Loose...)
+	}
 	for _, state := range m.States {
 		other.has[state.Stream], other.more[state.Stream] = state.Held, state.Held
 		s.mergeSent(state.Stream, state.Sent)
