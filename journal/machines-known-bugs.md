@@ -35,7 +35,11 @@ The moved starts have their own file, since 2.0 rewrites the state without field
 
 A volume that 2.0 gave to a container looks exactly like one that an administrator set up. Refusing the second app would break those that only read there. So it is shared only on evidence: another app's container runs as its owner, and names it as writable. The old test had only a `chown`, which is the administrator's case; the new one runs the container, and checks both.
 
-That evidence was a living process, so it went when the container stopped. It is now a note on disk, made at each start of a container, and at each start of the agent from the versions that its slots last ran. The owner of any app's data directory was weighed as evidence by itself, since that also outlasts a removal under 2.0. It was refused: many images run as 1000, and so does the owner of `/home`'s first directory. A container that 2.0 itself removed has left no record of its volumes on the machine, so its directory is taken for an administrator's.
+That evidence was a living process, so it went when the container stopped. It is now a note on disk, made at each start of a container, and at each start of the agent from the versions that its slots last ran. The owner of any app's data directory was weighed as evidence by itself, since that also outlasts a removal under 2.0. It was refused: many images run as 1000, and so does the owner of `/home`'s first directory. A container that 2.0 itself removed has left no record of its volumes on the machine, so its directory was taken for an administrator's.
+
+Times of birth tell the two apart. 2.0 gave away only an empty directory, at a start of the container, so nothing at its top is older than that app's data directory, and both have the same user and group. A home has older files. So a directory is now shared if a data directory with no note matches it in that way. The mistake that remains possible: an administrator's directory of that very user and group, all of whose entries are younger than the data, which a privileged deployer names as writable. A purge by 2.0 deletes the data directory too, and leaves no trace of the user. Only the ground's history could speak then, and it does not know an image's user. That stays a known issue.
 
 ## Base64
 Finding a form that is divided in its first four characters is easy in a whole text. A stream would have to hold back the last letters of about one innocent line in ten, until the next is printed. So it waits only where the line ends in twelve mixed-case characters of base64, or the form begins a word. A secret's base64 that is glued to an ordinary word, and divided within three characters, showed those three in a stream. No rule for an append-only stream can mend that, since `keyY29` and `in sync` look alike until the next line. A timer would only narrow it. So the log now takes its last write back: such an end is shown at once, and truncated away if the next line goes on with the secret. Between the two lines a reader can still see it, as it can any innocent line. The extra forms that began at the fourth character went.
+
+Nearly all of those innocent lines match by one character. Two match about one ending in a thousand, by arithmetic, so two or more are now always held back. The first character cannot be: holding it, or showing stars for it, cuts `port 8080` to `port 808` for as long as an app is quiet, and so tells every reader of innocent lines the very character that it hides. That stays a known issue, with a test.

@@ -7,12 +7,14 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/platform/disk/files"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/process"
 )
@@ -162,4 +164,40 @@ func TestASecondAppSharesTheVolumeOfAContainerThatOnlyTheAgentRecalls(t *testing
 			t.Errorf("it wrote is %v, and the container had it to write is %v", wrote, volume == given)
 		}
 	}
+}
+
+// writesTo reports whether a second app can write to a volume.
+func (r *rig) writesTo(volume string) bool {
+	second := spec.App{User: "7", Volumes: []spec.Volume{{Host: volume, Path: "/v"}}, Command: []string{"sh", "-c", "touch /v/f"}}
+	second.Derived = second.Derive()
+	return r.Exit(r.Start(agent.Instance{App: "second", Spec: second}, r.image(oci.ImageConfig{}))).Problem == ""
+}
+
+// leaveTo makes a directory with one file, as release 2.0 left it to a container's user.
+func leaveTo(dir string, uid int) string {
+	must(0, errors.Join(os.MkdirAll(dir, 0o755), os.Chmod(dir, 0o755), os.Chown(dir, uid, uid), os.WriteFile(filepath.Join(dir, "old"), nil, 0o644)))
+	time.Sleep(20 * time.Millisecond) // files are dated by a coarse clock
+	return dir
+}
+
+func TestASecondAppSharesTheVolumeOfAContainerThatThePreviousReleaseRemoved(t *testing.T) {
+	r := newRig(t)
+	home := leaveTo(t.TempDir(), 1000)
+	leaveTo(r.containers.Path("data", "web"), 1000)
+	if !r.writesTo(leaveTo(t.TempDir(), 1000)) {
+		t.Error(r.Log("second"))
+	}
+	if r.writesTo(home) || r.writesTo(leaveTo(t.TempDir(), 1001)) {
+		t.Error("a directory that the container cannot have been given was shared")
+	}
+}
+
+func TestKnownBugASecondAppSharesTheVolumeOfAContainerThatThePreviousReleasePurged(t *testing.T) {
+	r := newRig(t)
+	knownbug.Shows(t, func() error {
+		if !r.writesTo(leaveTo(t.TempDir(), 1000)) {
+			return errors.New(r.Log("second"))
+		}
+		return nil
+	})
 }

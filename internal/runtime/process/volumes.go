@@ -86,7 +86,8 @@ func (l Launch) provideVolume(path string, uid, gid int) error {
 		return unix.Fchmod(int(dir.Fd()), stat.Mode&0o7777|unix.S_ISGID|unix.S_IRWXG)
 	}
 	ofAnotherApp := owner != uid && (IsAppUser(owner) || int(stat.Gid) == group)
-	ofAContainer := owner != uid && owner != 0 && !ofAnotherApp && stat.Mode&(unix.S_ISGID|0o070) == 0o050 && l.writers.besides(l.App, path, owner)
+	unshared := owner != uid && owner != 0 && stat.Mode&(unix.S_ISGID|0o070) == 0o050
+	ofAContainer := unshared && !ofAnotherApp && (l.writers.besides(l.App, path, owner) || l.writers.unnoted(found, stat))
 	switch othersWrite := stat.Mode&0o022 != 0; {
 	case othersWrite:
 		return nil

@@ -15,9 +15,12 @@ const Stars = "***"
 // masked wherever they occur.
 const shortestLine = 6
 
-// unbroken is how much of a wrapping form is searched for at once. One innocent line in ten ends with less
-// of one. So Writer shows such an end unless it looks like base64, and takes it back if the next line goes on with it.
+// unbroken is how much of a wrapping form is searched for at once.
 const unbroken = 4
+
+// telling is how much of a wrapping form Writer never shows. One innocent line in ten ends with a form's first
+// character. So Writer shows such an end unless it looks like base64, and takes it back if the next line goes on with it.
+const telling = 2
 
 // context is how much of a line's end is judged for that.
 const context = 12
@@ -171,8 +174,8 @@ func (m Mask) unfinished(before, text string) (first, likely int) {
 	return first, likely
 }
 
-// goesOn reports whether the start of a form, with its line breaks, has grown to a whole head.
-func goesOn(text string) bool { return len(strings.Join(strings.Fields(text), "")) >= unbroken }
+// goesOn reports whether the start of a form, with its line breaks, is too long to be innocent.
+func goesOn(text string) bool { return len(strings.Join(strings.Fields(text), "")) >= telling }
 
 // star replaces each run of hidden bytes. If one was begun before the text, it has its stars.
 func star(text string, hidden []bool, begun bool) []byte {

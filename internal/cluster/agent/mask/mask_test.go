@@ -3,11 +3,14 @@ package mask
 import (
 	"bytes"
 	"encoding/base64"
+	"fmt"
 	"math/rand/v2"
 	"net/url"
 	"slices"
 	"strings"
 	"testing"
+
+	"lodestar/internal/platform/knownbug"
 )
 
 func TestASecretIsMaskedInTheFormsThatProgramsPrint(t *testing.T) {
@@ -173,4 +176,29 @@ func TestAnInnocentEndIsWrittenOnce(t *testing.T) {
 			t.Errorf("%q gives %q", lines, out.String())
 		}
 	}
+}
+
+// shownOfGlued is what a log has of a secret's base64, once a line has ended with some characters of it.
+func shownOfGlued(characters int) string {
+	const password = "correct horse battery staple"
+	var out buffer
+	_, _ = Of(password).Writer(&out).Write([]byte("key" + base64.RawStdEncoding.EncodeToString([]byte(password))[:characters] + "\n"))
+	return strings.TrimPrefix(out.String(), "key")
+}
+
+func TestGluedBase64IsNotShownWhileItsNextLineIsAwaited(t *testing.T) {
+	for characters := 2; characters < 20; characters++ {
+		if shown := shownOfGlued(characters); shown != "" {
+			t.Errorf("the log shows %q", shown)
+		}
+	}
+}
+
+func TestKnownBugTheFirstCharacterOfGluedBase64IsNeverShown(t *testing.T) {
+	knownbug.Shows(t, func() error {
+		if shown := shownOfGlued(1); shown != "" {
+			return fmt.Errorf("the log shows %q", shown)
+		}
+		return nil
+	})
 }
