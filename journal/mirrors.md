@@ -21,3 +21,8 @@ An entry in the audit log changes the ledger, so auditing each update would have
 
 ## A ground that knows less than its mirror
 After a fire someone may found an empty ground, or restore last month's file, while the timer still runs. So a mirror takes only a later state of the same history. After any restore or vouching a person must give the old ledger up.
+
+## A mirror that has lost a file
+One missing chunk kept the ledger and every other release from being restored. Going on by default was turned down: a store that is merely not mounted would then fill the replica with a ledger and no releases. So `restore` still refuses, and names `--partial`, which reads the mirror twice.
+
+A follower took its directories' times after its own writes, and so never saw a deletion that fell among them. Looking at every chunk again after each update would cost a `stat` for each. It now lists the directories if their times have changed, counts the files that it has seen, and copies again before it reports success.

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -31,5 +33,33 @@ func TestAMirrorRefusesAnotherFleetWhoseKeyIsLaterAndNamesAFileThatARestoreLacks
 	must(0, os.Remove(chunk))
 	other.killGround(0)
 	must(0, os.RemoveAll(filepath.Join(other.dir, "ground/0/data")))
-	other.run("restore "+others+" --config "+other.config("ground/0"), 1, chunk+" is missing")
+	other.run("restore "+others+" --config "+other.config("ground/0"), 1, chunk+" is missing", "--partial")
+}
+
+func TestAMirrorWithADamagedReleaseRestoresTheOthers(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	first, second := writeApp(t, 1), writeApp(t, 2)
+	s.run("deploy --cluster moon -f "+first, 0)
+	s.run("backup --mirror "+dir, 0)
+	before := must(filepath.Glob(dir + "/store/*/*"))
+	s.run("deploy --cluster moon -f "+second, 0)
+	s.run("backup --mirror "+dir, 0, "2 releases")
+	for _, chunk := range must(filepath.Glob(dir + "/store/*/*")) {
+		if !slices.Contains(before, chunk) {
+			must(0, os.Remove(chunk))
+		}
+	}
+	for index := range s.ground {
+		s.killGround(index)
+		must(0, os.RemoveAll(filepath.Join(s.dir, fmt.Sprint("ground/", index), "data")))
+	}
+	s.run("restore "+dir+" --partial --config "+s.config("ground/0"), 0, "Left out the release")
+	for index := range s.ground {
+		s.startGround(index)
+	}
+	eventually(t, "a vouching", func() bool { return s.client().Vouch(t.Context()) == nil })
+	s.run("backup --mirror "+t.TempDir(), 1, "without 1 releases")
+	s.run("deploy --cluster moon -f "+second, 0)
+	s.shows("backup --mirror "+t.TempDir(), "state and 2 releases")
 }

@@ -8,14 +8,15 @@ import (
 	"time"
 
 	"lodestar/internal/content/depot/ondisk"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/backup"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/disk/pebblekv"
 	"lodestar/internal/platform/loop/realloop"
 )
 
-// Restore loads a backup into a stopped ground replica that has no state.
-func Restore(ctx context.Context, node config.Node, file *os.File) (err error) {
+// Restore loads a backup into a stopped ground replica that has no state. leftOut is as in backup.Target.
+func Restore(ctx context.Context, node config.Node, file *os.File, leftOut func(digest.Sum)) (err error) {
 	p := &process{Node: node, host: RealHost{}}
 	p.loop = realloop.New(realloop.Config{Now: time.Now, Speed: 1, Log: slog.New(slog.DiscardHandler)})
 	if p.secrets, err = node.Secrets(); err != nil {
@@ -41,7 +42,7 @@ func Restore(ctx context.Context, node config.Node, file *os.File) (err error) {
 		return err
 	}
 	p.closeLater(depot)
-	if err := backup.Restore(ctx, file, backup.Target{KV: kv, Depot: depot, Ours: p.secrets.Site.BelongsTo}); err != nil {
+	if err := backup.Restore(ctx, file, backup.Target{KV: kv, Depot: depot, Ours: p.secrets.Site.BelongsTo, LeftOut: leftOut}); err != nil {
 		return err
 	}
 	err = errors.New("the restore ended before its state was on disk")

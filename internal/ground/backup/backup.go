@@ -13,6 +13,7 @@ import (
 	"os"
 	"strings"
 
+	"lodestar/internal/content/digest"
 	"lodestar/internal/content/media"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/disk"
@@ -100,6 +101,8 @@ type Target struct {
 	Depot Depot
 	// Ours says whether a charter is that of the replica's fleet.
 	Ours func(message.Charter) bool
+	// LeftOut is told of each release that is damaged in a mirror. If it is nil, such a mirror is refused.
+	LeftOut func(release digest.Sum)
 }
 
 // Restore loads a backup's file, or a mirror's directory. The caller syncs the KV.

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/media"
@@ -126,25 +126,34 @@ func (m Mirror) Verify(ctx context.Context) (Summary, error) {
 		return Summary{}, fmt.Errorf("%s: %w", file.Name(), err)
 	}
 	held, lacking := m.holds(label)
+	_, err = m.damaged(ctx, held)
+	return Summary{Releases: len(held), Lacking: lacking}, errors.Join(err, ctx.Err())
+}
+
+// damaged picks the releases that have a wrong file. Its error names each such file once.
+func (m Mirror) damaged(ctx context.Context, releases []digest.Sum) (damaged map[digest.Sum]bool, _ error) {
 	var faults []error
-	seen := map[release.Chunk]bool{}
-	for _, id := range held {
+	damaged = map[digest.Sum]bool{}
+	sound := map[release.Chunk]bool{}
+	for _, id := range releases {
 		manifest, err := m.Manifest(id)
 		if err != nil {
-			faults = append(faults, err)
+			faults, damaged[id] = append(faults, err), true
 			continue
 		}
 		for _, chunk := range manifest.Chunks() {
-			if seen[chunk] || ctx.Err() != nil {
-				continue
+			if _, seen := sound[chunk]; !seen && ctx.Err() == nil {
+				_, err := readChecked(m.chunkPath(chunk.Sum), chunk.Sum)
+				if sound[chunk] = err == nil; err != nil {
+					faults = append(faults, err)
+				}
 			}
-			seen[chunk] = true
-			if _, err := readChecked(m.chunkPath(chunk.Sum), chunk.Sum); err != nil {
-				faults = append(faults, err)
+			if !sound[chunk] {
+				damaged[id] = true
 			}
 		}
 	}
-	return Summary{Releases: len(held), Lacking: lacking}, errors.Join(append(faults, ctx.Err())...)
+	return damaged, errors.Join(faults...)
 }
 
 // Restore is that of a file, for a mirror.
@@ -162,6 +171,18 @@ func (m Mirror) Restore(ctx context.Context, into Target) error {
 			return listed, nil // somebody has put a whole backup there
 		}
 		held, _ := m.holds(listed.Label)
+		if into.LeftOut != nil {
+			damaged, _ := m.damaged(ctx, held)
+			if ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
+			held = slices.DeleteFunc(held, func(id digest.Sum) bool {
+				if damaged[id] {
+					into.LeftOut(id)
+				}
+				return damaged[id]
+			})
+		}
 		go func() {
 			err := media.Write(ctx, writer, media.Label{Releases: held}, m)
 			unread <- err
@@ -171,8 +192,10 @@ func (m Mirror) Restore(ctx context.Context, into Target) error {
 	})
 	select {
 	case cause := <-unread: // which names the file
-		return cmp.Or(cause, err)
+		if cause != nil && ctx.Err() == nil {
+			return fmt.Errorf("%w; put it back from a copy, or give --partial to restore all but the releases that are damaged", cause)
+		}
 	default:
-		return err
 	}
+	return err
 }

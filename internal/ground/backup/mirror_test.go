@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -166,6 +167,32 @@ func TestAFollowerCopiesAgainWhatIsDeleted(t *testing.T) {
 			t.Errorf("after deleting %s: %v", path, err)
 		}
 	}
+}
+
+func TestAChunkThatIsDeletedDuringAnUpdateIsCopiedAgain(t *testing.T) {
+	t.Parallel()
+	g, m := newGround(), Mirror(t.TempDir())
+	first := g.deploy("ab")
+	g.left = plenty
+	u := must(m.Update())
+	defer u.Close()
+	must(u.From(t.Context(), g))
+	g.deploy("cd")
+	must(u.From(t.Context(), meddled{g, sync.OnceFunc(func() { must(0, os.Remove(m.chunkPath(first.Chunks()[0].Sum))) })}))
+	if _, err := m.Verify(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
+// meddled is a ground during whose answers something happens.
+type meddled struct {
+	*ground
+	meanwhile func()
+}
+
+func (g meddled) Chunks(ctx context.Context, id string, positions []uint32) (io.ReadCloser, error) {
+	g.meanwhile()
+	return g.ground.Chunks(ctx, id, positions)
 }
 
 // idle is a ground whose ledger never changes.

@@ -112,20 +112,14 @@ func (u *Updater) From(ctx context.Context, source Source) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	if stamp := u.mirror.stamp(); stamp != u.stamp { // someone may have deleted a damaged file
-		u.stamp = stamp
-		clear(u.whole)
-		clear(u.present)
-	}
 	var summary Summary
-	for _, id := range next.Mirrored {
-		copied, err := u.fetchRelease(ctx, source, id)
-		if summary.Copied += copied; err != nil {
-			return summary, err
+	for done := false; !done; done = u.intact() {
+		for _, id := range next.Mirrored {
+			copied, err := u.fetchRelease(ctx, source, id)
+			if summary.Copied += copied; err != nil {
+				return summary, err
+			}
 		}
-	}
-	if summary.Copied > 0 { // its own writes are no reason to look at every chunk again
-		u.stamp = u.mirror.stamp()
 	}
 	if next != u.last {
 		if err := draft.Commit(ledgerFile); err != nil {
@@ -142,6 +136,36 @@ func (u *Updater) From(ctx context.Context, source Source) (Summary, error) {
 	held, lacking := u.mirror.holds(next.Label)
 	u.last, summary.Releases, summary.Lacking = next, len(held), lacking
 	return summary, u.sweep()
+}
+
+// intact reports whether every file that this process has seen is still there, and forgets them all if not.
+// Someone may have deleted a damaged one, and the stamp cannot tell that from the process's own writes.
+func (u *Updater) intact() bool {
+	stamp := u.mirror.stamp()
+	if stamp != u.stamp && (!allIn(u.whole, u.mirror.path(releasesDir)) || !allIn(u.present, u.mirror.chunkDirs()...)) {
+		clear(u.whole)
+		clear(u.present)
+		return false
+	}
+	u.stamp = stamp
+	return true
+}
+
+// allIn reports whether each sum names a file in one of the directories. One that cannot be read shows no loss.
+func allIn(sums map[digest.Sum]bool, dirs ...string) bool {
+	found := 0
+	for _, dir := range dirs {
+		entries, err := os.ReadDir(dir)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return true
+		}
+		for _, entry := range entries {
+			if sum := (digest.Sum{}); sum.UnmarshalText([]byte(entry.Name())) == nil && sums[sum] {
+				found++
+			}
+		}
+	}
+	return found >= len(sums)
 }
 
 // cutOff marks an error as the replica's, unless it is this disk's.
@@ -187,16 +211,22 @@ func (u *Updater) fetchRelease(ctx context.Context, source Source, id digest.Sum
 			return 0, err
 		}
 	}
+	chunks := manifest.Chunks()
 	for positions := range slices.Chunk(u.missing(manifest), api.MostBackupChunks) {
 		if err := u.fetchChunks(ctx, source, manifest, positions); err != nil {
 			return copied, err
 		}
 		copied += manifest.SizeAt(positions)
+		for _, position := range positions {
+			u.present[chunks[position].Sum] = true
+		}
 	}
 	if absent != nil {
 		err = save(u.mirror.manifestPath(id), manifest.Encode())
 	}
-	u.whole[id] = err == nil
+	if err == nil {
+		u.whole[id] = true
+	}
 	return copied, err
 }
 
