@@ -6,11 +6,16 @@
 | Option | Why not, or what it cost |
 |---|---|
 | Always build an urgent release from the held base too | Not built. With real costs it doubles the urgent builds, and most releases do follow the last |
-| Measure against more bases at submission | Not built. It would change the ledger's records beside release 2.0, and what a cluster has changes afterwards. It would have made the first forecast right, which remains a known issue |
+| Measure against more bases at submission | What a cluster has changes afterwards. It serves only [the first forecast](#the-first-forecast) |
 | Mark such patches in the catalogue, so that followers need not measure | The same order may exist already, unmarked, for a cluster that lacks the upgrade |
 | **Each replica compares manifests, and samples only where another base looks as near as the usual one** | The fix takes 0.06 of the time that the upgrade's bytes need, on real processes |
 
 A base counts as a fork only if its patch is under nine tenths of the largest that it passes over. A line of releases never meets that, so the rules for merging, which were [tuned](which-patches.md), still decide there. The usual patch is begun during the comparison, so an ordinary deploy waits for nothing.
+
+## The first forecast
+A deploy is answered before any replica has compared manifests, so a fix was forecast behind the upgrade that it passes. A submission is now also measured against up to four releases that its clusters hold. Only the nearest base is sampled, so that costs a comparison of manifests. On real processes a fix behind 18 MB went from "~18 MB" to "~152 B". A tie between the bases shows a fork only if the changed chunks are few.
+
+Trying that by hand showed the opposite error, which no test had: a forecast counted what was shipped and its own guess, but no earlier patch that was still being made. A small change just after a large one was forecast for 92 s, and ran at 2,211 s. Those guesses are now added.
 
 ## A cluster that has moved on unheard
 The root of the shipped path is always kept, so a fix from it applies whether or not the upgrade has arrived. A release that a report caught in passing may be gone. The fix is then sent both ways, if the short one costs at most half. The cluster needed no change: once it has the release, it asks for neither patch.

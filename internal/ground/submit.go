@@ -296,6 +296,7 @@ func (g *Ground) examine(caller api.Caller, submission api.Submission, peers []s
 			submit.Measure.Bases = append(submit.Measure.Bases, base)
 		}
 	}
+	submit.Measure.Bases = g.withHeldBases(submit.Measure.Bases, submission.App, clusters)
 	submit.Measure.Bases = g.withHotfixBases(submit.Measure.Bases, submission, clusters)
 	g.seal(submit, func(submit ledger.Submit, err error) {
 		if err != nil {
@@ -322,6 +323,19 @@ func (g *Ground) withHotfixBases(releases []digest.Sum, submission api.Submissio
 	}
 	if app := g.ledger.App(submission.App); app != nil {
 		releases = append(releases, slices.DeleteFunc(slices.Clone(app.Offered[max(0, len(app.Offered)-latest):]), func(id digest.Sum) bool { return slices.Contains(releases, id) })...)
+	}
+	return releases
+}
+
+// withHeldBases adds a few of the releases that clusters have while an upgrade travels, since a fix may be built on one.
+func (g *Ground) withHeldBases(releases []digest.Sum, app string, clusters []string) []digest.Sum {
+	most := len(releases) + 4
+	for _, cluster := range clusters {
+		if pair := g.ledger.Pair(cluster, app); pair != nil && len(releases) < most {
+			if held, _, behind := pair.Behind(); behind && !slices.Contains(releases, held) {
+				releases = append(releases, held)
+			}
+		}
 	}
 	return releases
 }

@@ -51,6 +51,8 @@ type rules interface {
 	succession(site *Site, next message.Report) *succession
 	// checkLimits repeats the proposer's check, which several deploys can pass at once.
 	checkLimits(l *Ledger, submission api.Submission, clusters []string) *api.Error
+	// shortcut is the Shortcut of a release that is about to be held.
+	shortcut(*Pair, Measure) int64
 	// share is what a pair counts for against its cluster's quota.
 	share(*Pair) int64
 	// shares is that of all a site's pairs, whose usage is given.
@@ -106,6 +108,8 @@ func (previous) checkLimits(*Ledger, api.Submission, []string) *api.Error { retu
 func (previous) auditCrew(*update, *Site, []message.CrewAction) {}
 
 func (previous) repeats(*Ledger, *Pair, uint64) []uint64 { return nil }
+
+func (previous) shortcut(*Pair, Measure) int64 { return 0 }
 
 func (previous) noteAnswer(*Site, int64) {}
 

@@ -233,7 +233,10 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	}
 	pair.Steps[len(pair.Steps)-1].Keep = l.keep(pair)
 	if !step.Release.IsZero() {
-		pair.hold(step.Release, submit.Measure)
+		before, shortcut := len(pair.Holdings), l.rules().shortcut(pair, submit.Measure)
+		if pair.hold(step.Release, submit.Measure); len(pair.Holdings) > before {
+			pair.Holdings[before].Shortcut = shortcut
+		}
 	}
 	if step.Hotfix == nil { // no step names the second generation's release yet
 		pair.spill(pair.Silent() || slices.Contains(submit.Away, cluster))

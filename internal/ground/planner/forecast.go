@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"lodestar/internal/content/depot"
@@ -82,10 +83,35 @@ func (p *Planner) Quote(guesses []custody.Guess) (forecasts []Forecast) {
 	for _, guess := range guesses {
 		p.Finish(guess.Cluster)
 	}
-	for _, outlook := range p.node.Quote(p.atTheirEfforts(p.lessAhead(guesses))) {
+	guesses = p.atTheirEfforts(p.lessAhead(guesses))
+	unbuilt := make([]int64, len(guesses))
+	for i, guess := range guesses {
+		unbuilt[i] = p.unbuiltBefore(guess)
+		guesses[i].Bytes += unbuilt[i]
+	}
+	for i, outlook := range p.node.Quote(guesses) {
+		outlook.Earlier += unbuilt[i]
 		forecasts = append(forecasts, forecastOf(outlook, true))
 	}
 	return forecasts
+}
+
+// unbuiltBefore guesses the patches that lead to a guess's base, and are not made yet either.
+func (p *Planner) unbuiltBefore(guess custody.Guess) (bytes int64) {
+	one := p.cluster(guess.Cluster).pairs[guess.App]
+	if one == nil || !one.building {
+		return 0
+	}
+	counted := []digest.Sum{guess.Release}
+	for _, intent := range slices.Backward(one.Intents) {
+		if intent.Release == one.tip.Release || slices.Contains(one.Held, intent.Release) {
+			break
+		}
+		if intent.Open && !intent.Hotfix && !slices.Contains(counted, intent.Release) {
+			bytes, counted = bytes+intent.Work.Guess, append(counted, intent.Release)
+		}
+	}
+	return bytes
 }
 
 // atTheirEfforts scales guesses in place, from the best effort to the one that each patch is likely to be made at.

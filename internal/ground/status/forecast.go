@@ -60,9 +60,12 @@ func (v View) guess(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
 			App: pair.App, Cluster: v.Ledger.Fleet().Node(pair.Cluster), Priority: step.Priority,
 			Bytes: v.patchSize(pair, holding), Release: step.Release, Changed: holding.Added,
 		}
+		if holding.Shortcut > 0 && step.After == 0 {
+			guesses[i].App, guesses[i].Bytes, guesses[i].Changed = apart(pair.App), holding.Shortcut, holding.Shortcut
+		}
 		// A draft of the release that is on its way adds nothing to what is shipped.
 		if saved := v.Ledger.Pair(pair.Cluster, pair.App); saved != nil && lastRelease(saved) == step.Release && !v.planned(saved).Building {
-			guesses[i].Bytes = 0
+			guesses[i].App, guesses[i].Bytes = pair.App, 0
 		}
 	}
 	forecasts := map[guessKey]planner.Forecast{}
@@ -71,6 +74,9 @@ func (v View) guess(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
 	}
 	return forecasts
 }
+
+// apart names a guess that waits for none of an app's other bytes.
+func apart(app string) string { return app + " (hotfix)" }
 
 // lastRelease is that of the newest step, not counting a hotfix whose second generation is being drafted.
 func lastRelease(pair *ledger.Pair) digest.Sum {

@@ -44,7 +44,7 @@ func (v View) guessFixes(pairs []*ledger.Pair, generation ledger.Generation) map
 			continue
 		}
 		if holding, held := pair.Holding(pair.Steps[at].Release); held && !holding.Present() {
-			guesses = append(guesses, custody.Guess{App: pair.App + " (hotfix)", Cluster: v.Ledger.Fleet().Node(pair.Cluster), Priority: message.Urgent, Bytes: v.patchSize(pair, holding)})
+			guesses = append(guesses, custody.Guess{App: apart(pair.App), Cluster: v.Ledger.Fleet().Node(pair.Cluster), Priority: message.Urgent, Bytes: v.patchSize(pair, holding)})
 		}
 	}
 	forecasts := map[string]planner.Forecast{}

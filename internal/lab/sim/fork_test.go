@@ -1,12 +1,10 @@
 package sim_test
 
 import (
-	"fmt"
 	"testing"
 
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/sim"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -56,7 +54,7 @@ func TestFixesPassAnUpgradeWhichCrossesOnlyOnce(t *testing.T) {
 	}
 }
 
-func TestKnownBugTheFirstForecastOfAFixCountsTheUpgradeThatItPasses(t *testing.T) {
+func TestTheFirstForecastOfAFixLeavesOutTheUpgradeThatItPasses(t *testing.T) {
 	t.Parallel()
 	outcome := playOverOpenLink(t, `{at: 1m, operator: o, op: deploy, app: web, version: 1, change: 0.5, clusters: [a], priority: bulk}
 {at: 5m, operator: o, op: deploy, app: web, version: 2, change: 0.0001, clusters: [a], priority: urgent, builtOn: 0}`)
@@ -64,10 +62,16 @@ func TestKnownBugTheFirstForecastOfAFixCountsTheUpgradeThatItPasses(t *testing.T
 	if fix.Op.Version != 2 || fix.Lateness() > 180 {
 		t.Fatal(outcome.Report())
 	}
-	knownbug.Shows(t, func() error {
-		if fix.ETA > fix.Done+300 {
-			return fmt.Errorf("it ran at %.0f s, and was forecast for %.0f s", fix.Done, fix.ETA)
-		}
-		return nil
-	})
+	if fix.ETA > fix.Done+300 {
+		t.Errorf("it ran at %.0f s, and was forecast for %.0f s", fix.Done, fix.ETA)
+	}
+}
+
+func TestAForecastCountsAnEarlierPatchThatIsNotMadeYet(t *testing.T) {
+	t.Parallel()
+	outcome := playOverOpenLink(t, `{at: 60s, operator: o, op: deploy, app: web, version: 1, change: 0.5, clusters: [a]}
+{at: 60s, operator: o, op: deploy, app: web, version: 2, change: 0.0001, clusters: [a]}`)
+	if second := outcome.Delays[1]; second.Op.Version != 2 || second.ETA < second.Done-300 {
+		t.Errorf("version %d ran at %.0f s, and was forecast for %.0f s", second.Op.Version, second.Done, second.ETA)
+	}
 }
