@@ -3,6 +3,7 @@ package cli_test
 import (
 	"encoding/json"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -37,6 +38,14 @@ func TestADrawnRunsFilesScoreAsTheRunDid(t *testing.T) {
 		t.Errorf("played %s, but scored %s", figures[0].Lateness, figures[1].Lateness)
 	}
 	runLab(t, exit.Error, "score", "smoke", record)
+}
+
+func TestASweepCountsItsSeedsAndTheirFaults(t *testing.T) {
+	t.Parallel()
+	printed, _ := runLab(t, exit.Done, "sim", "--draw", "2", "--seed", "18")
+	if !regexp.MustCompile(`^2 seeds with [1-9]\d* faults and [1-9]\d* pairs: 0 failed\n$`).MatchString(printed) {
+		t.Errorf("it printed %q", printed)
+	}
 }
 
 func TestLabSimRefusesBadUsage(t *testing.T) {
