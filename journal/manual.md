@@ -29,3 +29,35 @@ Every `sh` block is typed into a shell beside a running lab, and the `text` bloc
 The first run found three mistakes in pages that had just been written: a comma in JSON, a message that wraps, and a hold on an app that the same page had purged.
 
 Long help in each command's Go file was considered. Paragraphs with quotes and tables read badly in string literals, so they are text files, and a test finds one that no command shows.
+
+## The second pass: riddles
+The limit of 20,000 words had made sentences lose their nouns, and dropping the limit did not bring them back. Three forms did:
+
+- **A rule with exceptions became a table.** Writing out the one for a rollout that gives way, against `Controller.yields`, found two mistakes in the prose: a stall is 15 minutes *more than* `minHealthy`, and a required generation that is reverting does give way.
+- **The limits of the promises** each begin with what may happen, and are grouped by the fault that it takes. None was dropped or softened.
+- **The changelog** is grouped by who is affected. Its section for 3.0 went from 4,000 words to 2,700. Every breaking change stayed, and three that stood under Added joined them. Single fixes were merged into families, so some small ones are now only in the history.
+
+The map of the code lacked about a third of the packages. Tests in `rules` now keep it, the links and the journal's indexes whole. Generating the map from package comments was considered, but `go list` already gives that, and a map is of use for its grouping.
+
+`duplicates` lists 996 pairs, nearly all imports, struct fields and tests' set-up. Without those there are 89 of five lines or more, and five that match to the letter. The longest is opening a file and asking its size.
+
+## Why the block of `lab.md` ran out of time
+The test's `lodestar` is the test binary, so the simulator ran under the race detector. Processor seconds, one run each, on a busy machine:
+
+| Command | Plain | Under the race detector |
+|---|--:|--:|
+| `lab sim smoke`, and `lab score` | 1.2 | 10.5 |
+| `lab sim --draw 2` | 7.3 | 61 |
+
+So the block needed nearly a third of a core throughout its four minutes, beside the page's own fleet and all other tests. Seed 2 is nine tenths of the draws: it now gives bearers to every relay and cluster, and plays 547,000 callbacks. Seeds 1 to 24 range from 38,000 to 812,000, and a seed draws anew whenever the generator changes.
+
+The first guess was one hot spot. The profile is flat: links 25%, the checks of the board 15%, the upgraders' polls 10%.
+
+| Option | Verdict |
+|---|---|
+| Speed up the largest part | It gains a quarter at most |
+| Name cheap seeds on the page | They stay cheap until the next change to the generator |
+| Build a plain program for this page | It removes the factor of eight, but with a cold cache compiles everything again, beside tests with real deadlines |
+| Keep the sweep away from any real deadline | Chosen |
+
+The page now shows a sweep of the size that people use, untested. `TestDrawnSeedsKeepThePromises` already played seeds 1 to 8 under the race detector, and `TestASweepCountsItsSeedsAndTheirFaults` checks the command and what it prints. Neither has a deadline. The page's last block still plays one seed twice, so its cost too follows the generator.
