@@ -29,8 +29,13 @@ func encryptionKey(seed [32]byte) *ecdh.PrivateKey {
 	return exchangeKey([32]byte(scalar[:32]))
 }
 
-func encryptionPublic(signing [32]byte) (*ecdh.PublicKey, error) {
-	point, err := new(edwards25519.Point).SetBytes(signing[:])
+// encryptionPublic is a site's X25519 key, which follows from its signing key.
+func (d *directory) encryptionPublic(node contact.Node) (*ecdh.PublicKey, error) {
+	member, err := d.member(node)
+	if err != nil {
+		return nil, err
+	}
+	point, err := new(edwards25519.Point).SetBytes(member.Keys.Signing[:])
 	if err != nil {
 		return nil, err
 	}
@@ -57,11 +62,7 @@ func (r *Ring) pairKey(known *directory, p pairing) (*pairKey, error) {
 	if key, ok := known.pairKeys.Load(p); ok {
 		return key.(*pairKey), nil
 	}
-	member, err := known.member(p.peer)
-	if err != nil {
-		return nil, err
-	}
-	public, err := encryptionPublic(member.Keys.Signing)
+	public, err := known.encryptionPublic(p.peer)
 	if err != nil {
 		return nil, err
 	}

@@ -12,11 +12,7 @@ import (
 // Seal encrypts a secret so that only one site can read it, and only under the
 // same label. Its output is random, so it is no part of a replicated command's effect.
 func (r *Ring) Seal(to contact.Node, label string, secret []byte) ([]byte, error) {
-	member, err := r.known.Load().member(to)
-	if err != nil {
-		return nil, err
-	}
-	public, err := encryptionPublic(member.Keys.Signing)
+	public, err := r.known.Load().encryptionPublic(to)
 	if err != nil {
 		return nil, err
 	}
