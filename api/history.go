@@ -39,6 +39,8 @@ type Generation struct {
 const (
 	StatePending    = "pending"
 	StateSuperseded = "superseded"
+	// StateReplaced is a generation that ran, and gave way to a later one while it was on probation.
+	StateReplaced = "replaced"
 	// StateUnknown is a generation that the cluster has passed, and may have run.
 	StateUnknown = "unknown"
 )
@@ -46,7 +48,7 @@ const (
 // Outcome is how far a generation came on one cluster.
 type Outcome struct {
 	Name    string `json:"name"`
-	State   string `json:"state" enum:"pending,rolling-out,running,failed,removed,superseded,unknown"`
+	State   string `json:"state" enum:"pending,rolling-out,running,failed,removed,superseded,replaced,unknown"`
 	Release string `json:"release"`
 	Version string `json:"version,omitempty"`
 	// Restores is the generation that a rollback brought back.
@@ -96,4 +98,9 @@ type Place struct {
 	Sending int64  `json:"sending"`
 	// AsOf is when the site last said what it holds.
 	AsOf *time.Time `json:"asOf"`
+}
+
+// tookEffect reports whether the generation was rolled out. `wait` asks no more, so it does not wait for a probation.
+func (o Outcome) tookEffect() bool {
+	return o.State == StateRunning || o.State == StateReplaced || o.State == StateRemoved
 }

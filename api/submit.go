@@ -51,7 +51,7 @@ type Submission struct {
 	// Priority defaults to urgent for a rollback, and otherwise to routine.
 	Priority *message.Priority `json:"priority,omitempty" cbor:"6,keyasint,omitzero"`
 	Message  string            `json:"message,omitempty" cbor:"7,keyasint,omitempty"`
-	// Abandon waives the required generations that have not begun.
+	// Abandon waives the required generations that have not begun. Outside a change, it also frees a deploy of what the last one still awaits.
 	Abandon bool `json:"abandon,omitempty" cbor:"8,keyasint,omitempty"`
 
 	// Release, Spec and Required are a deploy's. The release must be uploaded.

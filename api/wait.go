@@ -90,7 +90,7 @@ func (c *Client) takenBack(ctx context.Context, app string, wanted Generation, r
 func (g Generation) noteUndoing(wanted Generation, undone map[string]uint64) {
 	for _, outcome := range g.Clusters {
 		_, open := undone[outcome.Name]
-		switch ran := outcome.State == StateRunning || outcome.State == StateRemoved || outcome.State == StateUnknown; {
+		switch ran := outcome.tookEffect() || outcome.State == StateUnknown; {
 		case !open || !ran:
 		case g.Action == wanted.Action, wanted.Action == Deploy && outcome.Restores >= wanted.Generation, wanted.Action == Remove && outcome.State == StateRemoved:
 			delete(undone, outcome.Name)
@@ -194,7 +194,7 @@ func failures(app string, wanted Generation, rows []Status) error {
 	var failed []string
 	for _, row := range rows {
 		own, _ := wanted.on(row.Cluster)
-		succeeded := own.State == StateRunning || own.State == StateRemoved
+		succeeded := own.tookEffect()
 		if !succeeded && row.shows(wanted.Generation) && row.Observed.Generation > row.Desired.Generation {
 			return Errorf(Failed, "%s has generation %d of %s, which the ground has lost, and generation %d is not known to have run there; deploy again",
 				row.Cluster, row.Observed.Generation, app, wanted.Generation)

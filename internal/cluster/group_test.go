@@ -1,13 +1,11 @@
 package cluster
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -151,19 +149,33 @@ func TestALostRecordFreesOnlyWhatHadRunOfItsTies(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnAppThatAwaitsAFailedJobRestartsAfterALoss(t *testing.T) {
+func TestAnAppRestartsAfterALossOnlyIfItsFloorIsBelowWhatAwaitsAFailedJob(t *testing.T) {
 	t.Parallel()
-	s, member := smallSite(t, 1, 1), intent(2, "b")
-	s.lostUnder(message.Floor{App: web, Generation: 2, Reported: 1, Settled: 1, Good: new(intent(1, "a"))})
-	member.Ties.Awaits = spec.Needs{"schema": 2}
-	s.deploy(intent(1, "a"))
-	s.deploy(member)
+	for floor := uint64(1); floor <= 2; floor++ {
+		s, member := smallSite(t, 1, 1), intent(2, "b")
+		s.lostUnder(message.Floor{App: web, Generation: floor, Reported: 1, Settled: 1, Good: new(intent(1, "a"))})
+		member.Ties.Awaits = spec.Needs{"schema": 2}
+		s.deploy(intent(1, "a"))
+		s.deploy(member)
+		s.Run(time.Hour)
+		equal(t, "whether it asks for an operator", s.status().Stuck, floor == 2)
+		equal(t, "whether it runs", s.status().Healthy > 0, floor == 1)
+	}
+}
+
+func TestStatusSaysThatANeedHasGoneBack(t *testing.T) {
+	t.Parallel()
+	s, db, user := newStack(t, 1, false), onProbation(2, "dbb", 1, "LATE=errs"), intent(2, "b")
+	db.App, user.Spec.Needs, user.Ties.Awaits = "db", spec.Needs{"db": 0}, spec.Needs{"db": 2}
+	s.deploy(db)
+	s.install(user)
+	equal(t, "the note at first", s.status().Note, "")
 	s.Run(time.Hour)
-	equal(t, "whether it asks for an operator", s.status().Stuck, true)
-	knownbug.Shows(t, func() error {
-		if s.status().Healthy == 0 {
-			return errors.New("it is down, although generation 2 can never have begun")
-		}
-		return nil
-	})
+	equal(t, "the cause of the database's failure", s.statusOf("db").Cause, message.OnProbation)
+	equal(t, "the note", s.status().Note, "it needs generation 2 of db, which has gone back to generation 1")
+	db = intent(3, "dbc")
+	db.App = "db"
+	s.deploy(db)
+	s.Run(time.Hour)
+	equal(t, "the note after a fix", s.status().Note, "")
 }

@@ -67,7 +67,7 @@ func (p *probationer) review(slots []*place.Slot) bool {
 	case !r.OnProbation():
 		c.change(a, func(r *app.Record) { p.endComparison(r, finding.Charge) })
 	case finding.Passes:
-		c.change(a, (*app.Record).PassProbation)
+		c.change(a, func(r *app.Record) { r.PassProbation(c.now()) })
 	default:
 		c.change(a, func(r *app.Record) {
 			c.keepLog(r, finding.Charge.Machine, &finding.Charge.Failure)

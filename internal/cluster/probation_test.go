@@ -325,3 +325,16 @@ func TestAProbationDelaysNoStartNorTheNextGeneration(t *testing.T) {
 		t.Errorf("three deploys took %v with it, and %v without", with, without)
 	}
 }
+
+func TestAnOutcomeSaysWhetherAReplacedGenerationHadPassed(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{false, true} {
+		s := newSite(t, 1, 3)
+		if s.pass(onProbation(1, "a", 1)); lost {
+			s.wipeControllers()
+		}
+		s.install(onProbation(2, "b", 1))
+		s.install(onProbation(3, "c", 1))
+		equal(t, "whether 1 and 2 are still on probation", fmt.Sprint(s.outcomes[1].OnProbation, s.outcomes[2].OnProbation), "false true")
+	}
+}

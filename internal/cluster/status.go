@@ -102,7 +102,10 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 		}
 	}
 	if note == "" && r.Phase == app.Running {
-		note = cmp.Or(unheard(v), unpruned(v))
+		// Beside missing replicas, the ground would take any note for their cause.
+		if note = cmp.Or(unheard(v), unpruned(v)); note == "" && tally.Healthy >= tally.Replicas {
+			note = v.NeedLost()
+		}
 	} else if left := unpruned(v); note == "" && left != "" {
 		note = truncate(r.Note+"; "+left, app.LongestNote)
 	}

@@ -9,6 +9,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A cancellation's failed hook made a later rollback skip a good release](failed-hook-bars-the-good-release.md)
 - [A rollback or a cancellation went back to the wrong thing](going-back-to-the-wrong-thing.md)
 - [A need that was met wrongly, or could never be](needs-met-wrongly-or-never.md)
+- [An app stayed down behind a failed migration, or started past it](failed-migration-keeps-its-app-down.md)
+- [The ground could not tell whether a replaced generation had passed its probation](replaced-on-probation.md)
 - [A new cluster inherited the past of a retired one with its name](new-cluster-inherits-a-retired-one.md)
 - [One request had two answers](one-request-two-answers.md)
 - [A pause or a resumption that had no effect](pause-without-effect.md)

@@ -48,8 +48,21 @@ func (r *Record) FallbackOrigin() uint64 {
 }
 
 // PassProbation makes a generation that is OnProbation the last good one.
-func (r *Record) PassProbation() {
+func (r *Record) PassProbation(now int64) {
 	r.Probation = known.Probation{Generation: r.Generation, Stage: known.Passed}
+	r.tellPassed(now)
+}
+
+// tellPassed gives the outcome again. Status would tell of the pass only until the next generation begins, which may be before any contact.
+func (r *Record) tellPassed(now int64) {
+	outcome := message.Outcome{Generation: r.Probation.Generation, State: message.Running, Time: now}
+	if at := slices.IndexFunc(r.Outcomes, func(o Outcome) bool { return o.Outcome.Generation == outcome.Generation }); at >= 0 {
+		outcome = r.Outcomes[at].Outcome
+	} else if r.Settled == outcome.Generation {
+		outcome.Intent = r.SettledIntent
+	}
+	outcome.OnProbation = false
+	r.conclude(outcome)
 }
 
 // FailProbation fails a generation that is OnProbation. obstacle, if there is one, says why Prior could

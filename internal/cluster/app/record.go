@@ -355,7 +355,7 @@ func (r *Record) Settle(p Phase, now int64) {
 		}
 		r.Good, r.Proven = r.Version, r.Generation
 	}
-	r.conclude(message.Outcome{Generation: r.Generation, State: p.State(), Time: now, Note: r.Note, Cause: r.Cause, Intent: r.Intent})
+	r.conclude(message.Outcome{Generation: r.Generation, State: p.State(), Time: now, Note: r.Note, Cause: r.Cause, Intent: r.Intent, OnProbation: r.OnProbation()})
 }
 
 // AddLog keeps a failure's log for the ground, in place of the oldest if there are too many.

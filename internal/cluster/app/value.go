@@ -151,6 +151,9 @@ func (r *Record) Learn(value known.App, now int64) bool {
 		r.Hook = &OpenHook{ID: open[0].ID, Machine: open[0].Machine, Incarnation: open[0].Incarnation, Generation: open[0].Generation}
 	}
 	r.Probation = value.Probation
+	if p := r.Probation; p.Stage == known.Passed && p.Generation == r.Proven && p.Compare(before.Probation) != 0 {
+		r.tellPassed(now)
+	}
 	return r.summary() != before.summary() || r.Probation.Compare(before.Probation) != 0 || !slices.Equal(r.Homes, before.Homes)
 }
 

@@ -140,6 +140,17 @@ func (v *View) NeedGone(user spec.App) string {
 	return ""
 }
 
+// NeedLost names a generation that the app's own began on, and that has been reverted or rolled back since.
+func (v *View) NeedLost() string {
+	needs := v.Record.Version.Spec.Needs.AtLeast(v.Record.Ties.Awaits)
+	for _, name := range slices.Sorted(maps.Keys(needs)) {
+		if other := v.Apps[name]; other != nil && other.Record.Proven > 0 && !other.Record.Meets(needs[name]) {
+			return note("it needs generation %d of %s, which has gone back to generation %d", needs[name], name, other.Record.GoodOrigin())
+		}
+	}
+	return ""
+}
+
 // Unserved lists the services that a version needs and that have no healthy instance.
 // It leaves out those that need this app in turn, or neither could start first.
 func (v *View) Unserved(version *order.Version) (unserved []*View) {

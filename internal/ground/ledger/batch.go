@@ -132,12 +132,19 @@ func groupsOf(submits []Submit, members []int, numbers map[string]uint64) map[st
 }
 
 // ties are those of a deploy that is about to join the pair. The apps that it needs have been saved before it.
-// It keeps what is still open of the last deploy's, unless it was made by hand and with no hotfix.
-func (l *Ledger) ties(pair *Pair, submit Submit) (ties message.Ties) {
-	if submit.member.change == 0 && submit.Submission.Hotfix == nil || !l.TakesTies(pair.Cluster) {
+// It keeps what is still open of the last deploy's. lacks is its Step.Lacks.
+func (l *Ledger) ties(pair *Pair, submit Submit, lacks spec.Generations) (ties message.Ties) {
+	byHand := submit.member.change == 0 && submit.Submission.Hotfix == nil
+	if !l.TakesTies(pair.Cluster) || byHand && (submit.Submission.Abandon || len(submit.Submission.Spec.Needs) == 0) {
 		return ties
 	}
-	last := l.lastTies(pair)
+	tied := l.lastTied(pair)
+	last := tied.Ties
+	if byHand { // it joins no group, and code from before a change needs nothing of that
+		if last.Group = nil; lacks.Has(tied.Generation) {
+			return ties
+		}
+	}
 	if ties.Group = maps.Clone(submit.member.groups[pair.Cluster]); ties.Group != nil {
 		delete(ties.Group, pair.App)
 	}
@@ -160,17 +167,19 @@ func (l *Ledger) ties(pair *Pair, submit Submit) (ties message.Ties) {
 	return ties
 }
 
-// lastTies are those of the pair's latest deploy.
-func (l *Ledger) lastTies(pair *Pair) message.Ties {
+// lastTied is the pair's latest deploy, but for those that had no ties only because they went back to older code.
+func (l *Ledger) lastTied(pair *Pair) Step {
 	if len(pair.Steps) == 0 {
-		return message.Ties{}
+		return Step{}
 	}
+	read := 0
 	for step := range l.past(pair) {
-		if step.Action == api.Deploy && step.Hotfix == nil {
-			return step.Ties
+		wentBack := step.Ties.IsZero() && len(step.Lacks) > 0 && read < vintageSearch
+		if read++; step.Action == api.Deploy && step.Hotfix == nil && !wentBack {
+			return step
 		}
 	}
-	return message.Ties{}
+	return Step{}
 }
 
 // waitingTies are those of the newest step, unless that is known to have begun.

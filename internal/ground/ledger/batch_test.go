@@ -120,7 +120,68 @@ func TestALaterDeployTakesAWaitingMembersPlace(t *testing.T) {
 	saved(t, d.SubmitAs(lt.Admin, hotfix(alone.Submission), 1, 1), 6)
 	equal(t, "after a hotfix", newest(d, "a").Ties, kept)
 	saved(t, d.SubmitAs(lt.Admin, alone.Submission, 1, 1), 7)
-	equal(t, "deployed by hand", newest(d, "a").Ties.IsZero(), true)
+	equal(t, "deployed by hand", newest(d, "a").Ties, message.Ties{Awaits: kept.Awaits})
+}
+
+// failedMigration has generation 2 of the app wait for that of db, and hears a report of db.
+func failedMigration(db message.AppStatus) *lt.Fixture {
+	d := lt.New()
+	change(d, member("db", 11, onA), member(lt.App, 1, onA, "db"))
+	change(d, member("db", 12, onA), member(lt.App, 2, onA, "db"))
+	hearOfDB(d, db)
+	return d
+}
+
+func hearOfDB(d *lt.Fixture, db message.AppStatus) {
+	db.App = "db"
+	d.Hear("a", message.Report{Apps: []message.AppStatus{db, {App: lt.App, Generation: 1, State: message.Running, Release: lt.Release(1).Short()}}})
+}
+
+var failedDB = message.AppStatus{Generation: 2, State: message.Failed, Good: 1}
+
+func TestADeployByHandStillAwaitsAFailedMigration(t *testing.T) {
+	t.Parallel()
+	d := failedMigration(failedDB)
+	awaited := func(version int, abandon bool) uint64 {
+		deploy := member(lt.App, version, onA, "db").Submission
+		deploy.Abandon = abandon
+		d.SubmitAs(lt.Admin, deploy, 1, 1)
+		return newest(d, "a").Ties.Awaits["db"]
+	}
+	equal(t, "by the change's release", awaited(2, false), 2)
+	equal(t, "by the release from before it", awaited(1, false), 0)
+	equal(t, "by a new release after that", awaited(3, false), 2)
+	equal(t, "with --abandon", awaited(4, true), 0)
+	equal(t, "after that", awaited(5, false), 0)
+}
+
+func TestAFloorLeavesOutOnlyWhatCannotHaveBegun(t *testing.T) {
+	t.Parallel()
+	rolling := message.AppStatus{Generation: 2, State: message.RollingOut, Good: 1}
+	for name, c := range map[string]struct {
+		db    message.AppStatus
+		then  func(*lt.Fixture)
+		floor uint64
+	}{
+		"the need has failed":      {db: failedDB, floor: 1},
+		"at a second loss":         {db: failedDB, floor: 1, then: func(d *lt.Fixture) { d.Do(epochRequest(d, 9, 1)) }},
+		"it is under way":          {db: rolling, floor: 2},
+		"it has failed, and runs":  {db: message.AppStatus{Generation: 2, State: message.Failed, Cause: message.OnProbation}, floor: 2},
+		"its fix may have arrived": {db: failedDB, floor: 2, then: func(d *lt.Fixture) { change(d, member("db", 13, onA)) }},
+		"it failed only after an earlier loss": {db: rolling, floor: 2, then: func(d *lt.Fixture) {
+			d.Do(epochRequest(d, 9, 1))
+			hearOfDB(d, failedDB)
+		}},
+	} {
+		d := failedMigration(c.db)
+		if c.then != nil {
+			c.then(d)
+		}
+		d.Load(d.State)
+		d.Do(epochRequest(d, 1, 1))
+		site := d.Site("a")
+		equal(t, name, d.Epoch(site, site.Offers[len(site.Offers)-1]).Floors[1].Generation, c.floor)
+	}
 }
 
 func TestAChangeThatPrunedANeededJobIsNotUndone(t *testing.T) {

@@ -32,13 +32,34 @@ func (current) reviewCanary(u *update, pair *Pair, step *Step, justSettled bool)
 	if generation, _ := u.Generation(pair.App, step.Generation); generation.Waves == nil {
 		return false
 	}
-	// A scheduled job's outcome says only that it was installed, and none says whether a probation was passed.
-	if origin, _ := u.Generation(pair.App, step.Origin); unseen && (origin.Spec.Schedule != "" || origin.Spec.Rollout.Probation > 0 && step.Origin == step.Generation) {
+	// A scheduled job's outcome says only that it was installed.
+	if origin, _ := u.Generation(pair.App, step.Origin); unseen && (origin.Spec.Schedule != "" || step.Outcome.OnProbation) {
 		doubt = unproven
 	}
 	step.Doubt = doubt
 	u.saveStep(pair, *step)
 	return true
+}
+
+// notePass takes up the end of a step's probation, and reports whether that is news.
+func (u *update) notePass(pair *Pair, step *Step, status message.AppStatus) bool {
+	if !step.Outcome.OnProbation {
+		return false
+	}
+	if told, _ := outcomeOf(*step, status, 0); told.State != message.Running || told.OnProbation {
+		return false
+	}
+	// While the step is the current one, reviewCanary judges it afresh.
+	if step.Outcome.OnProbation = false; step.Doubt == unproven {
+		step.Doubt = 0
+	}
+	u.saveStep(pair, *step)
+	return true
+}
+
+// CutShort reports whether a step was replaced on probation, as far as the cluster has told.
+func (p *Pair) CutShort(step Step) bool {
+	return step.Outcome.OnProbation && (p.ShownBefore > step.Generation || p.Shown != nil && p.Shown.Status.Generation > step.Generation)
 }
 
 // ailsAsCanary reports whether a deploy that succeeded has since kept its later waves shut.

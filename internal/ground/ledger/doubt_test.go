@@ -1,12 +1,15 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"lodestar/api"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // canaries saves a generation that goes to a and b, and then to c although one of them is silent.
@@ -78,5 +81,24 @@ func TestAScheduledJobThatWasReplacedUnseenOpensNoWave(t *testing.T) {
 	d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 2, State: message.Running, Outcomes: []message.Outcome{{Generation: 1, State: message.Running}}}}})
 	if !d.Pair("b", lt.App).Newest().Queued {
 		t.Error("the wave opened")
+	}
+}
+
+func TestAReplacedGenerationOpensItsWaveOnlyIfItHadPassed(t *testing.T) {
+	t.Parallel()
+	for _, seen := range []bool{false, true} {
+		for _, passed := range []bool{false, true} {
+			d, deploy := lt.New(), lt.Deploy(1, "a", "b")
+			deploy.Spec.Rollout.Probation, deploy.Waves = spec.Duration(time.Hour), &api.Waves{First: []api.Targets{lt.On("a")}}
+			d.Submit(deploy)
+			if d.Submit(lt.Deploy(2, "a")); seen {
+				d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running, Unproven: true, Probation: message.Probation{Left: 1}}}})
+			}
+			told := []message.Outcome{{Generation: 1, State: message.Running, OnProbation: !passed}}
+			d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 2, State: message.Running, Outcomes: told}}})
+			step, _ := d.Step("a", lt.App, 1)
+			equal(t, fmt.Sprintf("seen %v, passed %v: open, and cut short", seen, passed),
+				[]bool{!d.Pair("b", lt.App).Newest().Queued, d.Pair("a", lt.App).CutShort(step)}, []bool{passed, !passed})
+		}
 	}
 }

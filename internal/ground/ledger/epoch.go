@@ -185,7 +185,7 @@ func (u *update) epochRequest() {
 	epoch.Public = u.EpochRequest.Clear
 	room := roomForGood
 	for _, pair := range site.Pairs() {
-		floor := message.Floor{App: pair.App, Generation: pair.Newest().Generation}
+		floor := message.Floor{App: pair.App, Generation: u.rules().floorOf(u, pair)}
 		if pair.Shown != nil {
 			// After a restore, a report may have shown a generation that the ledger lacks.
 			floor.Reported = pair.Shown.Status.Generation

@@ -71,7 +71,7 @@ func (p *Pair) Regains(step Step) bool {
 	}
 	holding, _ := p.Holding(step.Release)
 	replaces := func(later Step) bool {
-		return later.Generation > step.Generation && !later.Settled() && !later.deferred()
+		return later.Generation > step.Generation && !later.Settled() && !later.deferred() && !p.waitsAboveFloor(later)
 	}
 	return !holding.Whole && !p.Newest().Settled() && !slices.ContainsFunc(p.Steps, replaces)
 }

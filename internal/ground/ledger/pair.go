@@ -131,6 +131,8 @@ type Pair struct {
 	Missed uint64 `cbor:"60,keyasint,omitempty"`
 	// Since is its first generation, or zero. Earlier steps are those of a retired cluster with this name.
 	Since uint64 `cbor:"61,keyasint,omitempty"`
+	// Floored is the highest floor that an epoch has been given while the newest step waited for other apps.
+	Floored uint64 `cbor:"410,keyasint,omitempty"`
 
 	site     *Site
 	rewrites int
@@ -217,7 +219,7 @@ func (p *Pair) Unsent() []*Step {
 		useful := !undone && !step.Settled() && !step.Abandoned && (p.recent(i, recentSteps) || p.EndsBatch(i) || step.Priority < best)
 		best = min(best, step.Priority)
 		stopped := step.HeldBack() && step.Revision > 0 && !step.Settled()
-		if (useful || stopped || step.Among(needed)) && !p.Confirmed(*step) {
+		if (useful || stopped || step.Among(needed) || p.restartsOn(i)) && !p.Confirmed(*step) {
 			unsent = append(unsent, step)
 		}
 		if i == 0 || !p.Steps[i-1].isFollowedBy(*step) {

@@ -37,6 +37,8 @@ type rules interface {
 	overshoots(pair *Pair, target Step) bool
 	// repeats lists the earlier rollbacks that returned to a deploy.
 	repeats(l *Ledger, pair *Pair, origin uint64) []uint64
+	// floorOf comes before noteAnswer, for each pair.
+	floorOf(u *update, pair *Pair) uint64
 	// noteAnswer follows the answer to an epoch request.
 	noteAnswer(site *Site, now int64)
 	// noteRetirement comes before an answered one-off is dropped.
@@ -109,7 +111,8 @@ func (previous) auditCrew(*update, *Site, []message.CrewAction) {}
 
 func (previous) repeats(*Ledger, *Pair, uint64) []uint64 { return nil }
 
-func (previous) shortcut(*Pair, Measure) int64 { return 0 }
+func (previous) shortcut(*Pair, Measure) int64        { return 0 }
+func (previous) floorOf(_ *update, pair *Pair) uint64 { return pair.Newest().Generation }
 
 func (previous) noteAnswer(*Site, int64) {}
 
@@ -128,7 +131,7 @@ func dropCauses(apps []message.AppStatus) {
 	for i := range apps {
 		apps[i].Cause, apps[i].Good, apps[i].Unproven, apps[i].Purged = 0, 0, false, 0
 		for j := range apps[i].Outcomes {
-			apps[i].Outcomes[j].Cause = 0
+			apps[i].Outcomes[j].Cause, apps[i].Outcomes[j].OnProbation = 0, false
 		}
 	}
 }

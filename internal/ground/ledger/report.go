@@ -141,7 +141,8 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 		step := &pair.Steps[i]
 		u.noticeOpening(pair, step)
 		u.noteBase(pair, step)
-		if settled := slices.Contains(generations, step.Generation); u.rules().reviewCanary(u, pair, step, settled) && !settled {
+		passed := u.notePass(pair, step, status)
+		if settled := slices.Contains(generations, step.Generation); (u.rules().reviewCanary(u, pair, step, settled) || passed) && !settled {
 			generations = append(generations, step.Generation)
 		}
 	}
@@ -169,6 +170,7 @@ func outcomeOf(step Step, status message.AppStatus, observed int64) (message.Out
 	}
 	if status.Generation == step.Generation {
 		outcome.State, outcome.Note, outcome.Cause = status.State, status.Note, status.Cause
+		outcome.OnProbation = status.Unproven && status.Probation.Open()
 		return outcome, status.State.Settled()
 	}
 	if step.binding() {

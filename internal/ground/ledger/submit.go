@@ -192,8 +192,9 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		step = l.hotfixStep(pair, submit, generation)
 	case submission.Action == api.Deploy:
 		submit.Measure = submit.measureOf(submission.ReleaseFor(cluster))
-		step = Step{Origin: generation.Number, Release: submission.ReleaseFor(cluster), Size: submit.Measure.Size, Ties: l.ties(pair, submit)}
+		step = Step{Origin: generation.Number, Release: submission.ReleaseFor(cluster), Size: submit.Measure.Size}
 		step.Lacks = l.lacks(pair, step.Release, generation.Number, submit.alike)
+		step.Ties = l.ties(pair, submit, step.Lacks)
 	case submission.Action != api.Remove:
 		if step, refusal = l.restoration(pair, submission, generation.Saved); refusal != nil {
 			return nil, 0, refusal
@@ -201,7 +202,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		origin = l.OriginOf(cluster, pair.App, step)
 		submit.Measure, step.Repeats = Measure{Size: step.Size}, l.rules().repeats(l, pair, step.Origin)
 	default:
-		step.Ties.Undoes = submit.member.undoes && len(l.lastTies(pair).Group) > 0
+		step.Ties.Undoes = submit.member.undoes && len(l.lastTied(pair).Ties.Group) > 0
 	}
 	if refusal = l.checkRetreat(pair, step); refusal != nil {
 		return nil, 0, refusal

@@ -98,6 +98,8 @@ func (v View) outcome(app, cluster string, generation ledger.Generation) api.Out
 		outcome.State, outcome.Reason, outcome.Time = api.StateFailed, clashed, new(api.Unix(step.Outcome.Time))
 	case step.Lost:
 		outcome.State, outcome.Reason = api.StateUnknown, "the cluster has passed it, and its outcome was lost"
+	case pair != nil && pair.CutShort(step):
+		outcome.State, outcome.Reason, outcome.Time = api.StateReplaced, "it ran, and was replaced before its probation had ended", new(api.Unix(step.Outcome.Time))
 	case step.Settled():
 		outcome.State, outcome.Reason, outcome.Time = step.Outcome.State.String(), step.Outcome.Note, new(api.Unix(step.Outcome.Time))
 	case pair == nil || step.Generation < pair.Since:

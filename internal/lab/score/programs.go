@@ -261,13 +261,25 @@ func (p Programs) forgotten(o Outcome) bool {
 // judgedAgain reports whether a site's only controller lost a success before the ground had heard of
 // it, and then failed the upgrade for the trial of an agent that was out of reach the first time.
 func (p Programs) judgedAgain(o Outcome) bool {
-	failed := slices.ContainsFunc(p.Outcomes, func(later Outcome) bool {
-		return later.Site == o.Site && later.Generation == o.Generation && later.Failed && later.At > o.At &&
-			p.tried(o.Site, later.At, func(t Trial) bool { return t.Generation == o.Generation && t.Failed && t.Node.Role == scenario.Machine })
+	controller := scenario.Target{Role: scenario.Controller, Site: o.Site}
+	proof := slices.IndexFunc(p.Trials, func(t Trial) bool { return t.Node == controller && t.Generation == o.Generation && t.Proved })
+	failure := slices.IndexFunc(p.Outcomes, func(later Outcome) bool {
+		return later.Site == o.Site && later.Generation == o.Generation && later.Failed && later.At > o.At
 	})
-	return failed && slices.ContainsFunc(p.Faults, func(f scenario.Fault) bool {
-		return f.Target == scenario.Target{Role: scenario.Controller, Site: o.Site} && losesDisk(f) && f.At < min(o.At, p.AloneUntil[o.Site]) &&
-			p.tried(o.Site, f.At, func(t Trial) bool { return t.Generation == o.Generation && t.Proved })
+	if o.Failed || proof < 0 || failure < 0 {
+		return false
+	}
+	proved := p.Trials[proof].To
+	lostUnheard := func(f scenario.Fault) bool {
+		return f.Target == controller && losesDisk(f) && proved <= f.At && f.At < min(o.At, p.AloneUntil[o.Site])
+	}
+	wasAway := func(agent scenario.Target) bool {
+		return slices.ContainsFunc(p.Faults, func(f scenario.Fault) bool {
+			return f.Target == agent && !slices.Contains(p.Restarts, f) && f.At < o.At && f.At+f.For >= proved
+		})
+	}
+	return slices.ContainsFunc(p.Faults, lostUnheard) && p.tried(o.Site, p.Outcomes[failure].At, func(t Trial) bool {
+		return t.Generation == o.Generation && t.Failed && t.Node.Role == scenario.Machine && t.To > proved && wasAway(t.Node)
 	})
 }
 

@@ -90,6 +90,9 @@ func TestASiteGoesBackFromAnUpgradeThatRanOnlyIfNobodyKnewOfThat(t *testing.T) {
 		"the site had grown":   func(p *score.Programs) { p.AloneUntil = nil },
 		"no trial failed":      func(p *score.Programs) { p.Trials = p.Trials[:1] },
 		"no failure was shown": func(p *score.Programs) { p.Outcomes = p.Outcomes[:1] },
+		"the agent was there":  func(p *score.Programs) { p.Faults = p.Faults[:1] },
+		"it was back in time":  func(p *score.Programs) { p.Faults[1].For = time.Minute },
+		"it had failed before": func(p *score.Programs) { p.Trials[1].To = time.Minute },
 		"it did not go back":   func(p *score.Programs) { p.Running[0].Version = 1 },
 	} {
 		p := score.Programs{
@@ -99,7 +102,7 @@ func TestASiteGoesBackFromAnUpgradeThatRanOnlyIfNobodyKnewOfThat(t *testing.T) {
 				{Node: controller, To: time.Hour, Generation: 1, Version: 1, Proved: true},
 				{Node: agent, To: 2 * time.Hour, Generation: 1, Version: 1, Failed: true},
 			},
-			Faults:   []scenario.Fault{{At: 3 * time.Hour, Kind: scenario.Wipe, Target: controller}},
+			Faults:   []scenario.Fault{{At: 3 * time.Hour, Kind: scenario.Wipe, Target: controller}, {At: time.Minute, Kind: scenario.PowerOff, Target: agent, For: time.Hour}},
 			Outcomes: []score.Outcome{{Site: "c", At: 4 * time.Hour, Generation: 1}, {Site: "c", At: 6 * time.Hour, Generation: 1, Failed: true}},
 			Running:  []score.Running{{Node: controller}},
 		}

@@ -130,7 +130,7 @@ func (p *placement) checkOutcomes() {
 		case outcome.State == api.StateRemoved && !in.mayRemove(), outcome.State == api.StateRunning && in.Verb == Remove:
 			p.broke(score.Honest, p.log.Now, "history says that the %s of generation %d is %s", in.Verb, in.Generation, outcome.State)
 		case in.origin == nil:
-		case outcome.State == api.StateRunning && in.Verb == Deploy && !p.mayBeGood(in.Version, p.log.Now):
+		case (outcome.State == api.StateRunning || outcome.State == api.StateReplaced) && in.Verb == Deploy && !p.mayBeGood(in.Version, p.log.Now):
 			p.broke(score.Honest, p.log.Now, "history says that generation %d is running, which never worked", in.Generation)
 		case outcome.State == api.StateFailed && !p.mayFail(in) && !p.mayFollow(in):
 			p.broke(score.Honest, p.log.Now, "generation %d failed with no cause: %s", in.Generation, outcome.Reason)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/api"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
 	"lodestar/internal/protocol/message"
@@ -26,6 +27,12 @@ func (p *placement) checkProbation() {
 		if passed != Never && !p.servedProbation(in, passed) {
 			p.broke(score.Honest, passed, "generation %d passed before it had run for %v", in.Generation, in.settings.Probation)
 		}
+		switch state := p.outcome(in.Generation).State; {
+		case state == api.StateRunning && p.groundShowsAfter(in) && !p.servedProbation(in, p.log.Now):
+			p.broke(score.Honest, p.log.Now, "history says that generation %d is running, which was replaced on probation", in.Generation)
+		case state == api.StateReplaced && passed != Never && !p.mayHaveForgotten(passed-lookEvery, p.log.Now) && p.log.Restored < passed:
+			p.broke(score.Honest, p.log.Now, "history says that generation %d was replaced on probation, which it had passed", in.Generation)
+		}
 		if failed := shown(func(s message.AppStatus) bool { return s.Cause == message.OnProbation }); failed != Never && !p.wentWrong(in, failed) {
 			p.broke(score.Available, failed, "generation %d failed on probation through no fault of its own", in.Generation)
 		}
@@ -37,6 +44,13 @@ func (p *placement) checkProbation() {
 			}
 		}
 	}
+}
+
+// groundShowsAfter reports whether the ground's history has a later generation as having run.
+func (p *placement) groundShowsAfter(in *intent) bool {
+	return slices.ContainsFunc(p.intents, func(later *intent) bool {
+		return later.Generation > in.Generation && p.outcome(later.Generation).State == api.StateRunning
+	})
 }
 
 // servedProbation reports whether a deploy's version had a healthy instance for its whole probation, all told, by some time.

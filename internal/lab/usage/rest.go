@@ -160,22 +160,6 @@ func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status
 // farOff is later than any run lasts.
 const farOff = 500 * time.Hour
 
-// succeededOnCanaries reports whether a generation is the app's newest anywhere, and has settled well on every earlier wave.
-func (p *placement) succeededOnCanaries(in *intent) bool {
-	overtaken := slices.ContainsFunc(p.log.Given, func(g *Given) bool { return g.App == p.app && g.Generation > in.Generation })
-	return !overtaken && !slices.ContainsFunc(in.Canaries[:in.wave-1], func(canary string) bool {
-		there := newSite(p.log, canary).apps[p.app]
-		look, _ := there.steadyLook(p.log.Now, p.log.Now)
-		s := look.app(p.app)
-		// It goes by what runs, since the cluster may have chosen that.
-		if last := len(there.processes) - 1; last >= 0 && there.settingsOf(there.processes[last]).Program == Leaks {
-			return true
-		}
-		works := in.origin == nil || in.origin.settings.works() && (in.Needed == 0 || s.Probation.Waits == "")
-		return s.Generation != in.Generation || s.State != message.Running && s.State != message.Removed || s.Healthy < s.Replicas || !works
-	})
-}
-
 // mayStick reports whether some generation so far asks for what no machine may be able to give.
 func (p *placement) mayStick(look Look, status message.AppStatus) bool {
 	current := p.intent(status.Generation)

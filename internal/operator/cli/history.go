@@ -60,7 +60,7 @@ func printHistory(w io.Writer, history []api.Generation) {
 func outcomesText(outcomes []api.Outcome) string {
 	const mostNamed = 4
 	var groups []string
-	for _, state := range []string{api.StateFailed, api.StateUnknown, api.StatePending, api.StateRollingOut, api.StateRunning, api.StateRemoved, api.StateSuperseded} {
+	for _, state := range []string{api.StateFailed, api.StateUnknown, api.StatePending, api.StateRollingOut, api.StateRunning, api.StateRemoved, api.StateReplaced, api.StateSuperseded} {
 		var names []string
 		for _, outcome := range outcomes {
 			if outcome.State == state {

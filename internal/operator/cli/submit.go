@@ -37,7 +37,7 @@ func (o *submitOptions) bind(command *cobra.Command, action api.Action) {
 	flags.StringVarP(&o.submission.Message, "message", "m", "", "a note for the history")
 	// Lets a fix pass a required generation that is stuck. Off because later releases may need what that one does;
 	// use it when this one does not. Its gain was not measured; see journal/intents.md.
-	flags.BoolVar(&o.submission.Abandon, "abandon", false, "waive required generations that have not begun, and give up a hook or a removal that is stuck in Kubernetes")
+	flags.BoolVar(&o.submission.Abandon, "abandon", false, "waive required generations that have not begun and what an earlier change still needs, and give up a hook or a removal that is stuck in Kubernetes")
 	// Shows the bytes and arrival times before any window is spent. Off because the command is there to save; use
 	// it before a large release. Its gain was not measured; see journal/forecasts.md.
 	flags.BoolVar(&o.dryRun, "dry-run", false, "show the forecast and save nothing")

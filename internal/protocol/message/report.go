@@ -280,6 +280,8 @@ type Outcome struct {
 	Intent digest.Short `cbor:"5,keyasint,omitempty"`
 	// Cause is set if it failed. Decisions go by this, and never by the words of Note.
 	Cause Cause `cbor:"190,keyasint,omitempty"`
+	// OnProbation marks one that is Running, and has yet to pass. When it does, the outcome is told again without this.
+	OnProbation bool `cbor:"410,keyasint,omitempty"`
 }
 
 func name[T ~uint8](value T, names ...string) string {

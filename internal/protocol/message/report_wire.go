@@ -36,6 +36,8 @@ type wireReport struct {
 	Causes map[int]Cause `cbor:"190,keyasint,omitempty"`
 
 	Probation map[int]Probation `cbor:"300,keyasint,omitempty"`
+	// OnProbation is by place in Report.outcomes.
+	OnProbation Bitmap `cbor:"410,keyasint,omitempty"`
 }
 
 type rollout struct {
@@ -106,10 +108,16 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 			causes[i] = *cause
 		}
 	}
+	var onProbation Bitmap
+	for i, outcome := range r.outcomes() {
+		if outcome.OnProbation {
+			onProbation.Add(i)
+		}
+	}
 	return wire.Encode(wireReport{
 		reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs, Forgotten: forgotten, Reverting: reverting, Restarting: restarting, Unproven: unproven,
-		Probation: probation,
-		Causes:    causes, Good: good, LastDown: lastDown, Flapping: flapping, Purged: purged,
+		Probation: probation, OnProbation: onProbation,
+		Causes: causes, Good: good, LastDown: lastDown, Flapping: flapping, Purged: purged,
 		Outages: outages, Exits: exits,
 	}), nil
 }
@@ -136,7 +144,20 @@ func (r *Report) UnmarshalCBOR(data []byte) error {
 	for i, cause := range r.causes() {
 		*cause = read.Causes[i]
 	}
+	for i, outcome := range r.outcomes() {
+		outcome.OnProbation = read.OnProbation.Has(i)
+	}
 	return nil
+}
+
+// outcomes lists those of all apps.
+func (r Report) outcomes() (outcomes []*Outcome) {
+	for i := range r.Apps {
+		for j := range r.Apps[i].Outcomes {
+			outcomes = append(outcomes, &r.Apps[i].Outcomes[j])
+		}
+	}
+	return outcomes
 }
 
 // causes lists that of each app, followed by those of its outcomes.

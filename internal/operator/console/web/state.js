@@ -14,6 +14,7 @@ export const states = {
   'running': {sign: '✓', word: 'Running'},
   'removed': {sign: '–', word: 'Removed'},
   'unknown': {sign: '?', word: 'Outcome lost'},
+  'replaced': {sign: '›', word: 'Replaced on probation'},
   'superseded': {sign: '»', word: 'Superseded'},
 };
 
