@@ -304,8 +304,3 @@ func (n *Node) Behind() (lags []Lag) {
 	}
 	return lags
 }
-
-// Acquainted reports, at the ground, whether two clusters have each other's keys.
-func (n *Node) Acquainted(a, b contact.Node) bool {
-	return n.fleet.Shares.Knows(a, b) && n.fleet.Shares.Knows(b, a)
-}

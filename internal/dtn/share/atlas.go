@@ -242,12 +242,6 @@ func (a *Atlas) Share(node contact.Node) (message.Charter, *contact.Plan) {
 	return share, plan
 }
 
-// Knows reports whether a site's share has another's keys.
-func (a *Atlas) Knows(node, other contact.Node) bool {
-	s := a.cut(node)
-	return s == nil || has(s.known, other)
-}
-
 // Routes reports whether a site's share has links of another.
 func (a *Atlas) Routes(node, other contact.Node) bool {
 	s := a.cut(node)
