@@ -6,10 +6,12 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"lodestar/internal/platform/lan"
@@ -103,7 +105,9 @@ const (
 // Read reads and checks a node.yaml.
 func Read(path string) (Node, error) {
 	node := Node{Data: "data"}
-	if _, err := yamlfile.Read(path, &node); err != nil {
+	if _, err := yamlfile.Read(path, &node); errors.Is(err, syscall.EISDIR) {
+		return node, fmt.Errorf("%w; did you mean %s?", err, filepath.Join(path, FileName))
+	} else if err != nil {
 		return node, err
 	}
 	dir, err := filepath.Abs(filepath.Dir(path))

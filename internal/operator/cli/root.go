@@ -47,7 +47,11 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	began := false
 	prepare(root, &began)
 	strictHelp(root)
+	root.SetFlagErrorFunc(suggestFlag)
 	command, err := root.ExecuteContextC(ctx)
+	if refused := err != nil && command == root; refused && len(args) > 0 && !strings.HasPrefix(args[0], "-") {
+		err = suggestCommand(root, args[0], err)
+	}
 	if err == nil {
 		began, err = true, out.lost()
 	}

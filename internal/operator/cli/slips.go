@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"lodestar/api"
 	"lodestar/internal/platform/exit"
@@ -100,12 +102,63 @@ func suggestCluster(ctx context.Context, client *api.Client, err error) error {
 	return err
 }
 
+// otherToolsWords gives our command for what kubectl, Helm or Docker call it.
+var otherToolsWords = map[string]string{
+	"delete": "remove", "uninstall": "remove", "rm": "remove",
+	"install": "deploy", "upgrade": "deploy",
+	"list": "apps", "ls": "apps",
+	"describe": "explain", "undo": "rollback",
+}
+
+// suggestCommand adds to cobra's refusal of a first word, which knows only spelling. It finds
+// `rollout pause` for `pause`, and `remove` for `delete`.
+func suggestCommand(root *cobra.Command, word string, refusal error) error {
+	meant := pathsNamed(root, word)
+	if ours := otherToolsWords[word]; ours != "" {
+		meant = []string{root.Name() + " " + ours}
+	}
+	if len(meant) == 0 {
+		return refusal
+	}
+	return fmt.Errorf("unknown command %q for %q; did you mean `%s`?", word, root.Name(), strings.Join(meant, "` or `"))
+}
+
 func unknownCommand(parent *cobra.Command, word string) error {
+	unknown := exit.BadInput.Errorf("unknown command %q for %q", word, parent.CommandPath())
 	parent.SuggestionsMinimumDistance = 2
 	if near := parent.SuggestionsFor(word); len(near) > 0 {
-		return exit.BadInput.Errorf("unknown command %q for %q; did you mean %q?", word, parent.CommandPath(), near[0])
+		return fmt.Errorf("%w; did you mean %q?", unknown, near[0])
 	}
-	return exit.BadInput.Errorf("unknown command %q for %q", word, parent.CommandPath())
+	return unknown
+}
+
+// pathsNamed lists the commands with a name, at any depth below parent.
+func pathsNamed(parent *cobra.Command, name string) (paths []string) {
+	for _, child := range parent.Commands() {
+		if child.Name() == name && !child.Hidden {
+			paths = append(paths, child.CommandPath())
+		}
+		paths = append(paths, pathsNamed(child, name)...)
+	}
+	return paths
+}
+
+// suggestFlag adds the nearest of a command's flags to the refusal of an unknown one.
+func suggestFlag(cmd *cobra.Command, err error) error {
+	unknown, ok := errors.AsType[*pflag.NotExistError](err)
+	if !ok || unknown.GetSpecifiedShortnames() != "" {
+		return err
+	}
+	var names []string
+	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+		if !flag.Hidden {
+			names = append(names, flag.Name)
+		}
+	})
+	if nearest, ok := yamlfile.Nearest(unknown.GetSpecifiedName(), names); ok {
+		return fmt.Errorf("%w; did you mean --%s?", err, nearest)
+	}
+	return err
 }
 
 // strictHelp makes `help nosuch` fail. By itself, cobra prints some other help and exits with 0.

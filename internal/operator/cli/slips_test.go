@@ -40,22 +40,28 @@ func logInTo(t *testing.T, server *httptest.Server) {
 
 func TestASlipIsAnsweredWithWhatWasMeant(t *testing.T) {
 	logInTo(t, httptest.NewTLSServer(http.NotFoundHandler()))
-	file := filepath.Join(t.TempDir(), "fleet.yaml")
+	dir := t.TempDir()
+	file := filepath.Join(dir, "fleet.yaml")
 	if err := os.WriteFile(file, nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
 	for line, want := range map[string]string{
-		"deploy app.yaml":     "`lodestar deploy -f app.yaml`",
-		"deploy nav":          `it does not take "nav"`,
-		"ground node.yaml":    "`lodestar ground --config node.yaml`",
-		"rollback nav 1":      "`lodestar rollback nav --to 1`",
-		"wait nav 7":          "`lodestar wait nav --generation 7`",
-		"logs nav mars":       "`lodestar logs nav --cluster mars`",
-		"machines":            "`lodestar machines CLUSTER`",
-		"fleet apply " + file: "`lodestar init -f " + file,
-		"rollout paus nav":    `did you mean "pause"?`,
-		"help nosuch":         `unknown command "nosuch"`,
-		"help rollout nosuch": `unknown command "nosuch"`,
+		"deploy app.yaml":                    "`lodestar deploy -f app.yaml`",
+		"deploy nav":                         `it does not take "nav"`,
+		"ground node.yaml":                   "`lodestar ground --config node.yaml`",
+		"rollback nav 1":                     "`lodestar rollback nav --to 1`",
+		"wait nav 7":                         "`lodestar wait nav --generation 7`",
+		"logs nav mars":                      "`lodestar logs nav --cluster mars`",
+		"machines":                           "`lodestar machines CLUSTER`",
+		"fleet apply " + file:                "`lodestar init -f " + file,
+		"rollout paus nav":                   `did you mean "pause"?`,
+		"pause nav --cluster mars":           "`lodestar rollout pause`",
+		"promote nav":                        "`lodestar queue promote` or `lodestar rollout promote`",
+		"delete nav":                         "mean `lodestar remove`?",
+		"status --clusters mars":             "did you mean --cluster?",
+		"restore ground.bak --config " + dir: filepath.Join(dir, "node.yaml"),
+		"help nosuch":                        `unknown command "nosuch"`,
+		"help rollout nosuch":                `unknown command "nosuch"`,
 	} {
 		if _, said, code := typed(t, line); code != exit.BadInput || !strings.Contains(said, want) {
 			t.Errorf("%s: exit %d, with %s", line, code, said)
