@@ -169,6 +169,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 
 ## Bugs
 - [Every bug, by subject](bugs/README.md)
+- [Single fixes, a line for each](single-fixes.md)
 - [Closing bugs at their roots](roots.md)
 - [Attempts to break the fixes](breaking-the-fixes.md)
 - [What the testers found](testers.md)

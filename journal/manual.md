@@ -35,11 +35,11 @@ The limit of 20,000 words had made sentences lose their nouns, and dropping the 
 
 - **A rule with exceptions became a table.** Writing out the one for a rollout that gives way, against `Controller.yields`, found two mistakes in the prose: a stall is 15 minutes *more than* `minHealthy`, and a required generation that is reverting does give way.
 - **The limits of the promises** each begin with what may happen, and are grouped by the fault that it takes. None was dropped or softened.
-- **The changelog** is grouped by who is affected. Its section for 3.0 went from 4,000 words to 2,700. Every breaking change stayed, and three that stood under Added joined them. Single fixes were merged into families, so some small ones are now only in the history.
+- **The changelog** is grouped by who is affected. Its section for 3.0 went from 4,000 words to 2,700. Every breaking change stayed, and three that stood under Added joined them. The fixes of both releases were merged into families, and [their own lines](single-fixes.md) moved here.
 
 The map of the code lacked about a third of the packages. Tests in `rules` now keep it, the links and the journal's indexes whole. Generating the map from package comments was considered, but `go list` already gives that, and a map is of use for its grouping.
 
-`duplicates` lists 996 pairs, nearly all imports, struct fields and tests' set-up. Without those there are 89 of five lines or more, and five that match to the letter. The longest is opening a file and asking its size.
+`duplicates` lists 996 pairs, nearly all imports, struct fields and tests' set-up. Without those there are 89 of five lines or more, and five that match to the letter. Three of those open a file and ask its size. One, a look-up of a key, was merged. `deadcode` found only what tests or the API's users call, but it takes exported methods for live. Counting names found two of those that nothing called.
 
 ## Why the block of `lab.md` ran out of time
 The test's `lodestar` is the test binary, so the simulator ran under the race detector. Processor seconds, one run each, on a busy machine:

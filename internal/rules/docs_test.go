@@ -14,7 +14,7 @@ var (
 	repository = os.DirFS("../..")
 
 	fencedBlock = regexp.MustCompile("(?ms)^ *```.*?^ *```")
-	localLink   = regexp.MustCompile(`\]\(([^):\s]+)\)`)
+	localLink   = regexp.MustCompile(`\]\(([^):]+)\)`)
 	heading     = regexp.MustCompile(`(?m)^#+ (.*)`)
 	punctuation = regexp.MustCompile(`[^\w -]`)
 )
