@@ -60,4 +60,4 @@ The first guess was one hot spot. The profile is flat: links 25%, the checks of 
 | Build a plain program for this page | It removes the factor of eight, but with a cold cache compiles everything again, beside tests with real deadlines |
 | Keep the sweep away from any real deadline | Chosen |
 
-The page now shows a sweep of the size that people use, untested. `TestDrawnSeedsKeepThePromises` already played seeds 1 to 8 under the race detector, and `TestASweepCountsItsSeedsAndTheirFaults` checks the command and what it prints. Neither has a deadline. The page's last block still plays one seed twice, so its cost too follows the generator.
+The page now shows a sweep of the size that people use, untested. `TestDrawnSeedsKeepThePromises` already played seeds 1 to 8 under the race detector, and `TestASweepCountsItsSeedsAndTheirFaults` checks the command and what it prints. Neither has a deadline. The page's last block still plays one seed twice, so its cost too follows the generator. The whole page now takes 26 s under the race detector.
