@@ -80,3 +80,50 @@ No clock lowers a floor. The price is that after a declaration, an app with a st
 ## Cost
 
 One more record of the keepers, and one log entry, when a replica first starts at a home. Nothing is added to a report unless something is lost or in doubt.
+
+## Seven more, and what they had in common
+
+Five came from fresh seeds and a fault run, and the rest from reading. In nearly all, somebody still knew the fact that was needed, and nobody asked.
+
+| Found by | What went wrong | Who knew | Rule now |
+|---|---|---|---|
+| Fault run 566263 | A replica started on a disk that had been put back by 70 s, with no word | The keepers could have | They record each replica's mileage |
+| Seed 9500827 | A wiped controller restarted an app, twice | The instance | One that a later request restarted passes for any earlier request |
+| Seed 9500509 | An instance that had been replaced served on below a floor | The ground's last good generation | It is stopped |
+| Seed 9400421 | An upgrade was shown `running`, and then `failed` | The very machine that failed it | A success is not judged again |
+| Seed 11000945 | `data-lost` ended within 40 s, under a clock four months ahead | Any timer | The day is counted in running time |
+| Reading | A stopped replica's older data was called absent, and was used without a word at the next scale-up | The search for homes, until it ended | `Homes.Left` keeps the doubt |
+| Seed 9500655 | An app stayed down below a withdrawn removal that was staged | Nobody | See below |
+
+### Mileage
+
+The fault run's rule said that the start "found none". It had found the first generation's file, so the image was from just after the first start, and the tags agreed with everything that the keepers knew. The simulator's checker had an excuse for just this: "an old disk looks like any restart". That holds only if nobody else counts.
+
+| Option | Result |
+|---|---|
+| Compare the generation that the machine last ran | Needs no new tag, but misses a database that runs for months with no deploy |
+| Count every start | A crash loop would write to five keepers at each exit |
+| Count an agent's first start of a version, and each hour of running | Chosen. 20 crashes cost no record, and a replica costs 24 a day |
+
+The agent reports a count only once that is synced, or a power cut would look like an old disk. Its low bits come from the agent's incarnation, since a disk that is one behind reaches the same count again if it starts before a leader has looked. The replica starts and the ground is told: whoever puts an image back has nothing newer to offer, so waiting gains nothing.
+
+### A forgotten restart
+
+The last request to restart is part of a version's ID. I first meant to learn it back from the machines. But a machine that returns late would then restart all the others, which is the old bug 7. The agent now relabels its instance, so no order of arrivals matters.
+
+### A forgotten success
+
+The ground had answered the request for an epoch just before the report of the success arrived. My first fix put the late news in the receipt. The seed still failed: the intent was in the site's custody and the release on its disk, so the generation began again 7 s after the declaration, a round trip before any receipt. But a machine that has the release also has the leader's mark of how it settled. Both are kept, since each covers the other's gap. Where every disk is lost, the release must come again, and follows the same report as the receipt. The same race failed any app with a hook, as `unknown`. The checker's excuse `judgedAgain` is gone.
+
+### Stopping below a floor
+
+An instance that was to be replaced had been left running, since nothing could start in its place. That kept code serving which an operator might have rolled back, and which would not have been restarted after a crash. It is stopped now, at the price of one more instance down until the floor's generation begins.
+
+### Lowering the floor, which was not done
+
+| Idea | Why not |
+|---|---|
+| Pass over a staged removal that was withdrawn before its time | A fast clock may have carried it out, so Ordered would rest on a clock |
+| Pass over a generation whose pause the cluster has confirmed | After a lost log, a relay can replay the posting from before the pause |
+| Fail the withdrawn removal, and run the last good release under its number | The ground takes any settled purge for done, and would tell the next epoch to delete the data |
+| Give the wait the reason `ForTimeAfterLoss`, which the checker accepts | It changes nothing for the app, and a restored ground learns from `ForResume` that a purge was withdrawn |

@@ -123,6 +123,8 @@ type Controller struct {
 	successes map[contact.Node][]message.Ticket
 	// forgotten is from the last receipt of this tenure.
 	forgotten []uint64
+	// succeeded is the last receipt's too.
+	succeeded map[string]uint64
 	// seq numbers greetings and orders.
 	seq uint64
 

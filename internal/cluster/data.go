@@ -57,6 +57,9 @@ func (c *Controller) trackHomes(a *tracked) bool {
 		c.recordHomes(a, view.Moved(followed))
 	} else if written, changed := view.Written(); changed {
 		c.recordHomes(a, written)
+	} else if used, losses, changed := view.Mileage(); changed {
+		c.recordLosses(losses)
+		c.recordHomes(a, used)
 	} else {
 		c.recordLosses(view.Losses())
 		for _, machine := range view.Outdated() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/agent"
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/protocol/message"
 )
 
@@ -136,13 +137,13 @@ func TestAReplicaWhoseDirectoryWasEmptiedStartsAndTheGroundIsToldForADay(t *test
 	s.install(stateful(1, 1))
 	s.machines[0].data[web] = false
 	s.machines[0].crashAll()
-	s.Run(3 * showLossesFor)
+	s.Run(3 * known.ShowLossesFor)
 	equal(t, "the replicas", s.replicas(), "0=0 ")
 	contains(t, s.losses(), "replica 0 found its data directory on machine 0 empty")
 	s.tell(message.KindReceipt, message.Receipt{Epoch: 1, Losses: message.SumOf(s.report.Losses)})
-	s.Run(showLossesFor / 2)
+	s.Run(known.ShowLossesFor / 2)
 	equal(t, "the losses after half a day", len(s.report.Losses), 1)
-	s.Run(showLossesFor)
+	s.Run(known.ShowLossesFor)
 	equal(t, "the losses after more", s.losses(), "")
 }
 

@@ -4,19 +4,34 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
 )
 
-// hearOfForgotten takes a receipt's list of the generations whose releases will not come.
-// A new leader is sent it again, with its own term.
+// hearOfForgotten takes a receipt's word on the generations whose releases will not come, and on those
+// that have succeeded before. A new leader is sent it again, with its own term.
 func (c *Controller) hearOfForgotten(receipt message.Receipt) {
 	if receipt.Epoch != c.office.Fence.Epoch {
 		return
 	}
-	if c.forgotten = receipt.Forgotten; len(c.forgotten) > 0 {
+	if c.forgotten, c.succeeded = receipt.Forgotten, receipt.Succeeded; len(c.forgotten)+len(c.succeeded) > 0 {
 		c.touchAll()
 	}
+}
+
+// succeededBefore reports whether the generation that is rolling out has succeeded here once, before the cluster lost
+// its record. It is not judged again: with no loss, an instance that failed now would leave it running, and degraded.
+// One that had failed does not come here, since advance fails it as it begins.
+func (c *Controller) succeededBefore(a *tracked) bool {
+	r := a.Record
+	marked := func(state message.State) bool {
+		return slices.ContainsFunc(c.present(a), func(s *place.Slot) bool {
+			return s.Settled.Generation == r.Generation && s.Settled.Intent == r.Intent && s.Settled.State == state
+		})
+	}
+	groundSaysSo := r.Generation <= r.Floor.Settled || r.Generation == c.succeeded[r.App]
+	return groundSaysSo || marked(message.Running) && !marked(message.Failed)
 }
 
 // failForgotten fails a generation whose release neither the ground nor the site has.

@@ -33,6 +33,11 @@ func (r *fakeRuntime) Contents(app string) agent.Contents {
 	return agent.Contents{Folders: folders}
 }
 
+func (r *fakeRuntime) Store(name string, value uint64, done func(bool)) {
+	r.Set(name, value)
+	r.Process().Post(func() { done(true) })
+}
+
 func (r *fakeRuntime) SetAside(app string, done func(error)) {
 	if r.undeletable {
 		r.Process().Post(func() { done(errors.New("device or resource busy")) })

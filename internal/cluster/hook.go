@@ -18,7 +18,7 @@ func (c *Controller) claimHook(a *tracked, s *place.Slot) {
 	r := a.Record
 	if a.Known.Floor.Bars(r.Generation) {
 		c.change(a, func(r *app.Record) {
-			if r.Generation <= r.Floor.Settled {
+			if c.succeededBefore(a) {
 				r.Phase = app.Rolling
 			} else {
 				r.LoseHook("the cluster lost its record of it", c.now())

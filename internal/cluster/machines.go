@@ -234,7 +234,7 @@ func (c *Controller) order(a *tracked, s *place.Slot, o order.Order) {
 	c.seq++
 	o.App, o.Seq = a.Name, c.seq
 	if o.Run != nil || o.Stop {
-		o.Generation = max(a.Record.Generation, o.PurgedBy) // the record may have been lost with a purge
+		o.Generation = max(a.Record.Generation, a.Record.Proven, o.PurgedBy) // the record may have been lost
 	}
 	if s.ChangedBy(o) {
 		c.touchUsers(a)

@@ -48,6 +48,8 @@ type reporter struct {
 	overrideHeard int64
 	// losses is the sum of those last seen.
 	losses digest.Short
+	// aging is set while ageLosses has a timer.
+	aging bool
 	// level is the last report's.
 	level level.Level
 }
@@ -110,14 +112,28 @@ func (r *reporter) review() {
 	}
 }
 
-// showLossesFor is how long the alert of a loss lasts, from when the ground has heard of it.
-const showLossesFor = 24 * time.Hour
+// ageLossesEvery is how often the keepers record for how long a loss has been shown, since a site may restart many times a day.
+const ageLossesEvery = 10 * time.Minute
 
-// confirmLosses has the keepers record the time, since a site may restart more often than showLossesFor.
 func (r *reporter) confirmLosses(heard digest.Short) {
 	if losses := r.c.keeper.Site().Losses; message.SumOf(losses.Untold()) == heard {
-		r.c.reviseLosses(losses.HeardAt(r.c.now()))
+		r.c.reviseLosses(losses.Heard())
 	}
+}
+
+// ageLosses goes on for as long as this controller leads, and the ground shows some loss.
+func (r *reporter) ageLosses() {
+	c := r.c
+	if losses := c.keeper.Site().Losses; r.aging || slices.Equal(losses, losses.Aged(ageLossesEvery)) {
+		return
+	}
+	r.aging = true
+	c.loop.After(ageLossesEvery, func() {
+		if r.aging = false; c.office.Established {
+			c.reviseLosses(c.keeper.Site().Losses.Aged(ageLossesEvery))
+			r.ageLosses()
+		}
+	})
 }
 
 func (r *reporter) post() {
@@ -131,7 +147,7 @@ func (r *reporter) post() {
 	default:
 		// Should the keepers fall silent meanwhile, the report goes without them.
 		r.alarm.Within(lazyDelay)
-		c.reviseLosses(c.keeper.Site().Losses.ToldBy(c.now(), showLossesFor))
+		r.ageLosses()
 		c.office.Mark(r.postReport)
 	}
 }
@@ -297,17 +313,4 @@ func (c *Controller) remembers() bool {
 	return c.office.Established && !c.keeper.Site().Doubt.Open() && !slices.ContainsFunc(c.sorted, func(a *tracked) bool {
 		return c.keeper.App(a.Name).Floor.Bars(1) || a.Record.Floor.Generation > 0 || a.Record.Generation > 0 && !a.Record.Recorded
 	})
-}
-
-// withFloor says so if an app's instances may not start, since a newer generation may have run and been forgotten.
-func withFloor(status message.AppStatus, r *app.Record) message.AppStatus {
-	heldBack := func(w message.Waiting) bool { return w.Reason == message.ForResume || w.Reason == message.ForNeed }
-	// With every disk lost the record has no target. The floor may not show that the app had run either,
-	// since the report which said so can reach the ground after the request for an epoch.
-	mayHaveRun := r.Target() != nil || r.Generation == 0 && slices.ContainsFunc(status.Waiting, heldBack)
-	if lacking := status.Healthy < status.Replicas || status.Replicas == 0; r.Behind() && lacking && mayHaveRun {
-		status.Note, status.Stuck = fmt.Sprintf("nothing starts until generation %d or a newer one begins, since the cluster lost its record of whether "+
-			"that ran; if it waits for something, cancel it or deploy again", r.Floor.Generation), true
-	}
-	return status
 }

@@ -171,32 +171,6 @@ func (c *Controller) catchUp(a *tracked, slots []*place.Slot) {
 	}
 }
 
-// onlyRemoves reports whether a removal is under way, and no machine has anything newer. It may then
-// end although the ground's floor is above it, since what is there may wait for long.
-func onlyRemoves(r *app.Record, slots []*place.Slot) bool {
-	return r.Phase == app.Removing && !slices.ContainsFunc(slots, func(s *place.Slot) bool { return s.Generation > r.Generation })
-}
-
-// stopLeftovers carries out the stops that a settled generation still owes to machines that were out of
-// reach, though the ground's floor is above it. A stop cannot break the order, and what is at the floor may
-// wait for long. An instance that is to be replaced runs on, since nothing could start in its place. So does
-// one in Kubernetes, whose objects a forgotten generation may have taken over.
-func (c *Controller) stopLeftovers(a *tracked, slots []*place.Slot) {
-	r := a.Record
-	if r.Phase == app.Unborn || r.Phase.InProgress() {
-		return
-	}
-	plan := c.plan(a)
-	c.move(a, slices.DeleteFunc(place.Moves(slots, plan.Places, plan.Budget), func(m place.Move) bool {
-		return m.Action != place.Stop || !leftOver(r, a.Slots[m.Machine])
-	}))
-}
-
-// leftOver reports whether a slot runs, on its own machine, a version that the record's generation has ended.
-func leftOver(r *app.Record, s *place.Slot) bool {
-	return s.Generation <= r.Generation && s.Version != app.IDOf(r.Target()) && !s.Watched
-}
-
 // finish settles a generation whose instances have reached its target.
 func (c *Controller) finish(a *tracked) {
 	target := a.Record.Target()

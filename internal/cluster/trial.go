@@ -40,7 +40,9 @@ func (c *Controller) judge(a *tracked, slots []*place.Slot) bool {
 	// The crew's hold must not keep a broken instance in a good one's place.
 	if s := a.displacedProof(slots); s != nil {
 		c.change(a, func(r *app.Record) { r.Good, r.Proven = s.Detail, s.OrderedBy })
-	} else if machine, failure := a.brokenInstance(slots); failure != nil {
+	} else if machine, failure := a.brokenInstance(slots); failure != nil && c.succeededBefore(a) {
+		c.finish(a)
+	} else if failure != nil {
 		c.change(a, func(r *app.Record) { c.fail(r, message.InRollout, "the instance", machine, failure) })
 	} else if refusal := c.checkSigned(a.Name, a.Record.Version, a.Record.Good); refusal != nil {
 		c.change(a, func(r *app.Record) { r.Fail(message.Untried, refusal.Error(), c.now()) })

@@ -56,7 +56,9 @@ func (s *slot) inspect(done func()) {
 			if s.DataSince == 0 && found.hasFiles() {
 				s.findsData()
 			}
-			s.weighContents(found, ended)
+			if s.weighContents(found, ended); s.current() {
+				s.noteMileage(s.Version)
+			}
 		}
 		s.data.ended = s.data.ended && !ended
 		s.changed()
@@ -141,7 +143,7 @@ func (s *slot) acceptFolder(name string, found Folder, ended bool) {
 func (s *slot) loadFolders(tags map[string]uint64) {
 	var foreign []string
 	s.data.had, foreign = readFolders(s.app, tags, s.ownerStamp())
-	s.data.doubt = 0
+	s.data.doubt, s.odometer.synced = 0, order.Mileage(tags[mileageTag(s.app)])
 	for _, name := range foreign {
 		s.tagFolder(name, usedFolder{})
 	}

@@ -16,6 +16,8 @@ type DataTags interface {
 	All() (map[string]uint64, error)
 	// Set takes effect before any later write to the data does. 0 deletes the tag.
 	Set(app string, since uint64)
+	// Store is Set for a tag of the form APP@NAME, and says whether that has been synced.
+	Store(name string, value uint64, done func(stored bool))
 	// Contents may be called off the loop.
 	Contents(app string) Contents
 	// SetAside moves the data of an app that has no instance to where only a purge deletes it.
@@ -107,6 +109,7 @@ func (s *slot) purgeIn(runtimes []spec.Runtime) {
 	if len(runtimes) == 0 {
 		s.tagReplica(0)
 		s.forgetFolders()
+		s.forgetMileage()
 		s.data.doubt, s.data.emptied = 0, 0
 		a.config.Tags.Set(s.app, 0)
 		s.purging, s.purgeStuck, s.Purge, s.DataSince, s.edited = false, "", false, 0, true

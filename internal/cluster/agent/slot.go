@@ -103,9 +103,10 @@ type slot struct {
 	purging    bool
 	purgeStuck string
 	// replica is as in order.Slot.
-	replica int
-	aside   *aside
-	data    data
+	replica  int
+	aside    *aside
+	data     data
+	odometer odometer
 	// withdrawing is set during a try, and the rest after a failed one.
 	withdrawing     bool
 	withdrawalStuck string
@@ -199,7 +200,7 @@ func (s *slot) status() order.Slot {
 	}
 	if !s.Purge {
 		status.DataSince, status.Replica, status.Used = s.DataSince, s.replica, s.Used
-		status.Doubt, status.Emptied = s.data.doubt, s.data.emptied
+		status.Doubt, status.Emptied, status.Mileage = s.data.doubt, s.data.emptied, s.odometer.synced
 	}
 	if s.Version != nil {
 		status.Version, status.Flapping = s.Version.ID, s.Relapses.flapping()
@@ -331,6 +332,9 @@ func (s *slot) setVersion(version *order.Version) {
 	if old != nil && version != nil && old.ID == version.ID {
 		return
 	}
+	if in := s.instance; in != nil && in.version.Covers(version) {
+		in.version = version
+	}
 	s.reinstate()
 	s.launch.cancel()
 	s.trial.end()
@@ -449,6 +453,7 @@ func (s *slot) startInstance(generation uint64) {
 func (s *slot) describe(generation uint64, version *order.Version, granted map[string]string) Instance {
 	s.tag(generation)
 	s.claimData(version, granted)
+	s.noteMileage(version)
 	s.Runtime = version.Spec.Runtime
 	env := map[string]string{}
 	maps.Copy(env, version.Spec.Env)
@@ -476,6 +481,9 @@ func (s *slot) follow(runtime Runtime, id string, version *order.Version, grante
 // outranks a disk that has forgotten it.
 func (s *slot) adopt(runtime Runtime, survivor Instance) {
 	version := order.NewVersion(survivor.Release, survivor.Spec, survivor.Restart)
+	if version.Covers(s.Version) && survivor.Generation <= s.Generation && !survivor.Hook {
+		version = s.Version
+	}
 	s.tag(survivor.Generation)
 	s.claimForSurvivor(version, survivor.Env)
 	s.Runtime, s.edited = survivor.Spec.Runtime, true

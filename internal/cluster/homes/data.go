@@ -96,12 +96,30 @@ func (v View) Written() (next known.Homes, changed bool) {
 	for replica, home := range v.homes() {
 		m, had := v.machine(home), v.Value.Homes.HadData(replica, v.Value.Purge)
 		if !had && v.intact(replica) {
-			next.Written[replica], changed = m.DataSince, true
+			next.Written[replica], next.Mileage[replica], changed = m.DataSince, m.Mileage, true
 		} else if usedStateless := m.Ran && v.runsGood(m) && !stateful(v.Good); had && usedStateless && m.Replica == 0 {
 			next.Written[replica], changed = 0, true
 		}
 	}
 	return next, changed
+}
+
+// Mileage returns the homes with each replica's latest mileage, and reports whether that is news. It names those whose disks
+// have gone back to an older copy. They start all the same: whoever put that back has nothing newer.
+func (v View) Mileage() (next known.Homes, losses []message.Loss, changed bool) {
+	next = v.Moved(v.homes())
+	for replica, home := range v.homes() {
+		now, seen := v.machine(home).Mileage, v.Value.Homes.MileageOf(replica, v.Value.Purge)
+		tracked := v.intact(replica) && v.Value.Homes.HadData(replica, v.Value.Purge)
+		if !tracked || now == 0 || now == seen {
+			continue
+		}
+		if next.Mileage[replica], changed = now, true; now.Misses(seen) {
+			text := fmt.Sprintf("the disk of machine %d has gone back to an older copy, so replica %d may lack what it wrote since", home, replica)
+			losses = append(losses, message.Loss{Kind: message.LostData, App: v.App, Text: text, Occasion: uint64(seen)})
+		}
+	}
+	return next, losses, changed
 }
 
 // Outdated lists the machines whose data a replica has left, and has replaced at its home. Unless

@@ -51,7 +51,7 @@ func (v View) Adopt(machine int, chosen *int) (Decision, error) {
 	}
 	next := v.Moved(with(v.homes(), replica, machine))
 	// Until the machine has its new tag, its data then counts as missing, and so is not set aside.
-	next.Written[replica] = v.newest()
+	next.Written[replica], next.Mileage[replica] = v.newest(), 0
 	return Decision{Homes: next, Retag: replica + 1, Since: v.newest()}, nil
 }
 

@@ -34,7 +34,8 @@ func (v View) Vacated() (machines message.Bitmap) {
 // leftBehind reports whether a claimant may have older data than its replica last had, whose home is forgotten.
 func (v View) leftBehind(index int) bool {
 	m := v.Machines[index]
-	return v.Value.HomesForgotten() && v.Value.Floor.Vacated.Has(index) && (!m.Busy || !stateful(m.Detail))
+	vacated := v.Value.HomesForgotten() && v.Value.Floor.Vacated.Has(index) || slices.Contains(v.Value.Homes.Left, index)
+	return vacated && (!m.Busy || !stateful(m.Detail))
 }
 
 // unclaimed reports whether a machine that is no home has data which does not say whose it is, and may be
@@ -68,6 +69,7 @@ func (v View) Recall() (next known.Homes, losses []message.Loss, changed bool) {
 	}
 	homes, allHeard := v.homes(), len(v.silent()) == 0
 	decided := allHeard
+	var left []int
 	for index, m := range v.Machines {
 		replica, known := m.Owner(v.Value.Purge)
 		switch {
@@ -80,6 +82,7 @@ func (v View) Recall() (next known.Homes, losses []message.Loss, changed bool) {
 			decided = false
 		case v.leftBehind(index): // only a replica that Doubts lists may wait, or nobody would be asked
 			decided = decided && replica >= cmp.Or(replicasOf(v.Target), replicasOf(v.Good))
+			left = append(left, index)
 		case allHeard || v.ByHand || m.Busy && stateful(m.Detail):
 			homes = with(homes, replica, index)
 		}
@@ -94,7 +97,7 @@ func (v View) Recall() (next known.Homes, losses []message.Loss, changed bool) {
 		}
 	}
 	if decided && matters {
-		next.Forgotten, next.Sought = 0, 0
+		next.Forgotten, next.Sought, next.Left = 0, 0, left
 		return next, v.lost(next), true
 	}
 	return next, nil, !slices.Equal(homes, v.homes())
@@ -110,21 +113,29 @@ func (v View) neverRan() bool {
 	return v.Good == nil && v.Value.Floor.Settled <= v.Value.Purge && !slices.ContainsFunc(v.Machines, mayHaveRun)
 }
 
-// lost names the replicas that may have run, and of which no machine has any data.
-func (v View) lost(found known.Homes) []message.Loss {
+// lost names the replicas that may have run, and whose latest data no machine is known to have.
+func (v View) lost(found known.Homes) (losses []message.Loss) {
+	tell := func(format string, args ...any) {
+		text := "the cluster has rebuilt its record, and " + fmt.Sprintf(format, args...)
+		losses = append(losses, message.Loss{Kind: message.LostData, App: v.App, Text: text, Occasion: v.Declared})
+	}
+	var doubted, absent []int
+	for _, index := range found.Left {
+		replica, _ := v.Machines[index].Owner(v.Value.Purge)
+		doubted = append(doubted, replica)
+		tell("the only data of stopped replica %d, on machine %d, may be an older copy; if `replicas` is raised, it waits for `data adopt` or `data discard`", replica, index)
+	}
 	count := replicasOf(cmp.Or(v.Good, v.Target))
 	if count > 0 { // one that a lower `replicas` has stopped would later look like one that never ran
 		count = max(count, v.Value.Homes.Sought, v.Value.Floor.Vacated.Homes)
 	}
-	var replicas []int
 	for replica := range count {
-		if found.Of(replica) == known.NoHome {
-			replicas = append(replicas, replica)
+		if found.Of(replica) == known.NoHome && !slices.Contains(doubted, replica) {
+			absent = append(absent, replica)
 		}
 	}
-	if len(replicas) == 0 || v.neverRan() {
-		return nil
+	if len(absent) > 0 && !v.neverRan() {
+		tell("no machine in service has any data of replicas %v, so they start empty", absent)
 	}
-	text := fmt.Sprintf("the cluster has rebuilt its record, and no machine in service has any data of replicas %v, so they start empty", replicas)
-	return []message.Loss{{Kind: message.LostData, App: v.App, Text: text, Occasion: v.Declared}}
+	return losses
 }

@@ -72,6 +72,9 @@ func (v View) find(version *order.Version, replica int, homes []int) (home int, 
 	if v.Value.HomesForgotten() {
 		return -1, false
 	}
+	if v.Value.Homes.Of(replica) == known.NoHome && slices.ContainsFunc(v.claimants(replica), v.leftBehind) {
+		return -1, false
+	}
 	isHome := func(index int) bool { return slices.Contains(homes, index) }
 	if own := slices.DeleteFunc(v.claimants(replica), isHome); replica >= len(homes) && len(own) > 0 { // its home was dropped while it was stopped
 		if len(own) > 1 {

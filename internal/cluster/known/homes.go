@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -21,10 +22,14 @@ type Homes struct {
 	Machines []int  `cbor:"2,keyasint,omitempty"`
 	// Written has, for each replica that has been seen with data at its home, the generation that first wrote that.
 	Written []uint64 `cbor:"5,keyasint,omitempty"`
+	// Mileage has the last that was seen of each of those.
+	Mileage []order.Mileage `cbor:"401,keyasint,omitempty"`
 	// Forgotten is the newest generation that may have had homes which are still to be found.
 	Forgotten uint64 `cbor:"6,keyasint,omitempty"`
 	// Sought is how many homes those are, if a keeper still knew.
 	Sought int `cbor:"7,keyasint,omitempty"`
+	// Left lists the machines whose data a stopped replica may have left, and that were still undecided when that search ended.
+	Left []int `cbor:"400,keyasint,omitempty"`
 }
 
 // Of is a replica's home, or NoHome.
@@ -40,6 +45,14 @@ func (h Homes) HadData(replica int, purge uint64) bool {
 	return replica < len(h.Written) && h.Written[replica] >= max(1, purge)
 }
 
+// MileageOf is the last that was seen of a replica's data since a purge, or 0.
+func (h Homes) MileageOf(replica int, purge uint64) order.Mileage {
+	if replica >= len(h.Mileage) || !h.HadData(replica, purge) {
+		return 0
+	}
+	return h.Mileage[replica]
+}
+
 // Revise returns the homes that follow these at a site. A replica that has moved has written nothing yet.
 func (h Homes) Revise(site Site, machines []int) Homes {
 	next := h.Moved(machines)
@@ -47,22 +60,24 @@ func (h Homes) Revise(site Site, machines []int) Homes {
 	return next
 }
 
-// Moved returns a copy with other machines, whose Written may be edited.
+// Moved returns a copy with other machines, whose Written and Mileage may be edited.
 func (h Homes) Moved(machines []int) Homes {
-	written := make([]uint64, len(machines))
+	written, mileage := make([]uint64, len(machines)), make([]order.Mileage, len(machines))
 	for replica, machine := range machines {
 		if h.HadData(replica, 0) && h.Of(replica) == machine {
-			written[replica] = h.Written[replica]
+			written[replica], mileage[replica] = h.Written[replica], h.MileageOf(replica, 0)
 		}
 	}
-	h.Machines, h.Written = machines, written
+	h.Machines, h.Written, h.Mileage = machines, written, mileage
+	h.Left = slices.DeleteFunc(slices.Clone(h.Left), func(machine int) bool { return slices.Contains(machines, machine) })
 	return h
 }
 
 // Compare orders homes, oldest first.
 func (h Homes) Compare(o Homes) int {
 	return cmp.Or(cmp.Compare(h.Declared, o.Declared), cmp.Compare(h.Epoch, o.Epoch), cmp.Compare(h.Revision, o.Revision),
-		slices.Compare(h.Machines, o.Machines), slices.Compare(h.Written, o.Written), cmp.Compare(h.Forgotten, o.Forgotten), cmp.Compare(h.Sought, o.Sought))
+		slices.Compare(h.Machines, o.Machines), slices.Compare(h.Written, o.Written), cmp.Compare(h.Forgotten, o.Forgotten), cmp.Compare(h.Sought, o.Sought),
+		slices.Compare(h.Left, o.Left), slices.Compare(h.Mileage, o.Mileage))
 }
 
 // HomesForgotten reports whether the app may have had homes that the keepers no longer know.

@@ -11,15 +11,17 @@ import (
 // mostLosses bounds a site's value, and its reports.
 const mostLosses = 64
 
+// ShowLossesFor is how long the alert of a loss lasts.
+const ShowLossesFor = 24 * time.Hour
+
 // Loss is one that the ground must be told of.
 type Loss struct {
 	// Number orders losses, so that the oldest is dropped first.
 	Number uint64       `cbor:"1,keyasint"`
 	Loss   message.Loss `cbor:"2,keyasint"`
-	// Told is set once the ground has shown it for long enough.
-	Told bool `cbor:"3,keyasint,omitempty"`
-	// Heard is when the site learnt that the ground had it, or 0.
-	Heard int64 `cbor:"4,keyasint,omitempty"`
+	// Shown is 0 until the ground has it, and then counts the time for which the site has run since. By the
+	// site's clock, one jump would end the alert before anybody had seen it.
+	Shown time.Duration `cbor:"400,keyasint,omitempty"`
 }
 
 // Losses are a site's latest, oldest first.
@@ -44,7 +46,7 @@ func (l Losses) Merge(other Losses) Losses {
 	all := slices.Concat(l, other)
 	slices.SortFunc(all, func(x, y Loss) int {
 		if x.Number != y.Number || x.Loss == y.Loss {
-			return cmp.Or(cmp.Compare(x.Number, y.Number), oneIf(y.Told)-oneIf(x.Told), cmp.Compare(y.Heard, x.Heard))
+			return cmp.Or(cmp.Compare(x.Number, y.Number), cmp.Compare(y.Shown, x.Shown))
 		}
 		return cmp.Compare(sum(x.Loss), sum(y.Loss))
 	})
@@ -55,28 +57,29 @@ func (l Losses) Merge(other Losses) Losses {
 // Untold lists those that belong in reports.
 func (l Losses) Untold() (untold []message.Loss) {
 	for _, loss := range l {
-		if !loss.Told && !slices.Contains(untold, loss.Loss) {
+		if loss.Shown < ShowLossesFor && !slices.Contains(untold, loss.Loss) {
 			untold = append(untold, loss.Loss)
 		}
 	}
 	return untold
 }
 
-// HeardAt notes that the ground has them all.
-func (l Losses) HeardAt(now int64) Losses {
+// Heard notes that the ground has them all.
+func (l Losses) Heard() Losses {
 	l = slices.Clone(l)
 	for i := range l {
-		l[i].Heard = cmp.Or(l[i].Heard, now)
+		l[i].Shown = max(l[i].Shown, time.Nanosecond)
 	}
 	return l
 }
 
-// ToldBy marks those that the ground has had for a span. A clock that has been set back by as much ends them too.
-func (l Losses) ToldBy(now int64, span time.Duration) Losses {
+// Aged adds to the time of those that the ground is showing.
+func (l Losses) Aged(by time.Duration) Losses {
 	l = slices.Clone(l)
 	for i, loss := range l {
-		shown := loss.Heard != 0 && max(now-loss.Heard, loss.Heard-now) >= int64(span/time.Second)
-		l[i].Told = loss.Told || shown
+		if loss.Shown > 0 {
+			l[i].Shown = min(loss.Shown+by, ShowLossesFor)
+		}
 	}
 	return l
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -22,7 +23,7 @@ var values = rapid.Custom(func(t *rapid.T) known.Value {
 		Controls: known.Controls{Revision: n()}.Revise(n(), n(), map[string]string{"": fmt.Sprint(n())}, nil),
 		Size:     known.Size{Charter: n(), Machines: int(n())}, Request: n(), Override: message.Override{Time: int64(n())},
 		Voters: known.Voters{Revision: n(), Holders: [3]int{int(n())}}, Doubt: known.Doubt{Nonce: n(), Answered: yes(), WentBack: yes()},
-		Losses: known.Losses{{Number: n(), Loss: message.Loss{Occasion: n()}, Told: yes(), Heard: int64(n())}},
+		Losses: known.Losses{{Number: n(), Loss: message.Loss{Occasion: n()}, Shown: time.Duration(n())}},
 	}
 	app := gossip(t, facts.Draw(t, "facts")).Merge(known.App{
 		Restart: n(), Run: known.Run{Number: n(), Claim: known.Claim{ID: 1 + n()}}, Worked: known.Worked{Generation: n(), Machine: int(n())},
@@ -82,7 +83,7 @@ func TestLossesAreNamedOnceAndTheOldestGiveWay(t *testing.T) {
 	if untold := losses.Untold(); len(untold) != 64 || untold[0].Occasion != 36 || untold[63] != newest {
 		t.Errorf("untold are %v", untold)
 	}
-	if untold := losses.Merge(losses.HeardAt(1).ToldBy(1, 0)).With(newest, message.Loss{}).Untold(); !slices.Equal(untold, []message.Loss{{}}) {
+	if untold := losses.Merge(losses.Heard().Aged(known.ShowLossesFor)).With(newest, message.Loss{}).Untold(); !slices.Equal(untold, []message.Loss{{}}) {
 		t.Errorf("once those were told, untold are %v", untold)
 	}
 }

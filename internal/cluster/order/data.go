@@ -47,3 +47,19 @@ func (s *Slot) MayBeRead(purge uint64, named bool) bool {
 	}
 	return s.DataSince >= max(1, purge) && (named || s.Replica != Stale)
 }
+
+// Mileage says how much use a machine's data has had, so that an older copy of its disk can be told from a restart.
+// It is a count, above some bits that differ between two agents which count on from the same copy. It is 0 if unknown.
+type Mileage uint64
+
+const mileageShift = 16
+
+// Next is the mileage that an agent's incarnation gives the data after this one.
+func (m Mileage) Next(incarnation uint64) Mileage {
+	return (m>>mileageShift+1)<<mileageShift | Mileage(incarnation)%(1<<mileageShift)
+}
+
+// Misses reports whether data with this mileage has missed some use that it was once seen to have had.
+func (m Mileage) Misses(seen Mileage) bool {
+	return m != 0 && m != seen && m>>mileageShift <= seen>>mileageShift
+}

@@ -60,6 +60,12 @@ func NewVersion(release digest.Sum, app spec.App, restart uint64) *Version {
 	return &Version{ID: id, Release: release, Spec: app, Restart: restart}
 }
 
+// Covers reports whether an instance of this version can pass for one of another, which differs only
+// in an earlier request to restart. A cluster asks for that once it has lost its record of the later one.
+func (v *Version) Covers(other *Version) bool {
+	return other != nil && other.Restart < v.Restart && NewVersion(v.Release, v.Spec, other.Restart).ID == other.ID
+}
+
 // Fence orders a cluster's leaders.
 type Fence struct {
 	Epoch uint64 `cbor:"1,keyasint"`
@@ -331,7 +337,8 @@ type Slot struct {
 	Replica int   `cbor:"40,keyasint,omitempty"`
 	Doubt   Doubt `cbor:"42,keyasint,omitempty"`
 	// Emptied is drawn each time that a replica's own directory is found to have lost all its files.
-	Emptied uint64 `cbor:"43,keyasint,omitempty"`
+	Emptied uint64  `cbor:"43,keyasint,omitempty"`
+	Mileage Mileage `cbor:"400,keyasint,omitempty"`
 	// Sick says how the instance fails its check, if the version has been proven here.
 	Sick string `cbor:"50,keyasint,omitempty"`
 	// Flapping is true from when Version has twice lost its health after a proof, until it has lasted longer.

@@ -258,31 +258,6 @@ func (p Programs) forgotten(o Outcome) bool {
 	}))
 }
 
-// judgedAgain reports whether a site's only controller lost a success before the ground had heard of
-// it, and then failed the upgrade for the trial of an agent that was out of reach the first time.
-func (p Programs) judgedAgain(o Outcome) bool {
-	controller := scenario.Target{Role: scenario.Controller, Site: o.Site}
-	proof := slices.IndexFunc(p.Trials, func(t Trial) bool { return t.Node == controller && t.Generation == o.Generation && t.Proved })
-	failure := slices.IndexFunc(p.Outcomes, func(later Outcome) bool {
-		return later.Site == o.Site && later.Generation == o.Generation && later.Failed && later.At > o.At
-	})
-	if o.Failed || proof < 0 || failure < 0 {
-		return false
-	}
-	proved := p.Trials[proof].To
-	lostUnheard := func(f scenario.Fault) bool {
-		return f.Target == controller && losesDisk(f) && proved <= f.At && f.At < min(o.At, p.AloneUntil[o.Site])
-	}
-	wasAway := func(agent scenario.Target) bool {
-		return slices.ContainsFunc(p.Faults, func(f scenario.Fault) bool {
-			return f.Target == agent && !slices.Contains(p.Restarts, f) && f.At < o.At && f.At+f.For >= proved
-		})
-	}
-	return slices.ContainsFunc(p.Faults, lostUnheard) && p.tried(o.Site, p.Outcomes[failure].At, func(t Trial) bool {
-		return t.Generation == o.Generation && t.Failed && t.Node.Role == scenario.Machine && t.To > proved && wasAway(t.Node)
-	})
-}
-
 // good reports whether a version can have settled as running on a site.
 func (p Programs) good(site string, version int) bool {
 	return p.tried(site, p.End, func(t Trial) bool { return t.Proved && t.Version == version })
@@ -293,7 +268,7 @@ func (p Programs) unfinishedOn(site string, nodes []Running) (problem string) {
 	for _, last = range p.sent(site) {
 		settled = false
 		for _, o := range p.Outcomes {
-			if o.Site != site || o.Generation != last.Generation || p.judgedAgain(o) {
+			if o.Site != site || o.Generation != last.Generation {
 				continue
 			}
 			if settled = true; !o.Failed && !p.forgotten(o) || last.Version == 0 {

@@ -79,36 +79,20 @@ func TestOneControllersProofDoesNotDoForASiteThatHasGrown(t *testing.T) {
 	}
 }
 
-func TestASiteGoesBackFromAnUpgradeThatRanOnlyIfNobodyKnewOfThat(t *testing.T) {
+func TestASiteDoesNotGoBackFromAnUpgradeThatWasShownRunning(t *testing.T) {
 	controller, agent := scenario.Target{Role: scenario.Controller, Site: "c"}, scenario.Target{Role: scenario.Machine, Site: "c", Index: 1}
-	for name, change := range map[string]func(*score.Programs){
-		"":                     func(*score.Programs) {},
-		"the ground had heard": func(p *score.Programs) { p.Faults[0].At = 5 * time.Hour },
-		"the loss came first":  func(p *score.Programs) { p.Faults[0].At = time.Minute },
-		"no disk was lost":     func(p *score.Programs) { p.Faults[0].Kind = scenario.Kill },
-		"the agent lost it":    func(p *score.Programs) { p.Faults[0].Target = agent },
-		"the site had grown":   func(p *score.Programs) { p.AloneUntil = nil },
-		"no trial failed":      func(p *score.Programs) { p.Trials = p.Trials[:1] },
-		"no failure was shown": func(p *score.Programs) { p.Outcomes = p.Outcomes[:1] },
-		"the agent was there":  func(p *score.Programs) { p.Faults = p.Faults[:1] },
-		"it was back in time":  func(p *score.Programs) { p.Faults[1].For = time.Minute },
-		"it had failed before": func(p *score.Programs) { p.Trials[1].To = time.Minute },
-		"it did not go back":   func(p *score.Programs) { p.Running[0].Version = 1 },
-	} {
-		p := score.Programs{
-			Small: map[string]int{"c": 1}, AloneUntil: map[string]time.Duration{"c": 9 * time.Hour}, End: 9 * time.Hour,
-			Upgrades: []score.Upgrade{{Generation: 1, Version: 1, Sites: []string{"c"}}},
-			Trials: []score.Trial{
-				{Node: controller, To: time.Hour, Generation: 1, Version: 1, Proved: true},
-				{Node: agent, To: 2 * time.Hour, Generation: 1, Version: 1, Failed: true},
-			},
-			Faults:   []scenario.Fault{{At: 3 * time.Hour, Kind: scenario.Wipe, Target: controller}, {At: time.Minute, Kind: scenario.PowerOff, Target: agent, For: time.Hour}},
-			Outcomes: []score.Outcome{{Site: "c", At: 4 * time.Hour, Generation: 1}, {Site: "c", At: 6 * time.Hour, Generation: 1, Failed: true}},
-			Running:  []score.Running{{Node: controller}},
-		}
-		change(&p)
-		if problems := p.Unfinished(); (len(problems) == 0) != (name == "") {
-			t.Errorf("%q: %v", name, problems)
-		}
+	p := score.Programs{
+		Small: map[string]int{"c": 1}, AloneUntil: map[string]time.Duration{"c": 9 * time.Hour}, End: 9 * time.Hour,
+		Upgrades: []score.Upgrade{{Generation: 1, Version: 1, Sites: []string{"c"}}},
+		Trials: []score.Trial{
+			{Node: controller, To: time.Hour, Generation: 1, Version: 1, Proved: true},
+			{Node: agent, To: 2 * time.Hour, Generation: 1, Version: 1, Failed: true},
+		},
+		Faults:   []scenario.Fault{{At: 3 * time.Hour, Kind: scenario.Wipe, Target: controller}},
+		Outcomes: []score.Outcome{{Site: "c", At: 4 * time.Hour, Generation: 1}, {Site: "c", At: 6 * time.Hour, Generation: 1, Failed: true}},
+		Running:  []score.Running{{Node: controller}},
+	}
+	if len(p.Unfinished()) == 0 {
+		t.Error("nothing was found")
 	}
 }

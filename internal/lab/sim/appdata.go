@@ -44,9 +44,12 @@ func (r *runtime) All() (map[string]uint64, error) {
 }
 
 // Set implements agent.DataTags.
-func (r *runtime) Set(app string, since uint64) {
-	r.data().Write(&disk.Batch{Changes: []disk.Change{{Key: tagPrefix + app, Value: []byte(datatag.Encode(since)), Delete: since == 0}}})
-	r.data().Sync(func() {})
+func (r *runtime) Set(app string, since uint64) { r.Store(app, since, func(bool) {}) }
+
+// Store implements agent.DataTags.
+func (r *runtime) Store(name string, value uint64, done func(bool)) {
+	r.data().Write(&disk.Batch{Changes: []disk.Change{{Key: tagPrefix + name, Value: []byte(datatag.Encode(value)), Delete: value == 0}}})
+	r.data().Sync(func() { done(true) })
 }
 
 // Contents implements agent.DataTags. The model loses a directory only with its tag.

@@ -38,8 +38,23 @@ func (p *placement) checkReplicas() {
 			p.broke(score.Whole, t, "%v started while it ran on machine %d", process, before.Machine)
 		case before.Data != process.Data:
 			p.broke(score.Whole, t, "%v started without its data, which it had on machine %d", process, before.Machine)
+		case p.wentBackUntold(before, process):
+			p.broke(score.Whole, t, "%v started on a copy of its data from before %v, and status did not say so", process, before)
 		}
 	}
+}
+
+// wentBackUntold reports whether a replica's disk has been put back to before a new version started on it, with no word of that.
+// The cluster must have been sound at that start, and must have kept its memory since.
+func (p *placement) wentBackUntold(before, next *Process) bool {
+	undoes := func(f scenario.Fault) bool {
+		own := f.Kind == scenario.StaleDisk && f.Target.Role == scenario.Machine && f.Target.Index == before.Machine
+		between := before.From < f.At && f.At < next.From
+		return own && between && f.At-f.By < before.From
+	}
+	noted := !before.Once && p.predecessor(before) == nil && !p.disturbed(before.From, before.From+lookEvery)
+	told := p.toldOfLoss(before.From, p.log.Now) || p.mayHaveForgotten(before.From, p.log.Now)
+	return noted && slices.ContainsFunc(p.faults, undoes) && !told
 }
 
 // gaveUp reports whether someone gave up the data of a replica's process before its next one, or was told of its loss.
@@ -57,13 +72,13 @@ func (p *placement) gaveUp(before, next *Process) bool {
 	made := first(p.processes, func(e *Process) bool { return e.Data == before.Data && e.Replica == before.Replica }).From
 	wentDown := before.From < made+lookEvery && p.suffered(before.Machine, before.From, min(made+lookEvery, next.From), goingDown...)
 	unsynced := p.log.Unsynced[before.Data] && !next.Found && next.Machine == before.Machine && wentDown
-	// An old disk with an earlier directory of the same replica looks like any restart.
+	// An old disk with an earlier directory of the same replica looks like any restart, unless the keepers know of later use.
 	oldDirectory := next.Found && next.Machine == before.Machine && p.suffered(before.Machine, before.From, next.From, scenario.StaleDisk)
 	wiped := p.suffered(before.Machine, before.From, next.From, scenario.Wipe, scenario.StaleDisk)
 	told := wiped && (p.toldOfLoss(before.From, next.From) || p.nobodyKnows(before, next))
 	decided := slices.ContainsFunc(p.given(next.From, Adopt, Discard), func(g *Given) bool { return !g.Crew || g.To >= before.From })
 	givenUp := purged || lowered && setAside || decided || p.mayHaveRetired(before.Machine, before.From, next.From)
-	return givenUp || unsynced || oldDirectory || told || p.wasStateless(before, next)
+	return givenUp || unsynced || oldDirectory && !p.wentBackUntold(before, next) || told || p.wasStateless(before, next)
 }
 
 // toldOfLoss reports whether status said in some time, or just after it, that data is lost. A further loss of disks may take that word too.

@@ -455,6 +455,11 @@ func TestEachRuleFindsWhatIsPlantedForIt(t *testing.T) {
 		{"on the data of replica 0", true, func(l *usage.Log) { l.Processes[3].Data = 1 }},
 		{"while it ran on machine 1", true, func(l *usage.Log) { l.Processes[1].To = 3 * hour }},
 		{"without its data", true, wipeMachine1},
+		{"on a copy of its data", true, func(l *usage.Log) {
+			machine := restart(l, 3*hour).Machine
+			strike(l, scenario.StaleDisk, machine, 3*hour-time.Second)
+			l.Faults[0].By = hour + hour/2
+		}},
 		{"", true, func(l *usage.Log) {
 			wipeMachine1(l)
 			give(l, usage.Command{At: 3 * hour, Verb: usage.Discard, Machine: 1, Crew: true})

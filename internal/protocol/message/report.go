@@ -353,6 +353,9 @@ type Receipt struct {
 	// Forgotten are the generations that the report shows rolling out without their
 	// releases, which the ground will never send.
 	Forgotten []uint64 `cbor:"40,keyasint,omitempty"`
+	// Succeeded has, by app, the latest generations that the ground has seen succeed, and that the cluster has since forgotten.
+	// The report of one may have come too late for Floor.Settled.
+	Succeeded map[string]uint64 `cbor:"400,keyasint,omitempty"`
 	// Losses is the SumOf the report's.
 	Losses digest.Short `cbor:"141,keyasint,omitempty"`
 	// WentBack says that the cluster has reported less than it once did, and does not seem to know that it has forgotten.

@@ -122,6 +122,17 @@ func (d *Dir) Set(name string, since uint64) {
 	d.sync(d.tags)
 }
 
+// Store sets a tag of the form APP@NAME, and says whether that has been synced.
+func (d *Dir) Store(name string, value uint64, done func(stored bool)) {
+	app, _, _ := strings.Cut(name, "@")
+	err := renameio.Symlink(Encode(value), filepath.Join(d.tags, name))
+	d.renewCopy(app)
+	d.loop.Go(func() { err = errors.Join(err, files.SyncDir(d.tags)) }, func() {
+		d.warn(err)
+		done(err == nil)
+	})
+}
+
 func (d *Dir) sync(dir string) { d.loop.Go(func() { d.warn(files.SyncDir(dir)) }, func() {}) }
 
 // Contents looks at an app's data directory and volumes. One that cannot be read is not taken for empty.

@@ -1,0 +1,63 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+
+	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/place"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// An app is below its floor while a generation that the cluster may have begun, and forgotten, has yet to
+// begin again. That may take long. Nothing starts meanwhile, but what is known still forbids, and a stop
+// cannot break the order.
+
+// onlyRemoves reports whether a removal is under way, and no machine has anything newer. It may then end below the floor.
+func onlyRemoves(r *app.Record, slots []*place.Slot) bool {
+	return r.Phase == app.Removing && !slices.ContainsFunc(slots, func(s *place.Slot) bool { return s.Generation > r.Generation })
+}
+
+// stopLeftovers carries out the stops that a settled generation still owes to machines that were out of
+// reach. An instance in Kubernetes runs on, since a forgotten generation may have taken its objects over.
+func (c *Controller) stopLeftovers(a *tracked, slots []*place.Slot) {
+	r := a.Record
+	var planned []place.Move
+	if r.Phase != app.Unborn && !r.Phase.InProgress() {
+		plan := c.plan(a)
+		planned = place.Moves(slots, plan.Places, plan.Budget)
+	}
+	for _, s := range slots {
+		unwanted := slices.ContainsFunc(planned, func(m place.Move) bool { return m.Machine == s.Machine && m.Action == place.Stop })
+		ended := unwanted && s.Generation <= r.Generation && s.Version != app.IDOf(r.Target())
+		replaced := missedReplacement(r, s) && !c.controls.holds(a.Name)
+		if (ended || replaced) && !s.Watched {
+			c.move(a, []place.Move{{Machine: s.Machine, Action: place.Stop}})
+		}
+	}
+}
+
+// missedReplacement reports whether a slot has a version that the last good one has replaced, by succeeding or
+// by a revert. An agent's own program is left, since a stop would only take it back to the installed one.
+func missedReplacement(r *app.Record, s *place.Slot) bool {
+	if r.Good == nil || s.Version == 0 || s.Detail == nil || r.App == spec.SelfApp {
+		return false
+	}
+	reverted := r.Phase == app.Failed && s.Generation <= r.Generation
+	return (s.Generation < r.Proven || reverted) && known.Lineage(s.Detail) != known.Lineage(r.Good)
+}
+
+// withFloor says so if an app's instances may not start, since a newer generation may have run and been forgotten.
+func withFloor(status message.AppStatus, r *app.Record) message.AppStatus {
+	heldBack := func(w message.Waiting) bool { return w.Reason == message.ForResume || w.Reason == message.ForNeed }
+	// With every disk lost the record has no target. The floor may not show that the app had run either,
+	// since the report which said so can reach the ground after the request for an epoch.
+	mayHaveRun := r.Target() != nil || r.Generation == 0 && slices.ContainsFunc(status.Waiting, heldBack)
+	if lacking := status.Healthy < status.Replicas || status.Replicas == 0; r.Behind() && lacking && mayHaveRun {
+		status.Note, status.Stuck = fmt.Sprintf("nothing starts until generation %d or a newer one begins, since the cluster lost its record of whether "+
+			"that ran; if it waits for something, cancel it or deploy again", r.Floor.Generation), true
+	}
+	return status
+}

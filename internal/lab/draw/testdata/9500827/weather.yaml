@@ -1,0 +1,4 @@
+links:
+  - {from: '*', to: '*', loss: 0.0031, burst: 1, corrupt: 0.0002, duplicate: 0.0013, reorder: 0.0208, mtu: 1280}
+outages:
+bearers: [{node: 30, name: lte, rate: 154158, delay: 0.317, loss: 0.0005, routed: false, moves: [41m28s], down: [], deaf: [{start: 1h14m56s, end: 1h15m25s}], noUDP: [{start: 1h5m14s, end: 1h5m34s}]}, {node: 30, name: sat, rate: 91752, address: 127.65.30.2, delay: 0.254, loss: 0.0252, routed: false, moves: [2h12m7s], down: [{start: 2h12m15s, end: 2h14m11s}, {start: 1h19m11s, end: 1h20m37s}, {start: 1h43m33s, end: 1h44m9s}], deaf: [{start: 1h39m51s, end: 1h45m46s}], noUDP: []}, {node: 15, name: lte, rate: 1665440, delay: 0.033, loss: 0.0130, routed: true, moves: [2h9m2s], down: [], deaf: [], noUDP: []}, {node: 15, name: sat, rate: 71439, address: 127.65.15.2, delay: 0.238, loss: 0.0009, routed: true, moves: [8m29s], down: [{start: 1h42m1s, end: 1h45m54s}], deaf: [], noUDP: [{start: 21m1s, end: 27m1s}]}]
