@@ -27,6 +27,9 @@ const uploadRounds = 3
 // a submission waits for.
 const slowestCopy = 5_000_000
 
+// tinyUpload is the bytes up to which it is quicker to upload than to ask whether that is of any use.
+const tinyUpload = 32 << 10
+
 // Artifacts gives each of a deploy's targets its release, by the target's name.
 type Artifacts map[string]*release.Artifact
 
@@ -67,7 +70,7 @@ func (a Artifacts) releases(byID map[digest.Sum]*release.Artifact) (first digest
 }
 
 // Deploy uploads what the ground lacks of an artifact, and saves a generation.
-// A deploy that would be refused is refused before any upload. progress may be nil.
+// A deploy that would be refused is refused before any but a tiny upload. progress may be nil.
 func (c *Client) Deploy(ctx context.Context, submission Submission, artifact *release.Artifact, progress func(sent, total int64)) (Saved, error) {
 	return c.DeployEach(ctx, submission, Artifacts{"": artifact}, progress)
 }
@@ -80,12 +83,17 @@ func (c *Client) DeployEach(ctx context.Context, submission Submission, artifact
 // DeployHotfix is DeployEach with the releases of its Hotfix too. artifacts is empty if the submission names a release that the ground has.
 func (c *Client) DeployHotfix(ctx context.Context, submission Submission, artifacts, fixes Artifacts, progress func(sent, total int64)) (Saved, error) {
 	submission.RequestID = cmp.Or(submission.RequestID, rand.Text())
-	if _, _, err := c.tryDeploy(ctx, submission, artifacts, fixes, trialOf{earnest: true}); err != nil {
+	distinct := artifacts.name(&submission, fixes)
+	if err := submission.Validate(); err != nil {
 		return Saved{}, err
 	}
-	distinct := artifacts.name(&submission, fixes)
+	if len(distinct) != 1 || !isTiny(distinct[0]) {
+		if _, _, err := c.tryDeploy(ctx, submission, artifacts, fixes, trialOf{earnest: true}); err != nil {
+			return Saved{}, err
+		}
+	}
 	for round := 1; ; round++ {
-		if err := c.uploadAll(ctx, distinct, round-1, progress); err != nil {
+		if err := c.uploadAll(WithPurpose(ctx, submission), distinct, round-1, progress); err != nil {
 			return Saved{}, err
 		}
 		saved, err := c.patientFor(distinct).Submit(ctx, submission)
@@ -93,6 +101,11 @@ func (c *Client) DeployHotfix(ctx context.Context, submission Submission, artifa
 			return saved, err
 		}
 	}
+}
+
+func isTiny(artifact *release.Artifact) bool {
+	size := artifact.UniqueSize()
+	return size <= tinyUpload && size+int64(len(artifact.Encode())) <= tinyUpload
 }
 
 // uploadAll takes another replica in each round, since one that has lost a release once may be unable to read what it stores.
@@ -272,8 +285,12 @@ func (c *Client) OverQuota(ctx context.Context, submission Submission, artifacts
 }
 
 // home is the route by which a release is uploaded first, so that a command
-// that is repeated goes on with the replica that has its chunks.
+// that is repeated goes on with the replica that has its chunks. A tiny one stays
+// with the replica that last answered, since another may be far away.
 func (c *Client) home(artifact *release.Artifact) int {
+	if last := c.answered.Load(); last != nil && isTiny(artifact) {
+		return max(slices.IndexFunc(c.routes, last.isBy), 0)
+	}
 	return int(uint64(artifact.ID().Short()) % uint64(len(c.routes)))
 }
 

@@ -82,10 +82,32 @@ type proven struct {
 	at    time.Time
 }
 
+// answered is the replica that last gave an answer.
+type answered struct {
+	route
+	at time.Time
+}
+
+func (a *answered) isBy(r route) bool {
+	return r.url == a.url && (r.replica == "" || r.replica == a.replica)
+}
+
+// pinnedBy is the route to the replica that gave an answer.
+func (r route) pinnedBy(response *http.Response) route {
+	if named := response.Header.Get(ReplicaHeader); named != "" {
+		r.replica, r.takesParts = named, true
+	}
+	return r
+}
+
 // find probes the routes, unless one has only just proved to work. Each probe costs the ground a round trip between its replicas.
 func (c *Client) find(ctx context.Context, first int) (route, error) {
 	if last := c.proven.Swap(nil); last != nil && last.first == first && time.Since(last.at) < hedgeAfter/2 {
 		return last.found, nil
+	}
+	if last := c.answered.Load(); last != nil && last.isBy(c.routes[first%len(c.routes)]) && time.Since(last.at) < hedgeAfter/2 {
+		c.preferred.Store(int32(first % len(c.routes)))
+		return last.route, nil
 	}
 	return hedgeFrom(ctx, c, first, c.probe)
 }
@@ -96,10 +118,7 @@ func (c *Client) probe(ctx context.Context, to route) (route, error) {
 	if err != nil {
 		return to, err
 	}
-	if named := response.Header.Get(ReplicaHeader); named != "" {
-		to.replica, to.takesParts = named, true
-	}
-	return to, response.Body.Close()
+	return to.pinnedBy(response), response.Body.Close()
 }
 
 // Do turns every failure into an Error before the uploader sees it.

@@ -51,6 +51,7 @@ type Client struct {
 	patience  time.Duration
 	preferred *atomic.Int32
 	proven    *atomic.Pointer[proven]
+	answered  *atomic.Pointer[answered]
 }
 
 // route is an address and, unless any will do, the number of the replica to reach through it.
@@ -64,7 +65,7 @@ func (r route) unpinned() route { return route{url: r.url} }
 
 // NewClient checks the configuration. It makes no connection.
 func NewClient(config ClientConfig) (*Client, error) {
-	client := &Client{patience: config.Patience, preferred: new(atomic.Int32), proven: new(atomic.Pointer[proven])}
+	client := &Client{patience: config.Patience, preferred: new(atomic.Int32), proven: new(atomic.Pointer[proven]), answered: new(atomic.Pointer[answered])}
 	if client.patience == 0 {
 		client.patience = defaultPatience
 	}
@@ -210,6 +211,7 @@ func (c *Client) do(to route, request *http.Request) (*http.Response, error) {
 		return nil, Errorf(Unavailable, "reading the answer of %s: %v", request.URL.Host, errors.Join(err, response.Body.Close()))
 	}
 	if succeeded {
+		c.answered.Store(&answered{to.pinnedBy(response), time.Now()})
 		return response, nil
 	}
 	defer response.Body.Close()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/replica"
 )
@@ -19,12 +20,14 @@ const (
 )
 
 // decider has the leader decide each command, as ledger.Decide describes. Another replica
-// refers its commands to the leader by putting them in the log. One decision is under way at
-// a time, and what comes meanwhile in one ledger.Lane shares a later one.
+// refers its commands to the leader, and finds their results in the decisions. One decision is
+// under way at a time, and what comes meanwhile in one ledger.Lane shares a later one.
 type decider struct {
 	loop   loop.Loop
 	group  *replica.Group
 	ledger *ledger.Ledger
+	net    lan.Net
+	place  int
 
 	// lanes are the leader's, and busy is set while it has a decision under way.
 	lanes [ledger.Lanes][]pending
@@ -33,7 +36,7 @@ type decider struct {
 	busy   bool
 	// next decides for operators, and bulk for sites.
 	next, bulk *loop.Alarm
-	// referred are this replica's commands that are in the log, oldest first.
+	// referred are this replica's commands that are with the leader, oldest first.
 	referred []pending
 	expiry   *loop.Alarm
 	// leadership is that under which both lists were made.
@@ -52,8 +55,9 @@ type pending struct {
 	deadline time.Duration
 }
 
-func newDecider(l loop.Loop, group *replica.Group, book *ledger.Ledger) *decider {
-	d := &decider{loop: l, group: group, ledger: book}
+func newDecider(l loop.Loop, group *replica.Group, book *ledger.Ledger, net lan.Net, place int) *decider {
+	d := &decider{loop: l, group: group, ledger: book, net: net, place: place}
+	net.Handle(lan.Referrals, referrals{d})
 	d.next, d.bulk, d.expiry = loop.NewAlarm(l, d.decide), loop.NewAlarm(l, d.decide), loop.NewAlarm(l, d.expire)
 	book.Refer = d
 	return d
@@ -61,20 +65,40 @@ func newDecider(l loop.Loop, group *replica.Group, book *ledger.Ledger) *decider
 
 // commit takes an encoded command.
 func (d *decider) commit(command []byte, done func(ledger.Result, error)) {
-	if d.follow().Leading && d.ledger.LeaderDecides() {
+	switch state := d.follow(); {
+	case !d.ledger.LeaderDecides():
+		d.log(command, done)
+	case state.Leading:
 		d.enqueue(pending{Undecided: ledger.Undecided{Command: command}, done: done})
-		return
+	case d.follows(state) && len(command) <= replica.MaxCommand:
+		d.refer(state.Leader, command, done)
+	default:
+		d.log(command, done)
 	}
+}
+
+// follows reports whether another replica leads, and this one can apply its decisions.
+func (d *decider) follows(state replica.Status) bool {
+	return state.Led() && state.Leader != d.place && !state.Stalled
+}
+
+// log puts a command itself in the log, where it waits for whoever comes to lead.
+func (d *decider) log(command []byte, done func(ledger.Result, error)) {
 	d.group.Propose(ledger.Tag, command, func(applied any, err error) {
 		result, _ := applied.(ledger.Result)
 		if logFault(d.loop, result); result.Referred == 0 {
 			done(result, err)
 			return
 		}
-		patience := loop.Wall(d.loop, referralPatience)
-		d.referred = append(d.referred, pending{ledger.Undecided{Index: result.Referred}, done, d.loop.Elapsed() + patience})
-		d.expiry.Within(patience)
+		d.await(result.Referred, done)
 	})
+}
+
+// await gives done the result that a decision has under a number.
+func (d *decider) await(number uint64, done func(ledger.Result, error)) {
+	patience := loop.Wall(d.loop, referralPatience)
+	d.referred = append(d.referred, pending{ledger.Undecided{Index: number}, done, d.loop.Elapsed() + patience})
+	d.expiry.Within(patience)
 }
 
 // follow gives up what was left to an earlier leader, since the next one knows nothing of it.
@@ -105,6 +129,13 @@ func (d *decider) wake() {
 		d.next.Within(0)
 	} else {
 		d.bulk.Spare()
+	}
+}
+
+// resume follows a change in the group. What was referred to a new leader waits until it has applied its log.
+func (d *decider) resume() {
+	if d.follow().Leading && d.waiting() > 0 {
+		d.wake()
 	}
 }
 
@@ -163,7 +194,7 @@ func (d *decider) expire() {
 }
 
 func (d *decider) decide() {
-	if d.follow(); d.busy {
+	if !d.follow().Leading || d.busy {
 		return
 	}
 	lane, found := d.nextLane()

@@ -91,11 +91,13 @@ func (p *process) startGround(ctx context.Context) error {
 	if err := p.upgrader.CheckLevels(stored.Members...); err != nil {
 		return err
 	}
-	depot, err := ondisk.OpenGround(p.depotConfig())
+	settings := p.depotConfig()
+	depot, err := ondisk.OpenGround(settings)
 	if err != nil {
 		return err
 	}
 	p.closeLater(depot)
+	depot.CopyUploadsEarly()
 	parts.Patches = depot
 	node, err := p.startCustody(installed.Charter, parts)
 	if err != nil {
@@ -139,7 +141,8 @@ func (p *process) startGround(ctx context.Context) error {
 	alerts := alerter.Alerter{Loop: p.loop, Ground: g, Log: p.log}
 	go p.allowGarbage(ctx, g)
 	go alerts.Run(ctx)
-	go alerts.Compare(ctx, p.siteClient(), peers.URLs)
+	// This keeps the depot's connections open, which saves a distant replica two round trips.
+	go alerts.Compare(ctx, settings.Client, peers.URLs)
 	p.onCopy = func(peer lan.Peer, host string) { g.NoteCopy(peer.Index, host) }
 	p.allowUpgrades(ctx, depot.Depot)
 	follow.Ground(p.upgrader, p.Index, group, g, depot, Version())

@@ -39,6 +39,8 @@ type Server struct {
 	http.Handler
 	// Base finds the release that another is measured against. By default, only in the store.
 	Base func(context.Context, digest.Sum) (*release.Manifest, error)
+	// Stored, if set, is told of each release that is committed, with the positions of the chunks that its upload brought.
+	Stored func(m *release.Manifest, brought []uint32)
 
 	store     *store.Store
 	commit    func(*release.Manifest) error
@@ -51,6 +53,7 @@ type Server struct {
 // session is shared by everyone who is uploading one release.
 type session struct {
 	manifest *release.Manifest
+	lacked   []uint32
 	lease    *store.Lease
 	expiry   *time.Timer
 }
@@ -109,8 +112,19 @@ func (s *Server) serveMissing(w http.ResponseWriter, r *http.Request, begin bool
 	if begin {
 		s.begin(m)
 	}
+	missing := s.store.Missing(m)
+	s.noteLacked(m, missing)
 	w.Header().Set("Accept-Encoding", encoding)
-	_, _ = w.Write(wire.Encode(s.store.Missing(m)))
+	_, _ = w.Write(wire.Encode(missing))
+}
+
+// noteLacked keeps what an upload was first asked for.
+func (s *Server) noteLacked(m *release.Manifest, missing []uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if upload := s.uploads[m.ID().String()]; upload != nil && upload.lacked == nil {
+		upload.lacked = missing
+	}
 }
 
 func (s *Server) begin(m *release.Manifest) {
@@ -199,9 +213,11 @@ func (s *Server) receive(upload *session, body io.Reader) error {
 }
 
 func (s *Server) finish(upload *session, _ io.Reader) error {
-	err := s.commit(upload.manifest)
-	if err == nil {
-		s.end(upload)
+	if err := s.commit(upload.manifest); err != nil {
+		return err
 	}
-	return err
+	if s.end(upload); s.Stored != nil {
+		s.Stored(upload.manifest, upload.lacked)
+	}
+	return nil
 }

@@ -39,7 +39,7 @@ type decision struct {
 	Changes   []Change       `cbor:"3,keyasint,omitempty"`
 	Rewritten []Change       `cbor:"4,keyasint,omitempty"`
 	Guesses   []largestGuess `cbor:"5,keyasint,omitempty"`
-	// Answers are the results of the commands that came through the log, by their indexes there.
+	// Answers are the results of other replicas' commands, by Undecided.Index.
 	Answers []referredResult `cbor:"6,keyasint,omitempty"`
 
 	noted map[Change]bool
@@ -77,7 +77,7 @@ type Part struct {
 
 // Undecided is a command that waits for the leader.
 type Undecided struct {
-	// Index is its place in the log, or zero if the leader has it first hand.
+	// Index is its place in the log, or the number that another replica sent it under, or zero if it is the leader's own.
 	Index uint64
 	// Command is encoded.
 	Command []byte

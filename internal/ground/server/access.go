@@ -80,6 +80,21 @@ func (s *Server) authenticate(ctx context.Context, token string) (api.Caller, er
 	return api.Administrator("the holder of authority.key"), nil
 }
 
+// readmit is authenticate for the later steps of an upload, and asks no other replica about a token that this one knows.
+// Those steps tell nothing, and store only what the upload's authenticated beginning named.
+func (s *Server) readmit(ctx context.Context, token string) (api.Caller, error) {
+	if verdict, err := s.ownVerdict(ctx, digest.Of([]byte(token))); err == nil && verdict.Refusal == nil && s.sound(ctx) {
+		return verdict.Caller, nil
+	}
+	return s.authenticate(ctx, token)
+}
+
+// sound reports whether this replica's ledger keeps up with a leader's.
+func (s *Server) sound(ctx context.Context) bool {
+	state, err := onLoop(ctx, s, func(done func(replica.Status, error)) { done(s.ground.Replica(), nil) })
+	return err == nil && state.Led() && !state.Stalled
+}
+
 // recognise is authenticate for what must work while the group is down.
 func (s *Server) recognise(ctx context.Context, token string) (api.Caller, error) {
 	if s.serving(ctx) || strings.HasPrefix(token, keys.PassPrefix) {

@@ -117,6 +117,9 @@ func New(config Config) *Server {
 
 	outer := http.NewServeMux()
 	outer.Handle("/v1/", s.guard(s.withParts(routes), s.authenticate))
+	for _, step := range []string{"chunks", "commit"} {
+		outer.Handle("POST /v1/uploads/{id}/"+step, s.guard(s.withParts(routes), s.readmit))
+	}
 	for _, path := range withoutMajority {
 		outer.Handle(path, s.guard(routes, s.recognise))
 	}

@@ -58,6 +58,9 @@ const (
 	Logbook
 )
 
+// Referrals carries commands to the ground's leader.
+const Referrals Channel = 15
+
 // Handler hears one channel, on the node's loop.
 //
 // Between Up and Down, a peer's messages arrive once and in order. Those sent

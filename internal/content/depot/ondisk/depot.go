@@ -48,6 +48,8 @@ type Depot struct {
 	config Config
 	store  *store.Store
 	disk   *files.Watchdog
+	// batchBytes is the most that one request asks of a peer.
+	batchBytes int
 	// memory is shared by all the patches that are being worked on.
 	memory *patch.Budget
 	// gate pauses routine work while there is urgent work.
@@ -85,9 +87,11 @@ type Depot struct {
 }
 
 // Open loads or creates a depot.
-func Open(config Config) (*Depot, error) {
+func Open(config Config) (*Depot, error) { return open(config, batchBytes) }
+
+func open(config Config, batch int) (*Depot, error) {
 	heaplimit.Start()
-	d := &Depot{config: config, disk: files.NewWatchdog(config.Dir), memory: patch.NewBudget(patch.ApplyMemory), collect: newSignal(), audit: newSignal()}
+	d := &Depot{config: config, batchBytes: batch, disk: files.NewWatchdog(config.Dir), memory: patch.NewBudget(patch.ApplyMemory), collect: newSignal(), audit: newSignal()}
 	var err error
 	if d.store, err = store.Open(filepath.Join(config.Dir, "store"), d.audit.raise); err != nil {
 		return nil, err

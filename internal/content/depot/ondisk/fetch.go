@@ -27,6 +27,8 @@ const (
 	// in line depend on once this member has had to begin again with another peer.
 	batchBytes  = 1 << 20
 	batchChunks = 4096
+	// The ground's replicas may be far apart, where each batch costs a round trip, and no one is behind them in line.
+	groundBatchBytes = 16 << 20
 )
 
 // Fetch implements depot.Depot.
@@ -104,6 +106,10 @@ asking:
 		}
 		if !joined {
 			joined = true
+			if err := d.takeOffered(ctx); err != nil {
+				failure = err
+				break
+			}
 			for elder := range d.joinSwarm(ctx, m) {
 				if pull(elder) {
 					break asking
@@ -170,11 +176,12 @@ func (d *Depot) pullChunks(ctx context.Context, peer lan.Peer, id digest.Sum, ch
 		ctx, end = d.work(ctx, id.Short())
 		defer end()
 	}
+	size := d.batchFor(chunks)
 	streams, ctx := errgroup.WithContext(ctx)
 	streams.SetLimit(fetchStreams)
 	for len(chunks) > 0 && urgency.Yield(ctx) == nil {
 		n := 0
-		for bytes := 0; n < min(len(chunks), batchChunks) && bytes < batchBytes; n++ {
+		for bytes := 0; n < min(len(chunks), batchChunks) && bytes < size; n++ {
 			bytes += int(chunks[n].Size)
 		}
 		batch := chunks[:n]
@@ -185,6 +192,15 @@ func (d *Depot) pullChunks(ctx context.Context, peer lan.Peer, id digest.Sum, ch
 		return cmp.Or(streams.Wait(), context.Cause(ctx))
 	}
 	return streams.Wait()
+}
+
+// batchFor is the bytes of a batch that leaves some for every stream.
+func (d *Depot) batchFor(chunks []release.Chunk) int {
+	total := 0
+	for _, chunk := range chunks {
+		total += int(chunk.Size)
+	}
+	return min(max(total/fetchStreams+1, batchBytes), d.batchBytes)
 }
 
 func (d *Depot) pullBatch(ctx context.Context, source *chunkSource, id digest.Sum, chunks []release.Chunk) error {

@@ -8,8 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
+	"sync"
 	"time"
 
 	"lodestar/internal/content/depot"
@@ -32,6 +31,8 @@ type Ground struct {
 	grace time.Duration
 	// uploaded has the timer that ends the hold on each new upload. Depot.mu guards it.
 	uploaded map[digest.Sum]*time.Timer
+	// early has an *earlyCopy for each small upload that has only just ended.
+	early sync.Map
 
 	finder   related.Finder
 	computer depot.Computer
@@ -49,7 +50,7 @@ func OpenGround(config Config) (*Ground, error) {
 	if err := os.RemoveAll(filepath.Join(config.Dir, incomingDir)); err != nil {
 		return nil, err
 	}
-	d, err := Open(config)
+	d, err := open(config, groundBatchBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -112,84 +113,6 @@ func (g *Ground) commitUpload(m *release.Manifest) error {
 		return nil
 	}
 	return g.commit(m)
-}
-
-// Secure implements depot.Ground. It returns with the faster of the other two
-// replicas, and the slower carries on.
-func (g *Ground) Secure(id digest.Sum, done func(error)) {
-	var err error
-	g.config.Loop.Go(func() { err = g.keepFor(id, func() error { return g.secure(id) }) }, func() { done(err) })
-}
-
-func (g *Ground) secure(id digest.Sum) error {
-	if err := g.fetch(g.ctx, id); err != nil {
-		return err
-	}
-	var manifest []byte
-	if m, err := g.store.Manifest(id); err == nil {
-		if manifest = m.Encode(); len(manifest) > mostOfferedManifest {
-			manifest = nil
-		}
-	}
-	peers := g.otherReplicas()
-	answers := make(chan error, len(peers))
-	for _, peer := range peers {
-		go func() {
-			response, err := g.request(g.ctx, stallTimeout, peer, http.MethodPost, fmt.Sprintf("copies/%s?from=%d", id, g.config.Self.Index), manifest)
-			if err == nil {
-				err = awaitCopy(response)
-			}
-			answers <- err
-		}()
-	}
-	var failures error
-	for range peers {
-		err := <-answers
-		if err == nil {
-			return nil
-		}
-		failures = errors.Join(failures, err)
-	}
-	return fmt.Errorf("no other replica could store release %s: %w", id.Short(), failures)
-}
-
-// A replica that is asked to copy a release sends copyBusy every second, so
-// that a long copy can be told from a frozen replica, and then copyDone or why not.
-const (
-	copyBusy = "."
-	copyDone = "done"
-)
-
-func (g *Ground) serveCopy(w http.ResponseWriter, r *http.Request, id digest.Sum) {
-	ctx, result := g.ctx, make(chan error, 1)
-	if index, err := strconv.Atoi(r.URL.Query().Get("from")); err == nil {
-		manifest, _ := io.ReadAll(io.LimitReader(r.Body, mostOfferedManifest)) // one that is cut short is asked for
-		ctx = context.WithValue(ctx, offerKey{}, offer{lan.Replica(index), manifest})
-	}
-	go func() { result <- g.keepFor(id, func() error { return g.fetch(ctx, id) }) }()
-	for tick := time.Tick(time.Second); ; {
-		select {
-		case err := <-result:
-			if err != nil {
-				_, _ = fmt.Fprintf(w, "%s: %v", g.config.Self, err)
-			} else {
-				_, _ = fmt.Fprint(w, copyDone)
-			}
-			return
-		case <-tick:
-			_, _ = fmt.Fprint(w, copyBusy)
-			_ = http.NewResponseController(w).Flush()
-		}
-	}
-}
-
-func awaitCopy(response *http.Response) error {
-	defer response.Body.Close()
-	answer, err := io.ReadAll(response.Body)
-	if outcome := strings.TrimLeft(string(answer), copyBusy); err == nil && outcome != copyDone {
-		return errors.New(outcome)
-	}
-	return err
 }
 
 // Piece implements depot.Ground.

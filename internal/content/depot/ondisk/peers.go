@@ -130,17 +130,6 @@ func (d *Depot) holders(ctx context.Context, peers []lan.Peer, kind string, id d
 	}
 }
 
-// offer is what a replica that sends for a copy tells the other, in a context under offerKey. Each part saves a round trip.
-type offer struct {
-	holder lan.Peer
-	// manifest is left out if it is larger than mostOfferedManifest.
-	manifest []byte
-}
-
-type offerKey struct{}
-
-const mostOfferedManifest = 64 << 10
-
 // sources yields whom to ask for a release: replicas, and then, for a
 // controller, the agents, which hold the last copies if all three lost their disks.
 func (d *Depot) sources(ctx context.Context, id digest.Sum) iter.Seq[lan.Peer] {
