@@ -51,7 +51,9 @@ type Undo struct {
 	Targets  Targets           `json:"targets,omitzero" cbor:"2,keyasint,omitzero"`
 	Priority *message.Priority `json:"priority,omitempty" cbor:"3,keyasint,omitzero"`
 	Abandon  bool              `json:"abandon,omitempty" cbor:"4,keyasint,omitempty"`
-	Hotfix   bool              `json:"hotfix,omitempty" cbor:"5,keyasint,omitempty"`
+	// BreakFreeze is as in Submission.
+	BreakFreeze bool `json:"breakFreeze,omitempty" cbor:"430,keyasint,omitempty"`
+	Hotfix      bool `json:"hotfix,omitempty" cbor:"5,keyasint,omitempty"`
 }
 
 // SavedChange is the answer to a Change, with one entry for each member.

@@ -30,6 +30,8 @@ type OneOff struct {
 	Path string `json:"path,omitempty" cbor:"95,keyasint,omitempty"`
 	// Replica is for adopt, where it is not clear whose data the machine has.
 	Replica *int `json:"replica,omitempty" cbor:"141,keyasint,omitzero"`
+	// BreakFreeze is for restart, and is as in Submission.
+	BreakFreeze bool `json:"breakFreeze,omitempty" cbor:"430,keyasint,omitempty"`
 }
 
 var oneOffActions = []message.Action{message.ReadLogs, message.Restart, message.Drain, message.Retire, message.Enlist, message.Fetch, message.Adopt, message.Discard}
@@ -43,7 +45,7 @@ func (o OneOff) Message() (message.Request, *Error) {
 	if at < 0 {
 		return message.Request{}, Errorf(Invalid, "the action must be logs, restart, drain, retire, enlist, fetch, adopt or discard")
 	}
-	request := message.Request{Action: oneOffActions[at], App: o.App, Budget: o.Budget, Hook: o.Hook, Path: o.Path, Replica: o.Replica}
+	request := message.Request{Action: oneOffActions[at], App: o.App, Budget: o.Budget, Hook: o.Hook, Path: o.Path, Replica: o.Replica, BreaksFreeze: o.BreakFreeze}
 	fetch, restart := request.Action == message.Fetch, request.Action == message.Restart
 	reads := fetch || request.Action == message.ReadLogs
 	decides := request.Action == message.Adopt || request.Action == message.Discard
@@ -63,6 +65,8 @@ func (o OneOff) Message() (message.Request, *Error) {
 		return request, Errorf(Invalid, "adopt and discard name one cluster")
 	case o.Replica != nil && (request.Action != message.Adopt || *o.Replica < 0):
 		return request, Errorf(Invalid, "only adopt takes a replica's number, which counts from 0")
+	case o.BreakFreeze && !restart:
+		return request, Errorf(Invalid, "no request but a restart waits for a freeze, so no other breaks one")
 	case (o.Path != "") != fetch:
 		return request, Errorf(Invalid, "fetch names a path, and no other action does")
 	case fetch && (!filepath.IsLocal(o.Path) || len(o.Path) > maxPath):

@@ -53,6 +53,8 @@ type Submission struct {
 	Message  string            `json:"message,omitempty" cbor:"7,keyasint,omitempty"`
 	// Abandon waives the required generations that have not begun. Outside a change, it also frees a deploy of what the last one still awaits.
 	Abandon bool `json:"abandon,omitempty" cbor:"8,keyasint,omitempty"`
+	// BreakFreeze lets it begin in a freeze, and outside its window. It takes the permission for urgent work.
+	BreakFreeze bool `json:"breakFreeze,omitempty" cbor:"430,keyasint,omitempty"`
 
 	// Release, Spec and Required are a deploy's. The release must be uploaded.
 	Release  digest.Sum `json:"release,omitzero" cbor:"9,keyasint,omitzero"`

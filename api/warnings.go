@@ -18,6 +18,8 @@ const (
 	WarnNeeded WarningKind = "needed"
 	// WarnLate is of a staged generation that cannot begin at its time.
 	WarnLate WarningKind = "late"
+	// WarnFrozen is of a generation that will wait for a freeze to end, or for its window.
+	WarnFrozen WarningKind = "frozen"
 	// WarnBlocked is of a wait whose end nobody can tell.
 	WarnBlocked WarningKind = "blocked"
 	// WarnNoRoute is of a silent relay, or of a plan whose contacts cannot bring the generation.

@@ -125,6 +125,8 @@ type Controller struct {
 	forgotten []uint64
 	// succeeded is the last receipt's too.
 	succeeded map[string]uint64
+	// calendar is the last that this controller, as leader, has seen recorded.
+	calendar message.Calendar
 	// seq numbers greetings and orders.
 	seq uint64
 
@@ -241,6 +243,7 @@ func start(config Config, node uplink, newIntake func(*Controller) arrivals) (*C
 	handle(c, message.KindEpoch, c.receiveEpoch)
 	handle(c, message.KindRequest, c.controls.receive)
 	c.net.Handle(lan.Agents, (*agents)(c))
+	handle(c, message.KindCalendar, c.takeCalendar)
 	handle(c, message.KindIntent, c.receiveIntent)
 	handle(c, message.KindReceipt, c.receiveReceipt)
 	c.node.Handle(message.KindSuccess, c.receiveSuccess)
@@ -274,7 +277,10 @@ func (c *Controller) receiveIntent(intent message.Intent, done func()) {
 		done()
 		return
 	}
-	c.request(c.app(intent.App), func(r *app.Record) bool { return r.Accept(intent, c.now()) }, done)
+	c.takeCalendar(intent.Calendar, func() {
+		intent.Calendar = message.Calendar{}
+		c.request(c.app(intent.App), func(r *app.Record) bool { return r.Accept(intent, c.now()) }, done)
+	})
 }
 
 func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
@@ -312,6 +318,7 @@ func (c *Controller) takeOffice() {
 	for _, a := range c.sorted {
 		a.Known, a.agreed = c.keeper.App(a.Name), nil
 	}
+	c.calendar = c.keeper.Site().Calendar
 	c.binder.Lead(true)
 	c.controls.markSeeded()
 	c.commitSize()

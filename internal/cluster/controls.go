@@ -119,7 +119,7 @@ func (d *controls) confirm(answers []uint64, crew uint64, done func()) {
 
 func (d *controls) describe(report *message.Report) {
 	report.Answers, report.Hold = slices.Sorted(maps.Keys(d.Answers)), d.current().Holds[""]
-	report.Crew = d.Crew()
+	report.Crew, report.Calendar = d.Crew(), d.c.calendar.Since(d.c.now())
 	report.Controls = message.Change{Epoch: d.current().Epoch, Revision: d.current().Revision}
 	for _, e := range d.oneOffs {
 		if e.fetch != nil && e.fetch.chosen {

@@ -51,7 +51,9 @@ func missedReplacement(r *app.Record, s *place.Slot) bool {
 
 // withFloor says so if an app's instances may not start, since a newer generation may have run and been forgotten.
 func withFloor(status message.AppStatus, r *app.Record) message.AppStatus {
-	heldBack := func(w message.Waiting) bool { return w.Reason == message.ForResume || w.Reason == message.ForNeed }
+	heldBack := func(w message.Waiting) bool {
+		return w.Reason == message.ForResume || w.Reason == message.ForNeed || w.Reason == message.ForFreeze
+	}
 	// With every disk lost the record has no target. The floor may not show that the app had run either,
 	// since the report which said so can reach the ground after the request for an epoch.
 	mayHaveRun := r.Target() != nil || r.Generation == 0 && slices.ContainsFunc(status.Waiting, heldBack)

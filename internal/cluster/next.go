@@ -58,7 +58,7 @@ func (c *Controller) obstacle(a *tracked, r *app.Record, intent message.Intent) 
 	case r.Phase.InProgress() && !r.Behind() && !c.yields(a, r, intent, slots):
 		return message.ForRollout, true
 	}
-	return 0, false
+	return c.untimely(r, intent)
 }
 
 // reached reports whether a time, in Unix seconds, has come. It looks again

@@ -46,6 +46,11 @@ func (d *controls) receive(request message.Request, done func()) {
 	if d.c.office.HearOfDuty(request); !d.c.office.Established { // the next leader is given it again
 		return
 	}
+	if calendar := request.Calendar; calendar != nil {
+		request.Calendar = nil
+		d.c.takeCalendar(*calendar, func() { d.receive(request, done) })
+		return
+	}
 	if _, unconfirmed := d.Answers[request.ID]; unconfirmed {
 		done()
 		return
@@ -57,7 +62,7 @@ func (d *controls) receive(request message.Request, done func()) {
 		d.propose(site.Command{Answer: &lost, Again: true}, done)
 		return
 	}
-	if e := d.oneOff(request.ID); e != nil && (e.Action == message.Fetch || e.Action == message.Drain) {
+	if e := d.oneOff(request.ID); e != nil && (!e.begun || e.Action == message.Fetch || e.Action == message.Drain) {
 		e.done = done // the ground has repeated it
 		return
 	}
@@ -81,7 +86,7 @@ func (d *controls) work() {
 			logged = a.Record.Generation
 		}
 		switch {
-		case e.begun, e.Action == message.Restart && d.holds(e.App):
+		case e.begun, e.Action == message.Restart && d.c.restartWaits(e.Request):
 		case logged < d.c.keeper.App(e.App).Begun.Generation:
 			d.c.wake.Within(d.c.wall(time.Second))
 		default:

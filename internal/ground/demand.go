@@ -35,6 +35,8 @@ type told struct {
 	rewrites           int
 	// postponed is set if later steps have been left out since.
 	postponed bool
+	// yields is as yieldWhileFrozen gave it.
+	yields time.Time
 }
 
 // review takes up what has been deferred for long enough.
@@ -44,7 +46,7 @@ func (d *demands) review() {
 		// One that is further off than any delay may have been set by a clock that was ahead.
 		case last.postponed && last.Until.After(d.clock.Now()) && last.Until.Sub(d.clock.Now()) <= mostBatchDelay:
 			d.reviewAt(last.Until)
-		case !last.Until.IsZero():
+		case !last.Until.IsZero(), !last.yields.IsZero():
 			d.tell(key)
 		}
 	}
@@ -84,7 +86,9 @@ func (d *demands) update(pair *ledger.Pair, alone bool) {
 // tell makes a pair's demand anew.
 func (d *demands) tell(key ledger.Change) {
 	if pair := d.ledger.Pair(key.Cluster, key.App); pair != nil {
-		d.hand(pair, told{d.of(pair), pair.Newest().Generation, pair.Site().Report.Index, pair.Rewrites(), false})
+		next := told{Demand: d.of(pair), generation: pair.Newest().Generation, report: pair.Site().Report.Index, rewrites: pair.Rewrites()}
+		next.yields = d.yieldWhileFrozen(pair, &next.Demand)
+		d.hand(pair, next)
 	}
 }
 
@@ -98,6 +102,10 @@ func (d *demands) hand(pair *ledger.Pair, next told) {
 	key := ledger.Change{Cluster: pair.Cluster, App: pair.App}
 	if delete(d.timed, key); !next.Until.IsZero() || pair.CarriedUntil != 0 || len(pair.Steps) > mostUndeferred {
 		d.timed[key] = true
+	}
+	if !next.yields.IsZero() {
+		d.timed[key] = true
+		d.reviewAt(next.yields)
 	}
 	d.set(next.Demand)
 }

@@ -48,6 +48,9 @@ func (g *Ground) Export(caller api.Caller, cluster string, journey time.Duration
 				}
 			}
 			g.addOneOffs(&cargo, caller, site)
+			for _, calendar := range g.outbox.calendar(site) {
+				g.addNotice(&cargo, calendar)
+			}
 		}
 		if journey <= 0 {
 			carry.Until = 0

@@ -84,11 +84,14 @@ func (o *outbox) updateSite(cluster string) {
 	for _, offer := range site.Offers {
 		notices = append(notices, notice{slot: slot{message.KindEpoch, to, strconv.FormatUint(offer.Epoch.Epoch, 10)}, body: o.ledger.Epoch(site, offer)})
 	}
-	o.replace(ledger.Change{Cluster: site.Name}, append(notices, o.oneOffs(site)...))
+	o.replace(ledger.Change{Cluster: site.Name}, slices.Concat(notices, o.calendar(site), o.oneOffs(site)))
 }
 
 func (o *outbox) oneOffs(site *ledger.Site) (notices []notice) {
 	for _, request := range site.OneOffs {
+		if calendar := site.Calendar(); request.Action == message.Restart && calendar.Version != 0 {
+			request.Calendar = &calendar
+		}
 		notices = append(notices, notice{slot{message.KindRequest, o.ledger.Fleet().Node(site.Name), strconv.FormatUint(request.ID, 10)}, request})
 	}
 	return notices

@@ -264,7 +264,7 @@ func (g *Ground) examine(caller api.Caller, submission api.Submission, peers []s
 	submit.Refused = cmp.Or(
 		caller.CheckTargets(submission.App, clusters, submission.Targets.Clusters), unnamed, caller.CheckPrivilege(submission.App, submission.Spec, clusters), g.checkNeeds(caller, submission, peers),
 		g.checkStaged(submission), g.ledger.CheckPurge(submission, clusters), g.ledger.CheckCancellation(submission, clusters, g.config.Node.Now().Unix()),
-		g.ledger.CheckLevels(submission, clusters), g.ledger.CheckLimits(submission, clusters),
+		g.ledger.CheckLevels(submission, clusters), g.ledger.CheckLimits(submission, clusters), g.ledger.CheckCalendars(caller, submission, clusters),
 		g.ledger.Allows(ledger.Command{Submit: &submit}), checkReleases(submission, clusters))
 	var err error
 	if submit.Refused == nil {

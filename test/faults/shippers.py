@@ -73,3 +73,14 @@ def returner(f, name):
         if len(ran) == 3 and not f.stop.wait(r.uniform(2, 4.5) * LOOK):
             generation = submit(f, r, ['rollback', name], 'rollback', name, [cluster], default=True, back_to=ran[1])
             outcome(generation)
+
+
+def freezer(f, name):
+    """Freezes a cluster for a while, and at once deploys there urgently. A start notes which round it is of."""
+    r = random.Random(f'{f.seed} {name}')
+    for n in itertools.takewhile(lambda _: not f.stop.wait(r.uniform(15, 40)), itertools.count(1)):
+        cluster, end = r.choice(f.clusters), f.stamp(time.time() + r.uniform(10, 25))
+        if f.command('freeze', '--cluster', cluster, '--until', end).returncode == 0:
+            f.log('frozen', app=name, n=n, until=f.wall(end))
+            at = write(f.work / name, app(f, name, f'note thawed:{n}; exec sleep 100000', [cluster]))
+            f.command('deploy', '-f', at / f'{name}.yaml', '--priority', 'urgent')

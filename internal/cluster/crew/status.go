@@ -13,13 +13,15 @@ type Status struct {
 	Time time.Time `json:"time"`
 	// Leading is false if the controllers have no leader. The generations may
 	// then be out of date.
-	Leading         bool   `json:"leading"`
-	Hold            string `json:"hold,omitempty"`
-	Machines        int    `json:"machines"`
-	Down            []int  `json:"down,omitempty"`
-	Drained         []int  `json:"drained,omitempty"`
-	Retired         []int  `json:"retired,omitempty"`
-	ControllersDown []int  `json:"controllersDown,omitempty"`
+	Leading bool   `json:"leading"`
+	Hold    string `json:"hold,omitempty"`
+	// Freezes has the start and the end of each that is not over.
+	Freezes         [][2]time.Time `json:"freezes,omitempty"`
+	Machines        int            `json:"machines"`
+	Down            []int          `json:"down,omitempty"`
+	Drained         []int          `json:"drained,omitempty"`
+	Retired         []int          `json:"retired,omitempty"`
+	ControllersDown []int          `json:"controllersDown,omitempty"`
 	// Keepers names the nodes that hold what the cluster has done.
 	Keepers   Keepers            `json:"keepers"`
 	Problems  []string           `json:"problems,omitempty"`
@@ -59,6 +61,9 @@ func statusOf(controller *cluster.Controller) (Status, error) {
 		Down: report.Down.Members(), Drained: report.Drained.Members(), Retired: report.Retired.Members(), ControllersDown: report.ControllersDown.Members(),
 		Keepers: Keepers{Controllers: report.Keepers.Controllers.Members(), Machines: report.Keepers.Machines.Members()}, Problems: report.Problems,
 		Apps: []App{}, Instances: append([]cluster.Instance{}, instances...),
+	}
+	for _, freeze := range report.Calendar.Freezes {
+		status.Freezes = append(status.Freezes, [2]time.Time{time.Unix(freeze.From, 0).UTC(), time.Unix(freeze.Until, 0).UTC()})
 	}
 	for _, doubt := range report.Doubts {
 		status.Problems = append(status.Problems, doubt.App+": "+doubt.String())

@@ -26,6 +26,8 @@ type Site struct {
 	Declared    uint64      `cbor:"20,keyasint,omitempty"`
 	Declaration Declaration `cbor:"21,keyasint,omitzero"`
 	Losses      Losses      `cbor:"22,keyasint,omitempty"`
+	// Calendar is the ground's latest.
+	Calendar message.Calendar `cbor:"430,keyasint,omitzero"`
 }
 
 // Doubt is the last override that may have given up the record of a hook. No hook
@@ -153,13 +155,14 @@ func (s Site) Merge(o Site) Site {
 		Rosters: rosters, Log: s.Log.Merge(o.Log), Controls: later(s.Controls, o.Controls, Controls.compare), Size: later(s.Size, o.Size, Size.compare),
 		Request: max(s.Request, o.Request), Override: s.Override, Voters: later(s.Voters, o.Voters, Voters.compare), Doubt: later(s.Doubt, o.Doubt, Doubt.compare),
 		Declared: max(s.Declared, o.Declared), Declaration: later(s.Declaration, o.Declaration, Declaration.compare), Losses: s.Losses.Merge(o.Losses),
+		Calendar: s.Calendar.Merge(o.Calendar),
 	}
 }
 
 // Equal reports whether two values know the same.
 func (s Site) Equal(o Site) bool {
-	plain := func(s Site) [7]any {
-		return [...]any{s.Log, s.Size, s.Request, s.Override, s.Doubt, s.Declared, s.Declaration}
+	plain := func(s Site) [8]any {
+		return [...]any{s.Log, s.Size, s.Request, s.Override, s.Doubt, s.Declared, s.Declaration, s.Calendar.Version}
 	}
 	return plain(s) == plain(o) && s.SameMembers(o) && s.Controls.compare(o.Controls) == 0 && slices.Equal(s.Losses, o.Losses)
 }

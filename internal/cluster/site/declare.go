@@ -123,7 +123,7 @@ func (p *epochRequest) groundsRosters() []known.Roster {
 
 // declared is what the ground's answer says.
 func (p *epochRequest) declared() known.Value {
-	site := known.Site{Log: known.Position{Epoch: p.answer.Epoch}, Request: p.answer.Request, Controls: recalled(*p.answer)}
+	site := known.Site{Log: known.Position{Epoch: p.answer.Epoch}, Request: p.answer.Request, Controls: recalled(*p.answer), Calendar: p.answer.Calendar}
 	news := known.Value{Site: &site, Apps: map[string]known.App{}}
 	for _, floor := range p.answer.Floors {
 		news.Apps[floor.App] = known.App{}.Extend(app.Declared(floor, p.answer.Epoch))

@@ -309,7 +309,7 @@ func (l *Ledger) Undoing(caller api.Caller, undo api.Undo, note string) (submiss
 			if len(targets[action]) == 0 {
 				continue
 			}
-			submission := api.Submission{Action: action, App: member.App, Targets: api.Targets{Clusters: targets[action]}, Message: note, Abandon: undo.Abandon}
+			submission := api.Submission{Action: action, App: member.App, Targets: api.Targets{Clusters: targets[action]}, Message: note, Abandon: undo.Abandon, BreakFreeze: undo.BreakFreeze}
 			if action == api.Rollback {
 				if submission.Priority = undo.Priority; undo.Hotfix && member.App != spec.SelfApp {
 					submission.Hotfix = &api.Hotfix{}

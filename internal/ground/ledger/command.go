@@ -37,6 +37,7 @@ type Command struct {
 	Resume *api.Resumption `cbor:"40,keyasint,omitzero"`
 	Claims *api.Claims     `cbor:"85,keyasint,omitzero"`
 	Batch  *Batch          `cbor:"290,keyasint,omitzero"`
+	Freeze *api.Freezing   `cbor:"430,keyasint,omitzero"`
 
 	Found        *Founding                    `cbor:"20,keyasint,omitzero"`
 	Report       *Heard[message.Report]       `cbor:"21,keyasint,omitzero"`
@@ -118,6 +119,8 @@ func (u *update) perform() (Result, api.AuditEntry) {
 			entry.Detail = u.Steer.Priority.String()
 		}
 		return u.steer(), entry
+	case u.Freeze != nil:
+		return u.freeze()
 	case u.Carry != nil:
 		return u.carry(), api.AuditEntry{Action: "export", Clusters: []string{u.Carry.Cluster}}
 	case u.Issue != nil:
@@ -134,6 +137,9 @@ func (u *update) perform() (Result, api.AuditEntry) {
 		}
 		if u.Ask.Path != "" {
 			entry.Detail = strings.TrimSpace(fmt.Sprintf("%q %s", u.Ask.Path, entry.Detail))
+		}
+		if u.Ask.BreakFreeze {
+			entry.Detail = "breaking any freeze"
 		}
 		return u.ask(), entry
 	case u.Discard != nil:
@@ -163,6 +169,9 @@ func (l *Ledger) entryOf(submit Submit) api.AuditEntry {
 	}
 	if submission.Abandon {
 		detail += ", waiving required generations"
+	}
+	if submission.BreakFreeze {
+		detail += ", breaking any freeze"
 	}
 	if submit.SignedBy != "" {
 		detail += ", signed by " + submit.SignedBy

@@ -75,6 +75,7 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 	epoch := offer.Epoch
 	epoch.Floors, epoch.Keepers, epoch.Controls = slices.Clone(epoch.Floors), site.Report.Keepers, site.Report.Controls
 	epoch.Holds, epoch.Drained, epoch.Retired = holdsIn(site.Report, epoch.Public), site.Report.Drained, site.Report.Retired
+	epoch.Calendar = site.Calendar()
 	for i, floor := range epoch.Floors {
 		pair := site.pairs[floor.App]
 		if pair == nil {

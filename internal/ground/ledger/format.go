@@ -57,6 +57,8 @@ func (c Command) Needs() Need {
 		return Need{fourthFormat, "raising the ground's level"}
 	case c.Submit != nil && c.Submit.Submission.Hotfix != nil:
 		return Need{fourthFormat, "a hotfix"}
+	case c.Freeze != nil, c.Submit != nil && c.Submit.Submission.BreakFreeze, c.Ask != nil && c.Ask.BreakFreeze:
+		return Need{fourthFormat, "a freeze, or breaking one,"}
 	case c.Batch != nil:
 		return Need{fourthFormat, "a change of several apps"}
 	case c.Steer != nil && c.Steer.Verb == api.Waive:

@@ -61,6 +61,8 @@ type meta struct {
 	NewerGround uint64 `cbor:"70,keyasint,omitempty"`
 	// RetainsFrom is when the ledger took the retention up. No app counts as unused from before.
 	RetainsFrom int64 `cbor:"370,keyasint,omitempty"`
+	// Calendars is the version of the latest freeze or lift.
+	Calendars uint64 `cbor:"430,keyasint,omitempty"`
 	// Batches is the number of the latest change.
 	Batches uint64 `cbor:"290,keyasint,omitempty"`
 }

@@ -48,6 +48,13 @@ func (l *Ledger) TakesHotfixes(site string) bool {
 	return l.fleet.Level(site) >= level.Third && l.LeaderDecides()
 }
 
+func (l *Ledger) checkCalendarLevels(sites []string) *api.Error {
+	if at := slices.IndexFunc(sites, func(site string) bool { return l.fleet.Level(site) < level.Third }); at >= 0 {
+		return api.Errorf(api.Conflict, "a freeze needs level %v, and %s has level %v; upgrade it, and run `lodestar levels raise %[2]s`", level.Third, sites[at], l.fleet.Level(sites[at]))
+	}
+	return nil
+}
+
 // TakesTies reports whether they know message.Ties and spec.App.Lacks.
 func (l *Ledger) TakesTies(site string) bool { return l.TakesHotfixes(site) }
 

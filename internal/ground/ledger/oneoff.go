@@ -80,6 +80,9 @@ func (u *update) oneOffTargets(request message.Request) (clusters []string, refu
 			return nil, api.Errorf(api.OverQuota, "%s has %d requests to answer already", name, mostOneOffs)
 		}
 	}
+	if request.BreaksFreeze {
+		return clusters, checkBreak(*u.Caller, request.App, clusters)
+	}
 	if request.Action == message.Fetch {
 		return clusters, u.rules().checkFetch(u, clusters)
 	}

@@ -70,6 +70,8 @@ type Step struct {
 	Base uint64 `cbor:"293,keyasint,omitempty"`
 	// Settings is the hotfix whose settings a rollback or a cancellation brings back, on the release of its Origin.
 	Settings uint64 `cbor:"294,keyasint,omitempty"`
+	// BreaksFreeze is its intent's.
+	BreaksFreeze bool `cbor:"430,keyasint,omitempty"`
 	// Hotfix and Ties are its intent's, and Lacks its spec's.
 	Hotfix *message.Hotfix  `cbor:"290,keyasint,omitzero"`
 	Lacks  spec.Generations `cbor:"291,keyasint,omitempty"`
@@ -291,7 +293,7 @@ func (l *Ledger) Intent(pair *Pair, step Step) message.Intent {
 		origin = own
 	}
 	intent := intentOf(pair, step, origin)
-	intent.Abandon = own.Abandon
+	intent.Abandon, intent.BreaksFreeze, intent.Calendar = own.Abandon, step.BreaksFreeze, pair.site.CalendarFor(step.Saved)
 	return intent
 }
 

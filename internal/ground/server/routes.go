@@ -107,6 +107,9 @@ func (s *Server) addApps() {
 		func(view status.View, in paged) ([]api.Request, error) {
 			return view.Requests(in.App, in.Cluster, in.page())
 		})
+	write(s, http.MethodPost, "/v1/freezes", "freeze", "Freeze clusters for some time, or lift a freeze", s.ground.Freeze)
+	read(s, "/v1/freezes", "freezes", "The freezes that have not ended, and whether each cluster has them",
+		func(view status.View, in Selection) ([]api.Freeze, error) { return view.Freezes(in.query().Targets) })
 	s.addDownloads()
 	write(s, http.MethodPost, "/v1/comparisons", "compare", "Where some deploys would change what is wanted", s.ground.Compare)
 	write(s, http.MethodPost, "/v1/claims", "claim", "Record which files some apps were applied from", func(caller api.Caller, claims api.Claims, done func(nothing, error)) {

@@ -52,7 +52,9 @@ func (v View) plannedStart(pair *ledger.Pair, step ledger.Step, app spec.App, fo
 	arrives, known := v.arrival(pair, step, forecast)
 	wait := v.obstacleOf(pair, step, app)
 	heldBack := !pair.Begun(step) && (step.HeldBack() || pair.Misfits(step) || v.misfit(pair, step, app) != "")
-	return slices.MaxFunc([]time.Time{arrives, wait.until, api.Unix(step.NotBefore), v.requiredEnd(pair, step)}, time.Time.Compare), known && !wait.open && !heldBack
+	ready := slices.MaxFunc([]time.Time{arrives, wait.until, api.Unix(step.NotBefore), v.requiredEnd(pair, step)}, time.Time.Compare)
+	begins, _ := v.Ledger.Admits(pair, step, app, ready)
+	return begins, known && !wait.open && !heldBack
 }
 
 // unconfirmed reports whether word of something that was planned for a time is overdue.

@@ -131,9 +131,14 @@ func (v View) intentArrival(pair *ledger.Pair, step ledger.Step) (time.Time, boo
 	case confirmed:
 		return taken(*moment), true
 	}
-	arrives, planned := v.outbound(pair.Cluster, api.Unix(max(step.Saved, step.Revised)))
-	if moment != nil && planned && taken(*moment).After(arrives.Add(overdueAfter)) {
-		return v.outbound(pair.Cluster, api.Unix(moment.Received))
+	return v.noticeArrival(pair.Site(), max(step.Saved, step.Revised))
+}
+
+// noticeArrival is the same for any notice that was saved at some time, and that no report has confirmed.
+func (v View) noticeArrival(site *ledger.Site, saved int64) (time.Time, bool) {
+	arrives, planned := v.outbound(site.Name, api.Unix(saved))
+	if moment := site.Moment; moment != nil && planned && taken(*moment).After(arrives.Add(overdueAfter)) {
+		return v.outbound(site.Name, api.Unix(moment.Received))
 	}
 	return arrives, planned
 }

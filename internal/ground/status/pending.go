@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -43,7 +44,8 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 	case step.NotBefore > v.now.Unix():
 		return stagedUntil(step), false
 	}
-	wait := v.obstacleOf(pair, step, v.specOf(pair, step, ledger.Generation{}))
+	app := v.specOf(pair, step, ledger.Generation{})
+	wait := v.obstacleOf(pair, step, app)
 	for _, waiting := range pair.Reported().Waiting {
 		// What holds up a required generation holds up all that follow it.
 		if waiting.Reason == message.ForDecision && step.After != 0 && waiting.Generation <= step.After {
@@ -61,6 +63,9 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 			}
 			if wait.reason != "" && (waiting.Reason == message.ForRequired || waiting.Reason == message.ForRelease && v.Ledger.Courier(pair, v.Network).Holds(step)) {
 				return wait.reason, wait.halted
+			}
+			if waiting.Reason == message.ForFreeze || waiting.Reason == message.ForWindow {
+				return cmp.Or(v.awaitedCalendar(pair, step, app), waitingReason(waiting)), false
 			}
 			if waiting.Reason == message.ForRelease {
 				if bearers := v.bearerWait(pair, step, v.foreseer(pair)); bearers != "" {
@@ -88,7 +93,7 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 	case arrives.After(v.now):
 		return "on its way", false
 	}
-	return "no report of it yet", false
+	return cmp.Or(v.awaitedCalendar(pair, step, app), "no report of it yet"), false
 }
 
 func silenceText(relays []string) string {

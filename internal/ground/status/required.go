@@ -36,7 +36,9 @@ func (v View) requiredEnd(pair *ledger.Pair, step ledger.Step) (ends time.Time) 
 			begins = v.lastAdvance(pair)
 		}
 		begins = slices.MaxFunc([]time.Time{begins, ends, api.Unix(earlier.NotBefore)}, time.Time.Compare)
-		ends = begins.Add(v.trials(pair, *earlier, v.specOf(pair, *earlier, ledger.Generation{})))
+		app := v.specOf(pair, *earlier, ledger.Generation{})
+		begins, _ = v.Ledger.Admits(pair, *earlier, app, begins)
+		ends = begins.Add(v.trials(pair, *earlier, app))
 	}
 	return ends
 }

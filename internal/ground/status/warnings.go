@@ -135,9 +135,11 @@ func (v View) timeWarnings(pair *ledger.Pair, step ledger.Step, app spec.App, ta
 	wait, staged := v.obstacleOf(pair, step, app), api.Unix(step.NotBefore)
 	arrives, routed := v.arrival(pair, step, forecast)
 	begins := slices.MaxFunc([]time.Time{arrives, wait.until, v.requiredEnd(pair, step)}, time.Time.Compare)
-	switch {
+	switch frozen := v.calendarWait(pair, step, app, slices.MaxFunc([]time.Time{begins, staged}, time.Time.Compare)); {
 	case wait.open:
 		return []api.Warning{{Kind: api.WarnBlocked, App: wait.need, Message: "it will wait: " + wait.reason}}
+	case routed && frozen.reason != "":
+		return warning(api.WarnFrozen, "%s, unless you use --break-freeze", frozen.reason)
 	case len(target.Forecast.Silent) > 0:
 		return warning(api.WarnNoRoute, "%s, so there is no time for it", silenceText(target.Forecast.Silent))
 	case target.Forecast.Bearers != "":

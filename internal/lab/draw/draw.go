@@ -70,6 +70,7 @@ func New(seed uint64) (*Case, error) {
 	}
 	drawWorkshop(c)
 	drawNeverAhead(c)
+	drawCalendars(c)
 	return c, drawBearers(c)
 }
 

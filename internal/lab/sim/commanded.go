@@ -43,7 +43,7 @@ func SpecOf(deploy *usage.Given) (app spec.App, secrets spec.Secrets) {
 	app.Env = map[string]string{play.VersionEnv: strconv.Itoa(deploy.Version)}
 	app.Replicas, app.Stateful, app.Machines, app.Port = spec.Replicas(cmp.Or(s.Replicas, 1)), s.Stateful, inZone(s.Zone), s.Port
 	app.Rollout.MaxUnavailable = spec.Portion(cmp.Or(s.MaxUnavailable, 1))
-	app.Rollout.MaxSurge = spec.Portion(s.MaxSurge)
+	app.Rollout.MaxSurge, app.Rollout.Window = spec.Portion(s.MaxSurge), windowOf(s)
 	app.Rollout.MinHealthy = cmp.Or(spec.Duration(s.MinHealthy), app.Rollout.MinHealthy)
 	switch {
 	case s.Kubernetes:

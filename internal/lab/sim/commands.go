@@ -218,6 +218,8 @@ func (c *commander) attemptOf(given *usage.Given, id string) attempt {
 				n.depot.Upload(submission.Release, submit)
 			}
 		}
+	case usage.Freeze, usage.Lift:
+		return attemptFreezing(given, id)
 	case usage.Pause, usage.Resume, usage.NextWave, usage.Reprioritise, usage.Waive:
 		steering := api.Steering{Verb: api.Verb(given.Verb), App: given.App, Targets: targets, RequestID: id}
 		if given.Verb == usage.Reprioritise {
@@ -227,7 +229,7 @@ func (c *commander) attemptOf(given *usage.Given, id string) attempt {
 			n.ground.Steer(administrator, steering, func(saved api.Saved, err error) { done(api.Saved{Generation: saved.Generation}, 0, err) })
 		}
 	}
-	oneOff := api.OneOff{Action: string(given.Verb), Targets: targets, App: given.App, RequestID: id}
+	oneOff := api.OneOff{Action: string(given.Verb), Targets: targets, App: given.App, RequestID: id, BreakFreeze: given.BreakFreeze}
 	switch given.Verb {
 	case usage.Fetch:
 		oneOff.Path = "50000"
@@ -244,7 +246,7 @@ func (c *commander) attemptOf(given *usage.Given, id string) attempt {
 func (c *commander) submissionOf(given *usage.Given, id string) api.Submission {
 	submission := api.Submission{
 		Action: api.Action(given.Verb), App: given.App, Targets: api.Targets{Clusters: given.Clusters}, RequestID: id, Priority: &given.Priority,
-		Abandon: given.Abandon, Required: given.Required, Running: given.Running, LastGood: given.LastGood, Purge: given.Purge,
+		Abandon: given.Abandon, Required: given.Required, Running: given.Running, LastGood: given.LastGood, Purge: given.Purge, BreakFreeze: given.BreakFreeze,
 	}
 	if given.Hotfix {
 		submission.Hotfix = &api.Hotfix{}

@@ -123,6 +123,9 @@ func (c *commander) remedies(cluster string) (commands []usage.Command) {
 	crew := func(verb usage.Verb, app string, machine int) {
 		commands = append(commands, usage.Command{Verb: verb, App: app, Machine: machine, Crew: true})
 	}
+	for _, freeze := range report.Calendar.Freezes {
+		commands = append(commands, usage.Command{Verb: usage.Lift, Lifts: freeze.ID})
+	}
 	if report.Hold != "" {
 		crew(usage.Release, "", 0)
 	}

@@ -55,6 +55,12 @@ const (
 	Discard Verb = "discard"
 )
 
+// The verbs of a cluster's calendar. A freeze begins Command.Staged after it is given, and lasts Command.For.
+const (
+	Freeze Verb = "freeze"
+	Lift   Verb = "lift"
+)
+
 // The crew's own verbs. A hold with no app is on every app.
 const (
 	Hold    Verb = "hold"
@@ -113,6 +119,9 @@ type Command struct {
 	Canaries []string `json:",omitempty"`
 	Manual   bool     `json:",omitempty"`
 	Tolerate int      `json:",omitempty"`
+	// BreakFreeze is --break-freeze, and Lifts the ID of the freeze that a Lift ends.
+	BreakFreeze bool   `json:",omitempty"`
+	Lifts       uint64 `json:",omitempty"`
 
 	Fault scenario.FaultKind `json:",omitempty"`
 	For   time.Duration      `json:",omitempty"`
@@ -166,6 +175,8 @@ type Settings struct {
 	Kubernetes bool     `json:",omitempty"`
 	Container  bool     `json:",omitempty"`
 	Override   Override `json:",omitzero"`
+	// Window confines its rollouts to WindowLength in each WindowPeriod.
+	Window bool `json:",omitempty"`
 	// Furnished sets the keys that only a real runtime acts on, such as files, resources and volumes.
 	Furnished bool `json:",omitempty"`
 }

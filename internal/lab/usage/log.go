@@ -55,6 +55,8 @@ type Given struct {
 	Needed  uint64
 	Targets []api.Target
 	Request uint64
+	// Freeze is the ID of the one that was saved.
+	Freeze uint64
 	// First is set on a copy of a hotfix's command, which stands for its first generation.
 	First bool
 	// With is the other deploy of its change, if there is one.
@@ -146,6 +148,9 @@ func (l Look) String() string {
 	text := fmt.Sprintf("epoch %d, hold %q, drained %v, retired %v, down %v of %d, problems %q",
 		r.Epoch, r.Hold, r.Drained.Members(), r.Retired.Members(), r.Down.Members(), r.Machines, r.Problems)
 	text += fmt.Sprintf(", doubts %v, losses %v", r.Doubts, r.Losses)
+	if r.Calendar.Version != 0 {
+		text += fmt.Sprintf(", calendar %v", r.Calendar)
+	}
 	for _, name := range []string{Web, DB} {
 		if s := l.app(name); s.App != "" {
 			text += fmt.Sprintf("; %s %s", name, describe(s))

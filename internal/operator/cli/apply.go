@@ -45,6 +45,7 @@ type applier struct {
 
 	path, setName, message string
 	prune, dryRun, again   bool
+	breakFreeze            bool
 	priority               message.Priority
 	key                    signingKey
 	hotfix                 hotfixFlags
@@ -79,6 +80,7 @@ func newApply(term *terminal) *cobra.Command {
 	completeWords(command, "hotfix", onRunning)
 	flags.StringArrayVar(&a.waveFlags, "wave", nil, "targets that go first, as a,b or key=value, in place of each file's; repeat for more waves")
 	a.key.bind(command, "signs each app that the fleet requires it of: "+anySigner)
+	breakFreezeFlag(command, &a.breakFreeze)
 	flags.StringVar(&a.setName, "set", "", "the name under which these apps are applied and pruned together (default the host and path)")
 	flags.StringVarP(&a.message, "message", "m", "", "a note for the history")
 	priorityFlag(command, &a.priority)
@@ -252,7 +254,7 @@ func (a *applier) tidy(set apply.Set, changes []*change, send func(removal api.S
 			fmt.Fprintf(a.term.err, "No file puts %s on %s any more; --prune removes it.\n", app, a.term.names(clusters))
 			return false
 		}
-		return send(api.Submission{Action: api.Remove, App: app, Targets: api.Targets{Clusters: clusters}, Message: a.message, Priority: &a.priority})
+		return send(api.Submission{Action: api.Remove, App: app, Targets: api.Targets{Clusters: clusters}, Message: a.message, Priority: &a.priority, BreakFreeze: a.breakFreeze})
 	}
 	for _, c := range changes {
 		if c.failed {

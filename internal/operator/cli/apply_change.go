@@ -223,6 +223,7 @@ func (a *applier) checkSpread(c *change) error {
 func (a *applier) deployOf(c *change) api.Submission {
 	deploy := api.DeployOf(c.file.AppFile)
 	deploy.Targets, deploy.IfGeneration, deploy.Message, deploy.Priority = api.Targets{Clusters: c.Differing}, &c.Newest, a.message, &a.priority
+	deploy.BreakFreeze = a.breakFreeze
 	deploy.Waves = wavesAmong(cmp.Or(a.waves, deploy.Waves), c.Differing, a.clusters)
 	if c.Newest > 0 && c.App != spec.SelfApp && !deploy.Spec.RunsOnce() {
 		deploy.Hotfix, _ = a.hotfix.hotfix(false)

@@ -35,7 +35,7 @@ func (o *submitOptions) undoChange(cmd *cobra.Command, term *terminal, client *a
 		return err
 	}
 	change := api.Change{
-		Undo:    &api.Undo{Change: number, Targets: asked.Targets, Priority: asked.Priority, Abandon: asked.Abandon, Hotfix: asked.Hotfix != nil},
+		Undo:    &api.Undo{Change: number, Targets: asked.Targets, Priority: asked.Priority, Abandon: asked.Abandon, BreakFreeze: asked.BreakFreeze, Hotfix: asked.Hotfix != nil},
 		Message: asked.Message, RequestID: cmp.Or(asked.RequestID, rand.Text()), DryRun: o.dryRun,
 	}
 	saved, err := client.SaveChange(cmd.Context(), change)

@@ -122,6 +122,9 @@ func printSite(w io.Writer, name string, status crew.Status, withInstances bool)
 	if !status.Leading {
 		fmt.Fprintln(w, "The controllers have no leader: apps keep running, nothing new begins, and generations may be out of date.")
 	}
+	for _, freeze := range status.Freezes {
+		fmt.Fprintf(w, "The ground has frozen it from %s until %s.\n", stamp(freeze[0]), stamp(freeze[1]))
+	}
 	if status.Hold != "" {
 		fmt.Fprintln(w, "Every app is on hold:", plain(status.Hold))
 	}

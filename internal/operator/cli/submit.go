@@ -41,6 +41,7 @@ func (o *submitOptions) bind(command *cobra.Command, action api.Action) {
 	// Shows the bytes and arrival times before any window is spent. Off because the command is there to save; use
 	// it before a large release. Its gain was not measured; see journal/forecasts.md.
 	flags.BoolVar(&o.dryRun, "dry-run", false, "show the forecast and save nothing")
+	breakFreezeFlag(command, &o.submission.BreakFreeze)
 	if action == api.Cancel {
 		return
 	}

@@ -46,6 +46,8 @@ var appKeys = map[string]string{
 		"A histogram's name keeps its `_bucket`, `_sum` and `_count`. Of an instance's series the first 100 are kept, and the rest counted.",
 
 	"spec.rollout.maxUnavailable": "Replicas replaced at once, or a percentage; default 1.\n\nA percentage is rounded down, but never to none.",
+	"spec.rollout.window.cron":    "When the window for deploys and restarts opens, as cron's five fields in UTC.\n\nRollbacks and removals do not wait for it.",
+	"spec.rollout.window.for":     "How long it stays open, such as `2h`. A rollout begins only if it should end within that.",
 	"spec.rollout.maxSurge":       "Replicas whose successors start first, or a percentage; default 0.\n\nEach old instance serves until its successor is proven, and then drains. If it is set, `maxUnavailable` is not used. Not with `stateful` or `port`.",
 	"spec.rollout.minHealthy":     "How long a new instance must stay healthy to be proven; default `10s`.",
 	"spec.rollout.deadline":       "How long each has to become healthy; default `5m`.",

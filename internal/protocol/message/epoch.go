@@ -38,7 +38,8 @@ type Epoch struct {
 	Drained Bitmap            `cbor:"32,keyasint,omitempty"`
 	Retired Bitmap            `cbor:"33,keyasint,omitempty"`
 	// Controls is the last change to those three that the report knew of.
-	Controls Change `cbor:"34,keyasint,omitzero"`
+	Controls Change   `cbor:"34,keyasint,omitzero"`
+	Calendar Calendar `cbor:"430,keyasint,omitzero"`
 	// Public sends it in the clear, to a controller that is below its site's level.
 	Public bool `cbor:"21,keyasint,omitempty"`
 }

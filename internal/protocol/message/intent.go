@@ -58,6 +58,10 @@ type Intent struct {
 	Guess  uint64  `cbor:"63,keyasint,omitempty"`
 	Hotfix *Hotfix `cbor:"290,keyasint,omitzero"`
 	Ties   Ties    `cbor:"291,keyasint,omitzero"`
+	// Calendar is the cluster's as this was posted, unless it cannot matter. The cluster stores it apart.
+	Calendar Calendar `cbor:"430,keyasint,omitzero"`
+	// BreaksFreeze lets it begin in a freeze, and outside its window.
+	BreaksFreeze bool `cbor:"431,keyasint,omitempty"`
 }
 
 // Meets reports whether a generation that runs some deploy is one that another app needs.

@@ -29,6 +29,7 @@ const (
 	KindMembers     Kind = 7
 	KindPlan        Kind = 8
 	KindPlanWanted  Kind = 9
+	KindCalendar    Kind = 13
 	KindPagesWanted Kind = 14
 )
 

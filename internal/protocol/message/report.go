@@ -59,6 +59,8 @@ type Report struct {
 	Hold string `cbor:"16,keyasint,omitempty"`
 	// Controls is the last change to the holds, and to the drained and retired machines.
 	Controls Change `cbor:"33,keyasint,omitzero"`
+	// Calendar is the last that the keepers have recorded, without the freezes that have ended.
+	Calendar Calendar `cbor:"430,keyasint,omitzero"`
 	// Keepers is the cluster's roster, which the ground hands back if all forget it.
 	Keepers Keepers `cbor:"17,keyasint,omitzero"`
 	// Architectures are those of the machines that have answered.
@@ -247,6 +249,8 @@ const (
 	ForFetch
 	ForSecond
 	ForGroup
+	ForFreeze
+	ForWindow
 )
 
 func (r Reason) String() string {
@@ -264,7 +268,9 @@ func (r Reason) String() string {
 		"it is staged, and nothing older starts, since the cluster lost its record of whether it began; cancel it, or deploy again",
 		"a file of the app is still being fetched, and the purge would lose it; wait, or discard that request",
 		"this hotfix does not fit what the cluster runs, so the change comes with the next generation",
-		"another app of its change has not arrived, is held back, or has failed")
+		"another app of its change has not arrived, is held back, or has failed",
+		"the cluster is frozen, or will be before the rollout could end",
+		"it waits for its rollout window")
 }
 
 // Outcome is how one generation ended. The crew's revert, or a failure on probation, turns one that was

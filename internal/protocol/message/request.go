@@ -55,6 +55,9 @@ type Request struct {
 	Path string `cbor:"95,keyasint,omitempty"`
 	// Replica is for Adopt. Without it, the cluster must know which is meant.
 	Replica *int `cbor:"141,keyasint,omitzero"`
+	// Calendar and BreaksFreeze are for Restart, and are as in Intent.
+	Calendar     *Calendar `cbor:"430,keyasint,omitzero"`
+	BreaksFreeze bool      `cbor:"431,keyasint,omitempty"`
 }
 
 // Answer says what came of a request. Each has its own key, and is posted until

@@ -187,6 +187,9 @@ type Rollout struct {
 	Probation Duration `cbor:"300,keyasint,omitempty" yaml:"probation" json:"probation,omitempty"`
 	// FailIf are rules on the app's metrics, any of which fails it on probation. Package rule reads them.
 	FailIf []string `cbor:"301,keyasint,omitempty" yaml:"failIf" json:"failIf,omitempty"`
+	// Window confines deploys and restarts to some hours. It is off because each then waits for those; set it where
+	// people depend on the app at other times. See journal/calendar.md.
+	Window Window `cbor:"430,keyasint,omitzero" yaml:"window" json:"window,omitzero"`
 	// SendAhead is read only by the ground.
 	SendAhead SendAhead `cbor:"320,keyasint,omitempty" yaml:"sendAhead" json:"sendAhead,omitempty"`
 }

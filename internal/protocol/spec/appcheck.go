@@ -134,6 +134,7 @@ func (a App) checkRollout() error {
 		checkDuration("spec.hooks.timeout", a.Hooks.Timeout, Duration(time.Second)),
 		a.checkProbation(),
 		a.checkSurge(),
+		a.checkWindow(),
 		oneOf("spec.rollout.onFailure", a.Rollout.OnFailure, Revert, Hold),
 		a.Rollout.SendAhead.check("spec.rollout.sendAhead"),
 		oneOf("spec.hooks.onUnknown", a.Hooks.OnUnknown, Fail, Continue),

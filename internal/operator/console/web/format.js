@@ -60,6 +60,7 @@ export const names = (list, most = 3) => list.length > most + 1 ? `${list.slice(
 const remedies = [
   ['use --priority routine', 'choose the routine priority'],
   ['a role made with --privileged', 'a privileged role'],
+  ['use --break-freeze', 'tick “Break any freeze”'],
   ['waive it with --abandon', 'tick “Waive required generations”'],
   ['rollback --abandon waives it', 'roll back with “Waive required generations” ticked'],
   ['unless --abandon waives it', 'unless “Waive required generations” is ticked'],

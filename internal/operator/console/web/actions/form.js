@@ -94,3 +94,5 @@ export class Change {
 
 // A form is never submitted, so that a stray Enter in a field changes nothing.
 export const form = (...content) => h('form', {onsubmit: event => event.preventDefault()}, content);
+
+export const freezeField = values => checkbox(values, 'breakFreeze', 'Break any freeze or rollout window; this is audited');

@@ -3,7 +3,7 @@
 import {post} from '../api.js';
 import {refine} from '../route.js';
 import {confirm, targeting} from './confirm.js';
-import {checkbox, clustersOf, input, picker, select} from './form.js';
+import {checkbox, clustersOf, freezeField, input, picker, select} from './form.js';
 
 export const oneOff = {path: 'requests', done: saved => refine({request: saved.id, requests: ''})};
 
@@ -32,11 +32,11 @@ export function askForFile(rows, chosen) {
 }
 
 export function restart(rows, chosen) {
-  const [row] = rows;
+  const [row] = rows, values = {};
   confirm({
     ...oneOff, title: `Restart ${row.app}`, label: 'Restart', note: 'The instances are replaced as in a rollout, with no hook.',
-    fields: () => picker('Clusters', clustersOf(rows), chosen),
-    request: () => targeting(chosen, {action: 'restart', app: row.app}),
+    fields: () => [picker('Clusters', clustersOf(rows), chosen), freezeField(values)],
+    request: () => targeting(chosen, {action: 'restart', app: row.app, ...values}),
   });
 }
 

@@ -3,7 +3,7 @@
 import {h} from '../dom.js';
 import {names} from '../format.js';
 import {confirm, targeting} from './confirm.js';
-import {checkbox, clustersOf, messageField, picker, priorityField, select} from './form.js';
+import {checkbox, clustersOf, freezeField, messageField, picker, priorityField, select} from './form.js';
 
 const abandonField = values => checkbox(values, 'abandon', 'Waive required generations that have not begun, and what is stuck in Kubernetes');
 
@@ -19,10 +19,10 @@ export function rollBack(rows, ticked, entry) {
   };
   confirm({
     title: `Roll back ${app}`, label: () => failed().length > 0 ? 'Roll back anyway' : 'Roll back', path: 'generations', note,
-    fields: () => [picker('Clusters', clustersOf(rows), chosen), select(values, 'to', 'Back to', choices), priorityField(values), messageField(values), abandonField(values),
+    fields: () => [picker('Clusters', clustersOf(rows), chosen), select(values, 'to', 'Back to', choices), priorityField(values), messageField(values), abandonField(values), freezeField(values),
       values.to !== 'last-good' && checkbox(values, 'hotfix', 'Hotfix: where that release has not arrived, first go to the newest good one that has')],
     request: () => targeting(chosen, {
-      action: 'rollback', app, priority: values.priority, message: values.message, abandon: values.abandon,
+      action: 'rollback', app, priority: values.priority, message: values.message, abandon: values.abandon, breakFreeze: values.breakFreeze,
       to: values.to === 'generation' ? generation : undefined, lastGood: values.to === 'last-good',
       hotfix: values.hotfix && values.to !== 'last-good' ? {} : undefined,
     }),
@@ -33,7 +33,7 @@ export function remove(rows) {
   const {app} = rows[0], chosen = new Set(), values = {};
   confirm({
     title: `Remove ${app}`, label: () => values.purge ? 'Remove, and delete its data' : 'Remove', path: 'generations', note: 'This stops the app on the clusters that you choose.',
-    fields: () => [picker('Clusters', clustersOf(rows), chosen), messageField(values), checkbox(values, 'purge', 'Delete its data too, for good'), abandonField(values)],
+    fields: () => [picker('Clusters', clustersOf(rows), chosen), messageField(values), checkbox(values, 'purge', 'Delete its data too, for good'), abandonField(values), freezeField(values)],
     request: () => targeting(chosen, {action: 'remove', app, ...values}),
   });
 }
@@ -43,7 +43,7 @@ export function cancel(rows) {
   confirm({
     title: `Cancel the deploy of ${app}`, label: 'Cancel the deploy', path: 'generations',
     note: 'It may have arrived already, so this is a new generation: of what was intended before, or a removal of a first install.',
-    fields: () => [picker('Clusters', clustersOf(rows), chosen), messageField(values), abandonField(values)],
+    fields: () => [picker('Clusters', clustersOf(rows), chosen), messageField(values), abandonField(values), freezeField(values)],
     request: () => targeting(chosen, {action: 'cancel', app, ...values}),
   });
 }

@@ -1,7 +1,7 @@
 // A deploy from two files, with its forecast beside the form.
 
 import {Forecaster} from '../actions/forecast.js';
-import {Change, checkbox, form, input, messageField, picker, priorityField, secret, select} from '../actions/form.js';
+import {Change, checkbox, freezeField, form, input, messageField, picker, priorityField, secret, select} from '../actions/form.js';
 import {get, post, savePatience, withQuery} from '../api.js';
 import {draw, h, redraw} from '../dom.js';
 import {size} from '../format.js';
@@ -135,7 +135,7 @@ function submission(draft) {
   const {spec: {answer: file}, values} = draft, first = waves(draft).map(({clusters}) => ({clusters}));
   return {
     action: 'deploy', app: file.app, version: file.version, spec: file.spec, ...releaseOf(draft), secrets: draft.secrets, targets: {clusters: [...draft.targets].sort()},
-    priority: values.priority, message: values.message, required: file.required || values.required, abandon: values.abandon,
+    priority: values.priority, message: values.message, required: file.required || values.required, abandon: values.abandon, breakFreeze: values.breakFreeze,
     hotfix: {running: {}, archive: {release: draft.fix?.answer?.release, builtOn: Number(values.builtOn) || undefined}}[values.hotfix],
     notBefore: values.at ? `${values.at}:00Z` : undefined,
     waves: first.length > 0 ? {first, manual: values.manual, tolerate: Number(values.tolerate || 0)} : undefined,
@@ -190,7 +190,7 @@ export function deployPage({app = ''}) {
           draft.unchanged && draft.targets.size === 0 && muted('Nothing differs on those clusters.')),
         waveFields(draft, clusters))),
       card('3. How', null, h('div.fields', priorityField(values), input(values, 'at', 'Send now, but begin at (UTC)', {type: 'datetime-local'}), messageField(values),
-        requiredField(draft), checkbox(values, 'abandon', 'Waive required generations that have not begun, and what is stuck in Kubernetes'), hotfixFields(draft)))),
+        requiredField(draft), checkbox(values, 'abandon', 'Waive required generations that have not begun, and what is stuck in Kubernetes'), freezeField(values), hotfixFields(draft)))),
     card('4. Forecast', null, needed.length > 0 && empty(`A forecast needs ${new Intl.ListFormat('en-GB').format(needed)}.`), forecaster.describe(), problem(change.error),
       h('footer', change.button(forecaster.answer ? `Deploy generation ${forecaster.answer.generation}` : 'Deploy', forecaster.answer, () => commit(draft))))))];
 }

@@ -6,6 +6,7 @@ import {withQuery} from '../api.js';
 import {h} from '../dom.js';
 import {signersCard} from '../signers.js';
 import {byName, count, labelsOf, names, relative, size} from '../format.js';
+import {freezesCard} from '../freezes.js';
 import {levelsCard} from '../levels.js';
 import {deploys, follow, hasRole, isLarge, mostClusters, read, readIfAny, search} from '../live.js';
 import {age, appLink, button, card, clusterLink, desiredBadge, empty, filter, fold, heading, lastSeen, logbookLink, meter, muted, pageQuery, pages, showChoice, sightingOf, table, tallyBadges, warning, when} from '../parts.js';
@@ -44,6 +45,7 @@ export function fleetPage(query) {
         'In custody#': relay => relay.asOf && size(relay.custody), 'Cached#': relay => relay.asOf && size(relay.cached),
         'Last report': relay => [relay.asOf ? relative(relay.asOf) : muted('no report yet'), relay.silent && [' ', warning('silent')]], 'Version': relay => relay.version,
       }))),
+    freezesCard(),
     linksCard(),
     levelsCard(),
     signersCard(),
@@ -64,6 +66,7 @@ export function clusterPage({name = ''}) {
     h('dl.facts.card', Object.entries(facts).map(([title, value]) => h('div', h('dt', title), h('dd', value)))),
     machines && machinesCard(cluster, machines),
     contacts && card('The next 24 hours', legend(), timeline(lanes(contacts, [cluster]), 24)),
+    freezesCard(name),
     linksCard(name),
     requestsCard({cluster: name}),
     apps && card('Apps', null, apps.length === 0 ? empty('No app was deployed here.') : fold('apps', apps, 200, shown => table(shown, row => row.app, {

@@ -1,0 +1,41 @@
+package app
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/internal/protocol/message"
+)
+
+// PassesCalendar reports whether a waiting intent may begin in a freeze. One that breaks the freeze
+// takes along those that it cannot skip. One that ran before the cluster lost its record only heals the app.
+func (r *Record) PassesCalendar(intent message.Intent, reached func(when int64) bool) bool {
+	if intent.BreaksFreeze || intent.Generation <= r.Floor.Settled {
+		return true
+	}
+	return slices.ContainsFunc(r.Waiting, func(later message.Intent) bool {
+		if !later.BreaksFreeze || later.Generation < intent.Generation {
+			return false
+		}
+		follows := intent.Purge || intent.Required && r.After(later) >= intent.Generation
+		return follows && !later.Paused && reached(later.NotBefore)
+	})
+}
+
+// WorkOf is that of a waiting intent on so many machines. After a loss nothing older
+// may start, so the app would be down until its window, and does not wait for that.
+func (r *Record) WorkOf(intent message.Intent, machines int) message.Work {
+	if intent, _ = r.resolve(intent); intent.LastGood && r.Good != nil {
+		intent.Spec = r.Good.Spec
+	}
+	return message.WorkOf(intent.Spec, machines, !intent.Rollback && !intent.Remove && !r.Behind())
+}
+
+// TimeFor is how long the app's part of a group should take, if that has yet to begin.
+func (r *Record) TimeFor(member uint64, machines int) time.Duration {
+	at := slices.IndexFunc(r.Waiting, func(w message.Intent) bool { return StandsFor(w, member) })
+	if at < 0 || r.HasBegun(member) {
+		return 0
+	}
+	return r.WorkOf(r.Waiting[at], machines).Length
+}

@@ -1,0 +1,117 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"lodestar/internal/lab/world"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// frozen is a calendar with one freeze, at times that count from now.
+func (s *rig) frozen(from, until time.Duration) message.Calendar {
+	now := world.Epoch.Add(s.Now())
+	return message.Calendar{Version: 1, Freezes: []message.Freeze{{ID: 1, From: now.Add(from).Unix(), Until: now.Add(until).Unix()}}}
+}
+
+// secondClock has another site agree with the leader's clock.
+func (s *rig) secondClock() {
+	c := s.leader().Controller
+	c.node = corrected{uplink: c.node}
+}
+
+func TestAFreezeOutlastsEveryControllersDiskAndEndsByItself(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 4)
+	s.install(intent(1, "a"))
+	s.tell(message.KindCalendar, s.frozen(0, 5*time.Hour))
+	s.await("its confirmation", func() bool { return s.report.Calendar.Has(1) })
+	s.powerCut()
+	for _, c := range s.controllers {
+		c.wipe()
+	}
+	s.startAll()
+	s.Run(time.Hour)
+	s.deploy(intent(2, "b"))
+	s.expectWaiting(2, message.ForFreeze)
+	s.host(0).powerOff()
+	s.expectWaiting(2, message.ForFreeze)
+	s.expectRunning("a a a")
+	s.Run(time.Hour + 50*time.Minute)
+	s.expectWaiting(2, message.ForFreeze) // no other site has seconded its clock
+	s.expect(2, message.Running)
+}
+
+func TestNothingOvertakesAFreezeAndNoReplayBringsOneBack(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 3)
+	s.install(intent(1, "a"))
+	calendar, starts := s.frozen(0, 100*time.Hour), len(s.starts)
+	s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Restart, App: web, Calendar: &calendar})
+	s.Run(time.Hour)
+	equal(t, "the starts in the freeze", len(s.starts), starts)
+	s.tell(message.KindCalendar, message.Calendar{Version: 2})
+	s.await("the restart", func() bool { return s.answers[1].ID == 1 })
+	next := intent(2, "b")
+	next.Calendar = calendar
+	s.install(next)
+	next = intent(3, "c")
+	next.Calendar, next.Calendar.Version = calendar, 3
+	s.deploy(next)
+	s.expectWaiting(3, message.ForFreeze)
+}
+
+func TestOnlyWhatShouldEndInTimeBeginsBeforeAFreeze(t *testing.T) {
+	t.Parallel()
+	s := newStack(t, 1, false)
+	s.secondClock()
+	s.tell(message.KindCalendar, s.frozen(time.Hour, 3*time.Hour))
+	s.install(intent(2, "b"))
+	hooks := len(s.hooks)
+	for _, member := range stack(3, "c") { // each would fit by itself
+		s.deploy(member)
+	}
+	s.Run(2*time.Hour + 50*time.Minute)
+	equal(t, "the hooks", len(s.hooks), hooks)
+	s.Run(20 * time.Minute)
+	s.expectRunning("webc webc webc")
+}
+
+func TestBreakingAFreezeTakesARequiredGenerationAlongButNotPastTheCrew(t *testing.T) {
+	t.Parallel()
+	s, required, fix := newSite(t, 1, 3), intent(2, "b"), intent(3, "c")
+	s.install(intent(1, "a"))
+	required.Required, required.Calendar, fix.After, fix.BreaksFreeze = true, s.frozen(0, 100*time.Hour), 2, true
+	s.deploy(required)
+	s.expectWaiting(2, message.ForFreeze)
+	s.leader().Hold("", "docking", func(error) {})
+	s.deploy(fix)
+	s.expectWaiting(2, message.ForCrew)
+	s.leader().Hold("", "", func(error) {})
+	s.expect(3, message.Running)
+	equal(t, "the required generation", s.outcomes[2].State, message.Running)
+}
+
+func TestAnAppComesBackFromALossDuringAFreeze(t *testing.T) {
+	t.Parallel()
+	s, good := smallSite(t, 1, 1), intent(1, "a")
+	s.lostUnder(message.Floor{App: web, Generation: 1, Reported: 1, Settled: 1})
+	good.Calendar = s.frozen(0, 100*time.Hour)
+	s.deploy(good)
+	s.await("its return", func() bool { return s.running() == "a" })
+}
+
+func TestADeployWaitsForItsWindowAndARollbackDoesNot(t *testing.T) {
+	t.Parallel()
+	s, next, back := newSite(t, 1, 3), intent(2, "b"), intent(3, "a")
+	s.install(intent(1, "a"))
+	next.Spec.Rollout.Window = spec.Window{Cron: "0 2 * * *", For: spec.Duration(time.Hour)}
+	back.Spec.Rollout.Window, back.Rollback = next.Spec.Rollout.Window, true
+	s.deploy(next)
+	s.expectWaiting(2, message.ForWindow)
+	s.expect(2, message.Running)
+	equal(t, "when it ran", world.Epoch.Add(s.Now()).Format("15:04"), "02:00")
+	s.Run(2 * time.Hour)
+	s.install(back)
+}

@@ -1,0 +1,209 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+const (
+	freezePrefix = "freeze/" // VERSION
+	// mostFreezes bounds a cluster's calendar, which its reports and intents repeat.
+	mostFreezes = 16
+	// freezeMemory is how long a freeze stays in the calendar after its end, in seconds. The cluster's clock may be behind.
+	freezeMemory = 24 * 60 * 60
+)
+
+// CalendarEdit is a freeze or a lift, under the version that it gave its clusters' calendars.
+type CalendarEdit struct {
+	Freeze   message.Freeze `cbor:"1,keyasint"`
+	Lifts    bool           `cbor:"2,keyasint,omitempty"`
+	Clusters []string       `cbor:"3,keyasint"`
+	Message  string         `cbor:"4,keyasint,omitempty"`
+	By       string         `cbor:"5,keyasint"`
+	Saved    int64          `cbor:"6,keyasint"`
+}
+
+// CalendarEdit is zero for one that a restore has lost.
+func (l *Ledger) CalendarEdit(version uint64) CalendarEdit {
+	edit, _ := get[CalendarEdit](l.state, freezePrefix+newestFirst(version))
+	return edit
+}
+
+// Calendar is what the cluster is to follow. After a restore, its own may be later than the ledger's.
+func (s *Site) Calendar() message.Calendar { return s.Frozen.Merge(s.Report.Calendar) }
+
+// LacksCalendar reports whether the cluster has yet to report its Calendar.
+func (s *Site) LacksCalendar() bool { return s.Report.Calendar.Version < s.Frozen.Version }
+
+// CalendarFor is what goes with an intent or a restart that was saved at some time.
+func (s *Site) CalendarFor(saved int64) message.Calendar {
+	if calendar := s.Calendar(); s.LacksCalendar() || len(calendar.Since(saved-freezeMemory).Freezes) > 0 {
+		return calendar
+	}
+	return message.Calendar{}
+}
+
+func (u *update) freeze() (Result, api.AuditEntry) {
+	asked := *u.Freeze
+	edit := CalendarEdit{Lifts: asked.Lift != 0, Message: asked.Message, By: u.Caller.Name, Saved: u.Time}
+	edit.Freeze = message.Freeze{ID: asked.Lift, From: max(asked.From.Unix(), u.Time), Until: asked.Until.Unix()}
+	refusal := cmp.Or(u.Caller.CheckAdmin(), asked.Check(api.Unix(u.Time)))
+	if refusal == nil && edit.Lifts {
+		refusal = u.findFrozen(&edit, asked.Targets)
+	} else if refusal == nil {
+		edit.Clusters, refusal = u.freezable(asked.Targets)
+	}
+	entry := api.AuditEntry{Action: "freeze", Clusters: edit.Clusters}
+	if refusal != nil {
+		return Result{Refusal: refusal}, entry
+	}
+	version := max(u.meta.Calendars, u.meta.RestoreBoundary) + 1
+	for _, cluster := range edit.Clusters {
+		version = max(version, u.sites[cluster].Calendar().Version+1)
+	}
+	edit.Freeze.ID, u.meta.Calendars = cmp.Or(edit.Freeze.ID, version), version
+	u.saveMeta()
+	u.put(freezePrefix+newestFirst(version), edit)
+	for _, cluster := range edit.Clusters {
+		site := u.sites[cluster]
+		site.Frozen = message.Calendar{Version: version, Freezes: edit.applyTo(site.Calendar().Since(u.Time - freezeMemory).Freezes)}
+		u.saveSite(site)
+	}
+	entry.Detail = edit.String()
+	return Result{Number: version}, entry
+}
+
+func (e CalendarEdit) applyTo(freezes []message.Freeze) []message.Freeze {
+	if e.Lifts {
+		return slices.DeleteFunc(freezes, func(f message.Freeze) bool { return f.ID == e.Freeze.ID })
+	}
+	if len(freezes) >= mostFreezes {
+		freezes = message.Calendar{Freezes: freezes}.Since(e.Saved).Freezes
+	}
+	return append(freezes, e.Freeze)
+}
+
+func (e CalendarEdit) String() string {
+	text := fmt.Sprintf("%d, from %s until %s", e.Freeze.ID, api.Unix(e.Freeze.From).Format(time.RFC3339), api.Unix(e.Freeze.Until).Format(time.RFC3339))
+	if e.Lifts {
+		text = "lifting " + text
+	}
+	if e.Message != "" {
+		text += ": " + api.Excerpt(e.Message)
+	}
+	return text
+}
+
+func (u *update) freezable(targets api.Targets) ([]string, *api.Error) {
+	clusters, refusal := u.fleet.Select(targets)
+	for _, name := range clusters {
+		switch {
+		case u.fleet.IsRelayOrGround(name):
+			return nil, u.fleet.unknown(name)
+		case len(u.sites[name].Calendar().Since(u.Time).Freezes) >= mostFreezes:
+			return nil, api.Errorf(api.OverQuota, "%s has %d freezes ahead already; lift one first", name, mostFreezes)
+		}
+	}
+	return clusters, cmp.Or(refusal, u.checkCalendarLevels(clusters))
+}
+
+// findFrozen completes a lift with the targets that have its freeze, and with that freeze's times.
+func (u *update) findFrozen(lift *CalendarEdit, targets api.Targets) *api.Error {
+	var clusters []string
+	var refusal *api.Error
+	if targets.IsZero() {
+		clusters = slices.Sorted(maps.Keys(u.sites))
+	} else if clusters, refusal = u.fleet.Select(targets); refusal != nil {
+		return refusal
+	}
+	for _, name := range clusters {
+		for _, freeze := range u.siteFor(name).Calendar().Freezes {
+			if freeze.ID == lift.Freeze.ID {
+				lift.Freeze, lift.Clusters = freeze, append(lift.Clusters, name)
+			}
+		}
+	}
+	if len(lift.Clusters) == 0 {
+		return api.Errorf(api.NotFound, "no such cluster has freeze %d; `lodestar freeze list` shows them", lift.Freeze.ID)
+	}
+	return nil
+}
+
+// PassesCalendar reports whether a step may begin in a freeze: it breaks it, or a later one does that cannot skip it.
+func (p *Pair) PassesCalendar(step Step) bool {
+	if !step.Required && !step.Purge {
+		return step.BreaksFreeze
+	}
+	return slices.ContainsFunc(p.Steps, func(later Step) bool {
+		return later.BreaksFreeze && later.Generation >= step.Generation && !later.HeldBack()
+	})
+}
+
+// Admits is message.Calendar.Admits for a step, which runs some spec.
+func (l *Ledger) Admits(pair *Pair, step Step, app spec.App, from time.Time) (time.Time, message.Freeze) {
+	calendar := pair.site.Calendar()
+	if len(calendar.Freezes) == 0 && app.Rollout.Window.Cron == "" || pair.Begun(step) || pair.PassesCalendar(step) {
+		return from, message.Freeze{}
+	}
+	return calendar.Admits(from, message.WorkOf(app, l.machinesOf(pair.Cluster), step.Action == api.Deploy), message.FreezeMargin)
+}
+
+func (l *Ledger) machinesOf(name string) int {
+	cluster, _ := l.fleet.Cluster(name)
+	return cluster.Machines
+}
+
+// CheckCalendars refuses a submission that breaks a freeze without the permission, that
+// its window could never hold, or that is staged for a time at which it may not begin.
+func (l *Ledger) CheckCalendars(caller api.Caller, submission api.Submission, clusters []string) *api.Error {
+	staged := !submission.NotBefore.IsZero() && !submission.BreakFreeze
+	if submission.BreakFreeze {
+		if refusal := checkBreak(caller, submission.App, clusters); refusal != nil {
+			return refusal
+		}
+	}
+	if !staged && submission.Spec.Rollout.Window.Cron == "" {
+		return nil
+	}
+	for _, name := range clusters {
+		cluster, _ := l.fleet.Cluster(name)
+		app := submission.Spec.For(name, cluster.Labels)
+		work := message.WorkOf(app, cluster.Machines, true)
+		if !work.Window.Holds(work.Length) {
+			return api.Errorf(api.Invalid, "spec.rollout.window.for: a rollout on %s needs %v, and this is %v; lengthen it, or raise maxUnavailable",
+				name, app.LeastWindow(cluster.Machines), work.Window.For)
+		}
+		if !staged {
+			continue
+		}
+		if begins, freeze := l.siteFor(name).Calendar().Admits(submission.NotBefore, work, message.FreezeMargin); begins.After(submission.NotBefore) {
+			return api.Errorf(api.Conflict, "on %s it cannot begin at %s: %s; choose that time, or use --break-freeze",
+				name, submission.NotBefore.UTC().Format(time.RFC3339), CalendarWait(begins, freeze))
+		}
+	}
+	return nil
+}
+
+// CalendarWait words a result of Admits.
+func CalendarWait(begins time.Time, freeze message.Freeze) string {
+	if freeze.ID == 0 {
+		return "it waits for its window, at " + begins.UTC().Format(time.RFC3339)
+	}
+	return fmt.Sprintf("freeze %d keeps it until %s", freeze.ID, begins.UTC().Format(time.RFC3339))
+}
+
+func checkBreak(caller api.Caller, app string, clusters []string) *api.Error {
+	for _, cluster := range clusters {
+		if refusal := caller.CheckUrgent(app, cluster); refusal != nil {
+			return api.Errorf(refusal.Kind, "%s may not break a freeze for %s on %s: that takes the permission for urgent work", caller.Name, app, cluster)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,26 @@
+# A site's calendar
+
+## The problem
+
+Only the crew could keep a site from changing, with no end time, and their hold stops scheduled backups too. An operator on the ground could pause generations one by one, but not those that someone else would save later, and a pause races its release.
+
+## The design, and what was passed over
+
+Only the chosen design was built. The others were weighed on paper.
+
+| Question | Chosen | Passed over, and why |
+|---|---|---|
+| How a later deploy is kept from overtaking a freeze | The intent carries the whole calendar: about 13 bytes a freeze, and nothing where none is ahead | Naming the calendar's version, as first proposed. The intent would then wait for a second notice, which costs a window if that is lost, even for an urgent rollback weeks before the freeze |
+| Where the cluster keeps it | In the site's value at the keepers, where the higher version wins | The log: it can be lost while the keepers let the cluster go on without the ground. The charter: every change of a freeze would be a change of the fleet |
+| What a report says | The version, and the freezes that have not ended | The version alone. A restored ground could then neither show nor lift a freeze that its backup lacks |
+| The reason for a freeze | Stays on the ground | Sending it: it would be in every intent and report, and an epoch may travel in the clear |
+| A rollout that overruns into a freeze | Finishes | Pausing it, as the crew's hold does. Two releases would serve side by side for the whole freeze |
+| An operator's rollback | Waits for a freeze, but for no window | Passing both: a rollback runs a hook and restarts every instance, which is what a port call forbids. The answer warns, and names `--break-freeze` |
+| How long a rollout is taken to need | The hook's timeout, and `minHealthy` with 30 s for each batch | Each batch's deadline: 200 replicas would need 17 hours, and fit no window |
+| Yielding bytes | A routine release travels as bulk, until leaving a day later would miss the thaw | A deadline in the scheduler. `dtn` would have to know of freezes, and no further tuning of the order is wanted |
+
+A group's members add their times together, so that a freeze does not fall between a migration and its API. Their windows are not intersected, since two that never meet would hold the group for ever.
+
+## After a loss
+
+A cluster that has lost every disk may start nothing below its floor, which is the newest generation that it was sent. If that one was waiting out a freeze, the app has nothing to run. A window is then passed, since it is a convenience. A freeze is not: it is a promise, the rules let a fault cost time, and status names the remedy. A generation that the ground had seen settle only heals, and passes.
