@@ -46,6 +46,9 @@ type Fault struct {
 	Told bool `yaml:"told"`
 }
 
+// OldestDisk bounds the age that is drawn for a StaleDisk.
+const OldestDisk = 6 * time.Hour
+
 // String is the fault's line.
 func (f Fault) String() string {
 	line := fmt.Sprintf(`{"at":"%v","fault":%q,"target":"%v","for":"%v"`, f.At, f.Kind, f.Target, f.For)

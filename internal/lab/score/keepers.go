@@ -1,6 +1,7 @@
 package score
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -43,7 +44,8 @@ type keeperNode struct {
 
 func (n *keeperNode) failing() bool { return n.out || n.stalled }
 
-func (n *keeperNode) update(t float64) {
+// update applies the faults that last at t. A small site's machine became a keeper at keeping, or before.
+func (n *keeperNode) update(t, keeping float64) {
 	n.out, n.stalled = false, false
 	for _, f := range n.faults {
 		if t < during(f).from || t >= during(f).to+rejoining {
@@ -57,7 +59,8 @@ func (n *keeperNode) update(t float64) {
 			n.out, n.doubt = true, emptied
 		case scenario.Kill, scenario.KillAgent, scenario.PowerOff, scenario.StaleDisk:
 			n.out, n.doubt = true, max(n.doubt, restarted)
-			if f.Told { // `site restored` empties both keepers on that computer
+			// `site restored` leaves the machine's keeper as the image has it, which is empty if it is from before the growth.
+			if f.Told && (f.At-cmp.Or(f.By, scenario.OldestDisk)).Seconds() <= keeping {
 				n.doubt = emptied
 			}
 		// Machines pass on no answers, so the leader cannot count a controller that only they reach.
@@ -185,7 +188,7 @@ func (s *site) findWaits(cluster string, events []record.Event, neglected func(t
 		}
 		k.retire(t, waiting != never)
 		for _, n := range k.nodes {
-			n.update(t)
+			n.update(t, s.growing.to+s.patience)
 		}
 		if slices.Contains(overrides, t) {
 			s.givenUp = append(s.givenUp, stretch{t, k.remembers(t)})

@@ -38,9 +38,13 @@ func (s *site) findLoneFaults() {
 		}
 	}
 	// A machine on a controller's computer shares its copy of a release, and no other voter has one.
+	// A standby's copy matters only once it has taken over.
 	for _, e := range s.damaged {
-		if e.Machine < s.small && s.votesAlone(e.T) {
-			s.waits = append(s.waits, stretch{e.T, s.recovered(e.T + findingDamage)})
+		for _, v := range s.voters {
+			from, votes := max(e.T, v.from), e.Machine < s.small && slices.Contains(v.controllers, e.Machine)
+			if votes && s.votesAlone(from) && from <= min(v.to, e.T+findingDamage) {
+				s.waits = append(s.waits, stretch{from, s.recovered(e.T + findingDamage)})
+			}
 		}
 	}
 }

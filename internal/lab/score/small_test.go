@@ -37,9 +37,9 @@ func TestALostDiskGoesBackOnlyToWhatTheGroundLastShowed(t *testing.T) {
 	}
 }
 
-func TestAnOldDiskEmptiesItsMachinesKeeperOnlyIfTheCrewSaysSo(t *testing.T) {
+func TestAnAnnouncedImageEmptiesItsMachinesKeeperOnlyIfItIsFromBeforeTheGrowth(t *testing.T) {
 	const (
-		putBack = `{"at":"110s","fault":"stale-disk","target":"cluster/c/controller/0","for":"9s","told":%v}` + "\n"
+		putBack = `{"at":"110s","fault":"stale-disk","target":"cluster/c/controller/0","for":"9s","told":%v,"by":%q}` + "\n"
 		abandon = `{"at":"3000s","op":"deploy","app":"a","clusters":["c"],"priority":"routine","abandon":true}`
 	)
 	voters := roster(0, "controller/0 controller/1 controller/2")
@@ -48,19 +48,24 @@ func TestAnOldDiskEmptiesItsMachinesKeeperOnlyIfTheCrewSaysSo(t *testing.T) {
 		"saved 3": {Kind: record.Saved, T: 3001, Line: 3, Generation: 4}, "voters": voters, "grown": {Kind: record.Grown, Asked: -7200, T: -7100, Cluster: "c"},
 		"roster": roster(0, "controller/0 controller/1 controller/2 machine/0"),
 	}
-	for _, told := range []bool{true, false} {
-		faults := fmt.Sprintf(putBack, told) + fault("110s", "wipe", "controller", 1, "9s")
-		if findings := checkWith(t, "rough: true\nsmall: {c: 2}\n", faults, abandon, changed); found(findings, "waited for an operator") == told {
-			t.Errorf("told is %v, and the findings are %v", told, findings)
+	for _, image := range []struct {
+		age         string
+		told, empty bool
+	}{{"3h", true, true}, {"3h", false, false}, {"10m", true, false}} {
+		faults := fmt.Sprintf(putBack, image.told, image.age) + fault("110s", "wipe", "controller", 1, "9s")
+		if findings := checkWith(t, "rough: true\nsmall: {c: 2}\n", faults, abandon, changed); found(findings, "waited for an operator") == image.empty {
+			t.Errorf("with the image %+v, the findings are %v", image, findings)
 		}
 	}
 }
 
-func TestOnlyDamageOnAControllersComputerExcusesASmallSitesWait(t *testing.T) {
+func TestOnlyDamageOnTheVotersComputerExcusesASmallSitesWait(t *testing.T) {
 	for machine, excused := range []bool{true, false} {
 		changed := map[string]record.Event{"x": stop(2000, "c"), "flip": {Kind: record.Damaged, T: 1500, Cluster: "c", Machine: machine}}
-		if findings := checkWith(t, small, "", "", changed); found(findings, "left running") == excused {
-			t.Errorf("damage on machine %d: %v", machine, findings)
+		for _, site := range []string{small, "rough: true\nsmall: {c: 2}\n"} {
+			if findings := checkWith(t, site, "", "", changed); found(findings, "left running") == excused {
+				t.Errorf("damage on machine %d of %q: %v", machine, site, findings)
+			}
 		}
 	}
 }

@@ -23,7 +23,7 @@ type Ambush struct {
 }
 
 // staleAge is how old a stale disk is, at the least and at the most.
-var staleAge = [2]time.Duration{time.Hour + time.Minute, 6 * time.Hour}
+var staleAge = [2]time.Duration{time.Hour + time.Minute, scenario.OldestDisk}
 
 func (r *run) playFaults(ambushes []Ambush) {
 	random := r.world.NewRand("faults")

@@ -89,7 +89,7 @@ func (f *flipper) fall() {
 func (f *flipper) stores() []store {
 	stores := []store{{"program", f.bytesIn(programVolume, "")}}
 	// A small site's controller shares its releases with the machine on its computer.
-	holdsMachinesCopy := f.Target.Role == scenario.Machine || f.Target.Role == scenario.Controller && f.Target.Index < f.scenario.Small[f.Target.Site]
+	holdsMachinesCopy := f.Target.Role == scenario.Machine || f.scenario.Combined(f.Target)
 	if f.node.depot != nil {
 		for _, part := range []simdepot.Part{simdepot.Chunk, simdepot.Manifest, simdepot.Patch, simdepot.File} {
 			stores = append(stores, store{"depot", func() string {
