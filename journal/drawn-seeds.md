@@ -183,7 +183,7 @@ taken every superseded one for done. A purge that was paused in time and resumed
 | 4300013 | The documented limit on retirements that nobody remembers | The ground had asked for this one, and still held the request. But it named a retired machine to a new epoch only if the last report showed a home there, and a restore had erased that report. The replica went back to its older data, with no alert | The system: every such request counts, for every app. Reading that code showed two more ways to forget, both closed from level 3: a vouch erased what reports had said of homes, and an answer dropped the request before any report showed its effect |
 | 7017 | The checker, since `replicas` had been lowered | Lowering keeps the data. Its disk was wiped, and the lone controller then lost its record. The search for homes named as lost only the replicas of the running spec, so the next scale-up took the other for new | The system: the ground's floor, and a declaration, keep how many homes there were |
 | 4400074 | A shared patch that did not apply | A bit flipped in a small site's only copy of a release, and a power cut followed. The checker allows for that wait, but the lab told it of a flip only when it was aimed at the machine, and not at the controller on the same computer | The lab tells it of both. The checker is unchanged |
-| 9410654 | A needless declaration | Three of four keepers were empty, in a site that had grown. `site restored` empties both keepers on its computer, and the checker counted the machine's as only restarted | The checker counts it as empty |
+| 9410654 | A needless declaration | Three of four keepers were empty, in a site that had grown. `site restored` empties both keepers on its computer, and the checker counted the machine's as only restarted | The checker counts it as empty. [That reason was wrong](seeing-more.md#a-second-reading-of-three-excuses) |
 | 7310299 | The allowance for a rollout below a floor, on a failed generation | That needs three lost disks, and here a power cut and two dead machines brought the new epoch. The floor needed another app, whose required generation awaited an operator. Starting the older release would break Ordered, and starting the floor would break its need | The checker: a good release may stay down for just that |
 | 4400015 | A site below level 3 | A generation at the floor skipped what it awaits | Already mended by 60e8f6fb |
 

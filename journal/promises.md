@@ -1,13 +1,13 @@
 # The promises, and what checks each
 
-One row for each thing that the brief or the manual says will hold. [The fault run](../test/faults/README.md) reads these tables: a row that begins with "Rule" names its rules in `rules.py`, and any other row is printed as `not exercised`. [fault-runs.md](fault-runs.md) has the results. Figures of speed are left out. Where the manual is weaker than the brief, the brief counts.
+One row for each thing that the brief or the manual says will hold. [The fault run](../test/faults/README.md) reads these tables: a row that begins with "Rule" names its rules in `rules.py`, and after "in" the profiles where alone they count for it. Any other row is printed as `left to tests`, and must name a Go test. `TestEachPromiseHasARuleOrATestThatExists` checks the names. Where a row has both, the rule may judge only part of the promise. [fault-runs.md](fault-runs.md) has the results. Figures of speed are left out. Where the manual is weaker than the brief, the brief counts.
 
 ## From the brief
 
 | | Promise | Checked by |
 |---|---|---|
 | P1 | What got a generation number stays, with its release, whatever crashes | Rules `saved-is-kept`, `releases-are-kept`. The soak, on the real clock |
-| P2 | The number is given only after two ground replicas have synced | `lab sim --draw`, whose crashes drop unsynced writes. A killed process does not |
+| P2 | The number is given only after two ground replicas have synced | `TestSecureNeedsTwoReplicasAndWaitsForNoThird`, `TestOldDiskCannotOutvoteASavedCommand`, `TestDrawnSeedsKeepThePromises`, whose crashes drop unsynced writes. A killed process does not |
 | P3 | An app's generations take effect in rising order on each cluster | Rules `order-on-machine`, `order-in-cluster` |
 | P4 | No generation has its effect twice | Rule `hook-once` |
 | P5 | What starts has exactly the files that were submitted | Rules `files-whole`, `right-release` |
@@ -21,7 +21,7 @@ One row for each thing that the brief or the manual says will hold. [The fault r
 | P13 | A relay keeps what it took until the next hop has it | Rule `relay-keeps-custody` |
 | P14 | An urgent rollback passes a full relay, which keeps to its storage | Rules `urgent-passes`, `relay-bytes` |
 | P15 | Lost acknowledgements on a far link set off no flood of repeats | Rule `no-storm` |
-| P16 | Reports of 8,000 machines leave room on a 256 kbit/s link | `lab sim status-flood` |
+| P16 | Reports of 8,000 machines leave room on a 256 kbit/s link | `TestReportAndIntentAreSmall` bounds one report. Only `lab sim status-flood` has the whole fleet |
 
 ## Safety and durability
 
@@ -41,17 +41,17 @@ One row for each thing that the brief or the manual says will hold. [The fault r
 | P28 | The crew's hold keeps generations from beginning | Rules `hold-holds`, `hold-stops-restarts` |
 | P29 | A rollback does not return to a known failure | Rule `rollback-passes-failed` |
 | P30 | A one-off request is carried out once, and no later one displaces it | Rule `restart-is-done-once` |
-| P31 | No more than `maxUnavailable` replicas are replaced together | The simulator's finding `available`. Case `agent-restart-keeps-max-unavailable` |
+| P31 | No more than `maxUnavailable` replicas are replaced together | Rule `one-replica-at-a-time`. `TestADrainDuringARestartKeepsMaxUnavailable` |
 | P32 | A stateful replica moves only when its machine is retired | Rule `stateful-stays` |
 | P33 | Cut or altered media and backups are refused | Rule `altered-is-refused` |
 | P34 | One faulty replica does not silence the ground | Rule `ground-answers` |
 | P35 | No command hangs | Rule `no-hang` |
 | P36 | No node crashes, whatever is on its disk | Rule `no-exit` |
 | P37 | A bad request gets a refusal, and costs others nothing | Rule `odd-input` |
-| P38 | Wrong clocks affect only reported times and `--at` | Every rule, in the profile `clocks`. Case `relay-and-cluster-boot-in-1970` |
-| P39 | Windows that are missed or late only delay | The profile `paths`. Case `window-that-always-opens-late` |
-| P40 | An app's child processes end with it | Case `workers-end-with-a-leader-that-died-unwatched` |
-| P41 | A failed container or Kubernetes rollout is undone, and takes nothing else with it | The cases for those two runtimes |
+| P38 | Wrong clocks affect only reported times and `--at` | Rules `saved-is-kept`, `order-in-cluster`, `hook-once`, `converges`, `status-forward` in `clocks`. `TestWrongClocksChangeNothing` |
+| P39 | Windows that are missed or late only delay | Rule `converges` in `paths`. `TestADeadStretchInEveryWindowStopsNothing` |
+| P40 | An app's child processes end with it | Rule `workers-end-too`. `TestWorkersEndWithALeaderThatDiedUnwatched` |
+| P41 | A failed container or Kubernetes rollout is undone, and takes nothing else with it | `TestFailedRolloutReturnsToTheLastGoodReleaseUnderItsOwnNumber`, `TestABadImageIsHeldAgainstTheRelease`, `TestWritesBeforeAFaultAreUndone` |
 
 ## True views
 
@@ -62,9 +62,9 @@ One row for each thing that the brief or the manual says will hold. [The fault r
 | P44 | It never counts more healthy instances than there were | Rule `status-health` |
 | P45 | In the end, what runs is what is shown, one replica to a machine | Rule `end-matches` |
 | P46 | History's outcomes are true | Rule `history-true` |
-| P47 | A dead app is not called running | Case `dead-app-is-not-running` |
+| P47 | A dead app is not called running | `TestACrashLoopIsReportedWithItsCauseAndLastLine`. Case `dead-app-is-not-running` |
 | P48 | Status marks a late report, and gives the cause of a failure or a wait | Case `crash-loop-shows-its-cause`. `TestASilentClusterIsShownOverdue`, `TestConsoleMarksOverdueReports` |
-| P49 | The console agrees with the API, and shows when it is out of date | The browser tests |
+| P49 | The console agrees with the API, and shows when it is out of date | `TestConsoleAndStatusAgreeOnFailingJobsAndWaitingApps`, `TestConsoleShowsEachReplicaAndALostMajority` |
 
 ## Security
 
@@ -77,10 +77,10 @@ One row for each thing that the brief or the manual says will hold. [The fault r
 | P54 | A secret's value is in no relay, backup, node's log or answer | Rule `secret-is-hidden` |
 | P55 | Each instance has the secrets of its own generation | Rule `secret-arrives` |
 | P56 | A relay cannot read an app's settings | Rule `relay-is-blind` |
-| P57 | What a relay forges, alters, misdirects or replays has no effect | The lying relay of `lab sim --draw` |
-| P58 | An app can read neither its node's keys nor another app's files | Case `keys-that-all-can-read-are-not-left-so` |
-| P59 | A key that was replaced is never trusted again | Case `restore-keeps-replaced-keys-out` |
-| P60 | One site's keys and data are refused at another | Case `data-of-another-site-is-refused` |
+| P57 | What a relay forges, alters, misdirects or replays has no effect | `TestARelayCannotForgeAlterOrRedirect`, `TestARelayCanAddBlocksButForgeNothing`, `TestALyingRelayCostsWavesOnlyTime` |
+| P58 | An app can read neither its node's keys nor another app's files | Rule `apps-are-kept-apart`. `TestAppsReachNothingOfEachOthersOrTheNodes` |
+| P59 | A key that was replaced is never trusted again | `TestAReplacedKeyReadsNothingNew`, `TestALaterCharterBringsBackNoRetiredSiteOrReplacedKey`. Case `restore-keeps-replaced-keys-out` |
+| P60 | One site's keys and data are refused at another | Rule `misdirected-is-refused`. `TestKeysAndDataServeOnlyTheirOwnNode` |
 | P61 | What can take over a machine needs `--privileged`, and sign-on gives a group's roles | `TestRootContainersAndKubernetesAppsNeedAPermission`, `TestARollbackToAPrivilegedSpecNeedsThePermission`, `TestSingleSignOn` |
 
 ## Compatibility and limits
@@ -89,13 +89,13 @@ One row for each thing that the brief or the manual says will hold. [The fault r
 |---|---|---|
 | P62 | A site shown as upgraded runs that program, on a wiped node too | Rule `program-matches` |
 | P63 | No node goes back to an older upgrade | Rule `program-forward` |
-| P64 | A node leaves a program that does not work, by itself | Case `wiped-relay-loses-last-good-program` |
+| P64 | A node leaves a program that does not work, by itself | `TestAProgramThatHangsAfterItsTrialIsGivenUp`, `TestAProgramBelowItsSitesLevelFailsItsTrial` |
 | P65 | Every release's data opens, and 25c844c's nodes work beside this version's | `TestAFleetOfTheFirstReleaseGoesOnOnceEveryProgramIsReplaced`, `TestThisVersionMixesWithTheReleasedOneInEveryRole` |
-| P66 | A format that is too new is refused by name | Each format's test |
-| P67 | Any BPv7 node will do as a gateway | Case `relay-that-rewrites-the-crc` |
-| P68 | Packing does not change a release, and a patch rebuilds it exactly | Case `padded-gzip`. `TestTheSameFilesGiveTheSameID`, `TestAnyTwoReleasesRoundTrip` |
-| P69 | ION's and HDTN's plans are read, and mistakes have a line | Case `ionstart-sections` |
-| P70 | What passes a stated limit, or has an unsafe path, is refused with nothing saved | `TestBadArtifactsAreRefused`, `TestNamesAndLinksMeetTheirLimitsAsTheyAreRead`, `TestAReleaseWithTooManyFilesIsRefused` |
+| P66 | A format that is too new is refused by name | `TestANewerFormatIsRefusedByItsNumber`, `TestAStoreThatANewerFormatHasOpenedIsRefused`, `TestDamagedAndNewerKeysAreRefused` |
+| P67 | Any BPv7 node will do as a gateway | `TestARelayCanAddBlocksButForgeNothing`, `TestWiresharkAgrees`, `TestRFC9173Vectors`. Case `relay-that-rewrites-the-crc` |
+| P68 | Packing does not change a release, and a patch rebuilds it exactly | Rules `packing-changes-nothing`, `files-whole`. `TestTheSameFilesGiveTheSameID`, `TestAnyTwoReleasesRoundTrip` |
+| P69 | ION's and HDTN's plans are read, and mistakes have a line | `TestEverySpellingGivesTheSamePlan`, `TestHDTNContactsMayOverlapAndHaveUnixTimes`, `TestMistakesNameTheirLine` |
+| P70 | What passes a stated limit, or has an unsafe path, is refused with nothing saved | Rule `unsafe-is-refused`. `TestBadArtifactsAreRefused`, `TestNamesAndLinksMeetTheirLimitsAsTheyAreRead`, `TestAReleaseWithTooManyFilesIsRefused` |
 
 ## Added since 7496711
 
@@ -108,26 +108,26 @@ From the manual, the changelog, and the rules behind the bugs that were found in
 | P73 | A leader that is up but cannot work holds nothing up | Rule `impaired-gives-way` |
 | P74 | A job runs at most once for each generation and cluster | Rule `job-once` |
 | P75 | Scheduled runs never overlap, and one makes up for those that were missed | Rule `runs-never-overlap`. The simulator's check `jobs` |
-| P76 | A failed read is not damage. A store is set aside only on proof, and is kept | Every rule, in the profile `errors` |
-| P77 | A purge happens exactly once, and one that fails is shown as failed | Cases `purge-takes-effect-twice` and `purge-leaves-data-after-agent-damage` |
-| P78 | A cluster bears the loss of two keepers' disks, or of any number that come back empty, and keeps holds and retirements | The profile `amnesia`. `lab sim --draw` from 2,000,001 |
-| P79 | A standby replaces a dead controller after five minutes, with no ground | Every rule, in the profile `standbys`. `lab sim --draw` from 2,000,001 |
-| P80 | A second computer with a node's keys is kept out, and named | Cases `cloned-machine-is-noticed` and `cloned-replica-crashes-nothing` |
+| P76 | A failed read is not damage. A store is set aside only on proof, and is kept | Rules `saved-is-kept`, `releases-are-kept`, `data-is-kept`, `hook-once`, `converges` in `errors`. `TestAScrubThatCannotReadCondemnsNothing` |
+| P77 | A purge happens exactly once, and one that fails is shown as failed | Rules `purge-is-done`, `purge-is-not-repeated`. `TestPurgeThatFailsSaysSoAndBlocksNothing` |
+| P78 | A cluster bears the loss of two keepers' disks, or of any number that come back empty, and keeps holds and retirements | Rules `order-in-cluster`, `hook-once`, `converges`, `hold-outlasts-lost-disks` in `amnesia` |
+| P79 | A standby replaces a dead controller after five minutes, with no ground | Rules `order-in-cluster`, `job-once`, `converges` in `standbys`. That profile fails unless a standby took over. `TestAStandbyReplacesADeadControllerWithNoLink` |
+| P80 | A second computer with a node's keys is kept out, and named | `TestASecondComputerWithANodesKeysIsKeptOutAndNamed`, `TestACopyOfAMachineIsKeptOutAndNamed` |
 | P81 | `apply` leaves an unchanged app alone, and saves nothing if any file is wrong | Rules `apply-changes-once`, `wrong-file-saves-nothing` |
 | P82 | `--prune` removes only what its directory applied, and keeps the data | Rule `prune-keeps-to-its-set` |
 | P83 | `fetch` gives one machine's file as it was at one moment, and none from outside the app's data | Rule `fetch-is-whole`. The simulator's check `fetches` |
-| P84 | Each alert is posted, signed, as it begins and ends, in order and at least once | Rules `alerts-are-posted`, `posts-are-signed-in-order` |
+| P84 | Each alert is posted, signed, as it begins and ends, in order and at least once | Rules `alerts-are-posted`, `ends-are-posted`, `posts-are-signed-in-order` |
 | P85 | A restart is answered only once its instances are healthy, or with the reason | Rule `restart-is-done-once` |
 | P86 | A site of the release before upgrades over its links, can go back until it is raised, and is refused by name what it cannot read | Rule `nothing-is-stranded`. The tests that need `LODESTAR_RELEASED` |
-| P87 | After a restore, tokens are suspended, and a ground at new addresses sends nothing | Cases `restore-keeps-revocations` and `restore-drill-spares-the-fleet` |
-| P88 | `fleet apply` retires a site only when told to, and never reuses its number | The profile `growth`. Case `retired-node-number-is-not-reused` |
-| P89 | What the ground keeps for a silent cluster or a purged app is bounded, and a nearly full ground takes urgent deploys | The cases on backlogs |
-| P90 | Releases cross an MTU of 1,280 bytes, and a metered link keeps to its plan | The profiles `paths` and `far` |
-| P91 | A wave opens without the ground only on the earlier waves' success | `lab sim --draw` from 10,000,001 |
-| P92 | A program gets its stop signal and grace period, a memory limit counts all its processes, and logs are bounded | The cases on processes and hosts |
-| P93 | Restarting an agent disturbs no app, and loses no hook's outcome | Case `own-upgrade-spares-a-running-hook`. `TestInstancesOutliveTheAgentAndAreAdopted`, `TestHookOutlivesItsAgentButNotItsMachine` |
-| P94 | The saved token goes only to the saved ground, and no text of an app's drives a terminal | Case `json-output-drives-no-terminal`. `TestALoginsTokenGoesToNoOtherGround`, `TestAnErrorCannotSteerTheTerminal` |
-| P95 | A purge spares host volumes, and other owners' Kubernetes objects | Cases `purge-stops-at-a-mount` and `purge-spares-other-apps-custom-objects` |
+| P87 | After a restore, tokens are suspended, and a ground at new addresses sends nothing | Rule `restore-suspends-tokens`. `TestADrillNeitherMovesTheGroundNorExports` |
+| P88 | `fleet apply` retires a site only when told to, and never reuses its number | Rule `no-site-is-retired-unasked`. `TestARetiredSiteReturnsOnlyAsItself` |
+| P89 | What the ground keeps for a silent cluster or a purged app is bounded, and a nearly full ground takes urgent deploys | `TestASilentClustersPileIsBoundedAndWhatMayRunStays`, `TestTheLastOfTheGroundsDiskIsForUrgentDeploys` |
+| P90 | Releases cross an MTU of 1,280 bytes, and a metered link keeps to its plan | Rules `converges`, `files-whole`, `no-storm` in `paths`, `far`. `TestEverythingCrossesTheLeastMTU`, `TestAMeteredLinkKeepsToItsPlan` |
+| P91 | A wave opens without the ground only on the earlier waves' success | `TestAGateOpensOnlyOnEveryCanarysTicket`, `TestACanaryThatAilsWithdrawsItsTicket` |
+| P92 | A program gets its stop signal and grace period, a memory limit counts all its processes, and logs are bounded | Rule `stop-is-graceful`. `TestMemoryCountsWhatIsInUseAndAKillIsNamed`, `TestFloodIsBoundedAndItsDroppedLinesAreCounted` |
+| P93 | Restarting an agent disturbs no app, and loses no hook's outcome | Rule `agent-restart-spares-apps`. Case `own-upgrade-spares-a-running-hook`. `TestInstancesOutliveTheAgentAndAreAdopted`, `TestHookOutlivesItsAgentButNotItsMachine` |
+| P94 | The saved token goes only to the saved ground, and no text of an app's drives a terminal | Rule `text-drives-no-terminal`. Case `json-output-drives-no-terminal`. `TestALoginsTokenGoesToNoOtherGround`, `TestAnErrorCannotSteerTheTerminal` |
+| P95 | A purge spares host volumes, and other owners' Kubernetes objects | Rule `purge-spares-volumes`. `TestRemoveLeavesAMountWholeAndNamesIt`, `TestAPurgeNamesAndSparesAClaimThatNoInventoryLists` |
 
 ## Added since 25c844c
 
@@ -137,32 +137,32 @@ From the changelog and the manual.
 |---|---|---|
 | P96 | A stateful replica starts without its data only on a person's word, or with the alert `data-lost` | Rule `loss-is-told`. `TestNoReplicaStartsOnOtherDataOrEmptyWithoutAWord` |
 | P97 | It waits for that word only after a disk was lost, and either decision ends the wait | Rule `doubt-has-cause`. The profile `homes`. `TestEveryDoubtCanBeEndedByEitherDecision` |
-| P98 | After a cluster has lost its disks, an old disk lifts no hold and repeats no restart | `TestAnOldDiskWithUnreportedControlsLiftsNoLaterHold`, `TestAnOldDiskRepeatsNoRestartAfterEveryDiskWasLost` |
+| P98 | After a cluster has lost its disks, an old disk lifts no hold and repeats no restart | Rule `hold-outlasts-lost-disks`. `TestAnOldDiskWithUnreportedControlsLiftsNoLaterHold`, `TestAnOldDiskRepeatsNoRestartAfterEveryDiskWasLost` |
 | P99 | A site that is put back from images says so, and catches up | `TestASiteThatIsPutBackBeginsAnEpochSaysSoAndRunsNoHookAgain` |
 | P100 | Retiring lost keepers ends the wait for them | `TestRetiringLostKeepersFromTheGroundEndsTheWait` |
 | P101 | A canary that is down, crashing or failing its runs opens no wave | Rule `failing-job-opens-no-wave`. `TestAnUnhealthyCanaryHaltsTheWavesWhateverIsTolerated`, `TestACanaryThatKeepsRelapsingHasNoTicketWhileItIsUp` |
 | P102 | The last good release replaces a broken instance behind a stuck upgrade | `TestTheLastGoodReleaseReplacesWhatADisplacedUpgradeBroke` |
 | P103 | Going back does not wait out `minHealthy` for each replica | `TestGoingBackDoesNotWaitOutMinHealthyBetweenReplicas` |
-| P104 | Nothing starts without the address of what it `needs`, and an address outlasts its agent's restart | `TestNothingStartsWithoutTheAddressOfWhatItNeeds`, `TestAnAddressOutlastsItsAgentsRestart` |
+| P104 | Nothing starts without the address of what it `needs`, and an address outlasts its agent's restart | Rule `need-has-an-address`. `TestNothingStartsWithoutTheAddressOfWhatItNeeds`, `TestAnAddressOutlastsItsAgentsRestart` |
 | P105 | Under `onSilence: wait`, a job does not run beside a silent run | `TestAJobMayChooseToWaitForTheMachineOfASilentRun` |
 | P106 | A cancel starts nothing that a cluster has skipped | `TestRollbackAndCancelAgreeWithANaiveModel` |
 | P107 | A waiver passes only what it names, and outlasts a loss | `TestAWaiverIsSentToJustItsClustersAndKeepsLaterRequirements`, `TestAWaiverOutlastsTheLostRemovalThatBroughtIt` |
-| P108 | A purge costs no file that was asked for before it | `TestAPurgeIsRefusedWhileAFileOfItsAppIsOnTheWay`, `TestAPurgeThatComesDueWaitsForAFileOnItsWay`, `TestAPurgeSparesTheFilesThatWereAskedForBeforeIt` |
+| P108 | A purge costs no file that was asked for before it | Rule `purge-spares-a-fetch`. `TestAPurgeIsRefusedWhileAFileOfItsAppIsOnTheWay`, `TestAPurgeThatComesDueWaitsForAFileOnItsWay`, `TestAPurgeSparesTheFilesThatWereAskedForBeforeIt` |
 | P109 | One commit is one release, from any checkout | Rule `apply-changes-once`. `TestOneCommitIsOneReleaseFromAnyCheckout` |
 | P110 | A saved generation runs as it did when it was saved, whatever Lodestar is upgraded to | `TestASpecRunsAsItDidWhenItWasSaved`, `TestADeployIsReadByItsClustersLevelAndStaysUnchanged` |
 | P111 | An upgrade that comes too early is turned back | `TestAnUpgradeThatComesTooEarlyIsTurnedBackAndNamesTheRemedy` |
 | P112 | A dry run warns of the same as a submission | `TestWhatWillNotWorkIsSaidAlikeByADryRunAndASubmission` |
 | P113 | An outage or a failure between reports raises an alert, and a sound restart none | `TestAReportRecallsEveryOutageAndNothingElse`, `TestAnOutageBetweenReportsIsAlertedOnce`, `TestAGenerationThatFailedBetweenReportsIsAlerted`, `TestARestartAlertsOnlyIfItGoesWrong` |
-| P114 | An event that a webhook always refuses holds back no later alert | `TestAnEventThatIsAlwaysRefusedHoldsBackNoLaterAlert` |
-| P115 | No forecast is in the past | `TestNoForecastIsInThePast` |
-| P116 | Each of the crew's commands, and each refusal, has one audit entry | `TestEachOfTheCrewsCommandsIsAuditedOnce`, `TestEachRefusedActionHasOneAuditEntryThatSaysWhatWasTried` |
+| P114 | An event that a webhook always refuses holds back no later alert | Rule `refused-event-is-passed`. `TestAnEventThatIsAlwaysRefusedHoldsBackNoLaterAlert` |
+| P115 | No forecast is in the past | Rule `forecast-is-ahead`. `TestNoForecastIsInThePast` |
+| P116 | Each of the crew's commands, and each refusal, has one audit entry | Rule `crew-is-audited-once`. `TestEachOfTheCrewsCommandsIsAuditedOnce`, `TestEachRefusedActionHasOneAuditEntryThatSaysWhatWasTried` |
 | P117 | A row offers only the actions that its reader may take | `TestActionsFollowTheCallersRolesOnEachCluster` |
 | P118 | A restore keeps the sites' newer plan, and a file replaces only the part that it covers | `TestARestoredGroundGetsTheNewerPlanBack`, `TestAFileReplacesOnlyWhatItCovers` |
-| P119 | An IP link passes NAT and a change of address, sends a release once, and shares its bearer | `TestAReleaseCrossesOnceWhateverTheShipsRouter`, `TestATransferGoesOnSoonAfterAChangeOfAddress`, `TestBulkYieldsToADownloadAndUrgentWorkCompetes` |
+| P119 | An IP link passes NAT and a change of address, sends a release once, and shares its bearer | Rule `nat-is-passed`. `TestAReleaseCrossesOnceWhateverTheShipsRouter`, `TestATransferGoesOnSoonAfterAChangeOfAddress`, `TestBulkYieldsToADownloadAndUrgentWorkCompetes` |
 | P120 | A Kubernetes release that would take another's field is refused before any write, and one that is interrupted converges | `TestWhatIsRefusedBeforeTheFirstWrite`, `TestAPlanConvergesWhereverItIsInterrupted` |
 | P121 | A Kubernetes removal waits for its `pre-delete` hook | `TestARemovalWaitsForItsHookUntilItIsAbandoned` |
 | P122 | A stateful container's `HOME` is kept, or its deploy is refused | `TestAStatefulContainerWhoseHomeIsNotKeptMustChooseIt` |
-| P123 | A secret is masked inside longer base64 | `TestASecretIsMaskedWhereverItLiesInLongerBase64` |
+| P123 | A secret is masked inside longer base64 | Rule `secret-is-masked-in-base64`. `TestASecretIsMaskedWhereverItLiesInLongerBase64` |
 | P124 | Apps' control groups stay in the delegated subtree | `TestNothingIsWrittenOutsideADelegatedSubtree` |
 | P125 | Urgent work takes the next bearer when one dies | Rule `urgent-fails-over` |
 | P126 | A bearer's budget is never passed, whichever end crashes or loses a disk | Rule `budget-is-kept` |
@@ -174,3 +174,17 @@ From the changelog and the manual.
 | P132 | A change is saved whole or not at all | Rule `change-is-whole` |
 | P133 | No app of a change begins before what it needs has run | Rule `migration-comes-first` |
 | P134 | A plain rollback works under any retention | Rule `rollback-outlasts-retention` |
+
+## The logbook, sending ahead, mirrors, retention and builders
+
+| | Promise | Checked by |
+|---|---|---|
+| P201 | Each exit in the logbook happened, on that machine, and is there once | Rule `logbook-is-true` |
+| P202 | Up to the time that it calls complete, each replica's logbook has every exit, or shows a gap. What the ground loses is sent again | Rules `logbook-is-complete`, `logbook-catches-up` |
+| P203 | What is sent ahead cannot be read on the cluster until it is deployed there | Rule `ahead-is-unreadable` |
+| P204 | It takes no promised quota and no paid link | Rules `ahead-takes-no-quota`, `ahead-takes-no-bearer` |
+| P205 | A mirror that is cut off at any moment is whole, and restores all that was saved before its last update | Rules `mirror-is-whole`, `mirror-restores`, `saved-is-kept` in `mirrors`, `retention` |
+| P206 | Retention keeps each release that a site runs | Rules `needed-release-stays`, `releases-are-kept` in `retention` |
+| P207 | Every replica frees the space of a release that has ended | Rule `space-is-freed` |
+| P208 | A webhook is sent only what passes its filters | Rule `webhook-filters-hold` |
+| P209 | A builder that dies, hangs or has a damaged disk costs only time | Rules `files-whole`, `converges` in `builders` |

@@ -12,10 +12,11 @@ def app(f, name, script, clusters, kind='App', **spec):
     return {f'{name}.yaml': json.dumps(document), f'{name}/run': run}
 
 
-def install(f, name, script, clusters, *flags, **spec):
+def install(f, name, script, clusters, *flags, id=None, wait=True, **spec):
+    """Returns the generation, unless it was waited for and did not come to run."""
     at = write(f.work / 'owned', app(f, name, script, clusters, **spec))
-    generation = json.loads(f.must('deploy', '-f', at / f'{name}.yaml', '--request-id', name, *flags, '-o', 'json').stdout)['generation']
-    until(lambda: f.stop.is_set() or settled(f, name, clusters[0], generation), 120, 1)
+    generation = json.loads(f.must('deploy', '-f', at / f'{name}.yaml', '--request-id', id or name, *flags, '-o', 'json').stdout)['generation']
+    return generation if not wait or until(lambda: f.stop.is_set() or settled(f, name, clusters[0], generation), 120, 1) == 'running' else None
 
 
 def take_notes(f):
@@ -30,7 +31,8 @@ def notes(f):
         while not f.over.wait(.2):
             *new, rest = (rest + lines.read()).split('\n')
             for what, t, pid, name, cluster, generation in (fields for line in new if len(fields := line.split()) == 6):
-                f.log('note', t=float(t), what=what, pid=pid, app=name, cluster=cluster, gen=int(generation))
+                f.notes.append(note := dict(t=float(t), what=what, pid=pid, app=name, cluster=cluster, gen=int(generation)))
+                f.log('note', **note)
 
 
 def applier(f):
@@ -109,26 +111,55 @@ def restarter(f):
         f.log('restarted', app=name, since=since)
 
 
-def listener(f):
-    """Takes a webhook's posts, and is sometimes down. It also notes which alerts the ground lists."""
-    r = random.Random(f'{f.seed} listener')
+def forecaster(f):
+    """Reads when the generations on their way are expected."""
+    r = random.Random(f'{f.seed} forecaster')
+    while not f.stop.wait(3):
+        began, (code, rows) = time.time(), f.api(r.randrange(3), '/v1/status')
+        for row in (row for row in (rows or [] if code == 200 else []) if row.get('eta')):
+            f.log('forecast', app=row['app'], cluster=row['cluster'], began=began, eta=f.wall(row['eta']))
+
+
+def receiver(f, name, *flags, refuses_first=False):
+    """Adds a webhook and takes its posts, but for a tenth of them. Returns what gives it a new secret."""
+    r, keys, refused = random.Random(f'{f.seed} {name}'), [], []
 
     class Hook(http.server.BaseHTTPRequestHandler):
         log_message = lambda *_: None
 
         def do_POST(self):
-            body = self.rfile.read(int(self.headers['Content-Length']))
-            if taken := bool(keys) and r.random() > .1:
-                signed = f"{self.headers['webhook-id']}.{self.headers['webhook-timestamp']}.".encode() + body
-                signature, event = 'v1,' + base64.b64encode(hmac.digest(keys[0], signed, 'sha256')).decode(), json.loads(body)
-                f.log('post', id=self.headers['webhook-id'], type=event['type'], key=f"{event['data']['kind']}/{event['data']['subject']}",
-                      signed=signature in self.headers['webhook-signature'].split())
+            body, id = self.rfile.read(int(self.headers['Content-Length'])), self.headers['webhook-id']
+            event = json.loads(body)
+            key = f"{event['data']['kind']}/{event['data']['subject']}"
+            if refuses_first and not refused:
+                refused.append(id)
+                f.log('refused-post', hook=name, key=key)
+            if taken := bool(keys) and id not in refused and r.random() > .1:
+                signed = f"{id}.{self.headers['webhook-timestamp']}.".encode() + body
+                signatures = ['v1,' + base64.b64encode(hmac.digest(secret, signed, 'sha256')).decode() for secret, since in keys if since < time.time()]
+                f.log('post', hook=name, id=id, type=event['type'], key=key, app=event['data'].get('app'), cluster=event['data'].get('cluster'),
+                      signed=set(signatures) <= set(self.headers['webhook-signature'].split()) and self.headers['X-Token'] == f.secret)
             self.send_response(204 if taken else 500)
             self.end_headers()
-    keys, server = [], http.server.ThreadingHTTPServer(('127.0.0.1', 0), Hook)
+    server = http.server.ThreadingHTTPServer(('127.0.0.1', 0), Hook)
     f.spawn(server.serve_forever)
-    added = f.must('alerts', 'webhook', 'add', f'http://127.0.0.1:{server.server_port}/', '-o', 'json')
-    keys.append(base64.b64decode(json.loads(added.stdout)['secret'].removeprefix('whsec_')))
-    while not f.stop.wait(3):
+    address = f'http://127.0.0.1:{server.server_port}/'
+    secret = lambda done: base64.b64decode(json.loads(done.stdout)['secret'].removeprefix('whsec_'))
+    keys.append((secret(f.must('alerts', 'webhook', 'add', address, '--header', f'X-Token: {f.secret}', *flags, '-o', 'json')), 0))
+
+    def renew():
+        if (done := f.command('alerts', 'webhook', 'update', address, '--new-secret', '-o', 'json')).returncode == 0:
+            keys.append((secret(done), time.time() + 20))  # a frozen replica may yet send a post that it had signed
+    return renew
+
+
+def listener(f):
+    """Has three webhooks: a plain one whose secret changes, one with filters, and one that never takes its first event. Notes what the ground lists."""
+    r, renew = random.Random(f'{f.seed} listener'), receiver(f, 'plain')
+    receiver(f, 'filtered', '--app', 'own-*', '--cluster', f.clusters[0])
+    receiver(f, 'choking', refuses_first=True)
+    for n in itertools.takewhile(lambda _: not f.stop.wait(3), itertools.count()):
+        if n == 15:
+            renew()
         if (answer := f.api(r.randrange(3), '/v1/alerts'))[0] == 200:
             f.log('alerts', keys=[f"{alert['kind']}/{alert['subject']}" for alert in answer[1]])
