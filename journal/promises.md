@@ -174,6 +174,7 @@ From the changelog and the manual.
 | P132 | A change is saved whole or not at all | Rule `change-is-whole` |
 | P133 | No app of a change begins before what it needs has run | Rule `migration-comes-first` |
 | P134 | A plain rollback works under any retention | Rule `rollback-outlasts-retention` |
+| P200 | Nothing begins on a cluster while it is frozen | Rule `freeze-is-kept` |
 
 ## The logbook, sending ahead, mirrors, retention and builders
 
