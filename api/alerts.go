@@ -38,6 +38,9 @@ const (
 	AppRestarting     AlertKind = "app-restarting"
 	AppWasDown        AlertKind = "app-was-down"
 	DiskFilling       AlertKind = "disk-filling"
+	OutboxFull        AlertKind = "outbox-full"
+	OutboxStuck       AlertKind = "outbox-stuck"
+	OutboxLate        AlertKind = "outbox-late"
 	JobFailed         AlertKind = "job-failed"
 	MetricsMissing    AlertKind = "metrics-missing"
 	AppMissing        AlertKind = "app-missing"
@@ -62,6 +65,7 @@ var AlertKinds = []AlertKind{
 	RelayProblem, RelaySilent, LinkDown, LinkOneWay, Budget, ClusterOverdue, ClusterWentBack, ClusterRecovering, ClusterProblem, ControllerDown, MachineDown,
 	HoldLost, DataLost, DataInDoubt,
 	RolloutFailed, RolloutStuck, AppDegraded, AppRestarting, AppWasDown, JobFailed, MetricsMissing, AppMissing, GenerationLost, ReleaseGone, AppLacking, ClusterHeld, RolloutHalted,
+	OutboxStuck, OutboxFull, OutboxLate,
 	BuilderDown, BuildersBehind, DiskFilling, PlanEnding, RelayFull, QuotaFull, BackupOld, WebhookFailing,
 }
 

@@ -1,12 +1,14 @@
 package api
 
 import (
+	"bytes"
 	"compress/gzip"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -27,25 +29,13 @@ type File struct {
 // against the hash that its machine took. After a failure, what was written is of no use.
 func (c *Client) Download(ctx context.Context, request uint64, cluster string, file File, w io.Writer) error {
 	path := "/v1/downloads?" + url.Values{"request": {strconv.FormatUint(request, 10)}, "cluster": {cluster}}.Encode()
-	// A download cannot be hedged, so one that is left unread finds a replica that has the file.
-	found, err := hedge(ctx, c, func(ctx context.Context, to route) (route, error) {
-		response, err := c.open(ctx, to, http.MethodGet, path, nil)
-		if err != nil {
-			return to, err
-		}
-		_ = response.Body.Close() // Nothing was asked of it.
-		return to, nil
-	})
+	body, err := c.download(ctx, path, math.MaxInt64)
 	if err != nil {
 		return err
 	}
-	response, err := c.open(ctx, found, http.MethodGet, path, nil)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
+	defer body.Close()
 	hash := sha256.New()
-	content, err := gzip.NewReader(response.Body)
+	content, err := gzip.NewReader(body)
 	if err == nil {
 		_, err = io.Copy(io.MultiWriter(hash, w), io.LimitReader(content, file.Size+1))
 	}
@@ -67,4 +57,36 @@ type Discard struct {
 func (c *Client) Discard(ctx context.Context, request uint64) error {
 	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/discards", Discard{Request: request})
 	return err
+}
+
+// download opens a body of about some size. A large one cannot be hedged, so a request that is left unread finds a replica that has it.
+func (c *Client) download(ctx context.Context, path string, size int64) (io.ReadCloser, error) {
+	const small = 1 << 20
+	type answer struct {
+		from    route
+		content []byte
+	}
+	found, err := hedge(ctx, c, func(ctx context.Context, to route) (answer, error) {
+		response, err := c.open(ctx, to, http.MethodGet, path, nil)
+		if err != nil {
+			return answer{}, err
+		}
+		defer response.Body.Close()
+		if size > small {
+			return answer{from: to}, nil
+		}
+		content, err := io.ReadAll(io.LimitReader(response.Body, small))
+		if err != nil {
+			return answer{}, Errorf(Unavailable, "the download failed: %v", err)
+		}
+		return answer{content: content}, nil
+	})
+	if err != nil || size <= small {
+		return io.NopCloser(bytes.NewReader(found.content)), err
+	}
+	response, err := c.open(ctx, found.from, http.MethodGet, path, nil)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
 }

@@ -29,3 +29,19 @@ func (c *Client) Import(ctx context.Context, notices [][]byte) error {
 	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/imports", notices)
 	return err
 }
+
+// ImportCrates gives the ground a whole file from a cluster, and returns once its outboxes' files are home.
+func (c *Client) ImportCrates(ctx context.Context, file *io.SectionReader) error {
+	return c.steadily(ctx, int(c.preferred.Load()), func(l line) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.url+"/v1/outboxes/imports", io.NewSectionReader(file, 0, file.Size()))
+		if err != nil {
+			return err
+		}
+		request.Header.Set("Content-Type", "application/octet-stream")
+		response, err := c.do(l.route, request)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	})
+}

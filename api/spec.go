@@ -13,6 +13,7 @@ type (
 	AppHealth     = spec.Health
 	AppMetrics    = spec.Metrics
 	AppRollout    = spec.Rollout
+	Box           = spec.Box
 	Capability    = spec.Capability
 	Digest        = digest.Sum
 	Duration      = spec.Duration

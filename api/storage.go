@@ -18,6 +18,9 @@ type Storage struct {
 	Retention Retention `json:"retention"`
 	// Apps are those with any release, the largest first.
 	Apps []AppStorage `json:"apps"`
+	// OutboxBytes counts each file whole, though versions of one share their chunks.
+	OutboxFiles int   `json:"outboxFiles"`
+	OutboxBytes int64 `json:"outboxBytes"`
 }
 
 // AppStorage is one app's releases.

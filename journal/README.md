@@ -140,6 +140,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [One verdict for each row, and one audit entry for each action](verdicts.md)
 - [The operator's own line](operators-lines.md)
 - [Fetching a file](fetching-files.md)
+- [The outbox](outbox.md)
 - [The console: static pages over the public API](console.md)
 - [Reading YAML by the receiving type](yaml.md)
 - [A manual that teaches](manual.md)

@@ -20,6 +20,7 @@ import (
 	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/outbox"
 	"lodestar/internal/cluster/place"
 	"lodestar/internal/cluster/site"
 	"lodestar/internal/content/depot"
@@ -50,6 +51,9 @@ type Config struct {
 	// Member must hold a place among the voters.
 	Member *site.Member
 	Depot  depot.Cluster
+	// Crates holds the files of outboxes. HostsAgent is set if this process also runs the machine with its number.
+	Crates     outbox.Store
+	HostsAgent bool
 	// Node is this controller's store-and-forward node, not yet activated.
 	Node   *custody.Node
 	Ground contact.Node
@@ -71,6 +75,7 @@ type Config struct {
 type uplink interface {
 	site.Link
 	binder.Link
+	outbox.Link
 	OnHigherEpoch(heard func(epoch uint64))
 	Lift() uint64
 	Post(kind message.Kind, to contact.Node, key string, body []byte)
@@ -145,6 +150,7 @@ type Controller struct {
 	office   *site.Office
 	controls *controls
 	binder   *binder.Binder
+	outbox   *outbox.Dock
 }
 
 // tracked is one app's record, and what the leader knows besides.
@@ -206,10 +212,11 @@ func start(config Config, node uplink, newIntake func(*Controller) arrivals) (*C
 	c.wake = loop.NewAlarm(c.loop, c.touchAll)
 	desk := &site.Desk{OnUnreadable: c.unreadable, OnSize: c.grow, OnCrew: c.noteCrew, OnApplied: func(news bool) {
 		c.reporter.changed(news)
+		c.outbox.Review()
 		c.wake.Within(0)
 	}}
 	c.holdings, c.reporter, c.controls = newHoldings(c), newReporter(c), &controls{c: c, Desk: desk}
-	c.binder = newBinder(c)
+	c.binder, c.outbox = newBinder(c), newDock(c)
 	c.office = site.NewOffice(site.Config{
 		Member: member, Group: group, Link: node, Ground: config.Ground, Desk: desk,
 		Facts: func() site.Facts {
@@ -320,6 +327,7 @@ func (c *Controller) takeOffice() {
 	}
 	c.calendar = c.keeper.Site().Calendar
 	c.binder.Lead(true)
+	c.outbox.Lead(true)
 	c.controls.markSeeded()
 	c.commitSize()
 	c.office.ReviewMembers()
@@ -347,6 +355,7 @@ func (c *Controller) keeperChanged(name string) {
 		s.Permitted, s.HookPermitted = 0, 0
 	}
 	c.holdings.soon()
+	c.outbox.Review()
 	c.touch(a)
 }
 
@@ -369,6 +378,7 @@ func (c *Controller) beginTenure() {
 	clear(c.successes)
 	c.reporter.reset()
 	c.binder.Lead(false)
+	c.outbox.Lead(false)
 	c.controls.oneOffs, c.forgotten = nil, nil
 	for _, a := range c.sorted {
 		a.ForgetAll()

@@ -342,4 +342,6 @@ func (n *fakeNode) Self() contact.Node             { return 0 }
 func (n *fakeNode) ParcelRoom() int64              { return 0 }
 func (n *fakeNode) PostParcel(int, []byte, func()) {}
 
+func (n *fakeNode) CanSendCrates() bool { return true }
+
 func (*fakeNode) ReportsQuickly() bool { return false }

@@ -282,7 +282,7 @@ func (c *Controller) report() message.Report {
 			report.Logs = append(report.Logs, log.ID)
 		}
 	}
-	report.Disks = c.binder.Disks()
+	report.Disks, report.Boxes = c.binder.Disks(), c.outbox.Status()
 	report.TrimSummary()
 	return report
 }

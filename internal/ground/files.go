@@ -40,6 +40,10 @@ func newFiles(g *Ground) *files {
 			g.logbooks.take(part, answer)
 			return
 		}
+		if _, _, ofCrate := message.ParseCrateKey(part.Slot.Key); ofCrate {
+			g.crates.takePart(part, answer)
+			return
+		}
 		if g.ledger.Fleet() != nil && !f.hasRoom() {
 			f.refuse(g.ledger.Fleet().Name(part.Slot.From))
 		}

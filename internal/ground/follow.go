@@ -94,6 +94,7 @@ func (f *follower) rank(change ledger.Change, among int) int {
 
 // addAll includes the sites that have been retired.
 func (f *follower) addAll() {
+	clear(f.g.retention.boxed)
 	f.g.retention.retry()
 	names := slices.Collect(maps.Keys(f.offered))
 	for _, site := range f.g.ledger.Sites() {
@@ -141,6 +142,10 @@ func (f *follower) work(cluster string) (cost int) {
 		g.retention.update(pair)
 		f.noteOffered(pair)
 		work.apps[pair.App] = true
+	}
+	if work.record {
+		g.retention.updateCrates(cluster)
+		g.crates.changed(cluster)
 	}
 	g.retention.fetch()
 	g.planner.ReviewRoom(g.ledger.Fleet().Node(cluster))

@@ -30,6 +30,7 @@ type retention struct {
 	planned func() []digest.Sum
 	read    func(done func(error))
 	stored  func(error)
+	boxed   boxed
 
 	// missing holds the releases to fetch. True marks one that is being
 	// fetched, or has failed since the last retry.
@@ -42,7 +43,7 @@ type retention struct {
 func newRetention(g *Ground) *retention {
 	r := &retention{
 		loop: g.loop, depot: g.config.Depot, ledger: g.ledger, planned: g.planner.Releases, read: g.read, stored: g.group.NoteStored,
-		missing: map[digest.Sum]bool{}, pause: firstPause,
+		missing: map[digest.Sum]bool{}, pause: firstPause, boxed: boxed{},
 	}
 	r.tidy, r.redo = loop.NewAlarm(g.loop, func() { r.survey(r.ledger.Apps(), r.collect) }), loop.NewAlarm(g.loop, func() {
 		r.pause = min(2*r.pause, longestPause)
@@ -72,6 +73,17 @@ func (r *retention) update(pair *ledger.Pair) {
 	// A replica that catches up can miss all the time that a cluster held one.
 	for _, release := range app.Offered {
 		r.want(release)
+	}
+}
+
+// updateCrates does too. It is for one cluster, or with "" for all.
+func (r *retention) updateCrates(cluster string) {
+	fresh, changed := r.boxed.follow(r.ledger, cluster)
+	for _, id := range fresh {
+		r.want(id)
+	}
+	if changed {
+		r.tidy.Within(tidyAfter)
 	}
 }
 
@@ -138,6 +150,8 @@ func (r *retention) pick(chosen func(digest.Sum) bool) (picked []digest.Sum) {
 		return true
 	}
 	slices.Values(r.planned())(take)
+	r.updateCrates("") // the follower may be behind
+	r.boxed.all(take)
 	for _, app := range r.ledger.Apps() {
 		if !r.expired(app) {
 			slices.Values(r.ledger.Releases(app))(take)

@@ -34,7 +34,7 @@ func (p *process) lockData() error {
 		return err
 	}
 	p.closeLater(dir)
-	for _, store := range []string{"kv", "depot", "blobs", "inbox"} {
+	for _, store := range []string{"kv", "depot", "blobs", "inbox", "outbox"} {
 		if err := config.KeepPrivate(p.dataPath(store)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

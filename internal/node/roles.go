@@ -116,7 +116,7 @@ func (p *process) startGround(ctx context.Context) error {
 	heaplimit.Allow(garbageAtLoad)
 	g, err := ground.New(ground.Config{
 		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: p.Index, Depot: depot, Files: files, Node: node, Annex: p.openAnnex(ctx, depot.Room().Size),
-		Open: depot.Files, Uploaded: uploaders.Uploaded, History: installed.History, Addresses: addresses,
+		Open: depot.Files, Crates: depot.Source(), Uploaded: uploaders.Uploaded, History: installed.History, Addresses: addresses,
 		Keys: p.ring, Fleet: installed.Fleet, AdminToken: p.secrets.AdminToken,
 		Version: Version(), CheckPeers: group.Check, MostEntries: release.EntriesWithin(footprint.Memory(), release.GroundBytesPerEntry),
 		Accounts: func() []api.Replica { return alerter.Accounts(ctx, peers.Client, peers.URLs) },
@@ -156,7 +156,7 @@ func (p *process) startGround(ctx context.Context) error {
 	}
 	return p.serveAPI(server.Config{
 		Loop: p.loop, Ground: g, Uploads: depot.Uploads(), Receive: depot.Receive,
-		Media: server.Media{Gather: gather, Inject: exchange.Inject, Load: depot.Load, Releases: depot.Source()},
+		Media: server.Media{Gather: gather, Inject: exchange.Inject, Load: depot.Load, Releases: depot.Source(), Unseal: p.ring.Unseal, Unload: depot.Unload},
 		Peers: peers, Uploaders: uploaders, CheckPass: p.secrets.Site.CheckPass,
 	}, routes)
 }
@@ -182,7 +182,7 @@ func (p *process) startController(ctx context.Context) error {
 	}
 	place, votes := member.Place()
 	if !votes {
-		return p.standBy(ctx, member, hosted)
+		return p.standBy(ctx, member, hosted, parts)
 	}
 	parts.LAN = member.Net()
 	depot, err := p.openDepot()
@@ -196,8 +196,9 @@ func (p *process) startController(ctx context.Context) error {
 	if err := p.checkOwnLevel(node); err != nil {
 		return err
 	}
+	crates := p.newCrateDepot(depot)
 	controller, err := cluster.New(cluster.Config{
-		Loop: p.loop, KV: parts.KV, Member: member, Depot: depot, Stored: depot.Stored, Node: node,
+		Loop: p.loop, KV: parts.KV, Member: member, Depot: depot, Stored: depot.Stored, Node: node, Crates: crates.store(), HostsAgent: hosted != nil,
 		Ground: installed.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, CheckSigned: p.ring.CheckSigned, PatchFormat: patch.Version, Version: Version(),
 	})
 	if err != nil {
@@ -231,6 +232,8 @@ func (p *process) startController(ctx context.Context) error {
 	routes.Handle("/content/", depot.Handler())
 	routes.Handle("GET "+media.NoticesPath, forReplicas(exchange))
 	routes.Handle("POST "+media.InboxPath, forReplicas(inbox))
+	routes.Handle(cratesPath+"/", crates)
+	routes.Handle("POST "+media.CratesPath, forReplicas(p.exportCrates(controller, crates)))
 	routes.Handle(crew.Prefix, crew.Handler(p.loop, controller))
 	return p.serveContent(routes)
 }

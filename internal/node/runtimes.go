@@ -10,6 +10,7 @@ import (
 	"lodestar/internal/content/depot/ondisk"
 	"lodestar/internal/node/config"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/runtime/boxdir"
 	"lodestar/internal/runtime/container"
 	"lodestar/internal/runtime/datafile"
 	"lodestar/internal/runtime/kubernetes"
@@ -37,6 +38,8 @@ func (p *process) addRuntimes(ctx context.Context, config *agent.Config, depot *
 	gauge := p.newGauge(p.Peer().String())
 	gauge.AppData, config.Measure = processes.Path("data"), gauge.Read
 	config.Files = datafile.Open(processes.Path("data"), processes.Path("fetched"))
+	crates := p.newCrateDepot(depot)
+	config.Crates, config.Boxes = crates.store(), boxdir.Dir{Context: ctx, Loop: p.loop, Path: processes.Outbox, Crates: crates.open}
 	if config.Runtimes[spec.Container], err = container.New(shared, processes); err != nil {
 		return err
 	}

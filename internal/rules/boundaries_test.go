@@ -97,7 +97,7 @@ func TestProtocolLogicRunsOnlyOnItsLoop(t *testing.T) {
 		"cluster", "cluster/agent", "cluster/app", "cluster/intake", "cluster/keeper", "cluster/site", "cluster/place", "cluster/probation",
 		"dtn/custody", "dtn/fleet", "dtn/flood", "dtn/link", "dtn/pieces", "dtn/schedule", "dtn/transfer",
 		"ground", "ground/builds", "ground/fetched", "ground/ledger", "ground/planner", "platform/replica",
-		"ground/archive", "logbook", "logbook/binder", "logbook/recorder", "logbook/shelf",
+		"cluster/outbox", "ground/landing", "ground/archive", "logbook", "logbook/binder", "logbook/recorder", "logbook/shelf",
 	}
 	systemClock := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "NewTimer", "NewTicker", "Tick"}
 	eachFile(t, func(name string, file *ast.File) {

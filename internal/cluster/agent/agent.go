@@ -15,6 +15,7 @@ import (
 	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/outbox"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/span"
@@ -76,6 +77,9 @@ type Config struct {
 	Upgraded bool
 	// Files is nil where apps have none.
 	Files DataFiles
+	// Boxes are the folders of the apps' outboxes, or nil. Crates holds what is packed from them.
+	Boxes  outbox.Folders
+	Crates outbox.Store
 	// Logbook holds the events that no leader has yet. Without it, KV does.
 	Logbook disk.KV
 	// Measure blocks, and reads the machine and its apps. Without it, nothing is sampled.
@@ -97,6 +101,7 @@ type Agent struct {
 	listeners map[string]func(Event)
 	retained  []digest.Sum
 	recorder  *recorder.Recorder
+	outbox    *outbox.Machine
 	sampling  bool
 
 	sessions [lan.MostControllers]session
@@ -119,6 +124,7 @@ func New(config Config) (*Agent, error) {
 	config.Runtimes = maskAll(config.Runtimes)
 	a := &Agent{handed: map[uint64]span.Runs{}, config: config, loop: config.Loop, slots: map[string]*slot{}, listeners: map[string]func(Event){}}
 	a.incarnation, a.recorder = a.draw(), recorder.Open(a.loop, cmp.Or(config.Logbook, config.KV))
+	a.outbox = outbox.NewMachine(outbox.MachineConfig{Loop: a.loop, KV: config.KV, Net: config.Net, Machine: config.Machine, Store: config.Crates, Folders: config.Boxes})
 	var err error
 	config.KV.Scan(slotPrefix, func(key string, value []byte) bool {
 		s := a.slot(key[len(slotPrefix):])
@@ -139,6 +145,7 @@ func New(config Config) (*Agent, error) {
 		runtime := config.Runtimes[name]
 		for _, survivor := range runtime.Watch(a.hear) {
 			a.slot(survivor.App).adopt(runtime, survivor)
+			a.outbox.Open(survivor.App, survivor.Generation, survivor.Spec.Outbox)
 		}
 	}
 	for _, s := range a.sorted() {
@@ -224,6 +231,9 @@ func (a *Agent) tell(news []byte) {
 		}
 	}
 }
+
+// Outbox is the machine's part in its apps' outboxes.
+func (a *Agent) Outbox() *outbox.Machine { return a.outbox }
 
 // Instances counts the live instances and hooks.
 func (a *Agent) Instances() int { return len(a.listeners) }

@@ -83,6 +83,7 @@ func (s *slot) permitHook(controller int, permit order.Permit) {
 	}
 	s.followHook(started.ID, 0)
 	s.agent.loop.Log().Info("running a hook", "app", s.app, "generation", h.Generation)
+	s.agent.outbox.Open(s.app, started.Generation, started.Spec.Outbox)
 	h.runtime.Start(started)
 }
 

@@ -110,6 +110,7 @@ func (s *slot) purgeIn(runtimes []spec.Runtime) {
 		s.tagReplica(0)
 		s.forgetFolders()
 		s.forgetMileage()
+		a.outbox.Purged(s.app)
 		s.data.doubt, s.data.emptied = 0, 0
 		a.config.Tags.Set(s.app, 0)
 		s.purging, s.purgeStuck, s.Purge, s.DataSince, s.edited = false, "", false, 0, true

@@ -446,6 +446,7 @@ func (s *slot) startInstance(generation uint64) {
 	}
 	s.follow(runtime, started.ID, s.Version, s.granted)
 	s.agent.loop.Log().Info("starting", "app", s.app, "generation", generation, "release", started.Release.Short())
+	s.agent.outbox.Open(s.app, started.Generation, started.Spec.Outbox)
 	runtime.Start(started)
 }
 

@@ -62,6 +62,9 @@ func Join(config MemberConfig) (m *Member, err error) {
 // Place is the member's index in the Raft group. A standby has none.
 func (m *Member) Place() (index int, votes bool) { return m.place, m.place >= 0 }
 
+// Count is how many controllers the cluster has, with its standbys.
+func (m *Member) Count() int { return m.config.Count }
+
 // Net names the other controllers by their places.
 func (m *Member) Net() lan.Net { return m.net }
 

@@ -71,14 +71,16 @@ func (n *Net) update(afresh bool) {
 
 // Handle implements lan.Net.
 func (n *Net) Handle(id lan.Channel, handler lan.Handler) {
-	c := &channel{net: n, handler: handler, shown: map[int]int{}}
+	c := &channel{net: n, handler: handler, standbys: id == lan.Outbox, shown: map[int]int{}}
 	n.channels = append(n.channels, c)
 	n.inner.Handle(id, c)
 }
 
 // Send implements lan.Net.
 func (n *Net) Send(to lan.Peer, id lan.Channel, message []byte) {
-	if to.Machine {
+	if number := to.Index - lan.Standby(0).Index; to.Machine && number >= 0 {
+		n.inner.Send(lan.Replica(number), id, message)
+	} else if to.Machine {
 		n.inner.Send(to, id, message)
 	} else if number := n.seats.Holder(to.Index); n.placeOf(number) == to.Index {
 		n.inner.Send(lan.Replica(number), id, message)
@@ -91,20 +93,34 @@ type channel struct {
 	handler lan.Handler
 	// shown has each controller in reach, with the place that the handler knows it by.
 	shown map[int]int
+	// standbys is set if the handler hears those too.
+	standbys bool
+}
+
+// placeOf gives a standby the index of its lan.Standby.
+func (c *channel) placeOf(number int) int {
+	if c.standbys && c.net.seats.Place(number) < 0 {
+		return lan.Standby(number).Index
+	}
+	return c.net.placeOf(number)
+}
+
+func peerAt(place int) lan.Peer {
+	return lan.Peer{Machine: place >= lan.Standby(0).Index, Index: place}
 }
 
 func (c *channel) update(afresh bool) {
 	numbers := slices.Sorted(maps.Keys(c.shown))
 	for _, number := range numbers {
-		if place := c.shown[number]; place >= 0 && (afresh || place != c.net.placeOf(number)) {
+		if place := c.shown[number]; place >= 0 && (afresh || place != c.placeOf(number)) {
 			c.shown[number] = -1
-			c.handler.Down(lan.Replica(place))
+			c.handler.Down(peerAt(place))
 		}
 	}
 	for _, number := range numbers {
-		if place := c.net.placeOf(number); place >= 0 && c.shown[number] < 0 {
+		if place := c.placeOf(number); place >= 0 && c.shown[number] < 0 {
 			c.shown[number] = place
-			c.handler.Up(lan.Replica(place))
+			c.handler.Up(peerAt(place))
 		}
 	}
 }
@@ -125,7 +141,7 @@ func (c *channel) Down(peer lan.Peer) {
 	}
 	place := c.shown[peer.Index]
 	if delete(c.shown, peer.Index); place >= 0 {
-		c.handler.Down(lan.Replica(place))
+		c.handler.Down(peerAt(place))
 	}
 }
 
@@ -133,7 +149,7 @@ func (c *channel) Receive(peer lan.Peer, message []byte) {
 	if peer.Machine {
 		c.handler.Receive(peer, message)
 	} else if place := c.shown[peer.Index]; place >= 0 {
-		c.handler.Receive(lan.Replica(place), message)
+		c.handler.Receive(peerAt(place), message)
 	}
 }
 

@@ -178,6 +178,9 @@ const Grace = 10 * time.Minute
 // Ground is a ground replica's depot.
 type Ground interface {
 	Holder
+	Labeller
+	// Apply is that of Cluster, for the patch of a crate.
+	Apply(patch message.Patch, read PieceReader, done func(error))
 	// Collect begins a collection. finish deletes the releases that are not
 	// wanted, except those that have been in use at any time since Collect. So a
 	// list that is read after Collect has every intent that Grace covered.

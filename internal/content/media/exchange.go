@@ -166,3 +166,28 @@ func (l *Label) Keep(keep func(message.Kind) bool) {
 		return !keep(notice.Slot.Kind)
 	})
 }
+
+// CratesPath is where the leading controller serves a file for the ground that also has the outboxes' crates.
+const CratesPath = "/media/v1/crates"
+
+// GatherCrates gets that from whichever of the replicas at urls has any. It is nil if none has.
+func GatherCrates(ctx context.Context, client *http.Client, urls []string) (io.ReadCloser, error) {
+	for _, target := range urls {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, target+CratesPath, nil)
+		if err != nil {
+			return nil, err
+		}
+		response, err := client.Do(request)
+		if err != nil { // one that is down does not lead
+			continue
+		}
+		if response.StatusCode == http.StatusOK {
+			return response.Body, nil
+		}
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+		if response.Body.Close(); response.StatusCode == http.StatusInternalServerError {
+			return nil, fmt.Errorf("%s cannot export the outboxes: %s", request.URL.Host, bytes.TrimSpace(reason))
+		}
+	}
+	return nil, ctx.Err()
+}

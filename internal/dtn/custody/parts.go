@@ -16,6 +16,9 @@ func (n *Node) WithdrawPart(key string) { n.flood.WithdrawPart(key) }
 // CanSendParts reports whether any neighbour is of a level to take them.
 func (n *Node) CanSendParts() bool { return n.flood.CanSendParts() }
 
+// CanSendCrates is the same for the parts of crates, which go at the priority that their keys give.
+func (n *Node) CanSendCrates() bool { return n.flood.CanSendCrates() }
+
 // HandleParts registers the ground's receiver, which is given each verified part
 // whether or not the node is active, and accepts it once it is durable.
 func (n *Node) HandleParts(receive func(part message.Notice, answer func(accept bool))) {

@@ -37,13 +37,19 @@ func (f *Flood) NextParcel(peer *fleet.Site) *Notice {
 	if f.parts.refusing[peer.Node] {
 		return nil
 	}
-	q := f.queue(peer)
-	for k := noticeLines; k < len(q.lines); k++ {
-		for line := &q.lines[k]; len(*line) > 0; {
-			held := (*line)[0]
-			if *line = (*line)[1:]; f.StillToSend(held, peer) && !f.giveUpPart(held, peer) {
-				return held
-			}
+	for k := noticeLines; k < crateLines; k++ {
+		if held := f.takeOldest(peer, k); held != nil {
+			return held
+		}
+	}
+	return nil
+}
+
+func (f *Flood) takeOldest(peer *fleet.Site, k int) *Notice {
+	for line := &f.queue(peer).lines[k]; len(*line) > 0; {
+		held := (*line)[0]
+		if *line = (*line)[1:]; f.StillToSend(held, peer) && !f.giveUpPart(held, peer) {
+			return held
 		}
 	}
 	return nil
@@ -67,7 +73,12 @@ func (f *Flood) Refused(held *Notice, peer *fleet.Site) {
 
 // TakesParcels reports whether a neighbour can get one to the ground over links that cost nothing.
 func (f *Flood) TakesParcels(peer *fleet.Site) bool {
-	if !f.takesParts(peer) || !knowsParcels(f.fleet.Self) || !f.isFree(f.fleet.Self, peer) {
+	return knowsParcels(f.fleet.Self) && f.leadsHome(peer, f.isFree)
+}
+
+// leadsHome reports whether a neighbour takes parts, and is on a way to the ground whose every hop is usable.
+func (f *Flood) leadsHome(peer *fleet.Site, usable func(from, to *fleet.Site) bool) bool {
+	if !f.takesParts(peer) || !usable(f.fleet.Self, peer) {
 		return false
 	}
 	reached := []*fleet.Site{peer}
@@ -76,7 +87,7 @@ func (f *Flood) TakesParcels(peer *fleet.Site) bool {
 			return true
 		}
 		for _, next := range reached[k].Onward {
-			if next.Role != message.Cluster && next != f.fleet.Self && !slices.Contains(reached, next) && f.isFree(reached[k], next) {
+			if next.Role != message.Cluster && next != f.fleet.Self && !slices.Contains(reached, next) && usable(reached[k], next) {
 				reached = append(reached, next)
 			}
 		}

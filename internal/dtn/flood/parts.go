@@ -98,7 +98,7 @@ func (f *Flood) WithdrawPart(key string) {
 
 func (f *Flood) newPart(key string) *Notice {
 	slot := message.Slot{Kind: message.KindPart, From: f.fleet.Self.Node, To: f.fleet.Ground.Node, Key: key}
-	return &Notice{Notice: message.Notice{Slot: slot, Priority: new(message.Bulk)}, parcelLine: parcelLine(key)}
+	return &Notice{Notice: message.Notice{Slot: slot, Priority: new(message.Bulk)}, parcelLine: parcelLine(key), crateLine: crateLine(key)}
 }
 
 func (f *Flood) offerPart(held *Notice) {

@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -23,15 +24,15 @@ const (
 
 // noticeQueue is what waits for one neighbour.
 type noticeQueue struct {
-	// lines holds small notices by urgency, large ones by priority, and then parcels by tier.
-	lines [noticeLines + message.ParcelTiers][]*Notice
+	// lines holds small notices by urgency, large ones by priority, parcels by tier, and the parts of crates by priority.
+	lines [crateLines + int(message.Bulk)][]*Notice
 	// back is to be sent once, towards its sender.
 	back *Notice
 }
 
 func (held *Notice) line() int {
-	if held.parcelLine != 0 {
-		return held.parcelLine
+	if line := cmp.Or(held.parcelLine, held.crateLine); line != 0 {
+		return line
 	}
 	if held.Priority == nil {
 		return urgency(held.Slot.Kind)
@@ -66,7 +67,7 @@ func urgency(kind message.Kind) int {
 		return 0
 	case message.KindInventory, message.KindReceipt:
 		return 2
-	case message.KindLog, message.KindAnswer, message.KindPlan, message.KindPlanCopy, message.KindPagesWanted:
+	case message.KindLog, message.KindAnswer, message.KindPlan, message.KindPlanCopy, message.KindPagesWanted, message.KindWaybill, message.KindCrateReceipt:
 		return 3
 	default:
 		return 1
@@ -114,7 +115,7 @@ func (f *Flood) Offer(held *Notice, peer *fleet.Site) {
 	if !f.active || !f.StillToSend(held, peer) || !f.useful(held.Slot, peer) {
 		return
 	}
-	if held.parcelLine != 0 && !f.TakesParcels(peer) {
+	if held.parcelLine != 0 && !f.TakesParcels(peer) || held.crateLine != 0 && !f.takesCrates(peer) {
 		return
 	}
 	queue := &f.queue(peer).lines[held.line()]
@@ -278,5 +279,5 @@ func (f *Flood) Next(peer *fleet.Site, worst link.Class) *Notice {
 			}
 		}
 	}
-	return nil
+	return f.nextCratePart(peer, worst)
 }

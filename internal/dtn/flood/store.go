@@ -49,8 +49,8 @@ type Notice struct {
 	handled bool
 	// sentOneWay is set once a part has gone to a ground that cannot answer.
 	sentOneWay bool
-	// parcelLine is where a parcel of a logbook waits. It is 0 for any other notice.
-	parcelLine int
+	// parcelLine is where a parcel of a logbook waits, and crateLine a part of a crate. They are 0 for any other notice.
+	parcelLine, crateLine int
 }
 
 func (f *Flood) route(slot message.Slot) *routeNotices {

@@ -27,34 +27,60 @@ const (
 func (s *Store) Parts() []string { return s.parts }
 
 // PartSpace is the disk that they take.
-func (s *Store) PartSpace() int64 { return int64(len(s.parts)-s.parcels)*partSpace + s.parcelSpace }
+func (s *Store) PartSpace() int64 {
+	return s.partSpace[ofFile] + s.partSpace[ofLogbook] + s.partSpace[ofCrate]
+}
+
+// partKind says what a part is of.
+type partKind uint8
+
+const (
+	ofFile partKind = iota
+	ofLogbook
+	ofCrate
+	partKinds
+)
 
 // spaceOf is the room that a part is given. Its key is its sender, and then that of its slot.
-func spaceOf(key string) (space int64, isParcel bool) {
+func spaceOf(key string) (space int64, kind partKind, priority message.Priority) {
 	_, sent, _ := strings.Cut(key, "/")
 	if _, bytes, ok := message.ParseParcelKey(sent); ok {
-		return int64(bytes) + partSpace - message.PartSize, true
+		return int64(bytes) + partSpace - message.PartSize, ofLogbook, message.Bulk
 	}
-	return partSpace, false
+	if priority, bytes, ok := message.ParseCrateKey(sent); ok {
+		return int64(bytes) + partSpace - message.PartSize, ofCrate, priority
+	}
+	return partSpace, ofFile, message.Bulk
 }
 
 // countPart follows the coming (1) or going (-1) of a part.
-func (s *Store) countPart(key string, change int) {
-	if space, isParcel := spaceOf(key); isParcel {
-		s.parcels, s.parcelSpace = s.parcels+change, s.parcelSpace+int64(change)*space
+func (s *Store) countPart(key string, change int64) {
+	space, kind, _ := spaceOf(key)
+	s.partSpace[kind] += change * space
+}
+
+// withinPartShare gives crates a share of their own, so that a backlog of them stops no fetch. Bulk ones cannot fill that.
+func (s *Store) withinPartShare(space int64, kind partKind, priority message.Priority) bool {
+	capacity := s.owner.Capacity()
+	switch {
+	case kind == ofCrate:
+		return s.partSpace[ofCrate]+space <= CustodyLimit(capacity/partShare, priority)
+	case kind == ofLogbook && s.partSpace[ofLogbook]+space > capacity/parcelShare:
+		return false
 	}
+	return s.partSpace[ofFile]+s.partSpace[ofLogbook]+space <= capacity/partShare
 }
 
 // KeepPart stores a part that is not held, if there is room, and says whether it is durable.
 func (s *Store) KeepPart(key string, sealed []byte, done func(stored bool)) {
-	space, isParcel := spaceOf(key)
+	space, kind, priority := spaceOf(key)
 	needed, capacity := s.PartSpace()+space, s.owner.Capacity()
-	if isParcel && s.parcelSpace+space > capacity/parcelShare {
+	if !s.withinPartShare(space, kind, priority) {
 		done(false)
 		return
 	}
 	short := s.Used + needed - capacity
-	if int64(len(sealed)) > space-Overhead || needed > capacity/partShare || short > 0 && !s.evict(short, sentAhead) || s.config.Blobs.Put(partPrefix+key, sealed) != nil {
+	if int64(len(sealed)) > space-Overhead || short > 0 && !s.evict(short, sentAhead) || s.config.Blobs.Put(partPrefix+key, sealed) != nil {
 		done(false)
 		return
 	}

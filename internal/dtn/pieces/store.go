@@ -63,9 +63,8 @@ type Store struct {
 	victims []*Patch
 	// parts are the keys of those of fetched files.
 	parts []string
-	// parcels counts those of them that are a logbook's, and parcelSpace is their room.
-	parcels     int
-	parcelSpace int64
+	// partSpace is the room of each kind of them.
+	partSpace [partKinds]int64
 
 	// owed holds, for each cluster, the patches that have a claim for it.
 	owed map[contact.Node]map[digest.Short]*Patch

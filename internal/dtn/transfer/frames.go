@@ -125,7 +125,10 @@ func (c *Channel) Receive(data []byte, piece func(rawBlock, encoded []byte, answ
 		}
 		return err
 	case PartService:
-		return c.end.Flood.ReceivePart(b.Payload, c.peer, answer)
+		return c.end.Flood.ReceivePart(b.Payload, c.peer, func(accept bool) {
+			answer(accept)
+			c.countPart(len(data))
+		})
 	case PieceService:
 		raw, _ := b.Block(PieceBlockType)
 		return piece(raw, b.Payload, answer)

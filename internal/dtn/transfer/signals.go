@@ -29,6 +29,8 @@ type signals struct {
 	signalsOwed int
 	signalDue   bool
 	signalAlarm *loop.Alarm
+	// partBytes have been answered since countPart last hurried a signal.
+	partBytes int
 }
 
 // answer accepts or refuses custody of a bundle.
@@ -50,6 +52,16 @@ func (c *Channel) answer(custody bundle.Custody, accept bool) {
 		c.signalAlarm.Within(ClosingTime / 4)
 	} else {
 		c.signalAlarm.Within(delay)
+	}
+}
+
+// countPart hurries the signal after every few megabytes of parts. A cluster posts only
+// so many until they are accepted, so a fast link would otherwise stand idle for most of SignalDelay.
+func (c *Channel) countPart(bytes int) {
+	const hurryAfter = 4 << 20
+	if c.partBytes += bytes; c.partBytes >= hurryAfter {
+		c.partBytes = 0
+		c.signalAlarm.Within(0)
 	}
 }
 

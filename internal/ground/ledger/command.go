@@ -60,6 +60,9 @@ type Command struct {
 	BackedUp string `cbor:"310,keyasint,omitempty"`
 	// Discard is the ID of a fetch.
 	Discard *uint64 `cbor:"96,keyasint,omitempty"`
+	// Crate is one that has come from an outbox. Unbox discards some.
+	Crate *Heard[Crate]      `cbor:"390,keyasint,omitempty"`
+	Unbox *api.OutboxDiscard `cbor:"391,keyasint,omitempty"`
 }
 
 // Encode gives the command's form in the log.
@@ -144,6 +147,8 @@ func (u *update) perform() (Result, api.AuditEntry) {
 		return u.ask(), entry
 	case u.Discard != nil:
 		return u.discardFiles()
+	case u.Unbox != nil:
+		return u.discardCrates()
 	case u.Configure != nil:
 		return u.administer(u.setSignOn), api.AuditEntry{Action: "set-sign-on", Detail: fmt.Sprintf("issuer %q, groups %v", u.Configure.Provider.Issuer, u.Configure.Groups)}
 	case u.Open != nil:
@@ -200,6 +205,8 @@ func (u *update) record() {
 		u.epochRequest()
 	case u.Fetched != nil:
 		u.takeFile()
+	case u.Crate != nil:
+		u.takeCrate()
 	case u.Answer != nil:
 		u.reply()
 	case u.Alerting != nil:

@@ -53,6 +53,8 @@ func (c Command) Needs() Need {
 		return Need{fourthFormat, "the role backup"}
 	case c.Expire != nil:
 		return Need{fourthFormat, "retention"}
+	case c.Crate != nil, c.Unbox != nil:
+		return Need{fourthFormat, "an outbox"}
 	case c.Level() >= level.Third:
 		return Need{fourthFormat, "raising the ground's level"}
 	case c.Submit != nil && c.Submit.Submission.Hotfix != nil:

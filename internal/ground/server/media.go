@@ -24,6 +24,9 @@ type Media struct {
 	Load   func(ctx context.Context, w io.Writer, label media.Label) error
 	// Releases are those that a mirror copies.
 	Releases media.Source
+	// Unseal and Unload take in the crates that were carried from a cluster.
+	Unseal media.Unseal
+	Unload func(file *media.Reader) (letGo func(), err error)
 }
 
 type export struct {
@@ -90,7 +93,7 @@ func (s *Server) export(ctx context.Context, in *export) (*huma.StreamResponse, 
 // mayCarry reports whether one of the notices that wait for a cluster belongs in a caller's export.
 func mayCarry(caller api.Caller, cluster string, signed []byte) bool {
 	switch notice, _ := message.ParseNotice(signed); notice.Slot.Kind {
-	case message.KindCharter, message.KindMembers, message.KindPlan, message.KindReceipt:
+	case message.KindCharter, message.KindMembers, message.KindPlan, message.KindReceipt, message.KindCrateReceipt:
 		return true
 	case message.KindEpoch:
 		// It has a spec of every app on the cluster.

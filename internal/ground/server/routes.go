@@ -111,6 +111,7 @@ func (s *Server) addApps() {
 	read(s, "/v1/freezes", "freezes", "The freezes that have not ended, and whether each cluster has them",
 		func(view status.View, in Selection) ([]api.Freeze, error) { return view.Freezes(in.query().Targets) })
 	s.addDownloads()
+	s.addOutboxes()
 	write(s, http.MethodPost, "/v1/comparisons", "compare", "Where some deploys would change what is wanted", s.ground.Compare)
 	write(s, http.MethodPost, "/v1/claims", "claim", "Record which files some apps were applied from", func(caller api.Caller, claims api.Claims, done func(nothing, error)) {
 		s.ground.Claim(caller, claims, empty(done))

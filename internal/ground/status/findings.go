@@ -142,7 +142,7 @@ func (f *findings) measure(plan *contact.Plan) {
 
 func (f *findings) appendSite(alerts []api.Alert, v View, site *ledger.Site) []api.Alert {
 	if _, known := f.contacts[site.Name]; !known && !site.RelayOrGround {
-		f.contacts[site.Name] = v.contactAlerts(site, v.planNotice(f.first, f.last))
+		f.contacts[site.Name] = append(v.contactAlerts(site, v.planNotice(f.first, f.last)), v.outboxAlerts(site)...)
 	}
 	found := f.sites[site.Name]
 	if found == nil {

@@ -33,6 +33,9 @@ func (v View) Storage(trial api.Retention) (api.Storage, error) {
 			storage.Apps = append(storage.Apps, row)
 		}
 	}
+	for box := range v.Ledger.Boxes("") {
+		storage.OutboxFiles, storage.OutboxBytes = storage.OutboxFiles+box.Files, storage.OutboxBytes+box.Bytes
+	}
 	slices.SortStableFunc(storage.Apps, func(a, b api.AppStorage) int { return cmp.Compare(b.Bytes, a.Bytes) })
 	return storage, nil
 }

@@ -71,6 +71,7 @@ func New(seed uint64) (*Case, error) {
 	drawWorkshop(c)
 	drawNeverAhead(c)
 	drawCalendars(c)
+	drawOutboxes(c)
 	return c, drawBearers(c)
 }
 

@@ -82,6 +82,9 @@ func SpecOf(deploy *usage.Given) (app spec.App, secrets spec.Secrets) {
 			Clusters: []string{o.Cluster}, Env: map[string]string{overrideEnv: o.Cluster}, Replicas: spec.Replicas(o.Replicas), Machines: inZone(o.Zone),
 		}}
 	}
+	if s.Outbox {
+		app.Outbox = map[string]spec.Box{"starts": {Keep: 5}}
+	}
 	if s.Furnished {
 		app.Team, app.Files = "science", map[string]spec.File{"app.conf": {Text: "version $(" + play.VersionEnv + ")\n"}}
 		app.Resources, app.Stop = spec.Resources{Memory: 512 << 20, CPU: 0.5}, spec.Stop{Signal: "SIGINT", Grace: spec.Duration(time.Minute)}

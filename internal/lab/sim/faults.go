@@ -150,6 +150,9 @@ func (n *node) Corrupt() {
 	if n.depot != nil {
 		n.depot.Corrupt()
 	}
+	for _, crates := range n.crates {
+		crates.Corrupt()
+	}
 	if p.Rand().IntN(2) == 0 && !n.host.Paused() {
 		n.Kill(false)
 		n.host.Disk().Erase(world.StateVolume)

@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/cluster"
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/outbox"
 	"lodestar/internal/cluster/site"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
@@ -50,10 +51,11 @@ type fleet struct {
 	asWide     bool
 	spareKeys  uint32 // installed at every site, for rotations
 	nodes      map[scenario.Target]*node
-	lans       map[string]siteLAN // by cluster
-	plans      *sync.Map          // of *contact.Plan, by the hash of its wire form
-	purged     map[string]bool    // the apps that an op purges
-	random     *rand.Rand         // the operators'
+	lans       map[string]siteLAN    // by cluster
+	plans      *sync.Map             // of *contact.Plan, by the hash of its wire form
+	purged     map[string]bool       // the apps that an op purges
+	shippers   map[string][]*shipper // by cluster
+	random     *rand.Rand            // the operators'
 }
 
 // siteLAN is where a cluster's further machines are plugged in.
@@ -78,6 +80,8 @@ type node struct {
 	agent      *agent.Agent
 	reader     *reader
 	runtime    *runtime
+	crates     []*simdepot.Crates // its controller's, and its agent's
+	folders    *folders
 	// target is zero for a copy, and upgrader nil in a run with no upgrades.
 	target scenario.Target
 	// controllers counts its cluster's, as its configuration has them.
@@ -94,7 +98,7 @@ func newFleet(w *world.World, s *scenario.Scenario, installed *contact.Plan, see
 		world: w, scenario: s, links: s.Plan.WithBearers(charter.Bearers()), radio: emulator.NewRadio(w, s.Plan, s.Weather),
 		authority: authority, charter: charter, shares: share.NewAtlas(charter, installed),
 		signatures: &signatures{seed: maphash.MakeSeed(), made: map[signed]struct{}{}}, purged: purgedApps(s),
-		nodes: map[scenario.Target]*node{}, lans: map[string]siteLAN{}, plans: &sync.Map{}, random: w.NewRand("operators"),
+		nodes: map[scenario.Target]*node{}, lans: map[string]siteLAN{}, shippers: map[string][]*shipper{}, plans: &sync.Map{}, random: w.NewRand("operators"),
 	}
 }
 
@@ -164,7 +168,7 @@ func (r *run) addGround(self spec.Site) {
 			r.loadBackup(n, p, index)
 			trust := r.openCustody(n, p, self, custody.Config{LAN: p.Net(), Patches: n.depot})
 			n.ground, err = ground.New(ground.Config{
-				Loop: p, KV: p.KV(), Net: p.Net(), Index: index, Depot: n.depot, Files: p.Blobs(), Node: n.custody, Keys: trust,
+				Loop: p, KV: p.KV(), Net: p.Net(), Index: index, Depot: n.depot, Files: p.Blobs(), Crates: &r.catalog.Shelf, Node: n.custody, Keys: trust,
 				Fleet: r.scenario.Fleet, AdminToken: digest.Of([]byte(r.authority.AdminToken())),
 			})
 			if err == nil {
@@ -230,13 +234,16 @@ func (r *run) bootController(n *node, p *world.Process, net lan.Net, c spec.Clus
 		return err
 	}
 	n.member = member
+	_, crates := r.openCrates(n, p, lan.Replica(index))
 	if _, votes := member.Place(); !votes {
 		n.tap, n.spares = &tap{}, member.KeepSpares(n.depot, n.runtime != nil)
+		outbox.NewStandby(p, p.KV(), net, crates)
 		r.upgradeController(n, p, member)
 		return nil
 	}
 	trust := r.openCustody(n, p, c.Site, custody.Config{LAN: member.Net(), Blobs: p.Blobs()})
 	n.controller, err = cluster.New(cluster.Config{
+		Crates: crates, HostsAgent: n.runtime != nil,
 		Loop: p, KV: p.KV(), Member: member, Depot: n.depot, Node: n.custody, Unseal: trust.Unseal, CheckSigned: trust.CheckSigned,
 		Ground: r.scenario.Fleet.Ground.Node, Machines: c.Machines, KeptEntries: r.keptEntries, PatchFormat: patch.Version, Version: version,
 	})
@@ -268,7 +275,12 @@ func (r *run) bootAgent(n *node, p *world.Process, config agent.Config) (err err
 	if r.commanded {
 		apps.equip(&config)
 	}
-	n.agent, err = agent.New(config)
+	n.folders = &folders{run: r, cluster: apps.cluster, process: p, watchers: map[message.Box]func(){}}
+	n.folders.crates, config.Crates = r.openCrates(n, p, lan.Machine(apps.machine))
+	config.Boxes, apps.folders = n.folders, n.folders
+	if n.agent, err = agent.New(config); err == nil {
+		r.reopenOutboxes(n)
+	}
 	return err
 }
 

@@ -28,6 +28,7 @@ type runtime struct {
 	run       *run
 	process   *world.Process
 	depot     *simdepot.Depot
+	folders   *folders
 	cluster   string
 	machine   int
 	events    func(agent.Event)
@@ -86,6 +87,7 @@ func (r *runtime) Start(wanted agent.Instance) {
 		r.witness(in)
 	}
 	r.useData(in.App, in.Generation)
+	r.fillOutbox(wanted)
 	r.follow(in)
 }
 
@@ -177,6 +179,9 @@ func (r *runtime) Tail(app string, _ bool, limit int, done func(tail []byte, dro
 	r.process.Post(func() { done(tail[max(0, len(tail)-limit):], 0) })
 }
 
-func (r *runtime) Purge(app string, done func(error)) { r.deleteData(app, func() { done(nil) }) }
+func (r *runtime) Purge(app string, done func(error)) {
+	r.folders.purge(app)
+	r.deleteData(app, func() { done(nil) })
+}
 
 func (r *runtime) Retain(releases []digest.Sum) { r.depot.RetainInstalled(releases) }

@@ -58,6 +58,7 @@ type Script struct {
 	Growths   []Growth   `json:",omitempty"`
 	Jobs      []Job      `json:",omitempty"`
 	Fetches   []Fetch    `json:",omitempty"`
+	Outboxes  []Outbox   `json:",omitempty"`
 	// Commands are in order of time. Near says that every link towards a cluster is always open.
 	Commands []usage.Command `json:",omitempty"`
 	Near     bool            `json:",omitempty"`
@@ -204,6 +205,9 @@ func (r *run) schedule(script Script) {
 	for _, fetch := range script.Fetches {
 		r.fetch(fetch)
 	}
+	for _, box := range script.Outboxes {
+		r.ship(box)
+	}
 	for _, override := range script.Overrides {
 		r.override(override)
 	}
@@ -330,6 +334,7 @@ func (r *run) events() []record.Event {
 func (r *run) finish() *Outcome {
 	r.gather()
 	r.checkFetches()
+	r.checkOutboxes()
 	r.checkImages()
 	r.checkShares()
 	r.checkLogbooks()

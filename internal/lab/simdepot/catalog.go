@@ -57,6 +57,7 @@ type Catalog struct {
 	recipes  map[string]*patch
 	patches  sync.Map                // of *patch, by its id. Sites read it while the ground adds to it.
 	ordered  map[string][]digest.Sum // by app
+	Shelf    CrateShelf
 }
 
 // release is one content. Versions that change no bytes share theirs.
@@ -129,7 +130,15 @@ func (c *Catalog) Code(id digest.Sum) int { return c.release(id).code }
 // Release names the content of one version.
 func (c *Catalog) Release(app string, version int) digest.Sum { return c.versions[app][version].id }
 
-func (c *Catalog) release(id digest.Sum) *release { return c.releases[id.Short()] }
+func (c *Catalog) release(id digest.Sum) *release {
+	if r := c.releases[id.Short()]; r != nil {
+		return r
+	}
+	if crate := c.Shelf.find(id.Short()); crate != nil {
+		return &crate.release
+	}
+	return nil
+}
 
 func (r *release) content() artifact.Content { return r.history.Content(r.version) }
 

@@ -18,6 +18,7 @@ type Site struct {
 	catalog  *Catalog
 	builders map[string]*Builder // by address
 	members  []*Depot            // replicas, then machines; the latest start of each
+	crates   *Site               // the same for crates
 }
 
 // NewSite returns a site with no depot open.
@@ -59,6 +60,7 @@ func (s *Site) Open(p *world.Process, self lan.Peer) *Depot {
 	volume := p.Volume("depot")
 	d.releases = openStore(p, volume, "release/", d.changed)
 	d.releases.mend = func(id digest.Sum) { d.Fetch(id, func(error) {}) }
+	d.releases.synced = d.noteSync
 	d.patches = openStore(p, volume, "patch/", func() {})
 	d.installed = openStore(p, volume, "installed/", func() {})
 	if self.Machine {
@@ -107,6 +109,9 @@ func (d *Depot) Retain(releases []digest.Sum) { d.releases.retain(releases) }
 func (d *Depot) lacks(r *release) int64 {
 	if item, ok := d.releases.items[r.id]; ok {
 		return int64(len(item.Damaged)) * chunkSize
+	}
+	if r.history == nil { // a crate
+		return r.size
 	}
 	// Bytes that have gone never come back, so the nearest version on each side has the most.
 	least := r.size

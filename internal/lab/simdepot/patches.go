@@ -217,6 +217,10 @@ func (d *Depot) RetainPatches(ids []digest.Sum) { d.patches.retain(ids) }
 
 // Apply implements depot.Cluster.
 func (d *Depot) Apply(named message.Patch, read depot.PieceReader, done func(error)) {
+	if target := d.Shelf.find(named.Target); target != nil {
+		d.applyCrate(target, named, read, done)
+		return
+	}
 	p := d.built(named.ID)
 	if p == nil || p.Target != named.Target {
 		d.process.Post(func() { done(depot.ErrBadPatch) })

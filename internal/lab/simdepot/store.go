@@ -20,6 +20,8 @@ type store struct {
 	changed func()
 	// mend, if set, is told of damage as it is found.
 	mend func(digest.Sum)
+	// synced, if set, is told of each thing that has become durable.
+	synced func(digest.Sum)
 
 	items   map[digest.Sum]item
 	order   []digest.Sum // the keys of items
@@ -114,6 +116,9 @@ func (s *store) put(id digest.Sum, done func(error)) {
 	s.write(disk.Change{Key: s.prefix + string(id[:]), Value: wire.Encode(item{})})
 	s.volume.Sync(func() {
 		s.remember(id, item{})
+		if s.synced != nil {
+			s.synced(id)
+		}
 		s.changed()
 		done(nil)
 		release()

@@ -179,6 +179,8 @@ type Settings struct {
 	Window bool `json:",omitempty"`
 	// Furnished sets the keys that only a real runtime acts on, such as files, resources and volumes.
 	Furnished bool `json:",omitempty"`
+	// Outbox has each start put a file in one.
+	Outbox bool `json:",omitempty"`
 }
 
 // Override gives one cluster its own replicas or zone, and a variable.

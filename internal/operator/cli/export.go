@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"os"
 	"time"
@@ -103,7 +104,13 @@ func exportReports(ctx context.Context, nodePath, site, path string) (media.Cont
 	if err != nil {
 		return media.Contents{}, err
 	}
-	client := &http.Client{Transport: &http.Transport{TLSClientConfig: secure, DisableKeepAlives: true}}
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: secure, DisableKeepAlives: true, TLSHandshakeTimeout: 10 * time.Second, DialContext: (&net.Dialer{Timeout: 10 * time.Second}).DialContext}}
+	if withCrates, err := media.GatherCrates(ctx, client, node.ReplicaURLs()); err != nil {
+		return media.Contents{}, err
+	} else if withCrates != nil {
+		defer withCrates.Close()
+		return media.Copy(ctx, path, withCrates, media.Any)
+	}
 	label, err := media.Gather(ctx, client, node.ReplicaURLs(), site)
 	if err != nil {
 		return media.Contents{}, err

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -68,5 +69,10 @@ func importMedia(cmd *cobra.Command, file *os.File, nodePath string) (media.Cont
 		return contents, err
 	}
 	defer client.Close()
+	if label.Hidden > 0 {
+		if err := client.ImportCrates(ctx, io.NewSectionReader(file, 0, contents.Bytes)); err != nil {
+			return contents, err
+		}
+	}
 	return contents, client.Import(ctx, label.Notices)
 }

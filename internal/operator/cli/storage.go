@@ -27,6 +27,9 @@ func newStorage(term *terminal) *cobra.Command {
 }
 
 func printStorage(w io.Writer, storage api.Storage, tried bool) {
+	if storage.OutboxFiles > 0 {
+		fmt.Fprintf(w, "The ground keeps %s from outboxes; see 'lodestar outbox'.\n", filesText(storage.OutboxFiles, storage.OutboxBytes))
+	}
 	if len(storage.Apps) == 0 {
 		fmt.Fprintln(w, "The ground keeps no release.")
 		return

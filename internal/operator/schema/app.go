@@ -45,6 +45,11 @@ var appKeys = map[string]string{
 	"spec.metrics.keep": "Up to 32 names of metrics, as that page prints them.\n\n" +
 		"A histogram's name keeps its `_bucket`, `_sum` and `_count`. Of an instance's series the first 100 are kept, and the rest counted.",
 
+	"spec.outbox":                 "Folders in `$LODESTAR_OUTBOX`, by name. Each file that the app renames into one is brought to the ground.",
+	"spec.outbox.within":          "How soon a file should be home. The alert `outbox-late` says when one is not, or when the plan cannot bring it.",
+	"spec.outbox.priority":        "`routine` (the default) or `bulk`, as for releases.",
+	"spec.outbox.limit":           "The most that may wait on a cluster; default `10GB`. Further files stay in the folder, with the alert `outbox-full`.",
+	"spec.outbox.keep":            "How many of the newest files the ground keeps, at least. By default it keeps all, until `outbox discard`.",
 	"spec.rollout.maxUnavailable": "Replicas replaced at once, or a percentage; default 1.\n\nA percentage is rounded down, but never to none.",
 	"spec.rollout.window.cron":    "When the window for deploys and restarts opens, as cron's five fields in UTC.\n\nRollbacks and removals do not wait for it.",
 	"spec.rollout.window.for":     "How long it stays open, such as `2h`. A rollout begins only if it should end within that.",

@@ -34,6 +34,9 @@ func Replica(index int) Peer { return Peer{Index: index} }
 // Machine names an agent.
 func Machine(index int) Peer { return Peer{Machine: true, Index: index} }
 
+// Standby names a controller that holds no place, on the Outbox channel. It keeps crates there as a machine does.
+func Standby(number int) Peer { return Machine(1<<20 + number) }
+
 func (p Peer) String() string {
 	if p.Machine {
 		return fmt.Sprintf("machine/%d", p.Index)
@@ -56,6 +59,7 @@ const (
 	Gateways
 	Builds
 	Logbook
+	Outbox Channel = 14
 )
 
 // Referrals carries commands to the ground's leader.

@@ -59,6 +59,9 @@ func (r Receipt) Covers(partKey string) bool {
 	if _, _, isParcel := ParseParcelKey(partKey); isParcel {
 		return false
 	}
+	if _, _, ofCrate := ParseCrateKey(partKey); ofCrate {
+		return false
+	}
 	var request, packed uint64
 	var index int
 	_, err := fmt.Sscanf(partKey, "%d/%x/%d", &request, &packed, &index)

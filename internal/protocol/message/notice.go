@@ -20,17 +20,18 @@ type Kind uint8
 
 // Kinds that the ground sends.
 const (
-	KindIntent      Kind = 1
-	KindShipment    Kind = 2
-	KindCharter     Kind = 3
-	KindReceipt     Kind = 4
-	KindEpoch       Kind = 5
-	KindRequest     Kind = 6
-	KindMembers     Kind = 7
-	KindPlan        Kind = 8
-	KindPlanWanted  Kind = 9
-	KindCalendar    Kind = 13
-	KindPagesWanted Kind = 14
+	KindIntent       Kind = 1
+	KindShipment     Kind = 2
+	KindCharter      Kind = 3
+	KindReceipt      Kind = 4
+	KindEpoch        Kind = 5
+	KindRequest      Kind = 6
+	KindMembers      Kind = 7
+	KindPlan         Kind = 8
+	KindPlanWanted   Kind = 9
+	KindCrateReceipt Kind = 12
+	KindCalendar     Kind = 13
+	KindPagesWanted  Kind = 14
 )
 
 // Kinds that the ground receives.
@@ -41,6 +42,7 @@ const (
 	KindEpochRequest Kind = 19
 	KindAnswer       Kind = 20
 	KindPlanCopy     Kind = 24
+	KindWaybill      Kind = 27
 	KindPart         Kind = 95
 )
 
@@ -55,7 +57,8 @@ func (k Kind) FromGround() bool { return k < KindReport }
 // stands because its sender has lost the stamps that would retire it.
 func (k Kind) Standing() bool {
 	switch k {
-	case KindShipment, KindCharter, KindReceipt, KindReport, KindInventory, KindEpochRequest, KindSuccess, KindMembers, KindPlan, KindPlanCopy, KindPagesWanted:
+	case KindShipment, KindCharter, KindReceipt, KindReport, KindInventory, KindEpochRequest, KindSuccess, KindMembers, KindPlan, KindPlanCopy, KindPagesWanted,
+		KindWaybill, KindCrateReceipt:
 		return true
 	default:
 		return false

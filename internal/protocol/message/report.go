@@ -83,8 +83,9 @@ type Report struct {
 	RetiredUp   Bitmap `cbor:"202,keyasint,omitempty"`
 	RetiredDown Bitmap `cbor:"203,keyasint,omitempty"`
 	// Disks are those that are full or filling. MoreDisks counts those that the summary had no room for.
-	Disks     []Disk `cbor:"340,keyasint,omitempty"`
-	MoreDisks int    `cbor:"341,keyasint,omitempty"`
+	Disks     []Disk      `cbor:"340,keyasint,omitempty"`
+	MoreDisks int         `cbor:"341,keyasint,omitempty"`
+	Boxes     []BoxStatus `cbor:"390,keyasint,omitempty"`
 	// Nonce asks the ground for an Epoch with what it knows of a relay's upgrades.
 	Nonce uint64 `cbor:"80,keyasint,omitempty"`
 	// Version is that of the reporter's program.

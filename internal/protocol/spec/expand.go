@@ -36,7 +36,7 @@ func expand(text string, lookUp func(name string) (string, bool)) string {
 }
 
 func isOwnVariable(name string) bool {
-	return name == FilesVariable || strings.HasPrefix(name, servicePrefix) || slices.Contains(reservedEnv, name)
+	return name == FilesVariable || name == OutboxVariable || strings.HasPrefix(name, servicePrefix) || slices.Contains(reservedEnv, name)
 }
 
 // ExpandCommand fills in references to the variables that Lodestar sets. The

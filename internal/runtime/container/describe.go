@@ -26,6 +26,7 @@ const (
 	dataMount     = spec.ContainerData
 	servicesMount = "/lodestar/services"
 	filesMount    = "/lodestar/files"
+	outboxMount   = "/lodestar/outbox"
 	defaultPath   = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 	// mostProcesses stops a fork bomb short of the machine's own limit.
 	mostProcesses = 16384
@@ -33,7 +34,7 @@ const (
 
 // inside is a launch as its container sees it.
 func inside(launch process.Launch) process.Launch {
-	launch.Data, launch.Services, launch.Config = dataMount, servicesMount, filesMount
+	launch.Data, launch.Services, launch.Config, launch.Outbox = dataMount, servicesMount, filesMount, outboxMount
 	return launch
 }
 

@@ -56,6 +56,9 @@ func appMounts(launch process.Launch, volumes []imageVolume) (list []specs.Mount
 		}
 		list = append(list, mount("bind", pin(i), volume.Target(), options))
 	}
+	if len(launch.Spec.Outbox) > 0 {
+		list = append(list, mount("bind", launch.Outbox, outboxMount, "bind,nosuid,nodev"))
+	}
 	if len(launch.Spec.Files) > 0 {
 		list = append(list, mount("bind", launch.Config, filesMount, "bind,ro"))
 	}

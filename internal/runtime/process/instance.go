@@ -138,7 +138,7 @@ func (in *instance) launch() Launch {
 	return Launch{
 		Instance: in.Instance, Port: in.Port, Files: files, Data: r.Path("data", in.Instance.App), Services: r.Path("services"),
 		Config: r.Own("run", id, "files"), common: !in.OwnUser, views: &in.views, cores: in.cores,
-		writers: r.writers(), forwards: in.Forwards,
+		writers: r.writers(), forwards: in.Forwards, Outbox: r.Outbox(in.Instance.App),
 	}
 }
 
@@ -158,7 +158,7 @@ func (in *instance) outcomePath() string { return in.runtime.Own("run", in.Insta
 func (in *instance) provide(plan Plan) error {
 	r := in.runtime
 	run := r.Own("run", in.Instance.ID)
-	if err := errors.Join(in.save(), os.MkdirAll(run, 0o711), os.Chmod(run, 0o711), in.takeData(plan)); err != nil {
+	if err := errors.Join(in.save(), os.MkdirAll(run, 0o711), os.Chmod(run, 0o711), in.takeData(plan), in.provideOutbox()); err != nil {
 		return err
 	}
 	log, err := r.CreateLog(in.Instance.App, in.Instance.Hook)

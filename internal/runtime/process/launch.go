@@ -21,7 +21,7 @@ type Launch struct {
 	agent.Instance
 	Port int
 	// Files is the release's directory, and Config that of the spec's files.
-	Files, Data, Services, Config string
+	Files, Data, Services, Config, Outbox string
 	// forwards takes the place of the addresses in Env.
 	forwards map[string]string
 	// common runs it as the common user, even if its app has its own.
@@ -56,6 +56,9 @@ func (l Launch) Environment(defaults map[string]string) map[string]string {
 	env["PORT"], env["LODESTAR_DATA"], env["LODESTAR_SERVICES"] = strconv.Itoa(l.Port), l.Data, l.Services
 	if len(l.Spec.Files) > 0 {
 		env[spec.FilesVariable] = l.Config
+	}
+	if len(l.Spec.Outbox) > 0 {
+		env[spec.OutboxVariable] = l.Outbox
 	}
 	expanded := l.Spec.ExpandEnv(l.known(env), defaults)
 	for name := range env {

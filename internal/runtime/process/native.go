@@ -236,6 +236,9 @@ func (n *native) rules(launch Launch) *landlock.Rules {
 		Shown:  []string{launch.Services, n.Own("run", launch.ID)},
 		Own:    []string{launch.Files, launch.Data, n.temp(launch.ID)},
 	}
+	if len(launch.Spec.Outbox) > 0 {
+		rules.Own = append(rules.Own, launch.Outbox)
+	}
 	for _, volume := range launch.Spec.Volumes {
 		rules.Volumes = append(rules.Volumes, landlock.Volume{Path: volume.Source(), ReadOnly: volume.ReadOnly})
 	}

@@ -4,6 +4,7 @@
 package ondisk
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"path/filepath"
@@ -36,6 +37,8 @@ type Config struct {
 	URL    func(lan.Peer) string
 	// Builders reaches a ground's builders, by HTTPS.
 	Builders *http.Client
+	// gate, if set, is that of another depot on the same computer.
+	gate *urgency.Gate
 }
 
 const (
@@ -53,7 +56,7 @@ type Depot struct {
 	// memory is shared by all the patches that are being worked on.
 	memory *patch.Budget
 	// gate pauses routine work while there is urgent work.
-	gate urgency.Gate
+	gate *urgency.Gate
 	// ctx ends at Close, which waits for workers.
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -91,7 +94,7 @@ func Open(config Config) (*Depot, error) { return open(config, batchBytes) }
 
 func open(config Config, batch int) (*Depot, error) {
 	heaplimit.Start()
-	d := &Depot{config: config, batchBytes: batch, disk: files.NewWatchdog(config.Dir), memory: patch.NewBudget(patch.ApplyMemory), collect: newSignal(), audit: newSignal()}
+	d := &Depot{config: config, batchBytes: batch, gate: cmp.Or(config.gate, new(urgency.Gate)), disk: files.NewWatchdog(config.Dir), memory: patch.NewBudget(patch.ApplyMemory), collect: newSignal(), audit: newSignal()}
 	var err error
 	if d.store, err = store.Open(filepath.Join(config.Dir, "store"), d.audit.raise); err != nil {
 		return nil, err

@@ -27,7 +27,7 @@ type Ground struct {
 	patches *patches
 	ahead   readAhead
 	uploads *upload.Server
-	// grace is depot.Grace, except in tests.
+	// grace is depot.Grace, except for crates and in tests.
 	grace time.Duration
 	// uploaded has the timer that ends the hold on each new upload. Depot.mu guards it.
 	uploaded map[digest.Sum]*time.Timer
@@ -46,7 +46,9 @@ var (
 )
 
 // OpenGround loads or creates a ground replica's depot.
-func OpenGround(config Config) (*Ground, error) {
+func OpenGround(config Config) (*Ground, error) { return openGround(config, depot.Grace) }
+
+func openGround(config Config, grace time.Duration) (*Ground, error) {
 	if err := os.RemoveAll(filepath.Join(config.Dir, incomingDir)); err != nil {
 		return nil, err
 	}
@@ -54,7 +56,7 @@ func OpenGround(config Config) (*Ground, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Ground{Depot: d, grace: depot.Grace, computer: thisComputer(replicaShare), unwatch: func() {}, uploaded: map[digest.Sum]*time.Timer{}}
+	g := &Ground{Depot: d, grace: grace, computer: thisComputer(replicaShare), unwatch: func() {}, uploaded: map[digest.Sum]*time.Timer{}}
 	// Patches are made and checked from one budget, so that a check does not wait while memory lies idle.
 	d.memory = patch.NewBudget(g.computer.Memory)
 	if g.patches, err = openPatches(filepath.Join(config.Dir, "patches")); err != nil {

@@ -89,11 +89,11 @@ export const savePatience = 20_000;
 export const get = async (path, secret) => (await exchange(path, {secret, patience: readPatience})).answer;
 export const post = async (path, body, options) => (await exchange(path, {body, patience: savePatience, ...options})).answer;
 
-// blob downloads a gzipped file. One that is damaged or cut short does not unpack.
+// blob downloads a file. One that is cut short lacks its stated length, or does not unpack.
 export async function blob(path) {
   const response = await fetch(`v1/${path}`, {headers: {Authorization: `Bearer ${token.get()}`}}).catch(() => { throw silence(); });
   if (!response.ok) throw refusal(response.status, await response.text().catch(() => ''));
-  const content = response.body.pipeThrough(new DecompressionStream('gzip'));
+  const content = response.headers.get('Content-Type') === 'application/gzip' ? response.body.pipeThrough(new DecompressionStream('gzip')) : response.body;
   return new Response(content, {headers: {'Content-Type': 'application/octet-stream'}}).blob();
 }
 

@@ -1,4 +1,4 @@
-// Saves a fetched file.
+// Saves a file that has come from a cluster.
 
 import {blob, withQuery} from './api.js';
 import {announce} from './notices.js';
@@ -9,10 +9,12 @@ export function save(content, name) {
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 
-export async function download(request, cluster) {
+export async function downloadAs(path, name) {
   try {
-    save(await blob(withQuery('downloads', {request: request.id, cluster})), request.path.split('/').pop());
+    save(await blob(path), name.split('/').pop());
   } catch (error) {
-    announce(`${request.path} was not saved`, error);
+    announce(`${name} was not saved`, error);
   }
 }
+
+export const download = (request, cluster) => downloadAs(withQuery('downloads', {request: request.id, cluster}), request.path);

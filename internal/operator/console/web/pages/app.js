@@ -11,6 +11,7 @@ import {h} from '../dom.js';
 import {byName, count, names} from '../format.js';
 import {journey} from '../journey.js';
 import {follow, mostClusters, read} from '../live.js';
+import {outboxCard} from '../outbox.js';
 import {age, badge, button, card, desiredBadge, empty, filter, fold, heading, lastSeen, logs, muted, pager, priority, releaseName, sightingOf, table, tallyBadges, when} from '../parts.js';
 import {requestsCard} from '../requests.js';
 import {rolloutsTable} from '../rollouts.js';
@@ -41,6 +42,7 @@ export function appPage(query) {
     rows.length > mostClusters && progressCard(app),
     h('div.columns.wide', clustersCard(rows, chosen, waveOf, query), card(`Journey to ${chosen.cluster}`, null, trip && journey(trip))),
     aheadCard(app),
+    outboxCard(app),
     requestsCard({app}),
     history && historyCard(app, rows, history),
   ];

@@ -1,0 +1,145 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// OutboxName names one box of an app's outbox, on one cluster.
+type OutboxName struct {
+	App     string `json:"app"     query:"app"     required:"true" cbor:"1,keyasint"`
+	Box     string `json:"box"     query:"box"     required:"true" cbor:"2,keyasint"`
+	Cluster string `json:"cluster" query:"cluster" required:"true" cbor:"3,keyasint"`
+}
+
+func (n OutboxName) values() url.Values {
+	return url.Values{"app": {n.App}, "box": {n.Box}, "cluster": {n.Cluster}}
+}
+
+// Outbox is what has come from a box, and what waits there.
+type Outbox struct {
+	OutboxName
+	Priority string     `json:"priority"`
+	Home     OutboxHome `json:"home"`
+	// Waiting is null if, by the cluster's last report, nothing waits and nothing is wrong.
+	Waiting *OutboxBacklog `json:"waiting"`
+}
+
+// OutboxHome is the files that the ground keeps.
+type OutboxHome struct {
+	Files int   `json:"files"`
+	Bytes int64 `json:"bytes"`
+	// Crate is the number of the last to have come, and Taken is when its cluster took it.
+	Crate uint64     `json:"crate"`
+	Taken *time.Time `json:"taken"`
+	// Sent is the size of all the patches that have come, even for files that are no longer kept.
+	Sent int64 `json:"sent"`
+}
+
+// OutboxBacklog is the files that a cluster has taken, and that are not known to be home.
+type OutboxBacklog struct {
+	Files  int        `json:"files"`
+	Bytes  int64      `json:"bytes"`
+	Oldest *time.Time `json:"oldest"`
+	// Unsent is about what has yet to leave the cluster, as patches.
+	Unsent int64 `json:"unsent"`
+	// GrowsDaily is known once files have waited for a day. CarriesDaily is the most that the plan takes from the cluster.
+	GrowsDaily   int64 `json:"growsDaily"`
+	CarriesDaily int64 `json:"carriesDaily"`
+	// ETA is when they can all be home, or null if the plan does not carry them.
+	ETA *time.Time `json:"eta"`
+	// Due is when the oldest should be home, if the box has a `within`.
+	Due *time.Time `json:"due"`
+	// Refused counts the files that stay in the app's folders, since the box is full.
+	Refused  int       `json:"refused"`
+	Problem  string    `json:"problem,omitempty"`
+	Reported time.Time `json:"reported"`
+}
+
+// OutboxQuery asks for the files of the crates after one.
+type OutboxQuery struct {
+	OutboxName
+	After uint64 `query:"after"`
+}
+
+// OutboxPage is some of a box's files, in the order of their coming.
+type OutboxPage struct {
+	Files []OutboxFile `json:"files"`
+	// Next, unless it is 0, is the After of the next page.
+	Next uint64 `json:"next"`
+}
+
+// OutboxFile is one that is home. Several may have one name.
+type OutboxFile struct {
+	// ID is the same on two pages only for one file that its machine has handed over twice.
+	ID       string    `json:"id"`
+	Name     string    `json:"name"`
+	Size     int64     `json:"size"`
+	Modified time.Time `json:"modified"`
+	Machine  int       `json:"machine"`
+	// Crate numbers the files that came together.
+	Crate uint64    `json:"crate"`
+	Taken time.Time `json:"taken"`
+	Came  time.Time `json:"came"`
+	// Order rises with each crate that the cluster takes, whatever its clock does.
+	Order int64 `json:"order"`
+}
+
+// OutboxDiscard deletes a box's crates up to one, from the ground.
+type OutboxDiscard struct {
+	OutboxName
+	Through uint64 `json:"through" minimum:"1" cbor:"4,keyasint"`
+}
+
+// OutboxDiscarded counts the files that went.
+type OutboxDiscarded struct {
+	Files int `json:"files"`
+}
+
+// Outboxes lists those that have sent files, or have some waiting.
+func (c *Client) Outboxes(ctx context.Context, query Query) ([]Outbox, error) {
+	return get[[]Outbox](ctx, c, "/v1/outboxes", query.values())
+}
+
+// OutboxFiles lists the files of every page, each once.
+func (c *Client) OutboxFiles(ctx context.Context, query OutboxQuery) ([]OutboxFile, error) {
+	files, listed := []OutboxFile{}, map[string]bool{}
+	for values := query.values(); ; {
+		values.Set("after", strconv.FormatUint(query.After, 10))
+		page, err := get[OutboxPage](ctx, c, "/v1/outboxes/files", values)
+		files = append(files, slices.DeleteFunc(page.Files, func(f OutboxFile) bool {
+			defer func() { listed[f.ID] = true }()
+			return listed[f.ID]
+		})...)
+		if query.After = page.Next; err != nil || page.Next == 0 {
+			return files, err
+		}
+	}
+}
+
+// OutboxDownload writes one of them. After an error, w may have had some of it.
+func (c *Client) OutboxDownload(ctx context.Context, box OutboxName, file OutboxFile, w io.Writer) error {
+	values := box.values()
+	values.Set("crate", strconv.FormatUint(file.Crate, 10))
+	values.Set("name", file.Name)
+	content, err := c.download(ctx, "/v1/outboxes/file?"+values.Encode(), file.Size)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	if _, err := io.CopyN(w, content, file.Size); err != nil {
+		return fmt.Errorf("copying the file: %w", err)
+	}
+	return nil
+}
+
+// OutboxDiscard deletes files from the ground.
+func (c *Client) OutboxDiscard(ctx context.Context, discard OutboxDiscard) (OutboxDiscarded, error) {
+	return call[OutboxDiscarded](ctx, c, http.MethodPost, "/v1/outboxes/discards", discard)
+}

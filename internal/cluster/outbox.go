@@ -1,0 +1,36 @@
+package cluster
+
+import (
+	"lodestar/internal/cluster/outbox"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/lan"
+)
+
+func newDock(c *Controller) *outbox.Dock {
+	return outbox.NewDock(outbox.DockConfig{
+		Loop: c.loop, KV: c.config.KV, Net: c.net, Place: c.place, Alone: c.keeper.Seats().Alone,
+		Store: c.config.Crates, Link: c.node, Ground: c.config.Ground, Others: c.otherComputers,
+		Purged:  func(app string) uint64 { return c.keeper.App(app).Purge },
+		Changed: c.reporter.changed,
+		Heard:   func() { c.wake.Within(0) },
+	})
+}
+
+// otherComputers lists the machines in service, but for one that this process runs. With none, a standby is the other computer.
+func (c *Controller) otherComputers() (machines []int) {
+	own := c.keeper.Seats().Holder(c.place)
+	for index := range c.size {
+		if hosted := c.config.HostsAgent && index == own; !hosted && !c.controls.retired(index) {
+			machines = append(machines, index)
+		}
+	}
+	for number := range c.config.Member.Count() {
+		if retired := number < c.size && c.controls.retired(number); number != own && !retired && len(machines) == 0 {
+			machines = append(machines, lan.Standby(number).Index)
+		}
+	}
+	return machines
+}
+
+// Carry is outbox.Dock.Carry.
+func (c *Controller) Carry() []digest.Sum { return c.outbox.Carry() }

@@ -1,0 +1,105 @@
+package outbox
+
+import (
+	"slices"
+
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
+)
+
+// build makes one patch at a time, for a box that has no part left to post. Routine boxes go first.
+func (s *sender) build() {
+	if rest := s.restUntil - s.loop.Elapsed(); rest > 0 {
+		s.review.Within(rest)
+		return
+	}
+	for _, priority := range []message.Priority{message.Routine, message.Bulk} {
+		for _, name := range s.inTurn() {
+			if s.building != nil {
+				return
+			}
+			if f := s.nextToBuild(name, priority); f != nil {
+				s.makePatch(s.lines[name], f)
+			}
+		}
+	}
+}
+
+func (s *sender) nextToBuild(name message.Box, priority message.Priority) *flight {
+	l, crates := s.lines[name], s.boxes[name].crates
+	if len(crates) == 0 || crates[len(crates)-1].Terms.IsBulk() != (priority == message.Bulk) {
+		return nil
+	}
+	flying, all := map[*held]bool{}, 0
+	for _, f := range l.flights {
+		if flying[f.crate] = true; f.stored.IsZero() {
+			return f
+		}
+	}
+	for _, other := range s.lines {
+		all += len(other.flights)
+	}
+	if len(l.flights) >= mostUnderWay || all >= message.MostBilled || slices.ContainsFunc(l.flights, func(f *flight) bool { return len(f.unposted()) > 0 }) {
+		return nil
+	}
+	at := slices.IndexFunc(crates, func(c *held) bool { return !flying[c] && c.on(s.self) && !s.home.has(c.Release) })
+	if at < 0 {
+		return nil
+	}
+	s.turns++
+	l.flights = append(l.flights, &flight{crate: crates[at], priority: priority, first: s.turns, last: s.turns})
+	return l.flights[len(l.flights)-1]
+}
+
+// baseOf is the one that an earlier leader chose, or else the nearest earlier crate that is home or under way.
+func (s *sender) baseOf(l *line, c *held) digest.Sum {
+	b := s.boxes[c.Box]
+	for _, earlier := range slices.Backward(b.crates[:b.place(c)]) {
+		chosen := c.sent.Patch.ID == 0 || c.sent.Patch.Base == earlier.Release.Short()
+		if !chosen || !earlier.on(s.self) || s.purged(earlier) && !s.purged(c) {
+			continue
+		}
+		if s.home.has(earlier.Release) || slices.ContainsFunc(l.flights, func(f *flight) bool { return f.crate == earlier }) {
+			return earlier.Release
+		}
+	}
+	return digest.Sum{}
+}
+
+func (s *sender) makePatch(l *line, f *flight) {
+	c := f.crate
+	o := depot.Order{Target: c.Release, Effort: depot.Rough, Format: patchFormat, Plain: f.rejections == mostRejections}
+	if f.rejections == 0 {
+		o.Base = s.baseOf(l, c)
+	}
+	if c.Bytes <= quickBelow {
+		o.Effort = depot.Quick
+	}
+	s.building = s.stock.depot.Build(o, func(built depot.Built, err error) {
+		if s.sender != s {
+			return
+		}
+		s.Review()
+		if s.building, s.failure = nil, err; err != nil {
+			s.loop.Log().Warn("cannot make a crate's patch", "box", c.Box, "crate", c.Release.Short(), "error", err)
+			s.turns++
+			s.restUntil, l.turn = s.loop.Elapsed()+loop.Wall(s.loop, retryAfter), s.turns
+			if f.failures++; f.failures%failuresAStep == 0 {
+				f.rejections = min(f.rejections+1, mostRejections)
+			}
+			return
+		}
+		patch := message.CratePatch{Crate: c.Release, ID: built.ID.Short(), Size: built.Size, Bytes: c.Bytes}
+		if len(built.Bases) > 0 {
+			patch.Base = built.Bases[0]
+		}
+		if c.sent.Patch != patch {
+			c.sent = sent{Patch: patch}
+		}
+		f.stored, f.handed, f.arrived = built.ID, c.sent.Handed.Set(), nil
+		s.expect(f)
+		s.remember(f)
+	})
+}

@@ -1,0 +1,159 @@
+package outbox
+
+import (
+	"slices"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
+)
+
+// copiesAtOnce bounds the crates that a controller fetches together, and those that it has machines move.
+const copiesAtOnce = 4
+
+// step acts on all that is known.
+func (d *Dock) step() {
+	if !d.stock.loaded {
+		return
+	}
+	if d.stock.open() {
+		d.tendAll()
+	}
+	if d.sender != nil {
+		refused := d.grant()
+		d.sender.step()
+		d.describe(refused)
+	}
+}
+
+func (d *Dock) tendAll() {
+	var dropped []digest.Sum
+	others, moving := d.config.Others(), 0
+	for _, name := range d.names() {
+		crates := slices.Clone(d.boxes[name].crates)
+		for at, needed := range d.needed(crates) {
+			c := crates[at]
+			if d.sender != nil && d.direct(c, needed, others, moving < copiesAtOnce) {
+				moving++
+			}
+			if needed {
+				d.copyHere(c)
+			} else if c.on(d.self) {
+				d.stock.drop(c.Release)
+				d.forget(d.self, c)
+				dropped = append(dropped, c.Release)
+			}
+		}
+	}
+	for _, damage := range d.stock.depot.Damaged() {
+		if id := damage.Release; d.home.has(id) && d.crates[id] == nil && !d.stock.dropped[id] {
+			d.stock.drop(id)
+		}
+	}
+	if len(dropped) > 0 {
+		d.tellSiblings(news{Gone: dropped})
+	}
+}
+
+func (d *Dock) purged(c *held) bool { return c.Generation < d.config.Purged(c.Box.App) }
+
+// needed says which of a box's crates the site keeps. That is all that are not home, and the
+// bases of their patches. It is also the newest that is home: the next patch's base, and what a restore loads.
+func (d *Dock) needed(crates []*held) []bool {
+	needed, bases, newest := make([]bool, len(crates)), map[digest.Short]bool{}, true
+	for at, c := range slices.Backward(crates) {
+		if !d.home.has(c.Release) {
+			needed[at], bases[c.sent.Patch.Base] = true, true
+			continue
+		}
+		purged := d.purged(c)
+		needed[at] = bases[c.Release.Short()] || newest && !purged
+		// One that only a single computer has yet must not take the place of one that two have.
+		newest = newest && (purged || !d.secure(c, d.config.Others))
+	}
+	return needed
+}
+
+// secure reports whether two computers that keep crates have synced one, or the site's only computer has.
+func (d *Dock) secure(c *held, others func() []int) bool {
+	if !d.config.Alone || !c.on(d.self) {
+		return c.controllers() >= 2
+	}
+	machines := others()
+	return len(machines) == 0 || second(c, machines) >= 0
+}
+
+// second is the machine that keeps a lone controller's other copy, or -1.
+func second(c *held, others []int) int {
+	best := -1
+	for _, peer := range c.holders {
+		if !peer.Machine || c.ordered[peer.Index] == drop || !slices.Contains(others, peer.Index) {
+			continue
+		}
+		if best < 0 || c.ordered[peer.Index] == keep {
+			best = peer.Index
+		}
+	}
+	return best
+}
+
+func (d *Dock) copyHere(c *held) {
+	id := c.Release
+	if c.on(d.self) || c.controllers() == 0 || d.copying[id] || len(d.copying) == copiesAtOnce {
+		return
+	}
+	d.copying[id] = true
+	d.stock.fetch(id, func(err error) {
+		pause := gatherTime // the stock has yet to read its label
+		if err != nil {
+			d.loop.Log().Warn("cannot copy a crate from the other controllers", "crate", id.Short(), "error", err)
+			pause = retryAfter
+		}
+		d.loop.After(loop.Wall(d.loop, pause), func() {
+			delete(d.copying, id)
+			d.Review()
+		})
+	})
+}
+
+// direct tells the machines what to do with a crate, and reports whether one is moving it.
+func (d *Dock) direct(c *held, needed bool, others []int, mayMove bool) (moving bool) {
+	safe := d.home.has(c.Release) || d.secure(c, func() []int { return others })
+	keeper := -1
+	if d.config.Alone && needed {
+		keeper = second(c, others)
+	}
+	for _, peer := range c.holders {
+		switch {
+		case !peer.Machine:
+		case needed && c.controllers() == 0:
+			if moving = true; mayMove {
+				d.stock.expect(c.Release)
+				d.give(c, peer.Index, give)
+			}
+		case safe && peer.Index == keeper:
+			d.give(c, peer.Index, keep)
+		case safe:
+			d.give(c, peer.Index, drop)
+		}
+	}
+	if lacksSecond := d.config.Alone && needed && keeper < 0; !lacksSecond || !c.on(d.self) {
+		return moving
+	}
+	// Two are asked, so that one with a full disk does not hold the files up.
+	asked := 0
+	for _, index := range others {
+		if d.sessions[lan.Machine(index)] != nil && !c.on(lan.Machine(index)) && mayMove && asked < 2 {
+			d.give(c, index, fetch)
+			asked++
+		}
+	}
+	return false
+}
+
+func (d *Dock) give(c *held, machine int, next step) {
+	if c.ordered[machine] != next {
+		c.ordered[machine] = next
+		d.order(machine, order{Step: next, Crate: c.Release, Place: d.config.Place})
+	}
+}

@@ -1,0 +1,358 @@
+package outbox
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
+)
+
+// Link is the part of a store-and-forward node that a dock uses.
+type Link interface {
+	Now() time.Time
+	AnswerTime() time.Duration
+	CanSendCrates() bool
+	Post(kind message.Kind, to contact.Node, key string, body []byte)
+	PostLazily(kind message.Kind, to contact.Node, key string, body []byte)
+	PostPart(key string, body []byte, handed func())
+	WithdrawPart(key string)
+	Handle(kind message.Kind, receive func(notice message.Notice, done func()))
+}
+
+// DockConfig is what a Dock is made of.
+type DockConfig struct {
+	Loop loop.Loop
+	// KV may be shared; the dock uses the keys that start with "outbox/". Losing them costs only bytes on the link.
+	KV disk.KV
+	// Net names controllers by place, and Place is this one's. Alone is set if the group has no other.
+	Net    lan.Net
+	Place  int
+	Alone  bool
+	Store  Store
+	Link   Link
+	Ground contact.Node
+	// Others lists the machines that are not retired, nor on this controller's computer.
+	Others func() []int
+	// Purged is an app's last generation that deletes its data.
+	Purged func(app string) uint64
+	// Changed is told when Status has, and whether that begins or ends an alert.
+	Changed func(urgent bool)
+	// Heard is told when Newest may have changed.
+	Heard func()
+}
+
+// Dock is a controller's part.
+type Dock struct {
+	config DockConfig
+	loop   loop.Loop
+	self   lan.Peer
+	stock  *stock
+	home   *receipts
+	// sessions has the nodes in reach.
+	sessions map[lan.Peer]*session
+	// crates has those that this node or one in reach holds.
+	crates map[digest.Sum]*held
+	boxes  map[message.Box]*box
+	// copying has the crates that are being fetched from the other controllers.
+	copying map[digest.Sum]bool
+	// sender is nil unless this controller leads.
+	sender *sender
+	// receipt is the last for the crates that went by the links.
+	receipt message.CrateReceipt
+	status  []message.BoxStatus
+	// sweep is a late review, since the depot spares a patch that is new.
+	review, sweep *loop.Alarm
+}
+
+type session struct {
+	// heard is set once it has said all that it holds, and prompted once it was asked to.
+	heard, prompted bool
+	asks            []ask
+	// grants are for its asks.
+	grants map[message.Box]grant
+}
+
+// held is a crate, and where it is.
+type held struct {
+	message.Crate
+	holders []lan.Peer
+	// ordered is the last step that this leader has given each machine.
+	ordered map[int]step
+	sent    sent
+	// seen is when this node first heard of it.
+	seen time.Duration
+}
+
+func (c *held) on(peer lan.Peer) bool { return slices.Contains(c.holders, peer) }
+
+func (c *held) controllers() (count int) {
+	for _, peer := range c.holders {
+		if !peer.Machine {
+			count++
+		}
+	}
+	return count
+}
+
+type box struct {
+	// crates are oldest first.
+	crates []*held
+	// order is the highest that has been seen or granted.
+	order int64
+}
+
+// NewDock starts one, which sends nothing until Lead. Call it on the loop.
+func NewDock(config DockConfig) *Dock {
+	d := &Dock{
+		config: config, loop: config.Loop, self: lan.Replica(config.Place), home: loadReceipts(config.KV),
+		sessions: map[lan.Peer]*session{}, crates: map[digest.Sum]*held{}, boxes: map[message.Box]*box{}, copying: map[digest.Sum]bool{},
+	}
+	d.review, d.sweep = loop.NewAlarm(d.loop, d.step), loop.NewAlarm(d.loop, d.Review)
+	loaded := !config.Store.Exists
+	d.stock = newStock(d.loop, config.Store, func(has []message.Crate, gone []digest.Sum) {
+		d.note(d.self, news{Has: has, Gone: gone})
+		if !loaded || len(has) > 0 {
+			config.Heard()
+		}
+		if !loaded {
+			loaded = true
+			d.tellSiblings(d.everything())
+		} else if len(has)+len(gone) > 0 {
+			d.tellSiblings(news{Has: has, Gone: gone})
+		}
+	})
+	config.Net.Handle(lan.Outbox, d)
+	config.Link.Handle(message.KindCrateReceipt, d.receive)
+	return d
+}
+
+// Lead begins or ends the leader's duties. Call it whenever the node is activated or deactivated, which withdraws all parts.
+func (d *Dock) Lead(leading bool) {
+	if d.sender != nil {
+		d.sender.stop()
+	}
+	if d.sender = nil; leading {
+		d.sender = newSender(d)
+	}
+	for _, c := range d.crates {
+		clear(c.ordered)
+	}
+	for _, s := range d.sessions {
+		clear(s.grants)
+	}
+	d.Review()
+}
+
+// Review is for a change in what the config's functions say.
+func (d *Dock) Review() {
+	// A step looks at every crate, so with many it is taken less often.
+	const eachCrate = 20 * time.Microsecond
+	if len(d.boxes) > 0 {
+		d.review.Within(loop.Wall(d.loop, time.Duration(len(d.crates))*eachCrate))
+	}
+}
+
+func (d *Dock) peers() []lan.Peer { return slices.SortedFunc(maps.Keys(d.sessions), comparePeers) }
+
+// comparePeers puts controllers first.
+func comparePeers(a, b lan.Peer) int {
+	rank := func(p lan.Peer) int {
+		if p.Machine {
+			return lan.MostControllers + p.Index
+		}
+		return p.Index
+	}
+	return cmp.Compare(rank(a), rank(b))
+}
+
+func (d *Dock) names() []message.Box {
+	return slices.SortedFunc(maps.Keys(d.boxes), message.Box.Compare)
+}
+
+func (d *Dock) box(name message.Box) *box {
+	if d.boxes[name] == nil {
+		d.boxes[name] = &box{}
+	}
+	return d.boxes[name]
+}
+
+func (d *Dock) everything() news {
+	n := news{Has: d.stock.all(), Home: d.home.all()}
+	for _, label := range n.Has {
+		if c := d.crates[label.Release]; c != nil && c.sent.Patch.ID != 0 {
+			n.Sent = append(n.Sent, c.sent)
+		}
+	}
+	return n
+}
+
+func (d *Dock) tellSiblings(n news) {
+	for place := range lan.Replicas {
+		if d.sessions[lan.Replica(place)] != nil && d.stock.loaded {
+			tell(d.config.Net, lan.Replica(place), n)
+		}
+	}
+}
+
+func (d *Dock) order(machine int, o order) {
+	d.config.Net.Send(lan.Machine(machine), lan.Outbox, wire.Encode(o))
+}
+
+// Up implements lan.Handler.
+func (d *Dock) Up(peer lan.Peer) {
+	d.sessions[peer] = &session{}
+	if !peer.Machine && d.stock.depot != nil && d.stock.loaded {
+		tell(d.config.Net, peer, d.everything())
+	}
+	d.Review()
+}
+
+// Down implements lan.Handler.
+func (d *Dock) Down(peer lan.Peer) {
+	delete(d.sessions, peer)
+	for _, c := range d.crates {
+		if d.forget(peer, c); peer.Machine {
+			delete(c.ordered, peer.Index)
+		}
+	}
+	d.Review()
+}
+
+// Receive implements lan.Handler.
+func (d *Dock) Receive(peer lan.Peer, data []byte) {
+	n, err := wire.Decode[news](data)
+	s := d.sessions[peer]
+	if err != nil || s == nil {
+		d.loop.Log().Warn("dropping a message about the outbox", "from", peer, "error", err)
+		return
+	}
+	if n.Tell {
+		if d.stock.loaded { // or else it tells all once it is
+			tell(d.config.Net, peer, d.everything())
+		}
+		return
+	}
+	if peer.Machine {
+		n.Home, n.Sent = nil, nil
+	}
+	first := !s.heard && !n.More
+	s.heard, s.asks = s.heard || !n.More, n.Asks
+	if d.note(peer, n); first && s.prompted {
+		d.config.Heard()
+	}
+}
+
+func (d *Dock) note(from lan.Peer, n news) {
+	for _, id := range n.Gone {
+		if c := d.crates[id]; c != nil {
+			if d.forget(from, c); from.Machine {
+				delete(c.ordered, from.Index)
+			}
+		}
+	}
+	for _, label := range n.Has {
+		c := d.crates[label.Release]
+		if c == nil {
+			c = &held{Crate: label, ordered: map[int]step{}, seen: d.loop.Elapsed()}
+			b := d.box(c.Box)
+			d.crates[c.Release], b.crates, b.order = c, slices.Insert(b.crates, b.place(c), c), max(b.order, c.Order)
+		}
+		if at, listed := slices.BinarySearchFunc(c.holders, from, comparePeers); !listed {
+			c.holders = slices.Insert(c.holders, at, from)
+		}
+	}
+	for _, a := range n.Asks {
+		d.box(a.Box)
+	}
+	for _, s := range n.Sent {
+		if c := d.crates[s.Patch.Crate]; c != nil && (d.sender == nil || c.sent.Patch.ID == 0) {
+			c.sent = s
+		}
+	}
+	d.home.add(n.Home, d.stock)
+	d.Review()
+}
+
+func (b *box) place(c *held) int {
+	at, _ := slices.BinarySearchFunc(b.crates, c, func(a, b *held) int { return a.Compare(b.Crate) })
+	return at
+}
+
+// forget notes that a node no longer has a crate, or is out of reach.
+func (d *Dock) forget(holder lan.Peer, c *held) {
+	if c.holders = slices.DeleteFunc(c.holders, func(peer lan.Peer) bool { return peer == holder }); len(c.holders) == 0 {
+		b := d.boxes[c.Box]
+		at := b.place(c)
+		b.crates = slices.Delete(b.crates, at, at+1)
+		delete(d.crates, c.Release)
+	}
+}
+
+// receive never calls done, so that each new leader is given the last receipt.
+func (d *Dock) receive(notice message.Notice, _ func()) {
+	receipt, err := wire.Decode[message.CrateReceipt](notice.Body)
+	if err != nil || notice.Slot.From != d.config.Ground {
+		d.loop.Log().Warn("dropping a receipt for crates", "from", notice.Slot.From, "error", err)
+		return
+	}
+	if fresh := d.home.add(receipt.Home, d.stock); len(fresh) > 0 {
+		d.tellSiblings(news{Home: fresh})
+	}
+	if notice.Slot.Key == message.ByLink {
+		d.receipt = receipt
+	}
+	d.Review()
+}
+
+// Newest finds the newest crate of a box that a controller can hand to a machine. Until
+// sure, a node that has yet to answer may have a newer one. Heard is called when that may have changed.
+func (d *Dock) Newest(name message.Box) (_ message.Crate, found, sure bool) {
+	sure = d.heardEnough()
+	if b := d.boxes[name]; b != nil {
+		for _, c := range slices.Backward(b.crates) {
+			switch {
+			case d.purged(c):
+			case c.controllers() > 0:
+				return c.Crate, true, sure
+			default:
+				sure = false // it is on its way from a machine
+			}
+		}
+	}
+	return message.Crate{}, false, sure
+}
+
+// heardEnough reports whether every node that should have a copy, and is expected to answer, has said what it holds. It asks any that has not.
+func (d *Dock) heardEnough() bool {
+	var needed []lan.Peer
+	if d.config.Alone {
+		for _, index := range d.config.Others() {
+			needed = append(needed, lan.Machine(index))
+		}
+	} else {
+		needed = slices.DeleteFunc([]lan.Peer{lan.Replica(0), lan.Replica(1), lan.Replica(2)}, func(p lan.Peer) bool { return p == d.self })
+	}
+	heard, absent := 0, 0
+	for _, peer := range needed {
+		switch s := d.sessions[peer]; {
+		case s == nil:
+			absent++
+		case s.heard:
+			heard++
+		case !s.prompted:
+			s.prompted = true
+			d.config.Net.Send(peer, lan.Outbox, wire.Encode(order{Tell: true}))
+		}
+	}
+	// A lone controller that has its store has every crate, so it need not wait for a machine that is down.
+	excused := !d.config.Alone && heard > 0 || d.config.Alone && len(d.stock.crates) > 0
+	return d.stock.loaded && heard+absent == len(needed) && (absent == 0 || excused)
+}

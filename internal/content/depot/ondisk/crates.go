@@ -1,0 +1,129 @@
+package ondisk
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"lodestar/internal/content/crate"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch"
+	"lodestar/internal/content/release"
+	"lodestar/internal/content/upload"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/message"
+)
+
+const (
+	uploadsPath = "/uploads"
+	// givePatience is for each request of an upload. The last one waits for a sync of the whole crate.
+	givePatience = 2 * time.Minute
+)
+
+// Crates is the depot of a node's outbox. It implements depot.Crates.
+type Crates struct{ *Ground }
+
+var _ depot.Crates = (*Crates)(nil)
+
+// OpenCrates loads or creates one. Its work pauses for the urgent work of the node's own depot.
+func OpenCrates(config Config, own *Depot) (*Crates, error) {
+	config.Machines, config.gate = 0, own.gate // a machine gives its crates, and is never asked
+	g, err := openGround(config, time.Minute)
+	if err != nil {
+		return nil, err
+	}
+	g.memory = patch.NewBudget(min(g.computer.Memory/2, patch.MakeMemory))
+	return &Crates{g}, nil
+}
+
+// Handler serves the site's other members, below where Config.URL points.
+func (c *Crates) Handler() http.Handler {
+	mux := c.routes()
+	mux.Handle(uploadsPath+"/", http.StripPrefix(uploadsPath, c.Uploads()))
+	return mux
+}
+
+// Retain implements depot.Depot. A crate that is dropped soon after its upload goes at once.
+func (c *Crates) Retain(ids []digest.Sum) {
+	c.mu.Lock()
+	before, kept := c.retained, setOf(ids)
+	c.mu.Unlock()
+	dropped := slices.DeleteFunc(c.store.Known(), func(id digest.Sum) bool { return kept[id] || before == nil || !c.Retains(id) })
+	c.Ground.Retain(ids)
+	for _, id := range dropped {
+		c.Disown(id)
+	}
+}
+
+// Pack stores the crate that fill makes. done runs on the loop, and the crate is kept until the next Retain.
+func (c *Crates) Pack(fill func(context.Context, release.Sink) (*release.Manifest, error), done func(digest.Sum, error)) {
+	var id digest.Sum
+	var err error
+	letGo := func() {}
+	c.config.Loop.Go(func() {
+		lease := c.store.Lease()
+		defer lease.Close()
+		var m *release.Manifest
+		if m, err = fill(c.ctx, sinkAboveFloor{c.Ground}); err == nil {
+			id, letGo = m.ID(), c.store.Hold(m.ID())
+			err = c.commit(m)
+		}
+	}, func() {
+		if err == nil {
+			c.keepUntilRetain(id)
+		} else {
+			c.sweepAgain.Reset(0)
+		}
+		letGo()
+		done(id, err)
+	})
+}
+
+// sinkAboveFloor never fills the disk, which the machine's apps need too.
+type sinkAboveFloor struct{ *Ground }
+
+func (s sinkAboveFloor) Put(chunk release.Chunk, data []byte) error {
+	if err := s.checkFloor(); err != nil {
+		return err
+	}
+	return s.store.Put(chunk, data)
+}
+
+// Give implements depot.Crates.
+func (c *Crates) Give(id digest.Sum, place int, done func(error)) {
+	var err error
+	c.config.Loop.Go(func() {
+		defer c.store.Hold(id)()
+		patient := *c.config.Client
+		patient.Timeout = givePatience
+		var m *release.Manifest
+		if m, err = c.store.Manifest(id); err == nil {
+			err = upload.Client{HTTP: &patient, URL: c.config.URL(lan.Replica(place)) + uploadsPath}.Send(c.ctx, m, c.store, nil)
+		}
+	}, func() { done(err) })
+}
+
+// Label implements depot.Labeller.
+func (d *Depot) Label(id digest.Sum, done func(message.Crate, error)) {
+	var label message.Crate
+	var err error
+	d.config.Loop.Go(func() { label, _, err = crate.Open(d.store, id) }, func() { done(label, err) })
+}
+
+// WriteNewest writes the newest file of a crate that is here to a new file, and gives its name. It blocks.
+func (c *Crates) WriteNewest(id digest.Sum, path string) (string, error) {
+	_, files, err := crate.Open(c.store, id)
+	if err != nil {
+		return "", err
+	}
+	_ = os.Remove(path) // if it stays, the next step fails
+	out, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return "", err
+	}
+	return files[0].Name, errors.Join(files[0].Copy(out, c.store), out.Close())
+}

@@ -1,0 +1,43 @@
+package flood
+
+import (
+	"slices"
+	"strings"
+
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/link"
+	"lodestar/internal/protocol/message"
+)
+
+// The parts of crates travel as those of fetched files do, but wait in a line for each
+// priority. The oldest goes first, since a later crate's patch may need it as its base.
+
+// crateLines are the first line of routine parts, and then that of bulk ones.
+const crateLines = noticeLines + message.ParcelTiers
+
+// crateLine is the line of a part with some key, or 0 if it is no crate's. A relay's keys begin with the sender.
+func crateLine(key string) int {
+	_, sent, _ := strings.Cut(key, "/")
+	for _, key := range []string{key, sent} {
+		if priority, _, ok := message.ParseCrateKey(key); ok {
+			return crateLines + int(priority-message.Routine)
+		}
+	}
+	return 0
+}
+
+func (f *Flood) nextCratePart(peer *fleet.Site, worst link.Class) *Notice {
+	for priority := message.Routine; priority <= message.Bulk && fleet.ClassOf(priority) <= worst; priority++ {
+		if held := f.takeOldest(peer, crateLines+int(priority-message.Routine)); held != nil {
+			return held
+		}
+	}
+	return nil
+}
+
+func (f *Flood) takesCrates(peer *fleet.Site) bool {
+	return f.leadsHome(peer, func(_, to *fleet.Site) bool { return knowsCrates(to) })
+}
+
+// CanSendCrates reports whether any neighbour would take a part of one.
+func (f *Flood) CanSendCrates() bool { return slices.ContainsFunc(f.fleet.Neighbours, f.takesCrates) }

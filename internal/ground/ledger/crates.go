@@ -1,0 +1,163 @@
+package ledger
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+)
+
+// These records stay on disk, and outlast their app and their site. Their bytes are in the depot.
+const (
+	boxPrefix   = "box/"   // CLUSTER/APP/BOX/
+	cratePrefix = "crate/" // CLUSTER/APP/BOX/NUMBER, oldest first
+	// camePrefix is kept for good, so that a crate which is sent again does not come twice.
+	camePrefix = "came/" // CLUSTER/SHORT
+)
+
+// Box sums up the crates that have come from one box of one cluster.
+type Box struct {
+	Cluster string `cbor:"1,keyasint"`
+	// Last is the latest to have come, whether it is kept or not.
+	Last Crate `cbor:"2,keyasint"`
+	// Crates, Files and Bytes are those that are kept.
+	Crates int   `cbor:"3,keyasint,omitempty"`
+	Files  int   `cbor:"4,keyasint,omitempty"`
+	Bytes  int64 `cbor:"5,keyasint,omitempty"`
+	// Sent is the size of the patches of all that have come.
+	Sent int64 `cbor:"6,keyasint,omitempty"`
+}
+
+// Name is the box's, on its cluster.
+func (b Box) Name() message.Box { return b.Last.Label.Box }
+
+// Crate is one that is whole and synced on two replicas.
+type Crate struct {
+	Label message.Crate `cbor:"1,keyasint"`
+	// Sent is the size of its patch, or 0 if it came on carried media.
+	Sent int64 `cbor:"2,keyasint,omitempty"`
+	// Number counts those of its box from 1, in the order of their coming. Came is in Unix seconds.
+	Number uint64 `cbor:"3,keyasint,omitempty"`
+	Came   int64  `cbor:"4,keyasint,omitempty"`
+}
+
+func boxPath(cluster string, box message.Box) string { return cluster + "/" + box.String() + "/" }
+
+func numbered(number uint64) string { return fmt.Sprintf("%016x", number) }
+
+func cameKey(cluster string, crate digest.Short) string {
+	return camePrefix + cluster + "/" + numbered(uint64(crate))
+}
+
+// Came gives the whole id of a crate that has come from a cluster, even if it has been deleted since.
+func (l *Ledger) Came(cluster string, crate digest.Short) (digest.Sum, bool) {
+	return get[digest.Sum](l.state, cameKey(cluster, crate))
+}
+
+// Box is false if no crate has come from it.
+func (l *Ledger) Box(cluster string, box message.Box) (Box, bool) {
+	return get[Box](l.state, boxPrefix+boxPath(cluster, box))
+}
+
+// Boxes yields those of one cluster, or with "" of all.
+func (l *Ledger) Boxes(cluster string) iter.Seq[Box] {
+	if cluster != "" {
+		cluster += "/"
+	}
+	if l.state == nil {
+		return slices.Values([]Box{})
+	}
+	return scan[Box](l.state, boxPrefix+cluster, "")
+}
+
+// Crates yields those of a box that are kept, from the first with a number above after.
+func (l *Ledger) Crates(cluster string, box message.Box, after uint64) iter.Seq[Crate] {
+	return scan[Crate](l.state, cratePrefix+boxPath(cluster, box), numbered(after)+"\x00")
+}
+
+// takeCrate records one, once.
+func (u *update) takeCrate() {
+	cluster, crate := u.Crate.Cluster, u.Crate.Body
+	label := crate.Label
+	if _, again := u.Came(cluster, label.Release.Short()); again {
+		return
+	}
+	box, _ := u.Box(cluster, label.Box)
+	crate.Number, crate.Came = max(box.Last.Number, u.meta.RestoreBoundary)+1, u.Time
+	box.Cluster, box.Last, box.Sent = cluster, crate, box.Sent+crate.Sent
+	box.Crates, box.Files, box.Bytes = box.Crates+1, box.Files+label.Files, box.Bytes+label.Bytes
+	u.put(cameKey(cluster, label.Release.Short()), label.Release)
+	u.put(cratePrefix+boxPath(cluster, label.Box)+numbered(crate.Number), crate)
+	u.trim(&box)
+	u.saveBox(box)
+}
+
+// trim deletes each crate that has `keep` files in crates which were both taken and came after it.
+// Either order alone could delete the newest: a crate may overtake another, and a cluster
+// that has lost its disks orders its crates by a clock that may be wrong.
+func (u *update) trim(box *Box) {
+	keep := box.Last.Label.Terms.Keep
+	if keep <= 0 || box.Files <= keep {
+		return
+	}
+	var going []Crate
+	crates, later := slices.Collect(u.Crates(box.Cluster, box.Name(), 0)), box.Files
+	for at, crate := range crates {
+		if later -= crate.Label.Files; later < keep {
+			break
+		}
+		newer := 0
+		for k := at + 1; k < len(crates) && newer < keep; k++ {
+			if crates[k].Label.Compare(crate.Label) > 0 {
+				newer += crates[k].Label.Files
+			}
+		}
+		if newer >= keep {
+			going = append(going, crate)
+		}
+	}
+	u.dropCrates(box, going)
+}
+
+func (u *update) dropCrates(box *Box, going []Crate) {
+	for _, crate := range going {
+		u.delete(cratePrefix + boxPath(box.Cluster, box.Name()) + numbered(crate.Number))
+		box.Crates, box.Files, box.Bytes = box.Crates-1, box.Files-crate.Label.Files, box.Bytes-crate.Label.Bytes
+	}
+}
+
+func (u *update) saveBox(box Box) {
+	u.put(boxPrefix+boxPath(box.Cluster, box.Name()), box)
+	u.note(Change{Cluster: box.Cluster, Heard: true})
+}
+
+// discardCrates gives the count of their files.
+func (u *update) discardCrates() (Result, api.AuditEntry) {
+	asked := *u.Unbox
+	name := message.Box{App: asked.App, Name: asked.Box}
+	entry := api.AuditEntry{Action: "outbox-discard", App: asked.App, Clusters: []string{asked.Cluster}, Detail: fmt.Sprintf("%s, through crate %d", asked.Box, asked.Through)}
+	if refusal := u.Caller.Check(api.Deployer, asked.App, entry.Clusters); refusal != nil {
+		return Result{Refusal: refusal}, entry
+	}
+	box, found := u.Box(asked.Cluster, name)
+	switch {
+	case !found:
+		return Result{Refusal: api.Errorf(api.NotFound, "nothing has come from %s on %s", name, asked.Cluster)}, entry
+	case asked.Through > box.Last.Number: // a retry could otherwise delete what has come meanwhile
+		return Result{Refusal: api.Errorf(api.Invalid, "crate %d has not come; the last is %d", asked.Through, box.Last.Number)}, entry
+	}
+	var going []Crate
+	for crate := range u.Crates(box.Cluster, name, 0) {
+		if crate.Number > asked.Through {
+			break
+		}
+		going = append(going, crate)
+	}
+	before := box.Files
+	u.dropCrates(&box, going)
+	u.saveBox(box)
+	return Result{Number: uint64(before - box.Files)}, entry
+}

@@ -1,0 +1,210 @@
+// Package boxdir is the folders of a machine's outboxes. It packs the files that apps
+// rename into them, and deletes those once it is told that they are safe.
+//
+// The folders are the apps' own, so it follows no link, and trusts no name to stay one file's.
+package boxdir
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lodestar/internal/cluster/outbox"
+	"lodestar/internal/content/crate"
+	"lodestar/internal/content/depot/ondisk"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/units"
+	"lodestar/internal/platform/wait"
+	"lodestar/internal/protocol/message"
+)
+
+const (
+	// glanceGap is the wall time between two looks at when a folder was changed.
+	glanceGap = 250 * time.Millisecond
+	// A file system may date changes that are coarseTime apart alike.
+	coarseTime = 2 * time.Second
+)
+
+// Dir implements outbox.Folders.
+type Dir struct {
+	Context context.Context
+	Loop    loop.Loop
+	// Path is an app's outbox.
+	Path func(app string) string
+	// Crates blocks, and opens the machine's depot for them.
+	Crates func() (*ondisk.Crates, error)
+}
+
+// Watch implements outbox.Folders.
+func (d Dir) Watch(box message.Box, changed func()) (stop func()) {
+	ctx, stop := context.WithCancel(d.Context)
+	go func() {
+		var last unix.Timespec
+		var again time.Time
+		for wait.For(ctx, glanceGap) {
+			var stat unix.Stat_t
+			_ = unix.Lstat(filepath.Join(d.Path(box.App), box.Name), &stat) // a folder that has gone has changed too
+			if stat.Ctim != last {
+				last, again = stat.Ctim, time.Now().Add(coarseTime)
+				d.Loop.Post(changed)
+			} else if !again.IsZero() && time.Now().After(again) {
+				again = time.Time{}
+				d.Loop.Post(changed)
+			}
+		}
+	}()
+	return stop
+}
+
+func (d Dir) open(app, name string) (*os.File, error) {
+	return os.OpenFile(filepath.Join(d.Path(app), name), unix.O_DIRECTORY|unix.O_NOFOLLOW, 0)
+}
+
+func statAt(folder *os.File, name string) (stat unix.Stat_t, err error) {
+	err = unix.Fstatat(int(folder.Fd()), name, &stat, unix.AT_SYMLINK_NOFOLLOW)
+	return stat, err
+}
+
+// markOf changes with any write to a file, and with its replacement.
+func markOf(stat unix.Stat_t) uint32 {
+	return crc32.ChecksumIEEE(fmt.Append(nil, stat.Ino, stat.Size, stat.Ctim))
+}
+
+type candidate struct {
+	name           string
+	size, modified int64
+}
+
+// list gives the files that could be taken, oldest first, and what is wrong with some other.
+func list(folder *os.File, largest int64) (found []candidate, problem string, err error) {
+	names, err := folder.Readdirnames(0)
+	slices.Sort(names)
+	for _, name := range names {
+		if strings.HasPrefix(name, ".") {
+			continue
+		}
+		switch stat, err := statAt(folder, name); {
+		case err != nil: // the app has taken it back
+		case stat.Mode&unix.S_IFMT != unix.S_IFREG:
+			problem = fmt.Sprintf("%q is not a regular file, and is left where it is", name)
+		case !crate.IsName(name):
+			problem = fmt.Sprintf("the name %q is not plain UTF-8 text, so the file is left where it is", name)
+		case stat.Size > largest:
+			problem = fmt.Sprintf("%q has %s, and is left where it is, since the limit is %s", name, units.Size(stat.Size), units.Size(largest))
+		default:
+			found = append(found, candidate{name, stat.Size, stat.Mtim.Nano()})
+		}
+	}
+	slices.SortStableFunc(found, func(a, b candidate) int { return cmp.Compare(a.modified, b.modified) })
+	return found, problem, err
+}
+
+// Look implements outbox.Folders.
+func (d Dir) Look(box message.Box, largest int64, done func(outbox.Found)) {
+	var found outbox.Found
+	d.Loop.Go(func() {
+		folder, err := d.open(box.App, box.Name)
+		var files []candidate
+		if err == nil {
+			defer folder.Close()
+			d.putBack(box, folder)
+			files, found.Problem, err = list(folder, largest)
+		}
+		if found.Gone = errors.Is(err, fs.ErrNotExist); err != nil && !found.Gone {
+			found.Problem = "cannot read the folder: " + err.Error()
+		}
+		for _, file := range slices.Backward(files) {
+			found.Files, found.Bytes, found.First = found.Files+1, found.Bytes+file.size, file.size
+		}
+	}, func() { done(found) })
+}
+
+// Pack implements outbox.Folders.
+func (d Dir) Pack(label message.Crate, most int64, done func(digest.Sum, error)) {
+	crates, err := d.Crates()
+	if err != nil {
+		d.Loop.Post(func() { done(digest.Sum{}, err) })
+		return
+	}
+	crates.Pack(func(ctx context.Context, sink release.Sink) (*release.Manifest, error) {
+		folder, err := d.open(label.Box.App, label.Box.Name)
+		if err != nil {
+			return nil, err
+		}
+		defer folder.Close()
+		waiting, _, err := list(folder, outbox.Largest(label.Terms))
+		var packed []crate.File
+		for _, next := range waiting {
+			if next.size > most || len(packed) == crate.MostFiles {
+				break
+			}
+			if file, failure := add(ctx, folder, next, sink); failure != nil {
+				err = cmp.Or(err, fmt.Errorf("%q: %w", next.name, failure))
+			} else {
+				packed, most = append(packed, file), most-next.size
+			}
+		}
+		if slices.Reverse(packed); len(packed) == 0 {
+			return nil, cmp.Or(err, outbox.ErrUnsettled)
+		}
+		return crate.Close(label, packed, sink)
+	}, done)
+}
+
+// add refuses a file that is being written, as one is that was copied into place.
+func add(ctx context.Context, folder *os.File, listed candidate, sink release.Sink) (crate.File, error) {
+	fd, err := unix.Openat(int(folder.Fd()), listed.name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return crate.File{}, outbox.ErrUnsettled
+	} else if err != nil {
+		return crate.File{}, err
+	}
+	content := os.NewFile(uintptr(fd), listed.name)
+	defer content.Close()
+	var before, after unix.Stat_t
+	if err := unix.Fstat(fd, &before); err != nil {
+		return crate.File{}, err
+	}
+	if before.Mode&unix.S_IFMT != unix.S_IFREG || before.Size != listed.size || hasWriter(fd) {
+		return crate.File{}, outbox.ErrUnsettled
+	}
+	file, err := crate.Add(ctx, crate.File{Name: listed.name, Modified: before.Mtim.Nano(), Mark: markOf(before)}, io.LimitReader(content, before.Size), sink)
+	if err = cmp.Or(err, unix.Fstat(fd, &after)); err == nil && markOf(after) != file.Mark {
+		err = outbox.ErrUnsettled
+	}
+	return file, err
+}
+
+// hasWriter asks for a lease, which Linux denies while a file is open for writing. It is false if that cannot be told.
+func hasWriter(fd int) bool {
+	_, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK)
+	if err == nil {
+		_, _ = unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_UNLCK) // closing the file ends it too
+	}
+	return errors.Is(err, unix.EAGAIN)
+}
+
+// WriteNewest implements outbox.Folders.
+func (d Dir) WriteNewest(id digest.Sum, path string, done func(name string, err error)) {
+	var name string
+	var err error
+	d.Loop.Go(func() {
+		var crates *ondisk.Crates
+		if crates, err = d.Crates(); err == nil {
+			name, err = crates.WriteNewest(id, path)
+		}
+	}, func() { done(name, err) })
+}

@@ -1,0 +1,45 @@
+package process
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"lodestar/internal/protocol/spec"
+)
+
+// Outbox is the directory of an app's boxes. It lies among the app's volumes, so that it has their
+// owner and is purged with them. No volume's name begins so, and it does not count as data.
+func (r *Runtime) Outbox(app string) string { return r.Path("volumes", app, "%outbox") }
+
+// provideOutbox makes the folders that are missing, for whoever owns the app's data.
+func (in *instance) provideOutbox() error {
+	if len(in.Instance.Spec.Outbox) == 0 {
+		return nil
+	}
+	top := in.runtime.Outbox(in.Instance.App)
+	var data unix.Stat_t
+	volumes := filepath.Dir(top)
+	err := errors.Join(unix.Stat(in.data().dir, &data), os.MkdirAll(volumes, 0o700), provideFolder(top, data))
+	// A process goes there by the machine's own path. The way opens to its group alone, since an image's volume beside it may be open to all.
+	if in.Instance.Spec.Runtime != spec.Container && os.Geteuid() == 0 {
+		err = errors.Join(err, os.Chmod(filepath.Dir(volumes), 0o711), os.Lchown(volumes, -1, int(data.Gid)), os.Chmod(volumes, 0o710))
+	}
+	for name := range in.Instance.Spec.Outbox {
+		err = errors.Join(err, provideFolder(filepath.Join(top, name), data))
+	}
+	return err
+}
+
+func provideFolder(path string, like unix.Stat_t) error {
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if os.Geteuid() != 0 {
+		return nil
+	}
+	return os.Lchown(path, int(like.Uid), int(like.Gid))
+}
