@@ -86,6 +86,7 @@ func TestWhatAnInterruptedApplySavedCanBePruned(t *testing.T) {
 	proxy.Transport = s.browser().Transport
 	front := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost && r.URL.Path == "/v1/claims" {
+			r = r.Clone(r.Context()) // the server still has to drain the body of its own
 			r.URL.Path = "/v1/comparisons"
 			r.Body, r.ContentLength = http.NoBody, 0
 		}
