@@ -95,6 +95,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Placement is not in the log](placement.md)
 - [Probation](probation.md)
 - [A site's calendar](calendar.md)
+- [Reservations](reservations.md)
 - [One function says what runs where](one-plan.md)
 - [When a release counts as good, and how fast it returns](good-releases.md)
 - [When a rollout gives way](displacing-rollouts.md)

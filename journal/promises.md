@@ -175,6 +175,7 @@ From the changelog and the manual.
 | P133 | No app of a change begins before what it needs has run | Rule `migration-comes-first` |
 | P134 | A plain rollback works under any retention | Rule `rollback-outlasts-retention` |
 | P200 | Nothing begins on a cluster while it is frozen | Rule `freeze-is-kept` |
+| P230 | Two apps never hold one counted device | Rule `device-has-one-holder` |
 
 ## The logbook, sending ahead, mirrors, retention and builders
 

@@ -421,11 +421,12 @@ func (c *Controller) recorded(a *tracked, previous *app.Record) {
 		a.Progressed, a.relapses = c.loop.Elapsed(), nil
 		c.loop.Log().Info("generation", "app", a.Name, "generation", r.Generation, "state", r.Phase.State(), "note", r.Note)
 	}
-	if kept := previous.KeptPort(); kept != 0 && kept != r.KeptPort() {
+	if kept := previous.KeptPort(); kept != 0 && kept != r.KeptPort() || reserves(previous.Fallback()) && app.IDOf(previous.Fallback()) != app.IDOf(r.Fallback()) {
 		c.wake.Within(0)
 	}
-	if previous.HomePort() != 0 && (r.Phase != previous.Phase || r.Generation != previous.Generation || !slices.Equal(r.Homes, previous.Homes)) {
-		c.wake.Within(0) // an app may be waiting for a port that was promised
+	promised := previous.HomePort() != 0 || app.IsStateful(previous.Target()) && reserves(previous.Target())
+	if promised && (r.Phase != previous.Phase || r.Generation != previous.Generation || !slices.Equal(r.Homes, previous.Homes)) {
+		c.wake.Within(0) // an app may be waiting for a port, or room, that was promised
 	}
 	if r.Progress().Stage != previous.Progress().Stage && r.Generation == previous.Generation { // a wave may be waiting
 		c.reporter.changed(true)

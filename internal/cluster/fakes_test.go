@@ -14,6 +14,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/lab/world"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -211,6 +212,8 @@ type fakeRuntime struct {
 	beforeStart func()
 	// prechecked is when it was told to check a release ahead of its turn.
 	prechecked []time.Duration
+	// offer is its next agent's.
+	offer spec.Offer
 	// unprepared is what Prepare answers.
 	unprepared error
 }

@@ -77,7 +77,11 @@ func (c *Controller) followHook(a *tracked) bool {
 // it would wait for another app, and reports whether it is one. Once declined, it is claimed
 // again when it can run. Meanwhile an open claim would keep every later generation waiting.
 func (c *Controller) postpone(a *tracked, s *place.Slot, version *order.Version) bool {
-	postponed := s.Hook.State == order.HookPending && (c.controls.holds(a.Name) || c.view(a).AwaitedNeed(version).Stuck)
+	if s.Hook.State != order.HookPending {
+		return false
+	}
+	crowdedOut := reserves(version) && version.Spec.Job && c.view(a).Misfit(version, s.Machine) != ""
+	postponed := c.controls.holds(a.Name) || c.view(a).AwaitedNeed(version).Stuck || crowdedOut
 	if postponed && s.Acknowledged() {
 		c.order(a, s, order.Order{CancelHook: true})
 	}

@@ -79,6 +79,7 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 	}
 	if c.office.Role != order.Follower && news.Hello == session.greeting {
 		m.Present, m.Heard, m.Incarnation, m.Level, m.Told = true, true, news.Incarnation, news.Level, true
+		m.Offer, m.Hardware = news.Offer, news.Hardware
 		m.MostEntries, m.FirstEpoch = news.MostEntries, news.FirstEpoch
 		m.Architecture, m.Copied, m.Upgraded = news.Architecture, news.Copied, news.Upgraded
 		for _, s := range m.Slots {
@@ -175,19 +176,25 @@ func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 		s.Asked = c.loop.Elapsed()
 	}
 	s.Newcomer = s.Newcomer && !status.Ran
-	c.notePort(s, status.Detail)
+	c.noteVacancy(s, status.Detail)
 	if s.Slot = status; s.Detail != nil {
 		s.Watched = s.Detail.Spec.Runtime == spec.Kubernetes
 	}
 	c.touch(a)
 }
 
-// notePort wakes the apps if a slot's next version gives up a fixed port, which one may be waiting for.
-func (c *Controller) notePort(s *place.Slot, next *order.Version) {
+// noteVacancy wakes the apps if a slot's next version gives up a fixed port, which one may be
+// waiting for, or changes a reservation on a machine that bounds those.
+func (c *Controller) noteVacancy(s *place.Slot, next *order.Version) {
 	if s.Detail != nil && s.Detail.Spec.Port != 0 && (next == nil || next.Spec.Port != s.Detail.Spec.Port) {
 		c.wake.Within(0)
 	}
+	if !c.machines[s.Machine].Offer.IsZero() && app.IDOf(s.Detail) != app.IDOf(next) && (reserves(s.Detail) || reserves(next)) {
+		c.wake.Within(0)
+	}
 }
+
+func reserves(version *order.Version) bool { return version != nil && !version.Spec.Resources.IsZero() }
 
 // spellOut finds a version that a machine took up without an order from here.
 func (c *Controller) spellOut(a *tracked, id digest.Short) *order.Version {
@@ -238,7 +245,7 @@ func (c *Controller) order(a *tracked, s *place.Slot, o order.Order) {
 	}
 	if s.ChangedBy(o) {
 		c.touchUsers(a)
-		c.notePort(s, o.Run)
+		c.noteVacancy(s, o.Run)
 		if s.Up() {
 			c.reporter.changed(false)
 		}

@@ -16,6 +16,7 @@ import (
 	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -297,14 +298,16 @@ func (c *Controller) controllersBound() (mostEntries int) {
 
 func (c *Controller) equipment() message.Equipment {
 	var labels []map[string]string
+	var offers []spec.Resources
 	mostEntries := c.controllersBound()
 	for index, m := range c.machines {
 		if m.Told && !c.controls.excused(index) {
 			labels, mostEntries = append(labels, m.Labels), release.FewerEntries(mostEntries, m.MostEntries)
+			offers = append(offers, m.Offer)
 		}
 	}
 	equipment := message.EquipmentOf(labels)
-	equipment.MostEntries = mostEntries
+	equipment.MostEntries, equipment.Offers = mostEntries, message.OffersOf(offers)
 	return equipment
 }
 

@@ -174,7 +174,7 @@ func (s *rig) bootAgent(m *fakeRuntime, p *world.Process) {
 		p.Post(func() { done(value) })
 	}
 	config.Copied, config.Claim = m.copied, func() { m.copied = false }
-	config.Upgraded = m.upgraded
+	config.Upgraded, config.Offer, config.Hardware = m.upgraded, m.offer, spec.Resources{Memory: 8 << 30, CPU: 4}
 	m.equip(&config)
 	var err error
 	if m.agent, err = agent.New(config); err != nil {

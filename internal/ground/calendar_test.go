@@ -86,10 +86,7 @@ func TestAFreezeIsRefusedBelowLevel3AndPastItsLimit(t *testing.T) {
 
 func BenchmarkFreezeAndLift(b *testing.B) {
 	w := lt.NewWide(b)
-	var names []string
-	for _, site := range w.Sites() {
-		names = append(names, site.Name)
-	}
+	names := w.Names
 	for _, clusters := range [][]string{names[:1], names} {
 		b.Run(fmt.Sprint(len(clusters), " of ", len(names)), func(b *testing.B) {
 			for b.Loop() {

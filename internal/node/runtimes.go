@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"runtime"
 
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/content/depot/ondisk"
 	"lodestar/internal/node/config"
+	"lodestar/internal/platform/footprint"
+	"lodestar/internal/platform/units"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/boxdir"
 	"lodestar/internal/runtime/container"
@@ -28,6 +31,7 @@ func StopApps(settings config.Node) error {
 // that not every machine has.
 func (p *process) addRuntimes(ctx context.Context, config *agent.Config, depot *ondisk.Depot) error {
 	shared := agentprocess.Config{Loop: p.loop, Dir: p.dataPath(appsDir), Install: depot.Install, Derive: depot.Derive, Read: depot.Read, User: p.AppUser, Hidden: p.outermost().Private()}
+	shared.CPUQuotas = p.Resources.CPU != 0
 	agentprocess.ReapInherited()
 	processes, err := agentprocess.New(shared)
 	if err != nil {
@@ -43,6 +47,7 @@ func (p *process) addRuntimes(ctx context.Context, config *agent.Config, depot *
 	if config.Runtimes[spec.Container], err = container.New(shared, processes); err != nil {
 		return err
 	}
+	config.Offer, config.Hardware = p.Resources, spec.Resources{Memory: units.Size(footprint.Memory()), CPU: float64(runtime.NumCPU())}
 	config.Labels = map[string]string{}
 	maps.Copy(config.Labels, p.Labels)
 	if container.Available() {

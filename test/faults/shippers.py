@@ -84,3 +84,14 @@ def freezer(f, name):
             f.log('frozen', app=name, n=n, until=f.wall(end))
             at = write(f.work / name, app(f, name, f'note thawed:{n}; exec sleep 100000', [cluster]))
             f.command('deploy', '-f', at / f'{name}.yaml', '--priority', 'urgent')
+
+
+def reserver(f, name, is_job):
+    """Deploys and removes an app that reserves a GPU, and is slow to stop. A start notes whether it could lock that GPU's file."""
+    r = random.Random(f'{f.seed} {name}')
+    script = (f'umask 0; exec 9>>{f.work}/gpus/$LODESTAR_CLUSTER-$LODESTAR_MACHINE-$LODESTAR_DEVICE_GPU; flock -n 9; note locked:$?\n'
+              + ('sleep 4' if is_job else 'trap "sleep 3; exit" TERM; while :; do sleep 1; done'))
+    for n in itertools.takewhile(lambda _: not f.stop.wait(r.uniform(2, 12)), itertools.count(1)):
+        spec = dict(kind='Job', schedule='*/5 * * * *') if is_job else dict(replicas=r.randint(1, 3))
+        at = write(f.work / name, app(f, name, f'{script} # {n}', f.clusters, resources={'gpu': 1}, **spec))
+        f.command(*(['remove', name, '--cluster', ','.join(f.clusters)] if r.random() < .4 else ['deploy', '-f', at / f'{name}.yaml']))

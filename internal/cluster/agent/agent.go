@@ -63,6 +63,9 @@ type Config struct {
 	Host func() string
 	// Labels are what a spec's machines selector matches.
 	Labels map[string]string
+	// Offer is what apps may reserve, and Hardware the memory and cores that the machine has.
+	Offer    spec.Offer
+	Hardware spec.Resources
 	// MostEntries is release.EntriesWithin the machine's memory.
 	MostEntries int
 	// Architecture is the machine's.
@@ -99,6 +102,7 @@ type Agent struct {
 	slots       map[string]*slot
 	// listeners hear the events of live instances, by ID.
 	listeners map[string]func(Event)
+	loans     map[string]loan
 	retained  []digest.Sum
 	recorder  *recorder.Recorder
 	outbox    *outbox.Machine
@@ -122,7 +126,7 @@ type session struct {
 // New starts an agent. Call it on the loop. It fails on state from a newer version.
 func New(config Config) (*Agent, error) {
 	config.Runtimes = maskAll(config.Runtimes)
-	a := &Agent{handed: map[uint64]span.Runs{}, config: config, loop: config.Loop, slots: map[string]*slot{}, listeners: map[string]func(Event){}}
+	a := &Agent{handed: map[uint64]span.Runs{}, config: config, loop: config.Loop, slots: map[string]*slot{}, listeners: map[string]func(Event){}, loans: map[string]loan{}}
 	a.incarnation, a.recorder = a.draw(), recorder.Open(a.loop, cmp.Or(config.Logbook, config.KV))
 	a.outbox = outbox.NewMachine(outbox.MachineConfig{Loop: a.loop, KV: config.KV, Net: config.Net, Machine: config.Machine, Store: config.Crates, Folders: config.Boxes})
 	var err error
@@ -144,6 +148,7 @@ func New(config Config) (*Agent, error) {
 	for _, name := range slices.Sorted(maps.Keys(config.Runtimes)) {
 		runtime := config.Runtimes[name]
 		for _, survivor := range runtime.Watch(a.hear) {
+			a.noteLoan(survivor)
 			a.slot(survivor.App).adopt(runtime, survivor)
 			a.outbox.Open(survivor.App, survivor.Generation, survivor.Spec.Outbox)
 		}
@@ -184,6 +189,7 @@ func (a *Agent) hear(event Event) {
 	listener := a.listeners[event.ID]
 	if event.Exited {
 		delete(a.listeners, event.ID)
+		a.endLoan(event.ID)
 	}
 	if listener != nil {
 		listener(event)
@@ -346,6 +352,7 @@ func (a *Agent) greet(controller int, hello order.Hello) {
 	answer := order.FromAgent{
 		Incarnation: a.incarnation, Hello: hello.Seq, Host: a.host(), Labels: a.config.Labels, FirstEpoch: a.firstEpoch(),
 		Level: level.Top, Architecture: a.config.Architecture, MostEntries: a.config.MostEntries, Copied: a.config.Copied, Upgraded: a.config.Upgraded,
+		Offer: a.config.Offer.Total(), Hardware: a.config.Hardware,
 	}
 	for _, s := range a.sorted() {
 		if len(answer.Slots) == slotsPerMessage {

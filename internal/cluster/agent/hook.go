@@ -59,7 +59,14 @@ func (s *slot) stepHook() {
 		s.endHook(order.HookDeclined, nil)
 		return
 	}
-	s.request(h.launch)
+	if !s.runWaits() {
+		s.request(h.launch)
+	}
+}
+
+// runWaits reports whether the hook is a job's run, and lacks some of its resources.
+func (s *slot) runWaits() bool {
+	return s.hook.Version.Spec.Job && s.shortage(s.hook.Version.Spec) != ""
 }
 
 func (s *slot) permitHook(controller int, permit order.Permit) {
@@ -69,7 +76,7 @@ func (s *slot) permitHook(controller int, permit order.Permit) {
 	}
 	s.changed()
 	v := h.launch.weigh(s.agent, controller, permit)
-	if h.launch = nil; v != granted || s.purgesFirst(permit) {
+	if h.launch = nil; v != granted || s.purgesFirst(permit) || s.runWaits() {
 		return
 	}
 	started := s.describe(h.Generation, &h.Version, permit.Env)
@@ -84,6 +91,7 @@ func (s *slot) permitHook(controller int, permit order.Permit) {
 	s.followHook(started.ID, 0)
 	s.agent.loop.Log().Info("running a hook", "app", s.app, "generation", h.Generation)
 	s.agent.outbox.Open(s.app, started.Generation, started.Spec.Outbox)
+	s.agent.lend(&started)
 	h.runtime.Start(started)
 }
 

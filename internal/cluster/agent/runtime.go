@@ -23,6 +23,8 @@ type Instance struct {
 	Env map[string]string `cbor:"7,keyasint,omitempty"`
 	// Restart is the agent's own, and comes back with a survivor.
 	Restart uint64 `cbor:"8,keyasint,omitempty"`
+	// Devices are those that the agent has lent it, by kind. They come back with a survivor.
+	Devices map[spec.Resource][]string `cbor:"430,keyasint,omitempty"`
 	// Rollback is set if the permit said that the generation is one.
 	Rollback bool `cbor:"-"`
 	// Reverts is as in order.Permit.

@@ -217,7 +217,7 @@ func (s *slot) status() order.Slot {
 		}
 	}
 	if status.Stuck = cmp.Or(s.trial.refusal, s.withdrawalStuck); s.launch != nil {
-		status.Stuck = s.launch.files.stuck
+		status.Stuck = cmp.Or(s.launch.files.stuck, s.awaitedLoan())
 	}
 	if s.aside != nil {
 		status.Stuck = s.aside.stuck
@@ -369,10 +369,11 @@ func (s *slot) stepInstance() {
 		s.launch = &launch{files: s.prepare(s.Version.Release, s.agent.runtime(s.Version.Spec.Runtime))}
 	}
 	switch {
-	case !s.launch.files.ready, s.lacksData(s.Version):
+	case !s.launch.files.ready, s.lacksData(s.Version), s.instance != nil && s.awaitedLoan() != "":
 	case s.instance != nil:
 		s.stopInstance()
-	case s.awaitsPort(), slices.ContainsFunc(s.outgoing, func(in *instance) bool { return !order.Overlaps(in.version, s.Version) }):
+	case s.awaitsPort(), s.shortage(s.Version.Spec) != "":
+	case slices.ContainsFunc(s.outgoing, func(in *instance) bool { return !order.Overlaps(in.version, s.Version) }):
 	case s.mayStartAlone():
 		s.startAlone()
 	default:
@@ -414,8 +415,8 @@ func (s *slot) permit(controller int, permit order.Permit) {
 		return
 	}
 	v := s.launch.weigh(s.agent, controller, permit)
-	// A later order has overtaken it, or the data must go first.
-	if v == granted && (permit.Generation < s.Generation || s.purgesFirst(permit)) {
+	// A later order has overtaken it, the data must go first, or another app has taken a device meanwhile.
+	if v == granted && (permit.Generation < s.Generation || s.purgesFirst(permit) || permit.Instead == nil && s.shortage(s.Version.Spec) != "") {
 		v = expired
 	}
 	switch {
@@ -447,6 +448,7 @@ func (s *slot) startInstance(generation uint64) {
 	s.follow(runtime, started.ID, s.Version, s.granted)
 	s.agent.loop.Log().Info("starting", "app", s.app, "generation", generation, "release", started.Release.Short())
 	s.agent.outbox.Open(s.app, started.Generation, started.Spec.Outbox)
+	s.agent.lend(&started)
 	runtime.Start(started)
 }
 

@@ -102,8 +102,8 @@ func (r *Record) endProbation(next message.Intent) (inherits bool) {
 	return true
 }
 
-// fallback is the version that the instances may have to go back to, or nil.
-func (r *Record) fallback() *order.Version {
+// Fallback is the version that the instances may have to go back to, or nil.
+func (r *Record) Fallback() *order.Version {
 	switch {
 	case r.OnProbation():
 		return r.Prior

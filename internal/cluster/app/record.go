@@ -416,7 +416,7 @@ func (r *Record) WithCause(note string) string {
 
 // KeptPort is the fixed port that an app's instances may have to go back to, or 0.
 func (r *Record) KeptPort() int {
-	if fallback := r.fallback(); fallback != nil {
+	if fallback := r.Fallback(); fallback != nil {
 		return fallback.Spec.Port
 	}
 	return 0

@@ -87,6 +87,8 @@ type candidate struct {
 	offRollout int
 	noData     int
 	used       order.Use // later is better
+	// crowded is 1 where the reservations would add up to more than the machine has.
+	crowded int
 	// besideNeed is 1 where a backup would share the disk of what it backs up.
 	besideNeed int
 	load       int
@@ -95,7 +97,7 @@ type candidate struct {
 
 func (x candidate) compare(y candidate) int {
 	return cmp.Or(x.unequipped-y.unequipped, x.foreign-y.foreign, x.suitability-y.suitability, x.empty-y.empty, x.offJobData-y.offJobData,
-		x.offRollout-y.offRollout, x.noData-y.noData, y.used.Compare(x.used), x.besideNeed-y.besideNeed, x.load-y.load)
+		x.offRollout-y.offRollout, x.noData-y.noData, y.used.Compare(x.used), x.crowded-y.crowded, x.besideNeed-y.besideNeed, x.load-y.load)
 }
 
 // Best lists up to most machines in reach, best first. Instances stay where
@@ -115,13 +117,13 @@ func (v *View) Best(version *order.Version, most int, except []int) []int {
 	candidates, runtime := make([]candidate, 0, len(slots)), version.Spec.Runtime.Label()
 	consider := func(machine int, s *Slot) {
 		available := v.Machines[machine].Present && v.Eligible(version, machine) && !slices.Contains(except, machine)
-		if !available || s.Version == 0 && v.portPromised(version, machine) != "" {
+		if !available || s.Version == 0 && v.promised(version, machine) {
 			return
 		}
 		c := candidate{
 			unequipped: oneIf(v.Machines[machine].Labels[runtime] == ""), suitability: suitability(s), empty: oneIf(s.Version == 0),
 			offJobData: oneIf(s != jobData), noData: oneIf(s.DataSince == 0), load: v.load(machine), machine: machine,
-			besideNeed: oneIf(slices.Contains(neededData, machine)),
+			besideNeed: oneIf(slices.Contains(neededData, machine)), crowded: oneIf(v.crowded(version, machine)),
 		}
 		if keepsData := version.Spec.Stateful && s.DataSince != 0; !keepsData {
 			c.foreign = oneIf(v.Machines[machine].Architecture&version.Spec.Derived.Foreign != 0)

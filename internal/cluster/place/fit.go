@@ -40,8 +40,8 @@ func (v *View) Misfit(version *order.Version, machine int) string {
 	if !spec.Selects(version.Spec.Machines, m.Labels) {
 		return "lacks the labels under machines"
 	}
-	if port == 0 {
-		return ""
+	if why := v.shortage(version, machine, nowhere); why != "" || port == 0 {
+		return why
 	}
 	own := v.Slots[machine]
 	has := own != nil && own.Detail != nil && own.Detail.Spec.Port == port
@@ -104,6 +104,11 @@ func (a *App) awaitsReplica(s *Slot) bool {
 		return false
 	}
 	return slices.Contains(a.HomesOf(target), s.Machine) || slices.Contains(a.Settling, s.Machine)
+}
+
+// promised reports whether a machine keeps for another app's replica what a version needs.
+func (v *View) promised(version *order.Version, machine int) bool {
+	return v.portPromised(version, machine) != "" || v.shortage(version, machine, (*App).awaitsReplica) != ""
 }
 
 // portPromised names the other app for whose replica a machine keeps a version's port, if any.

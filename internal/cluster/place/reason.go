@@ -35,7 +35,7 @@ func (d *draft) reason() Reason {
 		return Reason{Text: text, Stuck: true}
 	case tally.Healthy < tally.Replicas:
 		shown := tally.Version
-		return Reason{Text: cmp.Or(d.DataObstacle, d.withholding(shown), stuck(d.slots), d.blockedRevert(), crashing(d.slots), d.homeless(shown), d.awaitedPort(shown), d.awaitedNeed().Text)}
+		return Reason{Text: cmp.Or(d.DataObstacle, d.withholding(shown), stuck(d.slots), d.blockedRevert(), crashing(d.slots), d.lackedHome(shown), d.awaitedPort(shown), d.lackedRoom(shown), d.awaitedNeed().Text)}
 	}
 	return Reason{Text: d.awaitedNeed().Text}
 }
@@ -53,9 +53,9 @@ func (d *draft) blocker() string {
 	case d.suspected():
 		return note("machines %v went silent while they tried this release, so no other gets it; bring one back, retire them, or roll back", d.lostInService())
 	case seatless && !stateful && len(d.Best(target, 1, nil)) == 0:
-		return "no machine in reach has the spec's labels and port free, and its runtime, and is not drained"
+		return cmp.Or(d.awaitedRoom(target), "no machine in reach has the spec's labels and port free, and its runtime, and is not drained")
 	case seatless && stateful && len(d.Best(target, 1, r.Homes)) == 0:
-		return cmp.Or(stuck(d.slots), d.homeless(target), d.homeAway(target))
+		return cmp.Or(stuck(d.slots), d.lackedHome(target), d.homeAway(target))
 	case seatless && stateful, r.Phase == app.Hooking && r.Hook == nil && d.dataAway(d.seats):
 		return cmp.Or(stuck(d.slots), d.homeAway(target))
 	}

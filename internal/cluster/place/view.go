@@ -62,6 +62,8 @@ type Machine struct {
 	Level        level.Level
 	Architecture spec.Architectures
 	MostEntries  int
+	// Offer is what apps may reserve, and Hardware what it has.
+	Offer, Hardware spec.Resources
 	// FirstEpoch is as in order.FromAgent.
 	FirstEpoch uint64
 	// Upgraded is set if its agent is not the installed program.

@@ -208,3 +208,27 @@ func BenchmarkOneStepOfARolloutOnAThousandMachines(b *testing.B) {
 		Moves(r.Present(), plan.Places, plan.Budget)
 	}
 }
+
+func BenchmarkOneStepAmongReservations(b *testing.B) {
+	for _, machines := range []int{3, 1000} {
+		for _, resources := range []spec.Resources{{}, {Memory: 1 << 30, CPU: 0.5, GPU: 1}} {
+			old, next := version("a", spec.Replicas(machines)), version("b", spec.Replicas(machines))
+			old.Spec.Resources, next.Spec.Resources = resources, resources
+			r := newRig("b? "+strings.Repeat("a ", machines-1), app.Rolling, old, next)
+			for i := range 10 {
+				other := &App{Name: fmt.Sprint("other", i), Record: &app.Record{Phase: app.Running, Version: old}}
+				r.Apps[other.Name] = other
+				for index := range r.Machines {
+					m := &r.Machines[index]
+					m.Offer = spec.Resources{Memory: 64 << 30, CPU: 16, GPU: 16}
+					m.Slots = append(m.Slots, &Slot{Slot: order.Slot{App: other.Name, Version: old.ID, Detail: old}, Machine: index})
+				}
+			}
+			b.Run(fmt.Sprint(machines, " machines, reserving ", !resources.IsZero()), func(b *testing.B) {
+				for b.Loop() {
+					Want(r.View)
+				}
+			})
+		}
+	}
+}

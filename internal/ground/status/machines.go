@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 
@@ -32,6 +33,9 @@ func labelsFor(app spec.App) map[string]string {
 
 // fitting counts the machines that may take an app. One of which nothing is known does.
 func (v View) fitting(pair *ledger.Pair, app spec.App) int {
+	if v.tooLarge(pair.Site(), app) != "" {
+		return 0
+	}
 	return max(0, v.inService(pair.Site())-pair.Site().Report.Equipment.Lacking(labelsFor(app)))
 }
 
@@ -59,5 +63,5 @@ func (v View) misfit(pair *ledger.Pair, step ledger.Step, app spec.App) string {
 	case v.fitting(pair, spec.App{Runtime: app.Runtime}) == 0:
 		return fmt.Sprintf("no machine in service has the %s runtime", app.Runtime)
 	}
-	return "no machine in service has the labels " + api.LabelText(labelsFor(app))
+	return cmp.Or(v.tooLarge(pair.Site(), app), "no machine in service has the labels "+api.LabelText(labelsFor(app)))
 }

@@ -72,6 +72,7 @@ func New(seed uint64) (*Case, error) {
 	drawNeverAhead(c)
 	drawCalendars(c)
 	drawOutboxes(c)
+	drawReservations(c)
 	return c, drawBearers(c)
 }
 

@@ -16,6 +16,7 @@ import (
 	"lodestar/internal/lab/play"
 	"lodestar/internal/lab/usage"
 	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/units"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -85,6 +86,7 @@ func SpecOf(deploy *usage.Given) (app spec.App, secrets spec.Secrets) {
 	if s.Outbox {
 		app.Outbox = map[string]spec.Box{"starts": {Keep: 5}}
 	}
+	app.Resources = spec.Resources{Memory: units.Size(s.Memory) << 30, GPU: s.GPUs}
 	if s.Furnished {
 		app.Team, app.Files = "science", map[string]spec.File{"app.conf": {Text: "version $(" + play.VersionEnv + ")\n"}}
 		app.Resources, app.Stop = spec.Resources{Memory: 512 << 20, CPU: 0.5}, spec.Stop{Signal: "SIGINT", Grace: spec.Duration(time.Minute)}
@@ -104,7 +106,7 @@ func (r *runtime) startCommanded(in *instance) {
 	in.process = &usage.Process{
 		Cluster: r.cluster, App: in.App, Machine: r.machine, Generation: in.Generation, Version: version, Release: in.Release.Short().String(),
 		Once: in.Hook, Replica: in.Env[order.ReplicaVariable], From: c.now(), Good: usage.Never, Stopped: usage.Never, To: usage.Never,
-		Address: in.Env[spec.ServiceVariable(usage.Other(in.App))],
+		Address: in.Env[spec.ServiceVariable(usage.Other(in.App))], GPUs: strings.FieldsFunc(in.Env["LODESTAR_DEVICE_GPU"], func(r rune) bool { return r == ',' }),
 	}
 	c.Processes, in.process.Early = append(c.Processes, in.process), c.startsEarly(r.cluster, in.App, in.Generation)
 	in.process.Flaw = "a release that no deploy of its version gave this cluster"
@@ -213,6 +215,9 @@ func (r *runtime) equip(config *agent.Config) {
 	config.Host = func() string { return fmt.Sprint("m", r.machine) }
 	config.Runtimes[spec.Container], config.Labels[spec.Container.Label()] = containers{r}, "true"
 	config.Publish = func(order.Service) {}
+	if r.run.reserving {
+		config.Offer = spec.Offer{Memory: usage.MachineMemory << 30, GPU: usage.GPUsOf(r.machine)}
+	}
 	if usage.ZoneOf(r.machine) == "odd" {
 		config.Runtimes[spec.Kubernetes], config.Labels[spec.Kubernetes.Label()] = kubernetes{containers{r}}, "true"
 	}

@@ -147,7 +147,9 @@ type run struct {
 
 	// commanded is set if the script has commands. commander gives them from time zero on.
 	commanded, near bool
-	commander       *commander
+	// reserving is set if any of them reserves something. Only then do machines offer anything.
+	reserving bool
+	commander *commander
 
 	jobs        score.Jobs
 	plannedJobs []Job
@@ -239,6 +241,7 @@ func newRun(s *scenario.Scenario, options Options) *run {
 	r.catalog, r.snapshots = simdepot.NewCatalog(withScriptApps(s, options.Script)), map[uint64][]snapshot{}
 	r.catalog.Nominal, r.workshop = options.NominalCosts, options.Workshop
 	r.rescues, r.commanded, r.near = options.Rescues, len(options.Commands) > 0, options.Near
+	r.reserving = slices.ContainsFunc(options.Commands, func(c usage.Command) bool { return c.Settings.GPUs+c.Settings.Memory > 0 })
 	r.spareKeys, r.asWide = uint32(len(options.Rotations)), options.AsWide
 	r.neverAhead = options.NeverAhead
 	r.board = play.NewBoard(&r.log)

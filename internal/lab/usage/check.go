@@ -20,7 +20,7 @@ func Check(log *Log) []score.Finding {
 		(*placement).checkMachines, (*placement).checkAvailability, (*placement).checkRestarts,
 		(*placement).checkReplicas, (*placement).checkPurges, (*placement).checkProbation, (*placement).checkSurge,
 		(*placement).checkHotfixes, (*placement).checkSeconds, (*placement).checkChanges,
-		(*placement).checkFreezes, (*placement).checkWindows,
+		(*placement).checkFreezes, (*placement).checkWindows, (*placement).checkReservations,
 	})
 }
 

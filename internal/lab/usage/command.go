@@ -177,6 +177,9 @@ type Settings struct {
 	Override   Override `json:",omitzero"`
 	// Window confines its rollouts to WindowLength in each WindowPeriod.
 	Window bool `json:",omitempty"`
+	// GPUs is how many each instance reserves, and Memory how many GiB.
+	GPUs   int `json:",omitempty"`
+	Memory int `json:",omitempty"`
 	// Furnished sets the keys that only a real runtime acts on, such as files, resources and volumes.
 	Furnished bool `json:",omitempty"`
 	// Outbox has each start put a file in one.
@@ -203,7 +206,8 @@ func (s Settings) On(cluster string) Settings {
 func ZoneOf(machine int) string { return []string{"even", "odd"}[machine%2] }
 
 func (s Settings) fits(machine int) bool {
-	return (s.Zone == "" || s.Zone == ZoneOf(machine)) && (!s.Kubernetes || ZoneOf(machine) == "odd")
+	labelled := (s.Zone == "" || s.Zone == ZoneOf(machine)) && (!s.Kubernetes || ZoneOf(machine) == "odd")
+	return labelled && !s.overfills(Settings{}, machine)
 }
 
 // works reports whether the command, once started, is healthy or succeeds.

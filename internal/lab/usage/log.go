@@ -77,6 +77,8 @@ type Process struct {
 	Once bool
 	// Replica is empty unless it is stateful.
 	Replica string
+	// GPUs are those that it was told are its own.
+	GPUs []string
 	// Address is the other app's, if it was given one.
 	Address string
 	// Early is set if it is of a change whose other release, or a later one, was on none of the cluster's controllers.

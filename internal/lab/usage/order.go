@@ -147,7 +147,7 @@ func (p *placement) mayFail(in *intent) bool {
 	over := min(p.log.Now, p.shownAs(in, message.Failed))
 	flawed := !settings.works() || p.showedLateFlaw(in.origin, over) || settings.Hook == Fails
 	// A stateful replica keeps its machine, which may lack the label or the port.
-	misplaced := settings.Stateful && (settings.Zone != "" || settings.Port != 0 || len(p.site.given(over, Retire)) > 0)
+	misplaced := settings.Stateful && (settings.Zone != "" || settings.Port != 0 || p.mayBeCrowdedOut(settings) || settings.GPUs > 0 || len(p.site.given(over, Retire)) > 0)
 	// Only odd machines have Kubernetes, so a site of one has none.
 	lone := slices.ContainsFunc(p.looksAround(in.From, over), func(l Look) bool { return l.Report.Machines == 1 })
 	unequipped := settings.Kubernetes && (lone || len(p.site.given(over, Retire)) > 0)

@@ -75,7 +75,7 @@ func (p *placement) mustServe(t time.Duration) int {
 	}
 	replicas, spareable := p.looks[0].Report.Machines, 0
 	for _, in := range p.mayBeInForce(t) {
-		if in.mayRemove() || in.origin.settings.Job || in.origin.settings.Port != 0 {
+		if in.mayRemove() || in.origin.settings.Job || in.origin.settings.Port != 0 || p.mayBeCrowdedOut(in.origin.settings) {
 			return 0
 		}
 		replicas = min(replicas, room(in.origin.settings, p.looksAround(t-mending, t)...))

@@ -166,7 +166,7 @@ func (p *placement) mayStick(look Look, status message.AppStatus) bool {
 	return slices.ContainsFunc(p.intents, func(in *intent) bool {
 		matters := in.Verb == Deploy && (current == nil || current.origin == nil || current.origin == in || status.Reverting)
 		s := in.settings
-		return matters && (room(s, look) == 0 || s.Port != 0 || s.Stateful && s.Zone != "" || s.Needs)
+		return matters && (room(s, look) == 0 || s.Port != 0 || p.mayBeCrowdedOut(s) || s.mayMisfitHome() || s.Needs)
 	})
 }
 
@@ -198,20 +198,21 @@ func (p *placement) misrun(look Look, status message.AppStatus) string {
 		return "status does not count what serves"
 	case len(live) > wanted:
 		return "it has too many instances"
-	case p.serving(now) < wanted-p.portsTaken(settings) && (!explained || !settings.Stateful && !p.disturbed(0, now)):
+	case p.serving(now) < wanted-p.machinesTaken(settings) && (!explained || !settings.Stateful && !p.disturbed(0, now)):
 		return "it lacks replicas"
 	}
 	return ""
 }
 
-// portsTaken counts the machines that fit some settings, but where the other app has their port. One
+// machinesTaken counts the machines that fit some settings, but where the other app has their port or their room. One
 // of its instances that keeps crashing has the port between its starts too.
-func (p *placement) portsTaken(settings Settings) int {
+func (p *placement) machinesTaken(settings Settings) int {
 	other, machines := p.apps[Other(p.app)], map[int]bool{}
 	for _, process := range other.processes {
 		its := other.settingsOf(process)
 		present := process.runsAt(p.log.Now) || !its.works() && process.Stopped == Never && process.To > p.log.Now-mending
-		if settings.Port != 0 && its.Port == settings.Port && !process.Once && present && settings.fits(process.Machine) {
+		clashes := settings.Port != 0 && its.Port == settings.Port || settings.overfills(its, process.Machine)
+		if clashes && !process.Once && present && settings.fits(process.Machine) {
 			machines[process.Machine] = true
 		}
 	}
@@ -223,7 +224,7 @@ func (p *placement) misreverted(look Look, status message.AppStatus) string {
 	wanted, found := look.Report.Machines, false
 	for _, process := range only(p.processes, func(process *Process) bool { return process.Release == status.Release.String() }) {
 		for _, in := range p.deploysOf(process.Version) {
-			if s := in.settings; s.Job || s.Port != 0 || s.Stateful && s.Zone != "" || !s.works() {
+			if s := in.settings; s.Job || s.Port != 0 || p.mayBeCrowdedOut(s) || s.mayMisfitHome() || !s.works() {
 				return ""
 			}
 			wanted, found = min(wanted, room(in.settings, look)), true

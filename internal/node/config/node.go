@@ -6,6 +6,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -60,6 +61,9 @@ type Node struct {
 	Clock    Clock          `yaml:"clock,omitempty"`
 	// Labels describe an agent's machine, for the specs that choose machines.
 	Labels map[string]string `yaml:"labels,omitempty"`
+	// Resources are what apps may reserve on an agent's machine. Its memory and cpu are unset because apps whose limits add up
+	// to more would then wait; set them where no app may take another's. See journal/reservations.md.
+	Resources spec.Offer `yaml:"resources,omitempty"`
 	// AppUser is who an agent runs all apps as, in place of a user for each.
 	// They can then use what that account owns. It is unset because apps that share a user are less well apart;
 	// set it where the machine's rules allow only known accounts. Its gain was not measured; see
@@ -154,7 +158,7 @@ func (n Node) Validate() error {
 	case !n.Clock.IsZero() && (n.Clock.Speed <= 0 || n.Clock.Epoch.IsZero() || n.Clock.Start.IsZero()):
 		return yamlfile.Field("clock", "it needs an epoch, a start and a speed above 0")
 	}
-	if err := n.Logbook.check(n.Role); err != nil {
+	if err := cmp.Or(n.Resources.Check("resources"), n.Logbook.check(n.Role)); err != nil {
 		return err
 	}
 	return n.Kubernetes.Check()

@@ -68,14 +68,16 @@ var appKeys = map[string]string{
 
 	"spec.port":     "A fixed `PORT`, even below 1024. Two apps with the same one never share a machine.",
 	"spec.machines": "Labels that a machine needs, from its `node.yaml`.",
-	"spec.resources.memory": "Such as `512MiB`. An instance that passes it is killed.\n\n" +
+	"spec.resources.memory": "Such as `512MiB`. Each instance reserves that much, and one that passes it is killed.\n\n" +
 		"A root agent uses a control group, and does not count swap. Otherwise the instance's processes are measured once a second.",
-	"spec.resources.cpu": "A number of cores.\n\n" +
-		"A container may have a fraction. A process is bound to that many, rounded up, of those that other limited apps use least at its start. It can unbind itself: this guards against mistakes, not a hostile app.",
-	"spec.stateful":  "`true`: each replica keeps its number and its machine.",
-	"spec.needs":     "`[db]`: begin only once `db` has run here, and under `apply` as the same files describe it. `{db: 4}` also asks for generation 4 or later.\n\nA failed generation does not count. An app that was never deployed is refused.",
-	"spec.discover":  "Apps whose addresses it is given, with no waiting. It may list itself.",
-	"spec.overrides": "Values for some `clusters` or `labels`, applied in order. `env` adds to the app's; `replicas`, `machines` and `resources` replace.",
+	"spec.resources.cpu": "A number of cores, which each instance reserves.\n\n" +
+		"A container may have a fraction, as may a process under a root agent whose machine states its `resources.cpu`. Any other process is bound to that many, rounded up, of those that other limited apps use least at its start. It can unbind itself: this guards against mistakes, not a hostile app.",
+	"spec.resources.gpu":     "How many of its machine's GPUs an instance has to itself. `LODESTAR_DEVICE_GPU` lists them.",
+	"spec.resources.counted": "The same for other kinds of device, such as `{sdr: 1}`.",
+	"spec.stateful":          "`true`: each replica keeps its number and its machine.",
+	"spec.needs":             "`[db]`: begin only once `db` has run here, and under `apply` as the same files describe it. `{db: 4}` also asks for generation 4 or later.\n\nA failed generation does not count. An app that was never deployed is refused.",
+	"spec.discover":          "Apps whose addresses it is given, with no waiting. It may list itself.",
+	"spec.overrides":         "Values for some `clusters` or `labels`, applied in order. `env` adds to the app's; `replicas`, `machines` and `resources` replace.",
 	"spec.user": "Who a container runs as: `NAME`, `UID` or `USER:GROUP`.\n\n" +
 		"By default it is the image's user, but `nobody`, or the agent's `appUser`, in place of root. Write `root` for root: another name for user 0 is refused. " +
 		"If the user changes, the old instance is without its data directory while a hook runs.",

@@ -61,15 +61,19 @@ var nodeKeys = map[string]string{
 	"data":       "The data directory, relative to this file. To change it, move the one that `init` made.",
 	"listen": "Use `0.0.0.0:7400` behind a translated address.\n\n" +
 		"If it is the computer's own name, and that stands for a loopback address there, the node listens everywhere.",
-	"replicas":     "Where its site's replicas listen.",
-	"machines":     "Where its agents listen.",
-	"machineCount": "How many agents there are.",
-	"agent":        "Whether a controller runs the machine of its own number too. `init` decides that.",
-	"radio":        "As in the fleet file.",
-	"gateways":     "As in the fleet file.",
-	"clock":        "For rehearsals: fleet time reads `epoch` at the wall time `start`, and runs `speed` times as fast.",
-	"labels":       "An agent's, for `spec.machines`.",
-	"appUser":      "One user for all apps, in place of one each.",
+	"replicas":          "Where its site's replicas listen.",
+	"machines":          "Where its agents listen.",
+	"machineCount":      "How many agents there are.",
+	"agent":             "Whether a controller runs the machine of its own number too. `init` decides that.",
+	"radio":             "As in the fleet file.",
+	"gateways":          "As in the fleet file.",
+	"clock":             "For rehearsals: fleet time reads `epoch` at the wall time `start`, and runs `speed` times as fast.",
+	"resources.memory":  "What an agent's apps may reserve in all, such as `14GiB`. Without it, the machine takes any app.",
+	"resources.cpu":     "The same, in cores.",
+	"resources.gpu":     "The machine's GPUs, each by a path in `/dev` or by a name, such as `[0, 1]`.",
+	"resources.counted": "Its devices of other kinds, such as `{sdr: [/dev/sdr0]}`.",
+	"labels":            "An agent's, for `spec.machines`.",
+	"appUser":           "One user for all apps, in place of one each.",
 
 	"kubernetes.kubeconfig": "With a token or a client certificate; credential plugins are not run.\n\n" +
 		"Its current context is used, and it is read again after a failure. Its namespace is the default for objects and holds the inventories, so give all agents the same.\n\n" +

@@ -18,7 +18,8 @@ type Equipment struct {
 	// RuntimesOnly is set if the labels were too many, and only those of runtimes are given.
 	RuntimesOnly bool `cbor:"2,keyasint,omitempty"`
 	// MostEntries bounds the files of a release by the least memory among the controllers and the machines. It is 0 for no bound.
-	MostEntries int `cbor:"170,keyasint,omitempty"`
+	MostEntries int    `cbor:"170,keyasint,omitempty"`
+	Offers      Offers `cbor:"430,keyasint,omitempty"`
 }
 
 // MachineGroup is some machines that have the same labels.

@@ -8,8 +8,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"lodestar/internal/platform/units"
 )
 
 // App is how an app runs, with every default filled in.
@@ -115,7 +113,9 @@ func (a App) with(o Override) App {
 	maps.Copy(env, a.Env)
 	maps.Copy(env, o.Env)
 	a.Env, a.Replicas = env, cmp.Or(o.Replicas, a.Replicas)
-	a.Resources = cmp.Or(o.Resources, a.Resources)
+	if !o.Resources.IsZero() {
+		a.Resources = o.Resources
+	}
 	if len(o.Machines) > 0 {
 		a.Machines = o.Machines
 	}
@@ -130,13 +130,6 @@ func Selects(selector, labels map[string]string) bool {
 		}
 	}
 	return true
-}
-
-// Resources limits one instance. Zero is no limit.
-type Resources struct {
-	Memory units.Size `cbor:"1,keyasint,omitempty" yaml:"memory" json:"memory,omitempty"`
-	// CPU is in cores.
-	CPU float64 `cbor:"2,keyasint,omitempty" yaml:"cpu" json:"cpu,omitempty"`
 }
 
 // Runtime says what runs an app's instances.

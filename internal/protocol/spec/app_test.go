@@ -84,7 +84,7 @@ func TestOverridesApplyInOrder(t *testing.T) {
 	}
 	app := file.Spec.App
 	far := app.For("mars-02", map[string]string{"region": "mars"})
-	if far.Replicas != 2 || far.Env["MODE"] != "farther" || far.Env["VERSION"] != "1.10" || far.Resources != (spec.Resources{Memory: 1 << 30}) || far.Overrides != nil {
+	if far.Replicas != 2 || far.Env["MODE"] != "farther" || far.Env["VERSION"] != "1.10" || !reflect.DeepEqual(far.Resources, spec.Resources{Memory: 1 << 30}) || far.Overrides != nil {
 		t.Errorf("mars-02 gets %+v", far)
 	}
 	if near := app.For("moon-01", map[string]string{"region": "moon"}); near.Replicas != spec.All || near.Env["MODE"] != "no" {

@@ -142,14 +142,12 @@ func (a App) checkRollout() error {
 }
 
 func (a App) checkPlacement() error {
-	const leastMemory, leastCPU, mostCPU = 1 << 20, 0.01, 4096
-	switch memory, cpu := a.Resources.Memory, a.Resources.CPU; {
+	if err := a.Resources.check("spec.resources"); err != nil {
+		return err
+	}
+	switch {
 	case a.Port < 0 || a.Port > math.MaxUint16:
 		return yamlfile.Field("spec.port", "expected 1 to %d, not %d", math.MaxUint16, a.Port)
-	case memory != 0 && memory < leastMemory:
-		return yamlfile.Field("spec.resources.memory", "%v is too little to run anything; write a size such as 512MiB", memory)
-	case cpu != 0 && (cpu < leastCPU || cpu > mostCPU):
-		return yamlfile.Field("spec.resources.cpu", "expected %v to %v cores, not %v", leastCPU, mostCPU, cpu)
 	case a.Stateful && a.Replicas == All:
 		return yamlfile.Field("spec.replicas", "a stateful app needs a number of replicas")
 	}

@@ -63,7 +63,7 @@ func (a App) checkRuntime() error {
 		{"health", a.Health.checks() > 0, "a readinessProbe"},
 		{"hooks.beforeRollout", len(a.Hooks.BeforeRollout) > 0, "a Job or an init container"},
 		{"port", a.Port != 0, "a Service"},
-		{"resources", a.Resources != Resources{}, "a container's resources"},
+		{"resources", !a.Resources.IsZero(), "a container's resources"},
 		{"stateful", a.Stateful, "a StatefulSet"},
 		{"discover", len(a.Discover) > 0, "a Service"},
 		{"files", len(a.Files) > 0, "a ConfigMap"},

@@ -13,9 +13,9 @@ const FilesVariable = "LODESTAR_FILES"
 const servicePrefix = "LODESTAR_SERVICE_"
 
 // ServiceVariable names the variable that holds an address of another app.
-func ServiceVariable(app string) string {
-	return servicePrefix + strings.ToUpper(strings.ReplaceAll(app, "-", "_"))
-}
+func ServiceVariable(app string) string { return servicePrefix + inVariable(app) }
+
+func inVariable(name string) string { return strings.ToUpper(strings.ReplaceAll(name, "-", "_")) }
 
 // reference matches $(NAME), and $$(NAME), which stands for that text.
 var reference = regexp.MustCompile(`\$?\$\(([A-Za-z_][A-Za-z0-9_.]*)\)`)
@@ -36,7 +36,8 @@ func expand(text string, lookUp func(name string) (string, bool)) string {
 }
 
 func isOwnVariable(name string) bool {
-	return name == FilesVariable || name == OutboxVariable || strings.HasPrefix(name, servicePrefix) || slices.Contains(reservedEnv, name)
+	prefixed := strings.HasPrefix(name, servicePrefix) || strings.HasPrefix(name, devicePrefix)
+	return name == FilesVariable || name == OutboxVariable || prefixed || slices.Contains(reservedEnv, name)
 }
 
 // ExpandCommand fills in references to the variables that Lodestar sets. The

@@ -13,6 +13,8 @@ func (a App) checkSurge() error {
 		return yamlfile.Field(path, "a stateful app has none, since two instances would write one replica's data")
 	case a.Port != 0:
 		return yamlfile.Field(path, "a successor starts on the same machine, so it cannot have a fixed port; drop port, and reach the app through needs or discover")
+	case a.Resources.HasDevices():
+		return yamlfile.Field(path, "a successor starts on the same machine, where the old instance still has the devices")
 	case a.Job:
 		return yamlfile.Field(path, "a job runs to its end on one machine, and has none")
 	case a.Runtime == Kubernetes:

@@ -53,23 +53,28 @@ func Name(id string) string {
 	return "lodestar-" + id
 }
 
-// Dir is the directory of a group with the memory controller.
+// Dir is the directory of a group.
 type Dir string
 
-// Of is where an instance's group is, or would be.
-func Of(id string) Dir {
+// Of is where the group for an instance's memory is, or would be.
+func Of(id string) Dir { return under("memory", id) }
+
+// OfCPU is the same for its processor time. On version 2 they are one group.
+func OfCPU(id string) Dir { return under("cpu", id) }
+
+func under(controller, id string) Dir {
 	if Unified() {
 		return Dir(filepath.Join(root, Name(id)))
 	}
 	var own string
 	groups, _ := os.ReadFile("/proc/self/cgroup") // without it, the group is not found either
 	for line := range strings.Lines(string(groups)) {
-		if fields := strings.SplitN(strings.TrimSpace(line), ":", 3); len(fields) == 3 && slices.Contains(strings.Split(fields[1], ","), "memory") {
-			own = filepath.Join(root, "memory", fields[2])
+		if fields := strings.SplitN(strings.TrimSpace(line), ":", 3); len(fields) == 3 && slices.Contains(strings.Split(fields[1], ","), controller) {
+			own = filepath.Join(root, controller, fields[2])
 		}
 	}
 	if _, err := os.Stat(own); err != nil { // in a container, the mount is the agent's own group
-		own = filepath.Join(root, "memory")
+		own = filepath.Join(root, controller)
 	}
 	return Dir(filepath.Join(own, Name(id)))
 }
@@ -79,7 +84,7 @@ func (d Dir) Create(limit int64) error {
 	file := "memory.limit_in_bytes"
 	if Unified() {
 		file = "memory.max"
-		if err := Dir(filepath.Dir(string(d))).divideMemory(root); err != nil {
+		if err := Dir(filepath.Dir(string(d))).divide(root, "memory"); err != nil {
 			return err
 		}
 	}
@@ -92,14 +97,30 @@ func (d Dir) Create(limit int64) error {
 	return nil
 }
 
-// divideMemory gives a parent's groups the memory controller. It writes nothing above a delegated one.
-func (d Dir) divideMemory(root string) error {
-	if string(d) == filepath.Join(root, ownParent) {
-		if err := errors.Join(Dir(root).write("cgroup.subtree_control", "+memory"), os.MkdirAll(string(d), 0o755)); err != nil {
+// LimitCPU gives the group the time of so many cores, and makes it if it is not there.
+func (d Dir) LimitCPU(cores float64) error {
+	const period = 100_000 // microseconds, which is the kernel's default
+	file := "cpu.cfs_quota_us"
+	if Unified() {
+		file = "cpu.max"
+		if err := Dir(filepath.Dir(string(d))).divide(root, "cpu"); err != nil {
 			return err
 		}
 	}
-	return d.write("cgroup.subtree_control", "+memory")
+	if err := os.Mkdir(string(d), 0o755); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return d.write(file, strconv.Itoa(int(cores*period)))
+}
+
+// divide gives a parent's groups a controller. It writes nothing above a delegated one.
+func (d Dir) divide(root, controller string) error {
+	if string(d) == filepath.Join(root, ownParent) {
+		if err := errors.Join(Dir(root).write("cgroup.subtree_control", "+"+controller), os.MkdirAll(string(d), 0o755)); err != nil {
+			return err
+		}
+	}
+	return d.write("cgroup.subtree_control", "+"+controller)
 }
 
 func (d Dir) write(name, text string) error {

@@ -20,7 +20,7 @@ func TestNothingIsWrittenOutsideADelegatedSubtree(t *testing.T) {
 			}
 		}
 		t.Setenv(Variable, delegated)
-		err := Dir(filepath.Join(root, parentIn(root))).divideMemory(root)
+		err := Dir(filepath.Join(root, parentIn(root))).divide(root, "memory")
 		written := slices.DeleteFunc(slices.Clone(groups), func(group string) bool {
 			text, _ := os.ReadFile(control(group))
 			return len(text) == 0

@@ -60,7 +60,7 @@ func describe(launch process.Launch, config oci.ImageConfig, runAs user, volumes
 	if err != nil {
 		return nil, err
 	}
-	devices, err := findDevices(launch.Spec.Devices, runAs)
+	devices, err := findDevices(launch.DevicePaths(), runAs)
 	if err != nil {
 		return nil, err
 	}

@@ -102,3 +102,17 @@ func TestTheAgentsUmaskDoesNotReachAContainer(t *testing.T) {
 	app := spec.App{Files: map[string]spec.File{"/new/dir/a": {Text: "read\n"}}}
 	r.prints(r.image(oci.ImageConfig{WorkingDir: "/work/dir"}), app, "umask; cat /new/dir/a; touch $LODESTAR_DATA/f; stat -c %a /lodestar /work", "0022\nread\n755\n755")
 }
+
+func TestAContainerGetsOnlyTheDevicesThatItWasLent(t *testing.T) {
+	r := newRig(t)
+	dir := must(os.MkdirTemp("/dev/shm", "lent"))
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	for _, name := range []string{"lent", "named"} {
+		must(0, os.Symlink("/dev/full", filepath.Join(dir, name)))
+	}
+	app := spec.App{Command: []string{"sh", "-c", "test -c " + dir + "/lent && ! test -e " + dir + "/named"}}
+	instance := agent.Instance{App: "web", Spec: app, Env: map[string]string{"LODESTAR_DEVICE_GPU": dir + "/named"}, Devices: map[spec.Resource][]string{"gpu": {"0", dir + "/lent"}}}
+	if exit := r.Exit(r.Start(instance, r.image(oci.ImageConfig{}))); exit.Problem != "" {
+		t.Errorf("%s: %s", exit.Problem, r.Log("web"))
+	}
+}

@@ -103,6 +103,10 @@ func (in *instance) start() error {
 		in.Cgroup = cgroup.Of(launch.ID)
 		in.request.Cgroup = in.Cgroup
 	}
+	if cpu := launch.Spec.Resources.CPU; cpu != 0 && r.config.CPUQuotas && plan.Kind != shim.Container {
+		in.CPUGroup = cgroup.OfCPU(launch.ID)
+		in.request.CPU, in.request.CPUGroup = cpu, in.CPUGroup
+	}
 	if l := r.config.Loop; launch.Hook && launch.Spec.Schedule != "" { // the next run may start elsewhere after that
 		in.request.Timeout = time.Duration(float64(agent.Limit(l, launch.Spec.Hooks.Timeout)) / l.Speed())
 	}
@@ -177,7 +181,7 @@ func (in *instance) markFailed() {
 func (in *instance) cleanUp() {
 	r, id := in.runtime, in.Instance.ID
 	r.Warn("cannot give an app its data back", in.returnData())
-	r.Warn("cannot clean up after an instance", errors.Join(r.launcher.Clean(id), in.Cgroup.Remove(), r.cleanRun(id)))
+	r.Warn("cannot clean up after an instance", errors.Join(r.launcher.Clean(id), in.Cgroup.Remove(), in.CPUGroup.Remove(), r.cleanRun(id)))
 	_ = os.Remove(r.Own("instances", id)) // one that is left is dropped at the next start
 }
 

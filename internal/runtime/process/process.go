@@ -37,6 +37,8 @@ type Config struct {
 	Derive func(release digest.Sum, dir string, kept digest.Sum, keptDir string, uid, gid int) error
 	// Read lets use read a release in place, perhaps more than once. It is called off the loop.
 	Read func(release digest.Sum, use func(filetree.Tree) error) error
+	// CPUQuotas limits a process by a control group, where the agent can make one, and not by binding it to cores.
+	CPUQuotas bool
 }
 
 // Runtime is the process runtime.

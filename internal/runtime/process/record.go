@@ -45,6 +45,7 @@ type record struct {
 	AsRoot bool `cbor:"13,keyasint,omitempty"`
 	// Forwards has the port that the shim holds for each variable with an address. Its key must be below that of Sum.
 	Forwards map[string]string `cbor:"14,keyasint,omitempty"`
+	CPUGroup cgroup.Dir        `cbor:"15,keyasint,omitempty"`
 	// Sum has the highest key, so it ends the file. It covers all the bytes
 	// before it, a later program's fields too. Release 1.0 writes none.
 	Sum []byte `cbor:"255,keyasint,omitempty"`

@@ -19,7 +19,7 @@ import (
 // HostGroups checks that the machine has the launch's volumes and devices, and
 // lists their groups, by which its administrator shares them. Root's is left out.
 func (l Launch) HostGroups() (groups []uint32, err error) {
-	paths := slices.Clone(l.Spec.Devices)
+	paths := l.DevicePaths()
 	for _, volume := range l.Spec.Volumes {
 		paths = append(paths, volume.Source())
 	}

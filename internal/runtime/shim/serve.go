@@ -70,6 +70,12 @@ func run(request Request, stops <-chan os.Signal, started func(pid int)) *Outcom
 			defer func() { _ = t.Cgroup.Remove() }() // the agent tries too
 		}
 	}
+	if group := t.CPUGroup; group != "" {
+		defer func() { _ = group.Remove() }() // the agent tries too
+		if group.LimitCPU(t.CPU) != nil {
+			t.CPUGroup = ""
+		}
+	}
 	exits := make(chan os.Signal, 1)
 	signal.Notify(exits, syscall.SIGCHLD)
 	first, err := spawn(t.Request, output)

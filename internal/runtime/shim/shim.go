@@ -78,6 +78,9 @@ type Request struct {
 	// Container. Where it cannot, it measures the processes itself.
 	Memory int64
 	Cgroup cgroup.Dir
+	// CPUGroup, if the shim can make it, gives the command the time of CPU cores, on any of the agent's.
+	CPU      float64
+	CPUGroup cgroup.Dir
 
 	// Signal asks the processes to end, and SIGKILL follows after Grace.
 	Signal syscall.Signal

@@ -68,6 +68,9 @@ func spawn(r Request, output *os.File) (pid int, err error) {
 				return err
 			}
 		}
+		if err := enterQuota(r, child.Sys); err != nil {
+			return err
+		}
 		// Any app can leave a set-id program where another finds it. A container's runtime sets this itself.
 		if r.Kind != Container {
 			if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
@@ -89,6 +92,22 @@ func spawn(r Request, output *os.File) (pid int, err error) {
 		}
 	})
 	return pid, err
+}
+
+// enterQuota has a child of this thread limited by time, and no longer bound to the shim's cores. Three apps of
+// 0.6 cores each fit on two, but two that were bound to the same one would get less than they have reserved.
+func enterQuota(r Request, child *syscall.SysProcAttr) error {
+	if r.CPUGroup == "" {
+		return nil
+	}
+	var agents unix.CPUSet
+	if unix.SchedGetaffinity(os.Getppid(), &agents) == nil {
+		_ = unix.SchedSetaffinity(0, &agents) // or else it stays bound
+	}
+	if r.CPUGroup == r.Cgroup {
+		return nil
+	}
+	return r.CPUGroup.Enter(child)
 }
 
 // explain says what the kernel means by its misleading errors.

@@ -57,13 +57,14 @@ func NewWide(b *testing.B) *Wide {
 	w := &Wide{State: orderedState{btree.NewG(16, func(a, b disk.Change) bool { return a.Key < b.Key })}, reports: make([]message.Report, sites)}
 	w.Ledger = ledger.New(func(ledger.Change) { w.Noted++ })
 	w.Load(w.State)
-	fleet := Fleet()
-	fleet.Clusters = nil
+	fleet, charter := Fleet(), Charter(level.Top)
+	fleet.Clusters, charter.Members = nil, charter.Members[:1]
 	for i := range sites {
 		w.Names = append(w.Names, fmt.Sprintf("shop-%04d", i))
 		fleet.Clusters = append(fleet.Clusters, spec.Cluster{Site: spec.Site{Name: w.Names[i], Node: contact.Node(10 + i)}, Machines: 3, Quota: 1 << 40})
+		charter.Members = append(charter.Members, message.Member{Node: contact.Node(10 + i), Name: w.Names[i], Role: message.Cluster, Level: level.Top})
 	}
-	w.Apply(w.State, 0, ledger.Command{Found: &ledger.Founding{Fleet: fleet, Charter: Charter(level.Top)}}.Encode())
+	w.Apply(w.State, 0, ledger.Command{Found: &ledger.Founding{Fleet: fleet, Charter: charter}}.Encode())
 	for app := range apps {
 		w.Deploy(b, fmt.Sprintf("app-%02d", app), nil)
 		for site := range sites {

@@ -1,0 +1,121 @@
+package place
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/spec"
+)
+
+// A service reserves its resources for as long as a machine has it, and nothing evicts it. A job reserves
+// nothing here. It needs a machine where the services leave room, and the agent has runs take turns at that.
+
+func demand(version *order.Version, resource spec.Resource) int64 {
+	if version == nil || version.Spec.Job {
+		return 0
+	}
+	return version.Spec.Resources.Of(resource)
+}
+
+// reservation is what an app has of a resource in a slot. That covers the release which it may have to go back to.
+func (a *App) reservation(s *Slot, resource spec.Resource) int64 {
+	if s == nil || s.Detail == nil {
+		return 0
+	}
+	return max(demand(s.Detail, resource), demand(a.Record.Fallback(), resource))
+}
+
+// expecting picks the slots in which an app's target counts, although it is not there yet.
+type expecting func(*App, *Slot) bool
+
+func nowhere(*App, *Slot) bool { return false }
+
+// prepares reports whether a slot is a home, or is getting the target's release.
+func (a *App) prepares(s *Slot) bool {
+	target := a.Record.Target()
+	return a.awaitsReplica(s) || target != nil && s.Fetch == target.Release.Short()
+}
+
+// reservedByOthers sums the other apps' reservations on a machine.
+func (v *View) reservedByOthers(machine int, resource spec.Resource, expected expecting) (sum int64) {
+	for _, s := range v.Machines[machine].Slots {
+		switch other := v.Apps[s.App]; {
+		case other == v.App:
+		case expected(other, s):
+			sum += max(other.reservation(s, resource), demand(other.Record.Target(), resource))
+		default:
+			sum += other.reservation(s, resource)
+		}
+	}
+	return sum
+}
+
+// shortage says what a machine lacks for a version, if anything. An app keeps what it has, even under an offer that was lowered.
+func (v *View) shortage(version *order.Version, machine int, expected expecting) string {
+	offer := v.Machines[machine].Offer
+	for resource, amount := range version.Spec.Resources.All() {
+		unbounded := offer.Admits(resource, math.MaxInt64)
+		kept := amount <= v.reservation(v.Slots[machine], resource) && (!resource.IsDevice() || offer.Admits(resource, amount))
+		if unbounded || kept {
+			continue
+		}
+		if free := offer.Of(resource) - v.reservedByOthers(machine, resource, expected); free < amount {
+			return fmt.Sprintf("has %s unreserved, where it needs %s", resource.Text(max(free, 0)), resource.Text(amount))
+		}
+	}
+	return ""
+}
+
+// crowded reports whether a version would overfill a machine, once all that is on its way there has come.
+func (v *View) crowded(version *order.Version, machine int) bool {
+	m := &v.Machines[machine]
+	for resource, amount := range version.Spec.Resources.All() {
+		size := cmp.Or(m.Offer.Of(resource), m.Hardware.Of(resource))
+		if size != 0 && amount > size-v.reservedByOthers(machine, resource, (*App).prepares) {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitedRoom says so, if a version lacks a machine and one would do but for its resources.
+func (d *draft) awaitedRoom(version *order.Version) string {
+	if version.Spec.Resources.IsZero() {
+		return ""
+	}
+	first := ""
+	for machine, m := range d.Machines {
+		if !d.atHand(machine) || d.Excused(machine) || !spec.Selects(version.Spec.Machines, m.Labels) {
+			continue
+		}
+		why := d.shortage(version, machine, (*App).awaitsReplica)
+		if why == "" {
+			continue
+		}
+		// A machine that is full says more than one that has no such device.
+		why = note("too few machines have room: machine %d %s", machine, why)
+		if first = cmp.Or(first, why); m.Offer.HasDevices() || !version.Spec.Resources.HasDevices() {
+			return why
+		}
+	}
+	return first
+}
+
+// lackedRoom is awaitedRoom for a settled version, unless each of its replicas has a machine.
+func (d *draft) lackedRoom(version *order.Version) string {
+	if version.Spec.Stateful || !d.short || missingOf(version, d.slots) <= d.instancesAway() {
+		return ""
+	}
+	return d.awaitedRoom(version)
+}
+
+// lackedHome is homeless, with the cause if that may be a want of room.
+func (d *draft) lackedHome(version *order.Version) string {
+	why := d.homeless(version)
+	if why == "" || why == d.misfitHome(version) || d.awaitedRoom(version) == "" {
+		return why
+	}
+	return note("%s; %s", why, d.awaitedRoom(version))
+}

@@ -1,0 +1,56 @@
+package status
+
+import (
+	"fmt"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// offered is what a cluster last reported of a resource. It is false if that sets no bound, as when a machine had not answered.
+func (v View) offered(site *ledger.Site, resource spec.Resource) (message.Offered, bool) {
+	equipment, answered := site.Report.Equipment, 0
+	for _, group := range equipment.Groups {
+		answered += group.Count
+	}
+	offered, bounded := equipment.Offers.Of(resource, answered)
+	return offered, bounded && site.Moment != nil && answered >= max(1, v.inService(site))
+}
+
+// tooLarge says so if no machine could hold one instance of an app, even with no other app there.
+func (v View) tooLarge(site *ledger.Site, app spec.App) string {
+	for resource, amount := range app.Resources.All() {
+		if offered, bounded := v.offered(site, resource); bounded && amount > offered.Largest {
+			return fmt.Sprintf("it fits no machine, as of %s: none offers %s", taken(*site.Moment).Format(time.RFC3339), resource.Text(amount))
+		}
+	}
+	return ""
+}
+
+// roomWarnings compares an app's replicas with what the cluster's other services leave in all. It cannot tell which machines those are on.
+func (v View) roomWarnings(pair *ledger.Pair, app spec.App, replicas int) []api.Warning {
+	if app.Replicas == spec.All { // it takes the machines that have room
+		replicas = 1
+	}
+	for resource, amount := range app.Resources.All() {
+		offered, bounded := v.offered(pair.Site(), resource)
+		if !bounded {
+			continue
+		}
+		free := offered.Total
+		for _, other := range pair.Site().Pairs() {
+			theirs := v.wantedSpec(other)
+			if each := theirs.Resources.Of(resource); each > 0 && other.App != pair.App && !theirs.Job {
+				free = max(0, free-each*int64(min(v.placeable(other, theirs), offered.Machines)))
+			}
+		}
+		if room := min(int(free/amount), offered.Machines); room < replicas {
+			return warning(api.WarnFewMachines, "only %d of its %d replicas can run, since each needs %s on a machine of its own, and other apps leave %s",
+				room, replicas, resource.Text(amount), resource.Text(free))
+		}
+	}
+	return nil
+}
