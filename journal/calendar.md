@@ -24,3 +24,12 @@ A group's members add their times together, so that a freeze does not fall betwe
 ## After a loss
 
 A cluster that has lost every disk may start nothing below its floor, which is the newest generation that it was sent. If that one was waiting out a freeze, the app has nothing to run. A window is then passed, since it is a convenience. A freeze is not: it is a promise, the rules let a fault cost time, and status names the remedy. A generation that the ground had seen settle only heals, and passes.
+
+## What it costs
+
+`BenchmarkFreezeAndLift` saves a freeze and its lift in a ledger of 2,000 sites and 200,000 rows, on a busy computer.
+
+| Where a site's calendar is stored | One site | All 2,000 |
+|---|--:|--:|
+| In the site's record, beside its report, as built first | 1.4 ms | 1,042 ms |
+| Under a key of its own | 0.6 ms | 34 ms |

@@ -2,6 +2,7 @@ package ground
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -94,5 +95,21 @@ func BenchmarkFreezeAndLift(b *testing.B) {
 				w.Commit(b, ledger.Command{Caller: &lt.Admin, Freeze: &api.Freezing{Lift: w.Site(names[0]).Calendar().Freezes[0].ID}})
 			}
 		})
+	}
+}
+
+func TestACalendarIsInEachSnapshotFromItsOwnOn(t *testing.T) {
+	d := lt.New()
+	var snapshots []*ledger.Ledger
+	var last *ledger.Ledger
+	for _, step := range []func(){func() {}, func() { freezeFor(d, time.Hour) }, func() { d.Hear("a", message.Report{}) }, func() { d.Load(d.State) }} {
+		step()
+		last = ledger.Next(last, d.TakeNews(), maps.Clone(d.State), ledger.Mark{})
+		snapshots = append(snapshots, last)
+	}
+	for i, snapshot := range append(snapshots, d.Ledger) {
+		if calendar := snapshot.Site("a").Calendar(); calendar.Has(1) != (i > 0) {
+			t.Errorf("after step %d, it is %v", i, calendar)
+		}
 	}
 }

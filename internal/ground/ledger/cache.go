@@ -27,8 +27,9 @@ func (l *Ledger) caches(stale func(key string) bool) []cache {
 			replace(l.apps, name, data, func(next, last *App) { next.clusters = orEmpty(last.clusters) })
 		}},
 		{sitePrefix, func(name string, data []byte) {
-			replace(l.sites, name, data, func(next, last *Site) { next.pairs = orEmpty(last.pairs) })
+			replace(l.sites, name, data, func(next, last *Site) { next.pairs, next.frozen = orEmpty(last.pairs), last.frozen })
 		}},
+		{calendarPrefix, l.takeCalendar},
 		{pairPrefix, func(name string, data []byte) { l.takePair(name, data, stale) }},
 		{tokenPrefix, func(name string, data []byte) { replace(l.tokens, name, data, func(_, _ *Token) {}) }},
 		{claimPrefix, l.takeClaims},

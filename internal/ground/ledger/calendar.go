@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	freezePrefix = "freeze/" // VERSION
+	freezePrefix   = "freeze/"   // VERSION
+	calendarPrefix = "calendar/" // CLUSTER
 	// mostFreezes bounds a cluster's calendar, which its reports and intents repeat.
 	mostFreezes = 16
 	// freezeMemory is how long a freeze stays in the calendar after its end, in seconds. The cluster's clock may be behind.
@@ -36,11 +37,19 @@ func (l *Ledger) CalendarEdit(version uint64) CalendarEdit {
 	return edit
 }
 
+func (l *Ledger) takeCalendar(cluster string, data []byte) {
+	if site := l.sites[cluster]; site != nil {
+		if site.frozen = (message.Calendar{}); data != nil {
+			site.frozen = read[message.Calendar](data)
+		}
+	}
+}
+
 // Calendar is what the cluster is to follow. After a restore, its own may be later than the ledger's.
-func (s *Site) Calendar() message.Calendar { return s.Frozen.Merge(s.Report.Calendar) }
+func (s *Site) Calendar() message.Calendar { return s.frozen.Merge(s.Report.Calendar) }
 
 // LacksCalendar reports whether the cluster has yet to report its Calendar.
-func (s *Site) LacksCalendar() bool { return s.Report.Calendar.Version < s.Frozen.Version }
+func (s *Site) LacksCalendar() bool { return s.Report.Calendar.Version < s.frozen.Version }
 
 // CalendarFor is what goes with an intent or a restart that was saved at some time.
 func (s *Site) CalendarFor(saved int64) message.Calendar {
@@ -73,8 +82,9 @@ func (u *update) freeze() (Result, api.AuditEntry) {
 	u.put(freezePrefix+newestFirst(version), edit)
 	for _, cluster := range edit.Clusters {
 		site := u.sites[cluster]
-		site.Frozen = message.Calendar{Version: version, Freezes: edit.applyTo(site.Calendar().Since(u.Time - freezeMemory).Freezes)}
-		u.saveSite(site)
+		site.frozen = message.Calendar{Version: version, Freezes: edit.applyTo(site.Calendar().Since(u.Time - freezeMemory).Freezes)}
+		u.put(calendarPrefix+cluster, site.frozen)
+		u.note(Change{Cluster: cluster})
 	}
 	entry.Detail = edit.String()
 	return Result{Number: version}, entry

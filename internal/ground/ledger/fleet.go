@@ -202,7 +202,9 @@ func (u *update) saveFleet(fleet Fleet) {
 			u.deletePair(pair)
 		}
 		delete(u.sites, site.Name)
-		u.delete(sitePrefix + site.Name)
+		if u.delete(sitePrefix + site.Name); site.frozen.Version != 0 {
+			u.delete(calendarPrefix + site.Name)
+		}
 	}
 	for _, cluster := range fleet.Spec.Clusters {
 		if u.sites[cluster.Name] == nil {

@@ -51,11 +51,11 @@ type Site struct {
 	Answered int64 `cbor:"221,keyasint,omitempty"`
 	// Regressed is the last epoch in which it reported an app below an earlier report of that epoch.
 	Regressed uint64 `cbor:"220,keyasint,omitempty"`
-	// Frozen is the calendar as operators last changed it. Read it through Calendar.
-	Frozen message.Calendar `cbor:"430,keyasint,omitzero"`
 	// Retirements are those that it has answered, and of which no report has told yet.
 	Retirements []message.Request `cbor:"380,keyasint,omitempty"`
 
+	// frozen is the calendar as operators last changed it. It is stored apart, so that a freeze of every site rewrites no report.
+	frozen message.Calendar
 	// regressed stands in for Regressed until the ground's level is raised.
 	regressed uint64
 	pairs     map[string]*Pair

@@ -76,6 +76,9 @@ func (l *Ledger) unshare(keys []string) {
 		if kind += "/"; names[kind] == nil {
 			names[kind] = map[string]bool{}
 		}
+		if kind == calendarPrefix {
+			names[sitePrefix][name] = true
+		}
 		if names[kind][name] = true; kind == pairPrefix {
 			cluster, app, _ := strings.Cut(name, "/")
 			names[sitePrefix][cluster] = true

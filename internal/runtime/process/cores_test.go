@@ -42,7 +42,7 @@ func TestAProcessOnAMachineThatStatesItsCoresHasAQuotaInPlaceOfABinding(t *testi
 		t.Skip("this user cannot make control groups: ", err)
 	}
 	r := newRig(t)
-	r.Runtime.config.CPUQuotas = true
+	r.config.CPUQuotas = true
 	instance := script(fmt.Sprint("quota-", os.Getpid()), "exec sleep 600")
 	instance.Spec.Resources = spec.Resources{CPU: 0.25, Memory: 64 << 20}
 	r.Start(instance)
