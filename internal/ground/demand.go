@@ -196,7 +196,7 @@ func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, courier 
 			(!need || i == len(pair.Steps)-1 && !wait.until.IsZero())
 		intent := planner.Intent{
 			Generation: step.Generation, Release: step.Release, Priority: step.Priority, Saved: api.Unix(step.Saved), Needed: need, Open: open,
-			Rollback: step.Action != api.Deploy, Hotfix: step.Hotfix != nil, Size: step.Size, Work: work, AfterGap: wait.batched || pair.FollowsGap(i),
+			Rollback: step.Action != api.Deploy, Hotfix: step.Hotfix != nil, Size: step.Size, Work: work, Shortcut: holding.Shortcut, AfterGap: wait.batched || pair.FollowsGap(i),
 		}
 		if open && (wait.all || inBatch) {
 			if need {

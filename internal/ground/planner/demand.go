@@ -72,6 +72,8 @@ type Intent struct {
 	// Size is that of the release's chunks, and Work that of its patch from the one before.
 	Size int64
 	Work depot.Work
+	// Shortcut is the guess of a smaller patch, from a release that the cluster has, or zero.
+	Shortcut int64
 }
 
 // plannedAlike reports whether two demands differ only in what no plan reads.

@@ -108,7 +108,7 @@ func (p *Planner) unbuiltBefore(guess custody.Guess) (bytes int64) {
 			break
 		}
 		if intent.Open && !intent.Hotfix && !slices.Contains(counted, intent.Release) {
-			bytes, counted = bytes+intent.Work.Guess, append(counted, intent.Release)
+			bytes, counted = bytes+cmp.Or(intent.Shortcut, intent.Work.Guess), append(counted, intent.Release)
 		}
 	}
 	return bytes

@@ -60,8 +60,10 @@ func (v View) guess(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
 			App: pair.App, Cluster: v.Ledger.Fleet().Node(pair.Cluster), Priority: step.Priority,
 			Bytes: v.patchSize(pair, holding), Release: step.Release, Changed: holding.Added,
 		}
-		if holding.Shortcut > 0 && step.After == 0 {
-			guesses[i].App, guesses[i].Bytes, guesses[i].Changed = apart(pair.App), holding.Shortcut, holding.Shortcut
+		if bytes := v.shortcut(pair, step); bytes > 0 {
+			guesses[i].App, guesses[i].Bytes, guesses[i].Changed = apart(pair.App), bytes, bytes
+		} else if holding.Shortcut > 0 { // it follows a required upgrade, but is not patched against that
+			guesses[i].Bytes, guesses[i].Changed = holding.Shortcut, holding.Shortcut
 		}
 		// A draft of the release that is on its way adds nothing to what is shipped.
 		if saved := v.Ledger.Pair(pair.Cluster, pair.App); saved != nil && lastRelease(saved) == step.Release && !v.planned(saved).Building {
@@ -73,6 +75,31 @@ func (v View) guess(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
 		forecasts[guessKeyOf(pairs[i])] = forecast
 	}
 	return forecasts
+}
+
+// shortcut guesses all that a step needs if it passes the upgrades on their way: as a fix, or by following
+// one whose patch is not made yet. Otherwise it is zero. Once that patch is made, the planner has left them behind.
+func (v View) shortcut(pair *ledger.Pair, step ledger.Step) (bytes int64) {
+	held, _, behind := pair.Behind()
+	if !behind || step.After != 0 {
+		return 0
+	}
+	last := slices.IndexFunc(pair.Holdings, func(h ledger.Holding) bool { return h.Release == step.Release })
+	for i, fix := range slices.Backward(pair.Holdings[:last+1]) {
+		if fix.Whole {
+			break
+		} else if fix.Shortcut == 0 {
+			continue
+		}
+		if _, made := v.Planner.PatchSize(held, fix.Release); made && i < last {
+			break
+		}
+		for _, later := range pair.Holdings[i+1 : last+1] {
+			bytes += v.patchSize(pair, later)
+		}
+		return fix.Shortcut + bytes
+	}
+	return 0
 }
 
 // apart names a guess that waits for none of an app's other bytes.

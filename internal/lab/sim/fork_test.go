@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"math"
 	"testing"
 
 	"lodestar/internal/lab/scenario"
@@ -73,5 +74,19 @@ func TestAForecastCountsAnEarlierPatchThatIsNotMadeYet(t *testing.T) {
 {at: 60s, operator: o, op: deploy, app: web, version: 2, change: 0.0001, clusters: [a]}`)
 	if second := outcome.Delays[1]; second.Op.Version != 2 || second.ETA < second.Done-300 {
 		t.Errorf("version %d ran at %.0f s, and was forecast for %.0f s", second.Op.Version, second.Done, second.ETA)
+	}
+}
+
+func TestTwoFixesInARowAreForecastBeforeEitherHasItsPatch(t *testing.T) {
+	t.Parallel()
+	for _, required := range []string{"false", "true"} {
+		outcome := playOverOpenLink(t, `{at: 1m, operator: o, op: deploy, app: web, version: 1, change: 0.5, clusters: [a], required: `+required+`}
+{at: 5m, operator: o, op: deploy, app: web, version: 2, change: 0.1, clusters: [a], builtOn: 0}
+{at: 5m, operator: o, op: deploy, app: web, version: 3, change: 0.0001, clusters: [a]}`)
+		for _, fix := range outcome.Delays[1:3] {
+			if math.Abs(fix.ETA-fix.Done) > 180 {
+				t.Errorf("with required: %s, version %d ran at %.0f s, and was forecast for %.0f s", required, fix.Op.Version, fix.Done, fix.ETA)
+			}
+		}
 	}
 }
