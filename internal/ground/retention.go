@@ -38,12 +38,14 @@ type retention struct {
 	fetching   int
 	pause      time.Duration
 	tidy, redo *loop.Alarm
+	// nowhere holds the releases that each of the other replicas said it lacked, when it was last asked.
+	nowhere map[digest.Sum]bool
 }
 
 func newRetention(g *Ground) *retention {
 	r := &retention{
 		loop: g.loop, depot: g.config.Depot, ledger: g.ledger, planned: g.planner.Releases, read: g.read, stored: g.group.NoteStored,
-		missing: map[digest.Sum]bool{}, pause: firstPause, boxed: boxed{},
+		missing: map[digest.Sum]bool{}, nowhere: map[digest.Sum]bool{}, pause: firstPause, boxed: boxed{},
 	}
 	r.tidy, r.redo = loop.NewAlarm(g.loop, func() { r.survey(r.ledger.Apps(), r.collect) }), loop.NewAlarm(g.loop, func() {
 		r.pause = min(2*r.pause, longestPause)
@@ -116,7 +118,7 @@ func (r *retention) checkKept(caller api.Caller, submit ledger.Submit, now int64
 	}
 	inTurn(submit, releases, done, func(submit ledger.Submit, release digest.Sum, done func(ledger.Submit, error)) {
 		r.depot.Secure(release, func(err error) {
-			if errors.Is(err, depot.ErrAbsent) && !errors.Is(err, depot.ErrUnheard) {
+			if onNoReplica(err) {
 				submit.Refused, err = api.Errorf(api.Conflict, "the ground no longer keeps release %s; deploy it again", release.Short()), nil
 			} else if err != nil {
 				err = api.Errorf(api.Unavailable, "storing release %s on two replicas: %v", release.Short(), err)
@@ -140,6 +142,19 @@ func (r *retention) lacks(followed bool) int {
 
 func (r *retention) lacking() []digest.Sum {
 	return r.pick(func(release digest.Sum) bool { return !r.depot.Has(release) })
+}
+
+// lost is a new set of the releases that no replica has, as after a partial restore.
+func (r *retention) lost() map[digest.Sum]bool {
+	maps.DeleteFunc(r.nowhere, func(release digest.Sum, _ bool) bool { return r.depot.Has(release) })
+	if len(r.nowhere) == 0 {
+		return nil
+	}
+	return maps.Clone(r.nowhere)
+}
+
+func onNoReplica(err error) bool {
+	return errors.Is(err, depot.ErrAbsent) && !errors.Is(err, depot.ErrUnheard)
 }
 
 func (r *retention) pick(chosen func(digest.Sum) bool) (picked []digest.Sum) {
@@ -193,6 +208,9 @@ func (r *retention) fetch() {
 		r.fetching++
 		r.depot.Fetch(release, func(err error) {
 			r.fetching--
+			if delete(r.nowhere, release); onNoReplica(err) {
+				r.nowhere[release] = true
+			}
 			if r.stored(err); err != nil {
 				r.loop.Log().Warn("cannot copy a release from the other replicas", "release", release.Short(), "error", err)
 				r.redo.Within(loop.Wall(r.loop, r.pause))

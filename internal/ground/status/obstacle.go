@@ -51,6 +51,9 @@ func (v View) obstacleOf(pair *ledger.Pair, step ledger.Step, app spec.App) (lon
 	if v.awaitsFetch(pair, step) {
 		return obstacle{reason: message.ForFetch.String(), open: true}
 	}
+	if v.awaitsLost(pair, step) {
+		return obstacle{reason: "no replica of the ground has its release; deploy its artifact again", open: true, halted: true}
+	}
 	if v.Ledger.Courier(pair, v.Network).Holds(step) {
 		longest = obstacle{reason: "on carried media", until: api.Unix(pair.CarriedUntil)}
 	}
@@ -61,6 +64,15 @@ func (v View) obstacleOf(pair *ledger.Pair, step ledger.Step, app spec.App) (lon
 		longest = longest.or(v.behind(pair, required, i == 0))
 	}
 	return longest
+}
+
+// awaitsLost reports whether a step needs a patch that nobody can make.
+func (v View) awaitsLost(pair *ledger.Pair, step ledger.Step) bool {
+	if v.Lost == nil || !v.Lost()[step.Release] {
+		return false
+	}
+	holding, _ := pair.Holding(step.Release)
+	return !holding.Present() && v.planned(pair).Building
 }
 
 // awaitsFetch reports whether a step is, or follows, a purge that has come due during a fetch of its app.

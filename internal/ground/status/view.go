@@ -73,6 +73,8 @@ type View struct {
 	Noted func(key string) (since time.Time, noted bool)
 	// Board, if set, is the state of the leader's builds.
 	Board func() builds.Board
+	// Lost, if set, gives the releases that no replica has.
+	Lost func() map[digest.Sum]bool
 	// Percent, if set, is how much has come of a fetched file.
 	Percent func(site *ledger.Site, request uint64) int
 	// OpenWebhook unseals one. PeerAlerts, if set, are those that the replica has of the three.
