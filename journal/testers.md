@@ -337,3 +337,23 @@ Real processes, one run each, on a machine under a load of 80 to 450.
 These held: kill -9 and a full disk, each followed by a restore; a replica frozen in mid-stream (29 s) or a dead leader under `--follow`; 43 deploys under a retention of one; two writers; a 2.0 ground and its upgrade; the role's limits. restic stored 1.06 MiB for a change of 1 MB, and its copy restored.
 
 Seed 9400421 was the checker's. A small site's agent was cut off for its whole trial, and failed it. The controller called the upgrade running without it, and then lost its disk. The ground answered its request just before the report of that success arrived, so the answer named the upgrade before as good. The site judged the upgrade again, met the failed trial, went back, and said so. The checker now bears exactly that, with eight near misses in its test. It goes by when the disk was lost, not by when the ground answered, which it does not record.
+
+## The calendar, reservations, losses and a partial restore
+
+Real processes, one or two runs each, under a load of 130 to 470. Apps logged their own starts.
+
+| Find | Cause | Who took it |
+|---|---|---|
+| A raised site lost all its disks in a confirmed freeze, and began the generation that waited | It came back as its installed 2.0, which ignores the calendar | Sent to the author |
+| A hotfix that broke a freeze took the whole held release along | Both its generations were marked | The author |
+| Times were wrong for a restart in a freeze, after a lift, for a failed contact, and for a group | Each forecast left out a part of the cluster's rule | Sent to the author |
+| `apply --break-freeze` did nothing for a saved change; a group with one window was split by a day; an app that was down after a loss showed `running` | Three separate ones | Sent to the author |
+| A deploy that fitted was warned that no replica could run | The ground seems to count apps that wait for room as holding it | Sent to the author |
+| An app behind a failed migration stayed down after a loss, if the controllers had been wiped before | By reading: any later epoch is taken for one that 2.0 answered | Sent to the author |
+| A rollback on probation came back from a loss with none | By reading: with no fallback, any rollback counts as a retreat | Sent to the author |
+| After `restore --partial`, a deploy of the lost release was forecast 20 s ahead for as long as we looked, with no alert | Status never asked whether any replica has the release | Mended: it is halted, and says why. `explain` still lists its hops |
+| A second fix, or one behind a required upgrade, was forecast for 4,490 s in the simulator, and ran at 751 or 2,611 s | Its predecessor, or it, was sized against the upgrade | Mended: both are within 11 s |
+
+These held: a freeze through killed and wiped controllers, a power cut, old images of a whole site, a restored ground and replayed media; reverts and scheduled jobs in a freeze; permissions; refusals at level 2; GPUs through restarts and wipes; `data-lost` for an old image, and none without one; `--follow` after deletions. The console's card was read, not driven. Small sites and wrong clocks were not tried.
+
+One delay was seen in the simulator, and not traced. With half an upgrade sent, a fix passed it, and a release built on the upgrade followed at once. That took as long as the whole upgrade, as was forecast.
