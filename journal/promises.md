@@ -177,7 +177,7 @@ From the changelog and the manual.
 | P200 | Nothing begins on a cluster while it is frozen | Rule `freeze-is-kept` |
 | P230 | Two apps never hold one counted device | Rule `device-has-one-holder` |
 
-## The logbook, sending ahead, mirrors, retention and builders
+## The logbook, sending ahead, mirrors, retention, builders and outboxes
 
 | | Promise | Checked by |
 |---|---|---|
@@ -190,3 +190,5 @@ From the changelog and the manual.
 | P207 | Every replica frees the space of a release that has ended | Rule `space-is-freed` |
 | P208 | A webhook is sent only what passes its filters | Rule `webhook-filters-hold` |
 | P209 | A builder that dies, hangs or has a damaged disk costs only time | Rules `files-whole`, `converges` in `builders` |
+| P210 | A file that has left its outbox comes home whole | Rule `taken-comes-home-whole` |
+| P211 | It is listed once, by every replica, from then on | Rules `outbox-lists-once`, `home-stays-home` |

@@ -22,7 +22,7 @@ All runs were on four cores of a machine with a load of 250 to 1,100.
 | Seed | What | First guess | Cause |
 |---|---|---|---|
 | 986549 | `space-is-freed`: no replica had freed any of 40 MB, two hours after `expire` | A leak | `depot.Grace` spares every upload, and everything after a restart, for ten minutes of the **wall** clock. So `retention`, which lasts four, has never seen a file deleted. `freeing` sleeps that long, outside `--jobs`. Scaling the grace with the clock would leave a real upload 12 s |
-| 2802 | The same rule: each replica freed 19.98 to 20.00 MB of 20, but two still had a marker from the release | | The rule asked that no byte remain, and the manual promises only the space. It asked for half the space and no marker, and now asks for 98% of the space |
+| 2802 | The same rule: each replica freed 19.98 to 20.00 MB of 20, but two still had a marker from the release | | In a second run, one of the 20 markers was left, at byte 1,168 of a pack whose holes begin at whole blocks. The rule asked that no byte remain, and the manual promises only the space. It asked for half the space and no marker, and now asks for 98% of the space |
 | 986549 | `workers-end-too` | A worker in its own session escapes | The app's `stop.grace` of five minutes is by the wall clock too. It is now 6 s, and the rule is unchanged |
 | 986549 | A restart was never answered | | The run's own: `site release` was refused for want of keepers, and any refusal was taken to mean that there was no hold |
 | 986549 | A file of 17 bytes took about three hours of the fleet's time to fetch | A lost part is never sent again | It came. By reading, not traced: a part is sent again after some 45 minutes, and each new leader begins that wait anew |
