@@ -53,6 +53,8 @@ func (s Submission) checkHotfix() error {
 		return Errorf(Invalid, "an upgrade of Lodestar has no hotfix")
 	case s.Spec.RunsOnce():
 		return Errorf(Invalid, "a job with no schedule has no hotfix, which would run its old release again")
+	case s.Spec.IsFiles():
+		return Errorf(Invalid, "kind: Files has no hotfix; deploy it with --priority urgent")
 	case s.LastGood:
 		return Errorf(Invalid, "a rollback to the last good release needs no bytes, and so no hotfix")
 	case s.Action == Rollback && len(fixes) > 0:

@@ -56,9 +56,11 @@ type Status struct {
 	// Team is the one that the app's spec names.
 	Team string `json:"team,omitempty"`
 	// Job is set for an app that runs to its end, and Scheduled if it does so on a schedule.
-	Job       bool    `json:"job,omitempty"`
-	Scheduled bool    `json:"scheduled,omitempty"`
-	Verdict   Verdict `json:"verdict,omitzero"`
+	Job       bool `json:"job,omitempty"`
+	Scheduled bool `json:"scheduled,omitempty"`
+	// Files is set for a release that other apps use, and that runs nothing itself.
+	Files   bool    `json:"files,omitempty"`
+	Verdict Verdict `json:"verdict,omitzero"`
 }
 
 // HeardAt is the row after a newer report of its cluster that says the same of the app.

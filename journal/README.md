@@ -96,6 +96,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Probation](probation.md)
 - [A site's calendar](calendar.md)
 - [Reservations](reservations.md)
+- [Files, and the apps that use them](files-and-uses.md)
 - [One function says what runs where](one-plan.md)
 - [When a release counts as good, and how fast it returns](good-releases.md)
 - [When a rollout gives way](displacing-rollouts.md)

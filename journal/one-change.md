@@ -38,5 +38,4 @@ The lab's changes have two apps and one commit, and all of these needed a second
 
 On a loaded machine, the ledger took 1.0 s for a change of 10,000 pairs, and 0.3 s for a hotfix to 2,000 sites (`go test -bench . ./internal/ground/ledger`).
 
-## Not built
-`kind: Files` and `uses`. A version would name two releases, and fetching, retention, signatures, recovery and each runtime assume one. Merging the files into the user's release in `apply` would be small, but sends a shared model once for each user.
+`kind: Files` and `uses` have [their own entry](files-and-uses.md).

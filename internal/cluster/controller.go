@@ -156,6 +156,8 @@ type Controller struct {
 // tracked is one app's record, and what the leader knows besides.
 type tracked struct {
 	place.App
+	// judging names the Files that it was a juror of at its last step.
+	judging []string
 	// agreed is the record that was last found level with Known.
 	agreed   *app.Record
 	requests []request

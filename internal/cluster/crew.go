@@ -167,6 +167,9 @@ func (d *controls) audited(action, name, detail string, done func(error)) func(e
 // cannotReturn says why a revert to a version would start nothing. It may wait for a machine
 // that is away or drained only if the app does not work meanwhile anyway.
 func (c *Controller) cannotReturn(a *tracked, good *order.Version) string {
+	if app.IsFiles(good) {
+		return ""
+	}
 	if why := c.view(a).MisfitEverywhere(good); why != "" {
 		return why
 	}

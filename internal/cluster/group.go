@@ -18,7 +18,7 @@ func (c *Controller) tiedUp(a *tracked, r *app.Record, intent message.Intent) (r
 	switch ties := intent.Ties; {
 	// One that ran before the cluster lost its record must come back, whatever has become of the others since.
 	case ties.IsZero(), intent.Generation <= max(r.Floor.Settled, r.Generation):
-	case !c.view(a).NeedsMet(spec.App{Needs: ties.Awaits}):
+	case !c.view(a).NeedsMet(spec.App{Needs: c.stillAwaited(a, intent)}):
 		return message.ForNeed, true
 	case intent.Generation <= r.Floor.Generation: // nothing older may start after that loss, so the app would be down while it waited
 	case !c.groupReady(ties.Group, map[memberOf]bool{{a.Name, intent.Generation}: true}):
@@ -119,12 +119,13 @@ func (c *Controller) mayFollowGroup(a *tracked) bool {
 	if fallback == nil || c.controls.holds(a.Name) {
 		return false
 	}
-	return c.config.Depot.Has(fallback.Release) && c.cannotReturn(a, fallback) == ""
+	// Files stop nothing by going back, so they can wait until the ground has sent a lost release again.
+	return (app.IsFiles(fallback) || c.config.Depot.Has(fallback.Release)) && c.cannotReturn(a, fallback) == ""
 }
 
 func (c *Controller) needsDirectly(user *tracked, name string) (needs bool) {
 	if version := user.Record.Version; version != nil {
-		_, needs = version.Spec.Needs[name]
+		_, needs = version.Spec.AllNeeds()[name]
 	}
 	return needs
 }

@@ -327,6 +327,11 @@ func (h *holdings) wanted(names map[digest.Short]digest.Sum) map[digest.Sum]bool
 			if version != nil {
 				wanted[version.Release] = true
 			}
+			for _, used := range version.Used() {
+				if !version.Spec.RunsOnce() || r.Phase == app.Hooking && version == r.Version {
+					wanted[used] = true
+				}
+			}
 		}
 		if r.Prior != nil { // for the crew's revert
 			keep(r.Prior.Release.Short())
@@ -371,7 +376,7 @@ func (h *holdings) copy(release digest.Sum) {
 		}
 		job.busy, job.due = false, c.loop.Elapsed()+min(lastCopyRetry, firstCopyRetry<<min(job.failures, 10))
 		job.failures++
-		if job.absent = errors.Is(err, depot.ErrAbsent); job.absent && len(c.forgotten) > 0 {
+		if job.absent = errors.Is(err, depot.ErrAbsent); job.absent && (len(c.forgotten) > 0 || job.failures == 1) { // a user of lost Files takes others
 			c.touchAll()
 		}
 		h.now()

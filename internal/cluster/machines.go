@@ -175,8 +175,8 @@ func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 	if s.Ask != 0 {
 		s.Asked = c.loop.Elapsed()
 	}
-	s.Newcomer = s.Newcomer && !status.Ran
 	c.noteVacancy(s, status.Detail)
+	s.Newcomer, s.Rebinding = s.Newcomer && !status.Ran, s.Rebinding && status.Phase < order.Healthy
 	if s.Slot = status; s.Detail != nil {
 		s.Watched = s.Detail.Spec.Runtime == spec.Kubernetes
 	}

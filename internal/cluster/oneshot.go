@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
 )
 
@@ -22,6 +23,7 @@ func (c *Controller) advance(a *tracked, r *app.Record, intent message.Intent) {
 	before := *r
 	r.ReviewGood(a.Known.Worked, c.config.Unseal, now)
 	r.Begin(intent, now)
+	c.bind(r)
 	r.Former = r.FormerSecrets(a.Record, c.config.Unseal)
 	if failure := a.Known.Floor.Failure; failure.Generation == r.Generation && r.Phase.Undecided() {
 		r.Fail(failure.Cause, failure.Note, now)
@@ -31,11 +33,11 @@ func (c *Controller) advance(a *tracked, r *app.Record, intent message.Intent) {
 		return
 	}
 	switch {
-	case slices.Contains(intent.AlsoUndoes, before.Generation) && r.Version.ID != app.IDOf(before.Version):
+	case slices.Contains(intent.AlsoUndoes, before.Generation) && !order.SameButForFiles(r.Version, before.Version):
 		// It takes the place of a rollback that would have run the job.
-	case r.Version.ID == app.IDOf(before.Good):
+	case order.SameButForFiles(r.Version, before.Good):
 		r.Settle(app.Running, now)
-	case r.Version.ID == app.IDOf(before.Version) && before.Phase != app.Hooking: // under that, its run has yet to start
+	case order.SameButForFiles(r.Version, before.Version) && before.Phase != app.Hooking: // under that, its run has yet to start
 		r.Fail(message.Untried, fmt.Sprintf("the job of generation %d did not succeed here; deploy it to run it again", intent.Origin), now)
 	}
 }

@@ -25,7 +25,7 @@ func (c *Controller) endsOutage(a *tracked, s *place.Slot, news order.Slot) bool
 	}
 	// Pods run on while the machine that watches them changes.
 	ailed := s.Failure != nil || s.Sick != ""
-	if (s.Watched || c.restarting(a)) && !ailed {
+	if (s.Watched || s.Rebinding || c.restarting(a)) && !ailed {
 		return false
 	}
 	for index, m := range c.machines {

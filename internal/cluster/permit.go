@@ -26,7 +26,7 @@ func (c *Controller) permitStart(a *tracked, s *place.Slot) {
 	asked, detail := s.Version, s.Detail
 	c.permit(a, s, s.Ask, &s.Permitted, func(may known.Starts) (version *order.Version, instead bool) {
 		for _, version := range []**order.Version{&may.Own, &may.Good} {
-			if *version != nil && (*version).Spec.Job { // it has no instances
+			if *version != nil && !(*version).Spec.IsService() { // it has no instances
 				*version = nil
 			}
 		}

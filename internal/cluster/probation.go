@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"slices"
+
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
@@ -17,6 +19,8 @@ type probationer struct {
 	// judge is this tenure's. alarm brings its next review, and wakes no other app.
 	judge *probation.Judge
 	alarm *loop.Alarm
+	// charge is the judge's last, while it is held against Files that the app uses.
+	charge *probation.Charge
 }
 
 func newProbationer(c *Controller, a *tracked) *probationer {
@@ -26,11 +30,24 @@ func newProbationer(c *Controller, a *tracked) *probationer {
 // current is the judge of the record as it stands, or nil if that is not watched.
 func (p *probationer) current() *probation.Judge {
 	if r := p.a.Record; !r.Watched() {
-		p.judge = nil
+		p.judge, p.charge = nil, nil
 	} else if !p.judge.Follows(r.Progress()) {
-		p.judge = probation.New(r.Version.Spec.Rollout, !r.Target().Spec.Metrics.IsZero(), r.Progress(), p.c.loop.Speed())
+		p.judge, p.charge = probation.New(r.WatchedBy(), !r.Target().Spec.Metrics.IsZero(), r.Progress(), p.c.loop.Speed()), nil
 	}
 	return p.judge
+}
+
+// standing is the charge that the app's files have to answer for, if any.
+func (p *probationer) standing() *probation.Charge {
+	if p.current() == nil || p.a.Record.Unwatched() {
+		return nil
+	}
+	return p.charge
+}
+
+// hasOtherFiles reports whether a slot has yet to be given the files that are being watched.
+func (p *probationer) hasOtherFiles(s *place.Slot) bool {
+	return !order.SameFiles(s.Detail, p.a.Record.Target())
 }
 
 // watch is what the machines are to be told with the generation's outcome, or nil.
@@ -42,7 +59,7 @@ func (p *probationer) watch() *order.Watch {
 }
 
 func (p *probationer) hear(machine int, readings order.Readings) {
-	if s := p.a.Slots[machine]; s != nil && p.current() != nil {
+	if s := p.a.Slots[machine]; s != nil && p.current() != nil && !p.hasOtherFiles(s) {
 		p.judge.Hear(s, readings, p.c.loop.Elapsed())
 	}
 }
@@ -54,13 +71,20 @@ func (p *probationer) review(slots []*place.Slot) bool {
 	if judge == nil || !c.office.CanRecord() {
 		return false
 	}
-	before, r := judge.Status(), a.Record
+	before, r, used := judge.Status(), a.Record, c.usedBy(a)
+	slots = slices.DeleteFunc(slices.Clone(slots), p.hasOtherFiles)
 	finding := judge.Review(r.Progress(), probation.Facts{Now: c.loop.Elapsed(), Slots: slots, Needs: c.view(a).LastDisturbance(r.Target())})
 	p.alarm.Within(finding.Again)
 	if status := judge.Status(); status.Waits != before.Waits {
 		c.reporter.changed(status.Blind != before.Blind)
 	}
-	switch over := finding.Charge != nil || finding.Passes; {
+	p.charge = nil
+	switch over, vetting := finding.Charge != nil || finding.Passes, r.Progress().Stage == known.Vetting; {
+	case finding.Charge != nil && slices.ContainsFunc(used, func(files *tracked) bool { return files.Record.AnswersFor(r) }):
+		p.charge = finding.Charge
+	case over && slices.ContainsFunc(used, p.isLeaving): // the verdict would be on files that are about to go
+	case vetting && (over || !slices.ContainsFunc(used, (*tracked).judgedByUsers)):
+		c.change(a, (*app.Record).EndVetting)
 	case finding.Progress != nil:
 		c.change(a, func(r *app.Record) { r.Probation = *finding.Progress })
 	case !over:
@@ -77,6 +101,13 @@ func (p *probationer) review(slots []*place.Slot) bool {
 	return a.committing
 }
 
+// isLeaving reports whether the app is about to be given the earlier release of some Files, which have failed.
+func (p *probationer) isLeaving(files *tracked) bool {
+	r, user := files.Record, p.a.Record
+	return r.Phase.TurnedBack() && app.IsFiles(r.Good) && user.Follows(r) && user.Target().Spec.Used[files.Name] != r.Good.Release &&
+		p.c.checkSignedFor(user.Target(), files.Name, r.Good) == nil
+}
+
 func (p *probationer) fail(r *app.Record, note string) {
 	var obstacle string
 	if r.Prior != nil {
@@ -86,7 +117,7 @@ func (p *probationer) fail(r *app.Record, note string) {
 }
 
 func (p *probationer) endComparison(r *app.Record, charge *probation.Charge) {
-	if r.Probation = (known.Probation{Generation: r.Generation, Stage: known.Compared}); charge != nil {
+	if r.Probation = (known.Probation{Generation: r.Generation, Rebound: r.Progress().Rebound, Stage: known.Compared}); charge != nil {
 		r.Probation.Alike = truncate(charge.Failure.Problem, app.LongestNote/2)
 	}
 }
@@ -94,7 +125,11 @@ func (p *probationer) endComparison(r *app.Record, charge *probation.Charge) {
 // describe adds the probation to an app's status, or what followed its failure.
 func (p *probationer) describe(status *message.AppStatus) {
 	if r := p.a.Record; r.OnProbation() {
-		status.Unproven, status.Probation = true, p.current().Status()
+		if status.Unproven = true; r.JudgedByUsers() {
+			status.Probation = p.c.juryOf(p.a).probation()
+		} else {
+			status.Probation = p.current().Status()
+		}
 		if status.Probation.Fallback = r.FallbackOrigin(); status.Probation.Waits == "" {
 			status.Probation.Ends = p.c.now() + status.Probation.Left
 		}

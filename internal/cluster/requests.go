@@ -110,6 +110,8 @@ func (d *controls) begin(e *oneOff) {
 		d.assign(e)
 	case a == nil || a.Record.Generation == 0:
 		d.finish(e, "the app has never run on this cluster, or the cluster has lost its record of it")
+	case app.IsFiles(a.Record.Target()):
+		d.finish(e, "kind: Files has no instance, log or data; name an app that uses it")
 	case e.Action == message.Fetch:
 		d.locate(e, a)
 	case e.Action == message.ReadLogs:

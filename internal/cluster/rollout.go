@@ -24,6 +24,7 @@ func (c *Controller) step(a *tracked) {
 	if a.committing {
 		return
 	}
+	c.touchFiles(a)
 	if a.Settling = nil; c.agree(a) {
 		return
 	}
@@ -52,6 +53,9 @@ func (c *Controller) step(a *tracked) {
 	}
 	c.answerRestarts(a)
 	c.leaveKubernetes(a)
+	if c.followFiles(a) || c.juryOf(a).review() {
+		return
+	}
 	if r.Phase.Undecided() && c.judge(a, slots) || a.probation.review(slots) || c.followGroup(a) {
 		return
 	}
@@ -100,7 +104,7 @@ func (c *Controller) pursue(a *tracked) {
 	place.NoteUnfit(r, v.Present())
 	plan := c.planWithHomes(a)
 	c.wakeAt(plan.WakeAt)
-	c.noteStuck(a, plan.Reason.Stuck)
+	c.noteStuck(a, plan.Reason.Stuck || r.Phase == app.Rolling && c.juryOf(a).awaited().Stuck)
 	switch {
 	case a.committing:
 		return
@@ -118,6 +122,8 @@ func (c *Controller) pursue(a *tracked) {
 	switch {
 	case r.Target() == nil:
 		c.markEmpty(a, plan.Reached == place.Done)
+	case plan.Reached == place.Done && r.JudgedByUsers():
+		c.juryOf(a).finish()
 	case plan.Reached == place.Done:
 		c.finish(a)
 	case plan.Runner != nil && c.runIfDue(a, plan.Job, plan.Runner):
@@ -139,7 +145,7 @@ func (c *Controller) move(a *tracked, moves []place.Move) {
 	for _, m := range moves {
 		switch s := c.slot(a, m.Machine); m.Action {
 		case place.Fetch:
-			c.order(a, s, order.Order{Fetch: &order.Fetch{Release: m.Version.Release, Runtime: m.Version.Spec.Runtime}})
+			c.order(a, s, order.Order{Fetch: new(m.Version.Fetch())})
 		case place.Run, place.Replace:
 			// An instance is not stopped for one that would then wait for its permit.
 			if m.Action == place.Run || !c.awaitsServices(a, m.Version) {
@@ -199,7 +205,7 @@ func (c *Controller) mark(a *tracked) {
 	for _, s := range c.present(a) {
 		marked := s.Settled.Generation == r.Generation && s.Settled.Good == target.ID && slices.Equal(s.Settled.Homes, r.Homes)
 		marked = marked && (s.Settled.Watch == nil) == (settled.Watch == nil)
-		forRuns := app.Scheduled(target) && s.Fetch == target.Release.Short()
+		forRuns := app.Scheduled(target) && s.Fetch == target.Fetch().Key()
 		if s.Version == target.ID && !marked {
 			c.order(a, s, order.Order{Run: target, Settled: &settled})
 		} else if s.Version == 0 && s.Fetch != 0 && !forRuns {

@@ -11,16 +11,16 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-// touchUsers makes the apps that need or discover an app take a step.
+// touchUsers makes the apps that need, discover or use an app take a step.
 func (c *Controller) touchUsers(used *tracked) {
 	uses := func(version *order.Version) bool {
-		if version == nil || len(version.Spec.Needs)+len(version.Spec.Discover) == 0 {
+		if version == nil || len(version.Spec.Needs)+len(version.Spec.Discover)+len(version.Spec.Uses) == 0 {
 			return false
 		}
-		return slices.Contains(version.Spec.Uses(), used.Name)
+		return slices.Contains(version.Spec.Uses, used.Name) || slices.Contains(version.Spec.Addressed(), used.Name)
 	}
 	for _, a := range c.sorted {
-		needs := slices.ContainsFunc(a.Record.Waiting, func(w message.Intent) bool { return len(w.Spec.Needs) > 0 || !w.Ties.IsZero() })
+		needs := slices.ContainsFunc(a.Record.Waiting, func(w message.Intent) bool { return len(w.Spec.Needs)+len(w.Spec.Uses) > 0 || !w.Ties.IsZero() })
 		_, grouped := a.Record.Ties.Group[used.Name]
 		if needs || grouped || uses(a.Record.Version) || uses(a.Record.Good) {
 			c.touch(a)
@@ -64,7 +64,7 @@ func (c *Controller) publish(a *tracked, s *place.Slot, version *order.Version, 
 		return
 	}
 	m, starting := &c.sessions[s.Machine], s.Ask != 0 || s.Hook.Ask != 0
-	for _, name := range version.Spec.Uses() {
+	for _, name := range version.Spec.Addressed() {
 		service, complete := lists.of(c.view(a), name)
 		told, ok := m.services[name]
 		hasBetter := !ok && !complete && !starting // from an earlier leader
@@ -83,7 +83,7 @@ func (c *Controller) publish(a *tracked, s *place.Slot, version *order.Version, 
 // that take it as an argument. Kubernetes has its own way, and would replace its
 // pods whenever a variable changed.
 func addServices(v *place.View, env map[string]string, user spec.App) {
-	for _, name := range user.Uses() {
+	for _, name := range user.Addressed() {
 		_, needed := user.Needs[name]
 		variable, address := spec.ServiceVariable(name), v.AddressOf(name, needed)
 		if address != "" && user.Runtime != spec.Kubernetes && user.Env[variable]+env[variable] == "" {
@@ -92,9 +92,12 @@ func addServices(v *place.View, env map[string]string, user spec.App) {
 	}
 }
 
-// awaitsServices reports whether a start is to wait for the addresses that it is given.
+// awaitsServices reports whether a start is to wait for the addresses or files that it is given.
 func (c *Controller) awaitsServices(a *tracked, version *order.Version) bool {
-	if len(version.Spec.Uses()) == 0 || app.RunsInKubernetes(version) {
+	if unbound(version) != "" {
+		return true
+	}
+	if len(version.Spec.Addressed()) == 0 || app.RunsInKubernetes(version) {
 		return false
 	}
 	if !c.machinesHeard {

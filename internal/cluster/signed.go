@@ -24,6 +24,17 @@ func (c *Controller) checkSigned(app string, version, good *order.Version) error
 	return nil
 }
 
+// checkSignedFor refuses Files for a privileged user, if they lack a signature which that would need. They may well be code.
+func (c *Controller) checkSignedFor(user *order.Version, name string, files *order.Version) error {
+	if c.config.CheckSigned == nil || user.Spec.Class() != spec.Privileged {
+		return nil
+	}
+	if err := c.config.CheckSigned(name, files.Release, files.Spec); err != nil {
+		return fmt.Errorf("a privileged app is not given %s, since %w", name, err)
+	}
+	return nil
+}
+
 // receiveEpoch does not take the ground's word that a version without its signature was the last good one.
 func (c *Controller) receiveEpoch(answer message.Epoch, done func()) {
 	answer.Floors = slices.Clone(answer.Floors)

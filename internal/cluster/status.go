@@ -84,7 +84,7 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 		}
 		return fmt.Sprintf("machine %d is silent, and may still be running the hook; bring it back, or retire it", r.Hook.Machine), true
 	case r.Phase.InProgress():
-		reason := cmp.Or(c.plan(a).Reason, v.AwaitedNeed(shown))
+		reason := cmp.Or(c.plan(a).Reason, v.AwaitedNeed(shown), c.juryOf(a).awaited())
 		if !reason.Stuck {
 			return cmp.Or(r.Note, reason.Text), false
 		}
@@ -104,7 +104,7 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 	if note == "" && r.Phase == app.Running {
 		// Beside missing replicas, the ground would take any note for their cause.
 		if note = cmp.Or(unheard(v), unpruned(v)); note == "" && tally.Healthy >= tally.Replicas {
-			note = v.NeedLost()
+			note = cmp.Or(c.filesNote(a), v.NeedLost())
 		}
 	} else if left := unpruned(v); note == "" && left != "" {
 		note = truncate(r.Note+"; "+left, app.LongestNote)

@@ -96,5 +96,10 @@ func (c *Controller) unworkable(a *tracked) string {
 	if _, err := a.Record.Version.Spec.Unseal(a.Name, c.config.Unseal); err != nil {
 		return err.Error()
 	}
+	if files := c.apps[unbound(a.Record.Version)]; files != nil && app.IsFiles(files.Record.Good) {
+		if err := c.checkSignedFor(a.Record.Version, files.Name, files.Record.Good); err != nil {
+			return err.Error()
+		}
+	}
 	return c.view(a).Unhoused()
 }

@@ -97,15 +97,31 @@ func checkReleases(submission api.Submission, clusters []string) *api.Error {
 // checkNeeds refuses a deploy that would wait for an app that the fleet has
 // never had.
 func (g *Ground) checkNeeds(caller api.Caller, submission api.Submission, peers []string) *api.Error {
-	for _, name := range slices.Sorted(maps.Keys(submission.Spec.Needs)) {
-		if g.ledger.App(name) != nil || slices.Contains(peers, name) || submission.Spec.Needs[name] == 0 {
+	for _, name := range slices.Sorted(maps.Keys(submission.Spec.AllNeeds())) {
+		key := "needs"
+		if slices.Contains(submission.Spec.Uses, name) {
+			key = "uses"
+		} else if submission.Spec.Needs[name] == 0 {
+			continue
+		}
+		if g.ledger.App(name) != nil || slices.Contains(peers, name) {
 			continue
 		}
 		known, _ := g.view.For(caller).Apps()
 		if nearest, ok := yamlfile.Nearest(name, known); ok {
-			return api.Errorf(api.NotFound, "spec.needs: there is no app named %q; did you mean %q?", name, nearest)
+			return api.Errorf(api.NotFound, "spec.%s: there is no app named %q; did you mean %q?", key, name, nearest)
 		}
-		return api.Errorf(api.NotFound, "spec.needs: there is no app named %q; deploy it first", name)
+		return api.Errorf(api.NotFound, "spec.%s: there is no app named %q; deploy it first", key, name)
+	}
+	return nil
+}
+
+// checkMayUse refuses a deploy that would read Files which its caller may not even see.
+func checkMayUse(caller api.Caller, submission api.Submission, clusters []string) *api.Error {
+	for _, name := range submission.Spec.Uses {
+		if refusal := caller.Check(api.Viewer, name, clusters); refusal != nil {
+			return api.Errorf(refusal.Kind, "spec.uses: %s", refusal.Message)
+		}
 	}
 	return nil
 }

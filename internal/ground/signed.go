@@ -27,11 +27,11 @@ func (g *Ground) signingRules() signing.Rules {
 // approve gives each of a deploy's targets the signature that it will ask for.
 func (g *Ground) approve(submit ledger.Submit, clusters []string, reuses bool) (ledger.Submit, *api.Error) {
 	submission := submit.Submission
-	if submission.Spec.Class() == "" {
+	if submission.Spec.Class() == "" && (!submission.Spec.IsFiles() || submission.Signature == nil) {
 		return submit, nil
 	}
 	rules, secrets := g.signingRules(), slices.Collect(maps.Keys(submission.Secrets))
-	if !rules.Requires(submission.Spec) {
+	if !rules.Takes(submission.Spec) {
 		return submit, nil
 	}
 	build, problem := rules.OpenBuild(submission.Signature)
@@ -67,6 +67,8 @@ func unsigned(name string, app spec.App, cause error, advice string) *api.Error 
 	why := "it replaces the nodes' own program"
 	if app.Class() == spec.Privileged {
 		why = app.Privilege()
+	} else if app.IsFiles() {
+		why = "a privileged app may use it"
 	}
 	return api.Errorf(api.Forbidden, "%s must be signed, since %s, and %v. %s", name, why, cause, advice)
 }

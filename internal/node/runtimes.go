@@ -30,7 +30,7 @@ func StopApps(settings config.Node) error {
 // addRuntimes gives an agent the runtimes for apps, and labels it with those
 // that not every machine has.
 func (p *process) addRuntimes(ctx context.Context, config *agent.Config, depot *ondisk.Depot) error {
-	shared := agentprocess.Config{Loop: p.loop, Dir: p.dataPath(appsDir), Install: depot.Install, Derive: depot.Derive, Read: depot.Read, User: p.AppUser, Hidden: p.outermost().Private()}
+	shared := agentprocess.Config{Loop: p.loop, Dir: p.dataPath(appsDir), Install: depot.Install, Derive: depot.Derive, Share: depot.Share, Read: depot.Read, User: p.AppUser, Hidden: p.outermost().Private()}
 	shared.CPUQuotas = p.Resources.CPU != 0
 	agentprocess.ReapInherited()
 	processes, err := agentprocess.New(shared)

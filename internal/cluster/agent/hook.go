@@ -53,7 +53,7 @@ func (s *slot) stepHook() {
 		return
 	}
 	if h.launch == nil {
-		h.launch = &launch{files: s.prepare(h.Version.Release, h.runtime)}
+		h.launch = &launch{files: s.prepare(h.Version.Fetch())}
 	}
 	if h.launch.files.stuck != "" || h.Generation < s.Generation || h.launch.files.ready && s.lacksData(&h.Version) {
 		s.endHook(order.HookDeclined, nil)

@@ -20,8 +20,9 @@ func (s *slot) watched() bool {
 }
 
 // noteSettlement comes before the slot takes one up. What an earlier watch saw says nothing of the next.
-func (s *slot) noteSettlement(next order.Settled) {
-	if next.Watch == nil || next.Generation != s.Settled.Generation || next.State != s.Settled.State {
+func (s *slot) noteSettlement(next order.Settled, version *order.Version) {
+	sameWatch := next.Generation == s.Settled.Generation && next.State == s.Settled.State && order.SameFiles(s.Good, version)
+	if next.Watch == nil || !sameWatch {
 		s.Incidents = nil
 		s.stopMetering()
 	}

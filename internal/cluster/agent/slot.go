@@ -31,6 +31,8 @@ type stored struct {
 	Hook      order.HookStatus `cbor:"5,keyasint,omitzero"`
 	DataSince uint64           `cbor:"6,keyasint,omitempty"`
 	Purge     bool             `cbor:"7,keyasint,omitempty"`
+	// PreviousUsed is Previous for the Files that the app uses.
+	PreviousUsed []digest.Sum `cbor:"410,keyasint,omitempty"`
 	// Runtime made the last start, and so has the logs.
 	Runtime spec.Runtime `cbor:"8,keyasint,omitempty"`
 	Ran     bool         `cbor:"9,keyasint,omitempty"`
@@ -224,7 +226,7 @@ func (s *slot) status() order.Slot {
 	}
 	status.Stuck, status.PurgeFailed = order.Brief(cmp.Or(s.purgeStuck, status.Stuck)), s.purgeStuck != ""
 	if s.fetch != nil {
-		status.Fetch, status.Fetched, status.FetchStuck = s.fetch.release.Short(), s.fetch.ready, order.Brief(s.fetch.stuck)
+		status.Fetch, status.Fetched, status.FetchStuck = s.fetch.Key(), s.fetch.ready, order.Brief(s.fetch.stuck)
 	}
 	if s.hook != nil {
 		status.Hook.Ask, status.Grace = s.hook.launch.asking(), s.hook.Version.Spec.Stop.Grace
@@ -243,25 +245,25 @@ func (s *slot) current() bool {
 
 func (s *slot) appendReleases(releases []digest.Sum) []digest.Sum {
 	if s.Version != nil {
-		releases = append(releases, s.Version.Release, s.Previous)
+		releases = append(append(s.Version.AppendReleases(releases), s.Previous), s.PreviousUsed...)
 	}
 	if s.Version != nil && s.Good != nil {
-		releases = append(releases, s.Good.Release)
+		releases = s.Good.AppendReleases(releases)
 	}
 	if s.instance != nil {
-		releases = append(releases, s.instance.version.Release)
+		releases = s.instance.version.AppendReleases(releases)
 	}
 	for _, in := range s.outgoing {
-		releases = append(releases, in.version.Release)
+		releases = in.version.AppendReleases(releases)
 	}
 	if s.Withdrawal != nil {
 		releases = append(releases, s.Withdrawal.Releases...)
 	}
 	if s.fetch != nil {
-		releases = append(releases, s.fetch.release)
+		releases = append(append(releases, s.fetch.Release), s.fetch.Used...)
 	}
 	if s.hook != nil {
-		releases = append(releases, s.hook.Version.Release)
+		releases = s.hook.Version.AppendReleases(releases)
 	}
 	return releases
 }
@@ -289,7 +291,10 @@ func (s *slot) obey(o order.Order) {
 			if s.Good != nil && o.Run != nil && s.Good.Release != o.Run.Release {
 				s.Previous = s.Good.Release
 			}
-			s.noteSettlement(*o.Settled)
+			if !order.SameFiles(s.Good, o.Run) {
+				s.PreviousUsed = s.Good.Used()
+			}
+			s.noteSettlement(*o.Settled, o.Run)
 			s.Settled, s.Good = *o.Settled, o.Run
 			if s.current() && o.Run.Spec.Stateful { // the hook of a failed version may have cleared its tag
 				s.claimData(o.Run, s.instance.granted)
@@ -312,7 +317,7 @@ func (s *slot) obey(o order.Order) {
 	}
 	if o.Fetch != nil {
 		s.fetch.cancel()
-		s.fetch = s.prepare(o.Fetch.Release, s.agent.runtime(o.Fetch.Runtime))
+		s.fetch = s.prepare(*o.Fetch)
 	}
 	if o.Hook != nil {
 		s.acceptHook(*o.Hook)
@@ -366,7 +371,7 @@ func (s *slot) stepInstance() {
 		return
 	}
 	if s.launch == nil {
-		s.launch = &launch{files: s.prepare(s.Version.Release, s.agent.runtime(s.Version.Spec.Runtime))}
+		s.launch = &launch{files: s.prepare(s.Version.Fetch())}
 	}
 	switch {
 	case !s.launch.files.ready, s.lacksData(s.Version), s.instance != nil && s.awaitedLoan() != "":

@@ -39,19 +39,26 @@ type Prechecker interface {
 	Precheck(app string, release digest.Sum)
 }
 
+// FilesGiver is a Runtime whose instances can use Files.
+type FilesGiver interface {
+	Runtime
+	// PrepareUsed is Prepare for a release that an app only reads.
+	PrepareUsed(app string, release digest.Sum, done func(error))
+}
+
 // precheck follows a controller's word that the slot's instance is the next to be replaced.
 func (s *slot) precheck() {
 	if s.fetch == nil || !s.fetch.ready {
 		return
 	}
 	if runtime, ok := as[Prechecker](s.fetch.runtime); ok {
-		runtime.Precheck(s.app, s.fetch.release)
+		runtime.Precheck(s.app, s.fetch.Release)
 	}
 }
 
 // preparation gets a release's files ready, and keeps trying until it has.
 type preparation struct {
-	release digest.Sum
+	order.Fetch
 	runtime Runtime
 	ready   bool
 	checked time.Duration
@@ -65,8 +72,9 @@ type preparation struct {
 	retry     loop.Timer
 }
 
-func (s *slot) prepare(release digest.Sum, runtime Runtime) *preparation {
-	a, p := s.agent, &preparation{release: release, runtime: runtime}
+func (s *slot) prepare(fetch order.Fetch) *preparation {
+	runtime := s.agent.runtime(fetch.Runtime)
+	a, p := s.agent, &preparation{Fetch: fetch, runtime: runtime}
 	var attempt func()
 	finish := func(err error) {
 		if p.cancelled {
@@ -74,7 +82,7 @@ func (s *slot) prepare(release digest.Sum, runtime Runtime) *preparation {
 		}
 		p.ready, p.checked, p.stuck = err == nil, a.loop.Elapsed(), ""
 		if err != nil {
-			a.loop.Log().Warn("cannot prepare a release", "app", s.app, "release", release.Short(), "error", err)
+			a.loop.Log().Warn("cannot prepare a release", "app", s.app, "release", fetch.Release.Short(), "error", err)
 			if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 				a.dropSpares()
 			}
@@ -100,37 +108,52 @@ func (s *slot) prepare(release digest.Sum, runtime Runtime) *preparation {
 		})
 	}
 	prepared := func(err error) {
-		if err == nil && s.wantsStateful() {
+		if err == nil && !p.cancelled && s.wantsStateful() {
 			s.inspect(func() { checkRoom(nil) })
 		} else {
 			checkRoom(err)
 		}
 	}
-	attempt = func() {
-		if a.config.Depot.Has(release) {
-			runtime.Prepare(s.app, release, prepared)
-			return
-		}
-		a.config.Depot.Fetch(release, func(err error) {
-			if err != nil || p.cancelled {
-				finish(err)
-				return
-			}
-			runtime.Prepare(s.app, release, prepared)
-		})
-	}
+	attempt = func() { s.prepareFrom(p, 0, prepared) }
 	// The slot's next step retains the release, and must come first.
 	s.changed()
 	p.retry = a.loop.After(0, attempt)
 	return p
 }
 
+// prepareFrom gets the Used releases ready from one on, and then the app's own.
+func (s *slot) prepareFrom(p *preparation, next int, done func(error)) {
+	release, layOut := p.Release, func() { p.runtime.Prepare(s.app, p.Release, done) }
+	if giver, gives := as[FilesGiver](p.runtime); gives && next < len(p.Used) {
+		release, layOut = p.Used[next], func() {
+			giver.PrepareUsed(s.app, p.Used[next], func(err error) {
+				if err != nil || p.cancelled {
+					done(err)
+					return
+				}
+				s.prepareFrom(p, next+1, done)
+			})
+		}
+	}
+	if s.agent.config.Depot.Has(release) {
+		layOut()
+		return
+	}
+	s.agent.config.Depot.Fetch(release, func(err error) {
+		if err != nil || p.cancelled {
+			done(err)
+			return
+		}
+		layOut()
+	})
+}
+
 // dropSpares makes room on a full disk. The releases that it gives up only save
 // a rollback its fetch, and the controllers still have them.
 func (a *Agent) dropSpares() {
 	for _, s := range a.sorted() {
-		if !s.Previous.IsZero() {
-			s.Previous, s.edited = digest.Sum{}, true
+		if !s.Previous.IsZero() || len(s.PreviousUsed) > 0 {
+			s.Previous, s.PreviousUsed, s.edited = digest.Sum{}, nil, true
 			s.changed()
 		}
 	}
@@ -187,7 +210,7 @@ func (s *slot) recheck(l *launch) bool {
 	if !l.files.outdated && s.agent.loop.Elapsed()-l.files.checked <= s.agent.wall(fresh) {
 		return false
 	}
-	l.files = s.prepare(l.files.release, l.files.runtime)
+	l.files = s.prepare(l.files.Fetch)
 	return true
 }
 

@@ -78,12 +78,12 @@ func (s *slot) withdraw(w withdrawal, named digest.Sum) {
 }
 
 // hasFiles waits for a withdrawal's release. One that cannot be had holds up no removal.
-func (s *slot) hasFiles(w *withdrawal, runtime Runtime) bool {
+func (s *slot) hasFiles(w *withdrawal) bool {
 	if len(w.Releases) == 0 {
 		return true
 	}
 	if w.files == nil {
-		w.files = s.prepare(w.Releases[0], runtime)
+		w.files = s.prepare(order.Fetch{Release: w.Releases[0], Runtime: s.Outside})
 	}
 	if w.files.stuck != "" {
 		w.files.cancel()
@@ -116,7 +116,7 @@ func (s *slot) stepWithdrawal() {
 		return
 	}
 	runtime, able := as[Withdrawer](s.agent.runtime(s.Outside))
-	if able && !s.hasFiles(w, runtime) {
+	if able && !s.hasFiles(w) {
 		return
 	}
 	finish := func() {

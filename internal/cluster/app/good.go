@@ -17,7 +17,7 @@ const mostServed = 16
 
 // HasServed reports whether a version has been the good one here before, as far as is remembered.
 func (r *Record) HasServed(version *order.Version) bool {
-	return version.ID == IDOf(r.Good) || version.ID == IDOf(r.Prior) || slices.Contains(r.Served, known.Lineage(version))
+	return order.SameButForFiles(version, r.Good) || order.SameButForFiles(version, r.Prior) || slices.Contains(r.Served, known.Lineage(version))
 }
 
 // Unproven reports whether the generation runs a scheduled job of which no run has succeeded.

@@ -83,5 +83,5 @@ func (r *Record) noteForgotten(lost message.LostGenerations) {
 
 // misguided reports whether a rollback would leave the good release for one that was chosen without knowing of a later generation.
 func (r *Record) misguided(intent message.Intent) bool {
-	return intent.Guess != 0 && r.Forgotten > intent.Guess && order.NewVersion(intent.Release, intent.Spec, r.Restart).ID != IDOf(r.Good)
+	return intent.Guess != 0 && r.Forgotten > intent.Guess && !order.SameButForFiles(order.NewVersion(intent.Release, intent.Spec, r.Restart), r.Good)
 }

@@ -14,7 +14,11 @@ import (
 
 // OnProbation reports whether the generation runs, and may yet fail for how it does so.
 func (r *Record) OnProbation() bool {
-	return r.Phase == Running && r.Version.Spec.Rollout.Probation > 0 && r.Progress().Stage == known.Trying && !r.retreats()
+	if r.Phase != Running {
+		return false
+	}
+	hasOne := r.Version.Spec.Rollout.Probation > 0 || IsFiles(r.Version) // those have their users'
+	return hasOne && r.Progress().Stage == known.Trying && !r.retreats()
 }
 
 // retreats reports whether the generation is a rollback that needs no probation. One does if it goes to a deploy
@@ -26,10 +30,32 @@ func (r *Record) retreats() bool {
 	return r.Prior == nil || r.originOf(r.Generation) <= r.originOf(r.PriorProven) || slices.Contains(r.Served, known.Lineage(r.Version))
 }
 
-// Watched reports whether the generation is on probation, or has failed that and its fallback is being compared.
+// Watched reports whether the instances are on probation, for their generation or for their files, or are a fallback that is being compared.
 func (r *Record) Watched() bool {
-	return r.OnProbation() || r.Phase == Failed && r.Progress().Stage == known.Comparing
+	switch stage := r.Progress().Stage; {
+	case IsFiles(r.Target()):
+		return false
+	case stage == known.Vetting:
+		return r.Phase == Running || r.Phase == Failed && r.Good != nil && r.Good.Spec.Rollout.Probation > 0
+	default:
+		return r.OnProbation() || r.Phase == Failed && stage == known.Comparing
+	}
 }
+
+// WatchedBy has the terms of that watch.
+func (r *Record) WatchedBy() spec.Rollout {
+	if r.Progress().Stage == known.Vetting {
+		return r.Target().Spec.Rollout
+	}
+	return r.Version.Spec.Rollout
+}
+
+func (r *Record) enterStage(stage known.Stage) {
+	r.Probation = known.Probation{Generation: r.Generation, Rebound: r.Rebound, Stage: stage}
+}
+
+// EndVetting ends a watch on behalf of files.
+func (r *Record) EndVetting() { r.enterStage(known.Vetted) }
 
 // Progress is that of the current generation's probation.
 func (r *Record) Progress() known.Probation {
@@ -49,8 +75,15 @@ func (r *Record) FallbackOrigin() uint64 {
 
 // PassProbation makes a generation that is OnProbation the last good one.
 func (r *Record) PassProbation(now int64) {
-	r.Probation = known.Probation{Generation: r.Generation, Stage: known.Passed}
+	r.enterStage(known.Passed)
 	r.tellPassed(now)
+}
+
+// hasPassed reports whether Probation shows that the last good generation passed its own. Vetting comes only after that.
+func (r *Record) hasPassed() bool {
+	p := r.Probation
+	vets := (p.Stage == known.Vetting || p.Stage == known.Vetted) && r.Settled == p.Generation && r.SettledState == message.Running
+	return p.Generation == r.Proven && (p.Stage == known.Passed || vets)
 }
 
 // tellPassed gives the outcome again. Status would tell of the pass only until the next generation begins, which may be before any contact.
@@ -77,7 +110,7 @@ func (r *Record) FailProbation(note, obstacle string, now int64) {
 		note += "; it runs on, since the earlier release could not start: " + obstacle
 	default:
 		if r.restorePrior(); r.Good.ID != r.Version.ID {
-			r.Probation = known.Probation{Generation: r.Generation, Stage: known.Comparing}
+			r.enterStage(known.Comparing)
 		}
 	}
 	r.Fail(message.OnProbation, note, now)

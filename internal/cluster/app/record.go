@@ -120,6 +120,8 @@ type Record struct {
 	// Origins is as in known.Begun.
 	Origins map[uint64]uint64 `cbor:"86,keyasint,omitempty"`
 
+	// Rebound is as in known.Begun.
+	Rebound message.Change `cbor:"410,keyasint,omitzero"`
 	// Ties are the current generation's.
 	Ties message.Ties `cbor:"291,keyasint,omitzero"`
 
@@ -206,7 +208,7 @@ func (r *Record) SeeksMachines() bool {
 	if target == nil || r.Phase == Held {
 		return false
 	}
-	return !target.Spec.Job || Scheduled(target) || r.Phase == Hooking
+	return target.Spec.IsService() || Scheduled(target) || r.Phase == Hooking
 }
 
 func (r *Record) newest() uint64 {

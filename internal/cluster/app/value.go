@@ -15,11 +15,11 @@ func (r *Record) Extend(value known.App) known.App {
 	news := Declared(r.Floor, 0)
 	news.Purge, news.Restart = max(news.Purge, r.Purged), r.Restart
 	news.Begun = known.Begun{
-		Generation: r.Generation, Intent: r.Intent, Version: r.Version, Required: r.Required, Rollback: r.Rollback, Ties: r.Ties,
+		Generation: r.Generation, Intent: r.Intent, Version: r.Version, Required: r.Required, Rollback: r.Rollback, Ties: r.Ties, Rebound: r.Rebound,
 		Remove: r.Phase == Removing || r.Phase == Removed, Former: r.Former, Left: r.Left, NeverGood: r.NeverGood, Origins: r.Origins, Restored: r.Restored,
 		Spared: r.Spared.Good, SparedProven: r.Spared.Proven,
 	}
-	verdict := known.Verdict{Generation: r.Settled, Failed: r.SettledState == message.Failed, Good: r.Good, Proven: r.Proven, Prior: r.Prior, PriorProven: r.PriorProven}
+	verdict := known.Verdict{Generation: r.Settled, Failed: r.SettledState == message.Failed, Good: r.Good, Proven: r.Proven, Prior: r.Prior, PriorProven: r.PriorProven, Rebound: r.Rebound}
 	if r.Proven > r.Settled {
 		verdict.Generation, verdict.Failed = r.Proven, false
 	}
@@ -85,7 +85,7 @@ func Declared(floor message.Floor, epoch uint64) known.App {
 		news.Floor.Vacated = known.Vacated{Epoch: epoch, Machines: string(floor.Vacated), Homes: floor.Homes}
 	}
 	if good := floor.Good; good != nil {
-		news.Verdict = known.Verdict{Generation: good.Generation, Good: order.NewVersion(good.Release, good.Spec, 0), Proven: good.Generation, Origin: good.Origin}
+		news.Verdict = known.Verdict{Generation: good.Generation, Good: order.NewVersion(good.Release, good.Spec, 0).Using(nil), Proven: good.Generation, Origin: good.Origin}
 	}
 	return news
 }
@@ -150,11 +150,11 @@ func (r *Record) Learn(value known.App, now int64) bool {
 	} else if r.Hook == nil || !slices.ContainsFunc(open, func(c known.Claim) bool { return c.ID == r.Hook.ID }) {
 		r.Hook = &OpenHook{ID: open[0].ID, Machine: open[0].Machine, Incarnation: open[0].Incarnation, Generation: open[0].Generation}
 	}
-	r.Probation = value.Probation
-	if p := r.Probation; p.Stage == known.Passed && p.Generation == r.Proven && p.Compare(before.Probation) != 0 {
+	r.Probation, r.Rebound = value.Probation, slices.MaxFunc([]message.Change{begun.Rebound, verdict.Rebound}, message.Change.Compare)
+	if p := r.Probation; r.hasPassed() && p.Compare(before.Probation) != 0 {
 		r.tellPassed(now)
 	}
-	return r.summary() != before.summary() || r.Probation.Compare(before.Probation) != 0 || !slices.Equal(r.Homes, before.Homes)
+	return r.summary() != before.summary() || r.Rebound != before.Rebound || r.Probation.Compare(before.Probation) != 0 || !slices.Equal(r.Homes, before.Homes)
 }
 
 // summary is what learn may change in a record, in a form that compares.

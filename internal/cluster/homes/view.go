@@ -106,7 +106,7 @@ func (v View) runsGood(m Machine) bool {
 	if v.Good == nil || m.Version == 0 {
 		return false
 	}
-	return m.Version == v.Good.ID || m.Detail != nil && v.Value.Restarted(m.Detail).ID == v.Good.ID
+	return m.Version == v.Good.ID || v.Value.Alike(m.Detail, v.Good)
 }
 
 // workedOn reports whether a job last succeeded on a machine, and no replica is known to have used that data since.

@@ -82,6 +82,8 @@ type Begun struct {
 	// Spared is the last good version in Kubernetes, if this generation removes it, and SparedProven the generation that proved it.
 	Spared       *order.Version `cbor:"360,keyasint,omitempty"`
 	SparedProven uint64         `cbor:"361,keyasint,omitempty"`
+	// Rebound rises each time that the app's versions are given other releases of the Files that they use.
+	Rebound message.Change `cbor:"410,keyasint,omitzero"`
 	// Ties are its intent's.
 	Ties message.Ties `cbor:"291,keyasint,omitzero"`
 }
@@ -116,6 +118,8 @@ type Verdict struct {
 	Reverted bool `cbor:"9,keyasint,omitempty"`
 	// Origin is the deploy that Proven returned to, if the ground has had to say so.
 	Origin uint64 `cbor:"131,keyasint,omitempty"`
+	// Rebound is as in Begun.
+	Rebound message.Change `cbor:"410,keyasint,omitzero"`
 	// Cause goes with Failed.
 	Cause message.Cause `cbor:"130,keyasint,omitempty"`
 }
@@ -219,11 +223,11 @@ func (f Floor) merge(o Floor) Floor {
 func (f Floor) Bars(generation uint64) bool { return generation <= max(f.Generation, f.Hooks) }
 
 func (b Begun) compare(o Begun) int {
-	return cmp.Or(cmp.Compare(b.Generation, o.Generation), cmp.Compare(b.Intent, o.Intent), cmp.Compare(b.Sum, o.Sum))
+	return cmp.Or(cmp.Compare(b.Generation, o.Generation), cmp.Compare(b.Intent, o.Intent), b.Rebound.Compare(o.Rebound), cmp.Compare(b.Sum, o.Sum))
 }
 
 func (v Verdict) rank(o Verdict) int {
-	return cmp.Or(cmp.Compare(v.Generation, o.Generation), oneIf(v.Failed)-oneIf(o.Failed), oneIf(v.Reverted)-oneIf(o.Reverted))
+	return cmp.Or(cmp.Compare(v.Generation, o.Generation), oneIf(v.Failed)-oneIf(o.Failed), v.Rebound.Compare(o.Rebound), oneIf(v.Reverted)-oneIf(o.Reverted))
 }
 
 func (v Verdict) compare(o Verdict) int { return cmp.Or(v.rank(o), cmp.Compare(v.Sum, o.Sum)) }
@@ -282,7 +286,7 @@ func (a App) Equal(b App) bool {
 
 // Extend adds decisions to a value. Unlike Merge, it lets no tie displace what is known.
 func (a App) Extend(news App) App {
-	if news.Begun.Generation > a.Begun.Generation {
+	if cmp.Or(cmp.Compare(news.Begun.Generation, a.Begun.Generation), news.Begun.Rebound.Compare(a.Begun.Rebound)) > 0 {
 		news.Begun.Sum = sum(news.Begun)
 	} else {
 		news.Begun = Begun{}

@@ -71,9 +71,11 @@ func (s Starts) Leaves(version *order.Version) bool {
 	return len(s.Left) > 0 && version != nil && slices.Contains(s.Left, Lineage(version))
 }
 
-// Lineage is a version's ID, whatever the requests to restart it.
+// Lineage is a version's ID, whatever the requests to restart it and the Files that it was given.
 func Lineage(version *order.Version) digest.Short {
-	return order.NewVersion(version.Release, version.Spec, 0).ID
+	plain := version.Spec
+	plain.Used = nil
+	return order.NewVersion(version.Release, plain, 0).ID
 }
 
 // Holds reports whether the newest generation has onFailure: hold, and the crew has not reverted it.
@@ -108,4 +110,9 @@ func (a App) Restarted(version *order.Version) *order.Version {
 		return version
 	}
 	return order.NewVersion(version.Release, version.Spec, a.Restart)
+}
+
+// Alike reports whether two versions, which may be nil, differ only by a restart or in the Files that they were given.
+func (a App) Alike(x, y *order.Version) bool {
+	return order.SameButForFiles(a.Restarted(x), a.Restarted(y))
 }

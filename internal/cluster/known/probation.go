@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"lodestar/internal/protocol/message"
 )
 
 // Probation is how far the watch over a generation that has settled has come.
 type Probation struct {
 	Generation uint64 `cbor:"1,keyasint"`
 	Stage      Stage  `cbor:"2,keyasint,omitempty"`
+	// Rebound is Begun.Rebound as this watch began. New files begin another.
+	Rebound message.Change `cbor:"410,keyasint,omitzero"`
 	// Served is the running time that leaders have counted in this stage, each on a clock that is never set.
 	Served time.Duration `cbor:"3,keyasint,omitempty"`
 	// Exits has the ID of each order.Incident that has counted as one in this stage.
@@ -29,10 +33,13 @@ const (
 	// Comparing follows a failure. The last good version is put to the same test, which reverts nothing.
 	Comparing
 	Compared
+	// Vetting is a probation on behalf of new Files that the generation uses. It fails only those.
+	Vetting
+	Vetted
 )
 
 // Compare orders them, oldest first.
 func (p Probation) Compare(o Probation) int {
-	return cmp.Or(cmp.Compare(p.Generation, o.Generation), cmp.Compare(p.Stage, o.Stage), len(p.Exits)-len(o.Exits),
+	return cmp.Or(cmp.Compare(p.Generation, o.Generation), p.Rebound.Compare(o.Rebound), cmp.Compare(p.Stage, o.Stage), len(p.Exits)-len(o.Exits),
 		cmp.Compare(p.Served, o.Served), slices.Compare(p.Exits, o.Exits), cmp.Compare(p.Alike, o.Alike))
 }

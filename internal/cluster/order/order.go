@@ -200,6 +200,8 @@ type Settled struct {
 type Fetch struct {
 	Release digest.Sum   `cbor:"1,keyasint"`
 	Runtime spec.Runtime `cbor:"2,keyasint"`
+	// Used are those of the Files that go with it.
+	Used []digest.Sum `cbor:"410,keyasint,omitempty"`
 }
 
 // Hook asks for a generation's hook. It is sent only to the incarnation of the
@@ -314,7 +316,7 @@ type Slot struct {
 	Failure *Failure `cbor:"11,keyasint,omitempty"`
 	// Stuck says why the machine cannot get the version's files, or finish a removal.
 	Stuck string `cbor:"12,keyasint,omitempty"`
-	// Fetch is the release that was asked for ahead.
+	// Fetch is the Key of what was asked for ahead.
 	Fetch      digest.Short `cbor:"13,keyasint,omitempty"`
 	Fetched    bool         `cbor:"14,keyasint,omitempty"`
 	FetchStuck string       `cbor:"15,keyasint,omitempty"`

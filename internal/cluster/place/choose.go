@@ -56,7 +56,7 @@ func (v *View) suitability(s *Slot, version *order.Version) int {
 		return shunned
 	case s.Version == version.ID:
 		return placedThere
-	case s.Fetch == version.Release.Short():
+	case s.Fetch == version.Fetch().Key():
 		return fetchingThere
 	case s.Version != 0:
 		return otherVersionThere
@@ -129,7 +129,7 @@ func (v *View) Best(version *order.Version, most int, except []int) []int {
 			c.foreign = oneIf(v.Machines[machine].Architecture&version.Spec.Derived.Foreign != 0)
 		}
 		if r.Phase.Undecided() && version != r.Version {
-			c.offRollout = oneIf(s.Fetch != r.Version.Release.Short())
+			c.offRollout = oneIf(s.Fetch != r.Version.Fetch().Key())
 		}
 		if !version.Spec.Stateful || len(r.Homes) == 0 { // a further home has its data set aside
 			c.used = v.lastUse(s)

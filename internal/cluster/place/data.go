@@ -70,7 +70,7 @@ func (v *View) neededData(version *order.Version) (machines []int) {
 	if !version.Spec.Job || !version.Spec.Stateful {
 		return nil
 	}
-	for _, name := range version.Spec.Uses() {
+	for _, name := range version.Spec.Addressed() {
 		if needed := v.shownOf(name); app.IsStateful(needed) {
 			machines = append(machines, v.Apps[name].HomesOf(needed)...)
 		}

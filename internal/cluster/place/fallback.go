@@ -19,7 +19,7 @@ func (d *draft) fallBack() {
 	if app.Scheduled(good) {
 		d.keepSchedule(good)
 	}
-	if good == nil || good.Spec.Job || d.barsOldCode() || app.UndoesInKubernetes(good, d.target) {
+	if good == nil || !good.Spec.IsService() || d.barsOldCode() || app.UndoesInKubernetes(good, d.target) {
 		return
 	}
 	seats, _ := d.chooseSeats(good, d.slots)
@@ -62,7 +62,7 @@ func (d *draft) worthHealing() bool {
 		return !slices.ContainsFunc(d.seats, proving) || !soon(d.Progressed)
 	}
 	fetching := func(s *Slot) bool {
-		return s.problem() == "" && (s.Fetch != d.target.Release.Short() || soon(s.Ordered))
+		return s.problem() == "" && (s.Fetch != d.target.Fetch().Key() || soon(s.Ordered))
 	}
 	aboutToBegin := d.preparing() && slices.ContainsFunc(d.seats, fetching)
 	return !aboutToBegin && !soon(d.Progressed)

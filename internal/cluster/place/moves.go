@@ -97,7 +97,7 @@ func Moves(have []*Slot, want []Place, budget Budget) (moves []Move) {
 		default:
 			next = p.Run
 		}
-		if next != nil && s.Fetch != next.Release.Short() {
+		if next != nil && s.Fetch != next.Fetch().Key() {
 			moves = append(moves, Move{p.Machine, Fetch, next})
 		}
 	}

@@ -22,7 +22,7 @@ func (d *draft) placeOthers() {
 			others = append(others, s)
 		}
 	}
-	noService := d.target == nil || d.target.Spec.Job
+	noService := d.target == nil || !d.target.Spec.IsService()
 	if len(others) == 0 || d.pace == free && noService {
 		return
 	}
@@ -91,10 +91,10 @@ func (d *draft) leftVersions() []*order.Version {
 	return slices.DeleteFunc(seen, func(v *order.Version) bool { return !slices.Contains(r.Left, known.Lineage(v)) })
 }
 
-// isOf reports whether a slot has one of some versions, whether or not a restart has reached it.
+// isOf reports whether a slot has one of some versions, whether or not a restart or new files have reached it.
 func (d *draft) isOf(s *Slot, versions ...*order.Version) bool {
 	return s.Detail != nil && slices.ContainsFunc(versions, func(v *order.Version) bool {
-		return app.IDOf(d.Known.Restarted(v)) == d.Known.Restarted(s.Detail).ID
+		return d.Known.Alike(s.Detail, v)
 	})
 }
 

@@ -35,7 +35,7 @@ func nowhere(*App, *Slot) bool { return false }
 // prepares reports whether a slot is a home, or is getting the target's release.
 func (a *App) prepares(s *Slot) bool {
 	target := a.Record.Target()
-	return a.awaitsReplica(s) || target != nil && s.Fetch == target.Release.Short()
+	return a.awaitsReplica(s) || target != nil && s.Fetch == target.Fetch().Key()
 }
 
 // reservedByOthers sums the other apps' reservations on a machine.

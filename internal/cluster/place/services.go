@@ -110,20 +110,23 @@ func (v *View) AddressOf(name string, evenUnhealthy bool) string {
 	return unhealthy
 }
 
-// NeedsMet reports whether every other app that a spec needs has run at its generation.
+// NeedsMet reports whether every other app that a spec needs has run at its generation, and the Files that it uses are here.
 func (v *View) NeedsMet(user spec.App) bool {
 	for name, generation := range user.Needs {
 		if other := v.Apps[name]; name != v.Name && (other == nil || !other.Record.Meets(generation)) {
 			return false
 		}
 	}
-	return true
+	return !slices.ContainsFunc(user.Uses, func(name string) bool {
+		files := v.Apps[name]
+		return files == nil || !app.IsFiles(files.Record.Good) || files.Record.Behind()
+	})
 }
 
 // NeedsUp reports whether each service that a spec needs has a healthy instance.
 func (v *View) NeedsUp(user spec.App) bool {
 	for name := range user.Needs {
-		if needed := v.shownOf(name); needed == nil || !needed.Spec.Job && !v.of(name).Serves() {
+		if needed := v.shownOf(name); needed == nil || needed.Spec.IsService() && !v.of(name).Serves() {
 			return false
 		}
 	}
@@ -168,7 +171,7 @@ func (v *View) Unserved(version *order.Version) (unserved []*View) {
 // hasAddress reports whether an app is of a kind that starts wait for.
 func (v *View) hasAddress(name string) bool {
 	shown := v.shownOf(name)
-	return shown != nil && !shown.Spec.Job && !app.RunsInKubernetes(shown)
+	return shown != nil && shown.Spec.IsService() && !app.RunsInKubernetes(shown)
 }
 
 // neededBy reports whether an app is this one, or may wait for it, directly or through others.

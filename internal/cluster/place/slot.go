@@ -31,6 +31,8 @@ type Slot struct {
 	ShunnedUntil time.Duration
 	// Newcomer is set from when this leader gives it a version, not merely as a restart, until that has started.
 	Newcomer bool
+	// Rebinding is set from when this leader gives it other Files, until an instance is healthy.
+	Rebinding bool
 	// HealthySince is when this leader last saw its instance become healthy.
 	HealthySince time.Duration
 	// Asked is when it was last seen to wait for a permit.
@@ -62,6 +64,7 @@ func (s *Slot) Amend(o order.Order, now time.Duration) {
 	}
 	if s.ChangedBy(o) {
 		s.Outgoing = s.outgoingAfter(o.Run)
+		s.Rebinding = !order.SameFiles(s.Detail, o.Run)
 		s.Newcomer = o.Run != nil && (s.Detail == nil || known.Lineage(s.Detail) != known.Lineage(o.Run))
 		s.Version, s.Detail, s.Phase, s.Ask, s.Failure, s.Stuck, s.Ran = 0, nil, order.Idle, 0, nil, "", false
 	}
@@ -81,7 +84,7 @@ func (s *Slot) Amend(o order.Order, now time.Duration) {
 		s.Fetch, s.Fetched, s.FetchStuck, s.Warned = 0, false, "", false
 	}
 	if o.Fetch != nil {
-		s.Fetch = o.Fetch.Release.Short()
+		s.Fetch = o.Fetch.Key()
 	}
 	if o.Hook != nil {
 		s.Hook = order.HookStatus{ID: o.Hook.ID, State: order.HookPending}
@@ -146,7 +149,7 @@ func (s *Slot) version() *order.Version {
 
 // has reports whether a version's release was fetched ahead, and is ready.
 func (s *Slot) has(version *order.Version) bool {
-	return s.Fetched && s.Fetch == version.Release.Short()
+	return s.Fetched && s.Fetch == version.Fetch().Key()
 }
 
 func (s *Slot) proves(version *order.Version) bool {

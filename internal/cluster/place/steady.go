@@ -24,7 +24,7 @@ func (v *View) LastDisturbance(version *order.Version) (last Disturbance) {
 	for i := 0; i < len(names); i++ {
 		name, at := names[i], v.Now
 		if shown := v.shownOf(name); shown != nil {
-			if shown.Spec.Job || v.neededBy(name, map[string]bool{}) {
+			if !shown.Spec.IsService() || v.neededBy(name, map[string]bool{}) {
 				continue
 			}
 			further := slices.DeleteFunc(slices.Sorted(maps.Keys(shown.Spec.Needs)), func(next string) bool { return slices.Contains(names, next) })

@@ -29,7 +29,7 @@ func (v *View) tally(slots []*Slot) Tally {
 	switch {
 	case t.Version == nil:
 		return t
-	case t.Version.Spec.Job:
+	case !t.Version.Spec.IsService():
 	case t.Version.Spec.Replicas == spec.All:
 		for machine := range v.Machines {
 			t.Replicas += oneIf(v.Eligible(t.Version, machine))
@@ -38,8 +38,8 @@ func (v *View) tally(slots []*Slot) Tally {
 		t.Replicas = int(t.Version.Spec.Replicas)
 	}
 	for _, s := range slots {
-		// One that has yet to be restarted differs in nothing else.
-		same := s.Version == t.Version.ID || !v.Record.Phase.InProgress() && app.IDOf(v.Known.Restarted(s.Detail)) == t.Version.ID
+		// One that has yet to be restarted, or given new files, differs in nothing else.
+		same := s.Version == t.Version.ID || !v.Record.Phase.InProgress() && v.Known.Alike(s.Detail, t.Version)
 		t.Healthy += oneIf(s.Phase >= order.Healthy && same)
 		t.Flapping = t.Flapping || s.Flapping && same
 		t.Old += oneIf(s.serving() && (!s.healthy() || !same))

@@ -99,7 +99,7 @@ func Want(v View) Plan {
 		d.prepare()
 	case d.target == nil:
 		d.reach(Done, true)
-	case d.target.Spec.Job:
+	case !d.target.Spec.IsService():
 		d.installJob()
 	default:
 		d.advance()
@@ -128,12 +128,12 @@ func (d *draft) choosePace() pace {
 		return free
 	case d.OnHold() && !d.rolledOut(), r.SeeksMachines() && len(d.seats) == 0:
 		return paused
-	case d.target.Spec.Job:
+	case !d.target.Spec.IsService():
 		return free
 	case r.NothingTried():
 		return paused
 	}
-	replacesService := r.Good != nil && !r.Good.Spec.Job && r.Good.ID != d.target.ID
+	replacesService := r.Good != nil && r.Good.Spec.IsService() && r.Good.ID != d.target.ID
 	if replacesService && !r.Passed || d.suspected() {
 		return onTrial
 	}
@@ -217,7 +217,7 @@ func (d *draft) advance() {
 	}
 	for turn, s := range d.inTurn(seats) {
 		has := s.Version == target.ID
-		restartHeld := !has && s.Up() && d.OnHold() && d.isOf(s, target)
+		restartHeld := !has && s.Up() && d.OnHold() && d.isOf(s, target) && !d.hasFailedFiles(s)
 		if turn < turns && !restartHeld || has && d.mayOverstay(s) {
 			p := d.place(s)
 			// An instance that can stay counts only once its machine has answered.

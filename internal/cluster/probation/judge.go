@@ -96,7 +96,7 @@ func New(rollout spec.Rollout, sampled bool, progress known.Probation, speed flo
 
 // Follows reports whether the record is as the judge has left it. If not, a new one must take its place.
 func (j *Judge) Follows(progress known.Probation) bool {
-	return j != nil && progress.Generation == j.progress.Generation && progress.Stage == j.progress.Stage && progress.Compare(j.progress) <= 0
+	return j != nil && progress.Generation == j.progress.Generation && progress.Rebound == j.progress.Rebound && progress.Stage == j.progress.Stage && progress.Compare(j.progress) <= 0
 }
 
 func (j *Judge) wall(d time.Duration) time.Duration { return time.Duration(float64(d) * j.speed) }
@@ -121,7 +121,7 @@ func (j *Judge) Watch() *order.Watch { return &order.Watch{Rules: j.rollout.Fail
 
 // watches reports whether a slot's news is of this stage of this generation.
 func (j *Judge) watches(s *place.Slot) bool {
-	sameStage := (s.Settled.State == message.Running) == (j.progress.Stage == known.Trying)
+	sameStage := j.progress.Stage == known.Vetting || (s.Settled.State == message.Running) == (j.progress.Stage == known.Trying)
 	return s.Settled.Watch != nil && s.Settled.Generation == j.progress.Generation && sameStage
 }
 
@@ -149,7 +149,7 @@ func (j *Judge) Review(recorded known.Probation, f Facts) Finding {
 
 	finding := Finding{Charge: j.weigh(f), Again: j.tick()}
 	left := j.length() - j.progress.Served
-	if left <= 0 && pause == "" && j.progress.Stage == known.Trying {
+	if left <= 0 && pause == "" && j.progress.Stage != known.Comparing {
 		j.waits = j.doubt(f, read)
 	} else if left > 0 && j.counting {
 		finding.Again = min(finding.Again, left)
@@ -180,7 +180,7 @@ func (j *Judge) pause(f Facts, healthy int, read reading) string {
 		return f.Needs.App + ", which it needs, has only just been seen steady"
 	case healthy == 0 && !slices.ContainsFunc(f.Slots, func(s *place.Slot) bool { return s.Phase >= order.Healthy }):
 		return "no instance is healthy"
-	case read.missing != "" && j.progress.Stage == known.Trying:
+	case read.missing != "" && j.progress.Stage != known.Comparing:
 		j.blind = true
 		return read.missing
 	}

@@ -98,8 +98,9 @@ func (l *Ledger) Join(batch Batch, now int64) []Submit {
 		awaited := slices.DeleteFunc(slices.Clone(submit.Described), func(app string) bool { return position[app] > i })
 		submits[i].member = membership{l.NextBatch(), map[string]spec.Needs{}, awaited, batch.Undoes == 0 && submit.Submission.Action == api.Remove, batch.Undoes != 0, changes}
 	}
+	uses := map[Rollout][]string{}
 	for cluster, members := range deployed {
-		for app, group := range groupsOf(submits, members, numbers) {
+		for app, group := range groupsOf(submits, members, numbers, l.usedTogether(cluster, submits, members, uses)) {
 			if len(group) > 1 && len(group) <= api.MaxGroup {
 				submits[position[app]].member.groups[cluster] = group
 			}
@@ -108,24 +109,32 @@ func (l *Ledger) Join(batch Batch, now int64) []Submit {
 	return submits
 }
 
-// groupsOf gives each of some deploys its group, by app.
-func groupsOf(submits []Submit, members []int, numbers map[string]uint64) map[string]spec.Needs {
+// groupsOf gives each of some deploys its group, by app. Each list in together is joined too.
+func groupsOf(submits []Submit, members []int, numbers map[string]uint64, together [][]string) map[string]spec.Needs {
 	groups := map[string]spec.Needs{}
 	for _, i := range members {
 		app := submits[i].Submission.App
 		groups[app] = spec.Needs{app: numbers[app]}
 	}
+	join := func(app, other string) {
+		larger, smaller := groups[app], groups[other]
+		if _, joined := larger[other]; joined {
+			return
+		} else if len(larger) < len(smaller) {
+			larger, smaller = smaller, larger
+		}
+		for app, number := range smaller {
+			larger[app], groups[app] = number, larger
+		}
+	}
 	for _, i := range members {
-		for needed := range submits[i].Submission.Spec.Needs {
-			larger, smaller := groups[submits[i].Submission.App], groups[needed]
-			if _, joined := larger[needed]; joined {
-				continue
-			} else if len(larger) < len(smaller) {
-				larger, smaller = smaller, larger
-			}
-			for app, number := range smaller {
-				larger[app], groups[app] = number, larger
-			}
+		for needed := range submits[i].Submission.Spec.AllNeeds() {
+			join(submits[i].Submission.App, needed)
+		}
+	}
+	for _, apps := range together {
+		for _, other := range apps[1:] {
+			join(apps[0], other)
 		}
 	}
 	return groups
@@ -135,7 +144,7 @@ func groupsOf(submits []Submit, members []int, numbers map[string]uint64) map[st
 // It keeps what is still open of the last deploy's. lacks is its Step.Lacks.
 func (l *Ledger) ties(pair *Pair, submit Submit, lacks spec.Generations) (ties message.Ties) {
 	byHand := submit.member.change == 0 && submit.Submission.Hotfix == nil
-	if !l.TakesTies(pair.Cluster) || byHand && (submit.Submission.Abandon || len(submit.Submission.Spec.Needs) == 0) {
+	if !l.TakesTies(pair.Cluster) || byHand && (submit.Submission.Abandon || len(submit.Submission.Spec.AllNeeds()) == 0) {
 		return ties
 	}
 	tied := l.lastTied(pair)
@@ -154,7 +163,7 @@ func (l *Ledger) ties(pair *Pair, submit Submit, lacks spec.Generations) (ties m
 			ties.Group = ties.Group.AtLeast(spec.Needs{app: other.Newest().Generation})
 		}
 	}
-	for _, app := range slices.Sorted(maps.Keys(submit.Submission.Spec.Needs)) {
+	for _, app := range slices.Sorted(maps.Keys(submit.Submission.Spec.AllNeeds())) {
 		other := l.Pair(pair.Cluster, app)
 		if other == nil || other.Newest().Origin <= submit.Submission.Spec.Needs[app] {
 			continue
@@ -236,7 +245,7 @@ func (l *Ledger) checkPruned(caller api.Caller, submits []Submit) *api.Error {
 					continue
 				}
 				origin, _ := l.Generation(other.App, other.Newest().Origin)
-				if _, needs := origin.Spec.Needs[removed]; !needs {
+				if _, needs := origin.Spec.AllNeeds()[removed]; !needs {
 					continue
 				}
 				user := "another app"
@@ -346,7 +355,7 @@ func (l *Ledger) undoing(pair *Pair, generation Generation) (api.Action, *api.Er
 	case generation.Action == api.Deploy && !installed:
 		return api.Remove, nil
 	}
-	for _, app := range slices.Sorted(maps.Keys(origin.Spec.Needs)) {
+	for _, app := range slices.Sorted(maps.Keys(origin.Spec.AllNeeds())) {
 		if l.prunedJob(pair.Cluster, app, generation.Change) {
 			return "", api.Errorf(api.Conflict, "%s would wait for the job %s on %s, which change %d removed; deploy that first, which runs it again",
 				pair.App, app, pair.Cluster, generation.Change)

@@ -18,7 +18,7 @@ func (s Step) Meets(need uint64) bool {
 
 // NeedsWith is all that must have run before the step begins, given the deploy whose spec it has.
 func (s Step) NeedsWith(origin Generation) spec.Needs {
-	return origin.Spec.Needs.AtLeast(s.Ties.Awaits)
+	return origin.Spec.AllNeeds().AtLeast(s.Ties.Awaits)
 }
 
 // mostRepeats bounds Step.Repeats, and repeatSearch the steps that are read to find them.
@@ -135,7 +135,7 @@ func (l *Ledger) draftNeeds(proposal Proposal, cluster string) draftedPair {
 		return draftedPair{Pair: pair}
 	}
 	site, _ := l.fleet.Cluster(cluster)
-	return draftedPair{pair, proposal.Spec.For(cluster, site.Labels).Needs}
+	return draftedPair{pair, proposal.Spec.For(cluster, site.Labels).AllNeeds()}
 }
 
 // circle finds what cannot happen on a cluster until a drafted step has run.

@@ -191,6 +191,9 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	case submit.hotfix != nil:
 		step = l.hotfixStep(pair, submit, generation)
 	case submission.Action == api.Deploy:
+		if refusal = l.checkUsed(cluster, submit); refusal != nil {
+			return nil, 0, refusal
+		}
 		submit.Measure = submit.measureOf(submission.ReleaseFor(cluster))
 		step = Step{Origin: generation.Number, Release: submission.ReleaseFor(cluster), Size: submit.Measure.Size}
 		step.Lacks = l.lacks(pair, step.Release, generation.Number, submit.alike)
@@ -215,7 +218,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	if !submission.NotBefore.IsZero() {
 		step.NotBefore = submission.NotBefore.Unix()
 	}
-	step.Team, step.Needs = origin.Spec.Team, len(origin.Spec.Needs) > 0 && !step.LastGood || !step.Ties.IsZero() && !step.Ties.Undoes
+	step.Team, step.Needs = origin.Spec.Team, len(origin.Spec.AllNeeds()) > 0 && !step.LastGood || !step.Ties.IsZero() && !step.Ties.Undoes
 	if step.Origin != 0 {
 		step.Version = origin.Version
 	}

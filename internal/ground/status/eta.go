@@ -79,7 +79,7 @@ func (v View) lastAdvance(pair *ledger.Pair) time.Time {
 
 // trials is how long the instances that a step has yet to prove must stay healthy, all told.
 func (v View) trials(pair *ledger.Pair, step ledger.Step, app spec.App) time.Duration {
-	if step.Origin == 0 && !step.ChangesSettings() || app.Job {
+	if step.Origin == 0 && !step.ChangesSettings() || !app.IsService() {
 		return 0
 	}
 	each := time.Duration(app.Rollout.MinHealthy)

@@ -59,7 +59,7 @@ func (v View) hotfixETA(pair *ledger.Pair, step ledger.Step, app spec.App, plann
 	if step.Priority != message.Urgent || step.Origin == 0 || step.After != 0 || forecast.Bytes == 0 {
 		return nil
 	}
-	possible := v.Ledger.TakesHotfixes(pair.Cluster) && pair.App != spec.SelfApp && !app.RunsOnce()
+	possible := v.Ledger.TakesHotfixes(pair.Cluster) && pair.App != spec.SelfApp && app.TakesHotfix()
 	used, repeats := false, step.Action == api.Rollback
 	for _, other := range pair.Steps {
 		used = used || other.Hotfix != nil && other.Generation+1 >= step.Generation
@@ -68,7 +68,7 @@ func (v View) hotfixETA(pair *ledger.Pair, step ledger.Step, app spec.App, plann
 	if behind := repeats || forecast.Earlier > 0; !possible || used || !behind || !v.Ledger.HasGood(pair) {
 		return nil
 	}
-	app.Needs = nil
+	app.Needs, app.Uses = nil, nil
 	sooner := v.notPast(v.plannedEnd(pair, step, app, planner.Forecast{}))
 	if sooner == nil || planned != nil && planned.Sub(*sooner) < worthAHotfix {
 		return nil

@@ -148,9 +148,9 @@ func (v View) originOf(pair *ledger.Pair, step ledger.Step, latest ledger.Genera
 func (v View) specOf(pair *ledger.Pair, step ledger.Step, latest ledger.Generation) spec.App {
 	app := v.originOf(pair, step, latest).SpecOn(pair.Cluster)
 	if step.LastGood { // it keeps those of the version that runs
-		app.Needs = nil
+		app.Needs, app.Uses = nil, nil
 	}
-	app.Needs = app.Needs.AtLeast(step.Ties.Awaits)
+	app.Needs = app.AllNeeds().AtLeast(step.Ties.Awaits)
 	return app
 }
 

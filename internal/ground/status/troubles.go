@@ -88,7 +88,7 @@ func (v View) rolloutTakesAll(pair *ledger.Pair) bool {
 	shown := pair.Shown.Status
 	step, _ := v.Ledger.Step(pair.Cluster, pair.App, shown.Generation)
 	serving, next := v.servingSpec(pair), v.specOf(pair, step, ledger.Generation{})
-	if next.Job {
+	if !next.IsService() {
 		return true
 	}
 	atOnce := min(v.placeable(pair, serving), shown.Replicas) <= next.Rollout.Batch(shown.Replicas)
@@ -97,7 +97,7 @@ func (v View) rolloutTakesAll(pair *ledger.Pair) bool {
 
 // hasServed reports whether an app has had instances that should still be up.
 func (v View) hasServed(pair *ledger.Pair) bool {
-	return pair.Steps[0].Outcome.State == message.Running && !v.servingSpec(pair).Job
+	return pair.Steps[0].Outcome.State == message.Running && v.servingSpec(pair).IsService()
 }
 
 // servingSpec is that of the last generation to have succeeded. A return to the last good release

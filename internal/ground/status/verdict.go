@@ -17,7 +17,7 @@ func (v View) judged(pair *ledger.Pair, row api.Status) api.Status {
 	for _, step := range slices.Backward(pair.Steps) {
 		if step.Origin != 0 {
 			app := v.specOf(pair, step, ledger.Generation{})
-			row.Team, row.Job, row.Scheduled = step.Team, app.Job, app.Schedule != ""
+			row.Team, row.Job, row.Scheduled, row.Files = step.Team, app.Job, app.Schedule != "", app.IsFiles()
 			break
 		}
 	}
@@ -79,7 +79,7 @@ func (v View) Actions(row api.Status) (actions []string) {
 	if !v.caller.May(api.Deployer, row.App, row.Cluster) {
 		return nil
 	}
-	begun, open := row.Observed != nil, waits(row)
+	begun, open := row.Observed != nil && !row.Files, waits(row)
 	ownInstances := !row.Job && row.App != spec.SelfApp
 	for _, action := range []struct {
 		name    string

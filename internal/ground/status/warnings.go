@@ -68,7 +68,7 @@ func literalWarning(key string) []api.Warning {
 }
 
 func (v View) machineWarnings(pair *ledger.Pair, step ledger.Step, app spec.App) []api.Warning {
-	if step.Origin == 0 || pair.App == spec.SelfApp {
+	if step.Origin == 0 || pair.App == spec.SelfApp || app.IsFiles() {
 		return nil
 	}
 	if why := v.misfit(pair, step, app); why != "" {

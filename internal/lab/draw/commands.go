@@ -44,6 +44,7 @@ var themes = []theme{
 	{steps: "deploy deploy restart rollback dead dead retire blackout", keys: "replicas stateful zone hook kind", quiet: true},
 	{steps: "deploy deploy deploy gated gated scale reuse rollback cancel restart revert hold release off", keys: "probation probation probation probation late-flaw late-flaw flaw needs onFailure replicas stateful port hook"},
 	{steps: "deploy deploy deploy deploy scale rollback cancel remove restart revert hold release drain crash", keys: "maxSurge maxSurge maxSurge maxSurge minHealthy minHealthy flaw flaw replicas stateful port container kind hook onFailure needs probation"},
+	{steps: "model model model model with-model with-model model-back deploy deploy scale rollback restart revert hold release crash off blackout empty-controllers", keys: "replicas replicas stateful probation probation flaw hook minHealthy maxUnavailable container"},
 }
 
 // commandDrawer draws a theme's steps, one at each of some times.
@@ -121,6 +122,9 @@ func (c *commandDrawer) install(app string) {
 	if strings.Contains(c.steps, "hotfix") {
 		settings.Hook = pick(c.drawer, "", usage.Quick, usage.Slow)
 	}
+	if settings.Uses = strings.Contains(c.steps, "model"); settings.Uses {
+		c.add(usage.Command{Verb: usage.Deploy, App: usage.Model, Clusters: c.targets(), Version: 1, Priority: message.Routine})
+	}
 	c.add(usage.Command{Verb: usage.Deploy, App: app, Clusters: c.targets(), Version: 1, Settings: settings, Priority: message.Routine})
 }
 
@@ -137,6 +141,8 @@ func (c *commandDrawer) step(kind, app string) {
 		c.deploy(pick(d, "deploy", "deploy", "required"), needed)
 		c.deploy(pick(d, "deploy", "deploy", "gated"), user)
 		c.commands[len(c.commands)-1].Settings.Needs = true
+	case "model", "with-model", "model-back":
+		c.changeModel(kind, command)
 	case "hotfix":
 		command.Hotfix = true
 		c.deploy(pick(d, "deploy", "deploy", "gated", "required"), command)

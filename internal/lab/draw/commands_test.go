@@ -13,7 +13,7 @@ import (
 // A new key of a spec fails this test until it is drawn.
 func TestSeedsDrawEveryKeyAndEveryFlag(t *testing.T) {
 	t.Parallel()
-	set := map[string]bool{"App.Sealed": true, "App.Derived": true, "App.Signature": true, "App.Lacks": true} // no file has these
+	set := map[string]bool{"App.Sealed": true, "App.Derived": true, "App.Signature": true, "App.Lacks": true, "App.Used": true} // no file has these
 	note := func(value any) {
 		for field, v := range reflect.ValueOf(value).Fields() {
 			name := reflect.TypeOf(value).Name() + "." + field.Name

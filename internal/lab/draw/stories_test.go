@@ -1,10 +1,13 @@
 package draw_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"lodestar/api"
 	"lodestar/internal/lab/draw"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/sim"
@@ -72,6 +75,73 @@ func TestAnAppThatAwaitsAFailedMigrationRestartsAfterEachLoss(t *testing.T) {
 	for _, at := range []time.Duration{4*time.Hour - time.Minute, 4*time.Hour + 30*time.Minute} {
 		if live := instancesAt(log, at); len(live) != 1 || live[0].Version != 1 {
 			t.Errorf("at %v there run %v", at, live)
+		}
+	}
+}
+
+func modelOf(version int, flaw usage.Conduct) usage.Command {
+	return deployOf(usage.Model, version, usage.Settings{Program: flaw})
+}
+
+// pairsAt gives the version of each instance's code, and of its model.
+func pairsAt(log *usage.Log, at time.Duration) string {
+	var pairs []string
+	for _, p := range instancesAt(log, at) {
+		pairs = append(pairs, fmt.Sprint(p.Version, "+", p.Model))
+	}
+	return strings.Join(pairs, " ")
+}
+
+func TestAModelIsJudgedByItsUser(t *testing.T) {
+	t.Parallel()
+	for flaw, want := range map[usage.Conduct]string{"": "1+2 1+2", usage.Fails: "1+1 1+1", usage.Sick: "1+1 1+1", usage.Leaks: "1+1 1+1", usage.Errs: "1+1 1+1"} {
+		t.Run(string(flaw), func(t *testing.T) {
+			t.Parallel()
+			next := modelOf(2, flaw)
+			next.At = 4 * time.Hour
+			log := playStory(t, modelOf(1, ""), deployOf(usage.Web, 1, usage.Settings{Uses: true, Replicas: 2, Probation: time.Hour, Rule: true}), next)
+			if got := pairsAt(log, 5*time.Hour-time.Minute); got != want {
+				t.Errorf("there run %s, want %s", got, want)
+			}
+			if outcome := log.Ground.History[usage.Model][0].Clusters[0]; (outcome.State == api.StateFailed) != (flaw != "") {
+				t.Errorf("the model's outcome is %+v", outcome)
+			}
+		})
+	}
+}
+
+func TestCodeAndModelThatChangeTogetherNeverMix(t *testing.T) {
+	t.Parallel()
+	user := usage.Settings{Uses: true, Replicas: 3}
+	log := playStory(t, modelOf(1, ""), deployOf(usage.Web, 1, user),
+		leading(modelOf(2, usage.Fails)), deployOf(usage.Web, 2, user),
+		leading(modelOf(3, "")), deployOf(usage.Web, 3, user),
+		usage.Command{Verb: usage.Rollback, App: usage.Web},
+		leading(modelOf(4, "")), deployOf(usage.Web, 4, user),
+		usage.Command{Verb: usage.LoseDisks, App: usage.Web, For: time.Minute})
+	for hour, want := range map[time.Duration]string{3: "1+1 1+1 1+1", 4: "3+3 3+3 3+3", 5: "1+1 1+1 1+1", 6: "4+4 4+4 4+4", 7: "4+4 4+4 4+4"} {
+		if got := pairsAt(log, hour*time.Hour+29*time.Minute); got != want {
+			t.Errorf("after hour %d there run %s, want %s", hour, got, want)
+		}
+	}
+	for _, p := range log.Processes {
+		if p.Model != 0 && p.Model != p.Version {
+			t.Errorf("%v had model %d", p, p.Model)
+		}
+	}
+}
+
+func TestABadModelThatArrivesDuringALossIsStillReverted(t *testing.T) {
+	t.Parallel()
+	for _, together := range []bool{false, true} {
+		user, bad := usage.Settings{Uses: true}, modelOf(2, usage.Fails)
+		bad.At, bad.Leads = 3*time.Hour+time.Minute, together
+		commands := []usage.Command{modelOf(1, ""), deployOf(usage.Web, 1, user), {Verb: usage.LoseDisks, App: usage.Web, For: 5 * time.Minute}, bad}
+		if together {
+			commands = append(commands, deployOf(usage.Web, 2, user))
+		}
+		if got := pairsAt(playStory(t, commands...), 3*time.Hour+29*time.Minute); got != "1+1" {
+			t.Errorf("with its user %v: there runs %s", together, got)
 		}
 	}
 }

@@ -24,7 +24,9 @@ func (c *commander) attemptTogether(needed, user *usage.Given) attempt {
 	change := api.Change{RequestID: fmt.Sprint("change-", len(c.Given)), Members: []api.Member{
 		{Submission: c.neverAhead.mark(c.submissionOf(needed, ""))}, {Submission: c.neverAhead.mark(c.submissionOf(user, "")), Described: []string{needed.App}},
 	}}
-	change.Members[1].Submission.Spec.Needs = spec.Needs{needed.App: 0}
+	if needed.App != usage.Model {
+		change.Members[1].Submission.Spec.Needs = spec.Needs{needed.App: 0}
+	}
 	for i, member := range change.Members {
 		change.Members[i].Submission = c.neverAhead.mark(member.Submission)
 	}
@@ -34,7 +36,10 @@ func (c *commander) attemptTogether(needed, user *usage.Given) attempt {
 			switch {
 			case user.To != usage.Never:
 			case err == nil:
-				user.To, user.Generation, user.Targets, user.Needed = c.now(), saved.Apps[1].Generation, saved.Apps[1].Clusters, saved.Apps[0].Generation
+				user.To, user.Generation, user.Targets = c.now(), saved.Apps[1].Generation, saved.Apps[1].Clusters
+				if needed.App != usage.Model {
+					user.Needed = saved.Apps[0].Generation
+				}
 				done(saved.Apps[0], 0, nil)
 			case isRefusal(err):
 				user.To, user.Refusal = c.now(), err.Error()

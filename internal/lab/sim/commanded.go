@@ -28,7 +28,9 @@ const (
 	overrideEnv = "LAB_OVERRIDE"
 )
 
-func (r *run) isCommanded(app string) bool { return r.commander != nil && usage.Other(app) != "" }
+func (r *run) isCommanded(app string) bool {
+	return r.commander != nil && (usage.Other(app) != "" || app == usage.Model)
+}
 
 func inZone(zone string) map[string]string {
 	if zone == "" {
@@ -40,7 +42,13 @@ func inZone(zone string) map[string]string {
 // SpecOf is what a deploy submits.
 func SpecOf(deploy *usage.Given) (app spec.App, secrets spec.Secrets) {
 	s := deploy.Settings
-	app = spec.DefaultApp()
+	if app = spec.DefaultApp(); deploy.App == usage.Model {
+		app.Runtime = spec.OnlyFiles
+		return app, nil
+	}
+	if s.Uses {
+		app.Uses = []string{usage.Model}
+	}
 	app.Env = map[string]string{play.VersionEnv: strconv.Itoa(deploy.Version)}
 	app.Replicas, app.Stateful, app.Machines, app.Port = spec.Replicas(cmp.Or(s.Replicas, 1)), s.Stateful, inZone(s.Zone), s.Port
 	app.Rollout.MaxUnavailable = spec.Portion(cmp.Or(s.MaxUnavailable, 1))
@@ -121,6 +129,7 @@ func (r *runtime) startCommanded(in *instance) {
 			}
 		}
 	}
+	r.giveModel(in)
 	if in.process.Data, in.process.Found = r.directory(in.App); !in.process.Found {
 		c.directories++
 		in.process.Data, c.Unsynced[c.directories] = c.directories, true

@@ -27,7 +27,7 @@ func withScriptApps(s *scenario.Scenario, script Script) *scenario.Scenario {
 	}
 	add(spec.SelfApp, len(script.Upgrades))
 	add(jobApp, len(script.Jobs))
-	for _, app := range []string{usage.Web, usage.DB} {
+	for _, app := range []string{usage.Web, usage.DB, usage.Model} {
 		if last := lastDeploy(script.Commands, app); last.Version > 0 {
 			add(app, last.Version+1) // the operator on call deploys one more
 		}

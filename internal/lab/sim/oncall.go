@@ -199,7 +199,7 @@ func (c *commander) readGround() {
 	}
 	ground.Read(n.ground, administrator, func(view status.View) (seen usage.Ground, err error) {
 		seen = usage.Ground{History: map[string][]api.Generation{}, Requests: map[uint64]api.Request{}}
-		for _, app := range []string{usage.Web, usage.DB} {
+		for _, app := range []string{usage.Web, usage.DB, usage.Model} {
 			seen.History[app], _ = view.History(app, api.Page{}) // it may never have been deployed
 		}
 		for _, given := range c.Given {

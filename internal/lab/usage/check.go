@@ -14,7 +14,7 @@ import (
 // Check judges everything that has happened. A cluster that was put back from images is judged only until
 // those were taken, since nothing is promised of the way from there. Unfinished judges where it has led.
 func Check(log *Log) []score.Finding {
-	return judge(log, (*site).imaged, []func(*site){(*site).checkCrewsWord}, []func(*placement){
+	return judge(log, (*site).imaged, []func(*site){(*site).checkCrewsWord, (*site).checkFiles}, []func(*placement){
 		(*placement).checkStarts, (*placement).checkOrder, (*placement).checkOutcomes,
 		(*placement).checkGates, (*placement).checkAddresses, (*placement).checkPromptness, (*placement).checkHolds,
 		(*placement).checkMachines, (*placement).checkAvailability, (*placement).checkRestarts,

@@ -20,6 +20,9 @@ const (
 	DB  = "db"
 )
 
+// Model is a third, of kind Files. Web may use it.
+const Model = "model"
+
 // Other is the app that is not this one.
 func Other(app string) string { return map[string]string{Web: DB, DB: Web}[app] }
 
@@ -105,7 +108,7 @@ type Command struct {
 	// Running is a deploy's --release running, and LastGood a rollback's --to last-good.
 	Running  bool `json:",omitempty"`
 	LastGood bool `json:",omitempty"`
-	// Leads marks a deploy of DB that is saved in one change with the next command, a deploy of Web that needs it.
+	// Leads marks a deploy of DB or Model that is saved in one change with the next command, a deploy of Web that needs or uses it.
 	Leads bool `json:",omitempty"`
 	// Hotfix is --hotfix running.
 	Hotfix   bool             `json:",omitempty"`
@@ -180,6 +183,8 @@ type Settings struct {
 	// GPUs is how many each instance reserves, and Memory how many GiB.
 	GPUs   int `json:",omitempty"`
 	Memory int `json:",omitempty"`
+	// Uses is `uses: [model]`. The Program of a Model is the conduct of the instances that use it.
+	Uses bool `json:",omitempty"`
 	// Furnished sets the keys that only a real runtime acts on, such as files, resources and volumes.
 	Furnished bool `json:",omitempty"`
 	// Outbox has each start put a file in one.

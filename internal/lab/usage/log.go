@@ -83,6 +83,10 @@ type Process struct {
 	Address string
 	// Early is set if it is of a change whose other release, or a later one, was on none of the cluster's controllers.
 	Early bool
+	// Model is the version that it was given, if any, and ModelRelease its short name. Tainted is set if that has a flaw.
+	Model        int
+	ModelRelease string
+	Tainted      bool
 	// Flaw says what was wrong with its files or its environment.
 	Flaw string
 	// Data identifies its data directory's content, which it made unless Found is set.
@@ -153,7 +157,7 @@ func (l Look) String() string {
 	if r.Calendar.Version != 0 {
 		text += fmt.Sprintf(", calendar %v", r.Calendar)
 	}
-	for _, name := range []string{Web, DB} {
+	for _, name := range []string{Web, DB, Model} {
 		if s := l.app(name); s.App != "" {
 			text += fmt.Sprintf("; %s %s", name, describe(s))
 		}
@@ -204,7 +208,7 @@ func (l *Log) Trace() string {
 		add(g.To, "answer to %s: %s", g.Verb, cmp.Or(g.Refusal, answer))
 	}
 	for _, p := range l.Processes {
-		add(p.From, "%s %s: start %v, on data %d (found: %v)", p.Cluster, p.App, p, p.Data, p.Found)
+		add(p.From, "%s %s: start %v, on data %d (found: %v) and model %d", p.Cluster, p.App, p, p.Data, p.Found, p.Model)
 		add(p.To, "%s %s: end %v (told to: %v)", p.Cluster, p.App, p, p.Stopped != Never)
 	}
 	for _, d := range l.Deletions {

@@ -145,7 +145,7 @@ func (p *placement) shownAs(in *intent, state message.State) time.Duration {
 func (p *placement) mayFail(in *intent) bool {
 	settings := in.origin.settings
 	over := min(p.log.Now, p.shownAs(in, message.Failed))
-	flawed := !settings.works() || p.showedLateFlaw(in.origin, over) || settings.Hook == Fails
+	flawed := !settings.works() || p.showedLateFlaw(in.origin, over) || settings.Hook == Fails || p.tainted(in.origin.Version, over)
 	// A stateful replica keeps its machine, which may lack the label or the port.
 	misplaced := settings.Stateful && (settings.Zone != "" || settings.Port != 0 || p.mayBeCrowdedOut(settings) || settings.GPUs > 0 || len(p.site.given(over, Retire)) > 0)
 	// Only odd machines have Kubernetes, so a site of one has none.

@@ -92,7 +92,7 @@ func (p *placement) checkRestarts() {
 	replaced := map[int]int{}
 	for _, process := range p.processes {
 		old, t := p.predecessor(process), process.From
-		if old == nil || old.Stopped == Never || !old.servesAt(old.Stopped-1) || t-old.Stopped > orderTime || p.suffered(process.Machine, t-replacing, t) {
+		if old == nil || old.Model != process.Model || old.Stopped == Never || !old.servesAt(old.Stopped-1) || t-old.Stopped > orderTime || p.suffered(process.Machine, t-replacing, t) {
 			continue
 		}
 		looks := p.looksAround(old.Stopped, t)

@@ -55,15 +55,20 @@ func (p *placement) groundShowsAfter(in *intent) bool {
 
 // servedProbation reports whether a deploy's version had a healthy instance for its whole probation, all told, by some time.
 func (p *placement) servedProbation(in *intent, by time.Duration) bool {
-	var served, until time.Duration
-	for _, process := range p.instancesOf(in) {
+	// A machine's death is noticed only after some seconds.
+	return servedBy(p.instancesOf(in), by) >= in.Settings.Probation-lookEvery
+}
+
+// servedBy is how long any of some instances had been healthy by some time.
+func servedBy(instances []*Process, by time.Duration) (served time.Duration) {
+	var until time.Duration
+	for _, process := range instances {
 		end := min(process.To, by)
 		if process.Good < end {
 			served, until = served+max(0, end-max(process.Good, until)), max(until, end)
 		}
 	}
-	// A machine's death is noticed only after some seconds.
-	return served >= in.Settings.Probation-lookEvery
+	return served
 }
 
 func (p *placement) instancesOf(in *intent) []*Process {
@@ -88,7 +93,7 @@ func (p *placement) convicted(in *intent, since time.Duration) time.Duration {
 
 func (p *placement) wentWrong(in *intent, by time.Duration) bool {
 	crashed := slices.ContainsFunc(p.faults, func(f scenario.Fault) bool { return f.Kind == scenario.CrashApps && touches(f, in.From, by) })
-	return crashed || p.showedLateFlaw(in, by)
+	return crashed || p.showedLateFlaw(in, by) || p.tainted(in.Version, by)
 }
 
 // showedLateFlaw reports whether a deploy has a flaw that a probation would find, and had run into it by some time.

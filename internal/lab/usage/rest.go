@@ -14,7 +14,7 @@ import (
 // Unfinished says what has yet to end. It is for a time when the commands and faults are over,
 // the holds lifted, and the machines back in service. It must then come to be empty.
 func Unfinished(log *Log) []score.Finding {
-	return judge(log, func(*site) time.Duration { return Never }, []func(*site){(*site).checkLeads, (*site).checkAnswered}, []func(*placement){(*placement).checkAtRest})
+	return judge(log, func(*site) time.Duration { return Never }, []func(*site){(*site).checkLeads, (*site).checkAnswered, (*site).checkFilesAtRest}, []func(*placement){(*placement).checkAtRest})
 }
 
 func (s *site) checkLeads() {
@@ -138,9 +138,12 @@ func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status
 		withdrawn := in != p.intents[len(p.intents)-1] && in.Verb == Remove
 		return withdrawn || p.steered(in, Pause, Never) || in.wave > 1 && (in.Manual || !p.succeededOnCanaries(in))
 	case message.ForRelease: // the ground need not send one that is held back behind a newer generation
-		heldBack := in.wave > 1 || p.steered(in, Pause, Never) || in.origin != nil && in.origin.Needed != 0
+		heldBack := in.wave > 1 || p.steered(in, Pause, Never) || in.origin != nil && (in.origin.Needed != 0 || in.origin.settings.Uses || in.App == Model && in.With != nil)
 		return heldBack && in != p.intents[len(p.intents)-1]
 	case message.ForNeed:
+		if in.origin != nil && in.origin.settings.Uses {
+			return p.mayAwaitModel(in, look.app(Model))
+		}
 		needed := p.apps[Other(p.app)]
 		runs := needed.intent(look.app(needed.app).Generation)
 		met := runs != nil && runs.Verb == Deploy && in.origin != nil && runs.Generation >= in.origin.Needed && look.app(needed.app).State == message.Running

@@ -37,7 +37,7 @@ type site struct {
 func newSite(log *Log, cluster string) *site {
 	s := &site{log: log, cluster: cluster, looks: log.Looks[cluster]}
 	s.faults = only(log.Faults, func(f scenario.Fault) bool { return f.Target.Site == cluster })
-	s.apps = map[string]*placement{Web: newPlacement(s, Web), DB: newPlacement(s, DB)}
+	s.apps = map[string]*placement{Web: newPlacement(s, Web), DB: newPlacement(s, DB), Model: newPlacement(s, Model)}
 	return s
 }
 

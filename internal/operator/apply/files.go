@@ -286,7 +286,7 @@ func inOrder(files []File) (ordered []File) {
 	place = func(app string) {
 		if file, ok := waiting[app]; ok {
 			delete(waiting, app)
-			for _, needed := range slices.Sorted(maps.Keys(file.Spec.Needs)) {
+			for _, needed := range slices.Sorted(maps.Keys(file.Spec.AllNeeds())) {
 				place(needed)
 			}
 			ordered = append(ordered, file)

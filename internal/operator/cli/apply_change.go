@@ -185,7 +185,7 @@ func (a *applier) prepare(ctx context.Context, c *change, described map[string]b
 		return api.Member{}, err
 	}
 	member := api.Member{Submission: prepared.submission}
-	member.Described = slices.DeleteFunc(slices.Sorted(maps.Keys(deploy.Spec.Needs)), func(app string) bool { return !described[app] })
+	member.Described = slices.DeleteFunc(slices.Sorted(maps.Keys(deploy.Spec.AllNeeds())), func(app string) bool { return !described[app] })
 	return a.client.Prepare(ctx, member, prepared.artifacts, a.dryRun)
 }
 
@@ -225,7 +225,7 @@ func (a *applier) deployOf(c *change) api.Submission {
 	deploy.Targets, deploy.IfGeneration, deploy.Message, deploy.Priority = api.Targets{Clusters: c.Differing}, &c.Newest, a.message, &a.priority
 	deploy.BreakFreeze = a.breakFreeze
 	deploy.Waves = wavesAmong(cmp.Or(a.waves, deploy.Waves), c.Differing, a.clusters)
-	if c.Newest > 0 && c.App != spec.SelfApp && !deploy.Spec.RunsOnce() {
+	if c.Newest > 0 && c.App != spec.SelfApp && deploy.Spec.TakesHotfix() {
 		deploy.Hotfix, _ = a.hotfix.hotfix(false)
 	}
 	return deploy

@@ -18,7 +18,9 @@ func (a *applier) dropMended(results []applied, changes []*change) {
 		if warning.Kind == api.WarnBlocked {
 			return a.dryRun && does(actionSaved, warning.App, cluster)
 		}
-		stillUses := slices.ContainsFunc(changes, func(c *change) bool { return c.App == warning.App && slices.Contains(c.deploy.Spec.Uses(), app) })
+		stillUses := slices.ContainsFunc(changes, func(c *change) bool {
+			return c.App == warning.App && slices.Contains(append(c.deploy.Spec.Addressed(), c.deploy.Spec.Uses...), app)
+		})
 		return warning.Kind == api.WarnNeeded && (does(actionRemoved, warning.App, cluster) || does(actionSaved, warning.App, cluster) && !stillUses)
 	}
 	for i, result := range results {

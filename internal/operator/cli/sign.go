@@ -107,11 +107,11 @@ func within(dir, path string) bool {
 // the one beside its file. With neither, the ground words the refusal. It signs only releases that were
 // read here or named in the file, since a stolen ground could name any.
 func (d *preparedDeploy) sign(path string, key signingKey) error {
-	if d.submission.Spec.Class() == "" {
+	if d.submission.Spec.SignedAs() == "" {
 		return nil
 	}
 	keys, err := d.client.Keys(d.ctx, "")
-	if api.KindOf(err) == api.NotFound || err == nil && !slices.Contains(keys.Signed, d.submission.Spec.Class()) {
+	if api.KindOf(err) == api.NotFound || err == nil && !slices.Contains(keys.Signed, d.submission.Spec.SignedAs()) {
 		return nil
 	} else if err != nil {
 		return err

@@ -3,7 +3,7 @@ package schema
 // A description's first paragraph goes in the manual's reference. Editors show all of it.
 var appKeys = map[string]string{
 	"apiVersion":       "`lodestar/v1`, if given.",
-	"kind":             "`App` (the default) or `Job`.",
+	"kind":             "`App` (the default), `Job`, or `Files` for a release that other apps use.",
 	"metadata.name":    "Up to 63 lower-case letters, digits and inner hyphens.",
 	"metadata.version": "Up to 64 bytes, shown beside the release's hash.",
 
@@ -76,6 +76,7 @@ var appKeys = map[string]string{
 	"spec.resources.counted": "The same for other kinds of device, such as `{sdr: 1}`.",
 	"spec.stateful":          "`true`: each replica keeps its number and its machine.",
 	"spec.needs":             "`[db]`: begin only once `db` has run here, and under `apply` as the same files describe it. `{db: 4}` also asks for generation 4 or later.\n\nA failed generation does not count. An app that was never deployed is refused.",
+	"spec.uses":              "Up to 8 apps of kind `Files`, each read-only in `$LODESTAR_USES_NAME`.\n\nIt needs them too, and a new generation of one replaces its instances.",
 	"spec.discover":          "Apps whose addresses it is given, with no waiting. It may list itself.",
 	"spec.overrides":         "Values for some `clusters` or `labels`, applied in order. `env` adds to the app's; `replicas`, `machines` and `resources` replace.",
 	"spec.user": "Who a container runs as: `NAME`, `UID` or `USER:GROUP`.\n\n" +

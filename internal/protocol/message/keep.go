@@ -16,7 +16,7 @@ func Kept(waiting []Intent, built func(digest.Sum) bool) (kept []Intent) {
 	var keeping Keeping
 	for i := range slices.Backward(waiting) {
 		intent := &waiting[i]
-		pinned := intent.Required || intent.NotBefore != 0 || len(intent.Wave.Gate) > 0 || len(intent.Spec.Needs) > 0
+		pinned := intent.Required || intent.NotBefore != 0 || len(intent.Wave.Gate) > 0 || len(intent.Spec.AllNeeds()) > 0
 		pinned = pinned || intent.Hotfix != nil || !intent.Ties.IsZero() // it may never begin
 		if keeping.Keeps(pinned, intent.Paused, !pinned && built(intent.Release)) {
 			kept = append(kept, *intent)

@@ -52,7 +52,7 @@ func (b Build) sum(app spec.App, secrets []string) digest.Sum {
 	app.Env = maps.Clone(app.Env)
 	maps.DeleteFunc(app.Env, func(variable, _ string) bool { return b.Varying[variable] != nil })
 	app.Overrides, app.Replicas, app.Resources, app.Machines = nil, 0, spec.Resources{}, nil
-	app.Sealed, app.Derived, app.Signature, app.Lacks = nil, spec.Derived{}, nil, nil
+	app.Sealed, app.Derived, app.Signature, app.Lacks, app.Used = nil, spec.Derived{}, nil, nil, nil
 	return digest.Of(wire.Encode([]any{app, append([]string{}, slices.Sorted(slices.Values(secrets))...)}))
 }
 
@@ -125,9 +125,9 @@ func (r Rules) approve(statement Statement) (Approved, error) {
 	return Approved{Build: *claim.Build, By: by, Signature: wire.Encode(signature)}, nil
 }
 
-// Check refuses a version, as its cluster runs it, that needs a signature and lacks a good one.
+// Check refuses a version, as its cluster runs it, that needs a signature and lacks a good one. Ask it of Files only for a privileged user.
 func (r Rules) Check(name string, release digest.Sum, app spec.App) error {
-	if !r.Requires(app) {
+	if !r.Takes(app) {
 		return nil
 	}
 	approved, err := wire.Decode[approval](app.Signature)

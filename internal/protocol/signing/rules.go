@@ -105,6 +105,9 @@ func (r Rules) CheckNames() error {
 // Requires reports whether an app may run only with a signature.
 func (r Rules) Requires(app spec.App) bool { return slices.Contains(r.Policy.Signed, app.Class()) }
 
+// Takes is Requires, but is also true of Files that a privileged app could use only if they were signed.
+func (r Rules) Takes(app spec.App) bool { return slices.Contains(r.Policy.Signed, app.SignedAs()) }
+
 // CheckShutOut names the signer who has revoked a site.
 func (r Rules) CheckShutOut(statement Statement, node contact.Node) (Signer, error) {
 	claim, by, err := statement.Open()

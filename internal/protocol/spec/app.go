@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"lodestar/internal/content/digest"
 )
 
 // App is how an app runs, with every default filled in.
@@ -33,6 +35,10 @@ type App struct {
 	Needs Needs `cbor:"12,keyasint,omitempty" yaml:"needs" json:"needs,omitempty"`
 	// Discover lists further apps whose addresses the instances are told.
 	Discover []string `cbor:"13,keyasint,omitempty" yaml:"discover" json:"discover,omitempty"`
+	// Uses lists the apps of kind Files whose releases the instances are given.
+	Uses []string `cbor:"410,keyasint,omitempty" yaml:"uses" json:"uses,omitempty"`
+	// Used has the release of each of those. It is set by the cluster.
+	Used map[string]digest.Sum `cbor:"411,keyasint,omitempty" yaml:"-" json:"-"`
 	// Overrides are resolved on the ground, by For.
 	Overrides []Override `cbor:"14,keyasint,omitempty" yaml:"overrides" json:"overrides,omitempty"`
 	// Sealed maps variables to secrets that only one cluster can read.
@@ -77,8 +83,8 @@ func DefaultApp() App {
 	}
 }
 
-// Uses lists the apps whose addresses the instances are told, in order.
-func (a App) Uses() []string {
+// Addressed lists the apps whose addresses the instances are told, in order.
+func (a App) Addressed() []string {
 	names := slices.AppendSeq(slices.Clone(a.Discover), maps.Keys(a.Needs))
 	slices.Sort(names)
 	return slices.Compact(names)

@@ -37,7 +37,7 @@ func (a App) Validate() error {
 	if a.Team != "" && CheckAppName(a.Team) != nil {
 		return yamlfile.Field("spec.team", "%q must be a short name of lower-case letters, digits and hyphens", a.Team)
 	}
-	for _, check := range []func() error{a.checkJob, a.checkCommands, a.checkRuntime, a.checkEnv, a.checkRollout, a.checkPlacement, a.checkFiles, a.checkStop, a.checkHost, a.checkMetrics, a.checkOutbox, a.checkOverrides} {
+	for _, check := range []func() error{a.checkOnlyFiles, a.checkUses, a.checkJob, a.checkCommands, a.checkRuntime, a.checkEnv, a.checkRollout, a.checkPlacement, a.checkFiles, a.checkStop, a.checkHost, a.checkMetrics, a.checkOutbox, a.checkOverrides} {
 		if err := check(); err != nil {
 			return err
 		}
@@ -46,7 +46,7 @@ func (a App) Validate() error {
 }
 
 func (a App) checkCommands() error {
-	if err := oneOf("spec.runtime", a.Runtime, Process, Container, Kubernetes, Self); err != nil {
+	if err := oneOf("spec.runtime", a.Runtime, Process, Container, Kubernetes, Self); err != nil && !a.IsFiles() {
 		return err
 	}
 	switch {
@@ -151,7 +151,7 @@ func (a App) checkPlacement() error {
 	case a.Stateful && a.Replicas == All:
 		return yamlfile.Field("spec.replicas", "a stateful app needs a number of replicas")
 	}
-	for _, name := range a.Uses() {
+	for _, name := range a.Addressed() {
 		if err := CheckAppName(name); err != nil && slices.Contains(a.Discover, name) {
 			return yamlfile.Field("spec.discover", "%q: %v", name, err)
 		} else if err != nil {

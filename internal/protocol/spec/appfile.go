@@ -157,8 +157,8 @@ func (f *AppFile) CheckVersion() error {
 
 // Validate returns the file's first mistake. It also gives the spec the file's kind.
 func (f *AppFile) Validate() error {
-	if f.Spec.Job = f.Kind == jobKind; f.Kind != appKind && !f.Spec.Job {
-		return yamlfile.Field("kind", "expected %s or %s, not %q", appKind, jobKind, f.Kind)
+	if err := f.takeKind(); err != nil {
+		return err
 	}
 	if err := CheckAppName(f.Metadata.Name); err != nil {
 		return yamlfile.Field("metadata.name", "%v", err)
@@ -179,6 +179,9 @@ func (f *AppFile) Validate() error {
 	if at := slices.IndexFunc(f.Spec.Targets.Waves, func(labels map[string]string) bool { return len(labels) == 0 }); at >= 0 {
 		return yamlfile.Field(fmt.Sprintf("spec.targets.waves[%d]", at), "a wave needs a label, such as {ring: canary}")
 	}
+	if slices.Contains(f.Spec.Uses, f.Metadata.Name) {
+		return yamlfile.Field("spec.uses", "an app cannot use itself; its own release is its working directory")
+	}
 	if _, ok := f.Spec.Needs[f.Metadata.Name]; ok {
 		return yamlfile.Field("spec.needs."+f.Metadata.Name, "an app cannot wait for itself; to find its other replicas, list it under discover")
 	}
@@ -186,6 +189,23 @@ func (f *AppFile) Validate() error {
 		return yamlfile.Field("spec.release", "give an artifact or a release, not both")
 	}
 	return f.Spec.Validate()
+}
+
+func (f *AppFile) takeKind() error {
+	switch f.Spec.Job = f.Kind == jobKind; {
+	case f.Kind != appKind && f.Kind != jobKind && f.Kind != filesKind:
+		return yamlfile.Field("kind", "expected %s, %s or %s, not %q", appKind, jobKind, filesKind, f.Kind)
+	case f.Kind != filesKind && f.Spec.IsFiles():
+		return yamlfile.Field("spec.runtime", "write kind: Files in its place")
+	case f.Kind != filesKind:
+	case f.Spec.Runtime != Process && !f.Spec.IsFiles():
+		return yamlfile.Field("spec.runtime", "kind: Files runs nothing, and both processes and containers can use it")
+	case len(f.Spec.Secrets) > 0:
+		return yamlfile.Field("spec.secrets", "kind: Files runs nothing; set this on the apps that use it")
+	default:
+		f.Spec.Runtime = OnlyFiles
+	}
+	return nil
 }
 
 // CheckReleaseVersion refuses what would not fit beside a hash in a table.

@@ -23,13 +23,31 @@ func (f AppFile) Text() string {
 	if f.Spec.Job {
 		f.Kind, f.Spec.Job = jobKind, false
 	}
+	var written any = body{f.Spec.Release, f.Spec.Targets.Targets, f.Spec.Required, f.Spec.Secrets, f.Spec.App}
+	if f.Spec.IsFiles() {
+		f.Kind, written = filesKind, f.filesBody()
+	}
 	// Plain data always encodes, and JSON is YAML.
 	text, _ := json.Marshal(map[string]any{
 		"apiVersion": f.APIVersion, "kind": f.Kind, "metadata": metadata{f.Metadata.Name, f.Metadata.Version},
-		"spec": body{f.Spec.Release, f.Spec.Targets.Targets, f.Spec.Required, f.Spec.Secrets, f.Spec.App},
+		"spec": written,
 	})
 	if pretty, err := yamlfile.FromJSON(text); err == nil {
 		return string(pretty)
 	}
 	return string(text) + "\n"
+}
+
+// filesBody has only the keys that kind: Files may set.
+func (f AppFile) filesBody() any {
+	type rollout struct {
+		SendAhead SendAhead `json:"sendAhead"`
+	}
+	return struct {
+		Release  digest.Sum `json:"release,omitzero"`
+		Targets  Targets    `json:"targets,omitzero"`
+		Required bool       `json:"required,omitempty"`
+		Team     string     `json:"team,omitempty"`
+		Rollout  rollout    `json:"rollout,omitzero"`
+	}{f.Spec.Release, f.Spec.Targets.Targets, f.Spec.Required, f.Spec.Team, rollout{f.Spec.Rollout.SendAhead}}
 }

@@ -29,3 +29,11 @@ func (a App) Class() Class {
 	}
 	return ""
 }
+
+// SignedAs is the Class, or for Files that of the users which would need them signed.
+func (a App) SignedAs() Class {
+	if a.IsFiles() {
+		return Privileged
+	}
+	return a.Class()
+}

@@ -36,7 +36,7 @@ func expand(text string, lookUp func(name string) (string, bool)) string {
 }
 
 func isOwnVariable(name string) bool {
-	prefixed := strings.HasPrefix(name, servicePrefix) || strings.HasPrefix(name, devicePrefix)
+	prefixed := strings.HasPrefix(name, servicePrefix) || strings.HasPrefix(name, devicePrefix) || strings.HasPrefix(name, usesPrefix)
 	return name == FilesVariable || name == OutboxVariable || prefixed || slices.Contains(reservedEnv, name)
 }
 

@@ -8,6 +8,9 @@ import (
 // RunsOnce reports whether the app is a job with no schedule.
 func (a App) RunsOnce() bool { return a.Job && a.Schedule == "" }
 
+// TakesHotfix reports whether the app has anything running that a hotfix could be put on.
+func (a App) TakesHotfix() bool { return !a.RunsOnce() && !a.IsFiles() }
+
 // IsLike reports whether another is the same kind of service or schedule. Otherwise the settings of one may be wrong for the other.
 func (a App) IsLike(other App) bool {
 	sameKind := a.Runtime == other.Runtime && a.Stateful == other.Stateful && a.Job == other.Job
@@ -15,7 +18,7 @@ func (a App) IsLike(other App) bool {
 }
 
 // Onto gives the app's settings to an older release, which ran as old says. Whatever names that release's
-// files or depends on its code stays as it was: the command, the hooks, the health check, the metrics, the signal and the needs.
+// files or depends on its code stays as it was: the command, the hooks, the health check, the metrics, the signal, the needs and the Files that it uses.
 // It is false unless the app IsLike the old one.
 func (a App) Onto(old App) (App, bool) {
 	if !a.IsLike(old) {
@@ -28,6 +31,7 @@ func (a App) Onto(old App) (App, bool) {
 		}
 	}
 	a.Command, a.Hooks, a.Health, a.Stop.Signal, a.Needs = old.Command, old.Hooks, old.Health, old.Stop.Signal, old.Needs
+	a.Uses, a.Used = old.Uses, old.Used
 	a.Metrics, a.Rollout.FailIf, a.Derived.Foreign = old.Metrics, old.Rollout.FailIf, old.Derived.Foreign
 	return a, true
 }

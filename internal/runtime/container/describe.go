@@ -27,6 +27,7 @@ const (
 	servicesMount = "/lodestar/services"
 	filesMount    = "/lodestar/files"
 	outboxMount   = "/lodestar/outbox"
+	usesMount     = "/lodestar/uses"
 	defaultPath   = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 	// mostProcesses stops a fork bomb short of the machine's own limit.
 	mostProcesses = 16384
@@ -35,6 +36,10 @@ const (
 // inside is a launch as its container sees it.
 func inside(launch process.Launch) process.Launch {
 	launch.Data, launch.Services, launch.Config, launch.Outbox = dataMount, servicesMount, filesMount, outboxMount
+	launch.Used = map[string]string{}
+	for _, name := range launch.Spec.Uses {
+		launch.Used[name] = path.Join(usesMount, name)
+	}
 	return launch
 }
 

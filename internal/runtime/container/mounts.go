@@ -59,6 +59,9 @@ func appMounts(launch process.Launch, volumes []imageVolume) (list []specs.Mount
 	if len(launch.Spec.Outbox) > 0 {
 		list = append(list, mount("bind", launch.Outbox, outboxMount, "bind,nosuid,nodev"))
 	}
+	for _, name := range launch.Spec.Uses {
+		list = append(list, mount("bind", launch.Used[name], path.Join(usesMount, name), "bind,nosuid,nodev,ro"))
+	}
 	if len(launch.Spec.Files) > 0 {
 		list = append(list, mount("bind", launch.Config, filesMount, "bind,ro"))
 	}

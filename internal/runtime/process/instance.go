@@ -142,7 +142,7 @@ func (in *instance) launch() Launch {
 	return Launch{
 		Instance: in.Instance, Port: in.Port, Files: files, Data: r.Path("data", in.Instance.App), Services: r.Path("services"),
 		Config: r.Own("run", id, "files"), common: !in.OwnUser, views: &in.views, cores: in.cores,
-		writers: r.writers(), forwards: in.Forwards, Outbox: r.Outbox(in.Instance.App),
+		writers: r.writers(), forwards: in.Forwards, Outbox: r.Outbox(in.Instance.App), Used: in.usedDirs(),
 	}
 }
 

@@ -22,6 +22,8 @@ type Launch struct {
 	Port int
 	// Files is the release's directory, and Config that of the spec's files.
 	Files, Data, Services, Config, Outbox string
+	// Used has the directory of each of the Files that the app uses, by name.
+	Used map[string]string
 	// forwards takes the place of the addresses in Env.
 	forwards map[string]string
 	// common runs it as the common user, even if its app has its own.
@@ -59,6 +61,9 @@ func (l Launch) Environment(defaults map[string]string) map[string]string {
 	}
 	if len(l.Spec.Outbox) > 0 {
 		env[spec.OutboxVariable] = l.Outbox
+	}
+	for name, dir := range l.Used {
+		env[spec.UsesVariable(name)] = dir
 	}
 	expanded := l.Spec.ExpandEnv(l.known(env), defaults)
 	for name := range env {

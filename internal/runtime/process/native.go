@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +17,7 @@ import (
 	"lodestar/internal/cluster/agent/appdir"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
+	"lodestar/internal/platform/sorted"
 	"lodestar/internal/runtime/landlock"
 	"lodestar/internal/runtime/shim"
 )
@@ -36,11 +38,16 @@ type native struct {
 	barrier string
 	// canMount is true if apps can be given mount namespaces.
 	canMount bool
+	// sharing is by a release's first byte. Of two users that come at once, one waits to link to the other's files.
+	sharing [256]sync.Mutex
 }
 
 func openNative(config Config) (n *native, err error) {
 	n = &native{config: config, hasLandlock: landlock.Available()}
 	install := func(app string, id digest.Sum, dir string) error {
+		if user, uses := strings.CutSuffix(app, usesSuffix); uses {
+			return n.installUsed(user, id, dir)
+		}
 		runAs, err := n.accounts.of(app)
 		if err != nil {
 			return err
@@ -239,6 +246,7 @@ func (n *native) rules(launch Launch) *landlock.Rules {
 	if len(launch.Spec.Outbox) > 0 {
 		rules.Own = append(rules.Own, launch.Outbox)
 	}
+	rules.Shown = append(rules.Shown, sorted.Values(launch.Used)...)
 	for _, volume := range launch.Spec.Volumes {
 		rules.Volumes = append(rules.Volumes, landlock.Volume{Path: volume.Source(), ReadOnly: volume.ReadOnly})
 	}

@@ -35,6 +35,8 @@ type Config struct {
 	// Derive, if set, is a quicker way to a dir that Install will find right: it shares files with
 	// another release's directory. It is called off the loop, and only for a user who cannot write to those.
 	Derive func(release digest.Sum, dir string, kept digest.Sum, keptDir string, uid, gid int) error
+	// Share is Install for files that anyone may read and nobody may write. It links those that keptDir, if there is one, has too.
+	Share func(release digest.Sum, dir string, kept digest.Sum, keptDir string) error
 	// Read lets use read a release in place, perhaps more than once. It is called off the loop.
 	Read func(release digest.Sum, use func(filetree.Tree) error) error
 	// CPUQuotas limits a process by a control group, where the agent can make one, and not by binding it to cores.
@@ -44,6 +46,8 @@ type Config struct {
 // Runtime is the process runtime.
 type Runtime struct {
 	*appdir.Tree
+	// used has the Files that apps use. Siblings share it.
+	used      *appdir.Tree
 	launcher  Launcher
 	config    Config
 	common    account
@@ -67,7 +71,7 @@ func New(config Config) (*Runtime, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Runtime{Tree: launcher.Tree, launcher: launcher, config: config, common: launcher.accounts.common, ports: outsideEphemeral, live: map[string]*instance{}}
+	r := &Runtime{Tree: launcher.Tree, used: launcher.Tree, launcher: launcher, config: config, common: launcher.accounts.common, ports: outsideEphemeral, live: map[string]*instance{}}
 	r.Sweep(r.Own("run"), r.cleanRun)
 	if r.survivors, err = r.findSurvivors(); err != nil {
 		return nil, err
@@ -78,7 +82,7 @@ func New(config Config) (*Runtime, error) {
 
 // Sibling returns a runtime that looks after what another launcher starts.
 func (r *Runtime) Sibling(files *appdir.Tree, launcher Launcher) (_ *Runtime, err error) {
-	sibling := &Runtime{Tree: files, launcher: launcher, config: r.config, ports: r.ports, live: map[string]*instance{}}
+	sibling := &Runtime{Tree: files, used: r.used, launcher: launcher, config: r.config, ports: r.ports, live: map[string]*instance{}}
 	sibling.closed, sibling.close = context.WithCancel(r.closed)
 	sibling.Sweep(sibling.Own("run"), sibling.cleanRun)
 	sibling.survivors, err = sibling.findSurvivors()
@@ -127,7 +131,7 @@ func (r *Runtime) supervise(in *instance) {
 	in.stopped, in.stop = context.WithCancel(context.Background())
 	in.cores = r.coresFor(in)
 	r.live[in.Instance.ID] = in
-	in.endUse = r.Use(in.launch().Files, in.access())
+	in.endUse = in.use()
 	r.workers.Go(in.run)
 }
 

@@ -37,7 +37,7 @@ func (r *Runtime) service(app string) forward.Service {
 // openForwards takes a port for each address that the permit gave. One that the app sets itself is left alone.
 func (in *instance) openForwards() (ports []forward.Port, err error) {
 	app := in.Instance.Spec
-	for _, name := range app.Uses() {
+	for _, name := range app.Addressed() {
 		variable, service := spec.ServiceVariable(name), in.runtime.service(name)
 		if service.Initial = in.Instance.Env[variable]; service.Initial == "" || app.Env[variable] != "" || app.Sealed[variable] != nil {
 			continue

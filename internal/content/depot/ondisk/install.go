@@ -30,15 +30,52 @@ func (d *Depot) Install(id digest.Sum, dir string, uid, gid int) error {
 		if err != nil {
 			return err
 		}
-		// A check is never paused, since a replica may be down until it ends.
-		extra, err := release.Verify(d.ctx, dir, m)
-		if err != nil || removeAll(dir, extra) != nil {
-			if err := d.rewrite(id, dir, m, release.Kept{}); err != nil {
-				return err
-			}
+		if err := d.makeExact(id, dir, m); err != nil {
+			return err
 		}
 		return handOver(dir, m, uid, gid)
 	})
+}
+
+func (d *Depot) makeExact(id digest.Sum, dir string, m *release.Manifest) error {
+	// A check is never paused, since a replica may be down until it ends.
+	if extra, err := release.Verify(d.ctx, dir, m); err != nil || removeAll(dir, extra) != nil {
+		return d.rewrite(id, dir, m, release.Kept{})
+	}
+	return nil
+}
+
+// Share is Install with the modes of AsShared, in a dir that anyone may enter. With a keptDir,
+// where Share has put some release, it first lays dir out anew with links to the files that are the same.
+func (d *Depot) Share(id digest.Sum, dir string, kept digest.Sum, keptDir string) error {
+	defer d.store.Hold(id)()
+	defer d.installs.take(dir)()
+	return d.withMending([]digest.Sum{id}, func() error {
+		m, err := d.asShared(id)
+		if err != nil {
+			return err
+		}
+		if keptDir != "" {
+			if old, err := d.asShared(kept); err == nil { // makeExact meets any failure again
+				_ = d.rewrite(id, dir, m, release.Kept{Dir: keptDir, Manifest: old, Shares: func(release.Entry) bool { return true }})
+			}
+		}
+		if err := d.makeExact(id, dir, m); err != nil {
+			return err
+		}
+		if info, err := os.Stat(dir); err != nil || info.Mode().Perm() == 0o555 {
+			return err
+		}
+		return os.Chmod(dir, 0o555)
+	})
+}
+
+func (d *Depot) asShared(id digest.Sum) (*release.Manifest, error) {
+	m, err := d.store.Manifest(id)
+	if err != nil {
+		return nil, err
+	}
+	return m.AsShared()
 }
 
 // Derive lays a release out in a new dir, as Install would, with the unchanged files linked from keptDir,

@@ -30,7 +30,8 @@ export function age(sighting) {
 export const sightingOf = row => row.observed ?? row.reported;
 
 // wordFor does not call a job running when it has ended, or waits for its next time.
-export const wordFor = (row, state) => row.job && state === 'running' ? row.scheduled ? 'Scheduled' : 'Succeeded' : states[state].word;
+const runningWord = row => row.files ? 'In place' : row.scheduled ? 'Scheduled' : row.job ? 'Succeeded' : states.running.word;
+export const wordFor = (row, state) => state === 'running' ? runningWord(row) : states[state].word;
 export const desiredBadge = row => badge(stateOf(row), `${wordFor(row, stateOf(row))} ${row.desired.generation}`);
 
 export function lastSeen(row) {

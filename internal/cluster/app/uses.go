@@ -1,0 +1,160 @@
+package app
+
+import (
+	"maps"
+	"slices"
+
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+)
+
+// A spec only names the Files that it uses. The cluster binds each version to releases of those, in Spec.Used,
+// which is part of the version's ID. So new files replace instances as a restart does, with no new generation of the user.
+
+// IsFiles reports whether a version is a release for others to use.
+func IsFiles(version *order.Version) bool { return version != nil && version.Spec.IsFiles() }
+
+// Binding is what a user's versions are bound by.
+type Binding struct {
+	// Files gives the record of an app that is used, or nil.
+	Files func(name string) *Record
+	// Fits is false if a user may not be given a version of some Files.
+	Fits func(user *order.Version, name string, files *order.Version) bool
+	// Lost reports whether a release is nowhere on the site.
+	Lost func(digest.Sum) bool
+}
+
+// Bind gives the versions that may start the files that they should have now, and reports whether that changed any.
+func (r *Record) Bind(b Binding) bool {
+	version, good := r.Version, r.Good
+	switch {
+	case r.Phase == Held: // its instances stay as they are
+	case r.Phase.TurnedBack():
+		r.Good = r.bound(b, r.Good, r.GoodOrigin())
+	case r.Phase == Running:
+		if r.Version = r.bound(b, r.Version, r.TargetOrigin()); r.Version != version {
+			r.Good = r.Version
+		}
+	case r.Phase.Undecided():
+		r.Version, r.Good = r.bound(b, r.Version, r.TargetOrigin()), r.bound(b, r.Good, r.GoodOrigin())
+	}
+	return r.Version != version || r.Good != good
+}
+
+func (r *Record) bound(b Binding, version *order.Version, origin uint64) *order.Version {
+	if version == nil || len(version.Spec.Uses) == 0 {
+		return version
+	}
+	if yetToRun := r.Phase == Hooking && version == r.Version; version.Spec.RunsOnce() && !yetToRun {
+		return version
+	}
+	used := map[string]digest.Sum{}
+	maps.Copy(used, version.Spec.Used)
+	for _, name := range version.Spec.Uses {
+		files := b.Files(name)
+		if files == nil {
+			continue
+		}
+		offered := files.offer(r, version, b)
+		if present, has := used[name]; files.leavesOut(r.App, version, origin) {
+			if has && !b.Lost(present) {
+				continue
+			}
+			if earlier := files.Prior; files.Phase == Running && IsFiles(earlier) && !b.Lost(earlier.Release) && !has {
+				offered = earlier
+			}
+		}
+		if IsFiles(offered) && used[name] != offered.Release && b.Fits(version, name, offered) {
+			used[name] = offered.Release
+		}
+	}
+	return version.Using(used)
+}
+
+// offer is the version of these Files that a user should have. One that is in a rollout of its own
+// gets no new files meanwhile: nobody could tell which of the two had failed. That is unless it has no choice.
+func (r *Record) offer(user *Record, version *order.Version, b Binding) *order.Version {
+	if r.Phase != Rolling {
+		return r.Good
+	}
+	awaits := version == user.Version && !r.Meets(user.Ties.Awaits[r.App])
+	if !user.Phase.InProgress() || awaits || r.ReturnsToServed() || r.Good != nil && b.Lost(r.Good.Release) {
+		return r.Version
+	}
+	return r.Good
+}
+
+// ReturnsToServed reports whether the generation is a rollback to a version that has been good here.
+func (r *Record) ReturnsToServed() bool { return r.Rollback && r.HasServed(r.Version) }
+
+// leavesOut reports whether these Files changed together with a user, and some version of that is on the other side
+// of the change. Code from before it keeps the files from before it, and its own code keeps its own files.
+func (r *Record) leavesOut(user string, version *order.Version, origin uint64) bool {
+	member := r.Ties.Group[user]
+	ofTheChange := origin >= member && !version.Spec.Lacks.Has(member)
+	return member != 0 && ofTheChange == r.Phase.TurnedBack()
+}
+
+// Follows reports whether the app is to be given whatever generation of some Files comes to run.
+func (r *Record) Follows(files *Record) bool {
+	target := r.Target()
+	if target == nil || r.Phase == Held || r.Behind() || target.Spec.RunsOnce() {
+		return false
+	}
+	_, uses := target.Spec.Used[files.App]
+	return uses && !files.leavesOut(r.App, target, r.TargetOrigin())
+}
+
+// WillFollow reports whether the app has yet to come back after a loss, and will then be the one to try a new release of some Files.
+func (r *Record) WillFollow(files *Record) bool {
+	if r.Phase != Unborn && !r.Behind() || r.Good == nil || !r.Good.Spec.IsService() || !files.hasOtherRelease() {
+		return false
+	}
+	return slices.Contains(r.Good.Spec.Uses, files.App) && !files.leavesOut(r.App, r.Good, r.GoodOrigin())
+}
+
+func (r *Record) hasOtherRelease() bool {
+	fallback := r.fallback()
+	return IsFiles(fallback) && fallback.Release != r.Version.Release
+}
+
+// Has reports whether a user that Follows some Files has been given their current generation.
+func (r *Record) Has(files *Record) bool {
+	return r.Target().Spec.Used[files.App] == files.Version.Release
+}
+
+// JudgedByUsers reports whether the generation is of Files, and its users have yet to show that those work.
+func (r *Record) JudgedByUsers() bool {
+	return IsFiles(r.Version) && (r.Phase == Rolling || r.OnProbation())
+}
+
+// AnswersFor reports whether a user's trouble is held against these Files. It is if nothing else has
+// changed with them there, and they have other files to go back to.
+func (r *Record) AnswersFor(user *Record) bool {
+	if !r.JudgedByUsers() || r.Phase == Rolling && r.ReturnsToServed() || r.Ties.Group[user.App] != 0 {
+		return false
+	}
+	return r.hasOtherRelease() && !user.Phase.InProgress() && user.Follows(r) && user.Has(r)
+}
+
+// Unwatched reports whether a settled user with a probation has not been watched since it was last given files.
+func (r *Record) Unwatched() bool {
+	settled := (r.Phase == Running || r.Phase == Failed) && r.Target() != nil
+	return settled && len(r.Target().Spec.Uses) > 0 && r.Target().Spec.Rollout.Probation > 0 && r.Progress().Rebound != r.Rebound
+}
+
+// WatchAfresh begins an Unwatched user's own probation again, or else one on behalf of its files.
+func (r *Record) WatchAfresh() {
+	if r.OnProbation() {
+		r.enterStage(known.Trying)
+	} else {
+		r.enterStage(known.Vetting)
+	}
+}
+
+// NoteRebound follows a Bind that has changed something. The epoch puts it after whatever an old disk may bring back.
+func (r *Record) NoteRebound(epoch uint64) {
+	r.Rebound = message.Change{Epoch: max(epoch, r.Rebound.Epoch), Revision: r.Rebound.Revision + 1}
+}

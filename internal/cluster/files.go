@@ -1,0 +1,174 @@
+package cluster
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/place"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// jury judges a generation of Files, which has no instance of its own, by the apps that use it. It rolls
+// until they have proven themselves on it, and is then on probation for as long as any of them is watched.
+// It stores nothing, so any leader comes to the same.
+type jury struct {
+	c     *Controller
+	files *tracked
+	users []*tracked
+}
+
+// juryOf has no users unless the app's generation is JudgedByUsers.
+func (c *Controller) juryOf(a *tracked) jury {
+	j := jury{c: c, files: a}
+	if a.judgedByUsers() {
+		j.users = slices.DeleteFunc(slices.Clone(c.sorted), func(user *tracked) bool { return !user.Record.Follows(a.Record) })
+	}
+	return j
+}
+
+// touchFiles lets the Files that an app is judging see what has become of it.
+func (c *Controller) touchFiles(a *tracked) {
+	for _, name := range a.judging {
+		c.touch(c.apps[name])
+	}
+	a.judging = a.judging[:0]
+	for _, files := range c.usedBy(a) {
+		if files.judgedByUsers() {
+			a.judging = append(a.judging, files.Name)
+			c.touch(files)
+		}
+	}
+}
+
+// review fails the generation, or ends its probation, and reports whether it has committed.
+func (j jury) review() bool {
+	c, a := j.c, j.files
+	if !a.judgedByUsers() || !c.office.CanRecord() {
+		return false
+	}
+	for _, user := range j.users {
+		if fail := j.complaintOf(user); fail != nil {
+			c.change(a, fail)
+			return true
+		}
+	}
+	if a.Record.OnProbation() && !slices.ContainsFunc(j.users, j.watches) {
+		c.change(a, func(r *app.Record) { r.PassProbation(c.now()) })
+	}
+	return a.committing
+}
+
+// complaintOf is nil unless a user shows that the files do not work.
+func (j jury) complaintOf(user *tracked) (fail func(*app.Record)) {
+	c, files, target := j.c, j.files.Record, user.Record.Target()
+	if !user.Record.Has(files) && files.Phase == app.Rolling {
+		if err := c.checkSignedFor(target, files.App, files.Version); err != nil {
+			return func(r *app.Record) { r.Fail(message.Untried, user.Name+": "+err.Error(), c.now()) }
+		}
+	}
+	if !files.AnswersFor(user.Record) {
+		return nil
+	}
+	charge := user.probation.standing()
+	if s := place.Failing(c.present(user), target); s != nil && files.Phase == app.Rolling {
+		return func(r *app.Record) { c.fail(r, message.InRollout, user.Name+", which uses it,", s.Machine, s.Failure) }
+	} else if charge == nil {
+		return nil
+	}
+	return func(r *app.Record) {
+		note := fmt.Sprintf("on probation, in %s, which uses it, %s", user.Name, charge.Failure.Problem)
+		if c.keepLog(r, charge.Machine, &charge.Failure); r.OnProbation() {
+			r.FailProbation(note, "", c.now())
+		} else {
+			r.Fail(message.InRollout, note, c.now())
+		}
+	}
+}
+
+// awaited says which user has yet to prove itself on the files, if any.
+func (j jury) awaited() place.Reason {
+	files := j.files.Record
+	for _, user := range j.users {
+		r, v := user.Record, j.c.view(user)
+		waits := func(why string, stuck bool) place.Reason {
+			return place.Reason{Text: truncate("it waits for "+user.Name+", which uses it"+why, app.LongestNote), Stuck: stuck}
+		}
+		switch has := r.Has(files); {
+		case r.Phase.InProgress() && has && files.ReturnsToServed():
+		case r.Phase.InProgress():
+			return waits(", to end its own rollout", user.stuck)
+		case has && (r.Target().Spec.Job || v.Proves() || !files.AnswersFor(r) && place.Failing(v.Present(), r.Target()) != nil):
+		case v.OnHold():
+			return waits(", and which the crew holds", true)
+		case v.Hindrance() != "":
+			return waits(": "+v.Hindrance(), true)
+		default:
+			return waits("", false)
+		}
+	}
+	if !files.JudgedByUsers() {
+		return place.Reason{}
+	}
+	if at := slices.IndexFunc(j.c.sorted, func(user *tracked) bool { return user.Record.WillFollow(files) }); at >= 0 {
+		return place.Reason{Text: "it waits for " + j.c.sorted[at].Name + ", which uses it, to start again", Stuck: j.c.passed(j.files.Progressed, stallAfter)}
+	}
+	return place.Reason{}
+}
+
+// stillAwaited is an intent's Ties.Awaits, less the Files that have begun and cannot end until the app moves on. Each would wait for the other.
+func (c *Controller) stillAwaited(a *tracked, intent message.Intent) spec.Needs {
+	awaits := intent.Ties.Awaits
+	for _, name := range intent.Spec.Uses {
+		files, r := c.apps[name], a.Record
+		if files == nil || files.Record.Phase != app.Rolling || !files.Record.HasBegun(awaits[name]) {
+			continue
+		}
+		if r.WillFollow(files.Record) || r.Follows(files.Record) && (r.Phase.InProgress() || c.view(a).Hindrance() != "") {
+			awaits = maps.Clone(awaits)
+			delete(awaits, name)
+		}
+	}
+	return awaits
+}
+
+// watches reports whether a user's probation on the files has yet to end, or to begin.
+func (j jury) watches(user *tracked) bool {
+	r := user.Record
+	if r.Phase.InProgress() {
+		return r.Target().Spec.Rollout.Probation > 0 || r.Good != nil && r.Good.Spec.Rollout.Probation > 0
+	}
+	return r.Has(j.files.Record) && (r.Watched() || r.Unwatched())
+}
+
+// finish settles the generation if its users are done, with no probation unless one of them has that.
+func (j jury) finish() {
+	if j.awaited().Text != "" {
+		return
+	}
+	watched := slices.ContainsFunc(j.users, j.watches)
+	j.c.change(j.files, func(r *app.Record) {
+		if !watched {
+			r.Probation = known.Probation{Generation: r.Generation, Stage: known.Passed}
+		}
+		r.Finish(j.c.now())
+	})
+}
+
+// probation is that of the user which has the longest to go.
+func (j jury) probation() message.Probation {
+	longest := message.Probation{Left: 1}
+	for _, user := range slices.DeleteFunc(j.users, func(user *tracked) bool { return !j.watches(user) }) {
+		own := message.Probation{Waits: "it has yet to be watched"}
+		if judge := user.probation.current(); judge != nil {
+			own = judge.Status()
+		}
+		if longest.Left = max(longest.Left, own.Left); own.Waits != "" {
+			longest.Waits, longest.Blind = truncate("in "+user.Name+", "+own.Waits, app.LongestNote), own.Blind
+		}
+	}
+	return longest
+}

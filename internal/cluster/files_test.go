@@ -1,0 +1,209 @@
+package cluster
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+const model = "model"
+
+func (r *fakeRuntime) PrepareUsed(app string, release digest.Sum, done func(error)) {
+	r.Prepare(app, release, done)
+}
+
+func filesOf(name string, generation uint64, release string) message.Intent {
+	files := spec.DefaultApp()
+	files.Runtime = spec.OnlyFiles
+	return message.Intent{App: name, Generation: generation, Release: releaseOf(release), Spec: files}
+}
+
+func using(in message.Intent, names ...string) message.Intent {
+	in.Spec.Uses = names
+	return in
+}
+
+func withModel(t *testing.T, user message.Intent) *rig {
+	s := newSite(t, 1, 3)
+	s.deploy(using(user, model))
+	s.Run(time.Hour)
+	equal(t, "what a user waits for", s.status().Waiting[0].Reason, message.ForNeed)
+	first := filesOf(model, 1, "m1")
+	first.Spec.Signature = user.Spec.Signature
+	s.deploy(first)
+	s.await("the user's success", func() bool { return s.status().State == message.Running && !s.status().Probation.Open() })
+	return s
+}
+
+// modelsOf names the model of each of some programs.
+func modelsOf(programs []*program) string {
+	var names []string
+	for _, p := range programs {
+		for _, name := range []string{"m1", "m2", "m3"} {
+			if p.Spec.Used[model] == releaseOf(name) {
+				names = append(names, name)
+			}
+		}
+	}
+	return strings.Join(names, " ")
+}
+
+func (s *rig) models() string { return modelsOf(s.instances(web)) }
+
+func TestNewFilesReplaceOneInstanceAtATimeWithNoHookOrOutage(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{1, 3} {
+		user := intent(1, "a")
+		user.Spec.Replicas = spec.Replicas(replicas)
+		s := withModel(t, user)
+		hooks := len(s.hooks)
+		s.deploy(filesOf(model, 2, "m2"))
+		s.await("the model's success", func() bool {
+			if healthy := slices.DeleteFunc(s.instances(web), func(p *program) bool { return !p.healthy }); len(healthy) < replicas-1 {
+				t.Fatalf("%d instances are healthy", len(healthy))
+			}
+			return s.statusOf(model).Generation == 2 && s.statusOf(model).State == message.Running
+		})
+		equal(t, "the models", s.models(), strings.TrimSpace(strings.Repeat("m2 ", replicas)))
+		s.Run(time.Hour)
+		equal(t, "hooks", len(s.hooks), hooks)
+		equal(t, "the last outage", s.status().LastDown, 0)
+
+		starts := len(s.starts)
+		s.wipeControllers()
+		s.Run(time.Hour)
+		equal(t, "starts after a lost log", len(s.starts), starts)
+	}
+}
+
+func TestFilesOpenNoWaveUntilTheirUserHasServedItsProbationOnThem(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{false, true} {
+		user := onProbation(1, "a", 2)
+		user.Wave = message.Wave{}
+		s := withModel(t, user)
+		s.deploy(asCanary(filesOf(model, 2, "m2")))
+		equal(t, "a wave opened early", s.live(30*time.Minute), false)
+		equal(t, "the fallback", s.statusOf(model).Probation.Fallback, 1)
+		if equal(t, "whether the user is on probation", s.status().Probation.Open(), false); lost {
+			s.wipeControllers()
+		}
+		equal(t, "a wave opened within the hour", s.live(29*time.Minute) || !s.statusOf(model).Unproven, false)
+		// As for any app, the ticket goes with the log, and the ground then opens the wave.
+		equal(t, "a ticket was sent", s.live(15*time.Minute), !lost)
+		equal(t, "whether it is still unproven", s.statusOf(model).Unproven, false)
+	}
+}
+
+func TestFilesWaitForTheCrewsHoldOnTheirUser(t *testing.T) {
+	t.Parallel()
+	s := withModel(t, intent(1, "a"))
+	hold := func(reason string) {
+		leader := s.leader()
+		leader.loop.Post(func() { leader.Hold(web, reason, func(error) {}) })
+		s.Run(time.Hour)
+	}
+	hold("docking")
+	s.deploy(filesOf(model, 2, "m2"))
+	s.Run(time.Hour)
+	equal(t, "on hold", s.models(), "m1 m1 m1")
+	contains(t, s.statusOf(model).Note, "web, which uses it, and which the crew holds")
+	hold("")
+	equal(t, "afterwards", s.models(), "m2 m2 m2")
+}
+
+func TestAFixForAStuckUserMayAwaitTheFilesThatWaitForIt(t *testing.T) {
+	t.Parallel()
+	s, stuck, fix := withModel(t, intent(1, "a")), using(intent(2, "b"), model), using(intent(3, "c"), model)
+	stuck.Spec.Machines, fix.Ties.Awaits = map[string]string{"gpu": "none has"}, spec.Needs{model: 2}
+	s.deploy(stuck)
+	s.deploy(filesOf(model, 2, "m2"))
+	s.Run(time.Hour)
+	equal(t, "whether the model is stuck too", s.statusOf(model).Stuck, true)
+	s.install(fix)
+	s.Run(time.Hour)
+	equal(t, "the models", s.models(), "m2 m2 m2")
+	equal(t, "the model", s.statusOf(model).State, message.Running)
+}
+
+func TestTwoFilesOfOneGroupReachTheirUserAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 3)
+	s.deploy(filesOf(model, 1, "m1"))
+	s.deploy(filesOf("words", 1, "w1"))
+	s.install(using(intent(1, "a"), model, "words"))
+	starts, weights, words := len(s.starts), filesOf(model, 2, "m2"), filesOf("words", 2, "w2")
+	weights.Ties.Group, words.Ties.Group = spec.Needs{"words": 2}, spec.Needs{model: 2}
+	s.deploy(weights)
+	s.Run(time.Hour)
+	s.deploy(words)
+	s.Run(time.Hour)
+	equal(t, "starts", len(s.starts)-starts, 3)
+	for _, p := range s.instances(web) {
+		equal(t, "its files", [2]digest.Sum{p.Spec.Used[model], p.Spec.Used["words"]}, [2]digest.Sum{weights.Release, words.Release})
+	}
+}
+
+func TestAUserOutlivesTheRemovalOfItsFiles(t *testing.T) {
+	t.Parallel()
+	s := withModel(t, intent(1, "a"))
+	s.send(message.Intent{App: model, Generation: 2, Remove: true})
+	s.Run(time.Hour)
+	s.powerCut()
+	s.startAll()
+	s.Run(time.Hour)
+	equal(t, "the models", s.models(), "m1 m1 m1")
+	contains(t, s.status().Note, "it keeps the last files of model")
+}
+
+func TestOnlyAScheduledJobRunsOnNewFiles(t *testing.T) {
+	t.Parallel()
+	for schedule, want := range map[spec.Schedule]string{"": "m1", "*/10 * * * *": "m2"} {
+		job := intent(1, "a")
+		job.Spec.Job, job.Spec.Schedule, job.Spec.Replicas, job.Spec.Hooks.BeforeRollout = true, schedule, 1, nil
+		s := withModel(t, job)
+		s.deploy(filesOf(model, 2, "m2"))
+		s.Run(time.Hour)
+		equal(t, "the model", s.statusOf(model).State, message.Running)
+		runs := s.hooks
+		s.await("a run", func() bool {
+			for _, m := range s.machines {
+				runs = slices.AppendSeq(runs, maps.Values(m.programs))
+			}
+			return len(runs) > 0
+		})
+		equal(t, "that of the last run", modelsOf(runs), want)
+	}
+}
+
+func TestAPrivilegedUserIsGivenOnlySignedFiles(t *testing.T) {
+	t.Parallel()
+	user := intent(1, "a")
+	user.Spec.Devices, user.Spec.Signature = []string{"/dev/null"}, []byte("good")
+	s := withModel(t, user)
+	for _, c := range s.controllers {
+		c.config.CheckSigned = func(_ string, _ digest.Sum, app spec.App) error {
+			return map[bool]error{false: errors.New("it is not signed")}[string(app.Signature) == "good"]
+		}
+	}
+	s.deploy(filesOf(model, 2, "m2"))
+	s.Run(time.Hour)
+	equal(t, "the unsigned model", s.statusOf(model).State, message.Failed)
+	forged := using(user, model)
+	forged.Generation, forged.Spec.Used = 2, map[string]digest.Sum{model: releaseOf("m2"), "other": releaseOf("m2")}
+	s.install(forged)
+	equal(t, "the models", s.models(), "m1 m1 m1")
+	equal(t, "how many files it has", len(s.instances(web)[0].Spec.Used), 1)
+	signed := filesOf(model, 3, "m3")
+	signed.Spec.Signature = user.Spec.Signature
+	s.deploy(signed)
+	s.Run(time.Hour)
+	equal(t, "the models", s.models(), "m3 m3 m3")
+}

@@ -1,0 +1,111 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+
+	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/order"
+)
+
+// The user's side of `uses`. The Files' side is in files.go, and the rules of both in package app.
+
+func usesOf(version *order.Version) []string {
+	if version == nil {
+		return nil
+	}
+	return version.Spec.Uses
+}
+
+// usedBy lists the apps here that an app's target uses.
+func (c *Controller) usedBy(a *tracked) (used []*tracked) {
+	for _, name := range usesOf(a.Record.Target()) {
+		if files := c.apps[name]; files != nil {
+			used = append(used, files)
+		}
+	}
+	return used
+}
+
+// bind gives a record's versions their files, and reports whether that changed any.
+func (c *Controller) bind(r *app.Record) bool {
+	changed := r.Bind(app.Binding{
+		Files: func(name string) *app.Record {
+			if files := c.apps[name]; files != nil && !files.Record.Behind() {
+				return files.Record
+			}
+			return nil
+		},
+		Fits: func(user *order.Version, name string, files *order.Version) bool {
+			return c.checkSignedFor(user, name, files) == nil
+		},
+		Lost: c.holdings.absent,
+	})
+	if changed {
+		r.NoteRebound(c.office.Fence.Epoch)
+	}
+	return changed
+}
+
+// followFiles brings an app level with the Files that it uses, and reports whether it has committed.
+func (c *Controller) followFiles(a *tracked) bool {
+	r := a.Record
+	if len(usesOf(r.Version))+len(usesOf(r.Good)) == 0 || r.Hook != nil || r.Behind() || !c.office.CanRecord() {
+		return false
+	}
+	used := c.usedBy(a)
+	if next := r.Clone(); !c.defersFiles(a, used) && c.bind(next) && c.wouldStick(a, next) {
+		c.commit(a, next, nil)
+	} else if r.Unwatched() && (r.OnProbation() || slices.ContainsFunc(used, (*tracked).judgedByUsers)) {
+		c.change(a, (*app.Record).WatchAfresh)
+	}
+	return a.committing
+}
+
+func (a *tracked) judgedByUsers() bool { return a.Record.JudgedByUsers() }
+
+// defersFiles reports whether an app must keep its files for now: the crew holds it, or it would get
+// one of two that change together without the other. A hold stops no revert.
+func (c *Controller) defersFiles(a *tracked, used []*tracked) bool {
+	reverts := false
+	for _, files := range used {
+		r := files.Record
+		lags := func(other *tracked) bool { return other.Record.Generation < r.Ties.Group[other.Name] }
+		if files.committing || r.Phase == app.Rolling && slices.ContainsFunc(used, lags) {
+			return true
+		}
+		has, bound := a.Record.Target().Spec.Used[files.Name]
+		reverts = reverts || !bound || r.Phase.TurnedBack() && r.Good != nil && has != r.Good.Release
+	}
+	return c.controls.holds(a.Name) && !reverts
+}
+
+// wouldStick is false if the keepers know of a later verdict than a record's, as an override can leave them. That would undo its binding each time.
+func (c *Controller) wouldStick(a *tracked, next *app.Record) bool {
+	learnt := next.Clone()
+	learnt.Learn(next.Extend(a.Known), c.now())
+	return app.IDOf(learnt.Version) == app.IDOf(next.Version) && app.IDOf(learnt.Good) == app.IDOf(next.Good)
+}
+
+// unbound names Files of which a version has no release yet, as after the cluster has lost its disks.
+func unbound(version *order.Version) string {
+	for _, name := range usesOf(version) {
+		if version.Spec.Used[name].IsZero() {
+			return name
+		}
+	}
+	return ""
+}
+
+// filesNote says so if an app runs on other files than their app now has.
+func (c *Controller) filesNote(a *tracked) string {
+	for _, files := range c.usedBy(a) {
+		switch target := files.Record.Target(); {
+		case !app.IsFiles(target):
+			return fmt.Sprintf("it keeps the last files of %s, which is no longer on this cluster as kind: Files", files.Name)
+		case !files.Record.Phase.InProgress() && !a.Record.Target().Spec.RunsOnce() && a.Record.Target().Spec.Used[files.Name] != target.Release:
+			return fmt.Sprintf("it keeps release %s of %s", a.Record.Target().Spec.Used[files.Name].Short(), files.Name)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,141 @@
+package usage
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/score"
+	"lodestar/internal/protocol/message"
+)
+
+// checkFiles checks which Model each process of Web was given, and what the cluster made of each Model.
+func (s *site) checkFiles() {
+	model, web := s.apps[Model], s.apps[Web]
+	for _, process := range only(web.processes, func(process *Process) bool { return web.settingsOf(process).Uses }) {
+		if problem := s.wrongModel(process); problem != "" {
+			web.broke(score.Whole, process.From, "%v started on version %d of the model, %s", process, process.Model, problem)
+		}
+	}
+	for _, in := range only(model.intents, func(in *intent) bool { return in.origin != nil }) {
+		passed := model.firstShown(func(status message.AppStatus) bool {
+			return status.Generation == in.Generation && status.State == message.Running && !status.Probation.Open()
+		})
+		if passed != Never && in.Verb == Deploy && !s.wasTried(in, passed) {
+			model.broke(score.Honest, passed, "generation %d passed before its user had proven it", in.Generation)
+		}
+		if failed := model.shownAs(in, message.Failed); failed != Never && !s.modelMayFail(in) {
+			model.broke(score.Available, failed, "generation %d failed with no cause", in.Generation)
+		}
+	}
+}
+
+func (s *site) wrongModel(process *Process) string {
+	model, web, t := s.apps[Model], s.apps[Web], process.From
+	brings := only(model.intents, func(in *intent) bool { return in.From <= t && in.origin != nil && in.origin.Version == process.Model })
+	if len(brings) == 0 {
+		return "which this cluster was never given"
+	}
+	if s.mayHaveForgotten(0, t) || web.predecessor(process) != nil && s.disturbed(t, t) || web.startedLate(process) {
+		return ""
+	}
+	newest, code := brings[len(brings)-1], web.deploysOf(process.Version)[0]
+	looks := s.looksAround(t-orderTime, t)
+	steady := func(match func(message.AppStatus) bool) bool {
+		return looks[0].From < t && !slices.ContainsFunc(looks, func(l Look) bool { return !match(l.app(Model)) })
+	}
+	// runsLater is true while a later deploy of the model has settled, which this code was not left out of.
+	runsLater := func(status message.AppStatus) bool {
+		in := model.intent(status.Generation)
+		later := in != nil && in.Verb == Deploy && in.Generation > newest.Generation && status.State == message.Running
+		return later && status.Generation == looks[0].app(Model).Generation && !s.leavesOut(in, code)
+	}
+	isNewest := func(status message.AppStatus) bool { return status.Generation <= newest.Generation }
+	switch user := newest.With; {
+	case steady(runsLater):
+		return "after a newer one had settled"
+	case user != nil && user.Generation > process.Generation && steady(isNewest) && model.lastGood(newest.From) != nil:
+		return "which changed together with newer code"
+	}
+	return ""
+}
+
+// leavesOut reports whether a deploy of the model may be tied to newer code than some deploy of its user. A later one takes a waiting member's place.
+func (s *site) leavesOut(files, code *intent) bool {
+	return slices.ContainsFunc(s.apps[Model].intents, func(in *intent) bool {
+		return in.With != nil && files.With != nil && in.Generation <= files.Generation && in.With.Generation > code.Generation
+	})
+}
+
+// wasTried is false if a service ran that used the model, from before a deploy of that until it passed, and had not served on it for long enough.
+func (s *site) wasTried(in *intent, passed time.Duration) bool {
+	web, looks := s.apps[Web], s.looksAround(s.apps[Model].began(in)-lookEvery, passed)
+	user := web.intent(looks[0].app(Web).Generation)
+	unsteady := func(l Look) bool {
+		return l.app(Web).Generation != user.Generation || l.app(Web).State != message.Running
+	}
+	if in.With != nil || user == nil || user.Verb != Deploy || !user.settings.Uses || user.settings.Job || slices.ContainsFunc(looks, unsteady) {
+		return true
+	}
+	on := only(web.processes, func(process *Process) bool {
+		return process.Model == in.Version && !process.Once && process.Good <= passed
+	})
+	isFirst := s.apps[Model].lastGood(s.apps[Model].began(in)) == nil || s.mayHaveForgotten(user.From, passed)
+	return isFirst || len(on) > 0 && servedBy(on, passed) >= user.settings.Probation-lookEvery
+}
+
+func (s *site) modelMayFail(in *intent) bool {
+	model, web := s.apps[Model], s.apps[Web]
+	over := model.shownAs(in, message.Failed)
+	troubled := func(process *Process) bool {
+		return process.Model == in.origin.Version && process.From <= over && (process.Tainted || web.settingsOf(process).Program != "")
+	}
+	crashed := slices.ContainsFunc(s.faults, func(f scenario.Fault) bool { return f.Kind == scenario.CrashApps && touches(f, in.From, over) })
+	return crashed || slices.ContainsFunc(web.processes, troubled) || len(model.given(over, Revert)) > 0 ||
+		in.With != nil && web.firstShown(func(status message.AppStatus) bool {
+			return status.Generation >= in.With.Generation && status.Cause != 0
+		}) <= over
+}
+
+// tainted reports whether a version had run on a flawed model by some time.
+func (p *placement) tainted(version int, by time.Duration) bool {
+	return slices.ContainsFunc(p.processes, func(process *Process) bool {
+		return process.Version == version && process.Tainted && process.From <= by
+	})
+}
+
+// checkFilesAtRest is checkAtRest for the Model.
+func (s *site) checkFilesAtRest() {
+	model, web, now := s.apps[Model], s.apps[Web], s.log.Now
+	look, leads := s.steadyLook(now, now)
+	if !leads || len(model.intents) == 0 {
+		return
+	}
+	status, user := look.app(Model), look.app(Web)
+	if status.State == message.RollingOut && status.Stuck && user.Stuck { // the user's own rules judge that
+		return
+	}
+	if problem := cmp.Or(model.undelivered(look, status), model.misreported(status)); problem != "" {
+		model.broke(score.NeverDropped, now, "%s; %s", problem, describe(status))
+	}
+	if user.State != message.Running || strings.Contains(user.Note, "it keeps") && (status.Release == 0 || slices.ContainsFunc(model.intents, func(in *intent) bool { return in.With != nil })) {
+		return
+	}
+	for _, process := range web.processes {
+		if !process.Once && process.runsAt(now) && process.Model != 0 && process.ModelRelease != status.Release.String() {
+			web.broke(score.Honest, now, "%v has another model than status names; %s", process, describe(status))
+		}
+	}
+}
+
+// mayAwaitModel is false once the model runs a deploy that is as new as any that changed with a generation of its user, or an earlier one.
+func (p *placement) mayAwaitModel(in *intent, status message.AppStatus) bool {
+	runs := p.apps[Model].intent(status.Generation)
+	if runs == nil || runs.Verb != Deploy || status.State != message.Running {
+		return true
+	}
+	tied := slices.ContainsFunc(p.intents, func(earlier *intent) bool { return earlier.Generation <= in.Generation && earlier.With != nil })
+	return tied && slices.ContainsFunc(p.apps[Model].intents, func(later *intent) bool { return later.Generation > runs.Generation && later.From <= in.To })
+}
