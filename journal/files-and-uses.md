@@ -24,6 +24,11 @@ Four of the first 80 seeds of the new theme failed, for two causes:
 
 Reading those traces showed a third: Files wait for a stuck user, and the fix that `apply` sends for that user waits for the Files. Such a fix may now begin on them.
 
+Five of the next 150 failed:
+- **Files counted as good once their own group's user had merely begun.** After two commits in a row, of which the second failed, the oldest code was given the first commit's model, which nothing had ever run on. Files now stay on probation until that user has passed, so a successor inherits their fallback. The ground gives that fallback to a cluster that has lost its disks.
+- **The crew's revert under its own hold started the old code on the model that it had last had** (three seeds). A hold now keeps back only files that are rolling out.
+- One was the checker's, which expected a user on probation to fail for exits that had reverted its model.
+
 ## On a machine
 A bind mount for each process would need root. Each user gets a directory of hard links instead, read-only for everyone, inside one that only it can enter. The modes are rewritten because a container's user is not known when files are laid out, and some libraries save weights as 0600.
 

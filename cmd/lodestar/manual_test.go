@@ -24,7 +24,7 @@ var (
 // unhurried gives a page's app as long to start as the default deadline would on a true clock.
 // The lab's leaves it ten seconds.
 func unhurried(file string) string {
-	if strings.Contains(file, "rollout:") {
+	if strings.Contains(file, "rollout:") || strings.Contains(file, "kind: Files") {
 		return file
 	}
 	return strings.Replace(file, "\nspec:\n", "\nspec:\n  rollout: {deadline: 25h}\n", 1)

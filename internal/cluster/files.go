@@ -56,10 +56,42 @@ func (j jury) review() bool {
 			return true
 		}
 	}
-	if a.Record.OnProbation() && !slices.ContainsFunc(j.users, j.watches) {
+	if !a.Record.OnProbation() {
+		return false
+	}
+	// Only for Files that have gone back does the ground send the earlier release again.
+	if user := j.partner(a.Record.ForcedOn); user != "" && c.holdings.absent(a.Record.Prior.Release) {
+		c.change(a, func(r *app.Record) { r.RevertWithGroup(user+", which changed with it, has gone back", c.now()) })
+	} else if !j.isOut() {
 		c.change(a, func(r *app.Record) { r.PassProbation(c.now()) })
 	}
 	return a.committing
+}
+
+// partner names an app of the Files' group that matches, if any does.
+func (j jury) partner(matches func(user *app.Record) bool) string {
+	for _, name := range slices.Sorted(maps.Keys(j.files.Record.Ties.Group)) {
+		if user := j.c.apps[name]; user != nil && matches(user.Record) {
+			return name
+		}
+	}
+	return ""
+}
+
+// isOut reports whether files that have rolled out are still to be judged.
+func (j jury) isOut() bool {
+	return slices.ContainsFunc(j.users, j.watches) || j.partner(j.files.Record.AwaitsPartner) != ""
+}
+
+// beforeNext comes before a generation of the Files begins. A user that has begun on the present one, with
+// which it changed, cannot go back beyond that, unless it changes with the next too.
+func (j jury) beforeNext(r *app.Record, next message.Intent) {
+	stays := func(user *app.Record) bool {
+		return r.AwaitsPartner(user) && user.Follows(r) && next.Ties.Group[user.App] == 0
+	}
+	if app.IsFiles(r.Version) && r.OnProbation() && !next.Rollback && j.partner(stays) != "" {
+		r.KeepAsFallback()
+	}
 }
 
 // complaintOf is nil unless a user shows that the files do not work.
@@ -149,9 +181,9 @@ func (j jury) finish() {
 	if j.awaited().Text != "" {
 		return
 	}
-	watched := slices.ContainsFunc(j.users, j.watches)
+	watched, left := j.isOut(), app.Unreached{Generation: j.files.Record.Generation, Machines: j.c.view(j.files).Unreached()}
 	j.c.change(j.files, func(r *app.Record) {
-		if !watched {
+		if r.Unreached = left; !watched {
 			r.Probation = known.Probation{Generation: r.Generation, Stage: known.Passed}
 		}
 		r.Finish(j.c.now())
@@ -161,6 +193,9 @@ func (j jury) finish() {
 // probation is that of the user which has the longest to go.
 func (j jury) probation() message.Probation {
 	longest := message.Probation{Left: 1}
+	if user := j.partner(j.files.Record.AwaitsPartner); user != "" {
+		longest.Waits = user + ", which changed with it, has yet to pass on it"
+	}
 	for _, user := range slices.DeleteFunc(j.users, func(user *tracked) bool { return !j.watches(user) }) {
 		own := message.Probation{Waits: "it has yet to be watched"}
 		if judge := user.probation.current(); judge != nil {

@@ -39,7 +39,7 @@ func (c *Controller) bind(r *app.Record) bool {
 		Fits: func(user *order.Version, name string, files *order.Version) bool {
 			return c.checkSignedFor(user, name, files) == nil
 		},
-		Lost: c.holdings.absent,
+		Lost: c.holdings.absent, OnHold: c.controls.holds(r.App),
 	})
 	if changed {
 		r.NoteRebound(c.office.Fence.Epoch)
@@ -54,7 +54,7 @@ func (c *Controller) followFiles(a *tracked) bool {
 		return false
 	}
 	used := c.usedBy(a)
-	if next := r.Clone(); !c.defersFiles(a, used) && c.bind(next) && c.wouldStick(a, next) {
+	if next := r.Clone(); !defersFiles(used) && c.bind(next) && c.wouldStick(a, next) {
 		c.commit(a, next, nil)
 	} else if r.Unwatched() && (r.OnProbation() || slices.ContainsFunc(used, (*tracked).judgedByUsers)) {
 		c.change(a, (*app.Record).WatchAfresh)
@@ -64,20 +64,12 @@ func (c *Controller) followFiles(a *tracked) bool {
 
 func (a *tracked) judgedByUsers() bool { return a.Record.JudgedByUsers() }
 
-// defersFiles reports whether an app must keep its files for now: the crew holds it, or it would get
-// one of two that change together without the other. A hold stops no revert.
-func (c *Controller) defersFiles(a *tracked, used []*tracked) bool {
-	reverts := false
-	for _, files := range used {
-		r := files.Record
-		lags := func(other *tracked) bool { return other.Record.Generation < r.Ties.Group[other.Name] }
-		if files.committing || r.Phase == app.Rolling && slices.ContainsFunc(used, lags) {
-			return true
-		}
-		has, bound := a.Record.Target().Spec.Used[files.Name]
-		reverts = reverts || !bound || r.Phase.TurnedBack() && r.Good != nil && has != r.Good.Release
-	}
-	return c.controls.holds(a.Name) && !reverts
+// defersFiles reports whether an app must keep its files for now, or it would get one of two that change together without the other.
+func defersFiles(used []*tracked) bool {
+	return slices.ContainsFunc(used, func(files *tracked) bool {
+		lags := func(other *tracked) bool { return other.Record.Generation < files.Record.Ties.Group[other.Name] }
+		return files.committing || files.Record.Phase == app.Rolling && slices.ContainsFunc(used, lags)
+	})
 }
 
 // wouldStick is false if the keepers know of a later verdict than a record's, as an override can leave them. That would undo its binding each time.

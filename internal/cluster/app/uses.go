@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // A spec only names the Files that it uses. The cluster binds each version to releases of those, in Spec.Used,
@@ -24,6 +25,8 @@ type Binding struct {
 	Fits func(user *order.Version, name string, files *order.Version) bool
 	// Lost reports whether a release is nowhere on the site.
 	Lost func(digest.Sum) bool
+	// OnHold is set while the crew holds the user.
+	OnHold bool
 }
 
 // Bind gives the versions that may start the files that they should have now, and reports whether that changed any.
@@ -80,7 +83,9 @@ func (r *Record) offer(user *Record, version *order.Version, b Binding) *order.V
 		return r.Good
 	}
 	awaits := version == user.Version && !r.Meets(user.Ties.Awaits[r.App])
-	if !user.Phase.InProgress() || awaits || r.ReturnsToServed() || r.Good != nil && b.Lost(r.Good.Release) {
+	free := !b.OnHold || version.Spec.Used[r.App] == r.Version.Release
+	ready := free && (!user.Phase.InProgress() || r.ReturnsToServed())
+	if ready || awaits || r.Good != nil && b.Lost(r.Good.Release) {
 		return r.Version
 	}
 	return r.Good
@@ -119,6 +124,24 @@ func (r *Record) hasOtherRelease() bool {
 	fallback := r.fallback()
 	return IsFiles(fallback) && fallback.Release != r.Version.Release
 }
+
+// AwaitsPartner reports whether these Files changed together with a user, which has yet to succeed on them. Nothing else
+// has tried them for that user, so they must not become what later Files fall back to.
+func (r *Record) AwaitsPartner(user *Record) bool {
+	member, uses := r.Ties.Group[user.App], func(app spec.App) bool { return slices.Contains(app.Uses, r.App) }
+	isUser := user.Target() != nil && uses(user.Target().Spec) || slices.ContainsFunc(user.Waiting, func(w message.Intent) bool { return uses(w.Spec) })
+	succeeded := user.HasBegun(member) && !user.Phase.Undecided() && !user.OnProbation()
+	return member != 0 && isUser && !succeeded && r.hasOtherRelease()
+}
+
+// ForcedOn reports whether a user's code from before these Files has had to take them, since the site has lost the earlier ones.
+func (r *Record) ForcedOn(user *Record) bool {
+	target := user.Target()
+	return target != nil && !target.Spec.RunsOnce() && r.hasOtherRelease() && r.leavesOut(user.App, target, user.TargetOrigin()) && user.Has(r)
+}
+
+// KeepAsFallback ends the probation of Files that are about to be replaced, with no pass, but so that their successor falls back to them.
+func (r *Record) KeepAsFallback() { r.enterStage(known.Compared) }
 
 // Has reports whether a user that Follows some Files has been given their current generation.
 func (r *Record) Has(files *Record) bool {

@@ -222,6 +222,9 @@ func (l *Ledger) lastGood(pair *Pair, now int64) *message.Intent {
 			break
 		}
 		if pair.Shown != nil && step.Generation <= pair.Shown.Status.Generation {
+			if fallback := l.fallbackOfFiles(pair); fallback != nil {
+				return fallback
+			}
 			if stated, proven, ok := l.statedGood(pair); ok {
 				return &message.Intent{Generation: proven, Origin: stated.Origin, Release: stated.Release, Spec: l.SpecAsOf(pair, stated, proven)}
 			}

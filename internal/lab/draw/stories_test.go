@@ -119,8 +119,8 @@ func TestCodeAndModelThatChangeTogetherNeverMix(t *testing.T) {
 		usage.Command{Verb: usage.Rollback, App: usage.Web},
 		leading(modelOf(4, "")), deployOf(usage.Web, 4, user),
 		usage.Command{Verb: usage.LoseDisks, App: usage.Web, For: time.Minute})
-	for hour, want := range map[time.Duration]string{3: "1+1 1+1 1+1", 4: "3+3 3+3 3+3", 5: "1+1 1+1 1+1", 6: "4+4 4+4 4+4", 7: "4+4 4+4 4+4"} {
-		if got := pairsAt(log, hour*time.Hour+29*time.Minute); got != want {
+	for hour, want := range map[int]string{3: "1+1 1+1 1+1", 4: "3+3 3+3 3+3", 5: "1+1 1+1 1+1", 6: "4+4 4+4 4+4", 7: "4+4 4+4 4+4"} {
+		if got := pairsAt(log, time.Duration(hour)*time.Hour+29*time.Minute); got != want {
 			t.Errorf("after hour %d there run %s, want %s", hour, got, want)
 		}
 	}
@@ -143,5 +143,30 @@ func TestABadModelThatArrivesDuringALossIsStillReverted(t *testing.T) {
 		if got := pairsAt(playStory(t, commands...), 3*time.Hour+29*time.Minute); got != "1+1" {
 			t.Errorf("with its user %v: there runs %s", together, got)
 		}
+	}
+}
+
+func TestAModelFallsBackToOneThatItsUsersCodeHasRunOn(t *testing.T) {
+	t.Parallel()
+	user, slow, watched := usage.Settings{Uses: true}, usage.Settings{Uses: true, Hook: usage.Slow}, usage.Settings{Uses: true, Probation: 2 * time.Hour}
+	soon := func(command usage.Command) usage.Command {
+		command.At = 3*time.Hour + 5*time.Minute
+		return command
+	}
+	for name, c := range map[string]struct {
+		commands []usage.Command
+		want     string
+	}{
+		"after two bad commits":      {[]usage.Command{leading(modelOf(2, usage.Sick)), deployOf(usage.Web, 2, slow), soon(leading(modelOf(3, usage.Fails))), deployOf(usage.Web, 3, user)}, "1+1"},
+		"after a commit and a model": {[]usage.Command{leading(modelOf(2, "")), deployOf(usage.Web, 2, watched), soon(modelOf(3, usage.Fails))}, "2+2"},
+		"after a commit and a loss":  {[]usage.Command{leading(modelOf(2, usage.Fails)), deployOf(usage.Web, 2, slow), soon(usage.Command{Verb: usage.LoseDisks, For: time.Minute})}, "1+1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			log := playStory(t, append([]usage.Command{modelOf(1, ""), deployOf(usage.Web, 1, user)}, c.commands...)...)
+			if got := pairsAt(log, 3*time.Hour+29*time.Minute); got != c.want {
+				t.Errorf("there runs %s, want %s", got, c.want)
+			}
+		})
 	}
 }

@@ -83,7 +83,11 @@ func (s *site) wasTried(in *intent, passed time.Duration) bool {
 		return process.Model == in.Version && !process.Once && process.Good <= passed
 	})
 	isFirst := s.apps[Model].lastGood(s.apps[Model].began(in)) == nil || s.mayHaveForgotten(user.From, passed)
-	return isFirst || len(on) > 0 && servedBy(on, passed) >= user.settings.Probation-lookEvery
+	convicts := in.settings.Program == Errs && user.settings.Rule && user.settings.Probation > Onset+verdictTime &&
+		slices.ContainsFunc(on, func(process *Process) bool {
+			return min(process.To, passed) > process.From+Onset+verdictTime && web.settingsOf(process).Program == ""
+		})
+	return isFirst || len(on) > 0 && !convicts && servedBy(on, passed) >= user.settings.Probation-lookEvery
 }
 
 func (s *site) modelMayFail(in *intent) bool {
@@ -138,4 +142,14 @@ func (p *placement) mayAwaitModel(in *intent, status message.AppStatus) bool {
 	}
 	tied := slices.ContainsFunc(p.intents, func(earlier *intent) bool { return earlier.Generation <= in.Generation && earlier.With != nil })
 	return tied && slices.ContainsFunc(p.apps[Model].intents, func(later *intent) bool { return later.Generation > runs.Generation && later.From <= in.To })
+}
+
+// answersFor is false for an instance whose model was failed for it. The manual has that go back first.
+func (p *placement) answersFor(process *Process) bool {
+	model := p.apps[Model]
+	return model.firstShown(func(status message.AppStatus) bool {
+		in := model.intent(status.Generation)
+		blamed := status.Cause == message.OnProbation || status.Cause == message.InRollout
+		return blamed && in != nil && in.origin != nil && in.origin.Version == process.Model
+	}) == Never
 }

@@ -78,7 +78,7 @@ func (p *placement) instancesOf(in *intent) []*Process {
 // convicted is when a deploy's version had exited three times since some moment, or first broke its rule for good. It may be Never.
 func (p *placement) convicted(in *intent, since time.Duration) time.Duration {
 	convicted, exits := Never, []time.Duration{Never, Never, Never}
-	for _, process := range p.instancesOf(in) {
+	for _, process := range only(p.instancesOf(in), p.answersFor) {
 		if process.Stopped == Never && process.To > since {
 			exits = append(exits, process.To)
 		}
