@@ -59,6 +59,9 @@ func (c *Controller) untimely(r *app.Record, intent message.Intent) (reason mess
 	if r.PassesCalendar(intent, c.reached) {
 		return 0, false
 	}
+	if reason, waits = c.untimelyForUsers(r, intent); waits {
+		return reason, true
+	}
 	work := r.WorkOf(intent, c.size)
 	// Its group starts in turn, and a freeze must not fall between a migration and the app that needs it.
 	for _, name := range slices.Sorted(maps.Keys(intent.Ties.Group)) {

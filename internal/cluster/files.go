@@ -207,3 +207,20 @@ func (j jury) probation() message.Probation {
 	}
 	return longest
 }
+
+// untimelyForUsers is untimely for the restarts that a waiting generation of Files would bring.
+func (c *Controller) untimelyForUsers(files *app.Record, intent message.Intent) (reason message.Reason, waits bool) {
+	if !intent.Spec.IsFiles() {
+		return 0, false
+	}
+	for _, user := range c.sorted {
+		target := user.Record.Target()
+		if !slices.Contains(usesOf(target), files.App) || target.Spec.Job || target.Spec.Used[files.App] == intent.Release || intent.Ties.Group[user.Name] != 0 {
+			continue
+		}
+		if reason, waits = c.awaitsCalendar(message.WorkOf(target.Spec.WithoutCommands(), c.size, !intent.Rollback)); waits {
+			return reason, true
+		}
+	}
+	return 0, false
+}

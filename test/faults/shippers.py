@@ -1,5 +1,5 @@
 """Those who ship hotfixes and commits, and go back after retention has run. An app notes `KIND:N:...`, where N numbers the submission."""
-import itertools, json, random, shutil, time
+import hashlib, itertools, json, random, shutil, time
 
 from clients import SMALL_QUOTA, deploy, pages, settled, submit
 from fleet import SPEED, Harness, until, write
@@ -61,6 +61,19 @@ def committer(f, name):
         shutil.rmtree(f.work / name, ignore_errors=True)
         asked[f'{name}-{n}'], _ = ship(f, r, f'{name}-{n}', 'apply', '-f', write(f.work / name, files), '--set', name)
     account(f, 'change', [schema, api], asked)
+
+
+def modeller(f, name):
+    """Applies commits that change a model and the app that uses it. Some models fail the app, which first notes what it was given."""
+    r, model, api = random.Random(f'{f.seed} {name}'), f'{name}-model', f'{name}-api'
+    given = '$LODESTAR_USES_' + model.upper().replace('-', '_')
+    for n in itertools.takewhile(lambda _: not f.stop.wait(r.choice([0, 5, 10, 20])), itertools.count(1)):
+        script = f'cd {given}; note reads:{n}:$(cat number):$(sha256sum --status -c sum; echo $?); [ -e sound ] && exec sleep 100000'
+        weights, files = r.randbytes(200_000), app(f, api, script, f.clusters, uses=[model])
+        files[f'{model}.yaml'] = json.dumps({'kind': 'Files', 'metadata': {'name': model}, 'spec': {'artifact': model, 'targets': {'clusters': f.clusters}}})
+        content = {'weights': weights, 'number': str(n), 'sum': f'{hashlib.sha256(weights).hexdigest()}  weights\n', 'flawed' if n > 1 and r.random() < .3 else 'sound': ''}
+        shutil.rmtree(f.work / name, ignore_errors=True)
+        ship(f, r, f'{name}-{n}', 'apply', '-f', write(f.work / name, files | {f'{model}/{path}': data for path, data in content.items()}), '--set', name)
 
 
 def returner(f, name):

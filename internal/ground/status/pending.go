@@ -157,7 +157,7 @@ func (v View) waveReason(app string, generation ledger.Generation, progress ledg
 		return api.HaltedWave + fmt.Sprintf("%s was retired untried, so wave %d waits for an operator to promote it", v.canaries(app, progress.Retired), waves.Open+1), true
 	case waves.Manual && progress.Proven && len(progress.Silent) <= waves.Tolerate:
 		return fmt.Sprintf("wave %d waits for an operator to promote it", waves.Open+1), true
-	case len(progress.Unproven) > 0 && len(progress.Unproven) == len(progress.Silent) && generation.Spec.Rollout.Probation > 0:
+	case len(progress.Unproven) > 0 && len(progress.Unproven) == len(progress.Silent) && (generation.Spec.Rollout.Probation > 0 || generation.Spec.IsFiles()):
 		return "it waits for the end of its probation on " + v.canaries(app, progress.Unproven), false
 	case len(progress.Unproven) > 0 && len(progress.Unproven) == len(progress.Silent):
 		return "it waits for a successful run on " + v.canaries(app, progress.Unproven), false

@@ -170,3 +170,14 @@ func TestAModelFallsBackToOneThatItsUsersCodeHasRunOn(t *testing.T) {
 		})
 	}
 }
+
+func TestAModelWaitsForItsUsersWindow(t *testing.T) {
+	t.Parallel()
+	next := modelOf(2, "")
+	next.At = usage.WindowPeriod + usage.WindowLength + time.Minute
+	late := usage.Command{At: 3 * usage.WindowPeriod, Verb: usage.Logs, App: usage.Web}
+	log := playStory(t, modelOf(1, ""), deployOf(usage.Web, 1, usage.Settings{Uses: true, Window: true}), next, late)
+	if before, after := pairsAt(log, 2*usage.WindowPeriod-time.Minute), pairsAt(log, 2*usage.WindowPeriod+time.Minute); before != "1+1" || after != "1+2" {
+		t.Errorf("there ran %s before the window, and %s in it", before, after)
+	}
+}

@@ -147,7 +147,7 @@ func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status
 		needed := p.apps[Other(p.app)]
 		runs := needed.intent(look.app(needed.app).Generation)
 		met := runs != nil && runs.Verb == Deploy && in.origin != nil && runs.Generation >= in.origin.Needed && look.app(needed.app).State == message.Running
-		return !met
+		return !met || needed.lacksCodeOf(runs, in.origin.Needed)
 	case message.ForRequired, message.ForRollout:
 		return status.State == message.RollingOut || len(status.Waiting) > 1
 	case message.ForGroup:
@@ -158,6 +158,16 @@ func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status
 		return p.changedEpoch(0, p.log.Now) || p.log.Restored != 0
 	}
 	return false
+}
+
+// lacksCodeOf reports whether a deploy has gone back to a release that this cluster had before some generation, which brought another.
+func (p *placement) lacksCodeOf(deploy *intent, generation uint64) bool {
+	releaseOf := func(in *intent) string {
+		return first(in.Targets, func(t api.Target) bool { return t.Name == p.cluster }).Release
+	}
+	needed := p.intent(generation)
+	isOlder := slices.ContainsFunc(p.intents, func(in *intent) bool { return in.Generation < generation && releaseOf(in) == releaseOf(deploy) })
+	return isOlder && needed != nil && releaseOf(needed) != releaseOf(deploy)
 }
 
 // farOff is later than any run lasts.
