@@ -338,3 +338,14 @@ func TestAnOutcomeSaysWhetherAReplacedGenerationHadPassed(t *testing.T) {
 		equal(t, "whether 1 and 2 are still on probation", fmt.Sprint(s.outcomes[1].OnProbation, s.outcomes[2].OnProbation), "false true")
 	}
 }
+
+func TestARollbackServesItsProbationAgainAfterALoss(t *testing.T) {
+	t.Parallel()
+	s, back := smallSite(t, 1, 1), onProbation(4, "b", 1)
+	back.Rollback, back.Origin = true, 2
+	s.lostUnder(message.Floor{App: web, Generation: 4, Reported: 4, Settled: 4, Good: &back})
+	s.install(back)
+	equal(t, "whether it is on probation", s.status().Probation.Open(), true)
+	s.Run(2 * time.Hour)
+	equal(t, "whether it still is", s.status().Probation.Open(), false)
+}

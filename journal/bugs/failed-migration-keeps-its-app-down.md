@@ -15,6 +15,8 @@ The proof follows chains of needs. It gives up at a fix that may have arrived, a
 
 **A wrong guess** was that the lower floor would be enough. The ground sent the release of the last good generation again, but not its intent, since that had settled. A generation that waits for its wave had the same gap. Both are sent now.
 
+A tester found that an epoch which the keepers had begun by themselves was taken for one whose floors release 2.0 had given, and not noted. The ledger now goes by the requests that it has heard.
+
 **Test.** `TestAnAppThatAwaitsAFailedMigrationRestartsAfterEachLoss`, `TestAFloorLeavesOutOnlyWhatCannotHaveBegun`.
 
 ## After a plain deploy

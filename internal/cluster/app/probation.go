@@ -24,10 +24,19 @@ func (r *Record) OnProbation() bool {
 // retreats reports whether the generation is a rollback that needs no probation. One does if it goes to a deploy
 // that is newer than the last good one and has never passed. Or undoing 8 would let 7 off the probation that 8 cut short.
 func (r *Record) retreats() bool {
-	if !r.Rollback {
+	if begun := r.Probation.Generation == r.Generation; !r.Rollback || begun {
 		return false
 	}
 	return r.Prior == nil || r.originOf(r.Generation) <= r.originOf(r.PriorProven) || slices.Contains(r.Served, known.Lineage(r.Version))
+}
+
+// restartProbation is for an intent that has just begun. If the cluster has lost its record of it, nobody here knows whether a
+// rollback was on probation, so it serves one as a deploy would. It must have nothing to fall back to, or that would be what it undid.
+func (r *Record) restartProbation(intent message.Intent) {
+	forgotten := intent.Generation <= r.Floor.Settled && (r.Good == nil || r.Proven == intent.Generation)
+	if forgotten && intent.Rollback && intent.Spec.Rollout.Probation > 0 {
+		r.enterStage(known.Trying)
+	}
 }
 
 // Watched reports whether the instances are on probation, for their generation or for their files, or are a fallback that is being compared.

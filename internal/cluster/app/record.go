@@ -249,6 +249,7 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 	r.Ties = intent.Ties
 	r.Generation, r.Intent, r.Note, r.Cause, r.Unlisted = intent.Generation, hash, "", 0, 0
 	r.Required, r.Rollback, r.Passed, r.Lost = intent.Required, intent.Rollback, false, nil
+	r.restartProbation(intent)
 	// After an override, the cluster may have forgotten a purge that the ground no longer
 	// sends. This generation would start on its data. Data made since has a later tag, and stays.
 	if intent.Purged > r.Purged {

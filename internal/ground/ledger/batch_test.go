@@ -168,6 +168,11 @@ func TestAFloorLeavesOutOnlyWhatCannotHaveBegun(t *testing.T) {
 		"it is under way":          {db: rolling, floor: 2},
 		"it has failed, and runs":  {db: message.AppStatus{Generation: 2, State: message.Failed, Cause: message.OnProbation}, floor: 2},
 		"its fix may have arrived": {db: failedDB, floor: 2, then: func(d *lt.Fixture) { change(d, member("db", 13, onA)) }},
+		"after an epoch of the keepers' own": {db: failedDB, floor: 1, then: func(d *lt.Fixture) {
+			report := d.Site("a").Report
+			report.Epoch, report.Remembers = 2, true
+			d.Hear("a", report)
+		}},
 		"it failed only after an earlier loss": {db: rolling, floor: 2, then: func(d *lt.Fixture) {
 			d.Do(epochRequest(d, 9, 1))
 			hearOfDB(d, failedDB)

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"lodestar/api"
-	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/message"
 )
 
@@ -18,7 +17,7 @@ func (current) floorOf(u *update, pair *Pair) (floor uint64) {
 		return newest.Generation
 	}
 	// Release 2.0 has answered before, and did not note its floors.
-	unnoted := pair.site.Answered == 0 && pair.site.Report.Epoch > replica.FirstEpoch
+	unnoted := pair.site.Answered == 0 && (len(pair.site.EpochRequests) > 1 || u.Again)
 	proof := unbegun{u.Ledger, map[Rollout]bool{}}
 	for step := range u.past(pair) {
 		if unnoted || !proof.holdsFor(pair, step) {
