@@ -121,7 +121,7 @@ func (r *Record) WillFollow(files *Record) bool {
 }
 
 func (r *Record) hasOtherRelease() bool {
-	fallback := r.fallback()
+	fallback := r.Fallback()
 	return IsFiles(fallback) && fallback.Release != r.Version.Release
 }
 
