@@ -32,8 +32,8 @@ type Hosts struct {
 	Bind string
 }
 
-// listenAt is where to listen for a local address.
-func (h Hosts) listenAt(address spec.Address) spec.Address {
+// ListenAt is where to listen for a local address.
+func (h Hosts) ListenAt(address spec.Address) spec.Address {
 	return spec.Address{Host: cmp.Or(h.Bind, address.Host), Port: address.Port}
 }
 
@@ -43,7 +43,7 @@ func (h *Hosts) Claim() (net.Listener, error) {
 		return nil, exit.BadInput.Errorf("--port must be from 1 to %d", math.MaxUint16)
 	}
 	listen := func(host string) (net.Listener, error) {
-		return net.Listen("tcp", h.listenAt(spec.Address{Host: host, Port: h.Port}).String())
+		return net.Listen("tcp", h.ListenAt(spec.Address{Host: host, Port: h.Port}).String())
 	}
 	if len(h.Names) > 0 {
 		return listen(h.Names[h.Self])
@@ -115,4 +115,5 @@ func (h Hosts) place(s *scenario.Scenario) (spec.Fleet, error) {
 	return fleet, nil
 }
 
-func (h Hosts) isLocal(address spec.Address) bool { return address.Host == h.Names[h.Self] }
+// IsLocal reports whether an address is on this computer.
+func (h Hosts) IsLocal(address spec.Address) bool { return address.Host == h.Names[h.Self] }

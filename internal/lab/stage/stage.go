@@ -153,8 +153,8 @@ func (s *Stage) install() error {
 	}
 	var nodes []config.Node
 	for _, node := range s.Installation.Nodes() {
-		if s.Hosts.isLocal(node.Listen) {
-			node.Listen = s.Hosts.listenAt(node.Listen)
+		if s.Hosts.IsLocal(node.Listen) {
+			node.Listen = s.Hosts.ListenAt(node.Listen)
 			if s.fronts != nil && s.onIP(node.Radio) {
 				node.Radio = spec.Address{}
 			}
@@ -204,11 +204,11 @@ func (s *Stage) OpenLinks(now func() time.Time, speed float64) (err error) {
 		Radios: map[contact.Node]netip.AddrPort{}, Sites: map[contact.Node][]netip.AddrPort{}, Fronts: s.fronts,
 	}
 	for _, site := range s.Installation.Fleet.Sites() {
-		resolved, err := spec.Resolve(append([]spec.Address{s.Hosts.listenAt(site.Radio)}, site.Addresses...))
+		resolved, err := spec.Resolve(append([]spec.Address{s.Hosts.ListenAt(site.Radio)}, site.Addresses...))
 		if err != nil {
 			return err
 		}
-		if settings.Sites[site.Node] = resolved[1:]; s.Hosts.isLocal(site.Radio) {
+		if settings.Sites[site.Node] = resolved[1:]; s.Hosts.IsLocal(site.Radio) {
 			settings.Radios[site.Node] = resolved[0]
 		}
 	}

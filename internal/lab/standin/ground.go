@@ -4,18 +4,17 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
-
 	"lodestar/api"
-	"lodestar/internal/lab/family"
 	"lodestar/internal/node"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/wait"
@@ -24,49 +23,11 @@ import (
 // healthGap is the pause between one replica's health checks.
 const healthGap = 250 * time.Millisecond
 
-// ground is the three real replicas.
+// ground is the three real replicas, as an operator sees them.
 type ground struct {
 	options      Options
-	children     *family.Family
 	installation *config.Installation
 	nodes        []config.Node
-	running      [replicas]*family.Child
-	// spent is the processor time, in seconds, of the processes that were killed.
-	spent float64
-}
-
-func startGround(options Options, children *family.Family, installation *config.Installation) (*ground, error) {
-	g := &ground{options: options, children: children, installation: installation}
-	g.nodes = slices.DeleteFunc(installation.Nodes(), func(n config.Node) bool { return n.Role != config.Ground })
-	for index := range g.nodes {
-		g.nodes[index].Logbook.Size = options.LogbookSize
-	}
-	err := installation.Write(g.nodes)
-	for index := 0; err == nil && index < replicas; index++ {
-		err = g.start(index)
-	}
-	return g, err
-}
-
-func (g *ground) start(index int) error {
-	output, err := os.OpenFile(filepath.Join(g.options.Dir, fmt.Sprintf("ground-%d.log", index)), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
-	if err != nil {
-		return err
-	}
-	defer output.Close()
-	argv := []string{g.options.Program, string(config.Ground), "--config", g.nodes[index].Path()}
-	if len(g.options.Cores) > 0 {
-		argv = append([]string{"/usr/bin/env", "taskset", "--cpu-list", g.options.Cores[index]}, argv...)
-	}
-	g.running[index], err = g.children.Start(family.Command{Argv: argv, Env: os.Environ(), Output: output})
-	return err
-}
-
-func (g *ground) kill(index int) {
-	stat := g.stat(index)
-	g.spent += stat.CPUTime()
-	family.Signal(unix.SIGKILL, g.running[index].PID)
-	<-g.running[index].Done
 }
 
 func (g *ground) client() (*api.Client, error) {
@@ -79,40 +40,53 @@ func (g *ground) client() (*api.Client, error) {
 	})
 }
 
-// stat is zero for a replica that is down.
-func (g *ground) stat(index int) (stat procfs.ProcStat) {
-	if process, err := procfs.NewProc(g.running[index].PID); err == nil && !g.running[index].Gone() {
-		stat, _ = process.Stat()
+// usage is what each replica's process has used. It is zero for one that is down.
+type usage struct{ seconds, memory [replicas]float64 }
+
+func (g *ground) usage(ctx context.Context) (used usage) {
+	for index := range replicas {
+		for line := range strings.Lines(string(g.get(ctx, index, "/metrics"))) {
+			_, _ = fmt.Sscanf(line, "process_cpu_seconds_total %g", &used.seconds[index]) // most lines are neither
+			_, _ = fmt.Sscanf(line, "process_resident_memory_bytes %g", &used.memory[index])
+		}
 	}
-	return stat
+	return used
 }
 
-// processorTime is in seconds, for all replicas together.
-func (g *ground) processorTime() float64 {
-	total := g.spent
-	for index := range replicas {
-		total += g.stat(index).CPUTime()
+// secondsSince leaves out what a replica spent before it was started again.
+func (u usage) secondsSince(before usage) (total float64) {
+	for index, now := range u.seconds {
+		if total += now; now >= before.seconds[index] {
+			total -= before.seconds[index]
+		}
 	}
 	return total
 }
 
-func (g *ground) mostMemory() (most float64) {
-	for index := range replicas {
-		most = max(most, float64(g.stat(index).ResidentMemory()))
+func (u usage) mostMemory() float64 { return slices.Max(u.memory[:]) }
+
+// watchClient gives up quickly on a computer that has no power.
+var watchClient = &http.Client{Transport: &http.Transport{
+	DisableKeepAlives: true,
+	DialContext:       (&net.Dialer{Timeout: time.Second, KeepAlive: time.Second}).DialContext,
+}}
+
+// get returns nothing if the replica does not answer.
+func (g *ground) get(ctx context.Context, index int, path string) (body []byte) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+g.nodes[index].Listen.Plus(config.MetricsPort).String()+path, nil)
+	if err != nil {
+		return nil
 	}
-	return most
+	if response, err := watchClient.Do(request); err == nil {
+		defer response.Body.Close()
+		body, _ = io.ReadAll(response.Body) // a broken answer is none
+	}
+	return body
 }
 
 // health is the zero value if the replica does not answer.
 func (g *ground) health(ctx context.Context, index int) (health node.Health) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+g.nodes[index].Listen.Plus(config.MetricsPort).String()+node.HealthPath, nil)
-	if err != nil {
-		return health
-	}
-	if response, err := http.DefaultClient.Do(request); err == nil {
-		defer response.Body.Close()
-		_ = json.NewDecoder(response.Body).Decode(&health) // a broken answer is no health
-	}
+	_ = json.Unmarshal(g.get(ctx, index, node.HealthPath), &health)
 	return health
 }
 

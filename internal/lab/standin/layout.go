@@ -8,7 +8,6 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/lab/stage"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -23,6 +22,10 @@ const (
 	// One window in roamEvery is with the next relay, so that no relay's sites can be planned alone.
 	roamEvery = 10
 	rings     = 10
+
+	// In a shared run, the replicas have a host each, and then come the operators' and the sites'.
+	operatorHost  = replicas
+	firstSiteHost = operatorHost + 1
 
 	groundNode   contact.Node = 1
 	firstRelay   contact.Node = 2
@@ -43,39 +46,68 @@ var (
 // layout is a wide fleet and its plan. The first cluster is the ground's own
 // neighbour, so a notice that it has is one that the ground has put on the wire.
 type layout struct {
-	fleet   spec.Fleet
+	fleet spec.Fleet
+	// witness is where real apps say that they have started.
+	witness spec.Address
 	windows int
 	seed    uint64
 }
 
-func newLayout(options Options, host string, now time.Time) *layout {
-	l := &layout{windows: options.Windows, seed: options.Seed}
-	port := stage.DefaultPort
-	next := func(ports int) spec.Address {
-		port += ports
-		return spec.Address{Host: host, Port: port}
+func newLayout(options Options) *layout {
+	hosts, used := options.Hosts, map[string]int{}
+	take := func(host, count, ports int) (addresses []spec.Address) {
+		name := hosts.Names[host%len(hosts.Names)]
+		for range count {
+			addresses = append(addresses, spec.Address{Host: name, Port: hosts.Port + 1 + used[name]})
+			used[name] += ports
+		}
+		return addresses
 	}
-	const portsPerNode = 10
-	l.fleet.Epoch = now.Truncate(time.Second).UTC()
-	l.fleet.Ground = spec.Site{Name: spec.GroundName, Node: groundNode, Addresses: []spec.Address{next(portsPerNode), next(portsPerNode), next(portsPerNode)}}
-	next(portsPerNode)
+	// A site's computers are all on one host.
+	place := func(site, count int) []spec.Address {
+		if !options.Real {
+			return take(0, count, 1)
+		}
+		return take(firstSiteHost+site%max(1, len(hosts.Names)-firstSiteHost), count, spec.PortsPerNode)
+	}
+	l := &layout{windows: options.Windows, seed: options.Seed}
+	l.witness = spec.Address{Host: hosts.Names[operatorHost%len(hosts.Names)], Port: hosts.Port}
+	l.fleet.Epoch = options.Epoch.Truncate(time.Second).UTC()
+	l.fleet.Ground = spec.Site{Name: spec.GroundName, Node: groundNode}
+	for index := range replicas {
+		l.fleet.Ground.Addresses = append(l.fleet.Ground.Addresses, take(index, 1, spec.PortsPerNode)...)
+	}
 	for i := range max(2, options.Sites/sitesPerRelay) {
-		site := spec.Site{Name: fmt.Sprintf("relay-%03d", i), Node: firstRelay + contact.Node(i), Addresses: []spec.Address{next(1)}}
+		site := spec.Site{Name: fmt.Sprintf("relay-%03d", i), Node: firstRelay + contact.Node(i), Addresses: place(i, 1)}
 		l.fleet.Relays = append(l.fleet.Relays, spec.Relay{Site: site, Storage: 20e9})
 	}
 	draw := rand.New(rand.NewPCG(options.Seed, 0))
 	for i := range options.Sites {
 		labels := map[string]string{"fleet": "all", "contact": "open", "ring": strconv.Itoa(i / closedEvery % rings)}
-		if closed(i) {
+		if i%closedEvery == closedEvery-1 && !options.AllInContact {
 			labels["contact"] = "closed"
 		}
-		site := spec.Site{Name: fmt.Sprintf("site-%04d", i), Node: firstCluster + contact.Node(i), Addresses: []spec.Address{next(1)}}
-		l.fleet.Clusters = append(l.fleet.Clusters, spec.Cluster{Site: site, Machines: drawMachines(draw), Quota: 100e9, Labels: labels})
+		cluster := spec.Cluster{Site: spec.Site{Name: fmt.Sprintf("site-%04d", i), Node: firstCluster + contact.Node(i)}, Quota: 100e9, Labels: labels}
+		if options.Real {
+			controllers, machines := drawComputers(draw)
+			cluster.Addresses, cluster.Machines, cluster.MachineAddresses = place(i, controllers), machines, place(i, machines)
+		} else {
+			cluster.Addresses, cluster.Machines = place(i, 1), drawMachines(draw)
+		}
+		l.fleet.Clusters = append(l.fleet.Clusters, cluster)
 	}
 	return l
 }
 
-func closed(site int) bool { return site%closedEvery == closedEvery-1 }
+func closed(cluster spec.Cluster) bool { return !openSites.Picks(cluster.Name, cluster.Labels) }
+
+// drawComputers makes nineteen real sites in twenty one computer.
+func drawComputers(draw *rand.Rand) (controllers, machines int) {
+	if draw.IntN(20) > 0 {
+		return 1, 1
+	}
+	return replicas, 3 + draw.IntN(3)
+}
 
 // drawMachines gives 2,000 sites about 50,000 machines, and most of them five or fewer.
 func drawMachines(draw *rand.Rand) int {
@@ -110,7 +142,7 @@ func (l *layout) planFile(shift time.Duration) (file []byte) {
 		for window := range l.windows {
 			start := shift + time.Duration(window+1)*windowGap + time.Duration(draw.IntN(4*3600))*time.Second
 			length, rate := time.Duration(600+draw.IntN(3600))*time.Second, 125*(256+draw.Int64N(9744))
-			if window == 0 && !closed(site) {
+			if window == 0 && !closed(l.fleet.Clusters[site]) {
 				start, length = 0, firstWindow
 			}
 			file = appendWindow(file, l.relayOf(site, window), l.fleet.Clusters[site].Node, start, start+length, rate)

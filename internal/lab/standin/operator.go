@@ -11,6 +11,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/spec"
 )
 
 const (
@@ -35,9 +36,7 @@ func (r *run) picked(targets api.Targets) (names []string) {
 	return names
 }
 
-func (r *run) inContact(cluster string) bool {
-	return openSites.Picks(cluster, r.sites[cluster].member.Labels)
-}
+func (r *run) inContact(cluster string) bool { return r.open[cluster] }
 
 // deployment is a deploy that has been saved.
 type deployment struct {
@@ -53,9 +52,8 @@ func (r *run) deploy(ctx context.Context, submission api.Submission) (deployment
 		return deployment{}, err
 	}
 	defer os.RemoveAll(dir)
-	content := make([]byte, releaseBytes)
-	rand.Read(content)
-	if err := os.WriteFile(filepath.Join(dir, "run"), content, 0o755); err != nil {
+	mark := rand.Text()
+	if err := os.WriteFile(filepath.Join(dir, "run"), script(r.layout.witness, mark), 0o755); err != nil {
 		return deployment{}, err
 	}
 	artifact, err := api.OpenArtifact(ctx, dir)
@@ -64,7 +62,8 @@ func (r *run) deploy(ctx context.Context, submission api.Submission) (deployment
 	}
 	defer artifact.Close()
 	submission.Action, submission.Spec = api.Deploy, api.DefaultApp()
-	submission.Spec.Command = []string{"./run"}
+	submission.Spec.Command, submission.Spec.Rollout.MinHealthy = []string{"./run"}, spec.Duration(trial)
+	r.truth.mark(mark, artifact.ID())
 	d := deployment{release: artifact.ID(), began: time.Now()}
 	if d.Saved, err = r.client.Deploy(ctx, submission, artifact, nil); err != nil {
 		return d, fmt.Errorf("deploying %s: %w", submission.App, err)
@@ -85,7 +84,7 @@ func (r *run) awaitShown(ctx context.Context, saved api.Saved, targets api.Targe
 	}
 	err := r.client.Watch(ctx, api.Query{App: saved.App, Targets: targets, NoForecast: true}, func(update api.Update) error {
 		for _, row := range update.Rows {
-			if shown[row.Cluster] = r.truth.shown(row, shown[row.Cluster]); shown[row.Cluster] >= saved.Generation {
+			if shown[row.Cluster] = r.truth.shown(row, shown[row.Cluster]); shown[row.Cluster] >= saved.Generation && row.Observed.Settled() {
 				delete(awaited, row.Cluster)
 			}
 		}
@@ -100,9 +99,15 @@ func (r *run) awaitShown(ctx context.Context, saved api.Saved, targets api.Targe
 	return nil
 }
 
-// armProbe runs two releases of the probe in turn. The function that it returns rolls back to
-// the first, and measures how long that takes to be saved, and to reach the probe's site.
-func (r *run) armProbe(ctx context.Context) (rollBack func() error, err error) {
+// rollback measures how long after began an urgent rollback is saved, and reaches the probe's site.
+type rollback func(began time.Time) error
+
+// armProbe runs two releases of the probe in turn, so that it can be rolled back to the first.
+func (r *run) armProbe(ctx context.Context) (_ rollback, err error) {
+	reached := "urgent rollback, on the wire"
+	if r.Real {
+		reached = "urgent rollback, started"
+	}
 	var deployed [2]deployment
 	for i := range deployed {
 		if deployed[i], err = r.deploy(ctx, api.Submission{App: probeApp, Targets: r.probeSite()}); err != nil {
@@ -112,10 +117,9 @@ func (r *run) armProbe(ctx context.Context) (rollBack func() error, err error) {
 			return nil, err
 		}
 	}
-	return func() error {
+	return func(began time.Time) error {
 		ctx, cancel := context.WithTimeout(ctx, r.Patience)
 		defer cancel()
-		began := time.Now()
 		saved, err := r.client.Submit(ctx, api.Submission{Action: api.Rollback, App: probeApp, Targets: r.probeSite()})
 		if err != nil {
 			return fmt.Errorf("rolling back: %w", err)
@@ -124,7 +128,7 @@ func (r *run) armProbe(ctx context.Context) (rollBack func() error, err error) {
 		r.truth.saved(saved, deployed[0].release, r.probeSite().Clusters)
 		arrived, err := r.truth.awaitProbe(ctx, r.probeSite().Clusters[0], saved.Generation)
 		if err == nil {
-			r.result.add("urgent rollback, on the wire", seconds, arrived.Sub(began).Seconds())
+			r.result.add(reached, seconds, arrived.Sub(began).Seconds())
 		}
 		return err
 	}, nil
@@ -137,6 +141,6 @@ func (r *run) beside(ctx context.Context, after time.Duration, work func() error
 		return err
 	}
 	rolledBack := make(chan error, 1)
-	time.AfterFunc(after, func() { rolledBack <- rollBack() })
+	time.AfterFunc(after, func() { rolledBack <- rollBack(time.Now()) })
 	return errors.Join(work(), <-rolledBack)
 }

@@ -23,6 +23,11 @@ func (r *run) fill(ctx context.Context) error {
 	if _, err := r.ground.await(ctx, leading); err != nil {
 		return err
 	}
+	if r.Real {
+		if err := r.awaitSites(ctx); err != nil {
+			return err
+		}
+	}
 	began, deployed := time.Now(), make([]deployment, r.Apps)
 	for i := range deployed {
 		var err error
@@ -110,39 +115,6 @@ func (r *run) applyPlan(ctx context.Context, name string, plan api.NewPlan) erro
 	return nil
 }
 
-// failover kills the leader during a release to all, and rolls the probe back at once.
-func (r *run) failover(ctx context.Context) error {
-	for repeat := range r.Repeats {
-		rollBack, err := r.armProbe(ctx)
-		if err != nil {
-			return err
-		}
-		leader, err := r.ground.await(ctx, leading)
-		if err != nil {
-			return err
-		}
-		d, err := r.deploy(ctx, api.Submission{App: commonApp(repeat % r.Apps), Targets: everySite})
-		if err != nil {
-			return err
-		}
-		wait.For(ctx, busiest/2)
-		r.ground.kill(leader)
-		if err := errors.Join(rollBack(), r.awaitShown(ctx, d.Saved, everySite)); err != nil {
-			return err
-		}
-		r.result.since("a release to all, shown", d.began)
-		began := time.Now()
-		if err := r.ground.start(leader); err != nil {
-			return err
-		}
-		if _, err := r.ground.await(ctx, func(index int, health node.Health) bool { return index == leader && health.Ready }); err != nil {
-			return err
-		}
-		r.result.since("a restart, until ready", began)
-	}
-	return nil
-}
-
 // checkEveryRow reads the whole status until it has settled.
 func (r *run) checkEveryRow(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.Patience)
@@ -165,8 +137,9 @@ func (r *run) checkEveryRow(ctx context.Context) error {
 }
 
 // measureTraffic counts what the sites in contact receive during a change, and for a while after it.
+// Only stand-ins count that.
 func (r *run) measureTraffic(ctx context.Context, name string, concerned int, change func() error) error {
-	clusters := r.layout.fleet.Clusters
+	clusters := r.layout.fleet.Clusters[:len(r.sites)]
 	received := make([]int64, len(clusters))
 	for i, cluster := range clusters {
 		received[i] = -r.sites[cluster.Name].conn.received.Load()
@@ -179,7 +152,7 @@ func (r *run) measureTraffic(ctx context.Context, name string, concerned int, ch
 		received[i] += r.sites[cluster.Name].conn.received.Load()
 		if i == concerned {
 			r.result.add(name+", bytes to its site", bytes, float64(received[i]))
-		} else if !closed(i) {
+		} else if !closed(cluster) {
 			r.result.add(name+", bytes to each other site", bytes, float64(received[i]))
 		}
 	}

@@ -48,14 +48,14 @@ func startSites(ctx context.Context, installation *config.Installation, plan *co
 		go s.loop.Run(ctx)
 	}
 	clusters := map[string]*cluster{}
-	for i, member := range installation.Fleet.Clusters {
+	for _, member := range installation.Fleet.Clusters {
 		charter, _ := shares.Share(member.Node)
 		s, err := n.open(ctx, member.Site, charter)
 		if err != nil {
 			return nil, err
 		}
 		// A node answers whoever it hears, whatever the plan says. So one that is out of contact must not run.
-		if clusters[member.Name] = newCluster(s, member, truth); !closed(i) {
+		if clusters[member.Name] = newCluster(s, member, truth); !closed(member) {
 			go s.loop.Run(ctx)
 		}
 	}

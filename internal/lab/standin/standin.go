@@ -5,6 +5,9 @@
 // relay and cluster. Each of those is a real store-and-forward node, with its own
 // keys and socket. A cluster has no machines: it takes a generation for running once
 // the intent and all the pieces of its patches have arrived.
+//
+// With Options.Real the relays and clusters are real processes too, which may be
+// shared among computers. Their apps then tell the lab when they start.
 package standin
 
 import (
@@ -12,17 +15,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/content/release"
 	"lodestar/internal/lab/family"
 	"lodestar/internal/lab/stage"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/exit"
 	"lodestar/internal/platform/units"
+	"lodestar/internal/protocol/keys"
 )
 
 // Options size a run.
@@ -32,6 +38,12 @@ type Options struct {
 	// Cores, unless empty, has a list for taskset for each replica.
 	Cores []string
 	Sites int
+	// Real makes the relays and clusters real processes. AllInContact leaves no site out of contact.
+	Real, AllInContact bool
+	// Hosts share a run of real sites. Each is given the same Authority and Epoch, at which the plan begins.
+	Hosts     stage.Hosts
+	Authority keys.Authority
+	Epoch     time.Time
 	// Apps are installed on every site before anything is timed.
 	Apps int
 	// Windows is how many contacts the plan gives each site, each way.
@@ -76,6 +88,8 @@ func Phases() (names []string) {
 	return names
 }
 
+func (o Options) shared() bool { return len(o.Hosts.Names) > 1 }
+
 func (o Options) check() error {
 	for _, name := range o.Phases {
 		if !slices.Contains(Phases(), name) {
@@ -89,6 +103,8 @@ func (o Options) check() error {
 		return errors.New("--apps, --windows, --readers, --repeats and --rate must be above 0")
 	case !(o.Logbooks == 0 || o.Logbooks >= 1 && o.Logbooks <= 1000):
 		return errors.New("--logbooks must be 0, or from 1 to 1000")
+	case len(o.Hosts.Names) > 0 && (!o.Real || len(o.Hosts.Names) <= firstSiteHost):
+		return fmt.Errorf("--hosts needs --real, and %d computers or more", firstSiteHost+1)
 	case len(o.Cores) != 0 && len(o.Cores) != replicas:
 		return fmt.Errorf("give --cores once for each of the %d replicas, or not at all", replicas)
 	}
@@ -99,8 +115,11 @@ func (o Options) check() error {
 type run struct {
 	Options
 	layout *layout
+	host   *host
 	ground *ground
+	// sites are the stand-ins, and open says which sites are in contact.
 	sites  map[string]*cluster
+	open   map[string]bool
 	client *api.Client
 	truth  *truth
 	result *Result
@@ -110,29 +129,35 @@ type run struct {
 
 // Run fills a fleet with apps, plays the phases, and compares the ground's answers
 // with what the sites did. The result holds whatever was measured before any error.
+// In a shared run, every host but the operators' only runs its nodes, until ctx ends.
 func Run(ctx context.Context, options Options) (*Result, error) {
-	r := &run{Options: options, truth: newTruth(), result: &Result{}}
+	r := &run{Options: options, truth: newTruth(), result: &Result{}, open: map[string]bool{}}
 	if err := options.check(); err != nil {
 		return r.result, exit.BadInput.Wrap(err)
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	hosts := stage.Hosts{Port: stage.DefaultPort}
-	claim, err := hosts.Claim()
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	claim, err := r.Hosts.Claim()
 	if err != nil {
 		return r.result, err
 	}
 	defer claim.Close()
+	r.truth.rollouts = r.Real
+	go witness(claim, r.truth)
 	children, err := family.Found()
 	if err != nil {
 		return r.result, err
 	}
 	nodes := filepath.Join(options.Dir, "nodes")
-	if err := errors.Join(os.MkdirAll(options.Dir, 0o755), os.Mkdir(nodes, 0o755)); err != nil {
+	err = errors.Join(os.MkdirAll(options.Dir, 0o755), os.Mkdir(nodes, 0o755))
+	if returning := r.shared() && errors.Is(err, fs.ErrExist); err != nil && !returning {
 		return r.result, exit.BadInput.Wrap(err)
 	}
-	r.layout = newLayout(options, hosts.Names[0], time.Now())
-	err = r.play(ctx, children, nodes)
+	r.layout, r.host = newLayout(r.Options), &host{options: r.Options, children: children, fail: fail, running: map[string]*family.Child{}}
+	err = r.play(ctx, nodes)
+	if cause := context.Cause(ctx); cause != nil && !errors.Is(cause, context.Canceled) {
+		err = cause
+	}
 	children.End()
 	if r.result.Wrong = r.truth.findings(); err != nil {
 		return r.result, err
@@ -140,19 +165,23 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if len(r.result.Wrong) > 0 {
 		return r.result, errors.New("the ground gave wrong answers")
 	}
-	return r.result, os.RemoveAll(nodes)
+	return r.result, release.Remove(nodes)
 }
 
-func (r *run) play(ctx context.Context, children *family.Family, dir string) error {
-	if err := r.start(ctx, children, dir); err != nil {
+func (r *run) play(ctx context.Context, dir string) error {
+	if err := r.start(ctx, dir); err != nil {
 		return err
 	}
 	defer r.client.Close()
+	if r.shared() && r.Hosts.Self != operatorHost {
+		<-ctx.Done()
+		return nil
+	}
 	if err := r.measure(ctx, "fill", (*run).fill); err != nil {
 		return err
 	}
 	for _, phase := range phases {
-		if slices.Contains(r.Phases, phase.name) {
+		if slices.Contains(r.Phases, phase.name) && (!r.Real || phase.name != "logbooks") {
 			if err := r.measure(ctx, phase.name, phase.play); err != nil {
 				return err
 			}
@@ -161,22 +190,29 @@ func (r *run) play(ctx context.Context, children *family.Family, dir string) err
 	return r.measure(ctx, "check", (*run).checkEveryRow)
 }
 
-func (r *run) start(ctx context.Context, children *family.Family, dir string) error {
+func (r *run) start(ctx context.Context, dir string) error {
 	plan, err := r.layout.plan(0)
 	if err != nil {
 		return err
 	}
-	installation, err := config.Open(dir, r.layout.fleet, plan.Encode())
-	if err != nil {
+	fleet := r.layout.fleet
+	installation := &config.Installation{Authority: r.Authority, Fleet: fleet, Charter: r.Authority.Charter(fleet, plan.Encode())}
+	if installation.Dir, err = filepath.Abs(dir); err != nil {
 		return err
 	}
-	if r.ground, err = startGround(r.Options, children, installation); err != nil {
+	if err := r.host.install(installation); err != nil {
 		return err
 	}
-	if r.sites, err = startSites(ctx, installation, plan, r.truth); err != nil {
-		return err
+	r.ground = &ground{options: r.Options, installation: installation, nodes: installation.Nodes()[:replicas]}
+	for _, name := range r.picked(openSites) {
+		r.open[name] = true
 	}
-	r.startLogbooks()
+	if !r.Real {
+		if r.sites, err = startSites(ctx, installation, plan, r.truth); err != nil {
+			return err
+		}
+		r.startLogbooks()
+	}
 	r.client, err = r.ground.client()
 	fmt.Fprintf(r.Progress, "%d sites, %d relays and %d contacts. To look on: source %s\n",
 		r.Sites, len(r.layout.fleet.Relays), len(plan.Schedule().Contacts), filepath.Join(dir, config.EnvFile))
@@ -186,14 +222,15 @@ func (r *run) start(ctx context.Context, children *family.Family, dir string) er
 // measure plays one phase, and adds what it cost the ground.
 func (r *run) measure(ctx context.Context, name string, play func(*run, context.Context) error) error {
 	r.result.begin(name)
-	began, before := time.Now(), r.ground.processorTime()
+	began, before := time.Now(), r.ground.usage(ctx)
 	watch := r.ground.watch(ctx)
 	err := play(r, ctx)
 	slowest, elections := watch()
+	after := r.ground.usage(ctx)
 	r.result.add("slowest health check", seconds, slowest.Seconds())
 	r.result.add("changes of leader", count, float64(elections))
-	r.result.add("processor, all replicas", cores, (r.ground.processorTime()-before)/time.Since(began).Seconds())
-	r.result.add("memory, largest replica", bytes, r.ground.mostMemory())
+	r.result.add("processor, all replicas", cores, after.secondsSince(before)/time.Since(began).Seconds())
+	r.result.add("memory, largest replica", bytes, after.mostMemory())
 	fmt.Fprintf(r.Progress, "%s took %v\n", name, time.Since(began).Round(time.Second))
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)

@@ -23,7 +23,7 @@ const (
 // steady submits releases at random moments, whether or not earlier ones have been answered.
 // A few apps and sites get most of them. The probe is rolled back all the while.
 func (r *run) steady(ctx context.Context) error {
-	r.result.add("memory before, largest replica", bytes, r.ground.mostMemory())
+	r.result.add("memory before, largest replica", bytes, r.ground.usage(ctx).mostMemory())
 	draw := rand.New(rand.NewPCG(r.Seed, 2))
 	apps, sites := rand.NewZipf(draw, 1.1, 2, uint64(r.Apps-1)), rand.NewZipf(draw, 1.1, 50, uint64(r.Sites-1))
 	sizes := rand.NewZipf(draw, 1.7, 1, mostTargets-1)

@@ -26,6 +26,10 @@ type truth struct {
 	pairs map[pair]*history
 	// releases has what each saved generation must run.
 	releases map[generation]digest.Sum
+	// marks has the release that each script is in.
+	marks map[string]digest.Sum
+	// rollouts is set if they take time, so that a generation may be shown as rolling out before it has run.
+	rollouts bool
 	// news is closed, and replaced, whenever an intent of the probe arrives.
 	news  chan struct{}
 	wrong []string
@@ -40,7 +44,7 @@ type history struct {
 }
 
 func newTruth() *truth {
-	return &truth{pairs: map[pair]*history{}, releases: map[generation]digest.Sum{}, news: make(chan struct{})}
+	return &truth{pairs: map[pair]*history{}, releases: map[generation]digest.Sum{}, marks: map[string]digest.Sum{}, news: make(chan struct{})}
 }
 
 func (t *truth) of(p pair) *history {
@@ -121,13 +125,34 @@ func (t *truth) ran(p pair, generation uint64, release digest.Sum) {
 	h.running, h.runs[generation] = generation, release
 }
 
+func (t *truth) mark(mark string, release digest.Sum) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.marks[mark] = release
+}
+
+// started notes what a real instance said. No fault strikes a site, so each generation starts once.
+func (t *truth) started(p pair, generation uint64, mark string) {
+	t.mu.Lock()
+	release := t.marks[mark]
+	if running := t.of(p).running; generation <= running {
+		t.findLocked("%s started generation %d of %s after %d", p.cluster, generation, p.app, running)
+	}
+	t.mu.Unlock()
+	t.ran(p, generation, release)
+	t.arrived(p, generation)
+}
+
 // shown checks a row that a reader was given, and returns its observed generation. before is that reader's last.
 func (t *truth) shown(row api.Status, before uint64) (observed uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if row.Observed != nil {
 		observed = row.Observed.Generation
-		if release, ran := t.of(pair{row.App, row.Cluster}).runs[observed]; !ran || row.Observed.State != api.StateRunning || row.Observed.Release != release.String() {
+		release, ran := t.of(pair{row.App, row.Cluster}).runs[observed]
+		runs := ran && row.Observed.State == api.StateRunning && row.Observed.Release == release.String()
+		begun := t.rollouts && row.Observed.State == api.StateRollingOut && observed <= row.Desired.Generation
+		if !runs && !begun {
 			t.findLocked("%s on %s is shown %s with %s at generation %d, which is not what the site did", row.App, row.Cluster, row.Observed.State, row.Observed.Release, observed)
 		}
 	}
@@ -151,7 +176,7 @@ func (t *truth) settled(rows []api.Status, inContact func(cluster string) bool) 
 			t.findLocked("%s on %s is listed twice, or wants generation %d and not %d", row.App, row.Cluster, row.Desired.Generation, saved)
 		}
 		t.mu.Unlock()
-		listed[p], settled = true, settled && (observed == row.Desired.Generation || !inContact(row.Cluster))
+		listed[p], settled = true, settled && (observed == row.Desired.Generation && row.Observed.Settled() || !inContact(row.Cluster))
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
