@@ -14,3 +14,12 @@ func TestARealGroundAnswersAStandInFleetRightly(t *testing.T) {
 		t.Errorf("not every row was checked:\n%s", printed)
 	}
 }
+
+func TestARealGroundAnswersRealSitesRightlyWhenItsLeaderDies(t *testing.T) {
+	t.Parallel()
+	printed := start(t, nil, "lab", "ground", "--real", "--out", t.TempDir(), "--sites", "5", "--apps", "1", "--windows", "12",
+		"--repeats", "1", "--phases", "failover").exits(0)
+	if !regexp.MustCompile(`(?s)urgent rollback, started +1 .*rows checked +1 +6 `).MatchString(printed) {
+		t.Errorf("no real app was rolled back, or not every row was checked:\n%s", printed)
+	}
+}

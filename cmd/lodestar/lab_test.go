@@ -5,12 +5,15 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"lodestar/internal/lab/family"
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/spread"
 	"lodestar/internal/platform/procs"
@@ -60,6 +63,32 @@ func TestHostsShareARunThoughAllAreLateForItsStart(t *testing.T) {
 	}
 	start(t, nil, merge...).exits(0)
 	checkWitnessed(t, out)
+}
+
+func TestAHostThatLosesPowerRejoinsWithItsRecord(t *testing.T) {
+	t.Parallel()
+	hosts, dirs, secret := loopback()+","+loopback(), []string{t.TempDir(), t.TempDir()}, rand.Text()
+	played := t.TempDir()
+	must(0, os.CopyFS(played, os.DirFS(faults)))
+	must(0, os.WriteFile(filepath.Join(played, "faults.jsonl"), nil, 0o644))
+	host := func(i int) command {
+		return start(t, []string{"LODESTAR_LAB_SECRET=" + secret}, "lab", "run", played, "--speed", "100", "--out", dirs[i],
+			"--hosts", hosts, "--host", strconv.Itoa(i), "--cut", "1")
+	}
+	first, second := host(0), host(1)
+	eventually(t, "time zero", func() bool {
+		notebook, _ := os.ReadFile(filepath.Join(dirs[1], "notebook"))
+		return regexp.MustCompile(`"seconds":[1-9]`).Match(notebook)
+	})
+	family.Signal(syscall.SIGKILL, family.Freeze(second.PID)...)
+	<-second.Done
+	host(1).exits(0)
+	first.exits(0)
+	start(t, nil, "lab", "merge", played, "--out", t.TempDir(), filepath.Join(dirs[0], record.FileName), filepath.Join(dirs[1], record.FileName)).exits(0)
+	// It had a replica, two controllers and a machine.
+	if cuts := string(must(os.ReadFile(filepath.Join(dirs[1], "cuts.jsonl")))); strings.Count(cuts, `"power-off"`) != 4 {
+		t.Errorf("the checker was told of:\n%s", cuts)
+	}
 }
 
 func TestLabUpStopsEverythingWhenInterrupted(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -40,6 +41,8 @@ type Options struct {
 
 func (o Options) shared() bool { return o.Secret != "" }
 
+func (o Options) mayLosePower() bool { return slices.Contains(o.Hosts.Cut, o.Hosts.Self) }
+
 // Authority is the same on every host of a shared run.
 func (o Options) Authority() keys.Authority {
 	if o.shared() {
@@ -72,8 +75,13 @@ func Run(ctx context.Context, options Options) (events []record.Event, tidy func
 	r.board = play.NewBoard(&r.log)
 	authority := options.Authority()
 	r.id = authority.Name()
+	var notebook []byte
+	if options.mayLosePower() {
+		notebook, _ = os.ReadFile(r.notebookPath()) // without one, the run is new
+	}
 	r.stage, err = stage.New(stage.Options{
-		Scenario: options.Scenario, Dir: options.Dir, Hosts: options.Hosts, Authority: authority, Fail: fail, Died: r.died,
+		Returning: notebook != nil,
+		Scenario:  options.Scenario, Dir: options.Dir, Hosts: options.Hosts, Authority: authority, Fail: fail, Died: r.died,
 	})
 	if err != nil {
 		return nil, nil, err
@@ -98,8 +106,21 @@ func Run(ctx context.Context, options Options) (events []record.Event, tidy func
 		return nil, nil, err
 	}
 	faults := r.localFaults()
-	if err := r.setUp(ctx, operators); err != nil {
+	if r.stage.Returning {
+		err = r.rejoin(ctx, notebook)
+	} else {
+		err = r.setUp(ctx, operators)
+	}
+	if err != nil {
 		return nil, nil, err
+	}
+	if options.mayLosePower() {
+		stop, err := r.keepNotebook(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		defer stop()
+		faults = slices.DeleteFunc(faults, func(f scenario.Fault) bool { return r.stage.Returning && f.At < r.clock.Now() })
 	}
 	err = r.play(ctx, operators, faults)
 	if death := r.firstDeath.Load(); death != nil {

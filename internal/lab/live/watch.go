@@ -61,10 +61,15 @@ func (r *run) watchReplica(ctx context.Context, replica int, client *api.Client)
 // weighRelay samples a relay's disk until ctx ends, and records the most.
 func (r *run) weighRelay(ctx context.Context, relay *stage.Process) {
 	var peak int64
+	note := func() { r.log.Add(record.Event{Kind: record.Relay, Name: relay.Site, PeakBytes: peak}) }
 	for pause := time.Duration(0); wait.For(ctx, pause); {
 		began := time.Now()
-		peak = max(peak, relay.DiskUse())
+		if used := relay.DiskUse(); used > peak {
+			if peak = used; r.mayLosePower() {
+				note()
+			}
+		}
 		pause = max(100*time.Millisecond, 20*time.Since(began))
 	}
-	r.log.Add(record.Event{Kind: record.Relay, Name: relay.Site, PeakBytes: peak})
+	note()
 }

@@ -190,13 +190,28 @@ func (e Event) MarshalJSON() ([]byte, error) {
 type Log struct {
 	mu     sync.Mutex
 	events []Event
+	// follower, if set, is told of each event before Add returns.
+	follower func(...Event)
+}
+
+// Follow gives begin the events so far. Unless that fails, follower gets each later one.
+func (l *Log) Follow(begin func([]Event) error, follower func(...Event)) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	err := begin(l.events)
+	if err == nil {
+		l.follower = follower
+	}
+	return err
 }
 
 // Add appends an event. Events need not come in order of time.
 func (l *Log) Add(e Event) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.events = append(l.events, e)
+	if l.events = append(l.events, e); l.follower != nil {
+		l.follower(e)
+	}
 }
 
 // Remove takes an event back.

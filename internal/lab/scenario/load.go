@@ -76,6 +76,22 @@ func (f Files) Parse(dir string) (*Scenario, error) {
 	return &r.Scenario, nil
 }
 
+// AddFaults adds those of another faults.jsonl.
+func (s *Scenario) AddFaults(path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	more := reader{*s}
+	more.Faults = nil
+	if err := more.faults(path, data); err != nil {
+		return err
+	}
+	s.Faults = append(s.Faults, more.Faults...)
+	SortFaults(s.Faults)
+	return nil
+}
+
 // SetFaults replaces the faults.
 func (f Files) SetFaults(faults []Fault) {
 	var text []byte

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"slices"
 
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/node/config"
@@ -30,6 +31,8 @@ type Hosts struct {
 	Port int
 	// Bind, if set, is where this computer listens in place of its name.
 	Bind string
+	// Cut lists the hosts whose power may be cut. They own no duties.
+	Cut []int
 }
 
 // ListenAt is where to listen for a local address.
@@ -61,7 +64,20 @@ func (h *Hosts) Claim() (net.Listener, error) {
 }
 
 // Owns reports whether the nth of some duties falls to this host.
-func (h Hosts) Owns(n int) bool { return h.shared(n) == h.Self }
+func (h Hosts) Owns(n int) bool {
+	owners := h.Owners()
+	return owners[n%len(owners)] == h.Self
+}
+
+// Owners are the hosts that may be given duties.
+func (h Hosts) Owners() (owners []int) {
+	for host := h.shared(0); host < len(h.Names); host++ {
+		if !slices.Contains(h.Cut, host) {
+			owners = append(owners, host)
+		}
+	}
+	return owners
+}
 
 // shared deals work around the hosts. With enough of them, the first three are
 // kept for the ground.

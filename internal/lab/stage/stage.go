@@ -46,6 +46,8 @@ type Options struct {
 	Authority keys.Authority
 	// Repeat makes the contact plan repeat for ever.
 	Repeat bool
+	// Returning keeps the data that the nodes had when this host lost power.
+	Returning bool
 	// Died is called when a node ends unasked, and Fail when the lab cannot
 	// do what it was asked. Both may be called from any goroutine.
 	Died func(p *Process, how string)
@@ -115,6 +117,9 @@ func (s *Stage) clear() error {
 	if unix.Flock(lock, unix.LOCK_EX|unix.LOCK_NB) != nil {
 		return exit.BadInput.Errorf("another lab is using %s", s.Dir)
 	}
+	if s.Returning {
+		return nil
+	}
 	for _, dir := range dirs {
 		if err := errors.Join(release.Remove(dir), os.Mkdir(dir, 0o755)); err != nil {
 			return err
@@ -162,7 +167,7 @@ func (s *Stage) install() error {
 			s.Processes = append(s.Processes, &Process{Node: node, stage: s})
 		}
 	}
-	return errors.Join(s.Installation.Write(nodes), os.Mkdir(s.Scratch(""), 0o755))
+	return errors.Join(s.Installation.Write(nodes), os.MkdirAll(s.Scratch(""), 0o755))
 }
 
 // Scratch is a directory that is deleted with the nodes' data.

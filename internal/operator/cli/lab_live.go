@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -109,6 +110,7 @@ To share a run among computers, give each the same --hosts and
 	liveFlags(cmd, &options)
 	cmd.Flags().StringVar(&options.Dir, "out", "", "where record.jsonl and the nodes' logs go")
 	sharingFlags(cmd, &options)
+	cmd.Flags().IntSliceVar(&options.Hosts.Cut, "cut", nil, "the places in --hosts of the computers whose power you will cut")
 	cmd.Flags().StringVar(&start, "start", "", "the earliest time for the scenario to begin, in RFC 3339 or Unix seconds (default: once every host is ready)")
 	requireFlags(cmd, "out")
 	return cmd
@@ -135,8 +137,8 @@ func completeStart(options *live.Options, start string) (err error) {
 
 func completeSharing(options *live.Options) error {
 	if len(options.Hosts.Names) == 0 {
-		if options.Hosts.Bind != "" {
-			return exit.BadInput.Errorf("--bind needs --hosts")
+		if options.Hosts.Bind != "" || len(options.Hosts.Cut) > 0 {
+			return exit.BadInput.Errorf("--cut or --bind needs --hosts")
 		}
 		return nil
 	}
@@ -146,6 +148,10 @@ func completeSharing(options *live.Options) error {
 		return exit.BadInput.Errorf("--host must be from 0 to %d", len(options.Hosts.Names)-1)
 	case len(slices.Compact(slices.Sorted(slices.Values(options.Hosts.Names)))) != len(options.Hosts.Names):
 		return exit.BadInput.Errorf("--hosts names a computer twice")
+	case slices.ContainsFunc(options.Hosts.Cut, func(host int) bool { return host < 1 || host >= len(options.Hosts.Names) }):
+		return exit.BadInput.Errorf("--cut takes places from 1 to %d: the first host keeps the run's time", len(options.Hosts.Names)-1)
+	case len(options.Hosts.Owners()) == 0:
+		return exit.BadInput.Errorf("--cut leaves no host for the operators")
 	case len(options.Secret) < shortestSecret:
 		return exit.BadInput.Errorf("set %s to the same %d or more random characters on every host: the fleet's keys come from it", secretEnv, shortestSecret)
 	}
@@ -182,6 +188,11 @@ func newLabMergeCommand(term *terminal) *cobra.Command {
 			events, err := live.Merge(args[1:])
 			if err != nil {
 				return exit.BadInput.Wrap(err)
+			}
+			for _, path := range args[1:] { // a host that lost power has listed that beside its record
+				if err := played.AddFaults(filepath.Join(filepath.Dir(path), live.CutsFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+					return exit.BadInput.Wrap(err)
+				}
 			}
 			return judge(term, played, events, out)
 		},
