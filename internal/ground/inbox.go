@@ -11,7 +11,11 @@ import (
 // listen takes what the node hears, and puts what the clusters send through the log.
 func (g *Ground) listen() {
 	g.config.Node.Inform(g.group)
-	g.config.Node.OnCharter(func() { g.loop.Post(g.demands.replan) })
+	g.config.Node.OnCharter(func() {
+		g.loop.Post(g.demands.replan)
+		g.prepareCiphers()
+	})
+	g.prepareCiphers()
 	handle(g, message.KindReport, func(heard *ledger.Heard[message.Report]) (ledger.Command, bool) {
 		// No report counts until the cluster has heard of the ground's new epoch, and only
 		// the receipt may be there to tell it. One that was lost would hide the cluster for good.
@@ -30,6 +34,14 @@ func (g *Ground) listen() {
 	handle(g, message.KindEpochRequest, func(heard *ledger.Heard[message.EpochRequest]) (ledger.Command, bool) {
 		return g.ledger.EpochRequestCommand(heard), true
 	})
+}
+
+// prepareCiphers spares a new leader's loop an exchange of keys with every site, at 0.1 ms each.
+func (g *Ground) prepareCiphers() {
+	const worthIt = 200
+	if len(g.config.Node.Charter().Members) >= worthIt {
+		g.loop.Go(g.config.Keys.PrepareCiphers, func() {})
+	}
 }
 
 func handle[Body any](g *Ground, kind message.Kind, toCommand func(*ledger.Heard[Body]) (command ledger.Command, news bool)) {

@@ -134,7 +134,7 @@ func (n *Node) postDue() {
 		n.postSlices(site)
 	}
 	if g.due = g.due[turn:]; len(g.due) > 0 {
-		g.alarm.Within(0)
+		g.alarm.Spare()
 	}
 }
 

@@ -29,6 +29,8 @@ const (
 	checkGap = 250 * time.Millisecond
 	// signedInATurn bounds the urgent postings that one turn of the loop signs, and also the others.
 	signedInATurn = 128
+	// mostHurried is how many postings may wait for Hurry still to sign within its caller's turn.
+	mostHurried = 8 * signedInATurn
 )
 
 // outbox holds what this site has to say. A posting is signed only when a
@@ -101,6 +103,11 @@ func (f *Flood) Hurry(peer *fleet.Site) {
 		if f.useful(p.slot, peer) {
 			p.lazy = false
 		}
+	}
+	// A new leader's contacts all open together. If each signed its own at once, nothing could pass them.
+	if len(f.outbox.parked)+len(f.outbox.unsigned) > mostHurried {
+		f.outbox.alarm.Within(0)
+		return
 	}
 	f.flush()
 }

@@ -185,8 +185,12 @@ func (f *Flood) offerable(peer *fleet.Site) (list []*Notice) {
 			add(f.routes[ground][from.Node])
 		}
 	} else {
-		for _, r := range f.routes[ground] {
-			add(r)
+		// A relay that does not lead to the ground has a use only for the inventories of the sites that it follows.
+		all := peer.Role != message.Relay || peer.Reaches[ground]
+		for node, r := range f.routes[ground] {
+			if from := f.fleet.Sites[node]; all || from != nil && f.fleet.Follows(peer, from) {
+				add(r)
+			}
 		}
 	}
 	return oldestFirst(list)

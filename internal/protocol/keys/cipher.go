@@ -58,6 +58,14 @@ type pairing struct {
 	version int
 }
 
+// PrepareCiphers works out the key for each member's notices, which is otherwise done at its first use. It blocks.
+func (r *Ring) PrepareCiphers() {
+	known := r.known.Load()
+	for peer := range known.members {
+		_, _ = r.pairKey(known, pairing{peer, known.version}) // its first use gives the error
+	}
+}
+
 func (r *Ring) pairKey(known *directory, p pairing) (*pairKey, error) {
 	if key, ok := known.pairKeys.Load(p); ok {
 		return key.(*pairKey), nil
