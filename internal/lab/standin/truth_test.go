@@ -28,15 +28,22 @@ func TestEachKindOfWrongAnswerIsFound(t *testing.T) {
 				t.Error("only the newest generation settles a row")
 			}
 		},
-		"given to two submissions": func(truth *truth) { truth.saved(answer(2), first, []string{site.cluster}) },
-		"saved for 1 clusters":     func(truth *truth) { truth.saved(answer(3), first, nil) },
-		"generation 3, which":      func(truth *truth) { truth.shown(row(3, 3, second), 0) },
-		"generation 2, which":      func(truth *truth) { truth.shown(row(2, 2, first), 0) },
-		"and then at 1":            func(truth *truth) { truth.shown(row(2, 1, first), 2) },
-		"wants generation 1":       func(truth *truth) { settle(truth, row(1, 1, first)) },
-		"listed twice":             func(truth *truth) { settle(truth, row(2, 2, second), row(2, 2, second)) },
-		"is not listed":            func(truth *truth) { settle(truth) },
-		"has had no contact":       func(truth *truth) { truth.settled([]api.Status{row(2, 2, second)}, func(string) bool { return false }) },
+		"given to two submissions":     func(truth *truth) { truth.saved(answer(2), first, []string{site.cluster}) },
+		"saved for 1 clusters":         func(truth *truth) { truth.saved(answer(3), first, nil) },
+		"generation 3, which":          func(truth *truth) { truth.shown(row(3, 3, second), 0) },
+		"generation 2, which":          func(truth *truth) { truth.shown(row(2, 2, first), 0) },
+		"and then at 1":                func(truth *truth) { truth.shown(row(2, 1, first), 2) },
+		"wants generation 1":           func(truth *truth) { settle(truth, row(1, 1, first)) },
+		"listed twice":                 func(truth *truth) { settle(truth, row(2, 2, second), row(2, 2, second)) },
+		"is not listed":                func(truth *truth) { settle(truth) },
+		"has had no contact":           func(truth *truth) { truth.settled([]api.Status{row(2, 2, second)}, func(string) bool { return false }) },
+		"generation 1 of till after 2": func(truth *truth) { truth.started(site, 1, "") },
+		"generation 2 of till after 2": func(truth *truth) { truth.started(site, 2, "") },
+		"shown rolling-out with": func(truth *truth) {
+			unsaved := row(2, 3, second)
+			truth.rollouts, unsaved.Observed.State = true, api.StateRollingOut
+			truth.shown(unsaved, 0)
+		},
 		"not saved for it": func(truth *truth) {
 			truth.ran(site, 2, first)
 			settle(truth, row(2, 1, first))
