@@ -67,13 +67,13 @@ func TestHostsShareARunThoughAllAreLateForItsStart(t *testing.T) {
 
 func TestAHostThatLosesPowerRejoinsWithItsRecord(t *testing.T) {
 	t.Parallel()
-	hosts, dirs, secret := loopback()+","+loopback(), []string{t.TempDir(), t.TempDir()}, rand.Text()
+	hosts, dirs, secret := []string{loopback(), loopback()}, []string{t.TempDir(), t.TempDir()}, rand.Text()
 	played := t.TempDir()
 	must(0, os.CopyFS(played, os.DirFS(faults)))
 	must(0, os.WriteFile(filepath.Join(played, "faults.jsonl"), nil, 0o644))
 	host := func(i int) command {
 		return start(t, []string{"LODESTAR_LAB_SECRET=" + secret}, "lab", "run", played, "--speed", "100", "--out", dirs[i],
-			"--hosts", hosts, "--host", strconv.Itoa(i), "--cut", "1")
+			"--hosts", strings.Join(hosts, ","), "--host", strconv.Itoa(i), "--cut", hosts[1])
 	}
 	first, second := host(0), host(1)
 	eventually(t, "time zero", func() bool {

@@ -41,7 +41,9 @@ type Options struct {
 
 func (o Options) shared() bool { return o.Secret != "" }
 
-func (o Options) mayLosePower() bool { return slices.Contains(o.Hosts.Cut, o.Hosts.Self) }
+func (o Options) mayLosePower() bool {
+	return o.shared() && slices.Contains(o.Hosts.Cut, o.Hosts.Names[o.Hosts.Self])
+}
 
 // Authority is the same on every host of a shared run.
 func (o Options) Authority() keys.Authority {

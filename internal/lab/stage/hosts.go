@@ -31,8 +31,8 @@ type Hosts struct {
 	Port int
 	// Bind, if set, is where this computer listens in place of its name.
 	Bind string
-	// Cut lists the hosts whose power may be cut. They own no duties.
-	Cut []int
+	// Cut names the hosts whose power may be cut. They own no duties.
+	Cut []string
 }
 
 // ListenAt is where to listen for a local address.
@@ -72,7 +72,7 @@ func (h Hosts) Owns(n int) bool {
 // Owners are the hosts that may be given duties.
 func (h Hosts) Owners() (owners []int) {
 	for host := h.shared(0); host < len(h.Names); host++ {
-		if !slices.Contains(h.Cut, host) {
+		if !slices.Contains(h.Cut, h.Names[host]) {
 			owners = append(owners, host)
 		}
 	}

@@ -110,7 +110,7 @@ To share a run among computers, give each the same --hosts and
 	liveFlags(cmd, &options)
 	cmd.Flags().StringVar(&options.Dir, "out", "", "where record.jsonl and the nodes' logs go")
 	sharingFlags(cmd, &options)
-	cmd.Flags().IntSliceVar(&options.Hosts.Cut, "cut", nil, "the places in --hosts of the computers whose power you will cut")
+	cmd.Flags().StringSliceVar(&options.Hosts.Cut, "cut", nil, "those of --hosts whose power you will cut")
 	cmd.Flags().StringVar(&start, "start", "", "the earliest time for the scenario to begin, in RFC 3339 or Unix seconds (default: once every host is ready)")
 	requireFlags(cmd, "out")
 	return cmd
@@ -148,8 +148,8 @@ func completeSharing(options *live.Options) error {
 		return exit.BadInput.Errorf("--host must be from 0 to %d", len(options.Hosts.Names)-1)
 	case len(slices.Compact(slices.Sorted(slices.Values(options.Hosts.Names)))) != len(options.Hosts.Names):
 		return exit.BadInput.Errorf("--hosts names a computer twice")
-	case slices.ContainsFunc(options.Hosts.Cut, func(host int) bool { return host < 1 || host >= len(options.Hosts.Names) }):
-		return exit.BadInput.Errorf("--cut takes places from 1 to %d: the first host keeps the run's time", len(options.Hosts.Names)-1)
+	case slices.ContainsFunc(options.Hosts.Cut, func(name string) bool { return !slices.Contains(options.Hosts.Names[1:], name) }):
+		return exit.BadInput.Errorf("--cut takes any of --hosts but the first, which keeps the run's time")
 	case len(options.Hosts.Owners()) == 0:
 		return exit.BadInput.Errorf("--cut leaves no host for the operators")
 	case len(options.Secret) < shortestSecret:
