@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net/http"
@@ -65,7 +67,8 @@ type OutboxBacklog struct {
 // OutboxQuery asks for the files of the crates after one.
 type OutboxQuery struct {
 	OutboxName
-	After uint64 `query:"after"`
+	After   uint64 `query:"after"`
+	Through uint64 `query:"through" doc:"The last crate; by default the newest"`
 }
 
 // OutboxPage is some of a box's files, in the order of their coming.
@@ -94,7 +97,8 @@ type OutboxFile struct {
 // OutboxDiscard deletes a box's crates up to one, from the ground.
 type OutboxDiscard struct {
 	OutboxName
-	Through uint64 `json:"through" minimum:"1" cbor:"4,keyasint"`
+	Through   uint64 `json:"through" minimum:"1" cbor:"4,keyasint"`
+	RequestID string `json:"requestId,omitempty" cbor:"-"`
 }
 
 // OutboxDiscarded counts the files that went.
@@ -112,6 +116,7 @@ func (c *Client) OutboxFiles(ctx context.Context, query OutboxQuery) ([]OutboxFi
 	files, listed := []OutboxFile{}, map[string]bool{}
 	for values := query.values(); ; {
 		values.Set("after", strconv.FormatUint(query.After, 10))
+		values.Set("through", strconv.FormatUint(query.Through, 10))
 		page, err := get[OutboxPage](ctx, c, "/v1/outboxes/files", values)
 		files = append(files, slices.DeleteFunc(page.Files, func(f OutboxFile) bool {
 			defer func() { listed[f.ID] = true }()
@@ -141,5 +146,6 @@ func (c *Client) OutboxDownload(ctx context.Context, box OutboxName, file Outbox
 
 // OutboxDiscard deletes files from the ground.
 func (c *Client) OutboxDiscard(ctx context.Context, discard OutboxDiscard) (OutboxDiscarded, error) {
+	discard.RequestID = cmp.Or(discard.RequestID, rand.Text())
 	return call[OutboxDiscarded](ctx, c, http.MethodPost, "/v1/outboxes/discards", discard)
 }

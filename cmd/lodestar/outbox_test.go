@@ -73,6 +73,13 @@ func TestAnOutboxBringsFilesHomeAsPatches(t *testing.T) {
 	}
 	checkFiles(t, get("backup/dumps"), map[string][]byte{"dump": dump, "dump.~2~": dump[:202_000]})
 	checkFiles(t, get("backup/dumps", "--newest"), map[string][]byte{"dump": dump})
+	// A second get neither overwrites a file, nor takes it for another of its size and time.
+	out, other := get("backup/dumps", "--through", "2"), randomBytes(len(dump))
+	o.says(0, "Wrote 1 file", "outbox", "get", "backup/dumps", "--out", out)
+	modified := must(os.Stat(filepath.Join(out, "dump"))).ModTime()
+	must(0, os.Chtimes(write(t, filepath.Join(out, "dump"), string(other)), modified, modified))
+	o.says(0, "Wrote 1 file", "outbox", "get", "backup/dumps", "--out", out)
+	checkFiles(t, out, map[string][]byte{"dump": dump, "dump.~2~": dump[:202_000], "dump.~old1~": other})
 	eventually(t, "an empty folder", func() bool { return len(must(os.ReadDir(folder))) == 0 })
 
 	put(t, folder, "large", make([]byte, 2_000_000))
@@ -100,6 +107,11 @@ func TestAnOutboxBringsFilesHomeAsPatches(t *testing.T) {
 	b.press("Discard")
 	b.confirm("Discard")
 	b.sees("keeps none of its files")
+
+	sent := home("dumps", 3).Home.Sent
+	if put(t, folder, "dump", append(dump, 1)); home("dumps", 4).Home.Sent > sent+1000 {
+		t.Error("after a discard, the next dump did not come as a patch")
+	}
 
 	o.settles(2, 0, "remove", "backup", "--purge")
 	eventually(t, "the end of the site's copies", func() bool {
@@ -150,4 +162,33 @@ func TestAFullOutboxDropsNothingAndIsEmptiedByCarriedMedia(t *testing.T) {
 	out := t.TempDir()
 	s.run("outbox get hello/science --out "+out, 0, "The last crate is 2")
 	checkFiles(t, out, files)
+}
+
+func TestAMirrorBringsBackTheFilesOfAContainersOutbox(t *testing.T) {
+	t.Parallel()
+	built := imagetest.Image{Name: "hello:1", Layers: [][]byte{imagetest.Shell(t)}}
+	s, app := newStationOf(t, "100MB"), operator{t: t, app: "hello"}
+	s.startMoon()
+	// Carried, since the race detector would take minutes over the image's patch.
+	image := filepath.Join(t.TempDir(), "media")
+	s.run("deploy --cluster moon -f "+app.file(imagetest.Files{"image.tar": imagetest.Layout(built).Tar()}, "runtime: container, artifact: image.tar, outbox: {notes: {}}, "+neverLate+
+		`, command: [sh, -c, 'cd $LODESTAR_OUTBOX/notes && pwd >.draft && mv .draft where && exec sleep 600']`), 0)
+	s.run("export moon "+image, 0)
+	s.run("import "+image+" --config "+s.config("cluster/moon/controller/0"), 0)
+	s.shows("outbox list hello/notes", "where")
+	s.run("storage", 0, "keeps 1 file")
+	mirror, out := filepath.Join(t.TempDir(), "mirror"), t.TempDir()
+	s.run("backup --mirror "+mirror, 0)
+	for index := range s.ground {
+		s.killGround(index)
+		must(0, os.RemoveAll(filepath.Join(s.dir, fmt.Sprint("ground/", index), "data")))
+	}
+	s.run("restore "+mirror+" --config "+s.config("ground/0"), 0)
+	for index := range s.ground {
+		s.startGround(index)
+	}
+	eventually(t, "a vouching", func() bool { return s.client().Vouch(t.Context()) == nil })
+	s.shows("outbox list hello/notes", "where")
+	s.run("outbox get hello/notes --out "+out, 0)
+	checkFiles(t, out, map[string][]byte{"where": []byte("/lodestar/outbox/notes\n")})
 }

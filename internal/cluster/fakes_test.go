@@ -347,4 +347,6 @@ func (n *fakeNode) PostParcel(int, []byte, func()) {}
 
 func (n *fakeNode) CanSendCrates() bool { return true }
 
+func (n *fakeNode) RateHome() int64 { return 0 }
+
 func (*fakeNode) ReportsQuickly() bool { return false }

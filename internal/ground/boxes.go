@@ -62,6 +62,17 @@ func (b boxed) all(yield func(digest.Sum) bool) {
 	}
 }
 
+// crateBases are the last crates of the boxes whose apps may send more. A replica keeps one that it has, even if it
+// was discarded: the next patch starts from it, and would otherwise be sent for nothing. No backup holds it, and nobody can read it.
+func crateBases(l *ledger.Ledger) (ids []digest.Sum) {
+	for box := range l.Boxes("") {
+		if pair := l.Pair(box.Cluster, box.Name().App); pair != nil && !pair.Newest().Purge {
+			ids = append(ids, box.Last.Label.Release)
+		}
+	}
+	return ids
+}
+
 // OutboxFiles lists a page of the files that have come from a box, oldest first.
 func (g *Ground) OutboxFiles(caller api.Caller, query api.OutboxQuery, done func(api.OutboxPage, error)) {
 	Read(g, caller, func(view status.View) (api.OutboxPage, error) {
@@ -72,6 +83,9 @@ func (g *Ground) OutboxFiles(caller api.Caller, query api.OutboxQuery, done func
 		}
 		last := query.After
 		for kept := range view.Ledger.Crates(query.Cluster, box, query.After) {
+			if query.Through != 0 && kept.Number > query.Through {
+				break
+			}
 			if count++; len(page.Files) >= filesAPage || count > cratesAPage {
 				page.Next = last
 				break
@@ -96,11 +110,21 @@ func (g *Ground) OutboxFiles(caller api.Caller, query api.OutboxQuery, done func
 
 // openCrate blocks.
 func (g *Ground) openCrate(kept ledger.Crate) ([]crate.File, error) {
+	if last := g.crates.opened.Load(); last != nil && last.id == kept.Label.Release {
+		return last.files, nil
+	}
 	_, files, err := crate.Open(g.config.Crates, kept.Label.Release)
 	if err != nil {
 		return nil, api.Errorf(api.Unavailable, "ground replica %d cannot read crate %d: %v", g.config.Index, kept.Number, err)
 	}
+	g.crates.opened.Store(&openedCrate{kept.Label.Release, files})
 	return files, nil
+}
+
+// openedCrate spares the download of each of a crate's files from reading the whole index.
+type openedCrate struct {
+	id    digest.Sum
+	files []crate.File
 }
 
 // OutboxDownload is a file of a box. Write blocks, and is called off the loop.
@@ -133,5 +157,7 @@ func (g *Ground) OutboxDownload(caller api.Caller, name api.OutboxName, number u
 
 // DiscardCrates deletes the files that have come from a box, up to one crate.
 func (g *Ground) DiscardCrates(caller api.Caller, discard api.OutboxDiscard, done func(api.OutboxDiscarded, error)) {
-	g.operate(caller, ledger.Command{Unbox: &discard}, func(files uint64, err error) { done(api.OutboxDiscarded{Files: int(files)}, err) })
+	g.operate(caller, ledger.Command{Request: ledger.NewRequest(caller, discard.RequestID, discard), Unbox: &discard}, func(files uint64, err error) {
+		done(api.OutboxDiscarded{Files: int(files)}, err)
+	})
 }

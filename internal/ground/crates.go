@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lodestar/api"
@@ -38,6 +39,7 @@ type crates struct {
 	// line has the senders that wait for a turn to unpack.
 	line      []*sender
 	unpacking int
+	opened    atomic.Pointer[openedCrate]
 }
 
 // sender is a cluster that has sent a waybill.

@@ -232,7 +232,7 @@ func (r *retention) collect() {
 			return
 		}
 		wanted := r.wanted()
-		finish(wanted)
+		finish(slices.Concat(wanted, crateBases(r.ledger)))
 		maps.DeleteFunc(r.missing, func(release digest.Sum, _ bool) bool {
 			_, found := slices.BinarySearchFunc(wanted, release, digest.Sum.Compare)
 			return !found

@@ -68,14 +68,24 @@ func (s *sender) baseOf(l *line, c *held) digest.Sum {
 	return digest.Sum{}
 }
 
+// effort is the most at which one core keeps up with the way home. The strong coder halves
+// a text dump, but takes four seconds a megabyte at each end. See journal/outbox.md.
+func (s *sender) effort(c *held) depot.Effort {
+	const quickRate, fastRate, largestQuick = 50_000, 1_000_000, 64 << 20
+	switch rate := float64(s.config.Link.RateHome()) * s.loop.Speed(); {
+	case rate < quickRate && c.Bytes <= largestQuick:
+		return depot.Quick
+	case rate < fastRate:
+		return depot.Fast
+	}
+	return depot.Rough
+}
+
 func (s *sender) makePatch(l *line, f *flight) {
 	c := f.crate
-	o := depot.Order{Target: c.Release, Effort: depot.Rough, Format: patchFormat, Plain: f.rejections == mostRejections}
+	o := depot.Order{Target: c.Release, Effort: s.effort(c), Format: patchFormat, Plain: f.rejections == mostRejections}
 	if f.rejections == 0 {
 		o.Base = s.baseOf(l, c)
-	}
-	if c.Bytes <= quickBelow {
-		o.Effort = depot.Quick
 	}
 	s.building = s.stock.depot.Build(o, func(built depot.Built, err error) {
 		if s.sender != s {

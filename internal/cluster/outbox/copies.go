@@ -102,6 +102,10 @@ func (d *Dock) copyHere(c *held) {
 	if c.on(d.self) || c.controllers() == 0 || d.copying[id] || len(d.copying) == copiesAtOnce {
 		return
 	}
+	if c.Bytes > d.spareDisk() {
+		d.review.Within(loop.Wall(d.loop, retryAfter))
+		return
+	}
 	d.copying[id] = true
 	d.stock.fetch(id, func(err error) {
 		pause := gatherTime // the stock has yet to read its label

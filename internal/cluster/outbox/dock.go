@@ -20,6 +20,7 @@ type Link interface {
 	Now() time.Time
 	AnswerTime() time.Duration
 	CanSendCrates() bool
+	RateHome() int64
 	Post(kind message.Kind, to contact.Node, key string, body []byte)
 	PostLazily(kind message.Kind, to contact.Node, key string, body []byte)
 	PostPart(key string, body []byte, handed func())
@@ -43,7 +44,7 @@ type DockConfig struct {
 	Others func() []int
 	// Purged is an app's last generation that deletes its data.
 	Purged func(app string) uint64
-	// Changed is told when Status has, and whether that begins or ends an alert.
+	// Changed is told when Status has, and whether that is worth a report of its own.
 	Changed func(urgent bool)
 	// Heard is told when Newest may have changed.
 	Heard func()

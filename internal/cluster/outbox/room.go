@@ -10,6 +10,7 @@ import (
 
 	"lodestar/internal/content/crate"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/units"
 	"lodestar/internal/protocol/message"
 )
@@ -18,7 +19,7 @@ const (
 	// mostWaiting crates fill a box, however small they are.
 	mostWaiting = message.MostBilled
 	// Crates leave a controller a tenth of its disk, or leastFree, for releases and the log.
-	leastFree = 10_000_000_000
+	leastFree = 2_000_000_000
 	// A report lists mostReported boxes, with longestProblem bytes of each one's.
 	mostReported, longestProblem = 64, 200
 	// lonePatience is how long a crate may be on one computer before that is a problem.
@@ -35,13 +36,18 @@ func (d *Dock) waiting(name message.Box) []*held {
 	return slices.DeleteFunc(slices.Clone(d.boxes[name].crates), func(c *held) bool { return d.home.has(c.Release) })
 }
 
+// spareDisk is negative if there is none.
+func (d *Dock) spareDisk() int64 {
+	if d.stock.depot == nil {
+		return -leastFree
+	}
+	room := d.stock.depot.Room()
+	return room.Free - min(room.Size/10, leastFree)
+}
+
 // grant answers the asks that there is room for. It returns what is wrong with the others.
 func (d *Dock) grant() map[message.Box]message.BoxStatus {
-	used, count, free := map[message.Box]int64{}, map[message.Box]int{}, int64(-1)
-	if d.stock.depot != nil {
-		room := d.stock.depot.Room()
-		free = (room.Free - min(room.Size/10, leastFree)) / 2 // a patch may be as large again
-	}
+	used, count, free := map[message.Box]int64{}, map[message.Box]int{}, d.spareDisk()/2 // a patch may be as large again
 	for _, c := range d.crates {
 		if !d.home.has(c.Release) {
 			used[c.Box], count[c.Box] = used[c.Box]+c.Bytes, count[c.Box]+1
@@ -73,6 +79,7 @@ func (d *Dock) grant() map[message.Box]message.BoxStatus {
 				status.Refused += a.Found.Files
 			case a.Found.First > free:
 				status.Refused, status.Problem = status.Refused+a.Found.Files, "the leading controller is short of disk"
+				d.review.Within(loop.Wall(d.loop, retryAfter)) // nothing tells of a disk that has room again
 			default:
 				b, now := d.boxes[a.Box], d.config.Link.Now()
 				b.order = max(b.order+1, now.UnixMilli())
@@ -110,20 +117,25 @@ func (d *Dock) describe(refused map[message.Box]message.BoxStatus) {
 	}
 	if before := d.status; !slices.Equal(all, before) {
 		d.status = all
-		d.config.Changed(!slices.Equal(d.alarming(before), d.alarming(all)))
+		d.config.Changed(isNews(before, all))
 	}
 }
 
 func troubled(s message.BoxStatus) bool { return s.Refused > 0 || s.Problem != "" }
 
-// alarming names the boxes of which the ground would alert, or whose backlog it should weigh against the plan.
-func (d *Dock) alarming(all []message.BoxStatus) (names []message.Box) {
-	for _, s := range all {
-		if troubled(s) || s.Terms.Within != 0 {
-			names = append(names, s.Box)
-		}
+// isNews reports whether a box has begun to wait, or a trouble has begun or ended. The ground sees for itself when the waiting ends.
+func isNews(before, after []message.BoxStatus) bool {
+	was := map[message.Box]message.BoxStatus{}
+	for _, s := range before {
+		was[s.Box] = s
 	}
-	return names
+	for _, s := range after {
+		if last := was[s.Box]; troubled(s) != troubled(last) || s.Files > 0 && last.Files == 0 {
+			return true
+		}
+		delete(was, s.Box)
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(was)), troubled)
 }
 
 func (d *Dock) describeWaiting(status *message.BoxStatus) {

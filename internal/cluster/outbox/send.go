@@ -22,8 +22,6 @@ const (
 	mostUnderWay = 2048
 	// A waybill with more than shortBill crates waits for other news.
 	shortBill = 64
-	// Up to quickBelow bytes, a crate's patch is worth the strong coder.
-	quickBelow = 64 << 20
 	// shareGap is the time between two accounts to the other controllers of what was handed over.
 	shareGap = 5 * time.Second
 	// mostDoublings bounds how the wait for an answer grows while a trunk is slow.

@@ -27,3 +27,26 @@ func (n *Node) HandleParts(receive func(part message.Notice, answer func(accept 
 
 // AnswerTime is how long the ground may take to confirm what is sent now.
 func (n *Node) AnswerTime() time.Duration { return n.flood.AnswerTime(n.fleet.Ground.Node) }
+
+// RateHome is the bytes a second that the next route to the ground carries for free, averaged over a day.
+func (n *Node) RateHome() (rate int64) {
+	const day = 24 * time.Hour
+	f, now := n.fleet, n.links.Now()
+	for i, hop := range f.Routes(f.Self.Node, f.Ground.Node, now).Path(f.Ground.Node) {
+		from, to, open := f.Sites[hop.From], f.Sites[hop.To], time.Duration(0)
+		for c := range f.Plan.Contacts(hop.From, hop.To, now) {
+			if c.Start.Sub(now) >= day {
+				break
+			}
+			open += min(c.End.Sub(now), day) - max(c.Start.Sub(now), 0)
+		}
+		if i == 0 && to != nil && to.Open {
+			hop = to.Contact // its rate is measured
+		}
+		average := int64(float64(min(hop.Rate, f.FreeRate(from, to))) * float64(open) / float64(day))
+		if i == 0 || average < rate {
+			rate = average
+		}
+	}
+	return rate
+}

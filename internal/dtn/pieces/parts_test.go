@@ -56,3 +56,27 @@ func TestPartsKeepToTheirShareAndGiveWayToPieces(t *testing.T) {
 		t.Errorf("a full relay took %d parts, and has %d pieces", taken, p.Held.Count())
 	}
 }
+
+func TestABacklogOfBulkCratesStopsNeitherRoutineOnesNorAFetch(t *testing.T) {
+	w := world.New(1)
+	var s *Store
+	w.NewHost("relay", func(p *world.Process) {
+		s = Open(Config{Role: message.Relay, Loop: p, KV: p.KV(), Blobs: p.Blobs()}, relay(80*partSpace))
+	}).Start()
+	w.Run(time.Second)
+	offer := func(key func(index int) string) int {
+		before := len(s.Parts())
+		for index := range 40 {
+			s.KeepPart("3/"+key(index), make([]byte, message.PartSize), func(bool) {})
+		}
+		w.Run(time.Minute)
+		return len(s.Parts()) - before
+	}
+	patch := message.CratePatch{ID: 1, Size: 1 << 30}
+	bulk := offer(func(index int) string { return message.CrateKey(message.Bulk, patch, index) })
+	routine := offer(func(index int) string { return message.CrateKey(message.Routine, patch, index) })
+	fetched := offer(func(index int) string { return message.PartKey(1, 1, index) })
+	if bulk != 16 || routine != 3 || fetched != 20 {
+		t.Errorf("a relay for 80 parts took %d bulk, %d routine and %d fetched ones", bulk, routine, fetched)
+	}
+}

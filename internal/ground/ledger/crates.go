@@ -27,8 +27,9 @@ type Box struct {
 	Crates int   `cbor:"3,keyasint,omitempty"`
 	Files  int   `cbor:"4,keyasint,omitempty"`
 	Bytes  int64 `cbor:"5,keyasint,omitempty"`
-	// Sent is the size of the patches of all that have come.
-	Sent int64 `cbor:"6,keyasint,omitempty"`
+	// Total is all that have come, and Sent the size of their patches.
+	Total Amount `cbor:"7,keyasint"`
+	Sent  int64  `cbor:"6,keyasint,omitempty"`
 }
 
 // Name is the box's, on its cluster.
@@ -54,7 +55,32 @@ func cameKey(cluster string, crate digest.Short) string {
 
 // Came gives the whole id of a crate that has come from a cluster, even if it has been deleted since.
 func (l *Ledger) Came(cluster string, crate digest.Short) (digest.Sum, bool) {
-	return get[digest.Sum](l.state, cameKey(cluster, crate))
+	found, ok := get[came](l.state, cameKey(cluster, crate))
+	return found.Release, ok
+}
+
+// Amount counts files.
+type Amount struct {
+	_     struct{} `cbor:",toarray"`
+	Files int
+	Bytes int64
+}
+
+type came struct {
+	_       struct{} `cbor:",toarray"`
+	Release digest.Sum
+	// Before is its box's Total just then.
+	Before Amount
+}
+
+// CameSince is what a box has had from one crate on. It is false if that has not come.
+func (l *Ledger) CameSince(cluster string, name message.Box, crate digest.Short) (Amount, bool) {
+	first, ok := get[came](l.state, cameKey(cluster, crate))
+	if !ok {
+		return Amount{}, false
+	}
+	box, _ := l.Box(cluster, name)
+	return Amount{Files: box.Total.Files - first.Before.Files, Bytes: box.Total.Bytes - first.Before.Bytes}, true
 }
 
 // Box is false if no crate has come from it.
@@ -89,7 +115,8 @@ func (u *update) takeCrate() {
 	crate.Number, crate.Came = max(box.Last.Number, u.meta.RestoreBoundary)+1, u.Time
 	box.Cluster, box.Last, box.Sent = cluster, crate, box.Sent+crate.Sent
 	box.Crates, box.Files, box.Bytes = box.Crates+1, box.Files+label.Files, box.Bytes+label.Bytes
-	u.put(cameKey(cluster, label.Release.Short()), label.Release)
+	u.put(cameKey(cluster, label.Release.Short()), came{Release: label.Release, Before: box.Total})
+	box.Total = Amount{Files: box.Total.Files + label.Files, Bytes: box.Total.Bytes + label.Bytes}
 	u.put(cratePrefix+boxPath(cluster, label.Box)+numbered(crate.Number), crate)
 	u.trim(&box)
 	u.saveBox(box)

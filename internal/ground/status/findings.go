@@ -37,6 +37,10 @@ type siteFindings struct {
 	// own are the cluster's, and steady those of its pairs that are not restless.
 	own, steady []api.Alert
 	restless    []string
+	// outboxes were found by one plan, and stand between two times.
+	outboxes    []api.Alert
+	plan        *contact.Plan
+	from, until time.Time
 }
 
 // Alerts lists what needs a person, causes before symptoms. What many clusters share is one alert.
@@ -142,7 +146,7 @@ func (f *findings) measure(plan *contact.Plan) {
 
 func (f *findings) appendSite(alerts []api.Alert, v View, site *ledger.Site) []api.Alert {
 	if _, known := f.contacts[site.Name]; !known && !site.RelayOrGround {
-		f.contacts[site.Name] = append(v.contactAlerts(site, v.planNotice(f.first, f.last)), v.outboxAlerts(site)...)
+		f.contacts[site.Name] = v.contactAlerts(site, v.planNotice(f.first, f.last))
 	}
 	found := f.sites[site.Name]
 	if found == nil {
@@ -150,6 +154,11 @@ func (f *findings) appendSite(alerts []api.Alert, v View, site *ledger.Site) []a
 		f.sites[site.Name] = found
 	}
 	alerts = append(append(append(alerts, f.contacts[site.Name]...), found.own...), found.steady...)
+	if found.plan != f.plan || v.now.Before(found.from) || v.now.After(found.until) {
+		found.plan, found.from = f.plan, v.now
+		found.outboxes, found.until = v.outboxAlerts(site)
+	}
+	alerts = append(alerts, found.outboxes...)
 	for _, app := range found.restless {
 		pair := v.Ledger.Pair(site.Name, app)
 		if alerts = append(alerts, v.appAlerts(pair, found.own)...); pair.Newest().Removes() {

@@ -94,7 +94,9 @@ func (v View) outboxesOf(cluster, app string, withBacklog bool) (rows []api.Outb
 		}
 		for _, status := range v.boxBacklogs(site) {
 			if r := row(status.Box, status.Terms); r != nil && withBacklog {
-				r.Waiting = v.backlog(site, status)
+				if r.Waiting = backlogOf(site, status); status.Files > 0 {
+					r.Waiting.ETA, r.Waiting.CarriesDaily = v.homeAt(site, status), v.wayHome(cluster, priorityOf(status.Terms), v.now).daily()
+				}
 			}
 		}
 	}
@@ -114,10 +116,8 @@ func (v View) boxesOf(pair *ledger.Pair, asked string) map[string]spec.Box {
 func (v View) boxBacklogs(site *ledger.Site) (list []message.BoxStatus) {
 	report, _ := site.Latest()
 	for _, status := range report.Boxes {
-		if _, came := v.Ledger.Came(site.Name, status.Ends[0]); came {
-			if _, came = v.Ledger.Came(site.Name, status.Ends[1]); came {
-				status.Files, status.Bytes, status.Unsent, status.Daily = 0, 0, 0, 0
-			}
+		if home, some := v.Ledger.CameSince(site.Name, status.Box, status.Ends[0]); some {
+			status = v.without(site.Name, status, home)
 		}
 		if status.Files+status.Refused > 0 || status.Problem != "" {
 			list = append(list, status)
@@ -126,16 +126,34 @@ func (v View) boxBacklogs(site *ledger.Site) (list []message.BoxStatus) {
 	return list
 }
 
-func (v View) backlog(site *ledger.Site, status message.BoxStatus) *api.OutboxBacklog {
-	report, moment := site.Latest()
+func (v View) without(cluster string, status message.BoxStatus, home ledger.Amount) message.BoxStatus {
+	if _, all := v.Ledger.Came(cluster, status.Ends[1]); all && home.Files >= status.Files {
+		status.Files, status.Bytes, status.Unsent, status.Daily = 0, 0, 0, 0
+		return status
+	}
+	box, _ := v.Ledger.Box(cluster, status.Box)
+	status.Files, status.Bytes = max(1, status.Files-home.Files), max(0, status.Bytes-home.Bytes)
+	status.Oldest = min(max(status.Oldest, box.Last.Label.Taken), status.Newest)
+	return status
+}
+
+// backlogOf leaves the forecast out.
+func backlogOf(site *ledger.Site, status message.BoxStatus) *api.OutboxBacklog {
+	_, moment := site.Latest()
 	backlog := &api.OutboxBacklog{
 		Files: status.Files, Bytes: status.Bytes, Unsent: status.Unsent, GrowsDaily: status.Daily,
 		Refused: status.Refused, Problem: status.Problem, Reported: taken(*moment),
 	}
-	if status.Files == 0 {
-		return backlog
+	if status.Files > 0 {
+		backlog.Oldest = new(api.Unix(status.Oldest))
+		backlog.Due = optional(backlog.Oldest.Add(time.Duration(status.Terms.Within)), status.Terms.Within != 0)
 	}
-	// Boxes of one priority take turns, and a better one goes first.
+	return backlog
+}
+
+// homeAt has boxes of one priority take turns, and a better one go first.
+func (v View) homeAt(site *ledger.Site, status message.BoxStatus) *time.Time {
+	report, moment := site.Latest()
 	priority, ahead := priorityOf(status.Terms), int64(0)
 	for _, other := range report.Boxes {
 		if its := priorityOf(other.Terms); its < priority {
@@ -144,16 +162,20 @@ func (v View) backlog(site *ledger.Site, status message.BoxStatus) *api.OutboxBa
 			ahead += min(other.Unsent, status.Unsent)
 		}
 	}
-	way := v.wayHome(site.Name, priority)
-	backlog.Oldest, backlog.CarriesDaily, backlog.ETA = new(api.Unix(status.Oldest)), way.daily(), optional(way.carries(ahead))
-	backlog.Due = optional(backlog.Oldest.Add(time.Duration(status.Terms.Within)), status.Terms.Within != 0)
-	return backlog
+	return optional(v.wayHome(site.Name, priority, taken(*moment)).carries(ahead))
 }
 
-// outboxAlerts may change with the time, and with the plan.
-func (v View) outboxAlerts(site *ledger.Site) (alerts []api.Alert) {
+// outboxAlerts change with the time, so it also says until when they stand. A forecast searches many routes.
+func (v View) outboxAlerts(site *ledger.Site) (alerts []api.Alert, until time.Time) {
+	const forecastLife = 30 * time.Minute
+	until = v.now.Add(forecastLife)
 	for _, status := range v.boxBacklogs(site) {
-		backlog := v.backlog(site, status)
+		backlog := backlogOf(site, status)
+		if due := backlog.Due; due != nil && !due.Before(v.now) {
+			if backlog.ETA = v.homeAt(site, status); due.Before(until) {
+				until = *due
+			}
+		}
 		add := func(kind api.AlertKind, gist, format string, args ...any) {
 			alerts = append(alerts, api.Alert{
 				Kind: kind, Subject: status.Box.String() + " on " + site.Name, App: status.Box.App, Cluster: site.Name,
@@ -176,7 +198,7 @@ func (v View) outboxAlerts(site *ledger.Site) (alerts []api.Alert) {
 			add(api.OutboxLate, "will be late", "%s waits, and the plan cannot bring it all home within %v", waits, status.Terms.Within)
 		}
 	}
-	return alerts
+	return alerts, until
 }
 
 func (v View) newestDue(status message.BoxStatus) time.Time {

@@ -23,10 +23,12 @@ type wayHome struct {
 	View
 	from     contact.Node
 	priority message.Priority
+	// since is when the first bytes are ready. A backlog is as of its report, and may have left in the same window.
+	since time.Time
 }
 
-func (v View) wayHome(cluster string, priority message.Priority) wayHome {
-	return wayHome{v, v.Ledger.Fleet().Node(cluster), priority}
+func (v View) wayHome(cluster string, priority message.Priority, since time.Time) wayHome {
+	return wayHome{v, v.Ledger.Fleet().Node(cluster), priority, since}
 }
 
 // load is what leaves in one window of the cluster's.
@@ -40,7 +42,7 @@ type load struct {
 
 // loads yields them in order. A window that lasts for longer than a day counts as several.
 func (w wayHome) loads(yield func(load) bool) {
-	ground, router, at := w.Ledger.Fleet().Spec.Ground.Node, w.Network.Router(), w.now.Truncate(time.Minute)
+	ground, router, at := w.Ledger.Fleet().Spec.Ground.Node, w.Network.Router(), w.since.Truncate(time.Minute)
 	type window struct {
 		link  contact.Link
 		start time.Time
@@ -49,7 +51,7 @@ func (w wayHome) loads(yield func(load) bool) {
 	for range mostLoads {
 		routes := router.Routes(w.from, ground, at)
 		path := routes.Path(ground)
-		if len(path) == 0 || path[0].Start.Sub(w.now) > homeHorizon || at.Sub(w.now) > homeHorizon {
+		if len(path) == 0 || path[0].Start.Sub(w.since) > homeHorizon || at.Sub(w.since) > homeHorizon {
 			return
 		}
 		first := w.asUsed(path[0])
@@ -61,7 +63,7 @@ func (w wayHome) loads(yield func(load) bool) {
 		l.arrives, _ = routes.Arrival(ground)
 		// A relay keeps what its next contact cannot take, so a later hop bounds a load only by its volume over a day.
 		for _, hop := range path[1:] {
-			day := window{hop.Link(), w.now.Add(l.leaves.Sub(w.now).Truncate(24 * time.Hour))}
+			day := window{hop.Link(), w.since.Add(l.leaves.Sub(w.since).Truncate(24 * time.Hour))}
 			l.bytes = max(0, min(l.bytes, w.volume(day.link, fleet.Later(day.start, hop.Start))-taken[day]))
 			if taken[day] += l.bytes; w.asUsed(hop).Rate < l.slowest.Rate {
 				l.slowest = w.asUsed(hop)
@@ -98,14 +100,14 @@ func (w wayHome) asUsed(c contact.Contact) contact.Contact {
 	ways := w.Network.Ways().Of
 	known := slices.Concat(ways[contact.Link{From: c.To, To: c.From}], ways[c.Link()])
 	rate, planned := int64(0), int64(0)
-	for window := range plan.Planned().Contacts(c.From, c.To, w.now) {
-		if window.Start.Sub(w.now) > averagedOver {
+	for window := range plan.Planned().Contacts(c.From, c.To, w.since) {
+		if window.Start.Sub(w.since) > averagedOver {
 			break
 		}
-		if end := w.now.Add(averagedOver); window.End.After(end) {
+		if end := w.since.Add(averagedOver); window.End.After(end) {
 			window.End = end
 		}
-		planned += window.Volume(fleet.Later(window.Start, w.now))
+		planned += window.Volume(fleet.Later(window.Start, w.since))
 	}
 	work := fleet.Work{Priority: w.priority, Bytes: 1, Free: planned > 0 || slices.ContainsFunc(bearers, func(b contact.Bearer) bool { return !b.Paid() })}
 	for _, b := range bearers {
@@ -121,7 +123,7 @@ func (w wayHome) asUsed(c contact.Contact) contact.Contact {
 func (w wayHome) carries(bytes int64) (time.Time, bool) {
 	for l := range w.loads {
 		if bytes <= l.bytes {
-			return fleet.Later(l.arrives, w.now).Add(l.slowest.TimeFor(bytes)), true
+			return fleet.Later(l.arrives.Add(l.slowest.TimeFor(bytes)), w.now), true
 		}
 		bytes -= l.bytes
 	}
@@ -131,7 +133,7 @@ func (w wayHome) carries(bytes int64) (time.Time, bool) {
 func (w wayHome) daily() (bytes int64) {
 	span := averagedOver
 	for l := range w.loads {
-		if span = l.leaves.Sub(w.now.Truncate(time.Minute)); span >= averagedOver {
+		if span = l.leaves.Sub(w.since.Truncate(time.Minute)); span >= averagedOver {
 			break
 		}
 		bytes += l.bytes

@@ -51,11 +51,12 @@ type fleet struct {
 	asWide     bool
 	spareKeys  uint32 // installed at every site, for rotations
 	nodes      map[scenario.Target]*node
-	lans       map[string]siteLAN    // by cluster
-	plans      *sync.Map             // of *contact.Plan, by the hash of its wire form
-	purged     map[string]bool       // the apps that an op purges
-	shippers   map[string][]*shipper // by cluster
-	random     *rand.Rand            // the operators'
+	lans       map[string]siteLAN       // by cluster
+	plans      *sync.Map                // of *contact.Plan, by the hash of its wire form
+	purged     map[string]bool          // the apps that an op purges
+	shippers   map[string][]*shipper    // by cluster
+	retirees   map[scenario.Target]bool // the machines that anyone has begun to retire
+	random     *rand.Rand               // the operators'
 }
 
 // siteLAN is where a cluster's further machines are plugged in.
@@ -98,7 +99,7 @@ func newFleet(w *world.World, s *scenario.Scenario, installed *contact.Plan, see
 		world: w, scenario: s, links: s.Plan.WithBearers(charter.Bearers()), radio: emulator.NewRadio(w, s.Plan, s.Weather),
 		authority: authority, charter: charter, shares: share.NewAtlas(charter, installed),
 		signatures: &signatures{seed: maphash.MakeSeed(), made: map[signed]struct{}{}}, purged: purgedApps(s),
-		nodes: map[scenario.Target]*node{}, lans: map[string]siteLAN{}, shippers: map[string][]*shipper{}, plans: &sync.Map{}, random: w.NewRand("operators"),
+		nodes: map[scenario.Target]*node{}, lans: map[string]siteLAN{}, shippers: map[string][]*shipper{}, retirees: map[scenario.Target]bool{}, plans: &sync.Map{}, random: w.NewRand("operators"),
 	}
 }
 

@@ -99,6 +99,7 @@ func (c *commander) noteSuccess(row api.Status) {
 
 // witnessRetirement tells the check of the rosters that a machine may rightly be no keeper from now on.
 func (c *commander) witnessRetirement(cluster string, machine int) {
+	c.retirees[machineOf(cluster, machine)] = true
 	same := func(e record.Event) bool {
 		return e.Kind == record.Retired && e.Cluster == cluster && e.Machine == machine
 	}

@@ -142,7 +142,14 @@ func (r *run) computers(cluster string) (all []*node) {
 
 // copies is how many the cluster owes each crate. A computer that is added counts only once the cluster has heard of it, so this goes by those installed.
 func (s *shipper) copies() int {
-	if s.scenario.Small[s.Cluster] == 1 && s.scenario.Cluster(s.Cluster).Machines == 1 {
+	machines := s.scenario.Cluster(s.Cluster).Machines
+	inService := max(s.scenario.Small[s.Cluster], machines)
+	for index := range machines {
+		if s.retirees[machineOf(s.Cluster, index)] {
+			inService--
+		}
+	}
+	if s.scenario.Small[s.Cluster] > 0 && inService <= 1 {
 		return 1
 	}
 	return 2

@@ -108,6 +108,9 @@ func boxCommand(command *cobra.Command, run func(cmd *cobra.Command, client *api
 				}
 			}
 		}
+		if len(clusters) == 0 {
+			return exit.BadInput.Errorf("no such cluster has the outbox %s; 'lodestar outbox %s' lists the app's", box, box.App)
+		}
 		if len(clusters) != 1 {
 			return exit.BadInput.Errorf("%d clusters have the outbox %s; name one with --cluster", len(clusters), box)
 		}
@@ -115,12 +118,18 @@ func boxCommand(command *cobra.Command, run func(cmd *cobra.Command, client *api
 	})
 }
 
+func bindCrates(command *cobra.Command, query *api.OutboxQuery) {
+	command.Flags().Uint64Var(&query.After, "after", 0, "only those that came after this crate")
+	command.Flags().Uint64Var(&query.Through, "through", 0, "only those that came in this crate, or before it")
+}
+
 func newOutboxList(term *terminal) *cobra.Command {
-	var after uint64
+	var query api.OutboxQuery
 	command := &cobra.Command{Use: "list APP/BOX", Short: "List the files that are home, oldest first", Args: cobra.ExactArgs(1)}
-	command.Flags().Uint64Var(&after, "after", 0, "only those that came after this crate")
+	bindCrates(command, &query)
 	return boxCommand(command, func(cmd *cobra.Command, client *api.Client, box api.OutboxName, _ []string) error {
-		files, err := client.OutboxFiles(cmd.Context(), api.OutboxQuery{OutboxName: box, After: after})
+		query.OutboxName = box
+		files, err := client.OutboxFiles(cmd.Context(), query)
 		if err != nil {
 			return err
 		}

@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lodestar/api"
+	"lodestar/internal/content/crate"
+	"lodestar/internal/content/release"
 	"lodestar/internal/platform/exit"
 )
 
@@ -28,16 +30,17 @@ type savedFile struct {
 }
 
 func newOutboxGet(term *terminal) *cobra.Command {
-	var after uint64
+	var query api.OutboxQuery
 	var newest bool
 	out := "."
 	command := &cobra.Command{Use: "get APP/BOX [NAME...] --out DIR", Short: "Download the files that are home", Args: cobra.MinimumNArgs(1)}
 	command.Flags().StringVar(&out, "out", out, "the directory to write them in")
-	command.Flags().Uint64Var(&after, "after", 0, "only those that came after this crate")
+	bindCrates(command, &query)
 	// Spares the download of older dumps. Off because a box may hold files that are all needed. See journal/outbox.md.
 	command.Flags().BoolVar(&newest, "newest", false, "only the one that was taken last")
 	return boxCommand(command, func(cmd *cobra.Command, client *api.Client, box api.OutboxName, names []string) error {
-		files, err := client.OutboxFiles(cmd.Context(), api.OutboxQuery{OutboxName: box, After: after})
+		query.OutboxName = box
+		files, err := client.OutboxFiles(cmd.Context(), query)
 		if err != nil {
 			return err
 		}
@@ -54,6 +57,12 @@ func newOutboxGet(term *terminal) *cobra.Command {
 			files = files[len(files)-1:]
 		}
 		saved := placeFiles(files, out)
+		moved := func(from, to string) {
+			fmt.Fprintf(term.err, "%s was another file, and is now %s\n", plain(from), plain(to))
+		}
+		if err := makeWay(cmd.Context(), saved, moved); err != nil {
+			return err
+		}
 		if err := saveAll(cmd.Context(), client, box, saved); err != nil {
 			return err
 		}
@@ -63,7 +72,6 @@ func newOutboxGet(term *terminal) *cobra.Command {
 
 // placeFiles gives the newest file of each name that name, and each older one NAME.~CRATE~.
 func placeFiles(oldestFirst []api.OutboxFile, dir string) []savedFile {
-	const longestName = 255
 	saved, used := make([]savedFile, len(oldestFirst)), map[string]bool{}
 	for _, file := range oldestFirst {
 		used[file.Name] = false
@@ -71,33 +79,91 @@ func placeFiles(oldestFirst []api.OutboxFile, dir string) []savedFile {
 	for at, file := range slices.Backward(oldestFirst) {
 		name := filepath.Base(file.Name)
 		for suffix := fmt.Sprintf(".~%d~", file.Crate); used[name]; suffix += "~" {
-			name = strings.ToValidUTF8(file.Name[:min(len(file.Name), longestName-len(suffix))], "") + suffix
+			name = suffixed(file.Name, suffix)
 			if _, anothers := used[name]; anothers {
 				name = file.Name
 			}
 		}
-		saved[at], used[name] = savedFile{OutboxFile: file, Path: filepath.Join(dir, name)}, true
+		saved[at], used[name] = savedFile{OutboxFile: file, Path: filepath.Join(dir, name), Written: true}, true
 	}
 	return saved
 }
 
-// saveAll passes over a file that is there with its size and time, so a second get goes on where the first stopped.
-func saveAll(ctx context.Context, client *api.Client, box api.OutboxName, files []savedFile) error {
-	versions := map[string]int{}
-	for _, file := range files {
-		versions[fmt.Sprint(file.Name, file.Size, file.Modified)]++
+func suffixed(name, suffix string) string {
+	const longestName = 255
+	return strings.ToValidUTF8(name[:min(len(name), longestName-len(suffix))], "") + suffix
+}
+
+// makeWay finds the files that are there already, so a second get goes on where the first stopped. It moves
+// aside any other that has the name of one: it may be an earlier version, of which the ground has no copy left.
+func makeWay(ctx context.Context, files []savedFile, moved func(from, to string)) error {
+	versions, paths := map[string][]*savedFile{}, map[string]bool{}
+	for at, file := range files {
+		versions[file.Name], paths[file.Path] = append(versions[file.Name], &files[at]), true
 	}
+	free := func(path string) bool { _, err := os.Lstat(path); return err != nil }
+	for _, file := range slices.Backward(files) {
+		there, err := os.Lstat(file.Path)
+		if err != nil {
+			continue
+		}
+		same, err := findVersion(ctx, file.Path, there, versions[file.Name])
+		if err != nil {
+			return err
+		}
+		if same != nil && same.Path == file.Path {
+			same.Written = false
+			continue
+		}
+		if same != nil && free(same.Path) {
+			same.Written = false
+			if err := os.Rename(file.Path, same.Path); err != nil {
+				return err
+			}
+			continue
+		}
+		aside := file.Path
+		for number := 1; paths[aside] || !free(aside); number++ {
+			aside = filepath.Join(filepath.Dir(file.Path), suffixed(file.Name, fmt.Sprintf(".~old%d~", number)))
+		}
+		if err := os.Rename(file.Path, aside); err != nil {
+			return err
+		}
+		moved(file.Path, aside)
+	}
+	return nil
+}
+
+// findVersion finds one with the bytes of a file that is here, and prefers the one that belongs at its path.
+func findVersion(ctx context.Context, path string, info os.FileInfo, versions []*savedFile) (same *savedFile, _ error) {
+	if !info.Mode().IsRegular() || !slices.ContainsFunc(versions, func(v *savedFile) bool { return v.Size == info.Size() }) {
+		return nil, nil
+	}
+	content, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer content.Close()
+	here, err := crate.Add(ctx, crate.File{}, content, release.Discard)
+	for _, v := range versions {
+		here.Name, here.Modified = v.Name, v.Modified.UnixNano()
+		if here.ID(v.Machine).String() == v.ID && (same == nil || v.Path == path) {
+			same = v
+		}
+	}
+	return same, err
+}
+
+func saveAll(ctx context.Context, client *api.Client, box api.OutboxName, files []savedFile) error {
 	group, failed := errgroup.WithContext(ctx)
 	group.SetLimit(downloadsAtOnce)
-	for at := 0; at < len(files) && failed.Err() == nil; at++ {
-		file := &files[at]
-		alone := versions[fmt.Sprint(file.Name, file.Size, file.Modified)] == 1
-		if there, err := os.Stat(file.Path); err == nil && there.Size() == file.Size && there.ModTime().Equal(file.Modified) && alone {
+	for _, file := range files {
+		if !file.Written || failed.Err() != nil {
 			continue
 		}
 		group.Go(func() error {
 			err := writeWhole(file.Path, func(w io.Writer) error { return client.OutboxDownload(ctx, box, file.OutboxFile, w) })
-			if file.Written = true; err != nil {
+			if err != nil {
 				return fmt.Errorf("saving %q: %w", file.Name, err)
 			}
 			return os.Chtimes(file.Path, file.Modified, file.Modified)

@@ -151,7 +151,10 @@ func (d Dir) Pack(label message.Crate, most int64, done func(digest.Sum, error))
 			if next.size > most || len(packed) == crate.MostFiles {
 				break
 			}
-			if file, failure := add(ctx, folder, next, sink); failure != nil {
+			// Filling the disk in vain would harm the machine's apps, at each try.
+			if room := crates.Room(); next.size > room.Free-room.Reserve(0) {
+				err = cmp.Or(err, fmt.Errorf("a copy of %q needs %s, and the disk has %s free", next.name, units.Size(next.size), units.Size(room.Free)))
+			} else if file, failure := add(ctx, folder, next, sink); failure != nil {
 				err = cmp.Or(err, fmt.Errorf("%q: %w", next.name, failure))
 			} else {
 				packed, most = append(packed, file), most-next.size

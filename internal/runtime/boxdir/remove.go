@@ -5,11 +5,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/content/crate"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
 	"lodestar/internal/protocol/message"
 )
 
@@ -50,17 +52,27 @@ func (d Dir) remove(id digest.Sum) error {
 		return err
 	}
 	defer bin.Close()
+	d.putBack(box, folder) // a crash may have left one of these there
 	for _, file := range files {
-		err = errors.Join(err, discard(folder, bin, file))
+		err = errors.Join(err, d.discard(folder, bin, file))
 	}
 	d.putBack(box, folder)
 	// Otherwise a power cut could bring the files back once their crate has gone.
 	return errors.Join(err, folder.Sync())
 }
 
-func discard(folder, bin *os.File, file crate.File) error {
+// sameAs reads a file whose mark has changed. So it does when another link to it goes, or it gets a new owner.
+func (d Dir) sameAs(file crate.File, folder *os.File, now unix.Stat_t) bool {
+	if now.Size != file.Size() || now.Mtim.Nano() != file.Modified {
+		return false
+	}
+	again, err := add(d.Context, folder, candidate{name: file.Name, size: now.Size}, release.Discard)
+	return err == nil && again.Mark == markOf(now) && slices.Equal(again.Chunks, file.Chunks)
+}
+
+func (d Dir) discard(folder, bin *os.File, file crate.File) error {
 	packed, err := statAt(folder, file.Name)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && markOf(packed) != file.Mark {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && markOf(packed) != file.Mark && !d.sameAs(file, folder, packed) {
 		return nil
 	} else if err != nil {
 		return err
@@ -75,7 +87,7 @@ func discard(folder, bin *os.File, file crate.File) error {
 	return unix.Unlinkat(int(bin.Fd()), file.Name, 0)
 }
 
-// putBack empties the bin. A crash may have left a packed file there, which is then packed again: crate.File.ID lists it once.
+// putBack empties the bin.
 func (d Dir) putBack(box message.Box, folder *os.File) {
 	bin, err := d.open(box.App, binName(box))
 	if err != nil {

@@ -1,0 +1,155 @@
+package boxdir
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lodestar/internal/cluster/outbox"
+	"lodestar/internal/content/crate"
+	"lodestar/internal/content/depot/ondisk"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/loop/looptest"
+	"lodestar/internal/protocol/message"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+var box = message.Box{App: "backup", Name: "dumps"}
+
+type machine struct {
+	Dir
+	loop   looptest.Loop
+	folder string
+}
+
+func newMachine(t *testing.T) machine {
+	l, top := looptest.New(t, 1), t.TempDir()
+	config := func() ondisk.Config { return ondisk.Config{Dir: t.TempDir(), Loop: l, Self: lan.Machine(0)} }
+	own := must(ondisk.Open(config()))
+	crates := must(ondisk.OpenCrates(config(), own))
+	t.Cleanup(func() { must(0, errors.Join(crates.Close(), own.Close())) })
+	must(0, os.Mkdir(filepath.Join(top, box.Name), 0o700))
+	d := Dir{Context: t.Context(), Loop: l, Path: func(string) string { return top }, Crates: func() (*ondisk.Crates, error) { return crates, nil }}
+	return machine{d, l, filepath.Join(top, box.Name)}
+}
+
+func (m machine) path(name string) string { return filepath.Join(m.folder, name) }
+
+// put gives every file one time, so that only its bytes tell it from another.
+func (m machine) put(name, content string) {
+	at := time.Unix(1e9, 0)
+	must(0, errors.Join(os.WriteFile(m.path(".draft"), []byte(content), 0o600), os.Chtimes(m.path(".draft"), at, at), os.Rename(m.path(".draft"), m.path(name))))
+}
+
+func (m machine) look() (found outbox.Found) {
+	done := false
+	m.Look(box, 100, func(f outbox.Found) { found, done = f, true })
+	m.loop.Await(func() bool { return done })
+	return found
+}
+
+func (m machine) pack(most int64) (id digest.Sum, names []string, err error) {
+	done := false
+	m.Pack(message.Crate{Box: box}, most, func(made digest.Sum, failure error) { id, err, done = made, failure, true })
+	if m.loop.Await(func() bool { return done }); err != nil {
+		return id, nil, err
+	}
+	_, files, err := crate.Open(must(m.Crates()).Source(), id)
+	for _, file := range slices.Backward(files) {
+		names = append(names, file.Name)
+	}
+	return id, names, err
+}
+
+func (m machine) left() (names []string) {
+	for _, entry := range must(os.ReadDir(m.folder)) {
+		names = append(names, entry.Name())
+	}
+	return names
+}
+
+func TestOnlyTheBytesThatWerePackedAreDeleted(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	for _, name := range []string{"a-linked", "b-replaced", "c-withdrawn", "d-plain", "z-beyond"} {
+		m.put(name, "one")
+	}
+	must(0, os.Link(m.path("a-linked"), m.path("a-linked-too")))
+	id, names, err := m.pack(15)
+	if err != nil || len(names) != 5 || len(m.left()) != 6 {
+		t.Fatalf("the crate has %v, and the folder %v: %v", names, m.left(), err)
+	}
+	m.put("b-replaced", "two")
+	must(0, os.Remove(m.path("c-withdrawn")))
+	for range 2 {
+		if err := m.remove(id); err != nil || !slices.Equal(m.left(), []string{"b-replaced", "z-beyond"}) {
+			t.Fatalf("the folder has %v: %v", m.left(), err)
+		}
+	}
+}
+
+func TestAFileThatIsOpenForWritingWaits(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	copying := must(os.Create(m.path("dump")))
+	must(copying.WriteString("half"))
+	if _, names, err := m.pack(100); !errors.Is(err, outbox.ErrUnsettled) {
+		t.Errorf("the crate has %v: %v", names, err)
+	}
+	must(0, copying.Close())
+	if _, names, err := m.pack(100); len(names) != 1 {
+		t.Errorf("once it is closed, the crate has %v: %v", names, err)
+	}
+}
+
+func TestWhatCannotBeTakenIsNamedAndHoldsNothingUp(t *testing.T) {
+	t.Parallel()
+	secret := filepath.Join(t.TempDir(), "keys")
+	must(0, os.WriteFile(secret, []byte("secret"), 0o600))
+	for want, put := range map[string]func(machine){
+		`"link" is not a regular file`: func(m machine) { must(0, os.Symlink(secret, m.path("link"))) },
+		`"sub" is not a regular file`:  func(m machine) { must(0, os.Mkdir(m.path("sub"), 0o700)) },
+		"not plain UTF-8":              func(m machine) { m.put("\xff", "") },
+		"the limit is 100 B":           func(m machine) { m.put("large", strings.Repeat("x", 101)) },
+	} {
+		m := newMachine(t)
+		put(m)
+		m.put("sound", "one")
+		m.put(".hidden", "one")
+		if found := m.look(); found.Files != 1 || found.First != 3 || !strings.Contains(found.Problem, want) {
+			t.Errorf("found %+v, and not %q", found, want)
+		}
+	}
+	m := newMachine(t)
+	must(0, errors.Join(os.Remove(m.folder), os.Symlink(filepath.Dir(secret), m.folder)))
+	if found := m.look(); found.Files != 0 || found.Problem == "" {
+		t.Errorf("a folder that is a link has %+v", found)
+	}
+}
+
+func TestAFileThatACrashLeftInTheBinIsPutBack(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	bin := filepath.Join(m.Path(box.App), binName(box))
+	m.put("dump", "new")
+	must(0, errors.Join(os.Mkdir(bin, 0o700), os.Rename(m.path("dump"), filepath.Join(bin, "dump"))))
+	if found := m.look(); found.Files != 1 {
+		t.Errorf("found %+v", found)
+	}
+	id, _, _ := m.pack(100)
+	must(0, os.Rename(m.path("dump"), filepath.Join(bin, "dump")))
+	if err := m.remove(id); err != nil || m.look().Files != 0 {
+		t.Errorf("once it is packed, the folder still has %v: %v", m.left(), err)
+	}
+}
