@@ -23,6 +23,9 @@ const (
 	// Each crate costs the ground a record and a manifest. So once a folder has made a burst
 	// of crates, its files are gathered for crateGap, unless they would fill one.
 	burst, crateGap = 64, 5 * time.Minute
+	// Within the first aloneBurst, a file of aloneFrom bytes gets a crate to itself. Dumps that
+	// were put in together are then each patched from the one before, and not all from one older.
+	aloneBurst, aloneFrom = 48, 128 << 10
 )
 
 // MachineConfig is what a Machine is made of.
@@ -197,10 +200,17 @@ func (m *Machine) pack(g grant) {
 	}
 	f.busy = true
 	label := message.Crate{Box: f.Box, Terms: f.Terms, Generation: f.Generation, Machine: m.config.Machine, Taken: g.Taken, Order: g.Order}
+	small := !fillsCrate(f.asked.Found)
+	if first := f.asked.Found.First; first >= aloneFrom && f.paidUntil-m.loop.Elapsed() < aloneBurst*crateGap {
+		g.Bytes, small = min(g.Bytes, first), true
+	}
 	m.config.Folders.Pack(label, g.Bytes, func(id digest.Sum, err error) {
 		if err != nil {
 			m.packed(f, label, err)
 			return
+		}
+		if small {
+			f.paidUntil = max(f.paidUntil, m.loop.Elapsed()) + crateGap
 		}
 		m.stock.depot.Label(id, func(label message.Crate, err error) { m.packed(f, label, err) })
 	})
@@ -208,9 +218,6 @@ func (m *Machine) pack(g grant) {
 
 // packed ends the ask and tells of its crate in one message, so that the room is never free in between.
 func (m *Machine) packed(f *folder, made message.Crate, err error) {
-	if err == nil && !fillsCrate(f.asked.Found) {
-		f.paidUntil = max(f.paidUntil, m.loop.Elapsed()) + crateGap
-	}
 	f.busy, f.failure, f.asked = false, "", ask{Box: f.Box, Terms: f.Terms, Turn: f.asked.Turn + 1}
 	if err == nil {
 		m.stock.crates[made.Release] = made

@@ -126,8 +126,12 @@ func (d Dir) Look(box message.Box, largest int64, done func(outbox.Found)) {
 		if found.Gone = errors.Is(err, fs.ErrNotExist); err != nil && !found.Gone {
 			found.Problem = "cannot read the folder: " + err.Error()
 		}
-		for _, file := range slices.Backward(files) {
-			found.Files, found.Bytes, found.First = found.Files+1, found.Bytes+file.size, file.size
+		for _, file := range files {
+			found.Files, found.Bytes = found.Files+1, found.Bytes+file.size
+		}
+		// Room may be granted for just the first, which must not be one that its app keeps open for good.
+		if at := slices.IndexFunc(files, func(file candidate) bool { return isClosed(folder, file.name) }); at >= 0 {
+			found.First = files[at].size
 		}
 	}, func() { done(found) })
 }
@@ -148,6 +152,9 @@ func (d Dir) Pack(label message.Crate, most int64, done func(digest.Sum, error))
 		waiting, _, err := list(folder, outbox.Largest(label.Terms))
 		var packed []crate.File
 		for _, next := range waiting {
+			if !isClosed(folder, next.name) {
+				continue
+			}
 			if next.size > most || len(packed) == crate.MostFiles {
 				break
 			}
@@ -167,9 +174,23 @@ func (d Dir) Pack(label message.Crate, most int64, done func(digest.Sum, error))
 	}, done)
 }
 
+func openAt(folder *os.File, name string) (int, error) {
+	return unix.Openat(int(folder.Fd()), name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+}
+
+// isClosed is true of a file that cannot be opened, so that packing it says why.
+func isClosed(folder *os.File, name string) bool {
+	fd, err := openAt(folder, name)
+	if err != nil {
+		return true
+	}
+	defer unix.Close(fd)
+	return !hasWriter(fd)
+}
+
 // add refuses a file that is being written, as one is that was copied into place.
 func add(ctx context.Context, folder *os.File, listed candidate, sink release.Sink) (crate.File, error) {
-	fd, err := unix.Openat(int(folder.Fd()), listed.name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	fd, err := openAt(folder, listed.name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return crate.File{}, outbox.ErrUnsettled
 	} else if err != nil {

@@ -107,8 +107,12 @@ func TestAFileThatIsOpenForWritingWaits(t *testing.T) {
 	if _, names, err := m.pack(100); !errors.Is(err, outbox.ErrUnsettled) {
 		t.Errorf("the crate has %v: %v", names, err)
 	}
+	must(0, os.WriteFile(m.path("later"), []byte("whole"), 0o600))
+	if _, names, err := m.pack(m.look().First); !slices.Equal(names, []string{"later"}) {
+		t.Errorf("behind it, the crate has %v: %v", names, err)
+	}
 	must(0, copying.Close())
-	if _, names, err := m.pack(100); len(names) != 1 {
+	if _, names, err := m.pack(100); len(names) != 2 {
 		t.Errorf("once it is closed, the crate has %v: %v", names, err)
 	}
 }
