@@ -29,7 +29,9 @@ All runs were on four cores of a machine with a load of 250 to 1,100.
 | 986549 | `odd-input`: three answers of 503 | | Not traced. The ground had an election with no fault, at a load of about 1,000 |
 | 734047 | Nothing, though 55 of a site's 79 exits were missing 47 minutes after a restore | | They were shown as "yet to arrive", which the rule forgave without limit. `logbook-catches-up` now waits for them |
 | 333045 | `secret-is-hidden` in `released`, once apps printed a Basic header | | 2.0 does not mask that. One such line also reached the logbook, which is a known issue. In that profile, apps now print it only once the fleet is upgraded |
-| 333045 | `nothing-is-stranded`: two clusters ran the upgrade after 330 and 338 s, against 300 | | Its patch was ready only after 266 s, with seven fleets and Go's tests on the four cores. The limit is unchanged |
+| 333045, 106370 | `nothing-is-stranded`: the clusters ran the upgrade some 25 s past the limit of 300 | | Other fleets and tests shared the four cores. In the second, the patch took 40 to 48 s, and was built three times among kills of the ground. With those cores to itself, the same seed took 48 s in all. The limit is unchanged |
+
+Each profile was played at least once, but never all together, so the whole run has not been timed. `freeing` is the longest, at a little over ten minutes.
 
 ## A second reading of three excuses
 

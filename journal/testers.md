@@ -357,3 +357,14 @@ Real processes, one or two runs each, under a load of 130 to 470. Apps logged th
 These held: a freeze through killed and wiped controllers, a power cut, old images of a whole site, a restored ground and replayed media; reverts and scheduled jobs in a freeze; permissions; refusals at level 2; GPUs through restarts and wipes; `data-lost` for an old image, and none without one; `--follow` after deletions. The console's card was read, not driven. Small sites and wrong clocks were not tried.
 
 One delay was seen in the simulator, and not traced. With half an upgrade sent, a fix passed it, and a release built on the upgrade followed at once. That took as long as the whole upgrade, as was forecast.
+
+## The outbox
+
+| Found | Kind |
+|---|---|
+| The manual's own loop, `get` and then `discard`, overwrote yesterday's only copy of a file with today's of the same name | Loss |
+| `get` passed over a file with the same name, size and time but other bytes, and printed its crate as one to discard | Wrong answer, then loss |
+| A file that was packed twice counted twice, so `keep: 3` kept two files. Two hard links in one folder were enough | Loss |
+| A file that came after the backup was gone after a restore, as the manual says, but nothing told of it | Silent limit |
+
+These held on real processes: three controllers wiped in turn with the link down, and three ground replicas; all controllers at once, for later files; a standby's takeover with files waiting; 80 MB through a relay of 40 MB under 16 kills; a restore from a mirror; media imported twice; removal, purge and a box dropped from the spec with files waiting; failed jobs, hooks and releases; a retired machine's folder; 5,000 files; odd names; roles; and a bearer's budget. The fault run's `calm`, `crashes`, `disks` and `bearers` now send files. Not tried: containers, the console, a fleet below level 3, and a ground that is short of disk.
