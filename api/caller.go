@@ -157,6 +157,9 @@ func (c Caller) CheckPrivilege(app string, wanted spec.App, clusters []string) *
 		if privilege != "" && c.May(Deployer, app, cluster) && !slices.ContainsFunc(c.Grants, allows) {
 			return Errorf(Forbidden, "%s may not deploy %s to %s, since %s; that needs a role made with --privileged", c.Name, app, cluster, privilege)
 		}
+		if source, _ := wanted.Restore.Source(); source != "" && c.May(Deployer, app, cluster) && !c.May(Viewer, source, cluster) {
+			return Errorf(Forbidden, "%s may not deploy %s to %s, since its restore reads the outbox of %s; that needs a viewer of %[4]s there", c.Name, app, cluster, source)
+		}
 	}
 	return nil
 }

@@ -27,6 +27,7 @@ type (
 	Portion       = spec.Portion
 	Replicas      = spec.Replicas
 	Resources     = spec.Resources
+	Restore       = spec.Restore
 	RolloutWindow = spec.Window
 	Runtime       = spec.Runtime
 	JobSchedule   = spec.Schedule

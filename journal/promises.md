@@ -175,6 +175,7 @@ From the changelog and the manual.
 | P133 | No app of a change begins before what it needs has run | Rule `migration-comes-first` |
 | P134 | A plain rollback works under any retention | Rule `rollback-outlasts-retention` |
 | P240 | An app starts only with whole Files, and code is not given those of another commit | Rules `files-are-whole`, `files-match-their-code` |
+| P400 | A replica with `restore` that loses its machine or its disk comes back on the last file that its cluster took, and never on half of one | Rules `restore-is-whole`, `restore-needs-nobody`. `TestPostgreSQLReturnsWithItsRowsAfterTheCrewRetiresItsMachineOutOfContact` |
 | P200 | Nothing begins on a cluster while it is frozen | Rule `freeze-is-kept` |
 | P230 | Two apps never hold one counted device | Rule `device-has-one-holder` |
 

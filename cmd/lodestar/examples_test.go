@@ -14,23 +14,44 @@ import (
 	"lodestar/internal/runtime/kube/kubetest"
 )
 
-func TestTheExampleRepositoryIsAppliedUpgradedAndRolledBack(t *testing.T) {
-	t.Parallel()
-	tooltest.Path(t, "nginx")
+// exampleCopy is a copy of the examples.
+type exampleCopy struct {
+	t   *testing.T
+	dir string
+}
+
+func (e exampleCopy) edit(file, old, replacement string) {
+	e.t.Helper()
+	path := filepath.Join(e.dir, file)
+	text := string(must(os.ReadFile(path)))
+	if !strings.Contains(text, old) {
+		e.t.Fatalf("%s has no %q", file, old)
+	}
+	write(e.t, path, strings.Replace(text, old, replacement, 1))
+}
+
+// exampleRepository fits the examples to the lab, and also gives the directory of PostgreSQL's programs.
+func exampleRepository(t *testing.T) (repository exampleCopy, programs string) {
 	installed := must(filepath.Glob("/usr/lib/postgresql/*/bin"))
 	if len(installed) == 0 {
 		tooltest.Lacks(t, "Debian's postgresql")
 	}
-	o, repository := operateLab(t, "web", nil), t.TempDir()
-	must(0, os.CopyFS(repository, os.DirFS("../../examples")))
-	edit := func(file, old, replacement string) {
-		path := filepath.Join(repository, file)
-		text := string(must(os.ReadFile(path)))
-		if !strings.Contains(text, old) {
-			t.Fatalf("%s has no %q", file, old)
-		}
-		write(t, path, strings.Replace(text, old, replacement, 1))
-	}
+	repository = exampleCopy{t, t.TempDir()}
+	must(0, os.CopyFS(repository.dir, os.DirFS("../../examples")))
+	repository.edit("db/app.yaml", "/usr/lib/postgresql/15/bin", installed[0])
+	// The lab's clock would leave initdb 18 seconds. A busy disk can take minutes over its thousand syncs.
+	repository.edit("db/app.yaml", "initdb -D", "initdb --no-sync -D")
+	repository.edit("db/app.yaml", "hooks:\n", "hooks:\n    timeout: 5h\n")
+	repository.edit("db/app.yaml", "deadline: 1h", "deadline: 5h")
+	repository.edit("backup/app.yaml", "30 2 * * *", "*/5 * * * *")
+	return repository, installed[0]
+}
+
+func TestTheExampleRepositoryIsAppliedUpgradedAndRolledBack(t *testing.T) {
+	t.Parallel()
+	tooltest.Path(t, "nginx")
+	examples, _ := exampleRepository(t)
+	o, repository, edit := operateLab(t, "web", nil), examples.dir, examples.edit
 	apply := func(saved int) {
 		t.Helper()
 		printed := start(t, append(environment(o.dir), "DB_PASSWORD=open sesame"), "apply", "-f", repository, "--prune", "-o", "json").exits(0)
@@ -59,12 +80,6 @@ func TestTheExampleRepositoryIsAppliedUpgradedAndRolledBack(t *testing.T) {
 		t.Helper()
 		eventually(t, text, func() bool { return strings.Contains(fetch("http://127.0.0.1:"+o.portOf("web")+"/"), text) })
 	}
-	edit("db/app.yaml", "/usr/lib/postgresql/15/bin", installed[0])
-	// The lab's clock would leave initdb 18 seconds. A busy disk can take minutes over its thousand syncs.
-	edit("db/app.yaml", "initdb -D", "initdb --no-sync -D")
-	edit("db/app.yaml", "hooks:\n", "hooks:\n    timeout: 5h\n")
-	edit("db/app.yaml", "deadline: 1h", "deadline: 5h")
-	edit("backup/app.yaml", "30 2 * * *", "*/5 * * * *")
 	apply(4)
 	serves("Station news")
 	dumps("kelvin real NOT NULL")

@@ -1,6 +1,5 @@
-# A dump each night. The last 30 are kept in this job's data directory, and dump.sql is the newest.
-# They must outlive the database's machine, so the cluster puts a stateful job on another machine
-# than the app that it needs, if it has one. Fetch a dump to the ground now and then too.
+# A dump each night. Each goes to the ground, and the database is restored from the newest if it loses its machine.
+# The last 30 also stay in this job's data directory, for a crew that needs an older one.
 kind: Job
 metadata: {name: backup}
 spec:
@@ -11,4 +10,5 @@ spec:
   stateful: true
   needs: {db: 1}
   secrets: {PGPASSWORD: {env: DB_PASSWORD}}
+  outbox: {dumps: {keep: 30}}
   command: [sh, dump.sh]

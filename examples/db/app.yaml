@@ -1,4 +1,4 @@
-# Debian's PostgreSQL, as the machines have it installed. The release holds only its access rules.
+# Debian's PostgreSQL, as the machines have it installed. The release holds only its access rules, and a script.
 metadata: {name: db, version: "1"}
 spec:
   targets: {clusters: [mars]}
@@ -16,6 +16,7 @@ spec:
         max_connections = 20
   hooks:
     beforeRollout: [sh, -c, 'test -d "$HOME/pg" || initdb -D "$HOME/pg" -U admin --pwfile "$LODESTAR_FILES/password"']
+  restore: {from: backup/dumps, command: [sh, load.sh]}
   command: [postgres, -D, $(LODESTAR_DATA)/pg, --config_file=$(LODESTAR_FILES)/postgresql.conf, --hba_file=pg_hba.conf]
   health: {exec: [pg_isready, -h, 127.0.0.1, -p, $(PORT)]}
   stop: {signal: SIGINT, grace: 5m}

@@ -47,7 +47,7 @@ func (c *Controller) trackHomes(a *tracked) bool {
 		c.reporter.changed(true)
 	}
 	view := c.homesView(a, a.Known)
-	if !c.office.CanRecord() || c.stepDecision(a, view) {
+	if !c.office.CanRecord() || c.stepDecision(a, view) || c.giveUpForRestore(a, view) {
 		return a.committing
 	}
 	if recalled, losses, changed := view.Recall(); changed {

@@ -174,7 +174,8 @@ func (d *controls) finish(e *oneOff, problem string) {
 func (d *controls) read(e *oneOff, a *tracked) {
 	c := d.c
 	slots := slices.DeleteFunc(c.present(a), func(s *place.Slot) bool {
-		return e.Machine != message.AnyMachine && s.Machine != e.Machine || s.DataSince == 0 || e.Hook && s.Hook.ID == 0
+		mayHaveHookLog := s.Hook.ID != 0 || s.Detail != nil && !s.Detail.Spec.Restore.IsZero()
+		return e.Machine != message.AnyMachine && s.Machine != e.Machine || s.DataSince == 0 || e.Hook && !mayHaveHookLog
 	})
 	if inUse := slices.DeleteFunc(slices.Clone(slots), func(s *place.Slot) bool { return s.Version == 0 }); len(inUse) > 0 && !e.Hook {
 		slots = inUse

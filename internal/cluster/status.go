@@ -109,7 +109,7 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 	} else if left := unpruned(v); note == "" && left != "" {
 		note = truncate(r.Note+"; "+left, app.LongestNote)
 	}
-	return note, stuck
+	return cmp.Or(note, c.restoreNote(a, tally)), stuck
 }
 
 // unpruned names what earlier versions left in Kubernetes, if it cannot be deleted.

@@ -17,17 +17,19 @@ type Kind string
 
 // The kinds.
 const (
-	Exit        Kind = "exit"
-	OutOfMemory Kind = "out-of-memory"
-	Unhealthy   Kind = "unhealthy"
-	Healthy     Kind = "healthy"
-	Outage      Kind = "outage"
-	Run         Kind = "run"
-	RunFailed   Kind = "run-failed"
-	MachineDown Kind = "machine-down"
-	MachineUp   Kind = "machine-up"
-	Crew        Kind = "crew"
-	Warning     Kind = "warning"
+	Exit          Kind = "exit"
+	OutOfMemory   Kind = "out-of-memory"
+	Unhealthy     Kind = "unhealthy"
+	Healthy       Kind = "healthy"
+	Outage        Kind = "outage"
+	Run           Kind = "run"
+	RunFailed     Kind = "run-failed"
+	Restore       Kind = "restore"
+	RestoreFailed Kind = "restore-failed"
+	MachineDown   Kind = "machine-down"
+	MachineUp     Kind = "machine-up"
+	Crew          Kind = "crew"
+	Warning       Kind = "warning"
 	// Gap stands for events that were dropped.
 	Gap Kind = "gap"
 )

@@ -56,7 +56,9 @@ func (s *slot) inspect(done func()) {
 			if s.DataSince == 0 && found.hasFiles() {
 				s.findsData()
 			}
-			if s.weighContents(found, ended); s.current() {
+			hadFiles := s.data.had.haveFiles()
+			s.weighContents(found, ended)
+			if s.noteFiles(found, hadFiles); s.current() {
 				s.noteMileage(s.Version)
 			}
 		}
@@ -144,6 +146,7 @@ func (s *slot) loadFolders(tags map[string]uint64) {
 	var foreign []string
 	s.data.had, foreign = readFolders(s.app, tags, s.ownerStamp())
 	s.data.doubt, s.odometer.synced = 0, order.Mileage(tags[mileageTag(s.app)])
+	s.restore.due = tags[restoreTag(s.app)] != 0
 	for _, name := range foreign {
 		s.tagFolder(name, usedFolder{})
 	}
@@ -191,6 +194,7 @@ func (s *slot) retag(replica int, generation uint64) {
 	s.tag(generation)
 	s.tagReplica(replica)
 	s.forgetFolders()
+	s.setRestoreTag(0)
 	s.data.doubt = 0
 }
 

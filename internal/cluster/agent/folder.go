@@ -97,6 +97,10 @@ func (u usedFolder) contents(stamp uint64) uint64 {
 // usedFolders are a replica's, by name.
 type usedFolders map[string]usedFolder
 
+func (u usedFolders) haveFiles() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(u)), func(used usedFolder) bool { return used.Files })
+}
+
 // readFolders also lists, in order, those whose tags have another owner's stamp.
 func readFolders(app string, tags map[string]uint64, stamp uint64) (folders usedFolders, foreign []string) {
 	folders = usedFolders{}

@@ -59,7 +59,10 @@ func (s *slot) stepHook() {
 		s.endHook(order.HookDeclined, nil)
 		return
 	}
-	if !s.runWaits() {
+	if s.restoreHasFailed(&h.Version) {
+		s.restore.failures = 0 // for the next generation
+		s.endHook(order.HookFailed, s.restore.failure)
+	} else if !s.runWaits() && !s.awaitsRestore(&h.Version) {
 		s.request(h.launch)
 	}
 }
@@ -76,7 +79,7 @@ func (s *slot) permitHook(controller int, permit order.Permit) {
 	}
 	s.changed()
 	v := h.launch.weigh(s.agent, controller, permit)
-	if h.launch = nil; v != granted || s.purgesFirst(permit) || s.runWaits() {
+	if h.launch = nil; v != granted || s.purgesFirst(permit) || s.runWaits() || s.restoresFirst(&h.Version, h.Generation, permit) {
 		return
 	}
 	started := s.describe(h.Generation, &h.Version, permit.Env)

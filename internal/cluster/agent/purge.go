@@ -110,6 +110,7 @@ func (s *slot) purgeIn(runtimes []spec.Runtime) {
 		s.tagReplica(0)
 		s.forgetFolders()
 		s.forgetMileage()
+		s.setRestoreTag(0)
 		a.outbox.Purged(s.app)
 		s.data.doubt, s.data.emptied = 0, 0
 		a.config.Tags.Set(s.app, 0)

@@ -48,6 +48,8 @@ type aside struct {
 	// moving is set during the try, and the rest after it has failed.
 	moving bool
 	stuck  string
+	// keepsOwner is for what an unfinished restore has left. The controllers must not take the replica's data for lost again.
+	keepsOwner bool
 }
 
 func (s *slot) stepAside() {
@@ -55,10 +57,15 @@ func (s *slot) stepAside() {
 	if try == nil || try.moving || s.Purge || s.occupied() || s.Hook.State == order.HookRunning {
 		return
 	}
-	try.moving = true
+	if try.moving = true; try.keepsOwner {
+		s.forgetFolders()
+	}
 	a.config.Tags.SetAside(s.app, func(err error) {
 		if s.changed(); err == nil {
-			s.tagReplica(order.SetAside) // its age stays, for a purge to find it by
+			if !try.keepsOwner {
+				s.tagReplica(order.SetAside) // its age stays, for a purge to find it by
+			}
+			s.restore.hasFiles = false
 			s.aside = nil
 			return
 		}

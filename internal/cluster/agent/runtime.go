@@ -18,6 +18,8 @@ type Instance struct {
 	Spec       spec.App   `cbor:"5,keyasint"`
 	// Hook runs Spec.Hooks.BeforeRollout in place of Spec.Command, unchecked.
 	Hook bool `cbor:"6,keyasint,omitempty"`
+	// Restore goes with Hook, and runs Spec.Restore.Command instead.
+	Restore bool `cbor:"400,keyasint,omitempty"`
 	// Env is the whole environment but PORT, LODESTAR_DATA and
 	// LODESTAR_SERVICES, which the runtime adds. It holds secrets.
 	Env map[string]string `cbor:"7,keyasint,omitempty"`

@@ -109,6 +109,7 @@ type slot struct {
 	aside    *aside
 	data     data
 	odometer odometer
+	restore  restore
 	// withdrawing is set during a try, and the rest after a failed one.
 	withdrawing     bool
 	withdrawalStuck string
@@ -152,6 +153,7 @@ func (s *slot) changed() {
 	s.agent.loop.Post(func() {
 		s.stepping = false
 		s.stepSurge()
+		s.stepRestore()
 		s.stepInstance()
 		s.stepHook()
 		s.stepPurge()
@@ -235,6 +237,7 @@ func (s *slot) status() order.Slot {
 		status.Grace = max(status.Grace, s.instance.version.Spec.Stop.Grace)
 	}
 	s.describeSurge(&status)
+	s.describeRestore(&status)
 	return status
 }
 
@@ -379,7 +382,8 @@ func (s *slot) stepInstance() {
 		s.stopInstance()
 	case s.awaitsPort(), s.shortage(s.Version.Spec) != "":
 	case slices.ContainsFunc(s.outgoing, func(in *instance) bool { return !order.Overlaps(in.version, s.Version) }):
-	case s.mayStartAlone():
+	case s.awaitsRestore(s.Version):
+	case s.mayStartAlone() && !s.needsRestore(s.Version):
 		s.startAlone()
 	default:
 		s.request(s.launch)
@@ -429,6 +433,8 @@ func (s *slot) permit(controller int, permit order.Permit) {
 		s.noteUse(permit.Generation, permit.Instead)
 		s.Generation, s.OrderedBy, s.edited = max(permit.Generation, s.Generation), permit.Generation, true
 		s.setVersion(permit.Instead)
+	case v == granted && s.restoresFirst(s.Version, max(permit.Generation, s.Generation), permit):
+		s.launch = nil
 	case v == granted:
 		s.granted, s.rollback, s.reverts, s.OrderedBy = permit.Env, permit.Rollback, permit.Reverts, max(permit.Generation, s.OrderedBy)
 		s.earlier = mask.Of(permit.Earlier...)
@@ -462,6 +468,10 @@ func (s *slot) describe(generation uint64, version *order.Version, granted map[s
 	s.tag(generation)
 	s.claimData(version, granted)
 	s.noteMileage(version)
+	return s.instanceOf(generation, version, granted)
+}
+
+func (s *slot) instanceOf(generation uint64, version *order.Version, granted map[string]string) Instance {
 	s.Runtime = version.Spec.Runtime
 	env := map[string]string{}
 	maps.Copy(env, version.Spec.Env)
@@ -489,6 +499,10 @@ func (s *slot) follow(runtime Runtime, id string, version *order.Version, grante
 // outranks a disk that has forgotten it.
 func (s *slot) adopt(runtime Runtime, survivor Instance) {
 	version := order.NewVersion(survivor.Release, survivor.Spec, survivor.Restart)
+	if survivor.Restore {
+		s.followRestore(&loading{Instance: survivor, version: version, runtime: runtime})
+		return
+	}
 	if version.Covers(s.Version) && survivor.Generation <= s.Generation && !survivor.Hook {
 		version = s.Version
 	}

@@ -31,8 +31,10 @@ func (in *instance) stop(drains bool) {
 
 func (in *instance) mayServe() bool { return !in.ending && (in.phase >= order.Healthy || in.unchecked) }
 
-// occupied reports whether any instance is alive.
-func (s *slot) occupied() bool { return s.instance != nil || len(s.outgoing) > 0 }
+// occupied reports whether any instance is alive, or a restore's command.
+func (s *slot) occupied() bool {
+	return s.instance != nil || len(s.outgoing) > 0 || s.restore.loading != nil
+}
 
 // standIn is the one outgoing instance that has not been told to stop, or nil.
 func (s *slot) standIn() *instance {

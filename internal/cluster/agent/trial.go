@@ -195,6 +195,7 @@ func (s *slot) prove() {
 // have mended the cause. An instance from before can prove the generation, and cannot fail it.
 func (s *slot) judgeAfresh() {
 	was := s.trial
+	s.restore.failures = 0
 	stop(&was.deadline)
 	stop(&s.rest)
 	s.trial = trial{proof: was.proof, checked: was.checked, lasted: was.lasted, proved: was.proved, problem: was.problem, refusal: was.refusal, blind: was.blind, round: was.round + 1}

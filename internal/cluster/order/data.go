@@ -1,5 +1,7 @@
 package order
 
+import "lodestar/internal/content/digest"
+
 // What a Slot's Replica is when the data is no replica's to use.
 const (
 	// SetAside data has been moved out of the app's directory.
@@ -63,3 +65,15 @@ func (m Mileage) Next(incarnation uint64) Mileage {
 func (m Mileage) Misses(seen Mileage) bool {
 	return m != 0 && m != seen && m>>mileageShift <= seen>>mileageShift
 }
+
+// Copy is what a cluster has in the box from which a version is restored.
+type Copy struct {
+	// Crate has the newest file, or is zero. Taken is in Unix seconds.
+	Crate digest.Sum `cbor:"1,keyasint,omitzero"`
+	Taken int64      `cbor:"2,keyasint,omitempty"`
+	// Sure is false while a computer that has not answered may have a newer one.
+	Sure bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Exists reports whether there is any file.
+func (c Copy) Exists() bool { return !c.Crate.IsZero() }

@@ -237,6 +237,8 @@ type Permit struct {
 	Reverts bool `cbor:"120,keyasint,omitempty"`
 	// Earlier are the app's former secrets, to be masked, since it may have kept one.
 	Earlier []string `cbor:"71,keyasint,omitempty"`
+	// Copy is set if the version has a restore.
+	Copy Copy `cbor:"400,keyasint,omitzero"`
 }
 
 // FormerSecrets is how many of an app's earlier sets of secrets are masked.
@@ -344,6 +346,8 @@ type Slot struct {
 	// Emptied is drawn each time that a replica's own directory is found to have lost all its files.
 	Emptied uint64  `cbor:"43,keyasint,omitempty"`
 	Mileage Mileage `cbor:"400,keyasint,omitempty"`
+	// Restoring is set while a replica that had no data is being restored.
+	Restoring bool `cbor:"401,keyasint,omitempty"`
 	// Sick says how the instance fails its check, if the version has been proven here.
 	Sick string `cbor:"50,keyasint,omitempty"`
 	// Flapping is true from when Version has twice lost its health after a proof, until it has lasted longer.

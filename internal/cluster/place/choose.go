@@ -69,7 +69,7 @@ func (v *View) suitability(s *Slot, version *order.Version) int {
 func (v *View) hung(s *Slot) bool {
 	preparing := s.Version != 0 && !s.Ran && s.Ask == 0
 	fetching := s.Fetch != 0 && !s.Fetched
-	return (preparing || fetching) && v.passed(s.Ordered, v.wall(HungAfter))
+	return (preparing || fetching) && !s.Restoring && v.passed(s.Ordered, v.wall(HungAfter))
 }
 
 // candidate is a machine's case for a replica. Less is better, in the order of the fields.

@@ -20,6 +20,7 @@ func checkCommands(app spec.App, manifest *release.Manifest, chunks release.Sour
 	}{
 		{"spec.command", app.Command},
 		{"spec.hooks.beforeRollout", app.Hooks.BeforeRollout},
+		{"spec.restore.command", app.Restore.Command},
 		{"spec.health.exec", app.Health.Exec},
 	} {
 		if len(use.command) == 0 || !strings.Contains(use.command[0], "/") || strings.Contains(use.command[0], "$(") {

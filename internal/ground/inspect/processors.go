@@ -64,7 +64,7 @@ func lacks(app spec.App, manifest *release.Manifest, chunks release.Source) (fou
 			})
 		}
 	case spec.Process:
-		for _, command := range [][]string{app.Command, app.Hooks.BeforeRollout, app.Health.Exec} {
+		for _, command := range [][]string{app.Command, app.Hooks.BeforeRollout, app.Health.Exec, app.Restore.Command} {
 			if target, known := targetOf(command, manifest, chunks); known {
 				add(fmt.Sprintf("%s is built for %s, not", command[0], target), func(architecture string) bool {
 					return architecture == target || architecture == widerThan[target]

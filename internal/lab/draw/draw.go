@@ -73,6 +73,7 @@ func New(seed uint64) (*Case, error) {
 	drawCalendars(c)
 	drawOutboxes(c)
 	drawReservations(c)
+	drawRestores(c)
 	return c, drawBearers(c)
 }
 

@@ -100,6 +100,9 @@ func SpecOf(deploy *usage.Given) (app spec.App, secrets spec.Secrets) {
 		app.Resources, app.Stop = spec.Resources{Memory: 512 << 20, CPU: 0.5}, spec.Stop{Signal: "SIGINT", Grace: spec.Duration(time.Minute)}
 		app.Volumes, app.Devices, app.Capabilities = []spec.Volume{{Host: "/srv/samples"}}, []string{"/dev/ttyUSB0"}, []spec.Capability{"NET_RAW"}
 	}
+	if s.Restores {
+		app.Restore = spec.Restore{From: outboxApp + "/" + RestoreBox, Command: appProgram.Hook}
+	}
 	putOnProbation(&app, s)
 	if s.Secret {
 		secrets = spec.Secrets{play.SecretEnv: play.Secret(deploy.App, deploy.Version)}
@@ -115,6 +118,7 @@ func (r *runtime) startCommanded(in *instance) {
 		Cluster: r.cluster, App: in.App, Machine: r.machine, Generation: in.Generation, Version: version, Release: in.Release.Short().String(),
 		Once: in.Hook, Replica: in.Env[order.ReplicaVariable], From: c.now(), Good: usage.Never, Stopped: usage.Never, To: usage.Never,
 		Address: in.Env[spec.ServiceVariable(usage.Other(in.App))], GPUs: strings.FieldsFunc(in.Env["LODESTAR_DEVICE_GPU"], func(r rune) bool { return r == ',' }),
+		Restores: !in.Spec.Restore.IsZero(),
 	}
 	c.Processes, in.process.Early = append(c.Processes, in.process), c.startsEarly(r.cluster, in.App, in.Generation)
 	in.process.Flaw = "a release that no deploy of its version gave this cluster"
@@ -130,12 +134,20 @@ func (r *runtime) startCommanded(in *instance) {
 		}
 	}
 	r.giveModel(in)
-	if in.process.Data, in.process.Found = r.directory(in.App); !in.process.Found {
-		c.directories++
-		in.process.Data, c.Unsynced[c.directories] = c.directories, true
-		r.data().Write(&disk.Batch{Changes: []disk.Change{{Key: dataPrefix + in.App, Value: binary.BigEndian.AppendUint64(nil, uint64(c.directories))}}})
-		r.data().Sync(func() { delete(c.Unsynced, in.process.Data) })
+	in.process.Data, in.process.Found = r.useDirectory(in.App)
+}
+
+// useDirectory gives a commanded app's directory, which it makes if there is none.
+func (r *runtime) useDirectory(app string) (id int, found bool) {
+	if id, found = r.directory(app); found {
+		return id, true
 	}
+	c := r.run.commander
+	c.directories++
+	id, c.Unsynced[c.directories] = c.directories, true
+	r.data().Write(&disk.Batch{Changes: []disk.Change{{Key: dataPrefix + app, Value: binary.BigEndian.AppendUint64(nil, uint64(id))}}})
+	r.data().Sync(func() { delete(c.Unsynced, id) })
+	return id, false
 }
 
 func (r *runtime) flawOf(in *instance, deploy *usage.Given) string {

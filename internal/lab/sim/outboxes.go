@@ -16,6 +16,7 @@ import (
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
 	"lodestar/internal/lab/simdepot"
+	"lodestar/internal/lab/usage"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -169,6 +170,9 @@ func (r *run) witnessTaking(cluster string, label message.Crate, files []crate.F
 			s.broke(score.Saved, "gave up %s at %.0f s, when only one computer had synced it", files[0].Name, r.now().Seconds())
 		}
 		r.world.Logger("lab").Info("a crate was taken", "cluster", cluster, "crate", label.Release.Short(), "box", label.Box, "order", label.Order, "files", label.Files, "newest", files[0].Name)
+		if s.Name == RestoreBox {
+			r.commander.Copies = append(r.commander.Copies, usage.Copy{Cluster: cluster, File: files[0].Name, At: r.now(), Order: label.Order})
+		}
 		s.taken = append(s.taken, &taking{label: label, files: files, safe: syncs[0], copies: min(2, len(syncs))})
 	}
 }

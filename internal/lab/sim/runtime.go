@@ -47,6 +47,8 @@ type instance struct {
 	process  *usage.Process
 	conduct  usage.Conduct
 	counters counters
+	// load is set for a restore's command.
+	load *usage.Load
 }
 
 func (r *runtime) Watch(events func(agent.Event)) []agent.Instance {
@@ -79,6 +81,8 @@ func (r *runtime) Start(wanted agent.Instance) {
 	in := &instance{Instance: wanted}
 	r.instances = append(r.instances, in)
 	switch {
+	case in.Restore:
+		r.startRestore(in)
 	case r.run.isCommanded(in.App):
 		r.startCommanded(in)
 	case in.Spec.Job:
@@ -93,7 +97,11 @@ func (r *runtime) Start(wanted agent.Instance) {
 
 // follow tells the agent how an instance turns out.
 func (r *runtime) follow(in *instance) {
-	if in.stopping = false; in.process != nil {
+	if in.stopping = false; in.load != nil {
+		r.followRestore(in)
+		return
+	}
+	if in.process != nil {
 		in.process.Stopped = usage.Never
 		r.followCommanded(in)
 		return

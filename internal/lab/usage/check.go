@@ -18,7 +18,7 @@ func Check(log *Log) []score.Finding {
 		(*placement).checkStarts, (*placement).checkOrder, (*placement).checkOutcomes,
 		(*placement).checkGates, (*placement).checkAddresses, (*placement).checkPromptness, (*placement).checkHolds,
 		(*placement).checkMachines, (*placement).checkAvailability, (*placement).checkRestarts,
-		(*placement).checkReplicas, (*placement).checkPurges, (*placement).checkProbation, (*placement).checkSurge,
+		(*placement).checkReplicas, (*placement).checkRestores, (*placement).checkPurges, (*placement).checkProbation, (*placement).checkSurge,
 		(*placement).checkHotfixes, (*placement).checkSeconds, (*placement).checkChanges,
 		(*placement).checkFreezes, (*placement).checkWindows, (*placement).checkReservations,
 	})

@@ -185,6 +185,8 @@ type Settings struct {
 	Memory int `json:",omitempty"`
 	// Uses is `uses: [model]`. The Program of a Model is the conduct of the instances that use it.
 	Uses bool `json:",omitempty"`
+	// Restores gives a stateful service a restore.
+	Restores bool `json:",omitempty"`
 	// Furnished sets the keys that only a real runtime acts on, such as files, resources and volumes.
 	Furnished bool `json:",omitempty"`
 	// Outbox has each start put a file in one.

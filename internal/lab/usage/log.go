@@ -23,6 +23,8 @@ type Log struct {
 	Given     []*Given
 	Processes []*Process
 	Deletions []Deletion
+	Loads     []*Load
+	Copies    []Copy
 	Successes []Success
 	Reports   []Report
 	// Unsynced has each Process.Data that has not reached its disk.
@@ -96,6 +98,8 @@ type Process struct {
 	From, Good, To time.Duration
 	// Stopped is when its agent told it to end.
 	Stopped time.Duration
+	// Restores is set if its spec has a restore.
+	Restores bool
 }
 
 func (p *Process) String() string {
@@ -197,6 +201,13 @@ func (l *Log) Trace() string {
 		if at != Never {
 			lines = append(lines, line{at, fmt.Sprintf(format, args...)})
 		}
+	}
+	for _, load := range l.Loads {
+		add(load.From, "%s %s: start %v, on data %d (found: %v)", load.Cluster, load.App, load, load.Data, load.Found)
+		add(load.Done, "%s %s: %v is done", load.Cluster, load.App, load)
+	}
+	for _, c := range l.Copies {
+		add(c.At, "%s has taken %s, to restore from", c.Cluster, c.File)
 	}
 	for _, g := range l.Given {
 		command, _ := json.Marshal(g.Command) // it has only plain fields

@@ -71,6 +71,14 @@ func addHook(log *usage.Log, generation uint64, at time.Duration) {
 	log.Processes = append(log.Processes, &hook)
 }
 
+// restoreFirst has the first process start on the newer of two copies.
+func restoreFirst(log *usage.Log) *usage.Load {
+	log.Copies = []usage.Copy{{Cluster: cluster, File: "monday", Order: 1}, {Cluster: cluster, File: "tuesday", Order: 2}}
+	log.Loads = []*usage.Load{{Cluster: cluster, App: usage.Web, File: "tuesday", Data: 1, From: hour, Done: hour + time.Second}}
+	log.Processes[0].Restores, log.Processes[0].Found = true, true
+	return log.Loads[0]
+}
+
 func wipeMachine1(log *usage.Log) {
 	log.Faults = []scenario.Fault{{At: 3 * hour, Kind: scenario.Wipe, Target: scenario.Target{Role: scenario.Machine, Site: cluster, Index: 1}}}
 	empty := restart(log, 3*hour)
@@ -455,6 +463,11 @@ func TestEachRuleFindsWhatIsPlantedForIt(t *testing.T) {
 		{"on the data of replica 0", true, func(l *usage.Log) { l.Processes[3].Data = 1 }},
 		{"while it ran on machine 1", true, func(l *usage.Log) { l.Processes[1].To = 3 * hour }},
 		{"without its data", true, wipeMachine1},
+		{"", true, func(l *usage.Log) { restoreFirst(l) }},
+		{"ran on data that was there", true, func(l *usage.Log) { restoreFirst(l).Found = true }},
+		{"had left unfinished", true, func(l *usage.Log) { restoreFirst(l).Done = usage.Never }},
+		{"passed over tuesday", true, func(l *usage.Log) { restoreFirst(l).File = "monday" }},
+		{"started empty, although", true, func(l *usage.Log) { restoreFirst(l); l.Processes[1].Restores = true }},
 		{"on a copy of its data", true, func(l *usage.Log) {
 			machine := restart(l, 3*hour).Machine
 			strike(l, scenario.StaleDisk, machine, 3*hour-time.Second)

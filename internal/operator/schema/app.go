@@ -45,6 +45,10 @@ var appKeys = map[string]string{
 	"spec.metrics.keep": "Up to 32 names of metrics, as that page prints them.\n\n" +
 		"A histogram's name keeps its `_bucket`, `_sum` and `_count`. Of an instance's series the first 100 are kept, and the rest counted.",
 
+	"spec.restore":                "How a stateful replica that has no data gets some, before it serves. It needs no contact.",
+	"spec.restore.from":           "An app and one of its boxes, such as `backup/dumps`. The newest file that the cluster has taken from it is loaded.",
+	"spec.restore.command":        "Loads the file `$LODESTAR_RESTORE` into the empty data directory. It runs as a hook does, and is tried three times.",
+	"spec.restore.timeout":        "How long that may take; default `6h`.",
 	"spec.outbox":                 "Folders in `$LODESTAR_OUTBOX`, by name. Each file that the app renames into one is brought to the ground.",
 	"spec.outbox.within":          "How soon a file should be home. The alert `outbox-late` says when one is not, or when the plan cannot bring it.",
 	"spec.outbox.priority":        "`routine` (the default) or `bulk`, as for releases.",

@@ -63,7 +63,8 @@ type App struct {
 	OnSilence OnSilence `cbor:"130,keyasint,omitempty" yaml:"onSilence" json:"onSilence,omitempty"`
 	Metrics   Metrics   `cbor:"340,keyasint,omitzero" yaml:"metrics" json:"metrics,omitzero"`
 	// Outbox has the folders whose files go to the ground, by name.
-	Outbox map[string]Box `cbor:"390,keyasint,omitempty" yaml:"outbox" json:"outbox,omitempty"`
+	Outbox  map[string]Box `cbor:"390,keyasint,omitempty" yaml:"outbox" json:"outbox,omitempty"`
+	Restore Restore        `cbor:"400,keyasint,omitzero" yaml:"restore" json:"restore,omitzero"`
 	// Derived is set by the ground, and by no file.
 	Derived Derived `cbor:"170,keyasint,omitzero" yaml:"-" json:"-"`
 	// Signature is set by the ground too, from the one that came with the deploy. Package signing reads it.

@@ -37,7 +37,7 @@ func (a App) Validate() error {
 	if a.Team != "" && CheckAppName(a.Team) != nil {
 		return yamlfile.Field("spec.team", "%q must be a short name of lower-case letters, digits and hyphens", a.Team)
 	}
-	for _, check := range []func() error{a.checkOnlyFiles, a.checkUses, a.checkJob, a.checkCommands, a.checkRuntime, a.checkEnv, a.checkRollout, a.checkPlacement, a.checkFiles, a.checkStop, a.checkHost, a.checkMetrics, a.checkOutbox, a.checkOverrides} {
+	for _, check := range []func() error{a.checkOnlyFiles, a.checkUses, a.checkJob, a.checkCommands, a.checkRuntime, a.checkEnv, a.checkRollout, a.checkPlacement, a.checkFiles, a.checkStop, a.checkHost, a.checkMetrics, a.checkOutbox, a.checkRestore, a.checkOverrides} {
 		if err := check(); err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ type command struct {
 }
 
 func (a App) commands() []command {
-	return []command{{"spec.command", a.Command}, {"spec.health.exec", a.Health.Exec}, {"spec.hooks.beforeRollout", a.Hooks.BeforeRollout}}
+	return []command{{"spec.command", a.Command}, {"spec.health.exec", a.Health.Exec}, {"spec.hooks.beforeRollout", a.Hooks.BeforeRollout}, {"spec.restore.command", a.Restore.Command}}
 }
 
 func isURLPath(text string) bool {

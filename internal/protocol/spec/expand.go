@@ -37,7 +37,8 @@ func expand(text string, lookUp func(name string) (string, bool)) string {
 
 func isOwnVariable(name string) bool {
 	prefixed := strings.HasPrefix(name, servicePrefix) || strings.HasPrefix(name, devicePrefix) || strings.HasPrefix(name, usesPrefix)
-	return name == FilesVariable || name == OutboxVariable || prefixed || slices.Contains(reservedEnv, name)
+	optional := slices.Contains([]string{FilesVariable, OutboxVariable, RestoreVariable, RestoreNameVariable}, name)
+	return optional || prefixed || slices.Contains(reservedEnv, name)
 }
 
 // ExpandCommand fills in references to the variables that Lodestar sets. The

@@ -18,7 +18,7 @@ func (a App) IsLike(other App) bool {
 }
 
 // Onto gives the app's settings to an older release, which ran as old says. Whatever names that release's
-// files or depends on its code stays as it was: the command, the hooks, the health check, the metrics, the signal, the needs and the Files that it uses.
+// files or depends on its code stays as it was: the command, the hooks, the restore, the health check, the metrics, the signal, the needs and the Files that it uses.
 // It is false unless the app IsLike the old one.
 func (a App) Onto(old App) (App, bool) {
 	if !a.IsLike(old) {
@@ -31,14 +31,14 @@ func (a App) Onto(old App) (App, bool) {
 		}
 	}
 	a.Command, a.Hooks, a.Health, a.Stop.Signal, a.Needs = old.Command, old.Hooks, old.Health, old.Stop.Signal, old.Needs
-	a.Uses, a.Used = old.Uses, old.Used
+	a.Uses, a.Used, a.Restore = old.Uses, old.Used, old.Restore
 	a.Metrics, a.Rollout.FailIf, a.Derived.Foreign = old.Metrics, old.Rollout.FailIf, old.Derived.Foreign
 	return a, true
 }
 
 // WithoutCommands leaves out all that names a program in the release.
 func (a App) WithoutCommands() App {
-	a.Hooks.BeforeRollout, a.Health.Exec = nil, nil
+	a.Hooks.BeforeRollout, a.Health.Exec, a.Restore = nil, nil, Restore{}
 	if a.Runtime == Process { // a container with no command must have one in its image
 		a.Command = nil
 	}

@@ -28,6 +28,7 @@ const (
 	filesMount    = "/lodestar/files"
 	outboxMount   = "/lodestar/outbox"
 	usesMount     = "/lodestar/uses"
+	restoreMount  = "/lodestar/restore"
 	defaultPath   = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 	// mostProcesses stops a fork bomb short of the machine's own limit.
 	mostProcesses = 16384
@@ -40,6 +41,7 @@ func inside(launch process.Launch) process.Launch {
 	for _, name := range launch.Spec.Uses {
 		launch.Used[name] = path.Join(usesMount, name)
 	}
+	launch.RestoreFile = restoreMount
 	return launch
 }
 

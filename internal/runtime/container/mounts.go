@@ -62,6 +62,9 @@ func appMounts(launch process.Launch, volumes []imageVolume) (list []specs.Mount
 	for _, name := range launch.Spec.Uses {
 		list = append(list, mount("bind", launch.Used[name], path.Join(usesMount, name), "bind,nosuid,nodev,ro"))
 	}
+	if launch.Restore {
+		list = append(list, mount("bind", launch.RestoreFile, restoreMount, "bind,ro"))
+	}
 	if len(launch.Spec.Files) > 0 {
 		list = append(list, mount("bind", launch.Config, filesMount, "bind,ro"))
 	}

@@ -69,6 +69,11 @@ func (in *instance) run() {
 		exit.Lost, exit.Refused, exit.Problem = in.judge()
 		exit.OutOfMemory = in.outcome != nil && in.outcome.OutOfMemory
 	}
+	if in.Instance.Restore && exit.Problem == "" {
+		if err := in.data().sync(); err != nil {
+			exit.Problem = "its data cannot be synced: " + err.Error()
+		}
+	}
 	if succeeded := in.Instance.Hook && exit.Problem == ""; !succeeded && !in.stoppedWell.Load() {
 		in.markFailed()
 	}
@@ -143,6 +148,7 @@ func (in *instance) launch() Launch {
 		Instance: in.Instance, Port: in.Port, Files: files, Data: r.Path("data", in.Instance.App), Services: r.Path("services"),
 		Config: r.Own("run", id, "files"), common: !in.OwnUser, views: &in.views, cores: in.cores,
 		writers: r.writers(), forwards: in.Forwards, Outbox: r.Outbox(in.Instance.App), Used: in.usedDirs(),
+		RestoreFile: r.Own("run", id, restoreDir, "file"),
 	}
 }
 
@@ -169,7 +175,7 @@ func (in *instance) provide(plan Plan) error {
 	if err != nil {
 		return err
 	}
-	return log.Close()
+	return cmp.Or(log.Close(), in.provideRestoreFile(plan))
 }
 
 // markFailed has the instance's last words shown with the next one's log.

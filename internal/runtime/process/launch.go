@@ -24,6 +24,8 @@ type Launch struct {
 	Files, Data, Services, Config, Outbox string
 	// Used has the directory of each of the Files that the app uses, by name.
 	Used map[string]string
+	// RestoreFile is what a restore is to load.
+	RestoreFile string
 	// forwards takes the place of the addresses in Env.
 	forwards map[string]string
 	// common runs it as the common user, even if its app has its own.
@@ -36,8 +38,11 @@ type Launch struct {
 // MountData shows a hook the app's data as its own. It follows OwnMounts.
 func (l Launch) MountData() error { return l.views.attach() }
 
-// Command is the instance's, or the hook's.
+// Command is the instance's, the hook's or the restore's.
 func (l Launch) Command() []string {
+	if l.Restore {
+		return l.Spec.Restore.Command
+	}
 	if l.Hook {
 		return l.Spec.Hooks.BeforeRollout
 	}
@@ -64,6 +69,9 @@ func (l Launch) Environment(defaults map[string]string) map[string]string {
 	}
 	for name, dir := range l.Used {
 		env[spec.UsesVariable(name)] = dir
+	}
+	if l.Restore {
+		env[spec.RestoreVariable] = l.RestoreFile
 	}
 	expanded := l.Spec.ExpandEnv(l.known(env), defaults)
 	for name := range env {

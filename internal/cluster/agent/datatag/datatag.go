@@ -113,19 +113,22 @@ func (d *Dir) Set(name string, since uint64) {
 	} else if name == app {
 		d.warn(os.Remove(filepath.Join(d.tags, app+purgedSuffix)))
 	}
-	if path := filepath.Join(d.tags, name); since == 0 {
-		d.warn(os.Remove(path))
-	} else {
-		d.warn(renameio.Symlink(Encode(since), path))
-	}
+	d.warn(d.link(name, since))
 	d.renewCopy(app)
 	d.sync(d.tags)
+}
+
+func (d *Dir) link(name string, value uint64) error {
+	if value == 0 {
+		return os.RemoveAll(filepath.Join(d.tags, name))
+	}
+	return renameio.Symlink(Encode(value), filepath.Join(d.tags, name))
 }
 
 // Store sets a tag of the form APP@NAME, and says whether that has been synced.
 func (d *Dir) Store(name string, value uint64, done func(stored bool)) {
 	app, _, _ := strings.Cut(name, "@")
-	err := renameio.Symlink(Encode(value), filepath.Join(d.tags, name))
+	err := d.link(name, value)
 	d.renewCopy(app)
 	d.loop.Go(func() { err = errors.Join(err, files.SyncDir(d.tags)) }, func() {
 		d.warn(err)

@@ -1,0 +1,316 @@
+package agent
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"lodestar/internal/cluster/agent/mask"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/logbook"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/spec"
+)
+
+// A replica with no data is restored before its instance or a hook starts. Each step takes one of the permits
+// that were meant for that start, and so follows a fresh look at the directory and at the keepers:
+//
+//  1. Set aside whatever an earlier try has left.
+//  2. Fetch the file that the permit names.
+//  3. Sync a tag which says that the data is not whole.
+//  4. Run the command. Once that has succeeded and its writes are synced, claim the data and drop the tag.
+//
+// Nothing serves while the tag is there, so a crash at any point only repeats the work.
+
+// Restorer is a Runtime that can run an Instance whose Restore is set. It syncs the app's data before it tells of a success.
+type Restorer interface {
+	Runtime
+	// RestoreFile is where the file must be when such an instance starts, which takes it over.
+	RestoreFile(app string) string
+	DropRestoreFile(app string)
+}
+
+const (
+	// mostRestores bounds the failures of one version, since each may leave a directory full of data aside.
+	mostRestores = 3
+	// restoreRest follows the first failure, and grows with each.
+	restoreRest = time.Minute
+	// fetchedLife is how long a fetched file is used although a newer one has come. A busy box could otherwise keep a restore from ever starting.
+	fetchedLife = time.Minute
+)
+
+func restoreTag(app string) string { return app + "@restore" }
+
+// restore is a slot's progress through those steps.
+type restore struct {
+	// due is the tag. hasFiles is what the last inspection found, or is set if a command has run since.
+	due, hasFiles bool
+	// waiting is set during a step that runs no command, and a rest.
+	waiting bool
+	fetched *fetchedCopy
+	loading *loading
+	// stuck is why the last step could not be taken.
+	stuck string
+	// failures are those of the version failed, and failure is the last of them.
+	failures int
+	failed   digest.Short
+	failure  *order.Failure
+}
+
+// fetchedCopy is a file at its runtime's RestoreFile.
+type fetchedCopy struct {
+	order.Copy
+	name    string
+	at      time.Duration
+	version *order.Version
+	runtime Restorer
+}
+
+// loading is a restore's command that is running.
+type loading struct {
+	Instance
+	version           *order.Version
+	runtime           Runtime
+	timeout           loop.Timer
+	stopped, timedOut bool
+}
+
+// nextToStart is the version whose hook or instance would next use the data, or nil.
+func (s *slot) nextToStart() *order.Version {
+	switch {
+	case s.Purge:
+		return nil
+	case s.hook != nil:
+		return &s.hook.Version
+	}
+	return s.Version
+}
+
+func (s *slot) isNextToStart(version *order.Version) bool {
+	next := s.nextToStart()
+	return next != nil && next.ID == version.ID
+}
+
+// needsRestore reports whether a version cannot start on the directory as it is. One that is empty although the app
+// has run on it needs none, or a command that keeps its data elsewhere would load an old copy over that at each start.
+func (s *slot) needsRestore(version *order.Version) bool {
+	unused := s.DataSince == 0 || s.replica == order.SetAside
+	return s.restore.due || !version.Spec.Restore.IsZero() && unused && !s.restore.hasFiles
+}
+
+func (s *slot) restoreHasFailed(version *order.Version) bool {
+	return s.restore.due && s.restore.failed == version.ID && s.restore.failures >= mostRestores
+}
+
+// awaitsRestore reports whether a permit for a version would be of no use now.
+func (s *slot) awaitsRestore(version *order.Version) bool {
+	busy := s.restore.waiting || s.restore.loading != nil
+	return busy || s.restoreHasFailed(version) || s.needsRestore(version) && !s.isNextToStart(version)
+}
+
+// restoresFirst uses a permit for the next step, and reports whether there was one.
+func (s *slot) restoresFirst(version *order.Version, generation uint64, permit order.Permit) bool {
+	r, from, kept := &s.restore, version.Spec.Restore.From, permit.Copy
+	runtime, able := as[Restorer](s.agent.runtime(version.Spec.Runtime))
+	switch r.stuck = ""; {
+	case s.awaitsRestore(version):
+	case !s.needsRestore(version):
+		return false
+	case s.occupied(): // its directory has been emptied under it, and a hook is to run
+		s.stopInstance()
+		s.restBeforeRestore(s.agent.wall(firstRetry))
+	case r.hasFiles:
+		s.aside = cmp.Or(s.aside, &aside{keepsOwner: true})
+	case from != "" && !kept.Sure:
+		r.stuck = fmt.Sprintf("it has no data, and a computer that may have the newest file of %s is out of reach; bring that back, or retire it", from)
+		s.restBeforeRestore(s.agent.wall(refusalRetry))
+	case !kept.Exists() || !able:
+		return s.forgoRestore(from, generation)
+	case r.fetched == nil || r.fetched.Crate != kept.Crate && s.agent.loop.Elapsed()-r.fetched.at > s.agent.wall(fetchedLife):
+		s.fetchCopy(&fetchedCopy{Copy: kept, version: version, runtime: runtime})
+	case !r.due:
+		s.tag(generation) // for a purge to find what the command leaves
+		s.tagReplica(order.SetAside)
+		s.storeRestoreTag(true)
+	default:
+		s.startRestore(version, generation, permit)
+	}
+	return true
+}
+
+// forgoRestore is for a start that has nothing to load. It reports whether that must wait all the same.
+func (s *slot) forgoRestore(from string, generation uint64) bool {
+	if s.restore.due {
+		s.storeRestoreTag(false)
+		return true
+	}
+	s.agent.Note(logbook.Event{Kind: logbook.Restore, App: s.app, Generation: generation, Text: "started empty, since this cluster has no file of " + from})
+	return false
+}
+
+func (s *slot) restBeforeRestore(d time.Duration) {
+	s.restore.waiting = true
+	s.agent.loop.After(d, s.resumeRestore)
+}
+
+// resumeRestore has the directory looked at again before the next permit is asked for.
+func (s *slot) resumeRestore() {
+	s.restore.waiting = false
+	if s.launch.outdate(); s.hook != nil {
+		s.hook.launch.outdate()
+	}
+	s.changed()
+}
+
+func (s *slot) fetchCopy(wanted *fetchedCopy) {
+	a, r := s.agent, &s.restore
+	r.waiting, r.fetched = true, wanted
+	a.outbox.WriteNewest(wanted.Crate, wanted.runtime.RestoreFile(s.app), func(name string, err error) {
+		if wanted.name, wanted.at = name, a.loop.Elapsed(); err == nil {
+			s.resumeRestore()
+			return
+		}
+		s.dropCopy()
+		r.stuck = fmt.Sprintf("it has no data, and cannot fetch the newest file of %s: %v", wanted.version.Spec.Restore.From, err)
+		s.restBeforeRestore(restoreRest)
+	})
+}
+
+func (s *slot) dropCopy() {
+	s.restore.fetched.runtime.DropRestoreFile(s.app)
+	s.restore.fetched = nil
+}
+
+// storeRestoreTag tries until that is synced.
+func (s *slot) storeRestoreTag(due bool) {
+	var value uint64
+	if due {
+		value = 1
+	}
+	s.restore.waiting = true
+	s.agent.config.Tags.Store(restoreTag(s.app), value, func(stored bool) {
+		if !stored {
+			s.restore.stuck = "its disk cannot be written, so its restore cannot go on"
+			s.agent.loop.After(s.agent.wall(refusalRetry), func() { s.storeRestoreTag(due) })
+			s.changed()
+			return
+		}
+		s.restore.due, s.restore.stuck, s.restore.failures = due, "", 0
+		s.resumeRestore()
+	})
+}
+
+// setRestoreTag is for a change that nothing has to wait for.
+func (s *slot) setRestoreTag(value uint64) {
+	if due := value != 0; due != s.restore.due {
+		s.restore.due, s.restore.failures = due, 0
+		s.agent.config.Tags.Set(restoreTag(s.app), value)
+	}
+}
+
+// noteFiles follows each inspection. A replica that has lost every file since the last is restored like one with no directory.
+func (s *slot) noteFiles(found Contents, hadFiles bool) {
+	s.restore.hasFiles = found.hasFiles()
+	next := s.nextToStart()
+	if emptied := hadFiles && !s.data.had.haveFiles() && !found.hasFiles(); emptied && next != nil && next.Spec.RestoresUnasked() {
+		s.data.emptied = s.agent.draw() // even after an orderly exit, since its data now goes back in time
+		s.setRestoreTag(1)
+	}
+}
+
+func (s *slot) startRestore(version *order.Version, generation uint64, permit order.Permit) {
+	r, file := &s.restore, s.restore.fetched
+	started := s.instanceOf(generation, version, permit.Env)
+	started.Hook, started.Restore, started.Earlier = true, true, mask.Of(permit.Earlier...)
+	started.Env[spec.RestoreNameVariable] = file.name
+	r.fetched, r.hasFiles, s.edited = nil, true, true
+	s.followRestore(&loading{Instance: started, version: version, runtime: s.agent.runtime(version.Spec.Runtime)})
+	s.agent.loop.Log().Info("restoring", "app", s.app, "from", version.Spec.Restore.From, "file", file.name)
+	r.loading.runtime.Start(started)
+}
+
+// followRestore is also for one that an earlier agent started.
+func (s *slot) followRestore(l *loading) {
+	a, limit := s.agent, l.Spec.Restore.Limit()
+	s.restore.loading = l
+	a.awake(&l.timeout, max(a.wall(lastWord), a.limit(limit)-a.wall(l.Age)), func() {
+		l.timedOut = true
+		l.runtime.Stop(l.ID)
+	})
+	a.listeners[l.ID] = func(event Event) {
+		if !event.Exited {
+			return
+		}
+		stop(&l.timeout)
+		s.changed()
+		switch s.restore.loading = nil; {
+		case l.stopped:
+			s.resumeRestore()
+		case l.timedOut:
+			s.failRestore(l, fmt.Sprintf("still running after %v", limit))
+		case event.Refused:
+			s.restore.stuck = event.Problem
+			s.restBeforeRestore(restoreRest)
+		case event.Lost || event.Problem != "":
+			s.failRestore(l, cmp.Or(event.Problem, "its outcome is unknown"))
+		default:
+			a.Note(l.event(logbook.Restore, "restored from "+l.source()))
+			s.claimData(l.version, l.Env)
+			s.storeRestoreTag(false)
+		}
+	}
+}
+
+func (l *loading) source() string {
+	return fmt.Sprintf("%q of %s", l.Env[spec.RestoreNameVariable], l.Spec.Restore.From)
+}
+
+func (l *loading) event(kind logbook.Kind, text string) logbook.Event {
+	return logbook.Event{Kind: kind, App: l.App, Generation: l.Generation, Text: text}
+}
+
+func (s *slot) failRestore(l *loading, problem string) {
+	r := &s.restore
+	r.waiting = true
+	l.runtime.Tail(s.app, true, tailBytes, func(tail []byte, dropped int64) {
+		if r.failed != l.version.ID {
+			r.failed, r.failures = l.version.ID, 0
+		}
+		r.failures++
+		r.failure = &order.Failure{Problem: fmt.Sprintf("the restore from %s failed: %s", l.source(), problem), Tail: tail, Dropped: dropped}
+		event := l.event(logbook.RestoreFailed, r.failure.Problem)
+		event.Tail = tail[max(0, len(tail)-logbook.LongestTail):]
+		s.agent.Note(event)
+		if r.failures < mostRestores {
+			s.restBeforeRestore(restoreRest * time.Duration(r.failures*r.failures))
+		} else {
+			s.resumeRestore()
+		}
+	})
+}
+
+// stepRestore gives up a restore that is no longer wanted.
+func (s *slot) stepRestore() {
+	r := &s.restore
+	wanted := func(version *order.Version) bool { return s.isNextToStart(version) && s.needsRestore(version) }
+	if l := r.loading; l != nil && !l.stopped && !wanted(l.version) {
+		l.stopped = true
+		l.runtime.Stop(l.ID)
+	}
+	if r.fetched != nil && !r.waiting && !wanted(r.fetched.version) {
+		s.dropCopy()
+	}
+}
+
+func (s *slot) describeRestore(status *order.Slot) {
+	r, next := &s.restore, s.nextToStart()
+	if status.Busy = status.Busy || r.loading != nil; next == nil || !s.needsRestore(next) {
+		return
+	}
+	if s.restoreHasFailed(next) {
+		status.Failure = r.failure
+	} else {
+		status.Restoring, status.Stuck = r.due || r.fetched != nil, cmp.Or(status.Stuck, order.Brief(r.stuck))
+	}
+}

@@ -1,0 +1,67 @@
+package usage
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/score"
+)
+
+// Load is one run of a restore's command.
+type Load struct {
+	Cluster, App string
+	Machine      int
+	File         string
+	// Data and Found are as in a Process.
+	Data  int
+	Found bool
+	// Done is Never unless it succeeded.
+	From, Done time.Duration
+}
+
+func (l *Load) String() string {
+	return fmt.Sprintf("the restore of %s on machine %d", l.File, l.Machine)
+}
+
+// Copy is a file that a cluster has taken from the box from which apps are restored.
+type Copy struct {
+	Cluster, File string
+	At            time.Duration
+	// Order is higher for a newer one.
+	Order int64
+}
+
+// checkRestores checks that a replica with no data loads the newest copy, that nothing else does, and that nothing runs on half of one.
+func (p *placement) checkRestores() {
+	loads := only(p.log.Loads, func(l *Load) bool { return l.Cluster == p.cluster && l.App == p.app })
+	for _, load := range loads {
+		loaded := first(p.log.Copies, func(c Copy) bool { return c.Cluster == p.cluster && c.File == load.File })
+		if load.Found {
+			p.broke(score.Whole, load.From, "%v ran on data that was there", load)
+		} else if newest, kept := p.keptCopy(load.From); kept && loaded.File != "" && loaded.Order < newest.Order {
+			p.broke(score.Whole, load.From, "%v passed over %s, which is newer", load, newest.File)
+		}
+	}
+	for _, process := range p.processes {
+		t := process.From
+		if load := first(loads, func(l *Load) bool { return l.Data == process.Data }); load != nil && load.Done > t && len(p.given(t, Adopt)) == 0 {
+			p.broke(score.Whole, t, "%v started on what %v had left unfinished", process, load)
+		}
+		if newest, kept := p.keptCopy(t); kept && process.Restores && !process.Found && len(p.given(t, Adopt)) == 0 {
+			p.broke(score.Whole, t, "%v started empty, although its cluster had %s to restore", process, newest.File)
+		}
+	}
+}
+
+// keptCopy is the newest that the cluster had taken a while before some time, if it has lost at most one disk since.
+func (s *site) keptCopy(t time.Duration) (newest Copy, kept bool) {
+	for _, c := range s.log.Copies {
+		lost := only(s.faults, func(f scenario.Fault) bool { return slices.Contains(losingDisk, f.Kind) && touches(f, c.At, t) })
+		if c.Cluster == s.cluster && c.At < t-2*lookEvery && len(lost) <= 1 && c.Order >= newest.Order {
+			newest, kept = c, true
+		}
+	}
+	return newest, kept
+}
