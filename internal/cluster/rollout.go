@@ -203,6 +203,9 @@ func (c *Controller) mark(a *tracked) {
 	}
 	settled := order.Settled{Generation: r.Generation, Intent: r.Intent, State: r.Phase.State(), Good: target.ID, Homes: r.Homes, Watch: a.probation.watch()}
 	for _, s := range c.present(a) {
+		if s.Generation > r.Generation { // it ignores the order, which would be given again at each answer until heedMachines has its turn
+			continue
+		}
 		marked := s.Settled.Generation == r.Generation && s.Settled.Good == target.ID && slices.Equal(s.Settled.Homes, r.Homes)
 		marked = marked && (s.Settled.Watch == nil) == (settled.Watch == nil)
 		forRuns := app.Scheduled(target) && s.Fetch == target.Fetch().Key()

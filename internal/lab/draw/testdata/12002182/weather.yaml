@@ -1,0 +1,4 @@
+links:
+  - {from: '*', to: '*', loss: 0.0072, burst: 1, corrupt: 0.0002, duplicate: 0.0141, reorder: 0.0275, mtu: 0}
+outages:
+bearers: [{node: 43, name: lte, rate: 112330, delay: 0.033, loss: 0.0019, routed: true, moves: [1h51m25s], down: [{start: 38m25s, end: 40m5s}], deaf: [{start: 2h37m14s, end: 3h18m16s}], noUDP: []}, {node: 43, name: sat, rate: 92706, address: 127.65.43.2, delay: 0.025, loss: 0.0401, routed: true, moves: [1h34m45s], down: [], deaf: [], noUDP: [{start: 38m16s, end: 1h0m57s}]}, {node: 17, name: lte, rate: 204416, delay: 0.207, loss: 0.0032, routed: false, moves: [19s], down: [{start: 47m16s, end: 3h34m26s}], deaf: [{start: 4m11s, end: 21m7s}], noUDP: []}, {node: 17, name: sat, rate: 17588, address: 127.65.17.2, delay: 0.056, loss: 0.0006, routed: false, moves: [2h46m27s], down: [{start: 1h12m27s, end: 1h12m47s}, {start: 2h40m18s, end: 3h7m28s}], deaf: [{start: 57m27s, end: 2h23m42s}], noUDP: [{start: 31m42s, end: 34m56s}]}]
