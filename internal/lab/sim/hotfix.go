@@ -64,7 +64,8 @@ func (r *run) hotfixOf(op *scenario.Op, rows []api.Status) *api.Hotfix {
 	for _, status := range rows {
 		var running digest.Sum
 		if status.Observed == nil && slices.Contains(r.scenario.App(op.App).Preinstalled, status.Cluster) {
-			running = r.catalog.Release(op.App, 0)
+			// After a vouch, status is blank although newer code may run. The ground must be told what the fix is built on.
+			running, fix.Bases[status.Cluster] = r.catalog.Release(op.App, 0), 1
 		} else if status.Observed == nil || running.UnmarshalText([]byte(status.Observed.Release)) != nil || running.IsZero() {
 			continue
 		}
