@@ -33,7 +33,7 @@ Rule C has lost data wait for a person, and the key is for sites where nobody an
 | Delete it | A person may have been mending it by hand |
 | Set it aside | Chosen. Each try may leave a database's worth, so there are three |
 
-The runtime syncs the data's file systems before it tells of a success. So the example loads with `fsync=off`.
+The runtime syncs the data before it tells of a success, so the example loads with `fsync=off`. My first version called `syncfs`, and tests that had taken 24 s took 200 s on a busier machine. With 1 GB of others' writes pending, 1,000 files took 6.1, 4.1 and 0.4 s that way, and 0.2 s each time by 32 calls of `fsync` at once.
 
 A hook and an instance can both be waiting. With one shared rest, the instance's permit would have come first every time and starved the hook. Only the one that is next asks for permits now.
 

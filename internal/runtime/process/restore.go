@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 
-	"golang.org/x/sys/unix"
+	"golang.org/x/sync/errgroup"
 
 	"lodestar/internal/cluster/agent"
+	"lodestar/internal/platform/disk/files"
 )
 
 var _ agent.Restorer = (*Runtime)(nil)
@@ -35,16 +37,35 @@ func (in *instance) provideRestoreFile(plan Plan) error {
 
 const restoreDir = "restore"
 
-// sync makes durable all that has been written to the data's file systems.
-func (d appData) sync() error {
-	for _, path := range d.dirs() {
-		dir, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(unix.Syncfs(int(dir.Fd())), dir.Close()); err != nil {
-			return err
-		}
+// sync makes all of the data durable. One syncfs would also wait for every other app's writes.
+func (d appData) sync() (err error) {
+	for _, dir := range d.dirs() {
+		parent := filepath.Dir(dir)
+		err = errors.Join(err, syncTree(dir), files.SyncDir(dir), files.SyncDir(parent), files.SyncDir(filepath.Dir(parent)))
 	}
-	return nil
+	return err
+}
+
+func syncTree(dir string) error {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	const atOnce = 32 // they share commits of the journal
+	var syncs errgroup.Group
+	syncs.SetLimit(atOnce)
+	err = files.Walk(root, func(name string, info fs.FileInfo) error {
+		if !info.IsDir() && !info.Mode().IsRegular() {
+			return nil
+		}
+		switch file, err := root.Open(name); {
+		case err == nil:
+			syncs.Go(func() error { return errors.Join(file.Sync(), file.Close()) })
+		case !errors.Is(err, fs.ErrNotExist): // the cluster may have just taken it from the outbox
+			return err
+		}
+		return nil
+	})
+	return errors.Join(err, syncs.Wait())
 }
