@@ -44,6 +44,8 @@ type Status struct {
 	Pending string `json:"pending,omitempty"`
 	// Behind is the required generation that must settle first, unless it is waived.
 	Behind uint64 `json:"behind,omitempty"`
+	// Frozen is set if the generation waits, or will when it arrives, for a freeze to end or for its window.
+	Frozen bool `json:"frozen,omitempty"`
 	// Hold is the crew's reason, while they hold the app or the whole cluster.
 	Hold string `json:"hold,omitempty"`
 	// Halted is set if it will not begin until someone acts.

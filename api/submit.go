@@ -164,12 +164,14 @@ const (
 	Reprioritise Verb = "reprioritise"
 	// Waive does for a saved generation what Submission.Abandon does for a new one.
 	Waive Verb = "waive"
+	// BreakFreeze does for a saved generation what Submission.BreakFreeze does for a new one.
+	BreakFreeze Verb = "break-freeze"
 )
 
 // Steering changes when a saved generation begins, on the clusters where no
 // report has shown it to have begun.
 type Steering struct {
-	Verb Verb   `json:"verb" enum:"pause,resume,next-wave,reprioritise,waive" cbor:"1,keyasint"`
+	Verb Verb   `json:"verb" enum:"pause,resume,next-wave,reprioritise,waive,break-freeze" cbor:"1,keyasint"`
 	App  string `json:"app" cbor:"2,keyasint"`
 	// Generation defaults to the one that waits for Targets, or else the app's newest. Targets default to all of its own.
 	Generation uint64            `json:"generation,omitempty" cbor:"3,keyasint,omitempty"`

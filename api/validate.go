@@ -62,8 +62,8 @@ func (s Submission) Validate() error {
 // Validate returns a steering's first mistake, as an Invalid error.
 func (s Steering) Validate() error {
 	switch {
-	case !slices.Contains([]Verb{Pause, Resume, NextWave, Reprioritise, Waive}, s.Verb):
-		return Errorf(Invalid, "the verb must be pause, resume, next-wave, reprioritise or waive")
+	case !slices.Contains([]Verb{Pause, Resume, NextWave, Reprioritise, Waive, BreakFreeze}, s.Verb):
+		return Errorf(Invalid, "the verb must be pause, resume, next-wave, reprioritise, waive or break-freeze")
 	case (s.Priority != nil) != (s.Verb == Reprioritise):
 		return Errorf(Invalid, "reprioritise takes a priority, and no other verb does")
 	case s.Wave < 0 || s.Wave > 0 && s.Verb != NextWave:

@@ -19,7 +19,7 @@ Only the chosen design was built. The others were weighed on paper.
 | How long a rollout is taken to need | The hook's timeout, and `minHealthy` with 30 s for each batch | Each batch's deadline: 200 replicas would need 17 hours, and fit no window |
 | Yielding bytes | A routine release travels as bulk, until leaving a day later would miss the thaw | A deadline in the scheduler. `dtn` would have to know of freezes, and no further tuning of the order is wanted |
 
-A group's members add their times together, so that a freeze does not fall between a migration and its API. Their windows are not intersected, since two that never meet would hold the group for ever.
+A group's members add their times together, so that a freeze does not fall between a migration and its API. Their windows must be the same. Intersecting them would hold the group for ever where two never meet.
 
 ## After a loss
 
@@ -33,3 +33,13 @@ A cluster that has lost every disk may start nothing below its floor, which is t
 |---|--:|--:|
 | In the site's record, beside its report, as built first | 1.4 ms | 1,042 ms |
 | Under a key of its own | 0.6 ms | 34 ms |
+
+## What was wrong at first
+
+A tester found these on real processes, after 300 drawn seeds had found none.
+
+- **A wiped site began a frozen generation.** It ran its installed 2.0, which skips the calendar as an unknown field. The simulator has no such program. Now an intent that the calendar may hold is wrapped in one with no app, which 2.0 drops, and the ground sends again. Sending it as staged was weighed: 2.0 would have stored and confirmed that form, and the upgraded cluster would never have got the true one.
+- **`--hotfix` with `--break-freeze` let the whole new release in,** seconds after the fix.
+- **Nothing could let a saved generation through.** A second `apply` found nothing changed, and a second `queue cancel` was refused. Hence `rollout break-freeze`.
+- **Four forecasts passed the calendar by:** a restart's answer, the time after a lift that had yet to arrive, the time if a window fails, and a group's length. All now ask one function.
+- **A migration with no window ran ten hours before its API.** Such a change is now refused.

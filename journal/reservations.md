@@ -32,3 +32,7 @@ The quota was run on control groups of version 1 only. If the group cannot be ma
 | 1,000 | 0.6 ms | 2.4 ms |
 
 A site whose machines state nothing adds no byte to its reports.
+
+## What was wrong at first
+
+The ground counted what every other app *wanted*. So once one app was stuck for room, every upgrade was warned that it could not run. It now counts what a stuck or settled app was reported to run.

@@ -29,8 +29,13 @@ func TestAFreezeHoldsAndIsBrokenAndLiftedByEveryWayIn(t *testing.T) {
 	s.shows("status hello -o json", "the cluster is frozen")
 	s.run("explain hello", 0, "freeze 1 keeps it until")
 	s.shows("logs hello --cluster moon --wait", "running old open")
+	s.run("restart hello --cluster moon", 0, "freeze 1 keeps it until", "no contact is planned") // the plan ends before the freeze does
+	s.run("apply --break-freeze -f "+hotfixApp(t, dir, "new", "open"), 0, "rollout break-freeze hello")
 	s.run("restart hello --cluster moon --break-freeze --wait", 0)
-	s.run("apply --break-freeze -f "+hotfixApp(t, dir, "new", "shut"), 0)
+	s.run("apply --break-freeze --hotfix running -f "+hotfixApp(t, dir, "new", "shut"), 0, "freeze 1 keeps it until")
+	s.shows("logs hello --cluster moon --wait", "running old shut")
+	s.run("status hello -o json", 0, `"frozen": true`)
+	s.run("rollout break-freeze hello", 0)
 	s.run("wait hello", 0)
 	if audit := s.run("audit", 0, "docking"); strings.Count(audit, "breaking any freeze") != 2 {
 		t.Errorf("the audit log has:\n%s", audit)
@@ -56,5 +61,11 @@ func TestAFreezeHoldsAndIsBrokenAndLiftedByEveryWayIn(t *testing.T) {
 	b.fill("Break any freeze", " ")
 	b.confirm("Roll back")
 	s.shows("logs hello --cluster moon --wait", "running new shut")
+	s.run("deploy -f "+hotfixApp(t, dir, "new", "wide"), 0)
+	b.press("Break the freeze")
+	b.confirm("Break the freeze")
+	s.run("wait hello", 0)
+	s.run("remove hello --cluster moon --purge", 0)
+	s.run("deploy --dry-run --break-freeze -f "+hotfixApp(t, dir, "new", "wide"), 0, "still deletes the data")
 	s.run("freeze lift 3", 0, "Lifted freeze 3")
 }

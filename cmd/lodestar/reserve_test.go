@@ -42,8 +42,13 @@ func TestTwoAppsNeverHoldOneGPU(t *testing.T) {
 	s.run("deploy --dry-run -f "+app("third", "{gpu: 3}"), 0, "fits no machine, as of", "none offers 3 gpu")
 	s.run("deploy --dry-run -f "+app("third", "{counted: {sdr: 1}}"), 0, "none offers 1 sdr")
 	s.run("deploy --dry-run -f "+app("third", "{memory: 2GiB}"), 0, "only 0 of its 1 replicas can run")
-	s.run("deploy -f "+app("third", "{gpu: 1}"), 0, "other apps leave 0 gpu")
+	s.run("deploy -f "+app("third", "{gpu: 1, memory: 1GiB}"), 0, "other apps leave 0 gpu")
 	s.shows("status third -o wide", "machine 0 has 0 gpu unreserved")
+	for name, resources := range map[string]string{"left": "{gpu: 1}", "fourth": "{memory: 1GiB}"} {
+		if said := s.run("deploy --dry-run -f "+app(name, resources), 0); strings.Contains(said, "replicas can run") {
+			t.Errorf("what an app only waits for is counted against %s:\n%s", name, said)
+		}
+	}
 	s.run("remove left --cluster moon", 0)
 	s.run("wait third", 0)
 	if got := fmt.Sprintf("%s%s", must(os.ReadFile(filepath.Join(s.dir, "gpu0"))), must(os.ReadFile(filepath.Join(s.dir, "gpu1")))); got != "left\nthird\nright\n" {

@@ -82,7 +82,6 @@ func (c *Controller) restartWaits(request message.Request) bool {
 		return false
 	}
 	running := a.Record.Target().Spec
-	running.Hooks.BeforeRollout = nil
-	_, waits := c.awaitsCalendar(message.WorkOf(running, c.size, true))
+	_, waits := c.awaitsCalendar(message.RestartOf(running, c.size))
 	return waits && !running.Job
 }

@@ -60,6 +60,9 @@ func withFloor(status message.AppStatus, r *app.Record) message.AppStatus {
 	if lacking := status.Healthy < status.Replicas || status.Replicas == 0; r.Behind() && lacking && mayHaveRun {
 		status.Note, status.Stuck = fmt.Sprintf("nothing starts until generation %d or a newer one begins, since the cluster lost its record of whether "+
 			"that ran; if it waits for something, cancel it or deploy again", r.Floor.Generation), true
+		if slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool { return w.Reason == message.ForFreeze }) {
+			status.Note = "nothing starts until the freeze ends, since the cluster lost its record of what ran; `rollout break-freeze` lets the newest generation begin"
+		}
 	}
 	return status
 }

@@ -35,6 +35,10 @@ func (c *Controller) obstacle(a *tracked, r *app.Record, intent message.Intent) 
 	slots := c.present(a)
 	intent.Paused = intent.Paused && !c.gateOpen(a, r, intent)
 	if reason, waits = r.Obstacle(intent, c.config.Depot.Has, c.reached); waits {
+		// The cancellation that it gives way to may be waiting for the calendar too.
+		if calendar, untimely := c.untimely(r, intent); untimely && reason == message.ForRollout {
+			reason = calendar
+		}
 		return reason, true
 	}
 	tie, tied := c.tiedUp(a, r, intent)

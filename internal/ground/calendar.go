@@ -10,7 +10,6 @@ import (
 	"lodestar/internal/ground/planner"
 	"lodestar/internal/ground/status"
 	"lodestar/internal/protocol/message"
-	"lodestar/internal/protocol/spec"
 )
 
 // thawLead is how long before the last contact of a freeze a release has its own priority again.
@@ -44,7 +43,7 @@ func (d *demands) yieldWhileFrozen(pair *ledger.Pair, demand *planner.Demand) (r
 		return review
 	}
 	fleet, now := d.ledger.Fleet(), d.clock.Now()
-	thaw, _ := d.ledger.Admits(pair, pair.Newest(), spec.App{}, now)
+	thaw, _ := pair.Site().Calendar().Admits(now, message.Work{}, 0)
 	mayRun := func(step ledger.Step) bool {
 		return pair.Open(step) && (step.BreaksFreeze || step.Settled() || pair.Begun(step))
 	}

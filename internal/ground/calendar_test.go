@@ -13,6 +13,8 @@ import (
 	"lodestar/internal/ground/planner"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 func freezeFor(d *lt.Fixture, length time.Duration) ledger.Result {
@@ -110,6 +112,39 @@ func TestACalendarIsInEachSnapshotFromItsOwnOn(t *testing.T) {
 	for i, snapshot := range append(snapshots, d.Ledger) {
 		if calendar := snapshot.Site("a").Calendar(); calendar.Has(1) != (i > 0) {
 			t.Errorf("after step %d, it is %v", i, calendar)
+		}
+	}
+}
+
+func TestThePreviousReleaseFindsNoAppInAnIntentThatAFreezeHolds(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.Report("a", 1, message.Running, 1)
+	freezeFor(d, time.Hour)
+	d.Submit(lt.Deploy(2, "a"))
+	pair := d.Pair("a", lt.App)
+	for i, app := range []string{lt.App, ""} {
+		sent, err := wire.Decode[message.Intent](wire.Encode(d.Intent(pair, pair.Steps[i]).Guard(pair.Steps[i].Settled())))
+		if err != nil || sent.App != app || sent.Unguard().Hash() != pair.Steps[i].Hash {
+			t.Errorf("generation %d is sent as %+v: %v", i+1, sent, err)
+		}
+	}
+}
+
+func TestAppsThatBeginTogetherMustShareTheirWindow(t *testing.T) {
+	nightly := spec.Window{Cron: "0 2 * * *", For: spec.Duration(time.Hour)}
+	short := spec.Window{Cron: nightly.Cron, For: spec.Duration(6 * time.Minute)} // either would fit by itself
+	for window, users := range map[spec.Window]spec.Window{{}: nightly, nightly: nightly, short: short} {
+		d, schema, user := lt.New(), lt.Deploy(1, "a"), lt.Deploy(2, "a")
+		schema.App, schema.Spec.Rollout.Window = "schema", window
+		user.Spec.Needs, user.Spec.Rollout.Window = spec.Needs{"schema": 0}, users
+		batch := ledger.Batch{Submits: []ledger.Submit{{Submission: schema}, {Submission: user, Described: []string{"schema"}}}}
+		if refusal := d.Do(ledger.Command{Caller: &lt.Admin, Batch: &batch}).Refusal; (refusal == nil) != (window == nightly) {
+			t.Fatalf("with %v: %v", window, refusal)
+		} else if first := d.Pair("a", "schema"); refusal == nil {
+			if work, _ := d.WorkOf(first, first.Newest(), schema.Spec); work.Length != schema.Spec.RolloutTime(3)+user.Spec.RolloutTime(3) {
+				t.Errorf("the first allows %v for both", work.Length)
+			}
 		}
 	}
 }

@@ -156,18 +156,21 @@ func (p *Pair) PassesCalendar(step Step) bool {
 	})
 }
 
-// Admits is message.Calendar.Admits for a step, which runs some spec.
-func (l *Ledger) Admits(pair *Pair, step Step, app spec.App, from time.Time) (time.Time, message.Freeze) {
-	calendar := pair.site.Calendar()
-	if len(calendar.Freezes) == 0 && app.Rollout.Window.Cron == "" || pair.Begun(step) || pair.PassesCalendar(step) {
-		return from, message.Freeze{}
+// WorkOf is what a step, which runs some spec, must fit into its cluster's calendar. It is false if no calendar can hold the step.
+func (l *Ledger) WorkOf(pair *Pair, step Step, app spec.App) (work message.Work, mayWait bool) {
+	mayBeFrozen := len(pair.site.frozen.Freezes)+len(pair.site.Report.Calendar.Freezes) > 0
+	if !mayBeFrozen && app.Rollout.Window.Cron == "" || pair.Begun(step) || pair.PassesCalendar(step) {
+		return work, false
 	}
-	return calendar.Admits(from, message.WorkOf(app, l.machinesOf(pair.Cluster), step.Action == api.Deploy), message.FreezeMargin)
-}
-
-func (l *Ledger) machinesOf(name string) int {
-	cluster, _ := l.fleet.Cluster(name)
-	return cluster.Machines
+	cluster, _ := l.fleet.Cluster(pair.Cluster)
+	work = message.WorkOf(app, cluster.Machines, step.Action == api.Deploy)
+	for name := range step.Ties.Group {
+		// One that the step awaits is over by the time that it could begin.
+		if other := l.Pair(pair.Cluster, name); other != nil && step.Ties.Awaits[name] == 0 && !other.Begun(other.Newest()) {
+			work.Length += l.OriginOf(pair.Cluster, name, other.Newest()).SpecOn(pair.Cluster).RolloutTime(cluster.Machines)
+		}
+	}
+	return work, true
 }
 
 // CheckCalendars refuses a submission that breaks a freeze without the permission, that
@@ -188,7 +191,7 @@ func (l *Ledger) CheckCalendars(caller api.Caller, submission api.Submission, cl
 		work := message.WorkOf(app, cluster.Machines, true)
 		if !work.Window.Holds(work.Length) {
 			return api.Errorf(api.Invalid, "spec.rollout.window.for: a rollout on %s needs %v, and this is %v; lengthen it, or raise maxUnavailable",
-				name, app.LeastWindow(cluster.Machines), work.Window.For)
+				name, spec.LeastWindow(work.Length), work.Window.For)
 		}
 		if !staged {
 			continue
@@ -201,7 +204,7 @@ func (l *Ledger) CheckCalendars(caller api.Caller, submission api.Submission, cl
 	return nil
 }
 
-// CalendarWait words a result of Admits.
+// CalendarWait words a result of message.Calendar.Admits.
 func CalendarWait(begins time.Time, freeze message.Freeze) string {
 	if freeze.ID == 0 {
 		return "it waits for its window, at " + begins.UTC().Format(time.RFC3339)
@@ -214,6 +217,65 @@ func checkBreak(caller api.Caller, app string, clusters []string) *api.Error {
 		if refusal := caller.CheckUrgent(app, cluster); refusal != nil {
 			return api.Errorf(refusal.Kind, "%s may not break a freeze for %s on %s: that takes the permission for urgent work", caller.Name, app, cluster)
 		}
+	}
+	return nil
+}
+
+// breakFreeze lets a saved generation begin in a freeze, on some of its clusters.
+func (u *update) breakFreeze(app string, generation uint64, clusters []string) *api.Error {
+	if refusal := checkBreak(*u.Caller, app, clusters); refusal != nil {
+		return refusal
+	}
+	changed := false
+	for _, cluster := range clusters {
+		changed = u.reviseUnderPause(u.Pair(cluster, app), generation, func(step *Step) { step.BreaksFreeze = true }) || changed
+	}
+	if !changed {
+		return api.Errorf(api.Conflict, "generation %d of %s is not waiting for any of those clusters", generation, app)
+	}
+	return nil
+}
+
+// breaksFreeze is for a step that is about to join a pair. With a hotfix, only the fix does: the new release behind it is what the freeze is against.
+func (s Submit) breaksFreeze(pair *Pair, step Step) bool {
+	followsFix := s.Submission.Action == api.Deploy && s.Submission.Hotfix != nil && s.hotfix == nil
+	return s.Submission.BreakFreeze && (!followsFix || step.Release.Short() == pair.Reported().Release)
+}
+
+// checkGroupWindows refuses a batch with a group whose apps have different windows, or
+// do not fit into theirs one after another. A migration would run hours before its app.
+func (l *Ledger) checkGroupWindows(submits []Submit) *api.Error {
+	specs := map[string]spec.App{}
+	for _, submit := range submits {
+		if submit.Submission.Action == api.Deploy {
+			specs[submit.Submission.App] = submit.Submission.Spec
+		}
+	}
+	for _, submit := range submits {
+		if submit.Submission.Spec.Rollout.Window.Cron == "" {
+			continue
+		}
+		for _, cluster := range slices.Sorted(maps.Keys(submit.member.groups)) {
+			if refusal := l.checkGroupWindow(submit, cluster, specs); refusal != nil {
+				return refusal
+			}
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) checkGroupWindow(submit Submit, name string, specs map[string]spec.App) *api.Error {
+	app, window := submit.Submission.App, submit.Submission.Spec.Rollout.Window
+	cluster, _ := l.fleet.Cluster(name)
+	var length time.Duration
+	for _, member := range slices.Sorted(maps.Keys(submit.member.groups[name])) {
+		if specs[member].Rollout.Window != window {
+			return api.Errorf(api.Invalid, "%s and %s begin together, but their windows differ; give them the same rollout.window", member, app)
+		}
+		length += specs[member].For(name, cluster.Labels).RolloutTime(cluster.Machines)
+	}
+	if !window.Holds(length) {
+		return api.Errorf(api.Invalid, "on %s, %s and the apps that begin with it need a window of %v, and theirs is %v", name, app, spec.LeastWindow(length), window.For)
 	}
 	return nil
 }

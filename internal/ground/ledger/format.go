@@ -59,7 +59,7 @@ func (c Command) Needs() Need {
 		return Need{fourthFormat, "raising the ground's level"}
 	case c.Submit != nil && c.Submit.Submission.Hotfix != nil:
 		return Need{fourthFormat, "a hotfix"}
-	case c.Freeze != nil, c.Submit != nil && c.Submit.Submission.BreakFreeze, c.Ask != nil && c.Ask.BreakFreeze:
+	case c.Freeze != nil, c.Submit != nil && c.Submit.Submission.BreakFreeze, c.Ask != nil && c.Ask.BreakFreeze, c.Steer != nil && c.Steer.Verb == api.BreakFreeze:
 		return Need{fourthFormat, "a freeze, or breaking one,"}
 	case c.Batch != nil:
 		return Need{fourthFormat, "a change of several apps"}

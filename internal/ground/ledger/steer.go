@@ -30,12 +30,21 @@ func (u *update) revise(pair *Pair, generation uint64, change func(*Step)) bool 
 	// A purge's pause is sent even while it waits for its wave, so that it outlasts the ledger.
 	case step.HeldBack() != was.HeldBack(), step.After != was.After, !slices.Equal(step.LostGenerations, was.LostGenerations), !slices.Equal(step.Wave.Gate, was.Wave.Gate), step.Purge && step.Paused != was.Paused:
 		step.Revision, step.Revised = step.Revision+1, u.Time
-	case !maps.Equal(step.Ties.Awaits, was.Ties.Awaits), !maps.Equal(step.Ties.Group, was.Ties.Group):
+	case !maps.Equal(step.Ties.Awaits, was.Ties.Awaits), !maps.Equal(step.Ties.Group, was.Ties.Group), step.BreaksFreeze != was.BreaksFreeze:
 		step.Revision, step.Revised = step.Revision+1, u.Time
 	}
 	u.saveStep(pair, *step)
 	u.savePair(pair)
 	return true
+}
+
+// reviseUnderPause is revise for an order that resumes nothing. The new revision replaces any pause that was lost, so it must stand in for one.
+func (u *update) reviseUnderPause(pair *Pair, generation uint64, change func(*Step)) bool {
+	return u.revise(pair, generation, func(step *Step) {
+		if change(step); u.mayBePaused(pair, *step) {
+			step.Paused, step.Wave.Gate = true, nil
+		}
+	})
 }
 
 // endMissedPause lifts a pause that came too late, which nobody can resume. Left in place, it would travel
@@ -193,6 +202,9 @@ func (u *update) steerSteps(order api.Steering, generation Generation) *api.Erro
 	}
 	if order.Verb == api.Waive {
 		return u.waive(order.App, generation.Number, clusters)
+	}
+	if order.Verb == api.BreakFreeze {
+		return u.breakFreeze(order.App, generation.Number, clusters)
 	}
 	change := func(step *Step) { step.Paused = order.Verb == api.Pause }
 	if order.Verb == api.Reprioritise {

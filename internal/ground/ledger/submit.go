@@ -213,7 +213,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	step.Generation, step.Action, step.Priority, step.Saved = generation.Number, generation.Action, generation.Priority, generation.Saved
 	step.Required, step.Purge, step.Queued = submission.Required, submission.Purge, generation.Waves.Of(cluster) > 1
 	step.LostGenerations = l.lostGenerations(pair, generation.Saved, submission.Abandon)
-	step.BreaksFreeze = submission.BreakFreeze
+	step.BreaksFreeze = submit.breaksFreeze(pair, step)
 	step.Wave, step.Follows = wave, generation.Waves.follows(cluster)
 	if !submission.NotBefore.IsZero() {
 		step.NotBefore = submission.NotBefore.Unix()

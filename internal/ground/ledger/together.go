@@ -40,7 +40,7 @@ func (u *update) submit(submits []Submit, drafted func(app string, draft Draft))
 			u.claimDeployed(submit.Submission)
 			numbers = append(numbers, u.apps[submit.Submission.App].Newest)
 		}
-		return cmp.Or(u.checkPruned(*u.Caller, submits), u.checkGroupWaves(submits))
+		return cmp.Or(u.checkPruned(*u.Caller, submits), u.checkGroupWaves(submits), u.checkGroupWindows(submits))
 	})
 	return numbers, refusal
 }

@@ -40,13 +40,7 @@ func (u *update) waiveOn(pair *Pair, generation uint64) bool {
 	// A cluster goes by its newest intent, so each later one must carry the waiver too.
 	for _, step := range pair.Steps {
 		if step.Generation >= generation && step.After < generation {
-			// The new revision replaces any pause that was lost, so it must stand in for one.
-			unsure := u.mayBePaused(pair, step)
-			u.revise(pair, step.Generation, func(step *Step) {
-				if step.After, step.LostGenerations = 0, step.LostGenerations.Waive(); unsure {
-					step.Paused, step.Wave.Gate = true, nil
-				}
-			})
+			u.reviseUnderPause(pair, step.Generation, func(step *Step) { step.After, step.LostGenerations = 0, step.LostGenerations.Waive() })
 		}
 	}
 	return true

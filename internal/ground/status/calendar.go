@@ -7,6 +7,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/ground/planner"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -24,7 +25,7 @@ func (e edits) of(l *ledger.Ledger, version uint64) ledger.CalendarEdit {
 // Freezes lists those that have not ended, the earliest first. One that was lifted stays until its cluster has let it go.
 func (v View) Freezes(targets api.Targets) ([]api.Freeze, error) {
 	names, err := v.Select(api.Query{Targets: targets})
-	rows, read := []api.Freeze{}, edits{}
+	rows := []api.Freeze{}
 	for _, name := range names {
 		site := v.Ledger.Site(name)
 		if site == nil || !v.seesSite(name) {
@@ -32,11 +33,11 @@ func (v View) Freezes(targets api.Targets) ([]api.Freeze, error) {
 		}
 		wanted := site.Calendar().Since(v.now.Unix())
 		for _, freeze := range wanted.Freezes {
-			rows = append(rows, v.freeze(site, freeze, read))
+			rows = append(rows, v.freeze(site, freeze))
 		}
 		for _, freeze := range site.Report.Calendar.Since(v.now.Unix()).Freezes {
 			if !wanted.Has(freeze.ID) {
-				rows = append(rows, v.freeze(site, freeze, read))
+				rows = append(rows, v.freeze(site, freeze))
 			}
 		}
 	}
@@ -46,18 +47,18 @@ func (v View) Freezes(targets api.Targets) ([]api.Freeze, error) {
 
 // CalendarEdit describes a freeze or a lift that is in the ledger.
 func (v View) CalendarEdit(version uint64) []api.Freeze {
-	rows, read := []api.Freeze{}, edits{}
-	edit := read.of(v.Ledger, version)
+	rows := []api.Freeze{}
+	edit := v.memo.edits.of(v.Ledger, version)
 	for _, cluster := range edit.Clusters {
 		if site := v.Ledger.Site(cluster); site != nil {
-			rows = append(rows, v.freeze(site, edit.Freeze, read))
+			rows = append(rows, v.freeze(site, edit.Freeze))
 		}
 	}
 	return rows
 }
 
-func (v View) freeze(site *ledger.Site, freeze message.Freeze, read edits) api.Freeze {
-	edit := read.of(v.Ledger, freeze.ID)
+func (v View) freeze(site *ledger.Site, freeze message.Freeze) api.Freeze {
+	edit := v.memo.edits.of(v.Ledger, freeze.ID)
 	row := api.Freeze{
 		ID: freeze.ID, Cluster: site.Name, From: api.Unix(freeze.From), Until: api.Unix(freeze.Until),
 		Message: edit.Message, By: edit.By, Lifted: !site.Calendar().Has(freeze.ID),
@@ -66,7 +67,7 @@ func (v View) freeze(site *ledger.Site, freeze message.Freeze, read edits) api.F
 		return row
 	}
 	if row.Lifted {
-		edit = read.of(v.Ledger, site.Calendar().Version)
+		edit = v.memo.edits.of(v.Ledger, site.Calendar().Version)
 	}
 	arrives, planned := v.noticeArrival(site, edit.Saved)
 	if row.Reaches = optional(arrives, planned); planned && arrives.After(v.now) {
@@ -76,19 +77,71 @@ func (v View) freeze(site *ledger.Site, freeze message.Freeze, read edits) api.F
 	return row
 }
 
+// admitsWork is message.Calendar.Admits on a cluster, which keeps to a lifted freeze until the lift arrives.
+func (v View) admitsWork(site *ledger.Site, work message.Work, ready time.Time) (time.Time, message.Freeze) {
+	var lifted message.Freeze
+	if unlifted, last := site.Report.Calendar.Admits(ready, work, message.FreezeMargin); last.ID != 0 && site.LacksCalendar() {
+		if arrives, planned := v.noticeArrival(site, v.memo.edits.of(v.Ledger, site.Calendar().Version).Saved); planned && arrives.Before(unlifted) {
+			unlifted = arrives
+		}
+		if unlifted.After(ready) {
+			ready, lifted = unlifted, last
+		}
+	}
+	begins, last := site.Calendar().Admits(ready, work, message.FreezeMargin)
+	return begins, cmp.Or(last, lifted)
+}
+
+// admits is admitsWork for a step, which runs some spec.
+func (v View) admits(pair *ledger.Pair, step ledger.Step, app spec.App, ready time.Time) (time.Time, message.Freeze) {
+	if work, mayWait := v.Ledger.WorkOf(pair, step, app); mayWait {
+		return v.admitsWork(pair.Site(), work, ready)
+	}
+	return ready, message.Freeze{}
+}
+
+// throughCalendar is how much later a step begins if it is ready later by some setback. A freeze may absorb that, and a window lengthen it.
+func (v View) throughCalendar(pair *ledger.Pair, step ledger.Step, app spec.App, forecast planner.Forecast, setback time.Duration) time.Duration {
+	work, mayWait := v.Ledger.WorkOf(pair, step, app)
+	if !mayWait {
+		return setback
+	}
+	planned, _ := v.plannedStart(pair, step, app, forecast)
+	arrives, _ := v.arrival(pair, step, forecast)
+	later, _ := v.admitsWork(pair.Site(), work, arrives.Add(setback))
+	return max(0, later.Sub(planned))
+}
+
+// restartWait is what the calendar adds for a request that arrives at some time.
+func (v View) restartWait(site *ledger.Site, request message.Request, arrives time.Time) obstacle {
+	pair := v.Ledger.Pair(site.Name, request.App)
+	if request.Action != message.Restart || request.BreaksFreeze || pair == nil {
+		return obstacle{}
+	}
+	cluster, _ := v.Ledger.Fleet().Cluster(site.Name)
+	running := v.servingSpec(pair)
+	if begins, freeze := v.admitsWork(site, message.RestartOf(running, cluster.Machines), arrives); begins.After(arrives) && !running.Job {
+		return obstacle{reason: ledger.CalendarWait(begins, freeze), until: begins}
+	}
+	return obstacle{}
+}
+
 // calendarWait is what the cluster's freezes, and its own window, add for a step that is otherwise ready at some time.
 func (v View) calendarWait(pair *ledger.Pair, step ledger.Step, app spec.App, ready time.Time) obstacle {
-	begins, freeze := v.Ledger.Admits(pair, step, app, ready)
+	begins, freeze := v.admits(pair, step, app, ready)
 	if !begins.After(ready) {
 		return obstacle{}
 	}
 	return obstacle{reason: ledger.CalendarWait(begins, freeze), until: begins}
 }
 
-// awaitedCalendar says so if the calendar would keep a step from beginning now.
+// awaitedCalendar says so if the calendar keeps a step from beginning, or will once it has arrived.
 func (v View) awaitedCalendar(pair *ledger.Pair, step ledger.Step, app spec.App) string {
+	if _, mayWait := v.Ledger.WorkOf(pair, step, app); !mayWait {
+		return ""
+	}
 	arrives, planned := v.intentArrival(pair, step)
-	if !planned || arrives.After(v.now) {
+	if !planned {
 		return ""
 	}
 	if wait := v.calendarWait(pair, step, app, slices.MaxFunc([]time.Time{arrives, api.Unix(step.NotBefore)}, time.Time.Compare)); wait.until.After(v.now) {

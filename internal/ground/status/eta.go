@@ -53,7 +53,7 @@ func (v View) plannedStart(pair *ledger.Pair, step ledger.Step, app spec.App, fo
 	wait := v.obstacleOf(pair, step, app)
 	heldBack := !pair.Begun(step) && (step.HeldBack() || pair.Misfits(step) || v.misfit(pair, step, app) != "")
 	ready := slices.MaxFunc([]time.Time{arrives, wait.until, api.Unix(step.NotBefore), v.requiredEnd(pair, step)}, time.Time.Compare)
-	begins, _ := v.Ledger.Admits(pair, step, app, ready)
+	begins, _ := v.admits(pair, step, app, ready)
 	return begins, known && !wait.open && !heldBack
 }
 

@@ -38,11 +38,11 @@ func (v View) Explain(query api.Query) ([]api.Journey, error) {
 			journey.After = step.After
 		}
 		forecast := v.forecast(pair)
-		ends := row.ETA
+		ends, app := row.ETA, v.specOf(pair, step, generation)
 		if ends != nil {
-			ends = v.plannedEnd(pair, step, v.specOf(pair, step, generation), forecast)
+			ends = v.plannedEnd(pair, step, app, forecast)
 		}
-		journey.Forecast = v.describe(pair, step, ends, forecast)
+		journey.Forecast = v.describe(pair, step, app, ends, forecast)
 		if !journey.IntentArrived {
 			journey.IntentDue = optional(v.arrival(pair, step, planner.Forecast{}))
 		}

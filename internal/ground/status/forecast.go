@@ -188,7 +188,7 @@ func (v View) arrival(pair *ledger.Pair, step ledger.Step, forecast planner.Fore
 }
 
 // describe takes the step's planned time, which may have passed while its report is on the way.
-func (v View) describe(pair *ledger.Pair, step ledger.Step, eta *time.Time, forecast planner.Forecast) api.Forecast {
+func (v View) describe(pair *ledger.Pair, step ledger.Step, app spec.App, eta *time.Time, forecast planner.Forecast) api.Forecast {
 	described := api.Forecast{Bytes: forecast.Bytes, Earlier: forecast.Earlier, Estimated: forecast.Building, Dearest: Costs(forecast.Largest), Making: v.making(forecast.Making)}
 	if !pair.Begun(step) && !pair.Exported(step) {
 		described.Cost, described.PaidOver = v.priceOf(pair, step, forecast)
@@ -202,7 +202,7 @@ func (v View) describe(pair *ledger.Pair, step ledger.Step, eta *time.Time, fore
 	}
 	if eta != nil && eta.After(v.now) && (forecast.Bytes > 0 || !pair.Confirmed(step)) && !pair.Exported(step) {
 		setback, known := v.Network.Setback(v.Ledger.Fleet().Node(pair.Cluster), forecast.Route)
-		described.Cautious = optional(eta.Add(setback), known)
+		described.Cautious = optional(eta.Add(v.throughCalendar(pair, step, app, forecast, setback)), known)
 	}
 	for _, hop := range forecast.Route {
 		described.Route = append(described.Route, api.Hop{

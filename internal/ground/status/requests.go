@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -69,10 +70,13 @@ func (v View) request(oneOff ledger.OneOff, withLogs bool) api.Request {
 		} else if v.Percent != nil && v.Percent(site, sent.ID) > 0 {
 			answer.Percent = v.Percent(site, sent.ID)
 		} else if arrives, planned := v.outbound(cluster, request.Time); planned {
+			if wait := v.restartWait(site, sent, arrives); wait.reason != "" {
+				arrives, answer.Note = wait.until, wait.reason+"; a restart with --break-freeze does not wait"
+			}
 			answer.Due = optional(v.inbound(cluster, arrives))
 		}
 		if answer.Time == nil {
-			answer.Note = v.dataAtStake(sent, v.Ledger.Site(cluster))
+			answer.Note = cmp.Or(answer.Note, v.dataAtStake(sent, v.Ledger.Site(cluster)))
 		}
 		request.Clusters = append(request.Clusters, answer)
 	}

@@ -37,7 +37,7 @@ func (v View) requiredEnd(pair *ledger.Pair, step ledger.Step) (ends time.Time) 
 		}
 		begins = slices.MaxFunc([]time.Time{begins, ends, api.Unix(earlier.NotBefore)}, time.Time.Compare)
 		app := v.specOf(pair, *earlier, ledger.Generation{})
-		begins, _ = v.Ledger.Admits(pair, *earlier, app, begins)
+		begins, _ = v.admits(pair, *earlier, app, begins)
 		ends = begins.Add(v.trials(pair, *earlier, app))
 	}
 	return ends

@@ -37,14 +37,14 @@ func (v View) roomWarnings(pair *ledger.Pair, app spec.App, replicas int) []api.
 	}
 	for resource, amount := range app.Resources.All() {
 		offered, bounded := v.offered(pair.Site(), resource)
-		if !bounded {
+		if !bounded || v.keepsRoom(pair, resource, amount, replicas) {
 			continue
 		}
 		free := offered.Total
 		for _, other := range pair.Site().Pairs() {
-			theirs := v.wantedSpec(other)
-			if each := theirs.Resources.Of(resource); each > 0 && other.App != pair.App && !theirs.Job {
-				free = max(0, free-each*int64(min(v.placeable(other, theirs), offered.Machines)))
+			if other.App != pair.App {
+				theirs, instances := v.reserver(other)
+				free = max(0, free-theirs.Of(resource)*int64(min(instances, offered.Machines)))
 			}
 		}
 		if room := min(int(free/amount), offered.Machines); room < replicas {
@@ -53,4 +53,22 @@ func (v View) roomWarnings(pair *ledger.Pair, app spec.App, replicas int) []api.
 		}
 	}
 	return nil
+}
+
+// keepsRoom reports whether so many instances of an app run, each with some amount or more. Nothing can take that from their successors.
+func (v View) keepsRoom(pair *ledger.Pair, resource spec.Resource, amount int64, replicas int) bool {
+	reported := pair.Reported()
+	return reported.Healthy+reported.Old >= replicas && v.servingSpec(pair).Resources.Of(resource) >= amount
+}
+
+// reserver is what each of an app's instances reserves, and how many it has or is about to have. A replica that waits for room has none.
+func (v View) reserver(pair *ledger.Pair) (each spec.Resources, instances int) {
+	wanted, reported := v.wantedSpec(pair), pair.Reported()
+	switch {
+	case wanted.Job:
+		return each, 0
+	case pair.Begun(pair.Newest()) && (reported.Stuck || reported.State.Settled()):
+		return v.servingSpec(pair).Resources, reported.Healthy + reported.Old
+	}
+	return wanted.Resources, v.placeable(pair, wanted)
 }

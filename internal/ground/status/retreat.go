@@ -39,9 +39,9 @@ func (v View) stayWarnings(pair *ledger.Pair, step ledger.Step, target api.Targe
 	return nil
 }
 
-// purgeWarnings says if a purge that has not been reported goes ahead, although a step seems to undo it.
+// purgeWarnings says if a purge that has not been reported goes ahead, although a step seems to undo it, or because that takes it through a freeze.
 func (v View) purgeWarnings(pair *ledger.Pair, step ledger.Step) []api.Warning {
-	if step.Action != api.Rollback && step.Action != api.Cancel {
+	if step.Action != api.Rollback && step.Action != api.Cancel && !step.BreaksFreeze {
 		return nil
 	}
 	for _, purge := range pair.Steps {

@@ -63,7 +63,7 @@ func (v View) addTarget(saved *api.Saved, pair *ledger.Pair, step ledger.Step, g
 	target, app := v.target(pair, step, generation), v.specOf(pair, step, generation)
 	if target.QuotaLeft = quotaLeft; pair.Open(step) {
 		ends := v.plannedEnd(pair, step, app, forecast)
-		target.ETA, target.Forecast = v.notPast(ends), v.describe(pair, step, ends, forecast)
+		target.ETA, target.Forecast = v.notPast(ends), v.describe(pair, step, app, ends, forecast)
 		target.Probation = v.forecastProbation(step.Action, app, target)
 		if v.memo.arrivals != nil { // the planner knows nothing of a draft, so the ones that follow must not ask it
 			v.memo.needed[guessKey{cluster: pair.Cluster, app: pair.App, generation: step.Generation}] = target.ETA

@@ -93,6 +93,7 @@ func (v View) Actions(row api.Status) (actions []string) {
 		{string(api.Resume), open && row.Paused},
 		{string(api.NextWave), open && row.Queued},
 		{string(api.Reprioritise), open},
+		{string(api.BreakFreeze), row.Frozen && v.caller.CheckUrgent(row.App, row.Cluster) == nil},
 		{string(api.Waive), row.Behind != 0},
 		{message.ReadLogs.String(), begun},
 		{message.Fetch.String(), begun},

@@ -96,6 +96,7 @@ type memo struct {
 	silent   map[contact.Node]time.Time
 	cutOff   map[string][]string
 	guesses  map[guessKey]guess
+	edits    edits
 	// needed holds the ETAs of the steps that others need.
 	needed map[guessKey]*time.Time
 	// arrivals is set during a dry run, and has when each drafted generation should be on its cluster.
@@ -110,7 +111,7 @@ func (v *View) For(caller api.Caller) View {
 	}
 	view := *v
 	view.now = v.Network.Now().UTC().Truncate(time.Second)
-	view.caller, view.memo = caller, &memo{cutOff: map[string][]string{}, overdue: map[reportOf]bool{}, failures: map[releaseOf]*ledger.Failure{}, needed: map[guessKey]*time.Time{}, guesses: map[guessKey]guess{}}
+	view.caller, view.memo = caller, &memo{edits: edits{}, cutOff: map[string][]string{}, overdue: map[reportOf]bool{}, failures: map[releaseOf]*ledger.Failure{}, needed: map[guessKey]*time.Time{}, guesses: map[guessKey]guess{}}
 	return view
 }
 

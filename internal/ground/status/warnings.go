@@ -139,7 +139,7 @@ func (v View) timeWarnings(pair *ledger.Pair, step ledger.Step, app spec.App, ta
 	case wait.open:
 		return []api.Warning{{Kind: api.WarnBlocked, App: wait.need, Message: "it will wait: " + wait.reason}}
 	case routed && frozen.reason != "":
-		return warning(api.WarnFrozen, "%s, unless you use --break-freeze", frozen.reason)
+		return warning(api.WarnFrozen, "%s, unless you use --break-freeze, or `rollout break-freeze` once it is saved", frozen.reason)
 	case len(target.Forecast.Silent) > 0:
 		return warning(api.WarnNoRoute, "%s, so there is no time for it", silenceText(target.Forecast.Silent))
 	case target.Forecast.Bearers != "":

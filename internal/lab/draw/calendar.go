@@ -36,5 +36,8 @@ func drawCalendars(c *Case) {
 			c.Commands = append(c.Commands, lift)
 		}
 	}
+	if after := pick(d, drawn...); after.App != "" {
+		c.Commands = append(c.Commands, usage.Command{Verb: usage.BreakFreeze, App: after.App, At: after.At + d.span(time.Second, time.Hour)})
+	}
 	slices.SortStableFunc(c.Commands, func(a, b usage.Command) int { return cmp.Compare(a.At, b.At) })
 }

@@ -220,7 +220,7 @@ func (c *commander) attemptOf(given *usage.Given, id string) attempt {
 		}
 	case usage.Freeze, usage.Lift:
 		return attemptFreezing(given, id)
-	case usage.Pause, usage.Resume, usage.NextWave, usage.Reprioritise, usage.Waive:
+	case usage.Pause, usage.Resume, usage.NextWave, usage.Reprioritise, usage.Waive, usage.BreakFreeze:
 		steering := api.Steering{Verb: api.Verb(given.Verb), App: given.App, Targets: targets, RequestID: id}
 		if given.Verb == usage.Reprioritise {
 			steering.Priority = &given.Priority

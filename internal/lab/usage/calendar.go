@@ -64,8 +64,10 @@ func (p *placement) beganBetween(in *intent) (after, by time.Duration) {
 
 // breaksFreeze is true too of a generation that one which does so cannot skip.
 func (p *placement) breaksFreeze(in *intent) bool {
-	breaks := func(later *intent) bool { return later.Generation > in.Generation && later.BreakFreeze }
-	return in.BreakFreeze || (in.Required || in.Purge) && slices.ContainsFunc(p.intents, breaks)
+	return slices.ContainsFunc(p.intents, func(other *intent) bool {
+		takesAlong := other.Generation > in.Generation && (in.Required || in.Purge)
+		return (other == in || takesAlong) && (other.BreakFreeze || p.steered(other, BreakFreeze, p.began(in)))
+	})
 }
 
 // checkFrozenRestarts checks that no restart was both asked for and done in some time. Those that wait together count as one.

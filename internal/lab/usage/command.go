@@ -44,6 +44,7 @@ const (
 	NextWave     Verb = "next-wave"
 	Reprioritise Verb = "reprioritise"
 	Waive        Verb = "waive"
+	BreakFreeze  Verb = "break-freeze"
 )
 
 // The one-off requests. The crew can give the last five too.

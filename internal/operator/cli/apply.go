@@ -161,6 +161,9 @@ func (a *applier) run(ctx context.Context) error {
 		}
 	}
 	a.dropMended(results, changes)
+	if err := a.nameStillFrozen(ctx, changes); err != nil {
+		failures = append(failures, err)
+	}
 	return apply.Join(append(failures, a.term.print(results, func(w io.Writer) { a.print(w, results) })))
 }
 

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"time"
 
@@ -127,4 +129,30 @@ func timeliness(f api.Freeze, arrives time.Time) string {
 	default:
 		return span(ahead) + " ahead"
 	}
+}
+
+// nameStillFrozen says what --break-freeze leaves waiting, since an earlier apply saved it.
+func (a *applier) nameStillFrozen(ctx context.Context, changes []*change) error {
+	if !a.breakFreeze {
+		return nil
+	}
+	for _, c := range changes {
+		if len(c.Differing) == len(c.Targeted) {
+			continue
+		}
+		rows, err := a.client.Status(ctx, api.Query{App: c.App, NoForecast: true})
+		if err != nil {
+			return err
+		}
+		var frozen []string
+		for _, row := range rows {
+			if row.Frozen && slices.Contains(c.Targeted, row.Cluster) && !slices.Contains(c.Differing, row.Cluster) {
+				frozen = append(frozen, row.Cluster)
+			}
+		}
+		if len(frozen) > 0 {
+			fmt.Fprintf(a.term.err, "%s was saved before, and still waits on %s; to let it begin, run `lodestar rollout break-freeze %[1]s`.\n", c.App, a.term.names(frozen))
+		}
+	}
+	return nil
 }

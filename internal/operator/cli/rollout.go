@@ -20,6 +20,7 @@ func newRollout(term *terminal) *cobra.Command {
 		steerCommand(term, api.Steering{Verb: api.Resume}, "resume", "Let a paused generation begin"),
 		steerCommand(term, api.Steering{Verb: api.NextWave}, "promote", "Open the next wave now, whatever the earlier ones have reported"),
 		steerCommand(term, api.Steering{Verb: api.Waive}, "waive", "Let a generation pass the required ones before it"),
+		steerCommand(term, api.Steering{Verb: api.BreakFreeze}, "break-freeze", "Let a generation begin in a freeze, or outside its window"),
 	)
 	return command
 }

@@ -60,6 +60,12 @@ func WorkOf(app spec.App, machines int, keepsWindow bool) Work {
 	return work
 }
 
+// RestartOf is that of a restart, which runs no hook.
+func RestartOf(running spec.App, machines int) Work {
+	running.Hooks.BeforeRollout = nil
+	return WorkOf(running, machines, true)
+}
+
 // Admits is the first time, from some time on, at which work may begin: within its window, and so
 // as to end before any freeze, each of which is widened by a margin. last is the last that it waits out.
 func (c Calendar) Admits(from time.Time, work Work, margin time.Duration) (begins time.Time, last Freeze) {

@@ -62,6 +62,8 @@ type Intent struct {
 	Calendar Calendar `cbor:"430,keyasint,omitzero"`
 	// BreaksFreeze lets it begin in a freeze, and outside its window.
 	BreaksFreeze bool `cbor:"431,keyasint,omitempty"`
+	// Guarded stands in place of all the other fields. See Guard.
+	Guarded *Intent `cbor:"432,keyasint,omitzero"`
 }
 
 // Meets reports whether a generation that runs some deploy is one that another app needs.

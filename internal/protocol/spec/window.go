@@ -39,7 +39,7 @@ func (a App) RolloutTime(machines int) (length time.Duration) {
 
 // Holds reports whether a rollout of some length fits. Any fits where there is no window.
 func (w Window) Holds(length time.Duration) bool {
-	return w == Window{} || length+startRoom <= time.Duration(w.For)
+	return w == Window{} || LeastWindow(length) <= w.For
 }
 
 // Admits is the first time, from some time on, at which a rollout may begin so as to end within
@@ -76,10 +76,10 @@ func (a App) checkWindow() error {
 	case w.For > longestWindow:
 		return yamlfile.Field(path+".for", "expected up to %v, not %v", longestWindow, w.For)
 	case !w.Holds(a.RolloutTime(1)):
-		return yamlfile.Field(path+".for", "a rollout needs at least %v, with minHealthy and any timeout of a hook or a job, and this is %v", a.LeastWindow(1), w.For)
+		return yamlfile.Field(path+".for", "a rollout needs at least %v, with minHealthy and any timeout of a hook or a job, and this is %v", LeastWindow(a.RolloutTime(1)), w.For)
 	}
 	return nil
 }
 
-// LeastWindow is the shortest window that Holds a rollout on so many machines.
-func (a App) LeastWindow(machines int) Duration { return Duration(a.RolloutTime(machines) + startRoom) }
+// LeastWindow is the shortest window that Holds a rollout of some length.
+func LeastWindow(length time.Duration) Duration { return Duration(length + startRoom) }

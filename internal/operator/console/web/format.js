@@ -60,6 +60,8 @@ export const names = (list, most = 3) => list.length > most + 1 ? `${list.slice(
 const remedies = [
   ['use --priority routine', 'choose the routine priority'],
   ['a role made with --privileged', 'a privileged role'],
+  ['`rollout break-freeze`', '“Break the freeze”'],
+  ['with --break-freeze', 'with “Break any freeze” ticked'],
   ['use --break-freeze', 'tick “Break any freeze”'],
   ['waive it with --abandon', 'tick “Waive required generations”'],
   ['rollback --abandon waives it', 'roll back with “Waive required generations” ticked'],

@@ -24,6 +24,8 @@ export const resume = rows => steer(rows, 'resume', 'Resume', 'The generation be
 export const waive = rows => steer(rows, 'waive', 'Waive',
   `It then no longer waits for required generation ${names([...new Set(rows.map(row => row.behind))])}. Do this only if its release needs nothing that this would have done.`);
 
+export const breakFreeze = rows => steer(rows, 'break-freeze', 'Break the freeze', 'It then begins in a freeze, or outside its window. This is audited.');
+
 export const reprioritise = rows => steer(rows, 'reprioritise', 'Change priority',
   'It goes ahead of every release of a lower priority on its links, and may delay them.', {priority: rows[0].desired.priority === 'urgent' ? 'routine' : 'urgent'});
 

@@ -2,7 +2,7 @@
 
 import {rollBackChange} from '../actions/change.js';
 import {askForFile, askForLogs, restart} from '../actions/request.js';
-import {pause, promoteWave, reprioritise, resume, waive} from '../actions/steer.js';
+import {breakFreeze, pause, promoteWave, reprioritise, resume, waive} from '../actions/steer.js';
 import {cancel, remove, rollBack} from '../actions/submit.js';
 import {aheadCard} from '../ahead.js';
 import {withQuery} from '../api.js';
@@ -90,6 +90,7 @@ function steering(waiting, waveOf, which) {
   const nextWave = queued.filter(row => waveOf(row) === first);
   return [
     offer('next-wave', `Promote next wave${which}`, nextWave, allowed => promoteWave(allowed, waveOf(allowed[0]))),
+    offer('break-freeze', `Break the freeze${which}`, waiting, breakFreeze),
     offer('waive', `Waive what it waits for${which}`, waiting, waive),
     offer('resume', `Resume${which}`, waiting, resume),
     offer('pause', `Pause${which}`, waiting, pause),
