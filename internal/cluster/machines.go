@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -78,6 +79,9 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 		return
 	}
 	if c.office.Role != order.Follower && news.Hello == session.greeting {
+		if m.Told && !reflect.DeepEqual(m.Offer, news.Offer) {
+			c.reporter.changed(true)
+		}
 		m.Present, m.Heard, m.Incarnation, m.Level, m.Told = true, true, news.Incarnation, news.Level, true
 		m.Offer, m.Hardware = news.Offer, news.Hardware
 		m.MostEntries, m.FirstEpoch = news.MostEntries, news.FirstEpoch

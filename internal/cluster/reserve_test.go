@@ -125,3 +125,29 @@ func TestStatefulAppsThatBeginTogetherGetHomesWithRoom(t *testing.T) {
 	}
 	equal(t, "the apps' states", fmt.Sprint(states), "map[rolling-out:1 running:3]")
 }
+
+func TestAnUpgradeThatWouldCostAReplicaWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	s := siteOffering(t, spec.Offer{CPU: 4}, spec.Offer{CPU: 4})
+	small, large := reserving(web, 1, spec.Resources{CPU: 1}), reserving(web, 2, spec.Resources{CPU: 3})
+	small.Spec.Replicas, large.Spec.Replicas = 2, 2
+	s.install(small)
+	s.deploy(reserving("rival", 1, spec.Resources{CPU: 2}))
+	s.Run(time.Hour)
+	s.deploy(large)
+	s.Run(time.Hour)
+	equal(t, "its instances", len(s.instances(web)), 2)
+	contains(t, s.statusOf(web).Note, "machine 0 has 2 cpu unreserved, where it needs 3 cpu")
+	s.deploy(message.Intent{App: "rival", Generation: 2, Remove: true})
+	s.expect(2, message.Running)
+}
+
+func TestAnInstanceKeepsADeviceThatIsNoLongerOfferedUntilItEnds(t *testing.T) {
+	t.Parallel()
+	s := siteOffering(t, spec.Offer{GPU: []string{"a"}}, spec.Offer{GPU: []string{"b"}})
+	s.install(reserving(web, 1, oneGPU))
+	s.machines[0].reoffer(spec.Offer{})
+	equal(t, "the instance", s.holds(web), "0:a")
+	s.machines[0].exit(s.instances(web)[0].ID, 1, "")
+	equal(t, "the next", s.holds(web), "1:b")
+}

@@ -52,7 +52,7 @@ func (d *draft) blocker() string {
 		return d.DataObstacle
 	case d.suspected():
 		return note("machines %v went silent while they tried this release, so no other gets it; bring one back, retire them, or roll back", d.lostInService())
-	case seatless && !stateful && len(d.Best(target, 1, nil)) == 0:
+	case d.crowdedOut, seatless && !stateful && len(d.Best(target, 1, nil)) == 0:
 		return cmp.Or(d.awaitedRoom(target), "no machine in reach has the spec's labels and port free, and its runtime, and is not drained")
 	case seatless && stateful && len(d.Best(target, 1, r.Homes)) == 0:
 		return cmp.Or(stuck(d.slots), d.lackedHome(target), d.homeAway(target))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/spec"
@@ -54,10 +55,11 @@ func (v *View) reservedByOthers(machine int, resource spec.Resource, expected ex
 
 // shortage says what a machine lacks for a version, if anything. An app keeps what it has, even under an offer that was lowered.
 func (v *View) shortage(version *order.Version, machine int, expected expecting) string {
-	offer := v.Machines[machine].Offer
+	offer, own := v.Machines[machine].Offer, v.Slots[machine]
+	runs := own != nil && own.Version == version.ID && own.Phase != order.Idle
 	for resource, amount := range version.Spec.Resources.All() {
 		unbounded := offer.Admits(resource, math.MaxInt64)
-		kept := amount <= v.reservation(v.Slots[machine], resource) && (!resource.IsDevice() || offer.Admits(resource, amount))
+		kept := amount <= v.reservation(own, resource) && (runs || !resource.IsDevice() || offer.Admits(resource, amount))
 		if unbounded || kept {
 			continue
 		}
@@ -78,6 +80,25 @@ func (v *View) crowded(version *order.Version, machine int) bool {
 		}
 	}
 	return false
+}
+
+// costsReplica reports whether an upgrade that has yet to start would leave fewer instances than are up,
+// since other apps have the room. A machine that is too small by itself is like one without the labels.
+func (d *draft) costsReplica() bool {
+	wanted := &d.target.Spec
+	upgrades := d.Record.NothingTried() && !d.Record.Rollback && !wanted.Stateful && !wanted.Job
+	if !d.short || !upgrades || count(d.slots, (*Slot).Up) <= len(d.seats) {
+		return false
+	}
+	return slices.ContainsFunc(d.slots, func(s *Slot) bool {
+		m := &d.Machines[s.Machine]
+		for resource, amount := range wanted.Resources.All() {
+			if !m.Offer.Admits(resource, amount) {
+				return false
+			}
+		}
+		return s.Up() && spec.Selects(wanted.Machines, m.Labels) && d.shortage(d.target, s.Machine, nowhere) != ""
+	})
 }
 
 // awaitedRoom says so, if a version lacks a machine and one would do but for its resources.

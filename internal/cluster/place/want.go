@@ -73,6 +73,8 @@ type draft struct {
 	seats []*Slot
 	short bool
 	pace  pace
+	// crowdedOut is as costsReplica had it.
+	crowdedOut bool
 	// healing is true if the Fallback has a seat, so that it can make up for other instances.
 	healing bool
 	// hurried is as goesBack has it.
@@ -91,7 +93,9 @@ func Want(v View) Plan {
 	d := &draft{View: &v, slots: v.Present(), target: v.Record.Target(), placed: make([]int32, len(v.Machines))}
 	d.Places = make([]Place, 0, len(d.slots))
 	if v.Record.SeeksMachines() {
-		d.seats, d.short = v.chooseSeats(d.target, d.slots)
+		if d.seats, d.short = v.chooseSeats(d.target, d.slots); d.costsReplica() {
+			d.seats, d.crowdedOut = nil, true
+		}
 	}
 	d.Budget.Enough = len(d.seats)
 	switch d.pace = d.choosePace(); {

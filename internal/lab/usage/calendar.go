@@ -53,9 +53,14 @@ func (p *placement) beganBetween(in *intent) (after, by time.Duration) {
 	if by = p.began(in); by == Never {
 		return Never, Never
 	}
+	// A purge can come and go between two looks, and leave the app unlisted.
+	if o := p.outcome(in.Generation); in.Purge && o.State == "removed" && o.Time != nil {
+		by = min(by, o.Time.Sub(scenario.Epoch))
+	}
 	after = in.From
 	for _, look := range p.looks {
-		if look.From < by && len(look.Report.Problems) == 0 {
+		tells := len(look.Report.Problems) == 0 && (!in.Purge || look.app(p.app).Generation != 0)
+		if look.From < by && tells {
 			after = max(after, min(look.To, by))
 		}
 	}
