@@ -17,6 +17,8 @@ const (
 	ReplicaDown       AlertKind = "replica-down"
 	ReplicaCopied     AlertKind = "replica-copied"
 	ReplicaDiffers    AlertKind = "replica-differs"
+	StandbyDown       AlertKind = "standby-down"
+	ZoneShared        AlertKind = "zone-shared"
 	NoContact         AlertKind = "no-contact"
 	RelaySilent       AlertKind = "relay-silent"
 	RelayProblem      AlertKind = "relay-problem"
@@ -66,7 +68,7 @@ var AlertKinds = []AlertKind{
 	HoldLost, DataLost, DataInDoubt,
 	RolloutFailed, RolloutStuck, AppDegraded, AppRestarting, AppWasDown, JobFailed, MetricsMissing, AppMissing, GenerationLost, ReleaseGone, AppLacking, ClusterHeld, RolloutHalted,
 	OutboxStuck, OutboxFull, OutboxLate,
-	BuilderDown, BuildersBehind, DiskFilling, PlanEnding, RelayFull, QuotaFull, BackupOld, WebhookFailing,
+	StandbyDown, ZoneShared, BuilderDown, BuildersBehind, DiskFilling, PlanEnding, RelayFull, QuotaFull, BackupOld, WebhookFailing,
 }
 
 // Alert is one thing that needs a person. Its kind and subject identify it.

@@ -17,7 +17,7 @@ import (
 type Replica struct {
 	URL   string `json:"url,omitempty"`
 	Index int    `json:"index"`
-	Phase string `json:"phase" enum:"waiting,catching-up,running,unreachable"`
+	Phase string `json:"phase" enum:"waiting,catching-up,running,standby,unreachable"`
 	// Leader is the index of the one that it follows, or -1.
 	Leader     int    `json:"leader"`
 	WaitingFor []int  `json:"waitingFor,omitempty"`
@@ -48,6 +48,9 @@ type Replica struct {
 	Differs bool   `json:"differs,omitempty"`
 	// Copy is the address of a second computer that has lately tried to start as this replica.
 	Copy string `json:"copy,omitempty"`
+	// Computers are the ground's, as this replica knows them. They are left out while
+	// those are the three that were installed, with no zones and no standby.
+	Computers []Computer `json:"computers,omitempty"`
 	// Error says why it is unreachable.
 	Error string `json:"error,omitempty"`
 	// Note is Describe, as far as the replica itself knows.
@@ -57,6 +60,10 @@ type Replica struct {
 // Describe says the most pressing thing about the replica.
 func (r Replica) Describe() string {
 	switch {
+	case r.Phase == standbyPhase && r.Healthy:
+		return "takes the place of a replica that stays out of reach"
+	case r.Phase == standbyPhase:
+		return "the replicas do not reach it, or its disk takes no writes"
 	case len(r.WaitingFor) > 0:
 		return fmt.Sprintf("waits for %v: start or replace them, or run `lodestar replicas vouch`", r.WaitingFor)
 	case r.Phase == "waiting":
@@ -87,15 +94,13 @@ func (r Replica) Describe() string {
 func (c *Client) Replicas(ctx context.Context) ([]Replica, error) {
 	replicas := make([]Replica, len(c.routes))
 	errs := wait.ForEach(ctx, len(c.routes), func(ctx context.Context, i int) (err error) {
-		if replicas[i], err = exchange[Replica](ctx, c, c.routes[i], http.MethodGet, "/v1/replica", nil); err != nil {
-			replicas[i] = Replica{Index: -1, Leader: -1, Phase: "unreachable", Error: err.Error()}
-		}
-		replicas[i].URL = c.routes[i].url
+		replicas[i], err = c.replica(ctx, c.routes[i])
 		return err
 	})
 	if !slices.Contains(errs, nil) {
 		return nil, errs[0]
 	}
+	replicas = c.withComputers(ctx, replicas)
 	// A replica that passes no request on may have answered for others.
 	answered := map[int]bool{}
 	replicas = slices.DeleteFunc(replicas, func(r Replica) (again bool) {
@@ -104,6 +109,15 @@ func (c *Client) Replicas(ctx context.Context) ([]Replica, error) {
 	})
 	markDifferences(replicas)
 	return replicas, nil
+}
+
+func (c *Client) replica(ctx context.Context, by route) (Replica, error) {
+	replica, err := exchange[Replica](ctx, c, by, http.MethodGet, "/v1/replica", nil)
+	if err != nil {
+		replica = Replica{Index: -1, Leader: -1, Phase: "unreachable", Error: err.Error()}
+	}
+	replica.URL = by.url
+	return replica, err
 }
 
 func (r Replica) route() route { return route{url: r.URL, replica: strconv.Itoa(r.Index)} }

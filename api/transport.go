@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"lodestar/internal/content/upload"
+	"lodestar/internal/platform/lan"
 )
 
 const (
@@ -191,6 +192,8 @@ func (c *Client) open(ctx context.Context, to route, method, path string, body [
 func (c *Client) do(to route, request *http.Request) (*http.Response, error) {
 	if to.replica != "" {
 		request.Header.Set(ReplicaHeader, to.replica)
+	} else if len(c.routes) > lan.Replicas {
+		request.Header.Set(DirectHeader, "1")
 	}
 	request.Header.Set("Accept-Encoding", "gzip")
 	response, err := c.http.Do(request)

@@ -36,7 +36,7 @@ func admit[T any](g *Ground, submission api.Submission, done func(T, error), sta
 
 func (g *Ground) overloaded(effect string) error {
 	g.turnedAway++
-	return api.Errorf(api.Unavailable, "ground replica %d is overloaded, and %s for now; ask again", g.config.Index, effect)
+	return api.Errorf(api.Unavailable, "ground replica %d is overloaded, and %s for now; ask again", g.number(), effect)
 }
 
 // Load is how much a replica has to do.

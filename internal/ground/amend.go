@@ -76,7 +76,7 @@ func (g *Ground) ApplyFleet(caller api.Caller, input api.NewFleet, done func(api
 				return amend.Draft{}, api.Errorf(api.Conflict, "%s", rival)
 			case !g.config.Keys.Holds(message.Charter{Members: members}.Ground().Keys):
 				return amend.Draft{}, api.Errorf(api.Conflict,
-					"ground replica %d lacks the ground's key in this charter; install what init wrote on all three replicas and restart them first", g.config.Index)
+					"ground replica %d lacks the ground's key in this charter; install what init wrote on all three replicas and restart them first", g.number())
 			}
 			draft, err := amend.Fleet(fleet, charter, input, members, facts, now)
 			if own := draft.Charter.Ground(); err == nil && own.Keys.Version > charter.Ground().Keys.Version && !slices.Contains(input.RevokeKey, own.Name) {
@@ -97,6 +97,7 @@ func (g *Ground) ApplyFleet(caller api.Caller, input api.NewFleet, done func(api
 func (g *Ground) keyCheck() func(version uint32) error {
 	var held [lan.Replicas]uint32
 	var heard [lan.Replicas]bool
+	computers := g.computers()
 	for index := range lan.Replicas {
 		held[index], heard[index] = g.group.KeysOf(index)
 	}
@@ -104,9 +105,9 @@ func (g *Ground) keyCheck() func(version uint32) error {
 		const orRevoke = ", or give --revoke-key " + spec.GroundName + " if the old key is stolen"
 		for index := range lan.Replicas {
 			if !heard[index] { // it may only be restarting with the key
-				return api.Errorf(api.Unavailable, "ground replica %d is out of reach, and may lack key version %d; start it"+orRevoke, index, version)
+				return api.Errorf(api.Unavailable, "ground replica %d is out of reach, and may lack key version %d; start it"+orRevoke, computers.Holder(index), version)
 			} else if held[index] <= version {
-				return api.Errorf(api.Conflict, "ground replica %d lacks key version %d; install what init wrote on all three replicas and restart them first"+orRevoke, index, version)
+				return api.Errorf(api.Conflict, "ground replica %d lacks key version %d; install what init wrote on all three replicas and restart them first"+orRevoke, computers.Holder(index), version)
 			}
 		}
 		return nil
@@ -185,7 +186,7 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 				amendment.Former = next.Former
 			}
 			if amendment.PlanEpoch = cmp.Or(next.Epoch, fleet.PlanEpoch, fleet.Spec.Epoch); next.Whole {
-				amendment.Home, amendment.AppliedIn, amendment.Epoch = g.config.Addresses, reformed, passing
+				amendment.Home, amendment.AppliedIn, amendment.Epoch = g.computers().Held(), reformed, passing
 			}
 			// The nodes may have ignored the charter that this ground last gave.
 			if passing != 0 || !bytes.Equal(wire.Encode(next.Charter), wire.Encode(present)) {

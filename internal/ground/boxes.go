@@ -115,7 +115,7 @@ func (g *Ground) openCrate(kept ledger.Crate) ([]crate.File, error) {
 	}
 	_, files, err := crate.Open(g.config.Crates, kept.Label.Release)
 	if err != nil {
-		return nil, api.Errorf(api.Unavailable, "ground replica %d cannot read crate %d: %v", g.config.Index, kept.Number, err)
+		return nil, api.Errorf(api.Unavailable, "ground replica %d cannot read crate %d: %v", g.number(), kept.Number, err)
 	}
 	g.crates.opened.Store(&openedCrate{kept.Label.Release, files})
 	return files, nil

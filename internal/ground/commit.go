@@ -12,7 +12,7 @@ import (
 
 func (g *Ground) found(done func(error)) {
 	founding := ledger.Founding{Fleet: g.config.Fleet, AdminToken: g.config.AdminToken, Charter: g.config.Node.Charter()}
-	founding.Home = g.config.Addresses
+	founding.Home = g.computers().Held()
 	g.propose(ledger.Command{Found: &founding}, func(_ uint64, err error) { done(err) })
 }
 
@@ -111,9 +111,9 @@ func (g *Ground) unavailable(err error) error {
 		return api.Errorf(api.Invalid, "%v", err)
 	}
 	if state := g.group.Status(); state.Phase == replica.Waiting {
-		return api.Errorf(api.Unavailable, "ground replica %d cannot trust its disk until it has heard from both the others; see `lodestar replicas`", g.config.Index)
+		return api.Errorf(api.Unavailable, "ground replica %d cannot trust its disk until it has heard from both the others; see `lodestar replicas`", g.number())
 	}
-	return api.Errorf(api.Unavailable, "ground replica %d: %v", g.config.Index, err)
+	return api.Errorf(api.Unavailable, "ground replica %d: %v", g.number(), err)
 }
 
 // operate commits an operator's command that needs no preparing.

@@ -306,7 +306,7 @@ type Carried struct {
 func (g *Ground) FindCarried(notices [][]byte, done func(Carried, error)) {
 	g.read(func(err error) {
 		if err == nil && !g.crates.hasRoom(0) {
-			err = api.Errorf(api.Unavailable, "ground replica %d is short of disk", g.config.Index)
+			err = api.Errorf(api.Unavailable, "ground replica %d is short of disk", g.number())
 		}
 		if err != nil {
 			done(Carried{}, err)

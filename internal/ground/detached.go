@@ -59,6 +59,7 @@ func (g *Ground) detachedView() status.View {
 	}
 	notice, mute, started, peers := view.Notice(), view.Mute(), view.Started(), view.PeerAlerts(d.now.UTC().Truncate(time.Second))
 	view.Notice, view.Mute, view.Started = func() string { return notice }, func() bool { return mute }, func() time.Time { return started }
+	view.Holder = g.computers().Holder
 	board, lost := view.Board(), view.Lost()
 	view.Board, view.Lost = func() builds.Board { return board }, func() map[digest.Sum]bool { return lost }
 	view.Group, view.PeerAlerts = d, func(time.Time) []api.Alert { return peers }

@@ -135,7 +135,7 @@ func (f *files) refuse(cluster string) {
 	if site == nil || g.leading == (message.Stamp{}) {
 		return
 	}
-	problem := fmt.Sprintf("ground replica %d is short of disk, with %s free", g.config.Index, units.Size(g.config.Depot.Room().Free))
+	problem := fmt.Sprintf("ground replica %d is short of disk, with %s free", g.number(), units.Size(g.config.Depot.Room().Free))
 	for _, request := range slices.Clone(site.OneOffs) {
 		if request.Action == message.Fetch {
 			f.record(cluster, message.Answer{ID: request.ID, Time: g.config.Node.Now().Unix(), Problem: problem})
@@ -191,7 +191,7 @@ func (g *Ground) Download(caller api.Caller, request uint64, cluster string, don
 			whole = here != nil && here.Whole()
 		})
 		if !whole {
-			return nil, api.Errorf(api.Unavailable, "ground replica %d lacks the file; if the ground was restored from a backup, fetch it again", g.config.Index)
+			return nil, api.Errorf(api.Unavailable, "ground replica %d lacks the file; if the ground was restored from a backup, fetch it again", g.number())
 		}
 		return func(w io.Writer) error {
 			for index := range file.Parts {

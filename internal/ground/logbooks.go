@@ -163,7 +163,7 @@ func readLogbooks[T any](g *Ground, caller api.Caller, query api.LogbookQuery, r
 		l.annex.Loop.Post(func() {
 			switch kv := l.kv.(type) {
 			case nil:
-				err = api.Errorf(api.Unavailable, "ground replica %d cannot open its logbooks", g.config.Index)
+				err = api.Errorf(api.Unavailable, "ground replica %d cannot open its logbooks", g.number())
 				finish()
 			case disk.Freezer:
 				frozen := kv.Freeze()

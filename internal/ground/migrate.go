@@ -19,6 +19,6 @@ func (g *Ground) open(done func(error)) {
 		if g.ledger.Strayed() {
 			g.group.CopyLeader()
 		}
-		done(api.Errorf(api.Unavailable, "ground replica %d is converting its ledger", g.config.Index))
+		done(api.Errorf(api.Unavailable, "ground replica %d is converting its ledger", g.number()))
 	}
 }

@@ -13,8 +13,8 @@ import (
 // copyMemory is how long, in wall time, a copy is named after it last tried to join.
 const copyMemory = time.Minute
 
-// peerNews is what this replica has found out about the three, outside their log.
-type peerNews [lan.Replicas]struct {
+// peerNews is what this replica has found out about each computer, outside the log.
+type peerNews [lan.GroundComputers]struct {
 	// differs is set if its ledger was last found unlike this one's.
 	differs bool
 	// short is set if it last said that it was short of disk.
@@ -26,7 +26,7 @@ type peerNews [lan.Replicas]struct {
 
 // NoteCopy raises an alert for a computer that the LAN has kept out, because another already has its identity.
 func (g *Ground) NoteCopy(index int, host string) {
-	if index >= 0 && index < lan.Replicas {
+	if index >= 0 && index < lan.GroundComputers {
 		g.peers[index].copyHost, g.peers[index].copyUntil = host, g.loop.Elapsed()+loop.Wall(g.loop, copyMemory)
 	}
 }
@@ -43,7 +43,7 @@ func (g *Ground) HearAccount(other api.Replica) {
 	if other.Copy != "" {
 		g.NoteCopy(other.Index, other.Copy)
 	}
-	if other.Index < 0 || other.Index >= lan.Replicas {
+	if other.Index < 0 || other.Index >= lan.GroundComputers {
 		return
 	}
 	g.peers[other.Index].short = other.Short
@@ -70,10 +70,10 @@ func (g *Ground) peerAlerts(now time.Time) (alerts []api.Alert) {
 		}
 	}
 	if len(unlike) > 1 {
-		unlike = []int{g.config.Index}
+		unlike = []int{g.number()}
 	}
 	for _, index := range unlike {
 		add(api.ReplicaDiffers, index, "its ledger differs from another replica's; see `lodestar replicas` and docs/troubleshooting.md")
 	}
-	return alerts
+	return append(alerts, g.seatingAlerts(now)...)
 }

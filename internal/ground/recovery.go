@@ -18,8 +18,14 @@ func (g *Ground) Health() api.Replica {
 	g.flush()
 	state := g.group.Status()
 	health := api.Replica{
-		Index: g.config.Index, Phase: state.Phase.String(), Leader: state.Leader, WaitingFor: state.WaitingFor,
+		Index: g.number(), Phase: state.Phase.String(), Leader: state.Leader, Computers: g.listComputers(),
 		Epoch: state.Epoch, Lacking: g.retention.lacks(g.follower.unread == 0), Stalled: state.Stalled, Version: g.config.Version,
+	}
+	if state.Leader != replica.NoLeader {
+		health.Leader = g.computers().Holder(state.Leader)
+	}
+	for _, place := range state.WaitingFor {
+		health.WaitingFor = append(health.WaitingFor, g.computers().Holder(place))
 	}
 	room := g.config.Depot.Room()
 	health.DiskFree, health.DiskSize = room.Free, room.Size
@@ -47,13 +53,18 @@ func (g *Ground) Vouch(caller api.Caller) error {
 	}
 	state, now := g.group.Status(), g.config.Node.Now().Unix()
 	if state.Phase != replica.Waiting {
-		return api.Errorf(api.Conflict, "ground replica %d is not waiting for anyone to vouch for it", g.config.Index)
+		return api.Errorf(api.Conflict, "ground replica %d is not waiting for anyone to vouch for it", g.number())
 	}
 	if state.Blank && state.Connected < lan.Replicas-1 {
 		return api.Errorf(api.Conflict, "the replicas in reach are empty; start one that has the ground's state, or restore a backup")
 	}
+	if g.config.Seating != nil {
+		if err := g.config.Seating.CheckReform(state); err != nil {
+			return api.Errorf(api.Conflict, "%v", err)
+		}
+	}
 	epoch := max(state.HighestEpoch+1, ledger.EpochAt(now))
-	vouching := ledger.Vouching{By: caller.Name, Time: now, Suspend: g.MayLackCommands(), Addresses: g.config.Addresses}
+	vouching := ledger.Vouching{By: caller.Name, Time: now, Suspend: g.MayLackCommands(), Addresses: g.computers().Held()}
 	if err := g.group.Reform(epoch, wire.Encode(vouching)); err != nil {
 		return api.Errorf(api.Conflict, "%v: start a second replica, with an empty data directory if need be", err)
 	}

@@ -37,13 +37,13 @@ func (g *Ground) unconfirmed() bool {
 // ground that it came from may be running, and two would steer one fleet.
 func (g *Ground) elsewhere() bool {
 	fleet := g.ledger.Fleet()
-	return g.maybeDrill() && len(g.config.Addresses) > 0 && len(fleet.Addresses()) > 0 && !fleet.IsHome(g.config.Addresses)
+	return g.maybeDrill() && len(g.computers().Held()) > 0 && len(fleet.Addresses()) > 0 && !fleet.IsHome(g.computers().Held())
 }
 
 func (g *Ground) maybeDrill() bool { return g.unconfirmed() && !g.ledger.VouchedAtHome() }
 
 func (g *Ground) moved() bool {
-	return len(g.config.Addresses) > 0 && !g.maybeDrill() && !slices.Equal(g.ledger.Fleet().Addresses(), g.config.Addresses)
+	return len(g.computers().Held()) > 0 && !g.maybeDrill() && !slices.Equal(g.ledger.Fleet().Addresses(), g.computers().Held())
 }
 
 // noteMove records the addresses of a ground that has moved with its disks. No admin need apply
@@ -53,8 +53,8 @@ func (g *Ground) noteMove() {
 		return
 	}
 	fleet := g.ledger.Fleet()
-	amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: fleet.Spec, Remarks: fleet.Remarks, Summary: "the ground is at " + strings.Join(g.config.Addresses, ", ")}
-	amendment.Home = g.config.Addresses
+	amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: fleet.Spec, Remarks: fleet.Remarks, Summary: "the ground is at " + strings.Join(g.computers().Held(), ", ")}
+	amendment.Home = g.computers().Held()
 	g.propose(ledger.Command{Caller: new(api.Administrator(spec.GroundName)), Amend: &amendment}, func(uint64, error) {})
 }
 

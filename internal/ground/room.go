@@ -39,7 +39,7 @@ func (g *Ground) checkRoom(submit ledger.Submit, coming int64, crowded func(), d
 	var short []int
 	if here {
 		g.retention.tidy.Within(0)
-		short = append(short, g.config.Index)
+		short = append(short, g.number())
 	}
 	g.loop.Go(func() {
 		if g.config.Accounts == nil {
@@ -56,7 +56,7 @@ func (g *Ground) checkRoom(submit ledger.Submit, coming int64, crowded func(), d
 			crowded()
 			done(api.Errorf(api.Unavailable, "ground replicas %d and %d are short of disk, and keep the rest for urgent deploys; free some, or remove apps that wait for a silent cluster, and then repeat this", short[0], short[1]))
 		case here:
-			done(api.Errorf(api.Unavailable, "ground replica %d is short of disk, so ask another", g.config.Index))
+			done(api.Errorf(api.Unavailable, "ground replica %d is short of disk, so ask another", g.number()))
 		default:
 			done(nil)
 		}

@@ -25,7 +25,7 @@ type addressBook struct {
 	self     contact.Node
 	roles    map[contact.Node]message.Role
 	radio    spec.Address
-	siblings []spec.Address
+	siblings func() []spec.Address
 	members  map[contact.Node][]spec.Address
 	lookups  map[spec.Address]*lookup
 }
@@ -76,7 +76,7 @@ func (b *addressBook) dials(peer contact.Node, way contact.BearerID) (hosts []st
 	return hosts
 }
 
-func (b *addressBook) siblingAddresses() []netip.AddrPort { return b.resolveAll(b.siblings) }
+func (b *addressBook) siblingAddresses() []netip.AddrPort { return b.resolveAll(b.siblings()) }
 
 func (b *addressBook) resolveAll(addresses []spec.Address) (found []netip.AddrPort) {
 	for _, address := range addresses {

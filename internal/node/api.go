@@ -28,10 +28,10 @@ func (p *process) serveAPI(parts server.Config, site *http.ServeMux) error {
 	if err := p.serveContent(site); err != nil {
 		return err
 	}
-	routed, err := front.Forward(p.Index, p.ReplicaURLs(), p.siteClient().Transport, own)
-	if err != nil {
-		return err
-	}
+	return p.serveOperators(front.Forward(p.Index, p.answerer, p.siteClient().Transport, own))
+}
+
+func (p *process) serveOperators(routed http.Handler) error {
 	// Operators prove themselves by token, not by certificate.
 	public := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: p.tls.Certificates, NextProtos: []string{"h2", "http/1.1"}}
 	return p.serve(p.Listen.Plus(config.APIPort), public, front.Compress(console.Handler(routed)))

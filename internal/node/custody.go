@@ -36,11 +36,7 @@ func (p *process) startCustody(charter message.Charter, settings custody.Config)
 	p.ring = keys.NewRing(p.secrets.Site, charter)
 	p.onCharter = append(p.onCharter, p.keepChecking)
 	book := &addressBook{loop: p.loop, self: p.secrets.Site.Node, radio: p.Radio, lookups: map[spec.Address]*lookup{}}
-	for index, address := range p.Replicas {
-		if index != p.Index {
-			book.siblings = append(book.siblings, address)
-		}
-	}
+	book.siblings = p.siblings()
 	book.adopt(charter)
 	p.onCharter = append(p.onCharter, book.adopt)
 	if !p.Radio.IsZero() {

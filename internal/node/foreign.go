@@ -57,5 +57,5 @@ func (p *process) bothPeersRun(ctx context.Context) bool {
 	client := p.siteClient()
 	defer client.CloseIdleConnections()
 	accounts := alerter.Accounts(ctx, client, slices.Delete(p.ReplicaURLs(), p.Index, p.Index+1))
-	return len(accounts) == lan.Replicas-1 && !slices.ContainsFunc(accounts, func(a api.Replica) bool { return a.Phase != replica.Running.String() })
+	return len(accounts) >= lan.Replicas-1 && !slices.ContainsFunc(accounts, func(a api.Replica) bool { return a.Phase != replica.Running.String() })
 }

@@ -21,6 +21,7 @@ import (
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop/realloop"
+	"lodestar/internal/platform/seating"
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
 	agentprocess "lodestar/internal/runtime/process"
@@ -54,6 +55,8 @@ type process struct {
 	onCopy func(peer lan.Peer, host string)
 	// voters is nil outside a cluster.
 	voters atomic.Pointer[known.Seats]
+	// computers is nil outside the ground, and until its disk has been read.
+	computers atomic.Pointer[seating.View]
 	// within is the controller that runs this agent, if one does.
 	within *process
 }

@@ -83,15 +83,20 @@ func (p *process) openReplica(ctx context.Context) (installed config.CharterFile
 
 func (p *process) startGround(ctx context.Context) error {
 	cores.Oversubscribe()
-	installed, parts, err := p.openReplica(ctx)
+	installed, parts, member, err := p.openGround(ctx)
 	if err != nil {
 		return err
+	}
+	place, holds := member.Place()
+	if !holds {
+		return p.standByGround(ctx, member)
 	}
 	stored, _ := ledger.CharterIn(parts.KV)
 	if err := p.upgrader.CheckLevels(stored.Members...); err != nil {
 		return err
 	}
 	settings := p.depotConfig()
+	settings.Machines = formerHolders
 	depot, err := ondisk.OpenGround(settings)
 	if err != nil {
 		return err
@@ -107,19 +112,16 @@ func (p *process) startGround(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var addresses []string
-	for _, address := range p.Replicas {
-		addresses = append(addresses, address.String())
-	}
-	group, peers := p.group(ctx), server.Peers{Client: p.siteClient(), URLs: slices.Delete(p.ReplicaURLs(), p.Index, p.Index+1)}
+	group, peers := p.group(ctx), server.Peers{Client: p.siteClient(), Locate: func() []string { return slices.Delete(p.holderURLs(), place, place+1) }}
 	uploaders := &server.Uploaders{Peers: peers}
 	heaplimit.Allow(garbageAtLoad)
 	g, err := ground.New(ground.Config{
-		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: p.Index, Depot: depot, Files: files, Node: node, Annex: p.openAnnex(ctx, depot.Room().Size),
-		Open: depot.Files, Crates: depot.Source(), Uploaded: uploaders.Uploaded, History: installed.History, Addresses: addresses,
+		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: place, Depot: depot, Files: files, Node: node, Annex: p.openAnnex(ctx, depot.Room().Size),
+		Open: depot.Files, Crates: depot.Source(), Uploaded: uploaders.Uploaded, History: installed.History,
+		Seating: member, URL: operatorsURL, Identify: func(address spec.Address) (int, error) { return p.identify(ctx, address) },
 		Keys: p.ring, Fleet: installed.Fleet, AdminToken: p.secrets.AdminToken,
 		Version: Version(), CheckPeers: group.Check, MostEntries: release.EntriesWithin(footprint.Memory(), release.GroundBytesPerEntry),
-		Accounts: func() []api.Replica { return alerter.Accounts(ctx, peers.Client, peers.URLs) },
+		Accounts: func() []api.Replica { return alerter.Accounts(ctx, peers.Client, peers.Locate()) },
 	})
 	if err != nil {
 		return err
@@ -142,17 +144,17 @@ func (p *process) startGround(ctx context.Context) error {
 	go p.allowGarbage(ctx, g)
 	go alerts.Run(ctx)
 	// This keeps the depot's connections open, which saves a distant replica two round trips.
-	go alerts.Compare(ctx, settings.Client, peers.URLs)
+	go alerts.Compare(ctx, settings.Client, peers.Locate)
 	p.onCopy = func(peer lan.Peer, host string) { g.NoteCopy(peer.Index, host) }
 	p.allowUpgrades(ctx, depot.Depot)
-	follow.Ground(p.upgrader, p.Index, group, g, depot, Version())
+	follow.Ground(p.upgrader, place, group, g, depot, Version())
 	exchange, routes := media.Exchange{Loop: p.loop, Node: node, KV: parts.KV}, http.NewServeMux()
 	routes.Handle("GET "+upgrade.StatusPath, p.upgrader)
 	routes.Handle("/content/", depot.Handler())
 	routes.Handle("GET "+media.NoticesPath, exchange)
 	routes.Handle("GET "+alerter.AccountPath, alerts)
 	gather := func(ctx context.Context, site string) (media.Label, error) {
-		return media.Gather(ctx, p.siteClient(), p.ReplicaURLs(), site)
+		return media.Gather(ctx, p.siteClient(), p.holderURLs(), site)
 	}
 	return p.serveAPI(server.Config{
 		Loop: p.loop, Ground: g, Uploads: depot.Uploads(), Receive: depot.Receive,

@@ -56,6 +56,7 @@ func (p *process) joinSite(ctx context.Context) (_ lan.Net, err error) {
 		}
 	}
 	if p.Role == config.Ground {
+		settings.Replicas, settings.Locate = make([]string, lan.GroundComputers), func(number int) string { return p.groundView().Addresses[number] }
 		settings.Listener, p.tunnels = tunnel.Share(settings.Listener, p.tls.ServerName)
 	}
 	return tlsnet.Start(ctx, p.loop, settings), nil
@@ -79,17 +80,23 @@ func (p *process) client(secure *tls.Config) *http.Client {
 
 func (p *process) setVoters(seats known.Seats) { p.voters.Store(&seats) }
 
-// place is this node as its site's replicas know it: a controller goes by its
-// place among the voters.
+// place is this node as its site's replicas know it: a ground replica or a
+// controller goes by its place among the voters.
 func (p *process) place() lan.Peer {
+	if p.Role == config.Ground {
+		return lan.Replica(p.groundPlace())
+	}
 	if voters := p.voters.Load(); voters != nil && p.Role == config.Controller {
 		return lan.Replica(voters.Place(p.Index))
 	}
 	return p.Peer()
 }
 
-// contentURL takes a controller by its place. It is empty for a member whose address is unknown, and for the agent in this process.
+// contentURL takes a replica by its place. It is empty for a member whose address is unknown, and for the agent in this process.
 func (p *process) contentURL(peer lan.Peer) string {
+	if p.Role == config.Ground {
+		return p.groundContentURL(peer)
+	}
 	addresses := p.Replicas
 	if voters := p.voters.Load(); peer.Machine {
 		addresses = p.Machines
@@ -107,6 +114,9 @@ func (p *process) serveContent(depot http.Handler) error {
 	routes := http.NewServeMux()
 	routes.Handle("/", depot)
 	routes.HandleFunc("GET "+processPath, p.serveProcess)
+	if p.Role == config.Ground {
+		routes.HandleFunc("GET "+addressPath, p.serveAddress)
+	}
 	return p.serve(p.Listen.Plus(config.ContentPort), p.tls, routes)
 }
 

@@ -25,9 +25,9 @@ func (a Alerter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // Compare holds this replica's ledger against the others', until the context ends.
 // One that does not answer has an alert of its own.
-func (a Alerter) Compare(ctx context.Context, client *http.Client, peers []string) {
+func (a Alerter) Compare(ctx context.Context, client *http.Client, peers func() []string) {
 	for wait.For(ctx, compareEvery) {
-		for _, account := range Accounts(ctx, client, peers) {
+		for _, account := range Accounts(ctx, client, peers()) {
 			a.Loop.Post(func() { a.Ground.HearAccount(account) })
 		}
 	}

@@ -26,32 +26,45 @@ func Named(index int, next http.Handler) http.Handler {
 }
 
 // Forward passes a request that names another replica on to it. An upload builds
-// on what one replica holds, and a load balancer takes the replicas in turn.
-// replicas are their URLs on the site's network, where each checks the token itself.
-func Forward(index int, replicas []string, transport http.RoundTripper, next http.Handler) (http.Handler, error) {
-	others := map[string]http.Handler{}
-	for other, address := range replicas {
-		target, err := url.Parse(address)
-		if err != nil {
-			return nil, err
-		}
-		others[strconv.Itoa(other)] = &httputil.ReverseProxy{
-			Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(target) }, Transport: transport,
-			ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-				w.Header().Set("Content-Type", "application/json")
-				w.WriteHeader(http.StatusServiceUnavailable)
-				_ = json.NewEncoder(w).Encode(api.Errorf(api.Unavailable, "ground replica %d cannot reach replica %d: %v", index, other, err))
-			},
-		}
-	}
-	delete(others, strconv.Itoa(index))
+// on what one replica holds, and a load balancer takes the replicas in turn. choose takes the number
+// that was named, or -1. It gives a replica's URL on the site's network, where each checks the token itself, or none for next.
+func Forward(index int, choose func(named int) (replica int, address string), transport http.RoundTripper, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if other := others[r.Header.Get(api.ReplicaHeader)]; other != nil {
-			other.ServeHTTP(w, r)
+		named, err := strconv.Atoi(r.Header.Get(api.ReplicaHeader))
+		if err != nil {
+			named = -1
+		}
+		other, address := choose(named)
+		if address == "" {
+			next.ServeHTTP(w, r)
+			return
+		}
+		fail := func(w http.ResponseWriter, _ *http.Request, err error) {
+			unavailable(w, "ground replica %d cannot reach replica %d: %v", index, other, err)
+		}
+		if target, err := url.Parse(address); err != nil {
+			fail(w, r, err)
+		} else {
+			(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(target) }, Transport: transport, ErrorHandler: fail}).ServeHTTP(w, r)
+		}
+	})
+}
+
+// StandBy turns away a client that knows the replicas' own addresses.
+func StandBy(index int, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get(api.DirectHeader) != "" {
+			unavailable(w, "this ground/%d is not a replica", index)
 		} else {
 			next.ServeHTTP(w, r)
 		}
-	}), nil
+	})
+}
+
+func unavailable(w http.ResponseWriter, format string, args ...any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(http.StatusServiceUnavailable)
+	_ = json.NewEncoder(w).Encode(api.Errorf(api.Unavailable, format, args...))
 }
 
 // Compress shrinks text, which for a fleet's status is to about a ninth. It

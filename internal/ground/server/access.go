@@ -28,7 +28,15 @@ const peerPatience = time.Second
 // Peers reaches the other two replicas inside the site.
 type Peers struct {
 	Client *http.Client
-	URLs   []string
+	// Locate, if set, gives their URLs as they are now.
+	Locate func() []string
+}
+
+func (p Peers) urls() []string {
+	if p.Locate == nil {
+		return nil
+	}
+	return p.Locate()
 }
 
 type credentialKey struct{}
@@ -129,9 +137,10 @@ func (s *Server) bestVerdict(ctx context.Context, token string) (best ground.Ver
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerPatience)
 	defer cancel()
-	verdicts, statuses := make([]ground.Verdict, len(s.config.Peers.URLs)), make([]int, len(s.config.Peers.URLs))
+	urls := s.config.Peers.urls()
+	verdicts, statuses := make([]ground.Verdict, len(urls)), make([]int, len(urls))
 	var asking sync.WaitGroup
-	for i, base := range s.config.Peers.URLs {
+	for i, base := range urls {
 		asking.Go(func() {
 			verdicts[i], statuses[i] = askPeer[ground.Verdict](ctx, s.config.Peers, base+VerdictPath+hash.String())
 		})
@@ -151,7 +160,7 @@ func (s *Server) checkPeers(best ground.Verdict, statuses []int) error {
 	for i, status := range statuses {
 		older := status == http.StatusNotFound
 		if older && s.ground.MayLackCommands() && s.ground.Replica().Phase == replica.Waiting {
-			return api.Errorf(api.Conflict, "the replica at %s runs an older program, which would go on taking tokens that may have been revoked; install this version there first", s.config.Peers.URLs[i])
+			return api.Errorf(api.Conflict, "the replica at %s runs an older program, which would go on taking tokens that may have been revoked; install this version there first", s.config.Peers.urls()[i])
 		}
 		// A replica of the first level gives no verdict, so any disk that is not empty must do.
 		if status == http.StatusOK || older && best.Epoch != 0 {

@@ -192,6 +192,8 @@ func (s *Server) addFleet() {
 	route(s, http.MethodGet, "/v1/keys", "keys", "The signers, and what needs a signature",
 		func(caller api.Caller, in oneSite, done func(api.Keys, error)) { s.ground.Keys(caller, in.Site, done) })
 	write(s, http.MethodPost, "/v1/keys", "change-keys", "Grant a signer, or revoke a signer or a site", s.ground.ChangeKeys)
+	write(s, http.MethodPost, "/v1/replicas/replace", "replace-replica", "Give a replica's place to another computer", s.ground.ReplaceReplica)
+	write(s, http.MethodPost, "/v1/replicas/standby", "set-standby", "Add, move or remove the ground's standby", s.ground.SetStandby)
 	route(s, http.MethodGet, "/v1/replica", "replica", "This replica's health, even without a majority",
 		func(_ api.Caller, _ nothing, done func(api.Replica, error)) { s.ground.Account(done) })
 }

@@ -56,15 +56,16 @@ func (u *Uploaders) Uploaded(by string, release digest.Sum) bool {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), peerPatience)
 	defer cancel()
-	answers := make(chan bool, len(u.Peers.URLs))
-	for _, base := range u.Peers.URLs {
+	urls := u.Peers.urls()
+	answers := make(chan bool, len(urls))
+	for _, base := range urls {
 		go func() {
 			shown, status := askPeer[bool](ctx, u.Peers, base+UploaderPath+key.String())
 			// A replica of the first level may have taken the upload, and cannot say.
 			answers <- shown || status == http.StatusNotFound
 		}()
 	}
-	for range u.Peers.URLs {
+	for range urls {
 		if <-answers {
 			return true
 		}

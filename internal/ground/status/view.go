@@ -80,6 +80,8 @@ type View struct {
 	// OpenWebhook unseals one. PeerAlerts, if set, are those that the replica has of the three.
 	OpenWebhook func(ledger.Webhook) (ledger.OpenedWebhook, error)
 	PeerAlerts  func(now time.Time) []api.Alert
+	// Holder, if set, is the number of the computer in a place of the group.
+	Holder func(place int) int
 	// Shared is made by the first call of For, if it is not set.
 	Shared *Shared
 

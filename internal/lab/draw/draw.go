@@ -74,6 +74,7 @@ func New(seed uint64) (*Case, error) {
 	drawOutboxes(c)
 	drawReservations(c)
 	drawRestores(c)
+	drawRegions(c)
 	return c, drawBearers(c)
 }
 

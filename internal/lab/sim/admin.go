@@ -88,7 +88,7 @@ func (r *run) rotate(fleet spec.Fleet, rotations []Rotation) {
 // from a backup.
 func (r *run) vouch() {
 	if !r.awaitsVouchAfterRestore() && !r.lostTwoDisks() && !slices.ContainsFunc(r.played, func(f scenario.Fault) bool {
-		return f.Target.Role == scenario.Ground && f.At < r.now() && f.At+f.For > r.scenario.End()
+		return f.Target.Role == scenario.Ground && f.At < r.now() && f.At+f.For > r.scenario.End() && f.Target.Index != r.seating.Standby()
 	}) {
 		return
 	}
@@ -105,7 +105,7 @@ func (r *run) vouch() {
 // lostTwoDisks reports whether the ground has had two disks emptied, and has
 // waited for a stride with all three replicas in reach.
 func (r *run) lostTwoDisks() bool {
-	emptied, waited := 0, r.groundWaits
+	emptied, waited := int(r.seating.Stamp.Revision), r.groundWaits // a new holder's disk is empty too
 	for _, f := range r.played {
 		if f.Target.Role == scenario.Ground && f.Kind == scenario.Wipe && f.At < r.now() {
 			emptied++

@@ -27,6 +27,7 @@ import (
 	"lodestar/internal/lab/world"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/replica"
+	"lodestar/internal/platform/seating"
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -57,6 +58,9 @@ type fleet struct {
 	shippers   map[string][]*shipper    // by cluster
 	retirees   map[scenario.Target]bool // the machines that anyone has begun to retire
 	random     *rand.Rand               // the operators'
+	regions    *Regions
+	// seating is the latest that any of the ground's computers has taken up.
+	seating seating.Seating
 }
 
 // siteLAN is where a cluster's further machines are plugged in.
@@ -74,6 +78,7 @@ type node struct {
 	ring       *keys.Ring
 	tap        *tap
 	ground     *ground.Ground
+	seating    *seating.Member
 	controller *cluster.Controller
 	member     *site.Member
 	voters     known.Seats           // as far as it knows
@@ -163,17 +168,21 @@ func (r *run) add(site *world.Site, depots *simdepot.Site, target scenario.Targe
 func (r *run) addGround(self spec.Site) {
 	site, depots := r.world.NewSite(self.Name), r.catalog.NewSite(0)
 	r.addBuilders(depots)
-	for index := range lan.Replicas {
+	for index := range r.groundComputers() {
 		r.add(site, depots, scenario.Target{Role: scenario.Ground, Index: index}, func(n *node, p *world.Process) (err error) {
 			n.depot.KeepAWhile()
 			r.loadBackup(n, p, index)
-			trust := r.openCustody(n, p, self, custody.Config{LAN: p.Net(), Patches: n.depot})
+			net, place := r.seat(n, p)
+			if place < 0 {
+				return nil
+			}
+			trust := r.openCustody(n, p, self, custody.Config{LAN: net, Patches: n.depot})
 			n.ground, err = ground.New(ground.Config{
-				Loop: p, KV: p.KV(), Net: p.Net(), Index: index, Depot: n.depot, Files: p.Blobs(), Crates: &r.catalog.Shelf, Node: n.custody, Keys: trust,
+				Loop: p, KV: p.KV(), Net: net, Index: place, Seating: n.seating, Depot: n.depot, Files: p.Blobs(), Crates: &r.catalog.Shelf, Node: n.custody, Keys: trust,
 				Fleet: r.scenario.Fleet, AdminToken: digest.Of([]byte(r.authority.AdminToken())),
 			})
 			if err == nil {
-				n.reader = r.newReader(p, n.ground, index)
+				n.reader = r.newReader(p, n.ground, place)
 				r.upgradeGround(n, p)
 			}
 			return err

@@ -33,7 +33,7 @@ func (r *runtime) witnessCrash(in *instance) {
 // Where no fault has touched a cluster, its logbook has every exit up to the time that it calls complete, or else a gap.
 func (r *run) checkLogbooks() {
 	for index := range lan.Replicas {
-		p := r.nodes[scenario.Target{Role: scenario.Ground, Index: index}].host.Process()
+		p := r.groundReplica(index).host.Process()
 		if p == nil {
 			continue
 		}

@@ -20,10 +20,6 @@ import (
 // appProgram is as long as a real app's commands, since intents carry it.
 var appProgram = play.Program{Command: []string{"./app", "serve"}, Hook: []string{"./app", "hook"}, Health: spec.Health{HTTP: "/healthz"}}
 
-func (f *fleet) groundReplica(index int) *node {
-	return f.nodes[scenario.Target{Role: scenario.Ground, Index: index}]
-}
-
 // anyReplica goes on to the next replica if one cannot be reached, as the real
 // client does. It is nil if none can.
 func (f *fleet) anyReplica() *node {

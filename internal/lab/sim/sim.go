@@ -68,6 +68,7 @@ type Script struct {
 	Rescues    bool       `json:",omitempty"`
 	Workshop   *Workshop  `json:",omitempty"`
 	NeverAhead NeverAhead `json:",omitempty"`
+	Regions    *Regions   `json:",omitempty"`
 	// Standbys, if set, replaces the scenario's.
 	Standbys map[string]int `json:",omitempty"`
 }
@@ -199,6 +200,7 @@ func (r *run) schedule(script Script) {
 	r.rotate(r.scenario.Fleet, script.Rotations)
 	r.replan(script.Plans)
 	r.scheduleRestore(script.Restore)
+	r.playReplacements()
 	r.playUpgrades()
 	r.playFlips(script.Flips)
 	r.tampered = len(script.Flips)+len(script.Copies)+len(script.Growths) > 0
@@ -243,7 +245,7 @@ func newRun(s *scenario.Scenario, options Options) *run {
 	r.rescues, r.commanded, r.near = options.Rescues, len(options.Commands) > 0, options.Near
 	r.reserving = slices.ContainsFunc(options.Commands, func(c usage.Command) bool { return c.Settings.GPUs+c.Settings.Memory > 0 })
 	r.spareKeys, r.asWide = uint32(len(options.Rotations)), options.AsWide
-	r.neverAhead = options.NeverAhead
+	r.neverAhead, r.regions = options.NeverAhead, options.Regions
 	r.board = play.NewBoard(&r.log)
 	if ahead := lookahead(s, options); ahead > 0 {
 		r.playApart(ahead)
@@ -340,6 +342,7 @@ func (r *run) finish() *Outcome {
 	r.checkOutboxes()
 	r.checkImages()
 	r.checkShares()
+	r.checkHealed()
 	r.checkLogbooks()
 	outcome := &Outcome{Result: r.check(), Events: r.events(), Faults: r.played, Decisions: r.decider.ops, Callbacks: r.world.Events()}
 	r.history.forget(outcome.Lost)

@@ -45,6 +45,8 @@ type Depot struct {
 	controller bool
 	// Full makes Room report that nothing is free.
 	Full bool
+	// StandsBy keeps Secure from copying to it.
+	StandsBy bool
 }
 
 var (

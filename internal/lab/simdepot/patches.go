@@ -61,7 +61,7 @@ func (d *Depot) Secure(id digest.Sum, done func(error)) {
 		const patience = 5 * time.Second
 		wait := patience
 		for _, other := range d.site.members {
-			if !d.reaches(other) {
+			if !d.reaches(other) || other.StandsBy {
 				continue
 			}
 			wait = max(wait, patience+takes(other.lacks(d.release(id)), lanRate))

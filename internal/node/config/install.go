@@ -71,6 +71,10 @@ func Open(dir string, fleet spec.Fleet, plan []byte) (*Installation, error) {
 		// `keys revoke` takes a site out of the running fleet before it is taken out here.
 		revoked, rest := earlier.Charter.Without(earlier.Fleet, charter.Retired...)
 		history = append(earlier.History, earlier.Charter.Fingerprint(earlier.Fleet), revoked.Fingerprint(rest))
+		// So does `replicas replace` put a new address in.
+		if addresses := charter.Ground().Addresses; !slices.Equal(addresses, earlier.Charter.Ground().Addresses) {
+			history = append(history, earlier.Charter.WithGroundAt(addresses).Fingerprint(earlier.Fleet))
+		}
 	}
 	history = slices.Compact(append(history, charter.Fingerprint(fleet)))
 	history = history[max(0, len(history)-mostHistory):]

@@ -145,8 +145,8 @@ func (n Node) Validate() error {
 		return yamlfile.Field("index", "%d is out of range", n.Index)
 	case n.Role != Relay && n.Role != Ground && n.Role != Builder && len(n.Replicas) == 0:
 		return yamlfile.Field("replicas", "the controllers' addresses are needed")
-	case n.Role == Ground && len(n.Replicas) != lan.Replicas:
-		return yamlfile.Field("replicas", "it must list %d addresses, not %d", lan.Replicas, len(n.Replicas))
+	case n.Role == Ground && len(n.Replicas) != lan.Replicas && len(n.Replicas) != lan.GroundComputers:
+		return yamlfile.Field("replicas", "it must list %d addresses, not %d, and may add a standby's", lan.Replicas, len(n.Replicas))
 	case len(n.Replicas) > lan.MostControllers:
 		return yamlfile.Field("replicas", "it may list %d addresses at most, not %d", lan.MostControllers, len(n.Replicas))
 	case n.Role == Controller && (n.MachineCount < 1 || n.MachineCount > spec.MaxMachines):

@@ -13,11 +13,11 @@ import (
 func init() { register(newReplicas) }
 
 func newReplicas(term *terminal) *cobra.Command {
-	command := &cobra.Command{Use: "replicas", Short: "Show the health of the ground's replicas, or vouch for the survivors", GroupID: groupFleet, Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "replicas", Short: "Show the health of the ground's replicas, replace one, or vouch for the survivors", GroupID: groupFleet, Args: cobra.NoArgs}
 	vouch := &cobra.Command{
 		Use: "vouch", Short: "Let a waiting ground go on from the best log that two replicas have", Args: cobra.NoArgs,
 	}
-	command.AddCommand(operatorCommand(vouch, func(cmd *cobra.Command, client *api.Client, _ []string) error {
+	command.AddCommand(newReplicasReplace(term), newReplicasStandby(term), operatorCommand(vouch, func(cmd *cobra.Command, client *api.Client, _ []string) error {
 		if err := client.Vouch(cmd.Context()); err != nil {
 			return err
 		}
@@ -54,6 +54,7 @@ func showReplicas(term *terminal, replicas []api.Replica) error {
 			}
 		}
 		out.end()
+		printComputers(w, api.ComputersOf(replicas))
 	})
 }
 

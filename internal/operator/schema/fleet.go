@@ -8,7 +8,7 @@ var siteKeys = map[string]string{
 	"keyVersion":    "Raised to replace its signing key.",
 	"lanKeyVersion": "Raised to replace its members' certificates.",
 
-	"addresses": "`HOST` or `HOST:PORT` of the relay, or of the three replicas. A cluster has three controllers and up to two standbys, or [one controller](small-sites.md) and up to one.\n\n" +
+	"addresses": "`HOST` or `HOST:PORT` of the relay, or of the ground's three replicas and [up to one standby](regions.md). A cluster has three controllers and up to two standbys, or [one controller](small-sites.md) and up to one.\n\n" +
 		"If no site has any, all nodes go on loopback. One that cannot be reached is refused, such as `0.0.0.0`, or IPv6 next to an IPv4 neighbour.",
 	"radio": "A `HOST:PORT` that takes all its datagrams. Without one, they go to each neighbour's addresses.",
 
@@ -34,6 +34,8 @@ var siteKeys = map[string]string{
 }
 
 var fleetKeys = map[string]string{
+	"ground.zones": "One name for each of its addresses, for [what may be lost with it](regions.md). It needs the ground at level 3.",
+
 	"relays.storage":            "The disk that it may use.\n\nNotices and its own state take 1%, and a fifth up to 32 MiB. Bulk work may fill 80% of the rest, routine 95%, and urgent all.",
 	"clusters.machines":         "How many agents, numbered from 0; at most 10,000.",
 	"clusters.sendAhead":        "`idle` (the default) lets it be sent its apps' newest releases before they are deployed there. `never` does not.",

@@ -31,7 +31,11 @@ func Fleet() *jsonschema.Schema {
 	for key, text := range siteKeys {
 		keys["ground."+key], keys["relays."+key], keys["clusters."+key] = text, text, text
 	}
-	return describe("Lodestar fleet", spec.Fleet{}, keys)
+	schema := describe("Lodestar fleet", spec.Fleet{}, keys)
+	for _, sites := range []string{"relays", "clusters"} {
+		schema.Properties.Value(sites).Items.Properties.Delete("zones")
+	}
+	return schema
 }
 
 // Node is the JSON schema of a node's configuration.

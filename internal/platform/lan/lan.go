@@ -22,6 +22,9 @@ func Places(controllers int) int {
 // MostControllers bounds a cluster's controllers, with those that stand by.
 const MostControllers = Replicas + 2
 
+// GroundComputers bounds the ground's replicas, with the one that stands by.
+const GroundComputers = Replicas + 1
+
 // Peer is a member of the same site.
 type Peer struct {
 	Machine bool // an agent; otherwise a ground replica or a controller

@@ -83,13 +83,19 @@ type site struct {
 	log     map[[2]uint64]string
 }
 
-func newSite(t testing.TB, seed uint64) *site {
+// newBareSite has no members yet.
+func newBareSite(t testing.TB, seed uint64) *site {
 	s := &site{World: world.New(seed), t: t, log: map[[2]uint64]string{}}
 	// Prints the replicas' logs. Off for their length; set it to trace a failure. Its gain was not measured, and
 	// no journal entry covers it.
 	if os.Getenv("LODESTAR_TEST_LOG") != "" {
 		s.LogTo(t.Output(), nil)
 	}
+	return s
+}
+
+func newSite(t testing.TB, seed uint64) *site {
+	s := newBareSite(t, seed)
 	network := s.NewSite("site")
 	for index := range s.members {
 		m := &member{prepare: replica.Init}
@@ -108,16 +114,26 @@ func runningSite(t testing.TB, seed uint64) *site {
 	return s
 }
 
-func (s *site) boot(m *member, index int, p *world.Process) {
+func (m *member) prepareDisk(p *world.Process) {
 	if m.prepare != nil {
 		m.prepare(p.KV())
 		m.prepare = nil
 	}
+}
+
+func (s *site) boot(m *member, index int, p *world.Process) {
+	m.prepareDisk(p)
 	net := p.Net()
 	if m.alone {
 		net = p.GuestNet() // which has no sessions
 	}
-	group, err := replica.New(replica.Config{Loop: p, KV: p.KV(), Net: net, Index: index, Alone: m.alone})
+	s.open(m, replica.Config{Loop: p, KV: p.KV(), Net: net, Index: index, Alone: m.alone})
+	m.Group.Start()
+}
+
+// open gives a member its group, not yet started.
+func (s *site) open(m *member, config replica.Config) {
+	group, err := replica.New(config)
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -130,7 +146,6 @@ func (s *site) boot(m *member, index int, p *world.Process) {
 		s.log[place] = string(command)
 	}}
 	group.Register(tag, m.registers)
-	group.Start()
 }
 
 func (m *member) start() { m.Host.Start() }

@@ -25,6 +25,8 @@ type joining struct {
 	lapse   *loop.Alarm // of the reform
 	// reformedAt is when the last reform was taken up, if one was.
 	reformedAt time.Duration
+	// retiredIn is the epoch last given to Retire.
+	retiredIn uint64
 }
 
 func (g *Group) highestEpoch() uint64 {
@@ -70,7 +72,7 @@ func (g *Group) join() {
 	}
 	if !g.trusted {
 		g.catchUp(target)
-	} else if g.node == nil {
+	} else if g.node == nil && !g.retired() {
 		g.startRaft()
 	}
 }

@@ -13,7 +13,7 @@ type report struct {
 	Identity identity `cbor:"1,keyasint,omitempty"`
 	Term     uint64   `cbor:"2,keyasint,omitempty"`
 	Last     position `cbor:"3,keyasint,omitempty"`
-	// Trusted says that the replica has read its peers since it started.
+	// Trusted says that the replica has read its peers since it started, and has not retired.
 	Trusted bool `cbor:"4,keyasint,omitempty"`
 	// Run differs each time that the replica starts Raft, and is 0 without it.
 	Run     uint64 `cbor:"5,keyasint,omitempty"`
@@ -98,7 +98,7 @@ func (g *Group) send(to *peer, m message) {
 func (g *Group) report() report {
 	r := report{
 		Identity: g.durable, Term: g.store.Term, Last: g.store.last(),
-		Trusted: g.trusted, Stalled: g.stalled, Late: g.late, Slow: g.slow, Voting: g.votes > 0, Fitness: g.fitness(),
+		Trusted: g.trusted && !g.retired(), Stalled: g.stalled, Late: g.late, Slow: g.slow, Voting: g.votes > 0, Fitness: g.fitness(),
 	}
 	if g.node != nil {
 		r.Run, r.Leader = g.run, g.route.leader() == g.index

@@ -55,8 +55,9 @@ type schedule struct {
 }
 
 // request sends a read or a write to any replica. Events count as the clock.
-func (s *schedule) request() {
-	m := s.members[s.random.IntN(3)]
+func (s *schedule) request() { s.requestOf(s.members[s.random.IntN(3)]) }
+
+func (s *schedule) requestOf(m *member) {
 	if m.Process() == nil {
 		return
 	}

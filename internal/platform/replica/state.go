@@ -2,7 +2,6 @@ package replica
 
 import (
 	"lodestar/internal/platform/disk"
-	"lodestar/internal/protocol/wire"
 )
 
 // space is one machine's keys. It is both its Tx and its lasting Reader.
@@ -93,8 +92,7 @@ func (g *Group) sweep(start string) {
 // Peek reads one of a machine's keys from a KV whose group has not started. ok
 // is false if the KV is no replica's.
 func Peek(kv disk.Reader, tag Tag, key string) (value []byte, ok bool) {
-	data, ok := kv.Get(MetaKey)
-	stored, _ := wire.Decode[meta](data) // New refuses one that is unreadable
-	value, _ = kv.Get(slotPrefix(stored.Slot) + string(tag) + "/" + key)
+	_, ok = kv.Get(MetaKey)
+	value, _ = kv.Get(slotPrefix(storedMeta(kv).Slot) + string(tag) + "/" + key)
 	return value, ok
 }

@@ -123,6 +123,15 @@ func (c Charter) WithStatements(statements []signing.Statement) Charter {
 	return c
 }
 
+// WithGroundAt is the charter with other addresses for the ground.
+func (c Charter) WithGroundAt(addresses []string) Charter {
+	if at := slices.IndexFunc(c.Members, func(m Member) bool { return m.Role == Ground }); at >= 0 {
+		c.Members = slices.Clone(c.Members)
+		c.Members[at].Addresses = addresses
+	}
+	return c
+}
+
 // AsStrictAs is the charter with every retirement, replaced key and raised level of an
 // earlier one. A ground that was restored from a backup may have forgotten them.
 func (c Charter) AsStrictAs(earlier Charter) Charter {

@@ -50,9 +50,11 @@ type Site struct {
 	KeyVersion uint32 `yaml:"keyVersion" json:"keyVersion,omitempty" cbor:"3,keyasint,omitempty"`
 	// LANKeyVersion is raised to replace every certificate inside the site.
 	LANKeyVersion uint32 `yaml:"lanKeyVersion" json:"-" cbor:"-"`
-	// Addresses are those of a relay, of the ground's three replicas, or of a cluster's
+	// Addresses are those of a relay, of the ground's three replicas and any standby, or of a cluster's
 	// controllers: one or three that vote, and then its standbys.
 	Addresses []Address `yaml:"addresses" json:"-" cbor:"-"`
+	// Zones name, for each of the ground's addresses, what may be lost with it, such as a region.
+	Zones []string `yaml:"zones" json:"zones,omitempty" cbor:"380,keyasint,omitempty"`
 	// Radio is where the site hands over its datagrams. Without one, it sends
 	// them straight to its neighbours' Addresses.
 	Radio Address `yaml:"radio" json:"-" cbor:"-"`
@@ -151,7 +153,7 @@ func (f Fleet) Validate() error {
 		return yamlfile.Field("ground.name", "the ground's name is always %q", GroundName)
 	}
 	f.Ground.Name = GroundName
-	if err := check.site("ground", f.Ground, lan.Replicas, lan.Replicas); err != nil {
+	if err := cmp.Or(check.site("ground", f.Ground, lan.Replicas, lan.GroundComputers), checkZones(f.Ground)); err != nil {
 		return err
 	}
 	if len(f.Builders) > MaxBuilders {
@@ -199,10 +201,14 @@ func (c fleetCheck) site(path string, site Site, least, most int) error {
 		return yamlfile.Field(path+".node", "a node number above 0 is needed")
 	case c.nodes[site.Node] != "":
 		return yamlfile.Field(path+".node", "%d is already the node number of %s", site.Node, c.nodes[site.Node])
+	case len(site.Zones) > 0 && site.Name != GroundName:
+		return yamlfile.Field(path+".zones", "only the ground has zones")
 	case site.KeyVersion > MaxKeyVersion:
 		return yamlfile.Field(path+".keyVersion", "it may be at most %d", MaxKeyVersion)
 	case !c.addressed && len(site.Addresses) > 0:
 		return yamlfile.Field(path+".addresses", "the ground has none; give addresses to every site or to none")
+	case c.addressed && site.Name == GroundName && (len(site.Addresses) < least || len(site.Addresses) > most):
+		return yamlfile.Field(path+".addresses", "it must list %d, not %d, and may add a standby's", least, len(site.Addresses))
 	case c.addressed && least < most && (len(site.Addresses) < least || len(site.Addresses) > most):
 		return yamlfile.Field(path+".addresses", "it must list from %d to %d, not %d", least, most, len(site.Addresses))
 	case c.addressed && least == most && len(site.Addresses) != least:
@@ -215,6 +221,20 @@ func (c fleetCheck) site(path string, site Site, least, most int) error {
 	// Sites are on separate networks, so they may use the same addresses.
 	clear(c.ports)
 	return c.addresses(path+".addresses", site.Addresses)
+}
+
+func checkZones(ground Site) error {
+	switch zones, addresses := len(ground.Zones), len(ground.Addresses); {
+	case zones == 0:
+	case addresses > 0 && zones != addresses, zones < lan.Replicas, zones > lan.GroundComputers:
+		return yamlfile.Field("ground.zones", "it must list one for each of the ground's %d addresses, not %d", cmp.Or(addresses, lan.Replicas), zones)
+	}
+	for i, zone := range ground.Zones {
+		if len(zone) > 63 || !siteNamePattern.MatchString(zone) {
+			return yamlfile.Field(fmt.Sprintf("ground.zones[%d]", i), "%q must be up to 63 letters, digits, dots, dashes and underscores, and begin with a letter or digit", zone)
+		}
+	}
+	return nil
 }
 
 func (c fleetCheck) addresses(path string, addresses []Address) error {

@@ -1,20 +1,35 @@
-// The ground's three replicas. Each answers for itself, even without a majority.
+// The ground's three replicas, and its standby. Each replica answers for itself, even without a majority.
 
+import {confirm} from './actions/confirm.js';
+import {input, select} from './actions/form.js';
 import {readAlerts} from './alerts.js';
 import {exchange} from './api.js';
 import {h, redraw} from './dom.js';
 import {inConsoleWords, sentence, size} from './format.js';
-import {connected} from './live.js';
-import {badge, card, table} from './parts.js';
+import {connected, hasRole} from './live.js';
+import {badge, button, card, table} from './parts.js';
 
 const askEvery = 3000, patience = 5000;
-const replicas = [0, 1, 2].map(index => ({index, asked: 0, busy: false, account: null, error: null}));
+const replicas = [0, 1, 2].map(index => ({named: index, index, asked: 0, busy: false, account: null, error: null}));
+let computers = [];
+const standby = () => computers.find(computer => computer.standby);
+const computerOf = ({index}) => computers.find(computer => computer.index === index);
+
+// The fourth computer answers for the one that has no place.
+function followComputers(account) {
+  if (serves({account}) || computers.length === 0) computers = account?.computers ?? [];
+  for (const replica of replicas) {
+    const own = computerOf({index: replica.named});
+    replica.index = computers.length === 0 || own && !own.standby ? replica.named : replicas.length;
+  }
+}
 
 async function ask(replica) {
   replica.busy = true;
-  const outcome = await exchange('replica', {replica: String(replica.index), patience})
+  const outcome = await exchange('replica', {replica: String(replica.named), patience})
     .then(({answer}) => ({account: answer, error: null}), error => ({account: null, error}));
   Object.assign(replica, outcome, {busy: false, asked: Date.now()});
+  followComputers(outcome.account);
   redraw();
 }
 
@@ -39,10 +54,43 @@ function troublesOf({index, account, error}) {
   return alerts.length > 0 ? alerts.map(alert => alert.message) : error ? [error.message] : account.healthy ? [] : [account.note ?? account.phase];
 }
 
-export const replicasCard = () => card('The ground', null, table(readReplicas(), replica => replica.index, {
-  'Replica': ({index}) => `ground/${index}`,
-  'State': replica => replica.error ? badge('down') : troublesOf(replica).length > 0 ? badge('degraded', 'Unhealthy') : badge('running', 'Healthy'),
-  'Version': ({account}) => account?.version,
-  'Disk free#': ({account}) => account?.diskSize > 0 && `${size(account.diskFree)} of ${size(account.diskSize)}`,
-  'Note': replica => h('span.text', sentence(inConsoleWords(troublesOf(replica).join('; ') || replica.account.note))),
-}));
+function replace() {
+  const values = {replica: String((replicas.find(replica => replica.error) ?? replicas[0]).index), address: standby()?.address};
+  confirm({
+    title: 'Replace a replica', label: 'Replace', path: 'replicas/replace',
+    note: 'Give the address of the standby, or of a new computer that is installed and running. Keep the old computer running until the new one is healthy.',
+    fields: () => [select(values, 'replica', 'Replica', replicas.map(({index}) => [String(index), `ground/${index}`])), input(values, 'address', 'By the computer at', {required: true})],
+    request: () => values.address ? {replica: Number(values.replica), address: values.address.trim()} : null,
+  });
+}
+
+function setStandby() {
+  const values = {address: standby()?.address};
+  confirm({
+    title: 'Set the standby', label: () => values.address ? 'Set the standby' : 'Have no standby', path: 'replicas/standby',
+    note: 'It takes the place of a replica that has been out of reach for five minutes. Install and start it first.',
+    fields: () => input(values, 'address', 'Address', {placeholder: 'none'}),
+    request: () => ({address: values.address?.trim() ?? ''}),
+  });
+}
+
+function stateOf(row) {
+  if (row.standby) return row.ready ? badge('running', 'Standing by') : badge('down');
+  return row.error ? badge('down') : troublesOf(row).length > 0 ? badge('degraded', 'Unhealthy') : badge('running', 'Healthy');
+}
+
+function noteOf(row) {
+  if (row.standby) return row.ready ? '' : 'the standby, which cannot take a place now';
+  return troublesOf(row).join('; ') || row.account.note;
+}
+
+export const replicasCard = () => card('The ground', hasRole('admin') && [button('Replace a replica', replace), button('Standby…', setStandby)],
+  table([...readReplicas(), ...computers.filter(computer => computer.standby)], row => row.index, {
+    'Replica': ({index}) => `ground/${index}`,
+    'State': stateOf,
+    'Address': computers.length > 0 && (row => computerOf(row)?.address),
+    'Zone': computers.some(({zone}) => zone) && (row => computerOf(row)?.zone),
+    'Version': ({account}) => account?.version,
+    'Disk free#': ({account}) => account?.diskSize > 0 && `${size(account.diskFree)} of ${size(account.diskSize)}`,
+    'Note': row => h('span.text', sentence(inConsoleWords(noteOf(row)))),
+  }));

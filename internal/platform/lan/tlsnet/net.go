@@ -29,6 +29,8 @@ type Config struct {
 	Self lan.Peer
 	// Replicas holds the addresses of the site's replicas, by index. One that is empty is not dialled.
 	Replicas []string
+	// Locate, if set, replaces each of those at every dial. It is called off the loop.
+	Locate func(index int) string
 	// Listener accepts TCP connections. An agent has none.
 	Listener net.Listener
 	// Dial makes TCP connections. If nil, a net.Dialer does.
@@ -70,7 +72,7 @@ func Start(ctx context.Context, l loop.Loop, config Config) *Net {
 		go n.accept(ctx)
 	}
 	for index, address := range config.Replicas {
-		if dials(config.Self, lan.Replica(index)) && address != "" {
+		if dials(config.Self, lan.Replica(index)) && (address != "" || config.Locate != nil) {
 			go n.dial(ctx, lan.Replica(index), address)
 		}
 	}
@@ -104,8 +106,12 @@ func (n *Net) accept(ctx context.Context) {
 func (n *Net) dial(ctx context.Context, to lan.Peer, address string) {
 	pause, complained := firstRedial, false
 	for {
-		s, err := n.connect(ctx, to, address)
-		if err == nil {
+		if n.config.Locate != nil {
+			address = n.config.Locate(to.Index)
+		}
+		if address == "" {
+			pause = n.silence(to) / 3
+		} else if s, err := n.connect(ctx, to, address); err == nil {
 			s.run(ctx)
 			pause, complained = firstRedial, false
 		} else if longest := n.silence(to) / 3; pause < longest {

@@ -1,0 +1,206 @@
+package ground
+
+import (
+	"errors"
+	"fmt"
+
+	"lodestar/api"
+	"lodestar/internal/ground/amend"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/replica"
+	"lodestar/internal/platform/seating"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// reseating is an admin's change of the ground's computers.
+type reseating struct {
+	// address is where its computer is, or empty for none.
+	address string
+	// summary is for the audit log.
+	summary string
+	// needed reports whether it has yet to be made. check and propose take the number of the computer at the address.
+	needed  func(seating.View) (bool, error)
+	check   func(number int, others []api.Replica) error
+	propose func(number int, done func(error))
+}
+
+// ReplaceReplica gives a replica's place to the computer at an address. It answers once that is sure to happen.
+func (g *Ground) ReplaceReplica(caller api.Caller, input api.Replacement, done func(api.Amendment, error)) {
+	member, place := g.config.Seating, 0
+	address, err := normalAddress(input.Address)
+	if err != nil {
+		g.loop.Post(func() { done(api.Amendment{}, err) })
+		return
+	}
+	g.reseat(caller, ledger.NewRequest(caller, input.RequestID, input), done, reseating{
+		address: address, summary: fmt.Sprintf("replace ground/%d by the computer at %s", input.Replica, address),
+		needed: func(view seating.View) (bool, error) {
+			place = view.Place(input.Replica)
+			return g.needsReplacing(view, input.Replica, address)
+		},
+		check: func(number int, others []api.Replica) error {
+			if err := member.CheckReplace(place, number, address); err != nil {
+				return err
+			}
+			return checkCopies(input.Replica, append(others, g.Health()))
+		},
+		propose: func(number int, done func(error)) { member.Replace(place, number, address, done) },
+	})
+}
+
+func (g *Ground) needsReplacing(view seating.View, number int, address string) (bool, error) {
+	holder, held := g.holderAt(view, address)
+	switch replica := view.Place(number) >= 0; {
+	case held && (holder == number || !replica):
+		return false, nil
+	case held:
+		return false, fmt.Errorf("%s is ground/%d, which is a replica already", address, holder)
+	case !replica:
+		return false, fmt.Errorf("ground/%d is not a replica; `lodestar replicas` lists them, and `lodestar replicas standby` moves the standby", number)
+	}
+	return true, nil
+}
+
+func (g *Ground) holderAt(view seating.View, address string) (number int, found bool) {
+	for number := range seating.Computers {
+		if view.Place(number) >= 0 && g.config.Seating.IsAt(number, address) {
+			return number, true
+		}
+	}
+	return 0, false
+}
+
+// checkCopies keeps a replica while it has releases that another has yet to copy.
+func checkCopies(leaving int, accounts []api.Replica) error {
+	for _, own := range accounts {
+		for _, other := range accounts {
+			if own.Index == leaving && own.Phase == replica.Running.String() && other.Lacking > own.Lacking {
+				return fmt.Errorf("%w: ground/%d has yet to copy %d releases", seating.ErrBusy, other.Index, other.Lacking)
+			}
+		}
+	}
+	return nil
+}
+
+// SetStandby adds, moves or removes the standby.
+func (g *Ground) SetStandby(caller api.Caller, input api.NewStandby, done func(api.Amendment, error)) {
+	member, change := g.config.Seating, reseating{summary: "the ground has no standby"}
+	if input.Address != "" {
+		var err error
+		if change.address, err = normalAddress(input.Address); err != nil {
+			g.loop.Post(func() { done(api.Amendment{}, err) })
+			return
+		}
+		change.summary = "the ground's standby is at " + change.address
+	}
+	change.needed = func(view seating.View) (bool, error) { return !member.IsAt(view.Standby(), change.address), nil }
+	change.check = func(number int, _ []api.Replica) error {
+		if standby := g.computers().Standby(); number != standby {
+			return fmt.Errorf("the computer at %s is ground/%d, and the standby must be ground/%d, which has no place", change.address, number, standby)
+		}
+		return member.CheckIdle()
+	}
+	change.propose = func(_ int, done func(error)) { member.SetStandby(change.address, done) }
+	g.reseat(caller, ledger.NewRequest(caller, input.RequestID, input), done, change)
+}
+
+func normalAddress(text string) (string, error) {
+	var address spec.Address
+	if err := address.UnmarshalText([]byte(text)); err != nil {
+		return "", api.Errorf(api.Invalid, "%s", api.Excerpt(err.Error()))
+	}
+	return address.String(), nil
+}
+
+// reseat audits a change before it makes it, since this replica may be the one that leaves.
+func (g *Ground) reseat(caller api.Caller, request ledger.Request, done func(api.Amendment, error), change reseating) {
+	fail := func(err error) { done(api.Amendment{}, g.seatingError(err)) }
+	g.read(func(err error) {
+		view, needed := g.computers(), false
+		if err == nil {
+			needed, err = g.checkReseating(caller, view, change)
+		}
+		if !needed {
+			earlier, _ := g.ledger.Answered(request)
+			if earlier.Amended == nil {
+				earlier.Amended = &api.Amendment{Changes: []string{}, Warnings: []string{}}
+			}
+			earlier.Amended.Applied = len(earlier.Amended.Changes) > 0
+			done(*earlier.Amended, g.seatingError(err))
+			return
+		}
+		g.identify(view, change.address, func(number int, others []api.Replica, err error) {
+			// What was checked holds only of the Seating that it was checked against.
+			stale := func() bool { return g.computers().Stamp != view.Stamp }
+			if stale() {
+				err = seating.ErrBusy
+			} else if err == nil {
+				err = change.check(number, others)
+			}
+			if err != nil {
+				fail(err)
+				return
+			}
+			g.remark(caller, request, change.summary, func(told api.Amendment, err error) {
+				switch {
+				case err != nil:
+					fail(err)
+				case stale():
+					fail(seating.ErrBusy)
+				default:
+					change.propose(number, func(err error) { done(told, g.seatingError(err)) })
+				}
+			})
+		})
+	})
+}
+
+func (g *Ground) checkReseating(caller api.Caller, view seating.View, change reseating) (needed bool, _ error) {
+	switch refusal := caller.CheckAdmin(); {
+	case refusal != nil:
+		return false, refusal
+	case g.config.Seating == nil:
+		return false, errors.New("this ground's computers have no addresses")
+	case view.Handover != nil:
+		return false, seating.ErrBusy
+	}
+	return change.needed(view)
+}
+
+func (g *Ground) remark(caller api.Caller, request ledger.Request, text string, done func(api.Amendment, error)) {
+	g.amend(caller, request, false, done, func() drafter {
+		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
+			return amend.Remark(fleet, charter, text), nil
+		}
+	})
+}
+
+// identify finds the number of the computer at an address, and the other replicas' accounts. No address stands for the standby.
+func (g *Ground) identify(view seating.View, text string, done func(number int, others []api.Replica, err error)) {
+	var others []api.Replica
+	var err error
+	number := view.Standby()
+	known := text == "" || g.config.Seating.IsAt(number, text)
+	g.loop.Go(func() {
+		var address spec.Address
+		if !known && address.UnmarshalText([]byte(text)) == nil {
+			if number, err = g.config.Identify(address); err != nil {
+				err = fmt.Errorf("no computer of this ground answers at %s; list it in the fleet file, run init, and install and start it first: %w", text, err)
+			}
+		}
+		if g.config.Accounts != nil && err == nil {
+			others = g.config.Accounts()
+		}
+	}, func() { done(number, others, err) })
+}
+
+func (g *Ground) seatingError(err error) error {
+	switch _, worded := errors.AsType[*api.Error](err); {
+	case err == nil || worded:
+		return err
+	case errors.Is(err, seating.ErrBusy), errors.Is(err, replica.ErrUnavailable), errors.Is(err, replica.ErrUnknown):
+		return g.unavailable(err)
+	}
+	return api.Errorf(api.Conflict, "%v", err)
+}

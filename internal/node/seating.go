@@ -1,0 +1,202 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"lodestar/internal/dtn/custody"
+	"lodestar/internal/ground/front"
+	"lodestar/internal/node/config"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/seating"
+	"lodestar/internal/protocol/keys"
+	"lodestar/internal/protocol/spec"
+	"lodestar/internal/runtime/upgrade"
+)
+
+const (
+	// A ground's depot asks last those that may have held a place, as a controller's asks its machines.
+	// They are the standby and seating.Seating.Former.
+	formerHolders = 2
+	// identifyPatience is wall time.
+	identifyPatience = 5 * time.Second
+)
+
+// openGround is openReplica for one of the ground's computers. Its LAN names the replicas by place.
+func (p *process) openGround(ctx context.Context) (config.CharterFile, custody.Config, *seating.Member, error) {
+	sessions, leave := context.WithCancel(ctx)
+	p.closeLater(closerFunc(func() error { leave(); return nil }))
+	installed, parts, err := p.openReplica(sessions)
+	if err != nil {
+		return installed, parts, nil, err
+	}
+	member, err := seating.Join(seating.Config{
+		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Number: p.Index, Addresses: p.configured(),
+		Restart: func() { p.fail(upgrade.ErrRestart) }, Evicted: leave,
+	})
+	if err != nil {
+		return installed, parts, nil, err
+	}
+	member.Watch(func(view seating.View) { p.computers.Store(&view) })
+	parts.LAN = member.Net()
+	return installed, parts, member, nil
+}
+
+func (p *process) configured() (addresses []string) {
+	for _, address := range p.Replicas {
+		addresses = append(addresses, address.String())
+	}
+	return addresses
+}
+
+func (p *process) groundView() seating.View {
+	if view := p.computers.Load(); view != nil {
+		return *view
+	}
+	return seating.Unchanged(p.configured())
+}
+
+// groundPlace is negative if this computer has none.
+func (p *process) groundPlace() int {
+	view := p.groundView()
+	if view.HasLeft(p.Index, p.Replicas[p.Index].String()) {
+		return -1
+	}
+	return view.Place(p.Index)
+}
+
+// urlAt is empty for an empty address.
+func urlAt(text string, port int) string {
+	var address spec.Address
+	if address.UnmarshalText([]byte(text)) != nil {
+		return ""
+	}
+	return "https://" + address.Plus(port).String()
+}
+
+func operatorsURL(address string) string { return urlAt(address, config.APIPort) }
+
+func (p *process) groundContentURL(peer lan.Peer) string {
+	view, address := p.groundView(), ""
+	switch {
+	case !peer.Machine:
+		address = view.Addresses[view.Holder(peer.Index)]
+	case peer.Index == 0 && view.Reaches[view.Standby()]:
+		address = view.Addresses[view.Standby()]
+	case peer.Index == 1 && !slices.Contains(view.Addresses[:], view.Former):
+		address = view.Former
+	}
+	return urlAt(address, config.ContentPort)
+}
+
+// holderURLs are by place.
+func (p *process) holderURLs() (urls []string) {
+	for place := range lan.Replicas {
+		urls = append(urls, p.groundContentURL(lan.Replica(place)))
+	}
+	return urls
+}
+
+// siblings returns what lists the site's other replicas, on the loop.
+func (p *process) siblings() func() []spec.Address {
+	var listed *seating.View
+	others := slices.DeleteFunc(slices.Clone(p.Replicas), func(address spec.Address) bool { return address == p.Replicas[p.Index] })
+	return func() []spec.Address {
+		if view := p.computers.Load(); view != listed {
+			listed, others = view, nil
+			for _, text := range view.Held() {
+				var address spec.Address
+				if text != view.Addresses[p.Index] && address.UnmarshalText([]byte(text)) == nil {
+					others = append(others, address)
+				}
+			}
+		}
+		return others
+	}
+}
+
+// answerer chooses for front.Forward. A client with one address names only the first three
+// computers, so the one of those that has no place stands for the fourth.
+func (p *process) answerer(named int) (number int, url string) {
+	view := p.groundView()
+	if named == view.Standby() {
+		named = seating.Computers - 1
+	}
+	if view.Place(named) < 0 || named == p.Index && p.groundPlace() >= 0 {
+		return p.Index, ""
+	}
+	return named, urlAt(view.Addresses[named], config.ContentPort)
+}
+
+// anyAnswerer is answerer for a computer that has no replica of its own.
+func (p *process) anyAnswerer(named int) (number int, url string) {
+	if number, url = p.answerer(named); url != "" {
+		return number, url
+	}
+	view := p.groundView()
+	for _, place := range rand.Perm(lan.Replicas) {
+		if holder := view.Holder(place); holder != p.Index && !view.Reaches[number] {
+			number = holder
+		}
+	}
+	return number, urlAt(view.Addresses[number], config.ContentPort)
+}
+
+// identify gives the number in the certificate of the ground's computer at an address.
+func (p *process) identify(ctx context.Context, address spec.Address) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, identifyPatience)
+	defer cancel()
+	client := p.siteClient()
+	defer client.CloseIdleConnections()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, urlAt(address.String(), config.ContentPort)+addressPath, nil)
+	if err != nil {
+		return 0, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	peer, err := keys.PeerOf(*response.TLS)
+	// Another name for a computer that has a place would evict it in favour of itself.
+	if own := response.Header.Get(addressHeader); err == nil && own != address.String() {
+		err = fmt.Errorf("ground/%d is there, but its node.yaml gives its address as %q", peer.Index, own)
+	}
+	return peer.Index, err
+}
+
+// A ground's computer answers at addressPath with its own address, in addressHeader.
+const addressPath, addressHeader = "/address", "Lodestar-Address"
+
+func (p *process) serveAddress(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set(addressHeader, p.fleetAddress().String())
+}
+
+// standByGround runs a computer that has no place. It passes operators on to the
+// replicas, and lets those copy the releases that it has from an earlier place.
+func (p *process) standByGround(ctx context.Context, member *seating.Member) error {
+	depot, err := p.openDepot()
+	if err != nil {
+		return err
+	}
+	p.probes = append(p.probes, func(r *reading) {
+		r.gauge("ground_standby", "Set on a computer of the ground that has no place.", 1)
+		if view := member.View(); member.Evicted() {
+			r.backlog = "this computer has been replaced; switch it off once `lodestar replicas` shows three healthy ones"
+		} else if !slices.Contains(view.Reaches[:], true) {
+			r.backlog = "no replica reaches this standby; see `lodestar replicas standby`"
+		}
+	})
+	p.allowUpgrades(ctx, depot)
+	if err := p.tunnels.Close(); err != nil {
+		return err
+	}
+	if err := p.serveContent(depot.Handler()); err != nil {
+		return err
+	}
+	return p.serveOperators(front.StandBy(p.Index, front.Forward(p.Index, p.anyAnswerer, p.siteClient().Transport, http.NotFoundHandler())))
+}
