@@ -176,6 +176,7 @@ From the changelog and the manual.
 | P134 | A plain rollback works under any retention | Rule `rollback-outlasts-retention` |
 | P240 | An app starts only with whole Files, and code is not given those of another commit | Rules `files-are-whole`, `files-match-their-code` |
 | P400 | A replica with `restore` that loses its machine or its disk comes back on the last file that its cluster took, and never on half of one | Rules `restore-is-whole`, `restore-needs-nobody`. `TestPostgreSQLReturnsWithItsRowsAfterTheCrewRetiresItsMachineOutOfContact` |
+| P135 | A ground with a standby is three again after it loses a computer, with no person | Rule `ground-heals`. `TestRandomReplacementsAreLinearizable` |
 | P200 | Nothing begins on a cluster while it is frozen | Rule `freeze-is-kept` |
 | P230 | Two apps never hold one counted device | Rule `device-has-one-holder` |
 

@@ -39,10 +39,7 @@ func (v View) replicaAlerts(troubles [lan.Replicas]replica.Trouble) (alerts []ap
 			if !trouble.Votes() {
 				text += "; the ground stops if another fails"
 			}
-			if v.Holder != nil {
-				index = v.Holder(index)
-			}
-			alerts = append(alerts, api.Alert{Kind: api.ReplicaDown, Subject: fmt.Sprintf("ground/%d", index), Since: v.now, Message: text})
+			alerts = append(alerts, api.Alert{Kind: api.ReplicaDown, Subject: v.holder(index), Since: v.now, Message: text})
 		}
 	}
 	return alerts

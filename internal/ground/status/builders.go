@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/ground/builds"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
+	"lodestar/internal/platform/lan"
 )
 
 const (
@@ -24,6 +25,24 @@ func (v View) board() builds.Board {
 	return v.Board()
 }
 
+// holder is the name of the computer in a place of the group.
+func (v View) holder(place int) string {
+	if v.Holder != nil {
+		place = v.Holder(place)
+	}
+	return fmt.Sprint("ground/", place)
+}
+
+// computerNamed takes a name from the board, which knows replicas by place.
+func (v View) computerNamed(name string) string {
+	for place := range lan.Replicas {
+		if name == fmt.Sprint("ground/", place) {
+			return v.holder(place)
+		}
+	}
+	return name
+}
+
 func fromMilli(milli int64) time.Time { return time.UnixMilli(milli).UTC().Truncate(time.Second) }
 
 // Builders lists the computers that make patches, and what waits for them.
@@ -36,7 +55,7 @@ func (v View) Builders() (api.Builders, error) {
 	}
 	for _, c := range board.Computers {
 		all.Computers = append(all.Computers, api.Builder{
-			Name: c.Name, Address: c.Address, Up: c.Has.Cores > 0, Cores: c.Has.Cores, Memory: c.Has.Memory, Making: c.Making, Failures: c.Failures, Failure: c.Failure,
+			Name: v.computerNamed(c.Name), Address: c.Address, Up: c.Has.Cores > 0, Cores: c.Has.Cores, Memory: c.Has.Memory, Making: c.Making, Failures: c.Failures, Failure: c.Failure,
 		})
 	}
 	return all, nil
@@ -67,11 +86,11 @@ func (v View) builderAlerts() (alerts []api.Alert) {
 	return alerts
 }
 
-func (View) making(progress *builds.Progress) *api.Making {
+func (v View) making(progress *builds.Progress) *api.Making {
 	if progress == nil {
 		return nil
 	}
-	making := &api.Making{Since: fromMilli(progress.Since), Ahead: progress.Ahead, Computer: progress.Computer}
+	making := &api.Making{Since: fromMilli(progress.Since), Ahead: progress.Ahead, Computer: v.computerNamed(progress.Computer)}
 	if progress.Computer != "" {
 		making.Effort, making.Seconds = progress.Effort.String(), int64(progress.Takes.Round(time.Second).Seconds())
 	}

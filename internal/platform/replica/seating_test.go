@@ -261,6 +261,9 @@ func (s *reseating) strike(faults int) {
 // A reform with all three in reach must then lose nothing.
 func (s *reseating) settle() {
 	s.RunUntil(time.Minute, s.watch)
+	s.latest = seating.Seating{} // the only one to have taken it up may have crashed before its sync
+	s.watch()
+	s.rewire()
 	for number := range seating.Computers {
 		s.current(number).start()
 	}

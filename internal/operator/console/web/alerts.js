@@ -18,6 +18,8 @@ const kinds = {
   'replica-down': ['failed', 'Replica down', 'replica down', 'replicas down'],
   'replica-copied': ['failed', 'Replica copied', 'replica copied', 'replicas copied'],
   'replica-differs': ['failed', 'Ledger differs', 'ledger differs', 'ledgers differ'],
+  'standby-down': ['degraded', 'Standby down', 'standby down', 'standbys down'],
+  'zone-shared': ['degraded', 'Zone shared', 'shared zone', 'shared zones'],
   'ground-restored': ['halted', 'Restored', 'restore to confirm', 'restores to confirm'],
   'backup-old': ['halted', 'Backup old', 'old backup', 'old backups'],
   'no-contact': ['failed', 'No contact', 'without contact'],
