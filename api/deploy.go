@@ -298,7 +298,9 @@ func (c *Client) upload(ctx context.Context, first int, artifact *release.Artifa
 	// Bytes that a replica takes, loses and takes again are no progress.
 	least := map[route]int64{}
 	return c.steadily(ctx, first, func(l line) error {
-		return uploadError(l.uploader().Send(ctx, artifact.Manifest, artifact, func(sent, total int64) {
+		uploader := l.uploader()
+		uploader.Whole = isTiny(artifact)
+		return uploadError(uploader.Send(ctx, artifact.Manifest, artifact, func(sent, total int64) {
 			if left, known := least[l.route]; !known || total-sent < left {
 				least[l.route] = total - sent
 				l.moved()

@@ -8,6 +8,8 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Which intents travel, and how a rollout is steered](intents.md)
 - [Changing the ledger's rules under three replicas](ledger-rules.md)
 - [The leader decides, and the log holds its writes](replicated-writes.md)
+- [Saving a deploy when the replicas are far apart](distant-replicas.md)
+- [Replacing a ground replica](replacing-a-ground-replica.md)
 - [Each side states its own facts](own-facts.md)
 - [Going back, and not going on](going-back.md)
 - [An urgent change on what the cluster has](hotfix.md)

@@ -30,6 +30,8 @@ type Client struct {
 	Manifests Doer
 	// URL is where that replica's Server is mounted.
 	URL string
+	// Whole has Send send every chunk. The replica then need not ask its peers before it answers.
+	Whole bool
 
 	// compress is set once the replica has said that it reads compressed chunks.
 	compress bool
@@ -80,7 +82,11 @@ func (c Client) Send(ctx context.Context, m *release.Manifest, source release.So
 }
 
 func (c Client) send(ctx context.Context, m *release.Manifest, source release.Source, progress func(sent, total int64)) error {
-	positions, err := c.ask(ctx, "/begin", m)
+	begin := "/begin"
+	if c.Whole {
+		begin += "?" + wholeQuery
+	}
+	positions, err := c.ask(ctx, begin, m)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@
 //
 //	POST /missing        a manifest; answers the positions of the chunks lacking
 //	POST /begin          the same, and pins the chunks present until the commit
+//	POST /begin?whole    the same, but answers every position, and so tells nothing of the store
 //	POST /added?base=ID  a manifest; answers the bytes of its chunks that a release lacks
 //	POST /lacked?base=ID the same; answers their positions
 //	POST /guess?base=ID  a manifest and a sample of those chunks; answers about how large the patch would be
@@ -113,10 +114,20 @@ func (s *Server) serveMissing(w http.ResponseWriter, r *http.Request, begin bool
 		s.begin(m)
 	}
 	missing := s.store.Missing(m)
-	s.noteLacked(m, missing)
+	if s.noteLacked(m, missing); IsWhole(r) {
+		missing = make([]uint32, len(m.Chunks()))
+		for position := range missing {
+			missing[position] = uint32(position)
+		}
+	}
 	w.Header().Set("Accept-Encoding", encoding)
 	_, _ = w.Write(wire.Encode(missing))
 }
+
+const wholeQuery = "whole"
+
+// IsWhole reports whether a request begins an upload of all a release's chunks.
+func IsWhole(r *http.Request) bool { return r.URL.Query().Has(wholeQuery) }
 
 // noteLacked keeps what an upload was first asked for.
 func (s *Server) noteLacked(m *release.Manifest, missing []uint32) {

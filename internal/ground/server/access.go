@@ -88,10 +88,10 @@ func (s *Server) authenticate(ctx context.Context, token string) (api.Caller, er
 	return api.Administrator("the holder of authority.key"), nil
 }
 
-// readmit is authenticate for the later steps of an upload, and asks no other replica about a token that this one knows.
-// Those steps tell nothing, and store only what the upload's authenticated beginning named.
-func (s *Server) readmit(ctx context.Context, token string) (api.Caller, error) {
-	if verdict, err := s.ownVerdict(ctx, digest.Of([]byte(token))); err == nil && verdict.Refusal == nil && s.sound(ctx) {
+// admit is authenticate for the steps of an upload that tell nothing, and asks no other replica about a deployer
+// that this one knows. A token whose revocation is on its way here can thus store some chunks, which it cannot submit.
+func (s *Server) admit(ctx context.Context, token string) (api.Caller, error) {
+	if verdict, err := s.ownVerdict(ctx, digest.Of([]byte(token))); err == nil && verdict.Refusal == nil && verdict.Caller.May(api.Deployer, "", "") && s.sound(ctx) {
 		return verdict.Caller, nil
 	}
 	return s.authenticate(ctx, token)

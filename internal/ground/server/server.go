@@ -20,6 +20,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/release"
+	"lodestar/internal/content/upload"
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/board"
 	"lodestar/internal/platform/loop"
@@ -116,10 +117,17 @@ func New(config Config) *Server {
 	routes.Handle("/v1/uploads/", s.forDeployers(http.StripPrefix("/v1/uploads", s.guardingBases(s.notingManifests(config.Uploads)))))
 
 	outer := http.NewServeMux()
-	outer.Handle("/v1/", s.guard(s.withParts(routes), s.authenticate))
-	for _, step := range []string{"chunks", "commit"} {
-		outer.Handle("POST /v1/uploads/{id}/"+step, s.guard(s.withParts(routes), s.readmit))
-	}
+	authenticated, admitted := s.guard(s.withParts(routes), s.authenticate), s.guard(s.withParts(routes), s.admit)
+	outer.Handle("/v1/", authenticated)
+	outer.Handle("POST /v1/uploads/{id}/chunks", admitted)
+	outer.Handle("POST /v1/uploads/{id}/commit", admitted)
+	outer.HandleFunc("POST /v1/uploads/begin", func(w http.ResponseWriter, r *http.Request) {
+		if upload.IsWhole(r) {
+			admitted.ServeHTTP(w, r)
+		} else {
+			authenticated.ServeHTTP(w, r)
+		}
+	})
 	for _, path := range withoutMajority {
 		outer.Handle(path, s.guard(routes, s.recognise))
 	}
