@@ -20,9 +20,10 @@ const (
 	// retryAfter is the wall time before a leader repeats a step that the group failed.
 	retryAfter = time.Second
 
-	tag        replica.Tag = "seating"
-	decidedKey             = "decided"
+	decidedKey = "decided"
 )
+
+const tag replica.Tag = "seating"
 
 // ErrBusy means that a change may be possible in a moment.
 var ErrBusy = errors.New("the ground's computers cannot be changed just now")
