@@ -19,7 +19,7 @@ func (s Settings) overfills(other Settings, machine int) bool {
 
 // mayBeCrowdedOut reports whether any service that the other app has been could leave some settings no room on a machine.
 func (p *placement) mayBeCrowdedOut(s Settings) bool {
-	return slices.ContainsFunc(p.apps[Other(p.app)].intents, func(in *intent) bool {
+	return p.app != Model && slices.ContainsFunc(p.apps[Other(p.app)].intents, func(in *intent) bool {
 		o := in.settings
 		return !o.Job && (min(s.GPUs, o.GPUs) > 0 || s.Memory+o.Memory > MachineMemory)
 	})
