@@ -34,7 +34,17 @@ A bind mount for each process would need root. Each user gets a directory of har
 
 Files can be code, as a pickle is. Where privileged apps must be signed, unsigned Files would have been a way round that.
 
-FIGURES
+## Measured
+On real processes and a very busy computer, two users had three replicas each, with `minHealthy: 1s`, behind a relay with 2 s of delay each way. 0.2% of the model changed.
+
+| Model | From `deploy` until `wait` returned, three times |
+|---|---|
+| 1 MiB | 9.9, 11.2 and 11.3 s |
+| 512 MiB in 8 files | 12.3, 14.9 and 16.1 s |
+
+A machine then had 578 MiB laid out for both users, the spare model included. Without the links that is 2,053 MiB. The ledger saved two Files for 2,000 sites, with ten users on each, in 0.5 s (`BenchmarkTwoFilesWithTenUsersOnEverySite`).
+
+With the relay dead, a model whose errors began after 20 minutes was reverted after 21, and its second wave stayed shut. In the fault run, all 83 starts under 193 faults had the whole model of their own commit.
 
 ## Not built
 A job's failed run says nothing against its files. A forecast for Files ends at their arrival, and leaves out their users' rollouts. `overrides` cannot set `uses`: give a site another model by deploying another artifact there, under the same name.

@@ -19,6 +19,7 @@ func (s *site) checkFiles() {
 			web.broke(score.Whole, process.From, "%v started on version %d of the model, %s", process, process.Model, problem)
 		}
 	}
+	web.checkModelChanges()
 	for _, in := range only(model.intents, func(in *intent) bool { return in.origin != nil }) {
 		passed := model.firstShown(func(status message.AppStatus) bool {
 			return status.Generation == in.Generation && status.State == message.Running && !status.Probation.Open()
@@ -28,6 +29,21 @@ func (s *site) checkFiles() {
 		}
 		if failed := model.shownAs(in, message.Failed); failed != Never && !s.modelMayFail(in) {
 			model.broke(score.Available, failed, "generation %d failed with no cause", in.Generation)
+		}
+	}
+}
+
+// checkModelChanges is checkRestarts for those that bring another model. Each of its generations may bring one, and take it back.
+func (p *placement) checkModelChanges() {
+	changes := map[[2]uint64]int{}
+	for _, process := range p.processes {
+		if old := p.predecessor(process); old == nil || old.Model == process.Model || old.Generation != process.Generation {
+			continue
+		}
+		key := [2]uint64{uint64(process.Machine), process.Generation}
+		saved := only(p.apps[Model].intents, func(in *intent) bool { return in.From <= process.From })
+		if changes[key]++; changes[key] > 2*(len(saved)-1) && !p.mayHaveForgotten(0, process.From) {
+			p.broke(score.Ordered, process.From, "%v has had its model changed %d times there", process, changes[key])
 		}
 	}
 }
