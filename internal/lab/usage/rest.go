@@ -177,7 +177,7 @@ const farOff = 500 * time.Hour
 func (p *placement) mayStick(look Look, status message.AppStatus) bool {
 	current := p.intent(status.Generation)
 	return slices.ContainsFunc(p.intents, func(in *intent) bool {
-		matters := in.Verb == Deploy && (current == nil || current.origin == nil || current.origin == in || status.Reverting)
+		matters := p.app != Model && in.Verb == Deploy && (current == nil || current.origin == nil || current.origin == in || status.Reverting)
 		s := in.settings
 		return matters && (room(s, look) == 0 || s.Port != 0 || p.mayBeCrowdedOut(s) || s.mayMisfitHome() || s.Needs)
 	})
