@@ -368,3 +368,11 @@ One delay was seen in the simulator, and not traced. With half an upgrade sent, 
 | A file that came after the backup was gone after a restore, as the manual says, but nothing told of it | Silent limit |
 
 These held on real processes: three controllers wiped in turn with the link down, and three ground replicas; all controllers at once, for later files; a standby's takeover with files waiting; 80 MB through a relay of 40 MB under 16 kills; a restore from a mirror; media imported twice; removal, purge and a box dropped from the spec with files waiting; failed jobs, hooks and releases; a retired machine's folder; 5,000 files; odd names; roles; and a bearer's budget. The fault run's `calm`, `crashes`, `disks` and `bearers` now send files. Not tried: containers, the console, a fleet below level 3, and a ground that is short of disk.
+
+## Replacing ground replicas, and the standby
+
+Nine fleets were installed by hand on loopback, most with a deploy each second. None of the 262 saves that were compared with `history` was lost.
+
+- **Held:** moving all three replicas in turn, also behind sites on 2.0; a wiped relay afterwards; three takeovers in a row, with the lost computer back on its own, an old or an empty disk; kills around a handover; a replica stopped past the takeover and then continued; vouching for a lone survivor; restoring a backup after two moves; wrong indexes and addresses.
+- **Found, and mailed to the author:** 2.0's package refuses a `node.yaml` with four addresses, so a ground that was upgraded over the links and follows the manual does not restart. Replacing a replica with its own address waits until the timeout. With the old `LODESTAR_ADDR`, a replaced computer that returns is shown instead of its successor, and requests can fail though a majority runs. Some advice names `vouch` where it does not apply.
+- **Not tried:** partitions, large releases, radios, `zone-shared` and the console.
