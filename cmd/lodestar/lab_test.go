@@ -15,6 +15,7 @@ import (
 
 	"lodestar/internal/lab/family"
 	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/spread"
 	"lodestar/internal/platform/procs"
 )
@@ -43,6 +44,22 @@ func TestLabRunKeepsThePromisesUnderEveryFault(t *testing.T) {
 	if exists(filepath.Join(out, "nodes")) {
 		t.Error("the nodes' data is left after a clean run")
 	}
+}
+
+// The checker weighs the relay's disk. Its cluster's window opens once it is as full as it may be.
+func TestASmallRelayCountsItsOwnStoreAgainstItsStorage(t *testing.T) {
+	t.Parallel()
+	played := t.TempDir()
+	must(0, scenario.Files{
+		scenario.FleetFile: []byte("{ground: {node: 1}, relays: [{name: r, node: 2, storage: 4MB}], clusters: [{name: c, node: 3, machines: 1, quota: 1GB}]}"),
+		scenario.ContactsFile: []byte("a contact +0 +36000 1 2 32000\na contact +0 +36000 2 1 32000\na range +0 +36000 1 2 3\n" +
+			"a contact +600 +36000 2 3 32000\na contact +600 +36000 3 2 32000\na range +0 +36000 2 3 3\n"),
+		scenario.WeatherFile: []byte("links: []"),
+		scenario.HeaderFile:  []byte("{name: small, duration: 1m, drain: 9h, small: {c: 1}, apps: [{name: a, size: 3200000, kind: model, replicas: 1}]}"),
+		scenario.OpsFile:     []byte(`{"at": "1s", "operator": "o", "op": "deploy", "app": "a", "version": 1, "change": 1, "clusters": ["c"], "priority": "urgent"}`),
+		scenario.FaultsFile:  nil,
+	}.Write(played))
+	start(t, nil, "lab", "run", played, "--speed", "100", "--out", t.TempDir()).exits(0)
 }
 
 func TestHostsShareARunThoughAllAreLateForItsStart(t *testing.T) {

@@ -46,7 +46,8 @@ func (p *process) startRelay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	node, err := p.startCustody(installed.Charter, custody.Config{KV: kv})
+	const kvSpace = 4 << 20 // its ballast, its logs and its tables
+	node, err := p.startCustody(installed.Charter, custody.Config{KV: kv, KVSpace: kvSpace})
 	if err != nil {
 		return err
 	}

@@ -35,6 +35,8 @@ type Config struct {
 	Loop    loop.Loop
 	// KV may be shared; the node uses the keys that start with "custody/".
 	KV disk.KV
+	// KVSpace is the disk that a relay's KV takes however little it holds.
+	KVSpace int64
 	// Blobs holds pieces. The ground has none.
 	Blobs disk.Blobs
 	// Patches is where the ground reads pieces. Other roles have none.
@@ -153,6 +155,7 @@ func New(config Config) *Node {
 		n.siblings = newSiblings(n)
 	}
 	if n.fleet.Self.Role == message.Relay {
+		n.fleet.Self.Reserved = n.reservation(0)
 		n.Activate(0, 0)
 		n.reviewWithin(0)
 	}

@@ -2,6 +2,8 @@ package custody
 
 import (
 	"bytes"
+
+	"lodestar/internal/dtn/pieces"
 )
 
 // A relay is also a destination, for one app: its own program. So it is listed
@@ -22,11 +24,17 @@ func (n *Node) OnStatus(f func()) { n.onStatus = f }
 // Reserve sets aside some of a relay's storage for its program, and reports
 // whether the pieces have made way. Custody is never given up for it.
 func (n *Node) Reserve(space int64) bool {
-	// The ground's quota keeps releases to a quarter, and a trial's copies to three
-	// eighths. More would leave no room for the pieces that end the reservation.
-	if space = min(space, n.fleet.Self.Storage/8*5); space != n.fleet.Self.Reserved {
+	if space = n.reservation(space); space != n.fleet.Self.Reserved {
 		n.fleet.Self.Reserved = space
 		n.postInventory(true)
 	}
 	return n.hold.Shrink()
+}
+
+// reservation adds to a program's space what a small relay's control space lacks for its KV.
+func (n *Node) reservation(program int64) int64 {
+	storage := n.fleet.Self.Storage
+	// The ground's quota keeps releases to a quarter, and a trial's copies to three
+	// eighths. More would leave no room for the pieces that end the reservation.
+	return min(program+max(0, n.config.KVSpace-pieces.ControlSpace(storage)), storage/8*5)
 }

@@ -25,8 +25,11 @@ var custodyShare = [...]float64{message.Urgent: 1, message.Routine: 0.95, messag
 
 // Capacity is the disk that a relay has for pieces.
 func Capacity(storage, reserved int64) int64 {
-	return storage - reserved - min(storage/5, maxControlSpace) - storage/100
+	return storage - reserved - ControlSpace(storage) - storage/100
 }
+
+// ControlSpace is the part of its storage that every relay keeps for its own state.
+func ControlSpace(storage int64) int64 { return min(storage/5, maxControlSpace) }
 
 // CustodyLimit is the most custody that a relay may have after taking a piece.
 func CustodyLimit(capacity int64, priority message.Priority) int64 {
