@@ -12,3 +12,5 @@ Written before any was borrowed.
 1. Do a ground on three machines and 2,000 real sites with 100 apps each meet the stand-in's targets, with every answer right, when the leader loses power in a release to all? That is 200,000 instances at about 2.3 MB, so it needs 100 machines of 2 cores and 8 GiB, and four of 8 cores for the ground and its operators.
 2. Do 8,000 agents pass their check, with real power cuts and a partition? Does their lateness agree with the simulator's?
 3. Do builders on separate machines add up? Does 1 GB still take 2.3 times as long to reach 105 machines as one?
+
+Two more followed from the first answers. With the new leader's loop freed, does a rollback after a power cut meet its 2 s? With the small relay mended, does the same day of 8,000 agents pass?
