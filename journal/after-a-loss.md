@@ -127,3 +127,20 @@ An instance that was to be replaced had been left running, since nothing could s
 | Pass over a generation whose pause the cluster has confirmed | After a lost log, a relay can replay the posting from before the pause |
 | Fail the withdrawn removal, and run the last good release under its number | The ground takes any settled purge for done, and would tell the next epoch to delete the data |
 | Give the wait the reason `ForTimeAfterLoss`, which the checker accepts | It changes nothing for the app, and a restored ground learns from `ForResume` that a purge was withdrawn |
+
+So the app of seed 9500655 does stay down, and that is now among the limits. The checker had three excuses for it, each from one seed, and each reading the words of a note. Together they took any wait below a floor if the last generation was running or rolling out, but not if it had failed. Reports now state the floor, and one rule has their place:
+
+| | Before | Now |
+|---|---|---|
+| Wider | A failed generation's good release could be down only behind a staged floor, or one whose need awaited a decision | Behind any floor that waits with a cause |
+| Wider | A stuck rollout needed lost disks since the floor was saved | Silent keepers count too, as they already did in one excuse, and so does a loss that no leader had yet recovered from |
+| Narrower | The reason `ForTimeAfterLoss` excused anything, unchecked | The floor must be justified, status must say so, and an alert must be raised |
+| Narrower | A floor was looked at only if it stopped something at the end | Each is checked when it is first stated |
+
+`lostAtBothEnds` stays. It is another limit, where nobody is left who knows.
+
+### Two more seeds
+
+**12002182** made time stand still. A leader with an old record told a machine how an old generation had settled. The machine had a newer one, so it ignored the order and answered, and the leader gave it again. Such a machine is now left out.
+
+**5176** had a hotfix go back to older code, and the lab's operator was at fault. After a vouch its status was blank, so it built the fix on the preinstalled release, and did not say so. The fix renewed every byte, so the ground could not tell by its files, and took it to be built on what ran. That operator now gives `--built-on`.

@@ -51,13 +51,17 @@ func missedReplacement(r *app.Record, s *place.Slot) bool {
 
 // withFloor says so if an app's instances may not start, since a newer generation may have run and been forgotten.
 func withFloor(status message.AppStatus, r *app.Record) message.AppStatus {
+	if !r.Behind() {
+		return status
+	}
+	status.Floor = r.Floor.Generation
 	heldBack := func(w message.Waiting) bool {
-		return w.Reason == message.ForResume || w.Reason == message.ForNeed || w.Reason == message.ForFreeze
+		return slices.Contains([]message.Reason{message.ForResume, message.ForNeed, message.ForFreeze, message.ForTimeAfterLoss}, w.Reason)
 	}
 	// With every disk lost the record has no target. The floor may not show that the app had run either,
 	// since the report which said so can reach the ground after the request for an epoch.
 	mayHaveRun := r.Target() != nil || r.Generation == 0 && slices.ContainsFunc(status.Waiting, heldBack)
-	if lacking := status.Healthy < status.Replicas || status.Replicas == 0; r.Behind() && lacking && mayHaveRun {
+	if lacking := status.Healthy < status.Replicas || status.Replicas == 0; (lacking || r.Phase.InProgress()) && mayHaveRun {
 		status.Note, status.Stuck = fmt.Sprintf("nothing starts until generation %d or a newer one begins, since the cluster lost its record of whether "+
 			"that ran; if it waits for something, cancel it or deploy again", r.Floor.Generation), true
 		if slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool { return w.Reason == message.ForFreeze }) {

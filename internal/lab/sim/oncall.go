@@ -208,6 +208,9 @@ func (c *commander) readGround() {
 				seen.Requests[given.Request] = view.Request(given.Request)
 			}
 		}
+		if seen.Alerts, err = view.EachAlert(); err != nil {
+			return seen, err
+		}
 		seen.Rows, err = view.Status(api.Query{NoForecast: true})
 		return seen, err
 	}, func(seen usage.Ground, err error) {

@@ -15,7 +15,7 @@ import (
 // those were taken, since nothing is promised of the way from there. Unfinished judges where it has led.
 func Check(log *Log) []score.Finding {
 	return judge(log, (*site).imaged, []func(*site){(*site).checkCrewsWord, (*site).checkFiles}, []func(*placement){
-		(*placement).checkStarts, (*placement).checkOrder, (*placement).checkOutcomes,
+		(*placement).checkStarts, (*placement).checkOrder, (*placement).checkFloors, (*placement).checkOutcomes,
 		(*placement).checkGates, (*placement).checkAddresses, (*placement).checkPromptness, (*placement).checkHolds,
 		(*placement).checkMachines, (*placement).checkAvailability, (*placement).checkRestarts,
 		(*placement).checkReplicas, (*placement).checkRestores, (*placement).checkPurges, (*placement).checkProbation, (*placement).checkSurge,

@@ -186,6 +186,7 @@ func describe(s message.AppStatus) string {
 // Ground is what the ground answered when it was last asked.
 type Ground struct {
 	Rows     []api.Status
+	Alerts   []api.Alert
 	History  map[string][]api.Generation
 	Requests map[uint64]api.Request
 }

@@ -72,61 +72,16 @@ func (p *placement) undelivered(look Look, status message.AppStatus) string {
 			break
 		}
 	}
-	rightlyStuck := status.Stuck && (p.mayStick(look, status) || p.overtakenBeforeLoss(status) || p.belowFloor(status))
+	rightlyStuck := status.Stuck && (p.mayStick(look, status) || p.awaitsFloor(status))
 	if status.State == message.RollingOut && !awaitsDecision(status) && !rightlyStuck {
 		return "its rollout has not ended"
 	}
 	return ""
 }
 
-// overtakenBeforeLoss reports whether a loss has taken status back to an old record, whose rollout must not go
-// on since the cluster had begun a newer generation, and whether one at least as new waits to take its place.
-func (p *placement) overtakenBeforeLoss(status message.AppStatus) bool {
-	newest := status.Generation
-	for _, look := range p.looks {
-		newest = max(newest, look.app(p.app).Generation)
-	}
-	passed := p.firstShown(func(s message.AppStatus) bool { return s.Generation > status.Generation })
-	back := first(p.looks, func(l Look) bool { return l.From > passed && l.app(p.app).Generation == status.Generation })
-	replaces := func(w message.Waiting) bool { return w.Generation >= newest }
-	return passed != Never && p.mayHaveForgotten(passed, back.From) && slices.ContainsFunc(status.Waiting, replaces)
-}
-
-// belowFloor reports whether a rollout must not go on since a waiting generation may have begun, for all that the
-// cluster can know: that was sent before a loss which took a new epoch, and status has named it only since.
-func (p *placement) belowFloor(status message.AppStatus) bool {
-	return p.namesFloor(status, func(in *intent, _ message.Reason, named time.Duration) bool {
-		return p.mayHaveForgotten(in.From, named)
-	})
-}
-
-// floorAwaitsDecision reports whether the floor of a new epoch waits for an app that it needs, which awaitsDecision.
-func (p *placement) floorAwaitsDecision(look Look, status message.AppStatus) bool {
-	return awaitsDecision(look.app(Other(p.app))) &&
-		p.namesFloor(status, func(in *intent, reason message.Reason, _ time.Duration) bool {
-			return in.Needed != 0 && reason == message.ForNeed
-		})
-}
-
-// namesFloor reports whether status names as its floor a waiting generation from before a new epoch, and that is justified.
-func (p *placement) namesFloor(status message.AppStatus, justified func(in *intent, reason message.Reason, named time.Duration) bool) bool {
-	return slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool {
-		names := func(s message.AppStatus) bool {
-			return strings.Contains(s.Note, fmt.Sprintf("nothing starts until generation %d ", w.Generation))
-		}
-		in, named := p.intent(w.Generation), p.firstShown(names)
-		if in == nil || !names(status) || in.wave > 1 && w.Reason == message.ForResume {
-			return false
-		}
-		return justified(in, w.Reason, named) && p.changedEpoch(in.From, named)
-	})
-}
-
-// awaitsDecision reports whether a cluster starts nothing of an app, since it may once have begun a generation that now waits.
+// awaitsDecision reports whether a cluster starts nothing of an app, since it has lost the outcome of a required generation.
 func awaitsDecision(status message.AppStatus) bool {
-	return slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool {
-		return w.Reason == message.ForTimeAfterLoss || w.Reason == message.ForDecision
-	})
+	return slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool { return w.Reason == message.ForDecision })
 }
 
 func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status message.AppStatus) bool {
@@ -243,7 +198,7 @@ func (p *placement) misreverted(look Look, status message.AppStatus) string {
 			wanted, found = min(wanted, room(in.settings, look)), true
 		}
 	}
-	if found && wanted > 0 && p.serving(p.log.Now) == 0 && !p.floorAwaitsDecision(look, status) {
+	if found && wanted > 0 && p.serving(p.log.Now) == 0 && !p.awaitsFloor(status) {
 		return "its good release does not run"
 	}
 	return ""

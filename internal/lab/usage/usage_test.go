@@ -114,33 +114,61 @@ func forgetAtBothEnds(log *usage.Log) {
 	log.Ground.Rows[0].Observed.Reason = "deploy again"
 }
 
-// returnToOldRecord has the rollout of generation 1 stuck, while generation 3 waits.
-func returnToOldRecord(log *usage.Log, loss time.Duration) *message.AppStatus {
+// stickBelowFloor has the rollout of generation 2 stuck in a new epoch, for generation 3, which never began.
+func stickBelowFloor(log *usage.Log, loss time.Duration) *message.AppStatus {
 	for machine := range 3 {
 		strike(log, scenario.Wipe, machine, loss)
 	}
 	staged := give(log, usage.Command{At: 2 * hour, Verb: usage.Deploy, Version: 3, Staged: 1000 * hour})
 	staged.Generation, staged.Targets = 3, []api.Target{{Name: cluster}}
-	waiting := []message.Waiting{{Generation: 3, Reason: message.ForNeed}}
-	return showFromHour4(log, message.AppStatus{App: usage.Web, Generation: 1, State: message.RollingOut, Stuck: true, Waiting: waiting})
-}
-
-// stickBelowFloor has the rollout of generation 2 stuck in a new epoch, for generation 3, which never began.
-func stickBelowFloor(log *usage.Log, loss time.Duration) *message.AppStatus {
-	status := returnToOldRecord(log, loss)
-	status.Generation, status.Note = 2, "nothing starts until generation 3 or a newer one begins"
-	log.Looks[cluster][2].Report.Epoch = 2
+	status := showFromHour4(log, message.AppStatus{
+		App: usage.Web, Generation: 2, State: message.RollingOut, Waiting: []message.Waiting{{Generation: 3, Reason: message.ForNeed}},
+		Floor: 3, Stuck: true, Note: "nothing starts until generation 3 or a newer one begins",
+	})
+	log.Looks[cluster][2].Report.Epoch, log.Ground.Alerts = 2, []api.Alert{{Kind: api.AppDegraded, Cluster: cluster, App: usage.Web}}
 	return status
 }
 
-// failBelowFloor has nothing run after generation 2 has failed, since generation 3 needs db, which awaits a decision.
-func failBelowFloor(log *usage.Log) *message.Report {
+// failBelowFloor has nothing run there, after generation 2 has failed.
+func failBelowFloor(log *usage.Log) *message.AppStatus {
 	status := stickBelowFloor(log, 3*hour)
-	status.State, status.Release, log.Given[2].Needed = message.Failed, digest.Short(1), 1
+	status.State, status.Release = message.Failed, digest.Short(1)
 	log.Processes[2].To, log.Processes[3].To = 3*hour, 3*hour
-	report := &log.Looks[cluster][2].Report
-	report.Apps = append(report.Apps, message.AppStatus{App: usage.DB, Waiting: []message.Waiting{{Generation: 1, Reason: message.ForDecision}}})
-	return report
+	return status
+}
+
+func TestOnlyAFloorThatIsRightAndToldKeepsTheGoodReleaseDown(t *testing.T) {
+	silence := func(l *usage.Log, machines int) {
+		l.Faults = l.Faults[:machines]
+		for i := range l.Faults {
+			l.Faults[i].Kind, l.Faults[i].For = scenario.PowerOff, hour
+		}
+	}
+	for name, c := range map[string]struct {
+		change      func(*usage.Log, *message.AppStatus)
+		down, wrong bool
+	}{
+		"lost disks":           {func(*usage.Log, *message.AppStatus) {}, false, false},
+		"silent keepers":       {func(l *usage.Log, _ *message.AppStatus) { silence(l, 2) }, false, false},
+		"one silent keeper":    {func(l *usage.Log, _ *message.AppStatus) { silence(l, 1) }, true, true},
+		"no fault":             {func(l *usage.Log, _ *message.AppStatus) { l.Faults = nil }, true, true},
+		"no new epoch":         {func(l *usage.Log, _ *message.AppStatus) { l.Looks[cluster][2].Report.Epoch = 0 }, true, true},
+		"a floor never saved":  {func(_ *usage.Log, s *message.AppStatus) { s.Floor = 4 }, true, true},
+		"no floor":             {func(_ *usage.Log, s *message.AppStatus) { s.Floor = 0 }, true, false},
+		"nothing that waits":   {func(_ *usage.Log, s *message.AppStatus) { s.Waiting = nil }, true, false},
+		"no note":              {func(_ *usage.Log, s *message.AppStatus) { s.Note = "" }, true, false},
+		"no alert":             {func(l *usage.Log, _ *message.AppStatus) { l.Ground.Alerts = nil }, true, false},
+		"only an older alert":  {func(l *usage.Log, _ *message.AppStatus) { l.Ground.Alerts[0].Kind = api.RolloutFailed }, true, false},
+		"only a staged reason": {func(_ *usage.Log, s *message.AppStatus) { s.Floor, s.Waiting[0].Reason = 0, message.ForTimeAfterLoss }, true, false},
+	} {
+		log := soundLog(false)
+		c.change(log, failBelowFloor(log))
+		log.Ground.Rows[0].Observed.State, log.Ground.Rows[0].Observed.Serving = api.StateFailed, 0
+		unfinished, found := usage.Unfinished(log), fmt.Sprint(usage.Check(log))
+		if len(unfinished) > 0 != c.down || strings.Contains(found, "cannot have forgotten") != c.wrong {
+			t.Errorf("with %s, the findings are %v and %s", name, unfinished, found)
+		}
+	}
 }
 
 func showFromHour4(log *usage.Log, status message.AppStatus) *message.AppStatus {
@@ -207,17 +235,10 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 			l.Faults = []scenario.Fault{{At: 5 * hour, Kind: scenario.StaleDisk, Target: controller, By: either(excused, 4*hour, hour)}}
 			l.Processes[3].Data, l.Processes[3].Found = 3, false
 		}},
-		{"with no floor, an old record's rollout stays only if a newer generation had begun", "has not ended", false, func(l *usage.Log, excused bool) {
-			if old := returnToOldRecord(l, 3*hour); !excused {
-				old.Generation = 2
-			}
-		}},
-		{"an old record's rollout stays only if the loss came first", "has not ended", false, func(l *usage.Log, excused bool) {
-			returnToOldRecord(l, either(excused, 3*hour, 5*hour))
-		}},
-		{"an old record's rollout stays only for a generation that can follow it", "has not ended", false, func(l *usage.Log, excused bool) {
-			if returnToOldRecord(l, 3*hour); !excused {
-				l.Looks[cluster][1].Report.Apps[0].Generation = 4
+		{"an old record's rollout stays only below a floor", "has not ended", false, func(l *usage.Log, excused bool) {
+			status := stickBelowFloor(l, 3*hour)
+			if status.Generation = 1; !excused {
+				status.Floor = 0
 			}
 		}},
 		{"a floor is a generation from before the loss", "has not ended", false, func(l *usage.Log, excused bool) {
@@ -239,21 +260,6 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 		{"status names the floor, which waits", "has not ended", false, func(l *usage.Log, excused bool) {
 			if status := stickBelowFloor(l, 3*hour); !excused {
 				status.Note = strings.Replace(status.Note, "3", "30", 1)
-			}
-		}},
-		{"a good release waits for a floor's need only if that awaits a decision", "good release does not run", false, func(l *usage.Log, excused bool) {
-			if report := failBelowFloor(l); !excused {
-				report.Apps[1].Waiting[0].Reason = message.ForRelease
-			}
-		}},
-		{"a good release waits only for a decision that its floor needs", "good release does not run", false, func(l *usage.Log, excused bool) {
-			if failBelowFloor(l); !excused {
-				l.Given[2].Needed = 0
-			}
-		}},
-		{"a good release waits for another's decision only in a new epoch", "good release does not run", false, func(l *usage.Log, excused bool) {
-			if report := failBelowFloor(l); !excused {
-				report.Epoch = 0
 			}
 		}},
 		{"a wave that has not opened is no floor", "has not ended", false, func(l *usage.Log, excused bool) {

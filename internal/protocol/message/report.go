@@ -183,6 +183,8 @@ type AppStatus struct {
 	Cause Cause `cbor:"190,keyasint,omitempty"`
 	// Forgotten is the newest generation that the cluster has had within an intent's LostGenerations.
 	Forgotten uint64 `cbor:"63,keyasint,omitempty"`
+	// Floor is a later generation that the cluster may have begun and forgotten. Nothing starts until one as new begins.
+	Floor uint64 `cbor:"400,keyasint,omitempty"`
 	// Good is the deploy that brought the last good release, unless that is Generation.
 	Good uint64 `cbor:"133,keyasint,omitempty"`
 	// Purged is the last purge that began before Generation. Its data goes even if its outcome is superseded.

@@ -30,6 +30,7 @@ type wireReport struct {
 	LastDown   map[int]int64   `cbor:"154,keyasint,omitempty"`
 	Flapping   Bitmap          `cbor:"155,keyasint,omitempty"`
 	Purged     map[int]uint64  `cbor:"360,keyasint,omitempty"`
+	Floors     map[int]uint64  `cbor:"400,keyasint,omitempty"`
 	Outages    map[int]Outage  `cbor:"342,keyasint,omitempty"`
 	Exits      map[int]Exits   `cbor:"343,keyasint,omitempty"`
 	// Causes is by place in Report.causes.
@@ -56,7 +57,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	}
 	rollouts, runs, forgotten, reverting := map[int]rollout{}, map[int]Runs{}, map[int]uint64{}, map[int]bool{}
 	var restarting, unproven, flapping Bitmap
-	good, purged := map[int]uint64{}, map[int]uint64{}
+	good, purged, floors := map[int]uint64{}, map[int]uint64{}, map[int]uint64{}
 	probation := map[int]Probation{}
 	lastDown := map[int]int64{}
 	outages, exits := map[int]Outage{}, map[int]Exits{}
@@ -98,6 +99,9 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		if app.Purged != 0 {
 			purged[i] = app.Purged
 		}
+		if app.Floor != 0 {
+			floors[i] = app.Floor
+		}
 		if app.Forgotten != 0 {
 			forgotten[i] = app.Forgotten
 		}
@@ -117,7 +121,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	return wire.Encode(wireReport{
 		reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs, Forgotten: forgotten, Reverting: reverting, Restarting: restarting, Unproven: unproven,
 		Probation: probation, OnProbation: onProbation,
-		Causes: causes, Good: good, LastDown: lastDown, Flapping: flapping, Purged: purged,
+		Causes: causes, Good: good, LastDown: lastDown, Flapping: flapping, Purged: purged, Floors: floors,
 		Outages: outages, Exits: exits,
 	}), nil
 }
@@ -139,7 +143,7 @@ func (r *Report) UnmarshalCBOR(data []byte) error {
 		r.Apps[i].Probation = read.Probation[i]
 		r.Apps[i].Restarting, r.Apps[i].Unproven = read.Restarting.Has(i), read.Unproven.Has(i)
 		r.Apps[i].LastDown, r.Apps[i].Flapping, r.Apps[i].Purged = read.LastDown[i], read.Flapping.Has(i), read.Purged[i]
-		r.Apps[i].Outage, r.Apps[i].Exits = read.Outages[i], read.Exits[i]
+		r.Apps[i].Outage, r.Apps[i].Exits, r.Apps[i].Floor = read.Outages[i], read.Exits[i], read.Floors[i]
 	}
 	for i, cause := range r.causes() {
 		*cause = read.Causes[i]

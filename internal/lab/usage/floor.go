@@ -1,0 +1,69 @@
+package usage
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/score"
+	"lodestar/internal/protocol/message"
+)
+
+// checkFloors checks each floor below which a cluster has said that it starts nothing.
+func (p *placement) checkFloors() {
+	var last uint64
+	for _, look := range p.looks {
+		if floor := look.app(p.app).Floor; floor != 0 && floor != last {
+			if last = floor; !p.mayHaveForgottenFloor(floor) {
+				p.broke(score.Available, look.From, "nothing starts below generation %d, which the cluster cannot have forgotten", floor)
+			}
+		}
+	}
+}
+
+// mayHaveForgottenFloor reports whether a generation was saved before a new epoch, which too many keepers that were lost or silent called for.
+func (p *placement) mayHaveForgottenFloor(floor uint64) bool {
+	in, stated := p.intent(floor), p.firstShown(func(s message.AppStatus) bool { return s.Floor == floor })
+	if in == nil || !p.changedEpoch(in.From, stated) {
+		return false
+	}
+	// The loss may have come first, if no controller has led since.
+	since := in.From
+	if looks := p.looksAround(in.From, stated); looks[0].To < since {
+		since = looks[0].To
+	}
+	return p.mayHaveForgotten(since, stated) || p.mayHaveLackedKeepers(since, stated)
+}
+
+// mayHaveLackedKeepers reports whether several of a cluster's nodes were out for as long as it waits before it asks the ground.
+func (s *site) mayHaveLackedKeepers(from, to time.Duration) bool {
+	const patience = 10 * time.Minute
+	long := only(s.faults, func(f scenario.Fault) bool {
+		return f.Kind != scenario.SkewClock && f.For >= patience && touches(f, from, to)
+	})
+	return slices.ContainsFunc(long, func(f scenario.Fault) bool {
+		return slices.ContainsFunc(long, func(other scenario.Fault) bool { return other.Target != f.Target && touches(other, f.At, f.At+f.For) })
+	})
+}
+
+// awaitsFloor reports whether an app rightly starts nothing. Its cluster may have begun and forgotten a generation,
+// one at least as new waits, status says so, and an alert is raised. A wave that has not opened cannot have begun.
+func (p *placement) awaitsFloor(status message.AppStatus) bool {
+	if status.Floor <= status.Generation || !p.mayHaveForgottenFloor(status.Floor) {
+		return false
+	}
+	unopened := slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool {
+		return w.Generation == status.Floor && w.Reason == message.ForResume && p.intent(status.Floor).wave > 1
+	})
+	waits := slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool { return w.Generation >= status.Floor })
+	says := status.Stuck && strings.Contains(status.Note, fmt.Sprintf("nothing starts until generation %d ", status.Floor))
+	alerted := slices.ContainsFunc(p.log.Ground.Alerts, func(a api.Alert) bool {
+		return a.Cluster == p.cluster && a.App == p.app && slices.Contains(ofAnAppThatIsShort, a.Kind)
+	})
+	return waits && !unopened && says && alerted
+}
+
+var ofAnAppThatIsShort = []api.AlertKind{api.AppDegraded, api.AppMissing, api.RolloutStuck, api.JobFailed}
