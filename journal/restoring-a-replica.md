@@ -42,3 +42,12 @@ A hook and an instance can both be waiting. With one shared rest, the instance's
 A warning at submission would be wrong for the usual first commit, where the backup job needs the database and so comes after it. The cluster says in status that the box has no file. That also catches a backup job which has never worked.
 
 `restore` lets one app read another's files, so the deployer must be a viewer of both.
+
+## Checks, and time
+
+| Check | Result |
+|---|---|
+| From `site retire` to the replica's start, with `cp` as the command, on a busy machine | 0.40, 0.35 and 0.34 s for 1 MB; 13.6 and 9.1 s for 1 GB |
+| 600 seeds, bent towards stateful apps, retirements and new disks, with a restore wherever it could go | None broke a rule of restores |
+| The fault run, 13 retirements and emptied disks in each of two runs | Each came back on the last dump |
+| A third run, between those | The replica had not written a new dump within two minutes. That build still called `syncfs`, and a power cut of its machine took 80 s. The host's disk was also under the outbox's reserve. The same seed passed without either |
