@@ -376,3 +376,16 @@ Nine fleets were installed by hand on loopback, most with a deploy each second. 
 - **Held:** moving all three replicas in turn, also behind sites on 2.0; a wiped relay afterwards; three takeovers in a row, with the lost computer back on its own, an old or an empty disk; kills around a handover; a replica stopped past the takeover and then continued; vouching for a lone survivor; restoring a backup after two moves; wrong indexes and addresses.
 - **Found, and mailed to the author:** 2.0's package refuses a `node.yaml` with four addresses, so a ground that was upgraded over the links and follows the manual does not restart. Replacing a replica with its own address waits until the timeout. With the old `LODESTAR_ADDR`, a replaced computer that returns is shown instead of its successor, and requests can fail though a majority runs. Some advice names `vouch` where it does not apply.
 - **Not tried:** partitions, large releases, radios, `zone-shared` and the console.
+
+## Reservations, and restores beside Files
+
+Each had one fleet of real processes, with three machines.
+
+| Found | Kind |
+|---|---|
+| An instance was stopped, and its other GPU given away, once its machine no longer offered one of the two that it held | Wrong action; mailed to the author |
+| A deploy warned of no room where there was some: an app with `replicas: all` was counted on machines that it does not fit | Wrong warning; mailed |
+| Each new model of an app began its running restore again | Delay without limit; fixed |
+
+- **Held:** no GPU had two holders; a revert kept its room; a job waited its turn; slips in `resources` were named. A retired replica was restored with its model at hand, a rollback during a restore left no half of one, and a failing restore failed its rollout.
+- **Not tried:** containers, real devices, an agent without root, and a data directory that is a mount.

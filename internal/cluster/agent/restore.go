@@ -87,9 +87,9 @@ func (s *slot) nextToStart() *order.Version {
 	return s.Version
 }
 
+// isNextToStart overlooks new Files, or a restore of hours would begin again with each model.
 func (s *slot) isNextToStart(version *order.Version) bool {
-	next := s.nextToStart()
-	return next != nil && next.ID == version.ID
+	return order.SameButForFiles(s.nextToStart(), version)
 }
 
 // needsRestore reports whether a version cannot start on the directory as it is. One that is empty although the app

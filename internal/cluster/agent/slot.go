@@ -259,6 +259,9 @@ func (s *slot) appendReleases(releases []digest.Sum) []digest.Sum {
 	for _, in := range s.outgoing {
 		releases = in.version.AppendReleases(releases)
 	}
+	if s.restore.loading != nil {
+		releases = s.restore.loading.version.AppendReleases(releases)
+	}
 	if s.Withdrawal != nil {
 		releases = append(releases, s.Withdrawal.Releases...)
 	}

@@ -17,6 +17,11 @@ import (
 // playStory plays some commands, each an hour after the last unless it has a time, on one cluster that is always in contact.
 func playStory(t *testing.T, commands ...usage.Command) *usage.Log {
 	t.Helper()
+	return playStoryWith(t, nil, commands...)
+}
+
+func playStoryWith(t *testing.T, outboxes []sim.Outbox, commands ...usage.Command) *usage.Log {
+	t.Helper()
 	var at time.Duration
 	for i := range commands {
 		if commands[i].At != 0 {
@@ -26,7 +31,7 @@ func playStory(t *testing.T, commands ...usage.Command) *usage.Log {
 		}
 		commands[i].At, commands[i].Clusters = at, []string{"pole"}
 	}
-	story := &draw.Case{Script: sim.Script{Seed: 1, Near: true, Commands: commands}, Files: scenario.Files{
+	story := &draw.Case{Script: sim.Script{Seed: 1, Near: true, Commands: commands, Outboxes: outboxes}, Files: scenario.Files{
 		"fleet.yaml":         []byte("ground: {node: 1}\nclusters: [{name: pole, node: 2, machines: 3, quota: 2GB}]"),
 		"contacts.ionrc":     []byte("a contact +0 +360000 1 2 1000000\na contact +0 +360000 2 1 100000\na range +0 +360000 1 2 1"),
 		"scenario.yaml":      []byte("name: story\nseed: 1\nduration: 12h\ndrain: 48h"),
@@ -179,5 +184,16 @@ func TestAModelWaitsForItsUsersWindow(t *testing.T) {
 	log := playStory(t, modelOf(1, ""), deployOf(usage.Web, 1, usage.Settings{Uses: true, Window: true}), next, late)
 	if before, after := pairsAt(log, 2*usage.WindowPeriod-time.Minute), pairsAt(log, 2*usage.WindowPeriod+time.Minute); before != "1+1" || after != "1+2" {
 		t.Errorf("there ran %s before the window, and %s in it", before, after)
+	}
+}
+
+func TestANewModelLetsARestoreFinish(t *testing.T) {
+	t.Parallel()
+	copies := sim.Outbox{Cluster: "pole", Name: sim.RestoreBox, Drops: []sim.Drop{{At: 150 * time.Minute, Files: 1, Size: 100}}}
+	wipe, next := usage.Command{Verb: usage.Strike, Fault: scenario.Wipe, App: usage.Web, Machine: usage.Host, For: time.Second}, modelOf(2, "")
+	next.At = 3*time.Hour + 8*time.Second
+	log := playStoryWith(t, []sim.Outbox{copies}, modelOf(1, ""), deployOf(usage.Web, 1, usage.Settings{Uses: true, Stateful: true, Restores: true}), wipe, next)
+	if got := pairsAt(log, 3*time.Hour+10*time.Minute); got != "1+2" || len(log.Loads) != 1 {
+		t.Errorf("there runs %s, after the restores %v", got, log.Loads)
 	}
 }
