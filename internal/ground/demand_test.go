@@ -68,6 +68,22 @@ func TestAReleaseThatWasLetGoSinceTheReportIsNotTakenForHeld(t *testing.T) {
 	}
 }
 
+func TestAReleaseThatWaitsOnTheClusterIsHeldThoughEarlierIntentsDoNotNameIt(t *testing.T) {
+	d := lt.New()
+	for version := range 4 {
+		d.Submit(lt.Deploy(version+1, "a"))
+	}
+	status := message.AppStatus{
+		App: lt.App, Generation: 1, State: message.Running, Healthy: 1, Replicas: 1, Release: lt.Release(1).Short(),
+		Waiting: []message.Waiting{{Generation: 2, Reason: message.ForCrew}, {Generation: 3, Reason: message.ForCrew}},
+	}
+	d.Hear("a", message.Report{Machines: 3, Heard: d.Reformed(), Held: []digest.Short{status.Release, lt.Release(3).Short()}, Apps: []message.AppStatus{status}})
+	demand := (&demands{ledger: d.Ledger}).of(d.Pair("a", lt.App))
+	if want := []digest.Sum{lt.Release(1), lt.Release(3)}; !reflect.DeepEqual(demand.Held, want) || demand.Recalled != nil {
+		t.Errorf("%v are held, and %v recalled", demand.Held, demand.Recalled)
+	}
+}
+
 func TestASecondRemovalDoesNotBringBackWhatTheFirstDeleted(t *testing.T) {
 	d, required := lt.New(), lt.Deploy(2, "a")
 	required.Required = true

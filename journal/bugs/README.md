@@ -90,6 +90,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 
 ## Delivery and links
 - [A return to an earlier release waited for a report](earlier-release-waits-for-a-report.md)
+- [A release that waited on its cluster was taken for lost](waiting-release-taken-for-lost.md)
 - [Whoever called a gateway's port was sent bundles](gateway-caller-takes-the-link.md)
 - [A site could not hear a relay that was added while it was away](new-relay-is-not-heard.md)
 - [A new leader sent nothing to a gateway that the last had proved](next-leader-has-no-proved-gateway.md)

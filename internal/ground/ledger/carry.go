@@ -120,10 +120,18 @@ func (p *Pair) cleared(release digest.Sum) bool {
 	return false
 }
 
-// Recalls reports whether an open step wants a release that an earlier one let go.
+// Recalls reports whether an open step wants a release that an earlier one let go. A cluster keeps what its
+// newest intent says, so those before the newest that it has reported can let nothing more go.
 func (p *Pair) Recalls(release digest.Sum) bool {
-	at := slices.IndexFunc(p.Steps, func(s Step) bool { return p.Open(s) && !s.keeps(release) })
-	return at >= 0 && slices.ContainsFunc(p.Steps[at:], func(s Step) bool { return s.keeps(release) })
+	steps := p.Steps
+	for i := range slices.Backward(steps) {
+		if p.Confirmed(steps[i]) {
+			steps = steps[i:]
+			break
+		}
+	}
+	at := slices.IndexFunc(steps, func(s Step) bool { return p.Open(s) && !s.keeps(release) })
+	return at >= 0 && slices.ContainsFunc(steps[at:], func(s Step) bool { return s.keeps(release) })
 }
 
 // losing reports whether the cluster has a release only for other apps, each of which has been told to let it go.

@@ -260,7 +260,7 @@ func (r Reason) String() string {
 	return name(r,
 		"its release has not all arrived",
 		"an earlier required generation must settle first",
-		"the rollout before it is finishing",
+		"the rollout before it is finishing, or a rollback, removal or hotfix goes first",
 		"the machine that ran an earlier hook has not confirmed that it is over",
 		"the outcome of a required generation was lost; rollback --abandon waives it",
 		"it is staged, and paused",
