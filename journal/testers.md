@@ -389,3 +389,6 @@ Each had one fleet of real processes, with three machines.
 
 - **Held:** no GPU had two holders; a revert kept its room; a job waited its turn; slips in `resources` were named. A retired replica was restored with its model at hand, a rollback during a restore left no half of one, and a failing restore failed its rollout.
 - **Not tried:** containers, real devices, an agent without root, and a data directory that is a mount.
+
+## Saves that go straight to the leader
+Five clients made 1,603 deploys of 10 bytes to 300 kB through any replica, over 16 kills and 7 freezes of one replica at a time, and repeated a fifth by request id. With one replica then gone for good, each had one generation, the one that it had been told, and a mirror of the 21 releases that were left verified. Nothing was found. A replica that was started half a second after its `kill -9` once found its directory still locked, and exited. Not tried: wiped disks, delay between replicas, and a fleet from 2.0.
