@@ -94,7 +94,6 @@ func (f *follower) rank(change ledger.Change, among int) int {
 
 // addAll includes the sites that have been retired.
 func (f *follower) addAll() {
-	clear(f.g.retention.boxed)
 	f.g.retention.retry()
 	names := slices.Collect(maps.Keys(f.offered))
 	for _, site := range f.g.ledger.Sites() {

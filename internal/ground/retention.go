@@ -30,7 +30,9 @@ type retention struct {
 	planned func() []digest.Sum
 	read    func(done func(error))
 	stored  func(error)
-	boxed   boxed
+	// boxed was read since the ledger was last reformed, which may have taken it back.
+	boxed    boxed
+	reformed uint64
 
 	// missing holds the releases to fetch. True marks one that is being
 	// fetched, or has failed since the last retry.
@@ -80,6 +82,9 @@ func (r *retention) update(pair *ledger.Pair) {
 
 // updateCrates does too. It is for one cluster, or with "" for all.
 func (r *retention) updateCrates(cluster string) {
+	if epoch := r.ledger.Reformed(); epoch != r.reformed {
+		r.boxed, r.reformed = boxed{}, epoch
+	}
 	fresh, changed := r.boxed.follow(r.ledger, cluster)
 	for _, id := range fresh {
 		r.want(id)

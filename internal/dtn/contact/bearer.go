@@ -121,6 +121,15 @@ func (b Bearer) Left(period, used int64) int64 {
 	return max(min(allowance-allowance/20, Spendable(allowance)-b.Budget.Bytes/40)-used, 0)
 }
 
+// LeftForCrates is the same for the files of outboxes, which stop at half. A backlog would
+// otherwise spend a month's budget on its first day, and an urgent release wait for the next.
+func (b Bearer) LeftForCrates(period, used int64) int64 {
+	if allowance := b.Allowance(period); allowance != 0 {
+		return max(allowance/2-used, 0)
+	}
+	return math.MaxInt64
+}
+
 // Unit is "month" or "day".
 func (b Budget) Unit() string {
 	if b.Daily {

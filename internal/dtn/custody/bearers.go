@@ -259,11 +259,8 @@ func (n *Node) takesNotices(peer *peer, offer *link.Offer, class link.Class) boo
 	if class == link.Control {
 		return len(offer.Better) == 0
 	}
-	w, now := fleet.Work{Priority: message.Priority(class - link.Urgent), Bytes: 1}, n.links.Now()
-	w.Free = n.fleet.IsFree(n.fleet.Self, peer.Site, w.Priority, now) || offer.Bearer.Site == n.config.Self &&
-		slices.ContainsFunc(n.fleet.Neighbours, func(s *fleet.Site) bool {
-			return s.Reaches[n.fleet.Ground.Node] && n.fleet.IsFree(n.fleet.Self, s, w.Priority, now)
-		})
+	w := fleet.Work{Priority: message.Priority(class - link.Urgent), Bytes: 1}
+	w.Free = n.fleet.IsFree(n.fleet.Self, peer.Site, w.Priority, n.links.Now()) || offer.Bearer.Site == n.config.Self && n.hasFreeWayHome(w.Priority)
 	// A notice does not say whose it is, so any app's grant lets it by.
 	apps := []string{""}
 	for _, grant := range offer.Bearer.Grants {
@@ -272,6 +269,12 @@ func (n *Node) takesNotices(peer *peer, offer *link.Offer, class link.Class) boo
 	return slices.ContainsFunc(apps, func(app string) bool {
 		w.App = app
 		return n.takes(peer, offer, w)
+	})
+}
+
+func (n *Node) hasFreeWayHome(priority message.Priority) bool {
+	return slices.ContainsFunc(n.fleet.Neighbours, func(s *fleet.Site) bool {
+		return s.Reaches[n.fleet.Ground.Node] && n.fleet.IsFree(n.fleet.Self, s, priority, n.links.Now())
 	})
 }
 

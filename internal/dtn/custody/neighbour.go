@@ -169,6 +169,9 @@ func (u linkUser) nextWork(node contact.Node, worst link.Class, offer *link.Offe
 			}
 			peer.channel.Drop(f)
 		}
+		if out, ok := u.nextCratePart(peer, class, offer); ok {
+			return out, true
+		}
 		for f := u.nextPiece(peer, class, offer); f != nil; f = u.nextPiece(peer, class, offer) {
 			if out, ok := peer.channel.Frame(peer.channel.Launch(f)); ok {
 				return out, true

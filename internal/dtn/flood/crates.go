@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"lodestar/internal/dtn/fleet"
-	"lodestar/internal/dtn/link"
 	"lodestar/internal/protocol/message"
 )
 
@@ -26,18 +25,20 @@ func crateLine(key string) int {
 	return 0
 }
 
-func (f *Flood) nextCratePart(peer *fleet.Site, worst link.Class) *Notice {
-	for priority := message.Routine; priority <= message.Bulk && fleet.ClassOf(priority) <= worst; priority++ {
-		if held := f.takeOldest(peer, crateLines+int(priority-message.Routine)); held != nil {
-			return held
-		}
-	}
-	return nil
+// HasCrateParts reports whether any of some priority may wait for a neighbour.
+func (f *Flood) HasCrateParts(peer *fleet.Site, priority message.Priority) bool {
+	return f.HasParts() && len(f.queue(peer).lines[crateLines+int(priority-message.Routine)]) > 0
 }
 
-func (f *Flood) takesCrates(peer *fleet.Site) bool {
+// NextCratePart takes the oldest of those.
+func (f *Flood) NextCratePart(peer *fleet.Site, priority message.Priority) *Notice {
+	return f.takeOldest(peer, crateLines+int(priority-message.Routine))
+}
+
+// TakesCrates reports whether a neighbour can get their parts to the ground.
+func (f *Flood) TakesCrates(peer *fleet.Site) bool {
 	return f.leadsHome(peer, func(_, to *fleet.Site) bool { return knowsCrates(to) })
 }
 
 // CanSendCrates reports whether any neighbour would take a part of one.
-func (f *Flood) CanSendCrates() bool { return slices.ContainsFunc(f.fleet.Neighbours, f.takesCrates) }
+func (f *Flood) CanSendCrates() bool { return slices.ContainsFunc(f.fleet.Neighbours, f.TakesCrates) }

@@ -115,7 +115,7 @@ func (f *Flood) Offer(held *Notice, peer *fleet.Site) {
 	if !f.active || !f.StillToSend(held, peer) || !f.useful(held.Slot, peer) {
 		return
 	}
-	if held.parcelLine != 0 && !f.TakesParcels(peer) || held.crateLine != 0 && !f.takesCrates(peer) {
+	if held.parcelLine != 0 && !f.TakesParcels(peer) || held.crateLine != 0 && !f.TakesCrates(peer) {
 		return
 	}
 	queue := &f.queue(peer).lines[held.line()]
@@ -283,5 +283,5 @@ func (f *Flood) Next(peer *fleet.Site, worst link.Class) *Notice {
 			}
 		}
 	}
-	return f.nextCratePart(peer, worst)
+	return nil
 }

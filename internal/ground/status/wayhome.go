@@ -2,11 +2,13 @@ package status
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/dtn/link"
 	"lodestar/internal/protocol/message"
 )
 
@@ -25,10 +27,12 @@ type wayHome struct {
 	priority message.Priority
 	// since is when the first bytes are ready. A backlog is as of its report, and may have left in the same window.
 	since time.Time
+	// bytes is how many are to go.
+	bytes int64
 }
 
 func (v View) wayHome(cluster string, priority message.Priority, since time.Time) wayHome {
-	return wayHome{v, v.Ledger.Fleet().Node(cluster), priority, since}
+	return wayHome{v, v.Ledger.Fleet().Node(cluster), priority, since, math.MaxInt64}
 }
 
 // load is what leaves in one window of the cluster's.
@@ -76,9 +80,9 @@ func (w wayHome) loads(yield func(load) bool) {
 }
 
 // volume is a link's, in the day that begins at some time.
-func (w wayHome) volume(link contact.Link, from time.Time) (bytes int64) {
+func (w wayHome) volume(l contact.Link, from time.Time) (bytes int64) {
 	end := from.Add(24 * time.Hour)
-	for c := range w.Network.Plan().Contacts(link.From, link.To, from) {
+	for c := range w.Network.Plan().Contacts(l.From, l.To, from) {
 		if c = w.asUsed(c); !c.Start.Before(end) {
 			break
 		}
@@ -111,16 +115,29 @@ func (w wayHome) asUsed(c contact.Contact) contact.Contact {
 	}
 	work := fleet.Work{Priority: w.priority, Bytes: 1, Free: planned > 0 || slices.ContainsFunc(bearers, func(b contact.Bearer) bool { return !b.Paid() })}
 	for _, b := range bearers {
-		if way, _ := fleet.WayOf(known, b.Name); fleet.Refuses(b, way, work, w.now) == fleet.Taken && !way.State.Failed() {
-			rate = max(rate, cmp.Or(way.Rate, b.Limit, c.Rate))
+		if way, _ := fleet.WayOf(known, b.Name); fleet.Refuses(b, link.Way{}, work, w.now) == fleet.Taken && !way.State.Failed() {
+			rate = max(rate, min(cmp.Or(way.Rate, b.Limit, c.Rate), w.budgeted(b, way)))
 		}
 	}
 	c.Rate = rate + planned/int64(averagedOver/time.Second)
 	return c
 }
 
+// budgeted spreads the files' share of a budget over its period, unless what is left of it takes them all.
+func (w wayHome) budgeted(b contact.Bearer, way link.Way) (rate int64) {
+	if b.LeftForCrates(fleet.Count(b, way, w.now)) >= w.bytes {
+		return math.MaxInt64
+	}
+	const day = 24 * 60 * 60
+	if b.Budget.Daily {
+		return b.Budget.Bytes / 2 / day
+	}
+	return b.Budget.Bytes / 2 / (30 * day)
+}
+
 // carries is when so many bytes can all be home.
 func (w wayHome) carries(bytes int64) (time.Time, bool) {
+	w.bytes = bytes
 	for l := range w.loads {
 		if bytes <= l.bytes {
 			return fleet.Later(l.arrives.Add(l.slowest.TimeFor(bytes)), w.now), true

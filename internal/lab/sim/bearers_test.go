@@ -15,6 +15,7 @@ import (
 type voyage struct {
 	relays, bearers, plan, weather string
 	deploys                        []string
+	outboxes                       []sim.Outbox
 }
 
 // play gives each app's time from its deploy until it ran.
@@ -37,7 +38,7 @@ func (v voyage) play(t *testing.T) (*sim.Outcome, map[string]time.Duration) {
 			t.Fatal(err)
 		}
 	}
-	outcome, took := run(t, dir, 1), map[string]time.Duration{}
+	outcome, took := runScript(t, dir, sim.Script{Seed: 1, Outboxes: v.outboxes}), map[string]time.Duration{}
 	for _, pair := range outcome.Pairs {
 		took[pair.Op.App] = time.Duration(pair.Done*float64(time.Second)) - pair.Op.At
 	}
@@ -137,5 +138,23 @@ func TestAStandbyIsWokenForWorkThatTheBetterBearerRefuses(t *testing.T) {
 			expectBetween(t, took, "fix", time.Second, 2*time.Minute)
 			expectBetween(t, took, "maps", time.Second, 2*time.Minute)
 		}
+	}
+}
+
+func TestAnOutboxLeavesHalfOfABudgetAndKeepsOffADearBearer(t *testing.T) {
+	t.Parallel()
+	backlog := []sim.Outbox{{Cluster: "ship", Name: "science", Drops: []sim.Drop{{At: 40 * time.Minute, Files: 1, Size: 12_000_000}}}}
+	_, took := voyage{
+		bearers: "{name: sat, budget: 14MB/day}", weather: "bearers: [{node: 3, name: sat, rate: 100000, delay: 0.4}]",
+		deploys: []string{"fix urgent 2h"}, outboxes: backlog,
+	}.play(t)
+	expectBetween(t, took, "fix", 0, 2*time.Minute)
+
+	outcome, _ := voyage{
+		bearers: "{name: lte, via: wwan0}, {name: sat, via: eth2, cost: 6/MB}", weather: fmt.Sprintf(twoBearers, "5h"),
+		deploys: []string{"early routine 10m"}, outboxes: backlog,
+	}.play(t)
+	if outcome.PaidBytes > 500_000 {
+		t.Error(outcome.Report())
 	}
 }

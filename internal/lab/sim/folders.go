@@ -113,9 +113,11 @@ func (f *folders) Remove(id digest.Sum, done func(error)) {
 	}
 	if len(batch.Changes) > 0 {
 		f.run.witnessTaking(f.cluster, label, files)
-		volume.Write(&batch)
 	}
-	volume.Sync(func() { done(err) })
+	for _, deletion := range batch.Changes {
+		_ = f.process.WriteThrough(foldersVolume, deletion) // a deletion cannot fail
+	}
+	f.process.After(stopTime, func() { done(err) })
 }
 
 func (f *folders) WriteNewest(id digest.Sum, _ string, done func(name string, err error)) {

@@ -257,12 +257,12 @@ func (s *shipper) checkKept(home []*taking, files []api.OutboxFile) string {
 		listed[file.Name] = true
 	}
 	slices.SortFunc(home, func(a, b *taking) int { return b.label.Compare(a.label) })
-	newer := 0
 	for _, t := range slices.CompactFunc(home, func(a, b *taking) bool { return a.label == b.label }) {
-		if s.Terms.Keep > 0 && newer >= s.Terms.Keep {
+		// A newer file may be home and never have left its folder, if its machine died in between.
+		newer := slices.DeleteFunc(slices.Clone(files), func(f api.OutboxFile) bool { return f.Order <= t.label.Order })
+		if s.Terms.Keep > 0 && len(newer) >= s.Terms.Keep {
 			break
 		}
-		newer += len(t.files)
 		if at := slices.IndexFunc(t.files, func(f crate.File) bool { return !listed[f.Name] }); at >= 0 {
 			return "does not list " + t.files[at].Name
 		}
@@ -280,7 +280,7 @@ func (s *shipper) checkLeft(allCame bool) string {
 		return ""
 	}
 	newest := slices.MaxFunc(s.taken, func(a, b *taking) int { return a.label.Compare(b.label) })
-	holders, up := 0, 0
+	holders, successors, up := 0, 0, 0
 	for _, n := range s.computers(s.Cluster) {
 		if !n.host.Reachable() {
 			continue
@@ -288,14 +288,19 @@ func (s *shipper) checkLeft(allCame bool) string {
 		if up++; n.hasCrate(newest.label.Release) {
 			holders++
 		}
+		superseded := false
 		for _, c := range n.crates {
 			left := slices.DeleteFunc(c.Releases(), func(id digest.Sum) bool {
 				label, _, _ := crate.Open(&s.catalog.Shelf, id) // the lab has packed it
+				superseded = superseded || label.Box == s.box && label.Compare(newest.label) > 0
 				return label.Box != s.box
 			})
 			if c.Process() == n.host.Process() && len(left) > 1 {
 				return fmt.Sprintf("leaves %d crates on %v", len(left), n.target)
 			}
+		}
+		if superseded {
+			successors++
 		}
 	}
 	if s.purged(newest) {
@@ -304,7 +309,7 @@ func (s *shipper) checkLeft(allCame bool) string {
 		}
 		return ""
 	}
-	if allCame && holders < min(s.copies(), up) && s.lostDisks(s.Cluster, newest.safe) < s.copies() {
+	if allCame && holders+successors < min(s.copies(), up) && s.lostDisks(s.Cluster, newest.safe) < s.copies() {
 		return fmt.Sprintf("keeps its newest crate on %d computers", holders)
 	}
 	return ""

@@ -11,11 +11,16 @@ import (
 
 func run(t *testing.T, name string, seed uint64) *sim.Outcome {
 	t.Helper()
+	return runScript(t, name, sim.Script{Seed: seed})
+}
+
+func runScript(t *testing.T, name string, script sim.Script) *sim.Outcome {
+	t.Helper()
 	s, err := scenario.Load(name)
 	if err != nil {
 		t.Fatal(err)
 	}
-	outcome, err := sim.Run(t.Context(), s, sim.Options{Script: sim.Script{Seed: seed}})
+	outcome, err := sim.Run(t.Context(), s, sim.Options{Script: script})
 	if err != nil {
 		t.Fatal(err)
 	}
