@@ -42,6 +42,15 @@ type OutboxHome struct {
 	Taken *time.Time `json:"taken"`
 	// Sent is the size of all the patches that have come, even for files that are no longer kept.
 	Sent int64 `json:"sent"`
+	// Gap is set from a restore of the ground until 30 days after the next crate.
+	Gap *OutboxGap `json:"gap"`
+}
+
+// OutboxGap is a time whose files may have come home, and been lost with the ground's disks.
+type OutboxGap struct {
+	From time.Time `json:"from"`
+	// Until is null until another crate has come.
+	Until *time.Time `json:"until"`
 }
 
 // OutboxBacklog is the files that a cluster has taken, and that are not known to be home.

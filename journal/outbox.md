@@ -56,7 +56,7 @@ Simulated, one seed, by `go test ./internal/lab/sim -run 'TenThousand|ABacklogDe
 | | Home and confirmed | The cluster sent, MB |
 |---|--:|--:|
 | No fault | 5 h 31 | 5.2 |
-| A new leader at each end, and the relay wiped | 8 h 31 | 7.8 |
+| A new leader at each end, and the relay wiped | 9 h 31 | 8.0 |
 | A relay of 8 MB | 5 h 31 | 7.2 |
 | A `limit` of a quarter of the files | 7 h 31 | 5.4 |
 
@@ -77,5 +77,6 @@ On real processes, one run each, on a machine whose load was over 150:
 - **A file's change time is not its identity.** Deleting one of two hard links changed the other's, so it was packed again, counted twice, and pushed a third out of `keep`. Such a file is now compared by its bytes.
 - **`get` overwrote.** The manual's own loop of `get` and `discard` lost Monday's dump on Tuesday. It also took a file of the same size and time for the same. It now compares bytes, and moves a stranger aside.
 - **That loop also deleted the next patch's base,** so each crate would have been sent twice. The last one now stays, unlisted.
+- **Each new leader waited a whole round trip before it sent anything again,** so leaders that changed hourly never repaired a wiped relay. The time that is left now passes to the next.
 - **A reserve of 10 GB was too much.** A file of one byte waited 22 s on a shared disk, most likely for that reason. It is 2 GB.
 - **A sender has 16 MiB out, and signals wait 30 s.** That would have capped any link at 4.5 Mbit/s. A hop now signals after each 4 MiB of parts.

@@ -189,6 +189,7 @@ func TestAMirrorBringsBackTheFilesOfAContainersOutbox(t *testing.T) {
 	}
 	eventually(t, "a vouching", func() bool { return s.client().Vouch(t.Context()) == nil })
 	s.shows("outbox list hello/notes", "where")
+	s.run("outbox", 0, "may have lost files taken after")
 	s.run("outbox get hello/notes --out "+out, 0)
 	checkFiles(t, out, map[string][]byte{"where": []byte("/lodestar/outbox/notes\n")})
 }

@@ -109,7 +109,14 @@ func (s *sender) makePatch(l *line, f *flight) {
 			c.sent = sent{Patch: patch}
 		}
 		f.stored, f.handed, f.arrived = built.ID, c.sent.Handed.Set(), nil
-		s.expect(f)
+		for _, a := range s.receipt.Arriving { // which is no progress
+			if a.Patch == patch.ID {
+				f.arrived = a.Parts.Set()
+			}
+		}
+		if s.expect(f); len(f.handed) > 0 {
+			f.due = min(f.due, c.due)
+		}
 		s.remember(f)
 	})
 }

@@ -88,6 +88,8 @@ type held struct {
 	// ordered is the last step that this leader has given each machine.
 	ordered map[int]step
 	sent    sent
+	// due is when the answer to what was handed is overdue.
+	due time.Duration
 	// seen is when this node first heard of it.
 	seen time.Duration
 }
@@ -189,10 +191,14 @@ func (d *Dock) everything() news {
 	n := news{Has: d.stock.all(), Home: d.home.all()}
 	for _, label := range n.Has {
 		if c := d.crates[label.Release]; c != nil && c.sent.Patch.ID != 0 {
-			n.Sent = append(n.Sent, c.sent)
+			n.Sent = append(n.Sent, d.sentOf(c))
 		}
 	}
 	return n
+}
+
+func (d *Dock) sentOf(c *held) sent {
+	return sent{Patch: c.sent.Patch, Handed: c.sent.Handed, Left: c.due - d.loop.Elapsed()}
 }
 
 func (d *Dock) tellSiblings(n news) {
@@ -275,7 +281,7 @@ func (d *Dock) note(from lan.Peer, n news) {
 	}
 	for _, s := range n.Sent {
 		if c := d.crates[s.Patch.Crate]; c != nil && (d.sender == nil || c.sent.Patch.ID == 0) {
-			c.sent = s
+			c.sent, c.due = s, d.loop.Elapsed()+s.Left
 		}
 	}
 	d.home.add(n.Home, d.stock)

@@ -84,6 +84,8 @@ type ask struct {
 type sent struct {
 	Patch  message.CratePatch `cbor:"1,keyasint"`
 	Handed span.Runs          `cbor:"2,keyasint,omitempty"`
+	// Left is the time until their answer is overdue. If each leader waited anew, leaders that kept changing would never send a lost part again.
+	Left time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
 // order goes from a leader to a machine. But for Tell it shares no key with news, which a standby is sent too.

@@ -234,6 +234,7 @@ func (s *sender) resend(f *flight) {
 	s.withdraw(f, f.posted)
 	f.handed = f.arrived
 	s.expect(f)
+	s.remember(f)
 }
 
 func weight(patch message.CratePatch, index int) int64 {
@@ -295,8 +296,8 @@ func (s *sender) postPart(f *flight, index int) {
 }
 
 func (s *sender) remember(f *flight) {
-	f.crate.sent.Handed = f.handed.Runs()
-	s.unshared[f.crate.Release] = f.crate.sent
+	f.crate.sent.Handed, f.crate.due = f.handed.Runs(), f.due
+	s.unshared[f.crate.Release] = s.sentOf(f.crate)
 	s.share.Within(shareGap)
 }
 

@@ -30,6 +30,8 @@ type Box struct {
 	// Total is all that have come, and Sent the size of their patches.
 	Total Amount `cbor:"7,keyasint"`
 	Sent  int64  `cbor:"6,keyasint,omitempty"`
+	// Gap has the Crate.Taken on each side of the last restore that a crate has followed.
+	Gap [2]int64 `cbor:"8,keyasint,omitzero"`
 }
 
 // Name is the box's, on its cluster.
@@ -104,6 +106,11 @@ func (l *Ledger) Crates(cluster string, box message.Box, after uint64) iter.Seq[
 	return scan[Crate](l.state, cratePrefix+boxPath(cluster, box), numbered(after)+"\x00")
 }
 
+// RestoredSince reports whether the ground has been restored or vouched for since a box's last crate, and so may have lost later ones.
+func (l *Ledger) RestoredSince(box Box) bool {
+	return box.Last.Number != 0 && box.Last.Number <= l.meta.RestoreBoundary
+}
+
 // takeCrate records one, once.
 func (u *update) takeCrate() {
 	cluster, crate := u.Crate.Cluster, u.Crate.Body
@@ -112,6 +119,9 @@ func (u *update) takeCrate() {
 		return
 	}
 	box, _ := u.Box(cluster, label.Box)
+	if u.RestoredSince(box) {
+		box.Gap = [2]int64{box.Last.Label.Taken, label.Taken}
+	}
 	crate.Number, crate.Came = max(box.Last.Number, u.meta.RestoreBoundary)+1, u.Time
 	box.Cluster, box.Last, box.Sent = cluster, crate, box.Sent+crate.Sent
 	box.Crates, box.Files, box.Bytes = box.Crates+1, box.Files+label.Files, box.Bytes+label.Bytes

@@ -82,7 +82,7 @@ func (v View) outboxesOf(cluster, app string, withBacklog bool) (rows []api.Outb
 	for box := range v.Ledger.Boxes(cluster) {
 		if last := box.Last; box.Files > 0 || site != nil {
 			if r := row(box.Name(), last.Label.Terms); r != nil {
-				r.Home = api.OutboxHome{Files: box.Files, Bytes: box.Bytes, Crate: last.Number, Taken: new(api.Unix(last.Label.Taken)), Sent: box.Sent}
+				r.Home = api.OutboxHome{Files: box.Files, Bytes: box.Bytes, Crate: last.Number, Taken: new(api.Unix(last.Label.Taken)), Sent: box.Sent, Gap: v.gapOf(box)}
 			}
 		}
 	}
@@ -102,6 +102,17 @@ func (v View) outboxesOf(cluster, app string, withBacklog bool) (rows []api.Outb
 	}
 	slices.SortFunc(rows, func(a, b api.Outbox) int { return cmp.Or(cmp.Compare(a.App, b.App), cmp.Compare(a.Box, b.Box)) })
 	return rows
+}
+
+func (v View) gapOf(box ledger.Box) *api.OutboxGap {
+	const shownFor = 30 * 24 * time.Hour
+	switch until := api.Unix(box.Gap[1]); {
+	case v.Ledger.RestoredSince(box):
+		return &api.OutboxGap{From: api.Unix(box.Last.Label.Taken)}
+	case v.now.Sub(until) < shownFor:
+		return &api.OutboxGap{From: api.Unix(box.Gap[0]), Until: &until}
+	}
+	return nil
 }
 
 // boxesOf has the boxes that an app is meant to have, if it was asked for by name. Reading every app's spec would cost too much.

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,6 +25,8 @@ type shipped struct {
 	shown time.Duration
 	// sent is the bytes that the cluster put on its link.
 	sent int64
+	// reached is when the last copy of the first crate was synced, which is on the ground.
+	reached time.Duration
 }
 
 // play sends files through a relay, over links that lose 10% and whose contacts, one each hour, carry 1.8 MB.
@@ -68,6 +71,7 @@ func (s shipping) play(t *testing.T) (got shipped) {
 			t.Errorf("the ground lists %d files of %d", shipper.listed, files)
 		}
 	}
+	got.reached = slices.Max(r.catalog.Shelf.Syncs(r.shippers["mars"][0].taken[0].label.Release))
 	for _, event := range outcome.Events {
 		if event.Kind == record.Link && event.From == 3 {
 			got.sent = event.Bytes
@@ -121,5 +125,19 @@ func TestABacklogDelaysNeitherAnUrgentDeployNorARoutineBox(t *testing.T) {
 	beside := shipping{boxes: []Outbox{dump, readings("science", spec.Box{Priority: "bulk"})}}.play(t)
 	if beside.shown > alone.shown+time.Minute || beside.home[0] > alone.home[0]+5*time.Minute {
 		t.Errorf("beside a backlog: %+v; alone: %+v", beside, alone)
+	}
+}
+
+func TestLostCratesAreSentAgainThoughLeadersKeepChanging(t *testing.T) {
+	t.Parallel()
+	s := shipping{
+		boxes:  []Outbox{{Cluster: "mars", Name: "dumps", Drops: []Drop{{At: time.Minute, Files: 1, Size: 300_000}}}},
+		faults: `{"at":"45m","fault":"wipe","target":"relay/orbiter","for":"5m"}`,
+	}
+	for hour := range 10 {
+		s.faults += fmt.Sprintf("\n"+`{"at":"%dh20m","fault":"kill","target":"cluster/mars/leader","for":"5m"}`, hour+1)
+	}
+	if got := s.play(t); got.reached > 6*time.Hour {
+		t.Errorf("the file reached the ground at %v", got.reached)
 	}
 }

@@ -53,7 +53,7 @@ func printOutboxes(w io.Writer, rows []api.Outbox) {
 		if row.Waiting != nil && row.Waiting.Files > 0 {
 			waiting = filesText(row.Waiting.Files, row.Waiting.Bytes)
 		}
-		t.row(row.App+"/"+row.Box, row.Cluster, home, waiting, strings.Join(backlogNotes(row.Waiting), "; "))
+		t.row(row.App+"/"+row.Box, row.Cluster, home, waiting, strings.Join(append(backlogNotes(row.Waiting), gapNotes(row.Home.Gap)...), "; "))
 	}
 	t.end()
 }
@@ -63,6 +63,17 @@ func filesText(count int, bytes int64) string {
 		return fmt.Sprintf("1 file, %s", units.Size(bytes))
 	}
 	return fmt.Sprintf("%d files, %s", count, units.Size(bytes))
+}
+
+func gapNotes(gap *api.OutboxGap) []string {
+	if gap == nil {
+		return nil
+	}
+	note := "the ground was restored, and may have lost files taken after " + stamp(gap.From)
+	if gap.Until != nil {
+		note += " and before " + stamp(*gap.Until)
+	}
+	return []string{note}
 }
 
 func backlogNotes(b *api.OutboxBacklog) (notes []string) {

@@ -24,12 +24,14 @@ export function outboxCard(app) {
     fold('outbox', rows.toSorted((a, b) => Boolean(b.waiting) - Boolean(a.waiting)), 10, shown => table(shown, keyOf, {
       'Box': row => row.box,
       'Cluster': row => row.cluster,
-      'Home': ({home}) => home.taken ? [amount(home), ', to ', when(home.taken)] : muted('Nothing yet'),
+      'Home': ({home}) => home.taken ? [amount(home), ', to ', when(home.taken), gap(home.gap)] : muted('Nothing yet'),
       'Waiting': ({waiting}) => backlog(waiting),
       '': row => row.home.files > 0 && button(row === opened ? 'Hide files' : 'Files', () => refine({box: row === opened ? '' : keyOf(row)}), {key: 'toggle', 'aria-expanded': String(row === opened)}),
     }, row => ({class: row === opened && 'chosen'}))),
     opened && files(opened));
 }
+
+const gap = lost => lost && h('p', warning(['The ground was restored, and may have lost files taken after ', when(lost.from), lost.until && [' and before ', when(lost.until)]]));
 
 function backlog(waiting) {
   if (!waiting) return muted('Nothing');
