@@ -184,11 +184,15 @@ func (d *controls) postPart(e *oneOff, index int, data []byte) {
 	d.c.node.PostPart(e.partKey(index), wire.Encode(part), func() {
 		f.posted = f.posted.Without(index)
 		f.handed.Add(index, index+1)
-		d.askMachine(e, f.file.Machine, order.ReadFile{Step: order.NoteHanded, Handed: f.handed.Runs()})
+		d.noteHanded(e)
 		d.expectProgress(f)
 		d.sendParts(e)
 	})
 	d.sendParts(e)
+}
+
+func (d *controls) noteHanded(e *oneOff) {
+	d.askMachine(e, e.fetch.file.Machine, order.ReadFile{Step: order.NoteHanded, Handed: e.fetch.handed.Runs(), Patience: d.c.node.AnswerTime()})
 }
 
 func (d *controls) withdrawParts(e *oneOff, parts span.Set) {
@@ -209,6 +213,9 @@ func (d *controls) sendParts(e *oneOff) {
 	}
 	if len(arrived.Minus(f.arrived)) > 0 {
 		d.expectProgress(f)
+		if len(f.arrived) > 0 { // a leader's first receipt may be old news
+			d.noteHanded(e)
+		}
 	}
 	// A part that a receipt has shown counts as handed over. So if the next one lacks it,
 	// as that of a new leader on the ground may, it is not sent again before it is overdue.

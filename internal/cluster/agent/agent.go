@@ -18,7 +18,6 @@ import (
 	"lodestar/internal/cluster/outbox"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
-	"lodestar/internal/dtn/span"
 	"lodestar/internal/logbook"
 	"lodestar/internal/logbook/recorder"
 	"lodestar/internal/platform/disk"
@@ -93,7 +92,7 @@ type Config struct {
 // asked before each start, keep the promises whatever it forgets.
 type Agent struct {
 	// handed is how far a leader had come with each snapshot.
-	handed map[uint64]span.Runs
+	handed map[uint64]handedParts
 
 	config      Config
 	loop        loop.Loop
@@ -126,7 +125,7 @@ type session struct {
 // New starts an agent. Call it on the loop. It fails on state from a newer version.
 func New(config Config) (*Agent, error) {
 	config.Runtimes = maskAll(config.Runtimes)
-	a := &Agent{handed: map[uint64]span.Runs{}, config: config, loop: config.Loop, slots: map[string]*slot{}, listeners: map[string]func(Event){}, loans: map[string]loan{}}
+	a := &Agent{handed: map[uint64]handedParts{}, config: config, loop: config.Loop, slots: map[string]*slot{}, listeners: map[string]func(Event){}, loans: map[string]loan{}}
 	a.incarnation, a.recorder = a.draw(), recorder.Open(a.loop, cmp.Or(config.Logbook, config.KV))
 	a.outbox = outbox.NewMachine(outbox.MachineConfig{Loop: a.loop, KV: config.KV, Net: config.Net, Machine: config.Machine, Store: config.Crates, Folders: config.Boxes})
 	var err error

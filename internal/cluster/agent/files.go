@@ -2,8 +2,10 @@ package agent
 
 import (
 	"errors"
+	"time"
 
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/dtn/span"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -22,16 +24,30 @@ type DataFiles interface {
 	Drop(request uint64, app string)
 }
 
+// handedParts is a leader's note for the next one.
+type handedParts struct {
+	parts           span.Runs
+	noted, patience time.Duration
+}
+
+// at leaves out what is overdue. Each new leader would otherwise begin the wait for a lost part anew.
+func (h handedParts) at(now time.Duration) span.Runs {
+	if h.patience > 0 && now-h.noted > h.patience {
+		return nil
+	}
+	return h.parts
+}
+
 func (a *Agent) readFile(asker lan.Peer, read order.ReadFile) {
 	switch read.Step {
 	case order.NoteHanded:
-		a.handed[read.Request] = read.Handed
+		a.handed[read.Request] = handedParts{read.Handed, a.loop.Elapsed(), read.Patience}
 		return
 	case order.DropSnapshot:
 		delete(a.handed, read.Request)
 	default:
 	}
-	found := order.File{Request: read.Request, Step: read.Step, Index: read.Index, Handed: a.handed[read.Request]}
+	found := order.File{Request: read.Request, Step: read.Step, Index: read.Index, Handed: a.handed[read.Request].at(a.loop.Elapsed())}
 	a.loop.Go(func() {
 		files, err := a.config.Files, spec.CheckAppName(read.App)
 		switch {

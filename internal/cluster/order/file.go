@@ -1,6 +1,8 @@
 package order
 
 import (
+	"time"
+
 	"lodestar/internal/dtn/span"
 	"lodestar/internal/protocol/message"
 )
@@ -29,6 +31,8 @@ type ReadFile struct {
 	Index   int      `cbor:"5,keyasint,omitempty"`
 	// Handed are the parts of which the next hop has taken custody.
 	Handed span.Runs `cbor:"6,keyasint,omitempty"`
+	// Patience is how long the ground may take to confirm them. Zero is no limit.
+	Patience time.Duration `cbor:"7,keyasint,omitempty"`
 }
 
 // File answers a ReadFile.

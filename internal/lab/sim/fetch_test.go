@@ -252,6 +252,17 @@ func TestAFileOutlivesTheDisksOfARelayAndOfTheGroundsLeader(t *testing.T) {
 	}
 }
 
+func TestLostPartsAreSentAgainThoughLeadersKeepChanging(t *testing.T) {
+	t.Parallel()
+	faults := `{"at":"2h45m","fault":"wipe","target":"relay/orbiter","for":"5m"}` + "\n"
+	for at := 3*time.Hour + 5*time.Minute; at < 24*time.Hour; at += time.Hour {
+		faults += kills("cluster/mars/leader", at.String())
+	}
+	if got := (fetching{faults: faults}).play(t); got.whole > 20*time.Hour {
+		t.Errorf("the file was whole only at %v", got.whole)
+	}
+}
+
 // No part has arrived by then, so only the cluster's log says where the snapshot is.
 func TestAFileWaitsForItsMachineUnderANewLeader(t *testing.T) {
 	t.Parallel()
