@@ -88,6 +88,23 @@ func TestAnOverrideExcusesGoingBackOnlyWhileNoKeeperRemembers(t *testing.T) {
 	}
 }
 
+func TestAnOverrideExcusesAWaitOnlyForWhatWasSavedBeforeTheGroundHeard(t *testing.T) {
+	const abandon = `{"at":"3000s","op":"deploy","app":"a","clusters":["c"],"priority":"routine","abandon":true}`
+	// The required generation is saved at 100 s.
+	for _, test := range []struct {
+		override, heard float64
+		excused         bool
+	}{{50, 110, true}, {50, 90, false}, {3100, 3200, false}} {
+		events := map[string]record.Event{
+			"saved 3":  {Kind: record.Saved, T: 3001, Line: 3, Generation: 4},
+			"override": {Kind: record.Override, T: test.override, Cluster: "c"}, "heard": shown(test.heard, test.override+1, 1),
+		}
+		if findings := checkRough(t, "", abandon, events); found(findings, "waited for an operator") == test.excused {
+			t.Errorf("%+v: %v", test, findings)
+		}
+	}
+}
+
 func TestFaultsExcuseOnlyWhatTheyCanCause(t *testing.T) {
 	type events = map[string]record.Event
 	daySkew := func(at, target string) string {

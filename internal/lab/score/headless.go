@@ -150,6 +150,23 @@ func (s *site) provedBy(t float64) float64 {
 // mayHaveReformed reports whether the ground may have declared a roster in that time.
 func (s *site) mayHaveReformed(from, to float64) bool { return s.touches(s.reforming, from, to) }
 
+func (s *site) findUnheardOverrides(cluster string, events []record.Event) {
+	for _, t := range s.overrides {
+		heard := s.recovered(t)
+		for _, e := range events {
+			if e.Kind == record.Shown && e.Cluster == cluster && e.Observed != nil && *e.Observed > t {
+				heard = min(heard, e.T)
+			}
+		}
+		s.unheardOverrides = append(s.unheardOverrides, stretch{t, heard})
+	}
+}
+
+// overrodeUnheard reports whether the crew had given up keepers by some time, of which the ground knew nothing when it saved an intent.
+func (s *site) overrodeUnheard(saved, by float64) bool {
+	return slices.ContainsFunc(s.unheardOverrides, func(unheard stretch) bool { return unheard.from <= by && saved <= unheard.to })
+}
+
 func (s *site) touches(stretches []stretch, from, to float64) bool {
 	return slices.ContainsFunc(stretches, func(h stretch) bool { return h.from <= to && from <= h.to+s.patience })
 }

@@ -116,9 +116,12 @@ func (c *checker) addIntents(op *scenario.Op, generation uint64) {
 }
 
 // abandon waives the required generations, which an operator should have to do
-// only for one that the controllers may have lost with their log.
+// only for one that the controllers may have lost with their log, or with the keepers that the crew gave up.
 func (h *history) abandon(t float64) {
-	forgotten := func(in *intent) bool { return in.op.Required && h.site.mayHaveReformed(in.op.At.Seconds(), t) }
+	forgotten := func(in *intent) bool {
+		saved := in.op.At.Seconds()
+		return in.op.Required && (h.site.mayHaveReformed(saved, t) || h.site.overrodeUnheard(saved, t))
+	}
 	if !slices.ContainsFunc(h.intents, forgotten) {
 		h.broke(NeverDropped, t, "waited for an operator although its controllers lost nothing")
 	}

@@ -47,6 +47,8 @@ type site struct {
 	holds []stretch
 	// overrides are when the crew gave up the silent keepers.
 	overrides []float64
+	// unheardOverrides last from each of those until the ground has heard of it, or must have.
+	unheardOverrides []stretch
 	// retired has when each machine was first retired, by its target.
 	retired map[string]float64
 	// damaged are when a bit flipped in a machine's copy of a release.
@@ -105,6 +107,7 @@ func (c *checker) newSite(index int, events []record.Event) *site {
 		s.notice += wallNotice * c.Run.Speed
 	}
 	s.patience = replacing + s.notice
+	s.findUnheardOverrides(cluster.Name, events)
 	for _, f := range c.scenario.Faults {
 		ours := f.Target.Role == scenario.Controller && f.Target.Site == cluster.Name
 		if s.rough && f.Kind == scenario.SkewClock && (ours || f.Target.Role == scenario.Ground) { // clusters set their clocks by the ground's

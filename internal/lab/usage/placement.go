@@ -115,11 +115,17 @@ func (p *placement) checkRestarts() {
 }
 
 // wasSpare reports whether an instance may have been stopped as one too many, once a replaced machine
-// had returned, and been wanted again by some time because another had died just then.
+// had returned, and been wanted again by some time because another had died, or was drained or retired, just then.
 func (p *placement) wasSpare(old *Process, by time.Duration) bool {
 	died := func(e *Process) bool {
 		return !e.Once && e.Stopped == Never && old.Stopped-orderTime <= e.To && e.To <= by && p.suffered(e.Machine, by-replacing, by)
 	}
+	displaced := func(e *Process) bool {
+		return e.Machine != old.Machine && e.servesAt(old.Stopped) && slices.ContainsFunc(p.site.given(by, Drain, Retire), func(g *Given) bool {
+			return g.Machine == e.Machine && p.mayHaveActed(g, old.Stopped, by)
+		})
+	}
 	replicas := room(p.settingsOf(old), Look{Report: message.Report{Machines: p.looks[0].Report.Machines}})
-	return slices.ContainsFunc(p.processes, died) && p.serving(old.Stopped-orderTime) > replicas
+	wanted := slices.ContainsFunc(p.processes, died) || slices.ContainsFunc(p.processes, displaced)
+	return wanted && p.serving(old.Stopped-orderTime) > replicas
 }

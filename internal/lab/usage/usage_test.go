@@ -338,6 +338,18 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 			groundHears(l, 2)
 			l.Backup, l.Restored = 2*hour+either(excused, 5*time.Minute, 20*time.Minute), 2*hour+30*time.Minute
 		}},
+		{"another's drain brings back only an instance that was spare", "restart number 1", false, func(l *usage.Log, excused bool) {
+			if excused {
+				l.Given[1].Settings.Replicas = 1
+			}
+			give(l, usage.Command{At: 3 * hour, Verb: usage.Drain, Crew: true})
+			restart(l, 3*hour)
+		}},
+		{"a spare instance returns only for a drain that came after its stop", "restart number 1", false, func(l *usage.Log, excused bool) {
+			l.Given[1].Settings.Replicas = 1
+			give(l, usage.Command{At: either(excused, 3*hour, 3*hour-time.Second), Verb: usage.Drain, Crew: true})
+			restart(l, 3*hour)
+		}},
 		{"a displaced version starts only as the next generation begins", "neither intended nor was ever good", false, func(l *usage.Log, excused bool) {
 			l.Processes[0].Good, l.Processes[1].Good = usage.Never, usage.Never
 			l.Looks[cluster][1].Report.Apps[0].State = message.RollingOut
