@@ -61,11 +61,12 @@ def leaver(f):
         if not until(asked, 60):
             return
         remove = lambda: (done := f.command('remove', name, '--purge', '--cluster', cluster, '-o', 'json')).returncode == 0 and done
-        purge = until(remove, f.load_ends - time.time(), 1)  # it is refused while the file is on its way
-        if purge and until(lambda: settled(f, name, cluster, json.loads(purge.stdout)['generation']) or not any(row['app'] == name for row in f.status() or [{'app': name}]), 60, 1):
-            until(lambda: f.run(*fetch, '--timeout', '10s').returncode == 0, 60)
-            read = lambda path: path.exists() and path.read_text().strip() == words
-            f.log('purged', app=name, fetched=read(f.work / name / 'last'), volume=read(volume / 'kept'))
+        if purge := until(remove, f.load_ends + 120 - time.time(), 1):  # it is refused while the file is on its way
+            until(lambda: settled(f, name, cluster, json.loads(purge.stdout)['generation']) or not any(row['app'] == name for row in f.status() or [{'app': name}]), 60, 1)
+        until(lambda: f.run(*fetch, '--timeout', '10s').returncode == 0, 60)
+        read = lambda path: path.exists() and path.read_text().strip() == words
+        if not (fetched := read(f.work / name / 'last')) or purge:
+            f.log('purged', app=name, fetched=fetched, volume=read(volume / 'kept'))
 
 
 def holder(f, cluster):
