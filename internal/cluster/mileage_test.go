@@ -1,12 +1,32 @@
 package cluster
 
 import (
+	"errors"
 	"maps"
 	"testing"
 	"time"
 
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
+
+// lossesAfterAnImage puts a replica's machine back to before some use of it.
+func lossesAfterAnImage(t *testing.T, use func(*rig)) string {
+	s := newSite(t, 1, 3)
+	s.install(stateful(1, 1))
+	home := s.host(0)
+	disk, tags := home.Disk().Snapshot(), maps.Clone(home.tags)
+	use(s)
+	s.Run(5 * time.Minute)
+	equal(t, "the losses before", s.losses(), "")
+	s.powerCut()
+	home.Disk().Restore(disk)
+	home.tags = tags
+	s.startAll()
+	s.Run(3 * time.Hour)
+	equal(t, "the replicas", s.replicas(), "0=0 ")
+	return s.losses()
+}
 
 func TestADiskThatGoesBackToAnOlderCopyIsNamed(t *testing.T) {
 	t.Parallel()
@@ -16,22 +36,20 @@ func TestADiskThatGoesBackToAnOlderCopyIsNamed(t *testing.T) {
 		"a reboot":  func(s *rig) { s.powerCut(); s.startAll() },
 	} {
 		t.Run(since, func(t *testing.T) {
-			s := newSite(t, 1, 3)
-			s.install(stateful(1, 1))
-			home := s.host(0)
-			disk, tags := home.Disk().Snapshot(), maps.Clone(home.tags)
-			use(s)
-			s.Run(5 * time.Minute)
-			equal(t, "the losses before", s.losses(), "")
-			s.powerCut()
-			home.Disk().Restore(disk)
-			home.tags = tags
-			s.startAll()
-			s.Run(3 * time.Hour)
-			equal(t, "the replicas", s.replicas(), "0=0 ")
-			equal(t, "the losses", s.losses(), "the disk of machine 0 has gone back to an older copy, so replica 0 may lack what it wrote since; ")
+			equal(t, "the losses", lossesAfterAnImage(t, use), "the disk of machine 0 has gone back to an older copy, so replica 0 may lack what it wrote since; ")
 		})
 	}
+}
+
+func TestKnownBugADiskThatGoesBackByHalfAnHourIsNamed(t *testing.T) {
+	t.Parallel()
+	losses := lossesAfterAnImage(t, func(s *rig) { s.Run(25 * time.Minute) })
+	knownbug.Shows(t, func() error {
+		if losses == "" {
+			return errors.New("no loss is reported")
+		}
+		return nil
+	})
 }
 
 func TestAReplicaThatKeepsCrashingCostsTheKeepersNoRecords(t *testing.T) {

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
@@ -227,4 +229,23 @@ func TestAFixDoesNotTakeBackAnUpgradeThatWasJustReported(t *testing.T) {
 		fix, _ := d.Step("a", lt.App, 3)
 		equal(t, name, []any{fix.Base, d.Pair("a", lt.App).Misfits(fix)}, []any{c.base, c.base == 1})
 	}
+}
+
+// The fix is built on version 1, and its files are as far from that as from any other.
+func TestKnownBugAFixOfUnknownBaseReplacesNoNewerCode(t *testing.T) {
+	t.Parallel()
+	replacesNewer := func(builtOn uint64) bool {
+		d, fix := upgrading(), hotfix(lt.Deploy(4, "a"), 11)
+		d.Report("a", 2, message.Running, 2)
+		d.Submit(lt.Deploy(3, "a"))
+		fix.Hotfix.BuiltOn = builtOn
+		return d.Submit(fix).Refusal == nil && slices.Contains(intentAt(d, "a", 4).Hotfix.Replaces, lt.Release(2).Short())
+	}
+	equal(t, "whether it does with --built-on", replacesNewer(1), false)
+	knownbug.Shows(t, func() error {
+		if replacesNewer(0) {
+			return errors.New("it replaces version 2")
+		}
+		return nil
+	})
 }
