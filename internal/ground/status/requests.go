@@ -33,9 +33,12 @@ func (v View) Requests(app, cluster string, page api.Page) ([]api.Request, error
 	return requests, nil
 }
 
-// Request describes a one-off that is in the ledger.
+// Request describes a one-off. It is zero for one that a restore has lost.
 func (v View) Request(id uint64) api.Request {
 	for oneOff := range v.Ledger.OneOffs(id) {
+		if oneOff.Request.ID != id {
+			break
+		}
 		return v.request(oneOff, true)
 	}
 	return api.Request{}
