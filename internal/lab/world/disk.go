@@ -215,10 +215,11 @@ func (k kv) flush() {
 	if k.syncing != nil || len(k.waiting) == 0 || stalled {
 		return
 	}
-	batches, waiting := len(k.unsynced), k.waiting
+	waiting := k.waiting
+	k.covered = len(k.unsynced)
 	finish := func() {
-		k.process.host.disk.noteSynced(k.volume, batches)
-		k.unsynced = slices.Delete(k.unsynced, 0, batches)
+		k.process.host.disk.noteSynced(k.volume, k.covered)
+		k.unsynced = slices.Delete(k.unsynced, 0, k.covered)
 		k.syncing = func() {}
 		for _, done := range waiting {
 			if !k.process.dead {

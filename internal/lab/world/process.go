@@ -52,13 +52,14 @@ func (p *Process) KV() disk.KV { return p.Volume(StateVolume) }
 func (p *Process) Volume(name string) disk.KV { return kv{p, p.host.disk.volume(name)} }
 
 // WriteThrough makes a change and syncs it before it returns, as blocking code
-// does. The volume must be written in no other way.
+// does. That syncs the volume's earlier writes too.
 func (p *Process) WriteThrough(volume string, change disk.Change) error {
 	if p.host.disk.full && !change.Delete {
 		return ErrFull
 	}
 	p.Volume(volume).Write(&disk.Batch{Changes: []disk.Change{change}})
-	p.host.disk.volume(volume).unsynced = nil
+	v := p.host.disk.volume(volume)
+	v.unsynced, v.covered = nil, 0
 	p.host.did(WriteThrough)
 	return nil
 }

@@ -79,6 +79,8 @@ type volume struct {
 	waiting     []func()
 	// syncing is set while an fsync is under way, and ends it at once.
 	syncing func()
+	// covered counts the unsynced batches that it will make durable.
+	covered int
 }
 
 // replaced is what a change overwrote.
