@@ -79,5 +79,10 @@ func (c *Client) withComputers(ctx context.Context, replicas []Replica) []Replic
 			replicas = append(replicas, replica)
 		}
 	}
+	for i, replica := range replicas {
+		if own := slices.IndexFunc(replica.Computers, func(c Computer) bool { return c.Index == replica.Index }); own >= 0 && !pinned {
+			replicas[i].via, replicas[i].URL = replica.URL, replica.Computers[own].URL
+		}
+	}
 	return replicas
 }

@@ -48,6 +48,8 @@ type Replica struct {
 	Differs bool   `json:"differs,omitempty"`
 	// Copy is the address of a second computer that has lately tried to start as this replica.
 	Copy string `json:"copy,omitempty"`
+	// Outside is set if it waits while the others run without it.
+	Outside bool `json:"outside,omitempty"`
 	// Computers are the ground's, as this replica knows them. They are left out while
 	// those are the three that were installed, with no zones and no standby.
 	Computers []Computer `json:"computers,omitempty"`
@@ -55,6 +57,9 @@ type Replica struct {
 	Error string `json:"error,omitempty"`
 	// Note is Describe, as far as the replica itself knows.
 	Note string `json:"note,omitempty"`
+
+	// via is the URL that it was asked through, if that is not its own.
+	via string
 }
 
 // Describe says the most pressing thing about the replica.
@@ -64,6 +69,8 @@ func (r Replica) Describe() string {
 		return "takes the place of a replica that stays out of reach"
 	case r.Phase == standbyPhase:
 		return "the replicas do not reach it, or its disk takes no writes"
+	case r.Outside:
+		return "the others run without it: check the addresses in its node.yaml, or if it is a new computer, run `lodestar replicas replace`"
 	case len(r.WaitingFor) > 0:
 		return fmt.Sprintf("waits for %v: start or replace them, or run `lodestar replicas vouch`", r.WaitingFor)
 	case r.Phase == "waiting":
@@ -120,7 +127,9 @@ func (c *Client) replica(ctx context.Context, by route) (Replica, error) {
 	return replica, err
 }
 
-func (r Replica) route() route { return route{url: r.URL, replica: strconv.Itoa(r.Index)} }
+func (r Replica) route() route {
+	return route{url: cmp.Or(r.via, r.URL), replica: strconv.Itoa(r.Index)}
+}
 
 // Vouch tells a ground that cannot prove its log whole to go on from the best
 // that the replicas in reach have. It returns once the ground answers again.

@@ -24,7 +24,7 @@ Every request passed a barrier, so that a revoked token fails at once. The rows 
 - The depot shares its connections with the comparison of ledgers, which runs every ten seconds. After 30 idle seconds a copy used to pay for TCP and TLS again.
 - The ground asks for up to 16 MiB of chunks at a time. Four requests of 1 MiB made 50 MB/s the most at 80 ms.
 
-With all but the whole upload's beginning, the median was 0.46 to 0.52 s, too near the goal of 0.5 s. [The figures](../docs/figures.md#a-ground-in-three-regions) are with it.
+With all but the whole upload's beginning, the median was 0.46 to 0.52 s, too near the goal of 0.5 s. [The figures](../docs/figures.md#a-ground-in-three-regions) are with it. In alternate runs on that machine, 19a2076 took a median of 1.13 s for the small file, and 1.7 to 1.9 s, 3.6 to 3.7 s and 14.1 to 14.6 s for 5, 50 and 300 MB.
 
 ## Not done
 | Option | Why not |

@@ -41,5 +41,7 @@ The search found one fault of its own. All three replicas took up the second ste
 
 On real processes, the fault run's `lost-regions` made 14 changes in 240 s under 1,065 operations, and no promise broke. The ground was three healthy replicas 11.4 to 14.8 s after each of ten losses, of which 10 s is the wait at that clock's speed.
 
+A tester lost nothing either, and found that a computer which was replaced while dead never learnt of it. Its successor had every session, so it waited for ever and answered for its number. The random schedules had let it take a session now and then. It now asks the others over HTTP, and believes only a seating that evicts it.
+
 ## Not built
 A standby holds no releases in advance, and does not follow upgrades until it has a place.

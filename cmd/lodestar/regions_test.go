@@ -110,6 +110,7 @@ func TestEveryReplicaMovesWhileNothingElseRestarts(t *testing.T) {
 	r.install(slices.Concat(three("ground"), []string{"relay/orbiter"}, clusterNodes("mars"))...)
 	r.deploy(1, "mars", 1)
 	r.deploy(2, "mars", 1)
+	r.operate("replicas", "replace", "0", r.hosts[0])
 	r.refusal(3, "is a replica already", "replicas", "replace", "0", r.hosts[1])
 	r.refusal(3, "no computer of this ground answers", "replicas", "replace", "0", loopback())
 	r.refusal(2, "is not an index", "replicas", "replace", "4", loopback())
@@ -141,6 +142,23 @@ func TestEveryReplicaMovesWhileNothingElseRestarts(t *testing.T) {
 	r.deploy(3, "mars", 1)
 	r.sites = strings.Replace(r.sites, "quota: 1GB", "quota: 2GB", 1)
 	r.apply(r.file())
+}
+
+func TestAComputerThatWasReplacedWhileDeadLearnsOfIt(t *testing.T) {
+	t.Parallel()
+	r := newRegions(t)
+	r.install(three("ground")...)
+	was, first := r.node("ground/2"), r.computers
+	r.running["ground/2"].kill()
+	r.hosts[2], r.computers = loopback(), t.TempDir()
+	r.init(r.file())
+	r.place("ground/2")
+	r.running["ground/2"].awaitListening(r.node("ground/2"))
+	r.operate("replicas", "replace", "2", r.hosts[2])
+	r.computers = first
+	r.start("ground/2")
+	eventually(t, "the old computer to know", func() bool { return strings.Contains(stage.Health(was).Problem, "has been replaced") })
+	r.operate("clusters", "--addr", "https://"+was.Listen.Plus(config.APIPort).String())
 }
 
 func TestConsoleGivesAPlaceToTheStandby(t *testing.T) {

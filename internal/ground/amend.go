@@ -116,6 +116,7 @@ func (g *Ground) keyCheck() func(version uint32) error {
 
 func (g *Ground) facts() amend.Facts {
 	facts := amend.Facts{Keys: map[string]uint32{}, Vouched: g.ledger.Reformed() != 0, Rollouts: map[string][]string{}}
+	facts.HasStandby = g.computers().HasStandby()
 	facts.Root, facts.Former, facts.Ways = g.config.Keys, g.ledger.Fleet().Former, g.config.Node.Ways().Of
 	for _, site := range g.ledger.Sites() {
 		if report, heard := site.Latest(); heard != nil {

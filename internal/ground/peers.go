@@ -13,12 +13,17 @@ import (
 // copyMemory is how long, in wall time, a copy is named after it last tried to join.
 const copyMemory = time.Minute
 
+// accountMemory, a wall time, lasts until a peer is next asked for its account.
+const accountMemory = 15 * time.Second
+
 // peerNews is what this replica has found out about each computer, outside the log.
 type peerNews [lan.GroundComputers]struct {
 	// differs is set if its ledger was last found unlike this one's.
 	differs bool
 	// short is set if it last said that it was short of disk.
 	short bool
+	// servesUntil ends the time for which it is taken to have a leader, as it last said.
+	servesUntil time.Duration
 	// copyHost is a second computer with its identity, until copyUntil.
 	copyHost  string
 	copyUntil time.Duration
@@ -46,7 +51,10 @@ func (g *Ground) HearAccount(other api.Replica) {
 	if other.Index < 0 || other.Index >= lan.GroundComputers {
 		return
 	}
-	g.peers[other.Index].short = other.Short
+	peer := &g.peers[other.Index]
+	if peer.short, peer.servesUntil = other.Short, 0; other.Healthy {
+		peer.servesUntil = g.loop.Elapsed() + loop.Wall(g.loop, accountMemory)
+	}
 	if own := g.group.Status(); other.Digest != "" && other.Epoch == own.Epoch && other.Applied == own.Applied {
 		g.digests.ask(func(mark ledger.Mark, digest string) {
 			if mark == (ledger.Mark{Epoch: other.Epoch, Index: other.Applied}) {

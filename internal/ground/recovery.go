@@ -27,6 +27,9 @@ func (g *Ground) Health() api.Replica {
 	for _, place := range state.WaitingFor {
 		health.WaitingFor = append(health.WaitingFor, g.computers().Holder(place))
 	}
+	for _, peer := range g.peers {
+		health.Outside = health.Outside || state.Phase == replica.Waiting && g.loop.Elapsed() < peer.servesUntil
+	}
 	room := g.config.Depot.Room()
 	health.DiskFree, health.DiskSize = room.Free, room.Size
 	health.Spare, health.Short = g.spare()

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -13,8 +14,9 @@ import (
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/seating"
-	"lodestar/internal/protocol/keys"
+	"lodestar/internal/platform/wait"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 	"lodestar/internal/runtime/upgrade"
 )
 
@@ -22,8 +24,8 @@ const (
 	// A ground's depot asks last those that may have held a place, as a controller's asks its machines.
 	// They are the standby and seating.Seating.Former.
 	formerHolders = 2
-	// identifyPatience is wall time.
-	identifyPatience = 5 * time.Second
+	// These are wall time.
+	askPatience, evictionPoll = 5 * time.Second, 3 * time.Second
 )
 
 // openGround is openReplica for one of the ground's computers. Its LAN names the replicas by place.
@@ -42,6 +44,7 @@ func (p *process) openGround(ctx context.Context) (config.CharterFile, custody.C
 		return installed, parts, nil, err
 	}
 	member.Watch(func(view seating.View) { p.computers.Store(&view) })
+	go p.listenForEviction(ctx, member)
 	parts.LAN = member.Net()
 	return installed, parts, member, nil
 }
@@ -146,34 +149,67 @@ func (p *process) anyAnswerer(named int) (number int, url string) {
 	return number, urlAt(view.Addresses[number], config.ContentPort)
 }
 
-// identify gives the number in the certificate of the ground's computer at an address.
-func (p *process) identify(ctx context.Context, address spec.Address) (int, error) {
-	ctx, cancel := context.WithTimeout(ctx, identifyPatience)
+// seatingPath is where one of the ground's computers gives its whereabouts.
+const seatingPath = "/seating/v1"
+
+type whereabouts struct {
+	Number  int             `cbor:"1,keyasint"`
+	Address string          `cbor:"2,keyasint"`
+	Seating seating.Seating `cbor:"3,keyasint"`
+}
+
+func (p *process) serveWhereabouts(w http.ResponseWriter, _ *http.Request) {
+	_, _ = w.Write(wire.Encode(whereabouts{p.Index, p.fleetAddress().String(), p.groundView().Seating})) // the asker has gone
+}
+
+func (p *process) askWhereabouts(ctx context.Context, address string) (none whereabouts, _ error) {
+	const longest = 1 << 20
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
 	client := p.siteClient()
 	defer client.CloseIdleConnections()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, urlAt(address.String(), config.ContentPort)+addressPath, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, urlAt(address, config.ContentPort)+seatingPath, nil)
 	if err != nil {
-		return 0, err
+		return none, err
 	}
 	response, err := client.Do(request)
 	if err != nil {
-		return 0, err
+		return none, err
 	}
 	defer response.Body.Close()
-	peer, err := keys.PeerOf(*response.TLS)
-	// Another name for a computer that has a place would evict it in favour of itself.
-	if own := response.Header.Get(addressHeader); err == nil && own != address.String() {
-		err = fmt.Errorf("ground/%d is there, but its node.yaml gives its address as %q", peer.Index, own)
+	data, err := io.ReadAll(io.LimitReader(response.Body, longest))
+	if err != nil {
+		return none, err
 	}
-	return peer.Index, err
+	return wire.Decode[whereabouts](data)
 }
 
-// A ground's computer answers at addressPath with its own address, in addressHeader.
-const addressPath, addressHeader = "/address", "Lodestar-Address"
+// identify gives the number of the ground's computer at an address.
+func (p *process) identify(ctx context.Context, address spec.Address) (int, error) {
+	found, err := p.askWhereabouts(ctx, address.String())
+	// Another name for a computer that has a place would evict it in favour of itself.
+	if err == nil && found.Address != address.String() {
+		err = fmt.Errorf("ground/%d is there, but its node.yaml gives its address as %q", found.Number, found.Address)
+	}
+	return found.Number, err
+}
 
-func (p *process) serveAddress(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set(addressHeader, p.fleetAddress().String())
+// listenForEviction keeps asking the others whether this computer has been replaced, while it has fewer than two sessions.
+func (p *process) listenForEviction(ctx context.Context, member *seating.Member) {
+	for wait.For(ctx, evictionPoll) {
+		view := p.groundView()
+		if reached := slices.DeleteFunc(slices.Clone(view.Reaches[:]), func(reaches bool) bool { return !reaches }); len(reached) >= lan.Replicas-1 {
+			continue
+		}
+		for number, address := range view.Addresses {
+			if number == p.Index || address == "" {
+				continue
+			}
+			if found, err := p.askWhereabouts(ctx, address); err == nil {
+				p.loop.Post(func() { member.HearOfEviction(found.Seating) })
+			}
+		}
+	}
 }
 
 // standByGround runs a computer that has no place. It passes operators on to the
@@ -195,8 +231,11 @@ func (p *process) standByGround(ctx context.Context, member *seating.Member) err
 	if err := p.tunnels.Close(); err != nil {
 		return err
 	}
-	if err := p.serveContent(depot.Handler()); err != nil {
+	routes := http.NewServeMux()
+	routes.Handle("/content/", depot.Handler())
+	routes.Handle("/v1/", front.NoReplica(p.Index)) // a peer may not know yet
+	if err := p.serveContent(routes); err != nil {
 		return err
 	}
-	return p.serveOperators(front.StandBy(p.Index, front.Forward(p.Index, p.anyAnswerer, p.siteClient().Transport, http.NotFoundHandler())))
+	return p.serveOperators(front.StandBy(p.Index, front.Forward(p.Index, p.anyAnswerer, p.siteClient().Transport, front.NoReplica(p.Index))))
 }

@@ -115,7 +115,7 @@ func (p *process) serveContent(depot http.Handler) error {
 	routes.Handle("/", depot)
 	routes.HandleFunc("GET "+processPath, p.serveProcess)
 	if p.Role == config.Ground {
-		routes.HandleFunc("GET "+addressPath, p.serveAddress)
+		routes.HandleFunc("GET "+seatingPath, p.serveWhereabouts)
 	}
 	return p.serve(p.Listen.Plus(config.ContentPort), p.tls, routes)
 }

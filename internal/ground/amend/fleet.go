@@ -44,7 +44,7 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 	if err := draft.checkBearerLevels(); err != nil {
 		return Draft{}, err
 	}
-	if err := cmp.Or(draft.compareBuilders(old, fleet), draft.compareGround(old, charter)); err != nil {
+	if err := cmp.Or(draft.compareBuilders(old, fleet), draft.compareGround(old, charter, facts)); err != nil {
 		return Draft{}, err
 	}
 	if err := draft.compareRetention(old.Retention.Or(spec.DefaultRetention), fleet.Retention.Or(spec.DefaultRetention)); err != nil {

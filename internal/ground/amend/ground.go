@@ -26,7 +26,7 @@ func GroundAt(fleet spec.Fleet, charter message.Charter, addresses []string) Dra
 	return draft
 }
 
-func (d *Draft) compareGround(old spec.Fleet, charter message.Charter) error {
+func (d *Draft) compareGround(old spec.Fleet, charter message.Charter, facts Facts) error {
 	ground, zones := d.Charter.Ground(), d.Fleet.Ground.Zones
 	if len(zones) > 0 && !hasZones(ground.Level) {
 		return api.Errorf(api.Conflict, "zones need the ground at level %v; see `lodestar levels`", level.Top)
@@ -34,7 +34,7 @@ func (d *Draft) compareGround(old spec.Fleet, charter message.Charter) error {
 	if !slices.Equal(old.Ground.Zones, zones) {
 		d.change("%s: zones %v, from %v", spec.GroundName, zones, old.Ground.Zones)
 	}
-	if len(ground.Addresses) == lan.GroundComputers && len(charter.Ground().Addresses) == lan.Replicas {
+	if len(ground.Addresses) == lan.GroundComputers && len(charter.Ground().Addresses) == lan.Replicas && !facts.HasStandby {
 		d.warn("running replicas take up their standby at `lodestar replicas standby %s`", ground.Addresses[lan.Replicas])
 	}
 	return nil

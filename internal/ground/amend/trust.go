@@ -15,6 +15,8 @@ import (
 
 // Facts is what the ground knows of its sites, beyond the charter.
 type Facts struct {
+	// HasStandby is set if the replicas know of one.
+	HasStandby bool
 	// Keys counts the signing keys that a site last said it holds. It is 0 if its report
 	// does not say, and missing if there is no report.
 	Keys map[string]uint32

@@ -54,10 +54,17 @@ func Forward(index int, choose func(named int) (replica int, address string), tr
 func StandBy(index int, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get(api.DirectHeader) != "" {
-			unavailable(w, "this ground/%d is not a replica", index)
+			NoReplica(index).ServeHTTP(w, r)
 		} else {
 			next.ServeHTTP(w, r)
 		}
+	})
+}
+
+// NoReplica has a client ask elsewhere.
+func NoReplica(index int) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		unavailable(w, "this ground/%d is not a replica", index)
 	})
 }
 

@@ -34,11 +34,16 @@ func newReplicasReplace(term *terminal) *cobra.Command {
 		if err := address.UnmarshalText([]byte(args[1])); err != nil {
 			return exit.BadInput.Wrap(err)
 		}
-		if _, err := client.ReplaceReplica(cmd.Context(), api.Replacement{Replica: index, Address: address.String()}); err != nil {
+		amendment, err := client.ReplaceReplica(cmd.Context(), api.Replacement{Replica: index, Address: address.String()})
+		switch {
+		case err != nil:
 			return err
+		case amendment.Applied:
+			fmt.Fprintf(term.err, "The computer at %s takes the place. Keep the old one running until it has caught up.\n", address)
+		default:
+			fmt.Fprintf(term.err, "The computer at %s is a replica already.\n", address)
 		}
-		fmt.Fprintf(term.err, "The computer at %s takes the place. Keep the old one running until it has caught up.\n", address)
-		replicas, err := awaitHealthy(cmd.Context(), client, address.String(), timeout)
+		replicas, err := awaitHealthy(cmd.Context(), client, address.String(), amendment.Applied, timeout)
 		if err != nil {
 			return err
 		}
@@ -46,18 +51,23 @@ func newReplicasReplace(term *terminal) *cobra.Command {
 		for _, computer := range api.ComputersOf(replicas) {
 			urls = append(urls, computer.URL)
 		}
-		fmt.Fprintf(term.err, "It has caught up. Operators can now use:\n  export LODESTAR_ADDR=%s\n", plain(strings.Join(urls, ",")))
+		if len(urls) > 0 {
+			fmt.Fprintf(term.err, "It has caught up. Operators can now use:\n  export LODESTAR_ADDR=%s\n", plain(strings.Join(urls, ",")))
+		}
 		return showReplicas(term, replicas)
 	})
 }
 
 // awaitHealthy returns once the computer at an address is a replica that has every release.
-func awaitHealthy(ctx context.Context, client *api.Client, address string, timeout time.Duration) ([]api.Replica, error) {
+func awaitHealthy(ctx context.Context, client *api.Client, address string, changed bool, timeout time.Duration) ([]api.Replica, error) {
 	const pause = 500 * time.Millisecond
 	for began := time.Now(); wait.For(ctx, pause); {
 		replicas, err := client.Replicas(ctx)
 		if err != nil && api.KindOf(err) != api.Unavailable {
 			return nil, err
+		}
+		if err == nil && !changed && len(api.ComputersOf(replicas)) == 0 { // the ground is as it was installed
+			return replicas, nil
 		}
 		for _, replica := range replicas {
 			if replica.Healthy && slices.ContainsFunc(replica.Computers, func(c api.Computer) bool { return c.Index == replica.Index && c.Address == address }) {

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -374,5 +375,17 @@ func TestReplacingAFollowerKeepsTheLeaderAndItsTerm(t *testing.T) {
 	s.RunUntil(time.Minute, s.watch)
 	if after := s.leader().Status(); !s.holds(s.computers[3]) || after.Term != before.Term {
 		t.Errorf("it went from %+v to %+v, with %+v", before, after, s.latest)
+	}
+}
+
+func TestAReplacementWaitsForAStandbyThatOnlySomeReplicasReach(t *testing.T) {
+	t.Parallel()
+	s := newReseating(t, 1)
+	world.Cut(s.computers[1].Host, s.computers[3].Host)
+	s.RunUntil(time.Minute, s.watch)
+	for _, c := range s.computers[:lan.Replicas] {
+		if err := c.seating.CheckReplace(2, 3, "d"); !errors.Is(err, seating.ErrBusy) {
+			t.Errorf("%v gave %v", c.Host, err)
+		}
 	}
 }

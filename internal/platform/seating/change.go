@@ -19,6 +19,8 @@ const (
 	leastPatience = 10 * time.Second
 	// retryAfter is the wall time before a leader repeats a step that the group failed.
 	retryAfter = time.Second
+	// joinsWithin is the wall time that a computer gets to become the standby.
+	joinsWithin = 5 * time.Second
 
 	decidedKey = "decided"
 )
@@ -179,10 +181,22 @@ func (m *Member) CheckReplace(place, number int, address string) error {
 		}
 		// Nobody has had a reason to dial a new address yet.
 		if m.IsAt(number, address) && (!view.StandbyReady || !m.reaches(holder, number)) {
-			return fmt.Errorf("ground/%d does not reach the standby at %s, or the standby's disk takes no writes", holder, address)
+			return m.standbyUnready(view, holder, address)
 		}
 	}
 	return nil
+}
+
+// standbyUnready is ErrBusy too while the standby may only be joining, since each replica dials it in its own time.
+func (m *Member) standbyUnready(view View, holder int, address string) error {
+	l, standby := m.config.Loop, view.Standby()
+	err := fmt.Errorf("ground/%d does not reach the standby at %s, or the standby's disk takes no writes", holder, address)
+	for place := range lan.Replicas {
+		if m.reaches(view.Holder(place), standby) || l.Elapsed() < m.adoptedAt+loop.Wall(l, joinsWithin) {
+			return fmt.Errorf("%w: %w", ErrBusy, err)
+		}
+	}
+	return err
 }
 
 // CheckIdle says why no change can begin now.

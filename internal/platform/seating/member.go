@@ -57,6 +57,8 @@ type Member struct {
 	record record
 	// stored is the Stamp of the last Seating that was synced.
 	stored Stamp
+	// adoptedAt is the loop's Elapsed at the last change.
+	adoptedAt time.Duration
 	// place is the one that this process began with, and negative from when it has none.
 	place int
 	// tenure is the Since of that seat.
@@ -153,7 +155,7 @@ func (m *Member) adopt(s Seating) {
 	if !s.Stamp.After(m.record.Seating.Stamp) {
 		return
 	}
-	m.record.Seating = s
+	m.record.Seating, m.adoptedAt = s, m.config.Loop.Elapsed()
 	for number, met := range m.record.Met {
 		if number != m.config.Number && s.HasLeft(number, met.Address) {
 			m.record.Met[number] = face{Address: s.Homes[number].At}
@@ -175,6 +177,14 @@ func (m *Member) adopt(s Seating) {
 	})
 	m.leaveIfEvicted()
 	m.update()
+}
+
+// HearOfEviction takes a Seating that came outside any session. A computer that was replaced while it was
+// away gets no session, since its successor has them. Any other Seating must come by rule 2.
+func (m *Member) HearOfEviction(s Seating) {
+	if m.evictedIn(s) {
+		m.adopt(s)
+	}
 }
 
 func (m *Member) leaveIfEvicted() {
