@@ -78,5 +78,5 @@ On real processes, one run each, on a machine whose load was over 150:
 - **`get` overwrote.** The manual's own loop of `get` and `discard` lost Monday's dump on Tuesday. It also took a file of the same size and time for the same. It now compares bytes, and moves a stranger aside.
 - **That loop also deleted the next patch's base,** so each crate would have been sent twice. The last one now stays, unlisted.
 - **Each new leader waited a whole round trip before it sent anything again,** so leaders that changed hourly never repaired a wiped relay. The time that is left now passes to the next.
-- **A reserve of 10 GB was too much.** A file of one byte waited 22 s on a shared disk, most likely for that reason. It is 2 GB.
+- **A reserve of 10 GB was too much.** A shared disk with less than that free refused a file of 200 kB. It is 2 GB.
 - **A sender has 16 MiB out, and signals wait 30 s.** That would have capped any link at 4.5 Mbit/s. A hop now signals after each 4 MiB of parts.

@@ -216,7 +216,8 @@ func (d *Dock) order(machine int, o order) {
 // Up implements lan.Handler.
 func (d *Dock) Up(peer lan.Peer) {
 	d.sessions[peer] = &session{}
-	if !peer.Machine && d.stock.depot != nil && d.stock.loaded {
+	// A receipt is passed on only once, and may be for a crate that a machine has yet to bring back.
+	if hasNews := d.stock.depot != nil || len(d.home.all()) > 0; hasNews && !peer.Machine && d.stock.loaded {
 		tell(d.config.Net, peer, d.everything())
 	}
 	d.Review()
