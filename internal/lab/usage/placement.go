@@ -75,10 +75,10 @@ func (p *placement) mustServe(t time.Duration) int {
 	}
 	replicas, spareable := p.looks[0].Report.Machines, 0
 	for _, in := range p.mayBeInForce(t) {
-		if in.mayRemove() || in.origin.settings.Job || in.origin.settings.Port != 0 || p.mayBeCrowdedOut(in.origin.settings) {
+		if in.mayRemove() || in.origin.settings.Job || in.origin.settings.Port != 0 {
 			return 0
 		}
-		replicas = min(replicas, room(in.origin.settings, p.looksAround(t-mending, t)...))
+		replicas = min(replicas, room(in.origin.settings, p.looksAround(t-mending, t)...)-p.crowdedMachines(in.origin.settings, t))
 		spareable = max(spareable, in.origin.settings.MaxUnavailable)
 	}
 	return replicas - spareable

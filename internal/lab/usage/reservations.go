@@ -2,6 +2,7 @@ package usage
 
 import (
 	"slices"
+	"time"
 
 	"lodestar/internal/lab/score"
 )
@@ -23,6 +24,17 @@ func (p *placement) mayBeCrowdedOut(s Settings) bool {
 		o := in.settings
 		return !o.Job && (min(s.GPUs, o.GPUs) > 0 || s.Memory+o.Memory > MachineMemory)
 	})
+}
+
+// crowdedMachines counts those on which the other app has lately left some settings no room.
+func (p *placement) crowdedMachines(s Settings, t time.Duration) int {
+	other, machines := p.apps[Other(p.app)], map[int]bool{}
+	for _, o := range other.processes {
+		if o.From <= t && o.To > t-mending && s.fits(o.Machine) && s.overfills(other.reserved(o), o.Machine) {
+			machines[o.Machine] = true
+		}
+	}
+	return len(machines)
 }
 
 // mayMisfitHome reports whether a replica must stay on a machine that may lack its label or its devices.
