@@ -8,8 +8,9 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// checkChanges checks that neither deploy of a change began before the other had arrived. That the user waits for
-// what it needs is for checkGates. It also checks that an app whose data may have changed is never reverted for the other.
+// checkChanges checks that neither deploy of a change began before the other had arrived, unless its cluster lost its record.
+// That the user waits for what it needs is for checkGates.
+// It also checks that an app whose data may have changed is never reverted for the other.
 func (p *placement) checkChanges() {
 	for _, in := range p.intents {
 		if in.With == nil {
@@ -20,7 +21,7 @@ func (p *placement) checkChanges() {
 		lostCopy := func(f scenario.Fault) bool {
 			return f.Target.Site == p.cluster && f.Target.Role == scenario.Controller && f.At <= process.From && f.At+f.For+lookEvery >= p.began(in)-lookEvery
 		}
-		if process != nil && process.Early && !slices.ContainsFunc(p.log.Faults, lostCopy) {
+		if process != nil && process.Early && !slices.ContainsFunc(p.log.Faults, lostCopy) && !p.mayHaveRebuiltSince(in, process.From) {
 			p.broke(score.Ordered, process.From, "%v started before generation %d of %s, in the same change, had arrived", process, in.With.Generation, in.With.App)
 		}
 		reverted := p.firstShown(func(s message.AppStatus) bool { return s.Generation == in.Generation && s.Cause == message.WithGroup })

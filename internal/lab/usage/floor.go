@@ -24,25 +24,29 @@ func (p *placement) checkFloors() {
 	}
 }
 
-// mayHaveForgottenFloor reports whether a generation was saved before a new epoch, which too many keepers that were lost or silent called for.
 func (p *placement) mayHaveForgottenFloor(floor uint64) bool {
 	in, stated := p.intent(floor), p.firstShown(func(s message.AppStatus) bool { return s.Floor == floor })
-	if in == nil || !p.changedEpoch(in.From, stated) {
+	return in != nil && p.mayHaveRebuiltSince(in, stated)
+}
+
+// mayHaveRebuiltSince reports whether, between an intent and some time, keepers that were lost or silent called for a new epoch.
+func (p *placement) mayHaveRebuiltSince(in *intent, by time.Duration) bool {
+	if !p.changedEpoch(in.From, by) {
 		return false
 	}
 	// The loss may have come first, if no controller has led since.
 	since := in.From
-	if looks := p.looksAround(in.From, stated); looks[0].To < since {
+	if looks := p.looksAround(in.From, by); looks[0].To < since {
 		since = looks[0].To
 	}
-	return p.mayHaveForgotten(since, stated) || p.mayHaveLackedKeepers(since, stated)
+	return p.mayHaveForgotten(since, by) || p.mayHaveLackedKeepers(since, by)
 }
 
 // mayHaveLackedKeepers reports whether several of a cluster's nodes were out for as long as it waits before it asks the ground.
 func (s *site) mayHaveLackedKeepers(from, to time.Duration) bool {
 	const patience = 10 * time.Minute
 	long := only(s.faults, func(f scenario.Fault) bool {
-		return f.Kind != scenario.SkewClock && f.For >= patience && touches(f, from, to)
+		return f.Kind != scenario.SkewClock && f.Kind != scenario.SlowDisk && f.For >= patience && touches(f, from, to)
 	})
 	return slices.ContainsFunc(long, func(f scenario.Fault) bool {
 		return slices.ContainsFunc(long, func(other scenario.Fault) bool { return other.Target != f.Target && touches(other, f.At, f.At+f.For) })

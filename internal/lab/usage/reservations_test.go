@@ -32,3 +32,16 @@ func TestTheRuleOfReservationsFindsWhatIsPlantedForIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARivalThatTakesNoMachineExcusesNoOutage(t *testing.T) {
+	log := soundLog(false)
+	rival := give(log, usage.Command{Verb: usage.Deploy, Version: 1, Settings: usage.Settings{Memory: 3}})
+	rival.App, rival.Generation, rival.Targets = usage.DB, 1, log.Given[0].Targets
+	for _, deploy := range log.Given[:2] {
+		deploy.Settings.Memory = 3
+	}
+	log.Processes[1].Stopped = log.Processes[0].Stopped
+	if found := fmt.Sprint(usage.Check(log)); !strings.Contains(found, "must serve") {
+		t.Errorf("both replicas were stopped at once, and the findings are %s", found)
+	}
+}

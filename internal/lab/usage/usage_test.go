@@ -151,6 +151,7 @@ func TestOnlyAFloorThatIsRightAndToldKeepsTheGoodReleaseDown(t *testing.T) {
 		"lost disks":           {func(*usage.Log, *message.AppStatus) {}, false, false},
 		"silent keepers":       {func(l *usage.Log, _ *message.AppStatus) { silence(l, 2) }, false, false},
 		"one silent keeper":    {func(l *usage.Log, _ *message.AppStatus) { silence(l, 1) }, true, true},
+		"a slow disk":          {func(l *usage.Log, _ *message.AppStatus) { silence(l, 2); l.Faults[0].Kind = scenario.SlowDisk }, true, true},
 		"no fault":             {func(l *usage.Log, _ *message.AppStatus) { l.Faults = nil }, true, true},
 		"no new epoch":         {func(l *usage.Log, _ *message.AppStatus) { l.Looks[cluster][2].Report.Epoch = 0 }, true, true},
 		"a floor never saved":  {func(_ *usage.Log, s *message.AppStatus) { s.Floor = 4 }, true, true},
@@ -349,6 +350,16 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 			l.Given[1].Settings.Replicas = 1
 			give(l, usage.Command{At: either(excused, 3*hour, 3*hour-time.Second), Verb: usage.Drain, Crew: true})
 			restart(l, 3*hour)
+		}},
+		{"one app of a change starts early only once the record is rebuilt", "had arrived", false, func(l *usage.Log, excused bool) {
+			for machine := range 3 {
+				strike(l, scenario.Wipe, machine, 2*hour)
+			}
+			db := give(l, usage.Command{At: 2 * hour, Verb: usage.Deploy, Version: 1})
+			db.App, l.Given[1].With, l.Processes[2].Early = usage.DB, db, true
+			if excused {
+				l.Looks[cluster][1].Report.Epoch = 2
+			}
 		}},
 		{"a displaced version starts only as the next generation begins", "neither intended nor was ever good", false, func(l *usage.Log, excused bool) {
 			l.Processes[0].Good, l.Processes[1].Good = usage.Never, usage.Never
