@@ -20,7 +20,9 @@ A wrong test may be replaced only by one as strict, checked by someone else. Thi
 | The purge client gave no verdict while a fetch was still on its way | Each new leader began the wait for a lost part anew. With a relay wiped and the leader killed hourly for a day, a file came only once that ended, at 29 h 9 min | A machine's note of what was handed over expires, and it comes at 11 h 9 min, for as many bytes. Outboxes had the same bug, fixed in c1fe0aad. The client judges the fetch even if the purge is never accepted |
 | The lab's operator gives `--built-on`, for 5176 | That operator was careless, and may be mended. But "never takes a cluster back to older code" rests on a guess where the files give no sign, and the ground could refuse to guess | A known issue, with a test. Refusing would also refuse most fixes of one large program |
 | A new limit: an image under an hour old raises no `data-lost` | The hour is a choice of cost, and no bound on what can be known | A known issue, with a test. The limit keeps only what looks like the app's own writes, or follows a lost record |
-| A new limit: outbox files that came after the backup | The loss is a limit, but its silence was not | `outbox` names the time in doubt |
+| A new limit: outbox files that came after the backup | The loss is a limit, but its silence was not | `outbox` names the time in doubt. The want of an alert is a known issue, with no test |
+| An outbox's limit: a file that is handed over again counts twice | It loses data. With `keep: 2` and two files, the older is deleted | A known issue, with a test. The ledger trims by crates' counts and knows no names, so no small fix was found |
+| The calendar's page: a site that is wiped to 2.0 takes an upgrade or a restart in a freeze | The ground could withhold both | A known issue. Its test covers only the upgrade's form |
 
 For the fetch, handing the next leader the time that is left was rejected. Its first receipt counts as progress, and would begin the wait anew.
 
@@ -42,6 +44,11 @@ For the fetch, handing the next leader the time that is left was rejected. Its f
 | `site release`, repeated | A refusal for want of keepers leaves the hold, and the wait is bounded |
 | No Basic header under 2.0 | A released program cannot be mended. What it leaks into the logbook is a known issue, and still has no test |
 | `judgedAgain` deleted, the tests of small sites, `known`, the examples | Stricter, or the same assertions in new words |
+| `beganBetween`, for a purge | A look that does not list the app cannot say whether the purge has come and gone |
+| `fits`, `machinesTaken` | They go by what a machine offers, and what runs there |
+| `mayFail`, `mayStick`, `misreverted`, for reservations | As coarse as they were for ports: any rival excuses them. They could go by `crowdedMachines` too |
+| The outbox's `checkLeft` and `copies` | A newer crate is the newest, and the promise speaks of computers in service |
+| c1426636 | It mends the product, and changes no rule |
 | A model's restarts left out of `checkRestarts` | `checkModelChanges` bounds them |
 
 Fourteen rows left the known issues. Eleven were fixed, each with a test. Three were narrowed, and their rest is listed: glued base64, a container's volume from 2.0, and the first forecast of a fix. The last has no test of what is left.
