@@ -151,6 +151,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Reading YAML by the receiving type](yaml.md)
 - [A manual that teaches](manual.md)
 - [Redis by hand, from the manual alone](by-hand.md)
+- [Installing, upgrading and restoring, from the manual alone](outside-checks.md)
 - [Reading at scale](reading-at-scale.md)
 
 ## Checking it
