@@ -29,6 +29,10 @@ Five of the next 150 failed:
 - **The crew's revert under its own hold started the old code on the model that it had last had** (three seeds). A hold now keeps back only files that are rolling out.
 - One was the checker's, which expected a user on probation to fail for exits that had reverted its model.
 
+Two of a further 120 showed that Files which had gone `--to last-good` settled at once after a loss, with no release. That intent names none, and only a rollout asked the ground for it, so their users stayed down.
+
+A second reader found a case that had been seen on paper and wrongly accepted. A bad commit was followed at once by a bad model, which took the commit's model as its fallback, so the old code had nothing to run on. Such Files now wait for the verdict on the commit. They do not if the user's own next generation awaits them, and both then fall back to what came before the commit.
+
 ## On a machine
 A bind mount for each process would need root. Each user gets a directory of hard links instead, read-only for everyone, inside one that only it can enter. The modes are rewritten because a container's user is not known when files are laid out, and some libraries save weights as 0600.
 

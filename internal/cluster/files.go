@@ -83,15 +83,21 @@ func (j jury) isOut() bool {
 	return slices.ContainsFunc(j.users, j.watches) || j.partner(j.files.Record.AwaitsPartner) != ""
 }
 
-// beforeNext comes before a generation of the Files begins. A user that has begun on the present one, with
-// which it changed, cannot go back beyond that, unless it changes with the next too.
-func (j jury) beforeNext(r *app.Record, next message.Intent) {
-	stays := func(user *app.Record) bool {
-		return r.AwaitsPartner(user) && user.Follows(r) && next.Ties.Group[user.App] == 0
-	}
-	if app.IsFiles(r.Version) && r.OnProbation() && !next.Rollback && j.partner(stays) != "" {
-		r.KeepAsFallback()
-	}
+// isTrying reports whether a user has begun on these Files, with which it changed, has yet to pass, and does not change with the next.
+func (j jury) isTrying(user *app.Record, next message.Intent) bool {
+	r := j.files.Record
+	replaces := !next.Rollback && !next.Remove && next.Ties.Group[user.App] == 0
+	return replaces && app.IsFiles(r.Version) && r.OnProbation() && r.AwaitsPartner(user) && user.Follows(r)
+}
+
+// holdsBack reports whether the next generation must wait for such a user. Until that has passed or failed, neither the
+// present files nor the earlier ones are sure to suit the code that it ends on. Its own fix may await the next, though.
+// Both then fall back to what came before the change.
+func (j jury) holdsBack(next message.Intent) bool {
+	needsNext := func(fix message.Intent) bool { return fix.Ties.Awaits[next.App] > j.files.Record.Generation }
+	return j.partner(func(user *app.Record) bool {
+		return j.isTrying(user, next) && !slices.ContainsFunc(user.Waiting, needsNext)
+	}) != ""
 }
 
 // complaintOf is nil unless a user shows that the files do not work.
@@ -176,9 +182,9 @@ func (j jury) watches(user *tracked) bool {
 	return r.Has(j.files.Record) && (r.Watched() || r.Unwatched())
 }
 
-// finish settles the generation if its users are done, with no probation unless one of them has that.
+// finish settles the generation if its release is here and its users are done, with no probation unless one of them has that.
 func (j jury) finish() {
-	if j.awaited().Text != "" {
+	if j.awaited().Text != "" || !j.c.config.Depot.Has(j.files.Record.Version.Release) {
 		return
 	}
 	watched, left := j.isOut(), app.Unreached{Generation: j.files.Record.Generation, Machines: j.c.view(j.files).Unreached()}

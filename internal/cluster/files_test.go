@@ -207,3 +207,19 @@ func TestAPrivilegedUserIsGivenOnlySignedFiles(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "the models", s.models(), "m3 m3 m3")
 }
+
+func TestFilesWaitForTheVerdictOnACommitUnlessItsFixNeedsThem(t *testing.T) {
+	t.Parallel()
+	s, files, stuck, fix := withModel(t, intent(1, "a")), filesOf(model, 2, "m2"), using(intent(2, "b"), model), using(intent(3, "c"), model)
+	files.Ties.Group, stuck.Ties = spec.Needs{web: 2}, message.Ties{Awaits: spec.Needs{model: 2}, Group: spec.Needs{model: 2}}
+	stuck.Spec.Machines, fix.Ties.Awaits = map[string]string{"gpu": "none has"}, spec.Needs{model: 3}
+	s.deploy(files)
+	s.deploy(stuck)
+	s.Run(time.Minute)
+	s.deploy(filesOf(model, 3, "m3"))
+	s.Run(time.Hour)
+	equal(t, "the model's generation", s.statusOf(model).Generation, 2)
+	s.install(fix)
+	s.Run(time.Hour)
+	equal(t, "the models", s.models(), "m3 m3 m3")
+}

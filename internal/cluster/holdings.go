@@ -282,7 +282,8 @@ func (h *holdings) withLosses(damaged []message.Damage) []message.Damage {
 	damaged = slices.Clone(damaged)
 	for _, a := range h.c.sorted {
 		r := a.Record
-		returning := r.Rollback && (r.Phase == app.Hooking || r.Phase == app.Rolling) && app.IDOf(r.Version) == app.IDOf(r.Good)
+		// Files may be on no machine, from which a controller could copy them once they have settled.
+		returning := r.Rollback && (r.Phase.Undecided() || app.IsFiles(r.Version)) && app.IDOf(r.Version) == app.IDOf(r.Good)
 		if good := r.Good; good != nil && (r.Phase == app.Failed || r.Phase == app.Reverting || returning) &&
 			!slices.ContainsFunc(damaged, func(d message.Damage) bool { return d.Release == good.Release }) {
 			damaged = append(damaged, message.Damage{Release: good.Release})

@@ -59,7 +59,7 @@ func (c *Controller) obstacle(a *tracked, r *app.Record, intent message.Intent) 
 		return tie, true
 	case r.Hook != nil || a.Known.Run.Runs.State == message.RunOpen || slices.ContainsFunc(slots, func(s *place.Slot) bool { return s.Hook.State.Open() && !c.unstoppable(s) }):
 		return message.ForHook, true
-	case r.Phase.InProgress() && !r.Behind() && !c.yields(a, r, intent, slots):
+	case r.Phase.InProgress() && !r.Behind() && !c.yields(a, r, intent, slots), r.JudgedByUsers() && c.juryOf(a).holdsBack(intent):
 		return message.ForRollout, true
 	}
 	return c.untimely(r, intent)

@@ -20,7 +20,6 @@ func (c *Controller) advance(a *tracked, r *app.Record, intent message.Intent) {
 		view.Good, view.Target = r.Good, r.Target()
 		r.Homes = view.Followed()
 	}
-	c.juryOf(a).beforeNext(r, intent)
 	before := *r
 	r.ReviewGood(a.Known.Worked, c.config.Unseal, now)
 	r.Begin(intent, now)

@@ -140,9 +140,6 @@ func (r *Record) ForcedOn(user *Record) bool {
 	return target != nil && !target.Spec.RunsOnce() && r.hasOtherRelease() && r.leavesOut(user.App, target, user.TargetOrigin()) && user.Has(r)
 }
 
-// KeepAsFallback ends the probation of Files that are about to be replaced, with no pass, but so that their successor falls back to them.
-func (r *Record) KeepAsFallback() { r.enterStage(known.Compared) }
-
 // Has reports whether a user that Follows some Files has been given their current generation.
 func (r *Record) Has(files *Record) bool {
 	return r.Target().Spec.Used[files.App] == files.Version.Release

@@ -162,9 +162,11 @@ func TestAModelFallsBackToOneThatItsUsersCodeHasRunOn(t *testing.T) {
 		commands []usage.Command
 		want     string
 	}{
-		"after two bad commits":      {[]usage.Command{leading(modelOf(2, usage.Sick)), deployOf(usage.Web, 2, slow), soon(leading(modelOf(3, usage.Fails))), deployOf(usage.Web, 3, user)}, "1+1"},
-		"after a commit and a model": {[]usage.Command{leading(modelOf(2, "")), deployOf(usage.Web, 2, watched), soon(modelOf(3, usage.Fails))}, "2+2"},
-		"after a commit and a loss":  {[]usage.Command{leading(modelOf(2, usage.Fails)), deployOf(usage.Web, 2, slow), soon(usage.Command{Verb: usage.LoseDisks, For: time.Minute})}, "1+1"},
+		"after two bad commits":              {[]usage.Command{leading(modelOf(2, usage.Sick)), deployOf(usage.Web, 2, slow), soon(leading(modelOf(3, usage.Fails))), deployOf(usage.Web, 3, user)}, "1+1"},
+		"after a commit and a model":         {[]usage.Command{leading(modelOf(2, "")), deployOf(usage.Web, 2, watched), soon(modelOf(3, usage.Fails))}, "2+2"},
+		"after a bad commit and a bad model": {[]usage.Command{leading(modelOf(2, usage.Fails)), deployOf(usage.Web, 2, slow), soon(modelOf(3, usage.Fails))}, "1+1"},
+		"after a leak and a bad model":       {[]usage.Command{leading(modelOf(2, usage.Leaks)), deployOf(usage.Web, 2, usage.Settings{Uses: true, Replicas: 3, Probation: time.Hour}), soon(modelOf(3, usage.Fails))}, "1+1"},
+		"after a commit and a loss":          {[]usage.Command{leading(modelOf(2, usage.Fails)), deployOf(usage.Web, 2, slow), soon(usage.Command{Verb: usage.LoseDisks, For: time.Minute})}, "1+1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -195,5 +197,14 @@ func TestANewModelLetsARestoreFinish(t *testing.T) {
 	log := playStoryWith(t, []sim.Outbox{copies}, modelOf(1, ""), deployOf(usage.Web, 1, usage.Settings{Uses: true, Stateful: true, Restores: true}), wipe, next)
 	if got := pairsAt(log, 3*time.Hour+10*time.Minute); got != "1+2" || len(log.Loads) != 1 {
 		t.Errorf("there runs %s, after the restores %v", got, log.Loads)
+	}
+}
+
+func TestAModelThatWentBackToItsLastGoodReleaseIsSentAgainAfterALoss(t *testing.T) {
+	t.Parallel()
+	log := playStory(t, modelOf(1, ""), deployOf(usage.Web, 1, usage.Settings{Uses: true}),
+		usage.Command{Verb: usage.Rollback, App: usage.Model, LastGood: true}, usage.Command{Verb: usage.LoseDisks, For: time.Minute})
+	if got := pairsAt(log, 4*time.Hour+29*time.Minute); got != "1+1" {
+		t.Errorf("there runs %q", got)
 	}
 }

@@ -134,7 +134,7 @@ func (s *site) checkFilesAtRest() {
 		return
 	}
 	status, user := look.app(Model), look.app(Web)
-	if status.State == message.RollingOut && status.Stuck && user.Stuck { // the user's own rules judge that
+	if awaitsUser := status.State == message.RollingOut && status.Stuck || status.Probation.Open(); awaitsUser && user.Stuck { // the user's own rules judge that
 		return
 	}
 	if problem := cmp.Or(model.undelivered(look, status), model.misreported(status)); problem != "" {
