@@ -37,4 +37,4 @@ The 3.0 fleet was mirrored twice with a `backup` token. After one more deploy an
 | `backup` reported 11 releases where `storage` showed 3. It counts crates, and its page did not mention outboxes | The page says so. The output is unchanged |
 | Twenty minutes after the restore, on open links, `events` still said "events have yet to arrive". The manual promised them again once "overdue" | The source had to be read: overdue is a round trip and 40 minutes, and is noticed with the site's next parcel. The page gives the time. The fleet was stopped before then, so the gap was not seen to close |
 | The manual did not say to clone, how to try a package without installing it, or that `outbox get` may need `--cluster` | Each has a sentence |
-| While the ground's replicas ran both releases, one `status` showed the cluster's waiting row of `lodestar` as `unknown`, with "no report". Before and after, it was `waiting`, with a report five or six minutes old | Seen once, as the second replica began its trial. Not traced |
+| While the ground's replicas ran both releases, one `status` showed the cluster's waiting row of `lodestar` as `unknown`, with "no report". Before and after, it was `waiting`, with a report five or six minutes old | No report was lost. Any replica answers `status`, and for a first install in a later wave 2.0 says `unknown` where 3.0 says `waiting`. A second upgrade, polled every second or two, showed only `unknown` with three replicas on 2.0, both while they were mixed, whichever led, and only `waiting` with all on 3.0. Once its wave opened the row read `unknown` until the next report, as any first install does on its way. The changelog had missed the change, and the manual had no line for `unknown`. The product is unchanged |
