@@ -43,5 +43,7 @@ On real processes, the fault run's `lost-regions` made 14 changes in 240 s under
 
 A tester lost nothing either, and found that a computer which was replaced while dead never learnt of it. Its successor had every session, so it waited for ever and answered for its number. The random schedules had let it take a session now and then. It now asks the others over HTTP, and believes only a seating that evicts it.
 
+The tester also found that a replica with 2.0's package, upgraded over the links, would not start again with four addresses in `node.yaml`. A warning was the first answer, but one power cut would stop all three. The fourth address is now stored under `machines`, which 2.0 ignores on the ground.
+
 ## Not built
 A standby holds no releases in advance, and does not follow upgrades until it has a place.

@@ -102,12 +102,7 @@ func (g *Ground) SetStandby(caller api.Caller, input api.NewStandby, done func(a
 		return member.CheckIdle()
 	}
 	change.propose = func(_ int, done func(error)) { member.SetStandby(change.address, done) }
-	g.reseat(caller, ledger.NewRequest(caller, input.RequestID, input), func(told api.Amendment, err error) {
-		if err == nil && change.address != "" && g.ledger.Pair(spec.GroundName, spec.SelfApp) != nil {
-			told.Warnings = append(told.Warnings, "the ground was upgraded over its links; install this release's package on each replica before you copy its new node.yaml, since 2.0 does not start with four addresses")
-		}
-		done(told, err)
-	}, change)
+	g.reseat(caller, ledger.NewRequest(caller, input.RequestID, input), done, change)
 }
 
 func normalAddress(text string) (string, error) {

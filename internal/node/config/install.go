@@ -279,7 +279,7 @@ func (n Node) Write() error {
 	if relative, err := filepath.Rel(n.Dir, n.Data); err == nil && filepath.IsLocal(relative) {
 		n.Data = relative
 	}
-	text, err := yamlfile.Marshal(n)
+	text, err := yamlfile.Marshal(n.asStored())
 	if err != nil {
 		return err
 	}

@@ -119,7 +119,7 @@ func Read(path string) (Node, error) {
 	if !filepath.IsAbs(node.Data) {
 		node.Data = filepath.Join(dir, node.Data)
 	}
-	return node, err
+	return node.fromStored(), err
 }
 
 // CheckVersion refuses a file of another version.

@@ -64,7 +64,7 @@ var nodeKeys = map[string]string{
 	"listen": "Use `0.0.0.0:7400` behind a translated address.\n\n" +
 		"If it is the computer's own name, and that stands for a loopback address there, the node listens everywhere.",
 	"replicas":          "Where its site's replicas listen.",
-	"machines":          "Where its agents listen.",
+	"machines":          "Where its agents listen. On the ground, where its fourth computer does.",
 	"machineCount":      "How many agents there are.",
 	"agent":             "Whether a controller runs the machine of its own number too. `init` decides that.",
 	"radio":             "As in the fleet file.",
