@@ -35,10 +35,10 @@ type LostOp struct {
 }
 
 // findLosses finds a restore, and each loss of two disks while the third replica was
-// away or could not write.
+// away, could not write, or lagged.
 func findLosses(faults []scenario.Fault, events []record.Event) (losses []loss) {
 	ground := slices.DeleteFunc(slices.Clone(faults), func(f scenario.Fault) bool {
-		return f.Target.Role != scenario.Ground || f.Target.Index == scenario.Leader || !silences(f) && f.Kind != scenario.FillDisk
+		return f.Target.Role != scenario.Ground || f.Target.Index == scenario.Leader || !silences(f) && f.Kind != scenario.FillDisk && f.Kind != scenario.SlowDisk
 	})
 	holds := func(f, when scenario.Fault) bool { return f.At <= when.At && when.At < f.At+f.For }
 	loses := func(f scenario.Fault) bool { return f.Kind == scenario.Wipe || f.Kind == scenario.StaleDisk }
@@ -58,6 +58,8 @@ func findLosses(faults []scenario.Fault, events []record.Event) (losses []loss) 
 				}
 				if third.Kind == scenario.PowerOff && lost.from == during(third).from {
 					lost.from -= unsynced
+				} else if third.Kind == scenario.SlowDisk { // it lags by the sync under way, and its own
+					lost.from = max(lost.from, during(first).from-2*third.By.Seconds()-unsynced)
 				} else if lost.noticed && third.Kind == scenario.Wipe && backup >= 0 {
 					lost.from = events[backup].T
 				}

@@ -35,6 +35,7 @@ func TestStatusMayGoBackOnlyByWhatTwoLostDisksAloneHeld(t *testing.T) {
 		"an old and an empty disk":  {away + old + empty, back, true},
 		"some leader was away":      {on(5000, "kill", "leader", 900) + old + empty, back, false},
 		"the third was only slow":   {strings.Replace(on(5000, "slow-disk", "0", 900), "}", `,"by":"2s"}`, 1) + old + empty, back, false},
+		"the third's sync lasted":   {strings.Replace(on(5000, "slow-disk", "0", 900), "}", `,"by":"400s"}`, 1) + old + empty, back, true},
 		"after a restore":           {on(5500, "wipe", "0", 10) + on(5500, "wipe", "1", 10) + empty, events{"x": back["x"], "y": back["y"], "b": {Kind: record.Backup, T: 5000}}, false},
 		"the third had not synced":  {justAfter("5115.002s", "power-off") + old + empty, back, true},
 		"the third had synced":      {justAfter("5115.03s", "power-off") + old + empty, back, false},
