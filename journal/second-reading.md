@@ -11,7 +11,8 @@ A wrong test may be replaced only by one as strict, checked by someone else. Thi
 | 16100021 | One app of a group starts before the other has arrived, 7 s after the ground has declared a roster | The rule's. The promise says "unless its cluster has lost its records". It now asks for a new epoch and for its cause, as a floor does |
 | 12001249 | A need is not met by a later deploy of an older release | `lacksCodeOf` is right. The product also goes by every step in the ledger, skipped or not |
 | 15200146 | `keep` dropped a file for a newer one that the lab had not seen taken | The rule now counts the newer files that are listed, as the manual does. The saved case passes |
-| 16100311 | A broken model changes with its user, and another broken one follows at once. The first is kept as the fallback unproven, so the reverted code never runs again | The product's |
+| 16100311 | A broken model changes with its user, and another broken one follows at once. The first is kept as the fallback unproven, so the reverted code never runs again | The product's, fixed in a6824ed1. The case now ends on the good model. It is not saved, since it takes 8 s and a story covers it |
+| 4110026 | One ground disk takes 19 s for each sync. The other two are lost together, 17 s after a report | The rule's, since the promises assume one loss at a time. It excuses only what came within two of that disk's syncs, so a disk that is merely slow still excuses nothing |
 
 ## Bugs that a change had hidden
 
@@ -48,6 +49,11 @@ For the fetch, handing the next leader the time that is left was rejected. Its f
 | `fits`, `machinesTaken` | They go by what a machine offers, and what runs there |
 | `mayFail`, `mayStick`, `misreverted`, for reservations | As coarse as they were for ports: any rival excuses them. They could go by `crowdedMachines` too |
 | The outbox's `checkLeft` and `copies` | A newer crate is the newest, and the promise speaks of computers in service |
+| `tainted`, `answersFor` | Each is bound to a model that the version really ran on |
+| `checkFilesAtRest` passes over a model behind a stuck user | Its wait is right, and the user's rules judge the cause. It also skips the check of the model's reported status, which it need not |
+| A deploy by hand keeps what it awaits, in the ledger's test | The old assertion was the known bug |
+| `unhurried` leaves Files alone | They have no rollout of their own to lengthen |
+| The wave test of Files expects no ticket after a lost log | It still demands that none comes early, and that the probation ends |
 | c1426636 | It mends the product, and changes no rule |
 | A model's restarts left out of `checkRestarts` | `checkModelChanges` bounds them |
 
