@@ -65,7 +65,7 @@ The next wall is 1,000 watches that begin at once: their first rows took up to 1
 ## 8,000 agents
 The scenario was a fresh draw of `deep-ops` (9741) with 200 machines in each of 40 clusters: 8,134 nodes, 2,063 operations and 150 faults. Sizes and rates were divided by 20, and the speed was 100. Three machines of 8 cores ran the ground, and 48 of 4 cores the rest.
 
-On top of that came six real power cuts, of 11 to 24 fleet minutes each, which dropped unsynced writes. Three took a relay's host, and one a host of controllers. Two took three hosts together, with every controller of three clusters. Each host also had 167 agents. Three other hosts, with every controller of three more clusters, were cut off for two fleet hours. The ground's hosts kept their power, since its data did not fit the disk that a cut acts on.
+On top of that came six real power cuts, of 11 to 24 fleet minutes each in the first run, which dropped unsynced writes. Three took a relay's host, and one a host of controllers. Two took three hosts together, with every controller of three clusters. Each host also had 167 agents. Three other hosts, with every controller of three more clusters, were cut off for two fleet hours. The ground's hosts kept their power, since its data did not fit the disk that a cut acts on.
 
 **The first run failed its check, on one finding:** a relay with 5 MB of storage held 5.6 MB. Both checkers agreed, and found nothing else. A relay keeps a fifth of its storage for its own store, but that store takes up to 3.3 MB however little it holds. Dividing by 20 had made a relay small enough to show it, and the simulator's store takes no room. A real relay now reserves what that fifth lacks of 4 MiB, and tells its senders so. We did not change the formula that all sites share, since a site of release 2.0 would then disagree about it.
 
@@ -73,12 +73,15 @@ On top of that came six real power cuts, of 11 to 24 fleet minutes each, which d
 |---|--:|--:|--:|--:|--:|--:|--:|
 | The first run, at 763bd8b7 before it was rebased | 30.6 | 4.6 | 228 | 3.7 | 13.6 | 2.6 | 7.34 |
 | Simulated by the same build, with the same cuts | 13.4 | 2.4 | 210 | 1.9 | 9.3 | 1.3 | 6.80 |
+| The second run, at af69a6ee before it was rebased | 31.7 | 5.3 | 238 | 4.4 | 14.5 | 130 | 7.24 |
 
-In it the replicas' loads were 13 to 17%, and the others' 26 to 67%, with a median of 35%. So real lateness is about two minutes more in the median and four in the mean. At this speed those are one and 2.6 wall seconds. The slowest 1% of saves took over 34 fleet minutes, where simulated ones take none. We did not trace the pairs.
+**The second run passed,** with the same scenario and the same plan of cuts. Every host exited with 0, neither checker found anything, and that relay held 2.6 MB. The replicas' loads were 18 to 34%, and the others' 31 to 60%. It was not simulated again. Its status p99 fits [windows that close in mid-rollout](whole-fleet.md#why-status-is-later-than-simulated): 215 pairs were shown as rolling out for over 100 minutes, at least 75 of them on one cluster, and 75 are enough to move it.
+
+In the first run the replicas' loads were 13 to 17%, and the others' 26 to 67%, with a median of 35%. So real lateness is about two minutes more in the median and four in the mean. At this speed those are one and 2.6 wall seconds. The slowest 1% of saves took over 34 fleet minutes, where simulated ones take none. We did not trace the pairs.
 
 Clusters sent 16 kB a day for each machine, against 0.8 kB simulated. That may be the logbooks' samples; it is not traced.
 
-During set-up, with hosts at 90%, controllers lost sessions and logged ten times that their cluster could not recover by itself. Every cluster then came up with no link. None said so after a power cut.
+During set-up, with hosts at 90%, controllers lost sessions and logged ten times that their cluster could not recover by itself. Every cluster then came up with no link. One said so after a cut in the second run, when its third controller came back 14 fleet minutes after its first. It had a leader five seconds later. In that run, agents also found 238 records of instances damaged by the cuts, and ended those instances, which had died with their hosts.
 
 ## Builders
 The burst was 72 first installs of 400 kB of text, all made at the best effort. Every computer was a machine of two cores. Three bursts were timed in a row at each size, from the first deploy until no patch was left:
