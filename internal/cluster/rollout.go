@@ -165,9 +165,10 @@ func (c *Controller) catchUp(a *tracked, slots []*place.Slot) {
 	// While a purge is the newest generation, data of unknown age is older.
 	purging := r.Phase == app.Removing && r.Purged == r.Generation
 	for _, s := range slots {
-		// An agent ignores the order of an older generation than its own.
-		older := s.DataSince != 0 && s.DataSince < r.Purged && (!r.Behind() || s.Generation <= r.Purged)
-		if older || purging && s.Purged < r.Purged {
+		older := s.DataSince != 0 && s.DataSince < r.Purged
+		// A purge that is repeated below the floor must not stop what came after it, since nothing could start again.
+		passed := r.Behind() && s.Generation > r.Purged
+		if (older || purging && s.Purged < r.Purged) && !passed {
 			s.Purged = r.Purged
 			c.order(a, s, order.Order{Stop: true, Purge: true, PurgedBy: r.Purged})
 		}

@@ -1,0 +1,29 @@
+links:
+  - {from: '*', to: '*', loss: 0.0338, burst: 8, corrupt: 0.0002, duplicate: 0.0220, reorder: 0.0094, mtu: 0}
+outages:
+  - {from: 15, to: 21, start: 6h27m3s, end: 6h35m4s}
+  - {from: 21, to: 32, start: 3h40m50s, end: 3h56m41s}
+  - {from: 21, to: 32, start: 4h24m42s, end: 4h37m12s}
+  - {from: 32, to: 15, start: 4h14m25s, end: 4h38m21s}
+  - {from: 32, to: 15, start: 6h3m58s, end: 6h11m36s}
+  - {from: 21, to: 47, start: 2h7m18s, end: 2h18m17s}
+  - {from: 21, to: 47, start: 2h50m48s, end: 3h2m34s}
+  - {from: 21, to: 47, start: 4h13m0s, end: 4h19m45s}
+  - {from: 21, to: 47, start: 7h2m38s, end: 7h10m38s}
+  - {from: 47, to: 21, start: 7h2m38s, end: 7h18m37s}
+  - {from: 47, to: 21, start: 7h44m10s, end: 7h57m41s}
+  - {from: 21, to: 47, start: 8h26m24s, end: 8h51m14s}
+  - {from: 47, to: 15, start: 4h50m50s, end: 5h4m50s}
+  - {from: 32, to: 7, start: 4s, end: 19m41s}
+  - {from: 32, to: 7, start: 3h30m16s, end: 3h39m5s}
+  - {from: 7, to: 32, start: 7h6m55s, end: 7h26m59s}
+  - {from: 15, to: 7, start: 56m48s, end: 1h15m32s}
+  - {from: 15, to: 7, start: 3h50m47s, end: 3h57m58s}
+  - {from: 15, to: 7, start: 7h34m24s, end: 7h44m6s}
+  - {from: 32, to: 1, start: 4m19s, end: 12m54s}
+  - {from: 1, to: 32, start: 5h27m47s, end: 5h35m26s}
+  - {from: 32, to: 1, start: 8h7m2s, end: 8h17m38s}
+  - {from: 1, to: 32, start: 8h7m2s, end: 8h12m20s}
+  - {from: 1, to: 15, start: 3h45m8s, end: 4h4m9s}
+  - {from: 1, to: 15, start: 5h15m59s, end: 5h33m28s}
+  - {from: 15, to: 1, start: 6h31m56s, end: 6h41m45s}
