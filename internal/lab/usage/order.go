@@ -7,6 +7,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
+	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/message"
 )
 
@@ -161,5 +162,8 @@ func (p *placement) mayFail(in *intent) bool {
 // changedEpoch reports whether the cluster's epoch changed in some time.
 func (s *site) changedEpoch(from, to time.Duration) bool {
 	looks := s.looksAround(from, to)
+	if len(looks) > 0 && looks[0].From > from { // nobody had looked yet
+		return looks[len(looks)-1].Report.Epoch > replica.FirstEpoch
+	}
 	return len(looks) == 0 || looks[0].Report.Epoch != looks[len(looks)-1].Report.Epoch
 }
