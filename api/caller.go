@@ -4,6 +4,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"lodestar/internal/protocol/spec"
 )
@@ -38,6 +39,8 @@ type Grant struct {
 type Caller struct {
 	Name   string  `json:"name" cbor:"1,keyasint"`
 	Grants []Grant `json:"grants" cbor:"2,keyasint"`
+	// Clock is the time that the request's Date header gave, if any.
+	Clock time.Time `json:"-" cbor:"-"`
 }
 
 // Administrator is a caller who may do everything.

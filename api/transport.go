@@ -124,6 +124,7 @@ type bearer struct {
 func (b bearer) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.Header.Set("Authorization", "Bearer "+b.token)
+	request.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
 	addPurpose(request)
 	return b.Transport.RoundTrip(request)
 }

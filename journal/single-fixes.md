@@ -4,6 +4,8 @@ The changelog has one line for each family of fixes. These are the lines that th
 
 ## 3.0
 
+- A purge that a cluster repeats after losing its record no longer stops the instances of a later generation (seed 21000142). The order carried the last good generation's number, so agents obeyed it.
+- A ground replica whose clock is hours ahead no longer refuses `--at` as past (seed 12002328). The client sends `Date`, and a replica that disagrees with it sends it on to another. Trusting the client instead would let a slow laptop begin a staged deploy at once.
 - After a planned absence, an obsolete release no longer crosses the trunk first, and what a failed far window lost goes in the next. A shared patch is not left for a later window than one of its clusters needs.
 - `data-lost` no longer says that a cluster lost its disks, since it can also follow `site override` and `site retire`.
 - A token for some clusters is not offered the name of another after a typing mistake, and `clusters` counts only the apps that a token may see. The suggestion now comes from the command line, not the API.

@@ -20,3 +20,23 @@ func TestATimeThatIsLongPastIsRefused(t *testing.T) {
 		s.save(submission)
 	}
 }
+
+func TestATimeThatIsPastOnlyByTheReplicasClockIsNeitherSavedNorRefused(t *testing.T) {
+	t.Parallel()
+	s := newTrio(t, 3)
+	s.save(lt.Deploy(1, "a"))
+	now := s.leader().ground.config.Node.Now()
+	ask := func(id string, clock time.Time) (err error) {
+		caller, submission, answered := lt.Admin, lt.Deploy(2, "a"), false
+		caller.Clock, submission.RequestID, submission.NotBefore = clock, id, now.Add(-2*time.Hour)
+		s.leader().ground.Submit(caller, submission, func(_ api.Saved, failure error) { err, answered = failure, true })
+		s.RunUntil(time.Hour, func() bool { return answered })
+		return err
+	}
+	if err := ask("apart", now.Add(-3*time.Hour)); api.KindOf(err) != api.Unavailable {
+		t.Errorf("with clocks that differ: %v", err)
+	}
+	if err := ask("alike", now); api.KindOf(err) != api.Invalid {
+		t.Errorf("with clocks that agree: %v", err)
+	}
+}

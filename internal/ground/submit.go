@@ -252,6 +252,10 @@ func (g *Ground) consider(caller api.Caller, submission api.Submission, request 
 // examine finds out what the ledger needs to know of a submission, and its foreign releases. A dry run
 // is not earnest, and needs no signature, since whoever reviews a change seldom has the key.
 func (g *Ground) examine(caller api.Caller, submission api.Submission, peers []string, earnest bool, fail func(ledger.Submit, error), next func(ledger.Submit, []digest.Sum)) {
+	if doubt := g.doubtStaged(caller, submission); doubt != nil {
+		fail(ledger.Submit{Submission: submission}, doubt)
+		return
+	}
 	// A target that is unknown now is refused even if the fleet gains it before the
 	// command is applied: nothing would have been checked, or sealed, for it.
 	clusters, unnamed := g.ledger.Targets(submission)

@@ -70,6 +70,9 @@ func (s *Server) guard(next http.Handler, identify func(context.Context, string)
 				refuse(w, err)
 				return
 			}
+			if sent, err := http.ParseTime(r.Header.Get("Date")); err == nil {
+				caller.Clock = sent
+			}
 			w.Header().Set("Cache-Control", "no-store")
 			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), credentialKey{}, credential{token, caller})))
 		})

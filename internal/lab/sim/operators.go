@@ -77,7 +77,9 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 		}
 		submission := appProgram.Submission(r.scenario.App(op.App), op, release)
 		submission.RequestID, submission.Hotfix = cmp.Or(r.resubmitted[op], submission.RequestID), r.hotfixes.made[op]
-		n.ground.Submit(api.Administrator(op.Operator), r.neverAhead.mark(submission), func(saved api.Saved, err error) {
+		operator := api.Administrator(op.Operator)
+		operator.Clock = scenario.Epoch.Add(r.now())
+		n.ground.Submit(operator, r.neverAhead.mark(submission), func(saved api.Saved, err error) {
 			if op.Purge && api.KindOf(err) == api.Conflict && r.discardFetch(n.ground, op.App, err) {
 				r.resubmitted[op] = submission.RequestID + "-again" // the ground would repeat its refusal of the same one
 				finish(play.Answer{})
