@@ -94,6 +94,8 @@ func (r *run) aloneUntil() map[string]time.Duration {
 type image struct {
 	fault   scenario.Fault
 	noticed bool
+	// led is when the site was last seen to have a leader, up to the first look after the image was taken.
+	led time.Duration
 }
 
 func (r *run) watchImages(faults []scenario.Fault) {
@@ -107,6 +109,11 @@ func (r *run) watchImages(faults []scenario.Fault) {
 // lookAtImages witnesses what raises cluster-went-back.
 func (r *run) lookAtImages() {
 	for _, i := range r.images {
+		if r.now() <= i.fault.At-i.fault.By+stride {
+			if leader, _ := r.leading(i.fault.Target.Site); leader != nil {
+				i.led = r.now()
+			}
+		}
 		if !i.noticed && r.now() > i.fault.At {
 			_, report := r.leading(i.fault.Target.Site)
 			i.noticed = slices.ContainsFunc(report.Losses, func(l message.Loss) bool { return l.Kind == message.LostHistory })
@@ -128,7 +135,11 @@ func (r *run) checkImages() {
 		lostAgain := slices.ContainsFunc(r.played, func(later scenario.Fault) bool {
 			return later != f && later.Target.Site == f.Target.Site && later.At >= f.At-f.By && slices.Contains([]scenario.FaultKind{scenario.Wipe, scenario.StaleDisk, scenario.CorruptDisk}, later.Kind)
 		})
-		if !i.noticed && !lostAgain && r.restorer.lost == 0 && slices.ContainsFunc(events, forgotten) {
+		// The image of a wiped site that has yet to lead again is an empty disk, which waits for the ground.
+		empty := slices.ContainsFunc(r.played, func(earlier scenario.Fault) bool {
+			return earlier.Kind == scenario.Wipe && earlier.Target == f.Target && earlier.At >= i.led
+		})
+		if !i.noticed && !empty && !lostAgain && r.restorer.lost == 0 && slices.ContainsFunc(events, forgotten) {
 			r.findings = append(r.findings, score.Finding{Promise: score.Ordered, Text: fmt.Sprintf("%s was put back at %.0f s, and nobody noticed", f.Target.Site, f.At.Seconds())})
 		}
 	}
