@@ -49,6 +49,11 @@ func missedReplacement(r *app.Record, s *place.Slot) bool {
 	return (s.Generation < r.Proven || reverted) && known.Lineage(s.Detail) != known.Lineage(r.Good)
 }
 
+func belowFloor(r *app.Record) string {
+	return fmt.Sprintf("nothing starts until generation %d or a newer one begins, since the cluster lost its record of whether "+
+		"that ran; if it waits for something, cancel it or deploy again", r.Floor.Generation)
+}
+
 // withFloor says so if an app's instances may not start, since a newer generation may have run and been forgotten.
 func withFloor(status message.AppStatus, r *app.Record) message.AppStatus {
 	if !r.Behind() {
@@ -62,8 +67,7 @@ func withFloor(status message.AppStatus, r *app.Record) message.AppStatus {
 	// since the report which said so can reach the ground after the request for an epoch.
 	mayHaveRun := r.Target() != nil || r.Generation == 0 && slices.ContainsFunc(status.Waiting, heldBack)
 	if lacking := status.Healthy < status.Replicas || status.Replicas == 0; (lacking || r.Phase.InProgress()) && mayHaveRun {
-		status.Note, status.Stuck = fmt.Sprintf("nothing starts until generation %d or a newer one begins, since the cluster lost its record of whether "+
-			"that ran; if it waits for something, cancel it or deploy again", r.Floor.Generation), true
+		status.Note, status.Stuck = belowFloor(r), true
 		if slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool { return w.Reason == message.ForFreeze }) {
 			status.Note = "nothing starts until the freeze ends, since the cluster lost its record of what ran; `rollout break-freeze` lets the newest generation begin"
 		}

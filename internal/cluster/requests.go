@@ -130,6 +130,8 @@ func (d *controls) begin(e *oneOff) {
 		d.finish(e, "a job has no instance to restart; deploy it again to run it again")
 	case a.Record.Target() == nil || a.Record.Phase == app.Held:
 		d.finish(e, "the app is not running a good release")
+	case a.Record.Behind():
+		d.finish(e, belowFloor(a.Record))
 	default:
 		d.c.request(a, func(r *app.Record) bool { return r.RequestRestart(e.ID) }, func() { e.restarting = true; d.c.touch(a) })
 	}

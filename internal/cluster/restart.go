@@ -11,9 +11,14 @@ func (c *Controller) answerRestarts(a *tracked) {
 	if a.Record.Phase.InProgress() || !c.restarting(a) {
 		return
 	}
-	problem, known := c.view(a).RestartOutcome()
+	if problem, known := c.view(a).RestartOutcome(); known {
+		c.endRestarts(a, problem)
+	}
+}
+
+func (c *Controller) endRestarts(a *tracked, problem string) {
 	for _, e := range slices.Clone(c.controls.oneOffs) {
-		if known && a.restartedBy(e) {
+		if a.restartedBy(e) {
 			c.controls.finish(e, problem)
 		}
 	}

@@ -48,7 +48,9 @@ func (c *Controller) step(a *tracked) {
 	}
 	// A purge that the ground has seen done is never sent again, though a disk from before it has returned.
 	if c.catchUp(a, slots); r.Phase == app.Unborn || r.Behind() && !onlyRemoves(r, slots) {
-		c.stopLeftovers(a, slots)
+		if c.stopLeftovers(a, slots); r.Behind() && c.restarting(a) {
+			c.endRestarts(a, belowFloor(r))
+		}
 		return
 	}
 	c.answerRestarts(a)
