@@ -125,6 +125,9 @@ func (s *Site) OpenCrates(p *world.Process, self lan.Peer, holder func(place int
 	d.releases, d.patches, d.installed = openStore(p, volume, prefix+"/crate/", d.changed), openStore(p, volume, prefix+"/patch/", func() {}), &store{}
 	d.releases.mend = func(id digest.Sum) { d.Fetch(id, func(error) {}) }
 	d.releases.synced = d.noteSync
+	for _, id := range d.releases.order { // a write may outlast its process, and a real store syncs what it finds
+		d.noteSync(id)
+	}
 	if !self.Machine {
 		s.crates.members[self.Index] = d
 	}

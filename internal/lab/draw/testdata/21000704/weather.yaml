@@ -1,0 +1,32 @@
+links:
+  - {from: '*', to: '*', loss: 0.0034, burst: 7, corrupt: 0.0002, duplicate: 0.0032, reorder: 0.0014, mtu: 1291}
+outages:
+  - {from: 31, to: 6, start: 3h22m15s, end: 3h27m55s}
+  - {from: 42, to: 31, start: 8s, end: 12m31s}
+  - {from: 31, to: 42, start: 1h36m50s, end: 1h49m0s}
+  - {from: 31, to: 42, start: 4h2m1s, end: 4h16m5s}
+  - {from: 42, to: 31, start: 7h15m40s, end: 7h28m44s}
+  - {from: 42, to: 31, start: 8h4m3s, end: 8h20m23s}
+  - {from: 11, to: 42, start: 19s, end: 7m15s}
+  - {from: 11, to: 42, start: 1h15m26s, end: 1h28m40s}
+  - {from: 42, to: 11, start: 2h38m17s, end: 2h49m44s}
+  - {from: 42, to: 11, start: 3h47m10s, end: 4h13m19s}
+  - {from: 42, to: 11, start: 5h9m27s, end: 5h25m8s}
+  - {from: 11, to: 42, start: 5h9m27s, end: 5h25m8s}
+  - {from: 11, to: 42, start: 7h6m13s, end: 7h21m28s}
+  - {from: 11, to: 42, start: 10h3m6s, end: 10h13m42s}
+  - {from: 11, to: 31, start: 11m59s, end: 31m17s}
+  - {from: 31, to: 11, start: 11m59s, end: 31m17s}
+  - {from: 11, to: 31, start: 42m34s, end: 1h3m54s}
+  - {from: 31, to: 11, start: 1h24m13s, end: 1h36m45s}
+  - {from: 11, to: 31, start: 3h34m8s, end: 3h46m9s}
+  - {from: 31, to: 11, start: 3h42m9s, end: 3h58m10s}
+  - {from: 31, to: 11, start: 5h43m22s, end: 5h55m34s}
+  - {from: 31, to: 11, start: 7h0m31s, end: 7h13m30s}
+  - {from: 31, to: 11, start: 9h36m40s, end: 9h48m1s}
+  - {from: 31, to: 11, start: 9h50m0s, end: 9h55m20s}
+  - {from: 11, to: 25, start: 3h49m23s, end: 3h58m40s}
+  - {from: 25, to: 11, start: 3h44m44s, end: 3h58m40s}
+  - {from: 25, to: 11, start: 6h45m27s, end: 7h12m17s}
+  - {from: 11, to: 25, start: 9h59m43s, end: 10h10m28s}
+  - {from: 11, to: 38, start: 1h56m21s, end: 2h7m46s}
