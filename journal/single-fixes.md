@@ -5,6 +5,7 @@ The changelog has one line for each family of fixes. These are the lines that th
 ## 3.0
 
 - A `restart` of an app that is below its floor is answered with that reason, and no longer waits for good (seed 21000453).
+- A cluster that has lost its last good release is sent it again while the crew holds the next one, so a revert then waits for no round trip (seed 21000732).
 - A purge that a cluster repeats after losing its record no longer stops the instances of a later generation (seed 21000142). The order carried the last good generation's number, so agents obeyed it.
 - A ground replica whose clock is hours ahead no longer refuses `--at` as past (seed 12002328). The client sends `Date`, and a replica that disagrees with it sends it on to another. Trusting the client instead would let a slow laptop begin a staged deploy at once.
 - After a planned absence, an obsolete release no longer crosses the trunk first, and what a failed far window lost goes in the next. A shared patch is not left for a later window than one of its clusters needs.

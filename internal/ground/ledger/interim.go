@@ -73,5 +73,6 @@ func (p *Pair) Regains(step Step) bool {
 	replaces := func(later Step) bool {
 		return later.Generation > step.Generation && !later.Settled() && !later.deferred() && !p.waitsAboveFloor(later)
 	}
-	return !holding.Whole && !p.Newest().Settled() && !slices.ContainsFunc(p.Steps, replaces)
+	onHold := reported.Hold != "" || p.site.Report.Hold != ""
+	return !holding.Whole && !p.Newest().Settled() && (onHold || !slices.ContainsFunc(p.Steps, replaces))
 }
