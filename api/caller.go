@@ -39,8 +39,8 @@ type Grant struct {
 type Caller struct {
 	Name   string  `json:"name" cbor:"1,keyasint"`
 	Grants []Grant `json:"grants" cbor:"2,keyasint"`
-	// Clock is the time that the request's Date header gave, if any.
-	Clock time.Time `json:"-" cbor:"-"`
+	// Ahead is how far the caller's clock is ahead of the replica's, by the request's Date header.
+	Ahead time.Duration `json:"-" cbor:"-"`
 }
 
 // Administrator is a caller who may do everything.

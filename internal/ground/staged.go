@@ -17,11 +17,12 @@ func isLongPast(staged, now time.Time) bool {
 // Either may be wrong. A refusal would bind every retry, and a generation that was saved could begin at once.
 func (g *Ground) doubtStaged(caller api.Caller, submission api.Submission) *api.Error {
 	now := g.config.Node.Now()
-	if caller.Clock.IsZero() || !isLongPast(submission.NotBefore, now) || isLongPast(submission.NotBefore, caller.Clock) {
+	theirs := now.Add(caller.Ahead)
+	if !isLongPast(submission.NotBefore, now) || isLongPast(submission.NotBefore, theirs) {
 		return nil
 	}
 	return api.Errorf(api.Unavailable, "the time to begin is past by this replica's clock, %s, but not by yours, %s; set the wrong one right",
-		now.UTC().Format(time.RFC3339), caller.Clock.UTC().Format(time.RFC3339))
+		now.UTC().Format(time.RFC3339), theirs.UTC().Format(time.RFC3339))
 }
 
 // checkStaged refuses a time that is long past. It is a slip in the date or the zone, and the generation would begin at once.

@@ -28,7 +28,7 @@ func TestATimeThatIsPastOnlyByTheReplicasClockIsNeitherSavedNorRefused(t *testin
 	now := s.leader().ground.config.Node.Now()
 	ask := func(id string, clock time.Time) (err error) {
 		caller, submission, answered := lt.Admin, lt.Deploy(2, "a"), false
-		caller.Clock, submission.RequestID, submission.NotBefore = clock, id, now.Add(-2*time.Hour)
+		caller.Ahead, submission.RequestID, submission.NotBefore = clock.Sub(now), id, now.Add(-2*time.Hour)
 		s.leader().ground.Submit(caller, submission, func(_ api.Saved, failure error) { err, answered = failure, true })
 		s.RunUntil(time.Hour, func() bool { return answered })
 		return err

@@ -71,7 +71,7 @@ func (s *Server) guard(next http.Handler, identify func(context.Context, string)
 				return
 			}
 			if sent, err := http.ParseTime(r.Header.Get("Date")); err == nil {
-				caller.Clock = sent
+				caller.Ahead = time.Until(sent) // by the wall clock, since a lab's fleet time is not the caller's
 			}
 			w.Header().Set("Cache-Control", "no-store")
 			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), credentialKey{}, credential{token, caller})))

@@ -78,7 +78,7 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 		submission := appProgram.Submission(r.scenario.App(op.App), op, release)
 		submission.RequestID, submission.Hotfix = cmp.Or(r.resubmitted[op], submission.RequestID), r.hotfixes.made[op]
 		operator := api.Administrator(op.Operator)
-		operator.Clock = scenario.Epoch.Add(r.now())
+		operator.Ahead = scenario.Epoch.Add(r.now()).Sub(n.custody.Now())
 		n.ground.Submit(operator, r.neverAhead.mark(submission), func(saved api.Saved, err error) {
 			if op.Purge && api.KindOf(err) == api.Conflict && r.discardFetch(n.ground, op.App, err) {
 				r.resubmitted[op] = submission.RequestID + "-again" // the ground would repeat its refusal of the same one
