@@ -377,6 +377,20 @@ Nine fleets were installed by hand on loopback, most with a deploy each second. 
 - **Found, and mailed to the author:** 2.0's package refuses a `node.yaml` with four addresses, so a ground that was upgraded over the links and follows the manual does not restart. Replacing a replica with its own address waits until the timeout. With the old `LODESTAR_ADDR`, a replaced computer that returns is shown instead of its successor, and requests can fail though a majority runs. Some advice names `vouch` where it does not apply.
 - **Not tried:** partitions, large releases, radios, `zone-shared` and the console.
 
+## Restores on disks of their own, Files, and the console
+
+| Found | Kind | Mended by |
+|---|---|---|
+| A disk was mounted late on a machine that had been installed afresh, and the running restore wrote over its good data | Loss | Giving the command private mounts. An agent without root cannot, so that is a known issue |
+| A disk failed to mount after a power cut in a restore. That finished under the mount point. When the disk returned, its half was taken for a move of the data, and served | Wrong answer | Noting the disk as the folder's former one, so the replica waits |
+| The manual's own `cp` left data that the app could not write, since the file's mode was 0444 | Useless restore | 0644 |
+| Without root, every restore onto a disk with `lost+found` failed at its sync | Useless restore | Passing over that directory. A fallback to `syncfs` took 7 s on a busy machine, and was dropped |
+| The console's Discard, beside one file, also deletes all earlier ones. Remove said that Files would be stopped | Misleading | Wording |
+| A standby that is removed and added again stays down until it is restarted | Undocumented | The manual |
+
+- **Held:** restores without root, and into a container's image volume, each with `uses`, through a power cut, a fresh machine, an absent agent, three failures and a mended model. A mounted disk kept its data, or its half, through a reinstallation. Two Files never mixed generations through bad models, bad code, killed and wiped controllers, a rollback and a purge. A fleet from 2.0 refused an outbox until it was raised, and named the relay that was not. A container's 40 files then came home through three wiped controllers and a relay wiped three times. In chromium: downloads, a discard, a freeze and its lift, a replica's replacement, and the standby.
+- **Not tried:** a disk that is mounted on an image's volume, Files with jobs, windows or probation, and the console's note of a restore's gap.
+
 ## Reservations, and restores beside Files
 
 Each had one fleet of real processes, with three machines.

@@ -109,11 +109,7 @@ func TestARestoreOutlivesItsAgentAndHalfOfOneIsNeverServed(t *testing.T) {
 	shows(t, environment(o.dir), []string{"status"}, "is restoring its replica from notes/copies")
 
 	pid := o.awaitFile("data/notes/pid", "\n")
-	eventually(t, "the end of the first try", func() bool {
-		text, _ := os.ReadFile(pid) // it is being rewritten
-		number, err := strconv.Atoi(strings.TrimSpace(string(text)))
-		return err == nil && syscall.Kill(number, syscall.SIGKILL) == nil
-	})
+	endTry(t, pid)
 	o.awaitFile("aside/notes/*/data/rows", "half")
 	o.awaitFile("data/notes/pid", "\n")
 	o.restartAgents()

@@ -56,9 +56,10 @@ func (s *slot) inspect(done func()) {
 			if s.DataSince == 0 && found.hasFiles() {
 				s.findsData()
 			}
-			hadFiles := s.data.had.haveFiles()
+			before := maps.Clone(s.data.had)
 			s.weighContents(found, ended)
-			if s.noteFiles(found, hadFiles); s.current() {
+			s.noteFiles(found, before.haveFiles())
+			if s.noteRestoreDisks(before, found); s.current() {
 				s.noteMileage(s.Version)
 			}
 		}

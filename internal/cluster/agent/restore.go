@@ -3,6 +3,8 @@ package agent
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"lodestar/internal/cluster/agent/mask"
@@ -216,6 +218,25 @@ func (s *slot) noteFiles(found Contents, hadFiles bool) {
 	if emptied := hadFiles && !s.data.had.haveFiles() && !found.hasFiles(); emptied && next != nil && next.Spec.RestoresUnasked() {
 		s.data.emptied = s.agent.draw() // even after an orderly exit, since its data now goes back in time
 		s.setRestoreTag(1)
+	}
+}
+
+// noteRestoreDisks follows each inspection. A disk that goes missing during a restore may have
+// half of it. That becomes its folder's former, so that its return is not taken for a move of the data.
+func (s *slot) noteRestoreDisks(before usedFolders, found Contents) {
+	if !s.restore.due || s.data.doubt != 0 {
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(found.Folders)) {
+		if now := found.Folders[name]; now.Apart && before[name].Identity == 0 {
+			s.tagFolder(name, before[name].accept(now))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(before)) {
+		if was := before[name]; was.Identity != 0 {
+			was.Files = true // the command may have run since
+			s.tagFolder(name, was.accept(found.Folders[name]))
+		}
 	}
 }
 

@@ -36,7 +36,15 @@ type Launch struct {
 }
 
 // MountData shows a hook the app's data as its own. It follows OwnMounts.
-func (l Launch) MountData() error { return l.views.attach() }
+// A restore sees no later mounts, or it would write over the data on a disk that is mounted late.
+func (l Launch) MountData() error {
+	if l.Restore {
+		if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
+			return err
+		}
+	}
+	return l.views.attach()
+}
 
 // Command is the instance's, the hook's or the restore's.
 func (l Launch) Command() []string {

@@ -31,8 +31,8 @@ func (in *instance) provideRestoreFile(plan Plan) error {
 		return nil
 	}
 	dir, path := in.runtime.Own("run", in.Instance.ID, restoreDir), in.launch().RestoreFile
-	// The file is open to all, since a container's root may become another user.
-	return cmp.Or(os.MkdirAll(dir, 0o700), os.Rename(in.runtime.RestoreFile(in.Instance.App), path), os.Chmod(path, 0o444), os.Lchown(dir, plan.UID, plan.GID))
+	// The file is open to all, since a container's root may become another user. cp keeps its mode, and the app must be able to write to that copy.
+	return cmp.Or(os.MkdirAll(dir, 0o700), os.Rename(in.runtime.RestoreFile(in.Instance.App), path), os.Chmod(path, 0o644), os.Lchown(dir, plan.UID, plan.GID))
 }
 
 const restoreDir = "restore"
@@ -56,6 +56,9 @@ func syncTree(dir string) error {
 	var syncs errgroup.Group
 	syncs.SetLimit(atOnce)
 	err = files.Walk(root, func(name string, info fs.FileInfo) error {
+		if name == "lost+found" { // it is root's, and the agent may not be
+			return fs.SkipDir
+		}
 		if !info.IsDir() && !info.Mode().IsRegular() {
 			return nil
 		}

@@ -48,7 +48,7 @@ function files(row) {
     fold('outbox files', list, 10, shown => table(shown, file => file.id, {
       'Name': file => file.name, 'Size#': file => size(file.size), 'Taken': file => when(file.taken), 'Machine#': file => file.machine, 'Crate#': file => file.crate,
       '': file => h('div.actions', button('Download', () => downloadAs(withQuery('outboxes/file', {...nameOf(row), crate: file.crate, name: file.name}), file.name)),
-        deploys() && button('Discard', () => discard(row, file.crate))),
+        deploys() && button('Discard up to here', () => discard(row, file.crate))),
     })),
     list.length < row.home.files && h('p', muted('lodestar outbox get downloads the earlier ones too.')),
   ];

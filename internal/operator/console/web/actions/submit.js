@@ -32,7 +32,8 @@ export function rollBack(rows, ticked, entry) {
 export function remove(rows) {
   const {app} = rows[0], chosen = new Set(), values = {};
   confirm({
-    title: `Remove ${app}`, label: () => values.purge ? 'Remove, and delete its data' : 'Remove', path: 'generations', note: 'This stops the app on the clusters that you choose.',
+    title: `Remove ${app}`, label: () => values.purge ? 'Remove, and delete its data' : 'Remove', path: 'generations',
+    note: rows[0].files ? 'Apps that use these files run on with them, but their next generations wait.' : 'This stops the app on the clusters that you choose.',
     fields: () => [picker('Clusters', clustersOf(rows), chosen), messageField(values), checkbox(values, 'purge', 'Delete its data too, for good'), abandonField(values), freezeField(values)],
     request: () => targeting(chosen, {action: 'remove', app, ...values}),
   });
