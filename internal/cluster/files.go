@@ -83,21 +83,36 @@ func (j jury) isOut() bool {
 	return slices.ContainsFunc(j.users, j.watches) || j.partner(j.files.Record.AwaitsPartner) != ""
 }
 
-// isTrying reports whether a user has begun on these Files, with which it changed, has yet to pass, and does not change with the next.
-func (j jury) isTrying(user *app.Record, next message.Intent) bool {
+// isTrying reports whether a user has begun on these Files, with which it changed, and has yet to pass.
+func (j jury) isTrying(user *app.Record) bool {
 	r := j.files.Record
-	replaces := !next.Rollback && !next.Remove && next.Ties.Group[user.App] == 0
-	return replaces && app.IsFiles(r.Version) && r.OnProbation() && r.AwaitsPartner(user) && user.Follows(r)
+	return app.IsFiles(r.Version) && r.OnProbation() && r.AwaitsPartner(user) && user.Follows(r)
 }
 
 // holdsBack reports whether the next generation must wait for such a user. Until that has passed or failed, neither the
 // present files nor the earlier ones are sure to suit the code that it ends on. Its own fix may await the next, though.
-// Both then fall back to what came before the change.
+// If that is ready to take its place, both fall back to what came before the change.
 func (j jury) holdsBack(next message.Intent) bool {
+	if r := j.files.Record; r.OnProbation() && !r.Behind() && !j.isOut() {
+		return true // review is about to record the verdict
+	}
 	needsNext := func(fix message.Intent) bool { return fix.Ties.Awaits[next.App] > j.files.Record.Generation }
-	return j.partner(func(user *app.Record) bool {
-		return j.isTrying(user, next) && !slices.ContainsFunc(user.Waiting, needsNext)
+	return !next.Rollback && !next.Remove && j.partner(func(user *app.Record) bool {
+		if !j.isTrying(user) {
+			return false
+		}
+		if !slices.ContainsFunc(user.Waiting, needsNext) {
+			return next.Ties.Group[user.App] == 0
+		}
+		return !slices.ContainsFunc(user.Waiting, func(fix message.Intent) bool { return needsNext(fix) && j.c.awaitsOnlyNeeds(j.c.apps[user.App], fix) })
 	}) != ""
+}
+
+// awaitsOnlyNeeds reports whether nothing but other apps keeps a waiting intent from beginning.
+func (c *Controller) awaitsOnlyNeeds(a *tracked, intent message.Intent) bool {
+	intent.Ties = message.Ties{}
+	reason, waits := c.obstacle(a, a.Record, intent)
+	return !waits || reason == message.ForNeed
 }
 
 // complaintOf is nil unless a user shows that the files do not work.

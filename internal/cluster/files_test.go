@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -222,4 +224,73 @@ func TestFilesWaitForTheVerdictOnACommitUnlessItsFixNeedsThem(t *testing.T) {
 	s.install(fix)
 	s.Run(time.Hour)
 	equal(t, "the models", s.models(), "m3 m3 m3")
+}
+
+// commit is a user and its model of the same generation, as one apply ties them.
+func commit(user message.Intent) (files, code message.Intent) {
+	both := user.Generation
+	files, code = filesOf(model, both, fmt.Sprint("m", both)), using(user, model)
+	files.Ties.Group, code.Ties = spec.Needs{web: both}, message.Ties{Awaits: spec.Needs{model: both}, Group: spec.Needs{model: both}}
+	code.Wave = message.Wave{}
+	return files, code
+}
+
+func (s *rig) deployAll(intents ...message.Intent) {
+	for _, in := range intents {
+		s.deploy(in)
+	}
+}
+
+// mismatch is an error unless web runs, and each instance has the model that its release is named after.
+func (s *rig) mismatch() error {
+	if s.running() == "" || s.running() != s.models() {
+		return fmt.Errorf("the code for %q runs on %q", s.running(), s.models())
+	}
+	return nil
+}
+
+func TestAFailedCommitLeavesCodeOnItsOwnModelHoweverSoonItFollowsAnother(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*message.Intent){
+		"plain":     func(*message.Intent) {},
+		"required":  func(in *message.Intent) { in.Required = true },
+		"probation": func(in *message.Intent) { in.Spec.Rollout.Probation = spec.Duration(time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for gap := time.Second; gap < 2*time.Minute; gap += 10 * time.Second {
+				// The other user makes each model take a while, in which the earlier commit's code could pass.
+				s, other, sound, flawed := withModel(t, intent(1, "m1")), using(intent(1, "o"), model), intent(2, "m2"), intent(3, "m3", "APP=crash")
+				other.App = "other"
+				s.deploy(other)
+				s.Run(10 * time.Minute)
+				if change(&sound); sound.Required {
+					flawed.After = 2
+				}
+				s.deployAll(commit(sound))
+				s.expect(2, message.RollingOut)
+				s.Run(gap)
+				s.deployAll(commit(flawed))
+				s.expect(3, message.Failed)
+				s.Run(10 * time.Minute)
+				if err := s.mismatch(); err != nil {
+					t.Errorf("after a gap of %v, %v", gap, err)
+				}
+			}
+		})
+	}
+}
+
+func TestKnownBugCodeOnProbationKeepsItsModelWhenAThirdAppFailsTheNextCommit(t *testing.T) {
+	t.Parallel()
+	s, db := withModel(t, intent(1, "m1")), intent(1, "db", "APP=crash")
+	s.deployAll(commit(onProbation(2, "m2", 3)))
+	s.expect(2, message.Running)
+	files, code := commit(intent(3, "m3"))
+	db.App, db.Ties.Group = "db", spec.Needs{web: 3, model: 3}
+	files.Ties.Group["db"], code.Ties.Group["db"], code.Ties.Awaits["db"] = 1, 1, 1
+	s.deployAll(files, code, db)
+	s.Run(3 * time.Hour)
+	equal(t, "the model", s.statusOf(model).Cause, message.WithGroup)
+	knownbug.Shows(t, s.mismatch)
 }

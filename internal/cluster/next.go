@@ -81,7 +81,7 @@ func (c *Controller) yields(a *tracked, r *app.Record, intent message.Intent, sl
 		if r.After(intent) >= r.Generation {
 			return false
 		} // it has been waived, and may still finish unless it stalls
-	case intent.Remove:
+	case intent.Remove, c.isOutrun(a):
 		return true
 	case r.Phase == app.Rolling && !intent.Rollback && c.nearlyDone(a, slots):
 	case r.Phase == app.Rolling && r.Good == nil: // there would be nothing to turn back to

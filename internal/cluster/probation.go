@@ -87,7 +87,7 @@ func (p *probationer) review(slots []*place.Slot) bool {
 		c.change(a, (*app.Record).EndVetting)
 	case finding.Progress != nil:
 		c.change(a, func(r *app.Record) { r.Probation = *finding.Progress })
-	case !over:
+	case !over, finding.Passes && c.isOutrun(a):
 	case !r.OnProbation():
 		c.change(a, func(r *app.Record) { p.endComparison(r, finding.Charge) })
 	case finding.Passes:

@@ -126,6 +126,7 @@ func (c *Controller) pursue(a *tracked) {
 		c.markEmpty(a, plan.Reached == place.Done)
 	case plan.Reached == place.Done && r.JudgedByUsers():
 		c.juryOf(a).finish()
+	case plan.Reached == place.Done && c.isOutrun(a):
 	case plan.Reached == place.Done:
 		c.finish(a)
 	case plan.Runner != nil && c.runIfDue(a, plan.Job, plan.Runner):

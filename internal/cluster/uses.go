@@ -72,6 +72,14 @@ func defersFiles(used []*tracked) bool {
 	})
 }
 
+// isOutrun reports whether the Files that changed with an app's generation have given way to those of its next. They can
+// no longer be gone back to, so it must not become the last good one in the time that the next takes to begin.
+func (c *Controller) isOutrun(a *tracked) bool {
+	return slices.ContainsFunc(c.usedBy(a), func(files *tracked) bool {
+		return files.Record.Outran(a.Record) && !c.passed(files.Progressed, stallAfter)
+	})
+}
+
 // wouldStick is false if the keepers know of a later verdict than a record's, as an override can leave them. That would undo its binding each time.
 func (c *Controller) wouldStick(a *tracked, next *app.Record) bool {
 	learnt := next.Clone()

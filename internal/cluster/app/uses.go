@@ -134,6 +134,16 @@ func (r *Record) AwaitsPartner(user *Record) bool {
 	return member != 0 && isUser && !succeeded && r.hasOtherRelease()
 }
 
+// Outran reports whether these Files have dropped the generation that changed with a user, for one that the user's next awaits.
+func (r *Record) Outran(user *Record) bool {
+	member := user.Ties.Group[r.App]
+	if member == 0 || r.NeverGood < member || r.Rollback || !r.JudgedByUsers() {
+		return false
+	}
+	unproven := user.Phase == Rolling && !user.Required && !user.Version.Spec.RunsOnce() || user.OnProbation()
+	return unproven && slices.ContainsFunc(user.Waiting, func(w message.Intent) bool { return w.Ties.Awaits[r.App] > r.NeverGood })
+}
+
 // ForcedOn reports whether a user's code from before these Files has had to take them, since the site has lost the earlier ones.
 func (r *Record) ForcedOn(user *Record) bool {
 	target := user.Target()
