@@ -15,6 +15,7 @@ import (
 	"lodestar/internal/logbook"
 	"lodestar/internal/logbook/binder"
 	"lodestar/internal/logbook/recorder"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
@@ -367,5 +368,69 @@ func TestASiteThatLostItsWholeLogbookShowsAGap(t *testing.T) {
 		if len(got) != 1 || got[0].Kind != "gap" || (got[0].Time.Sub(*got[0].Since)-2*time.Hour).Abs() > 2*time.Minute {
 			t.Errorf("after %s: %+v", past, got)
 		}
+	}
+}
+
+// restoredAfterStarts has each of a leader's processes write an event, and then empties the ground.
+func restoredAfterStarts(starts int) (r *rig, noted []string) {
+	r = newRig(1, 1<<30)
+	for i := range starts {
+		restart(r.controllers[0], false)
+		r.binders[0].Lead(true)
+		r.connect()
+		noted = append(noted, fmt.Sprint(i))
+		r.recorder.Note(logbook.Event{Kind: logbook.Warning, Text: fmt.Sprint(i)})
+		r.sampleFor(11, 1)
+	}
+	r.sampleFor(60, 1)
+	for _, replica := range r.replicas {
+		restart(replica, true)
+	}
+	return r, noted
+}
+
+func TestARestoredGroundGetsBackTheEventsOfAnyNumberOfProcesses(t *testing.T) {
+	t.Parallel()
+	r, noted := restoredAfterStarts(70)
+	r.sampleFor(60, 1)
+	if got := texts(r.ask(0, r.question())); !slices.Equal(got, noted) {
+		t.Errorf("it has %q", got)
+	}
+}
+
+func TestKnownBugARestoredGroundShowsAGapForTheEventsOfEveryProcess(t *testing.T) {
+	t.Parallel()
+	r, noted := restoredAfterStarts(70)
+	r.sample(1)
+	r.links[0].onContact()
+	knownbug.Shows(t, func() error {
+		for range 20 {
+			r.Run(time.Second)
+			book := r.ask(0, r.question())
+			for i, text := range noted {
+				if at := world.Epoch.Add(time.Duration(i) * 11 * time.Minute); book.CompleteTo != nil && book.CompleteTo.After(at) && !slices.Contains(texts(book), text) {
+					return fmt.Errorf("it lacks the event of %v, and is complete to %v", at, book.CompleteTo)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func TestAGapCoversALostPageThoughTheNextHasAnOlderEvent(t *testing.T) {
+	t.Parallel()
+	r := newRig(1, 1<<30)
+	r.Run(time.Hour)
+	lost := r.time()
+	r.loss = 1
+	r.recorder.Note(logbook.Event{Kind: logbook.Warning, Text: "lost"})
+	r.Run(5 * time.Minute)
+	r.loss = 0
+	r.recorder.Note(logbook.Event{Kind: logbook.Warning, Text: "late", Time: lost.Unix() - 60})
+	r.recorder.Note(logbook.Event{Kind: logbook.Warning, Text: "new"})
+	r.Run(5 * time.Minute)
+	book := r.ask(0, r.question())
+	if !slices.ContainsFunc(book.Events, func(e api.Event) bool { return e.Kind == "gap" && !e.Since.After(lost) && !e.Time.Before(lost) }) {
+		t.Errorf("no gap has %v: %+v", lost, book.Events)
 	}
 }

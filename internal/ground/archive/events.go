@@ -137,8 +137,9 @@ func findGaps(kv disk.Reader, site contact.Node) (gaps []logbook.Event, complete
 		for _, run := range span.Whole(max(1, extent.End)).Minus(had[extent.Stream]) {
 			before, _ := shelf.Read(kv, logbook.ID{Stream: extent.Stream, Number: run.Lo - 1})
 			after, _ := shelf.Read(kv, logbook.ID{Stream: extent.Stream, Number: run.Hi})
-			gap := logbook.Event{Kind: logbook.Gap, Time: cmp.Or(after.From, contents.Time), Text: "events were lost before they could be sent"}
-			if gap.Since = min(cmp.Or(before.To, extent.Stream.Begun()), gap.Time); run.Hi > extent.First {
+			// The next page may begin with an event that came late, and is older than those that are missing.
+			gap := logbook.Event{Kind: logbook.Gap, Time: cmp.Or(after.To, contents.Time), Text: "events were lost before they could be sent"}
+			if gap.Since = min(cmp.Or(before.To, extent.Stream.Begun()), cmp.Or(after.From, gap.Time)); run.Hi > extent.First {
 				gap.Text, completeTo = "events have yet to arrive", min(completeTo, gap.Since)
 			}
 			gaps = append(gaps, gap)

@@ -16,7 +16,7 @@ const (
 	// parcelBytes of pages leave room for the Contents.
 	parcelBytes = message.ParcelSize - 2<<10
 	pageHeader  = 48
-	// listedStreams of events, and as many of samples, are in the Contents.
+	// The newest listedStreams of events are in the Contents, with as many older ones, and as many of samples.
 	listedStreams = 16
 )
 
@@ -33,6 +33,8 @@ type sender struct {
 	underWay []handover
 	// earlierDue is when all that earlier leaders sent should have. It is 0 until that is worked out.
 	earlierDue time.Duration
+	// turn is the last of the older streams that was listed.
+	turn int
 }
 
 type handover struct {
@@ -140,6 +142,7 @@ func remove(sets map[logbook.Stream]span.Set, id logbook.ID) {
 }
 
 // contents lists the newest streams of events, and those of samples too if asked.
+// Older streams of events take turns, so that a restored ground comes to ask for all.
 func (b *Binder) contents(streams []logbook.Stream, withSamples bool) *logbook.Contents {
 	contents, now := &logbook.Contents{Time: b.now()}, b.loop.Elapsed()
 	for _, event := range b.events {
@@ -156,12 +159,20 @@ func (b *Binder) contents(streams []logbook.Stream, withSamples bool) *logbook.C
 	}
 	b.underWay = slices.DeleteFunc(b.underWay, func(h handover) bool { return h.due <= now })
 	listed := map[bool]int{}
+	var older []shelf.State
 	for _, stream := range slices.Backward(streams) {
-		state, ofEvents := b.shelf.State(stream), stream.Tier == logbook.Events
-		if len(state.Had) > 0 && (ofEvents || withSamples) && listed[ofEvents] < listedStreams {
+		switch state, ofEvents := b.shelf.State(stream), stream.Tier == logbook.Events; {
+		case len(state.Had) == 0, !ofEvents && !withSamples:
+		case listed[ofEvents] < listedStreams, stream.Writer == b.writer: // that seems old if its first event was
 			contents.Streams = append(contents.Streams, b.extent(state))
 			listed[ofEvents]++
+		case ofEvents && len(state.Held) > 0:
+			older = append(older, state)
 		}
+	}
+	for range min(len(older), listedStreams) {
+		b.turn = (b.turn + 1) % len(older)
+		contents.Streams = append(contents.Streams, b.extent(older[b.turn]))
 	}
 	return contents
 }
