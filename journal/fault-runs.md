@@ -222,3 +222,34 @@ On 306285b6, at a load of 300 to 550 on 32 cores. The checker wrote none of the 
 
 ## The directed cases, with hotfixes, probation and changes
 At 7a42adb9, 372 of 374 passed under a load of 75 to 380; `backlog` and `scale` were left out. Both failures also occur at 16eeec2. With distant replicas a save took 1.24 s against 1.2, and 1.17 to 1.24 s in reruns of either build. In Firefox's case, the first `status` against a starting ground abandoned a TLS handshake, which the case takes for the browser's refusal: 1 of 14 reruns, and 2 of 14 on the older build. At 32435702, the 240 that there was time for all passed.
+
+## Files, outboxes and the ground's regions
+
+On 620e6d6c, at a load of 300 to 650 on 32 cores. The checker wrote none of the system but the two fixes below.
+
+| Run | Result |
+|---|---|
+| Seed 671615, all 32 profiles, 15 minutes with `--jobs 12` | **P240 and P202 broke,** and 113 held, in 19,704 operations and 3,252 faults. 35 are left to tests |
+| Its `released` | Upgraded, went back, upgraded and was raised. Each upgrade took about two minutes at most, of the five allowed |
+| Its `odd` | Held, so the three 503s of seed 986549 are still untraced |
+| With both fixes, seed 509976, only `shipping` and `mirrors` | Nothing broke in 701 operations and 268 faults. A seed does not fix the timing, so the unit tests are the evidence |
+| With both fixes, the first 90 seeds from 67100001 that draw Files | None failed. Nor did the 44 of `--draw 60` that there was time for |
+
+**P240 was the product's.** Commit 18's model began while commit 17's code was still rolling out. Model 17 was thus on probation, and 18 inherited model 16 as its fallback. Code 17 passed a second later. When 18 failed, code 17 ran on model 16 until the next sound commit. The simulator's rule has no case for a model that is *older* than its code.
+
+The two must drop a commit together, or keep it together. A test tries gaps of up to two minutes between the commits, and needed three changes:
+- The next Files wait until only other apps keep the user's next generation from beginning.
+- Once they have begun, the user's present generation gives way and cannot pass, for up to 15 minutes.
+- Files whose user has just passed record that before the next begins. The first two changes alone left 5 of the 12 failing cases.
+
+| Not built | Why |
+|---|---|
+| Always wait for the verdict | A commit that mends the last one would wait out its probation |
+| Let old code keep whatever files it has | It could keep a model that it was only vetting, and a loss of disks would undo it |
+| Store the dropped generation, and make it the fallback if its code passes | It would mend the rest too, but needs a new field in the keepers and on the ground |
+
+The rest is a known issue: another app fails or delays the second commit. Its failure has a test. The delay, and another user's probation, are from reading only.
+
+**P202 was the product's.** After a restore, three exits were missing from a logbook that was called complete. Its one gap said that events were lost, though no controller had lost a disk, and ended just before them. The site's controllers had started 22 times, and a site listed only its 16 newest streams, so the ground never asked for the others. By the gap's start, this stream had begun with an old event, which made it seem the oldest; the disks were not kept, so that is inferred. A test with 70 processes got back 16 events of 70.
+
+Now the leader's own stream is always listed, and 16 older ones in turn. Listing all would not fit a parcel. With over 32, the ground can still say "complete" before the oldest have had their turn, which is a known issue. The gap had ended at the next page's first event, which can be one that came late. It now ends at that page's last.
