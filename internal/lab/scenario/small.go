@@ -55,7 +55,7 @@ func (s *Scenario) Felt(faults []Fault) (felt []Fault) {
 		if !s.Combined(f.Target) || f.Kind != CrashApps {
 			felt = append(felt, controller)
 		}
-		if s.Combined(f.Target) {
+		if s.Combined(f.Target) && f.Kind != Split { // a split cuts none of a machine's connections
 			felt = append(felt, machine)
 		}
 	}
