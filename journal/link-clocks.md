@@ -35,3 +35,7 @@ A suspended machine's steady clock stops, which looked like a step of its wall c
 One draw in eighty showed reports as observed twelve minutes before they were made. The ground's leader had been set back, followed its relays' time for contacts, and still dated
 reports by its own clock, since no relay may move that. Now neighbours can overrule a step backward, but only in favour of the time that the node itself had before.
 Our first guess was that the cluster had taken the ground's time. It had not, but a test showed that it could, even while the ground said that it followed another. That is mended too.
+
+## Two ways with different delays
+
+Seed 21001100 dated a report 256 s before it was made, with every clock right. The cluster had bearers to the ground, and a planned link of 256 s beside them. The plan by which nodes route gives such a pair one standing contact of 0.3 s, and the clock allowed that much for every datagram. So with the bearers down the ground seemed 256 s behind, and the cluster followed it. A bearer that a node's plan lacks had the opposite effect. A stamp is now read by the plan of the way that it came.

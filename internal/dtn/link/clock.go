@@ -204,8 +204,8 @@ func (c *clock) tell(peer contact.Node, at time.Duration) *hearsay {
 	return &hearsay{owner: w.node, shows: w.origin.Add(at), age: min(max(at-w.read, 0), voteLife), doubted: at < w.doubtUntil}
 }
 
-// observe takes what a run that arrived at a steady time says of the time.
-func (c *clock) observe(run *Run, busy bool, arrived time.Duration) {
+// observe takes what a run that arrived at a steady time says of the time. way is the plan of the link or bearer that it came by.
+func (c *clock) observe(run *Run, way *contact.Plan, busy bool, arrived time.Duration) {
 	c.now()
 	shows := time.Unix(int64(run.stamp), 0)
 	var told *hearsay
@@ -213,7 +213,7 @@ func (c *clock) observe(run *Run, busy bool, arrived time.Duration) {
 		told = run.status.hearsay
 	}
 	changed := c.sight(run.From, arrived)
-	if origin, delay, ok := c.originOf(run.From, shows, arrived); ok {
+	if origin, delay, ok := c.originOf(run.From, way, shows, arrived); ok {
 		changed = c.record(witness{node: run.From, origin: origin, read: arrived - delay, teller: run.From}, busy) || changed
 	}
 	if told != nil {
@@ -228,7 +228,7 @@ func (c *clock) observe(run *Run, busy bool, arrived time.Duration) {
 		c.others = slices.DeleteFunc(c.others, func(w *witness) bool {
 			return w.teller == run.From && !w.firstHand() && w.node != told.owner // it no longer vouches for that one
 		})
-		if origin, delay, ok := c.originOf(run.From, told.shows, arrived); ok && told.owner != c.layer.self && told.owner != run.From {
+		if origin, delay, ok := c.originOf(run.From, way, told.shows, arrived); ok && told.owner != c.layer.self && told.owner != run.From {
 			reading := witness{node: told.owner, origin: origin, read: arrived - delay - told.age, teller: run.From}
 			if told.doubted {
 				reading.doubtUntil = reading.read + voteLife
@@ -242,8 +242,12 @@ func (c *clock) observe(run *Run, busy bool, arrived time.Duration) {
 }
 
 // originOf allows for the delay of a datagram that left when a clock showed a time.
-func (c *clock) originOf(from contact.Node, shows time.Time, arrived time.Duration) (origin time.Time, delay time.Duration, ok bool) {
+func (c *clock) originOf(from contact.Node, way *contact.Plan, shows time.Time, arrived time.Duration) (origin time.Time, delay time.Duration, ok bool) {
 	window, ok := nearest(c.layer.plan, from, c.layer.self, shows)
+	// Beside a bearer, the layer's plan has only that one's delay. Without it, only the planned link's.
+	if own, known := nearest(way, from, c.layer.self, shows); known {
+		window = own
+	}
 	origin = shows.Add(window.Delay - arrived)
 	// Far from any planned contact a long delay is a guess, so only a gross error shows.
 	guess := window.Delay > shortDelay && outside(window, shows) > voteLife && !c.agree(origin, c.own.origin)

@@ -279,3 +279,33 @@ func TestAUserIsToldWhenItsClockIsFirstDisputed(t *testing.T) {
 		t.Fatalf("it was told with its clock disputed or not: %v", disputes)
 	}
 }
+
+func TestAClockIsReadByTheDelayOfTheWayThatItCame(t *testing.T) {
+	t.Parallel()
+	for name, listed := range map[string]bool{"a long link beside a dead bearer": true, "a bearer that the plan lacks": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := lte()
+			if s.real.Node, s.real.Name = relay, s.Name; listed {
+				s.real.Down = from(0)
+			}
+			r := newRig(t, 1, sixHourly(time.Hour, slowest, far), emulator.Weather{Bearers: []emulator.Bearer{s.real}})
+			r.plan = r.plan.WithBearers(planWith(s).AllBearers())
+			shore, ship := r.pair()
+			if !listed {
+				r.Run(30 * time.Second)
+				ship.host.Kill()
+				r.plan = r.plan.Planned()
+				ship.host.Start()
+			}
+			for range 120 {
+				shore.send(relay, link.Control, 1, 100)
+				r.Run(time.Minute)
+				expectRightClocks(r, []*station{shore, ship})
+			}
+			if len(ship.received) == 0 {
+				t.Error("the ship heard nothing")
+			}
+		})
+	}
+}

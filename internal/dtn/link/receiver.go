@@ -91,7 +91,7 @@ func (r *receiver) hear(run *Run, first, end int, arrived time.Duration) bool {
 	}
 	if !late {
 		if run.stamp != r.stamp || s != r.current || run.status != nil {
-			r.clock.observe(run, run.dense(first), arrived)
+			r.clock.observe(run, r.plan, run.dense(first), arrived)
 			c, _ := heardIn(r.plan, r.node, r.self, r.timeAt(arrived))
 			r.stamp, r.delay = run.stamp, c.Delay
 			if r.sending() && !r.sender.toldTime {
