@@ -1,0 +1,4 @@
+links:
+  - {from: '*', to: '*', loss: 0.0742, burst: 2, corrupt: 0.0002, duplicate: 0.0103, reorder: 0.0021, mtu: 1319}
+outages:
+bearers: [{node: 31, name: lte, rate: 498467, delay: 0.329, loss: 0.0207, routed: false, moves: [21m43s], down: [], deaf: [], noUDP: []}, {node: 31, name: sat, rate: 66960, address: 127.65.31.2, delay: 0.094, loss: 0.0526, routed: false, moves: [50m54s], down: [{start: 2h13m30s, end: 2h14m37s}, {start: 5m44s, end: 13m0s}, {start: 2h51m21s, end: 3h25m49s}], deaf: [{start: 2h36m39s, end: 2h41m47s}], noUDP: [{start: 3h31m11s, end: 4h9m37s}]}, {node: 4, name: lte, rate: 1582812, delay: 0.139, loss: 0.0441, routed: true, moves: [1h32m23s], down: [{start: 1h37m13s, end: 4h0m42s}, {start: 39m8s, end: 1h22m39s}, {start: 2h29m39s, end: 3h24m49s}], deaf: [{start: 3h40m12s, end: 3h40m45s}], noUDP: []}, {node: 4, name: sat, rate: 13231, address: 127.65.4.2, delay: 0.040, loss: 0.0021, routed: true, moves: [1h6m54s], down: [], deaf: [], noUDP: []}]
