@@ -42,7 +42,7 @@ func (g *Ground) followSeating() {
 	member.Govern(g.group, g.ledger.LeaderDecides)
 	last := member.View()
 	member.Watch(func(view seating.View) {
-		if view.Stamp == last.Stamp {
+		if g.retention.computers = view; view.Stamp == last.Stamp {
 			return
 		}
 		for number := range g.peers {

@@ -3,10 +3,12 @@ package ground
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"lodestar/api"
 	"lodestar/internal/ground/amend"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/replica"
 	"lodestar/internal/platform/seating"
 	"lodestar/internal/protocol/message"
@@ -40,7 +42,7 @@ func (g *Ground) ReplaceReplica(caller api.Caller, input api.Replacement, done f
 			return g.needsReplacing(view, input.Replica, address)
 		},
 		check: func(number int, others []api.Replica) error {
-			if err := member.CheckReplace(place, number, address); err != nil {
+			if err := member.CheckReplace(place, number, address); err != nil || g.config.Accounts == nil {
 				return err
 			}
 			return checkCopies(input.Replica, append(others, g.Health()))
@@ -71,13 +73,19 @@ func (g *Ground) holderAt(view seating.View, address string) (number int, found 
 	return 0, false
 }
 
-// checkCopies keeps a replica while it has releases that another has yet to copy.
+// checkCopies keeps a running replica until both the others have said that they lack no more releases than it does.
 func checkCopies(leaving int, accounts []api.Replica) error {
-	for _, own := range accounts {
-		for _, other := range accounts {
-			if own.Index == leaving && own.Phase == replica.Running.String() && other.Lacking > own.Lacking {
-				return fmt.Errorf("%w: ground/%d has yet to copy %d releases", seating.ErrBusy, other.Index, other.Lacking)
-			}
+	running := slices.DeleteFunc(accounts, func(r api.Replica) bool { return r.Phase != replica.Running.String() })
+	own := slices.IndexFunc(running, func(r api.Replica) bool { return r.Index == leaving })
+	if own < 0 {
+		return nil
+	}
+	if len(running) < lan.Replicas {
+		return fmt.Errorf("%w: a replica has not said whether it has every release", seating.ErrBusy)
+	}
+	for _, other := range running {
+		if other.Lacking > running[own].Lacking {
+			return fmt.Errorf("%w: ground/%d has yet to copy %d releases", seating.ErrBusy, other.Index, other.Lacking)
 		}
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/seating"
 )
 
 const (
@@ -30,6 +31,8 @@ type retention struct {
 	planned func() []digest.Sum
 	read    func(done func(error))
 	stored  func(error)
+	// computers says who else may have releases.
+	computers seating.View
 	// boxed was read since the ledger was last reformed, which may have taken it back.
 	boxed    boxed
 	reformed uint64
@@ -123,7 +126,7 @@ func (r *retention) checkKept(caller api.Caller, submit ledger.Submit, now int64
 	}
 	inTurn(submit, releases, done, func(submit ledger.Submit, release digest.Sum, done func(ledger.Submit, error)) {
 		r.depot.Secure(release, func(err error) {
-			if onNoReplica(err) {
+			if r.gone(err) {
 				submit.Refused, err = api.Errorf(api.Conflict, "the ground no longer keeps release %s; deploy it again", release.Short()), nil
 			} else if err != nil {
 				err = api.Errorf(api.Unavailable, "storing release %s on two replicas: %v", release.Short(), err)
@@ -158,8 +161,11 @@ func (r *retention) lost() map[digest.Sum]bool {
 	return maps.Clone(r.nowhere)
 }
 
-func onNoReplica(err error) bool {
-	return errors.Is(err, depot.ErrAbsent) && !errors.Is(err, depot.ErrUnheard)
+// gone reports whether a failed copy shows that no computer has the release. A standby that was a replica may, if it is out of reach.
+func (r *retention) gone(err error) bool {
+	view := r.computers
+	away := view.Former != "" && view.HasStandby() && !view.Reaches[view.Standby()]
+	return errors.Is(err, depot.ErrAbsent) && !errors.Is(err, depot.ErrUnheard) && !away
 }
 
 func (r *retention) pick(chosen func(digest.Sum) bool) (picked []digest.Sum) {
@@ -213,7 +219,7 @@ func (r *retention) fetch() {
 		r.fetching++
 		r.depot.Fetch(release, func(err error) {
 			r.fetching--
-			if delete(r.nowhere, release); onNoReplica(err) {
+			if delete(r.nowhere, release); r.gone(err) {
 				r.nowhere[release] = true
 			}
 			if r.stored(err); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground/front"
+	"lodestar/internal/ground/server"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/seating"
@@ -231,11 +232,18 @@ func (p *process) standByGround(ctx context.Context, member *seating.Member) err
 	if err := p.tunnels.Close(); err != nil {
 		return err
 	}
-	routes := http.NewServeMux()
-	routes.Handle("/content/", depot.Handler())
-	routes.Handle("/v1/", front.NoReplica(p.Index)) // a peer may not know yet
-	if err := p.serveContent(routes); err != nil {
+	if err := p.serveContent(standbyRoutes(p.Index, depot.Handler())); err != nil {
 		return err
 	}
 	return p.serveOperators(front.StandBy(p.Index, front.Forward(p.Index, p.anyAnswerer, p.siteClient().Transport, front.NoReplica(p.Index))))
+}
+
+// standbyRoutes turns away a peer that takes this computer for a replica. To that peer
+// a missing route would mean release 1.0, which is taken to have seen every upload.
+func standbyRoutes(number int, depot http.Handler) http.Handler {
+	routes := http.NewServeMux()
+	routes.Handle("/content/", depot)
+	routes.Handle("/v1/", front.NoReplica(number))
+	routes.Handle(server.VerdictPath, front.NoReplica(number))
+	return routes
 }
