@@ -389,3 +389,28 @@ func TestAReplacementWaitsForAStandbyThatOnlySomeReplicasReach(t *testing.T) {
 		}
 	}
 }
+
+func TestASurvivorThatIsAwayForAMomentOnlyDelaysAReplacement(t *testing.T) {
+	t.Parallel()
+	s := newReseating(t, 1)
+	first, away := s.computers[0].seating, s.computers[1]
+	if s.computers[1].Group.Status().Leading {
+		first, away = away.seating, s.computers[0]
+	}
+	possible := func() bool {
+		err := first.CheckReplace(2, 3, "d")
+		if err != nil && !errors.Is(err, seating.ErrBusy) {
+			t.Fatalf("it is refused for good: %v", err)
+		}
+		return err == nil
+	}
+	away.Kill()
+	s.RunUntil(3*time.Second, func() bool { possible(); return false })
+	if possible() {
+		t.Fatal("it is allowed with a survivor down")
+	}
+	away.start()
+	if s.RunUntil(time.Minute, possible); !possible() {
+		t.Error("it is not allowed with all three up")
+	}
+}

@@ -160,6 +160,7 @@ func (m *Member) replaceSilent(view View, done func(error)) {
 func third(one, other int) int { return lan.Replicas - one - other }
 
 // CheckReplace says why a place cannot now be given to a computer: the standby, or another with its holder's number.
+// A survivor's trouble is ErrBusy: it may only have paused, with the same request in hand, and then carry that out.
 func (m *Member) CheckReplace(place, number int, address string) error {
 	view := m.View()
 	if err := m.CheckIdle(); err != nil {
@@ -174,10 +175,10 @@ func (m *Member) CheckReplace(place, number int, address string) error {
 		}
 		holder, other := view.Holder(survivor), view.Holder(third(place, survivor))
 		if trouble := m.group.TroubleOf(survivor); !trouble.Votes() {
-			return fmt.Errorf("the ground would stop without ground/%d, since ground/%d is not sound: %v", view.Holder(place), holder, trouble)
+			return fmt.Errorf("%w: the ground would stop without ground/%d, since ground/%d is not sound: %v", ErrBusy, view.Holder(place), holder, trouble)
 		}
 		if !m.reaches(holder, other) {
-			return fmt.Errorf("the ground would stop without ground/%d, since ground/%d does not reach ground/%d", view.Holder(place), holder, other)
+			return fmt.Errorf("%w: the ground would stop without ground/%d, since ground/%d does not reach ground/%d", ErrBusy, view.Holder(place), holder, other)
 		}
 		// Nobody has had a reason to dial a new address yet.
 		if m.IsAt(number, address) && (!view.StandbyReady || !m.reaches(holder, number)) {
