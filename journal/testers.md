@@ -406,3 +406,18 @@ Each had one fleet of real processes, with three machines.
 
 ## Saves that go straight to the leader
 Five clients made 1,603 deploys of 10 bytes to 300 kB through any replica, over 16 kills and 7 freezes of one replica at a time, and repeated a fifth by request id. With one replica then gone for good, each had one generation, the one that it had been told, and a mirror of the 21 releases that were left verified. Nothing was found. A replica that was started half a second after its `kill -9` once found its directory still locked, and exited. Not tried: wiped disks, delay between replicas, and a fleet from 2.0.
+
+## Replacing replicas, a second look
+
+`TestTheGroundHealsAfterARegionIsDestroyed` had failed once, and its output was lost. It passed 12 runs under `-race` on a busy machine. With a ground node paused for up to 2.5 s every few seconds, it failed 2 of 8, both by the first row. Nothing proves that the first failure had that cause.
+
+| Found, and fixed | How |
+|---|---|
+| `replicas replace` was refused for good while a survivor paused. The client had asked that survivor too, which woke and made the change. A survivor's trouble now means "ask again" | Those pauses |
+| A running replica was replaced unchecked if a survivor's account of its releases was late | Reading |
+| A release counted as on no computer while a replaced replica that had it was out of reach | Reading. A partition then left a release there alone |
+| A standby's 404 passed for release 1.0's, and so for proof that a deployer had uploaded any release, until it restarted as a replica | Reading |
+
+- **Held:** 150 tiny saves through three wiped disks and two frozen leaders that the standby replaced, with 60 MB deployed during each takeover. Each thawed leader answered rightly. Thirty outbox files, a small logbook and a mirror outlasted three moves in ten seconds, and the three old computers then returned, with their disks and empty. A release that only the cut-off former replica still had was copied back on its return.
+- **Left as known issues:** logbooks and fetched files are not waited for, a following mirror learns no address, and a refusal that depends on one replica's reach can still be overtaken. Only the mirror's was seen.
+- **Not tried:** power cuts under batched saves, whose syncs were only read; links that fail one way; releases of gigabytes.
