@@ -1,7 +1,9 @@
 package status_test
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/ground/status"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -42,4 +45,20 @@ func TestForecastsGoByTheCalendarThatTheClusterWillHave(t *testing.T) {
 	d.Hear("a", message.Report{Time: d.Now.Unix(), Calendar: d.Site("a").Calendar(), Apps: []message.AppStatus{waiting}})
 	d.Do(ledger.Command{Caller: &lt.Admin, Freeze: &api.Freezing{Lift: 1}})
 	expect("while a lift is on its way", "06:20")
+}
+
+func TestKnownBugAWaveBehindAFrozenCanaryIsNotSaidToHaveOpened(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	d.Do(ledger.Command{Caller: &lt.Admin, Freeze: &api.Freezing{Targets: lt.On("a"), From: d.Now, Until: d.Now.Add(48 * time.Hour)}})
+	d.Hear("a", message.Report{Time: d.Now.Unix(), Calendar: d.Site("a").Calendar()})
+	submit := ledger.Submit{Submission: lt.Deploy(1, "a", "b"), Hearing: &ledger.Hearing{Ticket: message.Ticket{1}, Hears: map[string][]string{"b": {"a"}}}}
+	submit.Submission.Waves = &api.Waves{First: []api.Targets{lt.On("a")}}
+	d.Do(ledger.Command{Caller: &lt.Admin, Submit: &submit})
+	knownbug.Shows(t, func() error {
+		if said := row(t, d, "b").Pending; strings.Contains(said, "may have opened") {
+			return errors.New(said)
+		}
+		return nil
+	})
 }

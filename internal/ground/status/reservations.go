@@ -40,16 +40,19 @@ func (v View) roomWarnings(pair *ledger.Pair, app spec.App, replicas int) []api.
 		if !bounded || v.keepsRoom(pair, resource, amount, replicas) {
 			continue
 		}
-		free := offered.Total
+		free, proviso := offered.Total, ""
 		for _, other := range pair.Site().Pairs() {
 			if other.App != pair.App {
-				theirs, instances := v.reserver(other)
-				free = max(0, free-theirs.Of(resource)*int64(min(instances, offered.Machines)))
+				theirs, instances, expected := v.reserver(other)
+				reserved := theirs.Of(resource) * int64(min(instances, offered.Machines))
+				if free = max(0, free-reserved); expected && reserved > 0 {
+					proviso = ", if their unfinished deploys all find room"
+				}
 			}
 		}
 		if room := min(int(free/amount), offered.Machines); room < replicas {
-			return warning(api.WarnFewMachines, "only %d of its %d replicas can run, since each needs %s on a machine of its own, and other apps leave %s",
-				room, replicas, resource.Text(amount), resource.Text(free))
+			return warning(api.WarnFewMachines, "only %d of its %d replicas can run, since each needs %s on a machine of its own, and other apps leave %s%s",
+				room, replicas, resource.Text(amount), resource.Text(free), proviso)
 		}
 	}
 	return nil
@@ -61,14 +64,16 @@ func (v View) keepsRoom(pair *ledger.Pair, resource spec.Resource, amount int64,
 	return reported.Healthy+reported.Old >= replicas && v.servingSpec(pair).Resources.Of(resource) >= amount
 }
 
-// reserver is what each of an app's instances reserves, and how many it has or is about to have. A replica that waits for room has none.
-func (v View) reserver(pair *ledger.Pair) (each spec.Resources, instances int) {
+// reserver is what each of an app's instances reserves, and how many it has, or is expected to have. A replica that waits for room has none.
+func (v View) reserver(pair *ledger.Pair) (each spec.Resources, instances int, expected bool) {
 	wanted, reported := v.wantedSpec(pair), pair.Reported()
 	switch {
 	case wanted.Job:
-		return each, 0
+		return each, 0, false
 	case pair.Begun(pair.Newest()) && (reported.Stuck || reported.State.Settled()):
-		return v.servingSpec(pair).Resources, reported.Healthy + reported.Old
+		return v.servingSpec(pair).Resources, reported.Healthy + reported.Old, false
+	case wanted.Replicas == spec.All: // only a report tells how many machines have room for it
+		return wanted.Resources, min(max(1, reported.Healthy+reported.Old), v.placeable(pair, wanted)), true
 	}
-	return wanted.Resources, v.placeable(pair, wanted)
+	return wanted.Resources, v.placeable(pair, wanted), true
 }
