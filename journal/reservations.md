@@ -36,3 +36,5 @@ A site whose machines state nothing adds no byte to its reports.
 ## What was wrong at first
 
 The ground counted what every other app *wanted*. So once one app was stuck for room, every upgrade was warned that it could not run. It now counts what a stuck or settled app was reported to run.
+
+A deploy that is not yet reported was still counted in full. One with `replicas: all` was counted on three machines and got one, so the next app was told that none of its replicas could run, and ran. Such an app now counts for what it has running, or one. Leaving all unreported deploys out would lose the warning between two contacts, when it is most wanted. So they count, and the warning says that it rests on them.
