@@ -33,3 +33,17 @@ The rule for silent windows was chosen on seeds 74001 to 74020, so 5b59a75e was 
 [The figures](../docs/figures.md#on-real-processes) have each run of `day-small`, seed 84117. At speed 600 the quiet runs' means were 20 to 46% over the simulator's, against a goal of 15%. At speed 100 the same draw was 11% over, though its machine was overloaded. The median pair is 3.8 minutes late in the simulator and about 8 at speed 600, a difference of 0.4 real seconds. So most of the gap is real time that the faster clock multiplies. Runs whose host was busy show the same: 1,059 s of waiting took the mean to 87.
 
 We allowed 9098c70 270 s a run, which was too little. Its urgent pairs had all arrived, but its mean is unknown. The earlier gap between 1.0 and 2.0 on seed 61803 was not played again; one program's own runs differ by 3.4 minutes here.
+
+## The last draws
+[The figures](../docs/figures.md#lateness) are of 064b8c04, on seeds from 91001. One draw of `staged` with real costs left 13 pairs undelivered, [through a bug](bugs/waiting-release-taken-for-lost.md), so that row was played again with its fix. No other draw broke a promise. These are ratios to 2.0 at nominal costs, with the ops unchanged:
+
+| Shape | Urgent p99 | Urgent mean | Mean (target) |
+|---|--:|--:|--:|
+| `day-small` | 1.21 | 1.14 | 1.00 (0.97) |
+| `ack-loss` | 1.00 | 1.05 | 1.01 (0.98) |
+| `storm` | 1.04 | 1.00 | 0.99 (0.97) |
+| `staged` | 0.87 | 0.73 | 0.82 (0.72) |
+| `eclipse` | 0.32 | 0.10 | 0.31 (0.47) |
+| `deep-ops` | 1.00 | 1.02 | 1.02 (0.96) |
+
+`eclipse` meets all three of its targets here. `day-small`'s urgent mean is past the 5% allowed, with the same share of pairs late; two earlier sets gave 0.94 and 1.02. Real costs add 1 to 5% to four shapes' means, but 29% to `ack-loss`'s. Neither was traced. `rush` at nominal costs and `deep-ops` at real ones did not finish on the overloaded machine.

@@ -56,6 +56,8 @@ func (d *draft) blocker() string {
 		return cmp.Or(d.awaitedRoom(target), "no machine in reach has the spec's labels and port free, and its runtime, and is not drained")
 	case seatless && stateful && len(d.Best(target, 1, r.Homes)) == 0:
 		return cmp.Or(stuck(d.slots), d.lackedHome(target), d.homeAway(target))
+	case seatless && !r.Phase.InProgress() && d.misfitHome(target) != "": // a job stays with its data, though another machine is free
+		return d.misfitHome(target)
 	case seatless && stateful, r.Phase == app.Hooking && r.Hook == nil && d.dataAway(d.seats):
 		return cmp.Or(stuck(d.slots), d.homeAway(target))
 	}
