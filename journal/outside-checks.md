@@ -38,3 +38,16 @@ The 3.0 fleet was mirrored twice with a `backup` token. After one more deploy an
 | Twenty minutes after the restore, on open links, `events` still said "events have yet to arrive". The manual promised them again once "overdue" | The source had to be read: overdue is a round trip and 40 minutes, and is noticed with the site's next parcel. The page gives the time. The fleet was stopped before then, so the gap was not seen to close |
 | The manual did not say to clone, how to try a package without installing it, or that `outbox get` may need `--cluster` | Each has a sentence |
 | While the ground's replicas ran both releases, one `status` showed the cluster's waiting row of `lodestar` as `unknown`, with "no report". Before and after, it was `waiting`, with a report five or six minutes old | No report was lost. Any replica answers `status`, and for a first install in a later wave 2.0 says `unknown` where 3.0 says `waiting`. A second upgrade, polled every second or two, showed only `unknown` with three replicas on 2.0, both while they were mixed, whichever led, and only `waiting` with all on 3.0. Once its wave opened the row read `unknown` until the next report, as any first install does on its way. The changelog had missed the change, and the manual had no line for `unknown`. The product is unchanged |
+
+## The end-to-end cases
+
+374 cases that are kept outside the repository ran once against de5e8036, 14 at a time, at a load of about 300 to 900 on 32 cores. All had passed with 19a2076. **356 passed, and 18 failed.** Each of those was then run once with both programs side by side.
+
+| Then | Cases |
+|---|---|
+| Both passed | `many-secrets-hold-up-nobody`, `restore-keeps-revocations`, `health-probes-spare-the-gateway-session` |
+| Both missed the same limit of time, at a load near 600 | `viewers-import-holds-up-nobody`, `transfer-survives-a-change-of-address`, `hotfix-passes-a-waiting-upgrade` |
+| Neither could be set up, or finished | `archive-past-the-limits-is-refused-early`, `refused-imports-leave-nothing-on-the-ground`, `silent-cluster-does-not-fill-its-relay`, `image-for-one-processor-goes-to-its-machines`, `many-large-specs-do-not-crash-the-agent`, `distant-replicas-stay-quick`, `foreign-certificate-at-one-address`, `forecast-counts-the-trials-that-remain`, `lost-generations-are-alerted`, `restore-keeps-the-newer-plan`, `silent-cluster-returns-after-a-restore` |
+| 19a2076 passed, and de5e8036's fleet was not up in 60 s | `hold-stops-a-restart` |
+
+Starting those last 24 runs at once was a mistake. The load passed 1,300, so they show nothing. Load is the likely cause throughout, but **15 cases have not been seen to pass with this build.** The cases of `backlog` and `scale` need a quiet machine, and were not run.
