@@ -22,9 +22,15 @@ Each row has the last figure, and links to its method. A goal that is not here w
 | The same: a release to all saved; shown | 1 s; 10 s | 1.17 s, and 2.1 during the install; 10.8 s | The answer waits for 2,000 sites' plans, since it has their forecasts |
 | The same: a whole plan | 3 s | 4.6 s | |
 | A site of one computer | 40 MB | 53 MB resident, of which [20 are private](../docs/figures.md#memory-of-a-site) | |
-| [`armada`](wide-simulation.md) | 20 minutes and 16 GB | Over 90 minutes and 40 GB | |
+| [`armada`](wide-simulation.md) | 20 minutes and 16 GB | Unfinished after 111 minutes and 43 GB | |
 | [A small deploy across regions](../docs/figures.md#a-ground-in-three-regions) | 0.5 s | A median of 0.38, and 0.57 at worst | |
 | [The forwarder](../docs/figures.md#on-a-machine), at p99 | 0.2 ms | 0.18 ms on one computer, 0.35 on another | The cost of a second connection there |
 | Old and new timed alternately | Every figure | Deploys, a real day and regions only | 2.0 has no bearers, and cannot hold 2,000 sites |
 
 ## Fresh seeds
+| Build | Seeds | Failed |
+|---|--:|---|
+| 19a2076 | 2,000 from 11000001 | 1, fixed |
+| c1fe0aad | 1,500 from 21000001 | 9: five were the product's and are fixed, three were the checker's, and one is a known issue |
+| 3282e129 | 2,772 from 22000001 | 5: one fixed, one the checker's, and three that are known issues |
+| 4a4fb0e4 | CI's 500 | Seed 305: a stateful job lost its home's GPU to a service, and status gave no reason, since another machine was free. It now does |

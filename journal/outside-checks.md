@@ -51,3 +51,10 @@ The 3.0 fleet was mirrored twice with a `backup` token. After one more deploy an
 | 19a2076 passed, and de5e8036's fleet was not up in 60 s | `hold-stops-a-restart` |
 
 Starting those last 24 runs at once was a mistake. The load passed 1,300, so they show nothing. Load is the likely cause throughout, but **15 cases have not been seen to pass with this build.** The cases of `backlog` and `scale` need a quiet machine, and were not run.
+
+## On two cores
+In a fresh clone of 40213e3c, the demo passed in 106 s with its build. The tests take about an hour and a half, so they were run in parts, each on two cores of its own and at commits from 40213e3c to a9eee1d0. Every package passed, but **no single run covered them all.** The longest were `cmd/lodestar` and `lab/draw`, at 34 and 31 of the 60 minutes allowed.
+
+Two things had to be run again. Three packages lost their build when we pruned Go's cache under them. And `protocol/message`'s test got a SIGKILL after 0.7 s, as a compiler and another test had in one run of CI. Seven minutes of tracing every SIGKILL on the machine showed no stray one, so the sender is unknown. Process ids wrapped about once a minute.
+
+`TestWhatUndoingAFailureLeaves` failed once under load: a TLS handshake took over 10 s, and the tests' kubelet never pulls twice. Nothing was changed for it.

@@ -71,3 +71,6 @@ the right cluster in the boards' check (1.4%), and allocating less in a booking 
 - Bookings on other cores. They are a third of the ground's time, but would have to take about a second of virtual time to overlap, which changes lateness.
 - Smaller sites. 12 GB are live before the first op: five keepers and three controllers each hold every app, although most of these sites stand for one computer.
 - A cheaper snapshot of the ledger, which copies its maps of sites and apps.
+
+## After the leak was mended
+`armada-400` was played whole with 19a2076: 14 minutes, 27.5 of processor time, 13,768 pairs and no broken promise. `armada` itself, with 40213e3c, was stopped unfinished after 111 minutes on an overloaded machine. It had used 188 minutes of processor time and 43 GB. [Real sites](real-sites.md) gave the answer for 2,000 instead.
