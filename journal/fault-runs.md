@@ -253,3 +253,17 @@ The rest is a known issue: another app fails or delays the second commit. Its fa
 **P202 was the product's.** After a restore, three exits were missing from a logbook that was called complete. Its one gap said that events were lost, though no controller had lost a disk, and ended just before them. The site's controllers had started 22 times, and a site listed only its 16 newest streams, so the ground never asked for the others. By the gap's start, this stream had begun with an old event, which made it seem the oldest; the disks were not kept, so that is inferred. A test with 70 processes got back 16 events of 70.
 
 Now the leader's own stream is always listed, and 16 older ones in turn. Listing all would not fit a parcel. With over 32, the ground can still say "complete" before the oldest have had their turn, which is a known issue. The gap had ended at the next page's first event, which can be one that came late. It now ends at that page's last.
+
+## Two runs at once, on an overloaded machine
+Both ran all 32 profiles on b3a9f198, side by side and beside other checks. The load was about 1,300 on 32 cores. **Neither is clean.**
+
+| Seed | Operations, faults | Broke |
+|---|---|---|
+| 738291 | 10,740; 2,331 | P9 and P34 in `upgrade`, P125 in `bearers`, P135 in `lost-regions`, P36 in `retention`, P210 in `disks` |
+| 845067 | 10,887; 2,301 | P9 in `upgrade`, P84 in `owned`, P135 in `lost-regions`. `disks` did not finish, and no builder made a patch |
+
+- **P210:** one file came home with other bytes. The app wrote it during the second in which the run was flipping bits in that machine's files, with its agent down. So it was probably damaged before Lodestar saw it. The copies were not kept, so that is not proved.
+- **P36:** a controller got a SIGKILL that the run did not account for. It was not traced.
+- The others are limits of time, or an alert that was not posted by the end. They held on seed 671615, so the load is the likely cause. None was traced.
+
+Running both at once was a mistake: it left no time to tell the load's effects from the product's.
