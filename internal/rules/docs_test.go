@@ -95,3 +95,16 @@ func TestEveryPackageIsOnTheMap(t *testing.T) {
 		}
 	}
 }
+
+func TestTheKnownIssuesNameEachCaseOfAnOpenBug(t *testing.T) {
+	var listed []string
+	for _, match := range regexp.MustCompile("(?m)`([a-z-]+/[a-z0-9-]+)` \\|$").FindAllStringSubmatch(prose(t, "docs/known-issues.md"), -1) {
+		listed = append(listed, "test/known/"+match[1]+".py")
+	}
+	kept := matching(t, "test/known/*/*.py")
+	for _, name := range slices.Concat(listed, kept) {
+		if slices.Contains(listed, name) != slices.Contains(kept, name) {
+			t.Errorf("%s needs both its file and its row in docs/known-issues.md", name)
+		}
+	}
+}
