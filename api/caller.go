@@ -160,8 +160,24 @@ func (c Caller) CheckPrivilege(app string, wanted spec.App, clusters []string) *
 		if privilege != "" && c.May(Deployer, app, cluster) && !slices.ContainsFunc(c.Grants, allows) {
 			return Errorf(Forbidden, "%s may not deploy %s to %s, since %s; that needs a role made with --privileged", c.Name, app, cluster, privilege)
 		}
-		if source, _ := wanted.Restore.Source(); source != "" && c.May(Deployer, app, cluster) && !c.May(Viewer, source, cluster) {
-			return Errorf(Forbidden, "%s may not deploy %s to %s, since its restore reads the outbox of %s; that needs a viewer of %[4]s there", c.Name, app, cluster, source)
+		if refusal := c.CheckReads(app, wanted, cluster); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
+
+// CheckReads refuses a deployer who may not view the other apps whose files a spec reads.
+func (c Caller) CheckReads(app string, wanted spec.App, cluster string) *Error {
+	if !c.May(Deployer, app, cluster) {
+		return nil // CheckTargets words that refusal, which may not name the cluster
+	}
+	if source, _ := wanted.Restore.Source(); source != "" && !c.May(Viewer, source, cluster) {
+		return Errorf(Forbidden, "%s may not deploy %s to %s, since its restore reads the outbox of %s; that needs a viewer of %[4]s there", c.Name, app, cluster, source)
+	}
+	for _, name := range wanted.Uses {
+		if refusal := c.Check(Viewer, name, []string{cluster}); refusal != nil {
+			return Errorf(Forbidden, "spec.uses: %s", refusal.Message)
 		}
 	}
 	return nil

@@ -115,13 +115,3 @@ func (g *Ground) checkNeeds(caller api.Caller, submission api.Submission, peers 
 	}
 	return nil
 }
-
-// checkMayUse refuses a deploy that would read Files which its caller may not even see.
-func checkMayUse(caller api.Caller, submission api.Submission, clusters []string) *api.Error {
-	for _, name := range submission.Spec.Uses {
-		if refusal := caller.Check(api.Viewer, name, clusters); refusal != nil {
-			return api.Errorf(refusal.Kind, "spec.uses: %s", refusal.Message)
-		}
-	}
-	return nil
-}

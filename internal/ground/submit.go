@@ -266,8 +266,9 @@ func (g *Ground) examine(caller api.Caller, submission api.Submission, peers []s
 	submit := ledger.Submit{Submission: submission, Fingerprints: g.fingerprints(submission), RelayOrGround: slices.ContainsFunc(clusters, g.ledger.Fleet().IsRelayOrGround)}
 	// The ledger does not check these, since its log may hold deploys from before the rules.
 	submit.Refused = cmp.Or(
-		caller.CheckTargets(submission.App, clusters, submission.Targets.Clusters), unnamed, caller.CheckPrivilege(submission.App, submission.Spec, clusters), g.checkNeeds(caller, submission, peers), checkMayUse(caller, submission, clusters),
+		caller.CheckTargets(submission.App, clusters, submission.Targets.Clusters), unnamed, caller.CheckPrivilege(submission.App, submission.Spec, clusters), g.checkNeeds(caller, submission, peers),
 		g.checkStaged(submission), g.ledger.CheckPurge(submission, clusters), g.ledger.CheckCancellation(submission, clusters, g.config.Node.Now().Unix()),
+		g.ledger.PermitCancellation(caller, submission, clusters, g.config.Node.Now().Unix()),
 		g.ledger.CheckLevels(submission, clusters), g.ledger.CheckLimits(submission, clusters), g.ledger.CheckCalendars(caller, submission, clusters),
 		g.ledger.Allows(ledger.Command{Submit: &submit}), checkReleases(submission, clusters))
 	var err error

@@ -19,6 +19,8 @@ import (
 type rules interface {
 	// checkDeployer words a refusal, which the audit stores.
 	checkDeployer(caller api.Caller, app string, clusters, named []string) *api.Error
+	// permitCancellation checks the rights for the step that a cancellation goes back to.
+	permitCancellation(l *Ledger, caller api.Caller, pair *Pair, step Step) *api.Error
 	// reach is a generation's Reach.
 	reach(caller api.Caller, app string) []string
 	// admit takes out of a command what these rules do not act on.
@@ -235,6 +237,23 @@ func (previous) regatesNeedlessly(_ Step, gate []contact.Node) bool { return gat
 
 func (previous) checkDeployer(caller api.Caller, app string, clusters, _ []string) *api.Error {
 	return caller.Check(api.Deployer, app, clusters)
+}
+
+func (previous) permitCancellation(*Ledger, api.Caller, *Pair, Step) *api.Error { return nil }
+
+// PermitCancellation is the proposer's check of a cancellation's rights, which these rules leave out.
+func (l *Ledger) PermitCancellation(caller api.Caller, submission api.Submission, clusters []string, now int64) *api.Error {
+	if submission.Action != api.Cancel || l.Format() >= fourthFormat {
+		return nil
+	}
+	for _, cluster := range clusters {
+		pair := l.Pair(cluster, submission.App)
+		step, _ := l.restoration(pair, submission, now) // the ledger repeats a refusal
+		if refusal := (current{}).permitCancellation(l, caller, pair, step); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
 }
 
 // Tell words a stored refusal for its caller. previous.checkDeployer names any cluster, though a label may have picked

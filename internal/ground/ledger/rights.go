@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"lodestar/api"
@@ -10,10 +11,8 @@ import (
 // permit gives the priority that a caller may have for a step that is about to join its pair,
 // or refuses the step. origin is the deploy whose spec it runs.
 func (l *Ledger) permit(caller api.Caller, submission api.Submission, pair *Pair, step Step, origin Generation) (message.Priority, *api.Error) {
-	if step.Action == api.Rollback {
-		if refusal := caller.CheckPrivilege(pair.App, origin.Spec, []string{pair.Cluster}); refusal != nil {
-			return step.Priority, refusal
-		}
+	if refusal := l.permitSpec(caller, pair, step, origin); refusal != nil {
+		return step.Priority, refusal
 	}
 	refusal := caller.CheckUrgent(pair.App, pair.Cluster)
 	// Anyone who may deploy may turn back at once to what the cluster keeps.
@@ -28,6 +27,50 @@ func (l *Ledger) permit(caller api.Caller, submission api.Submission, pair *Pair
 		refusal = api.Errorf(api.Forbidden, "a hotfix is urgent, and %s may not use that priority for %s on %s", caller.Name, pair.App, pair.Cluster)
 	}
 	return step.Priority, refusal
+}
+
+// permitSpec checks the caller's rights against the spec that a step will run, where that is not the one that was
+// submitted. The proposer has checked a plain deploy's. A return to the last good release starts only what has run.
+func (l *Ledger) permitSpec(caller api.Caller, pair *Pair, step Step, origin Generation) *api.Error {
+	switch {
+	case step.Action == api.Rollback:
+		return caller.CheckPrivilege(pair.App, origin.Spec, []string{pair.Cluster})
+	case step.Action == api.Cancel:
+		return l.rules().permitCancellation(l, caller, pair, step)
+	case step.Action == api.Deploy && step.Hotfix != nil:
+		return cmp.Or(caller.CheckReads(pair.App, origin.SpecOn(pair.Cluster), pair.Cluster), l.permitSettings(caller, pair, step))
+	}
+	return nil
+}
+
+// permitSettings checks a hotfix of settings against each release that the cluster may put them on. That keeps
+// its own uses and restore, and the caller's env and files can make it read those for the caller.
+func (l *Ledger) permitSettings(caller api.Caller, pair *Pair, hotfix Step) *api.Error {
+	if !hotfix.ChangesSettings() {
+		return nil
+	}
+	good, _ := l.ReportedGood(pair)
+	for step := range l.past(pair) {
+		if step.Generation < good.Generation {
+			break
+		}
+		origin, _ := l.Generation(pair.App, step.Origin)
+		if refusal := caller.CheckReads(pair.App, origin.Spec, pair.Cluster); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
+
+// permitCancellation lets any deployer keep what a cluster has reported running. To go back
+// to anything else takes the rights that a rollback to it would.
+func (current) permitCancellation(l *Ledger, caller api.Caller, pair *Pair, step Step) *api.Error {
+	reported, _ := l.Step(pair.Cluster, pair.App, pair.Reported().Generation)
+	good, _ := l.ReportedGood(pair)
+	if step.Origin == 0 || step.Origin == reported.Origin && reported.Outcome.State != message.Failed || step.Origin == good.Origin {
+		return nil
+	}
+	return caller.CheckPrivilege(pair.App, l.OriginOf(pair.Cluster, pair.App, step).Spec, []string{pair.Cluster})
 }
 
 // hastensBytes reports whether a step would lend its priority to a release that the cluster

@@ -65,3 +65,79 @@ func TestARollbackToAPrivilegedSpecNeedsThePermission(t *testing.T) {
 		saved(t, proposedAs(d, lt.Admin, lt.Act(api.Rollback, "a")), 3)
 	}
 }
+
+// readers are deploys of version 1 that read what belongs to payroll.
+func readers() map[string]api.Submission {
+	files, dump := lt.Deploy(1, "a"), lt.Deploy(1, "a")
+	files.Spec.Uses = []string{"payroll"}
+	dump.Spec.Restore = spec.Restore{From: "payroll/dumps", Command: []string{"./load"}}
+	return map[string]api.Submission{"uses": files, "restore": dump}
+}
+
+func teamOf(apps ...string) api.Caller {
+	return api.Caller{Name: "bo", Grants: []api.Grant{{Role: api.Deployer, Apps: apps, Urgent: true}}}
+}
+
+func TestNoWayRoundGivesCodeTheFilesOfAHiddenApp(t *testing.T) {
+	t.Parallel()
+	ways := map[string]func(*lt.Fixture) api.Submission{
+		"a fix of code":     func(*lt.Fixture) api.Submission { return hotfix(lt.Deploy(3, "a"), 4) },
+		"a fix of settings": func(*lt.Fixture) api.Submission { return hotfix(lt.Deploy(3, "a")) },
+		"a fix of settings behind a waiting upgrade": func(d *lt.Fixture) api.Submission {
+			d.Submit(lt.Deploy(2, "a"))
+			return hotfix(lt.Deploy(3, "a"))
+		},
+		"a rollback": func(d *lt.Fixture) api.Submission {
+			d.Submit(lt.Deploy(2, "a"))
+			d.Report("a", 2, message.Running, 1, 2)
+			return lt.Act(api.Rollback, "a")
+		},
+	}
+	for key, reader := range readers() {
+		for name, way := range ways {
+			t.Run(key+", "+name, func(t *testing.T) {
+				d := lt.New()
+				d.Submit(reader)
+				d.Report("a", 1, message.Running, 1)
+				submission := way(d)
+				refused(t, proposedAs(d, teamOf(lt.App), submission), api.Forbidden, "viewer of payroll")
+				equal(t, "a viewer's refusal", proposedAs(d, teamOf(lt.App, "payroll"), submission).Refusal, nil)
+			})
+		}
+	}
+}
+
+func TestAFixOfSettingsNeedsNoViewerOfWhatTheAppNoLongerReads(t *testing.T) {
+	t.Parallel()
+	for _, reader := range readers() {
+		d := lt.New()
+		d.Submit(reader)
+		d.Report("a", 1, message.Running, 1)
+		d.Submit(lt.Deploy(2, "a"))
+		d.Report("a", 2, message.Running, 1, 2)
+		saved(t, proposedAs(d, teamOf(lt.App), hotfix(lt.Deploy(3, "a"))), 4)
+	}
+}
+
+func TestACancellationStartsNoPrivilegedVersionThatHasNotRun(t *testing.T) {
+	t.Parallel()
+	for _, at := range []level.Level{level.Previous, level.Top} {
+		for _, ran := range []bool{false, true} {
+			d, root, cancel := lt.NewAt(at), lt.Deploy(2, "a"), lt.Act(api.Cancel, "a")
+			root.Spec.Runtime, root.Spec.User = spec.Container, "root"
+			d.Submit(lt.Deploy(1, "a"))
+			d.Report("a", 1, message.Running, 1)
+			if d.Submit(root); ran {
+				d.Report("a", 2, message.Running, 1, 2)
+			}
+			d.Submit(lt.Deploy(3, "a"))
+			submit := ledger.Submit{Submission: cancel, Refused: d.PermitCancellation(plainDeployer, cancel, []string{"a"}, d.Now.Unix())}
+			if result := d.Do(ledger.Command{Caller: &plainDeployer, Submit: &submit}); ran {
+				saved(t, result, 4)
+			} else {
+				refused(t, result, api.Forbidden, "--privileged")
+				saved(t, d.Submit(cancel), 4)
+			}
+		}
+	}
+}
