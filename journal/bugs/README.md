@@ -326,3 +326,16 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A test took a stranger for an instance that had ended](tests-trust-process-numbers.md)
 - [Two tests failed when the machine was very busy](tests-wait-on-a-slow-disk.md)
 - [The checker did not know of an op that was read, and lost before its answer](unanswered-op-lost-with-two-disks.md)
+
+## Others
+- [The audit log named a hidden app in another's refusal](audited-refusal-names-a-hidden-app.md)
+- [A cancellation started a privileged version that had never run](cancel-starts-a-privileged-version.md)
+- [Claims named hidden clusters](claims-name-hidden-clusters.md)
+- [A drain that could not finish named hidden apps](drain-names-a-hidden-app.md)
+- [A viewer of Files read the name and the log of a hidden user](files-show-a-hidden-users-log.md)
+- [`get` showed the settings of hidden clusters](get-shows-hidden-overrides.md)
+- [The alert of a halted group named a hidden app](halted-groups-alert-names-a-hidden-app.md)
+- [A hotfix let a team's code load another team's dump](hotfix-loads-a-hidden-dump.md)
+- [A hotfix let a team's code read Files that the team may not view](hotfix-reads-hidden-files.md)
+- [A rollback gave code Files that its caller may not view](rollback-reads-hidden-files.md)
+- [The note of a taken port named a hidden app](taken-port-names-a-hidden-app.md)

@@ -36,6 +36,8 @@ type Question struct {
 	// Sees reports whether the operator may read of an app. SeesAll is true if that is so for any.
 	Sees    func(app string) bool
 	SeesAll bool
+	// Veil, if set, takes the other apps' names out of an event's text.
+	Veil func(text string) string
 	// Known is the ledger's part of the answer, and Rollouts its events.
 	Known    api.Logbook
 	Rollouts []logbook.Event
@@ -69,6 +71,9 @@ func Events(kv disk.Reader, questions []Question) []api.Logbook {
 			return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Number, b.Number))
 		})
 		shown := group(events, q.Each)
+		for i := 0; q.Veil != nil && i < len(shown); i++ {
+			shown[i].Text = q.Veil(shown[i].Text)
+		}
 		cut := max(0, len(shown)-mostShown/len(questions))
 		book.Events, book.Earlier = shown[cut:], cut > 0 || !all
 		books = append(books, book)

@@ -2,7 +2,6 @@ package board
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"lodestar/api"
@@ -40,10 +39,10 @@ func rowsOf(view status.View, entries []entry) []api.Status {
 			row.ETA = new(view.Now())
 		}
 		row.Verdict.Actions = view.Actions(row)
-		if row.Pending != "" && (hidesClusters(view.Caller()) || strings.Contains(row.Pending, status.WaitsForGroup) && hidesApps(view.Caller())) {
+		if row.Pending != "" && hidesClusters(view.Caller()) {
 			hideCanaries(view, &row)
 		}
-		rows[i] = row
+		rows[i] = view.Veiled(row)
 	}
 	return rows
 }
@@ -52,11 +51,7 @@ func hidesClusters(caller api.Caller) bool {
 	return slices.ContainsFunc(caller.Grants, func(grant api.Grant) bool { return len(grant.Clusters) > 0 })
 }
 
-func hidesApps(caller api.Caller) bool {
-	return slices.ContainsFunc(caller.Grants, func(grant api.Grant) bool { return len(grant.Apps) > 0 })
-}
-
-// hideCanaries has the view say again what a row waits for, since the board's words may name any cluster, or any app of its group.
+// hideCanaries has the view say again what a row waits for, since the board's words may name any cluster.
 func hideCanaries(view status.View, row *api.Status) {
 	row.Pending, row.Verdict.Cause = "it has not begun", "it has not begun"
 	for _, own := range view.Rows([]ledger.Change{{Cluster: row.Cluster, App: row.App}}, false) {

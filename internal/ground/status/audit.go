@@ -5,6 +5,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/protocol/spec"
 )
 
 // mostSearched bounds the audit entries read for one answer, so that a rare
@@ -51,6 +52,9 @@ func (v View) entryFor(entry api.AuditEntry) (api.AuditEntry, bool) {
 	if entry.By == v.caller.Name {
 		entry.Refused = ledger.Tell(v.caller, entry.Refused, nil)
 	}
+	if !admin && entry.By != v.caller.Name && entry.Refused != "" {
+		entry.Refused = v.veilOf(entry).over(entry.Refused)
+	}
 	if admin || entry.By == v.caller.Name && len(entry.Clusters) == 0 {
 		return entry, true
 	}
@@ -68,6 +72,17 @@ func (v View) entryFor(entry api.AuditEntry) (api.AuditEntry, bool) {
 	own := entry.By == v.caller.Name
 	entry.Clusters = slices.DeleteFunc(slices.Clone(entry.Clusters), hidden)
 	return entry, own || len(entry.Clusters) > 0
+}
+
+// veilOf is for the reason of a refusal, which was worded for whoever was refused.
+func (v View) veilOf(entry api.AuditEntry) veil {
+	hidden := v.veilOn(entry.Clusters...)
+	for _, name := range word.FindAllString(entry.Refused, -1) {
+		if name != spec.SelfApp && v.Ledger.App(name) != nil && !v.sees(name, "") {
+			hidden[name] = true
+		}
+	}
+	return hidden
 }
 
 // fateOfData adds to a removal's entry what the log keeps only with its steps.

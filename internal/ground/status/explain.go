@@ -1,8 +1,6 @@
 package status
 
 import (
-	"slices"
-
 	"lodestar/api"
 	"lodestar/internal/ground/planner"
 )
@@ -33,7 +31,7 @@ func (v View) Explain(query api.Query) ([]api.Journey, error) {
 			Outcome: v.outcome(row.App, row.Cluster, generation),
 		}
 		report, _ := pair.Site().Latest()
-		journey.Problems = slices.Clone(report.Problems)
+		journey.Problems = v.VeiledProblems(row.Cluster, report.Problems)
 		if required, ok := v.Ledger.Step(row.Cluster, row.App, step.After); ok && !required.Settled() {
 			journey.After = step.After
 		}

@@ -64,7 +64,7 @@ func (v View) standing(site *ledger.Site) api.Cluster {
 	cluster := api.Cluster{
 		Name: site.Name, Node: uint32(limits.Node), Labels: map[string]string{}, Quota: int64(limits.Quota),
 		Machines: cmp.Or(report.Machines, limits.Machines), Observed: v.sighting(site),
-		Problems: slices.Clone(report.Problems), Version: report.Version, Hold: report.Hold, Recovering: site.AsksForEpoch(),
+		Problems: v.VeiledProblems(site.Name, report.Problems), Version: report.Version, Hold: report.Hold, Recovering: site.AsksForEpoch(),
 	}
 	cluster.Level, cluster.Architectures = v.Ledger.Fleet().Level(site.Name).Number(), report.Architectures.Names()
 	maps.Copy(cluster.Labels, limits.Labels)

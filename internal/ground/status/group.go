@@ -64,9 +64,6 @@ func (v View) groupOf(pair *ledger.Pair, step ledger.Step) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(step.Ties.Group)), func(app string) bool { return !v.sees(app, pair.Cluster) })
 }
 
-// WaitsForGroup begins the reason of a generation that waits for another app of its group.
-const WaitsForGroup = "it begins with generation "
-
 // groupWait is the wait for the other apps of a step's group to arrive.
 func (v View) groupWait(pair *ledger.Pair, step ledger.Step) (longest obstacle) {
 	for _, name := range slices.Sorted(maps.Keys(step.Ties.Group)) {
@@ -75,11 +72,11 @@ func (v View) groupWait(pair *ledger.Pair, step ledger.Step) (longest obstacle) 
 			continue
 		}
 		if !v.sees(name, pair.Cluster) {
-			name = "another app"
+			name = anotherApp
 		}
 		wait, newest := obstacle{open: true, halted: true}, other.Newest()
 		because := func(why string) {
-			wait.reason = fmt.Sprintf(WaitsForGroup+"%d of %s, which %s", member, name, why)
+			wait.reason = fmt.Sprintf("it begins with generation %d of %s, which %s", member, name, why)
 		}
 		switch {
 		case newest.Removes() && !newest.Ties.Undoes, other.Provides(member):

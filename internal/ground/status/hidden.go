@@ -48,16 +48,14 @@ func (v View) canaries(app string, clusters []string) string {
 
 // seenAlert is a shared alert in the caller's words.
 func (v View) seenAlert(alert api.Alert) api.Alert {
-	if alert.Kind != api.RolloutHalted {
-		return alert
-	}
-	if pair := v.Ledger.Pair(alert.Cluster, alert.App); pair != nil && v.mayHideCanaries(pair) {
+	if pair := v.Ledger.Pair(alert.Cluster, alert.App); alert.Kind == api.RolloutHalted && pair != nil && v.mayHideCanaries(pair) {
 		for _, own := range v.appAlerts(pair, nil) {
 			if own.Kind == api.RolloutHalted {
 				alert.Message, alert.Cause = own.Message, own.Cause
 			}
 		}
 	}
+	alert.Message = v.veiled(alert.Message, alert.App, alert.Cluster)
 	return alert
 }
 

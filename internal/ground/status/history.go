@@ -111,10 +111,11 @@ func (v View) outcome(app, cluster string, generation ledger.Generation) api.Out
 	default:
 		outcome.Reason, _ = v.pending(pair, step)
 	}
-	if step.Outcome.State == message.Failed || outcome.State == api.StateRollingOut {
+	if (step.Outcome.State == message.Failed || outcome.State == api.StateRollingOut) && v.mayReadLogs(app, cluster, step, outcome.Reason) {
 		for log := range v.Ledger.Logs(cluster, app, step.Generation) {
 			outcome.Logs = append(outcome.Logs, logOf(log))
 		}
 	}
+	outcome.Reason = v.veiled(outcome.Reason, app, cluster)
 	return outcome
 }

@@ -56,7 +56,7 @@ func (v View) request(oneOff ledger.OneOff, withLogs bool) api.Request {
 		}
 		answer := api.Answer{Name: cluster}
 		if reply, ok := v.Ledger.Reply(sent.ID, cluster); ok {
-			answer.Time, answer.Problem, answer.Note = new(api.Unix(reply.Time)), reply.Problem, reply.Note
+			answer.Time, answer.Problem, answer.Note = new(api.Unix(reply.Time)), v.veiled(reply.Problem, sent.App, cluster), v.veiled(reply.Note, sent.App, cluster)
 			if sent.App == "" {
 				answer.Note = v.seenNote(reply.Note, cluster)
 			}

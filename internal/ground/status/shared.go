@@ -82,7 +82,7 @@ func (v View) shareGuesses(pairs []*ledger.Pair, alone bool) {
 func (v View) rows(pairs []*ledger.Pair, forecast bool) []api.Status {
 	rows := make([]api.Status, len(pairs))
 	for i, pair := range pairs {
-		rows[i] = v.judged(pair, v.row(pair))
+		rows[i] = v.Veiled(v.judged(pair, v.row(pair)))
 		rows[i].Verdict.Actions = v.Actions(rows[i])
 	}
 	if forecast {

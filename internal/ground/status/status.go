@@ -64,7 +64,7 @@ func (v View) unrecorded(cluster, app string) (rows []api.Status) {
 		if (app == "" || app == pair.App) && v.sees(pair.App, cluster) && pair.Reported().State != message.Removed {
 			row := v.row(pair)
 			row.Desired = api.Desired{Action: api.Deploy, Priority: message.Routine.String()}
-			row = v.judged(pair, row)
+			row = v.Veiled(v.judged(pair, row))
 			row.Verdict.Actions = v.Actions(row)
 			rows = append(rows, row)
 		}

@@ -15,11 +15,43 @@ func (v View) Claims() ([]api.Claim, error) {
 	claims := []api.Claim{}
 	for claim := range v.Ledger.Claims() {
 		if v.sees(claim.App, "") {
-			claim.Clusters = slices.DeleteFunc(v.Ledger.WantedOn(claim.App, claim.Clusters, v.now.Unix()), func(cluster string) bool { return !v.sees(claim.App, cluster) })
+			claim.Clusters = v.seenClusters(claim.App, v.Ledger.WantedOn(claim.App, claim.Clusters, v.now.Unix()))
+			claim.Targets = v.seenTargets(claim)
 			claims = append(claims, claim)
 		}
 	}
 	return claims, nil
+}
+
+// seenTargets cuts a claim's targets to the names that the caller may see. With none
+// left, its labels go too, since alone they would pick more.
+func (v View) seenTargets(claim api.Claim) api.Targets {
+	targets := claim.Targets
+	if targets.Clusters = v.seenClusters(claim.App, targets.Clusters); len(targets.Clusters) == 0 && len(claim.Targets.Clusters) > 0 {
+		return api.Targets{}
+	}
+	return targets
+}
+
+func (v View) seenClusters(app string, clusters []string) []string {
+	return slices.DeleteFunc(slices.Clone(clusters), func(cluster string) bool { return !v.sees(app, cluster) })
+}
+
+// seenOverrides leaves a viewer of some clusters only the overrides that apply to those, under only their names.
+func (v View) seenOverrides(app string, all []spec.Override) (seen []spec.Override) {
+	if slices.ContainsFunc(v.caller.Grants, func(grant api.Grant) bool {
+		return len(grant.Clusters) == 0 && api.Caller{Grants: []api.Grant{grant}}.May(api.Viewer, app, "")
+	}) {
+		return all
+	}
+	for _, override := range all {
+		picks := api.Targets{Clusters: override.Clusters, Labels: override.Labels}.Picks
+		if slices.ContainsFunc(v.Ledger.Fleet().Spec.Clusters, func(c spec.Cluster) bool { return v.sees(app, c.Name) && picks(c.Name, c.Labels) }) {
+			override.Clusters = v.seenClusters(app, override.Clusters)
+			seen = append(seen, override)
+		}
+	}
+	return seen
 }
 
 // lackAlerts names the clusters that an applied file targets, and that are not to run its app.
@@ -68,6 +100,7 @@ func (v View) Wanted(query api.Query, number uint64) ([]api.Wanted, error) {
 		}
 		origin := v.Ledger.OriginOf(cluster, app, step)
 		file := fileOf(app, cluster, step, origin)
+		file.Spec.Overrides = v.seenOverrides(app, file.Spec.Overrides)
 		key := content{file.Text(), fmt.Sprint(origin.Fingerprints)}
 		if groups[key] == nil {
 			groups[key] = &api.Wanted{App: app, Release: step.Release}
@@ -117,7 +150,7 @@ func fileOf(app, cluster string, step ledger.Step, origin ledger.Generation) spe
 func (v View) targetsOf(app string, clusters []string) api.Targets {
 	for _, claim := range v.Ledger.ClaimsTo(app) {
 		if picked, _ := v.Ledger.Fleet().SelectFor(app, claim.Targets); !claim.Targets.IsZero() && slices.Equal(picked, clusters) {
-			return claim.Targets
+			return v.seenTargets(claim)
 		}
 	}
 	return api.Targets{Clusters: clusters}
