@@ -41,7 +41,7 @@ func (v View) Logbooks(query api.LogbookQuery) (questions []archive.Question, er
 		q := archive.Question{
 			Site: fleet.Node(name), From: from, To: to, App: query.App, Source: query.Source, Each: query.Each,
 			Sees: func(app string) bool { return caller.May(api.Viewer, app, name) }, SeesAll: caller.MayAll(api.Viewer, name),
-			Veil: v.veilOn(name).over,
+			Veil:  v.veilOn(name).over,
 			Known: api.Logbook{Site: name, MoreDue: optional(v.inbound(name, v.now))},
 		}
 		if !logbook.KeptAt(fleet.Level(name)) {
