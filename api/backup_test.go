@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/platform/nettest"
 )
 
 func TestABackupPassesOverReplicasThatFail(t *testing.T) {
@@ -33,5 +35,31 @@ func TestABackupPassesOverReplicasThatFail(t *testing.T) {
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestAMirrorFollowsAGroundWhoseReplicasHaveAllMoved(t *testing.T) {
+	var moved atomic.Bool
+	newer := nettest.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(api.Replica{Index: 1, Phase: "running"})
+	}))
+	newer.StartTLS()
+	defer newer.Close()
+	installed := dial(t, time.Second, func(w http.ResponseWriter, r *http.Request) {
+		if moved.Load() {
+			refusing(api.Unavailable)(w, r)
+			return
+		}
+		_ = json.NewEncoder(w).Encode(api.Replica{Phase: "running", Computers: []api.Computer{{Index: 1, URL: newer.URL}}})
+	})
+	current := installed
+	for range 2 {
+		err := current.Mirror(t.Context(), func(source api.BackupSource) error {
+			current = installed.Including(source)
+			return nil
+		})
+		if moved.Store(true); err != nil {
+			t.Fatal(err)
+		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
+	"sync/atomic"
 )
 
 // MostBackupChunks bounds a ChunkList.
@@ -68,4 +70,17 @@ func (s BackupSource) open(ctx context.Context, method, path string, body []byte
 		return nil, response.Body.Close()
 	}
 	return response.Body, nil
+}
+
+// Including returns a client that also knows the ground's computers, as a source has named them.
+// One that runs for months then follows a ground whose replicas all move.
+func (c *Client) Including(source BackupSource) *Client {
+	next := *c
+	next.routes, next.preferred = slices.Clone(c.routes), new(atomic.Int32)
+	for _, computer := range source.replica.Computers {
+		if !slices.ContainsFunc(c.routes, func(r route) bool { return r.url == computer.URL }) {
+			next.routes = append(next.routes, route{url: computer.URL})
+		}
+	}
+	return &next
 }

@@ -11,6 +11,9 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"lodestar/internal/content/crate"
+	"lodestar/internal/content/release"
 )
 
 // OutboxName names one box of an app's outbox, on one cluster.
@@ -147,8 +150,13 @@ func (c *Client) OutboxDownload(ctx context.Context, box OutboxName, file Outbox
 		return err
 	}
 	defer content.Close()
-	if _, err := io.CopyN(w, content, file.Size); err != nil {
+	// A proxy may answer with a page of its own, and the status 200.
+	got, err := crate.Add(ctx, crate.File{Name: file.Name, Modified: file.Modified.UnixNano()}, io.TeeReader(io.LimitReader(content, file.Size), w), release.Discard)
+	if err != nil {
 		return fmt.Errorf("copying the file: %w", err)
+	}
+	if got.Size() != file.Size || file.ID != "" && got.ID(file.Machine).String() != file.ID {
+		return Errorf(Unavailable, "what arrived is not the file: it was cut short, or a proxy has answered in the ground's place")
 	}
 	return nil
 }

@@ -212,7 +212,7 @@ func start(config Config, node uplink, newIntake func(*Controller) arrivals) (*C
 	}
 	c.track(config.Machines)
 	c.wake = loop.NewAlarm(c.loop, c.touchAll)
-	desk := &site.Desk{OnUnreadable: c.unreadable, OnSize: c.grow, OnCrew: c.noteCrew, OnApplied: func(news bool) {
+	desk := &site.Desk{OnUnreadable: c.unreadable, OnSize: c.recount, OnCrew: c.noteCrew, OnApplied: func(news bool) {
 		c.reporter.changed(news)
 		c.outbox.Review()
 		c.wake.Within(0)
@@ -228,7 +228,7 @@ func start(config Config, node uplink, newIntake func(*Controller) arrivals) (*C
 		OnNews: func() { c.reporter.changed(true) }, OnUnblocked: func() { c.wake.Within(0) },
 	})
 	member.Watch(c.keeperChanged)
-	c.grow(c.keeper.Site().Size.Machines)
+	c.recount()
 	for _, name := range c.keeper.Apps() {
 		c.app(name)
 	}
@@ -342,7 +342,7 @@ func (c *Controller) takeOffice() {
 // from the keepers.
 func (c *Controller) keeperChanged(name string) {
 	if name == "" {
-		c.grow(c.keeper.Site().Size.Machines)
+		c.recount()
 		c.office.Review()
 		c.office.ReviewMembers()
 		c.controls.review()

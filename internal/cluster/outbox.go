@@ -34,3 +34,11 @@ func (c *Controller) otherComputers() (machines []int) {
 
 // Carry is outbox.Dock.Carry.
 func (c *Controller) Carry() []digest.Sum { return c.outbox.Carry() }
+
+// Backlog is outbox.Dock.Backlog.
+func (c *Controller) Backlog() string {
+	if !c.hasOutboxes() {
+		return ""
+	}
+	return c.outbox.Backlog()
+}

@@ -6,8 +6,7 @@ import (
 	"lodestar/internal/cluster/site"
 )
 
-// Resize takes up a charter's count of machines. A lower one counts from the
-// next start, and only down to Config.Machines.
+// Resize takes up a charter's count of machines. A lower one counts only down to Config.Machines.
 func (c *Controller) Resize(charter uint64, machines int) {
 	c.chartered = known.Size{Charter: charter, Machines: machines}
 	c.commitSize()
@@ -22,9 +21,14 @@ func (c *Controller) commitSize() {
 	}
 }
 
-// grow raises the count of machines.
-func (c *Controller) grow(machines int) {
-	if machines > c.size {
+// recount follows the newest count of machines that the keepers or the log have. It is the count that a restart
+// would give: a machine that stayed in service until then would take new replicas, and lose their data.
+func (c *Controller) recount() {
+	newest := c.keeper.Site().Size
+	if logged := c.controls.Size(); logged.Charter > newest.Charter {
+		newest = logged
+	}
+	if machines := max(c.config.Machines, newest.Machines); machines != c.size {
 		c.size = machines
 		c.track(machines)
 		c.office.ReviewMembers()

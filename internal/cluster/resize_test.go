@@ -52,3 +52,20 @@ func TestAMachineIsUsedOnceTheGroundCountsIt(t *testing.T) {
 	s.Run(time.Minute)
 	equal(t, "machines", s.where(web), "[0 1 2]")
 }
+
+func TestALowerCountThatComesAfterTheRestartsCountsAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 3)
+	s.leader().Resize(2, 3)
+	s.install(intent(1, "a"))
+	s.uncounted++
+	for _, c := range s.controllers {
+		c.Kill()
+		c.Start()
+	}
+	s.Run(time.Hour)
+	equal(t, "machines before the ground's word", s.where(web), "[0 1 2]")
+	s.leader().Resize(3, 2)
+	s.Run(time.Hour)
+	equal(t, "machines", s.where(web), "[0 1]")
+}

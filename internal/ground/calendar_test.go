@@ -116,17 +116,19 @@ func TestACalendarIsInEachSnapshotFromItsOwnOn(t *testing.T) {
 	}
 }
 
-func TestThePreviousReleaseFindsNoAppInAnIntentThatAFreezeHolds(t *testing.T) {
+func TestThePreviousReleaseFindsNoAppInAnIntentForARaisedSite(t *testing.T) {
 	d := lt.New()
 	d.Submit(lt.Deploy(1, "a"))
 	d.Report("a", 1, message.Running, 1)
 	freezeFor(d, time.Hour)
 	d.Submit(lt.Deploy(2, "a"))
 	pair := d.Pair("a", lt.App)
-	for i, app := range []string{lt.App, ""} {
-		sent, err := wire.Decode[message.Intent](wire.Encode(d.Intent(pair, pair.Steps[i]).Guard(pair.Steps[i].Settled())))
-		if err != nil || sent.App != app || sent.Unguard().Hash() != pair.Steps[i].Hash {
-			t.Errorf("generation %d is sent as %+v: %v", i+1, sent, err)
+	for site, app := range map[level.Level]string{level.Previous: lt.App, level.Third: ""} {
+		for _, step := range pair.Steps {
+			sent, err := wire.Decode[message.Intent](wire.Encode(d.Intent(pair, step).Guard(site)))
+			if err != nil || sent.App != app || sent.Unguard().Hash() != step.Hash {
+				t.Errorf("at level %v, generation %d is sent as %+v: %v", site, step.Generation, sent, err)
+			}
 		}
 	}
 }

@@ -166,7 +166,7 @@ func (o *outbox) postIntents(pair *ledger.Pair, unchanged []offer) []offer {
 			continue
 		}
 		next.slot = slot{message.KindIntent, o.ledger.Fleet().Node(pair.Cluster), o.intentKey(pair, step.Generation)}
-		o.node.PostWithPriority(next.kind, next.to, next.key, wire.Encode(o.ledger.Intent(pair, *step).Guard(step.Settled())), next.priority)
+		o.node.PostWithPriority(next.kind, next.to, next.key, wire.Encode(o.ledger.Intent(pair, *step).Guard(o.ledger.Fleet().Level(pair.Cluster))), next.priority)
 	}
 	return list
 }

@@ -166,6 +166,8 @@ func (r *reading) addReplica(status replica.Status) {
 	r.gauge("replica_applied_index", "The last log entry applied here.", float64(status.Applied))
 }
 
+func (r *reading) addBacklog(backlog string) { r.backlog = cmp.Or(r.backlog, backlog) }
+
 func (r *reading) addDepot(d depot.Depot) {
 	r.gauge("releases", "Releases that are whole here.", float64(len(d.Releases())))
 	r.gauge("releases_damaged", "Releases that await repair here.", float64(len(d.Damaged())))
@@ -175,6 +177,7 @@ func (r *reading) addAgent(a *agent.Agent) {
 	if !a.Connected() {
 		r.Problem = "no controller is in reach"
 	}
+	r.addBacklog(a.Outbox().Backlog())
 	r.gauge("instances", "Instances on this machine.", float64(a.Instances()))
 }
 

@@ -219,7 +219,10 @@ func (p *process) startController(ctx context.Context) error {
 	}
 	p.onCopy = controller.NoteCopy
 	p.onCharter = append(p.onCharter, resize)
-	p.probes = append(p.probes, func(r *reading) { r.addReplica(controller.Replica()) })
+	p.probes = append(p.probes, func(r *reading) {
+		r.addReplica(controller.Replica())
+		r.addBacklog(controller.Backlog())
+	})
 	exchange := media.Exchange{Loop: p.loop, Node: node, KV: parts.KV}
 	inbox := media.Inbox{Data: p.Data, Depot: depot, Unseal: p.ring.Unseal, Inject: exchange.Inject, Log: p.log}
 	go inbox.Run(ctx)

@@ -19,7 +19,8 @@ func (p *process) standBy(ctx context.Context, member *site.Member, hosted *host
 		return err
 	}
 	p.allowUpgrades(ctx, depot)
-	outbox.NewStandby(p.loop, parts.KV, parts.LAN, p.newCrateDepot(depot).store())
+	crates := outbox.NewStandby(p.loop, parts.KV, parts.LAN, p.newCrateDepot(depot).store())
+	p.probes = append(p.probes, func(r *reading) { r.addBacklog(crates.Backlog()) })
 	if spares := member.KeepSpares(depot, hosted != nil); hosted == nil {
 		follow.Standby(p.upgrader, member, spares)
 	} else if err := hosted.start(ctx, agentSeams{store: depot, depot: spares}); err != nil { // it upgrades the process in its turn

@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 // Extend returns a value that also holds what the record says.
@@ -102,7 +103,6 @@ func (r *Record) Learn(value known.App, now int64) bool {
 	}
 	if begun.Generation != r.Generation || begun.Intent != r.Intent {
 		r.noteKubernetes(begun.Generation)
-		r.Ties = begun.Ties
 		r.Spared, r.Restored = Spared{}, begun.Restored
 		if r.Cause = 0; r.NeverGood != begun.NeverGood {
 			r.NeverGood, r.Dropped = begun.NeverGood, DroppedSchedule{Until: now}
@@ -113,6 +113,7 @@ func (r *Record) Learn(value known.App, now int64) bool {
 		r.Generation, r.Intent, r.Required, r.Rollback = begun.Generation, begun.Intent, begun.Required, begun.Rollback
 		r.Protected, r.Passed, r.Untried, r.Lost, r.Note, r.Former, r.Left = false, false, false, nil, "", begun.Former, begun.Left
 	}
+	r.Ties = begun.Ties
 	r.Gap = r.Gap || max(begun.Generation, value.Floor.Generation) > max(before.Generation, before.Floor.Generation)
 	if at, waiting := slices.BinarySearchFunc(r.Waiting, r.Generation, ByGeneration); waiting && r.Waiting[at].Hash() == r.Intent {
 		r.noteWave(r.Waiting[at], r.Wave.Began)
@@ -154,8 +155,13 @@ func (r *Record) Learn(value known.App, now int64) bool {
 	if p := r.Probation; r.hasPassed() && p.Compare(before.Probation) != 0 {
 		r.tellPassed(now)
 	}
-	return r.summary() != before.summary() || r.Rebound != before.Rebound || r.Probation.Compare(before.Probation) != 0 || !slices.Equal(r.Homes, before.Homes)
+	// While this controller ran an older package, it stored its log's records without the fields that it did not know.
+	mended := wire.CompareCopies(r.copied(), before.copied()) > 0
+	return mended || r.summary() != before.summary() || r.Rebound != before.Rebound || r.Probation.Compare(before.Probation) != 0 || !slices.Equal(r.Homes, before.Homes)
 }
+
+// copied is the parts of a record that can lack fields though their IDs are equal.
+func (r *Record) copied() [4]any { return [...]any{r.Version, r.Good, r.Prior, r.Ties} }
 
 // summary is what learn may change in a record, in a form that compares.
 func (r *Record) summary() [21]any {

@@ -6,6 +6,7 @@ import (
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 // ByGeneration compares an intent with a generation, for a search of Record.Waiting.
@@ -47,6 +48,11 @@ func (r *Record) file(intent message.Intent, now int64) bool {
 	}
 	if filed && intent.Revision > r.Waiting[at].Revision {
 		r.Waiting[at] = intent
+		return true
+	}
+	// A controller that ran an older package has stored it without the fields that it did not know.
+	if filed && intent.Revision == r.Waiting[at].Revision && wire.CompareCopies(intent.Spec, r.Waiting[at].Spec) > 0 {
+		r.Waiting[at], r.replaced = intent, append(r.replaced, intent.Generation)
 		return true
 	}
 	if filed || intent.Generation <= r.Generation || intent.Generation < r.Floor.Generation && !intent.Purge {

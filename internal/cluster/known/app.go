@@ -223,20 +223,33 @@ func (f Floor) merge(o Floor) Floor {
 func (f Floor) Bars(generation uint64) bool { return generation <= max(f.Generation, f.Hooks) }
 
 func (b Begun) compare(o Begun) int {
-	return cmp.Or(cmp.Compare(b.Generation, o.Generation), cmp.Compare(b.Intent, o.Intent), b.Rebound.Compare(o.Rebound), cmp.Compare(b.Sum, o.Sum))
+	return orFuller(cmp.Or(cmp.Compare(b.Generation, o.Generation), cmp.Compare(b.Intent, o.Intent), b.Rebound.Compare(o.Rebound), cmp.Compare(b.Sum, o.Sum)), b, o)
 }
 
 func (v Verdict) rank(o Verdict) int {
 	return cmp.Or(cmp.Compare(v.Generation, o.Generation), oneIf(v.Failed)-oneIf(o.Failed), v.Rebound.Compare(o.Rebound), oneIf(v.Reverted)-oneIf(o.Reverted))
 }
 
-func (v Verdict) compare(o Verdict) int { return cmp.Or(v.rank(o), cmp.Compare(v.Sum, o.Sum)) }
+func (v Verdict) compare(o Verdict) int {
+	return orFuller(cmp.Or(v.rank(o), cmp.Compare(v.Sum, o.Sum)), v, o)
+}
 
 func (s Settled) rank(o Settled) int {
 	return cmp.Or(cmp.Compare(s.Generation, o.Generation), oneIf(s.State == message.Failed)-oneIf(o.State == message.Failed), oneIf(o.Held)-oneIf(s.Held))
 }
 
-func (s Settled) compare(o Settled) int { return cmp.Or(s.rank(o), cmp.Compare(s.Sum, o.Sum)) }
+func (s Settled) compare(o Settled) int {
+	return orFuller(cmp.Or(s.rank(o), cmp.Compare(s.Sum, o.Sum)), s, o)
+}
+
+// orFuller breaks a tie between copies with one Sum. A node that runs an older package stores
+// a part again with its Sum, but without the fields that it does not know. That copy must lose.
+func orFuller[T any](order int, x, y T) int {
+	if order != 0 {
+		return order
+	}
+	return wire.CompareCopies(x, y)
+}
 
 func oneIf(yes bool) int {
 	if yes {

@@ -124,7 +124,7 @@ func (d Controls) Change() message.Change {
 }
 
 func (d Controls) compare(o Controls) int {
-	return cmp.Or(d.Change().Compare(o.Change()), oneIf(o.Recalled)-oneIf(d.Recalled), cmp.Compare(d.Sum, o.Sum))
+	return orFuller(cmp.Or(d.Change().Compare(o.Change()), oneIf(o.Recalled)-oneIf(d.Recalled), cmp.Compare(d.Sum, o.Sum)), d, o)
 }
 
 // Size is how many machines one of the ground's charters gives the cluster.

@@ -64,6 +64,8 @@ type Dock struct {
 	boxes  map[message.Box]*box
 	// copying has the crates that are being fetched from the other controllers.
 	copying map[digest.Sum]bool
+	// caughtUp is set once Backlog has found nothing to copy from the others.
+	caughtUp bool
 	// sender is nil unless this controller leads.
 	sender *sender
 	// receipt is the last for the crates that went by the links.
@@ -350,14 +352,10 @@ func (d *Dock) heardEnough() bool {
 	}
 	heard, absent := 0, 0
 	for _, peer := range needed {
-		switch s := d.sessions[peer]; {
-		case s == nil:
+		if d.sessions[peer] == nil {
 			absent++
-		case s.heard:
+		} else if d.hasTold(peer) {
 			heard++
-		case !s.prompted:
-			s.prompted = true
-			d.config.Net.Send(peer, lan.Outbox, wire.Encode(order{Tell: true}))
 		}
 	}
 	// A lone controller that has its store has every crate, so it need not wait for a machine that is down.

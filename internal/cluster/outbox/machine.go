@@ -98,8 +98,8 @@ func NewMachine(config MachineConfig) *Machine {
 }
 
 // NewStandby has a controller that holds no place keep crates, and hand over any that it has from when it held one.
-func NewStandby(l loop.Loop, kv disk.KV, net lan.Net, store Store) {
-	NewMachine(MachineConfig{Loop: l, KV: kv, Net: net, Machine: -1, Store: store})
+func NewStandby(l loop.Loop, kv disk.KV, net lan.Net, store Store) *Machine {
+	return NewMachine(MachineConfig{Loop: l, KV: kv, Net: net, Machine: -1, Store: store})
 }
 
 // Open is told of each instance or hook that starts, or is found running.

@@ -26,10 +26,10 @@ const (
 type Desk struct {
 	// Answers are those that the ground has yet to confirm.
 	Answers map[uint64]message.Answer
-	// OnUnreadable is told of what a newer version has written, OnSize of the count of
+	// OnUnreadable is told of what a newer version has written, OnSize of a new count of
 	// machines, and OnApplied of each command, and whether that is news for the ground.
 	OnUnreadable func(error)
-	OnSize       func(machines int)
+	OnSize       func()
 	OnApplied    func(news bool)
 	// OnCrew, if set, is told of each of the crew's actions.
 	OnCrew func(message.CrewAction)
@@ -91,7 +91,7 @@ func (d *Desk) Load(stored disk.Reader) {
 		state := read[deskState](d, value)
 		d.state.Floor, d.state.Size, d.state.Recorded = state.Floor, state.Size, state.Recorded
 		d.state.Crew = state.Crew
-		d.OnSize(state.Size.Machines)
+		d.OnSize()
 		maps.Copy(d.state.Holds, state.Holds)
 		maps.Copy(d.state.Machines, state.Machines)
 	}
@@ -124,7 +124,7 @@ func (d *Desk) Apply(tx replica.Tx, _ uint64, data []byte) any {
 	}
 	if next := command.Size; next != nil && next.Charter > d.state.Size.Charter {
 		d.state.Size = *next
-		d.OnSize(next.Machines)
+		d.OnSize()
 	}
 	for _, id := range command.Confirm {
 		delete(d.Answers, id)

@@ -54,7 +54,7 @@ func (r *rig) boot(index int, p *world.Process) {
 	equal(r.t, "a member's error", err, nil)
 	group, err := replica.New(replica.Config{Loop: p, KV: p.KV(), Net: member.Net(), Index: index})
 	equal(r.t, "a group's error", err, nil)
-	desk, nothing := &Desk{OnSize: func(int) {}}, func() {}
+	desk, nothing := &Desk{OnSize: func() {}}, func() {}
 	office := NewOffice(Config{
 		Member: member, Group: group, Desk: desk, Link: noLink{p}, Facts: r.facts, Announce: func(own Peer) { r.announce(index, own) },
 		OnTenure: nothing, OnEstablished: func() { r.offices[index].ReviewMembers() }, OnNews: nothing, OnUnblocked: nothing,

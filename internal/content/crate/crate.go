@@ -54,6 +54,9 @@ func (f File) Size() int64 { return release.Entry{Chunks: f.Chunks}.Size() }
 
 // ID is the same each time that one machine packs one file, as it may after its disk has gone back.
 func (f File) ID(machine int) digest.Short {
+	if len(f.Chunks) == 0 { // nil and empty are encoded differently
+		f.Chunks = nil
+	}
 	return digest.Of(wire.Encode([]any{machine, f.Name, f.Modified, f.Chunks})).Short()
 }
 

@@ -28,13 +28,16 @@ func Check(ctx context.Context, r io.Reader, accept func(*Reader) error) (Label,
 		err = accept(reader)
 	}
 	if err == nil {
-		err = reader.Unload(ctx, checkOnly{release.Discard})
+		err = reader.Check(ctx)
 	}
 	if err != nil {
 		return Label{}, Contents{}, err
 	}
 	return reader.Label, Contents{Site: reader.Site, Notices: len(reader.Notices), Releases: max(len(reader.Releases), reader.Hidden), Bytes: int64(size)}, nil
 }
+
+// Check is Unload, and keeps nothing.
+func (r *Reader) Check(ctx context.Context) error { return r.Unload(ctx, checkOnly{release.Discard}) }
 
 // Any accepts every file.
 func Any(*Reader) error { return nil }

@@ -23,6 +23,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -156,7 +157,14 @@ type Reader struct {
 }
 
 // NewReader reads the label.
-func NewReader(r io.Reader) (*Reader, error) {
+func NewReader(r io.Reader) (*Reader, error) { return newReader(r, maxLabel, wire.Decode[Label]) }
+
+// NewBackupReader is NewReader for a backup, whose label lists every release and crate of the ground, however many.
+func NewBackupReader(r io.Reader) (*Reader, error) {
+	return newReader(r, math.MaxUint32, wire.DecodeOwn[Label])
+}
+
+func newReader(r io.Reader, largestLabel uint32, decode func([]byte) (Label, error)) (*Reader, error) {
 	in := bufio.NewReaderSize(r, 256<<10)
 	head, err := in.Peek(len(magic) + 1)
 	switch {
@@ -169,7 +177,7 @@ func NewReader(r io.Reader) (*Reader, error) {
 	}
 	encrypted := head[len(magic)] == encryptedVersion
 	_, _ = in.Discard(len(head))
-	encoded, err := readSized(in, maxLabel)
+	encoded, err := readSized(in, largestLabel)
 	var sum [sha256.Size]byte
 	if err == nil {
 		_, err = io.ReadFull(in, sum[:])
@@ -177,7 +185,7 @@ func NewReader(r io.Reader) (*Reader, error) {
 	if err != nil || digest.Of(encoded) != sum {
 		return nil, damaged(err)
 	}
-	label, err := wire.Decode[Label](encoded)
+	label, err := decode(encoded)
 	if err != nil {
 		return nil, damaged(err)
 	}

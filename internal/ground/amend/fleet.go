@@ -157,7 +157,7 @@ func (d *Draft) compareCluster(was, is spec.Cluster, chartered int) {
 		d.change("%s: %d machines, from %d", is.Name, is.Machines, was.Machines)
 	}
 	if is.Machines < was.Machines {
-		d.warn("%s goes on using machines %d and up until its controllers restart with the new node.yaml, and then gives them up with their data; `lodestar machines retire` gives one up at once", is.Name, is.Machines)
+		d.warn("%s goes on using machines %d and up until its controllers have heard of this, and run with a node.yaml that has no more; it then gives them up with their data; `lodestar machines retire` gives one up at once", is.Name, is.Machines)
 	}
 	if was.SendAhead != is.SendAhead {
 		d.change("%s: sendAhead %s, from %s", is.Name, cmp.Or(is.SendAhead, spec.WhenIdle), cmp.Or(was.SendAhead, spec.WhenIdle))

@@ -61,7 +61,11 @@ func check(ctx context.Context, r io.Reader) (h head, err error) {
 	if charter, ok := ledger.CharterIn(state); ok {
 		h.fleet = charter.Ground().Keys.Exchange
 	}
-	if h.Label, _, err = media.Check(ctx, r, media.Any); err != nil {
+	releases, err := media.NewBackupReader(r)
+	if err == nil {
+		h.Label, err = releases.Label, releases.Check(ctx)
+	}
+	if err != nil {
 		return h, fmt.Errorf("the backup's releases: %w", err)
 	}
 	return h, nil
@@ -83,7 +87,7 @@ func Label(r io.Reader) (media.Label, error) {
 	if err := replica.Restore(sieve{}, r); err != nil {
 		return media.Label{}, err
 	}
-	releases, err := media.NewReader(r)
+	releases, err := media.NewBackupReader(r)
 	if err != nil {
 		return media.Label{}, err
 	}
@@ -127,7 +131,7 @@ func (t Target) load(file io.ReadSeeker, find func(*media.Reader) (*media.Reader
 	if charter, ok := ledger.CharterIn(state); ok && !t.Ours(charter) {
 		return exit.BadInput.Errorf("this backup is of another fleet than the replica's keys")
 	}
-	releases, err := media.NewReader(file)
+	releases, err := media.NewBackupReader(file)
 	if err == nil {
 		releases, err = find(releases)
 	}

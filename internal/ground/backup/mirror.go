@@ -24,7 +24,7 @@ import (
 //	releases/ID   a manifest
 //	store/AB/SUM  a chunk
 //
-// Only the ledger is ever replaced. Chunks are durable before their manifest, and that before the ledger. So
+// Only the ledger, or a damaged file, is ever replaced. Chunks are durable before their manifest, and that before the ledger. So
 // a mirror restores wherever it is cut off, and so does a copy that is made meanwhile in the order of the names.
 type Mirror string
 
@@ -188,7 +188,7 @@ func (m Mirror) Restore(ctx context.Context, into Target) error {
 			unread <- err
 			writer.CloseWithError(err)
 		}()
-		return media.NewReader(reader)
+		return media.NewBackupReader(reader)
 	})
 	select {
 	case cause := <-unread: // which names the file

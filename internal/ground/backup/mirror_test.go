@@ -123,9 +123,7 @@ func TestDamageIsNamedAndMendedOnceDeleted(t *testing.T) {
 	first := g.deploy("ab")
 	must(g.update(t, m, plenty))
 	for _, path := range []string{m.chunkPath(first.Chunks()[1].Sum), m.manifestPath(first.ID()), m.path(ledgerFile)} {
-		data := must(os.ReadFile(path))
-		data[len(data)/3]++
-		must(0, os.WriteFile(path, data, 0o600))
+		rot(path)
 		if _, err := m.Verify(t.Context()); err == nil || !strings.Contains(err.Error(), path) {
 			t.Errorf("with %s damaged: %v", path, err)
 		}
@@ -215,5 +213,99 @@ func TestAFullDiskIsNotTakenForABadBackup(t *testing.T) {
 	g.left = plenty
 	if _, err := Copy(t.Context(), fullDisk{}, must(g.Ledger(t.Context(), ""))); !errors.Is(err, syscall.ENOSPC) {
 		t.Error(err)
+	}
+}
+
+func rot(path string) {
+	data := must(os.ReadFile(path))
+	data[len(data)/3]++
+	must(0, os.WriteFile(path, data, 0o600))
+}
+
+func TestAReleaseThatTheGroundLacksCountsOnlyIfItIsWhole(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(string){"rotted": rot, "deleted": func(path string) { must(0, os.Remove(path)) }} {
+		g, m := newGround(), Mirror(t.TempDir())
+		lost := g.deploy("ab")
+		must(g.update(t, m, plenty))
+		g.label = media.Label{Absent: []digest.Sum{lost.ID()}}
+		harm(m.chunkPath(lost.Chunks()[0].Sum))
+		if summary := must(g.update(t, m, plenty)); summary != (Summary{Lacking: 1}) {
+			t.Errorf("with a chunk %s, it has %+v", name, summary)
+		}
+	}
+}
+
+func TestANewReleaseIsWholeThoughAChunkThatItSharesHasRotted(t *testing.T) {
+	t.Parallel()
+	g, m := newGround(), Mirror(t.TempDir())
+	shared := m.chunkPath(g.deploy("a").Chunks()[0].Sum)
+	must(g.update(t, m, plenty))
+	u := must(m.Update())
+	defer u.Close()
+	for _, letters := range []string{"ab", "ac", "ad"} { // as a new process, and as one that follows
+		rot(shared)
+		g.deploy(letters)
+		must(u.From(t.Context(), g))
+		if _, err := m.Verify(t.Context()); err != nil {
+			t.Errorf("after %s: %v", letters, err)
+		}
+	}
+}
+
+func TestADamagedLedgerIsReplacedOnlyIfNoReleaseGoesWithIt(t *testing.T) {
+	t.Parallel()
+	g, m := newGround(), Mirror(t.TempDir())
+	g.deploy("ab")
+	later := g.deploy("cd")
+	must(g.update(t, m, plenty))
+	rot(m.path(ledgerFile))
+	must(g.update(t, m, plenty))
+	must(m.Verify(t.Context()))
+
+	rot(m.path(ledgerFile))
+	g.label.Mirrored = g.label.Mirrored[:1]
+	_, err := g.update(t, m, plenty)
+	if damaged, _ := m.damaged(t.Context(), []digest.Sum{later.ID()}); api.KindOf(err) != api.Conflict || len(damaged) > 0 {
+		t.Errorf("it has lost %d releases that a restored ground lacks: %v", len(damaged), err)
+	}
+}
+
+// filling is a ground with a large release, which does not fit on the mirror's disk.
+type filling struct {
+	*ground
+	large digest.Sum
+}
+
+func (g filling) Manifest(ctx context.Context, id string) (io.ReadCloser, error) {
+	if id == g.large.String() {
+		return nil, syscall.ENOSPC
+	}
+	return g.ground.Manifest(ctx, id)
+}
+
+func TestAnUpdateThatFillsTheDiskDeletesWhatItHasAdded(t *testing.T) {
+	t.Parallel()
+	g, m := newGround(), Mirror(t.TempDir())
+	g.deploy("ab")
+	must(g.update(t, m, plenty))
+	g.deploy("bcde")
+	u := must(m.Update())
+	defer u.Close()
+	_, err := u.From(t.Context(), filling{g, g.deploy("fg").ID()})
+	if chunks := must(filepath.Glob(m.path(storeDir, "*", "*"))); err == nil || len(chunks) != 2 || must(m.Verify(t.Context())).Releases != 1 {
+		t.Errorf("it has %d chunks: %v", len(chunks), err)
+	}
+	if summary := must(u.From(t.Context(), g)); summary.Releases != 3 || must(m.Verify(t.Context())).Releases != 3 {
+		t.Errorf("with room, it has %+v", summary)
+	}
+}
+
+func TestALedgerThatListsMillionsOfCratesCanBeRead(t *testing.T) {
+	t.Parallel()
+	g := newGround()
+	g.left, g.label.Mirrored = plenty, make([]digest.Sum, 2_100_000)
+	if label, err := Check(t.Context(), must(g.Ledger(t.Context(), ""))); err != nil || len(label.Mirrored) != len(g.label.Mirrored) {
+		t.Errorf("it lists %d: %v", len(label.Mirrored), err)
 	}
 }

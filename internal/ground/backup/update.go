@@ -44,13 +44,19 @@ type Updater struct {
 	lock   *os.File
 	// last is the mirror's ledger, if it has a sound one.
 	last *head
+	// damaged is set if it has one that cannot be read.
+	damaged bool
 	// This process has seen the files of the whole releases, and of the present chunks.
 	whole, present map[digest.Sum]bool
+	// hashed are the chunks that this update has read or written.
+	hashed map[digest.Sum]bool
 	// stamp is the mirror's as of then.
 	stamp int64
 	// listed is when each release was last in a ledger.
 	listed map[digest.Sum]time.Time
 	swept  time.Time
+	// fetched is set once this process has finished an update.
+	fetched bool
 }
 
 // Update makes the mirror if need be, and locks it.
@@ -63,7 +69,7 @@ func (m Mirror) Update() (_ *Updater, err error) {
 	if err := files.MakeDir(m.path(markerDir)); err != nil {
 		return nil, exit.BadInput.Wrap(err)
 	}
-	u := &Updater{mirror: m, whole: map[digest.Sum]bool{}, present: map[digest.Sum]bool{}, listed: map[digest.Sum]time.Time{}}
+	u := &Updater{mirror: m, whole: map[digest.Sum]bool{}, present: map[digest.Sum]bool{}, hashed: map[digest.Sum]bool{}, listed: map[digest.Sum]time.Time{}}
 	if u.lock, err = os.OpenFile(m.path(markerDir, "lock"), os.O_CREATE|os.O_RDWR, 0o600); err != nil {
 		return nil, err
 	}
@@ -92,7 +98,8 @@ func (u *Updater) open() error {
 		return err
 	}
 	defer file.Close()
-	if last, err := check(context.Background(), bufio.NewReader(file)); err == nil { // or else it is replaced
+	last, err := check(context.Background(), bufio.NewReader(file))
+	if u.damaged = err != nil; !u.damaged {
 		u.last = &last
 	}
 	return nil
@@ -103,6 +110,16 @@ func (u *Updater) Close() error { return u.lock.Close() }
 
 // From brings the mirror up to date. After an error that is api.Unavailable, another call goes on from where it stopped.
 func (u *Updater) From(ctx context.Context, source Source) (Summary, error) {
+	summary, err := u.update(ctx, source)
+	// What a failed update has copied would keep the disk full, even once the ground had let go of it.
+	if full := errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT); full && u.last != nil {
+		u.list(u.last)
+		err = errors.Join(err, u.sweep())
+	}
+	return summary, err
+}
+
+func (u *Updater) update(ctx context.Context, source Source) (Summary, error) {
 	draft, err := files.NewDraft(string(u.mirror))
 	if err != nil {
 		return Summary{}, err
@@ -113,9 +130,16 @@ func (u *Updater) From(ctx context.Context, source Source) (Summary, error) {
 		return Summary{}, err
 	}
 	var summary Summary
+	earlier := map[digest.Sum]bool{}
+	if u.last != nil {
+		for _, id := range u.last.Mirrored {
+			earlier[id] = true
+		}
+	}
 	for done := false; !done; done = u.intact() {
+		clear(u.hashed)
 		for _, id := range next.Mirrored {
-			copied, err := u.fetchRelease(ctx, source, id)
+			copied, err := u.fetchRelease(ctx, source, id, !earlier[id])
 			if summary.Copied += copied; err != nil {
 				return summary, err
 			}
@@ -126,16 +150,30 @@ func (u *Updater) From(ctx context.Context, source Source) (Summary, error) {
 			return summary, err
 		}
 	}
-	for _, ledger := range []*head{u.last, next} {
-		if ledger != nil {
-			for _, id := range slices.Concat(ledger.Mirrored, ledger.Absent) {
-				u.listed[id] = time.Now()
-			}
+	u.list(u.last)
+	u.list(next)
+	u.last, u.damaged, u.fetched = next, false, true
+	summary.Lacking = u.lacking(ctx, next.Absent)
+	summary.Releases = len(next.Mirrored) + len(next.Absent) - summary.Lacking
+	if time.Since(u.swept) < keepFor {
+		return summary, nil
+	}
+	return summary, u.sweep()
+}
+
+// list spares the releases of a ledger, which may be nil, for keepFor.
+func (u *Updater) list(ledger *head) {
+	if ledger != nil {
+		for _, id := range slices.Concat(ledger.Mirrored, ledger.Absent) {
+			u.listed[id] = time.Now()
 		}
 	}
-	held, lacking := u.mirror.holds(next.Label)
-	u.last, summary.Releases, summary.Lacking = next, len(held), lacking
-	return summary, u.sweep()
+}
+
+// lacking counts the releases that the replica lacks, and that are not whole here either.
+func (u *Updater) lacking(ctx context.Context, absent []digest.Sum) int {
+	damaged, _ := u.mirror.damaged(ctx, absent) // verify names the files
+	return len(damaged)
 }
 
 // intact reports whether every file that this process has seen is still there, and forgets them all if not.
@@ -180,7 +218,7 @@ func cutOff(err error) error {
 func (u *Updater) fetchLedger(ctx context.Context, source Source, draft io.Writer) (*head, error) {
 	since := ""
 	// Another fleet may have the same version, so a process's first ledger comes whole.
-	if _, err := os.Stat(u.mirror.path(ledgerFile)); err == nil && !u.swept.IsZero() && len(u.last.Absent) == 0 {
+	if _, err := os.Stat(u.mirror.path(ledgerFile)); err == nil && u.fetched && len(u.last.Absent) == 0 {
 		since = u.last.version.String()
 	}
 	body, err := source.Ledger(ctx, since)
@@ -198,10 +236,32 @@ func (u *Updater) fetchLedger(ctx context.Context, source Source, draft io.Write
 		return nil, api.Errorf(api.Conflict, "%s may hold what this ground lacks: the ground is another, or has been restored or vouched for since. "+
 			"Use a new directory, or delete %s to give that up", u.mirror, u.mirror.path(ledgerFile))
 	}
+	if u.damaged {
+		return &next, u.checkNothingElse(next)
+	}
 	return &next, nil
 }
 
-func (u *Updater) fetchRelease(ctx context.Context, source Source, id digest.Sum) (copied int64, err error) {
+// checkNothingElse is for a mirror whose ledger cannot say whether the ground has been restored since.
+// That is replaced only if the next lists every release, since the mirror may have the last copy of any other.
+func (u *Updater) checkNothingElse(next head) error {
+	names, err := files.Names(u.mirror.path(releasesDir))
+	others := map[string]bool{}
+	for _, name := range names {
+		others[name] = true
+	}
+	for _, id := range slices.Concat(next.Mirrored, next.Absent) {
+		delete(others, id.String())
+	}
+	if err == nil && len(others) > 0 {
+		return api.Errorf(api.Conflict, "%s is damaged, and the mirror has %d releases that this ground does not list. They may be the last copies, if the ground has been restored. "+
+			"Use a new directory, or delete that file to give them up", u.mirror.path(ledgerFile), len(others))
+	}
+	return err
+}
+
+// fetchRelease reads the chunks that a new release shares with others, or it would be damaged from the start by one that has rotted.
+func (u *Updater) fetchRelease(ctx context.Context, source Source, id digest.Sum, isNew bool) (copied int64, err error) {
 	if u.whole[id] {
 		return 0, nil
 	}
@@ -212,13 +272,13 @@ func (u *Updater) fetchRelease(ctx context.Context, source Source, id digest.Sum
 		}
 	}
 	chunks := manifest.Chunks()
-	for positions := range slices.Chunk(u.missing(manifest), api.MostBackupChunks) {
+	for positions := range slices.Chunk(u.missing(manifest, isNew || absent != nil), api.MostBackupChunks) {
 		if err := u.fetchChunks(ctx, source, manifest, positions); err != nil {
 			return copied, err
 		}
 		copied += manifest.SizeAt(positions)
 		for _, position := range positions {
-			u.present[chunks[position].Sum] = true
+			u.present[chunks[position].Sum], u.hashed[chunks[position].Sum] = true, true
 		}
 	}
 	if absent != nil {
@@ -243,19 +303,35 @@ func fetchManifest(ctx context.Context, source Source, id digest.Sum) (*release.
 	return release.Decode(data)
 }
 
-func (u *Updater) missing(manifest *release.Manifest) (positions []uint32) {
+// missing goes by each chunk's size, or by its hash if thorough is set.
+func (u *Updater) missing(manifest *release.Manifest, thorough bool) (positions []uint32) {
 	asked := map[digest.Sum]bool{}
 	for i, chunk := range manifest.Chunks() {
-		if u.present[chunk.Sum] || asked[chunk.Sum] {
-			continue
-		}
-		if info, err := os.Stat(u.mirror.chunkPath(chunk.Sum)); err == nil && info.Size() == int64(chunk.Size) {
-			u.present[chunk.Sum] = true
-		} else {
+		if !asked[chunk.Sum] && !u.has(chunk, thorough) {
 			positions, asked[chunk.Sum] = append(positions, uint32(i)), true
 		}
 	}
 	return positions
+}
+
+func (u *Updater) has(chunk release.Chunk, thorough bool) bool {
+	path := u.mirror.chunkPath(chunk.Sum)
+	switch {
+	case u.hashed[chunk.Sum], u.present[chunk.Sum] && !thorough:
+		return true
+	case thorough:
+		if _, err := readChecked(path, chunk.Sum); err != nil {
+			delete(u.present, chunk.Sum)
+			return false
+		}
+		u.hashed[chunk.Sum] = true
+	default:
+		if info, err := os.Stat(path); err != nil || info.Size() != int64(chunk.Size) {
+			return false
+		}
+	}
+	u.present[chunk.Sum] = true
+	return true
 }
 
 func (u *Updater) fetchChunks(ctx context.Context, source Source, manifest *release.Manifest, positions []uint32) error {
@@ -300,11 +376,8 @@ func save(path string, data []byte) error {
 	return draft.Commit(name)
 }
 
-// sweep deletes, once in keepFor, the releases that no recent ledger lists, and then the chunks of none.
+// sweep deletes the releases that no recent ledger lists, and then the chunks of none.
 func (u *Updater) sweep() error {
-	if time.Since(u.swept) < keepFor {
-		return nil
-	}
 	u.swept = time.Now()
 	maps.DeleteFunc(u.listed, func(_ digest.Sum, at time.Time) bool { return time.Since(at) > keepFor })
 	clear(u.whole)

@@ -102,7 +102,7 @@ func writtenWithout(what string, lacking int) error {
 	return fmt.Errorf("%s was written, but without %d releases that the replica lacks; see `lodestar replicas`", what, lacking)
 }
 
-// saveBackup never lets a backup that lacks a release replace a file that may hold its last copy.
+// saveBackup never lets a backup that lacks a release take the name of a whole one, or replace a file that may hold its last copy.
 func saveBackup(ctx context.Context, path string, stream io.Reader, from api.Replica) (releases int, err error) {
 	draft, err := files.NewDraft(filepath.Dir(path))
 	if err != nil {
@@ -119,9 +119,9 @@ func saveBackup(ctx context.Context, path string, stream io.Reader, from api.Rep
 	if lacking == 0 {
 		return len(label.Releases), draft.Commit(filepath.Base(path))
 	}
-	written := path
-	for n := 1; exists(written); n++ {
-		if written = fmt.Sprintf("%s.partial-%d", path, n); outdates(label, written) {
+	var written string
+	for n := 1; ; n++ {
+		if written = fmt.Sprintf("%s.partial-%d", path, n); !exists(written) || outdates(label, written) {
 			break
 		}
 	}

@@ -26,8 +26,8 @@ func mirror(ctx context.Context, term *terminal, client *api.Client, dir string,
 		return err
 	}
 	defer updater.Close()
-	for quiet := false; ; {
-		summary, err := updateMirror(ctx, client, updater)
+	for quiet, current := false, client; ; {
+		summary, err := updateMirror(ctx, current, updater, func(source api.BackupSource) { current = client.Including(source) })
 		if err == nil && (!quiet || summary.Copied > 0) {
 			err = term.print(summary, func(w io.Writer) {
 				fmt.Fprintf(w, "%s has the ground's state and %d releases; %s was new.\n", plain(dir), summary.Releases, units.Size(summary.Copied))
@@ -47,8 +47,9 @@ func mirror(ctx context.Context, term *terminal, client *api.Client, dir string,
 	}
 }
 
-func updateMirror(ctx context.Context, client *api.Client, updater *backup.Updater) (summary backup.Summary, err error) {
+func updateMirror(ctx context.Context, client *api.Client, updater *backup.Updater, reached func(api.BackupSource)) (summary backup.Summary, err error) {
 	err = client.Mirror(ctx, func(source api.BackupSource) (err error) {
+		reached(source)
 		before := summary.Copied
 		summary, err = updater.From(ctx, source)
 		summary.Copied += before

@@ -79,7 +79,7 @@ func TestAPartialBackupReplacesOnlyOneThatHasNothingThatItLacks(t *testing.T) {
 	for i, step := range []struct {
 		label media.Label
 		name  string
-	}{{one, ""}, {one, ".partial-1"}, {one, ".partial-1"}, {both, ".partial-2"}, {both, ".partial-2"}, {one, ".partial-1"}} {
+	}{{one, ".partial-1"}, {one, ".partial-1"}, {both, ".partial-2"}, {both, ".partial-2"}, {one, ".partial-1"}} {
 		step.label.Site = fmt.Sprint(i)
 		file := backupOf(t, step.label, source)
 		_, err := saveBackup(t.Context(), path, bytes.NewReader(file), api.Replica{})

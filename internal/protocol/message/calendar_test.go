@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -38,7 +39,7 @@ func TestACalendarAgreesWithALookAtEveryMinute(t *testing.T) {
 
 func TestKnownBugAFrozenUpgradeIsKeptFromThePreviousRelease(t *testing.T) {
 	isRead := func(app string) bool {
-		return Intent{App: app, Generation: 2, Calendar: Calendar{Freezes: []Freeze{{ID: 1}}}}.Guard(false).App != ""
+		return Intent{App: app, Generation: 2, Calendar: Calendar{Freezes: []Freeze{{ID: 1}}}}.Guard(level.Third).App != ""
 	}
 	if isRead("web") {
 		t.Error("it would begin an app's generation")

@@ -43,12 +43,11 @@ func (s AppStatus) Why() Cause {
 	return Outcome{State: s.State, Note: s.Note, Cause: s.Cause}.Why()
 }
 
-// Guard gives an intent a form that release 2.0 drops, for having no app. A cluster that has lost its disks runs its
-// installed package for a while, and that would skip the calendar, the window and the devices, and begin at once.
+// Guard gives an intent for a raised site a form that release 2.0 drops, for having no app. A cluster that has lost its
+// disks runs its installed package for a while. That would skip the calendar, and store the spec without its later keys.
 // The ground sends the intent until the upgraded cluster has it. The upgrade itself must stay readable.
-func (i Intent) Guard(settled bool) Intent {
-	mayWait := !settled && !i.BreaksFreeze && (len(i.Calendar.Freezes) > 0 || i.Spec.Rollout.Window.Cron != "")
-	if Public(i.App) || !mayWait && !i.Spec.Resources.HasDevices() {
+func (i Intent) Guard(site level.Level) Intent {
+	if Public(i.App) || site < level.Third {
 		return i
 	}
 	return Intent{Guarded: &i}
