@@ -168,7 +168,7 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 			present = present.WithNewerPlan(adopted)
 			next, err = draft(fleet.Spec, present)
 		}, func() {
-			if err == nil && !next.Whole && notice != "" {
+			if err == nil && !next.Whole && !next.Recalled && notice != "" {
 				err = api.Errorf(api.Conflict, "%s", notice)
 			}
 			if earlier, retry := g.ledger.Answered(request); retry {

@@ -82,6 +82,11 @@ func (g *Ground) checkConfirmed() *api.Error {
 	if g.behind() {
 		return api.Errorf(api.Conflict, "the ground was restored to an older fleet than it is installed with; run `lodestar fleet apply` with the newest directory first")
 	}
+	if revoked := g.hasRevokedMember(); revoked && g.unconfirmed() {
+		return api.Errorf(api.Conflict, "a site was revoked after the backup that the ground was restored from; run `lodestar fleet apply` first, which shuts it out again")
+	} else if revoked {
+		return api.Errorf(api.Unavailable, "a site was revoked after the backup that the ground was restored from, and is being shut out again")
+	}
 	return nil
 }
 

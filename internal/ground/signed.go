@@ -20,8 +20,9 @@ import (
 // The sites check signatures for themselves. The ground's check only saves a round trip, and
 // covers the sites that are too old to check.
 
+// signingRules include what the sites have given back since a restore, which the ledger may not have taken yet.
 func (g *Ground) signingRules() signing.Rules {
-	return g.config.Keys.Rules(g.ledger.Fleet().Charter.Ground().Statements)
+	return g.config.Keys.Rules(slices.Concat(g.ledger.Fleet().Charter.Ground().Statements, g.config.Node.Revoked().Statements))
 }
 
 // approve gives each of a deploy's targets the signature that it will ask for.
@@ -106,7 +107,7 @@ func (g *Ground) warnUnsigned(book *ledger.Ledger, deploy api.Submission, differ
 	if deploy.Spec.Class() != spec.Privileged {
 		return
 	}
-	rules := g.signingRules()
+	rules := g.config.Keys.Rules(book.Fleet().Charter.Ground().Statements)
 	if !rules.Requires(deploy.Spec) {
 		return
 	}

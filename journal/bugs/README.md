@@ -339,3 +339,13 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A hotfix let a team's code read Files that the team may not view](hotfix-reads-hidden-files.md)
 - [A rollback gave code Files that its caller may not view](rollback-reads-hidden-files.md)
 - [The note of a taken port named a hidden app](taken-port-names-a-hidden-app.md)
+- [A dropped machine stayed in service until some later restart](a-dropped-machine-stayed-in-service.md)
+- [A failed update kept the mirror's disk full](a-failed-update-kept-the-mirrors-disk-full.md)
+- [A following mirror lost a ground that had moved](a-following-mirror-lost-a-ground-that-moved.md)
+- [A mirror trusted files that it had not read](a-mirror-trusted-files-that-it-had-not-read.md)
+- [A new controller was ready before it had the waiting files](a-new-controller-was-ready-before-it-had-the-crates.md)
+- [A partial backup took a plain name](a-partial-backup-took-a-plain-name.md)
+- [A proxy's page was saved as an outbox's file](a-proxys-page-was-saved-as-a-file.md)
+- [A restored ground believed revoked sites and signers again](a-restored-ground-forgot-revocations.md)
+- [A controller with the package of 2.0 stripped the later keys from specs](an-older-package-stripped-the-record.md)
+- [Backups stopped at two million crates](backups-stopped-at-two-million-crates.md)

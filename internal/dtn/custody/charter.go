@@ -135,6 +135,8 @@ func (n *Node) recharter(next chartered) {
 		n.postInventory(true)
 	})
 	n.reviewWithin(piecesGap)
+	n.returnRevocations()
+	n.checkRevocations()
 	n.onCharter()
 }
 
@@ -144,6 +146,9 @@ func (n *Node) adopt(next chartered) (rewired bool) {
 	// The charter from installation has no signature, and so binds no later one.
 	if before.Version > 1 {
 		charter = charter.AsStrictAs(before)
+	}
+	if len(n.revocations) > 0 && !charter.Revoked().Covers(n.revoked) {
+		charter = charter.AsStrictAs(message.Charter{Retired: n.revoked.Sites}).WithStatements(n.revoked.Statements)
 	}
 	plan := next.plan.WithBearers(charter.Bearers())
 	rewired = n.fleet.Plan == nil || !reflect.DeepEqual(charter.Members, before.Members) || !slices.Equal(plan.Links(), n.fleet.Plan.Links())

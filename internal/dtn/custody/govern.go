@@ -31,6 +31,9 @@ type governor struct {
 	backup *contact.Plan
 	// copies are what the sites have given back of a plan that is newer than adopted's.
 	copies map[contact.Node]share.Copy
+	// answered has the sites that have given back anything, and unchecked those of their Revocations that are not proven yet.
+	answered  map[contact.Node]bool
+	unchecked map[contact.Node][][]byte
 	// indexing is set while a worker is, and stale if there has been news since it began.
 	indexing, stale bool
 	// offers says what each posted slice was made for.
@@ -54,6 +57,7 @@ func (n *Node) startGovernor() {
 	n.governor = governor{
 		wanted: n.given.Charter, adopted: n.given.Charter, backup: n.given.plan,
 		copies: map[contact.Node]share.Copy{}, offers: map[message.Slot]offer{}, silences: map[contact.Node]silence{},
+		answered: map[contact.Node]bool{}, unchecked: map[contact.Node][][]byte{},
 		alarm: loop.NewAlarm(n.loop, n.postDue), review: loop.NewAlarm(n.loop, n.postShares),
 	}
 	n.fleet.Shares = n.fleet.Shares.Then(share.NewAtlas(n.given.Charter, n.given.plan))
@@ -229,7 +233,9 @@ func (n *Node) postSlices(site *fleet.Site) {
 	n.flood.Prioritize(slot, message.Routine)
 
 	slot = n.slotFor(message.KindPlanWanted, site)
-	if forgotten := shownPlan.Version > max(plan.Version, n.governor.copies[site.Node].Version) && !n.governor.indexing; forgotten {
+	newerPlan := shownPlan.Version > max(plan.Version, n.governor.copies[site.Node].Version)
+	newerMembers := sliced && shownMembers.Version > n.governor.adopted.Version && !n.governor.answered[site.Node]
+	if (newerPlan || newerMembers) && !n.governor.indexing {
 		n.flood.Post(slot, nil, false)
 	} else {
 		n.flood.Withdraw(slot)
@@ -264,8 +270,12 @@ func (n *Node) carryShare(to contact.Node) [][]byte {
 // takeCopy learns from a site what it was sent before this ground was restored.
 func (n *Node) takeCopy(notice message.Notice) error {
 	answer, err := wire.Decode[message.PlanCopy](notice.Body)
-	if err != nil || answer.Version <= n.governor.wanted.PlanAsOf() {
+	if err != nil {
 		return err
+	}
+	n.governor.answered[notice.Slot.From], n.governor.unchecked[notice.Slot.From] = true, answer.Revocations
+	if n.checkRevocations(); answer.Version <= n.governor.wanted.PlanAsOf() {
+		return nil
 	}
 	given := share.Copy{Site: notice.Slot.From, Version: answer.Version}
 	proof, unproven := message.Verify(answer.Proof, n.config.Trust)

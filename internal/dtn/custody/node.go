@@ -84,7 +84,11 @@ type Node struct {
 	stored edition
 	// reminded is the version of the plan that the ground was last sent unasked.
 	reminded uint64
-	governor governor
+	// revocations are the signed slices that prove revoked, at any site but the ground.
+	revocations [][]byte
+	revoked     message.Revoked
+	onRevoked   func()
+	governor    governor
 	// loaded is set once the stored notices have been read.
 	loaded bool
 
@@ -123,7 +127,7 @@ func New(config Config) *Node {
 	if config.DecodePlan == nil {
 		config.DecodePlan = contact.Decode
 	}
-	n := &Node{config: config, loop: config.Loop, onPieces: func() {}, onCharter: func() {}, onMissing: func(digest.Sum) {}}
+	n := &Node{config: config, loop: config.Loop, onPieces: func() {}, onCharter: func() {}, onRevoked: func() {}, onMissing: func(digest.Sum) {}}
 	n.links, n.fleet, n.peers = config.Links, fleet.New(config.Self), map[contact.Node]*peer{}
 	n.fleet.Bounds = cmp.Or(config.Bounds, fleet.UsualBounds)
 	n.opened = map[contact.Node]contact.Contact{}
@@ -138,6 +142,7 @@ func New(config Config) *Node {
 		Loop: n.loop, Links: n.links, KV: config.KV, Fleet: n.fleet, Flood: n.flood,
 		Changed: n.changed, Routed: func() { n.postInventory(true) },
 	}
+	n.loadRevocations()
 	if n.loadCharter(); n.fleet.Self == n.fleet.Ground {
 		n.startGovernor()
 	}
@@ -176,6 +181,7 @@ func (n *Node) Activate(epoch, term uint64) {
 	}
 	n.postShares()
 	n.postInventory(false)
+	n.returnRevocations()
 	n.siblings.askForOffers()
 	n.loop.Post(n.flood.DeliverAll)
 	n.loop.Post(n.reviewWays)

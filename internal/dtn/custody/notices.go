@@ -86,6 +86,9 @@ func (n *Node) actOn(held *flood.Notice) {
 			n.takeWhole(charter)
 		}
 	case message.KindMembers, message.KindPlan:
+		if slot.Kind == message.KindMembers {
+			n.keepRevocations(held.Signed)
+		}
 		if err := n.takeSlice(held.Notice); err != nil {
 			n.loop.Log().Error("a slice of the charter cannot be used", "error", err)
 		}

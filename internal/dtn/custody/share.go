@@ -50,7 +50,7 @@ func (n *Node) meetStranger(site *fleet.Site, unsliced bool) {
 // returnPlan answers a restored ground. If the answer is lost, the ground asks again.
 func (n *Node) returnPlan() {
 	slot := message.Slot{Kind: message.KindPlanCopy, From: n.fleet.Self.Node, To: n.fleet.Ground.Node}
-	answer := message.PlanCopy{Edition: message.Edition{Version: n.given.PlanAsOf()}, Plan: n.given.Plan}
+	answer := message.PlanCopy{Edition: message.Edition{Version: n.given.PlanAsOf()}, Plan: n.given.Plan, Revocations: n.revocations}
 	answer.Proof = n.flood.Held(message.Slot{Kind: message.KindPlan, From: slot.To, To: slot.From})
 	n.flood.Withdraw(slot)
 	n.flood.Post(slot, wire.Encode(answer), false)

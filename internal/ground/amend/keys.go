@@ -46,12 +46,12 @@ func Keys(fleet spec.Fleet, charter message.Charter, statement signing.Statement
 
 // state adds the root's statements to the ground's entry, which every site gets.
 func (d *Draft) state(before signing.Rules, statements []signing.Statement) error {
-	after, ground := before.With(statements...), &d.Charter.Members[slices.IndexFunc(d.Charter.Members, func(m message.Member) bool { return m.Role == message.Ground })]
-	ground.Statements = after.Statements
+	after := before.With(statements...)
+	d.restate(before, after)
 	switch {
 	case len(after.Statements) == len(before.Statements):
 		return nil
-	case !keepsStatements(ground.Level):
+	case !keepsStatements(d.Charter.Ground().Level):
 		return api.Errorf(api.Conflict, "signers and `signed` need the ground at a higher level; upgrade it, and run `lodestar levels raise %s`", spec.GroundName)
 	case len(after.Statements) > mostStatements && len(after.Revoked) == len(before.Revoked):
 		return api.Errorf(api.Conflict, "a fleet has at most %d grants of signers and changes of `signed`", mostStatements)
@@ -59,6 +59,12 @@ func (d *Draft) state(before signing.Rules, statements []signing.Statement) erro
 	if err := after.CheckNames(); err != nil {
 		return api.Errorf(api.Conflict, "%v", err)
 	}
+	return nil
+}
+
+// restate is state, with no checks.
+func (d *Draft) restate(before, after signing.Rules) {
+	d.Charter.Members[slices.IndexFunc(d.Charter.Members, func(m message.Member) bool { return m.Role == message.Ground })].Statements = after.Statements
 	for _, signer := range after.Signers {
 		if !slices.ContainsFunc(before.Signers, signer.Is) {
 			d.change("%s may sign, with %s", signer.Name, signer.Fingerprint())
@@ -76,10 +82,9 @@ func (d *Draft) state(before signing.Rules, statements []signing.Statement) erro
 			d.warn("privileged apps that are not signed go on running, but cannot be rolled back to or restored on a site that has lost its disks; sign them and deploy them again")
 		}
 	}
-	return nil
 }
 
-// shutOut retires a site, unless that is done, and lists its number among those that no node will ever believe again.
+// shutOut bars a site that is or was in the fleet.
 func (d *Draft) shutOut(old message.Charter, node contact.Node, by signing.Signer, facts Facts, now time.Time) error {
 	is := func(m message.Member) bool { return m.Node == node }
 	known := slices.Concat(old.Members, facts.Former)
@@ -92,16 +97,46 @@ func (d *Draft) shutOut(old message.Charter, node contact.Node, by signing.Signe
 	case known[at].Role == message.Ground:
 		return api.Errorf(api.Invalid, "the ground cannot be revoked; replace its key")
 	}
+	if err := d.bar(node, facts, now); err != nil {
+		return err
+	}
+	d.change("revoke %s %s for good, as signed by %s", known[at].Role, known[at].Name, by.Name)
+	return nil
+}
+
+// Recall drafts the revocations that the sites have given back to a restored ground.
+func Recall(fleet spec.Fleet, charter message.Charter, revoked message.Revoked, facts Facts, now time.Time) (Draft, error) {
+	draft := newDraft(fleet, charter)
+	draft.Charter.Members, draft.Former, draft.Recalled = slices.Clone(charter.Members), append([]message.Member{}, facts.Former...), true
+	for _, node := range revoked.Sites {
+		if slices.Contains(charter.Retired, node) {
+			continue
+		}
+		if err := draft.bar(node, facts, now); err != nil {
+			return Draft{}, err
+		}
+		draft.change("node %d was revoked for good after the backup", node)
+	}
+	if keepsStatements(charter.Ground().Level) {
+		rules := facts.Root.Rules(charter.Ground().Statements)
+		draft.restate(rules, rules.With(revoked.Statements...))
+	}
+	return draft, nil
+}
+
+// bar retires a site, unless that is done, and lists its number among those that no node will ever believe again.
+func (d *Draft) bar(node contact.Node, facts Facts, now time.Time) error {
+	old := d.Charter
+	was, _ := old.Member(node)
 	d.Charter, d.Fleet = d.Charter.Without(d.Fleet, node)
 	plan, err := contact.Decode(old.Plan)
 	if err != nil {
 		return err
 	}
-	if err := d.retire(old, plan, api.NewFleet{Retire: []string{known[at].Name}}, facts, now); err != nil {
+	if err := d.retire(old, plan, api.NewFleet{Retire: []string{was.Name}}, facts, now); err != nil {
 		return err
 	}
-	d.Former = slices.DeleteFunc(d.Former, is)
+	d.Former = slices.DeleteFunc(d.Former, func(m message.Member) bool { return m.Node == node })
 	d.Charter.Retired = slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(d.Charter.Retired), node))))
-	d.change("revoke %s %s for good, as signed by %s", known[at].Role, known[at].Name, by.Name)
 	return nil
 }

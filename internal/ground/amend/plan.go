@@ -30,6 +30,8 @@ type Draft struct {
 	// Epoch is a new plan's. Whole is set if the fleet was applied, and not only its plan or levels.
 	Epoch time.Time
 	Whole bool
+	// Recalled is set if it has only revocations that a restore had lost.
+	Recalled bool
 	// Former, unless it is nil, replaces Facts.Former.
 	Former []message.Member
 }

@@ -43,6 +43,8 @@ type PlanCopy struct {
 	Plan []byte `cbor:"3,keyasint"`
 	// Proof is the signed slice that named this edition, so the ground need not take the site's word.
 	Proof []byte `cbor:"4,keyasint,omitempty"`
+	// Revocations are signed KindMembers notices, which name every revocation that the site has heard of.
+	Revocations [][]byte `cbor:"520,keyasint,omitempty"`
 }
 
 // Holds is what an inventory says of its site's share. The members' version is the inventory's Charter.

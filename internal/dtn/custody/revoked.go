@@ -1,0 +1,89 @@
+package custody
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
+)
+
+// A ground that is restored from a backup has forgotten the later revocations, and would believe a stolen
+// site or signer again. So each site keeps the slices that told it of one, and gives them back. They bear
+// the ground's own signature: on a site's mere word, whoever stole one could shut out all the others.
+
+const revocationsKey = "custody/revocations"
+
+// Revoked is what the ground has ever revoked, as far as this node has proof. At the ground, the sites have given that back.
+func (n *Node) Revoked() message.Revoked { return n.revoked }
+
+// OnRevoked registers a callback for when a site has given the ground more of that.
+func (n *Node) OnRevoked(f func()) { n.onRevoked = f }
+
+// revokedIn reads a signed KindMembers notice. It checks no signature.
+func revokedIn(signed []byte) (_ message.Revoked, version uint64) {
+	notice, _ := message.ParseNotice(signed)
+	slice, _ := wire.Decode[message.MemberSlice](notice.Body) // an unreadable one revokes nothing
+	return message.Charter{Members: slice.Members, Retired: slice.Retired}.Revoked(), slice.Version
+}
+
+func (n *Node) loadRevocations() {
+	if data, ok := n.config.KV.Get(revocationsKey); ok {
+		n.revocations, _ = wire.DecodeOwn[[][]byte](data) // the next slice has them again
+	}
+	for _, signed := range n.revocations {
+		revoked, _ := revokedIn(signed)
+		n.revoked = n.revoked.With(revoked)
+	}
+}
+
+// keepRevocations stores a slice in place of the earlier ones that it covers, whose key may since have been replaced.
+func (n *Node) keepRevocations(signed []byte) {
+	revoked, version := revokedIn(signed)
+	others := slices.DeleteFunc(slices.Clone(n.revocations), func(kept []byte) bool {
+		earlier, earlierVersion := revokedIn(kept)
+		return earlierVersion <= version && revoked.Covers(earlier) && !bytes.Equal(kept, signed)
+	})
+	if n.revoked.Covers(revoked) && len(others) == len(n.revocations) {
+		return
+	}
+	n.revocations, n.revoked = append(others, signed), n.revoked.With(revoked)
+	var batch disk.Batch
+	batch.Set(revocationsKey, wire.Encode(n.revocations))
+	n.config.KV.Write(&batch)
+}
+
+// returnRevocations is for a site whose share lacks one that it has heard of.
+func (n *Node) returnRevocations() {
+	if len(n.revocations) > 0 && n.active() && !n.given.Revoked().Covers(n.revoked) {
+		n.returnPlan()
+	}
+}
+
+// checkRevocations takes up the returned slices that the ground's key has signed. The others wait, since
+// a backup may name an earlier key than they were signed with, until the fleet is applied.
+func (n *Node) checkRevocations() {
+	before := n.revoked
+	for _, site := range slices.Sorted(maps.Keys(n.governor.unchecked)) {
+		returned := slices.DeleteFunc(n.governor.unchecked[site], func(signed []byte) bool {
+			revoked, _ := revokedIn(signed)
+			if n.revoked.Covers(revoked) {
+				return true
+			}
+			notice, err := message.Verify(signed, n.config.Trust)
+			proven := err == nil && notice.Slot == message.Slot{Kind: message.KindMembers, From: n.fleet.Self.Node, To: site}
+			if proven {
+				n.revoked = n.revoked.With(revoked)
+			}
+			return proven
+		})
+		if n.governor.unchecked[site] = returned; len(returned) == 0 {
+			delete(n.governor.unchecked, site)
+		}
+	}
+	if !before.Covers(n.revoked) {
+		n.onRevoked()
+	}
+}
