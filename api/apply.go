@@ -34,6 +34,17 @@ type Difference struct {
 	// RevertedWith has, for each target where the app was reverted only because another of its group failed, or that waits
 	// behind such a wave, that group's other apps. It should be sent again there with any of those.
 	RevertedWith map[string][]string `json:"revertedWith,omitempty"`
+	// Stranded has, for each target where the app waits for generations of others that have since been taken back,
+	// those others. It should be sent again there if their files describe them as they are now.
+	Stranded map[string][]string `json:"stranded,omitempty"`
+	// Queued has the targets that do not differ and wait for a wave, earliest wave first.
+	Queued []QueuedWave `json:"queued,omitempty"`
+	// Unproven are the targets that do not differ and have yet to succeed, and Failed those where it has failed. They
+	// are given only if another target has yet to be let run the release. Those of earlier waves belong in Waves.Standing.
+	Unproven []string `json:"unproven,omitempty"`
+	Failed   []string `json:"failed,omitempty"`
+	// Waves are those in which the release waits already. They serve a deploy that has none of its own.
+	Waves *Waves `json:"waves,omitempty"`
 	// Warnings are those of the spec itself, which hold even if nothing differs.
 	Warnings Warnings `json:"warnings,omitempty"`
 	// Retired are the clusters that the targets name and that have left the fleet. They are not among Targeted.
@@ -42,6 +53,15 @@ type Difference struct {
 	Vacant bool `json:"vacant,omitempty"`
 	// Refusal is what the deploy would meet, whatever its release holds.
 	Refusal *Error `json:"refusal,omitempty"`
+}
+
+// QueuedWave is some clusters whose wave has not opened. A new generation on one of
+// Behind could keep it shut for good, so that generation should go to Clusters too.
+type QueuedWave struct {
+	Clusters []string `json:"clusters"`
+	Behind   []string `json:"behind"`
+	// Shut is set if one of Behind has had such a generation already, so that Clusters need a new one in any case.
+	Shut bool `json:"shut,omitempty"`
 }
 
 // Claim records that an app comes from a file that apply read. An app has one for each

@@ -151,6 +151,9 @@ type Waves struct {
 	Manual bool `json:"manual,omitempty" cbor:"2,keyasint,omitempty"`
 	// Tolerate is how many clusters of earlier waves may still be silent.
 	Tolerate int `json:"tolerate,omitempty" cbor:"3,keyasint,omitempty"`
+	// Standing names clusters that First picks although they are no targets. They get no new
+	// generation, and later waves wait for the success of the one that they have.
+	Standing []string `json:"standing,omitempty" cbor:"470,keyasint,omitempty"`
 }
 
 // Verb is how a Steering changes a generation.

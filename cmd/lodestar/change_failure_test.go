@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -28,4 +29,21 @@ func TestAnAppThatRevertedWithItsGroupIsNotTakenForTheFailure(t *testing.T) {
 	}
 	s.run(deploy+writeApplied(t, other, "web", moon, "  needs: {db: 2}\n"), 0, "it needs generation 2 of db, which has failed there")
 	s.run(deploy+writeApplied(t, other, "web", moon, "  needs: [api]\n"), 0, "it needs api, which has failed there")
+}
+
+func TestARefusedPruneOfAGroupsFailureEnds(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	s.startMoon()
+	writeApplied(t, dir, "db", onMoon, "  "+neverLate+"\n")
+	s.run("apply --set s -f "+dir, 0)
+	s.run("wait --change 1", 0)
+	writeApplied(t, dir, "db", onMoon, "  "+neverLate+"\n  env: {MODE: two}\n")
+	writeApplied(t, dir, "front", onMoon, "  needs: [job]\n")
+	job := write(t, filepath.Join(dir, "job.yaml"),
+		"kind: Job\nmetadata: {name: job}\nspec: {artifact: files, command: [sh, -c, exit 3], needs: [db], targets: "+onMoon+"}\n")
+	s.run("apply --set s -f "+dir, 0)
+	s.shows("history db", "failed")
+	must(0, os.Remove(job))
+	s.run("apply --set s --prune -f "+dir, 3, "front needs job")
 }

@@ -97,12 +97,14 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 	}
 	difference.Targeted, difference.Newest = clusters, book.Latest(deploy.App)
 	prints, origins, halted := g.fingerprints(deploy), map[uint64]ledger.Generation{}, map[uint64]bool{}
+	untried := map[string]uint64{}
 	for _, cluster := range clusters {
 		var step ledger.Step
-		skippable := false
+		skippable, queued := false, false
 		if pair := book.Pair(cluster, deploy.App); pair != nil && book.Missed(pair) < pair.Newest().Generation {
 			step = pair.Newest()
-			skippable = !step.Required && !step.Settled() && !pair.Begun(step)
+			waits := !step.Settled() && !pair.Begun(step)
+			skippable, queued = waits && !step.Required, waits && step.Queued
 		}
 		origin, read := origins[step.Origin]
 		if !read {
@@ -120,12 +122,20 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 		sameSettings := sameSecrets && step.Version == deploy.Version && (!deploy.Required || !skippable) &&
 			bytes.Equal(wire.Encode(wanted), wire.Encode(deploy.Spec.For(cluster, site.Labels)))
 		same := step.Origin != 0 && step.Settings == 0 && sameSettings && (sameRelease || sameCommit(checkouts{step.Release, release}))
+		if !same && !sameRelease {
+			untried[cluster] = 0
+		} else if queued {
+			untried[cluster] = step.Generation
+		}
 		if same && !noteReverted(book, book.Pair(cluster, deploy.App), halted[step.Origin], &difference) {
 			continue
 		}
 		if difference.Differing = append(difference.Differing, cluster); step.Action == api.Rollback || step.Action == api.Cancel {
 			difference.TurnedBack = append(difference.TurnedBack, cluster)
 		}
+	}
+	if book.LeaderDecides() {
+		noteWaiting(book, deploy, untried, &difference)
 	}
 	difference.Refusal = cmp.Or(caller.CheckPrivilege(deploy.App, deploy.Spec, difference.Differing), book.CheckLevels(deploy, difference.Differing),
 		book.CheckLimits(deploy, difference.Differing))

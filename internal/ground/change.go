@@ -2,7 +2,6 @@ package ground
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -169,7 +168,7 @@ func (c *changing) answer(number uint64, err error) {
 		answer := api.SavedChange{Change: number}
 		for i, member := range record.Members {
 			saved := withLargest(view.Saved(member.App, member.Generation), view.Ledger.LargestFiles(member.App, member.Generation))
-			if len(c.batch.Submits) == len(record.Members) { // a retry has prepared nothing
+			if i < len(c.batch.Submits) { // a retry has prepared nothing, nor has anyone what the ledger sends again
 				saved = withWarnings(saved, c.batch.Submits[i])
 			}
 			answer.Apps = append(answer.Apps, saved)
@@ -195,23 +194,5 @@ func (c *changing) rehearse() {
 				})
 			}, c.unless(func() { c.done(answer, nil) }))
 		})(err)
-	})
-}
-
-// noteReverted fills in a difference for a cluster where what is wanted is the same as the file, but was reverted with
-// its group, or is halted since it was on another. It reports whether the deploy
-// should be sent again, since another of that group has been changed since.
-func noteReverted(book *ledger.Ledger, pair *ledger.Pair, halted bool, difference *api.Difference) (again bool) {
-	step := pair.Newest()
-	if !pair.RevertedWithGroup(step) && (!halted || !step.Queued || pair.Begun(step)) {
-		return false
-	}
-	if difference.RevertedWith == nil {
-		difference.RevertedWith = map[string][]string{}
-	}
-	difference.RevertedWith[pair.Cluster] = slices.Sorted(maps.Keys(step.Ties.Group))
-	return slices.ContainsFunc(difference.RevertedWith[pair.Cluster], func(app string) bool {
-		other := book.Pair(pair.Cluster, app)
-		return other != nil && other.Newest().Generation > step.Ties.Group[app] && (other.Newest().Action == api.Deploy || other.Removed())
 	})
 }

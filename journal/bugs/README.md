@@ -349,3 +349,12 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A restored ground believed revoked sites and signers again](a-restored-ground-forgot-revocations.md)
 - [A controller with the package of 2.0 stripped the later keys from specs](an-older-package-stripped-the-record.md)
 - [Backups stopped at two million crates](backups-stopped-at-two-million-crates.md)
+- [`apply` dropped a file's wave that picked none of its targets](apply-took-waves-outside-the-targets.md)
+- [A commit for one later site took a release past its canary](commit-for-one-site-passed-the-canary.md)
+- [After a rollback by hand and its commit, the rest of the group never ran](committed-rollback-stranded-its-group.md)
+- [The commit that mended a required migration could never be applied](failed-required-migration-blocked-apply.md)
+- [`apply --hotfix --break-freeze` ran the commit's migration in the freeze](hotfix-freed-its-commits-migration.md)
+- [A commit for the canary alone left the later waves on the old release for good](later-waves-stranded-by-a-commit.md)
+- [A new file whose label picked no cluster was `unchanged`](new-file-with-a-misspelt-label.md)
+- [`apply --prune` asked again without end after a refusal](refused-prune-was-retried-for-ever.md)
+- [An app stayed reverted if the ground heard of that only after the mending commit](revert-heard-after-its-mend.md)

@@ -61,6 +61,7 @@ func (u *update) saveBatch() (Result, api.AuditEntry) {
 	u.meta.Batches = number
 	u.saveMeta()
 	u.put(batchPrefix+newestFirst(number), record)
+	u.resendPartners(record.Members)
 	return Result{Number: number}, entries[len(entries)-1]
 }
 

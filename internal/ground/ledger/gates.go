@@ -24,7 +24,7 @@ type Hearing struct {
 func (f *Fleet) Hearing(submit Submit, clusters []string, reaches func(from, to contact.Node) bool) *Hearing {
 	app := submit.Submission.App
 	waves, refusal := f.draftWaves(app, submit.Submission.Waves, clusters)
-	if refusal != nil || waves == nil || waves.Manual || message.Public(app) {
+	if refusal != nil || waves == nil || waves.Manual || len(submit.Submission.Waves.Standing) > 0 || message.Public(app) {
 		return nil
 	}
 	hears := map[string][]string{}

@@ -131,7 +131,7 @@ func (l *Ledger) draftNeeds(proposal Proposal, cluster string) draftedPair {
 	}
 	number := l.nextGeneration(proposal.App)
 	// It fails behind a required step that is held, and so will the deploy.
-	if pair.append(Step{Generation: number, Origin: number, Action: api.Deploy}, api.Submission{}) != nil {
+	if pair.append(Step{Generation: number, Origin: number, Action: api.Deploy}, api.Submission{}, false) != nil {
 		return draftedPair{Pair: pair}
 	}
 	site, _ := l.fleet.Cluster(cluster)

@@ -94,6 +94,11 @@ func (previous) admit(command Command) Command {
 		command.Submit = new(*command.Submit)
 		command.Submit.Submission.Claim = nil
 	}
+	if command.Submit != nil && command.Submit.Submission.Waves != nil {
+		command.Submit = new(*command.Submit)
+		command.Submit.Submission.Waves = new(*command.Submit.Submission.Waves)
+		command.Submit.Submission.Waves.Standing = nil
+	}
 	if command.EpochRequest != nil {
 		command.EpochRequest.Body.Stalled = false
 	}

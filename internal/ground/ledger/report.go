@@ -62,7 +62,8 @@ func (u *update) report() {
 		succession = nil
 	}
 	u.storeSite(site, succession != nil)
-	for _, pair := range site.restless(succession) {
+	restless := site.restless(succession)
+	for _, pair := range restless {
 		if succession != nil {
 			u.note(Change{Cluster: site.Name, App: pair.App})
 		}
@@ -85,6 +86,9 @@ func (u *update) report() {
 	}
 	for _, status := range report.Apps {
 		u.outrun(status)
+	}
+	for _, pair := range restless {
+		u.resendIfMended(site.Name, pair.App)
 	}
 }
 
@@ -145,6 +149,7 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 		if settled := slices.Contains(generations, step.Generation); (u.rules().reviewCanary(u, pair, step, settled) || passed) && !settled {
 			generations = append(generations, step.Generation)
 		}
+		generations = append(generations, step.Guards...)
 	}
 	for i, step := range slices.Backward(pair.Steps) {
 		if step.Outcome.State == message.Running || step.Outcome.State == message.Removed {

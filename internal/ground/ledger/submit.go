@@ -103,6 +103,9 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 	if draft.Generation.Waves, refusal = l.fleet.draftWaves(submission.App, submission.Waves, clusters); refusal != nil {
 		return Draft{}, refusal
 	}
+	if refusal := l.checkStanding(caller, submission); refusal != nil {
+		return Draft{}, refusal
+	}
 	if submit.hotfix != nil { // its waves keep every target, since the second generation speaks for the others
 		draft.Generation.Hotfix, draft.Generation.Clusters = true, slices.Sorted(maps.Keys(submit.hotfix))
 		l.keepCommands(submission.App, &draft.Generation, submit.hotfix)
@@ -228,7 +231,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	if step.Priority, refusal = l.permit(caller, submission, pair, step, origin); refusal != nil {
 		return nil, 0, refusal
 	}
-	if refusal = pair.append(step, submission); refusal != nil {
+	if refusal = pair.append(step, submission, generation.Change != 0); refusal != nil {
 		return nil, 0, refusal
 	}
 	if step.Needs && step.Action == api.Deploy {
@@ -250,13 +253,13 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	return pair, quotaLeft, refusal
 }
 
-// append puts a step behind the required ones that it does not waive.
-func (p *Pair) append(step Step, submission api.Submission) *api.Error {
+// append puts a step behind the required ones that it does not waive. change is set if it is saved in a Batch.
+func (p *Pair) append(step Step, submission api.Submission, change bool) *api.Error {
 	for i := range p.Steps {
 		earlier := &p.Steps[i]
 		switch {
 		case !earlier.binding():
-		case submission.Abandon:
+		case submission.Abandon, change && step.replacesRequired(*earlier):
 			earlier.Abandoned = true
 		case submission.Action == api.Cancel && i == len(p.Steps)-1, earlier.HeldBack():
 			return api.Errorf(api.Conflict, "generation %d of %s is required and has not begun on %s; let it run, or waive it with --abandon",
@@ -267,6 +270,12 @@ func (p *Pair) append(step Step, submission api.Submission) *api.Error {
 	}
 	p.Steps = append(p.Steps, step)
 	return nil
+}
+
+// replacesRequired reports whether the step requires the same release as an earlier one
+// whose wave has not opened. To run it in that one's place skips no migration.
+func (s Step) replacesRequired(earlier Step) bool {
+	return s.Required && s.Release == earlier.Release && earlier.Queued && !earlier.Paused
 }
 
 func (u *update) save(submit Submit, draft Draft) {
@@ -292,7 +301,8 @@ func (u *update) save(submit Submit, draft Draft) {
 			u.saveSite(pair.site)
 		}
 		u.saveStep(pair, pair.Newest())
-		if stored := u.Pair(pair.Cluster, pair.App); stored != nil && !submission.Abandon {
+		mayWaive := submission.Abandon || submission.Required && draft.Generation.Change != 0
+		if stored := u.Pair(pair.Cluster, pair.App); stored != nil && !mayWaive {
 			u.storePair(pair, stored)
 			continue
 		}
@@ -304,6 +314,7 @@ func (u *update) save(submit Submit, draft Draft) {
 		u.savePair(pair)
 	}
 	u.withdraw(app, draft.Generation)
+	u.guard(submission, draft.Generation)
 	u.noteLargest(largestGuess{App: app.Name, Generation: app.Newest, Files: submit.Largest})
 }
 

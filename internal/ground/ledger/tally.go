@@ -56,12 +56,19 @@ func (l *Ledger) resultOf(cluster, app string, number uint64) result {
 }
 
 // resultFor is resultOf, but where a hotfix was skipped or never sent, its second generation speaks for it.
+// For a cluster that got neither, the step that it had does. That is about the new release, so no hotfix waits for it.
 func (l *Ledger) resultFor(cluster, app string, generation Generation) result {
-	own := l.resultOf(cluster, app, generation.Number)
-	if generation.Hotfix && (own == resultSkipped || !among(generation.Clusters, cluster)) {
-		return l.resultOf(cluster, app, generation.Number+1)
+	own, sent := l.resultOf(cluster, app, generation.Number), among(generation.Clusters, cluster)
+	switch {
+	case !generation.Hotfix && !sent:
+		return l.standingResult(cluster, app, generation.Number)
+	case !generation.Hotfix, sent && own != resultSkipped:
+		return own
 	}
-	return own
+	if second, saved := l.Generation(app, generation.Number+1); saved && !among(second.Clusters, cluster) {
+		return resultProven
+	}
+	return l.resultOf(cluster, app, generation.Number+1)
 }
 
 // tally holds the results of one generation.

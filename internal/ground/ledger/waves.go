@@ -34,7 +34,7 @@ func (f *Fleet) draftWaves(app string, input *api.Waves, clusters []string) (*Wa
 		return nil, nil
 	}
 	waves := &Waves{Open: 1, Manual: input.Manual, Tolerate: input.Tolerate}
-	rest := slices.Clone(clusters)
+	rest := slices.Compact(slices.Sorted(slices.Values(slices.Concat(clusters, input.Standing))))
 	for i, targets := range input.First {
 		picked, refusal := f.SelectFor(app, targets)
 		if refusal != nil {

@@ -168,12 +168,12 @@ func (s Set) Claim(file File, targeted []string, identities []Identity) (claim a
 	return claim, claim.File == old.File && len(without(targeted, old.Clusters)) == 0 && maps.Equal(claim.Archives, old.Archives) && sameTargets(claim.Targets, old.Targets)
 }
 
-// Retargeted reports whether the set knows a file under other labels, or without some cluster that it names now.
+// Retargeted reports whether the set has never applied a file, or knows it under other labels, or without some cluster that it names now.
 // Targets that pick nothing are then likelier a mistake than the fleet's doing.
 func (s Set) Retargeted(file File) bool {
 	old, known := s.claims[file.Metadata.Name]
 	same := maps.Equal(old.Targets.Labels, file.Spec.Targets.Labels) && len(without(file.Spec.Targets.Clusters, old.Targets.Clusters)) == 0
-	return known && !same
+	return !known || !same
 }
 
 // Untargeted are the clusters that the set put an app on, and that its file has dropped.

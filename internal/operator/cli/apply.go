@@ -45,7 +45,7 @@ type applier struct {
 
 	path, setName, message string
 	prune, dryRun, again   bool
-	breakFreeze            bool
+	breakFreeze, abandon   bool
 	priority               message.Priority
 	key                    signingKey
 	hotfix                 hotfixFlags
@@ -76,6 +76,7 @@ func newApply(term *terminal) *cobra.Command {
 	// Lets a release that failed on one cluster go to others. Off because any later commit would then undo what its canary
 	// was for; use it when the failure was that cluster's own. Its gain was not measured; see journal/going-back.md.
 	flags.BoolVar(&a.again, "again", false, "send what has failed on one cluster to others too")
+	flags.BoolVar(&a.abandon, "abandon", false, "waive the required generations of the changed apps that have not begun")
 	a.hotfix.bind(command, "'running': first, and urgently, put each changed app's settings on the release that it runs")
 	completeWords(command, "hotfix", onRunning)
 	flags.StringArrayVar(&a.waveFlags, "wave", nil, "targets that go first, as a,b or key=value, in place of each file's; repeat for more waves")
@@ -188,7 +189,7 @@ func (a *applier) compare(ctx context.Context, files []apply.File, set apply.Set
 	for i, file := range files {
 		changes[i] = &change{file: file}
 		readers.Go(func() error {
-			if err := cmp.Or(a.checkWaves(api.WavesOf(file.AppFile)), a.describe(changes[i], identities)); err != nil {
+			if err := cmp.Or(a.checkWaves(file.AppFile), a.describe(changes[i], identities)); err != nil {
 				mistakes[i] = fmt.Errorf("%s: %w", file.Path, err)
 			}
 			deploys[i] = changes[i].deploy
@@ -248,6 +249,7 @@ func (a *applier) describe(c *change, identities apply.Identities) error {
 
 // tidy has what is no longer described removed, or says that it stays, and gives the claims that must change.
 func (a *applier) tidy(set apply.Set, changes []*change, send func(removal api.Submission) (removed bool)) (claims []api.Claim) {
+	fix, _ := a.hotfix.hotfix(false) // only that breaks a freeze, if there is one
 	remove := func(app string, clusters []string) (removed bool) {
 		// Dropping an upgrade's file must not take a site back to the program that it was installed with.
 		if len(clusters) == 0 || app == spec.SelfApp {
@@ -257,7 +259,7 @@ func (a *applier) tidy(set apply.Set, changes []*change, send func(removal api.S
 			fmt.Fprintf(a.term.err, "No file puts %s on %s any more; --prune removes it.\n", app, a.term.names(clusters))
 			return false
 		}
-		return send(api.Submission{Action: api.Remove, App: app, Targets: api.Targets{Clusters: clusters}, Message: a.message, Priority: &a.priority, BreakFreeze: a.breakFreeze})
+		return send(api.Submission{Action: api.Remove, App: app, Targets: api.Targets{Clusters: clusters}, Message: a.message, Priority: &a.priority, BreakFreeze: a.breakFreeze && fix == nil, Abandon: a.abandon})
 	}
 	for _, c := range changes {
 		if c.failed {

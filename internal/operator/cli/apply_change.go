@@ -29,7 +29,11 @@ func (a *applier) saveTogether(ctx context.Context, set apply.Set, changes []*ch
 		removals = append(removals, api.Member{Submission: removal})
 		return true
 	})
-	carryReverted(changes, removals)
+	differences := make([]*api.Difference, len(changes))
+	for i, c := range changes {
+		differences[i] = &c.Difference
+	}
+	apply.Carry(differences, removals)
 	saved, failures := a.send(ctx, changes, removals)
 	if len(saved) == 0 && len(failures) > 0 {
 		if api.KindOf(failures[0]) == api.Conflict && a.savedMeanwhile(ctx, changes) {
@@ -70,30 +74,8 @@ func (a *applier) saveTogether(ctx context.Context, set apply.Set, changes []*ch
 	return results, claims, failures
 }
 
-// carryReverted sends an app again where it was reverted with its group, if another of that group is being changed or removed there.
-func carryReverted(changes []*change, removals []api.Member) {
-	differs := map[[2]string]bool{}
-	for _, removal := range removals {
-		for _, cluster := range removal.Submission.Targets.Clusters {
-			differs[[2]string{removal.Submission.App, cluster}] = true
-		}
-	}
-	for _, c := range changes {
-		for _, cluster := range c.Differing {
-			differs[[2]string{c.App, cluster}] = true
-		}
-	}
-	for _, c := range changes {
-		for cluster, group := range c.RevertedWith {
-			if !differs[[2]string{c.App, cluster}] && slices.ContainsFunc(group, func(app string) bool { return differs[[2]string{app, cluster}] }) {
-				c.Differing = append(c.Differing, cluster)
-			}
-		}
-		slices.Sort(c.Differing)
-	}
-}
-
 // savedMeanwhile reports whether another pipeline has saved all that differed. The changes then say so.
+// Each of those apps must have a newer generation, or a refusal that has another cause would be met again without end.
 func (a *applier) savedMeanwhile(ctx context.Context, changes []*change) bool {
 	differing := slices.DeleteFunc(slices.Clone(changes), func(c *change) bool { return len(c.Differing) == 0 })
 	var deploys []api.Submission
@@ -101,13 +83,15 @@ func (a *applier) savedMeanwhile(ctx context.Context, changes []*change) bool {
 		deploys = append(deploys, c.deploy)
 	}
 	again, _ := a.client.Compare(ctx, deploys)
-	if len(again) == 0 || slices.ContainsFunc(again, func(d api.Difference) bool { return d.Refusal != nil || len(d.Differing) > 0 }) {
-		return false
+	for i, d := range again {
+		if d.Refusal != nil || len(d.Differing) > 0 || d.Newest <= differing[i].Newest {
+			return false
+		}
 	}
-	for i, c := range differing {
-		c.Difference = again[i]
+	for i, d := range again {
+		differing[i].Difference = d
 	}
-	return true
+	return len(again) > 0
 }
 
 // send prepares each deploy, a few at once, and then saves them all.
@@ -223,48 +207,38 @@ func (a *applier) checkSpread(c *change) error {
 func (a *applier) deployOf(c *change) api.Submission {
 	deploy := api.DeployOf(c.file.AppFile)
 	deploy.Targets, deploy.IfGeneration, deploy.Message, deploy.Priority = api.Targets{Clusters: c.Differing}, &c.Newest, a.message, &a.priority
-	deploy.BreakFreeze = a.breakFreeze
-	deploy.Waves = wavesAmong(cmp.Or(a.waves, deploy.Waves), c.Differing, a.clusters)
-	if c.Newest > 0 && c.App != spec.SelfApp && deploy.Spec.TakesHotfix() {
-		deploy.Hotfix, _ = a.hotfix.hotfix(false)
+	unproven := c.Unproven
+	if !a.again {
+		unproven = slices.Concat(unproven, c.Failed)
 	}
+	labels := map[string]map[string]string{}
+	for _, cluster := range a.clusters {
+		labels[cluster.Name] = cluster.Labels
+	}
+	deploy.Waves = cmp.Or(a.waves, deploy.Waves, c.Waves).Among(c.Differing, unproven, func(cluster string) map[string]string { return labels[cluster] })
+	hotfix, _ := a.hotfix.hotfix(false)
+	if c.Newest > 0 && c.App != spec.SelfApp && deploy.Spec.TakesHotfix() {
+		deploy.Hotfix = hotfix
+	}
+	// With --hotfix only the fixes break a freeze. A migration, Files or a first install waits with the new code.
+	deploy.BreakFreeze, deploy.Abandon = a.breakFreeze && (hotfix == nil || deploy.Hotfix != nil), a.abandon
 	return deploy
 }
 
-// wavesAmong leaves only some clusters, which are in order, in the waves. It is nil if those are all in one.
-func wavesAmong(waves *api.Waves, names []string, clusters []api.Cluster) *api.Waves {
-	if waves == nil {
-		return nil
-	}
-	var first []api.Targets
-	left := slices.DeleteFunc(slices.Clone(clusters), func(cluster api.Cluster) bool {
-		_, named := slices.BinarySearch(names, cluster.Name)
-		return !named
-	})
-	for _, targets := range waves.First {
-		var wave api.Targets
-		left = slices.DeleteFunc(left, func(cluster api.Cluster) bool {
-			picked := targets.Picks(cluster.Name, cluster.Labels)
-			if picked {
-				wave.Clusters = append(wave.Clusters, cluster.Name)
-			}
-			return picked
-		})
-		if !wave.IsZero() && len(left) > 0 {
-			first = append(first, wave)
-		}
-	}
-	if first == nil {
-		return nil
-	}
-	return &api.Waves{First: first}
-}
-
 // checkWaves refuses a wave that no cluster is in. A misspelt canary would let all the others go at once.
-func (a *applier) checkWaves(waves *api.Waves) error {
-	for i, targets := range cmp.Or(a.waves, waves, &api.Waves{}).First {
-		if !slices.ContainsFunc(a.clusters, func(cluster api.Cluster) bool { return targets.Picks(cluster.Name, cluster.Labels) }) {
+// The waves of --wave serve every file, but a file's own must pick among its targets, if the fleet has left it any.
+func (a *applier) checkWaves(file spec.AppFile) error {
+	picks := func(targets ...api.Targets) bool {
+		return slices.ContainsFunc(a.clusters, func(cluster api.Cluster) bool {
+			return !slices.ContainsFunc(targets, func(t api.Targets) bool { return !t.Picks(cluster.Name, cluster.Labels) })
+		})
+	}
+	own := api.TargetsOf(file)
+	for i, wave := range cmp.Or(a.waves, api.WavesOf(file), &api.Waves{}).First {
+		if !picks(wave) {
 			return api.Errorf(api.Invalid, "wave %d picks no cluster; `lodestar clusters` lists them", i+1)
+		} else if a.waves == nil && picks(own) && !picks(wave, own) {
+			return api.Errorf(api.Invalid, "wave %d must pick among the targets", i+1)
 		}
 	}
 	return nil

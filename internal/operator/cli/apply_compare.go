@@ -56,8 +56,11 @@ func (a *applier) spareVerbatim(ctx context.Context, changes []*change, set appl
 		if err != nil {
 			return err
 		}
-		if again := differences[0]; again.Refusal == nil {
-			c.Differing = slices.DeleteFunc(c.Differing, func(cluster string) bool { return !slices.Contains(again.Differing, cluster) })
+		again := differences[0]
+		again.Differing = slices.DeleteFunc(slices.Clone(c.Differing), func(cluster string) bool { return !slices.Contains(again.Differing, cluster) })
+		if again.Refusal == nil && len(again.Differing) < len(c.Differing) {
+			again.Warnings, again.TurnedBack = c.Warnings, c.TurnedBack
+			c.Difference = again
 		}
 	}
 	return nil

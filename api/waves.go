@@ -1,0 +1,32 @@
+package api
+
+import "slices"
+
+// Among narrows the waves to some targets, and to those unproven clusters that come before one of them, which it makes Standing.
+// It is nil if that leaves one wave. labels gives a cluster's.
+func (w *Waves) Among(targets, unproven []string, labels func(cluster string) map[string]string) *Waves {
+	if w == nil {
+		return nil
+	}
+	numberOf := func(cluster string) int {
+		if at := slices.IndexFunc(w.First, func(wave Targets) bool { return wave.Picks(cluster, labels(cluster)) }); at >= 0 {
+			return at
+		}
+		return len(w.First)
+	}
+	members, isTarget, last := make([]Targets, len(w.First)+1), map[string]bool{}, 0
+	for _, cluster := range targets {
+		number := numberOf(cluster)
+		members[number].Clusters, isTarget[cluster], last = append(members[number].Clusters, cluster), true, max(last, number)
+	}
+	narrowed := &Waves{Manual: w.Manual, Tolerate: w.Tolerate}
+	for _, cluster := range unproven {
+		if number := numberOf(cluster); number < last && !isTarget[cluster] {
+			members[number].Clusters, narrowed.Standing = append(members[number].Clusters, cluster), append(narrowed.Standing, cluster)
+		}
+	}
+	if narrowed.First = slices.DeleteFunc(members[:last], Targets.IsZero); len(narrowed.First) == 0 {
+		return nil
+	}
+	return narrowed
+}

@@ -1,0 +1,127 @@
+package ledger
+
+import (
+	"slices"
+
+	"lodestar/api"
+	"lodestar/internal/protocol/message"
+)
+
+// A wave guards a release, whichever commit carries it. If generation 7 waits for its canary, and the next commit changes
+// only a later site's replicas, generation 8 goes to that site alone. The canary stands in its first wave with generation 7.
+
+// mostGuards bounds Step.Guards. A newer generation has as a rule withdrawn the oldest.
+const mostGuards = 16
+
+func standingOf(submission api.Submission) []string {
+	if submission.Waves == nil {
+		return nil
+	}
+	return submission.Waves.Standing
+}
+
+func (l *Ledger) checkStanding(caller api.Caller, submission api.Submission) *api.Error {
+	for _, cluster := range standingOf(submission) {
+		if refusal := caller.Check(api.Deployer, submission.App, []string{cluster}); refusal != nil {
+			return refusal
+		}
+		if pair := l.Pair(cluster, submission.App); pair == nil || pair.Newest().Origin == 0 {
+			return api.Errorf(api.Conflict, "%s is no target, and has no release of %s for a wave to wait for", cluster, submission.App)
+		}
+	}
+	return nil
+}
+
+// guard has the standing clusters' reports advance a generation that was just saved.
+func (u *update) guard(submission api.Submission, generation Generation) {
+	if len(standingOf(submission)) == 0 || generation.Hotfix {
+		return
+	}
+	for _, cluster := range standingOf(submission) {
+		pair := u.Pair(cluster, submission.App).clone()
+		step := &pair.Steps[len(pair.Steps)-1]
+		step.Guards = lastOf(append(slices.Clone(step.Guards), generation.Number), mostGuards)
+		u.saveStep(pair, *step)
+		u.savePair(pair)
+	}
+	u.advance(submission.App, generation.Number)
+}
+
+// standingResult is the result of the step that a cluster had when a generation was saved for others.
+func (l *Ledger) standingResult(cluster, app string, generation uint64) result {
+	pair := l.Pair(cluster, app)
+	step, found := l.StepBefore(cluster, app, generation)
+	if pair == nil || !found {
+		return resultRetired
+	}
+	own, newest := l.resultOf(cluster, app, step.Generation), pair.Newest()
+	takenBack := newest.Action != api.Deploy && newest.Origin != step.Origin
+	switch {
+	case own == resultFailed, pair.reverts(step):
+		return resultFailed
+	case takenBack, pair.CutShort(step):
+		return resultSkipped
+	case own == resultProven && pair.doubts(step): // Step.Doubt is not kept if its own generation has no waves
+		return resultUnproven
+	}
+	return own
+}
+
+// Proof says whether a pair's newest step would let a later wave open, and whether it has failed.
+func (l *Ledger) Proof(pair *Pair) (proven, failed bool) {
+	own := l.standingResult(pair.Cluster, pair.App, pair.Newest().Generation+1)
+	return own == resultProven, own == resultFailed || own == resultAiling
+}
+
+// Blocker is a cluster that keeps a generation's later waves shut.
+type Blocker struct {
+	Cluster string
+	// Wave is its own, from 1.
+	Wave int
+	// Final is set if it never will succeed with that generation, and has been given another.
+	Final bool
+}
+
+// Blockers lists those of a saved generation that has waves, in order of wave.
+func (l *Ledger) Blockers(app string, generation Generation) (blockers []Blocker) {
+	waves := generation.Waves
+	for number, wave := range waves.Clusters[:len(waves.Clusters)-1] {
+		for _, cluster := range wave {
+			own, takenBack := l.resultFor(cluster, app, generation), slices.Contains(waves.TakenBack, cluster)
+			pair := l.Pair(cluster, app)
+			if pair == nil || own == resultRetired || own == resultProven && !takenBack {
+				continue
+			}
+			over := takenBack || own != resultSilent && own != resultUnproven
+			blockers = append(blockers, Blocker{cluster, number + 1, over && pair.Newest().Generation > generation.Number})
+		}
+	}
+	return blockers
+}
+
+// Stranded lists the other apps whose generations the pair's newest step waits for in vain, since those have been taken back.
+// One that has been removed is left out. sure is set if the step is known not to have begun first.
+func (l *Ledger) Stranded(pair *Pair) (apps []string, stranded, sure bool) {
+	step := pair.Newest()
+	if step.Settled() || step.Paused {
+		return nil, false, false
+	}
+	ties := pair.waitingTies()
+	for app, member := range ties.Group.AtLeast(ties.Awaits) {
+		other := l.Pair(pair.Cluster, app)
+		if other == nil {
+			continue
+		}
+		newest := other.Newest()
+		switch undone := newest.Generation > member && newest.Action != api.Deploy && !newest.Meets(member); {
+		case !undone, newest.Removes() && !newest.Ties.Undoes:
+			continue
+		case !newest.Removes():
+			apps = append(apps, app)
+		}
+		awaited, _ := l.Step(pair.Cluster, app, ties.Awaits[app])
+		stranded, sure = true, sure || other.Begun(newest) || awaited.Outcome.State == message.Failed
+	}
+	slices.Sort(apps)
+	return apps, stranded, sure
+}
