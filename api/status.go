@@ -44,6 +44,8 @@ type Status struct {
 	Pending string `json:"pending,omitempty"`
 	// Behind is the required generation that must settle first, unless it is waived.
 	Behind uint64 `json:"behind,omitempty"`
+	// Before are the older generations that are still to start, while the desired one is staged or paused.
+	Before []Earlier `json:"before,omitempty"`
 	// Frozen is set if the generation waits, or will when it arrives, for a freeze to end or for its window.
 	Frozen bool `json:"frozen,omitempty"`
 	// Hold is the crew's reason, while they hold the app or the whole cluster.
@@ -171,4 +173,10 @@ func (o *Observed) Remnant() string {
 type Waiting struct {
 	Generation uint64 `json:"generation"`
 	Reason     string `json:"reason"`
+}
+
+// Earlier is a generation that has not begun, and that a newer one has not replaced. It is paused and resumed by its own number.
+type Earlier struct {
+	Generation uint64 `json:"generation"`
+	Paused     bool   `json:"paused,omitempty"`
 }

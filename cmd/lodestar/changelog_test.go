@@ -27,9 +27,11 @@ func upgradeSteps(page, heading string) (commands []string) {
 }
 
 func TestTheManualHasTheChangelogsUpgradeSteps(t *testing.T) {
-	steps := upgradeSteps("../../CHANGELOG.md", "3.0")
-	if manual := upgradeSteps("../../docs/upgrade.md", "Upgrade a fleet"); len(steps) == 0 || !slices.Equal(steps, manual) {
-		t.Errorf("the changelog has %q, and the manual %q", steps, manual)
+	for release, heading := range map[string]string{"3.0": "Upgrade from 2.0", "3.1": "Upgrade from 3.0"} {
+		steps := upgradeSteps("../../CHANGELOG.md", release)
+		if manual := upgradeSteps("../../docs/upgrade.md", heading); len(steps) == 0 || !slices.Equal(steps, manual) {
+			t.Errorf("the changelog has %q, and the manual %q", steps, manual)
+		}
 	}
 }
 
@@ -56,7 +58,7 @@ func (in *installation) followSteps(release string, level int, program string, p
 	}
 	for _, step := range steps {
 		in.t.Log(step)
-		switch words := strings.Fields(strings.Replace(step, "dist/upgrade.yaml", upgrade, 1)); {
+		switch words := strings.Fields(strings.NewReplacer("dist/upgrade.yaml", upgrade, "fleet/", in.out+"/").Replace(step)); {
 		case step == "packaging/build":
 			upgrade = writeUpgrade(in.t, release, fmt.Sprintf(`exec %q "$@"`, program))
 		case words[0] == "apt":

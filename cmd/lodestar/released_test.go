@@ -17,7 +17,7 @@ import (
 	"lodestar/internal/node/config"
 )
 
-// releasedProgram is release 2.0, the one before this.
+// releasedProgram is release 2.0, which has the level before this one's.
 func releasedProgram(t *testing.T) string { return programNamedBy(t, "LODESTAR_RELEASED") }
 
 // programNamedBy reads a variable that .ci/run sets.

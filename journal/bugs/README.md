@@ -358,3 +358,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A new file whose label picked no cluster was `unchanged`](new-file-with-a-misspelt-label.md)
 - [`apply --prune` asked again without end after a refusal](refused-prune-was-retried-for-ever.md)
 - [An app stayed reverted if the ground heard of that only after the mending commit](revert-heard-after-its-mend.md)
+- [The console dropped a file's canary, and kept another file's archive](console-drops-a-files-canary.md)
+- [The console's Roll back installed a removed app](console-rollback-installs-a-removed-app.md)
+- [A generation that was staged before the newest was not shown, and could not be paused in the console](earlier-staged-generation-is-not-shown.md)

@@ -96,6 +96,23 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 	return cmp.Or(v.awaitedCalendar(pair, step, app), "no report of it yet"), false
 }
 
+// before lists what is still to start while a pair's newest step is staged or paused. A pause of that one does not stop them.
+func (v View) before(pair *ledger.Pair) (earlier []api.Earlier) {
+	newest := pair.Newest()
+	if newest.NotBefore <= v.now.Unix() && !newest.Paused {
+		return nil
+	}
+	needed := pair.Needed()
+	for i := range pair.Steps[:len(pair.Steps)-1] {
+		step := &pair.Steps[i]
+		open := !pair.Begun(*step) && !step.Settled() && !step.Abandoned && v.Ledger.WithdrawnBy(pair, *step) == 0
+		if open && (step.Among(needed) || step.Paused && step.NotBefore < newest.NotBefore) {
+			earlier = append(earlier, api.Earlier{Generation: step.Generation, Paused: step.Paused})
+		}
+	}
+	return earlier
+}
+
 func silenceText(relays []string) string {
 	return "relay " + strings.Join(relays, " and relay ") + " on the way has gone silent"
 }

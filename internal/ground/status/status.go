@@ -92,6 +92,7 @@ func (v View) row(pair *ledger.Pair) api.Status {
 	if !pair.Begun(step) {
 		row.Pending, row.Halted = v.pending(pair, step)
 		row.Paused, row.Queued, row.Behind = step.Paused, step.Queued, firstRequired(pair, step)
+		row.Before = v.before(pair)
 		row.Frozen = v.awaitedCalendar(pair, step, v.specOf(pair, step, ledger.Generation{})) != ""
 	}
 	row.PauseMissed = pauseMissed(pair, step)

@@ -2,6 +2,7 @@ package status
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -29,6 +30,11 @@ func (v View) judged(pair *ledger.Pair, row api.Status) api.Status {
 		verdict.State, verdict.Cause = v.waitingState(pair, row), row.Pending
 	}
 	causes := []string{verdict.Cause}
+	for _, earlier := range row.Before {
+		if !earlier.Paused {
+			causes = append(causes, fmt.Sprintf("generation %d may start first", earlier.Generation))
+		}
+	}
 	if row.PauseMissed {
 		causes = append(causes, "its pause came too late")
 	}

@@ -38,7 +38,7 @@ export function appPage(query) {
   const trip = read(withQuery('journeys', {app, cluster: chosen.cluster}), app)?.find(({status}) => status.desired.generation === chosen.desired.generation);
   const waveOf = history ? waves(app, rows, history) : () => undefined;
   return [
-    heading(app, h('div.actions', button('App file', () => showAppFile(app)), actions(app, rows, chosen, waveOf))),
+    heading(app, h('div.actions', button('App file', () => showAppFile(app)), actions(app, rows, chosen, chosen.cluster === query.cluster, waveOf))),
     rows.length > mostClusters && progressCard(app),
     h('div.columns.wide', clustersCard(rows, chosen, waveOf, query), card(`Journey to ${chosen.cluster}`, null, trip && journey(trip))),
     aheadCard(app),
@@ -68,14 +68,18 @@ function offer(action, label, rows, open) {
   return allowed.length > 0 && button(label, () => open(allowed));
 }
 
-function actions(app, rows, chosen, waveOf) {
+function actions(app, rows, chosen, picked, waveOf) {
   // Clusters may wait for different generations, and each is steered by itself.
   const waiting = [...Map.groupBy(rows.filter(waits), row => row.desired.generation).values()]
     .sort((a, b) => b.includes(chosen) - a.includes(chosen) || b[0].desired.generation - a[0].desired.generation).slice(0, mostSteered);
-  const alike = row => row.desired.generation === chosen.desired.generation;
+  // A rollback undoes the newest generation, unless a cluster was chosen or calls for attention. To undo an older removal would install the app.
+  const singled = picked || !chosen.desired.removal && (needsAttention(chosen) || underWay(chosen));
+  const undone = singled ? chosen.desired.generation : Math.max(...rows.map(row => row.desired.generation));
+  const alike = row => row.desired.generation === undone;
   const ticked = allowed => new Set(allowed.includes(chosen) ? [chosen.cluster] : []);
   return [
     waiting.map(group => steering(group, waveOf, waiting.length > 1 ? ` (generation ${group[0].desired.generation})` : '')),
+    steeringEarlier(rows),
     offer('logs', 'Logs', rows, allowed => askForLogs(allowed, ticked(allowed))),
     offer('fetch', 'Fetch a file', rows, allowed => askForFile(allowed, ticked(allowed))),
     offer('restart', 'Restart', rows, allowed => restart(allowed, ticked(allowed))),
@@ -97,6 +101,13 @@ function steering(waiting, waveOf, which) {
     offer('reprioritise', `Change priority${which}`, waiting, reprioritise),
     offer('cancel', `Cancel deploy${which}`, waiting, cancel),
   ];
+}
+
+// steeringEarlier has a button for each generation that is still to start before a staged or paused one.
+function steeringEarlier(rows) {
+  const earlier = allowing('deploy', rows).flatMap(row => (row.before ?? []).map(({generation, paused}) => ({...row, paused, desired: {...row.desired, generation}})));
+  return [...Map.groupBy(earlier, row => `${row.paused ? 'Resume' : 'Pause'} (generation ${row.desired.generation})`)].slice(0, mostSteered)
+    .map(([label, group]) => button(label, () => (group[0].paused ? resume : pause)(group)));
 }
 
 function clustersCard(rows, chosen, waveOf, {clusters}) {

@@ -42,21 +42,36 @@ async function chooseSpec(draft, file) {
   // What an earlier file ticked goes with it. What the person ticked stays.
   if (draft.suggested === String([...draft.targets].sort())) draft.targets.clear();
   draft.suggested = null;
+  if (draft.wavesOfFile) Object.assign(draft, {waves: [], wavesOfFile: false});
   const sent = await send(draft, 'spec', 'specs', file);
   if (sent !== draft.spec || !sent.answer) return;
+  if (draft.fileOf && draft.fileOf !== sent.answer.app) dropReleases(draft);
   // A typed secret outlives an edit of its app's file, and reaches no other app.
-  const typed = draft.secretsOf === sent.answer.app ? draft.secrets : {};
+  const typed = draft.fileOf === sent.answer.app ? draft.secrets : {};
   draft.secrets = Object.fromEntries(Object.entries(typed).filter(([name]) => sent.answer.secrets?.includes(name)));
-  draft.secretsOf = sent.answer.app;
-  if (draft.targets.size > 0) return;
+  draft.fileOf = sent.answer.app;
+  // Its waves are set at once, and empty, so that nothing can be deployed past its canary while their clusters are looked up.
+  const ownWaves = draft.waves.length === 0 && sent.answer.waves?.first;
+  if (ownWaves) Object.assign(draft, {waves: ownWaves.map(() => new Set()), wavesOfFile: true});
   const [known, rows] = await Promise.all([read('clusters') ?? get('clusters'), get(withQuery('status', {app: sent.answer.app, noForecast: true}))]).catch(() => []);
-  if (!known || sent !== draft.spec || draft.targets.size > 0) return;
-  const unknown = sent.answer.targets?.clusters?.filter(name => !known.some(cluster => cluster.name === name)) ?? [];
-  if (unknown.length > 0) sent.unknown = unknown;
-  else for (const name of targetsOf(sent.answer, known, rows)) draft.targets.add(name);
-  draft.suggested = String([...draft.targets].sort());
-  if (sent.answer.waves) draft.waves = sent.answer.waves.first.map(targets => new Set(targetsOf({targets}, known, rows)));
+  if (!known || sent !== draft.spec) return;
+  if (ownWaves) draft.waves = ownWaves.map(targets => new Set(targetsOf({targets}, known, rows)));
+  if (draft.targets.size === 0) suggestTargets(draft, known, rows);
   redraw();
+}
+
+function suggestTargets(draft, known, rows) {
+  const {answer} = draft.spec, unknown = answer.targets?.clusters?.filter(name => !known.some(cluster => cluster.name === name)) ?? [];
+  if (unknown.length > 0) draft.spec.unknown = unknown;
+  else for (const name of targetsOf(answer, known, rows)) draft.targets.add(name);
+  draft.suggested = String([...draft.targets].sort());
+}
+
+// dropReleases forgets what was chosen to run, which is one app's code.
+function dropReleases(draft) {
+  for (const sent of [draft.archive, draft.fix]) sent?.stop.abort();
+  Object.assign(draft, {archive: null, fix: null});
+  Object.assign(draft.values, {release: 'own', hotfix: 'none', builtOn: undefined});
 }
 
 // targetsOf are the clusters that a file names, or else those that have its app.

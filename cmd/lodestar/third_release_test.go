@@ -1,0 +1,64 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"lodestar/internal/lab/stage"
+)
+
+// Release 3.0 has this one's level, so nothing stops a site from going back to it.
+func TestAFleetOfTheThirdReleaseUpgradesMixesAndGoesBack(t *testing.T) {
+	t.Parallel()
+	third, current := programNamedBy(t, "LODESTAR_THREE"), must(os.Executable())
+	in, _, _ := newInstallationOf(t, third)
+	in.install(everyNode()...)
+
+	// Each mixture must carry a release out and a file home, and each command line is used in turn.
+	version := 0
+	works := func(mixture string) {
+		t.Helper()
+		t.Log(mixture)
+		version++
+		in.program = []string{current, third}[version%2]
+		app := writeApp(t, version)
+		script := filepath.Join(filepath.Dir(app), "files", "run.sh")
+		write(t, script, fmt.Sprintf("cd \"$LODESTAR_OUTBOX/notes\"; echo note >.draft; mv .draft note-%d\n%s", version, must(os.ReadFile(script))))
+		write(t, app, strings.Replace(string(must(os.ReadFile(app))), "replicas: all,", "replicas: all, outbox: {notes: {}},", 1))
+		in.operate("deploy", "-f", app, "--cluster", "mars")
+		in.operate("wait", "hello", "--generation", strconv.Itoa(version))
+		in.awaitInstances(version, 1)
+		eventually(t, "the file to come home", func() bool {
+			return strings.Contains(in.operate("outbox", "list", "hello/notes"), fmt.Sprint("note-", version))
+		})
+	}
+	goBack := func(site string, nodes ...string) {
+		t.Helper()
+		in.operate("remove", "lodestar", "--cluster", site)
+		in.operate("wait", "lodestar", "--cluster", site)
+		for _, node := range nodes {
+			eventually(t, node+" to go back", func() bool { return markOf(in.running[node].PID) == "" && stage.Health(in.node(node)).Ready })
+		}
+	}
+
+	works("all run 3.0")
+	in.followSteps("3.1", 3, current, nil)
+	works("all have upgraded")
+	goBack("ground", three("ground")...)
+	works("only the ground has gone back, on data that this version wrote")
+	goBack("mars", clusterNodes("mars")...)
+	works("so has the cluster")
+	in.operate("deploy", "-f", writeUpgrade(t, "again", ""), "--cluster", "ground")
+	in.operate("wait", "lodestar", "--cluster", "ground")
+	works("a new ground, which serves a cluster of 3.0")
+	home := in.operate("outbox", "list", "hello/notes")
+	for each := range version {
+		if !strings.Contains(home, fmt.Sprint("note-", each+1)) {
+			t.Errorf("the ground has lost note-%d:\n%s", each+1, home)
+		}
+	}
+}
