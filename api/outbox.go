@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
@@ -102,7 +101,7 @@ type OutboxFile struct {
 	Crate uint64    `json:"crate"`
 	Taken time.Time `json:"taken"`
 	Came  time.Time `json:"came"`
-	// Order rises with each crate that the cluster takes, whatever its clock does.
+	// Order is higher for a file that was put in its box later.
 	Order int64 `json:"order"`
 }
 
@@ -125,19 +124,33 @@ func (c *Client) Outboxes(ctx context.Context, query Query) ([]Outbox, error) {
 
 // OutboxFiles lists the files of every page, each once.
 func (c *Client) OutboxFiles(ctx context.Context, query OutboxQuery) ([]OutboxFile, error) {
-	files, listed := []OutboxFile{}, map[string]bool{}
+	files := []OutboxFile{}
 	for values := query.values(); ; {
 		values.Set("after", strconv.FormatUint(query.After, 10))
 		values.Set("through", strconv.FormatUint(query.Through, 10))
 		page, err := get[OutboxPage](ctx, c, "/v1/outboxes/files", values)
-		files = append(files, slices.DeleteFunc(page.Files, func(f OutboxFile) bool {
-			defer func() { listed[f.ID] = true }()
-			return listed[f.ID]
-		})...)
+		files = append(files, page.Files...)
 		if query.After = page.Next; err != nil || page.Next == 0 {
-			return files, err
+			return WithoutRepeats(files), err
 		}
 	}
+}
+
+// WithoutRepeats leaves each file only where its Order is highest. An app that sends A, B and A again means A to be the newest.
+func WithoutRepeats(files []OutboxFile) []OutboxFile {
+	newest := map[string]int{}
+	for at, file := range files {
+		if other, seen := newest[file.ID]; !seen || files[other].Order <= file.Order {
+			newest[file.ID] = at
+		}
+	}
+	once := make([]OutboxFile, 0, len(newest))
+	for at, file := range files {
+		if newest[file.ID] == at {
+			once = append(once, file)
+		}
+	}
+	return once
 }
 
 // OutboxDownload writes one of them. After an error, w may have had some of it.

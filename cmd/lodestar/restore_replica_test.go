@@ -67,7 +67,13 @@ func TestPostgreSQLReturnsWithItsRowsAfterTheCrewRetiresItsMachineOutOfContact(t
 	repository, programs := exampleRepository(t)
 	o := operateLab(t, "db", nil)
 	must(0, os.RemoveAll(filepath.Join(repository.dir, "web")))
-	repository.edit("schema/sql/schema.sql", ";", "; insert into readings (kelvin) values (213.5);")
+	repository.edit("schema/app.yaml", "-1, ", "") // no transaction can make a database
+	repository.edit("schema/sql/schema.sql", ";", `;
+create role reader login;
+create database shop;
+\connect shop
+create table readings as select 213.5 as kelvin;
+grant select on readings to reader;`)
 	start(t, append(environment(o.dir), "DB_PASSWORD=sesame"), "apply", "-f", repository.dir).exits(0)
 	o.run(0, "wait", "schema")
 	shows(t, environment(o.dir), []string{"outbox", "list", "backup/dumps"}, ".sql")
@@ -84,7 +90,7 @@ func TestPostgreSQLReturnsWithItsRowsAfterTheCrewRetiresItsMachineOutOfContact(t
 			if path == lost || len(lines) <= addressLine || lines[addressLine] == "" {
 				return false
 			}
-			address := fmt.Sprintf("postgresql://admin:sesame@127.0.0.1:%s/postgres", lines[portLine])
+			address := fmt.Sprintf("postgresql://admin:sesame@127.0.0.1:%s/shop", lines[portLine])
 			query := launch(t, []string{filepath.Join(programs, "psql")}, nil, address, "-c", "select kelvin from readings")
 			<-query.Done
 			return strings.Contains(query.printed(), "213.5")

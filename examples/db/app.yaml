@@ -16,7 +16,7 @@ spec:
         max_connections = 20
   hooks:
     beforeRollout: [sh, -c, 'test -d "$HOME/pg" || initdb -D "$HOME/pg" -U admin --pwfile "$LODESTAR_FILES/password"']
-  restore: {from: backup/dumps, command: [sh, load.sh]}
+  restore: {from: backup/dumps, command: [bash, load.sh]}
   command: [postgres, -D, $(LODESTAR_DATA)/pg, --config_file=$(LODESTAR_FILES)/postgresql.conf, --hba_file=pg_hba.conf]
   health: {exec: [pg_isready, -h, 127.0.0.1, -p, $(PORT)]}
   stop: {signal: SIGINT, grace: 5m}

@@ -76,7 +76,7 @@ func crateBases(l *ledger.Ledger) (ids []digest.Sum) {
 // OutboxFiles lists a page of the files that have come from a box, oldest first.
 func (g *Ground) OutboxFiles(caller api.Caller, query api.OutboxQuery, done func(api.OutboxPage, error)) {
 	Read(g, caller, func(view status.View) (api.OutboxPage, error) {
-		page, listed, count := api.OutboxPage{Files: []api.OutboxFile{}}, map[digest.Short]bool{}, 0
+		page, count := api.OutboxPage{Files: []api.OutboxFile{}}, 0
 		box, err := view.Box(query.OutboxName)
 		if err != nil {
 			return page, err
@@ -95,15 +95,14 @@ func (g *Ground) OutboxFiles(caller api.Caller, query api.OutboxQuery, done func
 				return page, err
 			}
 			for _, file := range slices.Backward(files) {
-				if id := file.ID(kept.Label.Machine); !listed[id] {
-					page.Files, listed[id] = append(page.Files, api.OutboxFile{
-						ID: id.String(), Name: file.Name, Size: file.Size(), Modified: time.Unix(0, file.Modified).UTC(), Machine: kept.Label.Machine,
-						Crate: kept.Number, Taken: api.Unix(kept.Label.Taken), Came: api.Unix(kept.Came), Order: kept.Label.Order,
-					}), true
-				}
+				page.Files = append(page.Files, api.OutboxFile{
+					ID: file.ID(kept.Label.Machine).String(), Name: file.Name, Size: file.Size(), Modified: time.Unix(0, file.Modified).UTC(),
+					Machine: kept.Label.Machine, Crate: kept.Number, Taken: api.Unix(kept.Label.Taken), Came: api.Unix(kept.Came), Order: kept.Label.Order,
+				})
 			}
 			last = kept.Number
 		}
+		page.Files = api.WithoutRepeats(page.Files)
 		return page, nil
 	}, done)
 }

@@ -289,10 +289,33 @@ func (c *crates) admit(cluster string, id digest.Sum, sent int64, done func(erro
 				done(err)
 				return
 			}
-			g.loop.Log().Info("a crate has come", "cluster", cluster, "box", label.Box, "crate", id.Short(), "files", label.Files, "bytes", label.Bytes)
-			heard := ledger.Heard[ledger.Crate]{Cluster: cluster, Body: ledger.Crate{Label: label, Sent: sent}}
-			g.propose(ledger.Command{Crate: &heard}, func(_ uint64, err error) { done(err) })
+			c.record(cluster, ledger.Crate{Label: label, Sent: sent}, done)
 		})
+	})
+}
+
+// record puts a crate in the ledger. If its box has a `keep`, that needs its files' ids, so as to count each once.
+func (c *crates) record(cluster string, came ledger.Crate, done func(error)) {
+	g, label := c.g, came.Label
+	propose := func() {
+		g.loop.Log().Info("a crate has come", "cluster", cluster, "box", label.Box, "crate", label.Release.Short(), "files", label.Files, "bytes", label.Bytes)
+		g.propose(ledger.Command{Crate: &ledger.Heard[ledger.Crate]{Cluster: cluster, Body: came}}, func(_ uint64, err error) { done(err) })
+	}
+	if label.Terms.Keep == 0 {
+		propose()
+		return
+	}
+	var files []crate.File
+	var err error
+	g.loop.Go(func() { _, files, err = crate.Open(g.config.Crates, label.Release) }, func() {
+		if err != nil {
+			done(err)
+			return
+		}
+		for _, file := range files {
+			came.IDs = append(came.IDs, file.ID(label.Machine))
+		}
+		propose()
 	})
 }
 

@@ -1,5 +1,6 @@
 set -eu
-pg_dump "postgresql://$LODESTAR_SERVICE_DB" -f "$LODESTAR_DATA/draft"
+# pg_dump would leave out the roles, and all databases but one.
+pg_dumpall -d "postgresql://$LODESTAR_SERVICE_DB" -f "$LODESTAR_DATA/draft"
 cd "$LODESTAR_DATA"
 
 # The dumps of a database that is empty must not push out the good ones.

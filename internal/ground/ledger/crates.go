@@ -45,6 +45,8 @@ type Crate struct {
 	// Number counts those of its box from 1, in the order of their coming. Came is in Unix seconds.
 	Number uint64 `cbor:"3,keyasint,omitempty"`
 	Came   int64  `cbor:"4,keyasint,omitempty"`
+	// IDs has the crate.File.ID of each file, the newest first. It is left out unless the label has a `keep`.
+	IDs []digest.Short `cbor:"470,keyasint,omitempty"`
 }
 
 func boxPath(cluster string, box message.Box) string { return cluster + "/" + box.String() + "/" }
@@ -124,39 +126,13 @@ func (u *update) takeCrate() {
 	}
 	crate.Number, crate.Came = max(box.Last.Number, u.meta.RestoreBoundary)+1, u.Time
 	box.Cluster, box.Last, box.Sent = cluster, crate, box.Sent+crate.Sent
+	box.Last.IDs = nil // every view of the box reads this record
 	box.Crates, box.Files, box.Bytes = box.Crates+1, box.Files+label.Files, box.Bytes+label.Bytes
 	u.put(cameKey(cluster, label.Release.Short()), came{Release: label.Release, Before: box.Total})
 	box.Total = Amount{Files: box.Total.Files + label.Files, Bytes: box.Total.Bytes + label.Bytes}
 	u.put(cratePrefix+boxPath(cluster, label.Box)+numbered(crate.Number), crate)
 	u.trim(&box)
 	u.saveBox(box)
-}
-
-// trim deletes each crate that has `keep` files in crates which were both taken and came after it.
-// Either order alone could delete the newest: a crate may overtake another, and a cluster
-// that has lost its disks orders its crates by a clock that may be wrong.
-func (u *update) trim(box *Box) {
-	keep := box.Last.Label.Terms.Keep
-	if keep <= 0 || box.Files <= keep {
-		return
-	}
-	var going []Crate
-	crates, later := slices.Collect(u.Crates(box.Cluster, box.Name(), 0)), box.Files
-	for at, crate := range crates {
-		if later -= crate.Label.Files; later < keep {
-			break
-		}
-		newer := 0
-		for k := at + 1; k < len(crates) && newer < keep; k++ {
-			if crates[k].Label.Compare(crate.Label) > 0 {
-				newer += crates[k].Label.Files
-			}
-		}
-		if newer >= keep {
-			going = append(going, crate)
-		}
-	}
-	u.dropCrates(box, going)
 }
 
 func (u *update) dropCrates(box *Box, going []Crate) {

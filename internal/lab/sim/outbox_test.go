@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -19,8 +17,6 @@ type shipping struct {
 	// storage is the relay's, if it is set.
 	storage string
 	boxes   []Outbox
-	// knownBug is a finding that the run is expected to end with.
-	knownBug string
 }
 
 type shipped struct {
@@ -63,10 +59,7 @@ func (s shipping) play(t *testing.T) (got shipped) {
 		t.Fatal(err)
 	}
 	outcome := r.finish()
-	if err := outcome.Err(); s.knownBug != "" && (err == nil || strings.Contains(err.Error(), s.knownBug)) {
-		knownbug.Shows(t, outcome.Err)
-		return got
-	} else if err != nil {
+	if outcome.Err() != nil {
 		t.Fatal(outcome.Report())
 	}
 	for _, shipper := range r.shippers["mars"] {
@@ -150,11 +143,11 @@ func TestLostCratesAreSentAgainThoughLeadersKeepChanging(t *testing.T) {
 }
 
 // The second file waits in its folder when the image is taken.
-func TestKnownBugAFileThatIsHandedOverAgainCountsOnceTowardsKeep(t *testing.T) {
+func TestAFileThatIsHandedOverAgainCountsOnceTowardsKeep(t *testing.T) {
 	t.Parallel()
 	drops := []Drop{{At: 10 * time.Minute, Machine: 1, Files: 1, Size: 100}, {At: time.Hour, Files: 1, Size: 100}}
 	shipping{
-		boxes: []Outbox{{Cluster: "mars", Name: "dumps", Terms: spec.Box{Keep: 2}, Drops: drops}}, knownBug: "does not list",
+		boxes: []Outbox{{Cluster: "mars", Name: "dumps", Terms: spec.Box{Keep: 2}, Drops: drops}},
 		faults: `{"at":"50m","fault":"partition","target":"cluster/mars/machine/0","for":"2h"}
 {"at":"6h","fault":"stale-disk","target":"cluster/mars/machine/0","for":"1m","by":"4h"}`,
 	}.play(t)

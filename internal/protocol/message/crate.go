@@ -45,9 +45,11 @@ type Crate struct {
 	// Generation is the app's latest to have started on Machine.
 	Generation uint64 `cbor:"4,keyasint,omitempty"`
 	Machine    int    `cbor:"5,keyasint,omitempty"`
-	// Taken is in Unix seconds, by the cluster's clock. Order is above that of every crate that the box had then.
+	// Taken is in Unix seconds, by the cluster's clock. Order is about when its newest file was put in its folder,
+	// in milliseconds, and is above that of its machine's earlier crates. Its oldest file came Span before that.
 	Taken int64 `cbor:"6,keyasint,omitempty"`
 	Order int64 `cbor:"7,keyasint,omitempty"`
+	Span  int64 `cbor:"470,keyasint,omitempty"`
 	Files int   `cbor:"8,keyasint,omitempty"`
 	Bytes int64 `cbor:"9,keyasint,omitempty"`
 }

@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"slices"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+)
+
+// keepInForce is how many of a box's newest files the ground must keep, or 0 for all.
+//
+// A label alone cannot say. Its crate may have waited while `keep` was raised, or have been packed
+// after the hook of a generation that then failed. So the label counts together with the box's last
+// generation that has succeeded for good, and with each later one that has not failed. The one that keeps most wins.
+func (l *Ledger) keepInForce(cluster string, label message.Crate) int {
+	keep, pair := label.Terms.Keep, l.Pair(cluster, label.Box.App)
+	if pair == nil || keep == 0 {
+		return keep
+	}
+	for step := range l.past(pair) {
+		if step.Outcome.State == message.Failed {
+			continue
+		}
+		terms, named := l.Intent(pair, step).Spec.Outbox[label.Box.Name]
+		if named && terms.Keep == 0 {
+			return 0
+		}
+		if keep = max(keep, terms.Keep); named && step.ran() && !step.Outcome.OnProbation {
+			break
+		}
+	}
+	return keep
+}
+
+// trim deletes each crate that has `keep` files in crates which both came after it and are ordered after it.
+// Either order alone could delete the newest: a crate may overtake another, and a cluster
+// that has lost its disks orders its crates by a clock that may be wrong.
+func (u *update) trim(box *Box) {
+	if box.Files <= box.Last.Label.Terms.Keep {
+		return
+	}
+	keep := u.keepInForce(box.Cluster, box.Last.Label)
+	if keep <= 0 {
+		return
+	}
+	var going []Crate
+	crates, later := slices.Collect(u.Crates(box.Cluster, box.Name(), 0)), box.Files
+	for at, crate := range crates {
+		if later -= crate.Label.Files; later < keep {
+			break
+		}
+		if hasNewer(crates[at+1:], crate.Label, keep) {
+			going = append(going, crate)
+		}
+	}
+	u.dropCrates(box, going)
+}
+
+// hasNewer reports whether some crates have so many files that are surely newer than all of another's.
+// A file that is in two of them, as after its machine's disk was put back, counts once.
+func hasNewer(crates []Crate, than message.Crate, wanted int) bool {
+	ids, unnamed := map[digest.Short]bool{}, 0
+	for _, crate := range crates {
+		if crate.Label.Compare(than) <= 0 {
+			continue
+		}
+		newer := crate.Label.Files
+		if crate.Label.Span > 0 && crate.Label.Order-crate.Label.Span <= than.Order {
+			newer = 1
+		}
+		if len(crate.IDs) < newer {
+			unnamed += newer
+		} else {
+			for _, id := range crate.IDs[:newer] {
+				ids[id] = true
+			}
+		}
+		if len(ids)+unnamed >= wanted {
+			return true
+		}
+	}
+	return false
+}
