@@ -153,6 +153,7 @@ func New(config Config) (*Agent, error) {
 		}
 	}
 	for _, s := range a.sorted() {
+		a.outbox.Find(s.app, s.DataSince)
 		s.recall()
 		if s.hook == nil && s.Hook.State.Open() {
 			s.Hook.State = order.HookLost

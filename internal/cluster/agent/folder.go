@@ -22,6 +22,9 @@ type Folder struct {
 // DataFolder is the data directory's name among an app's folders.
 const DataFolder = ""
 
+// OutboxDir lies among an app's volumes, and is none of its data: the files that wait there outlast a purge, and are not set aside.
+const OutboxDir = "%outbox"
+
 // usedFolder is what a replica last had at one path. It is kept among the data's tags.
 type usedFolder struct {
 	Folder

@@ -156,6 +156,9 @@ func (s *slot) failHook(problem string) {
 func (s *slot) endHook(state order.HookState, failure *order.Failure) {
 	s.hook.launch.cancel()
 	s.recordRun(state, failure)
+	if s.instance != nil { // it runs on if the hook has failed, and so do its boxes' terms
+		s.agent.outbox.Open(s.app, s.Generation, s.instance.version.Spec.Outbox)
+	}
 	s.hook, s.Hook.State, s.Hook.Failure, s.edited = nil, state, failure, true
 	if s.hooks == nil || len(s.hooks) > rememberedHooks {
 		s.hooks = map[uint64]order.HookStatus{}

@@ -103,24 +103,16 @@ func (s *slot) stepPurge() {
 	s.purgeIn(slices.Sorted(maps.Keys(s.agent.config.Runtimes)))
 }
 
-// purgeIn deletes the app's data in each runtime, trying until that works.
+// purgeIn deletes the app's data in each runtime, and then its outbox, trying until that works.
 func (s *slot) purgeIn(runtimes []spec.Runtime) {
 	a := s.agent
-	if len(runtimes) == 0 {
-		s.tagReplica(0)
-		s.forgetFolders()
-		s.forgetMileage()
-		s.setRestoreTag(0)
-		a.outbox.Purged(s.app)
-		s.data.doubt, s.data.emptied = 0, 0
-		a.config.Tags.Set(s.app, 0)
-		s.purging, s.purgeStuck, s.Purge, s.DataSince, s.edited = false, "", false, 0, true
-		s.changed()
-		return
+	purge, next := a.outbox.Purge, s.endPurge
+	if len(runtimes) > 0 {
+		purge, next = a.config.Runtimes[runtimes[0]].Purge, func() { s.purgeIn(runtimes[1:]) }
 	}
-	a.config.Runtimes[runtimes[0]].Purge(s.app, func(err error) {
+	purge(s.app, func(err error) {
 		if err == nil {
-			s.purgeIn(runtimes[1:])
+			next()
 			return
 		}
 		a.loop.Log().Warn("cannot delete an app's data", "app", s.app, "error", err)
@@ -128,4 +120,15 @@ func (s *slot) purgeIn(runtimes []spec.Runtime) {
 		s.changed()
 		a.loop.After(a.wall(refusalRetry), func() { s.purgeIn(runtimes) })
 	})
+}
+
+func (s *slot) endPurge() {
+	s.tagReplica(0)
+	s.forgetFolders()
+	s.forgetMileage()
+	s.setRestoreTag(0)
+	s.data.doubt, s.data.emptied = 0, 0
+	s.agent.config.Tags.Set(s.app, 0)
+	s.purging, s.purgeStuck, s.Purge, s.DataSince, s.edited = false, "", false, 0, true
+	s.changed()
 }

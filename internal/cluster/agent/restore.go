@@ -248,6 +248,7 @@ func (s *slot) startRestore(version *order.Version, generation uint64, permit or
 	r.fetched, r.hasFiles, s.edited = nil, true, true
 	s.followRestore(&loading{Instance: started, version: version, runtime: s.agent.runtime(version.Spec.Runtime)})
 	s.agent.loop.Log().Info("restoring", "app", s.app, "from", version.Spec.Restore.From, "file", file.name)
+	s.agent.outbox.Open(s.app, started.Generation, started.Spec.Outbox)
 	r.loading.runtime.Start(started)
 }
 

@@ -54,15 +54,21 @@ func (s *sender) nextToBuild(name message.Box, priority message.Priority) *fligh
 }
 
 // baseOf is the one that an earlier leader chose, or else the nearest earlier crate that is home or under way.
+// A crate that was handed over late may have none before it, and starts from a later one that is home.
 func (s *sender) baseOf(l *line, c *held) digest.Sum {
 	b := s.boxes[c.Box]
+	usable := func(base *held) bool {
+		chosen := c.sent.Patch.ID == 0 || c.sent.Patch.Base == base.Release.Short()
+		return chosen && base.on(s.self) && (!s.purged(base) || s.purged(c))
+	}
 	for _, earlier := range slices.Backward(b.crates[:b.place(c)]) {
-		chosen := c.sent.Patch.ID == 0 || c.sent.Patch.Base == earlier.Release.Short()
-		if !chosen || !earlier.on(s.self) || s.purged(earlier) && !s.purged(c) {
-			continue
-		}
-		if s.home.has(earlier.Release) || slices.ContainsFunc(l.flights, func(f *flight) bool { return f.crate == earlier }) {
+		if usable(earlier) && (s.home.has(earlier.Release) || slices.ContainsFunc(l.flights, func(f *flight) bool { return f.crate == earlier })) {
 			return earlier.Release
+		}
+	}
+	for _, later := range b.crates[b.place(c)+1:] {
+		if usable(later) && s.home.has(later.Release) {
+			return later.Release
 		}
 	}
 	return digest.Sum{}

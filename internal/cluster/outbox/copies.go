@@ -60,16 +60,23 @@ func (d *Dock) purged(c *held) bool { return c.Generation < d.config.Purged(c.Bo
 // needed says which of a box's crates the site keeps. That is all that are not home, and the
 // bases of their patches. It is also the newest that is home: the next patch's base, and what a restore loads.
 func (d *Dock) needed(crates []*held) []bool {
-	needed, bases, newest := make([]bool, len(crates)), map[digest.Short]bool{}, true
-	for at, c := range slices.Backward(crates) {
+	needed, bases := make([]bool, len(crates)), map[digest.Short]bool{}
+	for _, c := range crates {
 		if !d.home.has(c.Release) {
-			needed[at], bases[c.sent.Patch.Base] = true, true
+			bases[c.sent.Patch.Base] = true
+		}
+	}
+	newest, newestSecure := true, true
+	for at, c := range slices.Backward(crates) {
+		needed[at] = !d.home.has(c.Release) || bases[c.Release.Short()]
+		if !d.home.has(c.Release) || d.purged(c) || !newestSecure {
 			continue
 		}
-		purged := d.purged(c)
-		needed[at] = bases[c.Release.Short()] || newest && !purged
-		// One that only a single computer has yet must not take the place of one that two have.
-		newest = newest && (purged || !d.secure(c, d.config.Others))
+		// One that only a single computer has yet must not take the place of one that two have. That may be an absent computer,
+		// so the oldest stays too. Those in between do not, or they would fill the disk while it is away.
+		secure := d.secure(c, d.config.Others)
+		needed[at] = needed[at] || newest || secure || at == 0
+		newest, newestSecure = false, !secure
 	}
 	return needed
 }

@@ -1,7 +1,9 @@
 package outbox
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -26,6 +28,8 @@ const (
 	// Within the first aloneBurst, a file of aloneFrom bytes gets a crate to itself. Dumps that
 	// were put in together are then each patched from the one before, and not all from one older.
 	aloneBurst, aloneFrom = 48, 128 << 10
+	// openPatience is how long a file may stay open for writing, in a box with no `within`, before that is a problem.
+	openPatience = 24 * time.Hour
 )
 
 // MachineConfig is what a Machine is made of.
@@ -67,6 +71,8 @@ type folder struct {
 	busy, stale bool
 	// failure is why the last packing failed.
 	failure string
+	// open has the files that the last look found open for writing, and since when looks have.
+	open map[string]time.Duration
 	// paidUntil is when the crates so far would have ended, a crateGap apart.
 	paidUntil time.Duration
 	look      *loop.Alarm
@@ -78,6 +84,8 @@ type terms struct {
 	Box        message.Box `cbor:"1,keyasint"`
 	Terms      spec.Box    `cbor:"2,keyasint,omitzero"`
 	Generation uint64      `cbor:"3,keyasint,omitempty"`
+	// Order is that of the last crate that was packed here.
+	Order int64 `cbor:"470,keyasint,omitempty"`
 }
 
 // NewMachine starts one. Call it on the loop.
@@ -107,30 +115,55 @@ func (m *Machine) Open(app string, generation uint64, boxes map[string]spec.Box)
 	if len(boxes) == 0 || m.config.Folders == nil {
 		return
 	}
-	var batch disk.Batch
 	for _, name := range slices.Sorted(maps.Keys(boxes)) {
-		next := terms{message.Box{App: app, Name: name}, boxes[name], generation}
-		if f := m.folders[next.Box]; f == nil || f.terms != next {
-			batch.Set(folderPrefix+next.Box.String(), wire.Encode(next))
+		next := terms{Box: message.Box{App: app, Name: name}, Terms: boxes[name], Generation: generation}
+		f := m.folders[next.Box]
+		if f != nil {
+			next.Order = f.Order
+		}
+		if f == nil || f.terms != next {
+			m.store(next)
 			m.watch(next)
 		}
 	}
-	if len(batch.Changes) > 0 {
-		m.config.KV.Write(&batch)
-		m.config.KV.Sync(func() {})
+}
+
+func (m *Machine) store(t terms) {
+	m.config.KV.Write(&disk.Batch{Changes: []disk.Change{{Key: folderPrefix + t.Box.String(), Value: wire.Encode(t)}}})
+	m.config.KV.Sync(func() {})
+}
+
+// Find takes up the folders of an app that are on the disk and not on record, as after the agent's state was lost.
+// They get the default terms until the app next starts. since is the generation that first wrote the app's data.
+func (m *Machine) Find(app string, since uint64) {
+	if m.config.Folders == nil {
+		return
+	}
+	for _, box := range m.config.Folders.Boxes(app) {
+		if m.folders[box] == nil {
+			m.watch(terms{Box: box, Generation: since})
+		}
 	}
 }
 
-// Purged is told that an app's data has been deleted, and its folders with it.
-func (m *Machine) Purged(app string) {
-	for _, f := range m.sorted() {
-		if f.Box.App == app {
-			f.unwatch()
-			delete(m.folders, f.Box)
-			m.config.KV.Write(&disk.Batch{Changes: []disk.Change{{Key: folderPrefix + f.Box.String(), Delete: true}}})
-		}
+// Purge deletes an app's folders. The files that wait in them still go home.
+func (m *Machine) Purge(app string, done func(error)) {
+	if m.config.Folders == nil {
+		done(nil)
+		return
 	}
-	m.announce(news{})
+	m.config.Folders.Purge(app, func(err error) {
+		left := m.config.Folders.Boxes(app)
+		for _, f := range m.sorted() {
+			if f.Box.App == app && err == nil && !slices.Contains(left, f.Box) {
+				f.unwatch()
+				delete(m.folders, f.Box)
+				m.config.KV.Write(&disk.Batch{Changes: []disk.Change{{Key: folderPrefix + f.Box.String(), Delete: true}}})
+			}
+		}
+		m.announce(news{})
+		done(err)
+	})
 }
 
 func (m *Machine) watch(given terms) {
@@ -169,13 +202,14 @@ func (m *Machine) look(f *folder) {
 		return
 	}
 	f.busy = true
-	m.config.Folders.Look(f.Box, Largest(f.Terms), func(found Found) {
+	m.config.Folders.Look(f.Box, Largest(f.Terms), func(found Found, open []string) {
 		if f.busy = false; f.stale {
 			f.look.Within(loop.Wall(m.loop, gatherTime))
 		}
 		if found.Files > 0 && f.failure != "" {
 			found.Problem = f.failure
 		}
+		found.Problem = cmp.Or(found.Problem, m.noteOpen(f, open))
 		if wait := f.paidUntil - burst*crateGap - m.loop.Elapsed(); wait > 0 && found.Files > 0 && !fillsCrate(found) {
 			f.look.Within(wait)
 			found = Found{Problem: found.Problem}
@@ -183,6 +217,23 @@ func (m *Machine) look(f *folder) {
 		f.asked = ask{Box: f.Box, Terms: f.Terms, Found: found, Turn: f.asked.Turn}
 		m.announce(news{})
 	})
+}
+
+// noteOpen follows a look, and says what is wrong if one file has been open for too long.
+func (m *Machine) noteOpen(f *folder, names []string) (problem string) {
+	before, now, patience := f.open, m.loop.Elapsed(), cmp.Or(f.Terms.Within, spec.Duration(openPatience))
+	f.open = map[string]time.Duration{}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		since, was := before[name]
+		if !was {
+			since = now
+		}
+		if f.open[name] = since; now-since >= time.Duration(patience) {
+			problem = fmt.Sprintf("%q has been open for writing for over %v, and is not taken until it is closed", name, patience)
+		}
+		f.look.Within(loop.Wall(m.loop, retryAfter)) // its closing does not change the folder
+	}
+	return problem
 }
 
 func (m *Machine) pack(g grant) {
@@ -204,7 +255,7 @@ func (m *Machine) pack(g grant) {
 	if first := f.asked.Found.First; first >= aloneFrom && f.paidUntil-m.loop.Elapsed() < aloneBurst*crateGap {
 		g.Bytes, small = min(g.Bytes, first), true
 	}
-	m.config.Folders.Pack(label, g.Bytes, func(id digest.Sum, err error) {
+	m.config.Folders.Pack(Packing{Label: label, Most: g.Bytes, After: f.Order}, func(id digest.Sum, err error) {
 		if err != nil {
 			m.packed(f, label, err)
 			return
@@ -218,8 +269,12 @@ func (m *Machine) pack(g grant) {
 
 // packed ends the ask and tells of its crate in one message, so that the room is never free in between.
 func (m *Machine) packed(f *folder, made message.Crate, err error) {
-	f.busy, f.failure, f.asked = false, "", ask{Box: f.Box, Terms: f.Terms, Turn: f.asked.Turn + 1}
+	standing := Found{Problem: f.asked.Found.Problem} // or its alert would end with each crate, and begin again
+	f.busy, f.failure, f.asked = false, "", ask{Box: f.Box, Terms: f.Terms, Found: standing, Turn: f.asked.Turn + 1}
 	if err == nil {
+		if f.Order = made.Order; m.folders[f.Box] == f {
+			m.store(f.terms)
+		}
 		m.stock.crates[made.Release] = made
 		m.announce(news{Has: []message.Crate{made}})
 		f.look.Within(0)
@@ -333,9 +388,8 @@ func (m *Machine) work(id digest.Sum) {
 		m.stock.depot.Give(id, o.Place, finish)
 	case m.hasFilesOf(c):
 		m.config.Folders.Remove(id, func(err error) {
-			if m.removed[id] = err == nil; m.folders[c.Box] != nil {
-				m.folders[c.Box].look.Within(0)
-			}
+			m.removed[id] = err == nil
+			m.noteRemoval(m.folders[c.Box], err)
 			again(err)
 		})
 	case o.Step == drop:
@@ -345,6 +399,18 @@ func (m *Machine) work(id digest.Sum) {
 		fallthrough
 	default:
 		finish(nil)
+	}
+}
+
+// noteRemoval tells of a failure, since the folder is not looked at again until its crate's files have gone.
+func (m *Machine) noteRemoval(f *folder, err error) {
+	switch {
+	case f == nil:
+	case err == nil:
+		f.look.Within(0)
+	default:
+		f.asked = ask{Box: f.Box, Terms: f.Terms, Found: Found{Problem: "cannot delete a file that is safe, so no more are taken: " + err.Error()}, Turn: f.asked.Turn}
+		m.announce(news{})
 	}
 }
 

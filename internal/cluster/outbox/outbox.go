@@ -12,6 +12,7 @@ package outbox
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"lodestar/internal/content/crate"
@@ -32,8 +33,37 @@ type Found struct {
 	First int64 `cbor:"3,keyasint,omitempty"`
 	// Problem is what keeps some other file from being taken.
 	Problem string `cbor:"4,keyasint,omitempty"`
-	// Gone is set if there is no folder, as after a purge.
-	Gone bool `cbor:"-"`
+}
+
+// Packing is an order to make one crate.
+type Packing struct {
+	// Label has the Order that a file would get if it had come just now.
+	Label message.Crate
+	// Most bounds the bytes of its files.
+	Most int64
+	// After is the Order of this machine's last crate of the box.
+	After int64
+}
+
+// LabelOf dates the crate by how long each of its files has been in the box. Otherwise a dump that lay on a
+// machine which was down would pass for the newest, and displace those that were written since on another.
+// Files that waited at a purge get no Generation, so that no restore loads them.
+func (p Packing) LabelOf(ages []time.Duration, purged bool) message.Crate {
+	label := p.Label
+	// If the cluster's clock has gone back, earlier orders are not times by it, and so cannot be compared with any.
+	clockWentBack := label.Order >= (label.Taken+1)*1000
+	orderOf := func(age time.Duration) int64 {
+		if clockWentBack {
+			age = 0
+		}
+		// A machine's own crates stay in order, whatever its clock has done to their ages.
+		return max(p.Label.Order-max(0, age).Milliseconds(), p.After+1)
+	}
+	label.Order = orderOf(slices.Min(ages))
+	if label.Span = label.Order - orderOf(slices.Max(ages)); purged {
+		label.Generation = 0
+	}
+	return label
 }
 
 // ErrUnsettled is wrapped by Pack if the files were being written, or were taken back.
@@ -44,13 +74,18 @@ func Largest(terms spec.Box) int64 { return min(terms.Room(), crate.LargestFile)
 
 // Folders is a machine's. Its methods return at once, and their callbacks run on the loop.
 type Folders interface {
+	// Boxes lists those of an app that have a folder. It blocks.
+	Boxes(app string) []message.Box
 	// Watch calls changed when a folder may have.
 	Watch(box message.Box, changed func()) (stop func())
-	Look(box message.Box, largest int64, done func(Found))
-	// Pack makes a durable crate of a folder's oldest files, up to most bytes. They stay in the folder.
-	Pack(label message.Crate, most int64, done func(digest.Sum, error))
-	// Remove deletes a crate's files from their folder for good, except any that has changed since.
+	// Look also names the files that wait since they are open for writing.
+	Look(box message.Box, largest int64, done func(found Found, open []string))
+	// Pack makes a durable crate of a folder's oldest files. They stay in the folder.
+	Pack(order Packing, done func(digest.Sum, error))
+	// Remove deletes a crate's files from their folder for good, except any that has changed since, or is being written.
 	Remove(crate digest.Sum, done func(error))
+	// Purge deletes all of an app's outbox but the files that wait, and the folders that have any.
+	Purge(app string, done func(error))
 	// WriteNewest writes out the newest file of a crate that is here.
 	WriteNewest(crate digest.Sum, path string, done func(name string, err error))
 }

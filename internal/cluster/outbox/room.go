@@ -31,9 +31,11 @@ func fillsCrate(found Found) bool {
 	return found.Files >= crate.MostFiles || found.Bytes >= crate.UsualBytes
 }
 
-// waiting lists a box's crates that are not home, oldest first.
+// waiting lists a box's crates that are not home, in the order of their taking.
 func (d *Dock) waiting(name message.Box) []*held {
-	return slices.DeleteFunc(slices.Clone(d.boxes[name].crates), func(c *held) bool { return d.home.has(c.Release) })
+	crates := slices.DeleteFunc(slices.Clone(d.boxes[name].crates), func(c *held) bool { return d.home.has(c.Release) })
+	slices.SortStableFunc(crates, func(a, b *held) int { return cmp.Compare(a.Taken, b.Taken) })
+	return crates
 }
 
 // spareDisk is negative if there is none.

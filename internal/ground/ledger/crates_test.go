@@ -5,8 +5,10 @@ import (
 	"testing"
 
 	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -56,5 +58,68 @@ func TestADiscardedCrateDoesNotComeAgain(t *testing.T) {
 	d.Crate("a", 1, 5, spec.Box{})
 	if other, _ := d.Box("b", lt.Box); !slices.Equal(keptOrders(d), []int{2}) || other.Files != 6 {
 		t.Errorf("a keeps %v, and b %d files", keptOrders(d), other.Files)
+	}
+}
+
+func TestOnlyTheKeepInForceDeletes(t *testing.T) {
+	t.Parallel()
+	type generation struct {
+		keep  int
+		state message.State
+	}
+	const unreported, removed = message.State(0), -1
+	for name, c := range map[string]struct {
+		history []generation
+		kept    int
+	}{
+		"lowered":                        {[]generation{{5, message.Running}, {1, message.Running}}, 1},
+		"lowered by one that has failed": {[]generation{{0, message.Running}, {1, message.Failed}}, 6},
+		"lowered by one that may fail":   {[]generation{{4, message.Running}, {1, message.RollingOut}}, 4},
+		"raised while files waited":      {[]generation{{1, message.Running}, {5, message.Running}}, 5},
+		"raised, and not yet reported":   {[]generation{{1, message.Running}, {0, unreported}}, 6},
+		"raised by one that has failed":  {[]generation{{2, message.Running}, {5, message.Failed}}, 2},
+		"raised, and then removed":       {[]generation{{1, message.Running}, {3, message.Running}, {removed, message.Removed}}, 3},
+	} {
+		d := lt.New()
+		for at, g := range c.history {
+			submission := lt.Deploy(at+1, "a")
+			if submission.Spec.Outbox = map[string]spec.Box{lt.Box.Name: {Keep: g.keep}}; g.keep == removed {
+				submission = lt.Act(api.Remove, "a")
+			}
+			if d.Submit(submission); g.state != unreported {
+				d.Report("a", uint64(at+1), g.state, at+1)
+			}
+		}
+		for order := range 6 {
+			d.Crate("a", order+1, 1, spec.Box{Keep: 1})
+		}
+		if kept := keptOrders(d); len(kept) != c.kept {
+			t.Errorf("%s: the ledger keeps %v, and not %d files", name, kept, c.kept)
+		}
+	}
+}
+
+func TestKeepCountsOnlyFilesThatAreSurelyNewerAndEachOnce(t *testing.T) {
+	t.Parallel()
+	crate := func(order, span int, ids ...digest.Short) ledger.Crate {
+		label := message.Crate{Release: lt.Release(order), Box: lt.Box, Terms: spec.Box{Keep: 2}, Order: int64(order), Span: int64(span), Files: len(ids)}
+		return ledger.Crate{Label: label, IDs: ids}
+	}
+	for name, c := range map[string]struct {
+		later []ledger.Crate
+		stays bool
+	}{
+		"two newer files":                 {[]ledger.Crate{crate(20, 5, 3, 2)}, false},
+		"an old file beside a new one":    {[]ledger.Crate{crate(20, 15, 3, 2)}, true},
+		"one file that is sent twice":     {[]ledger.Crate{crate(20, 0, 2), crate(21, 0, 2)}, true},
+		"two files, one of them repeated": {[]ledger.Crate{crate(20, 0, 2), crate(21, 0, 3, 2)}, false},
+	} {
+		d := lt.New()
+		for _, came := range append([]ledger.Crate{crate(10, 0, 1)}, c.later...) {
+			d.Do(ledger.Command{Crate: &ledger.Heard[ledger.Crate]{Cluster: "a", Body: came}})
+		}
+		if slices.Contains(keptOrders(d), 10) != c.stays {
+			t.Errorf("%s: the ledger keeps %v", name, keptOrders(d))
+		}
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"time"
 
@@ -40,6 +41,8 @@ type dropped struct {
 	Name string
 	At   time.Duration
 	Size int
+	// Purged is set if it waited there at a purge.
+	Purged bool `cbor:",omitempty"`
 }
 
 func folderKey(box message.Box, name string) string { return fmt.Sprint(box, "/", name) }
@@ -63,15 +66,28 @@ func (f *folders) list(box message.Box) (files []dropped) {
 	return files
 }
 
-func (f *folders) purge(app string) {
-	var keys []string
+// Boxes leaves out those that are empty, since the model has only files.
+func (f *folders) Boxes(app string) (boxes []message.Box) {
 	f.process.Volume(foldersVolume).Scan(app+"/", func(key string, _ []byte) bool {
-		keys = append(keys, key)
+		if box, err := message.ParseBox(path.Dir(key)); err == nil {
+			boxes = append(boxes, box)
+		}
 		return true
 	})
-	for _, key := range keys {
-		_ = f.process.WriteThrough(foldersVolume, disk.Change{Key: key, Delete: true}) // a deletion cannot fail
+	return slices.Compact(boxes)
+}
+
+func (f *folders) Purge(app string, done func(error)) {
+	for _, box := range f.Boxes(app) {
+		for _, file := range f.list(box) {
+			file.Purged = true
+			if err := f.put(box, file); err != nil {
+				done(err)
+				return
+			}
+		}
 	}
+	done(nil)
 }
 
 func (f *folders) Watch(box message.Box, changed func()) (stop func()) {
@@ -79,27 +95,29 @@ func (f *folders) Watch(box message.Box, changed func()) (stop func()) {
 	return func() { delete(f.watchers, box) }
 }
 
-func (f *folders) Look(box message.Box, _ int64, done func(outbox.Found)) {
+func (f *folders) Look(box message.Box, _ int64, done func(outbox.Found, []string)) {
 	var found outbox.Found
 	for _, file := range slices.Backward(f.list(box)) {
 		found.Files, found.Bytes, found.First = found.Files+1, found.Bytes+int64(file.Size), int64(file.Size)
 	}
-	f.process.After(stopTime, func() { done(found) })
+	f.process.After(stopTime, func() { done(found, nil) })
 }
 
-func (f *folders) Pack(label message.Crate, most int64, done func(digest.Sum, error)) {
+func (f *folders) Pack(order outbox.Packing, done func(digest.Sum, error)) {
 	var files []crate.File
-	for _, file := range f.list(label.Box) {
-		if most -= int64(file.Size); most < 0 || len(files) == crate.MostFiles {
+	var ages []time.Duration
+	waiting := f.list(order.Label.Box)
+	for _, file := range waiting {
+		if order.Most -= int64(file.Size); order.Most < 0 || len(files) == crate.MostFiles || file.Purged != waiting[0].Purged {
 			break
 		}
-		files = append(files, simdepot.SizedFile(file.Name, int64(file.At), file.Size))
+		files, ages = append(files, simdepot.SizedFile(file.Name, int64(file.At), file.Size)), append(ages, f.run.now()-file.At)
 	}
 	if slices.Reverse(files); len(files) == 0 {
 		f.process.Post(func() { done(digest.Sum{}, outbox.ErrUnsettled) })
 		return
 	}
-	f.crates.Pack(label, files, done)
+	f.crates.Pack(order.LabelOf(ages, waiting[0].Purged), files, done)
 }
 
 func (f *folders) Remove(id digest.Sum, done func(error)) {

@@ -79,7 +79,7 @@ func (r *run) ship(o Outbox) {
 				return
 			}
 			for index := range drop.Files {
-				_ = n.folders.put(s.box, dropped{fmt.Sprintf("%09.0f-%d-%05d", drop.At.Seconds(), number, index), drop.At, drop.Size}) // the app meets a full disk
+				_ = n.folders.put(s.box, dropped{Name: fmt.Sprintf("%09.0f-%d-%05d", drop.At.Seconds(), number, index), At: drop.At, Size: drop.Size}) // the app meets a full disk
 			}
 			n.folders.process.Post(func() { s.open(n) })
 		})
@@ -102,7 +102,7 @@ func (r *runtime) fillOutbox(started agent.Instance) {
 			continue
 		}
 		s.Drops = append(s.Drops, Drop{At: now, Machine: r.machine, Files: 1})
-		_ = r.folders.put(box, dropped{fmt.Sprintf("%09.0f-%d", now.Seconds(), len(s.Drops)), now, 100}) // the app meets a full disk
+		_ = r.folders.put(box, dropped{Name: fmt.Sprintf("%09.0f-%d", now.Seconds(), len(s.Drops)), At: now, Size: 100}) // the app meets a full disk
 		if !s.looking {
 			s.looking = true
 			s.insist(now+stride, s.look, func() { s.looking = false })

@@ -188,7 +188,6 @@ func (r *runtime) Tail(app string, _ bool, limit int, done func(tail []byte, dro
 }
 
 func (r *runtime) Purge(app string, done func(error)) {
-	r.folders.purge(app)
 	r.deleteData(app, func() { done(nil) })
 }
 

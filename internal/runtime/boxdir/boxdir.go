@@ -15,7 +15,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -36,6 +35,8 @@ const (
 	glanceGap = 250 * time.Millisecond
 	// A file system may date changes that are coarseTime apart alike.
 	coarseTime = 2 * time.Second
+	// greatestAge keeps a file's age within a Duration at any speed of the clock.
+	greatestAge = 100 * 365 * 24 * time.Hour
 )
 
 // Dir implements outbox.Folders.
@@ -69,10 +70,6 @@ func (d Dir) Watch(box message.Box, changed func()) (stop func()) {
 	return stop
 }
 
-func (d Dir) open(app, name string) (*os.File, error) {
-	return os.OpenFile(filepath.Join(d.Path(app), name), unix.O_DIRECTORY|unix.O_NOFOLLOW, 0)
-}
-
 func statAt(folder *os.File, name string) (stat unix.Stat_t, err error) {
 	err = unix.Fstatat(int(folder.Fd()), name, &stat, unix.AT_SYMLINK_NOFOLLOW)
 	return stat, err
@@ -83,94 +80,75 @@ func markOf(stat unix.Stat_t) uint32 {
 	return crc32.ChecksumIEEE(fmt.Append(nil, stat.Ino, stat.Size, stat.Ctim))
 }
 
-type candidate struct {
-	name           string
-	size, modified int64
-}
-
-// list gives the files that could be taken, oldest first, and what is wrong with some other.
-func list(folder *os.File, largest int64) (found []candidate, problem string, err error) {
-	names, err := folder.Readdirnames(0)
-	slices.Sort(names)
-	for _, name := range names {
-		if strings.HasPrefix(name, ".") {
-			continue
-		}
-		switch stat, err := statAt(folder, name); {
-		case err != nil: // the app has taken it back
-		case stat.Mode&unix.S_IFMT != unix.S_IFREG:
-			problem = fmt.Sprintf("%q is not a regular file, and is left where it is", name)
-		case !crate.IsName(name):
-			problem = fmt.Sprintf("the name %q is not plain UTF-8 text, so the file is left where it is", name)
-		case stat.Size > largest:
-			problem = fmt.Sprintf("%q has %s, and is left where it is, since the limit is %s", name, units.Size(stat.Size), units.Size(largest))
-		default:
-			found = append(found, candidate{name, stat.Size, stat.Mtim.Nano()})
-		}
-	}
-	slices.SortStableFunc(found, func(a, b candidate) int { return cmp.Compare(a.modified, b.modified) })
-	return found, problem, err
-}
-
 // Look implements outbox.Folders.
-func (d Dir) Look(box message.Box, largest int64, done func(outbox.Found)) {
+func (d Dir) Look(name message.Box, largest int64, done func(found outbox.Found, open []string)) {
 	var found outbox.Found
+	var open []string
 	d.Loop.Go(func() {
-		folder, err := d.open(box.App, box.Name)
+		box, err := d.openBox(name)
 		var files []candidate
 		if err == nil {
-			defer folder.Close()
-			d.putBack(box, folder)
-			files, found.Problem, err = list(folder, largest)
+			defer box.close()
+			files, found.Problem, err = box.list(largest)
 		}
-		if found.Gone = errors.Is(err, fs.ErrNotExist); err != nil && !found.Gone {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			found.Problem = "cannot read the folder: " + err.Error()
 		}
 		for _, file := range files {
+			if !file.isClosed() {
+				open = append(open, file.name)
+				continue
+			}
+			if found.Files == 0 {
+				found.First = file.size
+			}
 			found.Files, found.Bytes = found.Files+1, found.Bytes+file.size
 		}
-		// Room may be granted for just the first, which must not be one that its app keeps open for good.
-		if at := slices.IndexFunc(files, func(file candidate) bool { return isClosed(folder, file.name) }); at >= 0 {
-			found.First = files[at].size
-		}
-	}, func() { done(found) })
+	}, func() { done(found, open) })
 }
 
 // Pack implements outbox.Folders.
-func (d Dir) Pack(label message.Crate, most int64, done func(digest.Sum, error)) {
+func (d Dir) Pack(order outbox.Packing, done func(digest.Sum, error)) {
 	crates, err := d.Crates()
 	if err != nil {
 		d.Loop.Post(func() { done(digest.Sum{}, err) })
 		return
 	}
+	now, speed := time.Now(), d.Loop.Speed()
+	ageOf := func(file candidate) time.Duration {
+		return time.Duration(min(float64(now.Sub(time.Unix(0, file.came)))*speed, float64(greatestAge)))
+	}
 	crates.Pack(func(ctx context.Context, sink release.Sink) (*release.Manifest, error) {
-		folder, err := d.open(label.Box.App, label.Box.Name)
+		box, err := d.openBox(order.Label.Box)
 		if err != nil {
 			return nil, err
 		}
-		defer folder.Close()
-		waiting, _, err := list(folder, outbox.Largest(label.Terms))
+		defer box.close()
+		waiting, _, err := box.list(outbox.Largest(order.Label.Terms))
 		var packed []crate.File
+		var ages []time.Duration
+		var from boxFolder
+		most := order.Most
 		for _, next := range waiting {
-			if !isClosed(folder, next.name) {
+			if !next.isClosed() {
 				continue
 			}
-			if next.size > most || len(packed) == crate.MostFiles {
+			if next.size > most || len(packed) == crate.MostFiles || len(packed) > 0 && next.folder != from {
 				break
 			}
 			// Filling the disk in vain would harm the machine's apps, at each try.
 			if room := crates.Room(); next.size > room.Free-room.Reserve(0) {
 				err = cmp.Or(err, fmt.Errorf("a copy of %q needs %s, and the disk has %s free", next.name, units.Size(next.size), units.Size(room.Free)))
-			} else if file, failure := add(ctx, folder, next, sink); failure != nil {
+			} else if file, failure := add(ctx, next, sink); failure != nil {
 				err = cmp.Or(err, fmt.Errorf("%q: %w", next.name, failure))
 			} else {
-				packed, most = append(packed, file), most-next.size
+				packed, ages, from, most = append(packed, file), append(ages, ageOf(next)), next.folder, most-next.size
 			}
 		}
 		if slices.Reverse(packed); len(packed) == 0 {
 			return nil, cmp.Or(err, outbox.ErrUnsettled)
 		}
-		return crate.Close(label, packed, sink)
+		return crate.Close(order.LabelOf(ages, from.purged), packed, sink)
 	}, done)
 }
 
@@ -189,8 +167,8 @@ func isClosed(folder *os.File, name string) bool {
 }
 
 // add refuses a file that is being written, as one is that was copied into place.
-func add(ctx context.Context, folder *os.File, listed candidate, sink release.Sink) (crate.File, error) {
-	fd, err := openAt(folder, listed.name)
+func add(ctx context.Context, listed candidate, sink release.Sink) (crate.File, error) {
+	fd, err := openAt(listed.folder.File, listed.name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return crate.File{}, outbox.ErrUnsettled
 	} else if err != nil {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -34,12 +35,12 @@ type machine struct {
 }
 
 func newMachine(t *testing.T) machine {
-	l, top := looptest.New(t, 1), t.TempDir()
+	l, top := looptest.New(t, 1), filepath.Join(t.TempDir(), "volumes", "%outbox")
 	config := func() ondisk.Config { return ondisk.Config{Dir: t.TempDir(), Loop: l, Self: lan.Machine(0)} }
 	own := must(ondisk.Open(config()))
 	crates := must(ondisk.OpenCrates(config(), own))
 	t.Cleanup(func() { must(0, errors.Join(crates.Close(), own.Close())) })
-	must(0, os.Mkdir(filepath.Join(top, box.Name), 0o700))
+	must(0, os.MkdirAll(filepath.Join(top, box.Name), 0o700))
 	d := Dir{Context: t.Context(), Loop: l, Path: func(string) string { return top }, Crates: func() (*ondisk.Crates, error) { return crates, nil }}
 	return machine{d, l, filepath.Join(top, box.Name)}
 }
@@ -54,14 +55,14 @@ func (m machine) put(name, content string) {
 
 func (m machine) look() (found outbox.Found) {
 	done := false
-	m.Look(box, 100, func(f outbox.Found) { found, done = f, true })
+	m.Look(box, 100, func(f outbox.Found, _ []string) { found, done = f, true })
 	m.loop.Await(func() bool { return done })
 	return found
 }
 
 func (m machine) pack(most int64) (id digest.Sum, names []string, err error) {
 	done := false
-	m.Pack(message.Crate{Box: box}, most, func(made digest.Sum, failure error) { id, err, done = made, failure, true })
+	m.Pack(outbox.Packing{Label: message.Crate{Box: box, Generation: 7}, Most: most}, func(made digest.Sum, failure error) { id, err, done = made, failure, true })
 	if m.loop.Await(func() bool { return done }); err != nil {
 		return id, nil, err
 	}
@@ -155,5 +156,92 @@ func TestAFileThatACrashLeftInTheBinIsPutBack(t *testing.T) {
 	must(0, os.Rename(m.path("dump"), filepath.Join(bin, "dump")))
 	if err := m.remove(id); err != nil || m.look().Files != 0 {
 		t.Errorf("once it is packed, the folder still has %v: %v", m.left(), err)
+	}
+}
+
+func TestAFileThatIsOpenedAgainAfterItsPackingIsNotDeleted(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"readings", strings.Repeat("n", 255)} {
+		m := newMachine(t)
+		m.put(name, "one")
+		id, _, _ := m.pack(100)
+		again := must(os.OpenFile(m.path(name), os.O_WRONLY|os.O_APPEND, 0))
+		must(0, m.remove(id))
+		must(again.WriteString(" two"))
+		must(0, again.Close())
+		if text, err := os.ReadFile(m.path(name)); string(text) != "one two" {
+			t.Fatalf("the file has %q: %v", text, err)
+		}
+		id, _, _ = m.pack(100)
+		if err := m.remove(id); err != nil || len(m.left()) != 0 {
+			t.Errorf("once it is closed, the folder has %v: %v", m.left(), err)
+		}
+	}
+}
+
+func TestAFileThatIsOpenedJustAsItIsHiddenIsPutBackBesideItsSuccessor(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	m.put("readings", "one")
+	id, _, _ := m.pack(100)
+	_, files, _ := crate.Open(must(m.Crates()).Source(), id)
+	folder := must(os.Open(m.folder))
+	defer folder.Close()
+	hidden := must(m.hide(folder, files[0]))
+	late := must(os.OpenFile(m.path(hidden.name), os.O_WRONLY|os.O_APPEND, 0))
+	must(0, hidden.delete(folder))
+	must(late.WriteString(" two"))
+	must(0, late.Close())
+	m.put("readings", "three")
+	for _, want := range []int64{5, 7} {
+		if found := m.look(); found.Files != 1 || found.Bytes != want {
+			t.Fatalf("found %+v in %v, and not %d bytes", found, m.left(), want)
+		}
+		id, _, _ = m.pack(100)
+		must(0, m.remove(id))
+	}
+}
+
+func TestABoxOnADiskOfItsOwnIsEmptied(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	if err := syscall.Mount("none", m.folder, "tmpfs", 0, "size=1m"); err != nil {
+		t.Skipf("cannot mount a file system: %v", err)
+	}
+	defer func() { must(0, syscall.Unmount(m.folder, syscall.MNT_DETACH)) }()
+	must(0, os.Mkdir(m.path(lostAndFound), 0o700))
+	m.put("scan", "one")
+	id, _, _ := m.pack(100)
+	if err := m.remove(id); err != nil || m.look() != (outbox.Found{}) {
+		t.Errorf("the folder has %v, and %+v is found: %v", m.left(), m.look(), err)
+	}
+}
+
+func TestAPurgeSparesOnlyTheFilesThatWaitAndKeepsThemFromTheNextInstall(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	m.put("packed", "one")
+	packed, _, _ := m.pack(100)
+	m.put("dump", "old")
+	m.put(".half", "one")
+	must(0, errors.Join(os.Mkdir(m.path("sub"), 0o700), os.Mkdir(filepath.Join(m.Path(box.App), "idle"), 0o700)))
+	must(0, errors.Join(m.purge(box.App), m.purge(box.App), m.remove(packed)))
+	if left := m.left(); len(left) != 1 || !strings.HasPrefix(left[0], purgedPrefix) || len(m.Boxes(box.App)) != 1 {
+		t.Fatalf("the purge has left %v, of the boxes %v", left, m.Boxes(box.App))
+	}
+	m.put("dump", "new")
+	for _, generation := range []uint64{0, 7} {
+		id, names, err := m.pack(100)
+		if label, _, _ := crate.Open(must(m.Crates()).Source(), id); !slices.Equal(names, []string{"dump"}) || label.Generation != generation {
+			t.Fatalf("the crate has %v, of generation %d and not %d: %v", names, label.Generation, generation, err)
+		}
+		must(0, m.remove(id))
+	}
+	if left := m.left(); len(left) != 0 {
+		t.Errorf("the folder still has %v", left)
+	}
+	must(0, m.purge(box.App))
+	if _, err := os.Stat(filepath.Dir(m.Path(box.App))); err == nil {
+		t.Error("a purge of an empty outbox has left its directory")
 	}
 }

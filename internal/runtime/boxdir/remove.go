@@ -2,10 +2,11 @@ package boxdir
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -15,11 +16,13 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// An app may rename a new file over one that is about to be deleted, and would take its
-// going for a sign that it is safe. So a file is first moved to a bin beside its folder,
-// where the name is the agent's own. If it proves to be the new one, it is put back.
+// An app may rename a new file over one that is about to be deleted, or open that again to write more.
+// So a file is first hidden under a name that is the agent's own, and deleted only if it is then still
+// the one that was packed, and has no writer. Otherwise it is put back. It stays in its folder
+// meanwhile, since that may be a disk of its own.
 
-func binName(box message.Box) string { return ".taken-" + box.Name }
+// hiddenPrefix is followed by the file's inode, a dot, and its own name.
+const hiddenPrefix = ".lodestar-taken-"
 
 // Remove implements outbox.Folders.
 func (d Dir) Remove(id digest.Sum, done func(error)) {
@@ -36,27 +39,34 @@ func (d Dir) remove(id digest.Sum) error {
 	if err != nil {
 		return err
 	}
-	box := label.Box
-	folder, err := d.open(box.App, box.Name)
+	box, err := d.openBox(label.Box)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	defer folder.Close()
-	if err := os.Mkdir(filepath.Join(d.Path(box.App), binName(box)), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
+	defer box.close()
+	for _, folder := range box { // a purge may have moved the files since they were packed
+		err = errors.Join(err, d.removeFrom(folder.File, files))
 	}
-	bin, err := d.open(box.App, binName(box))
-	if err != nil {
-		return err
-	}
-	defer bin.Close()
-	d.putBack(box, folder) // a crash may have left one of these there
+	box.dropEmptyPurged()
+	return err
+}
+
+func (d Dir) removeFrom(folder *os.File, files []crate.File) (err error) {
+	var hidden []hiddenFile
 	for _, file := range files {
-		err = errors.Join(err, d.discard(folder, bin, file))
+		h, failure := d.hide(folder, file)
+		if err = errors.Join(err, failure); h.name != "" {
+			hidden = append(hidden, h)
+		}
 	}
-	d.putBack(box, folder)
+	// This also lets an open that had found a file by its old name come far enough to be seen.
+	err = errors.Join(err, folder.Sync())
+	for _, h := range hidden {
+		err = errors.Join(err, h.delete(folder))
+	}
+	putBack(folder)
 	// Otherwise a power cut could bring the files back once their crate has gone.
 	return errors.Join(err, folder.Sync())
 }
@@ -66,37 +76,69 @@ func (d Dir) sameAs(file crate.File, folder *os.File, now unix.Stat_t) bool {
 	if now.Size != file.Size() || now.Mtim.Nano() != file.Modified {
 		return false
 	}
-	again, err := add(d.Context, folder, candidate{name: file.Name, size: now.Size}, release.Discard)
+	again, err := add(d.Context, candidate{folder: boxFolder{File: folder}, name: file.Name, size: now.Size}, release.Discard)
 	return err == nil && again.Mark == markOf(now) && slices.Equal(again.Chunks, file.Chunks)
 }
 
-func (d Dir) discard(folder, bin *os.File, file crate.File) error {
-	packed, err := statAt(folder, file.Name)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && markOf(packed) != file.Mark && !d.sameAs(file, folder, packed) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if err := unix.Renameat(int(folder.Fd()), file.Name, int(bin.Fd()), file.Name); err != nil {
-		return err
-	}
-	moved, err := statAt(bin, file.Name)
-	if same := moved.Ino == packed.Ino && moved.Size == packed.Size && moved.Mtim == packed.Mtim; err != nil || !same {
-		return err
-	}
-	return unix.Unlinkat(int(bin.Fd()), file.Name, 0)
+// hiddenFile is one that was found as it had been packed.
+type hiddenFile struct {
+	name   string
+	packed unix.Stat_t
 }
 
-// putBack empties the bin.
-func (d Dir) putBack(box message.Box, folder *os.File) {
+// hide gives no name if the file has gone, has changed, or is being written.
+func (d Dir) hide(folder *os.File, file crate.File) (hiddenFile, error) {
+	packed, err := statAt(folder, file.Name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return hiddenFile{}, nil
+	case err != nil, markOf(packed) != file.Mark && !d.sameAs(file, folder, packed), !isClosed(folder, file.Name):
+		return hiddenFile{}, err
+	}
+	name := fmt.Sprintf("%s%x.%s", hiddenPrefix, packed.Ino, file.Name)
+	switch err := unix.Renameat(int(folder.Fd()), file.Name, int(folder.Fd()), name); {
+	case errors.Is(err, unix.ENAMETOOLONG), errors.Is(err, unix.ENOSPC), errors.Is(err, unix.EDQUOT): // a full disk must still be emptied
+		return hiddenFile{file.Name, packed}, nil
+	case err != nil:
+		return hiddenFile{}, fmt.Errorf("%q: %w", file.Name, err)
+	}
+	return hiddenFile{name, packed}, nil
+}
+
+func (h hiddenFile) delete(folder *os.File) error {
+	if !isClosed(folder, h.name) { // asked first, so that a writer who has come and gone shows below
+		return nil
+	}
+	now, err := statAt(folder, h.name)
+	if same := now.Ino == h.packed.Ino && now.Size == h.packed.Size && now.Mtim == h.packed.Mtim; err != nil || !same {
+		return err
+	}
+	return unix.Unlinkat(int(folder.Fd()), h.name, 0)
+}
+
+// putBack gives each hidden file its name again. If the app has used that meanwhile, it waits until the other has been taken.
+func putBack(folder *os.File) {
+	names, _ := namesIn(folder) // the next look tries again
+	for _, hidden := range names {
+		if rest, ours := strings.CutPrefix(hidden, hiddenPrefix); ours {
+			_, name, _ := strings.Cut(rest, ".")
+			_ = unix.Renameat2(int(folder.Fd()), hidden, int(folder.Fd()), name, unix.RENAME_NOREPLACE)
+		}
+	}
+}
+
+// binName is the directory beside a box in which release 3.0 hid files.
+func binName(box message.Box) string { return ".taken-" + box.Name }
+
+// emptyBin puts back what a crash of release 3.0 left there.
+func (d Dir) emptyBin(box message.Box, folder *os.File) {
 	bin, err := d.open(box.App, binName(box))
 	if err != nil {
 		return
 	}
 	defer bin.Close()
-	names, _ := bin.Readdirnames(0) // the next look tries again
+	names, _ := namesIn(bin) // the next look tries again
 	for _, name := range names {
-		// If the app has used the name again, this one waits until that has been taken.
 		_ = unix.Renameat2(int(bin.Fd()), name, int(folder.Fd()), name, unix.RENAME_NOREPLACE)
 	}
 }

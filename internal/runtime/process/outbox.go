@@ -8,12 +8,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/cluster/agent"
 	"lodestar/internal/protocol/spec"
 )
 
 // Outbox is the directory of an app's boxes. It lies among the app's volumes, so that it has their
-// owner and is purged with them. No volume's name begins so, and it does not count as data.
-func (r *Runtime) Outbox(app string) string { return r.Path("volumes", app, "%outbox") }
+// owner. No volume's name begins so, and it does not count as data.
+func (r *Runtime) Outbox(app string) string { return r.Path("volumes", app, agent.OutboxDir) }
 
 // provideOutbox makes the folders that are missing, for whoever owns the app's data.
 func (in *instance) provideOutbox() error {

@@ -29,9 +29,11 @@ import (
 	"syscall"
 	"time"
 
+	"lodestar/internal/cluster/agent"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/platform/disk/ballast"
+	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/runtime/applog"
 )
@@ -230,9 +232,28 @@ func (s *Tree) Purge(app string, done func(error)) {
 				return
 			}
 		}
-		err = errors.Join(release.Remove(s.Path("data", app)), release.Remove(s.Path("volumes", app)), release.Remove(s.Path("logs", app)),
+		err = errors.Join(release.Remove(s.Path("data", app)), purgeVolumes(s.Path("volumes", app)), release.Remove(s.Path("logs", app)),
 			release.Remove(s.Path("fetched", app)), release.Remove(s.Path("aside", app)))
 	}, func() { done(err) })
+}
+
+// purgeVolumes leaves an outbox to outbox.Machine.Purge.
+func purgeVolumes(dir string) error {
+	if _, err := os.Lstat(filepath.Join(dir, agent.OutboxDir)); err != nil {
+		return release.Remove(dir)
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if entry.Name() != agent.OutboxDir {
+			err = errors.Join(err, files.RemoveIn(root, entry.Name()))
+		}
+	}
+	return err
 }
 
 // refuseLink keeps a purge from ending with the data still there. Only a person knows whose else that may be.

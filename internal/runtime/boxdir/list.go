@@ -1,0 +1,134 @@
+package boxdir
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"lodestar/internal/content/crate"
+	"lodestar/internal/platform/units"
+	"lodestar/internal/protocol/message"
+)
+
+// lostAndFound is in a folder that is a disk of its own.
+const lostAndFound = "lost+found"
+
+// Boxes implements outbox.Folders.
+func (d Dir) Boxes(app string) (boxes []message.Box) {
+	entries, _ := os.ReadDir(d.Path(app)) // most apps have no outbox
+	for _, entry := range entries {
+		if box, err := message.ParseBox(app + "/" + entry.Name()); err == nil && entry.IsDir() {
+			boxes = append(boxes, box)
+		}
+	}
+	return boxes
+}
+
+// boxFolder is a box's own folder, or one that a purge has made in that.
+type boxFolder struct {
+	*os.File
+	purged bool
+}
+
+// openedBox has a box's folders, and ends with its own.
+type openedBox []boxFolder
+
+func (b openedBox) own() *os.File { return b[len(b)-1].File }
+
+func (b openedBox) close() {
+	for _, folder := range b {
+		folder.Close()
+	}
+}
+
+func (d Dir) open(app, name string) (*os.File, error) {
+	return os.OpenFile(filepath.Join(d.Path(app), name), unix.O_DIRECTORY|unix.O_NOFOLLOW, 0)
+}
+
+func openFolder(parent *os.File, name string) (*os.File, error) {
+	fd, err := unix.Openat(int(parent.Fd()), name, unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), name), nil
+}
+
+// openBox also puts back any file that a crash has left hidden.
+func (d Dir) openBox(name message.Box) (box openedBox, err error) {
+	own, err := d.open(name.App, name.Name)
+	if err != nil {
+		return nil, err
+	}
+	d.emptyBin(name, own)
+	names, _ := namesIn(own) // a failure comes again when its files are listed
+	for _, name := range names {
+		if !strings.HasPrefix(name, purgedPrefix) {
+			continue
+		}
+		if purged, err := openFolder(own, name); err == nil { // or it is the app's, or has just gone
+			box = append(box, boxFolder{purged, true})
+		}
+	}
+	box = append(box, boxFolder{File: own})
+	for _, folder := range box {
+		putBack(folder.File)
+	}
+	return box, nil
+}
+
+// namesIn lists a folder in order, however often it has been read before.
+func namesIn(folder *os.File) ([]string, error) {
+	if _, err := folder.Seek(0, io.SeekStart); err != nil {
+		return nil, err
+	}
+	names, err := folder.Readdirnames(0)
+	slices.Sort(names)
+	return names, err
+}
+
+// candidate is a file that could be taken. Its times are in Unix nanoseconds.
+type candidate struct {
+	folder         boxFolder
+	name           string
+	size, modified int64
+	// came is when it was put in the box. A rename sets that, and an app cannot, as it can modified with `cp -p`.
+	came int64
+}
+
+func (c candidate) isClosed() bool { return isClosed(c.folder.File, c.name) }
+
+// list gives the files that could be taken, oldest first, and what is wrong with some other.
+func (b openedBox) list(largest int64) (found []candidate, problem string, err error) {
+	for _, folder := range b {
+		names, failure := namesIn(folder.File)
+		err = cmp.Or(err, failure)
+		from := len(found)
+		for _, name := range names {
+			if strings.HasPrefix(name, ".") {
+				continue
+			}
+			switch stat, err := statAt(folder.File, name); {
+			case err != nil: // the app has taken it back
+			case name == lostAndFound && stat.Mode&unix.S_IFMT == unix.S_IFDIR:
+			case stat.Mode&unix.S_IFMT != unix.S_IFREG:
+				problem = fmt.Sprintf("%q is not a regular file, and is left where it is", name)
+			case !crate.IsName(name):
+				problem = fmt.Sprintf("the name %q is not plain UTF-8 text, so the file is left where it is", name)
+			case stat.Size > largest:
+				problem = fmt.Sprintf("%q has %s, and is left where it is, since the limit is %s", name, units.Size(stat.Size), units.Size(largest))
+			case folder.purged: // the purge has renamed it since
+				found = append(found, candidate{folder, name, stat.Size, stat.Mtim.Nano(), min(stat.Mtim.Nano(), stat.Ctim.Nano())})
+			default:
+				found = append(found, candidate{folder, name, stat.Size, stat.Mtim.Nano(), stat.Ctim.Nano()})
+			}
+		}
+		slices.SortStableFunc(found[from:], func(a, b candidate) int { return cmp.Compare(a.modified, b.modified) })
+	}
+	return found, problem, err
+}
