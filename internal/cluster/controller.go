@@ -366,6 +366,7 @@ func (c *Controller) keeperChanged(name string) {
 func (c *Controller) SetLevel(site level.Level) {
 	raised := site > c.level
 	c.level = site
+	c.outbox.Review()
 	for index, m := range c.machines {
 		if raised && m.Up && c.office.Role != order.Follower {
 			c.greet(index)

@@ -4,16 +4,36 @@ import (
 	"lodestar/internal/cluster/outbox"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/message"
 )
 
 func newDock(c *Controller) *outbox.Dock {
 	return outbox.NewDock(outbox.DockConfig{
 		Loop: c.loop, KV: c.config.KV, Net: c.net, Place: c.place, Alone: c.keeper.Seats().Alone,
 		Store: c.config.Crates, Link: c.node, Ground: c.config.Ground, Others: c.otherComputers,
+		OwnMachine: func() (int, bool) { return c.keeper.Seats().Holder(c.place), c.config.HostsAgent },
+		GivenUp:    c.givenUp, Epoch: c.outboxEpoch,
+		Lost:    func(loss message.Loss) { c.recordLosses([]message.Loss{loss}) },
 		Purged:  func(app string) uint64 { return c.keeper.App(app).Purge },
 		Changed: c.reporter.changed,
 		Heard:   func() { c.wake.Within(0) },
 	})
+}
+
+// givenUp reports whether a controller shares its computer with a machine that is retired.
+func (c *Controller) givenUp(controller lan.Peer) bool {
+	if controller.Machine || !c.config.HostsAgent {
+		return false
+	}
+	number := c.keeper.Seats().Holder(controller.Index)
+	return number < c.size && c.controls.retired(number)
+}
+
+func (c *Controller) outboxEpoch() uint64 {
+	if !c.hasOutboxes() {
+		return 0
+	}
+	return c.keeper.Site().Log.Epoch + 1
 }
 
 // otherComputers lists the machines in service, but for one that this process runs. With none, a standby is the other computer.

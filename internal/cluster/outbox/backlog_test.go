@@ -36,6 +36,7 @@ func TestControllersThatAreReplacedInTurnEachOnceReadyLoseNoCrate(t *testing.T) 
 			stores[place], docks[place] = store, NewDock(DockConfig{
 				Loop: p, KV: p.KV(), Net: p.Net(), Place: place, Link: unlinked{},
 				Store:  Store{Exists: !store.IsEmpty(), Open: func() (depot.Crates, error) { return store, nil }},
+				Epoch:  func() uint64 { return 0 },
 				Others: func() []int { return nil }, Purged: func(string) uint64 { return 0 }, Changed: func(bool) {}, Heard: func() {},
 			})
 		})

@@ -16,8 +16,13 @@ func (d *Dock) step() {
 	if !d.stock.loaded {
 		return
 	}
+	defer d.noteLevel()
+	if unused := len(d.boxes) == 0 && d.stock.depot == nil; unused {
+		return
+	}
 	if d.stock.open() {
 		d.tendAll()
+		d.tendDamaged()
 	}
 	if d.sender != nil {
 		refused := d.grant()
@@ -43,11 +48,6 @@ func (d *Dock) tendAll() {
 				d.forget(d.self, c)
 				dropped = append(dropped, c.Release)
 			}
-		}
-	}
-	for _, damage := range d.stock.depot.Damaged() {
-		if id := damage.Release; d.home.has(id) && d.crates[id] == nil && !d.stock.dropped[id] {
-			d.stock.drop(id)
 		}
 	}
 	if len(dropped) > 0 {

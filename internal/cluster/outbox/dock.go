@@ -31,7 +31,7 @@ type Link interface {
 // DockConfig is what a Dock is made of.
 type DockConfig struct {
 	Loop loop.Loop
-	// KV may be shared; the dock uses the keys that start with "outbox/". Losing them costs only bytes on the link.
+	// KV may be shared; the dock uses the keys that start with "outbox/". Losing them costs only bytes on the link, and a wait before a restore.
 	KV disk.KV
 	// Net names controllers by place, and Place is this one's. Alone is set if the group has no other.
 	Net    lan.Net
@@ -42,6 +42,14 @@ type DockConfig struct {
 	Ground contact.Node
 	// Others lists the machines that are not retired, nor on this controller's computer.
 	Others func() []int
+	// OwnMachine is the one that this controller's computer runs, if there is one.
+	OwnMachine func() (index int, hosted bool)
+	// GivenUp reports whether a person has retired another controller's computer.
+	GivenUp func(controller lan.Peer) bool
+	// Epoch is the site's, or 0 while that may run a release without outboxes.
+	Epoch func() uint64
+	// Lost is told of files that will never come home.
+	Lost func(message.Loss)
 	// Purged is an app's last generation that deletes its data.
 	Purged func(app string) uint64
 	// Changed is told when Status has, and whether that is worth a report of its own.
@@ -66,6 +74,9 @@ type Dock struct {
 	copying map[digest.Sum]bool
 	// caughtUp is set once Backlog has found nothing to copy from the others.
 	caughtUp bool
+	// levelIn is the epoch in which this controller was last level with the others, or 0.
+	levelIn uint64
+	damaged map[digest.Sum]*damaged
 	// sender is nil unless this controller leads.
 	sender *sender
 	// receipt is the last for the crates that went by the links.
@@ -79,6 +90,8 @@ type session struct {
 	// heard is set once it has said all that it holds, and prompted once it was asked to.
 	heard, prompted bool
 	asks            []ask
+	// levelIn is a controller's.
+	levelIn uint64
 	// grants are for its asks.
 	grants map[message.Box]grant
 }
@@ -117,13 +130,16 @@ type box struct {
 // NewDock starts one, which sends nothing until Lead. Call it on the loop.
 func NewDock(config DockConfig) *Dock {
 	d := &Dock{
-		config: config, loop: config.Loop, self: lan.Replica(config.Place), home: loadReceipts(config.KV),
+		config: config, loop: config.Loop, self: lan.Replica(config.Place), home: loadReceipts(config.KV), levelIn: loadLevel(config.KV),
 		sessions: map[lan.Peer]*session{}, crates: map[digest.Sum]*held{}, boxes: map[message.Box]*box{}, copying: map[digest.Sum]bool{},
 	}
 	d.review, d.sweep = loop.NewAlarm(d.loop, d.step), loop.NewAlarm(d.loop, d.Review)
 	loaded := !config.Store.Exists
 	d.stock = newStock(d.loop, config.Store, func(has []message.Crate, gone []digest.Sum) {
 		d.note(d.self, news{Has: has, Gone: gone})
+		if len(gone) > 0 || !loaded && len(d.stock.depot.Damaged()) > 0 {
+			defer d.setLevel(0) // which tells the others, whose first news must have all that is here
+		}
 		if !loaded || len(has) > 0 {
 			config.Heard()
 		}
@@ -160,7 +176,7 @@ func (d *Dock) Lead(leading bool) {
 func (d *Dock) Review() {
 	// A step looks at every crate, so with many it is taken less often.
 	const eachCrate = 20 * time.Microsecond
-	if len(d.boxes) > 0 {
+	if len(d.boxes) > 0 || d.stock.depot != nil || d.awaitsLevel() {
 		d.review.Within(loop.Wall(d.loop, time.Duration(len(d.crates))*eachCrate))
 	}
 }
@@ -190,7 +206,7 @@ func (d *Dock) box(name message.Box) *box {
 }
 
 func (d *Dock) everything() news {
-	n := news{Has: d.stock.all(), Home: d.home.all()}
+	n := news{Has: d.stock.all(), Home: d.home.all(), LevelIn: d.levelIn}
 	for _, label := range n.Has {
 		if c := d.crates[label.Release]; c != nil && c.sent.Patch.ID != 0 {
 			n.Sent = append(n.Sent, d.sentOf(c))
@@ -204,6 +220,7 @@ func (d *Dock) sentOf(c *held) sent {
 }
 
 func (d *Dock) tellSiblings(n news) {
+	n.LevelIn = d.levelIn
 	for place := range lan.Replicas {
 		if d.sessions[lan.Replica(place)] != nil && d.stock.loaded {
 			tell(d.config.Net, lan.Replica(place), n)
@@ -253,9 +270,9 @@ func (d *Dock) Receive(peer lan.Peer, data []byte) {
 	if peer.Machine {
 		n.Home, n.Sent = nil, nil
 	}
-	first := !s.heard && !n.More
-	s.heard, s.asks = s.heard || !n.More, n.Asks
-	if d.note(peer, n); first && s.prompted {
+	first, levelled := !s.heard && !n.More, s.heard && s.levelIn != n.LevelIn
+	s.heard, s.asks, s.levelIn = s.heard || !n.More, n.Asks, n.LevelIn
+	if d.note(peer, n); first && s.prompted || levelled && len(d.boxes) > 0 {
 		d.config.Heard()
 	}
 }
@@ -320,45 +337,4 @@ func (d *Dock) receive(notice message.Notice, _ func()) {
 		d.receipt = receipt
 	}
 	d.Review()
-}
-
-// Newest finds the newest crate of a box that a controller can hand to a machine. Until
-// sure, a node that has yet to answer may have a newer one. Heard is called when that may have changed.
-func (d *Dock) Newest(name message.Box) (_ message.Crate, found, sure bool) {
-	sure = d.heardEnough()
-	if b := d.boxes[name]; b != nil {
-		for _, c := range slices.Backward(b.crates) {
-			switch {
-			case d.purged(c):
-			case c.controllers() > 0:
-				return c.Crate, true, sure
-			default:
-				sure = false // it is on its way from a machine
-			}
-		}
-	}
-	return message.Crate{}, false, sure
-}
-
-// heardEnough reports whether every node that should have a copy, and is expected to answer, has said what it holds. It asks any that has not.
-func (d *Dock) heardEnough() bool {
-	var needed []lan.Peer
-	if d.config.Alone {
-		for _, index := range d.config.Others() {
-			needed = append(needed, lan.Machine(index))
-		}
-	} else {
-		needed = slices.DeleteFunc([]lan.Peer{lan.Replica(0), lan.Replica(1), lan.Replica(2)}, func(p lan.Peer) bool { return p == d.self })
-	}
-	heard, absent := 0, 0
-	for _, peer := range needed {
-		if d.sessions[peer] == nil {
-			absent++
-		} else if d.hasTold(peer) {
-			heard++
-		}
-	}
-	// A lone controller that has its store has every crate, so it need not wait for a machine that is down.
-	excused := !d.config.Alone && heard > 0 || d.config.Alone && len(d.stock.crates) > 0
-	return d.stock.loaded && heard+absent == len(needed) && (absent == 0 || excused)
 }

@@ -19,8 +19,18 @@ type Crates interface {
 	Labeller
 	// Give makes a crate whole and durable on the controller that has some place.
 	Give(crate digest.Sum, place int, done func(error))
+	// Salvage makes a new crate of the sound files of a damaged one, if it has any. That is kept until the next Retain.
+	Salvage(crate digest.Sum, done func(Salvaged, error))
 	Build(order Order, done func(Built, error)) Job
 	Piece(patch digest.Sum, index int) (message.Piece, bool)
 	RetainPatches(patches []digest.Sum)
 	Room() Room
+}
+
+// Salvaged is what could be read of a damaged crate.
+type Salvaged struct {
+	// Label is the damaged crate's. It is zero if that or its index is what was damaged.
+	Label message.Crate
+	// Lost names the files that the new crate lacks.
+	Lost []string
 }

@@ -148,6 +148,21 @@ func (c *Crates) Pack(label message.Crate, files []crate.File, done func(digest.
 	c.process.After(takes(m.Size(), chunkRate), func() { c.store(m.ID(), func(err error) { done(m.ID(), err) }) })
 }
 
+// Salvage implements depot.Crates. The damage is always in the oldest file.
+func (c *Crates) Salvage(id digest.Sum, done func(depot.Salvaged, error)) {
+	label, files, err := crate.Open(&c.Shelf, id)
+	if err != nil {
+		panic(err) // the lab has packed it
+	}
+	sound := files[:len(files)-1]
+	saved := depot.Salvaged{Label: label, Lost: []string{files[len(sound)].Name}}
+	if len(sound) == 0 {
+		c.process.Post(func() { done(saved, nil) })
+		return
+	}
+	c.Pack(label, sound, func(_ digest.Sum, err error) { done(saved, err) })
+}
+
 // store keeps a crate until the next Retain, as a real depot does.
 func (d *Depot) store(id digest.Sum, done func(error)) {
 	d.releases.put(id, func(err error) {

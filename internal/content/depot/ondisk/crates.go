@@ -3,6 +3,7 @@ package ondisk
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"os"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch"
 	"lodestar/internal/content/release"
+	"lodestar/internal/content/store"
 	"lodestar/internal/content/upload"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
@@ -35,6 +37,9 @@ func OpenCrates(config Config, own *Depot) (*Crates, error) {
 	g, err := openGround(config, time.Minute)
 	if err != nil {
 		return nil, err
+	}
+	if config.Self.Machine { // unlike a release, its copy of a crate may be the second of two, and is never read until it is needed
+		g.workers.Go(g.scrub)
 	}
 	g.memory = patch.NewBudget(min(g.computer.Memory/2, patch.MakeMemory))
 	return &Crates{g}, nil
@@ -80,6 +85,39 @@ func (c *Crates) Pack(fill func(context.Context, release.Sink) (*release.Manifes
 		}
 		letGo()
 		done(id, err)
+	})
+}
+
+// errNothingSound ends a salvage that has no crate to make.
+var errNothingSound = errors.New("no file of the crate is sound")
+
+// Salvage implements depot.Crates.
+func (c *Crates) Salvage(id digest.Sum, done func(depot.Salvaged, error)) {
+	var saved depot.Salvaged
+	c.Pack(func(_ context.Context, sink release.Sink) (*release.Manifest, error) {
+		label, files, err := crate.Open(c.store, id)
+		if errors.Is(err, release.ErrMissing) || errors.Is(err, store.ErrNoManifest) {
+			return nil, errNothingSound
+		} else if err != nil {
+			return nil, err
+		}
+		saved.Label = label
+		files = slices.DeleteFunc(files, func(file crate.File) bool {
+			lost := file.Copy(io.Discard, c.store) != nil
+			if lost {
+				saved.Lost = append(saved.Lost, file.Name)
+			}
+			return lost
+		})
+		if len(files) == 0 {
+			return nil, errNothingSound
+		}
+		return crate.Close(label, files, sink)
+	}, func(_ digest.Sum, err error) {
+		if errors.Is(err, errNothingSound) {
+			err = nil
+		}
+		done(saved, err)
 	})
 }
 
