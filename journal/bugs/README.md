@@ -361,3 +361,14 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The console dropped a file's canary, and kept another file's archive](console-drops-a-files-canary.md)
 - [The console's Roll back installed a removed app](console-rollback-installs-a-removed-app.md)
 - [A generation that was staged before the newest was not shown, and could not be paused in the console](earlier-staged-generation-is-not-shown.md)
+- [Crates that were home filled the disk while the second computer was off](crates-pile-up-without-a-second-computer.md)
+- [One flipped bit lost all the files of a crate, unsaid](damaged-crate-vanishes.md)
+- [The PostgreSQL example was restored without its roles and other databases](example-dumps-one-database.md)
+- [A file that was handed over again counted twice towards `keep`](file-counted-twice-for-keep.md)
+- [`outbox get --newest` passed over a file that was sent again](file-sent-again-is-not-the-newest.md)
+- [Files stayed in a box for good, with no alert](files-stay-in-a-box-unsaid.md)
+- [The ground deleted files by a `keep` that was not in force](keep-of-a-label-deletes.md)
+- [A file that was handed over late displaced newer ones](late-file-passes-for-the-newest.md)
+- [A file that the app had opened again was deleted from its box](open-file-is-taken.md)
+- [A purge deleted the files that waited in a full outbox](purge-empties-a-full-outbox.md)
+- [A replica started empty while the computer with its dump was away](replica-starts-empty-while-its-dump-is-away.md)
