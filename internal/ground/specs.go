@@ -16,8 +16,10 @@ func (g *Ground) resolve(submission api.Submission, clusters []string) (map[stri
 	if len(submission.Spec.Overrides)+len(submission.Secrets) == 0 && submission.Spec.Privilege() == "" {
 		return nil, nil
 	}
-	if refusal := g.checkConfirmed(); refusal != nil && len(submission.Secrets) > 0 {
-		return nil, refusal
+	if len(submission.Secrets) > 0 {
+		if refusal := g.checkConfirmed(); refusal != nil {
+			return nil, refusal
+		}
 	}
 	if refusal := checkOverrides(g.ledger, submission); refusal != nil {
 		return nil, refusal
