@@ -91,7 +91,7 @@ func (c *Controller) reviseLosses(next known.Losses) {
 
 // settleHomes gives a home to each replica that has none. It reports whether it is recording, or the version must wait.
 func (c *Controller) settleHomes(a *tracked, version *order.Version) bool {
-	if !version.Spec.Stateful && !app.IsStateful(a.Record.Target()) {
+	if !version.Spec.Stateful && !mayAwaitData(a.Record) {
 		return false
 	}
 	view := c.homesView(a, a.Known)
@@ -158,10 +158,31 @@ func (c *Controller) vacated(a *tracked) message.Bitmap {
 	return c.homesView(a, a.Known).Vacated()
 }
 
-// dataObstacle says what the app's stateful replicas wait for on account of their data, if anything.
+// mayAwaitData reports whether an app's target is stateful, or may be the first since a removal. Others need no homesView.
+func mayAwaitData(r *app.Record) bool {
+	return app.IsStateful(r.Target()) || r.Phase.Undecided() && r.Good == nil && r.Removed > r.Purged
+}
+
+// dataObstacle says what the app's replicas wait for on account of their data, if anything.
 func (c *Controller) dataObstacle(a *tracked) string {
-	if target := a.Record.Target(); app.IsStateful(target) {
-		return c.homesView(a, c.keeper.App(a.Name)).Obstacle(target)
+	if mayAwaitData(a.Record) {
+		return c.homesView(a, c.keeper.App(a.Name)).Obstacle(a.Record.Target())
+	}
+	return ""
+}
+
+// laterData is app.Unreached.LaterData for a generation that is about to settle.
+func (c *Controller) laterData(a *tracked) []int {
+	if !mayAwaitData(a.Record) {
+		return nil
+	}
+	return c.homesView(a, a.Known).LaterData()
+}
+
+// laterDataNote says so if the generation has started without what may be its latest data.
+func laterDataNote(r *app.Record) string {
+	if left := r.Unreached; left.Generation == r.Generation && len(left.LaterData) > 0 {
+		return fmt.Sprintf("it has started without machine %d, which may have later data from before its removal", left.LaterData[0])
 	}
 	return ""
 }

@@ -257,3 +257,40 @@ func TestOfTwoMachinesThatMissedARemovalAlikeTheLastToServeHasTheLatestData(t *t
 		equal(t, "its machine", s.host(0).index, last)
 	}
 }
+
+func TestARedeployWaitsOutARebootOfItsLatestDataOrSaysThatItStartedWithout(t *testing.T) {
+	t.Parallel()
+	for name, move := range moves {
+		for kind, next := range map[string]message.Intent{"a hook": stateless(7, 1), "no hook": unhooked(stateless(7, 1)), "a job": job(7, "0 * * * *")} {
+			for _, fault := range []string{"a reboot", "a slow start after a power cut", "a long absence", "a reboot of the stale one"} {
+				t.Run(fmt.Sprint(name, ", ", kind, ", ", fault), func(t *testing.T) {
+					s := newSite(t, 1, 3)
+					move(s)
+					s.remove(6)
+					s.Run(time.Minute)
+					away := s.machines[1]
+					switch fault {
+					case "a slow start after a power cut":
+						s.powerCut()
+						s.startAll()
+					case "a reboot of the stale one":
+						away = s.machines[0]
+					}
+					if away.powerOff(); fault != "a long absence" {
+						s.After(90*time.Second, away.Host.Start)
+					}
+					if s.install(next); fault == "a long absence" {
+						contains(t, s.status().Note, "without machine 1")
+						return
+					}
+					equal(t, "its note", s.status().Note, "")
+					if s.Run(2 * time.Hour); next.Spec.Job {
+						equal(t, "the job's machine", s.leader().keeper.App(web).Run.Claim.Machine, 1)
+					} else {
+						equal(t, "its machine", s.host(0).index, 1)
+					}
+				})
+			}
+		}
+	}
+}

@@ -151,3 +151,27 @@ func TestAnInstanceKeepsADeviceThatIsNoLongerOfferedUntilItEnds(t *testing.T) {
 	s.machines[0].exit(s.instances(web)[0].ID, 1, "")
 	equal(t, "the next", s.holds(web), "1:b")
 }
+
+func TestAnUpgradeKeepsRoomForTheReplicasThatItHasStopped(t *testing.T) {
+	t.Parallel()
+	for _, stateful := range []bool{false, true} {
+		for _, fails := range []bool{false, true} {
+			offer := spec.Offer{GPU: []string{"a"}}
+			s, both, one := siteOffering(t, offer, offer), reserving(web, 1, oneGPU), reserving(web, 2, oneGPU)
+			both.Spec.Replicas, one.Spec.Rollout.Probation = 2, spec.Duration(90*time.Minute)
+			both.Spec.Stateful, one.Spec.Stateful = stateful, stateful
+			s.install(both)
+			s.deploy(reserving("rival", 1, oneGPU))
+			s.install(one)
+			if equal(t, "the rival, on probation", s.holds("rival"), ""); !fails {
+				equal(t, "the rival afterwards", s.holds("rival"), "1:a")
+				continue
+			}
+			for range 3 {
+				s.host(0).crashAll()
+				s.Run(time.Minute)
+			}
+			equal(t, "the reverted app", s.holds(web), "0:a1:a")
+		}
+	}
+}

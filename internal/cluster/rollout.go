@@ -184,7 +184,7 @@ func (c *Controller) catchUp(a *tracked, slots []*place.Slot) {
 // finish settles a generation whose instances have reached its target.
 func (c *Controller) finish(a *tracked) {
 	target := a.Record.Target()
-	left := app.Unreached{Generation: a.Record.Generation, Machines: c.view(a).Unreached()}
+	left := app.Unreached{Generation: a.Record.Generation, Machines: c.view(a).Unreached(), LaterData: c.laterData(a)}
 	outlived, since := c.outlivedPurge(a), c.inForceSince(a, target)
 	c.change(a, func(r *app.Record) {
 		if r.Phase == app.Reverting && r.Note != "" && outlived != "" {

@@ -372,3 +372,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A file that the app had opened again was deleted from its box](open-file-is-taken.md)
 - [A purge deleted the files that waited in a full outbox](purge-empties-a-full-outbox.md)
 - [A replica started empty while the computer with its dump was away](replica-starts-empty-while-its-dump-is-away.md)
+- [Metrics behind a redirect were read as an empty page](metrics-behind-a-redirect.md)
+- [Rules on probation misjudged a new series, and NaN](probation-rules-differ-from-prometheus.md)
+- [An app that was deployed again after a removal started on older data](redeploy-starts-on-older-data.md)
+- [A revert had no room for the replicas that its upgrade had stopped](revert-lacks-room-for-stopped-replicas.md)

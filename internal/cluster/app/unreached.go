@@ -6,6 +6,8 @@ import "slices"
 type Unreached struct {
 	Generation uint64 `cbor:"1,keyasint"`
 	Machines   []int  `cbor:"2,keyasint,omitempty"`
+	// LaterData lists those that may have later data, from before a removal, than the generation has started on.
+	LaterData []int `cbor:"480,keyasint,omitempty"`
 }
 
 // MayHaveMissed reports whether a machine of which nothing else is known may have missed

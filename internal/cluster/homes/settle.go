@@ -128,6 +128,9 @@ func (v View) stoppedHome(version *order.Version, homes []int) (found int) {
 // stateful. A home elsewhere would be for good, so the rollout waits until the machine returns or
 // is retired. If other instances had taken over before, it waits only as long as a reboot takes.
 func (v View) Awaited() (machine int, waits bool) {
+	if v.redeployed() {
+		return v.rebootingWithData()
+	}
 	if !stateful(v.Target) || stateful(v.Good) || !v.Rolling || v.Value.HomesForgotten() {
 		return 0, false
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/spec"
 )
@@ -28,6 +29,29 @@ func (a *App) reservation(s *Slot, resource spec.Resource) int64 {
 	return max(demand(s.Detail, resource), demand(a.Record.Fallback(), resource))
 }
 
+// keepsRoom reports whether an app's revert would return to an empty slot, since its upgrade has fewer replicas or other machines.
+func (v *View) keepsRoom(a *App, s *Slot) bool {
+	r, fallback := a.Record, a.Record.Fallback()
+	mayRevert := r.Phase == app.Reverting || (r.Phase.Undecided() || r.OnProbation()) && r.Version.Spec.Rollout.OnFailure != spec.Hold
+	if !mayRevert || fallback == nil || fallback.Spec.Resources.IsZero() {
+		return false
+	}
+	suits := func(s *Slot) bool {
+		return !v.Excused(s.Machine) && spec.Selects(fallback.Spec.Machines, v.Machines[s.Machine].Labels)
+	}
+	if fallback.Spec.Stateful {
+		return slices.Contains(a.HomesOf(fallback), s.Machine)
+	}
+	if !s.Acknowledged() { // Used comes only with the answer to a stop
+		return suits(s)
+	}
+	comesFirst := func(other *Slot) bool {
+		return suits(other) && (other.Detail != nil || cmp.Or(other.Used.Compare(s.Used), s.Machine-other.Machine) > 0)
+	}
+	left := s.Used.Generation > r.Removed
+	return left && suits(s) && (fallback.Spec.Replicas == spec.All || count(a.inOrder, comesFirst) < int(fallback.Spec.Replicas))
+}
+
 // expecting picks the slots in which an app's target counts, although it is not there yet.
 type expecting func(*App, *Slot) bool
 
@@ -46,6 +70,8 @@ func (v *View) reservedByOthers(machine int, resource spec.Resource, expected ex
 		case other == v.App:
 		case expected(other, s):
 			sum += max(other.reservation(s, resource), demand(other.Record.Target(), resource))
+		case s.Detail == nil && v.keepsRoom(other, s):
+			sum += demand(other.Record.Fallback(), resource)
 		default:
 			sum += other.reservation(s, resource)
 		}

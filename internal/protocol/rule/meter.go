@@ -73,6 +73,8 @@ const mostCounters = 400
 type counter struct {
 	seen       time.Duration
 	raw, risen float64
+	// repeated is set from its second sample on. One sample shows no rate, not a rate of 0.
+	repeated bool
 }
 
 type mark struct {
@@ -91,7 +93,7 @@ func (m *Meter) Read(now time.Duration, points []Point) Reading {
 			continue
 		}
 		chosen, known := m.term.selects(point.Labels)
-		if reading.Absent = reading.Absent && !known; chosen && !math.IsNaN(point.Value) {
+		if reading.Absent = reading.Absent && !known; chosen {
 			values[labelText(point.Labels)] += point.Value // masking a secret can make two series one
 		}
 	}
@@ -124,12 +126,13 @@ func (m *Meter) count(now time.Duration, raw map[string]float64) (risen map[stri
 	for _, labels := range slices.Sorted(maps.Keys(raw)) {
 		value := raw[labels]
 		switch c, known := m.counters[labels]; {
+		case math.IsNaN(value): // it would stay in the total
 		case known && value >= c.raw:
-			m.counters[labels] = counter{now, value, c.risen + value - c.raw}
+			m.counters[labels] = counter{now, value, c.risen + value - c.raw, true}
 		case known:
-			m.counters[labels] = counter{now, value, c.risen + value}
+			m.counters[labels] = counter{now, value, c.risen + value, true}
 		case len(m.counters) < mostCounters:
-			m.counters[labels] = counter{now, value, 0}
+			m.counters[labels] = counter{now, value, 0, false}
 		}
 	}
 	risen = make(map[string]float64, len(m.counters))
@@ -153,8 +156,16 @@ func (m *Meter) rise(now time.Duration, raw map[string]float64) (rises map[strin
 	}
 	rises = make(map[string]float64, len(risen))
 	for labels, total := range risen {
+		if c := m.counters[labels]; !c.repeated || c.seen <= m.marks[0].at {
+			continue
+		}
 		if rises[labels] = (total - m.marks[0].risen[labels]) / span.Seconds(); !m.term.perSecond {
 			rises[labels] *= window.Seconds()
+		}
+	}
+	for labels, value := range raw {
+		if math.IsNaN(value) {
+			rises[labels] = value
 		}
 	}
 	return rises, false

@@ -120,8 +120,8 @@ func TestAMeterCountsOnlyWhatRoseInItsWindow(t *testing.T) {
 	}{
 		"a reset":              {[][]float64{{1000}, {1010}, {5}, {5}, {5}}, "[15][5][0]"},
 		"a new series":         {[][]float64{{5}, {5}, {5, 700}, {5, 701}, {5, 701}, {5, 701}}, "[0][1][1][0]"},
-		"a brief gap":          {[][]float64{{500}, {}, {500}, {math.NaN()}, {503}}, "[0][0][3]"},
-		"a long gap":           {[][]float64{{490}, {500}, {}, {}, {}, {}, {500}, {501}}, "[][][][][0][1]"},
+		"a brief gap":          {[][]float64{{500}, {}, {500}, {math.NaN()}, {503}}, "[0][NaN][3]"},
+		"a long gap":           {[][]float64{{490}, {500}, {}, {}, {}, {}, {500}, {501}}, "[][][][][][1]"},
 		"a gap in some series": {[][]float64{{1, 490}, {1, 500}, {1}, {1}, {1}, {1, 500}}, "[10][0][0][0]"},
 	} {
 		meter, got := NewMeter(&Term{Metric: "a", Window: 2 * time.Minute, summed: true}), ""
@@ -136,6 +136,38 @@ func TestAMeterCountsOnlyWhatRoseInItsWindow(t *testing.T) {
 		}
 		if got != c.want {
 			t.Errorf("%s gives %s, not %s", name, got, c.want)
+		}
+	}
+}
+
+func TestACounterThatRisesAtEveryScrapeNeverHasARateOfZero(t *testing.T) {
+	for first := range 8 {
+		for last := first; last < 12; last++ {
+			meter := NewMeter(&Term{Metric: "a", Window: 2 * time.Minute})
+			for minute := range 16 {
+				page := []Point{{Name: "a", Value: float64(minute)}}
+				if first <= minute && minute <= last {
+					page = append(page, Point{Name: "a", Labels: map[string]string{"queue": "print"}, Value: float64(minute)})
+				}
+				for _, series := range meter.Read(time.Duration(minute)*time.Minute, page).Series {
+					if series.Value == 0 {
+						t.Errorf("a series of minutes %d to %d has a rate of 0 at minute %d", first, last, minute)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestNaNIsAValueAsInPrometheus(t *testing.T) {
+	for text, holds := range map[string]bool{"a != 1": true, "sum(a) != 1": true, "max(a) != 1": false, "a > 1": false, "a < 1": false} {
+		r, err := Parse(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		reading := NewMeter(r.Terms[0]).Read(0, []Point{{Name: "a", Value: math.NaN()}, {Name: "a", Labels: map[string]string{"i": "1"}, Value: 1}})
+		if result := r.Evaluate([]Instance{{Readings: []Reading{reading}}}); len(result.Breaches) > 0 != holds {
+			t.Errorf("%s gives %v", text, result.Breaches)
 		}
 	}
 }

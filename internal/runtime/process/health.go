@@ -49,15 +49,15 @@ var prober = &http.Client{
 }
 
 func (in *instance) get(ctx context.Context) error {
-	return in.fetch(ctx, in.Instance.Spec.Health.HTTP, func(io.Reader) {})
+	return in.fetch(ctx, prober, in.Instance.Spec.Health.HTTP, func(io.Reader) {})
 }
 
-func (in *instance) fetch(ctx context.Context, path string, read func(body io.Reader)) error {
+func (in *instance) fetch(ctx context.Context, client *http.Client, path string, read func(body io.Reader)) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+loopback(in.Port)+path, nil)
 	if err != nil {
 		return err
 	}
-	response, err := prober.Do(request)
+	response, err := client.Do(request)
 	if errors.Is(err, unix.ECONNREFUSED) {
 		return errNoListener
 	} else if failure, ok := errors.AsType[*url.Error](err); ok {

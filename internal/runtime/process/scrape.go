@@ -2,7 +2,9 @@ package process
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"net/http"
 	"time"
 
 	"lodestar/internal/cluster/agent"
@@ -23,7 +25,7 @@ func (r *Runtime) Scrape(id string, chosen spec.Metrics, done func(scrape.Result
 		}
 		ctx, cancel := context.WithTimeout(r.closed, scrapeTimeout)
 		defer cancel()
-		if err := in.fetch(ctx, chosen.HTTP, func(page io.Reader) { result = scrape.Read(page, chosen) }); err != nil {
+		if err := in.fetch(ctx, scraper, chosen.HTTP, func(page io.Reader) { result = scrape.Read(page, chosen) }); err != nil {
 			result = scrape.Failed(err)
 		}
 	}, func() { done(result) })
@@ -35,4 +37,20 @@ func (r *Runtime) Root(id string) int {
 		return in.Shim
 	}
 	return 0
+}
+
+const mostRedirects = 10
+
+// scraper follows redirects, but only within the instance. An app must not be able to send its agent elsewhere.
+var scraper = &http.Client{
+	Transport: prober.Transport,
+	CheckRedirect: func(next *http.Request, earlier []*http.Request) error {
+		switch own := earlier[0].URL; {
+		case next.URL.Scheme != own.Scheme || next.URL.Host != own.Host:
+			return fmt.Errorf("it answered %d, a redirect away from the instance", next.Response.StatusCode)
+		case len(earlier) > mostRedirects:
+			return fmt.Errorf("it answered with more than %d redirects", mostRedirects)
+		}
+		return nil
+	},
 }
