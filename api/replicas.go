@@ -23,8 +23,11 @@ type Replica struct {
 	WaitingFor []int  `json:"waitingFor,omitempty"`
 	Epoch      uint64 `json:"epoch"`
 	// Lacking counts the releases that it has yet to copy from the others.
-	Lacking int  `json:"lacking"`
-	Stalled bool `json:"stalled,omitempty"`
+	Lacking int `json:"lacking"`
+	// LackingFiles counts the fetched files that it has yet to copy, and LackingLogbooks is set while it copies those.
+	LackingFiles    int  `json:"lackingFiles,omitempty"`
+	LackingLogbooks bool `json:"lackingLogbooks,omitempty"`
+	Stalled         bool `json:"stalled,omitempty"`
 	// Deaf is set if it does not hear a link that another replica does.
 	Deaf bool `json:"deaf,omitempty"`
 	// Keyless is set if it lacks the version of the ground's key that is in use.
@@ -62,6 +65,19 @@ type Replica struct {
 	via string
 }
 
+// Lacks names the first thing that it has yet to copy from the others, or is empty.
+func (r Replica) Lacks() string {
+	switch {
+	case r.Lacking > 0:
+		return fmt.Sprintf("%d releases", r.Lacking)
+	case r.LackingFiles > 0:
+		return fmt.Sprintf("%d fetched files", r.LackingFiles)
+	case r.LackingLogbooks:
+		return "pages of the logbooks"
+	}
+	return ""
+}
+
 // Describe says the most pressing thing about the replica.
 func (r Replica) Describe() string {
 	switch {
@@ -89,8 +105,8 @@ func (r Replica) Describe() string {
 		return r.Notice
 	case r.Short:
 		return "short of disk: the last of it is for urgent deploys"
-	case r.Lacking > 0:
-		return fmt.Sprintf("lacks %d releases", r.Lacking)
+	case r.Lacks() != "":
+		return "lacks " + r.Lacks()
 	case r.Leader == r.Index:
 		return "leader"
 	}

@@ -18,18 +18,22 @@ import (
 // fileNewsGap is the least time between two receipts that differ only in what has come of a file.
 const fileNewsGap = 30 * time.Second
 
+const expiryGrace = 24 * time.Hour
+
 // files joins the store of fetched files to the ledger.
 type files struct {
 	g     *Ground
 	store *fetched.Store
 	// review acts on more parts, and tidy on a change in the ledger or an expiry.
 	review, tidy *loop.Alarm
-	room         bool
-	roomUntil    time.Duration
+	// expired is when each file was first found to have.
+	expired   map[fetched.ID]time.Duration
+	room      bool
+	roomUntil time.Duration
 }
 
 func newFiles(g *Ground) *files {
-	f := &files{g: g}
+	f := &files{g: g, expired: map[fetched.ID]time.Duration{}}
 	f.review, f.tidy = loop.NewAlarm(g.loop, f.answer), loop.NewAlarm(g.loop, f.collect)
 	f.store = fetched.Open(fetched.Config{
 		Loop: g.loop, Blobs: g.config.Files, Net: g.config.Net, Changed: func() { f.review.Within(fileNewsGap) },
@@ -71,11 +75,31 @@ func (f *files) site(id fetched.ID) *ledger.Site {
 
 func (f *files) wanted(id fetched.ID) bool {
 	site := f.site(id)
+	return site != nil && (f.kept(id) || site.AwaitsFile(id.Request))
+}
+
+// kept reports whether a snapshot has answered a fetch, and has not expired.
+func (f *files) kept(id fetched.ID) bool { return f.keptAt(id, f.g.config.Node.Now().Unix()) }
+
+func (f *files) keptAt(id fetched.ID, now int64) bool {
+	site := f.site(id)
 	if site == nil {
 		return false
 	}
-	kept, ok := site.KeptFile(id.Request, f.g.config.Node.Now().Unix())
-	return ok && kept.Packed == id.Packed || site.AwaitsFile(id.Request)
+	kept, ok := site.KeptFile(id.Request, now)
+	return ok && kept.Packed == id.Packed
+}
+
+// reprieve is how long a file that is not wanted still stays. One that has only
+// expired stays for expiryGrace of this process's running time, since the clock may have jumped.
+func (f *files) reprieve(id fetched.ID) time.Duration {
+	if !f.keptAt(id, 0) {
+		return 0
+	}
+	if _, seen := f.expired[id]; !seen {
+		f.expired[id] = f.g.loop.Elapsed()
+	}
+	return max(0, f.expired[id]+expiryGrace-f.g.loop.Elapsed())
 }
 
 // changed is for a change in the ledger or in the leadership.
@@ -83,8 +107,11 @@ func (f *files) changed() {
 	f.store.Pull()
 	for _, file := range f.store.Files() {
 		if !f.wanted(file.ID) {
-			f.tidy.Within(0)
-		} else if kept, ok := f.site(file.ID).KeptFile(file.ID.Request, 0); ok {
+			f.tidy.Within(f.reprieve(file.ID))
+			continue
+		}
+		delete(f.expired, file.ID)
+		if kept, ok := f.site(file.ID).KeptFile(file.ID.Request, 0); ok {
 			f.tidy.Within(time.Unix(kept.Expires+1, 0).Sub(f.g.config.Node.Now()))
 		} else {
 			f.review.Within(fileNewsGap)
@@ -101,7 +128,8 @@ func (f *files) collect() {
 			return
 		}
 		for _, file := range f.store.Files() {
-			if !f.wanted(file.ID) {
+			if !f.wanted(file.ID) && f.reprieve(file.ID) == 0 {
+				delete(f.expired, file.ID)
 				f.store.Drop(file)
 			}
 		}

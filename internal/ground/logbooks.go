@@ -36,6 +36,8 @@ type logbooks struct {
 	kv      disk.KV
 
 	parcels, readers int
+	// behind is the archive's Behind, and toldBehind the same on the annex's loop.
+	behind, toldBehind bool
 	// named is the fleet whose names the archive forwards under, or nil.
 	named *ledger.Fleet
 	use   LogbookUse
@@ -72,8 +74,13 @@ func newLogbooks(g *Ground) *logbooks {
 
 func (l *logbooks) post(f func(*archive.Archive)) {
 	l.annex.Loop.Post(func() {
-		if l.archive != nil {
-			f(l.archive)
+		if l.archive == nil {
+			return
+		}
+		f(l.archive)
+		if behind := l.archive.Behind(); behind != l.toldBehind {
+			l.toldBehind = behind
+			l.g.loop.Post(func() { l.behind = behind })
 		}
 	})
 }
@@ -92,13 +99,18 @@ func (l *logbooks) take(parcel message.Notice, answer func(accept bool)) {
 	}
 	l.parcels++
 	now := l.g.config.Node.Now()
-	l.post(func(a *archive.Archive) {
-		a.Take(parcel.Slot.From, parcel.Body, now, func(accept bool) {
-			l.g.loop.Post(func() {
-				l.parcels--
-				answer(accept)
-			})
+	finish := func(accept bool) {
+		l.g.loop.Post(func() {
+			l.parcels--
+			answer(accept)
 		})
+	}
+	l.annex.Loop.Post(func() {
+		if l.archive == nil {
+			finish(false)
+			return
+		}
+		l.archive.Take(parcel.Slot.From, parcel.Body, now, finish)
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 // Health is this replica's account of itself. It is healthy once it runs, has
-// a leader, has room to write, hears its links, and holds its key and every release.
+// a leader, has room to write, hears its links, and holds its key, every release and fetched file, and the logbooks.
 func (g *Ground) Health() api.Replica {
 	g.flush()
 	state := g.group.Status()
@@ -30,13 +30,14 @@ func (g *Ground) Health() api.Replica {
 	for _, peer := range g.peers {
 		health.Outside = health.Outside || state.Phase == replica.Waiting && g.loop.Elapsed() < peer.servesUntil
 	}
+	health.LackingFiles, health.LackingLogbooks = g.files.store.Lacking(g.files.kept), g.logbooks.behind
 	room := g.config.Depot.Room()
 	health.DiskFree, health.DiskSize = room.Free, room.Size
 	health.Spare, health.Short = g.spare()
 	health.Spare = max(health.Spare, 0)
 	trouble := g.group.TroubleOf(g.config.Index)
 	health.Deaf, health.Keyless = trouble == replica.Deaf, trouble == replica.Keyless
-	health.Healthy = g.Serving() && !health.Deaf && !health.Keyless && !state.Stalled && !health.Short && health.Lacking == 0
+	health.Healthy = g.Serving() && !health.Deaf && !health.Keyless && !state.Stalled && !health.Short && health.Lacks() == ""
 	return health
 }
 

@@ -73,7 +73,8 @@ func (g *Ground) holderAt(view seating.View, address string) (number int, found 
 	return 0, false
 }
 
-// checkCopies keeps a running replica until both the others have said that they lack no more releases than it does.
+// checkCopies keeps a running replica until both the others have said that they lack no more releases than it does,
+// and no fetched file or logbook.
 func checkCopies(leaving int, accounts []api.Replica) error {
 	running := slices.DeleteFunc(accounts, func(r api.Replica) bool { return r.Phase != replica.Running.String() })
 	own := slices.IndexFunc(running, func(r api.Replica) bool { return r.Index == leaving })
@@ -84,8 +85,8 @@ func checkCopies(leaving int, accounts []api.Replica) error {
 		return fmt.Errorf("%w: a replica has not said whether it has every release", seating.ErrBusy)
 	}
 	for _, other := range running {
-		if other.Lacking > running[own].Lacking {
-			return fmt.Errorf("%w: ground/%d has yet to copy %d releases", seating.ErrBusy, other.Index, other.Lacking)
+		if other.Lacking > running[own].Lacking || other.Index != leaving && (other.LackingFiles > 0 || other.LackingLogbooks) {
+			return fmt.Errorf("%w: ground/%d has yet to copy %s", seating.ErrBusy, other.Index, other.Lacks())
 		}
 	}
 	return nil

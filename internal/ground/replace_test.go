@@ -21,6 +21,8 @@ func TestARunningReplicaStaysUntilBothOthersSayThatTheyHaveItsReleases(t *testin
 		"all lack one":           {[]api.Replica{running(0, 1), running(1, 1), running(3, 1)}, nil},
 		"it is dead":             {[]api.Replica{running(1, 0), running(3, 5)}, nil},
 		"one lacks more":         {[]api.Replica{running(0, 0), running(1, 0), running(3, 5)}, seating.ErrBusy},
+		"one lacks a file":       {[]api.Replica{running(0, 0), running(1, 0), {Index: 3, Phase: replica.Running.String(), LackingFiles: 1}}, seating.ErrBusy},
+		"one lacks logbooks":     {[]api.Replica{running(0, 0), running(1, 0), {Index: 3, Phase: replica.Running.String(), LackingLogbooks: true}}, seating.ErrBusy},
 		"one did not answer":     {[]api.Replica{running(0, 0), running(1, 0)}, seating.ErrBusy},
 		"one had no ledger then": {[]api.Replica{running(0, 0), running(1, 0), {Index: 3, Phase: replica.Waiting.String()}}, seating.ErrBusy},
 	} {

@@ -129,8 +129,8 @@ func (p *process) startGround(ctx context.Context) error {
 	}
 	p.probes = append(p.probes, func(r *reading) {
 		health := g.Health()
-		if health.Lacking > 0 {
-			r.backlog = fmt.Sprintf("%d releases have yet to be copied here", health.Lacking)
+		if lacks := health.Lacks(); lacks != "" {
+			r.backlog = lacks + " have yet to be copied here"
 		}
 		r.gauge("disk_free_bytes", "What is free on the disk that holds the releases.", float64(health.DiskFree))
 		r.gauge("disk_size_bytes", "The size of that disk.", float64(health.DiskSize))

@@ -96,7 +96,7 @@ func (d *Draft) compareMember(old message.Charter, member message.Member, input 
 		was.Keys = facts.Former[former].Keys
 		d.change("add %s %s again", member.Role, member.Name)
 		if member.Role == message.Cluster {
-			d.warn("%s still runs its apps, but what was waiting for it is dropped, and a rollback reaches back only to their next deploy", member.Name)
+			d.warn("%s still runs its apps, and is now sent what was waiting for it, unless that release has expired, or it was retired by release 3.0", member.Name)
 		}
 	}
 	switch {

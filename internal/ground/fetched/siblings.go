@@ -66,6 +66,26 @@ func (s *Store) Copied(f *File) bool {
 	return slices.ContainsFunc(s.siblings[:], func(other sibling) bool { return slices.ContainsFunc(other.has, whole) })
 }
 
+// Lacking counts the chosen files of which another replica has offered a part that is not here.
+func (s *Store) Lacking(chosen func(ID) bool) int {
+	lacking := map[ID]bool{}
+	for _, other := range s.siblings {
+		for _, h := range other.has {
+			if len(s.lacks(h)) > 0 && chosen(h.ID) {
+				lacking[h.ID] = true
+			}
+		}
+	}
+	return len(lacking)
+}
+
+func (s *Store) lacks(h holding) span.Set {
+	if f := s.files[h.ID]; f != nil {
+		return h.Parts.Set().Minus(f.Held)
+	}
+	return h.Parts.Set()
+}
+
 // Pull asks for the next parts that are wanted, and that another replica has. It goes on by itself.
 func (s *Store) Pull() {
 	if slices.ContainsFunc(s.siblings[:], func(other sibling) bool { return other.asked != nil }) {
@@ -74,11 +94,7 @@ func (s *Store) Pull() {
 	for index := range s.siblings {
 		other := &s.siblings[index]
 		for _, h := range other.has {
-			lacking := h.Parts.Set()
-			if f := s.files[h.ID]; f != nil {
-				lacking = lacking.Minus(f.Held)
-			}
-			if len(lacking) > 0 && s.config.Wanted(h.ID) {
+			if lacking := s.lacks(h); len(lacking) > 0 && s.config.Wanted(h.ID) {
 				other.asked = &holding{ID: h.ID, Parts: lacking.First(pullWindow).Runs()}
 				s.send(index, siblingMessage{Pull: other.asked})
 				return
@@ -93,10 +109,7 @@ func (s *Store) pulled(other *sibling, asked *holding) {
 	if other.asked != asked {
 		return
 	}
-	failed := asked.Parts.Set()
-	if f := s.files[asked.ID]; f != nil {
-		failed = failed.Minus(f.Held)
-	}
+	failed := s.lacks(*asked)
 	for i, h := range other.has {
 		if h.ID == asked.ID {
 			other.has[i].Parts = h.Parts.Set().Minus(failed).Runs()

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -26,6 +27,9 @@ type Fleet struct {
 	// PlanParts counts those that the charter's plan is stored in, unless it is in this record.
 	PlanParts int `cbor:"240,keyasint,omitempty"`
 	Remarks
+	// Shelved are those of Former whose records are under retiredPrefix. Release 3.0 drops
+	// the list when it changes the fleet, and so no record that it has outdated is taken up.
+	Shelved []contact.Node `cbor:"520,keyasint,omitempty"`
 
 	clusters, relaysAndGround map[string]spec.Cluster
 	names                     map[contact.Node]string
@@ -185,9 +189,10 @@ func (u *update) amend() *api.Error {
 	return nil
 }
 
-// saveFleet forgets what was in play on a retired cluster. Its history stays.
+// saveFleet shelves what was in play on a retired cluster, or forgets that if it cannot return. Its history stays.
 func (u *update) saveFleet(fleet Fleet) {
 	last := u.fleet
+	fleet.Shelved = u.shelvedAfter(&fleet)
 	u.fleet = u.putFleet(fleet).indexed()
 	var unblocked []Rollout
 	retired := slices.DeleteFunc(u.Sites(), func(site *Site) bool {
@@ -198,12 +203,23 @@ func (u *update) saveFleet(fleet Fleet) {
 	u.trimOffers()
 	for _, site := range retired {
 		unblocked = append(unblocked, u.WaitingOn(site.Name)...)
+		if node := last.Node(site.Name); fleet.mayReturn(node) {
+			u.shelve(node, site)
+		}
 		for _, pair := range site.Pairs() {
 			u.deletePair(pair)
 		}
 		delete(u.sites, site.Name)
 		if u.delete(sitePrefix + site.Name); site.frozen.Version != 0 {
 			u.delete(calendarPrefix + site.Name)
+		}
+	}
+	for _, node := range cmp.Or(last, &Fleet{}).Shelved {
+		if u.fleet.Name(node) != "" {
+			unblocked = append(unblocked, u.unshelve(node)...)
+		}
+		if !fleet.mayReturn(node) {
+			u.clearShelf(node)
 		}
 	}
 	for _, cluster := range fleet.Spec.Clusters {

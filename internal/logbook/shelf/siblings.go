@@ -61,6 +61,11 @@ func (s *Shelf) Copying() bool {
 	return slices.ContainsFunc(s.siblings[:], func(other sibling) bool { return other.asked })
 }
 
+// Behind reports whether another replica has offered more pages than one pull brings.
+func (s *Shelf) Behind() bool {
+	return slices.ContainsFunc(s.siblings[:], func(other sibling) bool { return len(other.more) > 0 })
+}
+
 func (s *Shelf) note(stream logbook.Stream) {
 	s.news[stream] = true
 	s.tellSoon()
