@@ -273,6 +273,7 @@ func handle[T any](c *Controller, kind message.Kind, receive func(body T, done f
 		case c.office.Established || kind == message.KindEpoch || kind == message.KindRequest:
 			if notice.Stamp.Epoch > c.heard {
 				c.heard = notice.Stamp.Epoch
+				c.outbox.Review()
 				c.reporter.changed(c.heard > replica.FirstEpoch)
 			}
 			receive(body, done)

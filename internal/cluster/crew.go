@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
@@ -119,12 +120,14 @@ func (c *Controller) Revert(name string, generation uint64, reason string, done 
 		return
 	}
 	var refusal error
+	var detail string
 	c.request(a, func(r *app.Record) bool {
 		good := r.Good
 		if r.Phase == app.Running {
 			good = r.Prior
 		}
-		switch refusal = nil; {
+		// Each generation's revert has an entry of its own in the crew's log, whatever the reason.
+		switch refusal, detail = nil, fmt.Sprintf("generation %d: %s", r.Generation, reason); {
 		case generation != 0 && generation != r.Generation:
 			refusal = fmt.Errorf("%s has gone on from generation %d to %d; see its status before you revert again", name, generation, r.Generation)
 		case r.Phase == app.Reverting || r.Phase == app.Failed:
@@ -146,7 +149,7 @@ func (c *Controller) Revert(name string, generation uint64, reason string, done 
 			r.Phase, r.Cause, r.Note = app.Reverting, message.ByCrew, truncate(note, app.LongestNote)
 		}
 		return refusal == nil
-	}, func() { c.controls.audited("revert", name, reason, done)(refusal) })
+	}, func() { c.controls.audited("revert", name, strings.TrimSuffix(detail, ": "), done)(refusal) })
 }
 
 func (d *controls) byTheCrew(action, name, detail string) *message.CrewAction {

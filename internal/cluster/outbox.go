@@ -12,7 +12,7 @@ func newDock(c *Controller) *outbox.Dock {
 		Loop: c.loop, KV: c.config.KV, Net: c.net, Place: c.place, Alone: c.keeper.Seats().Alone,
 		Store: c.config.Crates, Link: c.node, Ground: c.config.Ground, Others: c.otherComputers,
 		OwnMachine: func() (int, bool) { return c.keeper.Seats().Holder(c.place), c.config.HostsAgent },
-		GivenUp:    c.isRetiredComputer, Epoch: c.outboxEpoch,
+		GivenUp:    c.isRetiredComputer, Epoch: c.outboxEpoch, GroundEpoch: func() uint64 { return c.heard },
 		Lost:    func(loss message.Loss) { c.recordLosses([]message.Loss{loss}) },
 		Purged:  func(app string) uint64 { return c.keeper.App(app).Purge },
 		Changed: c.reporter.changed,

@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 
 	"lodestar/internal/node/config"
@@ -15,10 +14,12 @@ import (
 // copy. It then starts as one with an empty disk does, but keeps its releases and its apps' data.
 func Restored(node config.Node) error {
 	p := &process{Node: node}
+	// On a mounted image, a link or an absolute path may lead elsewhere. The image would then start with its old state.
+	if _, err := os.Stat(p.dataPath("kv")); err != nil {
+		return exit.BadInput.Errorf("found no state to forget: %w. Unless it was forgotten already, see that `data` in node.yaml leads into the image, and that its partition is mounted", err)
+	}
 	lock, err := p.openLocked()
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return exit.Refused.Errorf("%w; stop the node first, which leaves its apps running", err)
 	}
 	defer lock.Close()
@@ -27,7 +28,7 @@ func Restored(node config.Node) error {
 	if err := errors.Join(replica.RemoveMarker(p.Data), os.RemoveAll(aside)); err != nil {
 		return err
 	}
-	if err := os.Rename(p.dataPath("kv"), aside); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Rename(p.dataPath("kv"), aside); err != nil {
 		return err
 	}
 	return errors.Join(files.SyncDir(p.Data), os.RemoveAll(aside))

@@ -164,7 +164,8 @@ func (s Site) Equal(o Site) bool {
 	plain := func(s Site) [8]any {
 		return [...]any{s.Log, s.Size, s.Request, s.Override, s.Doubt, s.Declared, s.Declaration, s.Calendar.Version}
 	}
-	return plain(s) == plain(o) && s.SameMembers(o) && s.Controls.compare(o.Controls) == 0 && slices.Equal(s.Losses, o.Losses)
+	return plain(s) == plain(o) && s.SameMembers(o) && s.Controls.compare(o.Controls) == 0 &&
+		s.Calendar.Lost == o.Calendar.Lost && slices.Equal(s.Calendar.Freezes, o.Calendar.Freezes) && slices.Equal(s.Losses, o.Losses)
 }
 
 // SameMembers reports whether both have the same voters and rosters.

@@ -20,6 +20,9 @@ func (d *Dock) step() {
 	if unused := len(d.boxes) == 0 && d.stock.depot == nil; unused {
 		return
 	}
+	if d.sender != nil {
+		d.sender.recheck()
+	}
 	if d.stock.open() {
 		d.tendAll()
 		d.tendDamaged()

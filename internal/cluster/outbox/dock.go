@@ -40,6 +40,8 @@ type DockConfig struct {
 	Store  Store
 	Link   Link
 	Ground contact.Node
+	// GroundEpoch is the highest that the ground's notices have had.
+	GroundEpoch func() uint64
 	// Others lists the machines that are not retired, nor on this controller's computer.
 	Others func() []int
 	// OwnMachine is the one that this controller's computer runs, if there is one.

@@ -42,6 +42,21 @@ func (r *receipts) has(id digest.Sum) bool { return r.numbers[id.Short()] != 0 }
 
 func (r *receipts) all() []digest.Short { return r.list }
 
+// forget is for crates that turn out not to be home.
+func (r *receipts) forget(ids []digest.Short) {
+	var batch disk.Batch
+	for _, id := range ids {
+		if number := r.numbers[id]; number != 0 {
+			batch.Delete(receiptKey(number))
+			delete(r.numbers, id)
+		}
+	}
+	if len(batch.Changes) > 0 {
+		r.list = slices.DeleteFunc(slices.Clone(r.list), func(id digest.Short) bool { return r.numbers[id] == 0 })
+		r.kv.Write(&batch)
+	}
+}
+
 // add returns those that are news. It forgets the oldest, but none whose crate is still in stock.
 func (r *receipts) add(ids []digest.Short, in *stock) (fresh []digest.Short) {
 	var batch disk.Batch

@@ -55,6 +55,7 @@ type sender struct {
 	round    uint32
 	unshared map[digest.Sum]sent
 	share    *loop.Alarm
+	doubt    doubt
 }
 
 // line is one box's crates that are under way, in the order of their sending.
@@ -310,7 +311,10 @@ func (s *sender) postBill() {
 			crates = append(crates, f.crate.Release.Short())
 		}
 	}
+	doubted := s.doubt.listed()
+	crates = append(crates, doubted[:min(len(doubted), max(0, message.MostBilled-len(crates)))]...)
 	slices.Sort(crates)
+	crates = slices.Compact(crates)
 	unlisted := func(id digest.Short) bool { _, listed := slices.BinarySearch(s.bill.Crates, id); return !listed }
 	if s.round == s.bill.Round && !slices.ContainsFunc(crates, unlisted) {
 		return

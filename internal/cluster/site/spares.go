@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
@@ -60,21 +61,37 @@ func (s *spares) Expect(release digest.Sum, controller lan.Peer) {
 	}
 }
 
+// wanted has every release that the controller keeps for a start or a way back. It is false
+// for one that the controller need not have, and which is therefore not asked for again and again.
 func (s *spares) wanted() map[digest.Sum]bool {
 	wanted := map[digest.Sum]bool{}
 	for _, name := range s.member.keeper.Apps() {
 		value := s.member.keeper.App(name)
-		for _, version := range []*order.Version{value.Begun.Version, value.LastVerdict().Good} {
-			if version != nil && !version.Release.IsZero() && !value.Begun.Remove {
-				wanted[version.Release] = true
+		if value.Begun.Remove && value.AtRest() && !value.Settled.CalledOff {
+			continue
+		}
+		want := func(version *order.Version, needed bool) {
+			if version == nil {
+				return
+			}
+			wanted[version.Release] = wanted[version.Release] || needed
+			for _, used := range version.Used() {
+				wanted[used] = wanted[used] || needed && !version.Spec.RunsOnce()
 			}
 		}
+		verdict := value.LastVerdict()
+		want(value.Begun.Version, true)
+		want(verdict.Good, !value.Begun.Remove)
+		want(value.Begun.Spared, false)
+		want(verdict.Prior, value.Probation.Generation == verdict.Proven && value.Probation.Stage == known.Trying)
 	}
+	delete(wanted, digest.Sum{})
 	return wanted
 }
 
 func (s *spares) review() {
-	wanted := slices.SortedFunc(maps.Keys(s.wanted()), digest.Sum.Compare)
+	needed := s.wanted()
+	wanted := slices.SortedFunc(maps.Keys(needed), digest.Sum.Compare)
 	if s.collects {
 		s.Depot.Retain(slices.Concat(wanted, s.asked))
 	}
@@ -83,22 +100,24 @@ func (s *spares) review() {
 	for _, release := range slices.DeleteFunc(wanted, s.Has) {
 		job := cmp.Or(before[release], &spareCopy{})
 		s.copies[release] = job
-		s.copy(release, job)
+		s.copy(release, job, needed[release])
 	}
 }
 
-func (s *spares) copy(release digest.Sum, job *spareCopy) {
+func (s *spares) copy(release digest.Sum, job *spareCopy, needed bool) {
 	l := s.member.config.Loop
 	if job.busy {
 		return
 	}
 	if left := job.due - l.Elapsed(); left > 0 {
-		s.alarm.Within(left)
+		if needed {
+			s.alarm.Within(left)
+		}
 		return
 	}
 	job.busy = true
 	s.Fetch(release, func(err error) {
-		if err != nil && !job.failed {
+		if err != nil && needed && !job.failed {
 			l.Log().Warn("cannot keep a spare copy of a release", "release", release.Short(), "error", err)
 		}
 		*job = spareCopy{failed: err != nil, due: l.Elapsed() + loop.Wall(l, spareRetry)}

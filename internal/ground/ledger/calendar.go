@@ -82,12 +82,24 @@ func (u *update) freeze() (Result, api.AuditEntry) {
 	u.put(freezePrefix+newestFirst(version), edit)
 	for _, cluster := range edit.Clusters {
 		site := u.sites[cluster]
-		site.frozen = message.Calendar{Version: version, Freezes: edit.applyTo(site.Calendar().Since(u.Time - freezeMemory).Freezes)}
+		site.frozen = message.Calendar{Version: version, Freezes: edit.applyTo(site.Calendar().Since(u.Time - freezeMemory).Freezes), Lost: u.lostFreezes(site)}
 		u.put(calendarPrefix+cluster, site.frozen)
 		u.note(Change{Cluster: cluster})
 	}
 	entry.Detail = edit.String()
 	return Result{Number: version}, entry
+}
+
+// lostFreezes is the Calendar.Lost of a cluster that has not reported since a restore.
+func (l *Ledger) lostFreezes(site *Site) (lost [2]uint64) {
+	if site.Moment != nil || l.meta.RestoreBoundary == 0 {
+		return lost
+	}
+	last := site.Calendar()
+	if last.Lost != lost {
+		return [2]uint64{last.Lost[0], l.meta.RestoreBoundary}
+	}
+	return [2]uint64{last.Version, l.meta.RestoreBoundary}
 }
 
 func (e CalendarEdit) applyTo(freezes []message.Freeze) []message.Freeze {
@@ -223,7 +235,7 @@ func checkBreak(caller api.Caller, app string, clusters []string) *api.Error {
 
 // breakFreeze lets a saved generation begin in a freeze, on some of its clusters.
 func (u *update) breakFreeze(app string, generation uint64, clusters []string) *api.Error {
-	if refusal := checkBreak(*u.Caller, app, clusters); refusal != nil {
+	if refusal := cmp.Or(checkBreak(*u.Caller, app, clusters), u.checkUnpaused(app, generation, clusters)); refusal != nil {
 		return refusal
 	}
 	changed := false

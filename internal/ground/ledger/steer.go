@@ -41,10 +41,31 @@ func (u *update) revise(pair *Pair, generation uint64, change func(*Step)) bool 
 // reviseUnderPause is revise for an order that resumes nothing. The new revision replaces any pause that was lost, so it must stand in for one.
 func (u *update) reviseUnderPause(pair *Pair, generation uint64, change func(*Step)) bool {
 	return u.revise(pair, generation, func(step *Step) {
-		if change(step); u.mayBePaused(pair, *step) {
+		if change(step); u.mayHidePause(pair, *step) {
 			step.Paused, step.Wave.Gate = true, nil
 		}
 	})
+}
+
+// mayHidePause is mayBePaused, unless the step is paused anyway, or a revision since the vouching has replaced any lost one.
+func (l *Ledger) mayHidePause(pair *Pair, step Step) bool {
+	replaced := EpochAt(step.Revised) >= l.meta.Reformed && step.Revision >= max(revisionAt(step.Revised), pair.ReportedRevision(step.Generation))
+	return !step.Paused && !replaced && l.mayBePaused(pair, step)
+}
+
+// checkUnpaused refuses an order that is to let a generation begin, where it could only be sent as a pause.
+func (l *Ledger) checkUnpaused(app string, generation uint64, clusters []string) *api.Error {
+	for _, cluster := range clusters {
+		pair := l.Pair(cluster, app)
+		if pair == nil || pair.step(generation) == nil {
+			continue
+		}
+		if step := *pair.step(generation); !pair.Begun(step) && l.mayHidePause(pair, step) {
+			return api.Errorf(api.Conflict, "%s may have a pause of generation %d of %s that the ground lost at its restore or vouching; "+
+				"run `lodestar rollout resume` first, which ends any such pause, or try again once it has reported", cluster, generation, app)
+		}
+	}
+	return nil
 }
 
 // endMissedPause lifts a pause that came too late, which nobody can resume. Left in place, it would travel

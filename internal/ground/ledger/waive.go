@@ -9,6 +9,9 @@ import (
 
 // waive lets a saved generation pass the required ones before it, on some of its clusters.
 func (u *update) waive(app string, generation uint64, clusters []string) *api.Error {
+	if refusal := u.checkUnpaused(app, generation, clusters); refusal != nil {
+		return refusal
+	}
 	waived := false
 	for _, cluster := range clusters {
 		if pair := u.Pair(cluster, app); pair != nil {

@@ -44,7 +44,11 @@ func (p *Process) Wipe() {
 }
 
 // Restored does as `site restored`.
-func (p *Process) Restored() { p.check("announcing the restore of", node.Restored(p.Node)) }
+func (p *Process) Restored() {
+	if err := node.Restored(p.Node); !errors.Is(err, fs.ErrNotExist) { // the image may be from before its first start
+		p.check("announcing the restore of", err)
+	}
+}
 
 // Corrupt flips a few bytes in about half of the node's files, and always in
 // the largest.

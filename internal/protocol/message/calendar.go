@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,9 +14,12 @@ const FreezeMargin = time.Minute
 // Calendar is when a cluster is frozen. The ground posts it, under the empty key, until a report
 // has its Version. Intents, restarts and epochs carry it too, so none of those can overtake it.
 type Calendar struct {
-	// Version is 0 for a cluster that never had a freeze. A higher one replaces a lower one whole.
+	// Version is 0 for a cluster that never had a freeze. A higher one replaces a lower one, but for Lost.
 	Version uint64   `cbor:"1,keyasint,omitempty"`
 	Freezes []Freeze `cbor:"2,keyasint,omitempty"`
+	// Lost is set by a restored ground that has not heard the cluster since. It may lack
+	// freezes whose IDs are above the first number, up to the second, and those stay.
+	Lost [2]uint64 `cbor:"520,keyasint,omitzero"`
 }
 
 // Freeze is a time in which no generation begins, and no app is restarted on request.
@@ -26,10 +30,16 @@ type Freeze struct {
 	From, Until int64
 }
 
-// Merge returns the later of two calendars.
+// Merge returns the later of two calendars, with those of the other's freezes that it has Lost.
 func (c Calendar) Merge(other Calendar) Calendar {
-	if other.Version > c.Version {
-		return other
+	if cmp.Or(cmp.Compare(other.Version, c.Version), cmp.Compare(other.Lost[1], c.Lost[1])) > 0 {
+		c, other = other, c
+	}
+	for _, f := range other.Freezes {
+		if c.Lost[0] < f.ID && f.ID <= c.Lost[1] && !c.Has(f.ID) {
+			c.Freezes = append(slices.Clone(c.Freezes), f)
+			slices.SortFunc(c.Freezes, func(a, b Freeze) int { return cmp.Compare(a.ID, b.ID) })
+		}
 	}
 	return c
 }

@@ -1,0 +1,57 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/message"
+)
+
+func TestAnOrderToBeginAfterARestoreIsRefusedOrPausesNothing(t *testing.T) {
+	t.Parallel()
+	for _, verb := range []api.Verb{api.BreakFreeze, api.Waive} {
+		for name, unblock := range map[string]func(*lt.Fixture){
+			"a report":     func(d *lt.Fixture) { hearWaiting(d, 1, 1, message.Waiting{Generation: 3}) },
+			"a resumption": func(d *lt.Fixture) { steer(d, api.Resume, 3) },
+		} {
+			d := lt.New()
+			play(t, d, "deploy 1, runs, deploy 2 required, deploy 3, vouch")
+			if steer(d, verb, 3).Refusal == nil || newest(d, "a").Paused {
+				t.Errorf("%s is taken, or pauses, though a pause may have been lost", verb)
+			}
+			if unblock(d); steer(d, verb, 3).Refusal != nil || newest(d, "a").Paused {
+				t.Errorf("%s is refused, or pauses, after %s", verb, name)
+			}
+		}
+	}
+}
+
+func TestAnEditOfTheCalendarKeepsTheFreezesThatARestoreHasLost(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	edit := func(lift uint64) uint64 {
+		freezing := api.Freezing{Targets: lt.On("a"), Lift: lift}
+		if lift == 0 {
+			freezing.Until = d.Now.Add(time.Hour)
+		}
+		return d.Do(ledger.Command{Caller: &lt.Admin, Freeze: &freezing}).Number
+	}
+	known := edit(0)
+	cluster := d.Site("a").Calendar()
+	lost := message.Freeze{ID: known + 1, Until: d.Now.Add(time.Hour).Unix()}
+	cluster.Version, cluster.Freezes = lost.ID, append(cluster.Freezes, lost)
+	play(t, d, "vouch")
+	added := edit(0)
+	edit(known)
+	if cluster = cluster.Merge(d.Site("a").Calendar()); cluster.Has(known) || !cluster.Has(lost.ID) || !cluster.Has(added) {
+		t.Errorf("the cluster has %+v", cluster)
+	}
+	d.Hear("a", message.Report{Heard: d.Reformed(), Calendar: cluster})
+	edit(lost.ID)
+	if cluster = cluster.Merge(d.Site("a").Calendar()); cluster.Has(lost.ID) || !cluster.Has(added) {
+		t.Errorf("once that is lifted, it has %+v", cluster)
+	}
+}
