@@ -116,9 +116,12 @@ func TestTheStandbyOfOneControllerKeepsWhatMayStartAndNoMore(t *testing.T) {
 	s.install(intent(2, "b"))
 	second.full = false
 	s.Run(time.Minute)
-	equal(t, "what it holds once its disk has room", held(), "false true")
+	equal(t, "what it holds once its disk has room", held(), "true true")
+	s.install(intent(3, "c"))
+	s.Run(time.Minute)
+	equal(t, "what it holds once no revert leads to the first", held(), "false true")
 
-	s.deploy(message.Intent{App: web, Generation: 3, Remove: true})
+	s.deploy(message.Intent{App: web, Generation: 4, Remove: true})
 	s.Run(time.Minute)
 	equal(t, "what it holds after a removal", held(), "false false")
 }

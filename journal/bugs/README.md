@@ -376,3 +376,12 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Rules on probation misjudged a new series, and NaN](probation-rules-differ-from-prometheus.md)
 - [An app that was deployed again after a removal started on older data](redeploy-starts-on-older-data.md)
 - [A revert had no room for the replicas that its upgrade had stopped](revert-lacks-room-for-stopped-replicas.md)
+- [A break of a freeze, just after a restore, paused its generation](a-break-of-a-freeze-paused-its-generation.md)
+- [A jump of the clock deleted fetched files](a-jump-of-the-clock-deleted-fetched-files.md)
+- [A moved ground lost its fetched files](a-moved-ground-lost-its-fetched-files.md)
+- [A new freeze erased those that a restore had lost](a-new-freeze-erased-those-that-a-restore-had-lost.md)
+- [A receipt outlived the ground that gave it](a-receipt-outlived-the-ground-that-gave-it.md)
+- [A retirement dropped what was in play on the site](a-retirement-dropped-what-was-in-play.md)
+- [A standby lacked fallbacks and Files](a-standby-lacked-fallbacks-and-files.md)
+- [`site restored` found no state, and said that it was forgotten](site-restored-found-nothing-and-said-done.md)
+- [Two reverts by the crew had one audit entry](two-reverts-had-one-audit-entry.md)

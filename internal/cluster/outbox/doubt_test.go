@@ -61,7 +61,8 @@ func TestACrateThatARestoredGroundLacksIsSentAgainAndNoOther(t *testing.T) {
 		store := simdepot.NewCatalog(&scenario.Scenario{}).NewSite(0).OpenCrates(p, lan.Replica(0), func(place int) int { return place })
 		ground.process, dock = p, NewDock(DockConfig{
 			Loop: p, KV: p.KV(), Net: p.Net(), Alone: true, Link: ground, GroundEpoch: func() uint64 { return epoch },
-			Store:  Store{Exists: true, Open: func() (depot.Crates, error) { return store, nil }},
+			Store:      Store{Exists: true, Open: func() (depot.Crates, error) { return store, nil }},
+			OwnMachine: func() (int, bool) { return 0, false }, GivenUp: func(lan.Peer) bool { return false }, Epoch: func() uint64 { return 1 },
 			Others: func() []int { return nil }, Purged: func(string) uint64 { return 0 }, Changed: func(bool) {}, Heard: func() {},
 		})
 		dock.Lead(true)

@@ -59,7 +59,7 @@ func newSite(t *testing.T, controllers, machines int) *testSite {
 				Loop: p, KV: p.KV(), Net: p.Net(), Place: place, Alone: controllers == 1, Link: silentLink{process: p}, Store: store, Others: others,
 				OwnMachine: func() (int, bool) { return s.own, s.own >= 0 }, GivenUp: func(lan.Peer) bool { return false }, Epoch: func() uint64 { return s.epoch },
 				Lost:   func(loss message.Loss) { s.losses = append(s.losses, loss) },
-				Purged: func(string) uint64 { return 0 }, Changed: func(bool) {}, Heard: func() {},
+				Purged: func(string) uint64 { return 0 }, GroundEpoch: func() uint64 { return 0 }, Changed: func(bool) {}, Heard: func() {},
 			})
 			s.docks[place].Lead(place == 0)
 		})

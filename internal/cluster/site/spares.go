@@ -17,6 +17,10 @@ import (
 // spareRetry is in wall time.
 const spareRetry = 30 * time.Second
 
+// spareTries bounds the requests for a release that the controller need not have. The first is soon
+// repeated, after firstSpareRetry, since a computer that has just started may not have reached the controller.
+const spareTries, firstSpareRetry = 20, 2 * time.Second
+
 // spares is the depot of a standby whose group has one place. No other controller will be
 // left to give it a release, so it copies every one that the cluster may start.
 type spares struct {
@@ -31,8 +35,9 @@ type spares struct {
 }
 
 type spareCopy struct {
-	busy, failed bool
-	due          time.Duration
+	busy     bool
+	failures int
+	due      time.Duration
 }
 
 // KeepSpares is for a standby. It returns the depot for the rest of the process to use, which may have an agent.
@@ -83,7 +88,8 @@ func (s *spares) wanted() map[digest.Sum]bool {
 		want(value.Begun.Version, true)
 		want(verdict.Good, !value.Begun.Remove)
 		want(value.Begun.Spared, false)
-		want(verdict.Prior, value.Probation.Generation == verdict.Proven && value.Probation.Stage == known.Trying)
+		judged := value.Probation.Generation >= verdict.Proven && value.Probation.Stage != known.Trying
+		want(verdict.Prior, verdict.Good != nil && verdict.Good.Spec.Rollout.Probation > 0 && !judged)
 	}
 	delete(wanted, digest.Sum{})
 	return wanted
@@ -110,17 +116,21 @@ func (s *spares) copy(release digest.Sum, job *spareCopy, needed bool) {
 		return
 	}
 	if left := job.due - l.Elapsed(); left > 0 {
-		if needed {
+		if needed || job.failures < spareTries {
 			s.alarm.Within(left)
 		}
 		return
 	}
 	job.busy = true
 	s.Fetch(release, func(err error) {
-		if err != nil && needed && !job.failed {
+		if err != nil && needed && job.failures == 1 {
 			l.Log().Warn("cannot keep a spare copy of a release", "release", release.Short(), "error", err)
 		}
-		*job = spareCopy{failed: err != nil, due: l.Elapsed() + loop.Wall(l, spareRetry)}
+		pause := spareRetry
+		if err != nil && job.failures == 0 {
+			pause = firstSpareRetry
+		}
+		*job = spareCopy{failures: job.failures + 1, due: l.Elapsed() + loop.Wall(l, pause)}
 		s.alarm.Within(0)
 	})
 }

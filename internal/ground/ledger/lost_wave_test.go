@@ -171,7 +171,7 @@ func TestAWaiverEndsNoPauseThatWasLost(t *testing.T) {
 		if play(t, d, "deploy 1, runs, deploy 2 required, remove purge, a day, vouch"); reported != unheard {
 			hearWaiting(d, 1, 1, message.Waiting{Generation: 3, Revision: uint32(reported)})
 		}
-		saved(t, steer(d, api.Waive, 3), 3)
-		equal(t, fmt.Sprint("paused, having reported revision ", reported), newest(d, "a").Paused, paused)
+		equal(t, fmt.Sprint("refused, having reported revision ", reported), steer(d, api.Waive, 3).Refusal != nil, paused)
+		equal(t, fmt.Sprint("no revision is sent, having reported revision ", reported), newest(d, "a").Revision == 0, paused)
 	}
 }
