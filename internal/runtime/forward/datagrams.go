@@ -2,16 +2,20 @@ package forward
 
 import (
 	"errors"
+	"maps"
 	"net"
 	"net/netip"
+	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	largestDatagram = 64 << 10
-	// flowLife is how long a client that has fallen silent can still be answered.
-	flowLife = 30 * time.Second
+	// flowCheck paces the checks of whether a client's socket is still open. It can be answered for as long as that is.
+	flowCheck = 30 * time.Second
 	// mostFlows bounds a client that sends each datagram from a new socket.
 	mostFlows = 256
 )
@@ -21,6 +25,8 @@ type flow struct {
 	net.Conn
 	address string
 	used    time.Time
+	// over is set once nothing reads its answers.
+	over atomic.Bool
 }
 
 // relayDatagrams keeps each client with one instance for as long as that is listed. With none, datagrams are dropped.
@@ -32,6 +38,7 @@ func (f *Forwarder) relayDatagrams() {
 			flow.Close()
 		}
 		answering.Wait()
+		close(f.relayed)
 	}()
 	for {
 		size, client, err := f.datagrams.ReadFromUDPAddrPort(buffer)
@@ -41,7 +48,7 @@ func (f *Forwarder) relayDatagrams() {
 			continue
 		}
 		current := flows[client]
-		if current != nil && (!f.routes.lists(current.address) || current.SetReadDeadline(time.Now().Add(flowLife)) != nil) {
+		if current != nil && (!f.routes.lists(current.address) || current.over.Load()) {
 			current.Close()
 			current = nil
 		}
@@ -50,38 +57,50 @@ func (f *Forwarder) relayDatagrams() {
 			if conn == nil {
 				continue
 			}
+			delete(flows, client)
 			makeRoom(flows)
 			current = &flow{Conn: conn, address: address}
 			flows[client] = current
-			answering.Go(func() { f.answer(client, conn) })
+			answering.Go(func() { current.answer(f.datagrams, client) })
 		}
 		current.used = time.Now()
 		_, _ = current.Write(buffer[:size]) // any datagram may be lost
 	}
 }
 
+// makeRoom ends the oldest flow whose client has gone, or else the oldest. A subscriber's is old, since it sends only once.
 func makeRoom(flows map[netip.AddrPort]*flow) {
 	if len(flows) < mostFlows {
 		return
 	}
-	var oldest netip.AddrPort
-	for client, flow := range flows {
-		if !oldest.IsValid() || flow.used.Before(flows[oldest].used) {
-			oldest = client
-		}
-	}
-	flows[oldest].Close()
-	delete(flows, oldest)
+	clients := slices.SortedFunc(maps.Keys(flows), func(x, y netip.AddrPort) int { return flows[x].used.Compare(flows[y].used) })
+	leaves := clients[max(0, slices.IndexFunc(clients, hasGone))]
+	flows[leaves].Close()
+	delete(flows, leaves)
 }
 
-func (f *Forwarder) answer(client netip.AddrPort, server net.Conn) {
-	defer server.Close()
-	_ = server.SetReadDeadline(time.Now().Add(flowLife)) // it fails only once that is closed
+// hasGone reports whether no socket has a client's address, which is one of this machine's.
+func hasGone(client netip.AddrPort) bool {
+	probe, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(client))
+	if err == nil {
+		probe.Close()
+	}
+	return err == nil
+}
+
+func (f *flow) answer(port *net.UDPConn, client netip.AddrPort) {
+	defer f.Close()
+	defer f.over.Store(true)
 	for buffer := make([]byte, largestDatagram); ; {
-		size, err := server.Read(buffer)
-		if err != nil {
+		err := f.SetReadDeadline(time.Now().Add(flowCheck))
+		for err == nil {
+			var size int
+			if size, err = f.Read(buffer); err == nil {
+				_, _ = port.WriteToUDPAddrPort(buffer[:size], client) // any datagram may be lost
+			}
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) || hasGone(client) {
 			return
 		}
-		_, _ = f.datagrams.WriteToUDPAddrPort(buffer[:size], client) // any datagram may be lost
 	}
 }

@@ -7,22 +7,19 @@
 package forward
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net"
 	"os"
 	"os/exec"
 	"sync"
-	"time"
 
 	"lodestar/internal/runtime/shim"
 )
 
 // firstFile is the number of a child's first extra file.
 const firstFile = 3
-
-// lastWords is how long what a command sent just before its end has to get through.
-const lastWords = 2 * time.Second
 
 // A shim that forwards takes over here, and not in package shim, so that no other pays for initialising package net.
 func init() {
@@ -101,7 +98,7 @@ func Hand(cmd *exec.Cmd, ports []Port) {
 }
 
 // begin serves what Hand has passed on. The files are closed by then, so the command inherits none.
-func begin(task string) (finish func(), err error) {
+func begin(task string) (finish shim.Finish, err error) {
 	var ports []Port
 	if err := json.Unmarshal([]byte(task), &ports); err != nil {
 		return nil, err
@@ -113,11 +110,13 @@ func begin(task string) (finish func(), err error) {
 			return nil, err
 		}
 	}
-	return func() {
+	return func(ctx context.Context) error {
 		var closing sync.WaitGroup
-		for _, f := range forwarders {
-			closing.Go(func() { f.Close(lastWords) })
+		errs := make([]error, len(forwarders))
+		for i, f := range forwarders {
+			closing.Go(func() { errs[i] = f.Close(ctx) })
 		}
 		closing.Wait()
+		return errors.Join(errs...)
 	}, nil
 }

@@ -41,7 +41,7 @@ func (s Service) publish(addresses ...string) {
 func forward(t testing.TB, service Service) string {
 	port := must(Open(service))
 	f := must(Serve(port))
-	t.Cleanup(func() { f.Close(0) })
+	t.Cleanup(func() { _ = f.Close(t.Context()) })
 	return port.Address
 }
 
@@ -156,7 +156,7 @@ func TestOnlyTheStartOfAnOutageIsWaitedOut(t *testing.T) {
 		r := &routes{service: newService(t, true)}
 		for _, want := range []time.Duration{holdFor + retryAfter, 0} {
 			began := time.Now()
-			if _, err := r.dial(); err == nil || time.Since(began) != want {
+			if _, err := r.dial(always); err == nil || time.Since(began) != want {
 				t.Errorf("got %v after %v, not %v", err, time.Since(began), want)
 			}
 		}

@@ -1,13 +1,17 @@
 package forward
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net"
-	"sync"
+	"path/filepath"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lodestar/internal/platform/wait"
 )
 
 // Forwarder serves one port, for the rest of its process's life.
@@ -15,8 +19,8 @@ type Forwarder struct {
 	routes    *routes
 	streams   *streams
 	datagrams *net.UDPConn
-	// sending counts whatever may hold something on its way to the service.
-	sending sync.WaitGroup
+	// relayed is closed once the last datagram has been passed on.
+	relayed chan struct{}
 }
 
 // Serve takes a port over, and closes its files.
@@ -26,32 +30,38 @@ func Serve(port Port) (*Forwarder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Forwarder{routes: &routes{service: port.Service}, datagrams: datagrams.(*net.UDPConn)}
-	if f.streams, err = newStreams(port.Files[0], f.routes, &f.sending); err != nil {
+	f := &Forwarder{routes: &routes{service: port.Service}, datagrams: datagrams.(*net.UDPConn), relayed: make(chan struct{})}
+	if f.streams, err = newStreams(port.Files[0], f.routes); err != nil {
 		return nil, err
 	}
 	f.routes.refresh()
 	go f.streams.run()
-	f.sending.Go(f.relayDatagrams)
+	go f.relayDatagrams()
 	return f, nil
 }
 
-// Close first passes on what has already been sent, for so long at most. A job may write and exit at once.
-func (f *Forwarder) Close(patience time.Duration) {
-	end := time.Now().Add(patience)
-	for f.streams.stopListening(); isReadable(f.datagrams) && time.Now().Before(end); {
-		time.Sleep(time.Millisecond)
+// lastWords is how long Close waits for a client that has sent nothing more, but has not closed either.
+const lastWords = 2 * time.Second
+
+// Close first passes on what has already been sent, until ctx ends, since a job may write and exit at once.
+// It resets the connections that are left, and is an error if bytes that a client took for sent have not got through.
+func (f *Forwarder) Close(ctx context.Context) error {
+	began := time.Now()
+	pause := func() bool { return wait.For(ctx, min(time.Millisecond+time.Since(began)/8, 50*time.Millisecond)) }
+	f.streams.stopListening()
+	for isReadable(f.datagrams) && time.Since(began) < lastWords && pause() {
 	}
 	f.datagrams.Close()
-	sent := make(chan struct{})
-	go func() {
-		f.sending.Wait()
-		close(sent)
-	}()
 	select {
-	case <-sent:
-	case <-time.After(time.Until(end)):
+	case <-f.relayed:
+	case <-ctx.Done():
 	}
+	for f.streams.isSending(time.Since(began) < lastWords) && pause() {
+	}
+	if lost := f.streams.abort(); lost {
+		return fmt.Errorf("what it sent to %s did not all get through", filepath.Base(f.routes.service.List))
+	}
+	return nil
 }
 
 func isReadable(socket syscall.Conn) (readable bool) {

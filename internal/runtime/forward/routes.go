@@ -20,6 +20,8 @@ const (
 	shunFor = 15 * time.Second
 	// holdFor is how long connections wait for an instance, as during a restart. After that they fail at once.
 	holdFor = 15 * time.Second
+	// watchedWithin is how close two failed attempts at a listed instance must be to count as one outage.
+	watchedWithin = 5 * time.Second
 )
 
 // routes chooses among an app's instances.
@@ -32,8 +34,10 @@ type routes struct {
 	turn    int
 	// notes has only listed addresses.
 	notes map[string]note
-	// failing is when a connection first found no instance, since one last did or the list changed.
-	failing time.Time
+	// failing is when a connection first found no instance, since one last did or the list was written, and failed when one last found none.
+	failing, failed time.Time
+	// written is the list's time. It is read only for a connection, so it may have changed and changed back.
+	written time.Time
 }
 
 // note is how the last attempt at an address went. resolved saves the next a look-up of the machine's name.
@@ -141,13 +145,13 @@ func (r *routes) note(address string, conn net.Conn) {
 	}
 }
 
-// dial waits for an instance, unless the app has had none for holdFor.
-func (r *routes) dial() (net.Conn, error) {
+// dial waits for an instance, unless the app has had none for holdFor, or it is no longer wanted.
+func (r *routes) dial(wanted func() bool) (net.Conn, error) {
 	for began := time.Now(); ; time.Sleep(retryAfter) {
 		if conn, _ := r.try("tcp"); conn != nil {
 			return conn, nil
 		}
-		if max(r.outage(), time.Since(began)) > holdFor {
+		if max(r.outage(), time.Since(began)) > holdFor || !wanted() {
 			return nil, errors.New("no instance accepts")
 		}
 	}
@@ -157,8 +161,15 @@ func (r *routes) dial() (net.Conn, error) {
 func (r *routes) outage() time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.failing.IsZero() {
+	var written time.Time
+	if list, err := os.Stat(r.service.List); err == nil {
+		written = list.ModTime()
+	}
+	// An instance that is listed may have served while nobody tried it.
+	unwatched := len(r.listed) > 0 && time.Since(r.failed) > watchedWithin
+	if r.failing.IsZero() || unwatched || !written.Equal(r.written) {
 		r.failing = time.Now()
 	}
+	r.failed, r.written = time.Now(), written
 	return time.Since(r.failing)
 }

@@ -25,32 +25,35 @@ const (
 type streams struct {
 	routes         *routes
 	poll, listener int
-	// sending counts the clients that may yet send something.
-	sending *sync.WaitGroup
 
 	mutex sync.Mutex
 	// ends are by ID. A file's number would not do, since it is used again while its old events wait.
 	ends   map[int32]*end
 	lastID int32
 	buffer []byte
+	// sending has the clients that may yet send something.
+	sending map[*end]bool
+	// lost is set if a client sent something and closed, no instance took it, and none has accepted another since.
+	lost bool
 }
 
 // end is one of a connection's two sockets.
 type end struct {
-	id     int32
-	fd     int
-	peer   *end
-	client bool
+	id   int32
+	fd   int
+	peer *end
 	// dialling is the listed address until the instance has accepted. Nothing is read
 	// from the client before that, so another instance can be tried, and nothing is sent twice.
 	dialling string
 	// pending has been read from it, and its peer had no room. ended is set once nothing more will be read.
 	pending []byte
 	ended   bool
+	// wasReset is set if a write has learnt of its reset. The kernel tells of that once, so a read then finds a clean end.
+	wasReset bool
 }
 
-func newStreams(listener syscall.Conn, routes *routes, sending *sync.WaitGroup) (s *streams, err error) {
-	s = &streams{routes: routes, sending: sending, ends: map[int32]*end{}, buffer: make([]byte, 64<<10)}
+func newStreams(listener syscall.Conn, routes *routes) (s *streams, err error) {
+	s = &streams{routes: routes, sending: map[*end]bool{}, ends: map[int32]*end{}, buffer: make([]byte, 64<<10)}
 	if s.listener, err = duplicate(listener); err != nil {
 		return nil, err
 	}
@@ -90,27 +93,13 @@ func (s *streams) run() {
 	}
 }
 
-// stopListening first takes the clients that are in the queue.
-func (s *streams) stopListening() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for range unix.SOMAXCONN {
-		if !s.accept() {
-			break
-		}
-	}
-	_ = unix.EpollCtl(s.poll, unix.EPOLL_CTL_DEL, s.listener, nil) // it has been added
-	unix.Close(s.listener)
-	s.listener = -1
-}
-
 func (s *streams) accept() bool {
 	fd, _, err := unix.Accept4(s.listener, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
 	if err != nil {
 		return false
 	}
-	s.sending.Add(1)
-	client := &end{fd: fd, client: true}
+	client := &end{fd: fd}
+	s.sending[client] = true
 	if address, resolved := s.routes.proven(); !resolved.IsValid() {
 		go s.seek(client)
 	} else if server, err := connect(resolved); err != nil {
@@ -142,7 +131,7 @@ func connect(to netip.AddrPort) (int, error) {
 // seek is the slow way to an instance, which looks names up, tries each, and waits.
 func (s *streams) seek(client *end) {
 	server := -1
-	conn, err := s.routes.dial()
+	conn, err := s.routes.dial(func() bool { return s.awaitsInstance(client) })
 	if err == nil {
 		server, err = duplicate(conn.(*net.TCPConn))
 		conn.Close()
@@ -150,14 +139,18 @@ func (s *streams) seek(client *end) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {
+		s.lost = s.lost || client.holdsBytes() && client.hasClosed()
 		s.drop(client, true)
 	} else {
+		s.lost = false
 		s.join(client, &end{fd: server})
 	}
 }
 
 func (s *streams) join(client, server *end) {
 	client.peer, server.peer = server, client
+	// However this process ends, the instance must not take the part that it has got for the whole.
+	server.resetOnClose(true)
 	if s.watch(server) != nil || server.dialling == "" && s.watch(client) != nil {
 		s.hangUp(client, true)
 	}
@@ -185,6 +178,7 @@ func (s *streams) handle(e *end, events uint32) {
 			return
 		}
 		tune(e.fd)
+		s.lost = false
 	}
 	readable, awaited := events != unix.EPOLLOUT, len(e.peer.pending) > 0
 	if readable && s.pass(e) != nil || awaited && s.pass(e.peer) != nil {
@@ -220,7 +214,10 @@ func (s *streams) pass(from *end) error {
 				return nil
 			case err != nil:
 				return err
+			case size == 0 && from.wasReset:
+				return unix.ECONNRESET
 			case size == 0:
+				from.peer.resetOnClose(false)
 				_ = unix.Shutdown(from.peer.fd, unix.SHUT_WR) // it fails if that end has gone too
 				s.finish(from)
 				return nil
@@ -231,6 +228,7 @@ func (s *streams) pass(from *end) error {
 		if err != nil && !errors.Is(err, unix.EAGAIN) {
 			// The peer has gone, but may have answered first, as a server does that refuses an
 			// upload. The other direction passes that on, and then ends too.
+			from.peer.wasReset = errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.ETIMEDOUT)
 			s.finish(from)
 			return nil
 		}
@@ -242,9 +240,7 @@ func (s *streams) pass(from *end) error {
 }
 
 func (s *streams) finish(e *end) {
-	if e.client && !e.ended {
-		s.sending.Done()
-	}
+	delete(s.sending, e)
 	e.ended, e.pending = true, nil
 }
 
@@ -256,9 +252,17 @@ func (s *streams) hangUp(e *end, broken bool) {
 
 func (s *streams) drop(e *end, broken bool) {
 	if broken {
-		_ = unix.SetsockoptLinger(e.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // any socket has it
+		e.resetOnClose(true)
 	}
 	unix.Close(e.fd)
 	delete(s.ends, e.id)
 	s.finish(e)
+}
+
+func (e *end) resetOnClose(resets bool) {
+	var linger unix.Linger
+	if resets {
+		linger.Onoff = 1
+	}
+	_ = unix.SetsockoptLinger(e.fd, unix.SOL_SOCKET, unix.SO_LINGER, &linger) // any socket has it
 }

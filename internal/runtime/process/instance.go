@@ -102,7 +102,7 @@ func (in *instance) start() error {
 		return err
 	}
 	in.StopSignal, in.request = plan.Signal, plan.Request
-	in.request.Mask, in.request.Mark = launch.Mask(), in.mark()
+	in.request.Mask, in.request.Mark, in.request.IsWork = launch.Mask(), in.mark(), launch.Hook
 	in.request.Log, in.request.Outcome, in.request.Grace = r.LogPath(launch.App, launch.Hook), in.outcomePath(), launch.Spec.Stop.Period()
 	if in.request.Memory = int64(launch.Spec.Resources.Memory); in.request.Memory != 0 {
 		in.Cgroup = cgroup.Of(launch.ID)

@@ -17,7 +17,7 @@ import (
 )
 
 // serve is a shim's whole life.
-func serve(finishErrand func(), unbegun error) {
+func serve(finishErrand Finish, unbegun error) {
 	// Unlike ignoring a signal, catching it leaves the command its default.
 	stops := make(chan os.Signal, 1)
 	signal.Notify(stops, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP)
@@ -47,8 +47,7 @@ func serve(finishErrand func(), unbegun error) {
 	if unbegun != nil {
 		last.Outcome = failure(unbegun)
 	} else {
-		last.Outcome = run(request, stops, started)
-		finishErrand()
+		last.Outcome = run(request, stops, started, finishErrand)
 	}
 	if file, err := os.OpenFile(request.Outcome, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
 		_ = errors.Join(gob.NewEncoder(file).Encode(last), file.Close())
@@ -56,7 +55,7 @@ func serve(finishErrand func(), unbegun error) {
 	_ = agent.Encode(last)
 }
 
-func run(request Request, stops <-chan os.Signal, started func(pid int)) *Outcome {
+func run(request Request, stops <-chan os.Signal, started func(pid int), finishErrand Finish) *Outcome {
 	output, finish, err := openOutput(request.Log, request.Mask)
 	if err != nil {
 		return failure(err)
@@ -82,7 +81,11 @@ func run(request Request, stops <-chan os.Signal, started func(pid int)) *Outcom
 	if err != nil {
 		return failure(err)
 	}
-	return t.attend(first, exits, stops)
+	t.attend(first, exits, stops)
+	if finishErrand != nil {
+		t.finishErrand(finishErrand, stops)
+	}
+	return &t.outcome
 }
 
 func failure(err error) *Outcome {

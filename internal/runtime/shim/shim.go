@@ -30,7 +30,7 @@ const Name = "lodestar-shim"
 // memory of most other packages' initialisers, while it imports nothing that Go initialises late.
 func init() {
 	if isShim() && Errand() == "" {
-		Serve(func() {}, nil)
+		Serve(nil, nil)
 	}
 }
 
@@ -87,6 +87,8 @@ type Request struct {
 	Grace  time.Duration
 	// Timeout, unless it is 0, stops the command whether or not any agent is there.
 	Timeout time.Duration
+	// IsWork is set for a hook or a job, whose success says that what it sent has been passed on.
+	IsWork bool
 }
 
 // User is who a command runs as.

@@ -41,7 +41,7 @@ type tree struct {
 }
 
 // attend returns once the last process is gone.
-func (t *tree) attend(first int, exits, stops <-chan os.Signal) *Outcome {
+func (t *tree) attend(first int, exits, stops <-chan os.Signal) {
 	t.began, t.mains, t.signalled = time.Now(), []int{first}, map[int]bool{}
 	if t.launching = t.Kind == Container; !t.launching {
 		t.started(first)
@@ -76,7 +76,6 @@ func (t *tree) attend(first int, exits, stops <-chan os.Signal) *Outcome {
 		}
 	}
 	t.outcome.OutOfMemory = t.outcome.Problem != "" && (t.overLimit || t.Cgroup != "" && t.Cgroup.RanOut())
-	return &t.outcome
 }
 
 func (t *tree) stop() {

@@ -1,0 +1,159 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func always() bool { return true }
+
+// flood writes until nothing has room, and closes, as a job does that has just fitted its last bytes in.
+func flood(address string) (sent int) {
+	conn := must(net.Dial("tcp", address))
+	defer conn.Close()
+	for block := make([]byte, 1<<20); ; {
+		must(0, conn.SetWriteDeadline(time.Now().Add(500*time.Millisecond)))
+		size, err := conn.Write(block)
+		if sent += size; err != nil && size == 0 {
+			return sent
+		}
+	}
+}
+
+type receipt struct {
+	size int64
+	err  error
+}
+
+// slowly forwards to an instance that reads nothing until it is asked for its receipt.
+func slowly(t *testing.T) (_ *Forwarder, address string, read func() receipt) {
+	service, conns := newService(t, true), make(chan *net.TCPConn)
+	service.publish(listen(t, func(conn *net.TCPConn) {
+		conns <- conn
+		<-t.Context().Done()
+	}))
+	port := must(Open(service))
+	return must(Serve(port)), port.Address, func() (r receipt) {
+		r.size, r.err = io.Copy(io.Discard, <-conns)
+		return r
+	}
+}
+
+func TestWhatWasSentBeforeTheEndReachesASlowReceiver(t *testing.T) {
+	t.Parallel()
+	f, address, read := slowly(t)
+	sent, closed := flood(address), make(chan error, 1)
+	go func() { closed <- f.Close(t.Context()) }()
+	select {
+	case err := <-closed:
+		t.Fatalf("it gave up with %v", err)
+	case <-time.After(lastWords + time.Second):
+	}
+	if got := read(); got != (receipt{size: int64(sent)}) || <-closed != nil {
+		t.Errorf("got %v of %d bytes", got, sent)
+	}
+}
+
+func TestAStreamThatIsGivenUpIsAnErrorAtBothEnds(t *testing.T) {
+	t.Parallel()
+	f, address, read := slowly(t)
+	flood(address)
+	over, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err, got := f.Close(over), read(); err == nil || !errors.Is(got.err, syscall.ECONNRESET) {
+		t.Errorf("the sender got %v, and the receiver %v", err, got)
+	}
+}
+
+func TestWhatNoInstanceTookIsReportedLost(t *testing.T) {
+	t.Parallel()
+	for _, words := range []string{"", "stored"} {
+		port := must(Open(newService(t, true)))
+		f, conn := must(Serve(port)), must(net.Dial("tcp", port.Address))
+		must(io.WriteString(conn, words))
+		conn.Close()
+		f.routes.outage()
+		f.routes.mutex.Lock()
+		f.routes.failing = time.Now().Add(-holdFor)
+		f.routes.mutex.Unlock()
+		if err := f.Close(t.Context()); (err != nil) != (words != "") {
+			t.Errorf("got %v for %q", err, words)
+		}
+	}
+}
+
+func TestAResetThatAWriteHasSeenIsPassedOn(t *testing.T) {
+	s := &streams{buffer: make([]byte, 10)}
+	pair := func() (*net.TCPConn, *end) {
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		defer listener.Close()
+		far, near := must(net.Dial("tcp", listener.Addr().String())), must(listener.Accept())
+		defer near.Close()
+		e := &end{fd: must(duplicate(near.(*net.TCPConn)))}
+		t.Cleanup(func() { far.Close(); syscall.Close(e.fd) })
+		return far.(*net.TCPConn), e
+	}
+	_, client := pair()
+	instance, server := pair()
+	client.peer, server.peer, client.pending = server, client, []byte("more")
+	for reset(instance); !server.hasClosed(); {
+		time.Sleep(time.Millisecond)
+	}
+	if err := errors.Join(s.pass(client), s.pass(server)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnOutageThatMayHaveEndedIsWaitedOutAnew(t *testing.T) {
+	for name, listed := range map[string][]string{"unlisted": nil, "listed": {"no port"}} {
+		synctest.Test(t, func(t *testing.T) {
+			r := &routes{service: newService(t, true)}
+			r.service.publish(listed...)
+			for range 2 {
+				began := time.Now()
+				if _, err := r.dial(always); err == nil || time.Since(began) < holdFor {
+					t.Errorf("%s: got %v after %v", name, err, time.Since(began))
+				}
+				if time.Sleep(10 * time.Second); listed == nil { // it served meanwhile, and has gone again
+					must(0, os.Chtimes(r.service.List, time.Now(), time.Now()))
+				}
+			}
+		})
+	}
+}
+
+func TestASubscriberIsAnsweredForAsLongAsItListens(t *testing.T) {
+	socket := func() *net.UDPConn { return must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})) }
+	port, subscriber := socket(), socket()
+	defer port.Close()
+	defer subscriber.Close()
+	client := subscriber.LocalAddr().(*net.UDPAddr).AddrPort()
+	synctest.Test(t, func(t *testing.T) {
+		feed, near := net.Pipe()
+		defer feed.Close()
+		f := &flow{Conn: near}
+		go f.answer(port, client)
+		for _, gap := range []time.Duration{time.Second, flowCheck, time.Hour} {
+			time.Sleep(gap)
+			if _, err := feed.Write([]byte("reading")); err != nil {
+				t.Fatalf("after %v: %v", gap, err)
+			}
+		}
+		flows := map[netip.AddrPort]*flow{client: f}
+		for n := 2; len(flows) < mostFlows; n++ {
+			idle, _ := net.Pipe()
+			flows[netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, byte(n >> 8), byte(n)}), client.Port())] = &flow{Conn: idle, used: time.Now()}
+		}
+		if makeRoom(flows); flows[client] == nil || len(flows) != mostFlows-1 {
+			t.Error("it did not outlast the clients that have gone")
+		}
+	})
+}
