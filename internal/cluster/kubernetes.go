@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -19,10 +20,24 @@ const awaitsKubernetes = "no machine that reaches Kubernetes is up"
 // leaveKubernetes takes down what a generation that has settled on another runtime left in Kubernetes.
 func (c *Controller) leaveKubernetes(a *tracked) {
 	r, target := a.Record, a.Record.Target()
-	c.passAbandon(a)
+	if c.passAbandon(a); c.mayReturnToKubernetes(a) {
+		return
+	}
 	if (r.Phase == app.Running || r.Phase == app.Failed) && target != nil && !app.RunsInKubernetes(target) && (r.Outside == r.Generation || app.RunsInKubernetes(r.Version)) {
 		c.withdraw(a, target)
 	}
+}
+
+// mayReturnToKubernetes reports whether a generation runs, and may yet be reverted to a version in Kubernetes, on probation or with its group.
+func (c *Controller) mayReturnToKubernetes(a *tracked) bool {
+	r := a.Record
+	if r.Phase != app.Running || !app.RunsInKubernetes(r.Prior) {
+		return false
+	}
+	return r.OnProbation() || r.GroupFallback() != nil && slices.ContainsFunc(slices.Sorted(maps.Keys(r.Ties.Group)), func(name string) bool {
+		other := c.apps[name]
+		return other == nil || other.Record.MayFailAs(r.Ties.Group[name], other.Record.Ties.Group[a.Name] == r.Generation)
+	})
 }
 
 // passAbandon tells the machines that reach Kubernetes which generation is to wait for no hook there, and which for no removal.
@@ -92,7 +107,8 @@ func (c *Controller) withdraw(a *tracked, target *order.Version) *place.Slot {
 		if able(index) {
 			s := c.slot(a, index)
 			o := order.Order{Stop: s.Version == 0, Withdraw: true, WithdrawData: r.Purged == r.Generation, WithdrawRelease: r.Leaving, Abandon: r.Abandoned, CallOff: r.CallsOff(c.reached)}
-			if o.WithdrawUndoes = target == nil && r.Phase != app.Removing && r.Phase != app.Removed; !o.Stop {
+			isRemoval := r.Phase == app.Removing || r.Phase == app.Removed
+			if o.WithdrawUndoes = target == nil && (!isRemoval || r.Ties.GivesBack); !o.Stop {
 				o.Run = target
 			}
 			s.Withdrawn = r.Generation

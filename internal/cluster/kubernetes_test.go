@@ -19,7 +19,8 @@ type outside struct {
 	withdrawals []string
 	undoes      []bool
 	// confirmed are the generations of the instances that have been.
-	confirmed []uint64
+	confirmed    []uint64
+	confirmedIDs []string
 	// held counts the releases that the machine had at the end of each withdrawal.
 	held []int
 	// played is set where the test sends the result of each check.
@@ -50,6 +51,7 @@ func (r fakeWithdrawer) TellsEveryCheck() bool { return r.site.outside.played }
 func (r fakeWithdrawer) Confirm(id string) {
 	if p := r.programs[id]; p != nil {
 		r.site.outside.confirmed = append(r.site.outside.confirmed, p.Generation)
+		r.site.outside.confirmedIDs = append(r.site.outside.confirmedIDs, id)
 	}
 }
 

@@ -167,6 +167,7 @@ func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 		c.reporter.changed(false)
 	}
 	saysOther := status.Stuck != s.Stuck || status.FetchStuck != s.FetchStuck || status.Unpruned != s.Unpruned
+	saysOther = saysOther || status.Overwritten != s.Overwritten
 	if saysOther || (status.Failure == nil) != (s.Failure == nil) || (status.Sick == "") != (s.Sick == "") {
 		c.reporter.changed(false)
 	}

@@ -206,12 +206,14 @@ func (c *Controller) mark(a *tracked) {
 		return
 	}
 	settled := order.Settled{Generation: r.Generation, Intent: r.Intent, State: r.Phase.State(), Good: target.ID, Homes: r.Homes, Watch: a.probation.watch()}
+	settled.Revocable = c.mayReturnToKubernetes(a)
 	for _, s := range c.present(a) {
 		if s.Generation > r.Generation { // it ignores the order, which would be given again at each answer until heedMachines has its turn
 			continue
 		}
 		marked := s.Settled.Generation == r.Generation && s.Settled.Good == target.ID && slices.Equal(s.Settled.Homes, r.Homes)
 		marked = marked && (s.Settled.Watch == nil) == (settled.Watch == nil)
+		marked = marked && (settled.Revocable || !s.Settled.Revocable) // an agent of release 3.0 never says that it is
 		forRuns := app.Scheduled(target) && s.Fetch == target.Fetch().Key()
 		if s.Version == target.ID && !marked {
 			c.order(a, s, order.Order{Run: target, Settled: &settled})

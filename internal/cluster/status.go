@@ -115,6 +115,9 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 // unpruned names what earlier versions left in Kubernetes, if it cannot be deleted.
 func unpruned(v *place.View) string {
 	for _, s := range v.Present() {
+		if s.Overwritten != "" {
+			return "going back has overwritten what someone else had set: " + s.Overwritten
+		}
 		if s.Unpruned != "" {
 			return "still to prune: " + s.Unpruned
 		}

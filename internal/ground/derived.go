@@ -60,3 +60,11 @@ func (g *Ground) markForeign(submit ledger.Submit, id digest.Sum, foreign spec.A
 		}
 	})
 }
+
+// markClaims tells the clusters that get one of a deploy's releases that it keeps data in claims.
+func (g *Ground) markClaims(submit ledger.Submit, id digest.Sum) ledger.Submit {
+	clusters, _ := g.ledger.Targets(submit.Submission)
+	return g.derive(submit, clusters, func(cluster string, app *spec.App) {
+		app.Derived.HasClaims = app.Derived.HasClaims || submit.Submission.ReleaseFor(cluster) == id
+	})
+}

@@ -26,6 +26,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 	mostEntries, smallest := g.mostEntries(submit.Submission, id)
 	var fault, unread error
 	var foreign spec.Architectures
+	var hasClaims bool
 	g.loop.Go(func() {
 		manifest, source, err := g.config.Open(id)
 		chunks := &watchedSource{Source: source}
@@ -35,6 +36,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 			_, fault = inspect.Release(submit.Submission.SpecOf(id), manifest, chunks)
 			fault = cmp.Or(fault, inspect.Secrets(submit.Submission.Secrets, manifest, chunks))
 			foreign = inspect.Foreign(submit.Submission.Spec, manifest, chunks)
+			hasClaims = fault == nil && inspect.HasClaims(submit.Submission.SpecOf(id), manifest, chunks)
 		}
 		if failure := chunks.failure.Load(); failure != nil {
 			unread = *failure
@@ -46,6 +48,9 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		}
 		if fault != nil {
 			submit.Refused = api.Errorf(api.Invalid, "%s", api.Excerpt(fmt.Sprintf("release %s: %v", id.Short(), fault)))
+		}
+		if hasClaims {
+			submit = g.markClaims(submit, id)
 		}
 		done(g.markForeign(submit, id, foreign), nil)
 	})

@@ -72,6 +72,8 @@ type Event struct {
 	Took time.Duration
 	// Unpruned is what earlier versions left in Kubernetes, and a healthy instance cannot delete.
 	Unpruned string
+	// Overwritten names the fields that others had set in Kubernetes, and that the instance could not leave them.
+	Overwritten string
 	// Port is where the instance listens, if anywhere.
 	Port int
 }

@@ -137,9 +137,9 @@ type instance struct {
 	ending bool
 	// granted is the slot's, for when an order is taken back.
 	granted map[string]string
-	// unchecked and unpruned are as in order.Slot.
-	unchecked bool
-	unpruned  string
+	// unchecked, unpruned and overwritten are as in order.Slot.
+	unchecked             bool
+	unpruned, overwritten string
 	// inherited is set if it started before the generation that is being judged.
 	inherited bool
 }
@@ -215,7 +215,7 @@ func (s *slot) status() order.Slot {
 	}
 	if s.current() && !s.instance.ending {
 		status.Phase, status.Port, status.Unchecked = s.instance.phase, s.instance.port, s.instance.unchecked
-		status.Unpruned = s.instance.unpruned
+		status.Unpruned, status.Overwritten = s.instance.unpruned, s.instance.overwritten
 		if s.trial.proved && status.Phase == order.Unhealthy {
 			status.Sick = s.trial.problem
 		}
@@ -454,7 +454,7 @@ func (s *slot) startInstance(generation uint64) {
 	started := s.describe(generation, s.Version, s.granted)
 	started.Earlier = s.earlier
 	started.Abandon = s.Abandon == started.Generation
-	started.Rollback, started.Reverts, started.Good = s.rollback, s.reverts, s.Version.ID == s.Settled.Good
+	started.Rollback, started.Reverts, started.Good = s.rollback, s.reverts, s.isLastGood(s.Version)
 	runtime := s.agent.runtime(s.Version.Spec.Runtime)
 	if _, ok := as[Withdrawer](runtime); ok {
 		s.Outside = s.Version.Spec.Runtime

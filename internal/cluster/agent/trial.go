@@ -109,6 +109,7 @@ func (s *slot) hear(event Event) {
 // note takes a check's result.
 func (in *instance) note(event Event) {
 	in.port, in.unchecked, in.unpruned = event.Port, false, order.Brief(event.Unpruned)
+	in.overwritten = order.Brief(event.Overwritten)
 	if !event.Healthy {
 		in.phase = order.Unhealthy
 	} else if in.phase == order.Unhealthy {

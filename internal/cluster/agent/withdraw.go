@@ -28,7 +28,7 @@ type Withdrawal struct {
 	Generation uint64
 	// Data has it delete what holds data too.
 	Data bool
-	// Undoes is set if it is no removal, but the end of an install that never was good.
+	// Undoes is set if it is no removal, but the end of an install that has failed, or is taken back.
 	Undoes bool
 	// Abandon is set if its own generation was submitted with --abandon.
 	Abandon bool
@@ -39,8 +39,13 @@ type Withdrawal struct {
 // ErrCalledOff ends a withdrawal that no machine will take any further.
 var ErrCalledOff = errors.New("it was called off")
 
+// isLastGood reports whether no failure can bring back a version from before this one.
+func (s *slot) isLastGood(version *order.Version) bool {
+	return version.ID == s.Settled.Good && !s.Settled.Revocable
+}
+
 func (s *slot) stepConfirmation() {
-	if s.instance == nil || s.instance.version.ID != s.Settled.Good {
+	if s.instance == nil || !s.isLastGood(s.instance.version) {
 		return
 	}
 	if runtime, ok := as[Withdrawer](s.instance.runtime); ok {
@@ -105,8 +110,9 @@ func (s *slot) noteWithdrawal(o order.Order) {
 	case s.Outside == "":
 	case o.Purge:
 		s.withdraw(withdrawal{Generation: o.PurgedBy, Data: true}, digest.Sum{})
-	case o.Settled != nil && (o.Run == nil || o.Run.Spec.Runtime != s.Outside) && s.Withdrawal == nil:
-		s.withdraw(withdrawal{Generation: o.Generation, Undoes: o.Run == nil && o.Settled.State == message.Failed}, digest.Sum{})
+	case o.Settled == nil, o.Settled.Revocable:
+	case (o.Run == nil || o.Run.Spec.Runtime != s.Outside) && s.Withdrawal == nil:
+		s.withdraw(withdrawal{Generation: o.Generation, Undoes: o.Run == nil && (o.Settled.State == message.Failed || o.Settled.GivesBack)}, digest.Sum{})
 	}
 }
 

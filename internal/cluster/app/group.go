@@ -33,6 +33,17 @@ func (r *Record) FailedAs(member uint64, joined bool) bool {
 	return inPlace && (r.Phase.TurnedBack() || r.Phase == Held) && r.Cause != message.ByCrew
 }
 
+// MayFailAs reports whether FailedAs is true, or may yet be.
+func (r *Record) MayFailAs(member uint64, joined bool) bool {
+	switch {
+	case r.Generation < member:
+		return true
+	case r.Generation > member && !joined, r.Phase == Removing, r.Phase == Removed:
+		return false
+	}
+	return r.OnProbation() || r.Phase != Running && (r.Generation == member || r.GoodOrigin() < member)
+}
+
 // GroupFallback is the version that the failure of another app of its group returns this one to. It is nil if the app is
 // to stay as it is: its data may have changed, it is a job that has run, it has nothing to go back to, or it has gone back.
 func (r *Record) GroupFallback() *order.Version {
@@ -40,7 +51,7 @@ func (r *Record) GroupFallback() *order.Version {
 		return nil
 	}
 	switch own := r.Version.Spec; {
-	case own.Stateful, own.Rollout.OnFailure == spec.Hold, own.RunsOnce():
+	case own.Stateful, own.Derived.HasClaims, own.Rollout.OnFailure == spec.Hold, own.RunsOnce():
 		return nil
 	case r.Phase == Running:
 		return r.Prior

@@ -450,12 +450,15 @@ func (r *Record) Replicated() *order.Version {
 
 // noteKubernetes comes before a generation takes the record's place.
 func (r *Record) noteKubernetes(generation uint64) {
+	// What is in Kubernetes stays there while a generation may yet go back to it, and so until the one that takes its place has settled.
+	wasRevocable := r.Phase == Running && RunsInKubernetes(r.Prior) && (r.OnProbation() || len(r.Ties.Group) > 0)
+	lingers := r.Outside == r.Generation && r.Version != nil && (wasRevocable || r.Phase.InProgress())
 	if RunsInKubernetes(r.Good) {
 		r.Leaving = r.Good.Release
-	} else if r.Phase != Removing {
+	} else if r.Phase != Removing && !lingers {
 		r.Leaving = digest.Sum{}
 	}
-	if RunsInKubernetes(r.Version) || RunsInKubernetes(r.Good) {
+	if RunsInKubernetes(r.Version) || RunsInKubernetes(r.Good) || lingers {
 		r.Outside = generation
 	} else if r.Phase == Removed && r.Purged == r.Generation {
 		r.Outside, r.Gap = 0, false

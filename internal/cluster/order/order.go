@@ -55,7 +55,7 @@ func NewVersion(release digest.Sum, app spec.App, restart uint64) *Version {
 	instance.Machines, instance.Needs, instance.Discover, instance.Team = nil, nil, nil, ""
 	instance.OnSilence, instance.Derived.Foreign, instance.Signature = "", 0, nil
 	instance.Metrics = spec.Metrics{}
-	instance.Lacks = nil
+	instance.Lacks, instance.Derived.HasClaims = nil, false
 	id := digest.Of(wire.Encode([]any{release, instance, restart})).Short()
 	return &Version{ID: id, Release: release, Spec: app, Restart: restart}
 }
@@ -194,6 +194,10 @@ type Settled struct {
 	Homes []int `cbor:"5,keyasint,omitempty"`
 	// Watch is set while Good is on probation, or is compared with a version that has failed that.
 	Watch *Watch `cbor:"300,keyasint,omitempty"`
+	// Revocable is set while a probation or a group may yet bring back a version in Kubernetes, which needs what it left there.
+	Revocable bool `cbor:"520,keyasint,omitempty"`
+	// GivesBack is a removal's, as in message.Ties.
+	GivesBack bool `cbor:"521,keyasint,omitempty"`
 }
 
 // Fetch names a release to get ready.
@@ -335,6 +339,8 @@ type Slot struct {
 	CalledOff uint64 `cbor:"181,keyasint,omitempty"`
 	// Unpruned is what earlier versions left in Kubernetes, and the instance cannot delete.
 	Unpruned string `cbor:"182,keyasint,omitempty"`
+	// Overwritten names the fields that others had set there, and that the instance could not leave them.
+	Overwritten string `cbor:"520,keyasint,omitempty"`
 	// PurgeFailed is true while the app's data cannot be deleted. Stuck says why.
 	PurgeFailed bool `cbor:"30,keyasint,omitempty"`
 	// Left says what data may have outlived Generation's purge, outside the machine.

@@ -43,7 +43,7 @@ func Removal(files filetree.Tree, purge, removed bool) (r api.Removal, _ error) 
 			sort(name, true)
 		}
 		if len(object.List("spec", "volumeClaimTemplates")) > 0 {
-			sort("the claims of "+name, !object.Kept() && (purge || kube.DeletesClaims(object)))
+			sort("the claims of "+name, !object.Kept() && purge)
 		}
 	}
 	return r, err

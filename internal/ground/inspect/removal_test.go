@@ -27,7 +27,7 @@ func TestWhatARemovalWouldDoInKubernetes(t *testing.T) {
 		purge, removed        bool
 		hooks, deletes, keeps string
 	}{
-		{false, false, "Job backup-*", "Service ns/web StatefulSet cache " + claims, "Namespace ns PersistentVolumeClaim data PersistentVolumeClaim kept Secret password"},
+		{false, false, "Job backup-*", "Service ns/web StatefulSet cache", "Namespace ns PersistentVolumeClaim data PersistentVolumeClaim kept Secret password " + claims},
 		{true, false, "Job backup-*", "Service ns/web " + data + " StatefulSet cache " + claims, "Namespace ns PersistentVolumeClaim kept"},
 		{true, true, "", data + " " + claims, "Namespace ns PersistentVolumeClaim kept"},
 	} {

@@ -210,6 +210,9 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	default:
 		step.Ties.Undoes = submit.member.undoes && len(l.lastTied(pair).Ties.Group) > 0
 	}
+	if step.Removes() && (submit.member.undoes || submission.Action != api.Remove) {
+		step.Ties.GivesBack = l.TakesTies(cluster) && l.deploysToKubernetes(pair)
+	}
 	if refusal = l.checkRetreat(pair, step); refusal != nil {
 		return nil, 0, refusal
 	}
@@ -221,7 +224,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	if !submission.NotBefore.IsZero() {
 		step.NotBefore = submission.NotBefore.Unix()
 	}
-	step.Team, step.Needs = origin.Spec.Team, len(origin.Spec.AllNeeds()) > 0 && !step.LastGood || !step.Ties.IsZero() && !step.Ties.Undoes
+	step.Team, step.Needs = origin.Spec.Team, len(origin.Spec.AllNeeds()) > 0 && !step.LastGood || !step.Ties.IsZero() && !step.Removes()
 	if step.Origin != 0 {
 		step.Version = origin.Version
 	}
@@ -320,4 +323,11 @@ func (u *update) save(submit Submit, draft Draft) {
 
 func (current) checkDeployer(caller api.Caller, app string, clusters, named []string) *api.Error {
 	return caller.CheckTargets(app, clusters, named)
+}
+
+// deploysToKubernetes reports whether any step of a pair has that runtime.
+func (l *Ledger) deploysToKubernetes(pair *Pair) bool {
+	return slices.ContainsFunc(pair.Steps, func(step Step) bool {
+		return step.Origin != 0 && l.OriginOf(pair.Cluster, pair.App, step).SpecOn(pair.Cluster).Runtime == spec.Kubernetes
+	})
 }

@@ -11,7 +11,9 @@ type Ties struct {
 	Group spec.Needs `cbor:"2,keyasint,omitempty"`
 	// Undoes marks a removal that takes a change back. Unlike any other, it does not let the rest of the app's group go on.
 	Undoes bool `cbor:"3,keyasint,omitempty"`
+	// GivesBack marks a removal that takes back an install in Kubernetes. What was handed over to that is given back, and not deleted.
+	GivesBack bool `cbor:"4,keyasint,omitempty"`
 }
 
 // IsZero reports whether there are none.
-func (t Ties) IsZero() bool { return len(t.Awaits)+len(t.Group) == 0 && !t.Undoes }
+func (t Ties) IsZero() bool { return len(t.Awaits)+len(t.Group) == 0 && !t.Undoes && !t.GivesBack }

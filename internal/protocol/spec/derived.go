@@ -9,6 +9,8 @@ type Derived struct {
 	BothDays bool `cbor:"2,keyasint,omitempty"`
 	// Foreign are the processors that the release is not built for, on a cluster that has others too.
 	Foreign Architectures `cbor:"3,keyasint,omitempty"`
+	// HasClaims is set if a Kubernetes release keeps data in claims, which is how it says that it is stateful.
+	HasClaims bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Derive gives the part of Derived that follows from one cluster's spec, and the names of any secrets that are yet to be sealed.

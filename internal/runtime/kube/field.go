@@ -35,6 +35,17 @@ func (f Field) In(object Object) any {
 // Set gives the field a value in an object, and makes the way to it.
 func (f Field) Set(object Object, value any) { f.put(map[string]any(object), value) }
 
+// Unset takes a named field out of an object, and reports whether it was there. An item of a list stays.
+func (f Field) Unset(object Object) bool {
+	name, isField := strings.CutPrefix(f[len(f)-1], "f:")
+	fields, _ := f[:len(f)-1].In(object).(map[string]any)
+	if !isField || fields[name] == nil {
+		return false
+	}
+	delete(fields, name)
+	return true
+}
+
 func (f Field) put(into, value any) any {
 	if len(f) == 0 {
 		return value

@@ -34,6 +34,26 @@ func WithDroppedItems(set, live, manifest, would Object) Object {
 	return union(set, dropped)
 }
 
+// WithoutAbsentItems returns a set without the items that a live object lacks, though it was meant to have some field of theirs.
+func WithoutAbsentItems(set, live Object, meant func(Field) bool) Object {
+	var filter func(set Object, above Field) Object
+	filter = func(set Object, above Field) Object {
+		kept := Object{}
+		for key := range set {
+			field, inner := append(slices.Clone(above), key), set.Map(key)
+			isAbsentItem := key != "." && !strings.HasPrefix(key, "f:") && field.In(live) == nil
+			if isAbsentItem && (meant(field) || slices.ContainsFunc(leaves(inner, field), meant)) {
+				continue
+			}
+			if rest := filter(inner, field); len(rest) > 0 || len(inner) == 0 { // an empty one would stand for all within it
+				kept[key] = map[string]any(rest)
+			}
+		}
+		return kept
+	}
+	return filter(set, nil)
+}
+
 // withoutRemovedItems takes out of an earlier value, which it edits, the items that others have removed since.
 // known has the fields that anyone manages now, and those that the app has applied or dropped.
 func withoutRemovedItems(earlier, live any, known Object, inItem bool) any {

@@ -60,9 +60,9 @@ func (r *Runtime) follow(ctx context.Context, started agent.Instance, confirmed 
 	beside.Go(func() {
 		applog.Bound(ctx, r.LogPath(started.App, false), func(err error) { r.Warn("cannot bound a log", err) })
 	})
-	var unpruned string
+	var unpruned, overwritten string
 	emit := func(event agent.Event) {
-		event.Unpruned = unpruned
+		event.Unpruned, event.Overwritten = unpruned, overwritten
 		r.emit(event)
 	}
 	health.Watch(ctx, started, r.config.Loop.Speed(), func(context.Context) error {
@@ -75,7 +75,7 @@ func (r *Runtime) follow(ctx context.Context, started agent.Instance, confirmed 
 		c.log.tell(last)
 		switch err := last.Verdict; {
 		case err == nil:
-			if unpruned = last.Left; last.Untidy != nil {
+			if unpruned, overwritten = last.Left, last.Overwritten; last.Untidy != nil {
 				unpruned = strings.ToValidUTF8(plan.WithoutSecrets(last.Untidy.Error(), desired.Secrets), "?")
 			}
 			return nil

@@ -198,14 +198,14 @@ func (p *planner) keepClaim(claim kube.Object) error {
 // detachClaims is nil once deleting a StatefulSet would delete none of its claims.
 func (p *planner) detachClaims(set kube.Object) error {
 	claims, err := p.claimsOf(set)
+	// Without the right to claims, only the set's controller can detach them.
+	isBlind := errors.Is(err, kube.ErrForbidden) && (!kube.DeletesClaims(set) || p.isForced())
 	switch {
-	case errors.Is(err, kube.ErrForbidden) && !kube.DeletesClaims(set):
-		return nil
-	case err != nil || len(claims) == 0:
+	case !isBlind && (err != nil || len(claims) == 0):
 		return err
 	case kube.DeletesClaims(set):
 		return p.editClaim(kube.Patch(set, "Retain", "spec", "persistentVolumeClaimRetentionPolicy", "whenDeleted"), fmt.Sprint(set.Ref(), " is to leave its claims"))
-	case !kube.Seen(set):
+	case !kube.Seen(set) && (!isBlind || p.waited("its controller", set.Ref()) < p.grace()):
 		return notYet("its controller has not seen that its claims are to stay")
 	}
 	// The controller does this only for the claims of pods that it reaches.
@@ -213,4 +213,47 @@ func (p *planner) detachClaims(set kube.Object) error {
 		others := those(claim.List("metadata", "ownerReferences"), func(above kube.Object) bool { return above.Text("uid") != set.UID() })
 		return p.editClaim(kube.Patch(claim, others, "metadata", "ownerReferences"), fmt.Sprint(claim.Ref(), " no longer goes with its set"))
 	})
+}
+
+var whenScaledPath = []string{"spec", "persistentVolumeClaimRetentionPolicy", "whenScaled"}
+
+// keepScaledClaims is nil once a StatefulSet, which may be absent, can go back to an earlier form with some replicas, and delete no
+// claim. Those that a later version added have served, and nobody asked to scale down. Either form's policy may be the one that acts.
+func (p *planner) keepScaledClaims(earlier, live kube.Object, replicas int64) error {
+	if earlier.Text(whenScaledPath...) != "Delete" && live.Text(whenScaledPath...) != "Delete" {
+		return nil
+	}
+	claims, err := p.claimsOf(earlier)
+	if err == nil && live != nil {
+		var later []kube.Object
+		later, err = p.claimsOf(live)
+		claims = append(claims, those(later, func(claim kube.Object) bool { return makesClaim(earlier, claim.Ref()) == nil })...)
+	}
+	first := earlier.Number("spec", "ordinals", "start")
+	return sum(err, each(claims, func(claim kube.Object) error {
+		name := claim.Ref().Name
+		ordinal, _ := strconv.ParseInt(name[strings.LastIndex(name, "-")+1:], 10, 64) // makesClaim has read it
+		if first <= ordinal && ordinal < first+replicas {
+			return nil
+		}
+		return p.pinClaim(claim)
+	}))
+}
+
+// scaleBackSafely comes before the apply of a manifest, which it may edit.
+func (p *planner) scaleBackSafely(manifest, live kube.Object) error {
+	if manifest.Ref().Type() != kube.StatefulSet || !p.inv.Change.goesBack() && !p.Reverts {
+		return nil
+	}
+	replicas := max(1, p.inv.Scales[manifest.Ref().String()])
+	if manifest.Get("spec", "replicas") != nil {
+		replicas = manifest.Number("spec", "replicas")
+	} else if live != nil {
+		replicas = p.inv.scaleOf(live)
+	}
+	err := p.keepScaledClaims(manifest, live, replicas)
+	if isLasting(err) { // a revert must go on
+		manifest.Set("Retain", whenScaledPath...)
+	}
+	return p.unlessLasting(err, fmt.Sprint(manifest.Ref(), " keeps its claims when it is scaled, until the next version"))
 }

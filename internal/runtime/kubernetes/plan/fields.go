@@ -50,17 +50,30 @@ func noteFields(manifest, would kube.Object) {
 	}
 }
 
+// withoutDroppedNames has a write that is no apply keep fieldsAnnotation true. Or what it drops would look removed by someone else.
+func withoutDroppedNames(write kube.Write, live, would kube.Object) kube.Write {
+	named := strings.Fields(live.Annotation(fieldsAnnotation))
+	for _, field := range kube.AppliedFields(live) {
+		if at := slices.Index(named, fieldHash(field)); at >= 0 && would != nil && field.In(would) == nil {
+			named = slices.Delete(named, at, at+1)
+			write.Body = write.Body.Clone()
+			write.Body.Annotate(fieldsAnnotation, strings.Join(named, " "))
+		}
+	}
+	return write
+}
+
 // writer is the version that last applied an object.
 func writer(live kube.Object) string {
 	version, _, _ := strings.Cut(live.Annotation(stampAnnotation), " ")
 	return version
 }
 
-// spareOthersFields refuses a new version's write that would change a field which someone else has set, and the last manifest
+// othersFieldsLost lists the fields that a write would change, which someone else has set, and the last manifest
 // did not name. Where handoverAllows, the values that an object had when it was handed over are the app's to change.
-func (p *planner) spareOthersFields(manifest, live, would kube.Object, handoverAllows bool) error {
+func (p *planner) othersFieldsLost(manifest, live, would kube.Object, handoverAllows bool) (lost []kube.Field, _ error) {
 	if live == nil || would == nil || runsOnce(live.Ref()) || p.inv.isAdopted(live.Ref()) || manifest.Annotation(takeAnnotation) == "true" {
-		return nil
+		return nil, nil
 	}
 	hashes, isKnown := live.Get("metadata", "annotations", fieldsAnnotation).(string)
 	named := strings.Fields(hashes)
@@ -73,17 +86,56 @@ func (p *planner) spareOthersFields(manifest, live, would kube.Object, handoverA
 		if handoverAllows && p.inv.wasHandedOver(live) {
 			kept, err := p.copyOf(live)
 			if errors.Is(err, kube.ErrNotYet) {
-				return err
+				return nil, err
 			} else if kept.original == nil || reflect.DeepEqual(value, field.In(kept.original)) {
 				continue
 			}
 		}
-		if goesForward := p.inv.Change.isNew() && !p.inv.Change.Back && !p.Reverts; goesForward && !p.inv.Change.Ready {
+		lost = append(lost, field)
+	}
+	return lost, nil
+}
+
+// mayRefuse reports whether the version is new and unproven. One that goes back must not be kept away.
+func (p *planner) mayRefuse() bool {
+	return p.inv.Change.isNew() && !p.inv.Change.Back && !p.Reverts && !p.inv.Change.Ready
+}
+
+// leaveOthersFields is for a version that cannot be refused. It takes out of a manifest the fields that would overwrite
+// someone else's, if the server accepts the rest, and returns what the apply then leaves.
+func (p *planner) leaveOthersFields(manifest, live, would kube.Object) (kube.Object, error) {
+	lost, err := p.othersFieldsLost(manifest, live, would, true)
+	rest := manifest.Clone()
+	lost = slices.DeleteFunc(lost, func(field kube.Field) bool { return !field.Unset(rest) })
+	if len(lost) == 0 || p.mayRefuse() {
+		return would, err
+	}
+	gentler, err := p.try(kube.Apply(rest), "leave others' fields")
+	if errors.Is(err, kube.ErrNotYet) {
+		return nil, err
+	} else if err != nil {
+		return would, nil // spareOthersFields names them
+	}
+	for _, field := range lost {
+		field.Unset(manifest)
+		p.note("%v keeps %v, %v", live.Ref(), field, errOthersField)
+	}
+	return gentler, nil
+}
+
+// spareOthersFields refuses a write that would lose someone else's field. Where it may not, it notes the loss for status.
+func (p *planner) spareOthersFields(manifest, live, would kube.Object, handoverAllows bool) error {
+	lost, err := p.othersFieldsLost(manifest, live, would, handoverAllows)
+	for _, field := range lost {
+		if p.mayRefuse() {
 			return fmt.Errorf(`it would lose %v, %w; to allow that, give its manifest the annotation %s: "true"`, field, errOthersField, takeAnnotation)
 		}
 		p.note("%v loses %v, %v", live.Ref(), field, errOthersField)
+		if name, change := fmt.Sprint(field, " of ", live.Ref()), &p.inv.Change; !slices.Contains(change.Lost, name) && len(change.Lost) <= mostNamed {
+			change.Lost = append(change.Lost, name)
+		}
 	}
-	return nil
+	return err
 }
 
 // returnFields comes before a revert's apply to an object that was handed over. What a later

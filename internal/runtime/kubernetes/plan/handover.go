@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
+	"strings"
 
 	"lodestar/internal/runtime/kube"
 )
@@ -80,11 +82,17 @@ func (p *planner) noteHandover(live, manifest, would kube.Object) error {
 	p.inv.HandedOver = including(p.inv.HandedOver, ref)
 	otherwise := fmt.Sprint(ref, " may not get back the fields that this version drops")
 	kept, err := p.copyOf(live)
-	ever := kube.WithDroppedItems(kube.EverApplied(kept.everApplied, live, OwnerLabel), live, manifest, would)
+	ever := kube.WithDroppedItems(kube.EverApplied(withoutRemoved(kept.everApplied, live), live, OwnerLabel), live, manifest, would)
 	if err != nil || kept.secret == nil || len(ever) == 0 || reflect.DeepEqual(ever, kept.everApplied) {
 		return p.unlessLasting(err, otherwise)
 	}
 	return p.optional(kube.Patch(kept.secret, encodeKey(ever), "data", appliedKey), "", otherwise)
+}
+
+// withoutRemoved takes out of everApplied the items that the last manifest named, and that have gone. Someone else has removed those.
+func withoutRemoved(everApplied, live kube.Object) kube.Object {
+	named := strings.Fields(live.Annotation(fieldsAnnotation))
+	return kube.WithoutAbsentItems(everApplied, live, func(field kube.Field) bool { return slices.Contains(named, fieldHash(field)) })
 }
 
 // giveBack is nil once what the app has applied to an object that was handed over is undone.
@@ -104,8 +112,11 @@ func (p *planner) giveBack(live kube.Object) error {
 }
 
 func (p *planner) restore(live kube.Object, kept keptCopy) error {
-	writes, err := kube.Restore(live, kept.original, kept.everApplied, OwnerLabel)
+	writes, err := kube.Restore(live, kept.original, withoutRemoved(kept.everApplied, live), OwnerLabel)
 	if len(writes) == 0 {
+		return err
+	}
+	if err := p.keepScaledClaims(kept.original, live, kept.original.Number("spec", "replicas")); err != nil {
 		return err
 	}
 	_, err = p.try(writes[0], fmt.Sprint("restore ", len(kept.everApplied)))

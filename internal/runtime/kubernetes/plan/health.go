@@ -43,6 +43,7 @@ func (p *planner) lookAfter(manifest, live kube.Object) error {
 	}
 	switch {
 	case ref.Type() == kube.Job && p.inv.Change.isDone(ref.String()):
+		p.noteRun(manifest)
 		return nil
 	case live == nil:
 		return errors.New("it has been deleted")

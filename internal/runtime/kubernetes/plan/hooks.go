@@ -107,6 +107,10 @@ func (p *planner) runHook(hook kube.Object, event string) error {
 	live, err := p.own(hook.Ref())
 	switch {
 	case err != nil:
+	case p.hasServedItsInstall(hook, live):
+		p.note("left out %s, since the app's data is from an earlier install", name)
+		p.inv.finish(name)
+		return nil
 	case live.Annotation(runAnnotation) != run:
 		err = p.startHook(hook.Clone(), live, run)
 	case runsOnce(hook.Ref()):
@@ -120,6 +124,17 @@ func (p *planner) runHook(hook kube.Object, event string) error {
 	return nil
 }
 
+// reinstalls reports whether a hook is only for an install, and this one finds the data of one that was removed.
+func (p *planner) reinstalls(hook kube.Object) bool {
+	return p.inv.Served && p.inv.Change.Event == install && !runsAround(hook, upgrade)
+}
+
+// hasServedItsInstall reports whether a hook is left out, since a removal is being undone: its work is in the data that was kept.
+func (p *planner) hasServedItsInstall(hook, live kube.Object) bool {
+	undoes := p.inv.Change.Back || p.Reverts
+	return undoes && p.reinstalls(hook) && (runsOnce(hook.Ref()) || kube.IsData(live) && !live.Deleting())
+}
+
 func (p *planner) startHook(manifest, live kube.Object, run string) error {
 	if err := sum(p.awaitHooks(), p.claim(manifest)); err != nil {
 		return err
@@ -131,6 +146,11 @@ func (p *planner) startHook(manifest, live kube.Object, run string) error {
 		return p.makeRoom(live)
 	case manifest.Ref().Type() == kube.Job:
 		delete(manifest.Map("spec"), expiry)
+	case live.Ref().Type() == "Secret" && p.reinstalls(manifest): // the kept claims need those passwords
+		p.note("%v keeps the values from before the removal, until a purge", live.Ref())
+		for key, value := range live.Map("data") {
+			manifest.Set(value, "data", key)
+		}
 	}
 	manifest.Annotate(runAnnotation, run)
 	manifest.Annotate(stampAnnotation, p.Version)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"lodestar/internal/runtime/kube"
@@ -42,6 +43,10 @@ type inventory struct {
 	Scales map[string]int64 `json:"scales,omitempty"`
 	// Taken has the replicas that workloads had before a manifest named theirs.
 	Taken map[string]int64 `json:"taken,omitempty"`
+	// Ran has the last work of each Job that may be gone once it is done, so that a return to its version does not repeat it.
+	Ran map[string]jobRun `json:"ran,omitempty"`
+	// Served is set once a version that had been ready is removed. The data that stays was made by its install.
+	Served bool `json:"served,omitempty"`
 	// Marks has what versions have changed on Namespaces.
 	Marks marks `json:"marks,omitempty"`
 	// Change is how the version that was applied last came to be.
@@ -66,6 +71,13 @@ type change struct {
 	Failure string `json:"failure,omitempty"`
 	// Ready is set once the version has been.
 	Ready bool `json:"ready,omitempty"`
+	// Lost names a few fields that others had set, and that it has overwritten.
+	Lost []string `json:"lost,omitempty"`
+}
+
+type jobRun struct {
+	Version string `json:"version"`
+	Work    string `json:"work"`
 }
 
 const install, upgrade, rollback = "install", "upgrade", "rollback"
@@ -91,7 +103,7 @@ func (d Desired) InventoryRef() kube.Ref {
 
 func (p *planner) loadInventory() (*inventory, error) {
 	ref := p.InventoryRef()
-	v := &inventory{stored: ref.Object(), Scales: map[string]int64{}, Taken: map[string]int64{}}
+	v := &inventory{stored: ref.Object(), Scales: map[string]int64{}, Taken: map[string]int64{}, Ran: map[string]jobRun{}}
 	stored, err := p.get(ref)
 	if p.out.Basis = stored.Text("metadata", "resourceVersion"); stored == nil {
 		return v, err
@@ -179,6 +191,7 @@ func (v *inventory) succeed() {
 	}
 	v.Good = append(v.Good[max(0, len(v.Good)-mostGood):], v.Change.Version)
 	v.Change.Ready = true
+	maps.DeleteFunc(v.Ran, func(_ string, run jobRun) bool { return !slices.Contains(v.Good, run.Version) })
 	v.Marks = v.Marks.ready(v.Change.Version)
 }
 

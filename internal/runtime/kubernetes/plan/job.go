@@ -37,6 +37,17 @@ func (p *planner) letExpire(manifest, live kube.Object) {
 	}
 }
 
+// noteRun follows the record that a Job has done its work. The oldest good version that asks for that work keeps the note.
+func (p *planner) noteRun(manifest kube.Object) {
+	if manifest.Get("spec", expiry) == nil && manifest.Get("metadata", "generateName") == nil {
+		return
+	}
+	name, work := manifest.Ref().String(), p.stamped(manifest).Annotation(workAnnotation)
+	if last := p.inv.Ran[name]; last.Work != work || !slices.Contains(p.inv.Good, last.Version) {
+		p.inv.Ran[name] = jobRun{p.Version, work}
+	}
+}
+
 // changeJob leaves a Job that has done the same work, or is doing it. It replaces one that
 // differs, since Kubernetes lets nobody change it, or that failed under an earlier instance.
 func (p *planner) changeJob(job, live kube.Object) error {
@@ -44,7 +55,13 @@ func (p *planner) changeJob(job, live kube.Object) error {
 	switch {
 	case live == nil && p.inv.Change.isDone(job.Ref().String()): // it has expired
 		return nil
+	case live == nil && p.inv.Change.goesBack() && p.inv.Ran[job.Ref().String()].Work == job.Annotation(workAnnotation):
+		p.inv.finish(job.Ref().String())
+		return nil
 	case live == nil:
+		if p.inv.Ran[job.Ref().String()].Work != job.Annotation(workAnnotation) { // it may undo that work
+			delete(p.inv.Ran, job.Ref().String())
+		}
 		return p.apply(job, nil)
 	case same(workAnnotation) && (live.Is("Complete") || p.was.Settled[job.Ref()]):
 		return nil

@@ -118,6 +118,8 @@ type Plan struct {
 	Troubles, Notes []string
 	// Left names what a ready version could not prune, or what has outlived a removal that is over.
 	Left string
+	// Overwritten names the fields that others had set, and that a ready version could not leave them.
+	Overwritten string
 	// CalledOff is set if a removal is over without having been done.
 	CalledOff bool
 }

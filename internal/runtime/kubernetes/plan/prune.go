@@ -114,10 +114,10 @@ func (p *planner) whyStays(live kube.Object, pass *pruning) (string, error) {
 	return "", err
 }
 
-// deleteSafely deletes an object once its claims are safe. Only a removal lets a StatefulSet's own policy delete them.
+// deleteSafely deletes an object once its claims are safe. Only a purge lets a StatefulSet's own policy delete them.
 func (p *planner) deleteSafely(live kube.Object) error {
 	err := sum(p.listClaims(live), p.keepOwnedClaims(live))
-	if err == nil && (!p.isRemoval() || p.inv.Change.Back) {
+	if err == nil && !p.Purge {
 		err = p.detachClaims(live)
 	}
 	if err != nil {

@@ -78,6 +78,9 @@ func (p *planner) change(manifest, live kube.Object) error {
 // apply takes the gentlest means that a dry run shows the server to accept.
 func (p *planner) apply(manifest, live kube.Object) error {
 	ref := manifest.Ref()
+	if err := p.scaleBackSafely(manifest, live); err != nil {
+		return err
+	}
 	var owning []kube.Write
 	if live == nil {
 		p.inv.forgetHandover(ref)
@@ -105,6 +108,9 @@ func (p *planner) apply(manifest, live kube.Object) error {
 	case errors.Is(err, kube.ErrUnfit) && live != nil && replaceable(ref):
 		return p.refit(manifest, live, err)
 	case err != nil:
+		return err
+	}
+	if would, err = p.leaveOthersFields(manifest, live, would); err != nil {
 		return err
 	}
 	if err := p.spareOthersFields(manifest, live, would, true); err != nil {
@@ -135,7 +141,7 @@ func (p *planner) refit(manifest, live kube.Object, refusal error) error {
 			}
 			if err == nil {
 				p.passScale(manifest, live) // for its note, since this write sets the replicas too
-				p.do("", overwrite)
+				p.do("", withoutDroppedNames(overwrite, live, would))
 				return errApplying
 			}
 		}

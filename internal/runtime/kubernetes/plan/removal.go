@@ -144,6 +144,7 @@ func (p *planner) finishHooks() error {
 
 func (v *inventory) beginRemoval(d Desired) {
 	wasHeld, undoes := v.Holder != "", !d.Purge && (d.Rollback || v.Generation == d.Generation)
+	v.Served = !d.Purge && (v.Served || wasHeld && len(v.Good) > 0 && v.Generation != d.Generation)
 	// The app has run on since a removal was called off, so what that one's hooks did is out of date.
 	startsAfresh := wasHeld || v.CalledOff == v.Generation
 	if v.pass(d.Generation, ""); startsAfresh {
@@ -161,7 +162,7 @@ func (p *planner) dismantle() error {
 	prune := func(due func(kube.Ref, kube.Object) bool) error {
 		return p.prune(&pruning{due: func(ref kube.Ref, live kube.Object) bool { return (p.Purge || !kube.IsData(live)) && due(ref, live) }})
 	}
-	v.Good, v.Scales, v.Taken = nil, map[string]int64{}, map[string]int64{}
+	v.Good, v.Ran, v.Scales, v.Taken = nil, nil, map[string]int64{}, map[string]int64{}
 	if err := p.restoreMarks(); err != nil {
 		return err
 	}

@@ -1,0 +1,13 @@
+# A plain removal deleted a StatefulSet's claims
+
+**Found by** reading the manual, and shown by a tester of suspected bugs.
+
+**How it showed.** `remove` said "keeping its data", and the claim of a set with `whenDeleted: Delete` was deleted.
+
+**Cause.** `deleteSafely` skipped `detachClaims` in a removal.
+
+**Fix.** Only a purge skips it, and `--dry-run` says so.
+
+**Cost.** Removing such a set needs the right to list and patch claims, unless the removal is forced.
+
+**Test.** `TestWhatTheWayBackNeeds`: `removed`.
