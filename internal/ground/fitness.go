@@ -27,7 +27,10 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 	var fault, unread error
 	var foreign spec.Architectures
 	var hasClaims bool
+	var unfitHotfix *api.Error
+	hotfixed := g.hotfixedImages(submit)
 	g.loop.Go(func() {
+		unfitHotfix = g.checkHotfixedHomes(hotfixed)
 		manifest, source, err := g.config.Open(id)
 		chunks := &watchedSource{Source: source}
 		if unread = err; err == nil && len(manifest.Entries()) > mostEntries {
@@ -46,7 +49,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 			done(submit, api.Errorf(api.Unavailable, "reading release %s: %v", id.Short(), unread))
 			return
 		}
-		if fault != nil {
+		if submit.Refused = unfitHotfix; fault != nil {
 			submit.Refused = api.Errorf(api.Invalid, "%s", api.Excerpt(fmt.Sprintf("release %s: %v", id.Short(), fault)))
 		}
 		if hasClaims {

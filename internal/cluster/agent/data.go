@@ -70,7 +70,9 @@ func (s *slot) inspect(done func()) {
 }
 
 func (s *slot) weighContents(found Contents, ended bool) {
-	gone := slices.DeleteFunc(slices.Sorted(maps.Keys(s.data.had)), func(name string) bool { return !s.data.had[name].gone(found.Folders[name]) })
+	gone := slices.DeleteFunc(slices.Sorted(maps.Keys(s.data.had)), func(name string) bool {
+		return !s.data.had[name].gone(found.Folders[name]) && (ended || !s.lostPart(name, found))
+	})
 	switch s.data.doubt = 0; {
 	case s.DataSince == 0 && found.hasFiles() && !found.Purged:
 		s.data.doubt = order.Untagged
@@ -82,6 +84,16 @@ func (s *slot) weighContents(found Contents, ended bool) {
 			s.acceptFolder(name, found.Folders[name], ended)
 		}
 	}
+}
+
+// lostPart reports whether a replica that would be restored if it had no files has had one folder emptied, while another has some.
+// Only a person knows which is the database: a restore would take that back in time, and a start might serve without it.
+func (s *slot) lostPart(name string, found Contents) bool {
+	used, next := s.data.had[name], s.nextToStart()
+	if next == nil || !next.Spec.RestoresUnasked() || s.occupied() || s.restore.due {
+		return false
+	}
+	return used.emptied(found.Folders[name]) && !used.vacant && found.hasFiles()
 }
 
 func (s *slot) missFolders(names []string) {

@@ -6,9 +6,17 @@ import (
 	"path"
 	"strings"
 
+	"lodestar/internal/content/filetree"
 	"lodestar/internal/content/image"
+	"lodestar/internal/content/release"
 	"lodestar/internal/protocol/spec"
 )
+
+// Home is checkHome for a release that has been found sound before.
+func Home(app spec.App, manifest *release.Manifest, chunks release.Source) error {
+	images, _ := image.Check(filetree.Release(manifest, chunks), app.Command) // damage is no fault of the settings
+	return checkHome(app, images)
+}
 
 // checkHome refuses a stateful container whose HOME is not kept, unless its spec chose that.
 // Only its author knows whether that directory holds the image's programs or the app's data.

@@ -30,6 +30,12 @@ func (a App) Onto(old App) (App, bool) {
 			a.Discover = append(slices.Clip(a.Discover), name)
 		}
 	}
+	// The new image may have a HOME that lasts, but the old one's data is where its settings put that.
+	if _, chosen := a.Env["HOME"]; !chosen && a.Stateful && a.Runtime == Container && old.Env["HOME"] != "" {
+		a.Env = maps.Collect(maps.All(a.Env))
+		a.Env["HOME"] = old.Env["HOME"]
+		a.Derived.FillsEnv = a.Derived.FillsEnv || old.Derived.FillsEnv
+	}
 	a.Command, a.Hooks, a.Health, a.Stop.Signal, a.Needs = old.Command, old.Hooks, old.Health, old.Stop.Signal, old.Needs
 	a.Uses, a.Used, a.Restore = old.Uses, old.Used, old.Restore
 	a.Metrics, a.Rollout.FailIf, a.Derived.Foreign = old.Metrics, old.Rollout.FailIf, old.Derived.Foreign

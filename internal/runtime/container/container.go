@@ -136,6 +136,11 @@ func (l *launcher) Plan(launch process.Launch) (process.Plan, error) {
 			if err := launch.MountData(); err != nil {
 				return err
 			}
+			for _, volume := range volumes {
+				if err := volume.pinInner(bundle); err != nil {
+					return err
+				}
+			}
 			if err := pinVolumes(l.bundle(launch.ID), launch.Spec.Volumes); err != nil {
 				return err
 			}

@@ -47,7 +47,7 @@ func mounts(launch process.Launch, volumes []imageVolume) []specs.Mount {
 // appMounts are those that the spec and the image ask for, with each directory before what it holds.
 func appMounts(launch process.Launch, volumes []imageVolume) (list []specs.Mount) {
 	for _, volume := range volumes {
-		list = append(list, mount("bind", volume.dir, volume.target, "bind,nosuid,nodev"))
+		list = append(list, mount("bind", volume.source(), volume.target, "bind,nosuid,nodev"))
 	}
 	for i, volume := range launch.Spec.Volumes {
 		options := "rbind,nosuid"

@@ -24,8 +24,12 @@ import (
 	"lodestar/internal/runtime/process"
 )
 
-// imageVolume is a directory that an image declares with VOLUME.
-type imageVolume struct{ target, dir string }
+// imageVolume is a directory that an image declares with VOLUME, or that an earlier image of the app did.
+type imageVolume struct {
+	target, dir string
+	// inner is set if it is only that part of dir, which is an earlier image's volume.
+	inner string
+}
 
 // imageVolumes lists those that need a directory. A stateful app keeps them all,
 // outside its data directory: it could put a link there to any of the machine's
@@ -33,17 +37,24 @@ type imageVolume struct{ target, dir string }
 func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig, root string) (volumes []imageVolume) {
 	for _, name := range slices.Sorted(maps.Keys(config.Volumes)) {
 		target := path.Join("/", name)
-		if target == "/" || strings.HasPrefix(target+"/", "/lodestar/") || launch.Spec.HasVolumeAt(target) {
+		if !canKeep(launch, target) {
 			continue
 		}
 		dir := url.PathEscape(target[1:])
 		if launch.Spec.Stateful {
-			volumes = append(volumes, imageVolume{target, l.Path("volumes", launch.App, dir)})
+			volumes = append(volumes, imageVolume{target: target, dir: l.Path("volumes", launch.App, dir)})
 		} else if _, err := inImage(root, target); err != nil {
-			volumes = append(volumes, imageVolume{target, filepath.Join(l.bundle(launch.ID), "volumes", dir)})
+			volumes = append(volumes, imageVolume{target: target, dir: filepath.Join(l.bundle(launch.ID), "volumes", dir)})
 		}
 	}
+	if launch.Spec.Stateful {
+		return withEarlier(volumes, l.keptVolumes(launch), root)
+	}
 	return volumes
+}
+
+func canKeep(launch process.Launch, target string) bool {
+	return target != "/" && !strings.HasPrefix(target+"/", "/lodestar/") && !launch.Spec.HasVolumeAt(target)
 }
 
 // inImage is where the unpacked image has a path. It fails if that has nothing.
@@ -61,14 +72,15 @@ func (l *launcher) seedVolumes(launch process.Launch, image unpacked, volumes []
 		if _, err := os.Lstat(volume.dir); !errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if err := l.view(image, func(root string) error { return l.seed(launch, root, volume, runAs) }); err != nil {
+		if err := l.view(image, func(root string) error { return l.seed(launch, root, volume, runAs, volumes...) }); err != nil {
 			return fmt.Errorf("making the volume %s: %w", volume.target, err)
 		}
 	}
 	return nil
 }
 
-func (l *launcher) seed(launch process.Launch, root string, volume imageVolume, runAs user) error {
+// seed leaves out what the other volumes cover. withEarlier would take that for files of the app's.
+func (l *launcher) seed(launch process.Launch, root string, volume imageVolume, runAs user, others ...imageVolume) error {
 	parent := filepath.Dir(volume.dir)
 	draft := filepath.Join(parent, "%draft-"+launch.ID) // no escaped name begins so
 	if err := files.MakeDir(parent); err != nil {
@@ -77,7 +89,9 @@ func (l *launcher) seed(launch process.Launch, root string, volume imageVolume, 
 	defer os.RemoveAll(draft)
 	source, err := inImage(root, volume.target)
 	if err == nil {
-		err = copyTree(source, draft)
+		err = copyTree(source, draft, func(name string) bool {
+			return slices.ContainsFunc(others, func(other imageVolume) bool { return name != "" && other.target == volume.target+name })
+		})
 	} else {
 		err = errors.Join(os.Mkdir(draft, 0o755), os.Chmod(draft, 0o755))
 	}
@@ -113,8 +127,8 @@ func (l *launcher) syncTree(top string) error {
 	})
 }
 
-// copyTree copies directories, files and links, with their owners, modes and times.
-func copyTree(from, to string) error {
+// copyTree copies directories, files and links, with their owners, modes and times. A directory that is covered stays empty.
+func copyTree(from, to string, covered func(name string) bool) error {
 	return filepath.Walk(from, func(source string, info fs.FileInfo, err error) error {
 		if err != nil {
 			return err
@@ -131,7 +145,11 @@ func copyTree(from, to string) error {
 		default:
 			return nil
 		}
-		return cmp.Or(err, os.Lchown(target, int(stat.Uid), int(stat.Gid)), os.Chmod(target, info.Mode()), os.Chtimes(target, time.Time{}, info.ModTime()))
+		err = cmp.Or(err, os.Lchown(target, int(stat.Uid), int(stat.Gid)), os.Chmod(target, info.Mode()), os.Chtimes(target, time.Time{}, info.ModTime()))
+		if err == nil && info.IsDir() && covered(source[len(from):]) {
+			return fs.SkipDir
+		}
+		return err
 	})
 }
 

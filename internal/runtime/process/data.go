@@ -2,9 +2,11 @@ package process
 
 import (
 	"cmp"
-	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -33,14 +35,16 @@ func (d appData) rootMark() string { return filepath.Join(d.volumes, "%root") }
 
 func (d appData) isMarked() bool { return unix.Access(d.rootMark(), unix.F_OK) == nil }
 
-func (d appData) mark() error {
-	if d.isMarked() {
+func (d appData) mark() error { return d.leaveMark(d.rootMark()) }
+
+func (d appData) leaveMark(path string) error {
+	if unix.Access(path, unix.F_OK) == nil {
 		return nil
 	}
 	if err := files.MakeDir(d.volumes); err != nil {
 		return err
 	}
-	return cmp.Or(os.WriteFile(d.rootMark(), nil, 0o600), files.SyncDir(d.volumes))
+	return cmp.Or(os.WriteFile(path, nil, 0o600), files.SyncDir(d.volumes))
 }
 
 func (d appData) unmark() error { return files.Remove(d.rootMark()) }
@@ -56,28 +60,79 @@ func (d appData) dirs() []string {
 	return dirs
 }
 
+// givingPrefix and a user's number name a mark that is there while files are being given to that user. A directory changes
+// hands last, so after a crash its owner would hide the files that had been given, if the next start were the old user's.
+const givingPrefix = "%giving-"
+
+func (d appData) givingMark(uid int) string {
+	return filepath.Join(d.volumes, givingPrefix+strconv.Itoa(uid))
+}
+
+// partOwners are the users whose gift was cut short.
+func (d appData) partOwners() (uids []int) {
+	entries, _ := os.ReadDir(d.volumes) // most apps have none
+	for _, entry := range entries {
+		number, isMark := strings.CutPrefix(entry.Name(), givingPrefix)
+		if uid, err := strconv.Atoi(number); isMark && err == nil {
+			uids = append(uids, uid)
+		}
+	}
+	return uids
+}
+
+// giveTo makes each directory a user's, unless that is -1. The files of its last owner go with it, or after a root container all do.
 func (d appData) giveTo(uid, gid int) (err error) {
-	all := d.isMarked()
+	if err := os.MkdirAll(d.dir, 0o700); err != nil || uid < 0 {
+		return err
+	}
+	all, partOwners := d.isMarked(), d.partOwners()
 	for _, dir := range d.dirs() {
-		err = cmp.Or(err, provideDir(dir, uid, gid, all))
+		top, unread := ownerOf(dir)
+		if err = cmp.Or(err, unread); unread != nil || top.uid == uid && !all && len(partOwners) == 0 {
+			continue
+		}
+		if !all && hasEntries(dir) {
+			if err := d.leaveMark(d.givingMark(uid)); err != nil {
+				return err
+			}
+		}
+		chosen := func(owner int) bool { return all || owner == top.uid || slices.Contains(partOwners, owner) }
+		// The sync commits the file system's journal, before the marks go.
+		err = cmp.Or(err, files.Give(dir, uid, gid, chosen), files.SyncDir(dir))
+	}
+	for _, given := range d.partOwners() {
+		if err == nil {
+			err = os.Remove(d.givingMark(given))
+		}
 	}
 	return err
 }
 
-// provideData is provideDir for what no root container has had.
-func provideData(dir string, uid, gid int) error { return provideDir(dir, uid, gid, false) }
+func hasEntries(path string) bool {
+	dir, err := os.Open(path)
+	if err != nil {
+		return true
+	}
+	defer dir.Close()
+	return !isEmpty(dir)
+}
 
-// provideDir makes a directory a user's, unless that is -1. If it was another's,
-// that one's files go with it, or else all files do.
-func provideDir(dir string, uid, gid int, all bool) error {
+func ownerOf(path string) (account, error) {
+	var stat unix.Stat_t
+	err := unix.Stat(path, &stat)
+	return account{int(stat.Uid), int(stat.Gid)}, err
+}
+
+// provideData makes one directory a user's, unless that is -1. If it was another's, that one's files go with it.
+func provideData(dir string, uid, gid int) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil || uid < 0 {
 		return err
 	}
-	var top unix.Stat_t
-	if err := unix.Stat(dir, &top); err != nil || int(top.Uid) == uid && !all {
+	top, err := ownerOf(dir)
+	if err != nil || top.uid == uid {
 		return err
 	}
-	return files.Give(dir, uid, gid, func(owner int) bool { return all || owner == int(top.Uid) })
+	return files.Give(dir, uid, gid, func(owner int) bool { return owner == top.uid })
 }
 
 // lockData lets one start at a time settle whose an app's data is. A hook could otherwise
@@ -87,57 +142,4 @@ func (r *Runtime) lockData(app string) (unlock func()) {
 	lock := stored.(*sync.Mutex)
 	lock.Lock()
 	return lock.Unlock
-}
-
-// borrowData sees how a hook is to get data that is another user's: through views, or
-// where there can be none, by owning it until it ends. What a root container has is left
-// to a root hook as that container arranged it.
-func (in *instance) borrowData(plan Plan) {
-	data := in.data()
-	var was unix.Stat_t
-	if !in.Instance.Hook || unix.Stat(data.dir, &was) != nil {
-		return
-	}
-	plain, other := was.Uid != 0 && !data.isMarked(), plan.UID >= 0 && int(was.Uid) != plan.UID
-	if plain && other {
-		var err error
-		if in.views, err = openViews(data.dirs(), account{int(was.Uid), int(was.Gid)}, account{plan.UID, plan.GID}); err == nil {
-			return
-		}
-		in.runtime.Warn("an app's data is its hook's alone while that runs", err)
-	}
-	if plain && in.AsRoot || other {
-		in.Lender = &[2]int{int(was.Uid), int(was.Gid)}
-	}
-}
-
-func (in *instance) takeData(plan Plan) error {
-	if in.views != nil {
-		return nil
-	}
-	data := in.data()
-	switch err := data.giveTo(plan.UID, plan.GID); {
-	case err != nil:
-		return err
-	case in.AsRoot:
-		return data.mark()
-	case in.Instance.Hook: // a root container may still run beside it
-		return nil
-	}
-	return data.unmark()
-}
-
-// returnData follows a hook, since the old instance still runs, and goes on if the hook has failed.
-func (in *instance) returnData() (err error) {
-	data := in.data()
-	if in.AsRoot && in.Instance.Hook {
-		err = data.mark() // the old instance may have been restarted meanwhile
-	}
-	if in.Lender == nil {
-		return err
-	}
-	if err := errors.Join(err, data.giveTo(in.Lender[0], in.Lender[1])); err != nil || !in.AsRoot {
-		return err
-	}
-	return data.unmark()
 }

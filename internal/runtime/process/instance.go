@@ -38,7 +38,7 @@ type instance struct {
 	stop    context.CancelFunc
 	// killAt is set once an instance with no shim has been asked to stop.
 	killAt time.Time
-	// views are open while a hook of another user is being started.
+	// views are open while a hook or a successor of another user is being started.
 	views views
 	// cores are those that it is bound to, if its spec limits them.
 	cores unix.CPUSet
@@ -117,8 +117,7 @@ func (in *instance) start() error {
 	}
 	in.AsRoot = plan.Kind == shim.Container && plan.UID < 0
 	unlock := r.lockData(launch.App)
-	in.borrowData(plan)
-	defer in.views.close()
+	defer func() { in.views.close() }()
 	err = r.WithRoom(func() error { return in.provide(plan) })
 	if unlock(); err != nil {
 		return Unfit(err)
@@ -168,6 +167,8 @@ func (in *instance) outcomePath() string { return in.runtime.Own("run", in.Insta
 func (in *instance) provide(plan Plan) error {
 	r := in.runtime
 	run := r.Own("run", in.Instance.ID)
+	in.views.close() // those of an earlier try
+	in.views = nil
 	if err := errors.Join(in.save(), os.MkdirAll(run, 0o711), os.Chmod(run, 0o711), in.takeData(plan), in.provideOutbox()); err != nil {
 		return err
 	}

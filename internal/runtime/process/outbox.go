@@ -23,23 +23,25 @@ func (in *instance) provideOutbox() error {
 	}
 	top := in.runtime.Outbox(in.Instance.App)
 	var data unix.Stat_t
-	volumes := filepath.Dir(top)
-	err := errors.Join(unix.Stat(in.data().dir, &data), os.MkdirAll(volumes, 0o700), provideFolder(top, data))
+	volumes, isRoots := filepath.Dir(top), in.data().isMarked()
+	err := errors.Join(unix.Stat(in.data().dir, &data), os.MkdirAll(volumes, 0o700), provideFolder(top, data, isRoots))
 	// A process goes there by the machine's own path. The way opens to its group alone, since an image's volume beside it may be open to all.
 	if in.Instance.Spec.Runtime != spec.Container && os.Geteuid() == 0 {
 		err = errors.Join(err, os.Chmod(filepath.Dir(volumes), 0o711), os.Lchown(volumes, -1, int(data.Gid)), os.Chmod(volumes, 0o710))
 	}
 	for name := range in.Instance.Spec.Outbox {
-		err = errors.Join(err, provideFolder(filepath.Join(top, name), data))
+		err = errors.Join(err, provideFolder(filepath.Join(top, name), data, isRoots))
 	}
 	return err
 }
 
-func provideFolder(path string, like unix.Stat_t) error {
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+// provideFolder leaves the owner of one that a root container has had. That may have given it to the user that it serves as.
+func provideFolder(path string, like unix.Stat_t, isRoots bool) error {
+	err := os.Mkdir(path, 0o700)
+	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if os.Geteuid() != 0 {
+	if os.Geteuid() != 0 || err != nil && isRoots {
 		return nil
 	}
 	return os.Lchown(path, int(like.Uid), int(like.Gid))

@@ -17,6 +17,7 @@ import (
 	"lodestar/internal/content/release"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/procs"
+	"lodestar/internal/protocol/spec"
 )
 
 // Config is what the runtime is made of.
@@ -122,6 +123,11 @@ func (r *Runtime) Start(started agent.Instance) {
 	// A hook must not take the data from an instance that runs as the common user.
 	for _, other := range r.live {
 		in.OwnUser = in.OwnUser && (other.OwnUser || other.Instance.App != started.App || !started.Hook)
+		// A container's image may name another user, which no controller can see.
+		isPredecessor := other.Instance.App == started.App && !other.Instance.Hook && other.stopped.Err() == nil
+		if isPredecessor && !started.Hook && started.Spec.Runtime == spec.Container {
+			in.Beside = other.Instance.ID
+		}
 	}
 	r.supervise(in)
 }

@@ -35,7 +35,7 @@ type record struct {
 	// releases' files and one user.
 	OwnCopy bool `cbor:"7,keyasint,omitempty"`
 	OwnUser bool `cbor:"8,keyasint,omitempty"`
-	// Lender is the user and group that had the app's data before a hook of another user.
+	// Lender is the user and group that had the app's data before a hook or a successor of another user.
 	Lender *[2]int `cbor:"9,keyasint,omitempty"`
 	// Shim is 0 for what release 1.0 started, which prints straight to its log.
 	Shim      int        `cbor:"10,keyasint,omitempty"`
@@ -46,6 +46,8 @@ type record struct {
 	// Forwards has the port that the shim holds for each variable with an address. Its key must be below that of Sum.
 	Forwards map[string]string `cbor:"14,keyasint,omitempty"`
 	CPUGroup cgroup.Dir        `cbor:"15,keyasint,omitempty"`
+	// Beside is the container that still served when this one began, in a surge.
+	Beside string `cbor:"16,keyasint,omitempty"`
 	// Sum has the highest key, so it ends the file. It covers all the bytes
 	// before it, a later program's fields too. Release 1.0 writes none.
 	Sum []byte `cbor:"255,keyasint,omitempty"`

@@ -1,22 +1,26 @@
 package datatag
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/cluster/agent"
 	"lodestar/internal/platform/disk/files"
 )
 
-// The data may be on a disk of its own, which outlives the links. So its directory has a copy of
-// them in an extended attribute: a line that says whose it is, and then "NAME TARGET" for each.
+// The data may be on a disk of its own, which outlives the links. So its directory, and each of its volumes that is on another mount,
+// has a copy of them in an extended attribute: a line that says whose it is, and then "NAME TARGET" for each.
 const (
 	attribute    = "user.lodestar.tags"
 	longestCopy  = 2048
@@ -56,11 +60,27 @@ func (d *Dir) renewCopy(app string) {
 	}, func() {})
 }
 
-func (d *Dir) writeCopy(app string) {
-	data := filepath.Join(d.data, app)
-	if d.dataIsApart() { // or the app's first start would make it, too late
-		_ = os.Mkdir(data, 0o700)
+// carriers are the folders that have a copy, with the data directory first.
+func (d *Dir) carriers(app string) (dirs []string) {
+	folders := d.folders(app)
+	for _, name := range slices.Sorted(maps.Keys(folders)) {
+		if name == agent.DataFolder || !sameMount(folders[name], d.tags) {
+			dirs = append(dirs, folders[name])
+		}
 	}
+	return dirs
+}
+
+func (d *Dir) writeCopy(app string) {
+	if d.dataIsApart() { // or the app's first start would make it, too late
+		_ = os.Mkdir(filepath.Join(d.data, app), 0o700)
+	}
+	for _, data := range d.carriers(app) {
+		d.writeCopyTo(app, data)
+	}
+}
+
+func (d *Dir) writeCopyTo(app, data string) {
 	text, err := d.heading(data)
 	names, _ := fs.Glob(os.DirFS(d.tags), app+"@*")
 	for _, name := range append(names, app) { // the age is last, since it shows that all are back
@@ -96,25 +116,37 @@ func (d *Dir) wasPurged(app string) bool {
 }
 
 func (d *Dir) removeCopy(app string) {
-	data := filepath.Join(d.data, app)
-	if err := unix.Removexattr(data, attribute); !cannotHaveCopy(err) {
-		d.warn(err)
-		d.sync(data)
+	for _, data := range d.carriers(app) {
+		if err := unix.Removexattr(data, attribute); !cannotHaveCopy(err) {
+			d.warn(err)
+			d.sync(data)
+		}
 	}
 }
 
-// restore makes an app's links again from its data's copy, if that has one.
+// restore makes an app's links again from the first copy that its data has, if any.
 func (d *Dir) restore(app string) error {
-	data := filepath.Join(d.data, app)
-	text, unread := readCopy(data)
-	if d.wasPurged(app) || cannotHaveCopy(unread) || isEmpty(data) {
+	if d.wasPurged(app) {
 		return nil
 	}
-	heading, err := d.heading(data)
-	links, ours := strings.CutPrefix(text, heading)
-	if err := errors.Join(unread, err); err != nil || !ours {
-		return err
+	for _, data := range d.carriers(app) {
+		text, unread := readCopy(data)
+		if cannotHaveCopy(unread) || isEmpty(data) {
+			continue
+		}
+		heading, err := d.heading(data)
+		if err := errors.Join(unread, err); err != nil {
+			return err
+		}
+		if links, ours := strings.CutPrefix(text, heading); ours {
+			// A data directory that was on the lost disk is then judged by whether it had files.
+			return cmp.Or(os.MkdirAll(d.data, 0o711), os.MkdirAll(filepath.Join(d.data, app), 0o700), d.relink(app, links))
+		}
 	}
+	return nil
+}
+
+func (d *Dir) relink(app, links string) error {
 	for line := range strings.Lines(links) {
 		// The app owns the directory, and so could have written this.
 		name, target, _ := strings.Cut(strings.TrimSpace(line), " ")

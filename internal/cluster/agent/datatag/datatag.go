@@ -5,6 +5,7 @@
 package datatag
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -86,7 +87,7 @@ func (d *Dir) All() (map[string]uint64, error) {
 
 func (d *Dir) links() (map[string]uint64, error) {
 	all := map[string]uint64{}
-	for _, dir := range []string{d.data, d.tags} {
+	for _, dir := range []string{d.data, filepath.Join(d.dir, "volumes"), d.tags} {
 		entries, err := os.ReadDir(dir)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
@@ -138,8 +139,8 @@ func (d *Dir) Store(name string, value uint64, done func(stored bool)) {
 
 func (d *Dir) sync(dir string) { d.loop.Go(func() { d.warn(files.SyncDir(dir)) }, func() {}) }
 
-// Contents looks at an app's data directory and volumes. One that cannot be read is not taken for empty.
-func (d *Dir) Contents(app string) agent.Contents {
+// folders has the paths of an app's data directory and volumes, by their names as agent.Folder.
+func (d *Dir) folders(app string) map[string]string {
 	dirs := map[string]string{agent.DataFolder: filepath.Join(d.data, app)}
 	volumes := filepath.Join(d.dir, "volumes", app)
 	entries, err := os.ReadDir(volumes)
@@ -150,8 +151,13 @@ func (d *Dir) Contents(app string) agent.Contents {
 			dirs[fmt.Sprintf("-%08x", crc32.ChecksumIEEE([]byte(entry.Name())))] = filepath.Join(volumes, entry.Name())
 		}
 	}
+	return dirs
+}
+
+// Contents looks at an app's data directory and volumes. One that cannot be read is not taken for empty.
+func (d *Dir) Contents(app string) agent.Contents {
 	found := agent.Contents{Folders: map[string]agent.Folder{}, Purged: d.wasPurged(app)}
-	for name, dir := range dirs {
+	for name, dir := range d.folders(app) {
 		if heading, err := d.heading(dir); !errors.Is(err, fs.ErrNotExist) {
 			found.Folders[name] = agent.Folder{Identity: crc32.ChecksumIEEE([]byte(heading)) | 1, Files: !isEmpty(dir), Apart: !sameMount(dir, d.tags)}
 		}
@@ -166,21 +172,20 @@ func (d *Dir) SetAside(app string, done func(error)) {
 }
 
 func (d *Dir) setAside(app string) error {
+	moves, err := d.movable(app)
 	parent := filepath.Join(d.dir, "aside", app)
-	if err := os.MkdirAll(parent, 0o700); err != nil {
+	if err = cmp.Or(err, os.MkdirAll(parent, 0o700)); err != nil {
 		return err
 	}
 	aside, err := os.MkdirTemp(parent, "")
 	if err != nil {
 		return err
 	}
-	for _, kind := range []string{"data", "volumes"} {
-		if isEmpty(filepath.Join(d.dir, kind, app)) {
-			continue
-		}
-		err := os.Rename(filepath.Join(d.dir, kind, app), filepath.Join(aside, kind))
+	for _, from := range slices.Sorted(maps.Keys(moves)) {
+		to := filepath.Join(aside, moves[from])
+		err := cmp.Or(files.MakeDir(filepath.Dir(to)), os.Rename(from, to))
 		if err == nil {
-			err = errors.Join(files.SyncDir(aside), files.SyncDir(filepath.Join(d.dir, kind)))
+			err = errors.Join(files.SyncDir(filepath.Dir(to)), files.SyncDir(filepath.Dir(from)))
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			_ = os.Remove(aside) // it stays if anything has moved into it
@@ -188,6 +193,33 @@ func (d *Dir) setAside(app string) error {
 		}
 	}
 	return errors.Join(files.SyncDir(parent), files.SyncDir(filepath.Dir(parent)), files.SyncDir(d.dir))
+}
+
+// movable maps what is to be set aside to its name there. A mount would move along with a directory above it, and
+// cover the replica's later writes at the next boot. So one that is empty stays where it is, and any other is an error.
+func (d *Dir) movable(app string) (map[string]string, error) {
+	volumes := filepath.Join(d.dir, "volumes", app)
+	moves := map[string]string{filepath.Join(d.data, app): "data"}
+	if files.FindMount(volumes) == "" {
+		moves[volumes] = "volumes"
+	} else if entries, err := os.ReadDir(volumes); err != nil {
+		return nil, err
+	} else {
+		for _, entry := range entries {
+			moves[filepath.Join(volumes, entry.Name())] = filepath.Join("volumes", entry.Name())
+		}
+	}
+	for _, path := range slices.Sorted(maps.Keys(moves)) {
+		switch mount := files.FindMount(path); {
+		case isEmpty(path), filepath.Base(path) == "lost+found":
+			delete(moves, path)
+		case mount == path:
+			return nil, fmt.Errorf("%s is a mount point, which cannot be moved; empty it", path)
+		case mount != "":
+			return nil, fmt.Errorf("%s: %w", mount, files.ErrMounted)
+		}
+	}
+	return moves, nil
 }
 
 // isEmpty lets a mount point stay, which cannot be moved, once someone has emptied it.

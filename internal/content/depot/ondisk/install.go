@@ -155,7 +155,7 @@ func removeAll(dir string, names []string) error {
 	return errors.Join(err, root.Close())
 }
 
-// rewrite leaves the old files in place until the new ones are whole.
+// rewrite leaves the old files in place until the new ones are whole. It keeps the directories, since an instance may be running from them.
 func (d *Depot) rewrite(id digest.Sum, dir string, m *release.Manifest, kept release.Kept) error {
 	ctx, end := d.work(d.ctx, id.Short())
 	defer end()
@@ -168,12 +168,12 @@ func (d *Depot) rewrite(id digest.Sum, dir string, m *release.Manifest, kept rel
 	}
 	err := release.WriteBeside(ctx, draft, m, d.store, kept)
 	if err == nil {
-		err = release.Remove(dir)
+		err = files.Merge(draft, dir)
 	}
 	if err != nil {
 		return errors.Join(err, release.Remove(draft))
 	}
-	return os.Rename(draft, dir)
+	return nil
 }
 
 // isHandedOver reports whether an entry has a use that only its owner can make of it.

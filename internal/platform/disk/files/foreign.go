@@ -148,3 +148,83 @@ func Give(dir string, uid, gid int, chosen func(owner int) bool) error {
 		return chown(top)
 	})
 }
+
+// FindMount returns a path if it is a mount point, or else one below it, or "".
+func FindMount(path string) (mount string) {
+	var look func(file held) error
+	look = func(file held) error {
+		switch {
+		case mount != "":
+		case file.isMount():
+			mount = file.path
+		case file.isDir():
+			return file.each(func(name string) error { return file.with(name, look) })
+		}
+		return nil
+	}
+	_ = workingDir.with(path, look) // what cannot be read is passed over
+	return mount
+}
+
+// Merge makes a directory hold exactly what another holds, which it uses up. Each directory that both have stays
+// the same one, since a process may work in it, or have it mounted. The top keeps its mode and owner too.
+func Merge(from, to string) error {
+	merged := false
+	err := workingDir.with(from, func(source held) error {
+		return workingDir.with(to, func(target held) error {
+			if merged = target.isDir(); !merged {
+				return nil
+			}
+			return target.take(source, target.Mode)
+		})
+	})
+	if err == nil && !merged {
+		return cmp.Or(Remove(to), os.Rename(from, to))
+	}
+	return cmp.Or(err, Remove(from))
+}
+
+func (f held) chmod(mode uint16) error {
+	return f.failure(unix.Chmod(fmt.Sprint("/proc/self/fd/", f.fd), uint32(mode&0o7777)))
+}
+
+func (dir held) take(source held, mode uint16) error {
+	if err := cmp.Or(dir.chmod(dir.Mode|0o700), source.chmod(source.Mode|0o700)); err != nil {
+		return err
+	}
+	wanted := map[string]bool{}
+	err := source.each(func(name string) error {
+		wanted[name] = true
+		return source.with(name, func(next held) error { return dir.put(name, source, next) })
+	})
+	if err == nil {
+		err = dir.each(func(name string) error {
+			if wanted[name] {
+				return nil
+			}
+			return dir.remove(name)
+		})
+	}
+	return cmp.Or(err, dir.chmod(mode))
+}
+
+// put gives a directory the entry that another has. A file takes another's place in one step.
+func (dir held) put(name string, source, next held) error {
+	var merged bool
+	err := dir.with(name, func(old held) error {
+		if merged = old.isDir() && next.isDir() && !old.isMount(); merged {
+			return old.take(next, next.Mode)
+		} else if old.isDir() || next.isDir() {
+			return dir.remove(name)
+		}
+		return nil
+	})
+	if err != nil || merged {
+		return err
+	}
+	move := func() error { return next.failure(unix.Renameat(source.fd, name, dir.fd, name)) }
+	if next.isDir() { // one that is read-only cannot be given another parent
+		return cmp.Or(next.chmod(next.Mode|0o700), move(), next.chmod(next.Mode))
+	}
+	return move()
+}

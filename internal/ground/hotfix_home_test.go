@@ -1,0 +1,59 @@
+package ground
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	oci "github.com/opencontainers/image-spec/specs-go/v1"
+
+	"lodestar/api"
+	"lodestar/internal/content/digest"
+	it "lodestar/internal/content/image/imagetest"
+	"lodestar/internal/content/release"
+	"lodestar/internal/content/release/releasetest"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+func TestAHotfixKeepsAStatefulContainersHome(t *testing.T) {
+	old := spec.App{Runtime: spec.Container, Stateful: true, Env: map[string]string{"HOME": spec.ContainerData}}
+	next := spec.App{Runtime: spec.Container, Stateful: true, Env: map[string]string{"MODE": "shut"}}
+	if fixed, _ := next.Onto(old); fmt.Sprint(fixed.Env, next.Env) != "map[HOME:/lodestar/data MODE:shut] map[MODE:shut]" {
+		t.Errorf("the hotfix has %v, and its file %v", fixed.Env, next.Env)
+	}
+}
+
+func TestAHotfixIsRefusedAUserWhoseHomeTheOldImageDoesNotKeep(t *testing.T) {
+	s := newTrio(t, 3)
+	g := s.leader().ground
+	var store releasetest.Memory
+	manifests, users := map[digest.Sum]*release.Manifest{}, it.Layer(it.File("etc/passwd", "app:x:1000:1000::/home/app:/bin/sh\n"))
+	for i, env := range [][]string{nil, {"HOME=" + spec.ContainerData}} {
+		manifest, err := release.Read(t.Context(), it.Layout(it.Image{Config: oci.ImageConfig{Env: env}, Layers: [][]byte{users}}).Write(t.TempDir()), &store)
+		if err != nil {
+			t.Fatal(err)
+		}
+		manifests[lt.Release(i+1)] = manifest
+	}
+	g.config.Open = func(id digest.Sum) (*release.Manifest, release.Source, error) { return manifests[id], &store, nil }
+	deploy := func(version int, user string) api.Submission {
+		submission := lt.Deploy(version, "a")
+		submission.Spec.Runtime, submission.Spec.Stateful, submission.Spec.User = spec.Container, true, user
+		return submission
+	}
+	status := message.AppStatus{App: lt.App, Generation: s.save(deploy(1, "")), State: message.Running, Release: lt.Release(1).Short()}
+	g.commit(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: "a", Body: message.Report{Epoch: 1, Index: 1, Apps: []message.AppStatus{status}}}}, func(uint64, error) {})
+	s.Run(time.Minute)
+	for _, user := range []string{"app", "7"} {
+		hotfix, answer := deploy(2, user), "none"
+		hotfix.Hotfix = &api.Hotfix{}
+		g.Submit(lt.Admin, hotfix, func(_ api.Saved, err error) { answer = fmt.Sprint(err) })
+		if s.Run(time.Minute); strings.Contains(answer, "/home/app") != (user == "app") || (answer == "<nil>") == (user == "app") {
+			t.Errorf("as %s: %s", user, answer)
+		}
+	}
+}

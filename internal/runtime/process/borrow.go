@@ -1,0 +1,124 @@
+package process
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"lodestar/internal/platform/disk/files"
+)
+
+// An instance that serves keeps its data, whatever starts beside it: a hook, or its successor in a surge. Either may fail.
+
+// takeData gives the app's data to the plan's user. A guest of another user gets it through views, or where
+// there can be none, by owning it until it ends. What a root container has is left to a root hook as that container arranged it.
+func (in *instance) takeData(plan Plan) error {
+	data := in.data()
+	owner, absent := ownerOf(data.dir)
+	isGuest := absent == nil && (in.Instance.Hook || in.Beside != "" && !in.AsRoot)
+	isPlain := owner.uid != 0 && !data.isMarked()
+	switch {
+	case !isGuest:
+	case in.AsRoot && isPlain:
+		in.Lender = &[2]int{owner.uid, owner.gid}
+	case plan.UID < 0:
+	case isPlain:
+		// A volume or a box that is new must be the owner's too, or a view would show it to the guest as another user's.
+		if err := cmp.Or(data.giveTo(owner.uid, owner.gid), in.provideOutbox()); err != nil || in.share(owner, plan) {
+			return err
+		}
+	default:
+		if shared, err := in.shareWithRoot(plan); err != nil || shared {
+			return err
+		}
+	}
+	if err := in.save(); err != nil { // the next agent must know of a Lender
+		return err
+	}
+	switch err := data.giveTo(plan.UID, plan.GID); {
+	case err != nil:
+		return err
+	case in.AsRoot:
+		return data.mark()
+	case in.Instance.Hook: // a root container may still run beside it
+		return nil
+	}
+	return data.unmark()
+}
+
+// share reports whether a guest can use an owner's files as they are. Otherwise that owner is its Lender.
+func (in *instance) share(owner account, plan Plan) bool {
+	var err error
+	if owner.uid != plan.UID {
+		in.views, err = openViews(in.data().dirs(), owner, account{plan.UID, plan.GID})
+	}
+	if err != nil {
+		in.runtime.Warn("an app's data is its hook's or successor's alone while that runs", err)
+		in.Lender = &[2]int{owner.uid, owner.gid}
+	}
+	return err == nil
+}
+
+// shareWithRoot is share for what a root container has had. Most such give their files to a user, and become that user. So that
+// one is the owner, and gets root's files too, which root reaches all the same. If there is no such user, root is the Lender.
+func (in *instance) shareWithRoot(plan Plan) (shared bool, err error) {
+	data := in.data()
+	server, found := data.firstUser()
+	if !found {
+		in.Lender = &[2]int{}
+		return false, nil
+	}
+	err = in.provideOutbox()
+	for _, dir := range data.dirs() {
+		if top, _ := ownerOf(dir); top.uid == 0 || top.uid == server.uid {
+			err = cmp.Or(err, files.Give(dir, server.uid, -1, func(owner int) bool { return owner == 0 }))
+		}
+	}
+	return err == nil && in.share(server, plan), err
+}
+
+// firstUser is the owner of the first of the directories that is not root's, or else of the first such file in them.
+func (d appData) firstUser() (user account, found bool) {
+	for _, dir := range d.dirs() {
+		if user, _ = ownerOf(dir); user.uid != 0 {
+			return user, true
+		}
+	}
+	for _, dir := range d.dirs() {
+		root, err := os.OpenRoot(dir)
+		if err != nil {
+			continue
+		}
+		_ = files.Walk(root, func(_ string, info fs.FileInfo) error { // what cannot be read cannot be given either
+			if stat := info.Sys().(*syscall.Stat_t); stat.Uid != 0 {
+				user, found = account{int(stat.Uid), int(stat.Gid)}, true
+				return fs.SkipAll
+			}
+			return nil
+		})
+		if root.Close(); found {
+			break
+		}
+	}
+	return user, found
+}
+
+// returnData follows a guest, since the old instance still runs, and goes on if that has failed.
+func (in *instance) returnData() (err error) {
+	data := in.data()
+	if in.AsRoot && in.Instance.Hook {
+		err = data.mark() // the old instance may have been restarted meanwhile
+	}
+	hasSucceeded := !in.Instance.Hook && unix.Access(in.runtime.Own("instances", in.Beside), unix.F_OK) != nil
+	if in.Lender == nil || hasSucceeded {
+		return err
+	}
+	if err := errors.Join(err, data.giveTo(in.Lender[0], in.Lender[1])); err != nil || !in.AsRoot {
+		return err
+	}
+	return data.unmark()
+}
