@@ -49,7 +49,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 			done(submit, api.Errorf(api.Unavailable, "reading release %s: %v", id.Short(), unread))
 			return
 		}
-		if submit.Refused = unfitHotfix; fault != nil {
+		if submit.Refused = cmp.Or(submit.Refused, unfitHotfix); fault != nil {
 			submit.Refused = api.Errorf(api.Invalid, "%s", api.Excerpt(fmt.Sprintf("release %s: %v", id.Short(), fault)))
 		}
 		if hasClaims {

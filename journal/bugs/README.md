@@ -385,3 +385,25 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A standby lacked fallbacks and Files](a-standby-lacked-fallbacks-and-files.md)
 - [`site restored` found no state, and said that it was forgotten](site-restored-found-nothing-and-said-done.md)
 - [Two reverts by the crew had one audit entry](two-reverts-had-one-audit-entry.md)
+- [A replica served from an emptied volume, since another still had logs](emptied-volume-beside-logs-serves-no-rows.md)
+- [A hook took from a root container's server the folders that it had been given](hook-takes-a-root-containers-data.md)
+- [A hotfix gave a stateful container a HOME that was not kept](hotfix-moves-a-stateful-containers-home.md)
+- [A change of user that was cut short was never taken back](interrupted-change-of-user-is-not-taken-back.md)
+- [A Kubernetes database was reverted with its group](kubernetes-database-reverts-with-its-group.md)
+- [An object that was given back regained an item that the crew had removed](kubernetes-given-back-object-regains-a-removed-item.md)
+- [Kubernetes objects were deleted while a probation or a group could still go back to them](kubernetes-prunes-what-a-probation-or-group-needs.md)
+- [A plain removal deleted a StatefulSet's claims](kubernetes-remove-deletes-a-sets-claims.md)
+- [A revert deleted the claim of a replica that the failed release had added](kubernetes-revert-deletes-added-replicas-claims.md)
+- [A revert ran an expired Job again](kubernetes-revert-repeats-an-expired-job.md)
+- [A Kubernetes rollback overwrote a field that the crew had set](kubernetes-rollback-overwrites-others-fields.md)
+- [Taking back a first install deleted what the crew had handed over](kubernetes-undone-install-deletes-what-was-handed-over.md)
+- [Undoing a chart's removal overwrote its password, and ran its install Job](kubernetes-undone-removal-overwrites-a-password.md)
+- [Mending one file took all the others from a running instance](mending-takes-a-running-instances-files.md)
+- [A replica started empty when its new image moved the VOLUME](moved-image-volume-starts-a-replica-empty.md)
+- [A new user's hook or job could not write in a new volume or box](new-users-hook-cannot-write-a-new-folder.md)
+- [Setting data aside moved the disk that was mounted on a volume](setting-data-aside-moves-a-mount.md)
+- [A stable address cut a job's last bytes off, with a clean end](stable-address-cuts-a-stream-short.md)
+- [A stable address ended a subscription to datagrams after 30 seconds](stable-address-ends-a-subscription.md)
+- [A stable address took a short restart for an outage that had long ended](stable-address-remembers-an-old-outage.md)
+- [A successor of another image user took the data from the instance that still served](surge-takes-the-old-users-data.md)
+- [Data on a volume's own disk was reported lost after a reinstall](volume-on-its-own-disk-is-called-lost.md)
