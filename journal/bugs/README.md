@@ -407,3 +407,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A stable address took a short restart for an outage that had long ended](stable-address-remembers-an-old-outage.md)
 - [A successor of another image user took the data from the instance that still served](surge-takes-the-old-users-data.md)
 - [Data on a volume's own disk was reported lost after a reinstall](volume-on-its-own-disk-is-called-lost.md)
+- [A revert pruned a role that a running hook had through someone else's binding](kubernetes-hook-loses-a-role-that-others-give-it.md)

@@ -7,7 +7,11 @@ import (
 	"lodestar/internal/runtime/kube"
 )
 
-func isRight(ref kube.Ref) bool { return groupOf(ref) == "rbac.authorization.k8s.io" }
+const rightsGroup = "rbac.authorization.k8s.io"
+
+func isRight(ref kube.Ref) bool { return groupOf(ref) == rightsGroup }
+
+func rightKind(kind string) kube.Ref { return kube.Ref{APIVersion: rightsGroup + "/v1", Kind: kind} }
 
 // hookWithRight finds a hook that is still at work, and that has rights through a role or a binding.
 // No pod's spec names those, so userOf cannot find it.
@@ -29,23 +33,25 @@ func (p *planner) hookWithRight(right kube.Object) (hook kube.Ref, found bool, f
 	return hook, false, failure
 }
 
-// grants reports whether right is a binding for a hook's account, or a role that one of the app's bindings gives it.
-func (p *planner) grants(right, hook kube.Object) (_ bool, failure error) {
+// grants reports whether right is a binding for a hook's account, or a role that anyone's binding gives it, perhaps
+// as part of another role. Where the kubeconfig's account may not list those, any role may be the hook's.
+func (p *planner) grants(right, hook kube.Object) (bool, error) {
 	if right.Map("roleRef") != nil {
 		return binds(right, hook), nil
 	}
-	role := right.Ref()
-	for _, ref := range p.inv.Objects {
-		if !isRight(ref) || role.Namespace != "" && role.Namespace != ref.Namespace {
-			continue
-		}
-		binding, err := p.get(ref)
-		if binding.Text("roleRef", "kind") == role.Kind && binding.Text("roleRef", "name") == role.Name && binds(binding, hook) {
-			return true, nil
-		}
-		failure = cmp.Or(failure, err)
+	role, names := right.Ref(), []string{right.Ref().Name}
+	bindings, err := p.list(rightKind("RoleBinding"), role.Namespace, "")
+	if role.Kind == "ClusterRole" {
+		wide, unbound := p.list(rightKind("ClusterRoleBinding"), "", "")
+		roles, unlisted := p.list(rightKind(role.Kind), "", "")
+		bindings, names, err = slices.Concat(bindings, wide), kube.RolesWith(right, roles), cmp.Or(err, unbound, unlisted)
 	}
-	return false, failure
+	if isLasting(err) {
+		return true, nil
+	}
+	return slices.ContainsFunc(bindings, func(binding kube.Object) bool {
+		return binding.Text("roleRef", "kind") == role.Kind && slices.Contains(names, binding.Text("roleRef", "name")) && binds(binding, hook)
+	}), err
 }
 
 // binds reports whether a workload's account is among a binding's subjects.
