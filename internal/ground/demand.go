@@ -2,6 +2,7 @@ package ground
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch/version"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
 	"lodestar/internal/protocol/message"
@@ -212,4 +214,9 @@ func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, courier 
 		}
 		demand.Team, demand.Intents, work = step.Team, append(demand.Intents, intent), depot.Work{}
 	}
+}
+
+// deployed is the planner's Config.Deployed.
+func (g *Ground) deployed(cluster contact.Node, app string, above uint64) iter.Seq2[uint64, digest.Sum] {
+	return g.ledger.ReleasesAbove(g.ledger.Fleet().Name(cluster), app, above)
 }

@@ -199,6 +199,11 @@ func (q *Queue[W]) Want(waiter W, t Task, priority message.Priority) *Build[W] {
 		b = &Build[W]{Task: t, waiters: map[W]message.Priority{}, best: best, rank: now + overtaking*best.Make, ordered: now}
 		q.builds[t.Key] = b
 	}
+	// A patch that was ordered to be sent ahead, or to save bytes, must not keep its low class once a deploy needs it.
+	if b.Optional && !t.Optional || b.Better && !t.Better {
+		b.Optional, b.Better, b.Record = t.Optional, t.Better, t.Record
+		q.changed()
+	}
 	q.Await(waiter, b, priority)
 	return b
 }
@@ -256,7 +261,7 @@ func (q *Queue[W]) forgetIfIdle(b *Build[W]) {
 func (q *Queue[W]) Installing(target digest.Sum) (found *Build[W]) {
 	for _, b := range q.builds {
 		installs := b.Order.Target == target && b.Order.Base.IsZero() && len(b.Order.Repair) == 0
-		if installs && b.failures == 0 && !b.Better && (found == nil || b.Key < found.Key) {
+		if installs && b.failures == 0 && !b.Optional && (found == nil || b.Key < found.Key) {
 			found = b
 		}
 	}

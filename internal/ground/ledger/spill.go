@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -219,4 +220,20 @@ func (p *Pair) bearsOnRollback(step Step) bool {
 		return step.Action != api.Deploy || step.Release == p.Steps[0].Release || holding.Present()
 	}
 	return !step.HeldBack() && step.NotBefore <= p.Newest().Saved || step.ran()
+}
+
+// ReleasesAbove yields a pair's generations that are above a number, newest first, with their releases.
+// It goes back as far as the first of Steps, and has the spilled ones too.
+func (l *Ledger) ReleasesAbove(cluster, app string, above uint64) iter.Seq2[uint64, digest.Sum] {
+	return func(yield func(uint64, digest.Sum) bool) {
+		pair := l.Pair(cluster, app)
+		if pair == nil {
+			return
+		}
+		for step := range l.past(pair) {
+			if step.Generation <= above || !yield(step.Generation, step.Release) || step.Generation <= pair.Steps[0].Generation {
+				return
+			}
+		}
+	}
 }

@@ -53,26 +53,44 @@ func (r *aheadRig) mustSend(t *testing.T, want string) {
 	}
 }
 
-func TestAPromotionTakesThePatchesThatWereSentAhead(t *testing.T) {
+func TestAPromotionTakesThePatchThatWasSentAhead(t *testing.T) {
 	r := newAheadRig(t)
 	r.try("b:routine")
-	r.atRelay("a>b", "b>c")
+	r.atRelay("a>b", "a>c")
 	r.try("b:routine c:routine")
-	r.mustSend(t, "a>b b>c")
-	if got := r.ship(r.demand(11, "a", "c:routine")); got != "routine [a>b b>c]" || len(r.built) != 2 {
+	r.mustSend(t, "a>c")
+	built := len(r.built)
+	if got := r.ship(r.demand(11, "a", "c:routine")); got != "routine [a>c]" || len(r.built) != built {
 		t.Fatalf("shipped %q, after building %v", got, r.built)
 	}
 	r.mustSend(t, "")
 }
 
-func TestALaterReleaseIsPatchedFromTheOneThatWasSentAhead(t *testing.T) {
+func TestAReleaseThatWasOnlySentAheadIsNotBuiltOnTheWayToALaterOne(t *testing.T) {
 	r := newAheadRig(t)
 	r.try("b:routine")
 	r.atRelay("a>b")
+	r.ship(r.demand(10, "a", "b:routine c:routine"))
 	r.planner.Set(r.demand(11, "a", "c:routine"))
 	r.planner.Expect(11, "app", Prospect{})
-	if r.Run(time.Hour); r.shipped(11) != "routine [a>b b>c]" {
+	if r.Run(time.Hour); r.shipped(11) != "routine [a>c]" {
 		t.Fatalf("shipped %q, after building %v", r.shipped(11), r.built)
+	}
+}
+
+func TestAPatchThatWasToGoAheadTakesThePriorityOfItsDeploy(t *testing.T) {
+	for _, priority := range []string{"urgent", "routine"} {
+		r := newAheadRig(t)
+		r.ship(r.demand(11, "Z", ""))
+		r.ship(r.demand(10, "a", "b:routine"))
+		r.fillBuilders()
+		r.planner.Expect(11, "app", Prospect{Release: r.release("b"), Size: 100 * mb, Until: epoch.Add(24 * time.Hour).Unix()})
+		r.Run(time.Second)
+		r.planner.Set(r.demand(11, "Z", "b:"+priority))
+		r.Run(time.Hour)
+		if at := slices.IndexFunc(r.built, func(name string) bool { return strings.HasSuffix(name, "Z>b") }); at < 0 || at > 3 {
+			t.Errorf("for a deploy that is %s, built %v", priority, r.built)
+		}
 	}
 }
 
@@ -88,9 +106,9 @@ func TestAClusterThatIsBehindGetsAPatchOfItsOwnAfterTheCanarys(t *testing.T) {
 func TestSendingAheadKeepsToTheUnpromisedQuota(t *testing.T) {
 	r := newAheadRig(t)
 	r.try("b:routine")
-	r.atRelay("a>b", "b>c")
+	r.atRelay("a>b", "a>c")
 	r.try("b:routine c:routine")
-	for _, c := range []struct{ room, sent int64 }{{11 * mb, 10 * mb}, {9 * mb, 0}, {12 * mb, 12 * mb}} {
+	for _, c := range []struct{ room, sent int64 }{{13 * mb, 12 * mb}, {11 * mb, 0}, {12 * mb, 12 * mb}} {
 		r.room = c.room
 		r.planner.ReviewRoom(11)
 		r.Run(time.Second)
@@ -108,7 +126,6 @@ func TestWhatWasSentAheadStaysAfterAStopUntilItsTimeIsUp(t *testing.T) {
 	r := newAheadRig(t)
 	r.try("b:routine")
 	r.atRelay("a>b")
-	r.try("b:routine c:routine")
 	r.expect(Prospect{})
 	r.Run(9 * 24 * time.Hour)
 	r.mustSend(t, "a>b stopped")
@@ -119,15 +136,20 @@ func TestWhatWasSentAheadStaysAfterAStopUntilItsTimeIsUp(t *testing.T) {
 }
 
 func TestAClusterThatIsLeftBehindIsSentOnlySoMuch(t *testing.T) {
-	r, intents := newAheadRig(t), ""
-	r.planner.lookUp = allSent
-	for name := 'b'; name <= 'z'; name++ {
-		r.sizes[string([]rune{name - 1, '>', name})] = mb
-		intents += " " + string(name) + ":routine"
-		r.try(intents)
-	}
-	if ahead := r.planner.Ahead(11, "app"); len(ahead) != 1 || ahead[0].Bytes != mostAhead*mb || len(r.built) != 25 {
-		t.Errorf("it is sent %+v, after %d builds", ahead, len(r.built))
+	for size, want := range map[int64]int{mb: mostAhead, 60 * mb: 3} {
+		r, intents, sent := newAheadRig(t), "", map[*edge]bool{}
+		r.planner.lookUp = allSent
+		for name := 'b'; name <= 'z'; name++ {
+			r.sizes[string([]rune{name - 1, '>', name})], r.sizes["a>"+string(name)] = size, size
+			intents += " " + string(name) + ":routine"
+			r.try(intents)
+			for _, e := range r.planner.cluster(11).pairs["app"].ahead {
+				sent[e] = true
+			}
+		}
+		if ahead := r.planner.Ahead(11, "app"); len(ahead) != 1 || ahead[0].Bytes != size || len(sent) != want {
+			t.Errorf("it is sent %+v, after %d patches of %d bytes", ahead, len(sent), size)
+		}
 	}
 }
 
@@ -135,7 +157,7 @@ func TestAForecastLeavesOutWhatHasArrivedAhead(t *testing.T) {
 	r := newAheadRig(t)
 	r.try("b:routine")
 	r.planner.lookUp = func(contact.Node, message.Patch) custody.Progress { return custody.Progress{Lacking: mb} }
-	for name, bytes := range map[string][2]int64{"b": {11 * mb, mb}, "c": {12 * mb, 3 * mb}, "a fix of a": {1000, 1000}} {
+	for name, bytes := range map[string][2]int64{"b": {11 * mb, mb}, "c": {12 * mb, 12 * mb}, "a fix of a": {1000, 1000}} {
 		if got := r.planner.Quote([]custody.Guess{{Cluster: 11, App: "app", Release: r.release(name), Bytes: bytes[0]}})[0].Bytes; got != bytes[1] {
 			t.Errorf("for %s, %d bytes are forecast, not %d", name, got, bytes[1])
 		}

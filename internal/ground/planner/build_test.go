@@ -89,6 +89,7 @@ func TestEffortFollowsTheLink(t *testing.T) {
 // pile is a demand for versions 1 to newest, of which the ledger lists the last 20 and keeps the last 10.
 func (r *rig) pile(newest int) Demand {
 	d := r.demand(10, "v0", "")
+	r.deploy(10, r.release(fmt.Sprint("v", newest)))
 	for version := max(1, newest-19); version <= newest; version++ {
 		release := r.release(fmt.Sprint("v", version))
 		d.Intents = append(d.Intents, Intent{

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -52,10 +53,12 @@ type rig struct {
 	comparing    time.Duration
 	leastChanged int64
 	compared     int
+	// history has the releases that each cluster's demands have named, as the ledger would.
+	history map[contact.Node][]digest.Sum
 }
 
 func newRig(t *testing.T, sizes map[string]int64, windows ...contact.Contact) *rig {
-	r := &rig{World: world.New(1), sizes: sizes, names: map[digest.Short]string{}, work: map[digest.Sum]depot.Work{}}
+	r := &rig{World: world.New(1), sizes: sizes, names: map[digest.Short]string{}, work: map[digest.Sum]depot.Work{}, history: map[contact.Node][]digest.Sum{}}
 	plan, err := contact.NewPlan(contact.Schedule{Contacts: windows})
 	if err != nil {
 		t.Fatal(err)
@@ -67,7 +70,7 @@ func newRig(t *testing.T, sizes map[string]int64, windows ...contact.Contact) *r
 		r.process = p
 		links := emulator.NewRadio(r.World, plan, emulator.Weather{}).Attach(p, link.Config{Self: 1, Ground: 1, Plan: plan})
 		node := custody.New(custody.Config{Self: 1, Charter: charter, Trust: keys.NewRing(authority.Private(fleet.Ground), charter), Loop: p, KV: p.KV(), Links: links})
-		r.planner = New(Config{Loop: p, Group: r, Depot: r, Node: node, KeyFor: func(digest.Sum) message.PatchKey { return message.PatchKey{1} }})
+		r.planner = New(Config{Loop: p, Group: r, Depot: r, Node: node, Deployed: r.deployed, KeyFor: func(digest.Sum) message.PatchKey { return message.PatchKey{1} }})
 		r.machine.Load(p.KV())
 		r.planner.Lead(true)
 	}).Start()
@@ -195,8 +198,25 @@ func (r *rig) demand(cluster contact.Node, held, intents string) Demand {
 			panic(err)
 		}
 		d.Intents = append(d.Intents, intent)
+		r.deploy(cluster, intent.Release)
 	}
 	return d
+}
+
+func (r *rig) deploy(cluster contact.Node, release digest.Sum) {
+	if !slices.Contains(r.history[cluster], release) {
+		r.history[cluster] = append(r.history[cluster], release)
+	}
+}
+
+func (r *rig) deployed(cluster contact.Node, _ string, above uint64) iter.Seq2[uint64, digest.Sum] {
+	return func(yield func(uint64, digest.Sum) bool) {
+		for at, release := range r.history[cluster][above:] {
+			if !yield(above+uint64(at)+1, release) {
+				return
+			}
+		}
+	}
 }
 
 // ship returns the jobs that a demand leads to, such as "routine[a>b]".
@@ -311,14 +331,39 @@ func TestAReleaseThatWasLetGoWhileNothingWasShippedIsSentAgain(t *testing.T) {
 	}
 }
 
-func TestClustersSharePatchesEvenIfOneSkippedAVersion(t *testing.T) {
-	r := newRig(t, map[string]int64{"a>b": 2 * mb, "b>c": 3 * mb, "a>c": 5 * mb})
-	r.ship(r.demand(10, "a", "b:routine c:routine"))
-	if got := r.ship(r.demand(11, "a", "c:routine")); got != "routine [a>b b>c]" {
-		t.Fatalf("shipped %q", got)
+func TestClustersSharePatchesOnlyThroughReleasesThatEachWasDeployed(t *testing.T) {
+	for _, c := range []struct{ held, intents, want string }{
+		{"a", "b:routine c:routine", "routine [a>b] routine [b>c]"},
+		{"a", "c:routine", "routine [a>c]"},
+		{"", "c:routine", "routine [>c]"},
+	} {
+		r := newRig(t, map[string]int64{">a": mb, "a>b": 2 * mb, "b>c": 3 * mb, "a>c": 50 * mb})
+		r.ship(r.demand(10, "", "a:routine! b:routine! c:routine"))
+		if got := r.ship(r.demand(11, c.held, c.intents)); got != c.want {
+			t.Errorf("for %s on %q, shipped %q", c.intents, c.held, got)
+		}
+		if slices.Sort(r.built); len(slices.Compact(slices.Clone(r.built))) != len(r.built) {
+			t.Errorf("built %v", r.built)
+		}
 	}
-	if slices.Sort(r.built); len(slices.Compact(slices.Clone(r.built))) != len(r.built) {
-		t.Fatalf("built %v", r.built)
+}
+
+func TestAReleaseIsTriedAgainAfterEveryPatchToItWasRejected(t *testing.T) {
+	r := newRig(t, map[string]int64{"a>b": 2 * mb})
+	r.planner.Set(r.demand(10, "a", "b:routine"))
+	for wait := firstSecondChance; wait < 12*time.Hour; wait *= 4 {
+		for _, name := range []string{"a>b", "plain:a>b", "plain:>b"} {
+			if r.Run(10 * time.Second); r.shipped(10) == "" {
+				t.Fatalf("in place of %s, nothing is shipped", name)
+			}
+			r.planner.reject(10, []digest.Short{r.release(name).Short()})
+		}
+		if r.Run(wait - time.Second); r.shipped(10) != "" {
+			t.Fatalf("sooner than %v after the last was rejected, shipped %s", wait, r.shipped(10))
+		}
+		if r.Run(2 * time.Second); r.shipped(10) != "routine [a>b]" {
+			t.Fatalf("%v after the last was rejected, shipped %q", wait, r.shipped(10))
+		}
 	}
 }
 

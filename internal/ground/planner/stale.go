@@ -55,6 +55,7 @@ func (p *Planner) planStale(node contact.Node) (planned int) {
 			planned++
 		}
 		if one.rests() {
+			one.history = history{}
 			delete(c.busy, one)
 		}
 		if len(one.Intents)+len(one.Held) == 0 && one.Until.IsZero() {

@@ -20,6 +20,17 @@ func (d *Depot) Room() depot.Room {
 	if syscall.Statfs(d.config.Dir, &usage) != nil || usage.Blocks == 0 {
 		return depot.Room{Free: math.MaxInt64 / 2}
 	}
+	return roomOf(usage)
+}
+
+// fewInodes allows for the few that a failed write frees again.
+const fewInodes = 32
+
+// roomOf takes a disk with no inodes left for full, however many blocks are free. Some file systems count none.
+func roomOf(usage syscall.Statfs_t) depot.Room {
+	if usage.Files > 0 && usage.Ffree < fewInodes {
+		usage.Bavail = 0
+	}
 	return depot.Room{Free: int64(usage.Bavail) * usage.Bsize, Size: int64(usage.Blocks) * usage.Bsize}
 }
 

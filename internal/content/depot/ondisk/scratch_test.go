@@ -20,3 +20,15 @@ func TestAPatchThatFillsADiskOnlyWhileItAppliesIsToldApart(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskWithNoInodesIsNoFaultOfThePatch(t *testing.T) {
+	for _, c := range []struct {
+		inodes, free uint64
+		blamed       bool
+	}{{1000, 500, true}, {0, 0, true}, {1000, 0, false}, {1000, 2, false}} {
+		room := roomOf(syscall.Statfs_t{Bsize: 4096, Blocks: 1 << 20, Bavail: 1 << 19, Files: c.inodes, Ffree: c.free})
+		if err := classify(syscall.ENOSPC, room); errors.Is(err, depot.ErrNoScratch) != c.blamed {
+			t.Errorf("with %d of %d inodes free: %v", c.free, c.inodes, err)
+		}
+	}
+}
