@@ -52,6 +52,8 @@ const (
 	KeptLatest KeptFor = "latest"
 	// KeptRetired is for one that a retired site had.
 	KeptRetired KeptFor = "retired"
+	// KeptRemoved is for one to which the rollback of a removal would return.
+	KeptRemoved KeptFor = "removed"
 )
 
 // Storage lists what the ground keeps. The fields of trial that are set take the place of the fleet's, for this answer only.

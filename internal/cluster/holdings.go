@@ -71,9 +71,9 @@ type holdings struct {
 	// current is set once the log is known to have caught up, and asking while that is found out.
 	// given is set if the depot has been told of retained.
 	current, asking, given bool
-	// held and damage are as the ground is told them.
-	held   []digest.Short
-	damage []message.Damage
+	// held, inUse and damage are as the ground is told them.
+	held, inUse []digest.Short
+	damage      []message.Damage
 }
 
 // copying is a release that this controller wants from the site's other members.
@@ -247,7 +247,8 @@ func (h *holdings) review() {
 			held = append(held, release.Short())
 		}
 	}
-	h.publish(held, slices.DeleteFunc(h.withLosses(damaged), func(d message.Damage) bool {
+	relied := h.reliedOn()
+	h.publish(held, h.unobvious(relied, held), slices.DeleteFunc(withLosses(damaged, relied), func(d message.Damage) bool {
 		return elsewhere[d.Release] || h.copies[d.Release] == nil || h.copies[d.Release].failures == 0
 	}))
 }
@@ -276,20 +277,44 @@ func (h *holdings) retain(releases []digest.Sum) {
 	}
 }
 
-// withLosses adds the releases that failed generations and rollbacks return to, as
-// wholly lost. No intent may ask for those, so the ground must be told.
-func (h *holdings) withLosses(damaged []message.Damage) []message.Damage {
-	damaged = slices.Clone(damaged)
+// reliedOn lists, in order, the releases that instances run from or may have to return to.
+func (h *holdings) reliedOn() []digest.Sum {
+	relied := map[digest.Sum]bool{}
 	for _, a := range h.c.sorted {
-		r := a.Record
-		// Files may be on no machine, from which a controller could copy them once they have settled.
-		returning := r.Rollback && (r.Phase.Undecided() || app.IsFiles(r.Version)) && app.IDOf(r.Version) == app.IDOf(r.Good)
-		if good := r.Good; good != nil && (r.Phase == app.Failed || r.Phase == app.Reverting || returning) &&
-			!slices.ContainsFunc(damaged, func(d message.Damage) bool { return d.Release == good.Release }) {
-			damaged = append(damaged, message.Damage{Release: good.Release})
+		if r := a.Record; r.Phase != app.Unborn {
+			for _, release := range r.ReleasesOf(r.Relied()) {
+				relied[release] = true
+			}
 		}
 	}
-	return damaged
+	return sortedSums(relied)
+}
+
+// unobvious is Report.InUse. The ground forgets a release that a report neither holds nor lists there.
+func (h *holdings) unobvious(relied []digest.Sum, held []digest.Short) (inUse []digest.Short) {
+	own := make(map[digest.Sum]bool, len(relied))
+	for _, a := range h.c.sorted {
+		for _, version := range a.Record.Relied() {
+			own[version.Release] = true
+		}
+	}
+	for _, release := range relied {
+		if _, whole := slices.BinarySearch(held, release.Short()); !whole || !own[release] {
+			inUse = append(inUse, release.Short())
+		}
+	}
+	return inUse
+}
+
+// withLosses adds the releases that are relied on, as wholly lost. No intent may ask for those, so the ground must be told.
+func withLosses(damaged []message.Damage, relied []digest.Sum) []message.Damage {
+	all := slices.Clone(damaged)
+	for _, release := range relied {
+		if !slices.ContainsFunc(damaged, func(d message.Damage) bool { return d.Release == release }) {
+			all = append(all, message.Damage{Release: release})
+		}
+	}
+	return all
 }
 
 // wanted maps each release that this controller must keep to whether the site
@@ -313,35 +338,24 @@ func (h *holdings) wanted(names map[digest.Short]digest.Sum) map[digest.Sum]bool
 	}
 	for _, a := range h.c.sorted {
 		r := a.Record
-		versions := []*order.Version{r.Target(), r.Good}
+		versions, kept := r.Relied(), slices.Clone(r.Keep)
 		if value := h.c.keeper.App(a.Name); value.Begun.Generation > r.Generation { // the log has yet to catch up
 			versions = append(versions, value.Begun.Version, value.LastVerdict().Good)
 		}
 		if r.Phase == app.Removing || r.Spared.CalledOff {
-			keep(r.Leaving.Short())
-			versions = append(versions, r.Spared.Good)
+			versions, kept = append(versions, r.Spared.Good), append(kept, r.Leaving.Short())
 		}
-		if r.OnProbation() {
-			versions = append(versions, r.Prior)
+		for _, release := range r.ReleasesOf(versions) {
+			wanted[release] = true
 		}
-		for _, version := range versions {
-			if version != nil {
-				wanted[version.Release] = true
-			}
-			for _, used := range version.Used() {
-				if !version.Spec.RunsOnce() || r.Phase == app.Hooking && version == r.Version {
-					wanted[used] = true
-				}
-			}
-		}
-		if r.Prior != nil { // for the crew's revert
-			keep(r.Prior.Release.Short())
-		}
-		for _, short := range r.Keep {
+		for _, short := range kept {
 			keep(short)
 		}
 		// The newest that was built is the base of the ground's next patch.
 		_ = slices.ContainsFunc(r.Recent, keep)
+		if r.KeepsPrior() {
+			keep(r.Prior.Release.Short())
+		}
 	}
 	delete(wanted, digest.Sum{})
 	return wanted
@@ -384,7 +398,7 @@ func (h *holdings) copy(release digest.Sum) {
 	})
 }
 
-func (h *holdings) publish(held []digest.Short, damage []message.Damage) {
+func (h *holdings) publish(held, inUse []digest.Short, damage []message.Damage) {
 	built := slices.ContainsFunc(held, func(release digest.Short) bool {
 		_, told := slices.BinarySearch(h.held, release)
 		return !told
@@ -392,8 +406,8 @@ func (h *holdings) publish(held []digest.Short, damage []message.Damage) {
 	hurt := !slices.EqualFunc(damage, h.damage, func(x, y message.Damage) bool {
 		return x.Release == y.Release && slices.Equal(x.Chunks, y.Chunks)
 	})
-	if built || hurt || len(held) != len(h.held) {
-		h.held, h.damage = held, damage
+	if built || hurt || len(held) != len(h.held) || !slices.Equal(inUse, h.inUse) {
+		h.held, h.inUse, h.damage = held, inUse, damage
 		// A release that has been built is told with the outcome that soon follows.
 		h.c.reporter.changed(hurt)
 	}

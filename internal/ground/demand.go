@@ -26,6 +26,8 @@ type demands struct {
 	told  map[string]map[string]told
 	timed map[ledger.Change]bool
 	clock clock
+	// nowhere is retention.nowhere.
+	nowhere map[digest.Sum]bool
 	// reviewAt has review called by some time.
 	reviewAt func(time.Time)
 }
@@ -132,20 +134,30 @@ func (d *demands) of(pair *ledger.Pair) planner.Demand {
 	if good, lost := d.ledger.LostGood(pair); lost {
 		demand.Intents = append(demand.Intents, planner.Intent{Release: good.Release, Priority: good.Priority, Saved: api.Unix(good.Saved), Needed: true, Open: true})
 	}
-	returning := slices.ContainsFunc(pair.Steps, func(s ledger.Step) bool { return s.LastGood && s.Generation >= pair.Reported().Generation })
 	for _, damage := range pair.Site().Report.Damage {
-		current := damage.Release.Short() == pair.Reported().Release
-		if current || slices.ContainsFunc(pair.Holdings, func(h ledger.Holding) bool { return h.Release == damage.Release }) {
+		if _, held := pair.Holding(damage.Release); held || damage.Release.Short() == pair.Reported().Release {
 			demand.Damaged = append(demand.Damaged, damage)
 		}
-		// No intent asks for the release that a failed generation, or a rollback to the last good one, returns to.
-		if current && (pair.Reported().State == message.Failed || returning) && !pair.Removed() {
-			demand.Intents = append(demand.Intents, planner.Intent{
-				Release: damage.Release, Priority: message.Urgent, Saved: api.Unix(pair.Newest().Saved), Needed: true, Open: true,
-			})
-		}
 	}
+	d.addMissing(&demand, pair)
 	return demand
+}
+
+// addMissing puts first each release that the cluster needs now, and that no intent asks for.
+// Later patches wait for those, so it leaves out any that the ground has lost as well.
+func (d *demands) addMissing(demand *planner.Demand, pair *ledger.Pair) {
+	for _, step := range d.ledger.Missing(pair) {
+		asked := slices.ContainsFunc(demand.Intents, func(i planner.Intent) bool {
+			return i.Needed && i.Release == step.Release && i.Generation <= pair.Reported().Generation
+		})
+		if asked || d.nowhere[step.Release] || !d.ledger.Keeps(d.ledger.App(pair.App), step.Release) {
+			continue
+		}
+		demand.Team = cmp.Or(demand.Team, step.Team)
+		demand.Intents = slices.Insert(demand.Intents, 0, planner.Intent{
+			Release: step.Release, Priority: message.Urgent, Saved: api.Unix(step.Saved), Size: step.Size, Needed: true, Open: true, Rollback: true,
+		})
+	}
 }
 
 // lendsFor is how long a superseded intent passes on its urgency. After a winter,

@@ -408,3 +408,12 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A successor of another image user took the data from the instance that still served](surge-takes-the-old-users-data.md)
 - [Data on a volume's own disk was reported lost after a reinstall](volume-on-its-own-disk-is-called-lost.md)
 - [A revert pruned a role that a running hook had through someone else's binding](kubernetes-hook-loses-a-role-that-others-give-it.md)
+- [Intents for an absent cluster filled a relay's disk](intents-fill-a-relay.md)
+- [A cluster built releases that were never deployed to it](path-through-undeployed-release.md)
+- [The ground and the cluster counted the quota differently](quota-counted-apart.md)
+- [A passing fault made a cluster reject a release for good](rejected-for-good.md)
+- [The ground deleted releases that a removal still needed](removal-left-no-way-back.md)
+- [A retention of zero was read as the default](retention-of-zero.md)
+- [A site was not sent the release that it runs](running-release-not-sent-again.md)
+- [A cluster dropped the next staged deploy for later ones](staged-deploy-displaced.md)
+- [An urgent patch waited as one to be sent ahead](urgent-patch-kept-spare.md)

@@ -16,7 +16,7 @@ import (
 
 // Bounds on a record.
 const (
-	mostWaiting = 128
+	mostWaiting = message.MostWaiting
 	mostRecent  = 8
 	mostLogs    = 4
 	mostLeft    = 32

@@ -100,3 +100,31 @@ func TestARollbackThatOnlyTheGroundRemembersMeetsNoNeedForWhatItUndid(t *testing
 		t.Errorf("it meets 1, 2 and 3: %v, %v, %v", r.Meets(1), r.Meets(2), r.Meets(3))
 	}
 }
+
+func TestAPileOfIntentsDisplacesNoneThatHasATurnOfItsOwn(t *testing.T) {
+	for name, later := range map[string]func(*message.Intent){
+		"staged for later":   func(i *message.Intent) { i.NotBefore = 2000 },
+		"paused":             func(i *message.Intent) { i.Paused = true },
+		"waiting for others": func(i *message.Intent) { i.Spec.Needs = map[string]uint64{"db": i.Generation} },
+	} {
+		r := &Record{App: "web"}
+		r.Accept(deploy(1), 0)
+		r.Accept(deploy(2, func(i *message.Intent) { i.NotBefore = 1000 }), 0)
+		for generation := range uint64(2 * mostWaiting) {
+			r.Accept(deploy(3+generation, later), 0)
+		}
+		if len(r.Waiting) != mostWaiting || r.Waiting[0].Generation != 1 || r.Waiting[1].Generation != 2 {
+			t.Errorf("behind a pile that is %s, %d wait, from generations %d and %d", name, len(r.Waiting), r.Waiting[0].Generation, r.Waiting[1].Generation)
+		}
+	}
+}
+
+func TestAllThatAreStagedForEverLaterTimesWait(t *testing.T) {
+	r := &Record{App: "web"}
+	for generation := range uint64(2 * mostWaiting) {
+		r.Accept(deploy(1+generation, func(i *message.Intent) { i.NotBefore = 1000 + int64(generation) }), 0)
+	}
+	if len(r.Waiting) != 2*mostWaiting {
+		t.Errorf("%d wait", len(r.Waiting))
+	}
+}

@@ -2,6 +2,7 @@ package app
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"lodestar/internal/content/digest"
@@ -70,7 +71,14 @@ func (r *Record) file(intent message.Intent, now int64) bool {
 	after := r.follows(newest)
 	r.noteForgotten(newest.LostGenerations)
 	r.withdrawLost(newest)
+	var inTurn map[uint64]bool
+	if excess > 0 {
+		inTurn = r.haveTheirTurn(now)
+	}
 	r.skip(now, func(w message.Intent) bool {
+		if inTurn[w.Generation] && !w.Required {
+			return false
+		}
 		if w.Required || w.Purge {
 			return w.Required && after < w.Generation && w.Generation < newest.Generation // abandoned
 		}
@@ -78,6 +86,27 @@ func (r *Record) file(intent message.Intent, now int64) bool {
 		return excess >= 0 && w.Generation < newest.Generation
 	})
 	return true
+}
+
+// haveTheirTurn finds the waiting intents that can begin sooner than every later one, and so are not superseded.
+// The ground bounds how many of those it stages.
+func (r *Record) haveTheirTurn(now int64) map[uint64]bool {
+	inTurn := map[uint64]bool{}
+	// soonest is of the later ones that wait only for a time, and soonestOfAny of those that may wait for other apps too.
+	soonest, soonestOfAny := int64(math.MaxInt64), int64(math.MaxInt64)
+	for _, w := range slices.Backward(r.Waiting) {
+		due := max(w.NotBefore, now)
+		switch {
+		case w.Paused || len(w.Wave.Gate) > 0:
+			continue
+		case len(w.Spec.AllNeeds()) > 0 || !w.Ties.IsZero():
+			inTurn[w.Generation] = due < soonestOfAny
+		default:
+			inTurn[w.Generation], soonest = due < soonest, min(soonest, due)
+		}
+		soonestOfAny = min(soonestOfAny, due)
+	}
+	return inTurn
 }
 
 // skip records the chosen waiting intents as superseded.

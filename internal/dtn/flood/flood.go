@@ -46,6 +46,7 @@ type Flood struct {
 	handlers map[message.Kind]func(message.Notice, func())
 	outbox   outbox
 	parts    parts
+	passing  passing
 	queues   map[contact.Node]*noticeQueue
 	// addressees are of the notices that wait for an answer.
 	addressees map[contact.Node]*addressee
@@ -63,7 +64,7 @@ func New(config Config) *Flood {
 	f := &Flood{
 		config: config, loop: config.Loop, fleet: config.Fleet, routes: map[contact.Node]map[contact.Node]*routeNotices{},
 		handlers: map[message.Kind]func(message.Notice, func()){}, queues: map[contact.Node]*noticeQueue{},
-		addressees: map[contact.Node]*addressee{}, charterCredit: map[contact.Node]int64{},
+		addressees: map[contact.Node]*addressee{}, charterCredit: map[contact.Node]int64{}, passing: passing{sizes: map[message.Slot]int64{}},
 	}
 	f.parts = parts{waiting: map[string]*Notice{}, handed: map[string]func(){}, refusing: map[contact.Node]bool{}}
 	f.outbox = outbox{posted: map[message.Slot]*posting{}, alarm: loop.NewAlarm(f.loop, f.flush), retry: loop.NewAlarm(f.loop, f.retry)}

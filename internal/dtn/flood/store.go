@@ -136,6 +136,7 @@ func (f *Flood) Load() {
 	slices.SortStableFunc(stored, func(a, b *Notice) int { return cmp.Compare(urgency(a.Slot.Kind), urgency(b.Slot.Kind)) })
 	for _, held := range stored {
 		f.fileCharter(held)
+		f.countStored(held.Slot, len(held.Signed))
 		if _, known := f.sender(held.Slot); known && !f.surplus(held.Slot) && f.isNews(held, false) {
 			f.compare(held, nil, true)
 			f.keep(held)
@@ -290,12 +291,6 @@ func (r *routeNotices) below(held *Notice) bool {
 	return !held.Slot.Kind.Standing() && held.Stamp.Compare(r.cutoff) < 0
 }
 
-func (f *Flood) saveNotice(held *Notice) {
-	var batch disk.Batch
-	batch.Set(noticeKey(held.Slot), held.Signed)
-	f.config.KV.Write(&batch)
-}
-
 // keep puts a notice in its slot, acts on it, and queues it for the neighbours.
 func (f *Flood) keep(held *Notice) {
 	r := f.route(held.Slot)
@@ -326,7 +321,7 @@ func (f *Flood) dropWithdrawn(r *routeNotices) {
 		if waiting := slot.To == f.fleet.Self.Node && (f.active || carried) && !held.handled; r.below(held) && !waiting {
 			held.gone = true
 			delete(r.slots, slot)
-			batch.Delete(noticeKey(slot))
+			f.unsave(slot, &batch)
 		}
 	}
 	if len(batch.Changes) > 0 {

@@ -31,6 +31,9 @@ func Capacity(storage, reserved int64) int64 {
 // ControlSpace is the part of its storage that every relay keeps for its own state.
 func ControlSpace(storage int64) int64 { return min(storage/5, maxControlSpace) }
 
+// NoticeSpace is the part of what Capacity leaves that notices for other sites may take. Their store needs as much again to compact them.
+func NoticeSpace(storage int64) int64 { return (ControlSpace(storage) + storage/100) / 2 }
+
 // CustodyLimit is the most custody that a relay may have after taking a piece.
 func CustodyLimit(capacity int64, priority message.Priority) int64 {
 	return int64(float64(capacity) * custodyShare[priority])

@@ -186,8 +186,10 @@ func (s *Store) Keep(a *Arrival, encoded []byte, priority message.Priority) (aga
 // put gives up the cache, and then the parts of files, if the disk is fuller than this node's own count.
 func (s *Store) put(p *Patch, index int, encoded []byte) error {
 	err := s.config.Blobs.Put(p.BlobKey(index), encoded)
-	if err != nil && s.config.Role == message.Relay && s.evict(4*message.PieceSize, sentAhead) {
-		err = s.config.Blobs.Put(p.BlobKey(index), encoded)
+	if used := s.Used; err != nil && s.config.Role == message.Relay {
+		if s.evict(4*message.PieceSize, sentAhead); s.Used < used {
+			err = s.config.Blobs.Put(p.BlobKey(index), encoded)
+		}
 	}
 	for err != nil && len(s.parts) > 0 {
 		s.DropPart(s.parts[len(s.parts)-1])

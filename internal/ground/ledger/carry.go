@@ -144,11 +144,11 @@ func (p *Pair) losing(release digest.Sum) bool {
 
 // Lost lists the releases that a cluster has had, reports that it needs again, and the ground still keeps.
 func (l *Ledger) Lost(pair *Pair) []digest.Sum {
-	if pair.Removed() {
-		return nil
-	}
-	report, current := pair.site.Report, pair.Reported().Release
+	report, current, missing := pair.site.Report, pair.Reported().Release, l.Missing(pair)
 	return slices.DeleteFunc(slices.Clone(l.Releases(l.apps[pair.App])), func(release digest.Sum) bool {
+		if pair.Removed() {
+			return !slices.ContainsFunc(missing, func(s Step) bool { return s.Release == release })
+		}
 		_, holding := pair.Holding(release)
 		damaged := slices.ContainsFunc(report.Damage, func(d message.Damage) bool { return d.Release == release })
 		return slices.Contains(report.Held, release.Short()) || release.Short() != current && (!holding || !damaged)

@@ -71,7 +71,7 @@ func (p *Pair) Regains(step Step) bool {
 	}
 	holding, _ := p.Holding(step.Release)
 	replaces := func(later Step) bool {
-		return later.Generation > step.Generation && !later.Settled() && !later.deferred() && !p.waitsAboveFloor(later)
+		return later.Generation > step.Generation && !later.Settled() && !later.deferred() && !p.waitsAboveFloor(later) && !p.waitsLong(later)
 	}
 	onHold := reported.Hold != "" || p.site.Report.Hold != ""
 	return !holding.Whole && !p.Newest().Settled() && (onHold || !slices.ContainsFunc(p.Steps, replaces))

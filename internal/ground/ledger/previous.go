@@ -6,6 +6,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -57,6 +58,8 @@ type rules interface {
 	checkLimits(l *Ledger, submission api.Submission, clusters []string) *api.Error
 	// shortcut is the Shortcut of a release that is about to be held.
 	shortcut(*Pair, Measure) int64
+	// reviewHoldings follows a report's inventory.
+	reviewHoldings(u *update, pair *Pair, before []Holding)
 	// share is what a pair counts for against its cluster's quota.
 	share(*Pair) int64
 	// shares is that of all a site's pairs, whose usage is given.
@@ -226,9 +229,25 @@ func (previous) checkFetch(u *update, clusters []string) *api.Error {
 	return nil
 }
 
+// dropsStaged reports whether the site runs 3.0 or 2.0, which pass over their oldest waiting intents even if their turn is to come.
+func (s *Site) dropsStaged() bool {
+	return strings.HasPrefix(s.Report.Version, "3.0.") || s.Report.Level == level.Previous
+}
+
+func (previous) reviewHoldings(*update, *Pair, []Holding) {}
+
+// share counts a copy for each step that waits, whatever its release.
 func (previous) share(p *Pair) int64 {
+	var kept int64
+	var keeping message.Keeping
+	for i := range slices.Backward(p.Steps) {
+		step := &p.Steps[i]
+		if !step.Settled() && !step.Abandoned && !step.Release.IsZero() && keeping.Keeps(step.Required || step.pinned(), step.HeldBack(), true) {
+			kept++
+		}
+	}
 	chunks, coming, largest := p.sizes()
-	return min(chunks+coming, p.copies()*largest)
+	return min(chunks+coming, (message.BaseCopies+p.Spilled.Pinned+max(kept-1, 0))*largest)
 }
 
 func (r previous) shares(site *Site, _ usage) (sum int64) {

@@ -74,7 +74,9 @@ func (u *update) report() {
 		u.noteMissed(pair)
 		settled := u.settle(pair, gap, forgotten[pair.App])
 		pair.show(previous)
+		holdings := pair.Holdings
 		pair.takeInventory(u.Time)
+		u.rules().reviewHoldings(u, pair, holdings)
 		u.reclaim(pair)
 		pair.spill(false)
 		if !bytes.Equal(before, wire.Encode(pair)) {

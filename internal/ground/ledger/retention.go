@@ -16,6 +16,7 @@ import (
 // its own clock, and neither a corrected clock nor a longer retention makes one look for what has gone.
 
 // Parted is a release that some sites had, or were to get, when they were retired.
+// With no Sites, it is one that a site had until its app was removed there.
 type Parted struct {
 	Release digest.Sum `cbor:"1,keyasint"`
 	Sites   []string   `cbor:"2,keyasint"`
@@ -55,6 +56,8 @@ func (l *Ledger) Kept(app *App, retention spec.Retention, now int64) (kept []Kep
 			k.Until = now
 		case l.mayRunAgain(app, app.Parted[parted]):
 			k.For = api.KeptNeeded
+		case len(app.Parted[parted].Sites) == 0:
+			k.For, k.Until = api.KeptRemoved, max(ends, after(app.Parted[parted].Since, retention))
 		default:
 			k.For, k.Until = api.KeptRetired, after(app.Parted[parted].Since, retention)
 		}
@@ -75,7 +78,7 @@ func (current) endOf(l *Ledger, app *App, retention spec.Retention) (at int64, u
 	since := max(app.Left, l.meta.RetainsFrom)
 	for pair := range l.pairsOf(app) {
 		step := pair.Newest()
-		if step.Outcome.State != message.Removed {
+		if step.Outcome.State != message.Removed || pair.hasRelease() {
 			return 0, false
 		}
 		since = max(since, step.Saved, step.Outcome.Time)
@@ -111,7 +114,7 @@ func (current) part(u *update, retired []*Site) {
 			app.Left, left[app.Name] = max(app.Left, now), true
 			for _, holding := range pair.Holdings {
 				if !holding.Gone {
-					app.part(holding.Release, site.Name, now)
+					app.part(holding.Release, now, site.Name)
 				}
 			}
 		}
@@ -121,14 +124,17 @@ func (current) part(u *update, retired []*Site) {
 	}
 }
 
-func (a *App) part(release digest.Sum, site string, now int64) {
+func (a *App) part(release digest.Sum, now int64, sites ...string) {
 	at := slices.IndexFunc(a.Parted, func(p Parted) bool { return p.Release == release })
 	if at < 0 {
 		at, a.Parted = len(a.Parted), append(a.Parted, Parted{Release: release})
 	}
 	parted := &a.Parted[at]
-	if parted.Since = max(parted.Since, now); !slices.Contains(parted.Sites, site) {
-		parted.Sites = append(parted.Sites, site)
+	parted.Since = max(parted.Since, now)
+	for _, site := range sites {
+		if !slices.Contains(parted.Sites, site) {
+			parted.Sites = append(parted.Sites, site)
+		}
 	}
 }
 

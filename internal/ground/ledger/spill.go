@@ -146,7 +146,7 @@ func (p *Pair) spill(silent bool) {
 	named := p.named()
 	holdings := p.Holdings[:0]
 	for _, holding := range p.Holdings {
-		if short := holding.Release.Short(); !holding.Present() && !kept[short] {
+		if short := holding.Release.Short(); !holding.Present() && !kept[short] && !p.inUse(holding.Release) {
 			if holding.Gone = true; !named[short] {
 				holding.Release = digest.Sum{}
 			}

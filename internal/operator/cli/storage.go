@@ -18,6 +18,9 @@ func newStorage(term *terminal) *cobra.Command {
 	command.Flags().IntVar(&trial.Releases, "releases", 0, "show what would go if each app kept this many, and change nothing")
 	durationFlag(command, (*time.Duration)(&trial.Unused), "unused", "show what would go if unused apps kept theirs this long, and change nothing")
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
+		if flags := cmd.Flags(); flags.Changed("releases") && trial.Releases == 0 || flags.Changed("unused") && trial.Unused == 0 {
+			return api.Errorf(api.Invalid, "the least retention is --releases 1 and --unused 1h")
+		}
 		storage, err := client.Storage(cmd.Context(), trial)
 		if err != nil {
 			return err

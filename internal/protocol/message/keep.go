@@ -6,6 +6,13 @@ import (
 	"lodestar/internal/content/digest"
 )
 
+// BaseCopies is how many releases of an app a cluster holds, however many generations are in flight: the
+// last good release, the one that is rolling out or else the one before, the newest built, and the one that it is receiving.
+const BaseCopies = 4
+
+// MostWaiting is how many of an app's intents wait on a cluster before it passes over the oldest that later ones supersede.
+const MostWaiting = 128
+
 // Kept picks the waiting intents, oldest first, whose releases a cluster keeps.
 // The cluster deletes by it and the ground counts the quota by it, so the quota
 // holds whatever makes generations wait.

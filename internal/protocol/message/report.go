@@ -33,6 +33,9 @@ type Report struct {
 	Stored int64 `cbor:"59,keyasint,omitempty"`
 	// Damage is what the cluster could not repair from its own copies.
 	Damage []Damage `cbor:"6,keyasint,omitempty"`
+	// InUse lists the releases that instances run from or may have to return to, where the ground could not tell:
+	// those that no controller has whole, and Files that their own app has let go.
+	InUse []digest.Short `cbor:"540,keyasint,omitempty"`
 	// Machines counts the cluster's machines. Down lists those out of reach.
 	Machines int    `cbor:"7,keyasint,omitempty"`
 	Down     Bitmap `cbor:"8,keyasint,omitempty"`

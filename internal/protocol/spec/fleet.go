@@ -87,15 +87,17 @@ type Cluster struct {
 
 // ReadFleet reads and checks a fleet file.
 func ReadFleet(path string) (Fleet, error) {
-	fleet := Fleet{Ground: Site{Name: GroundName}}
-	_, err := yamlfile.Read(path, &fleet)
-	return fleet, err
+	return decodeFleet(func(target any) (*yamlfile.File, error) { return yamlfile.Read(path, target) })
 }
 
 // ParseFleet is ReadFleet for a file in memory.
 func ParseFleet(name string, data []byte) (Fleet, error) {
+	return decodeFleet(func(target any) (*yamlfile.File, error) { return yamlfile.Parse(name, data, target) })
+}
+
+func decodeFleet(decode func(target any) (*yamlfile.File, error)) (Fleet, error) {
 	file := fleetFile{Ground: Site{Name: GroundName}, Retention: DefaultRetention}
-	_, err := yamlfile.Parse(name, data, &file)
+	_, err := decode(&file)
 	if file.Retention == DefaultRetention {
 		file.Retention = Retention{}
 	}

@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"slices"
+	"sync"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+)
+
+// A site may run from a release that no step names any more: the last good one under a failure, or Files that
+// have been replaced or removed. The ground keeps such a release, and sends it again, for as long as the site says so.
+
+// inUse reports whether the latest report lists a release in Report.InUse.
+func (p *Pair) inUse(release digest.Sum) bool {
+	return slices.Contains(p.site.Report.InUse, release.Short())
+}
+
+// Missing lists a step for each release that the cluster needs now and cannot mend from its own copies, whatever
+// generations wait there. Those may wait for weeks, or fail and return to it. The step is the newest that
+// names the release, or else has only that and a time.
+func (l *Ledger) Missing(pair *Pair) (missing []Step) {
+	if pair.Removed() && !pair.Begun(pair.Newest()) {
+		return nil
+	}
+	for _, damage := range pair.site.Report.Damage {
+		_, held := pair.Holding(damage.Release)
+		runs := damage.Release.Short() == pair.Reported().Release && !pair.Removed()
+		if runs || held && pair.inUse(damage.Release) {
+			missing = append(missing, l.stepOf(pair, damage.Release))
+		}
+	}
+	return missing
+}
+
+func (l *Ledger) stepOf(pair *Pair, release digest.Sum) Step {
+	for step := range l.past(pair) {
+		if step.Release == release {
+			return step
+		}
+	}
+	return Step{Release: release, Saved: pair.Steps[0].Saved}
+}
+
+// reviewHoldings follows Pair.takeInventory. before are the holdings that the pair had until then.
+func (current) reviewHoldings(u *update, pair *Pair, before []Holding) {
+	pair.leaveToTwins()
+	u.keepWayBack(pair, before)
+}
+
+// leaveToTwins drops the holdings that the site lists only for the sake of another app with the same release.
+// A report does not say whose a release is, so an app that was renamed would keep its share of the quota for good.
+func (p *Pair) leaveToTwins() {
+	named, count := sync.OnceValue(p.named), len(p.Holdings)
+	for i := range p.Holdings {
+		holding := &p.Holdings[i]
+		short := holding.Release.Short()
+		if holding.Whole && !holding.Carried && !named()[short] && !p.inUse(holding.Release) && p.Reported().Release != short && p.site.names(holding.Release) {
+			holding.Whole, count = false, count-1
+		}
+	}
+	if count < len(p.Holdings) {
+		p.release()
+	}
+}
+
+// names reports whether any of the site's pairs has a step that runs or keeps a release.
+func (s *Site) names(release digest.Sum) bool {
+	for _, pair := range s.pairs {
+		if _, held := pair.Holding(release); held && pair.named()[release.Short()] {
+			return true
+		}
+	}
+	return false
+}
+
+// keepWayBack keeps the releases to which a rollback of a removal would return, once the site has let them go.
+// App.Offered need not have them, if other clusters were deployed to since.
+func (u *update) keepWayBack(pair *Pair, before []Holding) {
+	if len(before) == len(pair.Holdings) || !pair.Newest().Removes() {
+		return
+	}
+	now, app := max(u.Time, pair.site.Report.Time), u.apps[pair.App]
+	target, _ := u.rollbackTarget(pair, now, false)
+	good, _ := u.goodBeforeRemoval(pair, now)
+	for _, holding := range before {
+		if _, held := pair.Holding(holding.Release); !held && !holding.Gone && (holding.Release == target.Release || holding.Release == good.Release) {
+			app.part(holding.Release, now)
+			u.saveApp(app)
+		}
+	}
+}
+
+// hasRelease reports whether the site says that it has, or needs, any of the pair's holdings.
+func (p *Pair) hasRelease() bool {
+	return slices.ContainsFunc(p.Holdings, func(h Holding) bool { return !h.Gone && (h.Whole || p.inUse(h.Release)) })
+}
+
+// waitsLong reports whether the cluster says that a step waits for more than its release and its turn.
+func (p *Pair) waitsLong(step Step) bool {
+	return slices.ContainsFunc(p.Reported().Waiting, func(w message.Waiting) bool {
+		return w.Generation == step.Generation && slices.Contains([]message.Reason{message.ForNeed, message.ForGroup, message.ForFreeze, message.ForWindow}, w.Reason)
+	})
+}
