@@ -170,9 +170,9 @@ func (c *Client) WaitChange(ctx context.Context, number uint64, targets Targets)
 	if len(members) == 0 {
 		return nil, Errorf(NotFound, "change %d was sent to none of those clusters", number)
 	}
-	rows := make([][]Status, len(members))
-	waits, untilFailure := errgroup.WithContext(ctx)
-	waits.SetLimit(atOnce)
+	waiters := make([]*waiter, len(members))
+	readers, untilFailure := errgroup.WithContext(ctx)
+	readers.SetLimit(atOnce)
 	for i, member := range members {
 		query := Query{App: member.App, Targets: Targets{Labels: targets.Labels}}
 		joined := slices.ContainsFunc(record.Joined, func(j ChangedApp) bool { return j.App == member.App })
@@ -181,15 +181,31 @@ func (c *Client) WaitChange(ctx context.Context, number uint64, targets Targets)
 				query.Targets.Clusters = append(query.Targets.Clusters, outcome.Name)
 			}
 		}
-		waits.Go(func() (err error) {
-			rows[i], err = c.Wait(untilFailure, query, member.Generation.Generation)
+		readers.Go(func() (err error) {
+			waiters[i], err = c.waiterFor(untilFailure, query, member.Generation.Generation)
 			return err
 		})
+	}
+	if err := readers.Wait(); err != nil {
+		return nil, err
+	}
+	// A few apps are a small part of a wide fleet's rows, so each has a watch. Many share one.
+	waits, untilFailure := errgroup.WithContext(ctx)
+	if len(waiters) > atOnce {
+		waits.Go(func() error { return c.follow(untilFailure, Query{Targets: targets}, waiters) })
+	} else {
+		for _, w := range waiters {
+			waits.Go(func() error { return c.follow(untilFailure, w.query, []*waiter{w}) })
+		}
 	}
 	if err = waits.Wait(); KindOf(err) == Failed {
 		err = fmt.Errorf("change %d: %w", number, cmp.Or(c.failedTogether(ctx, number, chosen), err))
 	}
-	return slices.Concat(rows...), err
+	var rows []Status
+	for _, w := range waiters {
+		rows = append(rows, w.rows...)
+	}
+	return rows, err
 }
 
 // failedTogether names the apps of a change that have failed on some clusters, if there are several.

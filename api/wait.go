@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,6 +13,23 @@ import (
 // If it failed anywhere, was taken back before it succeeded, or its wave is halted, the error is of kind
 // Failed. The rows are the latest seen, whatever the error.
 func (c *Client) Wait(ctx context.Context, query Query, generation uint64) ([]Status, error) {
+	w, err := c.waiterFor(ctx, query, generation)
+	if err != nil {
+		return nil, err
+	}
+	err = c.follow(ctx, query, []*waiter{w})
+	return w.rows, err
+}
+
+// waiter is the wait for one generation.
+type waiter struct {
+	query  Query
+	wanted Generation
+	rows   []Status
+	done   bool
+}
+
+func (c *Client) waiterFor(ctx context.Context, query Query, generation uint64) (*waiter, error) {
 	wanted, err := c.generation(ctx, query.App, generation)
 	if err != nil {
 		return nil, err
@@ -20,64 +38,117 @@ func (c *Client) Wait(ctx context.Context, query Query, generation uint64) ([]St
 	if err != nil {
 		return nil, err
 	}
-	if rows, err = awaited(rows, query, wanted); err != nil {
-		return nil, err
+	rows, err = awaited(rows, query, wanted)
+	return &waiter{query: query, wanted: wanted, rows: rows}, err
+}
+
+// follow watches until all of some waiters are done, or one has failed. watched must cover their rows.
+func (c *Client) follow(ctx context.Context, watched Query, waiters []*waiter) error {
+	var failure error
+	err := c.Watch(ctx, Query{App: watched.App, Targets: watched.Targets, NoForecast: true}, func(update Update) error {
+		byApp := map[string][]Status{}
+		for _, row := range update.Rows {
+			app := cmp.Or(watched.App, row.App)
+			byApp[app] = append(byApp[app], row)
+		}
+		for _, w := range waiters {
+			if newer := byApp[w.query.App]; !w.done && (update.Whole || len(newer) > 0) {
+				failure = cmp.Or(failure, c.update(ctx, w, newer, update.Whole))
+			}
+		}
+		if failure != nil || !slices.ContainsFunc(waiters, func(w *waiter) bool { return !w.done }) {
+			return ErrStop
+		}
+		return nil
+	})
+	if err = cmp.Or(failure, err); err != nil && KindOf(err) != Failed && !errors.Is(err, context.DeadlineExceeded) {
+		return err
 	}
-	err = c.Watch(ctx, Query{App: query.App, Targets: query.Targets, NoForecast: true}, func(update Update) error {
-		replaceRows(rows, update.Rows)
-		if update.Whole { // a cluster that is retired, or no longer selected, will never show it
-			rows = slices.DeleteFunc(rows, func(r Status) bool { return indexOf(update.Rows, r.Cluster) < 0 })
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.patience/10)
+	defer cancel()
+	for _, w := range waiters {
+		if !w.done || slices.ContainsFunc(w.rows, func(r Status) bool { return r.Class().Moving() }) {
+			// Once more, for their ages and ETAs. If the ground does not answer, they stay as they are.
+			newer, _ := c.Status(ctx, w.query)
+			replaceRows(w.rows, newer)
 		}
-		if len(rows) == 0 {
-			return Errorf(NotFound, "none of the clusters that awaited generation %d of %s is left", wanted.Generation, query.App)
-		}
-		failed := slices.ContainsFunc(rows, func(r Status) bool { return r.shows(wanted.Generation) && r.Observed.State == StateFailed })
-		if slices.ContainsFunc(rows, func(r Status) bool {
-			return !r.shows(wanted.Generation) && !r.stranded(wanted.Generation) && (!failed || !r.Halted)
-		}) {
+	}
+	return err
+}
+
+// update takes up newer rows, and gives the wait's failure if it has ended in one. A row that waits for
+// a person is given up only if this generation has failed elsewhere, so the wait cannot succeed without it.
+func (c *Client) update(ctx context.Context, w *waiter, newer []Status, whole bool) error {
+	app, generation := w.query.App, w.wanted.Generation
+	if replaceRows(w.rows, newer); whole { // a cluster that is retired, or no longer selected, will never show it
+		w.rows = slices.DeleteFunc(w.rows, func(r Status) bool { return indexOf(newer, r.Cluster) < 0 })
+	}
+	if len(w.rows) == 0 {
+		return Errorf(NotFound, "none of the clusters that awaited generation %d of %s is left", generation, app)
+	}
+	shown, troubled := true, false
+	for _, row := range w.rows {
+		if !row.shows(generation) && !row.Halted {
 			return nil
 		}
-		return ErrStop
-	})
-	if errors.Is(err, context.DeadlineExceeded) {
-		c.refresh(ctx, query, rows)
+		shown = shown && row.shows(generation)
+		troubled = troubled || row.waveHalted() || row.shows(generation) && row.Observed.State == StateFailed
 	}
-	if err == nil {
-		wanted, err = c.generation(ctx, query.App, wanted.Generation)
+	if !shown && !troubled {
+		return nil
 	}
+	wanted, err := c.generation(ctx, app, generation)
 	if err != nil {
-		return rows, err
+		return err
 	}
-	if err = failures(query.App, wanted, rows); err == nil {
-		err = c.takenBack(ctx, query.App, wanted, rows)
+	later, err := c.successors(ctx, app, wanted, w.rows)
+	if err != nil {
+		return err
 	}
-	if slices.ContainsFunc(rows, func(r Status) bool { return r.Class().Moving() }) {
-		c.refresh(ctx, query, rows)
+	// A halted wave ends the wait only once no other row can still come to a result.
+	personal := func(r Status) bool { return !r.shows(generation) && !r.stranded(wanted) }
+	if err = cmp.Or(failures(app, wanted, w.rows, later), takenBack(app, wanted, w.rows, later)); err == nil && !slices.ContainsFunc(w.rows, personal) {
+		err = unfinished(app, wanted, w.rows)
 	}
-	return rows, err
+	w.done = err != nil || shown
+	return err
+}
+
+// successors reads the generations after one, newest first, as far as any row shows them where that one has not taken effect.
+func (c *Client) successors(ctx context.Context, app string, wanted Generation, rows []Status) (later []Generation, _ error) {
+	from := wanted.Generation
+	for _, row := range rows {
+		if own, _ := wanted.on(row.Cluster); !own.tookEffect() && own.State != StateFailed && row.shows(wanted.Generation) {
+			from = max(from, row.Observed.Generation)
+		}
+	}
+	for from > wanted.Generation {
+		page, err := c.History(ctx, app, Page{From: from})
+		if err != nil {
+			return nil, err
+		}
+		from = 0
+		for _, generation := range page {
+			if from = generation.Generation - 1; generation.Generation > wanted.Generation {
+				later = append(later, generation)
+			}
+		}
+	}
+	return later, nil
 }
 
 // takenBack fails a deploy or a removal that a cluster passed over for a generation which
 // undoes it, unless it or a later one of its kind may have succeeded there since.
-func (c *Client) takenBack(ctx context.Context, app string, wanted Generation, rows []Status) error {
+func takenBack(app string, wanted Generation, rows []Status, later []Generation) error {
 	// undone has each cluster that passed it over, with the generation that took it back, once that is found.
-	undone, from := map[string]uint64{}, wanted.Generation
+	undone := map[string]uint64{}
 	for _, row := range rows {
 		if own, _ := wanted.on(row.Cluster); (wanted.Action == Deploy || wanted.Action == Remove) && own.State == StateSuperseded && row.shows(wanted.Generation) {
-			undone[row.Cluster], from = 0, max(from, row.Observed.Generation)
+			undone[row.Cluster] = 0
 		}
 	}
-	for from > wanted.Generation && len(undone) > 0 {
-		page, err := c.History(ctx, app, Page{From: from})
-		if err != nil {
-			return err
-		}
-		from = 0
-		for _, later := range page {
-			if from = later.Generation - 1; later.Generation > wanted.Generation {
-				later.noteUndoing(wanted, undone)
-			}
-		}
+	for _, generation := range later {
+		generation.noteUndoing(wanted, undone)
 	}
 	for _, row := range rows {
 		if by := undone[row.Cluster]; by != 0 {
@@ -118,14 +189,6 @@ func replaceRows(rows, newer []Status) {
 	}
 }
 
-// refresh reads the rows of a wait once more, for their ages and ETAs. If the ground does not answer, they stay as they are.
-func (c *Client) refresh(ctx context.Context, query Query, rows []Status) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.patience/10)
-	defer cancel()
-	newer, _ := c.Status(ctx, query)
-	replaceRows(rows, newer)
-}
-
 // WaitSaved returns once an app has a generation of that number, or a newer one.
 func (c *Client) WaitSaved(ctx context.Context, app string, generation uint64) error {
 	newest, err := c.generation(ctx, app, 0)
@@ -148,8 +211,16 @@ func (s Status) shows(generation uint64) bool {
 // what became of an earlier one.
 const HaltedWave = "halted: "
 
-func (s Status) stranded(generation uint64) bool {
-	return s.Desired.Generation == generation && s.Halted && strings.HasPrefix(s.Pending, HaltedWave)
+func (s Status) waveHalted() bool { return s.Halted && strings.HasPrefix(s.Pending, HaltedWave) }
+
+// WithdrawnBy begins the Pending of a generation that a later one keeps from ever beginning.
+const WithdrawnBy = "withdrawn by generation "
+
+// stranded reports whether a row's wave is halted, for a generation or for the one that has taken its place there.
+func (s Status) stranded(wanted Generation) bool {
+	own, _ := wanted.on(s.Cluster)
+	replaced := strings.HasPrefix(own.Reason, WithdrawnBy) || strings.HasPrefix(own.Reason, HaltedWave)
+	return !s.shows(wanted.Generation) && s.waveHalted() && (s.Desired.Generation == wanted.Generation || replaced)
 }
 
 func (c *Client) generation(ctx context.Context, app string, number uint64) (Generation, error) {
@@ -189,8 +260,8 @@ func awaited(rows []Status, query Query, wanted Generation) ([]Status, error) {
 	return rows, nil
 }
 
-// failures counts a generation that failed, or that gave way to one that did.
-func failures(app string, wanted Generation, rows []Status) error {
+// failures counts a generation that failed, or that gave way to one that did before any had succeeded in its place.
+func failures(app string, wanted Generation, rows []Status, later []Generation) error {
 	var failed []string
 	for _, row := range rows {
 		own, _ := wanted.on(row.Cluster)
@@ -199,15 +270,32 @@ func failures(app string, wanted Generation, rows []Status) error {
 			return Errorf(Failed, "%s has generation %d of %s, which the ground has lost, and generation %d is not known to have run there; deploy again",
 				row.Cluster, row.Observed.Generation, app, wanted.Generation)
 		}
-		if own.State == StateFailed || (!succeeded && row.shows(wanted.Generation) && row.Observed.State == StateFailed) {
+		if own.State == StateFailed || (!succeeded && row.shows(wanted.Generation) && row.Observed.State == StateFailed && !wanted.fulfilledOn(row.Cluster, later)) {
 			failed = append(failed, row.Cluster)
 		}
 	}
 	if len(failed) > 0 {
 		return Errorf(Failed, "generation %d of %s failed on %s; `lodestar explain %s` has its logs", wanted.Generation, app, Names(failed, ", "), app)
 	}
-	if at := slices.IndexFunc(rows, func(row Status) bool { return row.stranded(wanted.Generation) }); at >= 0 {
-		return Errorf(Failed, "generation %d of %s has not begun on %s, and is %s", wanted.Generation, app, rows[at].Cluster, rows[at].Pending)
+	return nil
+}
+
+// fulfilledOn reports whether one of some later generations has succeeded on a cluster, and did not take this one back.
+func (g Generation) fulfilledOn(cluster string, later []Generation) bool {
+	return slices.ContainsFunc(later, func(other Generation) bool {
+		outcome, _ := other.on(cluster)
+		return outcome.tookEffect() && (g.Action != Deploy || other.Action == Deploy || outcome.Restores >= g.Generation)
+	})
+}
+
+// unfinished fails a generation whose wave is halted, or a purge that has not reached every machine.
+func unfinished(app string, wanted Generation, rows []Status) error {
+	for _, row := range rows {
+		if row.stranded(wanted) {
+			return Errorf(Failed, "generation %d of %s has not begun on %s, and is %s", wanted.Generation, app, row.Cluster, row.Pending)
+		} else if wanted.Purge && row.shows(wanted.Generation) && row.Observed.Unpurged {
+			return Errorf(Failed, "generation %d of %s has not purged all of %s yet: %s", wanted.Generation, app, row.Cluster, row.Observed.Reason)
+		}
 	}
 	return nil
 }

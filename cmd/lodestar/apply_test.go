@@ -125,16 +125,18 @@ func TestPruneRemovesOnlyWhatItsDirectoryDropped(t *testing.T) {
 
 	for text, cause := range map[string]string{
 		"": "empty", "metadata: {name: b\n": "b.yaml:", "colour: blue\n": "is still there",
-		"metadata: {name: b}\nspec: {artifact: files, command: [sh]}\n":                                  "spec.targets is needed",
-		"metadata: {name: a}\nspec: {artifact: files, command: [sh], targets: {clusters: [moon]}}\n":     "both describe",
-		"metadata: {name: b}\nspec: {artifact: lost, command: [sh], targets: {clusters: [moon]}}\n":      "does not exist",
-		"metadata: {name: b}\nspec: {artifact: files, command: [sh], targets: {clusters: [mon]}}\n":      `did you mean "moon"`,
-		"metadata: {name: b}\nspec: {artifact: files, command: [sh], targets: {labels: {ring: no}}}\n":   "no cluster has those labels",
-		"metadata: {name: e}\nspec: {artifact: files, command: [./lost], targets: {clusters: [moon]}}\n": "nothing was pruned",
+		"metadata: {name: b}\nspec: {artifact: files, command: [sh]}\n":                                "spec.targets is needed",
+		"metadata: {name: a}\nspec: {artifact: files, command: [sh], targets: {clusters: [moon]}}\n":   "both describe",
+		"metadata: {name: b}\nspec: {artifact: lost, command: [sh], targets: {clusters: [moon]}}\n":    "does not exist",
+		"metadata: {name: b}\nspec: {artifact: files, command: [sh], targets: {clusters: [mon]}}\n":    `did you mean "moon"`,
+		"metadata: {name: b}\nspec: {artifact: files, command: [sh], targets: {labels: {ring: no}}}\n": "no cluster has those labels",
 	} {
 		write(t, b, text)
 		s.run("apply --prune -f "+dir, 2, cause)
 	}
+	write(t, b, "metadata: {name: e}\nspec: {artifact: files, command: [./lost], targets: {clusters: [moon]}}\n")
+	s.run("apply --prune -f "+dir, 3, "has gained e and lost b")
+	s.run("apply --prune -f "+dir+" --set "+must(s.client().Claims(t.Context()))[0].Set, 2, "nothing was pruned")
 	writeApplied(t, dir, "b", moon, "")
 
 	s.run("apply --prune -f "+t.TempDir(), 2, "holds no app file")

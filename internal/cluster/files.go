@@ -239,7 +239,7 @@ func (c *Controller) untimelyForUsers(files *app.Record, intent message.Intent) 
 		if !slices.Contains(usesOf(target), files.App) || target.Spec.Job || target.Spec.Used[files.App] == intent.Release || intent.Ties.Group[user.Name] != 0 {
 			continue
 		}
-		if reason, waits = c.awaitsCalendar(message.WorkOf(target.Spec.WithoutCommands(), c.size, !intent.Rollback)); waits {
+		if reason, waits = c.awaitsCalendar(message.WorkOf(target.Spec.WithoutCommands(), c.size, files.Advances(intent))); waits {
 			return reason, true
 		}
 	}

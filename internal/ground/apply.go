@@ -128,6 +128,9 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 			untried[cluster] = step.Generation
 		}
 		if same && !noteReverted(book, book.Pair(cluster, deploy.App), halted[step.Origin], &difference) {
+			if release != step.Release && book.Widened(book.Pair(cluster, deploy.App)) {
+				difference.Widened = append(difference.Widened, cluster)
+			}
 			continue
 		}
 		if difference.Differing = append(difference.Differing, cluster); step.Action == api.Rollback || step.Action == api.Cancel {

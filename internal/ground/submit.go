@@ -259,11 +259,11 @@ func (g *Ground) examine(caller api.Caller, submission api.Submission, peers []s
 	// A target that is unknown now is refused even if the fleet gains it before the
 	// command is applied: nothing would have been checked, or sealed, for it.
 	clusters, unnamed := g.ledger.Targets(submission)
-	reuses := submission.Reuses()
+	reuses, running := submission.Reuses(), submission.Running
 	if reuses && unnamed == nil {
 		submission, unnamed = g.ledger.Reuse(submission, clusters)
 	}
-	submit := ledger.Submit{Submission: submission, Fingerprints: g.fingerprints(submission), RelayOrGround: slices.ContainsFunc(clusters, g.ledger.Fleet().IsRelayOrGround)}
+	submit := ledger.Submit{Submission: submission, Running: running, Fingerprints: g.fingerprints(submission), RelayOrGround: slices.ContainsFunc(clusters, g.ledger.Fleet().IsRelayOrGround)}
 	// The ledger does not check these, since its log may hold deploys from before the rules.
 	submit.Refused = cmp.Or(
 		caller.CheckTargets(submission.App, clusters, submission.Targets.Clusters), unnamed, caller.CheckPrivilege(submission.App, submission.Spec, clusters), g.checkNeeds(caller, submission, peers),

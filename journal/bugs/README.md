@@ -417,3 +417,19 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A site was not sent the release that it runs](running-release-not-sent-again.md)
 - [A cluster dropped the next staged deploy for later ones](staged-deploy-displaced.md)
 - [An urgent patch waited as one to be sent ahead](urgent-patch-kept-spare.md)
+- [`apply` did not send an image's build for a cluster's new processor](apply-missed-a-new-processor.md)
+- [A cancellation started a release that the cluster had left](cancellation-changed-the-release.md)
+- [A cancellation ended the probation of a release with `onFailure: hold`](cancellation-ended-a-probation.md)
+- [A cancellation started the deploy before it outside its window](cancellation-opened-a-window.md)
+- [`apply` sent on a configuration file that had failed in staging](failed-file-was-sent-on.md)
+- [A fix of a promoted release took the canary back to older code](fix-of-a-promoted-release.md)
+- [A large commit was saved in parts, and a large group did not revert together](large-commit-was-not-one-change.md)
+- [Chosen modes were taken for a umask's, and a umask's for chosen ones](modes-taken-for-a-umask.md)
+- [`apply --prune` removed an app that the running release of another needed](prune-removed-what-still-ran.md)
+- [`apply --prune` removed apps that were not its to remove](prune-removed-what-was-not-gone.md)
+- [A rollback in a freeze installed a release that had never run](rollback-installed-what-never-ran.md)
+- [`--release running` undid a rollback that was sent at the same moment](running-release-undid-a-rollback.md)
+- [`rollback --change` skipped an app that had returned to its last good release](undo-skipped-an-app.md)
+- [An app whose move was undone and applied again ran on both sites](undone-prune-lost-its-claim.md)
+- [`wait` succeeded for a purge that had deleted nothing](wait-for-an-unfinished-purge.md)
+- [`wait` judged a generation by what became of later ones](wait-judged-by-later-generations.md)

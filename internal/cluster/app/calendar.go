@@ -28,7 +28,12 @@ func (r *Record) WorkOf(intent message.Intent, machines int) message.Work {
 	if intent, _ = r.resolve(intent); intent.LastGood && r.Good != nil {
 		intent.Spec = r.Good.Spec
 	}
-	return message.WorkOf(intent.Spec, machines, !intent.Rollback && !intent.Remove && !r.Behind())
+	return message.WorkOf(intent.Spec, machines, r.Advances(intent) && !intent.Remove && !r.Behind())
+}
+
+// Advances reports whether a waiting intent is no rollback, or only lets a deploy go on that has yet to begin here.
+func (r *Record) Advances(intent message.Intent) bool {
+	return !intent.Rollback || intent.Resumes && intent.Origin > r.TargetOrigin()
 }
 
 // TimeFor is how long the app's part of a group should take, if that has yet to begin.

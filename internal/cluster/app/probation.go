@@ -32,11 +32,24 @@ func (r *Record) retreats() bool {
 
 // restartProbation is for an intent that has just begun. If the cluster has lost its record of it, nobody here knows whether a
 // rollback was on probation, so it serves one as a deploy would. It must have nothing to fall back to, or that would be what it undid.
-func (r *Record) restartProbation(intent message.Intent) {
+func (r *Record) restartProbation(intent message.Intent, resumed bool) {
 	forgotten := intent.Generation <= r.Floor.Settled && (r.Good == nil || r.Proven == intent.Generation)
-	if forgotten && intent.Rollback && intent.Spec.Rollout.Probation > 0 {
+	if resumed || forgotten && intent.Rollback && intent.Spec.Rollout.Probation > 0 {
 		r.enterStage(known.Trying)
 	}
+}
+
+// resumesProbation reports whether an intent returns to the deploy that is on probation, as the cancellation of a later one does.
+// With onFailure: hold that deploy stays Good, and retreats would take it for proven.
+func (r *Record) resumesProbation(next message.Intent) bool {
+	unproven := r.OnProbation() || r.Phase.InProgress() && r.repeatsUnproven()
+	return unproven && next.Rollback && next.Origin == r.originOf(r.Generation) && next.Spec.Rollout.OnFailure == spec.Hold
+}
+
+// repeatsUnproven reports whether the generation resumes the probation of Good, which so must not become its fallback.
+func (r *Record) repeatsUnproven() bool {
+	trying := r.Probation.Generation == r.Generation && r.Probation.Stage == known.Trying
+	return r.Rollback && trying && r.Proven < r.Generation && r.GoodOrigin() == r.originOf(r.Generation)
 }
 
 // Watched reports whether the instances are on probation, for their generation or for their files, or are a fallback that is being compared.

@@ -233,6 +233,7 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 	r.noteSpared(intent)
 	r.noteKubernetes(intent.Generation)
 	r.noteAbandon(intent)
+	resumed := r.resumesProbation(intent)
 	unproven := r.endProbation(intent)
 	r.noteLeft(unproven)
 	untouched := !r.Behind() && !unproven && (r.Phase == Running || r.Phase.TurnedBack() || r.NothingTried())
@@ -249,7 +250,7 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 	r.Ties = intent.Ties
 	r.Generation, r.Intent, r.Note, r.Cause, r.Unlisted = intent.Generation, hash, "", 0, 0
 	r.Required, r.Rollback, r.Passed, r.Lost = intent.Required, intent.Rollback, false, nil
-	r.restartProbation(intent)
+	r.restartProbation(intent, resumed)
 	// After an override, the cluster may have forgotten a purge that the ground no longer
 	// sends. This generation would start on its data. Data made since has a later tag, and stays.
 	if intent.Purged > r.Purged {
@@ -353,7 +354,7 @@ func (r *Record) Settle(p Phase, now int64) {
 		r.Removed, r.Spared = r.Generation, Spared{}
 	}
 	if p == Running {
-		if r.Good != nil {
+		if r.Good != nil && !r.repeatsUnproven() {
 			r.Prior, r.PriorProven = r.Good, r.Proven
 		}
 		r.Good, r.Proven = r.Version, r.Generation

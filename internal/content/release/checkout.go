@@ -63,8 +63,9 @@ type checkouts struct {
 	// of has each directory that lies in a checkout, by its relative path.
 	of map[string]checkout
 	// opened are the entries that only their owner could read, until the checkout's umask was undone.
+	opened []checkedOut
 	// strict are those that a stricter umask than the checkout's may have made.
-	opened, strict []checkedOut
+	strict []strictEntry
 }
 
 func checkoutsAt(root string) *checkouts {
@@ -93,8 +94,8 @@ func (c *checkouts) undo(name string, entry *node, info fs.FileInfo) {
 	if before&0o077 == 0 && entry.mode&0o077 != 0 {
 		c.opened = append(c.opened, checkedOut{entry, name, within.top})
 	}
-	if found && umaskBehind(entry.mode) != 0 && asWritten(info) {
-		c.strict = append(c.strict, checkedOut{entry, name, within.top})
+	if found && umaskBehind(entry.mode) != 0 {
+		c.strict = append(c.strict, strictEntry{checkedOut{entry, name, within.top}, info})
 	}
 }
 
@@ -110,12 +111,46 @@ func remasked(mode, from, to uint32) uint32 {
 }
 
 // usualMode takes out of a mode what differs between checkouts: the umask, and what a shared directory passes on.
+// A pull or a build may have had a looser umask than the checkout's. A mode that none of those gives, such as 1777, was chosen.
 func usualMode(kind Kind, mode, umask uint32) uint32 {
+	mode = uninherited(kind, mode)
+	for _, from := range []uint32{umask, umask | usualUmask, 0o002, 0} {
+		if usual := remasked(mode, from, usualUmask); usual != mode {
+			return usual
+		}
+	}
+	return mode
+}
+
+func uninherited(kind Kind, mode uint32) uint32 {
 	const setGroupID = 0o2000
 	if kind == Dir {
-		mode &^= setGroupID
+		return mode &^ setGroupID
 	}
-	return remasked(mode&^usualUmask, umask|usualUmask, usualUmask)
+	return mode
+}
+
+// umaskOf is the one under which some entries were made. A few that others may write were chosen
+// so, if more have a stricter mode. Any do, if the few may be written by everyone.
+func umaskOf(entries []Entry) uint32 {
+	umask := uint32(0o077)
+	for _, entry := range entries {
+		umask &^= entry.Mode
+	}
+	count := func(umask uint32) (made int) {
+		for _, entry := range entries {
+			if mode := uninherited(entry.Kind, entry.Mode); mode == 0o666&^umask || mode == 0o777&^umask {
+				made++
+			}
+		}
+		return made
+	}
+	for _, stricter := range []uint32{umask | 0o002, umask | usualUmask} {
+		if made := count(stricter); made > 0 && (umask&0o002 == 0 || made >= count(umask)) {
+			umask = stricter
+		}
+	}
+	return umask
 }
 
 // DiffersOnlyByCheckout reports whether an id is that of the same files under another umask,
@@ -126,12 +161,11 @@ func (m *Manifest) DiffersOnlyByCheckout(id digest.Sum) bool {
 	if matches() {
 		return true
 	}
-	umask, usual := uint32(0o077), make([]uint32, len(entries))
-	for _, entry := range entries {
-		umask &^= entry.Mode
-	}
+	umask, usual := umaskOf(entries), make([]uint32, len(entries))
 	for i, entry := range entries {
-		usual[i] = usualMode(entry.Kind, entry.Mode, umask)
+		if usual[i] = remasked(uninherited(entry.Kind, entry.Mode), umask, usualUmask); len(entries) < len(m.entries) { // it was shipped with its checkout
+			usual[i] = usualMode(entry.Kind, entry.Mode, umask)
+		}
 	}
 	return slices.ContainsFunc([]uint32{usualUmask, 0o002, 0o027, 0o007, 0o077, 0}, func(other uint32) bool {
 		for i := range entries {

@@ -144,3 +144,28 @@ func TestASubmoduleMayHaveAnotherUmask(t *testing.T) {
 		}
 	}
 }
+
+func TestAModeThatNoUmaskOfTheCheckoutGivesIsKept(t *testing.T) {
+	dir := checkOut(t, 0o022, ".git/config")
+	if err := errors.Join(os.Chmod(dir+"/app/site", 0o777|fs.ModeSticky), os.Chmod(dir+"/app/site/index.html", 0o660), os.Chmod(dir+"/app/run", 0o774)); err != nil {
+		t.Fatal(err)
+	}
+	for path, want := range map[string]uint32{"app/site": 0o1777, "app/site/index.html": 0o660, "app/run": 0o774} {
+		if entry, _ := manifestAt(t, dir).Find(path); entry.Mode != want {
+			t.Errorf("%s is shipped as %04o", path, entry.Mode)
+		}
+	}
+}
+
+func TestClosingOneFileOfAFolderIsAChange(t *testing.T) {
+	closed := manifestAt(t, checkOut(t, 0o022, ""))
+	for path, mode := range map[string]fs.FileMode{"app/run": 0o777, "app/site": 0o775, "app/site/index.html": 0o664} {
+		dir := checkOut(t, 0o022, "")
+		if err := os.Chmod(filepath.Join(dir, path), mode); err != nil {
+			t.Fatal(err)
+		}
+		if open := manifestAt(t, dir); open.DiffersOnlyByCheckout(closed.ID()) || closed.DiffersOnlyByCheckout(open.ID()) {
+			t.Errorf("%04o on %s is taken for a umask's", mode, path)
+		}
+	}
+}

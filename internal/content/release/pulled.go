@@ -7,23 +7,39 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // A pull under a stricter umask than the clone's writes files whose modes look chosen. Two signs
 // together tell them from a key that was made 0600: nothing has changed the file since it was
-// written, and git's own files show that git has worked there under that umask.
+// written, and git's own files show that git has worked there under that umask. A copy of the checkout,
+// or a new owner, wipes out the first sign. The times at which the file and git's own were written then stand in for it.
 
-// stricterUmasks are those that a pull may have had. In a release, 007 leaves what 027 does.
+type strictEntry struct {
+	checkedOut
+	info fs.FileInfo
+}
+
+// gitFile is one of git's own, and the stricter umask that it shows, or 0.
+type gitFile struct {
+	umask            uint32
+	written, changed time.Time
+}
+
+// stricterUmasks are those that a pull may have had. Git's own files look the same under 007 as under 027, so that stands for both.
 var stricterUmasks = []uint32{0o027, 0o077}
 
-// asWritten is false after a chmod, which moves a file's ctime and not its mtime.
-func asWritten(info fs.FileInfo) bool {
-	stat, ok := info.Sys().(*syscall.Stat_t)
-	return ok && stat.Ctim == stat.Mtim
+// changeTime is moved by a chmod, a chown or a copy, which leave a file's mtime.
+func changeTime(info fs.FileInfo) time.Time {
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+		return time.Unix(stat.Ctim.Unix())
+	}
+	return time.Time{}
 }
 
 // umaskBehind is the stricter umask that would explain a mode, or 0.
 func umaskBehind(mode uint32) uint32 {
+	mode = remasked(mode, 0o007, 0o027)
 	for _, umask := range stricterUmasks {
 		if remasked(mode, umask, usualUmask) != mode {
 			return umask
@@ -32,15 +48,31 @@ func umaskBehind(mode uint32) uint32 {
 	return 0
 }
 
+// pulledUnder reports whether git's files show that git wrote the entry, under some umask.
+func (e strictEntry) pulledUnder(umask uint32, own []gitFile) bool {
+	written := e.info.ModTime()
+	if changeTime(e.info).Equal(written) {
+		return slices.ContainsFunc(own, func(f gitFile) bool { return f.umask == umask })
+	}
+	// A pull writes the objects before the files. If git's last file before this one has changed since too, that was no chmod of a key.
+	var last time.Time
+	for _, f := range own {
+		if !f.written.After(written) && f.written.After(last) {
+			last = f.written
+		}
+	}
+	return slices.ContainsFunc(own, func(f gitFile) bool { return f.written.Equal(last) && f.umask == umask && f.changed.After(written) })
+}
+
 // undoPulls gives their usual modes to the strict entries that a pull explains.
 func (c *checkouts) undoPulls(ctx context.Context) {
-	umasks, committed := map[string][]uint32{}, map[string]map[string]bool{}
+	own, committed := map[string][]gitFile{}, map[string]map[string]bool{}
 	for _, entry := range c.strict {
-		if _, asked := umasks[entry.top]; !asked {
-			umasks[entry.top] = umasksOfGit(ctx, filepath.Join(c.root, entry.top))
+		if _, asked := own[entry.top]; !asked {
+			own[entry.top] = filesOfGit(ctx, filepath.Join(c.root, entry.top))
 		}
 		umask := umaskBehind(entry.mode)
-		if !slices.Contains(umasks[entry.top], umask) {
+		if !entry.pulledUnder(umask, own[entry.top]) {
 			continue
 		}
 		if committed[entry.top] == nil {
@@ -48,7 +80,7 @@ func (c *checkouts) undoPulls(ctx context.Context) {
 		}
 		// A pull writes only what is committed. Any other file may be a key that was rewritten after its chmod.
 		if committed[entry.top][entry.name] {
-			entry.mode = remasked(entry.mode, umask, usualUmask)
+			entry.mode = remasked(remasked(entry.mode, 0o007, 0o027), umask, usualUmask)
 		}
 	}
 }
@@ -72,9 +104,9 @@ func (c *checkouts) committed(ctx context.Context, top string) map[string]bool {
 	return found
 }
 
-// umasksOfGit lists the stricter umasks under which git has written its own files of a checkout.
-func umasksOfGit(ctx context.Context, dir string) (umasks []uint32) {
-	paths, _ := git(ctx, dir, "\n", "rev-parse", "--git-path", "index", "--git-path", "HEAD", "--git-path", "refs", "--git-path", "objects")
+// filesOfGit lists git's own files of a checkout.
+func filesOfGit(ctx context.Context, dir string) (files []gitFile) {
+	paths, _ := git(ctx, dir, "\n", "rev-parse", "--git-path", "index", "--git-path", "HEAD", "--git-path", "ORIG_HEAD", "--git-path", "refs", "--git-path", "objects")
 	for _, path := range paths {
 		if !filepath.IsAbs(path) {
 			path = dir + "/" + path // not cleaned, since dir may be a link
@@ -84,12 +116,10 @@ func umasksOfGit(ctx context.Context, dir string) (umasks []uint32) {
 				return nil // What cannot be read shows no umask.
 			}
 			if info, err := entry.Info(); err == nil {
-				if umask := umaskBehind(uint32(info.Mode())&0o044 | 0o600); umask != 0 && !slices.Contains(umasks, umask) {
-					umasks = append(umasks, umask)
-				}
+				files = append(files, gitFile{umaskBehind(uint32(info.Mode())&0o044 | 0o600), info.ModTime(), changeTime(info)})
 			}
 			return nil
 		})
 	}
-	return umasks
+	return files
 }

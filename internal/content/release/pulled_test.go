@@ -71,3 +71,19 @@ func TestAPullOpensNoPrivateFile(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyOfAPulledCheckoutIsTheSameRelease(t *testing.T) {
+	t.Parallel()
+	// The key is dated back, so that it was not written in the tick of the pull.
+	const chosen = "touch -d yesterday app/key; chmod 640 app/key"
+	usual := manifestAt(t, pulled(t, 0o022, 0o022, chosen, ""))
+	for _, pull := range []fs.FileMode{0o007, 0o027, 0o077} {
+		dir := pulled(t, 0o022, pull, chosen, "")
+		if err := exec.Command("cp", "-a", dir, dir+"-copy").Run(); err != nil {
+			t.Fatal(err)
+		}
+		if got := manifestAt(t, dir+"-copy"); got.ID() != usual.ID() {
+			t.Errorf("pulled under %03o, the copy has %+v", pull, got.Entries())
+		}
+	}
+}

@@ -78,12 +78,14 @@ type membership struct {
 	undoes bool
 	// changes has every app of the batch.
 	changes map[string]bool
+	// removals has the clusters that the batch removes each app from.
+	removals map[string][]string
 }
 
 // Join gives a batch's submissions their parts in it, for Rehearse or to be saved.
 func (l *Ledger) Join(batch Batch, now int64) []Submit {
 	submits, position, numbers := slices.Clone(batch.Submits), map[string]int{}, map[string]uint64{}
-	deployed, changes := map[string][]int{}, map[string]bool{}
+	deployed, changes, removals := map[string][]int{}, map[string]bool{}, map[string][]string{}
 	for i, submit := range submits {
 		changes[submit.Submission.App] = true
 		if submission := submit.Submission; submission.Action == api.Deploy && submission.App != spec.SelfApp {
@@ -93,11 +95,13 @@ func (l *Ledger) Join(batch Batch, now int64) []Submit {
 			for _, cluster := range clusters {
 				deployed[cluster] = append(deployed[cluster], i)
 			}
+		} else if submission.Action == api.Remove {
+			removals[submission.App], _ = l.Targets(submission)
 		}
 	}
 	for i, submit := range submits {
 		awaited := slices.DeleteFunc(slices.Clone(submit.Described), func(app string) bool { return position[app] > i })
-		submits[i].member = membership{l.NextBatch(), map[string]spec.Needs{}, awaited, batch.Undoes == 0 && submit.Submission.Action == api.Remove, batch.Undoes != 0, changes}
+		submits[i].member = membership{l.NextBatch(), map[string]spec.Needs{}, awaited, batch.Undoes == 0 && submit.Submission.Action == api.Remove, batch.Undoes != 0, changes, removals}
 	}
 	uses := map[Rollout][]string{}
 	for cluster, members := range deployed {
@@ -225,39 +229,11 @@ func (u *update) retie(app string, generation Generation) {
 			return ties.AtLeast(spec.Needs{app: generation.Number})
 		}
 		for _, other := range pair.site.Pairs() {
-			if ties := other.Newest().Ties; lacks.Has(ties.Awaits[app]) || lacks.Has(ties.Group[app]) {
+			if ties := other.Newest().Ties; !other.Newest().Removes() && (lacks.Has(ties.Awaits[app]) || lacks.Has(ties.Group[app])) {
 				u.revise(other.clone(), other.Newest().Generation, func(step *Step) { step.Ties = message.Ties{Awaits: moved(ties.Awaits), Group: moved(ties.Group)} })
 			}
 		}
 	}
-}
-
-// checkPruned refuses a batch that has left an app needing one that it removes.
-func (l *Ledger) checkPruned(caller api.Caller, submits []Submit) *api.Error {
-	for _, submit := range submits {
-		if !submit.member.prunes {
-			continue
-		}
-		removed := submit.Submission.App
-		clusters, _ := l.Targets(submit.Submission)
-		for _, cluster := range clusters {
-			for _, other := range l.sites[cluster].Pairs() {
-				if !other.Newest().Needs {
-					continue
-				}
-				origin, _ := l.Generation(other.App, other.Newest().Origin)
-				if _, needs := origin.Spec.AllNeeds()[removed]; !needs {
-					continue
-				}
-				user := "another app"
-				if caller.May(api.Viewer, other.App, cluster) {
-					user = other.App
-				}
-				return api.Errorf(api.Conflict, "%s needs %s on %s, so it is not pruned; drop that need, or use `lodestar remove`", user, removed, cluster)
-			}
-		}
-	}
-	return nil
 }
 
 // checkGroupWaves refuses a batch that has given two apps of a group their waves in opposite orders. Each canary would wait for the other.
@@ -348,7 +324,7 @@ func (l *Ledger) undoing(pair *Pair, generation Generation) (api.Action, *api.Er
 		return "", api.Errorf(api.Conflict, "change %d is a rollback; to undo that, apply the files again", generation.Change)
 	case generation.Spec.RunsOnce(), generation.Action == api.Remove && origin.Spec.RunsOnce(): // a return would run the earlier job again
 		return "", nil
-	case newest.Generation != generation.Number && newest.Origin < generation.Number: // it has been undone already
+	case newest.Generation != generation.Number && pair.wentBackPast(generation.Number):
 		return "", nil
 	case newest.Generation != generation.Number:
 		return "", api.Errorf(api.Conflict, "%s has had generation %d on %s since change %d; roll each app back by itself, with --to",
@@ -363,6 +339,18 @@ func (l *Ledger) undoing(pair *Pair, generation Generation) (api.Action, *api.Er
 		}
 	}
 	return api.Rollback, nil
+}
+
+// wentBackPast reports whether the newest step is known to undo a generation. Where the cluster chooses the release, only its report tells.
+func (p *Pair) wentBackPast(generation uint64) bool {
+	newest := p.Newest()
+	if !newest.LastGood {
+		return newest.Origin < generation
+	}
+	if undone := p.step(generation); undone != nil && undone.Outcome.State == message.Failed && !slices.ContainsFunc(p.Steps, func(s Step) bool { return s.Origin > generation }) {
+		return true
+	}
+	return p.Shown != nil && p.Shown.Status.Generation == newest.Generation && p.Shown.Status.Good < generation
 }
 
 // prunedJob reports whether an app is a job with no schedule, which a change has removed from a cluster.

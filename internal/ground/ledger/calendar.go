@@ -175,7 +175,7 @@ func (l *Ledger) WorkOf(pair *Pair, step Step, app spec.App) (work message.Work,
 		return work, false
 	}
 	cluster, _ := l.fleet.Cluster(pair.Cluster)
-	work = message.WorkOf(app, cluster.Machines, step.Action == api.Deploy)
+	work = message.WorkOf(app, cluster.Machines, step.Action == api.Deploy || step.Resumes && step.Origin > pair.Reported().Generation)
 	for name := range step.Ties.Group {
 		// One that the step awaits is over by the time that it could begin.
 		if other := l.Pair(pair.Cluster, name); other != nil && step.Ties.Awaits[name] == 0 && !other.Begun(other.Newest()) {

@@ -60,7 +60,7 @@ func (l *Ledger) HotfixBases(submit Submit, clusters []string, now int64) (map[s
 		if !ofCode {
 			bases[cluster] = Step{}
 		} else if running, known := l.reportedRunning(pair); known && !release.IsZero() {
-			if bases[cluster] = running; oldest[release].Origin == 0 || running.vintage() < oldest[release].vintage() {
+			if bases[cluster] = running; oldest[release].Origin == 0 || l.firstVintage(pair.App, running) < l.firstVintage(pair.App, oldest[release]) {
 				oldest[release], laggards[release] = running, pair
 			}
 		}
@@ -163,12 +163,12 @@ func (l *Ledger) reportedRunning(pair *Pair) (Step, bool) {
 // replaceable is the message.Hotfix.Replaces of a fix that was built on a step's release. It is taken to include any earlier fix of that.
 func (l *Ledger) replaceable(pair *Pair, base Step) []digest.Short {
 	running, _ := l.reportedRunning(pair)
-	releases := []digest.Short{base.Release.Short()}
+	releases, vintage := []digest.Short{base.Release.Short()}, l.firstVintage(pair.App, base)
 	for _, step := range append([]Step{running}, pair.Steps...) {
 		if step.Origin == 0 {
 			continue
 		}
-		older := step.vintage() <= base.vintage() || step.Hotfix != nil && slices.Contains(releases, step.Hotfix.Replaces[0])
+		older := l.firstVintage(pair.App, step) <= vintage || step.Hotfix != nil && slices.Contains(releases, step.Hotfix.Replaces[0])
 		switch at := slices.Index(releases, step.Release.Short()); {
 		case older && at < 0 && len(releases) < mostReplaced:
 			releases = append(releases, step.Release.Short())

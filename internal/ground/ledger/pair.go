@@ -74,6 +74,14 @@ type Step struct {
 	Settings uint64 `cbor:"294,keyasint,omitempty"`
 	// BreaksFreeze is its intent's.
 	BreaksFreeze bool `cbor:"430,keyasint,omitempty"`
+	// Resumes is its intent's.
+	Resumes bool `cbor:"471,keyasint,omitempty"`
+	// Barred is set if the last report that showed it waiting blamed the calendar, the crew or its group.
+	Barred bool `cbor:"472,keyasint,omitempty"`
+	// Claimed has the set and the file of the claim that a pruning removal took the cluster from.
+	Claimed *api.Claim `cbor:"473,keyasint,omitzero"`
+	// Built has the architectures that the cluster had reported, if the release was derived from an image for it.
+	Built spec.Architectures `cbor:"474,keyasint,omitempty"`
 	// Hotfix and Ties are its intent's, and Lacks its spec's.
 	Hotfix *message.Hotfix  `cbor:"290,keyasint,omitzero"`
 	Lacks  spec.Generations `cbor:"291,keyasint,omitempty"`
@@ -314,7 +322,7 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 		}
 	}
 	if intent.Rollback {
-		intent.Origin, intent.Repeats = step.Origin, step.Repeats
+		intent.Origin, intent.Repeats, intent.Resumes = step.Origin, step.Repeats, step.Resumes
 	}
 	if at, _ := slices.BinarySearchFunc(pair.Steps, step.Generation, Step.compare); at > 0 && intent.Rollback && (intent.Spec.Job || step.LastGood) {
 		intent.Undoes, intent.AlsoUndoes = pair.Steps[at-1].Generation, alsoUndone(pair.Steps[:at], step)

@@ -37,7 +37,15 @@ type rules interface {
 	// skipped reports whether a cancellation passes over a step.
 	skipped(pair *Pair, step Step) bool
 	// overshoots reports whether a cancellation must leave the choice to the cluster, and not go back to a target.
-	overshoots(pair *Pair, target Step) bool
+	overshoots(pair *Pair, target Step, now int64) bool
+	// built is the Step.Built of a deploy.
+	built(pair *Pair, deploy api.Submission) spec.Architectures
+	// noteBar notes what the latest report says a step waits for.
+	noteBar(u *update, pair *Pair, step *Step)
+	// barred says which steps a rollback passes over, since they were kept from beginning.
+	barred(l *Ledger, pair *Pair, now int64) func(Step) bool
+	// resume completes a cancellation, or the undoing of a change, that is about to join a pair.
+	resume(l *Ledger, pair *Pair, step *Step)
 	// repeats lists the earlier rollbacks that returned to a deploy.
 	repeats(l *Ledger, pair *Pair, origin uint64) []uint64
 	// floorOf comes before noteAnswer, for each pair.
@@ -93,12 +101,11 @@ func (l *Ledger) rules() rules {
 func (current) admit(command Command) Command { return command }
 
 func (previous) admit(command Command) Command {
-	if command.Submit != nil && command.Submit.Submission.Claim != nil {
+	if command.Submit != nil {
 		command.Submit = new(*command.Submit)
-		command.Submit.Submission.Claim = nil
+		command.Submit.Submission.Claim, command.Submit.Running = nil, false
 	}
 	if command.Submit != nil && command.Submit.Submission.Waves != nil {
-		command.Submit = new(*command.Submit)
 		command.Submit.Submission.Waves = new(*command.Submit.Submission.Waves)
 		command.Submit.Submission.Waves.Standing = nil
 	}
@@ -139,7 +146,7 @@ func (previous) noteRegression(site *Site, report message.Report) {
 
 func dropCauses(apps []message.AppStatus) {
 	for i := range apps {
-		apps[i].Cause, apps[i].Good, apps[i].Unproven, apps[i].Purged = 0, 0, false, 0
+		apps[i].Cause, apps[i].Good, apps[i].Unproven, apps[i].Purged, apps[i].Unpurged = 0, 0, false, 0, false
 		for j := range apps[i].Outcomes {
 			apps[i].Outcomes[j].Cause, apps[i].Outcomes[j].OnProbation = 0, false
 		}
@@ -185,9 +192,17 @@ func (previous) reviewCanary(*update, *Pair, *Step, bool) bool { return false }
 // endMissedPause leaves it to an operator, who can resume the step once its cluster has lost it.
 func (previous) endMissedPause(*update, *Pair, *Step) {}
 
+func (previous) built(*Pair, api.Submission) spec.Architectures { return 0 }
+
+func (previous) noteBar(*update, *Pair, *Step) {}
+
+func (previous) barred(*Ledger, *Pair, int64) func(Step) bool { return never }
+
+func (previous) resume(*Ledger, *Pair, *Step) {}
+
 func (previous) skipped(*Pair, Step) bool { return false }
 
-func (previous) overshoots(*Pair, Step) bool { return false }
+func (previous) overshoots(*Pair, Step, int64) bool { return false }
 
 // CheckCancellation refuses one that these rules would make start what a cluster has skipped.
 func (l *Ledger) CheckCancellation(submission api.Submission, clusters []string, now int64) *api.Error {
@@ -199,8 +214,8 @@ func (l *Ledger) CheckCancellation(submission api.Submission, clusters []string,
 		if target, ok, _ := l.cancelTarget(pair, now, submission.Abandon); ok && (current{}).skipped(pair, target) {
 			return api.Errorf(api.Conflict, "until the ground's level is raised, this would start generation %d of %s, which %s has skipped; roll back with --to",
 				target.Generation, pair.App, cluster)
-		} else if ok && (current{}).overshoots(pair, target) {
-			return api.Errorf(api.Conflict, "until the ground's level is raised, this would take %s on %s back to generation %d, further than its rollbacks; roll back with --to",
+		} else if ok && (current{}).overshoots(pair, target, now) {
+			return api.Errorf(api.Conflict, "until the ground's level is raised, this would take %s on %s back to generation %d, further than its rollbacks may have; roll back with --to",
 				pair.App, cluster, target.Generation)
 		}
 	}
@@ -272,7 +287,7 @@ func (l *Ledger) PermitCancellation(caller api.Caller, submission api.Submission
 	}
 	for _, cluster := range clusters {
 		pair := l.Pair(cluster, submission.App)
-		step, _ := l.restoration(pair, submission, now) // the ledger repeats a refusal
+		step, _ := l.restoration(pair, Submit{Submission: submission}, now) // the ledger repeats a refusal
 		if refusal := (current{}).permitCancellation(l, caller, pair, step); refusal != nil {
 			return refusal
 		}

@@ -147,6 +147,7 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 		step := &pair.Steps[i]
 		u.noticeOpening(pair, step)
 		u.noteBase(pair, step)
+		u.rules().noteBar(u, pair, step)
 		passed := u.notePass(pair, step, status)
 		if settled := slices.Contains(generations, step.Generation); (u.rules().reviewCanary(u, pair, step, settled) || passed) && !settled {
 			generations = append(generations, step.Generation)

@@ -7,6 +7,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // Reuse names the releases of a deploy that takes those of an earlier generation.
@@ -77,6 +78,20 @@ func (l *Ledger) reused(deploy api.Submission, cluster string) (Step, string, *a
 	return Step{}, "", api.Errorf(api.Conflict, "generation %d of %s has %d releases, and none is known to be the one for %s; give the artifact", generation.Number, deploy.App, len(all), cluster)
 }
 
+// checkStillRunning repeats the proposer's choice of the running release. A rollback may have been saved since, which the deploy would undo.
+func (l *Ledger) checkStillRunning(cluster string, submit Submit) *api.Error {
+	if !submit.Running {
+		return nil
+	}
+	deploy := submit.Submission
+	deploy.Running = true
+	step, _, refusal := l.reused(deploy, cluster)
+	if refusal == nil && step.Release != deploy.ReleaseFor(cluster) {
+		return errDeployOvertaken
+	}
+	return refusal
+}
+
 // checkLeft refuses to take a good step's release for the running one, if the cluster has begun
 // another and not gone back, or must. The deploy would start old code on that one's data.
 func (l *Ledger) checkLeft(pair *Pair, good Step, waive bool) *api.Error {
@@ -106,6 +121,19 @@ func (l *Ledger) checkLeft(pair *Pair, good Step, waive bool) *api.Error {
 			pair.Cluster, why, step.Generation, pair.App, good.Generation)
 	}
 	return nil
+}
+
+func (current) built(pair *Pair, deploy api.Submission) spec.Architectures {
+	if deploy.Sources[pair.Cluster].IsZero() {
+		return 0
+	}
+	return pair.site.Report.Architectures
+}
+
+// Widened reports whether the cluster has gained an architecture since the release that is wanted there was derived for it.
+func (l *Ledger) Widened(pair *Pair) bool {
+	deployed, _ := l.Step(pair.Cluster, pair.App, pair.Newest().Origin)
+	return deployed.Built != 0 && pair.site.Report.Architectures&^deployed.Built != 0
 }
 
 func (l *Ledger) sameArchitectures(a, b string) bool {

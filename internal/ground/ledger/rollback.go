@@ -35,7 +35,11 @@ func (l *Ledger) pastFrom(pair *Pair, spilled uint64) iter.Seq[Step] {
 
 // restoration picks the earlier step that a rollback or a cancellation brings
 // back. It is empty if the cluster itself decides, or the app is to stop.
-func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (Step, *api.Error) {
+func (l *Ledger) restoration(pair *Pair, submit Submit, now int64) (Step, *api.Error) {
+	submission, earlier := submit.Submission, l.rollbackTarget
+	if submit.member.undoes {
+		earlier = l.undoTarget
+	}
 	var target Step
 	var ok bool
 	newest := pair.Newest()
@@ -68,7 +72,7 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 	case submission.Action == api.Cancel, unopened:
 		var refusal *api.Error
 		if submission.Action != api.Cancel {
-			target, ok = l.rollbackTarget(pair, now, submission.Abandon)
+			target, ok = earlier(pair, now, submission.Abandon)
 		} else if target, ok, refusal = l.cancelTarget(pair, now, submission.Abandon); refusal != nil {
 			return Step{}, refusal
 		}
@@ -80,7 +84,7 @@ func (l *Ledger) restoration(pair *Pair, submission api.Submission, now int64) (
 			return l.blindCancellation(pair, now)
 		}
 	default:
-		if target, ok = l.rollbackTarget(pair, now, submission.Abandon); !ok {
+		if target, ok = earlier(pair, now, submission.Abandon); !ok {
 			return Step{}, api.Errorf(api.Conflict, "%s has no earlier release on %s that is not known to have failed", pair.App, pair.Cluster)
 		} else if refusal := l.checkTarget(pair, target); refusal != nil {
 			return Step{}, refusal

@@ -83,8 +83,13 @@ func (l *Ledger) effects(pair *Pair, now int64) iter.Seq2[Step, bool] {
 func never(Step) bool { return false }
 
 // rollbackTarget is what was in effect before the latest deploy or removal, passing
-// over whatever failed or was taken back. waive passes over binding steps too.
+// over whatever failed, was taken back or was barred. waive passes over binding steps too.
 func (l *Ledger) rollbackTarget(pair *Pair, now int64, waive bool) (Step, bool) {
+	return l.targetSparing(pair, now, waive, never, l.rules().barred(l, pair, now))
+}
+
+// undoTarget is rollbackTarget for the undoing of a change. That leads to the whole commit before, even if some of that still waits.
+func (l *Ledger) undoTarget(pair *Pair, now int64, waive bool) (Step, bool) {
 	return l.targetSparing(pair, now, waive, never, never)
 }
 
@@ -96,7 +101,7 @@ func (l *Ledger) cancelTarget(pair *Pair, now int64, waive bool) (Step, bool, *a
 	mayRun := func(step Step) bool { return (step.ran() || !step.Settled()) && !pair.reverts(step) }
 	target, ok := l.targetSparing(pair, now, waive, never, skipped)
 	switch spared, found := l.targetSparing(pair, now, waive, mayRun, skipped); {
-	case ok && l.rules().overshoots(pair, target):
+	case ok && l.rules().overshoots(pair, target, now):
 		return Step{}, false, nil
 	case !found, spared.Origin == target.Origin:
 		return target, ok, nil
@@ -115,6 +120,10 @@ func (l *Ledger) cancelTarget(pair *Pair, now int64, waive bool) (Step, bool, *a
 // skipped reports whether a cluster has passed over a step, which so left nothing for a cancellation to
 // return to. One whose outcome was lost may have succeeded, and the cluster then reports its release.
 func (current) skipped(pair *Pair, step Step) bool {
+	// One that was replaced before it had proved itself, by one that then failed, has given way to the release before it.
+	if shown := pair.Shown; step.ran() && shown != nil && shown.Status.Generation > step.Generation {
+		return shown.Status.Good != 0 && shown.Status.Good < step.Origin
+	}
 	// A superseded purge is carried out all the same.
 	if step.Outcome.State != message.Superseded || step.Purge {
 		return false
@@ -125,10 +134,10 @@ func (current) skipped(pair *Pair, step Step) bool {
 	return !step.Lost || !step.LastGood && pair.Reported().Release != step.Release.Short()
 }
 
-// overshoots reports whether a cancellation's target is older than that of an unreported rollback, which
-// an unreported --to last-good follows. The cluster has then kept the rollback's release or the one that
-// it undid, and only it knows which. To count both as undone would start a release that nobody asked for.
-func (current) overshoots(pair *Pair, target Step) bool {
+// overshoots reports whether a cancellation's target is older than the release of an unreported deploy or rollback, which
+// an unreported --to last-good follows. The cluster has then kept that release or the one before
+// it, and only it knows which. To count both as undone would start a release that nobody asked for.
+func (current) overshoots(pair *Pair, target Step, now int64) bool {
 	followed := false
 	for _, step := range slices.Backward(pair.Steps) {
 		switch {
@@ -136,7 +145,7 @@ func (current) overshoots(pair *Pair, target Step) bool {
 			return false
 		case step.LastGood:
 			followed = followed || step.Hotfix == nil
-		case followed && step.Action != api.Deploy && step.Origin > target.Origin:
+		case followed && step.Origin > target.Origin && (step.Action != api.Deploy || step.MayHaveBegun(now)):
 			return true
 		}
 	}

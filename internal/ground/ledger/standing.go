@@ -103,7 +103,7 @@ func (l *Ledger) Blockers(app string, generation Generation) (blockers []Blocker
 // One that has been removed is left out. sure is set if the step is known not to have begun first.
 func (l *Ledger) Stranded(pair *Pair) (apps []string, stranded, sure bool) {
 	step := pair.Newest()
-	if step.Settled() || step.Paused {
+	if step.Settled() || step.Paused || step.Removes() {
 		return nil, false, false
 	}
 	ties := pair.waitingTies()

@@ -38,6 +38,8 @@ type Submit struct {
 	SignedBy string `cbor:"280,keyasint,omitempty"`
 	// Described is as in api.Member.
 	Described []string `cbor:"290,keyasint,omitempty"`
+	// Running is set if the submission had that, before Reuse named its releases.
+	Running bool `cbor:"470,keyasint,omitempty"`
 
 	member membership
 	// alike is sameCode, worked out once for a draft.
@@ -194,20 +196,23 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	case submit.hotfix != nil:
 		step = l.hotfixStep(pair, submit, generation)
 	case submission.Action == api.Deploy:
-		if refusal = l.checkUsed(cluster, submit); refusal != nil {
+		if refusal = cmp.Or(l.checkUsed(cluster, submit), l.checkStillRunning(cluster, submit)); refusal != nil {
 			return nil, 0, refusal
 		}
 		submit.Measure = submit.measureOf(submission.ReleaseFor(cluster))
 		step = Step{Origin: generation.Number, Release: submission.ReleaseFor(cluster), Size: submit.Measure.Size}
 		step.Lacks = l.lacks(pair, step.Release, generation.Number, submit.alike)
-		step.Ties = l.ties(pair, submit, step.Lacks)
+		step.Ties, step.Built = l.ties(pair, submit, step.Lacks), l.rules().built(pair, submission)
 	case submission.Action != api.Remove:
-		if step, refusal = l.restoration(pair, submission, generation.Saved); refusal != nil {
+		if step, refusal = l.restoration(pair, submit, generation.Saved); refusal != nil {
 			return nil, 0, refusal
 		}
 		origin = l.OriginOf(cluster, pair.App, step)
 		submit.Measure, step.Repeats = Measure{Size: step.Size}, l.rules().repeats(l, pair, step.Origin)
 	default:
+		if submit.member.prunes {
+			step.Ties.Awaits, step.Claimed = l.formerUsers(pair, submit.member), l.claimOn(cluster, pair.App)
+		}
 		step.Ties.Undoes = submit.member.undoes && len(l.lastTied(pair).Ties.Group) > 0
 	}
 	if step.Removes() && (submit.member.undoes || submission.Action != api.Remove) {
@@ -220,6 +225,9 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	step.Required, step.Purge, step.Queued = submission.Required, submission.Purge, generation.Waves.Of(cluster) > 1
 	step.LostGenerations = l.lostGenerations(pair, generation.Saved, submission.Abandon)
 	step.BreaksFreeze = submit.breaksFreeze(pair, step)
+	if submission.Action == api.Cancel || submit.member.undoes {
+		l.rules().resume(l, pair, &step)
+	}
 	step.Wave, step.Follows = wave, generation.Waves.follows(cluster)
 	if !submission.NotBefore.IsZero() {
 		step.NotBefore = submission.NotBefore.Unix()

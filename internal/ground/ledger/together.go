@@ -18,7 +18,7 @@ func (u *update) submit(submits []Submit, drafted func(app string, draft Draft))
 	refusal = u.atomically(func() *api.Error {
 		for _, submit := range submits {
 			parts, refusal := u.generations(submit, u.Time)
-			if refusal != nil {
+			if refusal = cmp.Or(refusal, u.checkPrunedSet(submit, submits)); refusal != nil {
 				return refusal
 			}
 			for _, part := range parts {
@@ -33,6 +33,7 @@ func (u *update) submit(submits []Submit, drafted func(app string, draft Draft))
 				}
 				u.save(part, draft)
 				u.trimClaims(part.Submission.App, draft.Generation.Number)
+				u.reclaimPruned(part.Submission.App, draft.Generation)
 				if part.member.change != 0 && part.Submission.Action == api.Deploy && !draft.Generation.Hotfix {
 					u.retie(part.Submission.App, draft.Generation)
 				}

@@ -163,7 +163,7 @@ func TestWhatARollbackOrACancellationReturnsTo(t *testing.T) {
 		{"deploy 1, runs, deploy 2, runs, rollback at 5, deploy 3", "cancel", "generation 2"},
 		{"deploy 1, runs, deploy 2, runs, rollback at 5, a day, deploy 3", "cancel", "generation 1"},
 
-		{"deploy 1, runs, deploy 2, rollback last-good, deploy 3", "cancel", "generation 1"},
+		{"deploy 1, runs, deploy 2, rollback last-good, deploy 3", "cancel", "last good"},
 		{"deploy 1, runs, deploy 2, rollback last-good, runs, deploy 3, runs", "rollback", "generation 1"},
 		{"deploy 1, runs, deploy 2, runs, rollback last-good, runs, deploy 3", "rollback", "generation 2"},
 		{"deploy 1, deploy 2, rollback last-good, deploy 3", "cancel", "last good"},

@@ -58,3 +58,20 @@ func (s Step) vintage() uint64 {
 	}
 	return s.Origin
 }
+
+// firstVintage is vintage for steps of different clusters. A release that is promoted has a new number there, and no Lacks,
+// so it goes by the first of the app's recent generations that brought it to any cluster.
+func (l *Ledger) firstVintage(app string, step Step) uint64 {
+	vintage, read, later := step.vintage(), 0, Step{}
+	for generation := range l.History(app, step.Origin) {
+		earlier, _ := l.Step(generation.Clusters[0], app, generation.Number)
+		// A "fix" that has its own upgrade's release does not make that old code.
+		if earlier.Origin != 0 && earlier.Release == step.Release && !earlier.isFollowedBy(later) {
+			vintage, later = min(vintage, earlier.vintage()), earlier
+		}
+		if read++; read == vintageSearch {
+			break
+		}
+	}
+	return vintage
+}

@@ -1,6 +1,9 @@
 package status
 
 import (
+	"bytes"
+	"encoding/json"
+	"errors"
 	"maps"
 	"reflect"
 	"slices"
@@ -72,6 +75,29 @@ func settingChanges(cluster string, from, to ledger.Generation) (changed []strin
 		if !reflect.DeepEqual(old.Field(i).Interface(), now.Field(i).Interface()) {
 			name, _, _ := strings.Cut(old.Type().Field(i).Tag.Get("json"), ",")
 			changed = append(changed, name)
+		}
+	}
+	return changed
+}
+
+// entryChanges is settingChanges with each entry of a map or a section by itself, as in files.NAME or health.http.
+// Two directories may differ in one entry for good, and that mends no other.
+func entryChanges(cluster string, from, to ledger.Generation) (changed []string) {
+	entriesOf := func(generation ledger.Generation, key string) (entries map[string]json.RawMessage) {
+		var keys map[string]json.RawMessage
+		encoded, _ := json.Marshal(generation.SpecOn(cluster))
+		_ = errors.Join(json.Unmarshal(encoded, &keys), json.Unmarshal(keys[key], &entries)) // what is no object has no entries
+		return entries
+	}
+	for _, key := range settingChanges(cluster, from, to) {
+		was, is, before := entriesOf(from, key), entriesOf(to, key), len(changed)
+		for _, name := range slices.Sorted(maps.Keys(union(was, is))) {
+			if !bytes.Equal(was[name], is[name]) {
+				changed = append(changed, key+"."+name)
+			}
+		}
+		if len(changed) == before {
+			changed = append(changed, key)
 		}
 	}
 	return changed

@@ -28,9 +28,9 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 	case step.Paused && pair.ReportedRevision(step.Generation) > step.Revision:
 		return "the cluster has had a later order than this pause, which the ground has lost; pause it again, or resume it", false
 	case by != 0 && (v.pauseRaces(pair, step) || len(step.Wave.Gate) > 0 && !pair.Confirmed(pair.Newest())):
-		return fmt.Sprintf("withdrawn by generation %d, but it may begin before that arrives", by), false
+		return fmt.Sprint(api.WithdrawnBy, by, ", but it may begin before that arrives"), false
 	case by != 0:
-		return fmt.Sprintf("withdrawn by generation %d", by), true
+		return fmt.Sprint(api.WithdrawnBy, by), true
 	case step.Paused && v.pauseRaces(pair, step):
 		return "pause on its way: it may begin before that arrives", false
 	case step.Paused:
@@ -52,7 +52,9 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 			return waitingReason(waiting), true
 		}
 		if waiting.Generation == step.Generation && waiting.Revision >= step.Revision {
-			if need := v.unmetNeed(pair, step); waiting.Reason == message.ForNeed && need != "" {
+			if need := v.unmetNeed(pair, step); waiting.Reason == message.ForNeed && step.Removes() {
+				return "it stays while another app runs, or may go back to, a release that needs it", need != ""
+			} else if waiting.Reason == message.ForNeed && need != "" {
 				return need, true
 			}
 			if v.Ledger.BehindLost(pair, step, waiting.Reason) {

@@ -77,8 +77,6 @@ func undoneWarnings(pair *ledger.Pair, step ledger.Step) []api.Warning {
 			return nil
 		case earlier.NotBefore > step.Saved:
 			return warning(api.WarnAlsoUndone, "staged generation %d stays superseded; stage it again with `deploy --release %[1]d --at TIME`", earlier.Generation)
-		case clusterChose:
-			return warning(api.WarnAlsoUndone, "generation %d may have become the last good one, and this undoes it too; roll back with --to %[1]d to keep it", earlier.Generation)
 		}
 	}
 	return nil
@@ -106,7 +104,7 @@ func (v View) SpreadWarnings(cluster, app string, release digest.Sum, deploy led
 	if good, _ := v.Ledger.ReportedGood(v.Ledger.Pair(cluster, app)); good.Release == failure.Release {
 		proven, _ := v.Ledger.Generation(app, good.Origin)
 		failed, _ := v.Ledger.Generation(app, failure.Origin)
-		doubted, mended := settingChanges(cluster, proven, failed), settingChanges(cluster, failed, deploy)
+		doubted, mended := entryChanges(cluster, proven, failed), entryChanges(cluster, failed, deploy)
 		if doubted = slices.DeleteFunc(doubted, func(name string) bool { return slices.Contains(mended, name) }); len(doubted) == 0 {
 			return nil
 		}

@@ -37,10 +37,14 @@ func tell(t *testing.T, script string, kind api.WarningKind) (said string) {
 			submission.LastGood = true
 		case "deploy", "canary", "stage":
 			submission = lt.Deploy(int(words[2][0]-'0'), submission.Targets.Clusters...)
-			submission.Spec.Env = map[string]string{}
+			submission.Spec.Env, submission.Spec.Files = map[string]string{}, map[string]spec.File{}
 			for _, setting := range words[3:] {
 				name, value, _ := strings.Cut(setting, "=")
-				submission.Spec.Env[name] = value
+				if strings.HasSuffix(name, ".conf") {
+					submission.Spec.Files[name] = spec.File{Text: value}
+				} else {
+					submission.Spec.Env[name] = value
+				}
 			}
 			if words[0] == "canary" {
 				submission.Waves = &api.Waves{First: []api.Targets{lt.On("a")}}
@@ -96,6 +100,9 @@ func TestADeploySaysThatItSpreadsAFailure(t *testing.T) {
 		"canary a,b 1 GAIN=9, fails a, deploy a,b 1 GAIN=9 LOG=debug":       "[b] this change to env.GAIN failed on a",
 		"deploy a 1 GAIN=9, fails a, rollback a, runs a, deploy b 1 GAIN=9": "[b] this change to env.GAIN failed on a",
 
+		"deploy a 1 site.conf=a, runs a, deploy a 1 site.conf=a app.conf=bad, fails a, deploy b 1 site.conf=b app.conf=bad": "[b] this change to files.app.conf failed on a",
+		"deploy a 1 site.conf=a, runs a, deploy a 1 site.conf=a app.conf=bad, fails a, deploy b 1 site.conf=b app.conf=new": "",
+
 		"canary a,b 1 GAIN=9, fails a, deploy a,b 1 GAIN=2":                 "",
 		"canary a,b 1 GAIN=9, fails a, deploy a,b 1":                        "",
 		"canary a,b 2, fails a, deploy a,b 3":                               "",
@@ -123,12 +130,12 @@ func TestACanaryThatSucceededAndThenDiedHasFailed(t *testing.T) {
 func TestACancellationSaysWhatElseItUndoes(t *testing.T) {
 	t.Parallel()
 	expectWarnings(t, api.WarnAlsoUndone, map[string]string{
-		"stage a 2, deploy a,b 3, cancel a,b":           "[a] staged generation 2",
-		"stage c 2, deploy c 3, cancel c":               "[c] staged generation 2",
-		"deploy a 2, last-good a, deploy a 3, cancel a": "[a] generation 2 may have become the last good one",
+		"stage a 2, deploy a,b 3, cancel a,b": "[a] staged generation 2",
+		"stage c 2, deploy c 3, cancel c":     "[c] staged generation 2",
 
 		"deploy a 2, runs a, rollback a, last-good a, deploy a 3, cancel a": "[a] the cluster may have skipped rollback 3",
 
+		"deploy a 2, last-good a, deploy a 3, cancel a":          "",
 		"stage a 2, cancel a":                                    "",
 		"stage a 2, cancel a, deploy a 3, cancel a":              "",
 		"deploy a 2, deploy a 3, cancel a":                       "",

@@ -128,7 +128,7 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 	} else if observed.Generation > pair.Newest().Generation {
 		observed.Reason = cmp.Or(observed.Reason, "the ground has lost its record of this generation")
 	}
-	observed.Stuck = hasTrouble(pair, api.RolloutStuck)
+	observed.Stuck, observed.Unpurged = hasTrouble(pair, api.RolloutStuck), shown.Status.Unpurged
 	if observed.Version = v.Ledger.ShownVersion(pair); pair.App == spec.SelfApp {
 		observed.Version = pair.Site().Report.Version
 	}

@@ -1,9 +1,11 @@
 package apply
 
 import (
+	"maps"
 	"slices"
 
 	"lodestar/api"
+	"lodestar/internal/protocol/spec"
 )
 
 // Carry adds to what differs the clusters where an app is as its file says, but would never run after these changes and removals.
@@ -44,4 +46,29 @@ func Carry(changes []*api.Difference, removals []api.Member) {
 		slices.Sort(c.Differing)
 		c.Differing = slices.Compact(c.Differing)
 	}
+}
+
+// Groups lists the apps that their needs join, in either direction. Each group is in order, and so is the list.
+func Groups(needs map[string]spec.Needs) (groups [][]string) {
+	joined := map[string][]string{}
+	for app, needed := range needs {
+		for other := range needed {
+			if _, among := needs[other]; among {
+				joined[app], joined[other] = append(joined[app], other), append(joined[other], app)
+			}
+		}
+	}
+	seen := map[string]bool{}
+	for _, first := range slices.Sorted(maps.Keys(needs)) {
+		var group []string
+		for next := []string{first}; len(next) > 0; next = next[1:] {
+			if app := next[0]; !seen[app] {
+				seen[app], group, next = true, append(group, app), append(next, joined[app]...)
+			}
+		}
+		if slices.Sort(group); len(group) > 0 {
+			groups = append(groups, group)
+		}
+	}
+	return groups
 }

@@ -180,6 +180,24 @@ func appIn(path string) string {
 	return file.Metadata.Name
 }
 
+// passedOver has, by app, a file that describes it in another app's artifact, or behind a link to a directory.
+func (d Directory) passedOver() map[string]string {
+	paths := slices.Clone(d.Shipped)
+	for _, link := range d.Linked {
+		names, _, _, _ := yamlUnder(link) // what can be read of it will do
+		for _, name := range names {
+			paths = append(paths, filepath.Join(link, name))
+		}
+	}
+	byApp := map[string]string{}
+	for _, path := range paths {
+		if kindOf(path) == ours {
+			byApp[appIn(path)] = path
+		}
+	}
+	return byApp
+}
+
 // kind is what a file that is no valid app file looks like.
 type kind int
 

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -75,7 +76,16 @@ func (d Directory) byApp() map[string]File {
 func (s *Set) find(claims []api.Claim) {
 	host, _ := os.Hostname()
 	place := host + ":" + absolute(s.dir.Path)
-	isFrom := func(set, place string) bool { return set == place || strings.HasPrefix(set, place+"#") }
+	// Pipelines check many repositories out in one place, so a checkout's set is named after its remote too.
+	remote := remoteOf(s.dir.Path)
+	isFrom := func(set, place string) bool {
+		ofAnother := strings.Contains(set, remoteMark) && !strings.Contains(set, remoteMark+remote)
+		return (set == place || strings.HasPrefix(set, place+"#")) && !ofAnother
+	}
+	fresh := place
+	if remote != "" {
+		fresh += remoteMark + remote
+	}
 	// One file is also at home in a directory above its own, which applied it from this very path.
 	above := map[string]bool{}
 	for _, claim := range claims {
@@ -98,7 +108,7 @@ func (s *Set) find(claims []api.Claim) {
 		} else if described && named && len(claim.Clusters) > 0 {
 			apart[claim.Set] = true // it is another directory's file for the same app
 		}
-		taken = taken || claim.Set == place && (described || s.dir.Whole)
+		taken = taken || claim.Set == fresh && (described || s.dir.Whole)
 		if claim.Clusters = without(claim.Clusters, s.picked(file)); len(claim.Clusters) > 0 && (described || s.dir.Whole) && claim.App != spec.SelfApp {
 			lacks[claim.Set] = claim
 		}
@@ -109,7 +119,7 @@ func (s *Set) find(claims []api.Claim) {
 		s.doubted = lacks[sharing[at]]
 	}
 	maps.DeleteFunc(files, func(set string, _ int) bool { return !here(set) && (known || copies[set] < len(s.dir.Files)) })
-	s.Name = place
+	s.Name = fresh
 	for _, other := range sharing {
 		if files[other] > files[s.Name] {
 			s.Name = other
@@ -118,9 +128,8 @@ func (s *Set) find(claims []api.Claim) {
 	if alike := slices.Concat(sharing, slices.Sorted(maps.Keys(apart))); len(files) == 0 && len(alike) > 0 {
 		s.Resembles = alike[0]
 	}
-	// Pipelines check many repositories out in one place.
 	if first := s.dir.Files[0]; len(files) == 0 && taken {
-		s.Name, s.Resembles = place+"#"+first.Name+"#"+first.Metadata.Name, cmp.Or(s.Resembles, place)
+		s.Name, s.Resembles = fresh+"#"+first.Name+"#"+first.Metadata.Name, cmp.Or(s.Resembles, fresh)
 	}
 }
 
@@ -199,7 +208,7 @@ func (s Set) Gone() []api.Claim {
 
 // CheckPrune refuses to take an app for gone while there is reason to doubt it.
 func (s Set) CheckPrune() error {
-	read := map[string]bool{}
+	read, passedOver := map[string]bool{}, sync.OnceValue(s.dir.passedOver)
 	for _, file := range s.dir.Files {
 		read[file.Name] = true
 	}
@@ -210,14 +219,39 @@ func (s Set) CheckPrune() error {
 		if at := slices.IndexFunc(s.dir.Strays, func(stray Stray) bool { return stray.App == claim.App }); at >= 0 {
 			return exit.BadInput.Errorf("%s describes the app %s, and is not read; give it a name that ends in .yaml outside any Helm chart, or delete it", s.dir.Strays[at].Path, claim.App)
 		}
+		if path := passedOver()[claim.App]; path != "" {
+			return exit.BadInput.Errorf("%s describes the app %s, and is not read; move it out of other apps' artifacts and of linked directories, or delete it", path, claim.App)
+		}
 		file := filepath.Join(s.dir.Path, claim.File)
 		if _, err := os.Lstat(file); !read[claim.File] && !errors.Is(err, fs.ErrNotExist) {
 			return exit.BadInput.Errorf("%s, which described the app %s, is still there, and was not read as an app file; mend it, or delete it", file, claim.App)
 		}
+	}
+	if gone, added := s.swapped(); gone != "" && added != "" {
+		return exit.Refused.Errorf("%s has gained %s and lost %s since it was applied as %s, as another repository in its place would; if it is that directory, add --set %[4]q, and if not, --set with a new name",
+			s.dir.Path, added, gone, s.Name)
 	}
 	if lacked := s.doubted; lacked.App != "" {
 		return exit.Refused.Errorf("%s has files that were applied elsewhere as %s, which also put %s on %s; if it is that directory, add --set %[2]q, and if not, --set with a new name",
 			s.dir.Path, lacked.Set, lacked.App, strings.Join(lacked.Clusters, ","))
 	}
 	return nil
+}
+
+// swapped names an app that the directory has lost, and one that it has gained, if only its path says that it is the set's.
+func (s Set) swapped() (gone, added string) {
+	if !s.guessed || strings.Contains(s.Name, remoteMark) {
+		return "", ""
+	}
+	for _, claim := range s.Gone() {
+		if len(claim.Clusters) > 0 && claim.App != spec.SelfApp {
+			gone = claim.App
+		}
+	}
+	for _, file := range s.dir.Files {
+		if _, known := s.claims[file.Metadata.Name]; !known {
+			added = file.Metadata.Name
+		}
+	}
+	return gone, added
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -46,6 +47,7 @@ type applier struct {
 	path, setName, message string
 	prune, dryRun, again   bool
 	breakFreeze, abandon   bool
+	split                  bool
 	priority               message.Priority
 	key                    signingKey
 	hotfix                 hotfixFlags
@@ -77,6 +79,7 @@ func newApply(term *terminal) *cobra.Command {
 	// was for; use it when the failure was that cluster's own. Its gain was not measured; see journal/going-back.md.
 	flags.BoolVar(&a.again, "again", false, "send what has failed on one cluster to others too")
 	flags.BoolVar(&a.abandon, "abandon", false, "waive the required generations of the changed apps that have not begun")
+	flags.BoolVar(&a.split, "split", false, "save a commit that is too large for one change in parts, and let a group that is too large only start in order")
 	a.hotfix.bind(command, "'running': first, and urgently, put each changed app's settings on the release that it runs")
 	completeWords(command, "hotfix", onRunning)
 	flags.StringArrayVar(&a.waveFlags, "wave", nil, "targets that go first, as a,b or key=value, in place of each file's; repeat for more waves")
@@ -145,6 +148,9 @@ func (a *applier) run(ctx context.Context) error {
 	if err == nil {
 		err = a.spareVerbatim(ctx, changes, set)
 	}
+	if err == nil {
+		err = a.widen(ctx, changes)
+	}
 	if err != nil {
 		return err
 	}
@@ -153,7 +159,9 @@ func (a *applier) run(ctx context.Context) error {
 		save = a.saveEach
 	}
 	results, claims, failures := save(ctx, set, changes)
-	if results == nil {
+	if results == nil && errors.Is(failures[0], errTakenOver) { // the set no longer has that app, so another pass leaves it alone
+		return a.run(ctx)
+	} else if results == nil {
 		return apply.Join(failures)
 	}
 	if !a.dryRun {

@@ -18,6 +18,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/operator/apply"
+	"lodestar/internal/platform/exit"
 	"lodestar/internal/platform/wait"
 	"lodestar/internal/protocol/spec"
 )
@@ -34,7 +35,7 @@ func (a *applier) saveTogether(ctx context.Context, set apply.Set, changes []*ch
 		differences[i] = &c.Difference
 	}
 	apply.Carry(differences, removals)
-	saved, failures := a.send(ctx, changes, removals)
+	saved, failures := a.send(ctx, set, changes, removals)
 	if len(saved) == 0 && len(failures) > 0 {
 		if api.KindOf(failures[0]) == api.Conflict && a.savedMeanwhile(ctx, changes) {
 			return a.saveTogether(ctx, set, changes)
@@ -95,7 +96,7 @@ func (a *applier) savedMeanwhile(ctx context.Context, changes []*change) bool {
 }
 
 // send prepares each deploy, a few at once, and then saves them all.
-func (a *applier) send(ctx context.Context, changes []*change, removals []api.Member) (saved []api.SavedChange, failures []error) {
+func (a *applier) send(ctx context.Context, set apply.Set, changes []*change, removals []api.Member) (saved []api.SavedChange, failures []error) {
 	const atOnce = 4
 	var renewers sync.WaitGroup
 	defer renewers.Wait()
@@ -106,6 +107,9 @@ func (a *applier) send(ctx context.Context, changes []*change, removals []api.Me
 		if described[c.App] = true; a.checkSpread(c) != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", c.file.Path, a.checkSpread(c)))
 		}
+	}
+	if err := a.checkGroups(changes); err != nil {
+		failures = append(failures, err)
 	}
 	if failures != nil {
 		return nil, failures
@@ -133,8 +137,13 @@ func (a *applier) send(ctx context.Context, changes []*change, removals []api.Me
 	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 0 {
 		return nil, failures
 	}
+	if err := a.checkStillClaimed(ctx, set, removals); err != nil {
+		return nil, []error{err}
+	}
 	parts := divide(slices.Concat(members, removals))
-	if len(parts) > 1 {
+	if len(parts) > 1 && !a.split {
+		return nil, []error{exit.Refused.Errorf("this is more than one change can hold, so a part of it could be saved without the rest; apply less at once, or give --split")}
+	} else if len(parts) > 1 {
 		fmt.Fprintf(a.term.err, "This is more than one change can hold, so it is saved as %d, one after another.\n", len(parts))
 	}
 	for _, part := range parts {
@@ -145,6 +154,50 @@ func (a *applier) send(ctx context.Context, changes []*change, removals []api.Me
 		saved = append(saved, answer)
 	}
 	return saved, nil
+}
+
+// checkStillClaimed refuses to prune what another set has taken over while the releases were read and uploaded.
+func (a *applier) checkStillClaimed(ctx context.Context, set apply.Set, removals []api.Member) error {
+	if len(removals) == 0 {
+		return nil
+	}
+	claims, err := a.client.Claims(ctx)
+	for _, claim := range claims {
+		taken := func(removal api.Member) bool {
+			return removal.Submission.App == claim.App && slices.ContainsFunc(removal.Submission.Targets.Clusters, func(cluster string) bool { return slices.Contains(claim.Clusters, cluster) })
+		}
+		if claim.Set != set.Name && slices.ContainsFunc(removals, taken) {
+			return fmt.Errorf("%w: %s", errTakenOver, claim.App)
+		}
+	}
+	return err
+}
+
+var errTakenOver = errors.New("another set has taken an app over meanwhile")
+
+// checkGroups refuses to upgrade more apps that need each other than can revert together.
+func (a *applier) checkGroups(changes []*change) error {
+	if a.split {
+		return nil
+	}
+	needs, upgraded := map[string]map[string]spec.Needs{}, map[string]bool{}
+	for _, c := range changes {
+		for _, cluster := range c.Differing {
+			if needs[cluster] == nil {
+				needs[cluster] = map[string]spec.Needs{}
+			}
+			needs[cluster][c.App], upgraded[c.App] = c.deploy.Spec.AllNeeds(), c.Generation > 0
+		}
+	}
+	for _, cluster := range slices.Sorted(maps.Keys(needs)) {
+		for _, group := range apply.Groups(needs[cluster]) {
+			if len(group) > api.MaxGroup && slices.ContainsFunc(group, func(app string) bool { return upgraded[app] }) {
+				return exit.Refused.Errorf("on %s, needs join %d of the changed apps, and at most %d can revert together (%s); change fewer at once, or give --split to have them only start in order",
+					cluster, len(group), api.MaxGroup, a.term.names(group))
+			}
+		}
+	}
+	return nil
 }
 
 // withFile names the file of the app that the ground's error begins with, if it begins with one.

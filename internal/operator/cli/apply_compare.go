@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -10,8 +11,10 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/pull"
 	"lodestar/internal/content/release"
 	"lodestar/internal/operator/apply"
+	"lodestar/internal/protocol/spec"
 )
 
 // allowForFleet takes retired clusters out of a file's targets, and lifts the refusal of
@@ -62,6 +65,35 @@ func (a *applier) spareVerbatim(ctx context.Context, changes []*change, set appl
 			again.Warnings, again.TurnedBack = c.Warnings, c.TurnedBack
 			c.Difference = again
 		}
+	}
+	return nil
+}
+
+// widen compares by its release an image in a registry whose cluster has gained a processor. Its digest is the same for all its builds.
+func (a *applier) widen(ctx context.Context, changes []*change) error {
+	for _, c := range changes {
+		if len(c.Widened) == 0 || !strings.HasPrefix(c.file.Spec.Artifact, spec.RegistryPrefix) {
+			continue
+		}
+		deploy := api.DeployOf(c.file.AppFile)
+		deploy.Targets, deploy.Waves = api.Targets{Clusters: c.Widened}, nil
+		prepared, err := prepareDeploy(ctx, a.term, a.client, deploy, sourcesOf(c.file.AppFile))
+		if errors.Is(err, pull.ErrBadName) { // it has no such build, and the fleet's change must not hold up the other files
+			fmt.Fprintf(a.term.err, "%s stays as it is on %s: %s\n", c.App, a.term.names(c.Widened), plain(err.Error()))
+			continue
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", c.file.Path, err)
+		}
+		deploy.Releases = map[string]digest.Sum{}
+		for cluster, artifact := range prepared.artifacts {
+			deploy.Release, deploy.Releases[cluster] = artifact.ID(), artifact.ID()
+		}
+		prepared.close()
+		differences, err := a.client.Compare(ctx, []api.Submission{deploy})
+		if err != nil {
+			return err
+		}
+		c.Differing = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Differing, differences[0].Differing))))
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import "lodestar/internal/protocol/spec"
 // Ties are what a deploy that `apply` saved has to do with the other apps of its change, on one cluster.
 type Ties struct {
 	// Awaits has the generation that the change's files describe, of each app that this one needs. It begins only once those have run.
+	// A removal has those of the apps that needed this one until then, and begins once they no longer can.
 	Awaits spec.Needs `cbor:"1,keyasint,omitempty"`
 	// Group has the generation of each other app that changed with it, and is joined to it by needs, in either
 	// direction. None begins until all have arrived. If one fails, the others are reverted, or do not begin.

@@ -62,6 +62,8 @@ type Intent struct {
 	Calendar Calendar `cbor:"430,keyasint,omitzero"`
 	// BreaksFreeze lets it begin in a freeze, and outside its window.
 	BreaksFreeze bool `cbor:"431,keyasint,omitempty"`
+	// Resumes marks a cancellation, or the undoing of a change, whose Origin was waiting. Unless that has begun, it keeps to its window.
+	Resumes bool `cbor:"471,keyasint,omitempty"`
 	// Guarded stands in place of all the other fields. See Guard.
 	Guarded *Intent `cbor:"432,keyasint,omitzero"`
 }

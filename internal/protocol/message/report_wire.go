@@ -29,6 +29,7 @@ type wireReport struct {
 	Unproven   Bitmap          `cbor:"153,keyasint,omitempty"`
 	LastDown   map[int]int64   `cbor:"154,keyasint,omitempty"`
 	Flapping   Bitmap          `cbor:"155,keyasint,omitempty"`
+	Unpurged   Bitmap          `cbor:"475,keyasint,omitempty"`
 	Purged     map[int]uint64  `cbor:"360,keyasint,omitempty"`
 	Floors     map[int]uint64  `cbor:"400,keyasint,omitempty"`
 	Outages    map[int]Outage  `cbor:"342,keyasint,omitempty"`
@@ -56,7 +57,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		r.Problems[i] = legible(problem)
 	}
 	rollouts, runs, forgotten, reverting := map[int]rollout{}, map[int]Runs{}, map[int]uint64{}, map[int]bool{}
-	var restarting, unproven, flapping Bitmap
+	var restarting, unproven, flapping, unpurged Bitmap
 	good, purged, floors := map[int]uint64{}, map[int]uint64{}, map[int]uint64{}
 	probation := map[int]Probation{}
 	lastDown := map[int]int64{}
@@ -77,6 +78,9 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		}
 		if app.Flapping {
 			flapping.Add(i)
+		}
+		if app.Unpurged {
+			unpurged.Add(i)
 		}
 		if app.Restarting {
 			restarting.Add(i)
@@ -120,7 +124,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	}
 	return wire.Encode(wireReport{
 		reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs, Forgotten: forgotten, Reverting: reverting, Restarting: restarting, Unproven: unproven,
-		Probation: probation, OnProbation: onProbation,
+		Probation: probation, OnProbation: onProbation, Unpurged: unpurged,
 		Causes: causes, Good: good, LastDown: lastDown, Flapping: flapping, Purged: purged, Floors: floors,
 		Outages: outages, Exits: exits,
 	}), nil
@@ -140,7 +144,7 @@ func (r *Report) UnmarshalCBOR(data []byte) error {
 	for i := range r.Apps {
 		r.Apps[i].Old, r.Apps[i].Stuck, r.Apps[i].Runs = read.Rollouts[i].Old, read.Rollouts[i].Stuck, read.Runs[i]
 		r.Apps[i].Forgotten, r.Apps[i].Reverting, r.Apps[i].Good = read.Forgotten[i], read.Reverting[i], read.Good[i]
-		r.Apps[i].Probation = read.Probation[i]
+		r.Apps[i].Probation, r.Apps[i].Unpurged = read.Probation[i], read.Unpurged.Has(i)
 		r.Apps[i].Restarting, r.Apps[i].Unproven = read.Restarting.Has(i), read.Unproven.Has(i)
 		r.Apps[i].LastDown, r.Apps[i].Flapping, r.Apps[i].Purged = read.LastDown[i], read.Flapping.Has(i), read.Purged[i]
 		r.Apps[i].Outage, r.Apps[i].Exits, r.Apps[i].Floor = read.Outages[i], read.Exits[i], read.Floors[i]

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"lodestar/api"
+)
+
+func TestPruneSparesAnAppWhoseFileIsOnlyPassedOver(t *testing.T) {
+	t.Parallel()
+	s, dir, outside := newStation(t), t.TempDir(), t.TempDir()
+	writeApplied(t, dir, "web", onMoon, "")
+	file := writeApplied(t, dir, "worker", onMoon, "")
+	s.run("apply --set s -f "+dir, 0)
+	must(0, os.Symlink(outside, filepath.Join(dir, "linked")))
+	for _, moved := range []string{filepath.Join(dir, "files", "worker.yaml"), filepath.Join(outside, "worker.yaml")} {
+		must(0, os.Rename(file, moved))
+		file = moved
+		s.run("apply --set s --prune -f "+dir, 2, "describes the app worker")
+	}
+}
+
+func TestTwoRepositoriesInOnePlaceMayHaveAFileInCommon(t *testing.T) {
+	t.Parallel()
+	for _, remote := range []string{"", "https://git.example/"} {
+		s, dir := newStation(t), t.TempDir()
+		for i, app := range []string{"a", "b"} {
+			must(0, os.RemoveAll(dir))
+			writeApplied(t, dir, app, onMoon, "")
+			writeApplied(t, dir, "common", onMoon, "")
+			if remote != "" {
+				must(0, exec.Command("sh", "-c", `git init -q "$0" && git -C "$0" remote add origin "$1"`, dir, remote+app).Run())
+			}
+			s.run("apply --prune -f "+dir, []int{0, 3}[i])
+		}
+		s.wants("a@moon common@moon")
+	}
+}
+
+func TestAGroupThatCannotRevertTogetherIsUpgradedOnlyWithSplit(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	writeApplied(t, dir, "base", onMoon, "")
+	for i := range api.MaxGroup {
+		writeApplied(t, dir, fmt.Sprint("user-", i), onMoon, "  needs: [base]\n")
+	}
+	s.run("apply -f "+dir, 0)
+	write(t, filepath.Join(dir, "files", "run.sh"), "exec sleep 601")
+	s.run("apply -f "+dir, 3, "--split")
+	s.run("apply --split -f "+dir, 0, "33 saved")
+}

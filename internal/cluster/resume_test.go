@@ -1,0 +1,68 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+func TestACancellationKeepsAWaitingDeployToItsWindow(t *testing.T) {
+	t.Parallel()
+	s, next := newSite(t, 1, 3), intent(2, "b")
+	s.install(intent(1, "a"))
+	next.Spec.Rollout.Window = spec.Window{Cron: "0 2 * * *", For: spec.Duration(time.Hour)}
+	s.deploy(next)
+	next.Generation, next.Rollback, next.Origin, next.Resumes = 4, true, 2, true
+	s.deploy(next)
+	s.expectWaiting(4, message.ForWindow)
+	s.expect(4, message.Running)
+	s.Run(2 * time.Hour)
+	next.Generation = 6 // the ground had not heard that it ran
+	s.deploy(next)
+	s.Run(10 * time.Minute)
+	equal(t, "the generation", s.status().Generation, 6)
+}
+
+func TestACancellationEndsNoProbation(t *testing.T) {
+	t.Parallel()
+	for _, onFailure := range []spec.OnFailure{spec.Revert, spec.Hold} {
+		s, tried := newSite(t, 1, 3), onProbation(2, "b", 2, "LATE=errs")
+		s.pass(onProbation(1, "a", 2))
+		tried.Spec.Rollout.OnFailure = onFailure
+		s.install(tried)
+		for _, generation := range []uint64{4, 6} {
+			tried.Generation, tried.Rollback, tried.Origin = generation, true, 2
+			s.install(tried)
+			equal(t, "whether it is on probation", s.status().Probation.Open(), true)
+		}
+		equal(t, "a wave opened", s.live(2*time.Hour), false)
+		equal(t, "the state", s.status().State, message.Failed)
+		equal(t, "the last good release", s.leader().apps[web].Record.Good.Release, releaseOf("a"))
+	}
+}
+
+func TestAPrunedAppStaysWhileItsUserMayGoBackToNeedingIt(t *testing.T) {
+	t.Parallel()
+	s := newStack(t, 1, false)
+	s.send(message.Intent{App: "cache", Generation: 2, Remove: true, Ties: message.Ties{Awaits: spec.Needs{web: 2}}})
+	s.deploy(intent(2, "b", "APP=crash"))
+	s.expect(2, message.Failed)
+	s.install(onProbation(3, "c", 2))
+	s.Run(30 * time.Minute)
+	equal(t, "the cache's generation", s.statusOf("cache").Generation, 1)
+	s.await("its removal", func() bool { return s.statusOf("cache").State == message.Removed })
+}
+
+func TestAPurgeSaysThatASilentMachineMayHaveTheData(t *testing.T) {
+	t.Parallel()
+	s := installed(t, 6)
+	away := s.host(0)
+	away.Partition()
+	s.send(message.Intent{App: web, Generation: 2, Remove: true, Purge: true})
+	s.await("the purge", func() bool { return s.status().State == message.Removed })
+	equal(t, "whether data is left", s.status().Unpurged, true)
+	away.Heal()
+	s.await("its end", func() bool { return !s.status().Unpurged })
+}

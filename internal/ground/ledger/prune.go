@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"slices"
+
+	"lodestar/api"
+	"lodestar/internal/protocol/spec"
+)
+
+// checkPruned refuses a batch that has left an app needing one that it removes.
+func (l *Ledger) checkPruned(caller api.Caller, submits []Submit) *api.Error {
+	for _, submit := range submits {
+		if !submit.member.prunes {
+			continue
+		}
+		removed := submit.Submission.App
+		clusters, _ := l.Targets(submit.Submission)
+		for _, cluster := range clusters {
+			for _, other := range l.sites[cluster].Pairs() {
+				if !other.Newest().Needs {
+					continue
+				}
+				origin, _ := l.Generation(other.App, other.Newest().Origin)
+				if _, needs := origin.Spec.AllNeeds()[removed]; !needs {
+					continue
+				}
+				user := "another app"
+				if caller.May(api.Viewer, other.App, cluster) {
+					user = other.App
+				}
+				return api.Errorf(api.Conflict, "%s needs %s on %s, so it is not pruned; drop that need, or use `lodestar remove`", user, removed, cluster)
+			}
+		}
+	}
+	return nil
+}
+
+// formerUsers is the Ties.Awaits of a removal that prunes: the newest generation of each app that may still run, or fall back to,
+// a release which needs the pair's app. Its new release may wait for its wave, or fail.
+func (l *Ledger) formerUsers(pair *Pair, member membership) (users spec.Needs) {
+	if !l.TakesTies(pair.Cluster) {
+		return nil
+	}
+	for _, other := range pair.site.Pairs() {
+		goes := other.Newest().Removes() || among(member.removals[other.App], pair.Cluster)
+		if goes || len(other.Steps) == 1 && !other.Newest().Outcome.OnProbation {
+			continue
+		}
+		for step := range l.past(other) {
+			origin, _ := l.Generation(other.App, step.Origin)
+			if _, needs := origin.Spec.AllNeeds()[pair.App]; needs && !origin.Spec.RunsOnce() {
+				users = users.AtLeast(spec.Needs{other.App: other.Newest().Generation})
+				break
+			} else if step.Removes() || step.Origin != 0 && step.ran() && !step.Outcome.OnProbation {
+				break
+			}
+		}
+	}
+	return users
+}
+
+// claimOn gives the set and the file that have an app on a cluster, or nil.
+func (l *Ledger) claimOn(cluster, app string) *api.Claim {
+	for _, claim := range l.ClaimsTo(app) {
+		if slices.Contains(claim.Clusters, cluster) {
+			return &api.Claim{App: app, Set: claim.Set, File: claim.File}
+		}
+	}
+	return nil
+}
+
+// checkPrunedSet refuses a removal that prunes what another set has taken over since the files were read.
+// The deploys that are saved with it say whose it is.
+func (l *Ledger) checkPrunedSet(removal Submit, submits []Submit) *api.Error {
+	at := slices.IndexFunc(submits, func(s Submit) bool { return s.Submission.Claim != nil })
+	if !removal.member.prunes || at < 0 {
+		return nil
+	}
+	clusters, _ := l.Targets(removal.Submission)
+	for _, cluster := range clusters {
+		if claim := l.claimOn(cluster, removal.Submission.App); claim != nil && claim.Set != submits[at].Submission.Claim.Set {
+			return api.Errorf(api.Conflict, "another set has taken %s over on %s meanwhile, so it is not pruned; apply again", claim.App, cluster)
+		}
+	}
+	return nil
+}
+
+// reclaimPruned gives each cluster on which a generation undoes a pruning back to the set that had it, so that it can be pruned again.
+func (u *update) reclaimPruned(app string, generation Generation) {
+	if generation.Action != api.Rollback && generation.Action != api.Cancel {
+		return
+	}
+	for _, cluster := range generation.Clusters {
+		before, _ := u.StepBefore(cluster, app, generation.Number)
+		if before.Claimed == nil || u.Pair(cluster, app).Newest().Removes() || u.claimOn(cluster, app) != nil {
+			continue
+		}
+		own := claim{Claim: *before.Claimed}
+		if at := slices.IndexFunc(u.claims[app], func(c claim) bool { return c.Set == own.Set }); at >= 0 {
+			own = u.claims[app][at]
+		}
+		own.Clusters = slices.Compact(slices.Sorted(slices.Values(append(slices.Clone(own.Clusters), cluster))))
+		u.putClaim(own)
+	}
+}

@@ -1,0 +1,11 @@
+# A rollback in a freeze installed a release that had never run
+
+**Found by** a tester of gates, with no fault. Two deploys waited in a freeze, and `rollback --break-freeze` started the first.
+
+**Cause.** `effects` took every deploy that was neither paused nor staged to have come into effect.
+
+**Fix.** A rollback passes over a deploy that the calendar, the crew or its group held until the next one replaced it. `Step.Barred` keeps what a report said of that.
+
+**Cost.** A rollback is refused where only such deploys came before.
+
+**Test.** `TestARollbackPassesOverWhatWasReportedBarred`, `TestRollbackAndCancelAgreeWithANaiveModel`.
