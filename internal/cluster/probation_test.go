@@ -349,3 +349,21 @@ func TestARollbackServesItsProbationAgainAfterALoss(t *testing.T) {
 	s.Run(2 * time.Hour)
 	equal(t, "whether it still is", s.status().Probation.Open(), false)
 }
+
+func TestRunsThatPowerCutsEndEarlyPassNoProbation(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{1, 3} {
+		s, flawed := newSite(t, 1, 3), onProbation(2, "b", replicas, "LATE=leaks")
+		flawed.Spec.Rollout.Probation = spec.Duration(4 * onset)
+		s.pass(onProbation(1, "a", replicas))
+		s.install(flawed)
+		for range 12 {
+			s.live(onset - 5*time.Minute)
+			equal(t, "whether it is on probation", s.status().Probation.Open(), true)
+			s.powerCut()
+			s.startAll()
+		}
+		s.live(4 * onset)
+		equal(t, "its state, once the power stays on", s.status().State, message.Failed)
+	}
+}

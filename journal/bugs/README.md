@@ -433,3 +433,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An app whose move was undone and applied again ran on both sites](undone-prune-lost-its-claim.md)
 - [`wait` succeeded for a purge that had deleted nothing](wait-for-an-unfinished-purge.md)
 - [`wait` judged a generation by what became of later ones](wait-judged-by-later-generations.md)
+- [Power cuts let a crashing release pass its probation](power-cuts-pass-a-crashing-release.md)
+- [A machine that was put back from a recent image raised no alert](recent-image-raises-no-data-lost.md)

@@ -18,6 +18,8 @@ type Probation struct {
 	Served time.Duration `cbor:"3,keyasint,omitempty"`
 	// Exits has the ID of each order.Incident that has counted as one in this stage.
 	Exits []uint64 `cbor:"4,keyasint,omitempty"`
+	// Longest is the longest that one instance has been seen healthy in this stage, until that is long enough.
+	Longest time.Duration `cbor:"480,keyasint,omitempty"`
 	// Alike says how the last good version has failed too.
 	Alike string `cbor:"5,keyasint,omitempty"`
 }
@@ -41,5 +43,5 @@ const (
 // Compare orders them, oldest first.
 func (p Probation) Compare(o Probation) int {
 	return cmp.Or(cmp.Compare(p.Generation, o.Generation), p.Rebound.Compare(o.Rebound), cmp.Compare(p.Stage, o.Stage), len(p.Exits)-len(o.Exits),
-		cmp.Compare(p.Served, o.Served), slices.Compare(p.Exits, o.Exits), cmp.Compare(p.Alike, o.Alike))
+		cmp.Compare(p.Served, o.Served), slices.Compare(p.Exits, o.Exits), cmp.Compare(p.Alike, o.Alike), cmp.Compare(p.Longest, o.Longest))
 }
