@@ -40,6 +40,11 @@ func (c *Controller) mayReturnToKubernetes(a *tracked) bool {
 	})
 }
 
+// givesBack reports whether a generation leaves Kubernetes by going back, to another runtime or to before the install.
+func givesBack(r *app.Record) bool {
+	return r.Ties.GivesBack || r.Outside == r.Generation && (r.Rollback || r.Phase.TurnedBack())
+}
+
 // passAbandon tells the machines that reach Kubernetes which generation is to wait for no hook there, and which for no removal.
 func (c *Controller) passAbandon(a *tracked) {
 	abandon, callOff := a.Record.Abandoned, a.Record.CallsOff(c.reached)
@@ -107,8 +112,8 @@ func (c *Controller) withdraw(a *tracked, target *order.Version) *place.Slot {
 		if able(index) {
 			s := c.slot(a, index)
 			o := order.Order{Stop: s.Version == 0, Withdraw: true, WithdrawData: r.Purged == r.Generation, WithdrawRelease: r.Leaving, Abandon: r.Abandoned, CallOff: r.CallsOff(c.reached)}
-			isRemoval := r.Phase == app.Removing || r.Phase == app.Removed
-			if o.WithdrawUndoes = target == nil && (!isRemoval || r.Ties.GivesBack); !o.Stop {
+			o.WithdrawGivesBack = givesBack(r)
+			if o.WithdrawUndoes = target == nil && r.Phase != app.Removing && r.Phase != app.Removed; !o.Stop {
 				o.Run = target
 			}
 			s.Withdrawn = r.Generation

@@ -18,6 +18,7 @@ type outside struct {
 	left        string
 	withdrawals []string
 	undoes      []bool
+	givesBack   []bool
 	// confirmed are the generations of the instances that have been.
 	confirmed    []uint64
 	confirmedIDs []string
@@ -34,6 +35,7 @@ func (fakeWithdrawer) Watch(func(agent.Event)) []agent.Instance { return nil }
 
 func (r fakeWithdrawer) Withdraw(w agent.Withdrawal, done func(string, error)) {
 	r.site.outside.undoes = append(r.site.outside.undoes, w.Undoes)
+	r.site.outside.givesBack = append(r.site.outside.givesBack, w.GivesBack)
 	err, o := errors.New("the API is down"), &r.site.outside
 	if !o.down || w.Abandon {
 		err, o.withdrawals = nil, append(o.withdrawals, fmt.Sprint(w.Generation, w.Data))

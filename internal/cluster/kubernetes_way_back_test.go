@@ -54,13 +54,24 @@ func TestAGroupKeepsWhatItsMembersHaveInKubernetes(t *testing.T) {
 	}
 }
 
-func TestARemovalThatTakesAnInstallBackUndoesIt(t *testing.T) {
+func TestEachWayBackOutOfKubernetesGivesBack(t *testing.T) {
 	t.Parallel()
-	for _, givesBack := range []bool{false, true} {
+	rollback := stateless(3, 1)
+	rollback.Rollback = true
+	for name, c := range map[string]struct {
+		last message.Intent
+		want bool
+	}{
+		"a removal":         {message.Intent{App: web, Generation: 3, Remove: true}, false},
+		"an undone install": {message.Intent{App: web, Generation: 3, Remove: true, Ties: message.Ties{GivesBack: true}}, true},
+		"a deploy":          {stateless(3, 1), false},
+		"a rollback":        {rollback, true},
+	} {
 		s := newSite(t, 1, 4)
-		s.install(manifests(1, "a"))
-		s.send(message.Intent{App: web, Generation: 2, Remove: true, Ties: message.Ties{GivesBack: givesBack}})
-		s.expect(2, message.Removed)
-		equal(t, "whether the withdrawals undo", fmt.Sprint(slices.Compact(s.outside.undoes)), fmt.Sprint([]bool{givesBack}))
+		s.install(stateless(1, 1))
+		s.install(manifests(2, "b"))
+		s.deploy(c.last)
+		s.Run(time.Hour)
+		equal(t, name, fmt.Sprint(slices.Compact(s.outside.givesBack), slices.Compact(s.outside.undoes)), fmt.Sprintf("[%v] [false]", c.want))
 	}
 }

@@ -18,7 +18,7 @@ func emptied(r *app.Record) *order.Settled {
 	}
 	settled := order.Settled{Generation: r.Generation, Intent: r.Intent, State: message.Failed, Homes: r.Homes}
 	if r.Phase == app.Removing || r.Phase == app.Removed {
-		settled.State, settled.GivesBack = message.Removed, r.Ties.GivesBack
+		settled.State, settled.GivesBack = message.Removed, givesBack(r)
 	}
 	return &settled
 }

@@ -206,7 +206,7 @@ func (c *Controller) mark(a *tracked) {
 		return
 	}
 	settled := order.Settled{Generation: r.Generation, Intent: r.Intent, State: r.Phase.State(), Good: target.ID, Homes: r.Homes, Watch: a.probation.watch()}
-	settled.Revocable = c.mayReturnToKubernetes(a)
+	settled.Revocable, settled.GivesBack = c.mayReturnToKubernetes(a), givesBack(r)
 	for _, s := range c.present(a) {
 		if s.Generation > r.Generation { // it ignores the order, which would be given again at each answer until heedMachines has its turn
 			continue

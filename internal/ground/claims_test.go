@@ -13,11 +13,15 @@ import (
 
 func TestAKubernetesReleaseWithClaimsIsMarked(t *testing.T) {
 	const set = "{apiVersion: apps/v1, kind: StatefulSet, metadata: {name: db}, spec: "
+	const deployment = "{apiVersion: apps/v1, kind: Deployment, metadata: {name: db}, spec: {template: {spec: {volumes: [{persistentVolumeClaim: "
 	for text, want := range map[string]bool{
 		set + "{}}":                           false,
 		set + "{volumeClaimTemplates: [{}]}}": true,
 		set + "{template: {spec: {volumes: [{persistentVolumeClaim: {}}]}}}}": true,
 		"{apiVersion: v1, kind: PersistentVolumeClaim, metadata: {name: db}}": true,
+		set + "{template: {spec: {volumes: [{hostPath: {path: /db}}]}}}}":     true,
+		deployment + "{claimName: db}}]}}}}":                                  true,
+		deployment + "{readOnly: true}}]}}}}":                                 false,
 	} {
 		s := newTrio(t, 3)
 		var store releasetest.Memory

@@ -1,6 +1,8 @@
 package ground
 
 import (
+	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
@@ -17,6 +19,8 @@ type installation struct {
 	release digest.Sum
 	// onlyData is set if a removal or a revert has deleted the rest.
 	onlyData bool
+	// unsure is set if it may not have been applied whole, or may have been pruned.
+	unsure bool
 }
 
 // foreseeRemoval adds to a removal's trial what it would do in Kubernetes.
@@ -55,7 +59,10 @@ func (g *Ground) readRemoval(from installation, purge bool) (found api.Removal) 
 		found, err = inspect.Removal(filetree.Release(manifest, chunks), purge, from.onlyData)
 	}
 	if err != nil {
-		found.Unread = api.Excerpt(err.Error())
+		found.Unread = api.Excerpt(fmt.Sprintf("the objects of release %s: %v", from.release.Short(), err))
+	}
+	if from.unsure {
+		found.Unsure = found.Deletes
 	}
 	return found
 }
@@ -77,27 +84,39 @@ func joinRemovals(parts []api.Removal) api.Removal {
 	}
 	joined.Deletes = gather(func(part api.Removal) []string { return part.Deletes })
 	joined.Keeps = gather(func(part api.Removal) []string { return part.Keeps })
+	sure := map[string]bool{}
+	for _, part := range parts {
+		joined.Unread = cmp.Or(joined.Unread, part.Unread)
+		for _, name := range part.Deletes {
+			sure[name] = sure[name] || !slices.Contains(part.Unsure, name)
+		}
+	}
+	joined.Unsure = slices.DeleteFunc(slices.Clone(joined.Deletes), func(name string) bool { return sure[name] })
 	return joined
 }
 
-// installations lists the last release that is known to have run on a cluster, and each later one that may have begun.
+// installations lists the last release that is known to have run on a cluster, each later one that may have begun,
+// and those before it whose objects a probation or a group may have kept.
 // The first is that of generation: the one that ran, or else the newest. It looks no further back than the last purge.
 func (g *Ground) installations(cluster, app string) (generation uint64, installed []installation) {
 	const mostRead = 1000
-	read, removed := 0, false
+	read, removed, replaced := 0, false, false
 	for saved := range g.ledger.History(app, math.MaxUint64) {
 		step, _ := g.ledger.Step(cluster, app, saved.Number)
 		ran := step.Origin != 0 && step.Outcome.State == message.Running
 		if origin, _ := g.ledger.Generation(app, step.Origin); origin.Spec.Runtime == spec.Kubernetes && (ran || !step.Queued) {
 			reverted := step.Outcome.State == message.Failed && origin.Spec.Rollout.OnFailure != spec.Hold
-			if from := (installation{step.Release, removed || reverted}); len(installed) == 0 || ran && !removed {
+			isLast := ran && !replaced
+			if from := (installation{step.Release, removed || reverted, !isLast}); len(installed) == 0 || isLast && !removed {
 				generation, installed = step.Generation, slices.Insert(installed, 0, from)
 			} else {
 				installed = append(installed, from)
 			}
 		}
 		removed = removed || step.Outcome.State == message.Removed
-		if read++; ran || step.Purge && step.Outcome.State == message.Removed || read == mostRead {
+		mayKeepEarlier := !removed && (step.Outcome.OnProbation || len(step.Ties.Group) > 0 && !replaced)
+		replaced = replaced || ran
+		if read++; ran && !mayKeepEarlier || step.Purge && step.Outcome.State == message.Removed || read == mostRead {
 			break
 		}
 	}

@@ -1,6 +1,7 @@
 package ground
 
 import (
+	"io/fs"
 	"slices"
 	"testing"
 	"time"
@@ -23,16 +24,50 @@ func TestARemovalsDryRunListsWhatALaterUpgradeMayHaveLeft(t *testing.T) {
 	}
 }
 
-func removalAfterUpgrade(t *testing.T, upgrade message.State) (removal api.Removal) {
-	t.Helper()
+func TestARemovalsDryRunSaysWhatItCannotKnow(t *testing.T) {
+	added := []string{"Service added"}
+	if got := removalAfterUpgrade(t, message.RollingOut); !slices.Equal(got.Unsure, added) || got.Unread != "" {
+		t.Errorf("during an upgrade: %+v", got)
+	}
+	if got := removalAfter(t, upgraded(1, unreadable, message.RollingOut)); len(got.Deletes) != 1 || got.Unread == "" {
+		t.Errorf("during an upgrade that cannot be read: %+v", got)
+	}
+	if got := removalAfter(t, upgraded(2, 1, message.Running)); len(got.Deletes) != 1 || len(got.Unsure) != 0 {
+		t.Errorf("after an upgrade that has pruned: %+v", got)
+	}
+	d := upgraded(2, 1, message.RollingOut)
+	status := message.AppStatus{App: lt.App, Generation: 2, State: message.Running, Unproven: true, Probation: message.Probation{Left: 1}}
+	d.Hear("a", message.Report{Machines: 3, Heard: d.Reformed(), Apps: []message.AppStatus{status}})
+	if got := removalAfter(t, d); len(got.Deletes) != 2 || !slices.Equal(got.Unsure, added) {
+		t.Errorf("on probation: %+v", got)
+	}
+}
+
+const unreadable = 3
+
+func upgraded(from, to int, upgrade message.State) *lt.Fixture {
 	d := lt.New()
 	for i, state := range []message.State{message.Running, upgrade} {
-		deploy := lt.Deploy(i+1, "a")
+		number := []int{from, to}[i]
+		deploy := lt.Deploy(number, "a")
 		deploy.Spec.Runtime = spec.Kubernetes
 		d.Submit(deploy)
-		d.Report("a", uint64(i+1), state, i+1)
+		d.Report("a", uint64(i+1), state, number)
 	}
+	return d
+}
+
+func removalAfterUpgrade(t *testing.T, upgrade message.State) api.Removal {
+	t.Helper()
+	return removalAfter(t, upgraded(1, 2, upgrade))
+}
+
+func removalAfter(t *testing.T, d *lt.Fixture) (removal api.Removal) {
+	t.Helper()
 	open := func(id digest.Sum) (*release.Manifest, release.Source, error) {
+		if id == lt.Release(unreadable) {
+			return nil, nil, fs.ErrNotExist
+		}
 		text, source := "--- {apiVersion: v1, kind: Service, metadata: {name: web}}\n", &releasetest.Memory{}
 		if id == lt.Release(2) {
 			text += "--- {apiVersion: v1, kind: Service, metadata: {name: added}}\n"

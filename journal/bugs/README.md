@@ -435,3 +435,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [`wait` judged a generation by what became of later ones](wait-judged-by-later-generations.md)
 - [Power cuts let a crashing release pass its probation](power-cuts-pass-a-crashing-release.md)
 - [A machine that was put back from a recent image raised no alert](recent-image-raises-no-data-lost.md)
+- [A removal's dry run claimed to know more than it did](kubernetes-dry-run-claims-too-much.md)

@@ -6,8 +6,8 @@
 
 **Cause.** Both reached the site as a plain removal.
 
-**Fix.** The ledger marks such a removal with `Ties.GivesBack`, and the site undoes the install as it does a failed one.
+**Fix.** The ledger marks such a removal with `Ties.GivesBack`, and the site then gives back what was handed over. So it does when a rollback or a revert leads to another runtime. The hooks are still a removal's, so a last backup that fails holds it up.
 
-**Cost.** A `pre-delete` hook that fails does not hold such a removal up.
+**Cost.** None.
 
-**Test.** `TestOnlyARemovalThatTakesAnInstallBackGivesBack`, `TestARemovalThatTakesAnInstallBackUndoesIt`.
+**Test.** `TestOnlyARemovalThatTakesAnInstallBackGivesBack`, `TestEachWayBackOutOfKubernetesGivesBack`, `TestWhatTheWayBackNeeds`: `backup`.

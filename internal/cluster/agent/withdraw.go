@@ -28,8 +28,10 @@ type Withdrawal struct {
 	Generation uint64
 	// Data has it delete what holds data too.
 	Data bool
-	// Undoes is set if it is no removal, but the end of an install that has failed, or is taken back.
+	// Undoes is set if it is no removal, but the end of an install that never was good.
 	Undoes bool
+	// GivesBack has it give back what was handed over to the app, as Undoes does. Its hooks are still a removal's.
+	GivesBack bool
 	// Abandon is set if its own generation was submitted with --abandon.
 	Abandon bool
 	// Yields is set if a later one was. If it is stuck, it then ends with ErrCalledOff.
@@ -58,8 +60,9 @@ type withdrawal struct {
 	Generation uint64 `cbor:"1,keyasint"`
 	Data       bool   `cbor:"2,keyasint,omitempty"`
 	// Then is the generation of another that follows, and leaves the data.
-	Then   uint64 `cbor:"3,keyasint,omitempty"`
-	Undoes bool   `cbor:"4,keyasint,omitempty"`
+	Then      uint64 `cbor:"3,keyasint,omitempty"`
+	Undoes    bool   `cbor:"4,keyasint,omitempty"`
+	GivesBack bool   `cbor:"520,keyasint,omitempty"`
 	// Releases may have the images of its hooks, so they stay until it ends. The first is fetched, if it can be.
 	Releases []digest.Sum `cbor:"110,keyasint,omitempty"`
 	files    *preparation
@@ -105,14 +108,14 @@ func (s *slot) noteWithdrawal(o order.Order) {
 		if w := s.Withdrawal; w != nil && w.Data && !o.WithdrawData { // a purge comes first
 			w.Then = o.Generation
 		} else {
-			s.withdraw(withdrawal{Generation: o.Generation, Data: o.WithdrawData, Undoes: o.WithdrawUndoes}, o.WithdrawRelease)
+			s.withdraw(withdrawal{Generation: o.Generation, Data: o.WithdrawData, Undoes: o.WithdrawUndoes, GivesBack: o.WithdrawGivesBack}, o.WithdrawRelease)
 		}
 	case s.Outside == "":
 	case o.Purge:
 		s.withdraw(withdrawal{Generation: o.PurgedBy, Data: true}, digest.Sum{})
 	case o.Settled == nil, o.Settled.Revocable:
 	case (o.Run == nil || o.Run.Spec.Runtime != s.Outside) && s.Withdrawal == nil:
-		s.withdraw(withdrawal{Generation: o.Generation, Undoes: o.Run == nil && (o.Settled.State == message.Failed || o.Settled.GivesBack)}, digest.Sum{})
+		s.withdraw(withdrawal{Generation: o.Generation, Undoes: o.Run == nil && o.Settled.State == message.Failed, GivesBack: o.Settled.GivesBack}, digest.Sum{})
 	}
 }
 
@@ -150,7 +153,10 @@ func (s *slot) stepWithdrawal() {
 	}
 	s.withdrawing = true
 	if able {
-		runtime.Withdraw(Withdrawal{App: s.app, Generation: w.Generation, Data: w.Data, Undoes: w.Undoes, Abandon: s.Abandon == w.Generation, Yields: max(s.Abandon, s.CallOff) > w.Generation}, done)
+		runtime.Withdraw(Withdrawal{
+			App: s.app, Generation: w.Generation, Data: w.Data, Undoes: w.Undoes, GivesBack: w.GivesBack,
+			Abandon: s.Abandon == w.Generation, Yields: max(s.Abandon, s.CallOff) > w.Generation,
+		}, done)
 	} else { // the machine is no longer set up for it
 		done("", nil)
 	}

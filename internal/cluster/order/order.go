@@ -166,6 +166,8 @@ type Order struct {
 	WithdrawData bool `cbor:"71,keyasint,omitempty"`
 	// WithdrawUndoes says that nobody asked for a removal: there is no good version to go back to.
 	WithdrawUndoes bool `cbor:"72,keyasint,omitempty"`
+	// WithdrawGivesBack says that the generation goes back, so what was handed over to the app is not deleted.
+	WithdrawGivesBack bool `cbor:"520,keyasint,omitempty"`
 	// Abandon is the newest generation to begin that is to wait for no hook in Kubernetes.
 	Abandon uint64 `cbor:"180,keyasint,omitempty"`
 	// CallOff is one that has yet to begin, and is to wait for no removal that is stuck there.
@@ -196,7 +198,7 @@ type Settled struct {
 	Watch *Watch `cbor:"300,keyasint,omitempty"`
 	// Revocable is set while a probation or a group may yet bring back a version in Kubernetes, which needs what it left there.
 	Revocable bool `cbor:"520,keyasint,omitempty"`
-	// GivesBack is a removal's, as in message.Ties.
+	// GivesBack is as Order.WithdrawGivesBack.
 	GivesBack bool `cbor:"521,keyasint,omitempty"`
 }
 

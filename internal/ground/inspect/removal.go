@@ -42,6 +42,10 @@ func Removal(files filetree.Tree, purge, removed bool) (r api.Removal, _ error) 
 		case !removed && !before && !after:
 			sort(name, true)
 		}
+		// A hook's event may never have come, and a Job may have expired.
+		if (len(events) > 0 || object.Get("spec", "ttlSecondsAfterFinished") != nil) && slices.Contains(r.Deletes, name) {
+			r.Unsure = append(r.Unsure, name)
+		}
 		if len(object.List("spec", "volumeClaimTemplates")) > 0 {
 			sort("the claims of "+name, !object.Kept() && purge)
 		}

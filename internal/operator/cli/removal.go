@@ -29,7 +29,12 @@ func printRemovals(w io.Writer, targets []api.Target, submission api.Submission)
 			}
 		}
 		list("runs first", removal.Before...)
-		list("deletes", removal.Deletes...)
+		for _, name := range removal.Deletes {
+			if slices.Contains(removal.Unsure, name) {
+				name += ", if it is there"
+			}
+			list("deletes", name)
+		}
 		if submission.Purge {
 			list("deletes", "any data that earlier generations or the app's operators have left")
 		}

@@ -109,7 +109,8 @@ func (c *converger) settle(ctx context.Context) plan.Plan {
 // Withdraw implements agent.Withdrawer.
 func (r *Runtime) Withdraw(w agent.Withdrawal, done func(string, error)) {
 	c := r.newConverger(plan.Desired{
-		App: w.App, Generation: w.Generation, Purge: w.Data, Rollback: w.Undoes, Abandon: w.Abandon && !w.Undoes, Yields: w.Yields,
+		App: w.App, Generation: w.Generation, Purge: w.Data, Rollback: w.Undoes, GivesBack: w.GivesBack,
+		Abandon: w.Abandon && !w.Undoes, Yields: w.Yields,
 		Deadline: time.Duration(spec.DefaultApp().Rollout.Deadline),
 	}, io.Discard)
 	if tried := r.withdrawing[w.App]; tried != nil && tried.desired.Generation == w.Generation {

@@ -13,6 +13,7 @@ func TestWhatTheWayBackNeeds(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"removed": aRemovalKeepsASetsClaims, "added": goingBackKeepsTheClaimsOfAddedReplicas, "expired": goingBackRepeatsNoExpiredJob,
 		"undone": undoingARemovalRepeatsNoInstall, "theirs": goingBackLeavesOthersFields, "items": whatIsGivenBackLacksWhatOthersRemoved,
+		"backup": takingAnInstallBackWaitsForItsBackup,
 	})
 }
 
@@ -124,4 +125,20 @@ func whatIsGivenBackLacksWhatOthersRemoved(m *machine) {
 	setEnv("KEPT")
 	m.withdraw(3, false)
 	m.equal("the variables", kube.Containers(kube.PodOf(m.get(web)))[0]["env"], "[map[name:KEPT value:a] map[name:DROPPED value:a]]")
+}
+
+func takingAnInstallBackWaitsForItsBackup(m *machine) {
+	takeBack := func(generation uint64) *driven {
+		removal := m.removal(generation, false)
+		removal.desired.GivesBack = true
+		return removal
+	}
+	m.byHand("configmaps", "web", kube.Object{ownerLabel: m.app}, kube.Object{"data": kube.Object{"v": "theirs"}})
+	m.settle(1, append(backedUp("one", kubetest.Broken), settings("v: ours"))...)
+	removal := takeBack(2).waits("it failed").skip(deadline / 2).waits("it failed")
+	m.are(true, theWorkload)
+	removal.yielding().isCalledOff()
+	m.settle(3, append(backedUp("two", "fine"), settings("v: ours"))...)
+	takeBack(4).ends()
+	m.equal("the app's workload, and what was handed over", []any{m.alive(theWorkload), m.get("configmaps/web")["data"]}, "[false map[v:theirs]]")
 }

@@ -152,7 +152,7 @@ func (v *inventory) beginRemoval(d Desired) {
 	} else if d.Purge {
 		v.Change.Back = false
 	}
-	if wasHeld && undoes {
+	if wasHeld && (undoes || d.GivesBack && !d.Purge) {
 		v.Adopted, v.Marks = slices.Clone(v.HandedOver), slices.DeleteFunc(v.Marks, mark.isReady)
 	}
 }
