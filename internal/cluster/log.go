@@ -141,6 +141,9 @@ func (c *Controller) commit(a *tracked, next *app.Record, requests []request) {
 		c.propose(a, next, requests)
 		return
 	}
+	if decided.Purge > a.Known.Purge && decided.Purge == next.Generation {
+		decided.PurgedAt = known.PurgedAt{Generation: decided.Purge, Time: c.node.Now().UnixMilli()}
+	}
 	decided = decided.Merge(a.Known.Tidy())
 	c.recordValue(a, decided, func() {
 		if a.Known.Equal(decided) {

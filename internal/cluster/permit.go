@@ -152,7 +152,7 @@ func (c *Controller) grant(a *tracked, s *place.Slot, permit order.Permit, versi
 			s.Refused = true
 			return
 		}
-		permit.Env[order.ReplicaVariable], permit.Copy = strconv.Itoa(replica), c.copyFor(version.Spec.Restore)
+		permit.Env[order.ReplicaVariable], permit.Copy = strconv.Itoa(replica), c.copyFor(a, version.Spec.Restore)
 	}
 	c.publish(a, s, version, addressLists{})
 	addServices(c.view(a), permit.Env, version.Spec)

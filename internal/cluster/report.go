@@ -273,6 +273,7 @@ func (c *Controller) report() message.Report {
 		if vacated := c.vacated(a); vacated != nil {
 			report.Vacated[a.Name] = vacated
 		}
+		noteOwnDisks(&report, a)
 		for _, home := range a.Known.Homes.Machines {
 			if homes := report.Homes[a.Name]; !c.controls.retired(home) {
 				homes.Add(home)

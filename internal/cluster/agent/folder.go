@@ -22,6 +22,9 @@ type Folder struct {
 // DataFolder is the data directory's name among an app's folders.
 const DataFolder = ""
 
+// unknownIdentity stands for a folder that is not to be taken for any which is found.
+const unknownIdentity = 1
+
 // OutboxDir lies among an app's volumes, and is none of its data: the files that wait there outlast a purge, and are not set aside.
 const OutboxDir = "%outbox"
 

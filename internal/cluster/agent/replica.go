@@ -30,7 +30,7 @@ func (s *slot) claimData(version *order.Version, env map[string]string) {
 // the tags have gone, and the directory with them, the next start must not find the new tags sound.
 func (s *slot) claimForSurvivor(version *order.Version, env map[string]string) {
 	if s.claimData(version, env); s.replica > 0 && s.data.had[DataFolder].Identity == 0 {
-		s.tagFolder(DataFolder, s.data.had[DataFolder].accept(Folder{Identity: 1}))
+		s.tagFolder(DataFolder, s.data.had[DataFolder].accept(Folder{Identity: unknownIdentity}))
 	}
 }
 
@@ -65,8 +65,8 @@ func (s *slot) stepAside() {
 			if !try.keepsOwner {
 				s.tagReplica(order.SetAside) // its age stays, for a purge to find it by
 			}
-			s.restore.hasFiles = false
-			s.aside = nil
+			s.restore.hasFiles, s.aside = false, nil
+			s.noteCleared()
 			return
 		}
 		a.loop.Log().Warn("cannot set an app's data aside", "app", s.app, "error", err)

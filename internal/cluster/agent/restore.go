@@ -18,12 +18,12 @@ import (
 // A replica with no data is restored before its instance or a hook starts. Each step takes one of the permits
 // that were meant for that start, and so follows a fresh look at the directory and at the keepers:
 //
-//  1. Set aside whatever an earlier try has left.
-//  2. Fetch the file that the permit names.
-//  3. Sync a tag which says that the data is not whole.
-//  4. Run the command. Once that has succeeded and its writes are synced, claim the data and drop the tag.
+//  1. Fetch the file that the permit names.
+//  2. Sync a tag which says that the data is not whole.
+//  3. Run the command. Once that has succeeded and its writes are synced, claim the data and drop the tag.
 //
-// Nothing serves while the tag is there, so a crash at any point only repeats the work.
+// Nothing serves while the tag is there, so a crash at any point only repeats the work. What a try
+// has left is set aside at once, and the tag then says so. Files that are found after that are a person's.
 
 // Restorer is a Runtime that can run an Instance whose Restore is set. It syncs the app's data before it tells of a success.
 type Restorer interface {
@@ -44,10 +44,31 @@ const (
 
 func restoreTag(app string) string { return app + "@restore" }
 
+// restoreState is that tag's value. It is 0 unless a restore is due. An odd one says that a command may have written, and to which disks.
+type restoreState uint64
+
+// cleared says that the app's folders have nothing that a command wrote.
+const cleared restoreState = 2
+
+func writtenTo(disks []uint32) restoreState {
+	if len(disks) == 0 { // which is all that release 3.0 stores
+		return 1
+	}
+	return restoreState(digest.Of(fmt.Append(nil, disks)).Short()) | 1
+}
+
 // restore is a slot's progress through those steps.
 type restore struct {
-	// due is the tag. hasFiles is what the last inspection found, or is set if a command has run since.
-	due, hasFiles bool
+	state restoreState
+	// armed is set from when state has been synced for a command until that starts. tries counts their starts and ends.
+	armed bool
+	tries int
+	// overruled is set once a person has decided on the data, and until what a command wrote has been set aside.
+	overruled bool
+	// hasFiles is what the last inspection found, or is set if a command has run since.
+	hasFiles bool
+	// storing is set while the tag is being synced.
+	storing bool
 	// waiting is set during a step that runs no command, and a rest.
 	waiting bool
 	fetched *fetchedCopy
@@ -59,6 +80,11 @@ type restore struct {
 	failed   digest.Short
 	failure  *order.Failure
 }
+
+func (r *restore) due() bool { return r.state != 0 }
+
+// mayHaveHalf reports whether the app's folders may have what an unfinished command wrote.
+func (r *restore) mayHaveHalf() bool { return r.due() && r.state != cleared && !r.armed && !r.storing }
 
 // fetchedCopy is a file at its runtime's RestoreFile.
 type fetchedCopy struct {
@@ -98,16 +124,16 @@ func (s *slot) isNextToStart(version *order.Version) bool {
 // has run on it needs none, or a command that keeps its data elsewhere would load an old copy over that at each start.
 func (s *slot) needsRestore(version *order.Version) bool {
 	unused := s.DataSince == 0 || s.replica == order.SetAside
-	return s.restore.due || !version.Spec.Restore.IsZero() && unused && !s.restore.hasFiles
+	return s.restore.due() || !version.Spec.Restore.IsZero() && unused && !s.restore.hasFiles
 }
 
 func (s *slot) restoreHasFailed(version *order.Version) bool {
-	return s.restore.due && s.restore.failed == version.ID && s.restore.failures >= mostRestores
+	return s.restore.due() && s.restore.failed == version.ID && s.restore.failures >= mostRestores
 }
 
 // awaitsRestore reports whether a permit for a version would be of no use now.
 func (s *slot) awaitsRestore(version *order.Version) bool {
-	busy := s.restore.waiting || s.restore.loading != nil
+	busy := s.restore.waiting || s.restore.storing || s.restore.overruled || s.restore.loading != nil
 	return busy || s.restoreHasFailed(version) || s.needsRestore(version) && !s.isNextToStart(version)
 }
 
@@ -119,11 +145,14 @@ func (s *slot) restoresFirst(version *order.Version, generation uint64, permit o
 	case s.awaitsRestore(version):
 	case !s.needsRestore(version):
 		return false
-	case s.occupied(): // its directory has been emptied under it, and a hook is to run
+	case s.occupied(): // a version that had no restore runs on no data, and a hook is to run
 		s.stopInstance()
 		s.restBeforeRestore(s.agent.wall(firstRetry))
+	case r.mayHaveHalf(): // the next inspection has that set aside
+		s.restBeforeRestore(s.agent.wall(firstRetry))
 	case r.hasFiles:
-		s.aside = cmp.Or(s.aside, &aside{keepsOwner: true})
+		r.stuck = "its restore would replace files that it did not write; run `data adopt` to use them, or move them away"
+		s.restBeforeRestore(s.agent.wall(refusalRetry))
 	case from != "" && !kept.Sure:
 		r.stuck = fmt.Sprintf("it has no data, and a computer that may have the newest file of %s is out of reach; bring that back, or retire it", from)
 		s.restBeforeRestore(s.agent.wall(refusalRetry))
@@ -131,10 +160,10 @@ func (s *slot) restoresFirst(version *order.Version, generation uint64, permit o
 		return s.forgoRestore(from, generation)
 	case r.fetched == nil || r.fetched.Crate != kept.Crate && s.agent.loop.Elapsed()-r.fetched.at > s.agent.wall(fetchedLife):
 		s.fetchCopy(&fetchedCopy{Copy: kept, version: version, runtime: runtime})
-	case !r.due:
+	case !r.armed:
 		s.tag(generation) // for a purge to find what the command leaves
 		s.tagReplica(order.SetAside)
-		s.storeRestoreTag(true)
+		s.storeRestoreTag(writtenTo(s.data.disks))
 	default:
 		s.startRestore(version, generation, permit)
 	}
@@ -143,8 +172,8 @@ func (s *slot) restoresFirst(version *order.Version, generation uint64, permit o
 
 // forgoRestore is for a start that has nothing to load. It reports whether that must wait all the same.
 func (s *slot) forgoRestore(from string, generation uint64) bool {
-	if s.restore.due {
-		s.storeRestoreTag(false)
+	if s.restore.due() {
+		s.storeRestoreTag(0)
 		return true
 	}
 	s.agent.Note(logbook.Event{Kind: logbook.Restore, App: s.app, Generation: generation, Text: "started empty, since this cluster has no file of " + from})
@@ -185,46 +214,88 @@ func (s *slot) dropCopy() {
 }
 
 // storeRestoreTag tries until that is synced.
-func (s *slot) storeRestoreTag(due bool) {
-	var value uint64
-	if due {
-		value = 1
-	}
-	s.restore.waiting = true
-	s.agent.config.Tags.Store(restoreTag(s.app), value, func(stored bool) {
+func (s *slot) storeRestoreTag(state restoreState) {
+	r := &s.restore
+	r.storing = true
+	s.agent.config.Tags.Store(restoreTag(s.app), uint64(state), func(stored bool) {
 		if !stored {
-			s.restore.stuck = "its disk cannot be written, so its restore cannot go on"
-			s.agent.loop.After(s.agent.wall(refusalRetry), func() { s.storeRestoreTag(due) })
+			r.stuck = "its disk cannot be written, so its restore cannot go on"
+			s.agent.loop.After(s.agent.wall(refusalRetry), func() { s.storeRestoreTag(state) })
 			s.changed()
 			return
 		}
-		s.restore.due, s.restore.stuck, s.restore.failures = due, "", 0
+		r.take(state)
+		r.storing, r.armed, r.stuck = false, state != 0, ""
 		s.resumeRestore()
 	})
 }
 
 // setRestoreTag is for a change that nothing has to wait for.
-func (s *slot) setRestoreTag(value uint64) {
-	if due := value != 0; due != s.restore.due {
-		s.restore.due, s.restore.failures = due, 0
-		s.agent.config.Tags.Set(restoreTag(s.app), value)
+func (s *slot) setRestoreTag(state restoreState) {
+	if state != s.restore.state {
+		s.restore.take(state)
+		s.agent.config.Tags.Set(restoreTag(s.app), uint64(state))
 	}
 }
 
-// noteFiles follows each inspection. A replica that has lost every file since the last is restored like one with no directory.
+func (r *restore) take(state restoreState) {
+	if r.state, r.armed = state, false; state == 0 {
+		r.failures, r.overruled = 0, false
+	}
+}
+
+// overruleRestore follows a person's word on the data. That is about their own files, so half a restore is set aside first.
+func (s *slot) overruleRestore() {
+	if s.restore.overruled = s.restore.mayHaveHalf(); s.restore.overruled {
+		s.inspect(func() {})
+	} else {
+		s.setRestoreTag(0)
+	}
+}
+
+// noteCleared follows the news that nothing is left of the last try.
+func (s *slot) noteCleared() {
+	if s.restore.overruled {
+		s.setRestoreTag(0)
+	} else if s.restore.due() {
+		s.setRestoreTag(cleared)
+	}
+}
+
+// noteFiles follows each inspection.
 func (s *slot) noteFiles(found Contents, hadFiles bool) {
-	s.restore.hasFiles = found.hasFiles()
-	next := s.nextToStart()
-	if emptied := hadFiles && !s.data.had.haveFiles() && !found.hasFiles(); emptied && next != nil && next.Spec.RestoresUnasked() {
-		s.data.emptied = s.agent.draw() // even after an orderly exit, since its data now goes back in time
-		s.setRestoreTag(1)
+	r, next := &s.restore, s.nextToStart()
+	r.hasFiles = found.hasFiles()
+	otherDisks := r.state != writtenTo(found.Disks)
+	switch emptied := hadFiles && !s.data.had.haveFiles() && !r.hasFiles; {
+	case r.armed && (r.hasFiles || otherDisks):
+		s.noteCleared()
+	case r.mayHaveHalf() && s.occupied():
+	case r.mayHaveHalf() && r.hasFiles && !otherDisks:
+		s.aside = &aside{keepsOwner: true}
+	case r.mayHaveHalf():
+		s.noteCleared()
+	case emptied && !r.due() && next != nil && !next.Spec.Restore.IsZero():
+		s.doubtEmptied()
+	}
+}
+
+// doubtEmptied has a replica wait for a person, since its folders are the same ones and only their files have gone. If it drained
+// them itself, as a queue does, a restore would have it repeat old work. If not, an empty start would soon displace the last good dump.
+func (s *slot) doubtEmptied() {
+	s.data.doubt = order.Gone
+	for _, name := range slices.Sorted(maps.Keys(s.data.had)) {
+		// Under its own identity, the first file of a copy that is being put back would end the doubt.
+		if used := s.data.had[name]; used.Identity != 0 {
+			s.tagFolder(name, usedFolder{Folder: Folder{Identity: unknownIdentity}, missed: true, former: used.former})
+		}
 	}
 }
 
 // noteRestoreDisks follows each inspection. A disk that goes missing during a restore may have
 // half of it. That becomes its folder's former, so that its return is not taken for a move of the data.
 func (s *slot) noteRestoreDisks(before usedFolders, found Contents) {
-	if !s.restore.due || s.data.doubt != 0 {
+	if !s.restore.due() || s.data.doubt != 0 {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(found.Folders)) {
@@ -245,7 +316,7 @@ func (s *slot) startRestore(version *order.Version, generation uint64, permit or
 	started := s.instanceOf(generation, version, permit.Env)
 	started.Hook, started.Restore, started.Earlier = true, true, mask.Of(permit.Earlier...)
 	started.Env[spec.RestoreNameVariable] = file.name
-	r.fetched, r.hasFiles, s.edited = nil, true, true
+	r.fetched, r.hasFiles, r.armed, s.edited = nil, true, false, true
 	s.followRestore(&loading{Instance: started, version: version, runtime: s.agent.runtime(version.Spec.Runtime)})
 	s.agent.loop.Log().Info("restoring", "app", s.app, "from", version.Spec.Restore.From, "file", file.name)
 	s.agent.outbox.Open(s.app, started.Generation, started.Spec.Outbox)
@@ -256,6 +327,7 @@ func (s *slot) startRestore(version *order.Version, generation uint64, permit or
 func (s *slot) followRestore(l *loading) {
 	a, limit := s.agent, l.Spec.Restore.Limit()
 	s.restore.loading = l
+	s.restore.tries++
 	a.awake(&l.timeout, max(a.wall(lastWord), a.limit(limit)-a.wall(l.Age)), func() {
 		l.timedOut = true
 		l.runtime.Stop(l.ID)
@@ -266,6 +338,8 @@ func (s *slot) followRestore(l *loading) {
 		}
 		stop(&l.timeout)
 		s.changed()
+		s.restore.tries++
+		s.data.inspectAfresh()
 		switch s.restore.loading = nil; {
 		case l.stopped:
 			s.resumeRestore()
@@ -279,7 +353,7 @@ func (s *slot) followRestore(l *loading) {
 		default:
 			a.Note(l.event(logbook.Restore, "restored from "+l.source()))
 			s.claimData(l.version, l.Env)
-			s.storeRestoreTag(false)
+			s.storeRestoreTag(0)
 		}
 	}
 }
@@ -315,7 +389,7 @@ func (s *slot) failRestore(l *loading, problem string) {
 // stepRestore gives up a restore that is no longer wanted.
 func (s *slot) stepRestore() {
 	r := &s.restore
-	wanted := func(version *order.Version) bool { return s.isNextToStart(version) && s.needsRestore(version) }
+	wanted := func(version *order.Version) bool { return !r.overruled && s.isNextToStart(version) && s.needsRestore(version) }
 	if l := r.loading; l != nil && !l.stopped && !wanted(l.version) {
 		l.stopped = true
 		l.runtime.Stop(l.ID)
@@ -333,6 +407,6 @@ func (s *slot) describeRestore(status *order.Slot) {
 	if s.restoreHasFailed(next) {
 		status.Failure = r.failure
 	} else {
-		status.Restoring, status.Stuck = r.due || r.fetched != nil, cmp.Or(status.Stuck, order.Brief(r.stuck))
+		status.Restoring, status.Stuck = r.due() || r.fetched != nil, cmp.Or(status.Stuck, order.Brief(r.stuck))
 	}
 }

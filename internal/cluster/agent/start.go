@@ -108,7 +108,7 @@ func (s *slot) prepare(fetch order.Fetch) *preparation {
 		})
 	}
 	prepared := func(err error) {
-		if err == nil && !p.cancelled && (s.wantsStateful() || s.restore.due) {
+		if err == nil && !p.cancelled && (s.wantsStateful() || s.restore.due()) {
 			s.inspect(func() { checkRoom(nil) })
 		} else {
 			checkRoom(err)

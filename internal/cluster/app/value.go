@@ -83,7 +83,7 @@ func Declared(floor message.Floor, epoch uint64) known.App {
 		news.Floor.Failure = message.Outcome{Generation: floor.Settled, State: message.Failed, Cause: floor.Cause, Note: floor.Note}
 	}
 	if len(floor.Vacated) > 0 || floor.Homes > 0 || floor.Good != nil && floor.Good.Spec.Stateful {
-		news.Floor.Vacated = known.Vacated{Epoch: epoch, Machines: string(floor.Vacated), Homes: floor.Homes}
+		news.Floor.Vacated = known.Vacated{Epoch: epoch, Machines: string(floor.Vacated), Homes: floor.Homes, Disks: floor.Disks}
 	}
 	if good := floor.Good; good != nil {
 		news.Verdict = known.Verdict{Generation: good.Generation, Good: order.NewVersion(good.Release, good.Spec, 0).Using(nil), Proven: good.Generation, Origin: good.Origin}

@@ -89,7 +89,7 @@ func (v View) InDoubt(machine int) bool {
 	return replica >= 0 && v.doubtAtHome(replica) != 0
 }
 
-// Written returns the homes with a note of each replica that now has data there, and reports whether that is news.
+// Written returns the homes with a note of each replica that now has data there, and of their own disks, and reports whether that is news.
 // Without it, a home that returns with an empty disk would look like one that was never used.
 func (v View) Written() (next known.Homes, changed bool) {
 	next = v.Moved(v.homes())
@@ -101,7 +101,8 @@ func (v View) Written() (next known.Homes, changed bool) {
 			next.Written[replica], changed = 0, true
 		}
 	}
-	return next, changed
+	next.Disks = v.ownDisks()
+	return next, changed || next.Disks != v.Value.OwnDisks()
 }
 
 // Mileage returns the homes with each replica's latest mileage, and reports whether that is news. It names those whose disks

@@ -97,18 +97,24 @@ func (v View) Recall() (next known.Homes, losses []message.Loss, changed bool) {
 		}
 	}
 	if decided && matters {
-		next.Forgotten, next.Sought, next.Left = 0, 0, left
-		return next, v.lost(next), true
+		if housed, ok := v.houseInDoubt(next); ok {
+			housed.Forgotten, housed.Sought, housed.Left = 0, 0, left
+			return housed, v.lost(housed), true
+		}
 	}
 	return next, nil, !slices.Equal(homes, v.homes())
+}
+
+// keptDisk reports whether a machine is in service, with the disk that it had before the keepers' loss.
+func (v View) keptDisk(m Machine) bool {
+	return m.inService() && m.FirstEpoch != 0 && m.FirstEpoch < v.Declared
 }
 
 // neverRan reports whether the app cannot have had data: nobody has seen it settle, and every
 // machine has kept its disk through the loss of the keepers, and shows no trace of it.
 func (v View) neverRan() bool {
 	mayHaveRun := func(m Machine) bool {
-		keptDisk := m.inService() && m.FirstEpoch != 0 && m.FirstEpoch < v.Declared
-		return !keptDisk || m.Ran || m.DataSince != 0 || m.Doubt != 0
+		return !v.keptDisk(m) || m.Ran || m.DataSince != 0 || m.Doubt != 0
 	}
 	return v.Good == nil && v.Value.Floor.Settled <= v.Value.Purge && !slices.ContainsFunc(v.Machines, mayHaveRun)
 }
@@ -135,7 +141,11 @@ func (v View) lost(found known.Homes) (losses []message.Loss) {
 		}
 	}
 	if len(absent) > 0 && !v.neverRan() {
-		tell("no machine in service has any data of replicas %v, so they start empty", absent)
+		fate := "start empty"
+		if version := cmp.Or(v.Target, v.Good); version != nil && !version.Spec.Restore.IsZero() {
+			fate = "are restored from " + version.Spec.Restore.From + ", if the cluster has a file of it"
+		}
+		tell("no machine in service has any data of replicas %v, so they %s", absent, fate)
 	}
 	return losses
 }

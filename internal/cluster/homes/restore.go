@@ -1,7 +1,9 @@
 package homes
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"lodestar/internal/cluster/known"
@@ -12,13 +14,14 @@ import (
 
 // GiveUpForRestore is Discard for a home that has lost a replica's data and its tags too, as with a new disk, if there is
 // a copy to load. Where the tags are left, the data is more likely on a disk that is not mounted, so a person still decides.
+// So they do if the data was on more disks of its own than are mounted now.
 func (v View) GiveUpForRestore(copyFor func(spec.Restore) order.Copy) (next known.Homes, loss message.Loss, found bool) {
 	// If the target fails, the last good version must not start empty.
 	if v.Target == nil || !v.Target.Spec.RestoresUnasked() || v.Good != nil && !v.Good.Spec.RestoresUnasked() {
 		return next, loss, false
 	}
 	for replica, home := range v.homesOf(v.Target) {
-		if m := v.machine(home); v.doubtAtHome(replica) != message.DataMissing || m.DataSince != 0 {
+		if m := v.machine(home); v.doubtAtHome(replica) != message.DataMissing || m.DataSince != 0 || v.lacksDisks(m) {
 			continue
 		}
 		kept := copyFor(v.Target.Spec.Restore)
@@ -32,4 +35,49 @@ func (v View) GiveUpForRestore(copyFor func(spec.Restore) order.Copy) (next know
 		return next, message.Loss{Kind: message.LostData, App: v.App, Text: text, Occasion: next.Revision}, true
 	}
 	return next, loss, false
+}
+
+func (v View) lacksDisks(m Machine) bool { return v.Value.OwnDisks() > max(0, m.Disks-1) }
+
+// ownDisks is what Homes.Disks should be. It falls only once every replica has been seen with fewer.
+func (v View) ownDisks() (most int) {
+	if len(v.homes()) == 0 {
+		return v.Value.OwnDisks()
+	}
+	for replica, home := range v.homes() {
+		if m := v.machine(home); v.intact(replica) && m.Disks > 0 {
+			most = max(most, m.Disks-1)
+		} else {
+			most = max(most, v.Value.OwnDisks())
+		}
+	}
+	return most
+}
+
+// dataMayOutlive reports whether a version's restore could replace data that has outlived its machine's own disk.
+func (v View) dataMayOutlive(version *order.Version) bool {
+	return stateful(version) && !version.Spec.Restore.IsZero() && (!version.Spec.RestoresUnasked() || v.Value.OwnDisks() > 0)
+}
+
+// houseInDoubt gives each replica that a search has not found a home at which its data counts as missing, if that data
+// may be on a volume or a disk that is not mounted. As a new replica it would be restored unasked. ok is false if no machine is free.
+func (v View) houseInDoubt(found known.Homes) (next known.Homes, ok bool) {
+	version := cmp.Or(v.Target, v.Good)
+	if !v.dataMayOutlive(version) && !v.dataMayOutlive(v.Good) || v.neverRan() {
+		return found, true
+	}
+	next = found
+	for replica := range replicasOf(version) {
+		if next.Of(replica) != known.NoHome {
+			continue
+		}
+		free := slices.DeleteFunc(v.Rank(version), func(index int) bool { return slices.Contains(next.Machines, index) || v.Machines[index].HasData() })
+		if len(free) == 0 {
+			return found, false
+		}
+		likeliest := max(0, slices.IndexFunc(free, func(index int) bool { return !v.keptDisk(v.Machines[index]) }))
+		next = next.Moved(with(next.Machines, replica, free[likeliest]))
+		next.Written[replica] = max(1, v.newest())
+	}
+	return next, true
 }

@@ -126,7 +126,7 @@ func with(homes []int, replica, machine int) []int {
 // Moved is the app's homes with other machines. Any that were forgotten are still to be found.
 func (v View) Moved(machines []int) known.Homes {
 	next := v.Value.Homes.Moved(machines)
-	if v.Value.HomesForgotten() {
+	if next.Disks = v.Value.OwnDisks(); v.Value.HomesForgotten() {
 		next.Forgotten = max(next.Forgotten, v.Value.Floor.Generation)
 	}
 	return next

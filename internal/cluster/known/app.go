@@ -23,6 +23,8 @@ type App struct {
 	Settled Settled `cbor:"3,keyasint,omitzero"`
 	// Purge is the last removal that deletes the app's data.
 	Purge uint64 `cbor:"4,keyasint,omitempty"`
+	// PurgedAt is when the last purge that the cluster saw begin did so.
+	PurgedAt PurgedAt `cbor:"470,keyasint,omitzero"`
 	// Over is a generation up to which no hook runs, or ever will.
 	Over uint64 `cbor:"5,keyasint,omitempty"`
 	// Claims are the attempts at hooks above Over, in order of ID.
@@ -46,6 +48,16 @@ type App struct {
 func (a App) Shared() App {
 	a.Begun.Version, a.Verdict.Good, a.Verdict.Prior = a.Begun.Version.Shared(), a.Verdict.Good.Shared(), a.Verdict.Prior.Shared()
 	return a
+}
+
+// PurgedAt dates a purge, in Unix milliseconds.
+type PurgedAt struct {
+	Generation uint64 `cbor:"1,keyasint"`
+	Time       int64  `cbor:"2,keyasint"`
+}
+
+func (p PurgedAt) compare(o PurgedAt) int {
+	return cmp.Or(cmp.Compare(p.Generation, o.Generation), cmp.Compare(p.Time, o.Time))
 }
 
 // Revision is one posting of an intent.
@@ -194,19 +206,20 @@ type Floor struct {
 	Vacated Vacated         `cbor:"280,keyasint,omitzero"`
 }
 
-// Vacated is message.Floor.Vacated and Homes, as the ground gave them with an epoch.
+// Vacated is message.Floor.Vacated, Homes and Disks, as the ground gave them with an epoch.
 type Vacated struct {
 	Epoch uint64 `cbor:"1,keyasint"`
 	// Machines is a message.Bitmap, in a form that can be compared.
 	Machines string `cbor:"2,keyasint,omitempty"`
 	Homes    int    `cbor:"3,keyasint,omitempty"`
+	Disks    int    `cbor:"470,keyasint,omitempty"`
 }
 
 // Has reports whether a machine is listed.
 func (u Vacated) Has(machine int) bool { return message.Bitmap(u.Machines).Has(machine) }
 
 func (u Vacated) compare(o Vacated) int {
-	return cmp.Or(cmp.Compare(u.Epoch, o.Epoch), cmp.Compare(u.Machines, o.Machines), cmp.Compare(u.Homes, o.Homes))
+	return cmp.Or(cmp.Compare(u.Epoch, o.Epoch), cmp.Compare(u.Machines, o.Machines), cmp.Compare(u.Homes, o.Homes), cmp.Compare(u.Disks, o.Disks))
 }
 
 func (f Floor) merge(o Floor) Floor {
@@ -280,7 +293,7 @@ func (a App) Merge(b App) App {
 		Purge: max(a.Purge, b.Purge), Over: max(a.Over, b.Over), Restart: max(a.Restart, b.Restart), Homes: later(a.Homes, b.Homes, Homes.Compare),
 		Run: a.Run.Merge(b.Run), Worked: later(a.Worked, b.Worked, Worked.Compare),
 		Floor: a.Floor.merge(b.Floor), Probation: later(a.Probation, b.Probation, Probation.Compare),
-		Shut: later(a.Shut, b.Shut, Revision.Compare), Followers: union(a.Followers, b.Followers),
+		Shut: later(a.Shut, b.Shut, Revision.Compare), Followers: union(a.Followers, b.Followers), PurgedAt: later(a.PurgedAt, b.PurgedAt, PurgedAt.compare),
 	}
 	merged.Staged = slices.DeleteFunc(union(a.Staged, b.Staged), func(staged uint64) bool { return staged <= max(merged.Shut.Generation, merged.Begun.Generation) })
 	claims := slices.DeleteFunc(slices.Concat(a.Claims, b.Claims), func(c Claim) bool { return c.Generation <= merged.Over })
@@ -292,7 +305,7 @@ func (a App) Merge(b App) App {
 // Equal reports whether two values know the same.
 func (a App) Equal(b App) bool {
 	return a.Begun.compare(b.Begun) == 0 && a.Verdict.compare(b.Verdict) == 0 && a.Settled.compare(b.Settled) == 0 &&
-		a.Probation.Compare(b.Probation) == 0 &&
+		a.Probation.Compare(b.Probation) == 0 && a.PurgedAt == b.PurgedAt &&
 		a.Homes.Compare(b.Homes) == 0 && slices.Equal(a.Claims, b.Claims) && slices.Equal(a.Staged, b.Staged) && slices.Equal(a.Followers, b.Followers) &&
 		a.Purge == b.Purge && a.Over == b.Over && a.Restart == b.Restart && a.Floor == b.Floor && a.Shut == b.Shut && a.Run == b.Run && a.Worked == b.Worked
 }

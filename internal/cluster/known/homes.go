@@ -30,6 +30,8 @@ type Homes struct {
 	Sought int `cbor:"7,keyasint,omitempty"`
 	// Left lists the machines whose data a stopped replica may have left, and that were still undecided when that search ended.
 	Left []int `cbor:"400,keyasint,omitempty"`
+	// Disks is the most disks of its own on which any replica's data has been seen. It outlasts the homes.
+	Disks int `cbor:"470,keyasint,omitempty"`
 }
 
 // Of is a replica's home, or NoHome.
@@ -77,7 +79,7 @@ func (h Homes) Moved(machines []int) Homes {
 func (h Homes) Compare(o Homes) int {
 	return cmp.Or(cmp.Compare(h.Declared, o.Declared), cmp.Compare(h.Epoch, o.Epoch), cmp.Compare(h.Revision, o.Revision),
 		slices.Compare(h.Machines, o.Machines), slices.Compare(h.Written, o.Written), cmp.Compare(h.Forgotten, o.Forgotten), cmp.Compare(h.Sought, o.Sought),
-		slices.Compare(h.Left, o.Left), slices.Compare(h.Mileage, o.Mileage))
+		slices.Compare(h.Left, o.Left), slices.Compare(h.Mileage, o.Mileage), cmp.Compare(h.Disks, o.Disks))
 }
 
 // HomesForgotten reports whether the app may have had homes that the keepers no longer know.
@@ -86,4 +88,12 @@ func (a App) HomesForgotten() bool {
 		return a.Floor.Generation > a.Purge
 	}
 	return a.Homes.Forgotten > a.Purge
+}
+
+// OwnDisks is Homes.Disks, or what the ground remembers of that while the homes are forgotten.
+func (a App) OwnDisks() int {
+	if a.HomesForgotten() {
+		return max(a.Homes.Disks, a.Floor.Vacated.Disks)
+	}
+	return a.Homes.Disks
 }

@@ -354,6 +354,8 @@ type Slot struct {
 	// Emptied is drawn each time that a replica's own directory is found to have lost all its files.
 	Emptied uint64  `cbor:"43,keyasint,omitempty"`
 	Mileage Mileage `cbor:"400,keyasint,omitempty"`
+	// Disks is one more than the number of disks that are mounted for the app's data, or 0 if that is unknown.
+	Disks int `cbor:"470,keyasint,omitempty"`
 	// Restoring is set while a replica that had no data is being restored.
 	Restoring bool `cbor:"401,keyasint,omitempty"`
 	// Sick says how the instance fails its check, if the version has been proven here.

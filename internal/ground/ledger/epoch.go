@@ -82,6 +82,7 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 			continue
 		}
 		epoch.Floors[i].Vacated, epoch.Floors[i].Homes = site.vacated(floor.App), len(site.Report.Homes[floor.App].Members())
+		epoch.Floors[i].Disks = site.Report.OwnDisks[floor.App]
 		epoch.Floors[i].Purge = cmp.Or(max(l.lastPurge(pair), pair.Purged), floor.Purge)
 		epoch.Floors[i].Generation, epoch.Floors[i].Settled = l.lastReleased(pair, floor.Generation), 0
 		for step := range l.past(pair) {

@@ -35,5 +35,5 @@ func (s *Site) dropRetirements() {
 }
 
 func (current) keptAtVouch(report message.Report) message.Report {
-	return message.Report{Homes: report.Homes, Vacated: report.Vacated}
+	return message.Report{Homes: report.Homes, Vacated: report.Vacated, OwnDisks: report.OwnDisks}
 }

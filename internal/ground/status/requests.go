@@ -90,7 +90,7 @@ func (v View) request(oneOff ledger.OneOff, withLogs bool) api.Request {
 func (v View) dataAtStake(request message.Request, site *ledger.Site) string {
 	effect := map[message.Action]string{
 		message.Drain:  "stateful replicas will stay on the machine: ",
-		message.Retire: "it gives up the machine's data, so these apps will each start a replica empty: ",
+		message.Retire: "it gives up the machine's data, so these apps will each start a replica empty, or from a dump if they have a restore: ",
 	}[request.Action]
 	if effect == "" {
 		return ""

@@ -64,6 +64,8 @@ type Floor struct {
 	Vacated Bitmap `cbor:"280,keyasint,omitempty"`
 	// Homes is how many were last reported. It counts those of replicas that a lower `replicas` has stopped.
 	Homes int `cbor:"380,keyasint,omitempty"`
+	// Disks is as last reported in Report.OwnDisks.
+	Disks int `cbor:"470,keyasint,omitempty"`
 	// A relay is also told how Settled ended, and its Intent.Hash. A cluster is told only of a failure.
 	Cause  Cause        `cbor:"140,keyasint,omitempty"`
 	State  State        `cbor:"80,keyasint,omitempty"`

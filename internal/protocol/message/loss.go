@@ -65,7 +65,7 @@ func (k DoubtKind) String() string { return name(k, "unknown", "missing", "untag
 // String gives the trouble and its remedies.
 func (d DataDoubt) String() string {
 	trouble := map[DoubtKind]string{
-		DataMissing:  "has lost its data; mount it, or restore it and run `data adopt`, or run `data discard` to start empty",
+		DataMissing:  "has lost its data; mount it, or restore it and run `data adopt`, or run `data discard` to start empty, or from a dump if it has a restore",
 		DataUntagged: "has data of unknown age and owner; run `data adopt` to use it, or `data discard`",
 		DataRival:    "is one of several with data of it; run `data adopt` for the right one",
 		DataLeft:     "has data that it may have left for a machine which has since lost its own; run `data adopt` to use it, or `data discard` to start empty",

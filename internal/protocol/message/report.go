@@ -82,6 +82,8 @@ type Report struct {
 	Homes map[string]Bitmap `cbor:"201,keyasint,omitempty"`
 	// Vacated has, for each app, the machines that may have data which a replica has left, and which does not yet say so.
 	Vacated map[string]Bitmap `cbor:"280,keyasint,omitempty"`
+	// OwnDisks has, for each app with a restore whose data is on disks of its own, how many a replica has.
+	OwnDisks map[string]int `cbor:"470,keyasint,omitempty"`
 	// RetiredUp and RetiredDown divide Retired, which Down leaves out.
 	RetiredUp   Bitmap `cbor:"202,keyasint,omitempty"`
 	RetiredDown Bitmap `cbor:"203,keyasint,omitempty"`

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/platform/disk/files"
@@ -36,6 +37,35 @@ func (in *instance) provideRestoreFile(plan Plan) error {
 }
 
 const restoreDir = "restore"
+
+// finishRestore follows a command that has ended with 0, and says why its restore is not whole all the same.
+func (in *instance) finishRestore() (problem string) {
+	// A command may end politely on the SIGTERM of a shutdown, and a power cut may have taken what it wrote.
+	if in.adopted && in.handle == nil {
+		return "it ended while no agent was running, as in a shutdown, so it may have been cut short"
+	}
+	err := in.data().sync()
+	for _, volume := range in.Instance.Spec.Volumes {
+		if !volume.ReadOnly {
+			err = errors.Join(err, syncVolume(volume.Host))
+		}
+	}
+	if err != nil {
+		return "its data cannot be synced: " + err.Error()
+	}
+	return ""
+}
+
+// syncVolume syncs a whole file system, since a volume may be a vast tree of which the command has written little, or that the agent may not read.
+func syncVolume(path string) error {
+	volume, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOCTTY, 0)
+	if err != nil { // it is a socket, or the app's alone
+		unix.Sync()
+		return nil
+	}
+	defer volume.Close()
+	return unix.Syncfs(int(volume.Fd()))
+}
 
 // sync makes all of the data durable. One syncfs would also wait for every other app's writes.
 func (d appData) sync() (err error) {
