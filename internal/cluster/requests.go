@@ -141,7 +141,7 @@ func (d *controls) begin(e *oneOff) {
 func (d *controls) assign(e *oneOff) {
 	command := site.Command{Duty: &known.Duty{Machine: e.Machine, Action: e.Action, Request: e.ID}, Recorded: true}
 	if apps := d.c.report().DataOn(e.Machine); e.Action == message.Retire && len(apps) > 0 {
-		e.givenUp = truncate("the machine's data is given up, so these apps each start a replica empty, or from a dump if they have a restore: "+strings.Join(apps, ", "), app.LongestNote)
+		e.givenUp = truncate("the machine's data is given up, so "+message.FatesOf(apps, d.c.hasRestore), app.LongestNote)
 	}
 	d.record(command, func(err error) {
 		if err != nil { // the next leader is given the request again

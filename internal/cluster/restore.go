@@ -69,3 +69,8 @@ func (c *Controller) restoreNote(a *tracked, tally place.Tally) string {
 	}
 	return ""
 }
+
+func (c *Controller) hasRestore(name string) bool {
+	a := c.apps[name]
+	return a != nil && a.Record.Replicated() != nil && !a.Record.Replicated().Spec.Restore.IsZero()
+}

@@ -157,7 +157,8 @@ func (d *Dock) direct(c *held, needed bool, others []int, mayMove bool) (moving 
 	// Two are asked, so that one with a full disk does not hold the files up.
 	asked := 0
 	for _, index := range others {
-		if d.sessions[lan.Machine(index)] != nil && !c.on(lan.Machine(index)) && mayMove && asked < 2 {
+		// One that has yet to read its own crates would drop the order.
+		if peer := lan.Machine(index); d.sessions[peer] != nil && !c.on(peer) && mayMove && asked < 2 && d.hasTold(peer) {
 			d.give(c, index, fetch)
 			asked++
 		}

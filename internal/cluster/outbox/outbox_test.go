@@ -172,3 +172,16 @@ func TestFilesStillGoAfterTheirMachineHasLostItsState(t *testing.T) {
 	s.wipe(lan.Machine(0))
 	s.restores("scan")
 }
+
+func TestASecondComputerThatRestartsCopiesWhatItMissed(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 2)
+	s.own = 0
+	s.put(0, "monday")
+	s.kill(lan.Machine(1))
+	s.put(0, "tuesday")
+	s.start(lan.Machine(1))
+	if left := s.machines[0].files; len(left) > 0 {
+		t.Errorf("the folder still has %v", left)
+	}
+}

@@ -41,7 +41,7 @@ func newSite(t *testing.T, controllers, machines int) *testSite {
 		s.hosts[peer] = site.Add(peer, func(p *world.Process) {
 			crates := depots.OpenCrates(p, peer, func(place int) int { return place })
 			s.stores[peer] = crates
-			boot(p, Store{Exists: !crates.IsEmpty(), Open: func() (depot.Crates, error) { return crates, nil }})
+			boot(p, Store{Exists: !crates.IsEmpty(), Open: func() (depot.Crates, error) { return slowLabels{crates}, nil }})
 		})
 		s.hosts[peer].Start()
 	}
@@ -147,6 +147,13 @@ func (s *testSite) problem() string {
 		return status[0].Problem
 	}
 	return ""
+}
+
+// slowLabels takes longer to read a store than a session takes to begin.
+type slowLabels struct{ *simdepot.Crates }
+
+func (s slowLabels) Label(id digest.Sum, done func(message.Crate, error)) {
+	s.Process().After(3*time.Second, func() { s.Crates.Label(id, done) })
 }
 
 type silentLink struct {

@@ -190,13 +190,18 @@ func (s *Store) check(id digest.Sum) (changed bool, err error) {
 	return err == nil, err
 }
 
+// Reread reads a release's chunks, so that any which is damaged counts as missing.
+func (s *Store) Reread(m *release.Manifest) {
+	buf := make([]byte, 0, release.MaxChunk)
+	for _, chunk := range m.Chunks() {
+		_, _ = s.Append(buf, chunk)
+	}
+}
+
 // Examine is Check after reading every chunk of the release.
 func (s *Store) Examine(id digest.Sum) (changed bool) {
 	if m, err := s.Manifest(id); err == nil {
-		buf := make([]byte, 0, release.MaxChunk)
-		for _, chunk := range m.Chunks() {
-			_, _ = s.Append(buf, chunk)
-		}
+		s.Reread(m)
 	}
 	return s.Check(id)
 }

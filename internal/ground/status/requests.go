@@ -88,18 +88,20 @@ func (v View) request(oneOff ledger.OneOff, withLogs bool) api.Request {
 
 // dataAtStake says what a drain or a retirement will do to the machine's data, by the latest report.
 func (v View) dataAtStake(request message.Request, site *ledger.Site) string {
-	effect := map[message.Action]string{
-		message.Drain:  "stateful replicas will stay on the machine: ",
-		message.Retire: "it gives up the machine's data, so these apps will each start a replica empty, or from a dump if they have a restore: ",
-	}[request.Action]
-	if effect == "" {
+	if request.Action != message.Drain && request.Action != message.Retire {
 		return ""
 	}
-	apps := slices.DeleteFunc(site.Report.DataOn(request.Machine), func(app string) bool { return !v.sees(app, site.Name) })
-	if len(apps) == 0 {
+	switch apps := slices.DeleteFunc(site.Report.DataOn(request.Machine), func(app string) bool { return !v.sees(app, site.Name) }); {
+	case len(apps) == 0:
 		return ""
+	case request.Action == message.Drain:
+		return "stateful replicas will stay on the machine: " + strings.Join(apps, ", ")
+	default:
+		return "it gives up the machine's data, so " + message.FatesOf(apps, func(app string) bool {
+			pair := v.Ledger.Pair(site.Name, app)
+			return pair != nil && !v.Ledger.Intent(pair, pair.Newest()).Spec.Restore.IsZero()
+		})
 	}
-	return effect + strings.Join(apps, ", ")
 }
 
 // Fetched describes the file with which a cluster answered a fetch, if the caller may read it and it is still kept.

@@ -2,6 +2,8 @@ package message
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/wire"
@@ -71,4 +73,16 @@ func (d DataDoubt) String() string {
 		DataLeft:     "has data that it may have left for a machine which has since lost its own; run `data adopt` to use it, or `data discard` to start empty",
 	}[d.Kind]
 	return fmt.Sprintf("replica %d waits, since machine %d %s", d.Replica, d.Machine, trouble)
+}
+
+// FatesOf says how some apps go on that have each lost a replica's data.
+func FatesOf(apps []string, hasRestore func(app string) bool) string {
+	var fates []string
+	if empty := slices.DeleteFunc(slices.Clone(apps), hasRestore); len(empty) > 0 {
+		fates = append(fates, "these apps each start a replica empty: "+strings.Join(empty, ", "))
+	}
+	if restored := slices.DeleteFunc(slices.Clone(apps), func(app string) bool { return !hasRestore(app) }); len(restored) > 0 {
+		fates = append(fates, "these apps each restore a replica from their last dump, if the cluster has one: "+strings.Join(restored, ", "))
+	}
+	return strings.Join(fates, "; ")
 }

@@ -34,6 +34,8 @@ var _ depot.Crates = (*Crates)(nil)
 // OpenCrates loads or creates one. Its work pauses for the urgent work of the node's own depot.
 func OpenCrates(config Config, own *Depot) (*Crates, error) {
 	config.Machines, config.gate = 0, own.gate // a machine gives its crates, and is never asked
+	// An app's file is deleted once its crate is stored, so that must not rest on a rotten chunk of an earlier one.
+	config.rereads = true
 	g, err := openGround(config, time.Minute)
 	if err != nil {
 		return nil, err

@@ -3,8 +3,8 @@ package ondisk
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -20,34 +20,42 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// rottenCrate is on a machine. It has the files a, b and c, and a flipped bit in b that nobody has noticed.
-func rottenCrate(t *testing.T) (l looptest.Loop, crates *Crates, id digest.Sum) {
-	check := func(err error) {
-		if t.Helper(); err != nil {
-			t.Fatal(err)
-		}
-	}
-	l, dir := looptest.New(t, 100_000), t.TempDir()
-	own, err := Open(Config{Dir: t.TempDir(), Loop: l, Self: lan.Machine(0)})
-	check(err)
-	crates, err = OpenCrates(Config{Dir: dir, Loop: l, Self: lan.Machine(0), URL: func(lan.Peer) string { return "" }}, own)
-	check(err)
-	t.Cleanup(func() { check(errors.Join(crates.Close(), own.Close())) })
-	contents := map[string][]byte{"a": []byte(rand.Text()), "b": []byte(rand.Text()), "c": []byte(rand.Text())}
+func contentOf(name string) []byte { return []byte("the bytes of the file " + name) }
+
+func packFiles(l looptest.Loop, crates *Crates, names ...string) (id digest.Sum, err error) {
+	done := false
 	crates.Pack(func(ctx context.Context, sink release.Sink) (*release.Manifest, error) {
 		var files []crate.File
-		for _, name := range []string{"c", "b", "a"} {
-			file, err := crate.Add(ctx, crate.File{Name: name}, bytes.NewReader(contents[name]), sink)
+		for _, name := range names {
+			file, err := crate.Add(ctx, crate.File{Name: name}, bytes.NewReader(contentOf(name)), sink)
 			if files = append(files, file); err != nil {
 				return nil, err
 			}
 		}
 		return crate.Close(message.Crate{Box: message.Box{App: "radar", Name: "scans"}}, files, sink)
-	}, func(made digest.Sum, err error) { check(err); id = made })
-	l.Await(func() bool { return !id.IsZero() })
+	}, func(made digest.Sum, failure error) { id, err, done = made, failure, true })
+	l.Await(func() bool { return done })
+	return id, err
+}
+
+// rottenCrate is on a machine. It has the files a, b and c, and a flipped bit in b that nobody has noticed.
+func rottenCrate(t *testing.T, speed float64) (l looptest.Loop, crates *Crates, id digest.Sum) {
+	check := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	l, dir := looptest.New(t, speed), t.TempDir()
+	own, err := Open(Config{Dir: t.TempDir(), Loop: l, Self: lan.Machine(0)})
+	check(err)
+	crates, err = OpenCrates(Config{Dir: dir, Loop: l, Self: lan.Machine(0), URL: func(lan.Peer) string { return "" }}, own)
+	check(err)
+	t.Cleanup(func() { check(errors.Join(crates.Close(), own.Close())) })
+	id, err = packFiles(l, crates, "c", "b", "a")
+	check(err)
 	check(filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
 		stored, _ := os.ReadFile(path) // a directory has nothing
-		at := bytes.Index(stored, contents["b"])
+		at := bytes.Index(stored, contentOf("b"))
 		if at < 0 {
 			return nil
 		}
@@ -61,13 +69,13 @@ func rottenCrate(t *testing.T) (l looptest.Loop, crates *Crates, id digest.Sum) 
 
 func TestAMachineFindsDamageInACrateThatNobodyReads(t *testing.T) {
 	t.Parallel()
-	l, crates, _ := rottenCrate(t)
+	l, crates, _ := rottenCrate(t, 100_000)
 	l.Await(func() bool { return len(crates.Damaged()) == 1 })
 }
 
 func TestASalvageKeepsEverySoundFile(t *testing.T) {
 	t.Parallel()
-	l, crates, id := rottenCrate(t)
+	l, crates, id := rottenCrate(t, 1)
 	var saved *depot.Salvaged
 	crates.Salvage(id, func(found depot.Salvaged, err error) {
 		if saved = &found; err != nil {
@@ -81,5 +89,21 @@ func TestASalvageKeepsEverySoundFile(t *testing.T) {
 	}
 	if _, files, err := crate.Open(crates.Source(), made[0]); err != nil || len(files) != 2 || files[0].Name != "c" || files[1].Name != "a" {
 		t.Errorf("the new crate has %v: %v", files, err)
+	}
+}
+
+func TestANewCrateIsNotStoredOnARottenChunkOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	l, crates, _ := rottenCrate(t, 1)
+	id, err := packFiles(l, crates, "d", "b")
+	if errors.Is(err, release.ErrMissing) { // as a machine would, it tries again
+		id, err = packFiles(l, crates, "d", "b")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, files, err := crate.Open(crates.Source(), id)
+	if err != nil || files[1].Copy(io.Discard, crates.Source()) != nil {
+		t.Errorf("the crate counts as stored, and cannot be read: %v", err)
 	}
 }

@@ -39,6 +39,8 @@ type Config struct {
 	Builders *http.Client
 	// gate, if set, is that of another depot on the same computer.
 	gate *urgency.Gate
+	// rereads has each chunk of a new release read before that counts as stored, also those that were here already.
+	rereads bool
 }
 
 const (

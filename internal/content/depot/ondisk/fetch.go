@@ -66,6 +66,9 @@ func (d *Depot) fetch(ctx context.Context, id digest.Sum) error {
 }
 
 func (d *Depot) commit(m *release.Manifest) error {
+	if d.config.rereads { // one that has rotted then counts as missing, and the caller's next try stores it anew
+		d.store.Reread(m)
+	}
 	if err := d.store.Commit(m); err != nil {
 		return err
 	}
