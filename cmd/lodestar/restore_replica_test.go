@@ -135,10 +135,13 @@ func TestARestoreThatKeepsFailingSaysWhyAndWaitsForAPerson(t *testing.T) {
 	o.crew("retire", machineOf(o.awaitFile("data/notes/served", "served")))
 	shows(t, environment(o.dir), []string{"status"}, `the restore from "monday" of notes/copies failed: exit status 3`)
 	o.says(0, "cannot read monday", "logs", "notes", "--cluster", "mars", "--hook", "--wait")
-	if served, aside := o.find("data/notes/served"), o.find("aside/notes/*"); len(served) != 1 || len(aside) != 2 {
-		t.Fatalf("it has served on %v, and set aside %v", served, aside)
+	eventually(t, "each try set aside", func() bool { return len(o.find("aside/notes/*/data/rows")) == 3 })
+	if served, left := o.find("data/notes/served"), o.find("data/notes/rows"); len(served) != 1 || len(left) != 0 {
+		t.Fatalf("it has served on %v, and left %v in place", served, left)
 	}
-	rows := write(t, o.awaitFile("data/notes/rows", "half"), "mended by hand")
+	apps, _, _ := strings.Cut(o.find("aside/notes/*")[0], "/aside/")
+	eventually(t, "an empty directory", func() bool { return exists(filepath.Join(apps, "data/notes")) })
+	rows := write(t, filepath.Join(apps, "data/notes/rows"), "mended by hand")
 	o.run(0, "data", "adopt", "notes", "--cluster", "mars", "--machine", machineOf(rows))
 	o.awaitFile("data/notes/served", "served mended by hand")
 }

@@ -214,7 +214,7 @@ func (s *rig) forgetAll(heard message.Report, current message.Intent, off ...int
 	s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
 	answer, generation := answerAfter(heard), current.Generation
 	answer.Nonce, answer.Floors = s.epochRequest.Nonce, []message.Floor{{App: web, Generation: generation, Reported: generation, Settled: generation, Good: &current}}
-	answer.Floors[0].Homes = len(heard.Homes[web].Members())
+	answer.Floors[0].Homes, answer.Floors[0].Disks = len(heard.Homes[web].Members()), heard.OwnDisks[web]
 	s.tell(message.KindEpoch, answer)
 	s.await("the new epoch", func() bool { return s.report.Epoch >= answer.Epoch })
 	s.deploy(current)

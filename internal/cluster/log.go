@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/replica"

@@ -66,7 +66,7 @@ func statusOf(controller *cluster.Controller) (Status, error) {
 		status.Freezes = append(status.Freezes, [2]time.Time{time.Unix(freeze.From, 0).UTC(), time.Unix(freeze.Until, 0).UTC()})
 	}
 	for _, doubt := range report.Doubts {
-		status.Problems = append(status.Problems, doubt.App+": "+doubt.String())
+		status.Problems = append(status.Problems, doubt.App+": "+doubt.String()+" (data-in-doubt)")
 	}
 	for _, loss := range report.Losses {
 		status.Problems = append(status.Problems, strings.TrimPrefix(loss.App+": "+loss.Text, ": "))

@@ -62,3 +62,11 @@ func TestAnEpochRepeatsTheHomesFromBeforeAVouch(t *testing.T) {
 	equal(t, "vacated", floor.Vacated.Members(), []int{0})
 	equal(t, "homes", floor.Homes, 2)
 }
+
+func TestAnEpochSaysOnHowManyDisksOfItsOwnAnAppsDataWas(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.Hear("a", message.Report{OwnDisks: map[string]int{lt.App: 2}})
+	equal(t, "the disks", offeredFloor(d, 100).Disks, 2)
+}

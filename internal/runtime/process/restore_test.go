@@ -1,13 +1,17 @@
 package process
 
 import (
+	"bytes"
 	"cmp"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/shim"
 )
 
@@ -17,5 +21,44 @@ func TestAnAgentWithoutRootSyncsADiskWithRootsDirectoryOnIt(t *testing.T) {
 	must(0, cmp.Or(os.Chmod(filepath.Dir(disk), 0o755), os.Chmod(disk, 0o755), os.Mkdir(filepath.Join(disk, "lost+found"), 0o700)))
 	if err := shim.OnDoomedThread(func() error { return cmp.Or(unix.Setfsuid(4321), syncTree(disk)) }); err != nil {
 		t.Error(err)
+	}
+}
+
+func (r *rig) startRestore(command string, volumes ...spec.Volume) {
+	restore := script("a", "")
+	restore.Hook, restore.Restore, restore.Spec.Volumes = true, true, volumes
+	restore.Spec.Restore = spec.Restore{From: "backup/dumps", Command: []string{"./run", command}}
+	must(0, os.WriteFile(r.RestoreFile("web"), []byte("the restored rows"), 0o600))
+	r.Start(restore)
+}
+
+func TestARestoreThatEndedWithNoAgentThereIsNotTakenForWhole(t *testing.T) {
+	r := newRig(t)
+	data := r.Path("data", "web")
+	r.startRestore(`: >"$LODESTAR_DATA/half"; until [ -e "$LODESTAR_DATA/shutdown" ]; do sleep 0.01; done`)
+	r.loop.Await(func() bool { return unix.Access(filepath.Join(data, "half"), unix.F_OK) == nil })
+	pid := r.live[ownID("a")].Shim
+	r.Close()
+	must(0, os.WriteFile(filepath.Join(data, "shutdown"), nil, 0o600))
+	must(unix.Wait4(pid, nil, 0, nil))
+	r.open()
+	if exit := r.awaitExit("a"); !strings.Contains(exit.Problem, "may have been cut short") {
+		t.Errorf("exit: %+v", exit)
+	}
+}
+
+func TestWhatARestoreWroteToAVolumeIsOnItsDiskWhenItEnds(t *testing.T) {
+	needRoot(t)
+	image, volume := filepath.Join(t.TempDir(), "disk"), t.TempDir()
+	must(0, cmp.Or(os.WriteFile(image, nil, 0o600), os.Truncate(image, 8<<20)))
+	if err := cmp.Or(exec.Command("mkfs.ext4", "-q", image).Run(), exec.Command("mount", "-o", "loop", image, volume).Run()); err != nil {
+		t.Skipf("cannot mount a disk: %v", err)
+	}
+	defer func() { must(0, unix.Unmount(volume, unix.MNT_DETACH)) }()
+	must(0, cmp.Or(os.Chmod(filepath.Dir(volume), 0o755), os.Chmod(volume, 0o777)))
+	r := newRig(t)
+	r.startRestore(`cp "$LODESTAR_RESTORE" `+volume, spec.Volume{Host: volume})
+	if exit := r.awaitExit("a"); exit.Problem != "" || !bytes.Contains(must(os.ReadFile(image)), []byte("the restored rows")) {
+		t.Errorf("the disk lacks the rows, after %+v", exit)
 	}
 }

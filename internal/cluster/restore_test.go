@@ -1,0 +1,198 @@
+package cluster
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lodestar/internal/cluster/outbox"
+	"lodestar/internal/content/crate"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/lab/scenario"
+	"lodestar/internal/lab/simdepot"
+	"lodestar/internal/lab/world"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// dumpStores gives a rig's nodes their crates. No app of the rig has an outbox, so tests put dumps straight on a controller.
+type dumpStores struct {
+	outbox.Folders
+	site *simdepot.Site
+	// first is controller 0's.
+	first *simdepot.Crates
+	loads []*program
+}
+
+func (d *dumpStores) open(p *world.Process, self lan.Peer) outbox.Store {
+	if d == nil {
+		return outbox.Store{}
+	}
+	crates := d.site.OpenCrates(p, self, func(place int) int { return place })
+	if self == lan.Replica(0) {
+		d.first = crates
+	}
+	return outbox.Store{Exists: true, Open: func() (depot.Crates, error) { return crates, nil }}
+}
+
+func (*dumpStores) Boxes(string) []message.Box       { return nil }
+func (*dumpStores) Purge(_ string, done func(error)) { done(nil) }
+
+func (d *dumpStores) WriteNewest(id digest.Sum, _ string, done func(string, error)) {
+	_, files, err := crate.Open(&d.first.Shelf, id)
+	done(files[0].Name, err)
+}
+
+func (*fakeRuntime) RestoreFile(string) string { return "" }
+func (*fakeRuntime) DropRestoreFile(string)    {}
+
+func newRestoringSite(t *testing.T) *rig {
+	s := newSite(t, 1, 3)
+	s.powerCut()
+	s.dumps = &dumpStores{site: simdepot.NewCatalog(&scenario.Scenario{}).NewSite(0)}
+	s.startAll()
+	s.Run(time.Minute)
+	s.dump("monday")
+	return s
+}
+
+func (s *rig) dump(name string) {
+	label := message.Crate{Box: message.Box{App: "backup", Name: "dumps"}, Machine: 99, Generation: 1, Order: s.leader().node.Now().UnixMilli()}
+	s.dumps.first.Pack(label, []crate.File{simdepot.SizedFile(name, 0, 1)}, func(digest.Sum, error) {})
+	s.Run(time.Minute)
+}
+
+func (s *rig) loaded() (names string) {
+	for _, p := range s.dumps.loads {
+		names += p.Env[spec.RestoreNameVariable] + " "
+	}
+	return names
+}
+
+// restoring has no hook, so HOOK=fail and HOOK=slow are for its restore.
+func restoring(generation uint64, settings ...string) message.Intent {
+	next := unhooked(stateful(generation, 1, settings...))
+	next.Spec.Restore = spec.Restore{From: "backup/dumps", Command: []string{"load"}}
+	return next
+}
+
+func TestAReplicaWhoseDirectoryWasEmptiedLoadsNoDumpUnasked(t *testing.T) {
+	t.Parallel()
+	for how, empty := range map[string]func(*fakeRuntime){
+		"it drains, and crashes": func(m *fakeRuntime) { m.data[web] = false; m.crashAll() },
+		"long before its crash":  func(m *fakeRuntime) { m.data[web] = false; m.site.Run(time.Hour); m.crashAll() },
+		"the power fails":        func(m *fakeRuntime) { m.whileOff(func() { m.data[web] = false }) },
+	} {
+		for action, want := range map[message.Action]string{message.Adopt: "monday ", message.Discard: "monday monday "} {
+			t.Run(fmt.Sprint(how, ", ", action), func(t *testing.T) {
+				s := newRestoringSite(t)
+				s.install(restoring(1))
+				s.Run(time.Hour)
+				empty(s.machines[0])
+				s.Run(time.Hour)
+				s.machines[0].whileOff(func() {})
+				equal(t, "loads, starts and doubts", fmt.Sprint(s.loaded(), len(s.starts), s.doubts()), "monday 10@0 missing; ")
+				equal(t, "the problem", s.decide(action, 0, nil), "")
+				equal(t, "loads and replicas", s.loaded()+s.replicas(), want+"0=0 ")
+			})
+		}
+	}
+}
+
+func TestNoDumpFromBeforeAPurgeIsLoaded(t *testing.T) {
+	t.Parallel()
+	s := newRestoringSite(t)
+	s.install(restoring(1))
+	s.send(message.Intent{App: web, Generation: 2, Remove: true, Purge: true})
+	s.expect(2, message.Removed)
+	s.restartLeader()
+	s.install(restoring(3))
+	equal(t, "the loads", s.loaded(), "monday ")
+	s.dump("tuesday")
+	s.assign(message.Retire, s.instances(web)[0].machine)
+	s.Run(time.Hour)
+	equal(t, "the loads after a move", s.loaded(), "monday tuesday ")
+}
+
+func TestAdoptStartsNothingOnHalfARestore(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		command string
+		then    func(*rig)
+		want    string
+	}{
+		"after three failures": {"fail", func(s *rig) { s.Run(20 * time.Minute) }, ""},
+		"while it runs":        {"slow", func(*rig) {}, ""},
+		"after a power cut":    {"slow", func(s *rig) { s.machines[0].powerOff(); s.machines[0].Host.Start(); s.Run(10 * time.Second) }, ""},
+		"on a person's files, whatever restarts": {"fail", func(s *rig) {
+			s.Run(20 * time.Minute)
+			s.machines[0].whileOff(func() { s.machines[0].data[web], s.machines[0].writer = true, "a person" })
+		}, "a person"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, first := newRestoringSite(t), restoring(1, "HOOK="+c.command)
+			first.Spec.Rollout.Deadline, first.Spec.Rollout.OnFailure = spec.Duration(24*time.Hour), spec.Hold
+			s.deploy(first)
+			s.await("a try", func() bool { return s.loaded() != "" })
+			c.then(s)
+			equal(t, "the problem", s.decide(message.Adopt, 0, nil), "")
+			if len(s.starts) == 0 { // the failure is held
+				s.install(restoring(2, "HOOK="+c.command))
+			}
+			equal(t, "what it started on", s.starts[0].found, c.want)
+		})
+	}
+}
+
+func TestANewSystemDiskIsNoReasonToRestoreOverDataThatMayHaveOutlivedIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		volume        bool
+		before, after []uint32
+		waits         bool
+	}{
+		"all its data was there":      {},
+		"it can write to a volume":    {volume: true, waits: true},
+		"its own disk is not mounted": {before: []uint32{7}, waits: true},
+		"its own disk is a new one":   {before: []uint32{7}, after: []uint32{8}},
+	} {
+		for _, forgotten := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", with homes forgotten: ", forgotten), func(t *testing.T) {
+				s, first := newRestoringSite(t), restoring(1)
+				if s.machines[0].disks = c.before; c.volume {
+					first.Spec.Volumes = []spec.Volume{{Host: "/srv/db"}}
+				}
+				s.install(first)
+				s.Run(time.Hour)
+				s.machines[0].powerOff()
+				s.machines[0].disks = c.after
+				heard := s.report
+				if forgotten {
+					clear(s.machines[0].tags)
+					s.machines[0].loseData()
+					s.forgetAll(heard, first)
+					s.dump("monday")
+				} else {
+					s.machines[0].reinstall(false)
+				}
+				s.build(first.Release)
+				s.Run(3 * time.Hour)
+				want := map[bool]string{true: "monday 0@0 missing; ", false: "monday monday "}[c.waits]
+				if startedAtOnce := forgotten && !c.volume && c.before == nil; startedAtOnce { // before there was a dump again
+					want = "monday "
+				}
+				equal(t, "loads and doubts", s.loaded()+s.doubts(), want)
+			})
+		}
+	}
+}
+
+func TestARetirementSaysThatAReplicaIsRestored(t *testing.T) {
+	t.Parallel()
+	s := newRestoringSite(t)
+	s.install(restoring(1))
+	note := s.ask(message.Request{ID: 1, Action: message.Retire, Machine: 0}).Note
+	equal(t, "the note", note, "the machine's data is given up, so these apps each restore a replica from their last dump, if the cluster has one: web")
+}
