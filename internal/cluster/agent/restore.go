@@ -389,7 +389,9 @@ func (s *slot) failRestore(l *loading, problem string) {
 // stepRestore gives up a restore that is no longer wanted.
 func (s *slot) stepRestore() {
 	r := &s.restore
-	wanted := func(version *order.Version) bool { return !r.overruled && s.isNextToStart(version) && s.needsRestore(version) }
+	wanted := func(version *order.Version) bool {
+		return !r.overruled && s.isNextToStart(version) && s.needsRestore(version)
+	}
 	if l := r.loading; l != nil && !l.stopped && !wanted(l.version) {
 		l.stopped = true
 		l.runtime.Stop(l.ID)
