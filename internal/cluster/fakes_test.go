@@ -206,6 +206,7 @@ type fakeRuntime struct {
 	aside  []string
 	// volume is one of an image's, if it has an Identity.
 	volume agent.Folder
+	disks  []uint32
 	// apart puts the data directory on a disk of its own.
 	apart bool
 	// beforeStart, if set, happens between a permit and its start.
@@ -260,7 +261,11 @@ func (r *fakeRuntime) Start(instance agent.Instance) {
 	p := &program{Instance: instance, machine: r.index, began: r.site.Now()}
 	r.programs[p.ID], r.data[p.App] = p, true
 	r.useData(p)
-	r.site.started(p)
+	if p.Restore {
+		r.site.dumps.loads = append(r.site.dumps.loads, p)
+	} else {
+		r.site.started(p)
+	}
 	switch behaviour := instance.Env["APP"]; {
 	case p.Hook && p.Env["HOOK"] == "fail":
 		r.exit(p.ID, time.Second, "exit status 3")

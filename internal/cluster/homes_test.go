@@ -30,7 +30,7 @@ func (r *fakeRuntime) Contents(app string) agent.Contents {
 	if r.volume.Identity != 0 {
 		folders["-volume"] = r.volume
 	}
-	return agent.Contents{Folders: folders}
+	return agent.Contents{Folders: folders, Disks: r.disks}
 }
 
 func (r *fakeRuntime) Store(name string, value uint64, done func(bool)) {

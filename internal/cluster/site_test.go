@@ -32,6 +32,8 @@ type rig struct {
 	controllers []*controllerHost
 	machines    []*fakeRuntime
 	members     []*member
+	// dumps is nil unless a test restores.
+	dumps *dumpStores
 	// listed is how many controllers the nodes' configuration has, from their next start.
 	listed int
 	// uncounted is how many of the last machines the controllers' configuration leaves out.
@@ -150,6 +152,7 @@ func (s *rig) bootController(c *controllerHost, index int, p *world.Process) {
 		return
 	}
 	config := Config{Loop: p, KV: p.KV(), Member: joined, Depot: c.member, Ground: groundNode, Machines: len(s.machines) - s.uncounted, Unseal: unseal}
+	config.Crates = s.dumps.open(p, lan.Replica(index))
 	if c.Controller, err = start(config, c.node, func(*Controller) arrivals { return c.node }); err != nil {
 		s.t.Fatal(err)
 	}
@@ -163,6 +166,9 @@ func (s *rig) bootAgent(m *fakeRuntime, p *world.Process) {
 		Host: func() string { return m.name }, Labels: map[string]string{"odd": fmt.Sprint(m.index%2 == 1)},
 		Publish:  func(service order.Service) { m.services[service.App] = strings.Join(service.Addresses, " ") },
 		Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: m, spec.Self: fakeSelf{m}},
+	}
+	if s.dumps != nil {
+		config.Crates, config.Boxes = s.dumps.open(p, lan.Machine(m.index)), s.dumps
 	}
 	config.AskMachines = func(machines []int, app string, done func(known.App)) {
 		var value known.App
@@ -215,6 +221,7 @@ func decode[T any](s *rig, body []byte) T {
 
 func (s *rig) hear(kind message.Kind, key string, body []byte) {
 	switch kind {
+	case message.KindWaybill:
 	case message.KindEpochRequest:
 		s.epochRequest = decode[message.EpochRequest](s, body)
 	case message.KindAnswer:

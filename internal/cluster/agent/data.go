@@ -19,6 +19,8 @@ type Contents struct {
 	Folders map[string]Folder
 	// Purged is set if nothing has started here since this machine purged the app. Any files are then a person's doing.
 	Purged bool
+	// Disks identifies each disk that is mounted for the app's data, whether or not that has a folder yet.
+	Disks []uint32
 }
 
 func (c Contents) hasFiles() bool {
@@ -32,6 +34,9 @@ const lastInspection = 10 * time.Minute
 type data struct {
 	had   usedFolders
 	doubt order.Doubt
+	// disks is what the last inspection found, if inspected is set.
+	disks     []uint32
+	inspected bool
 	// emptied is as in order.Slot.
 	emptied uint64
 	// ended is set from an orderly exit until the next inspection, since an app may clean up as it ends.
@@ -49,10 +54,11 @@ func (d *data) inspectAfresh() {
 
 // inspect looks at the directory off the loop, since the app's disk may hang.
 func (s *slot) inspect(done func()) {
-	a, replica, since, ended := s.agent, s.replica, s.DataSince, s.data.ended
+	a, replica, since, ended, tries := s.agent, s.replica, s.DataSince, s.data.ended, s.restore.tries
 	var found Contents
 	a.loop.Go(func() { found = a.config.Tags.Contents(s.app) }, func() {
-		if overtaken := replica != s.replica || since != s.DataSince || s.Purge || s.aside != nil; !overtaken {
+		if overtaken := replica != s.replica || since != s.DataSince || tries != s.restore.tries || s.Purge || s.aside != nil; !overtaken {
+			s.data.disks, s.data.inspected = found.Disks, true
 			if s.DataSince == 0 && found.hasFiles() {
 				s.findsData()
 			}
@@ -86,11 +92,11 @@ func (s *slot) weighContents(found Contents, ended bool) {
 	}
 }
 
-// lostPart reports whether a replica that would be restored if it had no files has had one folder emptied, while another has some.
+// lostPart reports whether a replica with a restore has had one folder emptied, while another has some.
 // Only a person knows which is the database: a restore would take that back in time, and a start might serve without it.
 func (s *slot) lostPart(name string, found Contents) bool {
 	used, next := s.data.had[name], s.nextToStart()
-	if next == nil || !next.Spec.RestoresUnasked() || s.occupied() || s.restore.due {
+	if next == nil || next.Spec.Restore.IsZero() || s.occupied() || s.restore.due() {
 		return false
 	}
 	return used.emptied(found.Folders[name]) && !used.vacant && found.hasFiles()
@@ -159,7 +165,7 @@ func (s *slot) loadFolders(tags map[string]uint64) {
 	var foreign []string
 	s.data.had, foreign = readFolders(s.app, tags, s.ownerStamp())
 	s.data.doubt, s.odometer.synced = 0, order.Mileage(tags[mileageTag(s.app)])
-	s.restore.due = tags[restoreTag(s.app)] != 0
+	s.restore.take(restoreState(tags[restoreTag(s.app)]))
 	for _, name := range foreign {
 		s.tagFolder(name, usedFolder{})
 	}
@@ -178,17 +184,17 @@ func (s *slot) noteEnd() {
 }
 
 // stepData inspects again, ever less often, while a replica runs, since it may write its
-// first file or delete its last, and while one may be waiting for its disk to be mounted.
+// first file or delete its last, while one may be waiting for its disk to be mounted, and until half a restore is set aside.
 func (s *slot) stepData() {
 	d, stateful := &s.data, s.Version != nil && s.Version.Spec.Stateful
 	running := stateful && s.instance != nil
-	unmounted := d.doubt != 0 || stateful && s.DataSince == 0
-	if !running && !unmounted {
+	waiting := d.doubt != 0 || stateful && s.DataSince == 0 || s.restore.mayHaveHalf() && !s.occupied()
+	if !running && !waiting {
 		d.inspectAfresh()
 		return
 	}
 	longest := lastInspection
-	if unmounted {
+	if waiting {
 		longest = lastRetry
 	}
 	if d.next == nil {
@@ -207,7 +213,7 @@ func (s *slot) retag(replica int, generation uint64) {
 	s.tag(generation)
 	s.tagReplica(replica)
 	s.forgetFolders()
-	s.setRestoreTag(0)
+	s.overruleRestore()
 	s.data.doubt = 0
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"lodestar/internal/cluster/agent/mask"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/platform/loop"
 )
@@ -83,7 +82,7 @@ func (s *slot) permitHook(controller int, permit order.Permit) {
 		return
 	}
 	started := s.describe(h.Generation, &h.Version, permit.Env)
-	started.Hook, started.Earlier = true, mask.Of(permit.Earlier...)
+	started.Hook, started.Former = true, permit.Earlier
 	started.Env["LODESTAR_PREVIOUS_RELEASE"] = ""
 	if !h.Previous.IsZero() {
 		started.Env["LODESTAR_PREVIOUS_RELEASE"] = h.Previous.String()

@@ -11,7 +11,7 @@ import (
 
 // Mask hides the instance's secrets, and the earlier ones.
 func (i Instance) Mask() mask.Mask {
-	var values []string
+	values := slices.Clone(i.Former)
 	for name := range i.Spec.Sealed {
 		values = append(values, i.Env[name])
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/cluster/agent/mask"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/logbook"
@@ -314,7 +313,7 @@ func (s *slot) noteRestoreDisks(before usedFolders, found Contents) {
 func (s *slot) startRestore(version *order.Version, generation uint64, permit order.Permit) {
 	r, file := &s.restore, s.restore.fetched
 	started := s.instanceOf(generation, version, permit.Env)
-	started.Hook, started.Restore, started.Earlier = true, true, mask.Of(permit.Earlier...)
+	started.Hook, started.Restore, started.Former = true, true, permit.Earlier
 	started.Env[spec.RestoreNameVariable] = file.name
 	r.fetched, r.hasFiles, r.armed, s.edited = nil, true, false, true
 	s.followRestore(&loading{Instance: started, version: version, runtime: s.agent.runtime(version.Spec.Runtime)})

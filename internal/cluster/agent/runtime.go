@@ -37,7 +37,9 @@ type Instance struct {
 	Good bool `cbor:"-"`
 	// Age is how long a survivor has run, in wall time.
 	Age time.Duration `cbor:"-"`
-	// Earlier hides the secrets that the app has had of late, which it may have kept.
+	// Former has the secrets that the app has had of late, which it may have kept. They come back with a survivor, as Env does.
+	Former []string `cbor:"480,keyasint,omitempty"`
+	// Earlier hides those of the app's other instances on this machine.
 	Earlier mask.Mask `cbor:"-"`
 	// CheckData, unless it is nil, fails if the app's data is no longer what the agent inspected. A runtime
 	// that keeps data calls it, off the loop, once all directories are made, and refuses the start if it fails.

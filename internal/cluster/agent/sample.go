@@ -26,7 +26,7 @@ func (s *slot) scrape(chosen spec.Metrics, done func(scrape.Result)) {
 		s.agent.loop.Post(func() { done(scrape.Result{Problem: "no instance runs"}) })
 		return
 	}
-	secrets := Instance{Spec: s.instance.version.Spec, Env: s.instance.granted, Earlier: s.earlier}.Mask()
+	secrets := Instance{Spec: s.instance.version.Spec, Env: s.instance.granted, Former: s.former}.Mask()
 	scraper.Scrape(s.instance.id, chosen, func(result scrape.Result) {
 		result.Problem = order.Brief(string(secrets.Apply([]byte(result.Problem), 0)))
 		for _, point := range result.Points {

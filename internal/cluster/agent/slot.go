@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 
-	"lodestar/internal/cluster/agent/mask"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
@@ -88,9 +87,9 @@ type slot struct {
 	// rest delays the next launch.
 	rest loop.Timer
 	// granted is what the last permit added to the version's environment. It is
-	// never stored, because of the secrets. Nor is earlier, which masks that permit's older ones.
+	// never stored, because of the secrets. Nor is former, which has that permit's older ones.
 	granted map[string]string
-	earlier mask.Mask
+	former  []string
 	// rollback and reverts are the last permit's word on its generation.
 	rollback, reverts bool
 	trial             trial
@@ -205,6 +204,9 @@ func (s *slot) status() order.Slot {
 	if !s.Purge {
 		status.DataSince, status.Replica, status.Used = s.DataSince, s.replica, s.Used
 		status.Doubt, status.Emptied, status.Mileage = s.data.doubt, s.data.emptied, s.odometer.synced
+	}
+	if s.data.inspected {
+		status.Disks = len(s.data.disks) + 1
 	}
 	if s.Version != nil {
 		status.Version, status.Flapping = s.Version.ID, s.Relapses.flapping()
@@ -440,7 +442,7 @@ func (s *slot) permit(controller int, permit order.Permit) {
 		s.launch = nil
 	case v == granted:
 		s.granted, s.rollback, s.reverts, s.OrderedBy = permit.Env, permit.Rollback, permit.Reverts, max(permit.Generation, s.OrderedBy)
-		s.earlier = mask.Of(permit.Earlier...)
+		s.former = permit.Earlier
 		s.startInstance(max(permit.Generation, s.Generation))
 	case v == expired:
 		s.launch = nil
@@ -452,7 +454,7 @@ func (s *slot) permit(controller int, permit order.Permit) {
 func (s *slot) startInstance(generation uint64) {
 	s.Generation, s.launch, s.trial.refusal, s.edited = generation, nil, "", true
 	started := s.describe(generation, s.Version, s.granted)
-	started.Earlier = s.earlier
+	started.Former = s.former
 	started.Abandon = s.Abandon == started.Generation
 	started.Rollback, started.Reverts, started.Good = s.rollback, s.reverts, s.isLastGood(s.Version)
 	runtime := s.agent.runtime(s.Version.Spec.Runtime)
@@ -523,7 +525,8 @@ func (s *slot) adopt(runtime Runtime, survivor Instance) {
 		}
 		s.follow(runtime, survivor.ID, version, survivor.Env)
 		if s.instance.unchecked = true; s.current() {
-			s.granted, s.trial.proved = survivor.Env, version.ID == s.Proved || version.ID == s.Settled.Good
+			s.granted, s.former = survivor.Env, survivor.Former
+			s.trial.proved = version.ID == s.Proved || version.ID == s.Settled.Good
 		}
 	}
 }

@@ -70,9 +70,7 @@ func (in *instance) run() {
 		exit.OutOfMemory = in.outcome != nil && in.outcome.OutOfMemory
 	}
 	if in.Instance.Restore && exit.Problem == "" {
-		if err := in.data().sync(); err != nil {
-			exit.Problem = "its data cannot be synced: " + err.Error()
-		}
+		exit.Problem = in.finishRestore()
 	}
 	if succeeded := in.Instance.Hook && exit.Problem == ""; !succeeded && !in.stoppedWell.Load() {
 		in.markFailed()

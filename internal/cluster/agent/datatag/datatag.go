@@ -156,13 +156,35 @@ func (d *Dir) folders(app string) map[string]string {
 
 // Contents looks at an app's data directory and volumes. One that cannot be read is not taken for empty.
 func (d *Dir) Contents(app string) agent.Contents {
-	found := agent.Contents{Folders: map[string]agent.Folder{}, Purged: d.wasPurged(app)}
-	for name, dir := range d.folders(app) {
-		if heading, err := d.heading(dir); !errors.Is(err, fs.ErrNotExist) {
-			found.Folders[name] = agent.Folder{Identity: crc32.ChecksumIEEE([]byte(heading)) | 1, Files: !isEmpty(dir), Apart: !sameMount(dir, d.tags)}
+	found, folders := agent.Contents{Folders: map[string]agent.Folder{}, Purged: d.wasPurged(app)}, d.folders(app)
+	for name, dir := range folders {
+		if identity := d.identity(dir); identity != 0 {
+			found.Folders[name] = agent.Folder{Identity: identity, Files: !isEmpty(dir), Apart: !sameMount(dir, d.tags)}
+		}
+	}
+	above := []string{d.dir, d.data, filepath.Join(d.dir, "volumes"), filepath.Join(d.dir, "volumes", app)}
+	for _, dir := range append(above, slices.Sorted(maps.Values(folders))...) {
+		if beginsDisk(dir) {
+			found.Disks = append(found.Disks, d.identity(dir))
 		}
 	}
 	return found
+}
+
+// identity is as in agent.Folder.
+func (d *Dir) identity(dir string) uint32 {
+	heading, err := d.heading(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0
+	}
+	return crc32.ChecksumIEEE([]byte(heading)) | 1
+}
+
+// beginsDisk reports whether a directory is a mount point, or a link to another disk.
+func beginsDisk(dir string) bool {
+	var own, parent unix.Statx_t
+	err := errors.Join(unix.Statx(unix.AT_FDCWD, dir, 0, 0, &own), unix.Statx(unix.AT_FDCWD, filepath.Dir(dir), 0, 0, &parent))
+	return err == nil && (own.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 || own.Dev_major != parent.Dev_major || own.Dev_minor != parent.Dev_minor)
 }
 
 // SetAside moves an app's data directory and volumes into a new directory under aside/APP.
@@ -200,7 +222,7 @@ func (d *Dir) setAside(app string) error {
 func (d *Dir) movable(app string) (map[string]string, error) {
 	volumes := filepath.Join(d.dir, "volumes", app)
 	moves := map[string]string{filepath.Join(d.data, app): "data"}
-	if files.FindMount(volumes) == "" {
+	if _, err := os.Lstat(filepath.Join(volumes, agent.OutboxDir)); errors.Is(err, fs.ErrNotExist) && files.FindMount(volumes) == "" {
 		moves[volumes] = "volumes"
 	} else if entries, err := os.ReadDir(volumes); err != nil {
 		return nil, err
@@ -211,7 +233,7 @@ func (d *Dir) movable(app string) (map[string]string, error) {
 	}
 	for _, path := range slices.Sorted(maps.Keys(moves)) {
 		switch mount := files.FindMount(path); {
-		case isEmpty(path), filepath.Base(path) == "lost+found":
+		case isEmpty(path), filepath.Base(path) == "lost+found", filepath.Base(path) == agent.OutboxDir:
 			delete(moves, path)
 		case mount == path:
 			return nil, fmt.Errorf("%s is a mount point, which cannot be moved; empty it", path)

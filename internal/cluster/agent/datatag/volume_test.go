@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/cluster/agent"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/loop/looptest"
 )
@@ -51,5 +52,26 @@ func TestAVolumesDiskBringsItsTagsBack(t *testing.T) {
 	tags, err := Open(inline{looptest.New(t, 1)}, tags.dir, "moon")
 	if all, unread := tags.All(); errors.Join(err, unread) != nil || all["db"] != 3 || all["db@replica"] != 2 {
 		t.Errorf("got %v, %v and %v", all, err, unread)
+	}
+}
+
+func TestAnOutboxIsNotSetAsideWithTheData(t *testing.T) {
+	dir := t.TempDir()
+	waiting := filepath.Join(dir, "volumes/db", agent.OutboxDir, "dumps/monday")
+	tags, err := Open(inline{looptest.New(t, 1)}, dir, "moon")
+	if err := errors.Join(err, os.MkdirAll(waiting, 0o700), os.MkdirAll(dir+"/volumes/db/logs/old", 0o700), tags.setAside("db")); err != nil {
+		t.Fatal(err)
+	}
+	aside, _ := filepath.Glob(filepath.Join(dir, "aside/db/*/volumes/*"))
+	if _, err := os.Stat(waiting); err != nil || len(aside) != 1 {
+		t.Errorf("got %v, and %v is aside", err, aside)
+	}
+}
+
+func TestEachDiskThatAnAppsDataIsOnIsCounted(t *testing.T) {
+	for path, want := range map[string]int{"data": 1, "data/db": 1, "volumes/db/db": 1, "data/other": 0} {
+		if tags, _ := withDisk(t, path); len(tags.Contents("db").Disks) != want {
+			t.Errorf("with a disk at %s: got %v", path, tags.Contents("db").Disks)
+		}
 	}
 }
