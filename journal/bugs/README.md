@@ -436,3 +436,12 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Power cuts let a crashing release pass its probation](power-cuts-pass-a-crashing-release.md)
 - [A machine that was put back from a recent image raised no alert](recent-image-raises-no-data-lost.md)
 - [A removal's dry run claimed to know more than it did](kubernetes-dry-run-claims-too-much.md)
+- [A file was taken although its only copy rested on a rotten chunk](crate-rests-on-a-rotten-chunk.md)
+- [`data discard` moved the files that waited in an outbox aside](discard-sets-an-outbox-aside.md)
+- [A queue that had drained its directory was given an old dump](drained-queue-is-restored.md)
+- [A former secret showed in metrics after an agent's restart](former-secret-in-metrics.md)
+- [A replica started on half a restore](half-a-restore-is-served.md)
+- [A new install after a purge loaded the purged data](purged-data-is-restored.md)
+- [A restore after a fresh install replaced data that had outlived it](restore-replaces-data-that-outlived-a-reinstall.md)
+- [`machines retire` said that a replica starts empty when it was restored](retirement-calls-a-restored-replica-empty.md)
+- [A second computer that had restarted never copied the crates that it missed](second-computer-misses-its-order.md)
