@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"compress/gzip"
 	"context"
 	"crypto/sha256"
@@ -57,36 +56,4 @@ type Discard struct {
 func (c *Client) Discard(ctx context.Context, request uint64) error {
 	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/discards", Discard{Request: request})
 	return err
-}
-
-// download opens a body of about some size. A large one cannot be hedged, so a request that is left unread finds a replica that has it.
-func (c *Client) download(ctx context.Context, path string, size int64) (io.ReadCloser, error) {
-	const small = 1 << 20
-	type answer struct {
-		from    route
-		content []byte
-	}
-	found, err := hedge(ctx, c, func(ctx context.Context, to route) (answer, error) {
-		response, err := c.open(ctx, to, http.MethodGet, path, nil)
-		if err != nil {
-			return answer{}, err
-		}
-		defer response.Body.Close()
-		if size > small {
-			return answer{from: to}, nil
-		}
-		content, err := io.ReadAll(io.LimitReader(response.Body, small))
-		if err != nil {
-			return answer{}, Errorf(Unavailable, "the download failed: %v", err)
-		}
-		return answer{content: content}, nil
-	})
-	if err != nil || size <= small {
-		return io.NopCloser(bytes.NewReader(found.content)), err
-	}
-	response, err := c.open(ctx, found.from, http.MethodGet, path, nil)
-	if err != nil {
-		return nil, err
-	}
-	return response.Body, nil
 }

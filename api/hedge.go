@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -123,3 +125,37 @@ func (t tapped) Read(p []byte) (int, error) {
 	}
 	return n, err
 }
+
+// askAbout has a replica describe itself. A balancer may hand the question to another, which has frozen.
+// So it is put again while the first has no answer, and only that one's failure counts.
+func (c *Client) askAbout(ctx context.Context, by route) (Replica, error) {
+	type outcome struct {
+		replica Replica
+		err     error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan outcome, 1)
+	ask := func(first bool) {
+		if replica, err := exchange[Replica](ctx, c, by, http.MethodGet, "/v1/replica", nil); err == nil || first {
+			select {
+			case outcomes <- outcome{replica, err}:
+			default:
+			}
+		}
+	}
+	go ask(true)
+	for asked := 1; ; asked++ {
+		// In step with the other replicas' questions, each might fall on the same turn of the balancer.
+		select {
+		case o := <-outcomes:
+			return o.replica, o.err
+		case <-time.After(againAfter + rand.N(againAfter)):
+			if by.replica != "" && asked < mostAsked {
+				go ask(false)
+			}
+		}
+	}
+}
+
+const againAfter, mostAsked = 100 * time.Millisecond, 12

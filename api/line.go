@@ -155,17 +155,28 @@ func (p parted) Do(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	id, size := digest.Of(body), int64(len(body))
+	if err := p.sendAhead(request, digest.Of(body).String(), io.NewSectionReader(bytes.NewReader(body), 0, int64(len(body)))); err != nil {
+		return nil, err
+	}
+	return p.line.Do(request)
+}
+
+// sendAhead puts the name id in the place of a request's body, once the replica has all of that.
+func (p parted) sendAhead(request *http.Request, id string, body *io.SectionReader) error {
+	size := body.Size()
 	var window upload.Window
 	for held := int64(0); held < size; {
-		part, began := body[held:min(size, held+min(window.Size(), upload.MaxBody))], time.Now()
+		part, began := make([]byte, min(size-held, window.Size(), upload.MaxBody)), time.Now()
+		if _, err := io.ReadFull(io.NewSectionReader(body, held, size), part); err != nil {
+			return err
+		}
 		put, err := http.NewRequestWithContext(request.Context(), http.MethodPut, fmt.Sprintf("%s/v1/parts/%s?offset=%d", p.url, id, held), bytes.NewReader(part))
 		if err != nil {
-			return nil, err
+			return err
 		}
 		parts, err := answerTo[Parts](p.line, put)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		window.Note(int64(len(part)), time.Since(began))
 		if parts.Size == held+int64(len(part)) {
@@ -175,5 +186,5 @@ func (p parted) Do(request *http.Request) (*http.Response, error) {
 	}
 	request.Body, request.GetBody, request.ContentLength = http.NoBody, nil, 0
 	request.Header.Set(BodyHeader, fmt.Sprint(id, " ", size))
-	return p.line.Do(request)
+	return nil
 }

@@ -2,11 +2,14 @@ package api
 
 import (
 	"context"
+	"crypto/rand"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
 	"time"
+
+	"lodestar/internal/content/release"
 )
 
 // Export gives take a media file with what a cluster lacks, and another replica's if take finds
@@ -32,13 +35,22 @@ func (c *Client) Import(ctx context.Context, notices [][]byte) error {
 
 // ImportCrates gives the ground a whole file from a cluster, and returns once its outboxes' files are home.
 func (c *Client) ImportCrates(ctx context.Context, file *io.SectionReader) error {
+	id := rand.Text()
+	send := func(l line, request *http.Request) (*http.Response, error) {
+		if l.takesParts && file.Size() > largeBody && file.Size() <= release.MaxSize {
+			if err := (parted{l}).sendAhead(request, id, file); err != nil {
+				return nil, err
+			}
+		}
+		return c.do(l.route, request)
+	}
 	return c.steadily(ctx, int(c.preferred.Load()), func(l line) error {
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.url+"/v1/outboxes/imports", io.NewSectionReader(file, 0, file.Size()))
 		if err != nil {
 			return err
 		}
 		request.Header.Set("Content-Type", "application/octet-stream")
-		response, err := c.do(l.route, request)
+		response, err := send(l, request)
 		if err != nil {
 			return err
 		}

@@ -135,7 +135,7 @@ func (c *Client) Replicas(ctx context.Context) ([]Replica, error) {
 }
 
 func (c *Client) replica(ctx context.Context, by route) (Replica, error) {
-	replica, err := exchange[Replica](ctx, c, by, http.MethodGet, "/v1/replica", nil)
+	replica, err := c.askAbout(ctx, by)
 	if err != nil {
 		replica = Replica{Index: -1, Leader: -1, Phase: "unreachable", Error: err.Error()}
 	}

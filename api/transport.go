@@ -207,6 +207,10 @@ func (c *Client) do(to route, request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, Errorf(Unavailable, "%v", err)
 	}
+	if response.StatusCode == http.StatusRequestURITooLong && request.Method == http.MethodGet {
+		_ = response.Body.Close() // it is a proxy's page
+		return c.do(to, withQueryInBody(request))
+	}
 	succeeded := response.StatusCode < http.StatusMultipleChoices
 	if heard, ok := request.Context().Value(bytesKey{}).(func()); ok && succeeded {
 		response.Body = tapped{response.Body, heard}
@@ -268,4 +272,15 @@ func inflate(response *http.Response) (err error) {
 		io.Closer
 	}{content, response.Body}
 	return err
+}
+
+// QueryHeader marks a POST that stands for a GET whose query is too long for a proxy. The body has that query.
+const QueryHeader = "Lodestar-Query-In-Body"
+
+func withQueryInBody(get *http.Request) *http.Request {
+	post, query := get.Clone(get.Context()), get.URL.RawQuery
+	post.Method, post.URL.RawQuery, post.Body, post.ContentLength = http.MethodPost, "", io.NopCloser(strings.NewReader(query)), int64(len(query))
+	post.GetBody = nil
+	post.Header.Set(QueryHeader, "1")
+	return post
 }

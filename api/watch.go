@@ -62,11 +62,15 @@ func (c *Client) Watch(ctx context.Context, query Query, each func(Update) error
 		if _, err := get[any](ctx, c, "/v1/caller", nil); err != nil {
 			return err
 		}
-		err := stream(ctx, c, "/v1/watch?"+query.values().Encode(), cmp.Or(known.cursor, "start"), func(update Update) error { return each(known.take(update)) })
+		var own error
+		err := stream(ctx, c, "/v1/watch?"+query.values().Encode(), cmp.Or(known.cursor, "start"), func(update Update) error {
+			own = each(known.take(update))
+			return own
+		})
 		switch {
 		case errors.Is(err, ErrStop):
 			return nil
-		case KindOf(err) != Unavailable:
+		case own != nil, KindOf(err) != Unavailable:
 			return err
 		case !wait.For(ctx, retryAfter):
 			return ctx.Err()

@@ -57,3 +57,12 @@ func TestEachOfTheCrewsCommandsIsAuditedOnce(t *testing.T) {
 		t.Errorf("the log has %q", got)
 	}
 }
+
+func TestAnApplyThatIsRefusedForWantOfRightsIsAudited(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	s.as("nav", "deployer --app nav-*").run("apply --set nav -f "+scriptWith(t, "true", "  targets: {clusters: [moon]}"), 3)
+	if got := s.tried("nav"); !slices.Equal(got, []string{"deploy hello[moon]"}) {
+		t.Error(got)
+	}
+}

@@ -78,4 +78,10 @@ func TestBuildersAreAddedToARunningFleetAndMayDie(t *testing.T) {
 	builder.kill()
 	eventually(t, "the other is made too", made("second"))
 	s.shows("alerts", "builder-down", "builder/0")
+	duty := newMailbox(t, "")
+	s.run("alerts webhook add --kind builder-down "+duty.URL, 0)
+	duty.gets("builder-down")
+	s.killGround(s.leader())
+	s.run("token create proof-of-a-leader --role viewer", 0)
+	s.run("alerts", 0, "builder-down")
 }

@@ -363,3 +363,14 @@ func TestRacingChangesOfTheFleetAreEachAppliedOnce(t *testing.T) {
 		t.Fatal(audit)
 	}
 }
+
+func TestARepeatOfAPlanThatChangedNothingUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	client := newStation(t).client()
+	applied := func(id string, rate int) bool {
+		return must(client.ApplyPlan(t.Context(), api.NewPlan{Name: "plan", RequestID: id, File: fmt.Appendf(nil, "a contact +0 +720000 1 2 %d\na range +0 +720000 1 2 0\n", rate)})).Applied
+	}
+	if got := fmt.Sprint(applied("a", 1000), applied("b", 1000), applied("c", 2000), applied("b", 1000), applied("d", 2000)); got != "true false true false false" {
+		t.Error(got)
+	}
+}

@@ -123,7 +123,7 @@ func TestAnOutboxBringsFilesHomeAsPatches(t *testing.T) {
 func TestAFullOutboxDropsNothingAndIsEmptiedByCarriedMedia(t *testing.T) {
 	t.Parallel()
 	s := stationWithNoLink(t)
-	controller := " --config " + s.config("cluster/moon/controller/1")
+	controller, balanced := " --config "+s.config("cluster/moon/controller/1"), s.behindNginx()
 	carryOut := func() {
 		file := filepath.Join(t.TempDir(), "media")
 		s.run("export moon "+file, 0)
@@ -137,22 +137,23 @@ func TestAFullOutboxDropsNothingAndIsEmptiedByCarriedMedia(t *testing.T) {
 			if <-export.Done; export.Status.ExitStatus() != 0 {
 				return false
 			}
-			s.run("import "+file, 0)
+			balanced.run("import "+file, 0)
 			return strings.Contains(start(t, s.env, strings.Fields(command)...).exits(0), words)
 		})
 		return file
 	}
-	s.run("deploy --cluster moon -f "+scriptWith(t, "exec sleep 600", "  outbox: {science: {limit: 150kB, within: 1000h}}\n  "+neverLate), 0)
+	s.run("deploy --cluster moon -f "+scriptWith(t, "exec sleep 600", "  outbox: {science: {limit: 2MB, within: 1000h}}\n  "+neverLate), 0)
 	carryOut()
 	s.startMoon()
 	folder := filepath.Join(filepath.Dir(s.config("cluster/moon/machine/0")), "data/apps/volumes/hello/%outbox/science")
 	eventually(t, "the folder", func() bool { return exists(folder) })
-	files := map[string][]byte{"a": randomBytes(100_000), "b": randomBytes(100_000)}
+	files := map[string][]byte{"a": randomBytes(1_300_000), "b": randomBytes(1_300_000)}
 	put(t, folder, "a", files["a"])
 	eventually(t, "the taking of the first file", func() bool { return !exists(filepath.Join(folder, "a")) })
 	put(t, folder, "b", files["b"])
 
 	first := carryBack("alerts", "outbox-full")
+	s.as("onlooker", "viewer").run("import "+first, 3, "not a deployer")
 	if checkFiles(t, folder, map[string][]byte{"b": files["b"]}); bytes.Contains(must(os.ReadFile(first)), files["a"][5000:5032]) {
 		t.Error("the media hold the file in the clear")
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -181,4 +182,42 @@ func TestConsoleAddsAndUpdatesAWebhook(t *testing.T) {
 	if err := must(webhooks.NewWebhook(secret)).Verify([]byte(post.body), post.header); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAnIncidentEndsByEachRoutingKeyThatOpenedIt(t *testing.T) {
+	t.Parallel()
+	s, duty := newStation(t), newMailbox(t, "")
+	keys := []string{strings.Repeat("a1", 16), strings.Repeat("b2", 16), strings.Repeat("c3", 16)}
+	s.run("deploy --cluster mars,moon --wave moon --manual -f "+writeApp(t, 1), 0)
+	s.run("rollout pause hello --cluster mars", 0)
+	for i, verb := range []string{"add --format pagerduty", "update", "update"} {
+		s.run("alerts webhook "+verb+" "+duty.URL+" --routing-key "+keys[i], 0)
+		duty.gets(`"trigger"`, "rollout-halted", keys[i])
+	}
+	s.run("deploy --cluster mars,moon -f "+writeApp(t, 2), 0)
+	for _, key := range keys {
+		duty.gets(`"resolve"`, "rollout-halted", key)
+	}
+}
+
+func TestAnAlertThatIsRefusedKeepsNoOtherFromBeingRepeated(t *testing.T) {
+	t.Parallel()
+	var refused, repeated atomic.Bool
+	manager := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); strings.Contains(string(body), "replica-down") {
+			refused.Store(true)
+			w.WriteHeader(http.StatusForbidden)
+		} else if refused.Load() && strings.Contains(string(body), "hello on mars") {
+			repeated.Store(true)
+		}
+	}))
+	t.Cleanup(manager.Close)
+	s, witness := newStation(t), newMailbox(t, "")
+	s.run("alerts webhook add --format alertmanager "+manager.URL, 0)
+	s.run("alerts webhook add "+witness.URL, 0)
+	s.run("deploy --cluster mars,moon --wave moon --manual -f "+writeApp(t, 1), 0)
+	s.run("rollout pause hello --cluster mars", 0)
+	witness.gets("rollout-halted", "hello on mars")
+	s.killGround((s.leader() + 1) % 3)
+	eventually(t, "a reminder", repeated.Load)
 }

@@ -177,9 +177,15 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 				}
 				_, err = outcome(earlier)
 				next.Applied, dryRun = err == nil, true
+			} else if g.ledger.ChangedNothing(request) && (err != nil || len(next.Changes) > 0) {
+				next.Amendment, err, dryRun = api.Amendment{Changes: []string{}}, nil, true
 			}
-			if err != nil || dryRun || len(next.Changes) == 0 {
+			switch {
+			case err != nil || dryRun:
 				done(next.Amendment, err)
+				return
+			case len(next.Changes) == 0:
+				g.keepUnchanged(caller, request, func(err error) { done(next.Amendment, err) })
 				return
 			}
 			amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: next.Fleet, Summary: amend.Summary(next.Changes), Told: next.Amendment, Remarks: fleet.Remarks}
@@ -202,6 +208,20 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 				done(next.Amendment, err)
 			})
 		})
+	})
+}
+
+// keepUnchanged records that a request found nothing to change, so that its repeat undoes no later change.
+func (g *Ground) keepUnchanged(caller api.Caller, request ledger.Request, done func(error)) {
+	if request.Key.IsZero() {
+		done(nil)
+		return
+	}
+	g.propose(ledger.Unchanged(caller, request), func(_ uint64, err error) {
+		if ledger.Overtaken(err) {
+			err = nil
+		}
+		done(err)
 	})
 }
 

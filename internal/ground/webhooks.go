@@ -68,8 +68,23 @@ func (g *Ground) updated(hook ledger.Webhook, update api.WebhookUpdate) (ledger.
 		}
 	}
 	maps.DeleteFunc(headers, func(_, value string) bool { return value == "" })
+	if update.RoutingKey != "" && update.RoutingKey != opened.RoutingKey {
+		opened.Routed = rerouted(opened, g.ledger.Incidents(hook))
+	}
 	opened.Headers, opened.RoutingKey = headers, cmp.Or(update.RoutingKey, opened.RoutingKey)
 	return g.sealWebhook(hook.ID, opened)
+}
+
+// rerouted is OpenedWebhook.Routed once the present key is replaced. A key with nothing left open is forgotten.
+func rerouted(opened ledger.OpenedWebhook, open []digest.Short) map[string][]digest.Short {
+	routed := map[string][]digest.Short{opened.RoutingKey: open}
+	for key, incidents := range opened.Routed {
+		if key != opened.RoutingKey {
+			routed[key] = slices.DeleteFunc(incidents, func(incident digest.Short) bool { return !slices.Contains(open, incident) })
+		}
+	}
+	maps.DeleteFunc(routed, func(_ string, incidents []digest.Short) bool { return len(incidents) == 0 })
+	return routed
 }
 
 func (g *Ground) sealWebhook(id string, opened ledger.OpenedWebhook) (hook ledger.Webhook, err error) {

@@ -445,3 +445,25 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A restore after a fresh install replaced data that had outlived it](restore-replaces-data-that-outlived-a-reinstall.md)
 - [`machines retire` said that a replica starts empty when it was restored](retirement-calls-a-restored-replica-empty.md)
 - [A second computer that had restarted never copied the crates that it missed](second-computer-misses-its-order.md)
+- [Alertmanager ignored an alert's end if the ground's clock was ahead](alertmanager-ignores-an-end.md)
+- [`backup-old` was posted as a warning](backup-old-is-a-warning.md)
+- [Behind a balancer, `replicas` called a sound replica unreachable](balancer-makes-a-replica-unreachable.md)
+- [`builder-down` ended at each change of the ground's leader](builder-down-ends-with-a-leader.md)
+- [A download failed with the replica that sent it](download-ends-with-its-replica.md)
+- [`import` of over 1 MB failed behind nginx](import-fails-behind-a-balancer.md)
+- [A PagerDuty incident stayed open after a new routing key](incident-outlives-its-routing-key.md)
+- [Naming 400 clusters failed behind nginx](long-query-fails-behind-a-balancer.md)
+- [Samples that were too old for Prometheus held back all others](old-samples-hold-back-new-ones.md)
+- [Answers had nulls that the OpenAPI file did not allow](openapi-allows-no-null.md)
+- [A pull gave up while its registry restarted behind a balancer](pull-gives-up-at-a-502.md)
+- [A query with two values of one label kept only the last](query-drops-a-labels-value.md)
+- [One refused alert stopped all of Alertmanager's reminders](refused-alert-stops-reminders.md)
+- [An `apply` that was refused for want of rights left no audit entry](refused-apply-is-not-audited.md)
+- [A repeated request that had changed nothing undid a newer plan](repeat-of-no-change-undoes-a-plan.md)
+- [A repeated deploy failed once its label had gone](repeated-deploy-needs-its-label.md)
+- [The use of a revoked session left no audit entry](revoked-session-is-not-audited.md)
+- [A second replica's loss of data was posted to nobody](second-loss-is-not-posted.md)
+- [A session kept the groups of a claim that no longer counted](session-outlives-its-groups-claim.md)
+- [A sound rollout of Files was called stuck](sound-files-are-called-stuck.md)
+- [A viewer could import another team's outbox files](viewer-imports-files.md)
+- [The Go client's `Watch` swallowed its callback's error](watch-swallows-its-callbacks-error.md)

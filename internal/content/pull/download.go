@@ -41,7 +41,8 @@ func (d *download) Read(p []byte) (int, error) {
 			return n, nil
 		}
 		d.Close()
-		if errors.As(err, new(*errcode.ErrorResponse)) || errors.Is(err, errLimited) {
+		// A balancer answers with a server's error while its registry restarts.
+		if answer, ok := errors.AsType[*errcode.ErrorResponse](err); ok && answer.StatusCode < http.StatusInternalServerError || errors.Is(err, errLimited) {
 			return 0, err
 		}
 		// The pauses double, and together take about as long as a registry may be silent.

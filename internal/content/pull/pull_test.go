@@ -267,3 +267,16 @@ func TestPodmansLoginsAreUsed(t *testing.T) {
 		t.Errorf("in REGISTRY_AUTH_FILE: %v", err)
 	}
 }
+
+func TestADownloadOutlastsItsRegistrysRestartBehindABalancer(t *testing.T) {
+	var blobs atomic.Int32
+	address := serve(t, spoiling(func(w http.ResponseWriter, _ *http.Request, body []byte) {
+		if blobs.Add(1) <= 4 {
+			w.WriteHeader(http.StatusBadGateway)
+		}
+		_, _ = w.Write(body)
+	}))
+	if _, err := take(t, address+"/web:1", "amd64"); err != nil {
+		t.Error(err)
+	}
+}

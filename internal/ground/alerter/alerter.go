@@ -76,7 +76,7 @@ type poster struct {
 func (a Alerter) serve(ctx context.Context, hook ledger.Webhook, p *poster) {
 	defer p.busy.Unlock()
 	if hook.Next != hook.First {
-		a.drain(ctx, hook.ID)
+		a.drain(ctx, hook.ID, &p.reminder)
 	}
 	if p.reminder.isDue(hook) {
 		a.remind(ctx, hook.ID, &p.reminder)

@@ -80,7 +80,7 @@ func clip(text string, bytes int) string {
 
 // warnings are the kinds that can wait for the morning: nothing has failed, or another alert says so if it has.
 var warnings = []api.AlertKind{
-	api.Budget, api.MachineDown, api.DiskFilling, api.OutboxLate, api.ClusterHeld, api.MetricsMissing, api.AppLacking, api.StandbyDown, api.ZoneShared, api.BuilderDown, api.BuildersBehind, api.PlanEnding, api.RelayFull, api.QuotaFull, api.BackupOld,
+	api.Budget, api.MachineDown, api.DiskFilling, api.OutboxLate, api.ClusterHeld, api.MetricsMissing, api.AppLacking, api.StandbyDown, api.ZoneShared, api.BuilderDown, api.BuildersBehind, api.PlanEnding, api.RelayFull, api.QuotaFull,
 }
 
 // severity follows from the kind alone, since to Alertmanager other labels are another alert.
@@ -111,6 +111,9 @@ type managedAlert struct {
 // minutes would have a ground that is merely down declare every alert resolved.
 const lease = time.Hour
 
+// clockSlack dates an end back, since Alertmanager ignores one that is still to come by its own clock.
+const clockSlack = 5 * time.Minute
+
 func (r receiver) managed(event ledger.Event, now time.Time) managedAlert {
 	alert := event.Alert
 	managed := managedAlert{
@@ -129,7 +132,8 @@ func (r receiver) managed(event ledger.Event, now time.Time) managedAlert {
 		managed.Labels["generation"] = strconv.FormatUint(alert.Generation, 10)
 	}
 	if event.Ended {
-		managed.EndsAt = now.UTC()
+		managed.EndsAt = now.Add(-clockSlack).UTC()
+		managed.StartsAt = slices.MinFunc([]time.Time{managed.StartsAt, managed.EndsAt}, time.Time.Compare)
 	}
 	for _, pairs := range []map[string]string{managed.Labels, managed.Annotations} {
 		maps.DeleteFunc(pairs, func(_, value string) bool { return value == "" })

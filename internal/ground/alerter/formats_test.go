@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -36,7 +37,7 @@ func TestAnyAlertKeepsToEachReceiversLimits(t *testing.T) {
 		t.Errorf("%+v, and then %+v", trigger, resolve)
 	}
 	firing, resolved := duty.managed(began, now), duty.managed(ended, now)
-	if !maps.Equal(firing.Labels, resolved.Labels) || !firing.EndsAt.After(now) || resolved.EndsAt.After(now) || resolved.StartsAt.After(resolved.EndsAt) {
+	if !maps.Equal(firing.Labels, resolved.Labels) || !firing.EndsAt.After(now) || resolved.EndsAt.After(now.Add(-time.Minute)) || resolved.StartsAt.After(resolved.EndsAt) {
 		t.Errorf("%+v, and then %+v", firing, resolved)
 	}
 	chat, _ := receiverOf(api.SlackFormat, "").body(began, now).(slackMessage)
@@ -137,5 +138,18 @@ func BenchmarkAFullReminder(b *testing.B) {
 		}
 		body, _ := json.Marshal(batch)
 		b.ReportMetric(float64(len(body)), "bytes/post")
+	}
+}
+
+func TestTheManualListsTheKindsThatAreWarnings(t *testing.T) {
+	page, err := os.ReadFile("../../../docs/webhooks.md")
+	_, row, _ := strings.Cut(string(page), "`warning` for ")
+	if row, _, _ = strings.Cut(row, ";"); err != nil || strings.Count(row, "`") != 2*len(warnings) {
+		t.Errorf("%d kinds are warnings, and the manual has %s: %v", len(warnings), row, err)
+	}
+	for _, kind := range warnings {
+		if !strings.Contains(row, "`"+string(kind)+"`") {
+			t.Errorf("the manual lacks %s", kind)
+		}
 	}
 }

@@ -82,7 +82,7 @@ type due struct {
 }
 
 // drain posts a webhook's events, until it has none or this replica no longer leads.
-func (a Alerter) drain(ctx context.Context, id string) {
+func (a Alerter) drain(ctx context.Context, id string, r *reminder) {
 	for q := newQueue(); ; {
 		next, _ := loop.Ask(ctx, a.Loop, func(done func(*due, error)) {
 			// After a freeze it may believe that it leads, while another has posted this event and its end.
@@ -119,6 +119,9 @@ func (a Alerter) drain(ctx context.Context, id string) {
 		if (posted.Before != next.hook.First || posted.Failure != next.hook.Failure) && a.commit(ctx, ledger.Alerting{Posted: &posted}) != nil {
 			return
 		}
+		if next.event == nil && q.ofEvent && r.isDue(next.hook) {
+			a.remind(ctx, id, r)
+		}
 		if next.event == nil && !wait.For(ctx, q.endRound()) {
 			return
 		}
@@ -144,7 +147,32 @@ func failureOf(err error) string {
 func (a Alerter) post(ctx context.Context, d due) error {
 	// A restored ground counts again from its backup, but at a later time.
 	id := fmt.Sprintf("%s-%d-%d", d.hook.ID, d.event.Time, d.event.Number)
+	if err := a.resolveByFormerKeys(ctx, d, id); err != nil {
+		return err
+	}
 	return a.send(ctx, d, id, func(to receiver, now time.Time) any { return to.body(*d.event, now) })
+}
+
+// resolveByFormerKeys is for PagerDuty, which ends an incident only by the key that opened it.
+func (a Alerter) resolveByFormerKeys(ctx context.Context, d due, id string) error {
+	opened, err := a.Ground.OpenWebhook(d.hook)
+	if err != nil || !d.event.Ended {
+		return err
+	}
+	for key, incidents := range opened.Routed {
+		if key == opened.RoutingKey || !slices.Contains(incidents, ledger.Incident(d.event.Alert)) {
+			continue
+		}
+		err := a.send(ctx, d, id+"-former", func(to receiver, _ time.Time) any {
+			to.RoutingKey = key
+			return to.page(*d.event)
+		})
+		answer, _ := errors.AsType[refusal](err)
+		if deleted := answer.status/100 == 4 && answer.status != http.StatusTooManyRequests; err != nil && !deleted {
+			return err
+		}
+	}
+	return nil
 }
 
 // sign gives a signature for each secret that is in force at fleetTime.

@@ -30,6 +30,8 @@ type queue struct {
 	newest   uint64
 	newestOf map[string]uint64
 	round    round
+	// ofEvent is set if the last failure may have been due to its event, so that the receiver may take other posts.
+	ofEvent bool
 }
 
 type round struct {
@@ -82,6 +84,7 @@ func (q *queue) record(event ledger.Event, err error, now time.Time) (givenUp bo
 	answer, _ := errors.AsType[refusal](err)
 	q.silent[n] = isSilence(err)
 	mayBeOfEvent := q.silent[n] || answer.mayBeOfEvent()
+	q.ofEvent = mayBeOfEvent
 	if q.failures[n]++; q.round.pause == 0 {
 		q.round = round{pause: backoff(q.failures[n]), passing: q.failures[n] > failuresBorne}
 	} else {

@@ -15,7 +15,7 @@ import (
 )
 
 // Alertmanager keeps alerts only in memory, and only for their lease. So it is
-// told again of all that hold, in batches, whenever no event waits for it.
+// told again, in batches, of all that hold and for which no event waits.
 const (
 	remindEvery  = 30 * time.Second // of wall time
 	mostReminded = 500
@@ -55,7 +55,7 @@ func (a Alerter) remind(ctx context.Context, id string, r *reminder) {
 		}
 		posted.Failure = cmp.Or(found.hook.Failure, failureOf(err))
 	}
-	if posted.Failure != found.hook.Failure {
+	if eventsWait := found.hook.First != found.hook.Next; !eventsWait && posted.Failure != found.hook.Failure {
 		_ = a.commit(ctx, ledger.Alerting{Posted: &posted}) // The next reminder finds the same difference.
 	}
 }
@@ -68,12 +68,13 @@ func (a Alerter) findHolding(id string, done func(holding, error)) {
 		}
 		ground.Oversee(a.Ground, func(view status.View) (found holding, _ error) {
 			hook, _ := view.Ledger.Webhook(id)
-			if hook.First != hook.Next {
-				return found, nil
+			waiting := map[string]bool{}
+			for event := range view.Ledger.Events(hook) {
+				waiting[event.Alert.Key()] = true
 			}
 			found.due = due{hook: hook, now: view.Now()}
 			for alert := range view.Ledger.NotedAlerts() {
-				if hook.Wants(alert) {
+				if hook.Wants(alert) && !waiting[alert.Key()] {
 					found.alerts = append(found.alerts, alert)
 				}
 			}

@@ -77,6 +77,29 @@ type OpenedWebhook struct {
 	// Former is the secret before, which also signs until FormerUntil.
 	Former      string `cbor:"354,keyasint,omitempty"`
 	FormerUntil int64  `cbor:"355,keyasint,omitempty"`
+	// Routed has, for each former routing key, the Incident of each alert that was open when it was replaced.
+	Routed map[string][]digest.Short `cbor:"480,keyasint,omitempty"`
+}
+
+// Incident stands for an alert in OpenedWebhook.Routed.
+func Incident(alert api.Alert) digest.Short { return digest.Of([]byte(alert.Key())).Short() }
+
+// Incidents are those that a webhook may have been told of, and whose ends it has not taken.
+func (l *Ledger) Incidents(hook Webhook) (open []digest.Short) {
+	for _, event := range slices.AppendSeq(l.holding(), l.Events(hook)) {
+		if hook.Wants(event.Alert) {
+			open = append(open, Incident(event.Alert))
+		}
+	}
+	return open
+}
+
+// holding has the beginning of each noted alert.
+func (l *Ledger) holding() (events []Event) {
+	for _, alert := range slices.SortedFunc(l.NotedAlerts(), api.Alert.Compare) {
+		events = append(events, Event{Alert: alert})
+	}
+	return events
 }
 
 // Wants reports whether the webhook is told of an alert. One for some clusters hears of each by
@@ -251,12 +274,8 @@ func (u *update) addWebhook() *api.Error {
 	if len(hooks) >= mostWebhooks {
 		return api.Errorf(api.OverQuota, "there are %d webhooks already, which is the most", mostWebhooks)
 	}
-	var events []Event
-	for _, alert := range slices.SortedFunc(u.NotedAlerts(), api.Alert.Compare) {
-		events = append(events, Event{Alert: alert})
-	}
 	input.Added = u.Time
-	u.enqueue(input, events)
+	u.enqueue(input, u.holding())
 	return nil
 }
 
@@ -280,8 +299,12 @@ func (u *update) resealWebhook() *api.Error {
 	case twin != nil && hook.Fingerprint != input.Fingerprint:
 		return twin
 	}
+	var events []Event
+	if newRoutingKey := hook.Fingerprint != input.Fingerprint; newRoutingKey {
+		events = u.holding()
+	}
 	hook.Sealed, hook.Fingerprint = input.Sealed, input.Fingerprint
-	u.put(webhookPrefix+hook.ID, hook)
+	u.enqueue(hook, events)
 	return nil
 }
 

@@ -84,7 +84,7 @@ func (u *update) setSignOn() *api.Error {
 	}
 	settings := *u.Configure
 	settings.Provider.ClientID = cmp.Or(u.SuspendedClient, settings.Provider.ClientID)
-	if was, is := u.signOn.Provider, settings.Provider; was.Issuer != is.Issuer || was.ClientID != is.ClientID {
+	if was, is := u.signOn.Provider, settings.Provider; was.Issuer != is.Issuer || was.ClientID != is.ClientID || u.signOn.GroupsClaim != settings.GroupsClaim {
 		u.closeSessions()
 	}
 	u.signOn = settings
@@ -112,10 +112,10 @@ func (u *update) saveSession(session Session) {
 	u.put(sessionPrefix+session.Hash.String(), session)
 }
 
-func (u *update) endSessions(over func(*Session) bool) (ended bool) {
+func (u *update) endSessions(over func(*Session) bool) (ended []digest.Sum) {
 	for _, hash := range slices.SortedFunc(maps.Keys(u.sessions), digest.Sum.Compare) {
 		if over(u.sessions[hash]) {
-			ended = true
+			ended = append(ended, hash)
 			delete(u.sessions, hash)
 			u.delete(sessionPrefix + hash.String())
 		}

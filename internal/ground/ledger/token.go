@@ -65,7 +65,7 @@ func (u *update) noteBackup() {
 	}
 }
 
-// Revoked gives the name of a token that was revoked, so that its use can be audited.
+// Revoked gives the name of a token or a session that was revoked, so that its use can be audited.
 func (l *Ledger) Revoked(hash digest.Sum) (name string, ok bool) {
 	return get[string](l.state, revokedPrefix+hash.String())
 }
@@ -90,7 +90,10 @@ func (u *update) saveToken(token Token) {
 
 func (u *update) revoke() *api.Error {
 	name := *u.Revoke
-	if u.endSessions(func(s *Session) bool { return s.Name == name }) {
+	if ended := u.endSessions(func(s *Session) bool { return s.Name == name }); len(ended) > 0 {
+		for _, hash := range ended {
+			u.put(revokedPrefix+hash.String(), name)
+		}
 		return nil
 	}
 	if u.tokens[name] == nil {

@@ -50,7 +50,8 @@ func Write(ctx context.Context, address string, headers map[string]string, sites
 	case code < http.StatusMultipleChoices:
 		return nil
 	// A wrong password or path is the operator's to mend, and the samples wait for that.
-	case code == http.StatusBadRequest, code == http.StatusConflict, code == http.StatusRequestEntityTooLarge:
+	case code == http.StatusBadRequest, code == http.StatusConflict, code == http.StatusRequestEntityTooLarge,
+		bytes.Contains(answer, []byte("too old sample")): // for which Prometheus 2.42 answers 500
 		return fmt.Errorf("%w: %w", archive.ErrRefused, err)
 	}
 	return err

@@ -31,3 +31,13 @@ func TestAnAppsLabelsCannotPassForOurs(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestSamplesThatAreTooOldAreGivenUpWhateverTheStatus(t *testing.T) {
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "too old sample", http.StatusInternalServerError)
+	}))
+	defer receiver.Close()
+	if err := Write(t.Context(), receiver.URL, nil, nil); !errors.Is(err, archive.ErrRefused) {
+		t.Error(err)
+	}
+}

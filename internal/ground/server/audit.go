@@ -143,6 +143,19 @@ func (s *Server) auditRefusal(caller api.Caller, w http.ResponseWriter, r *http.
 }
 
 // audit records a failed attempt, if it was a refusal that counts.
+// compare audits a want of rights that a comparison has found, since an apply then asks no further.
+func (s *Server) compare(caller api.Caller, comparison api.Comparison, done func([]api.Difference, error)) {
+	s.ground.Compare(caller, comparison, func(differences []api.Difference, err error) {
+		at := slices.IndexFunc(differences, func(d api.Difference) bool { return d.Refusal != nil && d.Refusal.Kind == api.Forbidden })
+		if err != nil || at < 0 {
+			done(differences, err)
+			return
+		}
+		tried := ground.Attempt{Action: string(api.Deploy), App: comparison.Deploys[at].App, Targets: comparison.Deploys[at].Targets}
+		s.ground.AuditRefusal(caller, tried, differences[at].Refusal, func(err error) { done(differences, err) })
+	})
+}
+
 func (s *Server) audit(ctx context.Context, caller api.Caller, a *attempt) error {
 	var refusal api.Error
 	if readable := json.Unmarshal(a.answer.Bytes(), &refusal) == nil; !readable || caller.Name == "" || a.audited {

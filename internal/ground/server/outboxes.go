@@ -51,7 +51,7 @@ func (s *Server) outboxFile(ctx context.Context, in *outboxFile) (*huma.StreamRe
 	}}, nil
 }
 
-// importCrates needs no role: it takes only what a cluster has signed for, as a link would.
+// importCrates takes only what a cluster has signed for, as a link would. It needs a deployer, since `keep` may then delete older files.
 func (s *Server) importCrates(ctx context.Context, in *file) (*body[nothing], error) {
 	reader, err := media.NewReader(in.content)
 	if err != nil {
@@ -60,6 +60,9 @@ func (s *Server) importCrates(ctx context.Context, in *file) (*body[nothing], er
 	carried, err := onLoop(ctx, s, func(done func(ground.Carried, error)) { s.ground.FindCarried(reader.Notices, done) })
 	if err != nil {
 		return nil, err
+	}
+	if caller := callerOf(ctx); !caller.May(api.Deployer, "", carried.Cluster) {
+		return nil, api.Errorf(api.Forbidden, "%s is not a deployer on the cluster that these files are from", caller.Name)
 	}
 	if err := reader.Decrypt(s.config.Media.Unseal); err != nil {
 		return nil, api.Errorf(api.Invalid, "%v", err)

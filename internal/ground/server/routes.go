@@ -70,6 +70,17 @@ type Selection struct {
 	NoForecast bool     `query:"noForecast" doc:"In status, leave every eta null"`
 }
 
+// Resolve implements huma.Resolver.
+func (s *Selection) Resolve(huma.Context) []error {
+	last := s.query().Targets.Labels
+	for _, label := range s.Labels {
+		if key, value, _ := strings.Cut(label, "="); last[key] != value {
+			return []error{&huma.ErrorDetail{Location: "query.label", Message: "a label can have only one value", Value: api.Excerpt(key)}}
+		}
+	}
+	return nil
+}
+
 func (s Selection) query() api.Query {
 	query := api.Query{App: s.App, NoForecast: s.NoForecast, Targets: api.Targets{Clusters: s.Clusters, Labels: map[string]string{}}}
 	for i, cluster := range s.Clusters {
@@ -112,7 +123,7 @@ func (s *Server) addApps() {
 		func(view status.View, in Selection) ([]api.Freeze, error) { return view.Freezes(in.query().Targets) })
 	s.addDownloads()
 	s.addOutboxes()
-	write(s, http.MethodPost, "/v1/comparisons", "compare", "Where some deploys would change what is wanted", s.ground.Compare)
+	write(s, http.MethodPost, "/v1/comparisons", "compare", "Where some deploys would change what is wanted", s.compare)
 	write(s, http.MethodPost, "/v1/claims", "claim", "Record which files some apps were applied from", func(caller api.Caller, claims api.Claims, done func(nothing, error)) {
 		s.ground.Claim(caller, claims, empty(done))
 	})

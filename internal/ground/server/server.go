@@ -114,6 +114,7 @@ func New(config Config) *Server {
 	s.addParts()
 	s.addAlerts()
 	s.addLogbooks()
+	allowNulls(s.api.OpenAPI().Components.Schemas)
 	routes.Handle("/v1/uploads/", s.forDeployers(http.StripPrefix("/v1/uploads", s.guardingBases(s.notingManifests(config.Uploads)))))
 
 	outer := http.NewServeMux()
@@ -134,7 +135,7 @@ func New(config Config) *Server {
 	outer.Handle("/v1/sessions", routes)
 	outer.Handle("/v1/sessions/", routes)
 	outer.Handle("/", routes)
-	s.Handler = dropStalled(outer, stallLimit)
+	s.Handler = dropStalled(withLongQueries(outer), stallLimit)
 	return s
 }
 
@@ -147,7 +148,7 @@ func description() huma.Config {
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
 	config.Security = []map[string][]string{{"token": {}}}
-	config.Components.Schemas = huma.NewMapRegistry("#/components/schemas/", schemaName)
+	config.Components.Schemas = huma.NewMapRegistry(schemaPath, schemaName)
 	config.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[spec.Replicas](), reflect.TypeFor[replicas]())
 	config.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[spec.Portion](), reflect.TypeFor[portion]())
 	config.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[units.Size](), reflect.TypeFor[int64]())

@@ -65,11 +65,15 @@ func (v View) builderAlerts() (alerts []api.Alert) {
 	board := v.board()
 	for _, c := range board.Computers {
 		alert := api.Alert{Kind: api.BuilderDown, Subject: c.Name, Since: v.now}
+		since, noted := v.Ledger.NotedSince(alert.Key())
 		switch lost := fromMilli(c.Lost); {
 		case c.Address == "": // A replica has alerts of its own.
 			continue
-		case c.Has.Cores == 0 && v.now.Sub(lost) > longLost:
-			alert.Since, alert.Message = lost, fmt.Sprintf("the builder at %s cannot be reached; the others make its patches", c.Address)
+		case c.Has.Cores == 0 && (noted || v.now.Sub(lost) > longLost): // a new leader counts from its election
+			if !noted {
+				since = lost
+			}
+			alert.Since, alert.Message = since, fmt.Sprintf("the builder at %s cannot be reached; the others make its patches", c.Address)
 		case c.Failures >= manyFailures:
 			alert.Message = fmt.Sprintf("the builder at %s keeps failing, and the others make its patches: %s", c.Address, c.Failure)
 		default:

@@ -34,5 +34,8 @@ func lossAlerts(site *ledger.Site) (alerts []api.Alert) {
 	for _, doubt := range report.Doubts {
 		add(api.DataInDoubt, doubt.App, doubt.String())
 	}
+	for i := range alerts {
+		alerts[i].Gist = alerts[i].Message // a further loss is news
+	}
 	return alerts
 }

@@ -23,8 +23,9 @@ func troublesOf(pair *ledger.Pair) (kinds []api.AlertKind) {
 	if pair.Shown == nil {
 		return nil
 	}
-	// A relay and the ground note each sound trial too.
-	hindered := pair.Shown.Status.Note != "" && !pair.Site().RelayOrGround
+	// A relay and the ground note each sound trial too, and so do Files, which say themselves when a user has them stuck.
+	note := pair.Shown.Status.Note
+	hindered := note != "" && !pair.Site().RelayOrGround && !strings.Contains(note, ", which uses it")
 	switch shown := pair.Shown.Status; {
 	case pair.Shown.Moment != nil && shown.State != message.Removed:
 		return []api.AlertKind{api.AppMissing}

@@ -85,9 +85,11 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 	default:
 		return exit.BadInput.Errorf("%s: spec.artifact is needed, unless --artifact or --release gives one", o.file)
 	}
+	mayRepeat := submission.RequestID != ""
 	submission.RequestID = cmp.Or(submission.RequestID, rand.Text())
-	// A wrong token or cluster should not wait for gigabytes to be read.
-	if _, err := client.Status(api.WithPurpose(cmd.Context(), submission), api.Query{App: submission.App, Targets: submission.Targets, NoForecast: true}); err != nil {
+	// A wrong token or cluster should not wait for gigabytes to be read. But a repeat gets its answer though its targets have gone.
+	_, err = client.Status(api.WithPurpose(cmd.Context(), submission), api.Query{App: submission.App, Targets: submission.Targets, NoForecast: true})
+	if err != nil && (!mayRepeat || api.KindOf(err) != api.NotFound) {
 		return err
 	}
 	deploy, err := prepareDeploy(cmd.Context(), term, client, submission, sources)

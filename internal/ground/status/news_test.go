@@ -1,0 +1,38 @@
+package status_test
+
+import (
+	"slices"
+	"testing"
+
+	"lodestar/api"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/message"
+)
+
+func TestEachFurtherLossOfAnAppsDataIsNews(t *testing.T) {
+	t.Parallel()
+	d, gists := newRelayed(t), map[string]bool{}
+	var report message.Report
+	for _, text := range []string{"replica 0 lost it", "replica 1 lost it"} {
+		report.Losses = append(report.Losses, message.Loss{Kind: message.LostData, App: lt.App, Text: text})
+		d.Hear("a", report)
+		alerts, _ := d.view(lt.Admin).EachAlert()
+		gists[alerts[slices.IndexFunc(alerts, func(a api.Alert) bool { return a.Kind == api.DataLost })].Gist] = true
+	}
+	if len(gists) != 2 {
+		t.Error(gists)
+	}
+}
+
+func TestFilesThatWaitForAUserAreStuckOnlyIfTheirClusterSaysSo(t *testing.T) {
+	t.Parallel()
+	d := newRelayed(t)
+	d.Submit(lt.Deploy(1, "a"))
+	for _, stuck := range []bool{false, true} {
+		d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.RollingOut, Stuck: stuck, Note: "it waits for web, which uses it"}}})
+		alerts, _ := d.view(lt.Admin).Alerts()
+		if slices.ContainsFunc(alerts, func(a api.Alert) bool { return a.Kind == api.RolloutStuck }) != stuck {
+			t.Errorf("stuck is %v, and the alerts are %+v", stuck, alerts)
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# `builder-down` ended at each change of the ground's leader
+
+**Showed** to a tester of connectors.
+
+**Cause.** A new leader counts a builder's absence from its election.
+
+**Fix.** An alert that is noted holds until the builder answers.
+
+**Cost.** None.
+
+**Test.** The end of the test in `cmd/lodestar/builders_test.go`.

@@ -1,0 +1,11 @@
+# A download failed with the replica that sent it
+
+**Showed** to a tester of connectors. It was `outbox get` of 10 MB.
+
+**Cause.** Only the opening of a large body was hedged.
+
+**Fix.** A body that breaks is opened again at whichever replica answers, for as long as more comes. That covers `fetch --out` too.
+
+**Cost.** The part that had come is sent again, and skipped.
+
+**Test.** `TestADownloadGoesOnForAsLongAsMoreOfItComes`.
