@@ -80,8 +80,7 @@ func (c *crates) cluster(node contact.Node) string {
 }
 
 func (c *crates) hasRoom(bytes int64) bool {
-	spare, _ := c.g.spare()
-	return spare-min(c.g.config.Depot.Room().Size/20, deployRoom) > bytes
+	return c.g.spareOnTwo()-min(c.g.config.Depot.Room().Size/20, deployRoom) > bytes
 }
 
 func (c *crates) takeBill(notice message.Notice) {

@@ -20,8 +20,7 @@ const accountMemory = 15 * time.Second
 type peerNews [lan.GroundComputers]struct {
 	// differs is set if its ledger was last found unlike this one's.
 	differs bool
-	// short is set if it last said that it was short of disk.
-	short bool
+	room    peerRoom
 	// servesUntil ends the time for which it is taken to have a leader, as it last said.
 	servesUntil time.Duration
 	// copyHost is a second computer with its identity, until copyUntil.
@@ -52,7 +51,7 @@ func (g *Ground) HearAccount(other api.Replica) {
 		return
 	}
 	peer := &g.peers[other.Index]
-	if peer.short, peer.servesUntil = other.Short, 0; other.Healthy {
+	if peer.room, peer.servesUntil = g.roomOf(other), 0; other.Healthy {
 		peer.servesUntil = g.loop.Elapsed() + loop.Wall(g.loop, accountMemory)
 	}
 	if own := g.group.Status(); other.Digest != "" && other.Epoch == own.Epoch && other.Applied == own.Applied {

@@ -109,16 +109,40 @@ func (b Budget) Length() time.Duration {
 
 // Spendable is the part of an allowance that may be used. The rest pays
 // for the calls that a node makes before it has learned that the budget is spent.
-func Spendable(allowance int64) int64 { return allowance - allowance/50 - 64<<10 }
+func (b Bearer) Spendable(allowance int64) int64 {
+	return allowance - min(cmp.Or(b.Budget.Bytes, allowance), allowance)/50 - 64<<10
+}
 
-// Left is how many more bytes releases and files may take in a period. The last twentieth
-// of a budget is for intents and reports.
+// Left is how many more bytes releases and files may take in a period. The last twentieth of a budget
+// is for intents and reports. Releases may take all of a grant, even if those have begun on their part.
 func (b Bearer) Left(period, used int64) int64 {
 	allowance := b.Allowance(period)
 	if allowance == 0 {
 		return math.MaxInt64
 	}
-	return max(min(allowance-allowance/20, Spendable(allowance)-b.Budget.Bytes/40)-used, 0)
+	most := min(allowance-b.Budget.Bytes/20, b.Spendable(allowance)-b.Budget.Bytes/40)
+	for _, g := range b.Grants {
+		if g.Period == period {
+			most = max(most, min(g.Until, b.Spendable(allowance)))
+		}
+	}
+	return max(most-used, 0)
+}
+
+// WithGrant adds one to the bearer's grants, once its count has reached used. Those that are still open all end
+// together, since the count does not say whose bytes it has: otherwise one app's release would use up another's grant.
+func (b Bearer) WithGrant(grant Grant, used int64) []Grant {
+	grants := append(slices.Clone(b.Grants), grant)
+	until := used
+	for _, g := range grants {
+		until = max(until, g.Until)
+	}
+	for i, g := range grants {
+		if g.Until > used || i == len(grants)-1 {
+			grants[i].Until = until + grant.Bytes
+		}
+	}
+	return grants
 }
 
 // LeftForCrates is the same for the files of outboxes, which stop at half. A backlog would

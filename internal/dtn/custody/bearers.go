@@ -283,11 +283,11 @@ func (n *Node) bringForward(peer *peer, offer *link.Offer) bool {
 	if offer == nil && !n.fleet.HasTerms(n.fleet.Self, peer.Site) {
 		return true
 	}
-	refused := map[*pieces.Patch]bool{}
+	refused, rivals := map[*pieces.Patch]bool{}, n.fleet.Begun(peer.Site, peer.channel.Runs, n.links.Now())
 	k := slices.IndexFunc(peer.Parcels, func(p schedule.Parcel) bool {
-		if !refused[p.Patch] && len(p.Patch.Wanted) > 0 && !n.anyWork(peer, p.Patch, func(w fleet.Work) bool { return n.takes(peer, offer, w) }) {
+		if !refused[p.Patch] && len(p.Patch.Wanted) > 0 && !n.anyWork(peer, p.Patch, rivals, func(w fleet.Work) bool { return n.takes(peer, offer, w) }) {
 			refused[p.Patch] = true
-			n.summonFor(peer, offer, p.Patch)
+			n.summonFor(peer, offer, p.Patch, rivals)
 		}
 		return !refused[p.Patch]
 	})
@@ -300,13 +300,13 @@ func (n *Node) bringForward(peer *peer, offer *link.Offer) bool {
 }
 
 // summonFor wakes the best standby that takes a patch, unless a bearer that is awake does.
-func (n *Node) summonFor(peer *peer, offer *link.Offer, p *pieces.Patch) {
+func (n *Node) summonFor(peer *peer, offer *link.Offer, p *pieces.Patch, rivals func() []fleet.Work) {
 	if offer == nil || len(offer.Resting) == 0 {
 		return
 	}
 	now, ways := n.links.TrustedNow(), n.links.Ways(peer.Node)
 	takenBy := func(b contact.Bearer, way link.Way) bool {
-		return n.anyWork(peer, p, func(w fleet.Work) bool { return fleet.Refuses(b, way, w, now) == fleet.Taken })
+		return n.anyWork(peer, p, rivals, func(w fleet.Work) bool { return fleet.Refuses(b, way, w, now) == fleet.Taken })
 	}
 	for _, b := range n.fleet.Plan.Bearers(n.config.Self, peer.Node) {
 		if way, _ := fleet.WayOf(ways, b.Name); (way.State == link.Up || way.State == link.Unknown) && takenBy(b, way) {
@@ -319,7 +319,7 @@ func (n *Node) summonFor(peer *peer, offer *link.Offer, p *pieces.Patch) {
 }
 
 // anyWork reports whether a patch's work passes a test, for any of the clusters that lie beyond a neighbour.
-func (n *Node) anyWork(peer *peer, p *pieces.Patch, test func(fleet.Work) bool) bool {
+func (n *Node) anyWork(peer *peer, p *pieces.Patch, rivals func() []fleet.Work, test func(fleet.Work) bool) bool {
 	nodes := []contact.Node{peer.Node}
 	if peer.Role == message.Relay {
 		nodes = slices.Collect(maps.Keys(p.Wanted)) // any order gives one answer
@@ -333,7 +333,7 @@ func (n *Node) anyWork(peer *peer, p *pieces.Patch, test func(fleet.Work) bool) 
 				continue
 			}
 			w := n.fleet.WorkOf(j, j.Priority, peer.Site, n.links.Now())
-			if test(w.Less(j, peer.Site, peer.channel.Runs())) {
+			if w.Rivals = rivals; test(w.Less(j, peer.Site, peer.channel.Runs())) {
 				return true
 			}
 		}

@@ -32,6 +32,10 @@ type Work struct {
 	Begun, Free bool
 	// Stalled work may take a metered link, though no bearer that has a price.
 	Stalled bool
+	// Rivals, if set, lists the work that has begun on the same link, as Begun does.
+	Rivals func() []Work
+
+	job *Job
 }
 
 // OnLink is the bytes that a budget must have left for it.
@@ -64,11 +68,27 @@ const (
 // Refuses applies a bearer's terms, with its count as a way gives it.
 func Refuses(b contact.Bearer, way link.Way, w Work, now time.Time) Refusal {
 	period, used := Count(b, way, now)
-	granted := slices.ContainsFunc(b.Grants, func(g contact.Grant) bool {
-		return g.Period == period && (g.App == "" || g.App == w.App) && used+w.OnLink() <= g.Until
-	})
+	refusal := w.refusedAt(b, way, period, used)
+	if refusal == Taken && b.Budget.Bytes > 0 && !w.granted(b, period, used) && w.Over(way) > b.Left(period, used+w.promised(b, way, period, used)) {
+		return OverBudget
+	}
+	return refusal
+}
+
+// granted reports whether the work fits in the grants that are open to it.
+func (w Work) granted(b contact.Bearer, period, used int64) bool {
+	var bytes, until int64
+	for _, g := range b.Grants {
+		if g.Period == period && (g.App == "" || g.App == w.App) && used <= g.Until {
+			bytes, until = bytes+g.Bytes, max(until, g.Until)
+		}
+	}
+	return until > 0 && w.OnLink() <= min(bytes, until-used)
+}
+
+func (w Work) refusedAt(b contact.Bearer, way link.Way, period, used int64) Refusal {
 	switch {
-	case granted:
+	case w.granted(b, period, used):
 	case b.Carries != contact.CarriesUnsaid && !Carries(b.Carries, w.Priority):
 		return NotCarried
 	case b.Carries == contact.CarriesUnsaid && b.Paid() && w.Free && w.Priority != message.Urgent:
@@ -175,7 +195,7 @@ func (f *Fleet) PlanTakes(from, to *Site, w Work, now time.Time) bool {
 
 // WorkOf is what a job has yet to get across the link to a site.
 func (f *Fleet) WorkOf(j *Job, priority message.Priority, to *Site, now time.Time) Work {
-	w := Work{App: j.App, Priority: priority, Free: Carries(f.FreeFor(j.Cluster, now), priority), Stalled: j.Stalled()}
+	w := Work{App: j.App, Priority: priority, Free: Carries(f.FreeFor(j.Cluster, now), priority), Stalled: j.Stalled(), job: j}
 	for _, p := range j.Patches {
 		lacking := f.Lacks(j.Cluster, p).Minus(to.Has[p.Short])
 		w.Bytes, w.Begun = w.Bytes+pieces.Bytes(p.Size, lacking), w.Begun || lacking.Count() < p.Count

@@ -5,6 +5,7 @@ import (
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -38,6 +39,36 @@ func TestTheUpgradeOfAWipedNodeKeepsToTheBudget(t *testing.T) {
 	for _, budget := range []int64{3e6, 50e6} {
 		if unawareSiteTakes(spec.SelfApp, budget) {
 			t.Errorf("30 MB are sent to three replicas on a budget of %d", budget)
+		}
+	}
+}
+
+func TestASpendOfATenthMoreLetsAReleaseThroughHoweverMuchIsUsed(t *testing.T) {
+	for _, budget := range []int64{5e6, 50e6, 200e9} {
+		b := contact.Bearer{Name: "sat", Cost: 6, Budget: contact.Budget{Bytes: budget}}
+		for _, used := range []int64{0, b.Left(0, 0), b.Spendable(budget)} {
+			granted := b
+			granted.Grants = b.WithGrant(contact.Grant{Bytes: 33e6, App: "maps"}, used)
+			if refusal := Refuses(granted, link.Way{Used: used}, Work{App: "maps", Priority: message.Bulk, Bytes: 30e6, Free: true}, contact.Dawn); refusal != Taken {
+				t.Errorf("with %d of %d used, the refusal is %d", used, budget, refusal)
+			}
+		}
+	}
+}
+
+func TestOneAppsReleaseUsesUpNoOtherAppsSpend(t *testing.T) {
+	b := contact.Bearer{Name: "sat", Cost: 6}
+	for _, app := range []string{"maps", "mail"} {
+		b.Grants = b.WithGrant(contact.Grant{Bytes: 5e6, App: app}, 1e6)
+	}
+	for _, app := range []string{"maps", "mail"} {
+		for _, c := range []struct {
+			used, bytes int64
+			want        Refusal
+		}{{5.4e6, 4e6, Taken}, {1e6, 8e6, Dear}, {9.8e6, 4e6, Dear}} {
+			if got := Refuses(b, link.Way{Used: c.used}, Work{App: app, Priority: message.Bulk, Bytes: c.bytes, Free: true}, contact.Dawn); got != c.want {
+				t.Errorf("for %s and %+v, the refusal is %d", app, c, got)
+			}
 		}
 	}
 }

@@ -155,7 +155,7 @@ func (a *account) used() int64 {
 
 func (a *account) spent() bool {
 	limit := a.limit()
-	return limit > 0 && contact.Spendable(limit)-a.Own-a.Peers < leastCredit/2 && a.room() == 0
+	return limit > 0 && a.terms.Spendable(limit)-a.Own-a.Peers < leastCredit/2 && a.room() == 0
 }
 
 // room is how many full datagrams of symbols may be sent.
@@ -172,7 +172,7 @@ func (a *account) room() int {
 func (a *account) affords(bytes int64) bool {
 	const debtors = 6
 	limit := a.limit()
-	left := (limit+contact.Spendable(limit))/2 - a.Own - a.Peers
+	left := (limit+a.terms.Spendable(limit))/2 - a.Own - a.Peers
 	return limit == 0 || !a.isSite() || debtors*(bytes-a.balance) <= max(left, 0) || a.untilRenewed(a.loop.Elapsed()) <= 0
 }
 
@@ -318,7 +318,7 @@ func (a *account) grant(request *credit) {
 	}
 	given := &credit{token: request.token, granted: true, bytes: request.bytes, owed: request.owed}
 	if a.Peers += given.owed; a.limit() > 0 {
-		given.bytes = max(min(given.bytes, (contact.Spendable(a.limit())-a.Own-a.Peers)/2), 0)
+		given.bytes = max(min(given.bytes, (a.terms.Spendable(a.limit())-a.Own-a.Peers)/2), 0)
 	} else {
 		given.bytes = 0
 	}
@@ -342,7 +342,7 @@ func (a *account) reckon(newLeader bool) {
 		if newLeader {
 			lost += 3 * a.mostSavings()
 		}
-		a.Peers += max(min(lost, contact.Spendable(limit)-a.Own-a.Peers), 0)
+		a.Peers += max(min(lost, a.terms.Spendable(limit)-a.Own-a.Peers), 0)
 	}
 	a.At, a.reckoned = now.Unix(), true
 }

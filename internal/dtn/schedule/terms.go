@@ -22,12 +22,21 @@ func (b *Booking) applyTerms(j *ranked) {
 		if l.to.Role == message.Cluster && l.to.Site != j.Cluster {
 			continue // it leads only to another cluster
 		}
-		w := b.fleet.WorkOf(j.Job, j.Priority, l.to.Site, b.Made)
-		if l.from.Site == b.fleet.Self {
-			w = w.Less(j.Job, l.to.Site, b.in.Links.Runs(l.to.Node))
+		if l.rivals == nil {
+			l.rivals = b.fleet.Begun(l.to.Site, func() []fleet.Run { return b.runsOn(l) }, b.Made)
 		}
+		w := b.fleet.WorkOf(j.Job, j.Priority, l.to.Site, b.Made).Less(j.Job, l.to.Site, b.runsOn(l))
+		w.Rivals = l.rivals
 		l.refuses = !b.fleet.Takes(l.from.Site, l.to.Site, w, b.Made)
 	}
+}
+
+// runsOn lists the pieces that are under way on an edge, if it is this node's own.
+func (b *Booking) runsOn(l *edge) []fleet.Run {
+	if l.from.Site != b.fleet.Self {
+		return nil
+	}
+	return b.in.Links.Runs(l.to.Node)
 }
 
 // expect is a planned contact at the rate that its link, or its best bearer, has shown.

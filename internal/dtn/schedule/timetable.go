@@ -67,6 +67,8 @@ type edge struct {
 	avoid bool
 	// refuses is set while the job that is being booked may not take it.
 	refuses bool
+	// rivals is the Rivals of all work on it.
+	rivals func() []fleet.Work
 	// toll is what a route is charged, in seconds, for using it. That of a failing
 	// link grows, so that any other route wins in the end.
 	toll float64

@@ -137,7 +137,7 @@ func Spend(sites spec.Fleet, charter message.Charter, input api.Spending, links 
 	case len(b.Grants) >= mostGrants:
 		return Draft{}, api.Errorf(api.Conflict, "%s has had %d exceptions this %s; change its terms in the fleet file", b.Name, mostGrants, b.Budget.Unit())
 	}
-	b.Grants = append(b.Grants, contact.Grant{Period: period, Bytes: input.Bytes, Until: links[shown].Used + input.Bytes, App: input.App})
+	b.Grants = b.WithGrant(contact.Grant{Period: period, Bytes: input.Bytes, App: input.App}, links[shown].Used)
 	change := fmt.Sprintf("%s: spend %s on %s for %s", input.Site, units.Size(input.Bytes), b.Name, cmp.Or(input.App, "any app"))
 	if b.Paid() {
 		change += ", at a cost of up to " + units.Money(b.Price(input.Bytes))

@@ -99,6 +99,18 @@ func TestWorkThatDoesNotFitABudgetWaitsWhole(t *testing.T) {
 	}
 }
 
+func TestOfWorkThatDoesNotFitABudgetTogetherOneCrossesWhole(t *testing.T) {
+	t.Parallel()
+	for _, second := range []string{"second routine 10m15s", "second bulk 10m15s"} {
+		_, took := voyage{
+			bearers: "{name: sat, cost: 1/MB, budget: 7MB/day}", weather: "bearers: [{node: 3, name: sat, rate: 100000, delay: 0.4}]",
+			deploys: []string{"first bulk 10m", second},
+		}.play(t)
+		expectBetween(t, took, "first", 0, 2*time.Minute)
+		expectBetween(t, took, "second", 23*time.Hour, 24*time.Hour)
+	}
+}
+
 func TestABearerStandsInForARadioBetweenItsWindows(t *testing.T) {
 	t.Parallel()
 	_, took := voyage{
