@@ -60,8 +60,7 @@ func newFiles(g *Ground) *files {
 // deploys. That can take a look at every app, so the answer stands for a second.
 func (f *files) hasRoom() bool {
 	if now := f.g.loop.Elapsed(); now >= f.roomUntil {
-		spare, _ := f.g.spare()
-		f.room, f.roomUntil = spare > 0, now+loop.Wall(f.g.loop, time.Second)
+		f.room, f.roomUntil = f.g.spareOnTwo() > 0, now+loop.Wall(f.g.loop, time.Second)
 	}
 	return f.room
 }

@@ -113,6 +113,9 @@ func (t table) read(epoch *origin, sites map[string]Node) (contacts []located, m
 			continue
 		}
 		c := Contact{From: r.site(fromColumn), To: r.site(toColumn), Start: r.time(startColumn), End: r.time(endColumn), Rate: r.rate(), Delay: r.delay()}
+		if slices.ContainsFunc(cells, r.hidesContact) {
+			r.err = errors.New(`a quoted cell runs on over another contact's line; remove the stray "`)
+		}
 		if r.metered() {
 			marked[c.Link()] = true
 		}
@@ -137,6 +140,20 @@ func (r *row) cell(column int) string {
 		return strings.TrimSpace(r.cells[place])
 	}
 	return ""
+}
+
+// hidesContact reports whether a cell of several lines has the makings of a row, as one between two ditto marks does.
+func (r *row) hidesContact(cell string) bool {
+	if !strings.Contains(cell, "\n") {
+		return false
+	}
+	parts, times := strings.FieldsFunc(cell, func(c rune) bool { return c == r.comma || c == '\n' }), 0
+	for _, part := range parts {
+		if _, ok := r.parseTime(strings.TrimSpace(part), endColumn); ok {
+			times++
+		}
+	}
+	return len(parts) >= meteredColumn && times >= 2
 }
 
 func (r *row) fail(column int, advice string) {
@@ -185,30 +202,43 @@ var timeLayouts = func() (layouts []string) {
 }()
 
 func (r *row) time(column int) time.Time {
-	text := strings.ToUpper(r.cell(column))
+	t, ok := r.parseTime(r.cell(column), column)
+	if !ok {
+		r.fail(column, "write a time with the year first, as 2031-01-31 06:00:00 in UTC or 2031-01-31T06:00:00+02:00, or as +SECONDS")
+	}
+	return t
+}
+
+func (r *row) parseTime(text string, column int) (time.Time, bool) {
+	text = strings.ToUpper(text)
 	if seconds, relative := strings.CutPrefix(text, "+"); relative {
 		if n, ok := r.number(seconds); ok && n < unixFrom {
-			return r.epoch.plus(n)
+			return r.epoch.plus(n), true
 		}
 	}
 	if text == "NEVER" && column == endColumn {
-		return Forever
+		return Forever, true
 	}
 	for _, layout := range timeLayouts {
 		if t, err := time.Parse(layout, text); err == nil {
-			return secondsAfter(t, 0)
+			return secondsAfter(t, 0), true
 		}
 	}
-	r.fail(column, "write a time with the year first, as 2031-01-31 06:00:00 in UTC or 2031-01-31T06:00:00+02:00, or as +SECONDS")
-	return time.Time{}
+	return time.Time{}, false
 }
 
 // grouped matches what is a thousand times as much in one country as in another.
 var grouped = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
 
+// ambiguous reports whether a text begins with such a number, before any unit. Where commas separate the cells, a point is a decimal one.
+func (r *row) ambiguous(text string) bool {
+	text = strings.TrimSuffix(text, strings.TrimLeft(text, "0123456789.,"))
+	return strings.ContainsAny(text, ".,") && grouped.MatchString(text) && (r.comma != ',' || strings.Contains(text, ","))
+}
+
 // number takes a decimal comma too, which a spreadsheet writes where it separates cells by semicolons.
 func (r *row) number(text string) (float64, bool) {
-	if strings.ContainsAny(text, ".,") && grouped.MatchString(text) && (r.comma != ',' || strings.Contains(text, ",")) {
+	if r.ambiguous(text) {
 		return 0, false
 	}
 	n, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
@@ -227,7 +257,9 @@ func (r *row) rate() int64 {
 		return int64(min(n, 2*MaxRate))
 	}
 	rate, err := units.ParseRate(text)
-	if err != nil {
+	if r.ambiguous(text) && err == nil {
+		r.fail(rateColumn, "that may be a decimal or thousands; write it with no separator, as 2048kbit/s")
+	} else if err != nil {
 		r.fail(rateColumn, "write whole bytes a second with no separators, as 32000, or give the unit, as 256kbit/s")
 	}
 	return int64(rate)
@@ -239,7 +271,9 @@ func (r *row) delay() time.Duration {
 		return delayOf(n)
 	}
 	delay, err := time.ParseDuration(strings.ReplaceAll(text, " ", ""))
-	if err != nil {
+	if r.ambiguous(text) && err == nil {
+		r.fail(delayColumn, "that may be a decimal or thousands; write it with no separator, as 1320s or 1320ms")
+	} else if err != nil {
 		r.fail(delayColumn, "write seconds with no separators, as 1320 or 0.6, or give the unit, as 600ms")
 	}
 	return delay

@@ -33,20 +33,23 @@ func TestACSVPlanReadsTheSameHoweverItIsSaved(t *testing.T) {
 func TestAMistakeInACSVPlanIsNamed(t *testing.T) {
 	const header = "from;to;start;end;rate;delay\n"
 	for text, want := range map[string]string{
-		"1;3;+0;+9;1;1\n":                             "week.csv: no header",
-		"from,to,start,end,rate (kbit/s),delay\n":     `week.csv:1: no column is named "rate"`,
-		"from,to,start,end,rate,delay,rate\n":         `two columns are named "rate"`,
-		header:                                        "no contacts",
-		header + "\nground;davies;+0;+9;1;1\n":        `week.csv:3: to "davies": no site has that name; did you mean "davis"?`,
-		header + "1;2;+0;+9;1;1\n":                    "write ipn:7 or ipn:2",
-		header + "1;3;01/02/2031 06:00;never;1;1\n":   "with the year first",
-		header + "1;3;47849,25;never;1;1\n":           "with the year first",
-		header + "#REF!;3;+0;+9;1;1\n":                "week.csv:2: the first cell is a spreadsheet's error, #REF!",
-		header + "1;3;+0;+9;32.000;1\n":               "no separators",
-		header + "1;3;+0;+9;32000;1.320\n":            "no separators",
-		header + "1;3;+0;+9;32000\n":                  `the column "delay" is empty`,
-		header + "1;3;+0;+9;1;1\n1;3;+5;+19;1;1\n":    "week.csv:3: the contact from 1 to 3",
-		header + "1;3;+0;+9;1;1\n\"1;3;+20;+29;1;1\n": "week.csv:3: ",
+		"1;3;+0;+9;1;1\n":                                 "week.csv: no header",
+		"from,to,start,end,rate (kbit/s),delay\n":         `week.csv:1: no column is named "rate"`,
+		"from,to,start,end,rate,delay,rate\n":             `two columns are named "rate"`,
+		header:                                            "no contacts",
+		header + "\nground;davies;+0;+9;1;1\n":            `week.csv:3: to "davies": no site has that name; did you mean "davis"?`,
+		header + "1;2;+0;+9;1;1\n":                        "write ipn:7 or ipn:2",
+		header + "1;3;01/02/2031 06:00;never;1;1\n":       "with the year first",
+		header + "1;3;47849,25;never;1;1\n":               "with the year first",
+		header + "#REF!;3;+0;+9;1;1\n":                    "week.csv:2: the first cell is a spreadsheet's error, #REF!",
+		header + "1;3;+0;+9;32.000;1\n":                   "no separators",
+		header + "1;3;+0;+9;32000;1.320\n":                "no separators",
+		header + "1;3;+0;+9;2.048 kbit/s;1\n":             "no separator",
+		header + "1;3;+0;+9;32000;1.320 s\n":              "no separator",
+		header + "1;3;+0;+9;1;1;\"\n1;3;+20;+29;1;1;\"\n": "week.csv:2: a quoted cell runs on",
+		header + "1;3;+0;+9;32000\n":                      `the column "delay" is empty`,
+		header + "1;3;+0;+9;1;1\n1;3;+5;+19;1;1\n":        "week.csv:3: the contact from 1 to 3",
+		header + "1;3;+0;+9;1;1\n\"1;3;+20;+29;1;1\n":     "week.csv:3: ",
 	} {
 		if _, err := ParseFor(named, "week.csv", []byte(text), Dawn); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %v, and should say %q", text, err, want)

@@ -24,7 +24,7 @@ func (p *Plan) Span() (start, end time.Time) {
 }
 
 // FollowedBy is the plan until next's first contact, and next from then on.
-// A link that next names is metered only if next says so.
+// A mark is for a whole link, so one stays metered for as long as it keeps a contact that was.
 func (p *Plan) FollowedBy(next *Plan, now time.Time) (*Plan, error) {
 	cut, _ := next.Span()
 	kept, err := p.remaining(now, cut, func(Link) (from, until time.Time) { return cut, Forever })
@@ -34,7 +34,7 @@ func (p *Plan) FollowedBy(next *Plan, now time.Time) (*Plan, error) {
 	s := next.schedule
 	s.Contacts, s.Metered = slices.Concat(kept, s.Contacts), slices.Clone(s.Metered)
 	for _, c := range kept {
-		if p.Metered(c.From, c.To) && next.byLink[c.Link()] == nil {
+		if p.Metered(c.From, c.To) {
 			s.Metered = append(s.Metered, c.Link())
 		}
 	}

@@ -82,18 +82,20 @@ func (p *peer) admits(from netip.AddrPort) bool {
 	return !p.listed() || p.isSite() || p.path.confirmed && from == p.path.address || p.mayComeFrom(from)
 }
 
-// mayComeFrom is false if the bearers' seenFrom show that an address is another's.
+// mayComeFrom is false if the bearers' seenFrom show that an address is another's. Even with
+// a via of its own, a bearer that has failed may be sent over another by the site's router.
 func (p *peer) mayComeFrom(from netip.AddrPort) bool {
-	sees := func(b *peer) bool {
-		return slices.ContainsFunc(b.terms.SeenFrom, func(text string) bool {
-			prefix, err := netip.ParsePrefix(text)
-			return err == nil && prefix.Contains(Untunnel(from).Addr())
-		})
-	}
 	if len(p.terms.SeenFrom) > 0 {
-		return sees(p)
+		return p.isSeenFrom(from)
 	}
-	return !slices.ContainsFunc(p.trunk.bearers, func(b *peer) bool { return b.terms.Via == p.terms.Via && sees(b) })
+	return !slices.ContainsFunc(p.trunk.bearers, func(b *peer) bool { return b.isSeenFrom(from) })
+}
+
+func (p *peer) isSeenFrom(from netip.AddrPort) bool {
+	return slices.ContainsFunc(p.terms.SeenFrom, func(text string) bool {
+		prefix, err := netip.ParsePrefix(text)
+		return err == nil && prefix.Contains(Untunnel(from).Addr())
+	})
 }
 
 // never is a time at which nothing is due.

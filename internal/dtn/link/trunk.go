@@ -57,6 +57,9 @@ func (t *trunk) adopt() {
 		if p == nil {
 			p = newPeer(t, terms.ID())
 		}
+		if p.standsBy && (p.terms.Via != terms.Via || p.terms.Proxy != terms.Proxy) {
+			p.up = false // its last answer says nothing of the new way
+		}
 		p.terms, p.plan = terms, t.plan
 		listed = append(listed, p)
 	}

@@ -201,6 +201,33 @@ func TestTheBearerThatARouterChoseIsKnownByItsAddress(t *testing.T) {
 	}
 }
 
+func TestABearerThatItsRouterSendsOverAnotherIsDownAndCountsThere(t *testing.T) {
+	t.Parallel()
+	best, other := lte(), certus()
+	other.real.Address, other.SeenFrom = netip.MustParseAddr("198.51.100.7"), []string{"198.51.100.0/24"}
+	best.real.Address = other.real.Address.Next()
+	v := sail(t, 1, best, other)
+	v.Run(6 * time.Hour)
+	v.expectStates(link.Down, link.Up)
+	if counted := v.shore[0].links.Ways(relay)[1].Used; counted < v.billed("certus")+64<<10 { // its dials over TLS go uncounted
+		t.Errorf("it counted %d bytes, of %d and %d", counted, v.billed("certus"), v.billed("lte"))
+	}
+}
+
+func TestAStandbyIsKnownToWorkOnlyOnceItHasAnswered(t *testing.T) {
+	t.Parallel()
+	for _, works := range []bool{true, false} {
+		standby := certus()
+		if !works {
+			standby.real.Down = from(0)
+		}
+		v := sail(t, 1, lte(), standby)
+		if v.Run(3 * time.Hour); v.shore[0].links.Ways(relay)[1].Answered != works {
+			t.Errorf("the ways are %+v", v.shore[0].links.Ways(relay))
+		}
+	}
+}
+
 func TestTLSStandsInForUDPAndGivesWayAgain(t *testing.T) {
 	t.Parallel()
 	best := lte()

@@ -46,6 +46,8 @@ type Way struct {
 	Uncounted bool `cbor:"10,keyasint,omitempty"`
 	// Crossed marks each bearer that such a link may be crossing. The hub counts the link's bytes against it.
 	Crossed bool `cbor:"310,keyasint,omitempty"`
+	// Answered marks a standby that answered when it was last tried.
+	Answered bool `cbor:"540,keyasint,omitempty"`
 }
 
 // Offer is room on one bearer, for a bundle of class Worst or better.
@@ -91,6 +93,7 @@ func (l *Layer) Bearer(run *Run) (contact.Bearer, bool) {
 
 func (p *peer) way() Way {
 	way := Way{Bearer: p.terms.Name, State: p.state()}
+	way.Answered = way.State == Standby && p.up
 	if way.State != p.lastState {
 		p.lastState, p.stateSince = way.State, p.loop.Elapsed()
 	}

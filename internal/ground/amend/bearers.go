@@ -52,11 +52,11 @@ func (d *Draft) checkBearers(old message.Charter, plan *contact.Plan, input api.
 			continue
 		}
 		var working []string
-		stays := false
+		stays, anyAnswers := false, slices.ContainsFunc(was.Bearers, facts.answers)
 		for _, b := range was.Bearers {
-			way, _ := fleet.WayOf(facts.Ways[contact.Link{From: b.Hub, To: b.Site}], b.Name)
+			way := facts.wayOf(b)
 			at := slices.IndexFunc(is.Bearers, func(next contact.Bearer) bool {
-				return next.Hub == b.Hub && next.Via == b.Via && slices.Equal(next.SeenFrom, b.SeenFrom)
+				return next.Via == b.Via && slices.Equal(next.SeenFrom, b.SeenFrom)
 			})
 			_, used := fleet.Count(b, way, now)
 			named := func(next contact.Bearer) bool { return next.Name == b.Name }
@@ -64,7 +64,11 @@ func (d *Draft) checkBearers(old message.Charter, plan *contact.Plan, input api.
 				return api.Errorf(api.Conflict, "%s of %s has used %s this %s, and as %s it would start from nothing; keep its name, or give --force-bearers %[2]s",
 					b.Name, is.Name, units.Size(used), b.Budget.Unit(), is.Bearers[at].Name)
 			}
-			if !way.State.Failed() {
+			if same := slices.IndexFunc(is.Bearers, named); same >= 0 && used > 0 && is.Bearers[same].Budget.Bytes > 0 && is.Bearers[same].Hub != b.Hub {
+				return api.Errorf(api.Conflict, "%s of %s has used %s this %s, and at %s it would start from nothing; take that much off its budget for now, and give --force-bearers %[2]s",
+					b.Name, is.Name, units.Size(used), b.Budget.Unit(), d.name(is.Bearers[same].Hub))
+			}
+			if facts.answers(b) || !anyAnswers && !way.State.Failed() {
 				working = append(working, b.Name)
 				// A wrong seenFrom needs correcting only at the hub.
 				stays = stays || slices.ContainsFunc(is.Bearers, func(next contact.Bearer) bool {
@@ -86,6 +90,17 @@ func (d *Draft) checkBearers(old message.Charter, plan *contact.Plan, input api.
 		}
 	}
 	return nil
+}
+
+func (f Facts) wayOf(b contact.Bearer) link.Way {
+	way, _ := fleet.WayOf(f.Ways[contact.Link{From: b.Hub, To: b.Site}], b.Name)
+	return way
+}
+
+// answers reports whether a bearer is known to work. One that is spent, or has never been tried, only has not failed.
+func (f Facts) answers(b contact.Bearer) bool {
+	way := f.wayOf(b)
+	return way.State == link.Up || way.Answered
 }
 
 // checkBearerLevels refuses a bearer that some node on its way would not know of.

@@ -52,3 +52,35 @@ func TestAChangeOfBearersThatCouldStrandASiteOrSpendTwiceMustBeMeant(t *testing.
 		}
 	}
 }
+
+func TestTheLastBearerThatAnswersStaysAndNoCountIsLeftAtAnotherHub(t *testing.T) {
+	lte, sat := spec.Bearer{Name: "lte", Via: "wwan0"}, spec.Bearer{Name: "sat", Via: "eth2", Standby: true, Budget: spec.Budget{Bytes: 50e6}}
+	ship := func(bearers ...spec.Bearer) spec.Fleet {
+		return spec.Fleet{
+			Ground: spec.Site{Name: spec.GroundName, Node: 1}, Relays: []spec.Relay{{Site: spec.Site{Name: "hub", Node: 2}, Storage: 1e9}},
+			Clusters: []spec.Cluster{{Site: spec.Site{Name: "ship", Node: 3, Bearers: bearers}, Machines: 1, Quota: 1e9}},
+		}
+	}
+	old, moved := ship(lte, sat), sat
+	moved.To = "hub"
+	charter := authority.Charter(old, new(contact.Plan).Encode())
+	for _, c := range []struct {
+		sat     link.Way
+		fleet   spec.Fleet
+		refusal string
+	}{
+		{link.Way{State: link.Standby, Answered: true}, ship(sat), ""},
+		{link.Way{State: link.Standby}, ship(sat), "none of the ways"},
+		{link.Way{State: link.Unknown}, ship(sat), "none of the ways"},
+		{link.Way{State: link.Spent}, ship(sat), "none of the ways"},
+		{link.Way{State: link.Standby}, ship(lte, moved), ""},
+		{link.Way{State: link.Standby, Used: 7e6}, ship(lte, moved), "has used 7 MB"},
+	} {
+		c.sat.Bearer, c.sat.Period = "sat", contact.Budget{}.Period(epoch)
+		facts := amend.Facts{Root: keys.NewRing(authority.Private(old.Ground), charter), Ways: map[contact.Link][]link.Way{{From: 1, To: 3}: {{Bearer: "lte", State: link.Up}, c.sat}}}
+		_, err := amend.Fleet(old, charter, api.NewFleet{Fleet: c.fleet}, authority.Members(c.fleet), facts, epoch)
+		if (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) {
+			t.Errorf("with %+v: got %v, want %q", c.sat, err, c.refusal)
+		}
+	}
+}

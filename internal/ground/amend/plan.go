@@ -109,6 +109,7 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 		}
 		changesFrom[link.From] = earlier(changesFrom[link.From], d.first)
 	}
+	draft.compareMarks(old, plan, file, merge)
 	if len(draft.Changes) == 0 {
 		draft.change("no contact of the next %d days changes", horizon/(24*time.Hour))
 	}
@@ -126,6 +127,23 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 		}
 	}
 	return draft, nil
+}
+
+// compareMarks notes the file's links that become metered or free, and those that cannot be free yet.
+func (d *Draft) compareMarks(old, plan, file *contact.Plan, merge bool) {
+	start, _ := file.Span()
+	for _, l := range file.Links() {
+		switch was, is := old.Metered(l.From, l.To), plan.Metered(l.From, l.To); {
+		case len(d.Changes)+len(d.Warnings) > 2*mostLinks:
+			return
+		case is && !was:
+			d.change("%s to %s: metered from now on", d.name(l.From), d.name(l.To))
+		case was && !is:
+			d.change("%s to %s: no longer metered", d.name(l.From), d.name(l.To))
+		case is && !merge && !file.Metered(l.From, l.To):
+			d.warn("%s to %s stays metered, as its contacts before %s are; apply this file again then", d.name(l.From), d.name(l.To), stamp(start))
+		}
+	}
 }
 
 func (d *Draft) routes(plan *contact.Plan, from contact.Node, now time.Time) contact.Routes {
