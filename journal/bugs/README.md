@@ -467,3 +467,10 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A sound rollout of Files was called stuck](sound-files-are-called-stuck.md)
 - [A viewer could import another team's outbox files](viewer-imports-files.md)
 - [The Go client's `Watch` swallowed its callback's error](watch-swallows-its-callbacks-error.md)
+- [A second release took the budget of one that had begun](begun-release-was-stranded.md)
+- [Two unsafe changes of bearers were saved](change-of-bearers-passed-its-checks.md)
+- [A CSV plan was misread without a word](csv-plan-was-misread.md)
+- [Routine work took the room that the other replicas held back](followers-reserve-was-taken.md)
+- [Next week's plan made this week's paid link free](next-weeks-plan-unmetered-this-week.md)
+- [A router's fallback passed a budget uncounted](router-sent-one-bearer-over-another.md)
+- [A `links spend` did not let its release through](spend-was-not-all-for-its-release.md)

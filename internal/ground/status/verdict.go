@@ -33,6 +33,7 @@ func (v View) judged(pair *ledger.Pair, row api.Status) api.Status {
 	for _, earlier := range row.Before {
 		if !earlier.Paused {
 			causes = append(causes, fmt.Sprintf("generation %d may start first", earlier.Generation))
+			break // hundreds may be staged, and Before has them all
 		}
 	}
 	if row.PauseMissed {
