@@ -20,6 +20,8 @@ type Keys struct {
 	// Retired sites can be added again. Revoked has the node numbers of those that cannot.
 	Retired []string `json:"retired"`
 	Revoked []uint32 `json:"revoked"`
+	// Suspended is set while a restored ground seals no secret, and takes no signature but the root's.
+	Suspended bool `json:"suspended,omitempty"`
 	// Node is the number of the site that was asked about, if it is in the fleet or Retired.
 	Node uint32 `json:"node,omitempty"`
 }
@@ -36,7 +38,9 @@ type Signer struct {
 // KeyChange grants a signer, or revokes a signer or a site.
 type KeyChange struct {
 	// Statement is what `lodestar keys grant` or `keys revoke` signed.
-	Statement []byte `json:"statement"`
+	Statement []byte `json:"statement,omitempty"`
+	// Resume, with no Statement, is the admin's word that a restored ground lacks no revocation.
+	Resume    bool   `json:"resume,omitempty"`
 	DryRun    bool   `json:"dryRun,omitempty"`
 	RequestID string `json:"requestId,omitempty"`
 }

@@ -21,8 +21,9 @@ import (
 // was founded on may be older than this replica's files, and trust a replaced key.
 func (g *Ground) govern() {
 	if fleet := g.ledger.Fleet(); fleet != nil && fleet != g.governed && (fleet.Chartered || g.ledger.Reformed() == 0) {
-		g.governed = fleet
-		g.config.Node.Govern(fleet.Charter)
+		if g.governed = fleet; fleet.Charter.Version <= g.ledger.Reformed() || !g.behind() {
+			g.config.Node.Govern(fleet.Charter)
+		}
 	}
 	if fleet := g.ledger.Fleet(); fleet != nil {
 		g.planner.SetBuilders(fleet.Spec.BuilderAddresses())
@@ -161,6 +162,8 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 		version := max(present.Version, adopted.Version, reformed) + 1
 		var next amend.Draft
 		draft, notice := prepare(), g.notice()
+		// The newest directory may need a level that the backup lacks. govern keeps such a charter from the sites.
+		mayRaise := g.behind() && g.rival() == ""
 		g.loop.Go(func() {
 			if present.Version < max(reformed, adopted.Version) {
 				present.Plan = present.InheritedPlan()
@@ -168,7 +171,7 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 			present = present.WithNewerPlan(adopted)
 			next, err = draft(fleet.Spec, present)
 		}, func() {
-			if err == nil && !next.Whole && !next.Recalled && notice != "" {
+			if mends := next.Whole || next.Recalled || next.Raises && mayRaise; err == nil && !mends && notice != "" {
 				err = api.Errorf(api.Conflict, "%s", notice)
 			}
 			if earlier, retry := g.ledger.Answered(request); retry {

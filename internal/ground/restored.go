@@ -37,10 +37,20 @@ func (g *Ground) unconfirmed() bool {
 // ground that it came from may be running, and two would steer one fleet.
 func (g *Ground) elsewhere() bool {
 	fleet := g.ledger.Fleet()
-	return g.maybeDrill() && len(g.computers().Held()) > 0 && len(fleet.Addresses()) > 0 && !fleet.IsHome(g.computers().Held())
+	return g.maybeDrill() && len(g.computers().Held()) > 0 && len(fleet.Addresses()) > 0 && (!fleet.IsHome(g.computers().Held()) || g.outnumbered())
 }
 
-func (g *Ground) maybeDrill() bool { return g.unconfirmed() && !g.ledger.VouchedAtHome() }
+func (g *Ground) maybeDrill() bool {
+	return g.unconfirmed() && (!g.ledger.VouchedAtHome() || g.outnumbered())
+}
+
+// outnumbered reports whether this ground has just one of the ledger's three addresses. The
+// other two may be going on as the real ground, and have freed that computer since the backup.
+func (g *Ground) outnumbered() bool {
+	home, here := g.ledger.Fleet().Addresses(), g.computers().Addresses
+	left := slices.DeleteFunc(slices.Clone(home), func(address string) bool { return slices.Contains(here[:], address) })
+	return len(left) < len(home) && 2*len(left) > len(home)
+}
 
 func (g *Ground) moved() bool {
 	return len(g.computers().Held()) > 0 && !g.maybeDrill() && !slices.Equal(g.ledger.Fleet().Addresses(), g.computers().Held())

@@ -22,7 +22,10 @@ func (g *Ground) hasRevokedMember() bool {
 // restore, whose directory still lists a revoked site, and until which the ledger's fleet must not spread.
 func (g *Ground) recallRevocations() {
 	fleet, revoked := g.ledger.Fleet(), g.config.Node.Revoked()
-	if fleet == nil || g.leading == (message.Stamp{}) || fleet.Charter.Revoked().Covers(revoked) || g.unconfirmed() || g.rival() != "" {
+	if fleet == nil || g.leading == (message.Stamp{}) {
+		return
+	}
+	if g.reviewSuspension(); fleet.Charter.Revoked().Covers(revoked) || g.unconfirmed() || g.rival() != "" {
 		return
 	}
 	g.amend(api.Administrator(spec.GroundName), ledger.Request{}, false, func(_ api.Amendment, err error) {

@@ -36,6 +36,9 @@ func (g *Ground) approve(submit ledger.Submit, clusters []string, reuses bool) (
 		return submit, nil
 	}
 	build, problem := rules.OpenBuild(submission.Signature)
+	if refusal := g.checkKeys(); refusal != nil && problem == nil && !build.By.Is(rules.Root) {
+		return submit, refusal
+	}
 	if g.keepsSignatures(spec.GroundName) {
 		submit.SignedBy = build.By.Name
 	}
@@ -137,7 +140,7 @@ func (g *Ground) Keys(caller api.Caller, site string, done func(api.Keys, error)
 	Read(g, caller, func(view status.View) (api.Keys, error) {
 		fleet := view.Ledger.Fleet()
 		rules := g.config.Keys.Rules(fleet.Charter.Ground().Statements)
-		keys := api.Keys{Signed: append([]spec.Class{}, rules.Policy.Signed...), Retired: []string{}, Revoked: []uint32{}}
+		keys := api.Keys{Signed: append([]spec.Class{}, rules.Policy.Signed...), Retired: []string{}, Revoked: []uint32{}, Suspended: fleet.Suspension.Holds()}
 		for i, signer := range slices.Concat([]signing.Signer{rules.Root}, rules.Signers, rules.Revoked) {
 			keys.Signers = append(keys.Signers, api.Signer{Name: signer.Name, Key: signer.Key, Fingerprint: signer.Fingerprint(), Revoked: i > len(rules.Signers)})
 		}
@@ -162,6 +165,10 @@ func (g *Ground) Keys(caller api.Caller, site string, done func(api.Keys, error)
 
 // ChangeKeys takes up a statement of the root's or a signer's. It needs an admin as well, since a statement is no secret.
 func (g *Ground) ChangeKeys(caller api.Caller, input api.KeyChange, done func(api.Amendment, error)) {
+	if input.Resume {
+		g.resumeKeys(caller, input, done)
+		return
+	}
 	g.amend(caller, ledger.NewRequest(caller, input.RequestID, input), input.DryRun, done, func() drafter {
 		now, facts := g.config.Node.Now(), g.facts()
 		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {

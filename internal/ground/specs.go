@@ -1,6 +1,7 @@
 package ground
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -17,7 +18,7 @@ func (g *Ground) resolve(submission api.Submission, clusters []string) (map[stri
 		return nil, nil
 	}
 	if len(submission.Secrets) > 0 {
-		if refusal := g.checkConfirmed(); refusal != nil {
+		if refusal := cmp.Or(g.checkConfirmed(), g.checkKeys()); refusal != nil {
 			return nil, refusal
 		}
 	}

@@ -34,6 +34,9 @@ type governor struct {
 	// answered has the sites that have given back anything, and unchecked those of their Revocations that are not proven yet.
 	answered  map[contact.Node]bool
 	unchecked map[contact.Node][][]byte
+	// question is what AskForRevocations puts to every site, and witnesses are those that have answered it.
+	question  []byte
+	witnesses map[contact.Node]bool
 	// indexing is set while a worker is, and stale if there has been news since it began.
 	indexing, stale bool
 	// offers says what each posted slice was made for.
@@ -235,8 +238,9 @@ func (n *Node) postSlices(site *fleet.Site) {
 	slot = n.slotFor(message.KindPlanWanted, site)
 	newerPlan := shownPlan.Version > max(plan.Version, n.governor.copies[site.Node].Version)
 	newerMembers := sliced && shownMembers.Version > n.governor.adopted.Version && !n.governor.answered[site.Node]
-	if (newerPlan || newerMembers) && !n.governor.indexing {
-		n.flood.Post(slot, nil, false)
+	unasked := sliced && n.governor.question != nil && !n.governor.witnesses[site.Node]
+	if unasked || (newerPlan || newerMembers) && !n.governor.indexing {
+		n.flood.Post(slot, n.governor.question, false)
 	} else {
 		n.flood.Withdraw(slot)
 	}
@@ -274,7 +278,8 @@ func (n *Node) takeCopy(notice message.Notice) error {
 		return err
 	}
 	n.governor.answered[notice.Slot.From], n.governor.unchecked[notice.Slot.From] = true, answer.Revocations
-	if n.checkRevocations(); answer.Version <= n.governor.wanted.PlanAsOf() {
+	n.checkRevocations()
+	if n.noteWitness(notice.Slot.From, answer.Asked); answer.Version <= n.governor.wanted.PlanAsOf() {
 		return nil
 	}
 	given := share.Copy{Site: notice.Slot.From, Version: answer.Version}

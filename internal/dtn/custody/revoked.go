@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
@@ -19,7 +20,7 @@ const revocationsKey = "custody/revocations"
 // Revoked is what the ground has ever revoked, as far as this node has proof. At the ground, the sites have given that back.
 func (n *Node) Revoked() message.Revoked { return n.revoked }
 
-// OnRevoked registers a callback for when a site has given the ground more of that.
+// OnRevoked registers a callback for when a site has given the ground more of that, or has answered AskForRevocations.
 func (n *Node) OnRevoked(f func()) { n.onRevoked = f }
 
 // revokedIn reads a signed KindMembers notice. It checks no signature.
@@ -86,4 +87,29 @@ func (n *Node) checkRevocations() {
 	if !before.Covers(n.revoked) {
 		n.onRevoked()
 	}
+}
+
+// AskForRevocations has a ground that was restored in an epoch ask every site for those that it knows. Zero ends that.
+func (n *Node) AskForRevocations(epoch uint64) {
+	var question []byte
+	if epoch != 0 {
+		question = wire.Encode(epoch)
+	}
+	if !bytes.Equal(question, n.governor.question) {
+		n.governor.question, n.governor.witnesses = question, map[contact.Node]bool{}
+		n.postShares()
+	}
+}
+
+func (n *Node) noteWitness(from contact.Node, asked []byte) {
+	if site := n.fleet.Sites[from]; site != nil && len(asked) > 0 && bytes.Equal(asked, n.governor.question) {
+		n.governor.witnesses[from] = true
+		n.postSlices(site)
+		n.onRevoked()
+	}
+}
+
+// HasGivenRevocations reports whether Revoked has all that a site knew when it answered AskForRevocations.
+func (n *Node) HasGivenRevocations(site contact.Node) bool {
+	return n.governor.witnesses[site] && len(n.governor.unchecked[site]) == 0
 }

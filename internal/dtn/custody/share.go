@@ -52,6 +52,8 @@ func (n *Node) returnPlan() {
 	slot := message.Slot{Kind: message.KindPlanCopy, From: n.fleet.Self.Node, To: n.fleet.Ground.Node}
 	answer := message.PlanCopy{Edition: message.Edition{Version: n.given.PlanAsOf()}, Plan: n.given.Plan, Revocations: n.revocations}
 	answer.Proof = n.flood.Held(message.Slot{Kind: message.KindPlan, From: slot.To, To: slot.From})
+	question, _ := message.ParseNotice(n.flood.Held(message.Slot{Kind: message.KindPlanWanted, From: slot.To, To: slot.From})) // there may be none
+	answer.Asked = question.Body
 	n.flood.Withdraw(slot)
 	n.flood.Post(slot, wire.Encode(answer), false)
 	n.flood.Prioritize(slot, message.Routine)

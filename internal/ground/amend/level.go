@@ -26,7 +26,7 @@ func Raise(fleet spec.Fleet, charter message.Charter, input api.Raise, levels []
 		}
 	}
 	draft := newDraft(fleet, charter)
-	draft.Charter.Members = slices.Clone(charter.Members)
+	draft.Charter.Members, draft.Raises = slices.Clone(charter.Members), true
 	for i, member := range draft.Charter.Members {
 		obstacle, known := obstacles[member.Name]
 		switch {

@@ -32,6 +32,8 @@ type Draft struct {
 	Whole bool
 	// Recalled is set if it has only revocations that a restore had lost.
 	Recalled bool
+	// Raises is set if it has only higher levels.
+	Raises bool
 	// Former, unless it is nil, replaces Facts.Former.
 	Former []message.Member
 }

@@ -50,7 +50,7 @@ func (l *Ledger) Load(state disk.Reader) {
 // load leaves out the kinds of record whose prefixes skipped picks.
 func (l *Ledger) load(state disk.Reader, skipped func(prefix string) bool) {
 	*l = Ledger{
-		state: state, changed: l.changed, Refer: l.Refer, deciding: l.deciding, memo: newMemo(),
+		state: state, changed: l.changed, Refer: l.Refer, deciding: l.deciding, lossy: l.lossy, memo: newMemo(),
 		apps: map[string]*App{}, sites: map[string]*Site{}, tokens: map[string]*Token{}, claims: map[string][]claim{},
 		sessions: map[digest.Sum]*Session{}, alerts: map[string]*api.Alert{},
 	}

@@ -46,6 +46,8 @@ type Remarks struct {
 	AppliedIn uint64   `cbor:"48,keyasint,omitempty"`
 	// Former are the sites that were retired and may be added again, with the keys and levels that they had.
 	Former []message.Member `cbor:"280,keyasint,omitempty"`
+	// Suspension is the latest.
+	Suspension Suspension `cbor:"521,keyasint,omitzero"`
 }
 
 func (f Fleet) indexed() *Fleet {

@@ -90,6 +90,9 @@ type Ledger struct {
 	// signOnSuspended is as Token.Suspended, for the settings of single sign-on.
 	signOnSuspended bool
 
+	// lossy is the epoch of the last vouching that this process has seen suspend the tokens.
+	lossy uint64
+
 	memo        *memo
 	largestSeen int64
 	// news and unhashed gather for TakeNews and TakeUnhashed, once those have been called.

@@ -56,6 +56,9 @@ func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
 	}
 	// Epochs follow the clock, which keeps two restores of one backup apart.
 	u.beginEpoch(max(epoch, u.meta.Reformed+1))
+	if vouching.Suspend {
+		l.lossy = u.meta.Reformed
+	}
 	if u.fleet != nil && u.fleet.IsHome(vouching.Addresses) {
 		u.meta.AtHome = u.meta.Reformed
 	}
@@ -64,6 +67,28 @@ func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
 
 // VouchedAtHome reports whether the last vouching is known to have been no drill.
 func (l *Ledger) VouchedAtHome() bool { return l.meta.AtHome == l.meta.Reformed }
+
+// Suspension is the ground's doubt of its sites' and signers' keys, after a vouching that may have lost revocations.
+type Suspension struct {
+	// Epoch is the vouching's, and Since is in Unix seconds.
+	Epoch uint64 `cbor:"1,keyasint"`
+	Since int64  `cbor:"2,keyasint,omitempty"`
+	Ended bool   `cbor:"3,keyasint,omitempty"`
+}
+
+// Holds reports whether the doubt lasts.
+func (s Suspension) Holds() bool { return s.Epoch != 0 && !s.Ended }
+
+// Suspension is the fleet's, or one with no Since that the leader has yet to record, as NewEpoch cannot.
+func (l *Ledger) Suspension() Suspension {
+	switch {
+	case l.fleet == nil || !l.LeaderDecides():
+		return Suspension{}
+	case l.lossy > l.fleet.Suspension.Epoch:
+		return Suspension{Epoch: l.lossy}
+	}
+	return l.fleet.Suspension
+}
 
 func (u *update) beginEpoch(epoch uint64) {
 	u.meta.Reformed, u.meta.RestoreBoundary = epoch, max(u.highestNumber()+generationJump, epoch)

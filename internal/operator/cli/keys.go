@@ -21,7 +21,7 @@ func init() { register(newKeys) }
 
 func newKeys(term *terminal) *cobra.Command {
 	command := &cobra.Command{Use: "keys", Short: "List the signers, grant one, or revoke a signer or a site", GroupID: groupFleet, Args: cobra.NoArgs}
-	command.AddCommand(newGrant(term), newRevokeKey(term))
+	command.AddCommand(newGrant(term), newRevokeKey(term), newResumeKeys(term))
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
 		keys, err := client.Keys(cmd.Context(), "")
 		if err != nil {
@@ -36,6 +36,9 @@ func newKeys(term *terminal) *cobra.Command {
 			fmt.Fprintf(w, "\nMust be signed: %s\n", listed(keys.Signed))
 			if len(keys.Retired)+len(keys.Revoked) > 0 {
 				fmt.Fprintf(w, "Retired sites, which can be added again: %s\nNode numbers shut out for good: %s\n", plain(listed(keys.Retired)), listed(keys.Revoked))
+			}
+			if keys.Suspended {
+				fmt.Fprintln(w, "Secrets and signers are suspended, since a restore may have lost revocations; see `lodestar keys resume`.")
 			}
 		})
 	})
@@ -107,5 +110,16 @@ func newRevokeKey(term *terminal) *cobra.Command {
 			return signing.Claim{}, exit.BadInput.Errorf("the root cannot be revoked; if authority.key is stolen, install a new fleet")
 		}
 		return signing.Claim{}, exit.BadInput.Errorf("no site or signer that you may revoke is called %q; `lodestar keys` lists those that are revoked already", name)
+	})
+}
+
+func newResumeKeys(term *terminal) *cobra.Command {
+	command := &cobra.Command{Use: "resume", Short: "After a restore, say that no revocation is missing", Args: cobra.NoArgs, Example: `  lodestar keys resume`}
+	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
+		amendment, err := client.ChangeKeys(cmd.Context(), api.KeyChange{Resume: true})
+		if err != nil {
+			return err
+		}
+		return printAmendment(term, amendment)
 	})
 }

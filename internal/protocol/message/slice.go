@@ -45,6 +45,8 @@ type PlanCopy struct {
 	Proof []byte `cbor:"4,keyasint,omitempty"`
 	// Revocations are signed KindMembers notices, which name every revocation that the site has heard of.
 	Revocations [][]byte `cbor:"520,keyasint,omitempty"`
+	// Asked is the body of the KindPlanWanted notice that this answers, by which the ground knows that Revocations is fresh.
+	Asked []byte `cbor:"521,keyasint,omitempty"`
 }
 
 // Holds is what an inventory says of its site's share. The members' version is the inventory's Charter.
