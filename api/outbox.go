@@ -87,6 +87,15 @@ type OutboxPage struct {
 	Files []OutboxFile `json:"files"`
 	// Next, unless it is 0, is the After of the next page.
 	Next uint64 `json:"next"`
+	// Lost are the crates whose files are left out.
+	Lost []LostCrate `json:"lost,omitempty"`
+}
+
+// LostCrate is one that no replica has, as after `restore --partial`.
+type LostCrate struct {
+	Crate uint64    `json:"crate"`
+	Files int       `json:"files"`
+	Taken time.Time `json:"taken"`
 }
 
 // OutboxFile is one that is home. Several may have one name.
@@ -122,16 +131,25 @@ func (c *Client) Outboxes(ctx context.Context, query Query) ([]Outbox, error) {
 	return get[[]Outbox](ctx, c, "/v1/outboxes", query.values())
 }
 
-// OutboxFiles lists the files of every page, each once.
+// OutboxFiles lists the files of every page, each once. It fails if a crate among them is lost.
 func (c *Client) OutboxFiles(ctx context.Context, query OutboxQuery) ([]OutboxFile, error) {
-	files := []OutboxFile{}
+	all, err := c.OutboxContents(ctx, query)
+	if err == nil && len(all.Lost) > 0 {
+		err = Errorf(Conflict, "the ground has lost crate %d; ask for the crates before it, or after it", all.Lost[0].Crate)
+	}
+	return all.Files, err
+}
+
+// OutboxContents is every page in one, with each file once.
+func (c *Client) OutboxContents(ctx context.Context, query OutboxQuery) (OutboxPage, error) {
+	files, lost := []OutboxFile{}, []LostCrate(nil)
 	for values := query.values(); ; {
 		values.Set("after", strconv.FormatUint(query.After, 10))
 		values.Set("through", strconv.FormatUint(query.Through, 10))
 		page, err := get[OutboxPage](ctx, c, "/v1/outboxes/files", values)
-		files = append(files, page.Files...)
+		files, lost = append(files, page.Files...), append(lost, page.Lost...)
 		if query.After = page.Next; err != nil || page.Next == 0 {
-			return WithoutRepeats(files), err
+			return OutboxPage{Files: WithoutRepeats(files), Lost: lost}, err
 		}
 	}
 }

@@ -182,3 +182,19 @@ func TestAWaiverOutlastsTheLostRemovalThatBroughtIt(t *testing.T) {
 	s.expectRunning("d d d")
 	equal(t, "the hooks, with none of the waived generation", len(s.hooks), 2)
 }
+
+func TestALostStagedDeployDoesNotRunInThePlaceOfAPausedOne(t *testing.T) {
+	t.Parallel()
+	for nextIn, running := range map[time.Duration]string{time.Hour: "a a a", 3 * time.Hour: "b b b"} {
+		s := installed(t, 3)
+		lost, next := intent(2, "b"), s.afterRestore(intent(restoredAt, "b"))
+		lost.NotBefore, next.NotBefore = s.in(time.Hour), s.in(nextIn)
+		s.deploy(lost)
+		s.send(next)
+		s.Run(time.Minute)
+		next.Paused, next.Revision = true, 1
+		s.send(next)
+		s.Run(2 * time.Hour)
+		s.expectRunning(running)
+	}
+}

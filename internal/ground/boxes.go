@@ -81,7 +81,7 @@ func (g *Ground) OutboxFiles(caller api.Caller, query api.OutboxQuery, done func
 		if err != nil {
 			return page, err
 		}
-		last := query.After
+		last, lost := query.After, view.Lost()
 		for kept := range view.Ledger.Crates(query.Cluster, box, query.After) {
 			if query.Through != 0 && kept.Number > query.Through {
 				break
@@ -89,6 +89,10 @@ func (g *Ground) OutboxFiles(caller api.Caller, query api.OutboxQuery, done func
 			if count++; len(page.Files) >= filesAPage || count > cratesAPage {
 				page.Next = last
 				break
+			}
+			if last = kept.Number; lost[kept.Label.Release] {
+				page.Lost = append(page.Lost, api.LostCrate{Crate: kept.Number, Files: kept.Label.Files, Taken: api.Unix(kept.Label.Taken)})
+				continue
 			}
 			files, err := g.openCrate(kept)
 			if err != nil {
@@ -100,7 +104,6 @@ func (g *Ground) OutboxFiles(caller api.Caller, query api.OutboxQuery, done func
 					Machine: kept.Label.Machine, Crate: kept.Number, Taken: api.Unix(kept.Label.Taken), Came: api.Unix(kept.Came), Order: kept.Label.Order,
 				})
 			}
-			last = kept.Number
 		}
 		page.Files = api.WithoutRepeats(page.Files)
 		return page, nil

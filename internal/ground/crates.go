@@ -79,6 +79,23 @@ func (c *crates) cluster(node contact.Node) string {
 	return ""
 }
 
+// isHome reports whether a crate has come, and its bytes are here unless they were discarded. The ledger's word is
+// not enough: a partial restore may have left the crate out, and on a receipt the cluster would delete the only copy.
+func (c *crates) isHome(cluster string, id digest.Short) bool {
+	release, came := c.g.ledger.Came(cluster, id)
+	_, wanted := c.g.retention.missing[release]
+	return came && (!wanted || c.g.config.Depot.Has(release))
+}
+
+// copied follows the arrival of a release from another replica, which may be a crate whose receipt has waited.
+func (c *crates) copied(release digest.Sum) {
+	for _, node := range slices.Sorted(maps.Keys(c.senders)) {
+		if home, asked := c.senders[node].home[release.Short()]; asked && !home {
+			c.senders[node].review.Spare()
+		}
+	}
+}
+
 func (c *crates) hasRoom(bytes int64) bool {
 	return c.g.spareOnTwo()-min(c.g.config.Depot.Room().Size/20, deployRoom) > bytes
 }
@@ -116,7 +133,7 @@ func (c *crates) takePart(notice message.Notice, answer func(accept bool)) {
 		answer(false)
 		return
 	}
-	if _, came := c.g.ledger.Came(cluster, part.Patch.Crate.Short()); came || err != nil || !landing.Sound(part) {
+	if c.isHome(cluster, part.Patch.Crate.Short()) || err != nil || !landing.Sound(part) {
 		answer(true)
 		return
 	}
@@ -145,7 +162,7 @@ func (c *crates) takePart(notice message.Notice, answer func(accept bool)) {
 func (c *crates) changed(cluster string) {
 	node := c.g.ledger.Fleet().Node(cluster)
 	for _, p := range c.store.Of(node) {
-		if _, came := c.g.ledger.Came(cluster, p.Crate.Short()); came {
+		if c.isHome(cluster, p.Crate.Short()) {
 			c.store.Drop(p)
 		}
 	}
@@ -166,7 +183,7 @@ func (c *crates) answer(s *sender) {
 		receipt := message.CrateReceipt{Round: s.bills[key].Round}
 		for _, id := range s.bills[key].Crates {
 			if !s.home[id] {
-				_, s.home[id] = c.g.ledger.Came(cluster, id)
+				s.home[id] = c.isHome(cluster, id)
 			}
 			if s.home[id] {
 				receipt.Home = append(receipt.Home, id)
@@ -192,9 +209,8 @@ func (c *crates) unpackAll(s *sender, cluster string) {
 		}
 		// Only a crate of the same cluster will do, or a patch could copy from any release.
 		base, came := c.g.ledger.Came(cluster, p.Base)
-		_, again := c.g.ledger.Came(cluster, p.Crate.Short())
 		switch {
-		case again:
+		case c.isHome(cluster, p.Crate.Short()):
 			c.store.Drop(p)
 		case p.Base != 0 && !came:
 			// A waybill that lists a crate also lists its base, unless the cluster takes that for home.
@@ -356,7 +372,7 @@ func (g *Ground) FindCarried(notices [][]byte, done func(Carried, error)) {
 
 // AdmitCarried makes one of them home, once it is in this replica's depot.
 func (g *Ground) AdmitCarried(cluster string, id digest.Sum, done func(error)) {
-	if _, came := g.ledger.Came(cluster, id.Short()); came {
+	if g.crates.isHome(cluster, id.Short()) {
 		done(nil)
 		return
 	}

@@ -39,7 +39,7 @@ func TestAReplicaFetchesWhatItLacksSoonAfterItsDiskRecovers(t *testing.T) {
 		var told error
 		w.NewHost("replica", func(p *world.Process) {
 			store = &ailingDepot{fullDepot{loop: p, has: map[digest.Sum]bool{}}, world.ErrFull}
-			r = newRetention(&Ground{loop: p, config: Config{Depot: store}, ledger: lt.New().Ledger})
+			r = newRetention(&Ground{loop: p, config: Config{Depot: store}, ledger: lt.New().Ledger, crates: &crates{}})
 			r.planned, r.stored = func() []digest.Sum { return releases }, func(err error) { told = err }
 			r.retry()
 		}).Start()

@@ -194,7 +194,8 @@ func (g *Ground) identify(view seating.View, text string, done func(number int, 
 	g.loop.Go(func() {
 		var address spec.Address
 		if !known && address.UnmarshalText([]byte(text)) == nil {
-			if number, err = g.config.Identify(address); err != nil {
+			number, err = g.config.Identify(address)
+			if _, worded := errors.AsType[*api.Error](err); err != nil && !worded {
 				err = fmt.Errorf("no computer of this ground answers at %s; list it in the fleet file, run init, and install and start it first: %w", text, err)
 			}
 		}

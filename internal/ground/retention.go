@@ -31,6 +31,7 @@ type retention struct {
 	planned func() []digest.Sum
 	read    func(done func(error))
 	stored  func(error)
+	copied  func(digest.Sum)
 	// computers says who else may have releases.
 	computers seating.View
 	// boxed was read since the ledger was last reformed, which may have taken it back.
@@ -51,6 +52,7 @@ func newRetention(g *Ground) *retention {
 	r := &retention{
 		loop: g.loop, depot: g.config.Depot, ledger: g.ledger, planned: g.planner.Releases, read: g.read, stored: g.group.NoteStored,
 		missing: map[digest.Sum]bool{}, nowhere: map[digest.Sum]bool{}, pause: firstPause, boxed: boxed{},
+		copied: func(release digest.Sum) { g.crates.copied(release) },
 	}
 	r.tidy, r.redo = loop.NewAlarm(g.loop, func() { r.survey(r.ledger.Apps(), r.collect) }), loop.NewAlarm(g.loop, func() {
 		r.pause = min(2*r.pause, longestPause)
@@ -227,6 +229,9 @@ func (r *retention) fetch() {
 				r.redo.Within(loop.Wall(r.loop, r.pause))
 			} else if delete(r.missing, release); len(r.missing) == 0 {
 				r.pause = firstPause
+			}
+			if err == nil {
+				r.copied(release)
 			}
 			r.fetch()
 		})

@@ -1,13 +1,11 @@
 package ground
 
 import (
-	"slices"
 	"time"
 
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/loop"
-	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -39,11 +37,8 @@ func (g *Ground) reviewSuspension() {
 		return
 	}
 	node.AskForRevocations(suspension.Epoch)
-	unheard := slices.ContainsFunc(fleet.Charter.Members, func(m message.Member) bool {
-		return m.Role != message.Ground && !node.HasGivenRevocations(m.Node)
-	})
 	// What they gave back must be in the ledger first, since the other replicas may not have heard it.
-	if ends := !unheard && fleet.Charter.Revoked().Covers(node.Revoked()); ends || suspension.Since == 0 {
+	if ends := node.HasAllRevocations() && fleet.Charter.Revoked().Covers(node.Revoked()); ends || suspension.Since == 0 {
 		g.saveSuspension(api.Administrator(spec.GroundName), ledger.Request{}, ends, func(_ api.Amendment, err error) {
 			if err != nil {
 				g.loop.After(loop.Wall(g.loop, retryAfter), g.recallRevocations)

@@ -7,8 +7,10 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
+	"lodestar/api"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground/front"
 	"lodestar/internal/ground/server"
@@ -157,19 +159,65 @@ type whereabouts struct {
 	Number  int             `cbor:"1,keyasint"`
 	Address string          `cbor:"2,keyasint"`
 	Seating seating.Seating `cbor:"3,keyasint"`
+	// Peers answers withPeers, by number.
+	Peers []sighting `cbor:"520,keyasint,omitempty"`
 }
 
-func (p *process) serveWhereabouts(w http.ResponseWriter, _ *http.Request) {
-	_, _ = w.Write(wire.Encode(whereabouts{p.Index, p.fleetAddress().String(), p.groundView().Seating})) // the asker has gone
+const withPeers = "peers"
+
+// sighting is where one computer looks for another, and the address that whoever answers there calls its own. They differ where a proxy lies between.
+type sighting struct {
+	At    string `cbor:"1,keyasint,omitempty"`
+	Found string `cbor:"2,keyasint,omitempty"`
 }
 
-func (p *process) askWhereabouts(ctx context.Context, address string) (none whereabouts, _ error) {
+func (p *process) serveWhereabouts(w http.ResponseWriter, r *http.Request) {
+	own := whereabouts{Number: p.Index, Address: p.fleetAddress().String(), Seating: p.groundView().Seating}
+	if r.URL.RawQuery == withPeers {
+		own.Peers = p.sightPeers(r.Context())
+	}
+	_, _ = w.Write(wire.Encode(own)) // the asker has gone
+}
+
+func (p *process) sightPeers(ctx context.Context) []sighting {
+	ctx, cancel := context.WithTimeout(ctx, askPatience/2)
+	defer cancel()
+	var asking sync.WaitGroup
+	peers := make([]sighting, seating.Computers)
+	for number, address := range p.groundView().Addresses {
+		if address != "" {
+			asking.Go(func() {
+				found, _ := p.askWhereabouts(ctx, address, "") // then it has found nobody
+				peers[number] = sighting{address, found.Address}
+			})
+		}
+	}
+	asking.Wait()
+	return peers
+}
+
+// checkPeers refuses a newcomer that looks for a replica where that is not. It could never join, and the ground would be left with two.
+func checkPeers(s seating.Seating, own []sighting, newcomer whereabouts) error {
+	for number, its := range newcomer.Peers[:min(len(newcomer.Peers), len(own))] {
+		ours := own[number]
+		switch {
+		case number == newcomer.Number, s.Place(number) < 0, ours.Found == "":
+		case its.At == "", s.HasLeft(number, its.At): // it will be told
+		case its.At != ours.At && its.Found != ours.Found:
+			return api.Errorf(api.Conflict, "the computer at %s looks for ground/%d at %s, but that is at %s; change one address at a time in the fleet file, run init, and install it again",
+				newcomer.Address, number, its.At, ours.Found)
+		}
+	}
+	return nil
+}
+
+func (p *process) askWhereabouts(ctx context.Context, address, query string) (none whereabouts, _ error) {
 	const longest = 1 << 20
 	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
 	client := p.siteClient()
 	defer client.CloseIdleConnections()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, urlAt(address, config.ContentPort)+seatingPath, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, urlAt(address, config.ContentPort)+seatingPath+"?"+query, nil)
 	if err != nil {
 		return none, err
 	}
@@ -187,10 +235,12 @@ func (p *process) askWhereabouts(ctx context.Context, address string) (none wher
 
 // identify gives the number of the ground's computer at an address.
 func (p *process) identify(ctx context.Context, address spec.Address) (int, error) {
-	found, err := p.askWhereabouts(ctx, address.String())
+	found, err := p.askWhereabouts(ctx, address.String(), withPeers)
 	// Another name for a computer that has a place would evict it in favour of itself.
 	if err == nil && found.Address != address.String() {
 		err = fmt.Errorf("ground/%d is there, but its node.yaml gives its address as %q", found.Number, found.Address)
+	} else if err == nil {
+		err = checkPeers(p.groundView().Seating, p.sightPeers(ctx), found)
 	}
 	return found.Number, err
 }
@@ -206,7 +256,7 @@ func (p *process) listenForEviction(ctx context.Context, member *seating.Member)
 			if number == p.Index || address == "" {
 				continue
 			}
-			if found, err := p.askWhereabouts(ctx, address); err == nil {
+			if found, err := p.askWhereabouts(ctx, address, ""); err == nil {
 				p.loop.Post(func() { member.HearOfEviction(found.Seating) })
 			}
 		}

@@ -44,7 +44,7 @@ func (r *Record) knows(generation uint64) bool {
 	return waiting || generation <= r.Generation
 }
 
-// withdrawLost pauses for good the lost removals that an intent replaced, as the ground would have.
+// withdrawLost pauses for good the lost generations that an intent replaced, as the ground would have.
 // They stay in Waiting until a later generation begins, since what they waived stays waived.
 func (r *Record) withdrawLost(intent message.Intent) {
 	const final = math.MaxUint32
@@ -57,15 +57,19 @@ func (r *Record) withdrawLost(intent message.Intent) {
 }
 
 // withdrawsLost reports whether an intent replaced a removal that the ground has lost, before that was due.
-func withdrawsLost(intent, removal message.Intent) bool {
-	if !removal.Remove || !intent.LostGenerations.Has(removal.Generation) || removal.Generation >= intent.Generation {
+// So does a paused one a staged deploy, which nobody can pause, and which would otherwise run in its place.
+func withdrawsLost(intent, lost message.Intent) bool {
+	if !intent.LostGenerations.Has(lost.Generation) || lost.Generation >= intent.Generation {
 		return false
 	}
-	early := intent.LostGenerations.Of(removal.Generation).Ended < removal.NotBefore
-	if removal.Purge {
-		return early || removal.Paused
+	switch early := intent.LostGenerations.Of(lost.Generation).Ended < lost.NotBefore; {
+	case !lost.Remove:
+		return early && intent.Paused && !lost.Required && intent.NotBefore <= lost.NotBefore
+	case lost.Purge:
+		return early || lost.Paused
+	default:
+		return early && (intent.Remove || intent.NotBefore <= lost.NotBefore)
 	}
-	return early && (intent.Remove || intent.NotBefore <= removal.NotBefore)
 }
 
 // noteForgotten keeps what the ground must know before it chooses a release, though later generations replace it.

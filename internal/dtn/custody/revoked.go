@@ -109,7 +109,11 @@ func (n *Node) noteWitness(from contact.Node, asked []byte) {
 	}
 }
 
-// HasGivenRevocations reports whether Revoked has all that a site knew when it answered AskForRevocations.
-func (n *Node) HasGivenRevocations(site contact.Node) bool {
-	return n.governor.witnesses[site] && len(n.governor.unchecked[site]) == 0
+// HasAllRevocations reports whether Revoked has all that the sites knew when they answered AskForRevocations.
+// One that is below level 3 cannot be asked, so it is false if all are.
+func (n *Node) HasAllRevocations() bool {
+	return len(n.governor.witnesses) > 0 && len(n.governor.unchecked) == 0 && !slices.ContainsFunc(n.governor.wanted.Members, func(m message.Member) bool {
+		site := n.fleet.Sites[m.Node]
+		return site == nil || site != n.fleet.Ground && site.TakesSlices() && !n.governor.witnesses[m.Node]
+	})
 }

@@ -49,3 +49,16 @@ func TestARestoredGroundTakesNoRevocationThatItNeverSigned(t *testing.T) {
 		t.Errorf("the relay has answered: %v, and the ground has %v", net.nodes[ground].governor.answered[2], net.nodes[ground].Revoked())
 	}
 }
+
+func TestEachSiteAnswersEachRestoredGroundsQuestionAfresh(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t, ample, twoBranches(minutesADay))
+	net.runUntil(20)
+	net.nodes[ground].AskForRevocations(7)
+	if net.runUntil(90); !net.nodes[ground].HasAllRevocations() {
+		t.Errorf("only these have answered: %v", net.nodes[ground].governor.witnesses)
+	}
+	if net.nodes[ground].AskForRevocations(8); net.nodes[ground].HasAllRevocations() {
+		t.Error("an answer from before a restore counts after it")
+	}
+}

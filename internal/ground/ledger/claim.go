@@ -38,7 +38,8 @@ func (l *Ledger) ClaimsTo(app string) (claims []api.Claim) {
 	for _, c := range l.claims[app] {
 		c.Clusters = slices.DeleteFunc(slices.Clone(c.Clusters), func(cluster string) bool {
 			ends, _ := l.ends(c, cluster)
-			return ends
+			pair := l.Pair(cluster, app)
+			return ends || pair != nil && l.followedByLost(pair, pair.Newest()) // another set may have deployed that
 		})
 		claims = append(claims, c.Claim)
 	}

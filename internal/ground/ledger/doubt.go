@@ -26,7 +26,8 @@ func (current) reviewCanary(u *update, pair *Pair, step *Step, justSettled bool)
 	if status.Generation > step.Generation && u.ailsAsCanary(pair, *step) { // it can no longer recover
 		u.noteFailure(pair, *step)
 	}
-	if doubt == step.Doubt && !unseen {
+	firstSinceLoss := pair.Shown == nil && step.Settled() && step.Generation <= u.meta.RestoreBoundary
+	if doubt == step.Doubt && !unseen && !firstSinceLoss {
 		return false
 	}
 	if generation, _ := u.Generation(pair.App, step.Generation); generation.Waves == nil {

@@ -51,6 +51,29 @@ func (l *Ledger) Missed(pair *Pair) uint64 {
 	return missed
 }
 
+// Unheard reports whether a step may have been replaced by one that the ledger has lost, of which no report could tell yet.
+func (l *Ledger) Unheard(pair *Pair, step Step) bool {
+	return pair.site.Moment == nil && step.Generation <= l.meta.RestoreBoundary
+}
+
+// followedByLost reports whether a report has shown a generation after a step, which the ledger lacks.
+func (l *Ledger) followedByLost(pair *Pair, step Step) bool {
+	return step.Generation <= l.meta.RestoreBoundary && l.Missed(pair) > step.Generation
+}
+
+// resultSinceLoss is that of a step whose success the ledger has. The canary may have died or been
+// rolled back in the time that was lost, so the success opens no wave until a report has borne it out.
+func (l *Ledger) resultSinceLoss(pair *Pair, step Step) result {
+	switch {
+	case pair == nil || !l.LeaderDecides():
+	case l.followedByLost(pair, step):
+		return resultSkipped
+	case l.Unheard(pair, step) && pair.step(step.Generation) != nil:
+		return resultUnproven
+	}
+	return resultProven
+}
+
 // Latest is an app's newest generation, be it one that only a report has shown, or zero.
 func (l *Ledger) Latest(name string) (latest uint64) {
 	app := l.apps[name]
@@ -106,13 +129,22 @@ func (l *Ledger) checkTarget(pair *Pair, target Step) *api.Error {
 func (l *Ledger) checkRunning(pair *Pair, step Step) *api.Error {
 	reported := pair.Reported()
 	switch {
-	case pair.site.Moment == nil && step.Generation <= l.meta.RestoreBoundary:
+	case l.Unheard(pair, step):
 		return api.Errorf(api.Conflict, "%s has not reported since the ground was restored, so what it runs is not known; name a generation, or give the artifact", pair.Cluster)
+	case l.followedByLost(pair, step) && l.lostIsOpen(pair):
+		return api.Errorf(api.Conflict, "%s has generation %d of %s, which the ground has lost, and which may migrate its data; name a generation, or give the artifact",
+			pair.Cluster, l.Missed(pair), pair.App)
 	case reported.Release == step.Release.Short():
 	case step.Generation <= l.Missed(pair), step.Generation <= l.meta.RestoreBoundary && reported.Generation > l.meta.RestoreBoundary:
 		return api.Errorf(api.Conflict, "%s may run a release of %s that the ground has lost; name a generation, or give the artifact", pair.Cluster, pair.App)
 	}
 	return nil
+}
+
+// lostIsOpen reports whether the newest lost generation has yet to run, or may have failed and been left in place.
+func (l *Ledger) lostIsOpen(pair *Pair) bool {
+	reported, missed := pair.Reported(), l.Missed(pair)
+	return missed > reported.Generation || missed == reported.Generation && reported.State != message.Running && reported.Why() != message.ByCrew
 }
 
 // BehindLost reports whether a step waits for a required generation that the ledger lacks.

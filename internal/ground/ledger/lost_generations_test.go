@@ -70,11 +70,12 @@ func TestNoReleaseIsChosenPastAGenerationThatWasLost(t *testing.T) {
 		running  int // -1 for a refusal
 		rollback string
 	}{
-		"no report":    {func(*lt.Fixture) {}, -1, "generation 1"},
-		"none is lost": {func(d *lt.Fixture) { d.Report("a", 2, message.Running, 2) }, 2, "generation 1"},
-		"one runs":     {func(d *lt.Fixture) { d.Report("a", 3, message.Running, 3) }, -1, "refused"},
-		"one failed":   {func(d *lt.Fixture) { d.Report("a", 3, message.Failed, 2) }, 2, "refused"},
-		"one waits":    {func(d *lt.Fixture) { hearWaiting(d, 2, 2, message.Waiting{Generation: 3}) }, 2, "refused"},
+		"no report":                 {func(*lt.Fixture) {}, -1, "generation 1"},
+		"none is lost":              {func(d *lt.Fixture) { d.Report("a", 2, message.Running, 2) }, 2, "generation 1"},
+		"one runs":                  {func(d *lt.Fixture) { d.Report("a", 3, message.Running, 3) }, -1, "refused"},
+		"one failed":                {func(d *lt.Fixture) { d.Report("a", 3, message.Failed, 2) }, -1, "refused"},
+		"one waits":                 {func(d *lt.Fixture) { hearWaiting(d, 2, 2, message.Waiting{Generation: 3}) }, -1, "refused"},
+		"one runs the same release": {func(d *lt.Fixture) { d.Report("a", 3, message.Running, 2) }, 2, "refused"},
 		"one is turned back to": {func(d *lt.Fixture) {
 			d.Report("a", 3, message.Running, 3)
 			play(t, d, "deploy 4")

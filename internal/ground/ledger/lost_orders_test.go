@@ -55,3 +55,37 @@ func TestAnEditOfTheCalendarKeepsTheFreezesThatARestoreHasLost(t *testing.T) {
 		t.Errorf("once that is lifted, it has %+v", cluster)
 	}
 }
+
+func TestASuccessFromBeforeARestoreOpensNoWaveUntilItIsBorneOut(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		hear  func(*lt.Fixture)
+		opens bool
+	}{
+		"is silent":              {func(*lt.Fixture) {}, false},
+		"was rolled back":        {func(d *lt.Fixture) { d.Report("a", 2, message.Running, 7) }, false},
+		"has a rollback waiting": {func(d *lt.Fixture) { hearWaiting(d, 1, 1, message.Waiting{Generation: 2}) }, false},
+		"still runs it":          {func(d *lt.Fixture) { d.Report("a", 1, message.Running, 1) }, true},
+	} {
+		d, deploy := lt.New(), lt.Deploy(1, "a", "b", "c")
+		deploy.Waves = &api.Waves{First: []api.Targets{lt.On("a", "b")}}
+		d.Submit(deploy)
+		d.Report("a", 1, message.Running, 1)
+		vouch(d)
+		d.Report("b", 1, message.Running, 1)
+		c.hear(d)
+		equal(t, "whether the wave opens if the canary "+name, !d.Pair("c", lt.App).Newest().Queued, c.opens)
+	}
+}
+
+func TestASetHasNoClaimToAGenerationThatWasLost(t *testing.T) {
+	t.Parallel()
+	for generation, want := range map[uint64]int{1: 1, 2: 0} {
+		d := lt.New()
+		play(t, d, "deploy 1, runs")
+		d.Do(ledger.Command{Caller: &lt.Admin, Claims: &api.Claims{Claims: []api.Claim{{App: lt.App, Set: "s", File: "nav.yaml", Targets: lt.On("a")}}}})
+		vouch(d)
+		d.Report("a", generation, message.Running, int(generation))
+		equal(t, "the clusters that may be pruned", len(d.ClaimsTo(lt.App)[0].Clusters), want)
+	}
+}

@@ -50,7 +50,7 @@ func (l *Ledger) resultOf(cluster, app string, number uint64) result {
 	case step.Doubt == unproven:
 		return resultUnproven
 	case step.Settled():
-		return resultProven
+		return l.resultSinceLoss(pair, step)
 	}
 	return resultSilent
 }

@@ -140,7 +140,7 @@ func newOutboxList(term *terminal) *cobra.Command {
 	bindCrates(command, &query)
 	return boxCommand(command, func(cmd *cobra.Command, client *api.Client, box api.OutboxName, _ []string) error {
 		query.OutboxName = box
-		files, err := client.OutboxFiles(cmd.Context(), query)
+		files, err := soundFiles(cmd, term, client, query)
 		if err != nil {
 			return err
 		}
@@ -152,6 +152,15 @@ func newOutboxList(term *terminal) *cobra.Command {
 			t.end()
 		})
 	})
+}
+
+// soundFiles lists a box, and warns of what the ground has lost of it.
+func soundFiles(cmd *cobra.Command, term *terminal, client *api.Client, query api.OutboxQuery) ([]api.OutboxFile, error) {
+	contents, err := client.OutboxContents(cmd.Context(), query)
+	for _, lost := range contents.Lost {
+		fmt.Fprintf(term.err, "Warning: the ground has lost crate %d, with %d files that were taken at %s.\n", lost.Crate, lost.Files, stamp(lost.Taken))
+	}
+	return contents.Files, err
 }
 
 func newOutboxDiscard(term *terminal) *cobra.Command {

@@ -40,7 +40,7 @@ func newOutboxGet(term *terminal) *cobra.Command {
 	command.Flags().BoolVar(&newest, "newest", false, "only the one that was taken last")
 	return boxCommand(command, func(cmd *cobra.Command, client *api.Client, box api.OutboxName, names []string) error {
 		query.OutboxName = box
-		files, err := client.OutboxFiles(cmd.Context(), query)
+		files, err := soundFiles(cmd, term, client, query)
 		if err != nil {
 			return err
 		}

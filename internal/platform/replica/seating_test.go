@@ -414,3 +414,21 @@ func TestASurvivorThatIsAwayForAMomentOnlyDelaysAReplacement(t *testing.T) {
 		t.Error("it is not allowed with all three up")
 	}
 }
+
+func TestAnEvictedComputerThatIsGivenItsNumberAgainRestarts(t *testing.T) {
+	t.Parallel()
+	w, restarts := world.New(1), 0
+	var m *seating.Member
+	host := w.NewSite("ground").Add(lan.Replica(3), func(p *world.Process) {
+		m, _ = seating.Join(seating.Config{Loop: p, KV: p.KV(), Net: p.Net(), Number: 3, Addresses: installed, Restart: func() { restarts++ }, Evicted: func() {}})
+	})
+	host.Start()
+	away, back := seating.Seating{Stamp: seating.Stamp{Revision: 2}}, seating.Seating{Stamp: seating.Stamp{Revision: 3}}
+	away.Homes[3].Left = []string{"d"}
+	for _, heard := range []seating.Seating{away, {Stamp: seating.Stamp{Revision: 1}}, back} {
+		m.HearOfEviction(heard)
+		if w.Run(time.Minute); (restarts > 0) != (heard.Stamp == back.Stamp) {
+			t.Errorf("after revision %d, it has restarted %d times", heard.Stamp.Revision, restarts)
+		}
+	}
+}

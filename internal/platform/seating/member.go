@@ -181,9 +181,13 @@ func (m *Member) adopt(s Seating) {
 
 // HearOfEviction takes a Seating that came outside any session. A computer that was replaced while it was
 // away gets no session, since its successor has them. Any other Seating must come by rule 2.
+// So one that has been given its number again, having ended its sessions, must start again.
 func (m *Member) HearOfEviction(s Seating) {
-	if m.evictedIn(s) {
+	switch {
+	case m.evictedIn(s):
 		m.adopt(s)
+	case m.Evicted() && m.ending && s.Stamp.After(m.record.Seating.Stamp):
+		m.config.Restart()
 	}
 }
 

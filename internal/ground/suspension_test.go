@@ -1,0 +1,102 @@
+package ground
+
+import (
+	"testing"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/ground/amend"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// vouchForOne empties two disks, and vouches for the third.
+func (s *trio) vouchForOne() {
+	s.t.Helper()
+	for index, m := range s.members {
+		if m.host.Kill(); index > 0 {
+			m.host.Disk().Wipe()
+		}
+	}
+	s.moveTo(s.addresses...)
+	if err := s.members[0].ground.Vouch(lt.Admin); err != nil {
+		s.t.Fatal(err)
+	}
+	s.Run(10 * time.Minute)
+}
+
+func TestAGroundThatMayHaveLostARevocationSealsNoSecretUntilAnAdminSaysSo(t *testing.T) {
+	s, deploy := newTrio(t, 3), lt.Deploy(1, "a")
+	deploy.Secrets = spec.Secrets{"KEY": "secret"}
+	s.vouchAt()
+	s.save(deploy)
+	s.vouchForOne()
+	s.moveTo()
+	if _, err := s.submit(deploy); api.KindOf(err) != api.Conflict {
+		t.Fatalf("with no site heard, a deploy with a secret gave %v", err)
+	}
+	s.save(lt.Deploy(2, "a"))
+	for _, caller := range []api.Caller{{Name: "eve"}, lt.Admin} {
+		s.leader().ground.ChangeKeys(caller, api.KeyChange{Resume: true}, func(api.Amendment, error) {})
+		s.Run(time.Minute)
+		if _, err := s.submit(deploy); (err == nil) != (caller.Name == lt.Admin.Name) {
+			t.Errorf("on the word of %s, it gave %v", caller.Name, err)
+		}
+	}
+}
+
+func TestAGroundThatIsBehindItsFilesCanBeRaisedAndSpreadsNoCharter(t *testing.T) {
+	s := newTrioAt(t, 3, level.Previous)
+	s.vouchAt()
+	g := s.leader().ground
+	g.config.Fleet.Ground.KeyVersion = 1
+	g.amend(lt.Admin, ledger.Request{}, false, func(_ api.Amendment, err error) {
+		if err != nil {
+			t.Error(err)
+		}
+	}, func() drafter {
+		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
+			return amend.Raise(fleet, charter, api.Raise{All: true}, []api.SiteLevel{{Site: spec.GroundName, Programs: 3}})
+		}
+	})
+	if s.Run(time.Minute); !g.behind() || !g.ledger.LeaderDecides() || g.config.Node.Charter().Version > 1 {
+		t.Errorf("behind: %v; raised: %v; the sites are sent charter %d", g.behind(), g.ledger.LeaderDecides(), g.config.Node.Charter().Version)
+	}
+}
+
+func TestAGroundThatSharesOneComputerWithItsBackupIsADrill(t *testing.T) {
+	const a, b, c, d, e = "192.0.2.1:7400", "192.0.2.2:7400", "192.0.2.3:7400", "192.0.2.4:7400", "192.0.2.5:7400"
+	for second, drill := range map[string]bool{b: false, e: true} {
+		s := newTrio(t, 3)
+		s.moveTo(a, b, c)
+		if s.vouchAt(d, second, c); s.leader().ground.elsewhere() != drill {
+			t.Errorf("with its second replica at %s, it is a drill: %v", second, !drill)
+		}
+	}
+}
+
+type emptyDepot struct{ depot.Ground }
+
+func (emptyDepot) Has(digest.Sum) bool { return false }
+
+func TestACrateThatNoReplicaHasGetsNoReceiptAndIsListedAsLost(t *testing.T) {
+	s := newTrio(t, 3)
+	s.save(lt.Deploy(1, "a"))
+	g, label := s.leader().ground, message.Crate{Release: digest.Of([]byte("crate")), Box: lt.Box, Order: 1, Files: 1}
+	g.propose(ledger.Command{Crate: &ledger.Heard[ledger.Crate]{Cluster: "a", Body: ledger.Crate{Label: label}}}, func(uint64, error) {})
+	if s.Run(time.Minute); !g.crates.isHome("a", label.Release.Short()) {
+		t.Fatal("it is not home")
+	}
+	g.config.Depot, g.retention.depot = emptyDepot{g.config.Depot}, emptyDepot{g.config.Depot}
+	g.retention.missing[label.Release], g.retention.nowhere[label.Release] = true, true
+	var page api.OutboxPage
+	g.OutboxFiles(lt.Admin, api.OutboxQuery{OutboxName: api.OutboxName{App: lt.Box.App, Box: lt.Box.Name, Cluster: "a"}}, func(got api.OutboxPage, _ error) { page = got })
+	if s.Run(time.Second); g.crates.isHome("a", label.Release.Short()) || len(page.Lost) != 1 {
+		t.Errorf("it counts as home, or is not among %+v", page.Lost)
+	}
+}
