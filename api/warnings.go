@@ -40,6 +40,8 @@ const (
 	WarnNoHotfix WarningKind = "no-hotfix"
 	// WarnLevel is of a setting that means something else at the cluster's level.
 	WarnLevel WarningKind = "lower-level"
+	// WarnUnheard is of an app that is unchanged only as far as a restored ground knows.
+	WarnUnheard WarningKind = "unheard"
 )
 
 // Warning is something that the ground knows at submission, and a cluster would take a round trip to report.

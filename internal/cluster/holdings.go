@@ -341,6 +341,9 @@ func (h *holdings) wanted(names map[digest.Short]digest.Sum) map[digest.Sum]bool
 		versions, kept := r.Relied(), slices.Clone(r.Keep)
 		if value := h.c.keeper.App(a.Name); value.Begun.Generation > r.Generation { // the log has yet to catch up
 			versions = append(versions, value.Begun.Version, value.LastVerdict().Good)
+			if prior := value.LastVerdict().Prior; prior != nil && h.c.config.Depot.Has(prior.Release) {
+				versions = append(versions, prior)
+			}
 		}
 		if r.Phase == app.Removing || r.Spared.CalledOff {
 			versions, kept = append(versions, r.Spared.Good), append(kept, r.Leaving.Short())

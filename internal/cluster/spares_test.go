@@ -24,3 +24,20 @@ func TestAStandbyKeepsTheFallbackAndTheFilesOfEachVersion(t *testing.T) {
 		equal(t, "the standby has "+release, standby.Has(releaseOf(release)), true)
 	}
 }
+
+func TestAStandbyThatHasTakenOverKeepsTheFallback(t *testing.T) {
+	t.Parallel()
+	s := smallSite(t, 2, 2)
+	second := s.controllers[1]
+	s.deploy(onProbation(2, "b", 1))
+	s.Run(time.Minute)
+	s.powerCut()
+	second.Start()
+	s.machines[1].Host.Start()
+	s.Run(time.Hour)
+	second.seat.TakePlace(func(error) {})
+	s.Run(time.Minute)
+	equal(t, "the override", s.overrideAt(1), nil)
+	s.Run(10 * time.Minute)
+	equal(t, "whether it has the fallback", second.Has(releaseOf("a")), true)
+}

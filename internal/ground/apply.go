@@ -48,8 +48,10 @@ func (g *Ground) compareAll(caller api.Caller, comparison api.Comparison, sameCo
 		for _, deploy := range comparison.Deploys {
 			difference := g.compare(view.Ledger, caller, deploy, sameCommit)
 			if difference.Refusal == nil {
+				addLostReleases(view, &difference)
 				difference.Warnings = g.warningsOf(view, deploy, difference.Differing)
 				g.warnUnsigned(view.Ledger, deploy, &difference)
+				warnUnheard(view.Ledger, &difference)
 				batch = append(batch, ledger.Proposal{App: deploy.App, Spec: deploy.Spec, Clusters: difference.Differing})
 			}
 			differences = append(differences, difference)

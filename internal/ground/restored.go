@@ -7,6 +7,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/ground/status"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -109,4 +110,26 @@ func (g *Ground) notice() string {
 		return refusal.Message
 	}
 	return ""
+}
+
+// warnUnheard is for the clusters where a file matches the backup. To send it anyway would run every hook and job again.
+func warnUnheard(book *ledger.Ledger, difference *api.Difference) {
+	const text = "it may run a later generation, which the ground lost at its restore or vouching; apply again once it has reported, or use `lodestar deploy`"
+	for _, cluster := range difference.Targeted {
+		if pair := book.Pair(cluster, difference.App); pair != nil && book.Unheard(pair, pair.Newest()) && !slices.Contains(difference.Differing, cluster) {
+			difference.Warnings.Add(api.Warning{Kind: api.WarnUnheard, Message: text}, cluster)
+		}
+	}
+}
+
+// addLostReleases has a file deployed again where its generation waits for a release that no replica has, as after a partial restore.
+func addLostReleases(view status.View, difference *api.Difference) {
+	lost := view.Lost()
+	for _, cluster := range difference.Targeted {
+		if pair := view.Ledger.Pair(cluster, difference.App); pair != nil && lost[pair.Newest().Release] && !pair.Newest().Settled() {
+			difference.Differing = append(difference.Differing, cluster)
+		}
+	}
+	slices.Sort(difference.Differing)
+	difference.Differing = slices.Compact(difference.Differing)
 }

@@ -37,7 +37,8 @@ func TestAReplicaThatCatchesUpFetchesReleasesThatOnlyTheHistoryOffers(t *testing
 	var s *retention
 	w.NewHost("replica", func(p *world.Process) {
 		s = &retention{
-			loop: p, depot: fullDepot{loop: p, has: map[digest.Sum]bool{}}, ledger: d.Ledger, planned: func() []digest.Sum { return nil },
+			copied: func(digest.Sum) {},
+			loop:   p, depot: fullDepot{loop: p, has: map[digest.Sum]bool{}}, ledger: d.Ledger, planned: func() []digest.Sum { return nil },
 			stored: func(error) {}, missing: map[digest.Sum]bool{}, tidy: loop.NewAlarm(p, func() {}),
 		}
 		for _, change := range changes {

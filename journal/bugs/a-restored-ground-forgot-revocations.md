@@ -6,6 +6,8 @@
 
 **Fix.** Each site stores the signed slices that told it of a revocation, and goes by them at every start. It gives them back when a restored ground asks, or sends it a share that lacks one. The ground checks its own signature, refuses secrets and the revoked signers at once, and records the revocations when the fleet has been applied.
 
-**Cost.** A site stores one more slice. A site on 3.0 gives nothing back, and nor does one that has not been heard yet, so the manual's steps now repeat revocations too.
+That left the time before the sites were heard. So after a vouching that may have lost commands, the ground seals no secret and takes no signature but the root's. That lasts until every raised site has answered its question, or an admin runs `keys resume`.
 
-**Test.** `TestSitesKeepRevocationsAndGiveThemBackToARestoredGround`, `TestARestoredGroundTakesNoRevocationThatItNeverSigned`, `TestRevocationsThatASiteGivesBackAreInForceAgain`.
+**Cost.** A site stores one more slice, and sends its share once after a restore. Deploys with secrets wait for the last site, or for that command. A stolen site's reports are still believed until its revocation is back. Below level 3 nothing is suspended.
+
+**Test.** `TestSitesKeepRevocationsAndGiveThemBackToARestoredGround`, `TestARestoredGroundTakesNoRevocationThatItNeverSigned`, `TestRevocationsThatASiteGivesBackAreInForceAgain`, `TestAGroundThatMayHaveLostARevocationSealsNoSecretUntilAnAdminSaysSo`, `TestEachSiteAnswersEachRestoredGroundsQuestionAfresh`.

@@ -4,8 +4,8 @@
 
 **Cause.** `spares.wanted` had only each app's newest and last good release.
 
-**Fix.** It also has the release before those, and the Files that each of them uses, as the controller does.
+**Fix.** It also has the release before those, and the Files that each of them uses, as the controller does. A new controller keeps the fallback while its log catches up.
 
 **Cost.** The standby needs as much disk for releases as the controller.
 
-**Test.** `TestAStandbyKeepsTheFallbackAndTheFilesOfEachVersion`.
+**Test.** `TestAStandbyKeepsTheFallbackAndTheFilesOfEachVersion`, `TestAStandbyThatHasTakenOverKeepsTheFallback`.

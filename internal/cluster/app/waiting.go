@@ -49,6 +49,7 @@ func (r *Record) file(intent message.Intent, now int64) bool {
 	}
 	if filed && intent.Revision > r.Waiting[at].Revision {
 		r.Waiting[at] = intent
+		r.withdrawLost(intent)
 		return true
 	}
 	// A controller that ran an older package has stored it without the fields that it did not know.

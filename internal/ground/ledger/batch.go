@@ -230,7 +230,7 @@ func (u *update) retie(app string, generation Generation) {
 		}
 		for _, other := range pair.site.Pairs() {
 			if ties := other.Newest().Ties; !other.Newest().Removes() && (lacks.Has(ties.Awaits[app]) || lacks.Has(ties.Group[app])) {
-				u.revise(other.clone(), other.Newest().Generation, func(step *Step) { step.Ties = message.Ties{Awaits: moved(ties.Awaits), Group: moved(ties.Group)} })
+				u.reviseUnderPause(other.clone(), other.Newest().Generation, func(step *Step) { step.Ties = message.Ties{Awaits: moved(ties.Awaits), Group: moved(ties.Group)} })
 			}
 		}
 	}
@@ -318,7 +318,8 @@ func (l *Ledger) undoing(pair *Pair, generation Generation) (api.Action, *api.Er
 	before, installed := l.StepBefore(pair.Cluster, pair.App, generation.Number)
 	origin, _ := l.Generation(pair.App, before.Origin)
 	// A ground that has gone back may have forgotten an install.
-	installed = installed && before.Generation >= pair.Since && !before.Removes() || !installed && l.meta.RestoreBoundary > 0
+	forgotten := l.meta.RestoreBoundary > 0 && (l.followedByLost(pair, before) || !installed && l.Unheard(pair, before))
+	installed = forgotten || installed && before.Generation >= pair.Since && !before.Removes()
 	switch newest := pair.Newest(); {
 	case generation.Action == api.Rollback:
 		return "", api.Errorf(api.Conflict, "change %d is a rollback; to undo that, apply the files again", generation.Change)

@@ -147,6 +147,12 @@ func (l *Ledger) lostIsOpen(pair *Pair) bool {
 	return missed > reported.Generation || missed == reported.Generation && reported.State != message.Running && reported.Why() != message.ByCrew
 }
 
+// mayHoldLost reports whether the cluster has failed a lost generation, whose spec may have asked for no revert.
+func (l *Ledger) mayHoldLost(pair *Pair) bool {
+	reported := pair.Reported()
+	return l.LeaderDecides() && reported.State == message.Failed && reported.Generation == l.Missed(pair) && reported.Why() != message.ByCrew
+}
+
 // BehindLost reports whether a step waits for a required generation that the ledger lacks.
 func (l *Ledger) BehindLost(pair *Pair, step Step, reason message.Reason) bool {
 	reported, missed := pair.Reported(), l.Missed(pair)

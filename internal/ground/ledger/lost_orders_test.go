@@ -89,3 +89,40 @@ func TestASetHasNoClaimToAGenerationThatWasLost(t *testing.T) {
 		equal(t, "the clusters that may be pruned", len(d.ClaimsTo(lt.App)[0].Clusters), want)
 	}
 }
+
+func TestACancellationGoesBackPastNoLostFailure(t *testing.T) {
+	t.Parallel()
+	for state, want := range map[message.State]string{message.Failed: "refused", message.Running: "last good"} {
+		d := lt.New()
+		play(t, d, "deploy 1, runs, vouch")
+		d.Report("a", 2, state, 2)
+		play(t, d, "deploy 3 at 50")
+		equal(t, "a cancellation", choice(d, d.Submit(order(d, "cancel"))), want)
+	}
+}
+
+func TestAChangeEndsNoPauseThatWasLost(t *testing.T) {
+	t.Parallel()
+	for revision, paused := range map[uint32]bool{0: false, 1: true} {
+		d := lt.New()
+		change(d, member("db", 1, onA))
+		change(d, member("db", 2, onA), member(lt.App, 1, onA, "db"))
+		vouch(d)
+		d.Hear("a", message.Report{Heard: d.Reformed(), Apps: []message.AppStatus{{App: lt.App, Waiting: []message.Waiting{{Generation: 1, Revision: revision}}}}})
+		change(d, member("db", 1, onA))
+		equal(t, "whether it is paused", newest(d, "a").Paused, paused)
+	}
+}
+
+func TestUndoingRemovesAnInstallOnceAReportHasShownThatNoneWasLost(t *testing.T) {
+	t.Parallel()
+	for forgotten, want := range map[uint64]api.Action{0: api.Remove, 3: api.Rollback} {
+		d := lt.New()
+		vouch(d)
+		number := change(d, member(lt.App, 1, onA)).Number
+		d.Hear("a", message.Report{Heard: d.Reformed(), Apps: []message.AppStatus{{App: lt.App, Generation: newest(d, "a").Generation, State: message.Running, Forgotten: forgotten}}})
+		if undoing, refusal := d.Undoing(lt.Admin, api.Undo{Change: number}, ""); refusal != nil || undoing[0].Action != want {
+			t.Errorf("with generation %d lost, it is undone by %+v: %v", forgotten, undoing, refusal)
+		}
+	}
+}

@@ -80,6 +80,10 @@ func (l *Ledger) restoration(pair *Pair, submit Submit, now int64) (Step, *api.E
 			return Step{}, api.Errorf(api.Conflict, "%s holds generation %d of %s, which failed, and a cancellation would go back past it; roll back with --to %[2]d to keep it, or to an earlier one",
 				pair.Cluster, held, pair.App)
 		}
+		if submission.Action == api.Cancel && l.mayHoldLost(pair) {
+			return Step{}, api.Errorf(api.Conflict, "generation %d of %s has failed on %s, and may have been left in place, but the ground has lost it; deploy again, or roll back with --to",
+				pair.Reported().Generation, pair.App, pair.Cluster)
+		}
 		if !ok || l.forgotten(pair) || l.checkTarget(pair, target) != nil {
 			return l.blindCancellation(pair, now)
 		}

@@ -1,6 +1,7 @@
 package ground
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,9 +11,11 @@ import (
 	"lodestar/internal/ground/amend"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/ground/status"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 // vouchForOne empties two disks, and vouches for the third.
@@ -98,5 +101,27 @@ func TestACrateThatNoReplicaHasGetsNoReceiptAndIsListedAsLost(t *testing.T) {
 	g.OutboxFiles(lt.Admin, api.OutboxQuery{OutboxName: api.OutboxName{App: lt.Box.App, Box: lt.Box.Name, Cluster: "a"}}, func(got api.OutboxPage, _ error) { page = got })
 	if s.Run(time.Second); g.crates.isHome("a", label.Release.Short()) || len(page.Lost) != 1 {
 		t.Errorf("it counts as home, or is not among %+v", page.Lost)
+	}
+}
+
+func TestApplyCallsNoAppUnchangedWithoutAWordUntilItsClusterHasReported(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a", "b"))
+	d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{By: "ada"}))
+	d.Report("a", 1, message.Running, 1)
+	difference := api.Difference{App: lt.App, Targeted: []string{"a", "b"}}
+	if warnUnheard(d.Ledger, &difference); len(difference.Warnings) != 1 || !slices.Equal(difference.Warnings[0].Clusters, []string{"b"}) {
+		t.Errorf("it warns %+v", difference.Warnings)
+	}
+}
+
+func TestApplySendsAgainWhatWaitsForALostRelease(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a", "b"))
+	d.Report("a", 1, message.Running, 1)
+	difference := api.Difference{App: lt.App, Targeted: []string{"a", "b"}}
+	addLostReleases(status.View{Ledger: d.Ledger, Lost: func() map[digest.Sum]bool { return map[digest.Sum]bool{lt.Release(1): true} }}, &difference)
+	if !slices.Equal(difference.Differing, []string{"b"}) {
+		t.Errorf("it is sent to %v", difference.Differing)
 	}
 }
