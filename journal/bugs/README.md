@@ -474,3 +474,15 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Next week's plan made this week's paid link free](next-weeks-plan-unmetered-this-week.md)
 - [A router's fallback passed a budget uncounted](router-sent-one-bearer-over-another.md)
 - [A `links spend` did not let its release through](spend-was-not-all-for-its-release.md)
+- [A success in the backup opened a wave](a-backups-success-opened-a-wave.md)
+- [A commit ended a pause that the ground had lost](a-commit-ended-a-lost-pause.md)
+- [A drill on a freed computer steered the fleet](a-drill-on-a-freed-computer-steered-the-fleet.md)
+- [A crate that a partial restore had left out counted as home](a-lost-crate-counted-as-home.md)
+- [A lost staged deploy ran though its repetition was paused](a-lost-staged-deploy-outran-its-pause.md)
+- [A new computer could not take the place that it was given](a-newcomer-could-not-take-its-place.md)
+- [A prune went by the set that the backup knew](a-prune-went-by-the-backups-set.md)
+- [A raise and a fleet waited for each other](a-raise-and-a-fleet-waited-for-each-other.md)
+- [A ground that was once restored could undo no install](a-restored-ground-could-undo-no-install.md)
+- [`apply` did not bring a release that a partial restore had left out](apply-brought-no-lost-release.md)
+- [`apply` called the backup's release unchanged](apply-called-the-backups-release-unchanged.md)
+- [Old code followed a migration that the ground had lost](old-code-followed-a-lost-migration.md)
