@@ -42,6 +42,8 @@ type Replica struct {
 	Healthy bool  `json:"healthy"`
 	// Version is that of its program.
 	Version string `json:"version,omitempty"`
+	// Clock is its time as it answered.
+	Clock time.Time `json:"clock,omitzero"`
 	// Notice is what an admin has yet to do after a restore.
 	Notice string `json:"notice,omitempty"`
 	// Digest sums up its ledger after the log's entry Applied. The client sets

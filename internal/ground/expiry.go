@@ -13,6 +13,7 @@ const expiryGap = 30 * time.Minute
 
 // expiry has the leader end the releases that were due at two looks in a row. The
 // gap is counted without the clock, so one that jumps and is soon put right costs nothing.
+// They must be due by another replica's clock too, so neither does one that stays wrong.
 type expiry struct {
 	g    *Ground
 	next *loop.Alarm
@@ -40,6 +41,23 @@ func (e *expiry) look() {
 	}
 	e.begin()
 	due := min(before, e.looked)
+	if g.config.Accounts == nil {
+		e.expire(due)
+	} else if len(g.ledger.Due(due)) > 0 {
+		var seconded int64
+		g.loop.Go(func() {
+			for _, other := range g.config.Accounts() {
+				seconded = max(seconded, other.Clock.Unix())
+			}
+		}, func() { e.expire(min(due, seconded)) })
+	}
+}
+
+func (e *expiry) expire(due int64) {
+	g := e.g
+	if g.leading == (message.Stamp{}) {
+		return
+	}
 	for _, app := range g.ledger.Due(due) {
 		g.record(ledger.Command{Expire: &ledger.Expiring{App: app, Due: due}}, g.leading, func() {})
 	}

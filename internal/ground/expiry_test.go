@@ -29,6 +29,12 @@ func TestAClockThatJumpsForAWhileExpiresNothing(t *testing.T) {
 	s.leader().host.Skew(365 * 24 * time.Hour)
 	check(expiryGap-time.Minute, 1)
 	s.leader().host.Skew(0)
+	leader := s.leader()
+	first, _ := s.bothFollowers()
+	leader.ground.config.Accounts = func() []api.Replica { return []api.Replica{{Clock: first.ground.config.Node.Now()}, {}} }
+	leader.host.Skew(40 * 24 * time.Hour)
+	check(3*time.Hour, 1)
+	leader.host.Skew(0)
 	check(29*24*time.Hour, 1)
 	check(25*time.Hour, 0)
 }

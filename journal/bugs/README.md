@@ -486,3 +486,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [`apply` did not bring a release that a partial restore had left out](apply-brought-no-lost-release.md)
 - [`apply` called the backup's release unchanged](apply-called-the-backups-release-unchanged.md)
 - [Old code followed a migration that the ground had lost](old-code-followed-a-lost-migration.md)
+- [One fast clock ended a removed app's releases early](one-fast-clock-expired-releases.md)
+- [A deploy that another overtook was refused as over the quota](overtaken-deploy-was-over-quota.md)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/message"
@@ -152,6 +153,25 @@ func TestFilesThatAUserKeepsCountBesideTheNewerOnes(t *testing.T) {
 	refused(t, d.SubmitAs(lt.Admin, lt.Deploy(4, "a"), 250, 250), api.OverQuota, "over the quota")
 }
 
+func TestADeployThatAnotherOvertakesIsNotChargedItsWholeRelease(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		added     int64
+		overtaken bool
+	}{{10, false}, {150, true}} {
+		d := lt.New()
+		d.Report("a", d.SubmitAs(lt.Admin, lt.Deploy(1, "a"), 400, 400).Number, message.Running, 1)
+		var result ledger.Result
+		for version := 2; version <= 3; version++ {
+			submit := ledger.Submit{Submission: lt.Deploy(version, "a"), Measure: ledger.Measure{Size: 400, Bases: []digest.Sum{lt.Release(1)}, Added: []int64{c.added}}}
+			result = d.Do(ledger.Command{Caller: &lt.Admin, Submit: &submit})
+		}
+		if c.overtaken && !ledger.Overtaken(result.Refusal) || !c.overtaken && (result.Refusal != nil || d.Site("a").Used() > 400+6*c.added) {
+			t.Errorf("if each adds %d bytes, %d are used: %v", c.added, d.Site("a").Used(), result.Refusal)
+		}
+	}
+}
+
 func TestNoMoreAreStagedThanAClusterKeeps(t *testing.T) {
 	t.Parallel()
 	for _, apart := range []time.Duration{0, time.Hour} {
@@ -180,5 +200,20 @@ func TestNoMoreAreStagedThanAClusterKeeps(t *testing.T) {
 		if refusal := stage(0).Refusal; refusal != nil {
 			t.Errorf("one that supersedes them all: %v", refusal)
 		}
+	}
+}
+
+func TestAReleaseThatACalledOffRemovalSparesStillTakesItsQuota(t *testing.T) {
+	t.Parallel()
+	for _, purge := range []bool{false, true} {
+		d, removal := lt.New(), lt.Act(api.Remove, "a")
+		d.Report("a", d.SubmitAs(lt.Admin, lt.Deploy(1, "a"), 400, 400).Number, message.Running, 1)
+		removal.Purge = purge
+		number := d.Submit(removal).Number
+		next := lt.Deploy(2, "a")
+		next.Abandon = true
+		refused(t, d.SubmitAs(lt.Admin, next, 400, 400), api.OverQuota, "over the quota")
+		d.Report("a", number, message.Failed, 1)
+		refused(t, d.SubmitAs(lt.Admin, next, 400, 400), api.OverQuota, "over the quota")
 	}
 }

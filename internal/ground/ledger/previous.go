@@ -66,6 +66,10 @@ type rules interface {
 	checkLimits(l *Ledger, submission api.Submission, clusters []string) *api.Error
 	// shortcut is the Shortcut of a release that is about to be held.
 	shortcut(*Pair, Measure) int64
+	// rebased comes before a deploy's release is held.
+	rebased(*Pair, Measure) Measure
+	// overtakes reports whether a deploy must be measured again before the quota may refuse it.
+	overtakes(stored *Pair, submit Submit) bool
 	// reviewHoldings follows a report's inventory.
 	reviewHoldings(u *update, pair *Pair, before []Holding)
 	// share is what a pair counts for against its cluster's quota.
@@ -248,6 +252,10 @@ func (previous) checkFetch(u *update, clusters []string) *api.Error {
 func (s *Site) dropsStaged() bool {
 	return strings.HasPrefix(s.Report.Version, "3.0.") || s.Report.Level == level.Previous
 }
+
+func (previous) rebased(_ *Pair, measure Measure) Measure { return measure }
+
+func (previous) overtakes(*Pair, Submit) bool { return false }
 
 func (previous) reviewHoldings(*update, *Pair, []Holding) {}
 

@@ -119,6 +119,9 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 	parts := l.firstWaves(draft.Generation.Waves)
 	for _, cluster := range draft.Generation.Clusters {
 		pair, left, refusal := l.draftPair(caller, submit, draft.Generation, cluster, parts[cluster])
+		if refusal != nil && refusal.Kind == api.OverQuota && l.rules().overtakes(l.Pair(cluster, submission.App), submit) {
+			refusal = errDeployOvertaken
+		}
 		if refusal != nil {
 			return Draft{}, refusal
 		}
@@ -199,7 +202,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		if refusal = cmp.Or(l.checkUsed(cluster, submit), l.checkStillRunning(cluster, submit)); refusal != nil {
 			return nil, 0, refusal
 		}
-		submit.Measure = submit.measureOf(submission.ReleaseFor(cluster))
+		submit.Measure = l.rules().rebased(pair, submit.measureOf(submission.ReleaseFor(cluster)))
 		step = Step{Origin: generation.Number, Release: submission.ReleaseFor(cluster), Size: submit.Measure.Size}
 		step.Lacks = l.lacks(pair, step.Release, generation.Number, submit.alike)
 		step.Ties, step.Built = l.ties(pair, submit, step.Lacks), l.rules().built(pair, submission)
