@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
@@ -117,11 +118,13 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 		wanted := origin.SpecOn(cluster)
 		// Secrets that were sealed before the ledger kept fingerprints are not known to be the same.
 		sameSecrets := len(wanted.Sealed) == len(prints) && maps.Equal(origin.Fingerprints, prints)
+		// What was saved below level 3 reads the same file in another way. That is no reason to run a job again.
+		sameMeaning := len(wanted.Literal()) == 0 || wanted.RunsOnce() || book.Fleet().Level(cluster) < level.Third
 		wanted.Sealed, wanted.Derived, wanted.Signature = nil, deploy.Spec.Derived, nil
 		release := deploy.ReleaseFor(cluster)
 		sameRelease := release == step.Release || !release.IsZero() && release == origin.Sources[cluster]
 		difference.Generation = max(difference.Generation, step.Generation)
-		sameSettings := sameSecrets && step.Version == deploy.Version && (!deploy.Required || !skippable) &&
+		sameSettings := sameSecrets && sameMeaning && step.Version == deploy.Version && (!deploy.Required || !skippable) &&
 			bytes.Equal(wire.Encode(wanted), wire.Encode(deploy.Spec.For(cluster, site.Labels)))
 		same := step.Origin != 0 && step.Settings == 0 && sameSettings && (sameRelease || sameCommit(checkouts{step.Release, release}))
 		if !same && !sameRelease {

@@ -227,3 +227,20 @@ func TestARevertThatIsHeardOfWhileItsMendUploadsIsSentAgain(t *testing.T) {
 		t.Errorf("db has generation %d", latest)
 	}
 }
+
+func TestAFileDiffersFromAGenerationThatReadItInTheOldWay(t *testing.T) {
+	t.Parallel()
+	refers := map[string]string{"A": ":$(PORT)"}
+	for _, c := range []struct {
+		edit func(*api.Submission)
+		sent string
+	}{
+		{func(s *api.Submission) { s.Spec.Env = refers }, "nav[a]"},
+		{func(s *api.Submission) { s.Spec.Job, s.Spec.Schedule = true, "0 0 */2 * 1" }, "nav[a]"},
+		{func(s *api.Submission) { s.Spec.Job, s.Spec.Env = true, refers }, ""},
+	} {
+		p := newPipeline(t) // it saves no spec.Derived, as release 2.0 did not
+		p.apply("nav[a]", appFile("nav", 1, "a", c.edit))
+		p.apply(c.sent, appFile("nav", 1, "a", c.edit))
+	}
+}

@@ -27,6 +27,9 @@ func (l *Ledger) CheckLevels(submission api.Submission, sites []string) *api.Err
 	if submission.Action != api.Deploy {
 		return nil
 	}
+	if slices.ContainsFunc(submission.Spec.Overrides, spec.Override.Empties) && !l.LeaderDecides() {
+		return api.Errorf(api.Conflict, "spec.overrides: empty machines or resources need the ground at level %v; leave the key out, or raise it", level.Third)
+	}
 	var needed level.Level
 	var field string
 	for i, name := range sites {

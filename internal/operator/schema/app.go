@@ -82,7 +82,7 @@ var appKeys = map[string]string{
 	"spec.needs":             "`[db]`: begin only once `db` has run here, and under `apply` as the same files describe it. `{db: 4}` also asks for generation 4 or later.\n\nA failed generation does not count. An app that was never deployed is refused.",
 	"spec.uses":              "Up to 8 apps of kind `Files`, each read-only in `$LODESTAR_USES_NAME`.\n\nIt needs them too, and a new generation of one replaces its instances.",
 	"spec.discover":          "Apps whose addresses it is given, with no waiting. It may list itself.",
-	"spec.overrides":         "Values for some `clusters` or `labels`, applied in order. `env` adds to the app's; `replicas`, `machines` and `resources` replace.",
+	"spec.overrides":         "Values for some `clusters` or `labels`, applied in order. `env` adds to the app's; `replicas`, `machines` and `resources` replace, also by an empty value such as `{}`.",
 	"spec.user": "Who a container runs as: `NAME`, `UID` or `USER:GROUP`.\n\n" +
 		"By default it is the image's user, but `nobody`, or the agent's `appUser`, in place of root. Write `root` for root: another name for user 0 is refused. " +
 		"If the user changes, the old instance is without its data directory while a hook runs.",

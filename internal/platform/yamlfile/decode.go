@@ -23,6 +23,9 @@ type NeverBlank interface{ NeverBlank() }
 // Listable is a map that may be written as a list of its keys.
 type Listable interface{ SetKeys([]string) }
 
+// Sectioned is a struct that tells an empty section from a missing one. It is told of each that has been read.
+type Sectioned interface{ SectionGiven(key string) }
+
 func errorAt(node *yaml.Node, path, format string, args ...any) error {
 	return &Error{Line: node.Line, Path: path, Cause: fmt.Sprintf(format, args...)}
 }
@@ -178,7 +181,11 @@ func (d *decoder) decodeEntry(key, node *yaml.Node, parent reflect.Value, parent
 	}
 	fields := fieldsOf(parent)
 	if field, ok := fields[name]; ok {
-		return d.decode(node, field, path)
+		err := d.decode(node, field, path)
+		if sectioned, ok := reflect.TypeAssert[Sectioned](parent.Addr()); ok && cmp.Or(node.Alias, node).Kind == yaml.MappingNode {
+			sectioned.SectionGiven(name)
+		}
+		return err
 	}
 	names := slices.Sorted(maps.Keys(fields))
 	if nearest, ok := Nearest(name, names); ok {

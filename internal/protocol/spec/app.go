@@ -101,7 +101,23 @@ type Override struct {
 	Replicas  Replicas          `cbor:"4,keyasint,omitempty" yaml:"replicas" json:"replicas,omitempty"`
 	Machines  map[string]string `cbor:"5,keyasint,omitempty" yaml:"machines" json:"machines,omitempty"`
 	Resources Resources         `cbor:"6,keyasint,omitzero" yaml:"resources" json:"resources,omitzero"`
+	// AnyMachine and NoResources replace the app's Machines and Resources by nothing. A file says that with an empty value.
+	AnyMachine  bool `cbor:"470,keyasint,omitempty" yaml:"-" json:"anyMachine,omitempty"`
+	NoResources bool `cbor:"471,keyasint,omitempty" yaml:"-" json:"noResources,omitempty"`
 }
+
+// SectionGiven implements yamlfile.Sectioned.
+func (o *Override) SectionGiven(key string) {
+	switch key {
+	case "machines":
+		o.AnyMachine = len(o.Machines) == 0
+	case "resources":
+		o.NoResources = o.Resources.IsZero()
+	}
+}
+
+// Empties reports whether it replaces some value by nothing.
+func (o Override) Empties() bool { return o.AnyMachine || o.NoResources }
 
 // For is the app as one cluster runs it. Later overrides beat earlier ones.
 func (a App) For(cluster string, labels map[string]string) App {
@@ -120,10 +136,10 @@ func (a App) with(o Override) App {
 	maps.Copy(env, a.Env)
 	maps.Copy(env, o.Env)
 	a.Env, a.Replicas = env, cmp.Or(o.Replicas, a.Replicas)
-	if !o.Resources.IsZero() {
+	if !o.Resources.IsZero() || o.NoResources {
 		a.Resources = o.Resources
 	}
-	if len(o.Machines) > 0 {
+	if len(o.Machines) > 0 || o.AnyMachine {
 		a.Machines = o.Machines
 	}
 	return a

@@ -19,11 +19,12 @@ func (f AppFile) Text() string {
 		Required bool                    `json:"required,omitempty"`
 		Secrets  map[string]SecretSource `json:"secrets,omitempty"`
 		App
+		Overrides []writtenOverride `json:"overrides,omitempty"`
 	}
 	if f.Spec.Job {
 		f.Kind, f.Spec.Job = jobKind, false
 	}
-	var written any = body{f.Spec.Release, f.Spec.Targets.Targets, f.Spec.Required, f.Spec.Secrets, f.Spec.App}
+	var written any = body{f.Spec.Release, f.Spec.Targets.Targets, f.Spec.Required, f.Spec.Secrets, f.Spec.App, asWritten(f.Spec.Overrides)}
 	if f.Spec.IsFiles() {
 		f.Kind, written = filesKind, f.filesBody()
 	}
@@ -50,4 +51,28 @@ func (f AppFile) filesBody() any {
 		Team     string     `json:"team,omitempty"`
 		Rollout  rollout    `json:"rollout,omitzero"`
 	}{f.Spec.Release, f.Spec.Targets.Targets, f.Spec.Required, f.Spec.Team, rollout{f.Spec.Rollout.SendAhead}}
+}
+
+// writtenOverride has an empty value where its Override has a flag for that.
+type writtenOverride struct {
+	Override
+	Machines  *map[string]string `json:"machines,omitempty"`
+	Resources *Resources         `json:"resources,omitempty"`
+}
+
+func asWritten(overrides []Override) (all []writtenOverride) {
+	for _, o := range overrides {
+		written := writtenOverride{Override: o}
+		if len(o.Machines) > 0 {
+			written.Machines = &o.Machines
+		} else if o.AnyMachine {
+			written.Machines = &map[string]string{}
+		}
+		if !o.Resources.IsZero() || o.NoResources {
+			written.Resources = &o.Resources
+		}
+		written.AnyMachine, written.NoResources = false, false
+		all = append(all, written)
+	}
+	return all
 }
