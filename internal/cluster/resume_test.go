@@ -66,3 +66,19 @@ func TestAPurgeSaysThatASilentMachineMayHaveTheData(t *testing.T) {
 	away.Heal()
 	s.await("its end", func() bool { return !s.status().Unpurged })
 }
+
+func TestALateCancellationThatNamesNoReleaseStillUndoesItsDeploy(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 3)
+	s.install(intent(1, "a"))
+	s.install(intent(2, "b"))
+	s.install(intent(4, "c"))
+	for _, generation := range []uint64{5, 7} { // the second is in time
+		s.send(message.Intent{App: web, Generation: generation, Rollback: true, LastGood: true, Cancels: true, Undoes: generation - 1})
+		s.expect(generation, message.Running)
+		s.expectRunning("b b b")
+		s.powerCut()
+		s.startAll()
+		s.await("its return", func() bool { return s.running() == "b b b" })
+	}
+}

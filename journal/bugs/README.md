@@ -488,3 +488,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Old code followed a migration that the ground had lost](old-code-followed-a-lost-migration.md)
 - [One fast clock ended a removed app's releases early](one-fast-clock-expired-releases.md)
 - [A deploy that another overtook was refused as over the quota](overtaken-deploy-was-over-quota.md)
+- [`apply` called a generation unchanged that read its file in the old way](apply-kept-an-old-meaning.md)
+- [An override of `resources: {gpu: 0}` was dropped](empty-override-was-dropped.md)

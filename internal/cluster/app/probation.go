@@ -146,7 +146,8 @@ func (r *Record) restorePrior() {
 // the fallback. It does not from one with onFailure: hold, whose data the older code must not meet unasked.
 func (r *Record) endProbation(next message.Intent) (inherits bool) {
 	ranOn := r.Phase.TurnedBack() && r.Cause == message.OnProbation && r.Proven == r.Generation
-	if unproven := r.OnProbation() || ranOn; !unproven || r.Prior == nil {
+	cancelled := next.Cancels && next.Undoes == r.Generation && r.Proven == r.Generation
+	if unproven := r.OnProbation() || ranOn || cancelled; !unproven || r.Prior == nil {
 		return false
 	}
 	if r.Version.Spec.Rollout.OnFailure == spec.Hold && !next.LastGood {

@@ -323,6 +323,7 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 	}
 	if intent.Rollback {
 		intent.Origin, intent.Repeats, intent.Resumes = step.Origin, step.Repeats, step.Resumes
+		intent.Cancels = step.LastGood && step.Action == api.Cancel
 	}
 	if at, _ := slices.BinarySearchFunc(pair.Steps, step.Generation, Step.compare); at > 0 && intent.Rollback && (intent.Spec.Job || step.LastGood) {
 		intent.Undoes, intent.AlsoUndoes = pair.Steps[at-1].Generation, alsoUndone(pair.Steps[:at], step)

@@ -64,6 +64,8 @@ type Intent struct {
 	BreaksFreeze bool `cbor:"431,keyasint,omitempty"`
 	// Resumes marks a cancellation, or the undoing of a change, whose Origin was waiting. Unless that has begun, it keeps to its window.
 	Resumes bool `cbor:"471,keyasint,omitempty"`
+	// Cancels marks a LastGood that is a cancellation. The deploy that it Undoes does not count as good, even if it has succeeded first.
+	Cancels bool `cbor:"476,keyasint,omitempty"`
 	// Guarded stands in place of all the other fields. See Guard.
 	Guarded *Intent `cbor:"432,keyasint,omitzero"`
 }
