@@ -37,8 +37,8 @@ func (d *dumpStores) open(p *world.Process, self lan.Peer) outbox.Store {
 	return outbox.Store{Exists: true, Open: func() (depot.Crates, error) { return crates, nil }}
 }
 
-func (*dumpStores) Boxes(string) []message.Box       { return nil }
-func (*dumpStores) Purge(_ string, done func(error)) { done(nil) }
+func (*dumpStores) Boxes(string) []message.Box                           { return nil }
+func (*dumpStores) Purge(_ string, _ map[string]int64, done func(error)) { done(nil) }
 
 func (d *dumpStores) WriteNewest(id digest.Sum, _ string, done func(string, error)) {
 	_, files, err := crate.Open(&d.first.Shelf, id)

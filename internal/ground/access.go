@@ -148,8 +148,8 @@ func checkSignOn(settings api.SignOn) error {
 	return nil
 }
 
-// OpenSession gives a token to someone whose ID token has been verified.
-func (g *Ground) OpenSession(session ledger.Session, done func(error)) {
+// OpenSession gives a token to someone whose ID token has been verified, by some settings.
+func (g *Ground) OpenSession(session ledger.Session, by api.SignOn, done func(error)) {
 	caller := api.Caller{Name: session.Name}
 	g.read(func(err error) {
 		switch {
@@ -158,7 +158,12 @@ func (g *Ground) OpenSession(session ledger.Session, done func(error)) {
 		case g.ledger.SignOnSuspended():
 			refusal := api.Errorf(api.Forbidden, "single sign-on is suspended, since the ground was restored; ask an admin for `lodestar token resume --all`")
 			g.AuditRefusal(caller, Attempt{Action: "sign-on"}, refusal, func(error) { done(refusal) })
+		case g.ledger.SignOn().Provider.ClientID != by.Provider.ClientID || g.ledger.SignOn().GroupsClaim != by.GroupsClaim:
+			done(api.Errorf(api.Unauthenticated, "single sign-on was changed meanwhile; sign on again"))
 		default:
+			if !g.ledger.LeaderDecides() { // an older replica would not end the session by it
+				session.Alias = ""
+			}
 			command := ledger.Command{Caller: &caller, Request: ledger.NewRequest(caller, session.Hash.String(), session), Open: &session}
 			g.propose(command, func(_ uint64, err error) { done(err) })
 		}

@@ -45,8 +45,10 @@ func (p *process) allowUpgrades(ctx context.Context, depot *ondisk.Depot) {
 	if (p.Role == config.Ground || p.Role == config.Controller) && place.Index >= 0 {
 		group = p.group(ctx)
 	}
-	// Only the first of a site's nodes to try a program must hear a neighbour.
-	p.upgrader.Prove(place.Index, group, func() bool { return place != lan.Replica(0) || p.read().heard })
+	// Only the first of a site's nodes to try a program must hear a neighbour. But only a
+	// group's leader hears a gateway, so there the last replica's trial has to show that.
+	mustHear := place == lan.Replica(0) && (group == nil || len(p.Gateways) == 0)
+	p.upgrader.Prove(place.Index, group, func() bool { return !mustHear || p.read().heard })
 }
 
 // keepChecking makes a node that has once checked signatures do so after any restart, or loss of its data.

@@ -490,3 +490,12 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A deploy that another overtook was refused as over the quota](overtaken-deploy-was-over-quota.md)
 - [`apply` called a generation unchanged that read its file in the old way](apply-kept-an-old-meaning.md)
 - [An override of `resources: {gpu: 0}` was dropped](empty-override-was-dropped.md)
+- [An absent site's release was sent down another's link](absent-sites-release-goes-to-another-caller.md)
+- [A file that was put in last passed for an older one](files-are-ordered-by-their-own-dates.md)
+- [A site that listened for over eight peers cut their sessions without end](ninth-caller-cuts-a-session.md)
+- [A purge kept a file that could never go home, and its alert](purge-spares-what-can-never-go.md)
+- [`token revoke sso:EMAIL` missed sessions](revocation-misses-an-unverified-address.md)
+- [A rotated log raised `outbox-stuck`](rotated-log-is-called-stuck.md)
+- [A second computer stayed unready for a crate that had gone](second-computer-owes-a-deleted-crate.md)
+- [A sign-on that was under way outlived its client](sign-on-outlives-its-client.md)
+- [A group behind a gateway could not be upgraded](site-behind-a-gateway-never-upgrades.md)

@@ -151,6 +151,11 @@ func (d *Dock) direct(c *held, needed bool, others []int, mayMove bool) (moving 
 			d.give(c, peer.Index, drop)
 		}
 	}
+	for _, index := range others {
+		if !needed && c.ordered[index] == fetch {
+			d.give(c, index, drop)
+		}
+	}
 	if lacksSecond := d.config.Alone && needed && keeper < 0; !lacksSecond || !c.on(d.self) {
 		return moving
 	}

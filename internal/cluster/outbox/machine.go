@@ -72,7 +72,7 @@ type folder struct {
 	// failure is why the last packing failed.
 	failure string
 	// open has the files that the last look found open for writing, and since when looks have.
-	open map[string]time.Duration
+	open map[uint64]time.Duration
 	// paidUntil is when the crates so far would have ended, a crateGap apart.
 	paidUntil time.Duration
 	look      *loop.Alarm
@@ -152,7 +152,13 @@ func (m *Machine) Purge(app string, done func(error)) {
 		done(nil)
 		return
 	}
-	m.config.Folders.Purge(app, func(err error) {
+	largest := map[string]int64{}
+	for box, f := range m.folders {
+		if box.App == app {
+			largest[box.Name] = Largest(f.Terms)
+		}
+	}
+	m.config.Folders.Purge(app, largest, func(err error) {
 		left := m.config.Folders.Boxes(app)
 		for _, f := range m.sorted() {
 			if f.Box.App == app && err == nil && !slices.Contains(left, f.Box) {
@@ -202,7 +208,7 @@ func (m *Machine) look(f *folder) {
 		return
 	}
 	f.busy = true
-	m.config.Folders.Look(f.Box, Largest(f.Terms), func(found Found, open []string) {
+	m.config.Folders.Look(f.Box, Largest(f.Terms), func(found Found, open OpenFiles) {
 		if f.busy = false; f.stale {
 			f.look.Within(loop.Wall(m.loop, gatherTime))
 		}
@@ -220,16 +226,16 @@ func (m *Machine) look(f *folder) {
 }
 
 // noteOpen follows a look, and says what is wrong if one file has been open for too long.
-func (m *Machine) noteOpen(f *folder, names []string) (problem string) {
+func (m *Machine) noteOpen(f *folder, open OpenFiles) (problem string) {
 	before, now, patience := f.open, m.loop.Elapsed(), cmp.Or(f.Terms.Within, spec.Duration(openPatience))
-	f.open = map[string]time.Duration{}
-	for _, name := range slices.Sorted(slices.Values(names)) {
-		since, was := before[name]
+	f.open = map[uint64]time.Duration{}
+	for _, inode := range slices.Sorted(maps.Keys(open)) {
+		since, was := before[inode]
 		if !was {
 			since = now
 		}
-		if f.open[name] = since; now-since >= time.Duration(patience) {
-			problem = fmt.Sprintf("%q has been open for writing for over %v, and is not taken until it is closed", name, patience)
+		if f.open[inode] = since; now-since >= time.Duration(patience) {
+			problem = fmt.Sprintf("%q has been open for writing for over %v, and is not taken until it is closed", open[inode], patience)
 		}
 		f.look.Within(loop.Wall(m.loop, retryAfter)) // its closing does not change the folder
 	}
@@ -338,6 +344,8 @@ func (m *Machine) Up(peer lan.Peer) {
 func (m *Machine) Down(peer lan.Peer) {
 	if !peer.Machine {
 		m.up[peer.Index] = false
+		// The next session orders again those that are still wanted.
+		maps.DeleteFunc(m.steps, func(_ digest.Sum, o order) bool { return o.Step == fetch })
 	}
 }
 

@@ -72,6 +72,9 @@ var ErrUnsettled = errors.New("it is still being written")
 // Largest bounds one file of a box.
 func Largest(terms spec.Box) int64 { return min(terms.Room(), crate.LargestFile) }
 
+// OpenFiles has their names by their inodes, since a log that is rotated is open under one name for ever.
+type OpenFiles map[uint64]string
+
 // Folders is a machine's. Its methods return at once, and their callbacks run on the loop.
 type Folders interface {
 	// Boxes lists those of an app that have a folder. It blocks.
@@ -79,13 +82,14 @@ type Folders interface {
 	// Watch calls changed when a folder may have.
 	Watch(box message.Box, changed func()) (stop func())
 	// Look also names the files that wait since they are open for writing.
-	Look(box message.Box, largest int64, done func(found Found, open []string))
+	Look(box message.Box, largest int64, done func(found Found, open OpenFiles))
 	// Pack makes a durable crate of a folder's oldest files. They stay in the folder.
 	Pack(order Packing, done func(digest.Sum, error))
 	// Remove deletes a crate's files from their folder for good, except any that has changed since, or is being written.
 	Remove(crate digest.Sum, done func(error))
 	// Purge deletes all of an app's outbox but the files that wait, and the folders that have any.
-	Purge(app string, done func(error))
+	// largest is by box, as for Look. A file that could never be taken does not wait.
+	Purge(app string, largest map[string]int64, done func(error))
 	// WriteNewest writes out the newest file of a crate that is here.
 	WriteNewest(crate digest.Sum, path string, done func(name string, err error))
 }

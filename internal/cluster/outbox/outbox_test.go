@@ -146,7 +146,7 @@ func TestAFileThatCannotLeaveItsFolderIsAProblemUntilItHas(t *testing.T) {
 			t.Fatalf("the problem is %q, and not %q", got, want)
 		}
 	}
-	m.open = []string{"readings"}
+	m.open = OpenFiles{1: "readings"}
 	s.put(0, "other")
 	is("")
 	s.Run(time.Hour)
@@ -183,5 +183,25 @@ func TestASecondComputerThatRestartsCopiesWhatItMissed(t *testing.T) {
 	s.start(lan.Machine(1))
 	if left := s.machines[0].files; len(left) > 0 {
 		t.Errorf("the folder still has %v", left)
+	}
+}
+
+func TestASecondComputerOwesNoCopyOfACrateThatHasGone(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		s := newSite(t, 1, 2)
+		s.own = 0
+		s.hosts[lan.Machine(1)].Disk().SetFull(true)
+		for _, name := range []string{"monday", "tuesday", "friday"} {
+			s.put(0, name)
+			if s.bringHome(); restarts {
+				s.hosts[lan.Replica(0)].Kill()
+				s.start(lan.Replica(0))
+			}
+		}
+		s.hosts[lan.Machine(1)].Disk().SetFull(false)
+		if s.Run(time.Hour); s.machines[1].Backlog() != "" {
+			t.Errorf("with restarts %v: %s", restarts, s.machines[1].Backlog())
+		}
 	}
 }

@@ -178,7 +178,7 @@ type testMachine struct {
 	process *world.Process
 	// files has when each came. open are being written, and are not among them.
 	files   map[string]time.Duration
-	open    []string
+	open    OpenFiles
 	stuck   error
 	changed func()
 }
@@ -194,7 +194,7 @@ func (f folders) Watch(_ message.Box, changed func()) func() {
 	return func() {}
 }
 
-func (f folders) Look(_ message.Box, _ int64, done func(Found, []string)) {
+func (f folders) Look(_ message.Box, _ int64, done func(Found, OpenFiles)) {
 	f.process.Post(func() {
 		done(Found{Files: len(f.files), Bytes: int64(len(f.files)) * fileSize, First: fileSize}, f.open)
 	})
@@ -218,5 +218,5 @@ func (f folders) Remove(id digest.Sum, done func(error)) {
 	f.process.Post(func() { done(f.stuck) })
 }
 
-func (folders) Purge(string, func(error))                           { panic("no test purges") }
+func (folders) Purge(string, map[string]int64, func(error))         { panic("no test purges") }
 func (folders) WriteNewest(digest.Sum, string, func(string, error)) { panic("no test loads a file") }

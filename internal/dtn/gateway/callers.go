@@ -7,16 +7,18 @@ import (
 	"sync"
 )
 
-// maxCallers bounds the open connections to one listener, and so their memory.
-const maxCallers = 8
-
-// callers are those connections, oldest first.
+// callers are the open connections to one listener, oldest first.
 type callers struct {
+	// most bounds them, and so their memory.
+	most  int
 	mutex sync.Mutex
 	open  []*caller
 	// spoken is set if one has spoken since the last look.
 	spoken bool
 }
+
+// newCallers has room for each peer to call by itself, beside a dead connection of its own, and for some strangers.
+func newCallers(peers int) *callers { return &callers{most: 2*peers + 6} }
 
 type caller struct {
 	conn  net.Conn
@@ -37,7 +39,7 @@ const (
 func (cs *callers) admit(conn net.Conn) *caller {
 	cs.mutex.Lock()
 	defer cs.mutex.Unlock()
-	if len(cs.open) == maxCallers {
+	if len(cs.open) == cs.most {
 		i := slices.Index(cs.open, slices.MinFunc(cs.open, func(a, b *caller) int { return cmp.Compare(a.shown, b.shown) }))
 		cs.open[i].conn.Close()
 		cs.open = slices.Delete(cs.open, i, i+1)

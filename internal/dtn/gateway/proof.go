@@ -44,7 +44,7 @@ func (p *peer) usable() []*line {
 		return lines
 	}
 	// A gateway may call anew for each contact, and have nothing to bring in one that leads away from here.
-	return slices.DeleteFunc(lines, func(l *line) bool { return l.host == "" || l.host != p.provedHost })
+	return slices.DeleteFunc(lines, func(l *line) bool { return l.host == "" || l.host != p.provedHost || l.only != 0 && l.only != p.node })
 }
 
 // proved is the line that brought the peer's newest bundle, which a replay cannot better. It may be nil.

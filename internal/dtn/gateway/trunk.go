@@ -39,6 +39,8 @@ type line struct {
 	outbox  chan handover
 	waiting int
 	host    string // the other end's address, without its port
+	// only is the peer that the other end says it is, or 0. A site passes nothing on for another, as a gateway does.
+	only contact.Node
 	// newest is, for each peer, the latest creation time of its bundles that came this way.
 	newest map[contact.Node]uint64
 	// asked is when it last carried a request for each peer's greeting.
@@ -56,7 +58,7 @@ func (t *trunk) start(ctx context.Context) {
 		go t.persist(ctx, t.dial)
 	}
 	if t.Listen != "" {
-		all := &callers{}
+		all := newCallers(len(t.Peers))
 		go t.persist(ctx, func(ctx context.Context) error { return t.listen(ctx, all) })
 		if t.Connect == "" || t.Simple { // a dialled TCPCL session carries both ways
 			go t.awaitCalls(ctx, all)
@@ -194,6 +196,11 @@ func (t *trunk) serve(ctx context.Context, conn net.Conn, dialled bool, heard fu
 	l := &line{outbox: make(chan handover, lineDepth), newest: map[contact.Node]uint64{}, asked: map[contact.Node]time.Duration{}}
 	if from, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
 		l.host = from.IP.String()
+	}
+	for _, node := range t.Peers {
+		if session.Claim() == bundle.IPN(node, 0).String() {
+			l.only = node
+		}
 	}
 	if dialled || t.Connect == "" {
 		go t.write(ctx, session, l.outbox)

@@ -23,6 +23,8 @@ type Session interface {
 	Send(bundle []byte, retry func()) error
 	// Receive returns the next bundle. After an error the session is over.
 	Receive() ([]byte, error)
+	// Claim is the node id that the other node gave, if any. It proves nothing without TLS.
+	Claim() string
 	// Close may be called at any time, and more than once.
 	Close() error
 }
@@ -81,6 +83,7 @@ type session struct {
 	conn    net.Conn
 	in      input
 	greeted bool
+	claim   string
 	// ended is the peer's SESS_TERM, and progressed when a transfer last moved since. Both belong to Receive.
 	ended      error
 	progressed time.Time
@@ -117,6 +120,8 @@ func Open(conn net.Conn, self string, dialled bool) (Session, error) {
 	go s.speak()
 	return s, nil
 }
+
+func (s *session) Claim() string { return s.claim }
 
 func (s *session) greet(self string, dialled bool) error {
 	if err := s.conn.SetReadDeadline(time.Now().Add(patience)); err != nil {
@@ -163,7 +168,7 @@ func (s *session) readInit() error {
 	}
 	s.interval = min(time.Duration(s.in.uint(2))*time.Second, longestInterval)
 	s.segmentMRU, s.transferMRU = min(s.in.uint(8), maxSegment), s.in.uint(8)
-	s.in.skip(s.in.uint(2)) // its node id, which proves nothing without TLS
+	s.claim = string(s.in.bytes(nil, s.in.uint(2)))
 	if understood := s.in.extensions(0); s.in.err == nil && (!understood || s.segmentMRU == 0) {
 		_ = s.write([]byte{sessTerm, 0, termFailure}) // a courtesy
 		return errors.New("the other node needs an unknown extension, or takes no segments")

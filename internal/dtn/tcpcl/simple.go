@@ -19,6 +19,8 @@ func Simple(conn net.Conn) Session {
 	return &simple{Conn: conn, in: input{reader: bufio.NewReader(conn)}}
 }
 
+func (*simple) Claim() string { return "" }
+
 func (s *simple) Send(bundle []byte, retry func()) error {
 	err := writeParts(s.Conn, net.Buffers{binary.BigEndian.AppendUint32(nil, uint32(len(bundle))), bundle})
 	if err != nil {

@@ -13,7 +13,7 @@ func TestASessionEndsWithItsGroupsClaimAndIsKnownOnceRevoked(t *testing.T) {
 	t.Parallel()
 	d := lt.New()
 	settings := api.SignOn{GroupsClaim: "teams", Groups: map[string][]api.Grant{"ops": {{Role: api.Admin}}}}
-	session := ledger.Session{Hash: digest.Of([]byte("session")), Name: "sso:operator", Groups: []string{"ops"}}
+	session := ledger.Session{Hash: digest.Of([]byte("session")), Name: "sso:operator", Alias: "sso:operator@example.org", Groups: []string{"ops"}}
 	do := func(command ledger.Command) {
 		t.Helper()
 		command.Caller = &lt.Admin
@@ -26,7 +26,7 @@ func TestASessionEndsWithItsGroupsClaimAndIsKnownOnceRevoked(t *testing.T) {
 	settings.GroupsClaim, settings.Revision = "groups", 1
 	do(ledger.Command{Configure: &settings})
 	equal(t, "whether it is closed", d.Session(session.Hash).Closed, true)
-	do(ledger.Command{Revoke: &session.Name})
+	do(ledger.Command{Revoke: &session.Alias})
 	name, _ := d.Revoked(session.Hash)
-	equal(t, "whose it was", name, session.Name)
+	equal(t, "whose it was", name, session.Alias)
 }

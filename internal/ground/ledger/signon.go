@@ -23,6 +23,8 @@ type Session struct {
 	Expires int64      `cbor:"5,keyasint,omitempty"`
 	// Closed is set once it may no longer be used, whatever the settings become.
 	Closed bool `cbor:"46,keyasint,omitempty"`
+	// Alias is the name that an unverified address would give it, by which it can be revoked too. It needs level 3.
+	Alias string `cbor:"480,keyasint,omitempty"`
 }
 
 // signOnRecord is the settings as they are stored. While they are suspended, the provider's

@@ -90,7 +90,7 @@ func (u *update) saveToken(token Token) {
 
 func (u *update) revoke() *api.Error {
 	name := *u.Revoke
-	if ended := u.endSessions(func(s *Session) bool { return s.Name == name }); len(ended) > 0 {
+	if ended := u.endSessions(func(s *Session) bool { return s.Name == name || s.Alias == name && name != "" }); len(ended) > 0 {
 		for _, hash := range ended {
 			u.put(revokedPrefix+hash.String(), name)
 		}

@@ -141,8 +141,10 @@ func (s *Server) openSession(ctx context.Context, given api.NewSession) error {
 	}
 	// The prefix keeps these names apart from those of tokens.
 	session.Name = fmt.Sprint("sso:", claims["sub"])
-	if email, ok := claims["email"].(string); ok && claims["email_verified"] == true {
+	if email, ok := claims["email"].(string); ok && fmt.Sprint(claims["email_verified"]) == "true" { // some providers send it as text
 		session.Name = "sso:" + email
+	} else if ok && api.CheckInput(email) == nil {
+		session.Alias = "sso:" + email
 	}
 	groups, isList := claims[settings.GroupsClaim].([]any)
 	if !isList {
@@ -156,7 +158,7 @@ func (s *Server) openSession(ctx context.Context, given api.NewSession) error {
 	if refusal := api.CheckInput(session); refusal != nil {
 		return refusal
 	}
-	_, err = onLoop(ctx, s, func(done func(nothing, error)) { s.ground.OpenSession(session, empty(done)) })
+	_, err = onLoop(ctx, s, func(done func(nothing, error)) { s.ground.OpenSession(session, settings, empty(done)) })
 	return err
 }
 

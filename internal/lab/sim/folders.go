@@ -77,7 +77,7 @@ func (f *folders) Boxes(app string) (boxes []message.Box) {
 	return slices.Compact(boxes)
 }
 
-func (f *folders) Purge(app string, done func(error)) {
+func (f *folders) Purge(app string, _ map[string]int64, done func(error)) {
 	for _, box := range f.Boxes(app) {
 		for _, file := range f.list(box) {
 			file.Purged = true
@@ -95,7 +95,7 @@ func (f *folders) Watch(box message.Box, changed func()) (stop func()) {
 	return func() { delete(f.watchers, box) }
 }
 
-func (f *folders) Look(box message.Box, _ int64, done func(outbox.Found, []string)) {
+func (f *folders) Look(box message.Box, _ int64, done func(outbox.Found, outbox.OpenFiles)) {
 	var found outbox.Found
 	for _, file := range slices.Backward(f.list(box)) {
 		found.Files, found.Bytes, found.First = found.Files+1, found.Bytes+int64(file.Size), int64(file.Size)

@@ -81,9 +81,9 @@ func markOf(stat unix.Stat_t) uint32 {
 }
 
 // Look implements outbox.Folders.
-func (d Dir) Look(name message.Box, largest int64, done func(found outbox.Found, open []string)) {
+func (d Dir) Look(name message.Box, largest int64, done func(found outbox.Found, open outbox.OpenFiles)) {
 	var found outbox.Found
-	var open []string
+	open := outbox.OpenFiles{}
 	d.Loop.Go(func() {
 		box, err := d.openBox(name)
 		var files []candidate
@@ -96,7 +96,7 @@ func (d Dir) Look(name message.Box, largest int64, done func(found outbox.Found,
 		}
 		for _, file := range files {
 			if !file.isClosed() {
-				open = append(open, file.name)
+				open[file.inode] = file.name
 				continue
 			}
 			if found.Files == 0 {

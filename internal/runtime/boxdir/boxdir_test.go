@@ -2,6 +2,7 @@ package boxdir
 
 import (
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"lodestar/internal/cluster/outbox"
 	"lodestar/internal/content/crate"
@@ -55,7 +58,7 @@ func (m machine) put(name, content string) {
 
 func (m machine) look() (found outbox.Found) {
 	done := false
-	m.Look(box, 100, func(f outbox.Found, _ []string) { found, done = f, true })
+	m.Look(box, 100, func(f outbox.Found, _ outbox.OpenFiles) { found, done = f, true })
 	m.loop.Await(func() bool { return done })
 	return found
 }
@@ -224,8 +227,11 @@ func TestAPurgeSparesOnlyTheFilesThatWaitAndKeepsThemFromTheNextInstall(t *testi
 	packed, _, _ := m.pack(100)
 	m.put("dump", "old")
 	m.put(".half", "one")
+	m.put("core", "too large")
+	m.put("\xff", "one")
+	largest := map[string]int64{box.Name: 5}
 	must(0, errors.Join(os.Mkdir(m.path("sub"), 0o700), os.Mkdir(filepath.Join(m.Path(box.App), "idle"), 0o700)))
-	must(0, errors.Join(m.purge(box.App), m.purge(box.App), m.remove(packed)))
+	must(0, errors.Join(m.purge(box.App, largest), m.purge(box.App, largest), m.remove(packed)))
 	if left := m.left(); len(left) != 1 || !strings.HasPrefix(left[0], purgedPrefix) || len(m.Boxes(box.App)) != 1 {
 		t.Fatalf("the purge has left %v, of the boxes %v", left, m.Boxes(box.App))
 	}
@@ -240,8 +246,49 @@ func TestAPurgeSparesOnlyTheFilesThatWaitAndKeepsThemFromTheNextInstall(t *testi
 	if left := m.left(); len(left) != 0 {
 		t.Errorf("the folder still has %v", left)
 	}
-	must(0, m.purge(box.App))
+	must(0, m.purge(box.App, largest))
 	if _, err := os.Stat(filepath.Dir(m.Path(box.App))); err == nil {
 		t.Error("a purge of an empty outbox has left its directory")
+	}
+}
+
+func TestFilesAreOrderedByWhenTheyCameWhateverElseTouchesThem(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	changed := func(name string) int64 {
+		var stat unix.Stat_t
+		must(0, unix.Stat(m.path(name), &stat))
+		return stat.Ctim.Nano()
+	}
+	m.put("first", "one")
+	for m.put("second", "two"); changed("second") <= changed("first"); {
+		m.put("second", "two")
+	}
+	must(0, os.Chtimes(m.path("second"), time.Time{}, time.Unix(1e8, 0)))
+	if _, names, err := m.pack(100); !slices.Equal(names, []string{"first", "second"}) {
+		t.Errorf("the crate has %v: %v", names, err)
+	}
+
+	// So a backup from a week ago leaves the folder.
+	const week = 7 * 24 * time.Hour
+	must(0, os.Chtimes(m.folder, time.Time{}, time.Now().Add(-week)))
+	opened := must(m.openBox(box))
+	defer opened.close()
+	if found, _, err := opened.list(100); err != nil || time.Since(time.Unix(0, found[1].came)) < week {
+		t.Errorf("got %+v: %v", found, err)
+	}
+}
+
+func TestALogThatIsRotatedIsNotTheSameOpenFile(t *testing.T) {
+	t.Parallel()
+	m, seen := newMachine(t), outbox.OpenFiles{}
+	for _, rotated := range []string{"1.log", "2.log"} {
+		log, done := must(os.Create(m.path("current.log"))), false
+		m.Look(box, 100, func(_ outbox.Found, open outbox.OpenFiles) { maps.Copy(seen, open); done = true })
+		m.loop.Await(func() bool { return done })
+		must(0, errors.Join(os.Rename(log.Name(), m.path(rotated)), log.Close()))
+	}
+	if len(seen) != 2 {
+		t.Errorf("the open files were %v", seen)
 	}
 }

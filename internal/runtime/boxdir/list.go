@@ -96,6 +96,7 @@ func namesIn(folder *os.File) ([]string, error) {
 type candidate struct {
 	folder         boxFolder
 	name           string
+	inode          uint64
 	size, modified int64
 	// came is when it was put in the box. A rename sets that, and an app cannot, as it can modified with `cp -p`.
 	came int64
@@ -108,6 +109,8 @@ func (b openedBox) list(largest int64) (found []candidate, problem string, err e
 	for _, folder := range b {
 		names, failure := namesIn(folder.File)
 		err = cmp.Or(err, failure)
+		var own unix.Stat_t
+		err = cmp.Or(err, unix.Fstat(int(folder.Fd()), &own))
 		from := len(found)
 		for _, name := range names {
 			if strings.HasPrefix(name, ".") {
@@ -123,12 +126,16 @@ func (b openedBox) list(largest int64) (found []candidate, problem string, err e
 			case stat.Size > largest:
 				problem = fmt.Sprintf("%q has %s, and is left where it is, since the limit is %s", name, units.Size(stat.Size), units.Size(largest))
 			case folder.purged: // the purge has renamed it since
-				found = append(found, candidate{folder, name, stat.Size, stat.Mtim.Nano(), min(stat.Mtim.Nano(), stat.Ctim.Nano())})
+				found = append(found, candidate{folder, name, stat.Ino, stat.Size, stat.Mtim.Nano(), min(stat.Mtim.Nano(), stat.Ctim.Nano())})
 			default:
-				found = append(found, candidate{folder, name, stat.Size, stat.Mtim.Nano(), stat.Ctim.Nano()})
+				// A chown, or a backup that is put back, renews a file's change time but not its folder's last entry.
+				came := min(stat.Ctim.Nano(), max(stat.Mtim.Nano(), own.Mtim.Nano()))
+				found = append(found, candidate{folder, name, stat.Ino, stat.Size, stat.Mtim.Nano(), came})
 			}
 		}
-		slices.SortStableFunc(found[from:], func(a, b candidate) int { return cmp.Compare(a.modified, b.modified) })
+		slices.SortStableFunc(found[from:], func(a, b candidate) int {
+			return cmp.Or(cmp.Compare(a.came, b.came), cmp.Compare(a.modified, b.modified))
+		})
 	}
 	return found, problem, err
 }

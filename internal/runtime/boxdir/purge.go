@@ -1,6 +1,7 @@
 package boxdir
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/content/crate"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/protocol/message"
 )
@@ -19,12 +21,12 @@ import (
 const purgedPrefix = ".lodestar-purged-"
 
 // Purge implements outbox.Folders.
-func (d Dir) Purge(app string, done func(error)) {
+func (d Dir) Purge(app string, largest map[string]int64, done func(error)) {
 	var err error
-	d.Loop.Go(func() { err = d.purge(app) }, func() { done(err) })
+	d.Loop.Go(func() { err = d.purge(app, largest) }, func() { done(err) })
 }
 
-func (d Dir) purge(app string) error {
+func (d Dir) purge(app string, largest map[string]int64) error {
 	top, err := os.OpenRoot(d.Path(app))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -34,7 +36,7 @@ func (d Dir) purge(app string) error {
 	defer top.Close()
 	spared := map[string]bool{}
 	for _, box := range d.Boxes(app) {
-		if err := d.purgeBox(top, box); err != nil {
+		if err := d.purgeBox(top, box, cmp.Or(largest[box.Name], crate.LargestFile)); err != nil {
 			return err
 		}
 		spared[box.Name] = top.Remove(box.Name) != nil // it has files, or is a mount point
@@ -52,7 +54,7 @@ func (d Dir) purge(app string) error {
 }
 
 // purgeBox moves the files that wait to a new directory in the box, and deletes drafts and whatever else could never be taken.
-func (d Dir) purgeBox(top *os.Root, name message.Box) error {
+func (d Dir) purgeBox(top *os.Root, name message.Box, largest int64) error {
 	box, err := d.openBox(name)
 	if err != nil {
 		return err
@@ -64,9 +66,10 @@ func (d Dir) purgeBox(top *os.Root, name message.Box) error {
 	}
 	var waiting []string
 	for _, entry := range entries {
+		stat, _ := statAt(box.own(), entry.Name()) // it may just have been taken
 		switch file := entry.Name(); {
 		case file == lostAndFound, entry.IsDir() && strings.HasPrefix(file, purgedPrefix):
-		case entry.Type().IsRegular() && (!strings.HasPrefix(file, ".") || strings.HasPrefix(file, hiddenPrefix)):
+		case entry.Type().IsRegular() && stat.Size <= largest && crate.IsName(file) && (!strings.HasPrefix(file, ".") || strings.HasPrefix(file, hiddenPrefix)):
 			waiting = append(waiting, file)
 		default:
 			err = errors.Join(err, files.RemoveIn(top, filepath.Join(name.Name, file)))
