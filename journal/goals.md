@@ -6,7 +6,7 @@ Each row has the last figure, and links to its method. A goal that is not here w
 
 | Goal | Aim | Measured | What holds it |
 |---|---|---|---|
-| No known bug loses data or answers wrongly | None | [Several remain](../docs/known-issues.md) | |
+| No known bug loses data or answers wrongly | None | [Several remain](../README.md#known-issues) | |
 | Fresh seeds pass | 20,000 | [A few in a thousand fail](#fresh-seeds) | Each new feature meets each kind of loss |
 | `Controller`'s methods | Half of 232 | Not reduced | Its parts became values, and new features added more |
 | [Urgent p99 with hotfixes](lateness-table.md), over 2.0's | 0.05 to 0.5 | 0.45 to 0.65; `deep-ops` not measured | Required generations, first installs and later rollbacks |

@@ -96,15 +96,24 @@ func TestEveryPackageIsOnTheMap(t *testing.T) {
 	}
 }
 
-func TestTheKnownIssuesNameEachCaseOfAnOpenBug(t *testing.T) {
-	var listed []string
-	for _, match := range regexp.MustCompile("(?m)`([a-z-]+/[a-z0-9-]+)` \\|$").FindAllStringSubmatch(prose(t, "docs/known-issues.md"), -1) {
-		listed = append(listed, "test/known/"+match[1]+".py")
+func TestTheKnownIssuesNameEachTestThatIsExpectedToFail(t *testing.T) {
+	_, issues, _ := strings.Cut(prose(t, "README.md"), "\n## Known issues\n")
+	var listed, kept []string
+	for _, cell := range regexp.MustCompile("(?m)\\| `([^|]+)` \\|$").FindAllStringSubmatch(issues, -1) {
+		listed = append(listed, strings.Split(cell[1], "`, `")...)
 	}
-	kept := matching(t, "test/known/*/*.py")
+	for _, file := range matching(t, "test/known/*/*.py") {
+		kept = append(kept, strings.TrimSuffix(strings.TrimPrefix(file, "test/known/"), ".py"))
+	}
+	declared := regexp.MustCompile(`\nfunc (TestKnownBug\w+)`)
+	for _, file := range matching(t, "*/*_test.go", "*/*/*_test.go", "*/*/*/*_test.go", "*/*/*/*/*_test.go") {
+		for _, match := range declared.FindAllStringSubmatch(prose(t, file), -1) {
+			kept = append(kept, match[1])
+		}
+	}
 	for _, name := range slices.Concat(listed, kept) {
 		if slices.Contains(listed, name) != slices.Contains(kept, name) {
-			t.Errorf("%s needs both its file and its row in docs/known-issues.md", name)
+			t.Errorf("%s needs both its test and its entry in the README's known issues", name)
 		}
 	}
 }

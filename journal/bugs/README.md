@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each: how it showed, its cause, its fix, its cost and its test. Those that are still open are in [the known issues](../../docs/known-issues.md). Commit 7496711 is release 1.0.
+One file for each: how it showed, its cause, its fix, its cost and its test. Those that are still open are in [the known issues](../../README.md#known-issues). Commit 7496711 is release 1.0.
 
 ## The ground's ledger: rollbacks, cancellations and waves
 - [`queue cancel` ran a finished job again](cancel-runs-an-old-job.md)

@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, for a bug in docs/known-issues.md
+// Package knownbug marks a test as expected to fail, for a bug in the README's known issues
 // or a limit in docs/promises.md.
 package knownbug
 
@@ -12,5 +12,5 @@ func Shows(t testing.TB, check func() error) {
 		t.Logf("known bug: %v", err)
 		return
 	}
-	t.Error("this known bug no longer shows: make this an ordinary test, and take the bug out of docs/known-issues.md")
+	t.Error("this known bug no longer shows: make this an ordinary test, and take the bug out of the README's known issues")
 }
