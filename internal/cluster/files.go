@@ -102,7 +102,7 @@ func (j jury) holdsBack(next message.Intent) bool {
 			return false
 		}
 		if !slices.ContainsFunc(user.Waiting, needsNext) {
-			return next.Ties.Group[user.App] == 0
+			return next.Ties.Group[user.App] <= j.files.Record.Ties.Group[user.App]
 		}
 		return !slices.ContainsFunc(user.Waiting, func(fix message.Intent) bool { return needsNext(fix) && j.c.awaitsOnlyNeeds(j.c.apps[user.App], fix) })
 	}) != ""
@@ -166,6 +166,9 @@ func (j jury) awaited() place.Reason {
 	if !files.JudgedByUsers() {
 		return place.Reason{}
 	}
+	if at := slices.IndexFunc(j.c.sorted, func(user *tracked) bool { return user.Record.CannotTry(files) }); at >= 0 {
+		return place.Reason{Text: "it waits for " + j.c.sorted[at].Name + ", which uses it, and whose failure is left in place; mend that or roll it back", Stuck: true}
+	}
 	if at := slices.IndexFunc(j.c.sorted, func(user *tracked) bool { return user.Record.WillFollow(files) }); at >= 0 {
 		return place.Reason{Text: "it waits for " + j.c.sorted[at].Name + ", which uses it, to start again", Stuck: j.c.passed(j.files.Progressed, stallAfter)}
 	}
@@ -180,7 +183,7 @@ func (c *Controller) stillAwaited(a *tracked, intent message.Intent) spec.Needs 
 		if files == nil || files.Record.Phase != app.Rolling || !files.Record.HasBegun(awaits[name]) {
 			continue
 		}
-		if r.WillFollow(files.Record) || r.Follows(files.Record) && (r.Phase.InProgress() || c.view(a).Hindrance() != "") {
+		if r.WillFollow(files.Record) || r.CannotTry(files.Record) || r.Follows(files.Record) && (r.Phase.InProgress() || c.view(a).Hindrance() != "") {
 			awaits = maps.Clone(awaits)
 			delete(awaits, name)
 		}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"lodestar/internal/content/digest"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -281,7 +280,7 @@ func TestAFailedCommitLeavesCodeOnItsOwnModelHoweverSoonItFollowsAnother(t *test
 	}
 }
 
-func TestKnownBugCodeOnProbationKeepsItsModelWhenAThirdAppFailsTheNextCommit(t *testing.T) {
+func TestCodeOnProbationKeepsItsModelWhenAThirdAppFailsTheNextCommit(t *testing.T) {
 	t.Parallel()
 	s, db := withModel(t, intent(1, "m1")), intent(1, "db", "APP=crash")
 	s.deployAll(commit(onProbation(2, "m2", 3)))
@@ -292,5 +291,5 @@ func TestKnownBugCodeOnProbationKeepsItsModelWhenAThirdAppFailsTheNextCommit(t *
 	s.deployAll(files, code, db)
 	s.Run(3 * time.Hour)
 	equal(t, "the model", s.statusOf(model).Cause, message.WithGroup)
-	knownbug.Shows(t, s.mismatch)
+	equal(t, "the mismatch", s.mismatch(), nil)
 }

@@ -25,6 +25,9 @@ func (c *Controller) tiedUp(a *tracked, r *app.Record, intent message.Intent) (r
 	case !c.view(a).NeedsMet(spec.App{Needs: c.stillAwaited(a, intent)}):
 		return message.ForNeed, true
 	case intent.Generation <= r.Floor.Generation: // nothing older may start after that loss, so the app would be down while it waited
+	case c.lacksOwnFiles(intent):
+		return message.ForNeed, true
+	case !r.Advances(intent): // a rollback never waits for a group
 	case !c.groupReady(ties.Group, map[memberOf]bool{{a.Name, intent.Generation}: true}):
 		return message.ForGroup, true
 	}

@@ -6,6 +6,7 @@ import (
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
 )
 
@@ -23,6 +24,8 @@ func (c *Controller) advance(a *tracked, r *app.Record, intent message.Intent) {
 	before := *r
 	r.ReviewGood(a.Known.Worked, c.config.Unseal, now)
 	r.Begin(intent, now)
+	r.InheritHold(&before)
+	r.NotePairing(&before, func() map[string]digest.Sum { return c.releasesInUse(a.Name) })
 	c.bind(r)
 	r.Former = r.FormerSecrets(a.Record, c.config.Unseal)
 	if failure := a.Known.Floor.Failure; failure.Generation == r.Generation && r.Phase.Undecided() {

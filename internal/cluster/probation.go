@@ -103,9 +103,8 @@ func (p *probationer) review(slots []*place.Slot) bool {
 
 // isLeaving reports whether the app is about to be given the earlier release of some Files, which have failed.
 func (p *probationer) isLeaving(files *tracked) bool {
-	r, user := files.Record, p.a.Record
-	return r.Phase.TurnedBack() && app.IsFiles(r.Good) && user.Follows(r) && user.Target().Spec.Used[files.Name] != r.Good.Release &&
-		p.c.checkSignedFor(user.Target(), files.Name, r.Good) == nil
+	user, next := p.a.Record, p.a.Record.Clone()
+	return files.Record.Phase.TurnedBack() && p.c.bind(next) && next.Target().Spec.Used[files.Name] != user.Target().Spec.Used[files.Name]
 }
 
 func (p *probationer) fail(r *app.Record, note string) {

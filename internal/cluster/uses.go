@@ -6,6 +6,8 @@ import (
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
 )
 
 // The user's side of `uses`. The Files' side is in files.go, and the rules of both in package app.
@@ -27,6 +29,25 @@ func (c *Controller) usedBy(a *tracked) (used []*tracked) {
 	return used
 }
 
+// releasesInUse has the release of some Files that each user's last good version has.
+func (c *Controller) releasesInUse(files string) map[string]digest.Sum {
+	releases := map[string]digest.Sum{}
+	for _, user := range c.sorted {
+		if good := user.Record.Good; good != nil && !good.Spec.RunsOnce() && !good.Spec.Used[files].IsZero() {
+			releases[user.Name] = good.Spec.Used[files]
+		}
+	}
+	return releases
+}
+
+// lacksOwnFiles reports whether a waiting intent's code could begin only on another commit's Files.
+func (c *Controller) lacksOwnFiles(intent message.Intent) bool {
+	return slices.ContainsFunc(intent.Spec.Uses, func(name string) bool {
+		files := c.apps[name]
+		return files != nil && files.Record.Withholds(intent, c.config.Depot.Has)
+	})
+}
+
 // bind gives a record's versions their files, and reports whether that changed any.
 func (c *Controller) bind(r *app.Record) bool {
 	changed := r.Bind(app.Binding{
@@ -39,7 +60,7 @@ func (c *Controller) bind(r *app.Record) bool {
 		Fits: func(user *order.Version, name string, files *order.Version) bool {
 			return c.checkSignedFor(user, name, files) == nil
 		},
-		Lost: c.holdings.absent, OnHold: c.controls.holds(r.App),
+		Has: c.config.Depot.Has, Lost: c.holdings.absent, OnHold: c.controls.holds(r.App),
 	})
 	if changed {
 		r.NoteRebound(c.office.Fence.Epoch)
@@ -67,7 +88,10 @@ func (a *tracked) judgedByUsers() bool { return a.Record.JudgedByUsers() }
 // defersFiles reports whether an app must keep its files for now, or it would get one of two that change together without the other.
 func defersFiles(used []*tracked) bool {
 	return slices.ContainsFunc(used, func(files *tracked) bool {
-		lags := func(other *tracked) bool { return other.Record.Generation < files.Record.Ties.Group[other.Name] }
+		lags := func(other *tracked) bool {
+			ties, begun := files.Record.Ties, other.Record.Generation
+			return begun < ties.Group[other.Name] || ties.Excludes[other.Name].Has(begun)
+		}
 		return files.committing || files.Record.Phase == app.Rolling && slices.ContainsFunc(used, lags)
 	})
 }

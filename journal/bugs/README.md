@@ -499,3 +499,10 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A second computer stayed unready for a crate that had gone](second-computer-owes-a-deleted-crate.md)
 - [A sign-on that was under way outlived its client](sign-on-outlives-its-client.md)
 - [A group behind a gateway could not be upgraded](site-behind-a-gateway-never-upgrades.md)
+- [Code ran on another commit's Files](code-runs-on-another-commits-files.md)
+- [Corrupt Files passed, and opened the next wave](files-pass-untried.md)
+- [A commit of Files and a user with a window was always refused](files-refused-for-their-users-window.md)
+- [A front stayed on new code when its backend went back to before both](group-stays-when-the-next-commit-fails.md)
+- [Mended weights came without their vocabulary](mended-files-come-without-their-partner.md)
+- [Older code under a higher number met a need](older-code-meets-a-need.md)
+- [A revert started old code on data that a held generation had migrated](revert-goes-past-a-held-migration.md)

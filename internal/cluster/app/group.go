@@ -50,13 +50,14 @@ func (r *Record) GroupFallback() *order.Version {
 	if r.Phase != Rolling && r.Phase != Running {
 		return nil
 	}
+	fallback, origin := r.earlier()
 	switch own := r.Version.Spec; {
 	case own.Stateful, own.Derived.HasClaims, own.Rollout.OnFailure == spec.Hold, own.RunsOnce():
 		return nil
-	case r.Phase == Running:
-		return r.Prior
+	case r.Rollback && origin >= r.TargetOrigin(): // that is what it has undone
+		return nil
 	}
-	return r.Good
+	return fallback
 }
 
 // RevertWithGroup begins the return to GroupFallback.
@@ -65,4 +66,9 @@ func (r *Record) RevertWithGroup(note string, now int64) {
 		r.restorePrior()
 	}
 	r.Fail(message.WithGroup, note, now)
+}
+
+// repeatsMember reports whether the generation is a cancellation that leaves Good in its group, which may yet revert to Prior.
+func (r *Record) repeatsMember() bool {
+	return r.Rollback && len(r.Ties.Group) > 0 && r.GoodOrigin() == r.originOf(r.Generation)
 }

@@ -122,6 +122,8 @@ type Record struct {
 
 	// Rebound is as in known.Begun.
 	Rebound message.Change `cbor:"410,keyasint,omitzero"`
+	// Pairing is for Files. A lost log takes it.
+	Pairing Pairing `cbor:"480,keyasint,omitzero"`
 	// Ties are the current generation's.
 	Ties message.Ties `cbor:"291,keyasint,omitzero"`
 
@@ -354,7 +356,7 @@ func (r *Record) Settle(p Phase, now int64) {
 		r.Removed, r.Spared = r.Generation, Spared{}
 	}
 	if p == Running {
-		if r.Good != nil && !r.repeatsUnproven() {
+		if r.Good != nil && !r.repeatsUnproven() && !r.repeatsMember() {
 			r.Prior, r.PriorProven = r.Good, r.Proven
 		}
 		r.Good, r.Proven = r.Version, r.Generation

@@ -1,6 +1,7 @@
 package app
 
 import (
+	"maps"
 	"slices"
 
 	"lodestar/internal/cluster/order"
@@ -17,7 +18,7 @@ func (r *Record) Relied() []*order.Version {
 	return slices.DeleteFunc(versions, func(version *order.Version) bool { return version == nil })
 }
 
-// ReleasesOf lists the releases of some of the record's versions, and of the Files that they may still read.
+// ReleasesOf lists the releases of some of the record's versions, and of the Files that they may still read or return to.
 func (r *Record) ReleasesOf(versions []*order.Version) (releases []digest.Sum) {
 	for _, version := range versions {
 		if version == nil {
@@ -28,6 +29,7 @@ func (r *Record) ReleasesOf(versions []*order.Version) (releases []digest.Sum) {
 			releases = append(releases, version.Used()...)
 		}
 	}
+	releases = append(releases, slices.SortedFunc(maps.Values(r.remnants()), digest.Sum.Compare)...)
 	return slices.DeleteFunc(releases, digest.Sum.IsZero)
 }
 

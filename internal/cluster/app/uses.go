@@ -23,8 +23,8 @@ type Binding struct {
 	Files func(name string) *Record
 	// Fits is false if a user may not be given a version of some Files.
 	Fits func(user *order.Version, name string, files *order.Version) bool
-	// Lost reports whether a release is nowhere on the site.
-	Lost func(digest.Sum) bool
+	// Has reports whether a release is at hand, and Lost whether it is nowhere on the site.
+	Has, Lost func(digest.Sum) bool
 	// OnHold is set while the crew holds the user.
 	OnHold bool
 }
@@ -60,20 +60,34 @@ func (r *Record) bound(b Binding, version *order.Version, origin uint64) *order.
 		if files == nil {
 			continue
 		}
-		offered := files.offer(r, version, b)
-		if present, has := used[name]; files.leavesOut(r.App, version, origin) {
-			if has && !b.Lost(present) {
-				continue
+		offered, leftOut := files.offer(r, version, b), files.leavesOut(r.App, version, origin)
+		present, has := used[name]
+		newerThanOffer := offered == files.Good && present == files.droppedFor(r.App, origin)
+		switch {
+		case has && (leftOut || newerThanOffer) && !b.Lost(present):
+			continue
+		case leftOut && !has && !files.Phase.TurnedBack():
+			if own := files.suited(r.App, origin, r.awaitedBy(version)[name], b.Has); own != nil && !b.Lost(own.Release) {
+				offered = own
 			}
-			if earlier := files.Prior; files.Phase == Running && IsFiles(earlier) && !b.Lost(earlier.Release) && !has {
-				offered = earlier
-			}
+		case !leftOut && files.Phase == Rolling && files.undoesWith(r.App) && !has:
+			offered = files.Version
 		}
-		if IsFiles(offered) && used[name] != offered.Release && b.Fits(version, name, offered) {
+		if remnant, kept := files.remnant(r.App, offered); kept && has && !b.Lost(remnant) {
+			used[name] = remnant
+		} else if IsFiles(offered) && used[name] != offered.Release && b.Fits(version, name, offered) {
 			used[name] = offered.Release
 		}
 	}
 	return version.Using(used)
+}
+
+// awaitedBy is the Ties.Awaits of one of the record's versions, as far as they are known.
+func (r *Record) awaitedBy(version *order.Version) spec.Needs {
+	if version != r.Version {
+		return nil
+	}
+	return r.Ties.Awaits
 }
 
 // offer is the version of these Files that a user should have. One that is in a rollout of its own
@@ -83,8 +97,8 @@ func (r *Record) offer(user *Record, version *order.Version, b Binding) *order.V
 		return r.Good
 	}
 	awaits := version == user.Version && !r.Meets(user.Ties.Awaits[r.App])
-	free := !b.OnHold || version.Spec.Used[r.App] == r.Version.Release
-	ready := free && (!user.Phase.InProgress() || r.ReturnsToServed())
+	given := version.Spec.Used[r.App] == r.Version.Release
+	ready := (!b.OnHold || given) && (!user.Phase.InProgress() || r.ReturnsToServed() || given && r.undoesWith(user.App))
 	if ready || awaits || r.Good != nil && b.Lost(r.Good.Release) {
 		return r.Version
 	}
@@ -98,8 +112,8 @@ func (r *Record) ReturnsToServed() bool { return r.Rollback && r.HasServed(r.Ver
 // of the change. Code from before it keeps the files from before it, and its own code keeps its own files.
 func (r *Record) leavesOut(user string, version *order.Version, origin uint64) bool {
 	member := r.Ties.Group[user]
-	ofTheChange := origin >= member && !version.Spec.Lacks.Has(member)
-	return member != 0 && ofTheChange == r.Phase.TurnedBack()
+	ofTheChange := origin >= member && !version.Spec.Lacks.Has(member) && !r.Ties.Excludes[user].Has(origin)
+	return (member != 0 || r.undoesWith(user)) && ofTheChange == r.Phase.TurnedBack()
 }
 
 // Follows reports whether the app is to be given whatever generation of some Files comes to run.
@@ -123,6 +137,21 @@ func (r *Record) WillFollow(files *Record) bool {
 func (r *Record) hasOtherRelease() bool {
 	fallback := r.Fallback()
 	return IsFiles(fallback) && fallback.Release != r.Version.Release
+}
+
+func (r *Record) hasOtherReleaseFor(user string) bool {
+	remnant, kept := r.remnants()[user]
+	return r.hasOtherRelease() || kept && remnant != r.Version.Release
+}
+
+// CannotTry reports whether the app uses some Files, and cannot judge their new release, since its own failure is left in place.
+func (r *Record) CannotTry(files *Record) bool {
+	if r.Phase != Held || r.Behind() || files.Rollback || !files.hasOtherReleaseFor(r.App) || files.Ties.Group[r.App] != 0 {
+		return false
+	}
+	return slices.ContainsFunc([]*order.Version{r.Version, r.Good}, func(version *order.Version) bool {
+		return version != nil && version.Spec.IsService() && slices.Contains(version.Spec.Uses, files.App)
+	})
 }
 
 // AwaitsPartner reports whether these Files changed together with a user, which has yet to succeed on them. Nothing else
@@ -166,7 +195,7 @@ func (r *Record) AnswersFor(user *Record) bool {
 	if !r.JudgedByUsers() || r.Phase == Rolling && r.ReturnsToServed() || r.Ties.Group[user.App] != 0 {
 		return false
 	}
-	return r.hasOtherRelease() && !user.Phase.InProgress() && user.Follows(r) && user.Has(r)
+	return r.hasOtherReleaseFor(user.App) && !user.Phase.InProgress() && user.Follows(r) && user.Has(r)
 }
 
 // Unwatched reports whether a settled user with a probation has not been watched since it was last given files.

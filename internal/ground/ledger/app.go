@@ -27,6 +27,8 @@ type App struct {
 	Upgrades []Upgrade `cbor:"5,keyasint,omitempty"`
 	// Failures name the latest releases, each with its spec, that failed on any cluster.
 	Failures []digest.Short `cbor:"40,keyasint,omitempty"`
+	// Deployed names the releases of its latest deploys, whether or not anyone keeps them.
+	Deployed []digest.Short `cbor:"480,keyasint,omitempty"`
 	// Versioned is set once a deploy has had a metadata.version.
 	Versioned bool `cbor:"90,keyasint,omitempty"`
 	// Left is when the last site that had it was retired.

@@ -68,6 +68,7 @@ func (l *Ledger) untimely(pair *Pair, step Step, until int64) bool {
 // resume has a cancellation, or the undoing of a change, leave the deploy that it returns to as that was, if it has yet to begin.
 // Leave to break a freeze was given for going back, and does not let that deploy through.
 func (current) resume(l *Ledger, pair *Pair, step *Step) {
+	defer l.rejoin(pair, step)
 	for _, target := range slices.Backward(pair.Steps) {
 		if target.Origin != step.Origin || step.Origin == 0 {
 			continue

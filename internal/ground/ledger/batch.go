@@ -164,18 +164,26 @@ func (l *Ledger) ties(pair *Pair, submit Submit, lacks spec.Generations) (ties m
 	}
 	for _, app := range slices.Sorted(maps.Keys(last.Group)) {
 		other := l.Pair(pair.Cluster, app)
-		if other != nil && other.waitingTies().Group[pair.App] != 0 && len(ties.Group) < api.MaxGroup-1 && !submit.member.changes[app] {
-			ties.Group = ties.Group.AtLeast(spec.Needs{app: other.Newest().Generation})
+		if other == nil || len(ties.Group) >= api.MaxGroup-1 || submit.member.changes[app] {
+			continue
+		}
+		if partner := other.Newest(); partner.Ties.Group[pair.App] != 0 && l.staysTied(pair, tied, other) {
+			ties.Group = ties.Group.AtLeast(spec.Needs{app: cmp.Or(partner.Origin, partner.Generation)})
 		}
 	}
 	for _, app := range slices.Sorted(maps.Keys(submit.Submission.Spec.AllNeeds())) {
 		other := l.Pair(pair.Cluster, app)
-		if other == nil || other.Newest().Origin <= submit.Submission.Spec.Needs[app] {
+		if other == nil || other.Newest().Removes() {
 			continue
 		}
 		kept := last.Awaits[app] != 0 && !slices.Contains(submit.Described, app) && !other.Provides(last.Awaits[app])
-		if (kept || slices.Contains(submit.member.awaited, app)) && !l.awaits(other, pair.App, map[string]bool{}) {
-			ties.Awaits = ties.Awaits.AtLeast(spec.Needs{app: other.Newest().Origin})
+		need := other.Newest().Origin
+		if kept && !other.Newest().Meets(last.Awaits[app]) { // a higher number on older code ends no wait
+			need = last.Awaits[app]
+		}
+		wanted := need > submit.Submission.Spec.Needs[app] && (kept || slices.Contains(submit.member.awaited, app))
+		if wanted && !l.awaits(other, pair.App, map[string]bool{}) {
+			ties.Awaits = ties.Awaits.AtLeast(spec.Needs{app: need})
 		}
 	}
 	return ties

@@ -281,7 +281,7 @@ func (l *Ledger) checkGroupWindow(submit Submit, name string, specs map[string]s
 	cluster, _ := l.fleet.Cluster(name)
 	var length time.Duration
 	for _, member := range slices.Sorted(maps.Keys(submit.member.groups[name])) {
-		if specs[member].Rollout.Window != window {
+		if specs[member].Rollout.Window != window && !specs[member].IsFiles() { // those reach this app only with its new code
 			return api.Errorf(api.Invalid, "%s and %s begin together, but their windows differ; give them the same rollout.window", member, app)
 		}
 		length += specs[member].For(name, cluster.Labels).RolloutTime(cluster.Machines)

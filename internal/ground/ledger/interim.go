@@ -19,8 +19,8 @@ func (l *Ledger) interimGeneration(pair *Pair, step Step, needs map[string]uint6
 	}
 	last := pair.Newest()
 	waits, longer := step.NotBefore > step.Saved, step.NotBefore > max(step.Saved, last.NotBefore)
-	if len(step.Ties.Group) > 0 { // the group before it may run while this one is on its way, but need not be sent for that
-		waits, longer = true, longer || len(last.Ties.Group) == 0
+	if len(step.Ties.Group) > 0 && step.Action == api.Deploy { // the group before it may run while this one is on its way, but need not be sent for that
+		waits, longer = true, longer || len(last.Ties.Group) == 0 || last.Action != api.Deploy
 	}
 	if step.Needs && step.Action == api.Deploy {
 		origin, _ := l.Generation(pair.App, last.Origin)

@@ -38,7 +38,7 @@ func (u *update) resendIfMended(cluster, app string) {
 		return
 	}
 	step := pair.Newest()
-	if step.Action != api.Deploy || len(step.Ties.Group) == 0 || !pair.RevertedWithGroup(step) || u.Missed(pair) >= step.Generation {
+	if step.Action != api.Deploy || len(step.Ties.Group) == 0 || !u.AwaitsMending(pair, step) || u.Missed(pair) >= step.Generation {
 		return
 	}
 	change := u.mendingChange(pair)

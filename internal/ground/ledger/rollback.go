@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -116,6 +117,7 @@ func (l *Ledger) heldSince(pair *Pair, target Step) uint64 {
 
 // heldAfter is heldSince for a generation. One that failed in its hook counts if hooks is set.
 func (l *Ledger) heldAfter(pair *Pair, generation uint64, hooks bool) uint64 {
+	var heir uint64 // the last deploy that failed with no hold of its own, and may have inherited one
 	for step := range l.past(pair) {
 		switch cause := step.Outcome.Why(); {
 		case step.Generation <= generation, step.ran(), step.Outcome.State == message.Removed:
@@ -124,10 +126,14 @@ func (l *Ledger) heldAfter(pair *Pair, generation uint64, hooks bool) uint64 {
 		case cause == message.ByCrew, step.Generation == pair.Reported().Generation && pair.Reported().Why() == message.ByCrew:
 			return 0
 		default:
-			if origin, ok := l.Generation(pair.App, step.Origin); !ok || origin.SpecOn(pair.Cluster).Rollout.OnFailure != spec.Hold {
+			origin, ok := l.Generation(pair.App, step.Origin)
+			switch holds, counts := ok && origin.SpecOn(pair.Cluster).Rollout.OnFailure == spec.Hold, hooks || cause != message.InHook; {
+			case holds && (counts || heir != 0):
+				return cmp.Or(heir, step.Generation)
+			case !holds && step.Action != api.Deploy:
 				return 0
-			} else if hooks || cause != message.InHook {
-				return step.Generation
+			case !holds && counts:
+				heir = cmp.Or(heir, step.Generation)
 			}
 		}
 	}

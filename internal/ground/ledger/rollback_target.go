@@ -85,12 +85,13 @@ func never(Step) bool { return false }
 // rollbackTarget is what was in effect before the latest deploy or removal, passing
 // over whatever failed, was taken back or was barred. waive passes over binding steps too.
 func (l *Ledger) rollbackTarget(pair *Pair, now int64, waive bool) (Step, bool) {
-	return l.targetSparing(pair, now, waive, never, l.rules().barred(l, pair, now))
+	barred := l.rules().barred(l, pair, now)
+	return l.targetSparing(pair, now, waive, never, func(step Step) bool { return barred(step) || l.lostItsPartner(pair, step, false) })
 }
 
 // undoTarget is rollbackTarget for the undoing of a change. That leads to the whole commit before, even if some of that still waits.
 func (l *Ledger) undoTarget(pair *Pair, now int64, waive bool) (Step, bool) {
-	return l.targetSparing(pair, now, waive, never, never)
+	return l.targetSparing(pair, now, waive, never, func(step Step) bool { return l.lostItsPartner(pair, step, true) })
 }
 
 // cancelTarget is rollbackTarget for a cancellation, which must undo only the latest deploy. So

@@ -307,6 +307,7 @@ func (u *update) save(submit Submit, draft Draft) {
 			app.offer(release, submit.measureOf(release), u.Retention().Releases)
 		}
 	}
+	u.noteDeployed(app, draft)
 	u.saveApp(app)
 	u.put(generationKey(app.Name, app.Newest), draft.Generation)
 	for _, pair := range draft.Pairs {

@@ -15,7 +15,11 @@ const vintageSearch = 32
 
 // lacks is the Step.Lacks of a deploy that is about to join the pair. alike is sameCode.
 func (l *Ledger) lacks(pair *Pair, release digest.Sum, number uint64, alike func() []uint64) spec.Generations {
-	if _, held := pair.Holding(release); !held || !l.TakesTies(pair.Cluster) || pair.App == spec.SelfApp {
+	if len(pair.Steps) == 0 || !l.TakesTies(pair.Cluster) || pair.App == spec.SelfApp {
+		return nil
+	}
+	app := l.apps[pair.App]
+	if _, held := pair.Holding(release); !held && !slices.Contains(app.Deployed, release.Short()) && !slices.Contains(app.Offered, release) { // it is new, so no cluster's past need be read
 		return nil
 	}
 	read := 0
@@ -34,6 +38,17 @@ func (l *Ledger) lacks(pair *Pair, release digest.Sum, number uint64, alike func
 		return lacks
 	}
 	return nil
+}
+
+// mostDeployed bounds App.Deployed. One generation may have a release for each processor.
+const mostDeployed = 2 * vintageSearch
+
+func (l *Ledger) noteDeployed(app *App, draft Draft) {
+	for _, pair := range draft.Pairs {
+		if release := pair.Newest().Release; !release.IsZero() && !slices.Contains(app.Deployed, release.Short()) && l.TakesTies(pair.Cluster) {
+			app.Deployed = lastOf(append(slices.Clip(app.Deployed), release.Short()), mostDeployed)
+		}
+	}
 }
 
 // sameCode lists an app's latest generations that brought no other release than a deploy's, oldest first.

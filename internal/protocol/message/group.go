@@ -14,7 +14,11 @@ type Ties struct {
 	Undoes bool `cbor:"3,keyasint,omitempty"`
 	// GivesBack marks a removal that takes back an install in Kubernetes. What was handed over to that is given back, and not deleted.
 	GivesBack bool `cbor:"4,keyasint,omitempty"`
+	// Excludes is for a rollback of Files. It has the deploys of each user that belong to other commits, and so keep the files that they have.
+	Excludes map[string]spec.Generations `cbor:"5,keyasint,omitempty"`
 }
 
 // IsZero reports whether there are none.
-func (t Ties) IsZero() bool { return len(t.Awaits)+len(t.Group) == 0 && !t.Undoes && !t.GivesBack }
+func (t Ties) IsZero() bool {
+	return len(t.Awaits)+len(t.Group)+len(t.Excludes) == 0 && !t.Undoes && !t.GivesBack
+}
