@@ -55,6 +55,9 @@ func (c *Controller) otherComputers() (machines []int) {
 // Carry is outbox.Dock.Carry.
 func (c *Controller) Carry() []digest.Sum { return c.outbox.Carry() }
 
+// NotHome is outbox.Dock.NotHome.
+func (c *Controller) NotHome() []digest.Sum { return c.outbox.NotHome() }
+
 // Backlog is outbox.Dock.Backlog.
 func (c *Controller) Backlog() string {
 	if !c.hasOutboxes() {

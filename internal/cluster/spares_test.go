@@ -28,8 +28,13 @@ func TestAStandbyKeepsTheFallbackAndTheFilesOfEachVersion(t *testing.T) {
 func TestAStandbyThatHasTakenOverKeepsTheFallback(t *testing.T) {
 	t.Parallel()
 	s := smallSite(t, 2, 2)
-	second := s.controllers[1]
 	s.deploy(onProbation(2, "b", 1))
+	s.standbyTakesOver()
+	equal(t, "whether it has the fallback", s.controllers[1].Has(releaseOf("a")), true)
+}
+
+func (s *rig) standbyTakesOver() {
+	second := s.controllers[1]
 	s.Run(time.Minute)
 	s.powerCut()
 	second.Start()
@@ -37,7 +42,22 @@ func TestAStandbyThatHasTakenOverKeepsTheFallback(t *testing.T) {
 	s.Run(time.Hour)
 	second.seat.TakePlace(func(error) {})
 	s.Run(time.Minute)
-	equal(t, "the override", s.overrideAt(1), nil)
+	equal(s.t, "the override", s.overrideAt(1), nil)
 	s.Run(10 * time.Minute)
-	equal(t, "whether it has the fallback", second.Has(releaseOf("a")), true)
+}
+
+func TestAStandbyLearnsFromTheGroundWhatTheCrewDidWhileItWasOff(t *testing.T) {
+	t.Parallel()
+	s := smallSite(t, 2, 2)
+	s.install(intent(2, "b"))
+	s.standbyTakesOver()
+	s.expectRunning("b")
+	missed := message.Controls{Change: message.Change{Epoch: 1, Revision: 1 << 20}, Holds: map[string]string{"": "docking"}}
+	missed.Retired.Add(1)
+	reverted := message.Floor{App: web, Generation: 2, Reported: 2, Settled: 2, State: message.Failed, Cause: message.ByCrew}
+	s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: s.report.Epoch + 1, Earlier: missed, Floors: []message.Floor{reverted}})
+	s.Run(time.Hour)
+	equal(t, "the hold", s.report.Hold, "docking")
+	equal(t, "whether its only machine is retired", s.report.Retired.Has(1), false)
+	s.expectRunning("a")
 }

@@ -125,3 +125,17 @@ func TestApplySendsAgainWhatWaitsForALostRelease(t *testing.T) {
 		t.Errorf("it is sent to %v", difference.Differing)
 	}
 }
+
+func TestAnExportHasAllThatASiteRanOnceItHasAskedForAnEpoch(t *testing.T) {
+	s, d := newTrio(t, 3), lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.Report("a", 1, message.Running, 1)
+	request := message.EpochRequest{Nonce: 7, Report: message.Report{Time: d.Now.Add(time.Hour).Unix()}}
+	d.Do(d.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: request}))
+	var cargo Cargo
+	g := s.leader().ground
+	g.ledger = d.Ledger
+	if g.addCargo(&cargo, d.Pair("a", lt.App)); len(cargo.Notices) != 1 || !slices.Contains(cargo.Releases, lt.Release(1)) {
+		t.Errorf("it has %d intents, and the releases %v", len(cargo.Notices), cargo.Releases)
+	}
+}

@@ -65,17 +65,22 @@ func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
 	fleet := g.ledger.Fleet()
 	needed, unsent, lost := pair.Shipped(), pair.Unsent(), g.ledger.Lost(pair)
 	var releases []digest.Sum
+	blank := pair.Site().AsksForEpoch() // its last report no longer says what it has
 	if ran := pair.Steps[0]; len(pair.Steps) > 1 && !ran.Release.IsZero() && pair.Regains(ran) && !slices.Contains(lost, ran.Release) {
 		lost = append(lost, ran.Release)
 	}
 	for _, step := range pair.Steps {
-		if !step.Among(needed) && !step.Among(unsent) {
+		_, held := pair.Holding(step.Release)
+		if ran := step.Outcome.State == message.Running; blank && held && (ran || step.Among(needed)) {
+			lost = append(lost, step.Release)
+		}
+		if !step.Among(needed) && !step.Among(unsent) || g.ledger.MayBeWithdrawn(pair, step) {
 			continue
 		}
-		if _, ok := pair.Holding(step.Release); ok && step.Among(needed) && pair.Open(step) && !pair.Retains(step) {
+		if held && step.Among(needed) && pair.Open(step) && !pair.Retains(step) {
 			releases = append(releases, step.Release)
 		}
-		if pair.Begun(step) {
+		if pair.Begun(step) && !blank {
 			continue
 		}
 		// Its stamp is the lowest of the term, so only in a slot of its own is a revision news.

@@ -62,9 +62,22 @@ func (g *Ground) approve(submit ledger.Submit, clusters []string, reuses bool) (
 			app.Signature = build.Signature
 		} else if submission.Signature != nil || app.Class() != spec.Upgrades || !g.ledger.HasRun(cluster, submission.App, release) {
 			refusal = unsigned(submission.App, *app, err, advice)
+		} else {
+			app.Signature = g.earlierSignature(rules, cluster, release, *app)
 		}
 	})
 	return submit, refusal
+}
+
+// earlierSignature is one that covers an upgrade, from when the site ran that program. A node that loses its disk forgets that it did.
+func (g *Ground) earlierSignature(rules signing.Rules, site string, release digest.Sum, upgrade spec.App) []byte {
+	for step := range g.ledger.Runs(site, spec.SelfApp, release) {
+		origin, _ := g.ledger.Generation(spec.SelfApp, step.Origin)
+		if upgrade.Signature = origin.SpecOn(site).Signature; rules.Check(spec.SelfApp, release, upgrade) == nil {
+			return upgrade.Signature
+		}
+	}
+	return nil
 }
 
 func unsigned(name string, app spec.App, cause error, advice string) *api.Error {

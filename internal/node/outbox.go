@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 
 	"lodestar/internal/cluster"
@@ -13,9 +14,12 @@ import (
 	"lodestar/internal/content/depot/ondisk"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/media"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 // cratesPath is where a controller serves its crates to its site.
@@ -80,9 +84,9 @@ func (c *crateDepot) Close() error {
 	return c.opened.Close()
 }
 
-// exportCrates answers with carried media for the ground, if this controller leads and has crates that are not home.
-func (p *process) exportCrates(controller *cluster.Controller, crates *crateDepot) http.HandlerFunc {
-	write := func(ctx context.Context, w io.Writer, ids []digest.Sum) error {
+// exportCrates answers with carried media for the ground, if this controller has crates that are not home.
+func (p *process) exportCrates(controller *cluster.Controller, crates *crateDepot, self contact.Node) http.HandlerFunc {
+	write := func(ctx context.Context, w io.Writer, ids []digest.Sum, leaderless bool) error {
 		store, err := crates.open()
 		if err != nil {
 			return err
@@ -91,19 +95,27 @@ func (p *process) exportCrates(controller *cluster.Controller, crates *crateDepo
 		if label.Releases = ids; err != nil {
 			return err
 		}
+		if leaderless { // no node is active, to post it
+			bill := message.Notice{Slot: message.Slot{Kind: message.KindWaybill, From: self, To: label.To, Key: message.ByHand}, Body: wire.Encode(message.Waybill{Carried: ids})}
+			label.Notices = slices.Insert(label.Notices, 0, message.Sign(bill, p.ring))
+		}
 		if err := label.Encrypt(func(name string, secret []byte) ([]byte, error) { return p.ring.Seal(label.To, name, secret) }); err != nil {
 			return err
 		}
 		return store.Load(ctx, w, label)
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
-		ids, err := loop.Ask(r.Context(), p.loop, func(done func([]digest.Sum, error)) { done(controller.Carry(), nil) })
+		list, leaderless := controller.Carry, r.URL.RawQuery == media.Leaderless
+		if leaderless {
+			list = controller.NotHome
+		}
+		ids, err := loop.Ask(r.Context(), p.loop, func(done func([]digest.Sum, error)) { done(list(), nil) })
 		if err == nil && len(ids) == 0 {
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}
 		if err == nil {
-			err = write(r.Context(), w, ids)
+			err = write(r.Context(), w, ids, leaderless)
 		}
 		if err != nil { // the client checks what it gets, and so notices a file that stops short
 			p.log.Warn("an export of the outboxes failed", "error", err)

@@ -328,17 +328,23 @@ func (s *sender) postBill() {
 
 // Carry lists the crates that are not home, for carried media, and posts the waybill that vouches for them.
 // It lists none unless this controller leads. The links go on sending them, since the media may never arrive.
-func (d *Dock) Carry() (ids []digest.Sum) {
+func (d *Dock) Carry() []digest.Sum {
 	if d.sender == nil {
 		return nil
 	}
+	ids := d.NotHome()
+	if len(ids) > 0 {
+		d.config.Link.Post(message.KindWaybill, d.config.Ground, message.ByHand, wire.Encode(message.Waybill{Carried: ids}))
+	}
+	return ids
+}
+
+// NotHome lists the crates here that have had no receipt, up to one waybill's worth.
+func (d *Dock) NotHome() (ids []digest.Sum) {
 	for _, c := range d.stock.all() {
 		if !d.home.has(c.Release) && len(ids) < message.MostBilled {
 			ids = append(ids, c.Release)
 		}
-	}
-	if len(ids) > 0 {
-		d.config.Link.Post(message.KindWaybill, d.config.Ground, message.ByHand, wire.Encode(message.Waybill{Carried: ids}))
 	}
 	return ids
 }

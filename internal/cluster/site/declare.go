@@ -123,7 +123,7 @@ func (p *epochRequest) groundsRosters() []known.Roster {
 
 // declared is what the ground's answer says.
 func (p *epochRequest) declared() known.Value {
-	site := known.Site{Log: known.Position{Epoch: p.answer.Epoch}, Request: p.answer.Request, Controls: recalled(*p.answer), Calendar: p.answer.Calendar}
+	site := known.Site{Log: known.Position{Epoch: p.answer.Epoch}, Request: p.answer.Request, Controls: recalled(p.answer.Latest()), Calendar: p.answer.Calendar}
 	news := known.Value{Site: &site, Apps: map[string]known.App{}}
 	for _, floor := range p.answer.Floors {
 		news.Apps[floor.App] = known.App{}.Extend(app.Declared(floor, p.answer.Epoch))
@@ -132,7 +132,7 @@ func (p *epochRequest) declared() known.Value {
 }
 
 // recalled is the controls in the ground's answer.
-func recalled(answer message.Epoch) known.Controls {
+func recalled(answer message.Controls) known.Controls {
 	duties := map[int]known.Duty{}
 	for _, machine := range answer.Drained.Members() {
 		duties[machine] = known.Duty{Machine: machine, Action: message.Drain}
@@ -140,7 +140,7 @@ func recalled(answer message.Epoch) known.Controls {
 	for _, machine := range answer.Retired.Members() {
 		duties[machine] = known.Duty{Machine: machine, Action: message.Retire}
 	}
-	return known.Recall(answer.Controls, answer.Holds, duties)
+	return known.Recall(answer.Change, answer.Holds, duties)
 }
 
 // fences reports whether some nodes are enough to keep the rest from going on

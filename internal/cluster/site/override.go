@@ -90,7 +90,7 @@ func (o *Office) givenUpBounds() known.Value {
 	}
 	if request.answer != nil {
 		o.addForgotten(news.Apps, *request.answer)
-		news.Site.Controls = recalled(*request.answer)
+		news.Site.Controls = recalled(request.answer.Latest())
 	}
 	return news
 }
@@ -100,6 +100,8 @@ func (o *Office) addForgotten(apps map[string]known.App, answer message.Epoch) {
 	for _, floor := range answer.Floors {
 		if value := o.keeper.App(floor.App); floor.Reported > value.Begun.Generation || floor.Settled > value.Settled.Generation {
 			apps[floor.App] = apps[floor.App].Extend(app.Declared(floor, answer.Epoch))
+		} else if failure, forgotten := forgottenFailure(value, floor); forgotten {
+			apps[floor.App] = apps[floor.App].Extend(failure)
 		}
 	}
 }
@@ -116,7 +118,7 @@ func (o *Office) resolveDoubt(answer message.Epoch, done func()) {
 		apps[floor.App] = known.App{Floor: known.Floor{Hooks: floor.Generation}}
 	}
 	o.addForgotten(apps, answer)
-	o.endDoubt(doubt, known.Value{Site: &known.Site{Controls: recalled(answer)}, Apps: apps}, done)
+	o.endDoubt(doubt, known.Value{Site: o.missedControls(answer), Apps: apps}, done)
 }
 
 // reviewDoubt ends a doubt without the ground, once the keepers that were given up have returned.

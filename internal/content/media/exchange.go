@@ -170,10 +170,16 @@ func (l *Label) Keep(keep func(message.Kind) bool) {
 // CratesPath is where the leading controller serves a file for the ground that also has the outboxes' crates.
 const CratesPath = "/media/v1/crates"
 
+// Leaderless is the query that has any controller serve those that it has, once no leader has served any.
+const Leaderless = "leaderless"
+
 // GatherCrates gets that from whichever of the replicas at urls has any. It is nil if none has.
 func GatherCrates(ctx context.Context, client *http.Client, urls []string) (io.ReadCloser, error) {
-	for _, target := range urls {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, target+CratesPath, nil)
+	for try, target := range slices.Concat(urls, urls) {
+		if target += CratesPath; try >= len(urls) {
+			target += "?" + Leaderless
+		}
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, nil)
 		if err != nil {
 			return nil, err
 		}

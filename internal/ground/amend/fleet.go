@@ -117,6 +117,9 @@ func (d *Draft) compareMember(old message.Charter, member message.Member, input 
 	if !slices.Equal(was.Addresses, member.Addresses) {
 		d.change("%s: addresses %v, from %v", was.Name, member.Addresses, was.Addresses)
 	}
+	if member.Role == message.Cluster && len(was.Addresses) > 0 && len(member.Addresses) > len(was.Addresses) {
+		d.warn("no new controller or standby of %s can take over until its present controllers have the new node.yaml, and have restarted", member.Name)
+	}
 	d.compareBearers(was, member)
 	if was.Storage != member.Storage {
 		d.change("%s: storage %s, from %s", was.Name, units.Size(member.Storage), units.Size(was.Storage))

@@ -73,8 +73,8 @@ func (l *Ledger) EpochRequestCommand(heard *Heard[message.EpochRequest]) Command
 // steps as settled, but those left nothing running that machines could remember.
 func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 	epoch := offer.Epoch
-	epoch.Floors, epoch.Keepers, epoch.Controls = slices.Clone(epoch.Floors), site.Report.Keepers, site.Report.Controls
-	epoch.Holds, epoch.Drained, epoch.Retired = holdsIn(site.Report, epoch.Public), site.Report.Drained, site.Report.Retired
+	epoch.Floors, epoch.Keepers = slices.Clone(epoch.Floors), site.Report.Keepers
+	l.giveControls(&epoch, site)
 	epoch.Calendar = site.Calendar()
 	for i, floor := range epoch.Floors {
 		pair := site.pairs[floor.App]
@@ -103,20 +103,6 @@ func settledBy(floor message.Floor, step Step, public bool) message.Floor {
 		}
 	}
 	return floor
-}
-
-// holdsIn lists the crew's holds. Their reasons are not for relays to read.
-func holdsIn(report message.Report, public bool) map[string]string {
-	holds := map[string]string{}
-	for _, status := range append([]message.AppStatus{{Hold: report.Hold}}, report.Apps...) {
-		if status.Hold == "" {
-			continue
-		}
-		if holds[status.App] = status.Hold; public {
-			holds[status.App] = "held before the cluster lost its disks"
-		}
-	}
-	return holds
 }
 
 // purgeSearch is the last purge below a generation, whose steps can no longer change.
@@ -181,6 +167,7 @@ func (u *update) epochRequest() {
 	} else if !u.Again || site.offers(epochRequest.Nonce) {
 		return
 	}
+	u.rules().pauseDoubtfulPurges(u, site)
 	site.Issued = max(site.Issued, epochRequest.Epoch, site.Report.Epoch, replica.FirstEpoch, u.meta.Reformed) + 1
 	epoch := message.Epoch{Nonce: epochRequest.Nonce, Epoch: site.Issued, Request: max(u.meta.OneOffs, u.meta.RestoreBoundary)}
 	// A controller that was wiped runs its installed program, and may not decrypt.
@@ -251,8 +238,11 @@ func (current) noteAnswer(site *Site, now int64) { site.Answered = now }
 
 // mayHaveForgotten reports whether a cluster that calls a step superseded may have run it before it lost its disks.
 func (s *Site) mayHaveForgotten(step Step) bool {
-	return step.Saved <= s.Answered && !step.neverLet() && s.Report.Epoch > replica.FirstEpoch && !s.Report.Remembers
+	return step.Saved <= s.Answered && !step.neverLet() && s.hasGap()
 }
+
+// hasGap reports whether a cluster knows that it may have forgotten something.
+func (s *Site) hasGap() bool { return s.Report.Epoch > replica.FirstEpoch && !s.Report.Remembers }
 
 func (current) noteRegression(site *Site, report message.Report) {
 	if regresses(site.Report, report) {
@@ -280,7 +270,7 @@ func (s *Site) wentBack() bool {
 	if epoch := max(s.Regressed, s.regressed); epoch != 0 && epoch == s.Report.Epoch {
 		return true
 	}
-	if s.Report.Epoch > replica.FirstEpoch && !s.Report.Remembers {
+	if s.hasGap() {
 		return false
 	}
 	for _, pair := range s.pairs {

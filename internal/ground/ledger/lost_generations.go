@@ -160,3 +160,20 @@ func (l *Ledger) BehindLost(pair *Pair, step Step, reason message.Reason) bool {
 	known := pair.step(step.After)
 	return reason == message.ForRequired && (known == nil || !known.binding()) && step.LostGenerations.Binds(missed) && open
 }
+
+// MayBeWithdrawn reports whether a step is a staged purge whose pause the ledger may have lost. It is not sent
+// until a report has shown its revision: a cluster that has lost the pause too would delete the data.
+func (l *Ledger) MayBeWithdrawn(pair *Pair, step Step) bool {
+	return step.Purge && step.NotBefore > step.Saved && !step.HeldBack() && !step.Settled() && l.Unheard(pair, step)
+}
+
+// pauseDoubtfulPurges leaves those to an operator, once nobody is left who could tell.
+func (current) pauseDoubtfulPurges(u *update, site *Site) {
+	for _, pair := range site.Pairs() {
+		for _, step := range pair.Steps {
+			if u.MayBeWithdrawn(pair, step) {
+				u.revise(u.Pair(site.Name, pair.App).clone(), step.Generation, func(step *Step) { step.Paused = true })
+			}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -125,4 +126,46 @@ func TestUndoingRemovesAnInstallOnceAReportHasShownThatNoneWasLost(t *testing.T)
 			t.Errorf("with generation %d lost, it is undone by %+v: %v", forgotten, undoing, refusal)
 		}
 	}
+}
+
+func TestAStagedPurgeOfTheBackupGoesToNoClusterThatMayHaveLostItsPause(t *testing.T) {
+	t.Parallel()
+	for _, wiped := range []bool{false, true} {
+		d := lt.New()
+		play(t, d, "deploy 1, runs, remove purge at 5, vouch")
+		mayPurge := func() bool {
+			return slices.ContainsFunc(d.Offered(d.Pair("a", lt.App)), func(step *ledger.Step) bool { return step.Purge && !step.HeldBack() })
+		}
+		if equal(t, "whether it is sent before a report", mayPurge(), false); wiped {
+			answerTo(d)
+		}
+		d.Report("a", 1, message.Running, 1)
+		equal(t, "whether it is sent after one", mayPurge(), !wiped)
+	}
+}
+
+// answerTo has a ask for an epoch.
+func answerTo(d *lt.Fixture) message.Epoch {
+	d.Do(d.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 7}}))
+	return d.Epoch(d.Site("a"), d.Site("a").Offers[0])
+}
+
+func TestWhatTheCrewDidOutlivesAVouchingAndAForgetfulReport(t *testing.T) {
+	t.Parallel()
+	held := func() *lt.Fixture {
+		d := lt.New()
+		play(t, d, "deploy 1, runs, deploy 2")
+		d.Hear("a", message.Report{Hold: "docking", Controls: message.Change{Epoch: 1, Revision: 5}, Apps: []message.AppStatus{{App: lt.App, Generation: 2, State: message.Failed}}})
+		return d
+	}
+	d := held()
+	vouch(d)
+	equal(t, "the hold after a vouching", answerTo(d).Holds[""], "docking")
+
+	d = held()
+	forgetful := message.Report{Epoch: 2, Controls: message.Change{Epoch: 2, Revision: 1}, Apps: []message.AppStatus{{App: lt.App, Generation: 2, State: message.Running}}}
+	d.Do(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: "a", Body: forgetful}})
+	answer := answerTo(d)
+	equal(t, "the hold after a takeover", answer.Earlier.Holds[""], "docking")
+	equal(t, "the generation that had failed", answer.Floors[0].State, message.Failed)
 }

@@ -56,6 +56,12 @@ type rules interface {
 	noteRetirement(site *Site, answered uint64)
 	// keptAtVouch is what stays of a site's last report.
 	keptAtVouch(report message.Report) message.Report
+	// noteControls comes before a report takes the place of a site's last.
+	noteControls(u *update, site *Site, report message.Report)
+	// forgetsFailure reports whether a reported outcome is passed over.
+	forgetsFailure(site *Site, step Step, outcome message.Outcome) bool
+	// pauseDoubtfulPurges comes before the answer to an epoch request.
+	pauseDoubtfulPurges(u *update, site *Site)
 	// noteRegression comes before a report takes the place of a site's last.
 	noteRegression(site *Site, report message.Report)
 	// checkFetch refuses a fetch for which there is no room.
@@ -134,6 +140,12 @@ func (previous) repeats(*Ledger, *Pair, uint64) []uint64 { return nil }
 
 func (previous) shortcut(*Pair, Measure) int64        { return 0 }
 func (previous) floorOf(_ *update, pair *Pair) uint64 { return pair.Newest().Generation }
+
+func (previous) noteControls(*update, *Site, message.Report) {}
+
+func (previous) forgetsFailure(*Site, Step, message.Outcome) bool { return false }
+
+func (previous) pauseDoubtfulPurges(*update, *Site) {}
 
 func (previous) noteAnswer(*Site, int64) {}
 

@@ -49,6 +49,7 @@ func (u *update) report() {
 	}
 	u.rules().auditCrew(u, site, report.Crew)
 	u.rules().noteRegression(site, report)
+	u.rules().noteControls(u, site, report)
 	forgotten := u.noticeLoss(site, report)
 	// The cluster has dropped outcomes on a receipt that the ledger no longer remembers giving.
 	wentBack := !newEpoch && report.Confirmed > site.Report.Index
@@ -116,6 +117,9 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 		}
 		// No crew reverts a relay or the ground. Only an old disk fails there what had succeeded, and Reminder corrects that.
 		if pair.site.RelayOrGround && outcome.State == message.Failed && (step.Outcome.State == message.Running || step.Outcome.State == message.Removed) {
+			continue
+		}
+		if u.rules().forgetsFailure(pair.site, *step, outcome) {
 			continue
 		}
 		implied := status.Generation > step.Generation && !slices.Contains(status.Outcomes, outcome)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/span"
@@ -26,6 +27,8 @@ const (
 	mostStreams = 128
 	// mostUnsynced bytes may wait for a disk that is full.
 	mostUnsynced = 8 << 20
+	// farAhead is more than any sound clock is.
+	farAhead = 24 * time.Hour
 )
 
 // sixteenths of the limit go to each tier. Minutes come six times as fast as hours, and so go first.
@@ -176,7 +179,19 @@ func (s *Shelf) makeRoom(batch *disk.Batch, tier logbook.Tier) {
 	if s.used[tier] <= limit {
 		return
 	}
-	for oldest := range scan[card](s.config.KV, fmt.Sprintf("%s%d/", agePrefix, tier), s.oldest[tier]) {
+	// Pages from a clock that was far ahead would otherwise outlast every other site's, however new.
+	prefix, future := fmt.Sprintf("%s%d/", agePrefix, tier), s.config.Loop.Now().Add(farAhead).Unix()
+	if len(s.sites) > 1 {
+		for misdated := range scan[card](s.config.KV, prefix, prefix+sortable(future)) {
+			if s.drop(batch, misdated); s.used[tier] <= limit || len(batch.Changes) > mostChanges {
+				return
+			}
+		}
+	}
+	for oldest := range scan[card](s.config.KV, prefix, s.oldest[tier]) {
+		if len(s.sites) > 1 && oldest.To >= future {
+			return
+		}
 		s.drop(batch, oldest)
 		if s.oldest[tier] = oldest.ageKey(); s.used[tier] <= limit || len(batch.Changes) > mostChanges {
 			return

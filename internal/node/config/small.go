@@ -1,6 +1,7 @@
 package config
 
 import (
+	"maps"
 	"path/filepath"
 
 	"lodestar/internal/dtn/contact"
@@ -43,6 +44,7 @@ func (in *Installation) keepCombined(earlier CharterFile) error {
 		before[cluster.Node] = cluster
 	}
 	in.Combined = map[contact.Node]int{}
+	maps.Copy(in.Combined, earlier.Combined) // a site that is left out may be put back
 	for _, cluster := range in.Fleet.Clusters {
 		was, installed := before[cluster.Node]
 		member, _ := earlier.Charter.Member(cluster.Node)
@@ -51,6 +53,8 @@ func (in *Installation) keepCombined(earlier CharterFile) error {
 		}
 		if joins := len(member.Addresses) == 1 && was.Machines == 1 && len(cluster.Addresses) == 2; installed && !joins {
 			in.Combined[cluster.Node] = earlier.Combined[cluster.Node]
+		} else if joins {
+			delete(in.Combined, cluster.Node)
 		}
 		if in.Combined[cluster.Node] = in.combined(cluster); in.Combined[cluster.Node] == 0 {
 			delete(in.Combined, cluster.Node)

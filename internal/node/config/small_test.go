@@ -67,3 +67,19 @@ func TestThreeControllersCannotBecomeOne(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAGrownSiteThatIsPutBackKeepsItsFirstComputer(t *testing.T) {
+	dir := t.TempDir()
+	must(installShip(dir, 1, 1))
+	must(installShip(dir, 3, 1))
+	const without = "ground: {node: 1, addresses: [x, y, z]}\nclusters:\n- {name: port, node: 4, machines: 1, quota: 1GB, addresses: [p]}\n"
+	in := must(config.Open(dir, must(spec.ParseFleet("fleet.yaml", []byte(without))), nil))
+	if err := in.Write(in.Nodes()); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		if got, err := installShip(dir, 3, 1); !strings.HasPrefix(got, "controller/0+") || err != nil {
+			t.Errorf("got %q: %v", got, err)
+		}
+	}
+}

@@ -40,9 +40,22 @@ type Epoch struct {
 	// Controls is the last change to those three that the report knew of.
 	Controls Change   `cbor:"34,keyasint,omitzero"`
 	Calendar Calendar `cbor:"430,keyasint,omitzero"`
+	// Earlier is those four as they were before the cluster's last epoch, or before its reports went back.
+	Earlier Controls `cbor:"520,keyasint,omitzero"`
 	// Public sends it in the clear, to a controller that is below its site's level.
 	Public bool `cbor:"21,keyasint,omitempty"`
 }
+
+// Controls is what people have asked of a cluster as a whole, as of one Change.
+type Controls struct {
+	Change  Change            `cbor:"1,keyasint,omitzero"`
+	Holds   map[string]string `cbor:"2,keyasint,omitempty"`
+	Drained Bitmap            `cbor:"3,keyasint,omitempty"`
+	Retired Bitmap            `cbor:"4,keyasint,omitempty"`
+}
+
+// Latest is the controls as last reported.
+func (e Epoch) Latest() Controls { return Controls{e.Controls, e.Holds, e.Drained, e.Retired} }
 
 // Floor bounds what a cluster may have done with an app, and forgotten.
 type Floor struct {

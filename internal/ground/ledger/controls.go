@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"maps"
+	"strconv"
+
+	"lodestar/internal/protocol/message"
+)
+
+// The last report is not enough to give a cluster its holds back. A vouching clears it. And a standby
+// that has taken over, or a site that was put back from images, reports what it remembers before it is answered.
+
+const controlsPrefix = "controls/" // NODE
+
+type heardControls struct {
+	// Epoch is that of the reports which had Latest.
+	Epoch   uint64           `cbor:"1,keyasint,omitempty"`
+	Latest  message.Controls `cbor:"2,keyasint,omitzero"`
+	Earlier message.Controls `cbor:"3,keyasint,omitzero"`
+}
+
+func (l *Ledger) controlsKey(site *Site) string {
+	return controlsPrefix + strconv.FormatUint(uint64(l.fleet.Node(site.Name)), 10)
+}
+
+func controlsIn(report message.Report) message.Controls {
+	controls := message.Controls{Change: report.Controls, Holds: map[string]string{}, Drained: report.Drained, Retired: report.Retired}
+	for _, status := range append([]message.AppStatus{{Hold: report.Hold}}, report.Apps...) {
+		if status.Hold != "" {
+			controls.Holds[status.App] = status.Hold
+		}
+	}
+	return controls
+}
+
+func (current) noteControls(u *update, site *Site, report message.Report) {
+	if untouched := report.Controls == (message.Change{}) && site.Report.Controls == (message.Change{}); untouched && site.Moment != nil {
+		return
+	}
+	heard, stored := get[heardControls](u.state, u.controlsKey(site))
+	order := report.Controls.Compare(heard.Latest.Change)
+	if order == 0 && (!stored || report.Epoch == heard.Epoch) {
+		return
+	}
+	if (order < 0 || report.Epoch != heard.Epoch) && heard.Latest.Change.Compare(heard.Earlier.Change) > 0 {
+		heard.Earlier = heard.Latest
+	}
+	heard.Epoch, heard.Latest = report.Epoch, controlsIn(report)
+	u.put(u.controlsKey(site), heard)
+}
+
+// giveControls fills in an epoch's. The crew's reasons are not for relays to read.
+func (l *Ledger) giveControls(epoch *message.Epoch, site *Site) {
+	heard, _ := get[heardControls](l.state, l.controlsKey(site))
+	if site.Moment != nil {
+		heard.Latest = controlsIn(site.Report)
+	}
+	for _, holds := range []map[string]string{heard.Latest.Holds, heard.Earlier.Holds} {
+		for app := range maps.Keys(holds) {
+			if epoch.Public {
+				holds[app] = "held before the cluster lost its disks"
+			}
+		}
+	}
+	latest := heard.Latest
+	epoch.Controls, epoch.Holds, epoch.Drained, epoch.Retired, epoch.Earlier = latest.Change, latest.Holds, latest.Drained, latest.Retired, heard.Earlier
+}
+
+// forgetsFailure reports whether an outcome comes from a cluster that has only forgotten how a step ended.
+func (current) forgetsFailure(site *Site, step Step, outcome message.Outcome) bool {
+	return step.Outcome.State == message.Failed && outcome.State == message.Running && !site.RelayOrGround && site.hasGap()
+}
