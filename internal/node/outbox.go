@@ -14,7 +14,6 @@ import (
 	"lodestar/internal/content/depot/ondisk"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/media"
-	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
@@ -85,7 +84,7 @@ func (c *crateDepot) Close() error {
 }
 
 // exportCrates answers with carried media for the ground, if this controller has crates that are not home.
-func (p *process) exportCrates(controller *cluster.Controller, crates *crateDepot, self contact.Node) http.HandlerFunc {
+func (p *process) exportCrates(controller *cluster.Controller, crates *crateDepot) http.HandlerFunc {
 	write := func(ctx context.Context, w io.Writer, ids []digest.Sum, leaderless bool) error {
 		store, err := crates.open()
 		if err != nil {
@@ -96,7 +95,7 @@ func (p *process) exportCrates(controller *cluster.Controller, crates *crateDepo
 			return err
 		}
 		if leaderless { // no node is active, to post it
-			bill := message.Notice{Slot: message.Slot{Kind: message.KindWaybill, From: self, To: label.To, Key: message.ByHand}, Body: wire.Encode(message.Waybill{Carried: ids})}
+			bill := message.Notice{Slot: message.Slot{Kind: message.KindWaybill, From: p.secrets.Site.Node, To: label.To, Key: message.ByHand}, Body: wire.Encode(message.Waybill{Carried: ids})}
 			label.Notices = slices.Insert(label.Notices, 0, message.Sign(bill, p.ring))
 		}
 		if err := label.Encrypt(func(name string, secret []byte) ([]byte, error) { return p.ring.Seal(label.To, name, secret) }); err != nil {

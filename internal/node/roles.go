@@ -239,7 +239,7 @@ func (p *process) startController(ctx context.Context) error {
 	routes.Handle("GET "+media.NoticesPath, forReplicas(exchange))
 	routes.Handle("POST "+media.InboxPath, forReplicas(inbox))
 	routes.Handle(cratesPath+"/", crates)
-	routes.Handle("POST "+media.CratesPath, forReplicas(p.exportCrates(controller, crates, parts.Self)))
+	routes.Handle("POST "+media.CratesPath, forReplicas(p.exportCrates(controller, crates)))
 	routes.Handle(crew.Prefix, crew.Handler(p.loop, controller))
 	return p.serveContent(routes)
 }

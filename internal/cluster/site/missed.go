@@ -50,7 +50,7 @@ func (o *Office) missedControls(answer message.Epoch) *known.Site {
 func (o *Office) returnsTo(machine int) (losses []message.Loss) {
 	for _, name := range o.keeper.Apps() {
 		if replica := slices.Index(o.keeper.App(name).Homes.Machines, machine); replica >= 0 {
-			text := fmt.Sprintf("machine %d had been retired, which the crew's override did not know; replica %d has gone back to the data that it left there", machine, replica)
+			text := fmt.Sprintf("machine %d had been retired, which the site had forgotten; replica %d has gone back to the data that it left there", machine, replica)
 			losses = append(losses, message.Loss{Kind: message.LostData, App: name, Text: text, Occasion: o.Declared})
 		}
 	}
