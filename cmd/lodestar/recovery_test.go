@@ -164,3 +164,27 @@ func TestMediaAloneLetHooksRunAgainAfterAnOverride(t *testing.T) {
 		return json.Unmarshal([]byte(o.operate("site", "status", "-o", "json", "--config", config)), &status) == nil && !owed(status)
 	})
 }
+
+func TestAControllerWithNoLeaderExportsTheFilesThatWait(t *testing.T) {
+	t.Parallel()
+	o, dir := newOutpost(t, 3), t.TempDir()
+	config := o.node(controllerOf(0)).Path()
+	o.operate("deploy", "--cluster", "venus", "-f", scriptWith(t, "exec sleep 600", "  outbox: {science: {limit: 2MB, within: 1000h}}\n  "+neverLate))
+	o.operate("export", "venus", filepath.Join(dir, "up"))
+	o.operate("import", filepath.Join(dir, "up"), "--config", config)
+	folder := filepath.Join(o.node(o.nodes[0]).Data, "apps/volumes/hello/%outbox/science")
+	eventually(t, "the folder", func() bool { return exists(folder) })
+	o.destroy(controllerOf(2)) // so that the first must have a copy
+	put(t, folder, "monday", randomBytes(1_300_000))
+	eventually(t, "the taking of the file", func() bool { return !exists(filepath.Join(folder, "monday")) })
+	o.destroy(controllerOf(1))
+	o.running[controllerOf(0)].kill()
+	o.start(controllerOf(0))
+	eventually(t, "an export with the crate", func() bool {
+		export := start(t, nil, "export", "ground", filepath.Join(dir, "down"), "--config", config)
+		<-export.Done
+		return strings.Contains(export.printed(), "releases: 1")
+	})
+	o.operate("import", filepath.Join(dir, "down"))
+	o.operate("outbox", "get", "hello/science", "monday", "--out", dir)
+}

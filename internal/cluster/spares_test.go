@@ -61,3 +61,16 @@ func TestAStandbyLearnsFromTheGroundWhatTheCrewDidWhileItWasOff(t *testing.T) {
 	equal(t, "whether its only machine is retired", s.report.Retired.Has(1), false)
 	s.expectRunning("a")
 }
+
+func TestAHoldReturnsFromAGroundThatKnowsNoKeepers(t *testing.T) {
+	t.Parallel()
+	s := smallSite(t, 1, 1)
+	s.powerCut()
+	s.controllers[0].wipe()
+	s.machines[0].Host.Disk().Wipe()
+	s.startAll()
+	s.Run(time.Hour)
+	s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: 9, Controls: message.Change{Epoch: 1, Revision: 1}, Holds: map[string]string{"": "docking"}})
+	s.Run(time.Hour)
+	equal(t, "the hold", s.report.Hold, "docking")
+}

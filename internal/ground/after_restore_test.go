@@ -12,8 +12,10 @@ import (
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/ground/status"
+	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/signing"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
@@ -137,5 +139,23 @@ func TestAnExportHasAllThatASiteRanOnceItHasAskedForAnEpoch(t *testing.T) {
 	g.ledger = d.Ledger
 	if g.addCargo(&cargo, d.Pair("a", lt.App)); len(cargo.Notices) != 1 || !slices.Contains(cargo.Releases, lt.Release(1)) {
 		t.Errorf("it has %d intents, and the releases %v", len(cargo.Notices), cargo.Releases)
+	}
+}
+
+func TestAnUnsignedReturnToAProgramCarriesItsEarlierSignature(t *testing.T) {
+	s, d, upgrade := newTrio(t, 3), lt.New(), lt.Deploy(1, "a")
+	upgrade.App, upgrade.Spec.Runtime = spec.SelfApp, spec.Self
+	g, build := s.leader().ground, signing.NewBuild(spec.SelfApp, []digest.Sum{lt.Release(1)}, upgrade.Spec, nil)
+	g.ledger = d.Ledger
+	for _, signature := range [][]byte{wire.Encode(keys.SeededAuthority(1).State(signing.Claim{Build: &build})), nil} {
+		upgrade.Signature = signature
+		submit, refusal := g.approve(ledger.Submit{Submission: upgrade}, []string{"a"}, false)
+		submit.Submission.Signature = nil
+		number := d.Do(ledger.Command{Caller: &lt.Admin, Submit: &submit}).Number
+		d.Hear("a", message.Report{Apps: []message.AppStatus{{App: spec.SelfApp, Generation: number, State: message.Running}}})
+		pair := d.Pair("a", spec.SelfApp)
+		if err := g.signingRules().Check(spec.SelfApp, lt.Release(1), d.Intent(pair, pair.Newest()).Spec); refusal != nil || err != nil {
+			t.Errorf("generation %d is refused: %v, %v", number, refusal, err)
+		}
 	}
 }

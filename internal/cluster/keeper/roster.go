@@ -175,7 +175,10 @@ func (k *Keeper) Declare(d Declaration, done func(made bool)) {
 }
 
 // Restate is a declaration where nobody knows of any roster, and so there is none to fence.
-func (k *Keeper) Restate(number uint64) { k.merge(k.value().Declare(number, false), nil) }
+func (k *Keeper) Restate(number uint64, controls known.Controls) {
+	k.merge(known.Value{Declared: k.site.Declared, Site: &known.Site{Controls: controls}}, nil)
+	k.merge(k.value().Declare(number, false), nil)
+}
 
 // conclude ends the declarations, once all in reach have answered.
 func (k *Keeper) conclude(a *asking) {

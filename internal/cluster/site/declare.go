@@ -174,7 +174,7 @@ func (o *Office) obey(nonce uint64) {
 		if err := o.group.Reform(answer.Epoch, order.Encode(answer)); err != nil {
 			o.loop.Log().Warn("cannot begin a new epoch", "error", err)
 		} else {
-			o.keeper.Restate(answer.Epoch)
+			o.keeper.Restate(answer.Epoch, recalled(answer.Latest()))
 		}
 		return
 	}
