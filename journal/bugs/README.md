@@ -506,3 +506,10 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Mended weights came without their vocabulary](mended-files-come-without-their-partner.md)
 - [Older code under a higher number met a need](older-code-meets-a-need.md)
 - [A revert started old code on data that a held generation had migrated](revert-goes-past-a-held-migration.md)
+- [A fast clock displaced other sites' logbooks](a-fast-clock-displaced-other-logbooks.md)
+- [A restore revived a withdrawn purge](a-restore-revived-a-withdrawn-purge.md)
+- [A takeover forgot what the ground had heard](a-takeover-forgot-what-the-ground-had-heard.md)
+- [A wiped site refused an unsigned return to a program](a-wiped-site-refused-an-unsigned-return.md)
+- [An export went by a report from before the site's loss](an-export-went-by-a-report-from-before-a-loss.md)
+- [An export with no leader had none of the waiting files](an-export-with-no-leader-had-no-files.md)
+- [`init` forgot how a retired site was laid out](init-forgot-how-a-retired-site-was-laid-out.md)
