@@ -338,7 +338,7 @@ func (h *holdings) wanted(names map[digest.Short]digest.Sum) map[digest.Sum]bool
 	}
 	for _, a := range h.c.sorted {
 		r := a.Record
-		versions, kept := r.Relied(), slices.Clone(r.Keep)
+		versions, kept := r.Relied(), r.Kept()
 		if value := h.c.keeper.App(a.Name); value.Begun.Generation > r.Generation { // the log has yet to catch up
 			versions = append(versions, value.Begun.Version, value.LastVerdict().Good)
 			if prior := value.LastVerdict().Prior; prior != nil && h.c.config.Depot.Has(prior.Release) {

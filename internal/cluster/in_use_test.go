@@ -63,18 +63,24 @@ func TestASiteReportsTheLossOfEveryReleaseThatItRunsFrom(t *testing.T) {
 
 func TestAnAppKeepsNoMoreReleasesThanTheGroundCounts(t *testing.T) {
 	t.Parallel()
+	pileBehindAHook(t, false)
+	pileBehindAHook(t, true)
+}
+
+func pileBehindAHook(t *testing.T, pauses bool) {
+	t.Helper()
 	s := newSite(t, 1, 3)
-	releases := []string{"a", "b", "c", "d", "e"}
+	releases := []string{"a", "b", "c", "d", "e", "f"}
 	for i, release := range releases {
 		next := intent(uint64(i+1), release)
 		if i > 0 {
 			next.Keep = []digest.Short{releaseOf(releases[i-1]).Short()}
 		}
-		if i == 2 {
+		if next.Paused = pauses && i > 3; i == 2 {
 			next.Spec.Env["HOOK"], next.Spec.Hooks.Timeout = "slow", spec.Duration(time.Hour)
 		}
 		s.deploy(next)
-		s.Run(5 * time.Minute)
+		s.Run(2 * time.Minute)
 		if len(s.report.Held) != min(i+1, message.BaseCopies) {
 			t.Fatalf("after %d deploys, it holds %d releases", i+1, len(s.report.Held))
 		}

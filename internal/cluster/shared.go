@@ -18,3 +18,6 @@ func (s sharedDepot) Retain(releases []digest.Sum) {
 	s.holdings.shared = releases
 	s.holdings.soon()
 }
+
+// Lent implements depot.Lent.
+func (sharedDepot) Lent() {}

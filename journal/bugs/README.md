@@ -513,3 +513,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An export went by a report from before the site's loss](an-export-went-by-a-report-from-before-a-loss.md)
 - [An export with no leader had none of the waiting files](an-export-with-no-leader-had-no-files.md)
 - [`init` forgot how a retired site was laid out](init-forgot-how-a-retired-site-was-laid-out.md)
+- [Files took a paid bearer that they should have left](files-spent-a-paid-bearer.md)
+- [A restored ground can accept a deploy that passes the quota](quota-after-a-restore.md)
+- [A cluster still held a fifth release in two ways](quota-missed-two-more-copies.md)
+- [A failed bearer came up through another's proxy](two-bearers-shared-one-proxy.md)

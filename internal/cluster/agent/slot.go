@@ -10,6 +10,7 @@ import (
 
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/loop"
@@ -250,7 +251,11 @@ func (s *slot) current() bool {
 
 func (s *slot) appendReleases(releases []digest.Sum) []digest.Sum {
 	if s.Version != nil {
-		releases = append(append(s.Version.AppendReleases(releases), s.Previous), s.PreviousUsed...)
+		releases = append(s.Version.AppendReleases(releases), s.PreviousUsed...)
+		// A controller keeps the release before for as long as the quota has room.
+		if _, lent := s.agent.config.Depot.(depot.Lent); !lent {
+			releases = append(releases, s.Previous)
+		}
 	}
 	if s.Version != nil && s.Good != nil {
 		releases = s.Good.AppendReleases(releases)

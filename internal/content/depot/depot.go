@@ -264,6 +264,9 @@ type Overlapper interface {
 	ApplyArriving(patch message.Patch, read PieceReader, done func(error))
 }
 
+// Lent is an agent's depot that is a controller's too, and so is bound by the cluster's quota.
+type Lent interface{ Lent() }
+
 // Expecter is an agent's depot that can fetch a release while a controller is still building it.
 type Expecter interface {
 	// Expect begins that, and only makes a later Fetch quicker. What it brings is deleted if none follows.

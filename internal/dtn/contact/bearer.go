@@ -47,6 +47,12 @@ func (b Bearer) Restricted() bool {
 	return b.Paid() || b.Budget.Bytes > 0 || b.Carries != CarriesUnsaid && b.Carries != CarriesAll
 }
 
+// Stricter reports whether it costs more than another, or as much and has a smaller budget.
+func (b Bearer) Stricter(other Bearer) bool {
+	daily := func(b Bearer) int64 { return cmp.Or(b.Budget.Bytes/int64(b.Budget.Length()/day), math.MaxInt64) }
+	return cmp.Or(cmp.Compare(b.Cost, other.Cost), cmp.Compare(daily(other), daily(b))) > 0
+}
+
 // Price is what so many bytes cost.
 func (b Bearer) Price(bytes int64) float64 { return b.Cost * float64(bytes) / 1e6 }
 
@@ -152,6 +158,12 @@ func (b Bearer) LeftForCrates(period, used int64) int64 {
 		return max(allowance/2-used, 0)
 	}
 	return math.MaxInt64
+}
+
+// TakesFetched reports whether fetched files may go on. Nobody knows their size beforehand, so they
+// leave the last quarter of a budget to releases, unless a grant for any app is open.
+func (b Bearer) TakesFetched(period, used int64) bool {
+	return b.Budget.Bytes == 0 || used < b.Budget.Bytes*3/4 || slices.ContainsFunc(b.Grants, func(g Grant) bool { return g.Period == period && g.App == "" && used < g.Until })
 }
 
 // Unit is "month" or "day".

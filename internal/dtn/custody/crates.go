@@ -28,6 +28,9 @@ func (n *Node) nextCratePart(peer *peer, class link.Class, offer *link.Offer) (l
 // takesCrates holds them to the terms of a release of their priority, and to their share of a budget.
 // What an admin has granted for one app's release is not theirs to spend.
 func (n *Node) takesCrates(peer *peer, offer *link.Offer, priority message.Priority) bool {
+	if n.isDearDetour(peer, priority) {
+		return false
+	}
 	now := n.links.TrustedNow()
 	w := fleet.Work{Priority: priority, Bytes: 1, Free: slices.ContainsFunc(n.fleet.Neighbours, func(s *fleet.Site) bool {
 		return n.flood.TakesCrates(s) && n.fleet.IsFree(n.fleet.Self, s, priority, now)
@@ -39,4 +42,22 @@ func (n *Node) takesCrates(peer *peer, offer *link.Offer, priority message.Prior
 		return fleet.Refuses(o.Bearer, o.Way, w, now) == fleet.Taken && o.Bearer.LeftForCrates(fleet.Count(o.Bearer, o.Way, now)) > 0
 	}
 	return taken(*offer) && (offer.Helps || !slices.ContainsFunc(offer.Better, taken))
+}
+
+// takesFetched keeps fetched files to their share of a budget, and off a dear detour.
+func (n *Node) takesFetched(peer *peer, offer *link.Offer) bool {
+	if !n.flood.HasParts() {
+		return true
+	}
+	within := offer == nil || offer.Bearer.TakesFetched(fleet.Count(offer.Bearer, offer.Way, n.links.TrustedNow()))
+	return within && !n.isDearDetour(peer, message.Bulk)
+}
+
+// isDearDetour reports whether a relay would pay to pass on a cluster's parts, while the cluster has a free
+// bearer of its own that leads home. The relay cannot know of that one, and would send them at once.
+func (n *Node) isDearDetour(peer *peer, priority message.Priority) bool {
+	self := n.fleet.Self
+	return self.Role == message.Cluster && slices.ContainsFunc(n.fleet.Neighbours, func(s *fleet.Site) bool {
+		return s != peer.Site && len(n.fleet.Plan.Bearers(self.Node, s.Node)) > 0 && n.fleet.IsFree(self, s, priority, n.links.Now()) && !n.flood.PaysOnward(s)
+	}) && n.flood.PaysOnward(peer.Site)
 }

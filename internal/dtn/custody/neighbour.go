@@ -159,7 +159,7 @@ func (u linkUser) nextWork(node contact.Node, worst link.Class, offer *link.Offe
 	}
 	for class := link.Control; class <= worst; class++ {
 		for u.takesNotices(peer, offer, class) {
-			held := u.flood.Next(peer.Site, class)
+			held := u.flood.Next(peer.Site, class, class == link.Bulk && u.takesFetched(peer, offer))
 			if held == nil {
 				break
 			}

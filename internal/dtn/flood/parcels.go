@@ -96,11 +96,16 @@ func (f *Flood) leadsHome(peer *fleet.Site, usable func(from, to *fleet.Site) bo
 }
 
 func (f *Flood) isFree(from, to *fleet.Site) bool {
+	return knowsParcels(to) && f.hasFreeWay(from, to, CarriesParcels)
+}
+
+// hasFreeWay reports whether a link has planned contacts that are not metered, or a bearer that is free.
+func (f *Flood) hasFreeWay(from, to *fleet.Site, free func(contact.Bearer) bool) bool {
 	plan := f.fleet.Plan.Planned()
 	bearers := f.fleet.Plan.Bearers(from.Node, to.Node)
 	_, planned := plan.Next(from.Node, to.Node, f.config.Links.Now())
 	byPlan := (planned || len(bearers) == 0) && !plan.Metered(from.Node, to.Node)
-	return knowsParcels(to) && (byPlan || slices.ContainsFunc(bearers, CarriesParcels))
+	return byPlan || slices.ContainsFunc(bearers, free)
 }
 
 // CarriesParcels reports whether a bearer's bytes are free, and not counted.

@@ -212,3 +212,10 @@ func (f *Flood) relayPart(key string, signed []byte, via *fleet.Site, answer fun
 		}
 	})
 }
+
+// PaysOnward reports whether a neighbour could get a part to the ground only over a link that has a price.
+func (f *Flood) PaysOnward(peer *fleet.Site) bool {
+	return !f.leadsHome(peer, func(from, to *fleet.Site) bool {
+		return from == f.fleet.Self || f.hasFreeWay(from, to, func(b contact.Bearer) bool { return !b.Paid() })
+	})
+}

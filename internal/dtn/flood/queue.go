@@ -267,8 +267,8 @@ func (f *Flood) RepeatCharter(peer *fleet.Site, volume int64) {
 }
 
 // Next takes the newest of the most urgent, down to a class. A cluster then never
-// begins a generation whose successor is just behind it in the queue.
-func (f *Flood) Next(peer *fleet.Site, worst link.Class) *Notice {
+// begins a generation whose successor is just behind it in the queue. Parts of fetched files stay there unless withParts.
+func (f *Flood) Next(peer *fleet.Site, worst link.Class, withParts bool) *Notice {
 	q := f.queue(peer)
 	if back := q.back; back != nil {
 		q.back = nil
@@ -276,8 +276,15 @@ func (f *Flood) Next(peer *fleet.Site, worst link.Class) *Notice {
 	}
 	for k := 0; k < noticeLines && classOf(k) <= worst; k++ {
 		for line := &q.lines[k]; len(*line) > 0; {
-			held := (*line)[len(*line)-1]
-			*line = (*line)[:len(*line)-1]
+			at := len(*line) - 1
+			for at >= 0 && !withParts && (*line)[at].IsPart() {
+				at--
+			}
+			if at < 0 {
+				break
+			}
+			held := (*line)[at]
+			*line = slices.Delete(*line, at, at+1)
 			if f.StillToSend(held, peer) && !f.giveUpPart(held, peer) {
 				return held
 			}

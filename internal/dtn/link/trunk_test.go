@@ -228,6 +228,22 @@ func TestAStandbyIsKnownToWorkOnlyOnceItHasAnswered(t *testing.T) {
 	}
 }
 
+func TestOnlyTheStrictestBearerThatTunnelsHasTheNodesProxy(t *testing.T) {
+	t.Parallel()
+	for _, blocked := range [][]emulator.Spell{nil, from(0)} {
+		free, dear := lte(), certus()
+		free.real.NoUDP, dear.real.NoUDP, dear.Standby = from(0), blocked, false
+		v := sail(t, 1, free, dear)
+		v.Run(time.Minute)
+		cedes := func(s service) bool {
+			return v.ship[0].links.CedesProxy(ground, s.ID())
+		}
+		if cedes(free) != (blocked != nil) || cedes(dear) {
+			t.Errorf("with the dear one's UDP blocked in %v, the free one cedes: %v, and the dear one: %v", blocked, cedes(free), cedes(dear))
+		}
+	}
+}
+
 func TestTLSStandsInForUDPAndGivesWayAgain(t *testing.T) {
 	t.Parallel()
 	best := lte()

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"lodestar/internal/dtn/contact"
@@ -89,6 +90,18 @@ func (l *Layer) Bearer(run *Run) (contact.Bearer, bool) {
 		return p.terms, true
 	}
 	return contact.Bearer{}, false
+}
+
+// CedesProxy reports whether a bearer must do without the environment's proxy, since a bearer with stricter terms
+// works through that. A proxy leads over one service whoever dials it, so this one's bytes would be billed there.
+// A seenFrom lets the hub tell the two apart instead.
+func (l *Layer) CedesProxy(node contact.Node, id contact.BearerID) bool {
+	t := l.trunk(node)
+	p := t.bearer(id)
+	return p != nil && slices.ContainsFunc(t.bearers, func(b *peer) bool {
+		byProxy := b.terms.Proxy == "" && b.up && IsTunnel(b.path.address)
+		return byProxy && b.terms.Stricter(p.terms) && len(b.terms.SeenFrom)+len(p.terms.SeenFrom) == 0
+	})
 }
 
 func (p *peer) way() Way {

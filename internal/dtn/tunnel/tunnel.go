@@ -40,6 +40,8 @@ type Way struct {
 	// To is the far end, as the user knows it. Host is what to dial, and is empty if the peer has dialled.
 	To               netip.AddrPort
 	Host, Via, Proxy string
+	// Direct is set if, with no Proxy, it must not take the environment's.
+	Direct bool
 }
 
 // User is called from any goroutine.
@@ -154,7 +156,7 @@ func (s *Switch) dial(l *line, way Way) {
 	if way.Proxy == "" {
 		// HTTPS_PROXY may be meant for other programs, or lie beyond another bearer.
 		proxies = append(proxies[:0], nil)
-		if proxy, _ := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: way.Host}}); proxy != nil {
+		if proxy, _ := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: way.Host}}); proxy != nil && !way.Direct {
 			proxies, way.Proxy = append(proxies[:0], http.ProxyURL(proxy), nil), proxy.Redacted()
 		}
 	}

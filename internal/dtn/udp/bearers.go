@@ -60,7 +60,7 @@ func (r radio) sendByTunnel(run *link.Run, bearer contact.Bearer, datagrams [][]
 		if !link.IsTunnel(address) {
 			continue
 		}
-		way := tunnel.Way{Peer: run.To, Bearer: run.Bearer, Via: bearer.Via, Proxy: bearer.Proxy, To: link.Untunnel(address)}
+		way := tunnel.Way{Peer: run.To, Bearer: run.Bearer, Via: bearer.Via, Proxy: bearer.Proxy, Direct: r.CedesProxy(run.To, run.Bearer), To: link.Untunnel(address)}
 		if i := slices.IndexFunc(hosts, func(host string) bool { return tunnelTo(host) == address }); i >= 0 {
 			way.Host = hosts[i]
 		}

@@ -16,6 +16,7 @@ type voyage struct {
 	relays, bearers, plan, weather string
 	deploys                        []string
 	outboxes                       []sim.Outbox
+	fetches                        []sim.Fetch
 }
 
 // play gives each app's time from its deploy until it ran.
@@ -38,7 +39,7 @@ func (v voyage) play(t *testing.T) (*sim.Outcome, map[string]time.Duration) {
 			t.Fatal(err)
 		}
 	}
-	outcome, took := runScript(t, dir, sim.Script{Seed: 1, Outboxes: v.outboxes}), map[string]time.Duration{}
+	outcome, took := runScript(t, dir, sim.Script{Seed: 1, Outboxes: v.outboxes, Fetches: v.fetches}), map[string]time.Duration{}
 	for _, pair := range outcome.Pairs {
 		took[pair.Op.App] = time.Duration(pair.Done*float64(time.Second)) - pair.Op.At
 	}
@@ -169,4 +170,25 @@ func TestAnOutboxLeavesHalfOfABudgetAndKeepsOffADearBearer(t *testing.T) {
 	if outcome.PaidBytes > 500_000 {
 		t.Error(outcome.Report())
 	}
+}
+
+func TestAnOutboxKeepsOffARelaysDearBearerWhileItsOwnIsFree(t *testing.T) {
+	t.Parallel()
+	outcome, _ := voyage{
+		relays: "{name: hub, node: 2, storage: 100MB, bearers: [{name: sat, cost: 6/MB}]}", bearers: "{name: lte}", plan: alwaysOpen(1e7, 2, 3),
+		weather: "bearers: [{node: 3, name: lte, rate: 100000, delay: 0.03}, {node: 2, name: sat, rate: 100000, delay: 0.4}]", deploys: []string{"early routine 10m"},
+		outboxes: []sim.Outbox{{Cluster: "ship", Name: "science", Drops: []sim.Drop{{At: 40 * time.Minute, Files: 1, Size: 12_000_000}}}},
+	}.play(t)
+	if outcome.PaidBytes > 1e6 {
+		t.Error(outcome.Report())
+	}
+}
+
+func TestAFetchLeavesAQuarterOfABudget(t *testing.T) {
+	t.Parallel()
+	_, took := voyage{
+		bearers: "{name: sat, budget: 30MB/day}", weather: "bearers: [{node: 3, name: sat, rate: 100000, delay: 0.4}]",
+		deploys: []string{"radar routine 10m", "fix urgent 2h"}, fetches: []sim.Fetch{{At: 40 * time.Minute, Cluster: "ship", App: "radar", Size: 30_000_000}},
+	}.play(t)
+	expectBetween(t, took, "fix", 0, 2*time.Minute)
 }
