@@ -142,7 +142,8 @@ func (c *Controller) commit(a *tracked, next *app.Record, requests []request) {
 		c.propose(a, next, requests)
 		return
 	}
-	if decided.Purge > a.Known.Purge && decided.Purge == next.Generation {
+	// One that is repeated after a loss may have run long ago, and a new date would hide the dumps since.
+	if decided.Purge > max(a.Known.Purge, a.Known.Floor.Generation) && decided.Purge == next.Generation {
 		decided.PurgedAt = known.PurgedAt{Generation: decided.Purge, Time: c.node.Now().UnixMilli()}
 	}
 	decided = decided.Merge(a.Known.Tidy())

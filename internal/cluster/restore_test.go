@@ -58,8 +58,10 @@ func newRestoringSite(t *testing.T) *rig {
 	return s
 }
 
-func (s *rig) dump(name string) {
-	label := message.Crate{Box: message.Box{App: "backup", Name: "dumps"}, Machine: 99, Generation: 1, Order: s.leader().node.Now().UnixMilli()}
+func (s *rig) dump(name string) { s.dumpAt(name, s.leader().node.Now()) }
+
+func (s *rig) dumpAt(name string, at time.Time) {
+	label := message.Crate{Box: message.Box{App: "backup", Name: "dumps"}, Machine: 99, Generation: 1, Order: at.UnixMilli()}
 	s.dumps.first.Pack(label, []crate.File{simdepot.SizedFile(name, 0, 1)}, func(digest.Sum, error) {})
 	s.Run(time.Minute)
 }
@@ -195,4 +197,31 @@ func TestARetirementSaysThatAReplicaIsRestored(t *testing.T) {
 	s.install(restoring(1))
 	note := s.ask(message.Request{ID: 1, Action: message.Retire, Machine: 0}).Note
 	equal(t, "the note", note, "the machine's data is given up, so these apps each restore a replica from their last dump, if the cluster has one: web")
+}
+
+func TestAPurgeKeepsItsDateThroughALossOfEveryDisk(t *testing.T) {
+	t.Parallel()
+	for confirmed, want := range map[bool]string{true: "monday ", false: "monday tuesday "} {
+		s, purge := newRestoringSite(t), message.Intent{App: web, Generation: 2, Remove: true, Purge: true}
+		s.install(restoring(1))
+		taken := s.leader().node.Now()
+		s.powerCut()
+		for _, m := range s.members {
+			m.wipe()
+		}
+		s.startAll()
+		s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
+		answer := answerAfter(s.report)
+		answer.Nonce, answer.Floors = s.epochRequest.Nonce, []message.Floor{{App: web, Generation: 2, Reported: 1, Settled: 1}}
+		if confirmed {
+			answer.Floors[0].Purge, answer.Floors[0].PurgedAt = 2, taken.Unix()+1
+		}
+		s.tell(message.KindEpoch, answer)
+		s.await("the new epoch", func() bool { return s.report.Epoch >= answer.Epoch })
+		s.dumpAt("tuesday", taken)
+		s.send(purge)
+		s.expect(2, message.Removed)
+		s.install(restoring(3))
+		equal(t, fmt.Sprint("the loads, if the purge was confirmed: ", confirmed), s.loaded(), want)
+	}
 }

@@ -11,7 +11,6 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
@@ -119,7 +118,7 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 		// Secrets that were sealed before the ledger kept fingerprints are not known to be the same.
 		sameSecrets := len(wanted.Sealed) == len(prints) && maps.Equal(origin.Fingerprints, prints)
 		// What was saved below level 3 reads the same file in another way. That is no reason to run a job again.
-		sameMeaning := len(wanted.Literal()) == 0 || wanted.RunsOnce() || book.Fleet().Level(cluster) < level.Third
+		sameMeaning := len(wanted.Literal()) == 0 || wanted.RunsOnce() || mayRunPrevious(book, cluster)
 		wanted.Sealed, wanted.Derived, wanted.Signature = nil, deploy.Spec.Derived, nil
 		release := deploy.ReleaseFor(cluster)
 		sameRelease := release == step.Release || !release.IsZero() && release == origin.Sources[cluster]

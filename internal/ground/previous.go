@@ -8,9 +8,13 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
+func mayRunPrevious(book *ledger.Ledger, cluster string) bool {
+	return book.Fleet().Level(cluster) < level.Third
+}
+
 // readableBy takes out of a spec what release 2.0 would skip, while a cluster may run that.
 func (g *Ground) readableBy(cluster string, app spec.App) spec.App {
-	if g.ledger.Fleet().Level(cluster) < level.Third {
+	if mayRunPrevious(g.ledger, cluster) {
 		app.Derived, app.Signature = spec.Derived{}, nil
 	}
 	return app

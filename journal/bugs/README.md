@@ -517,3 +517,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A restored ground can accept a deploy that passes the quota](quota-after-a-restore.md)
 - [A cluster still held a fifth release in two ways](quota-missed-two-more-copies.md)
 - [A failed bearer came up through another's proxy](two-bearers-shared-one-proxy.md)
+- [After a lost disk, a purge hid later dumps, or no longer hid earlier ones](purge-loses-its-date.md)
+- [A replica with a volume stayed down after a takeover and a retirement](replica-with-a-volume-waits-after-a-takeover.md)

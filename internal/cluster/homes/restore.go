@@ -63,7 +63,7 @@ func (v View) dataMayOutlive(version *order.Version) bool {
 // may be on a volume or a disk that is not mounted. As a new replica it would be restored unasked. ok is false if no machine is free.
 func (v View) houseInDoubt(found known.Homes) (next known.Homes, ok bool) {
 	version := cmp.Or(v.Target, v.Good)
-	if !v.dataMayOutlive(version) && !v.dataMayOutlive(v.Good) || v.neverRan() {
+	if !v.dataMayOutlive(version) && !v.dataMayOutlive(v.Good) || v.neverRan() || v.wereGivenUp(found, version) {
 		return found, true
 	}
 	next = found
@@ -80,4 +80,17 @@ func (v View) houseInDoubt(found known.Homes) (next known.Homes, ok bool) {
 		next.Written[replica] = max(1, v.newest())
 	}
 	return next, true
+}
+
+// wereGivenUp reports whether each replica that a search has not found can have been on a machine that a person has retired since.
+func (v View) wereGivenUp(found known.Homes, version *order.Version) bool {
+	retired := len(v.where(func(index int, m Machine) bool {
+		return m.Retired && !v.Value.Floor.Vacated.Has(index) && (!m.Heard || m.HasData())
+	}))
+	for replica := range replicasOf(version) {
+		if found.Of(replica) == known.NoHome {
+			retired--
+		}
+	}
+	return retired >= 0
 }

@@ -84,6 +84,8 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 		epoch.Floors[i].Vacated, epoch.Floors[i].Homes = site.vacated(floor.App), len(site.Report.Homes[floor.App].Members())
 		epoch.Floors[i].Disks = site.Report.OwnDisks[floor.App]
 		epoch.Floors[i].Purge = cmp.Or(max(l.lastPurge(pair), pair.Purged), floor.Purge)
+		purge, _ := l.Step(pair.Cluster, pair.App, epoch.Floors[i].Purge)
+		epoch.Floors[i].PurgedAt = purge.Outcome.Time
 		epoch.Floors[i].Generation, epoch.Floors[i].Settled = l.lastReleased(pair, floor.Generation), 0
 		for step := range l.past(pair) {
 			if step.Generation <= floor.Settled && step.Settled() && step.Outcome.State != message.Superseded {

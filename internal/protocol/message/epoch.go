@@ -73,6 +73,8 @@ type Floor struct {
 	// Purge is the last that the ground saw begin there. A machine that was away may
 	// still have older data.
 	Purge uint64 `cbor:"30,keyasint,omitempty"`
+	// PurgedAt is when that ended, by the cluster's clock, in Unix seconds.
+	PurgedAt int64 `cbor:"481,keyasint,omitempty"`
 	// Vacated is as last reported, with each machine whose retirement the ground has asked for and no report has shown.
 	Vacated Bitmap `cbor:"280,keyasint,omitempty"`
 	// Homes is how many were last reported. It counts those of replicas that a lower `replicas` has stopped.
