@@ -180,3 +180,37 @@ func TestAFirstDeployDuringALossOfKeepersLosesDataOnlyIfAMachineMayHave(t *testi
 		equal(t, "whether the ground hears of a loss", s.doubts()+s.losses() != "", wiped)
 	}
 }
+
+func TestDataThatMayHaveGoneUnknownToTheGroundIsNamed(t *testing.T) {
+	t.Parallel()
+	for name, good := range map[string]message.Intent{"it had no homes": unhooked(stateless(1, 1)), "it had fewer": unhooked(stateful(1, 2))} {
+		t.Run(name, func(t *testing.T) {
+			s, unheard := newSite(t, 1, 3), unhooked(stateful(2, 3))
+			s.install(good)
+			s.install(unheard)
+			s.loseAllButMachine1(message.Floor{App: web, Generation: 2, Reported: 1, Settled: 1, Good: &good}, s.machines[0])
+			s.deploy(unheard)
+			s.Run(time.Minute)
+			s.machines[1].Host.Start()
+			s.Run(time.Hour)
+			contains(t, s.losses(), "any data of replicas [2]")
+		})
+	}
+}
+
+func TestAReturnToAMachineThatTheCrewMayHaveRetiredIsNamed(t *testing.T) {
+	t.Parallel()
+	s, one := newSite(t, 1, 3), unhooked(stateful(1, 1))
+	s.assign(message.Drain, 0)
+	s.install(one)
+	heard := s.report
+	s.machines[1].powerOff()
+	s.assign(message.Retire, 1)
+	s.Run(time.Hour)
+	s.report = heard
+	s.loseAllButMachine1(message.Floor{App: web, Generation: 1, Reported: 1, Settled: 1, Good: &one})
+	s.deploy(one)
+	s.machines[1].Host.Start()
+	s.Run(time.Hour)
+	contains(t, s.losses(), "if the crew had retired machine 1")
+}

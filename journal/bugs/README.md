@@ -519,3 +519,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A failed bearer came up through another's proxy](two-bearers-shared-one-proxy.md)
 - [After a lost disk, a purge hid later dumps, or no longer hid earlier ones](purge-loses-its-date.md)
 - [A replica with a volume stayed down after a takeover and a retirement](replica-with-a-volume-waits-after-a-takeover.md)
+- [A probation lost its fallback with the cluster's disks](probation-loses-its-fallback-with-the-disks.md)
+- [Data that the ground had not heard of was lost with no alert](unreported-data-is-lost-in-silence.md)

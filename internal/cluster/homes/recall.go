@@ -110,6 +110,9 @@ func (v View) keptDisk(m Machine) bool {
 	return m.inService() && m.FirstEpoch != 0 && m.FirstEpoch < v.Declared
 }
 
+// lostDisk reports whether a machine is in service, and has come back empty since the keepers' loss.
+func (v View) lostDisk(m Machine) bool { return m.inService() && !v.keptDisk(m) }
+
 // neverRan reports whether the app cannot have had data: nobody has seen it settle, and every
 // machine has kept its disk through the loss of the keepers, and shows no trace of it.
 func (v View) neverRan() bool {
@@ -117,6 +120,13 @@ func (v View) neverRan() bool {
 		return !v.keptDisk(m) || m.Ran || m.DataSince != 0 || m.Doubt != 0
 	}
 	return v.Good == nil && v.Value.Floor.Settled <= v.Value.Purge && !slices.ContainsFunc(v.Machines, mayHaveRun)
+}
+
+// mayHaveMoved reports whether a stopped replica may have left its recalled home for a disk that is gone, with all word of that.
+func (v View) mayHaveMoved(found known.Homes, home int) bool {
+	emptied := v.where(func(index int, m Machine) bool { return v.lostDisk(m) && !slices.Contains(found.Machines, index) })
+	m := v.machine(home)
+	return len(emptied) > 0 && v.keptDisk(m) && !m.Busy
 }
 
 // lost names the replicas that may have run, and whose latest data no machine is known to have.
@@ -132,12 +142,18 @@ func (v View) lost(found known.Homes) (losses []message.Loss) {
 		tell("the only data of stopped replica %d, on machine %d, may be an older copy; if `replicas` is raised, it waits for `data adopt` or `data discard`", replica, index)
 	}
 	count := replicasOf(cmp.Or(v.Good, v.Target))
+	// A later generation than Good may have run, unknown to the ground, on a disk that is gone.
+	if v.Value.LastVerdict().Proven < v.Value.Floor.Generation && slices.ContainsFunc(v.Machines, v.lostDisk) {
+		count = max(count, replicasOf(v.Target))
+	}
 	if count > 0 { // one that a lower `replicas` has stopped would later look like one that never ran
 		count = max(count, v.Value.Homes.Sought, v.Value.Floor.Vacated.Homes)
 	}
 	for replica := range count {
 		if found.Of(replica) == known.NoHome && !slices.Contains(doubted, replica) {
 			absent = append(absent, replica)
+		} else if home := found.Of(replica); v.mayHaveMoved(found, home) {
+			tell("another machine has come back empty; if the crew had retired machine %d, replica %d has returned to older data there", home, replica)
 		}
 	}
 	if len(absent) > 0 && !v.neverRan() {

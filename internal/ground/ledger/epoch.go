@@ -212,7 +212,7 @@ func (l *Ledger) lastGood(pair *Pair, now int64) *message.Intent {
 			break
 		}
 		if pair.Shown != nil && step.Generation <= pair.Shown.Status.Generation {
-			if fallback := l.fallbackOfFiles(pair); fallback != nil {
+			if fallback := l.fallbackOnProbation(pair); fallback != nil {
 				return fallback
 			}
 			if stated, proven, ok := l.statedGood(pair); ok {
@@ -281,4 +281,18 @@ func (s *Site) wentBack() bool {
 		}
 	}
 	return false
+}
+
+// fallbackOnProbation is the last good intent of an app, or Files, that were last seen on probation, or nil.
+// A cluster that has lost its disks serves that probation again, and must still be able to go back.
+func (l *Ledger) fallbackOnProbation(pair *Pair) *message.Intent {
+	generation := pair.Shown.Status.Probation.Fallback
+	if generation == 0 {
+		return nil
+	}
+	step, known := l.Step(pair.Cluster, pair.App, generation)
+	if intent := l.Intent(pair, step); known && !intent.Release.IsZero() {
+		return &message.Intent{Generation: generation, Release: intent.Release, Spec: intent.Spec}
+	}
+	return nil
 }

@@ -150,3 +150,14 @@ func TestACancellationDoesNotUndoAHeldFailure(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEmptiedClusterIsToldTheFallbackOfAProbation(t *testing.T) {
+	t.Parallel()
+	d, status := lt.New(), having(lt.App, 0, message.Running, message.Running)
+	d.Submit(lt.Deploy(1, "a"))
+	d.Submit(lt.Deploy(2, "a"))
+	status.Outcomes[1].OnProbation, status.Unproven, status.Probation = true, true, message.Probation{Left: 60, Fallback: 1}
+	hearOf(d, status)
+	d.Do(ledger.Command{EpochRequest: &ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 1}}})
+	equal(t, "the good release", d.Site("a").Offers[0].Epoch.Floors[0].Good.Release, lt.Release(1))
+}

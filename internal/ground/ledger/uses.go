@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"lodestar/api"
-	"lodestar/internal/protocol/message"
 )
 
 // checkUsed refuses a deploy that would wait for ever, since what it uses is an app of another kind on that cluster.
@@ -47,18 +46,4 @@ func (l *Ledger) usedTogether(cluster string, submits []Submit, members []int, u
 		}
 	}
 	return together
-}
-
-// fallbackOfFiles is the last good intent of Files that were last seen on probation, or nil. A cluster that has lost its
-// disks must be able to go back to that, or its user's last good release would have only the files that may fail it.
-func (l *Ledger) fallbackOfFiles(pair *Pair) *message.Intent {
-	generation := pair.Shown.Status.Probation.Fallback
-	if generation == 0 {
-		return nil
-	}
-	step, known := l.Step(pair.Cluster, pair.App, generation)
-	if intent := l.Intent(pair, step); known && intent.Spec.IsFiles() {
-		return &message.Intent{Generation: generation, Release: intent.Release, Spec: intent.Spec}
-	}
-	return nil
 }

@@ -90,7 +90,11 @@ func (p *placement) toldOfLoss(from, to time.Duration) bool {
 
 // nobodyKnows reports whether all word of a replica's data may have gone with the cluster's disks: the
 // ground had heard of no generation that ran on it, or not of the crew's retirement of the machine that it returns to.
+// An empty disk shows that something may be gone, so this takes an old one.
 func (p *placement) nobodyKnows(before, next *Process) bool {
+	if !p.suffered(before.Machine, before.From, next.From, scenario.StaleDisk) {
+		return false
+	}
 	heardOfRun := slices.ContainsFunc(p.log.Successes, func(s Success) bool {
 		onThatData := func(e *Process) bool { return e.Generation == s.Generation && e.Data == before.Data && e.Replica != "" }
 		return s.Cluster == p.cluster && s.App == p.app && p.groundKnew(s.At, before.To) && slices.ContainsFunc(p.processes, onThatData)

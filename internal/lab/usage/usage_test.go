@@ -117,7 +117,7 @@ func forgetAtBothEnds(log *usage.Log) {
 // stickBelowFloor has the rollout of generation 2 stuck in a new epoch, for generation 3, which never began.
 func stickBelowFloor(log *usage.Log, loss time.Duration) *message.AppStatus {
 	for machine := range 3 {
-		strike(log, scenario.Wipe, machine, loss)
+		strike(log, scenario.StaleDisk, machine, loss)
 	}
 	staged := give(log, usage.Command{At: 2 * hour, Verb: usage.Deploy, Version: 3, Staged: 1000 * hour})
 	staged.Generation, staged.Targets = 3, []api.Target{{Name: cluster}}
@@ -316,8 +316,13 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 			strike(l, map[bool]scenario.FaultKind{true: scenario.Kill, false: scenario.Pause}[excused], 1, l.Processes[1].From)
 			l.Processes[3].Data, l.Processes[3].Found = 3, false
 		}},
-		{"stale data needs a ground that never heard", "without its data", true, func(l *usage.Log, excused bool) {
-			if loseEveryDisk(l, true); !excused {
+		{"only an old disk hides a loss", "without its data", true, func(l *usage.Log, excused bool) {
+			if loseEveryDisk(l, true); excused {
+				strike(l, scenario.StaleDisk, 1, 3*hour)
+			}
+		}},
+		{"an untold loss needs a ground that never heard", "without its data", true, func(l *usage.Log, excused bool) {
+			if loseEveryDiskUnnoticed(l); !excused {
 				groundHears(l, 2)
 			}
 		}},
@@ -330,12 +335,12 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 			retireAndReturn(l, either(excused, hour, hour/2)).Crew = true
 		}},
 		{"an earlier generation on the same data counts as heard", "without its data", true, func(l *usage.Log, excused bool) {
-			if loseEveryDisk(l, false); !excused {
+			if loseEveryDiskUnnoticed(l); !excused {
 				groundHears(l, 1)
 			}
 		}},
 		{"a restore forgets only what came after its backup", "without its data", true, func(l *usage.Log, excused bool) {
-			loseEveryDisk(l, false)
+			loseEveryDiskUnnoticed(l)
 			groundHears(l, 2)
 			l.Backup, l.Restored = 2*hour+either(excused, 5*time.Minute, 20*time.Minute), 2*hour+30*time.Minute
 		}},
@@ -527,4 +532,10 @@ func TestEachRuleFindsWhatIsPlantedForIt(t *testing.T) {
 			t.Errorf("%q was planted, and the findings are %v", test.finding, found)
 		}
 	}
+}
+
+// loseEveryDiskUnnoticed is loseEveryDisk, with machine 1 put back from an image of before its replica ran.
+func loseEveryDiskUnnoticed(log *usage.Log) {
+	loseEveryDisk(log, false)
+	strike(log, scenario.StaleDisk, 1, 3*hour)
 }

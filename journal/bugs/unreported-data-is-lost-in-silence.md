@@ -1,0 +1,11 @@
+# Data that the ground had not heard of was lost with no alert
+
+**Found by** a reader of the manual's limits, and shown by a tester. Out of contact, an app became stateful, or the crew moved a replica. The site then lost its disks.
+
+**Cause.** A rebuilt record counted only the replicas of the last good version, and believed a lone copy of a replica's data.
+
+**Fix.** If a machine has come back empty, the replicas of a later generation count too, and `data-lost` says that a stopped replica may have returned to older data. That replica still starts: `TestAReplicaWaitsForAMachineThatMayBeItsForgottenHome` looks the same to the cluster, and requires it. A machine that is put back from an image shows no loss, so that case is open.
+
+**Cost.** Both alerts can be raised where nothing was lost.
+
+**Tests.** `TestDataThatMayHaveGoneUnknownToTheGroundIsNamed`, `TestAReturnToAMachineThatTheCrewMayHaveRetiredIsNamed`.
