@@ -16,16 +16,28 @@ import (
 func always() bool { return true }
 
 // flood writes until nothing has room, and closes, as a job does that has just fitted its last bytes in.
-func flood(address string) (sent int) {
+func flood(f *Forwarder, address string) (sent int) {
 	conn := must(net.Dial("tcp", address))
 	defer conn.Close()
 	for block := make([]byte, 1<<20); ; {
 		must(0, conn.SetWriteDeadline(time.Now().Add(500*time.Millisecond)))
 		size, err := conn.Write(block)
-		if sent += size; err != nil && size == 0 {
+		if sent += size; err != nil && size == 0 && f.streams.isHeldUp() {
 			return sent
 		}
 	}
+}
+
+// isHeldUp reports whether an instance has had no room for a client's bytes.
+func (s *streams) isHeldUp() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for client := range s.sending {
+		if len(client.pending) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 type receipt struct {
@@ -50,7 +62,7 @@ func slowly(t *testing.T) (_ *Forwarder, address string, read func() receipt) {
 func TestWhatWasSentBeforeTheEndReachesASlowReceiver(t *testing.T) {
 	t.Parallel()
 	f, address, read := slowly(t)
-	sent, closed := flood(address), make(chan error, 1)
+	sent, closed := flood(f, address), make(chan error, 1)
 	go func() { closed <- f.Close(t.Context()) }()
 	select {
 	case err := <-closed:
@@ -65,7 +77,7 @@ func TestWhatWasSentBeforeTheEndReachesASlowReceiver(t *testing.T) {
 func TestAStreamThatIsGivenUpIsAnErrorAtBothEnds(t *testing.T) {
 	t.Parallel()
 	f, address, read := slowly(t)
-	flood(address)
+	flood(f, address)
 	over, cancel := context.WithCancel(t.Context())
 	cancel()
 	if err, got := f.Close(over), read(); err == nil || !errors.Is(got.err, syscall.ECONNRESET) {
