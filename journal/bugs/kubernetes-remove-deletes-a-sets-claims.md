@@ -8,6 +8,6 @@
 
 **Fix.** Only a purge skips it, and `--dry-run` says so.
 
-**Cost.** Removing such a set needs the right to list and patch claims, unless the removal is forced.
+**Cost.** None.
 
 **Test.** `TestWhatTheWayBackNeeds`: `removed`.

@@ -76,7 +76,7 @@ func noteCapabilities(app spec.App, found *image.Image) (notes []string) {
 // noteReference is for Kubernetes, whose containers get env from a Secret.
 func noteReference(app spec.App) []string {
 	if name, text := app.EnvReference(); name != "" {
-		return []string{fmt.Sprintf("%s in spec.env.%s reaches the containers as typed. To have it filled in, set it in the manifest's own env.", text, name)}
+		return []string{fmt.Sprintf("%s in spec.env.%s reaches the containers as typed, unless it names one of env or secrets and the site runs 3.1 or later. The manifest's own env can refer to any variable.", text, name)}
 	}
 	return nil
 }

@@ -16,8 +16,7 @@ type Derived struct {
 // Derive gives the part of Derived that follows from one cluster's spec, and the names of any secrets that are yet to be sealed.
 func (a App) Derive(secrets ...string) Derived {
 	referring, _ := a.EnvReference(secrets...)
-	startedByAgent := a.Runtime != Kubernetes && a.Runtime != Self
-	return Derived{FillsEnv: startedByAgent && referring != "", BothDays: a.Schedule.stepsOverDays()}
+	return Derived{FillsEnv: a.Runtime != Self && referring != "", BothDays: a.Schedule.stepsOverDays()}
 }
 
 // Literal names the settings that do not run as the manual says, because Derived lacks what Derive gives.

@@ -81,7 +81,7 @@ func (a App) ExpandEnv(variables, defaults map[string]string) map[string]string 
 			value = expand(value, func(other string) (string, bool) { return valueOf(other, append(within, name)...) })
 		}
 		budget -= len(value)
-		return value, set || isOwnVariable(name)
+		return value, set || isOwnVariable(name) && a.Runtime != Kubernetes // there, PORT may be the manifest's own
 	}
 	expanded := map[string]string{}
 	for name := range variables {

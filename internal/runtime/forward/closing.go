@@ -1,6 +1,15 @@
 package forward
 
-import "golang.org/x/sys/unix"
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // A client's write succeeds once the forwarder's socket has the bytes. So these must outlive the client, or be reported lost.
 
@@ -47,12 +56,60 @@ func (s *streams) abort() (lost bool) {
 			s.hangUp(client, true)
 		}
 	}
-	return s.lost
+	return s.lost || s.unanswered
 }
 
-func (e *end) holdsBytes() bool {
+const (
+	// backlog is more than any farewell, and less than what holds up a client's FIN.
+	backlog = 16 << 10
+	// leastWait is less than any client gives an answer.
+	leastWait = 500 * time.Millisecond
+)
+
+// noteLoss comes before a client's bytes are dropped. One that is still there is told by a reset.
+func (s *streams) noteLoss(client *end) {
+	switch held := client.held(); {
+	case held >= backlog:
+		s.lost = s.lost || s.listener < 0 || client.hasClosed() || client.isClosing()
+	case held == 0, !client.hasClosed():
+	case client.peer != nil && client.peer.spoke: // a farewell, such as TLS has, to an instance that has closed first
+	case client.waited() < leastWait:
+		s.lost = true
+	default:
+		s.unanswered = true
+	}
+}
+
+// waited is the time from the other side's last bytes to its FIN.
+func (e *end) waited() time.Duration {
+	info, err := unix.GetsockoptTCPInfo(e.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return (time.Duration(info.Last_data_recv) - time.Duration(info.Last_ack_recv)) * time.Millisecond
+}
+
+// isClosing reports whether a client has closed, though its FIN still waits behind its bytes. Its socket is on this machine.
+func (e *end) isClosing() bool {
+	name := func(address unix.Sockaddr, _ error) string {
+		if a, ok := address.(*unix.SockaddrInet4); ok {
+			return fmt.Sprintf("%08X:%04X", binary.NativeEndian.Uint32(a.Addr[:]), a.Port)
+		}
+		return "unknown"
+	}
+	// The states are FIN-WAIT-1, LAST-ACK and CLOSING. A socket of IPv6 has a prefix before each address.
+	row := regexp.MustCompile(name(unix.Getpeername(e.fd)) + ` \w*` + name(unix.Getsockname(e.fd)) + " 0[49B] ")
+	return slices.ContainsFunc([]string{"tcp", "tcp6"}, func(table string) bool {
+		sockets, _ := os.ReadFile("/proc/self/net/" + table) // a machine may have no IPv6
+		return row.Match(sockets)
+	})
+}
+
+func (e *end) holdsBytes() bool { return e.held() > 0 }
+
+func (e *end) held() int {
 	unread, _ := unix.IoctlGetInt(e.fd, unix.SIOCINQ) // any connected socket has it
-	return len(e.pending) > 0 || unread > 0
+	return len(e.pending) + unread
 }
 
 // hasClosed reports whether the other side has sent its last, and so may never see a reset.

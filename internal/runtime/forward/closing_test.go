@@ -104,17 +104,8 @@ func TestWhatNoInstanceTookIsReportedLost(t *testing.T) {
 
 func TestAResetThatAWriteHasSeenIsPassedOn(t *testing.T) {
 	s := &streams{buffer: make([]byte, 10)}
-	pair := func() (*net.TCPConn, *end) {
-		listener := must(net.Listen("tcp", "127.0.0.1:0"))
-		defer listener.Close()
-		far, near := must(net.Dial("tcp", listener.Addr().String())), must(listener.Accept())
-		defer near.Close()
-		e := &end{fd: must(duplicate(near.(*net.TCPConn)))}
-		t.Cleanup(func() { far.Close(); syscall.Close(e.fd) })
-		return far.(*net.TCPConn), e
-	}
-	_, client := pair()
-	instance, server := pair()
+	_, client := connected(t)
+	instance, server := connected(t)
 	client.peer, server.peer, client.pending = server, client, []byte("more")
 	for reset(instance); !server.hasClosed(); {
 		time.Sleep(time.Millisecond)
@@ -168,4 +159,60 @@ func TestASubscriberIsAnsweredForAsLongAsItListens(t *testing.T) {
 			t.Error("it did not outlast the clients that have gone")
 		}
 	})
+}
+
+func TestBytesThatAreDroppedAreLostUnlessTheirClientCanTell(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ floods, closes, answered, want bool }{
+		{floods: true, closes: true, want: true}, {floods: true, closes: true, answered: true, want: true}, {floods: true},
+		{closes: true, want: true}, {closes: true, answered: true}, {},
+	} {
+		far, client := connected(t)
+		for must(far.Write([]byte("words"))); !client.holdsBytes() || c.floods && client.held() < backlog; time.Sleep(time.Millisecond) {
+			if c.floods {
+				must(0, far.SetWriteDeadline(time.Now().Add(100*time.Millisecond)))
+				_, _ = far.Write(make([]byte, 16<<20)) // there is no room for it all
+			}
+		}
+		if c.closes {
+			for far.Close(); !c.floods && !client.hasClosed(); {
+				time.Sleep(time.Millisecond)
+			}
+		}
+		s := &streams{sending: map[*end]bool{client: true}}
+		client.peer = &end{spoke: c.answered}
+		if s.finish(client); s.abort() != c.want {
+			t.Errorf("%+v: got %v", c, !c.want)
+		}
+	}
+}
+
+func TestOnlyAClientThatWaitedIsTakenToRetry(t *testing.T) {
+	t.Parallel()
+	for _, wait := range []time.Duration{0, 2 * leastWait} {
+		far, client := connected(t)
+		began := time.Now()
+		for must(far.Write([]byte("words"))); !client.holdsBytes(); {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(wait)
+		for far.Close(); !client.hasClosed(); {
+			time.Sleep(time.Millisecond)
+		}
+		s, hasStalled := &streams{}, wait == 0 && time.Since(began) > leastWait/2
+		if s.noteLoss(client); s.lost != (wait == 0) && !hasStalled || s.lost == s.unanswered {
+			t.Errorf("after %v, lost is %v and unanswered %v", wait, s.lost, s.unanswered)
+		}
+	}
+}
+
+// connected is a socket, and the forwarder's end of it.
+func connected(t *testing.T) (*net.TCPConn, *end) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	far, near := must(net.Dial("tcp", listener.Addr().String())), must(listener.Accept())
+	defer near.Close()
+	e := &end{fd: must(duplicate(near.(*net.TCPConn)))}
+	t.Cleanup(func() { far.Close(); syscall.Close(e.fd) })
+	return far.(*net.TCPConn), e
 }

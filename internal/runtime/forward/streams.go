@@ -33,8 +33,10 @@ type streams struct {
 	buffer []byte
 	// sending has the clients that may yet send something.
 	sending map[*end]bool
-	// lost is set if a client sent something and closed, no instance took it, and none has accepted another since.
+	// lost is set once bytes have been dropped that their client took for sent.
 	lost bool
+	// unanswered is that for a client which waited before it closed. It may have given up, so the next connection that is accepted counts as its retry.
+	unanswered bool
 }
 
 // end is one of a connection's two sockets.
@@ -48,6 +50,8 @@ type end struct {
 	// pending has been read from it, and its peer had no room. ended is set once nothing more will be read.
 	pending []byte
 	ended   bool
+	// spoke is set once anything has been read from it.
+	spoke bool
 	// wasReset is set if a write has learnt of its reset. The kernel tells of that once, so a read then finds a clean end.
 	wasReset bool
 }
@@ -139,10 +143,9 @@ func (s *streams) seek(client *end) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {
-		s.lost = s.lost || client.holdsBytes() && client.hasClosed()
 		s.drop(client, true)
 	} else {
-		s.lost = false
+		s.unanswered = false
 		s.join(client, &end{fd: server})
 	}
 }
@@ -178,7 +181,7 @@ func (s *streams) handle(e *end, events uint32) {
 			return
 		}
 		tune(e.fd)
-		s.lost = false
+		s.unanswered = false
 	}
 	readable, awaited := events != unix.EPOLLOUT, len(e.peer.pending) > 0
 	if readable && s.pass(e) != nil || awaited && s.pass(e.peer) != nil {
@@ -222,13 +225,14 @@ func (s *streams) pass(from *end) error {
 				s.finish(from)
 				return nil
 			}
-			data = s.buffer[:size]
+			data, from.spoke = s.buffer[:size], true
 		}
 		sent, err := unix.SendmsgN(from.peer.fd, data, nil, nil, unix.MSG_NOSIGNAL)
 		if err != nil && !errors.Is(err, unix.EAGAIN) {
 			// The peer has gone, but may have answered first, as a server does that refuses an
 			// upload. The other direction passes that on, and then ends too.
 			from.peer.wasReset = errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.ETIMEDOUT)
+			from.pending = data
 			s.finish(from)
 			return nil
 		}
@@ -240,6 +244,9 @@ func (s *streams) pass(from *end) error {
 }
 
 func (s *streams) finish(e *end) {
+	if s.sending[e] {
+		s.noteLoss(e)
+	}
 	delete(s.sending, e)
 	e.ended, e.pending = true, nil
 }
@@ -254,9 +261,9 @@ func (s *streams) drop(e *end, broken bool) {
 	if broken {
 		e.resetOnClose(true)
 	}
+	s.finish(e)
 	unix.Close(e.fd)
 	delete(s.ends, e.id)
-	s.finish(e)
 }
 
 func (e *end) resetOnClose(resets bool) {

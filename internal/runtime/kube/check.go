@@ -28,7 +28,7 @@ func Check(m *release.Manifest, chunks release.Source) (notes []string, err erro
 	if err != nil {
 		return nil, err
 	}
-	absent := map[string]bool{}
+	absent, used := map[string]bool{}, map[string]bool{}
 	for _, object := range objects {
 		if object.IsTest() {
 			continue
@@ -38,10 +38,20 @@ func Check(m *release.Manifest, chunks release.Source) (notes []string, err erro
 			found, findErr := opened.Find(name, runtime.GOARCH)
 			if err = cmp.Or(err, findErr); found == nil {
 				absent[name] = true
+				return
+			}
+			for _, alias := range found.Names {
+				used[alias] = true
 			}
 		})
-		if err := cmp.Or(err, checkText(object)); err != nil {
+		if err := cmp.Or(err, checkText(object), checkLists(object)); err != nil {
 			return nil, fmt.Errorf("%v: %w", object.Ref(), err)
+		}
+	}
+	for _, found := range opened.Images {
+		if len(found.Names) > 0 && !slices.ContainsFunc(found.Names, func(name string) bool { return used[name] }) {
+			used[found.Names[0]] = true // it may be there for several processors
+			notes = append(notes, fmt.Sprintf("No image field names %q. An argument or a variable that does is not rewritten, so the cluster must find that image by itself.", found.Names[0]))
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(absent)) {

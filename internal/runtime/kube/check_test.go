@@ -26,6 +26,10 @@ func TestWhatCannotWorkIsRefusedBeforeItIsSent(t *testing.T) {
 		{pod("web:1"), "../common/a.yaml", "link is a link to ../common/a.yaml"},
 		{pod("web:1"), "../common", "link is a link to ../common"},
 		{pod("web:1"), "/d/a.yaml", "link is a link to /d/a.yaml"},
+		{pod("operator:1"), "", "No image field names"},
+		{strings.Replace(pod("web:1"), "image:", "ports: [{containerPort: 80}, {containerPort: 80, protocol: UDP}], image:", 1), "", "[] <nil>"},
+		{strings.Replace(pod("web:1"), "image:", "ports: [{containerPort: 80}, {containerPort: 80, protocol: TCP}], image:", 1), "", "port 80/TCP twice"},
+		{strings.Replace(pod("web:1"), "image:", "env: [{name: A}, {name: A, value: $(A)}], image:", 1), "", "variable A twice"},
 		{"{apiVersion: v1, kind: ConfigMap, metadata: {name: a}, data: {port: 80}}", "", "ConfigMap a: data.port must be text"},
 	} {
 		dir := it.Files{"d/a.yaml": []byte(c.manifest), "web.tar": it.Image{Name: "web:1"}.Docker().Tar()}.Write(t.TempDir())

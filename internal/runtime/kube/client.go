@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,9 +42,11 @@ func (c *Client) connect() (conn *connection, err error) {
 	if conn = c.connection.Load(); conn != nil {
 		return conn, nil
 	}
+	written := writtenAt(c.kubeconfig)
 	if conn, err = connect(c.kubeconfig); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
+	conn.written = written
 	c.connection.Store(conn)
 	return conn, nil
 }
@@ -59,6 +62,12 @@ func (c *Client) Namespace() (string, error) {
 
 func (c *Client) do(ctx context.Context, method, path string, body any) (Object, error) {
 	answer, err := c.send(ctx, method, path, body)
+	if errors.Is(err, ErrNoRight) {
+		// The server may have read its roles between the two, so only a second refusal counts.
+		if err = c.checkRoles(ctx); err == nil {
+			answer, err = c.send(ctx, method, path, body)
+		}
+	}
 	return answer, c.unlessAggregated(ctx, path, err)
 }
 
@@ -68,10 +77,11 @@ func (c *Client) send(ctx context.Context, method, path string, body any) (Objec
 		return nil, err
 	}
 	var sent []byte
+	_, isPlain := body.(plainText)
 	accept := "application/json"
-	if _, partial := body.(onlyMetadata); partial {
-		accept = "application/json;as=PartialObjectMetadata;g=meta.k8s.io;v=v1," + accept
-	} else if body != nil {
+	if as, isForm := body.(form); isForm {
+		accept = "application/json;as=" + string(as) + ";g=meta.k8s.io;v=v1," + accept
+	} else if body != nil && !isPlain {
 		if sent, err = json.Marshal(body); err != nil {
 			return nil, err
 		}
@@ -90,10 +100,19 @@ func (c *Client) send(ctx context.Context, method, path string, body any) (Objec
 		request.Header.Set("Authorization", "Bearer "+conn.token)
 	}
 	answer, err := conn.exchange(request)
-	if errors.Is(err, ErrUnavailable) && c.connection.CompareAndSwap(conn, nil) {
-		conn.http.CloseIdleConnections()
+	if errors.Is(err, ErrUnavailable) && !isPlain || errors.Is(err, ErrForbidden) && !conn.written.Equal(writtenAt(c.kubeconfig)) {
+		if c.connection.CompareAndSwap(conn, nil) {
+			conn.http.CloseIdleConnections()
+		}
 	}
 	return answer, err
+}
+
+func writtenAt(path string) time.Time {
+	if info, err := os.Stat(path); err == nil {
+		return info.ModTime()
+	}
+	return time.Time{}
 }
 
 func (c *connection) exchange(request *http.Request) (answer Object, err error) {
@@ -113,6 +132,7 @@ func (c *connection) exchange(request *http.Request) (answer Object, err error) 
 	case code >= http.StatusMultipleChoices:
 		return nil, refusal{
 			code: code, message: cmp.Or(answer.Text("message"), response.Status), causes: answer.List("details", "causes"),
+			lacksRoles:     rolesUnread.Match(data),
 			throughServer:  response.Header.Get("Audit-Id") != "",
 			fromAggregator: aggregatorsWords.MatchString(cmp.Or(answer.Text("message"), string(data))),
 		}
@@ -173,12 +193,14 @@ func (c *Client) Any(ctx context.Context, kind Ref) (bool, error) {
 
 // Version is an object's resourceVersion, or empty if it is absent. Only its metadata travels.
 func (c *Client) Version(ctx context.Context, ref Ref) (string, error) {
-	object, err := c.call(ctx, http.MethodGet, ref, "", onlyMetadata{})
+	object, err := c.call(ctx, http.MethodGet, ref, "", onlyMetadata)
 	if errors.Is(err, ErrNotFound) {
 		return "", nil
 	}
 	return object.Text("metadata", "resourceVersion"), err
 }
 
-// onlyMetadata stands for the body of such a read.
-type onlyMetadata struct{}
+// form stands for the body of a read that asks for another form of the object.
+type form string
+
+const onlyMetadata, table form = "PartialObjectMetadata", "Table"

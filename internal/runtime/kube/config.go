@@ -57,6 +57,8 @@ func find(entries []entry, kind, name string) (entry, error) {
 
 // connection is what a kubeconfig's current context says.
 type connection struct {
+	// written is the time of the kubeconfig that it was made from.
+	written                  time.Time
 	server, namespace, token string
 	http                     *http.Client
 }

@@ -95,3 +95,14 @@ func (c *Client) Definition(ctx context.Context, kind Ref) (Object, error) {
 	}
 	return c.Get(ctx, Ref{APIVersion: "apiextensions.k8s.io/v1", Kind: "CustomResourceDefinition", Name: r.name + "." + path.Dir(kind.APIVersion)})
 }
+
+// ShowsReady reports whether an object's kind has a Ready column. Unlike its definition, that needs only the right to read the object.
+func (c *Client) ShowsReady(ctx context.Context, ref Ref) (bool, error) {
+	shown, err := c.call(ctx, http.MethodGet, ref, "", table)
+	return slices.ContainsFunc(shown.List("columnDefinitions"), func(column Object) bool {
+		if _, jsonPath, isGiven := strings.Cut(column.Text("description"), "(in JSONPath format): "); isGiven {
+			return readyColumn.MatchString(jsonPath)
+		}
+		return strings.EqualFold(column.Text("name"), "Ready")
+	}), err
+}

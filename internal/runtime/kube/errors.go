@@ -16,6 +16,10 @@ var (
 	ErrUnknownKind = errors.New("this Kubernetes cluster has no such kind")
 	// ErrForbidden is for what the kubeconfig's user may not do.
 	ErrForbidden = errors.New("forbidden")
+	// ErrNoRight is that, where its roles are the reason, and not a quota or a policy.
+	ErrNoRight = errors.New("no right")
+	// ErrTooMany is for a valid object of a kind whose count has reached its quota.
+	ErrTooMany = errors.New("too many")
 	// ErrConflict is for an object that someone else has just written.
 	ErrConflict = errors.New("conflict")
 	// ErrInvalid is for an object, or a change to one, that breaks its kind's rules.
@@ -38,6 +42,8 @@ type refusal struct {
 	causes  []Object
 	// throughServer is set if an API server saw the request, and fromAggregator if it could not pass it on.
 	throughServer, fromAggregator bool
+	// lacksRoles is set in the answer to a check of readiness, if the server has yet to read them.
+	lacksRoles bool
 }
 
 var specPart = regexp.MustCompile(`^spec\.(\w+)`)
@@ -60,6 +66,8 @@ var (
 	// A misspelt field is answered with 500, as is a webhook that is down. Only the words differ.
 	malformed = regexp.MustCompile(`failed to (create typed|convert)`)
 	denied    = regexp.MustCompile(`ValidatingAdmissionPolicy .* denied request|admission webhook .* denied the request`)
+	noRight   = regexp.MustCompile(`User ".*" cannot \w+ (resource|path) `)
+	tooMany   = regexp.MustCompile(`exceeded quota: .*, requested: (count/[\w.-]+|configmaps|secrets|services)=1, used`)
 	// These pass when another object has come or gone.
 	passing = regexp.MustCompile(`already allocated|looking up service account|is (being terminated|terminating)|exceeded quota|status unknown for quota`)
 )
@@ -79,6 +87,10 @@ func (r refusal) Is(target error) bool {
 		return r.code == http.StatusNotFound
 	case ErrForbidden:
 		return r.code == http.StatusForbidden
+	case ErrNoRight:
+		return r.Is(ErrForbidden) && noRight.MatchString(r.message)
+	case ErrTooMany:
+		return tooMany.MatchString(r.message)
 	case ErrConflict:
 		return r.code == http.StatusConflict
 	case ErrInvalid:

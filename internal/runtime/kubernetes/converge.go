@@ -105,7 +105,7 @@ func (c *converger) carryOut(ctx context.Context, p *plan.Plan) (again bool, _ e
 	if p.Verdict = cmp.Or(failure, p.Verdict); again {
 		p.Verdict = kube.NotYet(p.Verdict)
 	}
-	return again, nil
+	return again || p.Memory.JustReady, nil
 }
 
 func (c *converger) write(ctx context.Context, action plan.Action) error {

@@ -65,6 +65,8 @@ func (f *fake) Definition(ctx context.Context, _ kube.Ref) (kube.Object, error) 
 	return nil, kube.ErrUnknownKind
 }
 
+func (f *fake) ShowsReady(context.Context, kube.Ref) (bool, error) { return false, nil }
+
 func (f *fake) Namespaced(ctx context.Context, kind kube.Ref) (_ bool, err error) {
 	if kind.Kind == "Widget" {
 		_, err = f.Definition(ctx, kind)

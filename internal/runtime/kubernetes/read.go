@@ -30,6 +30,7 @@ type server interface {
 	Any(ctx context.Context, kind kube.Ref) (bool, error)
 	Namespaced(ctx context.Context, kind kube.Ref) (bool, error)
 	Definition(ctx context.Context, kind kube.Ref) (kube.Object, error)
+	ShowsReady(ctx context.Context, ref kube.Ref) (bool, error)
 	Try(ctx context.Context, write kube.Write) (kube.Object, error)
 	Write(ctx context.Context, write kube.Write) (kube.Object, error)
 }
@@ -109,6 +110,8 @@ func (c *converger) ask(ctx context.Context, read plan.Read) (a plan.Answer) {
 		a.Yes, a.Err = c.server.Namespaced(quick, read.Ref)
 	case plan.Define:
 		a.Object, a.Err = c.server.Definition(quick, read.Ref)
+	case plan.ShowsReady:
+		a.Yes, a.Err = c.server.ShowsReady(quick, read.Ref)
 	case plan.Try:
 		a.Object, a.Err = c.server.Try(ctx, read.Write)
 	}

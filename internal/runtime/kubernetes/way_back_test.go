@@ -60,6 +60,7 @@ func undoingARemovalRepeatsNoInstall(m *machine) {
 		return []string{
 			object("v1", "Secret", "password, annotations: {helm.sh/hook: pre-install}", "data: {"+data+"}"), hook("init", "post-install", ""),
 			object("v1", "ServiceAccount", "runner, annotations: {helm.sh/hook: pre-install}", ""), hook("patch", "post-install,post-upgrade", ""),
+			object("v1", "PersistentVolumeClaim", "data", claimSpec("1Gi")),
 		}
 	}
 	is := func(when, want string) {
@@ -76,10 +77,13 @@ func undoingARemovalRepeatsNoInstall(m *machine) {
 	m.settle(6, chart("a: CCCC, b: CCCC")...)
 	is("after a deploy", "[map[a:AAAA b:CCCC] true [init patch patch patch init patch]]")
 	m.withdraw(7, true)
-	m.tries(8, chart("a: DDDD")...)
+	m.tries(8, chart("a: DDDD")[:1]...)
 	m.withdraw(8, false)
-	m.settle(9, chart("a: EEEE")...)
+	m.tries(9, chart("a: EEEE")...)
 	m.equal("after a failed install", m.get("secrets/password")["data"], "map[a:EEEE]")
+	m.withdraw(9, false)
+	m.settle(10, chart("a: FFFF")...)
+	m.equal("after one that made a claim", m.get("secrets/password")["data"], "map[a:EEEE]")
 }
 
 func goingBackLeavesOthersFields(m *machine) {

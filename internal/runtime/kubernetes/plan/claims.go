@@ -198,14 +198,16 @@ func (p *planner) keepClaim(claim kube.Object) error {
 // detachClaims is nil once deleting a StatefulSet would delete none of its claims.
 func (p *planner) detachClaims(set kube.Object) error {
 	claims, err := p.claimsOf(set)
-	// Without the right to claims, only the set's controller can detach them.
-	isBlind := errors.Is(err, kube.ErrForbidden) && (!kube.DeletesClaims(set) || p.isForced())
-	switch {
-	case !isBlind && (err != nil || len(claims) == 0):
+	switch isBlind := errors.Is(err, kube.ErrForbidden); {
+	case isBlind && !kube.DeletesClaims(set):
+		return nil
+	case isBlind && p.isRemoval():
+		return p.orphanClaims(set)
+	case err != nil || len(claims) == 0:
 		return err
 	case kube.DeletesClaims(set):
 		return p.editClaim(kube.Patch(set, "Retain", "spec", "persistentVolumeClaimRetentionPolicy", "whenDeleted"), fmt.Sprint(set.Ref(), " is to leave its claims"))
-	case !kube.Seen(set) && (!isBlind || p.waited("its controller", set.Ref()) < p.grace()):
+	case !kube.Seen(set):
 		return notYet("its controller has not seen that its claims are to stay")
 	}
 	// The controller does this only for the claims of pods that it reaches.
@@ -213,6 +215,25 @@ func (p *planner) detachClaims(set kube.Object) error {
 		others := those(claim.List("metadata", "ownerReferences"), func(above kube.Object) bool { return above.Text("uid") != set.UID() })
 		return p.editClaim(kube.Patch(claim, others, "metadata", "ownerReferences"), fmt.Sprint(claim.Ref(), " no longer goes with its set"))
 	})
+}
+
+// orphanClaims deletes a StatefulSet with no right to its claims: first its pods, and then the set without what it owns.
+func (p *planner) orphanClaims(set kube.Object) error {
+	switch {
+	case set.Text(whenScaledPath...) == "Delete":
+		return p.editClaim(kube.Patch(set, "Retain", whenScaledPath...), fmt.Sprint(set.Ref(), " is to leave its claims"))
+	case set.Number("spec", "replicas") > 0:
+		return p.editClaim(kube.Patch(set, 0, "spec", "replicas"), fmt.Sprint("scaled down ", set.Ref()))
+	case !kube.Seen(set):
+	case set.Number("status", "replicas") == 0:
+		p.do(fmt.Sprint("pruned ", set.Ref()), kube.DeleteAlone(set))
+	case p.waited("the pods of", set.Ref()) > p.grace(): // its controller waits for ever on one that is unready
+		pods, _ := p.ownPods(set.Ref().Namespace) // the next plan tries again
+		for _, pod := range those(pods, func(pod kube.Object) bool { return kube.Owns(set, pod) && !pod.Deleting() }) {
+			p.tidy("", kube.Delete(pod))
+		}
+	}
+	return notYet("its pods are being deleted")
 }
 
 var whenScaledPath = []string{"spec", "persistentVolumeClaimRetentionPolicy", "whenScaled"}

@@ -38,9 +38,10 @@ func fieldHash(field kube.Field) string {
 }
 
 // noteFields goes by a dry run of the manifest, since only the server knows what tells a list's items apart.
-func noteFields(manifest, would kube.Object) {
+// left are those that it named, and that are not applied.
+func noteFields(manifest, would kube.Object, left []kube.Field) {
 	var hashes []string
-	for _, field := range kube.AppliedFields(would) {
+	for _, field := range append(kube.AppliedFields(would), left...) {
 		if !passingFields.MatchString(field.String()) {
 			hashes = append(hashes, fieldHash(field))
 		}

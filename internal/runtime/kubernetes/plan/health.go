@@ -31,7 +31,19 @@ func (p *planner) examine() (first error) {
 			first, p.out.Troubles = about(object.Ref(), err), p.troublesBeside(live)
 		}
 	}
-	return kube.NotYet(first)
+	return kube.NotYet(cmp.Or(first, each(p.want.hooks, p.examineStanding)))
+}
+
+// examineStanding says why a workload is unready that the version has applied as a hook.
+func (p *planner) examineStanding(hook kube.Object) error {
+	if kube.PodOf(hook) == nil || runsOnce(hook.Ref()) || hook.DeletedWhen("hook-succeeded") || hook.Annotation(waitAnnotation) == "false" {
+		return nil
+	}
+	live, err := p.get(hook.Ref())
+	if writer(live) != p.Version || live.Deleting() {
+		return err
+	}
+	return kube.Unready(live)
 }
 
 // lookAfter says why an object is unready, and plans what it needs that no controller will do.
@@ -73,6 +85,10 @@ func (p *planner) wasReady() bool { return slices.Contains(p.inv.Good, p.Version
 func (p *planner) awaitsStatus(ref kube.Ref) bool {
 	definition := p.askOfKind(Define, ref)
 	may, must := kube.Reports(definition.Object, ref.APIVersion)
+	if errors.Is(definition.Err, kube.ErrForbidden) {
+		shown := p.ask(Read{Query: Query{Question: ShowsReady, Ref: ref}})
+		must = shown.Yes || errors.Is(shown.Err, kube.ErrNotYet)
+	}
 	isNew := !p.wasReady() && (p.was.Made[ref] || p.inv.Change.Event == install)
 	return must || isNew && (may || definition.Err != nil) && p.waited("a status", ref) < p.grace()
 }

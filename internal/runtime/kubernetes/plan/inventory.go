@@ -45,6 +45,8 @@ type inventory struct {
 	Taken map[string]int64 `json:"taken,omitempty"`
 	// Ran has the last work of each Job that may be gone once it is done, so that a return to its version does not repeat it.
 	Ran map[string]jobRun `json:"ran,omitempty"`
+	// Filled has, for each object, the filledHash of each value that the app's own Jobs may have written.
+	Filled map[string][]string `json:"filled,omitempty"`
 	// Served is set once a version that had been ready is removed. The data that stays was made by its install.
 	Served bool `json:"served,omitempty"`
 	// Marks has what versions have changed on Namespaces.
@@ -71,6 +73,8 @@ type change struct {
 	Failure string `json:"failure,omitempty"`
 	// Ready is set once the version has been.
 	Ready bool `json:"ready,omitempty"`
+	// FindsData is set for an install, if an earlier one may have left data.
+	FindsData bool `json:"findsData,omitempty"`
 	// Lost names a few fields that others had set, and that it has overwritten.
 	Lost []string `json:"lost,omitempty"`
 }
@@ -103,7 +107,7 @@ func (d Desired) InventoryRef() kube.Ref {
 
 func (p *planner) loadInventory() (*inventory, error) {
 	ref := p.InventoryRef()
-	v := &inventory{stored: ref.Object(), Scales: map[string]int64{}, Taken: map[string]int64{}, Ran: map[string]jobRun{}}
+	v := &inventory{stored: ref.Object(), Scales: map[string]int64{}, Taken: map[string]int64{}, Ran: map[string]jobRun{}, Filled: map[string][]string{}}
 	stored, err := p.get(ref)
 	if p.out.Basis = stored.Text("metadata", "resourceVersion"); stored == nil {
 		return v, err
@@ -203,6 +207,7 @@ func (v *inventory) add(ref kube.Ref) {
 func (v *inventory) drop(ref kube.Ref) {
 	v.Objects = slices.DeleteFunc(v.Objects, ref.Same)
 	v.forgetHandover(ref)
+	delete(v.Filled, ref.String())
 }
 
 func (v *inventory) forgetHandover(ref kube.Ref) {

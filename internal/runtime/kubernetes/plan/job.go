@@ -118,7 +118,12 @@ func (r *reader) hasBegun(live kube.Object) (bool, error) {
 	}
 	pods, err := r.list(podKind, live.Ref().Namespace, "job-name="+live.Ref().Name)
 	if errors.Is(err, kube.ErrForbidden) {
-		return live.Number("status", "ready")+live.Number("status", "succeeded") > 0, nil
+		// A pod that is at work in an init container, or has yet to pass a probe, is not ready.
+		hasInit := len(kube.PodOf(live).List("spec", "initContainers")) > 0
+		hasProbe := slices.ContainsFunc(kube.Containers(kube.PodOf(live)), func(container kube.Object) bool {
+			return container["readinessProbe"] != nil || container["startupProbe"] != nil
+		})
+		return live.Number("status", "ready")+live.Number("status", "succeeded") > 0 || (hasInit || hasProbe) && live.Number("status", "active") > 0, nil
 	}
 	underWay := slices.ContainsFunc(pods, func(pod kube.Object) bool { return kube.Owns(live, pod) && kube.IsUnderWay(pod) })
 	return underWay || live.Number("status", "succeeded") > 0, err
@@ -173,6 +178,33 @@ func (p *planner) redirect(work kube.Object) (stranded bool) {
 		}
 	}
 	return stranded
+}
+
+// redirectStanding has a hook that outlasts its event, such as a database, pull from this machine. Nothing else of it may change.
+func (p *planner) redirectStanding(hook kube.Object) {
+	if runsOnce(hook.Ref()) || hook["spec"] == nil {
+		return
+	}
+	live, _ := p.own(hook.Ref()) // the next plan tries again
+	if live == nil || live.Deleting() {
+		return
+	}
+	// One that is about to be applied gets its images so.
+	isDue := !p.inv.Change.Ready && p.willRun(hook) && !strings.HasPrefix(live.Annotation(runAnnotation), p.inv.Change.Run+" ")
+	if isDue || p.isOrdinaryToo(hook) {
+		return
+	}
+	next, moved := live.Clone(), false
+	kube.EachImage(next, func(holder kube.Object) {
+		if host, pinned, _ := strings.Cut(holder.Text("image"), "/"); p.Images[pinned] && host != p.Registry {
+			holder["image"], moved = p.Registry+"/"+pinned, true
+		}
+	})
+	if moved {
+		p.tidy(fmt.Sprintf("gave %v this machine's images", live.Ref()), kube.Save(next))
+	} else if live.Ref().Type() == kube.StatefulSet && kube.Unready(live) != nil {
+		_, _ = p.tend(live, p.wasReady() && kube.Returns(live)) // examine says that it is unready
+	}
 }
 
 func cannotPull(pod, container kube.Object) bool {

@@ -30,7 +30,9 @@ type Desired struct {
 	Environment kube.Object
 	// Variables are those that are no secrets.
 	Variables map[string]string
-	Restart   uint64
+	// FillsEnv is set if their references are filled in.
+	FillsEnv bool
+	Restart  uint64
 
 	// LastGood is set once no failure can need what earlier versions left.
 	LastGood bool
@@ -78,6 +80,8 @@ func (d Desired) isRemoval() bool { return d.Holder == "" }
 type Memory struct {
 	// Begun is set once the inventory has named the instance.
 	Begun bool
+	// JustReady is set by the plan that first finds the version ready. It may have read an object before a Job wrote there, so another follows at once.
+	JustReady bool
 	// Settled are the objects that it has applied, or found as desired. Made are those that it created.
 	Settled, Made map[kube.Ref]bool
 	// Unfenced is what its last write created, until it is known to have held the app at that time.

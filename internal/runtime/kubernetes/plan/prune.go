@@ -51,6 +51,8 @@ func (p *planner) letGo(ref kube.Ref, pass *pruning) (over bool, _ error) {
 	switch {
 	case isCustom(ref) && (errors.Is(err, kube.ErrNotYet) || live.Deleting()):
 		return false, p.awaitCustom(ref, pass, cmp.Or(err, errDeleting))
+	case ref.Same(p.removalRef()) && errors.Is(err, kube.ErrNoRight): // release 3.0 listed it, though it could not make it
+		return true, nil
 	case err != nil:
 		return false, err
 	case owner(live) != p.App || live.Deleting():

@@ -20,7 +20,11 @@ var (
 )
 
 func (d Desired) stamp() string {
-	return fmt.Sprintf("%s %.8s", d.Version, digest.Of(fmt.Appendln(nil, d.Restart, d.Registry)).String())
+	rest := fmt.Appendln(nil, d.Restart, d.Registry)
+	if d.FillsEnv {
+		rest = append(rest, "filled"...)
+	}
+	return fmt.Sprintf("%s %.8s", d.Version, digest.Of(rest).String())
 }
 
 // stamped is a copy of a manifest, for change to edit.
@@ -52,7 +56,9 @@ func (p *planner) put(object kube.Object) error {
 	} else if !lists(p.inv.Objects, ref) {
 		return errApplying
 	}
-	if stamp != p.stamp() || live.Deleting() || ref.Type() == kube.Job {
+	// A version that failed before it applied an object may yet have changed it, as by a hook that scales it down.
+	isDisturbed := !settled && p.inv.Change.Event == rollback && !p.inv.Change.Ready && (len(changedByOthers(object, live)) > 0 || isRescaled(object, live))
+	if p.noteFilled(object, live); isDisturbed || stamp != p.stamp() || live.Deleting() || ref.Type() == kube.Job {
 		err = p.change(p.stamped(object), live)
 	}
 	// One that someone is deleting stays settled, so that its absence is judged above.
@@ -82,6 +88,7 @@ func (p *planner) apply(manifest, live kube.Object) error {
 		return err
 	}
 	var owning []kube.Write
+	filled := p.leaveFilled(manifest, live)
 	if live == nil {
 		p.inv.forgetHandover(ref)
 	} else {
@@ -116,7 +123,7 @@ func (p *planner) apply(manifest, live kube.Object) error {
 	if err := p.spareOthersFields(manifest, live, would, true); err != nil {
 		return err
 	}
-	noteFields(manifest, would)
+	noteFields(manifest, would, filled)
 	p.do("", slices.Concat(owning, p.returnFields(live, would), p.passScale(manifest, live))...)
 	p.out.Actions = append(p.out.Actions, Action{Write: kube.Apply(manifest), Says: fmt.Sprint("applied ", ref), Settles: !isHook(manifest), Over: live.UID()})
 	return errApplying
@@ -154,7 +161,7 @@ func (p *planner) refit(manifest, live kube.Object, refusal error) error {
 
 // couldCreate keeps anything from being given up for a manifest that is wrong in itself. The server looks at the name last.
 func (r *reader) couldCreate(manifest kube.Object) error {
-	if _, err := r.try(kube.Save(beside(manifest, manifest.Ref().Name)), "afresh"); !errors.Is(err, kube.ErrConflict) {
+	if _, err := r.try(kube.Save(beside(manifest, manifest.Ref().Name)), "afresh"); !errors.Is(err, kube.ErrConflict) && !errors.Is(err, kube.ErrTooMany) {
 		return err
 	}
 	return nil
@@ -254,6 +261,9 @@ func (p *planner) keepOneWayChanges(object, live kube.Object) {
 			}
 		}
 	case kube.Definition:
+		if object.Annotation(takeAnnotation) != "true" && kube.KeepFields(object, live) {
+			p.note("%v keeps the fields that this version lacks, since objects may have them", object.Ref())
+		}
 		stored, _ := live.Get("status", "storedVersions").([]any)
 		for _, version := range live.List("spec", "versions") {
 			listed := slices.ContainsFunc(object.List("spec", "versions"), func(v kube.Object) bool { return v.Text("name") == version.Text("name") })

@@ -18,6 +18,8 @@ type release struct {
 	twin kube.Ref
 	// refs name all that the version has, even what is unplaced.
 	refs []kube.Ref
+	// hasWork is set if any of that runs once.
+	hasWork bool
 }
 
 // owned are those that enter the inventory.
@@ -70,7 +72,7 @@ func (p *planner) place() (r release) {
 		}
 	}
 	for _, object := range r.owned() {
-		r.refs = append(r.refs, object.Ref())
+		r.refs, r.hasWork = append(r.refs, object.Ref()), r.hasWork || runsOnce(object.Ref())
 	}
 	if len(deleteHooks(r.hooks)) > 0 {
 		r.refs = append(r.refs, p.removalRef())

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -29,13 +30,21 @@ func (p *planner) storeDeleteHooks() error {
 	if len(hooks) == 0 {
 		return nil
 	}
-	p.inv.Objects = including(p.inv.Objects, ref)
-	text := encodeKey(removal{hooks, p.Deadline})
-	if stored, err := p.get(ref); err != nil || stored.Text("data", removalKey) == text {
+	text, secret := encodeKey(removal{hooks, p.Deadline}), p.placed(ref.Object(), true)
+	secret.Set(text, "data", removalKey)
+	stored, err := p.get(ref)
+	if err == nil && stored == nil {
+		_, err = p.try(kube.Apply(secret), "store")
+	}
+	if errors.Is(err, kube.ErrNoRight) {
+		p.note("no delete hook will run: %v", err)
+		return nil
+	} else if err != nil {
 		return about(ref, err)
 	}
-	secret := p.placed(ref.Object(), true)
-	secret.Set(text, "data", removalKey)
+	if p.inv.Objects = including(p.inv.Objects, ref); stored.Text("data", removalKey) == text {
+		return nil
+	}
 	p.do("", kube.Apply(secret))
 	return about(ref, errApplying)
 }
@@ -47,7 +56,9 @@ func (p *planner) loadDeleteHooks() error {
 		return nil
 	}
 	secret, err := p.own(ref)
-	if secret == nil {
+	if p.Rollback && errors.Is(err, kube.ErrNoRight) { // no hook holds up the undoing of an install
+		return nil
+	} else if secret == nil {
 		return about(ref, err)
 	}
 	var stored removal

@@ -30,6 +30,10 @@ func Render(in agent.Instance, opened kube.Release, registry string) (Desired, e
 	}
 	// That tells apart what Helm would call revisions. A restart is no new one.
 	d.Version = digest.Of(wire.Encode([]any{in.Release, d.Environment.Ref().Name})).String()[:16]
+	// An agent of release 3.0 fills nothing in. Its successor must roll the pods, and yet take the version for the same.
+	if d.FillsEnv = in.Spec.Derived.FillsEnv && d.Environment != nil; d.FillsEnv {
+		d.Environment.Set(d.Environment.Ref().Name+"-filled", "metadata", "name")
+	}
 	objects, err := opened.Objects()
 	d.Objects = slices.DeleteFunc(objects, kube.Object.IsTest)
 	for n, object := range d.Objects {
@@ -40,6 +44,7 @@ func Render(in agent.Instance, opened kube.Release, registry string) (Desired, e
 		if object.Ref().Type() == "Secret" {
 			encodeStringData(object)
 		}
+		kube.MendLists(object)
 		// A chart writes that for a value that is not given. Applied, it would scale to one.
 		if isScalable(object.Ref()) && object.Get("spec", "replicas") == nil {
 			delete(object.Map("spec"), "replicas")
@@ -78,25 +83,6 @@ func encodeStringData(secret kube.Object) {
 	}
 }
 
-// dropOverridden keeps the last of a container's variables of one name, which is
-// the one that counts. Charts repeat them, and a server-side apply refuses that.
-func dropOverridden(container kube.Object) {
-	variables := container.List("env")
-	var kept []any
-	for i, variable := range variables {
-		name := variable.Text("name")
-		// A later value may be built on this one.
-		later := variables[i+1:]
-		used := slices.ContainsFunc(later, func(v kube.Object) bool { return strings.Contains(v.Text("value"), "$("+name+")") })
-		if used || !slices.ContainsFunc(later, func(v kube.Object) bool { return v.Text("name") == name }) {
-			kept = append(kept, map[string]any(variable))
-		}
-	}
-	if len(kept) < len(variables) {
-		container["env"] = kept
-	}
-}
-
 // adapt adds nothing that differs between generations or machines, since any
 // change to a template restarts its pods.
 func (d Desired) adapt(kind string, pod kube.Object) {
@@ -105,7 +91,6 @@ func (d Desired) adapt(kind string, pod kube.Object) {
 		pod.Set(strconv.FormatUint(d.Restart, 10), "metadata", "annotations", restartAnnotation)
 	}
 	for _, container := range kube.Containers(pod) {
-		dropOverridden(container)
 		if container["terminationMessagePolicy"] == nil { // it puts a failure's last lines in the pod's status
 			container["terminationMessagePolicy"] = "FallbackToLogsOnError"
 		}
@@ -127,10 +112,11 @@ func environment(in agent.Instance) kube.Object {
 	name := fmt.Sprintf("%s%.12s", environmentPrefix(in.App), digest.Of(wire.Encode([]any{in.Spec.Env, in.Spec.Sealed})).String())
 	secret := kube.Ref{APIVersion: "v1", Kind: "Secret", Name: name}.Object()
 	secret.Annotate(sealedAnnotation, strings.Join(slices.Sorted(maps.Keys(in.Spec.Sealed)), " "))
-	for key, value := range in.Env {
-		if key != "LODESTAR_GENERATION" && key != "LODESTAR_MACHINE" {
-			secret.Set(base64.StdEncoding.EncodeToString([]byte(value)), "data", key)
-		}
+	lasting := maps.Clone(in.Env)
+	delete(lasting, "LODESTAR_GENERATION")
+	delete(lasting, "LODESTAR_MACHINE")
+	for key, value := range in.Spec.ExpandEnv(lasting, nil) {
+		secret.Set(base64.StdEncoding.EncodeToString([]byte(value)), "data", key)
 	}
 	return secret
 }

@@ -35,7 +35,11 @@ func (p *planner) takeOver() error {
 		return fmt.Errorf("generation %d has been applied, which is newer than %d", p.inv.Generation, p.Generation)
 	}
 	resumes := p.inv.Change.Version == p.Version
-	p.inv.begin(p.Desired)
+	if p.inv.begin(p.Desired); !resumes && p.inv.Change.Event == install {
+		if p.inv.Change.FindsData = p.findsData(); p.takesOverFromHelm() {
+			p.inv.Change.Event = upgrade
+		}
+	}
 	for _, object := range p.want.owned() {
 		if lists(p.inv.Objects, object.Ref()) {
 			p.inv.add(object.Ref())
@@ -91,6 +95,9 @@ func (p *planner) converge() error {
 	stage(p.putNamespaces)
 	stage(func() error { return each(slices.Concat(p.want.definitions, p.want.environments), p.put) })
 	stage(func() error { return each(p.want.hooks, p.restoreHook) })
+	for _, hook := range p.want.hooks {
+		p.redirectStanding(hook)
+	}
 	if verdict != nil && !p.out.Persists {
 		return verdict
 	}
@@ -128,9 +135,10 @@ func (p *planner) conclude(unready error) error {
 	if unready != nil {
 		return unready
 	}
-	if err := sum(p.storeDeleteHooks(), each(p.want.objects, p.listOwnSetsClaims)); err != nil {
+	if err := sum(p.storeDeleteHooks(), each(p.want.objects, p.listOwnSetsClaims), each(p.want.hooks, p.markAsData)); err != nil {
 		return kube.NotYet(err)
 	}
+	p.out.Memory.JustReady = p.want.hasWork && !p.inv.Change.Ready
 	if p.inv.succeed(); p.LastGood {
 		p.inv.CalledOff = 0
 	}

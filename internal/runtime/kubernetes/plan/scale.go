@@ -18,6 +18,11 @@ func scaledByManifest(live kube.Object) bool {
 	return slices.Contains(kube.Managers(live, "spec", "replicas"), kube.FieldManager)
 }
 
+// isRescaled goes by the count, since the server records no manager for a workload that is scaled to zero.
+func isRescaled(manifest, live kube.Object) bool {
+	return live != nil && manifest.Get("spec", "replicas") != nil && manifest.Number("spec", "replicas") != live.Number("spec", "replicas")
+}
+
 // keepScale comes before a workload is deleted. The one that is made next may be
 // another version's, so it does not go by this one's manifest.
 func (v *inventory) keepScale(live kube.Object) {

@@ -27,6 +27,8 @@ const (
 	Namespaced
 	// Define reads a custom kind's definition.
 	Define
+	// ShowsReady asks whether an object is shown with a Ready column.
+	ShowsReady
 	// Try is a dry run. Detail tells apart those for one object.
 	Try
 )

@@ -1,0 +1,57 @@
+package plan
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	"lodestar/internal/runtime/kube"
+)
+
+// A chart's Job may fill in a value for which its manifest has a placeholder, such as a key. A restart, a move or a revert
+// applies that manifest again, and runs no Job. Nothing says who wrote a value, so the time tells a Job's from a change by hand.
+
+// filledHash stands for a field for as long as manifests have the same placeholder there.
+func filledHash(field kube.Field, manifest kube.Object) string {
+	return fieldHash(append(slices.Clone(field), fmt.Sprint(field.In(manifest))))
+}
+
+// changedByOthers lists the fields of a manifest to which someone else has given another value.
+func changedByOthers(manifest, live kube.Object) []kube.Field {
+	return slices.DeleteFunc(kube.OthersFields(live), func(field kube.Field) bool {
+		return field.In(manifest) == nil || reflect.DeepEqual(field.In(manifest), field.In(live))
+	})
+}
+
+// noteFilled records the values that others have changed in an object while its version was rolled out. A
+// Secret's empty key counts whenever it was filled, since release 3.0 has recorded nothing.
+func (p *planner) noteFilled(manifest, live kube.Object) {
+	if !p.want.hasWork || writer(live) != p.Version || kube.PodOf(manifest) != nil {
+		return
+	}
+	name, mayBeAtWork := manifest.Ref().String(), p.inv.Change.isNew() && (!p.inv.Change.Ready || p.was.JustReady)
+	var hashes []string
+	for _, field := range changedByOthers(manifest, live) {
+		placeholder, hash := field.In(manifest), filledHash(field, manifest)
+		if passingFields.MatchString(field.String()) {
+			continue
+		}
+		if isEmptyKey := placeholder == "" && manifest.Ref().Type() == "Secret"; mayBeAtWork || isEmptyKey || slices.Contains(p.inv.Filled[name], hash) {
+			hashes = append(hashes, hash)
+		}
+	}
+	if p.inv.Filled[name] = hashes; hashes == nil {
+		delete(p.inv.Filled, name)
+	}
+}
+
+// leaveFilled takes out of a manifest the placeholders that have been filled in, and lists them.
+func (p *planner) leaveFilled(manifest, live kube.Object) []kube.Field {
+	hashes := p.inv.Filled[manifest.Ref().String()]
+	if len(hashes) == 0 || manifest.Annotation(takeAnnotation) == "true" && writer(live) != p.Version {
+		return nil
+	}
+	return slices.DeleteFunc(kube.OthersFields(live), func(field kube.Field) bool {
+		return !slices.Contains(hashes, filledHash(field, manifest)) || !field.Unset(manifest)
+	})
+}

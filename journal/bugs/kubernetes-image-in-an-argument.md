@@ -1,0 +1,13 @@
+# `deploy` was silent about a shipped image that nothing would pull
+
+**Found by** a tester of clients and connectors.
+
+**How it showed.** An operator was given the image's name in an argument, and the cluster had no such image.
+
+**Cause.** Only `image` fields are rewritten.
+
+**Fix.** `deploy` names each shipped image that no such field names. Arguments are still not rewritten, since operators read versions from their tags.
+
+**Cost.** None.
+
+**Test.** `TestWhatCannotWorkIsRefusedBeforeItIsSent`.
