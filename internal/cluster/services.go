@@ -35,6 +35,10 @@ func (c *Controller) publishAll(a *tracked) []*place.Slot {
 		if c.publish(a, s, s.Detail, lists); s.Hook.State.Open() {
 			c.publish(a, s, a.Record.Target(), lists)
 		}
+		if s.Outgoing.Version != 0 { // it serves on, and may use an app that its successor does not
+			c.publish(a, s, a.Record.Good, lists)
+			c.publish(a, s, a.Record.Version, lists)
+		}
 	}
 	return slots
 }

@@ -108,3 +108,15 @@ func TestWhatCannotOverlapKeepsToMaxUnavailable(t *testing.T) {
 	s.deploy(surging(2, "b", 3, 3))
 	equal(t, "instances", s.observeSurge(time.Hour), "2 to 3")
 }
+
+func TestAnOutgoingInstanceKeepsItsAddresses(t *testing.T) {
+	t.Parallel()
+	s, notes, old, slow := newSite(t, 1, 1), intent(1, "notes"), surging(1, "a", 1, 1), surging(2, "b", 1, 1, "APP=sick")
+	notes.App, notes.Spec.Replicas, old.Spec.Discover, slow.Spec.Rollout.Deadline = "notes", 1, []string{"notes"}, spec.Duration(5*time.Hour)
+	s.install(old)
+	for _, next := range []message.Intent{slow, notes} {
+		s.deploy(next)
+		s.Run(30 * time.Minute)
+	}
+	equal(t, "whether its machine has an address", s.machines[0].services["notes"] != "", true)
+}

@@ -521,3 +521,23 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A replica with a volume stayed down after a takeover and a retirement](replica-with-a-volume-waits-after-a-takeover.md)
 - [A probation lost its fallback with the cluster's disks](probation-loses-its-fallback-with-the-disks.md)
 - [Data that the ground had not heard of was lost with no alert](unreported-data-is-lost-in-silence.md)
+- [A database that was a hook was never looked at again](kubernetes-database-that-is-a-hook.md)
+- [A delete hook blocked an app for good, without the right to Secrets](kubernetes-delete-hook-without-secrets.md)
+- [References in a Kubernetes app's `env` stayed as typed](kubernetes-env-is-not-filled-in.md)
+- [A full quota of objects stopped a change that made none](kubernetes-full-quota-stops-a-change.md)
+- [A revert deleted a hook that was at work in an init container](kubernetes-hook-in-its-init-container.md)
+- [`deploy` was silent about a shipped image that nothing would pull](kubernetes-image-in-an-argument.md)
+- [Four more ways lost the password that a claim needed](kubernetes-install-overwrites-a-password-in-use.md)
+- [Charts with an empty protocol or a repeated item failed on the cluster](kubernetes-lists-that-an-apply-refuses.md)
+- [A migration ran for a release that the account could not apply](kubernetes-migration-runs-before-a-forbidden-object.md)
+- [A purge deleted claims that were marked to be kept](kubernetes-purge-deletes-a-marked-claim.md)
+- [Without the right to claims, a removal hung, and `--abandon` deleted claims](kubernetes-removal-without-the-right-to-claims.md)
+- [A replaced kubeconfig was not used until the agent restarted](kubernetes-replaced-kubeconfig-is-not-read.md)
+- [A restart emptied a key that the chart's Job had filled in](kubernetes-restart-empties-what-a-job-filled.md)
+- [A revert left an app at zero pods, and called it healthy](kubernetes-revert-leaves-what-a-hook-stopped.md)
+- [Going back to an older definition erased a field from the crew's objects](kubernetes-rollback-erases-a-definitions-field.md)
+- [A restart of the API server failed a sound rollout](kubernetes-starting-server-fails-a-rollout.md)
+- [The rollback of a removal left out a Job whose work the removal had deleted](kubernetes-undone-removal-skips-a-needed-job.md)
+- [A custom object with no status was ready if its definition could not be read](kubernetes-unreadable-definition-passes.md)
+- [A job still succeeded when its stable address had dropped its bytes](stable-address-drops-bytes-unreported.md)
+- [An outgoing instance lost an app that its successor did not need](stable-address-of-an-outgoing-instance-goes-stale.md)

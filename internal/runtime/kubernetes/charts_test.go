@@ -17,6 +17,7 @@ func TestWhatChartsDo(t *testing.T) {
 		"lists": aChartsListsAreApplied, "references": referencesInEnvAreFilledIn, "helms": aHandoverFromHelmIsAnUpgrade,
 		"dataless": anUndoneRemovalWithNoDataInstallsAgain, "became": aSecretThatBecameAHookIsKept, "stopped": aRevertUndoesWhatAHookChanged,
 		"database": aHookThatServesMustBeReady, "counted": aFullQuotaStopsNoChangeInPlace,
+		"marked": aPurgeSparesEachClaimThatIsMarked, "unlisted": aLostInventoryInstallsNothingAgain,
 	})
 }
 
@@ -220,4 +221,24 @@ func aRemovalKeepsClaimsThatItCannotSee(m *machine) {
 		m.equal("whether the claim stays, and its owners", []any{m.alive(claim), m.get(claim).Get("metadata", "ownerReferences")}, "[true <nil>]")
 	}
 	m.are(false, "pods/web-0")
+}
+
+func aPurgeSparesEachClaimThatIsMarked(m *machine) {
+	chart := func(mark string) []string {
+		return []string{storingWith("whenDeleted", 1), object("v1", "PersistentVolumeClaim", "data, annotations: {helm.sh/hook: pre-install"+mark+"}", claimSpec("1Gi"))}
+	}
+	m.settle(1, chart("")...)
+	m.settle(2, chart(", helm.sh/resource-policy: keep")...)
+	m.edit(firstClaim, kube.Object{"metadata": kube.Object{"annotations": kube.Object{"helm.sh/resource-policy": "keep"}}})
+	m.withdraw(3, true)
+	m.are(true, theClaim, firstClaim)
+	m.equal("whether the garbage collector leaves the set's", kube.Owns(m.get(firstClaim), m.get(firstClaim)), "true")
+}
+
+func aLostInventoryInstallsNothingAgain(m *machine) {
+	chart := []string{workload("Deployment", "d", "one", ""), hook("seed", "pre-install", "")}
+	m.settle(1, chart...)
+	m.k.Send(http.MethodDelete, m.path("configmaps/lodestar."+m.app), nil)
+	m.driven(1, chart...).lastGood().ends()
+	m.equal("what ran", m.k.Ran(m.app), "[seed web]")
 }

@@ -217,6 +217,18 @@ func (p *planner) detachClaims(set kube.Object) error {
 	})
 }
 
+// pinKeptClaims is detachClaims for a purge, which spares only the claims that are marked to be kept.
+func (p *planner) pinKeptClaims(set kube.Object) error {
+	claims, err := p.claimsOf(set)
+	if errors.Is(err, kube.ErrForbidden) {
+		return nil
+	}
+	mayGo := func(claim kube.Object) bool {
+		return claim.Kept() && (kube.DeletesClaims(set) || kube.Owns(set, claim))
+	}
+	return sum(err, each(those(claims, mayGo), p.pinClaim))
+}
+
 // orphanClaims deletes a StatefulSet with no right to its claims: first its pods, and then the set without what it owns.
 func (p *planner) orphanClaims(set kube.Object) error {
 	switch {

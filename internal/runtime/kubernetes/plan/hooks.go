@@ -124,55 +124,6 @@ func (p *planner) runHook(hook kube.Object, event string) error {
 	return nil
 }
 
-func (p *planner) onlyInstalls(hook kube.Object) bool {
-	return p.inv.Change.Event == install && !runsAround(hook, upgrade)
-}
-
-// findsData reports whether an earlier install, finished or not, may have left data.
-func (p *planner) findsData() bool {
-	return slices.ContainsFunc(p.inv.Objects, func(ref kube.Ref) bool {
-		if ref.Type() != kube.Claim && ref.Type() != kube.StatefulSet && !isCustom(ref) {
-			return false
-		}
-		live, err := p.get(ref)
-		return live != nil || err != nil
-	})
-}
-
-// keepsPasswords reports whether a hook's Secret that is there already is to keep its values.
-func (p *planner) keepsPasswords(hook kube.Object) bool {
-	return p.onlyInstalls(hook) && (p.inv.Served || p.inv.Change.FindsData)
-}
-
-// hasServedItsInstall reports whether a hook is left out, since a removal is being undone: its work is in the data that was kept.
-func (p *planner) hasServedItsInstall(hook, live kube.Object) bool {
-	undoes := p.inv.Served && (p.inv.Change.Back || p.Reverts)
-	return undoes && p.onlyInstalls(hook) && (runsOnce(hook.Ref()) && p.inv.Change.FindsData || kube.IsData(live) && !live.Deleting())
-}
-
-// takesOverFromHelm reports whether a workload that Helm has installed is being handed over. To the chart's hooks, that is an upgrade.
-func (p *planner) takesOverFromHelm() bool {
-	return len(p.want.hooks) > 0 && slices.ContainsFunc(p.want.objects, func(object kube.Object) bool {
-		if kube.PodOf(object) == nil || runsOnce(object.Ref()) {
-			return false
-		}
-		live, _ := p.own(object.Ref()) // vet reports a failure
-		return live.Annotation("meta.helm.sh/release-name") != "" && !live.Deleting() && p.inv.isAdopted(object.Ref())
-	})
-}
-
-// markAsData is for a Secret or a ConfigMap that has become a hook whose event has not come since. A removal goes by the live one.
-func (p *planner) markAsData(hook kube.Object) error {
-	if !kube.IsData(hook) || p.isOrdinaryToo(hook) {
-		return nil
-	}
-	live, _ := p.own(hook.Ref()) // the next plan tries again
-	if live == nil || kube.IsData(live) {
-		return nil
-	}
-	return p.optional(kube.Patch(live, hook.Annotation("helm.sh/hook"), "metadata", "annotations", "helm.sh/hook"), "", "a removal will delete it")
-}
-
 func (p *planner) isOrdinaryToo(hook kube.Object) bool {
 	return slices.ContainsFunc(p.want.objects, func(object kube.Object) bool { return object.Ref().Same(hook.Ref()) })
 }

@@ -119,7 +119,9 @@ func (p *planner) whyStays(live kube.Object, pass *pruning) (string, error) {
 // deleteSafely deletes an object once its claims are safe. Only a purge lets a StatefulSet's own policy delete them.
 func (p *planner) deleteSafely(live kube.Object) error {
 	err := sum(p.listClaims(live), p.keepOwnedClaims(live))
-	if err == nil && !p.Purge {
+	if err == nil && p.Purge {
+		err = p.pinKeptClaims(live)
+	} else if err == nil {
 		err = p.detachClaims(live)
 	}
 	if err != nil {

@@ -36,9 +36,7 @@ func (p *planner) takeOver() error {
 	}
 	resumes := p.inv.Change.Version == p.Version
 	if p.inv.begin(p.Desired); !resumes && p.inv.Change.Event == install {
-		if p.inv.Change.FindsData = p.findsData(); p.takesOverFromHelm() {
-			p.inv.Change.Event = upgrade
-		}
+		p.beginInstall()
 	}
 	for _, object := range p.want.owned() {
 		if lists(p.inv.Objects, object.Ref()) {
@@ -135,7 +133,7 @@ func (p *planner) conclude(unready error) error {
 	if unready != nil {
 		return unready
 	}
-	if err := sum(p.storeDeleteHooks(), each(p.want.objects, p.listOwnSetsClaims), each(p.want.hooks, p.markAsData)); err != nil {
+	if err := sum(p.storeDeleteHooks(), each(p.want.objects, p.listOwnSetsClaims), each(p.want.hooks, p.markToKeep)); err != nil {
 		return kube.NotYet(err)
 	}
 	p.out.Memory.JustReady = p.want.hasWork && !p.inv.Change.Ready

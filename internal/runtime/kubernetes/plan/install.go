@@ -1,0 +1,72 @@
+package plan
+
+import (
+	"slices"
+
+	"lodestar/internal/runtime/kube"
+)
+
+// An install's hooks make passwords and seed data, so they must not meet what an earlier install has left.
+
+// beginInstall looks for that, where the inventory knows of no good version.
+func (p *planner) beginInstall() {
+	p.inv.Change.FindsData = p.findsData()
+	for _, object := range p.want.objects {
+		if len(p.want.hooks) == 0 || kube.PodOf(object) == nil || runsOnce(object.Ref()) || lists(p.inv.Objects, object.Ref()) {
+			continue
+		}
+		switch live, _ := p.own(object.Ref()); { // claim reports a failure
+		case live.Deleting():
+		case p.LastGood && writer(live) == p.Version && !live.Kept(): // the inventory is lost, or in another namespace
+			p.inv.Change.Event = ""
+			return
+		case live.Annotation("meta.helm.sh/release-name") != "": // it is handed over from Helm
+			p.inv.Change.Event = upgrade
+		}
+	}
+}
+
+func (p *planner) onlyInstalls(hook kube.Object) bool {
+	return p.inv.Change.Event == install && !runsAround(hook, upgrade)
+}
+
+// findsData reports whether an earlier install, finished or not, may have left data.
+func (p *planner) findsData() bool {
+	return slices.ContainsFunc(p.inv.Objects, func(ref kube.Ref) bool {
+		if ref.Type() != kube.Claim && ref.Type() != kube.StatefulSet && !isCustom(ref) {
+			return false
+		}
+		live, err := p.get(ref)
+		return live != nil || err != nil
+	})
+}
+
+// keepsPasswords reports whether a hook's Secret that is there already is to keep its values.
+func (p *planner) keepsPasswords(hook kube.Object) bool {
+	return p.onlyInstalls(hook) && (p.inv.Served || p.inv.Change.FindsData)
+}
+
+// hasServedItsInstall reports whether a hook is left out, since a removal is being undone: its work is in the data that was kept.
+func (p *planner) hasServedItsInstall(hook, live kube.Object) bool {
+	undoes := p.inv.Served && (p.inv.Change.Back || p.Reverts)
+	return undoes && p.onlyInstalls(hook) && (runsOnce(hook.Ref()) && p.inv.Change.FindsData || kube.IsData(live) && !live.Deleting())
+}
+
+// markToKeep gives a hook's object the marks by which a removal keeps it, since the hook's event may not have come since it got them.
+func (p *planner) markToKeep(hook kube.Object) error {
+	if !kube.IsData(hook) && !hook.Kept() || p.isOrdinaryToo(hook) {
+		return nil
+	}
+	live, _ := p.own(hook.Ref()) // the next plan tries again
+	mark := func(name string) error {
+		return p.optional(kube.Patch(live, hook.Annotation(name), "metadata", "annotations", name), "", "a removal may delete it")
+	}
+	switch {
+	case live == nil:
+	case hook.Kept() && !live.Kept():
+		return mark("helm.sh/resource-policy")
+	case kube.IsData(hook) && !kube.IsData(live):
+		return mark("helm.sh/hook")
+	}
+	return nil
+}
