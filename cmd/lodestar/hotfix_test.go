@@ -4,8 +4,10 @@ import (
 	"crypto/rand"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp/kb"
 )
@@ -60,4 +62,35 @@ func TestAHotfixPassesAnUpgradeByEveryWayIn(t *testing.T) {
 	b.sees("First comes its hotfix, as generation 9")
 	b.press("Deploy generation 10")
 	b.sees("deploy, hotfix")
+}
+
+func TestAFixOfOneLargeProgramIsToldByItsPatches(t *testing.T) {
+	t.Parallel()
+	s, dir := newStationOf(t, "1GB"), t.TempDir()
+	s.startMoon()
+	// Each build moves the program's addresses, so no two have a chunk in common.
+	build := func(folder string, code []byte, addresses byte) string {
+		program := slices.Clone(code)
+		for at := 0; at < len(program); at += 500 {
+			program[at] = addresses
+		}
+		write(t, filepath.Join(dir, folder, "app.sh"), "exec sleep 600")
+		return filepath.Dir(write(t, filepath.Join(dir, folder, "program"), string(program)))
+	}
+	file, versions := hotfixApp(t, dir, "app", "open"), make([][]byte, 3)
+	for i := range versions {
+		versions[i] = make([]byte, 100<<10)
+		rand.Read(versions[i])
+		if build("app", versions[i], 0); i < 2 {
+			s.run("deploy -f "+file, 0)
+			s.run("wait hello", 0)
+		}
+	}
+	later := " --at " + time.Now().Add(24*time.Hour).UTC().Format(time.RFC3339)
+	s.run("deploy -f "+file+later, 0)
+	for i, misfits := range []bool{true, false} {
+		if said := s.run("deploy -f "+file+later+" --hotfix "+build("fix", versions[i], 1), 0); strings.Contains(said, "newer code runs") != misfits {
+			t.Errorf("of a fix of version %d, it says: %s", i+1, said)
+		}
+	}
 }

@@ -431,7 +431,9 @@ func (g *Ground) measure(submit ledger.Submit, id digest.Sum, done func(ledger.S
 			done(submit, api.Errorf(api.Unavailable, "measuring release %s: %v", id.Short(), err))
 			return
 		}
-		submit.Measured(id, measured)
-		g.inspect(submit, id, done)
+		g.guessEach(id, submit.Measure.Bases, tiedBases(submit, id, measured), measured.Guesses, func() {
+			submit.Measured(id, measured)
+			g.inspect(submit, id, done)
+		})
 	})
 }

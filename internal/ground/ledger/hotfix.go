@@ -90,16 +90,17 @@ func (l *Ledger) HotfixBases(submit Submit, clusters []string, now int64) (map[s
 	return bases, nil
 }
 
+// Nearer compares what a fix adds to two releases. A small change to a program renews most of its chunks, so they count as equal within a tenth.
+func Nearer(a, b int64) bool { return a < b-b/10 }
+
 // likelyBase is the step that a fix is taken to be built on: the one that runs, unless the fix is nearer to an earlier
 // release. The upgrade may have been reported while the fix was being made, and the fix would then take it back.
 func (l *Ledger) likelyBase(pair *Pair, submit Submit, running Step) Step {
-	// A small change to a program renews most of its chunks, so two distances count as equal within a tenth.
-	nearer := func(a, b int64) bool { return a < b-b/10 }
 	fix, second := submit.measureOf(submit.Submission.Hotfix.ReleaseFor(pair.Cluster)), submit.measureOf(submit.Submission.ReleaseFor(pair.Cluster))
 	least, measured := fix.addedTo(running.Release)
 	whole, _ := second.addedTo(running.Release)
 	// With no upgrade on its way, a fix that is no smaller than the file's own release gains nothing. A tie then counts against it.
-	needless := pair.Newest().Release == running.Release && !nearer(least, whole)
+	needless := pair.Newest().Release == running.Release && !Nearer(least, whole)
 	base, read := running, 0
 	for step := range l.past(pair) {
 		if read++; read > vintageSearch || !measured {
@@ -109,7 +110,8 @@ func (l *Ledger) likelyBase(pair *Pair, submit Submit, running Step) Step {
 		if !known || step.Origin == 0 || step.Release == running.Release || step.vintage() >= running.vintage() {
 			continue
 		}
-		if nearer(added, least) || needless && !nearer(least, added) {
+		smallerPatch := 2*fix.guessFrom(step.Release) < fix.guessFrom(base.Release)
+		if Nearer(added, least) || (needless || smallerPatch) && !Nearer(least, added) {
 			base, least, needless = step, added, false
 		}
 	}
