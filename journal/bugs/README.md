@@ -541,3 +541,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A custom object with no status was ready if its definition could not be read](kubernetes-unreadable-definition-passes.md)
 - [A job still succeeded when its stable address had dropped its bytes](stable-address-drops-bytes-unreported.md)
 - [An outgoing instance lost an app that its successor did not need](stable-address-of-an-outgoing-instance-goes-stale.md)
+- [A fix of one large program replaced newer code than it was built on](fix-of-a-large-program.md)

@@ -4,8 +4,8 @@
 
 **Cause.** The ledger chose the release from outcomes and intents alone.
 
-**Fix.** It passes over a step that is newer than the reported last good one. Behind an unreported return to that, the cluster chooses.
+**Fix.** It passes over a step that is newer than the reported last good one. Behind an unreported return to that, the cluster chooses. `Intent.Cancels` keeps it from choosing the cancelled deploy, if that has succeeded first.
 
-**Cost.** If such a cancellation comes after its deploy has succeeded, the deploy stays.
+**Cost.** On a cluster that runs 3.0, such a deploy stays.
 
-**Test.** `TestACancellationRevivesNothingThatWasCutShort`, `TestWhatARollbackOrACancellationReturnsTo`.
+**Test.** `TestALateCancellationThatNamesNoReleaseStillUndoesItsDeploy`, `TestACancellationRevivesNothingThatWasCutShort`, `TestWhatARollbackOrACancellationReturnsTo`.

@@ -30,53 +30,89 @@ func (p *Pair) reportedWait(step Step) (reason message.Reason, waits bool) {
 	return 0, false
 }
 
-// barred gives a test of whether a step was kept from beginning until the next one took its place. It must be asked of steps newest first.
+// barred gives a test of whether a step was kept from beginning until the next one took its place, or was
+// cancelled with no release named. It must be asked of steps newest first.
 func (current) barred(l *Ledger, pair *Pair, now int64) func(Step) bool {
-	replaced := now
+	replaced, cancelled := now, uint64(0)
 	return func(step Step) bool {
 		until := replaced
 		replaced = min(replaced, max(step.Saved, step.NotBefore))
-		if step.retreats() || step.Hotfix != nil && step.Action != api.Deploy || step.Required || step.Purge || step.Lost {
-			return false
+		if step.Action == api.Cancel && step.LastGood && step.Outcome.State != message.Failed {
+			deploy, _ := l.StepBefore(pair.Cluster, pair.App, step.Generation)
+			cancelled = deploy.Generation
 		}
 		reason, _ := pair.reportedWait(step)
 		switch {
+		case step.Generation == cancelled:
+			return true
+		case step.Required, step.Purge, step.Lost:
+			return false
 		case step.Outcome.State == message.Superseded:
 			return step.Barred || l.untimely(pair, step, until)
 		case step.Settled(), pair.Begun(step):
 			return false
+		case step.Barred && (reason == message.ForGroup || pair.hasSuccessorWaiting(step)):
+			return true
 		}
-		return reason == message.ForGroup || pair.Reported().Hold != "" || pair.site.Report.Hold != "" || l.untimely(pair, step, until)
+		return pair.Reported().Hold != "" || pair.site.Report.Hold != "" || l.untimely(pair, step, until)
 	}
+}
+
+// hasSuccessorWaiting reports whether a later step was barred in the same report, and so goes first once they are free.
+func (p *Pair) hasSuccessorWaiting(step Step) bool {
+	return slices.ContainsFunc(p.Steps, func(later Step) bool { return later.Generation > step.Generation && later.Barred })
 }
 
 // untimely reports whether a freeze or its window has kept a step from beginning all the while until some time.
 func (l *Ledger) untimely(pair *Pair, step Step, until int64) bool {
-	if pair.PassesCalendar(step) {
+	began := step.Outcome.State != message.Superseded && (step.Settled() || pair.Begun(step))
+	if began || pair.PassesCalendar(step) {
 		return false
 	}
-	from := max(step.Saved, step.NotBefore)
+	from, calendar := max(step.Saved, step.NotBefore), pair.site.Calendar()
 	if _, waits := pair.reportedWait(step); waits {
 		from = max(from, pair.site.Moment.Observed)
+	} else if step.Barred {
+		from = max(from, step.Outcome.Time)
+	} else { // it races a freeze that was saved later
+		calendar.Freezes = slices.DeleteFunc(slices.Clone(calendar.Freezes), func(f message.Freeze) bool { return l.CalendarEdit(f.ID).Saved > from })
 	}
 	cluster, _ := l.fleet.Cluster(pair.Cluster)
 	work := message.WorkOf(l.OriginOf(pair.Cluster, pair.App, step).SpecOn(pair.Cluster), cluster.Machines, step.Action == api.Deploy || step.Resumes)
-	begins, _ := pair.site.Calendar().Admits(api.Unix(from), work, 0)
+	begins, _ := calendar.Admits(api.Unix(from), work, 0)
 	return begins.Unix() > max(from, until)
 }
 
-// resume has a cancellation, or the undoing of a change, leave the deploy that it returns to as that was, if it has yet to begin.
-// Leave to break a freeze was given for going back, and does not let that deploy through.
+// newestWaits reports whether no generation of the pair's latest submission can have begun.
+func (l *Ledger) newestWaits(pair *Pair, now int64) bool {
+	newest := pair.Newest()
+	return !slices.ContainsFunc(pair.Steps, func(step Step) bool {
+		latest := step.Generation == newest.Generation || step.isFollowedBy(newest)
+		return latest && (step.Settled() || step.MayHaveBegun(now)) && !l.untimely(pair, step, now)
+	})
+}
+
+// stillBarred says what a cancellation, or the undoing of a change, passes over. If it breaks a
+// freeze to stop something that may run, it can neither wait with an earlier deploy nor let that through.
+func (l *Ledger) stillBarred(pair *Pair, submission api.Submission, now int64) func(Step) bool {
+	if !submission.BreakFreeze || l.newestWaits(pair, now) {
+		return never
+	}
+	return func(step Step) bool { return l.untimely(pair, step, now) }
+}
+
+// resume has a cancellation, or the undoing of a change, leave the step that it returns to as that was, if it has yet to begin.
+// Leave to break a freeze was given for going back, and does not let that step through.
 func (current) resume(l *Ledger, pair *Pair, step *Step) {
 	defer l.rejoin(pair, step)
 	for _, target := range slices.Backward(pair.Steps) {
 		if target.Origin != step.Origin || step.Origin == 0 {
 			continue
-		}
-		if step.Resumes = !target.Settled() && !pair.Begun(target) && (target.Action == api.Deploy || target.Resumes); !step.Resumes {
+		} else if target.Settled() || pair.Begun(target) {
 			return
 		}
-		if newest := pair.Newest(); l.untimely(pair, target, step.Saved) && l.untimely(pair, newest, step.Saved) || target.BreaksFreeze {
+		step.Resumes = target.Action == api.Deploy || target.Resumes
+		if l.untimely(pair, target, step.Saved) && l.newestWaits(pair, step.Saved) || step.Resumes && target.BreaksFreeze {
 			step.BreaksFreeze = target.BreaksFreeze
 		}
 		return

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -25,8 +26,9 @@ func TestRollbackAndCancelAgreeWithANaiveModel(t *testing.T) {
 	if _, err := fmt.Sscanf(os.Getenv("HISTORIES"), "%d-%d", &first, &end); err != nil && os.Getenv("HISTORIES") != "" {
 		t.Fatal("HISTORIES is not FIRST-END")
 	}
-	for seed := first; seed < end; seed++ {
-		history := drawUndoHistory(seed)
+	for draw := 2 * first; draw < 2*end; draw++ {
+		seed := draw / 2
+		history := drawUndoHistory(seed, draw%2 == 1)
 		if disagreement(history) == nil {
 			continue
 		}
@@ -39,9 +41,12 @@ func TestRollbackAndCancelAgreeWithANaiveModel(t *testing.T) {
 	}
 }
 
-func drawUndoHistory(seed uint64) (history []string) {
+func drawUndoHistory(seed uint64, freezes bool) (history []string) {
 	r := rand.New(rand.NewPCG(seed, 0))
 	acts := []string{"deploy", "deploy", "deploy", "rollback", "cancel", "deliver", "contact", "contact"}
+	if freezes {
+		acts = append(acts, "freeze", "freeze", "lift", "wait", "deploy break", "rollback break", "cancel break")
+	}
 	// Each history has only some of the rarer acts, so that it has several of each.
 	for _, rare := range [][]string{
 		{"deploy broken"}, {"deploy broken hold"}, {"deploy staged", "wait"}, {"remove"}, {"remove staged", "wait"},
@@ -61,8 +66,16 @@ func drawUndoHistory(seed uint64) (history []string) {
 type naiveIntent struct {
 	generation, version uint64
 	action              api.Action
-	lastGood            bool
+	lastGood, breaks    bool
 	saved, due          time.Time
+	// heldBy is the freeze that it was saved in, or last reported waiting for.
+	heldBy   *naiveFreeze
+	seenHeld bool
+}
+
+type naiveFreeze struct {
+	id    uint64
+	until time.Time
 }
 
 func (in naiveIntent) removes() bool { return in.version == 0 && !in.lastGood }
@@ -87,17 +100,30 @@ type undoModel struct {
 	// outcomes are the true ones. reported and known are the cluster and the outcomes as of the last report.
 	outcomes, known map[uint64]message.State
 	reported        naiveCluster
+	// freeze is the latest that was saved, and thaw the end of the latest that has reached the cluster.
+	freeze *naiveFreeze
+	thaw   time.Time
 }
 
 func disagreement(history []string) error {
 	m := &undoModel{Fixture: lt.New(), broken: map[uint64]bool{}, hold: map[uint64]bool{}, outcomes: map[uint64]message.State{}, known: map[uint64]message.State{}}
+	m.freeze = &naiveFreeze{}
 	for _, act := range history {
 		m.Now = m.Now.Add(time.Minute)
 		switch act {
 		case "wait":
 			m.Now = m.Now.Add(3 * time.Hour)
 		case "deliver", "contact":
-			m.delivered = len(m.intents)
+			m.delivered, m.thaw = len(m.intents), m.freeze.until
+		case "freeze":
+			if until := m.Now.Add(2 * time.Hour); !m.frozen() {
+				m.freeze = &naiveFreeze{id: m.Do(ledger.Command{Caller: &lt.Admin, Freeze: &api.Freezing{Targets: lt.On("a"), Until: until}}).Number, until: until}
+			}
+		case "lift":
+			if m.frozen() {
+				m.Do(ledger.Command{Caller: &lt.Admin, Freeze: &api.Freezing{Lift: m.freeze.id}})
+				m.lift()
+			}
 		case "revert":
 			if c := &m.cluster; c.state == message.Running && c.prior != 0 {
 				c.state, c.runs, c.good, c.prior = message.Failed, c.prior, c.prior, 0
@@ -111,16 +137,32 @@ func disagreement(history []string) error {
 		if m.advance(); act == "contact" {
 			m.report()
 		}
+		if runs := m.cluster.runs; runs != 0 && m.frozen() && m.intents[runs-1].heldBy == m.freeze {
+			return fmt.Errorf("version %d runs in the freeze that held it", runs)
+		}
 	}
 	return nil
 }
+
+// lift may reach the cluster before the next intent does, so only one that was reported with that is known to be passed over.
+func (m *undoModel) lift() {
+	m.freeze.until = m.Now
+	for i, in := range m.intents {
+		passed := m.known[in.generation] == message.Superseded || slices.ContainsFunc(m.intents[i+1:], func(later naiveIntent) bool { return later.seenHeld })
+		if in.heldBy == m.freeze && (!in.seenHeld || !passed) {
+			m.intents[i].heldBy = nil
+		}
+	}
+}
+
+func (m *undoModel) frozen() bool { return m.Now.Before(m.freeze.until) }
 
 func (m *undoModel) apply(c naiveCluster, in naiveIntent) naiveCluster {
 	c.generation, c.state = in.generation, message.Running
 	switch {
 	case in.removes():
 		return naiveCluster{generation: in.generation, state: message.Removed}
-	case m.broken[in.version] && m.hold[in.version]:
+	case m.broken[in.version] && (m.hold[in.version] || in.action == api.Deploy && m.broken[c.runs]): // a deploy inherits a hold
 		c.state, c.runs = message.Failed, in.version
 	case m.broken[in.version], in.lastGood && c.good == 0:
 		c.state, c.runs = message.Failed, c.good
@@ -144,7 +186,7 @@ func (m *undoModel) mayBegin(in naiveIntent, among []naiveIntent) bool {
 func (m *undoModel) advance() {
 	arrived := m.intents[:m.delivered]
 	for _, in := range slices.Backward(arrived[m.cluster.generation:]) {
-		if !m.mayBegin(in, arrived) {
+		if !m.mayBegin(in, arrived) || m.Now.Before(m.thaw) && !in.breaks {
 			continue
 		}
 		for skipped := m.cluster.generation + 1; skipped < in.generation; skipped++ {
@@ -171,7 +213,12 @@ func (m *undoModel) report() {
 			}
 			status.Outcomes, m.known[in.generation] = append(status.Outcomes, outcome), state
 		} else if in.generation > c.generation {
-			status.Waiting = append(status.Waiting, message.Waiting{Generation: in.generation, Reason: message.ForTime})
+			waiting := message.Waiting{Generation: in.generation, Reason: message.ForTime}
+			if m.Now.Before(m.thaw) && !in.due.After(m.Now) {
+				held := &m.intents[in.generation-1]
+				waiting.Reason, held.heldBy, held.seenHeld = message.ForFreeze, m.freeze, true
+			}
+			status.Waiting = append(status.Waiting, waiting)
 		}
 		if in.action == api.Deploy {
 			report.Held = append(report.Held, lt.Release(int(in.version)).Short())
@@ -201,10 +248,14 @@ func (m *undoModel) submit(words []string) error {
 	if submission.LastGood = has("last-good"); has("first") {
 		submission.To = 1
 	}
+	submission.BreakFreeze = has("break")
 	refusal := m.SubmitAs(lt.Admin, submission, 10, 1).Refusal
 	if refusal == nil {
 		step := m.Pair("a", lt.App).Newest()
-		in.version, in.lastGood = step.Origin, step.LastGood
+		in.version, in.lastGood, in.breaks = step.Origin, step.LastGood, step.BreaksFreeze
+	}
+	if m.frozen() && !in.breaks && !in.staged() {
+		in.heldBy = m.freeze
 	}
 	var err error
 	switch {
@@ -232,12 +283,18 @@ func (m *undoModel) judgeCancel(cancel naiveIntent, refusal *api.Error) error {
 	}
 	before := m.before[deploy.generation-1]
 	endings := m.endings(before, m.intents[before.generation:deploy.generation-1])
+	if cancel.breaks { // it goes to what the cluster would run while the freeze lasts
+		free := slices.DeleteFunc(slices.Clone(m.intents[before.generation:deploy.generation-1]), func(in naiveIntent) bool { return m.frozen() && in.heldBy == m.freeze })
+		if endings = append(endings, m.endings(before, free)...); m.frozen() && cancel.lastGood {
+			endings = append(endings, before.runs)
+		}
+	}
 	if refusal != nil {
 		// It may not start old code beside a failure that was left in place, nor guess how a second try of a failed version ends.
 		retried := slices.ContainsFunc(m.intents[m.reported.generation:], func(in naiveIntent) bool {
 			return in.action != api.Deploy && in.version != 0 && m.knownToFail(in.version, m.intents)
 		})
-		if m.hold[m.reported.runs] || retried || strings.Contains(refusal.Error(), "no longer keeps") {
+		if m.broken[m.reported.runs] || retried || strings.Contains(refusal.Error(), "no longer keeps") {
 			return nil
 		}
 		return fmt.Errorf("the cluster would have run one of %v: %w", endings, refusal)
@@ -287,7 +344,7 @@ func (m *undoModel) judgeRollback(rollback naiveIntent, refusal *api.Error) erro
 }
 
 // beforeLatestDeploy is the manual's rule: the version from before the latest deploy or removal, passing over
-// whatever is known to have failed, was taken back, or was superseded before its time.
+// whatever is known to have failed, was taken back, or was superseded before its time or in a freeze.
 func (m *undoModel) beforeLatestDeploy() uint64 {
 	latest := len(m.intents) - 1
 	for m.intents[latest].action != api.Deploy && m.intents[latest].action != api.Remove {
@@ -297,13 +354,14 @@ func (m *undoModel) beforeLatestDeploy() uint64 {
 		later := m.intents[in.generation:]
 		ran, began := m.known[in.generation] == message.Running, m.known[in.generation] != 0 && m.known[in.generation] != message.Superseded
 		early := !m.mayBegin(in, m.intents) || slices.ContainsFunc(later, func(l naiveIntent) bool { return l.due.Before(in.due) })
+		heldUp := in.heldBy != nil && (m.Now.Before(in.heldBy.until) || slices.ContainsFunc(later, func(l naiveIntent) bool { return l.due.Before(in.heldBy.until) }))
 		failed := m.knownToFail(in.version, later) || !ran && m.knownToFail(in.version, m.intents)
 		takenBack := slices.ContainsFunc(later, func(l naiveIntent) bool {
 			leftItRunning := ran && (l.lastGood || m.known[l.generation] == message.Failed)
 			return l.action != api.Deploy && !l.removes() && l.version < in.version && !leftItRunning
 		})
 		switch {
-		case early && !began:
+		case early && !began, heldUp && !began, in.seenHeld && m.known[in.generation] == message.Superseded:
 		case in.removes():
 			return 0
 		case !in.lastGood && !failed && !takenBack:

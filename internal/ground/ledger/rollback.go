@@ -38,8 +38,9 @@ func (l *Ledger) pastFrom(pair *Pair, spilled uint64) iter.Seq[Step] {
 // back. It is empty if the cluster itself decides, or the app is to stop.
 func (l *Ledger) restoration(pair *Pair, submit Submit, now int64) (Step, *api.Error) {
 	submission, earlier := submit.Submission, l.rollbackTarget
+	barred := l.stillBarred(pair, submission, now)
 	if submit.member.undoes {
-		earlier = l.undoTarget
+		earlier = func(pair *Pair, now int64, waive bool) (Step, bool) { return l.undoTarget(pair, now, waive, barred) }
 	}
 	var target Step
 	var ok bool
@@ -74,7 +75,7 @@ func (l *Ledger) restoration(pair *Pair, submit Submit, now int64) (Step, *api.E
 		var refusal *api.Error
 		if submission.Action != api.Cancel {
 			target, ok = earlier(pair, now, submission.Abandon)
-		} else if target, ok, refusal = l.cancelTarget(pair, now, submission.Abandon); refusal != nil {
+		} else if target, ok, refusal = l.cancelTargetPast(pair, now, submission.Abandon, barred); refusal != nil {
 			return Step{}, refusal
 		}
 		if held := l.heldSince(pair, target); held != 0 && submission.Action == api.Cancel {

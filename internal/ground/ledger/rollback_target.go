@@ -85,23 +85,27 @@ func never(Step) bool { return false }
 // rollbackTarget is what was in effect before the latest deploy or removal, passing
 // over whatever failed, was taken back or was barred. waive passes over binding steps too.
 func (l *Ledger) rollbackTarget(pair *Pair, now int64, waive bool) (Step, bool) {
-	barred := l.rules().barred(l, pair, now)
-	return l.targetSparing(pair, now, waive, never, func(step Step) bool { return barred(step) || l.lostItsPartner(pair, step, false) })
+	return l.targetSparing(pair, now, waive, never, func(step Step) bool { return l.lostItsPartner(pair, step, false) }, l.rules().barred(l, pair, now))
 }
 
 // undoTarget is rollbackTarget for the undoing of a change. That leads to the whole commit before, even if some of that still waits.
-func (l *Ledger) undoTarget(pair *Pair, now int64, waive bool) (Step, bool) {
-	return l.targetSparing(pair, now, waive, never, func(step Step) bool { return l.lostItsPartner(pair, step, true) })
+func (l *Ledger) undoTarget(pair *Pair, now int64, waive bool, barred func(Step) bool) (Step, bool) {
+	return l.targetSparing(pair, now, waive, never, func(step Step) bool { return l.lostItsPartner(pair, step, true) }, barred)
 }
 
 // cancelTarget is rollbackTarget for a cancellation, which must undo only the latest deploy. So
 // it passes over nothing that runs, or may run, for the failure of another try or another cluster.
 // It is false if the cluster should choose.
 func (l *Ledger) cancelTarget(pair *Pair, now int64, waive bool) (Step, bool, *api.Error) {
+	return l.cancelTargetPast(pair, now, waive, never)
+}
+
+// cancelTargetPast passes over some barred steps too.
+func (l *Ledger) cancelTargetPast(pair *Pair, now int64, waive bool, barred func(Step) bool) (Step, bool, *api.Error) {
 	skipped := func(step Step) bool { return l.rules().skipped(pair, step) }
 	mayRun := func(step Step) bool { return (step.ran() || !step.Settled()) && !pair.reverts(step) }
-	target, ok := l.targetSparing(pair, now, waive, never, skipped)
-	switch spared, found := l.targetSparing(pair, now, waive, mayRun, skipped); {
+	target, ok := l.targetSparing(pair, now, waive, never, skipped, barred)
+	switch spared, found := l.targetSparing(pair, now, waive, mayRun, skipped, barred); {
 	case ok && l.rules().overshoots(pair, target, now):
 		return Step{}, false, nil
 	case !found, spared.Origin == target.Origin:
@@ -153,12 +157,14 @@ func (current) overshoots(pair *Pair, target Step, now int64) bool {
 	return false
 }
 
-// targetSparing is rollbackTarget with some steps that no failure bars, and some that do not count at all.
-func (l *Ledger) targetSparing(pair *Pair, now int64, waive bool, spare, omit func(Step) bool) (Step, bool) {
+// targetSparing is rollbackTarget with some steps that no failure bars, some that do not count at all, and some
+// that are no target, though what they took back stays so.
+func (l *Ledger) targetSparing(pair *Pair, now int64, waive bool, spare, omit, barred func(Step) bool) (Step, bool) {
 	var failed, retreats []Step
 	// latest is the deploy or removal that is undone, and its hotfix with it.
 	latest, nextRan := Step{}, uint64(math.MaxUint64)
 	for step, inEffect := range l.effects(pair, now) {
+		passed := inEffect && barred(step)
 		inEffect = inEffect && !omit(step)
 		if step.Outcome.State == message.Failed || pair.reverts(step) {
 			failed = append(failed, step)
@@ -172,7 +178,7 @@ func (l *Ledger) targetSparing(pair *Pair, now int64, waive bool, spare, omit fu
 			if step.Action == api.Deploy || step.Action == api.Remove {
 				latest = step
 			}
-		case step.isFollowedBy(latest), !inEffect, waive && step.binding() && !pair.Begun(step):
+		case step.isFollowedBy(latest), !inEffect, passed, waive && step.binding() && !pair.Begun(step):
 		case step.Removes():
 			return Step{}, false
 		case slices.ContainsFunc(retreats, step.takenBackBy):

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -80,4 +81,24 @@ func TestAClusterThatGainsAProcessorNeedsItsImageDerivedAgain(t *testing.T) {
 		d.Submit(deploy)
 		equal(t, "after it", d.Widened(d.Pair("a", lt.App)), false)
 	}
+}
+
+func TestARollbackPassesOverADeployThatWasCancelledTooLate(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	play(t, d, "deploy 1, runs, deploy 2, rollback last-good, deploy 3, cancel")
+	d.Report("a", 2, message.Running)
+	d.Report("a", 4, message.Running)
+	play(t, d, "runs, deploy 4, runs")
+	equal(t, "the rollback", choice(d, d.Submit(order(d, "rollback"))), "generation 2")
+}
+
+func TestAFreezeIsNotTakenToHaveBarredADeployFromBeforeIt(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	play(t, d, "deploy 1, runs, deploy 2")
+	d.Now = d.Now.Add(10 * time.Second)
+	d.Do(ledger.Command{Caller: &lt.Admin, Freeze: &api.Freezing{Targets: lt.On("a"), Until: d.Now.Add(time.Hour)}})
+	play(t, d, "deploy 3")
+	equal(t, "the rollback", choice(d, d.Submit(order(d, "rollback"))), "generation 2")
 }

@@ -77,6 +77,8 @@ func undoneWarnings(pair *ledger.Pair, step ledger.Step) []api.Warning {
 			return nil
 		case earlier.NotBefore > step.Saved:
 			return warning(api.WarnAlsoUndone, "staged generation %d stays superseded; stage it again with `deploy --release %[1]d --at TIME`", earlier.Generation)
+		case step.BreaksFreeze && !earlier.BreaksFreeze && !step.LastGood:
+			return warning(api.WarnAlsoUndone, "waiting generation %d stays superseded; send it again with `deploy --release %[1]d`", earlier.Generation)
 		}
 	}
 	return nil

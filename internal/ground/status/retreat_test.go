@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -28,6 +29,9 @@ func tell(t *testing.T, script string, kind api.WarningKind) (said string) {
 				status.Replicas, status.Unproven = 0, true
 			}
 			d.Hear(words[1], message.Report{Machines: 3, Apps: []message.AppStatus{status}})
+			continue
+		case "freeze":
+			d.Do(ledger.Command{Caller: &lt.Admin, Freeze: &api.Freezing{Targets: submission.Targets, Until: d.Now.Add(time.Hour)}})
 			continue
 		case "cancel":
 			submission.Action = api.Cancel
@@ -53,6 +57,7 @@ func tell(t *testing.T, script string, kind api.WarningKind) (said string) {
 		if strings.HasPrefix(words[0], "stage") {
 			submission.NotBefore = d.Now.Add(time.Hour)
 		}
+		submission.BreakFreeze = strings.HasSuffix(line, "break")
 		result := d.Submit(submission)
 		if generation = result.Number; result.Refusal != nil {
 			t.Fatalf("%s: %v", line, result.Refusal)
@@ -134,6 +139,8 @@ func TestACancellationSaysWhatElseItUndoes(t *testing.T) {
 		"stage c 2, deploy c 3, cancel c":     "[c] staged generation 2",
 
 		"deploy a 2, runs a, rollback a, last-good a, deploy a 3, cancel a": "[a] the cluster may have skipped rollback 3",
+		"freeze a, deploy a 2, deploy a 3 break, cancel a break":            "[a] waiting generation 2 stays superseded",
+		"freeze a, deploy a 2, deploy a 3, cancel a break":                  "",
 
 		"deploy a 2, last-good a, deploy a 3, cancel a":          "",
 		"stage a 2, cancel a":                                    "",
