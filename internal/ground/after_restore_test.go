@@ -159,3 +159,36 @@ func TestAnUnsignedReturnToAProgramCarriesItsEarlierSignature(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroundThatIsRestoredUnderASlowClockNumbersNothingUntilAClusterReports(t *testing.T) {
+	s := newTrio(t, 3)
+	s.save(lt.Deploy(1, "a"))
+	for _, m := range s.members {
+		m.host.Skew(-time.Hour)
+	}
+	s.vouchForOne()
+	if _, err := s.submit(lt.Deploy(2, "a")); api.KindOf(err) != api.Conflict {
+		t.Errorf("a deploy gave %v", err)
+	}
+	g := s.leader().ground
+	g.propose(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: "b", Body: message.Report{Heard: g.ledger.Reformed()}}}, func(uint64, error) {})
+	s.Run(time.Minute)
+	s.save(lt.Deploy(2, "a"))
+}
+
+func TestARestoredGroundTakesOnlyTheRootsSignature(t *testing.T) {
+	s, root, ops, upgrade := newTrio(t, 3), keys.SeededAuthority(1), keys.SeededAuthority(2), lt.Deploy(1, "a")
+	grant := root.State(signing.Claim{Grant: &signing.Signer{Name: "ops", Key: ops.Signer().PublicKey().Marshal()}})
+	s.leader().ground.ChangeKeys(lt.Admin, api.KeyChange{Statement: wire.Encode(grant)}, func(api.Amendment, error) {})
+	s.Run(time.Minute)
+	upgrade.App, upgrade.Spec.Runtime = spec.SelfApp, spec.Self
+	takes := func(signer keys.Authority) bool {
+		upgrade.Signature = wire.Encode(signer.State(signing.Claim{Build: new(signing.NewBuild(spec.SelfApp, []digest.Sum{lt.Release(1)}, upgrade.Spec, nil))}))
+		_, refusal := s.leader().ground.approve(ledger.Submit{Submission: upgrade}, []string{"a"}, false)
+		return refusal == nil
+	}
+	before := takes(ops)
+	if s.vouchForOne(); !before || takes(ops) || !takes(root) {
+		t.Errorf("it took the signer's: %v; now that: %v, and the root's: %v", before, takes(ops), takes(root))
+	}
+}

@@ -202,6 +202,9 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 			if passing != 0 || !bytes.Equal(wire.Encode(next.Charter), wire.Encode(present)) {
 				next.Charter.Version, amendment.Charter = version, &next.Charter
 			}
+			if g.ledger.LeaderDecides() {
+				amendment.Listed = fleet.ListedAfter(next.Charter)
+			}
 			g.propose(ledger.Command{Caller: &caller, Request: request, Amend: &amendment}, func(_ uint64, err error) {
 				// Another attempt at this request may have reached the log first.
 				if saved, _ := g.ledger.Answered(request); saved.Amended != nil {

@@ -1,8 +1,10 @@
 package ground
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"lodestar/api"
@@ -45,7 +47,8 @@ func (g *Ground) ReplaceReplica(caller api.Caller, input api.Replacement, done f
 			if err := member.CheckReplace(place, number, address); err != nil || g.config.Accounts == nil {
 				return err
 			}
-			return checkCopies(input.Replica, append(others, g.Health()))
+			accounts := append(slices.Clip(others), g.Health())
+			return cmp.Or(g.checkStranded(input.Replica, accounts), checkCopies(input.Replica, accounts))
 		},
 		propose: func(number int, done func(error)) { member.Replace(place, number, address, done) },
 	})
@@ -71,6 +74,22 @@ func (g *Ground) holderAt(view seating.View, address string) (number int, found 
 		}
 	}
 	return 0, false
+}
+
+// checkStranded keeps a running replica while it is the last whose address a neighbour knows. One that can only call out would never find the others.
+func (g *Ground) checkStranded(leaving int, accounts []api.Replica) error {
+	fleet, view, known := g.ledger.Fleet(), g.computers(), uint64(math.MaxUint64)
+	for _, address := range view.Held() {
+		if address != view.Addresses[leaving] {
+			known = min(known, fleet.Listed[address])
+		}
+	}
+	stranded := g.config.Node.NeighboursBefore(known)
+	if len(stranded) == 0 || !slices.ContainsFunc(accounts, func(r api.Replica) bool { return r.Index == leaving && r.Phase == replica.Running.String() }) {
+		return nil
+	}
+	return fmt.Errorf("%s has confirmed the address of no other replica, and could not call the ground again; wait until `lodestar contacts behind` no longer lists it, "+
+		"or if the ground can call it, stop ground/%d first", fleet.Name(stranded[0]), leaving)
 }
 
 // checkCopies keeps a running replica until both the others have said that they lack no more releases than it does,

@@ -1,6 +1,7 @@
 package ground
 
 import (
+	"slices"
 	"time"
 
 	"lodestar/api"
@@ -27,6 +28,17 @@ func (g *Ground) checkKeys() *api.Error {
 	}
 	return api.Errorf(kind, "secrets and signers are suspended until every site has told the restored ground what was revoked; "+
 		"to go on sooner, revoke again any site or signer that was revoked after the backup, and run `lodestar keys resume`")
+}
+
+// checkClock refuses a generation whose number may be below one that a lost vouching gave out. Any cluster's report tells.
+func (g *Ground) checkClock() *api.Error {
+	suspension, heard := g.ledger.Suspension(), func(site *ledger.Site) bool { return !site.RelayOrGround && site.Moment != nil }
+	doubted := suspension.Holds() && suspension.Backdated && suspension.Epoch == g.ledger.Reformed()
+	if !doubted || g.ledger.Passing() == 0 && slices.ContainsFunc(g.ledger.Sites(), heard) {
+		return nil
+	}
+	return api.Errorf(api.Conflict, "the ground was restored under a clock that was behind its backup's, so this might get too low a number, and never run; "+
+		"wait for a cluster's report, or if nobody has vouched since that backup, run `lodestar keys resume`")
 }
 
 // reviewSuspension has the leader record a suspension, question the sites, and end it once all have answered.
@@ -74,6 +86,7 @@ func (g *Ground) saveSuspension(caller api.Caller, request ledger.Request, ends 
 			next.Ended, told.Changes = true, []string{"resume secrets and signers"}
 		default:
 			next.Since, told.Changes = g.config.Node.Now().Unix(), []string{"suspend secrets and signers, since revocations may have been lost"}
+			next.Backdated = g.ledger.IsAhead(next.Since)
 		}
 		amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: fleet.Spec, Remarks: fleet.Remarks, Summary: told.Changes[0], Told: told}
 		amendment.Suspension = next

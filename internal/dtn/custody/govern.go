@@ -319,3 +319,13 @@ func (n *Node) Behind() (lags []Lag) {
 	}
 	return lags
 }
+
+// NeighboursBefore lists the neighbours that have been heard, and whose last word was of an earlier charter than some version.
+func (n *Node) NeighboursBefore(version uint64) (nodes []contact.Node) {
+	for _, site := range n.fleet.Self.Onward {
+		if !site.InventoryAt.IsZero() && site.SeenCharter < version {
+			nodes = append(nodes, site.Node)
+		}
+	}
+	return nodes
+}

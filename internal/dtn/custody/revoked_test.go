@@ -62,3 +62,14 @@ func TestEachSiteAnswersEachRestoredGroundsQuestionAfresh(t *testing.T) {
 		t.Error("an answer from before a restore counts after it")
 	}
 }
+
+func TestTheGroundKnowsWhichNeighboursLackACharter(t *testing.T) {
+	t.Parallel()
+	net := newNetwork(t, ample, twoBranches(minutesADay))
+	net.recharter(func(c *message.Charter) { *c = c.WithGroundAt([]string{"192.0.2.1:7400"}) })
+	net.runUntil(20)
+	version := net.nodes[ground].Charter().Version
+	if confirmed, next := net.nodes[ground].NeighboursBefore(version), net.nodes[ground].NeighboursBefore(version+1); len(confirmed) > 0 || !slices.Contains(next, 2) || slices.Contains(next, 10) {
+		t.Errorf("%v lack this charter, and %v the next", confirmed, next)
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/sorted"
 	"lodestar/internal/platform/wait"
 )
 
@@ -96,8 +97,24 @@ func (a Alerter) look(done func(finding, error)) {
 			found.noted[alert.Key()] = alert
 		}
 		found.alerts, err = view.EachAlert()
+		found.keepUnheard(view.Ledger)
 		return found, err
 	}, done)
+}
+
+// keepUnheard leaves open the alerts that came of reports which a vouching has cleared. Only a fresh report can end those.
+func (f *finding) keepUnheard(book *ledger.Ledger) {
+	unheard := map[string]api.Alert{}
+	for key, alert := range f.noted {
+		if site := book.Site(alert.Cluster); site != nil && site.Moment == nil && alert.Reported != nil {
+			alert.Within = ""
+			unheard[key] = alert
+		}
+	}
+	for _, alert := range f.alerts {
+		delete(unheard, alert.Key())
+	}
+	f.alerts = append(f.alerts, sorted.Values(unheard)...)
 }
 
 func (a Alerter) webhooks() []ledger.Webhook {

@@ -46,6 +46,8 @@ type Remarks struct {
 	AppliedIn uint64   `cbor:"48,keyasint,omitempty"`
 	// Former are the sites that were retired and may be added again, with the keys and levels that they had.
 	Former []message.Member `cbor:"280,keyasint,omitempty"`
+	// Listed has, for each address that the ground has gained, the version of the first charter that names it.
+	Listed map[string]uint64 `cbor:"522,keyasint,omitempty"`
 	// Suspension is the latest.
 	Suspension Suspension `cbor:"521,keyasint,omitzero"`
 }
@@ -73,6 +75,19 @@ func (f *Fleet) Addresses() []string {
 		return f.Home
 	}
 	return f.Charter.Ground().Addresses
+}
+
+// ListedAfter is the Listed of a fleet that follows this one.
+func (f *Fleet) ListedAfter(next message.Charter) map[string]uint64 {
+	listed := map[string]uint64{}
+	for _, address := range next.Ground().Addresses {
+		if !slices.Contains(f.Charter.Ground().Addresses, address) {
+			listed[address] = next.Version
+		} else if since := f.Listed[address]; since != 0 {
+			listed[address] = since
+		}
+	}
+	return listed
 }
 
 // IsHome reports whether one of some addresses is the ground's.

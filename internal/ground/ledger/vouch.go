@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math"
+
 	"lodestar/api"
 	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/message"
@@ -74,6 +76,22 @@ type Suspension struct {
 	Epoch uint64 `cbor:"1,keyasint"`
 	Since int64  `cbor:"2,keyasint,omitempty"`
 	Ended bool   `cbor:"3,keyasint,omitempty"`
+	// Backdated is set if the clock was then behind the ledger's own entries.
+	Backdated bool `cbor:"4,keyasint,omitempty"`
+}
+
+// IsAhead reports whether one of the last few entries of the audit log was made well after some time.
+func (l *Ledger) IsAhead(now int64) bool {
+	const entries, seconds = 10, 600
+	read := 0
+	for entry := range l.Audit("", math.MaxUint64) {
+		if read++; read > entries {
+			break
+		} else if entry.Time.Unix() > now+seconds {
+			return true
+		}
+	}
+	return false
 }
 
 // Holds reports whether the doubt lasts.
