@@ -4,8 +4,8 @@
 
 **Cause.** `ClaimsTo` did not look for lost generations.
 
-**Fix.** A set has no cluster whose newest generation is a lost one.
+**Fix.** A set has no cluster whose newest generation is a lost one. Before the cluster has reported, a prune is refused.
 
-**Cost.** Such an app takes `lodestar remove`. Before the cluster has reported, the prune still goes by the backup.
+**Cost.** Such an app takes `lodestar remove`.
 
-**Test.** `TestASetHasNoClaimToAGenerationThatWasLost`.
+**Test.** `TestASetHasNoClaimToAGenerationThatWasLost`, `TestARestoredGroundPrunesNothingBeforeAReport`.

@@ -147,6 +147,17 @@ func (l *Ledger) lostIsOpen(pair *Pair) bool {
 	return missed > reported.Generation || missed == reported.Generation && reported.State != message.Running && reported.Why() != message.ByCrew
 }
 
+// checkSetKnown refuses a prune that has just joined a pair, if another set may have taken the app in the time that a restore has lost.
+func (l *Ledger) checkSetKnown(pair *Pair) *api.Error {
+	if restored := l.meta.Reformed != 0 && l.fleet.Suspension.Epoch == l.meta.Reformed; !restored || pair == nil {
+		return nil
+	}
+	if before, _ := l.StepBefore(pair.Cluster, pair.App, pair.Newest().Generation); !l.Unheard(pair, before) {
+		return nil
+	}
+	return api.Errorf(api.Conflict, "%s has not reported since the ground was restored, so %s may be another set's by now; apply without --prune until then, or use `lodestar remove`", pair.Cluster, pair.App)
+}
+
 // mayHoldLost reports whether the cluster has failed a lost generation, whose spec may have asked for no revert.
 func (l *Ledger) mayHoldLost(pair *Pair) bool {
 	reported := pair.Reported()

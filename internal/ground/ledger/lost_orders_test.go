@@ -169,3 +169,14 @@ func TestWhatTheCrewDidOutlivesAVouchingAndAForgetfulReport(t *testing.T) {
 	equal(t, "the hold after a takeover", answer.Earlier.Holds[""], "docking")
 	equal(t, "the generation that had failed", answer.Floors[0].State, message.Failed)
 }
+
+func TestARestoredGroundPrunesNothingBeforeAReport(t *testing.T) {
+	t.Parallel()
+	d, prune := lt.New(), ledger.Submit{Submission: lt.Act(api.Remove, "a")}
+	play(t, d, "deploy 1, runs, vouch")
+	restored := ledger.Remarks{Suspension: ledger.Suspension{Epoch: d.Reformed()}}
+	d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Revision: d.Fleet().Revision, Fleet: lt.Fleet(), Remarks: restored}})
+	refused(t, change(d, prune), api.Conflict, "has not reported")
+	d.Report("a", 1, message.Running, 1)
+	equal(t, "the refusal after a report", change(d, prune).Refusal, nil)
+}

@@ -16,6 +16,9 @@ func (l *Ledger) checkPruned(caller api.Caller, submits []Submit) *api.Error {
 		removed := submit.Submission.App
 		clusters, _ := l.Targets(submit.Submission)
 		for _, cluster := range clusters {
+			if refusal := l.checkSetKnown(l.Pair(cluster, removed)); refusal != nil {
+				return refusal
+			}
 			for _, other := range l.sites[cluster].Pairs() {
 				if !other.Newest().Needs {
 					continue
