@@ -26,14 +26,14 @@ type files struct {
 	store *fetched.Store
 	// review acts on more parts, and tidy on a change in the ledger or an expiry.
 	review, tidy *loop.Alarm
-	// expired is when each file was first found to have.
-	expired   map[fetched.ID]time.Duration
-	room      bool
-	roomUntil time.Duration
+	// By the loop's Elapsed, expired is when each file was first found to have, and due when it was first expected to.
+	expired, due map[fetched.ID]time.Duration
+	room         bool
+	roomUntil    time.Duration
 }
 
 func newFiles(g *Ground) *files {
-	f := &files{g: g, expired: map[fetched.ID]time.Duration{}}
+	f := &files{g: g, expired: map[fetched.ID]time.Duration{}, due: map[fetched.ID]time.Duration{}}
 	f.review, f.tidy = loop.NewAlarm(g.loop, f.answer), loop.NewAlarm(g.loop, f.collect)
 	f.store = fetched.Open(fetched.Config{
 		Loop: g.loop, Blobs: g.config.Files, Net: g.config.Net, Changed: func() { f.review.Within(fileNewsGap) },
@@ -89,8 +89,8 @@ func (f *files) keptAt(id fetched.ID, now int64) bool {
 	return ok && kept.Packed == id.Packed
 }
 
-// reprieve is how long a file that is not wanted still stays. One that has only
-// expired stays for expiryGrace of this process's running time, since the clock may have jumped.
+// reprieve is how long a file that is not wanted still stays. The clock may have jumped, so one that has
+// only expired stays until this process's running time bears that out, or else for expiryGrace.
 func (f *files) reprieve(id fetched.ID) time.Duration {
 	if !f.keptAt(id, 0) {
 		return 0
@@ -98,7 +98,11 @@ func (f *files) reprieve(id fetched.ID) time.Duration {
 	if _, seen := f.expired[id]; !seen {
 		f.expired[id] = f.g.loop.Elapsed()
 	}
-	return max(0, f.expired[id]+expiryGrace-f.g.loop.Elapsed())
+	until := f.expired[id] + expiryGrace
+	if due, seen := f.due[id]; seen {
+		until = min(until, due)
+	}
+	return max(0, until-f.g.loop.Elapsed())
 }
 
 // changed is for a change in the ledger or in the leadership.
@@ -111,7 +115,11 @@ func (f *files) changed() {
 		}
 		delete(f.expired, file.ID)
 		if kept, ok := f.site(file.ID).KeptFile(file.ID.Request, 0); ok {
-			f.tidy.Within(time.Unix(kept.Expires+1, 0).Sub(f.g.config.Node.Now()))
+			left := time.Unix(kept.Expires+1, 0).Sub(f.g.config.Node.Now())
+			if _, seen := f.due[file.ID]; !seen {
+				f.due[file.ID] = f.g.loop.Elapsed() + left
+			}
+			f.tidy.Within(left)
 		} else {
 			f.review.Within(fileNewsGap)
 		}
@@ -129,6 +137,7 @@ func (f *files) collect() {
 		for _, file := range f.store.Files() {
 			if !f.wanted(file.ID) && f.reprieve(file.ID) == 0 {
 				delete(f.expired, file.ID)
+				delete(f.due, file.ID)
 				f.store.Drop(file)
 			}
 		}

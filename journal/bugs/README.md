@@ -542,3 +542,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A job still succeeded when its stable address had dropped its bytes](stable-address-drops-bytes-unreported.md)
 - [An outgoing instance lost an app that its successor did not need](stable-address-of-an-outgoing-instance-goes-stale.md)
 - [A fix of one large program replaced newer code than it was built on](fix-of-a-large-program.md)
+- [A ground that moved stranded a site that was away](a-moved-ground-stranded-a-site.md)
+- [A restore under a slow clock numbered a deploy too low](a-slow-clock-numbered-a-deploy-too-low.md)
+- [A vouching resolved the alerts that were open](a-vouching-resolved-open-alerts.md)

@@ -4,8 +4,8 @@
 
 **Cause.** Each replica deleted a file as soon as its own clock said that it had expired.
 
-**Fix.** It deletes one that has looked expired for a day of its own running time.
+**Fix.** It deletes one once its own running time bears the clock out, or the file has looked expired for a day of that.
 
-**Cost.** An expired file takes disk for a day more.
+**Cost.** A file that expires while its replica is down takes disk for a day more.
 
 **Test.** `TestAFetchedFileOutlivesClocksThatJumpAndNotItsTime`.
