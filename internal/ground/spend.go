@@ -11,6 +11,7 @@ import (
 
 // Spend makes an exception to a bearer's terms, which the charter carries to its two ends.
 func (g *Ground) Spend(caller api.Caller, input api.Spending, done func(api.Amendment, error)) {
+	var coming map[string]int64
 	siteLinks := func(view status.View) ([]api.Link, error) {
 		if err := caller.CheckAdmin(); err != nil {
 			return nil, err
@@ -18,6 +19,7 @@ func (g *Ground) Spend(caller api.Caller, input api.Spending, done func(api.Amen
 		if input.App != "" && view.Ledger.App(input.App) == nil {
 			return nil, api.Errorf(api.NotFound, "there is no app named %q; deploy it first, and it will wait", input.App)
 		}
+		coming = view.Ledger.Coming(input.Site)
 		return view.Links(input.Site)
 	}
 	Read(g, caller, siteLinks, func(links []api.Link, err error) {
@@ -28,7 +30,7 @@ func (g *Ground) Spend(caller api.Caller, input api.Spending, done func(api.Amen
 		g.amend(caller, ledger.NewRequest(caller, input.RequestID, input), input.DryRun, done, func() drafter {
 			now := g.config.Node.Now()
 			return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
-				return amend.Spend(fleet, charter, input, links, now)
+				return amend.Spend(fleet, charter, input, links, coming, now)
 			}
 		})
 	})

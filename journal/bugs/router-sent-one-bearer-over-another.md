@@ -6,8 +6,8 @@
 
 **Cause.** `mayComeFrom` heeded another bearer's `seenFrom` only if both had the same `via`.
 
-**Fix.** An address in any bearer's `seenFrom` is that bearer's. The hub ignores the other's datagrams, so it is down, and counts them where they crossed.
+**Fix.** The hub ignores a bearer that has moved into another's `seenFrom`, or that comes from that one's very address. A first fix believed the whole `seenFrom`, and counted what it ignored. The same tester showed that this shut out a second service of one provider, and let a replay spend a budget, so both went.
 
-**Cost.** The site cannot tell that its calls are diverted, so it goes on making them, and they can still pass a small budget. Their dials over TLS are not counted there. Two bearers that the hub sees in one network both need it as `seenFrom`, or neither.
+**Cost.** The site cannot tell that its calls are diverted, so it goes on making them, uncounted, and they can still pass a small budget. Two bearers that the hub sees at one address both need a `seenFrom`, or neither.
 
-**Test.** `TestABearerThatItsRouterSendsOverAnotherIsDownAndCountsThere`.
+**Test.** `TestABearerThatItsRouterSendsOverAnotherIsDown`, `TestABearerWorksInTheNetworkOfAnothersSeenFrom`.

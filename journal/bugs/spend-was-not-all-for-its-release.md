@@ -6,8 +6,8 @@
 
 **Cause.** The shares that a budget holds back were taken from the spend too, and so was whatever reports had used of their own share. Each spend ended at the present count plus its own size, so two overlapped.
 
-**Fix.** Those shares are of the budget alone, and releases may take all of a spend. Spends that are open end together, once all their bytes have crossed. No release may be larger than the spends that are open to its app.
+**Fix.** Those shares are of the budget alone, and releases may take all of a spend. Each open spend ends later by what waits to cross under the others. A first fix pooled them whole, and a tester showed one app using another's. No release may be larger than the spends that are open to its app.
 
 **Cost.** A site that runs 3.0 still holds back 2% of a spend.
 
-**Test.** `TestASpendOfATenthMoreLetsAReleaseThroughHoweverMuchIsUsed`, `TestOneAppsReleaseUsesUpNoOtherAppsSpend`.
+**Test.** `TestASpendOfATenthMoreLetsAReleaseThroughHoweverMuchIsUsed`, `TestOneAppsReleaseUsesUpNoOtherAppsSpend`, `TestASpendThatLiesUnusedIsNoOtherAppsToUse`.

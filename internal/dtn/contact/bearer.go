@@ -135,20 +135,18 @@ func (b Bearer) Left(period, used int64) int64 {
 	return max(most-used, 0)
 }
 
-// WithGrant adds one to the bearer's grants, once its count has reached used. Those that are still open all end
-// together, since the count does not say whose bytes it has: otherwise one app's release would use up another's grant.
-func (b Bearer) WithGrant(grant Grant, used int64) []Grant {
-	grants := append(slices.Clone(b.Grants), grant)
-	until := used
-	for _, g := range grants {
-		until = max(until, g.Until)
-	}
+// WithGrant adds one to the bearer's grants, once its count has reached used. The count does not say whose
+// bytes it has, so each open grant ends later by what now waits to cross under the others.
+func (b Bearer) WithGrant(grant Grant, used int64, waiting func(app string) int64) []Grant {
+	grants := slices.Clone(b.Grants)
+	grant.Until = used + grant.Bytes
 	for i, g := range grants {
-		if g.Until > used || i == len(grants)-1 {
-			grants[i].Until = until + grant.Bytes
+		if g.Until > used {
+			grant.Until += min(g.Until-used, g.Bytes, waiting(g.App))
+			grants[i].Until += min(grant.Bytes, waiting(grant.App))
 		}
 	}
-	return grants
+	return append(grants, grant)
 }
 
 // LeftForCrates is the same for the files of outboxes, which stop at half. A backlog would

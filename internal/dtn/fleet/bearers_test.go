@@ -48,7 +48,7 @@ func TestASpendOfATenthMoreLetsAReleaseThroughHoweverMuchIsUsed(t *testing.T) {
 		b := contact.Bearer{Name: "sat", Cost: 6, Budget: contact.Budget{Bytes: budget}}
 		for _, used := range []int64{0, b.Left(0, 0), b.Spendable(budget)} {
 			granted := b
-			granted.Grants = b.WithGrant(contact.Grant{Bytes: 33e6, App: "maps"}, used)
+			granted.Grants = b.WithGrant(contact.Grant{Bytes: 33e6, App: "maps"}, used, nil)
 			if refusal := Refuses(granted, link.Way{Used: used}, Work{App: "maps", Priority: message.Bulk, Bytes: 30e6, Free: true}, contact.Dawn); refusal != Taken {
 				t.Errorf("with %d of %d used, the refusal is %d", used, budget, refusal)
 			}
@@ -59,7 +59,7 @@ func TestASpendOfATenthMoreLetsAReleaseThroughHoweverMuchIsUsed(t *testing.T) {
 func TestOneAppsReleaseUsesUpNoOtherAppsSpend(t *testing.T) {
 	b := contact.Bearer{Name: "sat", Cost: 6}
 	for _, app := range []string{"maps", "mail"} {
-		b.Grants = b.WithGrant(contact.Grant{Bytes: 5e6, App: app}, 1e6)
+		b.Grants = b.WithGrant(contact.Grant{Bytes: 5e6, App: app}, 1e6, func(string) int64 { return 4.3e6 })
 	}
 	for _, app := range []string{"maps", "mail"} {
 		for _, c := range []struct {
@@ -69,6 +69,17 @@ func TestOneAppsReleaseUsesUpNoOtherAppsSpend(t *testing.T) {
 			if got := Refuses(b, link.Way{Used: c.used}, Work{App: app, Priority: message.Bulk, Bytes: c.bytes, Free: true}, contact.Dawn); got != c.want {
 				t.Errorf("for %s and %+v, the refusal is %d", app, c, got)
 			}
+		}
+	}
+}
+
+func TestASpendThatLiesUnusedIsNoOtherAppsToUse(t *testing.T) {
+	b, waiting := contact.Bearer{Name: "sat", Cost: 6}, func(app string) int64 { return map[string]int64{"mail": 4.3e6}[app] }
+	b.Grants = b.WithGrant(contact.Grant{Bytes: 25e6, App: "maps"}, 0, waiting)
+	b.Grants = b.WithGrant(contact.Grant{Bytes: 5e6, App: "mail"}, 0, waiting)
+	for used, want := range map[int64]Refusal{0: Taken, 4.2e6: Dear} {
+		if got := Refuses(b, link.Way{Used: used}, Work{App: "mail", Priority: message.Bulk, Bytes: 4e6, Free: true}, contact.Dawn); got != want {
+			t.Errorf("after %d bytes, the refusal is %d", used, got)
 		}
 	}
 }

@@ -33,17 +33,6 @@ func (p *peer) chargeAstray() {
 	}
 }
 
-// chargeDiverted has the hub count this bearer's bytes against the one that they came by.
-// The site does that itself for those that it knows a router to choose between.
-func (p *peer) chargeDiverted(from netip.AddrPort, bytes int64) {
-	for _, b := range p.trunk.bearers {
-		if b.terms.Via != p.terms.Via && b.isSeenFrom(from) {
-			b.account.spend(bytes)
-			p.trunk.reviewing.Within(brokenOff)
-		}
-	}
-}
-
 // crossed reports whether the planned link is in use, and may lead over this bearer.
 func (p *peer) crossed() bool {
 	planned := p.trunk.planned

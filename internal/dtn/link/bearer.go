@@ -79,16 +79,31 @@ func (p *peer) routed(other *peer) bool {
 // admits reports whether a datagram from an address has really crossed this bearer. The hub ignores
 // the others, so of the bearers that a router chooses between, only the one in use is up.
 func (p *peer) admits(from netip.AddrPort) bool {
-	return !p.listed() || p.isSite() || p.path.confirmed && from == p.path.address || p.mayComeFrom(from)
+	return !p.listed() || p.isSite() || p.path.confirmed && from == p.path.address || p.mayComeFrom(from) && !p.diverted(from)
 }
 
-// mayComeFrom is false if the bearers' seenFrom show that an address is another's. Even with
-// a via of its own, a bearer that has failed may be sent over another by the site's router.
+// diverted reports whether the site's router seems to have sent this bearer, which has a via of its own, over another.
+// An address in that one's seenFrom is not enough, since two services of one provider share its networks.
+func (p *peer) diverted(from netip.AddrPort) bool {
+	return len(p.terms.SeenFrom) == 0 && slices.ContainsFunc(p.trunk.bearers, func(b *peer) bool {
+		switch {
+		case !b.isSeenFrom(from):
+			return false
+		case p.provedFrom.IsValid() && !b.isSeenFrom(p.provedFrom):
+			return true
+		case b.provedFrom.IsValid():
+			return Untunnel(b.provedFrom).Addr() == Untunnel(from).Addr()
+		}
+		return !b.failed // it will soon call, and show its address
+	})
+}
+
+// mayComeFrom is false if the bearers' seenFrom show that an address is another's.
 func (p *peer) mayComeFrom(from netip.AddrPort) bool {
 	if len(p.terms.SeenFrom) > 0 {
 		return p.isSeenFrom(from)
 	}
-	return !slices.ContainsFunc(p.trunk.bearers, func(b *peer) bool { return b.isSeenFrom(from) })
+	return !slices.ContainsFunc(p.trunk.bearers, func(b *peer) bool { return b.terms.Via == p.terms.Via && b.isSeenFrom(from) })
 }
 
 func (p *peer) isSeenFrom(from netip.AddrPort) bool {

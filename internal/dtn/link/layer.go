@@ -150,11 +150,14 @@ func (l *Layer) Hear(run *Run, first, end int, how Arrival) bool {
 		return false
 	}
 	p := l.trunk(run.From).way(run.Bearer)
-	if p != nil && p.active && !p.admits(how.From) {
-		p.chargeDiverted(how.From, run.Bytes(end-first))
+	if p == nil || p.active && !p.admits(how.From) {
 		return false
 	}
-	return p != nil && p.hear(run, first, end, how.From, l.loop.Elapsed()-how.Waited)
+	fresh := p.hear(run, first, end, how.From, l.loop.Elapsed()-how.Waited)
+	if p.path.confirmed {
+		p.provedFrom = p.path.address
+	}
+	return fresh
 }
 
 // PassesOn reports whether the site's other replicas rely on this one for the new datagrams that it hears by some way.

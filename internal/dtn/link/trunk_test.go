@@ -201,16 +201,33 @@ func TestTheBearerThatARouterChoseIsKnownByItsAddress(t *testing.T) {
 	}
 }
 
-func TestABearerThatItsRouterSendsOverAnotherIsDownAndCountsThere(t *testing.T) {
+func TestABearerThatItsRouterSendsOverAnotherIsDown(t *testing.T) {
 	t.Parallel()
-	best, other := lte(), certus()
-	other.real.Address, other.SeenFrom = netip.MustParseAddr("198.51.100.7"), []string{"198.51.100.0/24"}
-	best.real.Address = other.real.Address.Next()
-	v := sail(t, 1, best, other)
-	v.Run(6 * time.Hour)
-	v.expectStates(link.Down, link.Up)
-	if counted := v.shore[0].links.Ways(relay)[1].Used; counted < v.billed("certus")+64<<10 { // its dials over TLS go uncounted
-		t.Errorf("it counted %d bytes, of %d and %d", counted, v.billed("certus"), v.billed("lte"))
+	for _, fails := range []time.Duration{0, 5 * time.Minute} {
+		best, other := lte(), certus()
+		best.real.Routed, best.real.Down = true, from(fails)
+		other.real.Routed, other.real.Address, other.SeenFrom = true, netip.MustParseAddr("198.51.100.7"), []string{"198.51.100.0/24"}
+		v := sail(t, 1, best, other)
+		v.Run(10 * time.Minute)
+		v.expectStates(link.Down, link.Up)
+	}
+}
+
+func TestABearerWorksInTheNetworkOfAnothersSeenFrom(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		down []emulator.Spell
+		want []link.State
+	}{
+		{nil, []link.State{link.Up, link.Standby}},
+		{from(0), []link.State{link.Up, link.Down}},
+	} {
+		best, other := lte(), certus()
+		other.real.Address, other.real.Down, other.SeenFrom = netip.MustParseAddr("198.51.100.7"), c.down, []string{"198.51.100.0/24"}
+		best.real.Address = other.real.Address.Next()
+		v := sail(t, 1, best, other)
+		v.Run(10 * time.Minute)
+		v.expectStates(c.want...)
 	}
 }
 

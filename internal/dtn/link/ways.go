@@ -1,6 +1,7 @@
 package link
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -162,6 +163,8 @@ type health struct {
 	// up is set from an answer until calls go unanswered, and failed from then until the next.
 	up, failed bool
 	failedAt   time.Duration
+	// provedFrom is the last address that answered.
+	provedFrom netip.AddrPort
 	// heardSince is since when the peer has kept being heard, though the way has failed.
 	heardSince time.Duration
 	standsBy   bool

@@ -126,8 +126,8 @@ func (d *Draft) checkBearerLevels() error {
 // mostGrants bounds those of one bearer in one period, since the charter carries them.
 const mostGrants = 100
 
-// Spend drafts an exception to a bearer's terms. links has the site's, with their counts.
-func Spend(sites spec.Fleet, charter message.Charter, input api.Spending, links []api.Link, now time.Time) (Draft, error) {
+// Spend drafts an exception to a bearer's terms. links has the site's, with their counts. coming is Ledger.Coming.
+func Spend(sites spec.Fleet, charter message.Charter, input api.Spending, links []api.Link, coming map[string]int64, now time.Time) (Draft, error) {
 	draft := newDraft(sites, charter)
 	draft.Charter.Members = slices.Clone(charter.Members)
 	site := slices.IndexFunc(charter.Members, func(m message.Member) bool { return m.Name == input.Site })
@@ -152,7 +152,9 @@ func Spend(sites spec.Fleet, charter message.Charter, input api.Spending, links 
 	case len(b.Grants) >= mostGrants:
 		return Draft{}, api.Errorf(api.Conflict, "%s has had %d exceptions this %s; change its terms in the fleet file", b.Name, mostGrants, b.Budget.Unit())
 	}
-	b.Grants = b.WithGrant(contact.Grant{Period: period, Bytes: input.Bytes, App: input.App}, links[shown].Used)
+	b.Grants = b.WithGrant(contact.Grant{Period: period, Bytes: input.Bytes, App: input.App}, links[shown].Used, func(app string) int64 {
+		return fleet.Work{Bytes: coming[app]}.OnLink()
+	})
 	change := fmt.Sprintf("%s: spend %s on %s for %s", input.Site, units.Size(input.Bytes), b.Name, cmp.Or(input.App, "any app"))
 	if b.Paid() {
 		change += ", at a cost of up to " + units.Money(b.Price(input.Bytes))

@@ -102,3 +102,18 @@ func (p *Pair) waitsLong(step Step) bool {
 		return w.Generation == step.Generation && slices.Contains([]message.Reason{message.ForNeed, message.ForGroup, message.ForFreeze, message.ForWindow}, w.Reason)
 	})
 }
+
+// Coming bounds the bytes that each app has yet to get to a cluster, or through a relay, and has their sum under "".
+func (l *Ledger) Coming(name string) map[string]int64 {
+	coming := map[string]int64{}
+	for _, site := range l.sites {
+		if site.Name != name && !l.fleet.IsRelayOrGround(name) {
+			continue
+		}
+		for app, pair := range site.pairs {
+			_, bytes, _ := pair.sizes()
+			coming[app], coming[""] = coming[app]+bytes, coming[""]+bytes
+		}
+	}
+	return coming
+}

@@ -37,9 +37,16 @@ type snapshot struct {
 	Size int
 }
 
-func (s snapshot) bytes() []byte {
-	content := make([]byte, s.Size)
-	_, _ = rand.NewChaCha8(s.Seed).Read(content) // it cannot fail
+func (s snapshot) bytes() (content []byte) {
+	for index := range s.file().Parts {
+		content = append(content, s.part(index)...)
+	}
+	return content
+}
+
+func (s snapshot) part(index int) []byte {
+	content := make([]byte, min(message.PartSize, s.Size-index*message.PartSize))
+	_, _ = rand.NewChaCha8(digest.Of(fmt.Append(s.Seed[:], index))).Read(content) // it cannot fail
 	return content
 }
 
@@ -81,7 +88,7 @@ func (d dataFiles) Part(request uint64, _ string, index int) (message.File, []by
 	if err != nil || index*message.PartSize >= s.Size {
 		return message.File{}, nil, fs.ErrNotExist
 	}
-	return s.file(), s.bytes()[index*message.PartSize : min(s.Size, (index+1)*message.PartSize)], nil
+	return s.file(), s.part(index), nil
 }
 
 func (d dataFiles) Drop(request uint64, _ string) {
