@@ -4,8 +4,8 @@
 
 **Cause.** A folder was sorted by dates of modification. Crates were dated by change times, which a copy renews.
 
-**Fix.** Both go by the change time, but by none later than the folder's last entry, which a backup keeps.
+**Fix.** Both go by the change time, but by none later than the folder's last entry, which a backup keeps. The same tester broke that with hard links, whose removal renews a change time, and with a second file. So the agent remembers the date that it first found.
 
-**Cost.** If another file enters or leaves the folder before a copied one is packed, that one still passes for new.
+**Cost.** After a restart of the agent, a waiting file that was touched can still pass for newer than all but the last.
 
 **Test.** `TestFilesAreOrderedByWhenTheyCameWhateverElseTouchesThem`.

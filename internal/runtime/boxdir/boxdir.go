@@ -47,6 +47,7 @@ type Dir struct {
 	Path func(app string) string
 	// Crates blocks, and opens the machine's depot for them.
 	Crates func() (*ondisk.Crates, error)
+	Seen   *Seen
 }
 
 // Watch implements outbox.Folders.
@@ -90,6 +91,7 @@ func (d Dir) Look(name message.Box, largest int64, done func(found outbox.Found,
 		if err == nil {
 			defer box.close()
 			files, found.Problem, err = box.list(largest)
+			d.Seen.order(name, files)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			found.Problem = "cannot read the folder: " + err.Error()
@@ -125,6 +127,7 @@ func (d Dir) Pack(order outbox.Packing, done func(digest.Sum, error)) {
 		}
 		defer box.close()
 		waiting, _, err := box.list(outbox.Largest(order.Label.Terms))
+		d.Seen.order(order.Label.Box, waiting)
 		var packed []crate.File
 		var ages []time.Duration
 		var from boxFolder

@@ -44,7 +44,7 @@ func newMachine(t *testing.T) machine {
 	crates := must(ondisk.OpenCrates(config(), own))
 	t.Cleanup(func() { must(0, errors.Join(crates.Close(), own.Close())) })
 	must(0, os.MkdirAll(filepath.Join(top, box.Name), 0o700))
-	d := Dir{Context: t.Context(), Loop: l, Path: func(string) string { return top }, Crates: func() (*ondisk.Crates, error) { return crates, nil }}
+	d := Dir{Context: t.Context(), Seen: new(Seen), Loop: l, Path: func(string) string { return top }, Crates: func() (*ondisk.Crates, error) { return crates, nil }}
 	return machine{d, l, filepath.Join(top, box.Name)}
 }
 
@@ -267,6 +267,14 @@ func TestFilesAreOrderedByWhenTheyCameWhateverElseTouchesThem(t *testing.T) {
 	must(0, os.Chtimes(m.path("second"), time.Time{}, time.Unix(1e8, 0)))
 	if _, names, err := m.pack(100); !slices.Equal(names, []string{"first", "second"}) {
 		t.Errorf("the crate has %v: %v", names, err)
+	}
+
+	for changed("first") <= changed("second") {
+		must(0, os.Chmod(m.path("first"), 0o600))
+	}
+	m.put("third", "six")
+	if _, names, err := m.pack(100); !slices.Equal(names, []string{"first", "second", "third"}) {
+		t.Errorf("once the first was touched, the crate has %v: %v", names, err)
 	}
 
 	// So a backup from a week ago leaves the folder.

@@ -34,6 +34,8 @@ func (d Dir) Boxes(app string) (boxes []message.Box) {
 type boxFolder struct {
 	*os.File
 	purged bool
+	// place is its index in its openedBox.
+	place int
 }
 
 // openedBox has a box's folders, and ends with its own.
@@ -72,10 +74,10 @@ func (d Dir) openBox(name message.Box) (box openedBox, err error) {
 			continue
 		}
 		if purged, err := openFolder(own, name); err == nil { // or it is the app's, or has just gone
-			box = append(box, boxFolder{purged, true})
+			box = append(box, boxFolder{purged, true, len(box)})
 		}
 	}
-	box = append(box, boxFolder{File: own})
+	box = append(box, boxFolder{File: own, place: len(box)})
 	for _, folder := range box {
 		putBack(folder.File)
 	}
@@ -104,14 +106,13 @@ type candidate struct {
 
 func (c candidate) isClosed() bool { return isClosed(c.folder.File, c.name) }
 
-// list gives the files that could be taken, oldest first, and what is wrong with some other.
+// list gives the files that could be taken, and what is wrong with some other.
 func (b openedBox) list(largest int64) (found []candidate, problem string, err error) {
 	for _, folder := range b {
 		names, failure := namesIn(folder.File)
 		err = cmp.Or(err, failure)
 		var own unix.Stat_t
 		err = cmp.Or(err, unix.Fstat(int(folder.Fd()), &own))
-		from := len(found)
 		for _, name := range names {
 			if strings.HasPrefix(name, ".") {
 				continue
@@ -133,9 +134,6 @@ func (b openedBox) list(largest int64) (found []candidate, problem string, err e
 				found = append(found, candidate{folder, name, stat.Ino, stat.Size, stat.Mtim.Nano(), came})
 			}
 		}
-		slices.SortStableFunc(found[from:], func(a, b candidate) int {
-			return cmp.Or(cmp.Compare(a.came, b.came), cmp.Compare(a.modified, b.modified))
-		})
 	}
 	return found, problem, err
 }
