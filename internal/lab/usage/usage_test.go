@@ -117,7 +117,7 @@ func forgetAtBothEnds(log *usage.Log) {
 // stickBelowFloor has the rollout of generation 2 stuck in a new epoch, for generation 3, which never began.
 func stickBelowFloor(log *usage.Log, loss time.Duration) *message.AppStatus {
 	for machine := range 3 {
-		strike(log, scenario.StaleDisk, machine, loss)
+		strike(log, scenario.Wipe, machine, loss)
 	}
 	staged := give(log, usage.Command{At: 2 * hour, Verb: usage.Deploy, Version: 3, Staged: 1000 * hour})
 	staged.Generation, staged.Targets = 3, []api.Target{{Name: cluster}}
@@ -185,6 +185,7 @@ func retireAndReturn(log *usage.Log, away time.Duration) *usage.Given {
 	log.Faults[0].For = away
 	log.Processes[3].Machine, log.Processes[3].Data, log.Processes[3].Found = 2, 4, false
 	loseEveryDisk(log, true)
+	log.Faults[3].Kind = scenario.StaleDisk // the new home, which so shows no loss
 	log.Processes[4].Machine, log.Processes[4].Data = 1, 2
 	groundHears(log, 2)
 	return give(log, usage.Command{At: 2 * hour, Verb: usage.Retire, Machine: 1})
