@@ -122,7 +122,7 @@ type Observed struct {
 	Restarts *Restarts `json:"restarts,omitempty"`
 	// Stuck is set if the rollout cannot go on by itself.
 	Stuck bool `json:"stuck,omitempty"`
-	// Unpurged is set for a purge that has settled although some machine may still have the data. Reason names it.
+	// Unpurged is set while some machine may still have the data of the last purge.
 	Unpurged bool `json:"unpurged,omitempty"`
 	// Old counts the healthy instances of earlier generations that are still up.
 	Old int `json:"old,omitempty"`

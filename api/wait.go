@@ -294,7 +294,7 @@ func unfinished(app string, wanted Generation, rows []Status) error {
 		if row.stranded(wanted) {
 			return Errorf(Failed, "generation %d of %s has not begun on %s, and is %s", wanted.Generation, app, row.Cluster, row.Pending)
 		} else if wanted.Purge && row.shows(wanted.Generation) && row.Observed.Unpurged {
-			return Errorf(Failed, "generation %d of %s has not purged all of %s yet: %s", wanted.Generation, app, row.Cluster, row.Observed.Reason)
+			return Errorf(Failed, "generation %d of %s has not purged all of %s yet: %s", wanted.Generation, app, row.Cluster, cmp.Or(row.Observed.Reason, "a machine is out of reach"))
 		}
 	}
 	return nil

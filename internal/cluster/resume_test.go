@@ -63,8 +63,15 @@ func TestAPurgeSaysThatASilentMachineMayHaveTheData(t *testing.T) {
 	s.send(message.Intent{App: web, Generation: 2, Remove: true, Purge: true})
 	s.await("the purge", func() bool { return s.status().State == message.Removed })
 	equal(t, "whether data is left", s.status().Unpurged, true)
+	s.install(intent(3, "b"))
+	equal(t, "after the next deploy", s.status().Unpurged, true)
+	s.restartLeader()
+	equal(t, "under the next leader", s.status().Unpurged, true)
 	away.Heal()
 	s.await("its end", func() bool { return !s.status().Unpurged })
+	s.host(0).Partition()
+	s.install(intent(4, "c"))
+	equal(t, "once a machine has missed only a later deploy", s.status().Unpurged, false)
 }
 
 func TestALateCancellationThatNamesNoReleaseStillUndoesItsDeploy(t *testing.T) {

@@ -4,7 +4,7 @@
 
 **Cause.** A removal settles on the machines in reach, and only a note told of the others.
 
-**Fix.** The report and status say `unpurged`, and `wait` exits with 4 while they do.
+**Fix.** The report and status say `unpurged`, and `wait` exits with 4 while they do. A tester of the fix found that a later deploy ended that too soon; it now lasts until the machine is back or retired.
 
 **Cost.** A script must wait again once the machine is back or retired.
 

@@ -98,7 +98,14 @@ func (v *View) absencesCertain() bool {
 }
 
 // Unreached lists the machines out of reach that the generation has yet to take effect on.
-func (v *View) Unreached() (machines []int) {
+func (v *View) Unreached() []int { return v.unreached(false) }
+
+// MissedPurge reports whether one of those may have missed the last purge, whatever has followed that.
+func (v *View) MissedPurge() bool {
+	return v.Record.Purged != 0 && len(v.unreached(true)) > 0
+}
+
+func (v *View) unreached(byPurge bool) (machines []int) {
 	r := v.Record
 	for machine := range v.Machines {
 		m := &v.Machines[machine]
@@ -110,7 +117,7 @@ func (v *View) Unreached() (machines []int) {
 		oldData := s.DataSince != 0 && s.DataSince < r.Purged
 		unknown := !m.Heard && r.MayHaveMissed(machine)
 		// What was set going in Kubernetes is within any machine's reach.
-		if !s.Watched && (oldInstance || oldData || unknown) {
+		if !s.Watched && (oldInstance && (!byPurge || s.Generation <= r.Purged) || oldData || unknown) {
 			machines = append(machines, machine)
 		}
 	}

@@ -54,7 +54,7 @@ func (current) barred(l *Ledger, pair *Pair, now int64) func(Step) bool {
 		case step.Barred && (reason == message.ForGroup || pair.hasSuccessorWaiting(step)):
 			return true
 		}
-		return pair.Reported().Hold != "" || pair.site.Report.Hold != "" || l.untimely(pair, step, until)
+		return l.untimely(pair, step, until) // a hold may have ended since its report, but the calendar is known
 	}
 }
 

@@ -102,3 +102,11 @@ func TestAFreezeIsNotTakenToHaveBarredADeployFromBeforeIt(t *testing.T) {
 	play(t, d, "deploy 3")
 	equal(t, "the rollback", choice(d, d.Submit(order(d, "rollback"))), "generation 2")
 }
+
+func TestAnOldReportOfAHoldBarsNoLaterDeploy(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	d.Hear("a", message.Report{Hold: "a spacewalk"})
+	play(t, d, "a day, deploy 1, deploy 2")
+	equal(t, "the rollback", choice(d, d.Submit(order(d, "rollback"))), "generation 1")
+}

@@ -153,7 +153,7 @@ type AppStatus struct {
 	Release  digest.Short `cbor:"5,keyasint,omitempty"`
 	Healthy  int          `cbor:"6,keyasint,omitempty"`
 	Replicas int          `cbor:"7,keyasint,omitempty"`
-	// Unpurged is set if the generation is a purge that has settled, and some machine may still have the data.
+	// Unpurged is set if some machine may still have the data of the last purge.
 	Unpurged bool `cbor:"475,keyasint,omitempty"`
 	// Waiting lists the newer generations that have arrived, oldest first.
 	Waiting []Waiting `cbor:"8,keyasint,omitempty"`
