@@ -54,10 +54,11 @@ func (n *Node) takesFetched(peer *peer, offer *link.Offer) bool {
 }
 
 // isDearDetour reports whether a relay would pay to pass on a cluster's parts, while the cluster has a free
-// bearer of its own that leads home. The relay cannot know of that one, and would send them at once.
+// bearer, or link to the ground, of its own. The relay cannot know of that one, and would send them at once.
 func (n *Node) isDearDetour(peer *peer, priority message.Priority) bool {
 	self := n.fleet.Self
 	return self.Role == message.Cluster && slices.ContainsFunc(n.fleet.Neighbours, func(s *fleet.Site) bool {
-		return s != peer.Site && len(n.fleet.Plan.Bearers(self.Node, s.Node)) > 0 && n.fleet.IsFree(self, s, priority, n.links.Now()) && !n.flood.PaysOnward(s)
+		own := s == n.fleet.Ground || len(n.fleet.Plan.Bearers(self.Node, s.Node)) > 0
+		return s != peer.Site && own && n.fleet.IsFree(self, s, priority, n.links.Now()) && !n.flood.PaysOnward(s)
 	}) && n.flood.PaysOnward(peer.Site)
 }

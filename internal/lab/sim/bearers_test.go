@@ -174,13 +174,17 @@ func TestAnOutboxLeavesHalfOfABudgetAndKeepsOffADearBearer(t *testing.T) {
 
 func TestAnOutboxKeepsOffARelaysDearBearerWhileItsOwnIsFree(t *testing.T) {
 	t.Parallel()
-	outcome, _ := voyage{
-		relays: "{name: hub, node: 2, storage: 100MB, bearers: [{name: sat, cost: 6/MB}]}", bearers: "{name: lte}", plan: alwaysOpen(1e7, 2, 3),
-		weather: "bearers: [{node: 3, name: lte, rate: 100000, delay: 0.03}, {node: 2, name: sat, rate: 100000, delay: 0.4}]", deploys: []string{"early routine 10m"},
-		outboxes: []sim.Outbox{{Cluster: "ship", Name: "science", Drops: []sim.Drop{{At: 40 * time.Minute, Files: 1, Size: 12_000_000}}}},
-	}.play(t)
-	if outcome.PaidBytes > 1e6 {
-		t.Error(outcome.Report())
+	const sat = "{node: 2, name: sat, rate: 100000, delay: 0.4}"
+	for _, v := range []voyage{
+		{bearers: "{name: lte}", weather: "bearers: [{node: 3, name: lte, rate: 100000, delay: 0.03}, " + sat + "]"},
+		{plan: alwaysOpen(1e5, 1, 3), weather: "bearers: [" + sat + "]"},
+	} {
+		v.relays, v.plan = "{name: hub, node: 2, storage: 100MB, bearers: [{name: sat, cost: 6/MB}]}", v.plan+alwaysOpen(1e7, 2, 3)
+		v.deploys = []string{"early routine 10m"}
+		v.outboxes = []sim.Outbox{{Cluster: "ship", Name: "science", Drops: []sim.Drop{{At: 40 * time.Minute, Files: 1, Size: 12_000_000}}}}
+		if outcome, _ := v.play(t); outcome.PaidBytes > 1e6 {
+			t.Error(outcome.Report())
+		}
 	}
 }
 
