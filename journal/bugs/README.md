@@ -545,3 +545,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A ground that moved stranded a site that was away](a-moved-ground-stranded-a-site.md)
 - [A restore under a slow clock numbered a deploy too low](a-slow-clock-numbered-a-deploy-too-low.md)
 - [A vouching resolved the alerts that were open](a-vouching-resolved-open-alerts.md)
+- [A claim with an empty `volumeName` stopped every restart](kubernetes-empty-volume-name-stops-a-restart.md)

@@ -17,7 +17,7 @@ func TestWhatChartsDo(t *testing.T) {
 		"lists": aChartsListsAreApplied, "references": referencesInEnvAreFilledIn, "helms": aHandoverFromHelmIsAnUpgrade,
 		"dataless": anUndoneRemovalWithNoDataInstallsAgain, "became": aSecretThatBecameAHookIsKept, "stopped": aRevertUndoesWhatAHookChanged,
 		"database": aHookThatServesMustBeReady, "counted": aFullQuotaStopsNoChangeInPlace,
-		"marked": aPurgeSparesEachClaimThatIsMarked, "unlisted": aLostInventoryInstallsNothingAgain,
+		"marked": aPurgeSparesEachClaimThatIsMarked, "unlisted": aLostInventoryInstallsNothingAgain, "bound": aBoundClaimKeepsItsVolume,
 	})
 }
 
@@ -241,4 +241,12 @@ func aLostInventoryInstallsNothingAgain(m *machine) {
 	m.k.Send(http.MethodDelete, m.path("configmaps/lodestar."+m.app), nil)
 	m.driven(1, chart...).lastGood().ends()
 	m.equal("what ran", m.k.Ran(m.app), "[seed web]")
+}
+
+func aBoundClaimKeepsItsVolume(m *machine) {
+	claim := object("v1", "PersistentVolumeClaim", "data", strings.Replace(claimSpec("1Gi"), "spec: {", "spec: {volumeName: '', ", 1))
+	m.settle(1, claim)
+	m.edit(theClaim, kube.Object{"spec": kube.Object{"volumeName": "disk"}})
+	m.restart = 1
+	m.driven(1, claim).ends()
 }

@@ -256,7 +256,8 @@ func (p *planner) keepOneWayChanges(object, live kube.Object) {
 			object.Set(live.Get(storagePath...), storagePath...)
 		}
 		for _, field := range []string{"storageClassName", "volumeName"} {
-			if object.Get("spec", field) == nil && live.Get("spec", field) != nil {
+			isOpen := object.Get("spec", field) == nil || field == "volumeName" && object.Text("spec", field) == "" // an empty class is a choice
+			if isOpen && live.Get("spec", field) != nil {
 				object.Set(live.Get("spec", field), "spec", field)
 			}
 		}
