@@ -169,3 +169,20 @@ func TestADeployAfterAFailureThatIsLeftInPlaceRevertsToNoOlderCode(t *testing.T)
 		s.expectRunning("5")
 	}
 }
+
+func TestAfterAnUndoOnlyTheUndoneCodeReturnsToTheUndoneFiles(t *testing.T) {
+	t.Parallel()
+	s, first, second := withModel(t, intent(1, "m1")), using(intent(1, "m1"), model), using(intent(2, "m1", "MODE=other"), model)
+	s.install(second)
+	files, code := commit(intent(3, "m3"))
+	s.deployAll(files, code)
+	s.runPaired(time.Hour)
+	undo := returnTo(4, filesOf(model, 1, "m1"))
+	undo.Ties.Excludes, code.Ties = map[string]spec.Generations{web: spec.Generations{}.With(1, 1).With(3, 3)}, message.Ties{}
+	s.deploy(undo)
+	for i, target := range []message.Intent{second, first, code} {
+		s.deploy(returnTo(uint64(4+i), target))
+		s.runPaired(time.Hour)
+		s.expect(uint64(4+i), message.Running)
+	}
+}

@@ -24,7 +24,8 @@ func noteReverted(book *ledger.Ledger, pair *ledger.Pair, halted bool, differenc
 	difference.RevertedWith[pair.Cluster] = slices.Sorted(maps.Keys(step.Ties.Group))
 	return slices.ContainsFunc(difference.RevertedWith[pair.Cluster], func(app string) bool {
 		other := book.Pair(pair.Cluster, app)
-		return other != nil && other.Newest().Generation > step.Ties.Group[app] && (!other.Newest().Removes() || other.Removed())
+		replaced := other != nil && other.Newest().Generation > step.Ties.Group[app]
+		return replaced && book.MayMend(other, pair, step) && (!other.Newest().Removes() || other.Removed())
 	})
 }
 

@@ -546,3 +546,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A restore under a slow clock numbered a deploy too low](a-slow-clock-numbered-a-deploy-too-low.md)
 - [A vouching resolved the alerts that were open](a-vouching-resolved-open-alerts.md)
 - [A claim with an empty `volumeName` stopped every restart](kubernetes-empty-volume-name-stops-a-restart.md)
+- [The ground sent two failed Files again and again](failed-files-are-sent-for-ever.md)
+- [A rollback after an undo brought the undone Files back](rollback-after-an-undo-gets-the-undone-files.md)

@@ -88,10 +88,19 @@ func (r *Record) earlier() (*order.Version, uint64) {
 // origin is that code's deploy, and own the generation of the Files that it awaits, or 0.
 func (r *Record) suited(user string, origin, own uint64, has func(digest.Sum) bool) *order.Version {
 	earlier, brought := r.earlier()
-	tiedToLaterCode := func(p PastFiles) bool { return p.Generation <= brought && p.Group[user] > origin }
+	undone := brought > r.TargetOrigin()
+	if undone { // only the code of that commit may have it again
+		earlier, brought = r.Version, r.TargetOrigin()
+	}
+	parts := func(p PastFiles) bool {
+		if p.Generation > brought {
+			return undone && p.Group[user] == origin
+		}
+		return p.Group[user] > origin
+	}
 	if !IsFiles(earlier) || brought < own {
 		earlier = nil
-	} else if !slices.ContainsFunc(r.Pairing.Past, tiedToLaterCode) {
+	} else if !slices.ContainsFunc(r.Pairing.Past, parts) {
 		return earlier
 	}
 	for _, p := range slices.Backward(r.Pairing.Past) {

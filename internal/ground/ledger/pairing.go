@@ -130,3 +130,10 @@ func (l *Ledger) staysTied(pair *Pair, member Step, other *Pair) bool {
 	// Files wait for their user's verdict instead, and that user then judges them.
 	return !slices.Contains(l.OriginOf(other.Cluster, other.App, partner).Spec.Uses, pair.App)
 }
+
+// MayMend is false if another pair's newest step was only sent again with the very change in which a step has failed by its own fault.
+func (l *Ledger) MayMend(other, pair *Pair, step Step) bool {
+	own, _ := l.Generation(pair.App, step.Generation)
+	mender, _ := l.Generation(other.App, other.Newest().Generation)
+	return mender.Change != own.Change || !pair.turnedBack(step) || pair.RevertedWithGroup(step)
+}

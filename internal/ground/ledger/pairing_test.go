@@ -119,6 +119,8 @@ func TestFilesThatFailTogetherAreBothSentAgain(t *testing.T) {
 	hearOf(d, having("model", 10, message.Running, message.Failed), having(lt.App, 0, message.Running), having("words", 20, message.Running, message.Failed))
 	words := d.Pair("a", "words").Newest()
 	equal(t, "the words", []any{words.Generation, words.Release}, []any{uint64(3), lt.Release(22)})
+	hearOf(d, having("model", 10, message.Running, message.Failed, message.Failed), having(lt.App, 0, message.Running), having("words", 20, message.Running, message.Failed))
+	equal(t, "the model, once it has failed with those", d.Latest("model"), 3)
 }
 
 func TestFilesNeedNoWindowToChangeWithAUserThatHasOne(t *testing.T) {

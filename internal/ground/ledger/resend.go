@@ -66,7 +66,7 @@ func (u *update) resendIfMended(cluster, app string) {
 func (l *Ledger) mendingChange(pair *Pair) (change uint64) {
 	for app, member := range pair.Newest().Ties.Group {
 		other := l.Pair(pair.Cluster, app)
-		if other == nil || other.Newest().Generation <= member {
+		if other == nil || other.Newest().Generation <= member || !l.MayMend(other, pair, pair.Newest()) {
 			continue
 		}
 		newest := other.Newest()
