@@ -8,4 +8,4 @@
 
 **Cost.** A rollback is refused where only such deploys came before.
 
-**Test.** `TestAnOldReportOfAHoldBarsNoLaterDeploy`, `TestARollbackPassesOverWhatWasReportedBarred`, `TestRollbackAndCancelAgreeWithANaiveModel`.
+**Test.** `TestAnOldReportOfAHoldBarsNoLaterDeploy`, `TestARollbackPassesOverWhatWasReportedBarred`, `TestRollbackAndCancelAgreeWithANaiveModel`. The lab's scorer demanded the old target under a hold. It now takes the one that the ground named, if all that was passed over waited under a hold and never began; the saved case 26782 has that.

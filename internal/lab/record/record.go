@@ -32,6 +32,7 @@ const (
 	Shown   Kind = "shown"   // Asked, T, Cluster, App; and after a first report Generation, State, Observed
 	// The simulator alone witnesses these.
 	Hotfix   Kind = "hotfix"   // T, Line, Cluster, Generation: the first of an op's two
+	Returned Kind = "returned" // T, Line, Cluster, Generation: the deploy that a rollback's answer named
 	Chosen   Kind = "chosen"   // T, Cluster, App, Generation, Version, On: what a hotfix's hook ran on
 	Carried  Kind = "carried"  // Asked (the export), T (the import), Cluster
 	Found    Kind = "found"    // T, Cluster, Machine, App, Generation, Writer (the oldest of the data)
@@ -132,7 +133,7 @@ func (e Event) fields() []any {
 			fields = append(fields, "on", e.On)
 		}
 		return fields
-	case Hotfix:
+	case Hotfix, Returned:
 		return []any{"t", e.T, "line", e.Line, "cluster", e.Cluster, "generation", e.Generation}
 	case Chosen:
 		return []any{"t", e.T, "cluster", e.Cluster, "app", e.App, "generation", e.Generation, "version", e.Version, "on", e.On}

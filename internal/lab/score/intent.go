@@ -69,12 +69,12 @@ func (c *checker) checkAnswers(events []record.Event) {
 			if lost, ok := c.lostOp(op); !ok || lost.noticed {
 				newest[op.App] = generation
 			}
-			c.addIntents(op, generation)
+			c.addIntents(op, generation, events)
 		}
 	}
 }
 
-func (c *checker) addIntents(op *scenario.Op, generation uint64) {
+func (c *checker) addIntents(op *scenario.Op, generation uint64, events []record.Event) {
 	if _, ok := c.firstSaved[op.App]; !ok {
 		c.firstSaved[op.App] = generation
 	}
@@ -98,7 +98,7 @@ func (c *checker) addIntents(op *scenario.Op, generation uint64) {
 		case op.Kind == scenario.Remove:
 			in.version = nothing
 		case op.Kind == scenario.Rollback:
-			in.version = h.versionBeforeLatest()
+			in.version = h.rollbackVersion(op, events)
 		case op.Broken:
 			in.outcome = record.Failed
 		}
@@ -130,15 +130,20 @@ func (h *history) abandon(t float64) {
 	}
 }
 
-func (h *history) versionBeforeLatest() int {
+// beforeLatest leaves out the intents of the latest op.
+func (h *history) beforeLatest() []*intent {
 	n := len(h.intents)
 	if n > 1 && h.intents[n-2].second != nil { // it is undone with its second generation
 		n--
 	}
-	switch {
-	case n > 1:
-		return h.intents[n-2].version
-	case n == 1 && h.preinstalled:
+	return h.intents[:max(0, n-1)]
+}
+
+func (h *history) versionBeforeLatest() int {
+	switch earlier := h.beforeLatest(); {
+	case len(earlier) > 0:
+		return earlier[len(earlier)-1].version
+	case len(h.intents) > 0 && h.preinstalled:
 		return 0
 	}
 	return nothing

@@ -32,6 +32,7 @@ func (r *run) controllerOf(cluster string, index int) *node {
 }
 
 func (r *run) hold(h Hold) {
+	r.crewHeld = append(r.crewHeld, h.Cluster)
 	command := func(at time.Duration, reason string, then func()) {
 		r.askControllers(h.Cluster, at, func(c *cluster.Controller, succeeded func()) {
 			c.Hold("", reason, func(err error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lodestar/api"
@@ -11,6 +12,7 @@ import (
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/status"
 	"lodestar/internal/lab/play"
+	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/world"
 	"lodestar/internal/platform/lan"
@@ -86,6 +88,11 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 				return
 			}
 			r.noteForecasts(op, saved)
+			for _, target := range saved.Clusters {
+				if op.Kind == scenario.Rollback && slices.Contains(r.crewHeld, target.Name) {
+					r.witness(record.Event{Kind: record.Returned, T: record.Seconds(r.now()), Line: op.Line, Cluster: target.Name, Generation: target.Restores})
+				}
+			}
 			if hotfix = saved.Hotfix; hotfix != nil {
 				r.noteForecasts(op, *hotfix)
 			}

@@ -156,6 +156,8 @@ type run struct {
 	plannedJobs []Job
 	fetchers    []*fetcher
 	snapshots   map[uint64][]snapshot // by request
+	// crewHeld has the clusters that get a hold.
+	crewHeld []string
 	// resubmitted has the new request id of each purge that was refused for a fetch.
 	resubmitted map[*scenario.Op]string
 	hotfixes    hotfixes

@@ -1,0 +1,4 @@
+links:
+  - {from: '*', to: '*', loss: 0.0185, burst: 4, corrupt: 0.0002, duplicate: 0.0029, reorder: 0.0134, mtu: 0}
+outages:
+bearers: [{node: 22, name: lte, rate: 1407116, delay: 0.291, loss: 0.0114, routed: true, moves: [44m27s], down: [{start: 1h56m35s, end: 1h57m5s}], deaf: [], noUDP: []}, {node: 22, name: sat, rate: 71802, address: 127.65.22.2, delay: 0.073, loss: 0.0079, routed: true, moves: [30m11s], down: [{start: 50m28s, end: 2h4m58s}], deaf: [], noUDP: []}, {node: 10, name: lte, rate: 1516063, delay: 0.374, loss: 0.0729, routed: true, moves: [2h7m15s], down: [], deaf: [], noUDP: []}, {node: 10, name: sat, rate: 29646, address: 127.65.10.2, delay: 0.529, loss: 0.0014, routed: true, moves: [1h26m55s], down: [{start: 44m14s, end: 44m31s}, {start: 5m29s, end: 38m11s}, {start: 30m26s, end: 31m21s}], deaf: [], noUDP: []}]
