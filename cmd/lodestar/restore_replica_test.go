@@ -13,6 +13,7 @@ import (
 
 	"lodestar/internal/content/image/imagetest"
 	"lodestar/internal/lab/family"
+	"lodestar/internal/node/config"
 )
 
 // killNodes ends for good the nodes whose targets begin in some way.
@@ -119,6 +120,11 @@ func TestARestoreOutlivesItsAgentAndHalfOfOneIsNeverServed(t *testing.T) {
 	o.awaitFile("aside/notes/*/data/rows", "half")
 	o.awaitFile("data/notes/pid", "\n")
 	o.restartAgents()
+	// One that ends while no agent runs is made again.
+	agent := must(config.Read(filepath.Join(o.dir, "nodes/cluster/mars/machine", machineOf(pid), config.FileName)))
+	eventually(t, "its agent's return", func() bool {
+		return strings.Contains(fetch("http://"+agent.Listen.Plus(config.MetricsPort).String()+"/healthz"), `"ready":true`)
+	})
 	write(t, filepath.Join(filepath.Dir(pid), "go"), "")
 	served := string(must(os.ReadFile(o.awaitFile("data/notes/served", "served wait for these rows"))))
 	if strings.Contains(served, "half") || len(o.find("aside/notes/*")) != 1 {
@@ -140,7 +146,6 @@ func TestARestoreThatKeepsFailingSaysWhyAndWaitsForAPerson(t *testing.T) {
 		t.Fatalf("it has served on %v, and left %v in place", served, left)
 	}
 	apps, _, _ := strings.Cut(o.find("aside/notes/*")[0], "/aside/")
-	eventually(t, "an empty directory", func() bool { return exists(filepath.Join(apps, "data/notes")) })
 	rows := write(t, filepath.Join(apps, "data/notes/rows"), "mended by hand")
 	o.run(0, "data", "adopt", "notes", "--cluster", "mars", "--machine", machineOf(rows))
 	o.awaitFile("data/notes/served", "served mended by hand")

@@ -171,7 +171,7 @@ func (r *run) witnessTaking(cluster string, label message.Crate, files []crate.F
 		}
 		r.world.Logger("lab").Info("a crate was taken", "cluster", cluster, "crate", label.Release.Short(), "box", label.Box, "order", label.Order, "files", label.Files, "newest", files[0].Name)
 		if s.Name == RestoreBox {
-			r.commander.Copies = append(r.commander.Copies, usage.Copy{Cluster: cluster, File: files[0].Name, At: r.now(), Order: label.Order})
+			r.commander.Copies = append(r.commander.Copies, usage.Copy{Cluster: cluster, File: files[0].Name, Put: time.Duration(files[0].Modified), At: r.now(), Order: label.Order})
 		}
 		s.taken = append(s.taken, &taking{label: label, files: files, safe: syncs[0], copies: min(2, len(syncs))})
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/api"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
 )
@@ -28,7 +29,8 @@ func (l *Load) String() string {
 // Copy is a file that a cluster has taken from the box from which apps are restored.
 type Copy struct {
 	Cluster, File string
-	At            time.Duration
+	// Put is when it was written to the box.
+	Put, At time.Duration
 	// Order is higher for a newer one.
 	Order int64
 }
@@ -49,7 +51,7 @@ func (p *placement) checkRestores() {
 		if load := first(loads, func(l *Load) bool { return l.Data == process.Data }); load != nil && load.Done > t && len(p.given(t, Adopt)) == 0 {
 			p.broke(score.Whole, t, "%v started on what %v had left unfinished", process, load)
 		}
-		if newest, kept := p.keptCopy(t); kept && process.Restores && !process.Found && len(p.given(t, Adopt)) == 0 {
+		if newest, kept := p.keptCopy(t); kept && process.Restores && !process.Found && len(p.given(t, Adopt)) == 0 && !p.purgedSince(newest, process) {
 			p.broke(score.Whole, t, "%v started empty, although its cluster had %s to restore", process, newest.File)
 		}
 	}
@@ -64,4 +66,13 @@ func (s *site) keptCopy(t time.Duration) (newest Copy, kept bool) {
 		}
 	}
 	return newest, kept
+}
+
+// purgedSince reports whether the app was purged between the taking of a copy and the generation of a process. The copy then has purged data.
+func (p *placement) purgedSince(c Copy, process *Process) bool {
+	return slices.ContainsFunc(p.intents, func(in *intent) bool {
+		// The purge was over before any later generation ran.
+		overBefore := slices.ContainsFunc(p.processes, func(later *Process) bool { return later.Generation > in.Generation && later.From < c.Put })
+		return in.Purge && in.Generation < process.Generation && p.outcome(in.Generation).State != api.StateSuperseded && !overBefore
+	})
 }

@@ -37,8 +37,8 @@ func TestARestoreThatEndedWithNoAgentThereIsNotTakenForWhole(t *testing.T) {
 	data := r.Path("data", "web")
 	r.startRestore(`: >"$LODESTAR_DATA/half"; until [ -e "$LODESTAR_DATA/shutdown" ]; do sleep 0.01; done`)
 	r.loop.Await(func() bool { return unix.Access(filepath.Join(data, "half"), unix.F_OK) == nil })
-	pid := r.live[ownID("a")].Shim
 	r.Close()
+	pid := must(readRecord(r.Own("instances", ownID("a")), ownID("a"))).Shim
 	must(0, os.WriteFile(filepath.Join(data, "shutdown"), nil, 0o600))
 	must(unix.Wait4(pid, nil, 0, nil))
 	r.open()
