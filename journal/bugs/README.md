@@ -548,3 +548,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A claim with an empty `volumeName` stopped every restart](kubernetes-empty-volume-name-stops-a-restart.md)
 - [The ground sent two failed Files again and again](failed-files-are-sent-for-ever.md)
 - [A rollback after an undo brought the undone Files back](rollback-after-an-undo-gets-the-undone-files.md)
+- [The lab's stand-in sites ran nothing](stand-ins-dropped-guarded-intents.md)
+- [The simulator's administrator skipped a step of the restore](the-labs-administrator-never-resumed-keys.md)

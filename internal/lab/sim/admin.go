@@ -96,10 +96,22 @@ func (r *run) vouch() {
 		n := r.groundReplica(index)
 		if n.host.Reachable() && n.ground.Replica().Phase == replica.Waiting && n.ground.Vouch(administrator) == nil {
 			r.world.Logger("lab").Info("vouched", "replica", index)
-			r.vouched = true
+			r.vouched, r.owesResume = true, true
 			return
 		}
 	}
+}
+
+// resumeKeys is the manual's step for an administrator who has vouched, has revoked nothing, and cannot wait for every site.
+func (r *run) resumeKeys(n *node) {
+	n.ground.ChangeKeys(administrator, api.KeyChange{Resume: true}, func(_ api.Amendment, err error) {
+		r.world.Logger("lab").Info("resuming keys", "error", err)
+		r.owesResume = r.owesResume && err != nil
+	})
+}
+
+func asksToResumeKeys(err error) bool {
+	return api.KindOf(err) == api.Conflict && strings.HasPrefix(err.Error(), "secrets and signers are suspended")
 }
 
 // lostTwoDisks reports whether the ground has had two disks emptied, and has

@@ -81,7 +81,13 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 		submission.RequestID, submission.Hotfix = cmp.Or(r.resubmitted[op], submission.RequestID), r.hotfixes.made[op]
 		operator := api.Administrator(op.Operator)
 		operator.Ahead = scenario.Epoch.Add(r.now()).Sub(n.custody.Now())
+		owedResume := r.owesResume
 		n.ground.Submit(operator, r.neverAhead.mark(submission), func(saved api.Saved, err error) {
+			if len(submission.Secrets) > 0 && (owedResume || r.owesResume) && asksToResumeKeys(err) {
+				r.resumeKeys(n)
+				finish(play.Answer{})
+				return
+			}
 			if op.Purge && api.KindOf(err) == api.Conflict && r.discardFetch(n.ground, op.App, err) {
 				r.resubmitted[op] = submission.RequestID + "-again" // the ground would repeat its refusal of the same one
 				finish(play.Answer{})

@@ -113,20 +113,22 @@ type run struct {
 	// tampered is set if the script harms or replaces nodes in ways that are not among the faults.
 	tampered bool
 	*fleet
-	log            record.Log
-	board          *play.Board
-	started        int // app processes so far
-	history        history
-	rosters        map[seenRoster]bool
-	outcomes       []record.Event
-	kept           []Kept
-	decider        decider
-	groundWaits    bool
-	boards         boards
-	ledgersDiffer  bool
-	rescues        bool
-	rescued        time.Duration // when the crews last looked
-	vouched        bool
+	log           record.Log
+	board         *play.Board
+	started       int // app processes so far
+	history       history
+	rosters       map[seenRoster]bool
+	outcomes      []record.Event
+	kept          []Kept
+	decider       decider
+	groundWaits   bool
+	boards        boards
+	ledgersDiffer bool
+	rescues       bool
+	rescued       time.Duration // when the crews last looked
+	vouched       bool
+	// owesResume is set from a vouching until `keys resume`. Only then may the ground refuse secrets.
+	owesResume     bool
 	unfinished     int // people's tasks, which are being retried
 	plans          replanner
 	restorer       restorer

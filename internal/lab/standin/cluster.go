@@ -75,6 +75,7 @@ func (c *cluster) changed() {
 }
 
 func (c *cluster) receiveIntent(intent message.Intent) {
+	intent = intent.Unguard()
 	a := c.apps[intent.App]
 	if a == nil {
 		a = &app{}
