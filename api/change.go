@@ -198,7 +198,13 @@ func (c *Client) WaitChange(ctx context.Context, number uint64, targets Targets)
 			waits.Go(func() error { return c.follow(untilFailure, w.query, []*waiter{w}) })
 		}
 	}
-	if err = waits.Wait(); KindOf(err) == Failed {
+	if err = waits.Wait(); err == nil || KindOf(err) == Failed {
+		// The ground adds an app to the change once it hears that the failure which this mends had reverted it.
+		if now, _ := c.Change(ctx, number); len(now.Apps) > len(record.Apps) {
+			return c.WaitChange(ctx, number, targets)
+		}
+	}
+	if KindOf(err) == Failed {
 		err = fmt.Errorf("change %d: %w", number, cmp.Or(c.failedTogether(ctx, number, chosen), err))
 	}
 	var rows []Status

@@ -19,9 +19,7 @@ func (c *Controller) tiedUp(a *tracked, r *app.Record, intent message.Intent) (r
 	// One that ran before the cluster lost its record must come back, whatever has become of the others since.
 	case ties.IsZero(), intent.Generation <= max(r.Floor.Settled, r.Generation):
 	case intent.Remove:
-		return message.ForNeed, slices.ContainsFunc(slices.Collect(maps.Keys(ties.Awaits)), func(user string) bool {
-			return c.apps[user] != nil && c.apps[user].Record.MayNeed(a.Name)
-		})
+		return message.ForNeed, c.stillNeeded(a, ties.Awaits)
 	case !c.view(a).NeedsMet(spec.App{Needs: c.stillAwaited(a, intent)}):
 		return message.ForNeed, true
 	case intent.Generation <= r.Floor.Generation: // nothing older may start after that loss, so the app would be down while it waited

@@ -89,3 +89,42 @@ func TestALateCancellationThatNamesNoReleaseStillUndoesItsDeploy(t *testing.T) {
 		s.await("its return", func() bool { return s.running() == "b b b" })
 	}
 }
+
+func prunedFor(user, name string) message.Intent {
+	return message.Intent{App: name, Generation: 2, Remove: true, Ties: message.Ties{Awaits: spec.Needs{user: 2}}}
+}
+
+func TestAPrunedAppStaysForOneThatStaysAndForAGroupsRevert(t *testing.T) {
+	t.Parallel()
+	s := newStack(t, 1, false)
+	s.send(prunedFor(web, "db"))
+	s.send(prunedFor(web, "cache"))
+	s.Run(time.Hour)
+	equal(t, "the database's generation", s.statusOf("db").Generation, 1)
+
+	s, members := newStack(t, 1, false), stack(2, "b")[1:]
+	members[0].Spec.Needs, members[0].Ties.Awaits, members[1].Spec.Env = nil, nil, map[string]string{"APP": "crash"}
+	s.send(prunedFor("cache", "db"))
+	for _, member := range members {
+		delete(member.Ties.Group, "db")
+		s.deploy(member)
+	}
+	s.Run(time.Hour)
+	equal(t, "the database's generation", s.statusOf("db").Generation, 1)
+	equal(t, "the cache's release", s.statusOf("cache").Release, releaseOf("cachea").Short())
+}
+
+func TestAPrunedAppGivesItsPortToTheOneThatReplacesIt(t *testing.T) {
+	t.Parallel()
+	s, cache, user := newSite(t, 1, 3), intent(1, "cache"), intent(1, "a")
+	cache.App, cache.Spec.Port, user.Spec.Needs = "cache", 6379, spec.Needs{"cache": 0}
+	s.deploy(cache)
+	s.install(user)
+	store, user := cache, intent(2, "b")
+	store.App, store.Ties.Group = "store", spec.Needs{web: 2}
+	user.Spec.Needs, user.Ties = spec.Needs{"store": 0}, message.Ties{Awaits: spec.Needs{"store": 1}, Group: spec.Needs{"store": 1}}
+	s.send(prunedFor(web, "cache"))
+	s.deploy(store)
+	s.install(user)
+	equal(t, "the cache", s.statusOf("cache").State, message.Removed)
+}

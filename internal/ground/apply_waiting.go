@@ -90,18 +90,25 @@ func noteQueued(book *ledger.Ledger, deploy api.Submission, number uint64, pairs
 			case blocker.Wave >= wave:
 			case targeted:
 				queued.Behind, queued.Shut = append(queued.Behind, blocker.Cluster), queued.Shut || blocker.Final
-			case blocker.Final:
+			case blocker.Final, generation.Change != 0 && !ofAnotherSet(book, pairs[0], blocker.Cluster) && (!gated || !deploy.Spec.RunsOnce()):
 				abandoned = true
 			}
 		}
 		switch {
-		case abandoned: // that canary is not this file's, so SpreadWarnings must judge them
+		case abandoned: // that canary is not this file's, or no longer, so SpreadWarnings must judge them
 			difference.Differing = append(difference.Differing, queued.Clusters...)
 		case gated && deploy.Spec.RunsOnce() && !queued.Shut: // they may have opened their own wave, and would run the job twice
 		case len(queued.Clusters) > 0 && len(queued.Behind) > 0:
 			difference.Queued = append(difference.Queued, queued)
 		}
 	}
+}
+
+// ofAnotherSet reports whether the pair's app on some cluster belongs to a set that does not have the pair.
+func ofAnotherSet(book *ledger.Ledger, pair *ledger.Pair, cluster string) bool {
+	return slices.ContainsFunc(book.ClaimsTo(pair.App), func(claim api.Claim) bool {
+		return slices.Contains(claim.Clusters, cluster) && !slices.Contains(claim.Clusters, pair.Cluster)
+	})
 }
 
 // has searches names that are in order.

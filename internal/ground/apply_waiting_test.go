@@ -244,3 +244,37 @@ func TestAFileDiffersFromAGenerationThatReadItInTheOldWay(t *testing.T) {
 		p.apply(c.sent, appFile("nav", 1, "a", c.edit))
 	}
 }
+
+func TestACommitThatDropsTheCanaryLetsTheRestGoOn(t *testing.T) {
+	t.Parallel()
+	p := newPipeline(t)
+	p.apply("nav[a b c]", appFile("nav", 1, "abc"))
+	p.apply("nav[b c]", appFile("nav", 1, "bc"))
+	p.queued("nav", "c")
+}
+
+func TestAnAppThatIsSentAgainTakesItsPlaceInTheMend(t *testing.T) {
+	t.Parallel()
+	p := twoCommits(t, "a", "db[a]nav[a]")
+	p.apply("nav[a]", appFile("db", 12, "a"), appFile("nav", 3, "a", needing("db"), func(s *api.Submission) { s.BreakFreeze = true }))
+	p.hear("a", "nav", 2, message.Failed)
+	p.hear("a", "db", 2, message.Failed, withGroup)
+	if record, _ := p.SavedBatch(3); record.Members[0].App != "db" || !p.Pair("a", "db").Newest().BreaksFreeze {
+		t.Errorf("the change has %v, and db is to run %+v", record.Members, p.Pair("a", "db").Newest())
+	}
+}
+
+func TestUndoingACanarysSettingKeepsTheReleaseThatItTookAlong(t *testing.T) {
+	t.Parallel()
+	for canary, want := range map[message.State]int{message.RollingOut: 2, message.Failed: 1} {
+		p := twoCommits(t, "ab", "db[a b]nav[a b]")
+		p.hear("a", "nav", 2, canary)
+		p.apply("nav[a b]", appFile("nav", 2, "ab", needing("db"), scaledOn("a")))
+		p.hear("a", "nav", 3, message.Running)
+		p.hear("b", "nav", 3, message.Running)
+		p.Do(ledger.Command{Caller: &lt.Admin, Batch: &ledger.Batch{Undoes: 3, Submits: []ledger.Submit{{Submission: lt.Act(api.Rollback, "b")}}}})
+		if back := p.Pair("b", "nav").Newest(); back.Action != api.Rollback || back.Release != lt.Release(want) {
+			t.Errorf("after a canary that was %v, b is to run %+v", canary, back)
+		}
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
 )
 
@@ -54,15 +53,4 @@ func (r *Record) noteOrigin(intent message.Intent) {
 		delete(origins, slices.Min(slices.Collect(maps.Keys(origins))))
 	}
 	r.Origins = origins
-}
-
-// MayNeed reports whether a version that runs, or that a failure would bring back, needs another app.
-func (r *Record) MayNeed(other string) bool {
-	return slices.ContainsFunc([]*order.Version{r.Target(), r.Fallback()}, func(version *order.Version) bool {
-		if version == nil || version.Spec.RunsOnce() {
-			return false
-		}
-		_, needs := version.Spec.AllNeeds()[other]
-		return needs
-	})
 }

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"lodestar/api"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -40,26 +42,54 @@ func (l *Ledger) checkPruned(caller api.Caller, submits []Submit) *api.Error {
 
 // formerUsers is the Ties.Awaits of a removal that prunes: the newest generation of each app that may still run, or fall back to,
 // a release which needs the pair's app. Its new release may wait for its wave, or fail.
+// A user that is pruned too stays for as long as its own users need it, so those stand in for it.
 func (l *Ledger) formerUsers(pair *Pair, member membership) (users spec.Needs) {
 	if !l.TakesTies(pair.Cluster) {
 		return nil
 	}
-	for _, other := range pair.site.Pairs() {
-		goes := other.Newest().Removes() || among(member.removals[other.App], pair.Cluster)
-		if goes || len(other.Steps) == 1 && !other.Newest().Outcome.OnProbation {
-			continue
-		}
-		for step := range l.past(other) {
-			origin, _ := l.Generation(other.App, step.Origin)
-			if _, needs := origin.Spec.AllNeeds()[pair.App]; needs && !origin.Spec.RunsOnce() {
+	pruned := []string{pair.App}
+	for i := 0; i < len(pruned); i++ {
+		for _, other := range pair.site.Pairs() {
+			switch {
+			case slices.Contains(pruned, other.App) || !l.mayNeed(other, pruned[i]):
+			case other.Newest().Removes() || among(member.removals[other.App], pair.Cluster):
+				pruned = append(pruned, other.App)
+			default:
 				users = users.AtLeast(spec.Needs{other.App: other.Newest().Generation})
-				break
-			} else if step.Removes() || step.Origin != 0 && step.ran() && !step.Outcome.OnProbation {
-				break
 			}
 		}
 	}
 	return users
+}
+
+// mayNeed reports whether a cluster may run, or fall back to, a release of the pair's app that needs another.
+func (l *Ledger) mayNeed(pair *Pair, app string) bool {
+	for step := range l.past(pair) {
+		origin, _ := l.Generation(pair.App, step.Origin)
+		if _, needs := origin.Spec.AllNeeds()[app]; needs && !origin.Spec.RunsOnce() {
+			return true
+		} else if step.Outcome.State == message.Removed || step.Origin != 0 && step.ran() && !step.Outcome.OnProbation {
+			break
+		}
+	}
+	return false
+}
+
+// releasePruned follows a removal. A cluster that runs 3.0 would keep what was pruned until that app's new release had run.
+func (u *update) releasePruned(app string, generation Generation) {
+	for _, cluster := range generation.Clusters {
+		pair := u.Pair(cluster, app)
+		if !pair.Removed() {
+			continue
+		}
+		for _, other := range pair.site.Pairs() {
+			if step := other.Newest(); step.Removes() && step.Ties.Awaits[app] != 0 {
+				users := maps.Clone(step.Ties.Awaits.AtLeast(pair.Newest().Ties.Awaits))
+				delete(users, app)
+				u.revise(other.clone(), step.Generation, func(step *Step) { step.Ties.Awaits = users })
+			}
+		}
+	}
 }
 
 // claimOn gives the set and the file that have an app on a cluster, or nil.

@@ -45,3 +45,13 @@ func TestUndoingAPruningGivesTheAppBackToItsSet(t *testing.T) {
 		t.Errorf("the claims are %+v", claims)
 	}
 }
+
+func TestAPruningWaitsForTheUsersOfItsUsersUntilThoseAreRemoved(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	saved(t, change(d, member("db", 1, onA), member("api", 1, onA, "db"), member(lt.App, 1, onA, "api")), 1)
+	saved(t, change(d, member(lt.App, 2, onA), pruning("api"), pruning("db")), 2)
+	equal(t, "its users", d.Pair("a", "db").Newest().Ties.Awaits, spec.Needs{lt.App: 2})
+	saved(t, change(d, pruning(lt.App)), 3)
+	equal(t, "how many are left", len(d.Pair("a", "db").Newest().Ties.Awaits), 0)
+}

@@ -54,12 +54,23 @@ func (u *update) resendIfMended(cluster, app string) {
 	}
 	draft.Generation.Reach = origin.Reach
 	u.save(submit, draft)
-	record.Members = append(record.Members, Rollout{app, draft.Generation.Number})
+	record.Members = slices.Insert(slices.Clone(record.Members), u.firstUser(record.Members, app), Rollout{app, draft.Generation.Number})
 	u.put(batchPrefix+newestFirst(change), record)
 	u.audit(api.AuditEntry{
 		By: record.By, Action: string(api.Deploy), App: app, Generation: draft.Generation.Number, Clusters: draft.Generation.Clusters,
 		Detail: fmt.Sprintf("generation %d again, which was reverted with its group, in change %d", origin.Number, change),
 	})
+}
+
+// firstUser is the place of the first member that needs an app, or else the end. An undo relies on the order of needs.
+func (l *Ledger) firstUser(members []Rollout, app string) int {
+	for at, member := range members {
+		generation, _ := l.Generation(member.App, member.Generation)
+		if _, needs := generation.Spec.AllNeeds()[app]; needs {
+			return at
+		}
+	}
+	return len(members)
 }
 
 // mendingChange is the latest change that has replaced another app of the group of a pair's newest step, or zero.
@@ -109,6 +120,9 @@ func (l *Ledger) resubmission(origin Generation, reverted *Pair, change uint64) 
 		if origin.Specs != nil {
 			submit.Specs[cluster] = origin.SpecOn(cluster)
 		}
+	}
+	for app := range l.successors(reverted) { // the mend would wait for it
+		deploy.BreakFreeze = deploy.BreakFreeze || l.Pair(reverted.Cluster, app).Newest().BreaksFreeze
 	}
 	deploy.Waves = l.wavesAgain(reverted.App, origin.Waves, deploy.Targets.Clusters)
 	return submit

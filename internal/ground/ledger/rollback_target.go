@@ -90,6 +90,9 @@ func (l *Ledger) rollbackTarget(pair *Pair, now int64, waive bool) (Step, bool) 
 
 // undoTarget is rollbackTarget for the undoing of a change. That leads to the whole commit before, even if some of that still waits.
 func (l *Ledger) undoTarget(pair *Pair, now int64, waive bool, barred func(Step) bool) (Step, bool) {
+	if carried, ok := l.carriedThroughWave(pair); ok {
+		return carried, true
+	}
 	return l.targetSparing(pair, now, waive, never, func(step Step) bool { return l.lostItsPartner(pair, step, true) }, barred)
 }
 

@@ -125,3 +125,20 @@ func (l *Ledger) Stranded(pair *Pair) (apps []string, stranded, sure bool) {
 	slices.Sort(apps)
 	return apps, stranded, sure
 }
+
+// carriedThroughWave is the sound deploy whose release the newest step took over while that waited for its wave, which has since opened.
+func (l *Ledger) carriedThroughWave(pair *Pair) (Step, bool) {
+	newest := pair.Newest()
+	before, _ := l.StepBefore(pair.Cluster, pair.App, newest.Generation)
+	if !before.Queued || before.Action != api.Deploy || before.Release != newest.Release || newest.Queued {
+		return Step{}, false
+	}
+	return before, newest.Outcome.State != message.Failed && !pair.reverts(newest) && !l.failedOnCanary(pair.App, before)
+}
+
+func (l *Ledger) failedOnCanary(app string, step Step) bool {
+	generation, _ := l.Generation(app, step.Generation)
+	return slices.ContainsFunc(slices.Concat(generation.Waves.Clusters[:generation.Waves.Open]...), func(cluster string) bool {
+		return l.resultFor(cluster, app, generation) == resultFailed
+	})
+}

@@ -34,6 +34,7 @@ func (u *update) submit(submits []Submit, drafted func(app string, draft Draft))
 				u.save(part, draft)
 				u.trimClaims(part.Submission.App, draft.Generation.Number)
 				u.reclaimPruned(part.Submission.App, draft.Generation)
+				u.releasePruned(part.Submission.App, draft.Generation)
 				if part.member.change != 0 && part.Submission.Action == api.Deploy && !draft.Generation.Hotfix {
 					u.retie(part.Submission.App, draft.Generation)
 				}
