@@ -550,3 +550,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A rollback after an undo brought the undone Files back](rollback-after-an-undo-gets-the-undone-files.md)
 - [The lab's stand-in sites ran nothing](stand-ins-dropped-guarded-intents.md)
 - [The simulator's administrator skipped a step of the restore](the-labs-administrator-never-resumed-keys.md)
+- [A commit that dropped a silent canary left the later waves waiting for it](dropped-canary-stranded-its-waves.md)
+- [An app that the ground added to a mending commit was not treated as part of it](resent-app-was-no-full-member.md)
+- [Undoing a canary's setting took later sites back to older code](undo-of-a-setting-took-the-release-back.md)
+- [A pruned app that waited for its users went too soon, or never](waiting-prune-went-too-soon-or-never.md)

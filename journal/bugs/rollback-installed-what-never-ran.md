@@ -4,7 +4,7 @@
 
 **Cause.** `effects` took every deploy that was neither paused nor staged to have come into effect.
 
-**Fix.** A rollback passes over a deploy that the calendar, the crew or its group held until the next one replaced it. `Step.Barred` keeps what a report said of that. A hold counts only by such a report: seed 23198 had a rollback refused for one that had long ended. A cancellation with `--break-freeze` keeps that leave only if its deploy may have begun, and then passes over them too. The model found those instances once it drew freezes.
+**Fix.** A rollback passes over a deploy that the calendar, the crew or its group held until the next one replaced it. `Step.Barred` keeps what a report said of that. A hold or a group counts only by such a report: seed 23198 had a rollback refused for a hold that had long ended, and a tester had one skip a release that had run. A cancellation with `--break-freeze` keeps that leave only if its deploy may have begun, and then passes over them too. The model found those instances once it drew freezes.
 
 **Cost.** A rollback is refused where only such deploys came before.
 

@@ -41,7 +41,6 @@ func (current) barred(l *Ledger, pair *Pair, now int64) func(Step) bool {
 			deploy, _ := l.StepBefore(pair.Cluster, pair.App, step.Generation)
 			cancelled = deploy.Generation
 		}
-		reason, _ := pair.reportedWait(step)
 		switch {
 		case step.Generation == cancelled:
 			return true
@@ -51,10 +50,10 @@ func (current) barred(l *Ledger, pair *Pair, now int64) func(Step) bool {
 			return step.Barred || l.untimely(pair, step, until)
 		case step.Settled(), pair.Begun(step):
 			return false
-		case step.Barred && (reason == message.ForGroup || pair.hasSuccessorWaiting(step)):
+		case step.Barred && pair.hasSuccessorWaiting(step):
 			return true
 		}
-		return l.untimely(pair, step, until) // a hold may have ended since its report, but the calendar is known
+		return l.untimely(pair, step, until) // any other wait may have ended since its report, but the calendar is known
 	}
 }
 

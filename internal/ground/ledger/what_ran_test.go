@@ -110,3 +110,14 @@ func TestAnOldReportOfAHoldBarsNoLaterDeploy(t *testing.T) {
 	play(t, d, "a day, deploy 1, deploy 2")
 	equal(t, "the rollback", choice(d, d.Submit(order(d, "rollback"))), "generation 1")
 }
+
+func TestADeployMayHaveRunSinceItWasReportedWaiting(t *testing.T) {
+	t.Parallel()
+	for _, reason := range []message.Reason{message.ForCrew, message.ForGroup} {
+		d := lt.New()
+		play(t, d, "deploy 1, runs, deploy 2")
+		d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running, Waiting: []message.Waiting{{Generation: 2, Reason: reason}}}}})
+		play(t, d, "deploy 3")
+		equal(t, "the rollback", choice(d, d.Submit(order(d, "rollback"))), "generation 2")
+	}
+}
