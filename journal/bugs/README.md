@@ -554,3 +554,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An app that the ground added to a mending commit was not treated as part of it](resent-app-was-no-full-member.md)
 - [Undoing a canary's setting took later sites back to older code](undo-of-a-setting-took-the-release-back.md)
 - [A pruned app that waited for its users went too soon, or never](waiting-prune-went-too-soon-or-never.md)
+- [The image of the pods below a partition was no longer served](kubernetes-image-below-a-partition-is-dropped.md)

@@ -3,10 +3,14 @@ package kubernetes
 import (
 	"context"
 	"encoding/base64"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
+	"lodestar/internal/content/digest"
+	it "lodestar/internal/content/image/imagetest"
 	"lodestar/internal/runtime/kube"
 	"lodestar/internal/runtime/kube/kubetest"
 )
@@ -18,6 +22,7 @@ func TestWhatChartsDo(t *testing.T) {
 		"dataless": anUndoneRemovalWithNoDataInstallsAgain, "became": aSecretThatBecameAHookIsKept, "stopped": aRevertUndoesWhatAHookChanged,
 		"database": aHookThatServesMustBeReady, "counted": aFullQuotaStopsNoChangeInPlace,
 		"marked": aPurgeSparesEachClaimThatIsMarked, "unlisted": aLostInventoryInstallsNothingAgain, "bound": aBoundClaimKeepsItsVolume,
+		"partition": anImageBelowAPartitionStaysServed,
 	})
 }
 
@@ -249,4 +254,24 @@ func aBoundClaimKeepsItsVolume(m *machine) {
 	m.edit(theClaim, kube.Object{"spec": kube.Object{"volumeName": "disk"}})
 	m.restart = 1
 	m.driven(1, claim).ends()
+}
+
+func anImageBelowAPartitionStaysServed(m *machine) {
+	var ids []digest.Sum
+	deploy := func(version, partition string) {
+		set := workload("StatefulSet", "s", "one", "replicas: 2, updateStrategy: {rollingUpdate: {partition: "+partition+"}}")
+		built := it.Image{Name: "web", Layers: [][]byte{it.Layer(it.File("version", version))}}
+		dir := it.Files{"all.yaml": []byte(set), "web.tar": it.Layout(built).Tar()}.Write(m.t.TempDir())
+		ids = append(ids, m.Lay(m.app, dir))
+		m.stopAtRest(m.Rig.Start(m.instance(uint64(len(ids))), dir))
+	}
+	staysInstalled := func() bool {
+		m.Retain(ids[len(ids)-1:])
+		return slices.Contains(slices.Collect(maps.Keys(maps.Collect(m.Installed))), ids[0])
+	}
+	deploy("one", "1")
+	deploy("two", "1")
+	m.equal("whether the first release stays below a partition", staysInstalled(), "true")
+	deploy("three", "0")
+	m.equal("whether it stays with none", staysInstalled(), "false")
 }

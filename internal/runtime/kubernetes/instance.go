@@ -75,6 +75,9 @@ func (r *Runtime) follow(ctx context.Context, started agent.Instance, confirmed 
 		c.log.tell(last)
 		switch err := last.Verdict; {
 		case err == nil:
+			if last.OlderImages != nil {
+				r.notePulled(started.App, r.releasesWith(started.App, started.Release, last.OlderImages))
+			}
 			if unpruned, overwritten = last.Left, last.Overwritten; last.Untidy != nil {
 				unpruned = strings.ToValidUTF8(plan.WithoutSecrets(last.Untidy.Error(), desired.Secrets), "?")
 			}
@@ -127,6 +130,8 @@ func (r *Runtime) Withdraw(w agent.Withdrawal, done func(string, error)) {
 		last := c.settle(r.ctx)
 		if last.Verdict != nil {
 			c.log.tell(last)
+		} else if last.OlderImages != nil {
+			r.notePulled(w.App, nil)
 		}
 		r.config.Loop.Post(func() {
 			if last.Verdict != nil {

@@ -134,6 +134,7 @@ func (r *Runtime) images() []*image.Image {
 
 // Retain implements agent.Runtime.
 func (r *Runtime) Retain(releases []digest.Sum) {
+	releases = slices.Concat(releases, r.stillPulled())
 	r.Tree.Retain(releases)
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 
 	"lodestar/internal/runtime/kube"
 )
@@ -111,12 +112,12 @@ func (r *reader) needs(workload kube.Object, ref kube.Ref) (bool, error) {
 	if names("spec", kube.PodOf(workload).Get("spec"), ref) || makesClaim(workload, ref) != nil {
 		return true, nil
 	}
-	current := workload.Text("status", "currentRevision")
-	if current == "" || workload.Number("spec", "updateStrategy", "rollingUpdate", "partition") == 0 {
+	current := currentRevision(workload)
+	if current.Name == "" || workload.Number("spec", "updateStrategy", "rollingUpdate", "partition") == 0 {
 		return false, nil
 	}
 	// A pod below the partition comes back as it was, and may be away just now.
-	revision, err := r.get(kube.Ref{APIVersion: "apps/v1", Kind: "ControllerRevision", Namespace: ref.Namespace, Name: current})
+	revision, err := r.get(current)
 	if errors.Is(err, kube.ErrForbidden) {
 		return false, nil
 	}
@@ -162,4 +163,38 @@ func ownersOf(object kube.Object) (owners []ownerRef) {
 		}
 	}
 	return owners
+}
+
+// olderImages lists those of the hooks that outlast their event, and of the pods below a partition, as Desired.Images has them.
+func (p *planner) olderImages() []string {
+	images := []string{}
+	add := func(object kube.Object) {
+		kube.EachImage(object, func(holder kube.Object) {
+			images = append(images, strings.TrimPrefix(holder.Text("image"), p.Registry+"/"))
+		})
+	}
+	for _, hook := range p.want.hooks {
+		if !runsOnce(hook.Ref()) && hook["spec"] != nil {
+			live, _ := p.own(hook.Ref()) // the next plan tries again
+			add(live)
+		}
+	}
+	for _, manifest := range those(p.want.objects, func(object kube.Object) bool { return object.Ref().Type() == kube.StatefulSet }) {
+		set, _ := p.get(manifest.Ref()) // examine reports a failure
+		if set.Number("spec", "updateStrategy", "rollingUpdate", "partition") == 0 {
+			continue
+		}
+		// Either will do: a pod may be away just now, and the account may have no right to revisions.
+		revision, _ := p.get(currentRevision(set))
+		add(revision.Map("data"))
+		pods, _ := p.ownPods(set.Ref().Namespace)
+		for _, pod := range those(pods, func(pod kube.Object) bool { return kube.Owns(set, pod) }) {
+			add(pod)
+		}
+	}
+	return images
+}
+
+func currentRevision(set kube.Object) kube.Ref {
+	return kube.Ref{APIVersion: "apps/v1", Kind: "ControllerRevision", Namespace: set.Ref().Namespace, Name: set.Text("status", "currentRevision")}
 }

@@ -126,6 +126,9 @@ type Plan struct {
 	Left string
 	// Overwritten names the fields that others had set, and that a ready version could not leave them.
 	Overwritten string
+	// OlderImages are those that a ready version's pods may come back with, though its manifests need not name them.
+	// It is empty once the app is gone, and nil if the plan cannot tell.
+	OlderImages []string
 	// CalledOff is set if a removal is over without having been done.
 	CalledOff bool
 }

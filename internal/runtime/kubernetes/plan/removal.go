@@ -92,7 +92,7 @@ func (p *planner) remove() error {
 			return err
 		}
 	}
-	p.out.Left = p.leftovers()
+	p.out.Left, p.out.OlderImages = p.leftovers(), []string{}
 	return nil
 }
 
