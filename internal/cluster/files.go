@@ -238,8 +238,9 @@ func (c *Controller) untimelyForUsers(files *app.Record, intent message.Intent) 
 		return 0, false
 	}
 	for _, user := range c.sorted {
-		target := user.Record.Target()
-		if !slices.Contains(usesOf(target), files.App) || target.Spec.Job || target.Spec.Used[files.App] == intent.Release || intent.Ties.Group[user.Name] != 0 {
+		target, member := user.Record.Target(), intent.Ties.Group[user.Name]
+		comesWithCode := member != 0 && !user.Record.HasBegun(member)
+		if !slices.Contains(usesOf(target), files.App) || target.Spec.Job || target.Spec.Used[files.App] == intent.Release || comesWithCode {
 			continue
 		}
 		if reason, waits = c.awaitsCalendar(message.WorkOf(target.Spec.WithoutCommands(), c.size, files.Advances(intent))); waits {

@@ -142,7 +142,7 @@ func TestACancellationLeavesItsAppInItsGroup(t *testing.T) {
 	s.deployAll(files, code)
 	s.expect(2, message.Running)
 	cancellation := returnTo(4, files)
-	cancellation.Ties = files.Ties
+	cancellation.Ties.Rejoins = files.Ties.Group
 	s.deploy(cancellation)
 	s.runPaired(2 * time.Hour)
 	equal(t, "the code", s.running(), "m1 m1 m1")
@@ -185,4 +185,32 @@ func TestAfterAnUndoOnlyTheUndoneCodeReturnsToTheUndoneFiles(t *testing.T) {
 		s.runPaired(time.Hour)
 		s.expect(uint64(4+i), message.Running)
 	}
+}
+
+func TestACommitThatPutsBackEarlierCodeRunsItOnTheEarlierFiles(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{false, true} {
+		s, again := withModel(t, intent(1, "m1")), using(intent(3, "m1"), model)
+		s.deployAll(commit(intent(2, "m2")))
+		if s.Run(time.Hour); lost {
+			s.wipeControllers()
+		}
+		again.Spec.Lacks, again.Ties.Awaits = spec.Generations{}.With(2, 2), spec.Needs{model: 2}
+		s.deploy(again)
+		s.runPaired(time.Hour)
+		s.expect(3, message.Running)
+	}
+}
+
+func TestFilesThatJoinACommitTooLateKeepToItsCodesWindow(t *testing.T) {
+	t.Parallel()
+	s, next := withModel(t, intent(1, "m1")), filesOf(model, 3, "m3")
+	files, code := commit(intent(2, "m2"))
+	code.Spec.Rollout.Window, next.Ties = spec.Window{Cron: "0 0 * * *", For: spec.Duration(6 * time.Hour)}, files.Ties
+	s.deployAll(files, code)
+	s.Run(8 * time.Hour)
+	s.deploy(next)
+	s.runPaired(8 * time.Hour)
+	s.Run(10 * time.Hour)
+	equal(t, "the models, in the next window", s.models(), "m3 m3 m3")
 }

@@ -555,3 +555,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Undoing a canary's setting took later sites back to older code](undo-of-a-setting-took-the-release-back.md)
 - [A pruned app that waited for its users went too soon, or never](waiting-prune-went-too-soon-or-never.md)
 - [The image of the pods below a partition was no longer served](kubernetes-image-below-a-partition-is-dropped.md)
+- [A cancellation waited for its group on a cluster of 3.0](cancellation-waits-on-a-cluster-of-three.md)
+- [A commit that put back earlier code waited for ever](earlier-code-waits-for-files-that-are-there.md)
+- [New Files restarted their user outside its window](later-files-ignore-their-users-window.md)

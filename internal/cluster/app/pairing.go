@@ -88,6 +88,9 @@ func (r *Record) earlier() (*order.Version, uint64) {
 // origin is that code's deploy, and own the generation of the Files that it awaits, or 0.
 func (r *Record) suited(user string, origin, own uint64, has func(digest.Sum) bool) *order.Version {
 	earlier, brought := r.earlier()
+	if own >= r.TargetOrigin() { // it is earlier code under a later number
+		own = 0
+	}
 	undone := brought > r.TargetOrigin()
 	if undone { // only the code of that commit may have it again
 		earlier, brought = r.Version, r.TargetOrigin()
@@ -133,7 +136,7 @@ func (r *Record) Withholds(intent message.Intent, has func(digest.Sum) bool) boo
 	case r.Phase.TurnedBack():
 		return r.undoesWith(intent.App)
 	}
-	return r.suited(intent.App, origin, own, has) == nil
+	return own < r.TargetOrigin() && r.suited(intent.App, origin, own, has) == nil
 }
 
 // undoesWith reports whether the generation is a rollback that some of a user's code has no part in.

@@ -22,6 +22,9 @@ func (r *Record) Accept(intent message.Intent, now int64) bool {
 		r.conclude(message.Outcome{Generation: r.Generation, State: r.Phase.State(), Time: now})
 		return true
 	}
+	if len(intent.Ties.Rejoins) > 0 {
+		intent.Ties.Group, intent.Ties.Rejoins = intent.Ties.Rejoins, nil
+	}
 	intent.Spec.Used = nil // only the cluster chooses those, and no signature covers them
 	if intent.Spec.Job && intent.Spec.Schedule == "" {
 		intent.Spec = intent.Spec.AsRun()

@@ -316,6 +316,9 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 		Revision: step.Revision, Paused: step.HeldBack(), NotBefore: step.NotBefore, Wave: step.Wave, LostGenerations: step.LostGenerations, Guess: step.Guess,
 	}
 	intent.Hotfix, intent.Ties, intent.Spec.Lacks = step.Hotfix, step.Ties, step.Lacks
+	if step.Action != api.Deploy {
+		intent.Ties.Group, intent.Ties.Rejoins = nil, step.Ties.Group
+	}
 	for i := range pair.Steps {
 		if earlier := &pair.Steps[i]; earlier.Purge && earlier.Generation < step.Generation && !earlier.Settled() && !earlier.HeldBack() && earlier.NotBefore <= step.Saved {
 			intent.LastPurge, intent.PurgeRevision = earlier.Generation, earlier.Revision

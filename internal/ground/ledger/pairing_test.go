@@ -68,7 +68,10 @@ func TestGoingBackToACommitThatWaitsKeepsItsGroup(t *testing.T) {
 	undoWhole(t, undone, 3)
 	cancelled.Submit(api.Submission{Action: api.Cancel, App: "model", Targets: lt.On("a")})
 	for _, d := range []*lt.Fixture{undone, cancelled} {
-		equal(t, "the group", d.Pair("a", "model").Newest().Ties.Group, spec.Needs{lt.App: 2})
+		pair := d.Pair("a", "model")
+		sent := d.Intent(pair, pair.Newest()).Ties
+		equal(t, "the group", sent.Rejoins, spec.Needs{lt.App: 2})
+		equal(t, "how many release 3.0 would wait for", len(sent.Group), 0)
 	}
 }
 

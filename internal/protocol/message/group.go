@@ -16,9 +16,11 @@ type Ties struct {
 	GivesBack bool `cbor:"4,keyasint,omitempty"`
 	// Excludes is for a rollback of Files. It has the deploys of each user that belong to other commits, and so keep the files that they have.
 	Excludes map[string]spec.Generations `cbor:"5,keyasint,omitempty"`
+	// Rejoins is the Group of a rollback, as it is sent. Release 3.0 would have even that wait for a Group.
+	Rejoins spec.Needs `cbor:"480,keyasint,omitempty"`
 }
 
 // IsZero reports whether there are none.
 func (t Ties) IsZero() bool {
-	return len(t.Awaits)+len(t.Group)+len(t.Excludes) == 0 && !t.Undoes && !t.GivesBack
+	return len(t.Awaits)+len(t.Group)+len(t.Excludes)+len(t.Rejoins) == 0 && !t.Undoes && !t.GivesBack
 }
