@@ -53,3 +53,17 @@ func TestAGroupThatCannotRevertTogetherIsUpgradedOnlyWithSplit(t *testing.T) {
 	s.run("apply -f "+dir, 3, "--split")
 	s.run("apply --split -f "+dir, 0, "33 saved")
 }
+
+func TestASetThatOnlyItsPathNamedTakesOnItsRemote(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	writeApplied(t, dir, "web", onMoon, "")
+	cache := writeApplied(t, dir, "cache", onMoon, "")
+	s.run("apply --prune -f "+dir, 0)
+	must(0, exec.Command("sh", "-c", `git init -q "$0" && git -C "$0" remote add origin https://git.example/fleet`, dir).Run())
+	s.run("apply --prune -f "+dir, 0, "2 unchanged")
+	must(0, os.Remove(cache))
+	writeApplied(t, dir, "store", onMoon, "")
+	s.run("apply --prune -f "+dir, 0)
+	s.wants("store@moon web@moon")
+}

@@ -125,6 +125,10 @@ func (s *Set) find(claims []api.Claim) {
 			s.Name = other
 		}
 	}
+	// A set from before 3.1 takes on the remote, once that leaves none of its apps behind.
+	if remote != "" && s.dir.Whole && here(s.Name) && lacks[s.Name].App == "" && !taken {
+		s.Name = fresh
+	}
 	if alike := slices.Concat(sharing, slices.Sorted(maps.Keys(apart))); len(files) == 0 && len(alike) > 0 {
 		s.Resembles = alike[0]
 	}
