@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -41,6 +42,7 @@ func (c *Controller) obstacle(a *tracked, r *app.Record, intent message.Intent) 
 		}
 		return reason, true
 	}
+	intent.Ties.Group = c.awaitedGroup(intent)
 	tie, tied := c.tiedUp(a, r, intent)
 	hooked, barred := r.RunsHook(intent), a.Known.Floor.Bars(intent.Generation)
 	switch {
@@ -63,6 +65,17 @@ func (c *Controller) obstacle(a *tracked, r *app.Record, intent message.Intent) 
 		return message.ForRollout, true
 	}
 	return c.untimely(r, intent)
+}
+
+// awaitedGroup is an intent's group, less the members of an earlier change that the crew has reverted. The crew stops only the app that it names.
+func (c *Controller) awaitedGroup(intent message.Intent) spec.Needs {
+	group := maps.Clone(intent.Ties.Group)
+	maps.DeleteFunc(group, func(name string, member uint64) bool {
+		other := c.apps[name]
+		reverted := other != nil && other.Record.Generation == member && other.Record.Cause == message.ByCrew
+		return reverted && other.Record.Ties.Group[intent.App] < intent.Generation
+	})
+	return group
 }
 
 // reached reports whether a time, in Unix seconds, has come. It looks again

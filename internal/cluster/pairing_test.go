@@ -214,3 +214,16 @@ func TestFilesThatJoinACommitTooLateKeepToItsCodesWindow(t *testing.T) {
 	s.Run(10 * time.Hour)
 	equal(t, "the models, in the next window", s.models(), "m3 m3 m3")
 }
+
+func TestTheCrewsRevertOfOneAppHoldsNoLaterDeployOfItsPartner(t *testing.T) {
+	t.Parallel()
+	s, members, next := newStack(t, 1, false), stack(2, "b"), stack(3, "c")[0]
+	s.deployAll(members...)
+	s.expect(2, message.Running)
+	s.revert()
+	s.expect(2, message.Failed)
+	next.Ties = members[0].Ties
+	s.deploy(next)
+	s.Run(time.Hour)
+	equal(t, "the database", s.statusOf("db").Release, next.Release.Short())
+}
