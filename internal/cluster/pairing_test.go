@@ -227,3 +227,19 @@ func TestTheCrewsRevertOfOneAppHoldsNoLaterDeployOfItsPartner(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "the database", s.statusOf("db").Release, next.Release.Short())
 }
+
+func TestCodeThatWasRolledBackAloneKeepsNoCancelledFiles(t *testing.T) {
+	t.Parallel()
+	s := withModel(t, intent(1, "m1"))
+	files, code := commit(intent(2, "m2"))
+	s.deployAll(files, code)
+	s.Run(time.Hour)
+	s.install(returnTo(3, using(intent(1, "m1"), model)))
+	s.deploy(filesOf(model, 3, "m3"))
+	s.Run(time.Hour)
+	files = returnTo(4, files)
+	files.Ties.Excludes = map[string]spec.Generations{web: spec.Generations{}.With(1, 1)}
+	s.deploy(files)
+	s.Run(time.Hour)
+	equal(t, "whether it has the cancelled model", s.instances(web)[0].Spec.Used[model] == releaseOf("m3"), false)
+}

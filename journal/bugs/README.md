@@ -559,3 +559,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A commit that put back earlier code waited for ever](earlier-code-waits-for-files-that-are-there.md)
 - [New Files restarted their user outside its window](later-files-ignore-their-users-window.md)
 - [The crew's revert of one app held the next deploy of another](crews-revert-holds-a-partner.md)
+- [Code that had been rolled back alone kept Files that were cancelled](rolled-back-code-keeps-cancelled-files.md)

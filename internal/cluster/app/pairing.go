@@ -141,3 +141,16 @@ func (r *Record) Withholds(intent message.Intent, has func(digest.Sum) bool) boo
 
 // undoesWith reports whether the generation is a rollback that some of a user's code has no part in.
 func (r *Record) undoesWith(user string) bool { return len(r.Ties.Excludes[user]) > 0 }
+
+// takesBack reports whether the generation goes back past the only deploys of a release, and those did not change with a user.
+func (r *Record) takesBack(user string, release digest.Sum) (taken bool) {
+	for _, p := range r.Pairing.Past {
+		if p.Version.Release != release {
+			continue
+		}
+		if taken = p.Generation > r.TargetOrigin() && p.Group[user] == 0; !taken {
+			break
+		}
+	}
+	return taken && !r.Phase.TurnedBack()
+}

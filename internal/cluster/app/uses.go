@@ -62,6 +62,9 @@ func (r *Record) bound(b Binding, version *order.Version, origin uint64) *order.
 		}
 		offered, leftOut := files.offer(r, version, b), files.leavesOut(r.App, version, origin)
 		present, has := used[name]
+		if leftOut && files.takesBack(r.App, present) {
+			has = false
+		}
 		newerThanOffer := offered == files.Good && present == files.droppedFor(r.App, origin)
 		switch {
 		case has && (leftOut || newerThanOffer) && !b.Lost(present):
