@@ -145,6 +145,9 @@ func (h *holdings) hear(peer lan.Peer, heard *peerState) {
 		}
 	}
 	if h.peers[peer.Index] = heard; heard != nil {
+		if h.upgraded[peer.Index] && !heard.Upgraded {
+			h.c.wake.Within(0) // a removal may be waiting for it
+		}
 		h.levels[peer.Index], h.upgraded[peer.Index] = heard.Level, heard.Upgraded
 	}
 	h.c.office.HearPeer(peer.Index, heard.office())

@@ -30,11 +30,13 @@ func TestAClusterClaimsNoLevelWhileAControllerHasYetToGoBack(t *testing.T) {
 	equal(t, "the level once upgraded", s.report.Level, level.Top)
 
 	s.send(message.Intent{App: spec.SelfApp, Generation: 2, Remove: true})
-	s.await("the removal", func() bool { return s.statusOf(spec.SelfApp).State == message.Removed })
+	s.Run(2 * time.Hour)
 	for _, c := range s.controllers {
+		equal(t, "whether it is removed before all have gone back", s.statusOf(spec.SelfApp).State == message.Removed, false)
 		equal(t, "the level before all have gone back", s.report.Level, level.First)
 		restart(c, false)
 	}
+	equal(t, "the state once all have", s.statusOf(spec.SelfApp).State, message.Removed)
 	equal(t, "the level of an installed program that is new", s.report.Level, level.Top)
 }
 
@@ -100,4 +102,25 @@ func TestAClusterSaysPromptlyThatItsPackagesLetItBeRaised(t *testing.T) {
 	s.machines[0].Host.Start()
 	s.Run(3 * lazyDelay)
 	equal(t, "the level in the last urgent report", s.prompt.Level, level.Top)
+}
+
+func TestARemovalThatWaitsForAControllerHoldsUpNoLaterUpgrade(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 1)
+	upgrade := func(generation uint64, name string) {
+		next := intent(generation, name)
+		next.App, next.Spec.Runtime, next.Spec.Replicas, next.Spec.Hooks = spec.SelfApp, spec.Self, spec.All, spec.Hooks{}
+		s.deploy(next)
+		s.Run(2 * time.Hour)
+	}
+	upgrade(1, "new")
+	for _, c := range s.controllers {
+		c.SetUpgraded()
+	}
+	s.send(message.Intent{App: spec.SelfApp, Generation: 2, Remove: true})
+	s.Run(2 * time.Hour)
+	equal(t, "whether it is removed", s.statusOf(spec.SelfApp).State == message.Removed, false)
+	upgrade(3, "newer")
+	equal(t, "the generation", s.statusOf(spec.SelfApp).Generation, 3)
+	equal(t, "its state", s.statusOf(spec.SelfApp).State, message.Running)
 }

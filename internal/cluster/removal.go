@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // emptied is the outcome that machines are told if a generation leaves nothing to run, and otherwise nil.
@@ -47,12 +48,27 @@ func (c *Controller) markEmpty(a *tracked, done bool) {
 		})
 	case away != "" || !anyPresent || slices.ContainsFunc(slots, v.Stopping):
 	case !c.clearedKubernetes(a):
+	case c.awaitsInstalled(r):
 	case r.Phase == app.Removing && slices.ContainsFunc(slots, func(s *place.Slot) bool { return s.CalledOff == r.Generation }):
 		note := c.outlivedPurge(a)
 		c.change(a, func(r *app.Record) { r.CallOff(note, c.now()) })
 	default:
 		c.finish(a)
 	}
+}
+
+// awaitsInstalled reports whether a removal of Lodestar waits for a controller to go back. A later
+// generation ends the wait, since it may be all that can mend an installed program that fails.
+func (c *Controller) awaitsInstalled(r *app.Record) bool {
+	if r.App != spec.SelfApp || r.Phase != app.Removing || len(r.Waiting) > 0 {
+		return false
+	}
+	for place := range c.keeper.Seats().All() {
+		if c.holdings.upgraded[place] {
+			return true
+		}
+	}
+	return false
 }
 
 // unpurged names a machine that cannot delete the app's data, and says why.

@@ -28,8 +28,8 @@ func (g *Ground) reviewRelays() {
 		return
 	}
 	for _, use := range g.config.Node.Relays() {
-		site := g.ledger.Site(g.ledger.Fleet().Name(use.Node))
 		report, err := wire.Decode[message.Report](use.Status)
+		site := g.ledger.Reporter(g.ledger.Fleet().Name(use.Node), report)
 		if site == nil || err != nil {
 			continue
 		}

@@ -560,3 +560,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [New Files restarted their user outside its window](later-files-ignore-their-users-window.md)
 - [The crew's revert of one app held the next deploy of another](crews-revert-holds-a-partner.md)
 - [Code that had been rolled back alone kept Files that were cancelled](rolled-back-code-keeps-cancelled-files.md)
+- [A merge silently kept a deleted pass](a-merge-silently-kept-a-deleted-pass.md)
+- [A piece that a gateway lost waited for an hour](a-piece-that-a-gateway-lost-waited-an-hour.md)
+- [A restore hid a relay's upgrade](a-restore-hid-a-relays-upgrade.md)
+- [A removed upgrade went on running](lodestar-was-shown-removed-while-it-ran.md)

@@ -245,6 +245,7 @@ func (r *radio) TrustedNow() time.Time                      { return r.Now() }
 func (r *radio) Disputed() bool                             { return r.disputed }
 func (r *radio) Seconded() bool                             { return false }
 func (r *radio) Survey(contact.Node) (contact.Survey, bool) { return contact.Survey{}, false }
+func (r *radio) Mends(contact.Node) bool                    { return true }
 func (r *radio) Heard(peer contact.Node) time.Time          { return r.heard[peer] }
 func (r *radio) Goodput(contact.Node) float64               { return 1 }
 func (r *radio) Room(peer contact.Node) int64               { return r.open[peer].Volume(r.Now()) }

@@ -170,6 +170,9 @@ func (l *Links) Heard(node contact.Node) time.Time {
 	return l.Links.Heard(node)
 }
 
+// Mends implements link.Links.
+func (l *Links) Mends(node contact.Node) bool { return l.peers[node] == nil && l.Links.Mends(node) }
+
 // Goodput implements link.Links.
 func (l *Links) Goodput(node contact.Node) float64 {
 	if l.peers[node] != nil {

@@ -231,6 +231,9 @@ func (l *Layer) Heard(node contact.Node) time.Time {
 	return time.Time{}
 }
 
+// Mends implements Links.
+func (l *Layer) Mends(contact.Node) bool { return true }
+
 // Goodput implements Links.
 func (l *Layer) Goodput(node contact.Node) float64 {
 	c, ok := nearest(l.plan, l.self, node, l.Now())

@@ -95,6 +95,8 @@ type Links interface {
 	Settle(asked time.Duration, heard time.Time)
 	// Heard is when a peer was last heard, by Now. It is zero if it never was.
 	Heard(peer contact.Node) time.Time
+	// Mends reports whether the link to a peer repairs what it loses. One through a gateway cannot.
+	Mends(peer contact.Node) bool
 	// Goodput is the share of a busy contact's rate that carries bundles.
 	Goodput(peer contact.Node) float64
 	// Room is how many more bytes of bundles can finish in the open contact,

@@ -52,6 +52,7 @@ type Channel struct {
 	signals
 	losses
 	silence
+	unmended
 }
 
 // NewChannel starts with nothing under way.
@@ -60,6 +61,7 @@ func NewChannel(end *Endpoint, peer *fleet.Site) *Channel {
 	c.signalAlarm = loop.NewAlarm(end.Loop, c.SignalNow)
 	c.repeatAlarm = loop.NewAlarm(end.Loop, c.RepeatNotices)
 	c.silenceAlarm = loop.NewAlarm(end.Loop, c.doubtSilentWindow)
+	c.unmendedAlarm = loop.NewAlarm(end.Loop, c.dropUnmended)
 	return c
 }
 

@@ -29,6 +29,8 @@ type Flight struct {
 	// silent is set if nothing was heard in its window, and doubted if it therefore no longer counts as under way.
 	silent, doubted bool
 	over            bool
+	// overtaken is when a piece that left after it by a gateway was accepted.
+	overtaken time.Time
 }
 
 // flights are one neighbour's bundles under way.
@@ -166,6 +168,7 @@ func (c *Channel) Settle(taken time.Time) {
 		case f.Missed.IsZero():
 			c.failsOneWay = c.failsOneWay && !f.silent
 			f.Missed, c.runs, c.latest = now, nil, fleet.Later(c.latest, now)
+			c.watchUnmended(nil)
 		default:
 			if next, ok := c.end.Fleet.NextContact(c.end.Fleet.Self, c.peer, f.Missed); !ok || taken.After(fleet.Later(next.Start, f.Missed).Add(next.Delay+repairTime)) {
 				c.Drop(f)

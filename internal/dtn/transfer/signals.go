@@ -125,14 +125,20 @@ func (c *Channel) ReceiveSignal(record []byte) error {
 			return s.Series == uint64(c.end.Incarnation) && k >= 0 && number-s.Ranges[k].First < s.Ranges[k].Count
 		})
 	}
+	var landed []*Flight
 	for _, f := range c.underWay() {
 		switch {
 		case f.Orphan:
 		case covers(signal.Accepted, f.number):
-			c.accepted(f)
+			if c.accepted(f); f.Patch != nil {
+				landed = append(landed, f)
+			}
 		case covers(signal.Refused, f.number):
 			c.refused(f)
 		}
+	}
+	if len(landed) > 0 {
+		c.watchUnmended(landed)
 	}
 	return nil
 }

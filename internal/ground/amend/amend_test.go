@@ -167,13 +167,15 @@ func TestAFileReplacesOnlyWhatItCovers(t *testing.T) {
 		merge         bool
 		want, mention string
 	}{
-		"next week":            {file: "1 2 1000 1100", want: "1 2 10 100, 1 2 200 900, 2 1 0 900, 2 3 0 900 *, 1 2 1000 1100", mention: "no planned contact reaches davis"},
-		"a cut in mid-contact": {file: "1 2 300 400, 2 3 350.5 400", want: "1 2 10 100, 1 2 200 300, 1 2 300 400, 2 1 0 300, 2 3 0 300 *, 2 3 350.5 400", mention: "stays metered"},
-		"free from now":        {file: "1 2 15 400, 2 3 15 400", want: "1 2 15 400, 2 3 15 400"},
-		"from the past":        {file: "1 2 15 400", want: "1 2 15 400"},
-		"wrong numbers":        {file: "7 8 1000 1100", mention: "no contact from the ground"},
-		"a merge":              {file: "2 3 300 310, 1 2 50 60", merge: true, want: "1 2 10 50, 1 2 50 60, 1 2 310 900, 2 1 0 900, 2 3 0 50 *, 2 3 300 310, 2 3 310 900, 3 2 0 5"},
-		"a merge of the past":  {file: "2 3 1 2", merge: true, mention: "no contact after"},
+		"next week":                           {file: "1 2 1000 1100", want: "1 2 10 100, 1 2 200 900, 2 1 0 900, 2 3 0 900 *, 1 2 1000 1100", mention: "no planned contact reaches davis"},
+		"a cut in mid-contact":                {file: "1 2 300 400, 2 3 350.5 400", want: "1 2 10 100, 1 2 200 300, 1 2 300 400, 2 1 0 300, 2 3 0 300 *, 2 3 350.5 400", mention: "stays metered"},
+		"free from now":                       {file: "1 2 15 400, 2 3 15 400", want: "1 2 15 400, 2 3 15 400"},
+		"from the past":                       {file: "1 2 15 400", want: "1 2 15 400"},
+		"wrong numbers":                       {file: "7 8 1000 1100", mention: "no contact from the ground"},
+		"a merge":                             {file: "2 3 300 310, 1 2 50 60", merge: true, want: "1 2 10 50, 1 2 50 60, 1 2 310 900, 2 1 0 900, 2 3 0 50 *, 2 3 300 310, 2 3 310 900, 3 2 0 5"},
+		"a merge of a copy without its first": {file: "1 2 200 900", merge: true, want: present, mention: "keeps its contacts outside"},
+		"a merge of a copy without its last":  {file: "1 2 10 100", merge: true, want: present, mention: "keeps its contacts outside"},
+		"a merge of the past":                 {file: "2 3 1 2", merge: true, mention: "no contact after"},
 	} {
 		sites, charter := fleet(t)
 		charter.Plan = windows(t, present).Encode()

@@ -87,6 +87,9 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 	if !draft.reachesAny(plan, takesOver) {
 		return Draft{}, api.Errorf(api.Invalid, "the plan has no contact from the ground to any site after %s; check its node numbers and --epoch", stamp(now))
 	}
+	if merge {
+		draft.checkEnds(old, file, now)
+	}
 	if draft.Charter.Plan = plan.Encode(); bytes.Equal(draft.Charter.Plan, charter.Plan) {
 		return draft, nil
 	}
@@ -129,6 +132,19 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 		}
 	}
 	return draft, nil
+}
+
+// checkEnds warns of contacts that stay because they lie outside a merged file's span, if the file
+// repeats others of their link. It may be an edited copy, from which they were meant to be deleted.
+func (d *Draft) checkEnds(old, file *contact.Plan, now time.Time) {
+	start, end := file.Span()
+	for _, l := range file.Links() {
+		was := appendComing(nil, old, l, now)
+		at := slices.IndexFunc(was, func(c contact.Contact) bool { return !c.End.After(start) || !c.Start.Before(end) })
+		if at >= 0 && len(d.Warnings) < mostLinks && count(was, appendComing(nil, file, l, now)).dropped < len(was) {
+			d.warn("%s to %s keeps its contacts outside the time that the file spans, such as that at %s", d.name(l.From), d.name(l.To), stamp(was[at].Start))
+		}
+	}
 }
 
 // compareMarks notes the file's links that become metered or free, and those that cannot be free yet.

@@ -44,6 +44,15 @@ func (l *Ledger) siteFor(name string) *Site {
 	return &Site{Name: name, RelayOrGround: true, pairs: map[string]*Pair{}}
 }
 
+// Reporter is the site that a report is recorded for, or nil. A relay that tells of
+// an upgrade has one, even if the ledger is from a backup taken before its first.
+func (l *Ledger) Reporter(name string, report message.Report) *Site {
+	if l.sites[name] == nil && l.fleet != nil && l.fleet.IsRelayOrGround(name) && len(report.Apps) > 0 && l.meta.Reformed != 0 && l.LeaderDecides() {
+		return l.siteFor(name)
+	}
+	return l.sites[name]
+}
+
 func (l *Ledger) checkRelaysAndGround(submit Submit, sites []string) *api.Error {
 	at, app := slices.IndexFunc(sites, l.fleet.IsRelayOrGround), submit.Submission.Spec
 	switch {

@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 func withRelay(t *testing.T) *lt.Fixture {
@@ -65,4 +66,23 @@ func TestAnUpgradeThatRanOnARelayStaysGoodThoughAnOldDiskFailsIt(t *testing.T) {
 	reminder, _ := d.Reminder(d.Pair("orbiter", spec.SelfApp))
 	equal(t, "the outcome", reminder.Floors[0].State, message.Running)
 	equal(t, "it names the good program", reminder.Floors[0].Good != nil, true)
+}
+
+func TestARelaysUpgradeThatARestoreLostCanBeRemoved(t *testing.T) {
+	t.Parallel()
+	d, fleet := lt.New(), lt.Fleet()
+	fleet.Relays = []spec.Relay{{Site: spec.Site{Name: "orbiter", Node: 9}, Storage: 8 * lt.Size}}
+	saved(t, d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: fleet}}), 0)
+	d.NewEpoch(d.State, 1000, wire.Encode(ledger.Vouching{By: lt.Admin.Name}))
+	d.Hear("orbiter", message.Report{Heard: d.Reformed()})
+	equal(t, "the site of a relay with no upgrade", d.Site("orbiter"), nil)
+
+	d.Hear("orbiter", message.Report{Heard: d.Reformed(), Apps: []message.AppStatus{{App: spec.SelfApp, Generation: 1, State: message.Running}}})
+	d.Load(d.State)
+	equal(t, "its lost apps", len(d.Unrecorded("orbiter")), 1)
+	removal := lt.Act(api.Remove, "orbiter")
+	removal.App = spec.SelfApp
+	d.Do(ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{Submission: removal, RelayOrGround: true}})
+	pair := d.Pair("orbiter", spec.SelfApp)
+	equal(t, "whether the removal is saved", pair != nil && pair.Newest().Removes(), true)
 }

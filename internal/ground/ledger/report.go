@@ -23,7 +23,7 @@ type Heard[Body any] struct {
 // one made since the cluster heard of it does: an older one, replayed, could
 // show less than the ground had shown before.
 func (l *Ledger) IsNews(heard Heard[message.Report]) bool {
-	site := l.sites[heard.Cluster]
+	site := l.Reporter(heard.Cluster, heard.Body)
 	if site == nil || heard.Body.Heard < l.meta.Reformed {
 		return false
 	}
@@ -34,7 +34,8 @@ func (u *update) report() {
 	if !u.IsNews(*u.Report) {
 		return
 	}
-	site, report := u.sites[u.Report.Cluster], tidied(u.Report.Body)
+	site, report := u.Reporter(u.Report.Cluster, u.Report.Body), tidied(u.Report.Body)
+	u.sites[site.Name] = site
 	succession := u.rules().succession(site, report)
 	if site.Recovering != nil && (report.Epoch > site.Report.Epoch || report.Time >= site.Recovering.Moment.Observed) {
 		site.Recovering = nil
