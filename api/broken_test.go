@@ -42,11 +42,13 @@ func TestADownloadGoesOnForAsLongAsMoreOfItComes(t *testing.T) {
 	if _, err := packer.Write(content); errors.Join(err, packer.Close()) != nil {
 		t.Fatal(err)
 	}
-	for _, step := range []int64{0, 5000} {
+	for _, step := range []int64{0, 5000, 20_000} {
 		synctest.Test(t, func(t *testing.T) {
 			var reach atomic.Int64
 			breaking := func(w http.ResponseWriter, _ *http.Request) {
-				w.Header().Set("Content-Length", fmt.Sprint(packed.Len()))
+				if step < 20_000 { // or it ends cleanly, as through a proxy
+					w.Header().Set("Content-Length", fmt.Sprint(packed.Len()))
+				}
 				_, _ = w.Write(packed.Bytes()[:min(1000+int(reach.Add(step)), packed.Len())])
 			}
 			var got bytes.Buffer

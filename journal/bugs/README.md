@@ -564,3 +564,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A piece that a gateway lost waited for an hour](a-piece-that-a-gateway-lost-waited-an-hour.md)
 - [A restore hid a relay's upgrade](a-restore-hid-a-relays-upgrade.md)
 - [A removed upgrade went on running](lodestar-was-shown-removed-while-it-ran.md)
+- [An earlier image's volume hid data, or stopped a revert](earlier-volume-is-mounted-wrongly.md)
+- [A hook was denied its own user's volume after a root container of two users](hook-is-denied-its-own-volume.md)

@@ -4,7 +4,7 @@
 
 **Cause.** Only the opening of a large body was hedged.
 
-**Fix.** A body that breaks is opened again at whichever replica answers, for as long as more comes. That covers `fetch --out` too.
+**Fix.** A body that breaks is opened again at whichever replica answers, for as long as more comes. That covers `fetch --out` too, where a tester of the fix found that a proxy ends the answer cleanly.
 
 **Cost.** The part that had come is sent again, and skipped.
 

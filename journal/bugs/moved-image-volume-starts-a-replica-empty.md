@@ -8,6 +8,6 @@
 
 **Fix.** A kept volume is mounted at its path wherever that hides no file. A new one within a kept one becomes that part of it.
 
-**Cost.** A volume that a failed release added stays mounted, if the good image has nothing there. One that an image drops, and fills with files of its own, is still not mounted.
+**Cost.** A volume that an image drops, and fills with files of its own, is still not mounted.
 
 **Test.** `TestAFileStaysAtItsPathWhereverTheNextImagesVolumeIs`.

@@ -111,3 +111,10 @@ func TestAFileStaysAtItsPathWhereverTheNextImagesVolumeIs(t *testing.T) {
 		})
 	}
 }
+
+func TestAHookHasItsOwnVolumeAfterARootContainerOfTwoUsers(t *testing.T) {
+	r := newRig(t)
+	image := r.imageWithVolume()
+	r.prints(image, withBox("root"), "umask 077; touch /var/db/f; chown -R 999 /var/db; chown 33 $LODESTAR_DATA", "")
+	r.hook(image, withBox("999"), "echo >>/var/db/f")
+}

@@ -99,7 +99,9 @@ func (l *launcher) Plan(launch process.Launch) (process.Plan, error) {
 	var runAs user
 	var volumes []imageVolume
 	if err := l.view(image, func(root string) (err error) {
-		volumes = l.imageVolumes(launch, config, root)
+		if volumes, err = l.imageVolumes(launch, config, root); err != nil {
+			return err
+		}
 		runAs, err = chooseUser(root, launch.Spec, config.User, l.fallback)
 		return err
 	}); err != nil {

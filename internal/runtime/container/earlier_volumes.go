@@ -2,14 +2,17 @@ package container
 
 import (
 	"cmp"
+	"fmt"
 	"io/fs"
 	"net/url"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/runtime/hostpath"
@@ -32,15 +35,47 @@ func (l *launcher) keptVolumes(launch process.Launch) (kept []imageVolume) {
 	return kept
 }
 
+func has(volumes []imageVolume, target string) bool {
+	return slices.ContainsFunc(volumes, func(v imageVolume) bool { return v.target == target })
+}
+
+// note is a link beside a volume, which names the generation that made it, or says that this has failed.
+func (v imageVolume) note() string {
+	return filepath.Join(filepath.Dir(v.dir), "%made-"+filepath.Base(v.dir))
+}
+
+func (v imageVolume) noteMaker(generation uint64) {
+	_ = renameio.Symlink(strconv.FormatUint(generation, 10), v.note()) // without one, it only stays mounted
+}
+
+// withoutFailed leaves out the kept volumes that only a failed image has declared, since what that left there could stop the good one.
+func withoutFailed(generation uint64, reverts bool, declared, kept []imageVolume) []imageVolume {
+	const failed = "failed"
+	return slices.DeleteFunc(kept, func(volume imageVolume) bool {
+		switch note, _ := os.Readlink(volume.note()); {
+		case has(declared, volume.target):
+			if note == failed {
+				volume.noteMaker(generation)
+			}
+			return false
+		case reverts && note == strconv.FormatUint(generation, 10):
+			return renameio.Symlink(failed, volume.note()) == nil
+		default:
+			return note == failed
+		}
+	})
+}
+
 // withEarlier adds to an image's volumes the kept ones that would hide no file. A volume that is yet to be made, where a kept one
-// has files, becomes that part of the kept one.
-func withEarlier(declared, kept []imageVolume, root string) []imageVolume {
-	has := func(volumes []imageVolume, target string) bool {
-		return slices.ContainsFunc(volumes, func(v imageVolume) bool { return v.target == target })
-	}
+// has files or may be given some, becomes that part of the kept one.
+func withEarlier(declared, kept []imageVolume, root string) ([]imageVolume, error) {
 	volumes := slices.Clone(declared)
 	for i, volume := range declared {
-		if outer, inner := around(kept, volume.target); !has(kept, volume.target) && inner != "" && hasFiles(outer.dir, inner) {
+		outer, inner := around(kept, volume.target)
+		if has(kept, volume.target) || inner == "" {
+			continue
+		}
+		if hasFiles(outer.dir, inner) || typeOf(outer.dir, inner).IsDir() && !hasFiles(root, volume.target[1:]) {
 			volumes[i].dir, volumes[i].inner = outer.dir, inner
 		}
 	}
@@ -49,11 +84,35 @@ func withEarlier(declared, kept []imageVolume, root string) []imageVolume {
 		if inner == "" {
 			outer, inner = imageVolume{dir: root}, volume.target[1:]
 		}
-		if !has(declared, volume.target) && !hasFiles(outer.dir, path.Join(outer.inner, inner)) {
+		switch inner = path.Join(outer.inner, inner); {
+		case has(declared, volume.target):
+		case outer.target != "" && outer.inner == "" && !has(kept, outer.target) && passesLink(root, volume.target[1:]):
+			if hasFiles(volume.dir, ".") {
+				return nil, fmt.Errorf("the image has a link at %s, which would hide the files of that earlier volume; move them from %s to %s", volume.target, volume.dir, outer.dir)
+			}
+		case !passesLink(outer.dir, inner) && !hasFiles(outer.dir, inner): // runc would mount it where a link leads
 			volumes = append(volumes, volume)
 		}
 	}
-	return volumes
+	return volumes, nil
+}
+
+// typeOf is that of a path under dir, or 0.
+func typeOf(dir, name string) fs.FileMode {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return 0
+	}
+	defer root.Close()
+	info, err := root.Lstat(name)
+	if err != nil {
+		return 0
+	}
+	return info.Mode().Type()
+}
+
+func passesLink(dir, name string) bool {
+	return name != "." && (typeOf(dir, name) == fs.ModeSymlink || passesLink(dir, path.Dir(name)))
 }
 
 // around finds the innermost volume that a path lies below, and the way from there. That is empty if there is none.

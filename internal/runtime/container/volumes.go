@@ -34,7 +34,7 @@ type imageVolume struct {
 // imageVolumes lists those that need a directory. A stateful app keeps them all,
 // outside its data directory: it could put a link there to any of the machine's
 // files. Any other app has them in its writable layer, and is given those that the image lacks.
-func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig, root string) (volumes []imageVolume) {
+func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig, root string) (volumes []imageVolume, _ error) {
 	for _, name := range slices.Sorted(maps.Keys(config.Volumes)) {
 		target := path.Join("/", name)
 		if !canKeep(launch, target) {
@@ -48,9 +48,9 @@ func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig, r
 		}
 	}
 	if launch.Spec.Stateful {
-		return withEarlier(volumes, l.keptVolumes(launch), root)
+		return withEarlier(volumes, withoutFailed(launch.Generation, launch.Reverts, volumes, l.keptVolumes(launch)), root)
 	}
-	return volumes
+	return volumes, nil
 }
 
 func canKeep(launch process.Launch, target string) bool {
@@ -75,6 +75,7 @@ func (l *launcher) seedVolumes(launch process.Launch, image unpacked, volumes []
 		if err := l.view(image, func(root string) error { return l.seed(launch, root, volume, runAs, volumes...) }); err != nil {
 			return fmt.Errorf("making the volume %s: %w", volume.target, err)
 		}
+		volume.noteMaker(launch.Generation)
 	}
 	return nil
 }

@@ -67,7 +67,7 @@ func (in *instance) share(owner account, plan Plan) bool {
 // one is the owner, and gets root's files too, which root reaches all the same. If there is no such user, root is the Lender.
 func (in *instance) shareWithRoot(plan Plan) (shared bool, err error) {
 	data := in.data()
-	server, found := data.firstUser()
+	server, found := data.server(plan.UID)
 	if !found {
 		in.Lender = &[2]int{}
 		return false, nil
@@ -81,8 +81,13 @@ func (in *instance) shareWithRoot(plan Plan) (shared bool, err error) {
 	return err == nil && in.share(server, plan), err
 }
 
-// firstUser is the owner of the first of the directories that is not root's, or else of the first such file in them.
-func (d appData) firstUser() (user account, found bool) {
+// server is the guest, if that has one of the directories. Otherwise it is the owner of the first that is not root's, or else of the first such file in them.
+func (d appData) server(guest int) (user account, found bool) {
+	for _, dir := range d.dirs() {
+		if user, _ = ownerOf(dir); user.uid == guest && guest != 0 {
+			return user, true
+		}
+	}
 	for _, dir := range d.dirs() {
 		if user, _ = ownerOf(dir); user.uid != 0 {
 			return user, true
