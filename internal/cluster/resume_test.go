@@ -128,3 +128,16 @@ func TestAPrunedAppGivesItsPortToTheOneThatReplacesIt(t *testing.T) {
 	s.install(user)
 	equal(t, "the cache", s.statusOf("cache").State, message.Removed)
 }
+
+func TestADeployThatACancellationResumesInheritsAHold(t *testing.T) {
+	t.Parallel()
+	s, migration, resumed := newSite(t, 1, 3), intent(2, "b", "APP=crash"), intent(5, "c", "APP=crash")
+	s.install(intent(1, "a"))
+	migration.Spec.Rollout.OnFailure = spec.Hold
+	s.deploy(migration)
+	s.expect(2, message.Failed)
+	resumed.Rollback, resumed.Origin, resumed.Resumes = true, 3, true
+	s.deploy(resumed)
+	s.expect(5, message.Failed)
+	equal(t, "whether it went back past the migration", s.leader().apps[web].Record.Phase.TurnedBack(), false)
+}

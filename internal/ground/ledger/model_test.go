@@ -162,7 +162,7 @@ func (m *undoModel) apply(c naiveCluster, in naiveIntent) naiveCluster {
 	switch {
 	case in.removes():
 		return naiveCluster{generation: in.generation, state: message.Removed}
-	case m.broken[in.version] && (m.hold[in.version] || in.action == api.Deploy && m.broken[c.runs]): // a deploy inherits a hold
+	case m.broken[in.version] && (m.hold[in.version] || in.version > c.runs && m.broken[c.runs]): // later code inherits a hold
 		c.state, c.runs = message.Failed, in.version
 	case m.broken[in.version], in.lastGood && c.good == 0:
 		c.state, c.runs = message.Failed, c.good
