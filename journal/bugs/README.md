@@ -567,3 +567,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An earlier image's volume hid data, or stopped a revert](earlier-volume-is-mounted-wrongly.md)
 - [A hook was denied its own user's volume after a root container of two users](hook-is-denied-its-own-volume.md)
 - [A cancellation let a failure go back past a held migration](cancellation-lost-an-inherited-hold.md)
+- [Undoing a mend left code on the Files from before its commit](undo-of-a-mend-gives-code-older-files.md)

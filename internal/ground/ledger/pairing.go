@@ -137,3 +137,12 @@ func (l *Ledger) MayMend(other, pair *Pair, step Step) bool {
 	mender, _ := l.Generation(other.App, other.Newest().Generation)
 	return mender.Change != own.Change || !pair.turnedBack(step) || pair.RevertedWithGroup(step)
 }
+
+// suitsRemainingCode reports whether a step is of Files that were reverted only with their group, and whose commit's code is to stay.
+func (l *Ledger) suitsRemainingCode(pair *Pair, step Step) bool {
+	return pair.RevertedWithGroup(step) && slices.ContainsFunc(slices.Collect(maps.Keys(step.Ties.Group)), func(app string) bool {
+		user := l.Pair(pair.Cluster, app)
+		stays := user != nil && user.Newest().Meets(step.Ties.Group[app]) && !user.turnedBack(user.Newest())
+		return stays && slices.Contains(l.OriginOf(pair.Cluster, app, user.Newest()).Spec.Uses, pair.App)
+	})
+}

@@ -142,3 +142,16 @@ func TestACancellationGoesBackPastNoInheritedHold(t *testing.T) {
 	hearOf(d, having(lt.App, 0, message.Running, message.Failed, message.Failed))
 	refused(t, d.Submit(order(d, "cancel")), api.Conflict, "holds generation 3")
 }
+
+func TestUndoingAMendLeavesTheCodeThatStaysOnItsOwnFiles(t *testing.T) {
+	t.Parallel()
+	d, files := lt.New(), having("model", 10, message.Running, message.Failed, message.Running)
+	for version := 1; version <= 2; version++ {
+		change(d, filesMember("model", 10+version, onA), userMember(lt.App, version, onA, "model"))
+	}
+	change(d, filesMember("model", 13, onA))
+	files.Outcomes[1].Cause = message.WithGroup
+	hearOf(d, files, having(lt.App, 0, message.Running, message.Running))
+	undoWhole(t, d, 3)
+	equal(t, "the origin", d.Pair("a", "model").Newest().Origin, 2)
+}

@@ -90,10 +90,11 @@ func (l *Ledger) rollbackTarget(pair *Pair, now int64, waive bool) (Step, bool) 
 
 // undoTarget is rollbackTarget for the undoing of a change. That leads to the whole commit before, even if some of that still waits.
 func (l *Ledger) undoTarget(pair *Pair, now int64, waive bool, barred func(Step) bool) (Step, bool) {
+	inUse := func(step Step) bool { return l.suitsRemainingCode(pair, step) }
 	if carried, ok := l.carriedThroughWave(pair); ok {
 		return carried, true
 	}
-	return l.targetSparing(pair, now, waive, never, func(step Step) bool { return l.lostItsPartner(pair, step, true) }, barred)
+	return l.targetSparing(pair, now, waive, inUse, func(step Step) bool { return l.lostItsPartner(pair, step, true) }, barred)
 }
 
 // cancelTarget is rollbackTarget for a cancellation, which must undo only the latest deploy. So
