@@ -74,3 +74,31 @@ func TestAHoldReturnsFromAGroundThatKnowsNoKeepers(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "the hold", s.report.Hold, "docking")
 }
+
+func TestTheGroundsAnswerBringsBackNoLiftedHoldAndNoRevertedRelease(t *testing.T) {
+	t.Parallel()
+	s := smallSite(t, 2, 2)
+	s.install(intent(2, "b"))
+	s.holdAll("docking")
+	s.standbyTakesOver()
+	s.holdAll("")
+	missed := message.Controls{Change: message.Change{Epoch: 1, Revision: 1 << 20}, Holds: map[string]string{"": "docking"}}
+	failedFix := message.Floor{App: web, Generation: 3, Reported: 3, Settled: 3, State: message.Failed, Good: new(intent(1, "a"))}
+	s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: s.report.Epoch + 1, Earlier: missed, Floors: []message.Floor{failedFix}})
+	s.Run(time.Hour)
+	equal(t, "the hold", s.report.Hold, "")
+	equal(t, "the last good generation", s.leader().keeper.App(web).LastVerdict().Proven, 1)
+}
+
+func TestAHoldOnASiteThatWasPutBackOutlivesTheGroundsAnswer(t *testing.T) {
+	t.Parallel()
+	s := installed(t, 1)
+	s.holdAll("docking")
+	s.tell(message.KindReceipt, message.Receipt{Epoch: s.report.Epoch, WentBack: true})
+	s.Run(time.Hour)
+	missed := message.Controls{Change: message.Change{Epoch: 1, Revision: 1 << 20}}
+	s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: s.report.Epoch + 1, Earlier: missed})
+	s.Run(time.Hour)
+	equal(t, "the problems", len(s.report.Problems), 0)
+	equal(t, "the hold", s.report.Hold, "docking")
+}

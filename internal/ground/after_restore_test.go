@@ -191,4 +191,30 @@ func TestARestoredGroundTakesOnlyTheRootsSignature(t *testing.T) {
 	if s.vouchForOne(); !before || takes(ops) || !takes(root) {
 		t.Errorf("it took the signer's: %v; now that: %v, and the root's: %v", before, takes(ops), takes(root))
 	}
+	g := s.leader().ground
+	shutOut := ops.State(signing.Claim{ShutOut: &signing.ShutOut{Fleet: g.signingRules().Root.Fingerprint(), Node: g.ledger.Fleet().Node("b")}})
+	g.ChangeKeys(lt.Admin, api.KeyChange{Statement: wire.Encode(shutOut)}, func(api.Amendment, error) {})
+	if s.Run(time.Minute); g.ledger.Site("b") == nil {
+		t.Error("the signer has revoked a site")
+	}
+}
+
+func TestTheBackupsCountOfMachinesDoesNotSpreadBeforeTheFleetIsApplied(t *testing.T) {
+	s := newTrio(t, 3)
+	recharter := func(machines int) (err error) {
+		s.leader().ground.amend(lt.Admin, ledger.Request{}, false, func(_ api.Amendment, failure error) { err = failure }, func() drafter {
+			return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
+				charter.Members = slices.Clone(charter.Members)
+				charter.Members[len(charter.Members)-1].Machines = machines
+				return amend.Remark(fleet, charter, "a new charter"), nil
+			}
+		})
+		s.Run(time.Minute)
+		return err
+	}
+	before := recharter(2)
+	s.vouchForOne()
+	if after := recharter(3); before != nil || api.KindOf(after) != api.Conflict {
+		t.Errorf("before the restore it gave %v, and then %v", before, after)
+	}
 }

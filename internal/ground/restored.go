@@ -69,13 +69,17 @@ func (g *Ground) noteMove() {
 	g.propose(ledger.Command{Caller: new(api.Administrator(spec.GroundName)), Amend: &amendment}, func(uint64, error) {})
 }
 
-// behind reports whether this replica's files are newer than the ledger's fleet,
+// behind reports whether the ledger's fleet may be out of date, as when this replica's files are newer,
 // which may then trust a key that was replaced, or a site that was retired.
 func (g *Ground) behind() bool {
 	if !g.unconfirmed() {
 		return false
 	}
 	fleet, history := g.ledger.Fleet(), g.config.History
+	// Machines are added with no new files here, and a site gives up any beyond the count of a later charter.
+	if g.ledger.Restored() && slices.ContainsFunc(fleet.Charter.Members, func(m message.Member) bool { return m.Machines > 0 }) {
+		return true
+	}
 	if at := slices.Index(history, fleet.Charter.Fingerprint(fleet.Spec)); at >= 0 && at < len(history)-1 {
 		return true
 	}
@@ -91,7 +95,7 @@ func (g *Ground) behind() bool {
 // checkConfirmed refuses what would spread, or seal secrets by, a fleet that may be out of date.
 func (g *Ground) checkConfirmed() *api.Error {
 	if g.behind() {
-		return api.Errorf(api.Conflict, "the ground was restored to an older fleet than it is installed with; run `lodestar fleet apply` with the newest directory first")
+		return api.Errorf(api.Conflict, "the ground may have been restored to an older fleet than is installed; run `lodestar fleet apply` with the newest directory first")
 	}
 	if revoked := g.hasRevokedMember(); revoked && g.unconfirmed() {
 		return api.Errorf(api.Conflict, "a site was revoked after the backup that the ground was restored from; run `lodestar fleet apply` first, which shuts it out again")

@@ -183,11 +183,14 @@ func (g *Ground) ChangeKeys(caller api.Caller, input api.KeyChange, done func(ap
 		return
 	}
 	g.amend(caller, ledger.NewRequest(caller, input.RequestID, input), input.DryRun, done, func() drafter {
-		now, facts := g.config.Node.Now(), g.facts()
+		now, facts, root, suspended := g.config.Node.Now(), g.facts(), g.signingRules().Root, g.checkKeys()
 		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
 			statement, err := wire.Decode[signing.Statement](input.Statement)
 			if err != nil {
 				return amend.Draft{}, api.Errorf(api.Invalid, "the statement cannot be read: %v", err)
+			}
+			if _, by, err := statement.Open(); err == nil && suspended != nil && !by.Is(root) {
+				return amend.Draft{}, suspended
 			}
 			return amend.Keys(fleet, charter, statement, facts, now)
 		}

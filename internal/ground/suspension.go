@@ -27,7 +27,7 @@ func (g *Ground) checkKeys() *api.Error {
 		kind = api.Unavailable
 	}
 	return api.Errorf(kind, "secrets and signers are suspended until every site has told the restored ground what was revoked; "+
-		"to go on sooner, revoke again any site or signer that was revoked after the backup, and run `lodestar keys resume`")
+		"to go on sooner, repeat with authority.key any revocation that came after the backup, and run `lodestar keys resume`")
 }
 
 // checkClock refuses a generation whose number may be below one that a lost vouching gave out. Any cluster's report tells.

@@ -10,4 +10,4 @@ That left the time before the sites were heard. So after a vouching that may hav
 
 **Cost.** A site stores one more slice, and sends its share once after a restore. Deploys with secrets wait for the last site, or for that command. A stolen site's reports are still believed until its revocation is back. Below level 3 nothing is suspended.
 
-**Test.** `TestSitesKeepRevocationsAndGiveThemBackToARestoredGround`, `TestARestoredGroundTakesNoRevocationThatItNeverSigned`, `TestRevocationsThatASiteGivesBackAreInForceAgain`, `TestAGroundThatMayHaveLostARevocationSealsNoSecretUntilAnAdminSaysSo`, `TestEachSiteAnswersEachRestoredGroundsQuestionAfresh`.
+**Test.** `TestSitesKeepRevocationsAndGiveThemBackToARestoredGround`, `TestARestoredGroundTakesNoRevocationThatItNeverSigned`, `TestRevocationsThatASiteGivesBackAreInForceAgain`, `TestAGroundThatMayHaveLostARevocationSealsNoSecretUntilAnAdminSaysSo`, `TestEachSiteAnswersEachRestoredGroundsQuestionAfresh`, `TestARestoredGroundTakesOnlyTheRootsSignature`.

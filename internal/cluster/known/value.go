@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"lodestar/internal/protocol/message"
 )
@@ -28,10 +29,19 @@ type Declaration struct {
 	Controls message.Change `cbor:"1,keyasint,omitzero"`
 	// ByHand is set if a person has said that the silent keepers are gone.
 	ByHand bool `cbor:"2,keyasint,omitempty"`
+	// Holds has a holdLine for each that the person's declaration knew of.
+	Holds string `cbor:"520,keyasint,omitempty"`
+}
+
+func holdLine(app, reason string) string { return fmt.Sprintf("\n%q %q\n", app, reason) }
+
+// Knew reports whether a hold was in force at a declaration that was made by hand.
+func (d Declaration) Knew(app, reason string) bool {
+	return strings.Contains(d.Holds, holdLine(app, reason))
 }
 
 func (d Declaration) compare(o Declaration) int {
-	return cmp.Or(d.Controls.Compare(o.Controls), oneIf(d.ByHand)-oneIf(o.ByHand))
+	return cmp.Or(d.Controls.Compare(o.Controls), oneIf(d.ByHand)-oneIf(o.ByHand), cmp.Compare(d.Holds, o.Holds))
 }
 
 // Under is what the value still says once a declaration has been made.
@@ -55,6 +65,11 @@ func (a App) Prohibitions() App {
 func (v Value) Declare(declared uint64, byHand bool) Value {
 	return v.restate(max(declared, v.Declared+1), App.forgetHomes, func(site *Site) {
 		site.Declaration = Declaration{Controls: site.Controls.Change(), ByHand: byHand}
+		for _, app := range slices.Sorted(maps.Keys(site.Controls.Holds)) {
+			if byHand {
+				site.Declaration.Holds += holdLine(app, site.Controls.Holds[app])
+			}
+		}
 	})
 }
 

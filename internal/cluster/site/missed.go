@@ -25,12 +25,17 @@ func (o *Office) missedControls(answer message.Epoch) *known.Site {
 	} else if own {
 		return &known.Site{Controls: recalled(heard)}
 	}
-	if site.Doubt.WentBack {
-		return &known.Site{Controls: recalled(heard)}
-	}
-	// The crew has taken over, so its word on the machines stands, and so does any hold that it has placed since.
 	holds, duties := map[string]string{}, map[int]known.Duty{}
+	if site.Doubt.WentBack { // the two histories' revisions cannot show whether the crew has acted since
+		maps.Copy(holds, heard.Holds)
+		maps.Copy(holds, site.Controls.Holds)
+		maps.Copy(duties, site.Controls.Duties)
+		maps.Copy(duties, recalled(heard).Duties)
+		return &known.Site{Controls: site.Controls.Revise(o.Position().Epoch, o.Fence.Term, holds, duties)}
+	}
+	// The crew has taken over, so its word on the machines stands, and so does any hold that it has placed or lifted since.
 	if maps.Copy(holds, heard.Holds); site.Controls.Change() != knew {
+		maps.DeleteFunc(holds, site.Declaration.Knew)
 		maps.Copy(holds, site.Controls.Holds)
 	}
 	if maps.Copy(duties, recalled(heard).Duties); o.alone() {
@@ -60,6 +65,10 @@ func (o *Office) returnsTo(machine int) (losses []message.Loss) {
 // forgottenFailure is the verdict on a generation that runs here, and that the ground has since seen fail, as by the crew's revert.
 func forgottenFailure(value known.App, floor message.Floor) (news known.App, forgotten bool) {
 	last := value.LastVerdict()
+	// A floor tells only of its newest generation. But if that left an older one good than this site's, the site's had failed too.
+	if floor.Reported > value.Begun.Generation && floor.Good != nil && floor.Good.Generation < last.Proven {
+		floor = message.Floor{Settled: last.Proven, State: message.Failed, Note: "it failed, or the crew reverted it, before the cluster lost its record"}
+	}
 	if floor.State != message.Failed || floor.Settled != value.Begun.Generation || value.Begun.Version == nil || value.Failed() {
 		return news, false
 	}

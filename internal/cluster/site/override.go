@@ -98,9 +98,11 @@ func (o *Office) givenUpBounds() known.Value {
 // addForgotten adds the floor of each app of which the ground has seen more than is remembered here.
 func (o *Office) addForgotten(apps map[string]known.App, answer message.Epoch) {
 	for _, floor := range answer.Floors {
-		if value := o.keeper.App(floor.App); floor.Reported > value.Begun.Generation || floor.Settled > value.Settled.Generation {
+		value := o.keeper.App(floor.App)
+		if floor.Reported > value.Begun.Generation || floor.Settled > value.Settled.Generation {
 			apps[floor.App] = apps[floor.App].Extend(app.Declared(floor, answer.Epoch))
-		} else if failure, forgotten := forgottenFailure(value, floor); forgotten {
+		}
+		if failure, forgotten := forgottenFailure(value, floor); forgotten {
 			apps[floor.App] = apps[floor.App].Extend(failure)
 		}
 	}

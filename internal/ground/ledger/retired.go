@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 	"strconv"
 
+	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/message"
@@ -18,6 +20,8 @@ const retiredPrefix = "retired/"
 type shelvedSite struct {
 	Site     *Site            `cbor:"1,keyasint"`
 	Calendar message.Calendar `cbor:"2,keyasint,omitzero"`
+	// Reformed is the ledger's at the time.
+	Reformed uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 func retiredKey(node contact.Node) string {
@@ -43,7 +47,7 @@ func (u *update) shelve(node contact.Node, site *Site) {
 	u.clearShelf(node)
 	record := *site
 	record.OneOffs, record.Fetched = nil, nil
-	u.put(retiredKey(node), shelvedSite{&record, site.frozen})
+	u.put(retiredKey(node), shelvedSite{&record, site.frozen, u.meta.Reformed})
 	for _, pair := range site.Pairs() {
 		u.put(retiredKey(node)+pair.App, pair)
 	}
@@ -81,7 +85,13 @@ func (u *update) unshelve(node contact.Node) (rollouts []Rollout) {
 		}
 		pair.Pages = pages{}
 		u.savePair(&pair)
-		rollouts = append(rollouts, u.rejoinWaves(&pair)...)
+	}
+	if record.Reformed != u.meta.Reformed {
+		u.forgetReports(site)
+	}
+	for _, pair := range site.Pairs() {
+		u.pauseCalledOff(pair)
+		rollouts = append(rollouts, u.rejoinWaves(pair)...)
 	}
 	return rollouts
 }
@@ -93,6 +103,32 @@ func (p *Pair) outlives(kept []digest.Sum) bool {
 		p.Holdings[i].Gone = p.Holdings[i].Gone || gone(p.Holdings[i].Release)
 	}
 	return !gone(p.Newest().Release) && !slices.ContainsFunc(p.Steps, func(step Step) bool { return !step.Settled() && gone(step.Release) })
+}
+
+// pauseCalledOff leaves to an operator each step that may have been called off while no order could reach its site.
+func (u *update) pauseCalledOff(pair *Pair) {
+	for _, step := range slices.Clone(pair.Steps) {
+		if !step.Settled() && !step.Paused && (step.Purge || u.calledOffElsewhere(pair, step)) {
+			u.revise(pair, step.Generation, func(step *Step) { step.Paused, step.Wave.Gate = true, nil })
+		}
+	}
+}
+
+// calledOffElsewhere reports whether another cluster of a step's generation has had it paused, or been taken back since the pair's newest.
+func (l *Ledger) calledOffElsewhere(pair *Pair, step Step) bool {
+	generation, _ := l.Generation(pair.App, step.Generation)
+	for later := range l.History(pair.App, math.MaxUint64) {
+		if later.Number <= pair.Newest().Generation {
+			break
+		}
+		if later.Action != api.Deploy && slices.ContainsFunc(later.Clusters, func(cluster string) bool { return among(generation.Clusters, cluster) }) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(generation.Clusters, func(cluster string) bool {
+		other, _ := l.Step(cluster, pair.App, step.Generation)
+		return other.Paused || other.PauseMissed
+	})
 }
 
 // rejoinWaves lets out each step whose wave has opened while its site was retired.

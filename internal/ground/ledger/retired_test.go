@@ -57,3 +57,34 @@ func TestAWaveThatOpenedDuringARetirementIsOpenForTheSite(t *testing.T) {
 	whileRetired(d, "b", func() { d.Report("a", 1, message.Running, 1) })
 	equal(t, "it is queued", d.Pair("b", lt.App).Newest().Queued, false)
 }
+
+func TestWhatWasCalledOffDuringARetirementComesBackPaused(t *testing.T) {
+	t.Parallel()
+	purge := lt.Act(api.Remove, "a", "b")
+	purge.Purge = true
+	for name, c := range map[string]struct {
+		saved     api.Submission
+		meanwhile func(*lt.Fixture)
+		paused    bool
+	}{
+		"a deploy":           {lt.Deploy(2, "a", "b"), func(*lt.Fixture) {}, false},
+		"a paused deploy":    {lt.Deploy(2, "a", "b"), func(d *lt.Fixture) { steer(d, api.Pause, 2) }, true},
+		"a cancelled deploy": {lt.Deploy(2, "a", "b"), func(d *lt.Fixture) { d.Submit(lt.Act(api.Cancel, "b")) }, true},
+		"a purge":            {purge, func(*lt.Fixture) {}, true},
+	} {
+		d := lt.New()
+		d.Submit(lt.Deploy(1, "a", "b"))
+		d.Submit(c.saved)
+		whileRetired(d, "a", func() { c.meanwhile(d) })
+		equal(t, name+" is paused", newest(d, "a").Paused, c.paused)
+	}
+}
+
+func TestASiteThatWasRetiredAtAVouchingIsUnheardOnItsReturn(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	runVersions(d, "a", 1)
+	whileRetired(d, "a", func() { vouch(d) })
+	pair := d.Pair("a", lt.App)
+	equal(t, "it is unheard", d.Unheard(pair, pair.Newest()) && pair.Shown == nil, true)
+}

@@ -94,6 +94,11 @@ func (l *Ledger) IsAhead(now int64) bool {
 	return false
 }
 
+// Restored reports whether the last vouching may have lost commands. No rule may use it, since only some replicas may know.
+func (l *Ledger) Restored() bool {
+	return l.meta.Reformed != 0 && (l.lossy == l.meta.Reformed || l.fleet.Suspension.Epoch == l.meta.Reformed)
+}
+
 // Holds reports whether the doubt lasts.
 func (s Suspension) Holds() bool { return s.Epoch != 0 && !s.Ended }
 
@@ -111,15 +116,19 @@ func (l *Ledger) Suspension() Suspension {
 func (u *update) beginEpoch(epoch uint64) {
 	u.meta.Reformed, u.meta.RestoreBoundary = epoch, max(u.highestNumber()+generationJump, epoch)
 	for _, site := range u.Sites() {
-		site.Moment, site.Report, site.Stamp, site.Offers, site.Recovering = nil, u.rules().keptAtVouch(site.Report), message.Stamp{}, nil, nil
-		site.EpochRequests = nil // their answers are gone, so they must be answered again
-		u.saveSite(site)
-		for _, pair := range site.Pairs() {
-			if pair.Shown != nil {
-				pair.Shown, pair.ShownBefore = nil, pair.Shown.Status.Generation
-			}
-			pair.Unlisted = false
-			u.savePair(pair)
+		u.forgetReports(site)
+	}
+}
+
+func (u *update) forgetReports(site *Site) {
+	site.Moment, site.Report, site.Stamp, site.Offers, site.Recovering = nil, u.rules().keptAtVouch(site.Report), message.Stamp{}, nil, nil
+	site.EpochRequests = nil // their answers are gone, so they must be answered again
+	u.saveSite(site)
+	for _, pair := range site.Pairs() {
+		if pair.Shown != nil {
+			pair.Shown, pair.ShownBefore = nil, pair.Shown.Status.Generation
 		}
+		pair.Unlisted = false
+		u.savePair(pair)
 	}
 }
