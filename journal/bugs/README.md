@@ -568,3 +568,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A hook was denied its own user's volume after a root container of two users](hook-is-denied-its-own-volume.md)
 - [A cancellation let a failure go back past a held migration](cancellation-lost-an-inherited-hold.md)
 - [Undoing a mend left code on the Files from before its commit](undo-of-a-mend-gives-code-older-files.md)
+- [A backup's count of machines dropped one that was added since](a-backups-count-dropped-a-machine.md)
+- [A shelved site missed a vouching](a-shelved-site-missed-a-vouching.md)
+- [A site that was added again got what had been called off](a-site-that-returned-got-what-was-called-off.md)
+- [The ground's answer lifted a hold on a site that was put back](the-grounds-answer-lifted-a-new-hold.md)
+- [The ground's answer revived a lifted hold, and left a reverted release](the-grounds-answer-revived-a-lifted-hold.md)
+- [Reading the progress of a hotfix deadlocked](the-progress-of-a-hotfix-deadlocked.md)

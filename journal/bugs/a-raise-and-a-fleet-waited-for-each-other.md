@@ -6,6 +6,6 @@
 
 **Fix.** It takes a raise too, and keeps that charter from the sites until the fleet is applied.
 
-**Cost.** None.
+**Cost.** Secrets then wait until the relays are raised too, or for `keys resume`, since no site can be asked through a relay below level 3.
 
 **Test.** `TestAGroundThatIsBehindItsFilesCanBeRaisedAndSpreadsNoCharter`.

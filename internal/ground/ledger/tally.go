@@ -65,7 +65,8 @@ func (l *Ledger) resultFor(cluster, app string, generation Generation) result {
 	case !generation.Hotfix, sent && own != resultSkipped:
 		return own
 	}
-	if second, saved := l.Generation(app, generation.Number+1); saved && !among(second.Clusters, cluster) {
+	// Generation would take the memo's lock, which Progress holds.
+	if second, saved := get[Generation](l.state, generationKey(app, generation.Number+1)); saved && !among(second.Clusters, cluster) {
 		return resultProven
 	}
 	return l.resultOf(cluster, app, generation.Number+1)
