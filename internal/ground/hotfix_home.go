@@ -14,6 +14,8 @@ import (
 type hotfixed struct {
 	release digest.Sum
 	app     spec.App
+	// unmounts is set if it inherits a HOME whose volume it drops.
+	unmounts bool
 }
 
 // hotfixedImages lists those whose HOME a deploy's hotfix of settings may move, by another user or by dropping a volume.
@@ -30,10 +32,13 @@ func (g *Ground) hotfixedImages(submit ledger.Submit) (images []hotfixed) {
 		}
 		release, old := g.ledger.Running(cluster, submission.App)
 		app, fits := settings.Onto(old)
-		_, chosen := app.Env["HOME"]
+		home, chosen := app.Env["HOME"]
+		if _, own := settings.Env["HOME"]; fits && chosen && !own && old.HasVolumeAt(home) && !app.HasVolumeAt(home) {
+			return []hotfixed{{release, app, true}}
+		}
 		same := app.User == old.User && fmt.Sprint(app.Volumes) == fmt.Sprint(old.Volumes)
 		if key := fmt.Sprint(release, app.User, app.Volumes); fits && !chosen && !same && !seen[key] && g.config.Depot.Has(release) {
-			images, seen[key] = append(images, hotfixed{release, app}), true
+			images, seen[key] = append(images, hotfixed{release: release, app: app}), true
 		}
 	}
 	return images
@@ -42,6 +47,9 @@ func (g *Ground) hotfixedImages(submit ledger.Submit) (images []hotfixed) {
 // checkHotfixedHomes refuses what a deploy of those settings and that image would be refused for. It is called off the loop.
 func (g *Ground) checkHotfixedHomes(images []hotfixed) *api.Error {
 	for _, image := range images {
+		if image.unmounts {
+			return api.Errorf(api.Invalid, "the hotfix, on release %s: that keeps its HOME on a volume which the file drops; keep the volume, or deploy with no hotfix", image.release.Short())
+		}
 		if manifest, chunks, err := g.config.Open(image.release); err == nil { // a release that cannot be read must not hold up a hotfix
 			if err := inspect.Home(image.app, manifest, chunks); err != nil {
 				return api.Errorf(api.Invalid, "the hotfix, on release %s: %v", image.release.Short(), err)

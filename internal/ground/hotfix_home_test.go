@@ -57,3 +57,15 @@ func TestAHotfixIsRefusedAUserWhoseHomeTheOldImageDoesNotKeep(t *testing.T) {
 		}
 	}
 }
+
+func TestAHotfixMayNotDropTheVolumeOfTheHomeThatItKeeps(t *testing.T) {
+	d, old := lt.New(), lt.Deploy(1, "a")
+	old.Spec.Runtime, old.Spec.Stateful = spec.Container, true
+	fix := old
+	old.Spec.Env, old.Spec.Volumes, fix.Hotfix = map[string]string{"HOME": "/srv/db"}, []spec.Volume{{Host: "/disk", Path: "/srv/db"}}, &api.Hotfix{}
+	d.Report("a", d.Submit(old).Number, message.Running, 1)
+	g := &Ground{ledger: d.Ledger}
+	if g.checkHotfixedHomes(g.hotfixedImages(ledger.Submit{Submission: fix})) == nil {
+		t.Error("it is not refused")
+	}
+}

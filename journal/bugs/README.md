@@ -574,3 +574,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The ground's answer lifted a hold on a site that was put back](the-grounds-answer-lifted-a-new-hold.md)
 - [The ground's answer revived a lifted hold, and left a reverted release](the-grounds-answer-revived-a-lifted-hold.md)
 - [Reading the progress of a hotfix deadlocked](the-progress-of-a-hotfix-deadlocked.md)
+- [A hotfix kept the old `HOME` and dropped its volume](hotfix-kept-a-home-without-its-volume.md)
+- [A pause started a privileged version that a cancellation could not](pause-started-a-privileged-deploy.md)

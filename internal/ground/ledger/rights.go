@@ -43,6 +43,24 @@ func (l *Ledger) permitSpec(caller api.Caller, pair *Pair, step Step, origin Gen
 	return nil
 }
 
+// permitPause checks the caller's rights against the waiting step that would begin in the place of a paused one.
+func (l *Ledger) permitPause(caller api.Caller, pair *Pair, generation uint64, now int64) *api.Error {
+	if pair == nil || pair.step(generation) == nil || !l.LeaderDecides() { // below level 3, an older replica would not refuse it
+		return nil
+	}
+	paused := pair.step(generation)
+	for _, step := range slices.Backward(pair.Steps) {
+		switch {
+		case step.Generation >= generation, step.HeldBack(), step.Abandoned:
+		case step.Settled(), pair.Begun(step), paused.HeldBack(), paused.NotBefore > max(now, step.NotBefore), step.Required:
+			return nil
+		default:
+			return caller.CheckPrivilege(pair.App, l.OriginOf(pair.Cluster, pair.App, step).Spec, []string{pair.Cluster})
+		}
+	}
+	return nil
+}
+
 // permitSettings checks a hotfix of settings against each release that the cluster may put them on. That keeps
 // its own uses and restore, and the caller's env and files can make it read those for the caller.
 func (l *Ledger) permitSettings(caller api.Caller, pair *Pair, hotfix Step) *api.Error {

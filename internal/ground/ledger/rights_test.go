@@ -141,3 +141,15 @@ func TestACancellationStartsNoPrivilegedVersionThatHasNotRun(t *testing.T) {
 		}
 	}
 }
+
+func TestAPauseLetsNoPrivilegedDeployBeginInItsPlace(t *testing.T) {
+	t.Parallel()
+	d, root := lt.New(), lt.Deploy(1, "a")
+	root.Spec.Runtime, root.Spec.User = spec.Container, "root"
+	d.Submit(root)
+	d.Submit(lt.Deploy(2, "a"))
+	pause, _ := d.Pin(plainDeployer, api.Steering{Verb: api.Pause, App: lt.App})
+	refused(t, d.Do(pause), api.Forbidden, "")
+	d.Report("a", 1, message.Running, 1)
+	equal(t, "once that has run", d.Do(pause).Refusal, nil)
+}

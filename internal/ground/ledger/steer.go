@@ -236,6 +236,13 @@ func (u *update) steerSteps(order api.Steering, generation Generation) *api.Erro
 			}
 		}
 	}
+	if order.Verb == api.Pause {
+		for _, cluster := range clusters {
+			if refusal := u.permitPause(*u.Caller, u.Pair(cluster, order.App), generation.Number, u.Time); refusal != nil {
+				return refusal
+			}
+		}
+	}
 	if order.Verb == api.Resume {
 		if refusal := u.checkWithdrawn(order.App, generation.Number, clusters); refusal != nil {
 			return refusal
