@@ -11,3 +11,5 @@
 **Cost.** Staged intents take room in a cluster's record and its reports without a fixed bound, as required ones do. A cluster on an older release that has not reported, or that goes back to one, can still drop some.
 
 **Test.** `TestNoMoreAreStagedThanAClusterKeeps`, `TestAPileOfIntentsDisplacesNoneThatHasATurnOfItsOwn`.
+
+A later tester found that this spared no deploy that was paused, or behind a wave's gate. One of those now stays too, if it is due before every later one. `TestAHeldIntentGivesWayToNoneThatIsDueLater` shows it.

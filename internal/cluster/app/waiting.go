@@ -98,10 +98,13 @@ func (r *Record) haveTheirTurn(now int64) map[uint64]bool {
 	inTurn := map[uint64]bool{}
 	// soonest is of the later ones that wait only for a time, and soonestOfAny of those that may wait for other apps too.
 	soonest, soonestOfAny := int64(math.MaxInt64), int64(math.MaxInt64)
+	// soonestHeld is of those that are paused or gated. They supersede only each other, which bounds a pile of them.
+	soonestHeld := int64(math.MaxInt64)
 	for _, w := range slices.Backward(r.Waiting) {
 		due := max(w.NotBefore, now)
 		switch {
 		case w.Paused || len(w.Wave.Gate) > 0:
+			inTurn[w.Generation], soonestHeld = due < min(soonestOfAny, soonestHeld), min(soonestHeld, due)
 			continue
 		case len(w.Spec.AllNeeds()) > 0 || !w.Ties.IsZero():
 			inTurn[w.Generation] = due < soonestOfAny
