@@ -54,6 +54,8 @@ func (l *Ledger) giveControls(epoch *message.Epoch, site *Site) {
 	heard, _ := get[heardControls](l.state, l.controlsKey(site))
 	if site.Moment != nil {
 		heard.Latest = controlsIn(site.Report)
+	} else { // a retirement gives up data, and the machine may have been enlisted in the time that was lost
+		heard.Latest.Retired = nil
 	}
 	for _, holds := range []map[string]string{heard.Latest.Holds, heard.Earlier.Holds} {
 		for app := range maps.Keys(holds) {

@@ -180,3 +180,12 @@ func TestARestoredGroundPrunesNothingBeforeAReport(t *testing.T) {
 	d.Report("a", 1, message.Running, 1)
 	equal(t, "the refusal after a report", change(d, prune).Refusal, nil)
 }
+
+func TestNoRetirementFromBeforeAVouchingIsGivenBack(t *testing.T) {
+	t.Parallel()
+	d, report := lt.New(), message.Report{Controls: message.Change{Epoch: 1, Revision: 5}}
+	report.Retired.Add(1)
+	d.Hear("a", report)
+	vouch(d)
+	equal(t, "whether it is retired", answerTo(d).Retired.Has(1), false)
+}
