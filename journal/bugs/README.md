@@ -577,3 +577,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A hotfix kept the old `HOME` and dropped its volume](hotfix-kept-a-home-without-its-volume.md)
 - [A pause started a privileged version that a cancellation could not](pause-started-a-privileged-deploy.md)
 - [A backup's retirement gave up a later replica's data](a-backups-retirement-gave-up-later-data.md)
+- [The simulator lost a restore's write with its agent](the-model-lost-a-restores-write.md)

@@ -145,9 +145,13 @@ func (r *runtime) useDirectory(app string) (id int, found bool) {
 	c := r.run.commander
 	c.directories++
 	id, c.Unsynced[c.directories] = c.directories, true
-	r.data().Write(&disk.Batch{Changes: []disk.Change{{Key: dataPrefix + app, Value: binary.BigEndian.AppendUint64(nil, uint64(id))}}})
-	r.data().Sync(func() { delete(c.Unsynced, id) })
+	r.writeDirectory(app, id)
 	return id, false
+}
+
+func (r *runtime) writeDirectory(app string, id int) {
+	r.data().Write(&disk.Batch{Changes: []disk.Change{{Key: dataPrefix + app, Value: binary.BigEndian.AppendUint64(nil, uint64(id))}}})
+	r.data().Sync(func() { delete(r.run.commander.Unsynced, id) })
 }
 
 func (r *runtime) flawOf(in *instance, deploy *usage.Given) string {

@@ -30,6 +30,10 @@ func (r *runtime) startRestore(in *instance) {
 }
 
 func (r *runtime) followRestore(in *instance) {
+	// The model writes through the agent's process. A real command's writes do not die with that.
+	if _, found := r.directory(in.App); in.adopted && !found && r.run.commander.Unsynced[in.load.Data] {
+		r.writeDirectory(in.App, in.load.Data)
+	}
 	in.next = r.process.After(restoreTime, func() {
 		r.data().Sync(func() {
 			if !in.stopping && slices.Contains(r.instances, in) {
