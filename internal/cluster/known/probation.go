@@ -20,6 +20,8 @@ type Probation struct {
 	Exits []uint64 `cbor:"4,keyasint,omitempty"`
 	// Longest is the longest that one instance has been seen healthy in this stage, until that is long enough.
 	Longest time.Duration `cbor:"480,keyasint,omitempty"`
+	// Blind is set if metrics went missing when Served had come this far.
+	Blind bool `cbor:"481,keyasint,omitempty"`
 	// Alike says how the last good version has failed too.
 	Alike string `cbor:"5,keyasint,omitempty"`
 }
@@ -43,5 +45,12 @@ const (
 // Compare orders them, oldest first.
 func (p Probation) Compare(o Probation) int {
 	return cmp.Or(cmp.Compare(p.Generation, o.Generation), p.Rebound.Compare(o.Rebound), cmp.Compare(p.Stage, o.Stage), len(p.Exits)-len(o.Exits),
-		cmp.Compare(p.Served, o.Served), slices.Compare(p.Exits, o.Exits), cmp.Compare(p.Alike, o.Alike), cmp.Compare(p.Longest, o.Longest))
+		cmp.Compare(p.Served, o.Served), slices.Compare(p.Exits, o.Exits), cmp.Compare(p.Alike, o.Alike), cmp.Compare(p.Longest, o.Longest), p.blindness()-o.blindness())
+}
+
+func (p Probation) blindness() int {
+	if p.Blind {
+		return 1
+	}
+	return 0
 }

@@ -34,6 +34,8 @@ const (
 	shortestTick, longestTick = 200 * time.Millisecond, 30 * time.Second
 )
 
+const stillBlind = "its metrics were missing, and have yet to come"
+
 // Facts are what the leader knows at one moment.
 type Facts struct {
 	Now time.Duration
@@ -91,7 +93,11 @@ func New(rollout spec.Rollout, sampled bool, progress known.Probation, speed flo
 	if !sampled {
 		rollout.FailIf = nil
 	}
-	return &Judge{rollout: rollout, speed: speed, progress: progress, recorded: progress, metrics: newMetrics(rollout.FailIf)}
+	j := &Judge{rollout: rollout, speed: speed, progress: progress, recorded: progress, metrics: newMetrics(rollout.FailIf)}
+	if progress.Blind {
+		j.blind, j.waits = true, stillBlind
+	}
+	return j
 }
 
 // Follows reports whether the record is as the judge has left it. If not, a new one must take its place.
@@ -141,7 +147,7 @@ func (j *Judge) Review(recorded known.Probation, f Facts) Finding {
 	if read.breach != nil && !slices.ContainsFunc(j.suspicions, func(s suspicion) bool { return s.exit == 0 }) {
 		j.suspicions = append(j.suspicions, *read.breach)
 	}
-	pause := j.pause(f, len(healthy), read)
+	pause, served := j.pause(f, len(healthy), read), j.progress.Served
 	if j.counting && pause == "" {
 		j.progress.Served += min(f.Now-j.reviewed, j.patience())
 	}
@@ -158,12 +164,14 @@ func (j *Judge) Review(recorded known.Probation, f Facts) Finding {
 		finding.Again = min(finding.Again, left)
 	}
 	j.progress.Served = min(j.progress.Served, j.length())
+	// Only more time served ends it in the record, which must never go back in its order.
+	j.progress.Blind = j.blind || j.progress.Blind && j.progress.Served == served
 	unrecorded := j.progress.Served - j.recorded.Served
 	switch {
 	case finding.Charge != nil:
 	case left <= 0 && j.waits == "":
 		finding.Passes = true
-	case len(j.progress.Exits) > len(j.recorded.Exits), unrecorded >= min(max(j.length()/steps, shortestStep), longestStep):
+	case len(j.progress.Exits) > len(j.recorded.Exits), j.progress.Blind != j.recorded.Blind, unrecorded >= min(max(j.length()/steps, shortestStep), longestStep):
 		finding.Progress = new(j.progress)
 	}
 	return finding
@@ -174,9 +182,9 @@ func (j *Judge) excuses(f Facts, from time.Duration) bool {
 	return f.Needs.App != "" && from <= f.Needs.At+max(min(recovery, j.length()/4), j.wall(3*time.Second))
 }
 
-// pause says why time does not count, if it does not.
+// pause says why time does not count, if it does not. Metrics that went missing stay so until they are seen.
 func (j *Judge) pause(f Facts, healthy int, read reading) string {
-	switch j.blind = false; {
+	switch j.blind = j.blind && (read.unheard || read.missing != ""); {
 	case f.Needs.App != "" && f.Needs.At >= f.Now:
 		return f.Needs.App + ", which it needs, is down"
 	case j.excuses(f, f.Now):
@@ -186,6 +194,8 @@ func (j *Judge) pause(f Facts, healthy int, read reading) string {
 	case read.missing != "" && j.progress.Stage != known.Comparing:
 		j.blind = true
 		return read.missing
+	case j.blind:
+		return stillBlind
 	}
 	return ""
 }

@@ -72,6 +72,38 @@ func TestTwoExitsStillCastDoubtOnceTheirMachineHasForgottenThem(t *testing.T) {
 	}
 }
 
+func TestMetricsStayMissingUntilTheyAreSeen(t *testing.T) {
+	j, slots := newCase(1, "errors > 1")
+	recorded, now := begun, time.Duration(0)
+	review := func(slots []*place.Slot) bool {
+		now += j.tick()
+		if next := j.Review(recorded, Facts{Now: now, Slots: slots}).Progress; next != nil {
+			if next.Compare(recorded) <= 0 {
+				t.Fatalf("the record went from %+v to %+v", recorded, *next)
+			}
+			recorded = *next
+		}
+		return j.Status().Blind
+	}
+	for range 10 {
+		review(slots)
+	}
+	if !review(nil) || !review(slots) {
+		t.Error("a restart of the agent ended it")
+	}
+	if j = New(j.rollout, true, recorded, 1); !j.Status().Blind || !review(nil) || !review(slots) {
+		t.Error("a new leader ended it")
+	}
+	for range 2 {
+		if j.Hear(slots[0], readings(0), now); review(slots) {
+			t.Error("it outlasted the metrics' return")
+		}
+	}
+	if recorded.Blind {
+		t.Error("the next leader would bring it back")
+	}
+}
+
 // BenchmarkOneTick hears every machine once, and reviews.
 func BenchmarkOneTick(b *testing.B) {
 	for _, machines := range []int{2, 1000} {

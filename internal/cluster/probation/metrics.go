@@ -43,6 +43,8 @@ type reading struct {
 	breach *suspicion
 	// missing says why some rule cannot be applied. unjudged says why one has not cleared the release just now.
 	missing, unjudged string
+	// unheard is set while some instance has no recent scrape, or none is healthy.
+	unheard bool
 }
 
 func newMetrics(texts []string) metrics {
@@ -66,7 +68,7 @@ func (m *metrics) read(healthy []*place.Slot, now, tick, patience time.Duration,
 		return reading{missing: m.unreadable.Error()}
 	}
 	if now < m.due {
-		return reading{missing: m.last.missing, unjudged: m.last.unjudged}
+		return reading{missing: m.last.missing, unjudged: m.last.unjudged, unheard: m.last.unheard}
 	}
 	awaited := map[int]time.Duration{}
 	for _, s := range healthy {
@@ -78,8 +80,13 @@ func (m *metrics) read(healthy []*place.Slot, now, tick, patience time.Duration,
 		if one.breach != nil && excused(one.breach.from) {
 			one = reading{unjudged: "the rule " + r.Text + " holds, but a needed app may be to blame"}
 		}
-		m.last = reading{cmp.Or(m.last.breach, one.breach), brief(m.last.missing, one.missing), brief(m.last.unjudged, one.unjudged)}
+		m.last = reading{breach: cmp.Or(m.last.breach, one.breach), missing: brief(m.last.missing, one.missing), unjudged: brief(m.last.unjudged, one.unjudged)}
 	}
+	silent := func(s *place.Slot) bool {
+		latest, _ := m.latest(s.Machine, now, patience)
+		return latest == nil
+	}
+	m.last.unheard = len(m.rules) > 0 && (len(healthy) == 0 || slices.ContainsFunc(healthy, silent))
 	return m.last
 }
 

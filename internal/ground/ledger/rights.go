@@ -61,6 +61,47 @@ func (l *Ledger) permitPause(caller api.Caller, pair *Pair, generation uint64, n
 	return nil
 }
 
+// permitStart checks the caller's rights against the waiting steps that an order would let begin.
+func (l *Ledger) permitStart(caller api.Caller, order api.Steering, clusters []string) *api.Error {
+	if !l.LeaderDecides() { // below level 3, an older replica would not refuse it
+		return nil
+	}
+	for _, cluster := range clusters {
+		pair := l.Pair(cluster, order.App)
+		if pair == nil {
+			continue
+		}
+		for _, step := range pair.Steps {
+			if !letsBegin(order, step) || step.Settled() || pair.Begun(step) {
+				continue
+			}
+			refusal := caller.CheckPrivilege(pair.App, l.OriginOf(cluster, pair.App, step).Spec, []string{cluster})
+			if step.Action == api.Cancel {
+				refusal = l.rules().permitCancellation(l, caller, pair, step)
+			}
+			if refusal != nil {
+				return refusal
+			}
+		}
+	}
+	return nil
+}
+
+// letsBegin reports whether an order ends one of a step's waits. A waiver also
+// covers the later generations, and a promotion the hotfix that goes ahead of its own.
+func letsBegin(order api.Steering, step Step) bool {
+	switch order.Verb {
+	case api.Resume, api.BreakFreeze:
+		return step.Generation == order.Generation
+	case api.Waive:
+		return step.Generation == order.Generation || step.Generation > order.Generation && !step.HeldBack()
+	case api.NextWave:
+		return step.Generation == order.Generation || step.Generation == order.Generation-1 && step.Hotfix != nil
+	default:
+		return false
+	}
+}
+
 // permitSettings checks a hotfix of settings against each release that the cluster may put them on. That keeps
 // its own uses and restore, and the caller's env and files can make it read those for the caller.
 func (l *Ledger) permitSettings(caller api.Caller, pair *Pair, hotfix Step) *api.Error {
@@ -68,9 +109,15 @@ func (l *Ledger) permitSettings(caller api.Caller, pair *Pair, hotfix Step) *api
 		return nil
 	}
 	good, _ := l.ReportedGood(pair)
+	mayFallBack := good.Outcome.OnProbation
 	for step := range l.past(pair) {
 		if step.Generation < good.Generation {
-			break
+			if !mayFallBack || step.Outcome.State == message.Removed {
+				break
+			} else if step.Outcome.State == message.Failed {
+				continue
+			}
+			mayFallBack = step.Origin == 0 || !step.ran() || step.Outcome.OnProbation
 		}
 		origin, _ := l.Generation(pair.App, step.Origin)
 		if refusal := caller.CheckReads(pair.App, origin.Spec, pair.Cluster); refusal != nil {

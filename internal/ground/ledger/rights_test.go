@@ -142,6 +142,39 @@ func TestACancellationStartsNoPrivilegedVersionThatHasNotRun(t *testing.T) {
 	}
 }
 
+func TestAFixOfSettingsNeedsAViewerOfWhatAProbationsFallbackReads(t *testing.T) {
+	t.Parallel()
+	for _, reader := range readers() {
+		d, status := lt.New(), having(lt.App, 0, message.Running, message.Running)
+		d.Submit(reader)
+		d.Submit(lt.Deploy(2, "a"))
+		status.Outcomes[1].OnProbation, status.Unproven, status.Probation = true, true, message.Probation{Left: 60, Fallback: 1}
+		hearOf(d, status)
+		refused(t, proposedAs(d, teamOf(lt.App), hotfix(lt.Deploy(3, "a"))), api.Forbidden, "viewer of payroll")
+		hearOf(d, having(lt.App, 0, message.Running, message.Running))
+		equal(t, "once it has passed", proposedAs(d, teamOf(lt.App), hotfix(lt.Deploy(3, "a"))).Refusal, nil)
+	}
+}
+
+func TestNoOrderLetsAPrivilegedDeployBeginWithoutThePermission(t *testing.T) {
+	t.Parallel()
+	for _, order := range []api.Steering{{Verb: api.Resume}, {Verb: api.NextWave}, {Verb: api.Waive}, {Verb: api.BreakFreeze}} {
+		t.Run(string(order.Verb), func(t *testing.T) {
+			d, root := lt.New(), lt.Deploy(2, "a", "b")
+			root.Spec.Runtime, root.Spec.User = spec.Container, "root"
+			root.Waves, order.App = &api.Waves{First: []api.Targets{lt.On("a")}}, lt.App
+			d.Submit(required(lt.Deploy(1, "a", "b")))
+			d.Submit(root)
+			give := func(privileged bool) ledger.Result {
+				command, _ := d.Pin(api.Caller{Name: "bo", Grants: []api.Grant{{Role: api.Deployer, Urgent: true, Privileged: privileged}}}, order)
+				return d.Do(command)
+			}
+			refused(t, give(false), api.Forbidden, "--privileged")
+			equal(t, "with the permission", give(true).Refusal, nil)
+		})
+	}
+}
+
 func TestAPauseLetsNoPrivilegedDeployBeginInItsPlace(t *testing.T) {
 	t.Parallel()
 	d, root := lt.New(), lt.Deploy(1, "a")

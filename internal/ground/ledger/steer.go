@@ -139,6 +139,9 @@ func (u *update) steerWaves(order api.Steering, generation Generation) *api.Erro
 	if refusal := u.checkWithdrawn(order.App, generation.Number, slices.Concat(waves.Clusters[waves.Open:]...)); refusal != nil {
 		return refusal
 	}
+	if refusal := u.permitStart(*u.Caller, order, waves.Clusters[waves.Open]); refusal != nil {
+		return refusal
+	}
 	u.promoteHotfix(order.App, generation)
 	u.openWave(order.App, generation)
 	return nil
@@ -219,6 +222,9 @@ func (u *update) steerSteps(order api.Steering, generation Generation) *api.Erro
 	}
 	clusters = slices.DeleteFunc(clusters, func(c string) bool { return !among(generation.Clusters, c) })
 	if refusal := u.rules().checkDeployer(*u.Caller, order.App, clusters, nil); refusal != nil {
+		return refusal
+	}
+	if refusal := u.permitStart(*u.Caller, order, clusters); refusal != nil {
 		return refusal
 	}
 	if order.Verb == api.Waive {

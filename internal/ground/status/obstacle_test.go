@@ -146,3 +146,26 @@ func TestAFetchIsSaidToHoldUpADuePurgeAndWhatFollowsIt(t *testing.T) {
 	d.Do(ledger.Command{Caller: &lt.Admin, Discard: &id})
 	expect("once the fetch has ended", false)
 }
+
+func TestAGenerationIsDescribedOnlyWhereTheCallerMaySeeIt(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a", "b"))
+	team := api.Caller{Grants: []api.Grant{{Role: api.Deployer, Clusters: []string{"a"}}}}
+	if targets := view(d, team).Saved(lt.App, 1).Clusters; len(targets) != 1 || targets[0].Name != "a" {
+		t.Fatal(targets)
+	}
+}
+
+func TestAWaveThatNobodyPausedIsNotCalledPaused(t *testing.T) {
+	t.Parallel()
+	d, waved := lt.New(), lt.Deploy(1, "a", "b")
+	waved.Waves = &api.Waves{First: []api.Targets{lt.On("a")}}
+	for _, want := range []string{"its wave has not opened", "withdrawn by generation 2"} {
+		d.Submit(waved)
+		d.Hear("b", message.Report{Apps: []message.AppStatus{{App: lt.App, Waiting: []message.Waiting{{Generation: 1, Reason: message.ForResume}}}}})
+		if said := row(t, d, "b").Waiting[0].Reason; said != want {
+			t.Errorf("%q, not %q", said, want)
+		}
+	}
+}

@@ -20,6 +20,19 @@ func waitingReason(waiting message.Waiting) string {
 	return waiting.Reason.String()
 }
 
+// reportedWait words a wait that a cluster has reported. A cluster takes any intent that the ground holds back for a paused one.
+func (v View) reportedWait(pair *ledger.Pair, waiting message.Waiting) string {
+	if waiting.Reason == message.ForResume {
+		step, _ := v.Ledger.Step(pair.Cluster, pair.App, waiting.Generation)
+		if by := v.Ledger.WithdrawnBy(pair, step); by != 0 {
+			return fmt.Sprint(api.WithdrawnBy, by)
+		} else if step.Queued && !step.Paused {
+			return "its wave has not opened"
+		}
+	}
+	return waitingReason(waiting)
+}
+
 // pending says what a step that has not begun waits for, as far as is known.
 func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halted bool) {
 	switch by := v.Ledger.WithdrawnBy(pair, step); {

@@ -13,13 +13,15 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-// Saved describes a generation that is in the ledger.
+// Saved describes a generation that is in the ledger, on the clusters where the caller may see it.
 func (v View) Saved(app string, number uint64) api.Saved {
 	generation, _ := v.Ledger.Generation(app, number)
 	saved := api.Saved{App: app, Generation: number, Clusters: []api.Target{}, Warnings: v.SpecWarnings(generation.Spec)}
 	var pairs []*ledger.Pair
 	for _, cluster := range generation.Clusters {
-		pairs = append(pairs, v.Ledger.Touched(ledger.Change{Cluster: cluster, App: app})...)
+		if v.sees(app, cluster) {
+			pairs = append(pairs, v.Ledger.Touched(ledger.Change{Cluster: cluster, App: app})...)
+		}
 	}
 	v.prepare(pairs)
 	var fixes map[string]planner.Forecast

@@ -81,7 +81,7 @@ func (v View) row(pair *ledger.Pair) api.Status {
 	row.Desired.Removal = step.Removes()
 	row.Hold = cmp.Or(pair.Reported().Hold, pair.Site().Report.Hold)
 	for _, waiting := range pair.Reported().Waiting {
-		row.Waiting = append(row.Waiting, api.Waiting{Generation: waiting.Generation, Reason: waitingReason(waiting)})
+		row.Waiting = append(row.Waiting, api.Waiting{Generation: waiting.Generation, Reason: v.reportedWait(pair, waiting)})
 	}
 	if row.Observed == nil && pair.Reported().Generation == 0 {
 		deferred := step.NotBefore != 0 || step.Needs || step.HeldBack()
