@@ -71,6 +71,12 @@ func (u *update) freeze() (Result, api.AuditEntry) {
 	}
 	entry := api.AuditEntry{Action: "freeze", Clusters: edit.Clusters}
 	if refusal != nil {
+		if u.LeaderDecides() { // below level 3, an older replica would audit it otherwise
+			entry.Clusters, _ = u.fleet.Select(asked.Targets)
+			if entry.Detail = fmt.Sprint("until ", api.Unix(edit.Freeze.Until).Format(time.RFC3339)); edit.Lifts {
+				entry.Detail = fmt.Sprint("lifting ", asked.Lift)
+			}
+		}
 		return Result{Refusal: refusal}, entry
 	}
 	version := max(u.meta.Calendars, u.meta.RestoreBoundary) + 1

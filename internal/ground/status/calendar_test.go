@@ -3,6 +3,8 @@ package status_test
 import (
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -61,4 +63,24 @@ func TestKnownBugAWaveBehindAFrozenCanaryIsNotSaidToHaveOpened(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAFreezeIsNamedWhileTheIntentIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	d.Do(ledger.Command{Caller: &lt.Admin, Freeze: &api.Freezing{Targets: lt.On("a"), From: d.Now, Until: d.Now.Add(48 * time.Hour)}})
+	d.Submit(lt.Deploy(1, "a"))
+	if said := row(t, d, "a").Pending; !strings.HasPrefix(said, "on its way; ") || !strings.Contains(said, "fr") {
+		t.Fatal(said)
+	}
+	t.Log(row(t, d, "a").Pending)
+}
+
+func TestARefusedLiftIsAuditedWithItsClusters(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	d.Do(ledger.Command{Caller: &api.Caller{Name: "bo"}, Freeze: &api.Freezing{Targets: lt.On("a"), Lift: 7}})
+	if entry := slices.Collect(d.Audit("", math.MaxUint64))[0]; entry.Detail != "lifting 7" || !slices.Equal(entry.Clusters, []string{"a"}) {
+		t.Fatalf("%+v", entry)
+	}
 }

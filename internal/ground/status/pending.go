@@ -54,6 +54,8 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 			reason += "; its wave may have opened without the ground"
 		}
 		return reason, halted
+	case step.NotBefore > v.now.Unix() && step.Removes():
+		return stagedUntil(step) + " as a removal", false
 	case step.NotBefore > v.now.Unix():
 		return stagedUntil(step), false
 	}
@@ -106,7 +108,7 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 	case !planned:
 		return "no contact is planned", false
 	case arrives.After(v.now):
-		return "on its way", false
+		return strings.TrimSuffix("on its way; "+v.awaitedCalendar(pair, step, app), "; "), false
 	}
 	return cmp.Or(v.awaitedCalendar(pair, step, app), "no report of it yet"), false
 }

@@ -3,7 +3,7 @@
 import {h} from './dom.js';
 import {money, relative, sentence, size} from './format.js';
 import {now} from './live.js';
-import {age, fold, lastSeen, logs, meter, muted, priority, releaseName, sightingOf, toSend, when} from './parts.js';
+import {age, fold, lastSeen, logs, meter, muted, priority, releaseName, sightingOf, successWord, toSend, when} from './parts.js';
 import {needsAttention, observedState, reasonOf, states} from './state.js';
 
 // step's kind is a state, or "forecast".
@@ -29,7 +29,7 @@ export function journey({status, saved, by, intentArrived, intentDue, after, for
     ],
     status.pauseMissed && step('halted', 'The pause came too late', null, 'It had begun by then.'),
     problems.map(problem => step('stuck', sentence(problem))),
-    !pending && step(state, `${state === 'running' ? status.scheduled ? 'Scheduled' : 'Succeeded' : states[state].word} on ${cluster}`, outcome.time,
+    !pending && step(state, `${state === 'running' ? successWord(status, desired.generation) : states[state].word} on ${cluster}`, outcome.time,
       h('span.text', sentence(outcome.reason ?? (state === 'running' ? '' : observed?.reason))), status.hold && h('div', `Held by the crew: ${status.hold}`), logs(outcome.logs)),
     !pending && observed?.probation && step('forecast', 'Its probation ends', observed.probation.until,
       h('span.text', sentence([observed.probation.waits, observed.probation.fallsBackTo && `a failure brings back generation ${observed.probation.fallsBackTo}`].filter(Boolean).join('; ')))),

@@ -27,7 +27,9 @@ export const hasRole = (...roles) => live.caller.grants.some(grant => roles.incl
 export const deploys = () => hasRole('deployer', 'admin');
 
 export async function signIn(secret) {
-  live.caller = await get('caller', secret);
+  const caller = await get('caller', secret);
+  if (caller.grants?.length > 0 && caller.grants.every(grant => grant.role === 'backup')) throw new Error(`${caller.name} may only make backups, and the console needs a viewer`);
+  live.caller = caller;
   token.set(secret);
   listen();
 }

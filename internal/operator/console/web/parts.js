@@ -34,6 +34,10 @@ const runningWord = row => row.files ? 'In place' : row.scheduled ? 'Scheduled' 
 export const wordFor = (row, state) => state === 'running' ? runningWord(row) : states[state].word;
 export const desiredBadge = row => badge(stateOf(row), `${wordFor(row, stateOf(row))} ${row.desired.generation}`);
 
+// successWord does not call a generation a success while it may yet fail its probation.
+export const successWord = (row, generation) => row?.observed?.probation && row.observed.generation === generation ? 'On probation' : row?.scheduled ? 'Scheduled' : 'Succeeded';
+export const landing = row => row.eta && [row.desired.removal && 'its removal, ', when(row.eta)];
+
 export function lastSeen(row) {
   const seen = row.observed;
   if (!seen) return muted(row.reported ? 'waiting to begin' : 'nothing yet');

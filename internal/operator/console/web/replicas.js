@@ -75,6 +75,8 @@ function setStandby() {
 }
 
 function stateOf(row) {
+  // Each is asked through the one that serves this page.
+  if (replicas.every(replica => replica.error)) return badge('unknown', 'Unknown');
   if (row.standby) return row.ready ? badge('running', 'Standing by') : badge('down');
   return row.error ? badge('down') : troublesOf(row).length > 0 ? badge('degraded', 'Unhealthy') : badge('running', 'Healthy');
 }

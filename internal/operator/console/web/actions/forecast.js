@@ -83,6 +83,7 @@ function forecast({app, generation, clusters, warnings, hotfix}) {
   const total = {bytes: sum(clusters, target => target.forecast.bytes), estimated: clusters.some(target => target.forecast.estimated)};
   const delays = clusters.flatMap(target => target.forecast.delays ?? []).sort((a, b) => b.seconds - a.seconds);
   const removed = new Set(follow({app})?.filter(row => row.desired.removal).map(row => row.cluster));
+  const misfits = new Set(warnings?.filter(({kind}) => kind === 'no-machine').flatMap(one => one.clusters ?? []));
   // Of very many, those that will be last matter most.
   const many = clusters.length > mostClusters, order = many ? (a, b) => Date.parse(b.eta ?? '9999') - Date.parse(a.eta ?? '9999') : (a, b) => (a.wave ?? 0) - (b.wave ?? 0);
   return [
@@ -94,7 +95,7 @@ function forecast({app, generation, clusters, warnings, hotfix}) {
       'Changes': target => target.restores ? [`back to generation ${target.restores} `, target.failedBefore && warning('it failed there')] : target.changes?.join(', ') ?? 'none',
       'To send#': target => [toSend(target.forecast), target.forecast.earlier > 0 && h('small.nowrap', `${size(target.forecast.earlier)} of earlier versions`)],
       'Quota left#': target => size(target.quotaLeft),
-      'Should run': target => target.eta ? [when(target.eta), target.forecast.cautious && h('small.nowrap', 'if a window fails, ', when(target.forecast.cautious))] : muted(target.wave > 1 ? `after wave ${target.wave - 1}` : target.waits || target.forecast.bearers ? 'once its wait ends' : target.forecast.silent ? 'not while a relay is silent' : 'no contact is planned'),
+      'Should run': target => target.eta ? [when(target.eta), target.forecast.cautious && h('small.nowrap', 'if a window fails, ', when(target.forecast.cautious))] : muted(misfits.has(target.name) ? 'no machine fits' : target.wave > 1 ? `after wave ${target.wave - 1}` : target.waits || target.forecast.bearers ? 'once its wait ends' : target.forecast.silent ? 'not while a relay is silent' : 'no contact is planned'),
       'Confirmed': target => target.forecast.confirmed && when(target.forecast.confirmed),
     }))),
     fold('cautions', [...Map.groupBy(clusters.flatMap(target => cautions(removed, target)), caution => caution.text)], 20,

@@ -5,7 +5,7 @@ import {names} from '../format.js';
 import {confirm, targeting} from './confirm.js';
 import {checkbox, clustersOf, freezeField, messageField, picker, priorityField, select} from './form.js';
 
-const abandonField = values => checkbox(values, 'abandon', 'Waive required generations that have not begun, and what is stuck in Kubernetes');
+const abandonField = values => checkbox(values, 'abandon', 'Waive required generations that have not finished, and what is stuck in Kubernetes');
 
 // rollBack offers a generation of the history too, if it is given one.
 export function rollBack(rows, ticked, entry) {

@@ -12,11 +12,11 @@ import {byName, count, names} from '../format.js';
 import {journey} from '../journey.js';
 import {follow, mostClusters, read} from '../live.js';
 import {outboxCard} from '../outbox.js';
-import {age, badge, button, card, desiredBadge, empty, filter, fold, heading, lastSeen, logs, muted, pager, priority, releaseName, sightingOf, table, tallyBadges, when} from '../parts.js';
+import {age, badge, button, card, desiredBadge, empty, filter, fold, heading, landing, lastSeen, logs, muted, pager, priority, releaseName, sightingOf, successWord, table, tallyBadges, when} from '../parts.js';
 import {requestsCard} from '../requests.js';
 import {rolloutsTable} from '../rollouts.js';
 import {href, matcher} from '../route.js';
-import {allowing, byLast, needsAttention, reasonOf, stateOf, underWay, waits} from '../state.js';
+import {allowing, byLast, needsAttention, observedState, reasonOf, stateOf, underWay, waits} from '../state.js';
 
 const historyPage = 10;
 // Choosing a cluster brings its generation's buttons, if more than this many wait.
@@ -118,7 +118,7 @@ function clustersCard(rows, chosen, waveOf, {clusters}) {
     'Wave#': rows.some(waveOf) && waveOf,
     'Desired': row => [desiredBadge(row), reasonOf(row) && h('small.clip', {title: reasonOf(row)}, reasonOf(row))],
     'Last report': row => [h('span.nowrap', lastSeen(row)), sightingOf(row) && h('small', age(sightingOf(row)))],
-    'Should run': row => row.eta && when(row.eta),
+    'Should run': landing,
   }, row => ({class: row === chosen && 'chosen'})))));
 }
 
@@ -146,10 +146,13 @@ function outcomes(app, entry, byCluster) {
   const rowOf = outcome => byCluster.get(outcome.name);
   // While a generation is the desired one, it has the same state here as on every other page.
   const current = outcome => rowOf(outcome)?.desired.generation === entry.generation && !(rowOf(outcome).observed?.generation > entry.generation);
-  const stateIn = outcome => current(outcome) && outcome.state !== 'failed' ? stateOf(rowOf(outcome)) : outcome.state;
-  const groups = [...Map.groupBy(entry.clusters, stateIn)].map(([state, group]) => {
+  const stuck = row => row?.observed?.generation === entry.generation && observedState(row) === 'stuck';
+  const ownState = outcome => outcome.state === 'rolling-out' && stuck(rowOf(outcome)) ? 'stuck' : outcome.state;
+  const stateIn = outcome => current(outcome) && outcome.state !== 'failed' ? stateOf(rowOf(outcome)) : ownState(outcome);
+  const wordIn = outcome => stateIn(outcome) === 'running' ? successWord(rowOf(outcome), entry.generation) : undefined;
+  const groups = [...Map.groupBy(entry.clusters, outcome => wordIn(outcome) ?? stateIn(outcome))].map(([key, group]) => {
     const all = group.map(outcome => outcome.name);
-    return h('div', {key: state, title: names(all, mostClusters)}, badge(state, state === 'running' ? rowOf(group[0])?.scheduled ? 'Scheduled' : 'Succeeded' : undefined), ' ', names(all));
+    return h('div', {key, title: names(all, mostClusters)}, badge(stateIn(group[0]), wordIn(group[0])), ' ', names(all));
   });
   const failures = entry.clusters.filter(outcome => outcome.state === 'failed');
   const late = entry.clusters.filter(outcome => outcome.pauseMissed).map(outcome => outcome.name);

@@ -205,7 +205,7 @@ export function deployPage({app = ''}) {
           draft.unchanged && draft.targets.size === 0 && muted('Nothing differs on those clusters.')),
         waveFields(draft, clusters))),
       card('3. How', null, h('div.fields', priorityField(values), input(values, 'at', 'Send now, but begin at (UTC)', {type: 'datetime-local'}), messageField(values),
-        requiredField(draft), checkbox(values, 'abandon', 'Waive required generations that have not begun, and what is stuck in Kubernetes'), freezeField(values), hotfixFields(draft)))),
+        requiredField(draft), checkbox(values, 'abandon', 'Waive required generations that have not finished, and what is stuck in Kubernetes'), freezeField(values), hotfixFields(draft)))),
     card('4. Forecast', null, needed.length > 0 && empty(`A forecast needs ${new Intl.ListFormat('en-GB').format(needed)}.`), forecaster.describe(), problem(change.error),
       h('footer', change.button(forecaster.answer ? `Deploy generation ${forecaster.answer.generation}` : 'Deploy', forecaster.answer, () => commit(draft))))))];
 }

@@ -9,7 +9,7 @@ import {byName, count, labelsOf, names, relative, size} from '../format.js';
 import {freezesCard} from '../freezes.js';
 import {levelsCard} from '../levels.js';
 import {deploys, follow, hasRole, isLarge, mostClusters, read, readIfAny, search} from '../live.js';
-import {age, appLink, button, card, clusterLink, desiredBadge, empty, filter, fold, heading, lastSeen, logbookLink, meter, muted, pageQuery, pages, showChoice, sightingOf, table, tallyBadges, warning, when} from '../parts.js';
+import {age, appLink, button, card, clusterLink, desiredBadge, empty, filter, fold, heading, landing, lastSeen, logbookLink, meter, muted, pageQuery, pages, showChoice, sightingOf, table, tallyBadges, warning, when} from '../parts.js';
 import {linksCard} from '../links.js';
 import {buildersCard} from '../builders.js';
 import {replicasCard} from '../replicas.js';
@@ -71,7 +71,7 @@ export function clusterPage({name = ''}) {
     requestsCard({cluster: name}),
     apps && card('Apps', null, apps.length === 0 ? empty('No app was deployed here.') : fold('apps', apps, 200, shown => table(shown, row => row.app, {
       'App': row => appLink(row.app, name), 'Desired': desiredBadge,
-      'Last report': row => lastSeen(row), 'Age': row => age(sightingOf(row)), 'Should run': row => row.eta && when(row.eta), 'Why': reasonOf,
+      'Last report': row => lastSeen(row), 'Age': row => age(sightingOf(row)), 'Should run': landing, 'Why': reasonOf,
     }))),
   ];
 }

@@ -4,7 +4,7 @@ import {alertsTable, readAlerts, tally} from '../alerts.js';
 import {h} from '../dom.js';
 import {clock, count, figure, isEndless, relative, size} from '../format.js';
 import {anyApp, connected, isLarge, now, read, readSummary, search} from '../live.js';
-import {appLink, card, empty, filter, fold, heading, muted, priority, table, when} from '../parts.js';
+import {appLink, card, empty, filter, fold, heading, landing, muted, priority, table} from '../parts.js';
 import {rolloutsTable} from '../rollouts.js';
 import {href} from '../route.js';
 import {lanes, legend, readContacts, timeline} from '../timeline.js';
@@ -58,7 +58,7 @@ function landingCard({landings: {ahead, due, untimed, next}}) {
   const notes = [ahead > next.length && `${ahead - next.length} later`, due > 0 && `${due} due and not yet confirmed`, untimed > 0 && `${untimed} with no time yet`].filter(Boolean).join(', ');
   return card('Landing next', notes && h('a', {href: href('apps', {show: 'moving'})}, notes),
     ahead === 0 ? empty('No release has a landing ahead.') : fold('landing', next, listed, shown => table(shown, row => `${row.app} ${row.cluster}`, {
-      'Should run': row => when(row.eta),
+      'Should run': landing,
       'What': row => h('span.nowrap', appLink(row.app, row.cluster), muted(` on ${row.cluster}`)),
       'Generation#': row => row.desired.generation, 'Priority': row => priority(row.desired.priority),
     })));
