@@ -41,9 +41,10 @@ func TestConsoleCallsAStagedRemovalOne(t *testing.T) {
 func TestConsoleCallsNoReleaseOnProbationASuccessAndNamesAMisfit(t *testing.T) {
 	t.Parallel()
 	s := newStation(t)
+	s.startMoon()
 	app := writeApp(t, 1)
 	text := string(must(os.ReadFile(app)))
-	s.run("deploy --cluster moon -f "+write(t, app, strings.Replace(text, "rollout: {", "rollout: {probation: 100h, ", 1)), 0)
+	s.run("deploy --cluster moon -f "+write(t, app, strings.Replace(text, "rollout: {", "rollout: {probation: 168h, ", 1)), 0)
 	b := s.console()
 	b.visit("app?name=hello")
 	b.sees("On probation on moon", "On probation moon")

@@ -578,3 +578,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A pause started a privileged version that a cancellation could not](pause-started-a-privileged-deploy.md)
 - [A backup's retirement gave up a later replica's data](a-backups-retirement-gave-up-later-data.md)
 - [The simulator lost a restore's write with its agent](the-model-lost-a-restores-write.md)
+- [The console called several things by the wrong name](console-says-what-it-knows.md)
+- [A hotfix of settings ran with Files that its sender may not view](hotfix-on-a-probations-fallback-reads-no-hidden-files.md)
+- [`metrics-missing` ended at each restart](metrics-missing-outlasts-a-change-of-leader.md)
+- [A plain deployer could let a privileged version begin](orders-start-no-privileged-app.md)
+- [The answer to a pause named hidden clusters](pause-names-no-hidden-cluster.md)
+- [A replaced wave was called staged and paused](replaced-wave-is-not-called-staged-and-paused.md)
