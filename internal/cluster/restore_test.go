@@ -225,3 +225,14 @@ func TestAPurgeKeepsItsDateThroughALossOfEveryDisk(t *testing.T) {
 		equal(t, fmt.Sprint("the loads, if the purge was confirmed: ", confirmed), s.loaded(), want)
 	}
 }
+
+func TestHalfARestoreOfTheThirdReleaseIsSetAsideOnAnyDisk(t *testing.T) {
+	t.Parallel()
+	s, first := newRestoringSite(t), restoring(1, "HOOK=slow")
+	first.Spec.Rollout.Deadline, s.machines[0].disks = spec.Duration(24*time.Hour), []uint32{7}
+	s.deploy(first)
+	s.await("a try", func() bool { return s.loaded() != "" })
+	s.machines[0].whileOff(func() { s.machines[0].tags[web+"@restore"] = 1 })
+	s.Run(time.Hour)
+	equal(t, "the loads", s.loaded(), "monday monday ")
+}

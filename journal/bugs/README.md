@@ -584,3 +584,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A plain deployer could let a privileged version begin](orders-start-no-privileged-app.md)
 - [The answer to a pause named hidden clusters](pause-names-no-hidden-cluster.md)
 - [A replaced wave was called staged and paused](replaced-wave-is-not-called-staged-and-paused.md)
+- [Half a restore that 3.0 had left was taken for a person's files](half-a-restore-of-3.0-is-kept.md)

@@ -49,11 +49,11 @@ type restoreState uint64
 // cleared says that the app's folders have nothing that a command wrote.
 const cleared restoreState = 2
 
+// writtenAnywhere is all that release 3.0 stores.
+const writtenAnywhere restoreState = 1
+
 func writtenTo(disks []uint32) restoreState {
-	if len(disks) == 0 { // which is all that release 3.0 stores
-		return 1
-	}
-	return restoreState(digest.Of(fmt.Append(nil, disks)).Short()) | 1
+	return restoreState(digest.Of(fmt.Append(nil, disks)).Short()) | 3
 }
 
 // restore is a slot's progress through those steps.
@@ -265,7 +265,7 @@ func (s *slot) noteCleared() {
 func (s *slot) noteFiles(found Contents, hadFiles bool) {
 	r, next := &s.restore, s.nextToStart()
 	r.hasFiles = found.hasFiles()
-	otherDisks := r.state != writtenTo(found.Disks)
+	otherDisks := r.state != writtenAnywhere && r.state != writtenTo(found.Disks)
 	switch emptied := hadFiles && !s.data.had.haveFiles() && !r.hasFiles; {
 	case r.armed && (r.hasFiles || otherDisks):
 		s.noteCleared()
