@@ -20,6 +20,33 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A staged purge that was superseded still deleted](superseded-purge-deletes.md)
 - [A wave opened for a release that had been taken back](wave-opens-after-a-rollback.md)
 - [A rollback passed over a healthy release after a mistyped secret](wrong-secret-bars-its-release.md)
+- [`apply` dropped a file's wave that picked none of its targets](apply-took-waves-outside-the-targets.md)
+- [A commit for one later site took a release past its canary](commit-for-one-site-passed-the-canary.md)
+- [After a rollback by hand and its commit, the rest of the group never ran](committed-rollback-stranded-its-group.md)
+- [`apply --hotfix --break-freeze` ran the commit's migration in the freeze](hotfix-freed-its-commits-migration.md)
+- [A commit for the canary alone left the later waves on the old release for good](later-waves-stranded-by-a-commit.md)
+- [The console dropped a file's canary, and kept another file's archive](console-drops-a-files-canary.md)
+- [The console's Roll back installed a removed app](console-rollback-installs-a-removed-app.md)
+- [A generation that was staged before the newest was not shown, and could not be paused in the console](earlier-staged-generation-is-not-shown.md)
+- [A cluster dropped the next staged deploy for later ones](staged-deploy-displaced.md)
+- [A cancellation ended the probation of a release with `onFailure: hold`](cancellation-ended-a-probation.md)
+- [A cancellation started the deploy before it outside its window](cancellation-opened-a-window.md)
+- [A fix of a promoted release took the canary back to older code](fix-of-a-promoted-release.md)
+- [`--release running` undid a rollback that was sent at the same moment](running-release-undid-a-rollback.md)
+- [`rollback --change` skipped an app that had returned to its last good release](undo-skipped-an-app.md)
+- [An app whose move was undone and applied again ran on both sites](undone-prune-lost-its-claim.md)
+- [Corrupt Files passed, and opened the next wave](files-pass-untried.md)
+- [A fix of one large program replaced newer code than it was built on](fix-of-a-large-program.md)
+- [A rollback after an undo brought the undone Files back](rollback-after-an-undo-gets-the-undone-files.md)
+- [A commit that dropped a silent canary left the later waves waiting for it](dropped-canary-stranded-its-waves.md)
+- [Undoing a canary's setting took later sites back to older code](undo-of-a-setting-took-the-release-back.md)
+- [A cancellation waited for its group on a cluster of 3.0](cancellation-waits-on-a-cluster-of-three.md)
+- [Code that had been rolled back alone kept Files that were cancelled](rolled-back-code-keeps-cancelled-files.md)
+- [A cancellation let a failure go back past a held migration](cancellation-lost-an-inherited-hold.md)
+- [Undoing a mend left code on the Files from before its commit](undo-of-a-mend-gives-code-older-files.md)
+- [A site that was added again got what had been called off](a-site-that-returned-got-what-was-called-off.md)
+- [Reading the progress of a hotfix deadlocked](the-progress-of-a-hotfix-deadlocked.md)
+- [A replaced wave was called staged and paused](replaced-wave-is-not-called-staged-and-paused.md)
 
 ## The ground's replicas and its API
 - [An upload that was left behind used its request's response](body-outlives-its-response.md)
@@ -34,6 +61,14 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Small requests cost the ground much](small-requests-large-costs.md)
 - [A deploy uploaded to one replica three times](uploads-to-one-replica.md)
 - [A watch was cut on a slow line](watch-cut-on-a-slow-line.md)
+- [Behind a balancer, `replicas` called a sound replica unreachable](balancer-makes-a-replica-unreachable.md)
+- [A download failed with the replica that sent it](download-ends-with-its-replica.md)
+- [Naming 400 clusters failed behind nginx](long-query-fails-behind-a-balancer.md)
+- [Answers had nulls that the OpenAPI file did not allow](openapi-allows-no-null.md)
+- [A pull gave up while its registry restarted behind a balancer](pull-gives-up-at-a-502.md)
+- [A query with two values of one label kept only the last](query-drops-a-labels-value.md)
+- [A repeated deploy failed once its label had gone](repeated-deploy-needs-its-label.md)
+- [The Go client's `Watch` swallowed its callback's error](watch-swallows-its-callbacks-error.md)
 
 ## Backups and restores
 - [The `fleet apply` of a restore put a key in force that its site lacked](a-restore-applies-a-pending-key.md)
@@ -51,6 +86,39 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [After a restore, a rollback passed a lost generation that no report had shown](rollback-past-an-unreported-loss.md)
 - [A second restore blurred what the first had lost](second-restore-blurs-the-first.md)
 - [A revoked token worked on two replicas after a vouching](vouch-beside-an-older-replica.md)
+- [A failed update kept the mirror's disk full](a-failed-update-kept-the-mirrors-disk-full.md)
+- [A following mirror lost a ground that had moved](a-following-mirror-lost-a-ground-that-moved.md)
+- [A mirror trusted files that it had not read](a-mirror-trusted-files-that-it-had-not-read.md)
+- [A partial backup took a plain name](a-partial-backup-took-a-plain-name.md)
+- [Backups stopped at two million crates](backups-stopped-at-two-million-crates.md)
+- [A break of a freeze, just after a restore, paused its generation](a-break-of-a-freeze-paused-its-generation.md)
+- [A moved ground lost its fetched files](a-moved-ground-lost-its-fetched-files.md)
+- [A new freeze erased those that a restore had lost](a-new-freeze-erased-those-that-a-restore-had-lost.md)
+- [A replica started on half a restore](half-a-restore-is-served.md)
+- [`machines retire` said that a replica starts empty when it was restored](retirement-calls-a-restored-replica-empty.md)
+- [`backup-old` was posted as a warning](backup-old-is-a-warning.md)
+- [A success in the backup opened a wave](a-backups-success-opened-a-wave.md)
+- [A commit ended a pause that the ground had lost](a-commit-ended-a-lost-pause.md)
+- [A drill on a freed computer steered the fleet](a-drill-on-a-freed-computer-steered-the-fleet.md)
+- [A crate that a partial restore had left out counted as home](a-lost-crate-counted-as-home.md)
+- [A lost staged deploy ran though its repetition was paused](a-lost-staged-deploy-outran-its-pause.md)
+- [A new computer could not take the place that it was given](a-newcomer-could-not-take-its-place.md)
+- [A prune went by the set that the backup knew](a-prune-went-by-the-backups-set.md)
+- [A raise and a fleet waited for each other](a-raise-and-a-fleet-waited-for-each-other.md)
+- [A ground that was once restored could undo no install](a-restored-ground-could-undo-no-install.md)
+- [`apply` did not bring a release that a partial restore had left out](apply-brought-no-lost-release.md)
+- [`apply` called the backup's release unchanged](apply-called-the-backups-release-unchanged.md)
+- [Old code followed a migration that the ground had lost](old-code-followed-a-lost-migration.md)
+- [A restore revived a withdrawn purge](a-restore-revived-a-withdrawn-purge.md)
+- [A restored ground can accept a deploy that passes the quota](quota-after-a-restore.md)
+- [A ground that moved stranded a site that was away](a-moved-ground-stranded-a-site.md)
+- [A restore under a slow clock numbered a deploy too low](a-slow-clock-numbered-a-deploy-too-low.md)
+- [A vouching resolved the alerts that were open](a-vouching-resolved-open-alerts.md)
+- [A restore hid a relay's upgrade](a-restore-hid-a-relays-upgrade.md)
+- [A backup's count of machines dropped one that was added since](a-backups-count-dropped-a-machine.md)
+- [A shelved site missed a vouching](a-shelved-site-missed-a-vouching.md)
+- [A backup's retirement gave up a later replica's data](a-backups-retirement-gave-up-later-data.md)
+- [Half a restore that 3.0 had left was taken for a person's files](half-a-restore-of-3.0-is-kept.md)
 
 ## Commands and the console
 - [`apply` ignored a `required` that was added to a file](apply-ignores-required.md)
@@ -72,6 +140,23 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A wait never ended once its cluster was retired](wait-for-a-retired-cluster.md)
 - [`wait` exited 0 for a deploy that was taken back before it ran](wait-passes-a-deploy-that-was-taken-back.md)
 - [A zip from Windows was deployed with garbled names](zip-names-in-a-code-page.md)
+- [The commit that mended a required migration could never be applied](failed-required-migration-blocked-apply.md)
+- [`apply --prune` asked again without end after a refusal](refused-prune-was-retried-for-ever.md)
+- [`apply` did not send an image's build for a cluster's new processor](apply-missed-a-new-processor.md)
+- [A large commit was saved in parts, and a large group did not revert together](large-commit-was-not-one-change.md)
+- [Chosen modes were taken for a umask's, and a umask's for chosen ones](modes-taken-for-a-umask.md)
+- [`apply --prune` removed an app that the running release of another needed](prune-removed-what-still-ran.md)
+- [`apply --prune` removed apps that were not its to remove](prune-removed-what-was-not-gone.md)
+- [`wait` succeeded for a purge that had deleted nothing](wait-for-an-unfinished-purge.md)
+- [`wait` judged a generation by what became of later ones](wait-judged-by-later-generations.md)
+- [`apply` called a generation unchanged that read its file in the old way](apply-kept-an-old-meaning.md)
+- [An override of `resources: {gpu: 0}` was dropped](empty-override-was-dropped.md)
+- [Code ran on another commit's Files](code-runs-on-another-commits-files.md)
+- [A commit of Files and a user with a window was always refused](files-refused-for-their-users-window.md)
+- [A front stayed on new code when its backend went back to before both](group-stays-when-the-next-commit-fails.md)
+- [A pruned app that waited for its users went too soon, or never](waiting-prune-went-too-soon-or-never.md)
+- [A commit that put back earlier code waited for ever](earlier-code-waits-for-files-that-are-there.md)
+- [The console called several things by the wrong name](console-says-what-it-knows.md)
 
 ## Status, alerts and forecasts
 - [An open `rollout-failed` alert hid the app's later troubles](failure-hides-later-alerts.md)
@@ -87,6 +172,14 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [After a restart, a sound controller was called impaired](restart-called-a-controller-impaired.md)
 - [`restart --wait` said "done" although an instance had not been restarted](restart-done-too-soon.md)
 - [Status named a release that did not run, and a drain was done too soon](status-named-what-did-not-run.md)
+- [Alertmanager ignored an alert's end if the ground's clock was ahead](alertmanager-ignores-an-end.md)
+- [`builder-down` ended at each change of the ground's leader](builder-down-ends-with-a-leader.md)
+- [A PagerDuty incident stayed open after a new routing key](incident-outlives-its-routing-key.md)
+- [Samples that were too old for Prometheus held back all others](old-samples-hold-back-new-ones.md)
+- [One refused alert stopped all of Alertmanager's reminders](refused-alert-stops-reminders.md)
+- [A sound rollout of Files was called stuck](sound-files-are-called-stuck.md)
+- [A fast clock displaced other sites' logbooks](a-fast-clock-displaced-other-logbooks.md)
+- [`metrics-missing` ended at each restart](metrics-missing-outlasts-a-change-of-leader.md)
 
 ## Delivery and links
 - [A return to an earlier release waited for a report](earlier-release-waits-for-a-report.md)
@@ -100,6 +193,29 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Repeated notices filled thin links](repeated-notices-fill-links.md)
 - [Usable paths that never delivered](routes-that-never-deliver.md)
 - [A cluster that was away filled its relay](silent-cluster-fills-a-relay.md)
+- [Intents for an absent cluster filled a relay's disk](intents-fill-a-relay.md)
+- [A cluster built releases that were never deployed to it](path-through-undeployed-release.md)
+- [The ground and the cluster counted the quota differently](quota-counted-apart.md)
+- [The ground deleted releases that a removal still needed](removal-left-no-way-back.md)
+- [A site was not sent the release that it runs](running-release-not-sent-again.md)
+- [An urgent patch waited as one to be sent ahead](urgent-patch-kept-spare.md)
+- [A cancellation started a release that the cluster had left](cancellation-changed-the-release.md)
+- [A rollback in a freeze installed a release that had never run](rollback-installed-what-never-ran.md)
+- [A repeated request that had changed nothing undid a newer plan](repeat-of-no-change-undoes-a-plan.md)
+- [A second release took the budget of one that had begun](begun-release-was-stranded.md)
+- [Two unsafe changes of bearers were saved](change-of-bearers-passed-its-checks.md)
+- [A CSV plan was misread without a word](csv-plan-was-misread.md)
+- [Routine work took the room that the other replicas held back](followers-reserve-was-taken.md)
+- [Next week's plan made this week's paid link free](next-weeks-plan-unmetered-this-week.md)
+- [A router's fallback passed a budget uncounted](router-sent-one-bearer-over-another.md)
+- [A `links spend` did not let its release through](spend-was-not-all-for-its-release.md)
+- [One fast clock ended a removed app's releases early](one-fast-clock-expired-releases.md)
+- [A deploy that another overtook was refused as over the quota](overtaken-deploy-was-over-quota.md)
+- [An absent site's release was sent down another's link](absent-sites-release-goes-to-another-caller.md)
+- [Files took a paid bearer that they should have left](files-spent-a-paid-bearer.md)
+- [A cluster still held a fifth release in two ways](quota-missed-two-more-copies.md)
+- [A failed bearer came up through another's proxy](two-bearers-shared-one-proxy.md)
+- [A piece that a gateway lost waited for an hour](a-piece-that-a-gateway-lost-waited-an-hour.md)
 
 ## Carried media
 - [A release that was lost at both ends failed every export](export-fails-for-a-lost-release.md)
@@ -111,6 +227,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [`import` took media whose intents were signed with a replaced key](import-under-a-replaced-key.md)
 - [Imports that were refused cost the ground, and foreign ones were called imported](imports.md)
 - [Media that were imported while the controllers had no group never ran](media-dropped-with-no-group.md)
+- [`import` of over 1 MB failed behind nginx](import-fails-behind-a-balancer.md)
+- [An export went by a report from before the site's loss](an-export-went-by-a-report-from-before-a-loss.md)
+- [An export with no leader had none of the waiting files](an-export-with-no-leader-had-no-files.md)
 
 ## Releases and patches
 - [An accepted release could not be installed or started](accepted-release-cannot-start.md)
@@ -138,6 +257,10 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A retirement could be repeated after every keeper was emptied](replayed-retirement.md)
 - [A rollout whose release no disk had never ended](rollout-whose-release-is-lost.md)
 - [The log stood in for a change of keepers](the-log-stood-in-for-a-change-of-keepers.md)
+- [A standby lacked fallbacks and Files](a-standby-lacked-fallbacks-and-files.md)
+- [A takeover forgot what the ground had heard](a-takeover-forgot-what-the-ground-had-heard.md)
+- [`init` forgot how a retired site was laid out](init-forgot-how-a-retired-site-was-laid-out.md)
+- [A probation lost its fallback with the cluster's disks](probation-loses-its-fallback-with-the-disks.md)
 
 ## Rollouts, reverts and holds
 - [The crew's revert undid two generations](crew-revert-undid-too-much.md)
@@ -160,6 +283,24 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A rollout ordered and stopped a replica without end](stateful-release-offered-in-a-loop.md)
 - [A stuck change of `machines` held up a rollback](stuck-move-holds-up-a-rollback.md)
 - [The last good release was not kept up behind a stuck upgrade](stuck-upgrade-heals-nothing.md)
+- [A new file whose label picked no cluster was `unchanged`](new-file-with-a-misspelt-label.md)
+- [Metrics behind a redirect were read as an empty page](metrics-behind-a-redirect.md)
+- [Rules on probation misjudged a new series, and NaN](probation-rules-differ-from-prometheus.md)
+- [A jump of the clock deleted fetched files](a-jump-of-the-clock-deleted-fetched-files.md)
+- [A receipt outlived the ground that gave it](a-receipt-outlived-the-ground-that-gave-it.md)
+- [A change of user that was cut short was never taken back](interrupted-change-of-user-is-not-taken-back.md)
+- [A passing fault made a cluster reject a release for good](rejected-for-good.md)
+- [A retention of zero was read as the default](retention-of-zero.md)
+- [Power cuts let a crashing release pass its probation](power-cuts-pass-a-crashing-release.md)
+- [Mended weights came without their vocabulary](mended-files-come-without-their-partner.md)
+- [Older code under a higher number met a need](older-code-meets-a-need.md)
+- [The ground sent two failed Files again and again](failed-files-are-sent-for-ever.md)
+- [New Files restarted their user outside its window](later-files-ignore-their-users-window.md)
+- [The crew's revert of one app held the next deploy of another](crews-revert-holds-a-partner.md)
+- [A merge silently kept a deleted pass](a-merge-silently-kept-a-deleted-pass.md)
+- [A removed upgrade went on running](lodestar-was-shown-removed-while-it-ran.md)
+- [The ground's answer lifted a hold on a site that was put back](the-grounds-answer-lifted-a-new-hold.md)
+- [The ground's answer revived a lifted hold, and left a reverted release](the-grounds-answer-revived-a-lifted-hold.md)
 
 ## Placement, drains and retirements
 - [A drain answered "done" while an instance stayed](drain-names-nothing-that-stays.md)
@@ -174,6 +315,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Starts on machines that did not fit](start-on-a-machine-that-does-not-fit.md)
 - [A start lacked the address of an app that it needs](start-without-a-needed-address.md)
 - [A replica stayed down beside idle machines](stopped-replicas-bar-their-machines.md)
+- [A dropped machine stayed in service until some later restart](a-dropped-machine-stayed-in-service.md)
+- [A revert had no room for the replicas that its upgrade had stopped](revert-lacks-room-for-stopped-replicas.md)
+- [A retirement dropped what was in play on the site](a-retirement-dropped-what-was-in-play.md)
 
 ## Stateful replicas and their data
 - [A replica whose machine was off while every other disk was lost started empty elsewhere](forgotten-home-is-guessed.md)
@@ -188,6 +332,45 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A stateful replica ran twice, or on data that was not its own](replica-on-the-wrong-data.md)
 - [Stale replica tags set live data aside](stale-replica-tag.md)
 - [A purged directory could keep the copy of its tags](tags-outlive-a-purge.md)
+- [A new controller was ready before it had the waiting files](a-new-controller-was-ready-before-it-had-the-crates.md)
+- [A proxy's page was saved as an outbox's file](a-proxys-page-was-saved-as-a-file.md)
+- [Crates that were home filled the disk while the second computer was off](crates-pile-up-without-a-second-computer.md)
+- [One flipped bit lost all the files of a crate, unsaid](damaged-crate-vanishes.md)
+- [The PostgreSQL example was restored without its roles and other databases](example-dumps-one-database.md)
+- [A file that was handed over again counted twice towards `keep`](file-counted-twice-for-keep.md)
+- [`outbox get --newest` passed over a file that was sent again](file-sent-again-is-not-the-newest.md)
+- [Files stayed in a box for good, with no alert](files-stay-in-a-box-unsaid.md)
+- [The ground deleted files by a `keep` that was not in force](keep-of-a-label-deletes.md)
+- [A file that was handed over late displaced newer ones](late-file-passes-for-the-newest.md)
+- [A file that the app had opened again was deleted from its box](open-file-is-taken.md)
+- [A purge deleted the files that waited in a full outbox](purge-empties-a-full-outbox.md)
+- [A replica started empty while the computer with its dump was away](replica-starts-empty-while-its-dump-is-away.md)
+- [An app that was deployed again after a removal started on older data](redeploy-starts-on-older-data.md)
+- [`site restored` found no state, and said that it was forgotten](site-restored-found-nothing-and-said-done.md)
+- [A hook took from a root container's server the folders that it had been given](hook-takes-a-root-containers-data.md)
+- [A replica started empty when its new image moved the VOLUME](moved-image-volume-starts-a-replica-empty.md)
+- [A new user's hook or job could not write in a new volume or box](new-users-hook-cannot-write-a-new-folder.md)
+- [Setting data aside moved the disk that was mounted on a volume](setting-data-aside-moves-a-mount.md)
+- [A successor of another image user took the data from the instance that still served](surge-takes-the-old-users-data.md)
+- [Data on a volume's own disk was reported lost after a reinstall](volume-on-its-own-disk-is-called-lost.md)
+- [`apply` sent on a configuration file that had failed in staging](failed-file-was-sent-on.md)
+- [A machine that was put back from a recent image raised no alert](recent-image-raises-no-data-lost.md)
+- [A file was taken although its only copy rested on a rotten chunk](crate-rests-on-a-rotten-chunk.md)
+- [`data discard` moved the files that waited in an outbox aside](discard-sets-an-outbox-aside.md)
+- [A queue that had drained its directory was given an old dump](drained-queue-is-restored.md)
+- [A new install after a purge loaded the purged data](purged-data-is-restored.md)
+- [A restore after a fresh install replaced data that had outlived it](restore-replaces-data-that-outlived-a-reinstall.md)
+- [A second computer that had restarted never copied the crates that it missed](second-computer-misses-its-order.md)
+- [A second replica's loss of data was posted to nobody](second-loss-is-not-posted.md)
+- [A file that was put in last passed for an older one](files-are-ordered-by-their-own-dates.md)
+- [A purge kept a file that could never go home, and its alert](purge-spares-what-can-never-go.md)
+- [A rotated log raised `outbox-stuck`](rotated-log-is-called-stuck.md)
+- [A second computer stayed unready for a crate that had gone](second-computer-owes-a-deleted-crate.md)
+- [A revert started old code on data that a held generation had migrated](revert-goes-past-a-held-migration.md)
+- [After a lost disk, a purge hid later dumps, or no longer hid earlier ones](purge-loses-its-date.md)
+- [A replica with a volume stayed down after a takeover and a retirement](replica-with-a-volume-waits-after-a-takeover.md)
+- [Data that the ground had not heard of was lost with no alert](unreported-data-is-lost-in-silence.md)
+- [An earlier image's volume hid data, or stopped a revert](earlier-volume-is-mounted-wrongly.md)
 
 ## Jobs and hooks
 - [A job's first scheduled run could be lost](first-scheduled-run-is-lost.md)
@@ -222,6 +405,18 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A root container left data that the next release could not read](root-container-keeps-the-data.md)
 - [Another program's answer counted as health](strangers-answer-is-health.md)
 - [A new volume was not its app's until the second start](volume-of-another-user.md)
+- [An app stayed reverted if the ground heard of that only after the mending commit](revert-heard-after-its-mend.md)
+- [A replica served from an emptied volume, since another still had logs](emptied-volume-beside-logs-serves-no-rows.md)
+- [A hotfix gave a stateful container a HOME that was not kept](hotfix-moves-a-stateful-containers-home.md)
+- [Mending one file took all the others from a running instance](mending-takes-a-running-instances-files.md)
+- [A stable address cut a job's last bytes off, with a clean end](stable-address-cuts-a-stream-short.md)
+- [A stable address ended a subscription to datagrams after 30 seconds](stable-address-ends-a-subscription.md)
+- [A stable address took a short restart for an outage that had long ended](stable-address-remembers-an-old-outage.md)
+- [A job still succeeded when its stable address had dropped its bytes](stable-address-drops-bytes-unreported.md)
+- [An outgoing instance lost an app that its successor did not need](stable-address-of-an-outgoing-instance-goes-stale.md)
+- [An app that the ground added to a mending commit was not treated as part of it](resent-app-was-no-full-member.md)
+- [A hook was denied its own user's volume after a root container of two users](hook-is-denied-its-own-volume.md)
+- [A hotfix kept the old `HOME` and dropped its volume](hotfix-kept-a-home-without-its-volume.md)
 
 ## Kubernetes
 - [An aggregated API that is down was taken for an outage](aggregated-api-is-an-outage.md)
@@ -269,6 +464,37 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A Job never expired, and a Pod was not restarted](kubernetes-unwatched-work.md)
 - [The upgrade from 7496711 ran a chart's migration again](kubernetes-upgrade-repeats-a-hook.md)
 - [An outage of the Kubernetes API failed a sound release](outage-fails-a-release.md)
+- [A Kubernetes database was reverted with its group](kubernetes-database-reverts-with-its-group.md)
+- [An object that was given back regained an item that the crew had removed](kubernetes-given-back-object-regains-a-removed-item.md)
+- [Kubernetes objects were deleted while a probation or a group could still go back to them](kubernetes-prunes-what-a-probation-or-group-needs.md)
+- [A plain removal deleted a StatefulSet's claims](kubernetes-remove-deletes-a-sets-claims.md)
+- [A revert deleted the claim of a replica that the failed release had added](kubernetes-revert-deletes-added-replicas-claims.md)
+- [A revert ran an expired Job again](kubernetes-revert-repeats-an-expired-job.md)
+- [A Kubernetes rollback overwrote a field that the crew had set](kubernetes-rollback-overwrites-others-fields.md)
+- [Taking back a first install deleted what the crew had handed over](kubernetes-undone-install-deletes-what-was-handed-over.md)
+- [Undoing a chart's removal overwrote its password, and ran its install Job](kubernetes-undone-removal-overwrites-a-password.md)
+- [A revert pruned a role that a running hook had through someone else's binding](kubernetes-hook-loses-a-role-that-others-give-it.md)
+- [A removal's dry run claimed to know more than it did](kubernetes-dry-run-claims-too-much.md)
+- [A database that was a hook was never looked at again](kubernetes-database-that-is-a-hook.md)
+- [A delete hook blocked an app for good, without the right to Secrets](kubernetes-delete-hook-without-secrets.md)
+- [References in a Kubernetes app's `env` stayed as typed](kubernetes-env-is-not-filled-in.md)
+- [A full quota of objects stopped a change that made none](kubernetes-full-quota-stops-a-change.md)
+- [A revert deleted a hook that was at work in an init container](kubernetes-hook-in-its-init-container.md)
+- [`deploy` was silent about a shipped image that nothing would pull](kubernetes-image-in-an-argument.md)
+- [Four more ways lost the password that a claim needed](kubernetes-install-overwrites-a-password-in-use.md)
+- [Charts with an empty protocol or a repeated item failed on the cluster](kubernetes-lists-that-an-apply-refuses.md)
+- [A migration ran for a release that the account could not apply](kubernetes-migration-runs-before-a-forbidden-object.md)
+- [A purge deleted claims that were marked to be kept](kubernetes-purge-deletes-a-marked-claim.md)
+- [Without the right to claims, a removal hung, and `--abandon` deleted claims](kubernetes-removal-without-the-right-to-claims.md)
+- [A replaced kubeconfig was not used until the agent restarted](kubernetes-replaced-kubeconfig-is-not-read.md)
+- [A restart emptied a key that the chart's Job had filled in](kubernetes-restart-empties-what-a-job-filled.md)
+- [A revert left an app at zero pods, and called it healthy](kubernetes-revert-leaves-what-a-hook-stopped.md)
+- [Going back to an older definition erased a field from the crew's objects](kubernetes-rollback-erases-a-definitions-field.md)
+- [A restart of the API server failed a sound rollout](kubernetes-starting-server-fails-a-rollout.md)
+- [The rollback of a removal left out a Job whose work the removal had deleted](kubernetes-undone-removal-skips-a-needed-job.md)
+- [A custom object with no status was ready if its definition could not be read](kubernetes-unreadable-definition-passes.md)
+- [A claim with an empty `volumeName` stopped every restart](kubernetes-empty-volume-name-stops-a-restart.md)
+- [The image of the pods below a partition was no longer served](kubernetes-image-below-a-partition-is-dropped.md)
 
 ## Keys, secrets and access
 - [An app could get more than its own rights](app-gains-rights.md)
@@ -286,6 +512,31 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The console's single sign-on failed in an election](sign-on-fails-in-an-election.md)
 - [Views and exports went past a role](views-past-a-role.md)
 - [A host volume gave more than its spec said](volumes-give-too-much.md)
+- [The audit log named a hidden app in another's refusal](audited-refusal-names-a-hidden-app.md)
+- [A cancellation started a privileged version that had never run](cancel-starts-a-privileged-version.md)
+- [Claims named hidden clusters](claims-name-hidden-clusters.md)
+- [A drain that could not finish named hidden apps](drain-names-a-hidden-app.md)
+- [A viewer of Files read the name and the log of a hidden user](files-show-a-hidden-users-log.md)
+- [`get` showed the settings of hidden clusters](get-shows-hidden-overrides.md)
+- [The alert of a halted group named a hidden app](halted-groups-alert-names-a-hidden-app.md)
+- [A hotfix let a team's code load another team's dump](hotfix-loads-a-hidden-dump.md)
+- [A hotfix let a team's code read Files that the team may not view](hotfix-reads-hidden-files.md)
+- [A rollback gave code Files that its caller may not view](rollback-reads-hidden-files.md)
+- [The note of a taken port named a hidden app](taken-port-names-a-hidden-app.md)
+- [A restored ground believed revoked sites and signers again](a-restored-ground-forgot-revocations.md)
+- [Two reverts by the crew had one audit entry](two-reverts-had-one-audit-entry.md)
+- [A former secret showed in metrics after an agent's restart](former-secret-in-metrics.md)
+- [An `apply` that was refused for want of rights left no audit entry](refused-apply-is-not-audited.md)
+- [The use of a revoked session left no audit entry](revoked-session-is-not-audited.md)
+- [A session kept the groups of a claim that no longer counted](session-outlives-its-groups-claim.md)
+- [A viewer could import another team's outbox files](viewer-imports-files.md)
+- [A site that listened for over eight peers cut their sessions without end](ninth-caller-cuts-a-session.md)
+- [`token revoke sso:EMAIL` missed sessions](revocation-misses-an-unverified-address.md)
+- [A sign-on that was under way outlived its client](sign-on-outlives-its-client.md)
+- [A pause started a privileged version that a cancellation could not](pause-started-a-privileged-deploy.md)
+- [A hotfix of settings ran with Files that its sender may not view](hotfix-on-a-probations-fallback-reads-no-hidden-files.md)
+- [A plain deployer could let a privileged version begin](orders-start-no-privileged-app.md)
+- [The answer to a pause named hidden clusters](pause-names-no-hidden-cluster.md)
 
 ## Upgrades of Lodestar
 - [A raised level was taken for proof that an agent on 7496711 had been wiped](a-raised-level-was-taken-for-a-wiped-disk.md)
@@ -304,6 +555,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Adding a standby stopped the nodes whose package was 7496711](standby-stops-the-old-package.md)
 - [An agent tried an older upgrade of Lodestar](upgrade-from-an-old-disk.md)
 - [An upgrade could lose a site that nobody can visit](upgrade-loses-a-site.md)
+- [A controller with the package of 2.0 stripped the later keys from specs](an-older-package-stripped-the-record.md)
+- [A group behind a gateway could not be upgraded](site-behind-a-gateway-never-upgrades.md)
+- [A wiped site refused an unsigned return to a program](a-wiped-site-refused-an-unsigned-return.md)
 
 ## Tests and checkers
 - [The lab's fast clock shortened the test apps' deadlines](fast-clock-shortens-deadlines.md)
@@ -326,262 +580,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A test took a stranger for an instance that had ended](tests-trust-process-numbers.md)
 - [Two tests failed when the machine was very busy](tests-wait-on-a-slow-disk.md)
 - [The checker did not know of an op that was read, and lost before its answer](unanswered-op-lost-with-two-disks.md)
-
-## Others
-- [The audit log named a hidden app in another's refusal](audited-refusal-names-a-hidden-app.md)
-- [A cancellation started a privileged version that had never run](cancel-starts-a-privileged-version.md)
-- [Claims named hidden clusters](claims-name-hidden-clusters.md)
-- [A drain that could not finish named hidden apps](drain-names-a-hidden-app.md)
-- [A viewer of Files read the name and the log of a hidden user](files-show-a-hidden-users-log.md)
-- [`get` showed the settings of hidden clusters](get-shows-hidden-overrides.md)
-- [The alert of a halted group named a hidden app](halted-groups-alert-names-a-hidden-app.md)
-- [A hotfix let a team's code load another team's dump](hotfix-loads-a-hidden-dump.md)
-- [A hotfix let a team's code read Files that the team may not view](hotfix-reads-hidden-files.md)
-- [A rollback gave code Files that its caller may not view](rollback-reads-hidden-files.md)
-- [The note of a taken port named a hidden app](taken-port-names-a-hidden-app.md)
-- [A dropped machine stayed in service until some later restart](a-dropped-machine-stayed-in-service.md)
-- [A failed update kept the mirror's disk full](a-failed-update-kept-the-mirrors-disk-full.md)
-- [A following mirror lost a ground that had moved](a-following-mirror-lost-a-ground-that-moved.md)
-- [A mirror trusted files that it had not read](a-mirror-trusted-files-that-it-had-not-read.md)
-- [A new controller was ready before it had the waiting files](a-new-controller-was-ready-before-it-had-the-crates.md)
-- [A partial backup took a plain name](a-partial-backup-took-a-plain-name.md)
-- [A proxy's page was saved as an outbox's file](a-proxys-page-was-saved-as-a-file.md)
-- [A restored ground believed revoked sites and signers again](a-restored-ground-forgot-revocations.md)
-- [A controller with the package of 2.0 stripped the later keys from specs](an-older-package-stripped-the-record.md)
-- [Backups stopped at two million crates](backups-stopped-at-two-million-crates.md)
-- [`apply` dropped a file's wave that picked none of its targets](apply-took-waves-outside-the-targets.md)
-- [A commit for one later site took a release past its canary](commit-for-one-site-passed-the-canary.md)
-- [After a rollback by hand and its commit, the rest of the group never ran](committed-rollback-stranded-its-group.md)
-- [The commit that mended a required migration could never be applied](failed-required-migration-blocked-apply.md)
-- [`apply --hotfix --break-freeze` ran the commit's migration in the freeze](hotfix-freed-its-commits-migration.md)
-- [A commit for the canary alone left the later waves on the old release for good](later-waves-stranded-by-a-commit.md)
-- [A new file whose label picked no cluster was `unchanged`](new-file-with-a-misspelt-label.md)
-- [`apply --prune` asked again without end after a refusal](refused-prune-was-retried-for-ever.md)
-- [An app stayed reverted if the ground heard of that only after the mending commit](revert-heard-after-its-mend.md)
-- [The console dropped a file's canary, and kept another file's archive](console-drops-a-files-canary.md)
-- [The console's Roll back installed a removed app](console-rollback-installs-a-removed-app.md)
-- [A generation that was staged before the newest was not shown, and could not be paused in the console](earlier-staged-generation-is-not-shown.md)
-- [Crates that were home filled the disk while the second computer was off](crates-pile-up-without-a-second-computer.md)
-- [One flipped bit lost all the files of a crate, unsaid](damaged-crate-vanishes.md)
-- [The PostgreSQL example was restored without its roles and other databases](example-dumps-one-database.md)
-- [A file that was handed over again counted twice towards `keep`](file-counted-twice-for-keep.md)
-- [`outbox get --newest` passed over a file that was sent again](file-sent-again-is-not-the-newest.md)
-- [Files stayed in a box for good, with no alert](files-stay-in-a-box-unsaid.md)
-- [The ground deleted files by a `keep` that was not in force](keep-of-a-label-deletes.md)
-- [A file that was handed over late displaced newer ones](late-file-passes-for-the-newest.md)
-- [A file that the app had opened again was deleted from its box](open-file-is-taken.md)
-- [A purge deleted the files that waited in a full outbox](purge-empties-a-full-outbox.md)
-- [A replica started empty while the computer with its dump was away](replica-starts-empty-while-its-dump-is-away.md)
-- [Metrics behind a redirect were read as an empty page](metrics-behind-a-redirect.md)
-- [Rules on probation misjudged a new series, and NaN](probation-rules-differ-from-prometheus.md)
-- [An app that was deployed again after a removal started on older data](redeploy-starts-on-older-data.md)
-- [A revert had no room for the replicas that its upgrade had stopped](revert-lacks-room-for-stopped-replicas.md)
-- [A break of a freeze, just after a restore, paused its generation](a-break-of-a-freeze-paused-its-generation.md)
-- [A jump of the clock deleted fetched files](a-jump-of-the-clock-deleted-fetched-files.md)
-- [A moved ground lost its fetched files](a-moved-ground-lost-its-fetched-files.md)
-- [A new freeze erased those that a restore had lost](a-new-freeze-erased-those-that-a-restore-had-lost.md)
-- [A receipt outlived the ground that gave it](a-receipt-outlived-the-ground-that-gave-it.md)
-- [A retirement dropped what was in play on the site](a-retirement-dropped-what-was-in-play.md)
-- [A standby lacked fallbacks and Files](a-standby-lacked-fallbacks-and-files.md)
-- [`site restored` found no state, and said that it was forgotten](site-restored-found-nothing-and-said-done.md)
-- [Two reverts by the crew had one audit entry](two-reverts-had-one-audit-entry.md)
-- [A replica served from an emptied volume, since another still had logs](emptied-volume-beside-logs-serves-no-rows.md)
-- [A hook took from a root container's server the folders that it had been given](hook-takes-a-root-containers-data.md)
-- [A hotfix gave a stateful container a HOME that was not kept](hotfix-moves-a-stateful-containers-home.md)
-- [A change of user that was cut short was never taken back](interrupted-change-of-user-is-not-taken-back.md)
-- [A Kubernetes database was reverted with its group](kubernetes-database-reverts-with-its-group.md)
-- [An object that was given back regained an item that the crew had removed](kubernetes-given-back-object-regains-a-removed-item.md)
-- [Kubernetes objects were deleted while a probation or a group could still go back to them](kubernetes-prunes-what-a-probation-or-group-needs.md)
-- [A plain removal deleted a StatefulSet's claims](kubernetes-remove-deletes-a-sets-claims.md)
-- [A revert deleted the claim of a replica that the failed release had added](kubernetes-revert-deletes-added-replicas-claims.md)
-- [A revert ran an expired Job again](kubernetes-revert-repeats-an-expired-job.md)
-- [A Kubernetes rollback overwrote a field that the crew had set](kubernetes-rollback-overwrites-others-fields.md)
-- [Taking back a first install deleted what the crew had handed over](kubernetes-undone-install-deletes-what-was-handed-over.md)
-- [Undoing a chart's removal overwrote its password, and ran its install Job](kubernetes-undone-removal-overwrites-a-password.md)
-- [Mending one file took all the others from a running instance](mending-takes-a-running-instances-files.md)
-- [A replica started empty when its new image moved the VOLUME](moved-image-volume-starts-a-replica-empty.md)
-- [A new user's hook or job could not write in a new volume or box](new-users-hook-cannot-write-a-new-folder.md)
-- [Setting data aside moved the disk that was mounted on a volume](setting-data-aside-moves-a-mount.md)
-- [A stable address cut a job's last bytes off, with a clean end](stable-address-cuts-a-stream-short.md)
-- [A stable address ended a subscription to datagrams after 30 seconds](stable-address-ends-a-subscription.md)
-- [A stable address took a short restart for an outage that had long ended](stable-address-remembers-an-old-outage.md)
-- [A successor of another image user took the data from the instance that still served](surge-takes-the-old-users-data.md)
-- [Data on a volume's own disk was reported lost after a reinstall](volume-on-its-own-disk-is-called-lost.md)
-- [A revert pruned a role that a running hook had through someone else's binding](kubernetes-hook-loses-a-role-that-others-give-it.md)
-- [Intents for an absent cluster filled a relay's disk](intents-fill-a-relay.md)
-- [A cluster built releases that were never deployed to it](path-through-undeployed-release.md)
-- [The ground and the cluster counted the quota differently](quota-counted-apart.md)
-- [A passing fault made a cluster reject a release for good](rejected-for-good.md)
-- [The ground deleted releases that a removal still needed](removal-left-no-way-back.md)
-- [A retention of zero was read as the default](retention-of-zero.md)
-- [A site was not sent the release that it runs](running-release-not-sent-again.md)
-- [A cluster dropped the next staged deploy for later ones](staged-deploy-displaced.md)
-- [An urgent patch waited as one to be sent ahead](urgent-patch-kept-spare.md)
-- [`apply` did not send an image's build for a cluster's new processor](apply-missed-a-new-processor.md)
-- [A cancellation started a release that the cluster had left](cancellation-changed-the-release.md)
-- [A cancellation ended the probation of a release with `onFailure: hold`](cancellation-ended-a-probation.md)
-- [A cancellation started the deploy before it outside its window](cancellation-opened-a-window.md)
-- [`apply` sent on a configuration file that had failed in staging](failed-file-was-sent-on.md)
-- [A fix of a promoted release took the canary back to older code](fix-of-a-promoted-release.md)
-- [A large commit was saved in parts, and a large group did not revert together](large-commit-was-not-one-change.md)
-- [Chosen modes were taken for a umask's, and a umask's for chosen ones](modes-taken-for-a-umask.md)
-- [`apply --prune` removed an app that the running release of another needed](prune-removed-what-still-ran.md)
-- [`apply --prune` removed apps that were not its to remove](prune-removed-what-was-not-gone.md)
-- [A rollback in a freeze installed a release that had never run](rollback-installed-what-never-ran.md)
-- [`--release running` undid a rollback that was sent at the same moment](running-release-undid-a-rollback.md)
-- [`rollback --change` skipped an app that had returned to its last good release](undo-skipped-an-app.md)
-- [An app whose move was undone and applied again ran on both sites](undone-prune-lost-its-claim.md)
-- [`wait` succeeded for a purge that had deleted nothing](wait-for-an-unfinished-purge.md)
-- [`wait` judged a generation by what became of later ones](wait-judged-by-later-generations.md)
-- [Power cuts let a crashing release pass its probation](power-cuts-pass-a-crashing-release.md)
-- [A machine that was put back from a recent image raised no alert](recent-image-raises-no-data-lost.md)
-- [A removal's dry run claimed to know more than it did](kubernetes-dry-run-claims-too-much.md)
-- [A file was taken although its only copy rested on a rotten chunk](crate-rests-on-a-rotten-chunk.md)
-- [`data discard` moved the files that waited in an outbox aside](discard-sets-an-outbox-aside.md)
-- [A queue that had drained its directory was given an old dump](drained-queue-is-restored.md)
-- [A former secret showed in metrics after an agent's restart](former-secret-in-metrics.md)
-- [A replica started on half a restore](half-a-restore-is-served.md)
-- [A new install after a purge loaded the purged data](purged-data-is-restored.md)
-- [A restore after a fresh install replaced data that had outlived it](restore-replaces-data-that-outlived-a-reinstall.md)
-- [`machines retire` said that a replica starts empty when it was restored](retirement-calls-a-restored-replica-empty.md)
-- [A second computer that had restarted never copied the crates that it missed](second-computer-misses-its-order.md)
-- [Alertmanager ignored an alert's end if the ground's clock was ahead](alertmanager-ignores-an-end.md)
-- [`backup-old` was posted as a warning](backup-old-is-a-warning.md)
-- [Behind a balancer, `replicas` called a sound replica unreachable](balancer-makes-a-replica-unreachable.md)
-- [`builder-down` ended at each change of the ground's leader](builder-down-ends-with-a-leader.md)
-- [A download failed with the replica that sent it](download-ends-with-its-replica.md)
-- [`import` of over 1 MB failed behind nginx](import-fails-behind-a-balancer.md)
-- [A PagerDuty incident stayed open after a new routing key](incident-outlives-its-routing-key.md)
-- [Naming 400 clusters failed behind nginx](long-query-fails-behind-a-balancer.md)
-- [Samples that were too old for Prometheus held back all others](old-samples-hold-back-new-ones.md)
-- [Answers had nulls that the OpenAPI file did not allow](openapi-allows-no-null.md)
-- [A pull gave up while its registry restarted behind a balancer](pull-gives-up-at-a-502.md)
-- [A query with two values of one label kept only the last](query-drops-a-labels-value.md)
-- [One refused alert stopped all of Alertmanager's reminders](refused-alert-stops-reminders.md)
-- [An `apply` that was refused for want of rights left no audit entry](refused-apply-is-not-audited.md)
-- [A repeated request that had changed nothing undid a newer plan](repeat-of-no-change-undoes-a-plan.md)
-- [A repeated deploy failed once its label had gone](repeated-deploy-needs-its-label.md)
-- [The use of a revoked session left no audit entry](revoked-session-is-not-audited.md)
-- [A second replica's loss of data was posted to nobody](second-loss-is-not-posted.md)
-- [A session kept the groups of a claim that no longer counted](session-outlives-its-groups-claim.md)
-- [A sound rollout of Files was called stuck](sound-files-are-called-stuck.md)
-- [A viewer could import another team's outbox files](viewer-imports-files.md)
-- [The Go client's `Watch` swallowed its callback's error](watch-swallows-its-callbacks-error.md)
-- [A second release took the budget of one that had begun](begun-release-was-stranded.md)
-- [Two unsafe changes of bearers were saved](change-of-bearers-passed-its-checks.md)
-- [A CSV plan was misread without a word](csv-plan-was-misread.md)
-- [Routine work took the room that the other replicas held back](followers-reserve-was-taken.md)
-- [Next week's plan made this week's paid link free](next-weeks-plan-unmetered-this-week.md)
-- [A router's fallback passed a budget uncounted](router-sent-one-bearer-over-another.md)
-- [A `links spend` did not let its release through](spend-was-not-all-for-its-release.md)
-- [A success in the backup opened a wave](a-backups-success-opened-a-wave.md)
-- [A commit ended a pause that the ground had lost](a-commit-ended-a-lost-pause.md)
-- [A drill on a freed computer steered the fleet](a-drill-on-a-freed-computer-steered-the-fleet.md)
-- [A crate that a partial restore had left out counted as home](a-lost-crate-counted-as-home.md)
-- [A lost staged deploy ran though its repetition was paused](a-lost-staged-deploy-outran-its-pause.md)
-- [A new computer could not take the place that it was given](a-newcomer-could-not-take-its-place.md)
-- [A prune went by the set that the backup knew](a-prune-went-by-the-backups-set.md)
-- [A raise and a fleet waited for each other](a-raise-and-a-fleet-waited-for-each-other.md)
-- [A ground that was once restored could undo no install](a-restored-ground-could-undo-no-install.md)
-- [`apply` did not bring a release that a partial restore had left out](apply-brought-no-lost-release.md)
-- [`apply` called the backup's release unchanged](apply-called-the-backups-release-unchanged.md)
-- [Old code followed a migration that the ground had lost](old-code-followed-a-lost-migration.md)
-- [One fast clock ended a removed app's releases early](one-fast-clock-expired-releases.md)
-- [A deploy that another overtook was refused as over the quota](overtaken-deploy-was-over-quota.md)
-- [`apply` called a generation unchanged that read its file in the old way](apply-kept-an-old-meaning.md)
-- [An override of `resources: {gpu: 0}` was dropped](empty-override-was-dropped.md)
-- [An absent site's release was sent down another's link](absent-sites-release-goes-to-another-caller.md)
-- [A file that was put in last passed for an older one](files-are-ordered-by-their-own-dates.md)
-- [A site that listened for over eight peers cut their sessions without end](ninth-caller-cuts-a-session.md)
-- [A purge kept a file that could never go home, and its alert](purge-spares-what-can-never-go.md)
-- [`token revoke sso:EMAIL` missed sessions](revocation-misses-an-unverified-address.md)
-- [A rotated log raised `outbox-stuck`](rotated-log-is-called-stuck.md)
-- [A second computer stayed unready for a crate that had gone](second-computer-owes-a-deleted-crate.md)
-- [A sign-on that was under way outlived its client](sign-on-outlives-its-client.md)
-- [A group behind a gateway could not be upgraded](site-behind-a-gateway-never-upgrades.md)
-- [Code ran on another commit's Files](code-runs-on-another-commits-files.md)
-- [Corrupt Files passed, and opened the next wave](files-pass-untried.md)
-- [A commit of Files and a user with a window was always refused](files-refused-for-their-users-window.md)
-- [A front stayed on new code when its backend went back to before both](group-stays-when-the-next-commit-fails.md)
-- [Mended weights came without their vocabulary](mended-files-come-without-their-partner.md)
-- [Older code under a higher number met a need](older-code-meets-a-need.md)
-- [A revert started old code on data that a held generation had migrated](revert-goes-past-a-held-migration.md)
-- [A fast clock displaced other sites' logbooks](a-fast-clock-displaced-other-logbooks.md)
-- [A restore revived a withdrawn purge](a-restore-revived-a-withdrawn-purge.md)
-- [A takeover forgot what the ground had heard](a-takeover-forgot-what-the-ground-had-heard.md)
-- [A wiped site refused an unsigned return to a program](a-wiped-site-refused-an-unsigned-return.md)
-- [An export went by a report from before the site's loss](an-export-went-by-a-report-from-before-a-loss.md)
-- [An export with no leader had none of the waiting files](an-export-with-no-leader-had-no-files.md)
-- [`init` forgot how a retired site was laid out](init-forgot-how-a-retired-site-was-laid-out.md)
-- [Files took a paid bearer that they should have left](files-spent-a-paid-bearer.md)
-- [A restored ground can accept a deploy that passes the quota](quota-after-a-restore.md)
-- [A cluster still held a fifth release in two ways](quota-missed-two-more-copies.md)
-- [A failed bearer came up through another's proxy](two-bearers-shared-one-proxy.md)
-- [After a lost disk, a purge hid later dumps, or no longer hid earlier ones](purge-loses-its-date.md)
-- [A replica with a volume stayed down after a takeover and a retirement](replica-with-a-volume-waits-after-a-takeover.md)
-- [A probation lost its fallback with the cluster's disks](probation-loses-its-fallback-with-the-disks.md)
-- [Data that the ground had not heard of was lost with no alert](unreported-data-is-lost-in-silence.md)
-- [A database that was a hook was never looked at again](kubernetes-database-that-is-a-hook.md)
-- [A delete hook blocked an app for good, without the right to Secrets](kubernetes-delete-hook-without-secrets.md)
-- [References in a Kubernetes app's `env` stayed as typed](kubernetes-env-is-not-filled-in.md)
-- [A full quota of objects stopped a change that made none](kubernetes-full-quota-stops-a-change.md)
-- [A revert deleted a hook that was at work in an init container](kubernetes-hook-in-its-init-container.md)
-- [`deploy` was silent about a shipped image that nothing would pull](kubernetes-image-in-an-argument.md)
-- [Four more ways lost the password that a claim needed](kubernetes-install-overwrites-a-password-in-use.md)
-- [Charts with an empty protocol or a repeated item failed on the cluster](kubernetes-lists-that-an-apply-refuses.md)
-- [A migration ran for a release that the account could not apply](kubernetes-migration-runs-before-a-forbidden-object.md)
-- [A purge deleted claims that were marked to be kept](kubernetes-purge-deletes-a-marked-claim.md)
-- [Without the right to claims, a removal hung, and `--abandon` deleted claims](kubernetes-removal-without-the-right-to-claims.md)
-- [A replaced kubeconfig was not used until the agent restarted](kubernetes-replaced-kubeconfig-is-not-read.md)
-- [A restart emptied a key that the chart's Job had filled in](kubernetes-restart-empties-what-a-job-filled.md)
-- [A revert left an app at zero pods, and called it healthy](kubernetes-revert-leaves-what-a-hook-stopped.md)
-- [Going back to an older definition erased a field from the crew's objects](kubernetes-rollback-erases-a-definitions-field.md)
-- [A restart of the API server failed a sound rollout](kubernetes-starting-server-fails-a-rollout.md)
-- [The rollback of a removal left out a Job whose work the removal had deleted](kubernetes-undone-removal-skips-a-needed-job.md)
-- [A custom object with no status was ready if its definition could not be read](kubernetes-unreadable-definition-passes.md)
-- [A job still succeeded when its stable address had dropped its bytes](stable-address-drops-bytes-unreported.md)
-- [An outgoing instance lost an app that its successor did not need](stable-address-of-an-outgoing-instance-goes-stale.md)
-- [A fix of one large program replaced newer code than it was built on](fix-of-a-large-program.md)
-- [A ground that moved stranded a site that was away](a-moved-ground-stranded-a-site.md)
-- [A restore under a slow clock numbered a deploy too low](a-slow-clock-numbered-a-deploy-too-low.md)
-- [A vouching resolved the alerts that were open](a-vouching-resolved-open-alerts.md)
-- [A claim with an empty `volumeName` stopped every restart](kubernetes-empty-volume-name-stops-a-restart.md)
-- [The ground sent two failed Files again and again](failed-files-are-sent-for-ever.md)
-- [A rollback after an undo brought the undone Files back](rollback-after-an-undo-gets-the-undone-files.md)
 - [The lab's stand-in sites ran nothing](stand-ins-dropped-guarded-intents.md)
 - [The simulator's administrator skipped a step of the restore](the-labs-administrator-never-resumed-keys.md)
-- [A commit that dropped a silent canary left the later waves waiting for it](dropped-canary-stranded-its-waves.md)
-- [An app that the ground added to a mending commit was not treated as part of it](resent-app-was-no-full-member.md)
-- [Undoing a canary's setting took later sites back to older code](undo-of-a-setting-took-the-release-back.md)
-- [A pruned app that waited for its users went too soon, or never](waiting-prune-went-too-soon-or-never.md)
-- [The image of the pods below a partition was no longer served](kubernetes-image-below-a-partition-is-dropped.md)
-- [A cancellation waited for its group on a cluster of 3.0](cancellation-waits-on-a-cluster-of-three.md)
-- [A commit that put back earlier code waited for ever](earlier-code-waits-for-files-that-are-there.md)
-- [New Files restarted their user outside its window](later-files-ignore-their-users-window.md)
-- [The crew's revert of one app held the next deploy of another](crews-revert-holds-a-partner.md)
-- [Code that had been rolled back alone kept Files that were cancelled](rolled-back-code-keeps-cancelled-files.md)
-- [A merge silently kept a deleted pass](a-merge-silently-kept-a-deleted-pass.md)
-- [A piece that a gateway lost waited for an hour](a-piece-that-a-gateway-lost-waited-an-hour.md)
-- [A restore hid a relay's upgrade](a-restore-hid-a-relays-upgrade.md)
-- [A removed upgrade went on running](lodestar-was-shown-removed-while-it-ran.md)
-- [An earlier image's volume hid data, or stopped a revert](earlier-volume-is-mounted-wrongly.md)
-- [A hook was denied its own user's volume after a root container of two users](hook-is-denied-its-own-volume.md)
-- [A cancellation let a failure go back past a held migration](cancellation-lost-an-inherited-hold.md)
-- [Undoing a mend left code on the Files from before its commit](undo-of-a-mend-gives-code-older-files.md)
-- [A backup's count of machines dropped one that was added since](a-backups-count-dropped-a-machine.md)
-- [A shelved site missed a vouching](a-shelved-site-missed-a-vouching.md)
-- [A site that was added again got what had been called off](a-site-that-returned-got-what-was-called-off.md)
-- [The ground's answer lifted a hold on a site that was put back](the-grounds-answer-lifted-a-new-hold.md)
-- [The ground's answer revived a lifted hold, and left a reverted release](the-grounds-answer-revived-a-lifted-hold.md)
-- [Reading the progress of a hotfix deadlocked](the-progress-of-a-hotfix-deadlocked.md)
-- [A hotfix kept the old `HOME` and dropped its volume](hotfix-kept-a-home-without-its-volume.md)
-- [A pause started a privileged version that a cancellation could not](pause-started-a-privileged-deploy.md)
-- [A backup's retirement gave up a later replica's data](a-backups-retirement-gave-up-later-data.md)
 - [The simulator lost a restore's write with its agent](the-model-lost-a-restores-write.md)
-- [The console called several things by the wrong name](console-says-what-it-knows.md)
-- [A hotfix of settings ran with Files that its sender may not view](hotfix-on-a-probations-fallback-reads-no-hidden-files.md)
-- [`metrics-missing` ended at each restart](metrics-missing-outlasts-a-change-of-leader.md)
-- [A plain deployer could let a privileged version begin](orders-start-no-privileged-app.md)
-- [The answer to a pause named hidden clusters](pause-names-no-hidden-cluster.md)
-- [A replaced wave was called staged and paused](replaced-wave-is-not-called-staged-and-paused.md)
-- [Half a restore that 3.0 had left was taken for a person's files](half-a-restore-of-3.0-is-kept.md)
