@@ -182,6 +182,11 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [`metrics-missing` ended at each restart](metrics-missing-outlasts-a-change-of-leader.md)
 
 ## Delivery and links
+- [A jump of the clock deleted fetched files](a-jump-of-the-clock-deleted-fetched-files.md)
+- [A receipt outlived the ground that gave it](a-receipt-outlived-the-ground-that-gave-it.md)
+- [A passing fault made a cluster reject a release for good](rejected-for-good.md)
+- [A retention of zero was read as the default](retention-of-zero.md)
+- [A merge silently kept a deleted pass](a-merge-silently-kept-a-deleted-pass.md)
 - [A return to an earlier release waited for a report](earlier-release-waits-for-a-report.md)
 - [A release that waited on its cluster was taken for lost](waiting-release-taken-for-lost.md)
 - [Whoever called a gateway's port was sent bundles](gateway-caller-takes-the-link.md)
@@ -286,18 +291,13 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A new file whose label picked no cluster was `unchanged`](new-file-with-a-misspelt-label.md)
 - [Metrics behind a redirect were read as an empty page](metrics-behind-a-redirect.md)
 - [Rules on probation misjudged a new series, and NaN](probation-rules-differ-from-prometheus.md)
-- [A jump of the clock deleted fetched files](a-jump-of-the-clock-deleted-fetched-files.md)
-- [A receipt outlived the ground that gave it](a-receipt-outlived-the-ground-that-gave-it.md)
 - [A change of user that was cut short was never taken back](interrupted-change-of-user-is-not-taken-back.md)
-- [A passing fault made a cluster reject a release for good](rejected-for-good.md)
-- [A retention of zero was read as the default](retention-of-zero.md)
 - [Power cuts let a crashing release pass its probation](power-cuts-pass-a-crashing-release.md)
 - [Mended weights came without their vocabulary](mended-files-come-without-their-partner.md)
 - [Older code under a higher number met a need](older-code-meets-a-need.md)
 - [The ground sent two failed Files again and again](failed-files-are-sent-for-ever.md)
 - [New Files restarted their user outside its window](later-files-ignore-their-users-window.md)
 - [The crew's revert of one app held the next deploy of another](crews-revert-holds-a-partner.md)
-- [A merge silently kept a deleted pass](a-merge-silently-kept-a-deleted-pass.md)
 - [A removed upgrade went on running](lodestar-was-shown-removed-while-it-ran.md)
 - [The ground's answer lifted a hold on a site that was put back](the-grounds-answer-lifted-a-new-hold.md)
 - [The ground's answer revived a lifted hold, and left a reverted release](the-grounds-answer-revived-a-lifted-hold.md)
