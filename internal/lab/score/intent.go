@@ -98,7 +98,7 @@ func (c *checker) addIntents(op *scenario.Op, generation uint64, events []record
 		case op.Kind == scenario.Remove:
 			in.version = nothing
 		case op.Kind == scenario.Rollback:
-			in.version = h.rollbackVersion(op, events)
+			in.version = c.rollbackVersion(h, op, events)
 		case op.Broken:
 			in.outcome = record.Failed
 		}

@@ -8,6 +8,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
+	"lodestar/internal/protocol/message"
 )
 
 // Load is one run of a restore's command.
@@ -44,6 +45,8 @@ func (p *placement) checkRestores() {
 			p.broke(score.Whole, load.From, "%v ran on data that was there", load)
 		} else if newest, kept := p.keptCopy(load.From); kept && loaded.File != "" && loaded.Order < newest.Order {
 			p.broke(score.Whole, load.From, "%v passed over %s, which is newer", load, newest.File)
+		} else if loaded.File != "" && p.surelyPurged(loaded, load.From) {
+			p.broke(score.Ordered, load.From, "%v brought back data that had been purged", load)
 		}
 	}
 	for _, process := range p.processes {
@@ -71,8 +74,20 @@ func (s *site) keptCopy(t time.Duration) (newest Copy, kept bool) {
 // purgedSince reports whether the app was purged between the taking of a copy and the generation of a process. The copy then has purged data.
 func (p *placement) purgedSince(c Copy, process *Process) bool {
 	return slices.ContainsFunc(p.intents, func(in *intent) bool {
-		// The purge was over before any later generation ran.
-		overBefore := slices.ContainsFunc(p.processes, func(later *Process) bool { return later.Generation > in.Generation && later.From < c.Put })
+		// The purge was over once status said so, and before any later generation ran.
+		overBefore := p.shownRemoved(in) < c.Put && !p.skewed() && !p.mayHaveForgotten(in.From, process.From) ||
+			slices.ContainsFunc(p.processes, func(later *Process) bool { return later.Generation > in.Generation && later.From < c.Put })
 		return in.Purge && in.Generation < process.Generation && p.outcome(in.Generation).State != api.StateSuperseded && !overBefore
 	})
+}
+
+// surelyPurged reports whether a purge was asked for after a copy was put, and was over by some time. The cluster dates both by its clock, and must remember that.
+func (p *placement) surelyPurged(c Copy, by time.Duration) bool {
+	return !p.skewed() && slices.ContainsFunc(p.intents, func(in *intent) bool {
+		return in.Purge && c.Put < in.From && p.shownRemoved(in) < by && !p.mayHaveForgotten(in.From, by)
+	})
+}
+
+func (p *placement) shownRemoved(in *intent) time.Duration {
+	return p.firstShown(func(s message.AppStatus) bool { return s.Generation == in.Generation && s.State == message.Removed })
 }
