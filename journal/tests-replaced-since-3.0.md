@@ -1,6 +1,6 @@
 # Tests that were replaced since 3.0
 
-A wrong test may be replaced only by one as strict, checked by someone else. This is that check of each change since ab0cebf to an existing test, checker, saved case, workload or promise. The reader was a model that wrote none of them. Verdicts are by reading, unless a test is named as proof. The reader's own three changes have had no second reader. `test/faults` and `scenarios` are unchanged.
+A wrong test may be replaced only by one as strict, checked by someone else. This is that check of each change since ab0cebf to an existing test, checker, saved case, workload or promise. The reader was a model that wrote none of them. Verdicts are by reading, unless a test is named as proof. The reader's own four changes have had no second reader. `scenarios` is unchanged.
 
 ## Tightened
 
@@ -8,6 +8,7 @@ A wrong test may be replaced only by one as strict, checked by someone else. Thi
 |---|---|
 | `usage`: a replica may start empty after a purge | Right, since the old rule demanded purged data back. But it also excused a dump from between the purge and the next start, and nothing forbade loading a purged one. Both are now findings, unless a clock was wrong or the cluster may have lost its record. Planted in `TestAPurgeBarsTheDumpsBeforeItAndExcusesNoOther` |
 | `score`: a rollback may pass over a deploy that waited under the crew's hold | Right by the present manual. But any unknown generation in the answer stood for the preinstalled one, and a hold counted that ended before the deploy could arrive. Neither does now. Planted in `TestARollbackMayPassOverOnlyWhatAHoldKeptFromBeginning`. It allows the passing, and does not demand it |
+| `test/faults`: the operator runs `keys resume`, and secrets may be refused until then | Right by the present manual. But the excuse began with the time whose changes could be lost, and now begins at the disaster. Tried on planted calls, not in a fault run. The run no longer tries a lasting suspension |
 | The promise that old code gets no new Files | It came to cover more Files, but gained exceptions that 3.0 did not have for the newest. The words of 3.0 are back for those. In the cluster's test rig, both releases kept them with the controllers wiped before a rollback, after it, or both |
 
 The other edits to the promises narrow or delete exceptions.
@@ -20,6 +21,7 @@ The other edits to the promises narrow or delete exceptions.
 | `sim`: the administrator runs `keys resume` | As narrow as its cause: one refusal, of a secret, after a vouching. The deploy must still arrive. The old workload was right for 3.0, which has no such step, so this is a cost of the fix. These runs would miss a suspension that never ends by itself |
 | `sim`: a purge spares the files that wait in an outbox | Stricter: they must come home |
 | `sim`: a fetched file is made part by part, and a crate is dated by its files | As strict |
+| `sim`: a restore's write outlives its agent | As strict. It is made again only for a command that survived and had not synced, and it can still be lost with the power |
 | `standin` unguards intents | As strict: a real cluster does so |
 | `stage`: `site restored` may find no state | As strict. That was no error in 3.0, and other errors still count |
 | Seed 22001445, and `TestAFileThatIsHandedOverAgainCountsOnceTowardsKeep` | Stricter: unchanged, and now they must pass |
