@@ -385,6 +385,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An agent's text that could not be sent](agent-text-that-cannot-be-sent.md)
 - [A container that failed at once could pass for a success](container-exit-is-lost.md)
 - [A container's exit synced the whole disk](container-exit-syncs-the-disk.md)
+- [An exit on a drained machine was not in the logbook](exit-before-a-stop-is-logged.md)
 - [A container's `HOME` is not always its data directory](container-home.md)
 - [A daemon outlived its instance if the shim was killed](daemon-outlives-its-shim.md)
 - [A flipped bit made an agent take itself for a copy](damaged-origin.md)

@@ -1,10 +1,12 @@
 package agent
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/logbook"
 )
 
 func TestAnInstanceWhoseCommandHasEndedIsNotProven(t *testing.T) {
@@ -43,6 +45,41 @@ func TestAnInstanceWhoseCommandHasEndedIsReportedAsGone(t *testing.T) {
 			if status := s.status(); status.Phase != order.Idle || status.Port != 0 || !status.Busy {
 				t.Errorf("after %v and %+v it is %+v", lived, event, status)
 			}
+		}
+	}
+}
+
+// lastWords is a runtime whose log can be read.
+type lastWords struct{ Runtime }
+
+func (lastWords) Stop(string) {}
+
+func (lastWords) Tail(_ string, _ bool, _ int, done func([]byte, int64)) { done([]byte("bye"), 3) }
+
+// A controller that hears of an instance's end may stop it for that reason, as on a drained machine.
+func TestAnExitIsInTheLogbookUnlessItsStopCameFirst(t *testing.T) {
+	for steps, want := range map[string]int{"end": 1, "end stop": 1, "end stop end": 1, "stop": 0, "stop end": 0} {
+		b := newBench(t)
+		b.run(1)
+		s := b.agent.slot("web")
+		in := s.instance
+		in.runtime = lastWords{in.runtime}
+		for step := range strings.FieldsSeq(steps) {
+			if step == "stop" {
+				s.stopInstance()
+			} else {
+				b.events(Event{ID: in.id, Ending: true})
+			}
+		}
+		b.events(Event{ID: in.id, Exited: true, Problem: "exit status 7"})
+		exits := 0
+		b.agent.recorder.Connect(func(entry logbook.Entry) {
+			if e := entry.Event; e != nil && e.Kind == logbook.Exit && e.Text == "exit status 7" {
+				exits++
+			}
+		})
+		if exits != want {
+			t.Errorf("%s: the logbook has %d exits, want %d", steps, exits, want)
 		}
 	}
 }

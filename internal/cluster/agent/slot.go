@@ -135,6 +135,8 @@ type instance struct {
 	stopping bool
 	// ending is set once its command has ended, after which nothing proves it and it is reported as gone.
 	ending bool
+	// asked is set if it was told to stop before that.
+	asked bool
 	// granted is the slot's, for when an order is taken back.
 	granted map[string]string
 	// unchecked, unpruned and overwritten are as in order.Slot.

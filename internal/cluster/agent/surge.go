@@ -21,7 +21,7 @@ func (in *instance) stop(drains bool) {
 	if in.stopping {
 		return
 	}
-	in.stopping = true
+	in.stopping, in.asked = true, !in.ending
 	if drainer, can := as[Drainer](in.runtime); can && drains && in.mayServe() {
 		drainer.Drain(in.id)
 	} else {

@@ -69,7 +69,7 @@ func (s *slot) hear(event Event) {
 	if current {
 		s.trackRelapses(event)
 		s.record(event)
-	} else if event.Exited && !event.Refused && !s.instance.stopping && s.app != spec.SelfApp {
+	} else if event.Exited && !event.Refused && !s.instance.asked && s.app != spec.SelfApp {
 		s.noteExit(logbook.Event{App: s.app, Text: event.Problem}, event.OutOfMemory)
 	}
 	if event.Exited {
