@@ -267,3 +267,20 @@ Both ran all 32 profiles on b3a9f198, side by side and beside other checks. The 
 - The others are limits of time, or an alert that was not posted by the end. They held on seed 671615, so the load is the likely cause. None was traced.
 
 Running both at once was a mistake: it left no time to tell the load's effects from the product's.
+
+## Seed 5281, with the fixes of 3.1
+All 32 profiles ran on 9a686bfc, under a load that reached 480 on 17 cores. **It is not clean.**
+
+| Profile | Broke | Cause | New since 3.0 |
+|---|---|---|---|
+| `disks` | `loss-is-told` | The rule was wrong, and is replaced | No |
+| `upgrade` | `converges` | A patch was built too late. It stays open | No such change was found |
+| `crashes` | `logbook-is-complete` | The product's, and [fixed](bugs/exit-before-a-stop-is-logged.md) | No |
+
+Besides those, `owned` broke `alerts-are-posted`, `refused-event-is-passed` and `ends-are-posted`, and `restore` broke `sound-is-saved`.
+
+**`disks` lost no data.** The replica's first start after a purge was on a full disk. Its empty file for generation 9 was there, so it said that it had written. But its name, in `owner`, needs a block. The next start read no name, though it found generation 9's file. After a start on a full disk, the rule now asks for the same oldest file. It passes that record, and fails if the file is taken out of it, or with its planted loss.
+
+**`upgrade` was late, and not stuck.** No patch of the whole program was finished in the first five minutes, in which the ground's replicas were killed ten times, upgraded themselves, and went through 22 terms. A build does not outlive its process, so earlier ones were probably cut short; only a finished one is logged. The last took 122 s, and ended about 160 s into the 180 allowed. Both relays proved the program just after the last status, and site-02's first controller had begun it. Why the build took so long is not traced beyond the load, and 3.0 was not run for comparison.
+
+**In `crashes`, the machine was being drained.** That its stop fell between the command's end and the exit is inferred from the code, since stops are not logged. The unit test is the evidence for the fix.
