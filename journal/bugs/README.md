@@ -584,3 +584,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The lab's stand-in sites ran nothing](stand-ins-dropped-guarded-intents.md)
 - [The simulator's administrator skipped a step of the restore](the-labs-administrator-never-resumed-keys.md)
 - [The simulator lost a restore's write with its agent](the-model-lost-a-restores-write.md)
+- [A stable address failed or held up a job whose retry had got through](stable-address-fails-a-job-that-retried.md)

@@ -8,6 +8,6 @@
 
 **Fix.** `noteLoss` judges wherever a client's bytes are dropped, and asks the kernel whether the client has closed. Only a client that waited for an answer before it closed is taken to retry.
 
-**Cost.** A job that gives up a large upload, and repeats it, fails if the first is then dropped.
+**Cost.** It [failed some jobs that had retried](stable-address-fails-a-job-that-retried.md).
 
 **Test.** `TestBytesThatAreDroppedAreLostUnlessTheirClientCanTell`, `TestOnlyAClientThatWaitedIsTakenToRetry`.

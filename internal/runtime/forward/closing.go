@@ -39,7 +39,7 @@ func (s *streams) isSending(orMay bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for client := range s.sending {
-		if orMay || client.holdsBytes() {
+		if orMay || client.holdsBytes() && (!client.repeated || time.Since(client.moved) < holdFor) {
 			return true
 		}
 	}
@@ -51,7 +51,7 @@ func (s *streams) abort() (lost bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for client := range s.sending {
-		s.lost = s.lost || client.holdsBytes()
+		s.lost = s.lost || client.holdsBytes() && !client.repeated
 		if s.ends[client.id] == client { // any other has reached no instance
 			s.hangUp(client, true)
 		}
@@ -68,15 +68,37 @@ const (
 
 // noteLoss comes before a client's bytes are dropped. One that is still there is told by a reset.
 func (s *streams) noteLoss(client *end) {
-	switch held := client.held(); {
-	case held >= backlog:
-		s.lost = s.lost || s.listener < 0 || client.hasClosed() || client.isClosing()
-	case held == 0, !client.hasClosed():
-	case client.peer != nil && client.peer.spoke: // a farewell, such as TLS has, to an instance that has closed first
-	case client.waited() < leastWait:
-		s.lost = true
-	default:
+	held := client.held()
+	large, runs, spoke := held >= backlog, s.listener >= 0, client.peer != nil && client.peer.spoke
+	switch {
+	case s.lost, held == 0, client.repeated:
+	case !client.hasClosed() && (!large || runs && !client.isListedAs(closing)):
+	case !large && spoke: // a farewell, such as TLS has, to an instance that has closed first
+	case spoke && client.peer.ended && !client.peer.wasReset: // a refusal: an instance that dies with bytes unread resets
+		s.unanswered = s.unanswered || !s.newest.After(client.began)
+	case !large && client.waited() >= leastWait, runs && client.isListedAs(owned):
 		s.unanswered = true
+	default:
+		s.lost = true
+	}
+}
+
+// noteArrival follows an instance's accepting a client.
+func (s *streams) noteArrival(client *end) {
+	if s.unanswered = false; client.began.After(s.newest) {
+		s.newest = client.began
+	}
+}
+
+// noteRepeats takes an upload that was answered for the retry of each that had stalled before it began, and had got less far.
+func (s *streams) noteRepeats(retry *end) {
+	if retry.began.IsZero() || retry.answered < backlog {
+		return
+	}
+	for client := range s.sending {
+		if len(client.pending) > 0 && client.moved.Before(retry.began) && client.passed < retry.answered {
+			client.repeated = true
+		}
 	}
 }
 
@@ -89,16 +111,24 @@ func (e *end) waited() time.Duration {
 	return (time.Duration(info.Last_data_recv) - time.Duration(info.Last_ack_recv)) * time.Millisecond
 }
 
-// isClosing reports whether a client has closed, though its FIN still waits behind its bytes. Its socket is on this machine.
-func (e *end) isClosing() bool {
+// These match what follows the addresses in the kernel's table of sockets.
+const (
+	// closing is FIN-WAIT-1, LAST-ACK or CLOSING: it has closed, though its FIN may still wait behind its bytes.
+	closing = ` 0[49B] `
+	// owned has an inode: a process can still read from it, though it may have shut its own side.
+	owned = `( +\S+){6} +[1-9]`
+)
+
+// isListedAs looks at a client's own socket, which is on this machine.
+func (e *end) isListedAs(state string) bool {
 	name := func(address unix.Sockaddr, _ error) string {
 		if a, ok := address.(*unix.SockaddrInet4); ok {
 			return fmt.Sprintf("%08X:%04X", binary.NativeEndian.Uint32(a.Addr[:]), a.Port)
 		}
 		return "unknown"
 	}
-	// The states are FIN-WAIT-1, LAST-ACK and CLOSING. A socket of IPv6 has a prefix before each address.
-	row := regexp.MustCompile(name(unix.Getpeername(e.fd)) + ` \w*` + name(unix.Getsockname(e.fd)) + " 0[49B] ")
+	// A socket of IPv6 has a prefix before each address.
+	row := regexp.MustCompile(name(unix.Getpeername(e.fd)) + ` \w*` + name(unix.Getsockname(e.fd)) + state)
 	return slices.ContainsFunc([]string{"tcp", "tcp6"}, func(table string) bool {
 		sockets, _ := os.ReadFile("/proc/self/net/" + table) // a machine may have no IPv6
 		return row.Match(sockets)

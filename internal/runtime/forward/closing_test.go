@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func always() bool { return true }
@@ -19,6 +21,10 @@ func always() bool { return true }
 func flood(f *Forwarder, address string) (sent int) {
 	conn := must(net.Dial("tcp", address))
 	defer conn.Close()
+	return fill(f, conn)
+}
+
+func fill(f *Forwarder, conn net.Conn) (sent int) {
 	for block := make([]byte, 1<<20); ; {
 		must(0, conn.SetWriteDeadline(time.Now().Add(500*time.Millisecond)))
 		size, err := conn.Write(block)
@@ -34,7 +40,8 @@ func (s *streams) isHeldUp() bool {
 	defer s.mutex.Unlock()
 	for client := range s.sending {
 		if len(client.pending) > 0 {
-			return true
+			room, _ := unix.Poll([]unix.PollFd{{Fd: int32(client.peer.fd), Events: unix.POLLOUT}}, 0)
+			return room == 0
 		}
 	}
 	return false
@@ -203,6 +210,94 @@ func TestOnlyAClientThatWaitedIsTakenToRetry(t *testing.T) {
 		if s.noteLoss(client); s.lost != (wait == 0) && !hasStalled || s.lost == s.unanswered {
 			t.Errorf("after %v, lost is %v and unanswered %v", wait, s.lost, s.unanswered)
 		}
+	}
+}
+
+func TestAClientThatHasOnlyShutItsSideIsTakenToRetry(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{4, backlog} {
+		far, client := connected(t)
+		must(far.Write(make([]byte, size)))
+		for must(0, far.CloseWrite()); !client.hasClosed(); {
+			time.Sleep(time.Millisecond)
+		}
+		s := &streams{}
+		if s.noteLoss(client); s.lost || !s.unanswered {
+			t.Errorf("for %d bytes, lost is %v and unanswered %v", size, s.lost, s.unanswered)
+		}
+	}
+}
+
+func TestAnUploadIsForgivenOnlyIfItWasRefusedOrStalledAndThenRepeated(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ speaks, shuts, dies, retries, whole, answers, lost bool }{
+		"refused and repeated":        {speaks: true, shuts: true, dies: true, retries: true},
+		"refused":                     {speaks: true, shuts: true, dies: true, lost: true},
+		"cut off after a greeting":    {speaks: true, dies: true, retries: true, lost: true},
+		"stalled and repeated":        {retries: true, whole: true, answers: true},
+		"stalled, repeated, cut off":  {dies: true, retries: true, whole: true, answers: true},
+		"stalled before a request":    {retries: true, answers: true, lost: true},
+		"stalled before a new stream": {retries: true, whole: true, lost: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			service, conns := newService(t, true), make(chan *net.TCPConn)
+			service.publish(listen(t, func(conn *net.TCPConn) {
+				conns <- conn
+				<-t.Context().Done()
+			}))
+			port := must(Open(service))
+			f := must(Serve(port))
+			s := f.streams
+			await := func(holds func() bool) {
+				for done := false; !done; time.Sleep(time.Millisecond) {
+					s.mutex.Lock()
+					done = holds()
+					s.mutex.Unlock()
+				}
+			}
+			first, instance := must(net.Dial("tcp", port.Address)), <-conns
+			sent := fill(f, first)
+			if c.speaks {
+				must(instance.Write([]byte("!")))
+				must(first.Read(make([]byte, 1)))
+			}
+			if c.shuts {
+				must(0, instance.CloseWrite())
+				must(io.ReadAll(first))
+			}
+			if first.Close(); c.retries {
+				second, taker := must(net.Dial("tcp", port.Address)), <-conns
+				if !c.whole {
+					sent = backlog
+				}
+				go func() { _, _ = second.Write(make([]byte, sent)) }() // the reader checks it
+				must(io.CopyN(io.Discard, taker, int64(sent)))
+				if c.answers {
+					must(taker.Write([]byte("stored")))
+				}
+				taker.Close()
+				must(io.ReadAll(second))
+				second.Close()
+				await(func() bool { return len(s.ends) <= 2 })
+			}
+			if c.dies {
+				reset(instance)
+				await(func() bool { return len(s.sending) == 0 })
+			}
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			s.mutex.Lock()
+			for client := range s.sending {
+				if client.moved = client.moved.Add(-holdFor); !client.repeated {
+					cancel()
+				}
+			}
+			s.mutex.Unlock()
+			if err := f.Close(ctx); (err != nil) != c.lost {
+				t.Errorf("got %v", err)
+			}
+		})
 	}
 }
 

@@ -37,6 +37,8 @@ type streams struct {
 	lost bool
 	// unanswered is that for a client which waited before it closed. It may have given up, so the next connection that is accepted counts as its retry.
 	unanswered bool
+	// newest is when the newest client began that has reached an instance.
+	newest time.Time
 }
 
 // end is one of a connection's two sockets.
@@ -52,8 +54,14 @@ type end struct {
 	ended   bool
 	// spoke is set once anything has been read from it.
 	spoke bool
-	// wasReset is set if a write has learnt of its reset. The kernel tells of that once, so a read then finds a clean end.
+	// wasReset is set once it is known to be broken. The kernel tells of that once, so a read after a write finds a clean end.
 	wasReset bool
+	// began is when a client was accepted, and moved when its bytes were last passed on.
+	began, moved time.Time
+	// passed counts those bytes, and answered those that came before its peer's last.
+	passed, answered int64
+	// repeated is set while it is stalled, and a later connection seems to have taken its place.
+	repeated bool
 }
 
 func newStreams(listener syscall.Conn, routes *routes) (s *streams, err error) {
@@ -102,7 +110,7 @@ func (s *streams) accept() bool {
 	if err != nil {
 		return false
 	}
-	client := &end{fd: fd}
+	client := &end{fd: fd, began: time.Now()}
 	s.sending[client] = true
 	if address, resolved := s.routes.proven(); !resolved.IsValid() {
 		go s.seek(client)
@@ -145,7 +153,7 @@ func (s *streams) seek(client *end) {
 	if err != nil {
 		s.drop(client, true)
 	} else {
-		s.unanswered = false
+		s.noteArrival(client)
 		s.join(client, &end{fd: server})
 	}
 }
@@ -181,7 +189,7 @@ func (s *streams) handle(e *end, events uint32) {
 			return
 		}
 		tune(e.fd)
-		s.unanswered = false
+		s.noteArrival(e.peer)
 	}
 	readable, awaited := events != unix.EPOLLOUT, len(e.peer.pending) > 0
 	if readable && s.pass(e) != nil || awaited && s.pass(e.peer) != nil {
@@ -225,7 +233,7 @@ func (s *streams) pass(from *end) error {
 				s.finish(from)
 				return nil
 			}
-			data, from.spoke = s.buffer[:size], true
+			data, from.spoke, from.peer.answered = s.buffer[:size], true, from.peer.passed
 		}
 		sent, err := unix.SendmsgN(from.peer.fd, data, nil, nil, unix.MSG_NOSIGNAL)
 		if err != nil && !errors.Is(err, unix.EAGAIN) {
@@ -235,6 +243,9 @@ func (s *streams) pass(from *end) error {
 			from.pending = data
 			s.finish(from)
 			return nil
+		}
+		if sent > 0 {
+			from.passed, from.moved, from.repeated = from.passed+int64(sent), time.Now(), false
 		}
 		if from.pending = append(from.pending[:0], data[sent:]...); len(from.pending) > 0 {
 			return nil
@@ -260,8 +271,10 @@ func (s *streams) hangUp(e *end, broken bool) {
 func (s *streams) drop(e *end, broken bool) {
 	if broken {
 		e.resetOnClose(true)
+		e.wasReset = e.wasReset || !e.ended
 	}
 	s.finish(e)
+	s.noteRepeats(e)
 	unix.Close(e.fd)
 	delete(s.ends, e.id)
 }
