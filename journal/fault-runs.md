@@ -276,8 +276,12 @@ All 32 profiles ran on 9a686bfc, under a load that reached 480 on 17 cores. **It
 | `disks` | `loss-is-told` | The rule was wrong, and is replaced | No |
 | `upgrade` | `converges` | A patch was built too late. It stays open | No such change was found |
 | `crashes` | `logbook-is-complete` | The product's, and [fixed](bugs/exit-before-a-stop-is-logged.md) | No |
+| `owned` | `alerts-are-posted`, `refused-event-is-passed`, `ends-are-posted` | The webhooks' queues had not drained | No such change was found |
+| `restore` | `sound-is-saved` | A restored ground now suspends secrets | Yes |
 
-Besides those, `owned` broke `alerts-are-posted`, `refused-event-is-passed` and `ends-are-posted`, and `restore` broke `sound-is-saved`.
+**`owned` was behind.** The plain webhook took 32 events in its first 222 s, and 135 in the last 68. Its last post was at the run's end. Each post waits for a commit, and the load is the likely cause of that pace.
+
+**`restore` lacked a step.** Its operator now runs `keys resume`, as the manual says. A deploy may be refused for suspended secrets only between the disaster and that command.
 
 **`disks` lost no data.** The replica's first start after a purge was on a full disk. Its empty file for generation 9 was there, so it said that it had written. But its name, in `owner`, needs a block. The next start read no name, though it found generation 9's file. After a start on a full disk, the rule now asks for the same oldest file. It passes that record, and fails if the file is taken out of it, or with its planted loss.
 
