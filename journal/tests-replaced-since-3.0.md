@@ -51,3 +51,11 @@ The other edits to the promises narrow or delete exceptions.
 | `TestARestoreOutlivesItsAgentAndHalfOfOneIsNeverServed` | The same demands, once the agent is back. `TestARestoreThatEndedWithNoAgentThereIsNotTakenForWhole` has the other order |
 | The tests of PostgreSQL's return, of a full outbox, of the changelog's steps and of receivers' limits | Stricter: more is asked of each |
 | Rigs and tables in `cluster`, `ground`, `contact`, `message`, `boxdir`, `forward` and `kubernetes` | They follow new signatures, or gain rows. No expectation changed |
+
+## A further reading
+
+Another reader checked those tightenings, `found_none` in the fault run, and the helper `isHeldUp`, and accepted each. These gaps remain:
+
+- After a start on a full disk, `found_none` misses a loss that leaves the same oldest file.
+- `surelyPurged` needs a look that shows the removal, so it misses a purge that arrives with the next deploy. Any skew of a controller's clock turns it off.
+- No rule demands that secrets be suspended after a restore, or that this ends by itself.

@@ -496,6 +496,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A custom object with no status was ready if its definition could not be read](kubernetes-unreadable-definition-passes.md)
 - [A claim with an empty `volumeName` stopped every restart](kubernetes-empty-volume-name-stops-a-restart.md)
 - [The image of the pods below a partition was no longer served](kubernetes-image-below-a-partition-is-dropped.md)
+- [A revert emptied a key that the app had filled](kubernetes-revert-empties-an-apps-key.md)
+- [A revert left a Service selecting the failed version's pods](kubernetes-revert-keeps-a-selector.md)
+- [A rollback skipped a Job whose work had been pruned](kubernetes-rollback-skips-a-pruned-job.md)
 
 ## Keys, secrets and access
 - [An app could get more than its own rights](app-gains-rights.md)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 
 	"lodestar/internal/runtime/kube"
 )
@@ -24,12 +25,12 @@ func changedByOthers(manifest, live kube.Object) []kube.Field {
 }
 
 // noteFilled records the values that others have changed in an object while its version was rolled out. A
-// Secret's empty key counts whenever it was filled, since release 3.0 has recorded nothing.
+// Secret's empty key counts whenever it was filled, also by the app itself.
 func (p *planner) noteFilled(manifest, live kube.Object) {
-	if !p.want.hasWork || writer(live) != p.Version || kube.PodOf(manifest) != nil {
+	if writer(live) != p.Version || kube.PodOf(manifest) != nil {
 		return
 	}
-	name, mayBeAtWork := manifest.Ref().String(), p.inv.Change.isNew() && (!p.inv.Change.Ready || p.was.JustReady)
+	name, mayBeAtWork := manifest.Ref().String(), p.want.hasWork && p.inv.Change.isNew() && (!p.inv.Change.Ready || p.was.JustReady)
 	var hashes []string
 	for _, field := range changedByOthers(manifest, live) {
 		placeholder, hash := field.In(manifest), filledHash(field, manifest)
@@ -51,7 +52,9 @@ func (p *planner) leaveFilled(manifest, live kube.Object) []kube.Field {
 	if len(hashes) == 0 || manifest.Annotation(takeAnnotation) == "true" && writer(live) != p.Version {
 		return nil
 	}
+	isLeft := p.inv.Change.goesBack() && writer(live) != p.Version
 	return slices.DeleteFunc(kube.OthersFields(live), func(field kube.Field) bool {
-		return !slices.Contains(hashes, filledHash(field, manifest)) || !field.Unset(manifest)
+		namesItsPods := isLeft && strings.Contains(field.String(), "selector")
+		return namesItsPods || !slices.Contains(hashes, filledHash(field, manifest)) || !field.Unset(manifest)
 	})
 }

@@ -3,6 +3,7 @@ package plan
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"lodestar/internal/runtime/kube"
@@ -140,6 +141,10 @@ func (p *planner) conclude(unready error) error {
 	p.out.Memory.JustReady = p.want.hasWork && !p.inv.Change.Ready
 	if p.inv.succeed(); p.LastGood {
 		p.inv.CalledOff = 0
+		// A Job that is now pruned runs again on its return, since what it wrote to may be pruned too.
+		maps.DeleteFunc(p.inv.Ran, func(name string, _ jobRun) bool {
+			return !slices.ContainsFunc(p.want.refs, func(ref kube.Ref) bool { return ref.String() == name })
+		})
 	}
 	return nil
 }
