@@ -4,7 +4,7 @@
 
 **Cause.** A new leader counts a builder's absence from its election.
 
-**Fix.** An alert that is noted holds until the builder answers.
+**Fix.** An alert that is noted holds until the builder answers. It also holds on a follower that the new leader has yet to tell of the builders, as a failure in CI showed.
 
 **Cost.** None.
 

@@ -9,3 +9,5 @@
 **Cost.** A checkout with such chosen modes is a new release once.
 
 **Test.** `TestAModeThatNoUmaskOfTheCheckoutGivesIsKept`, `TestClosingOneFileOfAFolderIsAChange`, `TestACopyOfAPulledCheckoutIsTheSameRelease`.
+
+Its test of a copied checkout failed once in CI, for a file that was touched just before `git status`. By reading, the index then had the same tick, and was taken for the earlier. A tie now counts either way.

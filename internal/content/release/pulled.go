@@ -57,11 +57,14 @@ func (e strictEntry) pulledUnder(umask uint32, own []gitFile) bool {
 	// A pull writes the objects before the files. If git's last file before this one has changed since too, that was no chmod of a key.
 	var last time.Time
 	for _, f := range own {
-		if !f.written.After(written) && f.written.After(last) {
+		if f.written.Before(written) && f.written.After(last) {
 			last = f.written
 		}
 	}
-	return slices.ContainsFunc(own, func(f gitFile) bool { return f.written.Equal(last) && f.umask == umask && f.changed.After(written) })
+	// One of the same tick may have come before it or after.
+	return slices.ContainsFunc(own, func(f gitFile) bool {
+		return (f.written.Equal(last) || f.written.Equal(written)) && f.umask == umask && f.changed.After(written)
+	})
 }
 
 // undoPulls gives their usual modes to the strict entries that a pull explains.

@@ -63,6 +63,13 @@ func (v View) Builders() (api.Builders, error) {
 
 func (v View) builderAlerts() (alerts []api.Alert) {
 	board := v.board()
+	if len(board.Computers) == 0 { // no leader has yet described them
+		for alert := range v.Ledger.NotedAlerts() {
+			if alert.Kind == api.BuilderDown {
+				alerts = append(alerts, alert)
+			}
+		}
+	}
 	for _, c := range board.Computers {
 		alert := api.Alert{Kind: api.BuilderDown, Subject: c.Name, Since: v.now}
 		since, noted := v.Ledger.NotedSince(alert.Key())
