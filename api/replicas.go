@@ -28,6 +28,8 @@ type Replica struct {
 	LackingFiles    int  `json:"lackingFiles,omitempty"`
 	LackingLogbooks bool `json:"lackingLogbooks,omitempty"`
 	Stalled         bool `json:"stalled,omitempty"`
+	// NoLogbooks is set if it could not open its logbooks, and so lacks them until it restarts.
+	NoLogbooks bool `json:"noLogbooks,omitempty"`
 	// Deaf is set if it does not hear a link that another replica does.
 	Deaf bool `json:"deaf,omitempty"`
 	// Keyless is set if it lacks the version of the ground's key that is in use.
@@ -103,6 +105,8 @@ func (r Replica) Describe() string {
 		return "it lacks the ground's key; install its new keys file, and restart it"
 	case r.Deaf:
 		return "it does not hear a link that the others do"
+	case r.NoLogbooks:
+		return "it cannot open its logbooks; mend what its log names, or move its data/logbooks aside, and restart it"
 	case r.Notice != "":
 		return r.Notice
 	case r.Short:

@@ -31,6 +31,7 @@ func (g *Ground) Health() api.Replica {
 		health.Outside = health.Outside || state.Phase == replica.Waiting && g.loop.Elapsed() < peer.servesUntil
 	}
 	health.LackingFiles, health.LackingLogbooks = g.files.store.Lacking(g.files.kept), g.logbooks.behind
+	health.NoLogbooks = g.logbooks.unopened
 	room := g.config.Depot.Room()
 	health.DiskFree, health.DiskSize = room.Free, room.Size
 	health.Spare, health.Short = g.spare()

@@ -129,7 +129,9 @@ func (p *process) startGround(ctx context.Context) error {
 	}
 	p.probes = append(p.probes, func(r *reading) {
 		health := g.Health()
-		if lacks := health.Lacks(); lacks != "" {
+		if health.NoLogbooks {
+			r.backlog = health.Describe()
+		} else if lacks := health.Lacks(); lacks != "" {
 			r.backlog = lacks + " have yet to be copied here"
 		}
 		r.gauge("disk_free_bytes", "What is free on the disk that holds the releases.", float64(health.DiskFree))

@@ -69,7 +69,15 @@ func (n *Node) takeInventory() fleet.Inventory {
 	for _, p := range idle[:min(len(idle), maxIdleHoldings)] {
 		s.Holdings = append(s.Holdings, n.holdingOf(p))
 	}
+	if s.Shipment != (message.Stamp{}) && slices.ContainsFunc(n.hold.All(), n.isUnasked) {
+		s.Wanted = n.fleet.Self.SumOfWanted()
+	}
 	return s
+}
+
+func (n *Node) isUnasked(p *pieces.Patch) bool {
+	priority, own := p.Wanted[n.fleet.Self.Node]
+	return !own || priority == pieces.Unasked
 }
 
 func (n *Node) holdingOf(p *pieces.Patch) fleet.Holding {

@@ -34,8 +34,9 @@ type Draft struct {
 	Recalled bool
 	// Raises is set if it has only higher levels.
 	Raises bool
-	// Former, unless it is nil, replaces Facts.Former.
-	Former []message.Member
+	// Former and Uncounted, unless they are nil, replace those of Facts.
+	Former    []message.Member
+	Uncounted []string
 }
 
 func newDraft(fleet spec.Fleet, charter message.Charter) Draft {

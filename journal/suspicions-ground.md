@@ -1,0 +1,5 @@
+# Suspicions about the ground that needed no fix
+
+| Suspicion | What we found |
+|---|---|
+| A standby that is removed and added again stays down until it is restarted | [An earlier fix](bugs/a-newcomer-could-not-take-its-place.md) has it restart by itself. `TestTheGroundHealsAfterARegionIsDestroyed` now shows that on real processes |
