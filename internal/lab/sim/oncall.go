@@ -68,6 +68,11 @@ func (c *commander) look(cluster string) {
 			for _, machine := range report.Retired.Members() {
 				c.witnessRetirement(cluster, machine)
 			}
+			for machine := range report.Machines {
+				if target := machineOf(cluster, machine); !report.Retired.Has(machine) && c.retirees[target] == usage.Never {
+					c.retirees[target] = c.now()
+				}
+			}
 			looks = append(looks, look)
 		}
 	}
@@ -99,7 +104,7 @@ func (c *commander) noteSuccess(row api.Status) {
 
 // witnessRetirement tells the check of the rosters that a machine may rightly be no keeper from now on.
 func (c *commander) witnessRetirement(cluster string, machine int) {
-	c.retirees[machineOf(cluster, machine)] = true
+	c.retirees[machineOf(cluster, machine)] = usage.Never
 	same := func(e record.Event) bool {
 		return e.Kind == record.Retired && e.Cluster == cluster && e.Machine == machine
 	}

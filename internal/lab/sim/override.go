@@ -59,7 +59,7 @@ func (r *run) retire(o Override) {
 	if len(o.Gone) == 0 {
 		return
 	}
-	r.retirees[machineOf(o.Cluster, o.Gone[0])] = true
+	r.retirees[machineOf(o.Cluster, o.Gone[0])] = usage.Never
 	retired, given := false, &usage.Given{}
 	if r.commander != nil {
 		given = r.commander.note(usage.Command{At: r.now(), Verb: usage.Retire, Clusters: []string{o.Cluster}, Crew: true, Machine: o.Gone[0]})

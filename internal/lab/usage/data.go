@@ -76,9 +76,14 @@ func (p *placement) gaveUp(before, next *Process) bool {
 	oldDirectory := next.Found && next.Machine == before.Machine && p.suffered(before.Machine, before.From, next.From, scenario.StaleDisk)
 	wiped := p.suffered(before.Machine, before.From, next.From, scenario.Wipe, scenario.StaleDisk)
 	told := wiped && (p.toldOfLoss(before.From, next.From) || p.nobodyKnows(before, next))
-	decided := slices.ContainsFunc(p.given(next.From, Adopt, Discard), func(g *Given) bool { return !g.Crew || g.To >= before.From })
+	decided := p.mayHaveDecided(before.Machine, before.From, next.From, Discard) || p.mayHaveDecided(next.Machine, before.From, next.From, Adopt)
 	givenUp := purged || lowered && setAside || decided || p.mayHaveRetired(before.Machine, before.From, next.From)
 	return givenUp || unsynced || oldDirectory && !p.wentBackUntold(before, next) || told || p.wasStateless(before, next)
+}
+
+// mayHaveDecided reports whether the cluster may have carried out a person's word on a machine's data in some time.
+func (p *placement) mayHaveDecided(machine int, from, to time.Duration, verb Verb) bool {
+	return slices.ContainsFunc(p.given(to, verb), func(g *Given) bool { return g.Machine == machine && p.mayHaveActed(g, from, to) })
 }
 
 // toldOfLoss reports whether status said in some time, or just after it, that data is lost. A further loss of disks may take that word too.

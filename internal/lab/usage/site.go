@@ -152,9 +152,10 @@ func (s *site) looksAround(from, to time.Duration) []Look {
 
 // mayHaveRetired reports whether a machine may have been retired at any moment of some time.
 func (s *site) mayHaveRetired(machine int, from, to time.Duration) bool {
-	// The ground's request arrives at a time that nobody witnesses. The crew's has taken effect
-	// once the cluster has mended, if ever, and the looks show it from then on.
-	asked := func(g *Given) bool { return g.Machine == machine && (!g.Crew || min(g.To, g.From+mending) >= from) }
+	// The crew's request has taken effect once the cluster has mended, if ever. The looks show either kind from then on.
+	asked := func(g *Given) bool {
+		return g.Machine == machine && (g.Crew && min(g.To, g.From+mending) >= from || !g.Crew && s.mayHaveActed(g, from, to))
+	}
 	return slices.ContainsFunc(s.given(to, Retire), asked) ||
 		slices.ContainsFunc(s.looksAround(from, to), func(l Look) bool { return l.Report.Retired.Has(machine) })
 }

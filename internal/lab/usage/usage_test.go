@@ -382,6 +382,25 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 			askAndAnswer(l, usage.Adopt, 4*hour)
 			restart(l, 4*hour+either(excused, time.Second, hour))
 		}},
+		{"the ground's discard gives up no later data", "without its data", true, func(l *usage.Log, excused bool) {
+			askAndAnswer(l, usage.Discard, either(excused, 3*hour, hour))
+			wipeMachine1(l)
+		}},
+		{"the ground's retirement gives up no later data", "without its data", true, func(l *usage.Log, excused bool) {
+			askAndAnswer(l, usage.Retire, either(excused, 3*hour, time.Minute))
+			wipeMachine1(l)
+		}},
+		{"an adoption gives up no other replica's data", "without its data", true, func(l *usage.Log, excused bool) {
+			give(l, usage.Command{At: 3 * hour, Verb: usage.Adopt, Machine: map[bool]int{true: 1, false: 0}[excused], Crew: true})
+			wipeMachine1(l)
+		}},
+		{"an adoption skips only the next restore", "started empty, although", true, func(l *usage.Log, excused bool) {
+			restoreFirst(l)
+			give(l, usage.Command{At: 3 * hour, Verb: usage.Discard, Machine: 1, Crew: true})
+			askAndAnswer(l, usage.Adopt, either(excused, 3*hour, time.Minute))
+			wipeMachine1(l)
+			l.Processes[len(l.Processes)-1].Restores = true
+		}},
 		{"a fault restarts only its own machine's instance", "restart number 1", false, func(l *usage.Log, excused bool) {
 			strike(l, scenario.KillAgent, map[bool]int{true: 1, false: 0}[excused], 3*hour)
 			restart(l, 3*hour+time.Minute)
@@ -501,6 +520,10 @@ func TestEachRuleFindsWhatIsPlantedForIt(t *testing.T) {
 		{"", true, func(l *usage.Log) { restoreFirst(l) }},
 		{"ran on data that was there", true, func(l *usage.Log) { restoreFirst(l).Found = true }},
 		{"had left unfinished", true, func(l *usage.Log) { restoreFirst(l).Done = usage.Never }},
+		{"had left unfinished", true, func(l *usage.Log) {
+			give(l, usage.Command{At: hour, Verb: usage.Adopt, Crew: true})
+			restoreFirst(l).Done = usage.Never
+		}},
 		{"passed over tuesday", true, func(l *usage.Log) { restoreFirst(l).File = "monday" }},
 		{"started empty, although", true, func(l *usage.Log) { restoreFirst(l); l.Processes[1].Restores = true }},
 		{"on a copy of its data", true, func(l *usage.Log) {
