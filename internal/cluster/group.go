@@ -17,12 +17,15 @@ import (
 func (c *Controller) tiedUp(a *tracked, r *app.Record, intent message.Intent) (reason message.Reason, waits bool) {
 	switch ties := intent.Ties; {
 	// One that ran before the cluster lost its record must come back, whatever has become of the others since.
-	case ties.IsZero(), intent.Generation <= max(r.Floor.Settled, r.Generation):
+	case intent.Generation <= max(r.Floor.Settled, r.Generation):
+	case ties.IsZero():
+		return message.ForNeed, intent.Generation > r.Floor.Generation && c.lacksOwnFiles(intent)
 	case intent.Remove:
 		return message.ForNeed, c.stillNeeded(a, ties.Awaits)
 	case !c.view(a).NeedsMet(spec.App{Needs: c.stillAwaited(a, intent)}):
 		return message.ForNeed, true
-	case intent.Generation <= r.Floor.Generation: // nothing older may start after that loss, so the app would be down while it waited
+	case intent.Generation <= r.Floor.Generation: // nothing older may start after that loss, so the app is down while it waits
+		return message.ForGroup, r.Advances(intent) && c.groupOnItsWay(ties.Group)
 	case c.lacksOwnFiles(intent):
 		return message.ForNeed, true
 	case !r.Advances(intent): // a rollback never waits for a group
@@ -60,14 +63,30 @@ func (c *Controller) groupReady(group spec.Needs, ready map[memberOf]bool) bool 
 	return true
 }
 
-// hasArrived reports whether a waiting intent has its release, and that of any required one before it, and nobody holds it back.
-func (c *Controller) hasArrived(a *tracked, intent message.Intent) bool {
-	lacks := func(w message.Intent) bool {
+// groupOnItsWay reports whether some member has yet to reach the cluster, and so has every later generation of its app.
+func (c *Controller) groupOnItsWay(group spec.Needs) bool {
+	return slices.ContainsFunc(slices.Sorted(maps.Keys(group)), func(name string) bool {
+		other := c.apps[name]
+		if other == nil {
+			return true
+		}
+		isHere := func(w message.Intent) bool { return w.Generation >= group[name] && c.hasReleases(other, w) }
+		return max(other.Record.Generation, other.Record.Floor.Settled) < group[name] && !slices.ContainsFunc(other.Record.Waiting, isHere)
+	})
+}
+
+// hasReleases reports whether a waiting intent has its release, and that of any required one before it.
+func (c *Controller) hasReleases(a *tracked, intent message.Intent) bool {
+	return !slices.ContainsFunc(a.Record.Waiting, func(w message.Intent) bool {
 		counts := w.Generation == intent.Generation || w.Required && w.Generation <= a.Record.After(intent)
 		return counts && !w.Release.IsZero() && !c.config.Depot.Has(w.Release)
-	}
+	})
+}
+
+// hasArrived reports whether a waiting intent hasReleases, and nobody holds it back.
+func (c *Controller) hasArrived(a *tracked, intent message.Intent) bool {
 	paused := intent.Paused && !c.gateOpen(a, a.Record, intent)
-	return !slices.ContainsFunc(a.Record.Waiting, lacks) && !paused && c.reached(intent.NotBefore) && !c.controls.holds(a.Name)
+	return c.hasReleases(a, intent) && !paused && c.reached(intent.NotBefore) && !c.controls.holds(a.Name)
 }
 
 // followGroup reverts an app because another of its group has failed, and reports whether it has committed.

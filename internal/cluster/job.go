@@ -24,7 +24,7 @@ const clockDoubt = time.Hour
 func (c *Controller) runIfDue(a *tracked, job *order.Version, s *place.Slot) bool {
 	free := !s.Hook.State.Open() && !c.controls.holds(a.Name)
 	if free && c.due(a, job) && c.view(a).NeedsUp(job.Spec) {
-		c.claimRun(a, s)
+		c.claimRun(a, job, s)
 	}
 	return a.committing
 }
@@ -103,7 +103,7 @@ func (c *Controller) due(a *tracked, job *order.Version) bool {
 		since = givenUp
 	}
 	passed := func(since time.Time, late int64) bool {
-		next := job.Spec.NextRun(since)
+		next := nextUncovered(job, c.covered(a, job), since)
 		return !next.IsZero() && c.reached(next.Unix()+late)
 	}
 	// A time that a jump may have passed over counts only once it would have come without the jump.
@@ -113,9 +113,10 @@ func (c *Controller) due(a *tracked, job *order.Version) bool {
 	return runs.State == message.RunDeclined || passed(since, 0)
 }
 
-func (c *Controller) claimRun(a *tracked, s *place.Slot) {
+func (c *Controller) claimRun(a *tracked, job *order.Version, s *place.Slot) {
 	run := known.Run{Declared: max(a.Known.Run.Declared, c.keeper.Site().Declared), Number: a.Known.Run.Number + 1, Runs: runsOf(a), Blamed: a.Known.Run.Blamed}
 	run.Claim = known.Claim{ID: c.loop.Rand().Uint64() | 1, Generation: a.Record.Generation, Machine: s.Machine, Incarnation: c.machines[s.Machine].Incarnation}
+	run.Covered = c.coveredByRun(a, job)
 	run.Runs.Count += uint64(oneIf(run.Runs.State != message.RunDeclined))
 	run.Runs.Last, run.Runs.State = c.now(), message.RunOpen
 	c.recordValue(a, known.App{Run: run}, func() {})

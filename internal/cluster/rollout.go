@@ -106,7 +106,8 @@ func (c *Controller) pursue(a *tracked) {
 	place.NoteUnfit(r, v.Present())
 	plan := c.planWithHomes(a)
 	c.wakeAt(plan.WakeAt)
-	c.noteStuck(a, plan.Reason.Stuck || r.Phase == app.Rolling && c.juryOf(a).awaited().Stuck)
+	awaitsClock := plan.Runner != nil && c.repeatedTimes(a, plan.Job) != ""
+	c.noteStuck(a, plan.Reason.Stuck || awaitsClock || r.Phase == app.Rolling && c.juryOf(a).awaited().Stuck)
 	switch {
 	case a.committing:
 		return

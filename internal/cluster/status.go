@@ -51,6 +51,9 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 		if reason, waits := c.obstacle(a, r, intent); waits {
 			waiting.Reason = reason
 		}
+		if waiting.Reason == message.ForNeed && at == len(r.Waiting)-1 && !status.Stuck && c.lacksOwnFiles(intent) {
+			status.Note = fmt.Sprintf("generation %d waits for the files of its own commit, which this cluster lacks; roll those back too", intent.Generation)
+		}
 		if waiting.Reason == message.ForRelease {
 			arrived, total := c.intake.Progress(a.Name, intent.Release)
 			waiting.Percent = uint8(100 * arrived / max(1, total))
@@ -94,7 +97,7 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 		blocked := unpurged(v.Present())
 		return cmp.Or(blocked, unheard(v), r.Note), blocked != ""
 	case app.Scheduled(shown) && runsOf(a).State != message.RunOpen:
-		note = cmp.Or(v.NeedGone(shown.Spec), c.plan(a).Reason.Text)
+		note = cmp.Or(v.NeedGone(shown.Spec), c.plan(a).Reason.Text, c.repeatedTimes(a, shown))
 		stuck = note != ""
 	case tally.Healthy < tally.Replicas || a.wait.Text != "":
 		note = c.plan(a).Reason.Text

@@ -593,3 +593,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A new shipment got a lost one's stamp, and was never delivered](a-shipment-got-a-lost-ones-stamp.md)
 - [A slow replica counted as dead, and could leave with the only copy](a-slow-replica-counted-as-dead.md)
 - [After a restore, an old directory dropped the machines that were added since](an-old-directory-dropped-added-machines.md)
+- [A job ran the same times again after its clock went back](job-repeats-times-after-its-clock-goes-back.md)
+- [After a loss, one app of a group began before the others had arrived](member-begins-early-after-a-loss.md)
+- [Required code ran on the Files of an earlier commit](required-code-lacks-its-files.md)
+- [Code that was rolled back by two commits got the Files of the one between](rolled-back-code-gets-later-files.md)
+- [Undoing the mend of failed Files left their code on older ones](undone-mend-leaves-code-on-older-files.md)

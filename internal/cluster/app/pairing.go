@@ -86,7 +86,8 @@ func (r *Record) earlier() (*order.Version, uint64) {
 
 // suited is the version of these Files for code that the present generation leavesOut, or nil if the site has none.
 // origin is that code's deploy, and own the generation of the Files that it awaits, or 0.
-func (r *Record) suited(user string, origin, own uint64, has func(digest.Sum) bool) *order.Version {
+// makeshift is set if it is another commit's, and so only for code that cannot wait.
+func (r *Record) suited(user string, origin, own uint64, has func(digest.Sum) bool) (files *order.Version, makeshift bool) {
 	earlier, brought := r.earlier()
 	if own >= r.TargetOrigin() { // it is earlier code under a later number
 		own = 0
@@ -104,14 +105,19 @@ func (r *Record) suited(user string, origin, own uint64, has func(digest.Sum) bo
 	if !IsFiles(earlier) || brought < own {
 		earlier = nil
 	} else if !slices.ContainsFunc(r.Pairing.Past, parts) {
-		return earlier
+		return earlier, false
 	}
 	for _, p := range slices.Backward(r.Pairing.Past) {
 		if (p.Generation == own || p.Group[user] == origin) && has(p.Version.Release) {
-			return p.Version
+			return p.Version, false
 		}
 	}
-	return earlier
+	// Code that changed alone suits the last files from before the next commit of both.
+	next := slices.IndexFunc(r.Pairing.Past, func(p PastFiles) bool { return p.Group[user] > origin })
+	if last := next - 1; last >= 0 && r.Pairing.Past[last].Generation >= own && has(r.Pairing.Past[last].Version.Release) {
+		return r.Pairing.Past[last].Version, false
+	}
+	return earlier, earlier != nil
 }
 
 // droppedFor is the release that changed with some code, if a later generation has dropped it unproven, and Good is older.
@@ -129,14 +135,15 @@ func (r *Record) droppedFor(user string, origin uint64) digest.Sum {
 func (r *Record) Withholds(intent message.Intent, has func(digest.Sum) bool) bool {
 	own, origin := intent.Ties.Awaits[r.App], cmp.Or(intent.Origin, intent.Generation)
 	switch {
-	case own == 0 || intent.Required || !IsFiles(r.Version):
+	case intent.LastGood || intent.Required || !IsFiles(r.Version):
 		return false
 	case !r.leavesOut(intent.App, &order.Version{Spec: intent.Spec}, origin):
 		return r.Phase == Rolling && r.Rollback && r.TargetOrigin() < own
 	case r.Phase.TurnedBack():
-		return r.undoesWith(intent.App)
+		return own != 0 && r.undoesWith(intent.App)
 	}
-	return own < r.TargetOrigin() && r.suited(intent.App, origin, own, has) == nil
+	files, makeshift := r.suited(intent.App, origin, own, has)
+	return makeshift || files == nil && own != 0 && own < r.TargetOrigin()
 }
 
 // undoesWith reports whether the generation is a rollback that some of a user's code has no part in.

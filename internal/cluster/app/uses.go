@@ -70,7 +70,7 @@ func (r *Record) bound(b Binding, version *order.Version, origin uint64) *order.
 		case has && (leftOut || newerThanOffer) && !b.Lost(present):
 			continue
 		case leftOut && !has && !files.Phase.TurnedBack():
-			if own := files.suited(r.App, origin, r.awaitedBy(version)[name], b.Has); own != nil && !b.Lost(own.Release) {
+			if own, _ := files.suited(r.App, origin, r.awaitedBy(version)[name], b.Has); own != nil && !b.Lost(own.Release) {
 				offered = own
 			}
 		case !leftOut && files.Phase == Rolling && files.undoesWith(r.App) && !has:

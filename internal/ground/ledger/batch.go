@@ -80,6 +80,8 @@ type membership struct {
 	changes map[string]bool
 	// removals has the clusters that the batch removes each app from.
 	removals map[string][]string
+	// requiredBy lists the batch's required deploys that use this app's Files.
+	requiredBy []string
 }
 
 // Join gives a batch's submissions their parts in it, for Rehearse or to be saved.
@@ -99,9 +101,10 @@ func (l *Ledger) Join(batch Batch, now int64) []Submit {
 			removals[submission.App], _ = l.Targets(submission)
 		}
 	}
+	required := requiredUsers(submits)
 	for i, submit := range submits {
 		awaited := slices.DeleteFunc(slices.Clone(submit.Described), func(app string) bool { return position[app] > i })
-		submits[i].member = membership{l.NextBatch(), map[string]spec.Needs{}, awaited, batch.Undoes == 0 && submit.Submission.Action == api.Remove, batch.Undoes != 0, changes, removals}
+		submits[i].member = membership{l.NextBatch(), map[string]spec.Needs{}, awaited, batch.Undoes == 0 && submit.Submission.Action == api.Remove, batch.Undoes != 0, changes, removals, required[submit.Submission.App]}
 	}
 	uses := map[Rollout][]string{}
 	for cluster, members := range deployed {

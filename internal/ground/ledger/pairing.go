@@ -140,9 +140,36 @@ func (l *Ledger) MayMend(other, pair *Pair, step Step) bool {
 
 // suitsRemainingCode reports whether a step is of Files that were reverted only with their group, and whose commit's code is to stay.
 func (l *Ledger) suitsRemainingCode(pair *Pair, step Step) bool {
-	return pair.RevertedWithGroup(step) && slices.ContainsFunc(slices.Collect(maps.Keys(step.Ties.Group)), func(app string) bool {
+	return pair.RevertedWithGroup(step) && l.remainingUser(pair, step) != ""
+}
+
+// remainingUser names an app that changed with a step's Files, uses them, and is to keep that code or later, if any does.
+func (l *Ledger) remainingUser(pair *Pair, step Step) string {
+	for _, app := range slices.Sorted(maps.Keys(step.Ties.Group)) {
 		user := l.Pair(pair.Cluster, app)
 		stays := user != nil && user.Newest().Meets(step.Ties.Group[app]) && !user.turnedBack(user.Newest())
-		return stays && slices.Contains(l.OriginOf(pair.Cluster, app, user.Newest()).Spec.Uses, pair.App)
-	})
+		if stays && slices.Contains(l.OriginOf(pair.Cluster, app, user.Newest()).Spec.Uses, pair.App) {
+			return app
+		}
+	}
+	return ""
+}
+
+// checkRemainingCode refuses an undo that would take Files back past the commit of code which stays, as when that commit's own have failed.
+func (l *Ledger) checkRemainingCode(pair *Pair, target Step) *api.Error {
+	for step := range l.past(pair) {
+		if step.Generation <= target.Generation {
+			break
+		}
+		step.Ties.Group = maps.Clone(step.Ties.Group)
+		maps.DeleteFunc(step.Ties.Group, func(app string, member uint64) bool {
+			code, _ := l.Generation(app, member)
+			return step.Generation == pair.Newest().Generation || target.Ties.Group[app] >= member || code.Spec.RunsOnce()
+		})
+		if user := l.remainingUser(pair, step); user != "" {
+			return api.Errorf(api.Conflict, "%s would go back past generation %d on %s, and leave %s on files from before its code; roll that back first, or roll %[1]s back with --to",
+				pair.App, step.Generation, pair.Cluster, user)
+		}
+	}
+	return nil
 }

@@ -155,3 +155,51 @@ func TestUndoingAMendLeavesTheCodeThatStaysOnItsOwnFiles(t *testing.T) {
 	undoWhole(t, d, 3)
 	equal(t, "the origin", d.Pair("a", "model").Newest().Origin, 2)
 }
+
+func TestUndoingTheMendOfFilesThatFailedIsRefusedWhileTheirCodeStays(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	for version := 1; version <= 2; version++ {
+		change(d, filesMember("model", 10+version, onA), userMember(lt.App, version, onA, "model"))
+	}
+	change(d, filesMember("model", 13, onA))
+	hearOf(d, having("model", 10, message.Running, message.Failed, message.Running), having(lt.App, 0, message.Running, message.Running))
+	submissions, _ := d.Undoing(lt.Admin, api.Undo{Change: 3}, "")
+	batch := ledger.Batch{Undoes: 3, Submits: []ledger.Submit{{Submission: submissions[0]}}}
+	refused(t, d.Do(ledger.Command{Caller: &lt.Admin, Batch: &batch}), api.Conflict, "roll that back first")
+	d.Submit(lt.Act(api.Rollback, "a"))
+	undoWhole(t, d, 3)
+	equal(t, "the origin", d.Pair("a", "model").Newest().Origin, 1)
+}
+
+func TestTheFilesOfRequiredCodeAreSkippedOnlyForOthersOfThatCode(t *testing.T) {
+	t.Parallel()
+	files, user := filesMember("model", 13, onA), userMember(lt.App, 3, onA, "model")
+	waiver := lt.Act(api.Rollback, "a")
+	waiver.Abandon = true
+	for name, test := range map[string]struct {
+		then  func(*lt.Fixture)
+		after uint64
+	}{
+		"a commit of both": {func(d *lt.Fixture) { change(d, files, user) }, 2},
+		"and more files":   {func(d *lt.Fixture) { change(d, files, user); change(d, filesMember("model", 14, onA)) }, 2},
+		"mended files":     {func(d *lt.Fixture) { change(d, files) }, 0},
+		"and a commit":     {func(d *lt.Fixture) { change(d, files); change(d, filesMember("model", 14, onA), user) }, 3},
+		"a waiver":         {func(d *lt.Fixture) { d.Submit(waiver); change(d, files) }, 0},
+		"a cancellation":   {func(d *lt.Fixture) { d.Submit(api.Submission{Action: api.Cancel, App: "model", Targets: lt.On("a")}) }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, code := lt.New(), userMember(lt.App, 2, onA, "model")
+			change(d, filesMember("model", 11, onA), userMember(lt.App, 1, onA, "model"))
+			code.Submission.Required = true
+			change(d, filesMember("model", 12, onA), code)
+			test.then(d)
+			pair := d.Pair("a", "model")
+			equal(t, "whether later files were saved", pair.Newest().Generation > 2, true)
+			equal(t, "what they follow", d.Intent(pair, pair.Newest()).After, test.after)
+			if test.after != 0 {
+				equal(t, "the first that is sent", pair.Shipped()[0].Generation, test.after)
+			}
+		})
+	}
+}

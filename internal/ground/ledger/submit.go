@@ -245,6 +245,8 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	if step.Priority, refusal = l.permit(caller, submission, pair, step, origin); refusal != nil {
 		return nil, 0, refusal
 	}
+	step.Required = step.Required || l.servesRequiredCode(pair, step, submit.member.requiredBy)
+	l.releaseFiles(pair, step)
 	if refusal = pair.append(step, submission, generation.Change != 0); refusal != nil {
 		return nil, 0, refusal
 	}
@@ -316,7 +318,7 @@ func (u *update) save(submit Submit, draft Draft) {
 			u.saveSite(pair.site)
 		}
 		u.saveStep(pair, pair.Newest())
-		mayWaive := submission.Abandon || submission.Required && draft.Generation.Change != 0
+		mayWaive := submission.Abandon || submission.Required && draft.Generation.Change != 0 || slices.ContainsFunc(pair.Steps, Step.waivedInGroup)
 		if stored := u.Pair(pair.Cluster, pair.App); stored != nil && !mayWaive {
 			u.storePair(pair, stored)
 			continue

@@ -134,7 +134,13 @@ func (p *placement) mayStick(look Look, status message.AppStatus) bool {
 	return slices.ContainsFunc(p.intents, func(in *intent) bool {
 		matters := p.app != Model && in.Verb == Deploy && (current == nil || current.origin == nil || current.origin == in || status.Reverting)
 		s := in.settings
-		return matters && (room(s, look) == 0 || s.Port != 0 || p.mayBeCrowdedOut(s) || s.mayMisfitHome() || s.Needs)
+		if !matters {
+			return false
+		}
+		clashes := s.Port != 0 && slices.ContainsFunc(p.apps[Other(p.app)].intents, func(other *intent) bool { return other.settings.Port == s.Port })
+		needed := look.app(Other(p.app))
+		unserved := s.Needs && needed.Healthy+needed.Old == 0
+		return room(s, look) == 0 || clashes || p.mayBeCrowdedOut(s) || s.mayMisfitHome() || unserved
 	})
 }
 

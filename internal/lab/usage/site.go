@@ -20,6 +20,8 @@ const (
 	// mending is how long a fault can have effects after its end: a silent machine is replaced,
 	// and the new instances are proven.
 	mending = 20 * time.Minute
+	// rejoining is how long a node needs to find the others and catch up, while nothing hinders any.
+	rejoining = 2 * time.Minute
 )
 
 // site is one cluster, and what may excuse it.
@@ -61,7 +63,16 @@ func touches(f scenario.Fault, from, to time.Duration) bool { return f.At <= to 
 
 // disturbed reports whether any of the cluster's nodes suffered a fault, or its effects, in some time.
 func (s *site) disturbed(from, to time.Duration) bool {
-	return s.log.Upgraded || slices.ContainsFunc(s.faults, func(f scenario.Fault) bool { return touches(f, from-mending, to) })
+	return slices.ContainsFunc(s.faults, func(f scenario.Fault) bool { return touches(f, from-mending, to) })
+}
+
+// mayLackPermits reports whether a machine may have found nobody to permit a start at some time.
+func (s *site) mayLackPermits(t time.Duration) bool {
+	return slices.ContainsFunc(s.faults, func(f scenario.Fault) bool { return hindersNodes(f) && touches(f, t-rejoining, t) })
+}
+
+func hindersNodes(f scenario.Fault) bool {
+	return f.Kind != scenario.CrashApps && f.Kind != scenario.SkewClock
 }
 
 // suffered reports whether a machine had a fault in some time, of any kind unless some are given.
@@ -80,10 +91,43 @@ var (
 // mayHaveForgotten reports whether more disks were lost in some time than the promises assume,
 // or the crew gave up those that were silent.
 func (s *site) mayHaveForgotten(from, to time.Duration) bool {
-	const borne = 2
 	lost := only(s.faults, func(f scenario.Fault) bool { return slices.Contains(losingDisk, f.Kind) && touches(f, from, to) })
 	sole := slices.ContainsFunc(lost, s.hitsLoneVoter)
-	return len(lost) > borne || sole || slices.ContainsFunc(s.log.Overrides[s.cluster], func(t time.Duration) bool { return from <= t && t <= to })
+	return s.tooManyAtOnce(lost) || sole || slices.ContainsFunc(s.log.Overrides[s.cluster], func(t time.Duration) bool { return from <= t && t <= to })
+}
+
+// tooManyAtOnce reports whether some faults left more keepers without their disks at one moment than the cluster bears.
+func (s *site) tooManyAtOnce(lost []scenario.Fault) bool {
+	return slices.ContainsFunc(lost, func(last scenario.Fault) bool {
+		behind, borne := map[scenario.Target]bool{}, 3
+		for _, f := range lost {
+			if f.At > last.At || s.caughtUp(f) < last.At {
+				continue
+			}
+			for _, look := range s.looksAround(f.At, s.caughtUp(f)) {
+				keepers := look.Report.Keepers
+				if len(keepers.Controllers.Members())+len(keepers.Machines.Members()) < 7 {
+					borne = 2
+				}
+				if f.Target.Role != scenario.Machine || keepers.Number == 0 || keepers.Machines.Has(f.Target.Index) {
+					behind[f.Target] = true
+				}
+			}
+		}
+		return len(behind) > borne
+	})
+}
+
+// caughtUp is when a node has surely learnt again what it lost with its disk.
+func (s *site) caughtUp(loss scenario.Fault) time.Duration {
+	calm := loss.At + loss.For
+	for {
+		next := slices.IndexFunc(s.faults, func(f scenario.Fault) bool { return hindersNodes(f) && f.At <= calm+rejoining && f.At+f.For > calm })
+		if next < 0 {
+			return calm + rejoining
+		}
+		calm = s.faults[next].At + s.faults[next].For
+	}
 }
 
 // lostEveryDisk reports whether the cluster may have forgotten in some time, and each machine then

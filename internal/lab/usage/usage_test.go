@@ -357,14 +357,14 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 			give(l, usage.Command{At: either(excused, 3*hour, 3*hour-time.Second), Verb: usage.Drain, Crew: true})
 			restart(l, 3*hour)
 		}},
-		{"one app of a change starts early only once the record is rebuilt", "had arrived", false, func(l *usage.Log, excused bool) {
+		{"one app of a change seems early only if a controller may just have lost the other", "had arrived", false, func(l *usage.Log, excused bool) {
 			for machine := range 3 {
 				strike(l, scenario.Wipe, machine, 2*hour)
 			}
 			db := give(l, usage.Command{At: 2 * hour, Verb: usage.Deploy, Version: 1})
 			db.App, l.Given[1].With, l.Processes[2].Early = usage.DB, db, true
-			if excused {
-				l.Looks[cluster][1].Report.Epoch = 2
+			if l.Looks[cluster][1].Report.Epoch = 2; excused {
+				l.Faults[0].Target.Role = scenario.Controller
 			}
 		}},
 		{"a displaced version starts only as the next generation begins", "neither intended nor was ever good", false, func(l *usage.Log, excused bool) {

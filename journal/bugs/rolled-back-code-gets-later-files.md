@@ -1,0 +1,11 @@
+# Code that was rolled back by two commits got the Files of the one between
+
+**Found by** reading the limits, and reproduced on the simulated site with no fault.
+
+**Cause.** Once the cluster had deleted the code's own Files, it took those that were good before the present ones.
+
+**Fix.** Such a generation waits, and status says that the Files must be rolled back too.
+
+**Cost.** That rollback no longer runs by itself.
+
+**Tests.** `TestEarlierCodeWaitsRatherThanStartOnALaterCommitsFiles`.
