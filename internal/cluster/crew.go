@@ -107,6 +107,9 @@ func (c *Controller) command(command site.Command, done func(error)) {
 // Override makes the nodes in reach the keepers, on the crew's word that the others are gone.
 func (c *Controller) Override(reason string, done func(error)) { c.office.Override(reason, done) }
 
+// StartAnyway is Override, where that is needed, with the crew's word that apps shall start though the site may be behind.
+func (c *Controller) StartAnyway(reason string, done func(error)) { c.office.StartAnyway(reason, done) }
+
 // Revert fails an app's current generation, and returns to the last release
 // that was good before it. No hook runs. generation, unless 0, must still be
 // the current one. done is not called if this controller stops leading first.

@@ -39,7 +39,7 @@ func (c *Controller) step(a *tracked) {
 	if c.heedMachines(a, slots) || r.Hook != nil && c.followHook(a) || c.followRun(a) {
 		return
 	}
-	if c.cancelStrayHooks(a, slots); c.trackHomes(a) {
+	if c.cancelStrayHooks(a, slots); c.trackHomes(a) || c.office.BarsStarts() {
 		return
 	}
 	if intent, ok := c.next(a, r); ok {

@@ -49,6 +49,8 @@ type Command struct {
 	Generation uint64 `json:"generation,omitempty"`
 	// Replica is the one that adopts a machine's data, or nil if only one can be meant.
 	Replica *int `json:"replica,omitempty"`
+	// StartAnyway has an override start apps though the site may be behind.
+	StartAnyway bool `json:"startAnyway,omitempty"`
 }
 
 // Handler serves a controller's crew commands.
@@ -118,7 +120,11 @@ func obey(controller *cluster.Controller, command Command, done func(error)) {
 	case Release:
 		controller.Hold(command.App, "", done)
 	case Override:
-		controller.Override(command.Reason, done)
+		if command.StartAnyway {
+			controller.StartAnyway(command.Reason, done)
+		} else {
+			controller.Override(command.Reason, done)
+		}
 	case Revert:
 		controller.Revert(command.App, command.Generation, command.Reason, done)
 	case Drain, Retire, Enlist:

@@ -41,13 +41,21 @@ type Doubt struct {
 	Answered bool `cbor:"3,keyasint,omitempty"`
 	// WentBack is set if there was no override, and the keepers themselves have forgotten. Only the ground can answer then.
 	WentBack bool `cbor:"4,keyasint,omitempty"`
+	// Unbounded is set if nothing that the site has heard rules out a newer generation than it remembers.
+	Unbounded bool `cbor:"620,keyasint,omitempty"`
+	// Waived is set once the crew has chosen to start apps all the same.
+	Waived bool `cbor:"621,keyasint,omitempty"`
 }
+
+// BarsStarts reports whether nothing may begin or start, hook or not.
+func (d Doubt) BarsStarts() bool { return d.Open() && d.Unbounded && !d.Waived }
 
 // Open reports whether the ground's answer is still owed.
 func (d Doubt) Open() bool { return d.Nonce != 0 && !d.Answered }
 
 func (d Doubt) compare(o Doubt) int {
-	return cmp.Or(cmp.Compare(d.Time, o.Time), cmp.Compare(d.Nonce, o.Nonce), oneIf(d.Answered)-oneIf(o.Answered), oneIf(d.WentBack)-oneIf(o.WentBack))
+	return cmp.Or(cmp.Compare(d.Time, o.Time), cmp.Compare(d.Nonce, o.Nonce), oneIf(d.Answered)-oneIf(o.Answered), oneIf(d.WentBack)-oneIf(o.WentBack),
+		oneIf(d.Waived)-oneIf(o.Waived), oneIf(d.Unbounded)-oneIf(o.Unbounded))
 }
 
 // Position is how far the controllers' log has been seen to come. A log that
@@ -81,6 +89,8 @@ type Controls struct {
 	// Recalled marks the ground's copy. It lacks the duties' requests, and may lack
 	// the reasons, so a node's own copy of the same change outranks it.
 	Recalled bool `cbor:"6,keyasint,omitempty"`
+	// Dates is nil if the last change was not made by Revise, or release 3.0 has stored it.
+	Dates *Dates `cbor:"620,keyasint,omitempty"`
 }
 
 // Duty is the last word on one machine.
@@ -104,6 +114,7 @@ func (d Controls) Revise(epoch, term uint64, holds map[string]string, duties map
 	if next.Epoch == d.Epoch {
 		next.Revision = max(next.Revision, d.Revision+1)
 	}
+	next.Dates = d.datesOf(next)
 	next.Sum = sum(next)
 	return next
 }

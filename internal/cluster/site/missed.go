@@ -12,13 +12,34 @@ import (
 
 // A standby that was off, or a site that was put back from images, lacks what people did meanwhile. The ground's answer has that.
 
+// HearOfHolds calls done once those of an intent's holds that the site has forgotten are in force again, unless the tenure ends first.
+func (o *Office) HearOfHolds(held []message.Hold, done func()) {
+	news, missed := o.keeper.Site().Retake(o.Position().Epoch, o.Fence.Term, held, known.Controls{})
+	if !missed {
+		done()
+		return
+	}
+	tenure := o.Number
+	o.keeper.Record(known.Value{Site: &news}, func() {
+		if tenure == o.Number {
+			o.HearOfHolds(held, done) // another change may have taken the same revision
+		}
+	})
+}
+
 // missedControls is the news in that answer's holds and duties.
 func (o *Office) missedControls(answer message.Epoch) *known.Site {
 	site, heard := o.keeper.Site(), answer.Latest()
-	knew := site.Declaration.Controls
 	if site.Doubt.WentBack {
-		knew = site.Controls.Change()
+		news := &known.Site{}
+		for _, controls := range []message.Controls{answer.Earlier, heard} {
+			if next, missed := site.Retake(o.Position().Epoch, o.Fence.Term, controls.Held(), recalled(controls)); missed {
+				site, news = site.Merge(next), &next
+			}
+		}
+		return news
 	}
+	knew := site.Declaration.Controls
 	// The latest may be only this site's own report, made since.
 	if own := heard.Change.Epoch >= o.Position().Epoch || heard.Change.Compare(knew) <= 0; own && answer.Earlier.Change.Compare(knew) > 0 {
 		heard = answer.Earlier
@@ -26,13 +47,6 @@ func (o *Office) missedControls(answer message.Epoch) *known.Site {
 		return &known.Site{Controls: recalled(heard)}
 	}
 	holds, duties := map[string]string{}, map[int]known.Duty{}
-	if site.Doubt.WentBack { // the two histories' revisions cannot show whether the crew has acted since
-		maps.Copy(holds, heard.Holds)
-		maps.Copy(holds, site.Controls.Holds)
-		maps.Copy(duties, site.Controls.Duties)
-		maps.Copy(duties, recalled(heard).Duties)
-		return &known.Site{Controls: site.Controls.Revise(o.Position().Epoch, o.Fence.Term, holds, duties)}
-	}
 	// The crew has taken over, so its word on the machines stands, and so does any hold that it has placed or lifted since.
 	if maps.Copy(holds, heard.Holds); site.Controls.Change() != knew {
 		maps.DeleteFunc(holds, site.Declaration.Knew)

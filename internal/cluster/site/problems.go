@@ -50,7 +50,9 @@ func (o *Office) Problems() (problems []string) {
 	} else if doubt.Open() {
 		problems = append(problems, "no hook runs until the ground has answered the crew's override")
 	}
-	if o.CanRecord() {
+	if o.CanRecord() && o.BarsStarts() {
+		return append([]string{o.whyBarred()}, problems...)
+	} else if o.CanRecord() {
 		return problems
 	}
 	wait := "nothing may start, since too few keepers can rule out a newer generation"

@@ -258,12 +258,10 @@ func regresses(before, after message.Report) bool {
 	if after.Epoch != before.Epoch || after.Compare(before) <= 0 {
 		return false
 	}
-	reached := map[string]uint64{}
-	for _, status := range before.Apps {
-		reached[status.App] = status.Generation
-	}
-	return slices.ContainsFunc(after.Apps, func(status message.AppStatus) bool {
-		return status.Generation > 0 && status.Generation < reached[status.App]
+	return slices.ContainsFunc(before.Apps, func(status message.AppStatus) bool {
+		now := statusOf(after, status.App).Generation
+		unlisted := now == 0 && status.State == message.Removed
+		return now < status.Generation && !unlisted
 	})
 }
 

@@ -56,7 +56,7 @@ type rules interface {
 	noteRetirement(site *Site, answered uint64)
 	// keptAtVouch is what stays of a site's last report.
 	keptAtVouch(report message.Report) message.Report
-	// noteControls comes before a report takes the place of a site's last.
+	// noteControls comes before a report takes the place of a site's last, and before auditCrew.
 	noteControls(u *update, site *Site, report message.Report)
 	// forgetsFailure reports whether a reported outcome is passed over.
 	forgetsFailure(site *Site, step Step, outcome message.Outcome) bool

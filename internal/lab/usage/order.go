@@ -90,7 +90,7 @@ func (p *placement) checkOrder() {
 		})
 		// A machine that can ask nobody restarts what crashes, and one that was frozen starts late.
 		alone := p.predecessor(process) != nil && p.mayLackPermits(process.From) || p.startedLate(process)
-		if passed < process.From && !alone && len(p.log.Overrides[p.cluster]) == 0 {
+		if passed < process.From && !alone {
 			p.broke(score.Ordered, process.From, "%v started after a newer generation had settled", process)
 		}
 	}

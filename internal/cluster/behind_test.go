@@ -1,0 +1,149 @@
+package cluster
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lodestar/internal/lab/world"
+	"lodestar/internal/protocol/message"
+)
+
+func TestAnOverrideWithOnlyAnOldDiskStartsNothingOlder(t *testing.T) {
+	t.Parallel()
+	for _, witness := range []string{"the ground", "the keepers"} {
+		s, old := leftBehind(t, 1)
+		s.controllers[0].Disk().Restore(old)
+		s.controllers[1].wipe()
+		s.controllers[0].Start()
+		s.controllers[1].Start()
+		s.Run(time.Hour)
+		s.report = message.Report{}
+		equal(t, "the refusal", s.overrideAt(0), nil)
+		s.restartLeader()
+		s.Run(time.Hour)
+		s.expectRunning("")
+		contains(t, s.status().Note, "--start-anyway")
+		if witness == "the ground" {
+			s.answerOverride(message.Floor{Generation: 2, Reported: 2, Settled: 2})
+			s.deploy(intent(2, "b"))
+		} else {
+			s.startAll()
+		}
+		s.await("generation 2, by "+witness, func() bool { return len(s.instancesOf("b")) > 0 })
+	}
+}
+
+func TestAStandbyThatMissedAGenerationStartsNothingUnlessTheCrewInsists(t *testing.T) {
+	t.Parallel()
+	for _, away := range []func(*world.Host){(*world.Host).PowerOff, (*world.Host).Partition} {
+		s := smallSite(t, 2, 2)
+		first, second := s.controllers[0], s.controllers[1]
+		s.Run(time.Minute)
+		away(second.Host)
+		s.machines[1].powerOff()
+		s.install(intent(2, "b"))
+		first.PowerOff()
+		s.machines[0].powerOff()
+		second.Heal()
+		second.Start()
+		s.machines[1].Host.Start()
+		s.Run(time.Minute)
+		second.seat.TakePlace(func(error) {})
+		s.Run(time.Minute)
+		equal(t, "the override", s.overrideAt(1), nil)
+		s.Run(time.Hour)
+		s.expectRunning("")
+		contains(t, fmt.Sprint(s.overrideAt(1)), "--start-anyway")
+
+		clear(s.settled)
+		for range 2 {
+			equal(t, "the crew's word", s.startAnywayAt(1), nil)
+		}
+		s.expectRunning("a")
+		contains(t, s.report.Override.Reason, "--start-anyway")
+	}
+}
+
+func TestAReplacedControllerStartsNothingBeforeItHearsItsSuccessor(t *testing.T) {
+	t.Parallel()
+	for _, emptied := range []bool{false, true} {
+		s := smallSite(t, 2, 2)
+		stale := message.Receipt{Epoch: 1, Term: s.leader().office.Fence.Term}
+		s.standbyTakesOver()
+		s.answerOverride(message.Floor{Generation: 1, Reported: 1, Settled: 1})
+		s.install(intent(2, "b"))
+		s.powerCut()
+		if emptied {
+			s.controllers[1].wipe()
+			s.controllers[1].Start()
+		}
+		s.controllers[0].Start()
+		s.machines[0].Host.Start()
+		s.tell(message.KindReceipt, stale)
+		s.Run(time.Hour)
+		s.expectRunning("")
+		contains(t, fmt.Sprint(s.controllers[0].problems()), "until controller 1 or the ground answers")
+	}
+}
+
+func TestTheWaitForAStandbyEndsOnAnyWord(t *testing.T) {
+	t.Parallel()
+	for _, word := range []func(*rig){
+		func(s *rig) { s.controllers[1].Start() },
+		func(s *rig) {
+			s.tell(message.KindReceipt, message.Receipt{Epoch: 1, Term: s.leader().office.Fence.Term})
+		},
+		func(s *rig) { equal(t, "the crew's word", s.startAnywayAt(0), nil) },
+		func(s *rig) { s.assign(message.Retire, 1) },
+	} {
+		s := smallSite(t, 2, 2)
+		s.powerCut()
+		s.controllers[0].Start()
+		s.machines[0].Host.Start()
+		s.Run(time.Hour)
+		s.expectRunning("")
+		word(s)
+		s.Run(20 * time.Second)
+		s.expectRunning("a")
+		equal(t, "the problems", len(s.report.Problems), 0)
+		s.install(intent(2, "b"))
+	}
+}
+
+func TestASiteThatWasPutBackTakesItsHoldsFromTheIntent(t *testing.T) {
+	t.Parallel()
+	for _, changesSince := range []int{0, 1, 6} {
+		s := installed(t, 4)
+		var images []world.Snapshot
+		s.powerCut()
+		for _, m := range s.members {
+			images = append(images, m.Disk().Snapshot())
+		}
+		s.startAll()
+		s.Run(time.Minute)
+		for _, reason := range []string{"docking", "", "docking"} {
+			s.holdAll(reason)
+		}
+		held := intent(2, "b")
+		held.Held = answerAfter(s.report).Latest().Held()
+		s.powerCut()
+		for i, m := range s.members {
+			m.Disk().Restore(images[i])
+		}
+		s.report = message.Report{}
+		s.startAll()
+		s.Run(time.Minute)
+		for change := range changesSince {
+			s.assign([]message.Action{message.Drain, message.Enlist}[change%2], 3)
+		}
+		s.deploy(held)
+		s.expectWaiting(2, message.ForCrew)
+		contains(t, s.losses(), "had forgotten the crew's hold (docking)")
+		s.holdAll("")
+		s.send(held)
+		s.expect(2, message.Running)
+		s.Run(time.Hour)
+		equal(t, "the hold, after a replay", s.report.Hold, "")
+	}
+}
