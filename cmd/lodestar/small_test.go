@@ -81,12 +81,15 @@ func TestASiteOfTwoComputersGoesOnWithEither(t *testing.T) {
 		in.cutPower(target)
 	}
 	in.start(firstComputer)
+	eventually(t, "the first's controller", func() bool { return stage.Health(in.node(firstComputer)).Problem == "" })
+	in.refusal(3, "until controller 1 or the ground answers", "site", "override", "-m", "the second is off", "--config", in.node(firstComputer).Path())
+	in.operate("site", "override", "--start-anyway", "-m", "the second is off", "--config", in.node(firstComputer).Path())
 	eventually(t, "the app on the first, with no link", runsOn(firstComputer))
 
 	in.cutPower(firstComputer)
 	in.start(secondComputer)
 	eventually(t, "the standby", func() bool { return strings.Contains(stage.Health(in.node(secondComputer)).Problem, "no controller") })
-	in.operate("site", "override", "-m", "the first has burnt", "--config", in.node(secondComputer).Path())
+	in.operate("site", "override", "--start-anyway", "-m", "the first has burnt", "--config", in.node(secondComputer).Path())
 	eventually(t, "the app on the second, with no link", runsOn(secondComputer))
 
 	said := launch(t, []string{in.program}, append(os.Environ(), "LODESTAR_NO_APPS=1"), "controller", "--config", in.node(firstComputer).Path()).exits(2)
