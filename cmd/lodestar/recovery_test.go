@@ -152,7 +152,7 @@ func TestMediaAloneLetHooksRunAgainAfterAnOverride(t *testing.T) {
 		return len(s.Problems) > 0 && strings.HasSuffix(s.Problems[0], "silent: controller 0")
 	})
 	config := o.node(controllerOf(1)).Path()
-	o.operate("site", "override", "-m", "controller 0 burned", "--config", config)
+	o.operate("site", "override", "--start-anyway", "-m", "controller 0 burned", "--config", config)
 	owed := func(s crew.Status) bool { return strings.Contains(fmt.Sprint(s.Problems), "no hook runs") }
 	o.awaitSite("the question", owed)
 	o.carry(2, 1)
