@@ -598,3 +598,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Required code ran on the Files of an earlier commit](required-code-lacks-its-files.md)
 - [Code that was rolled back by two commits got the Files of the one between](rolled-back-code-gets-later-files.md)
 - [Undoing the mend of failed Files left their code on older ones](undone-mend-leaves-code-on-older-files.md)
+- [An override started an older generation](override-starts-an-older-generation.md)
+- [A replaced computer that booted with its cable out acted as the site](replaced-computer-acts-as-the-site.md)
+- [A site that was put back from images began a held deploy](site-put-back-outruns-its-hold.md)
