@@ -4,22 +4,32 @@ import (
 	"maps"
 	"slices"
 
+	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
 // stillNeeded reports whether a pruned app must stay, since one of its former users may need it, directly or through others.
-func (c *Controller) stillNeeded(pruned *tracked, users spec.Needs) bool {
+func (c *Controller) stillNeeded(pruned *tracked, ties message.Ties) bool {
+	own := c.neededBy([]string{pruned.Name})
+	// Pruned apps that need each other would each wait for the other.
+	leaving := slices.DeleteFunc(slices.Clone(ties.Outlasts), func(user string) bool { return own[user] })
+	return c.neededBy(slices.AppendSeq(leaving, maps.Keys(ties.Awaits)))[pruned.Name] && !c.crowdsOut(pruned, ties.Awaits)
+}
+
+// neededBy has some apps, and all that they may need, directly or through others.
+func (c *Controller) neededBy(apps []string) map[string]bool {
 	seen := map[string]bool{}
-	for next := slices.Sorted(maps.Keys(users)); len(next) > 0; next = next[1:] {
+	for next := apps; len(next) > 0; next = next[1:] {
 		if user := c.apps[next[0]]; user != nil && !seen[user.Name] {
 			seen[user.Name], next = true, append(next, c.possibleNeeds(user)...)
 		}
 	}
-	return seen[pruned.Name] && !c.crowdsOut(pruned, users)
+	return seen
 }
 
-// possibleNeeds are those of the version that runs, and of any that its own failure, or its group's, would bring back.
+// possibleNeeds are those of the version that runs, of required ones that wait, and of any that its own failure, or its group's, would bring back.
 func (c *Controller) possibleNeeds(a *tracked) (needs []string) {
 	r := a.Record
 	versions := []*order.Version{r.Target(), r.Fallback()}
@@ -30,8 +40,13 @@ func (c *Controller) possibleNeeds(a *tracked) (needs []string) {
 		}
 	}
 	for _, version := range versions {
-		if version != nil && !version.Spec.RunsOnce() {
+		if version != nil && (!version.Spec.RunsOnce() || version == r.Version && r.Required && r.Phase == app.Hooking) {
 			needs = slices.AppendSeq(needs, maps.Keys(version.Spec.AllNeeds()))
+		}
+	}
+	for _, intent := range r.Waiting {
+		if intent.Required {
+			needs = slices.AppendSeq(needs, maps.Keys(intent.Spec.AllNeeds()))
 		}
 	}
 	return needs
@@ -54,11 +69,6 @@ func (c *Controller) crowdsOut(pruned *tracked, users spec.Needs) bool {
 		if heir == nil || heir == pruned || !heir.Record.Phase.Undecided() || heir.Record.Version == nil {
 			return false
 		}
-		wanted := heir.Record.Version.Spec
-		competes := wanted.Port != 0 && wanted.Port == old.Spec.Port
-		for resource, amount := range wanted.Resources.All() {
-			competes = competes || amount > 0 && old.Spec.Resources.Of(resource) > 0
-		}
-		return competes && c.plan(heir).Reason.Stuck
+		return c.view(heir).CrowdedOutBy(&pruned.App) && c.plan(heir).Reason.Stuck
 	})
 }

@@ -601,3 +601,12 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An override started an older generation](override-starts-an-older-generation.md)
 - [A replaced computer that booted with its cable out acted as the site](replaced-computer-acts-as-the-site.md)
 - [A site that was put back from images began a held deploy](site-put-back-outruns-its-hold.md)
+- [Any further generation of Files let old code start on the next commit's](further-files-forget-whose-the-good-ones-are.md)
+- [An undo or a cancellation removed an app whose removal was only waiting](going-back-removes-an-app-whose-removal-waited.md)
+- [A group took back what a later app still needed](group-reverts-under-a-reverted-user.md)
+- [Two groups that a commit had joined were reverted by half](joined-groups-revert-by-half.md)
+- [A prune removed an app that was still needed, in three ways](prune-goes-under-a-user.md)
+- [A later commit took its migration from required code that still waited](required-code-loses-its-migration.md)
+- [After a commit put back only the code, its Files ran under it on one site and hung on another](reverted-code-and-its-commits-files.md)
+- [An undo gave a user one of two Files before the other](undo-parts-two-files.md)
+- [The migration of an undone commit ran](undone-commit-runs-its-migration.md)

@@ -22,6 +22,8 @@ type Pairing struct {
 	Past []PastFiles `cbor:"1,keyasint,omitempty"`
 	// Remnants has the release that each user ran on with after their removal. Read it through remnant.
 	Remnants map[string]digest.Sum `cbor:"2,keyasint,omitempty"`
+	// Apart lists the releases other than Good's that users ran on as the generation began. Its failure or rollback returns them to those.
+	Apart []digest.Sum `cbor:"3,keyasint,omitempty"`
 }
 
 // PastFiles is one deploy of Files.
@@ -40,7 +42,7 @@ func (r *Record) NotePairing(before *Record, inUse func() map[string]digest.Sum)
 	past := slices.Clone(before.Pairing.Past)
 	for _, w := range before.Waiting {
 		if w.Generation <= r.Generation && !w.Rollback && w.Spec.IsFiles() && !w.Release.IsZero() {
-			past = append(past, PastFiles{w.Generation, order.NewVersion(w.Release, w.Spec, 0), w.Ties.Group})
+			past = append(past, PastFiles{w.Generation, order.NewVersion(w.Release, w.Spec, 0), changedWith(w.Ties)})
 		}
 	}
 	past = slices.DeleteFunc(past, func(p PastFiles) bool {
@@ -59,7 +61,62 @@ func (r *Record) NotePairing(before *Record, inUse func() map[string]digest.Sum)
 	}
 	if !IsFiles(before.Version) && !IsFiles(r.Good) {
 		r.Pairing.Remnants = inUse()
+	} else if IsFiles(r.Good) {
+		r.noteApart(before, inUse())
 	}
+}
+
+func (r *Record) noteApart(before *Record, inUse map[string]digest.Sum) {
+	var apart []digest.Sum
+	for _, release := range inUse {
+		if release != r.Good.Release && (before.Version == nil || release != before.Version.Release) {
+			apart = append(apart, release)
+		}
+	}
+	if len(apart) == 0 && (r.Rollback || r.Proven < before.Generation) {
+		apart = before.Pairing.Apart
+	}
+	r.Pairing.Apart = slices.Compact(slices.SortedFunc(slices.Values(apart), digest.Sum.Compare))
+}
+
+// changedWith has the generation of each app that was in one commit with some Files.
+func changedWith(ties message.Ties) map[string]uint64 {
+	members := maps.Clone(ties.Group)
+	for name, member := range members {
+		members[name] = cmp.Or(ties.Suits[name], member)
+	}
+	return members
+}
+
+// memberWith is the generation of a user that changed with a deploy of these Files, or 0.
+func (r *Record) memberWith(user string, deploy uint64) uint64 {
+	for _, p := range r.Pairing.Past {
+		if p.Generation == deploy {
+			return p.Group[user]
+		}
+	}
+	return 0
+}
+
+// precedes reports whether the code of a version, which some deploy brought, is from before a generation.
+func precedes(version *order.Version, origin, member uint64) bool {
+	return origin < member || version.Spec.Lacks.Has(member)
+}
+
+// goodIsLater reports whether Good is not the present generation's, and changed with later code of a user than a version's.
+func (r *Record) goodIsLater(user string, version *order.Version, origin uint64) bool {
+	return r.Phase != Running && precedes(version, origin, r.memberWith(user, r.GoodOrigin()))
+}
+
+// lastBefore is the last deploy of these Files, no older than own, from before any that changed with later code than a version's.
+// It is nil if the site lacks that.
+func (r *Record) lastBefore(user string, version *order.Version, origin, own uint64, has func(digest.Sum) bool) *order.Version {
+	past := r.Pairing.Past
+	last := slices.IndexFunc(past, func(p PastFiles) bool { return precedes(version, origin, p.Group[user]) }) - 1
+	if last < 0 || past[last].Generation < own || !has(past[last].Version.Release) {
+		return nil
+	}
+	return past[last].Version
 }
 
 // remnants stand in for a fallback, until some generation has passed since the removal.
@@ -87,7 +144,7 @@ func (r *Record) earlier() (*order.Version, uint64) {
 // suited is the version of these Files for code that the present generation leavesOut, or nil if the site has none.
 // origin is that code's deploy, and own the generation of the Files that it awaits, or 0.
 // makeshift is set if it is another commit's, and so only for code that cannot wait.
-func (r *Record) suited(user string, origin, own uint64, has func(digest.Sum) bool) (files *order.Version, makeshift bool) {
+func (r *Record) suited(user string, version *order.Version, origin, own uint64, has func(digest.Sum) bool) (files *order.Version, makeshift bool) {
 	earlier, brought := r.earlier()
 	if own >= r.TargetOrigin() { // it is earlier code under a later number
 		own = 0
@@ -113,9 +170,8 @@ func (r *Record) suited(user string, origin, own uint64, has func(digest.Sum) bo
 		}
 	}
 	// Code that changed alone suits the last files from before the next commit of both.
-	next := slices.IndexFunc(r.Pairing.Past, func(p PastFiles) bool { return p.Group[user] > origin })
-	if last := next - 1; last >= 0 && r.Pairing.Past[last].Generation >= own && has(r.Pairing.Past[last].Version.Release) {
-		return r.Pairing.Past[last].Version, false
+	if last := r.lastBefore(user, version, origin, own, has); last != nil {
+		return last, false
 	}
 	return earlier, earlier != nil
 }
@@ -133,16 +189,17 @@ func (r *Record) droppedFor(user string, origin uint64) digest.Sum {
 // Withholds reports whether a user's intent must wait, since a later generation has met its need for these Files, and it could not have its own.
 // A required one goes on regardless, since the code that suits the present Files could never follow it.
 func (r *Record) Withholds(intent message.Intent, has func(digest.Sum) bool) bool {
-	own, origin := intent.Ties.Awaits[r.App], cmp.Or(intent.Origin, intent.Generation)
+	own, origin, version := intent.Ties.Awaits[r.App], cmp.Or(intent.Origin, intent.Generation), &order.Version{Spec: intent.Spec}
 	switch {
 	case intent.LastGood || intent.Required || !IsFiles(r.Version):
 		return false
-	case !r.leavesOut(intent.App, &order.Version{Spec: intent.Spec}, origin):
-		return r.Phase == Rolling && r.Rollback && r.TargetOrigin() < own
+	case !r.leavesOut(intent.App, version, origin):
+		onlyLater := r.goodIsLater(intent.App, version, origin) && r.lastBefore(intent.App, version, origin, 0, has) == nil
+		return onlyLater || r.Phase == Rolling && r.Rollback && r.TargetOrigin() < own
 	case r.Phase.TurnedBack():
 		return own != 0 && r.undoesWith(intent.App)
 	}
-	files, makeshift := r.suited(intent.App, origin, own, has)
+	files, makeshift := r.suited(intent.App, version, origin, own, has)
 	return makeshift || files == nil && own != 0 && own < r.TargetOrigin()
 }
 

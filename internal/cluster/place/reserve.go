@@ -166,3 +166,21 @@ func (d *draft) lackedHome(version *order.Version) string {
 	}
 	return note("%s; %s", why, d.awaitedRoom(version))
 }
+
+// CrowdedOutBy reports whether another app has the port, or room, that the generation's version lacks on a machine with its labels.
+func (v *View) CrowdedOutBy(other *App) bool {
+	wanted, old := v.Record.Version, other.Record.Target()
+	return slices.ContainsFunc(other.inOrder, func(s *Slot) bool {
+		if s.Detail == nil || !spec.Selects(wanted.Spec.Machines, v.Machines[s.Machine].Labels) {
+			return false
+		}
+		competes := wanted.Spec.Port != 0 && wanted.Spec.Port == old.Spec.Port
+		for resource, amount := range wanted.Spec.Resources.All() {
+			if !v.Machines[s.Machine].Offer.Admits(resource, amount) {
+				return false
+			}
+			competes = competes || amount > 0 && other.reservation(s, resource) > 0 && v.shortage(wanted, s.Machine, (*App).awaitsReplica) != ""
+		}
+		return competes
+	})
+}

@@ -240,9 +240,17 @@ func (u *update) retie(app string, generation Generation) {
 			return ties.AtLeast(spec.Needs{app: generation.Number})
 		}
 		for _, other := range pair.site.Pairs() {
-			if ties := other.Newest().Ties; !other.Newest().Removes() && (lacks.Has(ties.Awaits[app]) || lacks.Has(ties.Group[app])) {
-				u.reviseUnderPause(other.clone(), other.Newest().Generation, func(step *Step) { step.Ties = message.Ties{Awaits: moved(ties.Awaits), Group: moved(ties.Group)} })
+			waiting := other.Newest()
+			ties, getsItsOwn := waiting.Ties, waiting.binding() && pair.Newest().After != 0 && waiting.Ties.Awaits[app] == pair.Newest().After
+			if waiting.Removes() || getsItsOwn || !lacks.Has(ties.Awaits[app]) && !lacks.Has(ties.Group[app]) {
+				continue
 			}
+			if slices.Contains(generation.Spec.Uses, other.App) && ties.Suits[app] == 0 {
+				ties.Suits = ties.Suits.AtLeast(spec.Needs{app: ties.Group[app]})
+			}
+			u.reviseUnderPause(other.clone(), waiting.Generation, func(step *Step) {
+				step.Ties = message.Ties{Awaits: moved(ties.Awaits), Group: moved(ties.Group), Suits: ties.Suits}
+			})
 		}
 	}
 }
@@ -330,7 +338,7 @@ func (l *Ledger) undoing(pair *Pair, generation Generation) (api.Action, *api.Er
 	origin, _ := l.Generation(pair.App, before.Origin)
 	// A ground that has gone back may have forgotten an install.
 	forgotten := l.meta.RestoreBoundary > 0 && (l.followedByLost(pair, before) || !installed && l.Unheard(pair, before))
-	installed = forgotten || installed && before.Generation >= pair.Since && !before.Removes()
+	installed = forgotten || installed && before.Generation >= pair.Since && l.installedBefore(pair, generation)
 	switch newest := pair.Newest(); {
 	case generation.Action == api.Rollback:
 		return "", api.Errorf(api.Conflict, "change %d is a rollback; to undo that, apply the files again", generation.Change)
@@ -351,6 +359,19 @@ func (l *Ledger) undoing(pair *Pair, generation Generation) (api.Action, *api.Er
 		}
 	}
 	return api.Rollback, nil
+}
+
+// installedBefore reports whether a release came before a generation, and no removal since then had taken effect.
+func (l *Ledger) installedBefore(pair *Pair, generation Generation) bool {
+	if before, _ := l.StepBefore(pair.Cluster, pair.App, generation.Number); !before.Removes() {
+		return true
+	}
+	for step, inEffect := range l.effects(pair, generation.Saved) {
+		if step.Generation < generation.Number && (inEffect || !step.Removes()) {
+			return !step.Removes()
+		}
+	}
+	return false
 }
 
 // wentBackPast reports whether the newest step is known to undo a generation. Where the cluster chooses the release, only its report tells.

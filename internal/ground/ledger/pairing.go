@@ -69,6 +69,19 @@ func (l *Ledger) excludeUndone(pair *Pair, excludes map[string]spec.Generations)
 	}
 }
 
+// excludeTwins does as excludeUndone for the other Files of a group, whose rollbacks may come later in the batch.
+func (l *Ledger) excludeTwins(pair *Pair, step *Step, batch membership) {
+	for app, member := range pair.Newest().Ties.Group {
+		other := l.Pair(pair.Cluster, app)
+		if other == nil || !batch.changes[app] || other.Newest().Generation != member || !l.bringsFiles(app, other.Newest()) || !l.bringsFiles(pair.App, *step) {
+			continue
+		}
+		excludes := map[string]spec.Generations{app: spec.Generations{}.With(member, member)}
+		maps.Copy(excludes, step.Ties.Excludes)
+		step.Ties.Excludes = excludes
+	}
+}
+
 func (l *Ledger) bringsFiles(app string, step Step) bool {
 	origin, _ := l.Generation(app, step.Origin)
 	return origin.Spec.IsFiles()

@@ -203,3 +203,38 @@ func TestTheFilesOfRequiredCodeAreSkippedOnlyForOthersOfThatCode(t *testing.T) {
 		})
 	}
 }
+
+func TestACommitSkipsNothingThatRequiredCodeStillNeeds(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		next  ledger.Submit
+		after uint64
+	}{"a revert": {member("db", 11, onA), 2}, "a pruning": {pruning("db"), 2}, "an upgrade": {member("db", 13, onA), 0}} {
+		d, code := lt.New(), member(lt.App, 2, onA, "db")
+		change(d, member("db", 11, onA), member(lt.App, 1, onA))
+		code.Submission.Required = true
+		change(d, member("db", 12, onA), code)
+		saved(t, change(d, test.next, member(lt.App, 3, onA)), 3)
+		waiting, _ := d.Step("a", lt.App, 2)
+		equal(t, "what "+name+" follows", d.Pair("a", "db").Newest().After, test.after)
+		equal(t, "the need after "+name, waiting.Ties.Awaits, spec.Needs{"db": 2})
+	}
+}
+
+func TestWaitingFilesRememberTheirCodeWhenThatIsPutBack(t *testing.T) {
+	t.Parallel()
+	d := threeCommits()
+	change(d, userMember(lt.App, 2, onA, "model"))
+	equal(t, "the ties", d.Pair("a", "model").Newest().Ties, message.Ties{Group: spec.Needs{lt.App: 4}, Suits: spec.Needs{lt.App: 3}})
+}
+
+func TestTwoFilesThatAreUndoneTogetherEachWaitForTheOther(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	change(d, filesMember("model", 11, onA), filesMember("words", 21, onA), userMember(lt.App, 1, onA, "model", "words"))
+	change(d, filesMember("model", 12, onA), filesMember("words", 22, onA))
+	undoWhole(t, d, 2)
+	for one, other := range map[string]string{"model": "words", "words": "model"} {
+		equal(t, "whether "+one+" is kept from the other's", d.Pair("a", one).Newest().Ties.Excludes[other].Has(2), true)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lodestar/api"
+	"lodestar/internal/protocol/spec"
 )
 
 // Required code must run, and suits only the Files of its own commit. So their step is required too, or
@@ -27,17 +28,50 @@ func requiredUsers(submits []Submit) map[string][]string {
 // unsaved names those that come later in the step's own batch.
 func (l *Ledger) servesRequiredCode(pair *Pair, step Step, unsaved []string) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(step.Ties.Group)), func(app string) bool {
-		return slices.Contains(unsaved, app) || l.isRequiredUser(pair, app, step.Ties.Group[app])
+		return slices.Contains(unsaved, app) || slices.Contains(l.requiredSpec(pair.Cluster, app, step.Ties.Group[app]).Uses, pair.App)
 	})
 }
 
-func (l *Ledger) isRequiredUser(files *Pair, app string, generation uint64) bool {
-	user := l.Pair(files.Cluster, app)
-	if user == nil {
-		return false
+// requiredSpec is that of a generation which is required on a cluster, and yet to run. Any other has none.
+func (l *Ledger) requiredSpec(cluster, app string, generation uint64) spec.App {
+	if pair := l.Pair(cluster, app); pair != nil {
+		if code := pair.step(generation); code != nil && code.binding() {
+			return l.OriginOf(cluster, app, *code).Spec
+		}
 	}
-	code := user.step(generation)
-	return code != nil && code.binding() && slices.Contains(l.OriginOf(user.Cluster, app, *code).Spec.Uses, files.App)
+	return spec.App{}
+}
+
+// neededByRequiredCode reports whether a step's group has a required generation that needs it, of an app that matches.
+func (l *Ledger) neededByRequiredCode(pair *Pair, step Step, matches func(app string) bool) bool {
+	for app, member := range step.Ties.Group {
+		if _, needs := l.requiredSpec(pair.Cluster, app, member).AllNeeds()[pair.App]; needs && matches(app) {
+			return true
+		}
+	}
+	return false
+}
+
+// keepForRequiredCode makes the pair's newest step required, if next would leave required code with no way to meet its need.
+// That is for a change that replaces that code too. Otherwise its files say that the code goes with next.
+func (l *Ledger) keepForRequiredCode(pair *Pair, next Step, submit Submit) {
+	if len(pair.Steps) == 0 || submit.Submission.Abandon {
+		return
+	}
+	last := &pair.Steps[len(pair.Steps)-1]
+	if pair.Begun(*last) || last.Settled() || last.HeldBack() || next.Meets(last.Generation) {
+		return
+	}
+	if l.neededByRequiredCode(pair, *last, func(app string) bool { return submit.member.changes[app] }) {
+		last.Required, last.Abandoned = true, false
+	}
+}
+
+// postRequired tells the cluster of a step that keepForRequiredCode has changed in a drafted pair.
+func (u *update) postRequired(pair *Pair) {
+	if stored := u.Pair(pair.Cluster, pair.App); stored != nil && pair.Newest().After == stored.Newest().Generation && !stored.Newest().Required {
+		u.reviseUnderPause(pair, pair.Newest().After, func(step *Step) { step.Revision, step.Revised = step.Revision+1, u.Time })
+	}
 }
 
 // releaseFiles waives the pair's last steps that are required only for some code, if next may take their place.
@@ -52,9 +86,7 @@ func (l *Ledger) releaseFiles(pair *Pair, next Step) {
 		}
 		comesLater := next.HeldBack() || next.NotBefore > max(next.Saved, step.NotBefore)
 		takesBack := next.Action != api.Deploy && i == len(pair.Steps)-1
-		stillNeeded := slices.ContainsFunc(slices.Collect(maps.Keys(step.Ties.Group)), func(app string) bool {
-			return next.Ties.Group[app] != step.Ties.Group[app] && l.isRequiredUser(pair, app, step.Ties.Group[app])
-		})
+		stillNeeded := l.neededByRequiredCode(pair, *step, func(app string) bool { return next.Ties.Group[app] != step.Ties.Group[app] })
 		if !step.HeldBack() && (comesLater || stillNeeded && !takesBack) {
 			return
 		}

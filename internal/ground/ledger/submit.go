@@ -214,7 +214,8 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		submit.Measure, step.Repeats = Measure{Size: step.Size}, l.rules().repeats(l, pair, step.Origin)
 	default:
 		if submit.member.prunes {
-			step.Ties.Awaits, step.Claimed = l.formerUsers(pair, submit.member), l.claimOn(cluster, pair.App)
+			step.Ties.Awaits, step.Ties.Outlasts = l.formerUsers(pair, submit.member)
+			step.Claimed = l.claimOn(cluster, pair.App)
 		}
 		step.Ties.Undoes = submit.member.undoes && len(l.lastTied(pair).Ties.Group) > 0
 	}
@@ -230,6 +231,9 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	step.BreaksFreeze = submit.breaksFreeze(pair, step)
 	if submission.Action == api.Cancel || submit.member.undoes {
 		l.rules().resume(l, pair, &step)
+	}
+	if submit.member.undoes {
+		l.excludeTwins(pair, &step, submit.member)
 	}
 	step.Wave, step.Follows = wave, generation.Waves.follows(cluster)
 	if !submission.NotBefore.IsZero() {
@@ -247,6 +251,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	}
 	step.Required = step.Required || l.servesRequiredCode(pair, step, submit.member.requiredBy)
 	l.releaseFiles(pair, step)
+	l.keepForRequiredCode(pair, step, submit)
 	if refusal = pair.append(step, submission, generation.Change != 0); refusal != nil {
 		return nil, 0, refusal
 	}
@@ -318,6 +323,7 @@ func (u *update) save(submit Submit, draft Draft) {
 			u.saveSite(pair.site)
 		}
 		u.saveStep(pair, pair.Newest())
+		u.postRequired(pair)
 		mayWaive := submission.Abandon || submission.Required && draft.Generation.Change != 0 || slices.ContainsFunc(pair.Steps, Step.waivedInGroup)
 		if stored := u.Pair(pair.Cluster, pair.App); stored != nil && !mayWaive {
 			u.storePair(pair, stored)
