@@ -43,3 +43,17 @@ clusters:
 		t.Errorf("the ground, which has heard nothing, shows %+v", row)
 	}
 }
+
+func TestADeployToSomeClustersKeepsItsFilesWaves(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	writeApplied(t, dir, "web", "{clusters: [moon, mars], waves: [{ring: canary}]}", "")
+	file := must(filepath.Glob(filepath.Join(dir, "*.yaml")))[0]
+	for _, clusters := range []string{"moon", "mars", "moon,mars"} {
+		s.run("deploy -f "+file+" --cluster "+clusters, 0)
+		rows := must(s.client().Status(t.Context(), api.Query{}))
+		if waits := strings.Contains(rows[0].Pending, "earlier wave"); waits != (clusters == "moon,mars") {
+			t.Errorf("after a deploy to %s, %s says %q", clusters, rows[0].Cluster, rows[0].Pending)
+		}
+	}
+}

@@ -147,6 +147,7 @@ func (d *controls) assign(e *oneOff) {
 			return
 		}
 		d.propose(command, func() {
+			d.c.noteDuty(*command.Duty, e.givenUp)
 			if e.Action == message.Enlist {
 				d.finish(e, "")
 				return

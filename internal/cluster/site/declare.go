@@ -78,7 +78,7 @@ func (o *Office) reviewEpochRequest() {
 		o.endEpochRequest()
 	}
 	if requestsEpoch && p.nonce == 0 {
-		o.loop.Log().Warn("the cluster cannot recover by itself; asking the ground", "problems", o.Problems())
+		o.loop.Log().Warn("the cluster has not recovered yet; asking the ground, in case it cannot", "problems", o.Problems())
 		o.endStalled()
 		*p = epochRequest{nonce: o.loop.Rand().Uint64() | 1, moment: o.keeper.Moment(), partners: recovering}
 		if !o.Established { // the lowest stamp displaces nothing, in case these controllers are only a copy

@@ -28,7 +28,7 @@ type Flight struct {
 	Orphan bool
 	// silent is set if nothing was heard in its window, and doubted if it therefore no longer counts as under way.
 	silent, doubted bool
-	over            bool
+	over, refused   bool
 	// overtaken is when a piece that left after it by a gateway was accepted.
 	overtaken time.Time
 }

@@ -51,7 +51,7 @@ func (v View) plannedEnd(pair *ledger.Pair, step ledger.Step, app spec.App, fore
 func (v View) plannedStart(pair *ledger.Pair, step ledger.Step, app spec.App, forecast planner.Forecast) (time.Time, bool) {
 	arrives, known := v.arrival(pair, step, forecast)
 	wait := v.obstacleOf(pair, step, app)
-	heldBack := !pair.Begun(step) && (step.HeldBack() || pair.Misfits(step) || v.misfit(pair, step, app) != "")
+	heldBack := !pair.Begun(step) && (step.HeldBack() || pair.Misfits(step) || v.misfit(pair, step, app) != "" || v.crowdedOut(pair, app))
 	ready := slices.MaxFunc([]time.Time{arrives, wait.until, api.Unix(step.NotBefore), v.requiredEnd(pair, step)}, time.Time.Compare)
 	begins, _ := v.admits(pair, step, app, ready)
 	return begins, known && !wait.open && !heldBack

@@ -50,7 +50,7 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 		return "paused", true
 	case step.Queued:
 		generation, _ := v.Ledger.Generation(pair.App, step.Generation)
-		if reason, halted = v.waveReason(pair.App, generation, v.Ledger.Progress(pair.App, generation)); len(step.Wave.Gate) > 0 {
+		if reason, halted = v.waveReason(pair.App, generation, v.Ledger.Progress(pair.App, generation)); len(step.Wave.Gate) > 0 && !v.canariesWait(pair.App, generation) {
 			reason += "; its wave may have opened without the ground"
 		}
 		return reason, halted

@@ -78,7 +78,7 @@ func (v View) machineWarnings(pair *ledger.Pair, step ledger.Step, app spec.App)
 	if wanted < int(app.Replicas) {
 		return warning(api.WarnFewMachines, "only %d of its %d replicas can run, since each needs a machine of its own that fits and is in service", wanted, app.Replicas)
 	}
-	if warnings := v.roomWarnings(pair, app, wanted); warnings != nil || app.Port == 0 {
+	if _, warnings := v.roomFor(pair, app, wanted); warnings != nil || app.Port == 0 {
 		return warnings
 	}
 	free := v.inService(pair.Site())
