@@ -1,7 +1,6 @@
 package ground
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"

@@ -610,3 +610,12 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [After a commit put back only the code, its Files ran under it on one site and hung on another](reverted-code-and-its-commits-files.md)
 - [An undo gave a user one of two Files before the other](undo-parts-two-files.md)
 - [The migration of an undone commit ran](undone-commit-runs-its-migration.md)
+- [A deploy with --cluster or -l skipped the file's canary](deploy-drops-the-files-waves.md)
+- [One fault in an alert's rule would stop every webhook](failed-look-stops-webhooks.md)
+- [After a cluster's full disks were cleared, a deploy waited for the next inventory](full-cluster-waits-for-an-inventory.md)
+- [The logbook showed a drain or a retirement only as an outage](logbook-lacks-drains.md)
+- [A deploy with room for no replica was given an eta](no-room-but-an-eta.md)
+- [The logbook lacked the exit of an instance that served beside its successor](outgoing-exit-is-not-logged.md)
+- [Audited refusals named no token, machine or purge, and a steering no cluster](refusals-name-too-little.md)
+- [Two warnings and the console's Queue said more than was so](warnings-that-knew-too-much.md)
+- [A wave behind a frozen canary was said to have perhaps opened](wave-behind-a-frozen-canary.md)
