@@ -2,6 +2,7 @@ package container
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/url"
@@ -15,6 +16,7 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/cluster/agent"
 	"lodestar/internal/runtime/hostpath"
 	"lodestar/internal/runtime/process"
 )
@@ -49,25 +51,29 @@ func (v imageVolume) noteMaker(generation uint64) {
 }
 
 // withoutFailed leaves out the kept volumes that only a failed image has declared, since what that left there could stop the good one.
-func withoutFailed(generation uint64, reverts bool, declared, kept []imageVolume) []imageVolume {
+// One within a declared volume stays, since the good image keeps that path too.
+func withoutFailed(start agent.Instance, declared, kept []imageVolume) []imageVolume {
 	const failed = "failed"
 	return slices.DeleteFunc(kept, func(volume imageVolume) bool {
 		switch note, _ := os.Readlink(volume.note()); {
 		case has(declared, volume.target):
 			if note == failed {
-				volume.noteMaker(generation)
+				volume.noteMaker(start.Generation)
 			}
-			return false
-		case reverts && note == strconv.FormatUint(generation, 10):
+		case isWithin(declared, volume.target) || note == "":
+		case note == failed:
+			return true
+		case start.Reverts && note == strconv.FormatUint(start.Generation, 10), start.Rollback && start.Good:
 			return renameio.Symlink(failed, volume.note()) == nil
-		default:
-			return note == failed
+		default: // another image has run with it, so it is no longer only its maker's
+			_ = os.Remove(volume.note())
 		}
+		return false
 	})
 }
 
-// withEarlier adds to an image's volumes the kept ones that would hide no file. A volume that is yet to be made, where a kept one
-// has files or may be given some, becomes that part of the kept one.
+// withEarlier adds to an image's volumes the kept ones that would hide no file. A volume that is yet to be made, within a kept one,
+// becomes that part of it. The exception is an empty directory there, which may be in use, and so cannot be given the image's files.
 func withEarlier(declared, kept []imageVolume, root string) ([]imageVolume, error) {
 	volumes := slices.Clone(declared)
 	for i, volume := range declared {
@@ -75,7 +81,7 @@ func withEarlier(declared, kept []imageVolume, root string) ([]imageVolume, erro
 		if has(kept, volume.target) || inner == "" {
 			continue
 		}
-		if hasFiles(outer.dir, inner) || typeOf(outer.dir, inner).IsDir() && !hasFiles(root, volume.target[1:]) {
+		if hasFiles(outer.dir, inner) || typeOf(outer.dir, inner).IsDir() && !hasFiles(root, volume.target[1:]) || canAdd(outer.dir, inner) {
 			volumes[i].dir, volumes[i].inner = outer.dir, inner
 		}
 	}
@@ -90,11 +96,33 @@ func withEarlier(declared, kept []imageVolume, root string) ([]imageVolume, erro
 			if hasFiles(volume.dir, ".") {
 				return nil, fmt.Errorf("the image has a link at %s, which would hide the files of that earlier volume; move them from %s to %s", volume.target, volume.dir, outer.dir)
 			}
-		case !passesLink(outer.dir, inner) && !hasFiles(outer.dir, inner): // runc would mount it where a link leads
+		case !passesLink(outer.dir, inner) && !hasFiles(outer.dir, inner, covered(declared, volume.target, inner)...): // runc would mount it where a link leads
 			volumes = append(volumes, volume)
 		}
 	}
 	return volumes, nil
+}
+
+// covered lists the volumes below a target, as paths below another name.
+func covered(volumes []imageVolume, target, name string) (paths []string) {
+	for _, volume := range volumes {
+		if rest, within := strings.CutPrefix(volume.target, target+"/"); within {
+			paths = append(paths, path.Join(name, rest))
+		}
+	}
+	return paths
+}
+
+// canAdd reports whether a volume lacks a path, and a directory can be moved there from beside it.
+func canAdd(dir, name string) bool {
+	var volume, beside unix.Stat_t
+	_, err := os.Lstat(filepath.Join(dir, name))
+	return errors.Is(err, fs.ErrNotExist) && !passesLink(dir, name) && cmp.Or(unix.Stat(dir, &volume), unix.Stat(filepath.Dir(dir), &beside)) == nil && volume.Dev == beside.Dev
+}
+
+func isWithin(volumes []imageVolume, target string) bool {
+	_, inner := around(volumes, target)
+	return inner != ""
 }
 
 // typeOf is that of a path under dir, or 0.
@@ -126,13 +154,16 @@ func around(volumes []imageVolume, target string) (outer imageVolume, inner stri
 }
 
 // hasFiles reports whether there is anything but directories at a path under dir. runc makes those for mounts.
-func hasFiles(dir, name string) (found bool) {
+func hasFiles(dir, name string, except ...string) (found bool) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return false
 	}
 	defer root.Close()
-	_ = fs.WalkDir(root.FS(), name, func(_ string, entry fs.DirEntry, err error) error {
+	_ = fs.WalkDir(root.FS(), name, func(at string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && slices.Contains(except, at) {
+			return fs.SkipDir
+		}
 		if found = err == nil && !entry.IsDir(); found {
 			return fs.SkipAll
 		}

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/platform/disk/files"
+	"lodestar/internal/runtime/hostpath"
 	"lodestar/internal/runtime/process"
 )
 
@@ -48,7 +49,7 @@ func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig, r
 		}
 	}
 	if launch.Spec.Stateful {
-		return withEarlier(volumes, withoutFailed(launch.Generation, launch.Reverts, volumes, l.keptVolumes(launch)), root)
+		return withEarlier(volumes, withoutFailed(launch.Instance, volumes, l.keptVolumes(launch)), root)
 	}
 	return volumes, nil
 }
@@ -69,13 +70,15 @@ func inImage(root, target string) (string, error) {
 // seedVolumes gives each new volume what the image has there, as Docker does.
 func (l *launcher) seedVolumes(launch process.Launch, image unpacked, volumes []imageVolume, runAs user) error {
 	for _, volume := range volumes {
-		if _, err := os.Lstat(volume.dir); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Lstat(filepath.Join(volume.dir, volume.inner)); !errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		if err := l.view(image, func(root string) error { return l.seed(launch, root, volume, runAs, volumes...) }); err != nil {
 			return fmt.Errorf("making the volume %s: %w", volume.target, err)
 		}
-		volume.noteMaker(launch.Generation)
+		if volume.inner == "" {
+			volume.noteMaker(launch.Generation)
+		}
 	}
 	return nil
 }
@@ -100,9 +103,7 @@ func (l *launcher) seed(launch process.Launch, root string, volume imageVolume, 
 	if err := cmp.Or(err, unix.Lstat(draft, &top)); err != nil {
 		return err
 	}
-	if top.Uid == 0 { // the image expects to run as root, and may not be allowed to
-		err = os.Lchown(draft, int(runAs.uid), int(runAs.gid))
-	} else if runAs.uid != 0 && runAs.uid != top.Uid { // as at each later start
+	if runAs.uid != 0 && runAs.uid != top.Uid { // the image may expect to run as root, and not be allowed to
 		err = files.Give(draft, int(runAs.uid), int(runAs.gid), func(owner int) bool { return owner == int(top.Uid) })
 	}
 	// A volume is never seeded again, so a loss of power must not leave it in part.
@@ -112,10 +113,32 @@ func (l *launcher) seed(launch process.Launch, root string, volume imageVolume, 
 	if err != nil {
 		return err
 	}
+	if volume.inner != "" {
+		return graft(draft, volume, runAs)
+	}
 	if err := os.Rename(draft, volume.dir); err != nil || !launch.Spec.Stateful {
 		return err
 	}
 	return l.sync(parent) // or what the app syncs there could be left under the draft's name
+}
+
+// graft moves a draft into an earlier volume, where the app may be putting links in the way.
+func graft(draft string, volume imageVolume, runAs user) error {
+	parent, err := os.Open(volume.dir)
+	for names := strings.Split(volume.inner, "/"); err == nil; names = names[1:] {
+		defer parent.Close()
+		at := int(parent.Fd())
+		if len(names) == 1 {
+			return cmp.Or(unix.Renameat(unix.AT_FDCWD, draft, at, names[0]), parent.Sync())
+		}
+		if unix.Mkdirat(at, names[0], 0o755) == nil {
+			err = cmp.Or(unix.Fchownat(at, names[0], int(runAs.uid), int(runAs.gid), unix.AT_SYMLINK_NOFOLLOW), parent.Sync())
+		}
+		if err == nil {
+			parent, err = os.OpenInRoot(hostpath.Of(parent), names[0])
+		}
+	}
+	return err
 }
 
 // syncTree makes a tree durable. A sync of its file system would wait for all that other apps have written.
