@@ -195,3 +195,4 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Testing IP links, plans, the console and the audit](tested/t-net.md)
 - [Testing four testers' fixes](tested/t-mends.md)
 - [Testing replicas' data after a loss](tested/t-recovery.md)
+- [Suspicions about the ground that needed no fix](suspicions-ground.md)

@@ -619,3 +619,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Audited refusals named no token, machine or purge, and a steering no cluster](refusals-name-too-little.md)
 - [Two warnings and the console's Queue said more than was so](warnings-that-knew-too-much.md)
 - [A wave behind a frozen canary was said to have perhaps opened](wave-behind-a-frozen-canary.md)
+- [An entry of files left an empty file in a volume](config-file-leaves-a-stub.md)
+- [A rollback mounted the volume of the image that had failed](rollback-mounts-a-failed-volume.md)
+- [An app could not write in the directories that its image had made in a volume](roots-directories-in-a-new-volume.md)
+- [A volume that moved down, and back, hid files or could not be written](volume-moved-down-and-back.md)
