@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 
 	"lodestar/internal/runtime/kube"
@@ -75,4 +76,38 @@ func accountUser(namespace, account string) string {
 
 func accountGroups(namespace string) []string {
 	return []string{"system:serviceaccounts", "system:serviceaccounts:" + namespace, "system:authenticated"}
+}
+
+// bringsRights reports whether the release may itself let the kubeconfig's account write an object.
+func (p *planner) bringsRights(object kube.Object) bool { return len(p.sourcesOfRights(object)) > 0 }
+
+// awaitsRights reports whether it has yet to do so.
+func (p *planner) awaitsRights(object kube.Object) bool {
+	sameName := func(x, y kube.Object) bool { return x.Text("name") == y.Text("name") }
+	return slices.ContainsFunc(p.sourcesOfRights(object), func(source kube.Object) bool {
+		live, err := p.get(source.Ref())
+		isSame := reflect.DeepEqual(live["rules"], source["rules"]) && slices.EqualFunc(live.List("subjects"), source.List("subjects"), sameName)
+		return err == nil && (live == nil || !isSame)
+	})
+}
+
+// sourcesOfRights lists the object's Namespace, for which an operator may hand out rights, and the bindings
+// for an account that is not the release's own, with their roles. All are applied no later than the object.
+func (p *planner) sourcesOfRights(object kube.Object) []kube.Object {
+	namespace, all := object.Ref().Namespace, p.want.owned()
+	named := func(like kube.Object) []kube.Object {
+		return those(all, func(own kube.Object) bool {
+			return own.Ref().Kind == like.Text("kind") && own.Ref().Name == like.Text("name")
+		})
+	}
+	sources := those(p.want.namespaces, func(own kube.Object) bool { return own.Ref().Name == namespace })
+	for _, binding := range all {
+		ref := binding.Ref()
+		reaches := isRight(ref) && (ref.Namespace == "" || ref.Namespace == namespace)
+		isInTime := isHook(binding) || isHook(object) || rank(binding) <= rank(object)
+		if reaches && isInTime && slices.ContainsFunc(binding.List("subjects"), func(subject kube.Object) bool { return named(subject) == nil }) {
+			sources = append(append(sources, binding), named(binding.Map("roleRef"))...)
+		}
+	}
+	return sources
 }

@@ -38,6 +38,10 @@ func (p *planner) takeOver() error {
 	resumes := p.inv.Change.Version == p.Version
 	if p.inv.begin(p.Desired); !resumes && p.inv.Change.Event == install {
 		p.beginInstall()
+	} else if !resumes && p.inv.Change.Event == upgrade && p.want.hasWork {
+		if err := p.noteScales(); err != nil {
+			return err
+		}
 	}
 	for _, object := range p.want.owned() {
 		if lists(p.inv.Objects, object.Ref()) {
@@ -91,6 +95,7 @@ func (p *planner) converge() error {
 		}
 	}
 	stage(func() error { return sum(p.want.unplaced, each(p.want.owned(), p.claim)) })
+	p.inv.Unused = slices.DeleteFunc(p.inv.Unused, p.mayUse)
 	stage(p.putNamespaces)
 	stage(func() error { return each(slices.Concat(p.want.definitions, p.want.environments), p.put) })
 	stage(func() error { return each(p.want.hooks, p.restoreHook) })
@@ -181,6 +186,8 @@ func (p *planner) claim(object kube.Object) error {
 			return err
 		}
 		p.inv.HandedOver, p.inv.Adopted = including(p.inv.HandedOver, ref), including(p.inv.Adopted, ref)
+	} else if ref.Type() == kube.Claim && p.inv.Change.Event == install && !p.inv.Change.Ready {
+		p.inv.Unused = including(p.inv.Unused, ref)
 	}
 	p.inv.add(ref)
 	return nil

@@ -39,7 +39,7 @@ func (p *planner) vetObject(object kube.Object) error {
 	}
 	_, err = p.apart(func() error { return p.change(p.stamped(object), live) })
 	isWrong := errors.Is(err, kube.ErrUnfit) || errors.Is(err, kube.ErrMalformed)
-	isOwnFault := isWrong && !isRedefined || errors.Is(err, errOthersField) || errors.Is(err, kube.ErrNoRight)
+	isOwnFault := isWrong && !isRedefined || errors.Is(err, errOthersField) || errors.Is(err, kube.ErrNoRight) && !p.awaitsRights(object)
 	if isOwnFault || errors.Is(err, kube.ErrConflict) { // a dry run that someone's write has crossed shows nothing
 		return err
 	}
