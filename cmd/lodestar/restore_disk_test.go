@@ -7,8 +7,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"lodestar/internal/content/image/imagetest"
+	"lodestar/internal/platform/procs"
+	"lodestar/internal/platform/tooltest"
 )
 
 // bind mounts one directory on another, and lets later mounts there spread, as they do under systemd.
@@ -16,7 +19,7 @@ func bind(t *testing.T, source, target string) (unmount func()) {
 	t.Helper()
 	must(0, os.MkdirAll(target, 0o700))
 	if err := syscall.Mount(source, target, "", syscall.MS_BIND, ""); err != nil {
-		t.Skipf("cannot mount a file system: %v", err)
+		tooltest.Lacks(t, "the right to mount: "+err.Error())
 	}
 	unmount = func() { _ = syscall.Unmount(target, syscall.MNT_DETACH) } // the test may have done that
 	t.Cleanup(unmount)
@@ -64,8 +67,11 @@ func endTry(t *testing.T, pid string) {
 	t.Helper()
 	eventually(t, "the end of a try", func() bool {
 		text, _ := os.ReadFile(pid) // it is being rewritten
-		number, err := strconv.Atoi(strings.TrimSpace(string(text)))
-		return err == nil && syscall.Kill(number, syscall.SIGKILL) == nil
+		number, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+		// Until the next try begins, the file has the number of the last, which may be anyone's by now.
+		try, found := procs.Find(number)
+		written, err := os.Stat(pid)
+		return found && err == nil && try.Age()+time.Second > time.Since(written.ModTime()) && try.Signal(syscall.SIGKILL) == nil
 	})
 }
 

@@ -28,7 +28,7 @@ func newShip(t *testing.T, computers int) (in *installation, fleet string) {
 }
 
 func (in *installation) cutPower(target string) {
-	family.Signal(syscall.SIGKILL, in.running[target].PID)
+	in.running[target].Signal(syscall.SIGKILL)
 	<-in.running[target].Done
 	for version := 1; version <= 2; version++ {
 		family.Signal(syscall.SIGKILL, livingInstancesOf(filepath.Join(in.computers, target), version)...)

@@ -175,7 +175,7 @@ func (c *Controller) followRun(a *tracked) bool {
 }
 
 // mustHaveEnded reports whether a run on a silent machine is over. Its shim stops it at its timeout,
-// and kills it after its grace period. A job that cannot count on the shim's survival has onSilence: wait.
+// and kills it after its grace period. It dies with that shim. A job whose machine may be paused has onSilence: wait.
 func (c *Controller) mustHaveEnded(job *order.Version, machine int) bool {
 	longest := time.Duration(job.Spec.AsRun().Hooks.Timeout) + c.wall(job.Spec.Stop.Period()+place.Hiccup)
 	return job.Spec.OnSilence != spec.Wait && c.passed(c.machines[machine].Since, longest+c.grace())

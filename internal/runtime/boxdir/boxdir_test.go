@@ -19,6 +19,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop/looptest"
+	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/message"
 )
 
@@ -209,7 +210,7 @@ func TestABoxOnADiskOfItsOwnIsEmptied(t *testing.T) {
 	t.Parallel()
 	m := newMachine(t)
 	if err := syscall.Mount("none", m.folder, "tmpfs", 0, "size=1m"); err != nil {
-		t.Skipf("cannot mount a file system: %v", err)
+		tooltest.Lacks(t, "the right to mount: "+err.Error())
 	}
 	defer func() { must(0, syscall.Unmount(m.folder, syscall.MNT_DETACH)) }()
 	must(0, os.Mkdir(m.path(lostAndFound), 0o700))

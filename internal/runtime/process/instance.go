@@ -193,10 +193,14 @@ func (in *instance) cleanUp() {
 func (in *instance) open() error {
 	pid, _ := in.watched()
 	fd, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
-	if err == nil {
-		in.handle = os.NewFile(uintptr(fd), "pidfd")
+	if err != nil {
+		return err
 	}
-	return err
+	if in.adopted && !in.lives() { // the number may have been another's by then
+		return errors.Join(unix.ESRCH, unix.Close(fd))
+	}
+	in.handle = os.NewFile(uintptr(fd), "pidfd")
+	return nil
 }
 
 // attend looks after the instance until it exits. It is false if the runtime
@@ -260,11 +264,16 @@ func (in *instance) passOnStop(alive context.Context) {
 		return
 	case <-in.stopped.Done():
 	}
-	if in.askToStop(); in.Shim == 0 {
-		in.killAt = time.Now().Add(in.Instance.Spec.Stop.Period())
-		if wait.For(alive, time.Until(in.killAt)) {
-			_ = unix.Kill(-in.PID, unix.SIGKILL) // the group may be gone already
+	if in.Shim != 0 {
+		// Unlike askToStop, this opens no file, so it works in an agent that has run out of them.
+		if handle, err := in.handle.SyscallConn(); err == nil { // each step fails only once the shim has gone
+			_ = handle.Control(func(fd uintptr) { _ = unix.PidfdSendSignal(int(fd), unix.SIGTERM, nil, 0) })
 		}
+		return
+	}
+	in.askToStop()
+	if in.killAt = time.Now().Add(in.Instance.Spec.Stop.Period()); wait.For(alive, time.Until(in.killAt)) {
+		in.signal(unix.SIGKILL)
 	}
 }
 

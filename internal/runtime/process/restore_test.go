@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/shim"
 )
@@ -52,7 +53,10 @@ func TestWhatARestoreWroteToAVolumeIsOnItsDiskWhenItEnds(t *testing.T) {
 	image, volume := filepath.Join(t.TempDir(), "disk"), t.TempDir()
 	must(0, cmp.Or(os.WriteFile(image, nil, 0o600), os.Truncate(image, 8<<20)))
 	if err := cmp.Or(exec.Command("mkfs.ext4", "-q", image).Run(), exec.Command("mount", "-o", "loop", image, volume).Run()); err != nil {
-		t.Skipf("cannot mount a disk: %v", err)
+		if exec.Command("losetup", "--find").Run() != nil || unix.Access("/dev/loop0", unix.W_OK) != nil {
+			t.Skip("this machine has no loop devices")
+		}
+		tooltest.Lacks(t, "the right to mount a disk: "+err.Error())
 	}
 	defer func() { must(0, unix.Unmount(volume, unix.MNT_DETACH)) }()
 	must(0, cmp.Or(os.Chmod(filepath.Dir(volume), 0o755), os.Chmod(volume, 0o777)))
