@@ -623,3 +623,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A rollback mounted the volume of the image that had failed](rollback-mounts-a-failed-volume.md)
 - [An app could not write in the directories that its image had made in a volume](roots-directories-in-a-new-volume.md)
 - [A volume that moved down, and back, hid files or could not be written](volume-moved-down-and-back.md)
+- [A release that brought its own rights was refused as forbidden](kubernetes-own-rights-are-refused.md)
+- [A revert left a workload with no `replicas` as a failed hook had scaled it](kubernetes-revert-leaves-an-unnamed-scale.md)
+- [The rollback of a removal skipped a Job whose work was deleted, if the chart had a claim](kubernetes-undone-removal-with-a-claim-skips-a-job.md)
+- [A mended install kept its mistyped Secret for a claim that nothing had used](kubernetes-unused-claim-keeps-a-password.md)
+- [Two runs of a scheduled job overlapped once its agent and shim were killed](scheduled-run-outlives-its-shim.md)
+- [A signal could reach the next process with the same id](signals-by-stale-process-ids.md)
