@@ -98,3 +98,26 @@ func TestASiteOfTwoComputersGoesOnWithEither(t *testing.T) {
 	}
 	in.refusal(3, "stop the node first", "site", "restored", "--config", in.node(secondComputer).Path())
 }
+
+func TestASecondComputerThatIsAddedLaterCanTakeOver(t *testing.T) {
+	t.Parallel()
+	in, fleet := newShip(t, 1)
+	in.deploy(1, "ship", 1)
+	instance := instancesOf(in.computers, 1)[0]
+	fleet = strings.Replace(fleet, "node: 4, machines: 1", "node: 4, machines: 2", 1)
+	in.init(strings.TrimSuffix(fleet, "]}\n") + ", " + loopbacks(1)[1:] + "}\n")
+	in.operate("fleet", "apply", in.out)
+	in.install(secondComputer)
+	eventually(t, "the standby's copy of the release", func() bool {
+		return len(must(filepath.Glob(filepath.Join(in.node(secondComputer).Data, "depot/store/manifests/*")))) == 1
+	})
+	if !alive(instance) {
+		t.Error("the app did not live through that")
+	}
+	for _, target := range append(three("ground"), firstComputer) {
+		in.cutPower(target)
+	}
+	in.operate("site", "override", "--start-anyway", "-m", "the first has burnt", "--config", in.node(secondComputer).Path())
+	in.operate("site", "retire", "0", "--config", in.node(secondComputer).Path())
+	eventually(t, "the app on the second", func() bool { return len(livingInstancesOf(filepath.Join(in.computers, secondComputer), 1)) == 1 })
+}

@@ -42,6 +42,12 @@ func (g *Ground) applyPlan(caller api.Caller, request ledger.Request, input api.
 		fleet, now := g.ledger.Fleet(), g.config.Node.Now()
 		last := cmp.Or(fleet.PlanEpoch, fleet.Spec.Epoch, g.config.Fleet.Epoch, now)
 		adopted, inForce, recovered := g.config.Node.Charter(), g.config.Node.Plan().Planned(), g.config.Node.Recovered()
+		var behind []contact.Node
+		for _, lag := range g.config.Node.Behind() {
+			if lag.Plan {
+				behind = append(behind, lag.Node)
+			}
+		}
 		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
 			var err error
 			old := inForce
@@ -56,7 +62,7 @@ func (g *Ground) applyPlan(caller api.Caller, request ledger.Request, input api.
 			if err != nil {
 				return amend.Draft{}, err
 			}
-			draft, err := amend.Plan(fleet, charter, old, plan, input.Merge, now)
+			draft, err := amend.Plan(fleet, charter, old, plan, input.Merge, now, behind...)
 			draft.Epoch = epoch
 			return draft, err
 		}

@@ -47,7 +47,7 @@ func (p *process) startCustody(charter message.Charter, settings custody.Config)
 		return nil, err
 	}
 	if p.Role != config.Ground {
-		p.onCharter = append(p.onCharter, p.keepCharter)
+		p.onCharter = append(p.onCharter, p.keepCharter, p.reviewAddedStandby)
 		if settings.Blobs, err = blobs.Open(p.dataPath("blobs"), p.loop); err != nil {
 			return nil, err
 		}

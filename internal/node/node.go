@@ -24,6 +24,7 @@ import (
 	"lodestar/internal/platform/seating"
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 	agentprocess "lodestar/internal/runtime/process"
 	"lodestar/internal/runtime/upgrade"
 )
@@ -53,6 +54,8 @@ type process struct {
 	onCharter []func(message.Charter)
 	// onCopy, if set, hears on the loop of a second computer with a member's identity.
 	onCopy func(peer lan.Peer, host string)
+	// added is the standby that was taken from the charter, or zero. It is nil unless node.yaml lists only this controller.
+	added *spec.Address
 	// voters is nil outside a cluster.
 	voters atomic.Pointer[known.Seats]
 	// computers is nil outside the ground, and until its disk has been read.

@@ -78,6 +78,7 @@ func (p *process) openReplica(ctx context.Context) (installed config.CharterFile
 	if parts.KV, err = p.openKV(installed.Charter); err != nil {
 		return installed, parts, err
 	}
+	p.takeAddedStandby(installed.Charter)
 	parts.LAN, err = p.joinSite(ctx)
 	return installed, parts, err
 }

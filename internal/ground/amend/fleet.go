@@ -117,7 +117,9 @@ func (d *Draft) compareMember(old message.Charter, member message.Member, input 
 	if !slices.Equal(was.Addresses, member.Addresses) {
 		d.change("%s: addresses %v, from %v", was.Name, member.Addresses, was.Addresses)
 	}
-	if member.Role == message.Cluster && len(was.Addresses) > 0 && len(member.Addresses) > len(was.Addresses) {
+	if member.Role == message.Cluster && len(was.Addresses) == 1 && len(member.Addresses) == 2 {
+		d.warn("the node on the first computer of %s restarts to take up its standby; any other machine there, and one that runs 3.0, needs the new node.yaml", member.Name)
+	} else if member.Role == message.Cluster && len(was.Addresses) > 0 && len(member.Addresses) > len(was.Addresses) {
 		d.warn("no new controller or standby of %s can take over until its present controllers have the new node.yaml, and have restarted", member.Name)
 	}
 	d.compareBearers(was, member)
