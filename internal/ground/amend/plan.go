@@ -77,7 +77,7 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 	}
 	plan, err := splice(file, now)
 	if err == nil {
-		plan, err = plan.WithBygone(old, lifelines(old, plan, behind, now), now)
+		plan, err = plan.WithBygone(old, lifelines(charter, old, plan, behind, now), now)
 	}
 	if err != nil {
 		return Draft{}, api.Errorf(api.Invalid, "%v", err)
@@ -141,7 +141,7 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 
 // lifelines lists the links that a plan drops, and that may be the only ones which a site knows: it is being moved
 // to other neighbours, or is behind. One behind a firewall or NAT hears only those that it calls.
-func lifelines(old, plan *contact.Plan, behind []contact.Node, now time.Time) (links []contact.Link) {
+func lifelines(charter message.Charter, old, plan *contact.Plan, behind []contact.Node, now time.Time) (links []contact.Link) {
 	has := func(p *contact.Plan, from, to contact.Node, after time.Time) bool {
 		_, ok := p.Next(from, to, after)
 		return ok
@@ -160,7 +160,12 @@ func lifelines(old, plan *contact.Plan, behind []contact.Node, now time.Time) (l
 		needs[node] = (needs[node] || !stays) && len(plan.Neighbours(node)) > 0
 	}
 	return slices.DeleteFunc(slices.Clone(old.Links()), func(l contact.Link) bool {
-		return has(plan, l.From, l.To, contact.Dawn) || !needs[l.From] && !needs[l.To]
+		if has(plan, l.From, l.To, contact.Dawn) || !needs[l.From] && !needs[l.To] {
+			return true
+		}
+		_, from := charter.Member(l.From)
+		_, to := charter.Member(l.To)
+		return !from || !to
 	})
 }
 
