@@ -629,3 +629,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A mended install kept its mistyped Secret for a claim that nothing had used](kubernetes-unused-claim-keeps-a-password.md)
 - [Two runs of a scheduled job overlapped once its agent and shim were killed](scheduled-run-outlives-its-shim.md)
 - [A signal could reach the next process with the same id](signals-by-stale-process-ids.md)
+- [A second computer that was added later could not take over](added-standby-is-never-dialled.md)
+- [A site that could only call out was never reached after a move, or when it was added](site-that-only-calls-out-is-lost.md)
