@@ -139,3 +139,31 @@ func TestFilesWhoseCodeWasPutBackPassWithoutIt(t *testing.T) {
 		equal(t, "whether the files have passed", s.statusOf(model).Generation == 2 && !s.statusOf(model).Probation.Open(), true)
 	}
 }
+
+func TestOldCodeGetsNoLaterFilesAfterALostLog(t *testing.T) {
+	t.Parallel()
+	s := withModel(t, intent(1, "old"))
+	s.deployAll(commit(intent(2, "new")))
+	s.Run(time.Hour)
+	s.deployAll(commit(intent(3, "newer")))
+	s.Run(time.Hour)
+	s.wipeControllers()
+	s.build(releaseOf("m2"))
+	s.deploy(returnTo(4, using(intent(1, "old"), model)))
+	s.Run(time.Hour)
+	equal(t, "the code, and its models", s.running()+" "+s.models(), "newer newer newer m3 m3 m3")
+}
+
+func TestOldCodeReturnsToTheLaterFilesThatItHasPassedOn(t *testing.T) {
+	t.Parallel()
+	s, old := withModel(t, intent(1, "old")), using(intent(1, "old"), model)
+	s.deployAll(commit(intent(2, "new")))
+	s.Run(time.Hour)
+	s.install(returnTo(3, old))
+	s.deploy(filesOf(model, 3, "m3"))
+	s.Run(time.Hour)
+	s.deployAll(commit(intent(4, "newer")))
+	s.Run(time.Hour)
+	s.install(returnTo(5, old))
+	equal(t, "the models", s.models(), "m3 m3 m3")
+}

@@ -6,6 +6,6 @@
 
 **Fix.** Its record keeps each need that it has awaited, and since which deploy.
 
-**Cost.** A few bytes in the log. A lost log forgets them.
+**Cost.** A few bytes for each need, in the log and with the keepers.
 
 **Tests.** `TestAGroupsRevertSparesWhatAnAppThatHasGoneBackStillNeeds`.

@@ -4,7 +4,7 @@
 
 **Cause.** Once the cluster had deleted the code's own Files, it took those that were good before the present ones.
 
-**Fix.** Such a generation waits, and status says that the Files must be rolled back too.
+**Fix.** Such a generation waits, and status says that the Files must be rolled back too. The keepers now store which commit each deploy of Files was in, since a lost log brought the same mismatch (`TestOldCodeGetsNoLaterFilesAfterALostLog`).
 
 **Cost.** That rollback no longer runs by itself.
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
 )
@@ -56,15 +57,9 @@ func (r *Record) noteOrigin(intent message.Intent) {
 	r.Origins = origins
 }
 
-// Awaited is a generation of another app that a deploy waited for, and the first deploy that did.
-type Awaited struct {
-	Need  uint64 `cbor:"1,keyasint"`
-	Since uint64 `cbor:"2,keyasint"`
-}
-
 // noteAwaited is for a generation that has begun.
 func (r *Record) noteAwaited() {
-	awaited := map[string]Awaited{}
+	awaited := map[string]known.Awaited{}
 	for name, earlier := range r.Awaited {
 		if Needs(r.Good, name) || Needs(r.Prior, name) {
 			awaited[name] = earlier
@@ -72,7 +67,7 @@ func (r *Record) noteAwaited() {
 	}
 	for name, need := range r.Ties.Awaits {
 		if awaited[name].Need != need {
-			awaited[name] = Awaited{need, r.originOf(r.Generation)}
+			awaited[name] = known.Awaited{Need: need, Since: r.originOf(r.Generation)}
 		}
 	}
 	if r.Awaited = awaited; len(awaited) == 0 {

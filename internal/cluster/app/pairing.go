@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
@@ -16,39 +17,22 @@ import (
 // mostPastFiles bounds Pairing.Past.
 const mostPastFiles = 8
 
-// Pairing is what Files remember for the sake of their users.
-type Pairing struct {
-	// Past has their latest deploys, oldest first, whether those ran or were skipped. Those that failed are left out.
-	Past []PastFiles `cbor:"1,keyasint,omitempty"`
-	// Remnants has the release that each user ran on with after their removal. Read it through remnant.
-	Remnants map[string]digest.Sum `cbor:"2,keyasint,omitempty"`
-	// Apart lists the releases other than Good's that users ran on as the generation began. Its failure or rollback returns them to those.
-	Apart []digest.Sum `cbor:"3,keyasint,omitempty"`
-}
-
-// PastFiles is one deploy of Files.
-type PastFiles struct {
-	Generation uint64            `cbor:"1,keyasint"`
-	Version    *order.Version    `cbor:"2,keyasint"`
-	Group      map[string]uint64 `cbor:"3,keyasint,omitempty"`
-}
-
 // NotePairing follows Begin. inUse gives the release of these Files that each user has.
 func (r *Record) NotePairing(before *Record, inUse func() map[string]digest.Sum) {
 	if !IsFiles(r.Version) {
-		r.Pairing = Pairing{}
+		r.Pairing = known.Pairing{}
 		return
 	}
 	past := slices.Clone(before.Pairing.Past)
 	for _, w := range before.Waiting {
 		if w.Generation <= r.Generation && !w.Rollback && w.Spec.IsFiles() && !w.Release.IsZero() {
-			past = append(past, PastFiles{w.Generation, order.NewVersion(w.Release, w.Spec, 0), changedWith(w.Ties)})
+			past = append(past, known.PastFiles{Generation: w.Generation, Version: order.NewVersion(w.Release, w.Spec, 0), Group: changedWith(w.Ties)})
 		}
 	}
-	past = slices.DeleteFunc(past, func(p PastFiles) bool {
+	past = slices.DeleteFunc(past, func(p known.PastFiles) bool {
 		return p.Generation == before.originOf(before.Generation) && before.Phase.TurnedBack() && before.Cause != message.WithGroup
 	})
-	r.Pairing = Pairing{Past: past[max(0, len(past)-mostPastFiles):], Remnants: before.remnants()}
+	r.Pairing = known.Pairing{Past: past[max(0, len(past)-mostPastFiles):], Remnants: before.remnants()}
 	// The ground tied this deploy to code that it took to be waiting. If that has passed on Good, it must judge the new files.
 	for _, p := range past {
 		if p.Generation == r.GoodOrigin() && !r.Rollback {
@@ -108,15 +92,26 @@ func (r *Record) goodIsLater(user string, version *order.Version, origin uint64)
 	return r.Phase != Running && precedes(version, origin, r.memberWith(user, r.GoodOrigin()))
 }
 
-// lastBefore is the last deploy of these Files, no older than own, from before any that changed with later code than a version's.
+// lastBefore is the last deploy of these Files, no older than own, that follows no commit of later code than a version's.
 // It is nil if the site lacks that.
 func (r *Record) lastBefore(user string, version *order.Version, origin, own uint64, has func(digest.Sum) bool) *order.Version {
-	past := r.Pairing.Past
-	last := slices.IndexFunc(past, func(p PastFiles) bool { return precedes(version, origin, p.Group[user]) }) - 1
-	if last < 0 || past[last].Generation < own || !has(past[last].Version.Release) {
+	var last known.PastFiles
+	past, later := r.Pairing.Past, false
+	if prior := r.originOf(r.PriorProven); len(past) > 0 && len(past) < mostPastFiles && prior < past[0].Generation { // release 3.0 began it
+		last = known.PastFiles{Generation: prior, Version: r.Prior}
+	}
+	for _, p := range past {
+		if member := p.Group[user]; member != 0 {
+			later = precedes(version, origin, member)
+		}
+		if !later {
+			last = p
+		}
+	}
+	if !IsFiles(last.Version) || last.Generation < own || !has(last.Version.Release) {
 		return nil
 	}
-	return past[last].Version
+	return last.Version
 }
 
 // remnants stand in for a fallback, until some generation has passed since the removal.
@@ -153,11 +148,11 @@ func (r *Record) suited(user string, version *order.Version, origin, own uint64,
 	if undone { // only the code of that commit may have it again
 		earlier, brought = r.Version, r.TargetOrigin()
 	}
-	parts := func(p PastFiles) bool {
+	parts := func(p known.PastFiles) bool {
 		if p.Generation > brought {
 			return undone && p.Group[user] == origin
 		}
-		return p.Group[user] > origin
+		return p.Group[user] > origin || p.Generation == brought && precedes(version, origin, p.Group[user])
 	}
 	if !IsFiles(earlier) || brought < own {
 		earlier = nil
@@ -173,7 +168,7 @@ func (r *Record) suited(user string, version *order.Version, origin, own uint64,
 	if last := r.lastBefore(user, version, origin, own, has); last != nil {
 		return last, false
 	}
-	return earlier, earlier != nil
+	return earlier, earlier != nil && (undone || precedes(version, origin, r.memberWith(user, brought)))
 }
 
 // droppedFor is the release that changed with some code, if a later generation has dropped it unproven, and Good is older.

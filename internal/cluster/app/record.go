@@ -122,12 +122,12 @@ type Record struct {
 
 	// Rebound is as in known.Begun.
 	Rebound message.Change `cbor:"410,keyasint,omitzero"`
-	// Pairing is for Files. A lost log takes it.
-	Pairing Pairing `cbor:"480,keyasint,omitzero"`
+	// Pairing is for Files.
+	Pairing known.Pairing `cbor:"480,keyasint,omitzero"`
 	// Ties are the current generation's.
 	Ties message.Ties `cbor:"291,keyasint,omitzero"`
-	// Awaited outlasts Ties.Awaits, but not the log. Read it through ReliesOn.
-	Awaited map[string]Awaited `cbor:"490,keyasint,omitempty"`
+	// Awaited outlasts Ties.Awaits. Read it through ReliesOn.
+	Awaited map[string]known.Awaited `cbor:"490,keyasint,omitempty"`
 
 	Wave WaveTicket `cbor:"85,keyasint,omitzero"`
 

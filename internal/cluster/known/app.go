@@ -98,6 +98,9 @@ type Begun struct {
 	Rebound message.Change `cbor:"410,keyasint,omitzero"`
 	// Ties are its intent's.
 	Ties message.Ties `cbor:"291,keyasint,omitzero"`
+	// Pairing and Awaited are what is kept of earlier generations' ties.
+	Pairing Pairing            `cbor:"490,keyasint,omitzero"`
+	Awaited map[string]Awaited `cbor:"491,keyasint,omitempty"`
 }
 
 // Restored is a version that is good again, since the removal that followed it was called off in Kubernetes.

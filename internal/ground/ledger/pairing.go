@@ -116,6 +116,24 @@ func (l *Ledger) lostItsPartner(pair *Pair, step Step, together bool) bool {
 	})
 }
 
+// outrunsUndoneUser reports whether a user that changed with a step is going back past it in the batch that is being saved.
+// A service that has run may stay ahead of its users, but Files may not.
+func (l *Ledger) outrunsUndoneUser(pair *Pair, step Step) bool {
+	deploy, _ := l.Step(pair.Cluster, pair.App, step.Origin)
+	for app, member := range deploy.Ties.Group {
+		user := l.Pair(pair.Cluster, app)
+		if user == nil || user.Newest().Meets(member) {
+			continue
+		}
+		undoing, _ := l.Generation(app, user.Newest().Generation)
+		code := l.OriginOf(pair.Cluster, app, user.Newest()).Spec
+		if _, needs := code.Needs[pair.App]; undoing.Change == l.NextBatch() && (needs && !step.ran() || slices.Contains(code.Uses, pair.App)) {
+			return true
+		}
+	}
+	return false
+}
+
 // AwaitsMending reports whether a step has been turned back, and is to be sent again once another of its group has changed.
 // Files that fail together are, since nobody can tell which of them failed their user.
 func (l *Ledger) AwaitsMending(pair *Pair, step Step) bool {

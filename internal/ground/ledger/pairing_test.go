@@ -238,3 +238,14 @@ func TestTwoFilesThatAreUndoneTogetherEachWaitForTheOther(t *testing.T) {
 		equal(t, "whether "+one+" is kept from the other's", d.Pair("a", one).Newest().Ties.Excludes[other].Has(2), true)
 	}
 }
+
+func TestAnUndoTakesFilesAsFarBackAsTheirCode(t *testing.T) {
+	t.Parallel()
+	const ran, skipped, failed = message.Running, message.Superseded, message.Failed
+	for _, second := range []message.State{ran, skipped} {
+		d := threeCommits()
+		hearOf(d, having("model", 10, ran, second, ran), having(lt.App, 0, ran, failed, ran))
+		undoWhole(t, d, 3)
+		equal(t, "the origins", []uint64{d.Pair("a", "model").Newest().Origin, newest(d, "a").Origin}, []uint64{1, 1})
+	}
+}

@@ -94,7 +94,7 @@ func (l *Ledger) undoTarget(pair *Pair, now int64, waive bool, barred func(Step)
 	if carried, ok := l.carriedThroughWave(pair); ok {
 		return carried, true
 	}
-	return l.targetSparing(pair, now, waive, inUse, func(step Step) bool { return l.lostItsPartner(pair, step, true) }, barred)
+	return l.targetSparing(pair, now, waive, inUse, func(step Step) bool { return l.lostItsPartner(pair, step, true) || l.outrunsUndoneUser(pair, step) }, barred)
 }
 
 // cancelTarget is rollbackTarget for a cancellation, which must undo only the latest deploy. So
