@@ -196,3 +196,4 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Testing four testers' fixes](tested/t-mends.md)
 - [Testing replicas' data after a loss](tested/t-recovery.md)
 - [Suspicions about the ground that needed no fix](suspicions-ground.md)
+- [Suspicions about the cluster that needed no fix](suspicions-cluster.md)

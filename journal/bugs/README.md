@@ -631,3 +631,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A signal could reach the next process with the same id](signals-by-stale-process-ids.md)
 - [A second computer that was added later could not take over](added-standby-is-never-dialled.md)
 - [A site that could only call out was never reached after a move, or when it was added](site-that-only-calls-out-is-lost.md)
+- [After a loss of all disks, a generation that was only saved counts as begun](lost-disks-bar-what-was-only-saved.md)
+- [Power cuts helped a crashing release of three replicas through its probation](power-cuts-pass-three-replicas.md)
+- [An undo took code further back than its Files](undo-leaves-files-ahead-of-their-code.md)
