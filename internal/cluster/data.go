@@ -21,6 +21,7 @@ func (c *Controller) homesView(a *tracked, value known.App) homes.View {
 		App: a.Name, Value: value, Machines: make([]homes.Machine, len(c.machines)), Good: r.Good, Target: r.Target(),
 		Rolling: r.Phase.InProgress(), Removed: r.Removed, Declared: site.Declared, ByHand: site.Declaration.ByHand, Booting: !c.passed(0, c.wall(place.Hiccup)),
 		Rank: func(version *order.Version) []int { return v.Best(version, len(c.machines), nil) },
+		Copy: func(version *order.Version) order.Copy { return c.copyFor(a, version.Spec.Restore) },
 	}
 	var empty order.Slot
 	for index := range c.machines {
@@ -42,6 +43,7 @@ func (c *Controller) trackHomes(a *tracked) bool {
 	if a.Record.Replicated() == nil && len(a.Known.Homes.Machines)+len(a.decisions) == 0 && !a.Known.HomesForgotten() {
 		return false
 	}
+	c.noteNewest(a)
 	if doubts := c.doubts(a); !slices.Equal(doubts, a.doubts) {
 		a.doubts = doubts
 		c.reporter.changed(true)

@@ -201,7 +201,7 @@ func TestARetirementSaysThatAReplicaIsRestored(t *testing.T) {
 
 func TestAPurgeKeepsItsDateThroughALossOfEveryDisk(t *testing.T) {
 	t.Parallel()
-	for confirmed, want := range map[bool]string{true: "monday ", false: "monday tuesday "} {
+	for confirmed, want := range map[bool]string{true: "monday ", false: "monday 0@0 purged; "} {
 		s, purge := newRestoringSite(t), message.Intent{App: web, Generation: 2, Remove: true, Purge: true}
 		s.install(restoring(1))
 		taken := s.leader().node.Now()
@@ -221,8 +221,14 @@ func TestAPurgeKeepsItsDateThroughALossOfEveryDisk(t *testing.T) {
 		s.dumpAt("tuesday", taken)
 		s.send(purge)
 		s.expect(2, message.Removed)
-		s.install(restoring(3))
-		equal(t, fmt.Sprint("the loads, if the purge was confirmed: ", confirmed), s.loaded(), want)
+		s.deploy(restoring(3))
+		s.Run(3 * time.Hour)
+		equal(t, fmt.Sprint("loads and doubts, if the purge was confirmed: ", confirmed), s.loaded()+s.doubts(), want)
+		if !confirmed {
+			equal(t, "the problem", s.decide(message.Discard, 0, nil), "")
+			equal(t, "the loads on a person's word", s.loaded(), "monday tuesday ")
+		}
+		s.expect(3, message.Running)
 	}
 }
 
@@ -235,4 +241,58 @@ func TestHalfARestoreOfTheThirdReleaseIsSetAsideOnAnyDisk(t *testing.T) {
 	s.machines[0].whileOff(func() { s.machines[0].tags[web+"@restore"] = 1 })
 	s.Run(time.Hour)
 	equal(t, "the loads", s.loaded(), "monday monday ")
+}
+
+// loseDump has the site take a dump, and then lose every copy of it. An older one may be left.
+func (s *rig) loseDump(older bool) {
+	before := s.leader().node.Now()
+	s.Run(time.Minute)
+	s.dump("tuesday")
+	for _, c := range s.controllers {
+		c.Kill()
+	}
+	for _, c := range s.controllers {
+		c.Disk().Wipe()
+		c.Start()
+	}
+	s.Run(time.Hour)
+	if older {
+		s.dumpAt("monday", before)
+	}
+}
+
+func TestARestoreWaitsForAPersonIfTheNewestDumpIsLost(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		older bool
+		word  func(*rig)
+		loads string
+	}{
+		"it is put in the box again": {true, func(s *rig) { s.dump("again") }, "again "},
+		"an older one will do":       {true, func(s *rig) { s.decide(message.Discard, 0, nil) }, "monday "},
+		"none is left":               {false, func(s *rig) { s.decide(message.Discard, 0, nil) }, ""},
+		"it is to start empty":       {true, func(s *rig) { s.decide(message.Adopt, 0, nil) }, ""},
+	} {
+		for _, generation := range []uint64{1, 2} {
+			t.Run(fmt.Sprint(name, ", in generation ", generation), func(t *testing.T) {
+				s := newRestoringSite(t)
+				s.install(restoring(1))
+				s.loseDump(c.older)
+				s.build(restoring(1).Release)
+				s.machines[0].powerOff()
+				s.machines[0].reinstall(false)
+				if generation == 2 {
+					next := stateful(2, 1)
+					next.Spec.Restore = restoring(2).Spec.Restore
+					s.deploy(next)
+				}
+				s.Run(24 * time.Hour)
+				equal(t, "loads, replicas and doubts", s.loaded()+s.replicas()+s.doubts(), "monday 0@0 outdated; ")
+				c.word(s)
+				s.Run(time.Hour)
+				equal(t, "those afterwards", s.loaded()+s.replicas()+s.doubts(), "monday "+c.loads+"0=0 ")
+				s.expect(generation, message.Running)
+			})
+		}
+	}
 }

@@ -152,6 +152,10 @@ func (s *slot) restoresFirst(version *order.Version, generation uint64, permit o
 	case r.hasFiles:
 		r.stuck = "its restore would replace files that it did not write; run `data adopt` to use them, or move them away"
 		s.restBeforeRestore(s.agent.wall(refusalRetry))
+	case from != "" && kept.Doubt != 0:
+		r.stuck = fmt.Sprintf("it has no data, and its restore from %s waits for a person; see the alert data-in-doubt", from)
+		s.agent.outbox.Open(s.app, generation, version.Spec.Outbox) // they may put the dump in a box of its own
+		s.restBeforeRestore(s.agent.wall(refusalRetry))
 	case from != "" && !kept.Sure:
 		r.stuck = fmt.Sprintf("it has no data, and a computer that may have the newest file of %s is out of reach; bring that back, or retire it", from)
 		s.restBeforeRestore(s.agent.wall(refusalRetry))

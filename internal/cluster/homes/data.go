@@ -47,6 +47,8 @@ func (v View) Doubts(version *order.Version) (doubts []message.DataDoubt) {
 		switch home := v.Value.Homes.Of(replica); {
 		case v.doubtAtHome(replica) != 0:
 			add(v.doubtAtHome(replica), home)
+		case v.copyToLoad(version, home).Doubt != 0:
+			add(v.copyToLoad(version, home).Doubt, home)
 		case !v.machine(home).Retired:
 		case home == known.NoHome && len(v.claimants(replica)) > 1:
 			add(message.DataRival, v.claimants(replica)...)

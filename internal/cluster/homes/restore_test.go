@@ -31,12 +31,13 @@ func TestOnlyANewDiskWithACopyToLoadNeedsNoDecision(t *testing.T) {
 		if v.Target = order.NewVersion(digest.Of(nil), app, 0); lacks != "the key in the good version" {
 			v.Good = v.Target
 		}
+		v.Copy = func(*order.Version) order.Copy { return kept }
 		want := slices.DeleteFunc(v.Doubts(v.Target), func(d message.DataDoubt) bool {
 			m := v.Machines[d.Machine]
 			return lacks == "" && m.DataSince == 0 && m.Doubt == 0
 		})
 		for range machines {
-			if next, loss, found := v.GiveUpForRestore(func(spec.Restore) order.Copy { return kept }); found && loss.Kind == message.LostData {
+			if next, loss, found := v.GiveUpForRestore(); found && loss.Kind == message.LostData {
 				v.Value.Homes = next
 			}
 		}

@@ -54,10 +54,12 @@ func (a App) Shared() App {
 type PurgedAt struct {
 	Generation uint64 `cbor:"1,keyasint"`
 	Time       int64  `cbor:"2,keyasint"`
+	// Before is set instead for one that may have run before the cluster lost its disks.
+	Before int64 `cbor:"3,keyasint,omitempty"`
 }
 
 func (p PurgedAt) compare(o PurgedAt) int {
-	return cmp.Or(cmp.Compare(p.Generation, o.Generation), cmp.Compare(p.Time, o.Time))
+	return cmp.Or(cmp.Compare(p.Generation, o.Generation), cmp.Compare(p.Time, o.Time), cmp.Compare(p.Before, o.Before))
 }
 
 // Revision is one posting of an intent.

@@ -28,6 +28,7 @@ type Site struct {
 	Losses      Losses      `cbor:"22,keyasint,omitempty"`
 	// Calendar is the ground's latest.
 	Calendar message.Calendar `cbor:"430,keyasint,omitzero"`
+	Crates   Newest           `cbor:"471,keyasint,omitempty"`
 }
 
 // Doubt is the last override that may have given up the record of a hook. No hook
@@ -166,6 +167,7 @@ func (s Site) Merge(o Site) Site {
 		Rosters: rosters, Log: s.Log.Merge(o.Log), Controls: later(s.Controls, o.Controls, Controls.compare), Size: later(s.Size, o.Size, Size.compare),
 		Request: max(s.Request, o.Request), Override: s.Override, Voters: later(s.Voters, o.Voters, Voters.compare), Doubt: later(s.Doubt, o.Doubt, Doubt.compare),
 		Declared: max(s.Declared, o.Declared), Declaration: later(s.Declaration, o.Declaration, Declaration.compare), Losses: s.Losses.Merge(o.Losses),
+		Crates:   s.Crates.Merge(o.Crates),
 		Calendar: s.Calendar.Merge(o.Calendar),
 	}
 }
@@ -176,7 +178,7 @@ func (s Site) Equal(o Site) bool {
 		return [...]any{s.Log, s.Size, s.Request, s.Override, s.Doubt, s.Declared, s.Declaration, s.Calendar.Version}
 	}
 	return plain(s) == plain(o) && s.SameMembers(o) && s.Controls.compare(o.Controls) == 0 &&
-		s.Calendar.Lost == o.Calendar.Lost && slices.Equal(s.Calendar.Freezes, o.Calendar.Freezes) && slices.Equal(s.Losses, o.Losses)
+		s.Calendar.Lost == o.Calendar.Lost && slices.Equal(s.Calendar.Freezes, o.Calendar.Freezes) && slices.Equal(s.Losses, o.Losses) && slices.Equal(s.Crates, o.Crates)
 }
 
 // SameMembers reports whether both have the same voters and rosters.

@@ -38,6 +38,7 @@ func (d *Dock) tendAll() {
 	var dropped []digest.Sum
 	others, moving := d.config.Others(), 0
 	for _, name := range d.names() {
+		d.noteTaken(d.boxes[name])
 		crates := slices.Clone(d.boxes[name].crates)
 		for at, needed := range d.needed(crates) {
 			c := crates[at]

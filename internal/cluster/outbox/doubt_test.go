@@ -64,6 +64,7 @@ func TestACrateThatARestoredGroundLacksIsSentAgainAndNoOther(t *testing.T) {
 			Store:      Store{Exists: true, Open: func() (depot.Crates, error) { return store, nil }},
 			OwnMachine: func() (int, bool) { return 0, false }, GivenUp: func(lan.Peer) bool { return false }, Epoch: func() uint64 { return 1 },
 			Others: func() []int { return nil }, Purged: func(string) uint64 { return 0 }, Changed: func(bool) {}, Heard: func() {},
+			Remembered: func(message.Box) int64 { return 0 },
 		})
 		dock.Lead(true)
 		for _, name := range []string{"dumps", "readings"} {

@@ -124,6 +124,7 @@ func (p *epochRequest) groundsRosters() []known.Roster {
 // declared is what the ground's answer says.
 func (p *epochRequest) declared() known.Value {
 	site := known.Site{Log: known.Position{Epoch: p.answer.Epoch}, Request: p.answer.Request, Controls: recalled(p.answer.Latest()), Calendar: p.answer.Calendar}
+	site.Crates = site.Crates.Merge(p.answer.Newest)
 	news := known.Value{Site: &site, Apps: map[string]known.App{}}
 	for _, floor := range p.answer.Floors {
 		news.Apps[floor.App] = known.App{}.Extend(app.Declared(floor, p.answer.Epoch))

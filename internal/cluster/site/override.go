@@ -95,6 +95,7 @@ func (o *Office) givenUpBounds() known.Value {
 	if request.answer != nil {
 		o.addForgotten(news.Apps, *request.answer)
 		news.Site.Controls = recalled(request.answer.Latest())
+		news.Site.Crates = news.Site.Crates.Merge(request.answer.Newest)
 	}
 	return news
 }
@@ -125,7 +126,9 @@ func (o *Office) resolveDoubt(answer message.Epoch, done func()) {
 		apps[floor.App] = known.App{Floor: known.Floor{Hooks: floor.Generation}}
 	}
 	o.addForgotten(apps, answer)
-	o.endDoubt(doubt, known.Value{Site: o.missedControls(answer), Apps: apps}, done)
+	site := o.missedControls(answer)
+	site.Crates = site.Crates.Merge(answer.Newest)
+	o.endDoubt(doubt, known.Value{Site: site, Apps: apps}, done)
 }
 
 // reviewDoubt ends a doubt without the ground, once the keepers that were given up have returned.

@@ -123,3 +123,17 @@ func TestKeepCountsOnlyFilesThatAreSurelyNewerAndEachOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEpochMarksTheNewestCrateThatHasCome(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	for _, order := range []int{1, 4, 2, 3} {
+		d.Crate("a", order, 1, spec.Box{})
+	}
+	d.Crate("b", 9, 1, spec.Box{})
+	d.Do(epochRequest(d, 100, 1))
+	site := d.Site("a")
+	if marks := d.Epoch(site, site.Offers[0]).Newest; len(marks) != 1 || marks[0].Box != lt.Box || marks[0].Order != 4 {
+		t.Errorf("the marks are %+v", marks)
+	}
+}

@@ -75,7 +75,7 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 	epoch := offer.Epoch
 	epoch.Floors, epoch.Keepers = slices.Clone(epoch.Floors), site.Report.Keepers
 	l.giveControls(&epoch, site)
-	epoch.Calendar = site.Calendar()
+	epoch.Calendar, epoch.Newest = site.Calendar(), l.newestCrates(site.Name)
 	for i, floor := range epoch.Floors {
 		pair := site.pairs[floor.App]
 		if pair == nil {

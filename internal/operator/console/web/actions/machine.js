@@ -30,12 +30,16 @@ export function changeMachine(cluster, machines) {
   });
 }
 
-const troubles = {missing: 'has lost its data', untagged: 'has data of unknown age and owner', rival: 'is one of several with data of it'};
+const troubles = {
+  missing: 'has lost its data', untagged: 'has data of unknown age and owner', rival: 'is one of several with data of it',
+  left: 'has data that it may have left for a machine which has since lost its own',
+  outdated: 'has no data, and the cluster has lost the newest dump', purged: 'has no data, and the newest dump may be from before a purge',
+};
 export const doubtText = ({app, replica, machine, kind}) => `Replica ${replica} of ${app} waits, since machine ${machine} ${troubles[kind]}.`;
 
 export function decide(cluster, doubt, action) {
   const {app, machine, replica} = doubt, label = `${sentence(action)} the data`;
-  const effect = action === 'adopt' ? `The replica starts on what machine ${machine} has now.` : `The replica will not use what machine ${machine} has, and starts empty unless another machine has its data.`;
+  const effect = action === 'adopt' ? `The replica starts on what machine ${machine} has now.` : `The replica will not use what machine ${machine} has, and unless another machine has its data, it loads the cluster's newest dump or starts empty.`;
   confirm({
     ...oneOff, title: `${label} of ${app}`, label, note: `${doubtText(doubt)} ${effect}`,
     request: () => ({action, app, machine, replica: action === 'adopt' ? replica : undefined, targets: {clusters: [cluster.name]}}),
