@@ -634,3 +634,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [After a loss of all disks, a generation that was only saved counts as begun](lost-disks-bar-what-was-only-saved.md)
 - [Power cuts helped a crashing release of three replicas through its probation](power-cuts-pass-three-replicas.md)
 - [An undo took code further back than its Files](undo-leaves-files-ahead-of-their-code.md)
+- [A dump from before a purge was loaded after a loss of disks](purged-dump-is-loaded-after-a-loss.md)
+- [A restore loaded an older dump, or none, although a newer one had come home](restore-loads-an-older-dump.md)
