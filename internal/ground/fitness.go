@@ -27,6 +27,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 	var fault, unread error
 	var foreign spec.Architectures
 	var hasClaims bool
+	var notes []string
 	var unfitHotfix *api.Error
 	hotfixed := g.hotfixedImages(submit)
 	g.loop.Go(func() {
@@ -36,7 +37,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		if unread = err; err == nil && len(manifest.Entries()) > mostEntries {
 			fault = fmt.Errorf("it has %d files, and %s has the memory for %d; pack small files together, or add memory", len(manifest.Entries()), smallest, mostEntries)
 		} else if err == nil {
-			_, fault = inspect.Release(submit.Submission.SpecOf(id), manifest, chunks)
+			notes, fault = inspect.Release(submit.Submission.SpecOf(id), manifest, chunks)
 			fault = cmp.Or(fault, inspect.Secrets(submit.Submission.Secrets, manifest, chunks))
 			foreign = inspect.Foreign(submit.Submission.Spec, manifest, chunks)
 			hasClaims = fault == nil && inspect.HasClaims(submit.Submission.SpecOf(id), manifest, chunks)
@@ -52,7 +53,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		if submit.Refused = cmp.Or(submit.Refused, unfitHotfix); fault != nil {
 			submit.Refused = api.Errorf(api.Invalid, "%s", api.Excerpt(fmt.Sprintf("release %s: %v", id.Short(), fault)))
 		}
-		if hasClaims {
+		if submit.Notes = slices.Concat(submit.Notes, notes); hasClaims {
 			submit = g.markClaims(submit, id)
 		}
 		done(g.markForeign(submit, id, foreign), nil)

@@ -101,6 +101,9 @@ func (g *Ground) prepare(caller api.Caller, submission api.Submission, peers []s
 // withWarnings adds what only the proposer knows.
 func withWarnings(saved api.Saved, submit ledger.Submit) api.Saved {
 	saved.Warnings = slices.Concat(saved.Warnings, submit.Warnings, status.HotfixWarnings(submit.Submission, saved))
+	if saved.Follows != nil {
+		saved.Notes = slices.Compact(slices.Sorted(slices.Values(submit.Notes)))
+	}
 	return saved
 }
 

@@ -204,7 +204,7 @@ func describe(e logbook.Event, each bool) (text string, repeats bool) {
 		return "by the crew, " + e.Text, false
 	case logbook.Outage:
 		if e.Since == 0 {
-			return "had no healthy instance until now", true
+			return "an instance came up, after a time with no healthy instance", true
 		} else if e.Time-e.Since < briefOutage && !each {
 			return "no healthy instance for under a minute", true
 		}

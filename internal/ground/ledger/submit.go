@@ -30,8 +30,9 @@ type Submit struct {
 	// Fingerprints becomes Generation.Fingerprints.
 	Fingerprints map[string]digest.Short `cbor:"86,keyasint,omitempty"`
 	Hearing      *Hearing                `cbor:"87,keyasint,omitzero"`
-	// Warnings are what the proposer found in the release, for its own answer.
+	// Warnings and Notes are what the proposer found in the release, for its own answer.
 	Warnings api.Warnings `cbor:"-"`
+	Notes    []string     `cbor:"-"`
 	// Further measures the submission's releases after the first.
 	Further map[digest.Short]Measure `cbor:"90,keyasint,omitempty"`
 	// SignedBy names the signer of a deploy, for the audit log.
