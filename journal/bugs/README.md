@@ -638,3 +638,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A restore loaded an older dump, or none, although a newer one had come home](restore-loads-an-older-dump.md)
 - [The console claimed a revert, gave no cause of a doubt, dropped an image's notes, and sent its hotfix whole](console-differs-from-the-command.md)
 - [A site that knew only the followers' addresses was never answered](site-calls-only-followers.md)
+- [The packaged manual's links led nowhere](packaged-manuals-links.md)
