@@ -639,3 +639,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The console claimed a revert, gave no cause of a doubt, dropped an image's notes, and sent its hotfix whole](console-differs-from-the-command.md)
 - [A site that knew only the followers' addresses was never answered](site-calls-only-followers.md)
 - [The packaged manual's links led nowhere](packaged-manuals-links.md)
+- [An outbox file came home with other bytes](outbox-file-with-other-bytes.md)
