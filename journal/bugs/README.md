@@ -640,3 +640,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A site that knew only the followers' addresses was never answered](site-calls-only-followers.md)
 - [The packaged manual's links led nowhere](packaged-manuals-links.md)
 - [An outbox file came home with other bytes](outbox-file-with-other-bytes.md)
+- [The eta of Files left out their users' rollouts](eta-of-files.md)
+- [One site's backlog at a relay delayed the other sites' files](relay-starves-other-outboxes.md)
