@@ -167,3 +167,32 @@ func TestOldCodeReturnsToTheLaterFilesThatItHasPassedOn(t *testing.T) {
 	s.install(returnTo(5, old))
 	equal(t, "the models", s.models(), "m3 m3 m3")
 }
+
+func TestCodeThatWasReplacedOnProbationReturnsToItsOwnFiles(t *testing.T) {
+	t.Parallel()
+	s := withModel(t, intent(1, "m1"))
+	files2, code2 := commit(onProbation(2, "m2", 3))
+	files3, code3 := commit(onProbation(3, "m3", 3))
+	files3.Keep = append(files3.Keep, files2.Release.Short())
+	s.deploy(files2)
+	s.install(code2)
+	s.deploy(files3)
+	s.install(code3)
+	code2.Ties = message.Ties{}
+	s.deploy(returnTo(4, code2))
+	s.runPaired(10 * time.Minute)
+	s.expect(4, message.Running)
+}
+
+func TestAnUndoneRenameGivesItsPortBack(t *testing.T) {
+	t.Parallel()
+	s, store, user := newSite(t, 1, 3), intent(1, "store"), intent(1, "a")
+	store.App, store.Spec.Port, user.Spec.Needs = "store", 6379, spec.Needs{"store": 0}
+	s.deploy(store)
+	s.install(user)
+	cache, user := store, intent(2, "b")
+	cache.App, user.Spec.Needs = "cache", spec.Needs{"cache": 0}
+	s.deployAll(message.Intent{App: "store", Generation: 2, Remove: true, Ties: message.Ties{Outlasts: []string{web}}}, cache)
+	s.install(user)
+	equal(t, "the store", s.statusOf("store").State, message.Removed)
+}

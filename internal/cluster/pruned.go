@@ -15,7 +15,8 @@ func (c *Controller) stillNeeded(pruned *tracked, ties message.Ties) bool {
 	own := c.neededBy([]string{pruned.Name})
 	// Pruned apps that need each other would each wait for the other.
 	leaving := slices.DeleteFunc(slices.Clone(ties.Outlasts), func(user string) bool { return own[user] })
-	return c.neededBy(slices.AppendSeq(leaving, maps.Keys(ties.Awaits)))[pruned.Name] && !c.crowdsOut(pruned, ties.Awaits)
+	users := slices.Concat(leaving, slices.Sorted(maps.Keys(ties.Awaits)))
+	return c.neededBy(users)[pruned.Name] && !c.crowdsOut(pruned, users)
 }
 
 // neededBy has some apps, and all that they may need, directly or through others.
@@ -54,13 +55,13 @@ func (c *Controller) possibleNeeds(a *tracked) (needs []string) {
 
 // crowdsOut reports whether a former user, or another of its group, is stuck, and wants the port or the resources that a pruned app has.
 // Each would wait for the other, as when an app with a fixed port is renamed.
-func (c *Controller) crowdsOut(pruned *tracked, users spec.Needs) bool {
-	old, heirs := pruned.Record.Target(), users
-	for name := range users {
+func (c *Controller) crowdsOut(pruned *tracked, users []string) bool {
+	old, heirs := pruned.Record.Target(), spec.Needs{}
+	for _, name := range users {
 		if user := c.apps[name]; user != nil {
-			heirs = heirs.AtLeast(user.Record.Ties.Group)
+			heirs = heirs.AtLeast(user.Record.Ties.Group).AtLeast(spec.Needs{name: 1})
 			for _, intent := range user.Record.Waiting {
-				heirs = heirs.AtLeast(intent.Ties.Group)
+				heirs = heirs.AtLeast(intent.Ties.Group).AtLeast(intent.Spec.Needs)
 			}
 		}
 	}

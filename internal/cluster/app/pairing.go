@@ -148,12 +148,18 @@ func (r *Record) suited(user string, version *order.Version, origin, own uint64,
 	if undone { // only the code of that commit may have it again
 		earlier, brought = r.Version, r.TargetOrigin()
 	}
-	parts := func(p known.PastFiles) bool {
-		if p.Generation > brought {
-			return undone && p.Group[user] == origin
+	// rulesOut is true of a deploy which shows that earlier is another commit's.
+	rulesOut := func(p known.PastFiles) bool {
+		member := p.Group[user]
+		switch {
+		case p.Generation <= brought:
+			return p.Generation == brought && precedes(version, origin, member)
+		case undone:
+			return member == origin
 		}
-		return p.Group[user] > origin || p.Generation == brought && precedes(version, origin, p.Group[user])
+		return p.Generation < r.TargetOrigin() && member != 0 && !precedes(version, origin, member)
 	}
+	parts := func(p known.PastFiles) bool { return rulesOut(p) || p.Generation < brought && p.Group[user] > origin }
 	if !IsFiles(earlier) || brought < own {
 		earlier = nil
 	} else if !slices.ContainsFunc(r.Pairing.Past, parts) {
@@ -168,7 +174,7 @@ func (r *Record) suited(user string, version *order.Version, origin, own uint64,
 	if last := r.lastBefore(user, version, origin, own, has); last != nil {
 		return last, false
 	}
-	return earlier, earlier != nil && (undone || precedes(version, origin, r.memberWith(user, brought)))
+	return earlier, earlier != nil && slices.ContainsFunc(r.Pairing.Past, rulesOut)
 }
 
 // droppedFor is the release that changed with some code, if a later generation has dropped it unproven, and Good is older.

@@ -170,7 +170,11 @@ func (l *Ledger) ties(pair *Pair, submit Submit, lacks spec.Generations) (ties m
 		if other == nil || len(ties.Group) >= api.MaxGroup-1 || submit.member.changes[app] {
 			continue
 		}
-		if partner := other.Newest(); partner.Ties.Group[pair.App] != 0 && l.staysTied(pair, tied, other) {
+		partner := other.Newest()
+		// The same Files still suit no earlier code, though their own has failed.
+		again := tied.Release == submit.Submission.ReleaseFor(pair.Cluster) && other.turnedBack(partner) &&
+			slices.Contains(l.OriginOf(pair.Cluster, app, partner).Spec.Uses, pair.App)
+		if partner.Ties.Group[pair.App] != 0 && (again || l.staysTied(pair, tied, other)) {
 			ties.Group = ties.Group.AtLeast(spec.Needs{app: cmp.Or(partner.Origin, partner.Generation)})
 		}
 	}

@@ -249,3 +249,35 @@ func TestAnUndoTakesFilesAsFarBackAsTheirCode(t *testing.T) {
 		equal(t, "the origins", []uint64{d.Pair("a", "model").Newest().Origin, newest(d, "a").Origin}, []uint64{1, 1})
 	}
 }
+
+func TestFilesThatAreSentAgainStayTiedToTheirFailedCode(t *testing.T) {
+	t.Parallel()
+	d, files := threeCommits(), having("model", 10, message.Running, message.Running, message.Failed)
+	files.Outcomes[2].Cause = message.WithGroup
+	hearOf(d, files, having(lt.App, 0, message.Running, message.Running, message.Failed))
+	change(d, filesMember("model", 13, onA))
+	equal(t, "their group", d.Pair("a", "model").Newest().Ties.Group, spec.Needs{lt.App: 3})
+}
+
+func TestGoingBackToACommitThatWaitsSendsItsMigration(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	for version := 1; version <= 3; version++ {
+		job := member("db", 10+version, onA)
+		job.Submission.Spec.Job = true
+		if change(d, job, member(lt.App, version, onA, "db")); version == 1 {
+			hearOf(d, having("db", 10, message.Running), having(lt.App, 0, message.Running))
+		}
+	}
+	undoWhole(t, d, 3)
+	equal(t, "the first that is sent", d.Pair("a", "db").Shipped()[0].Generation, 2)
+}
+
+func TestAnUndoRemovesWhatItInstalledOnlyAfterItsUsers(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	change(d, member(lt.App, 1, onA))
+	change(d, member("db", 11, onA), member(lt.App, 2, onA, "db"))
+	undoWhole(t, d, 2)
+	equal(t, "those", d.Pair("a", "db").Newest().Ties.Outlasts, []string{lt.App})
+}

@@ -148,4 +148,14 @@ func (u *update) reclaimPruned(app string, generation Generation) {
 }
 
 // awaitsUsers reports whether the step is a removal that may have waited for its app's users ever since it was saved.
-func (s Step) awaitsUsers() bool { return s.Removes() && len(s.Ties.Awaits)+len(s.Ties.Outlasts) > 0 }
+func (s Step) awaitsUsers() bool {
+	return s.Removes() && (len(s.Ties.Awaits) > 0 || len(s.Ties.Outlasts) > 0 && s.Outcome.State == message.Superseded)
+}
+
+// undoneUsers is the Ties.Outlasts of a removal that undoes an install: the other apps of its batch that may still need the app.
+func (l *Ledger) undoneUsers(pair *Pair, batch membership) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.lastTied(pair).Ties.Group)), func(app string) bool {
+		user := l.Pair(pair.Cluster, app)
+		return user == nil || !batch.changes[app] || !l.mayNeed(user, pair.App)
+	})
+}

@@ -217,6 +217,8 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		if submit.member.prunes {
 			step.Ties.Awaits, step.Ties.Outlasts = l.formerUsers(pair, submit.member)
 			step.Claimed = l.claimOn(cluster, pair.App)
+		} else if submit.member.undoes {
+			step.Ties.Outlasts = l.undoneUsers(pair, submit.member)
 		}
 		step.Ties.Undoes = submit.member.undoes && len(l.lastTied(pair).Ties.Group) > 0
 	}
@@ -338,6 +340,7 @@ func (u *update) save(submit Submit, draft Draft) {
 		u.savePair(pair)
 	}
 	u.withdraw(app, draft.Generation)
+	u.reviveInterims(app.Name, draft.Generation)
 	u.guard(submission, draft.Generation)
 	u.noteLargest(largestGuess{App: app.Name, Generation: app.Newest, Files: submit.Largest})
 }

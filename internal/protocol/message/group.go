@@ -20,7 +20,7 @@ type Ties struct {
 	Rejoins spec.Needs `cbor:"480,keyasint,omitempty"`
 	// Suits is for Files. It has the generation of a user that they changed with, once older code has taken its place in Group.
 	Suits spec.Needs `cbor:"490,keyasint,omitempty"`
-	// Outlasts is for a removal that prunes. It names the app's users that are being removed too, which go first.
+	// Outlasts is for a removal in a change. It names the app's users that are removed or rolled back with it, which go first.
 	Outlasts []string `cbor:"491,keyasint,omitempty"`
 }
 
