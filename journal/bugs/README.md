@@ -642,3 +642,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An outbox file came home with other bytes](outbox-file-with-other-bytes.md)
 - [The eta of Files left out their users' rollouts](eta-of-files.md)
 - [One site's backlog at a relay delayed the other sites' files](relay-starves-other-outboxes.md)
+- [Files that were sent again ran under the old code](resent-files-lose-their-code.md)
+- [An undo on probation started code on the Files from before it](undo-on-probation-gives-older-files.md)
+- [An undo removed what it had installed under a user that was on hold](undo-removes-under-a-held-user.md)
+- [An undo waited for a migration that was never sent](undo-waits-for-an-unsent-migration.md)
