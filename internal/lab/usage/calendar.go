@@ -18,11 +18,11 @@ func (p *placement) checkFreezes() {
 		return
 	}
 	for _, freeze := range only(p.site.given(Never, Freeze), (*Given).accepted) {
-		from, until := p.frozen(freeze)
 		shown := Never
 		if look := first(p.looks, func(l Look) bool { return l.Report.Calendar.Has(freeze.Freeze) }); look.To != 0 {
 			shown = look.From
 		}
+		from, until := p.frozen(freeze, shown)
 		for _, in := range p.intents {
 			known := shown
 			if slices.Index(p.log.Given, in.Given) > slices.Index(p.log.Given, freeze) {
@@ -36,10 +36,10 @@ func (p *placement) checkFreezes() {
 	}
 }
 
-// frozen is the time in which a freeze certainly stood on the ground.
-func (p *placement) frozen(freeze *Given) (from, until time.Duration) {
+// frozen is the time in which a freeze certainly stood. One that a restore has lost stands if the cluster has shown it, and has forgotten nothing since.
+func (p *placement) frozen(freeze *Given, shown time.Duration) (from, until time.Duration) {
 	from, until = freeze.At+freeze.Staged, freeze.At+freeze.Staged+freeze.For
-	if p.lost(freeze) {
+	if p.lost(freeze) && (shown > p.log.Restored || p.mayHaveForgotten(shown, until)) {
 		until = min(until, p.log.Restored)
 	}
 	for _, lift := range only(p.site.given(Never, Lift), func(g *Given) bool { return g.Lifts == freeze.Freeze }) {

@@ -57,11 +57,7 @@ func (p *placement) checkAtRest() {
 
 // undelivered says why the newest generation should have come further than it has.
 func (p *placement) undelivered(look Look, status message.AppStatus) string {
-	if slices.ContainsFunc(p.log.Given, func(g *Given) bool { return g.App == p.app && p.lost(g) }) {
-		return "" // the manual says to deploy it again
-	}
-	newest := p.intents[len(p.intents)-1]
-	if status.Generation != newest.Generation && !slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool { return w.Generation == newest.Generation }) {
+	if kept := only(p.intents, func(in *intent) bool { return !p.lost(in.Given) }); len(kept) > 0 && !p.hasArrived(kept[len(kept)-1], status) {
 		return "the newest generation has not arrived"
 	}
 	for _, w := range slices.Backward(status.Waiting) {
@@ -79,6 +75,14 @@ func (p *placement) undelivered(look Look, status message.AppStatus) string {
 	return ""
 }
 
+// hasArrived reports whether a cluster has a generation, or has passed it with one that the ground has lost.
+func (p *placement) hasArrived(in *intent, status message.AppStatus) bool {
+	if current := p.intent(status.Generation); current != nil && current.Generation >= in.Generation {
+		return true
+	}
+	return slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool { return w.Generation == in.Generation })
+}
+
 // awaitsDecision reports whether a cluster starts nothing of an app, since it has lost the outcome of a required generation.
 func awaitsDecision(status message.AppStatus) bool {
 	return slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool { return w.Reason == message.ForDecision })
@@ -91,10 +95,10 @@ func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status
 	switch reason {
 	case message.ForResume:
 		withdrawn := in != p.intents[len(p.intents)-1] && in.Verb == Remove
-		return withdrawn || p.steered(in, Pause, Never) || in.wave > 1 && (in.Manual || !p.succeededOnCanaries(in))
+		return withdrawn || p.steered(in, Pause, Never) || in.wave > 1 && (in.Manual || p.lost(in.Given) || !p.succeededOnCanaries(in))
 	case message.ForRelease: // the ground need not send one that is held back behind a newer generation
 		heldBack := in.wave > 1 || p.steered(in, Pause, Never) || in.origin != nil && (in.origin.Needed != 0 || in.origin.settings.Uses || in.App == Model && in.With != nil)
-		return heldBack && in != p.intents[len(p.intents)-1]
+		return heldBack && in != p.intents[len(p.intents)-1] || p.lost(in.Given)
 	case message.ForNeed:
 		if in.origin != nil && in.origin.settings.Uses {
 			return p.mayAwaitModel(in, look.app(Model))
@@ -110,7 +114,9 @@ func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status
 	case message.ForSecond:
 		return in.First
 	case message.ForDecision:
-		return p.changedEpoch(0, p.log.Now) || p.log.Restored != 0
+		return slices.ContainsFunc(p.intents, func(required *intent) bool {
+			return required.Required && required.Generation < in.Generation && (p.lost(required.Given) || p.changedEpoch(required.From, p.log.Now))
+		})
 	}
 	return false
 }

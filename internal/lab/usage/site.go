@@ -165,7 +165,9 @@ func (s *site) imaged() time.Duration {
 
 // skewed counts every node's clock, since sites set theirs by their neighbours'.
 func (s *site) skewed() bool {
-	return slices.ContainsFunc(s.log.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.SkewClock && f.Target.Role != scenario.Machine })
+	return slices.ContainsFunc(s.log.Faults, func(f scenario.Fault) bool {
+		return f.Kind == scenario.SkewClock && f.Target.Role != scenario.Machine && (f.Target.Role != scenario.Controller || f.Target.Site == s.cluster)
+	})
 }
 
 // lost reports whether the ground has been restored from a backup that may lack a command.
