@@ -26,7 +26,8 @@ type waiter struct {
 	query  Query
 	wanted Generation
 	rows   []Status
-	done   bool
+	// newest is set if no generation was named.
+	newest, done bool
 }
 
 func (c *Client) waiterFor(ctx context.Context, query Query, generation uint64) (*waiter, error) {
@@ -39,7 +40,7 @@ func (c *Client) waiterFor(ctx context.Context, query Query, generation uint64) 
 		return nil, err
 	}
 	rows, err = awaited(rows, query, wanted)
-	return &waiter{query: query, wanted: wanted, rows: rows}, err
+	return &waiter{query: query, wanted: wanted, rows: rows, newest: generation == 0}, err
 }
 
 // follow watches until all of some waiters are done, or one has failed. watched must cover their rows.
@@ -107,11 +108,21 @@ func (c *Client) update(ctx context.Context, w *waiter, newer []Status, whole bo
 	}
 	// A halted wave ends the wait only once no other row can still come to a result.
 	personal := func(r Status) bool { return !r.shows(generation) && !r.stranded(wanted) }
-	if err = cmp.Or(failures(app, wanted, w.rows, later), takenBack(app, wanted, w.rows, later)); err == nil && !slices.ContainsFunc(w.rows, personal) {
+	if err = cmp.Or(failures(app, wanted, w.rows, later), takenBack(app, wanted, w.rows, later), w.passedByLost()); err == nil && !slices.ContainsFunc(w.rows, personal) {
 		err = unfinished(app, wanted, w.rows)
 	}
 	w.done = err != nil || shown
 	return err
+}
+
+// passedByLost fails a wait for the newest generation, if a cluster shows a later one than the ground has for it.
+func (w *waiter) passedByLost() error {
+	for _, row := range w.rows {
+		if w.newest && row.shows(row.Desired.Generation+1) && (!row.Desired.Removal || row.Observed.State != StateRemoved) {
+			return Errorf(Failed, "%s has generation %d of %s, which the ground has lost, in place of generation %d; deploy again", row.Cluster, row.Observed.Generation, row.App, row.Desired.Generation)
+		}
+	}
+	return nil
 }
 
 // successors reads the generations after one, newest first, as far as any row shows them where that one has not taken effect.

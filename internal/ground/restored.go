@@ -122,6 +122,9 @@ func warnUnheard(book *ledger.Ledger, difference *api.Difference) {
 	for _, cluster := range difference.Targeted {
 		if pair := book.Pair(cluster, difference.App); pair != nil && book.Unheard(pair, pair.Newest()) && !slices.Contains(difference.Differing, cluster) {
 			difference.Warnings.Add(api.Warning{Kind: api.WarnUnheard, Message: text}, cluster)
+			if book.MayLack(pair.Site()) {
+				difference.Unheard = append(difference.Unheard, cluster)
+			}
 		}
 	}
 }

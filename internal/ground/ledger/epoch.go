@@ -86,7 +86,7 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 		epoch.Floors[i].Purge = cmp.Or(max(l.lastPurge(pair), pair.Purged), floor.Purge)
 		purge, _ := l.Step(pair.Cluster, pair.App, epoch.Floors[i].Purge)
 		epoch.Floors[i].PurgedAt = purge.Outcome.Time
-		epoch.Floors[i].Generation, epoch.Floors[i].Settled = l.lastReleased(pair, floor.Generation), 0
+		epoch.Floors[i].Generation, epoch.Floors[i].Settled = max(l.lastReleased(pair, floor.Generation), min(floor.Generation, pair.LostFloor)), 0
 		for step := range l.past(pair) {
 			if step.Generation <= floor.Settled && step.Settled() && step.Outcome.State != message.Superseded {
 				epoch.Floors[i] = settledBy(epoch.Floors[i], step, epoch.Public)

@@ -33,11 +33,15 @@ func (v View) reportedWait(pair *ledger.Pair, waiting message.Waiting) string {
 	return waitingReason(waiting)
 }
 
+const belowFloor = "nothing starts, since both the ground and the cluster may have lost a later generation; deploy what is wanted again, or remove the app"
+
 // pending says what a step that has not begun waits for, as far as is known.
 func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halted bool) {
 	switch by := v.Ledger.WithdrawnBy(pair, step); {
 	case v.Mute != nil && v.Mute():
 		return v.Notice(), true
+	case pair.IsBelowFloor():
+		return belowFloor, true
 	case step.Paused && pair.ReportedRevision(step.Generation) > step.Revision:
 		return "the cluster has had a later order than this pause, which the ground has lost; pause it again, or resume it", false
 	case by != 0 && (v.pauseRaces(pair, step) || len(step.Wave.Gate) > 0 && !pair.Confirmed(pair.Newest())):

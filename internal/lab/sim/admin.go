@@ -114,6 +114,10 @@ func asksToResumeKeys(err error) bool {
 	return api.KindOf(err) == api.Conflict && strings.HasPrefix(err.Error(), "secrets and signers are suspended")
 }
 
+func doubtsQuota(err error) bool {
+	return api.KindOf(err) == api.Conflict && strings.Contains(err.Error(), "may fill its quota")
+}
+
 // lostTwoDisks reports whether the ground has had two disks emptied, and has
 // waited for a stride with all three replicas in reach.
 func (r *run) lostTwoDisks() bool {

@@ -83,8 +83,10 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 		operator.Ahead = scenario.Epoch.Add(r.now()).Sub(n.custody.Now())
 		owedResume := r.owesResume
 		n.ground.Submit(operator, r.neverAhead.mark(submission), func(saved api.Saved, err error) {
-			if len(submission.Secrets) > 0 && (owedResume || r.owesResume) && asksToResumeKeys(err) {
-				r.resumeKeys(n)
+			if (owedResume || r.owesResume) && (len(submission.Secrets) > 0 && asksToResumeKeys(err) || doubtsQuota(err)) {
+				if r.resumeKeys(n); doubtsQuota(err) {
+					r.resubmitted[op] = fmt.Sprint("op-", op.Line, "-at-", r.now().Milliseconds())
+				}
 				finish(play.Answer{})
 				return
 			}

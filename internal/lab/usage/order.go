@@ -85,27 +85,13 @@ func (p *placement) checkOrder() {
 				p.broke(score.Ordered, process.From, "%v ran after generation %d had acted", process, earlier.Generation)
 			}
 		}
-		passed := p.firstShown(func(s message.AppStatus) bool {
-			return s.Generation > process.Generation && s.State.Settled() && !p.lostAtBothEnds(s.Generation, process)
-		})
+		passed := p.firstShown(func(s message.AppStatus) bool { return s.Generation > process.Generation && s.State.Settled() })
 		// A machine that can ask nobody restarts what crashes, and one that was frozen starts late.
 		alone := p.predecessor(process) != nil && p.mayLackPermits(process.From) || p.startedLate(process)
 		if passed < process.From && !alone {
 			p.broke(score.Ordered, process.From, "%v started after a newer generation had settled", process)
 		}
 	}
-}
-
-// lostAtBothEnds reports whether a process is of the ground's backup, and nobody knew of a newer generation at its start: the
-// restore has taken that from the ground, which has shown no report of this cluster since, and the cluster has lost every disk after it began.
-func (p *placement) lostAtBothEnds(generation uint64, process *Process) bool {
-	newer, own, by := p.intent(generation), p.intent(process.Generation), process.From
-	if newer == nil || !p.lost(newer.Given) || own == nil || own.From > p.log.Backup || by < p.log.Restored {
-		return false
-	}
-	heard := func(r Report) bool { return r.Cluster == p.cluster && p.log.Restored < r.At && r.At < by }
-	begun := p.firstShown(func(s message.AppStatus) bool { return s.Generation == generation })
-	return !slices.ContainsFunc(p.log.Reports, heard) && p.lostEveryDisk(begun, by)
 }
 
 // mayBeGivenUp reports whether the cluster may rightly have stopped waiting for a process by some time.

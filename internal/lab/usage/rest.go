@@ -46,6 +46,8 @@ func (p *placement) checkAtRest() {
 	status := look.app(p.app)
 	if newest := p.intents[len(p.intents)-1]; status.App == "" && newest.Purge && p.outcome(newest.Generation).State == api.StateRemoved {
 		return // a purged app leaves the reports
+	} else if p.awaitsDeploy(status) {
+		return
 	}
 	for _, problem := range []string{p.undelivered(look, status), p.misrun(look, status), p.unfollowed(look, status), p.misreported(status)} {
 		if problem != "" {
@@ -77,7 +79,11 @@ func (p *placement) undelivered(look Look, status message.AppStatus) string {
 
 // hasArrived reports whether a cluster has a generation, or has passed it with one that the ground has lost.
 func (p *placement) hasArrived(in *intent, status message.AppStatus) bool {
-	if current := p.intent(status.Generation); current != nil && current.Generation >= in.Generation {
+	reached := status.Generation
+	if seen := p.observed(); seen != nil && reached == 0 && seen.Generation > in.Generation { // misreported judges what it has forgotten since
+		reached = seen.Generation
+	}
+	if p.intent(reached) != nil && reached >= in.Generation {
 		return true
 	}
 	return slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool { return w.Generation == in.Generation })
@@ -231,7 +237,7 @@ func (p *placement) asksForDeploy(status message.AppStatus, seen *api.Observed) 
 
 // misreported says how the ground's status differs from the cluster's own.
 func (p *placement) misreported(status message.AppStatus) string {
-	seen := first(p.log.Ground.Rows, func(row api.Status) bool { return row.Cluster == p.cluster && row.App == p.app }).Observed
+	seen := p.observed()
 	forgotten := status.Generation == 0 && seen != nil && seen.Release != ""
 	asks := awaitsDecision(status) || forgotten && p.asksForDeploy(status, seen)
 	switch {
@@ -245,4 +251,8 @@ func (p *placement) misreported(status message.AppStatus) string {
 		return "the ground counts other instances"
 	}
 	return ""
+}
+
+func (p *placement) observed() *api.Observed {
+	return first(p.log.Ground.Rows, func(row api.Status) bool { return row.Cluster == p.cluster && row.App == p.app }).Observed
 }

@@ -130,24 +130,6 @@ func (s *site) caughtUp(loss scenario.Fault) time.Duration {
 	}
 }
 
-// lostEveryDisk reports whether the cluster may have forgotten in some time, and each machine then
-// lost its disk or was out of reach. A controller that is alone shares its machine's.
-func (s *site) lostEveryDisk(from, to time.Duration) bool {
-	if from > to || !s.mayHaveForgotten(from, to) {
-		return false
-	}
-	for machine := range s.looksAround(from, to)[0].Report.Machines {
-		loses := func(f scenario.Fault) bool {
-			own := f.Target.Index == machine && (f.Target.Role == scenario.Machine || s.hitsLoneVoter(f))
-			return own && touches(f, from, to) && (f.Kind == scenario.Wipe || f.Kind == scenario.StaleDisk)
-		}
-		if !slices.ContainsFunc(s.faults, loses) && !s.suffered(machine, to-mending, to) {
-			return false
-		}
-	}
-	return true
-}
-
 func (s *site) hitsLoneVoter(f scenario.Fault) bool {
 	return f.Target.Role == scenario.Controller && f.At < s.log.AloneUntil[s.cluster]
 }

@@ -270,30 +270,12 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 				l.Given[2].Targets[0].Wave, l.Given[2].Canaries = 2, []string{"mars"}
 			}
 		}},
-		{"an older generation starts only if neither end knows of the newer", "after a newer generation", false, func(l *usage.Log, excused bool) {
-			loseAtBothEnds(l)
-			l.Reports = []usage.Report{{At: l.Restored + either(excused, -time.Minute, time.Minute), Cluster: cluster}}
-		}},
-		{"a machine that keeps its disk knows of the newer generation", "after a newer generation", false, func(l *usage.Log, excused bool) {
-			if loseAtBothEnds(l); !excused {
-				l.Faults[0].Target.Role = scenario.Controller
-			}
-		}},
-		{"a damaged disk is not a lost one", "after a newer generation", false, func(l *usage.Log, excused bool) {
-			if loseAtBothEnds(l); !excused {
-				l.Faults[0].Kind, l.Faults[0].At = scenario.CorruptDisk, l.Restored
-			}
-		}},
-		{"only a generation in the backup starts again", "after a newer generation", false, func(l *usage.Log, excused bool) {
-			loseAtBothEnds(l)
-			l.Backup = either(excused, l.Backup, hour/2)
-		}},
 		{"the ground asks for a deploy of what both ends have lost", "asks for nothing", false, func(l *usage.Log, excused bool) {
 			if forgetAtBothEnds(l); !excused {
 				l.Ground.Rows[0].Observed.Reason = ""
 			}
 		}},
-		{"the ground's request for a deploy needs a restore", "asks for nothing", false, func(l *usage.Log, excused bool) {
+		{"the ground's request for a deploy needs a restore", "never dropped", false, func(l *usage.Log, excused bool) {
 			forgetAtBothEnds(l)
 			l.Backup = either(excused, l.Backup, l.Restored)
 			give(l, usage.Command{At: l.Restored, Verb: usage.Restart}) // something is lost either way
@@ -562,4 +544,21 @@ func TestEachRuleFindsWhatIsPlantedForIt(t *testing.T) {
 func loseEveryDiskUnnoticed(log *usage.Log) {
 	loseEveryDisk(log, false)
 	strike(log, scenario.StaleDisk, 1, 3*hour)
+}
+
+func TestNoLossAtBothEndsExcusesAnOlderGeneration(t *testing.T) {
+	log := soundLog(false)
+	if loseAtBothEnds(log); !strings.Contains(fmt.Sprint(usage.Check(log)), "after a newer generation") {
+		t.Errorf("the findings are %v", usage.Check(log))
+	}
+}
+
+func TestALostCommandExcusesNoLaterDeploy(t *testing.T) {
+	log := soundLog(false)
+	log.Backup, log.Restored = hour+hour/2, 2*hour+hour/2
+	later := give(log, usage.Command{At: 3 * hour, Verb: usage.Deploy, Version: 3})
+	later.Generation, later.Targets = 1_000_001, []api.Target{{Name: cluster}}
+	if found := usage.Unfinished(log); !strings.Contains(fmt.Sprint(found), "has not arrived") {
+		t.Errorf("the findings are %v", found)
+	}
 }
