@@ -23,7 +23,7 @@ const outageLife = 24 * 60 * 60
 
 func newBinder(c *Controller) *binder.Binder {
 	return binder.New(binder.Config{
-		Loop: c.loop, KV: c.config.KV, Link: c.node, Net: c.net,
+		Loop: c.loop, KV: c.config.KV, Link: c.node, Net: c.net, Away: c.absences,
 		Limit:   func() int64 { return leastShelf + shelfPerMachine*int64(c.size) },
 		OnDisks: func() { c.reporter.changed(true) },
 		Acknowledge: func(machine int, seq uint64) {

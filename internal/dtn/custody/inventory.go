@@ -29,6 +29,13 @@ func (n *Node) postInventory(lazy bool) {
 	n.flood.PostFresh(slot, func() []byte { return encodeInventory(n.takeInventory()) }, lazy)
 }
 
+// greetGround is for a ground that may have been restored. It could raise no relay's level before that one's next inventory.
+func (n *Node) greetGround() {
+	if n.fleet.Self.Role == message.Relay {
+		n.postInventory(false)
+	}
+}
+
 // encodeInventory leaves out what one notice has no room for. That is then sent again.
 func encodeInventory(s fleet.Inventory) []byte {
 	body := wire.Encode(s)

@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"lodestar/internal/dtn/span"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 func TestAShipmentWithTheStampOfALostOneIsSentAgain(t *testing.T) {
@@ -28,5 +30,22 @@ func TestAShipmentWithTheStampOfALostOneIsSentAgain(t *testing.T) {
 		if net.runUntil(400); site.Shipment().Jobs[0].App != "a" {
 			t.Errorf("with the patch sent ahead (%v), the site has kept the lost shipment", ahead)
 		}
+	}
+}
+
+func TestARelaySpeaksAtOnceToAGroundThatWasRestored(t *testing.T) {
+	t.Parallel()
+	net := newNetworkAt(t, level.Previous, ample, []window{{a: 1, b: 2, start: 1, end: 300}, {a: 2, b: 10, start: 1, end: 300}})
+	net.runUntil(20)
+	host := net.hosts[ground]
+	host.PowerOff()
+	host.Disk().Wipe()
+	host.Start()
+	net.runUntil(25)
+	net.nodes[ground].Deactivate()
+	net.nodes[ground].Activate(1000, 1)
+	net.nodes[ground].Post(message.KindReceipt, 10, "", wire.Encode(message.Receipt{}))
+	if net.runUntil(27); len(net.nodes[ground].Relays()) == 0 {
+		t.Error("the ground has no inventory of the relay")
 	}
 }
