@@ -42,8 +42,7 @@ func TestARelaySpeaksAtOnceToAGroundThatWasRestored(t *testing.T) {
 	host.Disk().Wipe()
 	host.Start()
 	net.runUntil(25)
-	net.nodes[ground].Deactivate()
-	net.nodes[ground].Activate(1000, 1)
+	net.nodes[ground].flood.Activate(1000, 1)
 	net.nodes[ground].Post(message.KindReceipt, 10, "", wire.Encode(message.Receipt{}))
 	if net.runUntil(27); len(net.nodes[ground].Relays()) == 0 {
 		t.Error("the ground has no inventory of the relay")

@@ -68,3 +68,17 @@ func TestKnownBugBelowLevel3ARestoredGroundGivesTheBackupsFloor(t *testing.T) {
 		return nil
 	})
 }
+
+// Cluster a was revoked after the backup.
+func TestKnownBugARestoredGroundBelievesTheFirstSiteThatItHears(t *testing.T) {
+	d := lt.New()
+	play(t, d, "deploy 1")
+	d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{Suspend: true}))
+	d.Report("a", 1, message.Running, 1)
+	knownbug.Shows(t, func() error {
+		if d.Suspension().Holds() && d.Pair("a", lt.App).Newest().Settled() {
+			return errors.New("its report has settled a generation")
+		}
+		return nil
+	})
+}

@@ -63,11 +63,22 @@ func findLosses(faults []scenario.Fault, events []record.Event) (losses []loss) 
 				} else if lost.noticed && third.Kind == scenario.Wipe && backup >= 0 {
 					lost.from = events[backup].T
 				}
+				if third.Kind != scenario.SlowDisk { // that one may have helped to commit what an old disk lacks
+					lost.from = max(lost.from, keptUntil(first), keptUntil(second))
+				}
 				losses = append(losses, lost)
 			}
 		}
 	}
 	return losses
+}
+
+// keptUntil is the time up to which a disk that is put back has all that was committed while the third replica was away.
+func keptUntil(f scenario.Fault) float64 {
+	if f.Kind != scenario.StaleDisk {
+		return -never
+	}
+	return (f.At - cmp.Or(f.By, scenario.OldestDisk)).Seconds() - unsynced
 }
 
 // awaySince is when a fault's replica was last in its group. One that restarts takes

@@ -145,10 +145,12 @@ func (s *site) imaged() time.Duration {
 	return taken
 }
 
-// skewed counts every node's clock, since sites set theirs by their neighbours'.
-func (s *site) skewed() bool {
+func (s *site) skewed() bool { return s.skewedBy(Never) }
+
+// skewedBy counts the relays' and the ground's clocks too, since a cluster sets its own by theirs. It may keep that error after they are right again.
+func (s *site) skewedBy(t time.Duration) bool {
 	return slices.ContainsFunc(s.log.Faults, func(f scenario.Fault) bool {
-		return f.Kind == scenario.SkewClock && f.Target.Role != scenario.Machine && (f.Target.Role != scenario.Controller || f.Target.Site == s.cluster)
+		return f.Kind == scenario.SkewClock && f.At <= t && f.Target.Role != scenario.Machine && (f.Target.Role != scenario.Controller || f.Target.Site == s.cluster)
 	})
 }
 
