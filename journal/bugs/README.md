@@ -646,3 +646,11 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An undo on probation started code on the Files from before it](undo-on-probation-gives-older-files.md)
 - [An undo removed what it had installed under a user that was on hold](undo-removes-under-a-held-user.md)
 - [An undo waited for a migration that was never sent](undo-waits-for-an-unsent-migration.md)
+- [A logbook was called complete while events were still to come](a-logbook-was-complete-too-soon.md)
+- [A restore lost the cause of a failure](a-restore-lost-the-cause-of-a-failure.md)
+- [A restored ground believes a revoked site's reports](a-restored-ground-believes-a-revoked-site.md)
+- [A restored ground could not raise its relay for an hour, and kept secrets suspended](a-restored-ground-did-not-hear-its-relay.md)
+- [A cluster that lost its disks after a restore went back to the backup's generation](a-restored-ground-sent-an-older-generation.md)
+- [An alert that began after the backup is never ended at its webhooks](an-alert-from-after-the-backup-never-ends.md)
+- [`explain` listed hops for a release that no replica had](explain-routed-a-lost-release.md)
+- [Two old ground disks give a number twice](two-old-ground-disks-reuse-a-number.md)
