@@ -76,6 +76,8 @@ type Event struct {
 	Unpruned string
 	// Overwritten names the fields that others had set in Kubernetes, and that the instance could not leave them.
 	Overwritten string
+	// Unrestarted names the workloads there whose strategy has kept some pods from a restart.
+	Unrestarted string
 	// Port is where the instance listens, if anywhere.
 	Port int
 }

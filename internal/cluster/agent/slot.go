@@ -139,9 +139,9 @@ type instance struct {
 	asked bool
 	// granted is the slot's, for when an order is taken back.
 	granted map[string]string
-	// unchecked, unpruned and overwritten are as in order.Slot.
-	unchecked             bool
-	unpruned, overwritten string
+	// unchecked, unpruned, overwritten and unrestarted are as in order.Slot.
+	unchecked                          bool
+	unpruned, overwritten, unrestarted string
 	// inherited is set if it started before the generation that is being judged.
 	inherited bool
 }
@@ -220,7 +220,7 @@ func (s *slot) status() order.Slot {
 	}
 	if s.current() && !s.instance.ending {
 		status.Phase, status.Port, status.Unchecked = s.instance.phase, s.instance.port, s.instance.unchecked
-		status.Unpruned, status.Overwritten = s.instance.unpruned, s.instance.overwritten
+		status.Unpruned, status.Overwritten, status.Unrestarted = s.instance.unpruned, s.instance.overwritten, s.instance.unrestarted
 		if s.trial.proved && status.Phase == order.Unhealthy {
 			status.Sick = s.trial.problem
 		}

@@ -108,7 +108,7 @@ func (s *slot) hear(event Event) {
 // note takes a check's result.
 func (in *instance) note(event Event) {
 	in.port, in.unchecked, in.unpruned = event.Port, false, order.Brief(event.Unpruned)
-	in.overwritten = order.Brief(event.Overwritten)
+	in.overwritten, in.unrestarted = order.Brief(event.Overwritten), order.Brief(event.Unrestarted)
 	if !event.Healthy {
 		in.phase = order.Unhealthy
 	} else if in.phase == order.Unhealthy {

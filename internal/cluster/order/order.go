@@ -343,6 +343,8 @@ type Slot struct {
 	Unpruned string `cbor:"182,keyasint,omitempty"`
 	// Overwritten names the fields that others had set there, and that the instance could not leave them.
 	Overwritten string `cbor:"520,keyasint,omitempty"`
+	// Unrestarted names the workloads there whose strategy has kept some pods from a restart.
+	Unrestarted string `cbor:"522,keyasint,omitempty"`
 	// PurgeFailed is true while the app's data cannot be deleted. Stuck says why.
 	PurgeFailed bool `cbor:"30,keyasint,omitempty"`
 	// Left says what data may have outlived Generation's purge, outside the machine.

@@ -58,3 +58,12 @@ func (p *planner) leaveFilled(manifest, live kube.Object) []kube.Field {
 		return namesItsPods || !slices.Contains(hashes, filledHash(field, manifest)) || !field.Unset(manifest)
 	})
 }
+
+// leaveFilledKeys takes out of a hook's Secret or ConfigMap the empty keys that someone has filled in.
+func leaveFilledKeys(hook, live kube.Object) {
+	for key, value := range hook.Map("data") {
+		if managers := kube.Managers(live, "data", key); value == "" && managers != nil && !slices.Contains(managers, kube.FieldManager) {
+			delete(hook.Map("data"), key)
+		}
+	}
+}

@@ -113,3 +113,18 @@ func (p *planner) troublesBeside(unready kube.Object) (lines []string) {
 	}
 	return lines[:min(len(lines), mostTroubles)]
 }
+
+// unrestarted names the ready workloads that still have older pods: under OnDelete, or below a partition.
+func (p *planner) unrestarted() string {
+	var names []string
+	for _, object := range p.want.objects {
+		if ref := object.Ref(); p.Restart != 0 && (ref.Type() == kube.StatefulSet || ref.Type() == "apps/DaemonSet") {
+			live, _ := p.get(ref) // examine reports a failure
+			status := live.Map("status")
+			if status.Number("updatedReplicas") < live.Number("spec", "replicas") || status.Number("updatedNumberScheduled") < status.Number("desiredNumberScheduled") {
+				names = append(names, ref.String())
+			}
+		}
+	}
+	return few(names)
+}

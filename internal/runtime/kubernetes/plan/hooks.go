@@ -52,9 +52,17 @@ func (p *planner) podsMayAwaitHooks() bool {
 func (p *planner) hooksOf(event string) []kube.Object {
 	hooks := those(p.want.hooks, func(hook kube.Object) bool { return hasEvent(hook, event) })
 	slices.SortStableFunc(hooks, func(x, y kube.Object) int {
-		return cmp.Or(cmp.Compare(x.HookWeight(), y.HookWeight()), rank(x)-rank(y), strings.Compare(x.Ref().Name, y.Ref().Name))
+		return cmp.Or(cmp.Compare(x.HookWeight(), y.HookWeight()), hookRank(x)-hookRank(y), strings.Compare(x.Ref().Name, y.Ref().Name))
 	})
 	return hooks
+}
+
+// hookRank leaves it to their names whether a custom object comes before a Job or after it. Either may need the other.
+func hookRank(hook kube.Object) int {
+	if isCustom(hook.Ref()) {
+		return workloadRank
+	}
+	return rank(hook)
 }
 
 func hookName(hook kube.Object, event string) string {
@@ -145,6 +153,7 @@ func (p *planner) startHook(manifest, live kube.Object, run string) error {
 			manifest.Set(value, "data", key)
 		}
 	}
+	leaveFilledKeys(manifest, live)
 	manifest.Annotate(runAnnotation, run)
 	manifest.Annotate(stampAnnotation, p.Version)
 	return p.apply(manifest, live)
@@ -245,6 +254,7 @@ func (p *planner) restoreHook(hook kube.Object) error {
 		return nil
 	}
 	manifest := hook.Clone()
+	leaveFilledKeys(manifest, live)
 	manifest.Annotate(stampAnnotation, p.Version)
 	return p.apply(manifest, live)
 }

@@ -94,7 +94,7 @@ func (p *planner) changePod(pod, live kube.Object) error {
 			}
 			return p.replace(pod, live, errors.New("it runs once, and its images have changed"))
 		}
-	} else if p.Restart != 0 && differs(restartAnnotation) {
+	} else if p.Restart != 0 && differs(restartAnnotation) || kube.HasStoppedServing(live) {
 		if !p.inv.wasHandedOver(live) && !live.Kept() { // the manifest of one that was handed over may not be all of it
 			return p.discard(live, "to restart it")
 		}

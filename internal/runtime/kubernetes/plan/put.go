@@ -58,6 +58,7 @@ func (p *planner) put(object kube.Object) error {
 	}
 	// A version that failed before it applied an object may yet have changed it, as by a hook that scales it down.
 	isDisturbed := !settled && p.inv.Change.Event == rollback && !p.inv.Change.Ready && (len(changedByOthers(object, live)) > 0 || isRescaled(object, live))
+	isDisturbed = isDisturbed || !settled && kube.HasStoppedServing(live)
 	if p.noteFilled(object, live); isDisturbed || stamp != p.stamp() || live.Deleting() || ref.Type() == kube.Job {
 		err = p.change(p.stamped(object), live)
 	}

@@ -124,7 +124,7 @@ func (p *planner) converge() error {
 	p.out.Actions, p.out.Untidy = append(pruning, p.out.Actions...), untidy
 	if verdict == nil {
 		p.forgetScales()
-		p.out.OlderImages = p.olderImages()
+		p.out.OlderImages, p.out.Unrestarted = p.olderImages(), p.unrestarted()
 		p.out.Left, p.out.Overwritten = p.unpruned(), few(slices.Clone(p.inv.Change.Lost))
 	}
 	return verdict
