@@ -654,3 +654,13 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An alert that began after the backup is never ended at its webhooks](an-alert-from-after-the-backup-never-ends.md)
 - [`explain` listed hops for a release that no replica had](explain-routed-a-lost-release.md)
 - [Two old ground disks give a number twice](two-old-ground-disks-reuse-a-number.md)
+- [A hook's Job waited for a custom object that came after it](kubernetes-custom-hook-comes-too-late.md)
+- [A mistyped Job or hook, or a claim that could not grow, was refused only after the migration](kubernetes-earlier-object-hides-a-mistake.md)
+- [A bare Pod that a node's shutdown had ended was called healthy](kubernetes-ended-server-is-healthy.md)
+- [A failed upgrade ran a finished Pod again](kubernetes-finished-pod-runs-again.md)
+- [A restart that replaced no pod was answered as done](kubernetes-restart-replaces-no-pod.md)
+- [A revert emptied a key that a Job had filled in a hook's Secret](kubernetes-revert-empties-a-hooks-key.md)
+- [An app started with an empty address for a Kubernetes app that it needs](needed-chart-has-an-empty-address.md)
+- [A repeated deploy of an image was refused once no cluster had its label](repeated-deploy-without-its-label.md)
+- [A release could start with damage that its disk took after the full check](start-trusts-an-old-check.md)
+- [A stable address dropped UDP answers from another of the server's addresses](udp-answer-from-another-address.md)
