@@ -24,6 +24,8 @@ type Replica struct {
 	Epoch      uint64 `json:"epoch"`
 	// Lacking counts the releases that it has yet to copy from the others.
 	Lacking int `json:"lacking"`
+	// Lost counts those that no replica has, as after a partial restore.
+	Lost int `json:"lost,omitempty"`
 	// LackingFiles counts the fetched files that it has yet to copy, and LackingLogbooks is set while it copies those.
 	LackingFiles    int  `json:"lackingFiles,omitempty"`
 	LackingLogbooks bool `json:"lackingLogbooks,omitempty"`
@@ -113,6 +115,8 @@ func (r Replica) Describe() string {
 		return "short of disk: the last of it is for urgent deploys"
 	case r.Lacks() != "":
 		return "lacks " + r.Lacks()
+	case r.Lost > 0 && r.Leader != r.Index:
+		return fmt.Sprintf("no replica has %d releases or crates", r.Lost)
 	case r.Leader == r.Index:
 		return "leader"
 	}

@@ -19,7 +19,7 @@ func (g *Ground) Health() api.Replica {
 	state := g.group.Status()
 	health := api.Replica{
 		Index: g.number(), Phase: state.Phase.String(), Leader: state.Leader, Computers: g.listComputers(),
-		Epoch: state.Epoch, Lacking: g.retention.lacks(g.follower.unread == 0), Stalled: state.Stalled, Version: g.config.Version,
+		Epoch: state.Epoch, Stalled: state.Stalled, Version: g.config.Version,
 	}
 	if state.Leader != replica.NoLeader {
 		health.Leader = g.computers().Holder(state.Leader)
@@ -31,6 +31,7 @@ func (g *Ground) Health() api.Replica {
 		health.Outside = health.Outside || state.Phase == replica.Waiting && g.loop.Elapsed() < peer.servesUntil
 	}
 	health.LackingFiles, health.LackingLogbooks = g.files.store.Lacking(g.files.kept), g.logbooks.behind
+	health.Lacking, health.Lost = g.retention.lacks(g.follower.unread == 0)
 	health.NoLogbooks = g.logbooks.unopened
 	room := g.config.Depot.Room()
 	health.DiskFree, health.DiskSize = room.Free, room.Size

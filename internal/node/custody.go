@@ -52,6 +52,9 @@ func (p *process) startCustody(charter message.Charter, settings custody.Config)
 			return nil, err
 		}
 	}
+	if p.Role == config.Controller {
+		p.onCharter = append(p.onCharter, p.charters.post)
+	}
 	settings.Self, settings.Charter, settings.Trust, settings.Loop = p.secrets.Site.Node, charter, watchedTrust{p.ring, p}, p.loop
 	settings.Links = links
 	node := custody.New(settings)

@@ -34,8 +34,10 @@ type process struct {
 	config.Node
 	secrets config.Secrets
 	ring    *keys.Ring // nil on an agent
-	tls     *tls.Config
-	host    Host
+	// charters is for a controller's standbys.
+	charters charterBoard
+	tls      *tls.Config
+	host     Host
 	// tunnels is nil unless the node takes them.
 	tunnels  net.Listener
 	upgrader *upgrade.Upgrader

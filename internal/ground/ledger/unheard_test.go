@@ -10,6 +10,7 @@ import (
 	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -81,4 +82,24 @@ func TestKnownBugARestoredGroundBelievesTheFirstSiteThatItHears(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestTheBackupsKeepDeletesNothingWhileALostGenerationMayHaveRaisedIt(t *testing.T) {
+	t.Parallel()
+	for reported, kept := range map[uint64]int{0: 4, 1: 1, 2: 4} {
+		d, deploy := lt.New(), lt.Deploy(1, "a")
+		deploy.Spec.Outbox = map[string]spec.Box{lt.Box.Name: {Keep: 1}}
+		d.Submit(deploy)
+		d.Report("a", 1, message.Running, 1)
+		if d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{Suspend: true})); reported != 0 {
+			d.Report("a", reported, message.Running, 1)
+		}
+		for order := range 4 {
+			d.Crate("a", order+1, 1, spec.Box{Keep: 1})
+		}
+		equal(t, "the crates", len(keptOrders(d)), kept)
+		d.Report("a", d.Submit(deploy).Number, message.Running, 1)
+		d.Crate("a", 5, 1, spec.Box{Keep: 1})
+		equal(t, "the crates after a new deploy", len(keptOrders(d)), 1)
+	}
 }

@@ -52,6 +52,8 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 		return "pause on its way: it may begin before that arrives", false
 	case step.Paused:
 		return "paused", true
+	case step.Queued && openedByLost(pair, step):
+		return "its wave was opened by an order that the ground has lost, so it waits for no other cluster; pause it, or promote it again", false
 	case step.Queued:
 		generation, _ := v.Ledger.Generation(pair.App, step.Generation)
 		if reason, halted = v.waveReason(pair.App, generation, v.Ledger.Progress(pair.App, generation)); len(step.Wave.Gate) > 0 && !v.canariesWait(pair.App, generation) {
@@ -201,4 +203,11 @@ func (v View) waveReason(app string, generation ledger.Generation, progress ledg
 		return "it waits for a successful run on " + v.canaries(app, progress.Unproven), false
 	}
 	return "an earlier wave has not reported success on " + v.canaries(app, progress.Silent), false
+}
+
+// openedByLost reports whether the cluster has a later revision of a step than the ledger, which lets it begin.
+func openedByLost(pair *ledger.Pair, step ledger.Step) bool {
+	return slices.ContainsFunc(pair.Reported().Waiting, func(w message.Waiting) bool {
+		return w.Generation == step.Generation && w.Revision > step.Revision && w.Reason != message.ForResume
+	})
 }
