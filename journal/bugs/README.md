@@ -664,3 +664,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A repeated deploy of an image was refused once no cluster had its label](repeated-deploy-without-its-label.md)
 - [A release could start with damage that its disk took after the full check](start-trusts-an-old-check.md)
 - [A stable address dropped UDP answers from another of the server's addresses](udp-answer-from-another-address.md)
+- [Status said that a wave was shut, which a lost promotion had opened](a-lost-promotion-was-not-shown.md)
+- [After a partial restore no replica was ever ready, and `apply` brought no running release back](a-partial-restore-left-the-ground-unready.md)
+- [A standby took over with the charter of its installation, and was cut off for good](a-standby-took-over-with-its-first-charter.md)
+- [A restored ground deleted files by a `keep` that had been raised](the-backups-keep-deleted-files.md)
