@@ -196,5 +196,6 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Testing four testers' fixes](tested/t-mends.md)
 - [Testing replicas' data after a loss](tested/t-recovery.md)
 - [Suspicions about the ground that needed no fix](suspicions-ground.md)
+- [Suspicions about outboxes and restores that needed no fix](suspicions-data.md)
 - [Suspicions about the cluster that needed no fix](suspicions-cluster.md)
 - [Suspicions about delivery that are no bugs now](suspicions-delivery.md)

@@ -60,6 +60,30 @@ func TestADiskThatReturnsWithHalfARestoreIsNotServed(t *testing.T) {
 	if exists(served) {
 		t.Error("it started on half a restore")
 	}
+	o.says(0, "unmount", "alerts")
+}
+
+func TestAdoptStartsOnDataThatHasReplacedHalfARestoreOnAMountPoint(t *testing.T) {
+	t.Parallel()
+	o := operateTwin(t)
+	for _, parent := range o.find("data") {
+		bind(t, t.TempDir(), filepath.Join(parent, "twin"))
+	}
+	o.run(0, "deploy", "--cluster", "mars", "-f", o.file(imagetest.Files{"f/unused": nil}, "artifact: f, "+strings.Replace(restoringApp, "grep -q fail", "grep -q wait", 1)))
+	rows := o.awaitFile("data/twin/rows", "half")
+	shows(t, environment(o.dir), []string{"status", "twin", "-o", "json"}, "half a restore")
+	must(0, os.Rename(write(t, rows+".new", "by hand"), rows))
+	o.run(0, "data", "adopt", "twin", "--cluster", "mars", "--machine", machineOf(rows))
+	o.awaitFile("data/twin/served", "served by hand")
+}
+
+func TestAFileThatARestoreWroteGoesHomeThoughItsAppNeverRuns(t *testing.T) {
+	t.Parallel()
+	o := operateTwin(t)
+	o.run(0, "deploy", "--cluster", "mars", "-f", o.file(imagetest.Files{"f/unused": nil}, `artifact: f, stateful: true, outbox: {logs: }, command: [sleep, "600"],
+  restore: {from: notes/copies, command: [sh, -c, 'echo why >"$LODESTAR_OUTBOX/logs/failure"; exit 1']}`))
+	o.awaitFile("volumes/twin/%outbox/logs", "")
+	shows(t, environment(o.dir), []string{"outbox", "list", "twin/logs"}, "failure")
 }
 
 // endTry kills the command of restoringApp that has written its number to a file.

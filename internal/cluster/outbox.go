@@ -59,6 +59,14 @@ func (c *Controller) Carry() []digest.Sum { return c.outbox.Carry() }
 // NotHome is outbox.Dock.NotHome.
 func (c *Controller) NotHome() []digest.Sum { return c.outbox.NotHome() }
 
+// LeftOut is outbox.Dock.LeftOut.
+func (c *Controller) LeftOut() string {
+	if !c.hasOutboxes() {
+		return ""
+	}
+	return c.outbox.LeftOut()
+}
+
 // Backlog is outbox.Dock.Backlog.
 func (c *Controller) Backlog() string {
 	if !c.hasOutboxes() {

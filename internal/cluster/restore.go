@@ -39,7 +39,8 @@ func (c *Controller) copyFor(a *tracked, restore spec.Restore) order.Copy {
 	if newest := c.keeper.Site().Crates.Of(box); newest.Order > max(crate.Order, purged) && newest.Generation >= c.keeper.App(box.App).Purge {
 		doubt(message.DataOutdated, newest.Order)
 	}
-	if kept.Exists() && crate.Order <= value.PurgedAt.Before {
+	// A crate of the app's own box says by its generation that it is from after the purge.
+	if kept.Exists() && box.App != a.Name && crate.Order <= value.PurgedAt.Before {
 		doubt(message.DataPurged, value.PurgedAt.Before)
 	}
 	return kept

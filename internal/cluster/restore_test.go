@@ -61,7 +61,10 @@ func newRestoringSite(t *testing.T) *rig {
 func (s *rig) dump(name string) { s.dumpAt(name, s.leader().node.Now()) }
 
 func (s *rig) dumpAt(name string, at time.Time) {
-	label := message.Crate{Box: message.Box{App: "backup", Name: "dumps"}, Machine: 99, Generation: 1, Order: at.UnixMilli()}
+	s.pack(name, message.Crate{Box: message.Box{App: "backup", Name: "dumps"}, Machine: 99, Generation: 1, Order: at.UnixMilli()})
+}
+
+func (s *rig) pack(name string, label message.Crate) {
 	s.dumps.first.Pack(label, []crate.File{simdepot.SizedFile(name, 0, 1)}, func(digest.Sum, error) {})
 	s.Run(time.Minute)
 }
@@ -201,7 +204,7 @@ func TestARetirementSaysThatAReplicaIsRestored(t *testing.T) {
 
 func TestAPurgeKeepsItsDateThroughALossOfEveryDisk(t *testing.T) {
 	t.Parallel()
-	for confirmed, want := range map[bool]string{true: "monday ", false: "monday 0@0 purged; "} {
+	for known, want := range map[string]string{"to the ground": "monday ", "to nobody": "monday 0@0 purged; ", "from its own box": "monday own "} {
 		s, purge := newRestoringSite(t), message.Intent{App: web, Generation: 2, Remove: true, Purge: true}
 		s.install(restoring(1))
 		taken := s.leader().node.Now()
@@ -213,7 +216,7 @@ func TestAPurgeKeepsItsDateThroughALossOfEveryDisk(t *testing.T) {
 		s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
 		answer := answerAfter(s.report)
 		answer.Nonce, answer.Floors = s.epochRequest.Nonce, []message.Floor{{App: web, Generation: 2, Reported: 1, Settled: 1}}
-		if confirmed {
+		if known == "to the ground" {
 			answer.Floors[0].Purge, answer.Floors[0].PurgedAt = 2, taken.Unix()+1
 		}
 		s.tell(message.KindEpoch, answer)
@@ -221,10 +224,15 @@ func TestAPurgeKeepsItsDateThroughALossOfEveryDisk(t *testing.T) {
 		s.dumpAt("tuesday", taken)
 		s.send(purge)
 		s.expect(2, message.Removed)
-		s.deploy(restoring(3))
+		again := restoring(3)
+		if known == "from its own box" {
+			again.Spec.Restore.From = web + "/dumps"
+			s.pack("own", message.Crate{Box: boxOf(again.Spec.Restore), Machine: 99, Generation: 3, Order: taken.UnixMilli()})
+		}
+		s.deploy(again)
 		s.Run(3 * time.Hour)
-		equal(t, fmt.Sprint("loads and doubts, if the purge was confirmed: ", confirmed), s.loaded()+s.doubts(), want)
-		if !confirmed {
+		equal(t, "loads and doubts, if their order is known "+known, s.loaded()+s.doubts(), want)
+		if known == "to nobody" {
 			equal(t, "the problem", s.decide(message.Discard, 0, nil), "")
 			equal(t, "the loads on a person's word", s.loaded(), "monday tuesday ")
 		}

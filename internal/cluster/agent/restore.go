@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -66,6 +67,8 @@ type restore struct {
 	overruled bool
 	// hasFiles is what the last inspection found, or is set if a command has run since.
 	hasFiles bool
+	// unmoved is what the last try was first found to have left, if that could not be set aside.
+	unmoved *Unmovable
 	// storing is set while the tag is being synced.
 	storing bool
 	// waiting is set during a step that runs no command, and a rest.
@@ -84,6 +87,15 @@ func (r *restore) due() bool { return r.state != 0 }
 
 // mayHaveHalf reports whether the app's folders may have what an unfinished command wrote.
 func (r *restore) mayHaveHalf() bool { return r.due() && r.state != cleared && !r.armed && !r.storing }
+
+// wasReplaced follows a failure to set half a restore aside. It reports whether a person has put other files in the place of all of that.
+func (r *restore) wasReplaced(err error) bool {
+	now, unmovable := errors.AsType[*Unmovable](err)
+	if r.unmoved = cmp.Or(r.unmoved, now); !unmovable || now == r.unmoved {
+		return false
+	}
+	return !slices.ContainsFunc(slices.Collect(maps.Keys(now.Entries)), func(entry string) bool { return r.unmoved.Entries[entry] })
+}
 
 // fetchedCopy is a file at its runtime's RestoreFile.
 type fetchedCopy struct {
@@ -242,7 +254,7 @@ func (s *slot) setRestoreTag(state restoreState) {
 }
 
 func (r *restore) take(state restoreState) {
-	if r.state, r.armed = state, false; state == 0 {
+	if r.state, r.armed, r.unmoved = state, false, nil; state == 0 {
 		r.failures, r.overruled = 0, false
 	}
 }
@@ -411,6 +423,8 @@ func (s *slot) describeRestore(status *order.Slot) {
 	}
 	if s.restoreHasFailed(next) {
 		status.Failure = r.failure
+	} else if r.unmoved != nil {
+		status.Stuck = order.Brief("has half a restore, and " + r.unmoved.Error())
 	} else {
 		status.Restoring, status.Stuck = r.due() || r.fetched != nil, cmp.Or(status.Stuck, order.Brief(r.stuck))
 	}

@@ -207,6 +207,7 @@ func (s *slot) status() order.Slot {
 	if !s.Purge {
 		status.DataSince, status.Replica, status.Used = s.DataSince, s.replica, s.Used
 		status.Doubt, status.Emptied, status.Mileage = s.data.doubt, s.data.emptied, s.odometer.synced
+		status.Earlier = s.data.earlier && s.data.doubt == order.Gone
 	}
 	if s.data.inspected {
 		status.Disks = len(s.data.disks) + 1

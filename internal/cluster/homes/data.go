@@ -41,7 +41,7 @@ func (v View) Doubts(version *order.Version) (doubts []message.DataDoubt) {
 	for replica := range replicasOf(version) {
 		add := func(kind message.DoubtKind, machines ...int) {
 			for _, machine := range machines {
-				doubts = append(doubts, message.DataDoubt{App: v.App, Replica: replica, Machine: machine, Kind: kind})
+				doubts = append(doubts, message.DataDoubt{App: v.App, Replica: replica, Machine: machine, Kind: kind, Earlier: kind == message.DataMissing && v.machine(machine).Earlier})
 			}
 		}
 		switch home := v.Value.Homes.Of(replica); {

@@ -358,6 +358,8 @@ type Slot struct {
 	Mileage Mileage `cbor:"400,keyasint,omitempty"`
 	// Disks is one more than the number of disks that are mounted for the app's data, or 0 if that is unknown.
 	Disks int `cbor:"470,keyasint,omitempty"`
+	// Earlier is set if what is Gone has a directory in its place that the replica had left, such as one with half a restore.
+	Earlier bool `cbor:"475,keyasint,omitempty"`
 	// Restoring is set while a replica that had no data is being restored.
 	Restoring bool `cbor:"401,keyasint,omitempty"`
 	// Sick says how the instance fails its check, if the version has been proven here.

@@ -105,12 +105,17 @@ func TestKeepCountsOnlyFilesThatAreSurelyNewerAndEachOnce(t *testing.T) {
 		label := message.Crate{Release: lt.Release(order), Box: lt.Box, Terms: spec.Box{Keep: 2}, Order: int64(order), Span: int64(span), Files: len(ids)}
 		return ledger.Crate{Label: label, IDs: ids}
 	}
+	twin := func(c ledger.Crate) ledger.Crate {
+		c.Label.Release = digest.Sum{0xff, 0xff}
+		return c
+	}
 	for name, c := range map[string]struct {
 		later []ledger.Crate
 		stays bool
 	}{
 		"two newer files":                 {[]ledger.Crate{crate(20, 5, 3, 2)}, false},
 		"an old file beside a new one":    {[]ledger.Crate{crate(20, 15, 3, 2)}, true},
+		"one of the same millisecond":     {[]ledger.Crate{twin(crate(10, 0, 2)), crate(20, 0, 3)}, true},
 		"one file that is sent twice":     {[]ledger.Crate{crate(20, 0, 2), crate(21, 0, 2)}, true},
 		"two files, one of them repeated": {[]ledger.Crate{crate(20, 0, 2), crate(21, 0, 3, 2)}, false},
 	} {

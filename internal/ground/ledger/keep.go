@@ -74,7 +74,7 @@ func (u *update) trim(box *Box) {
 func hasNewer(crates []Crate, than message.Crate, wanted int) bool {
 	ids, unnamed := map[digest.Short]bool{}, 0
 	for _, crate := range crates {
-		if crate.Label.Compare(than) <= 0 {
+		if crate.Label.Order <= than.Order {
 			continue
 		}
 		newer := crate.Label.Files

@@ -149,6 +149,8 @@ type CrateReceipt struct {
 	Round    uint32         `cbor:"4,keyasint,omitempty"`
 	// NoRoom is set while the ground is short of disk.
 	NoRoom bool `cbor:"5,keyasint,omitempty"`
+	// Recorded are in the ledger, but not Home, since the ground's leader lacks their bytes.
+	Recorded []digest.Short `cbor:"471,keyasint,omitempty"`
 }
 
 // Arriving is the parts that the ground's leader has of a patch.

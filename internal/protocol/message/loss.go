@@ -45,6 +45,8 @@ type DataDoubt struct {
 	Replica int       `cbor:"2,keyasint,omitempty"`
 	Machine int       `cbor:"3,keyasint,omitempty"`
 	Kind    DoubtKind `cbor:"4,keyasint"`
+	// Earlier is set if data that the replica had left is in the place of what is missing.
+	Earlier bool `cbor:"475,keyasint,omitempty"`
 }
 
 // DoubtKind says what is wrong with a machine's data.
@@ -80,6 +82,9 @@ func (d DataDoubt) String() string {
 		DataOutdated: "has no data, and the cluster has lost the newest dump; put that in its box again if `outbox list` has it, or run `data discard` to load the newest that is left, or none",
 		DataPurged:   "has no data, and the newest dump may be from before the app's purge; run `data adopt` to start empty, or `data discard` to load it",
 	}[d.Kind]
+	if d.Earlier {
+		trouble = "shows an earlier copy of its data, or half a restore, in the place of its own; mount or unmount a disk so that its own shows again"
+	}
 	return fmt.Sprintf("replica %d waits, since machine %d %s", d.Replica, d.Machine, trouble)
 }
 
