@@ -668,3 +668,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [After a partial restore no replica was ever ready, and `apply` brought no running release back](a-partial-restore-left-the-ground-unready.md)
 - [A standby took over with the charter of its installation, and was cut off for good](a-standby-took-over-with-its-first-charter.md)
 - [A restored ground deleted files by a `keep` that had been raised](the-backups-keep-deleted-files.md)
+- [`data adopt` started nothing on data that had replaced half a restore](adopt-waits-on-a-refilled-mount-point.md)
+- [`export ground` left crates out, and did not say so](export-leaves-crates-out-silently.md)
+- [A disk that returned with half a restore was called lost data](half-a-restore-is-called-lost-data.md)
+- [`keep` deleted one of two files of the same millisecond](keep-breaks-a-tie-by-hash.md)
+- [A restored ground raised no alert for the files that it had lost](restored-ground-loses-files-silently.md)
+- [After a restart of its agent, a touched file passed for a newer one](touched-file-passes-for-newer.md)
