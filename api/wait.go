@@ -93,7 +93,7 @@ func (c *Client) update(ctx context.Context, w *waiter, newer []Status, whole bo
 			return nil
 		}
 		shown = shown && row.shows(generation)
-		troubled = troubled || row.waveHalted() || row.shows(generation) && row.Observed.State == StateFailed
+		troubled = troubled || row.waveHalted() || row.behindFailure() || row.shows(generation) && row.Observed.State == StateFailed
 	}
 	if !shown && !troubled {
 		return nil
@@ -224,14 +224,19 @@ const HaltedWave = "halted: "
 
 func (s Status) waveHalted() bool { return s.Halted && strings.HasPrefix(s.Pending, HaltedWave) }
 
+// FailedPartner ends the Pending of a row that waits for a failed generation of another app.
+const FailedPartner = "has failed there"
+
+func (s Status) behindFailure() bool { return s.Halted && strings.HasSuffix(s.Pending, FailedPartner) }
+
 // WithdrawnBy begins the Pending of a generation that a later one keeps from ever beginning.
 const WithdrawnBy = "withdrawn by generation "
 
-// stranded reports whether a row's wave is halted, for a generation or for the one that has taken its place there.
+// stranded reports whether a row's wave is halted, or what it needs has failed, for a generation or for the one that has taken its place there.
 func (s Status) stranded(wanted Generation) bool {
 	own, _ := wanted.on(s.Cluster)
 	replaced := strings.HasPrefix(own.Reason, WithdrawnBy) || strings.HasPrefix(own.Reason, HaltedWave)
-	return !s.shows(wanted.Generation) && s.waveHalted() && (s.Desired.Generation == wanted.Generation || replaced)
+	return !s.shows(wanted.Generation) && (s.waveHalted() || s.behindFailure()) && (s.Desired.Generation == wanted.Generation || replaced)
 }
 
 func (c *Client) generation(ctx context.Context, app string, number uint64) (Generation, error) {
@@ -303,7 +308,7 @@ func (g Generation) fulfilledOn(cluster string, later []Generation) bool {
 func unfinished(app string, wanted Generation, rows []Status) error {
 	for _, row := range rows {
 		if row.stranded(wanted) {
-			return Errorf(Failed, "generation %d of %s has not begun on %s, and is %s", wanted.Generation, app, row.Cluster, row.Pending)
+			return Errorf(Failed, "generation %d of %s has not begun on %s, and is %s%s", wanted.Generation, app, row.Cluster, HaltedWave, strings.TrimPrefix(row.Pending, HaltedWave))
 		} else if wanted.Purge && row.shows(wanted.Generation) && row.Observed.Unpurged {
 			return Errorf(Failed, "generation %d of %s has not purged all of %s yet: %s", wanted.Generation, app, row.Cluster, cmp.Or(row.Observed.Reason, "a machine is out of reach"))
 		}

@@ -100,6 +100,14 @@ func TestNoLaterGenerationOfFilesGivesOldCodeTheNextCommits(t *testing.T) {
 		"it fails first": func(s *rig) { s.deploy(filesOf(model, 3, "m3")); s.runCorrupt("m3", time.Hour); s.deploy(back) },
 		"it fails later": func(s *rig) { s.install(back); s.deploy(filesOf(model, 3, "m3")); s.runCorrupt("m3", time.Hour) },
 		"it waits":       func(s *rig) { s.install(back); s.holdAll("busy"); s.deploy(filesOf(model, 3, "m3")) },
+		"its commit is undone": func(s *rig) {
+			s.install(back)
+			s.deployAll(commit(intent(4, "newer")))
+			s.Run(time.Hour)
+			undo := returnTo(5, filesOf(model, 2, "m2"))
+			undo.Ties.Excludes = map[string]spec.Generations{web: spec.Generations{}.With(2, 4)}
+			s.deployAll(undo, returnTo(5, using(intent(1, "old"), model)))
+		},
 		"it is undone": func(s *rig) {
 			s.install(back)
 			s.deploy(filesOf(model, 3, "m3"))
@@ -191,8 +199,20 @@ func TestAnUndoneRenameGivesItsPortBack(t *testing.T) {
 	s.deploy(store)
 	s.install(user)
 	cache, user := store, intent(2, "b")
-	cache.App, user.Spec.Needs = "cache", spec.Needs{"cache": 0}
+	api := intent(1, "api")
+	cache.App, api.App, api.Spec.Needs, user.Spec.Needs = "cache", "api", spec.Needs{"cache": 0}, spec.Needs{"api": 0}
+	s.deploy(api)
 	s.deployAll(message.Intent{App: "store", Generation: 2, Remove: true, Ties: message.Ties{Outlasts: []string{web}}}, cache)
 	s.install(user)
 	equal(t, "the store", s.statusOf("store").State, message.Removed)
+}
+
+func TestAMemberThatItsPruneHasTakenBackKeepsNothing(t *testing.T) {
+	t.Parallel()
+	s, user := newStack(t, 1, false), intent(3, "c")
+	user.Ties.Group = spec.Needs{"cache": 2}
+	s.deployAll(stack(2, "b")[1], message.Intent{App: "cache", Generation: 3, Remove: true, Ties: message.Ties{Awaits: spec.Needs{web: 3}}})
+	s.install(user)
+	s.Run(time.Hour)
+	equal(t, "the cache", s.statusOf("cache").State, message.Removed)
 }

@@ -150,6 +150,7 @@ func TestAnOverrideRepeatsNoScheduledRun(t *testing.T) {
 	equal(t, "the refusal", s.startAnywayAt(0), nil)
 	s.Run(time.Hour)
 	equal(t, "the runs after the override", len(s.runs), 2)
+	contains(t, s.status().Runs.Why, "may have been skipped")
 	s.Run(4 * time.Hour)
 	equal(t, "the runs after the next time", len(s.runs), 3)
 }

@@ -9,3 +9,5 @@
 **Cost.** A migration runs although a later commit has reverted it. Give `--abandon` to skip both.
 
 **Tests.** `TestACommitSkipsNothingThatRequiredCodeStillNeeds`, `TestAPrunedAppOutlastsItsPrunedUsersAndRequiredOnes`.
+
+**The fix's tester broke it** three times. A migration that had failed elsewhere was made required; that commit is now refused without `--abandon` (`TestAMigrationThatHasFailedElsewhereIsNotMadeRequired`). A waiver of the code left the migration required, and a prune that came a commit later was not covered (`TestAWaiverOfCodeWaivesWhatWasRequiredForIt`).

@@ -4,7 +4,7 @@
 
 **Cause.** Each app chose its target alone. The code passed over a generation that could never have begun, and the Files had no reason to.
 
-**Fix.** Users are undone first. What they use then passes over each commit that they have gone back past.
+**Fix.** Users are undone first. What they use then passes over each commit that they have gone back past, if that never ran. At first it passed over those that had run too, and the fix's tester showed that this took a second user back by two commits. The cluster now keeps such Files from the older code.
 
 **Cost.** None.
 

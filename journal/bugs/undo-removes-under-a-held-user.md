@@ -9,3 +9,5 @@
 **Cost.** It comes after their rollbacks.
 
 **Tests.** `TestAnUndoRemovesWhatItInstalledOnlyAfterItsUsers`, `TestAnUndoneRenameGivesItsPortBack`.
+
+**The fix's tester broke it.** The undo of two renamed apps hung, since the one that wanted its port back was needed only through the other. The search now follows every wait.

@@ -123,7 +123,7 @@ func (r *Record) leavesOut(user string, version *order.Version, origin uint64) b
 	member := r.Ties.Group[user]
 	if member != 0 {
 		member = cmp.Or(r.Ties.Suits[user], member)
-	} else if r.Rollback && !r.Phase.TurnedBack() && !r.undoesWith(user) {
+	} else if r.Rollback && !r.Phase.TurnedBack() {
 		member = r.memberWith(user, r.TargetOrigin())
 	}
 	ofTheChange := !precedes(version, origin, member) && !r.Ties.Excludes[user].Has(origin)

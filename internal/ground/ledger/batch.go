@@ -76,8 +76,8 @@ type membership struct {
 	prunes bool
 	// undoes is set if the batch takes another back.
 	undoes bool
-	// changes has every app of the batch.
-	changes map[string]bool
+	// changes has every app of the batch, and waives those that it submits with Abandon.
+	changes, waives map[string]bool
 	// removals has the clusters that the batch removes each app from.
 	removals map[string][]string
 	// requiredBy lists the batch's required deploys that use this app's Files.
@@ -87,9 +87,9 @@ type membership struct {
 // Join gives a batch's submissions their parts in it, for Rehearse or to be saved.
 func (l *Ledger) Join(batch Batch, now int64) []Submit {
 	submits, position, numbers := slices.Clone(batch.Submits), map[string]int{}, map[string]uint64{}
-	deployed, changes, removals := map[string][]int{}, map[string]bool{}, map[string][]string{}
+	deployed, changes, waives, removals := map[string][]int{}, map[string]bool{}, map[string]bool{}, map[string][]string{}
 	for i, submit := range submits {
-		changes[submit.Submission.App] = true
+		changes[submit.Submission.App], waives[submit.Submission.App] = true, submit.Submission.Abandon
 		if submission := submit.Submission; submission.Action == api.Deploy && submission.App != spec.SelfApp {
 			parts, _ := l.generations(submit, now)
 			position[submission.App], numbers[submission.App] = i, l.nextGeneration(submission.App)+uint64(len(parts))-1
@@ -104,7 +104,7 @@ func (l *Ledger) Join(batch Batch, now int64) []Submit {
 	required := requiredUsers(submits)
 	for i, submit := range submits {
 		awaited := slices.DeleteFunc(slices.Clone(submit.Described), func(app string) bool { return position[app] > i })
-		submits[i].member = membership{l.NextBatch(), map[string]spec.Needs{}, awaited, batch.Undoes == 0 && submit.Submission.Action == api.Remove, batch.Undoes != 0, changes, removals, required[submit.Submission.App]}
+		submits[i].member = membership{l.NextBatch(), map[string]spec.Needs{}, awaited, batch.Undoes == 0 && submit.Submission.Action == api.Remove, batch.Undoes != 0, changes, waives, removals, required[submit.Submission.App]}
 	}
 	uses := map[Rollout][]string{}
 	for cluster, members := range deployed {
@@ -230,7 +230,7 @@ func (l *Ledger) awaits(pair *Pair, app string, seen map[string]bool) bool {
 
 // retie follows a change that has put back an older release of an app. The generations that wait for what that
 // replaced would do so for ever, although the files now describe them with this one.
-func (u *update) retie(app string, generation Generation) {
+func (u *update) retie(app string, generation Generation, batch membership) {
 	for _, cluster := range generation.Clusters {
 		pair := u.Pair(cluster, app)
 		lacks := pair.Newest().Lacks
@@ -246,7 +246,7 @@ func (u *update) retie(app string, generation Generation) {
 		for _, other := range pair.site.Pairs() {
 			waiting := other.Newest()
 			ties, getsItsOwn := waiting.Ties, waiting.binding() && pair.Newest().After != 0 && waiting.Ties.Awaits[app] == pair.Newest().After
-			if waiting.Removes() || getsItsOwn || !lacks.Has(ties.Awaits[app]) && !lacks.Has(ties.Group[app]) {
+			if waiting.Removes() || getsItsOwn || waiting.binding() && batch.waives[other.App] || !lacks.Has(ties.Awaits[app]) && !lacks.Has(ties.Group[app]) {
 				continue
 			}
 			if slices.Contains(generation.Spec.Uses, other.App) && ties.Suits[app] == 0 {

@@ -117,8 +117,11 @@ func (l *Ledger) lostItsPartner(pair *Pair, step Step, together bool) bool {
 }
 
 // outrunsUndoneUser reports whether a user that changed with a step is going back past it in the batch that is being saved.
-// A service that has run may stay ahead of its users, but Files may not.
+// A step that has run, or that another user stays on, may be ahead of it. The cluster then keeps such Files from that code.
 func (l *Ledger) outrunsUndoneUser(pair *Pair, step Step) bool {
+	if step.ran() || l.remainingUser(pair, step) != "" {
+		return false
+	}
 	deploy, _ := l.Step(pair.Cluster, pair.App, step.Origin)
 	for app, member := range deploy.Ties.Group {
 		user := l.Pair(pair.Cluster, app)
@@ -127,7 +130,7 @@ func (l *Ledger) outrunsUndoneUser(pair *Pair, step Step) bool {
 		}
 		undoing, _ := l.Generation(app, user.Newest().Generation)
 		code := l.OriginOf(pair.Cluster, app, user.Newest()).Spec
-		if _, needs := code.Needs[pair.App]; undoing.Change == l.NextBatch() && (needs && !step.ran() || slices.Contains(code.Uses, pair.App)) {
+		if _, needs := code.AllNeeds()[pair.App]; needs && undoing.Change == l.NextBatch() {
 			return true
 		}
 	}

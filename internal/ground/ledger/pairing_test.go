@@ -242,11 +242,11 @@ func TestTwoFilesThatAreUndoneTogetherEachWaitForTheOther(t *testing.T) {
 func TestAnUndoTakesFilesAsFarBackAsTheirCode(t *testing.T) {
 	t.Parallel()
 	const ran, skipped, failed = message.Running, message.Superseded, message.Failed
-	for _, second := range []message.State{ran, skipped} {
+	for second, want := range map[message.State]uint64{ran: 2, skipped: 1} { // other users may have those that ran
 		d := threeCommits()
 		hearOf(d, having("model", 10, ran, second, ran), having(lt.App, 0, ran, failed, ran))
 		undoWhole(t, d, 3)
-		equal(t, "the origins", []uint64{d.Pair("a", "model").Newest().Origin, newest(d, "a").Origin}, []uint64{1, 1})
+		equal(t, "the origins", []uint64{d.Pair("a", "model").Newest().Origin, newest(d, "a").Origin}, []uint64{want, 1})
 	}
 }
 
@@ -280,4 +280,34 @@ func TestAnUndoRemovesWhatItInstalledOnlyAfterItsUsers(t *testing.T) {
 	change(d, member("db", 11, onA), member(lt.App, 2, onA, "db"))
 	undoWhole(t, d, 2)
 	equal(t, "those", d.Pair("a", "db").Newest().Ties.Outlasts, []string{lt.App})
+}
+
+// requiredCommit has a migration and required code wait on two clusters.
+func requiredCommit() *lt.Fixture {
+	d, code := lt.New(), member(lt.App, 2, onBoth, "db")
+	change(d, member("db", 11, onBoth), member(lt.App, 1, onBoth))
+	code.Submission.Required = true
+	change(d, member("db", 12, onBoth), code)
+	return d
+}
+
+func TestAMigrationThatHasFailedElsewhereIsNotMadeRequired(t *testing.T) {
+	t.Parallel()
+	d, db, code := requiredCommit(), member("db", 11, onBoth), member(lt.App, 1, onBoth)
+	hearOfDB(d, having("db", 10, message.Running, message.Failed))
+	refused(t, change(d, db, code), api.Conflict, "--abandon")
+	refused(t, change(d, member("db", 11, onA), member(lt.App, 1, onA)), api.Conflict, "--abandon")
+	code.Submission.Abandon = true
+	saved(t, change(d, db, code), 3)
+	equal(t, "what the revert follows", d.Pair("b", "db").Newest().After, 0)
+}
+
+func TestAWaiverOfCodeWaivesWhatWasRequiredForIt(t *testing.T) {
+	t.Parallel()
+	d, later := requiredCommit(), member(lt.App, 4, onA)
+	change(d, member(lt.App, 3, onBoth))
+	change(d, member("db", 11, onBoth))
+	later.Submission.Abandon = true
+	change(d, later)
+	equal(t, "what the revert follows", []uint64{d.Pair("a", "db").Newest().After, d.Pair("b", "db").Newest().After}, []uint64{0, 2})
 }

@@ -53,17 +53,64 @@ func (l *Ledger) neededByRequiredCode(pair *Pair, step Step, matches func(app st
 }
 
 // keepForRequiredCode makes the pair's newest step required, if next would leave required code with no way to meet its need.
-// That is for a change that replaces that code too. Otherwise its files say that the code goes with next.
-func (l *Ledger) keepForRequiredCode(pair *Pair, next Step, submit Submit) {
-	if len(pair.Steps) == 0 || submit.Submission.Abandon {
-		return
+// That is for a change, once that code has a successor. Until then its files say that the code goes with next.
+func (l *Ledger) keepForRequiredCode(pair *Pair, next Step, submit Submit) *api.Error {
+	if len(pair.Steps) == 0 || submit.Submission.Abandon || submit.member.change == 0 {
+		return nil
 	}
 	last := &pair.Steps[len(pair.Steps)-1]
-	if pair.Begun(*last) || last.Settled() || last.HeldBack() || next.Meets(last.Generation) {
+	// If it has failed, the code could begin only on what next brings. An undo is never refused for that.
+	failed := pair.turnedBack(*last) && !submit.member.undoes
+	if (pair.Begun(*last) || last.Settled()) && !failed || last.HeldBack() || next.Meets(last.Generation) {
+		return nil
+	}
+	isReplaced := func(app string) bool {
+		user, member := l.Pair(pair.Cluster, app), last.Ties.Group[app]
+		waits := !submit.member.waives[app] && user.Reported().Generation < member
+		return waits && (submit.member.changes[app] || user.Newest().Generation > member)
+	}
+	if !l.neededByRequiredCode(pair, *last, isReplaced) {
+		return nil
+	}
+	if failed || l.failedElsewhere(pair, *last) && !last.Required && !submit.member.undoes {
+		return api.Errorf(api.Conflict, "generation %d of %s has failed, and a required generation still waits for it on %s; waive that with --abandon",
+			last.Generation, pair.App, pair.Cluster)
+	}
+	last.Required, last.Abandoned = true, false
+	return nil
+}
+
+// waiveWithCode follows a waiver. It waives the steps of other apps that were required only for the pair's code.
+func (u *update) waiveWithCode(pair *Pair) {
+	var partners spec.Needs
+	for _, code := range pair.Steps {
+		if code.Abandoned {
+			partners = partners.AtLeast(code.Ties.Group)
+		}
+	}
+	for _, app := range slices.Sorted(maps.Keys(partners)) {
+		other := u.Pair(pair.Cluster, app)
+		if other == nil {
+			continue
+		}
+		other = other.clone()
+		for _, step := range other.Steps[:len(other.Steps)-1] {
+			if step.binding() && !u.OriginOf(other.Cluster, app, step).Required && !u.neededByRequiredCode(other, step, func(string) bool { return true }) {
+				u.waiveAlone(other, step)
+			}
+		}
+	}
+}
+
+// waiveAlone waives one step, and none before it.
+func (u *update) waiveAlone(pair *Pair, waived Step) {
+	if len(waived.Ties.Group) == 0 || !u.revise(pair, waived.Generation, func(step *Step) { step.Abandoned = true }) {
 		return
 	}
-	if l.neededByRequiredCode(pair, *last, func(app string) bool { return submit.member.changes[app] }) {
-		last.Required, last.Abandoned = true, false
+	for _, later := range pair.Steps {
+		if later.After == waived.Generation {
+			u.reviseUnderPause(pair, later.Generation, func(step *Step) { step.After = waived.After })
+		}
 	}
 }
 

@@ -254,7 +254,9 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	}
 	step.Required = step.Required || l.servesRequiredCode(pair, step, submit.member.requiredBy)
 	l.releaseFiles(pair, step)
-	l.keepForRequiredCode(pair, step, submit)
+	if refusal = l.keepForRequiredCode(pair, step, submit); refusal != nil {
+		return nil, 0, refusal
+	}
 	if refusal = pair.append(step, submission, generation.Change != 0); refusal != nil {
 		return nil, 0, refusal
 	}
@@ -337,7 +339,9 @@ func (u *update) save(submit Submit, draft Draft) {
 				u.saveStep(pair, step)
 			}
 		}
-		u.savePair(pair)
+		if u.savePair(pair); submission.Abandon {
+			u.waiveWithCode(pair)
+		}
 	}
 	u.withdraw(app, draft.Generation)
 	u.reviveInterims(app.Name, draft.Generation)
