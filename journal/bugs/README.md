@@ -674,3 +674,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [`keep` deleted one of two files of the same millisecond](keep-breaks-a-tie-by-hash.md)
 - [A restored ground raised no alert for the files that it had lost](restored-ground-loses-files-silently.md)
 - [After a restart of its agent, a touched file passed for a newer one](touched-file-passes-for-newer.md)
+- [A prune waited for ever on a generation that it had itself superseded](prune-waits-for-a-member-that-it-skips.md)
+- [A takeover skipped a scheduled run, and told nobody](takeover-skips-a-run-in-silence.md)
+- [`wait` hung on an app whose migration had failed](wait-hangs-behind-a-failed-migration.md)
