@@ -8,4 +8,4 @@
 
 **Cost.** Those apps stay down until an operator deploys them, even if the backup lacked nothing. It needs level 3.
 
-**Test.** `TestAClusterThatIsUnheardSinceARestoreGetsAFloorAboveAllThatWasLost`, and seed 9301887, whose excuse in the checker is gone.
+**Test.** `TestAClusterThatIsUnheardSinceARestoreGetsAFloorAboveAllThatWasLost`, `TestAClusterThatDidNotNeedItsFloorIsNotGivenItAgain`, and seed 9301887, whose excuse in the checker is gone.

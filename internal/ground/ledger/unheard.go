@@ -19,13 +19,20 @@ func (l *Ledger) MayLack(site *Site) bool {
 // lostFloor is above every generation that both the ledger and a cluster which asks for an epoch may have lost, or zero.
 // A removal starts nothing, and a site that was wiped needs its upgrade, so neither waits for a person.
 func (u *update) lostFloor(pair *Pair) uint64 {
-	first := pair.Steps[0].Generation
-	if u.MayLack(pair.site) && first <= u.meta.RestoreBoundary && !pair.Newest().Removes() && pair.App != spec.SelfApp && pair.LostFloor < u.meta.RestoreBoundary {
+	floor, reported := pair.LostFloor, pair.Reported()
+	newest := pair.Newest()
+	removed := newest.Removes() && (newest.Settled() || newest.NotBefore == 0 && !newest.HeldBack())
+	if exempt := removed || pair.App == spec.SelfApp; !exempt && u.MayLack(pair.site) && pair.Steps[0].Generation <= u.meta.RestoreBoundary {
+		floor = u.meta.RestoreBoundary
+	} else if reported.Generation != 0 && reported.Floor == 0 { // it has recovered by itself, and said how far it had come
+		floor = min(floor, max(reported.Generation, pair.Missed))
+	}
+	if floor != pair.LostFloor {
 		pair = pair.clone()
-		pair.LostFloor, pair.LostIn = u.meta.RestoreBoundary, pair.site.Issued
+		pair.LostFloor, pair.LostIn = floor, pair.site.Issued
 		u.savePair(pair)
 	}
-	return pair.LostFloor
+	return floor
 }
 
 // IsBelowFloor reports whether the cluster will begin none of the pair's steps, since it may have had a later one.

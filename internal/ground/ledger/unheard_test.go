@@ -20,10 +20,11 @@ func TestAClusterThatIsUnheardSinceARestoreGetsAFloorAboveAllThatWasLost(t *test
 		script                 string
 		lossy, reports, barred bool
 	}{
-		"it is unheard":      {"deploy 1", true, false, true},
-		"it has reported":    {"deploy 1", true, true, false},
-		"nothing was lost":   {"deploy 1", false, false, false},
-		"the app is removed": {"deploy 1, remove", true, false, false},
+		"it is unheard":         {"deploy 1", true, false, true},
+		"it has reported":       {"deploy 1", true, true, false},
+		"nothing was lost":      {"deploy 1", false, false, false},
+		"its removal is paused": {"deploy 1, remove, pause", true, false, true},
+		"the app is removed":    {"deploy 1, remove", true, false, false},
 	} {
 		d := lt.New()
 		play(t, d, c.script)
@@ -101,5 +102,20 @@ func TestTheBackupsKeepDeletesNothingWhileALostGenerationMayHaveRaisedIt(t *test
 		d.Report("a", d.Submit(deploy).Number, message.Running, 1)
 		d.Crate("a", 5, 1, spec.Box{Keep: 1})
 		equal(t, "the crates after a new deploy", len(keptOrders(d)), 1)
+	}
+}
+
+func TestAClusterThatDidNotNeedItsFloorIsNotGivenItAgain(t *testing.T) {
+	t.Parallel()
+	for _, runs := range []uint64{1, 2} {
+		d := lt.New()
+		play(t, d, "deploy 1")
+		d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{Suspend: true}))
+		d.Do(d.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 1}}))
+		d.Report("a", runs, message.Running, 1)
+		d.Do(d.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 2}}))
+		for _, offer := range d.Site("a").Offers {
+			equal(t, "the floor", d.Epoch(d.Site("a"), offer).Floors[0].Generation, runs)
+		}
 	}
 }
