@@ -260,3 +260,15 @@ func (h *history) ran(in *intent) bool {
 			return newer.generation > in.generation && began < sure+h.site.notice
 		})
 }
+
+// awaitsDeploy reports whether the app rightly starts nothing at t: a ground that may have lost generations has had to
+// rebuild the cluster's record before it showed any report of the app, status says so, and no later op has come due.
+func (h *history) awaitsDeploy(t float64) bool {
+	return slices.ContainsFunc(h.undeployed, func(e record.Event) bool {
+		heard := slices.ContainsFunc(h.readings, func(shown record.Event) bool { return e.Asked < shown.Asked && shown.T < e.T })
+		redeployed := slices.ContainsFunc(h.intents, func(in *intent) bool {
+			return in.op.At.Seconds() > e.Asked && (in.began <= t || in.began == never)
+		})
+		return e.Asked <= t && h.site.mayHaveReformed(e.Asked, e.T) && !heard && !redeployed
+	})
+}

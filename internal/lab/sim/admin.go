@@ -94,7 +94,13 @@ func (r *run) vouch() {
 	}
 	for index := range lan.Replicas {
 		n := r.groundReplica(index)
-		if n.host.Reachable() && n.ground.Replica().Phase == replica.Waiting && n.ground.Vouch(administrator) == nil {
+		if !n.host.Reachable() || n.ground.Replica().Phase != replica.Waiting {
+			continue
+		}
+		if lossy := n.ground.MayLackCommands(); n.ground.Vouch(administrator) == nil {
+			if lossy {
+				r.doubted = r.now()
+			}
 			r.world.Logger("lab").Info("vouched", "replica", index)
 			r.vouched, r.owesResume = true, true
 			return

@@ -229,7 +229,7 @@ func (c *commander) readGround() {
 func (c *commander) soFar() *usage.Log {
 	c.Now, c.Faults, c.Near, c.Upgraded = c.now(), c.scenario.Felt(c.played), c.near, len(c.upgrades.planned) > 0
 	c.AloneUntil = c.aloneUntil()
-	c.Backup, c.Restored = c.restorer.taken, c.restorer.lost
+	c.Backup, c.Restored, c.Doubted = c.restorer.taken, c.restorer.lost, c.doubted
 	c.Overrides = map[string][]time.Duration{}
 	for _, e := range c.log.Events() {
 		if e.Kind == record.Override {

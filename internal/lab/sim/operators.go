@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lodestar/api"
@@ -201,6 +202,9 @@ func (rd *reader) note(status api.Status, asked time.Duration) {
 	if status.App == jobApp && rd.run.scenario.App(jobApp) == nil {
 		rd.run.noteJob(status)
 		return
+	}
+	if r := rd.run; r.doubted != 0 && strings.HasPrefix(status.Pending, "nothing starts, since both") {
+		r.witness(record.Event{Kind: record.Undeployed, Asked: record.Seconds(r.doubted), T: record.Seconds(r.now()), Cluster: status.Cluster, App: status.App})
 	}
 	reading := play.ReadingOf(status)
 	reading.Replica, reading.Asked, reading.Answered = rd.index, asked, rd.run.now()

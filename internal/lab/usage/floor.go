@@ -34,7 +34,7 @@ func (p *placement) mayHaveForgottenFloor(floor uint64) bool {
 
 // lostAtBothEnds reports whether, by some time, a restored ground has had to rebuild the cluster's record, and had shown no report from before that.
 func (p *placement) lostAtBothEnds(by time.Duration) bool {
-	restored := p.log.Restored
+	restored := p.log.Doubted
 	heardFirst := func(r Report) bool {
 		return r.Cluster == p.cluster && restored < r.At && r.At < by && !p.changedEpoch(restored, r.At)
 	}
@@ -44,7 +44,7 @@ func (p *placement) lostAtBothEnds(by time.Duration) bool {
 // awaitsDeploy reports whether every generation is rightly below the floor, and an alert asks for another.
 func (p *placement) awaitsDeploy(status message.AppStatus) bool {
 	newest := p.intents[len(p.intents)-1]
-	below := newest.From < p.log.Restored && (status.App == "" || status.Floor > newest.Generation)
+	below := newest.From < p.log.Doubted && (status.App == "" || status.Floor > newest.Generation)
 	return below && p.lostAtBothEnds(p.log.Now) && slices.ContainsFunc(p.log.Ground.Alerts, func(a api.Alert) bool {
 		return a.Cluster == p.cluster && a.App == p.app && a.Kind == api.GenerationLost
 	})

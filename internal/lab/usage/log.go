@@ -42,7 +42,9 @@ type Log struct {
 	Upgraded bool
 	// The ground has forgotten what it saved from Backup until Restored.
 	Backup, Restored time.Duration
-	Ground           Ground
+	// Doubted is when it was last vouched for with a single log, and so could not know what it had forgotten.
+	Doubted time.Duration
+	Ground  Ground
 }
 
 // Given is a command that was given, and its answer.
