@@ -4,7 +4,7 @@
 
 **Cause.** A leader's refusal was ignored, since another controller might have kept the piece.
 
-**Fix.** A refused piece that nobody has confirmed after two minutes is sent again.
+**Fix.** Two minutes after the last refusal, the pieces that nobody has confirmed are sent again.
 
 **Cost.** While all three are full, an unmetered link repeats the release every two minutes.
 

@@ -6,6 +6,6 @@
 
 **Fix.** So does a rollback to the last good version, unless another image has run with that volume.
 
-**Cost.** A machine that was off throughout a rollback from a successful image leaves its volume out too. It deletes nothing.
+**Cost.** A machine that was off throughout the rollback still mounts it. The first fix had it leave out a successful image's volume too, as a tester showed.
 
 **Test.** `TestARollbackLeavesOutOnlyTheVolumeOfAnImageThatNeverSucceeded`.

@@ -4,8 +4,8 @@
 
 **Cause.** A new volume within an earlier one became part of it only if that had the directory. Otherwise the path had two homes, and runc left a directory of root's in the first. An image's files under the new volume also counted as hidden by the old.
 
-**Fix.** The new volume is made inside the earlier one. Files that a declared volume covers anyway are not counted.
+**Fix.** The new volume is made inside the earlier one, as its owner's, and its path is noted. Files that a declared volume covers anyway are not counted.
 
-**Cost.** An empty directory cannot be seeded, since it may be in use. If the image has files there, the volume is still a separate one.
+**Cost.** If only the image has files there, the volume is still a separate one, and a revert leaves it out with what the app wrote in it. The first fix copied those files in. A tester showed that they then broke the good release, that a new user's hook could not write, and that a second move down hid files.
 
-**Test.** `TestFilesKeepTheirPathsWhileAVolumeMovesDownAndBack`.
+**Test.** `TestFilesKeepTheirPathsWhileAVolumeMovesDownAndBack`, `TestAVolumeThatMovesDownTwiceKeepsItsFiles`, `TestAnImagesOwnFilesAreNotPutInAnEarlierVolume`.

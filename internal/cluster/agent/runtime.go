@@ -35,6 +35,8 @@ type Instance struct {
 	Abandon bool `cbor:"-"`
 	// Good is set if its version is already the last good one.
 	Good bool `cbor:"-"`
+	// UndoesFailure is set until a rollback settles, if nothing has succeeded since its version did.
+	UndoesFailure bool `cbor:"-"`
 	// Age is how long a survivor has run, in wall time.
 	Age time.Duration `cbor:"-"`
 	// Former has the secrets that the app has had of late, which it may have kept. They come back with a survivor, as Env does.

@@ -465,6 +465,7 @@ func (s *slot) startInstance(generation uint64) {
 	started.Former = s.former
 	started.Abandon = s.Abandon == started.Generation
 	started.Rollback, started.Reverts, started.Good = s.rollback, s.reverts, s.isLastGood(s.Version)
+	started.UndoesFailure = started.Rollback && started.Good && s.Settled.Generation < started.Generation
 	runtime := s.agent.runtime(s.Version.Spec.Runtime)
 	if _, ok := as[Withdrawer](runtime); ok {
 		s.Outside = s.Version.Spec.Runtime

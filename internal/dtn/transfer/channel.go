@@ -141,13 +141,8 @@ func (c *Channel) refused(f *Flight) {
 		// Only its leader has answered, and the other replicas heard the piece too.
 		// One that has kept it soon leads, and says so. Otherwise the next inventory may be an hour off.
 		if f.Patch != nil && !f.refused {
-			f.refused = true
-			c.end.Loop.After(refusalPause, func() {
-				if !f.over {
-					c.Drop(f)
-					c.end.Changed(c.peer)
-				}
-			})
+			f.refused, c.lastRefused = true, f.number
+			c.end.Loop.After(refusalPause, func() { c.dropRefused(f.number) })
 		}
 		return
 	}

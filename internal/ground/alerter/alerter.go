@@ -38,8 +38,8 @@ type Alerter struct {
 
 // finding is one look at the fleet.
 type finding struct {
-	alerts   []api.Alert
-	noted    map[string]api.Alert
+	alerts []api.Alert
+	noted  map[string]api.Alert
 	// canChange is set once every replica applies Alerting.Changed, and Alert.Within.
 	canChange bool
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/cluster/agent"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/runtime/hostpath"
 	"lodestar/internal/runtime/process"
 )
@@ -24,7 +25,7 @@ import (
 // A new image may declare its VOLUME a directory higher or lower, or not at all, while the app's path
 // stays the same. A stateful app must then still find at that path the files that it had there.
 
-// keptVolumes lists the app's volumes on this machine, each before those within it.
+// keptVolumes lists the app's volumes on this machine.
 func (l *launcher) keptVolumes(launch process.Launch) (kept []imageVolume) {
 	entries, _ := os.ReadDir(l.Path("volumes", launch.App)) // most apps have none
 	for _, entry := range entries {
@@ -33,8 +34,29 @@ func (l *launcher) keptVolumes(launch process.Launch) (kept []imageVolume) {
 			kept = append(kept, imageVolume{target: target, dir: l.Path("volumes", launch.App, entry.Name())})
 		}
 	}
-	slices.SortFunc(kept, func(x, y imageVolume) int { return strings.Compare(x.target, y.target) })
 	return kept
+}
+
+// partPrefix begins the name of a link beside an app's volumes, which gives the path of one that is part of another.
+const partPrefix = "%part-"
+
+// notePath records a path of the container's beside the app's volumes.
+func (l *launcher) notePath(app, prefix, name string) error {
+	return renameio.Symlink(name, l.noteOf(app, prefix, name))
+}
+
+func (l *launcher) noteOf(app, prefix, name string) string {
+	return l.Path("volumes", app, prefix+digest.Of([]byte(name)).String())
+}
+
+func (l *launcher) notedPaths(app, prefix string) (names []string) {
+	entries, _ := os.ReadDir(l.Path("volumes", app)) // most apps have none
+	for _, entry := range entries {
+		if name, err := os.Readlink(l.Path("volumes", app, entry.Name())); err == nil && strings.HasPrefix(entry.Name(), prefix) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func has(volumes []imageVolume, target string) bool {
@@ -51,19 +73,21 @@ func (v imageVolume) noteMaker(generation uint64) {
 }
 
 // withoutFailed leaves out the kept volumes that only a failed image has declared, since what that left there could stop the good one.
-// One within a declared volume stays, since the good image keeps that path too.
+// An image that declares one again gets it back, unless the app has since put files at that path.
 func withoutFailed(start agent.Instance, declared, kept []imageVolume) []imageVolume {
 	const failed = "failed"
-	return slices.DeleteFunc(kept, func(volume imageVolume) bool {
+	return slices.DeleteFunc(slices.Clone(kept), func(volume imageVolume) bool {
 		switch note, _ := os.Readlink(volume.note()); {
 		case has(declared, volume.target):
-			if note == failed {
+			if outer, inner := around(kept, volume.target); note == failed && inner != "" && hasFiles(outer.dir, inner) {
+				return true
+			} else if note == failed {
 				volume.noteMaker(start.Generation)
 			}
-		case isWithin(declared, volume.target) || note == "":
+		case note == "":
 		case note == failed:
 			return true
-		case start.Reverts && note == strconv.FormatUint(start.Generation, 10), start.Rollback && start.Good:
+		case start.Reverts && note == strconv.FormatUint(start.Generation, 10), start.UndoesFailure:
 			return renameio.Symlink(failed, volume.note()) == nil
 		default: // another image has run with it, so it is no longer only its maker's
 			_ = os.Remove(volume.note())
@@ -73,19 +97,27 @@ func withoutFailed(start agent.Instance, declared, kept []imageVolume) []imageVo
 }
 
 // withEarlier adds to an image's volumes the kept ones that would hide no file. A volume that is yet to be made, within a kept one,
-// becomes that part of it. The exception is an empty directory there, which may be in use, and so cannot be given the image's files.
-func withEarlier(declared, kept []imageVolume, root string) ([]imageVolume, error) {
+// becomes that part of it. The exception is one that only the image has files for: those must not outlast its failure.
+// parts are the paths of those that earlier images had.
+func withEarlier(declared, kept []imageVolume, root string, parts ...string) ([]imageVolume, error) {
 	volumes := slices.Clone(declared)
 	for i, volume := range declared {
 		outer, inner := around(kept, volume.target)
 		if has(kept, volume.target) || inner == "" {
 			continue
 		}
-		if hasFiles(outer.dir, inner) || typeOf(outer.dir, inner).IsDir() && !hasFiles(root, volume.target[1:]) || canAdd(outer.dir, inner) {
+		if hasFiles(outer.dir, inner) || (typeOf(outer.dir, inner).IsDir() || canAdd(outer.dir, inner)) && !hasFiles(root, volume.target[1:]) {
 			volumes[i].dir, volumes[i].inner = outer.dir, inner
 		}
 	}
-	for _, volume := range kept {
+	earlier := slices.Clone(kept)
+	for _, target := range parts {
+		if outer, inner := around(kept, target); inner != "" && !has(kept, target) && typeOf(outer.dir, inner).IsDir() && hasFiles(outer.dir, inner) {
+			earlier = append(earlier, imageVolume{target, outer.dir, inner})
+		}
+	}
+	slices.SortFunc(earlier, func(x, y imageVolume) int { return strings.Compare(x.target, y.target) }) // each before those within it
+	for _, volume := range earlier {
 		outer, inner := around(volumes, volume.target)
 		if inner == "" {
 			outer, inner = imageVolume{dir: root}, volume.target[1:]
@@ -118,11 +150,6 @@ func canAdd(dir, name string) bool {
 	var volume, beside unix.Stat_t
 	_, err := os.Lstat(filepath.Join(dir, name))
 	return errors.Is(err, fs.ErrNotExist) && !passesLink(dir, name) && cmp.Or(unix.Stat(dir, &volume), unix.Stat(filepath.Dir(dir), &beside)) == nil && volume.Dev == beside.Dev
-}
-
-func isWithin(volumes []imageVolume, target string) bool {
-	_, inner := around(volumes, target)
-	return inner != ""
 }
 
 // typeOf is that of a path under dir, or 0.

@@ -12,6 +12,7 @@ import (
 
 	"lodestar/internal/cluster/agent"
 	it "lodestar/internal/content/image/imagetest"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -105,10 +106,51 @@ func TestARollbackLeavesOutOnlyTheVolumeOfAnImageThatNeverSucceeded(t *testing.T
 	for _, succeeded := range []bool{false, true} {
 		run := volumeWith(t.TempDir(), "/run", "pid")
 		run.noteMaker(2)
-		for _, good := range []bool{!succeeded, true} {
-			if kept := withoutFailed(agent.Instance{Generation: 3, Rollback: true, Good: good}, nil, []imageVolume{run}); (len(kept) == 1) != succeeded {
+		for _, undoes := range []bool{!succeeded, false} {
+			if kept := withoutFailed(agent.Instance{Generation: 3, Rollback: true, Good: true, UndoesFailure: undoes}, nil, []imageVolume{run}); (len(kept) == 1) != succeeded {
 				t.Errorf("succeeded %v: it has %v", succeeded, kept)
 			}
 		}
 	}
+}
+
+func TestAVolumeThatMovesDownTwiceKeepsItsFiles(t *testing.T) {
+	r, app := newRig(t), spec.App{Stateful: true}
+	r.prints(r.withVolume("/data", "data/code"), app, "", "")
+	r.prints(r.withVolume("/data/own", "data/code"), app, "echo key > /data/own/key", "")
+	r.prints(r.withVolume("/data/own/db", "data/code"), app, "cat /data/own/key", "key")
+}
+
+func TestAnImagesOwnFilesAreNotPutInAnEarlierVolume(t *testing.T) {
+	r, app := newRig(t), spec.App{Stateful: true}
+	r.prints(r.withVolume("/data"), app, "", "")
+	r.prints(r.withVolume("/data/plugins", "data/plugins/broken"), app, "ls /data/plugins", "broken")
+	if hasFiles(r.containers.Path("volumes", "web", "data"), ".") {
+		t.Error("a revert would find them")
+	}
+}
+
+// shows runs a script as some kind of start, and fails if that exits with 7.
+func (r *rig) shows(image string, start agent.Instance, script string) error {
+	start.App, start.Spec = "web", spec.App{Stateful: true, Command: []string{"sh", "-c", script}}
+	start.Spec.Hooks.BeforeRollout = start.Spec.Command
+	if r.Exit(r.Start(start, image)).Problem == "exit status 7" {
+		return errors.New(script)
+	}
+	return nil
+}
+
+func TestKnownBugAHookFindsNoEmptyFileWhereAnEntryWasDropped(t *testing.T) {
+	r := newRig(t)
+	image := r.withVolume("/data")
+	r.prints(image, spec.App{Stateful: true, Files: map[string]spec.File{"/data/conf": {Text: "a"}}}, "", "")
+	knownbug.Shows(t, func() error { return r.shows(image, agent.Instance{Hook: true}, "test -e /data/conf && exit 7") })
+}
+
+func TestKnownBugARevertKeepsWhatWasWrittenInASeededInnerVolume(t *testing.T) {
+	r, app := newRig(t), spec.App{Stateful: true}
+	good := r.withVolume("/data")
+	r.prints(good, app, "", "")
+	r.prints(r.withVolume("/data/uploads", "data/uploads/README"), app, "echo photo > /data/uploads/a", "")
+	knownbug.Shows(t, func() error { return r.shows(good, agent.Instance{Reverts: true}, "test -e /data/uploads/a || exit 7") })
 }

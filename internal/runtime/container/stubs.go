@@ -6,12 +6,8 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"strings"
 	"syscall"
 
-	"github.com/google/renameio/v2"
-
-	"lodestar/internal/content/digest"
 	"lodestar/internal/runtime/process"
 )
 
@@ -24,21 +20,17 @@ func (l *launcher) tendStubs(launch process.Launch, volumes []imageVolume) (err 
 	if !launch.Spec.Stateful {
 		return nil
 	}
-	dir := l.Path("volumes", launch.App)
 	for name := range launch.Spec.Files {
 		if volume, inner := around(volumes, name); inner != "" {
 			if _, absent := os.Lstat(filepath.Join(volume.dir, volume.inner, inner)); errors.Is(absent, fs.ErrNotExist) {
-				err = errors.Join(err, renameio.Symlink(name, filepath.Join(dir, stubPrefix+digest.Of([]byte(name)).String())))
+				err = errors.Join(err, l.notePath(launch.App, stubPrefix, name))
 			}
 		}
 	}
-	entries, _ := os.ReadDir(dir) // most apps have none
-	for _, entry := range entries {
-		note := filepath.Join(dir, entry.Name())
-		name, _ := os.Readlink(note)
+	for _, name := range l.notedPaths(launch.App, stubPrefix) {
 		volume, inner := around(volumes, name)
-		if _, wanted := launch.Spec.Files[name]; !wanted && !launch.Hook && inner != "" && strings.HasPrefix(entry.Name(), stubPrefix) {
-			err = errors.Join(err, removeStub(volume.dir, path.Join(volume.inner, inner)), os.Remove(note))
+		if _, wanted := launch.Spec.Files[name]; !wanted && !launch.Hook && inner != "" {
+			err = errors.Join(err, removeStub(volume.dir, path.Join(volume.inner, inner)), os.Remove(l.noteOf(launch.App, stubPrefix, name)))
 		}
 	}
 	return err

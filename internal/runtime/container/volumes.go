@@ -49,7 +49,7 @@ func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig, r
 		}
 	}
 	if launch.Spec.Stateful {
-		return withEarlier(volumes, withoutFailed(launch.Instance, volumes, l.keptVolumes(launch)), root)
+		return withEarlier(volumes, withoutFailed(launch.Instance, volumes, l.keptVolumes(launch)), root, l.notedPaths(launch.App, partPrefix)...)
 	}
 	return volumes, nil
 }
@@ -70,6 +70,11 @@ func inImage(root, target string) (string, error) {
 // seedVolumes gives each new volume what the image has there, as Docker does.
 func (l *launcher) seedVolumes(launch process.Launch, image unpacked, volumes []imageVolume, runAs user) error {
 	for _, volume := range volumes {
+		if volume.inner != "" && !slices.Contains(l.notedPaths(launch.App, partPrefix), volume.target) {
+			if err := cmp.Or(l.notePath(launch.App, partPrefix, volume.target), l.sync(filepath.Dir(volume.dir))); err != nil {
+				return err
+			}
+		}
 		if _, err := os.Lstat(filepath.Join(volume.dir, volume.inner)); !errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
@@ -78,6 +83,11 @@ func (l *launcher) seedVolumes(launch process.Launch, image unpacked, volumes []
 		}
 		if volume.inner == "" {
 			volume.noteMaker(launch.Generation)
+		}
+	}
+	for _, volume := range volumes {
+		if outer, inner := around(volumes, volume.target); inner != "" {
+			_ = withDirs(outer.dir, path.Join(outer.inner, inner), func(*os.File) error { return nil }) // or else runc makes them, as root's
 		}
 	}
 	return nil
@@ -103,6 +113,11 @@ func (l *launcher) seed(launch process.Launch, root string, volume imageVolume, 
 	if err := cmp.Or(err, unix.Lstat(draft, &top)); err != nil {
 		return err
 	}
+	if volume.inner != "" { // a change of user takes the whole volume from its owner
+		if runAs, err = ownerOf(volume.dir); err != nil {
+			return err
+		}
+	}
 	if runAs.uid != 0 && runAs.uid != top.Uid { // the image may expect to run as root, and not be allowed to
 		err = files.Give(draft, int(runAs.uid), int(runAs.gid), func(owner int) bool { return owner == int(top.Uid) })
 	}
@@ -114,7 +129,9 @@ func (l *launcher) seed(launch process.Launch, root string, volume imageVolume, 
 		return err
 	}
 	if volume.inner != "" {
-		return graft(draft, volume, runAs)
+		return withDirs(volume.dir, path.Dir(volume.inner), func(parent *os.File) error {
+			return cmp.Or(unix.Renameat(unix.AT_FDCWD, draft, int(parent.Fd()), path.Base(volume.inner)), parent.Sync())
+		})
 	}
 	if err := os.Rename(draft, volume.dir); err != nil || !launch.Spec.Stateful {
 		return err
@@ -122,17 +139,26 @@ func (l *launcher) seed(launch process.Launch, root string, volume imageVolume, 
 	return l.sync(parent) // or what the app syncs there could be left under the draft's name
 }
 
-// graft moves a draft into an earlier volume, where the app may be putting links in the way.
-func graft(draft string, volume imageVolume, runAs user) error {
-	parent, err := os.Open(volume.dir)
-	for names := strings.Split(volume.inner, "/"); err == nil; names = names[1:] {
+func ownerOf(dir string) (user, error) {
+	var stat unix.Stat_t
+	err := unix.Stat(dir, &stat)
+	return user{uid: stat.Uid, gid: stat.Gid}, err
+}
+
+// withDirs opens a directory in a volume, where the app may be putting links in the way. What it has to make is the volume's owner's.
+func withDirs(volume, name string, use func(*os.File) error) error {
+	owner, err := ownerOf(volume)
+	if err != nil {
+		return err
+	}
+	parent, err := os.Open(volume)
+	for names := strings.Split(name, "/"); err == nil; names = names[1:] {
 		defer parent.Close()
-		at := int(parent.Fd())
-		if len(names) == 1 {
-			return cmp.Or(unix.Renameat(unix.AT_FDCWD, draft, at, names[0]), parent.Sync())
+		if len(names) == 0 {
+			return use(parent)
 		}
-		if unix.Mkdirat(at, names[0], 0o755) == nil {
-			err = cmp.Or(unix.Fchownat(at, names[0], int(runAs.uid), int(runAs.gid), unix.AT_SYMLINK_NOFOLLOW), parent.Sync())
+		if at := int(parent.Fd()); unix.Mkdirat(at, names[0], 0o755) == nil {
+			err = cmp.Or(unix.Fchownat(at, names[0], int(owner.uid), int(owner.gid), unix.AT_SYMLINK_NOFOLLOW), parent.Sync())
 		}
 		if err == nil {
 			parent, err = os.OpenInRoot(hostpath.Of(parent), names[0])
