@@ -1,18 +1,21 @@
 package kubernetes
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
 	"lodestar/internal/runtime/kube"
 	"lodestar/internal/runtime/kube/kubetest"
+	"lodestar/internal/runtime/kubernetes/plan"
 )
 
 func TestWhatAnEarlierVersionHasLeft(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"typos": noMistakeIsHiddenByAnEarlierObject, "seeded": aFinishedPodOutlastsAFailedUpgrade, "hooks-key": aHooksFilledKeyStays,
 		"ended": aServerThatHasEndedIsMadeAgain, "on-delete": aRestartNamesWhatItLeaves, "by-name": aCustomHookTakesItsTurnByName,
+		"late-hook": noHookStartsLate, "rolled": aRestartRollsAHookThatServes,
 	})
 }
 
@@ -88,4 +91,30 @@ func aCustomHookTakesItsTurnByName(m *machine) {
 	}
 	install.ends()
 	m.equal("their order", order, "abc")
+}
+
+func noHookStartsLate(m *machine) {
+	m.settle(1, configMap("first"))
+	for i, verb := range []kube.Verb{kube.Creating, kube.Merging} {
+		generation, frozen := uint64(2*i+2), false
+		late := m.driven(generation, hook("migrate", "pre-upgrade", ""))
+		late.before = func(write kube.Write) {
+			if write.Ref.Name == "migrate" && (write.Verb == verb || write.Verb == kube.Applying) && !frozen {
+				frozen = true
+				m.other().tries(generation+1, settings(fmt.Sprint("v: a", i)))
+			}
+		}
+		late.until("its late write", func(plan.Plan) bool { return frozen })
+		m.equal("whether a hook was started", late.started, "false")
+	}
+}
+
+func aRestartRollsAHookThatServes(m *machine) {
+	database := strings.Replace(workload("Deployment", "d", "one", ""), "{name: web}", "{name: web, annotations: {helm.sh/hook: pre-install}}", 1)
+	m.settle(1, database)
+	m.settle(2, database, configMap("next"))
+	m.restart = 1
+	m.settle(2, database, configMap("next"))
+	m.settle(2, database, configMap("next"))
+	m.equal("what ran", m.k.Ran(m.app), "[web web]")
 }

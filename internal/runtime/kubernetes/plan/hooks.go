@@ -156,6 +156,9 @@ func (p *planner) startHook(manifest, live kube.Object, run string) error {
 	leaveFilledKeys(manifest, live)
 	manifest.Annotate(runAnnotation, run)
 	manifest.Annotate(stampAnnotation, p.Version)
+	if manifest.Ref().Type() == kube.Job {
+		return p.createUnstarted(manifest)
+	}
 	return p.apply(manifest, live)
 }
 
@@ -179,6 +182,9 @@ func (p *planner) followHook(hook, live kube.Object, event string) error {
 		} else if !begun {
 			return p.discard(live, "which expects its image from another machine")
 		}
+	}
+	if isUnstarted(live) && hook.Get("spec", "suspend") != true {
+		return p.start(live)
 	}
 	p.redirect(live)
 	return kube.NotYet(explain("it has not completed"))
@@ -205,10 +211,10 @@ func (p *planner) clearHook(hook kube.Object, event string) {
 
 // awaitHooks is kube.ErrNotYet while any hook is at work, such as that of a rollout which was displaced.
 // Two migrations must not run at once, whatever their names, so one that has yet to begin is deleted.
-func (p *planner) awaitHooks() error {
+func (p *planner) awaitHooks(except ...kube.Ref) error {
 	var errs []error
 	for _, ref := range p.inv.Objects {
-		if runsOnce(ref) {
+		if runsOnce(ref) && !lists(except, ref) {
 			live, err := p.own(ref)
 			if isOpenHook(live) {
 				err = p.discard(live, "a hook that is given up")

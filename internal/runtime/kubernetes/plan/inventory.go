@@ -55,6 +55,8 @@ type inventory struct {
 	LostWork bool `json:"lostWork,omitempty"`
 	// Unused are the claims that an unfinished install has made, and that no version has given to a pod.
 	Unused []kube.Ref `json:"unused,omitempty"`
+	// FirstRestart is the restart at which workloads that are hooks began to follow restarts. Release 3.0 left them out.
+	FirstRestart *uint64 `json:"firstRestart,omitempty"`
 	// Marks has what versions have changed on Namespaces.
 	Marks marks `json:"marks,omitempty"`
 	// Change is how the version that was applied last came to be.

@@ -94,6 +94,7 @@ func (p *planner) converge() error {
 			verdict = sum(verdict, step())
 		}
 	}
+	p.dropUnstarted()
 	stage(func() error { return sum(p.want.unplaced, each(p.want.owned(), p.claim)) })
 	p.inv.Unused = slices.DeleteFunc(p.inv.Unused, p.mayUse)
 	stage(p.putNamespaces)
