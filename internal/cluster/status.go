@@ -119,11 +119,15 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 // unpruned names what earlier versions left in Kubernetes, if it cannot be deleted.
 func unpruned(v *place.View) string {
 	for _, s := range v.Present() {
+		var parts []string
 		if s.Overwritten != "" {
-			return "going back has overwritten what someone else had set: " + s.Overwritten
+			parts = append(parts, "going back has overwritten what someone else had set: "+s.Overwritten)
 		}
 		if s.Unpruned != "" {
-			return "still to prune: " + s.Unpruned
+			parts = append(parts, message.UnprunedNote+s.Unpruned)
+		}
+		if parts != nil {
+			return truncate(strings.Join(parts, "; "), app.LongestNote)
 		}
 	}
 	return ""

@@ -140,6 +140,9 @@ func (r Report) DataOn(machine int) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.Homes)), func(app string) bool { return !r.Homes[app].Has(machine) })
 }
 
+// UnprunedNote begins the last part of an AppStatus.Note, which names what earlier versions have left in Kubernetes.
+const UnprunedNote = "still to prune: "
+
 // AppStatus is one app on one cluster.
 type AppStatus struct {
 	App string `cbor:"1,keyasint"`

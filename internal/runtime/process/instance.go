@@ -185,6 +185,9 @@ func (in *instance) markFailed() {
 // cleanUp follows the end of the processes.
 func (in *instance) cleanUp() {
 	r, id := in.runtime, in.Instance.ID
+	if in.adopted { // release 2.0 may have started it, and the secrets go with the record
+		r.Warn("cannot mask a log", applog.Remask(r.LogPath(in.Instance.App, in.Instance.Hook), in.Instance.Mask()))
+	}
 	r.Warn("cannot give an app its data back", in.returnData())
 	r.Warn("cannot clean up after an instance", errors.Join(r.launcher.Clean(id), in.Cgroup.Remove(), in.CPUGroup.Remove(), r.cleanRun(id)))
 	_ = os.Remove(r.Own("instances", id)) // one that is left is dropped at the next start

@@ -62,6 +62,7 @@ const removals = clusters => [...Map.groupBy(clusters.filter(target => target.re
     h('h3', `In Kubernetes on ${names(same.map(target => target.name))}`),
     h('p.muted', `By the manifests of generation ${removal.generation}. To delete its data also takes any that earlier generations or the app’s operators have left.`),
     Object.entries(lists).map(([what, objects]) => objects && fold(`${name} ${what}`, objects, 12, shown => h('p', h('b', `${what}: `), shown.join(', ')))),
+    removal.unpruned && h('p', h('b', 'Also deletes, once it can: '), removal.unpruned),
     removal.unread && h('p', warning(`What it deletes is unknown: ${removal.unread}.`)),
   ];
 });
