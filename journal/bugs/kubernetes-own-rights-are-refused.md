@@ -9,3 +9,5 @@
 **Cost.** Such an object can still be refused after a pre-upgrade hook has run.
 
 **Test.** `TestWhatJobsAndAppsHaveWritten/own-rights`.
+
+**Its tester** showed that any outsider's binding excused any object, and that a Service came before the binding. Now the role must allow writes of that kind, and such roles and bindings are applied first. The same test shows both.

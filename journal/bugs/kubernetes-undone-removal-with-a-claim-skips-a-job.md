@@ -9,3 +9,5 @@
 **Cost.** Nothing says which Job wrote a value. One that seeds data also runs again then, as under Helm, if it has an account or no Job has one.
 
 **Test.** `TestWhatJobsAndAppsHaveWritten/refilled`.
+
+**Its tester** showed that any change by hand counted, so the data was seeded again. Now only what was written during a rollout counts, or in a Secret's empty key, and a Job that mounts a claim never runs again. `TestWhatJobsAndAppsHaveWritten/edited` shows it.

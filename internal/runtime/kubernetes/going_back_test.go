@@ -12,7 +12,7 @@ func TestWhatJobsAndAppsHaveWritten(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"own-key": aRevertLeavesAKeyThatTheAppFilled, "switched": aRevertTakesBackASelector, "pruned": aPrunedJobRunsOnItsReturn,
 		"unscaled": whatAFailedUpgradeStoppedIsStarted, "refilled": anUndoneRemovalRunsTheJobWhoseWorkItDeleted, "mended": onlyAClaimThatWasUsedKeepsAPassword,
-		"own-rights": aReleaseBringsItsOwnRights,
+		"own-rights": aReleaseBringsItsOwnRights, "edited": aChangeByHandRunsNoInstallJobAgain,
 	})
 }
 
@@ -87,15 +87,27 @@ func onlyAClaimThatWasUsedKeepsAPassword(m *machine) {
 }
 
 func aReleaseBringsItsOwnRights(m *machine) {
-	release := func(account string) []string {
+	release := func(account, resource string) []string {
 		return []string{
-			object(rbac+"/v1", "Role", "more", "rules: [{apiGroups: [apps], resources: ['*'], verbs: ['*']}]"), object("v1", "ServiceAccount", "own", ""),
+			object(rbac+"/v1", "Role", "more", "rules: [{apiGroups: ['*'], resources: [services, "+resource+"], verbs: ['*']}]"), object("v1", "ServiceAccount", "own", ""),
 			object(rbac+"/v1", "RoleBinding", "more", "roleRef: {apiGroup: "+rbac+", kind: Role, name: more}, subjects: [{kind: ServiceAccount, name: "+account+"}]"),
-			workload("Deployment", "d", "one", ""),
+			workload("Deployment", "d", "one", ""), object("v1", "Service", "web", "spec: {ports: [{port: 80}]}"),
 		}
 	}
 	narrow := m.limited("narrow", "get,list *", "* configmaps,serviceaccounts,roles,rolebindings")
-	narrow.fails("forbidden", 1, release("own")...)
+	narrow.fails("forbidden", 1, release("own", "deployments")...)
+	narrow.fails("forbidden", 1, release("narrow", "pods")...)
 	m.are(false, "serviceaccounts/own")
-	narrow.settle(2, release("narrow")...)
+	narrow.settle(2, release("narrow", "deployments")...)
+}
+
+func aChangeByHandRunsNoInstallJobAgain(m *machine) {
+	chart := []string{settings("level: info"), object("v1", "PersistentVolumeClaim", "data", claimSpec("1Gi")), hook("seed", "post-install", "")}
+	m.settle(1, chart...)
+	m.edit("configmaps/web", kube.Object{"data": kube.Object{"level": "debug", "more": "a"}})
+	m.settle(1, chart...)
+	m.withdraw(2, false)
+	m.rollback = 3
+	m.settle(3, chart...)
+	m.equal("what ran", m.k.Ran(m.app), "[seed]")
 }

@@ -67,13 +67,12 @@ func (p *planner) hasServedItsInstall(hook, live kube.Object) bool {
 	return undoes && p.onlyInstalls(hook) && (workIsKept || kube.IsData(live) && !live.Deleting())
 }
 
-// mayHaveLostItsWork reports whether an install's Job may have written values that the removal deleted. That takes
-// rights, so if the chart gives any such Job an account, those with none only worked on the data.
+// mayHaveLostItsWork reports whether an install's Job may have written values that the removal deleted. That takes rights, so if
+// the chart gives any pod an account, a Job with none only worked on the data. One that mounts a claim must never meet its own work.
 func (p *planner) mayHaveLostItsWork(job kube.Object) bool {
-	hasAccount := func(work kube.Object) bool {
-		return runsOnce(work.Ref()) && p.willRun(work) && kube.PodOf(work).Text("spec", "serviceAccountName") != ""
-	}
-	return p.inv.LostWork && (hasAccount(job) || !slices.ContainsFunc(p.want.hooks, hasAccount))
+	hasAccount := func(work kube.Object) bool { return kube.PodOf(work).Text("spec", "serviceAccountName") != "" }
+	mountsData := slices.ContainsFunc(kube.PodOf(job).List("spec", "volumes"), func(volume kube.Object) bool { return volume["persistentVolumeClaim"] != nil })
+	return p.inv.LostWork && !mountsData && (hasAccount(job) || !slices.ContainsFunc(p.Objects, hasAccount))
 }
 
 // markToKeep gives a hook's object the marks by which a removal keeps it, since the hook's event may not have come since it got them.

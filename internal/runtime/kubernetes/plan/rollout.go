@@ -109,10 +109,8 @@ func (p *planner) converge() error {
 	if err := p.runHooks("pre-" + p.inv.Change.Event); err != nil {
 		return sum(verdict, err)
 	}
-	for turn := range ranks {
-		stage(func() error {
-			return each(those(p.want.objects, func(object kube.Object) bool { return rank(object) == turn }), p.put)
-		})
+	for _, objects := range p.turns() {
+		stage(func() error { return each(objects, p.put) })
 	}
 	if unready := p.examine(); verdict == nil {
 		verdict = p.conclude(unready)
