@@ -70,6 +70,7 @@ func anUndoneRemovalRunsTheJobWhoseWorkItDeleted(m *machine) {
 	}
 	m.settle(1, chart...)
 	m.edit("secrets/keys", kube.Object{"data": kube.Object{"key": "bWFkZQ=="}})
+	m.settle(1, chart...)
 	m.withdraw(2, false)
 	m.rollback = 3
 	m.settle(3, chart...)

@@ -20,7 +20,7 @@ func (p *planner) createUnstarted(job kube.Object) error {
 	if len(planned) > 0 {
 		job = job.Clone()
 		job.Set(true, "spec", "suspend")
-		p.do("made "+job.Ref().String(), kube.Save(job))
+		p.do("", kube.Save(job))
 	}
 	return err
 }
@@ -30,7 +30,7 @@ func (p *planner) start(job kube.Object) error {
 	if err := p.awaitHooks(job.Ref()); err != nil {
 		return err
 	}
-	p.do("", kube.Patch(job, false, "spec", "suspend"))
+	p.do("applied "+job.Ref().String(), kube.Patch(job, false, "spec", "suspend"))
 	return errApplying
 }
 
