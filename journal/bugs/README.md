@@ -677,3 +677,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A prune waited for ever on a generation that it had itself superseded](prune-waits-for-a-member-that-it-skips.md)
 - [A takeover skipped a scheduled run, and told nobody](takeover-skips-a-run-in-silence.md)
 - [`wait` hung on an app whose migration had failed](wait-hangs-behind-a-failed-migration.md)
+- [A machine that woke from a freeze started an older generation's hook](kubernetes-late-hook.md)
+- [A restart left a workload that is a hook as it was](kubernetes-restart-skips-a-hook.md)
+- [A secret inside longer base64 left its machine in a log that release 2.0 had written](log-of-2-0-keeps-a-basic-header.md)
+- [A purge was acknowledged before its deletions were synced](purge-is-not-synced.md)
+- [`remove --dry-run` left out what pruning could not delete](removal-dry-run-omits-the-unpruned.md)
+- [Open bugs of the runtimes, in which two histories look the same](runtimes-cannot-tell.md)
