@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/outbox"
 	"lodestar/internal/content/crate"
 	"lodestar/internal/content/depot"
@@ -24,6 +25,8 @@ type dumpStores struct {
 	// first is controller 0's.
 	first *simdepot.Crates
 	loads []*program
+	// provided is the last box whose folder was made.
+	provided string
 }
 
 func (d *dumpStores) open(p *world.Process, self lan.Peer) outbox.Store {
@@ -47,6 +50,8 @@ func (d *dumpStores) WriteNewest(id digest.Sum, _ string, done func(string, erro
 
 func (*fakeRuntime) RestoreFile(string) string { return "" }
 func (*fakeRuntime) DropRestoreFile(string)    {}
+
+func (r *fakeRuntime) ProvideBox(app, name string) { r.site.dumps.provided = app + "/" + name }
 
 func newRestoringSite(t *testing.T) *rig {
 	s := newSite(t, 1, 3)
@@ -303,4 +308,14 @@ func TestARestoreWaitsForAPersonIfTheNewestDumpIsLost(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAReplicaThatWaitsForADumpOfItsOwnBoxHasAFolderForIt(t *testing.T) {
+	t.Parallel()
+	s, own := newRestoringSite(t), restoring(1)
+	own.Spec.Restore.From = web + "/dumps"
+	s.leader().keeper.Record(known.Value{Site: &known.Site{Crates: known.Newest{{Box: boxOf(own.Spec.Restore), Generation: 1, Order: 1}}}}, func() {})
+	s.deploy(own)
+	s.Run(time.Hour)
+	equal(t, "the doubts and the folder", s.doubts()+s.dumps.provided, "0@0 outdated; web/dumps")
 }

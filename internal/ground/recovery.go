@@ -96,12 +96,20 @@ func (g *Ground) Backup(caller api.Caller, w io.Writer, done func(media.Label, e
 // CopyState is Backup, for a caller who has been audited.
 func (g *Ground) CopyState(w io.Writer, done func(media.Label, error)) {
 	wanted := g.retention.wanted()
+	crates := g.retention.boxed.set()
 	g.group.Backup(w, func(err error) {
 		if err != nil {
 			done(media.Label{}, err)
 			return
 		}
-		g.gather(media.Label{Lacking: new(int)}, wanted, func(label media.Label) { done(label, nil) })
+		g.gather(media.Label{Lacking: new(int)}, wanted, func(label media.Label) {
+			for _, id := range label.Releases {
+				if crates[id] {
+					label.Crates++
+				}
+			}
+			done(label, nil)
+		})
 	})
 }
 

@@ -110,6 +110,8 @@ type Agent struct {
 	sessions [lan.MostControllers]session
 	// fence is the newest leader's. Orders from any other are dropped.
 	fence order.Fence
+	// startEpoch is as in order.FromAgent.
+	startEpoch uint64
 	// rewired is when a session last came or went.
 	rewired time.Duration
 	// freezes is their count when a leader last spoke, if heardLeader is set.
@@ -337,7 +339,7 @@ func (a *Agent) greet(controller int, hello order.Hello) {
 			a.config.Net.Send(lan.Replica(controller), lan.Agents, order.Encode(order.FromAgent{Epoch: a.fence.Epoch, Term: a.fence.Term}))
 			return
 		}
-		a.fence = hello.Fence
+		a.fence, a.startEpoch = hello.Fence, cmp.Or(a.startEpoch, hello.Fence.Epoch)
 		a.noteGreeting(hello)
 		for index := range a.sessions {
 			if a.sessions[index].role == order.Leader {
@@ -350,7 +352,7 @@ func (a *Agent) greet(controller int, hello order.Hello) {
 		return
 	}
 	answer := order.FromAgent{
-		Incarnation: a.incarnation, Hello: hello.Seq, Host: a.host(), Labels: a.config.Labels, FirstEpoch: a.firstEpoch(),
+		Incarnation: a.incarnation, Hello: hello.Seq, Host: a.host(), Labels: a.config.Labels, FirstEpoch: a.firstEpoch(), StartEpoch: a.startEpoch,
 		Level: level.Top, Architecture: a.config.Architecture, MostEntries: a.config.MostEntries, Copied: a.config.Copied, Upgraded: a.config.Upgraded,
 		Offer: a.config.Offer.Total(), Hardware: a.config.Hardware,
 	}

@@ -31,6 +31,8 @@ type Restorer interface {
 	// RestoreFile is where the file must be when such an instance starts, which takes it over.
 	RestoreFile(app string) string
 	DropRestoreFile(app string)
+	// ProvideBox makes a folder of the outbox of an app that has yet to start.
+	ProvideBox(app, name string)
 }
 
 const (
@@ -166,7 +168,10 @@ func (s *slot) restoresFirst(version *order.Version, generation uint64, permit o
 		s.restBeforeRestore(s.agent.wall(refusalRetry))
 	case from != "" && kept.Doubt != 0:
 		r.stuck = fmt.Sprintf("it has no data, and its restore from %s waits for a person; see the alert data-in-doubt", from)
-		s.agent.outbox.Open(s.app, generation, version.Spec.Outbox) // they may put the dump in a box of its own
+		if source, box := version.Spec.Restore.Source(); source == s.app && able { // they may put the dump there again
+			runtime.ProvideBox(s.app, box)
+			s.agent.outbox.Open(s.app, generation, version.Spec.Outbox)
+		}
 		s.restBeforeRestore(s.agent.wall(refusalRetry))
 	case from != "" && !kept.Sure:
 		r.stuck = fmt.Sprintf("it has no data, and a computer that may have the newest file of %s is out of reach; bring that back, or retire it", from)

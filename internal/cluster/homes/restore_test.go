@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"lodestar/internal/cluster/homes"
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
@@ -45,4 +46,18 @@ func TestOnlyANewDiskWithACopyToLoadNeedsNoDecision(t *testing.T) {
 			t.Fatalf("the doubts are %v, not %v", left, want)
 		}
 	})
+}
+
+func TestANewAppsDataThatAnImageMayHaveTakenIsNamed(t *testing.T) {
+	const declared = 5
+	for startEpoch, want := range map[uint64]int{declared: 1, declared - 1: 0} {
+		v := homes.View{
+			Value: known.App{Floor: known.Floor{Generation: 1}}, Declared: declared,
+			Machines: []homes.Machine{{Slot: &order.Slot{}, Present: true, Heard: true, FirstEpoch: 1, StartEpoch: startEpoch}},
+			Target:   order.NewVersion(digest.Of(nil), spec.App{Stateful: true, Replicas: 1}, 0),
+		}
+		if _, losses, _ := v.Recall(); len(losses) != want {
+			t.Errorf("with an agent that started in epoch %d, the losses are %v", startEpoch, losses)
+		}
+	}
 }

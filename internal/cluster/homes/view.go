@@ -17,8 +17,8 @@ import (
 // Machine is one machine, and what it last said of the app.
 type Machine struct {
 	*order.Slot
-	// FirstEpoch is as in order.FromAgent.
-	FirstEpoch uint64
+	// FirstEpoch and StartEpoch are as in order.FromAgent.
+	FirstEpoch, StartEpoch uint64
 	// Present is set while it is in reach, and Heard if it has been under this leader.
 	Present, Heard bool
 	// Copied is set if its agent runs on data that was last used elsewhere.

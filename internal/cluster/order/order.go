@@ -277,6 +277,8 @@ type FromAgent struct {
 	Upgraded bool `cbor:"34,keyasint,omitempty"`
 	// FirstEpoch is that of the first leader that the agent's disk has known, in the answer to a Hello.
 	FirstEpoch uint64 `cbor:"220,keyasint,omitempty"`
+	// StartEpoch is that of the first leader that its process has known.
+	StartEpoch uint64 `cbor:"476,keyasint,omitempty"`
 	// Offer and Hardware are as in agent.Config, in the answer to a Hello.
 	Offer    spec.Resources `cbor:"430,keyasint,omitzero"`
 	Hardware spec.Resources `cbor:"431,keyasint,omitzero"`

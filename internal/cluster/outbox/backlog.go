@@ -51,8 +51,8 @@ func (d *Dock) isNew(c *held) bool {
 // Backlog says which second copies this machine has yet to make for a lone controller, or is empty.
 func (m *Machine) Backlog() string {
 	crates := 0
-	for _, o := range m.steps {
-		if o.Step == fetch {
+	for id, o := range m.steps {
+		if o.Step == fetch && !m.stock.has(id) {
 			crates++
 		}
 	}

@@ -123,7 +123,7 @@ func TestKeepCountsOnlyFilesThatAreSurelyNewerAndEachOnce(t *testing.T) {
 		for _, came := range append([]ledger.Crate{crate(10, 0, 1)}, c.later...) {
 			d.Do(ledger.Command{Crate: &ledger.Heard[ledger.Crate]{Cluster: "a", Body: came}})
 		}
-		if slices.Contains(keptOrders(d), 10) != c.stays {
+		if all := len(keptOrders(d)) == 1+len(c.later); all != c.stays || slices.Contains(keptOrders(d), 10) != c.stays {
 			t.Errorf("%s: the ledger keeps %v", name, keptOrders(d))
 		}
 	}

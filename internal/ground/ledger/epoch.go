@@ -81,7 +81,7 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 		if pair == nil {
 			continue
 		}
-		epoch.Floors[i].Vacated, epoch.Floors[i].Homes = site.vacated(floor.App), len(site.Report.Homes[floor.App].Members())
+		epoch.Floors[i].Vacated, epoch.Floors[i].Homes = l.vacated(site, floor.App), len(site.Report.Homes[floor.App].Members())
 		epoch.Floors[i].Disks = site.Report.OwnDisks[floor.App]
 		epoch.Floors[i].Purge = cmp.Or(max(l.lastPurge(pair), pair.Purged), floor.Purge)
 		purge, _ := l.Step(pair.Cluster, pair.App, epoch.Floors[i].Purge)

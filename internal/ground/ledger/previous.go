@@ -56,6 +56,8 @@ type rules interface {
 	noteRetirement(site *Site, answered uint64)
 	// keptAtVouch is what stays of a site's last report.
 	keptAtVouch(report message.Report) message.Report
+	// forgetsHomes reports whether that leaves out the machines which replicas have left.
+	forgetsHomes() bool
 	// noteControls comes before a report takes the place of a site's last, and before auditCrew.
 	noteControls(u *update, site *Site, report message.Report)
 	// forgetsFailure reports whether a reported outcome is passed over.
@@ -152,6 +154,8 @@ func (previous) noteAnswer(*Site, int64) {}
 func (previous) noteRetirement(*Site, uint64) {}
 
 func (previous) keptAtVouch(message.Report) message.Report { return message.Report{} }
+
+func (previous) forgetsHomes() bool { return true }
 
 // noteRegression stores nothing, so a replica forgets it when it restarts.
 func (previous) noteRegression(site *Site, report message.Report) {

@@ -69,8 +69,8 @@ func (c *commander) look(cluster string) {
 				c.witnessRetirement(cluster, machine)
 			}
 			for machine := range report.Machines {
-				if target := machineOf(cluster, machine); !report.Retired.Has(machine) && c.retirees[target] == usage.Never {
-					c.retirees[target] = c.now()
+				if enlisted := last >= 0 && looks[last].Report.Retired.Has(machine) && !report.Retired.Has(machine); enlisted {
+					c.retirees[machineOf(cluster, machine)] = c.now()
 				}
 			}
 			looks = append(looks, look)

@@ -94,21 +94,17 @@ func (p *placement) toldOfLoss(from, to time.Duration) bool {
 }
 
 // nobodyKnows reports whether all word of a replica's data may have gone with the cluster's disks: the
-// ground had heard of no generation that ran on it, or not of the crew's retirement of the machine that it returns to.
+// ground had not heard of the crew's retirement of the machine that it returns to.
 // An empty disk shows that something may be gone, so this takes an old one.
 func (p *placement) nobodyKnows(before, next *Process) bool {
 	if !p.suffered(before.Machine, before.From, next.From, scenario.StaleDisk) {
 		return false
 	}
-	heardOfRun := slices.ContainsFunc(p.log.Successes, func(s Success) bool {
-		onThatData := func(e *Process) bool { return e.Generation == s.Generation && e.Data == before.Data && e.Replica != "" }
-		return s.Cluster == p.cluster && s.App == p.app && p.groundKnew(s.At, before.To) && slices.ContainsFunc(p.processes, onThatData)
-	})
 	retiredUnheard := slices.ContainsFunc(p.site.given(before.From, Retire), func(g *Given) bool {
 		tells := func(r Report) bool { return r.Cluster == p.cluster && r.AsOf > g.To && p.groundKnew(r.At, before.To) }
 		return g.Crew && g.Machine == next.Machine && !slices.ContainsFunc(p.log.Reports, tells)
 	})
-	return !heardOfRun && p.mayHaveForgotten(before.From, next.From) || retiredUnheard && p.returnsToUnmarkedData(before, next)
+	return retiredUnheard && p.returnsToUnmarkedData(before, next)
 }
 
 // returnsToUnmarkedData reports whether a replica's new home was lost with the cluster's memory, and it starts on
