@@ -683,3 +683,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A purge was acknowledged before its deletions were synced](purge-is-not-synced.md)
 - [`remove --dry-run` left out what pruning could not delete](removal-dry-run-omits-the-unpruned.md)
 - [Open bugs of the runtimes, in which two histories look the same](runtimes-cannot-tell.md)
+- [`backup` counted outboxes' crates among its releases](backup-counts-crates-as-releases.md)
+- [A new app's data was lost to an old image, with no alert](new-apps-data-is-lost-to-an-image.md)
+- [A salvaged crate passed for the newest, without its newest file](salvage-passes-for-the-newest.md)
+- [A second copy that did not arrive was never made again](second-copy-is-ordered-once.md)
+- [Below level 3, a vouch let a replica return to its older data](vouch-below-level-3-forgets-homes.md)
+- [A replica that waited for its lost dump had no folder to put it in](waiting-replica-has-no-box.md)
