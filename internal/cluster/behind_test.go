@@ -147,3 +147,35 @@ func TestASiteThatWasPutBackTakesItsHoldsFromTheIntent(t *testing.T) {
 		equal(t, "the hold, after a replay", s.report.Hold, "")
 	}
 }
+
+func TestAMachineThatIsCutOffRestartsNothingOlder(t *testing.T) {
+	t.Parallel()
+	for _, s := range []*rig{installed(t, 3), installed(t, 8), smallSite(t, 1, 2)} {
+		host := s.host(1)
+		host.Partition()
+		s.Run(time.Minute)
+		s.install(intent(2, "b"))
+		host.crashAll()
+		s.Run(time.Hour)
+		equal(t, "the instances there", len(host.programs), 0)
+	}
+}
+
+func TestAMachineRestartsUnaskedOnceItCanRuleOutANewerGeneration(t *testing.T) {
+	t.Parallel()
+	for _, machines := range []int{1, 2, 3, 8} {
+		s := installed(t, machines)
+		host := s.host(0)
+		host.Partition()
+		for _, c := range s.controllers {
+			c.PowerOff()
+		}
+		s.Run(time.Minute)
+		host.crashAll()
+		s.Run(time.Hour)
+		equal(t, "whether it has, while cut off", len(host.programs) == 1, machines == 1)
+		host.Heal()
+		s.Run(time.Minute)
+		equal(t, "the instances there", len(host.programs), 1)
+	}
+}

@@ -46,9 +46,11 @@ type Config struct {
 	Alone bool
 	// OnLevel, if set, is told the site's level by each controller that greets the agent.
 	OnLevel func(level.Level)
-	// AskMachines soon gives all that those of some machines that are in reach know of
+	// Machines is how many the cluster had when this one was installed.
+	Machines int
+	// AskMachines soon gives what each of some machines that is in reach knows of
 	// an app. It is nil where machines cannot reach each other.
-	AskMachines func(machines []int, app string, done func(known.App))
+	AskMachines func(machines []int, app string, done func([]known.App))
 	// Freezes counts the times that the agent could not run for some seconds.
 	Freezes  func() int
 	Net      lan.Net

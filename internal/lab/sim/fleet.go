@@ -282,6 +282,7 @@ func (r *run) bootAgent(n *node, p *world.Process, config agent.Config) (err err
 	config.Loop, config.Known, config.Tags, config.Freezes = p, p.Volume(knownVolume), apps, n.host.Freezes
 	config.Cluster, config.Machine, config.Alone, config.OnVoters = apps.cluster, apps.machine, n.alone(), n.setVoters
 	config.Files, config.Runtimes = cmp.Or(r.files, agent.DataFiles(dataFiles{r, p})), map[spec.Runtime]agent.Runtime{spec.Process: apps}
+	config.Machines = r.scenario.Cluster(apps.cluster).Machines
 	r.upgradeAgent(n, config.Runtimes)
 	if r.commanded {
 		apps.equip(&config)
