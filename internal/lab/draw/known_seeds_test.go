@@ -12,7 +12,6 @@ import (
 func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []string{
-		"77000562", // the checker allows no wait after a standby's second override
 		"77000968", // after a lone computer is put back, history calls a generation superseded that ran
 		"77001506", // a box's newest crate is on none of its site's computers
 	} {

@@ -44,7 +44,7 @@ const (
 	Grown      Kind = "grown"      // Asked, T (while a small cluster's nodes were given three controllers), Cluster
 	Voters     Kind = "voters"     // T, Cluster, Name (the controllers that vote from now on, as in a roster)
 	Seated     Kind = "seated"     // T, Cluster, Machine: that controller restarts, to take or leave a voter's place
-	Damaged    Kind = "damaged"    // T, Cluster, Machine: a bit has flipped in that machine's copy of a release
+	Damaged    Kind = "damaged"    // T, Cluster, Machine, App: a bit has flipped in that machine's copy of one of the app's releases
 	Retired    Kind = "retired"    // T, Cluster, Machine: the crew has first seen that machine retired
 	Backup     Kind = "backup"     // T: when the one that the ground is restored from was asked for
 	Outcome    Kind = "outcome"    // T, Cluster, App, Generation, State: the ground's history, in the end
@@ -159,7 +159,9 @@ func (e Event) fields() []any {
 		return []any{"t", e.T, "cluster", e.Cluster, "name", e.Name, "state", e.State}
 	case Voters:
 		return []any{"t", e.T, "cluster", e.Cluster, "name", e.Name}
-	case Seated, Damaged, Retired:
+	case Damaged:
+		return []any{"t", e.T, "cluster", e.Cluster, "machine", e.Machine, "app", e.App}
+	case Seated, Retired:
 		return []any{"t", e.T, "cluster", e.Cluster, "machine", e.Machine}
 	case Backup:
 		return []any{"t", e.T}

@@ -224,7 +224,7 @@ func newChecker(s *scenario.Scenario, events []record.Event) *checker {
 
 func (c *checker) history(key placement) *history {
 	if c.histories[key] == nil {
-		c.histories[key] = &history{placement: key, site: c.sites[key.cluster], spec: c.scenario.App(key.app), result: c.Result}
+		c.histories[key] = &history{placement: key, site: c.sites[key.cluster].of(key.app), spec: c.scenario.App(key.app), result: c.Result}
 	}
 	return c.histories[key]
 }

@@ -28,7 +28,7 @@ func (s *site) findLoneFaults() {
 		if losesDisk(f) {
 			s.waits, s.reforming, s.emptied = append(s.waits, mending), append(s.reforming, mending), append(s.emptied, mending)
 		}
-		if f.Kind == scenario.StaleDisk {
+		if f.Kind == scenario.StaleDisk && !f.Told {
 			s.putBack = append(s.putBack, mending)
 		}
 	}
@@ -44,7 +44,7 @@ func (s *site) findLoneFaults() {
 		for _, v := range s.voters {
 			from, votes := max(e.T, v.from), e.Machine < s.small && slices.Contains(v.controllers, e.Machine)
 			if votes && s.votesAlone(from) && from <= min(v.to, e.T+findingDamage) {
-				s.waits = append(s.waits, stretch{from, s.recovered(e.T + findingDamage)})
+				s.mending[e.App] = append(s.mending[e.App], stretch{from, s.recovered(e.T + findingDamage)})
 			}
 		}
 	}
@@ -65,6 +65,16 @@ func (s *site) findWaitForStandby(restart scenario.Fault) {
 			s.waits = append(s.waits, wait)
 		}
 	}
+}
+
+// of is the site as one app has it.
+func (s *site) of(app string) *site {
+	if s == nil || len(s.mending) == 0 {
+		return s
+	}
+	own := *s
+	own.waits = slices.Concat(s.waits, s.mending[""], s.mending[app])
+	return &own
 }
 
 // findingDamage is how long a controller may take to scrub its releases.
