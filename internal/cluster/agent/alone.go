@@ -28,7 +28,7 @@ func (a *Agent) unbroken() bool { return a.heardLeader && a.config.Freezes() == 
 // by itself, and a start would undo whatever another machine has done there since.
 func (s *slot) mayStartAlone() bool {
 	a := s.agent
-	if _, outside := as[Withdrawer](a.runtime(s.Version.Spec.Runtime)); outside {
+	if _, outside := as[Withdrawer](a.runtime(s.Version.Spec.Runtime)); outside || a.config.AskMachines == nil && !a.isOnlyMachine() {
 		return false
 	}
 	value := a.keeper.App(s.app).Merge(s.heardOf)
@@ -40,6 +40,11 @@ func (s *slot) mayStartAlone() bool {
 	return s.trial.proved && !a.Connected() && a.unbroken() && !new(s.status()).Displaced() && !passed && !moved
 }
 
+func (a *Agent) isOnlyMachine() bool {
+	site := a.keeper.Site()
+	return max(a.config.Machines, site.Size.Machines, len(site.Newest().Machines)) == 1
+}
+
 // Known is this machine's copy of an app's value, for other machines that ask.
 func (a *Agent) Known(app string) known.App { return a.keeper.App(app) }
 
@@ -48,10 +53,8 @@ func (a *Agent) Known(app string) known.App { return a.keeper.App(app) }
 // until the keepers that it has not heard are too few to have recorded anything. Last, it checks the files again.
 func (s *slot) startAlone() {
 	a, l := s.agent, s.launch
-	roster := a.keeper.Site().Newest()
-	only := max(a.config.Machines, a.keeper.Site().Size.Machines, len(roster.Machines)) == 1
+	roster, only := a.keeper.Site().Newest(), a.isOnlyMachine()
 	switch v, now := l.unasked, a.loop.Elapsed(); {
-	case !only && a.config.AskMachines == nil:
 	case v == nil || v.since < a.rewired:
 		l.unasked = &unasked{since: now}
 		a.loop.After(a.wall(aloneAfter), s.changed)

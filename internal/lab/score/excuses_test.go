@@ -320,8 +320,8 @@ func TestOnlyVotersCountAsControllersThatAreAway(t *testing.T) {
 		t.Errorf("a restart beside two voters is excused: %v", findings)
 	}
 	goesBack["voters"] = record.Event{Kind: record.Voters, T: 6000, Cluster: "c", Name: "cluster/c/controller/0 cluster/c/controller/3 cluster/c/controller/4"}
-	if findings := checkWith(t, standbys, crash+off("6990s", "1m", 0, 3, 4), "", goesBack); found(findings, "applied after") {
-		t.Errorf("a restart with no voter is not excused: %v", findings)
+	if findings := checkWith(t, standbys, crash+off("6990s", "1m", 0, 3, 4), "", goesBack); !found(findings, "applied after") {
+		t.Errorf("a restart with no voter is excused: %v", findings)
 	}
 	stops := map[string]record.Event{"x": stop(2000, "c"), "y": stop(2001, "d")}
 	for other, excused := range map[int]bool{1: true, 3: false} {

@@ -151,6 +151,12 @@ func (r *replayer) healthy(t float64) (count int) {
 	return count
 }
 
+// wants reports whether a version is that of the newest generation begun.
+func (r *replayer) wants(version int) bool {
+	in := r.intent(r.current)
+	return in != nil && in.version == version
+}
+
 // unasked reports whether a start only replaces a crashed instance, on a machine
 // that can ask nobody. The instance would have run on, so its start does not
 // show that a removal had yet to happen on the others.
