@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lodestar/internal/lab/world"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 )
 
@@ -177,5 +178,102 @@ func TestAMachineRestartsUnaskedOnceItCanRuleOutANewerGeneration(t *testing.T) {
 		host.Heal()
 		s.Run(time.Minute)
 		equal(t, "the instances there", len(host.programs), 1)
+	}
+}
+
+func TestWhatTheCrewDidOutlivesTheLog(t *testing.T) {
+	t.Parallel()
+	for _, s := range []*rig{installed(t, 3), smallSite(t, 2, 2)} {
+		s.holdAll("an experiment")
+		s.tell(message.KindReceipt, message.Receipt{Epoch: 1, Crew: s.report.Crew[0].ID})
+		s.Run(time.Minute)
+		s.holdAll("docking")
+		s.holdAll("")
+		unheard := s.report.Crew
+		if s.report = (message.Report{}); len(s.controllers) == 2 {
+			s.standbyTakesOver()
+		} else {
+			for _, c := range s.controllers {
+				c.wipe()
+			}
+			s.startAll()
+		}
+		s.Run(time.Hour)
+		equal(t, "what is reported", fmt.Sprint(len(unheard), s.report.Crew), fmt.Sprint(2, unheard))
+		s.tell(message.KindReceipt, message.Receipt{Epoch: s.report.Epoch, Crew: unheard[1].ID})
+		s.Run(time.Minute)
+		s.restartLeader()
+		s.Run(time.Hour)
+		equal(t, "what is left once that is confirmed", len(s.report.Crew), 0)
+	}
+}
+
+func TestARetiredMachinesReplicaMovesOnlyOnceItIsKnownToHaveStopped(t *testing.T) {
+	t.Parallel()
+	for _, word := range []string{"the machine's", "the ground's", "the crew's"} {
+		s := newSite(t, 1, 4)
+		db := intent(1, "a")
+		db.Spec.Stateful, db.Spec.Replicas = true, 1
+		s.install(db)
+		home := s.host(0)
+		home.Partition()
+		s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Retire, Machine: home.index, MayRun: true})
+		s.Run(time.Hour)
+		s.assign(message.Drain, home.index)
+		s.restartLeader()
+		s.Run(time.Hour)
+		s.expectRunning("a")
+		contains(t, s.status().Note, "--switched-off")
+		contains(t, s.answers[1].Problem, "--switched-off")
+		switch word {
+		case "the machine's":
+			home.Heal()
+		case "the ground's":
+			home.powerOff()
+			s.tell(message.KindRequest, message.Request{ID: 2, Action: message.Retire, Machine: home.index})
+		default:
+			home.powerOff()
+			s.assign(message.Retire, home.index)
+		}
+		s.Run(time.Minute)
+		s.expectRunning("a")
+		equal(t, "whether it has moved, on "+word+" word", s.host(0) != home, true)
+	}
+}
+
+func TestKeepersOfWhichTheGroundNeverHeardDoNotGoOnBesideNewOnes(t *testing.T) {
+	t.Parallel()
+	for _, word := range []string{"an override", "retirements"} {
+		s := installed(t, 8)
+		s.Run(time.Hour)
+		site := s.leader().keeper.Site()
+		var emptied []*member
+		for _, m := range s.machines {
+			if !site.Newest().Has(lan.Machine(m.index)) {
+				m.powerOff()
+				emptied = append(emptied, m.member)
+			} else {
+				m.Partition()
+			}
+		}
+		s.controllers[2].Partition()
+		for _, m := range append(emptied, s.controllers[0].member, s.controllers[1].member) {
+			m.wipe()
+		}
+		s.startAll()
+		s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
+		s.Run(time.Hour)
+		s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: 2, Floors: []message.Floor{{App: web, Generation: 1}}})
+		s.Run(time.Hour)
+		equal(t, "the epoch", s.report.Epoch, 1)
+		contains(t, fmt.Sprint(s.epochRequest.Report.Problems), "silent: controller 2, machine")
+		if word == "an override" {
+			equal(t, "the refusal", s.overrideAt(0), nil)
+		} else {
+			for _, machine := range site.Newest().Machines {
+				s.tell(message.KindRequest, message.Request{ID: uint64(1 + machine), Action: message.Retire, Machine: machine})
+			}
+		}
+		s.await("a new epoch after "+word, func() bool { return s.report.Epoch > 1 })
 	}
 }

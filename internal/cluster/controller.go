@@ -336,6 +336,8 @@ func (c *Controller) takeOffice() {
 	c.binder.Lead(true)
 	c.outbox.Lead(true)
 	c.controls.markSeeded()
+	c.controls.logged = map[uint64]bool{}
+	c.controls.recallDeeds()
 	c.commitSize()
 	c.office.ReviewMembers()
 	c.reporter.changed(true)

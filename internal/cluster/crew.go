@@ -72,15 +72,25 @@ func (c *Controller) Hold(name, reason string, done func(error)) {
 	}
 }
 
-// Assign drains, retires or enlists a machine.
+// Assign drains or enlists a machine, or retires one that is switched off.
 func (c *Controller) Assign(machine int, action message.Action, done func(error)) {
+	c.assign(known.Duty{Machine: machine, Action: action}, done)
+}
+
+// Retire is for a machine that may still be running, unless the crew has just taken over from its computer.
+func (c *Controller) Retire(machine int, done func(error)) {
+	c.assign(known.Duty{Machine: machine, Action: message.Retire, MayRun: !c.office.HasJustReplaced(machine)}, done)
+}
+
+func (c *Controller) assign(duty known.Duty, done func(error)) {
+	machine, action := duty.Machine, duty.Action
 	switch {
 	case !c.office.Established:
 		done(c.office.Refusal())
 	case machine < 0 || machine >= c.size:
 		done(fmt.Errorf("this cluster's machines are 0 to %d", c.size-1))
 	default:
-		c.command(site.Command{Duty: &known.Duty{Machine: machine, Action: action}, Crew: c.controls.byTheCrew(action.String(), "", fmt.Sprint("machine ", machine))}, done)
+		c.command(site.Command{Duty: &duty, Crew: c.controls.byTheCrew(action.String(), "", fmt.Sprint("machine ", machine))}, done)
 	}
 }
 
@@ -97,9 +107,10 @@ func (c *Controller) command(command site.Command, done func(error)) {
 		}
 		c.group.Propose(controlsTag, order.Encode(command), func(_ any, err error) {
 			if err != nil { // it is no refusal, and the next leader may take it
-				err = errors.Join(ErrNotLeader, err)
+				done(errors.Join(ErrNotLeader, err))
+				return
 			}
-			done(err)
+			c.controls.keepDeeds(done)
 		})
 	})
 }
@@ -166,7 +177,7 @@ func (d *controls) audited(action, name, detail string, done func(error)) func(e
 			done(err)
 			return
 		}
-		d.propose(site.Command{Crew: d.byTheCrew(action, name, detail)}, func() { done(nil) })
+		d.propose(site.Command{Crew: d.byTheCrew(action, name, detail)}, func() { d.keepDeeds(done) })
 	}
 }
 

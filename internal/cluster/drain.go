@@ -47,6 +47,11 @@ func (d *controls) answerDrains() {
 func (d *controls) answerForSilent(e *oneOff, apps []string) {
 	switch {
 	case !d.c.passed(d.c.machines[e.Machine].Since, d.c.grace()):
+	case slices.ContainsFunc(d.c.sorted, func(a *tracked) bool {
+		return slices.Contains(a.Known.Homes.Machines, e.Machine) && d.c.view(a).MayRunOn(e.Machine)
+	}):
+		e.givenUp = ""
+		d.finish(e, "the machine is retired, but it is out of reach, and its stateful replicas may still be running; "+place.MayStillRun)
 	case d.retired(e.Machine):
 		d.finish(e, "")
 	default:

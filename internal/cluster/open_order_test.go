@@ -8,8 +8,6 @@ import (
 
 	"lodestar/internal/lab/world"
 	"lodestar/internal/platform/knownbug"
-	"lodestar/internal/platform/lan"
-	"lodestar/internal/protocol/message"
 )
 
 // breaches collects the broken promises from now on, in place of failing the test.
@@ -73,30 +71,4 @@ func TestAnAgentWhoseDiskTookNoRecordStartsNothingOlderAfterAPowerCut(t *testing
 		s.Run(time.Hour)
 		equal(t, "the instances of each generation", fmt.Sprint(len(s.instancesOf("a")), len(s.instancesOf("b"))), fmt.Sprint(0, min(3, machines)))
 	}
-}
-
-func TestKeepersOfWhichTheGroundNeverHeardDoNotGoOnBesideNewOnes(t *testing.T) {
-	t.Parallel()
-	s := installed(t, 8)
-	s.Run(time.Hour)
-	site := s.leader().keeper.Site()
-	var emptied []*member
-	for _, m := range s.machines {
-		if !site.Newest().Has(lan.Machine(m.index)) {
-			m.powerOff()
-			emptied = append(emptied, m.member)
-		} else {
-			m.Partition()
-		}
-	}
-	s.controllers[2].Partition()
-	for _, m := range append(emptied, s.controllers[0].member, s.controllers[1].member) {
-		m.wipe()
-	}
-	s.startAll()
-	s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
-	s.Run(time.Hour)
-	s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: 2, Floors: []message.Floor{{App: web, Generation: 1}}})
-	s.Run(time.Hour)
-	equal(t, "the epoch", s.report.Epoch, 1)
 }

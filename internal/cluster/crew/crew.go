@@ -51,6 +51,8 @@ type Command struct {
 	Replica *int `json:"replica,omitempty"`
 	// StartAnyway has an override start apps though the site may be behind.
 	StartAnyway bool `json:"startAnyway,omitempty"`
+	// SwitchedOff says so of the machine that is retired.
+	SwitchedOff bool `json:"switchedOff,omitempty"`
 }
 
 // Handler serves a controller's crew commands.
@@ -128,7 +130,11 @@ func obey(controller *cluster.Controller, command Command, done func(error)) {
 	case Revert:
 		controller.Revert(command.App, command.Generation, command.Reason, done)
 	case Drain, Retire, Enlist:
-		controller.Assign(command.Machine, actions[command.Verb], done)
+		if command.Verb == Retire && !command.SwitchedOff {
+			controller.Retire(command.Machine, done)
+		} else {
+			controller.Assign(command.Machine, actions[command.Verb], done)
+		}
 	case Adopt, Discard:
 		controller.Decide(message.Request{Action: actions[command.Verb], App: command.App, Machine: command.Machine, Replica: command.Replica}, done)
 	default:

@@ -169,5 +169,5 @@ func (v View) Obstacle(version *order.Version) string {
 	} else if v.redeployed() {
 		return fmt.Sprintf("it waits as long as a reboot takes for machine %d, which may have its latest data", machine)
 	}
-	return fmt.Sprintf("replica %d waits for machine %d, which may have its data; bring it back, or retire it", replica, machine)
+	return fmt.Sprintf("replica %d waits for machine %d, which may have its data; bring it back, or retire it with --switched-off once it is off", replica, machine)
 }

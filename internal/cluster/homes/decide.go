@@ -43,7 +43,7 @@ func (v View) Adopt(machine int, chosen *int) (Decision, error) {
 	case tenant >= 0:
 		return Decision{}, fmt.Errorf("machine %d is the home of replica %d", machine, tenant)
 	case v.machine(home).away():
-		return Decision{}, fmt.Errorf("replica %d may still be running on machine %d; bring that back, or retire it", replica, home)
+		return Decision{}, fmt.Errorf("replica %d may still be running on machine %d; bring that back, or retire it with --switched-off once it is off", replica, home)
 	case empty && v.intact(replica):
 		return Decision{}, fmt.Errorf("machine %d has no data of the app, and replica %d has its own on machine %d", machine, replica, home)
 	}

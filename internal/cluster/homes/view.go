@@ -28,6 +28,8 @@ type Machine struct {
 	Retags bool
 	// Restarting and Rebooting are set while it has been away for less than its agent's restart, or its own, takes.
 	Restarting, Rebooting bool
+	// MayRun is set if it is retired and out of reach, and nobody has said that it is off.
+	MayRun bool
 	// Stopping is set until an instance that was told to stop has done so.
 	Stopping bool
 }
@@ -35,7 +37,7 @@ type Machine struct {
 // inService reports whether the machine is in reach, and its data still counts.
 func (m Machine) inService() bool { return m.Present && !m.Retired }
 
-func (m Machine) away() bool { return !m.Present && !m.Retired }
+func (m Machine) away() bool { return !m.Present && (!m.Retired || m.MayRun) }
 
 // View is all that an app's homes depend on.
 type View struct {

@@ -26,6 +26,7 @@ type Site struct {
 	Declared    uint64      `cbor:"20,keyasint,omitempty"`
 	Declaration Declaration `cbor:"21,keyasint,omitzero"`
 	Losses      Losses      `cbor:"22,keyasint,omitempty"`
+	Deeds       Deeds       `cbor:"620,keyasint,omitempty"`
 	// Calendar is the ground's latest.
 	Calendar message.Calendar `cbor:"430,keyasint,omitzero"`
 	Crates   Newest           `cbor:"471,keyasint,omitempty"`
@@ -103,6 +104,8 @@ type Duty struct {
 	Request uint64 `cbor:"3,keyasint,omitempty"`
 	// Overtaken, unless 0, is the first request that may still count though it is older. Only drains came after it.
 	Overtaken uint64 `cbor:"4,keyasint,omitempty"`
+	// MayRun is as in message.Request.
+	MayRun bool `cbor:"620,keyasint,omitempty"`
 }
 
 // Revise returns the controls that follow these, and owns the maps. Each epoch has
@@ -168,7 +171,7 @@ func (s Site) Merge(o Site) Site {
 		Request: max(s.Request, o.Request), Override: s.Override, Voters: later(s.Voters, o.Voters, Voters.compare), Doubt: later(s.Doubt, o.Doubt, Doubt.compare),
 		Declared: max(s.Declared, o.Declared), Declaration: later(s.Declaration, o.Declaration, Declaration.compare), Losses: s.Losses.Merge(o.Losses),
 		Crates:   s.Crates.Merge(o.Crates),
-		Calendar: s.Calendar.Merge(o.Calendar),
+		Calendar: s.Calendar.Merge(o.Calendar), Deeds: s.Deeds.Merge(o.Deeds),
 	}
 }
 
@@ -178,7 +181,7 @@ func (s Site) Equal(o Site) bool {
 		return [...]any{s.Log, s.Size, s.Request, s.Override, s.Doubt, s.Declared, s.Declaration, s.Calendar.Version}
 	}
 	return plain(s) == plain(o) && s.SameMembers(o) && s.Controls.compare(o.Controls) == 0 &&
-		s.Calendar.Lost == o.Calendar.Lost && slices.Equal(s.Calendar.Freezes, o.Calendar.Freezes) && slices.Equal(s.Losses, o.Losses) && slices.Equal(s.Crates, o.Crates)
+		s.Calendar.Lost == o.Calendar.Lost && slices.Equal(s.Calendar.Freezes, o.Calendar.Freezes) && slices.Equal(s.Losses, o.Losses) && slices.Equal(s.Deeds, o.Deeds) && slices.Equal(s.Crates, o.Crates)
 }
 
 // SameMembers reports whether both have the same voters and rosters.

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
@@ -145,12 +147,29 @@ func recalled(answer message.Controls) known.Controls {
 }
 
 // fences reports whether some nodes are enough to keep the rest from going on
-// without them. Where there have never been keepers, two controllers are, or the only one.
+// without them. Where nobody knows of any keepers, the only controller is. Two are if no other two nodes
+// are silent, which could be enough keepers to start apps by a roster that the ground never heard of.
 func (o *Office) fences(moment uint64, partners []int) bool {
 	if rosters := o.epochRequest.groundsRosters(); len(rosters)+len(o.keeper.Site().Rosters) > 0 {
 		return o.keeper.Fences(moment, rosters...)
 	}
-	return len(partners) > 0 || o.alone()
+	return len(partners) > 0 && len(o.unaccounted()) < 2 || o.alone()
+}
+
+// unaccounted names the nodes that are silent, and that nobody has given up.
+func (o *Office) unaccounted() (names []string) {
+	for number := range o.controllers() {
+		if number != o.config.Member.config.Number && !o.reaches(number) {
+			names = append(names, NameOf(lan.Replica(number)))
+		}
+	}
+	facts, answer := o.config.Facts(), cmp.Or(o.epochRequest.answer, &message.Epoch{})
+	for index := range facts.Size {
+		if !facts.Machines[index].Up && !o.givenUp(index) && !answer.Retired.Has(index) {
+			names = append(names, NameOf(lan.Machine(index)))
+		}
+	}
+	return names
 }
 
 // obey acts on the ground's answer. If that comes to nothing, the epoch request is made afresh.

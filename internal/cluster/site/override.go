@@ -26,6 +26,7 @@ func (o *Office) Override(reason string, done func(error)) {
 			} else if o.keeper.Outnumbered() { // the others are not gone, and know more
 				done(ErrNotLeader)
 			} else {
+				o.config.Member.partner.overridden = !o.config.Member.partner.inReach
 				o.override(reason, o.givenUpBounds(), whole, false, done)
 			}
 		})

@@ -21,6 +21,8 @@ type partner struct {
 	unheard bool
 	// emptied is set if it has come with an empty disk, and so cannot say whether it had taken over.
 	emptied bool
+	// overridden is set from the crew's override until it is heard.
+	overridden bool
 	// inReach and retired are as of the last review.
 	inReach, retired bool
 }
@@ -44,6 +46,7 @@ func (p *partner) review() {
 	node, inReach := p.keeper.Node(p.node)
 	retired := p.isRetired()
 	if inReach && !p.inReach {
+		p.overridden = false
 		p.expect(true)
 	} else if retired != p.retired {
 		p.expect(inReach && !retired)
@@ -77,4 +80,10 @@ func (p *partner) expect(expected bool) {
 	}
 	p.kv.Write(&batch)
 	p.kv.Sync(func() {})
+}
+
+// HasJustReplaced reports whether the crew's override has told this process that the computer with some number is gone, and it has not been heard since.
+func (o *Office) HasJustReplaced(computer int) bool {
+	partner := o.config.Member.partner
+	return o.alone() && partner.overridden && partner.node.Index == computer
 }

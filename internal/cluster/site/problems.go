@@ -59,6 +59,10 @@ func (o *Office) Problems() (problems []string) {
 	if read, _ := o.keeper.Quorums(); read {
 		wait = "nothing new may begin, since too few keepers can record it"
 	}
+	if len(all) == 0 && !o.alone() {
+		silent = o.unaccounted()
+		silent = silent[:min(len(silent), lan.MostControllers+MostMachineKeepers)]
+	}
 	if len(silent) > 0 {
 		wait += "; silent: " + strings.Join(silent, ", ")
 	}

@@ -54,6 +54,8 @@ type rules interface {
 	noteAnswer(site *Site, now int64)
 	// noteRetirement comes before an answered one-off is dropped.
 	noteRetirement(site *Site, answered uint64)
+	// mayStillRun is a request's MayRun.
+	mayStillRun(asked api.OneOff, request message.Request) bool
 	// keptAtVouch is what stays of a site's last report.
 	keptAtVouch(report message.Report) message.Report
 	// forgetsHomes reports whether that leaves out the machines which replicas have left.
@@ -152,6 +154,8 @@ func (previous) pauseDoubtfulPurges(*update, *Site) {}
 func (previous) noteAnswer(*Site, int64) {}
 
 func (previous) noteRetirement(*Site, uint64) {}
+
+func (previous) mayStillRun(api.OneOff, message.Request) bool { return false }
 
 func (previous) keptAtVouch(message.Report) message.Report { return message.Report{} }
 

@@ -49,6 +49,9 @@ func newSite(term *terminal) *cobra.Command {
 			requireFlags(command, "message")
 			command.Flags().BoolVar(&asked.StartAnyway, "start-anyway", false, "do not wait for the ground, though an older generation or a second copy of a replica may start")
 		}
+		if c.verb == crew.Retire {
+			bindSwitchedOff(command, &asked.SwitchedOff)
+		}
 		if c.verb == crew.Adopt || c.verb == crew.Discard {
 			replica := bindData(command, &asked.Machine, c.verb == crew.Adopt)
 			command.PreRun = func(*cobra.Command, []string) { asked.Replica = replica() }
