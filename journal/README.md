@@ -198,4 +198,5 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Suspicions about the ground that needed no fix](suspicions-ground.md)
 - [Suspicions about outboxes and restores that needed no fix](suspicions-data.md)
 - [Suspicions about the cluster that needed no fix](suspicions-cluster.md)
+- [Suspicions about sites that needed no fix](suspicions-sites.md)
 - [Suspicions about delivery that are no bugs now](suspicions-delivery.md)

@@ -273,7 +273,37 @@ func TestKeepersOfWhichTheGroundNeverHeardDoNotGoOnBesideNewOnes(t *testing.T) {
 			for _, machine := range site.Newest().Machines {
 				s.tell(message.KindRequest, message.Request{ID: uint64(1 + machine), Action: message.Retire, Machine: machine})
 			}
+			s.Run(time.Minute)
+			s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: 3, Floors: []message.Floor{{App: web, Generation: 1}}})
 		}
 		s.await("a new epoch after "+word, func() bool { return s.report.Epoch > 1 })
+	}
+}
+
+func TestAnIntentThatOvertakesTheWordOfGoingBackRunsNoHookAgain(t *testing.T) {
+	t.Parallel()
+	for _, s := range []*rig{smallSite(t, 1, 1), installed(t, 3)} {
+		var images []world.Snapshot
+		for _, m := range s.members {
+			images = append(images, m.Disk().Snapshot())
+		}
+		again := intent(2, "a", "MODE=new")
+		s.install(again)
+		s.powerCut()
+		for i, m := range s.members {
+			m.Disk().Restore(images[i])
+		}
+		clear(s.settled)
+		s.report = message.Report{}
+		s.startAll()
+		s.Run(time.Hour)
+		again.WentBack = s.report.Epoch
+		s.deploy(again)
+		s.expectWaiting(2, message.ForGround)
+		s.answerOverride(message.Floor{Generation: 2, Reported: 2, Settled: 2})
+		s.expect(2, message.Running)
+		s.send(again)
+		s.Run(time.Hour)
+		equal(t, "the hooks, and the problems after a replay", fmt.Sprint(len(s.hooks), s.report.Problems), "2 []")
 	}
 }

@@ -288,6 +288,10 @@ func (c *Controller) receiveIntent(intent message.Intent, done func()) {
 		done()
 		return
 	}
+	if epoch := intent.WentBack; epoch != 0 {
+		intent.WentBack = 0
+		c.office.HearFromGround(known.Position{Epoch: epoch}, true)
+	}
 	c.takeCalendar(intent.Calendar, func() {
 		c.office.HearOfHolds(intent.Held, func() {
 			intent.Calendar, intent.Held = message.Calendar{}, nil

@@ -102,6 +102,10 @@ func TestAClusterThatOnlyLacksAnAppIsToldThatItHasGoneBack(t *testing.T) {
 		if receipt, _ := d.Receipt(d.Site("a")); receipt.WentBack != told {
 			t.Errorf("once an app that was %v is absent, the receipt is %+v", state, receipt)
 		}
+		pair := d.Pair("a", lt.App)
+		if intent := d.IntentToSend(pair, pair.Newest()).Unguard(); (intent.WentBack == 2) != told {
+			t.Errorf("once an app that was %v is absent, an intent says %d", state, intent.WentBack)
+		}
 	}
 }
 

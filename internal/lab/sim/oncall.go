@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"strconv"
 	"time"
 
@@ -147,6 +148,7 @@ func (c *commander) remedies(cluster string) (commands []usage.Command) {
 			crew(usage.Adopt, doubt.App, doubt.Machine)
 		}
 	}
+	awaitsWord := func(status message.AppStatus) bool { return strings.Contains(status.Note, "--switched-off") }
 	for index, n := range c.machinesOf(cluster) {
 		// The ground's request needs no quorum of keepers, which a crew's command does.
 		askedOfLate := slices.ContainsFunc(c.Given, func(g *usage.Given) bool {
@@ -155,8 +157,8 @@ func (c *commander) remedies(cluster string) (commands []usage.Command) {
 		switch alive, retired := n.host.Reachable(), report.Retired.Has(index); {
 		case alive && (retired || report.Drained.Has(index)):
 			crew(usage.Enlist, "", index)
-		case !alive && !retired && !askedOfLate:
-			commands = append(commands, usage.Command{Verb: usage.Retire, Machine: index})
+		case !alive && (!retired || slices.ContainsFunc(report.Apps, awaitsWord)) && !askedOfLate:
+			commands = append(commands, usage.Command{Verb: usage.Retire, Machine: index, SwitchedOff: true})
 		}
 	}
 	return commands

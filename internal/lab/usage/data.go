@@ -24,18 +24,15 @@ func (p *placement) checkReplicas() {
 			continue
 		}
 		before, owner, t := last[process.Replica], owners[process.Data], process.From
-		// A machine that has missed its retirement restarts its replica, which has another home by then.
-		if before != nil && before.Machine != process.Machine && p.predecessor(process) != nil && p.suffered(process.Machine, t-lookEvery, t, scenario.CrashApps) {
-			continue
-		}
 		last[process.Replica], owners[process.Data] = process, process
 		if owner != nil && owner.Replica != process.Replica && !p.wasStateless(owner, process) && !p.suffered(process.Machine, owner.From, t, scenario.StaleDisk) {
 			p.broke(score.Whole, t, "%v started on the data of replica %s", process, owner.Replica)
 		}
 		switch {
-		case before == nil || p.gaveUp(before, process):
-		case before.runsAt(t) && !process.Once && !before.Once:
+		case before == nil:
+		case before.runsAt(t) && !process.Once && !before.Once && !p.mayOutlive(before, process):
 			p.broke(score.Whole, t, "%v started while it ran on machine %d", process, before.Machine)
+		case p.gaveUp(before, process):
 		case before.Data != process.Data:
 			p.broke(score.Whole, t, "%v started without its data, which it had on machine %d", process, before.Machine)
 		case p.wentBackUntold(before, process):
@@ -57,12 +54,23 @@ func (p *placement) wentBackUntold(before, next *Process) bool {
 	return noted && slices.ContainsFunc(p.faults, undoes) && !told
 }
 
+func (p *placement) purgedBetween(before, next *Process) bool {
+	return slices.ContainsFunc(p.intents, func(in *intent) bool {
+		return in.Purge && before.Generation < in.Generation && in.Generation < next.Generation
+	})
+}
+
+// mayOutlive reports whether a replica's process may run beside its next one: someone has said that its
+// machine is off, or the two are not the same replica, since the app was purged or stateless in between.
+func (p *placement) mayOutlive(before, next *Process) bool {
+	saidOff := func(g *Given) bool { return g.Machine == before.Machine && g.SwitchedOff }
+	return slices.ContainsFunc(p.site.given(next.From, Retire), saidOff) || p.purgedBetween(before, next) || p.wasStateless(before, next)
+}
+
 // gaveUp reports whether someone gave up the data of a replica's process before its next one, or was told of its loss.
 func (p *placement) gaveUp(before, next *Process) bool {
 	number, _ := strconv.Atoi(before.Replica) // the agent wrote it
-	purged := slices.ContainsFunc(p.intents, func(in *intent) bool {
-		return in.Purge && before.Generation < in.Generation && in.Generation < next.Generation
-	})
+	purged := p.purgedBetween(before, next)
 	// Lowering replicas leaves the higher numbers' data only until a lower one needs the machine.
 	lowered := slices.ContainsFunc(p.intents, func(in *intent) bool {
 		return in.Verb == Deploy && in.From < next.From && in.settings.Replicas <= number

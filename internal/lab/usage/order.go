@@ -86,9 +86,7 @@ func (p *placement) checkOrder() {
 			}
 		}
 		passed := p.firstShown(func(s message.AppStatus) bool { return s.Generation > process.Generation && s.State.Settled() })
-		// A machine that can ask nobody restarts what crashes, and one that was frozen starts late.
-		alone := p.predecessor(process) != nil && p.mayLackPermits(process.From) || p.startedLate(process)
-		if passed < process.From && !alone {
+		if passed < process.From && !p.startedLate(process) {
 			p.broke(score.Ordered, process.From, "%v started after a newer generation had settled", process)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 // Unfinished says what has yet to end. It is for a time when the commands and faults are over,
 // the holds lifted, and the machines back in service. It must then come to be empty.
 func Unfinished(log *Log) []score.Finding {
-	return judge(log, func(*site) time.Duration { return Never }, []func(*site){(*site).checkLeads, (*site).checkAnswered, (*site).checkFilesAtRest}, []func(*placement){(*placement).checkAtRest})
+	return judge(log, false, []func(*site){(*site).checkLeads, (*site).checkAnswered, (*site).checkFilesAtRest}, []func(*placement){(*placement).checkAtRest})
 }
 
 func (s *site) checkLeads() {

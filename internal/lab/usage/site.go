@@ -1,7 +1,6 @@
 package usage
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
 	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/message"
 )
 
 const (
@@ -32,8 +32,8 @@ type site struct {
 	faults   []scenario.Fault
 	apps     map[string]*placement
 	findings []score.Finding
-	// judgedUntil is the time from which findings are dropped, unless it is Never.
-	judgedUntil time.Duration
+	// onTheWay is set if findings are dropped while it is onOldImages.
+	onTheWay bool
 }
 
 func newSite(log *Log, cluster string) *site {
@@ -44,7 +44,7 @@ func newSite(log *Log, cluster string) *site {
 }
 
 func (s *site) broke(promise score.Promise, t time.Duration, format string, args ...any) {
-	if s.judgedUntil != Never && t >= s.judgedUntil {
+	if s.onTheWay && s.onOldImages(t) {
 		return
 	}
 	text := fmt.Sprintf("on %s at %.0f s: %s", s.cluster, t.Seconds(), fmt.Sprintf(format, args...))
@@ -134,15 +134,20 @@ func (s *site) hitsLoneVoter(f scenario.Fault) bool {
 	return f.Target.Role == scenario.Controller && f.At < s.log.AloneUntil[s.cluster]
 }
 
-// imaged is the earliest time to which all of a cluster's computers were put back at once, or its only keeper was. It may be Never.
-func (s *site) imaged() time.Duration {
-	old, taken := map[time.Duration]int{}, Never
-	for _, f := range only(s.faults, func(f scenario.Fault) bool { return f.Kind == scenario.StaleDisk }) {
-		if old[f.At]++; old[f.At] > lan.Replicas || s.hitsLoneVoter(f) {
-			taken = min(taken, f.At-cmp.Or(f.By, f.At))
+// onOldImages reports whether all of a cluster's computers, or its only keeper, have been put back with nobody's word
+// by some time, and the cluster has yet to find that out and catch up.
+func (s *site) onOldImages(t time.Duration) bool {
+	old := map[time.Duration]int{}
+	return slices.ContainsFunc(s.faults, func(f scenario.Fault) bool {
+		if f.Kind != scenario.StaleDisk || f.Told || f.At > t {
+			return false
 		}
-	}
-	return taken
+		old[f.At]++
+		return (old[f.At] > lan.Replicas || s.hitsLoneVoter(f)) && !slices.ContainsFunc(s.looks, func(l Look) bool {
+			knows := slices.ContainsFunc(l.Report.Losses, func(loss message.Loss) bool { return loss.Kind == message.LostHistory })
+			return f.At < l.From && l.From < t-mending && knows && len(l.Report.Problems) == 0
+		})
+	})
 }
 
 func (s *site) skewed() bool { return s.skewedBy(Never) }
