@@ -231,10 +231,10 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 			strike(l, scenario.PowerOff, 1, l.Processes[1].From)
 			l.Processes[3].Data, l.Processes[3].Found = 3, false
 		}},
-		{"an image excuses nothing from before it was taken", "without its data", true, func(l *usage.Log, excused bool) {
+		{"an image excuses nothing from before it is put back", "without its data", true, func(l *usage.Log, excused bool) {
 			l.AloneUntil = map[string]time.Duration{cluster: usage.Never}
 			controller := scenario.Target{Role: scenario.Controller, Site: cluster}
-			l.Faults = []scenario.Fault{{At: 5 * hour, Kind: scenario.StaleDisk, Target: controller, By: either(excused, 4*hour, hour)}}
+			l.Faults = []scenario.Fault{{At: either(excused, 2*hour, 5*hour), Kind: scenario.StaleDisk, Target: controller}}
 			l.Processes[3].Data, l.Processes[3].Found = 3, false
 		}},
 		{"an old record's rollout stays only below a floor", "has not ended", false, func(l *usage.Log, excused bool) {
