@@ -67,7 +67,7 @@ func TestAReplicaWaitsForAMachineThatMayBeItsForgottenHome(t *testing.T) {
 				s.deploy(scene.after)
 				s.Run(24 * time.Hour)
 				equal(t, "the starts", len(s.starts), starts)
-				equal(t, "the note", s.status().Note, "replica 0 waits for machine 1, which may have its data; bring it back, or retire it")
+				equal(t, "the note", s.status().Note, "replica 0 waits for machine 1, which may have its data; bring it back, or retire it with --switched-off once it is off")
 				equal(t, "stuck", s.status().Stuck, true)
 				if end == "returns" {
 					s.machines[1].Host.Start()
@@ -139,7 +139,7 @@ func TestARetiredMachinesMemoryOfTheHomesEndsNoWait(t *testing.T) {
 	s := newSite(t, 1, 3)
 	homes, starts := loseAllButARetiredHome(s, false)
 	equal(t, "the starts", len(s.starts), starts)
-	equal(t, "the note", s.status().Note, "replica 0 waits for machine 1, which may have its data; bring it back, or retire it")
+	equal(t, "the note", s.status().Note, "replica 0 waits for machine 1, which may have its data; bring it back, or retire it with --switched-off once it is off")
 	s.machines[1].Host.Start()
 	s.Run(time.Hour)
 	s.expect(1, message.Running)
