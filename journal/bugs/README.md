@@ -689,3 +689,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A second copy that did not arrive was never made again](second-copy-is-ordered-once.md)
 - [Below level 3, a vouch let a replica return to its older data](vouch-below-level-3-forgets-homes.md)
 - [A replica that waited for its lost dump had no folder to put it in](waiting-replica-has-no-box.md)
+- [What the crew did out of contact was never audited](crews-actions-are-lost-with-the-log.md)
+- [A machine that was cut off restarted an older generation](cut-off-machine-restarts-an-older-generation.md)
+- [A stateful replica ran on beside its successor, on a machine that was retired while cut off](retired-replica-has-a-twin.md)
+- [A site that is put back whole from images starts an older generation](site-put-back-starts-what-it-knew.md)
+- [A machine that freezes after its permit starts an older instance](start-after-a-freeze.md)
+- [Two empty controllers went on beside keepers that were cut off](unreported-keepers-go-on-beside-new-ones.md)
