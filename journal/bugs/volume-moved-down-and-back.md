@@ -8,4 +8,4 @@
 
 **Cost.** If only the image has files there, the volume is still a separate one, and a revert leaves it out with what the app wrote in it. The first fix copied those files in. A tester showed that they then broke the good release, that a new user's hook could not write, and that a second move down hid files.
 
-**Test.** `TestFilesKeepTheirPathsWhileAVolumeMovesDownAndBack`, `TestAVolumeThatMovesDownTwiceKeepsItsFiles`, `TestAnImagesOwnFilesAreNotPutInAnEarlierVolume`.
+**Test.** `TestFilesKeepTheirPathsWhileAVolumeMovesDownAndBack`, `TestAVolumeThatMovesDownTwiceKeepsItsFiles`, `TestAnImagesOwnFilesAreNotPutInAnEarlierVolume`. For two faults of the second fix: `TestAFailedImagesPartOfAVolumeIsLeftOut`, `TestAFailedTrysVolumeDoesNotReturnWhenItsPathIsEmptied`.

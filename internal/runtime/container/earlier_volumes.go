@@ -40,6 +40,20 @@ func (l *launcher) keptVolumes(launch process.Launch) (kept []imageVolume) {
 // partPrefix begins the name of a link beside an app's volumes, which gives the path of one that is part of another.
 const partPrefix = "%part-"
 
+// keptParts lists the volumes that have become parts of others. Such a part replaces any whole volume with its path.
+func (l *launcher) keptParts(launch process.Launch) (kept, parts []imageVolume) {
+	noted := l.notedPaths(launch.App, partPrefix)
+	kept = l.keptVolumes(launch)
+	slices.Sort(noted)
+	for _, target := range noted {
+		if outer, inner := around(kept, target); inner != "" && canKeep(launch, target) && typeOf(outer.dir, inner).IsDir() {
+			parts = append(parts, imageVolume{target, outer.dir, inner})
+			kept = slices.DeleteFunc(kept, func(whole imageVolume) bool { return whole.target == target })
+		}
+	}
+	return kept, parts
+}
+
 // notePath records a path of the container's beside the app's volumes.
 func (l *launcher) notePath(app, prefix, name string) error {
 	return renameio.Symlink(name, l.noteOf(app, prefix, name))
@@ -65,7 +79,7 @@ func has(volumes []imageVolume, target string) bool {
 
 // note is a link beside a volume, which names the generation that made it, or says that this has failed.
 func (v imageVolume) note() string {
-	return filepath.Join(filepath.Dir(v.dir), "%made-"+filepath.Base(v.dir))
+	return filepath.Join(filepath.Dir(v.dir), "%made-"+url.PathEscape(v.target[1:]))
 }
 
 func (v imageVolume) noteMaker(generation uint64) {
@@ -79,7 +93,7 @@ func withoutFailed(start agent.Instance, declared, kept []imageVolume) []imageVo
 	return slices.DeleteFunc(slices.Clone(kept), func(volume imageVolume) bool {
 		switch note, _ := os.Readlink(volume.note()); {
 		case has(declared, volume.target):
-			if outer, inner := around(kept, volume.target); note == failed && inner != "" && hasFiles(outer.dir, inner) {
+			if outer, inner := around(kept, volume.target); note == failed && volume.inner == "" && inner != "" && hasFiles(outer.dir, inner) {
 				return true
 			} else if note == failed {
 				volume.noteMaker(start.Generation)
@@ -98,24 +112,19 @@ func withoutFailed(start agent.Instance, declared, kept []imageVolume) []imageVo
 
 // withEarlier adds to an image's volumes the kept ones that would hide no file. A volume that is yet to be made, within a kept one,
 // becomes that part of it. The exception is one that only the image has files for: those must not outlast its failure.
-// parts are the paths of those that earlier images had.
-func withEarlier(declared, kept []imageVolume, root string, parts ...string) ([]imageVolume, error) {
+// parts are those that earlier starts have had.
+func withEarlier(declared, kept []imageVolume, root string, parts ...imageVolume) ([]imageVolume, error) {
 	volumes := slices.Clone(declared)
 	for i, volume := range declared {
 		outer, inner := around(kept, volume.target)
 		if has(kept, volume.target) || inner == "" {
 			continue
 		}
-		if hasFiles(outer.dir, inner) || (typeOf(outer.dir, inner).IsDir() || canAdd(outer.dir, inner)) && !hasFiles(root, volume.target[1:]) {
+		if has(parts, volume.target) || hasFiles(outer.dir, inner) || (typeOf(outer.dir, inner).IsDir() || canAdd(outer.dir, inner)) && !hasFiles(root, volume.target[1:]) {
 			volumes[i].dir, volumes[i].inner = outer.dir, inner
 		}
 	}
-	earlier := slices.Clone(kept)
-	for _, target := range parts {
-		if outer, inner := around(kept, target); inner != "" && !has(kept, target) && typeOf(outer.dir, inner).IsDir() && hasFiles(outer.dir, inner) {
-			earlier = append(earlier, imageVolume{target, outer.dir, inner})
-		}
-	}
+	earlier := slices.Concat(kept, parts)
 	slices.SortFunc(earlier, func(x, y imageVolume) int { return strings.Compare(x.target, y.target) }) // each before those within it
 	for _, volume := range earlier {
 		outer, inner := around(volumes, volume.target)

@@ -154,3 +154,24 @@ func TestKnownBugARevertKeepsWhatWasWrittenInASeededInnerVolume(t *testing.T) {
 	r.prints(r.withVolume("/data/uploads", "data/uploads/README"), app, "echo photo > /data/uploads/a", "")
 	knownbug.Shows(t, func() error { return r.shows(good, agent.Instance{Reverts: true}, "test -e /data/uploads/a || exit 7") })
 }
+
+func TestAFailedImagesPartOfAVolumeIsLeftOut(t *testing.T) {
+	r, app := newRig(t), spec.App{Stateful: true}
+	good := r.withVolume("/data/own", "data/code")
+	r.prints(r.withVolume("/data", "data/code"), app, "", "")
+	r.prints(good, app, "", "")
+	r.prints(r.withVolume("/data/run", "data/code"), app, "touch /data/run/lock", "")
+	if err := r.shows(good, agent.Instance{Reverts: true}, "test -e /data/run/lock && exit 7"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFailedTrysVolumeDoesNotReturnWhenItsPathIsEmptied(t *testing.T) {
+	r, app := newRig(t), spec.App{Stateful: true}
+	good, next := r.withVolume("/data"), r.withVolume("/data/queue", "data/queue/README")
+	r.prints(good, app, "", "")
+	r.prints(next, app, "touch /data/queue/stale", "")
+	must(0, r.shows(good, agent.Instance{Reverts: true}, "touch /data/queue/new || exit 7"))
+	r.prints(next, app, "rm /data/queue/new", "")
+	r.prints(next, app, "ls /data/queue", "")
+}

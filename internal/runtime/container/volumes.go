@@ -49,7 +49,8 @@ func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig, r
 		}
 	}
 	if launch.Spec.Stateful {
-		return withEarlier(volumes, withoutFailed(launch.Instance, volumes, l.keptVolumes(launch)), root, l.notedPaths(launch.App, partPrefix)...)
+		kept, parts := l.keptParts(launch)
+		return withEarlier(volumes, withoutFailed(launch.Instance, volumes, kept), root, withoutFailed(launch.Instance, volumes, parts)...)
 	}
 	return volumes, nil
 }
@@ -74,6 +75,11 @@ func (l *launcher) seedVolumes(launch process.Launch, image unpacked, volumes []
 			if err := cmp.Or(l.notePath(launch.App, partPrefix, volume.target), l.sync(filepath.Dir(volume.dir))); err != nil {
 				return err
 			}
+			if !hasFiles(volume.dir, volume.inner) {
+				volume.noteMaker(launch.Generation)
+			} else {
+				_ = os.Remove(volume.note()) // that of a failed try
+			}
 		}
 		if _, err := os.Lstat(filepath.Join(volume.dir, volume.inner)); !errors.Is(err, fs.ErrNotExist) {
 			continue
@@ -83,6 +89,7 @@ func (l *launcher) seedVolumes(launch process.Launch, image unpacked, volumes []
 		}
 		if volume.inner == "" {
 			volume.noteMaker(launch.Generation)
+			_ = os.Remove(l.noteOf(launch.App, partPrefix, volume.target)) // the app has deleted that part
 		}
 	}
 	for _, volume := range volumes {
@@ -113,7 +120,7 @@ func (l *launcher) seed(launch process.Launch, root string, volume imageVolume, 
 	if err := cmp.Or(err, unix.Lstat(draft, &top)); err != nil {
 		return err
 	}
-	if volume.inner != "" { // a change of user takes the whole volume from its owner
+	if volume.inner != "" && runAs.uid != 0 { // a change of user takes the whole volume from its owner
 		if runAs, err = ownerOf(volume.dir); err != nil {
 			return err
 		}
