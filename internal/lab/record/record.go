@@ -149,6 +149,8 @@ func (e Event) fields() []any {
 			"generation", generation, "state", state, "observed", e.Observed}
 	case Carried, Held, Grown:
 		return []any{"asked", e.Asked, "t", e.T, "cluster", e.Cluster}
+	case Undeployed:
+		return []any{"asked", e.Asked, "t", e.T, "cluster", e.Cluster, "app", e.App}
 	case Found:
 		return []any{"t", e.T, "cluster", e.Cluster, "machine", e.Machine, "app", e.App, "generation", e.Generation, "writer", e.Writer}
 	case Purged:
