@@ -3,8 +3,8 @@ package sim
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"strconv"
+	"strings"
 	"time"
 
 	"lodestar/api"
