@@ -4,7 +4,7 @@
 
 **Cause.** Only ordinary objects kept their filled placeholders.
 
-**Fix.** A hook is applied without the empty keys that someone else has filled.
+**Fix.** A hook's Secret is applied without the empty keys that someone else has filled. A ConfigMap's are not spared, since a failed upgrade may have set a flag there.
 
 **Cost.** None.
 

@@ -15,7 +15,7 @@ func TestWhatAnEarlierVersionHasLeft(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"typos": noMistakeIsHiddenByAnEarlierObject, "seeded": aFinishedPodOutlastsAFailedUpgrade, "hooks-key": aHooksFilledKeyStays,
 		"ended": aServerThatHasEndedIsMadeAgain, "on-delete": aRestartNamesWhatItLeaves, "by-name": aCustomHookTakesItsTurnByName,
-		"late-hook": noHookStartsLate, "rolled": aRestartRollsAHookThatServes,
+		"late-hook": noHookStartsLate, "rolled": aRestartRollsAHookThatServes, "labelled": aJobThatNamesItselfIsUpgraded, "flag": aRevertClearsAHooksFlag,
 	})
 }
 
@@ -117,4 +117,19 @@ func aRestartRollsAHookThatServes(m *machine) {
 	m.settle(2, database, configMap("next"))
 	m.settle(2, database, configMap("next"))
 	m.equal("what ran", m.k.Ran(m.app), "[web web]")
+}
+
+func aJobThatNamesItselfIsUpgraded(m *machine) {
+	migrate := strings.Replace(hook("migrate", "pre-install,pre-upgrade", ""), "template: {", "template: {metadata: {labels: {job-name: migrate}}, ", 1)
+	m.settle(1, migrate)
+	m.settle(2, migrate, configMap("next"))
+}
+
+func aRevertClearsAHooksFlag(m *machine) {
+	flags := object("v1", "ConfigMap", "flags, annotations: {helm.sh/hook: 'pre-install,pre-upgrade'}", `data: {maintenance: ""}`)
+	m.settle(1, flags)
+	m.fails("it failed", 2, flags, job("migrate", kubetest.Broken, "helm.sh/hook: pre-upgrade", ""))
+	m.edit("configmaps/flags", kube.Object{"data": kube.Object{"maintenance": "on"}})
+	m.settle(2, flags)
+	m.equal("its data", m.get("configmaps/flags")["data"], "map[maintenance:]")
 }

@@ -65,8 +65,11 @@ func (p *planner) leaveFilled(manifest, live kube.Object) []kube.Field {
 	})
 }
 
-// leaveFilledKeys takes out of a hook's Secret or ConfigMap the empty keys that someone has filled in.
+// leaveFilledKeys takes out of a hook's Secret the empty keys that someone has filled in.
 func leaveFilledKeys(hook, live kube.Object) {
+	if hook.Ref().Type() != "Secret" {
+		return
+	}
 	for key, value := range hook.Map("data") {
 		if managers := kube.Managers(live, "data", key); value == "" && managers != nil && !slices.Contains(managers, kube.FieldManager) {
 			delete(hook.Map("data"), key)

@@ -58,7 +58,9 @@ func (p *planner) vetObject(object kube.Object) error {
 // vetAlone refuses a manifest that is wrong in itself, whatever has its name now.
 func (p *planner) vetAlone(manifest, live kube.Object) error {
 	if live != nil && runsOnce(live.Ref()) {
-		manifest, live = beside(manifest, fmt.Sprintf("next-%.8s", live.UID())), nil
+		if err := p.couldCreate(manifest); errors.Is(err, kube.ErrUnfit) {
+			return err
+		}
 	}
 	if _, err := p.try(kube.Apply(manifest), "alone"); errors.Is(err, kube.ErrMalformed) || errors.Is(err, kube.ErrUnfit) && live == nil {
 		return err
