@@ -695,3 +695,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A site that is put back whole from images starts an older generation](site-put-back-starts-what-it-knew.md)
 - [A machine that freezes after its permit starts an older instance](start-after-a-freeze.md)
 - [Two empty controllers went on beside keepers that were cut off](unreported-keepers-go-on-beside-new-ones.md)
+- [A restore waits for a dead controller after a new epoch](restore-waits-for-a-dead-controller.md)
