@@ -307,3 +307,71 @@ func TestAnIntentThatOvertakesTheWordOfGoingBackRunsNoHookAgain(t *testing.T) {
 		equal(t, "the hooks, and the problems after a replay", fmt.Sprint(len(s.hooks), s.report.Problems), "2 []")
 	}
 }
+
+func TestAnOldCopyOfAnIntentBringsBackNoLiftedHoldAfterATakeover(t *testing.T) {
+	t.Parallel()
+	s := smallSite(t, 2, 2)
+	s.powerCut()
+	s.controllers[1].Start()
+	s.machines[1].Host.Start()
+	s.Run(time.Hour)
+	s.controllers[1].seat.TakePlace(func(error) {})
+	s.Run(time.Minute)
+	equal(t, "the override", s.overrideAt(1), nil)
+	old := intent(2, "b")
+	old.Held = []message.Hold{{Reason: "docking", Seen: message.Change{Epoch: 1, Revision: 7}}}
+	s.deploy(old)
+	s.Run(time.Hour)
+	lifted := message.Controls{Change: message.Change{Epoch: 1, Revision: 8}}
+	s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: s.report.Epoch + 1, Earlier: lifted})
+	s.Run(time.Minute)
+	s.send(old)
+	s.Run(time.Hour)
+	equal(t, "the hold", s.report.Hold, "")
+	s.expectRunning("b")
+}
+
+func TestAStandbyThatIsGivenUpIsNotAwaited(t *testing.T) {
+	t.Parallel()
+	for _, giveUp := range []func(*rig){
+		func(s *rig) {
+			s.controllers[1].PowerOff()
+			s.listed = 1
+		},
+		func(s *rig) {
+			for range 2 {
+				s.controllers[1].Start()
+				s.Run(time.Minute)
+				s.controllers[1].PowerOff()
+				s.Run(time.Minute)
+				s.assign(message.Retire, 1)
+			}
+		},
+	} {
+		s := smallSite(t, 2, 2)
+		giveUp(s)
+		s.Run(time.Minute)
+		s.powerCut()
+		s.controllers[0].Start()
+		s.machines[0].Host.Start()
+		s.Run(20 * time.Second)
+		s.expectRunning("a")
+	}
+}
+
+func TestAControllerThatRestartsItselfDoesNotAwaitItsStandby(t *testing.T) {
+	t.Parallel()
+	s := smallSite(t, 2, 1)
+	s.controllers[0].life = "one"
+	s.restartLeader()
+	s.Run(time.Minute)
+	s.controllers[1].PowerOff()
+	for _, next := range [][2]string{{"one", "a"}, {"two", ""}, {"two", ""}} {
+		s.controllers[0].life = next[0]
+		s.restartLeader()
+		s.Run(time.Minute)
+		s.machines[0].crashAll()
+		s.Run(time.Hour)
+		s.expectRunning(next[1])
+	}
+}

@@ -71,6 +71,8 @@ func (d *controls) record(command site.Command, done func(error)) {
 		} else {
 			if duty := command.Duty; duty != nil && d.current().Duties[duty.Machine].Action == message.Enlist {
 				c.enlistCopy(duty.Machine)
+			} else if duty != nil && duty.Action == message.Retire {
+				c.office.HearOfRetirement(duty.Machine)
 			}
 			done(nil)
 		}

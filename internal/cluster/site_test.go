@@ -83,6 +83,7 @@ type controllerHost struct {
 	node    *fakeNode
 	seat    *site.Member
 	founded bool
+	life    string
 	// spareKeys is how many it has beyond the one in use, from its next start.
 	spareKeys uint32
 	// mostEntries is what its memory bears, from its next start.
@@ -141,7 +142,7 @@ func (s *rig) bootController(c *controllerHost, index int, p *world.Process) {
 		s.After(0, c.Kill)
 		s.After(time.Second, c.Start)
 	}
-	joined, err := site.Join(site.MemberConfig{Loop: p, KV: p.KV(), Net: p.Net(), Number: index, Count: s.listed, Keys: 1 + c.spareKeys, MostEntries: c.mostEntries, Restart: restart})
+	joined, err := site.Join(site.MemberConfig{Loop: p, KV: p.KV(), Net: p.Net(), Number: index, Count: s.listed, Life: c.life, Keys: 1 + c.spareKeys, MostEntries: c.mostEntries, Restart: restart})
 	if err != nil {
 		s.t.Fatal(err)
 	}

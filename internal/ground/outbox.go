@@ -130,7 +130,7 @@ func (o *outbox) updatePair(owner ledger.Change, afresh bool) {
 	if pair := o.ledger.Pair(owner.Cluster, owner.App); pair != nil && pair.Cluster != spec.GroundName {
 		unchanged := before.list
 		now.rewrites, now.held = pair.Rewrites(), o.ledger.HoldsOn(pair)
-		if afresh || now.rewrites != before.rewrites || len(now.held) > 0 && !slices.Equal(now.held, before.held) || pair.Site().RelayOrGround {
+		if afresh || now.rewrites != before.rewrites || !slices.Equal(now.held, before.held) || pair.Site().RelayOrGround {
 			unchanged = nil
 		}
 		now.list = o.postIntents(pair, unchanged)

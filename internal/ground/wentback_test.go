@@ -141,7 +141,7 @@ func TestAnIntentCarriesAHoldUntilTheCrewHasLiftedIt(t *testing.T) {
 		{"the lift", message.Report{Controls: at(5), Crew: lift(2)}, 0},
 	} {
 		d.Hear("a", c.report)
-		if out.updatePair(ledger.Change{Cluster: "a", App: lt.App}, c.holds == 0); len(posted.last.Held) != c.holds {
+		if out.updatePair(ledger.Change{Cluster: "a", App: lt.App}, false); len(posted.last.Held) != c.holds {
 			t.Errorf("after %s, the intent has %v", c.what, posted.last.Held)
 		}
 	}

@@ -78,7 +78,7 @@ func (p *process) openReplica(ctx context.Context) (installed config.CharterFile
 	if parts.KV, err = p.openKV(installed.Charter); err != nil {
 		return installed, parts, err
 	}
-	p.takeAddedStandby(installed.Charter)
+	p.takeAddedStandby(installed.Charter, parts.KV)
 	parts.LAN, err = p.joinSite(ctx)
 	return installed, parts, err
 }
@@ -179,7 +179,7 @@ func (p *process) startController(ctx context.Context) error {
 		}
 	}
 	member, err := site.Join(site.MemberConfig{
-		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Number: p.Index, Count: len(p.Replicas), Keys: uint32(len(p.secrets.Site.Signing)),
+		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Number: p.Index, Count: len(p.Replicas), Life: life(), Keys: uint32(len(p.secrets.Site.Signing)),
 		MostEntries: release.EntriesWithin(footprint.Memory(), release.ControllerBytesPerEntry),
 		Restart:     func() { p.fail(upgrade.ErrRestart) }, OnSite: func(_ known.Site, seats known.Seats) { p.setVoters(seats) },
 	})

@@ -27,6 +27,8 @@ type Site struct {
 	Declaration Declaration `cbor:"21,keyasint,omitzero"`
 	Losses      Losses      `cbor:"22,keyasint,omitempty"`
 	Deeds       Deeds       `cbor:"620,keyasint,omitempty"`
+	// Heard is the last change to the controls that an answer from the ground knew of. No older word of a hold is news.
+	Heard message.Change `cbor:"621,keyasint,omitzero"`
 	// Calendar is the ground's latest.
 	Calendar message.Calendar `cbor:"430,keyasint,omitzero"`
 	Crates   Newest           `cbor:"471,keyasint,omitempty"`
@@ -171,7 +173,7 @@ func (s Site) Merge(o Site) Site {
 		Request: max(s.Request, o.Request), Override: s.Override, Voters: later(s.Voters, o.Voters, Voters.compare), Doubt: later(s.Doubt, o.Doubt, Doubt.compare),
 		Declared: max(s.Declared, o.Declared), Declaration: later(s.Declaration, o.Declaration, Declaration.compare), Losses: s.Losses.Merge(o.Losses),
 		Crates:   s.Crates.Merge(o.Crates),
-		Calendar: s.Calendar.Merge(o.Calendar), Deeds: s.Deeds.Merge(o.Deeds),
+		Calendar: s.Calendar.Merge(o.Calendar), Deeds: s.Deeds.Merge(o.Deeds), Heard: later(s.Heard, o.Heard, message.Change.Compare),
 	}
 }
 
@@ -181,7 +183,7 @@ func (s Site) Equal(o Site) bool {
 		return [...]any{s.Log, s.Size, s.Request, s.Override, s.Doubt, s.Declared, s.Declaration, s.Calendar.Version}
 	}
 	return plain(s) == plain(o) && s.SameMembers(o) && s.Controls.compare(o.Controls) == 0 &&
-		s.Calendar.Lost == o.Calendar.Lost && slices.Equal(s.Calendar.Freezes, o.Calendar.Freezes) && slices.Equal(s.Losses, o.Losses) && slices.Equal(s.Deeds, o.Deeds) && slices.Equal(s.Crates, o.Crates)
+		s.Calendar.Lost == o.Calendar.Lost && slices.Equal(s.Calendar.Freezes, o.Calendar.Freezes) && slices.Equal(s.Losses, o.Losses) && slices.Equal(s.Deeds, o.Deeds) && s.Heard == o.Heard && slices.Equal(s.Crates, o.Crates)
 }
 
 // SameMembers reports whether both have the same voters and rosters.

@@ -62,7 +62,7 @@ func (o *Office) waive(reason string, done func(error)) {
 	news := known.Site{Override: o.overrideFor("with --start-anyway: " + reason), Doubt: o.keeper.Site().Doubt}
 	news.Doubt.Waived = news.Doubt.Open()
 	o.keeper.Record(known.Value{Site: &news}, func() {
-		o.config.Member.partner.waive()
+		o.config.Member.partner.settle()
 		o.unbar()
 		done(nil)
 	})

@@ -21,6 +21,8 @@ type MemberConfig struct {
 	Keys uint32
 	// MostEntries is release.EntriesWithin this controller's memory.
 	MostEntries int
+	// Life, unless it is empty, stays the same through the restarts that the process makes itself, as for an upgrade.
+	Life string
 	// Restart starts the process again, which takes or leaves a place among the voters.
 	Restart func()
 	// OnSite, if set, is told the site's value at the start, and when that may have changed.

@@ -14,7 +14,10 @@ import (
 
 // HearOfHolds calls done once those of an intent's holds that the site has forgotten are in force again, unless the tenure ends first.
 func (o *Office) HearOfHolds(held []message.Hold, done func()) {
-	news, missed := o.keeper.Site().Retake(o.Position().Epoch, o.Fence.Term, held, known.Controls{})
+	// A relay's copy of an intent may be from before the hold was lifted. The ground's answer to a doubt is later word.
+	site := o.keeper.Site()
+	held = slices.DeleteFunc(slices.Clone(held), func(hold message.Hold) bool { return site.Doubt.BarsStarts() || hold.Seen.Compare(site.Heard) <= 0 })
+	news, missed := site.Retake(o.Position().Epoch, o.Fence.Term, held, known.Controls{})
 	if !missed {
 		done()
 		return
@@ -29,16 +32,26 @@ func (o *Office) HearOfHolds(held []message.Hold, done func()) {
 
 // missedControls is the news in that answer's holds and duties.
 func (o *Office) missedControls(answer message.Epoch) *known.Site {
-	site, heard := o.keeper.Site(), answer.Latest()
-	if site.Doubt.WentBack {
-		news := &known.Site{}
-		for _, controls := range []message.Controls{answer.Earlier, heard} {
-			if next, missed := site.Retake(o.Position().Epoch, o.Fence.Term, controls.Held(), recalled(controls)); missed {
-				site, news = site.Merge(next), &next
-			}
-		}
-		return news
+	missed := o.missedAtOverride
+	if o.keeper.Site().Doubt.WentBack {
+		missed = o.missedByImages
 	}
+	news := missed(answer)
+	news.Heard = slices.MaxFunc([]message.Change{answer.Controls, answer.Earlier.Change}, message.Change.Compare)
+	return news
+}
+
+func (o *Office) missedByImages(answer message.Epoch) *known.Site {
+	site, heard := o.keeper.Site(), answer.Latest()
+	if own := heard.Change.Compare(site.Controls.Change()) <= 0; own {
+		heard = answer.Earlier
+	}
+	news, _ := site.Retake(o.Position().Epoch, o.Fence.Term, slices.Concat(answer.Gone, answer.Latest().Held()), recalled(heard))
+	return &news
+}
+
+func (o *Office) missedAtOverride(answer message.Epoch) *known.Site {
+	site, heard := o.keeper.Site(), answer.Latest()
 	knew := site.Declaration.Controls
 	// The latest may be only this site's own report, made since.
 	if own := heard.Change.Epoch >= o.Position().Epoch || heard.Change.Compare(knew) <= 0; own && answer.Earlier.Change.Compare(knew) > 0 {

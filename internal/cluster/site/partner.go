@@ -8,7 +8,7 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// partnerKey is stored from when the partner is heard until its machine is retired.
+// partnerKey is stored from when the partner is heard until its machine is retired. It has the last MemberConfig.Life in which nothing waited.
 const partnerKey = "site/partner"
 
 // partner is the other of a site's two controllers. Either can take the one place with no word to the
@@ -17,6 +17,7 @@ type partner struct {
 	keeper *keeper.Keeper
 	kv     disk.KV
 	node   lan.Peer
+	life   string
 	// unheard is set from this process's start until the partner, the ground or the crew has spoken.
 	unheard bool
 	// emptied is set if it has come with an empty disk, and so cannot say whether it had taken over.
@@ -28,10 +29,20 @@ type partner struct {
 }
 
 func newPartner(k *keeper.Keeper, config MemberConfig) *partner {
-	p := &partner{keeper: k, kv: config.KV, node: lan.Replica(1 - config.Number)}
-	_, expected := p.kv.Get(partnerKey)
-	p.unheard, p.retired = expected && k.Seats().Alone, p.isRetired()
+	p := &partner{keeper: k, kv: config.KV, node: lan.Replica(1 - config.Number), life: config.Life}
+	if config.Count != 2 {
+		p.expect(false)
+	}
+	settledIn, expected := p.kv.Get(partnerKey)
+	goesOn := p.life != "" && string(settledIn) == p.life
+	p.unheard, p.retired = expected && !goesOn, p.isRetired()
 	return p
+}
+
+// HasPartner reports whether the controller with some state is one of two.
+func HasPartner(kv disk.KV) bool {
+	_, stored := kv.Get(partnerKey)
+	return stored
 }
 
 func (p *partner) isRetired() bool {
@@ -53,23 +64,33 @@ func (p *partner) review() {
 		p.unheard = p.unheard && !retired
 	}
 	p.inReach, p.retired, p.emptied = inReach, retired, p.emptied || inReach && node.Trust == known.Empty
-	if inReach && !p.emptied && p.keeper.Seats().Holder(0) != p.node.Index {
+	if inReach && (!p.emptied || !p.unheard) && p.keeper.Seats().Holder(0) != p.node.Index {
 		p.settle()
 	}
 }
 
-func (p *partner) settle() { p.unheard = false }
-
-// waive is the crew's word. It lasts only for a partner that was retired, and has come and gone since.
-func (p *partner) waive() {
-	if p.unheard && p.retired && !p.inReach {
-		p.expect(false)
+func (p *partner) settle() {
+	p.unheard = false
+	if settledIn, expected := p.kv.Get(partnerKey); expected && p.life != "" && string(settledIn) != p.life {
+		var batch disk.Batch
+		batch.Set(partnerKey, []byte(p.life))
+		p.kv.Write(&batch)
+		p.kv.Sync(func() {})
 	}
-	p.settle()
+}
+
+// HearOfRetirement follows each word that a machine is retired, also one that changes nothing.
+func (o *Office) HearOfRetirement(machine int) {
+	if p := o.config.Member.partner; p.node.Index == machine && p.isRetired() {
+		if p.expect(false); p.unheard {
+			p.settle()
+			o.unbar()
+		}
+	}
 }
 
 func (p *partner) expect(expected bool) {
-	if _, stored := p.kv.Get(partnerKey); stored == expected {
+	if HasPartner(p.kv) == expected {
 		return
 	}
 	var batch disk.Batch

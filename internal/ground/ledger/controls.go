@@ -109,6 +109,9 @@ func (l *Ledger) giveControls(epoch *message.Epoch, site *Site) {
 			}
 		}
 	}
+	if !epoch.Public {
+		epoch.Gone = heard.Gone
+	}
 	latest := heard.Latest
 	epoch.Controls, epoch.Holds, epoch.Drained, epoch.Retired, epoch.Earlier = latest.Change, latest.Holds, latest.Drained, latest.Retired, heard.Earlier
 }
