@@ -696,3 +696,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A machine that freezes after its permit starts an older instance](start-after-a-freeze.md)
 - [Two empty controllers went on beside keepers that were cut off](unreported-keepers-go-on-beside-new-ones.md)
 - [A restore waits for a dead controller after a new epoch](restore-waits-for-a-dead-controller.md)
+- [A lifted hold returned with an intent](lifted-hold-returns-with-an-intent.md)
+- [A controller waited for a standby that could not have taken over](waits-for-a-standby-that-it-need-not.md)
