@@ -9,3 +9,5 @@
 **Cost.** That rollback no longer runs by itself.
 
 **Tests.** `TestEarlierCodeWaitsRatherThanStartOnALaterCommitsFiles`.
+
+**The fix's tester** showed that a commit which put back only that code was saved, and waited with no alert. It is now refused, once a report has shown that the Files are gone (`TestCodeIsNotPutBackWithoutFilesThatItsClusterHasDeleted`).

@@ -82,6 +82,8 @@ type membership struct {
 	removals map[string][]string
 	// requiredBy lists the batch's required deploys that use this app's Files.
 	requiredBy []string
+	// all has the batch's submissions.
+	all []Submit
 }
 
 // Join gives a batch's submissions their parts in it, for Rehearse or to be saved.
@@ -104,7 +106,7 @@ func (l *Ledger) Join(batch Batch, now int64) []Submit {
 	required := requiredUsers(submits)
 	for i, submit := range submits {
 		awaited := slices.DeleteFunc(slices.Clone(submit.Described), func(app string) bool { return position[app] > i })
-		submits[i].member = membership{l.NextBatch(), map[string]spec.Needs{}, awaited, batch.Undoes == 0 && submit.Submission.Action == api.Remove, batch.Undoes != 0, changes, waives, removals, required[submit.Submission.App]}
+		submits[i].member = membership{l.NextBatch(), map[string]spec.Needs{}, awaited, batch.Undoes == 0 && submit.Submission.Action == api.Remove, batch.Undoes != 0, changes, waives, removals, required[submit.Submission.App], batch.Submits}
 	}
 	uses := map[Rollout][]string{}
 	for cluster, members := range deployed {
@@ -245,7 +247,7 @@ func (u *update) retie(app string, generation Generation, batch membership) {
 		}
 		for _, other := range pair.site.Pairs() {
 			waiting := other.Newest()
-			ties, getsItsOwn := waiting.Ties, waiting.binding() && pair.Newest().After != 0 && waiting.Ties.Awaits[app] == pair.Newest().After
+			ties, getsItsOwn := waiting.Ties, (waiting.binding() || pair.Newest().Ties.Group[other.App] > waiting.Generation) && pair.Newest().After != 0 && waiting.Ties.Awaits[app] == pair.Newest().After
 			if waiting.Removes() || getsItsOwn || waiting.binding() && batch.waives[other.App] || !lacks.Has(ties.Awaits[app]) && !lacks.Has(ties.Group[app]) {
 				continue
 			}

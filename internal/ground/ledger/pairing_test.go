@@ -1,10 +1,12 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/message"
@@ -310,4 +312,36 @@ func TestAWaiverOfCodeWaivesWhatWasRequiredForIt(t *testing.T) {
 	later.Submission.Abandon = true
 	change(d, later)
 	equal(t, "what the revert follows", []uint64{d.Pair("a", "db").Newest().After, d.Pair("b", "db").Newest().After}, []uint64{0, 2})
+}
+
+func TestNoCodeIsKeptWithoutWhatItNeedsInTurn(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	commit := func(version int, required bool) ledger.Result {
+		members := []ledger.Submit{member("db", 10+version, onA), member("api", 20+version, onA, "db"), member(lt.App, version, onA, "api")}
+		members[2].Submission.Required = required
+		return change(d, members...)
+	}
+	commit(1, false)
+	commit(2, true)
+	saved(t, commit(1, false), 3)
+	follows := func() []uint64 { return []uint64{d.Pair("a", "db").Newest().After, d.Pair("a", "api").Newest().After} }
+	equal(t, "what the reverts follow", follows(), []uint64{2, 2})
+	waiver := member(lt.App, 4, onA)
+	waiver.Submission.Abandon = true
+	change(d, waiver)
+	equal(t, "after a waiver", follows(), []uint64{0, 0})
+}
+
+func TestCodeIsNotPutBackWithoutFilesThatItsClusterHasDeleted(t *testing.T) {
+	t.Parallel()
+	const ran = message.Running
+	d := threeCommits()
+	d.Hear("a", message.Report{
+		Apps: []message.AppStatus{having("model", 10, ran, ran, ran), having(lt.App, 0, ran, ran, ran)},
+		Held: slices.Sorted(slices.Values([]digest.Short{lt.Release(2).Short(), lt.Release(3).Short(), lt.Release(12).Short(), lt.Release(13).Short()})),
+	})
+	refused(t, change(d, userMember(lt.App, 1, onA, "model")), api.Conflict, "put those back too")
+	saved(t, change(d, userMember(lt.App, 2, onA, "model")), 4)
+	saved(t, change(d, filesMember("model", 11, onA), userMember(lt.App, 1, onA, "model")), 5)
 }

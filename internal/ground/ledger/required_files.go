@@ -69,15 +69,58 @@ func (l *Ledger) keepForRequiredCode(pair *Pair, next Step, submit Submit) *api.
 		waits := !submit.member.waives[app] && user.Reported().Generation < member
 		return waits && (submit.member.changes[app] || user.Newest().Generation > member)
 	}
-	if !l.neededByRequiredCode(pair, *last, isReplaced) {
+	if !l.neededThroughBatch(pair, *last, submit.member.all, isReplaced) {
 		return nil
 	}
 	if failed || l.failedElsewhere(pair, *last) && !last.Required && !submit.member.undoes {
 		return api.Errorf(api.Conflict, "generation %d of %s has failed, and a required generation still waits for it on %s; waive that with --abandon",
 			last.Generation, pair.App, pair.Cluster)
 	}
+	if !last.Required && !submit.member.undoes && l.lostWhatItAwaits(pair, *last) {
+		return api.Errorf(api.Conflict, "a required generation waits for generation %d of %s on %s, and what that needs in turn has been replaced; let it run first, or waive it with --abandon",
+			last.Generation, pair.App, pair.Cluster)
+	}
 	last.Required, last.Abandoned = true, false
 	return nil
+}
+
+// neededThroughBatch is neededByRequiredCode, also by way of others of the group that some submissions are about to revert or prune.
+func (l *Ledger) neededThroughBatch(pair *Pair, step Step, batch []Submit, matches func(app string) bool) bool {
+	seen := map[string]bool{}
+	var needed func(*Pair, Step) bool
+	needed = func(pair *Pair, step Step) bool {
+		seen[pair.App] = true
+		return l.neededByRequiredCode(pair, step, matches) || slices.ContainsFunc(batch, func(submit Submit) bool {
+			next := submit.Submission
+			user, member := l.Pair(pair.Cluster, next.App), step.Ties.Group[next.App]
+			if user == nil || seen[next.App] || user.Newest().Generation != member || user.Begun(user.Newest()) {
+				return false
+			}
+			_, needs := l.OriginOf(user.Cluster, user.App, user.Newest()).Spec.AllNeeds()[pair.App]
+			reverts := next.Action == api.Remove || l.lacks(user, next.ReleaseFor(user.Cluster), member+1, func() []uint64 { return nil }).Has(member)
+			return needs && reverts && needed(user, user.Newest())
+		})
+	}
+	return needed(pair, step)
+}
+
+// lostWhatItAwaits reports whether a later change has superseded something that a step was saved to run on, with nothing that would do as well.
+func (l *Ledger) lostWhatItAwaits(pair *Pair, step Step) bool {
+	own, _ := l.Generation(pair.App, step.Generation)
+	for app, need := range step.Ties.Awaits {
+		other := l.Pair(pair.Cluster, app)
+		if other == nil {
+			continue
+		}
+		needed, _ := l.Step(pair.Cluster, app, need)
+		generation, _ := l.Generation(app, need)
+		retied := generation.Change > own.Change
+		skipped := other.Newest().Generation > need && !other.Begun(needed) && !needed.binding()
+		if retied || skipped && (generation.Spec.IsFiles() || !other.Newest().Meets(need)) {
+			return true
+		}
+	}
+	return false
 }
 
 // waiveWithCode follows a waiver. It waives the steps of other apps that were required only for the pair's code.
@@ -93,25 +136,29 @@ func (u *update) waiveWithCode(pair *Pair) {
 		if other == nil {
 			continue
 		}
-		other = other.clone()
+		other, waived := other.clone(), false
 		for _, step := range other.Steps[:len(other.Steps)-1] {
 			if step.binding() && !u.OriginOf(other.Cluster, app, step).Required && !u.neededByRequiredCode(other, step, func(string) bool { return true }) {
-				u.waiveAlone(other, step)
+				waived = u.waiveAlone(other, step) || waived
 			}
+		}
+		if waived {
+			u.waiveWithCode(other)
 		}
 	}
 }
 
 // waiveAlone waives one step, and none before it.
-func (u *update) waiveAlone(pair *Pair, waived Step) {
+func (u *update) waiveAlone(pair *Pair, waived Step) bool {
 	if len(waived.Ties.Group) == 0 || !u.revise(pair, waived.Generation, func(step *Step) { step.Abandoned = true }) {
-		return
+		return false
 	}
 	for _, later := range pair.Steps {
 		if later.After == waived.Generation {
 			u.reviseUnderPause(pair, later.Generation, func(step *Step) { step.After = waived.After })
 		}
 	}
+	return true
 }
 
 // postRequired tells the cluster of a step that keepForRequiredCode has changed in a drafted pair.

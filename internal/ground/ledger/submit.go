@@ -206,6 +206,9 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		submit.Measure = l.rules().rebased(pair, submit.measureOf(submission.ReleaseFor(cluster)))
 		step = Step{Origin: generation.Number, Release: submission.ReleaseFor(cluster), Size: submit.Measure.Size}
 		step.Lacks = l.lacks(pair, step.Release, generation.Number, submit.alike)
+		if refusal = l.checkOwnFiles(pair, submission.Spec.Uses, step.Lacks); refusal != nil {
+			return nil, 0, refusal
+		}
 		step.Ties, step.Built = l.ties(pair, submit, step.Lacks), l.rules().built(pair, submission)
 	case submission.Action != api.Remove:
 		if step, refusal = l.restoration(pair, submit, generation.Saved); refusal != nil {
