@@ -216,3 +216,14 @@ func TestAMemberThatItsPruneHasTakenBackKeepsNothing(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "the cache", s.statusOf("cache").State, message.Removed)
 }
+
+func TestARequiredMemberWaitsForNoPartnerThatOlderCodeHasReplaced(t *testing.T) {
+	t.Parallel()
+	s, members, again := newStack(t, 1, false), stack(2, "b"), intent(3, web+"a")
+	members[0].Required, members[1].Required = true, true
+	again.Spec.Lacks, again.Ties.Awaits = spec.Generations{}.With(2, 2), spec.Needs{"cache": 3}
+	s.deployAll(members[0], members[1], again)
+	s.send(members[2])
+	s.Run(time.Hour)
+	equal(t, "the cache's generation", s.statusOf("cache").Generation, 2)
+}

@@ -52,7 +52,7 @@ func (c *Controller) groupReady(group spec.Needs, ready map[memberOf]bool) bool 
 			key := memberOf{name, w.Generation}
 			if _, known := ready[key]; !known && app.StandsFor(w, group[name]) {
 				ready[key] = true // for the members that lead back to it
-				ready[key] = c.hasArrived(other, w) && c.groupReady(w.Ties.Group, ready)
+				ready[key] = c.hasArrived(other, w) && c.groupReady(c.awaitedGroup(w), ready)
 			}
 			return ready[key] && app.StandsFor(w, group[name])
 		}

@@ -72,6 +72,9 @@ func (c *Controller) awaitedGroup(intent message.Intent) spec.Needs {
 	group := maps.Clone(intent.Ties.Group)
 	maps.DeleteFunc(group, func(name string, member uint64) bool {
 		other := c.apps[name]
+		if other != nil && intent.Required && other.Record.PutsBack(member) { // its release may never come, and this one cannot be skipped
+			return true
+		}
 		reverted := other != nil && other.Record.Generation == member && other.Record.Cause == message.ByCrew
 		return reverted && other.Record.Ties.Group[intent.App] < intent.Generation
 	})

@@ -13,3 +13,5 @@
 **The fix's tester broke it** three times. A migration that had failed elsewhere was made required; that commit is now refused without `--abandon` (`TestAMigrationThatHasFailedElsewhereIsNotMadeRequired`). A waiver of the code left the migration required, and a prune that came a commit later was not covered (`TestAWaiverOfCodeWaivesWhatWasRequiredForIt`).
 
 The tester then made the chain one longer, and the code that was kept started without its own migration. The whole chain is now kept (`TestNoCodeIsKeptWithoutWhatItNeedsInTurn`). If an earlier commit has replaced part of it, the commit is refused without `--abandon`.
+
+Last, the migration that was kept waited for a third app of its group, whose release the revert had superseded. A required generation does not wait for such a member (`TestARequiredMemberWaitsForNoPartnerThatOlderCodeHasReplaced`).
