@@ -698,3 +698,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A restore waits for a dead controller after a new epoch](restore-waits-for-a-dead-controller.md)
 - [A lifted hold returned with an intent](lifted-hold-returns-with-an-intent.md)
 - [A controller waited for a standby that could not have taken over](waits-for-a-standby-that-it-need-not.md)
+- [A fix of unknown base replaces newer code](fix-of-unknown-base.md)
