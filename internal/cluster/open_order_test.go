@@ -8,6 +8,7 @@ import (
 
 	"lodestar/internal/lab/world"
 	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/protocol/message"
 )
 
 // breaches collects the broken promises from now on, in place of failing the test.
@@ -71,4 +72,20 @@ func TestAnAgentWhoseDiskTookNoRecordStartsNothingOlderAfterAPowerCut(t *testing
 		s.Run(time.Hour)
 		equal(t, "the instances of each generation", fmt.Sprint(len(s.instancesOf("a")), len(s.instancesOf("b"))), fmt.Sprint(0, min(3, machines)))
 	}
+}
+
+func TestKnownBugAnOverrideStartsNothingOlderThanAGenerationThatWasNeverReported(t *testing.T) {
+	t.Parallel()
+	s, old := leftBehind(t, 1)
+	s.controllers[0].Disk().Restore(old)
+	s.controllers[1].wipe()
+	s.controllers[0].Start()
+	s.controllers[1].Start()
+	s.Run(time.Hour)
+	s.report = message.Report{}
+	equal(t, "the refusal", s.overrideAt(0), nil)
+	s.Run(time.Hour)
+	broken := s.breaches()
+	s.answerOverride(message.Floor{Generation: 2, Reported: 1, Settled: 1})
+	knownbug.Shows(t, broken)
 }
