@@ -120,6 +120,9 @@ func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status
 	case message.ForSecond:
 		return in.First
 	case message.ForDecision:
+		if in.Required && in.settings.Hook != "" && p.changedEpoch(in.From, p.log.Now) { // its own hook may have run
+			return true
+		}
 		return slices.ContainsFunc(p.intents, func(required *intent) bool {
 			return required.Required && required.Generation < in.Generation && (p.lost(required.Given) || p.changedEpoch(required.From, p.log.Now))
 		})
