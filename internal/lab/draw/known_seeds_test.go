@@ -1,6 +1,7 @@
 package draw_test
 
 import (
+	"strings"
 	"testing"
 
 	"lodestar/internal/lab/draw"
@@ -26,6 +27,12 @@ func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 			outcome, err := saved.Play(t.Context(), sim.Options{})
 			if err != nil {
 				t.Fatal(err)
+			}
+			// That seed also guards a purge. Its open bug shows only as a removal that did not last.
+			for _, finding := range outcome.Broken {
+				if seed == "50005470" && !strings.Contains(finding.Text, "generation 2 shown as removed") {
+					t.Error(finding)
+				}
 			}
 			knownbug.Shows(t, outcome.Err)
 		})
