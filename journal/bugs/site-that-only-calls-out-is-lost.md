@@ -6,8 +6,8 @@
 
 **Fix.** A plan keeps one past contact of each link that it drops, if that leaves a site none of the links that it calls on, or if the site has yet to confirm the last plan. A site with no link and only its installed plan calls the ground and the relays that it knows.
 
-**Cost.** The old relay may go on probing, and using, a moved site's link until the next plan. A site with no plan sends each hub a probe every five minutes.
+**Cost.** The old link stays in the plan until the next, as metered. A tester showed that releases went on crossing it without that mark. A site with no plan sends each hub a probe every five minutes.
 
 **What is left.** In a fleet of over 16 relays a new site knows none of them. It needs its contacts at `init`, as the manual says.
 
-**Tests.** `TestASiteThatIsMovedKeepsItsOldLinkUntilItHasThePlan`, `TestASiteThatIsInstalledWithNoContactCallsTheRelaysAndTheGround`.
+**Tests.** `TestADroppedLinkIsMeteredUntilAPlanBringsItBack`, `TestASiteThatIsMovedKeepsItsOldLinkUntilItHasThePlan`, `TestASiteThatIsInstalledWithNoContactCallsTheRelaysAndTheGround`.

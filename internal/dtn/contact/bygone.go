@@ -9,6 +9,7 @@ import (
 // other: one whose plan has run out calls over it, and the other answers.
 
 // WithBygone adds some of old's links, which p lacks, each with one contact that is over.
+// They are metered, or their ends would find them open and go on using them.
 func (p *Plan) WithBygone(old *Plan, links []Link, now time.Time) (*Plan, error) {
 	if len(links) == 0 || p.schedule.Period != 0 {
 		return p, nil
@@ -19,9 +20,7 @@ func (p *Plan) WithBygone(old *Plan, links []Link, now time.Time) (*Plan, error)
 		if last.End.After(now) {
 			last.Start, last.End = bygoneBefore(now)
 		}
-		if s.Contacts = append(s.Contacts, last); old.Metered(l.From, l.To) {
-			s.Metered = append(s.Metered, l)
-		}
+		s.Contacts, s.Metered = append(s.Contacts, last), append(s.Metered, l)
 	}
 	return planOf(s)
 }

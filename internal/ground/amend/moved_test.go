@@ -29,3 +29,22 @@ func TestASiteThatIsMovedKeepsItsOldLinkUntilItHasThePlan(t *testing.T) {
 		}
 	}
 }
+
+// Only a link that is not metered is used outside its contacts.
+func TestADroppedLinkIsMeteredUntilAPlanBringsItBack(t *testing.T) {
+	const old, moved = "1 2 0 9000, 2 1 0 9000, 2 3 0 9000, 3 2 0 9000", "1 2 0 9000, 2 1 0 9000, 1 3 0 9000, 3 1 0 9000"
+	for _, merge := range []bool{false, true} {
+		sites, charter := fleet(t)
+		charter.Plan = windows(t, old).Encode()
+		for _, file := range []string{moved, old} {
+			draft, err := amend.Plan(sites, charter, planOf(t, charter), windows(t, file), merge && file == old, epoch.Add(time.Minute))
+			if err != nil {
+				t.Fatal(err)
+			}
+			charter = draft.Charter
+			if plan := planOf(t, charter); plan.Metered(2, 3) != (file == moved) || plan.Metered(1, 2) {
+				t.Errorf("merge %v: the plan is\n%s", merge, plan.Schedule().Text())
+			}
+		}
+	}
+}
