@@ -17,8 +17,10 @@ func (p *Plan) WithBygone(old *Plan, links []Link, now time.Time) (*Plan, error)
 	s := Schedule{Contacts: slices.Clone(p.schedule.Contacts), Metered: slices.Clone(p.schedule.Metered)}
 	for _, l := range links {
 		last := old.byLink[l][len(old.byLink[l])-1]
-		if last.End.After(now) {
-			last.Start, last.End = bygoneBefore(now)
+		if !old.isBygone(l, now) && (last.End.After(now) || !old.Metered(l.From, l.To)) {
+			if last.Start, last.End = bygoneBefore(now); old.Metered(l.From, l.To) {
+				last.Start = last.Start.Add(-time.Minute) // its mark is the operator's, and must outlast a merge
+			}
 		}
 		s.Contacts, s.Metered = append(s.Contacts, last), append(s.Metered, l)
 	}
@@ -40,4 +42,10 @@ func Calls(self Node, others []Node, now time.Time) *Plan {
 func bygoneBefore(now time.Time) (start, end time.Time) {
 	end = now.Add(-24 * time.Hour).Truncate(time.Second)
 	return end.Add(-time.Second), end
+}
+
+// isBygone reports whether a link has only the contact of one second that WithBygone gives a free link.
+func (p *Plan) isBygone(l Link, now time.Time) bool {
+	contacts := p.byLink[l]
+	return len(contacts) == 1 && contacts[0].End.Before(now) && contacts[0].End.Sub(contacts[0].Start) == time.Second
 }
