@@ -10,7 +10,10 @@ import (
 )
 
 func TestKnownBugsOfKubernetes(t *testing.T) {
-	inNamespaces(t, map[string]func(*machine){"late": aFrozenMachineWritesNothingLate, "argument": anImageInAnArgumentIsServed, "items": whatThePreviousReleaseOverwroteComesBack})
+	inNamespaces(t, map[string]func(*machine){
+		"late": aFrozenMachineWritesNothingLate, "argument": anImageInAnArgumentIsServed, "items": whatThePreviousReleaseOverwroteComesBack,
+		"mounted": anUndoneRemovalRunsTheJobThatAlsoMountsAClaim,
+	})
 }
 
 func (m *machine) lacksSoFar(got any, want string) {
@@ -37,4 +40,19 @@ func whatThePreviousReleaseOverwroteComesBack(m *machine) {
 	m.edit("secrets/lodestar.items.before."+m.uid("services/web"), kube.Object{"data": kube.Object{"applied": ""}}) // release 2.0 noted nothing
 	m.withdraw(1, false)
 	m.lacksSoFar(webPorts(m), "[80 81]")
+}
+
+func anUndoneRemovalRunsTheJobThatAlsoMountsAClaim(m *machine) {
+	const pod = "serviceAccountName: keygen, volumes: [{name: data, persistentVolumeClaim: {claimName: data}}], restartPolicy:"
+	chart := []string{
+		object("v1", "Secret", "keys", `data: {key: ""}`), object("v1", "PersistentVolumeClaim", "data", claimSpec("1Gi")), object("v1", "ServiceAccount", "keygen", ""),
+		strings.Replace(hook("keygen", "post-install", ""), "restartPolicy:", pod, 1),
+	}
+	m.settle(1, chart...)
+	m.edit("secrets/keys", kube.Object{"data": kube.Object{"key": "bWFkZQ=="}})
+	m.settle(1, chart...)
+	m.withdraw(2, false)
+	m.rollback = 3
+	m.settle(3, chart...)
+	m.lacksSoFar(m.k.Ran(m.app), "[keygen keygen]")
 }
