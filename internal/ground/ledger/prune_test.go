@@ -6,6 +6,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -93,4 +94,19 @@ func TestAPruningOutlastsTheUsersThatArePrunedWithIt(t *testing.T) {
 	change(d, member("db", 1, onA), member(lt.App, 1, onA, "db"))
 	saved(t, change(d, pruning("db"), pruning(lt.App)), 2)
 	equal(t, "those", d.Pair("a", "db").Newest().Ties.Outlasts, []string{lt.App})
+}
+
+func TestKnownBugAnUndoRemovesAnAppWhosePruneRanUnreported(t *testing.T) {
+	t.Parallel()
+	removes := func(reported bool) bool {
+		d := lt.New()
+		change(d, member(lt.App, 1, onA), member("maps", 1, onA, lt.App))
+		if change(d, member("maps", 2, onA), pruning(lt.App)); reported {
+			play(t, d, "is removed")
+		}
+		undoWhole(t, d, change(d, member(lt.App, 3, onA)).Number)
+		return newest(d, "a").Remove
+	}
+	equal(t, "whether it does once the prune is reported", removes(true), true)
+	knownbug.ShowsIf(t, !removes(false), "the release from before the prune returns")
 }
