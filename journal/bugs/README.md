@@ -588,6 +588,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The simulator's administrator skipped a step of the restore](the-labs-administrator-never-resumed-keys.md)
 - [The simulator lost a restore's write with its agent](the-model-lost-a-restores-write.md)
 - [A stable address failed or held up a job whose retry had got through](stable-address-fails-a-job-that-retried.md)
+
+## Others
 - [`replicas replace` was refused, and still took effect](a-refused-replacement-took-effect.md)
 - [A replica that could not open its logbooks looked healthy](a-replica-without-logbooks-looked-healthy.md)
 - [A new shipment got a lost one's stamp, and was never delivered](a-shipment-got-a-lost-ones-stamp.md)

@@ -8,7 +8,7 @@
 
 A lease, under which a machine stops its own replicas, would break the promise that apps run on while the controllers are down.
 
-**Cost.** Retiring a dead machine without the flag no longer moves its replicas. So these testers' cases need it: `retired-machine-starts-no-stateful-replica`, `dump-after-an-empty-start-displaces-no-good-one`, `replica-returns-to-no-stale-data-in-silence`, `replaced-controller-forgets-no-restore` and `takeover-on-data-that-was-left-raises-an-alert`.
+**Cost.** Retiring a dead machine without the flag no longer moves its replicas. So these testers' cases need it: `retired-machine-starts-no-stateful-replica`, `dump-after-an-empty-start-displaces-no-good-one`, `replica-returns-to-no-stale-data-in-silence`, `replaced-controller-forgets-no-restore`, `example-backup-outlives-its-database`, `returning-machine-brings-no-stale-dump-as-newest` and `takeover-on-data-that-was-left-raises-an-alert`.
 
 **What is left.** A machine counts as off if it is retired by a ground below level 3, by a lower `machines`, or by the ground's answer to a cluster that has lost its disks.
 
