@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -141,4 +143,17 @@ func TestAnEpochMarksTheNewestCrateThatHasCome(t *testing.T) {
 	if marks := d.Epoch(site, site.Offers[0]).Newest; len(marks) != 1 || marks[0].Box != lt.Box || marks[0].Order != 4 {
 		t.Errorf("the marks are %+v", marks)
 	}
+}
+
+func TestKnownBugAnEpochMarksTheNewestCrateOfEveryBox(t *testing.T) {
+	t.Parallel()
+	const boxes = 257
+	d := lt.New()
+	for n := 1; n <= boxes; n++ {
+		label := message.Crate{Release: lt.Release(n), Box: message.Box{App: fmt.Sprint("db-", n), Name: "dumps"}, Order: int64(n), Files: 1}
+		d.Do(ledger.Command{Crate: &ledger.Heard[ledger.Crate]{Cluster: "a", Body: ledger.Crate{Label: label}}})
+	}
+	d.Do(epochRequest(d, 100, 1))
+	marks := len(d.Epoch(d.Site("a"), d.Site("a").Offers[0]).Newest)
+	knownbug.ShowsIf(t, marks < boxes, fmt.Sprintf("it marks %d of %d", marks, boxes))
 }

@@ -1,8 +1,12 @@
 package ledger_test
 
 import (
+	"math"
+	"slices"
+	"strings"
 	"testing"
 
+	"lodestar/api"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/level"
@@ -36,5 +40,14 @@ func TestKnownBugBelowLevel3AGenerationThatOutranItsPauseStartsAfterALoss(t *tes
 		d.Do(epochRequest(d, 5, 1))
 		pair := d.Pair("a", lt.App)
 		return d.Intent(pair, pair.Newest()).Paused
+	})
+}
+
+func TestKnownBugBelowLevel3ARefusedPurgeIsAuditedAsOne(t *testing.T) {
+	t.Parallel()
+	showsBelowLevel3(t, "its entry does not say that it was a purge", func(d *lt.Fixture) bool {
+		play(t, d, "deploy 1")
+		refused(t, proposedAs(d, api.Caller{Name: "bo"}, order(d, "remove purge")), api.Forbidden, "")
+		return !strings.Contains(slices.Collect(d.Audit("", math.MaxUint64))[0].Detail, "deleting its data")
 	})
 }
