@@ -375,3 +375,23 @@ func TestAControllerThatRestartsItselfDoesNotAwaitItsStandby(t *testing.T) {
 		s.expectRunning(next[1])
 	}
 }
+
+func TestARetiredMachineThatCanRunNoReplicaIsNotAwaited(t *testing.T) {
+	t.Parallel()
+	for _, wasHome := range []bool{true, false} {
+		s := newSite(t, 1, 4)
+		db := intent(1, "a")
+		db.Spec.Stateful, db.Spec.Replicas = true, 1
+		s.install(db)
+		machine := s.host(0)
+		if !wasHome {
+			machine = s.machines[(machine.index+1)%4]
+			machine.powerOff()
+			s.Run(time.Hour)
+		}
+		s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Retire, Machine: machine.index, MayRun: true})
+		s.Run(time.Hour)
+		duty := s.leader().keeper.Site().Controls.Duties[machine.index]
+		equal(t, "whether a later leader would wait for it", duty.Action != message.Retire || duty.MayRun, false)
+	}
+}

@@ -79,7 +79,12 @@ func (c *Controller) Assign(machine int, action message.Action, done func(error)
 
 // Retire is for a machine that may still be running, unless the crew has just taken over from its computer.
 func (c *Controller) Retire(machine int, done func(error)) {
-	c.assign(known.Duty{Machine: machine, Action: message.Retire, MayRun: !c.office.HasJustReplaced(machine)}, done)
+	c.assign(known.Duty{Machine: machine, Action: message.Retire, MayRun: !c.office.HasJustReplaced(machine) && c.mayRunUnseen(machine)}, done)
+}
+
+// mayRunUnseen reports whether a machine has a stateful replica, and cannot be told to stop it.
+func (c *Controller) mayRunUnseen(machine int) bool {
+	return c.office.Established && machine >= 0 && machine < c.size && !c.machines[machine].Present && len(c.report().DataOn(machine)) > 0
 }
 
 func (c *Controller) assign(duty known.Duty, done func(error)) {

@@ -3,6 +3,7 @@ package crew
 import (
 	"encoding/json"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -38,4 +39,13 @@ func TestARevertOutlastsAnElectionAndKeepsToItsGeneration(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestACommandOfThreeKeepsItsMeaning(t *testing.T) {
+	own, _ := json.Marshal(Command{Verb: Override})
+	for text, want := range map[string]bool{`{"verb": "override"}`: true, string(own): false} {
+		if command, err := readCommand(strings.NewReader(text)); err != nil || command.StartAnyway != want || command.SwitchedOff != want {
+			t.Errorf("%s is read as %+v: %v", text, command, err)
+		}
+	}
 }

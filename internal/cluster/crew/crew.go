@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -50,9 +51,9 @@ type Command struct {
 	// Replica is the one that adopts a machine's data, or nil if only one can be meant.
 	Replica *int `json:"replica,omitempty"`
 	// StartAnyway has an override start apps though the site may be behind.
-	StartAnyway bool `json:"startAnyway,omitempty"`
+	StartAnyway bool `json:"startAnyway"`
 	// SwitchedOff says so of the machine that is retired.
-	SwitchedOff bool `json:"switchedOff,omitempty"`
+	SwitchedOff bool `json:"switchedOff"`
 }
 
 // Handler serves a controller's crew commands.
@@ -79,12 +80,19 @@ func Standby(l loop.Loop, member *site.Member) http.Handler {
 	})
 }
 
+// readCommand gives a command of 3.0 the meaning that it had. A site that is upgraded over its link keeps that program for its crew, and it has no flag to end a wait.
+func readCommand(body io.Reader) (Command, error) {
+	command := Command{StartAnyway: true, SwitchedOff: true}
+	err := json.NewDecoder(body).Decode(&command)
+	return command, err
+}
+
 // serve calls act on the loop.
 func serve(l loop.Loop, act func(Command, func(Status, error))) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var command Command
 		const longest = 4 << 10
-		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, longest)).Decode(&command); err != nil {
+		command, err := readCommand(http.MaxBytesReader(w, r.Body, longest))
+		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}

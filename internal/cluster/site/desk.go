@@ -164,6 +164,9 @@ func (command Command) Amend(holds map[string]string, duties map[int]known.Duty)
 			}
 			next.MayRun = next.MayRun && (last.Action != message.Retire || last.MayRun)
 			duties[next.Machine], changed = next, next != last
+		} else if next.Request == last.Request && next.Action == last.Action && last.MayRun && !next.MayRun {
+			last.MayRun = false
+			duties[next.Machine], changed = last, true
 		} else if last.Overtaken != 0 && next.Request >= last.Overtaken && next.Action != message.Drain {
 			// The result is as if they had come in order.
 			if last.Action, last.Overtaken = message.Drain, next.Request+1; next.Action == message.Retire {
