@@ -699,3 +699,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The simulator's administrator skipped a step of the restore](the-labs-administrator-never-resumed-keys.md)
 - [The simulator lost a restore's write with its agent](the-model-lost-a-restores-write.md)
 - [A stable address failed or held up a job whose retry had got through](stable-address-fails-a-job-that-retried.md)
+- [A retired machine that could run nothing kept stateful apps down, and the console and 3.0's command could not end the wait](retired-machine-is-awaited.md)
