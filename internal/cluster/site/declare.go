@@ -225,7 +225,9 @@ func (o *Office) RequestEpoch(post func(kind message.Kind, to contact.Node, key 
 	if nonce := o.epochRequest.nonce; nonce != 0 || o.stalled {
 		ask(nonce)
 	}
-	if site.Doubt.Open() && o.Established {
+	// With no leader, only an epoch request gives a controller the links.
+	asksAlone := site.Doubt.BarsStarts() && o.isUnledSinceOverride() && o.epochRequest.nonce != 0
+	if site.Doubt.Open() && o.Established || asksAlone {
 		ask(site.Doubt.Nonce)
 	}
 }

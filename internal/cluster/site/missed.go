@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -35,6 +36,8 @@ func (o *Office) missedControls(answer message.Epoch) *known.Site {
 	missed := o.missedAtOverride
 	if o.keeper.Site().Doubt.WentBack {
 		missed = o.missedByImages
+	} else if o.isUnledSinceOverride() {
+		missed = o.missedWithNoLeader
 	}
 	news := missed(answer)
 	news.Heard = slices.MaxFunc([]message.Change{answer.Controls, answer.Earlier.Change}, message.Change.Compare)
@@ -71,11 +74,36 @@ func (o *Office) missedAtOverride(answer message.Epoch) *known.Site {
 	if site.Controls.Change() != knew {
 		maps.Copy(duties, site.Controls.Duties)
 	}
-	news := &known.Site{Controls: site.Controls.Revise(o.Position().Epoch, o.Fence.Term, holds, duties), Losses: site.Losses}
-	for _, machine := range heard.Retired.Members() {
-		news.Losses = news.Losses.With(o.returnsTo(machine)...)
+	return &known.Site{Controls: site.Controls.Revise(o.Position().Epoch, o.Fence.Term, holds, duties), Losses: o.lossesAfter(heard)}
+}
+
+// isUnledSinceOverride reports whether this is one of three controllers, has no leader, and has the controls as the crew's override left them.
+func (o *Office) isUnledSinceOverride() bool {
+	site := o.keeper.Site()
+	unled := o.Role == order.Leaderless && !o.alone()
+	return unled && !site.Doubt.WentBack && site.Controls.Change() == site.Declaration.Controls
+}
+
+// missedWithNoLeader takes the ground's controls as they are, if they are later. Only a leader has a term in which to revise them.
+func (o *Office) missedWithNoLeader(answer message.Epoch) *known.Site {
+	heard := answer.Latest()
+	if answer.Earlier.Change.Compare(heard.Change) > 0 {
+		heard = answer.Earlier
+	}
+	news := &known.Site{Controls: recalled(heard)}
+	if heard.Change.Compare(o.keeper.Site().Controls.Change()) > 0 {
+		news.Losses = o.lossesAfter(heard)
 	}
 	return news
+}
+
+// lossesAfter adds to the site's losses what it did for want of some controls.
+func (o *Office) lossesAfter(missed message.Controls) known.Losses {
+	losses := o.keeper.Site().Losses
+	for _, machine := range missed.Retired.Members() {
+		losses = losses.With(o.returnsTo(machine)...)
+	}
+	return losses
 }
 
 // returnsTo names the apps that have gone back to their data on a machine whose retirement was forgotten.

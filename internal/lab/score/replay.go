@@ -313,7 +313,7 @@ func (r *replayer) checkEnd(end float64) {
 	if len(unhooked) > r.site.faults {
 		r.broke(Ordered, end, "generations %v ran without their hooks, more than faults can explain", unhooked)
 	}
-	due := slices.DeleteFunc(slices.Clone(r.intents), func(in *intent) bool { return in.lost && in.began == never })
+	due := slices.DeleteFunc(slices.Clone(r.intents), func(in *intent) bool { return (in.lost || in.gated) && in.began == never })
 	if len(due) == 0 {
 		return
 	}

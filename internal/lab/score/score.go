@@ -174,6 +174,7 @@ func Check(s *scenario.Scenario, events []record.Event) *Result {
 		h.resolveClashes(events)
 	}
 	c.distribute(events)
+	c.findGated()
 
 	needed, deploys := map[uint64]int64{}, s.Deploys()
 	for _, key := range slices.SortedFunc(maps.Keys(c.histories), func(a, b placement) int {

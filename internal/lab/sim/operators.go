@@ -203,7 +203,7 @@ func (rd *reader) note(status api.Status, asked time.Duration) {
 		rd.run.noteJob(status)
 		return
 	}
-	if r := rd.run; r.doubted != 0 && strings.HasPrefix(status.Pending, "nothing starts, since both") {
+	if r := rd.run; r.doubted != 0 && asksForDeploy(status) {
 		r.witness(record.Event{Kind: record.Undeployed, Asked: record.Seconds(r.doubted), T: record.Seconds(r.now()), Cluster: status.Cluster, App: status.App})
 	}
 	reading := play.ReadingOf(status)
@@ -275,4 +275,16 @@ func (r *run) install(op *scenario.Op, done func(play.Answer)) {
 			}
 		})
 	})
+}
+
+// asksForDeploy reports whether a row says that its floor is above every generation. The ground says
+// so of a generation that has not begun, and the cluster of one that a surviving disk remembers.
+func asksForDeploy(status api.Status) bool {
+	if seen := status.Observed; seen != nil && seen.Generation == status.Desired.Generation {
+		var floor uint64
+		if _, err := fmt.Sscanf(seen.Reason, "nothing starts until generation %d or", &floor); err == nil && floor > seen.Generation {
+			return true
+		}
+	}
+	return strings.HasPrefix(status.Pending, "nothing starts, since both")
 }
