@@ -700,3 +700,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The simulator lost a restore's write with its agent](the-model-lost-a-restores-write.md)
 - [A stable address failed or held up a job whose retry had got through](stable-address-fails-a-job-that-retried.md)
 - [A retired machine that could run nothing kept stateful apps down, and the console and 3.0's command could not end the wait](retired-machine-is-awaited.md)
+- [A lone controller waited for an answer that it had not asked for](lone-controller-never-asks-about-its-override.md)
