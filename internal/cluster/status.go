@@ -112,6 +112,8 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 		}
 	} else if left := unpruned(v); note == "" && left != "" {
 		note = truncate(r.Note+"; "+left, app.LongestNote)
+	} else if r.Phase == app.Running && tally.Healthy < tally.Replicas && c.filesNote(a) != "" {
+		note = truncate(note+"; "+c.filesNote(a), app.LongestNote)
 	}
 	return cmp.Or(note, c.restoreNote(a, tally)), stuck
 }

@@ -86,7 +86,7 @@ func (v *View) shortage(version *order.Version, machine int, expected expecting)
 	for resource, amount := range version.Spec.Resources.All() {
 		unbounded := offer.Admits(resource, math.MaxInt64)
 		kept := amount <= v.reservation(own, resource) && (runs || !resource.IsDevice() || offer.Admits(resource, amount))
-		if unbounded || kept {
+		if unbounded || kept && !v.neverHad(own, resource, amount) {
 			continue
 		}
 		if free := offer.Of(resource) - v.reservedByOthers(machine, resource, expected); free < amount {
@@ -94,6 +94,21 @@ func (v *View) shortage(version *order.Version, machine int, expected expecting)
 		}
 	}
 	return ""
+}
+
+// neverHad reports whether a slot reserves an amount only for a fallback that is not known to have run
+// there, and other apps' instances have that room. A smaller upgrade may take a machine that the fallback does not fit.
+func (v *View) neverHad(own *Slot, resource spec.Resource, amount int64) bool {
+	if own == nil || amount <= demand(own.Detail, resource) || own.Settled.Good == app.IDOf(v.Record.Fallback()) {
+		return false
+	}
+	m, taken := &v.Machines[own.Machine], int64(0)
+	for _, s := range m.Slots {
+		if s.App != v.Name {
+			taken += demand(s.Detail, resource)
+		}
+	}
+	return taken > 0 && !m.Offer.Admits(resource, taken+amount)
 }
 
 // crowded reports whether a version would overfill a machine, once all that is on its way there has come.

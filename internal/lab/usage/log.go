@@ -179,6 +179,9 @@ func describe(s message.AppStatus) string {
 	} else if s.Cause == message.OnProbation {
 		text += ", after its probation"
 	}
+	if s.Runs.Failing {
+		text += ", its runs fail"
+	}
 	for _, w := range s.Waiting {
 		text += fmt.Sprintf(", %d waits (%v)", w.Generation, w.Reason)
 	}

@@ -163,7 +163,7 @@ func (p *placement) mayStick(look Look, status message.AppStatus) bool {
 func (p *placement) misrun(look Look, status message.AppStatus) string {
 	now, current := p.log.Now, p.intent(status.Generation)
 	live := only(p.processes, func(process *Process) bool { return !process.Once && process.runsAt(now) })
-	leftInPlace := status.State == message.Failed && (current == nil || current.origin == nil || current.origin.settings.HoldsOnFailure)
+	leftInPlace := status.State == message.Failed && (current == nil || current.origin == nil || current.origin.settings.HoldsOnFailure || p.inheritsHold(current))
 	if !status.State.Settled() || leftInPlace || current == nil || awaitsDecision(status) {
 		return ""
 	}
@@ -175,10 +175,12 @@ func (p *placement) misrun(look Look, status message.AppStatus) string {
 		return p.misreverted(look, status)
 	}
 	settings := current.origin.settings
+	due := now - time.Duration(settings.Every)*time.Minute - mending
+	awaitsNeed := settings.Needs && p.apps[Other(p.app)].downSince(look, due)
 	switch wanted := room(settings, look); {
 	case settings.Job && len(live) > 0:
 		return "an instance runs beside a job"
-	case settings.Every > 0 && !explained && !p.ranSince(current.origin.Version, now-time.Duration(settings.Every)*time.Minute-mending):
+	case settings.Every > 0 && !explained && !awaitsNeed && !p.ranSince(current.origin.Version, due):
 		return "its schedule does not run"
 	case settings.Job:
 	case slices.ContainsFunc(live, func(process *Process) bool { return process.Version != current.origin.Version }):
@@ -191,6 +193,27 @@ func (p *placement) misrun(look Look, status message.AppStatus) string {
 		return "it lacks replicas"
 	}
 	return ""
+}
+
+// inheritsHold reports whether a deploy follows one with onFailure: hold of which something has run, and no generation has succeeded since.
+func (p *placement) inheritsHold(in *intent) bool {
+	return in.Verb == Deploy && slices.ContainsFunc(p.intents, func(held *intent) bool {
+		ran := func(process *Process) bool {
+			return process.Generation == held.Generation && process.Version == held.Version
+		}
+		ends := func(later *intent) bool {
+			between := held.Generation <= later.Generation && later.Generation < in.Generation
+			return between && (later.Verb != Deploy || p.shownAs(later, message.Running) != Never)
+		}
+		return held.Generation < in.Generation && held.settings.HoldsOnFailure && slices.ContainsFunc(p.processes, ran) && !slices.ContainsFunc(p.intents, ends)
+	})
+}
+
+// downSince reports whether a service is shown as failed, and has had no healthy instance since some time.
+func (p *placement) downSince(look Look, t time.Duration) bool {
+	served := func(process *Process) bool { return !process.Once && process.Good < process.To && process.To > t }
+	status := look.app(p.app)
+	return status.State == message.Failed && status.Replicas > 0 && !slices.ContainsFunc(p.processes, served)
 }
 
 // machinesTaken counts the machines that fit some settings, but where the other app has their port or their room. One
