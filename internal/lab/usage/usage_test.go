@@ -304,11 +304,6 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 				strike(l, scenario.StaleDisk, 1, 3*hour)
 			}
 		}},
-		{"an untold loss needs a ground that never heard", "without its data", true, func(l *usage.Log, excused bool) {
-			if loseEveryDiskUnnoticed(l); !excused {
-				groundHears(l, 2)
-			}
-		}},
 		{"a retired machine's data needs a ground that never heard of that", "started without its data", true, func(l *usage.Log, excused bool) {
 			retireAndReturn(l, hour).Crew = true
 			l.Reports = []usage.Report{{At: 2*hour + 10*time.Minute, AsOf: 2*hour + either(excused, -time.Minute, time.Minute), Cluster: cluster}}
@@ -317,14 +312,9 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 		{"a machine that was in reach knows that its data is stale", "without its data", true, func(l *usage.Log, excused bool) {
 			retireAndReturn(l, either(excused, hour, hour/2)).Crew = true
 		}},
-		{"an earlier generation on the same data counts as heard", "without its data", true, func(l *usage.Log, excused bool) {
-			if loseEveryDiskUnnoticed(l); !excused {
-				groundHears(l, 1)
-			}
-		}},
 		{"a restore forgets only what came after its backup", "without its data", true, func(l *usage.Log, excused bool) {
-			loseEveryDiskUnnoticed(l)
-			groundHears(l, 2)
+			retireAndReturn(l, hour).Crew = true
+			l.Reports = []usage.Report{{At: 2*hour + 10*time.Minute, AsOf: 2*hour + time.Minute, Cluster: cluster}}
 			l.Backup, l.Restored = 2*hour+either(excused, 5*time.Minute, 20*time.Minute), 2*hour+30*time.Minute
 		}},
 		{"another's drain brings back only an instance that was spare", "restart number 1", false, func(l *usage.Log, excused bool) {
@@ -544,6 +534,13 @@ func TestEachRuleFindsWhatIsPlantedForIt(t *testing.T) {
 func loseEveryDiskUnnoticed(log *usage.Log) {
 	loseEveryDisk(log, false)
 	strike(log, scenario.StaleDisk, 1, 3*hour)
+}
+
+func TestAnUntoldLossIsFoundThoughTheGroundNeverHeardOfTheData(t *testing.T) {
+	log := soundLog(true)
+	if loseEveryDiskUnnoticed(log); !strings.Contains(fmt.Sprint(usage.Check(log)), "without its data") {
+		t.Errorf("the findings are %v", usage.Check(log))
+	}
 }
 
 func TestNoLossAtBothEndsExcusesAnOlderGeneration(t *testing.T) {
