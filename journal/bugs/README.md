@@ -701,3 +701,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A stable address failed or held up a job whose retry had got through](stable-address-fails-a-job-that-retried.md)
 - [A retired machine that could run nothing kept stateful apps down, and the console and 3.0's command could not end the wait](retired-machine-is-awaited.md)
 - [A lone controller waited for an answer that it had not asked for](lone-controller-never-asks-about-its-override.md)
+- [The checker of commands missed three rules of the manual](checker-missed-three-rules.md)
+- [Going back overfilled a machine that only the upgrade fitted](going-back-overfills-a-machine.md)
+- [A missing replica hid that an app kept older files](missing-replica-hides-kept-files.md)
