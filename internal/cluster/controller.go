@@ -293,7 +293,7 @@ func (c *Controller) receiveIntent(intent message.Intent, done func()) {
 		c.office.HearFromGround(known.Position{Epoch: epoch}, true)
 	}
 	c.takeCalendar(intent.Calendar, func() {
-		c.office.HearOfHolds(intent.Held, func() {
+		c.office.TakeHolds(intent.Held, func() {
 			intent.Calendar, intent.Held = message.Calendar{}, nil
 			c.request(c.app(intent.App), func(r *app.Record) bool { return r.Accept(intent, c.now()) }, done)
 		})

@@ -28,7 +28,8 @@ type Site struct {
 	Losses      Losses      `cbor:"22,keyasint,omitempty"`
 	Deeds       Deeds       `cbor:"620,keyasint,omitempty"`
 	// Heard is the last change to the controls that an answer from the ground knew of. No older word of a hold is news.
-	Heard message.Change `cbor:"621,keyasint,omitzero"`
+	Heard   message.Change `cbor:"621,keyasint,omitzero"`
+	Brought Brought        `cbor:"622,keyasint,omitempty"`
 	// Calendar is the ground's latest.
 	Calendar message.Calendar `cbor:"430,keyasint,omitzero"`
 	Crates   Newest           `cbor:"471,keyasint,omitempty"`
@@ -172,7 +173,7 @@ func (s Site) Merge(o Site) Site {
 		Rosters: rosters, Log: s.Log.Merge(o.Log), Controls: later(s.Controls, o.Controls, Controls.compare), Size: later(s.Size, o.Size, Size.compare),
 		Request: max(s.Request, o.Request), Override: s.Override, Voters: later(s.Voters, o.Voters, Voters.compare), Doubt: later(s.Doubt, o.Doubt, Doubt.compare),
 		Declared: max(s.Declared, o.Declared), Declaration: later(s.Declaration, o.Declaration, Declaration.compare), Losses: s.Losses.Merge(o.Losses),
-		Crates:   s.Crates.Merge(o.Crates),
+		Crates: s.Crates.Merge(o.Crates), Brought: s.Brought.Merge(o.Brought),
 		Calendar: s.Calendar.Merge(o.Calendar), Deeds: s.Deeds.Merge(o.Deeds), Heard: later(s.Heard, o.Heard, message.Change.Compare),
 	}
 }
@@ -182,7 +183,7 @@ func (s Site) Equal(o Site) bool {
 	plain := func(s Site) [8]any {
 		return [...]any{s.Log, s.Size, s.Request, s.Override, s.Doubt, s.Declared, s.Declaration, s.Calendar.Version}
 	}
-	return plain(s) == plain(o) && s.SameMembers(o) && s.Controls.compare(o.Controls) == 0 &&
+	return plain(s) == plain(o) && s.SameMembers(o) && s.Controls.compare(o.Controls) == 0 && slices.Equal(s.Brought, o.Brought) &&
 		s.Calendar.Lost == o.Calendar.Lost && slices.Equal(s.Calendar.Freezes, o.Calendar.Freezes) && slices.Equal(s.Losses, o.Losses) && slices.Equal(s.Deeds, o.Deeds) && s.Heard == o.Heard && slices.Equal(s.Crates, o.Crates)
 }
 

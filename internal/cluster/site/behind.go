@@ -59,7 +59,8 @@ func (o *Office) waive(reason string, done func(error)) {
 		done(nil)
 		return
 	}
-	news := known.Site{Override: o.overrideFor("with --start-anyway: " + reason), Doubt: o.keeper.Site().Doubt}
+	news := o.retakeBrought()
+	news.Override, news.Doubt = o.overrideFor("with --start-anyway: "+reason), o.keeper.Site().Doubt
 	news.Doubt.Waived = news.Doubt.Open()
 	o.keeper.Record(known.Value{Site: &news}, func() {
 		o.config.Member.partner.settle()
