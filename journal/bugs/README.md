@@ -704,3 +704,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The checker of commands missed three rules of the manual](checker-missed-three-rules.md)
 - [Going back overfilled a machine that only the upgrade fitted](going-back-overfills-a-machine.md)
 - [A missing replica hid that an app kept older files](missing-replica-hides-kept-files.md)
+- [With few keepers, a crashed instance stays down while the controllers are](few-keepers-restart-nothing-unasked.md)
+- [A held deploy ran once the crew added `--start-anyway`](start-anyway-runs-a-held-deploy.md)
