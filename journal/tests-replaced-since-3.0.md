@@ -79,7 +79,7 @@ Another model, which wrote none of these changes, read their diffs. No seed or t
 | `score` and `usage` excuse no older start after an override, on a cut-off machine, or after a loss at both ends. Their other excuses are narrowed | Stricter |
 | Both let an app wait for a deploy after a loss at both ends, so seeds 17 and 92 pass | Looser on availability and delivery, as the cost of keeping Ordered. It needs a rebuilt record, no report between, and the ground's request for a deploy. The ground itself says whether its vouching may have lost commands, so needless doubt would pass |
 | `score` allows a wait after an override, and after a lone voter restarts without its standby | Looser likewise, until the ground can have answered. Seed 77000562 passes by this allowance, and not by a fix |
-| Seed 50005470 is now expected to fail | A deleted excuse had hidden its bug, which is listed. But any finding would have passed, even the surviving purged data that it was saved for. Now only the known one does. That change has had no second reader |
+| Seed 50005470 is now expected to fail | A deleted excuse had hidden its bug, which is listed. But any finding would have passed, even the surviving purged data that it was saved for. Now only the known one does |
 | `usage`: a required generation with a hook may wait for a decision after a new epoch | As the manual says, and narrower than at 1b64f1cb |
 | Tests give `--start-anyway` or `--switched-off` | The same demands, and new tests have the defaults. But neither the simulator nor the fault run gives `--start-anyway` |
 | `TestCrashedInstanceRestartsWithNoControllerInReach`, `TestRestartWithNoControllerChecksItsFilesAfterItsWait`, `TestOneControllerNeedsNoOtherComputerAfterAPowerCut`, `TestASiteOfTwoComputersGoesOnWithEither` | Easier faults. Each demanded a start that could break Ordered, and new tests demand the wait. So one of two computers no longer recovers from a power cut with no link and no person |
@@ -102,3 +102,26 @@ Another model, which wrote none of these changes, read their diffs. No seed or t
 | [A fix of unknown base](bugs/fix-of-unknown-base.md) | Not shown. The histories look the same, but a refusal that asks for `--built-on` needs no round trip, and breaks no promise |
 | [A return to a retired machine](bugs/unreported-data-is-lost-in-silence.md) | Not shown. The histories look the same, but the entry names only a test that demands the start. A replica waits for a person in other such doubts |
 | [Power cuts and probation](bugs/power-cuts-pass-three-replicas.md) | Shown only where no spell of power outlasts the release's instances. A site that stays up could ask for more than an hour. For two replicas, a test's bound on time stopped the fix, though the promise lets a fault make a probation later |
+
+## From 3a61b8c0 to 8b2e209e
+
+Another model, which wrote none of these changes, read their diffs. `test/faults` is unchanged. The four new allowances have saved seeds, but no planted case shows where each ends.
+
+| Change | Verdict |
+|---|---|
+| Seed 50005470 may fail only by its known finding | Stricter. Surviving purged data has other words, and fails it |
+| `sim`: the cluster's own note counts as asking for a deploy | The witness missed a true status. It needs a floor above the newest generation, and the other conditions stand. So the allowance for a loss at both ends covers more runs, and a needlessly high floor would pass there |
+| `score`: a later wave is not due while its canary awaits a deploy | The checker was wrong: it demanded what `checkWaves` forbids. Only a generation that never began is spared. It would also spare one that had been promoted by hand |
+| `usage`: failing runs begin a new look | As strict. The rule on waves already read them |
+| `usage`: a deploy that inherits `onFailure: hold` need not revert | The checker was wrong by the manual. The allowance ends with a success, or any command that is no deploy |
+| `usage`: no scheduled run is due while a needed service is down | The checker was wrong, and the allowance is narrower than the manual's |
+| `TestAnExcuseCoversOnlyWhatThePromisesAllow` | Stricter: the loss that two rows excused must now be found. The row on restores still tries both ways |
+| `TestSeedsDrawEveryKeyAndEveryFlag` exempts `SwitchedOff` | Right: it is true only of a dead machine, and two players set it. Every earlier field is still demanded. Nothing demands that a seed reach those players |
+| `knownbug.ShowsIf` | The same logic |
+| `TestConsoleNamesTheDataThatARetirementGivesUp` ticks the new box | The same demands |
+| Seed 41900589 | New, listed, and expected to fail. It has one finding, the known one, but any would pass |
+
+The product's changes were read too, as of 8b2e209e:
+
+- Since b086620e, a second plain retirement of a cut-off machine acts as `--switched-off`, and its stateful replica runs twice. `Report.DataOn` leaves out retired machines, so the mark is cleared. The cluster's test rig shows it for the ground and the crew, and not with the earlier `crew.go` and `requests.go`.
+- An override by the command of 3.0 acts as `--start-anyway`. The changelog says so, but the promises and known issues do not.
