@@ -84,7 +84,12 @@ func (c *Controller) Retire(machine int, done func(error)) {
 
 // mayRunUnseen reports whether a machine has a stateful replica, and cannot be told to stop it.
 func (c *Controller) mayRunUnseen(machine int) bool {
-	return c.office.Established && machine >= 0 && machine < c.size && !c.machines[machine].Present && len(c.report().DataOn(machine)) > 0
+	return c.office.Established && machine >= 0 && machine < c.size && !c.machines[machine].Present && c.mayHaveReplica(machine)
+}
+
+// mayHaveReplica is true of any machine that is retired already, since reports leave its data out.
+func (c *Controller) mayHaveReplica(machine int) bool {
+	return c.controls.retired(machine) || len(c.report().DataOn(machine)) > 0
 }
 
 func (c *Controller) assign(duty known.Duty, done func(error)) {

@@ -2,12 +2,14 @@ package crew
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"lodestar/internal/cluster"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/platform/nettest"
 )
 
@@ -48,4 +50,17 @@ func TestACommandOfThreeKeepsItsMeaning(t *testing.T) {
 			t.Errorf("%s is read as %+v: %v", text, command, err)
 		}
 	}
+}
+
+func TestKnownBugAnOverrideByTheCommandOfThreeWaitsForTheGround(t *testing.T) {
+	command, err := readCommand(strings.NewReader(`{"verb": "override"}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, func() error {
+		if command.StartAnyway {
+			return errors.New("it starts apps at once")
+		}
+		return nil
+	})
 }
