@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/spec"
 )
@@ -48,6 +50,7 @@ func TestARuntimeSyncsBeforeItAcknowledges(t *testing.T) {
 
 func restoreAndPurge(t *testing.T) {
 	r := newRig(t)
+	must(0, unix.Prctl(unix.PR_SET_DUMPABLE, 1, 0, 0, 0)) // a runtime without root hides its memory and its files from its user, and so from strace
 	top := t.TempDir()
 	must(0, os.Chmod(filepath.Dir(top), 0o755))
 	volume := openDir(top, "shared")
