@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -32,7 +33,7 @@ func TestTwoRepositoriesInOnePlaceMayHaveAFileInCommon(t *testing.T) {
 			writeApplied(t, dir, app, onMoon, "")
 			writeApplied(t, dir, "common", onMoon, "")
 			if remote != "" {
-				giveRemote(t, dir, remote+app)
+				must(0, exec.Command("sh", "-c", `git init -q "$0" && git -C "$0" remote add origin "$1"`, dir, remote+app).Run())
 			}
 			s.run("apply --prune -f "+dir, []int{0, 3}[i])
 		}
@@ -59,16 +60,10 @@ func TestASetThatOnlyItsPathNamedTakesOnItsRemote(t *testing.T) {
 	writeApplied(t, dir, "web", onMoon, "")
 	cache := writeApplied(t, dir, "cache", onMoon, "")
 	s.run("apply --prune -f "+dir, 0)
-	giveRemote(t, dir, "https://git.example/fleet")
+	must(0, exec.Command("sh", "-c", `git init -q "$0" && git -C "$0" remote add origin https://git.example/fleet`, dir).Run())
 	s.run("apply --prune -f "+dir, 0, "2 unchanged")
 	must(0, os.Remove(cache))
 	writeApplied(t, dir, "store", onMoon, "")
 	s.run("apply --prune -f "+dir, 0)
 	s.wants("store@moon web@moon")
-}
-
-// giveRemote makes a directory a checkout. The family reaps every child, so os/exec could not wait for this one.
-func giveRemote(t *testing.T, dir, remote string) {
-	t.Helper()
-	launch(t, []string{"/bin/sh", "-c", `git init -q "$0" && git -C "$0" remote add origin "$1"`}, nil, dir, remote).exits(0)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"lodestar/api"
+	"lodestar/internal/lab/family"
 	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/level"
 )
@@ -223,10 +224,10 @@ func TestConsoleEndsASaveThatHangs(t *testing.T) {
 	b.visit("app?name=hello")
 	b.press("Pause")
 	b.tabTo("Pause")
-	s.ground[0].Signal(syscall.SIGSTOP)
+	family.Signal(syscall.SIGSTOP, s.ground[0].PID)
 	b.keys(kb.Enter)
 	b.sees("It may or may not be saved")
-	s.ground[0].Signal(syscall.SIGCONT)
+	family.Signal(syscall.SIGCONT, s.ground[0].PID)
 	eventually(t, "an answer", func() bool {
 		return evaluate[bool](b, `document.querySelector('dialog[open] .primary')?.click(), !document.querySelector('dialog[open]')`)
 	})

@@ -14,6 +14,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"lodestar/api"
+	"lodestar/internal/lab/family"
 	"lodestar/internal/platform/tooltest"
 )
 
@@ -201,9 +202,9 @@ func TestConsoleKeepsToRolesAndSaysWhenItIsOutOfTouch(t *testing.T) {
 		t.Errorf("the browser is let in by itself, with status %d", status)
 	}
 
-	s.ground[0].Signal(syscall.SIGSTOP)
+	family.Signal(syscall.SIGSTOP, s.ground[0].PID)
 	b.sees("No connection to the ground", "Not live")
-	s.ground[0].Signal(syscall.SIGCONT)
+	family.Signal(syscall.SIGCONT, s.ground[0].PID)
 	b.sees("● Live")
 	s.run("token revoke vi", 0)
 	b.sees("You were signed out")

@@ -14,6 +14,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/image/imagetest"
+	"lodestar/internal/lab/family"
 	"lodestar/internal/runtime/kube/kubetest"
 )
 
@@ -45,15 +46,15 @@ func TestConsoleListsAndCountsEveryTroubleWithCausesFirst(t *testing.T) {
 	s.run("deploy --cluster moon -f "+script(t, "exec sleep 600", "  machines: {gpu: ture}\n"), 0)
 	b := s.console()
 	b.sees("1 stuck", "label")
-	machine.Signal(syscall.SIGKILL)
+	family.Signal(syscall.SIGKILL, machine.PID)
 	b.sees("1 machine down", "moon/machine/1")
 	// What the moon last says will stand, so it must not be that a node has stalled.
 	client := s.client()
 	eventually(t, "a report of those two troubles alone", func() bool {
-		relay.Signal(syscall.SIGSTOP)
+		family.Signal(syscall.SIGSTOP, relay.PID)
 		troubles := slices.DeleteFunc(must(client.Alerts(t.Context())), func(a api.Alert) bool { return a.Cluster != "moon" || a.Kind == api.ClusterOverdue })
 		if len(troubles) != 2 {
-			relay.Signal(syscall.SIGCONT)
+			family.Signal(syscall.SIGCONT, relay.PID)
 		}
 		return len(troubles) == 2
 	})
@@ -66,7 +67,7 @@ func TestConsoleListsAndCountsEveryTroubleWithCausesFirst(t *testing.T) {
 
 	// The list outlasts the replica that gave it, and a visit to another page.
 	b.sees("generation 2 is pending")
-	s.ground[0].Signal(syscall.SIGSTOP)
+	family.Signal(syscall.SIGSTOP, s.ground[0].PID)
 	b.visit("audit")
 	b.sees("No connection to the ground")
 	b.visit("")

@@ -15,6 +15,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/release"
+	"lodestar/internal/lab/family"
 	"lodestar/internal/lab/stage"
 	"lodestar/internal/node/config"
 	"lodestar/internal/protocol/spec"
@@ -200,7 +201,7 @@ func TestNoSubmissionIsLostDoubledOrSlowWhenTheLeaderFails(t *testing.T) {
 			defer pace.Stop()
 			for i := range count {
 				if <-pace.C; i == perSecond {
-					s.ground[leader].Signal(signal)
+					family.Signal(signal, s.ground[leader].PID)
 				}
 				operators.Go(func() {
 					submission, began := first, time.Now()

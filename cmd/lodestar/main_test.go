@@ -72,7 +72,7 @@ func launch(t *testing.T, program, env []string, args ...string) command {
 	c := command{Child: child, t: t, args: args, output: output.Name()}
 	t.Cleanup(func() {
 		if !c.Gone() {
-			c.KillTree()
+			family.Signal(syscall.SIGKILL, family.Freeze(c.PID)...)
 			<-c.Done
 		}
 		if t.Failed() {
@@ -135,14 +135,14 @@ func shows(t *testing.T, env, args []string, words ...string) {
 
 func (c command) kill() {
 	if !c.Gone() { // or its number may be another's
-		c.Signal(syscall.SIGKILL)
+		family.Signal(syscall.SIGKILL, c.PID)
 	}
 	<-c.Done
 }
 
 func (c command) interrupt() command {
 	if !c.Gone() { // or its number may be another's
-		c.Signal(syscall.SIGINT)
+		family.Signal(syscall.SIGINT, c.PID)
 	}
 	return c
 }

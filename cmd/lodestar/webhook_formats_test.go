@@ -17,6 +17,7 @@ import (
 
 	webhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
+	"lodestar/internal/lab/family"
 	"lodestar/internal/platform/tooltest"
 )
 
@@ -94,7 +95,7 @@ receivers: [{name: pager, webhook_configs: [{url: %q}]}]`, pager.URL))
 	s.run("deploy --cluster moon -f "+failingScript(t, "exit 1"), 0)
 	failed := `"alertname":"rollout-failed"`
 	pager.gets(`"status":"firing"`, failed, `"app":"hello"`, `"cluster":"moon"`, `"generation":"1"`, `"severity":"critical"`)
-	manager.Signal(syscall.SIGKILL)
+	family.Signal(syscall.SIGKILL, manager.PID)
 	<-manager.Done
 	s.killGround(s.leader())
 	startManager()

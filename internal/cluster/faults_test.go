@@ -51,9 +51,7 @@ func TestCrashedInstanceRestartsWithNoControllerInReach(t *testing.T) {
 	t.Parallel()
 	s := installed(t, 3)
 	host := s.host(0)
-	for _, c := range s.controllers {
-		c.PowerOff()
-	}
+	host.Partition()
 	s.Run(time.Minute)
 	host.exit(s.instances(web)[0].ID, 0, "exit status 1")
 	s.Run(time.Minute)
@@ -140,7 +138,7 @@ func TestMachineThatFreezesBeforeARestartWakesAGenerationLater(t *testing.T) {
 
 func TestRestartWithNoControllerChecksItsFilesAfterItsWait(t *testing.T) {
 	t.Parallel()
-	s := installed(t, 1)
+	s := installed(t, 3)
 	host, crashing := s.host(0), s.instances(web)[0].ID
 	host.Partition()
 	s.Run(time.Minute)
@@ -148,10 +146,10 @@ func TestRestartWithNoControllerChecksItsFilesAfterItsWait(t *testing.T) {
 	s.Run(5 * time.Second)
 	host.damage(releaseOf("a"))
 	s.Run(time.Hour)
-	equal(t, "starts", len(s.starts), 1)
+	equal(t, "starts", len(s.starts), 3)
 	host.Heal()
 	s.Run(time.Hour)
-	s.expectRunning("a")
+	s.expectRunning("a a a")
 }
 
 func TestTimeSpentWaitingForAPermitIsNotHeldAgainstARelease(t *testing.T) {

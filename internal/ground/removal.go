@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -31,7 +30,6 @@ func (g *Ground) foreseeRemoval(submission api.Submission, quoted api.Saved, don
 		target := &quoted.Clusters[i]
 		if generation, installed := g.installations(target.Name, submission.App); len(installed) > 0 {
 			target.Removal = &api.Removal{Generation: generation}
-			_, target.Removal.Unpruned, _ = strings.Cut(g.ledger.Pair(target.Name, submission.App).Reported().Note, message.UnprunedNote)
 			targets[target.Removal] = installed
 		}
 	}
@@ -49,7 +47,7 @@ func (g *Ground) foreseeRemoval(submission api.Submission, quoted api.Saved, don
 				}
 				parts = append(parts, read[from])
 			}
-			parts[0].Generation, parts[0].Unpruned = removal.Generation, removal.Unpruned
+			parts[0].Generation = removal.Generation
 			*removal = joinRemovals(parts)
 		}
 	}, func() { done(quoted, nil) })

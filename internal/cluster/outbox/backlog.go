@@ -31,7 +31,8 @@ func (d *Dock) Backlog() string {
 	for _, b := range d.boxes {
 		for at, needed := range d.needed(b.crates) {
 			c := b.crates[at]
-			if needed && !c.on(d.self) && !d.isNew(c) {
+			isNew := d.caughtUp && d.loop.Elapsed()-c.seen < loop.Wall(d.loop, retryAfter)
+			if needed && !c.on(d.self) && !isNew {
 				files += c.Files
 			}
 		}
@@ -43,16 +44,11 @@ func (d *Dock) Backlog() string {
 	return ""
 }
 
-// isNew reports whether a crate has just been made, so that a controller which keeps up may still be copying it.
-func (d *Dock) isNew(c *held) bool {
-	return d.caughtUp && d.loop.Elapsed()-c.seen < loop.Wall(d.loop, retryAfter)
-}
-
 // Backlog says which second copies this machine has yet to make for a lone controller, or is empty.
 func (m *Machine) Backlog() string {
 	crates := 0
-	for id, o := range m.steps {
-		if o.Step == fetch && !m.stock.has(id) {
+	for _, o := range m.steps {
+		if o.Step == fetch {
 			crates++
 		}
 	}

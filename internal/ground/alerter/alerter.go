@@ -38,8 +38,9 @@ type Alerter struct {
 
 // finding is one look at the fleet.
 type finding struct {
-	alerts []api.Alert
-	noted  map[string]api.Alert
+	alerts   []api.Alert
+	noted    map[string]api.Alert
+	webhooks []ledger.Webhook
 	// canChange is set once every replica applies Alerting.Changed, and Alert.Within.
 	canChange bool
 }
@@ -49,14 +50,14 @@ func (a Alerter) Run(ctx context.Context) {
 	posters := map[string]*poster{}
 	sighted, merger := map[string]time.Time{}, newMerger()
 	for wait.For(ctx, lookEvery) {
-		if found, err := loop.Ask(ctx, a.Loop, a.look); err != nil && ctx.Err() == nil {
-			a.Log.Warn("cannot look for alerts", "error", err)
-		} else if news := merger.news(found, sighted, time.Now()); len(news.Begun)+len(news.Changed)+len(news.Ended) > 0 {
-			_ = a.commit(ctx, news) // what fails is found again by the next look, here or on the next leader
+		found, _ := loop.Ask(ctx, a.Loop, a.look)
+		if news := merger.news(found, sighted, time.Now()); len(news.Begun)+len(news.Changed)+len(news.Ended) > 0 {
+			// What fails is found again by the next look, here or on the next leader.
+			if a.commit(ctx, news) == nil {
+				found, _ = loop.Ask(ctx, a.Loop, func(done func(finding, error)) { done(finding{webhooks: a.webhooks()}, nil) })
+			}
 		}
-		// What has been noted is posted, whatever became of the look.
-		hooks, _ := loop.Ask(ctx, a.Loop, func(done func([]ledger.Webhook, error)) { done(a.webhooks(), nil) })
-		for _, hook := range hooks {
+		for _, hook := range found.webhooks {
 			if posters[hook.ID] == nil {
 				posters[hook.ID] = &poster{}
 			}
@@ -90,7 +91,7 @@ func (a Alerter) look(done func(finding, error)) {
 		return
 	}
 	ground.Oversee(a.Ground, func(view status.View) (found finding, err error) {
-		found = finding{noted: map[string]api.Alert{}}
+		found = finding{noted: map[string]api.Alert{}, webhooks: view.Ledger.Webhooks()}
 		found.canChange = view.Ledger.Allows(ledger.Command{Alerting: &ledger.Alerting{Changed: []api.Alert{{}}}}) == nil
 		for alert := range view.Ledger.NotedAlerts() {
 			found.noted[alert.Key()] = alert

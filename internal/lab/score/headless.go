@@ -159,7 +159,6 @@ func (s *site) findUnheardOverrides(cluster string, events []record.Event) {
 			}
 		}
 		s.unheardOverrides = append(s.unheardOverrides, stretch{t, heard})
-		s.waits = append(s.waits, stretch{t, s.answered(t+s.patience, s.patience)})
 	}
 }
 

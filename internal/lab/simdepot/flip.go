@@ -23,16 +23,15 @@ const (
 const manifestChunk = math.MaxUint32
 
 // Flip damages one drawn part, if there is any. Nobody knows until it is used or scrubbed.
-// It names the app of a release that it damages.
-func (d *Depot) Flip(part Part, random *rand.Rand) (app string, flipped bool) {
+func (d *Depot) Flip(part Part, random *rand.Rand) bool {
 	s := map[Part]*store{Chunk: d.releases, Manifest: d.releases, Patch: d.patches, File: d.installed}[part]
 	if len(s.order) == 0 {
-		return "", false
+		return false
 	}
 	id, chunk := s.order[random.IntN(len(s.order))], uint32(0)
 	switch {
 	case part == File && d.checked[id] > 0:
-		return "", false
+		return false
 	case part == Manifest:
 		chunk = manifestChunk
 	case part == Chunk:
@@ -40,10 +39,7 @@ func (d *Depot) Flip(part Part, random *rand.Rand) (app string, flipped bool) {
 	}
 	s.damage(id, chunk)
 	d.scrubLater()
-	if s == d.releases {
-		app = d.release(id).app
-	}
-	return app, true
+	return true
 }
 
 // Read checks a whole release, as a reader of all its chunks does.

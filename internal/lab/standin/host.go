@@ -84,6 +84,6 @@ func (h *host) kill(n config.Node) {
 	child := h.running[n.Target()]
 	delete(h.running, n.Target())
 	h.mu.Unlock()
-	child.Signal(unix.SIGKILL)
+	family.Signal(unix.SIGKILL, child.PID)
 	<-child.Done
 }

@@ -170,9 +170,6 @@ func (a *applier) run(ctx context.Context) error {
 		}
 	}
 	a.dropMended(results, changes)
-	if err := a.checkHeard(changes); err != nil {
-		failures = append(failures, err)
-	}
 	if err := a.nameStillFrozen(ctx, changes); err != nil {
 		failures = append(failures, err)
 	}

@@ -11,8 +11,6 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"lodestar/internal/platform/tooltest"
 )
 
 func TestFloodIsBoundedAndItsDroppedLinesAreCounted(t *testing.T) {
@@ -68,7 +66,7 @@ func TestTail(t *testing.T) {
 func TestALogIsBoundedWhereHolesCannotBePunched(t *testing.T) {
 	dir := t.TempDir()
 	if err := unix.Mount("plain", dir, "ramfs", 0, ""); err != nil {
-		tooltest.Lacks(t, "the right to mount: "+err.Error())
+		t.Skipf("cannot mount a file system: %v", err)
 	}
 	defer func() { _ = unix.Unmount(dir, unix.MNT_DETACH) }()
 	path := filepath.Join(dir, "log")

@@ -100,9 +100,7 @@ func Unready(o Object) error {
 		}
 		return is("Complete", "it has not completed")
 	case "Pod":
-		if HasStoppedServing(o) {
-			return errors.New("it has ended, as when its node shuts down")
-		} else if status.Text("phase") == "Succeeded" {
+		if status.Text("phase") == "Succeeded" {
 			return nil
 		}
 		return is("Ready", "it is not ready")
@@ -119,11 +117,6 @@ func Unready(o Object) error {
 		}
 	}
 	return nil
-}
-
-// HasStoppedServing reports whether a Pod that was to run for ever has ended. No kubelet starts it again.
-func HasStoppedServing(o Object) bool {
-	return o.Ref().Type() == "Pod" && o.Text("spec", "restartPolicy") == "Always" && IsOver(o)
 }
 
 // verdicts are the conditions in which controllers sum an object up.

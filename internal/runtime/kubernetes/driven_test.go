@@ -37,8 +37,6 @@ type driven struct {
 	lines strings.Builder
 	// before is called ahead of each write, as a freeze would come.
 	before func(kube.Write)
-	// started is set once a write has let a Job run.
-	started bool
 }
 
 func (m *machine) drive(desired plan.Desired) *driven {
@@ -80,9 +78,7 @@ func (d *driven) isCalledOff() {
 
 func (d *driven) Write(ctx context.Context, write kube.Write) (kube.Object, error) {
 	d.before(write)
-	live, err := d.server.Write(ctx, write)
-	d.started = d.started || write.Verb != kube.Deleting && live.Get("spec", "suspend") == false
-	return live, err
+	return d.server.Write(ctx, write)
 }
 
 func (d *driven) skip(by time.Duration) *driven {

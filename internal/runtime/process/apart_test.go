@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"lodestar/internal/cluster/agent"
-	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/runtime/landlock"
 	"lodestar/internal/runtime/shim"
 )
@@ -25,7 +24,7 @@ func must[T any](value T, err error) T {
 
 func needRoot(t *testing.T) {
 	if os.Geteuid() != 0 {
-		tooltest.Lacks(t, "root")
+		t.Skip("only root can change user")
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -97,7 +96,7 @@ func TestANoexecMachineRefusesWhatItCannotRunAndSaysSo(t *testing.T) {
 	needRoot(t)
 	r := newRig(t)
 	if err := unix.Mount("hardened", r.Own("releases"), "tmpfs", unix.MS_NOEXEC, "mode=711"); err != nil {
-		tooltest.Lacks(t, "the right to mount: "+err.Error())
+		t.Skipf("cannot mount a file system: %v", err)
 	}
 	defer func() { _ = unix.Unmount(r.Own("releases"), unix.MNT_DETACH) }()
 	r.prepare(testRelease)

@@ -6,13 +6,11 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-
-	"lodestar/internal/platform/tooltest"
 )
 
 func TestDataChangesHandsWhateverItsFilesAreNamed(t *testing.T) {
 	if os.Geteuid() != 0 {
-		tooltest.Lacks(t, "root")
+		t.Skip("only root can give files away")
 	}
 	dir := t.TempDir()
 	file := filepath.Join(dir, "caf\xe9", "menu")

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/cluster/agent"
-	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -28,7 +27,7 @@ func TestAReadOnlyVolumeCoversItsDisksAndNotItsWritableVolumes(t *testing.T) {
 	top := openDir(r.dir, "..", "top")
 	disk, out := openDir(top, "a disk"), openDir(top, "out")
 	if err := unix.Mount("disk", disk, "tmpfs", 0, "mode=777"); err != nil {
-		tooltest.Lacks(t, "the right to mount: "+err.Error())
+		t.Skipf("cannot mount a file system: %v", err)
 	}
 	defer func() { _ = unix.Unmount(disk, unix.MNT_DETACH) }()
 	instance := script("a", fmt.Sprintf(`cd %s; for d in . "a disk" out out/in; do touch "$d/f" 2>/dev/null && echo "$d"; done; echo end`, top))

@@ -20,7 +20,6 @@ const (
 	// orphanPoll paces the search for new orphans during a stop. The kernel does not announce them.
 	orphanPoll = 100 * time.Millisecond
 	memoryPoll = time.Second
-	groupPoll  = time.Second
 )
 
 // tree is a command's processes. All are the shim's descendants, since it
@@ -47,11 +46,9 @@ func (t *tree) attend(first int, exits, stops <-chan os.Signal) {
 	if t.launching = t.Kind == Container; !t.launching {
 		t.started(first)
 	}
-	var measure, timeout, follow <-chan time.Time
-	tied := tethers{}
+	var measure, timeout <-chan time.Time
 	if t.Timeout != 0 {
-		timeout, follow = time.After(t.Timeout), time.Tick(groupPoll)
-		tied.add(first)
+		timeout = time.After(t.Timeout)
 	}
 	if t.Memory != 0 && t.Cgroup == "" {
 		measure = time.Tick(memoryPoll)
@@ -66,8 +63,6 @@ func (t *tree) attend(first int, exits, stops <-chan os.Signal) {
 		select {
 		case <-exits:
 		case <-again:
-		case <-follow:
-			tied.follow()
 		case <-stops:
 			t.outcome.Interrupted = t.outcome.Interrupted || t.killAt.IsZero()
 			t.stop()
@@ -149,14 +144,14 @@ func (t *tree) signal() {
 	for _, p := range processes {
 		switch { // a process may be gone already
 		case late:
-			_ = p.Signal(unix.SIGKILL)
+			_ = unix.Kill(p.PID, unix.SIGKILL)
 		case !isChild(p) || t.launching || t.signalled[p.Group]:
 		case t.Kind == Container:
 			t.signalled[p.Group] = true
-			_ = p.Signal(t.Signal)
+			_ = unix.Kill(p.PID, t.Signal)
 		default:
 			t.signalled[p.Group] = true
-			_ = p.SignalGroup(t.Signal)
+			_ = unix.Kill(-p.Group, t.Signal)
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/platform/loop/looptest"
-	"lodestar/internal/platform/tooltest"
 )
 
 // inline does its blocking work at once.
@@ -83,7 +82,7 @@ func TestDataOnADiskWithoutAttributesIsFoundWithoutItsTags(t *testing.T) {
 	dir := t.TempDir()
 	data := filepath.Join(dir, "data", "db")
 	if err := errors.Join(os.MkdirAll(data, 0o700), unix.Mount("plain", data, "ramfs", 0, "")); err != nil {
-		tooltest.Lacks(t, "the right to mount: "+err.Error())
+		t.Skipf("cannot mount a file system: %v", err)
 	}
 	defer func() { _ = unix.Unmount(data, unix.MNT_DETACH) }()
 	tags, err := Open(inline{looptest.New(t, 1)}, dir, "moon")
