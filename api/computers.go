@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 )
 
 // DirectHeader asks a standby to turn a request away. It would otherwise pass it on, perhaps to another region.
@@ -43,13 +45,43 @@ type NewStandby struct {
 // ReplaceReplica returns once the replacement is sure to happen. The new replica then catches up.
 func (c *Client) ReplaceReplica(ctx context.Context, replacement Replacement) (Amendment, error) {
 	replacement.RequestID = cmp.Or(replacement.RequestID, rand.Text())
-	return call[Amendment](ctx, c, http.MethodPost, "/v1/replicas/replace", replacement)
+	return c.reseat(ctx, "/v1/replicas/replace", replacement)
 }
 
 // SetStandby adds, moves or removes the standby.
 func (c *Client) SetStandby(ctx context.Context, standby NewStandby) (Amendment, error) {
 	standby.RequestID = cmp.Or(standby.RequestID, rand.Text())
-	return call[Amendment](ctx, c, http.MethodPost, "/v1/replicas/standby", standby)
+	return c.reseat(ctx, "/v1/replicas/standby", standby)
+}
+
+// reseat asks for a change of computers. Each replica judges that by whom it reaches, so
+// one's refusal is final only once every other that was asked has answered too.
+func (c *Client) reseat(ctx context.Context, path string, change any) (Amendment, error) {
+	data, err := json.Marshal(change)
+	if err != nil {
+		return Amendment{}, err
+	}
+	var mu sync.Mutex
+	var refusal error
+	unanswered := 0
+	return hedge(ctx, c, func(ctx context.Context, to route) (Amendment, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if refusal == nil {
+			unanswered++
+			mu.Unlock()
+			told, err := exchange[Amendment](ctx, c, to.unpinned(), http.MethodPost, path, data)
+			mu.Lock()
+			if unanswered--; KindOf(err) != Conflict {
+				return told, err
+			}
+			refusal = err
+		}
+		if unanswered > 0 {
+			return Amendment{}, Errorf(Unavailable, "a silent replica may yet make the change, though another says: %v", refusal)
+		}
+		return Amendment{}, refusal
+	})
 }
 
 // ComputersOf gives the ground's, as the replica that has come furthest knows them.

@@ -69,7 +69,7 @@ type DataDoubt struct {
 	App     string `json:"app"`
 	Replica int    `json:"replica"`
 	Machine int    `json:"machine"`
-	Kind    string `json:"kind" enum:"missing,untagged,rival,left"`
+	Kind    string `json:"kind" enum:"missing,untagged,rival,left,outdated,purged"`
 }
 
 // Machine is one of a cluster's controllers or workers.

@@ -13,6 +13,8 @@ type Removal struct {
 	Keeps   []string `json:"keeps,omitempty"`
 	// Unsure are those of Deletes that may never have been made, or may have gone already.
 	Unsure []string `json:"unsure,omitempty"`
+	// Unpruned is what the cluster reports that earlier versions have left. A removal tries to delete that too.
+	Unpruned string `json:"unpruned,omitempty"`
 	// Unread says why those are empty or incomplete, if a release could not be read.
 	Unread string `json:"unread,omitempty"`
 }

@@ -24,10 +24,14 @@ type Replica struct {
 	Epoch      uint64 `json:"epoch"`
 	// Lacking counts the releases that it has yet to copy from the others.
 	Lacking int `json:"lacking"`
+	// Lost counts those that no replica has, as after a partial restore.
+	Lost int `json:"lost,omitempty"`
 	// LackingFiles counts the fetched files that it has yet to copy, and LackingLogbooks is set while it copies those.
 	LackingFiles    int  `json:"lackingFiles,omitempty"`
 	LackingLogbooks bool `json:"lackingLogbooks,omitempty"`
 	Stalled         bool `json:"stalled,omitempty"`
+	// NoLogbooks is set if it could not open its logbooks, and so lacks them until it restarts.
+	NoLogbooks bool `json:"noLogbooks,omitempty"`
 	// Deaf is set if it does not hear a link that another replica does.
 	Deaf bool `json:"deaf,omitempty"`
 	// Keyless is set if it lacks the version of the ground's key that is in use.
@@ -103,12 +107,16 @@ func (r Replica) Describe() string {
 		return "it lacks the ground's key; install its new keys file, and restart it"
 	case r.Deaf:
 		return "it does not hear a link that the others do"
+	case r.NoLogbooks:
+		return "it cannot open its logbooks; mend what its log names, or move its data/logbooks aside, and restart it"
 	case r.Notice != "":
 		return r.Notice
 	case r.Short:
 		return "short of disk: the last of it is for urgent deploys"
 	case r.Lacks() != "":
 		return "lacks " + r.Lacks()
+	case r.Lost > 0 && r.Leader != r.Index:
+		return fmt.Sprintf("no replica has %d releases or crates", r.Lost)
 	case r.Leader == r.Index:
 		return "leader"
 	}

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"encoding/json"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/platform/nettest"
+	"lodestar/internal/platform/wait"
 )
 
 func TestTheOnlyReplicaInReachMayStallForSeconds(t *testing.T) {
@@ -21,4 +23,32 @@ func TestTheOnlyReplicaInReachMayStallForSeconds(t *testing.T) {
 			t.Errorf("got %+v and %v", replicas, err)
 		}
 	})
+}
+
+func TestAChangeOfComputersIsNotCalledRefusedWhileAReplicaMayStillMakeIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		slow  http.HandlerFunc
+		takes time.Duration
+		want  api.Kind
+	}{
+		"it makes it":      {func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(api.Amendment{}) }, 5 * time.Second, api.KindOf(nil)},
+		"it refuses too":   {refusing(api.Conflict), 5 * time.Second, api.Conflict},
+		"it never answers": {nil, time.Hour, api.Unavailable},
+	} {
+		nettest.Test(t, func(t *testing.T) {
+			slow := func(w http.ResponseWriter, r *http.Request) {
+				_, _ = io.Copy(io.Discard, r.Body)
+				if wait.For(r.Context(), c.takes) {
+					c.slow(w, r)
+				}
+			}
+			client := func() *api.Client {
+				return dial(t, time.Minute, slow, refusing(api.Conflict), refusing(api.Unavailable))
+			}
+			_, replaced := client().ReplaceReplica(t.Context(), api.Replacement{})
+			if _, set := client().SetStandby(t.Context(), api.NewStandby{}); api.KindOf(replaced) != c.want || api.KindOf(set) != c.want {
+				t.Errorf("%s: got %v and %v", name, replaced, set)
+			}
+		})
+	}
 }

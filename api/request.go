@@ -32,6 +32,8 @@ type OneOff struct {
 	Replica *int `json:"replica,omitempty" cbor:"141,keyasint,omitzero"`
 	// BreakFreeze is for restart, and is as in Submission.
 	BreakFreeze bool `json:"breakFreeze,omitempty" cbor:"430,keyasint,omitempty"`
+	// SwitchedOff is for retire. Without it, the stateful replicas of a machine that is out of reach do not move.
+	SwitchedOff bool `json:"switchedOff,omitempty" cbor:"620,keyasint,omitempty"`
 }
 
 var oneOffActions = []message.Action{message.ReadLogs, message.Restart, message.Drain, message.Retire, message.Enlist, message.Fetch, message.Adopt, message.Discard}

@@ -239,6 +239,8 @@ type Saved struct {
 	Clusters []Target `json:"clusters"`
 	// Warnings say what is known not to work as asked. None keeps a submission from being saved.
 	Warnings Warnings `json:"warnings,omitempty"`
+	// Notes are a trial's, if the ground has its release: where that will not run as it might elsewhere.
+	Notes []string `json:"notes,omitempty"`
 	// Hotfix is the urgent generation that was saved before this one, if any target could take it.
 	Hotfix *Saved `json:"hotfix,omitempty"`
 }

@@ -26,7 +26,8 @@ type waiter struct {
 	query  Query
 	wanted Generation
 	rows   []Status
-	done   bool
+	// newest is set if no generation was named.
+	newest, done bool
 }
 
 func (c *Client) waiterFor(ctx context.Context, query Query, generation uint64) (*waiter, error) {
@@ -39,7 +40,7 @@ func (c *Client) waiterFor(ctx context.Context, query Query, generation uint64) 
 		return nil, err
 	}
 	rows, err = awaited(rows, query, wanted)
-	return &waiter{query: query, wanted: wanted, rows: rows}, err
+	return &waiter{query: query, wanted: wanted, rows: rows, newest: generation == 0}, err
 }
 
 // follow watches until all of some waiters are done, or one has failed. watched must cover their rows.
@@ -92,7 +93,7 @@ func (c *Client) update(ctx context.Context, w *waiter, newer []Status, whole bo
 			return nil
 		}
 		shown = shown && row.shows(generation)
-		troubled = troubled || row.waveHalted() || row.shows(generation) && row.Observed.State == StateFailed
+		troubled = troubled || row.waveHalted() || row.behindFailure() || row.shows(generation) && row.Observed.State == StateFailed
 	}
 	if !shown && !troubled {
 		return nil
@@ -107,11 +108,21 @@ func (c *Client) update(ctx context.Context, w *waiter, newer []Status, whole bo
 	}
 	// A halted wave ends the wait only once no other row can still come to a result.
 	personal := func(r Status) bool { return !r.shows(generation) && !r.stranded(wanted) }
-	if err = cmp.Or(failures(app, wanted, w.rows, later), takenBack(app, wanted, w.rows, later)); err == nil && !slices.ContainsFunc(w.rows, personal) {
+	if err = cmp.Or(failures(app, wanted, w.rows, later), takenBack(app, wanted, w.rows, later), w.passedByLost()); err == nil && !slices.ContainsFunc(w.rows, personal) {
 		err = unfinished(app, wanted, w.rows)
 	}
 	w.done = err != nil || shown
 	return err
+}
+
+// passedByLost fails a wait for the newest generation, if a cluster shows a later one than the ground has for it.
+func (w *waiter) passedByLost() error {
+	for _, row := range w.rows {
+		if w.newest && row.shows(row.Desired.Generation+1) && (!row.Desired.Removal || row.Observed.State != StateRemoved) {
+			return Errorf(Failed, "%s has generation %d of %s, which the ground has lost, in place of generation %d; deploy again", row.Cluster, row.Observed.Generation, row.App, row.Desired.Generation)
+		}
+	}
+	return nil
 }
 
 // successors reads the generations after one, newest first, as far as any row shows them where that one has not taken effect.
@@ -213,14 +224,19 @@ const HaltedWave = "halted: "
 
 func (s Status) waveHalted() bool { return s.Halted && strings.HasPrefix(s.Pending, HaltedWave) }
 
+// FailedPartner ends the Pending of a row that waits for a failed generation of another app.
+const FailedPartner = "has failed there"
+
+func (s Status) behindFailure() bool { return s.Halted && strings.HasSuffix(s.Pending, FailedPartner) }
+
 // WithdrawnBy begins the Pending of a generation that a later one keeps from ever beginning.
 const WithdrawnBy = "withdrawn by generation "
 
-// stranded reports whether a row's wave is halted, for a generation or for the one that has taken its place there.
+// stranded reports whether a row's wave is halted, or what it needs has failed, for a generation or for the one that has taken its place there.
 func (s Status) stranded(wanted Generation) bool {
 	own, _ := wanted.on(s.Cluster)
 	replaced := strings.HasPrefix(own.Reason, WithdrawnBy) || strings.HasPrefix(own.Reason, HaltedWave)
-	return !s.shows(wanted.Generation) && s.waveHalted() && (s.Desired.Generation == wanted.Generation || replaced)
+	return !s.shows(wanted.Generation) && (s.waveHalted() || s.behindFailure()) && (s.Desired.Generation == wanted.Generation || replaced)
 }
 
 func (c *Client) generation(ctx context.Context, app string, number uint64) (Generation, error) {
@@ -292,7 +308,7 @@ func (g Generation) fulfilledOn(cluster string, later []Generation) bool {
 func unfinished(app string, wanted Generation, rows []Status) error {
 	for _, row := range rows {
 		if row.stranded(wanted) {
-			return Errorf(Failed, "generation %d of %s has not begun on %s, and is %s", wanted.Generation, app, row.Cluster, row.Pending)
+			return Errorf(Failed, "generation %d of %s has not begun on %s, and is %s%s", wanted.Generation, app, row.Cluster, HaltedWave, strings.TrimPrefix(row.Pending, HaltedWave))
 		} else if wanted.Purge && row.shows(wanted.Generation) && row.Observed.Unpurged {
 			return Errorf(Failed, "generation %d of %s has not purged all of %s yet: %s", wanted.Generation, app, row.Cluster, cmp.Or(row.Observed.Reason, "a machine is out of reach"))
 		}

@@ -61,3 +61,21 @@ func TestAWaitFailsForADeployThatWasTakenBackBeforeItRan(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitForTheNewestFailsWhereALostGenerationRunsInstead(t *testing.T) {
+	const row = `{"cluster": "a", "desired": {"generation": 1}, "observed": {"generation": 2, "state": "running"}}`
+	client := dial(t, time.Minute, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case strings.HasSuffix(r.URL.Path, "/watch"):
+			fmt.Fprintf(w, "data: {\"whole\": true, \"rows\": [%s]}\n\n", row)
+		case strings.HasSuffix(r.URL.Path, "/status"):
+			fmt.Fprintf(w, "[%s]", row)
+		default:
+			_ = json.NewEncoder(w).Encode([]api.Generation{{Generation: 1, Action: api.Deploy, Clusters: []api.Outcome{{Name: "a", State: api.StateRunning}}}})
+		}
+	})
+	_, newest := client.Wait(t.Context(), api.Query{App: "web"}, 0)
+	if _, named := client.Wait(t.Context(), api.Query{App: "web"}, 1); api.KindOf(newest) != api.Failed || named != nil {
+		t.Errorf("the wait for the newest gave %v, and that for generation 1 %v", newest, named)
+	}
+}

@@ -195,3 +195,9 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Testing IP links, plans, the console and the audit](tested/t-net.md)
 - [Testing four testers' fixes](tested/t-mends.md)
 - [Testing replicas' data after a loss](tested/t-recovery.md)
+- [Suspicions about the ground that needed no fix](suspicions-ground.md)
+- [Suspicions about outboxes and restores that needed no fix](suspicions-data.md)
+- [Suspicions about the cluster that needed no fix](suspicions-cluster.md)
+- [Suspicions about sites that needed no fix](suspicions-sites.md)
+- [Suspicions about delivery that are no bugs now](suspicions-delivery.md)
+- [A known issue that had been fixed already](suspicions-lists.md)

@@ -47,7 +47,7 @@ Drawing ops that the ground loses failed 5 of the first 247 such cases.
 | A cluster waited for good, with every disk empty and the ground's last keepers gone | The ground could not declare, and the crew was refused | The override uses the ground's floors |
 | An extra replica stayed for an hour | The rollout had lost its release, and stopped no spare until it ended | Any beyond the count are stopped |
 | Purged data survived an override (seed 50005470) | The keepers that knew of the purge were given up. The ground had seen it done, so the next deploy did not name it, and started on a machine that had been away | Every intent names the last purge seen done. Sending it again as a removal was rejected: below a floor, that would stop a newer release |
-| A deploy was never delivered (seed 50003885) | The ground lost a term with two disks, and gave a new shipment the stamp of a lost one. The cluster kept the old, and its inventory seemed to confirm the new | The ground skips a stamp that the site has shown, and a confirmation must list the patches. Still open: an inventory that comes late, and lists them all as unasked pieces |
+| A deploy was never delivered (seed 50003885) | The ground lost a term with two disks, and gave a new shipment the stamp of a lost one. The cluster kept the old, and its inventory seemed to confirm the new | The ground skips a stamp that the site has shown, and a confirmation must list the patches. [One that lists them as unasked pieces](bugs/a-shipment-got-a-lost-ones-stamp.md) is none |
 | A cluster was never shown again after the ground was vouched for (seed 60001382) | A relay dropped the one receipt that told of the new epoch, so the ground ignored every report | Such a report has the receipt sent again |
 | A cluster was never shown (seed 60046013) | A relay held a report with a higher stamp, signed with a key since replaced. The ground refused it, and the cluster could not verify it to move past it | A relay drops a notice that no longer verifies, when it would outrank one that does |
 

@@ -288,3 +288,9 @@ All 32 profiles ran on 9a686bfc, under a load that reached 480 on 17 cores. **It
 **`upgrade` was late, and not stuck.** No patch of the whole program was finished in the first five minutes, in which the ground's replicas were killed ten times, upgraded themselves, and went through 22 terms. A build does not outlive its process, so earlier ones were probably cut short; only a finished one is logged. The last took 122 s, and ended about 160 s into the 180 allowed. Both relays proved the program just after the last status, and site-02's first controller had begun it. Why the build took so long is not traced beyond the load, and 3.0 was not run for comparison.
 
 **In `crashes`, the machine was being drained.** That its stop fell between the command's end and the exit is inferred from the code, since stops are not logged. The unit test is the evidence for the fix.
+
+## Seed 958799, with narrower excuses
+
+All 33 profiles on 3a61b8c0 broke no promise, in 22,176 operations and 3,302 faults. They include `third`, in which a fleet of 3.0 upgrades and goes back. Each of the 125 rules caught its plant. Other work took the load to about 260 for part of the run.
+
+The rules now judge stateful replicas on sites that have lost a disk, and excuse no restart of an older generation. An empty start needs a decision that came before it, if the replica was waiting for one. A gap excuses a missing exit only where the site had a cause for one.

@@ -59,3 +59,69 @@ Another reader checked those tightenings, `found_none` in the fault run, and the
 - After a start on a full disk, `found_none` misses a loss that leaves the same oldest file.
 - `surelyPurged` needs a look that shows the removal, so it misses a purge that arrives with the next deploy. Any skew of a controller's clock turns it off.
 - No rule demands that secrets be suspended after a restore, or that this ends by itself.
+
+## Since 1b64f1cb
+
+Another model, which wrote none of these changes, read their diffs. No seed or time limit of a fault test has changed.
+
+### Put back
+
+| Change | Verdict |
+|---|---|
+| "None depends on a clock" gained an exception for an open bug | A weaker promise. Its words are back, and the bug is a known issue |
+| The promise that old code gets no new Files excepted a lost log, for the newest too | Weaker, and needlessly so: `TestOldCodeGetsNoLaterFilesAfterALostLog` passes. That exception is gone |
+| Known issues that were deleted after a partial fix or a warning | What is left of each is listed again, with no test yet: a retired replica's twin, a replaced first computer, a chart's empty address, a restore without root, `export ground`, an old directory below level 3, a site that only calls out, and a repeated deploy. So is what the fix of a lifted hold leaves |
+
+### Tests and checkers
+
+| Change | Verdict |
+|---|---|
+| `score` and `usage` excuse no older start after an override, on a cut-off machine, or after a loss at both ends. Their other excuses are narrowed | Stricter |
+| Both let an app wait for a deploy after a loss at both ends, so seeds 17 and 92 pass | Looser on availability and delivery, as the cost of keeping Ordered. It needs a rebuilt record, no report between, and the ground's request for a deploy. The ground itself says whether its vouching may have lost commands, so needless doubt would pass |
+| `score` allows a wait after an override, and after a lone voter restarts without its standby | Looser likewise, until the ground can have answered. Seed 77000562 passes by this allowance, and not by a fix |
+| Seed 50005470 is now expected to fail | A deleted excuse had hidden its bug, which is listed. But any finding would have passed, even the surviving purged data that it was saved for. Now only the known one does |
+| `usage`: a required generation with a hook may wait for a decision after a new epoch | As the manual says, and narrower than at 1b64f1cb |
+| Tests give `--start-anyway` or `--switched-off` | The same demands, and new tests have the defaults. But neither the simulator nor the fault run gives `--start-anyway` |
+| `TestCrashedInstanceRestartsWithNoControllerInReach`, `TestRestartWithNoControllerChecksItsFilesAfterItsWait`, `TestOneControllerNeedsNoOtherComputerAfterAPowerCut`, `TestASiteOfTwoComputersGoesOnWithEither` | Easier faults. Each demanded a start that could break Ordered, and new tests demand the wait. So one of two computers no longer recovers from a power cut with no link and no person |
+| `TestAFirstDeployDuringALossOfKeepersLosesDataOnlyIfAMachineMayHave` | Looser on false alarms, as the cost of ending a silent loss. It demands that very alert, and silence if no machine restarted |
+| `TestAPurgeKeepsItsDateThroughALossOfEveryDisk`, and the expected failures that must now pass | Stricter |
+| `sim`: the operator runs `keys resume` when a restored ground doubts a quota | As narrow as that refusal. The deploy must still arrive |
+| `test/faults`: replicas are judged after lost disks, doubts last longer, a logbook's gap needs a cause, and 3.0 is upgraded | Stricter, and a cut-off machine's older restart is no longer excused. A twin on a machine with a fault still is, so the run would miss that bug's return |
+| `taken-comes-home-whole` accepts a file as the run flipped it | Right for the app's own folder, and only those bytes pass. It goes by name, so it would also accept a flipped copy of that name elsewhere. That this explains the two earlier failures is inferred |
+| Signals check whose process id they have, tests that lack root fail in CI, and CI runs fewer packages at once | The same demands, or more, under less load |
+
+### Bugs that are given up
+
+| Entry | Verdict |
+|---|---|
+| [A site put back whole](bugs/site-put-back-starts-what-it-knew.md), [a recent image](bugs/recent-image-raises-no-data-lost.md), [two old ground disks](bugs/two-old-ground-disks-reuse-a-number.md), [a generation that was only saved](bugs/lost-disks-bar-what-was-only-saved.md), [an alert from after the backup](bugs/an-alert-from-after-the-backup-never-ends.md), [an image in an argument](bugs/kubernetes-image-in-an-argument.md) | Accepted |
+| [A start after a freeze](bugs/start-after-a-freeze.md) | Accepted, since a cluster must act by itself. A hook on a silent machine does take that wait |
+| [The runtimes' six](bugs/runtimes-cannot-tell.md) | The histories look the same in each. For the file of mode 0600 a person is there to be asked, and the entry names no promise that a refusal would break |
+| [A revoked site's reports](bugs/a-restored-ground-believes-a-revoked-site.md) | Not shown. The histories look the same, but status may be unknown after a restore. Waiting for another site, or for `keys resume`, would cost only time |
+| [The quota after a restore](bugs/quota-after-a-restore.md) | A real attempt, but a trade and no proof. The promise allows a refusal, and `keys resume` ends that with no round trip |
+| [A fix of unknown base](bugs/fix-of-unknown-base.md) | Not shown. The histories look the same, but a refusal that asks for `--built-on` needs no round trip, and breaks no promise |
+| [A return to a retired machine](bugs/unreported-data-is-lost-in-silence.md) | Not shown. The histories look the same, but the entry names only a test that demands the start. A replica waits for a person in other such doubts |
+| [Power cuts and probation](bugs/power-cuts-pass-three-replicas.md) | Shown only where no spell of power outlasts the release's instances. A site that stays up could ask for more than an hour. For two replicas, a test's bound on time stopped the fix, though the promise lets a fault make a probation later |
+
+## From 3a61b8c0 to 8b2e209e
+
+Another model, which wrote none of these changes, read their diffs. `test/faults` is unchanged. The four new allowances have saved seeds, but no planted case shows where each ends.
+
+| Change | Verdict |
+|---|---|
+| Seed 50005470 may fail only by its known finding | Stricter. Surviving purged data has other words, and fails it |
+| `sim`: the cluster's own note counts as asking for a deploy | The witness missed a true status. It needs a floor above the newest generation, and the other conditions stand. So the allowance for a loss at both ends covers more runs, and a needlessly high floor would pass there |
+| `score`: a later wave is not due while its canary awaits a deploy | The checker was wrong: it demanded what `checkWaves` forbids. Only a generation that never began is spared. It would also spare one that had been promoted by hand |
+| `usage`: failing runs begin a new look | As strict. The rule on waves already read them |
+| `usage`: a deploy that inherits `onFailure: hold` need not revert | The checker was wrong by the manual. The allowance ends with a success, or any command that is no deploy |
+| `usage`: no scheduled run is due while a needed service is down | The checker was wrong, and the allowance is narrower than the manual's |
+| `TestAnExcuseCoversOnlyWhatThePromisesAllow` | Stricter: the loss that two rows excused must now be found. The row on restores still tries both ways |
+| `TestSeedsDrawEveryKeyAndEveryFlag` exempts `SwitchedOff` | Right: it is true only of a dead machine, and two players set it. Every earlier field is still demanded. Nothing demands that a seed reach those players |
+| `knownbug.ShowsIf` | The same logic |
+| `TestConsoleNamesTheDataThatARetirementGivesUp` ticks the new box | The same demands |
+| Seed 41900589 | New, listed, and expected to fail. It has one finding, the known one, but any would pass |
+
+The product's changes were read too, as of 8b2e209e:
+
+- Since b086620e, a second plain retirement of a cut-off machine acts as `--switched-off`, and its stateful replica runs twice. `Report.DataOn` leaves out retired machines, so the mark is cleared. The cluster's test rig shows it for the ground and the crew, and not with the earlier `crew.go` and `requests.go`.
+- An override by the command of 3.0 acts as `--start-anyway`. The changelog says so, but the promises and known issues do not.

@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"lodestar/api"
-	"lodestar/internal/lab/family"
 )
 
 func TestALeaderThatWakesFromAFreezePostsNoOldAlerts(t *testing.T) {
@@ -43,8 +42,8 @@ func TestALeaderThatWakesFromAFreezePostsNoOldAlerts(t *testing.T) {
 	eventually(t, "the first post", asked.Load)
 
 	frozen := s.leader()
-	family.Signal(syscall.SIGSTOP, s.ground[frozen].PID)
-	defer family.Signal(syscall.SIGCONT, s.ground[frozen].PID)
+	s.ground[frozen].Signal(syscall.SIGSTOP)
+	defer s.ground[frozen].Signal(syscall.SIGCONT)
 	client := s.client()
 	eventually(t, "the next leader's posts", func() bool {
 		if seconds.Load() == 0 {
@@ -55,7 +54,7 @@ func TestALeaderThatWakesFromAFreezePostsNoOldAlerts(t *testing.T) {
 	})
 	late.Store(true)
 	thaw()
-	family.Signal(syscall.SIGCONT, s.ground[frozen].PID)
+	s.ground[frozen].Signal(syscall.SIGCONT)
 	s.awaitReplicas("its return", func(replicas []api.Replica) bool {
 		return !slices.ContainsFunc(replicas, func(r api.Replica) bool { return !r.Healthy || r.Leader != replicas[0].Leader })
 	})

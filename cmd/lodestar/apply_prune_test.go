@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -33,7 +32,7 @@ func TestTwoRepositoriesInOnePlaceMayHaveAFileInCommon(t *testing.T) {
 			writeApplied(t, dir, app, onMoon, "")
 			writeApplied(t, dir, "common", onMoon, "")
 			if remote != "" {
-				must(0, exec.Command("sh", "-c", `git init -q "$0" && git -C "$0" remote add origin "$1"`, dir, remote+app).Run())
+				giveRemote(t, dir, remote+app)
 			}
 			s.run("apply --prune -f "+dir, []int{0, 3}[i])
 		}
@@ -60,10 +59,16 @@ func TestASetThatOnlyItsPathNamedTakesOnItsRemote(t *testing.T) {
 	writeApplied(t, dir, "web", onMoon, "")
 	cache := writeApplied(t, dir, "cache", onMoon, "")
 	s.run("apply --prune -f "+dir, 0)
-	must(0, exec.Command("sh", "-c", `git init -q "$0" && git -C "$0" remote add origin https://git.example/fleet`, dir).Run())
+	giveRemote(t, dir, "https://git.example/fleet")
 	s.run("apply --prune -f "+dir, 0, "2 unchanged")
 	must(0, os.Remove(cache))
 	writeApplied(t, dir, "store", onMoon, "")
 	s.run("apply --prune -f "+dir, 0)
 	s.wants("store@moon web@moon")
+}
+
+// giveRemote makes a directory a checkout. The family reaps every child, so os/exec could not wait for this one.
+func giveRemote(t *testing.T, dir, remote string) {
+	t.Helper()
+	launch(t, []string{"/bin/sh", "-c", `git init -q "$0" && git -C "$0" remote add origin "$1"`}, nil, dir, remote).exits(0)
 }

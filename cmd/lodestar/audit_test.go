@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"lodestar/api"
@@ -64,5 +65,36 @@ func TestAnApplyThatIsRefusedForWantOfRightsIsAudited(t *testing.T) {
 	s.as("nav", "deployer --app nav-*").run("apply --set nav -f "+scriptWith(t, "true", "  targets: {clusters: [moon]}"), 3)
 	if got := s.tried("nav"); !slices.Equal(got, []string{"deploy hello[moon]"}) {
 		t.Error(got)
+	}
+}
+
+func TestARefusalNamesTheTokenMachineOrPurgeThatWasTried(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	s.run("deploy --cluster moon,mars --wave ring=canary -f "+writeApp(t, 1), 0)
+	for _, name := range []string{"viewer", "revoked"} {
+		refused := s.with("LODESTAR_TOKEN=" + s.run("token create "+name+" --role viewer", 0))
+		if name == "revoked" {
+			s.run("token revoke revoked", 0)
+		}
+		for line, want := range map[string]string{
+			"token create intruder --role admin": "intruder", "token revoke victim": "victim", "machines retire mars 0": "machine 0",
+			"remove hello --cluster mars --purge": "its data", "rollout promote hello": "mars",
+		} {
+			refused.run(line, 3)
+			if entry := must(s.client().Audit(t.Context(), "", name, api.Page{})).Entries[0]; !strings.Contains(fmt.Sprint(entry), want) {
+				t.Errorf("%s, by %s: the log has %v", line, name, entry)
+			}
+		}
+	}
+}
+
+func TestTheLogbookHasADrainOrARetirementFromTheGround(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	s.startMoon()
+	for _, verb := range []string{"drain", "retire", "enlist"} {
+		s.run("machines "+verb+" moon 0", 0)
+		s.shows("events --cluster moon --since 30d", "machine/0: by an operator, "+verb)
 	}
 }

@@ -47,3 +47,14 @@ func TestARefusedPruneOfAGroupsFailureEnds(t *testing.T) {
 	must(0, os.Remove(job))
 	s.run("apply --set s --prune -f "+dir, 3, "front needs job")
 }
+
+func TestAWaitEndsBehindAMigrationThatHasFailed(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	s.startMoon()
+	writeApplied(t, dir, "front", onMoon, "  needs: [job]\n")
+	write(t, filepath.Join(dir, "job.yaml"), "kind: Job\nmetadata: {name: job}\nspec: {artifact: files, command: [sh, -c, exit 3], targets: "+onMoon+"}\n")
+	s.run("apply -f "+dir, 0)
+	s.shows("history job", "failed")
+	s.run("wait front --timeout 1m", 4, "has not begun on moon", "which has failed there")
+}

@@ -10,7 +10,6 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"lodestar/api"
-	"lodestar/internal/lab/family"
 	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/level"
 )
@@ -224,10 +223,10 @@ func TestConsoleEndsASaveThatHangs(t *testing.T) {
 	b.visit("app?name=hello")
 	b.press("Pause")
 	b.tabTo("Pause")
-	family.Signal(syscall.SIGSTOP, s.ground[0].PID)
+	s.ground[0].Signal(syscall.SIGSTOP)
 	b.keys(kb.Enter)
 	b.sees("It may or may not be saved")
-	family.Signal(syscall.SIGCONT, s.ground[0].PID)
+	s.ground[0].Signal(syscall.SIGCONT)
 	eventually(t, "an answer", func() bool {
 		return evaluate[bool](b, `document.querySelector('dialog[open] .primary')?.click(), !document.querySelector('dialog[open]')`)
 	})

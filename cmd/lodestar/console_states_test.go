@@ -140,6 +140,7 @@ func TestConsoleNamesTheDataThatARetirementGivesUp(t *testing.T) {
 	b.sees("Machine 0 has the data of hello. Retiring it gives that up")
 	b.until(primaryIsDisabled)
 	b.fill("Give up that data", " ")
+	b.fill("It is switched off", " ")
 	b.confirm("Retire, and give up")
 	b.until(`/data is given up.*hello/.test(document.querySelector('.answer .warning')?.innerText) && !document.querySelector('.answer .running')`)
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"lodestar/api"
-	"lodestar/internal/lab/family"
 	"lodestar/internal/platform/tooltest"
 )
 
@@ -202,9 +201,9 @@ func TestConsoleKeepsToRolesAndSaysWhenItIsOutOfTouch(t *testing.T) {
 		t.Errorf("the browser is let in by itself, with status %d", status)
 	}
 
-	family.Signal(syscall.SIGSTOP, s.ground[0].PID)
+	s.ground[0].Signal(syscall.SIGSTOP)
 	b.sees("No connection to the ground", "Not live")
-	family.Signal(syscall.SIGCONT, s.ground[0].PID)
+	s.ground[0].Signal(syscall.SIGCONT)
 	b.sees("● Live")
 	s.run("token revoke vi", 0)
 	b.sees("You were signed out")

@@ -14,7 +14,6 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/image/imagetest"
-	"lodestar/internal/lab/family"
 	"lodestar/internal/runtime/kube/kubetest"
 )
 
@@ -46,15 +45,15 @@ func TestConsoleListsAndCountsEveryTroubleWithCausesFirst(t *testing.T) {
 	s.run("deploy --cluster moon -f "+script(t, "exec sleep 600", "  machines: {gpu: ture}\n"), 0)
 	b := s.console()
 	b.sees("1 stuck", "label")
-	family.Signal(syscall.SIGKILL, machine.PID)
+	machine.Signal(syscall.SIGKILL)
 	b.sees("1 machine down", "moon/machine/1")
 	// What the moon last says will stand, so it must not be that a node has stalled.
 	client := s.client()
 	eventually(t, "a report of those two troubles alone", func() bool {
-		family.Signal(syscall.SIGSTOP, relay.PID)
+		relay.Signal(syscall.SIGSTOP)
 		troubles := slices.DeleteFunc(must(client.Alerts(t.Context())), func(a api.Alert) bool { return a.Cluster != "moon" || a.Kind == api.ClusterOverdue })
 		if len(troubles) != 2 {
-			family.Signal(syscall.SIGCONT, relay.PID)
+			relay.Signal(syscall.SIGCONT)
 		}
 		return len(troubles) == 2
 	})
@@ -67,7 +66,7 @@ func TestConsoleListsAndCountsEveryTroubleWithCausesFirst(t *testing.T) {
 
 	// The list outlasts the replica that gave it, and a visit to another page.
 	b.sees("generation 2 is pending")
-	family.Signal(syscall.SIGSTOP, s.ground[0].PID)
+	s.ground[0].Signal(syscall.SIGSTOP)
 	b.visit("audit")
 	b.sees("No connection to the ground")
 	b.visit("")

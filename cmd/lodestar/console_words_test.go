@@ -56,3 +56,17 @@ func TestConsoleCallsNoReleaseOnProbationASuccessAndNamesAMisfit(t *testing.T) {
 	b.sees("no machine fits")
 	b.lacks("no contact is planned")
 }
+
+func TestConsoleClaimsNoRevertOfAFailureThatIsHeld(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	s.startMoon()
+	s.run("deploy --cluster moon -f "+script(t, "exec sleep 600", ""), 0)
+	s.run("wait hello", 0)
+	s.run("deploy --cluster moon -f "+scriptWith(t, "exit 1", "  rollout: {onFailure: hold, minHealthy: 100h, deadline: 100h}\n"), 0)
+	s.run("wait hello", 4)
+	b := s.console()
+	b.visit("app?name=hello")
+	b.sees("exit status 1", "Last report")
+	b.lacks("Turned back")
+}

@@ -15,7 +15,6 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/release"
-	"lodestar/internal/lab/family"
 	"lodestar/internal/lab/stage"
 	"lodestar/internal/node/config"
 	"lodestar/internal/protocol/spec"
@@ -201,7 +200,7 @@ func TestNoSubmissionIsLostDoubledOrSlowWhenTheLeaderFails(t *testing.T) {
 			defer pace.Stop()
 			for i := range count {
 				if <-pace.C; i == perSecond {
-					family.Signal(signal, s.ground[leader].PID)
+					s.ground[leader].Signal(signal)
 				}
 				operators.Go(func() {
 					submission, began := first, time.Now()

@@ -112,6 +112,25 @@ func TestAnImageFromARegistryRunsAndIsInflatedWhereTheQuotaAllows(t *testing.T) 
 	s.run(strings.Replace(deploy("1"), "deploy --cluster moon,mars", "apply --prune", 1), 1, "cannot reach the registry")
 }
 
+func TestConsoleNotesAnImagesVolumeAndInflatesItsHotfix(t *testing.T) {
+	t.Parallel()
+	s, dir := twoArchitectures(t), t.TempDir()
+	image := sparseImage(runtime.GOARCH)
+	image.Config.Volumes = map[string]struct{}{"/var/lib/db": {}}
+	archive := write(t, filepath.Join(dir, "web.tar"), string(imagetest.Layout(image).Tar()))
+	fix := write(t, filepath.Join(dir, "fix.tar"), string(imagetest.Layout(sparseImage(runtime.GOARCH)).Tar()))
+	app := write(t, filepath.Join(dir, "app.yaml"), "metadata: {name: hello}\nspec: {runtime: container, artifact: web.tar, targets: {clusters: [moon]}}")
+	inflated, _ := s.saved("deploy --dry-run --artifact " + fix + " -f " + app)
+	b := s.console()
+	b.goTo("d", "Deploy")
+	b.choose("spec", app)
+	b.choose("archive", archive)
+	b.sees("This would be generation 1", `"/var/lib/db" lasts for one start`)
+	b.until(`(box => (box.value = 'archive', ['input', 'change'].every(name => box.dispatchEvent(new Event(name, {bubbles: true})))))(document.querySelector('[name=hotfix]'))`)
+	b.choose("fix", fix)
+	b.sees(inflated.Release[:12])
+}
+
 func TestConsoleStoresAnImageAsDeployDoes(t *testing.T) {
 	t.Parallel()
 	s, dir := twoArchitectures(t), t.TempDir()

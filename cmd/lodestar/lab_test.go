@@ -9,11 +9,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
-	"lodestar/internal/lab/family"
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/spread"
@@ -97,7 +95,7 @@ func TestAHostThatLosesPowerRejoinsWithItsRecord(t *testing.T) {
 		notebook, _ := os.ReadFile(filepath.Join(dirs[1], "notebook"))
 		return regexp.MustCompile(`"seconds":[1-9]`).Match(notebook)
 	})
-	family.Signal(syscall.SIGKILL, family.Freeze(second.PID)...)
+	second.KillTree()
 	<-second.Done
 	host(1).exits(0)
 	first.exits(0)

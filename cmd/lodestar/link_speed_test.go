@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"lodestar/api"
-	"lodestar/internal/lab/family"
 )
 
 // measuredProgram is this checkout's build, or the one that LODESTAR_MEASURE names by its path.
@@ -84,7 +83,7 @@ func TestGigabitsThroughARelay(t *testing.T) {
 			in.program = wrapped(t, pinEach(t, program, len(roles), 4)[i]...)
 		}
 		if in.install(role...); i == 1 {
-			family.Signal(syscall.SIGSTOP, in.running[role[0]].PID) // or the ground would find the link open early
+			in.running[role[0]].Signal(syscall.SIGSTOP) // or the ground would find the link open early
 		}
 	}
 	in.program = program
@@ -112,7 +111,7 @@ func TestGigabitsThroughARelay(t *testing.T) {
 		return time.Now()
 	}
 	first, second := in.stored("relay/orbiter"), in.stored("relay/lander")
-	family.Signal(syscall.SIGCONT, in.running["relay/orbiter"].PID)
+	in.running["relay/orbiter"].Signal(syscall.SIGCONT)
 	opening := launch(t, []string{program}, environment(in.out), "contacts", "apply", trunks(0))
 	began := passes(first, size/1000)
 	took := passes(second, size).Sub(began)

@@ -72,7 +72,7 @@ func launch(t *testing.T, program, env []string, args ...string) command {
 	c := command{Child: child, t: t, args: args, output: output.Name()}
 	t.Cleanup(func() {
 		if !c.Gone() {
-			family.Signal(syscall.SIGKILL, family.Freeze(c.PID)...)
+			c.KillTree()
 			<-c.Done
 		}
 		if t.Failed() {
@@ -135,14 +135,14 @@ func shows(t *testing.T, env, args []string, words ...string) {
 
 func (c command) kill() {
 	if !c.Gone() { // or its number may be another's
-		family.Signal(syscall.SIGKILL, c.PID)
+		c.Signal(syscall.SIGKILL)
 	}
 	<-c.Done
 }
 
 func (c command) interrupt() command {
 	if !c.Gone() { // or its number may be another's
-		family.Signal(syscall.SIGINT, c.PID)
+		c.Signal(syscall.SIGINT)
 	}
 	return c
 }

@@ -61,7 +61,11 @@ func TestAMirrorWithADamagedReleaseRestoresTheOthers(t *testing.T) {
 	eventually(t, "a vouching", func() bool { return s.client().Vouch(t.Context()) == nil })
 	s.run("backup --mirror "+t.TempDir(), 1, "without 1 releases")
 	const lost = "no replica of the ground has its release"
-	s.shows("explain hello", lost)
+	var explained string
+	eventually(t, "the loss to be known", func() bool { explained = s.run("explain hello", 0); return strings.Contains(explained, lost) })
+	if strings.Contains(explained, "Hop") || strings.Contains(explained, "Patch") {
+		t.Errorf("a release that nobody has is on its way:\n%s", explained)
+	}
 	s.run("deploy --cluster moon -f "+second, 0)
 	eventually(t, "the answering replica to have the release", func() bool { return !strings.Contains(s.run("explain hello", 0), lost) })
 	s.shows("backup --mirror "+t.TempDir(), "state and 2 releases")

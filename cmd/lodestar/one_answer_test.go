@@ -1,14 +1,20 @@
 package main
 
 import (
+	"fmt"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/image/imagetest"
 	"lodestar/internal/platform/exit"
+	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -100,4 +106,45 @@ func TestADryRunTellsAnEditFromAFileThatReplacesOneAsLarge(t *testing.T) {
 	if got := forecast(data); got < size*9/10 {
 		t.Errorf("a new file is forecast as %d bytes", got)
 	}
+}
+
+func TestADeployIsRepeatedOnceNoClusterHasItsLabel(t *testing.T) {
+	t.Parallel()
+	registry := httptest.NewServer(imagetest.Registry("1", sparseImage(runtime.GOARCH, imagetest.Shell(t))))
+	defer registry.Close()
+	s, dir := twoArchitectures(t).with("DOCKER_CONFIG="+t.TempDir()), t.TempDir()
+	write(t, filepath.Join(dir, "chart", "objects.yaml"), "{apiVersion: v1, kind: ConfigMap, metadata: {name: a}}")
+	must(0, os.Chmod(write(t, filepath.Join(dir, "native", "run"), string(must(os.ReadFile(tooltest.Path(t, "busybox"))))), 0o755))
+	var deploys []string
+	for name, rest := range map[string]string{
+		"chart": "runtime: kubernetes, artifact: chart", "native": "artifact: native, command: [./run]",
+		"image": fmt.Sprintf("runtime: container, artifact: 'docker://%s/team/hello:1'", registry.Listener.Addr()),
+	} {
+		file := write(t, filepath.Join(dir, name+".yaml"), fmt.Sprintf("{metadata: {name: %s}, spec: {%s}}", name, rest))
+		deploys = append(deploys, "deploy -l ring=canary -f "+file+" --request-id "+name)
+		s.run(deploys[len(deploys)-1], 0, "generation 1")
+	}
+	file := filepath.Join(s.dir, "..", "fleet.yaml")
+	write(t, file, strings.Replace(string(must(os.ReadFile(file))), "canary", "main", 1))
+	s.init()
+	s.run("fleet apply "+s.dir, 0)
+	for _, deploy := range deploys {
+		s.run(deploy, 0, "generation 1")
+		s.run(deploy+"-new", int(exit.BadInput), "no cluster has those labels")
+	}
+}
+
+func TestAnAppIsNotGivenAnEmptyAddressForAChart(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	write(t, filepath.Join(dir, "files", "objects.yaml"), "{apiVersion: v1, kind: ConfigMap, metadata: {name: a}}")
+	deploy := func(name, rest string) string {
+		return "deploy --cluster mars -f " + write(t, filepath.Join(dir, "app.yaml"), fmt.Sprintf("{metadata: {name: %s}, spec: {artifact: files, %s}}", name, rest))
+	}
+	const user = "needs: [db], command: [echo, '$(LODESTAR_SERVICE_DB)']"
+	s.run(deploy("web", user), 0)
+	s.run(deploy("db", "runtime: kubernetes"), 0, "web refers to $(LODESTAR_SERVICE_DB)")
+	s.run(deploy("web", user), int(exit.BadInput), "has no such address")
+	s.run(deploy("web", user+", env: {LODESTAR_SERVICE_DB: 'db:5432'}"), 0)
+	s.run(deploy("web", "needs: [db], command: [echo]"), 0)
 }

@@ -62,6 +62,8 @@ func TestAnOutboxBringsFilesHomeAsPatches(t *testing.T) {
 	}
 	home("notes", 1)
 	checkFiles(t, get("backup/notes"), map[string][]byte{"first note": []byte("hello\n")})
+	o.says(0, " 1 releases and 1 crates", "backup", filepath.Join(t.TempDir(), "backup"))
+	o.says(0, " 1 releases and 1 crates", "backup", "--mirror", t.TempDir())
 
 	folder, dump := o.find("volumes/backup/%outbox/dumps")[0], randomBytes(204_000)
 	for crate := range 3 {

@@ -133,7 +133,10 @@ func TestTheCrewOverridesAWaitForKeepersThatAreGone(t *testing.T) {
 	if running := instancesOf(o.computers, 1); len(running) > 0 {
 		t.Fatalf("%v started with no proof", running)
 	}
-	o.operate(override...)
+	if said := o.operate(override...); !strings.Contains(said, "--start-anyway") {
+		t.Errorf("the override does not say what waits: %s", said)
+	}
+	o.operate(append(override, "--start-anyway")...)
 	o.awaitInstances(1, 1)
 	o.install("relay/orbiter")
 	eventually(t, "the audit's entry", func() bool { return strings.Contains(o.operate("audit"), "controller 0 burned") })
@@ -149,7 +152,7 @@ func TestMediaAloneLetHooksRunAgainAfterAnOverride(t *testing.T) {
 		return len(s.Problems) > 0 && strings.HasSuffix(s.Problems[0], "silent: controller 0")
 	})
 	config := o.node(controllerOf(1)).Path()
-	o.operate("site", "override", "-m", "controller 0 burned", "--config", config)
+	o.operate("site", "override", "--start-anyway", "-m", "controller 0 burned", "--config", config)
 	owed := func(s crew.Status) bool { return strings.Contains(fmt.Sprint(s.Problems), "no hook runs") }
 	o.awaitSite("the question", owed)
 	o.carry(2, 1)

@@ -98,6 +98,10 @@ func TestTheGroundHealsAfterARegionIsDestroyed(t *testing.T) {
 	r.operate("replicas", "standby", "none")
 	r.becomes("0 running, 1 running, 2 running")
 	r.awaitGroundAlerts()
+	eventually(t, "the standby to know", func() bool { return strings.Contains(stage.Health(r.node("ground/3")).Problem, "has been replaced") })
+	r.operate("replicas", "standby", r.hosts[3])
+	r.becomes("0 running, 1 running, 2 running, 3 standby")
+	r.awaitGroundAlerts()
 	r.awaitInstances(3, 1)
 	if audit := r.operate("audit"); !strings.Contains(audit, "replace ground/3 by") || !strings.Contains(audit, "the ground is at") {
 		t.Errorf("the audit log has\n%s", audit)

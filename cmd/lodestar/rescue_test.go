@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"testing"
 
-	"lodestar/internal/lab/family"
 	"lodestar/internal/lab/stage"
 )
 
@@ -20,7 +19,7 @@ func (in *installation) failUntilGivenUp(target string) {
 		if starts > 11 {
 			in.t.Fatalf("%s keeps a program that has failed at %d starts", target, starts)
 		}
-		family.Signal(syscall.SIGKILL, in.running[target].PID)
+		in.running[target].Signal(syscall.SIGKILL)
 		<-in.running[target].Done
 		in.start(target)
 		eventually(in.t, target+" to start", func() bool { return strings.Contains(in.running[target].printed(), "msg=started") || gaveUp() })
@@ -71,7 +70,7 @@ func TestAnAgentOfARaisedClusterNeverFallsBackToTheReleasedPackage(t *testing.T)
 	if said := in.running[machine].printed(); !strings.Contains(said, "no other here can run the node") {
 		t.Fatalf("it tries the released program:\n%s", said)
 	}
-	family.Signal(syscall.SIGKILL, in.running[machine].PID)
+	in.running[machine].Signal(syscall.SIGKILL)
 	<-in.running[machine].Done
 	in.start(machine)
 	in.deploy(1, "mars", 1)

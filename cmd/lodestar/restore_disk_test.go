@@ -7,8 +7,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"lodestar/internal/content/image/imagetest"
+	"lodestar/internal/platform/procs"
+	"lodestar/internal/platform/tooltest"
 )
 
 // bind mounts one directory on another, and lets later mounts there spread, as they do under systemd.
@@ -16,7 +19,7 @@ func bind(t *testing.T, source, target string) (unmount func()) {
 	t.Helper()
 	must(0, os.MkdirAll(target, 0o700))
 	if err := syscall.Mount(source, target, "", syscall.MS_BIND, ""); err != nil {
-		t.Skipf("cannot mount a file system: %v", err)
+		tooltest.Lacks(t, "the right to mount: "+err.Error())
 	}
 	unmount = func() { _ = syscall.Unmount(target, syscall.MNT_DETACH) } // the test may have done that
 	t.Cleanup(unmount)
@@ -57,6 +60,30 @@ func TestADiskThatReturnsWithHalfARestoreIsNotServed(t *testing.T) {
 	if exists(served) {
 		t.Error("it started on half a restore")
 	}
+	o.says(0, "unmount", "alerts")
+}
+
+func TestAdoptStartsOnDataThatHasReplacedHalfARestoreOnAMountPoint(t *testing.T) {
+	t.Parallel()
+	o := operateTwin(t)
+	for _, parent := range o.find("data") {
+		bind(t, t.TempDir(), filepath.Join(parent, "twin"))
+	}
+	o.run(0, "deploy", "--cluster", "mars", "-f", o.file(imagetest.Files{"f/unused": nil}, "artifact: f, "+strings.Replace(restoringApp, "grep -q fail", "grep -q wait", 1)))
+	rows := o.awaitFile("data/twin/rows", "half")
+	shows(t, environment(o.dir), []string{"status", "twin", "-o", "json"}, "half a restore")
+	must(0, os.Rename(write(t, rows+".new", "by hand"), rows))
+	o.run(0, "data", "adopt", "twin", "--cluster", "mars", "--machine", machineOf(rows))
+	o.awaitFile("data/twin/served", "served by hand")
+}
+
+func TestAFileThatARestoreWroteGoesHomeThoughItsAppNeverRuns(t *testing.T) {
+	t.Parallel()
+	o := operateTwin(t)
+	o.run(0, "deploy", "--cluster", "mars", "-f", o.file(imagetest.Files{"f/unused": nil}, `artifact: f, stateful: true, outbox: {logs: }, command: [sleep, "600"],
+  restore: {from: notes/copies, command: [sh, -c, 'echo why >"$LODESTAR_OUTBOX/logs/failure"; exit 1']}`))
+	o.awaitFile("volumes/twin/%outbox/logs", "")
+	shows(t, environment(o.dir), []string{"outbox", "list", "twin/logs"}, "failure")
 }
 
 // endTry kills the command of restoringApp that has written its number to a file.
@@ -64,8 +91,11 @@ func endTry(t *testing.T, pid string) {
 	t.Helper()
 	eventually(t, "the end of a try", func() bool {
 		text, _ := os.ReadFile(pid) // it is being rewritten
-		number, err := strconv.Atoi(strings.TrimSpace(string(text)))
-		return err == nil && syscall.Kill(number, syscall.SIGKILL) == nil
+		number, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+		// Until the next try begins, the file has the number of the last, which may be anyone's by now.
+		try, found := procs.Find(number)
+		written, err := os.Stat(pid)
+		return found && err == nil && try.Age()+time.Second > time.Since(written.ModTime()) && try.Signal(syscall.SIGKILL) == nil
 	})
 }
 

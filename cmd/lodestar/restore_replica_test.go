@@ -82,7 +82,7 @@ grant select on readings to reader;`)
 	lost := o.find("data/db/pg/postmaster.pid")[0]
 	o.killNodes("ground/", "relay/", "cluster/mars/machine/"+machineOf(lost))
 	family.Signal(syscall.SIGKILL, must(strconv.Atoi(strings.Fields(string(must(os.ReadFile(lost))))[0])))
-	o.crew("retire", machineOf(lost))
+	o.crew("retire", machineOf(lost), "--switched-off")
 	eventually(t, "the rows, on another machine", func() bool {
 		return slices.ContainsFunc(o.find("data/db/pg/postmaster.pid"), func(path string) bool {
 			text, _ := os.ReadFile(path) // the server that loads the dump may have just stopped

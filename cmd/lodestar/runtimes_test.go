@@ -209,7 +209,7 @@ func runInFamily(ctx context.Context, output *os.File, argv ...string) error {
 	if err != nil {
 		return err
 	}
-	defer context.AfterFunc(ctx, func() { family.Signal(syscall.SIGKILL, child.PID) })()
+	defer context.AfterFunc(ctx, func() { child.Signal(syscall.SIGKILL) })()
 	if <-child.Done; child.Status != 0 {
 		return fmt.Errorf("wait status %d", child.Status)
 	}

@@ -28,7 +28,7 @@ func newShip(t *testing.T, computers int) (in *installation, fleet string) {
 }
 
 func (in *installation) cutPower(target string) {
-	family.Signal(syscall.SIGKILL, in.running[target].PID)
+	in.running[target].Signal(syscall.SIGKILL)
 	<-in.running[target].Done
 	for version := 1; version <= 2; version++ {
 		family.Signal(syscall.SIGKILL, livingInstancesOf(filepath.Join(in.computers, target), version)...)
@@ -81,12 +81,15 @@ func TestASiteOfTwoComputersGoesOnWithEither(t *testing.T) {
 		in.cutPower(target)
 	}
 	in.start(firstComputer)
+	eventually(t, "the first's controller", func() bool { return stage.Health(in.node(firstComputer)).Problem == "" })
+	in.refusal(3, "until controller 1 or the ground answers", "site", "override", "-m", "the second is off", "--config", in.node(firstComputer).Path())
+	in.operate("site", "override", "--start-anyway", "-m", "the second is off", "--config", in.node(firstComputer).Path())
 	eventually(t, "the app on the first, with no link", runsOn(firstComputer))
 
 	in.cutPower(firstComputer)
 	in.start(secondComputer)
 	eventually(t, "the standby", func() bool { return strings.Contains(stage.Health(in.node(secondComputer)).Problem, "no controller") })
-	in.operate("site", "override", "-m", "the first has burnt", "--config", in.node(secondComputer).Path())
+	in.operate("site", "override", "--start-anyway", "-m", "the first has burnt", "--config", in.node(secondComputer).Path())
 	eventually(t, "the app on the second, with no link", runsOn(secondComputer))
 
 	said := launch(t, []string{in.program}, append(os.Environ(), "LODESTAR_NO_APPS=1"), "controller", "--config", in.node(firstComputer).Path()).exits(2)
@@ -94,4 +97,27 @@ func TestASiteOfTwoComputersGoesOnWithEither(t *testing.T) {
 		t.Errorf("under the controller's unit it said %q", said)
 	}
 	in.refusal(3, "stop the node first", "site", "restored", "--config", in.node(secondComputer).Path())
+}
+
+func TestASecondComputerThatIsAddedLaterCanTakeOver(t *testing.T) {
+	t.Parallel()
+	in, fleet := newShip(t, 1)
+	in.deploy(1, "ship", 1)
+	instance := instancesOf(in.computers, 1)[0]
+	fleet = strings.Replace(fleet, "node: 4, machines: 1", "node: 4, machines: 2", 1)
+	in.init(strings.TrimSuffix(fleet, "]}\n") + ", " + loopbacks(1)[1:] + "}\n")
+	in.operate("fleet", "apply", in.out)
+	in.install(secondComputer)
+	eventually(t, "the standby's copy of the release", func() bool {
+		return len(must(filepath.Glob(filepath.Join(in.node(secondComputer).Data, "depot/store/manifests/*")))) == 1
+	})
+	if !alive(instance) {
+		t.Error("the app did not live through that")
+	}
+	for _, target := range append(three("ground"), firstComputer) {
+		in.cutPower(target)
+	}
+	in.operate("site", "override", "--start-anyway", "-m", "the first has burnt", "--config", in.node(secondComputer).Path())
+	in.operate("site", "retire", "0", "--config", in.node(secondComputer).Path())
+	eventually(t, "the app on the second", func() bool { return len(livingInstancesOf(filepath.Join(in.computers, secondComputer), 1)) == 1 })
 }

@@ -14,7 +14,6 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/release"
-	"lodestar/internal/lab/family"
 	"lodestar/internal/lab/stage"
 )
 
@@ -125,7 +124,7 @@ func TestARelayAndTheGroundUpgradeThemselvesAndGoBackUnaided(t *testing.T) {
 	for _, node := range []string{"relay/orbiter", "ground/1"} {
 		role, _, _ := strings.Cut(node, "/")
 		eventually(t, node+" to hang", func() bool { return exists(filepath.Join(hung, role)) })
-		family.Signal(syscall.SIGKILL, in.running[node].PID)
+		in.running[node].Signal(syscall.SIGKILL)
 		<-in.running[node].Done
 		in.start(node)
 	}

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"lodestar/api"
+	"lodestar/internal/platform/knownbug"
 )
 
 // Nothing can reach the ground here, so only the canary's word can open the second wave.
@@ -42,4 +45,32 @@ clusters:
 	if row := must(s.client().Status(t.Context(), api.Query{Targets: api.Targets{Clusters: []string{"mars"}}}))[0]; row.Observed != nil || !strings.Contains(row.Pending, "may have opened") {
 		t.Errorf("the ground, which has heard nothing, shows %+v", row)
 	}
+}
+
+func TestADeployToSomeClustersKeepsItsFilesWaves(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	writeApplied(t, dir, "web", "{clusters: [moon, mars], waves: [{ring: canary}]}", "")
+	file := must(filepath.Glob(filepath.Join(dir, "*.yaml")))[0]
+	for _, clusters := range []string{"moon", "mars", "moon,mars"} {
+		s.run("deploy -f "+file+" --cluster "+clusters, 0)
+		rows := must(s.client().Status(t.Context(), api.Query{}))
+		if waits := strings.Contains(rows[0].Pending, "earlier wave"); waits != (clusters == "moon,mars") {
+			t.Errorf("after a deploy to %s, %s says %q", clusters, rows[0].Cluster, rows[0].Pending)
+		}
+	}
+}
+
+func TestKnownBugADeployWithItsFilesWavesCanBeRepeatedOnceTheCanaryIsRelabelled(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	writeApplied(t, dir, "web", "{clusters: [moon, mars], waves: [{ring: canary}]}", "")
+	deploy := "deploy --cluster moon,mars --request-id once -f " + must(filepath.Glob(filepath.Join(dir, "*.yaml")))[0]
+	s.run(deploy, 0)
+	s.run(deploy, 0, "generation 1")
+	fleet := filepath.Join(s.dir, "..", "fleet.yaml")
+	write(t, fleet, strings.Replace(string(must(os.ReadFile(fleet))), "canary", "main", 1))
+	s.init()
+	s.run("fleet apply "+s.dir, 0)
+	knownbug.Shows(t, func() error { return errors.New(s.run(deploy, 3, "a different request")) })
 }

@@ -17,7 +17,6 @@ import (
 
 	webhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
-	"lodestar/internal/lab/family"
 	"lodestar/internal/platform/tooltest"
 )
 
@@ -95,7 +94,7 @@ receivers: [{name: pager, webhook_configs: [{url: %q}]}]`, pager.URL))
 	s.run("deploy --cluster moon -f "+failingScript(t, "exit 1"), 0)
 	failed := `"alertname":"rollout-failed"`
 	pager.gets(`"status":"firing"`, failed, `"app":"hello"`, `"cluster":"moon"`, `"generation":"1"`, `"severity":"critical"`)
-	family.Signal(syscall.SIGKILL, manager.PID)
+	manager.Signal(syscall.SIGKILL)
 	<-manager.Done
 	s.killGround(s.leader())
 	startManager()

@@ -23,6 +23,9 @@ func TestOneControllerNeedsNoOtherComputerAfterAPowerCut(t *testing.T) {
 	for controllers := 1; controllers <= 2; controllers++ {
 		s := smallSite(t, controllers, 3)
 		equal(t, "the keepers", fmt.Sprint(s.report.Keepers.Controllers.Members(), s.report.Keepers.Machines.Members(), s.report.Alone), "[0] [] true")
+		if controllers == 2 { // or it could have taken over
+			s.assign(message.Retire, 1)
+		}
 		s.powerCut()
 		s.controllers[0].Start()
 		s.machines[0].Host.Start()
@@ -91,7 +94,7 @@ func TestTheStandbyOfOneControllerTakesOverOnlyOnTheCrewsWord(t *testing.T) {
 	equal(t, "whether it votes unasked", votes(), false)
 	offer()
 	s.expectRunning("")
-	equal(t, "the override", s.overrideAt(1), nil)
+	equal(t, "the override", s.startAnywayAt(1), nil)
 	s.expectRunning("a")
 
 	s.deploy(intent(2, "b"))

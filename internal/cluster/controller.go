@@ -135,8 +135,8 @@ type Controller struct {
 	// seq numbers greetings and orders.
 	seq uint64
 
-	// recording is CanRecord as the apps last acted on it.
-	recording bool
+	// recording is CanRecord as the apps last acted on it, and barred is BarsStarts.
+	recording, barred bool
 	// machinesHeard is true once every machine in reach has answered in this tenure.
 	machinesHeard bool
 	dirty         []*tracked
@@ -288,9 +288,15 @@ func (c *Controller) receiveIntent(intent message.Intent, done func()) {
 		done()
 		return
 	}
+	if epoch := intent.WentBack; epoch != 0 {
+		intent.WentBack = 0
+		c.office.HearFromGround(known.Position{Epoch: epoch}, true)
+	}
 	c.takeCalendar(intent.Calendar, func() {
-		intent.Calendar = message.Calendar{}
-		c.request(c.app(intent.App), func(r *app.Record) bool { return r.Accept(intent, c.now()) }, done)
+		c.office.TakeHolds(intent.Held, func() {
+			intent.Calendar, intent.Held = message.Calendar{}, nil
+			c.request(c.app(intent.App), func(r *app.Record) bool { return r.Accept(intent, c.now()) }, done)
+		})
 	})
 }
 
@@ -304,6 +310,7 @@ func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
 		done()
 		return
 	}
+	c.office.HearOfReport(order.Fence{Epoch: receipt.Epoch, Term: term})
 	open := 1
 	finish := func() {
 		if open--; open == 0 {
@@ -333,6 +340,8 @@ func (c *Controller) takeOffice() {
 	c.binder.Lead(true)
 	c.outbox.Lead(true)
 	c.controls.markSeeded()
+	c.controls.logged = map[uint64]bool{}
+	c.controls.recallDeeds()
 	c.commitSize()
 	c.office.ReviewMembers()
 	c.reporter.changed(true)
@@ -347,8 +356,8 @@ func (c *Controller) keeperChanged(name string) {
 		c.office.Review()
 		c.office.ReviewMembers()
 		c.controls.review()
-		if recording := c.office.CanRecord(); recording != c.recording {
-			c.recording = recording
+		if recording, barred := c.office.CanRecord(), c.office.BarsStarts(); recording != c.recording || barred != c.barred {
+			c.recording, c.barred = recording, barred
 			c.wake.Within(0)
 		}
 		c.reporter.review()

@@ -24,6 +24,8 @@ type controls struct {
 	receipt message.Receipt
 	// reviewed is the keepers' controls as the apps last acted on it.
 	reviewed digest.Short
+	// logged has the IDs of the crew's actions that this tenure has recalled, or seen confirmed.
+	logged map[uint64]bool
 }
 
 // readOwn decodes what a controller wrote, which fails only if that one was newer.
@@ -40,6 +42,7 @@ func (d *controls) current() known.Controls { return d.c.keeper.Site().Controls 
 
 // review makes the apps take a step if the keepers' controls has changed.
 func (d *controls) review() {
+	d.recallDeeds()
 	if sum := d.current().Sum; sum != d.reviewed {
 		d.reviewed = sum
 		d.c.wake.Within(0)
@@ -68,6 +71,8 @@ func (d *controls) record(command site.Command, done func(error)) {
 		} else {
 			if duty := command.Duty; duty != nil && d.current().Duties[duty.Machine].Action == message.Enlist {
 				c.enlistCopy(duty.Machine)
+			} else if duty != nil && duty.Action == message.Retire {
+				c.office.HearOfRetirement(duty.Machine)
 			}
 			done(nil)
 		}
@@ -110,7 +115,7 @@ func (d *controls) propose(command site.Command, done func()) {
 }
 
 func (d *controls) confirm(answers []uint64, crew uint64, done func()) {
-	if d.Awaits(answers, crew) {
+	if d.confirmDeeds(crew); d.Awaits(answers, crew) {
 		d.propose(site.Command{Confirm: answers, ConfirmCrew: crew}, done)
 	} else {
 		done()

@@ -72,15 +72,35 @@ func (c *Controller) Hold(name, reason string, done func(error)) {
 	}
 }
 
-// Assign drains, retires or enlists a machine.
+// Assign drains or enlists a machine, or retires one that is switched off.
 func (c *Controller) Assign(machine int, action message.Action, done func(error)) {
+	c.assign(known.Duty{Machine: machine, Action: action}, done)
+}
+
+// Retire is for a machine that may still be running, unless the crew has just taken over from its computer.
+func (c *Controller) Retire(machine int, done func(error)) {
+	c.assign(known.Duty{Machine: machine, Action: message.Retire, MayRun: !c.office.HasJustReplaced(machine) && c.mayRunUnseen(machine)}, done)
+}
+
+// mayRunUnseen reports whether a machine has a stateful replica, and cannot be told to stop it.
+func (c *Controller) mayRunUnseen(machine int) bool {
+	return c.office.Established && machine >= 0 && machine < c.size && !c.machines[machine].Present && c.mayHaveReplica(machine)
+}
+
+// mayHaveReplica is true of any machine that is retired already, since reports leave its data out.
+func (c *Controller) mayHaveReplica(machine int) bool {
+	return c.controls.retired(machine) || len(c.report().DataOn(machine)) > 0
+}
+
+func (c *Controller) assign(duty known.Duty, done func(error)) {
+	machine, action := duty.Machine, duty.Action
 	switch {
 	case !c.office.Established:
 		done(c.office.Refusal())
 	case machine < 0 || machine >= c.size:
 		done(fmt.Errorf("this cluster's machines are 0 to %d", c.size-1))
 	default:
-		c.command(site.Command{Duty: &known.Duty{Machine: machine, Action: action}, Crew: c.controls.byTheCrew(action.String(), "", fmt.Sprint("machine ", machine))}, done)
+		c.command(site.Command{Duty: &duty, Crew: c.controls.byTheCrew(action.String(), "", fmt.Sprint("machine ", machine))}, done)
 	}
 }
 
@@ -97,15 +117,19 @@ func (c *Controller) command(command site.Command, done func(error)) {
 		}
 		c.group.Propose(controlsTag, order.Encode(command), func(_ any, err error) {
 			if err != nil { // it is no refusal, and the next leader may take it
-				err = errors.Join(ErrNotLeader, err)
+				done(errors.Join(ErrNotLeader, err))
+				return
 			}
-			done(err)
+			c.controls.keepDeeds(done)
 		})
 	})
 }
 
 // Override makes the nodes in reach the keepers, on the crew's word that the others are gone.
 func (c *Controller) Override(reason string, done func(error)) { c.office.Override(reason, done) }
+
+// StartAnyway is Override, where that is needed, with the crew's word that apps shall start though the site may be behind.
+func (c *Controller) StartAnyway(reason string, done func(error)) { c.office.StartAnyway(reason, done) }
 
 // Revert fails an app's current generation, and returns to the last release
 // that was good before it. No hook runs. generation, unless 0, must still be
@@ -163,7 +187,7 @@ func (d *controls) audited(action, name, detail string, done func(error)) func(e
 			done(err)
 			return
 		}
-		d.propose(site.Command{Crew: d.byTheCrew(action, name, detail)}, func() { done(nil) })
+		d.propose(site.Command{Crew: d.byTheCrew(action, name, detail)}, func() { d.keepDeeds(done) })
 	}
 }
 

@@ -21,14 +21,16 @@ func (c *Controller) homesView(a *tracked, value known.App) homes.View {
 		App: a.Name, Value: value, Machines: make([]homes.Machine, len(c.machines)), Good: r.Good, Target: r.Target(),
 		Rolling: r.Phase.InProgress(), Removed: r.Removed, Declared: site.Declared, ByHand: site.Declaration.ByHand, Booting: !c.passed(0, c.wall(place.Hiccup)),
 		Rank: func(version *order.Version) []int { return v.Best(version, len(c.machines), nil) },
+		Copy: func(version *order.Version) order.Copy { return c.copyFor(a, version.Spec.Restore) },
 	}
 	var empty order.Slot
 	for index := range c.machines {
 		m := &c.machines[index]
 		seen := homes.Machine{
-			Slot: &empty, FirstEpoch: m.FirstEpoch, Present: m.Present, Heard: m.Heard, Copied: m.Copied, Retags: retags(m), Drained: c.controls.excused(index), Retired: c.controls.retired(index),
+			Slot: &empty, FirstEpoch: m.FirstEpoch, StartEpoch: m.StartEpoch, Present: m.Present, Heard: m.Heard, Copied: m.Copied, Retags: retags(m), Drained: c.controls.excused(index), Retired: c.controls.retired(index),
 			Restarting: !m.Present && !c.passed(m.Since, c.wall(place.Hiccup)), Rebooting: !m.Present && !c.passed(m.Since, c.grace()),
 		}
+		seen.MayRun = v.MayRunOn(index)
 		if s := a.Slots[index]; s != nil {
 			seen.Slot, seen.Stopping = &s.Slot, v.Stopping(s)
 		}
@@ -42,6 +44,7 @@ func (c *Controller) trackHomes(a *tracked) bool {
 	if a.Record.Replicated() == nil && len(a.Known.Homes.Machines)+len(a.decisions) == 0 && !a.Known.HomesForgotten() {
 		return false
 	}
+	c.noteNewest(a)
 	if doubts := c.doubts(a); !slices.Equal(doubts, a.doubts) {
 		a.doubts = doubts
 		c.reporter.changed(true)

@@ -6,8 +6,10 @@ import (
 	"strings"
 
 	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -32,6 +34,7 @@ func (d *controls) answerDrains() {
 		case !d.excused(e.Machine):
 			d.finish(e, "the machine has been enlisted since, and is in service")
 		case len(leaving)+len(kept) == 0:
+			d.noteStopped(e)
 			d.finish(e, "")
 		case !d.c.atHand(e.Machine):
 			d.answerForSilent(e, append(leaving, kept...))
@@ -47,6 +50,11 @@ func (d *controls) answerDrains() {
 func (d *controls) answerForSilent(e *oneOff, apps []string) {
 	switch {
 	case !d.c.passed(d.c.machines[e.Machine].Since, d.c.grace()):
+	case slices.ContainsFunc(d.c.sorted, func(a *tracked) bool {
+		return slices.Contains(a.Known.Homes.Machines, e.Machine) && d.c.view(a).MayRunOn(e.Machine)
+	}):
+		e.givenUp = ""
+		d.finish(e, "the machine is retired, but it is out of reach, and its stateful replicas may still be running; "+place.MayStillRun)
 	case d.retired(e.Machine):
 		d.finish(e, "")
 	default:
@@ -119,4 +127,17 @@ func (c *Controller) givenUp(a *tracked, machine int, incarnation uint64) bool {
 
 func (c *Controller) unstoppable(s *place.Slot) bool {
 	return s.Hook.State.Open() && s.EndedHook == s.Hook.ID+1 && c.controls.retired(s.Machine) && c.passed(s.EndedHookAt, c.clock.StopWithin(s))
+}
+
+// noteStopped records that a retired machine has stopped its replicas, so that no later leader waits for it.
+func (d *controls) noteStopped(e *oneOff) {
+	if e.Action != message.Retire || !d.current().Duties[e.Machine].MayRun || e.Machine >= d.c.size || !d.c.machines[e.Machine].Present {
+		return
+	}
+	command := site.Command{Duty: &known.Duty{Machine: e.Machine, Action: message.Retire, Request: e.ID}, Recorded: true}
+	d.record(command, func(err error) {
+		if err == nil { // otherwise --switched-off ends the wait
+			d.propose(command, func() {})
+		}
+	})
 }

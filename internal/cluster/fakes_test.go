@@ -211,6 +211,8 @@ type fakeRuntime struct {
 	apart bool
 	// beforeStart, if set, happens between a permit and its start.
 	beforeStart func()
+	// freezeAt, if set, is given each start to make later.
+	freezeAt func(start func())
 	// prechecked is when it was told to check a release ahead of its turn.
 	prechecked []time.Duration
 	// offer is its next agent's.
@@ -249,6 +251,10 @@ func (r *fakeRuntime) Prepare(_ string, _ digest.Sum, done func(error)) {
 }
 
 func (r *fakeRuntime) Start(instance agent.Instance) {
+	if r.freezeAt != nil {
+		r.freezeAt(func() { r.Start(instance) })
+		return
+	}
 	if r.beforeStart != nil {
 		r.beforeStart()
 	}

@@ -51,7 +51,9 @@ func TestCrashedInstanceRestartsWithNoControllerInReach(t *testing.T) {
 	t.Parallel()
 	s := installed(t, 3)
 	host := s.host(0)
-	host.Partition()
+	for _, c := range s.controllers {
+		c.PowerOff()
+	}
 	s.Run(time.Minute)
 	host.exit(s.instances(web)[0].ID, 0, "exit status 1")
 	s.Run(time.Minute)
@@ -138,7 +140,7 @@ func TestMachineThatFreezesBeforeARestartWakesAGenerationLater(t *testing.T) {
 
 func TestRestartWithNoControllerChecksItsFilesAfterItsWait(t *testing.T) {
 	t.Parallel()
-	s := installed(t, 3)
+	s := installed(t, 1)
 	host, crashing := s.host(0), s.instances(web)[0].ID
 	host.Partition()
 	s.Run(time.Minute)
@@ -146,10 +148,10 @@ func TestRestartWithNoControllerChecksItsFilesAfterItsWait(t *testing.T) {
 	s.Run(5 * time.Second)
 	host.damage(releaseOf("a"))
 	s.Run(time.Hour)
-	equal(t, "starts", len(s.starts), 3)
+	equal(t, "starts", len(s.starts), 1)
 	host.Heal()
 	s.Run(time.Hour)
-	s.expectRunning("a a a")
+	s.expectRunning("a")
 }
 
 func TestTimeSpentWaitingForAPermitIsNotHeldAgainstARelease(t *testing.T) {

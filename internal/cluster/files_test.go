@@ -293,3 +293,14 @@ func TestCodeOnProbationKeepsItsModelWhenAThirdAppFailsTheNextCommit(t *testing.
 	equal(t, "the model", s.statusOf(model).Cause, message.WithGroup)
 	equal(t, "the mismatch", s.mismatch(), nil)
 }
+
+func TestAUserThatLacksAReplicaStillSaysWhichFilesItKeeps(t *testing.T) {
+	t.Parallel()
+	user := intent(1, "a")
+	user.Spec.Replicas, user.Spec.Stateful = 4, true
+	s := withModel(t, user)
+	s.send(message.Intent{App: model, Generation: 2, Remove: true})
+	s.Run(time.Hour)
+	contains(t, s.status().Note, "replica 3 waits for a machine")
+	contains(t, s.status().Note, "it keeps the last files of model")
+}

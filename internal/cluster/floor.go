@@ -61,7 +61,7 @@ func withFloor(status message.AppStatus, r *app.Record) message.AppStatus {
 	}
 	status.Floor = r.Floor.Generation
 	heldBack := func(w message.Waiting) bool {
-		return slices.Contains([]message.Reason{message.ForResume, message.ForNeed, message.ForFreeze, message.ForTimeAfterLoss}, w.Reason)
+		return slices.Contains([]message.Reason{message.ForResume, message.ForNeed, message.ForGroup, message.ForFreeze, message.ForTimeAfterLoss}, w.Reason)
 	}
 	// With every disk lost the record has no target. The floor may not show that the app had run either,
 	// since the report which said so can reach the ground after the request for an epoch.

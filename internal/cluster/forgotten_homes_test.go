@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,7 +67,7 @@ func TestAReplicaWaitsForAMachineThatMayBeItsForgottenHome(t *testing.T) {
 				s.deploy(scene.after)
 				s.Run(24 * time.Hour)
 				equal(t, "the starts", len(s.starts), starts)
-				equal(t, "the note", s.status().Note, "replica 0 waits for machine 1, which may have its data; bring it back, or retire it")
+				equal(t, "the note", s.status().Note, "replica 0 waits for machine 1, which may have its data; bring it back, or retire it with --switched-off once it is off")
 				equal(t, "stuck", s.status().Stuck, true)
 				if end == "returns" {
 					s.machines[1].Host.Start()
@@ -138,7 +139,7 @@ func TestARetiredMachinesMemoryOfTheHomesEndsNoWait(t *testing.T) {
 	s := newSite(t, 1, 3)
 	homes, starts := loseAllButARetiredHome(s, false)
 	equal(t, "the starts", len(s.starts), starts)
-	equal(t, "the note", s.status().Note, "replica 0 waits for machine 1, which may have its data; bring it back, or retire it")
+	equal(t, "the note", s.status().Note, "replica 0 waits for machine 1, which may have its data; bring it back, or retire it with --switched-off once it is off")
 	s.machines[1].Host.Start()
 	s.Run(time.Hour)
 	s.expect(1, message.Running)
@@ -177,8 +178,26 @@ func TestAFirstDeployDuringALossOfKeepersLosesDataOnlyIfAMachineMayHave(t *testi
 		s.loseAllButMachine1(message.Floor{App: web, Generation: 1}, spared...)
 		s.machines[1].Host.Start()
 		s.install(unhooked(stateful(1, 1)))
-		equal(t, "whether the ground hears of a loss", s.doubts()+s.losses() != "", wiped)
+		equal(t, "whether the ground hears that it starts empty", strings.Contains(s.losses(), "start empty"), wiped)
+		equal(t, "whether it hears that only an image could have lost any", strings.Contains(s.losses(), "nothing is lost unless"), !wiped)
+		equal(t, "the doubts", s.doubts(), "")
 	}
+
+	s := newSite(t, 1, 3)
+	s.Run(time.Minute)
+	answer := answerAfter(s.report)
+	for _, c := range s.controllers {
+		c.Kill()
+	}
+	for _, c := range s.controllers {
+		c.Disk().Wipe()
+		c.Start()
+	}
+	s.Run(time.Hour)
+	answer.Nonce, answer.Floors = s.epochRequest.Nonce, []message.Floor{{App: web, Generation: 1}}
+	s.tell(message.KindEpoch, answer)
+	s.install(unhooked(stateful(1, 1)))
+	equal(t, "what it hears if no machine has restarted", s.doubts()+s.losses(), "")
 }
 
 func TestDataThatMayHaveGoneUnknownToTheGroundIsNamed(t *testing.T) {
@@ -198,8 +217,8 @@ func TestDataThatMayHaveGoneUnknownToTheGroundIsNamed(t *testing.T) {
 	}
 }
 
-func TestAReturnToAMachineThatTheCrewMayHaveRetiredIsNamed(t *testing.T) {
-	t.Parallel()
+// loseAllButAnUnheardRetiree leaves only the disk of a replica's former home, which was off when the crew retired it.
+func loseAllButAnUnheardRetiree(t *testing.T) *rig {
 	s, one := newSite(t, 1, 3), unhooked(stateful(1, 1))
 	s.assign(message.Drain, 0)
 	s.install(one)
@@ -212,5 +231,10 @@ func TestAReturnToAMachineThatTheCrewMayHaveRetiredIsNamed(t *testing.T) {
 	s.deploy(one)
 	s.machines[1].Host.Start()
 	s.Run(time.Hour)
-	contains(t, s.losses(), "if the crew had retired machine 1")
+	return s
+}
+
+func TestAReturnToAMachineThatTheCrewMayHaveRetiredIsNamed(t *testing.T) {
+	t.Parallel()
+	contains(t, loseAllButAnUnheardRetiree(t).losses(), "if the crew had retired machine 1")
 }

@@ -19,6 +19,14 @@ func (s *rig) overrideAt(controller int) error {
 	return refusal
 }
 
+// startAnywayAt is overrideAt for a crew that will not wait for the ground.
+func (s *rig) startAnywayAt(controller int) error {
+	refusal := errors.New("no answer")
+	s.controllers[controller].StartAnyway("the other rack burned", func(err error) { refusal = err })
+	s.Run(time.Minute)
+	return refusal
+}
+
 // leftBehind has run generation 2, of which machine 0 knows nothing. That is no longer a
 // keeper, and is now the only machine that is up.
 func leftBehind(t *testing.T, seed uint64) (s *rig, old world.Snapshot) {
@@ -46,7 +54,7 @@ func TestOverrideGoesToTheControllersThatKnowMore(t *testing.T) {
 		}
 		s.Run(time.Hour)
 		equal(t, "the answer of the one that is cut off", s.overrideAt(0), ErrNotLeader)
-		equal(t, "the other side's", s.overrideAt(1), nil)
+		equal(t, "the other side's", s.startAnywayAt(1), nil)
 		s.Run(time.Hour)
 		s.expectRunning("b")
 	}
@@ -86,7 +94,7 @@ func TestOverrideRunsNoHookThatTheMissingMayHaveRun(t *testing.T) {
 	}
 	s.machines[4].Host.Start()
 	s.Run(time.Hour)
-	equal(t, "the refusal", s.overrideAt(0), nil)
+	equal(t, "the refusal", s.startAnywayAt(0), nil)
 	s.Run(time.Hour)
 	equal(t, "the generation and hooks", fmt.Sprint(s.leader().apps[web].Record.Generation, len(s.hooks)), "2 2")
 }

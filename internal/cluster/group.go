@@ -17,12 +17,15 @@ import (
 func (c *Controller) tiedUp(a *tracked, r *app.Record, intent message.Intent) (reason message.Reason, waits bool) {
 	switch ties := intent.Ties; {
 	// One that ran before the cluster lost its record must come back, whatever has become of the others since.
-	case ties.IsZero(), intent.Generation <= max(r.Floor.Settled, r.Generation):
+	case intent.Generation <= max(r.Floor.Settled, r.Generation):
+	case ties.IsZero():
+		return message.ForNeed, intent.Generation > r.Floor.Generation && c.lacksOwnFiles(intent)
 	case intent.Remove:
-		return message.ForNeed, c.stillNeeded(a, ties.Awaits)
+		return message.ForNeed, c.stillNeeded(a, ties)
 	case !c.view(a).NeedsMet(spec.App{Needs: c.stillAwaited(a, intent)}):
 		return message.ForNeed, true
-	case intent.Generation <= r.Floor.Generation: // nothing older may start after that loss, so the app would be down while it waited
+	case intent.Generation <= r.Floor.Generation: // nothing older may start after that loss, so the app is down while it waits
+		return message.ForGroup, r.Advances(intent) && c.groupOnItsWay(ties.Group)
 	case c.lacksOwnFiles(intent):
 		return message.ForNeed, true
 	case !r.Advances(intent): // a rollback never waits for a group
@@ -49,7 +52,7 @@ func (c *Controller) groupReady(group spec.Needs, ready map[memberOf]bool) bool 
 			key := memberOf{name, w.Generation}
 			if _, known := ready[key]; !known && app.StandsFor(w, group[name]) {
 				ready[key] = true // for the members that lead back to it
-				ready[key] = c.hasArrived(other, w) && c.groupReady(w.Ties.Group, ready)
+				ready[key] = c.hasArrived(other, w) && c.groupReady(c.awaitedGroup(w), ready)
 			}
 			return ready[key] && app.StandsFor(w, group[name])
 		}
@@ -60,26 +63,42 @@ func (c *Controller) groupReady(group spec.Needs, ready map[memberOf]bool) bool 
 	return true
 }
 
-// hasArrived reports whether a waiting intent has its release, and that of any required one before it, and nobody holds it back.
-func (c *Controller) hasArrived(a *tracked, intent message.Intent) bool {
-	lacks := func(w message.Intent) bool {
+// groupOnItsWay reports whether some member has yet to reach the cluster, and so has every later generation of its app.
+func (c *Controller) groupOnItsWay(group spec.Needs) bool {
+	return slices.ContainsFunc(slices.Sorted(maps.Keys(group)), func(name string) bool {
+		other := c.apps[name]
+		if other == nil {
+			return true
+		}
+		isHere := func(w message.Intent) bool { return w.Generation >= group[name] && c.hasReleases(other, w) }
+		return max(other.Record.Generation, other.Record.Floor.Settled) < group[name] && !slices.ContainsFunc(other.Record.Waiting, isHere)
+	})
+}
+
+// hasReleases reports whether a waiting intent has its release, and that of any required one before it.
+func (c *Controller) hasReleases(a *tracked, intent message.Intent) bool {
+	return !slices.ContainsFunc(a.Record.Waiting, func(w message.Intent) bool {
 		counts := w.Generation == intent.Generation || w.Required && w.Generation <= a.Record.After(intent)
 		return counts && !w.Release.IsZero() && !c.config.Depot.Has(w.Release)
-	}
-	paused := intent.Paused && !c.gateOpen(a, a.Record, intent)
-	return !slices.ContainsFunc(a.Record.Waiting, lacks) && !paused && c.reached(intent.NotBefore) && !c.controls.holds(a.Name)
+	})
+}
+
+// hasArrived reports whether a waiting intent hasReleases, and nobody holds it back.
+func (c *Controller) hasArrived(a *tracked, intent message.Intent) bool {
+	stopped := intent.Paused && !c.gateOpen(a, a.Record, intent) || a.Record.TakenBack(intent, c.reached)
+	return c.hasReleases(a, intent) && !stopped && c.reached(intent.NotBefore) && !c.controls.holds(a.Name)
 }
 
 // followGroup reverts an app because another of its group has failed, and reports whether it has committed.
 func (c *Controller) followGroup(a *tracked) bool {
-	culprit := c.culprit(a)
+	culprit := c.culprit(a, map[string]bool{})
 	if culprit == "" || !c.mayFollowGroup(a) || !c.office.CanRecord() || c.awaitedOutside(a) {
 		return false
 	}
 	// Its users go first, and one that stays keeps it too. Of apps that need each other, the first by name goes first.
 	for _, name := range slices.Sorted(maps.Keys(a.Record.Ties.Group)) {
 		user := c.apps[name]
-		if user == nil || !c.needsDirectly(user, a.Name) {
+		if user == nil || !app.Needs(user.Record.Version, a.Name) {
 			continue
 		}
 		inCircle := a.Name < name && c.mayFollowGroup(user) && c.needsThrough(a, name, map[string]bool{})
@@ -94,14 +113,22 @@ func (c *Controller) followGroup(a *tracked) bool {
 }
 
 // culprit names another app of an app's group that has failed by its own fault, unless a generation that may mend it is here.
-func (c *Controller) culprit(a *tracked) string {
+// A later commit may have joined it to others, so a member that was reverted leads on to its own group.
+func (c *Controller) culprit(a *tracked, seen map[string]bool) string {
 	r := a.Record
+	seen[a.Name] = true
 	for _, name := range slices.Sorted(maps.Keys(r.Ties.Group)) {
 		other := c.apps[name]
-		if other == nil || !other.Record.FailedAs(r.Ties.Group[name], other.Record.Ties.Group[a.Name] == r.Generation) || other.Record.Cause == message.WithGroup {
+		if other == nil || seen[name] || !other.Record.FailedAs(r.Ties.Group[name], other.Record.Ties.Group[a.Name] == r.Generation) {
 			continue
 		}
-		if !slices.ContainsFunc(other.Record.Waiting, func(w message.Intent) bool { return app.StandsFor(w, r.Ties.Group[name]) && c.hasArrived(other, w) }) {
+		if slices.ContainsFunc(other.Record.Waiting, func(w message.Intent) bool { return app.StandsFor(w, r.Ties.Group[name]) && c.hasArrived(other, w) }) {
+			continue
+		}
+		if other.Record.Cause == message.WithGroup {
+			name = c.culprit(other, seen)
+		}
+		if name != "" {
 			return name
 		}
 	}
@@ -112,7 +139,7 @@ func (c *Controller) culprit(a *tracked) string {
 func (c *Controller) awaitedOutside(a *tracked) bool {
 	for _, name := range slices.Sorted(maps.Keys(c.apps)) {
 		user := c.apps[name].Record
-		if a.Record.Ties.Group[name] == 0 && user.Ties.Awaits[a.Name] == a.Record.Generation && !user.Phase.TurnedBack() {
+		if a.Record.Ties.Group[name] == 0 && user.ReliesOn(a.Name, a.Record.Generation) {
 			return true
 		}
 	}
@@ -128,17 +155,10 @@ func (c *Controller) mayFollowGroup(a *tracked) bool {
 	return (app.IsFiles(fallback) || c.config.Depot.Has(fallback.Release)) && c.cannotReturn(a, fallback) == ""
 }
 
-func (c *Controller) needsDirectly(user *tracked, name string) (needs bool) {
-	if version := user.Record.Version; version != nil {
-		_, needs = version.Spec.AllNeeds()[name]
-	}
-	return needs
-}
-
 // needsThrough reports whether an app needs another, or needs one of its group that does.
 func (c *Controller) needsThrough(user *tracked, name string, seen map[string]bool) bool {
 	seen[user.Name] = true
-	return c.needsDirectly(user, name) || slices.ContainsFunc(slices.Sorted(maps.Keys(user.Record.Ties.Group)), func(next string) bool {
-		return !seen[next] && c.apps[next] != nil && c.needsDirectly(user, next) && c.needsThrough(c.apps[next], name, seen)
+	return app.Needs(user.Record.Version, name) || slices.ContainsFunc(slices.Sorted(maps.Keys(user.Record.Ties.Group)), func(next string) bool {
+		return !seen[next] && c.apps[next] != nil && app.Needs(user.Record.Version, next) && c.needsThrough(c.apps[next], name, seen)
 	})
 }

@@ -179,3 +179,25 @@ func TestStatusSaysThatANeedHasGoneBack(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "the note after a fix", s.status().Note, "")
 }
+
+func TestAfterALossAMemberStillWaitsForItsGroupToArrive(t *testing.T) {
+	t.Parallel()
+	paused := stack(2, "b")[2]
+	paused.Paused = true
+	for name, last := range map[string]message.Intent{
+		"the member": stack(2, "b")[2], "the member, paused": paused, "its rollback": returnTo(3, stack(1, "a")[2]),
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, members := smallSite(t, 1, 1), stack(2, "b")
+			s.lostUnder(message.Floor{App: "db", Generation: 2, Reported: 1, Settled: 1})
+			s.deployAll(members[:2]...)
+			s.send(last)
+			s.Run(time.Hour)
+			equal(t, "whether it has begun", s.statusOf("db").Generation == 2, false)
+			contains(t, s.statusOf("db").Note, "nothing starts")
+			s.deploy(last)
+			s.Run(time.Hour)
+			equal(t, "its generation once all have arrived", s.statusOf("db").Generation, 2)
+		})
+	}
+}

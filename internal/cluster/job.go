@@ -23,8 +23,10 @@ const clockDoubt = time.Hour
 // runIfDue reports whether it has claimed a run for a slot.
 func (c *Controller) runIfDue(a *tracked, job *order.Version, s *place.Slot) bool {
 	free := !s.Hook.State.Open() && !c.controls.holds(a.Name)
-	if free && c.due(a, job) && c.view(a).NeedsUp(job.Spec) {
-		c.claimRun(a, s)
+	if c.mayHaveSkipped(a, job) {
+		c.endRun(a, c.nextRun(a, job, s), message.RunUnknown, "it may have been skipped: it fell due while the cluster's record was lost or out of reach", nil)
+	} else if free && c.due(a, job) && c.view(a).NeedsUp(job.Spec) {
+		c.recordValue(a, known.App{Run: c.nextRun(a, job, s)}, func() {})
 	}
 	return a.committing
 }
@@ -103,7 +105,7 @@ func (c *Controller) due(a *tracked, job *order.Version) bool {
 		since = givenUp
 	}
 	passed := func(since time.Time, late int64) bool {
-		next := job.Spec.NextRun(since)
+		next := nextUncovered(job, c.covered(a, job), since)
 		return !next.IsZero() && c.reached(next.Unix()+late)
 	}
 	// A time that a jump may have passed over counts only once it would have come without the jump.
@@ -113,12 +115,24 @@ func (c *Controller) due(a *tracked, job *order.Version) bool {
 	return runs.State == message.RunDeclined || passed(since, 0)
 }
 
-func (c *Controller) claimRun(a *tracked, s *place.Slot) {
+// mayHaveSkipped reports whether a time of the schedule has had no run that is known, and keepers that were given up may have seen to it.
+// If a later time is due, its run makes up for that.
+func (c *Controller) mayHaveSkipped(a *tracked, job *order.Version) bool {
+	givenUp, since := c.keeper.Site().Doubt.Time, max(runsOf(a).Last, a.Record.Scheduled)
+	if since == 0 || givenUp <= since || givenUp > c.now() {
+		return false
+	}
+	next := nextUncovered(job, c.covered(a, job), time.Unix(since, 0))
+	return !next.IsZero() && next.Unix() <= givenUp && !c.due(a, job)
+}
+
+func (c *Controller) nextRun(a *tracked, job *order.Version, s *place.Slot) known.Run {
 	run := known.Run{Declared: max(a.Known.Run.Declared, c.keeper.Site().Declared), Number: a.Known.Run.Number + 1, Runs: runsOf(a), Blamed: a.Known.Run.Blamed}
 	run.Claim = known.Claim{ID: c.loop.Rand().Uint64() | 1, Generation: a.Record.Generation, Machine: s.Machine, Incarnation: c.machines[s.Machine].Incarnation}
+	run.Covered = c.coveredByRun(a, job)
 	run.Runs.Count += uint64(oneIf(run.Runs.State != message.RunDeclined))
 	run.Runs.Last, run.Runs.State = c.now(), message.RunOpen
-	c.recordValue(a, known.App{Run: run}, func() {})
+	return run
 }
 
 // followRun sees an open run to its end, and reports whether there is one. Nothing
@@ -174,7 +188,7 @@ func (c *Controller) followRun(a *tracked) bool {
 }
 
 // mustHaveEnded reports whether a run on a silent machine is over. Its shim stops it at its timeout,
-// and kills it after its grace period. A job that cannot count on the shim's survival has onSilence: wait.
+// and kills it after its grace period. It dies with that shim. A job whose machine may be paused has onSilence: wait.
 func (c *Controller) mustHaveEnded(job *order.Version, machine int) bool {
 	longest := time.Duration(job.Spec.AsRun().Hooks.Timeout) + c.wall(job.Spec.Stop.Period()+place.Hiccup)
 	return job.Spec.OnSilence != spec.Wait && c.passed(c.machines[machine].Since, longest+c.grace())
@@ -196,7 +210,10 @@ func (c *Controller) noteWork(a *tracked, claim known.Claim, job *order.Version)
 }
 
 func (c *Controller) closeRun(a *tracked, state message.RunState, why string, failure *order.Failure) {
-	run := a.Known.Run
+	c.endRun(a, a.Known.Run, state, why, failure)
+}
+
+func (c *Controller) endRun(a *tracked, run known.Run, state message.RunState, why string, failure *order.Failure) {
 	if run.Runs.State = state; why != "" {
 		if origin := a.Record.GoodOrigin(); !run.Runs.Failing || origin < run.Blamed {
 			run.Blamed = origin

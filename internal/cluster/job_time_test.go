@@ -238,3 +238,68 @@ func TestAJobMayChooseToWaitForTheMachineOfASilentRun(t *testing.T) {
 		})
 	}
 }
+
+// setClocks gives every controller's clock an error, over a power cut.
+func (s *rig) setClocks(by time.Duration) {
+	s.skewed = true
+	s.powerCut()
+	for _, c := range s.controllers {
+		c.Skew(by)
+	}
+	s.startAll()
+}
+
+func TestAClockThatGoesBackRunsNoScheduledTimeTwice(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		outage, back time.Duration
+		// fresh counts the times that the clock comes to again, and that have had no run.
+		fresh int
+	}{
+		"into the runs":     {back: 5 * time.Hour},
+		"before an outage":  {outage: 8 * time.Hour, back: 25 * time.Hour, fresh: 4},
+		"before the deploy": {back: 26 * time.Hour, fresh: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 3)
+			s.install(job(1, "0 */2 * * *"))
+			s.Run(13*time.Hour + 10*time.Minute - s.Now())
+			s.powerCut()
+			s.Run(test.outage)
+			s.startAll()
+			s.Run(11*time.Hour + 20*time.Minute)
+			before := len(s.runs)
+			s.setClocks(-test.back)
+			s.Run(2 * time.Hour)
+			contains(t, s.status().Note, "clock has gone back")
+			s.restartLeader()
+			s.Run(test.back - 2*time.Hour)
+			equal(t, "the runs until the clock is where it was", len(s.runs)-before, test.fresh)
+			s.Run(4 * time.Hour)
+			equal(t, "the runs after that", len(s.runs)-before, test.fresh+2)
+			equal(t, "the note", s.status().Note, "")
+		})
+	}
+}
+
+func TestRunsUnderAFastClockBarNothingOnceItIsRefutedOrTheScheduleChanges(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*rig){
+		"refuted":     func(s *rig) { s.leader().Controller.node = corrected{s.leader().node, 0} },
+		"rescheduled": func(s *rig) { s.install(job(2, "1 */2 * * *")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, 3)
+			s.setClocks(20 * time.Hour)
+			s.Run(time.Minute)
+			s.install(job(1, "0 */2 * * *"))
+			s.Run(30*time.Hour + 10*time.Minute)
+			s.setClocks(0)
+			s.Run(time.Minute)
+			end(s)
+			before := len(s.runs)
+			s.Run(6 * time.Hour)
+			equal(t, "the runs", len(s.runs)-before, 3)
+		})
+	}
+}

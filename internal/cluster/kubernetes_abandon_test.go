@@ -190,3 +190,20 @@ func TestACalledOffRemovalIsRevertedThoughTheLogWasLostDuringIt(t *testing.T) {
 	equal(t, "the release", s.status().Release, releaseOf("a").Short())
 	equal(t, "whether it is healthy", s.status().Healthy > 0, true)
 }
+
+func TestARestartSaysWhichPodsItCouldNotReplace(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 4)
+	s.install(manifests(1, "a"))
+	s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Restart, App: web})
+	s.await("the next instance", func() bool { return len(s.instances(web)) == 1 && s.instances(web)[0].Restart == 1 })
+	m := s.machines[s.instances(web)[0].machine]
+	hear := m.events
+	m.events = func(event agent.Event) {
+		event.Unrestarted = "StatefulSet vault"
+		hear(event)
+	}
+	m.events(agent.Event{ID: s.instances(web)[0].ID, Healthy: true})
+	s.await("the answer", func() bool { return s.answers[1].ID == 1 })
+	contains(t, s.answers[1].Problem, "pods of StatefulSet vault were not replaced")
+}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/app"
-	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/replica"
@@ -142,10 +141,7 @@ func (c *Controller) commit(a *tracked, next *app.Record, requests []request) {
 		c.propose(a, next, requests)
 		return
 	}
-	// One that is repeated after a loss may have run long ago, and a new date would hide the dumps since.
-	if decided.Purge > max(a.Known.Purge, a.Known.Floor.Generation) && decided.Purge == next.Generation {
-		decided.PurgedAt = known.PurgedAt{Generation: decided.Purge, Time: c.node.Now().UnixMilli()}
-	}
+	decided.PurgedAt = c.datePurge(a.Known, decided.Purge, next.Generation)
 	decided = decided.Merge(a.Known.Tidy())
 	c.recordValue(a, decided, func() {
 		if a.Known.Equal(decided) {

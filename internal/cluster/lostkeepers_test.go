@@ -107,7 +107,8 @@ func TestASiteThatIsPutBackBeginsAnEpochSaysSoAndRunsNoHookAgain(t *testing.T) {
 			s.expectWaiting(2, message.ForCrew)
 			s.holdAll("")
 			s.expect(2, message.Running)
-			equal(t, "the hooks and losses", fmt.Sprint(len(s.hooks), len(s.report.Losses)), "2 1")
+			equal(t, "the hooks and losses", fmt.Sprint(len(s.hooks), len(s.report.Losses)), "2 2")
+			contains(t, s.losses(), "had forgotten the crew's hold (docking)")
 		})
 	}
 }

@@ -84,7 +84,7 @@ func (h *agents) Receive(peer lan.Peer, data []byte) {
 		}
 		m.Present, m.Heard, m.Incarnation, m.Level, m.Told = true, true, news.Incarnation, news.Level, true
 		m.Offer, m.Hardware = news.Offer, news.Hardware
-		m.MostEntries, m.FirstEpoch = news.MostEntries, news.FirstEpoch
+		m.MostEntries, m.FirstEpoch, m.StartEpoch = news.MostEntries, news.FirstEpoch, news.StartEpoch
 		m.Architecture, m.Copied, m.Upgraded = news.Architecture, news.Copied, news.Upgraded
 		for _, s := range m.Slots {
 			c.apps[s.App].Forget(peer.Index)

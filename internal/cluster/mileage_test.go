@@ -80,3 +80,14 @@ func TestAClockThatJumpsEndsNoAlertOfALoss(t *testing.T) {
 	s.Run(3 * time.Hour)
 	equal(t, "the losses", len(s.report.Losses), 1)
 }
+
+func TestKnownBugNoReplicaReturnsToAMachineThatTheCrewRetiredUnheard(t *testing.T) {
+	t.Parallel()
+	replicas := loseAllButAnUnheardRetiree(t).replicas()
+	knownbug.Shows(t, func() error {
+		if replicas != "" {
+			return errors.New("the replica runs on its old data")
+		}
+		return nil
+	})
+}

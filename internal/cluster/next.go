@@ -46,7 +46,7 @@ func (c *Controller) obstacle(a *tracked, r *app.Record, intent message.Intent) 
 	tie, tied := c.tiedUp(a, r, intent)
 	hooked, barred := r.RunsHook(intent), a.Known.Floor.Bars(intent.Generation)
 	switch {
-	case hooked && !barred && c.keeper.Site().Doubt.Open():
+	case hooked && !barred && c.keeper.Site().Doubt.Open(), c.office.BarsStarts():
 		return message.ForGround, true
 	// Its failure would let later generations pass a hook that may never have run.
 	case hooked && barred && intent.Required && intent.Spec.Hooks.OnUnknown != spec.Continue && intent.Generation > r.Floor.Settled:
@@ -72,6 +72,9 @@ func (c *Controller) awaitedGroup(intent message.Intent) spec.Needs {
 	group := maps.Clone(intent.Ties.Group)
 	maps.DeleteFunc(group, func(name string, member uint64) bool {
 		other := c.apps[name]
+		if other != nil && intent.Required && other.Record.PutsBack(member) { // its release may never come, and this one cannot be skipped
+			return true
+		}
 		reverted := other != nil && other.Record.Generation == member && other.Record.Cause == message.ByCrew
 		return reverted && other.Record.Ties.Group[intent.App] < intent.Generation
 	})

@@ -1,12 +1,10 @@
 package cluster
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -24,7 +22,7 @@ func overriddenOnAnOldDisk(t *testing.T) (s *rig, earlier uint64) {
 	s.starts, s.hooks, s.report = nil, nil, message.Report{}
 	clear(s.settled)
 	earlier = s.epochRequest.Nonce
-	equal(t, "the refusal", s.overrideAt(0), nil)
+	equal(t, "the refusal", s.startAnywayAt(0), nil)
 	s.Run(time.Hour)
 	s.expectRunning("a")
 	return s, earlier
@@ -98,17 +96,6 @@ func TestAnUnansweredOverrideKeepsNothingFromHealing(t *testing.T) {
 	s.expect(4, message.Removed)
 }
 
-// The survivors hold just what they would if generation 2 had never arrived.
-func TestKnownBugAnOverrideWithOnlyAnOldDiskStartsTheReleaseBefore(t *testing.T) {
-	s, _ := overriddenOnAnOldDisk(t)
-	knownbug.Shows(t, func() error {
-		if len(s.instancesOf("a")) > 0 {
-			return errors.New("generation 1 has started after 2")
-		}
-		return nil
-	})
-}
-
 func TestARequiredHookThatAnOverrideBarsWaitsForADecision(t *testing.T) {
 	t.Parallel()
 	for _, onUnknown := range []spec.OnUnknown{spec.DefaultApp().Hooks.OnUnknown, spec.Continue} {
@@ -160,9 +147,10 @@ func TestAnOverrideRepeatsNoScheduledRun(t *testing.T) {
 		m.Start()
 	}
 	s.Run(time.Hour)
-	equal(t, "the refusal", s.overrideAt(0), nil)
+	equal(t, "the refusal", s.startAnywayAt(0), nil)
 	s.Run(time.Hour)
 	equal(t, "the runs after the override", len(s.runs), 2)
+	contains(t, s.status().Runs.Why, "may have been skipped")
 	s.Run(4 * time.Hour)
 	equal(t, "the runs after the next time", len(s.runs), 3)
 }

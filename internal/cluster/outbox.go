@@ -13,10 +13,11 @@ func newDock(c *Controller) *outbox.Dock {
 		Store: c.config.Crates, Link: c.node, Ground: c.config.Ground, Others: c.otherComputers,
 		OwnMachine: func() (int, bool) { return c.keeper.Seats().Holder(c.place), c.config.HostsAgent },
 		GivenUp:    c.isRetiredComputer, Epoch: c.outboxEpoch, GroundEpoch: func() uint64 { return c.heard },
-		Lost:    func(loss message.Loss) { c.recordLosses([]message.Loss{loss}) },
-		Purged:  func(app string) uint64 { return c.keeper.App(app).Purge },
-		Changed: c.reporter.changed,
-		Heard:   func() { c.wake.Within(0) },
+		Lost:       func(loss message.Loss) { c.recordLosses([]message.Loss{loss}) },
+		Purged:     func(app string) uint64 { return c.keeper.App(app).Purge },
+		Remembered: func(box message.Box) int64 { return c.keeper.Site().Crates.Of(box).Order },
+		Changed:    c.reporter.changed,
+		Heard:      func() { c.wake.Within(0) },
 	})
 }
 
@@ -57,6 +58,14 @@ func (c *Controller) Carry() []digest.Sum { return c.outbox.Carry() }
 
 // NotHome is outbox.Dock.NotHome.
 func (c *Controller) NotHome() []digest.Sum { return c.outbox.NotHome() }
+
+// LeftOut is outbox.Dock.LeftOut.
+func (c *Controller) LeftOut() string {
+	if !c.hasOutboxes() {
+		return ""
+	}
+	return c.outbox.LeftOut()
+}
 
 // Backlog is outbox.Dock.Backlog.
 func (c *Controller) Backlog() string {

@@ -243,3 +243,32 @@ func TestCodeThatWasRolledBackAloneKeepsNoCancelledFiles(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "whether it has the cancelled model", s.instances(web)[0].Spec.Used[model] == releaseOf("m3"), false)
 }
+
+func TestTheFilesOfRequiredCodeStayUntilItBegins(t *testing.T) {
+	t.Parallel()
+	s, schema := withModel(t, intent(1, "m1")), job(1, "")
+	files2, code2 := commit(intent(2, "m2"))
+	files3, code3 := commit(intent(3, "m3"))
+	schema.App, code2.Ties.Awaits["schema"] = "schema", 1
+	code2.Required, code3.After, files2.Required, files3.After = true, 2, true, 2
+	s.deployAll(code2, files2, code3, files3)
+	s.Run(3 * time.Hour)
+	s.deploy(schema)
+	s.runPaired(2 * time.Hour)
+	equal(t, "the starts of the required code, and what runs", fmt.Sprint(s.startsOf("m2"), " ", s.running()), "3 m3 m3 m3")
+}
+
+func TestEarlierCodeWaitsRatherThanStartOnALaterCommitsFiles(t *testing.T) {
+	t.Parallel()
+	s := withModel(t, intent(1, "old"))
+	for generation := uint64(2); generation <= 3; generation++ {
+		s.deployAll(commit(intent(generation, fmt.Sprint("m", generation))))
+		s.Run(3 * time.Hour)
+	}
+	s.deploy(returnTo(4, using(intent(1, "old"), model)))
+	s.runPaired(time.Hour)
+	contains(t, s.status().Note, "roll those back too")
+	s.deploy(returnTo(4, filesOf(model, 1, "m1")))
+	s.Run(time.Hour)
+	equal(t, "the code, and its models", s.running()+" "+s.models(), "old old old m1 m1 m1")
+}

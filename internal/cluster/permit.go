@@ -85,6 +85,8 @@ func (c *Controller) permit(a *tracked, s *place.Slot, ask uint64, answered *uin
 		case err != nil:
 			*answered = 0
 			c.wake.Within(c.wall(commitRetry))
+		case c.office.BarsStarts():
+			*answered = 0
 		case version == nil, ask != s.Ask && ask != s.Hook.Ask:
 		case instead:
 			c.send(s.Machine, order.ToAgent{Permit: &order.Permit{App: a.Name, Ask: ask, Generation: may.Generation, Instead: version, Kept: true}})

@@ -73,7 +73,11 @@ func (p *probationer) review(slots []*place.Slot) bool {
 	}
 	before, r, used := judge.Status(), a.Record, c.usedBy(a)
 	slots = slices.DeleteFunc(slices.Clone(slots), p.hasOtherFiles)
-	finding := judge.Review(r.Progress(), probation.Facts{Now: c.loop.Elapsed(), Slots: slots, Needs: c.view(a).LastDisturbance(r.Target())})
+	facts := probation.Facts{Now: c.loop.Elapsed(), Slots: slots, Needs: c.view(a).LastDisturbance(r.Target()), Incarnations: make(map[int]uint64, len(slots))}
+	for _, s := range slots {
+		facts.Incarnations[s.Machine] = c.machines[s.Machine].Incarnation
+	}
+	finding := judge.Review(r.Progress(), facts)
 	p.alarm.Within(finding.Again)
 	if status := judge.Status(); status.Waits != before.Waits {
 		c.reporter.changed(status.Blind != before.Blind)

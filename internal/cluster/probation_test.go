@@ -367,3 +367,28 @@ func TestRunsThatPowerCutsEndEarlyPassNoProbation(t *testing.T) {
 		equal(t, "its state, once the power stays on", s.status().State, message.Failed)
 	}
 }
+
+// passesBetweenPowerCuts reports whether a release passes, of which no instance lasts for half its probation.
+func passesBetweenPowerCuts(t *testing.T, length time.Duration) (*rig, bool) {
+	s, in := newSite(t, 1, 3), onProbation(1, "a", 3)
+	in.Spec.Rollout.Probation = spec.Duration(length)
+	s.install(in)
+	for range 4 {
+		s.Run(length * 2 / 5)
+		s.powerCut()
+		s.startAll()
+	}
+	s.Run(length / 3)
+	return s, !s.status().Probation.Open()
+}
+
+func TestPowerCutsPassNoReleaseThatThreeReplicasWouldHaveFailed(t *testing.T) {
+	t.Parallel()
+	s, passed := passesBetweenPowerCuts(t, time.Hour)
+	equal(t, "whether it has passed", passed, false)
+	for range 2 { // these end no instance
+		s.restartLeader()
+		s.Run(25 * time.Minute)
+	}
+	equal(t, "whether it is on probation once an instance has lasted", s.status().Probation.Open(), false)
+}

@@ -267,7 +267,7 @@ func (c *Controller) report() message.Report {
 			report.Confirmed = max(report.Confirmed, confirmed.Index)
 		}
 		if a.Record.Listed(c.heard) || a.Record.Phase == app.Removed && unpurged(c.present(a)) != "" {
-			report.Apps = append(report.Apps, withFloor(c.status(a), a.Record))
+			report.Apps = append(report.Apps, withFloor(c.withCause(c.status(a), a.Record), a.Record))
 		}
 		report.Doubts = append(report.Doubts, c.doubts(a)...)
 		if vacated := c.vacated(a); vacated != nil {

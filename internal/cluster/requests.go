@@ -138,7 +138,7 @@ func (d *controls) begin(e *oneOff) {
 
 // assign changes a machine's duty. A drain is answered once it has had its effect.
 func (d *controls) assign(e *oneOff) {
-	command := site.Command{Duty: &known.Duty{Machine: e.Machine, Action: e.Action, Request: e.ID}, Recorded: true}
+	command := site.Command{Duty: &known.Duty{Machine: e.Machine, Action: e.Action, Request: e.ID, MayRun: e.MayRun && d.c.mayHaveReplica(e.Machine)}, Recorded: true}
 	if apps := d.c.report().DataOn(e.Machine); e.Action == message.Retire && len(apps) > 0 {
 		e.givenUp = truncate("the machine's data is given up, so "+message.FatesOf(apps, d.c.hasRestore), app.LongestNote)
 	}
@@ -147,6 +147,7 @@ func (d *controls) assign(e *oneOff) {
 			return
 		}
 		d.propose(command, func() {
+			d.c.noteDuty(*command.Duty, e.givenUp)
 			if e.Action == message.Enlist {
 				d.finish(e, "")
 				return

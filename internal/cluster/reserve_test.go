@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -174,4 +175,56 @@ func TestAnUpgradeKeepsRoomForTheReplicasThatItHasStopped(t *testing.T) {
 			equal(t, "the reverted app", s.holds(web), "0:a1:a")
 		}
 	}
+}
+
+func TestGoingBackTakesNoRoomThatTheGoodReleaseNeverHad(t *testing.T) {
+	t.Parallel()
+	offer, large := spec.Offer{Memory: 4 << 30}, spec.Resources{Memory: 3 << 30}
+	s, good, small := siteOffering(t, offer, offer), reserving(web, 1, large), reserving(web, 2, spec.Resources{})
+	good.Spec.Replicas, small.Spec.Replicas, small.Spec.Rollout.Probation = 2, 2, spec.Duration(5*time.Hour)
+	s.deploy(reserving("rival", 1, large))
+	equal(t, "the rival", s.holds("rival"), "0:")
+	s.install(good)
+	s.install(small)
+	equal(t, "the upgrade", len(s.instances(web)), 2)
+	s.send(message.Intent{App: web, Generation: 3, Rollback: true, LastGood: true})
+	equal(t, "the good release", s.holds(web), "1:")
+	s.expect(3, message.Running)
+}
+
+func TestARevertKeepsItsRoomUnderALoweredOffer(t *testing.T) {
+	t.Parallel()
+	s, large := siteOffering(t, spec.Offer{Memory: 6 << 30}), spec.Resources{Memory: 3 << 30}
+	s.deploy(reserving("rival", 1, large))
+	s.install(reserving(web, 1, large))
+	s.Run(time.Hour)
+	s.machines[0].reoffer(spec.Offer{Memory: 4 << 30})
+	s.deploy(reserving(web, 2, spec.Resources{}, "APP=sick"))
+	s.expect(2, message.Failed)
+	equal(t, "the reverted app", s.holds(web), "0:")
+	equal(t, "its healthy instances", s.status().Healthy, 1)
+}
+
+func TestKnownBugARevertTakesNoRoomThatADrainGaveAway(t *testing.T) {
+	t.Parallel()
+	offer, large := spec.Offer{Memory: 4 << 30}, spec.Resources{Memory: 3 << 30}
+	s, good, small := siteOffering(t, offer, offer, offer), reserving(web, 1, large), reserving(web, 2, spec.Resources{}, "APP=sick")
+	good.Spec.Replicas, small.Spec.Replicas = 2, 2
+	s.install(good)
+	s.Run(time.Hour)
+	s.assign(message.Drain, 0)
+	s.Run(time.Hour)
+	s.assign(message.Enlist, 0)
+	s.deploy(reserving("rival", 1, large))
+	equal(t, "the rival", s.holds("rival"), "0:")
+	s.assign(message.Drain, 2)
+	s.deploy(small)
+	s.expect(2, message.Failed)
+	holds := s.holds(web)
+	knownbug.Shows(t, func() error {
+		if holds != "1:" {
+			return fmt.Errorf("the reverted app has the machines %s", holds)
+		}
+		return nil
+	})
 }

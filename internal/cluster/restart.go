@@ -1,7 +1,10 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
+
+	"lodestar/internal/cluster/place"
 )
 
 // answerRestarts ends the requests to restart an app once it is known what came
@@ -12,8 +15,17 @@ func (c *Controller) answerRestarts(a *tracked) {
 		return
 	}
 	if problem, known := c.view(a).RestartOutcome(); known {
-		c.endRestarts(a, problem)
+		c.endRestarts(a, cmp.Or(problem, unrestarted(c.view(a))))
 	}
+}
+
+func unrestarted(v *place.View) string {
+	for _, s := range v.Present() {
+		if s.Unrestarted != "" {
+			return "pods of " + s.Unrestarted + " were not replaced, because of its updateStrategy; delete them by hand"
+		}
+	}
+	return ""
 }
 
 func (c *Controller) endRestarts(a *tracked, problem string) {

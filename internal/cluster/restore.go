@@ -5,6 +5,7 @@ import (
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/homes"
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/message"
@@ -19,13 +20,58 @@ func (c *Controller) copyFor(a *tracked, restore spec.Restore) order.Copy {
 	if restore.IsZero() {
 		return order.Copy{}
 	}
-	source, name := restore.Source()
-	crate, _, sure := c.outbox.Newest(message.Box{App: source, Name: name})
-	// A time that has yet to come was by a clock that has since been set back, and would hide every new file.
-	if purged := c.keeper.App(a.Name).PurgedAt.Time; crate.Order <= purged && purged <= c.node.Now().UnixMilli() {
-		return order.Copy{Sure: sure}
+	value, box := c.keeper.App(a.Name), boxOf(restore)
+	purged := value.PurgedAt.Time
+	if purged > c.node.Now().UnixMilli() { // by a clock that has since been set back, so it would hide every new file
+		purged = 0
 	}
-	return order.Copy{Crate: crate.Release, Taken: crate.Taken, Sure: sure}
+	crate, _, sure := c.outbox.Newest(box)
+	kept := order.Copy{Sure: sure}
+	if crate.Order > purged {
+		kept.Crate, kept.Taken = crate.Release, crate.Taken
+	}
+	// The earlier doubt comes first, since waiving the later would waive both.
+	doubt := func(kind message.DoubtKind, upTo int64) {
+		if sure && upTo > value.Homes.Waived && (kept.Doubt == 0 || upTo < kept.Doubted) {
+			kept.Sure, kept.Doubt, kept.Doubted = false, kind, upTo
+		}
+	}
+	if newest := c.keeper.Site().Crates.Of(box); newest.Order > max(crate.Order, purged) && newest.Generation >= c.keeper.App(box.App).Purge {
+		doubt(message.DataOutdated, newest.Order)
+	}
+	// A crate of the app's own box says by its generation that it is from after the purge.
+	if kept.Exists() && box.App != a.Name && crate.Order <= value.PurgedAt.Before {
+		doubt(message.DataPurged, value.PurgedAt.Before)
+	}
+	return kept
+}
+
+func boxOf(restore spec.Restore) message.Box {
+	app, name := restore.Source()
+	return message.Box{App: app, Name: name}
+}
+
+// datePurge is an app's PurgedAt once a generation has begun, and its last purge is as given.
+func (c *Controller) datePurge(was known.App, purge, generation uint64) known.PurgedAt {
+	switch now := c.node.Now().UnixMilli(); {
+	case purge <= was.PurgedAt.Generation:
+	case purge <= was.Floor.Generation: // it may have run long ago, and a new date would hide the dumps since
+		return known.PurgedAt{Generation: purge, Before: now}
+	case purge > was.Purge && purge == generation:
+		return known.PurgedAt{Generation: purge, Time: now}
+	}
+	return was.PurgedAt
+}
+
+// noteNewest has the keepers remember the newest crate of the box from which an app is restored. They are on more disks than it is.
+func (c *Controller) noteNewest(a *tracked) {
+	if !c.hasRestore(a.Name) || !c.office.CanRecord() {
+		return
+	}
+	box := boxOf(a.Record.Replicated().Spec.Restore)
+	if mark := c.outbox.NewestTaken(box); mark.Compare(c.keeper.Site().Crates.Of(box)) > 0 {
+		c.keeper.Record(known.Value{Site: &known.Site{Crates: known.Newest{mark}}}, func() {})
+	}
 }
 
 // noteOwnDisks has the ground remember them, for a cluster that loses its record along with a machine's system disk.
@@ -40,7 +86,7 @@ func noteOwnDisks(report *message.Report, a *tracked) {
 
 // giveUpForRestore lets a replica whose machine has a new disk go on without a person's word. It reports whether it is recording.
 func (c *Controller) giveUpForRestore(a *tracked, view homes.View) bool {
-	next, loss, found := view.GiveUpForRestore(func(restore spec.Restore) order.Copy { return c.copyFor(a, restore) })
+	next, loss, found := view.GiveUpForRestore()
 	if found {
 		c.recordLosses([]message.Loss{loss})
 		c.recordHomes(a, next)
@@ -66,6 +112,8 @@ func (c *Controller) restoreNote(a *tracked, tally place.Tally) string {
 	}
 	if kept := c.copyFor(a, target.Spec.Restore); kept.Sure && !kept.Exists() {
 		return fmt.Sprintf("%s has no file on this cluster yet, so a lost replica could not be restored", from)
+	} else if kept.Doubt == message.DataOutdated {
+		return fmt.Sprintf("this cluster has lost the newest file of %s, so a lost replica would wait for a person", from)
 	}
 	return ""
 }

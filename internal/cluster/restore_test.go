@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/outbox"
 	"lodestar/internal/content/crate"
 	"lodestar/internal/content/depot"
@@ -24,6 +25,8 @@ type dumpStores struct {
 	// first is controller 0's.
 	first *simdepot.Crates
 	loads []*program
+	// provided is the last box whose folder was made.
+	provided string
 }
 
 func (d *dumpStores) open(p *world.Process, self lan.Peer) outbox.Store {
@@ -48,6 +51,8 @@ func (d *dumpStores) WriteNewest(id digest.Sum, _ string, done func(string, erro
 func (*fakeRuntime) RestoreFile(string) string { return "" }
 func (*fakeRuntime) DropRestoreFile(string)    {}
 
+func (r *fakeRuntime) ProvideBox(app, name string) { r.site.dumps.provided = app + "/" + name }
+
 func newRestoringSite(t *testing.T) *rig {
 	s := newSite(t, 1, 3)
 	s.powerCut()
@@ -61,7 +66,10 @@ func newRestoringSite(t *testing.T) *rig {
 func (s *rig) dump(name string) { s.dumpAt(name, s.leader().node.Now()) }
 
 func (s *rig) dumpAt(name string, at time.Time) {
-	label := message.Crate{Box: message.Box{App: "backup", Name: "dumps"}, Machine: 99, Generation: 1, Order: at.UnixMilli()}
+	s.pack(name, message.Crate{Box: message.Box{App: "backup", Name: "dumps"}, Machine: 99, Generation: 1, Order: at.UnixMilli()})
+}
+
+func (s *rig) pack(name string, label message.Crate) {
 	s.dumps.first.Pack(label, []crate.File{simdepot.SizedFile(name, 0, 1)}, func(digest.Sum, error) {})
 	s.Run(time.Minute)
 }
@@ -201,7 +209,7 @@ func TestARetirementSaysThatAReplicaIsRestored(t *testing.T) {
 
 func TestAPurgeKeepsItsDateThroughALossOfEveryDisk(t *testing.T) {
 	t.Parallel()
-	for confirmed, want := range map[bool]string{true: "monday ", false: "monday tuesday "} {
+	for known, want := range map[string]string{"to the ground": "monday ", "to nobody": "monday 0@0 purged; ", "from its own box": "monday own "} {
 		s, purge := newRestoringSite(t), message.Intent{App: web, Generation: 2, Remove: true, Purge: true}
 		s.install(restoring(1))
 		taken := s.leader().node.Now()
@@ -213,7 +221,7 @@ func TestAPurgeKeepsItsDateThroughALossOfEveryDisk(t *testing.T) {
 		s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
 		answer := answerAfter(s.report)
 		answer.Nonce, answer.Floors = s.epochRequest.Nonce, []message.Floor{{App: web, Generation: 2, Reported: 1, Settled: 1}}
-		if confirmed {
+		if known == "to the ground" {
 			answer.Floors[0].Purge, answer.Floors[0].PurgedAt = 2, taken.Unix()+1
 		}
 		s.tell(message.KindEpoch, answer)
@@ -221,8 +229,19 @@ func TestAPurgeKeepsItsDateThroughALossOfEveryDisk(t *testing.T) {
 		s.dumpAt("tuesday", taken)
 		s.send(purge)
 		s.expect(2, message.Removed)
-		s.install(restoring(3))
-		equal(t, fmt.Sprint("the loads, if the purge was confirmed: ", confirmed), s.loaded(), want)
+		again := restoring(3)
+		if known == "from its own box" {
+			again.Spec.Restore.From = web + "/dumps"
+			s.pack("own", message.Crate{Box: boxOf(again.Spec.Restore), Machine: 99, Generation: 3, Order: taken.UnixMilli()})
+		}
+		s.deploy(again)
+		s.Run(3 * time.Hour)
+		equal(t, "loads and doubts, if their order is known "+known, s.loaded()+s.doubts(), want)
+		if known == "to nobody" {
+			equal(t, "the problem", s.decide(message.Discard, 0, nil), "")
+			equal(t, "the loads on a person's word", s.loaded(), "monday tuesday ")
+		}
+		s.expect(3, message.Running)
 	}
 }
 
@@ -235,4 +254,68 @@ func TestHalfARestoreOfTheThirdReleaseIsSetAsideOnAnyDisk(t *testing.T) {
 	s.machines[0].whileOff(func() { s.machines[0].tags[web+"@restore"] = 1 })
 	s.Run(time.Hour)
 	equal(t, "the loads", s.loaded(), "monday monday ")
+}
+
+// loseDump has the site take a dump, and then lose every copy of it. An older one may be left.
+func (s *rig) loseDump(older bool) {
+	before := s.leader().node.Now()
+	s.Run(time.Minute)
+	s.dump("tuesday")
+	for _, c := range s.controllers {
+		c.Kill()
+	}
+	for _, c := range s.controllers {
+		c.Disk().Wipe()
+		c.Start()
+	}
+	s.Run(time.Hour)
+	if older {
+		s.dumpAt("monday", before)
+	}
+}
+
+func TestARestoreWaitsForAPersonIfTheNewestDumpIsLost(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		older bool
+		word  func(*rig)
+		loads string
+	}{
+		"it is put in the box again": {true, func(s *rig) { s.dump("again") }, "again "},
+		"an older one will do":       {true, func(s *rig) { s.decide(message.Discard, 0, nil) }, "monday "},
+		"none is left":               {false, func(s *rig) { s.decide(message.Discard, 0, nil) }, ""},
+		"it is to start empty":       {true, func(s *rig) { s.decide(message.Adopt, 0, nil) }, ""},
+	} {
+		for _, generation := range []uint64{1, 2} {
+			t.Run(fmt.Sprint(name, ", in generation ", generation), func(t *testing.T) {
+				s := newRestoringSite(t)
+				s.install(restoring(1))
+				s.loseDump(c.older)
+				s.build(restoring(1).Release)
+				s.machines[0].powerOff()
+				s.machines[0].reinstall(false)
+				if generation == 2 {
+					next := stateful(2, 1)
+					next.Spec.Restore = restoring(2).Spec.Restore
+					s.deploy(next)
+				}
+				s.Run(24 * time.Hour)
+				equal(t, "loads, replicas and doubts", s.loaded()+s.replicas()+s.doubts(), "monday 0@0 outdated; ")
+				c.word(s)
+				s.Run(time.Hour)
+				equal(t, "those afterwards", s.loaded()+s.replicas()+s.doubts(), "monday "+c.loads+"0=0 ")
+				s.expect(generation, message.Running)
+			})
+		}
+	}
+}
+
+func TestAReplicaThatWaitsForADumpOfItsOwnBoxHasAFolderForIt(t *testing.T) {
+	t.Parallel()
+	s, own := newRestoringSite(t), restoring(1)
+	own.Spec.Restore.From = web + "/dumps"
+	s.leader().keeper.Record(known.Value{Site: &known.Site{Crates: known.Newest{{Box: boxOf(own.Spec.Restore), Generation: 1, Order: 1}}}}, func() {})
+	s.deploy(own)
+	s.Run(time.Hour)
+	equal(t, "the doubts and the folder", s.doubts()+s.dumps.provided, "0@0 outdated; web/dumps")
 }

@@ -39,7 +39,7 @@ func (c *Controller) step(a *tracked) {
 	if c.heedMachines(a, slots) || r.Hook != nil && c.followHook(a) || c.followRun(a) {
 		return
 	}
-	if c.cancelStrayHooks(a, slots); c.trackHomes(a) {
+	if c.cancelStrayHooks(a, slots); c.trackHomes(a) || c.office.BarsStarts() {
 		return
 	}
 	if intent, ok := c.next(a, r); ok {
@@ -106,7 +106,8 @@ func (c *Controller) pursue(a *tracked) {
 	place.NoteUnfit(r, v.Present())
 	plan := c.planWithHomes(a)
 	c.wakeAt(plan.WakeAt)
-	c.noteStuck(a, plan.Reason.Stuck || r.Phase == app.Rolling && c.juryOf(a).awaited().Stuck)
+	awaitsClock := plan.Runner != nil && c.repeatedTimes(a, plan.Job) != ""
+	c.noteStuck(a, plan.Reason.Stuck || awaitsClock || r.Phase == app.Rolling && c.juryOf(a).awaited().Stuck)
 	switch {
 	case a.committing:
 		return

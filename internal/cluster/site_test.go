@@ -83,6 +83,7 @@ type controllerHost struct {
 	node    *fakeNode
 	seat    *site.Member
 	founded bool
+	life    string
 	// spareKeys is how many it has beyond the one in use, from its next start.
 	spareKeys uint32
 	// mostEntries is what its memory bears, from its next start.
@@ -141,7 +142,7 @@ func (s *rig) bootController(c *controllerHost, index int, p *world.Process) {
 		s.After(0, c.Kill)
 		s.After(time.Second, c.Start)
 	}
-	joined, err := site.Join(site.MemberConfig{Loop: p, KV: p.KV(), Net: p.Net(), Number: index, Count: s.listed, Keys: 1 + c.spareKeys, MostEntries: c.mostEntries, Restart: restart})
+	joined, err := site.Join(site.MemberConfig{Loop: p, KV: p.KV(), Net: p.Net(), Number: index, Count: s.listed, Life: c.life, Keys: 1 + c.spareKeys, MostEntries: c.mostEntries, Restart: restart})
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -162,7 +163,7 @@ func (s *rig) bootController(c *controllerHost, index int, p *world.Process) {
 func (s *rig) bootAgent(m *fakeRuntime, p *world.Process) {
 	config := agent.Config{
 		Loop: p, KV: p.KV(), Known: p.KV(), Tags: m, Freezes: m.Freezes, Net: p.Net(), Depot: m.member, Cluster: "moon", Machine: m.index,
-		MostEntries: 1000 * m.index, Files: s.files, Alone: s.listed < lan.Replicas,
+		MostEntries: 1000 * m.index, Machines: len(s.machines), Files: s.files, Alone: s.listed < lan.Replicas,
 		Host: func() string { return m.name }, Labels: map[string]string{"odd": fmt.Sprint(m.index%2 == 1)},
 		Publish:  func(service order.Service) { m.services[service.App] = strings.Join(service.Addresses, " ") },
 		Runtimes: map[spec.Runtime]agent.Runtime{spec.Process: m, spec.Self: fakeSelf{m}},
@@ -170,14 +171,14 @@ func (s *rig) bootAgent(m *fakeRuntime, p *world.Process) {
 	if s.dumps != nil {
 		config.Crates, config.Boxes = s.dumps.open(p, lan.Machine(m.index)), s.dumps
 	}
-	config.AskMachines = func(machines []int, app string, done func(known.App)) {
-		var value known.App
+	config.AskMachines = func(machines []int, app string, done func([]known.App)) {
+		var values []known.App
 		for _, index := range machines {
 			if other := s.machines[index]; world.Connected(m.Host, other.Host) {
-				value = value.Merge(other.agent.Known(app))
+				values = append(values, other.agent.Known(app))
 			}
 		}
-		p.Post(func() { done(value) })
+		p.Post(func() { done(values) })
 	}
 	config.Copied, config.Claim = m.copied, func() { m.copied = false }
 	config.Upgraded, config.Offer, config.Hardware = m.upgraded, m.offer, spec.Resources{Memory: 8 << 30, CPU: 4}

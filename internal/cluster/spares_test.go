@@ -42,7 +42,7 @@ func (s *rig) standbyTakesOver() {
 	s.Run(time.Hour)
 	second.seat.TakePlace(func(error) {})
 	s.Run(time.Minute)
-	equal(s.t, "the override", s.overrideAt(1), nil)
+	equal(s.t, "the override", s.startAnywayAt(1), nil)
 	s.Run(10 * time.Minute)
 }
 

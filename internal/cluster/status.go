@@ -40,7 +40,7 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 	status.Note, status.Stuck = c.explain(a, tally)
 	status.Unpurged = r.Phase == app.Removed && r.Purged == r.Generation && status.Stuck || c.view(a).MissedPurge()
 	a.probation.describe(&status)
-	if (a.committing || len(r.Waiting) > 0 || r.Phase.InProgress() || status.Healthy < status.Replicas) && !c.office.CanRecord() {
+	if (a.committing || len(r.Waiting) > 0 || r.Phase.InProgress() || status.Healthy < status.Replicas) && (!c.office.CanRecord() || c.office.BarsStarts()) {
 		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), app.LongestNote), true
 	}
 	for at, intent := range r.Waiting {
@@ -50,6 +50,9 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 		}
 		if reason, waits := c.obstacle(a, r, intent); waits {
 			waiting.Reason = reason
+		}
+		if waiting.Reason == message.ForNeed && at == len(r.Waiting)-1 && !status.Stuck && c.lacksOwnFiles(intent) {
+			status.Note = fmt.Sprintf("generation %d waits for the files of its own commit, which this cluster lacks; roll those back too", intent.Generation)
 		}
 		if waiting.Reason == message.ForRelease {
 			arrived, total := c.intake.Progress(a.Name, intent.Release)
@@ -94,7 +97,7 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 		blocked := unpurged(v.Present())
 		return cmp.Or(blocked, unheard(v), r.Note), blocked != ""
 	case app.Scheduled(shown) && runsOf(a).State != message.RunOpen:
-		note = cmp.Or(v.NeedGone(shown.Spec), c.plan(a).Reason.Text)
+		note = cmp.Or(v.NeedGone(shown.Spec), c.plan(a).Reason.Text, c.repeatedTimes(a, shown))
 		stuck = note != ""
 	case tally.Healthy < tally.Replicas || a.wait.Text != "":
 		note = c.plan(a).Reason.Text
@@ -109,6 +112,8 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 		}
 	} else if left := unpruned(v); note == "" && left != "" {
 		note = truncate(r.Note+"; "+left, app.LongestNote)
+	} else if r.Phase == app.Running && tally.Healthy < tally.Replicas && c.filesNote(a) != "" {
+		note = truncate(note+"; "+c.filesNote(a), app.LongestNote)
 	}
 	return cmp.Or(note, c.restoreNote(a, tally)), stuck
 }
@@ -116,11 +121,15 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 // unpruned names what earlier versions left in Kubernetes, if it cannot be deleted.
 func unpruned(v *place.View) string {
 	for _, s := range v.Present() {
+		var parts []string
 		if s.Overwritten != "" {
-			return "going back has overwritten what someone else had set: " + s.Overwritten
+			parts = append(parts, "going back has overwritten what someone else had set: "+s.Overwritten)
 		}
 		if s.Unpruned != "" {
-			return "still to prune: " + s.Unpruned
+			parts = append(parts, message.UnprunedNote+s.Unpruned)
+		}
+		if parts != nil {
+			return truncate(strings.Join(parts, "; "), app.LongestNote)
 		}
 	}
 	return ""

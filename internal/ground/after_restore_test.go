@@ -218,3 +218,27 @@ func TestTheBackupsCountOfMachinesDoesNotSpreadBeforeTheFleetIsApplied(t *testin
 		t.Errorf("before the restore it gave %v, and then %v", before, after)
 	}
 }
+
+func TestApplySendsAgainALostReleaseThatRanOnceItsClusterLacksIt(t *testing.T) {
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	d.Report("a", 1, message.Running, 1)
+	d.Hear("a", message.Report{Epoch: 2})
+	difference := api.Difference{App: lt.App, Targeted: []string{"a"}}
+	addLostReleases(status.View{Ledger: d.Ledger, Lost: func() map[digest.Sum]bool { return map[digest.Sum]bool{lt.Release(1): true} }}, &difference)
+	if len(difference.Differing) != 1 {
+		t.Error("it is called unchanged")
+	}
+}
+
+func TestAReleaseThatNoReplicaHasMakesNoneUnhealthy(t *testing.T) {
+	s := newTrio(t, 3)
+	s.save(lt.Deploy(1, "a"))
+	g := s.leader().ground
+	g.retention.depot, g.retention.missing[lt.Release(1)] = emptyDepot{g.config.Depot}, true
+	before := g.Health()
+	g.retention.nowhere[lt.Release(1)] = true
+	if after := g.Health(); before.Healthy || !after.Healthy || after.Lost != 1 {
+		t.Errorf("its account was %+v, and is %+v", before, after)
+	}
+}

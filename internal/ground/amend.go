@@ -42,6 +42,12 @@ func (g *Ground) applyPlan(caller api.Caller, request ledger.Request, input api.
 		fleet, now := g.ledger.Fleet(), g.config.Node.Now()
 		last := cmp.Or(fleet.PlanEpoch, fleet.Spec.Epoch, g.config.Fleet.Epoch, now)
 		adopted, inForce, recovered := g.config.Node.Charter(), g.config.Node.Plan().Planned(), g.config.Node.Recovered()
+		var behind []contact.Node
+		for _, lag := range g.config.Node.Behind() {
+			if lag.Plan {
+				behind = append(behind, lag.Node)
+			}
+		}
 		return func(fleet spec.Fleet, charter message.Charter) (amend.Draft, error) {
 			var err error
 			old := inForce
@@ -56,7 +62,7 @@ func (g *Ground) applyPlan(caller api.Caller, request ledger.Request, input api.
 			if err != nil {
 				return amend.Draft{}, err
 			}
-			draft, err := amend.Plan(fleet, charter, old, plan, input.Merge, now)
+			draft, err := amend.Plan(fleet, charter, old, plan, input.Merge, now, behind...)
 			draft.Epoch = epoch
 			return draft, err
 		}
@@ -116,10 +122,14 @@ func (g *Ground) keyCheck() func(version uint32) error {
 }
 
 func (g *Ground) facts() amend.Facts {
-	facts := amend.Facts{Keys: map[string]uint32{}, Vouched: g.ledger.Reformed() != 0, Rollouts: map[string][]string{}}
+	facts := amend.Facts{Keys: map[string]uint32{}, Machines: map[string]int{}, Vouched: g.ledger.Reformed() != 0, Rollouts: map[string][]string{}}
 	facts.HasStandby = g.computers().HasStandby()
 	facts.Root, facts.Former, facts.Ways = g.config.Keys, g.ledger.Fleet().Former, g.config.Node.Ways().Of
+	facts.Restored, facts.Uncounted = g.ledger.Suspension().Epoch > g.ledger.Fleet().AppliedIn, g.ledger.Fleet().Uncounted
 	for _, site := range g.ledger.Sites() {
+		if site.Moment != nil {
+			facts.Machines[site.Name] = site.Report.Machines
+		}
 		if report, heard := site.Latest(); heard != nil {
 			facts.Keys[site.Name] = report.Keys
 		}
@@ -194,6 +204,9 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 			amendment := ledger.Amendment{Revision: fleet.Revision, Fleet: next.Fleet, Summary: amend.Summary(next.Changes), Told: next.Amendment, Remarks: fleet.Remarks}
 			if next.Former != nil {
 				amendment.Former = next.Former
+			}
+			if next.Uncounted != nil {
+				amendment.Uncounted = next.Uncounted
 			}
 			if amendment.PlanEpoch = cmp.Or(next.Epoch, fleet.PlanEpoch, fleet.Spec.Epoch); next.Whole {
 				amendment.Home, amendment.AppliedIn, amendment.Epoch = g.computers().Held(), reformed, passing

@@ -62,6 +62,14 @@ func (b boxed) all(yield func(digest.Sum) bool) {
 	}
 }
 
+func (b boxed) set() map[digest.Sum]bool {
+	ids := map[digest.Sum]bool{}
+	for id := range b.all {
+		ids[id] = true
+	}
+	return ids
+}
+
 // crateBases are the last crates of the boxes whose apps may send more. A replica keeps one that it has, even if it
 // was discarded: the next patch starts from it, and would otherwise be sent for nothing. No backup holds it, and nobody can read it.
 func crateBases(l *ledger.Ledger) (ids []digest.Sum) {

@@ -187,6 +187,8 @@ func (c *crates) answer(s *sender) {
 			}
 			if s.home[id] {
 				receipt.Home = append(receipt.Home, id)
+			} else if _, came := c.g.ledger.Came(cluster, id); came {
+				receipt.Recorded = append(receipt.Recorded, id)
 			}
 		}
 		if key == message.ByLink {

@@ -88,7 +88,7 @@ func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
 		if step.Revision > 0 {
 			key += "/" + strconv.FormatUint(uint64(step.Revision), 10)
 		}
-		g.addNotice(cargo, notice{slot{message.KindIntent, fleet.Node(pair.Cluster), key}, g.ledger.Intent(pair, step).Guard(fleet.Level(pair.Cluster))})
+		g.addNotice(cargo, notice{slot{message.KindIntent, fleet.Node(pair.Cluster), key}, g.ledger.IntentToSend(pair, step)})
 	}
 	lost = slices.DeleteFunc(lost, func(id digest.Sum) bool { return slices.Contains(releases, id) })
 	cargo.Releases, cargo.Lost = slices.Concat(cargo.Releases, releases, lost), append(cargo.Lost, lost...)

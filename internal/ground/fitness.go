@@ -12,6 +12,7 @@ import (
 	"lodestar/internal/content/release"
 	"lodestar/internal/ground/inspect"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/ground/status"
 	"lodestar/internal/platform/yamlfile"
 	"lodestar/internal/protocol/spec"
 )
@@ -27,6 +28,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 	var fault, unread error
 	var foreign spec.Architectures
 	var hasClaims bool
+	var notes []string
 	var unfitHotfix *api.Error
 	hotfixed := g.hotfixedImages(submit)
 	g.loop.Go(func() {
@@ -36,7 +38,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		if unread = err; err == nil && len(manifest.Entries()) > mostEntries {
 			fault = fmt.Errorf("it has %d files, and %s has the memory for %d; pack small files together, or add memory", len(manifest.Entries()), smallest, mostEntries)
 		} else if err == nil {
-			_, fault = inspect.Release(submit.Submission.SpecOf(id), manifest, chunks)
+			notes, fault = inspect.Release(submit.Submission.SpecOf(id), manifest, chunks)
 			fault = cmp.Or(fault, inspect.Secrets(submit.Submission.Secrets, manifest, chunks))
 			foreign = inspect.Foreign(submit.Submission.Spec, manifest, chunks)
 			hasClaims = fault == nil && inspect.HasClaims(submit.Submission.SpecOf(id), manifest, chunks)
@@ -52,7 +54,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		if submit.Refused = cmp.Or(submit.Refused, unfitHotfix); fault != nil {
 			submit.Refused = api.Errorf(api.Invalid, "%s", api.Excerpt(fmt.Sprintf("release %s: %v", id.Short(), fault)))
 		}
-		if hasClaims {
+		if submit.Notes = slices.Concat(submit.Notes, notes); hasClaims {
 			submit = g.markClaims(submit, id)
 		}
 		done(g.markForeign(submit, id, foreign), nil)
@@ -120,6 +122,23 @@ func (g *Ground) checkNeeds(caller api.Caller, submission api.Submission, peers 
 			return api.Errorf(api.NotFound, "spec.%s: there is no app named %q; did you mean %q?", key, name, nearest)
 		}
 		return api.Errorf(api.NotFound, "spec.%s: there is no app named %q; deploy it first", key, name)
+	}
+	return nil
+}
+
+// checkAddresses refuses a deploy that would start with an empty address for an app that it needs.
+func (g *Ground) checkAddresses(caller api.Caller, submission api.Submission, clusters, peers []string) *api.Error {
+	if len(submission.Spec.Needs) == 0 {
+		return nil
+	}
+	for _, name := range clusters {
+		cluster, _ := g.ledger.Fleet().Cluster(name)
+		for _, other := range g.view.For(caller).Unaddressed(name, submission.Spec.For(name, cluster.Labels)) {
+			_, isSecret := submission.Secrets[spec.ServiceVariable(other)]
+			if _, needed := submission.Spec.Needs[other]; needed && !isSecret && !slices.Contains(peers, other) {
+				return api.Errorf(api.Invalid, "on %s, %s", name, status.NoAddress(submission.App, other))
+			}
+		}
 	}
 	return nil
 }

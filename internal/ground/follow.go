@@ -148,9 +148,11 @@ func (f *follower) work(cluster string) (cost int) {
 	}
 	g.retention.fetch()
 	g.planner.ReviewRoom(g.ledger.Fleet().Node(cluster))
+	held := work.record && site != nil && len(g.ledger.Holds(site)) > 0
 	// A pair that has gone is still among the offered, and its intents must be withdrawn.
 	for app := range offered {
-		if gone := g.ledger.Pair(cluster, app) == nil; gone || work.repost {
+		wasHeld := work.record && len(g.outbox.offers[ledger.Change{Cluster: cluster, App: app}].held) > 0
+		if gone := g.ledger.Pair(cluster, app) == nil; gone || work.repost || held || wasHeld {
 			if work.apps[app] = true; gone {
 				delete(offered, app)
 			}

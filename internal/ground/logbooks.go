@@ -36,8 +36,10 @@ type logbooks struct {
 	kv      disk.KV
 
 	parcels, readers int
-	// behind is the archive's Behind, and toldBehind the same on the annex's loop.
+	// behind is set until the archive is open, and is then its Behind. toldBehind is the same on the annex's loop.
 	behind, toldBehind bool
+	// unopened is set once the archive has failed to open.
+	unopened bool
 	// named is the fleet whose names the archive forwards under, or nil.
 	named *ledger.Fleet
 	use   LogbookUse
@@ -51,7 +53,7 @@ type LogbookUse struct {
 
 func newLogbooks(g *Ground) *logbooks {
 	const smallLimit = 64 << 20
-	l := &logbooks{g: g, annex: g.config.Annex}
+	l := &logbooks{g: g, annex: g.config.Annex, behind: true, toldBehind: true}
 	if l.annex.Loop == nil {
 		l.annex = Annex{Loop: g.loop, Open: func() disk.KV { return g.config.KV }, Limit: smallLimit}
 	}
@@ -64,9 +66,11 @@ func newLogbooks(g *Ground) *logbooks {
 		},
 	}
 	l.annex.Loop.Post(func() {
-		if config.KV = l.annex.Open(); config.KV != nil {
-			l.archive, l.kv = archive.Open(config), config.KV
+		if config.KV = l.annex.Open(); config.KV == nil {
+			g.loop.Post(func() { l.unopened = true })
+			return
 		}
+		l.archive, l.kv = archive.Open(config), config.KV
 	})
 	g.config.Net.Handle(lan.Logbook, l)
 	return l

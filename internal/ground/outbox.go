@@ -38,8 +38,9 @@ type outbox struct {
 // offers are the intents that are posted for a pair, oldest first.
 type offers struct {
 	list []offer
-	// rewrites is the pair's count when they were.
+	// rewrites is the pair's count when they were, and held its holds.
 	rewrites int
+	held     []message.Hold
 }
 
 type offer struct {
@@ -128,8 +129,8 @@ func (o *outbox) updatePair(owner ledger.Change, afresh bool) {
 	var reminders []notice
 	if pair := o.ledger.Pair(owner.Cluster, owner.App); pair != nil && pair.Cluster != spec.GroundName {
 		unchanged := before.list
-		now.rewrites = pair.Rewrites()
-		if afresh || now.rewrites != before.rewrites || pair.Site().RelayOrGround {
+		now.rewrites, now.held = pair.Rewrites(), o.ledger.HoldsOn(pair)
+		if afresh || now.rewrites != before.rewrites || !slices.Equal(now.held, before.held) || pair.Site().RelayOrGround {
 			unchanged = nil
 		}
 		now.list = o.postIntents(pair, unchanged)
@@ -166,7 +167,7 @@ func (o *outbox) postIntents(pair *ledger.Pair, unchanged []offer) []offer {
 			continue
 		}
 		next.slot = slot{message.KindIntent, o.ledger.Fleet().Node(pair.Cluster), o.intentKey(pair, step.Generation)}
-		o.node.PostWithPriority(next.kind, next.to, next.key, wire.Encode(o.ledger.Intent(pair, *step).Guard(o.ledger.Fleet().Level(pair.Cluster))), next.priority)
+		o.node.PostWithPriority(next.kind, next.to, next.key, wire.Encode(o.ledger.IntentToSend(pair, *step)), next.priority)
 	}
 	return list
 }

@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/platform/replica"
 )
 
 // copyMemory is how long, in wall time, a copy is named after it last tried to join.
@@ -21,6 +22,8 @@ type peerNews [lan.GroundComputers]struct {
 	// differs is set if its ledger was last found unlike this one's.
 	differs bool
 	room    peerRoom
+	// noLogbooks is as in its last account.
+	noLogbooks bool
 	// servesUntil ends the time for which it is taken to have a leader, as it last said.
 	servesUntil time.Duration
 	// copyHost is a second computer with its identity, until copyUntil.
@@ -51,6 +54,7 @@ func (g *Ground) HearAccount(other api.Replica) {
 		return
 	}
 	peer := &g.peers[other.Index]
+	peer.noLogbooks = other.NoLogbooks
 	if peer.room, peer.servesUntil = g.roomOf(other), 0; other.Healthy {
 		peer.servesUntil = g.loop.Elapsed() + loop.Wall(g.loop, accountMemory)
 	}
@@ -71,6 +75,10 @@ func (g *Ground) peerAlerts(now time.Time) (alerts []api.Alert) {
 	for index, peer := range g.peers {
 		if g.copyOf(index) != "" {
 			add(api.ReplicaCopied, index, fmt.Sprintf("two computers have its identity; the one at %s is kept out", peer.copyHost))
+		}
+		// Any other trouble has this alert already.
+		if place := g.computers().Place(index); (peer.noLogbooks || index == g.number() && g.logbooks.unopened) && place >= 0 && g.group.TroubleOf(place) == replica.Sound {
+			add(api.ReplicaDown, index, api.Replica{NoLogbooks: true}.Describe())
 		}
 		if peer.differs {
 			unlike = append(unlike, index)

@@ -19,7 +19,7 @@ func (g *Ground) Health() api.Replica {
 	state := g.group.Status()
 	health := api.Replica{
 		Index: g.number(), Phase: state.Phase.String(), Leader: state.Leader, Computers: g.listComputers(),
-		Epoch: state.Epoch, Lacking: g.retention.lacks(g.follower.unread == 0), Stalled: state.Stalled, Version: g.config.Version,
+		Epoch: state.Epoch, Stalled: state.Stalled, Version: g.config.Version,
 	}
 	if state.Leader != replica.NoLeader {
 		health.Leader = g.computers().Holder(state.Leader)
@@ -31,6 +31,8 @@ func (g *Ground) Health() api.Replica {
 		health.Outside = health.Outside || state.Phase == replica.Waiting && g.loop.Elapsed() < peer.servesUntil
 	}
 	health.LackingFiles, health.LackingLogbooks = g.files.store.Lacking(g.files.kept), g.logbooks.behind
+	health.Lacking, health.Lost = g.retention.lacks(g.follower.unread == 0)
+	health.NoLogbooks = g.logbooks.unopened
 	room := g.config.Depot.Room()
 	health.DiskFree, health.DiskSize = room.Free, room.Size
 	health.Spare, health.Short = g.spare()
@@ -94,12 +96,20 @@ func (g *Ground) Backup(caller api.Caller, w io.Writer, done func(media.Label, e
 // CopyState is Backup, for a caller who has been audited.
 func (g *Ground) CopyState(w io.Writer, done func(media.Label, error)) {
 	wanted := g.retention.wanted()
+	crates := g.retention.boxed.set()
 	g.group.Backup(w, func(err error) {
 		if err != nil {
 			done(media.Label{}, err)
 			return
 		}
-		g.gather(media.Label{Lacking: new(int)}, wanted, func(label media.Label) { done(label, nil) })
+		g.gather(media.Label{Lacking: new(int)}, wanted, func(label media.Label) {
+			for _, id := range label.Releases {
+				if crates[id] {
+					label.Crates++
+				}
+			}
+			done(label, nil)
+		})
 	})
 }
 

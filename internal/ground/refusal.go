@@ -24,7 +24,11 @@ func (a Audited) Unwrap() error { return a.Refusal }
 type Attempt struct {
 	Action, App, RequestID string
 	Targets                api.Targets
-	Purge                  bool
+	// Steering, if it has no targets, is for all of its generation's.
+	Steering   bool
+	Generation uint64
+	// Detail is what else the request named, such as a machine.
+	Detail string
 }
 
 // AuditRefusal records a refusal that was made outside the ledger.
@@ -43,9 +47,11 @@ func (g *Ground) AuditRefusal(caller api.Caller, attempt Attempt, refusal *api.E
 	var clusters []string
 	if !attempt.Targets.IsZero() && g.ledger.Fleet() != nil {
 		clusters, _ = g.ledger.Fleet().SelectFor(attempt.App, attempt.Targets) // the refusal may be that there are none
+	} else if attempt.Steering {
+		clusters = g.ledger.ClustersOf(attempt.App, attempt.Generation)
 	}
-	if attempt.Purge {
-		refusal = api.Errorf(refusal.Kind, "to delete its data too: %s", refusal.Message)
+	if attempt.Detail != "" {
+		refusal = api.Errorf(refusal.Kind, "%s: %s", attempt.Detail, refusal.Message)
 	}
 	g.propose(ledger.Refusal(caller, request, attempt.Action, attempt.App, clusters, refusal), func(_ uint64, err error) {
 		if _, recorded := errors.AsType[Audited](err); recorded {

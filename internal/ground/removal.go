@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -30,6 +31,7 @@ func (g *Ground) foreseeRemoval(submission api.Submission, quoted api.Saved, don
 		target := &quoted.Clusters[i]
 		if generation, installed := g.installations(target.Name, submission.App); len(installed) > 0 {
 			target.Removal = &api.Removal{Generation: generation}
+			_, target.Removal.Unpruned, _ = strings.Cut(g.ledger.Pair(target.Name, submission.App).Reported().Note, message.UnprunedNote)
 			targets[target.Removal] = installed
 		}
 	}
@@ -47,7 +49,7 @@ func (g *Ground) foreseeRemoval(submission api.Submission, quoted api.Saved, don
 				}
 				parts = append(parts, read[from])
 			}
-			parts[0].Generation = removal.Generation
+			parts[0].Generation, parts[0].Unpruned = removal.Generation, removal.Unpruned
 			*removal = joinRemovals(parts)
 		}
 	}, func() { done(quoted, nil) })

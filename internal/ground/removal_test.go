@@ -43,6 +43,15 @@ func TestARemovalsDryRunSaysWhatItCannotKnow(t *testing.T) {
 	}
 }
 
+func TestARemovalsDryRunNamesWhatPruningCouldNotDelete(t *testing.T) {
+	d := upgraded(2, 1, message.Running)
+	status := message.AppStatus{App: lt.App, Generation: 2, State: message.Running, Note: "still to prune: Service default/added"}
+	d.Hear("a", message.Report{Machines: 3, Heard: d.Reformed(), Apps: []message.AppStatus{status}})
+	if got := removalAfter(t, d); got.Unpruned != "Service default/added" {
+		t.Errorf("got %+v", got)
+	}
+}
+
 const unreadable = 3
 
 func upgraded(from, to int, upgrade message.State) *lt.Fixture {

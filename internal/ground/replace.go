@@ -48,7 +48,7 @@ func (g *Ground) ReplaceReplica(caller api.Caller, input api.Replacement, done f
 				return err
 			}
 			accounts := append(slices.Clip(others), g.Health())
-			return cmp.Or(g.checkStranded(input.Replica, accounts), checkCopies(input.Replica, accounts))
+			return g.checkLeaving(input.Replica, member.MayRun(place), accounts)
 		},
 		propose: func(number int, done func(error)) { member.Replace(place, number, address, done) },
 	})
@@ -74,6 +74,19 @@ func (g *Ground) holderAt(view seating.View, address string) (number int, found 
 		}
 	}
 	return 0, false
+}
+
+// checkLeaving takes a replica that may run, and gave no account, to have the only copy of whatever the others lack.
+func (g *Ground) checkLeaving(leaving int, mayRun bool, accounts []api.Replica) error {
+	slow := mayRun && !slices.ContainsFunc(accounts, func(r api.Replica) bool { return r.Index == leaving })
+	if slow {
+		accounts = append(accounts, api.Replica{Index: leaving, Phase: replica.Running.String()})
+	}
+	err := cmp.Or(g.checkStranded(leaving, accounts), checkCopies(leaving, accounts))
+	if slow && err != nil && !errors.Is(err, seating.ErrBusy) { // it may just have been stopped
+		return fmt.Errorf("%w: %w", seating.ErrBusy, err)
+	}
+	return err
 }
 
 // checkStranded keeps a running replica while it is the last whose address a neighbour knows. One that can only call out would never find the others.

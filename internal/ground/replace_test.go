@@ -2,10 +2,13 @@ package ground
 
 import (
 	"errors"
+	"strings"
 	"testing"
+	"time"
 
 	"lodestar/api"
 	"lodestar/internal/content/depot"
+	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/replica"
 	"lodestar/internal/platform/seating"
 )
@@ -42,5 +45,36 @@ func TestAReleaseIsNotGoneWhileAFormerReplicaIsOutOfReach(t *testing.T) {
 	}
 	if r.computers.Reaches[3] = true; !r.gone(depot.ErrAbsent) {
 		t.Error("it is not gone, though all four lack it")
+	}
+}
+
+func TestAReplicaThatIsOnlySlowStaysWhileAnotherLacksARelease(t *testing.T) {
+	g := newTrio(t, 3).leader().ground
+	for _, c := range []struct {
+		mayRun  bool
+		lacking int
+		want    error
+	}{{true, 1, seating.ErrBusy}, {true, 0, nil}, {false, 1, nil}} {
+		accounts := []api.Replica{{Index: 1, Phase: replica.Running.String()}, {Index: 2, Phase: replica.Running.String(), Lacking: c.lacking}}
+		if err := g.checkLeaving(0, c.mayRun, accounts); !errors.Is(err, c.want) {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+func TestAReplicaThatCannotOpenItsLogbooksIsNotHealthy(t *testing.T) {
+	s := newTrio(t, 3)
+	g, peer := s.members[0].ground, s.members[1].ground
+	g.config.Annex = Annex{Loop: g.loop, Open: func() disk.KV { return nil }}
+	g.logbooks = newLogbooks(g)
+	s.Run(time.Minute)
+	health := g.Health()
+	if peer.HearAccount(health); health.Healthy || !health.LackingLogbooks || !strings.Contains(health.Describe(), "cannot open") {
+		t.Errorf("its account is %+v", health)
+	}
+	for _, asked := range []*Ground{g, peer} {
+		if alerts := asked.peerAlerts(time.Time{}); len(alerts) != 1 || alerts[0].Subject != "ground/0" {
+			t.Errorf("replica %d has the alerts %+v", asked.number(), alerts)
+		}
 	}
 }

@@ -122,6 +122,9 @@ func warnUnheard(book *ledger.Ledger, difference *api.Difference) {
 	for _, cluster := range difference.Targeted {
 		if pair := book.Pair(cluster, difference.App); pair != nil && book.Unheard(pair, pair.Newest()) && !slices.Contains(difference.Differing, cluster) {
 			difference.Warnings.Add(api.Warning{Kind: api.WarnUnheard, Message: text}, cluster)
+			if book.MayLack(pair.Site()) {
+				difference.Unheard = append(difference.Unheard, cluster)
+			}
 		}
 	}
 }
@@ -130,10 +133,17 @@ func warnUnheard(book *ledger.Ledger, difference *api.Difference) {
 func addLostReleases(view status.View, difference *api.Difference) {
 	lost := view.Lost()
 	for _, cluster := range difference.Targeted {
-		if pair := view.Ledger.Pair(cluster, difference.App); pair != nil && lost[pair.Newest().Release] && !pair.Newest().Settled() {
+		if pair := view.Ledger.Pair(cluster, difference.App); pair != nil && lost[pair.Newest().Release] && needsRelease(pair) {
 			difference.Differing = append(difference.Differing, cluster)
 		}
 	}
 	slices.Sort(difference.Differing)
 	difference.Differing = slices.Compact(difference.Differing)
+}
+
+// needsRelease is true too of a generation that ran, once its cluster has lost the release.
+func needsRelease(pair *ledger.Pair) bool {
+	step := pair.Newest()
+	holding, _ := pair.Holding(step.Release)
+	return !step.Settled() || step.Outcome.State == message.Running && pair.Site().Moment != nil && !holding.Present()
 }

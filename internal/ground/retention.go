@@ -141,13 +141,20 @@ func (r *retention) checkKept(caller api.Caller, submit ledger.Submit, now int64
 // wanted lists the releases that this replica should have, in order.
 func (r *retention) wanted() []digest.Sum { return r.pick(func(digest.Sum) bool { return true }) }
 
-// lacks counts those of them that it does not have. Once the ledger has
+// lacks counts those of them that it has yet to copy, and those that no replica has. Once the ledger has
 // been followed, each is missing or damaged, so most often it need look at none.
-func (r *retention) lacks(followed bool) int {
+func (r *retention) lacks(followed bool) (lacking, lost int) {
 	if followed && len(r.missing) == 0 && len(r.depot.Damaged()) == 0 {
-		return 0
+		return 0, 0
 	}
-	return len(r.lacking())
+	for _, release := range r.lacking() {
+		if r.nowhere[release] {
+			lost++
+		} else {
+			lacking++
+		}
+	}
+	return lacking, lost
 }
 
 func (r *retention) lacking() []digest.Sum {

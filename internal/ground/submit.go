@@ -101,6 +101,9 @@ func (g *Ground) prepare(caller api.Caller, submission api.Submission, peers []s
 // withWarnings adds what only the proposer knows.
 func withWarnings(saved api.Saved, submit ledger.Submit) api.Saved {
 	saved.Warnings = slices.Concat(saved.Warnings, submit.Warnings, status.HotfixWarnings(submit.Submission, saved))
+	if saved.Follows != nil {
+		saved.Notes = slices.Compact(slices.Sorted(slices.Values(submit.Notes)))
+	}
 	return saved
 }
 
@@ -270,7 +273,7 @@ func (g *Ground) examine(caller api.Caller, submission api.Submission, peers []s
 		g.checkStaged(submission), g.ledger.CheckPurge(submission, clusters), g.ledger.CheckCancellation(submission, clusters, g.config.Node.Now().Unix()),
 		g.ledger.PermitCancellation(caller, submission, clusters, g.config.Node.Now().Unix()),
 		g.ledger.CheckLevels(submission, clusters), g.ledger.CheckLimits(submission, clusters), g.ledger.CheckCalendars(caller, submission, clusters),
-		g.ledger.Allows(ledger.Command{Submit: &submit}), checkReleases(submission, clusters))
+		g.ledger.Allows(ledger.Command{Submit: &submit}), checkReleases(submission, clusters), g.checkAddresses(caller, submission, clusters, peers))
 	var err error
 	if submit.Refused == nil {
 		submit.Specs, err = g.resolve(submission, clusters)

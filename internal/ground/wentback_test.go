@@ -91,3 +91,58 @@ func TestAClusterThatGoesBackWithinTheEpochOfADeclarationIsToldUntilItsNext(t *t
 		}
 	}
 }
+
+func TestAClusterThatOnlyLacksAnAppIsToldThatItHasGoneBack(t *testing.T) {
+	for state, told := range map[message.State]bool{message.Running: true, message.Removed: false} {
+		d := lt.New()
+		d.Submit(lt.Deploy(1, "a"))
+		for _, report := range []message.Report{{Epoch: 2, Index: 10, Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: state}}}, {Epoch: 2, Index: 15}} {
+			d.Do(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: "a", Stamp: message.Stamp{Epoch: 2, Term: 1}, Body: report}})
+		}
+		if receipt, _ := d.Receipt(d.Site("a")); receipt.WentBack != told {
+			t.Errorf("once an app that was %v is absent, the receipt is %+v", state, receipt)
+		}
+		pair := d.Pair("a", lt.App)
+		if intent := d.IntentToSend(pair, pair.Newest()).Unguard(); (intent.WentBack == 2) != told {
+			t.Errorf("once an app that was %v is absent, an intent says %d", state, intent.WentBack)
+		}
+	}
+}
+
+// intents keeps the last that was posted.
+type intents struct {
+	board
+	last message.Intent
+}
+
+func (i *intents) PostWithPriority(_ message.Kind, _ contact.Node, _ string, body []byte, _ message.Priority) {
+	guarded, _ := wire.Decode[message.Intent](body)
+	i.last = guarded.Unguard()
+}
+
+func TestAnIntentCarriesAHoldUntilTheCrewHasLiftedIt(t *testing.T) {
+	d, posted := lt.New(), &intents{board: board{}}
+	out := outbox{ledger: d.Ledger, node: posted, alias: strings.ToUpper}
+	out.forget()
+	d.Submit(lt.Deploy(1, "a"))
+	at := func(revision uint64) message.Change { return message.Change{Epoch: 1, Revision: revision} }
+	lift := func(id uint64) []message.CrewAction { return []message.CrewAction{{ID: id, Action: "release"}} }
+	for _, c := range []struct {
+		what   string
+		report message.Report
+		holds  int
+	}{
+		{"an earlier lift", message.Report{Controls: at(1), Crew: lift(1)}, 0},
+		{"the hold", message.Report{Controls: at(2), Hold: "docking"}, 1},
+		{"another history of the same length", message.Report{Controls: at(2), Crew: lift(1)}, 1},
+		{"a longer one", message.Report{Controls: at(3)}, 1},
+		{"its return", message.Report{Controls: at(4), Hold: "docking"}, 1},
+		{"its end, before the log has that", message.Report{Controls: at(5)}, 1},
+		{"the lift", message.Report{Controls: at(5), Crew: lift(2)}, 0},
+	} {
+		d.Hear("a", c.report)
+		if out.updatePair(ledger.Change{Cluster: "a", App: lt.App}, false); len(posted.last.Held) != c.holds {
+			t.Errorf("after %s, the intent has %v", c.what, posted.last.Held)
+		}
+	}
+}

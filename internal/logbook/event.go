@@ -29,6 +29,7 @@ const (
 	MachineDown   Kind = "machine-down"
 	MachineUp     Kind = "machine-up"
 	Crew          Kind = "crew"
+	Duty          Kind = "duty"
 	Warning       Kind = "warning"
 	// Gap stands for events that were dropped.
 	Gap Kind = "gap"

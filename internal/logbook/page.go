@@ -77,6 +77,24 @@ type Contents struct {
 	// Time is when. Every event that the site had by then is on a page.
 	Time    int64    `cbor:"1,keyasint"`
 	Streams []Extent `cbor:"2,keyasint,omitempty"`
+	// Away are the machines that keep their events for want of a leader in reach.
+	Away []Absence `cbor:"540,keyasint,omitempty"`
+	// Older is set if some streams of events are not listed this time.
+	Older Tally `cbor:"541,keyasint,omitzero"`
+}
+
+// Absence is that of a machine, or with no Source of several. Since is in Unix seconds, or zero if unknown.
+type Absence struct {
+	_      struct{} `cbor:",toarray"`
+	Source string
+	Since  int64
+}
+
+// Tally counts the pages of events that a site has of the writers from First to Last.
+type Tally struct {
+	_           struct{} `cbor:",toarray"`
+	First, Last uint64
+	Pages       int
 }
 
 // Extent is how far a stream has come. The site has dropped the pages before First, and

@@ -47,10 +47,13 @@ func (p *process) startCustody(charter message.Charter, settings custody.Config)
 		return nil, err
 	}
 	if p.Role != config.Ground {
-		p.onCharter = append(p.onCharter, p.keepCharter)
+		p.onCharter = append(p.onCharter, p.keepCharter, p.reviewAddedStandby)
 		if settings.Blobs, err = blobs.Open(p.dataPath("blobs"), p.loop); err != nil {
 			return nil, err
 		}
+	}
+	if p.Role == config.Controller {
+		p.onCharter = append(p.onCharter, p.charters.post)
 	}
 	settings.Self, settings.Charter, settings.Trust, settings.Loop = p.secrets.Site.Node, charter, watchedTrust{p.ring, p}, p.loop
 	settings.Links = links

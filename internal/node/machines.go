@@ -34,10 +34,10 @@ func (p *process) withKnown(a *agent.Agent, content http.Handler) http.Handler {
 }
 
 // askMachines is agent.Config.AskMachines.
-func (p *process) askMachines(ctx context.Context) func([]int, string, func(known.App)) {
+func (p *process) askMachines(ctx context.Context) func([]int, string, func([]known.App)) {
 	client := p.siteClient()
 	client.Timeout = machinePatience
-	return func(machines []int, app string, done func(known.App)) {
+	return func(machines []int, app string, done func([]known.App)) {
 		values := make([]known.App, len(machines))
 		p.loop.Go(func() {
 			var asking sync.WaitGroup
@@ -45,13 +45,7 @@ func (p *process) askMachines(ctx context.Context) func([]int, string, func(know
 				asking.Go(func() { values[i] = fetchKnown(ctx, client, p.contentURL(lan.Machine(index))+knownPath+app) })
 			}
 			asking.Wait()
-		}, func() {
-			var all known.App
-			for _, value := range values {
-				all = all.Merge(value)
-			}
-			done(all)
-		})
+		}, func() { done(values) })
 	}
 }
 

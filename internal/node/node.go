@@ -24,6 +24,7 @@ import (
 	"lodestar/internal/platform/seating"
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 	agentprocess "lodestar/internal/runtime/process"
 	"lodestar/internal/runtime/upgrade"
 )
@@ -33,8 +34,10 @@ type process struct {
 	config.Node
 	secrets config.Secrets
 	ring    *keys.Ring // nil on an agent
-	tls     *tls.Config
-	host    Host
+	// charters is for a controller's standbys.
+	charters charterBoard
+	tls      *tls.Config
+	host     Host
 	// tunnels is nil unless the node takes them.
 	tunnels  net.Listener
 	upgrader *upgrade.Upgrader
@@ -53,6 +56,8 @@ type process struct {
 	onCharter []func(message.Charter)
 	// onCopy, if set, hears on the loop of a second computer with a member's identity.
 	onCopy func(peer lan.Peer, host string)
+	// added is the standby that was taken from the charter, or zero. It is nil unless node.yaml lists only this controller.
+	added *spec.Address
 	// voters is nil outside a cluster.
 	voters atomic.Pointer[known.Seats]
 	// computers is nil outside the ground, and until its disk has been read.

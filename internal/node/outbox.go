@@ -108,7 +108,13 @@ func (p *process) exportCrates(controller *cluster.Controller, crates *crateDepo
 		if leaderless {
 			list = controller.NotHome
 		}
-		ids, err := loop.Ask(r.Context(), p.loop, func(done func([]digest.Sum, error)) { done(list(), nil) })
+		type cargo struct {
+			ids     []digest.Sum
+			leftOut string
+		}
+		found, err := loop.Ask(r.Context(), p.loop, func(done func(cargo, error)) { done(cargo{list(), controller.LeftOut()}, nil) })
+		ids := found.ids
+		w.Header().Set(media.LeftOutHeader, found.leftOut)
 		if err == nil && len(ids) == 0 {
 			w.WriteHeader(http.StatusNoContent)
 			return

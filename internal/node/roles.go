@@ -78,6 +78,7 @@ func (p *process) openReplica(ctx context.Context) (installed config.CharterFile
 	if parts.KV, err = p.openKV(installed.Charter); err != nil {
 		return installed, parts, err
 	}
+	p.takeAddedStandby(installed.Charter, parts.KV)
 	parts.LAN, err = p.joinSite(ctx)
 	return installed, parts, err
 }
@@ -129,7 +130,9 @@ func (p *process) startGround(ctx context.Context) error {
 	}
 	p.probes = append(p.probes, func(r *reading) {
 		health := g.Health()
-		if lacks := health.Lacks(); lacks != "" {
+		if health.NoLogbooks {
+			r.backlog = health.Describe()
+		} else if lacks := health.Lacks(); lacks != "" {
 			r.backlog = lacks + " have yet to be copied here"
 		}
 		r.gauge("disk_free_bytes", "What is free on the disk that holds the releases.", float64(health.DiskFree))
@@ -176,7 +179,7 @@ func (p *process) startController(ctx context.Context) error {
 		}
 	}
 	member, err := site.Join(site.MemberConfig{
-		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Number: p.Index, Count: len(p.Replicas), Keys: uint32(len(p.secrets.Site.Signing)),
+		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Number: p.Index, Count: len(p.Replicas), Life: life(), Keys: uint32(len(p.secrets.Site.Signing)),
 		MostEntries: release.EntriesWithin(footprint.Memory(), release.ControllerBytesPerEntry),
 		Restart:     func() { p.fail(upgrade.ErrRestart) }, OnSite: func(_ known.Site, seats known.Seats) { p.setVoters(seats) },
 	})
@@ -286,7 +289,7 @@ func (p *process) runAgent(ctx context.Context, seams agentSeams) error {
 		OnLevel: p.outermost().keepLevel, Host: p.reachedAt, Runtimes: map[spec.Runtime]agent.Runtime{spec.Self: self}, Architecture: spec.ArchitectureNamed(runtime.GOARCH),
 		MostEntries: release.EntriesWithin(footprint.Memory(), release.AgentBytesPerEntry),
 	}
-	parts.Upgraded = !p.upgrader.Running().Release.IsZero()
+	parts.Upgraded, parts.Machines = !p.upgrader.Running().Release.IsZero(), p.MachineCount
 	if err := p.addRuntimes(ctx, &parts, depot); err != nil {
 		return err
 	}

@@ -43,7 +43,7 @@ func (p *process) addRuntimes(ctx context.Context, config *agent.Config, depot *
 	gauge.AppData, config.Measure = processes.Path("data"), gauge.Read
 	config.Files = datafile.Open(processes.Path("data"), processes.Path("fetched"))
 	crates := p.newCrateDepot(depot)
-	config.Crates, config.Boxes = crates.store(), boxdir.Dir{Context: ctx, Loop: p.loop, Path: processes.Outbox, Crates: crates.open, Seen: new(boxdir.Seen)}
+	config.Crates, config.Boxes = crates.store(), boxdir.Dir{Context: ctx, Loop: p.loop, Path: processes.Outbox, Crates: crates.open, Seen: &boxdir.Seen{Dir: p.dataPath("waiting")}}
 	if config.Runtimes[spec.Container], err = container.New(shared, processes); err != nil {
 		return err
 	}

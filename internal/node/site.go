@@ -117,6 +117,9 @@ func (p *process) serveContent(depot http.Handler) error {
 	if p.Role == config.Ground {
 		routes.HandleFunc("GET "+seatingPath, p.serveWhereabouts)
 	}
+	if p.Role == config.Controller {
+		routes.Handle("GET "+charterPath, forReplicas(&p.charters))
+	}
 	return p.serve(p.Listen.Plus(config.ContentPort), p.tls, routes)
 }
 

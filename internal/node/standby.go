@@ -26,6 +26,10 @@ func (p *process) standBy(ctx context.Context, member *site.Member, hosted *host
 	} else if err := hosted.start(ctx, agentSeams{store: depot, depot: spares}); err != nil { // it upgrades the process in its turn
 		return err
 	}
-	go media.Forwarder{Data: p.Data, Client: p.siteClient(), URLs: slices.Delete(p.ReplicaURLs(), p.Index, p.Index+1), Log: p.log}.Run(ctx)
+	others := slices.Delete(p.ReplicaURLs(), p.Index, p.Index+1)
+	for _, url := range others {
+		go p.copyCharters(ctx, url)
+	}
+	go media.Forwarder{Data: p.Data, Client: p.siteClient(), URLs: others, Log: p.log}.Run(ctx)
 	return p.serveContent(crew.Standby(p.loop, member))
 }

@@ -31,15 +31,15 @@ func packagedManual(t *testing.T) fs.FS {
 func TestThePackagedPagesLinkToEachOther(t *testing.T) {
 	t.Parallel()
 	manual := packagedManual(t)
-	for _, page := range matching(t, "CHANGELOG.md", "docs/*.md") {
+	for _, page := range matching(t, "README.md", "CHANGELOG.md", "docs/*.md") {
 		text, err := fs.ReadFile(manual, path.Base(page))
 		if err != nil {
 			t.Fatal(err)
 		}
 		for _, link := range localLink.FindAllStringSubmatch(string(text), -1) {
 			file, _, _ := strings.Cut(link[1], "#")
-			if _, err := fs.Stat(manual, path.Base(file)); err == nil && strings.Contains(file, "/") {
-				t.Errorf("%s links to %s, which the package puts beside it", page, file)
+			if _, err := fs.Stat(manual, path.Clean(file)); err != nil {
+				t.Errorf("%s links to %s, which the package lacks", page, file)
 			}
 		}
 	}

@@ -47,6 +47,18 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A site that was added again got what had been called off](a-site-that-returned-got-what-was-called-off.md)
 - [Reading the progress of a hotfix deadlocked](the-progress-of-a-hotfix-deadlocked.md)
 - [A replaced wave was called staged and paused](replaced-wave-is-not-called-staged-and-paused.md)
+- [Undoing the mend of failed Files left their code on older ones](undone-mend-leaves-code-on-older-files.md)
+- [An undo or a cancellation removed an app whose removal was only waiting](going-back-removes-an-app-whose-removal-waited.md)
+- [An undo gave a user one of two Files before the other](undo-parts-two-files.md)
+- [The migration of an undone commit ran](undone-commit-runs-its-migration.md)
+- [A deploy with --cluster or -l skipped the file's canary](deploy-drops-the-files-waves.md)
+- [A wave behind a frozen canary was said to have perhaps opened](wave-behind-a-frozen-canary.md)
+- [An undo took code further back than its Files](undo-leaves-files-ahead-of-their-code.md)
+- [The console claimed a revert, gave no cause of a doubt, dropped an image's notes, and sent its hotfix whole](console-differs-from-the-command.md)
+- [An undo on probation started code on the Files from before it](undo-on-probation-gives-older-files.md)
+- [An undo removed what it had installed under a user that was on hold](undo-removes-under-a-held-user.md)
+- [An undo waited for a migration that was never sent](undo-waits-for-an-unsent-migration.md)
+- [A fix of unknown base replaces newer code](fix-of-unknown-base.md)
 
 ## The ground's replicas and its API
 - [An upload that was left behind used its request's response](body-outlives-its-response.md)
@@ -69,6 +81,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A query with two values of one label kept only the last](query-drops-a-labels-value.md)
 - [A repeated deploy failed once its label had gone](repeated-deploy-needs-its-label.md)
 - [The Go client's `Watch` swallowed its callback's error](watch-swallows-its-callbacks-error.md)
+- [A repeated deploy of an image was refused once no cluster had its label](repeated-deploy-without-its-label.md)
 
 ## Backups and restores
 - [The `fleet apply` of a restore put a key in force that its site lacked](a-restore-applies-a-pending-key.md)
@@ -119,6 +132,16 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A shelved site missed a vouching](a-shelved-site-missed-a-vouching.md)
 - [A backup's retirement gave up a later replica's data](a-backups-retirement-gave-up-later-data.md)
 - [Half a restore that 3.0 had left was taken for a person's files](half-a-restore-of-3.0-is-kept.md)
+- [After a restore, an old directory dropped the machines that were added since](an-old-directory-dropped-added-machines.md)
+- [A restore lost the cause of a failure](a-restore-lost-the-cause-of-a-failure.md)
+- [A cluster that lost its disks after a restore went back to the backup's generation](a-restored-ground-sent-an-older-generation.md)
+- [An alert that began after the backup is never ended at its webhooks](an-alert-from-after-the-backup-never-ends.md)
+- [After a partial restore no replica was ever ready, and `apply` brought no running release back](a-partial-restore-left-the-ground-unready.md)
+- [A restored ground deleted files by a `keep` that had been raised](the-backups-keep-deleted-files.md)
+- [A disk that returned with half a restore was called lost data](half-a-restore-is-called-lost-data.md)
+- [A restored ground raised no alert for the files that it had lost](restored-ground-loses-files-silently.md)
+- [`backup` counted outboxes' crates among its releases](backup-counts-crates-as-releases.md)
+- [Below level 3, a vouch let a replica return to its older data](vouch-below-level-3-forgets-homes.md)
 
 ## Commands and the console
 - [`apply` ignored a `required` that was added to a file](apply-ignores-required.md)
@@ -157,6 +180,18 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A pruned app that waited for its users went too soon, or never](waiting-prune-went-too-soon-or-never.md)
 - [A commit that put back earlier code waited for ever](earlier-code-waits-for-files-that-are-there.md)
 - [The console called several things by the wrong name](console-says-what-it-knows.md)
+- [Required code ran on the Files of an earlier commit](required-code-lacks-its-files.md)
+- [Code that was rolled back by two commits got the Files of the one between](rolled-back-code-gets-later-files.md)
+- [An override started an older generation](override-starts-an-older-generation.md)
+- [Any further generation of Files let old code start on the next commit's](further-files-forget-whose-the-good-ones-are.md)
+- [Two groups that a commit had joined were reverted by half](joined-groups-revert-by-half.md)
+- [A prune removed an app that was still needed, in three ways](prune-goes-under-a-user.md)
+- [A later commit took its migration from required code that still waited](required-code-loses-its-migration.md)
+- [After a commit put back only the code, its Files ran under it on one site and hung on another](reverted-code-and-its-commits-files.md)
+- [Two warnings and the console's Queue said more than was so](warnings-that-knew-too-much.md)
+- [A prune waited for ever on a generation that it had itself superseded](prune-waits-for-a-member-that-it-skips.md)
+- [`wait` hung on an app whose migration had failed](wait-hangs-behind-a-failed-migration.md)
+- [`remove --dry-run` left out what pruning could not delete](removal-dry-run-omits-the-unpruned.md)
 
 ## Status, alerts and forecasts
 - [An open `rollout-failed` alert hid the app's later troubles](failure-hides-later-alerts.md)
@@ -180,6 +215,12 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A sound rollout of Files was called stuck](sound-files-are-called-stuck.md)
 - [A fast clock displaced other sites' logbooks](a-fast-clock-displaced-other-logbooks.md)
 - [`metrics-missing` ended at each restart](metrics-missing-outlasts-a-change-of-leader.md)
+- [A replica that could not open its logbooks looked healthy](a-replica-without-logbooks-looked-healthy.md)
+- [One fault in an alert's rule would stop every webhook](failed-look-stops-webhooks.md)
+- [The logbook showed a drain or a retirement only as an outage](logbook-lacks-drains.md)
+- [The logbook lacked the exit of an instance that served beside its successor](outgoing-exit-is-not-logged.md)
+- [A logbook was called complete while events were still to come](a-logbook-was-complete-too-soon.md)
+- [Status said that a wave was shut, which a lost promotion had opened](a-lost-promotion-was-not-shown.md)
 
 ## Delivery and links
 - [A jump of the clock deleted fetched files](a-jump-of-the-clock-deleted-fetched-files.md)
@@ -221,6 +262,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A cluster still held a fifth release in two ways](quota-missed-two-more-copies.md)
 - [A failed bearer came up through another's proxy](two-bearers-shared-one-proxy.md)
 - [A piece that a gateway lost waited for an hour](a-piece-that-a-gateway-lost-waited-an-hour.md)
+- [The packaged manual's links led nowhere](packaged-manuals-links.md)
+- [Files that were sent again ran under the old code](resent-files-lose-their-code.md)
+- [`explain` listed hops for a release that no replica had](explain-routed-a-lost-release.md)
 
 ## Carried media
 - [A release that was lost at both ends failed every export](export-fails-for-a-lost-release.md)
@@ -235,6 +279,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [`import` of over 1 MB failed behind nginx](import-fails-behind-a-balancer.md)
 - [An export went by a report from before the site's loss](an-export-went-by-a-report-from-before-a-loss.md)
 - [An export with no leader had none of the waiting files](an-export-with-no-leader-had-no-files.md)
+- [`export ground` left crates out, and did not say so](export-leaves-crates-out-silently.md)
 
 ## Releases and patches
 - [An accepted release could not be installed or started](accepted-release-cannot-start.md)
@@ -266,6 +311,15 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A takeover forgot what the ground had heard](a-takeover-forgot-what-the-ground-had-heard.md)
 - [`init` forgot how a retired site was laid out](init-forgot-how-a-retired-site-was-laid-out.md)
 - [A probation lost its fallback with the cluster's disks](probation-loses-its-fallback-with-the-disks.md)
+- [A site that was put back from images began a held deploy](site-put-back-outruns-its-hold.md)
+- [After a cluster's full disks were cleared, a deploy waited for the next inventory](full-cluster-waits-for-an-inventory.md)
+- [A second computer that was added later could not take over](added-standby-is-never-dialled.md)
+- [After a loss of all disks, a generation that was only saved counts as begun](lost-disks-bar-what-was-only-saved.md)
+- [Two old ground disks give a number twice](two-old-ground-disks-reuse-a-number.md)
+- [A takeover skipped a scheduled run, and told nobody](takeover-skips-a-run-in-silence.md)
+- [A site that is put back whole from images starts an older generation](site-put-back-starts-what-it-knew.md)
+- [Two empty controllers went on beside keepers that were cut off](unreported-keepers-go-on-beside-new-ones.md)
+- [A controller waited for a standby that could not have taken over](waits-for-a-standby-that-it-need-not.md)
 
 ## Rollouts, reverts and holds
 - [The crew's revert undid two generations](crew-revert-undid-too-much.md)
@@ -301,6 +355,25 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A removed upgrade went on running](lodestar-was-shown-removed-while-it-ran.md)
 - [The ground's answer lifted a hold on a site that was put back](the-grounds-answer-lifted-a-new-hold.md)
 - [The ground's answer revived a lifted hold, and left a reverted release](the-grounds-answer-revived-a-lifted-hold.md)
+- [`replicas replace` was refused, and still took effect](a-refused-replacement-took-effect.md)
+- [A new shipment got a lost one's stamp, and was never delivered](a-shipment-got-a-lost-ones-stamp.md)
+- [A slow replica counted as dead, and could leave with the only copy](a-slow-replica-counted-as-dead.md)
+- [A job ran the same times again after its clock went back](job-repeats-times-after-its-clock-goes-back.md)
+- [After a loss, one app of a group began before the others had arrived](member-begins-early-after-a-loss.md)
+- [A replaced computer that booted with its cable out acted as the site](replaced-computer-acts-as-the-site.md)
+- [A group took back what a later app still needed](group-reverts-under-a-reverted-user.md)
+- [Two runs of a scheduled job overlapped once its agent and shim were killed](scheduled-run-outlives-its-shim.md)
+- [A signal could reach the next process with the same id](signals-by-stale-process-ids.md)
+- [A site that could only call out was never reached after a move, or when it was added](site-that-only-calls-out-is-lost.md)
+- [Power cuts helped a crashing release of three replicas through its probation](power-cuts-pass-three-replicas.md)
+- [A site that knew only the followers' addresses was never answered](site-calls-only-followers.md)
+- [The eta of Files left out their users' rollouts](eta-of-files.md)
+- [A release could start with damage that its disk took after the full check](start-trusts-an-old-check.md)
+- [After a restart of its agent, a touched file passed for a newer one](touched-file-passes-for-newer.md)
+- [A purge was acknowledged before its deletions were synced](purge-is-not-synced.md)
+- [Open bugs of the runtimes, in which two histories look the same](runtimes-cannot-tell.md)
+- [A second copy that did not arrive was never made again](second-copy-is-ordered-once.md)
+- [A lifted hold returned with an intent](lifted-hold-returns-with-an-intent.md)
 
 ## Placement, drains and retirements
 - [A drain answered "done" while an instance stayed](drain-names-nothing-that-stays.md)
@@ -318,6 +391,10 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A dropped machine stayed in service until some later restart](a-dropped-machine-stayed-in-service.md)
 - [A revert had no room for the replicas that its upgrade had stopped](revert-lacks-room-for-stopped-replicas.md)
 - [A retirement dropped what was in play on the site](a-retirement-dropped-what-was-in-play.md)
+- [A deploy with room for no replica was given an eta](no-room-but-an-eta.md)
+- [A machine that was cut off restarted an older generation](cut-off-machine-restarts-an-older-generation.md)
+- [A stateful replica ran on beside its successor, on a machine that was retired while cut off](retired-replica-has-a-twin.md)
+- [A machine that freezes after its permit starts an older instance](start-after-a-freeze.md)
 
 ## Stateful replicas and their data
 - [A replica whose machine was off while every other disk was lost started empty elsewhere](forgotten-home-is-guessed.md)
@@ -371,6 +448,16 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A replica with a volume stayed down after a takeover and a retirement](replica-with-a-volume-waits-after-a-takeover.md)
 - [Data that the ground had not heard of was lost with no alert](unreported-data-is-lost-in-silence.md)
 - [An earlier image's volume hid data, or stopped a revert](earlier-volume-is-mounted-wrongly.md)
+- [A dump from before a purge was loaded after a loss of disks](purged-dump-is-loaded-after-a-loss.md)
+- [A restore loaded an older dump, or none, although a newer one had come home](restore-loads-an-older-dump.md)
+- [An outbox file came home with other bytes](outbox-file-with-other-bytes.md)
+- [One site's backlog at a relay delayed the other sites' files](relay-starves-other-outboxes.md)
+- [`data adopt` started nothing on data that had replaced half a restore](adopt-waits-on-a-refilled-mount-point.md)
+- [`keep` deleted one of two files of the same millisecond](keep-breaks-a-tie-by-hash.md)
+- [A new app's data was lost to an old image, with no alert](new-apps-data-is-lost-to-an-image.md)
+- [A salvaged crate passed for the newest, without its newest file](salvage-passes-for-the-newest.md)
+- [A replica that waited for its lost dump had no folder to put it in](waiting-replica-has-no-box.md)
+- [A restore waits for a dead controller after a new epoch](restore-waits-for-a-dead-controller.md)
 
 ## Jobs and hooks
 - [A job's first scheduled run could be lost](first-scheduled-run-is-lost.md)
@@ -418,6 +505,11 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An app that the ground added to a mending commit was not treated as part of it](resent-app-was-no-full-member.md)
 - [A hook was denied its own user's volume after a root container of two users](hook-is-denied-its-own-volume.md)
 - [A hotfix kept the old `HOME` and dropped its volume](hotfix-kept-a-home-without-its-volume.md)
+- [An entry of files left an empty file in a volume](config-file-leaves-a-stub.md)
+- [A rollback mounted the volume of the image that had failed](rollback-mounts-a-failed-volume.md)
+- [An app could not write in the directories that its image had made in a volume](roots-directories-in-a-new-volume.md)
+- [A volume that moved down, and back, hid files or could not be written](volume-moved-down-and-back.md)
+- [A stable address dropped UDP answers from another of the server's addresses](udp-answer-from-another-address.md)
 
 ## Kubernetes
 - [An aggregated API that is down was taken for an outage](aggregated-api-is-an-outage.md)
@@ -499,6 +591,20 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A revert emptied a key that the app had filled](kubernetes-revert-empties-an-apps-key.md)
 - [A revert left a Service selecting the failed version's pods](kubernetes-revert-keeps-a-selector.md)
 - [A rollback skipped a Job whose work had been pruned](kubernetes-rollback-skips-a-pruned-job.md)
+- [A release that brought its own rights was refused as forbidden](kubernetes-own-rights-are-refused.md)
+- [A revert left a workload with no `replicas` as a failed hook had scaled it](kubernetes-revert-leaves-an-unnamed-scale.md)
+- [The rollback of a removal skipped a Job whose work was deleted, if the chart had a claim](kubernetes-undone-removal-with-a-claim-skips-a-job.md)
+- [A mended install kept its mistyped Secret for a claim that nothing had used](kubernetes-unused-claim-keeps-a-password.md)
+- [A hook's Job waited for a custom object that came after it](kubernetes-custom-hook-comes-too-late.md)
+- [A mistyped Job or hook, or a claim that could not grow, was refused only after the migration](kubernetes-earlier-object-hides-a-mistake.md)
+- [A bare Pod that a node's shutdown had ended was called healthy](kubernetes-ended-server-is-healthy.md)
+- [A failed upgrade ran a finished Pod again](kubernetes-finished-pod-runs-again.md)
+- [A restart that replaced no pod was answered as done](kubernetes-restart-replaces-no-pod.md)
+- [A revert emptied a key that a Job had filled in a hook's Secret](kubernetes-revert-empties-a-hooks-key.md)
+- [An app started with an empty address for a Kubernetes app that it needs](needed-chart-has-an-empty-address.md)
+- [A standby took over with the charter of its installation, and was cut off for good](a-standby-took-over-with-its-first-charter.md)
+- [A machine that woke from a freeze started an older generation's hook](kubernetes-late-hook.md)
+- [A restart left a workload that is a hook as it was](kubernetes-restart-skips-a-hook.md)
 
 ## Keys, secrets and access
 - [An app could get more than its own rights](app-gains-rights.md)
@@ -541,6 +647,11 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A hotfix of settings ran with Files that its sender may not view](hotfix-on-a-probations-fallback-reads-no-hidden-files.md)
 - [A plain deployer could let a privileged version begin](orders-start-no-privileged-app.md)
 - [The answer to a pause named hidden clusters](pause-names-no-hidden-cluster.md)
+- [Audited refusals named no token, machine or purge, and a steering no cluster](refusals-name-too-little.md)
+- [A restored ground believes a revoked site's reports](a-restored-ground-believes-a-revoked-site.md)
+- [A restored ground could not raise its relay for an hour, and kept secrets suspended](a-restored-ground-did-not-hear-its-relay.md)
+- [A secret inside longer base64 left its machine in a log that release 2.0 had written](log-of-2-0-keeps-a-basic-header.md)
+- [What the crew did out of contact was never audited](crews-actions-are-lost-with-the-log.md)
 
 ## Upgrades of Lodestar
 - [A raised level was taken for proof that an agent on 7496711 had been wiped](a-raised-level-was-taken-for-a-wiped-disk.md)
@@ -588,3 +699,11 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The simulator's administrator skipped a step of the restore](the-labs-administrator-never-resumed-keys.md)
 - [The simulator lost a restore's write with its agent](the-model-lost-a-restores-write.md)
 - [A stable address failed or held up a job whose retry had got through](stable-address-fails-a-job-that-retried.md)
+- [A retired machine that could run nothing kept stateful apps down, and the console and 3.0's command could not end the wait](retired-machine-is-awaited.md)
+- [A lone controller waited for an answer that it had not asked for](lone-controller-never-asks-about-its-override.md)
+- [The checker of commands missed three rules of the manual](checker-missed-three-rules.md)
+- [Going back overfilled a machine that only the upgrade fitted](going-back-overfills-a-machine.md)
+- [A missing replica hid that an app kept older files](missing-replica-hides-kept-files.md)
+- [With few keepers, a crashed instance stays down while the controllers are](few-keepers-restart-nothing-unasked.md)
+- [A held deploy ran once the crew added `--start-anyway`](start-anyway-runs-a-held-deploy.md)
+- [A test's child was reaped before the test could wait for it](test-lost-its-child.md)

@@ -6,6 +6,6 @@
 
 **Fix.** After a restore, a fleet that has a count of machines spreads only once it has been applied.
 
-**Cost.** Plans and secrets wait for `fleet apply`. One of a directory that is as old as the backup still confirms the old count.
+**Cost.** Plans and secrets wait for `fleet apply`.
 
 **Test.** `TestTheBackupsCountOfMachinesDoesNotSpreadBeforeTheFleetIsApplied`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestWhatCannotWorkIsRefusedBeforeItIsSent`.
+
+**Still open.** `--image=web:2` may name an image for an operator to run, or a version that it compares or reports. The manifests look the same. The first needs the registry's address, and the second breaks with it. `TestKnownBugsOfKubernetes/argument` shows the first.

@@ -23,9 +23,7 @@ The checker used to excuse a hook's second run after an override that left no ke
 
 The doubt also [ends if the keepers return](doubt-outlives-the-keepers-return.md).
 
-## The older start cannot be prevented
-In 70008658 the release before also starts. The survivors are an empty disk, an old one, and a machine that was frozen throughout. Take a second run, in which the link was down from the moment of that old copy, generation 2 never arrived, and the disk is merely restarted. The survivors hold the same bytes in both, and hear nothing from the ground in either. An override that starts generation 1 in the second run, which is its whole purpose, starts it in the first. One that waits for the ground is no override.
-
-So that is the limit that `promises.md` states. The checker is left strict, and the seed still fails on that one start. So does 90019089, whose survivors are of the same three kinds. `TestKnownBugAnOverrideWithOnlyAnOldDiskStartsTheReleaseBefore` shows it.
+## The older start
+In 70008658 and 90019089 the release before also started. That now [takes the crew's explicit word](override-starts-an-older-generation.md).
 
 **Tests.** `cluster/given_up_test.go`, `cluster/old_survivor_test.go` and `TestMediaAloneLetHooksRunAgainAfterAnOverride`.

@@ -6,8 +6,8 @@
 
 **Cause.** Until a cluster reports, the ledger cannot tell a backup that lacks nothing from one that lacks a quota's worth. The first needs the deploy saved, and the second refused.
 
-**Fix.** None: it is open. We tried refusing every new release for a cluster until it has reported. That also refuses the deploys that the manual's restore asks for, and urgent fixes to a site that cannot answer. Nine tests of what a restored ground promises for such deploys failed before the run stopped, so it was taken out.
+**Fix.** In part. Until a cluster reports, deploys may add only a twentieth of its quota, unless an admin runs `keys resume`. Refusing every new release was tried. That also refused each urgent fix to a site that cannot answer, and the brief lets no request wait for a round trip.
 
-**Cost.** None.
+**Cost.** A large deploy waits for that report, or for an admin. A quota that the lost releases had filled can still be passed by a twentieth, and the room to receive it.
 
-**Test.** `TestKnownBugARestoredGroundCanAcceptWhatPassesTheQuota`.
+**Tests.** `TestARestoredGroundAddsLittleToAClusterUntilThatHasReported`. `TestKnownBugARestoredGroundCanAcceptWhatPassesTheQuota` shows what is left.

@@ -32,7 +32,7 @@ def restorer(f, cluster):
         if kind == 'empty':
             faults.strike(f, r, f.nodes[f'cluster/{cluster}/machine/{home[0]}'], 'empty', r.uniform(.2, 7))
         else:
-            f.must('machines', 'retire', cluster, home[0], '--timeout', '60s', ground=False, seconds=240)
+            f.must('machines', 'retire', cluster, home[0], '--switched-off', '--timeout', '60s', ground=False, seconds=240)
             f.must('machines', 'enlist', cluster, home[0], '--timeout', '60s', ground=False, seconds=240)
             f.log('retired', cluster=cluster, machine=int(home[0]), since=since)
         since = time.time()

@@ -25,13 +25,19 @@ while :; do note pried:$(readable ./run):$(readable {keys} "$LODESTAR_DATA"/../o
     f.log('survivors', pids=[note['pid'] for note in list(f.notes) if note['what'].startswith('steady:') and birth(note['pid'])])
 
 
+def wrote(note):
+    """Whether the process that has a note's id is its writer. Ids come round within minutes, and one that was born later may be a node."""
+    born, booted = birth(note['pid']), time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
+    return bool(born) and booted + born / os.sysconf('SC_CLK_TCK') < note['t'] + 1
+
+
 def roller(f):
     """Upgrades an app on every machine of a cluster, one replica at a time. Between upgrades, one instance's first process is killed."""
     r, name = random.Random(f'{f.seed} roller'), 'own-rolling'
     f.spawn(undertaker, f)
     for n in itertools.takewhile(lambda _: not f.stop.wait(5), itertools.count()):
         install(f, name, f'{ROLLING} # {n}', f.clusters[:1], id=f'{name}-{n}', replicas='all', needs=['own-steady'], stop={'signal': 'SIGUSR1', 'grace': '6s'})  # a grace is by the wall clock
-        if alive := [int(note['pid']) for note in list(f.notes) if note['what'].startswith('up:') and birth(note['pid'])]:
+        if alive := [int(note['pid']) for note in list(f.notes) if note['what'].startswith('up:') and wrote(note)]:
             f.log('crashed', pid=str(pid := r.choice(alive)))
             signal_all([pid], signal.SIGKILL)
 

@@ -46,9 +46,11 @@ type Config struct {
 	Alone bool
 	// OnLevel, if set, is told the site's level by each controller that greets the agent.
 	OnLevel func(level.Level)
-	// AskMachines soon gives all that those of some machines that are in reach know of
+	// Machines is how many the cluster had when this one was installed.
+	Machines int
+	// AskMachines soon gives what each of some machines that is in reach knows of
 	// an app. It is nil where machines cannot reach each other.
-	AskMachines func(machines []int, app string, done func(known.App))
+	AskMachines func(machines []int, app string, done func([]known.App))
 	// Freezes counts the times that the agent could not run for some seconds.
 	Freezes  func() int
 	Net      lan.Net
@@ -110,6 +112,8 @@ type Agent struct {
 	sessions [lan.MostControllers]session
 	// fence is the newest leader's. Orders from any other are dropped.
 	fence order.Fence
+	// startEpoch is as in order.FromAgent.
+	startEpoch uint64
 	// rewired is when a session last came or went.
 	rewired time.Duration
 	// freezes is their count when a leader last spoke, if heardLeader is set.
@@ -337,7 +341,7 @@ func (a *Agent) greet(controller int, hello order.Hello) {
 			a.config.Net.Send(lan.Replica(controller), lan.Agents, order.Encode(order.FromAgent{Epoch: a.fence.Epoch, Term: a.fence.Term}))
 			return
 		}
-		a.fence = hello.Fence
+		a.fence, a.startEpoch = hello.Fence, cmp.Or(a.startEpoch, hello.Fence.Epoch)
 		a.noteGreeting(hello)
 		for index := range a.sessions {
 			if a.sessions[index].role == order.Leader {
@@ -350,7 +354,7 @@ func (a *Agent) greet(controller int, hello order.Hello) {
 		return
 	}
 	answer := order.FromAgent{
-		Incarnation: a.incarnation, Hello: hello.Seq, Host: a.host(), Labels: a.config.Labels, FirstEpoch: a.firstEpoch(),
+		Incarnation: a.incarnation, Hello: hello.Seq, Host: a.host(), Labels: a.config.Labels, FirstEpoch: a.firstEpoch(), StartEpoch: a.startEpoch,
 		Level: level.Top, Architecture: a.config.Architecture, MostEntries: a.config.MostEntries, Copied: a.config.Copied, Upgraded: a.config.Upgraded,
 		Offer: a.config.Offer.Total(), Hardware: a.config.Hardware,
 	}

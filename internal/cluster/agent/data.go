@@ -34,6 +34,8 @@ const lastInspection = 10 * time.Minute
 type data struct {
 	had   usedFolders
 	doubt order.Doubt
+	// earlier is as in order.Slot.
+	earlier bool
 	// disks is what the last inspection found, if inspected is set.
 	disks     []uint32
 	inspected bool
@@ -78,6 +80,9 @@ func (s *slot) inspect(done func()) {
 func (s *slot) weighContents(found Contents, ended bool) {
 	gone := slices.DeleteFunc(slices.Sorted(maps.Keys(s.data.had)), func(name string) bool {
 		return !s.data.had[name].gone(found.Folders[name]) && (ended || !s.lostPart(name, found))
+	})
+	s.data.earlier = slices.ContainsFunc(gone, func(name string) bool {
+		return found.Folders[name].Files && found.Folders[name].Identity == s.data.had[name].former
 	})
 	switch s.data.doubt = 0; {
 	case s.DataSince == 0 && found.hasFiles() && !found.Purged:

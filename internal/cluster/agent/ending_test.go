@@ -83,3 +83,26 @@ func TestAnExitIsInTheLogbookUnlessItsStopCameFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestTheExitOfAnInstanceThatServesBesideItsSuccessorIsInTheLogbook(t *testing.T) {
+	for asked, want := range map[bool]int{false: 1, true: 0} {
+		b := newBench(t)
+		b.run(1)
+		s := b.agent.slot("web")
+		in := s.instance
+		in.runtime, in.phase, s.instance = lastWords{in.runtime}, order.Proven, nil
+		if s.setOutgoing(in); asked {
+			in.stop(true)
+		}
+		b.events(Event{ID: in.id, Exited: true, Problem: "exit status 7"})
+		exits := 0
+		b.agent.recorder.Connect(func(entry logbook.Entry) {
+			if e := entry.Event; e != nil && e.Kind == logbook.Exit && string(e.Tail) == "bye" {
+				exits++
+			}
+		})
+		if exits != want {
+			t.Errorf("asked to stop: %v; the logbook has %d exits, want %d", asked, exits, want)
+		}
+	}
+}

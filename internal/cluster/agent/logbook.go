@@ -70,8 +70,15 @@ func (s *slot) record(event Event) {
 	}
 }
 
+// recordOutdated is record for an instance of another version than the slot's.
+func (s *slot) recordOutdated(in *instance, event Event) {
+	if event.Exited && !event.Refused && !in.asked && s.app != spec.SelfApp {
+		s.noteExit(in, logbook.Event{App: s.app, Text: event.Problem}, event.OutOfMemory)
+	}
+}
+
 func (s *slot) recordExit(exit logbook.Event, outOfMemory bool) {
-	exit = s.noteExit(exit, outOfMemory)
+	exit = s.noteExit(s.instance, exit, outOfMemory)
 	if exit.Time-s.Exits.Last > message.StreakGap {
 		s.Exits.Streak = 0
 	}
@@ -80,14 +87,14 @@ func (s *slot) recordExit(exit logbook.Event, outOfMemory bool) {
 }
 
 // noteExit is for any instance, even one that is about to be replaced.
-func (s *slot) noteExit(exit logbook.Event, outOfMemory bool) logbook.Event {
+func (s *slot) noteExit(in *instance, exit logbook.Event, outOfMemory bool) logbook.Event {
 	if exit.Kind, exit.Text = logbook.Exit, cmp.Or(exit.Text, "exit status 0"); outOfMemory {
 		exit.Kind = logbook.OutOfMemory
 	}
 	exit.Time = s.agent.recorder.Now()
 	runtime := s.agent.runtime(s.Runtime)
-	if s.instance != nil {
-		runtime = s.instance.runtime
+	if in != nil {
+		runtime = in.runtime
 	}
 	runtime.Tail(s.app, false, logbook.LongestTail, func(tail []byte, _ int64) {
 		exit.Tail = tail

@@ -20,7 +20,7 @@ type DataTags interface {
 	Store(name string, value uint64, done func(stored bool))
 	// Contents may be called off the loop.
 	Contents(app string) Contents
-	// SetAside moves the data of an app that has no instance to where only a purge deletes it.
+	// SetAside moves the data of an app that has no instance to where only a purge deletes it. Its error may be an Unmovable.
 	SetAside(app string, done func(error))
 }
 

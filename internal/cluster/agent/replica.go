@@ -52,6 +52,17 @@ type aside struct {
 	keepsOwner bool
 }
 
+// Unmovable is the error of data that cannot be set aside, since a directory with some of it is a mount point.
+type Unmovable struct {
+	Path string
+	// Entries identify what is at the top of each of the app's folders.
+	Entries map[string]bool
+}
+
+func (u *Unmovable) Error() string {
+	return u.Path + " is a mount point, which cannot be moved; empty it"
+}
+
 func (s *slot) stepAside() {
 	a, try := s.agent, s.aside
 	if try == nil || try.moving || s.Purge || s.occupied() || s.Hook.State == order.HookRunning {
@@ -66,6 +77,11 @@ func (s *slot) stepAside() {
 				s.tagReplica(order.SetAside) // its age stays, for a purge to find it by
 			}
 			s.restore.hasFiles, s.aside = false, nil
+			s.noteCleared()
+			return
+		}
+		if try.keepsOwner && s.restore.wasReplaced(err) {
+			s.aside = nil
 			s.noteCleared()
 			return
 		}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -30,6 +31,8 @@ type Restorer interface {
 	// RestoreFile is where the file must be when such an instance starts, which takes it over.
 	RestoreFile(app string) string
 	DropRestoreFile(app string)
+	// ProvideBox makes a folder of the outbox of an app that has yet to start.
+	ProvideBox(app, name string)
 }
 
 const (
@@ -66,6 +69,8 @@ type restore struct {
 	overruled bool
 	// hasFiles is what the last inspection found, or is set if a command has run since.
 	hasFiles bool
+	// unmoved is what the last try was first found to have left, if that could not be set aside.
+	unmoved *Unmovable
 	// storing is set while the tag is being synced.
 	storing bool
 	// waiting is set during a step that runs no command, and a rest.
@@ -84,6 +89,15 @@ func (r *restore) due() bool { return r.state != 0 }
 
 // mayHaveHalf reports whether the app's folders may have what an unfinished command wrote.
 func (r *restore) mayHaveHalf() bool { return r.due() && r.state != cleared && !r.armed && !r.storing }
+
+// wasReplaced follows a failure to set half a restore aside. It reports whether a person has put other files in the place of all of that.
+func (r *restore) wasReplaced(err error) bool {
+	now, unmovable := errors.AsType[*Unmovable](err)
+	if r.unmoved = cmp.Or(r.unmoved, now); !unmovable || now == r.unmoved {
+		return false
+	}
+	return !slices.ContainsFunc(slices.Collect(maps.Keys(now.Entries)), func(entry string) bool { return r.unmoved.Entries[entry] })
+}
 
 // fetchedCopy is a file at its runtime's RestoreFile.
 type fetchedCopy struct {
@@ -152,8 +166,15 @@ func (s *slot) restoresFirst(version *order.Version, generation uint64, permit o
 	case r.hasFiles:
 		r.stuck = "its restore would replace files that it did not write; run `data adopt` to use them, or move them away"
 		s.restBeforeRestore(s.agent.wall(refusalRetry))
+	case from != "" && kept.Doubt != 0:
+		r.stuck = fmt.Sprintf("it has no data, and its restore from %s waits for a person; see the alert data-in-doubt", from)
+		if source, box := version.Spec.Restore.Source(); source == s.app && able { // they may put the dump there again
+			runtime.ProvideBox(s.app, box)
+			s.agent.outbox.Open(s.app, generation, version.Spec.Outbox)
+		}
+		s.restBeforeRestore(s.agent.wall(refusalRetry))
 	case from != "" && !kept.Sure:
-		r.stuck = fmt.Sprintf("it has no data, and a computer that may have the newest file of %s is out of reach; bring that back, or retire it", from)
+		r.stuck = fmt.Sprintf("it has no data, and a computer that may have the newest file of %s is out of reach; bring that back, or retire or replace it", from)
 		s.restBeforeRestore(s.agent.wall(refusalRetry))
 	case !kept.Exists() || !able:
 		return s.forgoRestore(from, generation)
@@ -238,7 +259,7 @@ func (s *slot) setRestoreTag(state restoreState) {
 }
 
 func (r *restore) take(state restoreState) {
-	if r.state, r.armed = state, false; state == 0 {
+	if r.state, r.armed, r.unmoved = state, false, nil; state == 0 {
 		r.failures, r.overruled = 0, false
 	}
 }
@@ -407,6 +428,8 @@ func (s *slot) describeRestore(status *order.Slot) {
 	}
 	if s.restoreHasFailed(next) {
 		status.Failure = r.failure
+	} else if r.unmoved != nil {
+		status.Stuck = order.Brief("has half a restore, and " + r.unmoved.Error())
 	} else {
 		status.Restoring, status.Stuck = r.due() || r.fetched != nil, cmp.Or(status.Stuck, order.Brief(r.stuck))
 	}

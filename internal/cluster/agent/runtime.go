@@ -35,6 +35,8 @@ type Instance struct {
 	Abandon bool `cbor:"-"`
 	// Good is set if its version is already the last good one.
 	Good bool `cbor:"-"`
+	// UndoesFailure is set until a rollback settles, if nothing has succeeded since its version did.
+	UndoesFailure bool `cbor:"-"`
 	// Age is how long a survivor has run, in wall time.
 	Age time.Duration `cbor:"-"`
 	// Former has the secrets that the app has had of late, which it may have kept. They come back with a survivor, as Env does.
@@ -76,6 +78,8 @@ type Event struct {
 	Unpruned string
 	// Overwritten names the fields that others had set in Kubernetes, and that the instance could not leave them.
 	Overwritten string
+	// Unrestarted names the workloads there whose strategy has kept some pods from a restart.
+	Unrestarted string
 	// Port is where the instance listens, if anywhere.
 	Port int
 }

@@ -139,9 +139,9 @@ type instance struct {
 	asked bool
 	// granted is the slot's, for when an order is taken back.
 	granted map[string]string
-	// unchecked, unpruned and overwritten are as in order.Slot.
-	unchecked             bool
-	unpruned, overwritten string
+	// unchecked, unpruned, overwritten and unrestarted are as in order.Slot.
+	unchecked                          bool
+	unpruned, overwritten, unrestarted string
 	// inherited is set if it started before the generation that is being judged.
 	inherited bool
 }
@@ -207,6 +207,7 @@ func (s *slot) status() order.Slot {
 	if !s.Purge {
 		status.DataSince, status.Replica, status.Used = s.DataSince, s.replica, s.Used
 		status.Doubt, status.Emptied, status.Mileage = s.data.doubt, s.data.emptied, s.odometer.synced
+		status.Earlier = s.data.earlier && s.data.doubt == order.Gone
 	}
 	if s.data.inspected {
 		status.Disks = len(s.data.disks) + 1
@@ -220,7 +221,7 @@ func (s *slot) status() order.Slot {
 	}
 	if s.current() && !s.instance.ending {
 		status.Phase, status.Port, status.Unchecked = s.instance.phase, s.instance.port, s.instance.unchecked
-		status.Unpruned, status.Overwritten = s.instance.unpruned, s.instance.overwritten
+		status.Unpruned, status.Overwritten, status.Unrestarted = s.instance.unpruned, s.instance.overwritten, s.instance.unrestarted
 		if s.trial.proved && status.Phase == order.Unhealthy {
 			status.Sick = s.trial.problem
 		}
@@ -464,6 +465,7 @@ func (s *slot) startInstance(generation uint64) {
 	started.Former = s.former
 	started.Abandon = s.Abandon == started.Generation
 	started.Rollback, started.Reverts, started.Good = s.rollback, s.reverts, s.isLastGood(s.Version)
+	started.UndoesFailure = started.Rollback && started.Good && s.Settled.Generation < started.Generation
 	runtime := s.agent.runtime(s.Version.Spec.Runtime)
 	if _, ok := as[Withdrawer](runtime); ok {
 		s.Outside = s.Version.Spec.Runtime

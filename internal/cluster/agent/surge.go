@@ -69,6 +69,7 @@ func (s *slot) setOutgoing(in *instance) {
 	s.agent.listeners[in.id] = func(event Event) {
 		switch s.changed(); {
 		case event.Exited:
+			s.recordOutdated(in, event)
 			s.outgoing = slices.DeleteFunc(s.outgoing, func(other *instance) bool { return other == in })
 			s.launch.outdate()
 		case event.Ending:

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/order"
-	"lodestar/internal/logbook"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/spec"
 )
@@ -69,8 +68,8 @@ func (s *slot) hear(event Event) {
 	if current {
 		s.trackRelapses(event)
 		s.record(event)
-	} else if event.Exited && !event.Refused && !s.instance.asked && s.app != spec.SelfApp {
-		s.noteExit(logbook.Event{App: s.app, Text: event.Problem}, event.OutOfMemory)
+	} else {
+		s.recordOutdated(s.instance, event)
 	}
 	if event.Exited {
 		s.agent.freePort(s.instance.version.Spec.Port)
@@ -109,7 +108,7 @@ func (s *slot) hear(event Event) {
 // note takes a check's result.
 func (in *instance) note(event Event) {
 	in.port, in.unchecked, in.unpruned = event.Port, false, order.Brief(event.Unpruned)
-	in.overwritten = order.Brief(event.Overwritten)
+	in.overwritten, in.unrestarted = order.Brief(event.Overwritten), order.Brief(event.Unrestarted)
 	if !event.Healthy {
 		in.phase = order.Unhealthy
 	} else if in.phase == order.Unhealthy {

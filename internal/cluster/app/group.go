@@ -2,6 +2,7 @@ package app
 
 import (
 	"cmp"
+	"slices"
 
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
@@ -71,4 +72,12 @@ func (r *Record) RevertWithGroup(note string, now int64) {
 // repeatsMember reports whether the generation is a cancellation that leaves Good in its group, which may yet revert to Prior.
 func (r *Record) repeatsMember() bool {
 	return r.Rollback && len(r.Ties.Group) > 0 && r.GoodOrigin() == r.originOf(r.Generation)
+}
+
+// PutsBack reports whether a deploy of older code has superseded a generation, which need not run first.
+func (r *Record) PutsBack(member uint64) bool {
+	begun := r.Version != nil && !r.Rollback && r.Version.Spec.Lacks.Has(member) && len(r.Waiting) == 0
+	return begun || slices.ContainsFunc(r.Waiting, func(w message.Intent) bool {
+		return !w.Rollback && w.Hotfix == nil && !w.Paused && w.Spec.Lacks.Has(member) && r.After(w) < member
+	})
 }

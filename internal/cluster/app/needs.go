@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
 )
 
@@ -53,4 +55,39 @@ func (r *Record) noteOrigin(intent message.Intent) {
 		delete(origins, slices.Min(slices.Collect(maps.Keys(origins))))
 	}
 	r.Origins = origins
+}
+
+// noteAwaited is for a generation that has begun.
+func (r *Record) noteAwaited() {
+	awaited := map[string]known.Awaited{}
+	for name, earlier := range r.Awaited {
+		if Needs(r.Good, name) || Needs(r.Prior, name) {
+			awaited[name] = earlier
+		}
+	}
+	for name, need := range r.Ties.Awaits {
+		if awaited[name].Need != need {
+			awaited[name] = known.Awaited{Need: need, Since: r.originOf(r.Generation)}
+		}
+	}
+	if r.Awaited = awaited; len(awaited) == 0 {
+		r.Awaited = nil
+	}
+}
+
+// ReliesOn reports whether the Target has begun on the strength of a generation of another app.
+func (r *Record) ReliesOn(name string, generation uint64) bool {
+	if r.Ties.Awaits[name] == generation && !r.Phase.TurnedBack() {
+		return true
+	}
+	awaited := r.Awaited[name]
+	return awaited.Need == generation && r.TargetOrigin() >= awaited.Since && Needs(r.Target(), name)
+}
+
+// Needs reports whether a version, which may be nil, needs or uses an app.
+func Needs(version *order.Version, name string) (yes bool) {
+	if version != nil {
+		_, yes = version.Spec.AllNeeds()[name]
+	}
+	return yes
 }

@@ -122,10 +122,12 @@ type Record struct {
 
 	// Rebound is as in known.Begun.
 	Rebound message.Change `cbor:"410,keyasint,omitzero"`
-	// Pairing is for Files. A lost log takes it.
-	Pairing Pairing `cbor:"480,keyasint,omitzero"`
+	// Pairing is for Files.
+	Pairing known.Pairing `cbor:"480,keyasint,omitzero"`
 	// Ties are the current generation's.
 	Ties message.Ties `cbor:"291,keyasint,omitzero"`
+	// Awaited outlasts Ties.Awaits. Read it through ReliesOn.
+	Awaited map[string]known.Awaited `cbor:"490,keyasint,omitempty"`
 
 	Wave WaveTicket `cbor:"85,keyasint,omitzero"`
 
@@ -252,6 +254,7 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 	r.Ties = intent.Ties
 	r.Generation, r.Intent, r.Note, r.Cause, r.Unlisted = intent.Generation, hash, "", 0, 0
 	r.Required, r.Rollback, r.Passed, r.Lost = intent.Required, intent.Rollback, false, nil
+	r.noteAwaited()
 	r.restartProbation(intent, resumed)
 	// After an override, the cluster may have forgotten a purge that the ground no longer
 	// sends. This generation would start on its data. Data made since has a later tag, and stays.

@@ -1,6 +1,7 @@
 package app
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -70,11 +71,16 @@ func (r *Record) bound(b Binding, version *order.Version, origin uint64) *order.
 		case has && (leftOut || newerThanOffer) && !b.Lost(present):
 			continue
 		case leftOut && !has && !files.Phase.TurnedBack():
-			if own := files.suited(r.App, origin, r.awaitedBy(version)[name], b.Has); own != nil && !b.Lost(own.Release) {
+			if own, _ := files.suited(r.App, version, origin, r.awaitedBy(version)[name], b.Has); own != nil && !b.Lost(own.Release) {
 				offered = own
 			}
 		case !leftOut && files.Phase == Rolling && files.undoesWith(r.App) && !has:
 			offered = files.Version
+		case !leftOut && offered == files.Good && files.goodIsLater(r.App, version, origin):
+			if tried := IsFiles(files.Version) && present == files.Version.Release; has && !tried && !b.Lost(present) {
+				continue
+			}
+			offered = cmp.Or(files.lastBefore(r.App, version, origin, 0, b.Has), offered)
 		}
 		if remnant, kept := files.remnant(r.App, offered); kept && has && !b.Lost(remnant) {
 			used[name] = remnant
@@ -115,7 +121,12 @@ func (r *Record) ReturnsToServed() bool { return r.Rollback && r.HasServed(r.Ver
 // of the change. Code from before it keeps the files from before it, and its own code keeps its own files.
 func (r *Record) leavesOut(user string, version *order.Version, origin uint64) bool {
 	member := r.Ties.Group[user]
-	ofTheChange := origin >= member && !version.Spec.Lacks.Has(member) && !r.Ties.Excludes[user].Has(origin)
+	if member != 0 {
+		member = cmp.Or(r.Ties.Suits[user], member)
+	} else if r.Rollback && !r.Phase.TurnedBack() {
+		member = r.memberWith(user, r.TargetOrigin())
+	}
+	ofTheChange := !precedes(version, origin, member) && !r.Ties.Excludes[user].Has(origin)
 	return (member != 0 || r.undoesWith(user)) && ofTheChange == r.Phase.TurnedBack()
 }
 
@@ -163,7 +174,8 @@ func (r *Record) AwaitsPartner(user *Record) bool {
 	member, uses := r.Ties.Group[user.App], func(app spec.App) bool { return slices.Contains(app.Uses, r.App) }
 	isUser := user.Target() != nil && uses(user.Target().Spec) || slices.ContainsFunc(user.Waiting, func(w message.Intent) bool { return uses(w.Spec) })
 	succeeded := user.HasBegun(member) && !user.Phase.Undecided() && !user.OnProbation()
-	return member != 0 && isUser && !succeeded && r.hasOtherRelease()
+	putBack := user.Phase == Running && !user.Rollback && user.Version.Spec.Lacks.Has(member) // nothing is left to try them
+	return member != 0 && isUser && !succeeded && !putBack && r.hasOtherRelease()
 }
 
 // Outran reports whether these Files have dropped the generation that changed with a user, for one that the user's next awaits.

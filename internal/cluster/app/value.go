@@ -18,7 +18,7 @@ func (r *Record) Extend(value known.App) known.App {
 	news.Begun = known.Begun{
 		Generation: r.Generation, Intent: r.Intent, Version: r.Version, Required: r.Required, Rollback: r.Rollback, Ties: r.Ties, Rebound: r.Rebound,
 		Remove: r.Phase == Removing || r.Phase == Removed, Former: r.Former, Left: r.Left, NeverGood: r.NeverGood, Origins: r.Origins, Restored: r.Restored,
-		Spared: r.Spared.Good, SparedProven: r.Spared.Proven,
+		Spared: r.Spared.Good, SparedProven: r.Spared.Proven, Pairing: r.Pairing, Awaited: r.Awaited,
 	}
 	verdict := known.Verdict{Generation: r.Settled, Failed: r.SettledState == message.Failed, Good: r.Good, Proven: r.Proven, Prior: r.Prior, PriorProven: r.PriorProven, Rebound: r.Rebound}
 	if r.Proven > r.Settled {
@@ -106,7 +106,7 @@ func (r *Record) Learn(value known.App, now int64) bool {
 	}
 	if begun.Generation != r.Generation || begun.Intent != r.Intent {
 		r.noteKubernetes(begun.Generation)
-		r.Spared, r.Restored = Spared{}, begun.Restored
+		r.Spared, r.Restored, r.Pairing, r.Awaited = Spared{}, begun.Restored, begun.Pairing, begun.Awaited
 		if r.Cause = 0; r.NeverGood != begun.NeverGood {
 			r.NeverGood, r.Dropped = begun.NeverGood, DroppedSchedule{Until: now}
 		}

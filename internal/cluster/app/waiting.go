@@ -140,10 +140,6 @@ func (r *Record) Obstacle(intent message.Intent, has func(digest.Sum) bool, reac
 	purgesFirst := func(w message.Intent) bool {
 		return w.Purge && w.Generation < intent.Generation && !w.Paused && reached(w.NotBefore)
 	}
-	// A deploy that a rollback or a removal has taken back does not run while that waits.
-	undoes := func(w message.Intent) bool {
-		return (w.Rollback || w.Remove) && !intent.Rollback && w.Generation > intent.Generation && !w.Paused && reached(w.NotBefore)
-	}
 	after := r.After(intent)
 	switch {
 	case intent.Required && len(intent.Spec.Hooks.BeforeRollout) > 0 && forgotten(intent.Generation):
@@ -152,7 +148,7 @@ func (r *Record) Obstacle(intent message.Intent, has func(digest.Sum) bool, reac
 		return message.ForDecision, true
 	case unsettled(after) || slices.ContainsFunc(r.Waiting, purgesFirst):
 		return message.ForRequired, true
-	case !intent.Required && !intent.Remove && slices.ContainsFunc(r.Waiting, undoes), r.awaitsFix(intent, reached):
+	case r.TakenBack(intent, reached), r.awaitsFix(intent, reached):
 		return message.ForRollout, true
 	case !intent.Release.IsZero() && !has(intent.Release):
 		return message.ForRelease, true
@@ -166,6 +162,13 @@ func (r *Record) Obstacle(intent message.Intent, has func(digest.Sum) bool, reac
 		return message.ForSecond, true
 	}
 	return 0, false
+}
+
+// TakenBack reports whether a waiting deploy does not run, since a rollback or a removal that has taken it back waits too.
+func (r *Record) TakenBack(intent message.Intent, reached func(when int64) bool) bool {
+	return !intent.Required && !intent.Remove && !intent.Rollback && slices.ContainsFunc(r.Waiting, func(w message.Intent) bool {
+		return (w.Rollback || w.Remove) && w.Generation > intent.Generation && !w.Paused && reached(w.NotBefore)
+	})
 }
 
 // After is the required generation that a waiting intent must follow. Later

@@ -2,11 +2,14 @@ package crew
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"lodestar/internal/cluster"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/platform/nettest"
 )
 
@@ -37,5 +40,27 @@ func TestARevertOutlastsAnElectionAndKeepsToItsGeneration(t *testing.T) {
 				t.Errorf("a revert named generation %d", generation)
 			}
 		}
+	})
+}
+
+func TestACommandOfThreeKeepsItsMeaning(t *testing.T) {
+	own, _ := json.Marshal(Command{Verb: Override})
+	for text, want := range map[string]bool{`{"verb": "override"}`: true, string(own): false} {
+		if command, err := readCommand(strings.NewReader(text)); err != nil || command.StartAnyway != want || command.SwitchedOff != want {
+			t.Errorf("%s is read as %+v: %v", text, command, err)
+		}
+	}
+}
+
+func TestKnownBugAnOverrideByTheCommandOfThreeWaitsForTheGround(t *testing.T) {
+	command, err := readCommand(strings.NewReader(`{"verb": "override"}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, func() error {
+		if command.StartAnyway {
+			return errors.New("it starts apps at once")
+		}
+		return nil
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -49,6 +50,10 @@ type Command struct {
 	Generation uint64 `json:"generation,omitempty"`
 	// Replica is the one that adopts a machine's data, or nil if only one can be meant.
 	Replica *int `json:"replica,omitempty"`
+	// StartAnyway has an override start apps though the site may be behind.
+	StartAnyway bool `json:"startAnyway"`
+	// SwitchedOff says so of the machine that is retired.
+	SwitchedOff bool `json:"switchedOff"`
 }
 
 // Handler serves a controller's crew commands.
@@ -75,12 +80,19 @@ func Standby(l loop.Loop, member *site.Member) http.Handler {
 	})
 }
 
+// readCommand gives a command of 3.0 the meaning that it had. A site that is upgraded over its link keeps that program for its crew, and it has no flag to end a wait.
+func readCommand(body io.Reader) (Command, error) {
+	command := Command{StartAnyway: true, SwitchedOff: true}
+	err := json.NewDecoder(body).Decode(&command)
+	return command, err
+}
+
 // serve calls act on the loop.
 func serve(l loop.Loop, act func(Command, func(Status, error))) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var command Command
 		const longest = 4 << 10
-		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, longest)).Decode(&command); err != nil {
+		command, err := readCommand(http.MaxBytesReader(w, r.Body, longest))
+		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
@@ -118,11 +130,19 @@ func obey(controller *cluster.Controller, command Command, done func(error)) {
 	case Release:
 		controller.Hold(command.App, "", done)
 	case Override:
-		controller.Override(command.Reason, done)
+		if command.StartAnyway {
+			controller.StartAnyway(command.Reason, done)
+		} else {
+			controller.Override(command.Reason, done)
+		}
 	case Revert:
 		controller.Revert(command.App, command.Generation, command.Reason, done)
 	case Drain, Retire, Enlist:
-		controller.Assign(command.Machine, actions[command.Verb], done)
+		if command.Verb == Retire && !command.SwitchedOff {
+			controller.Retire(command.Machine, done)
+		} else {
+			controller.Assign(command.Machine, actions[command.Verb], done)
+		}
 	case Adopt, Discard:
 		controller.Decide(message.Request{Action: actions[command.Verb], App: command.App, Machine: command.Machine, Replica: command.Replica}, done)
 	default:

@@ -41,12 +41,14 @@ func (v View) Doubts(version *order.Version) (doubts []message.DataDoubt) {
 	for replica := range replicasOf(version) {
 		add := func(kind message.DoubtKind, machines ...int) {
 			for _, machine := range machines {
-				doubts = append(doubts, message.DataDoubt{App: v.App, Replica: replica, Machine: machine, Kind: kind})
+				doubts = append(doubts, message.DataDoubt{App: v.App, Replica: replica, Machine: machine, Kind: kind, Earlier: kind == message.DataMissing && v.machine(machine).Earlier})
 			}
 		}
 		switch home := v.Value.Homes.Of(replica); {
 		case v.doubtAtHome(replica) != 0:
 			add(v.doubtAtHome(replica), home)
+		case v.copyToLoad(version, home).Doubt != 0:
+			add(v.copyToLoad(version, home).Doubt, home)
 		case !v.machine(home).Retired:
 		case home == known.NoHome && len(v.claimants(replica)) > 1:
 			add(message.DataRival, v.claimants(replica)...)
@@ -167,5 +169,5 @@ func (v View) Obstacle(version *order.Version) string {
 	} else if v.redeployed() {
 		return fmt.Sprintf("it waits as long as a reboot takes for machine %d, which may have its latest data", machine)
 	}
-	return fmt.Sprintf("replica %d waits for machine %d, which may have its data; bring it back, or retire it", replica, machine)
+	return fmt.Sprintf("replica %d waits for machine %d, which may have its data; bring it back, or retire it with --switched-off once it is off", replica, machine)
 }

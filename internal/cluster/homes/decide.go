@@ -1,6 +1,7 @@
 package homes
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -42,7 +43,7 @@ func (v View) Adopt(machine int, chosen *int) (Decision, error) {
 	case tenant >= 0:
 		return Decision{}, fmt.Errorf("machine %d is the home of replica %d", machine, tenant)
 	case v.machine(home).away():
-		return Decision{}, fmt.Errorf("replica %d may still be running on machine %d; bring that back, or retire it", replica, home)
+		return Decision{}, fmt.Errorf("replica %d may still be running on machine %d; bring that back, or retire it with --switched-off once it is off", replica, home)
 	case empty && v.intact(replica):
 		return Decision{}, fmt.Errorf("machine %d has no data of the app, and replica %d has its own on machine %d", machine, replica, home)
 	}
@@ -77,6 +78,11 @@ func (v View) Discard(machine int) (Decision, error) {
 		return Decision{}, err
 	}
 	m, tenant := v.machine(machine), slices.Index(v.homes(), machine)
+	if kept := v.copyToLoad(cmp.Or(v.Target, v.Good), machine); kept.Doubt != 0 && tenant >= 0 && !v.InDoubt(machine) {
+		next := v.Moved(v.homes())
+		next.Waived = kept.Doubted
+		return Decision{Homes: next}, nil
+	}
 	owner, owned := m.Owner(v.Value.Purge)
 	rival := owned && v.Value.Homes.Of(owner) == known.NoHome && (len(v.claimants(owner)) > 1 || v.leftBehind(machine))
 	doubted := v.InDoubt(machine) || tenant < 0 && v.unclaimed(m)

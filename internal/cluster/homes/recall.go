@@ -113,6 +113,9 @@ func (v View) keptDisk(m Machine) bool {
 // lostDisk reports whether a machine is in service, and has come back empty since the keepers' loss.
 func (v View) lostDisk(m Machine) bool { return m.inService() && !v.keptDisk(m) }
 
+// mayBeImage reports whether a machine's agent has started since the keepers' loss, so that nobody could tell if its disk had gone back.
+func (v View) mayBeImage(m Machine) bool { return m.StartEpoch >= max(1, v.Declared) }
+
 // neverRan reports whether the app cannot have had data: nobody has seen it settle, and every
 // machine has kept its disk through the loss of the keepers, and shows no trace of it.
 func (v View) neverRan() bool {
@@ -162,6 +165,8 @@ func (v View) lost(found known.Homes) (losses []message.Loss) {
 			fate = "are restored from " + version.Spec.Restore.From + ", if the cluster has a file of it"
 		}
 		tell("no machine in service has any data of replicas %v, so they %s", absent, fate)
+	} else if len(absent) > 0 && slices.ContainsFunc(v.Machines, v.mayBeImage) {
+		tell("no machine has any data of replicas %v; nothing is lost unless they had begun, and a machine has been put back from an image since", absent)
 	}
 	return losses
 }

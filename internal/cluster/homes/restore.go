@@ -9,13 +9,12 @@ import (
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
-	"lodestar/internal/protocol/spec"
 )
 
 // GiveUpForRestore is Discard for a home that has lost a replica's data and its tags too, as with a new disk, if there is
 // a copy to load. Where the tags are left, the data is more likely on a disk that is not mounted, so a person still decides.
 // So they do if the data was on more disks of its own than are mounted now.
-func (v View) GiveUpForRestore(copyFor func(spec.Restore) order.Copy) (next known.Homes, loss message.Loss, found bool) {
+func (v View) GiveUpForRestore() (next known.Homes, loss message.Loss, found bool) {
 	// If the target fails, the last good version must not start empty.
 	if v.Target == nil || !v.Target.Spec.RestoresUnasked() || v.Good != nil && !v.Good.Spec.RestoresUnasked() {
 		return next, loss, false
@@ -24,17 +23,30 @@ func (v View) GiveUpForRestore(copyFor func(spec.Restore) order.Copy) (next know
 		if m := v.machine(home); v.doubtAtHome(replica) != message.DataMissing || m.DataSince != 0 || v.lacksDisks(m) {
 			continue
 		}
-		kept := copyFor(v.Target.Spec.Restore)
-		if !kept.Sure || !kept.Exists() {
+		kept := v.Copy(v.Target)
+		if loads := kept.Sure && kept.Exists(); !loads && kept.Doubt == 0 { // with a Doubt, the person is asked only about that
 			break
 		}
 		next = v.Moved(v.homes())
 		next.Written[replica] = 0
 		text := fmt.Sprintf("machine %d has lost the data of replica %d, which is restored from %s as of %s",
 			home, replica, v.Target.Spec.Restore.From, time.Unix(kept.Taken, 0).UTC().Format(time.RFC3339))
+		if kept.Doubt != 0 {
+			text = fmt.Sprintf("machine %d has lost the data of replica %d", home, replica)
+		}
 		return next, message.Loss{Kind: message.LostData, App: v.App, Text: text, Occasion: next.Revision}, true
 	}
 	return next, loss, false
+}
+
+// copyToLoad is zero unless a version's next start on a machine would need a restore.
+func (v View) copyToLoad(version *order.Version, machine int) order.Copy {
+	m := v.machine(machine)
+	empty := m.inService() && !m.HasData() && m.Doubt == 0
+	if !empty || !stateful(version) || version.Spec.Restore.IsZero() {
+		return order.Copy{}
+	}
+	return v.Copy(version)
 }
 
 func (v View) lacksDisks(m Machine) bool { return v.Value.OwnDisks() > max(0, m.Disks-1) }

@@ -62,7 +62,7 @@ func (v View) inUse(version *order.Version) []int {
 func (v View) mayMove(home int) bool {
 	m := v.machine(home)
 	if !m.Present {
-		return m.Retired && !m.Restarting
+		return m.Retired && !m.Restarting && !m.MayRun
 	}
 	return m.Retired && m.Version == 0 && !m.Stopping
 }

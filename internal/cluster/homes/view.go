@@ -17,8 +17,8 @@ import (
 // Machine is one machine, and what it last said of the app.
 type Machine struct {
 	*order.Slot
-	// FirstEpoch is as in order.FromAgent.
-	FirstEpoch uint64
+	// FirstEpoch and StartEpoch are as in order.FromAgent.
+	FirstEpoch, StartEpoch uint64
 	// Present is set while it is in reach, and Heard if it has been under this leader.
 	Present, Heard bool
 	// Copied is set if its agent runs on data that was last used elsewhere.
@@ -28,6 +28,8 @@ type Machine struct {
 	Retags bool
 	// Restarting and Rebooting are set while it has been away for less than its agent's restart, or its own, takes.
 	Restarting, Rebooting bool
+	// MayRun is set if it is retired and out of reach, and nobody has said that it is off.
+	MayRun bool
 	// Stopping is set until an instance that was told to stop has done so.
 	Stopping bool
 }
@@ -35,7 +37,7 @@ type Machine struct {
 // inService reports whether the machine is in reach, and its data still counts.
 func (m Machine) inService() bool { return m.Present && !m.Retired }
 
-func (m Machine) away() bool { return !m.Present && !m.Retired }
+func (m Machine) away() bool { return !m.Present && (!m.Retired || m.MayRun) }
 
 // View is all that an app's homes depend on.
 type View struct {
@@ -55,6 +57,8 @@ type View struct {
 	Booting bool
 	// Rank lists the machines in reach that could take a version, best first.
 	Rank func(version *order.Version) []int
+	// Copy is what a version with a restore would load.
+	Copy func(version *order.Version) order.Copy
 }
 
 func stateful(version *order.Version) bool { return version != nil && version.Spec.Stateful }

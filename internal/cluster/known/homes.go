@@ -32,6 +32,8 @@ type Homes struct {
 	Left []int `cbor:"400,keyasint,omitempty"`
 	// Disks is the most disks of its own on which any replica's data has been seen. It outlasts the homes.
 	Disks int `cbor:"470,keyasint,omitempty"`
+	// Waived is the last order.Copy.Doubted despite which a person has let a restore go on.
+	Waived int64 `cbor:"471,keyasint,omitempty"`
 }
 
 // Of is a replica's home, or NoHome.
@@ -79,7 +81,7 @@ func (h Homes) Moved(machines []int) Homes {
 func (h Homes) Compare(o Homes) int {
 	return cmp.Or(cmp.Compare(h.Declared, o.Declared), cmp.Compare(h.Epoch, o.Epoch), cmp.Compare(h.Revision, o.Revision),
 		slices.Compare(h.Machines, o.Machines), slices.Compare(h.Written, o.Written), cmp.Compare(h.Forgotten, o.Forgotten), cmp.Compare(h.Sought, o.Sought),
-		slices.Compare(h.Left, o.Left), slices.Compare(h.Mileage, o.Mileage), cmp.Compare(h.Disks, o.Disks))
+		slices.Compare(h.Left, o.Left), slices.Compare(h.Mileage, o.Mileage), cmp.Compare(h.Disks, o.Disks), cmp.Compare(h.Waived, o.Waived))
 }
 
 // HomesForgotten reports whether the app may have had homes that the keepers no longer know.

@@ -20,6 +20,8 @@ type Probation struct {
 	Exits []uint64 `cbor:"4,keyasint,omitempty"`
 	// Longest is the longest that one instance has been seen healthy in this stage, until that is long enough.
 	Longest time.Duration `cbor:"480,keyasint,omitempty"`
+	// Lasting is the incarnation of that instance's agent, for as long as the instance lasts. Compare ignores it.
+	Lasting uint64 `cbor:"490,keyasint,omitempty"`
 	// Blind is set if metrics went missing when Served had come this far.
 	Blind bool `cbor:"481,keyasint,omitempty"`
 	// Alike says how the last good version has failed too.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 // Run is the latest run of a scheduled job. Runs are ordered by Number and not by
@@ -18,6 +19,8 @@ type Run struct {
 	Runs  message.Runs `cbor:"3,keyasint,omitzero"`
 	// Blamed is the oldest deploy whose job has failed a run since the last one that succeeded, or 0.
 	Blamed uint64 `cbor:"220,keyasint,omitempty"`
+	// Covered includes this run. Release 3.0 drops it.
+	Covered Covered `cbor:"490,keyasint,omitzero"`
 }
 
 func (r Run) compare(o Run) int {
@@ -36,5 +39,8 @@ func (r Run) Merge(o Run) Run {
 		return cmp.Or(cmp.Compare(x.Runs.State, y.Runs.State), cmp.Compare(x.Runs.Last, y.Runs.Last), cmp.Compare(sum(x.Runs), sum(y.Runs)), cmp.Compare(x.Blamed, y.Blamed))
 	})
 	r.Runs, r.Blamed = newer.Runs, newer.Blamed
+	if r.Covered != o.Covered {
+		r.Covered = later(r.Covered, o.Covered, wire.CompareCopies)
+	}
 	return r
 }

@@ -26,8 +26,13 @@ type Site struct {
 	Declared    uint64      `cbor:"20,keyasint,omitempty"`
 	Declaration Declaration `cbor:"21,keyasint,omitzero"`
 	Losses      Losses      `cbor:"22,keyasint,omitempty"`
+	Deeds       Deeds       `cbor:"620,keyasint,omitempty"`
+	// Heard is the last change to the controls that an answer from the ground knew of. No older word of a hold is news.
+	Heard   message.Change `cbor:"621,keyasint,omitzero"`
+	Brought Brought        `cbor:"622,keyasint,omitempty"`
 	// Calendar is the ground's latest.
 	Calendar message.Calendar `cbor:"430,keyasint,omitzero"`
+	Crates   Newest           `cbor:"471,keyasint,omitempty"`
 }
 
 // Doubt is the last override that may have given up the record of a hook. No hook
@@ -41,13 +46,21 @@ type Doubt struct {
 	Answered bool `cbor:"3,keyasint,omitempty"`
 	// WentBack is set if there was no override, and the keepers themselves have forgotten. Only the ground can answer then.
 	WentBack bool `cbor:"4,keyasint,omitempty"`
+	// Unbounded is set if nothing that the site has heard rules out a newer generation than it remembers.
+	Unbounded bool `cbor:"620,keyasint,omitempty"`
+	// Waived is set once the crew has chosen to start apps all the same.
+	Waived bool `cbor:"621,keyasint,omitempty"`
 }
+
+// BarsStarts reports whether nothing may begin or start, hook or not.
+func (d Doubt) BarsStarts() bool { return d.Open() && d.Unbounded && !d.Waived }
 
 // Open reports whether the ground's answer is still owed.
 func (d Doubt) Open() bool { return d.Nonce != 0 && !d.Answered }
 
 func (d Doubt) compare(o Doubt) int {
-	return cmp.Or(cmp.Compare(d.Time, o.Time), cmp.Compare(d.Nonce, o.Nonce), oneIf(d.Answered)-oneIf(o.Answered), oneIf(d.WentBack)-oneIf(o.WentBack))
+	return cmp.Or(cmp.Compare(d.Time, o.Time), cmp.Compare(d.Nonce, o.Nonce), oneIf(d.Answered)-oneIf(o.Answered), oneIf(d.WentBack)-oneIf(o.WentBack),
+		oneIf(d.Waived)-oneIf(o.Waived), oneIf(d.Unbounded)-oneIf(o.Unbounded))
 }
 
 // Position is how far the controllers' log has been seen to come. A log that
@@ -81,6 +94,8 @@ type Controls struct {
 	// Recalled marks the ground's copy. It lacks the duties' requests, and may lack
 	// the reasons, so a node's own copy of the same change outranks it.
 	Recalled bool `cbor:"6,keyasint,omitempty"`
+	// Dates is nil if the last change was not made by Revise, or release 3.0 has stored it.
+	Dates *Dates `cbor:"620,keyasint,omitempty"`
 }
 
 // Duty is the last word on one machine.
@@ -92,6 +107,8 @@ type Duty struct {
 	Request uint64 `cbor:"3,keyasint,omitempty"`
 	// Overtaken, unless 0, is the first request that may still count though it is older. Only drains came after it.
 	Overtaken uint64 `cbor:"4,keyasint,omitempty"`
+	// MayRun is as in message.Request.
+	MayRun bool `cbor:"620,keyasint,omitempty"`
 }
 
 // Revise returns the controls that follow these, and owns the maps. Each epoch has
@@ -104,6 +121,7 @@ func (d Controls) Revise(epoch, term uint64, holds map[string]string, duties map
 	if next.Epoch == d.Epoch {
 		next.Revision = max(next.Revision, d.Revision+1)
 	}
+	next.Dates = d.datesOf(next)
 	next.Sum = sum(next)
 	return next
 }
@@ -155,7 +173,8 @@ func (s Site) Merge(o Site) Site {
 		Rosters: rosters, Log: s.Log.Merge(o.Log), Controls: later(s.Controls, o.Controls, Controls.compare), Size: later(s.Size, o.Size, Size.compare),
 		Request: max(s.Request, o.Request), Override: s.Override, Voters: later(s.Voters, o.Voters, Voters.compare), Doubt: later(s.Doubt, o.Doubt, Doubt.compare),
 		Declared: max(s.Declared, o.Declared), Declaration: later(s.Declaration, o.Declaration, Declaration.compare), Losses: s.Losses.Merge(o.Losses),
-		Calendar: s.Calendar.Merge(o.Calendar),
+		Crates: s.Crates.Merge(o.Crates), Brought: s.Brought.Merge(o.Brought),
+		Calendar: s.Calendar.Merge(o.Calendar), Deeds: s.Deeds.Merge(o.Deeds), Heard: later(s.Heard, o.Heard, message.Change.Compare),
 	}
 }
 
@@ -164,8 +183,8 @@ func (s Site) Equal(o Site) bool {
 	plain := func(s Site) [8]any {
 		return [...]any{s.Log, s.Size, s.Request, s.Override, s.Doubt, s.Declared, s.Declaration, s.Calendar.Version}
 	}
-	return plain(s) == plain(o) && s.SameMembers(o) && s.Controls.compare(o.Controls) == 0 &&
-		s.Calendar.Lost == o.Calendar.Lost && slices.Equal(s.Calendar.Freezes, o.Calendar.Freezes) && slices.Equal(s.Losses, o.Losses)
+	return plain(s) == plain(o) && s.SameMembers(o) && s.Controls.compare(o.Controls) == 0 && slices.Equal(s.Brought, o.Brought) &&
+		s.Calendar.Lost == o.Calendar.Lost && slices.Equal(s.Calendar.Freezes, o.Calendar.Freezes) && slices.Equal(s.Losses, o.Losses) && slices.Equal(s.Deeds, o.Deeds) && s.Heard == o.Heard && slices.Equal(s.Crates, o.Crates)
 }
 
 // SameMembers reports whether both have the same voters and rosters.

@@ -1,6 +1,9 @@
 package order
 
-import "lodestar/internal/content/digest"
+import (
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+)
 
 // What a Slot's Replica is when the data is no replica's to use.
 const (
@@ -71,8 +74,11 @@ type Copy struct {
 	// Crate has the newest file, or is zero. Taken is in Unix seconds.
 	Crate digest.Sum `cbor:"1,keyasint,omitzero"`
 	Taken int64      `cbor:"2,keyasint,omitempty"`
-	// Sure is false while a computer that has not answered may have a newer one.
+	// Sure is false while a computer that has not answered may have a newer one, and while there is a Doubt.
 	Sure bool `cbor:"3,keyasint,omitempty"`
+	// Doubt is why a person must decide on the restore. It concerns the files up to the message.Crate.Order Doubted.
+	Doubt   message.DoubtKind `cbor:"471,keyasint,omitempty"`
+	Doubted int64             `cbor:"472,keyasint,omitempty"`
 }
 
 // Exists reports whether there is any file.

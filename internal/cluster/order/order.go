@@ -277,6 +277,8 @@ type FromAgent struct {
 	Upgraded bool `cbor:"34,keyasint,omitempty"`
 	// FirstEpoch is that of the first leader that the agent's disk has known, in the answer to a Hello.
 	FirstEpoch uint64 `cbor:"220,keyasint,omitempty"`
+	// StartEpoch is that of the first leader that its process has known.
+	StartEpoch uint64 `cbor:"476,keyasint,omitempty"`
 	// Offer and Hardware are as in agent.Config, in the answer to a Hello.
 	Offer    spec.Resources `cbor:"430,keyasint,omitzero"`
 	Hardware spec.Resources `cbor:"431,keyasint,omitzero"`
@@ -343,6 +345,8 @@ type Slot struct {
 	Unpruned string `cbor:"182,keyasint,omitempty"`
 	// Overwritten names the fields that others had set there, and that the instance could not leave them.
 	Overwritten string `cbor:"520,keyasint,omitempty"`
+	// Unrestarted names the workloads there whose strategy has kept some pods from a restart.
+	Unrestarted string `cbor:"522,keyasint,omitempty"`
 	// PurgeFailed is true while the app's data cannot be deleted. Stuck says why.
 	PurgeFailed bool `cbor:"30,keyasint,omitempty"`
 	// Left says what data may have outlived Generation's purge, outside the machine.
@@ -356,6 +360,8 @@ type Slot struct {
 	Mileage Mileage `cbor:"400,keyasint,omitempty"`
 	// Disks is one more than the number of disks that are mounted for the app's data, or 0 if that is unknown.
 	Disks int `cbor:"470,keyasint,omitempty"`
+	// Earlier is set if what is Gone has a directory in its place that the replica had left, such as one with half a restore.
+	Earlier bool `cbor:"475,keyasint,omitempty"`
 	// Restoring is set while a replica that had no data is being restored.
 	Restoring bool `cbor:"401,keyasint,omitempty"`
 	// Sick says how the instance fails its check, if the version has been proven here.

@@ -31,8 +31,7 @@ func (d *Dock) Backlog() string {
 	for _, b := range d.boxes {
 		for at, needed := range d.needed(b.crates) {
 			c := b.crates[at]
-			isNew := d.caughtUp && d.loop.Elapsed()-c.seen < loop.Wall(d.loop, retryAfter)
-			if needed && !c.on(d.self) && !isNew {
+			if needed && !c.on(d.self) && !d.isNew(c) {
 				files += c.Files
 			}
 		}
@@ -44,11 +43,16 @@ func (d *Dock) Backlog() string {
 	return ""
 }
 
+// isNew reports whether a crate has just been made, so that a controller which keeps up may still be copying it.
+func (d *Dock) isNew(c *held) bool {
+	return d.caughtUp && d.loop.Elapsed()-c.seen < loop.Wall(d.loop, retryAfter)
+}
+
 // Backlog says which second copies this machine has yet to make for a lone controller, or is empty.
 func (m *Machine) Backlog() string {
 	crates := 0
-	for _, o := range m.steps {
-		if o.Step == fetch {
+	for id, o := range m.steps {
+		if o.Step == fetch && !m.stock.has(id) {
 			crates++
 		}
 	}

@@ -38,6 +38,7 @@ func (d *Dock) tendAll() {
 	var dropped []digest.Sum
 	others, moving := d.config.Others(), 0
 	for _, name := range d.names() {
+		d.noteTaken(d.boxes[name])
 		crates := slices.Clone(d.boxes[name].crates)
 		for at, needed := range d.needed(crates) {
 			c := crates[at]
@@ -47,6 +48,7 @@ func (d *Dock) tendAll() {
 			if needed {
 				d.copyHere(c)
 			} else if c.on(d.self) {
+				d.noteDropped(c.Crate)
 				d.stock.drop(c.Release)
 				d.forget(d.self, c)
 				dropped = append(dropped, c.Release)
@@ -71,7 +73,7 @@ func (d *Dock) needed(crates []*held) []bool {
 	}
 	newest, newestSecure := true, true
 	for at, c := range slices.Backward(crates) {
-		needed[at] = !d.home.has(c.Release) || bases[c.Release.Short()]
+		needed[at] = !d.isHome(c) || bases[c.Release.Short()]
 		if !d.home.has(c.Release) || d.purged(c) || !newestSecure {
 			continue
 		}

@@ -54,6 +54,8 @@ type DockConfig struct {
 	Lost func(message.Loss)
 	// Purged is an app's last generation that deletes its data.
 	Purged func(app string) uint64
+	// Remembered is the Order of the newest crate that a box is known to have had, which the site may have lost.
+	Remembered func(message.Box) int64
 	// Changed is told when Status has, and whether that is worth a report of its own.
 	Changed func(urgent bool)
 	// Heard is told when Newest may have changed.
@@ -127,6 +129,8 @@ type box struct {
 	crates []*held
 	// order is the highest that has been seen or granted.
 	order int64
+	// taken is for NewestTaken.
+	taken message.CrateMark
 }
 
 // NewDock starts one, which sends nothing until Lead. Call it on the loop.

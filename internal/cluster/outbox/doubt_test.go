@@ -53,29 +53,66 @@ func (g *answeringGround) answer() {
 	g.receive(message.Notice{Slot: message.Slot{Key: message.ByLink}, Body: wire.Encode(message.CrateReceipt{Round: g.bill.Round, Home: home})}, nil)
 }
 
-func TestACrateThatARestoredGroundLacksIsSentAgainAndNoOther(t *testing.T) {
-	t.Parallel()
-	w, ground, epoch := world.New(1), &answeringGround{}, uint64(1)
-	var dock *Dock
-	w.NewSite("site").Add(lan.Replica(0), func(p *world.Process) {
-		store := simdepot.NewCatalog(&scenario.Scenario{}).NewSite(0).OpenCrates(p, lan.Replica(0), func(place int) int { return place })
-		ground.process, dock = p, NewDock(DockConfig{
-			Loop: p, KV: p.KV(), Net: p.Net(), Alone: true, Link: ground, GroundEpoch: func() uint64 { return epoch },
-			Store:      Store{Exists: true, Open: func() (depot.Crates, error) { return store, nil }},
+// loneDock is one controller, with an answeringGround.
+type loneDock struct {
+	*world.World
+	dock   *Dock
+	ground *answeringGround
+	store  *simdepot.Crates
+	epoch  uint64
+	losses []message.Loss
+}
+
+func newLoneDock() *loneDock {
+	l := &loneDock{World: world.New(1), ground: &answeringGround{}, epoch: 1}
+	l.NewSite("site").Add(lan.Replica(0), func(p *world.Process) {
+		l.store = simdepot.NewCatalog(&scenario.Scenario{}).NewSite(0).OpenCrates(p, lan.Replica(0), func(place int) int { return place })
+		l.ground.process, l.dock = p, NewDock(DockConfig{
+			Loop: p, KV: p.KV(), Net: p.Net(), Alone: true, Link: l.ground, GroundEpoch: func() uint64 { return l.epoch },
+			Store:      Store{Exists: true, Open: func() (depot.Crates, error) { return l.store, nil }},
 			OwnMachine: func() (int, bool) { return 0, false }, GivenUp: func(lan.Peer) bool { return false }, Epoch: func() uint64 { return 1 },
 			Others: func() []int { return nil }, Purged: func(string) uint64 { return 0 }, Changed: func(bool) {}, Heard: func() {},
+			Lost: func(loss message.Loss) { l.losses = append(l.losses, loss) }, Remembered: func(message.Box) int64 { return 0 },
 		})
-		dock.Lead(true)
-		for _, name := range []string{"dumps", "readings"} {
-			store.Pack(message.Crate{Box: message.Box{App: "radar", Name: name}, Order: 1}, []crate.File{simdepot.SizedFile(name, 1, 1000)}, func(digest.Sum, error) {})
-		}
+		l.dock.Lead(true)
 	}).Start()
-	w.Run(time.Hour)
-	ground.has, epoch = ground.has[:1], 1000
+	l.Run(time.Minute)
+	return l
+}
+
+func (l *loneDock) pack(box string, order int64) {
+	l.store.Pack(message.Crate{Box: message.Box{App: "radar", Name: box}, Order: order}, []crate.File{simdepot.SizedFile(box, order, 1000)}, func(digest.Sum, error) {})
+	l.Run(time.Hour)
+}
+
+func TestACrateThatARestoredGroundLacksIsSentAgainAndNoOther(t *testing.T) {
+	t.Parallel()
+	l := newLoneDock()
+	l.pack("dumps", 1)
+	l.pack("readings", 1)
+	l.ground.has, l.epoch = l.ground.has[:1], 1000
 	for range 2 { // the second is a new leader, which finds nothing lacking
-		dock.Lead(true)
-		if w.Run(24 * time.Hour); len(ground.has) != 2 || ground.parts != 3 || len(dock.Status()) != 0 {
-			t.Errorf("the ground has %d crates, after %d parts, and %v waits", len(ground.has), ground.parts, dock.Status())
+		l.dock.Lead(true)
+		if l.Run(24 * time.Hour); len(l.ground.has) != 2 || l.ground.parts != 3 || len(l.dock.Status()) != 0 {
+			t.Errorf("the ground has %d crates, after %d parts, and %v waits", len(l.ground.has), l.ground.parts, l.dock.Status())
+		}
+	}
+}
+
+func TestALossIsToldOnlyIfARestoredGroundLacksACrateThatTheSiteHasDeleted(t *testing.T) {
+	t.Parallel()
+	for backedUp, want := range []int{1, 1, 0, 0} {
+		l := newLoneDock()
+		for order := range int64(3) {
+			l.pack("dumps", order+1)
+		}
+		l.ground.has, l.epoch = l.ground.has[:backedUp], 1000
+		for order := range int64(3) {
+			l.dock.Lead(true)
+			l.pack("dumps", order+4)
+		}
+		if len(l.losses) != want {
+			t.Errorf("with %d of 3 crates in the backup, the losses are %v", backedUp, l.losses)
 		}
 	}
 }

@@ -388,9 +388,20 @@ func (m *Machine) work(id digest.Sum) {
 		again(err)
 	}
 	switch c, held := m.stock.crates[id]; {
-	case o.Step == fetch && slices.Contains(m.up[:], true):
-		m.stock.fetch(id, finish)
-	case !held, o.Step < keep && !slices.Contains(m.up[:], true): // the next session brings new orders
+	case o.Step == fetch && !held && slices.Contains(m.up[:], true):
+		m.stock.fetch(id, func(err error) {
+			if err != nil {
+				again(err)
+				return
+			}
+			// The leader orders it only once, so the order stands until the stock has the copy.
+			delete(m.working, id)
+			m.loop.After(loop.Wall(m.loop, retryAfter), func() { m.work(id) })
+			if m.steps[id] != o {
+				m.work(id)
+			}
+		})
+	case !held, o.Step == fetch, o.Step == give && !slices.Contains(m.up[:], true): // the next session brings new orders
 		finish(nil)
 	case o.Step == give:
 		m.stock.depot.Give(id, o.Place, finish)

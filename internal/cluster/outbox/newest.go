@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -62,6 +63,25 @@ func (d *Dock) Newest(name message.Box) (_ message.Crate, found, sure bool) {
 		}
 	}
 	return message.Crate{}, false, sure
+}
+
+// NewestTaken marks the newest crate of a box whose files may have left their folder. Heard is called when that changes.
+func (d *Dock) NewestTaken(name message.Box) message.CrateMark {
+	return cmp.Or(d.boxes[name], &box{}).taken
+}
+
+// noteTaken follows each step.
+func (d *Dock) noteTaken(b *box) {
+	for _, c := range slices.Backward(b.crates) {
+		if safe := d.home.has(c.Release) || d.secure(c, d.config.Others); !safe || d.purged(c) {
+			continue
+		}
+		if b.taken != c.Mark() {
+			b.taken = c.Mark()
+			d.config.Heard()
+		}
+		return
+	}
 }
 
 // holders lists the other nodes that should have copies.

@@ -205,3 +205,36 @@ func TestASecondComputerOwesNoCopyOfACrateThatHasGone(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportSaysWhatItLeavesOut(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 1)
+	leavesOut := func(want string) {
+		t.Helper()
+		s.docks[0].LeftOut()
+		s.Run(time.Second)
+		if got := s.docks[0].LeftOut(); !strings.Contains(got, want) || want == "" && got != "" {
+			t.Fatalf("it leaves out %q, and not %q", got, want)
+		}
+	}
+	s.put(0, "monday")
+	s.kill(lan.Replica(1))
+	s.put(0, "tuesday")
+	leavesOut("")
+	s.kill(lan.Replica(2))
+	s.wipe(lan.Replica(0))
+	s.start(lan.Replica(1))
+	leavesOut("out of reach")
+	s.start(lan.Replica(2))
+	leavesOut("")
+	s.docks[0].note(lan.Replica(1), news{Has: []message.Crate{{Release: digest.Of([]byte("cannot be copied")), Box: dumps, Files: 7}}})
+	s.Run(time.Minute)
+	leavesOut("7 files")
+	var many news
+	for order := range int64(message.MostBilled) {
+		many.Has = append(many.Has, message.Crate{Release: digest.Of(fmt.Append(nil, order)), Box: dumps, Order: order})
+	}
+	if s.docks[0].note(lan.Replica(0), many); !strings.HasPrefix(s.docks[0].LeftOut(), "2 crates") {
+		t.Errorf("it leaves out %q", s.docks[0].LeftOut())
+	}
+}

@@ -84,7 +84,7 @@ func (d *Dock) grant() map[message.Box]message.BoxStatus {
 				d.review.Within(loop.Wall(d.loop, retryAfter)) // nothing tells of a disk that has room again
 			default:
 				b, now := d.boxes[a.Box], d.config.Link.Now()
-				b.order = max(b.order+1, now.UnixMilli())
+				b.order = max(b.order+1, d.config.Remembered(a.Box)+1, now.UnixMilli())
 				bytes := max(a.Found.First, min(a.Found.Bytes, crate.UsualBytes, room, free))
 				if s.grants == nil {
 					s.grants = map[message.Box]grant{}

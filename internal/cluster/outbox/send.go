@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -347,4 +348,29 @@ func (d *Dock) NotHome() (ids []digest.Sum) {
 		}
 	}
 	return ids
+}
+
+// LeftOut says which files that the site has taken are neither home nor among those of NotHome, or is empty.
+func (d *Dock) LeftOut() string {
+	here, elsewhere := 0, 0
+	for _, c := range d.crates {
+		switch {
+		case d.home.has(c.Release):
+		case c.on(d.self):
+			here++
+		case !d.isNew(c):
+			elsewhere += c.Files
+		}
+	}
+	switch absent, answered := d.poll(); {
+	case here > message.MostBilled:
+		return fmt.Sprintf("%d crates, since it holds at most %d; export again once the ground's receipt has come", here-message.MostBilled, message.MostBilled)
+	case elsewhere > 0:
+		return fmt.Sprintf("%d files that this controller has yet to copy from another computer; export again once it is ready", elsewhere)
+	case !d.stock.loaded:
+		return "the files that this controller has yet to read from its disk; export again once it is ready"
+	case answered && len(absent) > 0 && len(d.boxes) > 0 && !d.heardEnough():
+		return "any files that only a computer which is out of reach has; export again once that is back, or retired"
+	}
+	return ""
 }

@@ -6,6 +6,7 @@ import (
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/message"
 )
 
 // A stateful replica runs only at its home. The homes are given, in the record.
@@ -53,6 +54,8 @@ func (v *View) homeless(version *order.Version) string {
 	replica := slices.IndexFunc(homes, v.Retired)
 	if replica < 0 {
 		replica = len(homes)
+	} else if replica < int(version.Spec.Replicas) && v.MayRunOn(homes[replica]) {
+		return mayHaveTwin(replica, homes[replica])
 	}
 	if replica < int(version.Spec.Replicas) {
 		return fmt.Sprintf("replica %d waits for a machine that fits the spec, is not drained, and is free of the app's other data", replica)
@@ -60,15 +63,21 @@ func (v *View) homeless(version *order.Version) string {
 	return v.misfitHome(version)
 }
 
+func mayHaveTwin(replica, home int) string {
+	return fmt.Sprintf("replica %d may still be running on machine %d, which is out of reach; %s", replica, home, MayStillRun)
+}
+
 // homeAway names a home that is a copy, or has been out of reach for longer than a reboot.
 func (v *View) homeAway(version *order.Version) string {
 	for replica, home := range v.HomesOf(version) {
 		switch {
+		case v.MayRunOn(home):
+			return mayHaveTwin(replica, home)
 		case v.Retired(home) || v.originalAtHand(home):
 		case v.atHand(home):
 			return fmt.Sprintf("replica %d waits for machine %d, which runs on a copy of its data; enlist it if the original is gone", replica, home)
 		case v.passed(v.Machines[home].Since, v.Grace()):
-			return fmt.Sprintf("replica %d waits for machine %d, which has its data; bring it back, or retire it", replica, home)
+			return fmt.Sprintf("replica %d waits for machine %d, which has its data; bring it back, or retire it with --switched-off once it is off", replica, home)
 		}
 	}
 	return ""
@@ -149,6 +158,22 @@ func (v *View) Unhoused() string {
 	return ""
 }
 
+// MayRunOn reports whether the app's instance may still be running on a retired machine that is out of reach.
+func (v *View) MayRunOn(machine int) bool {
+	duty := v.Controls.Duties[machine]
+	if duty.Action != message.Retire || !duty.MayRun || machine >= v.Size || v.Machines[machine].Present {
+		return false
+	}
+	if s := v.Slots[machine]; v.Machines[machine].Heard {
+		return s != nil && (s.Version != 0 || s.Busy)
+	}
+	target := v.Record.Target()
+	return target != nil && target.Spec.IsService()
+}
+
+// MayStillRun tells a person how to end the wait for such a machine.
+const MayStillRun = "bring it back, or switch it off and retire it with --switched-off"
+
 // mayMove reports whether a home has been given up, and its replica has had time to stop.
 func (v *View) mayMove(home int) bool {
 	switch s := v.Slots[home]; {
@@ -157,7 +182,7 @@ func (v *View) mayMove(home int) bool {
 	case !v.Retired(home):
 		return false
 	case !v.atHand(home): // its agent may only be restarting
-		return v.passed(v.Machines[home].Since, v.wall(Hiccup))
+		return !v.MayRunOn(home) && v.passed(v.Machines[home].Since, v.wall(Hiccup))
 	default:
 		return s == nil || s.Version == 0 && !v.Stopping(s)
 	}

@@ -86,7 +86,7 @@ func (v *View) shortage(version *order.Version, machine int, expected expecting)
 	for resource, amount := range version.Spec.Resources.All() {
 		unbounded := offer.Admits(resource, math.MaxInt64)
 		kept := amount <= v.reservation(own, resource) && (runs || !resource.IsDevice() || offer.Admits(resource, amount))
-		if unbounded || kept {
+		if unbounded || kept && !v.neverHad(own, resource, amount) {
 			continue
 		}
 		if free := offer.Of(resource) - v.reservedByOthers(machine, resource, expected); free < amount {
@@ -94,6 +94,21 @@ func (v *View) shortage(version *order.Version, machine int, expected expecting)
 		}
 	}
 	return ""
+}
+
+// neverHad reports whether a slot reserves an amount only for a fallback that is not known to have run
+// there, and other apps' instances have that room. A smaller upgrade may take a machine that the fallback does not fit.
+func (v *View) neverHad(own *Slot, resource spec.Resource, amount int64) bool {
+	if own == nil || amount <= demand(own.Detail, resource) || own.Settled.Good == app.IDOf(v.Record.Fallback()) {
+		return false
+	}
+	m, taken := &v.Machines[own.Machine], int64(0)
+	for _, s := range m.Slots {
+		if s.App != v.Name {
+			taken += demand(s.Detail, resource)
+		}
+	}
+	return taken > 0 && !m.Offer.Admits(resource, taken+amount)
 }
 
 // crowded reports whether a version would overfill a machine, once all that is on its way there has come.
@@ -165,4 +180,22 @@ func (d *draft) lackedHome(version *order.Version) string {
 		return why
 	}
 	return note("%s; %s", why, d.awaitedRoom(version))
+}
+
+// CrowdedOutBy reports whether another app has the port, or room, that the generation's version lacks on a machine with its labels.
+func (v *View) CrowdedOutBy(other *App) bool {
+	wanted, old := v.Record.Version, other.Record.Target()
+	return slices.ContainsFunc(other.inOrder, func(s *Slot) bool {
+		if s.Detail == nil || !spec.Selects(wanted.Spec.Machines, v.Machines[s.Machine].Labels) {
+			return false
+		}
+		competes := wanted.Spec.Port != 0 && wanted.Spec.Port == old.Spec.Port
+		for resource, amount := range wanted.Spec.Resources.All() {
+			if !v.Machines[s.Machine].Offer.Admits(resource, amount) {
+				return false
+			}
+			competes = competes || amount > 0 && other.reservation(s, resource) > 0 && v.shortage(wanted, s.Machine, (*App).awaitsReplica) != ""
+		}
+		return competes
+	})
 }

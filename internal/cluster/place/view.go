@@ -64,8 +64,8 @@ type Machine struct {
 	MostEntries  int
 	// Offer is what apps may reserve, and Hardware what it has.
 	Offer, Hardware spec.Resources
-	// FirstEpoch is as in order.FromAgent.
-	FirstEpoch uint64
+	// FirstEpoch and StartEpoch are as in order.FromAgent.
+	FirstEpoch, StartEpoch uint64
 	// Upgraded is set if its agent is not the installed program.
 	Upgraded bool
 	// Copied is set while its agent runs on data that was last used elsewhere.

@@ -42,6 +42,8 @@ type Facts struct {
 	// Slots are those in reach.
 	Slots []*place.Slot
 	Needs place.Disturbance
+	// Incarnations has that of each slot's agent, by machine.
+	Incarnations map[int]uint64
 }
 
 // Charge is a reason to fail the release, and its evidence.
@@ -77,6 +79,7 @@ type Judge struct {
 	// progress is ahead of recorded by less than a step.
 	progress, recorded known.Probation
 	metrics            metrics
+	inherited          inherited
 
 	// reviewed is the time of the last review, and counting whether time has run since.
 	reviewed time.Duration
@@ -94,6 +97,7 @@ func New(rollout spec.Rollout, sampled bool, progress known.Probation, speed flo
 		rollout.FailIf = nil
 	}
 	j := &Judge{rollout: rollout, speed: speed, progress: progress, recorded: progress, metrics: newMetrics(rollout.FailIf)}
+	j.inherited = inherited{agent: progress.Lasting, lasted: progress.Longest}
 	if progress.Blind {
 		j.blind, j.waits = true, stillBlind
 	}
@@ -151,9 +155,7 @@ func (j *Judge) Review(recorded known.Probation, f Facts) Finding {
 	if j.counting && pause == "" {
 		j.progress.Served += min(f.Now-j.reviewed, j.patience())
 	}
-	for _, s := range healthy {
-		j.progress.Longest = max(j.progress.Longest, min(f.Now-s.HealthySince, j.length(), steady))
-	}
+	j.noteLongest(f, healthy)
 	j.reviewed, j.counting, j.waits = f.Now, pause == "", pause
 
 	finding := Finding{Charge: j.weigh(f), Again: j.tick()}
@@ -210,18 +212,14 @@ func (j *Judge) doubt(f Facts, read reading) string {
 			return fmt.Sprintf("the instance on machine %d has yet to stay healthy", s.Machine)
 		}
 	}
-	if len(j.progress.Exits) < 2 && j.progress.Longest < j.unbroken() { // after two, the loop above has asked for more
-		return fmt.Sprintf("no instance has yet been seen healthy for %v on end", j.unbroken().Round(time.Second))
+	if len(j.progress.Exits) < 2 && j.progress.Longest < j.unbroken(f) { // after two, the loop above has asked for more
+		return fmt.Sprintf("no instance has yet been seen healthy for %v on end", j.unbroken(f).Round(time.Second))
 	}
 	if len(j.suspicions) > 0 {
 		return "a fault may be that of " + f.Needs.App + ", which it needs"
 	}
 	return read.unjudged
 }
-
-// unbroken is how long some instance must have lasted. With no fault, one lasts so long unless the release
-// fails for its exits. Runs that power cuts have ended earlier add up to no such evidence.
-func (j *Judge) unbroken() time.Duration { return min(j.length()/order.MostExits, steady) }
 
 // exitsAreForgotten reports whether the release has exited repeatedly, and the machines that run it do not know
 // that. After a move or a lost disk, none of them would say that it is flapping.

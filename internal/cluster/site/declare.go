@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
@@ -78,7 +80,7 @@ func (o *Office) reviewEpochRequest() {
 		o.endEpochRequest()
 	}
 	if requestsEpoch && p.nonce == 0 {
-		o.loop.Log().Warn("the cluster cannot recover by itself; asking the ground", "problems", o.Problems())
+		o.loop.Log().Warn("the cluster has not recovered yet; asking the ground, in case it cannot", "problems", o.Problems())
 		o.endStalled()
 		*p = epochRequest{nonce: o.loop.Rand().Uint64() | 1, moment: o.keeper.Moment(), partners: recovering}
 		if !o.Established { // the lowest stamp displaces nothing, in case these controllers are only a copy
@@ -124,6 +126,7 @@ func (p *epochRequest) groundsRosters() []known.Roster {
 // declared is what the ground's answer says.
 func (p *epochRequest) declared() known.Value {
 	site := known.Site{Log: known.Position{Epoch: p.answer.Epoch}, Request: p.answer.Request, Controls: recalled(p.answer.Latest()), Calendar: p.answer.Calendar}
+	site.Crates = site.Crates.Merge(p.answer.Newest)
 	news := known.Value{Site: &site, Apps: map[string]known.App{}}
 	for _, floor := range p.answer.Floors {
 		news.Apps[floor.App] = known.App{}.Extend(app.Declared(floor, p.answer.Epoch))
@@ -144,12 +147,29 @@ func recalled(answer message.Controls) known.Controls {
 }
 
 // fences reports whether some nodes are enough to keep the rest from going on
-// without them. Where there have never been keepers, two controllers are, or the only one.
+// without them. Where nobody knows of any keepers, the only controller is. Two are if no other two nodes
+// are silent, which could be enough keepers to start apps by a roster that the ground never heard of.
 func (o *Office) fences(moment uint64, partners []int) bool {
 	if rosters := o.epochRequest.groundsRosters(); len(rosters)+len(o.keeper.Site().Rosters) > 0 {
 		return o.keeper.Fences(moment, rosters...)
 	}
-	return len(partners) > 0 || o.alone()
+	return len(partners) > 0 && len(o.unaccounted()) < 2 || o.alone()
+}
+
+// unaccounted names the nodes that are silent, and that nobody has given up.
+func (o *Office) unaccounted() (names []string) {
+	for number := range o.controllers() {
+		if number != o.config.Member.config.Number && !o.reaches(number) {
+			names = append(names, NameOf(lan.Replica(number)))
+		}
+	}
+	facts, answer := o.config.Facts(), cmp.Or(o.epochRequest.answer, &message.Epoch{})
+	for index := range facts.Size {
+		if !facts.Machines[index].Up && !o.givenUp(index) && !answer.Retired.Has(index) {
+			names = append(names, NameOf(lan.Machine(index)))
+		}
+	}
+	return names
 }
 
 // obey acts on the ground's answer. If that comes to nothing, the epoch request is made afresh.
@@ -205,7 +225,9 @@ func (o *Office) RequestEpoch(post func(kind message.Kind, to contact.Node, key 
 	if nonce := o.epochRequest.nonce; nonce != 0 || o.stalled {
 		ask(nonce)
 	}
-	if site.Doubt.Open() && o.Established {
+	// With no leader, only an epoch request gives a controller the links.
+	asksAlone := site.Doubt.BarsStarts() && o.isUnledSinceOverride() && o.epochRequest.nonce != 0
+	if site.Doubt.Open() && o.Established || asksAlone {
 		ask(site.Doubt.Nonce)
 	}
 }

@@ -74,6 +74,8 @@ type Command struct {
 	// Crew is added to the crew's log, and ConfirmCrew ends it up to that ID.
 	Crew        *message.CrewAction `cbor:"200,keyasint,omitempty"`
 	ConfirmCrew uint64              `cbor:"201,keyasint,omitempty"`
+	// Recalled marks a Crew that an earlier log had.
+	Recalled bool `cbor:"620,keyasint,omitempty"`
 }
 
 // Source is the machine that a fetch is served from. It is in the log before that
@@ -132,7 +134,7 @@ func (d *Desk) Apply(tx replica.Tx, _ uint64, data []byte) any {
 	}
 	if d.state.Crew = d.state.Crew.after(command.ConfirmCrew); command.Crew != nil {
 		d.state.Crew = d.state.Crew.with(*command.Crew)
-		if d.OnCrew != nil {
+		if d.OnCrew != nil && !command.Recalled {
 			d.OnCrew(*command.Crew)
 		}
 	}
@@ -158,13 +160,17 @@ func (command Command) Amend(holds map[string]string, duties map[int]known.Duty)
 			next.Request = max(next.Request, last.Request)
 			// A retired machine is drained already, and the drain may have been sent first. Release 1.0 undid it.
 			if command.Recorded && next.Action == message.Drain && last.Action == message.Retire {
-				next.Action = message.Retire
+				next.Action, next.MayRun = message.Retire, true
 			}
+			next.MayRun = next.MayRun && (last.Action != message.Retire || last.MayRun)
 			duties[next.Machine], changed = next, next != last
+		} else if next.Request == last.Request && next.Action == last.Action && last.MayRun && !next.MayRun {
+			last.MayRun = false
+			duties[next.Machine], changed = last, true
 		} else if last.Overtaken != 0 && next.Request >= last.Overtaken && next.Action != message.Drain {
 			// The result is as if they had come in order.
 			if last.Action, last.Overtaken = message.Drain, next.Request+1; next.Action == message.Retire {
-				last.Action = message.Retire
+				last.Action, last.MayRun = message.Retire, next.MayRun
 			}
 			duties[next.Machine], changed = last, true
 		}

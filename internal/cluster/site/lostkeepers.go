@@ -81,7 +81,7 @@ func (o *Office) reviewLostKeepers() {
 				news = o.epochRequest.declared()
 				news.Site.Rosters, news.Site.Request = o.epochRequest.groundsRosters(), 0
 			}
-			o.override(fmt.Sprintf("machines %v were retired while they were silent keepers", lost), news, whole, rest)
+			o.override(fmt.Sprintf("machines %v were retired while they were silent keepers", lost), news, whole, true, rest)
 		})
 	})
 }

@@ -21,6 +21,8 @@ type MemberConfig struct {
 	Keys uint32
 	// MostEntries is release.EntriesWithin this controller's memory.
 	MostEntries int
+	// Life, unless it is empty, stays the same through the restarts that the process makes itself, as for an upgrade.
+	Life string
 	// Restart starts the process again, which takes or leaves a place among the voters.
 	Restart func()
 	// OnSite, if set, is told the site's value at the start, and when that may have changed.
@@ -30,10 +32,11 @@ type MemberConfig struct {
 // Member is a controller's part in its site. A standby is nothing more than this: a
 // keeper that waits to be named a voter.
 type Member struct {
-	config MemberConfig
-	keeper *keeper.Keeper
-	net    *voters.Net
-	place  int
+	config  MemberConfig
+	keeper  *keeper.Keeper
+	net     *voters.Net
+	place   int
+	partner *partner
 	// trustsLog is nil on a standby.
 	trustsLog  func() bool
 	watcher    func(app string)
@@ -52,7 +55,7 @@ func Join(config MemberConfig) (m *Member, err error) {
 	if err != nil {
 		return nil, err
 	}
-	m.takeover = loop.NewAlarm(config.Loop, m.takeOver)
+	m.takeover, m.partner = loop.NewAlarm(config.Loop, m.takeOver), newPartner(m.keeper, config)
 	current := m.keeper.Seats()
 	m.net, m.place = voters.New(config.Loop, config.Net, config.Number, current), current.Place(config.Number)
 	m.changed("")
@@ -75,6 +78,7 @@ func (m *Member) Keeper() *keeper.Keeper { return m.keeper }
 func (m *Member) Watch(changed func(app string)) { m.watcher = changed }
 
 func (m *Member) changed(app string) {
+	m.partner.review()
 	current := m.keeper.Seats()
 	if m.net.Set(current); app == "" && m.config.OnSite != nil {
 		m.config.OnSite(m.keeper.Site(), current)

@@ -6,19 +6,56 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
 // A standby that was off, or a site that was put back from images, lacks what people did meanwhile. The ground's answer has that.
 
+// HearOfHolds calls done once those of an intent's holds that the site has forgotten are in force again, unless the tenure ends first.
+func (o *Office) HearOfHolds(held []message.Hold, done func()) {
+	// A relay's copy of an intent may be from before the hold was lifted. The ground's answer to a doubt is later word.
+	site := o.keeper.Site()
+	held = slices.DeleteFunc(slices.Clone(held), func(hold message.Hold) bool { return site.Doubt.BarsStarts() || hold.Seen.Compare(site.Heard) <= 0 })
+	news, missed := site.Retake(o.Position().Epoch, o.Fence.Term, held, known.Controls{})
+	if !missed {
+		done()
+		return
+	}
+	tenure := o.Number
+	o.keeper.Record(known.Value{Site: &news}, func() {
+		if tenure == o.Number {
+			o.HearOfHolds(held, done) // another change may have taken the same revision
+		}
+	})
+}
+
 // missedControls is the news in that answer's holds and duties.
 func (o *Office) missedControls(answer message.Epoch) *known.Site {
+	missed := o.missedAtOverride
+	if o.keeper.Site().Doubt.WentBack {
+		missed = o.missedByImages
+	} else if o.isUnledSinceOverride() {
+		missed = o.missedWithNoLeader
+	}
+	news := missed(answer)
+	news.Heard = slices.MaxFunc([]message.Change{answer.Controls, answer.Earlier.Change}, message.Change.Compare)
+	return news
+}
+
+func (o *Office) missedByImages(answer message.Epoch) *known.Site {
+	site, heard := o.keeper.Site(), answer.Latest()
+	if own := heard.Change.Compare(site.Controls.Change()) <= 0; own {
+		heard = answer.Earlier
+	}
+	news, _ := site.Retake(o.Position().Epoch, o.Fence.Term, slices.Concat(answer.Gone, answer.Latest().Held()), recalled(heard))
+	return &news
+}
+
+func (o *Office) missedAtOverride(answer message.Epoch) *known.Site {
 	site, heard := o.keeper.Site(), answer.Latest()
 	knew := site.Declaration.Controls
-	if site.Doubt.WentBack {
-		knew = site.Controls.Change()
-	}
 	// The latest may be only this site's own report, made since.
 	if own := heard.Change.Epoch >= o.Position().Epoch || heard.Change.Compare(knew) <= 0; own && answer.Earlier.Change.Compare(knew) > 0 {
 		heard = answer.Earlier
@@ -26,13 +63,6 @@ func (o *Office) missedControls(answer message.Epoch) *known.Site {
 		return &known.Site{Controls: recalled(heard)}
 	}
 	holds, duties := map[string]string{}, map[int]known.Duty{}
-	if site.Doubt.WentBack { // the two histories' revisions cannot show whether the crew has acted since
-		maps.Copy(holds, heard.Holds)
-		maps.Copy(holds, site.Controls.Holds)
-		maps.Copy(duties, site.Controls.Duties)
-		maps.Copy(duties, recalled(heard).Duties)
-		return &known.Site{Controls: site.Controls.Revise(o.Position().Epoch, o.Fence.Term, holds, duties)}
-	}
 	// The crew has taken over, so its word on the machines stands, and so does any hold that it has placed or lifted since.
 	if maps.Copy(holds, heard.Holds); site.Controls.Change() != knew {
 		maps.DeleteFunc(holds, site.Declaration.Knew)
@@ -44,11 +74,36 @@ func (o *Office) missedControls(answer message.Epoch) *known.Site {
 	if site.Controls.Change() != knew {
 		maps.Copy(duties, site.Controls.Duties)
 	}
-	news := &known.Site{Controls: site.Controls.Revise(o.Position().Epoch, o.Fence.Term, holds, duties), Losses: site.Losses}
-	for _, machine := range heard.Retired.Members() {
-		news.Losses = news.Losses.With(o.returnsTo(machine)...)
+	return &known.Site{Controls: site.Controls.Revise(o.Position().Epoch, o.Fence.Term, holds, duties), Losses: o.lossesAfter(heard)}
+}
+
+// isUnledSinceOverride reports whether this is one of three controllers, has no leader, and has the controls as the crew's override left them.
+func (o *Office) isUnledSinceOverride() bool {
+	site := o.keeper.Site()
+	unled := o.Role == order.Leaderless && !o.alone()
+	return unled && !site.Doubt.WentBack && site.Controls.Change() == site.Declaration.Controls
+}
+
+// missedWithNoLeader takes the ground's controls as they are, if they are later. Only a leader has a term in which to revise them.
+func (o *Office) missedWithNoLeader(answer message.Epoch) *known.Site {
+	heard := answer.Latest()
+	if answer.Earlier.Change.Compare(heard.Change) > 0 {
+		heard = answer.Earlier
+	}
+	news := &known.Site{Controls: recalled(heard)}
+	if heard.Change.Compare(o.keeper.Site().Controls.Change()) > 0 {
+		news.Losses = o.lossesAfter(heard)
 	}
 	return news
+}
+
+// lossesAfter adds to the site's losses what it did for want of some controls.
+func (o *Office) lossesAfter(missed message.Controls) known.Losses {
+	losses := o.keeper.Site().Losses
+	for _, machine := range missed.Retired.Members() {
+		losses = losses.With(o.returnsTo(machine)...)
+	}
+	return losses
 }
 
 // returnsTo names the apps that have gone back to their data on a machine whose retirement was forgotten.

@@ -26,7 +26,8 @@ func (o *Office) Override(reason string, done func(error)) {
 			} else if o.keeper.Outnumbered() { // the others are not gone, and know more
 				done(ErrNotLeader)
 			} else {
-				o.override(reason, o.givenUpBounds(), whole, done)
+				o.config.Member.partner.overridden = !o.config.Member.partner.inReach
+				o.override(reason, o.givenUpBounds(), whole, false, done)
 			}
 		})
 	})
@@ -46,6 +47,8 @@ func (o *Office) refuseOverride() error {
 		return ErrNotLeader
 	case o.outOfStep() != "":
 		return errors.New(o.outOfStep())
+	case o.CanRecord() && o.BarsStarts():
+		return errors.New(o.whyBarred())
 	case o.CanRecord():
 		return errors.New("enough keepers answer, so there is nothing to override")
 	case forgotten && (request.nonce == 0 && o.own.Recovering || o.keeper.Outnumbered()): // another has asked the ground, or remembers
@@ -56,11 +59,13 @@ func (o *Office) refuseOverride() error {
 	return nil
 }
 
-func (o *Office) override(reason string, news known.Value, whole bool, done func(error)) {
-	news.Site.Override = message.Override{Time: max(o.now(), o.keeper.Site().Override.Time+1), Reason: order.Truncate(reason, app.LongestNote)}
+// override declares the new roster. whole says that those in reach hold every record, and bounded that news has the ground's floors for the rest.
+func (o *Office) override(reason string, news known.Value, whole, bounded bool, done func(error)) {
+	news.Site.Override = o.overrideFor(reason)
 	declaration := keeper.Declaration{Roster: o.census().Working(), News: news}
 	if !whole || o.keeper.Forgotten() {
 		news.Site.Doubt = known.Doubt{Time: max(news.Site.Override.Time, o.keeper.Site().Doubt.Time+1), Nonce: o.loop.Rand().Uint64() | 1}
+		news.Site.Doubt.Unbounded = !bounded || o.keeper.Site().Doubt.BarsStarts()
 		declaration.Number = max(1, cmp.Or(o.epochRequest.answer, &message.Epoch{}).Epoch)
 	}
 	o.keeper.Declare(declaration, func(made bool) {
@@ -91,6 +96,7 @@ func (o *Office) givenUpBounds() known.Value {
 	if request.answer != nil {
 		o.addForgotten(news.Apps, *request.answer)
 		news.Site.Controls = recalled(request.answer.Latest())
+		news.Site.Crates = news.Site.Crates.Merge(request.answer.Newest)
 	}
 	return news
 }
@@ -115,12 +121,15 @@ func (o *Office) resolveDoubt(answer message.Epoch, done func()) {
 		done()
 		return
 	}
+	o.config.Member.partner.settle()
 	apps := map[string]known.App{}
 	for _, floor := range answer.Floors {
 		apps[floor.App] = known.App{Floor: known.Floor{Hooks: floor.Generation}}
 	}
 	o.addForgotten(apps, answer)
-	o.endDoubt(doubt, known.Value{Site: o.missedControls(answer), Apps: apps}, done)
+	site := o.missedControls(answer)
+	site.Crates = site.Crates.Merge(answer.Newest)
+	o.endDoubt(doubt, known.Value{Site: site, Apps: apps}, done)
 }
 
 // reviewDoubt ends a doubt without the ground, once the keepers that were given up have returned.

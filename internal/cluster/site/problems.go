@@ -50,12 +50,18 @@ func (o *Office) Problems() (problems []string) {
 	} else if doubt.Open() {
 		problems = append(problems, "no hook runs until the ground has answered the crew's override")
 	}
-	if o.CanRecord() {
+	if o.CanRecord() && o.BarsStarts() {
+		return append([]string{o.whyBarred()}, problems...)
+	} else if o.CanRecord() {
 		return problems
 	}
 	wait := "nothing may start, since too few keepers can rule out a newer generation"
 	if read, _ := o.keeper.Quorums(); read {
 		wait = "nothing new may begin, since too few keepers can record it"
+	}
+	if len(all) == 0 && !o.alone() {
+		silent = o.unaccounted()
+		silent = silent[:min(len(silent), lan.MostControllers+MostMachineKeepers)]
 	}
 	if len(silent) > 0 {
 		wait += "; silent: " + strings.Join(silent, ", ")

@@ -173,27 +173,31 @@ const CratesPath = "/media/v1/crates"
 // Leaderless is the query that has any controller serve those that it has, once no leader has served any.
 const Leaderless = "leaderless"
 
+// LeftOutHeader says which of the outboxes' files that are not home a controller could not serve.
+const LeftOutHeader = "Lodestar-Left-Out"
+
 // GatherCrates gets that from whichever of the replicas at urls has any. It is nil if none has.
-func GatherCrates(ctx context.Context, client *http.Client, urls []string) (io.ReadCloser, error) {
+func GatherCrates(ctx context.Context, client *http.Client, urls []string) (_ io.ReadCloser, leftOut string, _ error) {
 	for try, target := range slices.Concat(urls, urls) {
 		if target += CratesPath; try >= len(urls) {
 			target += "?" + Leaderless
 		}
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, nil)
 		if err != nil {
-			return nil, err
+			return nil, "", err
 		}
 		response, err := client.Do(request)
 		if err != nil { // one that is down does not lead
 			continue
 		}
 		if response.StatusCode == http.StatusOK {
-			return response.Body, nil
+			return response.Body, response.Header.Get(LeftOutHeader), nil
 		}
+		leftOut = cmp.Or(leftOut, response.Header.Get(LeftOutHeader))
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
 		if response.Body.Close(); response.StatusCode == http.StatusInternalServerError {
-			return nil, fmt.Errorf("%s cannot export the outboxes: %s", request.URL.Host, bytes.TrimSpace(reason))
+			return nil, "", fmt.Errorf("%s cannot export the outboxes: %s", request.URL.Host, bytes.TrimSpace(reason))
 		}
 	}
-	return nil, ctx.Err()
+	return nil, leftOut, ctx.Err()
 }

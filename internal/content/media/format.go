@@ -62,6 +62,8 @@ type Label struct {
 	Absent []digest.Sum `cbor:"21,keyasint,omitempty"`
 	// Mirrored are the releases of a mirror's ledger, which lie beside the file.
 	Mirrored []digest.Sum `cbor:"310,keyasint,omitempty"`
+	// Crates counts those of a backup's Releases, or Mirrored, that are outboxes' crates.
+	Crates int `cbor:"471,keyasint,omitempty"`
 
 	key message.PatchKey
 }

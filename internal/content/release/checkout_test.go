@@ -2,6 +2,7 @@ package release_test
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"lodestar/internal/content/release"
+	"lodestar/internal/platform/knownbug"
 )
 
 var umasks = []fs.FileMode{0o022, 0o002, 0o027, 0o007, 0o077, 0}
@@ -168,4 +170,14 @@ func TestClosingOneFileOfAFolderIsAChange(t *testing.T) {
 			t.Errorf("%04o on %s is taken for a umask's", mode, path)
 		}
 	}
+}
+
+func TestKnownBugACommittedFileStaysPrivateUnderUmask077(t *testing.T) {
+	entry, _ := manifestAt(t, checkOut(t, 0o077, ".git/config")).Find("app/site/index.html")
+	knownbug.Shows(t, func() error {
+		if entry.Mode != 0o600 {
+			return fmt.Errorf("it is shipped as %04o", entry.Mode)
+		}
+		return nil
+	})
 }

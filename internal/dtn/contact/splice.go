@@ -63,7 +63,8 @@ func (p *Plan) Merge(part *Plan, now time.Time) (*Plan, error) {
 			kept = append(kept, last)
 		}
 	}
-	return p.spliced(Schedule{Contacts: slices.Concat(kept, part.schedule.Contacts), Metered: slices.Concat(p.schedule.Metered, part.schedule.Metered)}, now)
+	metered := slices.DeleteFunc(slices.Clone(p.schedule.Metered), func(l Link) bool { return part.byLink[l] != nil && p.isBygone(l, now) })
+	return p.spliced(Schedule{Contacts: slices.Concat(kept, part.schedule.Contacts), Metered: slices.Concat(metered, part.schedule.Metered)}, now)
 }
 
 // spliced is the plan of a schedule, except that a link whose coming contacts are

@@ -158,7 +158,7 @@ func (n *Node) adopt(next chartered) (rewired bool) {
 		n.rewire(charter, plan)
 	} else {
 		n.fleet.Retime(charter, plan)
-		n.links.SetPlan(plan)
+		n.links.SetPlan(n.orCalls(plan))
 	}
 	n.changedEverywhere()
 	for _, state := range n.regions {
@@ -189,7 +189,7 @@ func (n *Node) rewire(charter message.Charter, plan *contact.Plan) {
 			n.closeContact(peer)
 		}
 	}
-	n.links.SetPlan(plan)
+	n.links.SetPlan(n.orCalls(plan))
 	for _, c := range sorted.Values(n.opened) {
 		// The plan may name a site before the fleet does, and its contact be open already.
 		if peer := n.peers[c.To]; peer != nil && !peer.Open && slices.Contains(n.fleet.Neighbours, peer.Site) {
@@ -200,6 +200,22 @@ func (n *Node) rewire(charter message.Charter, plan *contact.Plan) {
 	if n.noteKeys != nil {
 		n.noteKeys()
 	}
+}
+
+// orCalls is the plan for the links. A site that was installed before it had any contact
+// calls the relays and the ground, since their calls may not pass its firewall.
+func (n *Node) orCalls(plan *contact.Plan) *contact.Plan {
+	self := n.fleet.Self
+	if self == n.fleet.Ground || len(self.Addresses) == 0 || n.fleet.Charter.PlanAsOf() > 1 || slices.Contains(plan.Nodes(), self.Node) {
+		return plan
+	}
+	var hubs []contact.Node
+	for _, member := range n.fleet.Charter.Members {
+		if member.Role != message.Cluster && member.Node != self.Node {
+			hubs = append(hubs, member.Node)
+		}
+	}
+	return contact.Calls(self.Node, hubs, n.links.Now())
 }
 
 // retire forgets a site that has left the fleet, or this site's share of it.

@@ -28,6 +28,8 @@ func (i informer) Ignored(node contact.Node, ignored bool) {
 	i.group.NoteIgnored(uint64(node), ignored)
 }
 
+func (i informer) Called(node contact.Node) { i.group.NoteHeard(uint64(node)) }
+
 func (i informer) Receive(node contact.Node, data []byte) {
 	i.group.NoteHeard(uint64(node))
 	i.linkUser.Receive(node, data)

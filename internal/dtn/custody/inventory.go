@@ -29,6 +29,13 @@ func (n *Node) postInventory(lazy bool) {
 	n.flood.PostFresh(slot, func() []byte { return encodeInventory(n.takeInventory()) }, lazy)
 }
 
+// greetGround is for a ground that may have been restored. It could raise no relay's level before that one's next inventory.
+func (n *Node) greetGround() {
+	if n.fleet.Self.Role == message.Relay {
+		n.postInventory(false)
+	}
+}
+
 // encodeInventory leaves out what one notice has no room for. That is then sent again.
 func encodeInventory(s fleet.Inventory) []byte {
 	body := wire.Encode(s)
@@ -69,7 +76,15 @@ func (n *Node) takeInventory() fleet.Inventory {
 	for _, p := range idle[:min(len(idle), maxIdleHoldings)] {
 		s.Holdings = append(s.Holdings, n.holdingOf(p))
 	}
+	if s.Shipment != (message.Stamp{}) && slices.ContainsFunc(n.hold.All(), n.isUnasked) {
+		s.Wanted = n.fleet.Self.SumOfWanted()
+	}
 	return s
+}
+
+func (n *Node) isUnasked(p *pieces.Patch) bool {
+	priority, own := p.Wanted[n.fleet.Self.Node]
+	return !own || priority == pieces.Unasked
 }
 
 func (n *Node) holdingOf(p *pieces.Patch) fleet.Holding {

@@ -137,6 +137,7 @@ func New(config Config) *Node {
 	n.flood = flood.New(flood.Config{
 		Loop: n.loop, KV: config.KV, Trust: config.Trust, Fleet: n.fleet, Links: n.links,
 		Act: n.actOn, Stranger: n.meetStranger, Share: func(held *flood.Notice) { n.siblings.share(held) }, Lifted: func() { n.siblings.shareLift() },
+		Vouched: n.greetGround,
 	})
 	n.endpoint = transfer.Endpoint{
 		Loop: n.loop, Links: n.links, KV: config.KV, Fleet: n.fleet, Flood: n.flood,

@@ -55,6 +55,7 @@ type belief struct {
 	// Doubted is set if it has since been silent for so long that it may have lost its members.
 	Doubted         bool
 	SeenShipment    message.Stamp
+	seenWanted      digest.Short
 	Custody, Cached int64
 	// Reserved and Status are a relay's, for its own program.
 	Reserved int64
@@ -177,7 +178,7 @@ func (b *belief) believe(s *Inventory, now time.Time) {
 	*b = belief{
 		Has: make(map[digest.Short]span.Set, len(s.Holdings)), Owes: map[digest.Short]pieces.Claims{},
 		InventoryAt: taken, KnownAt: taken, Spoke: true, Incarnation: s.Incarnation,
-		Holds: s.Share, unsliced: s.Share == message.Holds{}, SeenCharter: s.Charter, SeenShipment: s.Shipment, Custody: s.Custody, Cached: s.Cached, Reserved: s.Reserved, Status: s.Status,
+		Holds: s.Share, unsliced: s.Share == message.Holds{}, SeenCharter: s.Charter, SeenShipment: s.Shipment, seenWanted: s.Wanted, Custody: s.Custody, Cached: s.Cached, Reserved: s.Reserved, Status: s.Status,
 		Surveys: s.Surveys, Ways: s.Ways, failing: s.Failing, parks: s.Parked, recalled: b.recalled, Again: b.Again,
 		Landed: slices.DeleteFunc(b.Landed, covered),
 	}
@@ -286,9 +287,9 @@ func PriorityOf(class link.Class) message.Priority {
 
 // Confirms reports whether a site's inventory shows that it has the present shipment, which
 // bears this stamp. A ground that lost its disks unnoticed can give one stamp to two shipments.
-// The site would keep the lost one for good, so the inventory must list the patches too.
+// The site would keep the lost one for good, so the inventory must list the patches too, and as wanted ones.
 func (s *Site) Confirms(stamp message.Stamp) bool {
-	if s.SeenShipment != stamp {
+	if s.SeenShipment != stamp || s.seenWanted != 0 && s.seenWanted != s.SumOfWanted() {
 		return false
 	}
 	for _, job := range s.Jobs {
@@ -299,4 +300,15 @@ func (s *Site) Confirms(stamp message.Stamp) bool {
 		}
 	}
 	return true
+}
+
+// SumOfWanted sums up the patches that a site's shipment asks it to apply.
+func (s *Site) SumOfWanted() digest.Short {
+	var ids []byte
+	for _, job := range s.Shipment.Jobs {
+		for _, patch := range job.Patches {
+			ids = append(ids, patch.ID[:]...)
+		}
+	}
+	return digest.Of(ids).Short()
 }

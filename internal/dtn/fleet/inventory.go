@@ -50,6 +50,8 @@ type Inventory struct {
 	Strangers []Stranger    `cbor:"241,keyasint,omitempty"`
 	// Ways are, by receiver, a relay's bearers, and its short links that do not answer.
 	Ways map[contact.Node][]link.Way `cbor:"230,keyasint,omitempty"`
+	// Wanted is the site's SumOfWanted. It is left out if Holdings has only what its shipment asks for.
+	Wanted digest.Short `cbor:"520,keyasint,omitempty"`
 }
 
 // Holding is one patch's pieces at a site.

@@ -1,6 +1,7 @@
 package flood
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -9,7 +10,7 @@ import (
 )
 
 // The parts of crates travel as those of fetched files do, but wait in a line for each
-// priority. The oldest goes first, since a later crate's patch may need it as its base.
+// priority. Sites take turns. The oldest of each goes first, since a later crate's patch may need it as its base.
 
 // crateLines are the first line of routine parts, and then that of bulk ones.
 const crateLines = noticeLines + message.ParcelTiers
@@ -30,9 +31,20 @@ func (f *Flood) HasCrateParts(peer *fleet.Site, priority message.Priority) bool 
 	return f.HasParts() && len(f.queue(peer).lines[crateLines+int(priority-message.Routine)]) > 0
 }
 
-// NextCratePart takes the oldest of those.
+// NextCratePart takes the oldest of the site whose turn it is.
 func (f *Flood) NextCratePart(peer *fleet.Site, priority message.Priority) *Notice {
-	return f.takeOldest(peer, crateLines+int(priority-message.Routine))
+	q := f.queue(peer)
+	for line, last := &q.lines[crateLines+int(priority-message.Routine)], &q.lastSite[priority]; len(*line) > 0; {
+		// The difference wraps, so the site that had the last turn comes last.
+		held := slices.MinFunc(*line, func(a, b *Notice) int { return cmp.Compare(a.site-*last-1, b.site-*last-1) })
+		at := slices.Index(*line, held)
+		if *line = slices.Delete(*line, at, at+1); f.StillToSend(held, peer) && !f.giveUpPart(held, peer) {
+			*last = held.site
+			return held
+		}
+		*line = slices.DeleteFunc(*line, func(other *Notice) bool { return !f.StillToSend(other, peer) })
+	}
+	return nil
 }
 
 // TakesCrates reports whether a neighbour can get their parts to the ground.

@@ -30,6 +30,8 @@ type Config struct {
 	Stranger func(peer *fleet.Site, unsliced bool)
 	// Lifted is called when Lift has risen, for the site's other replicas.
 	Lifted func()
+	// Vouched, if set, is called for the first notice of each new epoch of the ground.
+	Vouched func()
 }
 
 // Flood holds the newest verified notice of every slot, what this site has to
@@ -55,6 +57,8 @@ type Flood struct {
 	active        bool
 	lift          uint64
 	onEpoch       func(uint64)
+	// groundEpoch is the highest in any notice from the ground, or zero.
+	groundEpoch uint64
 	// answerUntil is when the last intent stops being recent.
 	answerUntil time.Duration
 }
@@ -145,7 +149,15 @@ func (f *Flood) ForSibling() (signed [][]byte) {
 	return signed
 }
 
+func (f *Flood) noteGroundEpoch(held *Notice) {
+	if held.Slot.From == f.fleet.Ground.Node && held.Stamp.Epoch > max(f.groundEpoch, 1) && f.config.Vouched != nil {
+		f.groundEpoch = held.Stamp.Epoch
+		f.config.Vouched()
+	}
+}
+
 func (f *Flood) actOn(held *Notice) {
+	f.noteGroundEpoch(held)
 	switch slot := held.Slot; {
 	case slot.Kind == message.KindCharter:
 		f.config.Act(held)

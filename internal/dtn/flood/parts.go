@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"lodestar/internal/dtn/contact"
@@ -98,7 +99,9 @@ func (f *Flood) WithdrawPart(key string) {
 
 func (f *Flood) newPart(key string) *Notice {
 	slot := message.Slot{Kind: message.KindPart, From: f.fleet.Self.Node, To: f.fleet.Ground.Node, Key: key}
-	return &Notice{Notice: message.Notice{Slot: slot, Priority: new(message.Bulk)}, parcelLine: parcelLine(key), crateLine: crateLine(key)}
+	sender, _, _ := strings.Cut(key, "/")
+	site, _ := strconv.ParseUint(sender, 10, 64) // a cluster's own keys name none
+	return &Notice{site: site, Notice: message.Notice{Slot: slot, Priority: new(message.Bulk)}, parcelLine: parcelLine(key), crateLine: crateLine(key)}
 }
 
 func (f *Flood) offerPart(held *Notice) {

@@ -28,6 +28,8 @@ type noticeQueue struct {
 	lines [crateLines + int(message.Bulk)][]*Notice
 	// back is to be sent once, towards its sender.
 	back *Notice
+	// lastSite is whose part of a crate went last, at each priority.
+	lastSite [message.Bulk + 1]uint64
 }
 
 func (held *Notice) line() int {

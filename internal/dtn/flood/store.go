@@ -51,6 +51,8 @@ type Notice struct {
 	sentOneWay bool
 	// parcelLine is where a parcel of a logbook waits, and crateLine a part of a crate. They are 0 for any other notice.
 	parcelLine, crateLine int
+	// site is the sender of a part that a relay holds.
+	site uint64
 }
 
 func (f *Flood) route(slot message.Slot) *routeNotices {

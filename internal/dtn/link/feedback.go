@@ -22,6 +22,12 @@ type Watcher interface {
 	Ignored(peer contact.Node, ignored bool)
 }
 
+// Callee is a User that is also told of each call on a bearer of which it is the hub. A site sends nothing else
+// until it is answered, and may know the addresses only of replicas that do not lead.
+type Callee interface {
+	Called(peer contact.Node)
+}
+
 // Borrower is a User that is also told when contacts begin to follow another node's clock.
 type Borrower interface {
 	Borrowed()

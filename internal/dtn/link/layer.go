@@ -150,11 +150,15 @@ func (l *Layer) Hear(run *Run, first, end int, how Arrival) bool {
 		return false
 	}
 	p := l.trunk(run.From).way(run.Bearer)
-	if p == nil || p.active && !p.admits(how.From) {
+	if p == nil {
 		return false
 	}
-	fresh := p.hear(run, first, end, how.From, l.loop.Elapsed()-how.Waited)
-	if p.path.confirmed {
+	admitted := !p.active || p.admits(how.From)
+	fresh := admitted && p.hear(run, first, end, how.From, l.loop.Elapsed()-how.Waited)
+	if callee, ok := l.user.(Callee); run.status != nil && run.status.challenge && ok && (fresh || !admitted) && p.listed() && !p.isSite() {
+		callee.Called(run.From)
+	}
+	if admitted && p.path.confirmed {
 		p.provedFrom = p.path.address
 	}
 	return fresh

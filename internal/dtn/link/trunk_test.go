@@ -375,3 +375,21 @@ func TestAnOutageKeepsItsAgeUnderANewLeader(t *testing.T) {
 		}
 	}
 }
+
+type callee struct {
+	*station
+	calls *int
+}
+
+func (c callee) Called(contact.Node) { *c.calls++ }
+
+// The site may not know the leader's address. Its calls are then all that shows the leader to be deaf.
+func TestAReplicaThatDoesNotLeadIsToldOfASitesCalls(t *testing.T) {
+	t.Parallel()
+	v, calls := sail(t, 1, lte()), 0
+	v.shore[0].host.Kill()
+	v.shore[1].links.Start(callee{v.shore[1], &calls})
+	if v.Run(5 * time.Minute); calls == 0 {
+		t.Error("it was told of none")
+	}
+}

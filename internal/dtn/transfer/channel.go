@@ -139,7 +139,11 @@ func (c *Channel) refused(f *Flight) {
 	alone := len(c.peer.Addresses) > 0 && lan.Places(len(c.peer.Addresses)) == 1
 	if c.peer.Role == message.Cluster && !alone && !c.end.Fleet.Plan.Metered(c.end.Fleet.Self.Node, c.peer.Node) {
 		// Only its leader has answered, and the other replicas heard the piece too.
-		// If none kept it, an inventory will say so.
+		// One that has kept it soon leads, and says so. Otherwise the next inventory may be an hour off.
+		if f.Patch != nil && !f.refused {
+			f.refused, c.lastRefused = true, f.number
+			c.end.Loop.After(refusalPause, func() { c.dropRefused(f.number) })
+		}
 		return
 	}
 	if now := c.end.Loop.Elapsed(); f.Patch != nil {

@@ -36,18 +36,34 @@ func TestASlowPieceIsTakenBackOnlyIfOthersPassIt(t *testing.T) {
 	}
 }
 
-type stillLoop struct{ loop.Loop }
+// stillLoop keeps what is to be done later.
+type stillLoop struct {
+	loop.Loop
+	later *[]func()
+}
+
+func (l stillLoop) After(_ time.Duration, do func()) loop.Timer {
+	*l.later = append(*l.later, do)
+	return nil
+}
 
 func (stillLoop) Elapsed() time.Duration { return 0 }
 
-// No other replica has heard what a lone controller refuses, and its next inventory may be far off.
-func TestAPieceThatALoneControllerRefusesIsSentAgain(t *testing.T) {
+// No other replica has heard what a lone controller refuses, and all three may be full. The next inventory may be far off.
+func TestAPieceThatAClusterRefusesIsSentAgain(t *testing.T) {
 	for addresses, again := range []bool{false, true, true, false} {
-		end := &Endpoint{Loop: stillLoop{}, Links: &stillLinks{}, Fleet: &fleet.Fleet{Self: &fleet.Site{}, Plan: &contact.Plan{}}, Changed: func(*fleet.Site) {}}
+		var later []func()
+		end := &Endpoint{Loop: stillLoop{later: &later}, Links: &stillLinks{}, Fleet: &fleet.Fleet{Self: &fleet.Site{}, Plan: &contact.Plan{}}, Changed: func(*fleet.Site) {}}
 		c := NewChannel(end, &fleet.Site{Member: message.Member{Node: 10, Role: message.Cluster, Addresses: make([]string, addresses)}})
 		piece := c.Launch(&Flight{Sending: fleet.Sending{Patch: &pieces.Patch{}, Class: link.Bulk}, Precedence: link.Bulk})
 		if c.refused(piece); piece.over != again {
 			t.Errorf("with %d addresses, whether it is taken back is %v", addresses, piece.over)
+		}
+		for _, do := range later {
+			do()
+		}
+		if !piece.over {
+			t.Errorf("with %d addresses, it waits for an inventory", addresses)
 		}
 	}
 }

@@ -28,7 +28,7 @@ type Flight struct {
 	Orphan bool
 	// silent is set if nothing was heard in its window, and doubted if it therefore no longer counts as under way.
 	silent, doubted bool
-	over            bool
+	over, refused   bool
 	// overtaken is when a piece that left after it by a gateway was accepted.
 	overtaken time.Time
 }
@@ -50,7 +50,9 @@ type flights struct {
 	// Classes from refusedClass down are held back until refusedUntil.
 	refusedClass link.Class
 	refusedUntil time.Duration
-	repeatAlarm  *loop.Alarm
+	// lastRefused is the number of the piece that a cluster's leader refused last.
+	lastRefused uint64
+	repeatAlarm *loop.Alarm
 	// luck, from 0 to 1, is drawn again whenever notices are repeated.
 	luck float64
 }
@@ -265,4 +267,17 @@ func (s *flights) Runs() []fleet.Run {
 func continues(r fleet.Run, f *fleet.Sending) bool {
 	return r.Patch == f.Patch && r.Hi == f.Index && r.Arrives.Unix()/60 == f.Arrives.Unix()/60 &&
 		r.Missed.IsZero() == f.Missed.IsZero() && slices.Equal(r.Bound, f.Bound)
+}
+
+// dropRefused has the refused pieces sent again, once no more are being refused. Any sooner, they would take the link from those that have yet to go.
+func (c *Channel) dropRefused(last uint64) {
+	if last != c.lastRefused {
+		return
+	}
+	for _, f := range c.underWay() {
+		if f.refused {
+			c.Drop(f)
+		}
+	}
+	c.end.Changed(c.peer)
 }

@@ -38,9 +38,8 @@ type Alerter struct {
 
 // finding is one look at the fleet.
 type finding struct {
-	alerts   []api.Alert
-	noted    map[string]api.Alert
-	webhooks []ledger.Webhook
+	alerts []api.Alert
+	noted  map[string]api.Alert
 	// canChange is set once every replica applies Alerting.Changed, and Alert.Within.
 	canChange bool
 }
@@ -50,14 +49,14 @@ func (a Alerter) Run(ctx context.Context) {
 	posters := map[string]*poster{}
 	sighted, merger := map[string]time.Time{}, newMerger()
 	for wait.For(ctx, lookEvery) {
-		found, _ := loop.Ask(ctx, a.Loop, a.look)
-		if news := merger.news(found, sighted, time.Now()); len(news.Begun)+len(news.Changed)+len(news.Ended) > 0 {
-			// What fails is found again by the next look, here or on the next leader.
-			if a.commit(ctx, news) == nil {
-				found, _ = loop.Ask(ctx, a.Loop, func(done func(finding, error)) { done(finding{webhooks: a.webhooks()}, nil) })
-			}
+		if found, err := loop.Ask(ctx, a.Loop, a.look); err != nil && ctx.Err() == nil {
+			a.Log.Warn("cannot look for alerts", "error", err)
+		} else if news := merger.news(found, sighted, time.Now()); len(news.Begun)+len(news.Changed)+len(news.Ended) > 0 {
+			_ = a.commit(ctx, news) // what fails is found again by the next look, here or on the next leader
 		}
-		for _, hook := range found.webhooks {
+		// What has been noted is posted, whatever became of the look.
+		hooks, _ := loop.Ask(ctx, a.Loop, func(done func([]ledger.Webhook, error)) { done(a.webhooks(), nil) })
+		for _, hook := range hooks {
 			if posters[hook.ID] == nil {
 				posters[hook.ID] = &poster{}
 			}
@@ -91,7 +90,7 @@ func (a Alerter) look(done func(finding, error)) {
 		return
 	}
 	ground.Oversee(a.Ground, func(view status.View) (found finding, err error) {
-		found = finding{noted: map[string]api.Alert{}, webhooks: view.Ledger.Webhooks()}
+		found = finding{noted: map[string]api.Alert{}}
 		found.canChange = view.Ledger.Allows(ledger.Command{Alerting: &ledger.Alerting{Changed: []api.Alert{{}}}}) == nil
 		for alert := range view.Ledger.NotedAlerts() {
 			found.noted[alert.Key()] = alert

@@ -1,6 +1,7 @@
 package amend_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/amend"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
@@ -267,4 +269,19 @@ func TestALinkThatAFileLeavesAsItIsKeepsItsPastContacts(t *testing.T) {
 	if err != nil || !slices.Equal(draft.Charter.Plan, windows(t, "1 2 0 10, 1 2 100 110, 2 3 100 120").Encode()) {
 		t.Fatalf("%v: %s", err, planOf(t, draft.Charter).Schedule().Text())
 	}
+}
+
+func TestKnownBugAMergedCopyLosesTheLastPassThatWasDeletedFromIt(t *testing.T) {
+	sites, charter := fleet(t)
+	charter.Plan = windows(t, "1 2 100 200, 1 2 300 400").Encode()
+	draft, err := amend.Plan(sites, charter, planOf(t, charter), windows(t, "1 2 100 200"), true, epoch)
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, func() error {
+		if _, kept := planOf(t, draft.Charter).Next(1, 2, epoch.Add(250*time.Second)); kept {
+			return errors.New("the pass is still planned")
+		}
+		return nil
+	})
 }

@@ -18,7 +18,7 @@ import (
 func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members []message.Member, facts Facts, now time.Time) (Draft, error) {
 	fleet := input.Fleet
 	draft := newDraft(fleet, charter)
-	draft.Charter.Members, draft.Whole = members, true
+	draft.Charter.Members, draft.Whole, draft.Uncounted = members, true, []string{}
 	// A site that returns is held to the keys and the level that it left with.
 	known := charter
 	known.Members = slices.Concat(facts.Former, charter.Members)
@@ -56,7 +56,7 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 		}
 		if was, ok := old.Cluster(cluster.Name); ok {
 			member, _ := charter.Member(was.Node)
-			draft.compareCluster(was, cluster, member.Machines)
+			draft.compareCluster(was, cluster, member.Machines, facts)
 		}
 	}
 	plan, err := contact.Decode(charter.Plan)
@@ -117,7 +117,9 @@ func (d *Draft) compareMember(old message.Charter, member message.Member, input 
 	if !slices.Equal(was.Addresses, member.Addresses) {
 		d.change("%s: addresses %v, from %v", was.Name, member.Addresses, was.Addresses)
 	}
-	if member.Role == message.Cluster && len(was.Addresses) > 0 && len(member.Addresses) > len(was.Addresses) {
+	if member.Role == message.Cluster && len(was.Addresses) == 1 && len(member.Addresses) == 2 {
+		d.warn("the node on the first computer of %s restarts to take up its standby; any other machine there, and one that runs 3.0, needs the new node.yaml", member.Name)
+	} else if member.Role == message.Cluster && len(was.Addresses) > 0 && len(member.Addresses) > len(was.Addresses) {
 		d.warn("no new controller or standby of %s can take over until its present controllers have the new node.yaml, and have restarted", member.Name)
 	}
 	d.compareBearers(was, member)
@@ -150,18 +152,11 @@ func (d *Draft) compareRetention(was, is spec.Retention) error {
 	return nil
 }
 
-func (d *Draft) compareCluster(was, is spec.Cluster, chartered int) {
+func (d *Draft) compareCluster(was, is spec.Cluster, chartered int, facts Facts) {
 	if was.Quota != is.Quota {
 		d.change("%s: quota %s, from %s", is.Name, is.Quota, was.Quota)
 	}
-	member := &d.Charter.Members[slices.IndexFunc(d.Charter.Members, func(m message.Member) bool { return m.Node == is.Node })]
-	if member.Machines = chartered; was.Machines != is.Machines {
-		member.Machines = is.Machines
-		d.change("%s: %d machines, from %d", is.Name, is.Machines, was.Machines)
-	}
-	if is.Machines < was.Machines {
-		d.warn("%s goes on using machines %d and up until its controllers have heard of this, and run with a node.yaml that has no more; it then gives them up with their data; `lodestar machines retire` gives one up at once", is.Name, is.Machines)
-	}
+	d.countMachines(was, is, chartered, facts)
 	if was.SendAhead != is.SendAhead {
 		d.change("%s: sendAhead %s, from %s", is.Name, cmp.Or(is.SendAhead, spec.WhenIdle), cmp.Or(was.SendAhead, spec.WhenIdle))
 	}

@@ -34,8 +34,9 @@ type Draft struct {
 	Recalled bool
 	// Raises is set if it has only higher levels.
 	Raises bool
-	// Former, unless it is nil, replaces Facts.Former.
-	Former []message.Member
+	// Former and Uncounted, unless they are nil, replace those of Facts.
+	Former    []message.Member
+	Uncounted []string
 }
 
 func newDraft(fleet spec.Fleet, charter message.Charter) Draft {
@@ -65,7 +66,8 @@ type difference struct {
 
 // Plan drafts a file's replacement of the contact plan from its first contact on.
 // With merge it replaces only the links that it names, over the time that it spans. old is the charter's.
-func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, merge bool, now time.Time) (Draft, error) {
+// behind are the sites that have yet to confirm old.
+func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, merge bool, now time.Time, behind ...contact.Node) (Draft, error) {
 	splice, takesOver := old.FollowedBy, now
 	start, end := file.Span()
 	if merge {
@@ -74,6 +76,9 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 		takesOver = start
 	}
 	plan, err := splice(file, now)
+	if err == nil {
+		plan, err = plan.WithBygone(old, lifelines(charter, old, plan, behind, now), now)
+	}
 	if err != nil {
 		return Draft{}, api.Errorf(api.Invalid, "%v", err)
 	}
@@ -132,6 +137,36 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 		}
 	}
 	return draft, nil
+}
+
+// lifelines lists the links that a plan drops, and that may be the only ones which a site knows: it is being moved
+// to other neighbours, or is behind. One behind a firewall or NAT hears only those that it calls.
+func lifelines(charter message.Charter, old, plan *contact.Plan, behind []contact.Node, now time.Time) (links []contact.Link) {
+	has := func(p *contact.Plan, from, to contact.Node, after time.Time) bool {
+		_, ok := p.Next(from, to, after)
+		return ok
+	}
+	needs := map[contact.Node]bool{}
+	for _, node := range behind {
+		needs[node] = true
+	}
+	for _, node := range old.Nodes() {
+		// A site calls on the links that have contacts to come, or on all if none has.
+		called := slices.DeleteFunc(slices.Clone(old.Neighbours(node)), func(to contact.Node) bool { return !has(old, node, to, now) })
+		if len(called) == 0 {
+			called = old.Neighbours(node)
+		}
+		stays := slices.ContainsFunc(called, func(to contact.Node) bool { return has(plan, node, to, contact.Dawn) })
+		needs[node] = (needs[node] || !stays) && len(plan.Neighbours(node)) > 0
+	}
+	return slices.DeleteFunc(slices.Clone(old.Links()), func(l contact.Link) bool {
+		if has(plan, l.From, l.To, contact.Dawn) || !needs[l.From] && !needs[l.To] {
+			return true
+		}
+		_, from := charter.Member(l.From)
+		_, to := charter.Member(l.To)
+		return !from || !to
+	})
 }
 
 // checkEnds warns of contacts that stay because they lie outside a merged file's span, if the file

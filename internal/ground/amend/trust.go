@@ -22,6 +22,11 @@ type Facts struct {
 	Keys map[string]uint32
 	// Vouched is set once the ground has had to forget its reports.
 	Vouched bool
+	// Restored is set from a vouching that may have lost changes to the fleet, until that is next applied.
+	Restored bool
+	// Machines has each cluster's count, if it has reported since the last vouching. Uncounted are those that are sent none.
+	Machines  map[string]int
+	Uncounted []string
 	// Rollouts describes those that wait for a site.
 	Rollouts map[string][]string
 	// Former are the sites that were retired, and may be added again.

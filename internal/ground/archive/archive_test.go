@@ -15,7 +15,6 @@ import (
 	"lodestar/internal/logbook"
 	"lodestar/internal/logbook/binder"
 	"lodestar/internal/logbook/recorder"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
@@ -34,6 +33,7 @@ type rig struct {
 	links                 [lan.Replicas]*link
 	archives              [lan.Replicas]*Archive
 	leader                int
+	away                  []logbook.Absence
 
 	room, limit, crossed int64
 	loss                 float64
@@ -72,7 +72,7 @@ func newRig(seed uint64, limit int64) *rig {
 		r.controllers[i] = site.Add(lan.Replica(i), func(p *world.Process) {
 			r.links[i] = &link{rig: r, process: p}
 			r.binders[i] = binder.New(binder.Config{
-				Loop: p, KV: p.KV(), Net: p.Net(), Link: r.links[i], Limit: func() int64 { return limit },
+				Loop: p, KV: p.KV(), Net: p.Net(), Link: r.links[i], Limit: func() int64 { return limit }, Away: func() []logbook.Absence { return r.away },
 				Acknowledge: func(_ int, seq uint64) { r.recorder.Acknowledge(logbook.Ack{Seq: seq, Time: p.Now().Unix()}) },
 			})
 		})
@@ -398,23 +398,20 @@ func TestARestoredGroundGetsBackTheEventsOfAnyNumberOfProcesses(t *testing.T) {
 	}
 }
 
-func TestKnownBugARestoredGroundShowsAGapForTheEventsOfEveryProcess(t *testing.T) {
+func TestARestoredGroundShowsAGapForTheEventsOfEveryProcess(t *testing.T) {
 	t.Parallel()
 	r, noted := restoredAfterStarts(70)
 	r.sample(1)
 	r.links[0].onContact()
-	knownbug.Shows(t, func() error {
-		for range 20 {
-			r.Run(time.Second)
-			book := r.ask(0, r.question())
-			for i, text := range noted {
-				if at := world.Epoch.Add(time.Duration(i) * 11 * time.Minute); book.CompleteTo != nil && book.CompleteTo.After(at) && !slices.Contains(texts(book), text) {
-					return fmt.Errorf("it lacks the event of %v, and is complete to %v", at, book.CompleteTo)
-				}
+	for range 20 {
+		r.Run(time.Second)
+		book := r.ask(0, r.question())
+		for i, text := range noted {
+			if at := world.Epoch.Add(time.Duration(i) * 11 * time.Minute); book.CompleteTo != nil && book.CompleteTo.After(at) && !slices.Contains(texts(book), text) {
+				t.Fatalf("it lacks the event of %v, and is complete to %v", at, book.CompleteTo)
 			}
 		}
-		return nil
-	})
+	}
 }
 
 func TestAGapCoversALostPageThoughTheNextHasAnOlderEvent(t *testing.T) {
@@ -432,5 +429,17 @@ func TestAGapCoversALostPageThoughTheNextHasAnOlderEvent(t *testing.T) {
 	book := r.ask(0, r.question())
 	if !slices.ContainsFunc(book.Events, func(e api.Event) bool { return e.Kind == "gap" && !e.Since.After(lost) && !e.Time.Before(lost) }) {
 		t.Errorf("no gap has %v: %+v", lost, book.Events)
+	}
+}
+
+func TestAMachineThatIsOutOfReachIsAGapUntilItReturns(t *testing.T) {
+	t.Parallel()
+	r := newRig(1, 1<<30)
+	for _, c := range []struct{ away, gaps int }{{1, 1}, {100, 9}, {0, 0}} {
+		r.away = slices.Repeat([]logbook.Absence{{Source: "machine/1", Since: r.time().Unix()}}, c.away)
+		r.sampleFor(30, 1)
+		if got := r.ask(0, r.question()).Events; len(got) != c.gaps || c.gaps > 0 && got[0].Kind != "gap" {
+			t.Errorf("with %d away it has %+v", c.away, got)
+		}
 	}
 }

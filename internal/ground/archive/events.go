@@ -126,6 +126,8 @@ func lastKnown(kv disk.Reader, site contact.Node, before int64) int64 {
 	return last
 }
 
+const yetToArrive = "events have yet to arrive"
+
 // findGaps has a gap for each run of pages that the site has written, and the archive never had.
 func findGaps(kv disk.Reader, site contact.Node) (gaps []logbook.Event, completeTo int64) {
 	contents := shelf.ContentsOf(kv, site)
@@ -145,12 +147,29 @@ func findGaps(kv disk.Reader, site contact.Node) (gaps []logbook.Event, complete
 			// The next page may begin with an event that came late, and is older than those that are missing.
 			gap := logbook.Event{Kind: logbook.Gap, Time: cmp.Or(after.To, contents.Time), Text: "events were lost before they could be sent"}
 			if gap.Since = min(cmp.Or(before.To, extent.Stream.Begun()), cmp.Or(after.From, gap.Time)); run.Hi > extent.First {
-				gap.Text, completeTo = "events have yet to arrive", min(completeTo, gap.Since)
+				gap.Text, completeTo = yetToArrive, min(completeTo, gap.Since)
 			}
 			gaps = append(gaps, gap)
 		}
 	}
+	if gap, lacks := lacksOlder(contents, had); lacks {
+		gaps, completeTo = append(gaps, gap), min(completeTo, gap.Since)
+	}
+	for _, away := range contents.Away {
+		gaps = append(gaps, logbook.Event{Kind: logbook.Gap, Source: away.Source, Since: away.Since, Time: contents.Time, Text: "a machine is out of reach, and keeps its events until it returns"})
+	}
 	return gaps, completeTo
+}
+
+// lacksOlder gives one gap for all the streams that a site lists only in turns.
+func lacksOlder(contents logbook.Contents, had map[logbook.Stream]span.Set) (gap logbook.Event, lacks bool) {
+	older := contents.Older
+	for stream, pages := range had {
+		if stream.Tier == logbook.Events && older.First <= stream.Writer && stream.Writer <= older.Last {
+			older.Pages -= pages.Count()
+		}
+	}
+	return logbook.Event{Kind: logbook.Gap, Since: logbook.Stream{Writer: older.First}.Begun(), Time: contents.Time, Text: yetToArrive}, older.Pages > 0
 }
 
 // group joins each event to its repeats, unless each is wanted. The result is in order of the last time.
@@ -204,7 +223,7 @@ func describe(e logbook.Event, each bool) (text string, repeats bool) {
 		return "by the crew, " + e.Text, false
 	case logbook.Outage:
 		if e.Since == 0 {
-			return "had no healthy instance until now", true
+			return "an instance came up, after a time with no healthy instance", true
 		} else if e.Time-e.Since < briefOutage && !each {
 			return "no healthy instance for under a minute", true
 		}

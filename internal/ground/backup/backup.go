@@ -79,7 +79,7 @@ func Verify(ctx context.Context, r io.Reader) (Summary, error) {
 	if err == nil && len(label.Mirrored) > 0 {
 		err = errOnlyLedger
 	}
-	return Summary{Releases: len(label.Releases), Lacking: *cmp.Or(label.Lacking, new(0))}, err
+	return Summary{Releases: len(label.Releases) - label.Crates, Crates: label.Crates, Lacking: *cmp.Or(label.Lacking, new(0))}, err
 }
 
 // Label reads a backup as far as the label of its releases.

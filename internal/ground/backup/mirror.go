@@ -108,10 +108,20 @@ func (m Mirror) holds(label media.Label) (held []digest.Sum, lacking int) {
 // Summary describes a backup.
 type Summary struct {
 	Releases int `json:"releases"`
+	// Crates are those of the outboxes.
+	Crates int `json:"crates"`
 	// Lacking counts those that the ground should have had, and did not.
 	Lacking int `json:"lacking"`
 	// Copied is the bytes of chunks that an update has added.
 	Copied int64 `json:"copied"`
+}
+
+// String says what the backup holds.
+func (s Summary) String() string {
+	if s.Crates == 0 {
+		return fmt.Sprintf("the ground's state and %d releases", s.Releases)
+	}
+	return fmt.Sprintf("the ground's state, %d releases and %d crates", s.Releases, s.Crates)
 }
 
 // Verify checks every hash, and writes nothing. Its error has a line for each file that is wrong.
@@ -127,7 +137,7 @@ func (m Mirror) Verify(ctx context.Context) (Summary, error) {
 	}
 	held, lacking := m.holds(label)
 	_, err = m.damaged(ctx, held)
-	return Summary{Releases: len(held), Lacking: lacking}, errors.Join(err, ctx.Err())
+	return Summary{Releases: len(held) - label.Crates, Crates: label.Crates, Lacking: lacking}, errors.Join(err, ctx.Err())
 }
 
 // damaged picks the releases that have a wrong file. Its error names each such file once.

@@ -154,7 +154,7 @@ func (u *Updater) update(ctx context.Context, source Source) (Summary, error) {
 	u.list(next)
 	u.last, u.damaged, u.fetched = next, false, true
 	summary.Lacking = u.lacking(ctx, next.Absent)
-	summary.Releases = len(next.Mirrored) + len(next.Absent) - summary.Lacking
+	summary.Releases, summary.Crates = len(next.Mirrored)+len(next.Absent)-summary.Lacking-next.Crates, next.Crates
 	if time.Since(u.swept) < keepFor {
 		return summary, nil
 	}

@@ -76,18 +76,22 @@ type membership struct {
 	prunes bool
 	// undoes is set if the batch takes another back.
 	undoes bool
-	// changes has every app of the batch.
-	changes map[string]bool
+	// changes has every app of the batch, and waives those that it submits with Abandon.
+	changes, waives map[string]bool
 	// removals has the clusters that the batch removes each app from.
 	removals map[string][]string
+	// requiredBy lists the batch's required deploys that use this app's Files.
+	requiredBy []string
+	// all has the batch's submissions.
+	all []Submit
 }
 
 // Join gives a batch's submissions their parts in it, for Rehearse or to be saved.
 func (l *Ledger) Join(batch Batch, now int64) []Submit {
 	submits, position, numbers := slices.Clone(batch.Submits), map[string]int{}, map[string]uint64{}
-	deployed, changes, removals := map[string][]int{}, map[string]bool{}, map[string][]string{}
+	deployed, changes, waives, removals := map[string][]int{}, map[string]bool{}, map[string]bool{}, map[string][]string{}
 	for i, submit := range submits {
-		changes[submit.Submission.App] = true
+		changes[submit.Submission.App], waives[submit.Submission.App] = true, submit.Submission.Abandon
 		if submission := submit.Submission; submission.Action == api.Deploy && submission.App != spec.SelfApp {
 			parts, _ := l.generations(submit, now)
 			position[submission.App], numbers[submission.App] = i, l.nextGeneration(submission.App)+uint64(len(parts))-1
@@ -99,9 +103,10 @@ func (l *Ledger) Join(batch Batch, now int64) []Submit {
 			removals[submission.App], _ = l.Targets(submission)
 		}
 	}
+	required := requiredUsers(submits)
 	for i, submit := range submits {
 		awaited := slices.DeleteFunc(slices.Clone(submit.Described), func(app string) bool { return position[app] > i })
-		submits[i].member = membership{l.NextBatch(), map[string]spec.Needs{}, awaited, batch.Undoes == 0 && submit.Submission.Action == api.Remove, batch.Undoes != 0, changes, removals}
+		submits[i].member = membership{l.NextBatch(), map[string]spec.Needs{}, awaited, batch.Undoes == 0 && submit.Submission.Action == api.Remove, batch.Undoes != 0, changes, waives, removals, required[submit.Submission.App], batch.Submits}
 	}
 	uses := map[Rollout][]string{}
 	for cluster, members := range deployed {
@@ -167,7 +172,11 @@ func (l *Ledger) ties(pair *Pair, submit Submit, lacks spec.Generations) (ties m
 		if other == nil || len(ties.Group) >= api.MaxGroup-1 || submit.member.changes[app] {
 			continue
 		}
-		if partner := other.Newest(); partner.Ties.Group[pair.App] != 0 && l.staysTied(pair, tied, other) {
+		partner := other.Newest()
+		// The same Files still suit no earlier code, though their own has failed.
+		again := tied.Release == submit.Submission.ReleaseFor(pair.Cluster) && other.turnedBack(partner) &&
+			slices.Contains(l.OriginOf(pair.Cluster, app, partner).Spec.Uses, pair.App)
+		if partner.Ties.Group[pair.App] != 0 && (again || l.staysTied(pair, tied, other)) {
 			ties.Group = ties.Group.AtLeast(spec.Needs{app: cmp.Or(partner.Origin, partner.Generation)})
 		}
 	}
@@ -223,7 +232,7 @@ func (l *Ledger) awaits(pair *Pair, app string, seen map[string]bool) bool {
 
 // retie follows a change that has put back an older release of an app. The generations that wait for what that
 // replaced would do so for ever, although the files now describe them with this one.
-func (u *update) retie(app string, generation Generation) {
+func (u *update) retie(app string, generation Generation, batch membership) {
 	for _, cluster := range generation.Clusters {
 		pair := u.Pair(cluster, app)
 		lacks := pair.Newest().Lacks
@@ -237,9 +246,17 @@ func (u *update) retie(app string, generation Generation) {
 			return ties.AtLeast(spec.Needs{app: generation.Number})
 		}
 		for _, other := range pair.site.Pairs() {
-			if ties := other.Newest().Ties; !other.Newest().Removes() && (lacks.Has(ties.Awaits[app]) || lacks.Has(ties.Group[app])) {
-				u.reviseUnderPause(other.clone(), other.Newest().Generation, func(step *Step) { step.Ties = message.Ties{Awaits: moved(ties.Awaits), Group: moved(ties.Group)} })
+			waiting := other.Newest()
+			ties, getsItsOwn := waiting.Ties, (waiting.binding() || pair.Newest().Ties.Group[other.App] > waiting.Generation) && pair.Newest().After != 0 && waiting.Ties.Awaits[app] == pair.Newest().After
+			if waiting.Removes() || getsItsOwn || waiting.binding() && batch.waives[other.App] || !lacks.Has(ties.Awaits[app]) && !lacks.Has(ties.Group[app]) {
+				continue
 			}
+			if slices.Contains(generation.Spec.Uses, other.App) && ties.Suits[app] == 0 {
+				ties.Suits = ties.Suits.AtLeast(spec.Needs{app: ties.Group[app]})
+			}
+			u.reviseUnderPause(other.clone(), waiting.Generation, func(step *Step) {
+				step.Ties = message.Ties{Awaits: moved(ties.Awaits), Group: moved(ties.Group), Suits: ties.Suits}
+			})
 		}
 	}
 }
@@ -327,7 +344,7 @@ func (l *Ledger) undoing(pair *Pair, generation Generation) (api.Action, *api.Er
 	origin, _ := l.Generation(pair.App, before.Origin)
 	// A ground that has gone back may have forgotten an install.
 	forgotten := l.meta.RestoreBoundary > 0 && (l.followedByLost(pair, before) || !installed && l.Unheard(pair, before))
-	installed = forgotten || installed && before.Generation >= pair.Since && !before.Removes()
+	installed = forgotten || installed && before.Generation >= pair.Since && l.installedBefore(pair, generation)
 	switch newest := pair.Newest(); {
 	case generation.Action == api.Rollback:
 		return "", api.Errorf(api.Conflict, "change %d is a rollback; to undo that, apply the files again", generation.Change)
@@ -348,6 +365,19 @@ func (l *Ledger) undoing(pair *Pair, generation Generation) (api.Action, *api.Er
 		}
 	}
 	return api.Rollback, nil
+}
+
+// installedBefore reports whether a release came before a generation, and no removal since then had taken effect.
+func (l *Ledger) installedBefore(pair *Pair, generation Generation) bool {
+	if before, _ := l.StepBefore(pair.Cluster, pair.App, generation.Number); !before.Removes() {
+		return true
+	}
+	for step, inEffect := range l.effects(pair, generation.Saved) {
+		if step.Generation < generation.Number && (inEffect || !step.Removes()) {
+			return !step.Removes()
+		}
+	}
+	return false
 }
 
 // wentBackPast reports whether the newest step is known to undo a generation. Where the cluster chooses the release, only its report tells.

@@ -113,6 +113,9 @@ func (u *update) perform() (Result, api.AuditEntry) {
 		entry := u.entryOf(*u.Submit)
 		u.trimClaims(entry.App, 0) // a staged removal may have come due
 		numbers, refusal := u.submit([]Submit{*u.Submit}, nil)
+		if refusal != nil && u.Submit.Submission.Purge && u.LeaderDecides() {
+			entry.Detail += ", deleting its data"
+		}
 		return Result{Number: cmp.Or(numbers...), Refusal: refusal}, entry
 	case u.Batch != nil:
 		return u.saveBatch()
@@ -121,7 +124,11 @@ func (u *update) perform() (Result, api.AuditEntry) {
 		if u.Steer.Priority != nil {
 			entry.Detail = u.Steer.Priority.String()
 		}
-		return u.steer(), entry
+		result := u.steer()
+		if result.Refusal != nil && u.Steer.Targets.IsZero() && u.LeaderDecides() {
+			entry.Clusters = u.ClustersOf(u.Steer.App, u.Steer.Generation)
+		}
+		return result, entry
 	case u.Freeze != nil:
 		return u.freeze()
 	case u.Carry != nil:
@@ -163,6 +170,12 @@ func (u *update) perform() (Result, api.AuditEntry) {
 		return u.administer(u.amend), api.AuditEntry{Action: "amend-fleet", Detail: u.Amend.Summary}
 	}
 	return Result{Refusal: api.Errorf(api.Invalid, "the request has no operation")}, api.AuditEntry{}
+}
+
+// ClustersOf lists a generation's, or for 0 those of the app's latest.
+func (l *Ledger) ClustersOf(app string, number uint64) []string {
+	generation, _ := l.Generation(app, cmp.Or(number, l.Latest(app)))
+	return generation.Clusters
 }
 
 func (l *Ledger) entryOf(submit Submit) api.AuditEntry {

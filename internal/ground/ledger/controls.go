@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"maps"
+	"slices"
 	"strconv"
 
 	"lodestar/internal/protocol/message"
@@ -17,7 +18,12 @@ type heardControls struct {
 	Epoch   uint64           `cbor:"1,keyasint,omitempty"`
 	Latest  message.Controls `cbor:"2,keyasint,omitzero"`
 	Earlier message.Controls `cbor:"3,keyasint,omitzero"`
+	// Gone has the holds that have left the reports with no word that the crew lifted them. Only the site can tell whether it has.
+	Gone []message.Hold `cbor:"4,keyasint,omitempty"`
 }
+
+// hiddenReason stands for the crew's where relays can read it.
+const hiddenReason = "held before the cluster lost its disks"
 
 func (l *Ledger) controlsKey(site *Site) string {
 	return controlsPrefix + strconv.FormatUint(uint64(l.fleet.Node(site.Name)), 10)
@@ -38,15 +44,54 @@ func (current) noteControls(u *update, site *Site, report message.Report) {
 		return
 	}
 	heard, stored := get[heardControls](u.state, u.controlsKey(site))
-	order := report.Controls.Compare(heard.Latest.Change)
-	if order == 0 && (!stored || report.Epoch == heard.Epoch) {
+	order, latest := report.Controls.Compare(heard.Latest.Change), controlsIn(report)
+	gone := slices.DeleteFunc(slices.Concat(heard.Gone, heard.Latest.Held()), func(hold message.Hold) bool {
+		lifts := func(action message.CrewAction) bool {
+			_, old := u.state.Get(crewKey(site, action))
+			return action.Action == "release" && action.App == hold.App && !old
+		}
+		return latest.Holds[hold.App] != "" || slices.ContainsFunc(report.Crew, lifts)
+	})
+	same := order == 0 && slices.Equal(gone, heard.Gone) && maps.Equal(latest.Holds, heard.Latest.Holds)
+	if same && (!stored || report.Epoch == heard.Epoch) {
 		return
 	}
 	if (order < 0 || report.Epoch != heard.Epoch) && heard.Latest.Change.Compare(heard.Earlier.Change) > 0 {
 		heard.Earlier = heard.Latest
 	}
-	heard.Epoch, heard.Latest = report.Epoch, controlsIn(report)
+	heard.Epoch, heard.Latest, heard.Gone = report.Epoch, latest, gone
 	u.put(u.controlsKey(site), heard)
+}
+
+// Holds lists the crew's holds that a cluster has reported, and is not known to have lifted.
+func (l *Ledger) Holds(site *Site) []message.Hold {
+	heard, _ := get[heardControls](l.state, l.controlsKey(site))
+	if site.Moment != nil {
+		heard.Latest = controlsIn(site.Report)
+	}
+	return append(heard.Gone, heard.Latest.Held()...)
+}
+
+// HoldsOn is those that stop a pair's rollouts, for its intents.
+func (l *Ledger) HoldsOn(pair *Pair) (held []message.Hold) {
+	for _, hold := range l.Holds(pair.site) {
+		if message.Public(pair.App) {
+			hold.Reason = hiddenReason
+		}
+		if hold.App == "" || hold.App == pair.App {
+			held = append(held, hold)
+		}
+	}
+	return held
+}
+
+// IntentToSend is a step's intent as it travels.
+func (l *Ledger) IntentToSend(pair *Pair, step Step) message.Intent {
+	intent := l.Intent(pair, step)
+	if intent.Held = l.HoldsOn(pair); !pair.site.RelayOrGround && pair.site.wentBack() {
+		intent.WentBack = pair.site.Report.Epoch
+	}
+	return intent.Guard(l.Fleet().Level(pair.Cluster))
 }
 
 // giveControls fills in an epoch's. The crew's reasons are not for relays to read.
@@ -60,9 +105,12 @@ func (l *Ledger) giveControls(epoch *message.Epoch, site *Site) {
 	for _, holds := range []map[string]string{heard.Latest.Holds, heard.Earlier.Holds} {
 		for app := range maps.Keys(holds) {
 			if epoch.Public {
-				holds[app] = "held before the cluster lost its disks"
+				holds[app] = hiddenReason
 			}
 		}
+	}
+	if !epoch.Public {
+		epoch.Gone = heard.Gone
 	}
 	latest := heard.Latest
 	epoch.Controls, epoch.Holds, epoch.Drained, epoch.Retired, epoch.Earlier = latest.Change, latest.Holds, latest.Drained, latest.Retired, heard.Earlier

@@ -32,6 +32,24 @@ type Box struct {
 	Sent  int64  `cbor:"6,keyasint,omitempty"`
 	// Gap has the Crate.Taken on each side of the last restore that a crate has followed.
 	Gap [2]int64 `cbor:"8,keyasint,omitzero"`
+	// Earlier is the newest of those that came before Last.
+	Earlier message.CrateMark `cbor:"471,keyasint,omitzero"`
+}
+
+func (b Box) newest() message.CrateMark {
+	return slices.MaxFunc([]message.CrateMark{b.Earlier, b.Last.Label.Mark()}, message.CrateMark.Compare)
+}
+
+// mostMarks bounds an epoch's.
+const mostMarks = 256
+
+// newestCrates is for a cluster that has lost its disks, and would otherwise restore a replica from an older file, or from none.
+func (l *Ledger) newestCrates(cluster string) (marks []message.CrateMark) {
+	for box := range l.Boxes(cluster) {
+		marks = append(marks, box.newest())
+	}
+	slices.SortStableFunc(marks, message.CrateMark.Compare)
+	return lastOf(marks, mostMarks)
 }
 
 // Name is the box's, on its cluster.
@@ -125,6 +143,7 @@ func (u *update) takeCrate() {
 		box.Gap = [2]int64{box.Last.Label.Taken, label.Taken}
 	}
 	crate.Number, crate.Came = max(box.Last.Number, u.meta.RestoreBoundary)+1, u.Time
+	box.Earlier = box.newest()
 	box.Cluster, box.Last, box.Sent = cluster, crate, box.Sent+crate.Sent
 	box.Last.IDs = nil // every view of the box reads this record
 	box.Crates, box.Files, box.Bytes = box.Crates+1, box.Files+label.Files, box.Bytes+label.Bytes

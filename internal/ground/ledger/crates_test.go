@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -105,12 +107,17 @@ func TestKeepCountsOnlyFilesThatAreSurelyNewerAndEachOnce(t *testing.T) {
 		label := message.Crate{Release: lt.Release(order), Box: lt.Box, Terms: spec.Box{Keep: 2}, Order: int64(order), Span: int64(span), Files: len(ids)}
 		return ledger.Crate{Label: label, IDs: ids}
 	}
+	twin := func(c ledger.Crate) ledger.Crate {
+		c.Label.Release = digest.Sum{0xff, 0xff}
+		return c
+	}
 	for name, c := range map[string]struct {
 		later []ledger.Crate
 		stays bool
 	}{
 		"two newer files":                 {[]ledger.Crate{crate(20, 5, 3, 2)}, false},
 		"an old file beside a new one":    {[]ledger.Crate{crate(20, 15, 3, 2)}, true},
+		"one of the same millisecond":     {[]ledger.Crate{twin(crate(10, 0, 2)), crate(20, 0, 3)}, true},
 		"one file that is sent twice":     {[]ledger.Crate{crate(20, 0, 2), crate(21, 0, 2)}, true},
 		"two files, one of them repeated": {[]ledger.Crate{crate(20, 0, 2), crate(21, 0, 3, 2)}, false},
 	} {
@@ -118,8 +125,35 @@ func TestKeepCountsOnlyFilesThatAreSurelyNewerAndEachOnce(t *testing.T) {
 		for _, came := range append([]ledger.Crate{crate(10, 0, 1)}, c.later...) {
 			d.Do(ledger.Command{Crate: &ledger.Heard[ledger.Crate]{Cluster: "a", Body: came}})
 		}
-		if slices.Contains(keptOrders(d), 10) != c.stays {
+		if all := len(keptOrders(d)) == 1+len(c.later); all != c.stays || slices.Contains(keptOrders(d), 10) != c.stays {
 			t.Errorf("%s: the ledger keeps %v", name, keptOrders(d))
 		}
 	}
+}
+
+func TestAnEpochMarksTheNewestCrateThatHasCome(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	for _, order := range []int{1, 4, 2, 3} {
+		d.Crate("a", order, 1, spec.Box{})
+	}
+	d.Crate("b", 9, 1, spec.Box{})
+	d.Do(epochRequest(d, 100, 1))
+	site := d.Site("a")
+	if marks := d.Epoch(site, site.Offers[0]).Newest; len(marks) != 1 || marks[0].Box != lt.Box || marks[0].Order != 4 {
+		t.Errorf("the marks are %+v", marks)
+	}
+}
+
+func TestKnownBugAnEpochMarksTheNewestCrateOfEveryBox(t *testing.T) {
+	t.Parallel()
+	const boxes = 257
+	d := lt.New()
+	for n := 1; n <= boxes; n++ {
+		label := message.Crate{Release: lt.Release(n), Box: message.Box{App: fmt.Sprint("db-", n), Name: "dumps"}, Order: int64(n), Files: 1}
+		d.Do(ledger.Command{Crate: &ledger.Heard[ledger.Crate]{Cluster: "a", Body: ledger.Crate{Label: label}}})
+	}
+	d.Do(epochRequest(d, 100, 1))
+	marks := len(d.Epoch(d.Site("a"), d.Site("a").Offers[0]).Newest)
+	knownbug.ShowsIf(t, marks < boxes, fmt.Sprintf("it marks %d of %d", marks, boxes))
 }

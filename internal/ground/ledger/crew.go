@@ -9,10 +9,14 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
+func crewKey(site *Site, action message.CrewAction) string {
+	return fmt.Sprintf("%s%s/%x", crewPrefix, site.Name, action.ID)
+}
+
 func (current) auditCrew(u *update, site *Site, actions []message.CrewAction) {
 	for _, action := range lastOf(actions, message.MostCrewActions) {
 		// Reports repeat an action until it is confirmed, and an old disk may bring it back after that.
-		key := fmt.Sprintf("%s%s/%x", crewPrefix, site.Name, action.ID)
+		key := crewKey(site, action)
 		if _, audited := u.state.Get(key); audited {
 			continue
 		}

@@ -75,18 +75,18 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 	epoch := offer.Epoch
 	epoch.Floors, epoch.Keepers = slices.Clone(epoch.Floors), site.Report.Keepers
 	l.giveControls(&epoch, site)
-	epoch.Calendar = site.Calendar()
+	epoch.Calendar, epoch.Newest = site.Calendar(), l.newestCrates(site.Name)
 	for i, floor := range epoch.Floors {
 		pair := site.pairs[floor.App]
 		if pair == nil {
 			continue
 		}
-		epoch.Floors[i].Vacated, epoch.Floors[i].Homes = site.vacated(floor.App), len(site.Report.Homes[floor.App].Members())
+		epoch.Floors[i].Vacated, epoch.Floors[i].Homes = l.vacated(site, floor.App), len(site.Report.Homes[floor.App].Members())
 		epoch.Floors[i].Disks = site.Report.OwnDisks[floor.App]
 		epoch.Floors[i].Purge = cmp.Or(max(l.lastPurge(pair), pair.Purged), floor.Purge)
 		purge, _ := l.Step(pair.Cluster, pair.App, epoch.Floors[i].Purge)
 		epoch.Floors[i].PurgedAt = purge.Outcome.Time
-		epoch.Floors[i].Generation, epoch.Floors[i].Settled = l.lastReleased(pair, floor.Generation), 0
+		epoch.Floors[i].Generation, epoch.Floors[i].Settled = max(l.lastReleased(pair, floor.Generation), min(floor.Generation, pair.LostFloor)), 0
 		for step := range l.past(pair) {
 			if step.Generation <= floor.Settled && step.Settled() && step.Outcome.State != message.Superseded {
 				epoch.Floors[i] = settledBy(epoch.Floors[i], step, epoch.Public)
@@ -258,12 +258,10 @@ func regresses(before, after message.Report) bool {
 	if after.Epoch != before.Epoch || after.Compare(before) <= 0 {
 		return false
 	}
-	reached := map[string]uint64{}
-	for _, status := range before.Apps {
-		reached[status.App] = status.Generation
-	}
-	return slices.ContainsFunc(after.Apps, func(status message.AppStatus) bool {
-		return status.Generation > 0 && status.Generation < reached[status.App]
+	return slices.ContainsFunc(before.Apps, func(status message.AppStatus) bool {
+		now := statusOf(after, status.App).Generation
+		unlisted := now == 0 && status.State == message.Removed
+		return now < status.Generation && !unlisted
 	})
 }
 

@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"lodestar/api"
+	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
 )
 
 func TestARefusalNamesNoClusterThatItsCallerCannotSee(t *testing.T) {
@@ -14,4 +16,18 @@ func TestARefusalNamesNoClusterThatItsCallerCannotSee(t *testing.T) {
 	deploy.Targets = api.Targets{Labels: map[string]string{"ring": "main"}}
 	refused(t, proposedAs(lt.New(), onlyA, deploy), api.Forbidden, "not a deployer of nav on every cluster that this would reach")
 	refused(t, proposedAs(lt.New(), onlyA, lt.Deploy(1, "b")), api.Forbidden, "not a deployer of nav on b")
+}
+
+func TestBelowLevel3ARefusedSteeringOrRequestIsToldWithoutAHiddenCluster(t *testing.T) {
+	t.Parallel()
+	onlyA := api.Caller{Name: "bo", Grants: []api.Grant{{Role: api.Deployer, Clusters: []string{"a"}}}}
+	labelled := api.Targets{Labels: map[string]string{"ring": "main"}}
+	for _, command := range []ledger.Command{
+		{Caller: &onlyA, Steer: &api.Steering{Verb: api.Pause, App: lt.App, Targets: labelled}},
+		{Caller: &onlyA, Ask: &api.OneOff{Action: "restart", App: lt.App, Targets: labelled}},
+	} {
+		d := lt.NewAt(level.Previous)
+		d.Submit(lt.Deploy(1, "a", "b", "c"))
+		refused(t, command.Told(d.Do(command)), api.Forbidden, "not a deployer of nav on every cluster that this would reach")
+	}
 }

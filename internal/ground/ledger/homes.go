@@ -10,8 +10,14 @@ import (
 
 // vacated lists the machines whose data an app's replicas may have left, as far as the ground can tell.
 // A retirement counts for every app, since the last report may be older than a home, or gone.
-func (s *Site) vacated(app string) message.Bitmap {
+func (l *Ledger) vacated(s *Site, app string) message.Bitmap {
 	machines := slices.Clone(s.Report.Vacated[app])
+	unknown := l.rules().forgetsHomes() && l.meta.Reformed != 0 && s.Moment == nil
+	if latest, _ := s.Latest(); unknown && latest.Machines > 1 {
+		for machine := range latest.Machines {
+			machines.Add(machine)
+		}
+	}
 	for _, request := range slices.Concat(s.OneOffs, s.Retirements) {
 		if request.Action == message.Retire {
 			machines.Add(request.Machine)
@@ -37,3 +43,5 @@ func (s *Site) dropRetirements() {
 func (current) keptAtVouch(report message.Report) message.Report {
 	return message.Report{Homes: report.Homes, Vacated: report.Vacated, OwnDisks: report.OwnDisks}
 }
+
+func (current) forgetsHomes() bool { return false }

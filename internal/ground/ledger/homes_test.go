@@ -1,13 +1,11 @@
 package ledger_test
 
 import (
-	"errors"
 	"testing"
 
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
@@ -43,17 +41,15 @@ func floorAfterAVouch(at level.Level) message.Floor {
 	vacated.Add(0)
 	d.Hear("a", message.Report{Homes: map[string]message.Bitmap{lt.App: homes}, Vacated: map[string]message.Bitmap{lt.App: vacated}})
 	d.NewEpoch(d.State, 5, wire.Encode(ledger.Vouching{By: "ada"}))
+	request := epochRequest(d, 100, 1)
+	request.EpochRequest.Body.Report.Machines = 3
+	d.Do(request)
 	return offeredFloor(d, 100)
 }
 
-func TestKnownBugAnEpochRepeatsTheHomesFromBeforeAVouchBelowLevel3(t *testing.T) {
+func TestBelowLevel3AVouchLeavesEveryMachinesDataInDoubt(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, func() error {
-		if !floorAfterAVouch(level.Previous).Vacated.Has(0) {
-			return errors.New("the vacated machine is forgotten")
-		}
-		return nil
-	})
+	equal(t, "vacated", floorAfterAVouch(level.Previous).Vacated.Members(), []int{0, 1, 2})
 }
 
 func TestAnEpochRepeatsTheHomesFromBeforeAVouch(t *testing.T) {

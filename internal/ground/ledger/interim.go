@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"lodestar/api"
@@ -39,6 +40,30 @@ func (l *Ledger) interimGeneration(pair *Pair, step Step, needs map[string]uint6
 		return last.Interim
 	}
 	return 0
+}
+
+// reviveInterims follows a return to a commit that has yet to run. The later commit's migration then waits for good,
+// so the one that it superseded must be sent after all.
+func (u *update) reviveInterims(app string, generation Generation) {
+	if generation.Action != api.Rollback && generation.Action != api.Cancel {
+		return
+	}
+	for _, cluster := range generation.Clusters {
+		back := u.Pair(cluster, app).Newest()
+		partners := back.Ties.Awaits.AtLeast(back.Ties.Group)
+		for _, name := range slices.Sorted(maps.Keys(partners)) {
+			other := u.Pair(cluster, name)
+			if other == nil {
+				continue
+			}
+			if later := other.Newest(); later.Generation > partners[name] && !back.Meets(later.Ties.Group[app]) && !other.Begun(later) {
+				other = other.clone()
+				other.step(later.Generation).Interim = partners[name]
+				u.saveStep(other, other.Newest())
+				u.savePair(other)
+			}
+		}
+	}
 }
 
 // yieldsTo is the newest generation that may still run before the step, or zero.

@@ -12,10 +12,17 @@ import (
 // A label alone cannot say. Its crate may have waited while `keep` was raised, or have been packed
 // after the hook of a generation that then failed. So the label counts together with the box's last
 // generation that has succeeded for good, and with each later one that has not failed. The one that keeps most wins.
+// If a restore may have lost one of those, all are kept.
 func (l *Ledger) keepInForce(cluster string, label message.Crate) int {
 	keep, pair := label.Terms.Keep, l.Pair(cluster, label.Box.App)
-	if pair == nil || keep == 0 {
+	if pair == nil && l.Suspension().Epoch != 0 {
+		return 0
+	} else if pair == nil || keep == 0 {
 		return keep
+	}
+	lost := l.Missed(pair)
+	if l.MayLack(pair.site) {
+		lost = l.meta.RestoreBoundary
 	}
 	for step := range l.past(pair) {
 		if step.Outcome.State == message.Failed {
@@ -26,8 +33,14 @@ func (l *Ledger) keepInForce(cluster string, label message.Crate) int {
 			return 0
 		}
 		if keep = max(keep, terms.Keep); named && step.ran() && !step.Outcome.OnProbation {
+			if step.Generation > lost {
+				lost = 0
+			}
 			break
 		}
+	}
+	if lost != 0 {
+		return 0
 	}
 	return keep
 }
@@ -61,7 +74,7 @@ func (u *update) trim(box *Box) {
 func hasNewer(crates []Crate, than message.Crate, wanted int) bool {
 	ids, unnamed := map[digest.Short]bool{}, 0
 	for _, crate := range crates {
-		if crate.Label.Compare(than) <= 0 {
+		if crate.Label.Order <= than.Order {
 			continue
 		}
 		newer := crate.Label.Files

@@ -31,7 +31,7 @@ func (l *Ledger) lostGenerations(pair *Pair, saved int64, waive bool) (lost mess
 	return lost
 }
 
-// Missed is the newest generation that the pair's cluster has reported and the ledger lacks, or zero.
+// Missed is the newest generation that the pair's cluster has had, or may have had, by its reports, and that the ledger lacks, or zero.
 func (l *Ledger) Missed(pair *Pair) uint64 {
 	missed, status := pair.Missed, pair.Reported()
 	note := func(generation uint64, same func(Step) bool) {
@@ -44,6 +44,9 @@ func (l *Ledger) Missed(pair *Pair) uint64 {
 	}
 	note(status.Generation, func(step Step) bool { return !step.clashes(status) })
 	note(status.Forgotten, func(Step) bool { return true })
+	if l.LeaderDecides() {
+		note(pair.floor(), func(Step) bool { return true })
+	}
 	for _, waiting := range status.Waiting {
 		// The ledger's own intent replaces another that waits under its number.
 		note(waiting.Generation, func(Step) bool { return true })

@@ -46,6 +46,7 @@ func (u *update) ask() Result {
 		return Result{Refusal: refusal}
 	}
 	request.ID = max(u.meta.OneOffs, u.meta.RestoreBoundary) + 1
+	request.MayRun = u.rules().mayStillRun(*u.Ask, request)
 	u.meta.OneOffs = request.ID
 	u.saveMeta()
 	u.put(oneOffPrefix+newestFirst(request.ID), OneOff{Request: request, By: u.Caller.Name, Saved: u.Time, Clusters: clusters})
@@ -104,4 +105,8 @@ func (u *update) answer(site *Site, answer message.Answer) {
 	u.rules().noteRetirement(site, answer.ID)
 	site.OneOffs = slices.DeleteFunc(site.OneOffs, func(r message.Request) bool { return r.ID == answer.ID })
 	u.storeSite(site, !wasFetch)
+}
+
+func (current) mayStillRun(asked api.OneOff, request message.Request) bool {
+	return request.Action == message.Retire && !asked.SwitchedOff
 }

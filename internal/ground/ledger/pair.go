@@ -145,6 +145,10 @@ type Pair struct {
 	Since uint64 `cbor:"61,keyasint,omitempty"`
 	// Floored is the highest floor that an epoch has been given while the newest step waited for other apps.
 	Floored uint64 `cbor:"410,keyasint,omitempty"`
+	// LostFloor is the least floor of any epoch, once the cluster has asked for one while the ledger might lack generations.
+	LostFloor uint64 `cbor:"540,keyasint,omitempty"`
+	// LostIn is the first epoch that had it.
+	LostIn uint64 `cbor:"541,keyasint,omitempty"`
 
 	site     *Site
 	rewrites int

@@ -69,6 +69,19 @@ func (l *Ledger) excludeUndone(pair *Pair, excludes map[string]spec.Generations)
 	}
 }
 
+// excludeTwins does as excludeUndone for the other Files of a group, whose rollbacks may come later in the batch.
+func (l *Ledger) excludeTwins(pair *Pair, step *Step, batch membership) {
+	for app, member := range pair.Newest().Ties.Group {
+		other := l.Pair(pair.Cluster, app)
+		if other == nil || !batch.changes[app] || other.Newest().Generation != member || !l.bringsFiles(app, other.Newest()) || !l.bringsFiles(pair.App, *step) {
+			continue
+		}
+		excludes := map[string]spec.Generations{app: spec.Generations{}.With(member, member)}
+		maps.Copy(excludes, step.Ties.Excludes)
+		step.Ties.Excludes = excludes
+	}
+}
+
 func (l *Ledger) bringsFiles(app string, step Step) bool {
 	origin, _ := l.Generation(app, step.Origin)
 	return origin.Spec.IsFiles()
@@ -101,6 +114,27 @@ func (l *Ledger) lostItsPartner(pair *Pair, step Step, together bool) bool {
 		}
 		return lost
 	})
+}
+
+// outrunsUndoneUser reports whether a user that changed with a step is going back past it in the batch that is being saved.
+// A step that has run, or that another user stays on, may be ahead of it. The cluster then keeps such Files from that code.
+func (l *Ledger) outrunsUndoneUser(pair *Pair, step Step) bool {
+	if step.ran() || l.remainingUser(pair, step) != "" {
+		return false
+	}
+	deploy, _ := l.Step(pair.Cluster, pair.App, step.Origin)
+	for app, member := range deploy.Ties.Group {
+		user := l.Pair(pair.Cluster, app)
+		if user == nil || user.Newest().Meets(member) {
+			continue
+		}
+		undoing, _ := l.Generation(app, user.Newest().Generation)
+		code := l.OriginOf(pair.Cluster, app, user.Newest()).Spec
+		if _, needs := code.AllNeeds()[pair.App]; needs && undoing.Change == l.NextBatch() {
+			return true
+		}
+	}
+	return false
 }
 
 // AwaitsMending reports whether a step has been turned back, and is to be sent again once another of its group has changed.
@@ -140,9 +174,36 @@ func (l *Ledger) MayMend(other, pair *Pair, step Step) bool {
 
 // suitsRemainingCode reports whether a step is of Files that were reverted only with their group, and whose commit's code is to stay.
 func (l *Ledger) suitsRemainingCode(pair *Pair, step Step) bool {
-	return pair.RevertedWithGroup(step) && slices.ContainsFunc(slices.Collect(maps.Keys(step.Ties.Group)), func(app string) bool {
+	return pair.RevertedWithGroup(step) && l.remainingUser(pair, step) != ""
+}
+
+// remainingUser names an app that changed with a step's Files, uses them, and is to keep that code or later, if any does.
+func (l *Ledger) remainingUser(pair *Pair, step Step) string {
+	for _, app := range slices.Sorted(maps.Keys(step.Ties.Group)) {
 		user := l.Pair(pair.Cluster, app)
 		stays := user != nil && user.Newest().Meets(step.Ties.Group[app]) && !user.turnedBack(user.Newest())
-		return stays && slices.Contains(l.OriginOf(pair.Cluster, app, user.Newest()).Spec.Uses, pair.App)
-	})
+		if stays && slices.Contains(l.OriginOf(pair.Cluster, app, user.Newest()).Spec.Uses, pair.App) {
+			return app
+		}
+	}
+	return ""
+}
+
+// checkRemainingCode refuses an undo that would take Files back past the commit of code which stays, as when that commit's own have failed.
+func (l *Ledger) checkRemainingCode(pair *Pair, target Step) *api.Error {
+	for step := range l.past(pair) {
+		if step.Generation <= target.Generation {
+			break
+		}
+		step.Ties.Group = maps.Clone(step.Ties.Group)
+		maps.DeleteFunc(step.Ties.Group, func(app string, member uint64) bool {
+			code, _ := l.Generation(app, member)
+			return step.Generation == pair.Newest().Generation || target.Ties.Group[app] >= member || code.Spec.RunsOnce()
+		})
+		if user := l.remainingUser(pair, step); user != "" {
+			return api.Errorf(api.Conflict, "%s would go back past generation %d on %s, and leave %s on files from before its code; roll that back first, or roll %[1]s back with --to",
+				pair.App, step.Generation, pair.Cluster, user)
+		}
+	}
+	return nil
 }

@@ -1,12 +1,16 @@
 package ledger_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -154,4 +158,211 @@ func TestUndoingAMendLeavesTheCodeThatStaysOnItsOwnFiles(t *testing.T) {
 	hearOf(d, files, having(lt.App, 0, message.Running, message.Running))
 	undoWhole(t, d, 3)
 	equal(t, "the origin", d.Pair("a", "model").Newest().Origin, 2)
+}
+
+func TestUndoingTheMendOfFilesThatFailedIsRefusedWhileTheirCodeStays(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	for version := 1; version <= 2; version++ {
+		change(d, filesMember("model", 10+version, onA), userMember(lt.App, version, onA, "model"))
+	}
+	change(d, filesMember("model", 13, onA))
+	hearOf(d, having("model", 10, message.Running, message.Failed, message.Running), having(lt.App, 0, message.Running, message.Running))
+	submissions, _ := d.Undoing(lt.Admin, api.Undo{Change: 3}, "")
+	batch := ledger.Batch{Undoes: 3, Submits: []ledger.Submit{{Submission: submissions[0]}}}
+	refused(t, d.Do(ledger.Command{Caller: &lt.Admin, Batch: &batch}), api.Conflict, "roll that back first")
+	d.Submit(lt.Act(api.Rollback, "a"))
+	undoWhole(t, d, 3)
+	equal(t, "the origin", d.Pair("a", "model").Newest().Origin, 1)
+}
+
+func TestTheFilesOfRequiredCodeAreSkippedOnlyForOthersOfThatCode(t *testing.T) {
+	t.Parallel()
+	files, user := filesMember("model", 13, onA), userMember(lt.App, 3, onA, "model")
+	waiver := lt.Act(api.Rollback, "a")
+	waiver.Abandon = true
+	for name, test := range map[string]struct {
+		then  func(*lt.Fixture)
+		after uint64
+	}{
+		"a commit of both": {func(d *lt.Fixture) { change(d, files, user) }, 2},
+		"and more files":   {func(d *lt.Fixture) { change(d, files, user); change(d, filesMember("model", 14, onA)) }, 2},
+		"mended files":     {func(d *lt.Fixture) { change(d, files) }, 0},
+		"and a commit":     {func(d *lt.Fixture) { change(d, files); change(d, filesMember("model", 14, onA), user) }, 3},
+		"a waiver":         {func(d *lt.Fixture) { d.Submit(waiver); change(d, files) }, 0},
+		"a cancellation":   {func(d *lt.Fixture) { d.Submit(api.Submission{Action: api.Cancel, App: "model", Targets: lt.On("a")}) }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, code := lt.New(), userMember(lt.App, 2, onA, "model")
+			change(d, filesMember("model", 11, onA), userMember(lt.App, 1, onA, "model"))
+			code.Submission.Required = true
+			change(d, filesMember("model", 12, onA), code)
+			test.then(d)
+			pair := d.Pair("a", "model")
+			equal(t, "whether later files were saved", pair.Newest().Generation > 2, true)
+			equal(t, "what they follow", d.Intent(pair, pair.Newest()).After, test.after)
+			if test.after != 0 {
+				equal(t, "the first that is sent", pair.Shipped()[0].Generation, test.after)
+			}
+		})
+	}
+}
+
+func TestACommitSkipsNothingThatRequiredCodeStillNeeds(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		next  ledger.Submit
+		after uint64
+	}{"a revert": {member("db", 11, onA), 2}, "a pruning": {pruning("db"), 2}, "an upgrade": {member("db", 13, onA), 0}} {
+		d, code := lt.New(), member(lt.App, 2, onA, "db")
+		change(d, member("db", 11, onA), member(lt.App, 1, onA))
+		code.Submission.Required = true
+		change(d, member("db", 12, onA), code)
+		saved(t, change(d, test.next, member(lt.App, 3, onA)), 3)
+		waiting, _ := d.Step("a", lt.App, 2)
+		equal(t, "what "+name+" follows", d.Pair("a", "db").Newest().After, test.after)
+		equal(t, "the need after "+name, waiting.Ties.Awaits, spec.Needs{"db": 2})
+	}
+}
+
+func TestWaitingFilesRememberTheirCodeWhenThatIsPutBack(t *testing.T) {
+	t.Parallel()
+	d := threeCommits()
+	change(d, userMember(lt.App, 2, onA, "model"))
+	equal(t, "the ties", d.Pair("a", "model").Newest().Ties, message.Ties{Group: spec.Needs{lt.App: 4}, Suits: spec.Needs{lt.App: 3}})
+}
+
+func TestTwoFilesThatAreUndoneTogetherEachWaitForTheOther(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	change(d, filesMember("model", 11, onA), filesMember("words", 21, onA), userMember(lt.App, 1, onA, "model", "words"))
+	change(d, filesMember("model", 12, onA), filesMember("words", 22, onA))
+	undoWhole(t, d, 2)
+	for one, other := range map[string]string{"model": "words", "words": "model"} {
+		equal(t, "whether "+one+" is kept from the other's", d.Pair("a", one).Newest().Ties.Excludes[other].Has(2), true)
+	}
+}
+
+func TestAnUndoTakesFilesAsFarBackAsTheirCode(t *testing.T) {
+	t.Parallel()
+	const ran, skipped, failed = message.Running, message.Superseded, message.Failed
+	for second, want := range map[message.State]uint64{ran: 2, skipped: 1} { // other users may have those that ran
+		d := threeCommits()
+		hearOf(d, having("model", 10, ran, second, ran), having(lt.App, 0, ran, failed, ran))
+		undoWhole(t, d, 3)
+		equal(t, "the origins", []uint64{d.Pair("a", "model").Newest().Origin, newest(d, "a").Origin}, []uint64{want, 1})
+	}
+}
+
+func TestFilesThatAreSentAgainStayTiedToTheirFailedCode(t *testing.T) {
+	t.Parallel()
+	d, files := threeCommits(), having("model", 10, message.Running, message.Running, message.Failed)
+	files.Outcomes[2].Cause = message.WithGroup
+	hearOf(d, files, having(lt.App, 0, message.Running, message.Running, message.Failed))
+	change(d, filesMember("model", 13, onA))
+	equal(t, "their group", d.Pair("a", "model").Newest().Ties.Group, spec.Needs{lt.App: 3})
+}
+
+func TestGoingBackToACommitThatWaitsSendsItsMigration(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	for version := 1; version <= 3; version++ {
+		job := member("db", 10+version, onA)
+		job.Submission.Spec.Job = true
+		if change(d, job, member(lt.App, version, onA, "db")); version == 1 {
+			hearOf(d, having("db", 10, message.Running), having(lt.App, 0, message.Running))
+		}
+	}
+	undoWhole(t, d, 3)
+	equal(t, "the first that is sent", d.Pair("a", "db").Shipped()[0].Generation, 2)
+}
+
+func TestAnUndoRemovesWhatItInstalledOnlyAfterItsUsers(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	change(d, member(lt.App, 1, onA))
+	change(d, member("db", 11, onA), member(lt.App, 2, onA, "db"))
+	undoWhole(t, d, 2)
+	equal(t, "those", d.Pair("a", "db").Newest().Ties.Outlasts, []string{lt.App})
+}
+
+// requiredCommit has a migration and required code wait on two clusters.
+func requiredCommit() *lt.Fixture {
+	d, code := lt.New(), member(lt.App, 2, onBoth, "db")
+	change(d, member("db", 11, onBoth), member(lt.App, 1, onBoth))
+	code.Submission.Required = true
+	change(d, member("db", 12, onBoth), code)
+	return d
+}
+
+func TestAMigrationThatHasFailedElsewhereIsNotMadeRequired(t *testing.T) {
+	t.Parallel()
+	d, db, code := requiredCommit(), member("db", 11, onBoth), member(lt.App, 1, onBoth)
+	hearOfDB(d, having("db", 10, message.Running, message.Failed))
+	refused(t, change(d, db, code), api.Conflict, "--abandon")
+	refused(t, change(d, member("db", 11, onA), member(lt.App, 1, onA)), api.Conflict, "--abandon")
+	code.Submission.Abandon = true
+	saved(t, change(d, db, code), 3)
+	equal(t, "what the revert follows", d.Pair("b", "db").Newest().After, 0)
+}
+
+func TestAWaiverOfCodeWaivesWhatWasRequiredForIt(t *testing.T) {
+	t.Parallel()
+	d, later := requiredCommit(), member(lt.App, 4, onA)
+	change(d, member(lt.App, 3, onBoth))
+	change(d, member("db", 11, onBoth))
+	later.Submission.Abandon = true
+	change(d, later)
+	equal(t, "what the revert follows", []uint64{d.Pair("a", "db").Newest().After, d.Pair("b", "db").Newest().After}, []uint64{0, 2})
+}
+
+func TestNoCodeIsKeptWithoutWhatItNeedsInTurn(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	commit := func(version int, required bool) ledger.Result {
+		members := []ledger.Submit{member("db", 10+version, onA), member("api", 20+version, onA, "db"), member(lt.App, version, onA, "api")}
+		members[2].Submission.Required = required
+		return change(d, members...)
+	}
+	commit(1, false)
+	commit(2, true)
+	saved(t, commit(1, false), 3)
+	follows := func() []uint64 { return []uint64{d.Pair("a", "db").Newest().After, d.Pair("a", "api").Newest().After} }
+	equal(t, "what the reverts follow", follows(), []uint64{2, 2})
+	waiver := member(lt.App, 4, onA)
+	waiver.Submission.Abandon = true
+	change(d, waiver)
+	equal(t, "after a waiver", follows(), []uint64{0, 0})
+}
+
+func TestCodeIsNotPutBackWithoutFilesThatItsClusterHasDeleted(t *testing.T) {
+	t.Parallel()
+	const ran = message.Running
+	d := threeCommits()
+	d.Hear("a", message.Report{
+		Apps: []message.AppStatus{having("model", 10, ran, ran, ran), having(lt.App, 0, ran, ran, ran)},
+		Held: slices.Sorted(slices.Values([]digest.Short{lt.Release(2).Short(), lt.Release(3).Short(), lt.Release(12).Short(), lt.Release(13).Short()})),
+	})
+	refused(t, change(d, userMember(lt.App, 1, onA, "model")), api.Conflict, "put those back too")
+	saved(t, change(d, userMember(lt.App, 2, onA, "model")), 4)
+	saved(t, change(d, filesMember("model", 11, onA), userMember(lt.App, 1, onA, "model")), 5)
+}
+
+func TestKnownBugTheNextCommitFreesAMigrationWhoseUndoIsUnreported(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	for version := 1; version <= 2; version++ {
+		job := member("db", 10+version, onA)
+		job.Submission.Spec.Job = true
+		change(d, job, member(lt.App, version, onA, "db"))
+	}
+	undoWhole(t, d, 2)
+	_, stranded, sure := d.Stranded(d.Pair("a", "db"))
+	equal(t, "whether it is stranded", stranded, true)
+	knownbug.Shows(t, func() error {
+		if !sure {
+			return errors.New("apply does not send it again")
+		}
+		return nil
+	})
 }

@@ -54,9 +54,13 @@ type rules interface {
 	noteAnswer(site *Site, now int64)
 	// noteRetirement comes before an answered one-off is dropped.
 	noteRetirement(site *Site, answered uint64)
+	// mayStillRun is a request's MayRun.
+	mayStillRun(asked api.OneOff, request message.Request) bool
 	// keptAtVouch is what stays of a site's last report.
 	keptAtVouch(report message.Report) message.Report
-	// noteControls comes before a report takes the place of a site's last.
+	// forgetsHomes reports whether that leaves out the machines which replicas have left.
+	forgetsHomes() bool
+	// noteControls comes before a report takes the place of a site's last, and before auditCrew.
 	noteControls(u *update, site *Site, report message.Report)
 	// forgetsFailure reports whether a reported outcome is passed over.
 	forgetsFailure(site *Site, step Step, outcome message.Outcome) bool
@@ -151,7 +155,11 @@ func (previous) noteAnswer(*Site, int64) {}
 
 func (previous) noteRetirement(*Site, uint64) {}
 
+func (previous) mayStillRun(api.OneOff, message.Request) bool { return false }
+
 func (previous) keptAtVouch(message.Report) message.Report { return message.Report{} }
+
+func (previous) forgetsHomes() bool { return true }
 
 // noteRegression stores nothing, so a replica forgets it when it restarts.
 func (previous) noteRegression(site *Site, report message.Report) {

@@ -42,10 +42,10 @@ func (l *Ledger) checkPruned(caller api.Caller, submits []Submit) *api.Error {
 
 // formerUsers is the Ties.Awaits of a removal that prunes: the newest generation of each app that may still run, or fall back to,
 // a release which needs the pair's app. Its new release may wait for its wave, or fail.
-// A user that is pruned too stays for as long as its own users need it, so those stand in for it.
-func (l *Ledger) formerUsers(pair *Pair, member membership) (users spec.Needs) {
+// A user that is pruned too stays for as long as its own users need it, so those stand in for it. leaving has it, for Ties.Outlasts.
+func (l *Ledger) formerUsers(pair *Pair, member membership) (users spec.Needs, leaving []string) {
 	if !l.TakesTies(pair.Cluster) {
-		return nil
+		return nil, nil
 	}
 	pruned := []string{pair.App}
 	for i := 0; i < len(pruned); i++ {
@@ -53,13 +53,13 @@ func (l *Ledger) formerUsers(pair *Pair, member membership) (users spec.Needs) {
 			switch {
 			case slices.Contains(pruned, other.App) || !l.mayNeed(other, pruned[i]):
 			case other.Newest().Removes() || among(member.removals[other.App], pair.Cluster):
-				pruned = append(pruned, other.App)
+				pruned, leaving = append(pruned, other.App), append(leaving, other.App)
 			default:
 				users = users.AtLeast(spec.Needs{other.App: other.Newest().Generation})
 			}
 		}
 	}
-	return users
+	return users, leaving
 }
 
 // mayNeed reports whether a cluster may run, or fall back to, a release of the pair's app that needs another.
@@ -68,8 +68,18 @@ func (l *Ledger) mayNeed(pair *Pair, app string) bool {
 		origin, _ := l.Generation(pair.App, step.Origin)
 		if _, needs := origin.Spec.AllNeeds()[app]; needs && !origin.Spec.RunsOnce() {
 			return true
-		} else if step.Outcome.State == message.Removed || step.Origin != 0 && step.ran() && !step.Outcome.OnProbation {
+		} else if step.Outcome.State == message.Removed || step.Origin != 0 && step.ran() && !step.Outcome.OnProbation && !l.groupMayFail(pair, step) {
 			break
+		}
+	}
+	return false
+}
+
+// groupMayFail reports whether another app of a step's group has yet to pass.
+func (l *Ledger) groupMayFail(pair *Pair, step Step) bool {
+	for app := range step.Ties.Group {
+		if other := l.Pair(pair.Cluster, app); other != nil && !other.Newest().Removes() && (!other.Newest().ran() || other.Newest().Outcome.OnProbation) {
+			return true
 		}
 	}
 	return false
@@ -135,4 +145,17 @@ func (u *update) reclaimPruned(app string, generation Generation) {
 		own.Clusters = slices.Compact(slices.Sorted(slices.Values(append(slices.Clone(own.Clusters), cluster))))
 		u.putClaim(own)
 	}
+}
+
+// awaitsUsers reports whether the step is a removal that may have waited for its app's users ever since it was saved.
+func (s Step) awaitsUsers() bool {
+	return s.Removes() && (len(s.Ties.Awaits) > 0 || len(s.Ties.Outlasts) > 0 && s.Outcome.State == message.Superseded)
+}
+
+// undoneUsers is the Ties.Outlasts of a removal that undoes an install: the other apps of its batch that may still need the app.
+func (l *Ledger) undoneUsers(pair *Pair, batch membership) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.lastTied(pair).Ties.Group)), func(app string) bool {
+		user := l.Pair(pair.Cluster, app)
+		return user == nil || !batch.changes[app] || !l.mayNeed(user, pair.App)
+	})
 }

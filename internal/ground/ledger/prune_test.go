@@ -6,6 +6,8 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -54,4 +56,57 @@ func TestAPruningWaitsForTheUsersOfItsUsersUntilThoseAreRemoved(t *testing.T) {
 	equal(t, "its users", d.Pair("a", "db").Newest().Ties.Awaits, spec.Needs{lt.App: 2})
 	saved(t, change(d, pruning(lt.App)), 3)
 	equal(t, "how many are left", len(d.Pair("a", "db").Newest().Ties.Awaits), 0)
+}
+
+func TestGoingBackRemovesNoAppWhoseRemovalStillWaited(t *testing.T) {
+	t.Parallel()
+	for name, remove := range map[string]func(*lt.Fixture){
+		"for its user": func(d *lt.Fixture) { change(d, member("maps", 2, onA), pruning(lt.App)) },
+		"for its time": func(d *lt.Fixture) { d.Submit(order(d, "remove at 5")) },
+	} {
+		for _, cancels := range []bool{false, true} {
+			d := lt.New()
+			change(d, member(lt.App, 1, onA), member("maps", 1, onA, lt.App))
+			remove(d)
+			if number := change(d, member(lt.App, 3, onA)).Number; cancels {
+				saved(t, d.Submit(lt.Act(api.Cancel, "a")), 4)
+			} else {
+				undoWhole(t, d, number)
+			}
+			equal(t, "what it returns to, after a wait "+name, newest(d, "a").Origin, 1)
+		}
+	}
+}
+
+func TestAPruningWaitsForAUserThatItsGroupMayStillRevert(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	change(d, member("db", 21, onA), member("api", 11, onA, "db"), member(lt.App, 1, onA, "api"))
+	change(d, member("api", 12, onA), member(lt.App, 2, onA, "api"))
+	hearOf(d, having("api", 10, message.Running, message.Running), having("db", 20, message.Running), having(lt.App, 0, message.Running))
+	saved(t, change(d, pruning("db")), 3)
+	equal(t, "its users", d.Pair("a", "db").Newest().Ties.Awaits, spec.Needs{"api": 2})
+}
+
+func TestAPruningOutlastsTheUsersThatArePrunedWithIt(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	change(d, member("db", 1, onA), member(lt.App, 1, onA, "db"))
+	saved(t, change(d, pruning("db"), pruning(lt.App)), 2)
+	equal(t, "those", d.Pair("a", "db").Newest().Ties.Outlasts, []string{lt.App})
+}
+
+func TestKnownBugAnUndoRemovesAnAppWhosePruneRanUnreported(t *testing.T) {
+	t.Parallel()
+	removes := func(reported bool) bool {
+		d := lt.New()
+		change(d, member(lt.App, 1, onA), member("maps", 1, onA, lt.App))
+		if change(d, member("maps", 2, onA), pruning(lt.App)); reported {
+			play(t, d, "is removed")
+		}
+		undoWhole(t, d, change(d, member(lt.App, 3, onA)).Number)
+		return newest(d, "a").Remove
+	}
+	equal(t, "whether it does once the prune is reported", removes(true), true)
+	knownbug.ShowsIf(t, !removes(false), "the release from before the prune returns")
 }

@@ -48,9 +48,9 @@ func (u *update) report() {
 		site.Override = at
 		u.audit(api.AuditEntry{By: site.Name, Action: "override", Clusters: []string{site.Name}, Detail: api.Excerpt(report.Override.Reason)})
 	}
-	u.rules().auditCrew(u, site, report.Crew)
 	u.rules().noteRegression(site, report)
 	u.rules().noteControls(u, site, report)
+	u.rules().auditCrew(u, site, report.Crew)
 	forgotten := u.noticeLoss(site, report)
 	// The cluster has dropped outcomes on a receipt that the ledger no longer remembers giving.
 	wentBack := !newEpoch && report.Confirmed > site.Report.Index

@@ -99,6 +99,11 @@ func (l *Ledger) restoration(pair *Pair, submit Submit, now int64) (Step, *api.E
 	if app := l.apps[pair.App]; l.rules().lapsed(l, app, now) || !l.Keeps(app, target.Release) {
 		return Step{}, api.Errorf(api.Conflict, "the ground no longer keeps the release of generation %d of %s; deploy it again", target.Origin, pair.App)
 	}
+	if submit.member.undoes {
+		if refusal := l.checkRemainingCode(pair, target); refusal != nil {
+			return Step{}, refusal
+		}
+	}
 	step := Step{Origin: target.Origin, Release: target.Release, Size: target.Size, Lacks: target.Lacks, Settings: target.Settings}
 	if deployed, _ := l.Step(pair.Cluster, pair.App, target.Origin); !deployed.ran() && !target.ran() { // it may never have had what it needs
 		step.Ties.Awaits = deployed.Ties.Awaits

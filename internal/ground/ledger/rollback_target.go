@@ -69,7 +69,7 @@ func (l *Ledger) effects(pair *Pair, now int64) iter.Seq2[Step, bool] {
 		horizon, current := now, pair.Reported().Generation
 		for step := range l.pastFrom(pair, pair.Spilled.Restorable) {
 			began := step.Generation == current || step.Settled() && step.Outcome.State != message.Superseded
-			free := !step.HeldBack() && !step.Abandoned && (began || !l.lacksNeed(pair, step, now))
+			free := !step.HeldBack() && !step.Abandoned && (began || !l.lacksNeed(pair, step, now) && !step.awaitsUsers())
 			if !yield(step, began || free && step.NotBefore <= max(horizon, step.Saved)) {
 				return
 			}
@@ -94,7 +94,7 @@ func (l *Ledger) undoTarget(pair *Pair, now int64, waive bool, barred func(Step)
 	if carried, ok := l.carriedThroughWave(pair); ok {
 		return carried, true
 	}
-	return l.targetSparing(pair, now, waive, inUse, func(step Step) bool { return l.lostItsPartner(pair, step, true) }, barred)
+	return l.targetSparing(pair, now, waive, inUse, func(step Step) bool { return l.lostItsPartner(pair, step, true) || l.outrunsUndoneUser(pair, step) }, barred)
 }
 
 // cancelTarget is rollbackTarget for a cancellation, which must undo only the latest deploy. So
@@ -264,7 +264,7 @@ func (l *Ledger) goodBeforeRemoval(pair *Pair, now int64) (Step, bool) {
 	for step, inEffect := range l.effects(pair, now) {
 		switch {
 		case step.Removes():
-			removed = removed || inEffect
+			removed = removed || inEffect || step.awaitsUsers() && step.MayHaveBegun(now)
 		case step.LastGood:
 		case step.ran():
 			return step, removed

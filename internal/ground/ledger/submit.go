@@ -30,8 +30,9 @@ type Submit struct {
 	// Fingerprints becomes Generation.Fingerprints.
 	Fingerprints map[string]digest.Short `cbor:"86,keyasint,omitempty"`
 	Hearing      *Hearing                `cbor:"87,keyasint,omitzero"`
-	// Warnings are what the proposer found in the release, for its own answer.
+	// Warnings and Notes are what the proposer found in the release, for its own answer.
 	Warnings api.Warnings `cbor:"-"`
+	Notes    []string     `cbor:"-"`
 	// Further measures the submission's releases after the first.
 	Further map[digest.Short]Measure `cbor:"90,keyasint,omitempty"`
 	// SignedBy names the signer of a deploy, for the audit log.
@@ -205,6 +206,9 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		submit.Measure = l.rules().rebased(pair, submit.measureOf(submission.ReleaseFor(cluster)))
 		step = Step{Origin: generation.Number, Release: submission.ReleaseFor(cluster), Size: submit.Measure.Size}
 		step.Lacks = l.lacks(pair, step.Release, generation.Number, submit.alike)
+		if refusal = l.checkOwnFiles(pair, submission.Spec.Uses, step.Lacks); refusal != nil {
+			return nil, 0, refusal
+		}
 		step.Ties, step.Built = l.ties(pair, submit, step.Lacks), l.rules().built(pair, submission)
 	case submission.Action != api.Remove:
 		if step, refusal = l.restoration(pair, submit, generation.Saved); refusal != nil {
@@ -214,7 +218,10 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		submit.Measure, step.Repeats = Measure{Size: step.Size}, l.rules().repeats(l, pair, step.Origin)
 	default:
 		if submit.member.prunes {
-			step.Ties.Awaits, step.Claimed = l.formerUsers(pair, submit.member), l.claimOn(cluster, pair.App)
+			step.Ties.Awaits, step.Ties.Outlasts = l.formerUsers(pair, submit.member)
+			step.Claimed = l.claimOn(cluster, pair.App)
+		} else if submit.member.undoes {
+			step.Ties.Outlasts = l.undoneUsers(pair, submit.member)
 		}
 		step.Ties.Undoes = submit.member.undoes && len(l.lastTied(pair).Ties.Group) > 0
 	}
@@ -231,6 +238,9 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	if submission.Action == api.Cancel || submit.member.undoes {
 		l.rules().resume(l, pair, &step)
 	}
+	if submit.member.undoes {
+		l.excludeTwins(pair, &step, submit.member)
+	}
 	step.Wave, step.Follows = wave, generation.Waves.follows(cluster)
 	if !submission.NotBefore.IsZero() {
 		step.NotBefore = submission.NotBefore.Unix()
@@ -243,6 +253,11 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	step.Hash = intentOf(pair, step, origin).Hash()
 
 	if step.Priority, refusal = l.permit(caller, submission, pair, step, origin); refusal != nil {
+		return nil, 0, refusal
+	}
+	step.Required = step.Required || l.servesRequiredCode(pair, step, submit.member.requiredBy)
+	l.releaseFiles(pair, step)
+	if refusal = l.keepForRequiredCode(pair, step, submit); refusal != nil {
 		return nil, 0, refusal
 	}
 	if refusal = pair.append(step, submission, generation.Change != 0); refusal != nil {
@@ -316,7 +331,8 @@ func (u *update) save(submit Submit, draft Draft) {
 			u.saveSite(pair.site)
 		}
 		u.saveStep(pair, pair.Newest())
-		mayWaive := submission.Abandon || submission.Required && draft.Generation.Change != 0
+		u.postRequired(pair)
+		mayWaive := submission.Abandon || submission.Required && draft.Generation.Change != 0 || slices.ContainsFunc(pair.Steps, Step.waivedInGroup)
 		if stored := u.Pair(pair.Cluster, pair.App); stored != nil && !mayWaive {
 			u.storePair(pair, stored)
 			continue
@@ -326,9 +342,12 @@ func (u *update) save(submit Submit, draft Draft) {
 				u.saveStep(pair, step)
 			}
 		}
-		u.savePair(pair)
+		if u.savePair(pair); submission.Abandon {
+			u.waiveWithCode(pair)
+		}
 	}
 	u.withdraw(app, draft.Generation)
+	u.reviveInterims(app.Name, draft.Generation)
 	u.guard(submission, draft.Generation)
 	u.noteLargest(largestGuess{App: app.Name, Generation: app.Newest, Files: submit.Largest})
 }

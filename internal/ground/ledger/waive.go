@@ -46,5 +46,6 @@ func (u *update) waiveOn(pair *Pair, generation uint64) bool {
 			u.reviseUnderPause(pair, step.Generation, func(step *Step) { step.After, step.LostGenerations = 0, step.LostGenerations.Waive() })
 		}
 	}
+	u.waiveWithCode(pair)
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -75,11 +76,21 @@ func (a *attempt) describe(request any) {
 	if trial, ok := request.(api.Trial); ok {
 		request, a.harmless = trial.Submission, !trial.Earnest
 	}
-	if _, ok := request.(api.Comparison); ok {
+	switch request := request.(type) {
+	case api.Comparison:
 		a.harmless = true
-	}
-	if submission, ok := request.(api.Submission); ok {
-		a.Purge = submission.Purge
+	case api.Submission:
+		if request.Purge {
+			a.Detail = "to delete its data too"
+		}
+	case api.Steering:
+		a.Steering, a.Generation = true, request.Generation
+	case api.OneOff:
+		if request.Machine != nil {
+			a.Detail = fmt.Sprintf("machine %d", *request.Machine)
+		}
+	case api.NewToken:
+		a.describeToken(request.Name)
 	}
 	if reflect.TypeOf(request).Kind() != reflect.Struct {
 		return
@@ -100,10 +111,13 @@ func (a *attempt) describe(request any) {
 	}
 }
 
+func (a *attempt) describeToken(name string) { a.Detail = fmt.Sprintf("the token %.64q", name) }
+
 // describeUnread is describe for a request that was refused before its route read the body.
 func (a *attempt) describeUnread(r *http.Request) {
 	request, ok := map[string]any{
 		"/v1/generations": &api.Submission{}, "/v1/trials": &api.Trial{}, "/v1/steerings": &api.Steering{}, "/v1/requests": &api.OneOff{},
+		"/v1/tokens": &api.NewToken{}, "/v1/freezes": &api.Freezing{},
 	}[r.URL.Path]
 	if ok && json.NewDecoder(io.LimitReader(r.Body, maxBody)).Decode(request) == nil && api.CheckInput(request) == nil {
 		a.describe(reflect.ValueOf(request).Elem().Interface())
@@ -126,11 +140,14 @@ func (s *Server) auditRefusal(caller api.Caller, w http.ResponseWriter, r *http.
 	a := &attempt{ResponseWriter: w, harmless: r.Method == http.MethodGet}
 	resource, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/"), "/")
 	a.Action, a.App, a.RequestID = api.Excerpt(resource), r.URL.Query().Get("app"), r.URL.Query().Get("requestId")
+	if name := r.URL.Query().Get("name"); resource == "tokens" && name != "" {
+		a.describeToken(name)
+	}
 	serve(a, r.WithContext(context.WithValue(r.Context(), attemptKey{}, a)))
 	if a.status < http.StatusBadRequest {
 		return
 	}
-	if slices.Contains([]string{"status", "uploads", "parts"}, resource) {
+	if slices.Contains([]string{"status", "clusters", "uploads", "parts"}, resource) {
 		a.describePurpose(r)
 	}
 	if err := s.audit(r.Context(), caller, a); err != nil && !slices.Contains(withoutMajority, r.URL.Path) {
@@ -142,7 +159,6 @@ func (s *Server) auditRefusal(caller api.Caller, w http.ResponseWriter, r *http.
 	_, _ = a.answer.WriteTo(w) // the caller has gone
 }
 
-// audit records a failed attempt, if it was a refusal that counts.
 // compare audits a want of rights that a comparison has found, since an apply then asks no further.
 func (s *Server) compare(caller api.Caller, comparison api.Comparison, done func([]api.Difference, error)) {
 	s.ground.Compare(caller, comparison, func(differences []api.Difference, err error) {
@@ -156,6 +172,7 @@ func (s *Server) compare(caller api.Caller, comparison api.Comparison, done func
 	})
 }
 
+// audit records a failed attempt, if it was a refusal that counts.
 func (s *Server) audit(ctx context.Context, caller api.Caller, a *attempt) error {
 	var refusal api.Error
 	if readable := json.Unmarshal(a.answer.Bytes(), &refusal) == nil; !readable || caller.Name == "" || a.audited {

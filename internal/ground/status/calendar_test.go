@@ -1,7 +1,6 @@
 package status_test
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/ground/status"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
 
@@ -49,7 +47,7 @@ func TestForecastsGoByTheCalendarThatTheClusterWillHave(t *testing.T) {
 	expect("while a lift is on its way", "06:20")
 }
 
-func TestKnownBugAWaveBehindAFrozenCanaryIsNotSaidToHaveOpened(t *testing.T) {
+func TestAWaveBehindAFrozenCanaryIsNotSaidToHaveOpened(t *testing.T) {
 	t.Parallel()
 	d := lt.New()
 	d.Do(ledger.Command{Caller: &lt.Admin, Freeze: &api.Freezing{Targets: lt.On("a"), From: d.Now, Until: d.Now.Add(48 * time.Hour)}})
@@ -57,12 +55,13 @@ func TestKnownBugAWaveBehindAFrozenCanaryIsNotSaidToHaveOpened(t *testing.T) {
 	submit := ledger.Submit{Submission: lt.Deploy(1, "a", "b"), Hearing: &ledger.Hearing{Ticket: message.Ticket{1}, Hears: map[string][]string{"b": {"a"}}}}
 	submit.Submission.Waves = &api.Waves{First: []api.Targets{lt.On("a")}}
 	d.Do(ledger.Command{Caller: &lt.Admin, Submit: &submit})
-	knownbug.Shows(t, func() error {
-		if said := row(t, d, "b").Pending; strings.Contains(said, "may have opened") {
-			return errors.New(said)
-		}
-		return nil
-	})
+	if said := row(t, d, "b").Pending; strings.Contains(said, "may have opened") {
+		t.Errorf("in the freeze: %s", said)
+	}
+	d.Now = d.Now.Add(49 * time.Hour)
+	if said := row(t, d, "b").Pending; !strings.Contains(said, "may have opened") {
+		t.Errorf("after the freeze: %s", said)
+	}
 }
 
 func TestAFreezeIsNamedWhileTheIntentIsOnItsWay(t *testing.T) {

@@ -51,7 +51,7 @@ func (v View) plannedEnd(pair *ledger.Pair, step ledger.Step, app spec.App, fore
 func (v View) plannedStart(pair *ledger.Pair, step ledger.Step, app spec.App, forecast planner.Forecast) (time.Time, bool) {
 	arrives, known := v.arrival(pair, step, forecast)
 	wait := v.obstacleOf(pair, step, app)
-	heldBack := !pair.Begun(step) && (step.HeldBack() || pair.Misfits(step) || v.misfit(pair, step, app) != "")
+	heldBack := !pair.Begun(step) && (step.HeldBack() || pair.Misfits(step) || v.misfit(pair, step, app) != "" || v.crowdedOut(pair, app))
 	ready := slices.MaxFunc([]time.Time{arrives, wait.until, api.Unix(step.NotBefore), v.requiredEnd(pair, step)}, time.Time.Compare)
 	begins, _ := v.admits(pair, step, app, ready)
 	return begins, known && !wait.open && !heldBack
@@ -79,6 +79,9 @@ func (v View) lastAdvance(pair *ledger.Pair) time.Time {
 
 // trials is how long the instances that a step has yet to prove must stay healthy, all told.
 func (v View) trials(pair *ledger.Pair, step ledger.Step, app spec.App) time.Duration {
+	if app.IsFiles() && step.Origin != 0 {
+		return v.usersTrials(pair, step)
+	}
 	if step.Origin == 0 && !step.ChangesSettings() || !app.IsService() {
 		return 0
 	}
@@ -103,6 +106,19 @@ func (v View) trials(pair *ledger.Pair, step ledger.Step, app spec.App) time.Dur
 		remaining += each / 2
 	}
 	return remaining + last
+}
+
+// usersTrials is the longest rollout that some Files cause. A user with a generation of its own to come waits for them instead.
+func (v View) usersTrials(files *ledger.Pair, step ledger.Step) (longest time.Duration) {
+	for _, user := range files.Site().Pairs() {
+		if again := user.Newest(); again.Settled() && user.Reported().Healthy > 0 {
+			if app := v.servingSpec(user); slices.Contains(app.Uses, files.App) {
+				again.Generation, again.Action = again.Generation+1, step.Action
+				longest = max(longest, v.trials(user, again, app))
+			}
+		}
+	}
+	return longest
 }
 
 // hurried reports whether a step returns to a release that has served there. Only its last batch then has a whole trial.

@@ -35,7 +35,10 @@ func (v View) Explain(query api.Query) ([]api.Journey, error) {
 		if required, ok := v.Ledger.Step(row.Cluster, row.App, step.After); ok && !required.Settled() {
 			journey.After = step.After
 		}
-		forecast := v.forecast(pair)
+		var forecast planner.Forecast
+		if !v.awaitsLost(pair, step) {
+			forecast = v.forecast(pair)
+		}
 		ends, app := row.ETA, v.specOf(pair, step, generation)
 		if ends != nil {
 			ends = v.plannedEnd(pair, step, app, forecast)

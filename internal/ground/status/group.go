@@ -84,7 +84,7 @@ func (v View) groupWait(pair *ledger.Pair, step ledger.Step) (longest obstacle) 
 		case !newest.Meets(member):
 			because("was rolled back there")
 		case newest.Outcome.State == message.Failed:
-			because("has failed there")
+			because(api.FailedPartner)
 		case other.Begun(newest), newest.Queued && step.Queued:
 			continue
 		case newest.HeldBack():

@@ -145,7 +145,7 @@ func provider(pair *ledger.Pair, generation uint64) (step ledger.Step, hopeless 
 	case newest.Action == api.Deploy && newest.Lacks.Has(generation):
 		return step, "has other code than is wanted there"
 	case newest.Outcome.State == message.Failed:
-		return step, "has failed there"
+		return step, api.FailedPartner
 	}
 	return step, "was rolled back there"
 }

@@ -169,3 +169,14 @@ func TestAWaveThatNobodyPausedIsNotCalledPaused(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaveThatALostPromotionOpenedIsNotSaidToWait(t *testing.T) {
+	t.Parallel()
+	d, deploy := lt.New(), lt.Deploy(1, "a", "b")
+	deploy.Waves = &api.Waves{First: []api.Targets{{Clusters: []string{"a"}}}}
+	d.Submit(deploy)
+	d.Hear("b", message.Report{Apps: []message.AppStatus{{App: lt.App, Waiting: []message.Waiting{{Generation: 1, Revision: 1, Reason: message.ForTime}}}}})
+	if got := row(t, d, "b"); got.Halted || !strings.Contains(got.Pending, "was opened") {
+		t.Fatalf("%+v", got)
+	}
+}

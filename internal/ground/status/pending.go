@@ -33,11 +33,15 @@ func (v View) reportedWait(pair *ledger.Pair, waiting message.Waiting) string {
 	return waitingReason(waiting)
 }
 
+const belowFloor = "nothing starts, since both the ground and the cluster may have lost a later generation; deploy what is wanted again, or remove the app"
+
 // pending says what a step that has not begun waits for, as far as is known.
 func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halted bool) {
 	switch by := v.Ledger.WithdrawnBy(pair, step); {
 	case v.Mute != nil && v.Mute():
 		return v.Notice(), true
+	case pair.IsBelowFloor():
+		return belowFloor, true
 	case step.Paused && pair.ReportedRevision(step.Generation) > step.Revision:
 		return "the cluster has had a later order than this pause, which the ground has lost; pause it again, or resume it", false
 	case by != 0 && (v.pauseRaces(pair, step) || len(step.Wave.Gate) > 0 && !pair.Confirmed(pair.Newest())):
@@ -48,9 +52,11 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 		return "pause on its way: it may begin before that arrives", false
 	case step.Paused:
 		return "paused", true
+	case step.Queued && openedByLost(pair, step):
+		return "its wave was opened by an order that the ground has lost, so it waits for no other cluster; pause it, or promote it again", false
 	case step.Queued:
 		generation, _ := v.Ledger.Generation(pair.App, step.Generation)
-		if reason, halted = v.waveReason(pair.App, generation, v.Ledger.Progress(pair.App, generation)); len(step.Wave.Gate) > 0 {
+		if reason, halted = v.waveReason(pair.App, generation, v.Ledger.Progress(pair.App, generation)); len(step.Wave.Gate) > 0 && !v.canariesWait(pair.App, generation) {
 			reason += "; its wave may have opened without the ground"
 		}
 		return reason, halted
@@ -197,4 +203,11 @@ func (v View) waveReason(app string, generation ledger.Generation, progress ledg
 		return "it waits for a successful run on " + v.canaries(app, progress.Unproven), false
 	}
 	return "an earlier wave has not reported success on " + v.canaries(app, progress.Silent), false
+}
+
+// openedByLost reports whether the cluster has a later revision of a step than the ledger, which lets it begin.
+func openedByLost(pair *ledger.Pair, step ledger.Step) bool {
+	return slices.ContainsFunc(pair.Reported().Waiting, func(w message.Waiting) bool {
+		return w.Generation == step.Generation && w.Revision > step.Revision && w.Reason != message.ForResume
+	})
 }

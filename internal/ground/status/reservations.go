@@ -30,8 +30,8 @@ func (v View) tooLarge(site *ledger.Site, app spec.App) string {
 	return ""
 }
 
-// roomWarnings compares an app's replicas with what the cluster's other services leave in all. It cannot tell which machines those are on.
-func (v View) roomWarnings(pair *ledger.Pair, app spec.App, replicas int) []api.Warning {
+// roomFor compares an app's replicas with what the cluster's other services leave in all, and warns if fewer fit. It cannot tell which machines those are on.
+func (v View) roomFor(pair *ledger.Pair, app spec.App, replicas int) (int, []api.Warning) {
 	if app.Replicas == spec.All { // it takes the machines that have room
 		replicas = 1
 	}
@@ -51,11 +51,17 @@ func (v View) roomWarnings(pair *ledger.Pair, app spec.App, replicas int) []api.
 			}
 		}
 		if room := min(int(free/amount), offered.Machines); room < replicas {
-			return warning(api.WarnFewMachines, "only %d of its %d replicas can run, since each needs %s on a machine of its own, and other apps leave %s%s",
+			return room, warning(api.WarnFewMachines, "only %d of its %d replicas can run, since each needs %s on a machine of its own, and other apps leave %s%s",
 				room, replicas, resource.Text(amount), resource.Text(free), proviso)
 		}
 	}
-	return nil
+	return replicas, nil
+}
+
+// crowdedOut reports whether other services leave room for none of an app's replicas.
+func (v View) crowdedOut(pair *ledger.Pair, app spec.App) bool {
+	room, _ := v.roomFor(pair, app, 1)
+	return room == 0
 }
 
 // keepsRoom reports whether so many instances of an app run, each with some amount or more. Nothing can take that from their successors.

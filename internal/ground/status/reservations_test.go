@@ -1,13 +1,11 @@
 package status_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"lodestar/api"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/platform/units"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -52,16 +50,16 @@ func TestAWarningOfNoRoomTakesNoUnfinishedDeployForGranted(t *testing.T) {
 	}
 }
 
-func TestKnownBugADeployWithRoomForNoReplicaIsGivenNoTime(t *testing.T) {
+func TestADeployWithRoomForNoReplicaIsGivenNoTime(t *testing.T) {
 	t.Parallel()
 	saved := besideALargeApp(reserving("log", 500, 1), reserving("db", 700, 1))
 	if len(saved.Warnings) != 1 || !strings.HasPrefix(saved.Warnings[0].Message, "only 0 of") {
 		t.Fatal(saved.Warnings)
 	}
-	knownbug.Shows(t, func() error {
-		if eta := saved.Clusters[0].ETA; eta != nil {
-			return fmt.Errorf("it is said to run at %v", eta)
-		}
-		return nil
-	})
+	if eta := saved.Clusters[0].ETA; eta != nil {
+		t.Errorf("it is said to run at %v", eta)
+	}
+	if fitting := besideALargeApp(reserving("log", 500, 1)); fitting.Clusters[0].ETA == nil {
+		t.Error("one that fits has no time either")
+	}
 }

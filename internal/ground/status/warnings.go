@@ -34,7 +34,7 @@ func (v View) SpecWarnings(app spec.App) (warnings api.Warnings) {
 // warnings lists all that is known to keep a step that has not begun from doing what was asked. app is what it runs.
 func (v View) warnings(pair *ledger.Pair, step ledger.Step, app spec.App, target api.Target, forecast planner.Forecast) []api.Warning {
 	warnings := slices.Concat(v.machineWarnings(pair, step, app), v.userWarnings(pair, step), v.stayWarnings(pair, step, target), v.timeWarnings(pair, step, app, target, forecast))
-	warnings = slices.Concat(warnings, v.purgeWarnings(pair, step), undoneWarnings(pair, step), misfitWarnings(pair, step), v.needWarnings(pair, step, app))
+	warnings = slices.Concat(warnings, v.purgeWarnings(pair, step), undoneWarnings(pair, step), misfitWarnings(pair, step), v.needWarnings(pair, step, app), v.addressWarnings(pair, app))
 	for _, key := range app.Literal() {
 		if step.Action == api.Deploy {
 			warnings = append(warnings, literalWarning(key)...)
@@ -78,7 +78,7 @@ func (v View) machineWarnings(pair *ledger.Pair, step ledger.Step, app spec.App)
 	if wanted < int(app.Replicas) {
 		return warning(api.WarnFewMachines, "only %d of its %d replicas can run, since each needs a machine of its own that fits and is in service", wanted, app.Replicas)
 	}
-	if warnings := v.roomWarnings(pair, app, wanted); warnings != nil || app.Port == 0 {
+	if _, warnings := v.roomFor(pair, app, wanted); warnings != nil || app.Port == 0 {
 		return warnings
 	}
 	free := v.inService(pair.Site())

@@ -14,6 +14,8 @@ import (
 func TestSeedsDrawEveryKeyAndEveryFlag(t *testing.T) {
 	t.Parallel()
 	set := map[string]bool{"App.Sealed": true, "App.Derived": true, "App.Signature": true, "App.Lacks": true, "App.Used": true} // no file has these
+	// It is true only of a dead machine, so the operator on call and an override say it as a seed plays.
+	set["Command.SwitchedOff"] = true
 	note := func(value any) {
 		for field, v := range reflect.ValueOf(value).Fields() {
 			name := reflect.TypeOf(value).Name() + "." + field.Name

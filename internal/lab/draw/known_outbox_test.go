@@ -11,7 +11,18 @@ import (
 // One of a site's two computers is off while a crate goes home, and the other is wiped just as it returns.
 func TestKnownBugAClusterGetsBackItsNewestCrateFromTheGround(t *testing.T) {
 	t.Parallel()
-	saved, err := draw.Load("testdata/known/21001261")
+	showsOutboxBug(t, "21001261")
+}
+
+// One of three controllers dies for good, and a second one's log is damaged. Neither of the two can then be sure that it has every crate.
+func TestKnownBugARestoreGoesOnWithoutADeadControllerAfterANewEpoch(t *testing.T) {
+	t.Parallel()
+	showsOutboxBug(t, "7700233")
+}
+
+func showsOutboxBug(t *testing.T, seed string) {
+	t.Helper()
+	saved, err := draw.Load("testdata/known/" + seed)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,6 +1,7 @@
 package draw_test
 
 import (
+	"strings"
 	"testing"
 
 	"lodestar/internal/lab/draw"
@@ -12,7 +13,9 @@ import (
 func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []string{
-		"77000562", // the checker allows no wait after a standby's second override
+		"1109",     // a restore waits for a controller that is gone for good
+		"41900589", // after half the machines die, a generation that had not arrived is taken to have begun, and waits for no window
+		"50005470", // after an override, an older generation starts, since no report of the newer one is on the ground
 		"77000968", // after a lone computer is put back, history calls a generation superseded that ran
 		"77001506", // a box's newest crate is on none of its site's computers
 	} {
@@ -25,6 +28,12 @@ func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 			outcome, err := saved.Play(t.Context(), sim.Options{})
 			if err != nil {
 				t.Fatal(err)
+			}
+			// That seed also guards a purge. Its open bug shows only as a removal that did not last.
+			for _, finding := range outcome.Broken {
+				if seed == "50005470" && !strings.Contains(finding.Text, "generation 2 shown as removed") {
+					t.Error(finding)
+				}
 			}
 			knownbug.Shows(t, outcome.Err)
 		})

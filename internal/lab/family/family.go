@@ -34,6 +34,8 @@ type Child struct {
 	// Done is closed once the process is gone and Status is set.
 	Done   chan struct{}
 	Status unix.WaitStatus
+
+	family *Family
 }
 
 // Found makes this process the parent of any descendant that is orphaned.
@@ -83,7 +85,7 @@ func (f *Family) Start(command Command) (*Child, error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting %s: %w", command.Argv[0], err)
 	}
-	child := &Child{PID: pid, Done: make(chan struct{})}
+	child := &Child{PID: pid, Done: make(chan struct{}), family: f}
 	f.mu.children[pid] = child
 	return child, nil
 }
@@ -95,6 +97,22 @@ func (c *Child) Gone() bool {
 		return true
 	default:
 		return false
+	}
+}
+
+// Signal signals the process, unless it has ended. Its number is its own until reap has collected it.
+func (c *Child) Signal(signal unix.Signal) {
+	c.family.mu.Lock()
+	defer c.family.mu.Unlock()
+	if !c.Gone() {
+		Signal(signal, c.PID)
+	}
+}
+
+// KillTree kills the process and its descendants, unless it has ended.
+func (c *Child) KillTree() {
+	if c.Signal(unix.SIGSTOP); !c.Gone() {
+		Signal(unix.SIGKILL, Freeze(c.PID)...)
 	}
 }
 
@@ -129,11 +147,11 @@ func (f *Family) End() {
 	close(f.exits)
 }
 
-// Signal signals processes, passing over any that have ended.
+// Signal signals processes, passing over any number that is no longer a descendant's.
 func Signal(signal unix.Signal, pids ...int) {
 	for _, pid := range pids {
-		if pid > 0 {
-			_ = unix.Kill(pid, signal)
+		if p, found := procs.Find(pid); found && p.DescendsFrom(os.Getpid()) {
+			_ = p.Signal(signal)
 		}
 	}
 }

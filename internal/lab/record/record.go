@@ -31,22 +31,23 @@ const (
 	Stop    Kind = "stop"    // T, ID
 	Shown   Kind = "shown"   // Asked, T, Cluster, App; and after a first report Generation, State, Observed
 	// The simulator alone witnesses these.
-	Hotfix   Kind = "hotfix"   // T, Line, Cluster, Generation: the first of an op's two
-	Returned Kind = "returned" // T, Line, Cluster, Generation: the deploy that a rollback's answer named
-	Chosen   Kind = "chosen"   // T, Cluster, App, Generation, Version, On: what a hotfix's hook ran on
-	Carried  Kind = "carried"  // Asked (the export), T (the import), Cluster
-	Found    Kind = "found"    // T, Cluster, Machine, App, Generation, Writer (the oldest of the data)
-	Purged   Kind = "purged"   // T, Cluster, Machine, App, Writer (the newest of the data)
-	Held     Kind = "held"     // Asked (the crew's hold was confirmed), T (they began to lift it), Cluster
-	Override Kind = "override" // T, Cluster: the crew has given up the silent keepers
-	Roster   Kind = "roster"   // T, Cluster, Name (the keepers, as targets with spaces between), State (Proposed or Done)
-	Grown    Kind = "grown"    // Asked, T (while a small cluster's nodes were given three controllers), Cluster
-	Voters   Kind = "voters"   // T, Cluster, Name (the controllers that vote from now on, as in a roster)
-	Seated   Kind = "seated"   // T, Cluster, Machine: that controller restarts, to take or leave a voter's place
-	Damaged  Kind = "damaged"  // T, Cluster, Machine: a bit has flipped in that machine's copy of a release
-	Retired  Kind = "retired"  // T, Cluster, Machine: the crew has first seen that machine retired
-	Backup   Kind = "backup"   // T: when the one that the ground is restored from was asked for
-	Outcome  Kind = "outcome"  // T, Cluster, App, Generation, State: the ground's history, in the end
+	Hotfix     Kind = "hotfix"     // T, Line, Cluster, Generation: the first of an op's two
+	Returned   Kind = "returned"   // T, Line, Cluster, Generation: the deploy that a rollback's answer named
+	Undeployed Kind = "undeployed" // Asked (a vouching that may have lost commands), T, Cluster, App: status asks for a deploy
+	Chosen     Kind = "chosen"     // T, Cluster, App, Generation, Version, On: what a hotfix's hook ran on
+	Carried    Kind = "carried"    // Asked (the export), T (the import), Cluster
+	Found      Kind = "found"      // T, Cluster, Machine, App, Generation, Writer (the oldest of the data)
+	Purged     Kind = "purged"     // T, Cluster, Machine, App, Writer (the newest of the data)
+	Held       Kind = "held"       // Asked (the crew's hold was confirmed), T (they began to lift it), Cluster
+	Override   Kind = "override"   // T, Cluster: the crew has given up the silent keepers
+	Roster     Kind = "roster"     // T, Cluster, Name (the keepers, as targets with spaces between), State (Proposed or Done)
+	Grown      Kind = "grown"      // Asked, T (while a small cluster's nodes were given three controllers), Cluster
+	Voters     Kind = "voters"     // T, Cluster, Name (the controllers that vote from now on, as in a roster)
+	Seated     Kind = "seated"     // T, Cluster, Machine: that controller restarts, to take or leave a voter's place
+	Damaged    Kind = "damaged"    // T, Cluster, Machine, App: a bit has flipped in that machine's copy of one of the app's releases
+	Retired    Kind = "retired"    // T, Cluster, Machine: the crew has first seen that machine retired
+	Backup     Kind = "backup"     // T: when the one that the ground is restored from was asked for
+	Outcome    Kind = "outcome"    // T, Cluster, App, Generation, State: the ground's history, in the end
 
 	Link  Kind = "link"  // From, To, Bytes
 	Bill  Kind = "bill"  // T (the start of a day), From (a site), Name (its bearer), Bytes (both ways)
@@ -148,6 +149,8 @@ func (e Event) fields() []any {
 			"generation", generation, "state", state, "observed", e.Observed}
 	case Carried, Held, Grown:
 		return []any{"asked", e.Asked, "t", e.T, "cluster", e.Cluster}
+	case Undeployed:
+		return []any{"asked", e.Asked, "t", e.T, "cluster", e.Cluster, "app", e.App}
 	case Found:
 		return []any{"t", e.T, "cluster", e.Cluster, "machine", e.Machine, "app", e.App, "generation", e.Generation, "writer", e.Writer}
 	case Purged:
@@ -158,7 +161,9 @@ func (e Event) fields() []any {
 		return []any{"t", e.T, "cluster", e.Cluster, "name", e.Name, "state", e.State}
 	case Voters:
 		return []any{"t", e.T, "cluster", e.Cluster, "name", e.Name}
-	case Seated, Damaged, Retired:
+	case Damaged:
+		return []any{"t", e.T, "cluster", e.Cluster, "machine", e.Machine, "app", e.App}
+	case Seated, Retired:
 		return []any{"t", e.T, "cluster", e.Cluster, "machine", e.Machine}
 	case Backup:
 		return []any{"t", e.T}

@@ -54,16 +54,16 @@ func found(findings []score.Finding, text string) bool {
 	return slices.ContainsFunc(findings, func(f score.Finding) bool { return strings.Contains(f.Text, text) })
 }
 
-func TestAnOverrideExcusesGoingBackOnlyWhileNoKeeperRemembers(t *testing.T) {
+func TestAnOverrideExcusesNoGoingBack(t *testing.T) {
 	for name, test := range map[string]struct {
-		machines          int
-		lasts             string
-		override, excused bool
+		machines int
+		lasts    string
+		override bool
 	}{
-		"every keeper given up": {2, "1h", true, true},
-		"no override":           {2, "1h", false, false},
-		"a keeper in reach":     {1, "1h", true, false},
-		"the keepers are back":  {2, "10m", true, false},
+		"every keeper given up": {2, "1h", true},
+		"no override":           {2, "1h", false},
+		"a keeper in reach":     {1, "1h", true},
+		"the keepers are back":  {2, "10m", true},
 	} {
 		var faults string
 		for index := range 3 {
@@ -78,7 +78,7 @@ func TestAnOverrideExcusesGoingBackOnlyWhileNoKeeperRemembers(t *testing.T) {
 		if test.override {
 			events["override"] = record.Event{Kind: record.Override, T: 6300, Cluster: "c"}
 		}
-		if findings := checkRough(t, faults, "", events); found(findings, "applied after") == test.excused {
+		if findings := checkRough(t, faults, "", events); !found(findings, "applied after") {
 			t.Errorf("%s: %v", name, findings)
 		}
 		events["again"] = hook(6990, 2)
@@ -142,8 +142,8 @@ func TestFaultsExcuseOnlyWhatTheyCanCause(t *testing.T) {
 		"a crash of other apps":                   {onMachine("100s", "crash-apps", 2, "0s") + partition, goesBack, "applied after", false},
 		"no replica after one disk is lost twice": {oneDiskTwice, shortOfReplicas, "left running", false},
 		"a crash with one controller up":          {crash + off(0) + off(1), goesBack, "applied after", false},
-		"a crash with no controller up":           {crash + off(0) + off(1) + off(2), goesBack, "applied after", true},
-		"a crash when cut off":                    {crash + partition, goesBack, "applied after", true},
+		"a crash with no controller up":           {crash + off(0) + off(1) + off(2), goesBack, "applied after", false},
+		"a crash when cut off":                    {crash + partition, goesBack, "applied after", false},
 		"a later skew on the ground":              {daySkew("1h50m", "ground/0"), tooEarly, "was not so", false},
 		"a later skew on a controller":            {daySkew("1h50m", "cluster/c/controller/0"), tooEarly, "was not so", false},
 		"a skew on a machine":                     {daySkew("1h", "cluster/c/machine/0"), tooEarly, "was not so", false},
@@ -320,8 +320,8 @@ func TestOnlyVotersCountAsControllersThatAreAway(t *testing.T) {
 		t.Errorf("a restart beside two voters is excused: %v", findings)
 	}
 	goesBack["voters"] = record.Event{Kind: record.Voters, T: 6000, Cluster: "c", Name: "cluster/c/controller/0 cluster/c/controller/3 cluster/c/controller/4"}
-	if findings := checkWith(t, standbys, crash+off("6990s", "1m", 0, 3, 4), "", goesBack); found(findings, "applied after") {
-		t.Errorf("a restart with no voter is not excused: %v", findings)
+	if findings := checkWith(t, standbys, crash+off("6990s", "1m", 0, 3, 4), "", goesBack); !found(findings, "applied after") {
+		t.Errorf("a restart with no voter is excused: %v", findings)
 	}
 	stops := map[string]record.Event{"x": stop(2000, "c"), "y": stop(2001, "d")}
 	for other, excused := range map[int]bool{1: true, 3: false} {

@@ -159,6 +159,7 @@ func (s *site) findUnheardOverrides(cluster string, events []record.Event) {
 			}
 		}
 		s.unheardOverrides = append(s.unheardOverrides, stretch{t, heard})
+		s.waits = append(s.waits, stretch{t, s.answered(t+s.patience, s.patience)})
 	}
 }
 

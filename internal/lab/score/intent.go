@@ -17,6 +17,8 @@ type intent struct {
 	version    int
 	outcome    string // the state that it should settle in
 	lost       bool   // with every copy of the ground's, so it need not arrive
+	// gated is set if its wave cannot open, since a cluster of an earlier one ends waiting for a deploy.
+	gated bool
 	// second is set on the first intent of a hotfix. counted is the op of its pair, or nil if it has none.
 	second  *intent
 	counted *scenario.Op

@@ -150,11 +150,7 @@ func (s *site) findWaits(cluster string, events []record.Event, neglected func(t
 		k.controllers = append(k.controllers, k.node(scenario.Target{Role: scenario.Controller, Site: cluster, Index: index}.String()))
 	}
 	faults := slices.Concat(s.onControllers, s.onMachines)
-	var overrides []float64
-	for _, t := range s.overrides {
-		overrides = append(overrides, t-rounding) // judged by the roster that it replaced
-	}
-	times := slices.Clone(overrides)
+	var times []float64
 	var rosters []record.Event
 	for _, e := range events {
 		if e.Kind == record.Roster {
@@ -190,9 +186,6 @@ func (s *site) findWaits(cluster string, events []record.Event, neglected func(t
 		for _, n := range k.nodes {
 			n.update(t, s.growing.to+s.patience)
 		}
-		if slices.Contains(overrides, t) {
-			s.givenUp = append(s.givenUp, stretch{t, k.remembers(t)})
-		}
 		read, write := k.quorums(k.rosters)
 		_, fences := k.quorums(k.lastDone())
 		if read = read || assured; read || !fences {
@@ -215,25 +208,6 @@ func (s *site) findWaits(cluster string, events []record.Event, neglected func(t
 	if waiting != never {
 		s.noteWait(stretch{waiting, never}, forgetful)
 	}
-}
-
-// remembers is the first time from t at which a keeper that has kept its disk must have been heard.
-func (k *keepers) remembers(t float64) float64 {
-	first := never
-	for _, roster := range k.lastDone() {
-		for name := range strings.FieldsSeq(roster.Name) {
-			n, back := k.node(name), t
-			for _, f := range n.faults {
-				if silences(f) && during(f).from <= t && t < during(f).to+rejoining {
-					back = max(back, during(f).to+k.notice)
-				}
-			}
-			if n.doubt != emptied {
-				first = min(first, back)
-			}
-		}
-	}
-	return first
 }
 
 // overdue names a node that a working cluster should long since have dropped from its

@@ -63,11 +63,22 @@ func findLosses(faults []scenario.Fault, events []record.Event) (losses []loss) 
 				} else if lost.noticed && third.Kind == scenario.Wipe && backup >= 0 {
 					lost.from = events[backup].T
 				}
+				if third.Kind != scenario.SlowDisk { // that one may have helped to commit what an old disk lacks
+					lost.from = max(lost.from, keptUntil(first), keptUntil(second))
+				}
 				losses = append(losses, lost)
 			}
 		}
 	}
 	return losses
+}
+
+// keptUntil is the time up to which a disk that is put back has all that was committed while the third replica was away.
+func keptUntil(f scenario.Fault) float64 {
+	if f.Kind != scenario.StaleDisk {
+		return -never
+	}
+	return (f.At - cmp.Or(f.By, scenario.OldestDisk)).Seconds() - unsynced
 }
 
 // awaySince is when a fault's replica was last in its group. One that restarts takes
@@ -248,4 +259,16 @@ func (h *history) ran(in *intent) bool {
 			}
 			return newer.generation > in.generation && began < sure+h.site.notice
 		})
+}
+
+// awaitsDeploy reports whether the app rightly starts nothing at t: a ground that may have lost generations has had to
+// rebuild the cluster's record before it showed any report of the app, status says so, and no later op has come due.
+func (h *history) awaitsDeploy(t float64) bool {
+	return slices.ContainsFunc(h.undeployed, func(e record.Event) bool {
+		heard := slices.ContainsFunc(h.readings, func(shown record.Event) bool { return e.Asked < shown.Asked && shown.T < e.T })
+		redeployed := slices.ContainsFunc(h.intents, func(in *intent) bool {
+			return in.op.At.Seconds() > e.Asked && (in.began <= t || in.began == never)
+		})
+		return e.Asked <= t && h.site.mayHaveReformed(e.Asked, e.T) && !heard && !redeployed
+	})
 }

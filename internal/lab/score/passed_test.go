@@ -51,3 +51,15 @@ func TestARollbackMayPassOverOnlyWhatAHoldKeptFromBeginning(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestForADeployExcusesNothingOnAClusterThatKeptItsRecord(t *testing.T) {
+	s, err := files.Parse("tiny")
+	if err != nil {
+		t.Fatal(err)
+	}
+	events := []record.Event{correct()["run"], start(0, "a", 0, 0), start(0, "b", 1, 0), {Kind: record.Saved, T: 101, Line: 1, Generation: 2}}
+	asked := append(slices.Clone(events), record.Event{Kind: record.Undeployed, Asked: 200, T: 300, Cluster: "c", App: "a"})
+	if without, with := score.Check(s, events).Broken, score.Check(s, asked).Broken; len(without) == 0 || !slices.Equal(without, with) {
+		t.Errorf("the findings were %v, and are %v", without, with)
+	}
+}

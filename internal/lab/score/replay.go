@@ -60,13 +60,9 @@ func (h *history) replay(end float64) {
 	for i, e := range h.acts {
 		next := timeOf(i + 1)
 		before := r.healthy(e.T)
-		continued := r.continues(e)
-		r.apply(e, continued)
+		r.apply(e)
 		need := max(1, min(r.replicas, h.site.machines-h.site.down(e.T, e.T)))
-		// A passed generation's instance also serves a rollback to its release.
-		if !continued || r.wants(e.Version) {
-			r.noteTakeover(e, need)
-		}
+		r.noteTakeover(e, need)
 		removal := r.noteOutcomes(e.T, next, need)
 		if e.T >= removal {
 			r.installed = r.installed && len(r.live) > r.frozen(e.T)
@@ -80,7 +76,7 @@ func (h *history) replay(end float64) {
 	r.checkEnd(end)
 }
 
-func (r *replayer) apply(e record.Event, continued bool) {
+func (r *replayer) apply(e record.Event) {
 	switch e.Kind {
 	case record.Hook:
 		r.checkOrder(e)
@@ -92,10 +88,8 @@ func (r *replayer) apply(e record.Event, continued bool) {
 		if !e.Intact {
 			r.broke(Whole, e.T, "started with missing or damaged files")
 		}
-		if !continued {
-			r.checkOrder(e)
-			r.checkStart(e)
-		}
+		r.checkOrder(e)
+		r.checkStart(e)
 		r.noteStart(e)
 	default:
 		if version, ok := r.live[e.ID]; ok {
@@ -121,10 +115,8 @@ func (r *replayer) checkOrder(e record.Event) {
 			r.broke(Ordered, e.T, "generation %d passed required generation %d", e.Generation, in.generation)
 		}
 		if in.generation >= e.Generation && in.began == never && (in != own || e.Kind == record.Hook) && (in.version != nothing || !r.unasked(e)) {
-			// What looked like its outcome came too soon, unless the crew has since given up those who knew of a removal,
-			// or the only disk that knew has been put back.
-			overridden := func(t float64) bool { return in.possible < t && t <= e.T }
-			if in.settled = never; !r.site.isPutBack(e.T) && (in.version != nothing || !slices.ContainsFunc(r.site.overrides, overridden)) {
+			// What looked like its outcome came too soon, unless the only disk that knew has been put back.
+			if in.settled = never; !r.site.isPutBack(e.T) {
 				in.possible = never
 			}
 		}
@@ -157,21 +149,6 @@ func (r *replayer) healthy(t float64) (count int) {
 		}
 	}
 	return count
-}
-
-// continues reports whether a start of a passed generation was made where nobody could know better.
-func (r *replayer) continues(e record.Event) bool {
-	return e.Generation < r.current && r.unasked(e) || r.forgotten(e)
-}
-
-// forgotten reports whether a start is of a passed generation, after the crew gave
-// up every keeper that knew of a newer one. Any act of a newer one since shows that some node knew.
-func (r *replayer) forgotten(e record.Event) bool {
-	return e.Kind == record.Start && e.Generation < r.current && slices.ContainsFunc(r.site.givenUp, func(s stretch) bool {
-		return s.from < e.T && e.T < s.to && !slices.ContainsFunc(r.acts, func(newer record.Event) bool {
-			return newer.Generation > e.Generation && s.from < newer.T && newer.T < e.T
-		})
-	})
 }
 
 // wants reports whether a version is that of the newest generation begun.
@@ -336,7 +313,7 @@ func (r *replayer) checkEnd(end float64) {
 	if len(unhooked) > r.site.faults {
 		r.broke(Ordered, end, "generations %v ran without their hooks, more than faults can explain", unhooked)
 	}
-	due := slices.DeleteFunc(slices.Clone(r.intents), func(in *intent) bool { return in.lost && in.began == never })
+	due := slices.DeleteFunc(slices.Clone(r.intents), func(in *intent) bool { return (in.lost || in.gated) && in.began == never })
 	if len(due) == 0 {
 		return
 	}

@@ -124,11 +124,13 @@ type history struct {
 	outcomes     []record.Event // what the ground's history said in the end
 	// clashed are the generations that this cluster had from a lost op, and the ground gave again.
 	clashed []uint64
-	result  *Result
+	// undeployed has the times at which status asked for a deploy.
+	undeployed []record.Event
+	result     *Result
 }
 
 func (h *history) broke(promise Promise, t float64, format string, args ...any) {
-	if h.site.excusesGoingBack(promise, t) {
+	if h.site.excusesGoingBack(promise, t) || (promise == Available || promise == NeverDropped) && h.awaitsDeploy(t) {
 		return
 	}
 	h.result.broke(promise, "%s on %s at %.0f s: %s", h.app, h.cluster, t, fmt.Sprintf(format, args...))
@@ -172,6 +174,7 @@ func Check(s *scenario.Scenario, events []record.Event) *Result {
 		h.resolveClashes(events)
 	}
 	c.distribute(events)
+	c.findGated()
 
 	needed, deploys := map[uint64]int64{}, s.Deploys()
 	for _, key := range slices.SortedFunc(maps.Keys(c.histories), func(a, b placement) int {
@@ -222,7 +225,7 @@ func newChecker(s *scenario.Scenario, events []record.Event) *checker {
 
 func (c *checker) history(key placement) *history {
 	if c.histories[key] == nil {
-		c.histories[key] = &history{placement: key, site: c.sites[key.cluster], spec: c.scenario.App(key.app), result: c.Result}
+		c.histories[key] = &history{placement: key, site: c.sites[key.cluster].of(key.app), spec: c.scenario.App(key.app), result: c.Result}
 	}
 	return c.histories[key]
 }
@@ -240,6 +243,9 @@ func (c *checker) distribute(events []record.Event) {
 		}
 		if h := c.histories[placement{e.Cluster, e.App}]; e.Kind == record.Outcome && h != nil {
 			h.outcomes = append(h.outcomes, e)
+		}
+		if h := c.histories[placement{e.Cluster, e.App}]; h != nil && e.Kind == record.Undeployed {
+			h.undeployed = append(h.undeployed, e)
 		}
 		if e.Kind != record.Start && e.Kind != record.Hook && e.Kind != record.Shown {
 			continue

@@ -53,8 +53,8 @@ type site struct {
 	retired map[string]float64
 	// damaged are when a bit flipped in a machine's copy of a release.
 	damaged []record.Event
-	// givenUp are the stretches from an override that left no keeper with its disk, until one is back.
-	givenUp []stretch
+	// mending has the waits for a lone voter's damaged release, by app. Those of "" are every app's.
+	mending map[string][]stretch
 	// misled are the stretches in which a rough scenario's reports may bear a wrong time.
 	misled []misleading
 	// media has the journey of each carried file, from its export to its import.
@@ -75,7 +75,7 @@ func (c *checker) newSite(index int, events []record.Event) *site {
 	cluster := c.scenario.Fleet.Clusters[index]
 	s := &site{
 		network: c.network, node: uint64(cluster.Node), machines: cluster.Machines, standbys: c.scenario.Standbys[cluster.Name],
-		rough: c.scenario.Rough, end: c.end, notice: noticing, returns: map[float64]float64{}, retired: map[string]float64{},
+		rough: c.scenario.Rough, end: c.end, notice: noticing, returns: map[float64]float64{}, mending: map[string][]stretch{}, retired: map[string]float64{},
 		voters: []voters{{stretch{-never, never}, []int{0, 1, 2}}}, groundLosses: c.losses,
 	}
 	if s.small, s.growing = c.scenario.Small[cluster.Name], (stretch{never, never}); s.small > 0 {

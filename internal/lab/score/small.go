@@ -23,11 +23,12 @@ func (s *site) findLoneFaults() {
 			continue
 		}
 		s.headless = append(s.headless, stretch{fault.from, min(fault.to, s.takenOver(fault.from))})
+		s.findWaitForStandby(f)
 		mending := stretch{fault.from, s.recovered(fault.to)}
 		if losesDisk(f) {
 			s.waits, s.reforming, s.emptied = append(s.waits, mending), append(s.reforming, mending), append(s.emptied, mending)
 		}
-		if f.Kind == scenario.StaleDisk {
+		if f.Kind == scenario.StaleDisk && !f.Told {
 			s.putBack = append(s.putBack, mending)
 		}
 	}
@@ -43,10 +44,37 @@ func (s *site) findLoneFaults() {
 		for _, v := range s.voters {
 			from, votes := max(e.T, v.from), e.Machine < s.small && slices.Contains(v.controllers, e.Machine)
 			if votes && s.votesAlone(from) && from <= min(v.to, e.T+findingDamage) {
-				s.waits = append(s.waits, stretch{from, s.recovered(e.T + findingDamage)})
+				s.mending[e.App] = append(s.mending[e.App], stretch{from, s.recovered(e.T + findingDamage)})
 			}
 		}
 	}
+}
+
+// findWaitForStandby is for a fault of a lone voter. After a restart, that starts nothing until its standby or the ground has answered.
+func (s *site) findWaitForStandby(restart scenario.Fault) {
+	if s.small < 2 || restart.Kind == scenario.Pause || restart.Kind == scenario.Partition {
+		return
+	}
+	down := during(restart)
+	for _, f := range s.onControllers {
+		if away := during(f); f != restart && away.from <= down.to+s.notice && down.from <= away.to {
+			wait := stretch{down.to, s.answered(down.to+s.patience, s.patience)}
+			if !losesDisk(f) {
+				wait.to = min(wait.to, max(away.to, down.to))
+			}
+			s.waits = append(s.waits, wait)
+		}
+	}
+}
+
+// of is the site as one app has it.
+func (s *site) of(app string) *site {
+	if s == nil || len(s.mending) == 0 {
+		return s
+	}
+	own := *s
+	own.waits = slices.Concat(s.waits, s.mending[""], s.mending[app])
+	return &own
 }
 
 // findingDamage is how long a controller may take to scrub its releases.

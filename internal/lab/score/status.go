@@ -101,7 +101,7 @@ func (h *history) checkDelivered(end float64) {
 		case !in.op.Required || in.waived != never:
 			in.done, in.doneFrom = newer.done, newer.began
 		}
-		if in.lost {
+		if in.lost || in.gated && in.began == never && in.done == never {
 			continue
 		} else if in.done == never {
 			h.broke(NeverDropped, end, "generation %d (op %d) was never delivered", in.generation, in.op.Line)

@@ -50,3 +50,20 @@ func (c *checker) checkWavesOf(op *scenario.Op, chosen func(*intent) bool) {
 		}
 	}
 }
+
+// findGated marks the intents that wait for a canary on which they were never shown settled, and which rightly starts nothing in the end.
+func (c *checker) findGated() {
+	for _, h := range c.histories {
+		for _, in := range h.intents {
+			for _, wave := range in.op.Waves {
+				if in.gated || slices.Contains(wave, h.cluster) {
+					break
+				}
+				in.gated = slices.ContainsFunc(wave, func(cluster string) bool {
+					canary := c.histories[placement{cluster, h.app}]
+					return canary != nil && canary.awaitsDeploy(c.end) && canary.firstShownSettled(in.generation) == never
+				})
+			}
+		}
+	}
+}

@@ -94,7 +94,13 @@ func (r *run) vouch() {
 	}
 	for index := range lan.Replicas {
 		n := r.groundReplica(index)
-		if n.host.Reachable() && n.ground.Replica().Phase == replica.Waiting && n.ground.Vouch(administrator) == nil {
+		if !n.host.Reachable() || n.ground.Replica().Phase != replica.Waiting {
+			continue
+		}
+		if lossy := n.ground.MayLackCommands(); n.ground.Vouch(administrator) == nil {
+			if lossy {
+				r.doubted = r.now()
+			}
 			r.world.Logger("lab").Info("vouched", "replica", index)
 			r.vouched, r.owesResume = true, true
 			return
@@ -112,6 +118,10 @@ func (r *run) resumeKeys(n *node) {
 
 func asksToResumeKeys(err error) bool {
 	return api.KindOf(err) == api.Conflict && strings.HasPrefix(err.Error(), "secrets and signers are suspended")
+}
+
+func doubtsQuota(err error) bool {
+	return api.KindOf(err) == api.Conflict && strings.Contains(err.Error(), "may fill its quota")
 }
 
 // lostTwoDisks reports whether the ground has had two disks emptied, and has

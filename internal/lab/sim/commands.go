@@ -148,6 +148,8 @@ func (c *commander) giveAsCrew(command usage.Command) {
 		leader.Revert(command.App, 0, "it is slow", done)
 	case usage.Adopt, usage.Discard:
 		leader.Decide(message.Request{Action: actions[command.Verb], App: command.App, Machine: command.Machine}, done)
+	case usage.Retire:
+		leader.Retire(command.Machine, done)
 	default:
 		leader.Assign(command.Machine, actions[command.Verb], done)
 	}
@@ -229,7 +231,7 @@ func (c *commander) attemptOf(given *usage.Given, id string) attempt {
 			n.ground.Steer(administrator, steering, func(saved api.Saved, err error) { done(api.Saved{Generation: saved.Generation}, 0, err) })
 		}
 	}
-	oneOff := api.OneOff{Action: string(given.Verb), Targets: targets, App: given.App, RequestID: id, BreakFreeze: given.BreakFreeze}
+	oneOff := api.OneOff{Action: string(given.Verb), Targets: targets, App: given.App, RequestID: id, BreakFreeze: given.BreakFreeze, SwitchedOff: given.SwitchedOff}
 	switch given.Verb {
 	case usage.Fetch:
 		oneOff.Path = "50000"

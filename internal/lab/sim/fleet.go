@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"lodestar/internal/cluster"
 	"lodestar/internal/cluster/agent"
@@ -52,12 +53,12 @@ type fleet struct {
 	asWide     bool
 	spareKeys  uint32 // installed at every site, for rotations
 	nodes      map[scenario.Target]*node
-	lans       map[string]siteLAN       // by cluster
-	plans      *sync.Map                // of *contact.Plan, by the hash of its wire form
-	purged     map[string]bool          // the apps that an op purges
-	shippers   map[string][]*shipper    // by cluster
-	retirees   map[scenario.Target]bool // the machines that anyone has begun to retire
-	random     *rand.Rand               // the operators'
+	lans       map[string]siteLAN                // by cluster
+	plans      *sync.Map                         // of *contact.Plan, by the hash of its wire form
+	purged     map[string]bool                   // the apps that an op purges
+	shippers   map[string][]*shipper             // by cluster
+	retirees   map[scenario.Target]time.Duration // until when each machine may have been retired
+	random     *rand.Rand                        // the operators'
 	regions    *Regions
 	// seating is the latest that any of the ground's computers has taken up.
 	seating seating.Seating
@@ -104,7 +105,7 @@ func newFleet(w *world.World, s *scenario.Scenario, installed *contact.Plan, see
 		world: w, scenario: s, links: s.Plan.WithBearers(charter.Bearers()), radio: emulator.NewRadio(w, s.Plan, s.Weather),
 		authority: authority, charter: charter, shares: share.NewAtlas(charter, installed),
 		signatures: &signatures{seed: maphash.MakeSeed(), made: map[signed]struct{}{}}, purged: purgedApps(s),
-		nodes: map[scenario.Target]*node{}, lans: map[string]siteLAN{}, shippers: map[string][]*shipper{}, retirees: map[scenario.Target]bool{}, plans: &sync.Map{}, random: w.NewRand("operators"),
+		nodes: map[scenario.Target]*node{}, lans: map[string]siteLAN{}, shippers: map[string][]*shipper{}, retirees: map[scenario.Target]time.Duration{}, plans: &sync.Map{}, random: w.NewRand("operators"),
 	}
 }
 
@@ -281,6 +282,7 @@ func (r *run) bootAgent(n *node, p *world.Process, config agent.Config) (err err
 	config.Loop, config.Known, config.Tags, config.Freezes = p, p.Volume(knownVolume), apps, n.host.Freezes
 	config.Cluster, config.Machine, config.Alone, config.OnVoters = apps.cluster, apps.machine, n.alone(), n.setVoters
 	config.Files, config.Runtimes = cmp.Or(r.files, agent.DataFiles(dataFiles{r, p})), map[spec.Runtime]agent.Runtime{spec.Process: apps}
+	config.Machines = r.scenario.Cluster(apps.cluster).Machines
 	r.upgradeAgent(n, config.Runtimes)
 	if r.commanded {
 		apps.equip(&config)

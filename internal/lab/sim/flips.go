@@ -93,11 +93,12 @@ func (f *flipper) stores() []store {
 	if f.node.depot != nil {
 		for _, part := range []simdepot.Part{simdepot.Chunk, simdepot.Manifest, simdepot.Patch, simdepot.File} {
 			stores = append(stores, store{"depot", func() string {
-				if !f.node.depot.Flip(part, f.random) {
+				app, flipped := f.node.depot.Flip(part, f.random)
+				if !flipped {
 					return ""
 				}
 				if holdsMachinesCopy && (part == simdepot.Chunk || part == simdepot.Manifest) {
-					f.witnessRough(record.Event{Kind: record.Damaged, T: record.Seconds(f.now()), Cluster: f.Target.Site, Machine: f.Target.Index})
+					f.witnessRough(record.Event{Kind: record.Damaged, T: record.Seconds(f.now()), Cluster: f.Target.Site, Machine: f.Target.Index, App: app})
 				}
 				return string(part)
 			}})

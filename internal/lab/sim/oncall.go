@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"lodestar/api"
@@ -68,6 +69,11 @@ func (c *commander) look(cluster string) {
 			for _, machine := range report.Retired.Members() {
 				c.witnessRetirement(cluster, machine)
 			}
+			for machine := range report.Machines {
+				if enlisted := last >= 0 && looks[last].Report.Retired.Has(machine) && !report.Retired.Has(machine); enlisted {
+					c.retirees[machineOf(cluster, machine)] = c.now()
+				}
+			}
 			looks = append(looks, look)
 		}
 	}
@@ -99,7 +105,7 @@ func (c *commander) noteSuccess(row api.Status) {
 
 // witnessRetirement tells the check of the rosters that a machine may rightly be no keeper from now on.
 func (c *commander) witnessRetirement(cluster string, machine int) {
-	c.retirees[machineOf(cluster, machine)] = true
+	c.retirees[machineOf(cluster, machine)] = usage.Never
 	same := func(e record.Event) bool {
 		return e.Kind == record.Retired && e.Cluster == cluster && e.Machine == machine
 	}
@@ -142,6 +148,7 @@ func (c *commander) remedies(cluster string) (commands []usage.Command) {
 			crew(usage.Adopt, doubt.App, doubt.Machine)
 		}
 	}
+	awaitsWord := func(status message.AppStatus) bool { return strings.Contains(status.Note, "--switched-off") }
 	for index, n := range c.machinesOf(cluster) {
 		// The ground's request needs no quorum of keepers, which a crew's command does.
 		askedOfLate := slices.ContainsFunc(c.Given, func(g *usage.Given) bool {
@@ -150,8 +157,8 @@ func (c *commander) remedies(cluster string) (commands []usage.Command) {
 		switch alive, retired := n.host.Reachable(), report.Retired.Has(index); {
 		case alive && (retired || report.Drained.Has(index)):
 			crew(usage.Enlist, "", index)
-		case !alive && !retired && !askedOfLate:
-			commands = append(commands, usage.Command{Verb: usage.Retire, Machine: index})
+		case !alive && (!retired || slices.ContainsFunc(report.Apps, awaitsWord)) && !askedOfLate:
+			commands = append(commands, usage.Command{Verb: usage.Retire, Machine: index, SwitchedOff: true})
 		}
 	}
 	return commands
@@ -224,7 +231,7 @@ func (c *commander) readGround() {
 func (c *commander) soFar() *usage.Log {
 	c.Now, c.Faults, c.Near, c.Upgraded = c.now(), c.scenario.Felt(c.played), c.near, len(c.upgrades.planned) > 0
 	c.AloneUntil = c.aloneUntil()
-	c.Backup, c.Restored = c.restorer.taken, c.restorer.lost
+	c.Backup, c.Restored, c.Doubted = c.restorer.taken, c.restorer.lost, c.doubted
 	c.Overrides = map[string][]time.Duration{}
 	for _, e := range c.log.Events() {
 		if e.Kind == record.Override {

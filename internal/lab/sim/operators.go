@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lodestar/api"
@@ -83,8 +84,10 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 		operator.Ahead = scenario.Epoch.Add(r.now()).Sub(n.custody.Now())
 		owedResume := r.owesResume
 		n.ground.Submit(operator, r.neverAhead.mark(submission), func(saved api.Saved, err error) {
-			if len(submission.Secrets) > 0 && (owedResume || r.owesResume) && asksToResumeKeys(err) {
-				r.resumeKeys(n)
+			if (owedResume || r.owesResume) && (len(submission.Secrets) > 0 && asksToResumeKeys(err) || doubtsQuota(err)) {
+				if r.resumeKeys(n); doubtsQuota(err) {
+					r.resubmitted[op] = fmt.Sprint("op-", op.Line, "-at-", r.now().Milliseconds())
+				}
 				finish(play.Answer{})
 				return
 			}
@@ -200,6 +203,9 @@ func (rd *reader) note(status api.Status, asked time.Duration) {
 		rd.run.noteJob(status)
 		return
 	}
+	if r := rd.run; r.doubted != 0 && asksForDeploy(status) {
+		r.witness(record.Event{Kind: record.Undeployed, Asked: record.Seconds(r.doubted), T: record.Seconds(r.now()), Cluster: status.Cluster, App: status.App})
+	}
 	reading := play.ReadingOf(status)
 	reading.Replica, reading.Asked, reading.Answered = rd.index, asked, rd.run.now()
 	if status.Observed != nil || !rd.run.vouched { // after a vouch, status is rightly unknown
@@ -269,4 +275,16 @@ func (r *run) install(op *scenario.Op, done func(play.Answer)) {
 			}
 		})
 	})
+}
+
+// asksForDeploy reports whether a row says that its floor is above every generation. The ground says
+// so of a generation that has not begun, and the cluster of one that a surviving disk remembers.
+func asksForDeploy(status api.Status) bool {
+	if seen := status.Observed; seen != nil && seen.Generation == status.Desired.Generation {
+		var floor uint64
+		if _, err := fmt.Sscanf(seen.Reason, "nothing starts until generation %d or", &floor); err == nil && floor > seen.Generation {
+			return true
+		}
+	}
+	return strings.HasPrefix(status.Pending, "nothing starts, since both")
 }

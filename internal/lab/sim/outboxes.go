@@ -141,12 +141,12 @@ func (r *run) computers(cluster string) (all []*node) {
 	return append(all, r.machinesOf(cluster)...)
 }
 
-// copies is how many the cluster owes each crate. A computer that is added counts only once the cluster has heard of it, so this goes by those installed.
-func (s *shipper) copies() int {
+// copies is how many the cluster owes a crate that was first synced at some time. A computer that is added counts only once the cluster has heard of it, so this goes by those installed.
+func (s *shipper) copies(synced time.Duration) int {
 	machines := s.scenario.Cluster(s.Cluster).Machines
 	inService := max(s.scenario.Small[s.Cluster], machines)
 	for index := range machines {
-		if s.retirees[machineOf(s.Cluster, index)] {
+		if s.retirees[machineOf(s.Cluster, index)] > synced {
 			inService--
 		}
 	}
@@ -166,7 +166,7 @@ func (r *run) witnessTaking(cluster string, label message.Crate, files []crate.F
 			continue
 		}
 		syncs := r.catalog.Shelf.Syncs(label.Release)
-		if len(syncs) < s.copies() {
+		if len(syncs) == 0 || len(syncs) < s.copies(syncs[0]) {
 			s.broke(score.Saved, "gave up %s at %.0f s, when only one computer had synced it", files[0].Name, r.now().Seconds())
 		}
 		r.world.Logger("lab").Info("a crate was taken", "cluster", cluster, "crate", label.Release.Short(), "box", label.Box, "order", label.Order, "files", label.Files, "newest", files[0].Name)
@@ -309,7 +309,7 @@ func (s *shipper) checkLeft(allCame bool) string {
 		}
 		return ""
 	}
-	if allCame && holders+successors < min(s.copies(), up) && s.lostDisks(s.Cluster, newest.safe) < s.copies() {
+	if allCame && holders+successors < min(s.copies(s.now()), up) && s.lostDisks(s.Cluster, newest.safe) < s.copies(newest.safe) {
 		return fmt.Sprintf("keeps its newest crate on %d computers", holders)
 	}
 	return ""

@@ -59,10 +59,10 @@ func (r *run) retire(o Override) {
 	if len(o.Gone) == 0 {
 		return
 	}
-	r.retirees[machineOf(o.Cluster, o.Gone[0])] = true
+	r.retirees[machineOf(o.Cluster, o.Gone[0])] = usage.Never
 	retired, given := false, &usage.Given{}
 	if r.commander != nil {
-		given = r.commander.note(usage.Command{At: r.now(), Verb: usage.Retire, Clusters: []string{o.Cluster}, Crew: true, Machine: o.Gone[0]})
+		given = r.commander.note(usage.Command{At: r.now(), Verb: usage.Retire, Clusters: []string{o.Cluster}, Crew: true, Machine: o.Gone[0], SwitchedOff: true})
 	}
 	r.askControllers(o.Cluster, r.now(), func(c *cluster.Controller, succeeded func()) {
 		c.Assign(o.Gone[0], message.Retire, func(err error) {

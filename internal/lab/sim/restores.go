@@ -22,6 +22,9 @@ func (*runtime) RestoreFile(string) string { return "" }
 // DropRestoreFile implements agent.Restorer.
 func (*runtime) DropRestoreFile(string) {}
 
+// ProvideBox implements agent.Restorer.
+func (*runtime) ProvideBox(string, string) {}
+
 func (r *runtime) startRestore(in *instance) {
 	c := r.run.commander
 	in.load = &usage.Load{Cluster: r.cluster, App: in.App, Machine: r.machine, File: in.Env[spec.RestoreNameVariable], From: c.now(), Done: usage.Never}

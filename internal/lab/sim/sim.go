@@ -127,6 +127,8 @@ type run struct {
 	rescues       bool
 	rescued       time.Duration // when the crews last looked
 	vouched       bool
+	// doubted is the time of the last vouching that may have lost commands, or zero.
+	doubted time.Duration
 	// owesResume is set from a vouching until `keys resume`. Only then may the ground refuse secrets.
 	owesResume     bool
 	unfinished     int // people's tasks, which are being retried

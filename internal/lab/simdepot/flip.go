@@ -23,15 +23,16 @@ const (
 const manifestChunk = math.MaxUint32
 
 // Flip damages one drawn part, if there is any. Nobody knows until it is used or scrubbed.
-func (d *Depot) Flip(part Part, random *rand.Rand) bool {
+// It names the app of a release that it damages.
+func (d *Depot) Flip(part Part, random *rand.Rand) (app string, flipped bool) {
 	s := map[Part]*store{Chunk: d.releases, Manifest: d.releases, Patch: d.patches, File: d.installed}[part]
 	if len(s.order) == 0 {
-		return false
+		return "", false
 	}
 	id, chunk := s.order[random.IntN(len(s.order))], uint32(0)
 	switch {
 	case part == File && d.checked[id] > 0:
-		return false
+		return "", false
 	case part == Manifest:
 		chunk = manifestChunk
 	case part == Chunk:
@@ -39,7 +40,10 @@ func (d *Depot) Flip(part Part, random *rand.Rand) bool {
 	}
 	s.damage(id, chunk)
 	d.scrubLater()
-	return true
+	if s == d.releases {
+		app = d.release(id).app
+	}
+	return app, true
 }
 
 // Read checks a whole release, as a reader of all its chunks does.

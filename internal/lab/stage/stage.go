@@ -252,7 +252,7 @@ func (s *Stage) Lodestar(ctx context.Context, dir string, args ...string) (outpu
 	if err != nil {
 		return "", err
 	}
-	defer context.AfterFunc(ctx, func() { family.Signal(unix.SIGKILL, child.PID) })()
+	defer context.AfterFunc(ctx, func() { child.Signal(unix.SIGKILL) })()
 	text, err := io.ReadAll(reader)
 	<-child.Done
 	if err == nil && child.Status != 0 {

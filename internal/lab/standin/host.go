@@ -84,6 +84,6 @@ func (h *host) kill(n config.Node) {
 	child := h.running[n.Target()]
 	delete(h.running, n.Target())
 	h.mu.Unlock()
-	family.Signal(unix.SIGKILL, child.PID)
+	child.Signal(unix.SIGKILL)
 	<-child.Done
 }

@@ -14,32 +14,31 @@ const WindowPeriod, WindowLength = 3 * time.Hour, 90 * time.Minute
 
 // checkFreezes checks that nothing began in a freeze that the cluster had shown, or that was saved before it.
 func (p *placement) checkFreezes() {
-	if p.skewed() {
-		return
-	}
 	for _, freeze := range only(p.site.given(Never, Freeze), (*Given).accepted) {
-		from, until := p.frozen(freeze)
 		shown := Never
 		if look := first(p.looks, func(l Look) bool { return l.Report.Calendar.Has(freeze.Freeze) }); look.To != 0 {
 			shown = look.From
 		}
+		from, until := p.frozen(freeze, shown)
 		for _, in := range p.intents {
 			known := shown
 			if slices.Index(p.log.Given, in.Given) > slices.Index(p.log.Given, freeze) {
 				known = 0
 			}
-			if after, by := p.beganBetween(in); max(from, known) <= after && by < until && !p.breaksFreeze(in) {
+			if after, by := p.beganBetween(in); max(from, known) <= after && by < until && !p.breaksFreeze(in) && !p.skewedBy(by) {
 				p.broke(score.Ordered, by, "generation %d began during freeze %d", in.Generation, freeze.Freeze)
 			}
 		}
-		p.checkFrozenRestarts(from, until)
+		if !p.skewedBy(until) {
+			p.checkFrozenRestarts(from, until)
+		}
 	}
 }
 
-// frozen is the time in which a freeze certainly stood on the ground.
-func (p *placement) frozen(freeze *Given) (from, until time.Duration) {
+// frozen is the time in which a freeze certainly stood. One that a restore has lost stands if the cluster has shown it, and has forgotten nothing since.
+func (p *placement) frozen(freeze *Given, shown time.Duration) (from, until time.Duration) {
 	from, until = freeze.At+freeze.Staged, freeze.At+freeze.Staged+freeze.For
-	if p.lost(freeze) {
+	if p.lost(freeze) && (shown > p.log.Restored || p.mayHaveForgotten(shown, until)) {
 		until = min(until, p.log.Restored)
 	}
 	for _, lift := range only(p.site.given(Never, Lift), func(g *Given) bool { return g.Lifts == freeze.Freeze }) {
@@ -93,7 +92,7 @@ func (p *placement) checkWindows() {
 	for _, in := range only(p.intents, func(in *intent) bool { return in.Verb == Deploy && in.settings.Window && !p.breaksFreeze(in) }) {
 		after, by := p.beganBetween(in)
 		shut := by != Never && after/WindowPeriod == by/WindowPeriod && after%WindowPeriod >= WindowLength
-		if shut && !p.skewed() && !p.mayHaveForgotten(0, by) {
+		if shut && !p.skewedBy(by) && !p.mayHaveForgotten(0, by) {
 			p.broke(score.Ordered, by, "generation %d began outside its window", in.Generation)
 		}
 	}

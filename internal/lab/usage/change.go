@@ -8,7 +8,7 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// checkChanges checks that neither deploy of a change began before the other had arrived, unless its cluster lost its record.
+// checkChanges checks that neither deploy of a change began before the other had arrived.
 // That the user waits for what it needs is for checkGates.
 // It also checks that an app whose data may have changed is never reverted for the other.
 func (p *placement) checkChanges() {
@@ -19,9 +19,9 @@ func (p *placement) checkChanges() {
 		process := first(p.processes, func(process *Process) bool { return process.Generation == in.Generation })
 		// A controller may have lost the only copy since the generation began.
 		lostCopy := func(f scenario.Fault) bool {
-			return f.Target.Site == p.cluster && f.Target.Role == scenario.Controller && f.At <= process.From && f.At+f.For+lookEvery >= p.began(in)-lookEvery
+			return f.Target.Site == p.cluster && f.Target.Role == scenario.Controller && hindersNodes(f) && touches(f, p.began(in)-2*lookEvery, process.From)
 		}
-		if process != nil && process.Early && !slices.ContainsFunc(p.log.Faults, lostCopy) && !p.mayHaveRebuiltSince(in, process.From) {
+		if process != nil && process.Early && !slices.ContainsFunc(p.log.Faults, lostCopy) {
 			p.broke(score.Ordered, process.From, "%v started before generation %d of %s, in the same change, had arrived", process, in.With.Generation, in.With.App)
 		}
 		reverted := p.firstShown(func(s message.AppStatus) bool { return s.Generation == in.Generation && s.Cause == message.WithGroup })

@@ -11,10 +11,10 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// Check judges everything that has happened. A cluster that was put back from images is judged only until
-// those were taken, since nothing is promised of the way from there. Unfinished judges where it has led.
+// Check judges everything that has happened. A cluster that was put back from images is not
+// judged until it has caught up. Unfinished judges where it has led.
 func Check(log *Log) []score.Finding {
-	return judge(log, (*site).imaged, []func(*site){(*site).checkCrewsWord, (*site).checkFiles}, []func(*placement){
+	return judge(log, true, []func(*site){(*site).checkCrewsWord, (*site).checkFiles}, []func(*placement){
 		(*placement).checkStarts, (*placement).checkOrder, (*placement).checkFloors, (*placement).checkOutcomes,
 		(*placement).checkGates, (*placement).checkAddresses, (*placement).checkPromptness, (*placement).checkHolds,
 		(*placement).checkMachines, (*placement).checkAvailability, (*placement).checkRestarts,
@@ -24,11 +24,11 @@ func Check(log *Log) []score.Finding {
 	})
 }
 
-// judge applies rules to each cluster, and keeps what they find before some time.
-func judge(log *Log, until func(*site) time.Duration, siteRules []func(*site), appRules []func(*placement)) (findings []score.Finding) {
+// judge applies rules to each cluster.
+func judge(log *Log, onTheWay bool, siteRules []func(*site), appRules []func(*placement)) (findings []score.Finding) {
 	for _, cluster := range slices.Sorted(maps.Keys(log.Looks)) {
 		s := newSite(log, cluster)
-		s.judgedUntil = until(s)
+		s.onTheWay = onTheWay
 		for _, rule := range siteRules {
 			rule(s)
 		}

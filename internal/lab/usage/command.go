@@ -98,6 +98,8 @@ type Command struct {
 	Clusters []string `json:",omitempty"`
 	Crew     bool     `json:",omitempty"`
 	Machine  int      `json:",omitempty"`
+	// SwitchedOff is said of a machine that is retired.
+	SwitchedOff bool `json:",omitempty"`
 
 	// Version names a deploy's release and environment. Deploys with the same one differ only in
 	// settings that restart nothing.

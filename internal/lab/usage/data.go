@@ -24,18 +24,15 @@ func (p *placement) checkReplicas() {
 			continue
 		}
 		before, owner, t := last[process.Replica], owners[process.Data], process.From
-		// A machine that has missed its retirement restarts its replica, which has another home by then.
-		if before != nil && before.Machine != process.Machine && p.predecessor(process) != nil && p.suffered(process.Machine, t-lookEvery, t, scenario.CrashApps) {
-			continue
-		}
 		last[process.Replica], owners[process.Data] = process, process
 		if owner != nil && owner.Replica != process.Replica && !p.wasStateless(owner, process) && !p.suffered(process.Machine, owner.From, t, scenario.StaleDisk) {
 			p.broke(score.Whole, t, "%v started on the data of replica %s", process, owner.Replica)
 		}
 		switch {
-		case before == nil || p.gaveUp(before, process):
-		case before.runsAt(t) && !process.Once && !before.Once:
+		case before == nil:
+		case before.runsAt(t) && !process.Once && !before.Once && !p.mayOutlive(before, process):
 			p.broke(score.Whole, t, "%v started while it ran on machine %d", process, before.Machine)
+		case p.gaveUp(before, process):
 		case before.Data != process.Data:
 			p.broke(score.Whole, t, "%v started without its data, which it had on machine %d", process, before.Machine)
 		case p.wentBackUntold(before, process):
@@ -57,12 +54,23 @@ func (p *placement) wentBackUntold(before, next *Process) bool {
 	return noted && slices.ContainsFunc(p.faults, undoes) && !told
 }
 
+func (p *placement) purgedBetween(before, next *Process) bool {
+	return slices.ContainsFunc(p.intents, func(in *intent) bool {
+		return in.Purge && before.Generation < in.Generation && in.Generation < next.Generation
+	})
+}
+
+// mayOutlive reports whether a replica's process may run beside its next one: someone has said that its
+// machine is off, or the two are not the same replica, since the app was purged or stateless in between.
+func (p *placement) mayOutlive(before, next *Process) bool {
+	saidOff := func(g *Given) bool { return g.Machine == before.Machine && g.SwitchedOff }
+	return slices.ContainsFunc(p.site.given(next.From, Retire), saidOff) || p.purgedBetween(before, next) || p.wasStateless(before, next)
+}
+
 // gaveUp reports whether someone gave up the data of a replica's process before its next one, or was told of its loss.
 func (p *placement) gaveUp(before, next *Process) bool {
 	number, _ := strconv.Atoi(before.Replica) // the agent wrote it
-	purged := slices.ContainsFunc(p.intents, func(in *intent) bool {
-		return in.Purge && before.Generation < in.Generation && in.Generation < next.Generation
-	})
+	purged := p.purgedBetween(before, next)
 	// Lowering replicas leaves the higher numbers' data only until a lower one needs the machine.
 	lowered := slices.ContainsFunc(p.intents, func(in *intent) bool {
 		return in.Verb == Deploy && in.From < next.From && in.settings.Replicas <= number
@@ -76,9 +84,14 @@ func (p *placement) gaveUp(before, next *Process) bool {
 	oldDirectory := next.Found && next.Machine == before.Machine && p.suffered(before.Machine, before.From, next.From, scenario.StaleDisk)
 	wiped := p.suffered(before.Machine, before.From, next.From, scenario.Wipe, scenario.StaleDisk)
 	told := wiped && (p.toldOfLoss(before.From, next.From) || p.nobodyKnows(before, next))
-	decided := slices.ContainsFunc(p.given(next.From, Adopt, Discard), func(g *Given) bool { return !g.Crew || g.To >= before.From })
+	decided := p.mayHaveDecided(before.Machine, before.From, next.From, Discard) || p.mayHaveDecided(next.Machine, before.From, next.From, Adopt)
 	givenUp := purged || lowered && setAside || decided || p.mayHaveRetired(before.Machine, before.From, next.From)
 	return givenUp || unsynced || oldDirectory && !p.wentBackUntold(before, next) || told || p.wasStateless(before, next)
+}
+
+// mayHaveDecided reports whether the cluster may have carried out a person's word on a machine's data in some time.
+func (p *placement) mayHaveDecided(machine int, from, to time.Duration, verb Verb) bool {
+	return slices.ContainsFunc(p.given(to, verb), func(g *Given) bool { return g.Machine == machine && p.mayHaveActed(g, from, to) })
 }
 
 // toldOfLoss reports whether status said in some time, or just after it, that data is lost. A further loss of disks may take that word too.
@@ -89,21 +102,17 @@ func (p *placement) toldOfLoss(from, to time.Duration) bool {
 }
 
 // nobodyKnows reports whether all word of a replica's data may have gone with the cluster's disks: the
-// ground had heard of no generation that ran on it, or not of the crew's retirement of the machine that it returns to.
+// ground had not heard of the crew's retirement of the machine that it returns to.
 // An empty disk shows that something may be gone, so this takes an old one.
 func (p *placement) nobodyKnows(before, next *Process) bool {
 	if !p.suffered(before.Machine, before.From, next.From, scenario.StaleDisk) {
 		return false
 	}
-	heardOfRun := slices.ContainsFunc(p.log.Successes, func(s Success) bool {
-		onThatData := func(e *Process) bool { return e.Generation == s.Generation && e.Data == before.Data && e.Replica != "" }
-		return s.Cluster == p.cluster && s.App == p.app && p.groundKnew(s.At, before.To) && slices.ContainsFunc(p.processes, onThatData)
-	})
 	retiredUnheard := slices.ContainsFunc(p.site.given(before.From, Retire), func(g *Given) bool {
 		tells := func(r Report) bool { return r.Cluster == p.cluster && r.AsOf > g.To && p.groundKnew(r.At, before.To) }
 		return g.Crew && g.Machine == next.Machine && !slices.ContainsFunc(p.log.Reports, tells)
 	})
-	return !heardOfRun && p.mayHaveForgotten(before.From, next.From) || retiredUnheard && p.returnsToUnmarkedData(before, next)
+	return retiredUnheard && p.returnsToUnmarkedData(before, next)
 }
 
 // returnsToUnmarkedData reports whether a replica's new home was lost with the cluster's memory, and it starts on

@@ -1,7 +1,6 @@
 package usage
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -54,7 +53,7 @@ func (s *site) wrongModel(process *Process) string {
 	if len(brings) == 0 {
 		return "which this cluster was never given"
 	}
-	if s.mayHaveForgotten(0, t) || web.predecessor(process) != nil && s.disturbed(t, t) || web.startedLate(process) {
+	if web.predecessor(process) != nil && s.mayLackPermits(t) || web.startedLate(process) {
 		return ""
 	}
 	newest, code := brings[len(brings)-1], web.deploysOf(process.Version)[0]
@@ -72,6 +71,7 @@ func (s *site) wrongModel(process *Process) string {
 	switch user := newest.With; {
 	case steady(runsLater):
 		return "after a newer one had settled"
+	case s.mayHaveForgotten(code.From, t): // the model that this code had may have gone with the disks
 	case user != nil && user.Generation > process.Generation && steady(isNewest) && model.lastGood(newest.From) != nil:
 		return "which changed together with newer code"
 	}
@@ -134,10 +134,13 @@ func (s *site) checkFilesAtRest() {
 		return
 	}
 	status, user := look.app(Model), look.app(Web)
+	if problem := model.misreported(status); problem != "" {
+		model.broke(score.NeverDropped, now, "%s; %s", problem, describe(status))
+	}
 	if awaitsUser := status.State == message.RollingOut && status.Stuck || status.Probation.Open(); awaitsUser && user.Stuck { // the user's own rules judge that
 		return
 	}
-	if problem := cmp.Or(model.undelivered(look, status), model.misreported(status)); problem != "" {
+	if problem := model.undelivered(look, status); problem != "" {
 		model.broke(score.NeverDropped, now, "%s; %s", problem, describe(status))
 	}
 	if user.State != message.Running || strings.Contains(user.Note, "it keeps") && (status.Release == 0 || slices.ContainsFunc(model.intents, func(in *intent) bool { return in.With != nil })) {

@@ -26,7 +26,28 @@ func (p *placement) checkFloors() {
 
 func (p *placement) mayHaveForgottenFloor(floor uint64) bool {
 	in, stated := p.intent(floor), p.firstShown(func(s message.AppStatus) bool { return s.Floor == floor })
-	return in != nil && p.mayHaveRebuiltSince(in, stated)
+	if in == nil {
+		return p.lostAtBothEnds(stated)
+	}
+	return p.mayHaveRebuiltSince(in, stated)
+}
+
+// lostAtBothEnds reports whether, by some time, a restored ground has had to rebuild the cluster's record, and had shown no report from before that.
+func (p *placement) lostAtBothEnds(by time.Duration) bool {
+	restored := p.log.Doubted
+	heardFirst := func(r Report) bool {
+		return r.Cluster == p.cluster && restored < r.At && r.At < by && !p.changedEpoch(restored, r.At)
+	}
+	return restored != 0 && p.intents[0].From < restored && p.changedEpoch(restored, by) && p.mayHaveRebuiltSince(p.intents[0], by) && !slices.ContainsFunc(p.log.Reports, heardFirst)
+}
+
+// awaitsDeploy reports whether every generation is rightly below the floor, and an alert asks for another.
+func (p *placement) awaitsDeploy(status message.AppStatus) bool {
+	newest := p.intents[len(p.intents)-1]
+	below := newest.From < p.log.Doubted && (status.App == "" || status.Floor > newest.Generation)
+	return below && p.lostAtBothEnds(p.log.Now) && slices.ContainsFunc(p.log.Ground.Alerts, func(a api.Alert) bool {
+		return a.Cluster == p.cluster && a.App == p.app && a.Kind == api.GenerationLost
+	})
 }
 
 // mayHaveRebuiltSince reports whether, between an intent and some time, keepers that were lost or silent called for a new epoch.

@@ -42,7 +42,9 @@ type Log struct {
 	Upgraded bool
 	// The ground has forgotten what it saved from Backup until Restored.
 	Backup, Restored time.Duration
-	Ground           Ground
+	// Doubted is when it was last vouched for with a single log, and so could not know what it had forgotten.
+	Doubted time.Duration
+	Ground  Ground
 }
 
 // Given is a command that was given, and its answer.
@@ -176,6 +178,9 @@ func describe(s message.AppStatus) string {
 		text += fmt.Sprintf(", on probation (%q)", s.Probation.Waits)
 	} else if s.Cause == message.OnProbation {
 		text += ", after its probation"
+	}
+	if s.Runs.Failing {
+		text += ", its runs fail"
 	}
 	for _, w := range s.Waiting {
 		text += fmt.Sprintf(", %d waits (%v)", w.Generation, w.Reason)

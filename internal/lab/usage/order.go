@@ -85,27 +85,11 @@ func (p *placement) checkOrder() {
 				p.broke(score.Ordered, process.From, "%v ran after generation %d had acted", process, earlier.Generation)
 			}
 		}
-		passed := p.firstShown(func(s message.AppStatus) bool {
-			return s.Generation > process.Generation && s.State.Settled() && !p.lostAtBothEnds(s.Generation, process)
-		})
-		// A machine that can ask nobody restarts what crashes, and one that was frozen starts late.
-		alone := p.predecessor(process) != nil && p.disturbed(process.From, process.From) || p.startedLate(process)
-		if passed < process.From && !alone && len(p.log.Overrides[p.cluster]) == 0 {
+		passed := p.firstShown(func(s message.AppStatus) bool { return s.Generation > process.Generation && s.State.Settled() })
+		if passed < process.From && !p.startedLate(process) {
 			p.broke(score.Ordered, process.From, "%v started after a newer generation had settled", process)
 		}
 	}
-}
-
-// lostAtBothEnds reports whether a process is of the ground's backup, and nobody knew of a newer generation at its start: the
-// restore has taken that from the ground, which has shown no report of this cluster since, and the cluster has lost every disk after it began.
-func (p *placement) lostAtBothEnds(generation uint64, process *Process) bool {
-	newer, own, by := p.intent(generation), p.intent(process.Generation), process.From
-	if newer == nil || !p.lost(newer.Given) || own == nil || own.From > p.log.Backup || by < p.log.Restored {
-		return false
-	}
-	heard := func(r Report) bool { return r.Cluster == p.cluster && p.log.Restored < r.At && r.At < by }
-	begun := p.firstShown(func(s message.AppStatus) bool { return s.Generation == generation })
-	return !slices.ContainsFunc(p.log.Reports, heard) && p.lostEveryDisk(begun, by)
 }
 
 // mayBeGivenUp reports whether the cluster may rightly have stopped waiting for a process by some time.
@@ -153,10 +137,11 @@ func (p *placement) mayFail(in *intent) bool {
 	lone := slices.ContainsFunc(p.looksAround(in.From, over), func(l Look) bool { return l.Report.Machines == 1 })
 	unequipped := settings.Kubernetes && (lone || len(p.site.given(over, Retire)) > 0)
 	// A restored ground may have chosen the wrong release to go back to.
-	guessed := in.Verb != Deploy && p.log.Restored != 0
+	guessed := in.Verb != Deploy && in.To >= p.log.Restored && slices.ContainsFunc(p.intents, func(other *intent) bool { return p.lost(other.Given) })
 	// A hook whose machine was retired, or that a cluster may have run and forgotten, has an unknown outcome.
-	unknown := (settings.Job || settings.Hook != "") && (p.mayHaveForgotten(0, over) || len(p.site.given(over, Retire)) > 0 || p.changedEpoch(in.From, over))
-	return flawed || misplaced || unequipped || guessed || unknown || p.disturbed(in.From, over) || len(p.given(over, Revert)) > 0
+	unknown := (settings.Job || settings.Hook != "") && (p.mayHaveForgotten(in.From, over) || len(p.site.given(over, Retire)) > 0 || p.changedEpoch(in.From, over))
+	reverted := slices.ContainsFunc(p.given(over, Revert), func(g *Given) bool { return g.To >= in.From })
+	return flawed || misplaced || unequipped || guessed || unknown || reverted || p.disturbed(in.From, over)
 }
 
 // changedEpoch reports whether the cluster's epoch changed in some time.

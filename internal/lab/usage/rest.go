@@ -14,7 +14,7 @@ import (
 // Unfinished says what has yet to end. It is for a time when the commands and faults are over,
 // the holds lifted, and the machines back in service. It must then come to be empty.
 func Unfinished(log *Log) []score.Finding {
-	return judge(log, func(*site) time.Duration { return Never }, []func(*site){(*site).checkLeads, (*site).checkAnswered, (*site).checkFilesAtRest}, []func(*placement){(*placement).checkAtRest})
+	return judge(log, false, []func(*site){(*site).checkLeads, (*site).checkAnswered, (*site).checkFilesAtRest}, []func(*placement){(*placement).checkAtRest})
 }
 
 func (s *site) checkLeads() {
@@ -46,6 +46,8 @@ func (p *placement) checkAtRest() {
 	status := look.app(p.app)
 	if newest := p.intents[len(p.intents)-1]; status.App == "" && newest.Purge && p.outcome(newest.Generation).State == api.StateRemoved {
 		return // a purged app leaves the reports
+	} else if p.awaitsDeploy(status) {
+		return
 	}
 	for _, problem := range []string{p.undelivered(look, status), p.misrun(look, status), p.unfollowed(look, status), p.misreported(status)} {
 		if problem != "" {
@@ -57,11 +59,7 @@ func (p *placement) checkAtRest() {
 
 // undelivered says why the newest generation should have come further than it has.
 func (p *placement) undelivered(look Look, status message.AppStatus) string {
-	if slices.ContainsFunc(p.log.Given, func(g *Given) bool { return g.App == p.app && p.lost(g) }) {
-		return "" // the manual says to deploy it again
-	}
-	newest := p.intents[len(p.intents)-1]
-	if status.Generation != newest.Generation && !slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool { return w.Generation == newest.Generation }) {
+	if kept := only(p.intents, func(in *intent) bool { return !p.lost(in.Given) }); len(kept) > 0 && !p.hasArrived(kept[len(kept)-1], status) {
 		return "the newest generation has not arrived"
 	}
 	for _, w := range slices.Backward(status.Waiting) {
@@ -79,6 +77,18 @@ func (p *placement) undelivered(look Look, status message.AppStatus) string {
 	return ""
 }
 
+// hasArrived reports whether a cluster has a generation, or has passed it with one that the ground has lost.
+func (p *placement) hasArrived(in *intent, status message.AppStatus) bool {
+	reached := status.Generation
+	if seen := p.observed(); seen != nil && reached == 0 && seen.Generation > in.Generation { // misreported judges what it has forgotten since
+		reached = seen.Generation
+	}
+	if p.intent(reached) != nil && reached >= in.Generation {
+		return true
+	}
+	return slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool { return w.Generation == in.Generation })
+}
+
 // awaitsDecision reports whether a cluster starts nothing of an app, since it has lost the outcome of a required generation.
 func awaitsDecision(status message.AppStatus) bool {
 	return slices.ContainsFunc(status.Waiting, func(w message.Waiting) bool { return w.Reason == message.ForDecision })
@@ -91,10 +101,10 @@ func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status
 	switch reason {
 	case message.ForResume:
 		withdrawn := in != p.intents[len(p.intents)-1] && in.Verb == Remove
-		return withdrawn || p.steered(in, Pause, Never) || in.wave > 1 && (in.Manual || !p.succeededOnCanaries(in))
+		return withdrawn || p.steered(in, Pause, Never) || in.wave > 1 && (in.Manual || p.lost(in.Given) || !p.succeededOnCanaries(in))
 	case message.ForRelease: // the ground need not send one that is held back behind a newer generation
 		heldBack := in.wave > 1 || p.steered(in, Pause, Never) || in.origin != nil && (in.origin.Needed != 0 || in.origin.settings.Uses || in.App == Model && in.With != nil)
-		return heldBack && in != p.intents[len(p.intents)-1]
+		return heldBack && in != p.intents[len(p.intents)-1] || p.lost(in.Given)
 	case message.ForNeed:
 		if in.origin != nil && in.origin.settings.Uses {
 			return p.mayAwaitModel(in, look.app(Model))
@@ -110,7 +120,12 @@ func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status
 	case message.ForSecond:
 		return in.First
 	case message.ForDecision:
-		return p.changedEpoch(0, p.log.Now) || p.log.Restored != 0
+		if in.Required && in.settings.Hook != "" && p.changedEpoch(in.From, p.log.Now) { // its own hook may have run
+			return true
+		}
+		return slices.ContainsFunc(p.intents, func(required *intent) bool {
+			return required.Required && required.Generation < in.Generation && (p.lost(required.Given) || p.changedEpoch(required.From, p.log.Now))
+		})
 	}
 	return false
 }
@@ -134,7 +149,13 @@ func (p *placement) mayStick(look Look, status message.AppStatus) bool {
 	return slices.ContainsFunc(p.intents, func(in *intent) bool {
 		matters := p.app != Model && in.Verb == Deploy && (current == nil || current.origin == nil || current.origin == in || status.Reverting)
 		s := in.settings
-		return matters && (room(s, look) == 0 || s.Port != 0 || p.mayBeCrowdedOut(s) || s.mayMisfitHome() || s.Needs)
+		if !matters {
+			return false
+		}
+		clashes := s.Port != 0 && slices.ContainsFunc(p.apps[Other(p.app)].intents, func(other *intent) bool { return other.settings.Port == s.Port })
+		needed := look.app(Other(p.app))
+		unserved := s.Needs && needed.Healthy+needed.Old == 0
+		return room(s, look) == 0 || clashes || p.mayBeCrowdedOut(s) || s.mayMisfitHome() || unserved
 	})
 }
 
@@ -142,7 +163,7 @@ func (p *placement) mayStick(look Look, status message.AppStatus) bool {
 func (p *placement) misrun(look Look, status message.AppStatus) string {
 	now, current := p.log.Now, p.intent(status.Generation)
 	live := only(p.processes, func(process *Process) bool { return !process.Once && process.runsAt(now) })
-	leftInPlace := status.State == message.Failed && (current == nil || current.origin == nil || current.origin.settings.HoldsOnFailure)
+	leftInPlace := status.State == message.Failed && (current == nil || current.origin == nil || current.origin.settings.HoldsOnFailure || p.inheritsHold(current))
 	if !status.State.Settled() || leftInPlace || current == nil || awaitsDecision(status) {
 		return ""
 	}
@@ -154,10 +175,12 @@ func (p *placement) misrun(look Look, status message.AppStatus) string {
 		return p.misreverted(look, status)
 	}
 	settings := current.origin.settings
+	due := now - time.Duration(settings.Every)*time.Minute - mending
+	awaitsNeed := settings.Needs && p.apps[Other(p.app)].downSince(look, due)
 	switch wanted := room(settings, look); {
 	case settings.Job && len(live) > 0:
 		return "an instance runs beside a job"
-	case settings.Every > 0 && !explained && !p.ranSince(current.origin.Version, now-time.Duration(settings.Every)*time.Minute-mending):
+	case settings.Every > 0 && !explained && !awaitsNeed && !p.ranSince(current.origin.Version, due):
 		return "its schedule does not run"
 	case settings.Job:
 	case slices.ContainsFunc(live, func(process *Process) bool { return process.Version != current.origin.Version }):
@@ -170,6 +193,27 @@ func (p *placement) misrun(look Look, status message.AppStatus) string {
 		return "it lacks replicas"
 	}
 	return ""
+}
+
+// inheritsHold reports whether a deploy follows one with onFailure: hold of which something has run, and no generation has succeeded since.
+func (p *placement) inheritsHold(in *intent) bool {
+	return in.Verb == Deploy && slices.ContainsFunc(p.intents, func(held *intent) bool {
+		ran := func(process *Process) bool {
+			return process.Generation == held.Generation && process.Version == held.Version
+		}
+		ends := func(later *intent) bool {
+			between := held.Generation <= later.Generation && later.Generation < in.Generation
+			return between && (later.Verb != Deploy || p.shownAs(later, message.Running) != Never)
+		}
+		return held.Generation < in.Generation && held.settings.HoldsOnFailure && slices.ContainsFunc(p.processes, ran) && !slices.ContainsFunc(p.intents, ends)
+	})
+}
+
+// downSince reports whether a service is shown as failed, and has had no healthy instance since some time.
+func (p *placement) downSince(look Look, t time.Duration) bool {
+	served := func(process *Process) bool { return !process.Once && process.Good < process.To && process.To > t }
+	status := look.app(p.app)
+	return status.State == message.Failed && status.Replicas > 0 && !slices.ContainsFunc(p.processes, served)
 }
 
 // machinesTaken counts the machines that fit some settings, but where the other app has their port or their room. One
@@ -219,7 +263,7 @@ func (p *placement) asksForDeploy(status message.AppStatus, seen *api.Observed) 
 
 // misreported says how the ground's status differs from the cluster's own.
 func (p *placement) misreported(status message.AppStatus) string {
-	seen := first(p.log.Ground.Rows, func(row api.Status) bool { return row.Cluster == p.cluster && row.App == p.app }).Observed
+	seen := p.observed()
 	forgotten := status.Generation == 0 && seen != nil && seen.Release != ""
 	asks := awaitsDecision(status) || forgotten && p.asksForDeploy(status, seen)
 	switch {
@@ -233,4 +277,8 @@ func (p *placement) misreported(status message.AppStatus) string {
 		return "the ground counts other instances"
 	}
 	return ""
+}
+
+func (p *placement) observed() *api.Observed {
+	return first(p.log.Ground.Rows, func(row api.Status) bool { return row.Cluster == p.cluster && row.App == p.app }).Observed
 }

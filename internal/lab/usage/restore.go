@@ -51,13 +51,24 @@ func (p *placement) checkRestores() {
 	}
 	for _, process := range p.processes {
 		t := process.From
-		if load := first(loads, func(l *Load) bool { return l.Data == process.Data }); load != nil && load.Done > t && len(p.given(t, Adopt)) == 0 {
+		if load := first(loads, func(l *Load) bool { return l.Data == process.Data }); load != nil && load.Done > t {
 			p.broke(score.Whole, t, "%v started on what %v had left unfinished", process, load)
 		}
-		if newest, kept := p.keptCopy(t); kept && process.Restores && !process.Found && len(p.given(t, Adopt)) == 0 && !p.purgedSince(newest, process) {
+		if newest, kept := p.keptCopy(t); kept && process.Restores && !process.Found && !p.followsAdoption(process) && !p.purgedSince(newest, process) {
 			p.broke(score.Whole, t, "%v started empty, although its cluster had %s to restore", process, newest.File)
 		}
 	}
+}
+
+// followsAdoption reports whether a process may be the first on its machine since someone adopted the data there.
+func (p *placement) followsAdoption(process *Process) bool {
+	var since time.Duration
+	for _, earlier := range p.processes {
+		if earlier.Machine == process.Machine && earlier.From < process.From {
+			since = earlier.From
+		}
+	}
+	return p.mayHaveDecided(process.Machine, since, process.From, Adopt)
 }
 
 // keptCopy is the newest that the cluster had taken a while before some time, if it has lost at most one disk since.

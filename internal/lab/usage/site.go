@@ -1,7 +1,6 @@
 package usage
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
 	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/message"
 )
 
 const (
@@ -20,6 +20,8 @@ const (
 	// mending is how long a fault can have effects after its end: a silent machine is replaced,
 	// and the new instances are proven.
 	mending = 20 * time.Minute
+	// rejoining is how long a node needs to find the others and catch up, while nothing hinders any.
+	rejoining = 2 * time.Minute
 )
 
 // site is one cluster, and what may excuse it.
@@ -30,8 +32,8 @@ type site struct {
 	faults   []scenario.Fault
 	apps     map[string]*placement
 	findings []score.Finding
-	// judgedUntil is the time from which findings are dropped, unless it is Never.
-	judgedUntil time.Duration
+	// onTheWay is set if findings are dropped while it is onOldImages.
+	onTheWay bool
 }
 
 func newSite(log *Log, cluster string) *site {
@@ -42,7 +44,7 @@ func newSite(log *Log, cluster string) *site {
 }
 
 func (s *site) broke(promise score.Promise, t time.Duration, format string, args ...any) {
-	if s.judgedUntil != Never && t >= s.judgedUntil {
+	if s.onTheWay && s.onOldImages(t) {
 		return
 	}
 	text := fmt.Sprintf("on %s at %.0f s: %s", s.cluster, t.Seconds(), fmt.Sprintf(format, args...))
@@ -61,7 +63,16 @@ func touches(f scenario.Fault, from, to time.Duration) bool { return f.At <= to 
 
 // disturbed reports whether any of the cluster's nodes suffered a fault, or its effects, in some time.
 func (s *site) disturbed(from, to time.Duration) bool {
-	return s.log.Upgraded || slices.ContainsFunc(s.faults, func(f scenario.Fault) bool { return touches(f, from-mending, to) })
+	return slices.ContainsFunc(s.faults, func(f scenario.Fault) bool { return touches(f, from-mending, to) })
+}
+
+// mayLackPermits reports whether a machine may have found nobody to permit a start at some time.
+func (s *site) mayLackPermits(t time.Duration) bool {
+	return slices.ContainsFunc(s.faults, func(f scenario.Fault) bool { return hindersNodes(f) && touches(f, t-rejoining, t) })
+}
+
+func hindersNodes(f scenario.Fault) bool {
+	return f.Kind != scenario.CrashApps && f.Kind != scenario.SkewClock
 }
 
 // suffered reports whether a machine had a fault in some time, of any kind unless some are given.
@@ -80,48 +91,72 @@ var (
 // mayHaveForgotten reports whether more disks were lost in some time than the promises assume,
 // or the crew gave up those that were silent.
 func (s *site) mayHaveForgotten(from, to time.Duration) bool {
-	const borne = 2
 	lost := only(s.faults, func(f scenario.Fault) bool { return slices.Contains(losingDisk, f.Kind) && touches(f, from, to) })
 	sole := slices.ContainsFunc(lost, s.hitsLoneVoter)
-	return len(lost) > borne || sole || slices.ContainsFunc(s.log.Overrides[s.cluster], func(t time.Duration) bool { return from <= t && t <= to })
+	return s.tooManyAtOnce(lost) || sole || slices.ContainsFunc(s.log.Overrides[s.cluster], func(t time.Duration) bool { return from <= t && t <= to })
 }
 
-// lostEveryDisk reports whether the cluster may have forgotten in some time, and each machine then
-// lost its disk or was out of reach. A controller that is alone shares its machine's.
-func (s *site) lostEveryDisk(from, to time.Duration) bool {
-	if from > to || !s.mayHaveForgotten(from, to) {
-		return false
-	}
-	for machine := range s.looksAround(from, to)[0].Report.Machines {
-		loses := func(f scenario.Fault) bool {
-			own := f.Target.Index == machine && (f.Target.Role == scenario.Machine || s.hitsLoneVoter(f))
-			return own && touches(f, from, to) && (f.Kind == scenario.Wipe || f.Kind == scenario.StaleDisk)
+// tooManyAtOnce reports whether some faults left more keepers without their disks at one moment than the cluster bears.
+func (s *site) tooManyAtOnce(lost []scenario.Fault) bool {
+	return slices.ContainsFunc(lost, func(last scenario.Fault) bool {
+		behind, borne := map[scenario.Target]bool{}, 3
+		for _, f := range lost {
+			if f.At > last.At || s.caughtUp(f) < last.At {
+				continue
+			}
+			for _, look := range s.looksAround(f.At, s.caughtUp(f)) {
+				keepers := look.Report.Keepers
+				if len(keepers.Controllers.Members())+len(keepers.Machines.Members()) < 7 {
+					borne = 2
+				}
+				if f.Target.Role != scenario.Machine || keepers.Number == 0 || keepers.Machines.Has(f.Target.Index) {
+					behind[f.Target] = true
+				}
+			}
 		}
-		if !slices.ContainsFunc(s.faults, loses) && !s.suffered(machine, to-mending, to) {
-			return false
+		return len(behind) > borne
+	})
+}
+
+// caughtUp is when a node has surely learnt again what it lost with its disk.
+func (s *site) caughtUp(loss scenario.Fault) time.Duration {
+	calm := loss.At + loss.For
+	for {
+		next := slices.IndexFunc(s.faults, func(f scenario.Fault) bool { return hindersNodes(f) && f.At <= calm+rejoining && f.At+f.For > calm })
+		if next < 0 {
+			return calm + rejoining
 		}
+		calm = s.faults[next].At + s.faults[next].For
 	}
-	return true
 }
 
 func (s *site) hitsLoneVoter(f scenario.Fault) bool {
 	return f.Target.Role == scenario.Controller && f.At < s.log.AloneUntil[s.cluster]
 }
 
-// imaged is the earliest time to which all of a cluster's computers were put back at once, or its only keeper was. It may be Never.
-func (s *site) imaged() time.Duration {
-	old, taken := map[time.Duration]int{}, Never
-	for _, f := range only(s.faults, func(f scenario.Fault) bool { return f.Kind == scenario.StaleDisk }) {
-		if old[f.At]++; old[f.At] > lan.Replicas || s.hitsLoneVoter(f) {
-			taken = min(taken, f.At-cmp.Or(f.By, f.At))
+// onOldImages reports whether all of a cluster's computers, or its only keeper, have been put back with nobody's word
+// by some time, and the cluster has yet to find that out and catch up.
+func (s *site) onOldImages(t time.Duration) bool {
+	old := map[time.Duration]int{}
+	return slices.ContainsFunc(s.faults, func(f scenario.Fault) bool {
+		if f.Kind != scenario.StaleDisk || f.Told || f.At > t {
+			return false
 		}
-	}
-	return taken
+		old[f.At]++
+		return (old[f.At] > lan.Replicas || s.hitsLoneVoter(f)) && !slices.ContainsFunc(s.looks, func(l Look) bool {
+			knows := slices.ContainsFunc(l.Report.Losses, func(loss message.Loss) bool { return loss.Kind == message.LostHistory })
+			return f.At < l.From && l.From < t-mending && knows && len(l.Report.Problems) == 0
+		})
+	})
 }
 
-// skewed counts every node's clock, since sites set theirs by their neighbours'.
-func (s *site) skewed() bool {
-	return slices.ContainsFunc(s.log.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.SkewClock && f.Target.Role != scenario.Machine })
+func (s *site) skewed() bool { return s.skewedBy(Never) }
+
+// skewedBy counts the relays' and the ground's clocks too, since a cluster sets its own by theirs. It may keep that error after they are right again.
+func (s *site) skewedBy(t time.Duration) bool {
+	return slices.ContainsFunc(s.log.Faults, func(f scenario.Fault) bool {
+		return f.Kind == scenario.SkewClock && f.At <= t && f.Target.Role != scenario.Machine && (f.Target.Role != scenario.Controller || f.Target.Site == s.cluster)
+	})
 }
 
 // lost reports whether the ground has been restored from a backup that may lack a command.
@@ -152,9 +187,10 @@ func (s *site) looksAround(from, to time.Duration) []Look {
 
 // mayHaveRetired reports whether a machine may have been retired at any moment of some time.
 func (s *site) mayHaveRetired(machine int, from, to time.Duration) bool {
-	// The ground's request arrives at a time that nobody witnesses. The crew's has taken effect
-	// once the cluster has mended, if ever, and the looks show it from then on.
-	asked := func(g *Given) bool { return g.Machine == machine && (!g.Crew || min(g.To, g.From+mending) >= from) }
+	// The crew's request has taken effect once the cluster has mended, if ever. The looks show either kind from then on.
+	asked := func(g *Given) bool {
+		return g.Machine == machine && (g.Crew && min(g.To, g.From+mending) >= from || !g.Crew && s.mayHaveActed(g, from, to))
+	}
 	return slices.ContainsFunc(s.given(to, Retire), asked) ||
 		slices.ContainsFunc(s.looksAround(from, to), func(l Look) bool { return l.Report.Retired.Has(machine) })
 }

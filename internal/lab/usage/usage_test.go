@@ -231,10 +231,10 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 			strike(l, scenario.PowerOff, 1, l.Processes[1].From)
 			l.Processes[3].Data, l.Processes[3].Found = 3, false
 		}},
-		{"an image excuses nothing from before it was taken", "without its data", true, func(l *usage.Log, excused bool) {
+		{"an image excuses nothing from before it is put back", "without its data", true, func(l *usage.Log, excused bool) {
 			l.AloneUntil = map[string]time.Duration{cluster: usage.Never}
 			controller := scenario.Target{Role: scenario.Controller, Site: cluster}
-			l.Faults = []scenario.Fault{{At: 5 * hour, Kind: scenario.StaleDisk, Target: controller, By: either(excused, 4*hour, hour)}}
+			l.Faults = []scenario.Fault{{At: either(excused, 2*hour, 5*hour), Kind: scenario.StaleDisk, Target: controller}}
 			l.Processes[3].Data, l.Processes[3].Found = 3, false
 		}},
 		{"an old record's rollout stays only below a floor", "has not ended", false, func(l *usage.Log, excused bool) {
@@ -270,30 +270,12 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 				l.Given[2].Targets[0].Wave, l.Given[2].Canaries = 2, []string{"mars"}
 			}
 		}},
-		{"an older generation starts only if neither end knows of the newer", "after a newer generation", false, func(l *usage.Log, excused bool) {
-			loseAtBothEnds(l)
-			l.Reports = []usage.Report{{At: l.Restored + either(excused, -time.Minute, time.Minute), Cluster: cluster}}
-		}},
-		{"a machine that keeps its disk knows of the newer generation", "after a newer generation", false, func(l *usage.Log, excused bool) {
-			if loseAtBothEnds(l); !excused {
-				l.Faults[0].Target.Role = scenario.Controller
-			}
-		}},
-		{"a damaged disk is not a lost one", "after a newer generation", false, func(l *usage.Log, excused bool) {
-			if loseAtBothEnds(l); !excused {
-				l.Faults[0].Kind, l.Faults[0].At = scenario.CorruptDisk, l.Restored
-			}
-		}},
-		{"only a generation in the backup starts again", "after a newer generation", false, func(l *usage.Log, excused bool) {
-			loseAtBothEnds(l)
-			l.Backup = either(excused, l.Backup, hour/2)
-		}},
 		{"the ground asks for a deploy of what both ends have lost", "asks for nothing", false, func(l *usage.Log, excused bool) {
 			if forgetAtBothEnds(l); !excused {
 				l.Ground.Rows[0].Observed.Reason = ""
 			}
 		}},
-		{"the ground's request for a deploy needs a restore", "asks for nothing", false, func(l *usage.Log, excused bool) {
+		{"the ground's request for a deploy needs a restore", "never dropped", false, func(l *usage.Log, excused bool) {
 			forgetAtBothEnds(l)
 			l.Backup = either(excused, l.Backup, l.Restored)
 			give(l, usage.Command{At: l.Restored, Verb: usage.Restart}) // something is lost either way
@@ -322,11 +304,6 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 				strike(l, scenario.StaleDisk, 1, 3*hour)
 			}
 		}},
-		{"an untold loss needs a ground that never heard", "without its data", true, func(l *usage.Log, excused bool) {
-			if loseEveryDiskUnnoticed(l); !excused {
-				groundHears(l, 2)
-			}
-		}},
 		{"a retired machine's data needs a ground that never heard of that", "started without its data", true, func(l *usage.Log, excused bool) {
 			retireAndReturn(l, hour).Crew = true
 			l.Reports = []usage.Report{{At: 2*hour + 10*time.Minute, AsOf: 2*hour + either(excused, -time.Minute, time.Minute), Cluster: cluster}}
@@ -335,14 +312,9 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 		{"a machine that was in reach knows that its data is stale", "without its data", true, func(l *usage.Log, excused bool) {
 			retireAndReturn(l, either(excused, hour, hour/2)).Crew = true
 		}},
-		{"an earlier generation on the same data counts as heard", "without its data", true, func(l *usage.Log, excused bool) {
-			if loseEveryDiskUnnoticed(l); !excused {
-				groundHears(l, 1)
-			}
-		}},
 		{"a restore forgets only what came after its backup", "without its data", true, func(l *usage.Log, excused bool) {
-			loseEveryDiskUnnoticed(l)
-			groundHears(l, 2)
+			retireAndReturn(l, hour).Crew = true
+			l.Reports = []usage.Report{{At: 2*hour + 10*time.Minute, AsOf: 2*hour + time.Minute, Cluster: cluster}}
 			l.Backup, l.Restored = 2*hour+either(excused, 5*time.Minute, 20*time.Minute), 2*hour+30*time.Minute
 		}},
 		{"another's drain brings back only an instance that was spare", "restart number 1", false, func(l *usage.Log, excused bool) {
@@ -357,14 +329,14 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 			give(l, usage.Command{At: either(excused, 3*hour, 3*hour-time.Second), Verb: usage.Drain, Crew: true})
 			restart(l, 3*hour)
 		}},
-		{"one app of a change starts early only once the record is rebuilt", "had arrived", false, func(l *usage.Log, excused bool) {
+		{"one app of a change seems early only if a controller may just have lost the other", "had arrived", false, func(l *usage.Log, excused bool) {
 			for machine := range 3 {
 				strike(l, scenario.Wipe, machine, 2*hour)
 			}
 			db := give(l, usage.Command{At: 2 * hour, Verb: usage.Deploy, Version: 1})
 			db.App, l.Given[1].With, l.Processes[2].Early = usage.DB, db, true
-			if excused {
-				l.Looks[cluster][1].Report.Epoch = 2
+			if l.Looks[cluster][1].Report.Epoch = 2; excused {
+				l.Faults[0].Target.Role = scenario.Controller
 			}
 		}},
 		{"a displaced version starts only as the next generation begins", "neither intended nor was ever good", false, func(l *usage.Log, excused bool) {
@@ -381,6 +353,25 @@ func TestAnExcuseCoversOnlyWhatThePromisesAllow(t *testing.T) {
 			give(l, usage.Command{At: 3 * hour, Verb: usage.Hold, Crew: true})
 			askAndAnswer(l, usage.Adopt, 4*hour)
 			restart(l, 4*hour+either(excused, time.Second, hour))
+		}},
+		{"the ground's discard gives up no later data", "without its data", true, func(l *usage.Log, excused bool) {
+			askAndAnswer(l, usage.Discard, either(excused, 3*hour, hour))
+			wipeMachine1(l)
+		}},
+		{"the ground's retirement gives up no later data", "without its data", true, func(l *usage.Log, excused bool) {
+			askAndAnswer(l, usage.Retire, either(excused, 3*hour, time.Minute))
+			wipeMachine1(l)
+		}},
+		{"an adoption gives up no other replica's data", "without its data", true, func(l *usage.Log, excused bool) {
+			give(l, usage.Command{At: 3 * hour, Verb: usage.Adopt, Machine: map[bool]int{true: 1, false: 0}[excused], Crew: true})
+			wipeMachine1(l)
+		}},
+		{"an adoption skips only the next restore", "started empty, although", true, func(l *usage.Log, excused bool) {
+			restoreFirst(l)
+			give(l, usage.Command{At: 3 * hour, Verb: usage.Discard, Machine: 1, Crew: true})
+			askAndAnswer(l, usage.Adopt, either(excused, 3*hour, time.Minute))
+			wipeMachine1(l)
+			l.Processes[len(l.Processes)-1].Restores = true
 		}},
 		{"a fault restarts only its own machine's instance", "restart number 1", false, func(l *usage.Log, excused bool) {
 			strike(l, scenario.KillAgent, map[bool]int{true: 1, false: 0}[excused], 3*hour)
@@ -501,6 +492,10 @@ func TestEachRuleFindsWhatIsPlantedForIt(t *testing.T) {
 		{"", true, func(l *usage.Log) { restoreFirst(l) }},
 		{"ran on data that was there", true, func(l *usage.Log) { restoreFirst(l).Found = true }},
 		{"had left unfinished", true, func(l *usage.Log) { restoreFirst(l).Done = usage.Never }},
+		{"had left unfinished", true, func(l *usage.Log) {
+			give(l, usage.Command{At: hour, Verb: usage.Adopt, Crew: true})
+			restoreFirst(l).Done = usage.Never
+		}},
 		{"passed over tuesday", true, func(l *usage.Log) { restoreFirst(l).File = "monday" }},
 		{"started empty, although", true, func(l *usage.Log) { restoreFirst(l); l.Processes[1].Restores = true }},
 		{"on a copy of its data", true, func(l *usage.Log) {
@@ -539,4 +534,28 @@ func TestEachRuleFindsWhatIsPlantedForIt(t *testing.T) {
 func loseEveryDiskUnnoticed(log *usage.Log) {
 	loseEveryDisk(log, false)
 	strike(log, scenario.StaleDisk, 1, 3*hour)
+}
+
+func TestAnUntoldLossIsFoundThoughTheGroundNeverHeardOfTheData(t *testing.T) {
+	log := soundLog(true)
+	if loseEveryDiskUnnoticed(log); !strings.Contains(fmt.Sprint(usage.Check(log)), "without its data") {
+		t.Errorf("the findings are %v", usage.Check(log))
+	}
+}
+
+func TestNoLossAtBothEndsExcusesAnOlderGeneration(t *testing.T) {
+	log := soundLog(false)
+	if loseAtBothEnds(log); !strings.Contains(fmt.Sprint(usage.Check(log)), "after a newer generation") {
+		t.Errorf("the findings are %v", usage.Check(log))
+	}
+}
+
+func TestALostCommandExcusesNoLaterDeploy(t *testing.T) {
+	log := soundLog(false)
+	log.Backup, log.Restored = hour+hour/2, 2*hour+hour/2
+	later := give(log, usage.Command{At: 3 * hour, Verb: usage.Deploy, Version: 3})
+	later.Generation, later.Targets = 1_000_001, []api.Target{{Name: cluster}}
+	if found := usage.Unfinished(log); !strings.Contains(fmt.Sprint(found), "has not arrived") {
+		t.Errorf("the findings are %v", found)
+	}
 }

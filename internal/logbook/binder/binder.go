@@ -60,6 +60,8 @@ type Config struct {
 	// Acknowledge tells a machine what is safe. OnDisks is called when Disks has changed. A relay needs neither.
 	Acknowledge func(machine int, seq uint64)
 	OnDisks     func()
+	// Away, if set, lists the machines whose events cannot come just now.
+	Away func() []logbook.Absence
 }
 
 // Binder is one node's.

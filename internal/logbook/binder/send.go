@@ -1,6 +1,7 @@
 package binder
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -174,7 +175,28 @@ func (b *Binder) contents(streams []logbook.Stream, withSamples bool) *logbook.C
 		b.turn = (b.turn + 1) % len(older)
 		contents.Streams = append(contents.Streams, b.extent(older[b.turn]))
 	}
+	if len(older) > listedStreams {
+		contents.Older = logbook.Tally{First: older[len(older)-1].Stream.Writer, Last: older[0].Stream.Writer}
+		for _, state := range older {
+			contents.Older.Pages += state.Held.Count()
+		}
+	}
+	contents.Away = b.away()
 	return contents
+}
+
+// away names a few machines, and lets one absence stand for the rest.
+func (b *Binder) away() []logbook.Absence {
+	const mostNamed = 8
+	if b.config.Away == nil {
+		return nil
+	}
+	away := b.config.Away()
+	if len(away) <= mostNamed {
+		return away
+	}
+	longest := slices.MinFunc(away[mostNamed:], func(a, b logbook.Absence) int { return cmp.Compare(a.Since, b.Since) })
+	return append(away[:mostNamed], logbook.Absence{Since: longest.Since})
 }
 
 func (b *Binder) extent(state shelf.State) logbook.Extent {

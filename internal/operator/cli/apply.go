@@ -170,6 +170,9 @@ func (a *applier) run(ctx context.Context) error {
 		}
 	}
 	a.dropMended(results, changes)
+	if err := a.checkHeard(changes); err != nil {
+		failures = append(failures, err)
+	}
 	if err := a.nameStillFrozen(ctx, changes); err != nil {
 		failures = append(failures, err)
 	}

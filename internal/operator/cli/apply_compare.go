@@ -102,3 +102,16 @@ func isDirectory(path string) bool {
 	info, err := os.Stat(path)
 	return err == nil && info.IsDir()
 }
+
+// checkHeard fails an apply that has sent nothing where it cannot tell what runs.
+func (a *applier) checkHeard(changes []*change) error {
+	var clusters []string
+	for _, c := range changes {
+		clusters = append(clusters, c.Unheard...)
+	}
+	if slices.Sort(clusters); len(clusters) == 0 || a.dryRun {
+		return nil
+	}
+	return api.Errorf(api.Conflict, "the ground was restored, and cannot tell whether the unchanged apps run as their files say on %s; apply again after the next report, or `lodestar deploy` them",
+		a.term.names(slices.Compact(clusters)))
+}

@@ -164,7 +164,7 @@ func (o *artifactOpener) noteProcessors(artifacts api.Artifacts, clusters []api.
 		if inspect.Processors(o.submission.Spec, forAll.Manifest, forAll, spec.ArchitectureNames) == "" {
 			return nil // it runs anywhere, so the ground need not be asked
 		}
-		if clusters, err = o.client.Clusters(o.ctx, o.submission.Targets); err != nil {
+		if clusters, err = o.client.Clusters(o.ctx, o.submission.Targets); err != nil && !o.mayBeRepeated(err) {
 			return err
 		}
 	}
@@ -189,12 +189,19 @@ func (o *artifactOpener) targets(sources artifactSources) ([]api.Cluster, error)
 		}
 	}
 	switch {
+	case sources.one != "" && o.mayBeRepeated(err):
+		return []api.Cluster{{}}, nil
 	case err != nil || len(clusters) > 0:
 		return clusters, err
 	case sources.one != "":
 		return []api.Cluster{{}}, nil // the ground refuses the deploy, and audits that
 	}
 	return nil, api.Errorf(api.Forbidden, "you have no role on those clusters")
+}
+
+// mayBeRepeated reports whether it is for the ground to judge a deploy with no target. It may have had some under the same request id.
+func (o *artifactOpener) mayBeRepeated(err error) bool {
+	return o.submission.RequestID != "" && api.KindOf(err) == api.NotFound
 }
 
 func (o *artifactOpener) read(name string, cluster api.Cluster) (*release.Artifact, error) {

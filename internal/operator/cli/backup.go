@@ -61,9 +61,9 @@ func backUpToFile(ctx context.Context, term *terminal, client *api.Client, path 
 	if err := media.Writable(path); err != nil {
 		return exit.BadInput.Wrap(err)
 	}
-	var releases int
+	var summary backup.Summary
 	err := client.Backup(ctx, func(stream io.Reader, from api.Replica) (err error) {
-		releases, err = saveBackup(ctx, path, stream, from)
+		summary, err = saveBackup(ctx, path, stream, from)
 		return err
 	})
 	if err == nil {
@@ -72,8 +72,8 @@ func backUpToFile(ctx context.Context, term *terminal, client *api.Client, path 
 	if err != nil {
 		return err
 	}
-	return term.print(map[string]any{"file": path, "releases": releases}, func(w io.Writer) {
-		fmt.Fprintf(w, "Wrote %s: the ground's state and %d releases.\n", plain(path), releases)
+	return term.print(map[string]any{"file": path, "releases": summary.Releases, "crates": summary.Crates}, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote %s: %v.\n", plain(path), summary)
 	})
 }
 
@@ -103,21 +103,21 @@ func writtenWithout(what string, lacking int) error {
 }
 
 // saveBackup never lets a backup that lacks a release take the name of a whole one, or replace a file that may hold its last copy.
-func saveBackup(ctx context.Context, path string, stream io.Reader, from api.Replica) (releases int, err error) {
+func saveBackup(ctx context.Context, path string, stream io.Reader, from api.Replica) (none backup.Summary, err error) {
 	draft, err := files.NewDraft(filepath.Dir(path))
 	if err != nil {
-		return 0, err
+		return none, err
 	}
 	defer draft.Discard()
 	label, err := backup.Copy(ctx, draft, stream)
 	if _, local := errors.AsType[*fs.PathError](err); local {
-		return 0, err
+		return none, err
 	} else if err != nil {
-		return 0, api.Errorf(api.Unavailable, "ground replica %d: %v", from.Index, err)
+		return none, api.Errorf(api.Unavailable, "ground replica %d: %v", from.Index, err)
 	}
 	lacking := *cmp.Or(label.Lacking, &from.Lacking)
 	if lacking == 0 {
-		return len(label.Releases), draft.Commit(filepath.Base(path))
+		return backup.Summary{Releases: len(label.Releases) - label.Crates, Crates: label.Crates}, draft.Commit(filepath.Base(path))
 	}
 	var written string
 	for n := 1; ; n++ {
@@ -126,9 +126,9 @@ func saveBackup(ctx context.Context, path string, stream io.Reader, from api.Rep
 		}
 	}
 	if err := draft.Commit(filepath.Base(written)); err != nil {
-		return 0, err
+		return none, err
 	}
-	return 0, writtenWithout(written, lacking)
+	return none, writtenWithout(written, lacking)
 }
 
 // outdates reports whether a file is a partial backup with none of the releases that a newer one lacks.

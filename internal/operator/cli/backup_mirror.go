@@ -30,7 +30,7 @@ func mirror(ctx context.Context, term *terminal, client *api.Client, dir string,
 		summary, err := updateMirror(ctx, current, updater, func(source api.BackupSource) { current = client.Including(source) })
 		if err == nil && (!quiet || summary.Copied > 0) {
 			err = term.print(summary, func(w io.Writer) {
-				fmt.Fprintf(w, "%s has the ground's state and %d releases; %s was new.\n", plain(dir), summary.Releases, units.Size(summary.Copied))
+				fmt.Fprintf(w, "%s has %v; %s was new.\n", plain(dir), summary, units.Size(summary.Copied))
 			})
 		}
 		passing := api.KindOf(err) == api.Unavailable || summary.Lacking > 0
@@ -74,8 +74,8 @@ func newBackupVerify(term *terminal) *cobra.Command {
 			} else if summary.Lacking > 0 {
 				return fmt.Errorf("%s is sound, but was made without %d releases that the ground lacked", args[0], summary.Lacking)
 			}
-			return term.print(map[string]int{"releases": summary.Releases}, func(w io.Writer) {
-				fmt.Fprintf(w, "%s is whole: the ground's state and %d releases.\n", plain(args[0]), summary.Releases)
+			return term.print(map[string]int{"releases": summary.Releases, "crates": summary.Crates}, func(w io.Writer) {
+				fmt.Fprintf(w, "%s is whole: %v.\n", plain(args[0]), summary)
 			})
 		},
 	}

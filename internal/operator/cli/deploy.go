@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -64,6 +65,10 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 	}
 	if submission.Targets.IsZero() {
 		submission.Targets, submission.Waves = api.TargetsOf(file), cmp.Or(submission.Waves, api.WavesOf(file))
+	} else if submission.Waves == nil {
+		if submission.Waves, err = wavesAmong(cmd.Context(), client, api.WavesOf(file), submission); err != nil {
+			return err
+		}
 	}
 	if submission.Targets.IsZero() {
 		return api.ErrNoTargets
@@ -108,6 +113,29 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 		defer end()
 		return deploy.send(submission, o.dryRun, progress)
 	})
+}
+
+// wavesAmong keeps those of a file's waves that order the targets which flags have chosen.
+func wavesAmong(ctx context.Context, client *api.Client, waves *api.Waves, submission api.Submission) (*api.Waves, error) {
+	if waves == nil {
+		return waves, nil
+	}
+	later, err := client.Clusters(api.WithPurpose(ctx, submission), submission.Targets)
+	if kind := api.KindOf(err); kind == api.NotFound || kind == api.Forbidden {
+		return waves, nil // the deploy is refused in its own words, or is a repeat
+	} else if err != nil {
+		return nil, err
+	}
+	var kept *api.Waves
+	for _, wave := range waves.First {
+		before := len(later)
+		later = slices.DeleteFunc(later, func(cluster api.Cluster) bool { return wave.Picks(cluster.Name, cluster.Labels) })
+		if len(later) > 0 && len(later) < before {
+			kept = cmp.Or(kept, &api.Waves{})
+			kept.First = append(kept.First, wave)
+		}
+	}
+	return kept, nil
 }
 
 // preparedDeploy has its artifacts open, unless it names a release that the ground has.

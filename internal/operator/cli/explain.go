@@ -138,7 +138,9 @@ func printProgress(out table, journey api.Journey) {
 	if making := journey.Forecast.Making; making != nil {
 		out.row("  Patch", makingText(*making))
 	}
-	out.row("  To arrive", bytesToSend(journey.Forecast))
+	if journey.Forecast.Bytes > 0 || !journey.Status.Halted {
+		out.row("  To arrive", bytesToSend(journey.Forecast))
+	}
 	if journey.Forecast.Cost > 0 {
 		out.row("  Cost", costText(journey.Forecast))
 	}

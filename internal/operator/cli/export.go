@@ -39,10 +39,10 @@ func newExport(term *terminal) *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			contents, err := options.export(cmd, args[0], args[1])
-			if err != nil {
+			if err != nil && !errors.Is(err, errLeftOut) {
 				return err
 			}
-			return printContents(term, "Exported", contents)
+			return errors.Join(printContents(term, "Exported", contents), err)
 		},
 	}
 	bindConnection(command)
@@ -105,24 +105,34 @@ func exportReports(ctx context.Context, nodePath, site, path string) (media.Cont
 		return media.Contents{}, err
 	}
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: secure, DisableKeepAlives: true, TLSHandshakeTimeout: 10 * time.Second, DialContext: (&net.Dialer{Timeout: 10 * time.Second}).DialContext}}
-	if withCrates, err := media.GatherCrates(ctx, client, node.ReplicaURLs()); err != nil {
-		return media.Contents{}, err
-	} else if withCrates != nil {
-		defer withCrates.Close()
-		return media.Copy(ctx, path, withCrates, media.Any)
+	file, leftOut, err := media.GatherCrates(ctx, client, node.ReplicaURLs())
+	if err == nil && file == nil {
+		file, err = gatherReports(ctx, client, node.ReplicaURLs())
 	}
-	label, err := media.Gather(ctx, client, node.ReplicaURLs(), site)
 	if err != nil {
 		return media.Contents{}, err
 	}
+	defer file.Close()
+	contents, err := media.Copy(ctx, path, file, media.Any)
+	if err == nil && leftOut != "" {
+		err = fmt.Errorf("%w %s", errLeftOut, leftOut)
+	}
+	return contents, err
+}
+
+var errLeftOut = errors.New("the file was written, but of the outboxes it leaves out")
+
+// gatherReports makes the file of a cluster that has no crates to send.
+func gatherReports(ctx context.Context, client *http.Client, urls []string) (io.ReadCloser, error) {
+	label, err := media.Gather(ctx, client, urls, spec.GroundName)
+	if err != nil {
+		return nil, err
+	}
 	if label.Keep(func(kind message.Kind) bool { return !kind.FromGround() }); len(label.Notices) == 0 {
-		return media.Contents{}, errors.New("the cluster has no report yet; its controllers may still be starting")
+		return nil, errors.New("the cluster has no report yet; its controllers may still be starting")
 	}
 	var file bytes.Buffer
-	if err := media.Write(ctx, &file, label, nil); err != nil {
-		return media.Contents{}, err
-	}
-	return media.Copy(ctx, path, &file, media.Any)
+	return io.NopCloser(&file), media.Write(ctx, &file, label, nil)
 }
 
 func readController(path string) (config.Node, config.Secrets, error) {

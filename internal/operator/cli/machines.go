@@ -49,11 +49,18 @@ func newMachines(term *terminal) *cobra.Command {
 func machineCommand(term *terminal, action message.Action, short string) *cobra.Command {
 	oneOff := api.OneOff{Action: action.String()}
 	command := &cobra.Command{Use: oneOff.Action + " CLUSTER MACHINE", Short: short, Args: cobra.ExactArgs(2), ValidArgsFunction: firstArgument(completeClusters)}
+	if action == message.Retire {
+		bindSwitchedOff(command, &oneOff.SwitchedOff)
+	}
 	return oneOffCommand(term, command, &oneOff, func(args []string) error {
 		machine, err := parseMachine(args[1])
 		oneOff.Targets.Clusters, oneOff.Machine = args[:1], &machine
 		return err
 	})
+}
+
+func bindSwitchedOff(command *cobra.Command, off *bool) {
+	command.Flags().BoolVar(off, "switched-off", false, "the machine is off, so its stateful replicas may move though it does not answer")
 }
 
 func parseMachine(text string) (int, error) {

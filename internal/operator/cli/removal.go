@@ -35,6 +35,9 @@ func printRemovals(w io.Writer, targets []api.Target, submission api.Submission)
 			}
 			list("deletes", name)
 		}
+		if removal.Unpruned != "" {
+			list("deletes", "what is still to be pruned, once it can: "+removal.Unpruned)
+		}
 		if submission.Purge {
 			list("deletes", "any data that earlier generations or the app's operators have left")
 		}

@@ -47,6 +47,10 @@ func newSite(term *terminal) *cobra.Command {
 		}
 		if c.verb == crew.Override {
 			requireFlags(command, "message")
+			command.Flags().BoolVar(&asked.StartAnyway, "start-anyway", false, "do not wait for the ground, though an older generation or a second copy of a replica may start")
+		}
+		if c.verb == crew.Retire {
+			bindSwitchedOff(command, &asked.SwitchedOff)
 		}
 		if c.verb == crew.Adopt || c.verb == crew.Discard {
 			replica := bindData(command, &asked.Machine, c.verb == crew.Adopt)

@@ -5,6 +5,8 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"lodestar/internal/protocol/message"
 )
 
 func get(path, tag string) *httptest.ResponseRecorder {
@@ -32,6 +34,15 @@ func TestEverythingElseIsTheAPIs(t *testing.T) {
 	for _, path := range []string{"/v1/status", "/openapi.json", "/web/", "/web/index.html", "/console.go"} {
 		if response := get(path, ""); response.Code != http.StatusTeapot {
 			t.Errorf("%s: status %d", path, response.Code)
+		}
+	}
+}
+
+func TestEveryKindOfDoubtHasItsWords(t *testing.T) {
+	script := get("/web/actions/machine.js", "").Body.String()
+	for kind := message.DataMissing; kind.String() != message.DoubtKind(0).String() && !strings.ContainsAny(kind.String(), "0123456789"); kind++ {
+		if !strings.Contains(script, kind.String()+": '") {
+			t.Errorf("the console cannot say what is wrong with data that is %v", kind)
 		}
 	}
 }

@@ -2,7 +2,10 @@
 // or a limit in docs/promises.md.
 package knownbug
 
-import "testing"
+import (
+	"errors"
+	"testing"
+)
 
 // Shows runs a check that returns what is wrong. The test passes while there is
 // something, and fails once the bug is gone. A check that cannot be set up fails the test as usual.
@@ -13,4 +16,15 @@ func Shows(t testing.TB, check func() error) {
 		return
 	}
 	t.Error("this known bug no longer shows: make this an ordinary test, and take the bug out of the README's known issues")
+}
+
+// ShowsIf is Shows for a check that has been made already.
+func ShowsIf(t testing.TB, bug bool, what string) {
+	t.Helper()
+	Shows(t, func() error {
+		if bug {
+			return errors.New(what)
+		}
+		return nil
+	})
 }

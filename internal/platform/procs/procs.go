@@ -148,7 +148,8 @@ func (t Table) Trees(matches func(Process) bool) (found Table) {
 		}
 	}
 	for i := 0; i < len(found); i++ {
-		found = append(found, children[found[i].PID]...)
+		// A table is not read in an instant, so one that is older than its parent had another of that number.
+		found = append(found, children[found[i].PID].Where(func(child Process) bool { return child.Start >= found[i].Start })...)
 	}
 	return found
 }

@@ -91,7 +91,7 @@ func New(config Config) (*Group, error) {
 	g.ability = newAbility(g)
 	g.proposer = g.loop.Rand().Uint64()
 	g.stall = loop.NewAlarm(g.loop, func() {
-		g.log.Warn("the disk accepts no writes; it may be full")
+		g.log.Warn("a write to the disk has not finished; the disk may be full, failing or only busy")
 		if !g.stalled {
 			g.stalled, g.stalledAt = true, g.loop.Elapsed()
 		}

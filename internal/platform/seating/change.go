@@ -156,6 +156,12 @@ func (m *Member) replaceSilent(view View, done func(error)) {
 	}
 }
 
+// MayRun reports whether a place's holder may only be slow: it has a session with another replica, or had one with this a moment ago.
+func (m *Member) MayRun(place int) bool {
+	l, s := m.config.Loop, m.record.Seating
+	return !m.silent[place] || l.Elapsed() < m.silentSince[place]+loop.Wall(l, leastPatience) || m.reaches(s.Holder(third(m.place, place)), s.Holder(place))
+}
+
 // third is the place that is neither of two.
 func third(one, other int) int { return lan.Replicas - one - other }
 

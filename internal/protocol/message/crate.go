@@ -59,6 +59,24 @@ func (c Crate) Compare(other Crate) int {
 	return cmp.Or(cmp.Compare(c.Order, other.Order), c.Release.Compare(other.Release))
 }
 
+// CrateMark is what is remembered of a box's newest crate, in case that is lost. Its fields are the Crate's.
+type CrateMark struct {
+	_          struct{} `cbor:",toarray"`
+	Box        Box
+	Generation uint64
+	Order      int64
+}
+
+// Mark is the crate's.
+func (c Crate) Mark() CrateMark {
+	return CrateMark{Box: c.Box, Generation: c.Generation, Order: c.Order}
+}
+
+// Compare orders the marks of a box, oldest first.
+func (m CrateMark) Compare(other CrateMark) int {
+	return cmp.Or(cmp.Compare(m.Order, other.Order), cmp.Compare(m.Generation, other.Generation))
+}
+
 // CratePatch names a patch that leads to a crate.
 type CratePatch struct {
 	_     struct{} `cbor:",toarray"`
@@ -131,6 +149,8 @@ type CrateReceipt struct {
 	Round    uint32         `cbor:"4,keyasint,omitempty"`
 	// NoRoom is set while the ground is short of disk.
 	NoRoom bool `cbor:"5,keyasint,omitempty"`
+	// Recorded are in the ledger, but not Home, since the ground's leader lacks their bytes.
+	Recorded []digest.Short `cbor:"471,keyasint,omitempty"`
 }
 
 // Arriving is the parts that the ground's leader has of a patch.

@@ -18,9 +18,13 @@ type Ties struct {
 	Excludes map[string]spec.Generations `cbor:"5,keyasint,omitempty"`
 	// Rejoins is the Group of a rollback, as it is sent. Release 3.0 would have even that wait for a Group.
 	Rejoins spec.Needs `cbor:"480,keyasint,omitempty"`
+	// Suits is for Files. It has the generation of a user that they changed with, once older code has taken its place in Group.
+	Suits spec.Needs `cbor:"490,keyasint,omitempty"`
+	// Outlasts is for a removal in a change. It names the app's users that are removed or rolled back with it, which go first.
+	Outlasts []string `cbor:"491,keyasint,omitempty"`
 }
 
 // IsZero reports whether there are none.
 func (t Ties) IsZero() bool {
-	return len(t.Awaits)+len(t.Group)+len(t.Excludes)+len(t.Rejoins) == 0 && !t.Undoes && !t.GivesBack
+	return len(t.Awaits)+len(t.Group)+len(t.Excludes)+len(t.Rejoins)+len(t.Suits)+len(t.Outlasts) == 0 && !t.Undoes && !t.GivesBack
 }

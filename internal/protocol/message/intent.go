@@ -66,6 +66,10 @@ type Intent struct {
 	Resumes bool `cbor:"471,keyasint,omitempty"`
 	// Cancels marks a LastGood that is a cancellation. The deploy that it Undoes does not count as good, even if it has succeeded first.
 	Cancels bool `cbor:"476,keyasint,omitempty"`
+	// Held has the crew's holds on the app as this was posted, for a site that has forgotten them. The cluster stores them apart.
+	Held []Hold `cbor:"620,keyasint,omitempty"`
+	// WentBack is the Epoch of a receipt with WentBack that stood as this was posted. The intent may overtake that.
+	WentBack uint64 `cbor:"621,keyasint,omitempty"`
 	// Guarded stands in place of all the other fields. See Guard.
 	Guarded *Intent `cbor:"432,keyasint,omitzero"`
 }

@@ -45,6 +45,8 @@ type DataDoubt struct {
 	Replica int       `cbor:"2,keyasint,omitempty"`
 	Machine int       `cbor:"3,keyasint,omitempty"`
 	Kind    DoubtKind `cbor:"4,keyasint"`
+	// Earlier is set if data that the replica had left is in the place of what is missing.
+	Earlier bool `cbor:"475,keyasint,omitempty"`
 }
 
 // DoubtKind says what is wrong with a machine's data.
@@ -60,9 +62,15 @@ const (
 	DataRival
 	// DataLeft is of the only machine with data of such a replica, if the replica may have moved on from there.
 	DataLeft
+	// DataOutdated is of a home that needs a restore, whose cluster has lost the newest file of the box.
+	DataOutdated
+	// DataPurged is of such a home, if that file may be older than a purge whose time the cluster has lost.
+	DataPurged
 )
 
-func (k DoubtKind) String() string { return name(k, "unknown", "missing", "untagged", "rival", "left") }
+func (k DoubtKind) String() string {
+	return name(k, "unknown", "missing", "untagged", "rival", "left", "outdated", "purged")
+}
 
 // String gives the trouble and its remedies.
 func (d DataDoubt) String() string {
@@ -71,7 +79,12 @@ func (d DataDoubt) String() string {
 		DataUntagged: "has data of unknown age and owner; run `data adopt` to use it, or `data discard`",
 		DataRival:    "is one of several with data of it; run `data adopt` for the right one",
 		DataLeft:     "has data that it may have left for a machine which has since lost its own; run `data adopt` to use it, or `data discard` to start empty",
+		DataOutdated: "has no data, and the cluster has lost the newest dump; put that in its box again if `outbox list` has it, or run `data discard` to load the newest that is left, or none",
+		DataPurged:   "has no data, and the newest dump may be from before the app's purge; run `data adopt` to start empty, or `data discard` to load it",
 	}[d.Kind]
+	if d.Earlier {
+		trouble = "shows an earlier copy of its data, or half a restore, in the place of its own; mount or unmount a disk so that its own shows again"
+	}
 	return fmt.Sprintf("replica %d waits, since machine %d %s", d.Replica, d.Machine, trouble)
 }
 

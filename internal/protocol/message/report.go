@@ -140,6 +140,9 @@ func (r Report) DataOn(machine int) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.Homes)), func(app string) bool { return !r.Homes[app].Has(machine) })
 }
 
+// UnprunedNote begins the last part of an AppStatus.Note, which names what earlier versions have left in Kubernetes.
+const UnprunedNote = "still to prune: "
+
 // AppStatus is one app on one cluster.
 type AppStatus struct {
 	App string `cbor:"1,keyasint"`
@@ -274,7 +277,7 @@ func (r Reason) String() string {
 		"it is staged, and its time has not come",
 		"the crew has put it on hold",
 		"an app that it needs has not reached its generation",
-		"it has a hook, and the ground has yet to say whether that may have run",
+		"the ground has yet to say whether its hook, or a newer generation, may have run",
 		"it is staged, and nothing older starts, since the cluster lost its record of whether it began; cancel it, or deploy again",
 		"a file of the app is still being fetched, and the purge would lose it; wait, or discard that request",
 		"this hotfix does not fit what the cluster runs, so the change comes with the next generation",

@@ -58,6 +58,8 @@ type Request struct {
 	// Calendar and BreaksFreeze are for Restart, and are as in Intent.
 	Calendar     *Calendar `cbor:"430,keyasint,omitzero"`
 	BreaksFreeze bool      `cbor:"431,keyasint,omitempty"`
+	// MayRun marks a Retire with no word that the machine is off. Its stateful replicas then move only once it has stopped them.
+	MayRun bool `cbor:"620,keyasint,omitempty"`
 }
 
 // Answer says what came of a request. Each has its own key, and is posted until

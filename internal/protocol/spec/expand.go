@@ -15,6 +15,19 @@ const servicePrefix = "LODESTAR_SERVICE_"
 // ServiceVariable names the variable that holds an address of another app.
 func ServiceVariable(app string) string { return servicePrefix + inVariable(app) }
 
+// AwaitsAddress reports whether a spec refers to another app's address, and leaves it to the cluster to give one.
+func (a App) AwaitsAddress(other string) bool {
+	variable := ServiceVariable(other)
+	if !slices.Contains(a.Addressed(), other) || a.Runtime == Kubernetes || a.Env[variable] != "" || a.Sealed[variable] != nil {
+		return false
+	}
+	texts := slices.AppendSeq(slices.Concat(a.Command, a.Hooks.BeforeRollout, a.Health.Exec, a.Restore.Command), maps.Values(a.Env))
+	for _, file := range a.Files {
+		texts = append(texts, file.Text)
+	}
+	return slices.ContainsFunc(texts, func(text string) bool { return slices.Contains(reference.FindAllString(text, -1), "$("+variable+")") })
+}
+
 func inVariable(name string) string { return strings.ToUpper(strings.ReplaceAll(name, "-", "_")) }
 
 // reference matches $(NAME), and $$(NAME), which stands for that text.

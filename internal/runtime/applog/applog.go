@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"lodestar/internal/cluster/agent/mask"
 	"lodestar/internal/platform/wait"
 
 	"golang.org/x/sys/unix"
@@ -77,6 +78,27 @@ func Unmasked(path string) bool {
 		info, err := os.Stat(part)
 		return err == nil && info.Size() > 0 && info.Mode()&maskedMode != maskedMode
 	})
+}
+
+// Remask hides in a finished log what its writer's release did not know for a secret. It leaves one that is Unmasked.
+func Remask(path string, secrets mask.Mask) error {
+	if len(secrets) == 0 || Unmasked(path) {
+		return nil
+	}
+	return ignoreAbsent(locked(path, func(log parts, trimmed mark) error {
+		text, err := io.ReadAll(io.NewSectionReader(log, trimmed.offset, log.size-trimmed.offset))
+		hidden := secrets.Apply(text, 0)
+		if err != nil || bytes.Equal(hidden, text) {
+			return err
+		}
+		file, err := open(path)
+		if err != nil {
+			return err
+		}
+		err = errors.Join(ignoreAbsent(os.Remove(path+olderSuffix)), file.Truncate(0), mark{lines: trimmed.lines}.save(path))
+		_, unwritten := file.Write(hidden)
+		return errors.Join(err, unwritten, file.Close())
+	}))
 }
 
 func ignoreAbsent(err error) error {

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"lodestar/internal/platform/tooltest"
 )
 
 func TestFloodIsBoundedAndItsDroppedLinesAreCounted(t *testing.T) {
@@ -66,7 +68,7 @@ func TestTail(t *testing.T) {
 func TestALogIsBoundedWhereHolesCannotBePunched(t *testing.T) {
 	dir := t.TempDir()
 	if err := unix.Mount("plain", dir, "ramfs", 0, ""); err != nil {
-		t.Skipf("cannot mount a file system: %v", err)
+		tooltest.Lacks(t, "the right to mount: "+err.Error())
 	}
 	defer func() { _ = unix.Unmount(dir, unix.MNT_DETACH) }()
 	path := filepath.Join(dir, "log")

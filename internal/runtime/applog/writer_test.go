@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"lodestar/internal/platform/tooltest"
 )
 
 func TestAWriterBoundsItsLogEvenIfThatIsDeleted(t *testing.T) {
@@ -42,7 +44,7 @@ func TestAWriterBoundsItsLogEvenIfThatIsDeleted(t *testing.T) {
 func TestAWriterOutlivesAFullDiskAndSaysWhatWasLost(t *testing.T) {
 	dir := t.TempDir()
 	if err := unix.Mount("small", dir, "tmpfs", 0, "size=64k"); err != nil {
-		t.Skipf("cannot mount a small file system: %v", err)
+		tooltest.Lacks(t, "the right to mount: "+err.Error())
 	}
 	defer func() { _ = unix.Unmount(dir, unix.MNT_DETACH) }()
 	path, filler := filepath.Join(dir, "log"), filepath.Join(dir, "filler")

@@ -19,6 +19,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop/looptest"
+	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/message"
 )
 
@@ -44,7 +45,7 @@ func newMachine(t *testing.T) machine {
 	crates := must(ondisk.OpenCrates(config(), own))
 	t.Cleanup(func() { must(0, errors.Join(crates.Close(), own.Close())) })
 	must(0, os.MkdirAll(filepath.Join(top, box.Name), 0o700))
-	d := Dir{Context: t.Context(), Seen: new(Seen), Loop: l, Path: func(string) string { return top }, Crates: func() (*ondisk.Crates, error) { return crates, nil }}
+	d := Dir{Context: t.Context(), Seen: &Seen{Dir: t.TempDir()}, Loop: l, Path: func(string) string { return top }, Crates: func() (*ondisk.Crates, error) { return crates, nil }}
 	return machine{d, l, filepath.Join(top, box.Name)}
 }
 
@@ -209,7 +210,7 @@ func TestABoxOnADiskOfItsOwnIsEmptied(t *testing.T) {
 	t.Parallel()
 	m := newMachine(t)
 	if err := syscall.Mount("none", m.folder, "tmpfs", 0, "size=1m"); err != nil {
-		t.Skipf("cannot mount a file system: %v", err)
+		tooltest.Lacks(t, "the right to mount: "+err.Error())
 	}
 	defer func() { must(0, syscall.Unmount(m.folder, syscall.MNT_DETACH)) }()
 	must(0, os.Mkdir(m.path(lostAndFound), 0o700))
@@ -275,6 +276,16 @@ func TestFilesAreOrderedByWhenTheyCameWhateverElseTouchesThem(t *testing.T) {
 	m.put("third", "six")
 	if _, names, err := m.pack(100); !slices.Equal(names, []string{"first", "second", "third"}) {
 		t.Errorf("once the first was touched, the crate has %v: %v", names, err)
+	}
+
+	m.Seen = &Seen{Dir: m.Seen.Dir}
+	m.put("first", "one") // as a copy of the disk would
+	if _, names, err := m.pack(100); !slices.Equal(names, []string{"first", "second", "third"}) {
+		t.Errorf("under the next agent, the crate has %v: %v", names, err)
+	}
+	m.put("first", "one")
+	if _, names, err := m.pack(100); slices.Index(names, "first") < slices.Index(names, "second") {
+		t.Errorf("once the app has replaced the first, the crate has %v: %v", names, err)
 	}
 
 	// So a backup from a week ago leaves the folder.

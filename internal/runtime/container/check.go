@@ -16,6 +16,7 @@ import (
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/platform/procs"
 	"lodestar/internal/runtime/process"
 	"lodestar/internal/runtime/shim"
 )
@@ -94,8 +95,9 @@ func (l *launcher) checkWithoutShim(ctx context.Context, id string, command []st
 	cmd := l.runc(ctx, append([]string{"exec", "--pid-file", pidFile, id}, command...)...)
 	cmd.Cancel = func() error {
 		text, _ := os.ReadFile(pidFile) // without it, the command has not begun
-		if pid, err := strconv.Atoi(string(text)); err == nil && pid > 1 {
-			return unix.Kill(-pid, unix.SIGKILL)
+		pid, _ := strconv.Atoi(string(text))
+		if check, found := procs.Find(pid); found && check.DescendsFrom(cmd.Process.Pid) && check.Group == pid {
+			return check.SignalGroup(unix.SIGKILL)
 		}
 		return cmd.Process.Kill()
 	}

@@ -127,7 +127,7 @@ func (l *launcher) Plan(launch process.Launch) (process.Plan, error) {
 			// Any user of the container may read its files, and no other can reach them.
 			return errors.Join(l.writeBundle(launch.ID, description), l.noteInUse(launch), launch.WriteConfig(environment(launch, config, runAs), 0o444, -1, -1))
 		})
-		if err := errors.Join(err, l.seedVolumes(launch, image, volumes, runAs)); err != nil {
+		if err := errors.Join(err, l.seedVolumes(launch, image, volumes, runAs), l.tendStubs(launch, volumes)); err != nil {
 			return err
 		}
 		return shim.OnDoomedThread(func() error {

@@ -2,6 +2,7 @@ package container
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/url"
@@ -15,6 +16,8 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/cluster/agent"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/runtime/hostpath"
 	"lodestar/internal/runtime/process"
 )
@@ -22,7 +25,7 @@ import (
 // A new image may declare its VOLUME a directory higher or lower, or not at all, while the app's path
 // stays the same. A stateful app must then still find at that path the files that it had there.
 
-// keptVolumes lists the app's volumes on this machine, each before those within it.
+// keptVolumes lists the app's volumes on this machine.
 func (l *launcher) keptVolumes(launch process.Launch) (kept []imageVolume) {
 	entries, _ := os.ReadDir(l.Path("volumes", launch.App)) // most apps have none
 	for _, entry := range entries {
@@ -31,8 +34,43 @@ func (l *launcher) keptVolumes(launch process.Launch) (kept []imageVolume) {
 			kept = append(kept, imageVolume{target: target, dir: l.Path("volumes", launch.App, entry.Name())})
 		}
 	}
-	slices.SortFunc(kept, func(x, y imageVolume) int { return strings.Compare(x.target, y.target) })
 	return kept
+}
+
+// partPrefix begins the name of a link beside an app's volumes, which gives the path of one that is part of another.
+const partPrefix = "%part-"
+
+// keptParts lists the volumes that have become parts of others. Such a part replaces any whole volume with its path.
+func (l *launcher) keptParts(launch process.Launch) (kept, parts []imageVolume) {
+	noted := l.notedPaths(launch.App, partPrefix)
+	kept = l.keptVolumes(launch)
+	slices.Sort(noted)
+	for _, target := range noted {
+		if outer, inner := around(kept, target); inner != "" && canKeep(launch, target) && typeOf(outer.dir, inner).IsDir() {
+			parts = append(parts, imageVolume{target, outer.dir, inner})
+			kept = slices.DeleteFunc(kept, func(whole imageVolume) bool { return whole.target == target })
+		}
+	}
+	return kept, parts
+}
+
+// notePath records a path of the container's beside the app's volumes.
+func (l *launcher) notePath(app, prefix, name string) error {
+	return renameio.Symlink(name, l.noteOf(app, prefix, name))
+}
+
+func (l *launcher) noteOf(app, prefix, name string) string {
+	return l.Path("volumes", app, prefix+digest.Of([]byte(name)).String())
+}
+
+func (l *launcher) notedPaths(app, prefix string) (names []string) {
+	entries, _ := os.ReadDir(l.Path("volumes", app)) // most apps have none
+	for _, entry := range entries {
+		if name, err := os.Readlink(l.Path("volumes", app, entry.Name())); err == nil && strings.HasPrefix(entry.Name(), prefix) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func has(volumes []imageVolume, target string) bool {
@@ -41,7 +79,7 @@ func has(volumes []imageVolume, target string) bool {
 
 // note is a link beside a volume, which names the generation that made it, or says that this has failed.
 func (v imageVolume) note() string {
-	return filepath.Join(filepath.Dir(v.dir), "%made-"+filepath.Base(v.dir))
+	return filepath.Join(filepath.Dir(v.dir), "%made-"+url.PathEscape(v.target[1:]))
 }
 
 func (v imageVolume) noteMaker(generation uint64) {
@@ -49,37 +87,46 @@ func (v imageVolume) noteMaker(generation uint64) {
 }
 
 // withoutFailed leaves out the kept volumes that only a failed image has declared, since what that left there could stop the good one.
-func withoutFailed(generation uint64, reverts bool, declared, kept []imageVolume) []imageVolume {
+// An image that declares one again gets it back, unless the app has since put files at that path.
+func withoutFailed(start agent.Instance, declared, kept []imageVolume) []imageVolume {
 	const failed = "failed"
-	return slices.DeleteFunc(kept, func(volume imageVolume) bool {
+	return slices.DeleteFunc(slices.Clone(kept), func(volume imageVolume) bool {
 		switch note, _ := os.Readlink(volume.note()); {
 		case has(declared, volume.target):
-			if note == failed {
-				volume.noteMaker(generation)
+			if outer, inner := around(kept, volume.target); note == failed && volume.inner == "" && inner != "" && hasFiles(outer.dir, inner) {
+				return true
+			} else if note == failed {
+				volume.noteMaker(start.Generation)
 			}
-			return false
-		case reverts && note == strconv.FormatUint(generation, 10):
+		case note == "":
+		case note == failed:
+			return true
+		case start.Reverts && note == strconv.FormatUint(start.Generation, 10), start.UndoesFailure:
 			return renameio.Symlink(failed, volume.note()) == nil
-		default:
-			return note == failed
+		default: // another image has run with it, so it is no longer only its maker's
+			_ = os.Remove(volume.note())
 		}
+		return false
 	})
 }
 
-// withEarlier adds to an image's volumes the kept ones that would hide no file. A volume that is yet to be made, where a kept one
-// has files or may be given some, becomes that part of the kept one.
-func withEarlier(declared, kept []imageVolume, root string) ([]imageVolume, error) {
+// withEarlier adds to an image's volumes the kept ones that would hide no file. A volume that is yet to be made, within a kept one,
+// becomes that part of it. The exception is one that only the image has files for: those must not outlast its failure.
+// parts are those that earlier starts have had.
+func withEarlier(declared, kept []imageVolume, root string, parts ...imageVolume) ([]imageVolume, error) {
 	volumes := slices.Clone(declared)
 	for i, volume := range declared {
 		outer, inner := around(kept, volume.target)
 		if has(kept, volume.target) || inner == "" {
 			continue
 		}
-		if hasFiles(outer.dir, inner) || typeOf(outer.dir, inner).IsDir() && !hasFiles(root, volume.target[1:]) {
+		if has(parts, volume.target) || hasFiles(outer.dir, inner) || (typeOf(outer.dir, inner).IsDir() || canAdd(outer.dir, inner)) && !hasFiles(root, volume.target[1:]) {
 			volumes[i].dir, volumes[i].inner = outer.dir, inner
 		}
 	}
-	for _, volume := range kept {
+	earlier := slices.Concat(kept, parts)
+	slices.SortFunc(earlier, func(x, y imageVolume) int { return strings.Compare(x.target, y.target) }) // each before those within it
+	for _, volume := range earlier {
 		outer, inner := around(volumes, volume.target)
 		if inner == "" {
 			outer, inner = imageVolume{dir: root}, volume.target[1:]
@@ -90,11 +137,28 @@ func withEarlier(declared, kept []imageVolume, root string) ([]imageVolume, erro
 			if hasFiles(volume.dir, ".") {
 				return nil, fmt.Errorf("the image has a link at %s, which would hide the files of that earlier volume; move them from %s to %s", volume.target, volume.dir, outer.dir)
 			}
-		case !passesLink(outer.dir, inner) && !hasFiles(outer.dir, inner): // runc would mount it where a link leads
+		case !passesLink(outer.dir, inner) && !hasFiles(outer.dir, inner, covered(declared, volume.target, inner)...): // runc would mount it where a link leads
 			volumes = append(volumes, volume)
 		}
 	}
 	return volumes, nil
+}
+
+// covered lists the volumes below a target, as paths below another name.
+func covered(volumes []imageVolume, target, name string) (paths []string) {
+	for _, volume := range volumes {
+		if rest, within := strings.CutPrefix(volume.target, target+"/"); within {
+			paths = append(paths, path.Join(name, rest))
+		}
+	}
+	return paths
+}
+
+// canAdd reports whether a volume lacks a path, and a directory can be moved there from beside it.
+func canAdd(dir, name string) bool {
+	var volume, beside unix.Stat_t
+	_, err := os.Lstat(filepath.Join(dir, name))
+	return errors.Is(err, fs.ErrNotExist) && !passesLink(dir, name) && cmp.Or(unix.Stat(dir, &volume), unix.Stat(filepath.Dir(dir), &beside)) == nil && volume.Dev == beside.Dev
 }
 
 // typeOf is that of a path under dir, or 0.
@@ -126,13 +190,16 @@ func around(volumes []imageVolume, target string) (outer imageVolume, inner stri
 }
 
 // hasFiles reports whether there is anything but directories at a path under dir. runc makes those for mounts.
-func hasFiles(dir, name string) (found bool) {
+func hasFiles(dir, name string, except ...string) (found bool) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return false
 	}
 	defer root.Close()
-	_ = fs.WalkDir(root.FS(), name, func(_ string, entry fs.DirEntry, err error) error {
+	_ = fs.WalkDir(root.FS(), name, func(at string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && slices.Contains(except, at) {
+			return fs.SkipDir
+		}
 		if found = err == nil && !entry.IsDir(); found {
 			return fs.SkipAll
 		}

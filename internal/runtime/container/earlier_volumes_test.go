@@ -5,7 +5,15 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	oci "github.com/opencontainers/image-spec/specs-go/v1"
+
+	"lodestar/internal/cluster/agent"
+	it "lodestar/internal/content/image/imagetest"
+	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/protocol/spec"
 )
 
 // volumeWith makes a kept volume with some files, or names one that is yet to be made.
@@ -46,8 +54,124 @@ func TestAVolumeThatOnlyAFailedImageDeclaredIsLeftOut(t *testing.T) {
 		declared   []imageVolume
 		kept       int
 	}{{2, nil, 0}, {3, nil, 0}, {4, []imageVolume{run}, 1}, {5, nil, 1}} {
-		if kept := withoutFailed(start.generation, start.generation == 2, start.declared, []imageVolume{run}); len(kept) != start.kept {
+		if kept := withoutFailed(agent.Instance{Generation: start.generation, Reverts: start.generation == 2}, start.declared, []imageVolume{run}); len(kept) != start.kept {
 			t.Errorf("generation %d has %v", start.generation, kept)
 		}
 	}
+}
+
+// withVolume is an image whose /data is user 999's.
+func (r *rig) withVolume(target string, files ...string) string {
+	entries := []it.Entry{it.Dir("data", 0o755)}
+	for _, name := range files {
+		for at := range name {
+			if name[at] == '/' {
+				entries = append(entries, it.Dir(name[:at], 0o755))
+			}
+		}
+		entries = append(entries, it.File(name, "x"))
+	}
+	for i := range entries {
+		entries[i].Uid = 999
+	}
+	config := oci.ImageConfig{User: "999", Volumes: map[string]struct{}{target: {}}}
+	return it.Layout(it.Image{Config: config, Layers: [][]byte{r.shell, it.Layer(entries...)}}).Write(r.t.TempDir())
+}
+
+func TestFilesKeepTheirPathsWhileAVolumeMovesDownAndBack(t *testing.T) {
+	for _, brought := range []string{"", "data/README", "data/db/in/defaults"} {
+		t.Run(brought, func(t *testing.T) {
+			r, app := newRig(t), spec.App{Stateful: true}
+			upper, lower := r.withVolume("/data", strings.Fields(brought)...), r.withVolume("/data/db/in", strings.Fields(brought)...)
+			r.prints(upper, app, "echo key > /data/key", "")
+			r.prints(lower, app, "echo one > /data/db/in/a", "")
+			r.prints(upper, app, "echo two > /data/db/in/b && touch /data/db/c && cat /data/db/in/a", "one")
+			r.prints(lower, app, "cat /data/db/in/b", "two")
+			if brought != "data/README" {
+				r.prints(lower, app, "cat /data/key", "key")
+			}
+		})
+	}
+}
+
+func TestAConfigurationFileLeavesNothingInAVolume(t *testing.T) {
+	r := newRig(t)
+	image, app := r.withVolume("/data"), spec.App{Stateful: true}
+	r.prints(image, app, "touch /data/own", "")
+	r.prints(image, spec.App{Stateful: true, Files: map[string]spec.File{"/data/conf": {Text: "a"}, "/data/own": {Text: "b"}}}, "test -s /data/conf || echo none", "")
+	r.prints(image, app, "ls /data", "own")
+}
+
+func TestARollbackLeavesOutOnlyTheVolumeOfAnImageThatNeverSucceeded(t *testing.T) {
+	for _, succeeded := range []bool{false, true} {
+		run := volumeWith(t.TempDir(), "/run", "pid")
+		run.noteMaker(2)
+		for _, undoes := range []bool{!succeeded, false} {
+			if kept := withoutFailed(agent.Instance{Generation: 3, Rollback: true, Good: true, UndoesFailure: undoes}, nil, []imageVolume{run}); (len(kept) == 1) != succeeded {
+				t.Errorf("succeeded %v: it has %v", succeeded, kept)
+			}
+		}
+	}
+}
+
+func TestAVolumeThatMovesDownTwiceKeepsItsFiles(t *testing.T) {
+	r, app := newRig(t), spec.App{Stateful: true}
+	r.prints(r.withVolume("/data", "data/code"), app, "", "")
+	r.prints(r.withVolume("/data/own", "data/code"), app, "echo key > /data/own/key", "")
+	r.prints(r.withVolume("/data/own/db", "data/code"), app, "cat /data/own/key", "key")
+}
+
+func TestAnImagesOwnFilesAreNotPutInAnEarlierVolume(t *testing.T) {
+	r, app := newRig(t), spec.App{Stateful: true}
+	r.prints(r.withVolume("/data"), app, "", "")
+	r.prints(r.withVolume("/data/plugins", "data/plugins/broken"), app, "ls /data/plugins", "broken")
+	if hasFiles(r.containers.Path("volumes", "web", "data"), ".") {
+		t.Error("a revert would find them")
+	}
+}
+
+// shows runs a script as some kind of start, and fails if that exits with 7.
+func (r *rig) shows(image string, start agent.Instance, script string) error {
+	start.App, start.Spec = "web", spec.App{Stateful: true, Command: []string{"sh", "-c", script}}
+	start.Spec.Hooks.BeforeRollout = start.Spec.Command
+	if r.Exit(r.Start(start, image)).Problem == "exit status 7" {
+		return errors.New(script)
+	}
+	return nil
+}
+
+func TestKnownBugAHookFindsNoEmptyFileWhereAnEntryWasDropped(t *testing.T) {
+	r := newRig(t)
+	image := r.withVolume("/data")
+	r.prints(image, spec.App{Stateful: true, Files: map[string]spec.File{"/data/conf": {Text: "a"}}}, "", "")
+	knownbug.Shows(t, func() error { return r.shows(image, agent.Instance{Hook: true}, "test -e /data/conf && exit 7") })
+}
+
+func TestKnownBugARevertKeepsWhatWasWrittenInASeededInnerVolume(t *testing.T) {
+	r, app := newRig(t), spec.App{Stateful: true}
+	good := r.withVolume("/data")
+	r.prints(good, app, "", "")
+	r.prints(r.withVolume("/data/uploads", "data/uploads/README"), app, "echo photo > /data/uploads/a", "")
+	knownbug.Shows(t, func() error { return r.shows(good, agent.Instance{Reverts: true}, "test -e /data/uploads/a || exit 7") })
+}
+
+func TestAFailedImagesPartOfAVolumeIsLeftOut(t *testing.T) {
+	r, app := newRig(t), spec.App{Stateful: true}
+	good := r.withVolume("/data/own", "data/code")
+	r.prints(r.withVolume("/data", "data/code"), app, "", "")
+	r.prints(good, app, "", "")
+	r.prints(r.withVolume("/data/run", "data/code"), app, "touch /data/run/lock", "")
+	if err := r.shows(good, agent.Instance{Reverts: true}, "test -e /data/run/lock && exit 7"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFailedTrysVolumeDoesNotReturnWhenItsPathIsEmptied(t *testing.T) {
+	r, app := newRig(t), spec.App{Stateful: true}
+	good, next := r.withVolume("/data"), r.withVolume("/data/queue", "data/queue/README")
+	r.prints(good, app, "", "")
+	r.prints(next, app, "touch /data/queue/stale", "")
+	must(0, r.shows(good, agent.Instance{Reverts: true}, "touch /data/queue/new || exit 7"))
+	r.prints(next, app, "rm /data/queue/new", "")
+	r.prints(next, app, "ls /data/queue", "")
 }

@@ -52,3 +52,10 @@ func TestANewVolumeOfAnotherUserGoesToTheAppsAtOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestAllThatRootMadeInANewVolumeGoesToTheApp(t *testing.T) {
+	r := newRig(t)
+	config := oci.ImageConfig{Volumes: map[string]struct{}{"/data": {}}}
+	image := it.Layout(it.Image{Config: config, Layers: [][]byte{r.shell, it.Layer(it.Dir("data", 0o755), it.Dir("data/db", 0o755))}}).Write(t.TempDir())
+	r.prints(image, spec.App{Stateful: true}, "touch /data/db/rows && echo written", "written")
+}

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/platform/disk/files"
+	"lodestar/internal/runtime/hostpath"
 	"lodestar/internal/runtime/process"
 )
 
@@ -48,7 +49,8 @@ func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig, r
 		}
 	}
 	if launch.Spec.Stateful {
-		return withEarlier(volumes, withoutFailed(launch.Generation, launch.Reverts, volumes, l.keptVolumes(launch)), root)
+		kept, parts := l.keptParts(launch)
+		return withEarlier(volumes, withoutFailed(launch.Instance, volumes, kept), root, withoutFailed(launch.Instance, volumes, parts)...)
 	}
 	return volumes, nil
 }
@@ -69,13 +71,31 @@ func inImage(root, target string) (string, error) {
 // seedVolumes gives each new volume what the image has there, as Docker does.
 func (l *launcher) seedVolumes(launch process.Launch, image unpacked, volumes []imageVolume, runAs user) error {
 	for _, volume := range volumes {
-		if _, err := os.Lstat(volume.dir); !errors.Is(err, fs.ErrNotExist) {
+		if volume.inner != "" && !slices.Contains(l.notedPaths(launch.App, partPrefix), volume.target) {
+			if err := cmp.Or(l.notePath(launch.App, partPrefix, volume.target), l.sync(filepath.Dir(volume.dir))); err != nil {
+				return err
+			}
+			if !hasFiles(volume.dir, volume.inner) {
+				volume.noteMaker(launch.Generation)
+			} else {
+				_ = os.Remove(volume.note()) // that of a failed try
+			}
+		}
+		if _, err := os.Lstat(filepath.Join(volume.dir, volume.inner)); !errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		if err := l.view(image, func(root string) error { return l.seed(launch, root, volume, runAs, volumes...) }); err != nil {
 			return fmt.Errorf("making the volume %s: %w", volume.target, err)
 		}
-		volume.noteMaker(launch.Generation)
+		if volume.inner == "" {
+			volume.noteMaker(launch.Generation)
+			_ = os.Remove(l.noteOf(launch.App, partPrefix, volume.target)) // the app has deleted that part
+		}
+	}
+	for _, volume := range volumes {
+		if outer, inner := around(volumes, volume.target); inner != "" {
+			_ = withDirs(outer.dir, path.Join(outer.inner, inner), func(*os.File) error { return nil }) // or else runc makes them, as root's
+		}
 	}
 	return nil
 }
@@ -100,9 +120,12 @@ func (l *launcher) seed(launch process.Launch, root string, volume imageVolume, 
 	if err := cmp.Or(err, unix.Lstat(draft, &top)); err != nil {
 		return err
 	}
-	if top.Uid == 0 { // the image expects to run as root, and may not be allowed to
-		err = os.Lchown(draft, int(runAs.uid), int(runAs.gid))
-	} else if runAs.uid != 0 && runAs.uid != top.Uid { // as at each later start
+	if volume.inner != "" && runAs.uid != 0 { // a change of user takes the whole volume from its owner
+		if runAs, err = ownerOf(volume.dir); err != nil {
+			return err
+		}
+	}
+	if runAs.uid != 0 && runAs.uid != top.Uid { // the image may expect to run as root, and not be allowed to
 		err = files.Give(draft, int(runAs.uid), int(runAs.gid), func(owner int) bool { return owner == int(top.Uid) })
 	}
 	// A volume is never seeded again, so a loss of power must not leave it in part.
@@ -112,10 +135,43 @@ func (l *launcher) seed(launch process.Launch, root string, volume imageVolume, 
 	if err != nil {
 		return err
 	}
+	if volume.inner != "" {
+		return withDirs(volume.dir, path.Dir(volume.inner), func(parent *os.File) error {
+			return cmp.Or(unix.Renameat(unix.AT_FDCWD, draft, int(parent.Fd()), path.Base(volume.inner)), parent.Sync())
+		})
+	}
 	if err := os.Rename(draft, volume.dir); err != nil || !launch.Spec.Stateful {
 		return err
 	}
 	return l.sync(parent) // or what the app syncs there could be left under the draft's name
+}
+
+func ownerOf(dir string) (user, error) {
+	var stat unix.Stat_t
+	err := unix.Stat(dir, &stat)
+	return user{uid: stat.Uid, gid: stat.Gid}, err
+}
+
+// withDirs opens a directory in a volume, where the app may be putting links in the way. What it has to make is the volume's owner's.
+func withDirs(volume, name string, use func(*os.File) error) error {
+	owner, err := ownerOf(volume)
+	if err != nil {
+		return err
+	}
+	parent, err := os.Open(volume)
+	for names := strings.Split(name, "/"); err == nil; names = names[1:] {
+		defer parent.Close()
+		if len(names) == 0 {
+			return use(parent)
+		}
+		if at := int(parent.Fd()); unix.Mkdirat(at, names[0], 0o755) == nil {
+			err = cmp.Or(unix.Fchownat(at, names[0], int(owner.uid), int(owner.gid), unix.AT_SYMLINK_NOFOLLOW), parent.Sync())
+		}
+		if err == nil {
+			parent, err = os.OpenInRoot(hostpath.Of(parent), names[0])
+		}
+	}
+	return err
 }
 
 // syncTree makes a tree durable. A sync of its file system would wait for all that other apps have written.

@@ -193,3 +193,21 @@ func TestDatagramsFollowTheListAndAreAnswered(t *testing.T) {
 		}
 	}
 }
+
+func TestADatagramIsAnsweredFromAnyAddressOfItsServer(t *testing.T) {
+	service := newService(t, true)
+	client, buffer := must(net.Dial("udp", forward(t, service))), make([]byte, 10)
+	defer client.Close()
+	server, stranger := must(net.ListenPacket("udp4", ":0")), must(net.ListenPacket("udp4", "127.0.0.1:0"))
+	defer server.Close()
+	defer stranger.Close()
+	service.publish(strings.Replace(server.LocalAddr().String(), "0.0.0.0", "127.0.0.2", 1))
+	must(client.Write([]byte("ping")))
+	_, from, err := server.ReadFrom(buffer)
+	must(stranger.WriteTo([]byte("noise"), must(from, err)))
+	must(server.WriteTo([]byte("pong"), from))
+	must(0, client.SetReadDeadline(time.Now().Add(time.Minute)))
+	if size, err := client.Read(buffer); string(buffer[:size]) != "pong" {
+		t.Errorf("got %q, %v", buffer[:size], err)
+	}
+}

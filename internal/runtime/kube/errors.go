@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 var (
@@ -20,6 +21,8 @@ var (
 	ErrNoRight = errors.New("no right")
 	// ErrTooMany is for a valid object of a kind whose count has reached its quota.
 	ErrTooMany = errors.New("too many")
+	// ErrCannotGrow is for a claim whose class lets none be resized.
+	ErrCannotGrow = errors.New("cannot grow")
 	// ErrConflict is for an object that someone else has just written.
 	ErrConflict = errors.New("conflict")
 	// ErrInvalid is for an object, or a change to one, that breaks its kind's rules.
@@ -91,6 +94,8 @@ func (r refusal) Is(target error) bool {
 		return r.Is(ErrForbidden) && noRight.MatchString(r.message)
 	case ErrTooMany:
 		return tooMany.MatchString(r.message)
+	case ErrCannotGrow:
+		return r.Is(ErrForbidden) && strings.Contains(r.message, "must support resize")
 	case ErrConflict:
 		return r.code == http.StatusConflict
 	case ErrInvalid:

@@ -100,7 +100,9 @@ func Unready(o Object) error {
 		}
 		return is("Complete", "it has not completed")
 	case "Pod":
-		if status.Text("phase") == "Succeeded" {
+		if HasStoppedServing(o) {
+			return errors.New("it has ended, as when its node shuts down")
+		} else if status.Text("phase") == "Succeeded" {
 			return nil
 		}
 		return is("Ready", "it is not ready")
@@ -117,6 +119,11 @@ func Unready(o Object) error {
 		}
 	}
 	return nil
+}
+
+// HasStoppedServing reports whether a Pod that was to run for ever has ended. No kubelet starts it again.
+func HasStoppedServing(o Object) bool {
+	return o.Ref().Type() == "Pod" && o.Text("spec", "restartPolicy") == "Always" && IsOver(o)
 }
 
 // verdicts are the conditions in which controllers sum an object up.

@@ -119,7 +119,7 @@ func (c *converger) write(ctx context.Context, action plan.Action) error {
 	if action.Settles {
 		c.memory.Settled[action.Ref] = true
 	}
-	if action.Verb == kube.Applying && live.UID() != action.Over && kube.IsAsMade(live) {
+	if isMaking := action.Verb == kube.Applying || action.Verb == kube.Creating && action.Ref.Type() == kube.Job; isMaking && live.UID() != action.Over && kube.IsAsMade(live) {
 		c.memory.Made[action.Ref], c.memory.Unfenced = true, live
 	}
 	return nil

@@ -37,6 +37,8 @@ type driven struct {
 	lines strings.Builder
 	// before is called ahead of each write, as a freeze would come.
 	before func(kube.Write)
+	// started is set once a write has let a Job run.
+	started bool
 }
 
 func (m *machine) drive(desired plan.Desired) *driven {
@@ -78,7 +80,9 @@ func (d *driven) isCalledOff() {
 
 func (d *driven) Write(ctx context.Context, write kube.Write) (kube.Object, error) {
 	d.before(write)
-	return d.server.Write(ctx, write)
+	live, err := d.server.Write(ctx, write)
+	d.started = d.started || write.Verb != kube.Deleting && live.Get("spec", "suspend") == false
+	return live, err
 }
 
 func (d *driven) skip(by time.Duration) *driven {

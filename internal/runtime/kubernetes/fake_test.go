@@ -201,7 +201,7 @@ func (f *fake) store(object kube.Object) kube.Object {
 // control does what an object's controller would.
 func (f *fake) control(object kube.Object) {
 	ref, broken := object.Ref(), strings.Contains(fmt.Sprint(object["spec"]), kubetest.Broken)
-	if ref.Type() == kube.Job && object["status"] == nil {
+	if ref.Type() == kube.Job && object["status"] == nil && object.Get("spec", "suspend") != true {
 		f.ran = append(f.ran, ref.Name)
 		object.Set([]any{kube.Object{"type": map[bool]string{true: "Failed", false: "Complete"}[broken], "status": "True"}}, "status", "conditions")
 	}

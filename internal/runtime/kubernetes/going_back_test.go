@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"strings"
 	"testing"
 
 	"lodestar/internal/runtime/kube"
@@ -10,6 +11,8 @@ import (
 func TestWhatJobsAndAppsHaveWritten(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"own-key": aRevertLeavesAKeyThatTheAppFilled, "switched": aRevertTakesBackASelector, "pruned": aPrunedJobRunsOnItsReturn,
+		"unscaled": whatAFailedUpgradeStoppedIsStarted, "refilled": anUndoneRemovalRunsTheJobWhoseWorkItDeleted, "mended": onlyAClaimThatWasUsedKeepsAPassword,
+		"own-rights": aReleaseBringsItsOwnRights, "edited": aChangeByHandRunsNoInstallJobAgain,
 	})
 }
 
@@ -42,4 +45,70 @@ func aPrunedJobRunsOnItsReturn(m *machine) {
 	m.prunes(m.path("batch/jobs/keygen"), 2, configMap("other"))
 	m.settle(3, keygen)
 	m.equal("what ran", m.k.Ran(m.app), "[keygen keygen]")
+}
+
+func whatAFailedUpgradeStoppedIsStarted(m *machine) {
+	good, migrate := workload("Deployment", "d", "one", ""), job("migrate", kubetest.Broken, "helm.sh/hook: pre-upgrade", "")
+	after := func(generation uint64, scaled int, next ...string) any {
+		m.fails("it failed", generation, good, migrate)
+		m.scale(theWorkload, scaled)
+		m.settle(generation, next...)
+		return m.get(theWorkload).Get("spec", "replicas")
+	}
+	m.settle(1, good)
+	m.equal("the replicas after a revert", after(2, 0, good), "1")
+	m.equal("those that an autoscaler added meanwhile", after(3, 2, good), "2")
+	m.equal("those after a deploy in place of the revert", after(4, 0, good, configMap("next")), "2")
+	m.scale(theWorkload, 0)
+	m.equal("those of one that was stopped before", after(5, 0, good, configMap("next")), "0")
+}
+
+func anUndoneRemovalRunsTheJobWhoseWorkItDeleted(m *machine) {
+	chart := []string{
+		object("v1", "Secret", "keys", `data: {key: ""}`), object("v1", "PersistentVolumeClaim", "data", claimSpec("1Gi")), object("v1", "ServiceAccount", "keygen", ""),
+		strings.Replace(hook("keygen", "post-install", ""), "restartPolicy:", "serviceAccountName: keygen, restartPolicy:", 1), hook("seed", "post-install", ""),
+	}
+	m.settle(1, chart...)
+	m.edit("secrets/keys", kube.Object{"data": kube.Object{"key": "bWFkZQ=="}})
+	m.settle(1, chart...)
+	m.withdraw(2, false)
+	m.rollback = 3
+	m.settle(3, chart...)
+	m.equal("what ran", m.k.Ran(m.app), "[keygen seed keygen]")
+}
+
+func onlyAClaimThatWasUsedKeepsAPassword(m *machine) {
+	const mount = "volumes: [{name: data, persistentVolumeClaim: {claimName: data}}], "
+	for i, try := range []struct{ given, volumes, want string }{{"AAAA", "", "AAAA"}, {"BBBB", mount, "BBBB"}, {"CCCC", "", "BBBB"}, {"DDDD", "", "BBBB"}} {
+		seed := strings.Replace(job("seed", kubetest.Broken, "helm.sh/hook: post-install", ""), "restartPolicy:", try.volumes+"restartPolicy:", 1)
+		m.fails("it failed", uint64(i+1), password(try.given, "pre-install"), object("v1", "PersistentVolumeClaim", "data", claimSpec("1Gi")), seed)
+		m.withdraw(uint64(i+1), false)
+		m.equal("the password after a try with "+try.given, m.get("secrets/password").Get("data", "a"), try.want)
+	}
+}
+
+func aReleaseBringsItsOwnRights(m *machine) {
+	release := func(account, resource string) []string {
+		return []string{
+			object(rbac+"/v1", "Role", "more", "rules: [{apiGroups: ['*'], resources: [services, "+resource+"], verbs: ['*']}]"), object("v1", "ServiceAccount", "own", ""),
+			object(rbac+"/v1", "RoleBinding", "more", "roleRef: {apiGroup: "+rbac+", kind: Role, name: more}, subjects: [{kind: ServiceAccount, name: "+account+"}]"),
+			workload("Deployment", "d", "one", ""), object("v1", "Service", "web", "spec: {ports: [{port: 80}]}"),
+		}
+	}
+	narrow := m.limited("narrow", "get,list *", "* configmaps,serviceaccounts,roles,rolebindings")
+	narrow.fails("forbidden", 1, release("own", "deployments")...)
+	narrow.fails("forbidden", 1, release("narrow", "pods")...)
+	m.are(false, "serviceaccounts/own")
+	narrow.settle(2, release("narrow", "deployments")...)
+}
+
+func aChangeByHandRunsNoInstallJobAgain(m *machine) {
+	chart := []string{settings("level: info"), object("v1", "PersistentVolumeClaim", "data", claimSpec("1Gi")), hook("seed", "post-install", "")}
+	m.settle(1, chart...)
+	m.edit("configmaps/web", kube.Object{"data": kube.Object{"level": "debug", "more": "a"}})
+	m.settle(1, chart...)
+	m.withdraw(2, false)
+	m.rollback = 3
+	m.settle(3, chart...)
+	m.equal("what ran", m.k.Ran(m.app), "[seed]")
 }

@@ -60,9 +60,9 @@ func (r *Runtime) follow(ctx context.Context, started agent.Instance, confirmed 
 	beside.Go(func() {
 		applog.Bound(ctx, r.LogPath(started.App, false), func(err error) { r.Warn("cannot bound a log", err) })
 	})
-	var unpruned, overwritten string
+	var unpruned, overwritten, unrestarted string
 	emit := func(event agent.Event) {
-		event.Unpruned, event.Overwritten = unpruned, overwritten
+		event.Unpruned, event.Overwritten, event.Unrestarted = unpruned, overwritten, unrestarted
 		r.emit(event)
 	}
 	health.Watch(ctx, started, r.config.Loop.Speed(), func(context.Context) error {
@@ -78,7 +78,7 @@ func (r *Runtime) follow(ctx context.Context, started agent.Instance, confirmed 
 			if last.OlderImages != nil {
 				r.notePulled(started.App, r.releasesWith(started.App, started.Release, last.OlderImages))
 			}
-			if unpruned, overwritten = last.Left, last.Overwritten; last.Untidy != nil {
+			if unpruned, overwritten, unrestarted = last.Left, last.Overwritten, last.Unrestarted; last.Untidy != nil {
 				unpruned = strings.ToValidUTF8(plan.WithoutSecrets(last.Untidy.Error(), desired.Secrets), "?")
 			}
 			return nil

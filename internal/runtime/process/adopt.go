@@ -41,7 +41,7 @@ func (r *Runtime) findSurvivors() (survivors []*instance, err error) {
 				in.PID, in.Birth = cmp.Or(in.PID, p.PID), cmp.Or(in.Birth, birth(p.PID))
 			}
 		}
-		if in.lives() && in.open() == nil || in.endIsNews() {
+		if in.open() == nil || in.endIsNews() {
 			survivors = append(survivors, in)
 			continue
 		}
@@ -83,7 +83,7 @@ func (in *instance) strays() procs.Table {
 	// What release 1.0 started has no mark, but most often stays in its
 	// session. That number could be another's by now, hence the test of the user.
 	session, data := -1, unix.Stat_t{}
-	if now := birth(in.PID); isOfThisBoot(in.Birth) && (now == "" || now == in.Birth) && unix.Stat(in.launch().Data, &data) == nil && data.Uid != 0 {
+	if now := birth(in.PID); in.Shim == 0 && isOfThisBoot(in.Birth) && (now == "" || now == in.Birth) && unix.Stat(in.launch().Data, &data) == nil && data.Uid != 0 {
 		session = in.PID
 	}
 	return procs.List().Trees(func(p procs.Process) bool {
@@ -105,10 +105,9 @@ func (in *instance) endStrays(grace time.Duration) {
 		for _, p := range strays {
 			hasParent := slices.ContainsFunc(strays, func(other procs.Process) bool { return other.PID == p.Parent })
 			if time.Now().After(killAt) { // a process may be gone already
-				_ = unix.Kill(p.PID, unix.SIGKILL)
-			} else if !hasParent && !signalled[p.Group] && p.Group > 1 && p.Group != unix.Getpgrp() {
-				signalled[p.Group] = true
-				_ = unix.Kill(-p.Group, cmp.Or(in.StopSignal, unix.SIGTERM))
+				_ = p.Signal(unix.SIGKILL)
+			} else if !hasParent && !signalled[p.Group] && p.Group != unix.Getpgrp() {
+				signalled[p.Group] = p.SignalGroup(cmp.Or(in.StopSignal, unix.SIGTERM)) == nil
 			}
 		}
 		if time.Now().After(giveUpAt) {
@@ -161,8 +160,20 @@ func StopAll(dir string) error {
 // askToStop sends the stop signal, or has the shim send it. The process may be gone already.
 func (r *record) askToStop() {
 	if r.Shim != 0 {
-		_ = unix.Kill(r.Shim, unix.SIGTERM)
+		r.signal(unix.SIGTERM)
 	} else {
-		_ = unix.Kill(-r.PID, cmp.Or(r.StopSignal, unix.SIGTERM))
+		r.signal(cmp.Or(r.StopSignal, unix.SIGTERM))
+	}
+}
+
+// signal reaches the shim, or with none the main process's group, unless that process has gone.
+func (r *record) signal(signal unix.Signal) {
+	pid, born := r.watched()
+	switch p, found := procs.Find(pid); {
+	case !found || identityOf(p) != born:
+	case r.Shim != 0:
+		_ = p.Signal(signal)
+	default:
+		_ = p.SignalGroup(signal)
 	}
 }

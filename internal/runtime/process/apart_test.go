@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"lodestar/internal/cluster/agent"
+	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/runtime/landlock"
 	"lodestar/internal/runtime/shim"
 )
@@ -24,7 +25,7 @@ func must[T any](value T, err error) T {
 
 func needRoot(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("only root can change user")
+		tooltest.Lacks(t, "root")
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -96,7 +97,7 @@ func TestANoexecMachineRefusesWhatItCannotRunAndSaysSo(t *testing.T) {
 	needRoot(t)
 	r := newRig(t)
 	if err := unix.Mount("hardened", r.Own("releases"), "tmpfs", unix.MS_NOEXEC, "mode=711"); err != nil {
-		t.Skipf("cannot mount a file system: %v", err)
+		tooltest.Lacks(t, "the right to mount: "+err.Error())
 	}
 	defer func() { _ = unix.Unmount(r.Own("releases"), unix.MNT_DETACH) }()
 	r.prepare(testRelease)

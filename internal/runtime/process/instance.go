@@ -185,6 +185,9 @@ func (in *instance) markFailed() {
 // cleanUp follows the end of the processes.
 func (in *instance) cleanUp() {
 	r, id := in.runtime, in.Instance.ID
+	if in.adopted { // release 2.0 may have started it, and the secrets go with the record
+		r.Warn("cannot mask a log", applog.Remask(r.LogPath(in.Instance.App, in.Instance.Hook), in.Instance.Mask()))
+	}
 	r.Warn("cannot give an app its data back", in.returnData())
 	r.Warn("cannot clean up after an instance", errors.Join(r.launcher.Clean(id), in.Cgroup.Remove(), in.CPUGroup.Remove(), r.cleanRun(id)))
 	_ = os.Remove(r.Own("instances", id)) // one that is left is dropped at the next start
@@ -193,10 +196,14 @@ func (in *instance) cleanUp() {
 func (in *instance) open() error {
 	pid, _ := in.watched()
 	fd, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
-	if err == nil {
-		in.handle = os.NewFile(uintptr(fd), "pidfd")
+	if err != nil {
+		return err
 	}
-	return err
+	if in.adopted && !in.lives() { // the number may have been another's by then
+		return errors.Join(unix.ESRCH, unix.Close(fd))
+	}
+	in.handle = os.NewFile(uintptr(fd), "pidfd")
+	return nil
 }
 
 // attend looks after the instance until it exits. It is false if the runtime
@@ -260,11 +267,16 @@ func (in *instance) passOnStop(alive context.Context) {
 		return
 	case <-in.stopped.Done():
 	}
-	if in.askToStop(); in.Shim == 0 {
-		in.killAt = time.Now().Add(in.Instance.Spec.Stop.Period())
-		if wait.For(alive, time.Until(in.killAt)) {
-			_ = unix.Kill(-in.PID, unix.SIGKILL) // the group may be gone already
+	if in.Shim != 0 {
+		// Unlike askToStop, this opens no file, so it works in an agent that has run out of them.
+		if handle, err := in.handle.SyscallConn(); err == nil { // each step fails only once the shim has gone
+			_ = handle.Control(func(fd uintptr) { _ = unix.PidfdSendSignal(int(fd), unix.SIGTERM, nil, 0) })
 		}
+		return
+	}
+	in.askToStop()
+	if in.killAt = time.Now().Add(in.Instance.Spec.Stop.Period()); wait.For(alive, time.Until(in.killAt)) {
+		in.signal(unix.SIGKILL)
 	}
 }
 

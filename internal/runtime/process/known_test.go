@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -32,7 +33,7 @@ func TestKnownBugAHookTakesTheDataWhereUsersCannotBeMapped(t *testing.T) {
 	needRoot(t)
 	r := newRig(t)
 	if err := unix.Mount("plain", r.Path("data"), "ramfs", 0, "mode=711"); err != nil {
-		t.Skipf("cannot mount a file system: %v", err)
+		tooltest.Lacks(t, "the right to mount: "+err.Error())
 	}
 	defer func() { _ = unix.Unmount(r.Path("data"), unix.MNT_DETACH) }()
 	data := r.Path("data", "web")

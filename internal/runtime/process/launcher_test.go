@@ -6,11 +6,13 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"lodestar/internal/platform/tooltest"
 )
 
 func TestDataChangesHandsWhateverItsFilesAreNamed(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("only root can give files away")
+		tooltest.Lacks(t, "root")
 	}
 	dir := t.TempDir()
 	file := filepath.Join(dir, "caf\xe9", "menu")

@@ -16,6 +16,11 @@ import (
 // owner. No volume's name begins so, and it does not count as data.
 func (r *Runtime) Outbox(app string) string { return r.Path("volumes", app, agent.OutboxDir) }
 
+// ProvideBox implements agent.Restorer. The app's first start gives the folder its owner.
+func (r *Runtime) ProvideBox(app, name string) {
+	r.Warn("cannot make the folder of a box", os.MkdirAll(filepath.Join(r.Outbox(app), name), 0o700))
+}
+
 // provideOutbox makes the folders that are missing, for whoever owns the app's data.
 func (in *instance) provideOutbox() error {
 	if len(in.Instance.Spec.Outbox) == 0 {

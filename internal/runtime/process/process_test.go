@@ -17,6 +17,7 @@ import (
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/loop/looptest"
+	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -71,7 +72,7 @@ func (r *rig) open() {
 	}
 	var err error
 	if r.Runtime, err = New(Config{Loop: r.loop, Dir: r.dir, User: r.user, Hidden: []string{filepath.Dir(r.dir)}, Install: install}); err != nil && strings.Contains(err.Error(), "no mount namespace") {
-		r.t.Skip(err)
+		tooltest.Lacks(r.t, "the right to mount: "+err.Error())
 	} else if err != nil {
 		r.t.Fatal(err)
 	}

@@ -121,10 +121,12 @@ func (r record) lives() bool {
 // birth tells a living process from any other that has had, or will have, its number.
 func birth(pid int) string {
 	if p, ok := procs.Find(pid); ok && !p.Zombie {
-		return fmt.Sprint(bootID(), " ", p.Start)
+		return identityOf(p)
 	}
 	return ""
 }
+
+func identityOf(p procs.Process) string { return fmt.Sprint(bootID(), " ", p.Start) }
 
 func bootID() string {
 	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, start times alone tell processes apart

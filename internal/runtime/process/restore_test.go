@@ -11,7 +11,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/runtime/landlock"
 	"lodestar/internal/runtime/shim"
 )
 
@@ -52,7 +54,10 @@ func TestWhatARestoreWroteToAVolumeIsOnItsDiskWhenItEnds(t *testing.T) {
 	image, volume := filepath.Join(t.TempDir(), "disk"), t.TempDir()
 	must(0, cmp.Or(os.WriteFile(image, nil, 0o600), os.Truncate(image, 8<<20)))
 	if err := cmp.Or(exec.Command("mkfs.ext4", "-q", image).Run(), exec.Command("mount", "-o", "loop", image, volume).Run()); err != nil {
-		t.Skipf("cannot mount a disk: %v", err)
+		if exec.Command("losetup", "--find").Run() != nil || unix.Access("/dev/loop0", unix.W_OK) != nil {
+			t.Skip("this machine has no loop devices")
+		}
+		tooltest.Lacks(t, "the right to mount a disk: "+err.Error())
 	}
 	defer func() { must(0, unix.Unmount(volume, unix.MNT_DETACH)) }()
 	must(0, cmp.Or(os.Chmod(filepath.Dir(volume), 0o755), os.Chmod(volume, 0o777)))
@@ -60,5 +65,33 @@ func TestWhatARestoreWroteToAVolumeIsOnItsDiskWhenItEnds(t *testing.T) {
 	r.startRestore(`cp "$LODESTAR_RESTORE" `+volume, spec.Volume{Host: volume})
 	if exit := r.awaitExit("a"); exit.Problem != "" || !bytes.Contains(must(os.ReadFile(image)), []byte("the restored rows")) {
 		t.Errorf("the disk lacks the rows, after %+v", exit)
+	}
+}
+
+// An agent without root has no mounts of its own, but Landlock grants the directory, and not its path.
+func TestWithoutMountsOfItsOwnARestoreCannotWriteToADiskThatIsMountedWhileItRuns(t *testing.T) {
+	if needRoot(t); !landlock.Available() {
+		t.Skip("this kernel has no Landlock")
+	}
+	for _, below := range []string{"", "web"} {
+		r := newRigAs(t, "4321")
+		data := r.Path("data", "web")
+		r.launcher.(*native).canMount = false
+		must(0, cmp.Or(os.Chmod(filepath.Dir(t.TempDir()), 0o755), os.Chmod(filepath.Dir(r.dir), 0o755)))
+		if barrier := outermostBarrier(r.Path(), 4321); barrier != "" {
+			t.Skip("no app can enter " + barrier)
+		}
+		r.startRestore(`cd "$LODESTAR_DATA"; : >half; until [ -e go ]; do sleep 0.01; done; cat "$LODESTAR_RESTORE" >"$LODESTAR_DATA/rows" || rm "$LODESTAR_DATA/rows"`)
+		r.loop.Await(func() bool { return unix.Access(filepath.Join(data, "half"), unix.F_OK) == nil })
+		hidden, rows, point := must(os.OpenRoot(data)), filepath.Join(data, "rows"), strings.TrimSuffix(data, below)
+		if err := unix.Mount("disk", point, "tmpfs", 0, ""); err != nil {
+			tooltest.Lacks(t, "the right to mount: "+err.Error())
+		}
+		t.Cleanup(func() { must(0, unix.Unmount(point, unix.MNT_DETACH)) })
+		must(0, cmp.Or(os.MkdirAll(data, 0o700), os.WriteFile(rows, []byte("newer rows"), 0o600), os.Chown(data, 4321, -1), os.Chown(rows, 4321, -1)))
+		must(0, cmp.Or(hidden.WriteFile("go", nil, 0o644), hidden.Close()))
+		if exit := r.awaitExit("a"); exit.Problem == "" || string(must(os.ReadFile(rows))) != "newer rows" {
+			t.Errorf("it has written to a disk on %s, and ended with %+v", point, exit)
+		}
 	}
 }

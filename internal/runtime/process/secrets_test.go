@@ -2,6 +2,7 @@ package process
 
 import (
 	"bytes"
+	"encoding/base64"
 	"os"
 	"strings"
 	"testing"
@@ -60,5 +61,20 @@ func TestAnUnmaskedLogIsReadOnlyByAnAgentThatAdoptedItsWriter(t *testing.T) {
 	r.Start(script("b", "echo next"))
 	if r.awaitExit("b"); r.output() != "next\n" {
 		t.Errorf("the next instance's log is %q", r.output())
+	}
+}
+
+func TestTheLogOfAnInstanceThatEndedWithNoAgentIsMaskedByThisReleasesRules(t *testing.T) {
+	r := newRig(t)
+	app := script("a", "echo $$; exec sleep 600")
+	app.Spec.Sealed, app.Env["PASSWORD"] = map[string][]byte{"PASSWORD": {1}}, password
+	r.Start(app)
+	r.pids()
+	r.Close()
+	must(0, StopAll(r.dir))
+	header := base64.StdEncoding.EncodeToString([]byte("admin:" + password))
+	must(0, os.WriteFile(r.LogPath("web", false), []byte("Basic "+header+"\n"), 0)) // as release 2.0 leaves it
+	if r.open(); !strings.HasPrefix(r.output(), "Basic YWRtaW46***") {
+		t.Errorf("the next agent reads %q", r.output())
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lodestar/internal/cluster/agent"
+	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -27,7 +28,7 @@ func TestAReadOnlyVolumeCoversItsDisksAndNotItsWritableVolumes(t *testing.T) {
 	top := openDir(r.dir, "..", "top")
 	disk, out := openDir(top, "a disk"), openDir(top, "out")
 	if err := unix.Mount("disk", disk, "tmpfs", 0, "mode=777"); err != nil {
-		t.Skipf("cannot mount a file system: %v", err)
+		tooltest.Lacks(t, "the right to mount: "+err.Error())
 	}
 	defer func() { _ = unix.Unmount(disk, unix.MNT_DETACH) }()
 	instance := script("a", fmt.Sprintf(`cd %s; for d in . "a disk" out out/in; do touch "$d/f" 2>/dev/null && echo "$d"; done; echo end`, top))

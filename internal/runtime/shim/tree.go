@@ -20,6 +20,7 @@ const (
 	// orphanPoll paces the search for new orphans during a stop. The kernel does not announce them.
 	orphanPoll = 100 * time.Millisecond
 	memoryPoll = time.Second
+	groupPoll  = time.Second
 )
 
 // tree is a command's processes. All are the shim's descendants, since it
@@ -46,9 +47,11 @@ func (t *tree) attend(first int, exits, stops <-chan os.Signal) {
 	if t.launching = t.Kind == Container; !t.launching {
 		t.started(first)
 	}
-	var measure, timeout <-chan time.Time
+	var measure, timeout, follow <-chan time.Time
+	tied := tethers{}
 	if t.Timeout != 0 {
-		timeout = time.After(t.Timeout)
+		timeout, follow = time.After(t.Timeout), time.Tick(groupPoll)
+		tied.add(first)
 	}
 	if t.Memory != 0 && t.Cgroup == "" {
 		measure = time.Tick(memoryPoll)
@@ -63,6 +66,8 @@ func (t *tree) attend(first int, exits, stops <-chan os.Signal) {
 		select {
 		case <-exits:
 		case <-again:
+		case <-follow:
+			tied.follow()
 		case <-stops:
 			t.outcome.Interrupted = t.outcome.Interrupted || t.killAt.IsZero()
 			t.stop()
@@ -144,14 +149,14 @@ func (t *tree) signal() {
 	for _, p := range processes {
 		switch { // a process may be gone already
 		case late:
-			_ = unix.Kill(p.PID, unix.SIGKILL)
+			_ = p.Signal(unix.SIGKILL)
 		case !isChild(p) || t.launching || t.signalled[p.Group]:
 		case t.Kind == Container:
 			t.signalled[p.Group] = true
-			_ = unix.Kill(p.PID, t.Signal)
+			_ = p.Signal(t.Signal)
 		default:
 			t.signalled[p.Group] = true
-			_ = unix.Kill(-p.Group, t.Signal)
+			_ = p.SignalGroup(t.Signal)
 		}
 	}
 }

@@ -233,8 +233,23 @@ func (s *Tree) Purge(app string, done func(error)) {
 			}
 		}
 		err = errors.Join(release.Remove(s.Path("data", app)), purgeVolumes(s.Path("volumes", app)), release.Remove(s.Path("logs", app)),
-			release.Remove(s.Path("fetched", app)), release.Remove(s.Path("aside", app)))
+			release.Remove(s.Path("fetched", app)), release.Remove(s.Path("aside", app)), s.syncPurge(app))
 	}, func() { done(err) })
+}
+
+// syncPurge keeps a power cut from bringing the data back. A directory that is left may be a disk of its own.
+func (s *Tree) syncPurge(app string) (err error) {
+	dirs := []string{s.Path("data"), s.Path("data", app), s.Path("volumes"), s.Path("volumes", app), s.Path("aside")}
+	left, _ := os.ReadDir(s.Path("volumes", app)) // most often it has gone
+	for _, volume := range left {
+		dirs = append(dirs, filepath.Join(s.Path("volumes", app), volume.Name()))
+	}
+	for _, dir := range dirs {
+		if unsynced := files.SyncDir(dir); !errors.Is(unsynced, os.ErrNotExist) && !errors.Is(unsynced, os.ErrPermission) {
+			err = errors.Join(err, unsynced)
+		}
+	}
+	return err
 }
 
 // purgeVolumes leaves an outbox to outbox.Machine.Purge.

@@ -9,12 +9,13 @@ import (
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/loop/looptest"
+	"lodestar/internal/platform/tooltest"
 )
 
 func TestARecordIsWrittenOnAFullDisk(t *testing.T) {
 	dir, l := t.TempDir(), looptest.New(t, 1)
 	if err := syscall.Mount("none", dir, "tmpfs", 0, "size=4m"); err != nil {
-		t.Skipf("cannot mount a small file system: %v", err)
+		tooltest.Lacks(t, "the right to mount: "+err.Error())
 	}
 	t.Cleanup(func() { _ = syscall.Unmount(dir, syscall.MNT_DETACH) })
 	s, err := Open(l, dir, "", func(digest.Sum, string) error { return nil })

@@ -8,9 +8,10 @@ import (
 // Each start has a full check of its own, which reads every byte. That can come ahead of the
 // replica's turn, since the checks that follow it need only see that nothing has changed since.
 const (
-	// sealLife is how long, in wall time, a full check may come before its start. Only damage that
-	// comes beneath the file system within that time, to pages that are in no cache, is left to the next.
+	// sealLife is how long, in wall time, a full check may come before its start.
 	sealLife = 2 * time.Minute
+	// uncachedLife is that time if any of the bytes have left the kernel's cache. A disk's own fault changes no ctime.
+	uncachedLife = 2 * time.Second
 	// clockTick is the longest that two changes can share a ctime, where that has fractions of a second.
 	clockTick = 10 * time.Millisecond
 )
@@ -46,6 +47,11 @@ type seal struct {
 	made time.Time
 }
 
+func (s seal) hasExpired(dir string) bool {
+	age := time.Since(s.made)
+	return age >= sealLife || age >= uncachedLife && !isCached(dir)
+}
+
 // Check calls full, unless that has lately passed for a release's directory, or one of its Parts, and
 // nothing has changed there since it began. So a full that mends anything has to pass once more. It is called off the loop.
 func (s *Tree) Check(dir string, full func() error) error {
@@ -61,7 +67,7 @@ func (s *Tree) Check(dir string, full func() error) error {
 	found, unstamped := stampOf(dir)
 	// A process that has mapped a file for writing can change it with no new ctime.
 	sealable := unstamped == nil && found.precise && !privileged && (!byModes || !found.writable)
-	if !sealable || old.stamp != found || time.Since(old.made) >= sealLife {
+	if !sealable || old.stamp != found || old.hasExpired(dir) {
 		s.seals.set(current, seal{})
 		if sealable {
 			time.Sleep(clockTick)

@@ -123,3 +123,18 @@ func TestAFullCheckServesOneStartSoonAfterIt(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatWouldBeReadFromTheDiskIsCheckedAgain(t *testing.T) {
+	s := newSealed(t)
+	later := func() bool {
+		s.readsAll()
+		s.seals.byDir[s.dir].made = time.Now().Add(-uncachedLife)
+		return s.readsAll()
+	}
+	if later() {
+		t.Error("bytes in the cache were read again")
+	}
+	if s.do(os.Truncate(s.dir+"/lib/file", 64<<20)); !later() { // no cache has a hole that was never read
+		t.Error("bytes on the disk passed unread")
+	}
+}

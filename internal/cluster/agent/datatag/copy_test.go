@@ -11,6 +11,7 @@ import (
 
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/platform/loop/looptest"
+	"lodestar/internal/platform/tooltest"
 )
 
 // inline does its blocking work at once.
@@ -82,7 +83,7 @@ func TestDataOnADiskWithoutAttributesIsFoundWithoutItsTags(t *testing.T) {
 	dir := t.TempDir()
 	data := filepath.Join(dir, "data", "db")
 	if err := errors.Join(os.MkdirAll(data, 0o700), unix.Mount("plain", data, "ramfs", 0, "")); err != nil {
-		t.Skipf("cannot mount a file system: %v", err)
+		tooltest.Lacks(t, "the right to mount: "+err.Error())
 	}
 	defer func() { _ = unix.Unmount(data, unix.MNT_DETACH) }()
 	tags, err := Open(inline{looptest.New(t, 1)}, dir, "moon")

@@ -236,12 +236,32 @@ func (d *Dir) movable(app string) (map[string]string, error) {
 		case isEmpty(path), filepath.Base(path) == "lost+found", filepath.Base(path) == agent.OutboxDir:
 			delete(moves, path)
 		case mount == path:
-			return nil, fmt.Errorf("%s is a mount point, which cannot be moved; empty it", path)
+			return nil, d.unmovable(app, path)
 		case mount != "":
 			return nil, fmt.Errorf("%s: %w", mount, files.ErrMounted)
 		}
 	}
 	return moves, nil
+}
+
+// unmovable is the error for a mount point that has files.
+func (d *Dir) unmovable(app, path string) error {
+	found := &agent.Unmovable{Path: path, Entries: map[string]bool{}}
+	for _, dir := range d.folders(app) {
+		entries, err := os.ReadDir(dir)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for _, entry := range entries {
+			var stat unix.Statx_t
+			if err := unix.Statx(unix.AT_FDCWD, filepath.Join(dir, entry.Name()), unix.AT_SYMLINK_NOFOLLOW, unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
+				return fmt.Errorf("%s: %w", dir, err)
+			} else if entry.Name() != "lost+found" {
+				found.Entries[fmt.Sprintln(stat.Dev_major, stat.Dev_minor, stat.Ino, stat.Btime.Sec, stat.Btime.Nsec)] = true
+			}
+		}
+	}
+	return found
 }
 
 // isEmpty lets a mount point stay, which cannot be moved, once someone has emptied it.

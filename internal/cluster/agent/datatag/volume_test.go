@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/platform/disk/files"
 	"lodestar/internal/platform/loop/looptest"
+	"lodestar/internal/platform/tooltest"
 )
 
 // withDisk gives an app a file on a mount of its own, at a path under a new directory of the runtimes'.
@@ -18,7 +19,7 @@ func withDisk(t *testing.T, path string) (tags *Dir, point string) {
 	dir := t.TempDir()
 	point = filepath.Join(dir, path)
 	if err := errors.Join(os.MkdirAll(point, 0o700), unix.Mount(t.TempDir(), point, "", unix.MS_BIND, "")); err != nil {
-		t.Skipf("cannot mount a file system: %v", err)
+		tooltest.Lacks(t, "the right to mount: "+err.Error())
 	}
 	t.Cleanup(func() { _ = unix.Unmount(files.FindMount(dir), unix.MNT_DETACH) })
 	tags, err := Open(inline{looptest.New(t, 1)}, dir, "moon")

@@ -104,6 +104,7 @@ func (c *Crates) Salvage(id digest.Sum, done func(depot.Salvaged, error)) {
 			return nil, err
 		}
 		saved.Label = label
+		newest := files[0].Name
 		files = slices.DeleteFunc(files, func(file crate.File) bool {
 			lost := file.Copy(io.Discard, c.store) != nil
 			if lost {
@@ -113,6 +114,9 @@ func (c *Crates) Salvage(id digest.Sum, done func(depot.Salvaged, error)) {
 		})
 		if len(files) == 0 {
 			return nil, errNothingSound
+		}
+		if files[0].Name != newest { // or a restore would take an older file for the box's newest
+			label.Order, label.Span = label.Order-1, max(0, label.Span-1)
 		}
 		return crate.Close(label, files, sink)
 	}, func(_ digest.Sum, err error) {

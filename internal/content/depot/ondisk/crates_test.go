@@ -38,8 +38,8 @@ func packFiles(l looptest.Loop, crates *Crates, names ...string) (id digest.Sum,
 	return id, err
 }
 
-// rottenCrate is on a machine. It has the files a, b and c, and a flipped bit in b that nobody has noticed.
-func rottenCrate(t *testing.T, speed float64) (l looptest.Loop, crates *Crates, id digest.Sum) {
+// rottenCrate is on a machine. It has the files a, b and c, and a flipped bit in one that nobody has noticed.
+func rottenCrate(t *testing.T, speed float64, rotten string) (l looptest.Loop, crates *Crates, id digest.Sum) {
 	check := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
@@ -55,7 +55,7 @@ func rottenCrate(t *testing.T, speed float64) (l looptest.Loop, crates *Crates, 
 	check(err)
 	check(filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
 		stored, _ := os.ReadFile(path) // a directory has nothing
-		at := bytes.Index(stored, contentOf("b"))
+		at := bytes.Index(stored, contentOf(rotten))
 		if at < 0 {
 			return nil
 		}
@@ -69,13 +69,13 @@ func rottenCrate(t *testing.T, speed float64) (l looptest.Loop, crates *Crates, 
 
 func TestAMachineFindsDamageInACrateThatNobodyReads(t *testing.T) {
 	t.Parallel()
-	l, crates, _ := rottenCrate(t, 100_000)
+	l, crates, _ := rottenCrate(t, 100_000, "b")
 	l.Await(func() bool { return len(crates.Damaged()) == 1 })
 }
 
 func TestASalvageKeepsEverySoundFile(t *testing.T) {
 	t.Parallel()
-	l, crates, id := rottenCrate(t, 1)
+	l, crates, id := rottenCrate(t, 1, "b")
 	var saved *depot.Salvaged
 	crates.Salvage(id, func(found depot.Salvaged, err error) {
 		if saved = &found; err != nil {
@@ -94,7 +94,7 @@ func TestASalvageKeepsEverySoundFile(t *testing.T) {
 
 func TestANewCrateIsNotStoredOnARottenChunkOfAnEarlierOne(t *testing.T) {
 	t.Parallel()
-	l, crates, _ := rottenCrate(t, 1)
+	l, crates, _ := rottenCrate(t, 1, "b")
 	id, err := packFiles(l, crates, "d", "b")
 	if errors.Is(err, release.ErrMissing) { // as a machine would, it tries again
 		id, err = packFiles(l, crates, "d", "b")
@@ -105,5 +105,17 @@ func TestANewCrateIsNotStoredOnARottenChunkOfAnEarlierOne(t *testing.T) {
 	_, files, err := crate.Open(crates.Source(), id)
 	if err != nil || files[1].Copy(io.Discard, crates.Source()) != nil {
 		t.Errorf("the crate counts as stored, and cannot be read: %v", err)
+	}
+}
+
+func TestASalvageThatLacksTheNewestFileIsOlderThanItsCrate(t *testing.T) {
+	t.Parallel()
+	l, crates, id := rottenCrate(t, 1, "c")
+	var saved *depot.Salvaged
+	crates.Salvage(id, func(found depot.Salvaged, _ error) { saved = &found })
+	l.Await(func() bool { return saved != nil })
+	made := slices.DeleteFunc(crates.Releases(), func(other digest.Sum) bool { return other == id })
+	if label, _, err := crate.Open(crates.Source(), made[0]); err != nil || label.Order >= saved.Label.Order {
+		t.Errorf("the new label is %+v: %v", label, err)
 	}
 }

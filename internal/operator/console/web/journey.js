@@ -34,7 +34,7 @@ export function journey({status, saved, by, intentArrived, intentDue, after, for
     !pending && observed?.probation && step('forecast', 'Its probation ends', observed.probation.until,
       h('span.text', sentence([observed.probation.waits, observed.probation.fallsBackTo && `a failure brings back generation ${observed.probation.fallsBackTo}`].filter(Boolean).join('; ')))),
     state === 'running' && needsAttention(status) && step(latest, `Now ${states[latest].word.toLowerCase()}`, null, h('span.text', sentence(reasonOf(status)))),
-    outcome.state === 'failed' && observed?.release && observed.release !== outcome.release && step('superseded', 'Turned back to the last good release', null, releaseName(observed)),
+    outcome.state === 'failed' && observed?.release && observed.release !== outcome.release && observed.healthy >= observed.replicas && step('superseded', 'Turned back to the last good release', null, releaseName(observed)),
     forecast.confirmed && step('forecast', 'Its report is back on the ground', forecast.confirmed)),
     h('p.last', 'Last report: ', lastSeen(status), observed && [' ', releaseName(observed)], sightingOf(status) && [' ', age(sightingOf(status))]));
 }

@@ -15,6 +15,7 @@ import (
 	"lodestar/internal/platform/disk/disktest"
 	"lodestar/internal/platform/disk/filekv"
 	"lodestar/internal/platform/loop/looptest"
+	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -90,7 +91,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 func TestAFileLargerThanItsReserveIsSavedOnAFullDisk(t *testing.T) {
 	dir, l := t.TempDir(), looptest.New(t, 1)
 	if err := syscall.Mount("none", dir, "tmpfs", 0, "size=4m"); err != nil {
-		t.Skipf("cannot mount a small file system: %v", err)
+		tooltest.Lacks(t, "the right to mount: "+err.Error())
 	}
 	t.Cleanup(func() { _ = syscall.Unmount(dir, syscall.MNT_DETACH) })
 	kv, err := filekv.Open(l, filepath.Join(dir, "state"))

@@ -12,6 +12,9 @@ import (
 // A chart's Job may fill in a value for which its manifest has a placeholder, such as a key. A restart, a move or a revert
 // applies that manifest again, and runs no Job. Nothing says who wrote a value, so the time tells a Job's from a change by hand.
 
+// addedKeys stands among the hashes for the keys that an install's Job may have written with no placeholder.
+const addedKeys = "keys"
+
 // filledHash stands for a field for as long as manifests have the same placeholder there.
 func filledHash(field kube.Field, manifest kube.Object) string {
 	return fieldHash(append(slices.Clone(field), fmt.Sprint(field.In(manifest))))
@@ -41,6 +44,9 @@ func (p *planner) noteFilled(manifest, live kube.Object) {
 			hashes = append(hashes, hash)
 		}
 	}
+	if kube.OthersWrote(live) && (mayBeAtWork && p.inv.Change.Event == install || slices.Contains(p.inv.Filled[name], addedKeys)) {
+		hashes = append(hashes, addedKeys)
+	}
 	if p.inv.Filled[name] = hashes; hashes == nil {
 		delete(p.inv.Filled, name)
 	}
@@ -57,4 +63,16 @@ func (p *planner) leaveFilled(manifest, live kube.Object) []kube.Field {
 		namesItsPods := isLeft && strings.Contains(field.String(), "selector")
 		return namesItsPods || !slices.Contains(hashes, filledHash(field, manifest)) || !field.Unset(manifest)
 	})
+}
+
+// leaveFilledKeys takes out of a hook's Secret the empty keys that someone has filled in.
+func leaveFilledKeys(hook, live kube.Object) {
+	if hook.Ref().Type() != "Secret" {
+		return
+	}
+	for key, value := range hook.Map("data") {
+		if managers := kube.Managers(live, "data", key); value == "" && managers != nil && !slices.Contains(managers, kube.FieldManager) {
+			delete(hook.Map("data"), key)
+		}
+	}
 }

@@ -34,13 +34,14 @@ func (p *planner) examine() (first error) {
 	return kube.NotYet(cmp.Or(first, each(p.want.hooks, p.examineStanding)))
 }
 
-// examineStanding says why a workload is unready that the version has applied as a hook.
+// examineStanding says why a workload is unready that the version has applied as a hook, or has restarted.
 func (p *planner) examineStanding(hook kube.Object) error {
 	if kube.PodOf(hook) == nil || runsOnce(hook.Ref()) || hook.DeletedWhen("hook-succeeded") || hook.Annotation(waitAnnotation) == "false" {
 		return nil
 	}
 	live, err := p.get(hook.Ref())
-	if writer(live) != p.Version || live.Deleting() {
+	isRestarting := live != nil && p.inv.Change.Ready && p.restartOf(hook) != ""
+	if writer(live) != p.Version && !isRestarting || live.Deleting() {
 		return err
 	}
 	return kube.Unready(live)
@@ -112,4 +113,19 @@ func (p *planner) troublesBeside(unready kube.Object) (lines []string) {
 		}
 	}
 	return lines[:min(len(lines), mostTroubles)]
+}
+
+// unrestarted names the ready workloads that still have older pods: under OnDelete, or below a partition.
+func (p *planner) unrestarted() string {
+	var names []string
+	for _, object := range slices.Concat(p.want.objects, p.want.hooks) {
+		if ref := object.Ref(); p.Restart != 0 && (ref.Type() == kube.StatefulSet || ref.Type() == "apps/DaemonSet") {
+			live, _ := p.get(ref) // examine reports a failure
+			status := live.Map("status")
+			if status.Number("updatedReplicas") < live.Number("spec", "replicas") || status.Number("updatedNumberScheduled") < status.Number("desiredNumberScheduled") {
+				names = append(names, ref.String())
+			}
+		}
+	}
+	return few(names)
 }

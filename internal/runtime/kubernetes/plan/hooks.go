@@ -52,9 +52,17 @@ func (p *planner) podsMayAwaitHooks() bool {
 func (p *planner) hooksOf(event string) []kube.Object {
 	hooks := those(p.want.hooks, func(hook kube.Object) bool { return hasEvent(hook, event) })
 	slices.SortStableFunc(hooks, func(x, y kube.Object) int {
-		return cmp.Or(cmp.Compare(x.HookWeight(), y.HookWeight()), rank(x)-rank(y), strings.Compare(x.Ref().Name, y.Ref().Name))
+		return cmp.Or(cmp.Compare(x.HookWeight(), y.HookWeight()), hookRank(x)-hookRank(y), strings.Compare(x.Ref().Name, y.Ref().Name))
 	})
 	return hooks
+}
+
+// hookRank leaves it to their names whether a custom object comes before a Job or after it. Either may need the other.
+func hookRank(hook kube.Object) int {
+	if isCustom(hook.Ref()) {
+		return workloadRank
+	}
+	return rank(hook)
 }
 
 func hookName(hook kube.Object, event string) string {
@@ -145,8 +153,12 @@ func (p *planner) startHook(manifest, live kube.Object, run string) error {
 			manifest.Set(value, "data", key)
 		}
 	}
+	leaveFilledKeys(manifest, live)
 	manifest.Annotate(runAnnotation, run)
 	manifest.Annotate(stampAnnotation, p.Version)
+	if manifest.Ref().Type() == kube.Job {
+		return p.createUnstarted(manifest)
+	}
 	return p.apply(manifest, live)
 }
 
@@ -170,6 +182,9 @@ func (p *planner) followHook(hook, live kube.Object, event string) error {
 		} else if !begun {
 			return p.discard(live, "which expects its image from another machine")
 		}
+	}
+	if isUnstarted(live) && hook.Get("spec", "suspend") != true {
+		return p.start(live)
 	}
 	p.redirect(live)
 	return kube.NotYet(explain("it has not completed"))
@@ -196,10 +211,10 @@ func (p *planner) clearHook(hook kube.Object, event string) {
 
 // awaitHooks is kube.ErrNotYet while any hook is at work, such as that of a rollout which was displaced.
 // Two migrations must not run at once, whatever their names, so one that has yet to begin is deleted.
-func (p *planner) awaitHooks() error {
+func (p *planner) awaitHooks(except ...kube.Ref) error {
 	var errs []error
 	for _, ref := range p.inv.Objects {
-		if runsOnce(ref) {
+		if runsOnce(ref) && !lists(except, ref) {
 			live, err := p.own(ref)
 			if isOpenHook(live) {
 				err = p.discard(live, "a hook that is given up")
@@ -245,6 +260,7 @@ func (p *planner) restoreHook(hook kube.Object) error {
 		return nil
 	}
 	manifest := hook.Clone()
+	leaveFilledKeys(manifest, live)
 	manifest.Annotate(stampAnnotation, p.Version)
 	return p.apply(manifest, live)
 }

@@ -37,7 +37,21 @@ func (p *planner) findsData() bool {
 			return false
 		}
 		live, err := p.get(ref)
+		if live != nil && lists(p.inv.Unused, ref) {
+			_, used, err := p.userOf(live)
+			return used || err != nil
+		}
 		return live != nil || err != nil
+	})
+}
+
+// mayUse reports whether the version may give a claim to a pod. Nothing says what an operator makes of a custom object.
+func (p *planner) mayUse(claim kube.Ref) bool {
+	return slices.ContainsFunc(p.Objects, func(object kube.Object) bool {
+		mounts := slices.ContainsFunc(kube.PodOf(object).List("spec", "volumes"), func(volume kube.Object) bool {
+			return volume.Text("persistentVolumeClaim", "claimName") == claim.Name
+		})
+		return mounts || isCustom(object.Ref()) || makesClaim(object, claim) != nil
 	})
 }
 
@@ -49,7 +63,16 @@ func (p *planner) keepsPasswords(hook kube.Object) bool {
 // hasServedItsInstall reports whether a hook is left out, since a removal is being undone: its work is in the data that was kept.
 func (p *planner) hasServedItsInstall(hook, live kube.Object) bool {
 	undoes := p.inv.Served && (p.inv.Change.Back || p.Reverts)
-	return undoes && p.onlyInstalls(hook) && (runsOnce(hook.Ref()) && p.inv.Change.FindsData || kube.IsData(live) && !live.Deleting())
+	workIsKept := runsOnce(hook.Ref()) && p.inv.Change.FindsData && !p.mayHaveLostItsWork(hook)
+	return undoes && p.onlyInstalls(hook) && (workIsKept || kube.IsData(live) && !live.Deleting())
+}
+
+// mayHaveLostItsWork reports whether an install's Job may have written values that the removal deleted. That takes rights, so if
+// the chart gives any pod an account, a Job with none only worked on the data. One that mounts a claim must never meet its own work.
+func (p *planner) mayHaveLostItsWork(job kube.Object) bool {
+	hasAccount := func(work kube.Object) bool { return kube.PodOf(work).Text("spec", "serviceAccountName") != "" }
+	mountsData := slices.ContainsFunc(kube.PodOf(job).List("spec", "volumes"), func(volume kube.Object) bool { return volume["persistentVolumeClaim"] != nil })
+	return p.inv.LostWork && !mountsData && (hasAccount(job) || !slices.ContainsFunc(p.Objects, hasAccount))
 }
 
 // markToKeep gives a hook's object the marks by which a removal keeps it, since the hook's event may not have come since it got them.

@@ -43,12 +43,20 @@ type inventory struct {
 	Scales map[string]int64 `json:"scales,omitempty"`
 	// Taken has the replicas that workloads had before a manifest named theirs.
 	Taken map[string]int64 `json:"taken,omitempty"`
+	// Before has the replicas that others had given workloads when an upgrade with Jobs began, until a version is ready.
+	Before map[string]int64 `json:"before,omitempty"`
 	// Ran has the last work of each Job that may be gone once it is done, so that a return to its version does not repeat it.
 	Ran map[string]jobRun `json:"ran,omitempty"`
 	// Filled has, for each object, the filledHash of each value that the app's own Jobs may have written.
 	Filled map[string][]string `json:"filled,omitempty"`
 	// Served is set once a version that had been ready is removed. The data that stays was made by its install.
 	Served bool `json:"served,omitempty"`
+	// LostWork is set once a removal has deleted values that a Job may have written, until a version is ready.
+	LostWork bool `json:"lostWork,omitempty"`
+	// Unused are the claims that an unfinished install has made, and that no version has given to a pod.
+	Unused []kube.Ref `json:"unused,omitempty"`
+	// FirstRestart is the restart at which workloads that are hooks began to follow restarts. Release 3.0 left them out.
+	FirstRestart *uint64 `json:"firstRestart,omitempty"`
 	// Marks has what versions have changed on Namespaces.
 	Marks marks `json:"marks,omitempty"`
 	// Change is how the version that was applied last came to be.
@@ -107,7 +115,10 @@ func (d Desired) InventoryRef() kube.Ref {
 
 func (p *planner) loadInventory() (*inventory, error) {
 	ref := p.InventoryRef()
-	v := &inventory{stored: ref.Object(), Scales: map[string]int64{}, Taken: map[string]int64{}, Ran: map[string]jobRun{}, Filled: map[string][]string{}}
+	v := &inventory{
+		stored: ref.Object(), Scales: map[string]int64{}, Taken: map[string]int64{}, Before: map[string]int64{},
+		Ran: map[string]jobRun{}, Filled: map[string][]string{},
+	}
 	stored, err := p.get(ref)
 	if p.out.Basis = stored.Text("metadata", "resourceVersion"); stored == nil {
 		return v, err
@@ -194,7 +205,8 @@ func (v *inventory) succeed() {
 		v.Good = v.Good[:at]
 	}
 	v.Good = append(v.Good[max(0, len(v.Good)-mostGood):], v.Change.Version)
-	v.Change.Ready = true
+	v.Change.Ready, v.LostWork, v.Unused = true, false, nil
+	clear(v.Before)
 	maps.DeleteFunc(v.Ran, func(_ string, run jobRun) bool { return !slices.Contains(v.Good, run.Version) })
 	v.Marks = v.Marks.ready(v.Change.Version)
 }
@@ -205,7 +217,7 @@ func (v *inventory) add(ref kube.Ref) {
 }
 
 func (v *inventory) drop(ref kube.Ref) {
-	v.Objects = slices.DeleteFunc(v.Objects, ref.Same)
+	v.Objects, v.Unused = slices.DeleteFunc(v.Objects, ref.Same), slices.DeleteFunc(v.Unused, ref.Same)
 	v.forgetHandover(ref)
 	delete(v.Filled, ref.String())
 }

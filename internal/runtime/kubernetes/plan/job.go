@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -94,7 +95,7 @@ func (p *planner) changePod(pod, live kube.Object) error {
 			}
 			return p.replace(pod, live, errors.New("it runs once, and its images have changed"))
 		}
-	} else if p.Restart != 0 && differs(restartAnnotation) {
+	} else if p.Restart != 0 && differs(restartAnnotation) || kube.HasStoppedServing(live) {
 		if !p.inv.wasHandedOver(live) && !live.Kept() { // the manifest of one that was handed over may not be all of it
 			return p.discard(live, "to restart it")
 		}
@@ -105,7 +106,7 @@ func (p *planner) changePod(pod, live kube.Object) error {
 
 // makeRoom discards a Job or a Pod for another of its name. One that someone else began is left to end.
 func (p *planner) makeRoom(live kube.Object) error {
-	if p.inv.isAdopted(live.Ref()) && !kube.IsOver(live) {
+	if p.inv.isAdopted(live.Ref()) && !kube.IsOver(live) && !isUnstarted(live) {
 		return notYet("waiting for the one that was handed over to end")
 	}
 	return p.discard(live, "to make another of its name")
@@ -180,11 +181,12 @@ func (p *planner) redirect(work kube.Object) (stranded bool) {
 	return stranded
 }
 
-// redirectStanding has a hook that outlasts its event, such as a database, pull from this machine. Nothing else of it may change.
+// redirectStanding has a hook that outlasts its event, such as a database, pull from this machine, and follow a restart. Nothing else of it may change.
 func (p *planner) redirectStanding(hook kube.Object) {
 	if runsOnce(hook.Ref()) || hook["spec"] == nil {
 		return
 	}
+	p.inv.FirstRestart = cmp.Or(p.inv.FirstRestart, new(p.Restart))
 	live, _ := p.own(hook.Ref()) // the next plan tries again
 	if live == nil || live.Deleting() {
 		return
@@ -200,11 +202,22 @@ func (p *planner) redirectStanding(hook kube.Object) {
 			holder["image"], moved = p.Registry+"/"+pinned, true
 		}
 	})
-	if moved {
+	if restart := p.restartOf(hook); restart != "" && restart != kube.PodOf(live).Annotation(restartAnnotation) {
+		kube.PodOf(next).Annotate(restartAnnotation, restart)
+		p.do(fmt.Sprint("restarted ", live.Ref()), kube.Save(next))
+	} else if moved {
 		p.tidy(fmt.Sprintf("gave %v this machine's images", live.Ref()), kube.Save(next))
 	} else if live.Ref().Type() == kube.StatefulSet && kube.Unready(live) != nil {
 		_, _ = p.tend(live, p.wasReady() && kube.Returns(live)) // examine says that it is unready
 	}
+}
+
+// restartOf is the mark that a restart gives the pods of a workload that is a hook, or is empty.
+func (p *planner) restartOf(hook kube.Object) string {
+	if p.inv.FirstRestart == nil || p.Restart == *p.inv.FirstRestart {
+		return ""
+	}
+	return kube.PodOf(hook).Annotation(restartAnnotation)
 }
 
 func cannotPull(pod, container kube.Object) bool {

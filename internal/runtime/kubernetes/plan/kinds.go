@@ -8,7 +8,7 @@ import (
 	"lodestar/internal/runtime/kube"
 )
 
-const ranks = 5
+const ranks, workloadRank = 5, 2
 
 // rank orders objects so that each comes after what it may need.
 func rank(object kube.Object) int {
@@ -16,7 +16,7 @@ func rank(object kube.Object) int {
 	case isAdmission(ref): // a webhook could refuse its own server
 		return 4
 	case kube.PodOf(object) != nil:
-		return 2
+		return workloadRank
 	case isCustom(ref):
 		return 3
 	case strings.HasSuffix(ref.Kind, "RoleBinding"):
@@ -91,8 +91,8 @@ func exclusives(object kube.Object) (names []string) {
 		}
 	}
 	pod := kube.PodOf(object)
-	if !strings.HasPrefix(object.Ref().Type(), "apps/") && object.Ref().Type() != "Pod" {
-		return names // a Job shares a claim only for a while
+	if !strings.HasPrefix(object.Ref().Type(), "apps/") && (object.Ref().Type() != "Pod" || kube.IsOver(object)) {
+		return names // a Job shares a claim only for a while, and a Pod that has ended has nothing
 	}
 	for _, volume := range pod.List("spec", "volumes") {
 		add("claim in "+object.Ref().Namespace, volume.Get("persistentVolumeClaim", "claimName"))

@@ -126,6 +126,8 @@ type Plan struct {
 	Left string
 	// Overwritten names the fields that others had set, and that a ready version could not leave them.
 	Overwritten string
+	// Unrestarted names the workloads whose strategy keeps some pods from a restart.
+	Unrestarted string
 	// OlderImages are those that a ready version's pods may come back with, though its manifests need not name them.
 	// It is empty once the app is gone, and nil if the plan cannot tell.
 	OlderImages []string

@@ -129,6 +129,8 @@ func (p *planner) deleteSafely(live kube.Object) error {
 	}
 	if !p.isRemoval() { // the version may yet fail, and want it back
 		p.inv.keepScale(live)
+	} else if len(p.inv.Filled[live.Ref().String()]) > 0 {
+		p.inv.LostWork = true
 	}
 	p.do(fmt.Sprint("pruned ", live.Ref()), deletion(live))
 	return errDeleting

@@ -58,8 +58,14 @@ func (p *planner) put(object kube.Object) error {
 	}
 	// A version that failed before it applied an object may yet have changed it, as by a hook that scales it down.
 	isDisturbed := !settled && p.inv.Change.Event == rollback && !p.inv.Change.Ready && (len(changedByOthers(object, live)) > 0 || isRescaled(object, live))
+	isDisturbed = isDisturbed || !settled && kube.HasStoppedServing(live)
 	if p.noteFilled(object, live); isDisturbed || stamp != p.stamp() || live.Deleting() || ref.Type() == kube.Job {
 		err = p.change(p.stamped(object), live)
+	}
+	if err == nil {
+		err = p.restoreScale(object, live)
+	} else if errors.Is(err, kube.ErrNoRight) && p.bringsRights(object) && p.waited("the right to", ref) < p.grace() {
+		err = kube.NotYet(err) // the server learns of rights from a cache, which lags
 	}
 	// One that someone is deleting stays settled, so that its absence is judged above.
 	p.out.Memory.Settled[ref] = err == nil || settled && live.Deleting()

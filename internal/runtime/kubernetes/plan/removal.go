@@ -174,6 +174,7 @@ func (p *planner) dismantle() error {
 		return p.prune(&pruning{due: func(ref kube.Ref, live kube.Object) bool { return (p.Purge || !kube.IsData(live)) && due(ref, live) }})
 	}
 	v.Good, v.Ran, v.Scales, v.Taken = nil, nil, map[string]int64{}, map[string]int64{}
+	clear(v.Before)
 	if err := p.restoreMarks(); err != nil {
 		return err
 	}

@@ -2,7 +2,9 @@ package plan
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
+	"strings"
 
 	"lodestar/internal/runtime/kube"
 )
@@ -75,4 +77,85 @@ func accountUser(namespace, account string) string {
 
 func accountGroups(namespace string) []string {
 	return []string{"system:serviceaccounts", "system:serviceaccounts:" + namespace, "system:authenticated"}
+}
+
+// bringsRights reports whether the release may itself let the kubeconfig's account write an object.
+func (p *planner) bringsRights(object kube.Object) bool { return len(p.sourcesOfRights(object)) > 0 }
+
+// awaitsRights reports whether it has yet to do so.
+func (p *planner) awaitsRights(object kube.Object) bool {
+	sameName := func(x, y kube.Object) bool { return x.Text("name") == y.Text("name") }
+	return slices.ContainsFunc(p.sourcesOfRights(object), func(source kube.Object) bool {
+		live, err := p.get(source.Ref())
+		isSame := reflect.DeepEqual(live["rules"], source["rules"]) && slices.EqualFunc(live.List("subjects"), source.List("subjects"), sameName)
+		return err == nil && (live == nil || !isSame)
+	})
+}
+
+// sourcesOfRights lists the object's Namespace, for which an operator may hand out rights, and the grants for its kind.
+func (p *planner) sourcesOfRights(object kube.Object) []kube.Object {
+	ref := object.Ref()
+	stem := strings.TrimSuffix(strings.ToLower(ref.Kind), "y") // of its plural
+	sources := p.grantsToOthers(func(binding kube.Ref, rule kube.Object) bool {
+		isOfKind := ruleHas(rule, "resources", func(name string) bool { return strings.HasPrefix(name, stem) })
+		return (binding.Namespace == "" || binding.Namespace == ref.Namespace) && isOfKind && ruleHas(rule, "apiGroups", func(group string) bool { return group == groupOf(ref) })
+	})
+	return append(sources, those(p.want.namespaces, func(own kube.Object) bool { return own.Ref().Name == ref.Namespace })...)
+}
+
+func ruleHas(rule kube.Object, list string, matches func(string) bool) bool {
+	names, _ := rule[list].([]any)
+	return slices.ContainsFunc(names, func(name any) bool {
+		text, _ := name.(string)
+		return text == "*" || matches(text)
+	})
+}
+
+// grantsToOthers lists the release's bindings that let an account which is not its own write, by a rule that fits, and their roles.
+// Nothing tells which account is the kubeconfig's. A role that cannot be read may have any rule.
+func (p *planner) grantsToOthers(fits func(binding kube.Ref, rule kube.Object) bool) (grants []kube.Object) {
+	all := p.want.owned()
+	named := func(like kube.Object) []kube.Object {
+		return those(all, func(own kube.Object) bool {
+			return own.Text("kind") == like.Text("kind") && own.Ref().Name == like.Text("name")
+		})
+	}
+	for _, binding := range all {
+		if binding["roleRef"] == nil || !isRight(binding.Ref()) || !slices.ContainsFunc(binding.List("subjects"), func(subject kube.Object) bool { return named(subject) == nil }) {
+			continue
+		}
+		own := named(binding.Map("roleRef"))
+		role, unread := p.roleOf(binding, own)
+		if unread != nil || role["aggregationRule"] != nil && own != nil || slices.ContainsFunc(role.List("rules"), func(rule kube.Object) bool {
+			return ruleHas(rule, "verbs", func(verb string) bool { return verb == "patch" || verb == "create" }) && fits(binding.Ref(), rule)
+		}) {
+			grants = append(append(grants, binding), own...)
+		}
+	}
+	return grants
+}
+
+func (p *planner) roleOf(binding kube.Object, own []kube.Object) (kube.Object, error) {
+	if own != nil {
+		return own[0], nil
+	}
+	ref := rightKind(binding.Text("roleRef", "kind"))
+	if ref.Name = binding.Text("roleRef", "name"); ref.Kind == "Role" {
+		ref.Namespace = binding.Ref().Namespace
+	}
+	return p.get(ref)
+}
+
+// turns divides the version's objects by rank. The rights that the rest may need to be written come first.
+func (p *planner) turns() [][]kube.Object {
+	const ofGrants = 2 // roles, and then bindings
+	grants, turns := p.grantsToOthers(func(kube.Ref, kube.Object) bool { return true }), make([][]kube.Object, ofGrants+ranks)
+	for _, object := range p.want.objects {
+		turn := rank(object)
+		if !slices.ContainsFunc(grants, func(grant kube.Object) bool { return grant.Ref() == object.Ref() }) {
+			turn += ofGrants
+		}
+		turns[turn] = append(turns[turn], object)
+	}
+	return turns
 }

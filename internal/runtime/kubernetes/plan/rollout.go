@@ -38,6 +38,10 @@ func (p *planner) takeOver() error {
 	resumes := p.inv.Change.Version == p.Version
 	if p.inv.begin(p.Desired); !resumes && p.inv.Change.Event == install {
 		p.beginInstall()
+	} else if !resumes && p.inv.Change.Event == upgrade && p.want.hasWork {
+		if err := p.noteScales(); err != nil {
+			return err
+		}
 	}
 	for _, object := range p.want.owned() {
 		if lists(p.inv.Objects, object.Ref()) {
@@ -90,7 +94,9 @@ func (p *planner) converge() error {
 			verdict = sum(verdict, step())
 		}
 	}
+	p.dropUnstarted()
 	stage(func() error { return sum(p.want.unplaced, each(p.want.owned(), p.claim)) })
+	p.inv.Unused = slices.DeleteFunc(p.inv.Unused, p.mayUse)
 	stage(p.putNamespaces)
 	stage(func() error { return each(slices.Concat(p.want.definitions, p.want.environments), p.put) })
 	stage(func() error { return each(p.want.hooks, p.restoreHook) })
@@ -103,10 +109,8 @@ func (p *planner) converge() error {
 	if err := p.runHooks("pre-" + p.inv.Change.Event); err != nil {
 		return sum(verdict, err)
 	}
-	for turn := range ranks {
-		stage(func() error {
-			return each(those(p.want.objects, func(object kube.Object) bool { return rank(object) == turn }), p.put)
-		})
+	for _, objects := range p.turns() {
+		stage(func() error { return each(objects, p.put) })
 	}
 	if unready := p.examine(); verdict == nil {
 		verdict = p.conclude(unready)
@@ -119,7 +123,7 @@ func (p *planner) converge() error {
 	p.out.Actions, p.out.Untidy = append(pruning, p.out.Actions...), untidy
 	if verdict == nil {
 		p.forgetScales()
-		p.out.OlderImages = p.olderImages()
+		p.out.OlderImages, p.out.Unrestarted = p.olderImages(), p.unrestarted()
 		p.out.Left, p.out.Overwritten = p.unpruned(), few(slices.Clone(p.inv.Change.Lost))
 	}
 	return verdict
@@ -181,6 +185,8 @@ func (p *planner) claim(object kube.Object) error {
 			return err
 		}
 		p.inv.HandedOver, p.inv.Adopted = including(p.inv.HandedOver, ref), including(p.inv.Adopted, ref)
+	} else if ref.Type() == kube.Claim && p.inv.Change.Event == install && !p.inv.Change.Ready {
+		p.inv.Unused = including(p.inv.Unused, ref)
 	}
 	p.inv.add(ref)
 	return nil

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -76,6 +77,39 @@ func (p *planner) passScale(manifest, live kube.Object) []kube.Write {
 		return []kube.Write{kube.Apply(whole), kube.ApplyAs(kube.ScaleManager, alone)}
 	}
 	return nil
+}
+
+// noteScales comes before an upgrade's Jobs, one of which may stop a workload for a migration, and leave it to a later one to start it.
+func (p *planner) noteScales() error {
+	var errs []error
+	for _, ref := range p.inv.Objects {
+		if _, noted := p.inv.Before[ref.String()]; noted || !isScalable(ref) {
+			continue
+		}
+		if live, err := p.own(ref); live != nil && !scaledByManifest(live) {
+			p.inv.Before[ref.String()] = live.Number("spec", "replicas")
+		} else if !isLasting(err) {
+			errs = append(errs, about(ref, err))
+		}
+	}
+	return sum(errs...)
+}
+
+// restoreScale follows a workload's apply by a version that will not finish what such Jobs began. It never takes a replica away.
+func (p *planner) restoreScale(manifest, live kube.Object) error {
+	ref := manifest.Ref()
+	before, noted := p.inv.Before[ref.String()]
+	if !noted || p.inv.Change.isNew() && p.want.hasWork && !p.Reverts {
+		return nil
+	}
+	if manifest.Get("spec", "replicas") != nil || live.Number("spec", "replicas") >= before {
+		delete(p.inv.Before, ref.String())
+		return nil
+	}
+	alone := ref.Object()
+	alone.Set(before, "spec", "replicas")
+	p.do(fmt.Sprintf("gave %v back the %d replicas that it had before the upgrade", ref, before), kube.ApplyAs(kube.ScaleManager, alone))
+	return errApplying
 }
 
 // forgetScales follows a version's becoming ready. Until it is the last good one, a revert may need those of what it pruned.

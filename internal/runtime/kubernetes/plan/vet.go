@@ -34,13 +34,35 @@ func (p *planner) vetObject(object kube.Object) error {
 		return nil
 	case err != nil:
 		return err
-	case isRedefined && live == nil, isHook(object) && (live != nil || !p.willRun(object)):
+	case isRedefined && (live == nil || isHook(object)):
 		return nil
+	case isHook(object) && !p.willRun(object) && !runsAround(object, "delete") && !runsAround(object, rollback):
+		return nil
+	case isHook(object) && (live != nil || !p.willRun(object)):
+		return p.vetAlone(object, live)
+	case runsOnce(ref) && live != nil: // its change begins with a deletion, which shows nothing
+		if err := p.vetAlone(object, live); err != nil {
+			return err
+		}
 	}
 	_, err = p.apart(func() error { return p.change(p.stamped(object), live) })
 	isWrong := errors.Is(err, kube.ErrUnfit) || errors.Is(err, kube.ErrMalformed)
-	isOwnFault := isWrong && !isRedefined || errors.Is(err, errOthersField) || errors.Is(err, kube.ErrNoRight)
-	if isOwnFault || errors.Is(err, kube.ErrConflict) { // a dry run that someone's write has crossed shows nothing
+	isOwnFault := isWrong && !isRedefined || errors.Is(err, errOthersField) || errors.Is(err, kube.ErrNoRight) && !p.awaitsRights(object)
+	bringsClass := slices.ContainsFunc(p.want.refs, func(own kube.Ref) bool { return own.Kind == "StorageClass" })
+	if isOwnFault || errors.Is(err, kube.ErrCannotGrow) && !bringsClass || errors.Is(err, kube.ErrConflict) { // a dry run that someone's write has crossed shows nothing
+		return err
+	}
+	return nil
+}
+
+// vetAlone refuses a manifest that is wrong in itself, whatever has its name now.
+func (p *planner) vetAlone(manifest, live kube.Object) error {
+	if live != nil && runsOnce(live.Ref()) {
+		if err := p.couldCreate(manifest); errors.Is(err, kube.ErrUnfit) {
+			return err
+		}
+	}
+	if _, err := p.try(kube.Apply(manifest), "alone"); errors.Is(err, kube.ErrMalformed) || errors.Is(err, kube.ErrUnfit) && live == nil {
 		return err
 	}
 	return nil

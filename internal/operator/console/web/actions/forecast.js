@@ -62,6 +62,7 @@ const removals = clusters => [...Map.groupBy(clusters.filter(target => target.re
     h('h3', `In Kubernetes on ${names(same.map(target => target.name))}`),
     h('p.muted', `By the manifests of generation ${removal.generation}. To delete its data also takes any that earlier generations or the app’s operators have left.`),
     Object.entries(lists).map(([what, objects]) => objects && fold(`${name} ${what}`, objects, 12, shown => h('p', h('b', `${what}: `), shown.join(', ')))),
+    removal.unpruned && h('p', h('b', 'Also deletes, once it can: '), removal.unpruned),
     removal.unread && h('p', warning(`What it deletes is unknown: ${removal.unread}.`)),
   ];
 });
@@ -78,7 +79,7 @@ function hotfixNotes(hotfix, clusters) {
   ];
 }
 
-function forecast({app, generation, clusters, warnings, hotfix}) {
+function forecast({app, generation, clusters, warnings, notes, hotfix}) {
   const silent = [...new Set(clusters.flatMap(target => target.forecast.silent ?? []))];
   const total = {bytes: sum(clusters, target => target.forecast.bytes), estimated: clusters.some(target => target.forecast.estimated)};
   const delays = clusters.flatMap(target => target.forecast.delays ?? []).sort((a, b) => b.seconds - a.seconds);
@@ -101,6 +102,7 @@ function forecast({app, generation, clusters, warnings, hotfix}) {
     fold('cautions', [...Map.groupBy(clusters.flatMap(target => cautions(removed, target)), caution => caution.text)], 20,
       shown => shown.map(([text, same]) => h('p', warning(`On ${names(same.map(caution => caution.name))} it ${text}.`)))),
     [...hotfix?.warnings?.filter(({kind}) => kind === 'no-hotfix') ?? [], ...warnings ?? []].map(({clusters: where, message}) => h('p', warning(sentence(`${where ? `on ${names(where)}: ` : ''}${inConsoleWords(message)}.`)))),
+    notes?.map(note => h('p', warning(note))),
     removals(clusters),
     silent.map(relay => h('p', warning(`Relay ${relay} is silent.`))),
     clusters.some(target => target.restores && target.forecast.bytes > 0) && h('p', 'Some clusters are not known to hold that release, so it must travel first. The last good release needs no bytes.'),

@@ -112,8 +112,8 @@ function missing(draft) {
 const choice = ({archive, targets}) => `${archive?.answer?.release} ${[...targets].sort()}`;
 
 // stored is the release to deploy: that with its images inflated, unless a target's level or quota is too low.
-function stored(draft) {
-  const given = draft.archive?.answer, old = (read('clusters') ?? []).some(({name, level}) => draft.targets.has(name) && level < 2);
+function stored(draft, archive = draft.archive) {
+  const given = archive?.answer, old = (read('clusters') ?? []).some(({name, level}) => draft.targets.has(name) && level < 2);
   return given?.inflated && given.inflated.runtime === draft.spec?.answer?.spec.runtime && !old && draft.overQuota !== choice(draft) ? given.inflated : given;
 }
 
@@ -151,7 +151,7 @@ function submission(draft) {
   return {
     action: 'deploy', app: file.app, version: file.version, spec: file.spec, ...releaseOf(draft), secrets: draft.secrets, targets: {clusters: [...draft.targets].sort()},
     priority: values.priority, message: values.message, required: file.required || values.required, abandon: values.abandon, breakFreeze: values.breakFreeze,
-    hotfix: {running: {}, archive: {release: draft.fix?.answer?.release, builtOn: Number(values.builtOn) || undefined}}[values.hotfix],
+    hotfix: {running: {}, archive: {release: stored(draft, draft.fix)?.release, builtOn: Number(values.builtOn) || undefined}}[values.hotfix],
     notBefore: values.at ? `${values.at}:00Z` : undefined,
     waves: first.length > 0 ? {first, manual: values.manual, tolerate: Number(values.tolerate || 0)} : undefined,
   };
@@ -213,7 +213,7 @@ export function deployPage({app = ''}) {
 const hotfixFields = draft => [
   select(draft.values, 'hotfix', 'Hotfix', [['none', 'none'], ['running', 'first, these settings on what runs'], ['archive', 'first, a fix built on what runs']]),
   draft.values.hotfix === 'archive' && [
-    fileField(draft, 'fix', 'The hotfix’s archive', file => send(draft, 'fix', 'archives', file), 'The change, made to the release that runs.', fix => ['release ', releaseName(fix)]),
+    fileField(draft, 'fix', 'The hotfix’s archive', file => send(draft, 'fix', 'archives', file), 'The change, made to the release that runs.', () => ['release ', releaseName(stored(draft, draft.fix))]),
     input(draft.values, 'builtOn', 'Built on generation', {type: 'number', min: 1, placeholder: 'the oldest that runs'}),
   ],
 ];

@@ -14,7 +14,7 @@ const mostMarks = 100;
 const kinds = {
   'exit': ['failed', 'Exit'], 'out-of-memory': ['failed', 'Out of memory'], 'unhealthy': ['degraded', 'Unhealthy'], 'healthy': ['running', 'Healthy'],
   'outage': ['down', 'Outage'], 'run': ['running', 'Run'], 'run-failed': ['failed', 'Run'], 'machine-down': ['degraded', 'Machine'], 'machine-up': ['running', 'Machine'],
-  'crew': ['halted', 'Crew'], 'warning': ['degraded', 'Warning'], 'generation': ['rolling-out', 'Generation'], 'gap': ['removed', 'Gap'],
+  'crew': ['halted', 'Crew'], 'duty': ['halted', 'Machine'], 'warning': ['degraded', 'Warning'], 'generation': ['rolling-out', 'Generation'], 'gap': ['removed', 'Gap'],
 };
 const kindOf = event => Object.hasOwn(kinds, event.kind) ? kinds[event.kind] : ['removed', event.kind];
 

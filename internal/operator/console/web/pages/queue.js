@@ -37,7 +37,7 @@ function backlog(link, cargo, largest, apps) {
     h('p', muted('Starts '), when(link.next), muted(' · clear by '), when(link.clear)),
     fold(linkName(link), cargo, 5, shown => table(shown, item => `${item.app} ${item.cluster}`, {
       'App': item => appLink(item.app, item.cluster), 'For': servedLinks,
-      'Priority': item => priority(item.priority), 'Bytes#': item => size(item.bytes), 'Should run': apps && (item => latest(item) && when(latest(item))),
+      'Priority': item => priority(item.priority), 'Bytes#': item => size(item.bytes), 'Should run': apps && (item => latest(item) && [rowsOf(item).some(row => row.desired.removal && row.eta === latest(item)) && 'its removal, ', when(latest(item))]),
       '': apps && deploys() && (item => [...Map.groupBy(allowing('reprioritise', rowsOf(item)), row => row.desired.generation).values()].map(steering)),
     })));
 }

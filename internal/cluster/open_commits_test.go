@@ -1,0 +1,182 @@
+package cluster
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// served is a site whose intents are made by a real ledger, since the ties of a commit depend on those before it.
+type served struct {
+	*rig
+	ground *lt.Fixture
+}
+
+func newServed(t *testing.T) served { return served{newSite(t, 1, 3), lt.New()} }
+
+// save makes one change of some intents' releases and specs.
+func (s served) save(members ...message.Intent) uint64 {
+	s.t.Helper()
+	var batch ledger.Batch
+	for _, member := range members {
+		deploy := lt.Deploy(0, "a")
+		deploy.App, deploy.Release, deploy.Spec, deploy.Required = member.App, member.Release, member.Spec, member.Required
+		needed := slices.AppendSeq(slices.Clone(member.Spec.Uses), maps.Keys(member.Spec.Needs))
+		batch.Submits = append(batch.Submits, ledger.Submit{Submission: deploy, Described: needed, Measure: ledger.Measure{Size: 1}})
+	}
+	return s.do(ledger.Command{Batch: &batch})
+}
+
+func (s served) do(command ledger.Command) uint64 {
+	s.t.Helper()
+	command.Caller = &lt.Admin
+	result := s.ground.Do(command)
+	if result.Refusal != nil {
+		s.t.Fatal(result.Refusal)
+	}
+	return result.Number
+}
+
+func (s served) undo(change uint64) {
+	s.t.Helper()
+	submissions, _ := s.ground.Undoing(lt.Admin, api.Undo{Change: change}, "")
+	batch := ledger.Batch{Undoes: change}
+	for _, submission := range submissions {
+		batch.Submits = append(batch.Submits, ledger.Submit{Submission: submission})
+	}
+	s.do(ledger.Command{Batch: &batch})
+}
+
+// contact is two round trips.
+func (s served) contact() {
+	for range 2 {
+		for _, pair := range s.ground.Site("a").Pairs() {
+			for _, step := range pair.Shipped() {
+				s.send(s.ground.IntentToSend(pair, *step))
+				s.build(step.Release)
+			}
+		}
+		s.Run(2 * time.Hour)
+		s.ground.Hear("a", s.report)
+	}
+}
+
+func codeFor(release string, settings ...string) message.Intent {
+	return using(unhooked(intent(0, release, settings...)), model)
+}
+
+func named(name string, in message.Intent) message.Intent {
+	in.App = name
+	return in
+}
+
+// migrated is one version of a migration, and of the code that needs it.
+func migrated(version uint64) (migration, code message.Intent) {
+	code = unhooked(intent(0, fmt.Sprint(version)))
+	code.Spec.Needs = spec.Needs{"schema": 0}
+	return named("schema", job(version, "")), code
+}
+
+func (s served) showsOldCodeOnLaterFiles() {
+	s.t.Helper()
+	knownbug.ShowsIf(s.t, s.running() == "m1 m1 m1" && s.models() == "m2 m2 m2", "the code of commit 1 runs on the Files of commit 2")
+}
+
+func TestKnownBugOldCodeGetsNoLaterFilesOnceItsOwnAreLost(t *testing.T) {
+	t.Parallel()
+	s := newServed(t)
+	for _, release := range []string{"m1", "m2"} {
+		s.save(filesOf(model, 0, release), codeFor(release))
+		s.contact()
+	}
+	s.powerCut()
+	for _, m := range s.members {
+		m.wipe()
+	}
+	s.startAll()
+	s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
+	s.ground.Do(s.ground.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: s.epochRequest}))
+	s.tell(message.KindEpoch, s.ground.Epoch(s.ground.Site("a"), s.ground.Site("a").Offers[0]))
+	s.Run(time.Hour)
+	s.contact()
+	s.expectRunning("m2 m2 m2")
+	back := lt.Act(api.Rollback, "a")
+	back.App = web
+	s.do(ledger.Command{Submit: &ledger.Submit{Submission: back}})
+	s.contact()
+	s.showsOldCodeOnLaterFiles()
+}
+
+func TestKnownBugCodeThatIsRevertedAfterItsCommitFailedKeepsItsOwnFiles(t *testing.T) {
+	t.Parallel()
+	s := newServed(t)
+	s.save(filesOf(model, 0, "m1"), codeFor("m1"))
+	s.contact()
+	s.save(filesOf(model, 0, "m2"), codeFor("m2", "APP=sick"))
+	s.contact()
+	equal(t, "the Files' state", s.statusOf(model).State, message.Failed)
+	s.save(filesOf(model, 0, "m2"), codeFor("m1")) // apply sends again what failed only with its group
+	s.contact()
+	s.showsOldCodeOnLaterFiles()
+}
+
+func TestKnownBugRevertedCodeGetsTheFilesThatWaitedBeforeItsCommit(t *testing.T) {
+	t.Parallel()
+	s := newServed(t)
+	s.save(filesOf(model, 0, "m1"), codeFor("old"))
+	s.contact()
+	s.save(filesOf(model, 0, "m2"))
+	s.save(filesOf(model, 0, "m3"), codeFor("new"))
+	s.save(codeFor("old"))
+	s.contact()
+	s.expectRunning("old old old")
+	knownbug.ShowsIf(t, s.models() == "m1 m1 m1", "it has the Files from before those that were deployed for it")
+}
+
+func TestKnownBugAnUndoneRequiredMigrationNeverRuns(t *testing.T) {
+	t.Parallel()
+	s := newServed(t)
+	s.save(migrated(1))
+	s.contact()
+	migration, code := migrated(2)
+	migration.Required = true
+	s.undo(s.save(migration, code))
+	s.contact()
+	equal(t, "the migrations that have run", len(s.hooks), 1)
+	s.save(migrated(3))
+	s.contact()
+	knownbug.ShowsIf(t, slices.ContainsFunc(s.hooks, func(p *program) bool { return p.Generation == 2 }), "the undone migration ran")
+}
+
+func TestKnownBugAWaivedGenerationDoesNotStartWithAnothersMigration(t *testing.T) {
+	t.Parallel()
+	s := newServed(t)
+	apply := func(version uint64) {
+		migration, code := migrated(version)
+		code.Required = version == 2
+		s.save(migration, named("api", code), code)
+		s.contact()
+	}
+	apply(1)
+	s.holdAll("docking")
+	apply(2)
+	apply(1)
+	waiver, refusal := s.ground.Pin(lt.Admin, api.Steering{Verb: api.Waive, App: web, Targets: lt.On("a")})
+	equal(t, "the refusal", refusal, nil)
+	s.do(waiver)
+	s.contact()
+	s.holdAll("")
+	s.contact()
+	s.expectRunning("1 1 1")
+	started := slices.ContainsFunc(s.starts, func(p *program) bool { return p.App == web && p.Generation == 2 })
+	knownbug.ShowsIf(t, started, "the waived generation started")
+}

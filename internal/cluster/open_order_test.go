@@ -1,0 +1,91 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"lodestar/internal/lab/world"
+	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/protocol/message"
+)
+
+// breaches collects the broken promises from now on, in place of failing the test.
+func (s *rig) breaches() func() error {
+	var all []error
+	s.breach = func(format string, args ...any) { all = append(all, fmt.Errorf(format, args...)) }
+	return func() error { return errors.Join(all...) }
+}
+
+func TestKnownBugAMachineThatFreezesAfterItsPermitStartsNothingOlder(t *testing.T) {
+	t.Parallel()
+	s := installed(t, 4)
+	host, wake := s.host(0), func() {}
+	host.freezeAt = func(start func()) {
+		wake, host.freezeAt = start, nil
+		s.After(0, host.Pause)
+	}
+	host.crashAll()
+	s.Run(time.Minute)
+	s.install(intent(2, "b"))
+	broken := s.breaches()
+	host.Resume()
+	wake()
+	knownbug.Shows(t, broken)
+}
+
+// Controllers 0 and 1 share their computers with the machines, as on a site of two that has grown.
+func TestKnownBugTwoComputersWithTwoKeepersEachMayBePutBack(t *testing.T) {
+	t.Parallel()
+	s := installed(t, 2)
+	shared := []*member{s.controllers[0].member, s.machines[0].member, s.controllers[1].member, s.machines[1].member}
+	var images []world.Snapshot
+	for _, m := range shared {
+		images = append(images, m.Disk().Snapshot())
+	}
+	s.install(intent(2, "b"))
+	s.powerCut()
+	broken := s.breaches()
+	for i, m := range shared {
+		m.Disk().Restore(images[i])
+		m.Start()
+	}
+	s.Run(time.Hour)
+	knownbug.Shows(t, broken)
+}
+
+func TestAnAgentWhoseDiskTookNoRecordStartsNothingOlderAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	for _, machines := range []int{1, 4} {
+		s := installed(t, machines)
+		host := s.host(0)
+		image := host.Disk().Snapshot() // all that a stalled disk would have kept
+		s.install(intent(2, "b"))
+		s.powerCut()
+		host.Disk().Restore(image)
+		host.put(releaseOf("a"))
+		host.Host.Start()
+		s.Run(time.Hour)
+		s.expectRunning("")
+		s.startAll()
+		s.Run(time.Hour)
+		equal(t, "the instances of each generation", fmt.Sprint(len(s.instancesOf("a")), len(s.instancesOf("b"))), fmt.Sprint(0, min(3, machines)))
+	}
+}
+
+func TestKnownBugAnOverrideStartsNothingOlderThanAGenerationThatWasNeverReported(t *testing.T) {
+	t.Parallel()
+	s, old := leftBehind(t, 1)
+	s.controllers[0].Disk().Restore(old)
+	s.controllers[1].wipe()
+	s.controllers[0].Start()
+	s.controllers[1].Start()
+	s.Run(time.Hour)
+	s.report = message.Report{}
+	equal(t, "the refusal", s.overrideAt(0), nil)
+	s.Run(time.Hour)
+	broken := s.breaches()
+	s.answerOverride(message.Floor{Generation: 2, Reported: 1, Settled: 1})
+	knownbug.Shows(t, broken)
+}

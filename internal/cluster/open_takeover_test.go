@@ -1,0 +1,116 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/message"
+)
+
+// A ground that has had no report from the second computer confirms the first's.
+func TestKnownBugAReplacedControllerThatReachesTheGroundFirstStartsNothing(t *testing.T) {
+	t.Parallel()
+	s := smallSite(t, 2, 2)
+	s.standbyTakesOver()
+	s.assign(message.Retire, 0)
+	s.powerCut()
+	s.controllers[0].Start()
+	s.machines[0].Host.Start()
+	s.Run(time.Hour)
+	s.expectRunning("")
+	s.tell(message.KindReceipt, message.Receipt{Epoch: 1, Term: s.leader().office.Fence.Term})
+	s.Run(time.Minute)
+	knownbug.ShowsIf(t, s.running() == "a", "the computer that was replaced and retired runs the app")
+}
+
+func TestKnownBugAMachineThatNobodyCalledOffGetsNoTwinOfItsReplica(t *testing.T) {
+	t.Parallel()
+	const home = 3
+	db := unhooked(stateful(1, 1))
+	for name, retire := range map[string]func(*rig){
+		"by a ground below level 3": func(s *rig) {
+			s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Retire, Machine: home})
+		},
+		"by a lower count": func(s *rig) {
+			s.uncounted++
+			for _, c := range s.controllers {
+				c.Kill()
+				c.Start()
+				s.Run(time.Minute)
+			}
+		},
+		"by the answer to a loss": func(s *rig) {
+			s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Retire, Machine: home, MayRun: true})
+			s.Run(time.Hour)
+			equal(s.t, "the replicas before the loss", s.replicas(), "3=0 ")
+			answer := answerAfter(s.report)
+			answer.Floors = []message.Floor{{App: web, Generation: 1, Reported: 1, Settled: 1, Good: &db, Homes: 1}}
+			for _, m := range s.members {
+				if m != s.machines[home].member {
+					m.wipe()
+					m.Start()
+				}
+			}
+			s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
+			answer.Nonce = s.epochRequest.Nonce
+			s.tell(message.KindEpoch, answer)
+			s.await("the new epoch", func() bool { return s.report.Epoch >= answer.Epoch })
+			s.deploy(db)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1, home+1)
+			for other := range home {
+				s.assign(message.Drain, other)
+			}
+			s.install(db)
+			for other := range home {
+				s.assign(message.Enlist, other)
+			}
+			s.Run(time.Hour)
+			equal(t, "the replicas", s.replicas(), "3=0 ")
+			s.machines[home].Partition()
+			retire(s)
+			s.Run(time.Hour)
+			knownbug.ShowsIf(t, len(s.instances(web)) == 2, "the replica runs twice: "+s.replicas())
+		})
+	}
+}
+
+// The images are from before the hold, and the relay's copy from while it lasted.
+func TestKnownBugAnOldCopyOfAnIntentBringsBackNoLiftedHoldOnAStaleSite(t *testing.T) {
+	t.Parallel()
+	s := smallSite(t, 1, 1)
+	controller, machine := s.controllers[0].Disk().Snapshot(), s.machines[0].Disk().Snapshot()
+	s.holdAll("docking")
+	s.Run(time.Minute)
+	old := intent(2, "b")
+	old.Held = []message.Hold{{Reason: "docking", Seen: s.report.Controls}}
+	s.holdAll("")
+	s.Run(time.Minute)
+	equal(t, "the hold once it is lifted", s.report.Hold, "")
+	s.powerCut()
+	s.controllers[0].Disk().Restore(controller)
+	s.machines[0].Disk().Restore(machine)
+	s.startAll()
+	s.Run(time.Minute)
+	s.deploy(old)
+	s.Run(time.Hour)
+	knownbug.ShowsIf(t, s.report.Hold == "docking", "the lifted hold is in force again")
+}
+
+func TestKnownBugARunThatWasDueBeforeATakeoverIsMadeUpFor(t *testing.T) {
+	t.Parallel()
+	s := newSiteWith(t, 1, 2, 2-lan.Replicas)
+	s.install(job(1, "0 */6 * * *"))
+	s.Run(11*time.Hour + 30*time.Minute - s.Now())
+	equal(t, "the runs", len(s.runs), 1)
+	s.standbyTakesOver()
+	s.answerOverride(message.Floor{Generation: 1, Reported: 1, Settled: 1})
+	s.Run(3 * time.Hour)
+	knownbug.ShowsIf(t, len(s.runs) == 1, "the run of 12:00 was skipped")
+	s.Run(3 * time.Hour)
+	equal(t, "whether the next time has its run", len(s.runs) > 1, true)
+}

@@ -1,0 +1,51 @@
+package probation
+
+import (
+	"time"
+
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
+)
+
+// Runs that power cuts have ended early add up to no evidence against a crash that comes later.
+// So some instance must also have lasted, for as long as one does with no fault unless the release fails for its exits.
+
+// unbroken is that time, to within a review. Where there are enough instances, one exit of each fails the release.
+func (j *Judge) unbroken(f Facts) time.Duration {
+	instances := 0
+	for _, s := range f.Slots {
+		if s.Version != 0 {
+			instances++
+		}
+	}
+	if instances >= order.MostExits {
+		return min(j.length()-j.tick(), steady)
+	}
+	return min(j.length()/order.MostExits, steady)
+}
+
+// inherited is the longest run, if that was still going on when the last leader recorded it.
+type inherited struct {
+	agent  uint64
+	lasted time.Duration
+	// seen is when this judge first saw the instance, and since its HealthySince then.
+	seen, since time.Duration
+}
+
+func (j *Judge) noteLongest(f Facts, healthy []*place.Slot) {
+	j.progress.Lasting = 0
+	for _, s := range healthy {
+		lasted, agent, run := f.Now-s.HealthySince, f.Incarnations[s.Machine], &j.inherited
+		if agent != 0 && agent == run.agent && len(s.Incidents) == 0 {
+			if run.seen == 0 {
+				run.seen, run.since = f.Now, s.HealthySince
+			}
+			if run.since == s.HealthySince {
+				lasted = max(lasted, run.lasted+f.Now-run.seen)
+			}
+		}
+		if lasted = min(lasted, j.length(), steady); lasted >= j.progress.Longest {
+			j.progress.Longest, j.progress.Lasting = lasted, agent
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package site
+
+import (
+	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/message"
+)
+
+// A site that has reason to think its record old begins and starts nothing, though its keepers answer.
+// What runs goes on. Someone who knows better ends the wait, or the crew takes the risk.
+
+// BarsStarts reports whether the site waits so.
+func (o *Office) BarsStarts() bool {
+	return o.keeper.Site().Doubt.BarsStarts() || o.config.Member.partner.unheard
+}
+
+func (o *Office) whyBarred() string {
+	const wayOut = "; `site override --start-anyway` takes that risk"
+	if o.keeper.Site().Doubt.BarsStarts() {
+		return "nothing starts until the ground has answered, since a newer generation may have run" + wayOut
+	}
+	return "nothing starts until " + NameOf(o.config.Member.partner.node) + " or the ground answers, since it may have taken over, " +
+		"and run a newer generation or the same replicas" + wayOut
+}
+
+// HearOfReport takes the ground's word of the leader whose report is its latest.
+func (o *Office) HearOfReport(by order.Fence) {
+	if partner := o.config.Member.partner; partner.unheard && by == o.Fence {
+		partner.settle()
+		o.unbar()
+	}
+}
+
+func (o *Office) unbar() {
+	o.config.OnUnblocked()
+	o.config.OnNews()
+}
+
+// StartAnyway ends the wait on the crew's word. It first overrides the silent keepers, if too few answer.
+func (o *Office) StartAnyway(reason string, done func(error)) {
+	// The command is repeated through an election.
+	doubt := o.keeper.Site().Doubt
+	if repeated := doubt.Open() && doubt.Waived; o.Role != order.Follower && o.CanRecord() && (o.BarsStarts() || repeated) {
+		o.waive(reason, done)
+		return
+	}
+	o.Override(reason, func(err error) {
+		if err != nil {
+			done(err)
+		} else {
+			o.waive(reason, done)
+		}
+	})
+}
+
+func (o *Office) waive(reason string, done func(error)) {
+	if !o.BarsStarts() {
+		done(nil)
+		return
+	}
+	news := o.retakeBrought()
+	news.Override, news.Doubt = o.overrideFor("with --start-anyway: "+reason), o.keeper.Site().Doubt
+	news.Doubt.Waived = news.Doubt.Open()
+	o.keeper.Record(known.Value{Site: &news}, func() {
+		o.config.Member.partner.settle()
+		o.unbar()
+		done(nil)
+	})
+}
+
+// overrideFor is what the ground will audit.
+func (o *Office) overrideFor(reason string) message.Override {
+	return message.Override{Time: max(o.now(), o.keeper.Site().Override.Time+1), Reason: order.Truncate(reason, app.LongestNote)}
+}
