@@ -77,7 +77,13 @@ create table readings as select 213.5 as kelvin;
 grant select on readings to reader;`)
 	start(t, append(environment(o.dir), "DB_PASSWORD=sesame"), "apply", "-f", repository.dir).exits(0)
 	o.run(0, "wait", "schema")
-	shows(t, environment(o.dir), []string{"outbox", "list", "backup/dumps"}, ".sql")
+	eventually(t, "a dump of the rows", func() bool { // an earlier one may hold half of the migration
+		out := t.TempDir()
+		<-start(t, environment(o.dir), "outbox", "get", "backup/dumps", "--cluster", "mars", "--newest", "--out", out).Done
+		return slices.ContainsFunc(must(filepath.Glob(filepath.Join(out, "*.sql"))), func(path string) bool {
+			return strings.Contains(string(must(os.ReadFile(path))), "213.5")
+		})
+	})
 
 	lost := o.find("data/db/pg/postmaster.pid")[0]
 	o.killNodes("ground/", "relay/", "cluster/mars/machine/"+machineOf(lost))
