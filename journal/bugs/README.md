@@ -707,3 +707,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [With few keepers, a crashed instance stays down while the controllers are](few-keepers-restart-nothing-unasked.md)
 - [A held deploy ran once the crew added `--start-anyway`](start-anyway-runs-a-held-deploy.md)
 - [A test's child was reaped before the test could wait for it](test-lost-its-child.md)
+- [A test restored a dump of half its migration](a-test-took-half-a-migrations-dump.md)
