@@ -45,6 +45,9 @@ type Submission struct {
 	// RequestID makes a retry return the first answer. The client draws one
 	// if it is empty.
 	RequestID string `json:"requestId,omitempty" cbor:"4,keyasint,omitempty"`
+	// Choices identifies the waves and the artifacts from which a client chose Waves and the releases, by the fleet as it then was.
+	// A retry with the same Choices may differ in those. It travels as ChoicesHeader. Below level 3 it is ignored.
+	Choices digest.Sum `json:"-" cbor:"-"`
 	// IfGeneration refuses the submission unless the app's newest generation
 	// is this one. Zero stands for an app that has none.
 	IfGeneration *uint64 `json:"ifGeneration,omitempty" cbor:"5,keyasint,omitzero"`

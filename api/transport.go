@@ -126,6 +126,7 @@ func (b bearer) RoundTrip(request *http.Request) (*http.Response, error) {
 	request.Header.Set("Authorization", "Bearer "+b.token)
 	request.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
 	addPurpose(request)
+	addChoices(request)
 	return b.Transport.RoundTrip(request)
 }
 

@@ -4,43 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"lodestar/api"
-	"lodestar/internal/platform/exit"
 	"lodestar/internal/platform/knownbug"
 )
-
-func TestKnownBugAChartThatIsDeployedAfterItsUserGivesItNoEmptyAddress(t *testing.T) {
-	t.Parallel()
-	s, dir := newStation(t), t.TempDir()
-	write(t, filepath.Join(dir, "files", "objects.yaml"), "{apiVersion: v1, kind: ConfigMap, metadata: {name: a}}")
-	deploy := func(name, rest string) string {
-		return "deploy --cluster mars -f " + write(t, filepath.Join(dir, "app.yaml"), fmt.Sprintf("{metadata: {name: %s}, spec: {artifact: files, %s}}", name, rest))
-	}
-	s.run(deploy("web", "needs: [db], command: [echo, '$(LODESTAR_SERVICE_DB)']"), 0)
-	knownbug.Shows(t, func() error {
-		return errors.New(s.run(deploy("db", "runtime: kubernetes"), 0, "web refers to $(LODESTAR_SERVICE_DB)"))
-	})
-}
-
-func TestKnownBugADeployOfArtifactsCanBeRepeatedOnceNoClusterHasItsLabel(t *testing.T) {
-	t.Parallel()
-	s, dir := twoArchitectures(t), t.TempDir()
-	write(t, filepath.Join(dir, "files", "run.sh"), "exec sleep 600")
-	file := write(t, filepath.Join(dir, "app.yaml"), "{metadata: {name: web}, spec: {artifacts: {riscv64: files}, command: [sh, run.sh]}}")
-	deploy := "deploy -l architecture=riscv64 --request-id once -f " + file
-	s.run(deploy, 0, "generation 1")
-	s.run(deploy, 0, "generation 1")
-	fleet := filepath.Join(s.dir, "..", "fleet.yaml")
-	write(t, fleet, strings.Replace(string(must(os.ReadFile(fleet))), "architecture: riscv64", "ring: main", 1))
-	s.init()
-	s.run("fleet apply "+s.dir, 0)
-	knownbug.Shows(t, func() error { return errors.New(s.run(deploy, int(exit.BadInput), "no cluster has those labels")) })
-}
 
 func TestKnownBugAGroupOfOver32AppsIsUpgradedAsOneChange(t *testing.T) {
 	t.Parallel()

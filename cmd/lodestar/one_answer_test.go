@@ -143,7 +143,18 @@ func TestAnAppIsNotGivenAnEmptyAddressForAChart(t *testing.T) {
 	}
 	const user = "needs: [db], command: [echo, '$(LODESTAR_SERVICE_DB)']"
 	s.run(deploy("web", user), 0)
-	s.run(deploy("db", "runtime: kubernetes"), 0, "web refers to $(LODESTAR_SERVICE_DB)")
+	s.run(deploy("db", "runtime: kubernetes"), int(exit.BadInput), "web refers to $(LODESTAR_SERVICE_DB)")
+	commit := func(rest string) string {
+		for name, rest := range map[string]string{"web": rest, "db": "runtime: kubernetes"} {
+			write(t, filepath.Join(dir, "set", name+".yaml"), fmt.Sprintf("{metadata: {name: %s}, spec: {targets: {clusters: [mars]}, artifact: ../files, %s}}", name, rest))
+		}
+		return "apply -f " + filepath.Join(dir, "set")
+	}
+	for _, rest := range []string{user, user + ", env: {MODE: new}"} {
+		s.run(commit(rest)+" --dry-run", int(exit.BadInput), "has no such address")
+		s.run(commit(rest), int(exit.BadInput), "has no such address")
+	}
+	s.run(commit(user+", env: {LODESTAR_SERVICE_DB: 'db:80'}"), 0)
 	s.run(deploy("web", user), int(exit.BadInput), "has no such address")
 	s.run(deploy("web", user+", env: {LODESTAR_SERVICE_DB: 'db:5432'}"), 0)
 	s.run(deploy("web", "needs: [db], command: [echo]"), 0)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,7 +8,7 @@ import (
 	"testing"
 
 	"lodestar/api"
-	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/platform/exit"
 )
 
 // Nothing can reach the ground here, so only the canary's word can open the second wave.
@@ -61,7 +60,7 @@ func TestADeployToSomeClustersKeepsItsFilesWaves(t *testing.T) {
 	}
 }
 
-func TestKnownBugADeployWithItsFilesWavesCanBeRepeatedOnceTheCanaryIsRelabelled(t *testing.T) {
+func TestADeployWithItsFilesWavesCanBeRepeatedOnceTheCanaryIsRelabelled(t *testing.T) {
 	t.Parallel()
 	s, dir := newStation(t), t.TempDir()
 	writeApplied(t, dir, "web", "{clusters: [moon, mars], waves: [{ring: canary}]}", "")
@@ -72,5 +71,26 @@ func TestKnownBugADeployWithItsFilesWavesCanBeRepeatedOnceTheCanaryIsRelabelled(
 	write(t, fleet, strings.Replace(string(must(os.ReadFile(fleet))), "canary", "main", 1))
 	s.init()
 	s.run("fleet apply "+s.dir, 0)
-	knownbug.Shows(t, func() error { return errors.New(s.run(deploy, 3, "a different request")) })
+	s.run(deploy, 0, "generation 1")
+	s.run(deploy+" -m other", 3, "a different request")
+	writeApplied(t, dir, "web", "{clusters: [moon, mars], waves: [{ring: other}]}", "")
+	s.run(deploy, 3, "a different request")
+}
+
+func TestADeployOfArtifactsCanBeRepeatedOnceNoClusterHasItsLabel(t *testing.T) {
+	t.Parallel()
+	s, dir := twoArchitectures(t), t.TempDir()
+	write(t, filepath.Join(dir, "files", "run.sh"), "exec sleep 600")
+	file := write(t, filepath.Join(dir, "app.yaml"), "{metadata: {name: web}, spec: {artifacts: {riscv64: files, arm64: unbuilt}, command: [sh, run.sh]}}")
+	deploy := "deploy -l architecture=riscv64 -f " + file + " --request-id once"
+	s.run(deploy, 0, "generation 1")
+	s.run(deploy, 0, "generation 1")
+	fleet := filepath.Join(s.dir, "..", "fleet.yaml")
+	write(t, fleet, strings.Replace(string(must(os.ReadFile(fleet))), "architecture: riscv64", "ring: main", 1))
+	s.init()
+	s.run("fleet apply "+s.dir, 0)
+	s.run(deploy, 0, "generation 1")
+	s.run(deploy+"-more", int(exit.BadInput), "no cluster has those labels")
+	write(t, filepath.Join(dir, "files", "run.sh"), "exec sleep 601")
+	s.run(deploy, 3, "a different request")
 }

@@ -73,6 +73,9 @@ func (c *changing) begin() {
 	}
 	c.batch.Submits, c.batch.Message = make([]ledger.Submit, len(c.Members)), c.Message
 	c.eachMember(func(i int, done func(error)) { c.prepareMember(i, peers, done) }, c.unless(func() {
+		for i, submit := range c.batch.Submits {
+			c.batch.Submits[i].Refused = c.checkUsers(c.caller, submit, c.batch.Submits)
+		}
 		if c.DryRun {
 			c.rehearse()
 		} else {

@@ -12,7 +12,6 @@ import (
 	"lodestar/internal/content/release"
 	"lodestar/internal/ground/inspect"
 	"lodestar/internal/ground/ledger"
-	"lodestar/internal/ground/status"
 	"lodestar/internal/platform/yamlfile"
 	"lodestar/internal/protocol/spec"
 )
@@ -122,23 +121,6 @@ func (g *Ground) checkNeeds(caller api.Caller, submission api.Submission, peers 
 			return api.Errorf(api.NotFound, "spec.%s: there is no app named %q; did you mean %q?", key, name, nearest)
 		}
 		return api.Errorf(api.NotFound, "spec.%s: there is no app named %q; deploy it first", key, name)
-	}
-	return nil
-}
-
-// checkAddresses refuses a deploy that would start with an empty address for an app that it needs.
-func (g *Ground) checkAddresses(caller api.Caller, submission api.Submission, clusters, peers []string) *api.Error {
-	if len(submission.Spec.Needs) == 0 {
-		return nil
-	}
-	for _, name := range clusters {
-		cluster, _ := g.ledger.Fleet().Cluster(name)
-		for _, other := range g.view.For(caller).Unaddressed(name, submission.Spec.For(name, cluster.Labels)) {
-			_, isSecret := submission.Secrets[spec.ServiceVariable(other)]
-			if _, needed := submission.Spec.Needs[other]; needed && !isSecret && !slices.Contains(peers, other) {
-				return api.Errorf(api.Invalid, "on %s, %s", name, status.NoAddress(submission.App, other))
-			}
-		}
 	}
 	return nil
 }

@@ -36,6 +36,14 @@ func (g *Ground) storable(file message.File) *message.File {
 	return &file
 }
 
+// storableRequest does the same for a request.
+func (g *Ground) storableRequest(request ledger.Request) ledger.Request {
+	if !g.ledger.LeaderDecides() {
+		request.Given = 0
+	}
+	return request
+}
+
 // patchFormat is the newest that a site is sure to read. A wiped node runs its installed package until
 // it has been upgraded, and an upgrade is not encrypted. That may be release 1.0 on a relay that has not reported.
 func patchFormat(reported version.Number, site level.Level, encrypted bool) version.Number {

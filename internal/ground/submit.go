@@ -26,9 +26,19 @@ func (g *Ground) Submit(caller api.Caller, submission api.Submission, done func(
 	})
 }
 
-// requestOf tells submissions apart by their secrets too, which their encoding leaves out.
-// The hash is keyed, so that the ledger gives no way to test a guess.
+// requestOf identifies a submission both by what was chosen for it, and by its Choices.
 func (g *Ground) requestOf(caller api.Caller, submission api.Submission) ledger.Request {
+	request := g.exactRequestOf(caller, submission)
+	if !submission.Choices.IsZero() {
+		submission.Release, submission.Releases, submission.Sources, submission.Waves = submission.Choices, nil, nil, nil
+		request.Given = g.exactRequestOf(caller, submission).Content
+	}
+	return request
+}
+
+// exactRequestOf tells submissions apart by their secrets too, which their encoding leaves out.
+// The hash is keyed, so that the ledger gives no way to test a guess.
+func (g *Ground) exactRequestOf(caller api.Caller, submission api.Submission) ledger.Request {
 	submission = asGiven(submission)
 	plain := ledger.NewRequest(caller, submission.RequestID, submission)
 	if len(submission.Secrets) == 0 {
@@ -62,7 +72,8 @@ func (g *Ground) submit(caller api.Caller, submission api.Submission, request le
 				done(api.Saved{}, err)
 				return
 			}
-			g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, func(saved api.Saved, err error) {
+			submit.Refused = g.checkUsers(caller, submit, nil)
+			g.propose(ledger.Command{Caller: &caller, Request: g.storableRequest(request), Submit: &submit}, g.saved(caller, submission.App, func(saved api.Saved, err error) {
 				if err == nil {
 					saved = withWarnings(saved, submit)
 				}
@@ -138,6 +149,9 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 				done(api.Saved{}, err)
 				return
 			}
+			if submission.RequestID != "" { // a change's member has none, and the rest of that change may mend its users
+				submit.Refused = g.checkUsers(caller, submit, nil)
+			}
 			var refusal *api.Error
 			targets, _ := g.ledger.Targets(submission)
 			describe(g, caller, len(targets), func(view status.View) (quoted []api.Saved, _ error) {
@@ -152,7 +166,7 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 					g.foreseeRemoval(submission, withLargest(withWarnings(quoted[0], submit), submit.Largest), done)
 				case trial.Earnest:
 					submit.Refused = refusal
-					g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, done))
+					g.propose(ledger.Command{Caller: &caller, Request: g.storableRequest(request), Submit: &submit}, g.saved(caller, submission.App, done))
 				default:
 					done(api.Saved{}, refusal)
 				}

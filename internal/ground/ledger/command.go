@@ -102,7 +102,7 @@ func (u *update) operate() Result {
 		u.audit(entry)
 	}
 	if !u.Request.Key.IsZero() {
-		u.put(answerPrefix+u.Request.Key.String(), answer{u.Request.Content, result})
+		u.put(answerPrefix+u.Request.Key.String(), answer{u.Request.Content, result, u.Request.Given})
 	}
 	return result
 }

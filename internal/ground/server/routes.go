@@ -9,6 +9,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/status"
@@ -102,9 +103,30 @@ type paged struct {
 
 func (p paged) page() api.Page { return api.Page{From: p.From, Limit: p.Limit} }
 
+// chosen is a body with an api.ChoicesHeader.
+type chosen[T any] struct {
+	Choices string `header:"Lodestar-Choices" doc:"Names what a deploy's waves and releases were chosen from. A retry with the same may differ in those"`
+	Body    T
+}
+
+func (c chosen[T]) content() any { return c.Body }
+
+func (c chosen[T]) choices() digest.Sum {
+	if c.Choices == "" {
+		return digest.Sum{}
+	}
+	return digest.Of([]byte(c.Choices))
+}
+
 func (s *Server) addApps() {
-	write(s, http.MethodPost, "/v1/generations", "submit", "Save a deploy, rollback, removal or cancellation", s.ground.Submit)
-	write(s, http.MethodPost, "/v1/trials", "try", "Forecast a submission without saving it", s.ground.Try)
+	route(s, http.MethodPost, "/v1/generations", "submit", "Save a deploy, rollback, removal or cancellation", func(caller api.Caller, in chosen[api.Submission], done func(api.Saved, error)) {
+		in.Body.Choices = in.choices()
+		s.ground.Submit(caller, in.Body, done)
+	})
+	route(s, http.MethodPost, "/v1/trials", "try", "Forecast a submission without saving it", func(caller api.Caller, in chosen[api.Trial], done func(api.Saved, error)) {
+		in.Body.Submission.Choices = in.choices()
+		s.ground.Try(caller, in.Body, done)
+	})
 	write(s, http.MethodPost, "/v1/changes", "apply", "Save several submissions or none, or undo such a change", s.ground.SaveChange)
 	type changeOf struct {
 		Change uint64 `query:"change"`

@@ -193,7 +193,7 @@ type change struct {
 
 // compare finds what differs, and the mistakes that show without a look into an artifact.
 func (a *applier) compare(ctx context.Context, files []apply.File, set apply.Set) ([]*change, error) {
-	identities := set.Identities(ctx, a.identify)
+	identities := set.Identities(ctx, a.term.identify)
 	changes, deploys, mistakes := make([]*change, len(files)), make([]api.Submission, len(files)), make([]error, len(files))
 	var readers errgroup.Group
 	readers.SetLimit(runtime.GOMAXPROCS(0))

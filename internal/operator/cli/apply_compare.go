@@ -37,7 +37,7 @@ func (a *applier) allowForFleet(c *change, set apply.Set) {
 func (a *applier) spareVerbatim(ctx context.Context, changes []*change, set apply.Set) error {
 	identities := set.Identities(ctx, func(ctx context.Context, name string) (digest.Sum, error) {
 		if !isDirectory(name) {
-			return a.identify(ctx, name)
+			return a.term.identify(ctx, name)
 		}
 		artifact, err := release.OpenVerbatim(ctx, name)
 		if err != nil {

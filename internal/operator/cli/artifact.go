@@ -39,14 +39,14 @@ func sourcesOf(file spec.AppFile) artifactSources {
 }
 
 // identify tells one artifact or image from another, at less cost than making its release.
-func (a *applier) identify(ctx context.Context, name string) (digest.Sum, error) {
+func (t *terminal) identify(ctx context.Context, name string) (digest.Sum, error) {
 	if reference, ok := strings.CutPrefix(name, spec.RegistryPrefix); ok {
 		spool, err := release.NewArtifact()
 		if err != nil {
 			return digest.Sum{}, err
 		}
 		defer spool.Close()
-		image, err := pull.Open(ctx, reference, spool, a.term.err)
+		image, err := pull.Open(ctx, reference, spool, t.err)
 		if err != nil {
 			return digest.Sum{}, blame(fmt.Errorf("%s: %w", name, err))
 		}

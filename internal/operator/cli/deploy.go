@@ -63,10 +63,11 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 	if err != nil {
 		return err
 	}
+	waves := cmp.Or(submission.Waves, api.WavesOf(file))
 	if submission.Targets.IsZero() {
-		submission.Targets, submission.Waves = api.TargetsOf(file), cmp.Or(submission.Waves, api.WavesOf(file))
+		submission.Targets, submission.Waves = api.TargetsOf(file), waves
 	} else if submission.Waves == nil {
-		if submission.Waves, err = wavesAmong(cmd.Context(), client, api.WavesOf(file), submission); err != nil {
+		if submission.Waves, err = wavesAmong(cmd.Context(), client, waves, submission); err != nil {
 			return err
 		}
 	}
@@ -98,7 +99,18 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 		return err
 	}
 	deploy, err := prepareDeploy(cmd.Context(), term, client, submission, sources)
-	if err != nil {
+	switch {
+	case err == nil:
+		deploy.submission.Choices = deploy.choices(waves, sources, mayRepeat)
+	case mayRepeat && api.KindOf(err) == api.NotFound:
+		// No target is left to choose an artifact by. The ground knows a repeat by its choices, and can save no such release.
+		deploy = &preparedDeploy{artifactOpener: artifactOpener{ctx: cmd.Context(), term: term, client: client, submission: submission}}
+		choices := deploy.choices(waves, sources, true)
+		if choices.IsZero() {
+			return err
+		}
+		deploy.submission.Choices, deploy.submission.Release = choices, choices
+	default:
 		return err
 	}
 	defer deploy.close()

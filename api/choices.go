@@ -1,0 +1,24 @@
+package api
+
+import (
+	"context"
+	"net/http"
+)
+
+// ChoicesHeader carries Submission.Choices, which a ground of 3.0 would refuse in the body.
+const ChoicesHeader = "Lodestar-Choices"
+
+type choicesKey struct{}
+
+func withChoices(ctx context.Context, submission Submission) context.Context {
+	if submission.Choices.IsZero() {
+		return ctx
+	}
+	return context.WithValue(ctx, choicesKey{}, submission.Choices.String())
+}
+
+func addChoices(request *http.Request) {
+	if choices, ok := request.Context().Value(choicesKey{}).(string); ok {
+		request.Header.Set(ChoicesHeader, choices)
+	}
+}
