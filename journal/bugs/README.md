@@ -708,3 +708,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A held deploy ran once the crew added `--start-anyway`](start-anyway-runs-a-held-deploy.md)
 - [A test's child was reaped before the test could wait for it](test-lost-its-child.md)
 - [A test restored a dump of half its migration](a-test-took-half-a-migrations-dump.md)
+- [A Kubernetes app that was deployed after its user gave it an empty address](a-later-chart-gives-an-empty-address.md)
+- [A repeated deploy was refused once a cluster had been relabelled](a-repeated-deploy-differs-after-a-relabelling.md)
