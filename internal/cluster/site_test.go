@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"lodestar/internal/cluster/agent"
-	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/site"
 	"lodestar/internal/content/digest"
@@ -171,8 +170,8 @@ func (s *rig) bootAgent(m *fakeRuntime, p *world.Process) {
 	if s.dumps != nil {
 		config.Crates, config.Boxes = s.dumps.open(p, lan.Machine(m.index)), s.dumps
 	}
-	config.AskMachines = func(machines []int, app string, done func([]known.App)) {
-		var values []known.App
+	config.AskMachines = func(machines []int, app string, done func([]agent.Account)) {
+		var values []agent.Account
 		for _, index := range machines {
 			if other := s.machines[index]; world.Connected(m.Host, other.Host) {
 				values = append(values, other.agent.Known(app))

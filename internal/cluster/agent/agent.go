@@ -50,7 +50,7 @@ type Config struct {
 	Machines int
 	// AskMachines soon gives what each of some machines that is in reach knows of
 	// an app. It is nil where machines cannot reach each other.
-	AskMachines func(machines []int, app string, done func([]known.App))
+	AskMachines func(machines []int, app string, done func([]Account))
 	// Freezes counts the times that the agent could not run for some seconds.
 	Freezes  func() int
 	Net      lan.Net
@@ -114,8 +114,8 @@ type Agent struct {
 	fence order.Fence
 	// startEpoch is as in order.FromAgent.
 	startEpoch uint64
-	// rewired is when a session last came or went.
-	rewired time.Duration
+	// rewired is when a session last came or went, and ledUntil when the last leader's did.
+	started, rewired, ledUntil time.Duration
 	// freezes is their count when a leader last spoke, if heardLeader is set.
 	freezes     int
 	heardLeader bool
@@ -130,7 +130,7 @@ type session struct {
 func New(config Config) (*Agent, error) {
 	config.Runtimes = maskAll(config.Runtimes)
 	a := &Agent{handed: map[uint64]handedParts{}, config: config, loop: config.Loop, slots: map[string]*slot{}, listeners: map[string]func(Event){}, loans: map[string]loan{}}
-	a.incarnation, a.recorder = a.draw(), recorder.Open(a.loop, cmp.Or(config.Logbook, config.KV))
+	a.started, a.incarnation, a.recorder = a.loop.Elapsed(), a.draw(), recorder.Open(a.loop, cmp.Or(config.Logbook, config.KV))
 	a.outbox = outbox.NewMachine(outbox.MachineConfig{Loop: a.loop, KV: config.KV, Net: config.Net, Machine: config.Machine, Store: config.Crates, Folders: config.Boxes})
 	var err error
 	config.KV.Scan(slotPrefix, func(key string, value []byte) bool {
@@ -281,6 +281,7 @@ func (a *Agent) rewire(peer lan.Peer, up bool) {
 	if peer.Machine {
 		return
 	}
+	a.noteLed()
 	a.sessions[peer.Index], a.rewired = session{up: up}, a.loop.Elapsed()
 	if !a.Connected() {
 		for _, s := range a.sorted() {
@@ -333,6 +334,7 @@ func (a *Agent) read(asker lan.Peer, read order.Read) {
 }
 
 func (a *Agent) greet(controller int, hello order.Hello) {
+	a.noteLed()
 	if a.config.OnLevel != nil {
 		a.config.OnLevel(hello.Level)
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/internal/cluster/known"
 	"lodestar/internal/protocol/message"
 )
 
@@ -28,7 +27,7 @@ func (a *Agent) unbroken() bool { return a.heardLeader && a.config.Freezes() == 
 // by itself, and a start would undo whatever another machine has done there since.
 func (s *slot) mayStartAlone() bool {
 	a := s.agent
-	if _, outside := as[Withdrawer](a.runtime(s.Version.Spec.Runtime)); outside || a.config.AskMachines == nil && !a.isOnlyMachine() {
+	if _, outside := as[Withdrawer](a.runtime(s.Version.Spec.Runtime)); outside || a.config.AskMachines == nil && a.machines() != 1 {
 		return false
 	}
 	value := a.keeper.App(s.app).Merge(s.heardOf)
@@ -40,36 +39,20 @@ func (s *slot) mayStartAlone() bool {
 	return s.trial.proved && !a.Connected() && a.unbroken() && !new(s.status()).Displaced() && !passed && !moved
 }
 
-func (a *Agent) isOnlyMachine() bool {
-	site := a.keeper.Site()
-	return max(a.config.Machines, site.Size.Machines, len(site.Newest().Machines)) == 1
-}
-
-// Known is this machine's copy of an app's value, for other machines that ask.
-func (a *Agent) Known(app string) known.App { return a.keeper.App(app) }
-
 // startAlone first gives the sessions time to return. Then it must rule out that it is only cut off, while a newer generation
-// has begun elsewhere. A cluster's only machine can. Any other asks the machines that are keepers, again and again
-// until the keepers that it has not heard are too few to have recorded anything. Last, it checks the files again.
+// has begun elsewhere. A cluster's only machine can. Any other asks its neighbours, again and again
+// until enough have answered. Last, it checks the files again.
 func (s *slot) startAlone() {
 	a, l := s.agent, s.launch
-	roster, only := a.keeper.Site().Newest(), a.isOnlyMachine()
 	switch v, now := l.unasked, a.loop.Elapsed(); {
 	case v == nil || v.since < a.rewired:
 		l.unasked = &unasked{since: now}
 		a.loop.After(a.wall(aloneAfter), s.changed)
 	case now-v.since < a.wall(aloneAfter):
-	case !v.asked && !only:
+	case !v.asked && a.machines() != 1:
 		v.asked = true
-		others := slices.DeleteFunc(slices.Clone(roster.Machines), func(index int) bool { return index == a.config.Machine })
-		a.config.AskMachines(others, s.app, func(values []known.App) {
-			unheard := len(roster.Controllers) + len(others)
-			for _, value := range values {
-				if s.heardOf = s.heardOf.Merge(value); value.Begun.Generation > 0 {
-					unheard--
-				}
-			}
-			if v.heard = unheard < roster.WriteQuorum(); !v.heard && l.unasked == v {
+		s.askNeighbours(func(enough bool) {
+			if v.heard = enough; !enough && l.unasked == v {
 				l.unasked = nil
 			}
 			s.changed()
