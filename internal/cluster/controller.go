@@ -311,6 +311,7 @@ func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
 		return
 	}
 	c.office.HearOfReport(order.Fence{Epoch: receipt.Epoch, Term: term})
+	c.office.HearOfLifted(receipt.Lifted)
 	open := 1
 	finish := func() {
 		if open--; open == 0 {

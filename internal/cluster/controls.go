@@ -57,10 +57,14 @@ func (d *controls) record(command site.Command, done func(error)) {
 		holds, duties := map[string]string{}, map[int]known.Duty{}
 		maps.Copy(holds, d.current().Holds)
 		maps.Copy(duties, d.current().Duties)
-		if !command.Amend(holds, duties) {
+		last, wasRetaken := d.current(), false
+		if command.Hold != nil {
+			last, wasRetaken = last.Repeated(command.Hold.App)
+		}
+		if !command.Amend(holds, duties) && !wasRetaken {
 			return known.Controls{}, false
 		}
-		return d.current().Revise(c.office.Position().Epoch, c.office.Fence.Term, holds, duties), true
+		return last.Revise(c.office.Position().Epoch, c.office.Fence.Term, holds, duties), true
 	}
 	next, _ := revised()
 	c.keeper.Record(known.Value{Site: &known.Site{Controls: next}}, func() {

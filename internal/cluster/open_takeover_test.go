@@ -79,28 +79,6 @@ func TestKnownBugAMachineThatNobodyCalledOffGetsNoTwinOfItsReplica(t *testing.T)
 	}
 }
 
-// The images are from before the hold, and the relay's copy from while it lasted.
-func TestKnownBugAnOldCopyOfAnIntentBringsBackNoLiftedHoldOnAStaleSite(t *testing.T) {
-	t.Parallel()
-	s := smallSite(t, 1, 1)
-	controller, machine := s.controllers[0].Disk().Snapshot(), s.machines[0].Disk().Snapshot()
-	s.holdAll("docking")
-	s.Run(time.Minute)
-	old := intent(2, "b")
-	old.Held = []message.Hold{{Reason: "docking", Seen: s.report.Controls}}
-	s.holdAll("")
-	s.Run(time.Minute)
-	equal(t, "the hold once it is lifted", s.report.Hold, "")
-	s.powerCut()
-	s.controllers[0].Disk().Restore(controller)
-	s.machines[0].Disk().Restore(machine)
-	s.startAll()
-	s.Run(time.Minute)
-	s.deploy(old)
-	s.Run(time.Hour)
-	knownbug.ShowsIf(t, s.report.Hold == "docking", "the lifted hold is in force again")
-}
-
 func TestKnownBugARunThatWasDueBeforeATakeoverIsMadeUpFor(t *testing.T) {
 	t.Parallel()
 	s := newSiteWith(t, 1, 2, 2-lan.Replicas)

@@ -146,3 +146,31 @@ func TestAnIntentCarriesAHoldUntilTheCrewHasLiftedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAReceiptNamesAHoldThatHasReturnedSinceItWasLifted(t *testing.T) {
+	d := lt.New()
+	at := func(revision uint64) message.Change { return message.Change{Epoch: 1, Revision: revision} }
+	did := func(id uint64, action string) []message.CrewAction {
+		return []message.CrewAction{{ID: id, Action: action}}
+	}
+	for _, c := range []struct {
+		what          string
+		report        message.Report
+		lifted, holds int
+	}{
+		{"the hold", message.Report{Controls: at(1), Hold: "docking", Crew: did(1, "hold")}, 0, 1},
+		{"its loss", message.Report{}, 0, 1},
+		{"its rightful return", message.Report{Controls: at(2), Hold: "docking"}, 0, 1},
+		{"the lift", message.Report{Controls: at(3), Crew: did(2, "release")}, 0, 0},
+		{"its return with an old copy", message.Report{Controls: at(1), Hold: "docking"}, 1, 1},
+		{"the site has heard so", message.Report{Controls: at(2)}, 0, 0},
+		{"a new hold", message.Report{Controls: at(3), Hold: "docking", Crew: did(3, "hold")}, 0, 1},
+		{"the loss of that", message.Report{Controls: at(2)}, 0, 1},
+	} {
+		d.Hear("a", c.report)
+		site := d.Site("a")
+		if receipt, _ := d.Receipt(site); len(receipt.Lifted) != c.lifted || len(d.Holds(site)) != c.holds {
+			t.Errorf("after %s, the receipt lifts %v, and the holds are %v", c.what, receipt.Lifted, d.Holds(site))
+		}
+	}
+}

@@ -6,6 +6,8 @@
 
 **Fix.** The ground posts it again. A site that awaits the ground's answer takes its holds from that alone, and afterwards believes no older word.
 
-**What is left.** A site that does not know that it was put back, or that was told to start anyway, still believes a relay's old copy. `hold-lost` names the hold, for the crew to lift again.
+A site that does not know that it was put back, or that was told to start anyway, must believe an old copy at first: a hold that still stands looks the same. The ground remembers the last 64 holds that each crew has lifted, and its receipt names one that is reported again. The site then ends it, and its `hold-lost`, unless the crew has placed it anew.
 
-**Tests.** `TestAnOldCopyOfAnIntentBringsBackNoLiftedHoldAfterATakeover`, `TestAnIntentCarriesAHoldUntilTheCrewHasLiftedIt`.
+**Cost.** Such a site's rollouts wait for one round trip.
+
+**Tests.** `TestAnOldCopyOfAnIntentBringsBackNoLiftedHoldAfterATakeover`, `TestAHoldThatAnOldCopyOfAnIntentBroughtBackEndsWithTheNextReceipt`, `TestAReceiptLiftsNoHoldThatTheCrewHasPlacedSince`, `TestAReceiptNamesAHoldThatHasReturnedSinceItWasLifted`, `TestAnIntentCarriesAHoldUntilTheCrewHasLiftedIt`.

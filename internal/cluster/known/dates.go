@@ -16,6 +16,8 @@ type Dates struct {
 	Since  message.Change            `cbor:"1,keyasint"`
 	Holds  map[string]message.Change `cbor:"2,keyasint,omitempty"`
 	Duties map[int]message.Change    `cbor:"3,keyasint,omitempty"`
+	// Retaken has the Seen of each hold that is in force only on the ground's word.
+	Retaken map[string]message.Change `cbor:"4,keyasint,omitempty"`
 }
 
 func (d Controls) dates() Dates { return *cmp.Or(d.Dates, &Dates{Since: d.Change()}) }
@@ -25,6 +27,8 @@ func (d Controls) datesOf(next Controls) *Dates {
 	dates := d.dates()
 	dates.Holds = redate(dates.Holds, d.Holds, next.Holds, next.Change())
 	dates.Duties = redate(dates.Duties, d.Duties, next.Duties, next.Change())
+	dates.Retaken = copyOf(dates.Retaken)
+	maps.DeleteFunc(dates.Retaken, func(app string, _ message.Change) bool { return d.Holds[app] != next.Holds[app] })
 	return &dates
 }
 
@@ -66,8 +70,40 @@ func (s Site) Retake(epoch, term uint64, held []message.Hold, heard Controls) (n
 		// Its date may be ahead of this history's, and it must not return once the crew has lifted it.
 		dated := news.Controls.Dates.Holds
 		dated[hold.App] = later(dated[hold.App], hold.Seen, message.Change.Compare)
+		news.Controls.Dates.Retaken[hold.App] = hold.Seen
 		text := fmt.Sprintf("the site had forgotten the crew's hold (%s), which is in force again; check whether anything began meanwhile", hold.Reason)
 		news.Losses = news.Losses.With(message.Loss{Kind: message.LostHold, App: hold.App, Text: text, Occasion: hold.Seen.Revision})
 	}
 	return news, true
+}
+
+// Repeated is for the crew's own word on a hold, which no later word of the ground's may then lift. Revise must follow, if it was retaken.
+func (d Controls) Repeated(app string) (_ Controls, wasRetaken bool) {
+	dates := d.dates()
+	if _, wasRetaken = dates.Retaken[app]; wasRetaken {
+		dates.Retaken = copyOf(dates.Retaken)
+		delete(dates.Retaken, app)
+		d.Dates = &dates
+	}
+	return d, wasRetaken
+}
+
+// LiftRetaken ends the holds that were retaken on word from before the crew lifted them, and their alerts.
+func (s Site) LiftRetaken(epoch, term uint64, lifted map[string]message.Change) (news Site, ended bool) {
+	holds, losses := copyOf(s.Controls.Holds), slices.Clone(s.Losses)
+	for app, seen := range maps.All(s.Controls.dates().Retaken) {
+		if by, ok := lifted[app]; !ok || by.Compare(seen) < 0 {
+			continue
+		}
+		delete(holds, app)
+		for i, told := range losses {
+			if loss := told.Loss; loss.Kind == message.LostHold && loss.App == app && loss.Occasion == seen.Revision {
+				losses[i].Shown = ShowLossesFor
+			}
+		}
+	}
+	if len(holds) == len(s.Controls.Holds) {
+		return news, false
+	}
+	return Site{Controls: s.Controls.Revise(epoch, term, holds, copyOf(s.Controls.Duties)), Losses: losses}, true
 }

@@ -31,6 +31,20 @@ func (o *Office) HearOfHolds(held []message.Hold, done func()) {
 	})
 }
 
+// HearOfLifted takes the ground's word that holds came back with an old copy of an intent.
+func (o *Office) HearOfLifted(lifted map[string]message.Change) {
+	news, ended := o.keeper.Site().LiftRetaken(o.Position().Epoch, o.Fence.Term, lifted)
+	if !ended {
+		return
+	}
+	tenure := o.Number
+	o.keeper.Record(known.Value{Site: &news}, func() {
+		if tenure == o.Number {
+			o.HearOfLifted(lifted) // another change may have taken the same revision
+		}
+	})
+}
+
 // missedControls is the news in that answer's holds and duties.
 func (o *Office) missedControls(answer message.Epoch) *known.Site {
 	missed := o.missedAtOverride

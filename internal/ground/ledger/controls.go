@@ -20,7 +20,12 @@ type heardControls struct {
 	Earlier message.Controls `cbor:"3,keyasint,omitzero"`
 	// Gone has the holds that have left the reports with no word that the crew lifted them. Only the site can tell whether it has.
 	Gone []message.Hold `cbor:"4,keyasint,omitempty"`
+	// Lifted has the latest holds that the crew has lifted, and not placed again. A relay's old copy of an intent
+	// can still bring one to a site that has forgotten it. Seen is the change by which it had been lifted.
+	Lifted []message.Hold `cbor:"5,keyasint,omitempty"`
 }
+
+const mostLifted = 64
 
 // hiddenReason stands for the crew's where relays can read it.
 const hiddenReason = "held before the cluster lost its disks"
@@ -45,22 +50,53 @@ func (current) noteControls(u *update, site *Site, report message.Report) {
 	}
 	heard, stored := get[heardControls](u.state, u.controlsKey(site))
 	order, latest := report.Controls.Compare(heard.Latest.Change), controlsIn(report)
-	gone := slices.DeleteFunc(slices.Concat(heard.Gone, heard.Latest.Held()), func(hold message.Hold) bool {
-		lifts := func(action message.CrewAction) bool {
+	did := func(verb, app string) bool {
+		return slices.ContainsFunc(report.Crew, func(action message.CrewAction) bool {
 			_, old := u.state.Get(crewKey(site, action))
-			return action.Action == "release" && action.App == hold.App && !old
+			return action.Action == verb && action.App == app && !old
+		})
+	}
+	var gone []message.Hold
+	lifted := slices.DeleteFunc(slices.Clone(heard.Lifted), func(hold message.Hold) bool { return latest.Holds[hold.App] != "" && did("hold", hold.App) })
+	for _, hold := range slices.Concat(heard.Gone, heard.Latest.Held()) {
+		wasRevived := func(old message.Hold) bool {
+			return old.App == hold.App && (hold.Reason == old.Reason || hold.Reason == hiddenReason)
 		}
-		return latest.Holds[hold.App] != "" || slices.ContainsFunc(report.Crew, lifts)
-	})
-	same := order == 0 && slices.Equal(gone, heard.Gone) && maps.Equal(latest.Holds, heard.Latest.Holds)
+		switch {
+		case latest.Holds[hold.App] != "":
+		case did("release", hold.App):
+			hold.Seen = slices.MaxFunc([]message.Change{hold.Seen, report.Controls}, message.Change.Compare)
+			lifted = append(slices.DeleteFunc(lifted, func(old message.Hold) bool { return old.App == hold.App }), hold)
+		case did("hold", hold.App) || !slices.ContainsFunc(lifted, wasRevived):
+			gone = append(gone, hold)
+		}
+	}
+	lifted = lifted[max(0, len(lifted)-mostLifted):]
+	same := order == 0 && slices.Equal(gone, heard.Gone) && slices.Equal(lifted, heard.Lifted) && maps.Equal(latest.Holds, heard.Latest.Holds)
 	if same && (!stored || report.Epoch == heard.Epoch) {
 		return
 	}
 	if (order < 0 || report.Epoch != heard.Epoch) && heard.Latest.Change.Compare(heard.Earlier.Change) > 0 {
 		heard.Earlier = heard.Latest
 	}
-	heard.Epoch, heard.Latest, heard.Gone = report.Epoch, latest, gone
+	heard.Epoch, heard.Latest, heard.Gone, heard.Lifted = report.Epoch, latest, gone, lifted
 	u.put(u.controlsKey(site), heard)
+}
+
+// revivedHolds is a receipt's Lifted.
+func (l *Ledger) revivedHolds(site *Site) map[string]message.Change {
+	holds := controlsIn(site.Report).Holds
+	if len(holds) == 0 {
+		return nil
+	}
+	heard, _ := get[heardControls](l.state, l.controlsKey(site))
+	revived := map[string]message.Change{}
+	for _, hold := range heard.Lifted {
+		if holds[hold.App] != "" {
+			revived[hold.App] = hold.Seen
+		}
+	}
+	return revived
 }
 
 // Holds lists the crew's holds that a cluster has reported, and is not known to have lifted.

@@ -237,7 +237,7 @@ func (l *Ledger) Receipt(site *Site) (receipt message.Receipt, wanted bool) {
 	// which a copy has spoken for, find out.
 	receipt = message.Receipt{Epoch: site.Report.Epoch, Unlist: true, Override: site.Override, Forgotten: l.orphaned(site)}
 	receipt.Losses, receipt.WentBack = message.SumOf(site.Report.Losses), site.wentBack()
-	receipt.Succeeded = site.forgottenSuccesses()
+	receipt.Succeeded, receipt.Lifted = site.forgottenSuccesses(), l.revivedHolds(site)
 	if crew := site.Report.Crew; len(crew) > 0 {
 		receipt.Crew = crew[len(crew)-1].ID
 	}

@@ -379,6 +379,8 @@ type Receipt struct {
 	Losses digest.Short `cbor:"141,keyasint,omitempty"`
 	// WentBack says that the cluster has reported less than it once did, and does not seem to know that it has forgotten.
 	WentBack bool `cbor:"142,keyasint,omitempty"`
+	// Lifted has those of the report's holds, by app, that the crew had lifted before, and the change by which it had.
+	Lifted map[string]Change `cbor:"620,keyasint,omitempty"`
 	// Files are those of which only some parts have arrived.
 	Files []Arrived `cbor:"95,keyasint,omitempty"`
 }
