@@ -480,6 +480,7 @@ func (c *Controller) touchAll() {
 		c.touch(a)
 	}
 	if c.office.Role != order.Follower && c.ready() && c.office.Established {
+		c.renewMarks()
 		c.controls.work()
 	}
 }

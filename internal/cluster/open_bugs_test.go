@@ -73,22 +73,3 @@ func TestKnownBugASiteThatIsReinstalledFromAnEarlierPackageLoadsNoOlderDump(t *t
 	contains(t, loads(true), "outdated")
 	knownbug.ShowsIf(t, loads(false) == "monday ", "it has loaded Monday's dump, though Tuesday's had come home")
 }
-
-func TestKnownBugARestoreGoesOnWithoutADeadControllerAfterAPowerCut(t *testing.T) {
-	t.Parallel()
-	s := newRestoringSite(t)
-	s.install(restoring(1))
-	s.powerCut()
-	for _, m := range s.members {
-		if m != s.controllers[2].member {
-			m.Start()
-		}
-	}
-	s.Run(20 * time.Minute)
-	equal(t, "the replicas after the power cut", s.replicas(), "0=0 ")
-	two := restoring(2)
-	two.Spec.Replicas = 2
-	s.deploy(two)
-	s.Run(time.Hour)
-	knownbug.ShowsIf(t, strings.Contains(s.status().Note, "out of reach"), s.status().Note)
-}

@@ -26,7 +26,15 @@ func (c *Controller) copyFor(a *tracked, restore spec.Restore) order.Copy {
 		purged = 0
 	}
 	crate, _, sure := c.outbox.Newest(box)
-	kept := order.Copy{Sure: sure}
+	var kept order.Copy
+	if !sure && c.outbox.AwaitsAbsent() {
+		marked := c.keeper.Site().Crates.Has(box) && c.outbox.MarksSuffice()
+		waived := value.Homes.WaivedAbsence != 0 && value.Homes.WaivedAbsence == c.outboxEpoch()
+		if sure = marked || waived; !sure {
+			kept.Absence = c.outboxEpoch()
+		}
+	}
+	kept.Sure = sure
 	if crate.Order > purged {
 		kept.Crate, kept.Taken = crate.Release, crate.Taken
 	}
@@ -36,7 +44,7 @@ func (c *Controller) copyFor(a *tracked, restore spec.Restore) order.Copy {
 			kept.Sure, kept.Doubt, kept.Doubted = false, kind, upTo
 		}
 	}
-	if newest := c.keeper.Site().Crates.Of(box); newest.Order > max(crate.Order, purged) && newest.Generation >= c.keeper.App(box.App).Purge {
+	if newest := c.newestMark(box); newest.Order > max(crate.Order, purged) && newest.Generation >= c.keeper.App(box.App).Purge {
 		doubt(message.DataOutdated, newest.Order)
 	}
 	// A crate of the app's own box says by its generation that it is from after the purge.
@@ -44,6 +52,16 @@ func (c *Controller) copyFor(a *tracked, restore spec.Restore) order.Copy {
 		doubt(message.DataPurged, value.PurgedAt.Before)
 	}
 	return kept
+}
+
+// newestMark bounds the newest crate that the site has taken from a box.
+func (c *Controller) newestMark(box message.Box) message.CrateMark {
+	marks, floor := c.keeper.Site().Crates, c.keeper.App(box.App).Floor
+	// An app that has no floor came after the ground's answer, so that cannot have left its box out.
+	if rest := marks.Of(message.OtherBoxes); max(floor.Generation, floor.Hooks) > 0 && rest.Order > marks.Of(box).Order {
+		return rest
+	}
+	return marks.Of(box)
 }
 
 func boxOf(restore spec.Restore) message.Box {
@@ -63,15 +81,32 @@ func (c *Controller) datePurge(was known.App, purge, generation uint64) known.Pu
 	return was.PurgedAt
 }
 
-// noteNewest has the keepers remember the newest crate of the box from which an app is restored. They are on more disks than it is.
+// noteNewest has the keepers remember the newest crate of the box from which an app is restored, or that it has none. They are on more disks than it is.
 func (c *Controller) noteNewest(a *tracked) {
 	if !c.hasRestore(a.Name) || !c.office.CanRecord() {
 		return
 	}
-	box := boxOf(a.Record.Replicated().Spec.Restore)
-	if mark := c.outbox.NewestTaken(box); mark.Compare(c.keeper.Site().Crates.Of(box)) > 0 {
-		c.keeper.Record(known.Value{Site: &known.Site{Crates: known.Newest{mark}}}, func() {})
+	// A first mark must not vouch for itself, while an absent controller may have a newer crate.
+	if box := boxOf(a.Record.Replicated().Spec.Restore); !c.keeper.Site().Crates.Has(box) && c.outbox.MayBeginMarks() {
+		c.recordMarks(known.Newest{c.outbox.NewestTaken(box)})
 	}
+}
+
+// renewMarks goes on for a box from which no app is restored any longer, since a later one would trust its mark.
+func (c *Controller) renewMarks() {
+	var newer known.Newest
+	for _, mark := range c.keeper.Site().Crates {
+		if taken := c.outbox.NewestTaken(mark.Box); taken.Compare(mark) > 0 {
+			newer = append(newer, taken)
+		}
+	}
+	if len(newer) > 0 && c.office.CanRecord() {
+		c.recordMarks(newer)
+	}
+}
+
+func (c *Controller) recordMarks(marks known.Newest) {
+	c.keeper.Record(known.Value{Site: &known.Site{Crates: marks}}, func() {})
 }
 
 // noteOwnDisks has the ground remember them, for a cluster that loses its record along with a machine's system disk.

@@ -174,7 +174,7 @@ func (s *slot) restoresFirst(version *order.Version, generation uint64, permit o
 		}
 		s.restBeforeRestore(s.agent.wall(refusalRetry))
 	case from != "" && !kept.Sure:
-		r.stuck = fmt.Sprintf("it has no data, and a computer that may have the newest file of %s is out of reach; bring that back, or retire or replace it", from)
+		r.stuck = fmt.Sprintf("it has no data, and a computer that may have the newest file of %s is out of reach; bring that back, or run `data discard` to do without it", from)
 		s.restBeforeRestore(s.agent.wall(refusalRetry))
 	case !kept.Exists() || !able:
 		return s.forgoRestore(from, generation)

@@ -78,9 +78,9 @@ func (v View) Discard(machine int) (Decision, error) {
 		return Decision{}, err
 	}
 	m, tenant := v.machine(machine), slices.Index(v.homes(), machine)
-	if kept := v.copyToLoad(cmp.Or(v.Target, v.Good), machine); kept.Doubt != 0 && tenant >= 0 && !v.InDoubt(machine) {
+	if kept := v.copyToLoad(cmp.Or(v.Target, v.Good), machine); kept.AwaitsPerson() && tenant >= 0 && !v.InDoubt(machine) {
 		next := v.Moved(v.homes())
-		next.Waived = kept.Doubted
+		next.Waived, next.WaivedAbsence = cmp.Or(kept.Doubted, next.Waived), cmp.Or(kept.Absence, next.WaivedAbsence)
 		return Decision{Homes: next}, nil
 	}
 	owner, owned := m.Owner(v.Value.Purge)

@@ -34,6 +34,8 @@ type Homes struct {
 	Disks int `cbor:"470,keyasint,omitempty"`
 	// Waived is the last order.Copy.Doubted despite which a person has let a restore go on.
 	Waived int64 `cbor:"471,keyasint,omitempty"`
+	// WaivedAbsence is likewise the last order.Copy.Absence.
+	WaivedAbsence uint64 `cbor:"472,keyasint,omitempty"`
 }
 
 // Of is a replica's home, or NoHome.
@@ -81,7 +83,8 @@ func (h Homes) Moved(machines []int) Homes {
 func (h Homes) Compare(o Homes) int {
 	return cmp.Or(cmp.Compare(h.Declared, o.Declared), cmp.Compare(h.Epoch, o.Epoch), cmp.Compare(h.Revision, o.Revision),
 		slices.Compare(h.Machines, o.Machines), slices.Compare(h.Written, o.Written), cmp.Compare(h.Forgotten, o.Forgotten), cmp.Compare(h.Sought, o.Sought),
-		slices.Compare(h.Left, o.Left), slices.Compare(h.Mileage, o.Mileage), cmp.Compare(h.Disks, o.Disks), cmp.Compare(h.Waived, o.Waived))
+		slices.Compare(h.Left, o.Left), slices.Compare(h.Mileage, o.Mileage), cmp.Compare(h.Disks, o.Disks), cmp.Compare(h.Waived, o.Waived),
+		cmp.Compare(h.WaivedAbsence, o.WaivedAbsence))
 }
 
 // HomesForgotten reports whether the app may have had homes that the keepers no longer know.

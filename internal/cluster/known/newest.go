@@ -25,3 +25,6 @@ func (n Newest) Of(box message.Box) message.CrateMark {
 	}
 	return message.CrateMark{}
 }
+
+// Has reports whether a box is marked, even as having no crate.
+func (n Newest) Has(box message.Box) bool { return n.Of(box).Box == box }

@@ -79,7 +79,12 @@ type Copy struct {
 	// Doubt is why a person must decide on the restore. It concerns the files up to the message.Crate.Order Doubted.
 	Doubt   message.DoubtKind `cbor:"471,keyasint,omitempty"`
 	Doubted int64             `cbor:"472,keyasint,omitempty"`
+	// Absence is set if only a computer that is out of reach keeps Sure false. It differs in each epoch.
+	Absence uint64 `cbor:"-"`
 }
+
+// AwaitsPerson reports whether `data discard` would let a restore go on.
+func (c Copy) AwaitsPerson() bool { return c.Doubt != 0 || c.Absence != 0 }
 
 // Exists reports whether there is any file.
 func (c Copy) Exists() bool { return !c.Crate.IsZero() }

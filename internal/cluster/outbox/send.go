@@ -362,14 +362,14 @@ func (d *Dock) LeftOut() string {
 			elsewhere += c.Files
 		}
 	}
-	switch absent, answered := d.poll(); {
+	switch awaits := d.AwaitsAbsent(); {
 	case here > message.MostBilled:
 		return fmt.Sprintf("%d crates, since it holds at most %d; export again once the ground's receipt has come", here-message.MostBilled, message.MostBilled)
 	case elsewhere > 0:
 		return fmt.Sprintf("%d files that this controller has yet to copy from another computer; export again once it is ready", elsewhere)
 	case !d.stock.loaded:
 		return "the files that this controller has yet to read from its disk; export again once it is ready"
-	case answered && len(absent) > 0 && len(d.boxes) > 0 && !d.heardEnough():
+	case awaits && len(d.boxes) > 0 && !d.seemsWhole():
 		return "any files that only a computer which is out of reach has; export again once that is back, or retired"
 	}
 	return ""

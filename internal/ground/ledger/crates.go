@@ -49,7 +49,14 @@ func (l *Ledger) newestCrates(cluster string) (marks []message.CrateMark) {
 		marks = append(marks, box.newest())
 	}
 	slices.SortStableFunc(marks, message.CrateMark.Compare)
-	return lastOf(marks, mostMarks)
+	if len(marks) <= mostMarks {
+		return marks
+	}
+	rest := message.CrateMark{Box: message.OtherBoxes}
+	for _, mark := range marks[:len(marks)-mostMarks] {
+		rest.Generation, rest.Order = max(rest.Generation, mark.Generation), mark.Order
+	}
+	return append(lastOf(marks, mostMarks), rest)
 }
 
 // Name is the box's, on its cluster.

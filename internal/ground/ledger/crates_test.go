@@ -9,7 +9,6 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -145,15 +144,22 @@ func TestAnEpochMarksTheNewestCrateThatHasCome(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnEpochMarksTheNewestCrateOfEveryBox(t *testing.T) {
+func TestAnEpochBoundsTheNewestCrateOfEveryBox(t *testing.T) {
 	t.Parallel()
-	const boxes = 257
+	const boxes = 300
 	d := lt.New()
 	for n := 1; n <= boxes; n++ {
 		label := message.Crate{Release: lt.Release(n), Box: message.Box{App: fmt.Sprint("db-", n), Name: "dumps"}, Order: int64(n), Files: 1}
 		d.Do(ledger.Command{Crate: &ledger.Heard[ledger.Crate]{Cluster: "a", Body: ledger.Crate{Label: label}}})
 	}
 	d.Do(epochRequest(d, 100, 1))
-	marks := len(d.Epoch(d.Site("a"), d.Site("a").Offers[0]).Newest)
-	knownbug.ShowsIf(t, marks < boxes, fmt.Sprintf("it marks %d of %d", marks, boxes))
+	marks := d.Epoch(d.Site("a"), d.Site("a").Offers[0]).Newest
+	for n := 1; n <= boxes; n++ {
+		covers := func(m message.CrateMark) bool {
+			return m.Order >= int64(n) && (m.Box == message.OtherBoxes || m.Box.App == fmt.Sprint("db-", n))
+		}
+		if !slices.ContainsFunc(marks, covers) {
+			t.Fatalf("no mark covers box %d", n)
+		}
+	}
 }

@@ -14,11 +14,6 @@ func TestKnownBugAClusterGetsBackItsNewestCrateFromTheGround(t *testing.T) {
 	showsOutboxBug(t, "21001261")
 }
 
-// One of three controllers dies for good, and a second one's log is damaged. Neither of the two can then be sure that it has every crate.
-func TestKnownBugARestoreGoesOnWithoutADeadControllerAfterANewEpoch(t *testing.T) {
-	t.Parallel()
-	showsOutboxBug(t, "7700233")
-}
 
 func showsOutboxBug(t *testing.T, seed string) {
 	t.Helper()

@@ -67,6 +67,9 @@ type CrateMark struct {
 	Order      int64
 }
 
+// OtherBoxes stands in a CrateMark for all that an Epoch has no room to list. None of those had a later crate.
+var OtherBoxes Box
+
 // Mark is the crate's.
 func (c Crate) Mark() CrateMark {
 	return CrateMark{Box: c.Box, Generation: c.Generation, Order: c.Order}

@@ -42,7 +42,7 @@ type Epoch struct {
 	Calendar Calendar `cbor:"430,keyasint,omitzero"`
 	// Earlier is those four as they were before the cluster's last epoch, or before its reports went back.
 	Earlier Controls `cbor:"520,keyasint,omitzero"`
-	// Newest has the newest crate that has come home from each box.
+	// Newest has the newest crate that has come home from each box, or from OtherBoxes.
 	Newest []CrateMark `cbor:"471,keyasint,omitempty"`
 	// Gone has the holds that have left the reports with no word that the crew lifted them.
 	Gone []Hold `cbor:"620,keyasint,omitempty"`
