@@ -78,8 +78,10 @@ func has(volumes []imageVolume, target string) bool {
 }
 
 // note is a link beside a volume, which names the generation that made it, or says that this has failed.
-func (v imageVolume) note() string {
-	return filepath.Join(filepath.Dir(v.dir), "%made-"+url.PathEscape(v.target[1:]))
+func (v imageVolume) note() string { return v.beside("%made-") }
+
+func (v imageVolume) beside(prefix string) string {
+	return filepath.Join(filepath.Dir(v.dir), prefix+url.PathEscape(v.target[1:]))
 }
 
 func (v imageVolume) noteMaker(generation uint64) {
@@ -87,7 +89,7 @@ func (v imageVolume) noteMaker(generation uint64) {
 }
 
 // withoutFailed leaves out the kept volumes that only a failed image has declared, since what that left there could stop the good one.
-// An image that declares one again gets it back, unless the app has since put files at that path.
+// One within another stays if the app has written to it. An image that declares one again gets it back, unless the app has since put files at that path.
 func withoutFailed(start agent.Instance, declared, kept []imageVolume) []imageVolume {
 	const failed = "failed"
 	return slices.DeleteFunc(slices.Clone(kept), func(volume imageVolume) bool {
@@ -102,6 +104,9 @@ func withoutFailed(start agent.Instance, declared, kept []imageVolume) []imageVo
 		case note == failed:
 			return true
 		case start.Reverts && note == strconv.FormatUint(start.Generation, 10), start.UndoesFailure:
+			if _, inner := around(kept, volume.target); inner != "" && volume.inner == "" && volume.unseed() {
+				return false
+			}
 			return renameio.Symlink(failed, volume.note()) == nil
 		default: // another image has run with it, so it is no longer only its maker's
 			_ = os.Remove(volume.note())

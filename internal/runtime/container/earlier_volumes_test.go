@@ -147,12 +147,19 @@ func TestKnownBugAHookFindsNoEmptyFileWhereAnEntryWasDropped(t *testing.T) {
 	knownbug.Shows(t, func() error { return r.shows(image, agent.Instance{Hook: true}, "test -e /data/conf && exit 7") })
 }
 
-func TestKnownBugARevertKeepsWhatWasWrittenInASeededInnerVolume(t *testing.T) {
+func TestARevertKeepsWhatWasWrittenInASeededInnerVolume(t *testing.T) {
 	r, app := newRig(t), spec.App{Stateful: true}
-	good := r.withVolume("/data")
+	good, next := r.withVolume("/data"), r.withVolume("/data/uploads", "data/uploads/README", "data/uploads/index", "data/uploads/plugins/broken")
 	r.prints(good, app, "", "")
-	r.prints(r.withVolume("/data/uploads", "data/uploads/README"), app, "echo photo > /data/uploads/a", "")
-	knownbug.Shows(t, func() error { return r.shows(good, agent.Instance{Reverts: true}, "test -e /data/uploads/a || exit 7") })
+	r.prints(next, app, "cd /data/uploads && echo photo > a && echo a > index", "")
+	for range 2 { // the second try fails too
+		for _, reverts := range []bool{true, true, false} {
+			if err := r.shows(good, agent.Instance{Reverts: reverts}, `cd /data/uploads && test "$(echo *)" = "a index" || exit 7`); err != nil {
+				t.Fatal(err)
+			}
+		}
+		r.prints(next, app, "cd /data/uploads && touch plugins/new && rm plugins/new && echo $(cat a index README plugins/broken)", "photo a xx")
+	}
 }
 
 func TestAFailedImagesPartOfAVolumeIsLeftOut(t *testing.T) {
@@ -170,7 +177,7 @@ func TestAFailedTrysVolumeDoesNotReturnWhenItsPathIsEmptied(t *testing.T) {
 	r, app := newRig(t), spec.App{Stateful: true}
 	good, next := r.withVolume("/data"), r.withVolume("/data/queue", "data/queue/README")
 	r.prints(good, app, "", "")
-	r.prints(next, app, "touch /data/queue/stale", "")
+	r.prints(next, app, "ls /data/queue", "README")
 	must(0, r.shows(good, agent.Instance{Reverts: true}, "touch /data/queue/new || exit 7"))
 	r.prints(next, app, "rm /data/queue/new", "")
 	r.prints(next, app, "ls /data/queue", "")

@@ -55,6 +55,10 @@ func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig, r
 	return volumes, nil
 }
 
+func declares(config oci.ImageConfig, target string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(config.Volumes)), func(name string) bool { return path.Join("/", name) == target })
+}
+
 func canKeep(launch process.Launch, target string) bool {
 	return target != "/" && !strings.HasPrefix(target+"/", "/lodestar/") && !launch.Spec.HasVolumeAt(target)
 }
@@ -81,7 +85,8 @@ func (l *launcher) seedVolumes(launch process.Launch, image unpacked, volumes []
 				_ = os.Remove(volume.note()) // that of a failed try
 			}
 		}
-		if _, err := os.Lstat(filepath.Join(volume.dir, volume.inner)); !errors.Is(err, fs.ErrNotExist) {
+		again := volume.isUnseeded() && declares(image.config, volume.target)
+		if _, err := os.Lstat(filepath.Join(volume.dir, volume.inner)); !errors.Is(err, fs.ErrNotExist) && !again {
 			continue
 		}
 		if err := l.view(image, func(root string) error { return l.seed(launch, root, volume, runAs, volumes...) }); err != nil {
@@ -120,7 +125,8 @@ func (l *launcher) seed(launch process.Launch, root string, volume imageVolume, 
 	if err := cmp.Or(err, unix.Lstat(draft, &top)); err != nil {
 		return err
 	}
-	if volume.inner != "" && runAs.uid != 0 { // a change of user takes the whole volume from its owner
+	again := volume.isUnseeded() && typeOf(volume.dir, ".").IsDir()
+	if (again || volume.inner != "") && runAs.uid != 0 { // a change of user takes the whole volume from its owner
 		if runAs, err = ownerOf(volume.dir); err != nil {
 			return err
 		}
@@ -132,8 +138,14 @@ func (l *launcher) seed(launch process.Launch, root string, volume imageVolume, 
 	if launch.Spec.Stateful {
 		err = cmp.Or(err, l.syncTree(draft))
 	}
+	if _, inner := around(l.keptVolumes(launch), volume.target); launch.Spec.Stateful && inner != "" && volume.inner == "" {
+		err = cmp.Or(err, volume.listSeeds(draft))
+	}
 	if err != nil {
 		return err
+	}
+	if again {
+		return volume.reseed(draft)
 	}
 	if volume.inner != "" {
 		return withDirs(volume.dir, path.Dir(volume.inner), func(parent *os.File) error {
@@ -143,7 +155,8 @@ func (l *launcher) seed(launch process.Launch, root string, volume imageVolume, 
 	if err := os.Rename(draft, volume.dir); err != nil || !launch.Spec.Stateful {
 		return err
 	}
-	return l.sync(parent) // or what the app syncs there could be left under the draft's name
+	_ = os.Remove(volume.unseededMark()) // that of a volume which was deleted
+	return l.sync(parent)                // or what the app syncs there could be left under the draft's name
 }
 
 func ownerOf(dir string) (user, error) {
