@@ -49,6 +49,8 @@ type instance struct {
 	stoppedWell atomic.Bool
 	// running is set once the command has started, after which Port and Shim do not change.
 	running atomic.Bool
+	// lateMount is where a disk was mounted, if a restore was killed for that.
+	lateMount string
 }
 
 func (in *instance) run() {
@@ -69,7 +71,9 @@ func (in *instance) run() {
 		exit.Lost, exit.Refused, exit.Problem = in.judge()
 		exit.OutOfMemory = in.outcome != nil && in.outcome.OutOfMemory
 	}
-	if in.Instance.Restore && exit.Problem == "" {
+	if in.lateMount != "" {
+		exit.Lost, exit.Problem = false, "it was killed, since a disk was mounted on "+in.lateMount+" while it ran"
+	} else if in.Instance.Restore && exit.Problem == "" {
 		exit.Problem = in.finishRestore()
 	}
 	if succeeded := in.Instance.Hook && exit.Problem == ""; !succeeded && !in.stoppedWell.Load() {
@@ -220,6 +224,9 @@ func (in *instance) attend() (exited bool) {
 		}
 	})
 	helpers.Go(func() { in.passOnStop(alive) })
+	if watch := in.openLateMounts(); watch != nil {
+		helpers.Go(func() { in.killAtLateMount(alive, watch) })
+	}
 	context.AfterFunc(alive, func() { in.handle.Close() })
 	if in.Shim == 0 {
 		helpers.Go(func() {

@@ -111,17 +111,21 @@ var mountEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", 
 // mountsBelow lists where this thread has mounts below a directory.
 func mountsBelow(top *os.File) (below []string, err error) {
 	dir, lost := os.Readlink(hostpath.Of(top))
-	table, err := os.ReadFile("/proc/thread-self/mountinfo")
+	table, err := os.ReadFile(mountTable)
 	if err := cmp.Or(lost, err); err != nil {
 		return nil, err
 	}
+	return slices.DeleteFunc(mountPoints(table), func(point string) bool { return point == dir || !within(point, dir) }), nil
+}
+
+const mountTable = "/proc/thread-self/mountinfo"
+
+func mountPoints(table []byte) (points []string) {
 	for line := range strings.Lines(string(table)) {
 		const pointField = 4
-		if point := mountEscapes.Replace(strings.Split(line, " ")[pointField]); point != dir && within(point, dir) {
-			below = append(below, point)
-		}
+		points = append(points, mountEscapes.Replace(strings.Split(line, " ")[pointField]))
 	}
-	return below, nil
+	return points
 }
 
 func remountReadOnly(point *os.File) error {

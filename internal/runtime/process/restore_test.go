@@ -74,13 +74,8 @@ func TestWithoutMountsOfItsOwnARestoreCannotWriteToADiskThatIsMountedWhileItRuns
 		t.Skip("this kernel has no Landlock")
 	}
 	for _, below := range []string{"", "web"} {
-		r := newRigAs(t, "4321")
+		r := newRigWithoutMounts(t)
 		data := r.Path("data", "web")
-		r.launcher.(*native).canMount = false
-		must(0, cmp.Or(os.Chmod(filepath.Dir(t.TempDir()), 0o755), os.Chmod(filepath.Dir(r.dir), 0o755)))
-		if barrier := outermostBarrier(r.Path(), 4321); barrier != "" {
-			t.Skip("no app can enter " + barrier)
-		}
 		r.startRestore(`cd "$LODESTAR_DATA"; : >half; until [ -e go ]; do sleep 0.01; done; cat "$LODESTAR_RESTORE" >"$LODESTAR_DATA/rows" || rm "$LODESTAR_DATA/rows"`)
 		r.loop.Await(func() bool { return unix.Access(filepath.Join(data, "half"), unix.F_OK) == nil })
 		hidden, rows, point := must(os.OpenRoot(data)), filepath.Join(data, "rows"), strings.TrimSuffix(data, below)
@@ -93,5 +88,30 @@ func TestWithoutMountsOfItsOwnARestoreCannotWriteToADiskThatIsMountedWhileItRuns
 		if exit := r.awaitExit("a"); exit.Problem == "" || string(must(os.ReadFile(rows))) != "newer rows" {
 			t.Errorf("it has written to a disk on %s, and ended with %+v", point, exit)
 		}
+	}
+}
+
+func newRigWithoutMounts(t *testing.T) *rig {
+	r := newRigAs(t, "4321")
+	r.launcher.(*native).canMount = false
+	must(0, cmp.Or(os.Chmod(filepath.Dir(t.TempDir()), 0o755), os.Chmod(filepath.Dir(r.dir), 0o755)))
+	if barrier := outermostBarrier(r.Path(), 4321); barrier != "" {
+		t.Skip("no app can enter " + barrier)
+	}
+	return r
+}
+
+func TestWithoutMountsOfItsOwnARestoreIsKilledWhenADiskIsMountedBelowItsData(t *testing.T) {
+	needRoot(t)
+	r := newRigWithoutMounts(t)
+	point := r.Path("data", "web", "wal")
+	r.startRestore(`trap 'echo old >"$LODESTAR_DATA/wal/rows"' TERM; mkdir "$LODESTAR_DATA/wal"; sleep 3600 & wait`)
+	r.loop.Await(func() bool { return unix.Access(point, unix.F_OK) == nil })
+	if err := unix.Mount("disk", point, "tmpfs", 0, ""); err != nil {
+		tooltest.Lacks(t, "the right to mount: "+err.Error())
+	}
+	t.Cleanup(func() { must(0, unix.Unmount(point, unix.MNT_DETACH)) })
+	if exit := r.awaitExit("a"); !strings.Contains(exit.Problem, "a disk was mounted") || len(must(os.ReadDir(point))) > 0 {
+		t.Errorf("it has ended with %+v", exit)
 	}
 }
