@@ -710,3 +710,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A test restored a dump of half its migration](a-test-took-half-a-migrations-dump.md)
 - [A Kubernetes app that was deployed after its user gave it an empty address](a-later-chart-gives-an-empty-address.md)
 - [A repeated deploy was refused once a cluster had been relabelled](a-repeated-deploy-differs-after-a-relabelling.md)
+- [A restore could load an older file from a box beyond an epoch's list](box-beyond-an-epochs-marks.md)
+- [Without root, a restore went on writing to a disk that was mounted below its data](restore-without-root-writes-to-a-late-disk.md)
+- [A revert hid what the app had written in a failed image's inner volume](revert-hides-a-seeded-inner-volume.md)
