@@ -77,6 +77,15 @@ func TestADeployWithItsFilesWavesCanBeRepeatedOnceTheCanaryIsRelabelled(t *testi
 	s.run(deploy, 3, "a different request")
 }
 
+func TestADeployThatWasSavedWithoutItsFilesWavesCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	for _, waves := range []string{"[]", "[{ring: canary}]"} { // the first is what the command of 3.0 sent for either
+		writeApplied(t, dir, "web", "{clusters: [moon, mars], waves: "+waves+"}", "")
+		s.run("deploy --cluster moon,mars --request-id once -f "+must(filepath.Glob(filepath.Join(dir, "*.yaml")))[0], 0, "generation 1")
+	}
+}
+
 func TestADeployOfArtifactsCanBeRepeatedOnceNoClusterHasItsLabel(t *testing.T) {
 	t.Parallel()
 	s, dir := twoArchitectures(t), t.TempDir()

@@ -22,6 +22,8 @@ func (c *Controller) tiedUp(a *tracked, r *app.Record, intent message.Intent) (r
 		return message.ForNeed, intent.Generation > r.Floor.Generation && c.lacksOwnFiles(intent)
 	case intent.Remove:
 		return message.ForNeed, c.stillNeeded(a, ties)
+	case len(ties.WhileNeededBy) > 0 && !c.reachedFrom(ties.WhileNeededBy, c.possibleNeeds)[a.Name]:
+		return message.ForRollout, true
 	case !c.view(a).NeedsMet(spec.App{Needs: c.stillAwaited(a, intent)}):
 		return message.ForNeed, true
 	case intent.Generation <= r.Floor.Generation: // nothing older may start after that loss, so the app is down while it waits

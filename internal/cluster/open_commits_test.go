@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,9 +47,9 @@ func (s served) do(command ledger.Command) uint64 {
 	return result.Number
 }
 
-func (s served) undo(change uint64) {
+func (s served) undo(change uint64, abandon bool) {
 	s.t.Helper()
-	submissions, _ := s.ground.Undoing(lt.Admin, api.Undo{Change: change}, "")
+	submissions, _ := s.ground.Undoing(lt.Admin, api.Undo{Change: change, Abandon: abandon}, "")
 	batch := ledger.Batch{Undoes: change}
 	for _, submission := range submissions {
 		batch.Submits = append(batch.Submits, ledger.Submit{Submission: submission})
@@ -56,18 +57,37 @@ func (s served) undo(change uint64) {
 	s.do(ledger.Command{Batch: &batch})
 }
 
+// deliver sends all that waits, and lets it run unheard.
+func (s served) deliver() {
+	for _, pair := range s.ground.Site("a").Pairs() {
+		for _, step := range pair.Shipped() {
+			s.send(s.ground.IntentToSend(pair, *step))
+			s.build(step.Release)
+		}
+	}
+	s.Run(2 * time.Hour)
+}
+
 // contact is two round trips.
 func (s served) contact() {
 	for range 2 {
-		for _, pair := range s.ground.Site("a").Pairs() {
-			for _, step := range pair.Shipped() {
-				s.send(s.ground.IntentToSend(pair, *step))
-				s.build(step.Release)
-			}
-		}
-		s.Run(2 * time.Hour)
+		s.deliver()
 		s.ground.Hear("a", s.report)
 	}
+}
+
+func (s served) loseAllDisks() {
+	s.t.Helper()
+	s.powerCut()
+	for _, m := range s.members {
+		m.wipe()
+	}
+	s.startAll()
+	s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
+	s.ground.Do(s.ground.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: s.epochRequest}))
+	s.tell(message.KindEpoch, s.ground.Epoch(s.ground.Site("a"), s.ground.Site("a").Offers[0]))
+	s.Run(time.Hour)
+	s.contact()
 }
 
 func codeFor(release string, settings ...string) message.Intent {
@@ -86,37 +106,43 @@ func migrated(version uint64) (migration, code message.Intent) {
 	return named("schema", job(version, "")), code
 }
 
-func (s served) showsOldCodeOnLaterFiles() {
-	s.t.Helper()
-	knownbug.ShowsIf(s.t, s.running() == "m1 m1 m1" && s.models() == "m2 m2 m2", "the code of commit 1 runs on the Files of commit 2")
-}
-
-func TestKnownBugOldCodeGetsNoLaterFilesOnceItsOwnAreLost(t *testing.T) {
+func TestOldCodeGetsNoLaterFilesOnceItsOwnAreLost(t *testing.T) {
 	t.Parallel()
 	s := newServed(t)
 	for _, release := range []string{"m1", "m2"} {
 		s.save(filesOf(model, 0, release), codeFor(release))
 		s.contact()
 	}
-	s.powerCut()
-	for _, m := range s.members {
-		m.wipe()
-	}
-	s.startAll()
-	s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
-	s.ground.Do(s.ground.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: s.epochRequest}))
-	s.tell(message.KindEpoch, s.ground.Epoch(s.ground.Site("a"), s.ground.Site("a").Offers[0]))
-	s.Run(time.Hour)
-	s.contact()
+	s.loseAllDisks()
 	s.expectRunning("m2 m2 m2")
 	back := lt.Act(api.Rollback, "a")
 	back.App = web
 	s.do(ledger.Command{Submit: &ledger.Submit{Submission: back}})
 	s.contact()
-	s.showsOldCodeOnLaterFiles()
+	s.expectRunning("m2 m2 m2")
+	equal(t, "whether status gives the way out", strings.Contains(s.statusOf(web).Note, "roll those back too"), true)
+	back.App = model
+	s.do(ledger.Command{Submit: &ledger.Submit{Submission: back}})
+	s.contact()
+	s.expectRunning("m1 m1 m1")
+	equal(t, "their Files", s.models(), "m1 m1 m1")
 }
 
-func TestKnownBugCodeThatIsRevertedAfterItsCommitFailedKeepsItsOwnFiles(t *testing.T) {
+func TestKnownBugOldCodeThatRunsGetsNoLaterFilesOnceItsOwnAreLost(t *testing.T) {
+	t.Parallel()
+	s := newServed(t)
+	for _, release := range []string{"m1", "m2"} {
+		s.save(filesOf(model, 0, release), codeFor(release))
+		s.contact()
+	}
+	s.save(codeFor("m1"))
+	s.contact()
+	equal(t, "its Files", s.models(), "m1 m1 m1")
+	s.loseAllDisks()
+	knownbug.ShowsIf(t, s.running() == "m1 m1 m1" && s.models() == "m2 m2 m2", "the code of commit 1 runs on the Files of commit 2")
+}
+
+func TestCodeThatIsRevertedAfterItsCommitFailedKeepsItsOwnFiles(t *testing.T) {
 	t.Parallel()
 	s := newServed(t)
 	s.save(filesOf(model, 0, "m1"), codeFor("m1"))
@@ -126,7 +152,13 @@ func TestKnownBugCodeThatIsRevertedAfterItsCommitFailedKeepsItsOwnFiles(t *testi
 	equal(t, "the Files' state", s.statusOf(model).State, message.Failed)
 	s.save(filesOf(model, 0, "m2"), codeFor("m1")) // apply sends again what failed only with its group
 	s.contact()
-	s.showsOldCodeOnLaterFiles()
+	s.expectRunning("m1 m1 m1")
+	equal(t, "their Files", s.models(), "m1 m1 m1")
+	equal(t, "the code's state", [2]any{s.statusOf(web).Generation, s.statusOf(web).State}, [2]any{uint64(3), message.Running})
+	s.save(codeFor("mended"))
+	s.contact()
+	s.expectRunning("mended mended mended")
+	equal(t, "their Files", s.models(), "m2 m2 m2")
 }
 
 func TestKnownBugRevertedCodeGetsTheFilesThatWaitedBeforeItsCommit(t *testing.T) {
@@ -142,22 +174,56 @@ func TestKnownBugRevertedCodeGetsTheFilesThatWaitedBeforeItsCommit(t *testing.T)
 	knownbug.ShowsIf(t, s.models() == "m1 m1 m1", "it has the Files from before those that were deployed for it")
 }
 
-func TestKnownBugAnUndoneRequiredMigrationNeverRuns(t *testing.T) {
+func TestAnUndoneRequiredMigrationRunsUnlessTheUndoWaivesIt(t *testing.T) {
 	t.Parallel()
-	s := newServed(t)
-	s.save(migrated(1))
-	s.contact()
-	migration, code := migrated(2)
-	migration.Required = true
-	s.undo(s.save(migration, code))
-	s.contact()
-	equal(t, "the migrations that have run", len(s.hooks), 1)
-	s.save(migrated(3))
-	s.contact()
-	knownbug.ShowsIf(t, slices.ContainsFunc(s.hooks, func(p *program) bool { return p.Generation == 2 }), "the undone migration ran")
+	for _, abandon := range []bool{false, true} {
+		s := newServed(t)
+		s.save(migrated(1))
+		s.contact()
+		migration, code := migrated(2)
+		migration.Required = true
+		s.undo(s.save(migration, code), abandon)
+		s.contact()
+		equal(t, "the migrations that have run", len(s.hooks), 1)
+		s.save(migrated(3))
+		s.contact()
+		s.expectRunning("3 3 3")
+		equal(t, "whether the undone one ran", slices.ContainsFunc(s.hooks, func(p *program) bool { return p.Generation == 2 }), !abandon)
+	}
 }
 
-func TestKnownBugAWaivedGenerationDoesNotStartWithAnothersMigration(t *testing.T) {
+func TestAPrunedAppReturnsFromAnUndoOnlyWhileItsUserNeedsIt(t *testing.T) {
+	t.Parallel()
+	for user, want := range map[string]string{"APP=sound": "", "APP=sick": "1 1 1"} {
+		s := newServed(t)
+		front := named("front", unhooked(intent(0, "f1")))
+		front.Spec.Needs = spec.Needs{web: 0}
+		s.save(unhooked(intent(0, "1")), front)
+		s.contact()
+		s.save(named("front", unhooked(intent(0, "f2", user))))
+		removal := lt.Act(api.Remove, "a")
+		removal.App = web
+		s.do(ledger.Command{Batch: &ledger.Batch{Submits: []ledger.Submit{{Submission: removal}}}})
+		s.deliver()
+		again := s.save(unhooked(intent(0, "3")))
+		s.deliver()
+		s.expectRunning("3 3 3")
+		before := len(s.starts)
+		s.undo(again, false)
+		pair := s.ground.Pair("a", web)
+		s.send(s.ground.IntentToSend(pair, *pair.Shipped()[0]))
+		s.build(pair.Shipped()[0].Release)
+		s.Run(time.Hour)
+		s.contact()
+		s.expectRunning(want)
+		equal(t, "whether anything started", len(s.starts) > before, want != "")
+		s.save(named("front", unhooked(intent(0, "f3"))))
+		s.contact()
+		equal(t, "its state once nothing needs it", s.statusOf(web).State, message.Removed)
+	}
+}
+
+func TestAWaivedGenerationDoesNotStartWithAnothersMigration(t *testing.T) {
 	t.Parallel()
 	s := newServed(t)
 	apply := func(version uint64) {
@@ -178,5 +244,6 @@ func TestKnownBugAWaivedGenerationDoesNotStartWithAnothersMigration(t *testing.T
 	s.contact()
 	s.expectRunning("1 1 1")
 	started := slices.ContainsFunc(s.starts, func(p *program) bool { return p.App == web && p.Generation == 2 })
-	knownbug.ShowsIf(t, started, "the waived generation started")
+	equal(t, "whether the waived generation started", started, false)
+	equal(t, "whether the other required one did", slices.ContainsFunc(s.starts, func(p *program) bool { return p.App == "api" && p.Generation == 2 }), true)
 }

@@ -21,7 +21,7 @@ func (c *Controller) stillNeeded(pruned *tracked, ties message.Ties) bool {
 // reachedFrom has some apps, and all that they lead to, directly or through others.
 func (c *Controller) reachedFrom(apps []string, leads func(*tracked) []string) map[string]bool {
 	seen := map[string]bool{}
-	for next := apps; len(next) > 0; next = next[1:] {
+	for next := slices.Clip(apps); len(next) > 0; next = next[1:] {
 		if user := c.apps[next[0]]; user != nil && !seen[user.Name] {
 			seen[user.Name], next = true, append(next, leads(user)...)
 		}

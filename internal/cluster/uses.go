@@ -44,7 +44,7 @@ func (c *Controller) releasesInUse(files string) map[string]digest.Sum {
 func (c *Controller) lacksOwnFiles(intent message.Intent) bool {
 	return slices.ContainsFunc(intent.Spec.Uses, func(name string) bool {
 		files := c.apps[name]
-		return files != nil && files.Record.Withholds(intent, c.config.Depot.Has)
+		return files != nil && files.Record.Withholds(c.apps[intent.App].Record, intent, c.config.Depot.Has)
 	})
 }
 

@@ -168,11 +168,11 @@ func (c *changing) answer(number uint64, err error) {
 	}
 	glance(c.Ground, c.caller, func(view status.View) (api.SavedChange, error) {
 		record, _ := view.Ledger.SavedBatch(number)
-		answer := api.SavedChange{Change: number}
-		for i, member := range record.Members {
+		answer, prepared := api.SavedChange{Change: number}, c.batch.Submits
+		for _, member := range record.Members {
 			saved := withLargest(view.Saved(member.App, member.Generation), view.Ledger.LargestFiles(member.App, member.Generation))
-			if i < len(c.batch.Submits) { // a retry has prepared nothing, nor has anyone what the ledger sends again
-				saved = withWarnings(saved, c.batch.Submits[i])
+			if len(prepared) > 0 && prepared[0].Submission.App == member.App { // a retry has prepared nothing, nor has anyone what the ledger sends again
+				saved, prepared = withWarnings(saved, prepared[0]), prepared[1:]
 			}
 			answer.Apps = append(answer.Apps, saved)
 		}

@@ -191,6 +191,7 @@ func (g *Ground) prepareTrial(caller api.Caller, trial api.Trial, done func(_ le
 				told = sizes[at]
 			}
 			measured, unknown := asTold(told, submit.Measure.Bases)
+			submit.Guessed = true
 			if submit.Measured(id, measured); guessed == nil {
 				guessed = unknown
 			}
@@ -337,7 +338,7 @@ func (g *Ground) withHotfixBases(releases []digest.Sum, submission api.Submissio
 	if len(submission.Hotfix.AllReleases()) == 0 {
 		return releases
 	}
-	bases, _ := g.ledger.HotfixBases(ledger.Submit{Submission: submission}, clusters, g.config.Node.Now().Unix()) // the ledger repeats a refusal
+	bases, _ := g.ledger.HotfixBases(ledger.Submit{Submission: submission, Guessed: true}, clusters, g.config.Node.Now().Unix()) // the ledger repeats a refusal
 	for _, cluster := range clusters {
 		if base := bases[cluster].Release; !base.IsZero() && !slices.Contains(releases, base) && g.ledger.Keeps(g.ledger.App(submission.App), base) {
 			releases = append(releases, base)

@@ -58,7 +58,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An undo on probation started code on the Files from before it](undo-on-probation-gives-older-files.md)
 - [An undo removed what it had installed under a user that was on hold](undo-removes-under-a-held-user.md)
 - [An undo waited for a migration that was never sent](undo-waits-for-an-unsent-migration.md)
-- [A fix of unknown base replaces newer code](fix-of-unknown-base.md)
+- [A fix of unknown base replaced newer code](fix-of-unknown-base.md)
 
 ## The ground's replicas and its API
 - [An upload that was left behind used its request's response](body-outlives-its-response.md)

@@ -6,6 +6,6 @@
 
 **Fix.** It adds the longest rollout of the apps that run with them.
 
-**Cost.** It still leaves out a user that has a generation of its own to come.
+**Cost.** None. At first it left out a user that had a generation of its own to come.
 
-**Test.** `TestTheETAOfFilesCountsTheirUsersRollouts`.
+**Test.** `TestTheETAOfFilesCountsTheirUsersRollouts`, `TestTheETAOfFilesCountsAUserThatHasAGenerationToCome`.

@@ -1,7 +1,11 @@
-# A fix of unknown base replaces newer code
+# A fix of unknown base replaced newer code
 
-**Found by** the author of an earlier fix, as a gap in it. **It is still open.**
+**Found by** the author of an earlier fix, as a gap in it. It was given up, until a second reader saw that a refusal needs no round trip.
 
-**Cause.** A release does not say what it was built on. Take a cluster that has reported release 2, and a fix that is as near to release 1 as to 2, as when each build renews a whole program. If the fix was built on 2, it must replace 2. If it was built on 1, it must not. The ground has the same measures and the same command in both. A refusal would stop every urgent fix of such a program that lacks `--built-on`, so no change was made.
+**Cause.** A release does not say what it was built on. A fix that was as near to an earlier release as to the reported one was taken to be built on the reported one.
 
-**Tests.** `TestKnownBugAFixOfUnknownBaseReplacesNoNewerCode`.
+**Fix.** Such a fix is refused, and the refusal asks for `--built-on`. A chunk that only the reported release has, or a patch of under half the size, is still taken as evidence.
+
+**Cost.** Some urgent fixes need a second command. The refusal comes after the upload, since only then can the ground measure patches.
+
+**Tests.** `TestAFixOfUnknownBaseReplacesNoNewerCode`, `TestAFixIsRefusedOnlyIfNothingTellsItsBase`.

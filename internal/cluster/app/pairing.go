@@ -189,7 +189,7 @@ func (r *Record) droppedFor(user string, origin uint64) digest.Sum {
 
 // Withholds reports whether a user's intent must wait, since a later generation has met its need for these Files, and it could not have its own.
 // A required one goes on regardless, since the code that suits the present Files could never follow it.
-func (r *Record) Withholds(intent message.Intent, has func(digest.Sum) bool) bool {
+func (r *Record) Withholds(user *Record, intent message.Intent, has func(digest.Sum) bool) bool {
 	own, origin, version := intent.Ties.Awaits[r.App], cmp.Or(intent.Origin, intent.Generation), &order.Version{Spec: intent.Spec}
 	switch {
 	case intent.LastGood || intent.Required || !IsFiles(r.Version):
@@ -201,7 +201,13 @@ func (r *Record) Withholds(intent message.Intent, has func(digest.Sum) bool) boo
 		return own != 0 && r.undoesWith(intent.App)
 	}
 	files, makeshift := r.suited(intent.App, version, origin, own, has)
-	return makeshift || files == nil && own != 0 && own < r.TargetOrigin()
+	if files != nil {
+		return makeshift
+	}
+	// Code that runs apart from these Files already passes its own on.
+	good := user.Good
+	inherits := good != nil && !good.Spec.Used[r.App].IsZero() && r.leavesOut(user.App, good, user.GoodOrigin())
+	return !inherits || own != 0 && own < r.TargetOrigin()
 }
 
 // undoesWith reports whether the generation is a rollback that some of a user's code has no part in.

@@ -53,6 +53,7 @@ func (r *Record) file(intent message.Intent, now int64) bool {
 	if filed && intent.Revision > r.Waiting[at].Revision {
 		r.Waiting[at] = intent
 		r.withdrawLost(intent)
+		r.skip(now, r.waived())
 		return true
 	}
 	// A controller that ran an older package has stored it without the fields that it did not know.
@@ -72,7 +73,7 @@ func (r *Record) file(intent message.Intent, now int64) bool {
 	}
 	r.Waiting = slices.Insert(r.Waiting, at, intent)
 	newest, excess := r.Waiting[len(r.Waiting)-1], len(r.Waiting)-mostWaiting
-	after := r.follows(newest)
+	waived := r.waived()
 	r.noteForgotten(newest.LostGenerations)
 	r.withdrawLost(newest)
 	var inTurn map[uint64]bool
@@ -84,12 +85,21 @@ func (r *Record) file(intent message.Intent, now int64) bool {
 			return false
 		}
 		if w.Required || w.Purge {
-			return w.Required && after < w.Generation && w.Generation < newest.Generation // abandoned
+			return waived(w)
 		}
 		excess--
 		return excess >= 0 && w.Generation < newest.Generation
 	})
 	return true
+}
+
+// waived picks the required intents that the newest one no longer follows.
+func (r *Record) waived() func(message.Intent) bool {
+	newest := r.Waiting[len(r.Waiting)-1]
+	after := r.follows(newest)
+	return func(w message.Intent) bool {
+		return w.Required && after < w.Generation && w.Generation < newest.Generation
+	}
 }
 
 // haveTheirTurn finds the waiting intents that can begin sooner than every later one, and so are not superseded.

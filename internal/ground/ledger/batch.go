@@ -29,6 +29,8 @@ type SavedBatch struct {
 	Saved   int64     `cbor:"2,keyasint"`
 	Message string    `cbor:"3,keyasint,omitempty"`
 	Members []Rollout `cbor:"4,keyasint"`
+	// Grants are those that By had, which bound what the ledger may add to it. Release 3.0 kept none.
+	Grants []api.Grant `cbor:"5,keyasint,omitempty"`
 }
 
 // SavedBatch reads a change by its number.
@@ -50,7 +52,7 @@ func (u *update) saveBatch() (Result, api.AuditEntry) {
 	if refusal != nil {
 		return Result{Refusal: refusal}, entries[min(len(generations), len(entries)-1)]
 	}
-	record := SavedBatch{By: u.Caller.Name, Saved: u.Time, Message: u.Batch.Message}
+	record := SavedBatch{By: u.Caller.Name, Saved: u.Time, Message: u.Batch.Message, Grants: u.Caller.Grants}
 	for i, entry := range entries {
 		record.Members = append(record.Members, Rollout{entry.App, generations[i]})
 		entries[i].By, entries[i].Generation, entries[i].Detail = u.Caller.Name, generations[i], fmt.Sprintf("%s, in change %d", entry.Detail, number)
@@ -76,8 +78,10 @@ type membership struct {
 	prunes bool
 	// undoes is set if the batch takes another back.
 	undoes bool
-	// changes has every app of the batch, and waives those that it submits with Abandon.
-	changes, waives map[string]bool
+	// targets has each app of the batch with each of its clusters.
+	targets map[Change]bool
+	// waives has the apps that it submits with Abandon.
+	waives map[string]bool
 	// removals has the clusters that the batch removes each app from.
 	removals map[string][]string
 	// requiredBy lists the batch's required deploys that use this app's Files.
@@ -86,27 +90,35 @@ type membership struct {
 	all []Submit
 }
 
+// changes reports whether the batch gives a pair a generation.
+func (m membership) changes(pair *Pair) bool {
+	return m.targets[Change{Cluster: pair.Cluster, App: pair.App}]
+}
+
 // Join gives a batch's submissions their parts in it, for Rehearse or to be saved.
 func (l *Ledger) Join(batch Batch, now int64) []Submit {
 	submits, position, numbers := slices.Clone(batch.Submits), map[string]int{}, map[string]uint64{}
-	deployed, changes, waives, removals := map[string][]int{}, map[string]bool{}, map[string]bool{}, map[string][]string{}
+	deployed, targets, waives, removals := map[string][]int{}, map[Change]bool{}, map[string]bool{}, map[string][]string{}
 	for i, submit := range submits {
-		changes[submit.Submission.App], waives[submit.Submission.App] = true, submit.Submission.Abandon
+		clusters, _ := l.Targets(submit.Submission)
+		for _, cluster := range clusters {
+			targets[Change{Cluster: cluster, App: submit.Submission.App}] = true
+		}
+		waives[submit.Submission.App] = submit.Submission.Abandon
 		if submission := submit.Submission; submission.Action == api.Deploy && submission.App != spec.SelfApp {
 			parts, _ := l.generations(submit, now)
 			position[submission.App], numbers[submission.App] = i, l.nextGeneration(submission.App)+uint64(len(parts))-1
-			clusters, _ := l.Targets(submission)
 			for _, cluster := range clusters {
 				deployed[cluster] = append(deployed[cluster], i)
 			}
 		} else if submission.Action == api.Remove {
-			removals[submission.App], _ = l.Targets(submission)
+			removals[submission.App] = clusters
 		}
 	}
 	required := requiredUsers(submits)
 	for i, submit := range submits {
 		awaited := slices.DeleteFunc(slices.Clone(submit.Described), func(app string) bool { return position[app] > i })
-		submits[i].member = membership{l.NextBatch(), map[string]spec.Needs{}, awaited, batch.Undoes == 0 && submit.Submission.Action == api.Remove, batch.Undoes != 0, changes, waives, removals, required[submit.Submission.App], batch.Submits}
+		submits[i].member = membership{l.NextBatch(), map[string]spec.Needs{}, awaited, batch.Undoes == 0 && submit.Submission.Action == api.Remove, batch.Undoes != 0, targets, waives, removals, required[submit.Submission.App], batch.Submits}
 	}
 	uses := map[Rollout][]string{}
 	for cluster, members := range deployed {
@@ -169,7 +181,7 @@ func (l *Ledger) ties(pair *Pair, submit Submit, lacks spec.Generations) (ties m
 	}
 	for _, app := range slices.Sorted(maps.Keys(last.Group)) {
 		other := l.Pair(pair.Cluster, app)
-		if other == nil || len(ties.Group) >= api.MaxGroup-1 || submit.member.changes[app] {
+		if other == nil || len(ties.Group) >= api.MaxGroup-1 || submit.member.changes(other) {
 			continue
 		}
 		partner := other.Newest()
@@ -180,6 +192,7 @@ func (l *Ledger) ties(pair *Pair, submit Submit, lacks spec.Generations) (ties m
 			ties.Group = ties.Group.AtLeast(spec.Needs{app: cmp.Or(partner.Origin, partner.Generation)})
 		}
 	}
+	ties.Suits = l.suits(pair, tied, submit, ties.Group)
 	for _, app := range slices.Sorted(maps.Keys(submit.Submission.Spec.AllNeeds())) {
 		other := l.Pair(pair.Cluster, app)
 		if other == nil || other.Newest().Removes() {

@@ -101,10 +101,27 @@ func (u *update) operate() Result {
 	if result.Refusal == nil || !Overtaken(result.Refusal) {
 		u.audit(entry)
 	}
+	if result.Refusal == nil {
+		u.followUp(result.Number)
+	}
 	if !u.Request.Key.IsZero() {
 		u.put(answerPrefix+u.Request.Key.String(), answer{u.Request.Content, result, u.Request.Given})
 	}
 	return result
+}
+
+// followUp saves what must come after the generation or the change that a command has saved.
+func (u *update) followUp(number uint64) {
+	switch {
+	case u.Submit != nil && u.Submit.Submission.Action == api.Cancel:
+		u.pruneAgain(Rollout{u.Submit.Submission.App, number})
+	case u.Batch != nil && u.Batch.Undoes != 0:
+		undo, _ := u.SavedBatch(number)
+		for _, member := range undo.Members {
+			u.pruneAgain(member)
+		}
+		u.waiveUndoneJobs(undo)
+	}
 }
 
 func (u *update) perform() (Result, api.AuditEntry) {

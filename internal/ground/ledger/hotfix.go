@@ -65,8 +65,12 @@ func (l *Ledger) HotfixBases(submit Submit, clusters []string, now int64) (map[s
 			}
 		}
 	}
+	rivals := map[digest.Sum]uint64{}
 	for release, pair := range laggards {
-		oldest[release] = l.likelyBase(pair, submit, oldest[release])
+		running := oldest[release]
+		if oldest[release] = l.likelyBase(pair, submit, running); oldest[release].Release == running.Release {
+			rivals[release] = l.rivalBase(pair, submit, running)
+		}
 	}
 	for _, cluster := range clusters {
 		running, base := bases[cluster], oldest[fix.ReleaseFor(cluster)]
@@ -75,6 +79,10 @@ func (l *Ledger) HotfixBases(submit Submit, clusters []string, now int64) (map[s
 		}
 		// A generation's release may differ from one cluster to the next.
 		builtOn := cmp.Or(fix.Bases[cluster], fix.BuiltOn)
+		if rival := rivals[fix.ReleaseFor(cluster)]; rival != 0 && builtOn == 0 {
+			return nil, api.Errorf(api.Conflict, "this fix of %s is as near to generation %d as to %d, and must not replace newer code than its own; say which it was built on with --built-on",
+				submission.App, rival, base.Origin)
+		}
 		if own, _, refusal := l.reused(api.Submission{App: submission.App, ReleaseOf: cmp.Or(builtOn, base.Origin)}, cluster); refusal == nil {
 			base = own
 		} else if builtOn != 0 {
@@ -116,6 +124,30 @@ func (l *Ledger) likelyBase(pair *Pair, submit Submit, running Step) Step {
 		}
 	}
 	return base
+}
+
+// rivalBase is a deploy of older code that has run, and that a fix may just as well have been built on as the step that runs, or 0.
+func (l *Ledger) rivalBase(pair *Pair, submit Submit, running Step) uint64 {
+	release := submit.Submission.Hotfix.ReleaseFor(pair.Cluster)
+	fix, read := submit.measureOf(release), 0
+	least, measured := fix.addedTo(running.Release)
+	if submit.Guessed || release == running.Release || release == submit.Submission.ReleaseFor(pair.Cluster) {
+		return 0
+	}
+	for step := range l.past(pair) {
+		if read++; read > vintageSearch {
+			break
+		}
+		added, known := fix.addedTo(step.Release)
+		older := step.ran() && step.Origin != 0 && step.Release != running.Release && step.vintage() < running.vintage()
+		// A fix replaces an earlier fix of its base too.
+		sameBase := running.Base != 0 && cmp.Or(step.Base, step.Origin) == running.Base
+		farther := added > least || 2*fix.guessFrom(running.Release) < fix.guessFrom(step.Release)
+		if older && !sameBase && (!measured || known && !farther) {
+			return step.Origin
+		}
+	}
+	return 0
 }
 
 // keepCommands gives a fix's generation the commands of the deploys that it was built on, so that a return to it has them too.

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
@@ -232,20 +230,42 @@ func TestAFixDoesNotTakeBackAnUpgradeThatWasJustReported(t *testing.T) {
 }
 
 // The fix is built on version 1, and its files are as far from that as from any other.
-func TestKnownBugAFixOfUnknownBaseReplacesNoNewerCode(t *testing.T) {
+func TestAFixOfUnknownBaseReplacesNoNewerCode(t *testing.T) {
 	t.Parallel()
-	replacesNewer := func(builtOn uint64) bool {
+	for builtOn := range uint64(2) {
 		d, fix := upgrading(), hotfix(lt.Deploy(4, "a"), 11)
 		d.Report("a", 2, message.Running, 2)
 		d.Submit(lt.Deploy(3, "a"))
 		fix.Hotfix.BuiltOn = builtOn
-		return d.Submit(fix).Refusal == nil && slices.Contains(intentAt(d, "a", 4).Hotfix.Replaces, lt.Release(2).Short())
+		equal(t, "whether it does", d.Submit(fix).Refusal == nil && slices.Contains(intentAt(d, "a", 4).Hotfix.Replaces, lt.Release(2).Short()), false)
 	}
-	equal(t, "whether it does with --built-on", replacesNewer(1), false)
-	knownbug.Shows(t, func() error {
-		if replacesNewer(0) {
-			return errors.New("it replaces version 2")
+}
+
+func TestAFixIsRefusedOnlyIfNothingTellsItsBase(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		added, patches []int64 // from versions 1 and 2
+		builtOn, base  uint64
+	}{
+		"as far from both":       {[]int64{90, 90}, []int64{40, 35}, 0, 0},
+		"said to be the older's": {[]int64{90, 90}, []int64{40, 35}, 1, 1},
+		"said to be the newer's": {[]int64{90, 90}, []int64{40, 35}, 2, 2},
+		"with the newer's files": {[]int64{90, 85}, []int64{40, 35}, 0, 2},
+		"a small patch of that":  {[]int64{90, 90}, []int64{40, 5}, 0, 2},
+	} {
+		d, fix, bases := upgrading(), hotfix(lt.Deploy(4, "a"), 11), []digest.Sum{lt.Release(1), lt.Release(2)}
+		d.Report("a", 2, message.Running, 2)
+		d.Submit(lt.Deploy(3, "a"))
+		fix.Hotfix.BuiltOn = c.builtOn
+		result := d.Do(ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{
+			Submission: fix, Measure: ledger.Measure{Size: lt.Size},
+			Further: map[digest.Short]ledger.Measure{lt.Release(11).Short(): {Size: lt.Size, Bases: bases, Added: c.added, Guesses: c.patches}},
+		}})
+		if c.base == 0 {
+			refused(t, result, api.Conflict, "--built-on")
+			continue
 		}
-		return nil
-	})
+		saved(t, result, 5)
+		equal(t, name, slices.Contains(intentAt(d, "a", 4).Hotfix.Replaces, lt.Release(2).Short()), c.base == 2)
+	}
 }

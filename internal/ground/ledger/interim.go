@@ -72,7 +72,7 @@ func (p *Pair) yieldsTo(step *Step) uint64 {
 	switch {
 	case step.Yields && step.HeldBack():
 		before = step.Generation - 1
-	case step.Needs || step.NotBefore > p.Newest().Saved:
+	case step.Needs || step.Ties.Undoes || step.NotBefore > p.Newest().Saved:
 		before = step.Interim
 	}
 	if before == 0 || step.Settled() || p.Begun(*step) {

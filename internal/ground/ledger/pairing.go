@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -73,7 +74,7 @@ func (l *Ledger) excludeUndone(pair *Pair, excludes map[string]spec.Generations)
 func (l *Ledger) excludeTwins(pair *Pair, step *Step, batch membership) {
 	for app, member := range pair.Newest().Ties.Group {
 		other := l.Pair(pair.Cluster, app)
-		if other == nil || !batch.changes[app] || other.Newest().Generation != member || !l.bringsFiles(app, other.Newest()) || !l.bringsFiles(pair.App, *step) {
+		if other == nil || !batch.changes(other) || other.Newest().Generation != member || !l.bringsFiles(app, other.Newest()) || !l.bringsFiles(pair.App, *step) {
 			continue
 		}
 		excludes := map[string]spec.Generations{app: spec.Generations{}.With(member, member)}
@@ -206,4 +207,26 @@ func (l *Ledger) checkRemainingCode(pair *Pair, target Step) *api.Error {
 		}
 	}
 	return nil
+}
+
+// suits is the Ties.Suits of Files that are sent again, unchanged since the step tied, in a group with code from before that step's commit.
+func (l *Ledger) suits(pair *Pair, tied Step, submit Submit, group spec.Needs) (suits spec.Needs) {
+	if !submit.Submission.Spec.IsFiles() || tied.Release != submit.Submission.ReleaseFor(pair.Cluster) {
+		return nil
+	}
+	for app, member := range group {
+		user, first := l.Pair(pair.Cluster, app), cmp.Or(tied.Ties.Suits[app], tied.Ties.Group[app])
+		if user == nil || first == 0 {
+			continue
+		}
+		lacks := user.Newest().Lacks
+		if at := slices.IndexFunc(submit.member.all, func(s Submit) bool { return s.Submission.App == app }); at >= 0 && user.Newest().Generation < member {
+			code := submit.member.all[at].Submission
+			lacks = l.lacks(user, code.ReleaseFor(pair.Cluster), member, func() []uint64 { return l.sameCode(code, member) })
+		}
+		if lacks.Has(first) {
+			suits = suits.AtLeast(spec.Needs{app: first})
+		}
+	}
+	return suits
 }

@@ -21,23 +21,29 @@ func (l *Ledger) checkPruned(caller api.Caller, submits []Submit) *api.Error {
 			if refusal := l.checkSetKnown(l.Pair(cluster, removed)); refusal != nil {
 				return refusal
 			}
-			for _, other := range l.sites[cluster].Pairs() {
-				if !other.Newest().Needs {
-					continue
-				}
-				origin, _ := l.Generation(other.App, other.Newest().Origin)
-				if _, needs := origin.Spec.AllNeeds()[removed]; !needs {
-					continue
-				}
-				user := "another app"
-				if caller.May(api.Viewer, other.App, cluster) {
-					user = other.App
+			if user := l.userOf(cluster, removed); user != "" {
+				if !caller.May(api.Viewer, user, cluster) {
+					user = "another app"
 				}
 				return api.Errorf(api.Conflict, "%s needs %s on %s, so it is not pruned; drop that need, or use `lodestar remove`", user, removed, cluster)
 			}
 		}
 	}
 	return nil
+}
+
+// userOf names an app whose newest generation on a cluster needs another, if any does.
+func (l *Ledger) userOf(cluster, app string) string {
+	for _, other := range l.sites[cluster].Pairs() {
+		if !other.Newest().Needs {
+			continue
+		}
+		origin, _ := l.Generation(other.App, other.Newest().Origin)
+		if _, needs := origin.Spec.AllNeeds()[app]; needs {
+			return other.App
+		}
+	}
+	return ""
 }
 
 // formerUsers is the Ties.Awaits of a removal that prunes: the newest generation of each app that may still run, or fall back to,
@@ -156,6 +162,6 @@ func (s Step) awaitsUsers() bool {
 func (l *Ledger) undoneUsers(pair *Pair, batch membership) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.lastTied(pair).Ties.Group)), func(app string) bool {
 		user := l.Pair(pair.Cluster, app)
-		return user == nil || !batch.changes[app] || !l.mayNeed(user, pair.App)
+		return user == nil || !batch.changes(user) || !l.mayNeed(user, pair.App)
 	})
 }

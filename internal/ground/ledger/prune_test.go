@@ -6,7 +6,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -73,7 +72,12 @@ func TestGoingBackRemovesNoAppWhoseRemovalStillWaited(t *testing.T) {
 			} else {
 				undoWhole(t, d, number)
 			}
-			equal(t, "what it returns to, after a wait "+name, newest(d, "a").Origin, 1)
+			equal(t, "what it returns to, after a wait "+name, d.Pair("a", lt.App).Shipped()[0].Origin, 1)
+			if last := newest(d, "a"); name == "for its user" {
+				equal(t, "what the pruning that follows awaits", []any{last.Remove, last.Ties.Awaits}, []any{true, spec.Needs{"maps": 2}})
+			} else {
+				equal(t, "the newest generation", last.Generation, 4)
+			}
 		}
 	}
 }
@@ -96,7 +100,7 @@ func TestAPruningOutlastsTheUsersThatArePrunedWithIt(t *testing.T) {
 	equal(t, "those", d.Pair("a", "db").Newest().Ties.Outlasts, []string{lt.App})
 }
 
-func TestKnownBugAnUndoRemovesAnAppWhosePruneRanUnreported(t *testing.T) {
+func TestAnUndoRemovesAnAppWhosePruneRanUnreported(t *testing.T) {
 	t.Parallel()
 	removes := func(reported bool) bool {
 		d := lt.New()
@@ -108,5 +112,5 @@ func TestKnownBugAnUndoRemovesAnAppWhosePruneRanUnreported(t *testing.T) {
 		return newest(d, "a").Remove
 	}
 	equal(t, "whether it does once the prune is reported", removes(true), true)
-	knownbug.ShowsIf(t, !removes(false), "the release from before the prune returns")
+	equal(t, "whether it does before that", removes(false), true)
 }

@@ -67,7 +67,7 @@ func (l *Ledger) keepForRequiredCode(pair *Pair, next Step, submit Submit) *api.
 	isReplaced := func(app string) bool {
 		user, member := l.Pair(pair.Cluster, app), last.Ties.Group[app]
 		waits := !submit.member.waives[app] && user.Reported().Generation < member
-		return waits && (submit.member.changes[app] || user.Newest().Generation > member)
+		return waits && (submit.member.changes(user) || user.Newest().Generation > member)
 	}
 	if !l.neededThroughBatch(pair, *last, submit.member.all, isReplaced) {
 		return nil

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -31,7 +32,7 @@ func (u *update) resendPartners(members []Rollout) {
 }
 
 // resendIfMended saves an app's newest deploy again if that was reverted with its group, of which a later change has changed another.
-// If the ledger refuses that, as for quota, the next apply tries, and shows why.
+// If that change's author could not have, or the ledger refuses it, as for quota, the next apply of the app's own file tries.
 func (u *update) resendIfMended(cluster, app string) {
 	pair := u.Pair(cluster, app)
 	if pair == nil {
@@ -48,6 +49,11 @@ func (u *update) resendIfMended(cluster, app string) {
 	}
 	origin, _ := u.Generation(app, step.Origin)
 	submit := u.resubmission(origin, pair, change)
+	mender, deploy := api.Caller{Name: record.By, Grants: record.Grants}, &submit.Submission
+	if cmp.Or(mender.Check(api.Deployer, app, deploy.Targets.Clusters), mender.CheckPrivilege(app, origin.Spec, deploy.Targets.Clusters)) != nil {
+		return
+	}
+	deploy.BreakFreeze = deploy.BreakFreeze && !slices.ContainsFunc(deploy.Targets.Clusters, func(cluster string) bool { return mender.CheckUrgent(app, cluster) != nil })
 	draft, refusal := u.Draft(api.Administrator(record.By), submit, u.Time) // it grants nothing that origin had not been granted
 	if refusal != nil {
 		return
@@ -56,10 +62,11 @@ func (u *update) resendIfMended(cluster, app string) {
 	u.save(submit, draft)
 	record.Members = slices.Insert(slices.Clone(record.Members), u.firstUser(record.Members, app), Rollout{app, draft.Generation.Number})
 	u.put(batchPrefix+newestFirst(change), record)
-	u.audit(api.AuditEntry{
-		By: record.By, Action: string(api.Deploy), App: app, Generation: draft.Generation.Number, Clusters: draft.Generation.Clusters,
-		Detail: fmt.Sprintf("generation %d again, which was reverted with its group, in change %d", origin.Number, change),
-	})
+	detail := fmt.Sprintf("generation %d again, which was reverted with its group, in change %d", origin.Number, change)
+	if deploy.BreakFreeze {
+		detail += ", breaking any freeze"
+	}
+	u.audit(api.AuditEntry{By: record.By, Action: string(api.Deploy), App: app, Generation: draft.Generation.Number, Clusters: draft.Generation.Clusters, Detail: detail})
 }
 
 // firstUser is the place of the first member that needs an app, or else the end. An undo relies on the order of needs.

@@ -33,6 +33,8 @@ type Submit struct {
 	// Warnings and Notes are what the proposer found in the release, for its own answer.
 	Warnings api.Warnings `cbor:"-"`
 	Notes    []string     `cbor:"-"`
+	// Guessed is set in a trial of a release that the proposer lacks, and has measured by its sender's word.
+	Guessed bool `cbor:"-"`
 	// Further measures the submission's releases after the first.
 	Further map[digest.Short]Measure `cbor:"90,keyasint,omitempty"`
 	// SignedBy names the signer of a deploy, for the audit log.
@@ -237,6 +239,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	step.BreaksFreeze = submit.breaksFreeze(pair, step)
 	if submission.Action == api.Cancel || submit.member.undoes {
 		l.rules().resume(l, pair, &step)
+		step.Ties.WhileNeededBy = l.whileNeededBy(pair, step)
 	}
 	if submit.member.undoes {
 		l.excludeTwins(pair, &step, submit.member)

@@ -49,3 +49,27 @@ func (u *update) waiveOn(pair *Pair, generation uint64) bool {
 	u.waiveWithCode(pair)
 	return true
 }
+
+// waiveUndoneJobs passes the --abandon of an undo on to the jobs of the change that it takes back, since those get no generation.
+func (u *update) waiveUndoneJobs(undo SavedBatch) {
+	abandons := map[string]bool{}
+	for _, member := range undo.Members {
+		generation, _ := u.Generation(member.App, member.Generation)
+		for _, cluster := range generation.Clusters {
+			abandons[cluster] = generation.Abandon
+		}
+	}
+	undone, _ := u.SavedBatch(u.Batch.Undoes)
+	for _, member := range undone.Members {
+		job, _ := u.Generation(member.App, member.Generation)
+		for _, cluster := range job.Clusters {
+			pair := u.Pair(cluster, member.App)
+			if !job.Spec.RunsOnce() || !abandons[cluster] || pair == nil {
+				continue
+			}
+			if step := pair.step(job.Number); step != nil && step.binding() {
+				u.waiveAlone(pair.clone(), *step)
+			}
+		}
+	}
+}

@@ -12,9 +12,6 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-// mostCanariesRead bounds the work for each row of a later wave.
-const mostCanariesRead = 8
-
 // edits reads each of the ledger's once, since one may name 2,000 clusters.
 type edits map[uint64]ledger.CalendarEdit
 
@@ -151,17 +148,4 @@ func (v View) awaitedCalendar(pair *ledger.Pair, step ledger.Step, app spec.App)
 		return wait.reason
 	}
 	return ""
-}
-
-// canariesWait reports whether calendars that their clusters have confirmed keep too many canaries from beginning for a later wave to open.
-func (v View) canariesWait(app string, generation ledger.Generation) bool {
-	silent, waiting := v.Ledger.Progress(app, generation).Silent, 0
-	for _, cluster := range silent[:min(len(silent), generation.Waves.Tolerate+mostCanariesRead)] {
-		pair := v.Ledger.Pair(cluster, app)
-		step, _ := v.Ledger.Step(cluster, app, generation.Number)
-		if pair != nil && !pair.Begun(step) && !pair.Site().LacksCalendar() && v.awaitedCalendar(pair, step, v.specOf(pair, step, generation)) != "" {
-			waiting++
-		}
-	}
-	return waiting > generation.Waves.Tolerate
 }

@@ -108,10 +108,11 @@ func (v View) trials(pair *ledger.Pair, step ledger.Step, app spec.App) time.Dur
 	return remaining + last
 }
 
-// usersTrials is the longest rollout that some Files cause. A user with a generation of its own to come waits for them instead.
+// usersTrials is the longest rollout that some Files cause. A user that changes with them waits for them instead.
 func (v View) usersTrials(files *ledger.Pair, step ledger.Step) (longest time.Duration) {
 	for _, user := range files.Site().Pairs() {
-		if again := user.Newest(); again.Settled() && user.Reported().Healthy > 0 {
+		again := user.Newest()
+		if follows := again.Settled() || step.Ties.Group[user.App] == 0; follows && user.Reported().Healthy > 0 {
 			if app := v.servingSpec(user); slices.Contains(app.Uses, files.App) {
 				again.Generation, again.Action = again.Generation+1, step.Action
 				longest = max(longest, v.trials(user, again, app))

@@ -30,17 +30,20 @@ func (v View) Change(number uint64) (api.ChangeRecord, error) {
 
 // joined is a change's api.ChangeRecord.Joined.
 func (v View) joined(saved ledger.SavedBatch) (apps []api.ChangedApp) {
-	own, clusters := map[string]bool{}, map[ledger.Rollout]map[string]bool{}
+	own, clusters := map[ledger.Rollout]bool{}, map[ledger.Rollout]map[string]bool{}
 	for _, member := range saved.Members {
-		own[member.App] = true
+		own[member] = true
 	}
 	var others []ledger.Rollout
 	for _, member := range saved.Members {
 		generation, _ := v.Ledger.Generation(member.App, member.Generation)
 		for _, cluster := range generation.Clusters {
 			step, _ := v.Ledger.Step(cluster, member.App, member.Generation)
-			for _, app := range slices.DeleteFunc(slices.Sorted(maps.Keys(step.Ties.Group)), func(app string) bool { return own[app] }) {
+			for _, app := range slices.Sorted(maps.Keys(step.Ties.Group)) {
 				other := ledger.Rollout{App: app, Generation: step.Ties.Group[app]}
+				if own[other] {
+					continue
+				}
 				if clusters[other] == nil {
 					clusters[other], others = map[string]bool{}, append(others, other)
 				}
@@ -87,6 +90,9 @@ func (v View) groupWait(pair *ledger.Pair, step ledger.Step) (longest obstacle) 
 			because(api.FailedPartner)
 		case other.Begun(newest), newest.Queued && step.Queued:
 			continue
+		case v.waveIsHalted(other, newest):
+			because("waits for a wave that is halted")
+			wait.reason = api.HaltedWave + wait.reason
 		case newest.HeldBack():
 			because("is paused, or waits for its wave")
 			wait.halted = false

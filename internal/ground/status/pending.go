@@ -101,8 +101,10 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 			return waitingReason(waiting), waiting.Reason == message.ForDecision || waiting.Reason == message.ForCrew
 		}
 	}
-	if wait.open || wait.until.After(v.now) || v.Ledger.Courier(pair, v.Network).Holds(step) {
+	if wait.open || v.Ledger.Courier(pair, v.Network).Holds(step) {
 		return wait.reason, wait.halted
+	} else if wait.until.After(v.now) {
+		return wait.or(v.calendarWait(pair, step, app, wait.until)).reason, wait.halted
 	}
 	if bearers := v.bearerWait(pair, step, v.foreseer(pair)); bearers != "" {
 		return bearers, false
@@ -169,22 +171,33 @@ func pauseMissed(pair *ledger.Pair, step ledger.Step) bool {
 	return step.Paused && pair != nil && pair.Reported().Generation == step.Generation
 }
 
-// unmetNeed says which app a step needs that is not on its way to the generation needed.
+// unmetNeed says which app a step needs, directly or through others, that is not on its way to the generation needed.
 func (v View) unmetNeed(pair *ledger.Pair, step ledger.Step) string {
+	return v.unmetNeedPast(pair, step, map[string]bool{})
+}
+
+func (v View) unmetNeedPast(pair *ledger.Pair, step ledger.Step, seen map[string]bool) string {
 	origin, _ := v.Ledger.Generation(pair.App, step.Origin)
 	needs := step.NeedsWith(origin)
+	seen[pair.App] = true
 	for _, app := range slices.Sorted(maps.Keys(needs)) {
-		if other := v.Ledger.Pair(pair.Cluster, app); app != pair.App && !v.isMet(other, needs[app]) {
-			if _, hopeless := provider(other, needs[app]); hopeless != "" {
-				return needText(app, needs[app]) + ", which " + hopeless
-			}
+		other := v.Ledger.Pair(pair.Cluster, app)
+		if app == pair.App || v.isMet(other, needs[app]) {
+			continue
+		}
+		switch next, hopeless := provider(other, needs[app]); {
+		case hopeless != "":
+			return needText(app, needs[app]) + ", which " + hopeless
+		case seen[app] || step.Removes() || other.Begun(next) || next.Generation != other.Newest().Generation: // a later one may need less
+		case strings.HasSuffix(v.unmetNeedPast(other, next, seen), api.FailedPartner), v.partnerHasFailed(other, next):
+			return needText(app, needs[app]) + ", which waits for an app that " + api.FailedPartner
 		}
 	}
 	return ""
 }
 
 func (v View) waveReason(app string, generation ledger.Generation, progress ledger.Progress) (reason string, halted bool) {
-	switch waves := generation.Waves; {
+	switch waves, stranded := generation.Waves, v.heldCanaries(app, generation).stranded; {
 	case len(progress.Failed) > 0:
 		return api.HaltedWave + "it failed on " + v.canaries(app, progress.Failed), true
 	case len(progress.Ailing) > 0 && len(progress.TakenBack) == 0:
@@ -193,6 +206,8 @@ func (v View) waveReason(app string, generation ledger.Generation, progress ledg
 		return api.HaltedWave + "an operator took it back on " + v.canaries(app, progress.TakenBack), true
 	case len(progress.Skipped) > waves.Tolerate || !progress.Proven && len(progress.Skipped) > 0 && len(progress.Skipped) == len(progress.Silent):
 		return api.HaltedWave + "a newer generation superseded it on " + v.canaries(app, progress.Skipped), true
+	case len(stranded) > waves.Tolerate || !progress.Proven && len(stranded) > 0 && len(stranded) == len(progress.Silent):
+		return api.HaltedWave + "it waits for an app that has failed on " + v.canaries(app, stranded), true
 	case !progress.Proven && len(progress.Silent) == 0:
 		return api.HaltedWave + fmt.Sprintf("%s was retired untried, so wave %d waits for an operator to promote it", v.canaries(app, progress.Retired), waves.Open+1), true
 	case waves.Manual && progress.Proven && len(progress.Silent) <= waves.Tolerate:

@@ -100,7 +100,8 @@ type memo struct {
 	guesses  map[guessKey]guess
 	edits    edits
 	// needed holds the ETAs of the steps that others need.
-	needed map[guessKey]*time.Time
+	needed   map[guessKey]*time.Time
+	canaries map[ledger.Rollout]heldCanaries
 	// arrivals is set during a dry run, and has when each drafted generation should be on its cluster.
 	arrivals map[ledger.Change]time.Time
 }
@@ -114,6 +115,7 @@ func (v *View) For(caller api.Caller) View {
 	view := *v
 	view.now = v.Network.Now().UTC().Truncate(time.Second)
 	view.caller, view.memo = caller, &memo{edits: edits{}, cutOff: map[string][]string{}, overdue: map[reportOf]bool{}, failures: map[releaseOf]*ledger.Failure{}, needed: map[guessKey]*time.Time{}, guesses: map[guessKey]guess{}}
+	view.memo.canaries = map[ledger.Rollout]heldCanaries{}
 	return view
 }
 

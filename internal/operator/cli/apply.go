@@ -296,10 +296,10 @@ func (a *applier) tidy(set apply.Set, changes []*change, send func(removal api.S
 	return claims
 }
 
-// withRemoval adds one to some results, in place of any that calls its app unchanged.
-func withRemoval(results []applied, saved api.Saved, change uint64) []applied {
+// withResult adds one to some results, in place of any that calls its app unchanged.
+func withResult(results []applied, action string, saved api.Saved, change uint64) []applied {
 	results = slices.DeleteFunc(results, func(r applied) bool { return r.App == saved.App && r.Action == actionUnchanged })
-	return append(results, applied{App: saved.App, Action: actionRemoved, Generation: saved.Generation, Change: change, Clusters: saved.Clusters, Warnings: saved.Warnings})
+	return append(results, applied{App: saved.App, Action: action, Generation: saved.Generation, Change: change, Clusters: saved.Clusters, Warnings: saved.Warnings})
 }
 
 func (a *applier) print(w io.Writer, results []applied) {

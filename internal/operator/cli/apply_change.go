@@ -66,13 +66,21 @@ func (a *applier) saveTogether(ctx context.Context, set apply.Set, changes []*ch
 			results, answers = append(results, result), slices.Delete(answers, at, at+1)
 		}
 	}
-	for _, removal := range answers {
-		results = withRemoval(results, removal.Saved, removal.change)
+	for _, other := range answers {
+		action := actionSaved // the ground has sent it again, since it was reverted with one of these
+		if slices.ContainsFunc(removals, func(removal api.Member) bool { return answersFor(other.Saved, removal.Submission) }) {
+			action = actionRemoved
+		}
+		results = withResult(results, action, other.Saved, other.change)
 	}
 	if len(failures) > 0 { // each deploy that was saved has its claim
 		claims = nil
 	}
 	return results, claims, failures
+}
+
+func answersFor(saved api.Saved, removal api.Submission) bool {
+	return saved.App == removal.App && slices.ContainsFunc(saved.Clusters, func(t api.Target) bool { return slices.Contains(removal.Targets.Clusters, t.Name) })
 }
 
 // savedMeanwhile reports whether another pipeline has saved all that differed. The changes then say so.

@@ -63,10 +63,10 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 	if err != nil {
 		return err
 	}
-	waves := cmp.Or(submission.Waves, api.WavesOf(file))
+	waves, fileWaves := cmp.Or(submission.Waves, api.WavesOf(file)), submission.Waves == nil && !submission.Targets.IsZero()
 	if submission.Targets.IsZero() {
 		submission.Targets, submission.Waves = api.TargetsOf(file), waves
-	} else if submission.Waves == nil {
+	} else if fileWaves {
 		if submission.Waves, err = wavesAmong(cmd.Context(), client, waves, submission); err != nil {
 			return err
 		}
@@ -123,7 +123,13 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 	return o.report(cmd, term, deploy.submission, func(submission api.Submission) (api.Saved, error) {
 		progress, end := progressBar(term, "Uploading")
 		defer end()
-		return deploy.send(submission, o.dryRun, progress)
+		saved, err := deploy.send(submission, o.dryRun, progress)
+		// Release 3.0 sent none of a file's waves to targets that flags chose. The id has its answer, so nothing more can be saved.
+		if api.IsReusedID(err) && fileWaves && submission.Waves != nil {
+			submission.Waves = nil
+			return deploy.send(submission, o.dryRun, progress)
+		}
+		return saved, err
 	})
 }
 

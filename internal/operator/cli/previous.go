@@ -40,7 +40,7 @@ func (a *applier) saveEach(ctx context.Context, set apply.Set, changes []*change
 			failures = append(failures, fmt.Errorf("removing %s: %w", removal.App, err))
 			return false
 		}
-		results = withRemoval(results, saved, 0)
+		results = withResult(results, actionRemoved, saved, 0)
 		return true
 	})
 	return results, claims, failures

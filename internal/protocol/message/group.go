@@ -22,9 +22,11 @@ type Ties struct {
 	Suits spec.Needs `cbor:"490,keyasint,omitempty"`
 	// Outlasts is for a removal in a change. It names the app's users that are removed or rolled back with it, which go first.
 	Outlasts []string `cbor:"491,keyasint,omitempty"`
+	// WhileNeededBy is for a return to a release that had been pruned. It begins only while one of these may need it. A removal follows.
+	WhileNeededBy []string `cbor:"492,keyasint,omitempty"`
 }
 
 // IsZero reports whether there are none.
 func (t Ties) IsZero() bool {
-	return len(t.Awaits)+len(t.Group)+len(t.Excludes)+len(t.Rejoins)+len(t.Suits)+len(t.Outlasts) == 0 && !t.Undoes && !t.GivesBack
+	return len(t.Awaits)+len(t.Group)+len(t.Excludes)+len(t.Rejoins)+len(t.Suits)+len(t.Outlasts)+len(t.WhileNeededBy) == 0 && !t.Undoes && !t.GivesBack
 }

@@ -1,0 +1,11 @@
+# A mend left its group on a later wave, so nothing reverted there
+
+**Found by** a tester of the clients, on real processes and with no fault.
+
+**Cause.** A partner that the mend sent again to the canary counted as replaced on every cluster. `wait --change` left it out likewise.
+
+**Fix.** Both ask about each cluster.
+
+**Cost.** None.
+
+**Tests.** `TestAMendKeepsItsPlaceOnAWaveThatItsPartnerHasOpened`.
