@@ -713,3 +713,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A restore could load an older file from a box beyond an epoch's list](box-beyond-an-epochs-marks.md)
 - [Without root, a restore went on writing to a disk that was mounted below its data](restore-without-root-writes-to-a-late-disk.md)
 - [A revert hid what the app had written in a failed image's inner volume](revert-hides-a-seeded-inner-volume.md)
+- [A team's mend deployed another team's app, even through a freeze](a-mend-deploys-beyond-its-authors-rights.md)
+- [A mend left its group on a later wave, so nothing reverted there](a-mend-leaves-its-group-on-a-later-wave.md)
+- [A waived generation still started](a-waived-generation-still-starts.md)
+- [An undo brought back a release that had been pruned](an-undo-brings-back-a-pruned-release.md)
+- [Reverted code got the Files of its failed commit, or of a later one after lost disks](reverted-code-gets-resent-files.md)
+- [`wait` never ended one step further behind a failure](wait-hangs-further-behind-a-failure.md)
