@@ -436,8 +436,10 @@ func (c *Controller) recorded(a *tracked, previous *app.Record) {
 		a.Progressed, a.relapses = c.loop.Elapsed(), nil
 		c.loop.Log().Info("generation", "app", a.Name, "generation", r.Generation, "state", r.Phase.State(), "note", r.Note)
 	}
-	if kept := previous.KeptPort(); kept != 0 && kept != r.KeptPort() || reserves(previous.Fallback()) && app.IDOf(previous.Fallback()) != app.IDOf(r.Fallback()) {
-		c.wake.Within(0)
+	kept := previous.Fallback()
+	groupMoved := len(previous.Ties.Group) > 0 && (r.Phase != previous.Phase || r.OnProbation() != previous.OnProbation())
+	if groupMoved || kept != nil && (kept.Spec.Port != 0 || reserves(kept)) && kept.ID != app.IDOf(r.Fallback()) {
+		c.wake.Within(0) // an app may be waiting for what was kept for a revert
 	}
 	promised := previous.HomePort() != 0 || app.IsStateful(previous.Target()) && reserves(previous.Target())
 	if promised && (r.Phase != previous.Phase || r.Generation != previous.Generation || !slices.Equal(r.Homes, previous.Homes)) {

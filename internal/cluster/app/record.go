@@ -423,14 +423,6 @@ func (r *Record) WithCause(note string) string {
 	return note + "; the generation failed first: " + r.Note
 }
 
-// KeptPort is the fixed port that an app's instances may have to go back to, or 0.
-func (r *Record) KeptPort() int {
-	if fallback := r.Fallback(); fallback != nil {
-		return fallback.Spec.Port
-	}
-	return 0
-}
-
 // HomePort is the fixed port that an app's replicas need at their homes, or 0.
 func (r *Record) HomePort() int {
 	if target := r.Target(); IsStateful(target) {

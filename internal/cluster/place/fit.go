@@ -50,7 +50,7 @@ func (v *View) Misfit(version *order.Version, machine int) string {
 		case s.App == v.Name || s.Detail == nil:
 		case s.Detail.Spec.Port == port:
 			return fmt.Sprintf("has given port %d to %s", port, s.App)
-		case !has && v.Apps[s.App].Record.KeptPort() == port:
+		case !has && v.keptPort(v.Apps[s.App]) == port:
 			return fmt.Sprintf("keeps port %d for the last good release of %s", port, s.App)
 		}
 	}

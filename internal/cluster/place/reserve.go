@@ -8,6 +8,7 @@ import (
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -22,17 +23,17 @@ func demand(version *order.Version, resource spec.Resource) int64 {
 }
 
 // reservation is what an app has of a resource in a slot. That covers the release which it may have to go back to.
-func (a *App) reservation(s *Slot, resource spec.Resource) int64 {
+func reservation(s *Slot, fallback *order.Version, resource spec.Resource) int64 {
 	if s == nil || s.Detail == nil {
 		return 0
 	}
-	return max(demand(s.Detail, resource), demand(a.Record.Fallback(), resource))
+	return max(demand(s.Detail, resource), demand(fallback, resource))
 }
 
 // keepsRoom reports whether an app's revert would return to an empty slot, since its upgrade has fewer replicas or other machines.
 func (v *View) keepsRoom(a *App, s *Slot) bool {
-	r, fallback := a.Record, a.Record.Fallback()
-	mayRevert := r.Phase == app.Reverting || (r.Phase.Undecided() || r.OnProbation()) && r.Version.Spec.Rollout.OnFailure != spec.Hold
+	r, fallback := a.Record, v.keptFor(a)
+	mayRevert := r.Phase == app.Reverting || (r.Phase.Undecided() || r.Phase == app.Running) && r.Version.Spec.Rollout.OnFailure != spec.Hold
 	if !mayRevert || fallback == nil || fallback.Spec.Resources.IsZero() {
 		return false
 	}
@@ -69,11 +70,11 @@ func (v *View) reservedByOthers(machine int, resource spec.Resource, expected ex
 		switch other := v.Apps[s.App]; {
 		case other == v.App:
 		case expected(other, s):
-			sum += max(other.reservation(s, resource), demand(other.Record.Target(), resource))
+			sum += max(reservation(s, v.keptFor(other), resource), demand(other.Record.Target(), resource))
 		case s.Detail == nil && v.keepsRoom(other, s):
-			sum += demand(other.Record.Fallback(), resource)
+			sum += demand(v.keptFor(other), resource)
 		default:
-			sum += other.reservation(s, resource)
+			sum += reservation(s, v.keptFor(other), resource)
 		}
 	}
 	return sum
@@ -85,7 +86,7 @@ func (v *View) shortage(version *order.Version, machine int, expected expecting)
 	runs := own != nil && own.Version == version.ID && own.Phase != order.Idle
 	for resource, amount := range version.Spec.Resources.All() {
 		unbounded := offer.Admits(resource, math.MaxInt64)
-		kept := amount <= v.reservation(own, resource) && (runs || !resource.IsDevice() || offer.Admits(resource, amount))
+		kept := amount <= reservation(own, v.Record.Fallback(), resource) && (runs || !resource.IsDevice() || offer.Admits(resource, amount))
 		if unbounded || kept && !v.neverHad(own, resource, amount) {
 			continue
 		}
@@ -98,18 +99,25 @@ func (v *View) shortage(version *order.Version, machine int, expected expecting)
 
 // neverHad reports whether a slot reserves an amount only for a fallback that is not known to have run
 // there, and other apps' instances have that room. A smaller upgrade may take a machine that the fallback does not fit.
+// A revert that comes from outside may have given its room up, so it also yields to what others keep for their own.
 func (v *View) neverHad(own *Slot, resource spec.Resource, amount int64) bool {
 	if own == nil || amount <= demand(own.Detail, resource) || own.Settled.Good == app.IDOf(v.Record.Fallback()) {
 		return false
 	}
 	m, taken := &v.Machines[own.Machine], int64(0)
 	for _, s := range m.Slots {
-		if s.App != v.Name {
+		switch other := v.Apps[s.App]; {
+		case other == v.App:
+		case isSentBack(v.Record) && !isSentBack(other.Record) && (s.Detail != nil || v.keepsRoom(other, s)):
+			taken += max(demand(s.Detail, resource), demand(v.keptFor(other), resource))
+		default:
 			taken += demand(s.Detail, resource)
 		}
 	}
 	return taken > 0 && !m.Offer.Admits(resource, taken+amount)
 }
+
+func isSentBack(r *app.Record) bool { return r.Cause == message.ByCrew || r.Cause == message.WithGroup }
 
 // crowded reports whether a version would overfill a machine, once all that is on its way there has come.
 func (v *View) crowded(version *order.Version, machine int) bool {
@@ -194,7 +202,7 @@ func (v *View) CrowdedOutBy(other *App) bool {
 			if !v.Machines[s.Machine].Offer.Admits(resource, amount) {
 				return false
 			}
-			competes = competes || amount > 0 && other.reservation(s, resource) > 0 && v.shortage(wanted, s.Machine, (*App).awaitsReplica) != ""
+			competes = competes || amount > 0 && reservation(s, v.keptFor(other), resource) > 0 && v.shortage(wanted, s.Machine, (*App).awaitsReplica) != ""
 		}
 		return competes
 	})

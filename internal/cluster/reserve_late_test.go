@@ -1,0 +1,98 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+func TestACrewsRevertTakesNoRoomThatIsKeptForAnothers(t *testing.T) {
+	t.Parallel()
+	offer, large, small := spec.Offer{Memory: 4 << 30}, spec.Resources{Memory: 3 << 30}, spec.Resources{Memory: 1 << 30}
+	s := siteOffering(t, offer, offer)
+	for _, in := range []message.Intent{reserving(web, 1, large), reserving(web, 2, small)} {
+		in.Spec.Replicas = 2
+		s.install(in)
+	}
+	s.deploy(reserving("rival", 1, large))
+	equal(t, "the rival", s.holds("rival"), "0:")
+	tried := reserving("rival", 2, small)
+	tried.Spec.Rollout.Probation = spec.Duration(5 * time.Hour)
+	s.deploy(tried)
+	equal(t, "the rival's upgrade", s.holds("rival"), "0:")
+	s.revert()
+	equal(t, "the reverted app", s.holds(web), "1:")
+	s.Run(4 * time.Hour)
+	equal(t, "the reverted app, after that probation", s.holds(web), "0:1:")
+}
+
+// shrunkenGroup has one GPU and one port, which db holds. It returns a commit in which db gives them up, and web needs db.
+func shrunkenGroup(t *testing.T) (s *rig, db, user message.Intent) {
+	s, first := siteOffering(t, spec.Offer{GPU: []string{"a"}}), reserving("db", 1, oneGPU)
+	first.Spec.Port = 5432
+	s.deploy(first)
+	s.install(reserving(web, 1, spec.Resources{}))
+	equal(t, "the database", s.holds("db"), "0:a")
+	db, user = reserving("db", 2, spec.Resources{}), reserving(web, 2, spec.Resources{})
+	db.Ties.Group, user.Ties = spec.Needs{web: 2}, message.Ties{Group: spec.Needs{"db": 2}, Awaits: spec.Needs{"db": 2}}
+	user.Spec.Needs = spec.Needs{"db": 0}
+	return s, db, user
+}
+
+func TestAGroupKeepsItsRoomAndPortsWhileItMayRevert(t *testing.T) {
+	t.Parallel()
+	for _, wanted := range []string{"room", "port"} {
+		for _, end := range []string{"succeeds", "reverts", "is held"} {
+			t.Run(wanted+" "+end, func(t *testing.T) {
+				s, db, user := shrunkenGroup(t)
+				rival := reserving("rival", 1, oneGPU)
+				if wanted == "port" {
+					rival.Spec.Resources, rival.Spec.Port = spec.Resources{}, 5432
+				}
+				if end != "succeeds" {
+					user.Spec.Env = map[string]string{"APP": "sick"}
+				}
+				if end == "is held" {
+					user.Spec.Rollout.OnFailure = spec.Hold
+				}
+				for _, in := range []message.Intent{rival, db, user} {
+					s.deploy(in)
+				}
+				equal(t, "that the database has gone back", s.holds("db") == "0:a", end == "reverts")
+				equal(t, "that the rival waits", s.holds("rival") == "", end == "reverts")
+			})
+		}
+	}
+}
+
+func TestAGroupKeepsNoRoomFromAnAppThatItAwaits(t *testing.T) {
+	t.Parallel()
+	for _, taker := range []string{web, "rival"} {
+		s, db, user := shrunkenGroup(t)
+		if taker == web {
+			user.Spec.Resources = oneGPU
+		} else {
+			user.Spec.Needs["rival"] = 1
+			s.deploy(reserving("rival", 1, oneGPU))
+		}
+		s.deploy(db)
+		s.deploy(user)
+		equal(t, taker, s.holds(taker), "0:a")
+		s.expect(2, message.Running)
+	}
+}
+
+func TestKnownBugAGroupRevertsThoughAnAppThatItAwaitedTookItsRoom(t *testing.T) {
+	t.Parallel()
+	s, db, user := shrunkenGroup(t)
+	user.Spec.Needs["rival"], user.Spec.Env = 1, map[string]string{"APP": "sick"}
+	for _, in := range []message.Intent{reserving("rival", 1, oneGPU), db, user} {
+		s.deploy(in)
+	}
+	s.expect(2, message.Failed)
+	holds := s.holds("db")
+	knownbug.ShowsIf(t, holds != "0:a", "the database has stayed on its new release")
+}
