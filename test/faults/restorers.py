@@ -34,6 +34,6 @@ def restorer(f, cluster):
         else:
             f.must('machines', 'retire', cluster, home[0], '--switched-off', '--timeout', '60s', ground=False, seconds=240)
             f.must('machines', 'enlist', cluster, home[0], '--timeout', '60s', ground=False, seconds=240)
-            f.log('retired', cluster=cluster, machine=int(home[0]), since=since)
+            f.log('retired', cluster=cluster, machine=int(home[0]), since=since, switched_off=True)
         since = time.time()
         f.log('replica-restored', cluster=cluster, resumed=bool(until(lambda: fresh_dump(since), 120, 1)))
