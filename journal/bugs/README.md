@@ -719,3 +719,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An undo brought back a release that had been pruned](an-undo-brings-back-a-pruned-release.md)
 - [Reverted code got the Files of its failed commit, or of a later one after lost disks](reverted-code-gets-resent-files.md)
 - [`wait` never ended one step further behind a failure](wait-hangs-further-behind-a-failure.md)
+- [A crew's revert took the room of another app's revert](a-crews-revert-took-kept-room.md)
+- [A group's revert lost its room](a-groups-revert-lost-its-room.md)
