@@ -47,7 +47,7 @@ func withModel(t *testing.T, user message.Intent) *rig {
 func modelsOf(programs []*program) string {
 	var names []string
 	for _, p := range programs {
-		for _, name := range []string{"m1", "m2", "m3"} {
+		for _, name := range []string{"m1", "m2", "m3", "m4"} {
 			if p.Spec.Used[model] == releaseOf(name) {
 				names = append(names, name)
 			}

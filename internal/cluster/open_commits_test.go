@@ -161,17 +161,51 @@ func TestCodeThatIsRevertedAfterItsCommitFailedKeepsItsOwnFiles(t *testing.T) {
 	equal(t, "their Files", s.models(), "m2 m2 m2")
 }
 
-func TestKnownBugRevertedCodeGetsTheFilesThatWaitedBeforeItsCommit(t *testing.T) {
+func TestRevertedCodeGetsTheFilesThatWaitedBeforeItsCommit(t *testing.T) {
 	t.Parallel()
-	s := newServed(t)
-	s.save(filesOf(model, 0, "m1"), codeFor("old"))
-	s.contact()
-	s.save(filesOf(model, 0, "m2"))
-	s.save(filesOf(model, 0, "m3"), codeFor("new"))
-	s.save(codeFor("old"))
-	s.contact()
-	s.expectRunning("old old old")
-	knownbug.ShowsIf(t, s.models() == "m1 m1 m1", "it has the Files from before those that were deployed for it")
+	for _, code := range []string{"old", "second"} {
+		for _, want := range []string{"m2", "m4", "m1"} {
+			s := newServed(t)
+			s.save(filesOf(model, 0, "m1"), codeFor("old"))
+			s.contact()
+			if code == "old" {
+				s.save(filesOf(model, 0, "m2"))
+			} else {
+				s.save(filesOf(model, 0, "m2"), codeFor(code))
+			}
+			s.save(filesOf(model, 0, "m3"), codeFor("new"))
+			s.save(codeFor(code))
+			if want != "m2" {
+				s.save(filesOf(model, 0, want))
+				equal(t, "what later Files must follow", s.ground.Pair("a", model).Newest().After, 0)
+			}
+			s.contact()
+			s.expectRunning(strings.TrimSpace(strings.Repeat(code+" ", 3)))
+			equal(t, "the Files of "+code, s.models(), strings.TrimSpace(strings.Repeat(want+" ", 3)))
+			equal(t, "the generations that still wait", len(s.statusOf(web).Waiting)+len(s.statusOf(model).Waiting), 0)
+		}
+	}
+}
+
+func TestTheNextCommitFreesAMigrationWhoseUndoIsUnreported(t *testing.T) {
+	t.Parallel()
+	for _, hasRun := range []bool{false, true} {
+		s := newServed(t)
+		migration, code := migrated(1)
+		s.save(migration, named("api", code), code)
+		s.contact()
+		migration, code = migrated(2)
+		undone := s.save(migration, named("api", code))
+		if hasRun {
+			s.deliver()
+		}
+		s.undo(undone, false)
+		s.deliver()
+		s.save(code)
+		s.deliver()
+		s.expectRunning("2 2 2")
+		equal(t, "the migrations that have run", len(s.hooks), 2)
+	}
 }
 
 func TestAnUndoneRequiredMigrationRunsUnlessTheUndoWaivesIt(t *testing.T) {

@@ -10,3 +10,5 @@ Developers found these by reading. Each has a test that is expected to fail. In 
 | A directory of some user's, and no trace of any container | Release 2.0 purged the container that had it | It is a person's | `TestKnownBugASecondAppSharesTheVolumeOfAContainerThatThePreviousReleasePurged` |
 | A kept volume with no note, which the good image does not declare | The failed image made it under 3.0 | An earlier good image made it, and it has the app's files | `TestKnownBugARevertLeavesOutAVolumeThatAFailedImageMadeUnderThePreviousRelease` |
 | The API server gets an apply from the agents' account | Its sender holds the app | Its sender was frozen, and has been overtaken | `TestKnownBugsOfKubernetes/late` |
+
+A refusal does not help the file of mode 0600. Every tracked file of such a checkout has that mode, so each deploy from it would be refused, against the manual's "one commit is one release, from any checkout and under any umask". Its ctime was tried too, but `chmod 600` and `git mv` leave the same times.

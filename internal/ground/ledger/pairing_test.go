@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -346,23 +344,4 @@ func TestCodeIsNotPutBackWithoutFilesThatItsClusterHasDeleted(t *testing.T) {
 	refused(t, change(d, userMember(lt.App, 1, onA, "model")), api.Conflict, "put those back too")
 	saved(t, change(d, userMember(lt.App, 2, onA, "model")), 4)
 	saved(t, change(d, filesMember("model", 11, onA), userMember(lt.App, 1, onA, "model")), 5)
-}
-
-func TestKnownBugTheNextCommitFreesAMigrationWhoseUndoIsUnreported(t *testing.T) {
-	t.Parallel()
-	d := lt.New()
-	for version := 1; version <= 2; version++ {
-		job := member("db", 10+version, onA)
-		job.Submission.Spec.Job = true
-		change(d, job, member(lt.App, version, onA, "db"))
-	}
-	undoWhole(t, d, 2)
-	_, stranded, sure := d.Stranded(d.Pair("a", "db"))
-	equal(t, "whether it is stranded", stranded, true)
-	knownbug.Shows(t, func() error {
-		if !sure {
-			return errors.New("apply does not send it again")
-		}
-		return nil
-	})
 }

@@ -175,7 +175,7 @@ func (l *Ledger) releaseFiles(pair *Pair, next Step) {
 		if !step.binding() {
 			continue
 		}
-		if len(step.Ties.Group) == 0 || l.OriginOf(pair.Cluster, pair.App, *step).Required {
+		if origin := l.OriginOf(pair.Cluster, pair.App, *step); origin.Required || len(step.Ties.Group) == 0 && !origin.Spec.IsFiles() {
 			return
 		}
 		comesLater := next.HeldBack() || next.NotBefore > max(next.Saved, step.NotBefore)
@@ -187,6 +187,3 @@ func (l *Ledger) releaseFiles(pair *Pair, next Step) {
 		step.Abandoned = true
 	}
 }
-
-// waivedInGroup reports whether releaseFiles may have waived the step.
-func (s Step) waivedInGroup() bool { return s.Abandoned && len(s.Ties.Group) > 0 }

@@ -113,8 +113,8 @@ func (l *Ledger) Stranded(pair *Pair) (apps []string, stranded, sure bool) {
 			continue
 		}
 		newest := other.Newest()
-		switch undone := newest.Generation > member && newest.Action != api.Deploy && !newest.Meets(member); {
-		case !undone, newest.Removes() && !newest.Ties.Undoes:
+		switch {
+		case !other.tookBack(member), newest.Removes() && !newest.Ties.Undoes:
 			continue
 		case !newest.Removes():
 			apps = append(apps, app)

@@ -335,7 +335,7 @@ func (u *update) save(submit Submit, draft Draft) {
 		}
 		u.saveStep(pair, pair.Newest())
 		u.postRequired(pair)
-		mayWaive := submission.Abandon || submission.Required && draft.Generation.Change != 0 || slices.ContainsFunc(pair.Steps, Step.waivedInGroup)
+		mayWaive := submission.Abandon || submission.Required && draft.Generation.Change != 0 || slices.ContainsFunc(pair.Steps, func(s Step) bool { return s.Abandoned })
 		if stored := u.Pair(pair.Cluster, pair.App); stored != nil && !mayWaive {
 			u.storePair(pair, stored)
 			continue

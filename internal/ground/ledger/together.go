@@ -37,6 +37,7 @@ func (u *update) submit(submits []Submit, drafted func(app string, draft Draft))
 				u.releasePruned(part.Submission.App, draft.Generation)
 				if part.member.change != 0 && part.Submission.Action == api.Deploy && !draft.Generation.Hotfix {
 					u.retie(part.Submission.App, draft.Generation, part.member)
+					u.adoptJobs(part.Submission.App, draft.Generation, part.member)
 				}
 			}
 			u.claimDeployed(submit.Submission)

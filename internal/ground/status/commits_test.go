@@ -136,3 +136,16 @@ func TestTheETAOfFilesCountsAUserThatHasAGenerationToCome(t *testing.T) {
 		t.Errorf("%v leaves out the user's rollout of two days", eta)
 	}
 }
+
+func TestACancellationIsNotHaltedByThePartnerOfWhatHasRun(t *testing.T) {
+	t.Parallel()
+	d, cancel := lt.New(), lt.Act(api.Cancel, "a")
+	for version := 1; version <= 2; version++ {
+		commitAs(t, d, lt.Admin, onCanary(waved(lt.App, version)), onCanary(waved("web", version, lt.App)))
+	}
+	d.Hear("a", message.Report{Apps: []message.AppStatus{ranFirst(lt.App, message.Running, 0), ranFirst("web", message.Running, 0)}})
+	d.Submit(lt.Deploy(3, "a"))
+	d.Submit(cancel)
+	d.Hear("a", message.Report{Apps: []message.AppStatus{ranFirst(lt.App, message.Running, 0), ranFirst("web", message.Failed, message.ByCrew)}})
+	expectHalted(t, d, lt.App, "a", false)
+}

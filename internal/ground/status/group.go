@@ -69,6 +69,9 @@ func (v View) groupOf(pair *ledger.Pair, step ledger.Step) []string {
 
 // groupWait is the wait for the other apps of a step's group to arrive.
 func (v View) groupWait(pair *ledger.Pair, step ledger.Step) (longest obstacle) {
+	if step.Action != api.Deploy && !step.Resumes { // a return to what has begun waits for nobody
+		return longest
+	}
 	for _, name := range slices.Sorted(maps.Keys(step.Ties.Group)) {
 		other, member := v.Ledger.Pair(pair.Cluster, name), step.Ties.Group[name]
 		if other == nil || other.Newest().Generation < member { // a dry run has yet to draft it

@@ -1,0 +1,11 @@
+# A migration that the next commit kept waited for an undone app
+
+**Found by** a tester of commits, on real processes and out of contact.
+
+**Cause.** The job waited for its group. `apply` could not send it again before a report, since it might have run.
+
+**Fix.** The next commit revises that same generation: its app takes the undone one's place in the group. So it runs once either way.
+
+**Cost.** None.
+
+**Tests.** `TestTheNextCommitFreesAMigrationWhoseUndoIsUnreported`.
