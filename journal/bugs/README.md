@@ -721,3 +721,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [`wait` never ended one step further behind a failure](wait-hangs-further-behind-a-failure.md)
 - [A crew's revert took the room of another app's revert](a-crews-revert-took-kept-room.md)
 - [A group's revert lost its room](a-groups-revert-lost-its-room.md)
+- [`wait` failed a cancellation that was about to begin](a-cancellation-is-called-halted.md)
+- [A migration that the next commit kept waited for an undone app](a-kept-migration-waits-for-an-undone-app.md)
+- [Reverted code missed the Files that had waited for it](reverted-code-misses-its-waiting-files.md)
