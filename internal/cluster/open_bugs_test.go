@@ -9,12 +9,6 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-func TestKnownBugPowerCutsPassNoReleaseThroughALongProbation(t *testing.T) {
-	t.Parallel()
-	_, passed := passesBetweenPowerCuts(t, 5*time.Hour)
-	knownbug.ShowsIf(t, passed, "it has passed, and no instance has lasted for half of the time")
-}
-
 func TestKnownBugAMachineThatRestartsWithNoControllerInReachStartsItsApps(t *testing.T) {
 	t.Parallel()
 	s := installed(t, 3)

@@ -8,6 +8,7 @@ import (
 
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/logbook/scrape"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -116,7 +117,11 @@ func TestOnlyRunningTimeCountsWhateverHappensToTheLeaders(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 1, 3)
-			s.install(onProbation(1, "a", 2))
+			replicas := 2
+			if name == "a long power cut" { // two would need half an hour on end
+				replicas = 1
+			}
+			s.install(onProbation(1, "a", replicas))
 			began := s.Now()
 			for range 2 {
 				s.Run(20 * time.Minute)
@@ -369,11 +374,11 @@ func TestRunsThatPowerCutsEndEarlyPassNoProbation(t *testing.T) {
 }
 
 // passesBetweenPowerCuts reports whether a release passes, of which no instance lasts for half its probation.
-func passesBetweenPowerCuts(t *testing.T, length time.Duration) (*rig, bool) {
-	s, in := newSite(t, 1, 3), onProbation(1, "a", 3)
+func passesBetweenPowerCuts(t *testing.T, replicas int, length time.Duration, cuts int) (*rig, bool) {
+	s, in := newSite(t, 1, 3), onProbation(1, "a", replicas)
 	in.Spec.Rollout.Probation = spec.Duration(length)
 	s.install(in)
-	for range 4 {
+	for range cuts {
 		s.Run(length * 2 / 5)
 		s.powerCut()
 		s.startAll()
@@ -384,11 +389,35 @@ func passesBetweenPowerCuts(t *testing.T, length time.Duration) (*rig, bool) {
 
 func TestPowerCutsPassNoReleaseThatThreeReplicasWouldHaveFailed(t *testing.T) {
 	t.Parallel()
-	s, passed := passesBetweenPowerCuts(t, time.Hour)
+	s, passed := passesBetweenPowerCuts(t, 3, time.Hour, 4)
 	equal(t, "whether it has passed", passed, false)
 	for range 2 { // these end no instance
 		s.restartLeader()
 		s.Run(25 * time.Minute)
 	}
 	equal(t, "whether it is on probation once an instance has lasted", s.status().Probation.Open(), false)
+}
+
+func TestPowerCutsPassNoReleaseThroughALongProbation(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		replicas       int
+		length, needed time.Duration
+	}{{2, time.Hour, 30 * time.Minute}, {2, 4 * time.Hour, 2 * time.Hour}, {3, 5 * time.Hour, 5 * time.Hour}} {
+		s, passed := passesBetweenPowerCuts(t, c.replicas, c.length, 4)
+		equal(t, "whether it has passed", passed, false)
+		due := s.Now() - c.length/3 + c.needed
+		s.restartLeader()
+		s.Run(due - time.Minute - s.Now())
+		equal(t, "whether it is on probation just before an instance has lasted", s.status().Probation.Open(), true)
+		s.Run(15 * time.Minute)
+		equal(t, "whether it is after that", s.status().Probation.Open(), false)
+	}
+}
+
+// A sound release at a site that never stays up leaves the same record, and must pass.
+func TestKnownBugEndlessPowerCutsPassNoRelease(t *testing.T) {
+	t.Parallel()
+	_, passed := passesBetweenPowerCuts(t, 3, 5*time.Hour, 11)
+	knownbug.ShowsIf(t, passed, "it has passed, and no instance has lasted for half of the time")
 }

@@ -4,10 +4,10 @@
 
 **Cause.** One instance had to last for a third of the probation, since three exits fail a release. But three replicas exit three times in one round.
 
-**Fix.** With three instances or more, one must last for the whole probation. A new leader goes on counting that run, if its agent has not restarted and has seen no incident.
+**Fix.** With three instances or more, one must last for the whole probation, and with two for half of it. A new leader goes on counting that run, if its agent has not restarted and has seen no incident. At first an hour on end was always enough, which a second reader rejected. It is now enough only after four probations of running time.
 
-**Cost.** After a power cut, such a probation takes up to an hour more.
+**Cost.** After a power cut, a probation can take as long again. At a site that never stays up for that long, it takes four times as long.
 
-**Tests.** `TestPowerCutsPassNoReleaseThatThreeReplicasWouldHaveFailed`.
+**Tests.** `TestPowerCutsPassNoReleaseThatThreeReplicasWouldHaveFailed`, `TestPowerCutsPassNoReleaseThroughALongProbation`.
 
-**Still open** (`TestKnownBugPowerCutsPassNoReleaseThroughALongProbation`). An hour on end is always enough. At a site that is switched off each night, a sound release and one that crashes after a day leave the same record, so asking for more would keep every later wave shut. Two replicas would need half of the probation. That was tried, and passed the time that `TestOnlyRunningTimeCountsWhateverHappensToTheLeaders` allows after two power cuts.
+**Still open** (`TestKnownBugEndlessPowerCutsPassNoRelease`). At a site that is switched off each night, a sound release and one that crashes after a day leave the same record for ever. Holding back the second would keep every later wave of the first shut.

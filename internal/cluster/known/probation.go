@@ -22,6 +22,10 @@ type Probation struct {
 	Longest time.Duration `cbor:"480,keyasint,omitempty"`
 	// Lasting is the incarnation of that instance's agent, for as long as the instance lasts. Compare ignores it.
 	Lasting uint64 `cbor:"490,keyasint,omitempty"`
+	// Overtime is the running time beyond the probation in which it has waited for such an instance.
+	Overtime time.Duration `cbor:"491,keyasint,omitempty"`
+	// Instances is the most that have been seen at once. After a power cut, they return one by one.
+	Instances int `cbor:"492,keyasint,omitempty"`
 	// Blind is set if metrics went missing when Served had come this far.
 	Blind bool `cbor:"481,keyasint,omitempty"`
 	// Alike says how the last good version has failed too.
@@ -47,7 +51,8 @@ const (
 // Compare orders them, oldest first.
 func (p Probation) Compare(o Probation) int {
 	return cmp.Or(cmp.Compare(p.Generation, o.Generation), p.Rebound.Compare(o.Rebound), cmp.Compare(p.Stage, o.Stage), len(p.Exits)-len(o.Exits),
-		cmp.Compare(p.Served, o.Served), slices.Compare(p.Exits, o.Exits), cmp.Compare(p.Alike, o.Alike), cmp.Compare(p.Longest, o.Longest), p.blindness()-o.blindness())
+		cmp.Compare(p.Served, o.Served), slices.Compare(p.Exits, o.Exits), cmp.Compare(p.Alike, o.Alike), cmp.Compare(p.Longest, o.Longest),
+		cmp.Compare(p.Overtime, o.Overtime), p.Instances-o.Instances, p.blindness()-o.blindness())
 }
 
 func (p Probation) blindness() int {

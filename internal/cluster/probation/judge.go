@@ -165,10 +165,13 @@ func (j *Judge) Review(recorded known.Probation, f Facts) Finding {
 	} else if left > 0 && j.counting {
 		finding.Again = min(finding.Again, left)
 	}
+	if left < 0 && j.progress.Longest < j.unbroken() {
+		j.progress.Overtime = min(j.progress.Overtime-left, j.mostOvertime())
+	}
 	j.progress.Served = min(j.progress.Served, j.length())
 	// Only more time served ends it in the record, which must never go back in its order.
 	j.progress.Blind = j.blind || j.progress.Blind && j.progress.Served == served
-	unrecorded := j.progress.Served - j.recorded.Served
+	unrecorded := j.progress.Served + j.progress.Overtime - j.recorded.Served - j.recorded.Overtime
 	switch {
 	case finding.Charge != nil:
 	case left <= 0 && j.waits == "":
@@ -212,8 +215,8 @@ func (j *Judge) doubt(f Facts, read reading) string {
 			return fmt.Sprintf("the instance on machine %d has yet to stay healthy", s.Machine)
 		}
 	}
-	if len(j.progress.Exits) < 2 && j.progress.Longest < j.unbroken(f) { // after two, the loop above has asked for more
-		return fmt.Sprintf("no instance has yet been seen healthy for %v on end", j.unbroken(f).Round(time.Second))
+	if len(j.progress.Exits) < 2 && j.progress.Longest < j.unbroken() { // after two, the loop above has judged its relapses
+		return fmt.Sprintf("no instance has yet been seen healthy for %v on end", j.unbroken().Round(time.Second))
 	}
 	if len(j.suspicions) > 0 {
 		return "a fault may be that of " + f.Needs.App + ", which it needs"

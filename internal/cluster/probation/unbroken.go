@@ -11,18 +11,17 @@ import (
 // So some instance must also have lasted, for as long as one does with no fault unless the release fails for its exits.
 
 // unbroken is that time, to within a review. Where there are enough instances, one exit of each fails the release.
-func (j *Judge) unbroken(f Facts) time.Duration {
-	instances := 0
-	for _, s := range f.Slots {
-		if s.Version != 0 {
-			instances++
-		}
+func (j *Judge) unbroken() time.Duration {
+	rounds := (order.MostExits-1)/max(1, j.progress.Instances) + 1
+	needed := min(j.length()/time.Duration(rounds), j.length()-j.tick())
+	if j.progress.Overtime >= j.mostOvertime() {
+		return min(needed, steady)
 	}
-	if instances >= order.MostExits {
-		return min(j.length()-j.tick(), steady)
-	}
-	return min(j.length()/order.MostExits, steady)
+	return needed
 }
+
+// mostOvertime bounds the wait for a run of over an hour. A site that is switched off each night has no run of a day.
+func (j *Judge) mostOvertime() time.Duration { return 3 * j.length() }
 
 // inherited is the longest run, if that was still going on when the last leader recorded it.
 type inherited struct {
@@ -33,7 +32,13 @@ type inherited struct {
 }
 
 func (j *Judge) noteLongest(f Facts, healthy []*place.Slot) {
-	j.progress.Lasting = 0
+	instances := 0
+	for _, s := range f.Slots {
+		if s.Version != 0 {
+			instances++
+		}
+	}
+	j.progress.Instances, j.progress.Lasting = max(j.progress.Instances, instances), 0
 	for _, s := range healthy {
 		lasted, agent, run := f.Now-s.HealthySince, f.Incarnations[s.Machine], &j.inherited
 		if agent != 0 && agent == run.agent && len(s.Incidents) == 0 {
@@ -44,7 +49,7 @@ func (j *Judge) noteLongest(f Facts, healthy []*place.Slot) {
 				lasted = max(lasted, run.lasted+f.Now-run.seen)
 			}
 		}
-		if lasted = min(lasted, j.length(), steady); lasted >= j.progress.Longest {
+		if lasted = min(lasted, j.length()); lasted >= j.progress.Longest {
 			j.progress.Longest, j.progress.Lasting = lasted, agent
 		}
 	}
