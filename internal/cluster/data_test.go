@@ -295,7 +295,10 @@ func TestAReplicaThatStartsEmptyIsNamedThoughItsAppWasRemovedOrNeverReported(t *
 			s.send(removal)
 			s.expect(2, message.Removed)
 		}
-		s.install(unhooked(stateful(3, 2)))
+		s.deploy(unhooked(stateful(3, 2)))
+		s.Run(time.Hour)
+		s.decide(message.Adopt, 1, nil)
+		s.expect(3, message.Running)
 		contains(t, s.losses(), "any data of replicas [0], so they start empty")
 	}
 }

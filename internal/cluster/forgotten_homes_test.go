@@ -70,7 +70,7 @@ func TestAReplicaWaitsForAMachineThatMayBeItsForgottenHome(t *testing.T) {
 				equal(t, "the note", s.status().Note, "replica 0 waits for machine 1, which may have its data; bring it back, or retire it with --switched-off once it is off")
 				equal(t, "stuck", s.status().Stuck, true)
 				if end == "returns" {
-					s.machines[1].Host.Start()
+					s.adoptOnReturn(1)
 				} else {
 					s.assign(message.Retire, 1)
 				}
@@ -129,8 +129,7 @@ func TestAMachineThatMissedItsRetirementHasNoReplicaStartEmptyAfterALoss(t *test
 	t.Parallel()
 	s := newSite(t, 1, 3)
 	loseAllButARetiredHome(s, true)
-	s.machines[1].Host.Start()
-	s.Run(time.Hour)
+	s.adoptOnReturn(1)
 	equal(t, "the replicas", s.replicas(), "1=0 ")
 }
 
@@ -140,8 +139,7 @@ func TestARetiredMachinesMemoryOfTheHomesEndsNoWait(t *testing.T) {
 	homes, starts := loseAllButARetiredHome(s, false)
 	equal(t, "the starts", len(s.starts), starts)
 	equal(t, "the note", s.status().Note, "replica 0 waits for machine 1, which may have its data; bring it back, or retire it with --switched-off once it is off")
-	s.machines[1].Host.Start()
-	s.Run(time.Hour)
+	s.adoptOnReturn(1)
 	s.expect(1, message.Running)
 	equal(t, "the replicas", s.replicas(), homes)
 }
@@ -210,8 +208,8 @@ func TestDataThatMayHaveGoneUnknownToTheGroundIsNamed(t *testing.T) {
 			s.loseAllButMachine1(message.Floor{App: web, Generation: 2, Reported: 1, Settled: 1, Good: &good}, s.machines[0])
 			s.deploy(unheard)
 			s.Run(time.Minute)
-			s.machines[1].Host.Start()
-			s.Run(time.Hour)
+			s.adoptOnReturn(1)
+			s.decide(message.Adopt, 0, nil)
 			contains(t, s.losses(), "any data of replicas [2]")
 		})
 	}
@@ -234,7 +232,26 @@ func loseAllButAnUnheardRetiree(t *testing.T) *rig {
 	return s
 }
 
-func TestAReturnToAMachineThatTheCrewMayHaveRetiredIsNamed(t *testing.T) {
+func TestNoReplicaReturnsToAMachineThatTheCrewRetiredUnheard(t *testing.T) {
 	t.Parallel()
-	contains(t, loseAllButAnUnheardRetiree(t).losses(), "if the crew had retired machine 1")
+	for _, action := range []message.Action{message.Adopt, message.Discard} {
+		s := loseAllButAnUnheardRetiree(t)
+		s.powerCut()
+		s.startAll()
+		s.Run(24 * time.Hour)
+		equal(t, "the replicas", s.replicas(), "")
+		contains(t, s.status().Note, "may have left for a machine which has since lost its own")
+		equal(t, "the problem", s.decide(action, 1, nil), "")
+		equal(t, "the healthy replicas after a person's word", s.status().Healthy, 1)
+		equal(t, "whether it is said to start empty", strings.Contains(s.losses(), "start empty"), action == message.Discard)
+	}
+}
+
+// adoptOnReturn starts a machine whose replica may have left it for a disk that is lost, and says that it had not.
+func (s *rig) adoptOnReturn(machine int) {
+	s.t.Helper()
+	s.machines[machine].Host.Start()
+	s.Run(time.Hour)
+	contains(s.t, s.status().Note, "data adopt")
+	equal(s.t, "the adoption's problem", s.decide(message.Adopt, machine, nil), "")
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 )
 
@@ -81,13 +82,27 @@ func TestAClockThatJumpsEndsNoAlertOfALoss(t *testing.T) {
 	equal(t, "the losses", len(s.report.Losses), 1)
 }
 
-func TestKnownBugNoReplicaReturnsToAMachineThatTheCrewRetiredUnheard(t *testing.T) {
+func TestKnownBugNoReplicaReturnsToAnUnheardRetireeAfterAnImage(t *testing.T) {
 	t.Parallel()
-	replicas := loseAllButAnUnheardRetiree(t).replicas()
-	knownbug.Shows(t, func() error {
-		if replicas != "" {
-			return errors.New("the replica runs on its old data")
-		}
-		return nil
-	})
+	s, one := newSiteWith(t, 1, 2, 1-lan.Replicas), unhooked(stateful(1, 1))
+	s.install(one)
+	next := s.machines[1]
+	answer, image, tags := answerAfter(s.report), next.Disk().Snapshot(), maps.Clone(next.tags)
+	s.machines[0].powerOff()
+	s.assign(message.Retire, 0)
+	s.Run(time.Hour)
+	equal(t, "the replicas", s.replicas(), "1=0 ")
+	s.powerCut()
+	next.Disk().Restore(image)
+	next.loseData()
+	next.tags = tags
+	s.controllers[0].wipe()
+	s.startAll()
+	s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
+	answer.Nonce, answer.Floors = s.epochRequest.Nonce, []message.Floor{{App: web, Generation: 1, Reported: 1, Settled: 1, Good: &one}}
+	s.tell(message.KindEpoch, answer)
+	s.await("the new epoch", func() bool { return s.report.Epoch >= answer.Epoch })
+	s.deploy(one)
+	s.Run(time.Hour)
+	knownbug.ShowsIf(t, s.replicas() == "0=0 ", "the replica runs on its old data")
 }

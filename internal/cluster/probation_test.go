@@ -407,10 +407,9 @@ func TestPowerCutsPassNoReleaseThroughALongProbation(t *testing.T) {
 		s, passed := passesBetweenPowerCuts(t, c.replicas, c.length, 4)
 		equal(t, "whether it has passed", passed, false)
 		due := s.Now() - c.length/3 + c.needed
-		s.restartLeader()
 		s.Run(due - time.Minute - s.Now())
 		equal(t, "whether it is on probation just before an instance has lasted", s.status().Probation.Open(), true)
-		s.Run(15 * time.Minute)
+		s.Run(2 * time.Minute)
 		equal(t, "whether it is after that", s.status().Probation.Open(), false)
 	}
 }

@@ -4,10 +4,10 @@
 
 **Cause.** A rebuilt record counted only the replicas of the last good version, and believed a lone copy of a replica's data.
 
-**Fix.** If a machine has come back empty, the replicas of a later generation count too, and `data-lost` says that a stopped replica may have returned to older data. That replica still starts: `TestAReplicaWaitsForAMachineThatMayBeItsForgottenHome` looks the same to the cluster, and requires it.
+**Fix.** If a machine has come back empty, the replicas of a later generation count too. And a replica that is not running then waits for `data adopt` or `data discard`, since the crew may have moved it to that machine. At first it started, with an alert. A second reader rejected that, since a replica waits for a person in other such doubts.
 
-**What no fix can tell apart.** Machine 1 has the replica, the ground hears so, and machine 1 goes off. In one history the crew retires it out of contact, and the replica writes on machine 2. In the other nothing happens. Every disk but machine 1's is then lost. That disk and the ground are the same in both, yet the first needs a wait, and the second a start with no person's help. `TestKnownBugNoReplicaReturnsToAMachineThatTheCrewRetiredUnheard` shows the first.
+**Cost.** After a power cut that takes the cluster's record and one machine's disk, each stateful replica on another machine needs a person's word. Those that ran on through the loss need none. `data-lost` can be raised where nothing was lost.
 
-**Cost.** Both alerts can be raised where nothing was lost.
+**Tests.** `TestDataThatMayHaveGoneUnknownToTheGroundIsNamed`, `TestNoReplicaReturnsToAMachineThatTheCrewRetiredUnheard`.
 
-**Tests.** `TestDataThatMayHaveGoneUnknownToTheGroundIsNamed`, `TestAReturnToAMachineThatTheCrewMayHaveRetiredIsNamed`.
+**Still open** (`TestKnownBugNoReplicaReturnsToAnUnheardRetireeAfterAnImage`). If the new machine is put back from an image of before the move, every disk is as it would be had nothing happened. A wait would stop every stateful app after each loss of the keepers, with no sign that any machine had lost anything.

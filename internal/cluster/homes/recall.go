@@ -34,7 +34,7 @@ func (v View) Vacated() (machines message.Bitmap) {
 // leftBehind reports whether a claimant may have older data than its replica last had, whose home is forgotten.
 func (v View) leftBehind(index int) bool {
 	m := v.Machines[index]
-	vacated := v.Value.HomesForgotten() && v.Value.Floor.Vacated.Has(index) || slices.Contains(v.Value.Homes.Left, index)
+	vacated := v.Value.HomesForgotten() && (v.Value.Floor.Vacated.Has(index) || v.mayHaveMoved(m)) || slices.Contains(v.Value.Homes.Left, index)
 	return vacated && (!m.Busy || !stateful(m.Detail))
 }
 
@@ -125,11 +125,10 @@ func (v View) neverRan() bool {
 	return v.Good == nil && v.Value.Floor.Settled <= v.Value.Purge && !slices.ContainsFunc(v.Machines, mayHaveRun)
 }
 
-// mayHaveMoved reports whether a stopped replica may have left its recalled home for a disk that is gone, with all word of that.
-func (v View) mayHaveMoved(found known.Homes, home int) bool {
-	emptied := v.where(func(index int, m Machine) bool { return v.lostDisk(m) && !slices.Contains(found.Machines, index) })
-	m := v.machine(home)
-	return len(emptied) > 0 && v.keptDisk(m) && !m.Busy
+// mayHaveMoved reports whether a replica may have left a machine for a disk that is gone, with all word of that.
+// The crew may have retired the machine out of contact, while it was off.
+func (v View) mayHaveMoved(m Machine) bool {
+	return v.keptDisk(m) && slices.ContainsFunc(v.Machines, v.lostDisk)
 }
 
 // lost names the replicas that may have run, and whose latest data no machine is known to have.
@@ -155,8 +154,6 @@ func (v View) lost(found known.Homes) (losses []message.Loss) {
 	for replica := range count {
 		if found.Of(replica) == known.NoHome && !slices.Contains(doubted, replica) {
 			absent = append(absent, replica)
-		} else if home := found.Of(replica); v.mayHaveMoved(found, home) {
-			tell("another machine has come back empty; if the crew had retired machine %d, replica %d has returned to older data there", home, replica)
 		}
 	}
 	if len(absent) > 0 && !v.neverRan() {
