@@ -294,8 +294,10 @@ func (c *Controller) receiveIntent(intent message.Intent, done func()) {
 	}
 	c.takeCalendar(intent.Calendar, func() {
 		c.office.TakeHolds(intent.Held, func() {
-			intent.Calendar, intent.Held = message.Calendar{}, nil
-			c.request(c.app(intent.App), func(r *app.Record) bool { return r.Accept(intent, c.now()) }, done)
+			c.takeDumps(intent, func() {
+				intent.Calendar, intent.Held, intent.Dumps = message.Calendar{}, nil, message.Dumps{}
+				c.request(c.app(intent.App), func(r *app.Record) bool { return r.Accept(intent, c.now()) }, done)
+			})
 		})
 	})
 }

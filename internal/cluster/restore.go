@@ -75,10 +75,34 @@ func (c *Controller) datePurge(was known.App, purge, generation uint64) known.Pu
 	case purge <= was.PurgedAt.Generation:
 	case purge <= was.Floor.Generation: // it may have run long ago, and a new date would hide the dumps since
 		return known.PurgedAt{Generation: purge, Before: now}
+	case purge == was.Purge && purge == was.Begun.Generation && purge < generation: // it ran under release 3.0
+		return known.PurgedAt{Generation: purge, Before: now}
 	case purge > was.Purge && purge == generation:
 		return known.PurgedAt{Generation: purge, Time: now}
 	}
 	return was.PurgedAt
+}
+
+// takeDumps has the keepers record what is news to them in an intent's Dumps, before that intent can begin.
+func (c *Controller) takeDumps(intent message.Intent, done func()) {
+	var news known.Value
+	if at := intent.Dumps.PurgedAt; at != 0 && intent.Purged > c.keeper.App(intent.App).PurgedAt.Generation {
+		news.Apps = map[string]known.App{intent.App: {PurgedAt: known.PurgedAt{Generation: intent.Purged, Time: at * 1000}}}
+	}
+	// The ground knows only of crates that have come home, so its mark must not stand in for an absent controller.
+	if mark, marks := intent.Dumps.Newest, c.keeper.Site().Crates; mark.Compare(marks.Of(mark.Box)) > 0 && (marks.Has(mark.Box) || !c.outbox.MarksSuffice()) {
+		news.Site = &known.Site{Crates: known.Newest{mark}}
+	}
+	if news.Apps == nil && news.Site == nil {
+		done()
+		return
+	}
+	tenure := c.office.Number
+	c.keeper.Record(news, func() {
+		if tenure == c.office.Number {
+			done()
+		}
+	})
 }
 
 // noteNewest has the keepers remember the newest crate of the box from which an app is restored, or that it has none. They are on more disks than it is.

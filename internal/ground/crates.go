@@ -318,7 +318,7 @@ func (c *crates) record(cluster string, came ledger.Crate, done func(error)) {
 		g.loop.Log().Info("a crate has come", "cluster", cluster, "box", label.Box, "crate", label.Release.Short(), "files", label.Files, "bytes", label.Bytes)
 		g.propose(ledger.Command{Crate: &ledger.Heard[ledger.Crate]{Cluster: cluster, Body: came}}, func(_ uint64, err error) { done(err) })
 	}
-	if label.Terms.Keep == 0 {
+	if !g.ledger.NeedsIDs(cluster, label) {
 		propose()
 		return
 	}

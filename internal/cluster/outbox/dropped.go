@@ -17,6 +17,7 @@ func (d *Dock) noteDropped(label message.Crate) {
 	last, _ := wire.Decode[message.Crate](stored) // it is zero if there is none
 	if d.home.numbers[label.Release.Short()] > d.home.numbers[last.Release.Short()] {
 		d.config.KV.Write(&disk.Batch{Changes: []disk.Change{{Key: key, Value: wire.Encode(label)}}})
+		d.config.KV.Sync(func() {})
 	}
 }
 

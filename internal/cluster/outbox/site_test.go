@@ -20,7 +20,7 @@ import (
 
 var dumps = message.Box{App: "db", Name: "dumps"}
 
-// testSite is some docks and machines, whose link carries nothing. Controller 0 leads.
+// testSite is some docks and machines, whose link carries nothing by itself. Controller 0 leads.
 type testSite struct {
 	*world.World
 	t        *testing.T
@@ -28,7 +28,9 @@ type testSite struct {
 	stores   map[lan.Peer]*simdepot.Crates
 	docks    [lan.Replicas]*Dock
 	machines []*testMachine
-	epoch    uint64
+	// link is the leader's.
+	link                       *mailLink
+	epoch, groundEpoch, purged uint64
 	// own is the machine on a lone controller's computer, or -1.
 	own    int
 	losses []message.Loss
@@ -55,11 +57,15 @@ func newSite(t *testing.T, controllers, machines int) *testSite {
 	}
 	for place := range controllers {
 		add(lan.Replica(place), func(p *world.Process, store Store) {
+			link := &mailLink{silentLink: silentLink{process: p}, parts: map[digest.Sum]bool{}}
+			if place == 0 {
+				s.link = link
+			}
 			s.docks[place] = NewDock(DockConfig{
-				Loop: p, KV: p.KV(), Net: p.Net(), Place: place, Alone: controllers == 1, Link: silentLink{process: p}, Store: store, Others: others,
+				Loop: p, KV: p.KV(), Net: p.Net(), Place: place, Alone: controllers == 1, Link: link, Store: store, Others: others,
 				OwnMachine: func() (int, bool) { return s.own, s.own >= 0 }, GivenUp: func(lan.Peer) bool { return false }, Epoch: func() uint64 { return s.epoch },
 				Lost:   func(loss message.Loss) { s.losses = append(s.losses, loss) },
-				Purged: func(string) uint64 { return 0 }, GroundEpoch: func() uint64 { return 0 }, Changed: func(bool) {}, Heard: func() {},
+				Purged: func(string) uint64 { return s.purged }, GroundEpoch: func() uint64 { return s.groundEpoch }, Changed: func(bool) {}, Heard: func() {},
 				Era: func() uint64 { return 1 }, Remembered: func(message.Box) int64 { return 0 },
 			})
 			s.docks[place].Lead(place == 0)
@@ -71,7 +77,7 @@ func newSite(t *testing.T, controllers, machines int) *testSite {
 		add(m.peer, func(p *world.Process, store Store) {
 			m.process = p
 			m.Machine = NewMachine(MachineConfig{Loop: p, KV: p.KV(), Net: p.Net(), Machine: index, Store: store, Folders: folders{m}})
-			m.Find(dumps.App, 1)
+			m.Find(dumps.App, s.purged+1)
 		})
 	}
 	s.Run(time.Minute)
@@ -204,7 +210,8 @@ func (f folders) Look(_ message.Box, _ int64, done func(Found, OpenFiles)) {
 func (f folders) Pack(order Packing, done func(digest.Sum, error)) {
 	var files []crate.File
 	var ages []time.Duration
-	for _, name := range slices.Backward(slices.Sorted(maps.Keys(f.files))) {
+	oldest := slices.Sorted(maps.Keys(f.files))[:min(len(f.files), int(order.Most/fileSize))]
+	for _, name := range slices.Backward(oldest) {
 		files, ages = append(files, simdepot.SizedFile(name, int64(f.files[name]), fileSize)), append(ages, f.site.Now()-f.files[name])
 	}
 	f.site.stores[f.peer].Pack(order.LabelOf(ages, false), files, done)

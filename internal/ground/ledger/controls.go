@@ -124,6 +124,7 @@ func (l *Ledger) HoldsOn(pair *Pair) (held []message.Hold) {
 // IntentToSend is a step's intent as it travels.
 func (l *Ledger) IntentToSend(pair *Pair, step Step) message.Intent {
 	intent := l.Intent(pair, step)
+	intent.Dumps = l.dumpsFor(pair, intent)
 	if intent.Held = l.HoldsOn(pair); !pair.site.RelayOrGround && pair.site.wentBack() {
 		intent.WentBack = pair.site.Report.Epoch
 	}

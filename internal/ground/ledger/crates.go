@@ -59,6 +59,20 @@ func (l *Ledger) newestCrates(cluster string) (marks []message.CrateMark) {
 	return append(lastOf(marks, mostMarks), rest)
 }
 
+func (l *Ledger) dumpsFor(pair *Pair, intent message.Intent) (dumps message.Dumps) {
+	if intent.Spec.Restore.IsZero() {
+		return dumps
+	}
+	if purge, known := l.Step(pair.Cluster, pair.App, intent.Purged); known && purge.Outcome.State == message.Removed {
+		dumps.PurgedAt = purge.Outcome.Time
+	}
+	app, name := intent.Spec.Restore.Source()
+	if box, found := l.Box(pair.Cluster, message.Box{App: app, Name: name}); found && pair.site.hasGap() {
+		dumps.Newest = box.newest()
+	}
+	return dumps
+}
+
 // Name is the box's, on its cluster.
 func (b Box) Name() message.Box { return b.Last.Label.Box }
 
@@ -70,7 +84,7 @@ type Crate struct {
 	// Number counts those of its box from 1, in the order of their coming. Came is in Unix seconds.
 	Number uint64 `cbor:"3,keyasint,omitempty"`
 	Came   int64  `cbor:"4,keyasint,omitempty"`
-	// IDs has the crate.File.ID of each file, the newest first. It is left out unless the label has a `keep`.
+	// IDs has the crate.File.ID of each file, the newest first. It is left out unless the crate NeedsIDs.
 	IDs []digest.Short `cbor:"470,keyasint,omitempty"`
 }
 

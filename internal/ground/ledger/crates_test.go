@@ -163,3 +163,19 @@ func TestAnEpochBoundsTheNewestCrateOfEveryBox(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIntentWithARestoreDatesItsPurgeAndMarksItsBox(t *testing.T) {
+	t.Parallel()
+	d, db, purge := lt.New(), lt.Deploy(1, "a"), lt.Act(api.Remove, "a")
+	db.Spec.Stateful, db.Spec.Restore, purge.Purge = true, spec.Restore{From: lt.Box.String(), Command: []string{"load"}}, true
+	d.Submit(db)
+	d.Crate("a", 7, 1, spec.Box{})
+	d.Submit(purge)
+	outcomes := []message.Outcome{{Generation: 2, State: message.Removed, Time: 1234}}
+	d.Hear("a", message.Report{Epoch: 2, Apps: []message.AppStatus{{App: lt.App, Generation: 2, State: message.Removed, Outcomes: outcomes}}})
+	d.Submit(db)
+	pair := d.Pair("a", lt.App)
+	if dumps := d.IntentToSend(pair, pair.Newest()).Unguard().Dumps; dumps.PurgedAt != 1234 || dumps.Newest.Order != 7 {
+		t.Errorf("it has %+v", dumps)
+	}
+}

@@ -33,16 +33,30 @@ func (l *Ledger) keepInForce(cluster string, label message.Crate) int {
 			return 0
 		}
 		if keep = max(keep, terms.Keep); named && step.ran() && !step.Outcome.OnProbation {
-			if step.Generation > lost {
-				lost = 0
+			if step.Generation <= lost {
+				return 0
 			}
-			break
+			return keep
 		}
 	}
-	if lost != 0 {
+	if lost != 0 || l.Suspension().Epoch != 0 { // the backup may be older than the app, whose lost generation still runs
 		return 0
 	}
 	return keep
+}
+
+// NeedsIDs reports whether a crate is to be recorded with its IDs. Its label alone cannot say: an agent
+// that has lost its state packs its folder's files again, and with no `keep` until the app next starts.
+func (l *Ledger) NeedsIDs(cluster string, label message.Crate) bool {
+	if pair := l.Pair(cluster, label.Box.App); pair != nil && label.Terms.Keep == 0 {
+		for step := range l.past(pair) {
+			terms, named := l.Intent(pair, step).Spec.Outbox[label.Box.Name]
+			if terms.Keep > 0 || named && step.ran() {
+				return terms.Keep > 0
+			}
+		}
+	}
+	return label.Terms.Keep > 0
 }
 
 // trim deletes each crate that has `keep` files in crates which both came after it and are ordered after it.

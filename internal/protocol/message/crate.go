@@ -182,3 +182,11 @@ type BoxStatus struct {
 	Refused int    `cbor:"9,keyasint,omitempty"`
 	Problem string `cbor:"10,keyasint,omitempty"`
 }
+
+// Dumps is what the ground knows of the files that an app's restore may load. A site forgets that while it runs release 3.0.
+type Dumps struct {
+	// PurgedAt is when Intent.Purged ended, as in a Floor.
+	PurgedAt int64 `cbor:"1,keyasint,omitempty"`
+	// Newest is the box's, if the site has lost its record.
+	Newest CrateMark `cbor:"2,keyasint,omitzero"`
+}

@@ -70,6 +70,8 @@ type Intent struct {
 	Held []Hold `cbor:"620,keyasint,omitempty"`
 	// WentBack is the Epoch of a receipt with WentBack that stood as this was posted. The intent may overtake that.
 	WentBack uint64 `cbor:"621,keyasint,omitempty"`
+	// Dumps is set if the spec has a restore. The cluster stores it apart.
+	Dumps Dumps `cbor:"477,keyasint,omitzero"`
 	// Guarded stands in place of all the other fields. See Guard.
 	Guarded *Intent `cbor:"432,keyasint,omitzero"`
 }
