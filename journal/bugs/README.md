@@ -724,3 +724,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [`wait` failed a cancellation that was about to begin](a-cancellation-is-called-halted.md)
 - [A migration that the next commit kept waited for an undone app](a-kept-migration-waits-for-an-undone-app.md)
 - [Reverted code missed the Files that had waited for it](reverted-code-misses-its-waiting-files.md)
+- [A box stopped if the leader's only copy of a crate was damaged](damaged-first-copy-stops-a-box.md)
+- [A restored ground deleted files by the `keep` of a generation that had not succeeded](keep-of-an-app-newer-than-the-backup.md)
+- [No alert named the files that a restored ground had lost, if the site had had a power cut](lost-crates-go-untold-after-a-power-cut.md)
+- [A dump from before a purge was loaded, if the purge had run under 3.0](purge-under-three-hides-no-dump.md)
+- [A file that was packed twice counted twice towards `keep`](repacked-file-counts-twice.md)
