@@ -1,6 +1,8 @@
 package ground
 
 import (
+	"time"
+
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/loop"
@@ -68,6 +70,9 @@ type inbox struct {
 	waiting   map[message.Slot]unread
 	line      []message.Slot
 	recording int
+	// doubted are the waiting slots of sites that may have been revoked. The first came at doubtedAt.
+	doubted   []message.Slot
+	doubtedAt time.Duration
 }
 
 type unread struct {
@@ -91,8 +96,10 @@ func (in *inbox) add(notice unread) {
 func (in *inbox) advance() {
 	for in.g.inbox == in && in.recording < mostRecording && len(in.line) > 0 {
 		next := in.waiting[in.line[0]]
+		if in.line = in.line[1:]; in.setAside(next.Slot) {
+			continue
+		}
 		delete(in.waiting, next.Slot)
-		in.line = in.line[1:]
 		if command, news := next.read(next.Notice); news {
 			in.recording++
 			in.g.record(command, in.g.leading, func() {

@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/signing"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -41,5 +42,49 @@ func TestRevocationsThatASiteGivesBackAreInForceAgain(t *testing.T) {
 	after := g.ledger.Fleet().Charter
 	if g.ledger.Site(stolen.Name) != nil || !slices.Equal(after.Retired, slice.Retired) || len(g.config.Keys.Rules(after.Ground().Statements).Revoked) != 1 || g.notice() != "" {
 		t.Errorf("the ledger has %v, and the notice is %q", after.Revoked(), g.notice())
+	}
+}
+
+func TestARestoredGroundBelievesNoSiteThatAnotherMayKnowToBeRevoked(t *testing.T) {
+	authority, first, second := keys.SeededAuthority(1), lt.Fleet().Clusters[0], lt.Fleet().Clusters[1]
+	for _, then := range []string{"it answers for itself", "another knows nothing", "another has the revocation", "an admin resumes"} {
+		s := newTrio(t, 3)
+		s.vouchAt()
+		s.vouchForOne()
+		g := s.leader().ground
+		charter := g.ledger.Fleet().Charter
+		hear := func(from spec.Cluster, kind message.Kind, body any) {
+			notice := message.Notice{Slot: message.Slot{Kind: kind, From: from.Node, To: charter.Ground().Node}, Body: wire.Encode(body)}
+			if err := g.config.Node.Inject(message.Sign(notice, keys.NewRing(authority.Private(from.Site), charter))); err != nil {
+				t.Fatal(err)
+			}
+			s.Run(time.Minute)
+		}
+		check := func(when string, want bool) {
+			if believed := g.ledger.Site(first.Name).Moment != nil; believed != want || believed != (g.inbox.doubt() == "") {
+				t.Errorf("%s: the report is believed: %v, and the ground says %q", when, believed, g.inbox.doubt())
+			}
+		}
+		hear(first, message.KindReport, message.Report{Epoch: 1, Index: 1, Heard: g.ledger.Reformed()})
+		check("at first", false)
+		answer := message.PlanCopy{Asked: wire.Encode(g.ledger.Suspension().Epoch)}
+		switch then {
+		case "it answers for itself":
+			hear(first, message.KindPlanCopy, answer)
+			check(then, false)
+		case "another knows nothing":
+			hear(second, message.KindPlanCopy, message.PlanCopy{}) // as release 3.0 answers
+			check(then, true)
+		case "another has the revocation":
+			slice := message.MemberSlice{Retired: []contact.Node{first.Node}}
+			proof := message.Notice{Slot: message.Slot{Kind: message.KindMembers, From: charter.Ground().Node, To: second.Node}, Body: wire.Encode(slice)}
+			answer.Revocations = [][]byte{message.Sign(proof, g.config.Keys)}
+			hear(second, message.KindPlanCopy, answer)
+			check(then, false)
+		default:
+			g.ChangeKeys(lt.Admin, api.KeyChange{Resume: true}, func(api.Amendment, error) {})
+			s.Run(time.Minute)
+			check(then, true)
+		}
 	}
 }

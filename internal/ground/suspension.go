@@ -16,6 +16,8 @@ import (
 // witnessesWithin is the wall time in which sites that are in contact will have answered.
 const witnessesWithin = 15 * time.Second
 
+const resumeText = "to go on sooner, repeat with authority.key any revocation that came after the backup, and run `lodestar keys resume`"
+
 // checkKeys refuses what relies on a key that may have been revoked.
 func (g *Ground) checkKeys() *api.Error {
 	suspension := g.ledger.Suspension()
@@ -26,8 +28,7 @@ func (g *Ground) checkKeys() *api.Error {
 	if suspension.Since == 0 || g.config.Node.Now().Sub(time.Unix(suspension.Since, 0)).Abs() < loop.Wall(g.loop, witnessesWithin) {
 		kind = api.Unavailable
 	}
-	return api.Errorf(kind, "secrets and signers are suspended until every site has told the restored ground what was revoked; "+
-		"to go on sooner, repeat with authority.key any revocation that came after the backup, and run `lodestar keys resume`")
+	return api.Errorf(kind, "secrets and signers are suspended until every site has told the restored ground what was revoked; "+resumeText)
 }
 
 // checkClock refuses a generation whose number may be below one that a lost vouching gave out. Any cluster's report tells.
@@ -44,6 +45,7 @@ func (g *Ground) checkClock() *api.Error {
 // reviewSuspension has the leader record a suspension, question the sites, and end it once all have answered.
 func (g *Ground) reviewSuspension() {
 	suspension, fleet, node := g.ledger.Suspension(), g.ledger.Fleet(), g.config.Node
+	g.loop.Post(g.inbox.reconsider)
 	if !suspension.Holds() {
 		node.AskForRevocations(0)
 		return

@@ -11,24 +11,28 @@ import (
 
 func TestAShipmentWithTheStampOfALostOneIsSentAgain(t *testing.T) {
 	t.Parallel()
-	for _, ahead := range []bool{false, true} {
+	for _, c := range []struct{ ahead, three bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 		net := newNetwork(t, ample, repeated(60, 8, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 10, start: 20, end: 30}))
 		patch, site := net.patch(mb), net.nodes[10]
 		net.ship(10, net.job("a", message.Routine, patch))
 		net.runUntil(15)
 		lost := message.Shipment{Jobs: []message.Job{net.job("b", message.Routine, net.patch(mb/2))}}
-		if ahead {
+		if c.ahead {
 			lost.Ahead = []message.Job{net.job("", message.Bulk, patch)}
 		}
 		// The site takes the new shipment for the one that it has, and the pieces for those of a later one.
 		net.RunUntil(minutes(10), func() bool { return len(site.Shipment().Jobs) > 0 })
 		site.want(site.fleet.Self, lost)
+		if c.three {
+			// Release 3.0 sends no sum, which the ground treats like the right one.
+			site.fleet.Self.Shipment.Jobs = []message.Job{net.job("b", message.Routine, patch)}
+		}
 		net.runUntil(31)
 		if p := site.hold.Find(patch.ID.Short()); p == nil || len(span.Whole(p.Count).Minus(p.Held)) > 0 {
 			t.Fatal("the pieces have not come")
 		}
 		if net.runUntil(400); site.Shipment().Jobs[0].App != "a" {
-			t.Errorf("with the patch sent ahead (%v), the site has kept the lost shipment", ahead)
+			t.Errorf("%+v: the site has kept the lost shipment", c)
 		}
 	}
 }

@@ -97,6 +97,9 @@ func (n *Node) AskForRevocations(epoch uint64) {
 	}
 	if !bytes.Equal(question, n.governor.question) {
 		n.governor.question, n.governor.witnesses = question, map[contact.Node]bool{}
+		if question != nil {
+			clear(n.governor.answered)
+		}
 		n.postShares()
 	}
 }
@@ -105,8 +108,24 @@ func (n *Node) noteWitness(from contact.Node, asked []byte) {
 	if site := n.fleet.Sites[from]; site != nil && len(asked) > 0 && bytes.Equal(asked, n.governor.question) {
 		n.governor.witnesses[from] = true
 		n.postSlices(site)
+	}
+	if n.governor.question != nil {
 		n.onRevoked()
 	}
+}
+
+// AwaitsWordOn reports whether there are other sites that could know of a site's revocation, and none of them has answered.
+func (n *Node) AwaitsWordOn(node contact.Node) (awaits bool) {
+	for _, site := range n.fleet.Clusters {
+		if site.Node == node || !site.TakesSlices() || site.Unsliced() || slices.Contains(n.revoked.Sites, site.Node) {
+			continue
+		}
+		if n.governor.answered[site.Node] && len(n.governor.unchecked[site.Node]) == 0 {
+			return false
+		}
+		awaits = true
+	}
+	return awaits
 }
 
 // HasAllRevocations reports whether Revoked has all that the sites knew when they answered AskForRevocations.

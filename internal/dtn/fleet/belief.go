@@ -302,6 +302,13 @@ func (s *Site) Confirms(stamp message.Stamp) bool {
 	return true
 }
 
+// HasAWholePatch reports whether a site has every piece of one that its shipment asks for.
+func (s *Site) HasAWholePatch() bool {
+	return slices.ContainsFunc(s.Jobs, func(job *Job) bool {
+		return slices.ContainsFunc(job.Patches, func(p *pieces.Patch) bool { return s.Has[p.Short].Count() == p.Count })
+	})
+}
+
 // SumOfWanted sums up the patches that a site's shipment asks it to apply.
 func (s *Site) SumOfWanted() digest.Short {
 	var ids []byte

@@ -69,6 +69,8 @@ type posting struct {
 	stands bool
 	// ignored counts the times that its addressee has spoken without confirming this body.
 	ignored int
+	// repeated is set once this body has been overdue, and so has had a second stamp.
+	repeated bool
 }
 
 // Withdraw stops offering a notice. Copies under way may still arrive.
@@ -139,6 +141,7 @@ func (f *Flood) Post(slot message.Slot, body []byte, lazy bool) {
 	}
 	p, isNew := f.posting(slot)
 	if isNew || !bytes.Equal(p.body, body) || p.waiting {
+		p.repeated = p.repeated && bytes.Equal(p.body, body)
 		p.body, p.ignored, p.stands = body, 0, false
 		f.queuePosting(p, lazy)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/protocol/message"
 )
 
@@ -68,7 +69,7 @@ func (f *Flood) retry() {
 		cluster := f.fleet.Sites[slot.To]
 		switch {
 		case p.answerBy == 0, p.waiting, cluster == nil:
-		case slot.Kind == message.KindShipment && cluster.Confirms(p.signed.Stamp):
+		case slot.Kind == message.KindShipment && confirmsShipment(cluster, p):
 		case p.answerBy > now:
 			soonest = min(soonest, p.answerBy)
 		default:
@@ -90,8 +91,15 @@ func (f *Flood) retry() {
 	}
 	slices.SortFunc(overdue, func(a, b *posting) int { return compareSlots(a.slot, b.slot) })
 	for _, p := range overdue {
+		p.repeated = true
 		f.queuePosting(p, false)
 	}
+}
+
+// confirmsShipment is false once for a cluster that has a whole patch and has not built it. If it runs release 3.0,
+// its inventory does not say whether it has this shipment, or a lost one with the same stamp.
+func confirmsShipment(cluster *fleet.Site, p *posting) bool {
+	return cluster.Confirms(p.signed.Stamp) && (p.repeated || !cluster.HasAWholePatch())
 }
 
 // takesTurn reports whether an overdue posting may go again now, and counts it if so.

@@ -71,18 +71,10 @@ func TestKnownBugBelowLevel3ARestoredGroundGivesTheBackupsFloor(t *testing.T) {
 	})
 }
 
-// Cluster a was revoked after the backup.
-func TestKnownBugARestoredGroundBelievesTheFirstSiteThatItHears(t *testing.T) {
-	d := lt.New()
-	play(t, d, "deploy 1")
+func TestKnownBugBelowLevel3ARestoredGroundDoubtsNoKey(t *testing.T) {
+	d := lt.NewAt(level.Previous)
 	d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{Suspend: true}))
-	d.Report("a", 1, message.Running, 1)
-	knownbug.Shows(t, func() error {
-		if d.Suspension().Holds() && d.Pair("a", lt.App).Newest().Settled() {
-			return errors.New("its report has settled a generation")
-		}
-		return nil
-	})
+	knownbug.ShowsIf(t, !d.Suspension().Holds(), "a site that was revoked after the backup is believed, and is sealed secrets")
 }
 
 func TestTheBackupsKeepDeletesNothingWhileALostGenerationMayHaveRaisedIt(t *testing.T) {
