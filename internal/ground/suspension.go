@@ -20,15 +20,29 @@ const resumeText = "to go on sooner, repeat with authority.key any revocation th
 
 // checkKeys refuses what relies on a key that may have been revoked.
 func (g *Ground) checkKeys() *api.Error {
-	suspension := g.ledger.Suspension()
-	if !suspension.Holds() {
+	if !g.ledger.Suspension().Holds() {
 		return nil
 	}
 	kind := api.Conflict
-	if suspension.Since == 0 || g.config.Node.Now().Sub(time.Unix(suspension.Since, 0)).Abs() < loop.Wall(g.loop, witnessesWithin) {
+	if g.justSuspended() {
 		kind = api.Unavailable
 	}
 	return api.Errorf(kind, "secrets and signers are suspended until every site has told the restored ground what was revoked; "+resumeText)
+}
+
+func (g *Ground) justSuspended() bool {
+	since := g.ledger.Suspension().Since
+	return since == 0 || g.config.Node.Now().Sub(time.Unix(since, 0)).Abs() < loop.Wall(g.loop, witnessesWithin)
+}
+
+// awaitRoom has a deploy tried again while a target that is in contact may be about to report. The ledger would refuse it for good.
+func (g *Ground) awaitRoom(clusters []string) *api.Error {
+	for _, name := range clusters {
+		if g.ledger.DoubtsRoom(g.ledger.Site(name)) && g.justSuspended() {
+			return api.Errorf(api.Unavailable, "%s has yet to tell the restored ground how much of its quota is free", name)
+		}
+	}
+	return nil
 }
 
 // checkClock refuses a generation whose number may be below one that a lost vouching gave out. Any cluster's report tells.
@@ -52,7 +66,10 @@ func (g *Ground) reviewSuspension() {
 	}
 	node.AskForRevocations(suspension.Epoch)
 	// What they gave back must be in the ledger first, since the other replicas may not have heard it.
-	if ends := node.HasAllRevocations() && fleet.Charter.Revoked().Covers(node.Revoked()); ends || suspension.Since == 0 {
+	answered := node.HasAllRevocations() && fleet.Charter.Revoked().Covers(node.Revoked())
+	// Its end lets deploys through, so it also waits for the reports, which may come after the answers.
+	silent := func(site *ledger.Site) bool { return g.ledger.MayLack(site) && site.Recovering == nil }
+	if ends := answered && !slices.ContainsFunc(g.ledger.Sites(), silent); ends || suspension.Since == 0 {
 		g.saveSuspension(api.Administrator(spec.GroundName), ledger.Request{}, ends, func(_ api.Amendment, err error) {
 			if err != nil {
 				g.loop.After(loop.Wall(g.loop, retryAfter), g.recallRevocations)

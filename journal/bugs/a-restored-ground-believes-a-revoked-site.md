@@ -1,14 +1,13 @@
 # A restored ground believes a revoked site's reports
 
-**Found by** a tester of restores. It is what [the first fix](a-restored-ground-forgot-revocations.md) left open.
+**Found by** a tester of restores. It is what [the first fix](a-restored-ground-forgot-revocations.md) left open. Whoever had stolen a site could call the restored ground first, and open a wave.
 
-**Cause.** Until another site answers, the ground has the same backup and the same signed report in these two histories:
+**Cause.** Only secrets and signatures waited for the sites to give the revocations back.
 
-| History | The report must |
-|---|---|
-| The site was revoked after the backup, and whoever stole it calls the ground directly | Be ignored |
-| Nothing was revoked, and this site's contact comes first, or it is the only site | Be shown, and open its waves |
+**Fix.** A cluster's reports, logs and answers wait in the leader's inbox until another site has answered, or an admin has run `keys resume`. Those of a site that is shown to be revoked are never read. An answer from 3.0 counts, though it gives nothing back, so its fleets need no new step.
 
-**Why it stays.** To wait for a second site would leave a sound one's status unknown after every restore, though it is in contact. A relay that has heard of the revocation passes on nothing of that site's, and no secret is sealed meanwhile. Repeating the revocation, as the manual says, ends it at once.
+**Cost.** A cluster with a direct link has an unknown status until a second site is heard. Behind a relay it waits for nothing, since the relay answers first.
 
-**Test.** `TestKnownBugARestoredGroundBelievesTheFirstSiteThatItHears`.
+**What stays.** The site that answers may never have heard of the revocation. To wait for all would blank the fleet's status for as long as one ship is away. Below level 3 nothing is suspended.
+
+**Tests.** `TestARestoredGroundBelievesNoSiteThatAnotherMayKnowToBeRevoked`. `TestKnownBugBelowLevel3ARestoredGroundDoubtsNoKey` shows the last.

@@ -6,6 +6,8 @@
 
 **Fix.** An inventory that lists anything unasked also has a sum of what its shipment asks for. If that is not the ground's, the shipment goes again under a new stamp.
 
-**Cost.** 12 bytes in such an inventory. A site that runs 3.0 sends no sum.
+A site that runs 3.0 sends no sum. So a shipment also goes again, once, if its answer is due and the site has a whole patch that it has not built.
+
+**Cost.** 12 bytes in such an inventory. One more shipment to a site whose release waits for a further patch.
 
 **Test.** `TestAShipmentWithTheStampOfALostOneIsSentAgain`.

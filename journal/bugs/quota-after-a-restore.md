@@ -6,8 +6,8 @@
 
 **Cause.** Until a cluster reports, the ledger cannot tell a backup that lacks nothing from one that lacks a quota's worth. The first needs the deploy saved, and the second refused.
 
-**Fix.** In part. Until a cluster reports, deploys may add only a twentieth of its quota, unless an admin runs `keys resume`. Refusing every new release was tried. That also refused each urgent fix to a site that cannot answer, and the brief lets no request wait for a round trip.
+**Fix.** Until a cluster reports, a deploy that needs room there is refused, unless an admin runs `keys resume`, which takes no round trip. For the first 15 s the command is told to try again, so a cluster in contact costs no step. A first fix allowed a twentieth of the quota, and so could pass it by that much.
 
-**Cost.** A large deploy waits for that report, or for an admin. A quota that the lost releases had filled can still be passed by a twentieth, and the room to receive it.
+**Cost.** Even an urgent fix for a silent cluster needs that admin. The suspension of secrets now also lasts until every cluster has reported.
 
-**Tests.** `TestARestoredGroundAddsLittleToAClusterUntilThatHasReported`. `TestKnownBugARestoredGroundCanAcceptWhatPassesTheQuota` shows what is left.
+**Tests.** `TestARestoredGroundAddsNothingToAClusterUntilThatHasReported`. `TestKnownBugARestoredGroundCanAcceptWhatPassesTheQuota` shows [what is left](restore-trusts-old-holdings.md).

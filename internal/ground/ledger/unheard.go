@@ -1,10 +1,7 @@
 package ledger
 
 import (
-	"slices"
-
 	"lodestar/api"
-	"lodestar/internal/platform/units"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -46,33 +43,16 @@ func (p *Pair) floor() uint64 {
 	return p.LostFloor
 }
 
-// One part in unheardShare of a quota may be added before a report says what is free, so that a fix waits for no round trip.
-const unheardShare = 20
-
-// checkUnheardRoom refuses a deploy that adds more than that, unless an admin has ended the restore's suspension.
-func (l *Ledger) checkUnheardRoom(next *Pair, quota int64) *api.Error {
-	if !l.MayLack(next.site) || !l.Suspension().Holds() || next.Newest().Action != api.Deploy {
-		return nil
-	}
-	added := l.addedSinceLoss(next)
-	for app, pair := range next.site.pairs {
-		if app != next.App {
-			added += l.addedSinceLoss(pair)
-		}
-	}
-	if added <= quota/unheardShare {
-		return nil
-	}
-	return api.Errorf(api.Conflict, "%s has not reported since the ground was restored, and releases that the backup lacks may fill its quota. Until then it takes %s, and %s would make that %s; "+
-		"if you know that there is room, and have repeated every revocation, run `lodestar keys resume`", next.Cluster, units.Size(quota/unheardShare), next.App, units.Size(added))
+// DoubtsRoom reports whether releases that the ledger has lost may fill a cluster's quota, and no admin has said otherwise.
+func (l *Ledger) DoubtsRoom(site *Site) bool {
+	return site != nil && l.MayLack(site) && l.Suspension().Holds()
 }
 
-func (l *Ledger) addedSinceLoss(pair *Pair) (added int64) {
-	for _, holding := range pair.Holdings {
-		first := slices.IndexFunc(pair.Steps, func(step Step) bool { return step.Release == holding.Release })
-		if first >= 0 && pair.Steps[first].Generation > l.meta.RestoreBoundary && !holding.Whole {
-			added += holding.Added
-		}
+// checkUnheardRoom refuses a deploy that needs room there.
+func (l *Ledger) checkUnheardRoom(next *Pair) *api.Error {
+	if !l.DoubtsRoom(next.site) || next.Newest().Action != api.Deploy {
+		return nil
 	}
-	return added
+	return api.Errorf(api.Conflict, "%s has not reported since the ground was restored, and releases that the backup lacks may fill its quota, so it takes no new release of %s yet; "+
+		"if you know that there is room, and have repeated every revocation, run `lodestar keys resume`", next.Cluster, next.App)
 }

@@ -47,13 +47,13 @@ func TestAClusterThatIsUnheardSinceARestoreGetsAFloorAboveAllThatWasLost(t *test
 	}
 }
 
-func TestARestoredGroundAddsLittleToAClusterUntilThatHasReported(t *testing.T) {
+func TestARestoredGroundAddsNothingToAClusterUntilThatHasReported(t *testing.T) {
 	t.Parallel()
 	d := lt.New()
 	saved(t, d.SubmitAs(lt.Admin, lt.Deploy(1, "a"), 100, 100), 1)
 	d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{Suspend: true}))
-	equal(t, "a small fix", d.SubmitAs(lt.Admin, lt.Deploy(2, "a"), 130, 30).Refusal, nil)
-	refused(t, d.SubmitAs(lt.Admin, lt.Deploy(3, "a"), 160, 30), api.Conflict, "has not reported")
+	equal(t, "the release that is counted", d.SubmitAs(lt.Admin, lt.Deploy(1, "a"), 100, 0).Refusal, nil)
+	refused(t, d.SubmitAs(lt.Admin, lt.Deploy(2, "a"), 101, 1), api.Conflict, "has not reported")
 	d.Report("a", 1, message.Running, 1)
 	equal(t, "after the report", d.SubmitAs(lt.Admin, lt.Deploy(3, "a"), 160, 30).Refusal, nil)
 }
