@@ -48,6 +48,7 @@ func (u *update) report() {
 		site.Override = at
 		u.audit(api.AuditEntry{By: site.Name, Action: "override", Clusters: []string{site.Name}, Detail: api.Excerpt(report.Override.Reason)})
 	}
+	u.noteUpgrade(site, report)
 	u.rules().noteRegression(site, report)
 	u.rules().noteControls(u, site, report)
 	u.rules().auditCrew(u, site, report.Crew)

@@ -53,6 +53,8 @@ type Site struct {
 	Regressed uint64 `cbor:"220,keyasint,omitempty"`
 	// Retirements are those that it has answered, and of which no report has told yet.
 	Retirements []message.Request `cbor:"380,keyasint,omitempty"`
+	// Upgraded is set if it ran a later release than 3.0 when a generation of Lodestar had last settled there.
+	Upgraded bool `cbor:"580,keyasint,omitempty"`
 
 	// frozen is the calendar as operators last changed it. It is stored apart, so that a freeze of every site rewrites no report.
 	frozen message.Calendar

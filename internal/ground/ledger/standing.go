@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"lodestar/api"
@@ -37,14 +38,54 @@ func (u *update) guard(submission api.Submission, generation Generation) {
 	if len(standingOf(submission)) == 0 || generation.Hotfix {
 		return
 	}
-	for _, cluster := range standingOf(submission) {
-		pair := u.Pair(cluster, submission.App).clone()
-		step := &pair.Steps[len(pair.Steps)-1]
-		step.Guards = lastOf(append(slices.Clone(step.Guards), generation.Number), mostGuards)
+	u.guardRollout(Rollout{submission.App, generation.Number})
+}
+
+// guardRollout may be repeated.
+func (u *update) guardRollout(rollout Rollout) {
+	generation, _ := u.Generation(rollout.App, rollout.Generation)
+	for _, cluster := range generation.standing() {
+		pair := u.Pair(cluster, rollout.App)
+		stood, _ := u.StepBefore(cluster, rollout.App, rollout.Generation)
+		if pair == nil || pair.step(stood.Generation) == nil || slices.Contains(pair.step(stood.Generation).Guards, rollout.Generation) {
+			continue
+		}
+		pair = pair.clone()
+		step := pair.step(stood.Generation)
+		step.Guards = lastOf(append(slices.Clone(step.Guards), rollout.Generation), mostGuards)
 		u.saveStep(pair, *step)
 		u.savePair(pair)
 	}
-	u.advance(submission.App, generation.Number)
+	u.advance(rollout.App, rollout.Generation)
+}
+
+// standing lists the clusters of a generation's waves that are not its targets.
+func (g Generation) standing() []string {
+	if g.Waves == nil || g.Hotfix {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Concat(g.Waves.Clusters...), func(cluster string) bool { return among(g.Clusters, cluster) })
+}
+
+// BehindStanding lists the rollouts that have a wave waiting for a standing cluster. Release 3.0 drops
+// Step.Guards, and opens no such wave, so each new leader has them guarded again by a Command.
+func (l *Ledger) BehindStanding() (rollouts []Rollout) {
+	seen := map[Rollout]bool{}
+	for _, site := range l.sites {
+		for _, pair := range site.pairs {
+			for i := range pair.Steps {
+				step := &pair.Steps[i]
+				if rollout := (Rollout{pair.App, step.Generation}); step.Queued && !step.Settled() && !seen[rollout] {
+					seen[rollout] = true
+					if generation, _ := l.Generation(pair.App, step.Generation); len(generation.standing()) > 0 {
+						rollouts = append(rollouts, rollout)
+					}
+				}
+			}
+		}
+	}
+	slices.SortFunc(rollouts, func(a, b Rollout) int { return cmp.Or(cmp.Compare(a.App, b.App), cmp.Compare(a.Generation, b.Generation)) })
+	return rollouts
 }
 
 // standingResult is the result of the step that a cluster had when a generation was saved for others.

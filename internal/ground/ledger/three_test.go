@@ -1,0 +1,56 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+func TestASiteThatFellBackToItsPackageOfThreeIsSentNoRestoreUntilItsUpgradeRuns(t *testing.T) {
+	t.Parallel()
+	runs := func(d *lt.Fixture, epoch uint64, version string, state message.State) {
+		d.Hear("a", message.Report{Epoch: epoch, Version: version, Apps: []message.AppStatus{{App: spec.SelfApp, Generation: 1, State: state}}})
+	}
+	for name, end := range map[string]func(*lt.Fixture){
+		"the upgrade leads": func(d *lt.Fixture) { runs(d, 2, "3.1.0", message.RollingOut) },
+		"the upgrade fails": func(d *lt.Fixture) { runs(d, 2, "3.0.0", message.Failed) },
+		"it is removed": func(d *lt.Fixture) {
+			saved(t, d.Submit(api.Submission{Action: api.Remove, App: spec.SelfApp, Targets: lt.On("a")}), 2)
+		},
+	} {
+		d, restored := lt.New(), lt.Deploy(1, "a")
+		restored.Spec.Restore.From = "db/dumps"
+		saved(t, upgrade(d, 3, 1, "a"), 1)
+		runs(d, 1, "3.1.0", message.Running)
+		saved(t, d.Submit(restored), 1)
+		saved(t, change(d, member("maps", 2, onA)), 1)
+		offered := func(app string) int { return len(d.Offered(d.Pair("a", app))) }
+		d.Hear("a", message.Report{Epoch: 2, Version: "3.0.0"})
+		equal(t, "the intents with a restore, and without", []int{offered(lt.App), offered("maps")}, []int{0, 1})
+		end(d)
+		equal(t, "the intents once "+name, offered(lt.App), 1)
+	}
+}
+
+func TestOnASiteOfThreeAPruningWaitsForNoUserIfItsPortIsWanted(t *testing.T) {
+	t.Parallel()
+	at := func(port int, submit ledger.Submit) ledger.Submit {
+		submit.Submission.Spec.Port = port
+		return submit
+	}
+	for _, c := range []struct {
+		version      string
+		port, awaits int
+	}{{"3.0.0", 80, 0}, {"3.0.0", 81, 1}, {"3.1.0", 80, 1}} {
+		d := lt.New()
+		d.Hear("a", message.Report{Version: c.version})
+		saved(t, change(d, at(80, member("cache", 1, onA)), member(lt.App, 1, onA, "cache")), 1)
+		saved(t, change(d, at(c.port, member("store", 1, onA)), member(lt.App, 2, onA, "store"), pruning("cache")), 2)
+		ties := d.Pair("a", "cache").Newest().Ties
+		equal(t, c.version, []int{len(ties.Awaits), len(ties.Outlasts)}, []int{c.awaits, 1 - c.awaits})
+	}
+}
