@@ -6,8 +6,10 @@
 
 **Cause.** Until a cluster reports, the ledger cannot tell a backup that lacks nothing from one that lacks a quota's worth. The first needs the deploy saved, and the second refused.
 
-**Fix.** Until a cluster reports, a deploy that needs room there is refused, unless an admin runs `keys resume`, which takes no round trip. For the first 15 s the command is told to try again, so a cluster in contact costs no step. A first fix allowed a twentieth of the quota, and so could pass it by that much.
+**Fix.** In part. Until a cluster reports, deploys may add 1 MB, or a twentieth of its quota if that is less, unless an admin runs `keys resume`. For the first 15 s a deploy is told to try again, so a cluster in contact costs no step.
 
-**Cost.** Even an urgent fix for a silent cluster needs that admin. The suspension of secrets now also lasts until every cluster has reported.
+**Tried and undone.** Allowing nothing was built twice, the second time with those 15 s and `keys resume`. Of 48 cases with a restore, on real processes, it broke one: a cluster that had lost its disks too was refused a release of a few hundred bytes. It takes longer than that to report. Every urgent fix for a silent cluster would likewise wait for a round trip or an admin, and the brief lets no request wait for the first. That is worse than a megabyte too many.
 
-**Tests.** `TestARestoredGroundAddsNothingToAClusterUntilThatHasReported`. `TestKnownBugARestoredGroundCanAcceptWhatPassesTheQuota` shows [what is left](restore-trusts-old-holdings.md).
+**Cost.** A larger deploy waits for that report, or for an admin. The suspension of secrets now also lasts until every cluster has reported, since its end lifts this limit.
+
+**Tests.** `TestARestoredGroundAddsLittleToAClusterUntilThatHasReported`, `TestARestoredGroundAddsNoMoreToALargeQuotaThanAMegabyte`. `TestKnownBugARestoredGroundCanAcceptWhatPassesTheQuota` shows what is left.

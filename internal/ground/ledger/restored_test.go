@@ -67,8 +67,8 @@ func TestAfterARestoreAnAppThatHasMovedOnIsNotCountedAgain(t *testing.T) {
 func TestKnownBugARestoredGroundCanAcceptWhatPassesTheQuota(t *testing.T) {
 	lost := lt.Release(6).Short()
 	for name, report := range map[string]*message.Report{
-		"with no suspension": nil,
-		"from 1.0":           {Held: []digest.Short{lost}},
+		"before the first report": nil,
+		"from 1.0":                {Held: []digest.Short{lost}},
 		"if the app's next release shares nothing with the lost one": {
 			Held: []digest.Short{lost}, Stored: 900, Apps: []message.AppStatus{{App: lt.App, Generation: 6, State: message.Running, Release: lost}},
 		},

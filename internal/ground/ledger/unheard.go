@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"lodestar/api"
+	"lodestar/internal/platform/units"
 	"lodestar/internal/protocol/spec"
+	"slices"
 )
 
 // Between a restore and a cluster's next report, the ledger knows that it may lack generations there, but not which.
@@ -48,11 +50,35 @@ func (l *Ledger) DoubtsRoom(site *Site) bool {
 	return site != nil && l.MayLack(site) && l.Suspension().Holds()
 }
 
-// checkUnheardRoom refuses a deploy that needs room there.
-func (l *Ledger) checkUnheardRoom(next *Pair) *api.Error {
+// One part in unheardShare of a quota, and at most mostUnheard bytes, may be added before a report says
+// what is free, so that a small fix waits for no round trip.
+const unheardShare, mostUnheard = 20, 1_000_000
+
+// checkUnheardRoom refuses a deploy that adds more than that, unless an admin has ended the restore's suspension.
+func (l *Ledger) checkUnheardRoom(next *Pair, quota int64) *api.Error {
 	if !l.DoubtsRoom(next.site) || next.Newest().Action != api.Deploy {
 		return nil
 	}
-	return api.Errorf(api.Conflict, "%s has not reported since the ground was restored, and releases that the backup lacks may fill its quota, so it takes no new release of %s yet; "+
-		"if you know that there is room, and have repeated every revocation, run `lodestar keys resume`", next.Cluster, next.App)
+	added := l.addedSinceLoss(next)
+	for app, pair := range next.site.pairs {
+		if app != next.App {
+			added += l.addedSinceLoss(pair)
+		}
+	}
+	allowed := min(quota/unheardShare, mostUnheard)
+	if added <= allowed {
+		return nil
+	}
+	return api.Errorf(api.Conflict, "%s has not reported since the ground was restored, and releases that the backup lacks may fill its quota. Until then it takes %s, and %s would make that %s; "+
+		"if you know that there is room, and have repeated every revocation, run `lodestar keys resume`", next.Cluster, units.Size(allowed), next.App, units.Size(added))
+}
+
+func (l *Ledger) addedSinceLoss(pair *Pair) (added int64) {
+	for _, holding := range pair.Holdings {
+		first := slices.IndexFunc(pair.Steps, func(step Step) bool { return step.Release == holding.Release })
+		if first >= 0 && pair.Steps[first].Generation > l.meta.RestoreBoundary && !holding.Whole {
+			added += holding.Added
+		}
+	}
+	return added
 }

@@ -47,15 +47,24 @@ func TestAClusterThatIsUnheardSinceARestoreGetsAFloorAboveAllThatWasLost(t *test
 	}
 }
 
-func TestARestoredGroundAddsNothingToAClusterUntilThatHasReported(t *testing.T) {
+func TestARestoredGroundAddsLittleToAClusterUntilThatHasReported(t *testing.T) {
 	t.Parallel()
 	d := lt.New()
 	saved(t, d.SubmitAs(lt.Admin, lt.Deploy(1, "a"), 100, 100), 1)
 	d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{Suspend: true}))
-	equal(t, "the release that is counted", d.SubmitAs(lt.Admin, lt.Deploy(1, "a"), 100, 0).Refusal, nil)
-	refused(t, d.SubmitAs(lt.Admin, lt.Deploy(2, "a"), 101, 1), api.Conflict, "has not reported")
+	equal(t, "a small fix", d.SubmitAs(lt.Admin, lt.Deploy(2, "a"), 130, 30).Refusal, nil)
+	refused(t, d.SubmitAs(lt.Admin, lt.Deploy(3, "a"), 160, 30), api.Conflict, "has not reported")
 	d.Report("a", 1, message.Running, 1)
 	equal(t, "after the report", d.SubmitAs(lt.Admin, lt.Deploy(3, "a"), 160, 30).Refusal, nil)
+}
+
+func TestARestoredGroundAddsNoMoreToALargeQuotaThanAMegabyte(t *testing.T) {
+	t.Parallel()
+	d, fleet := lt.New(), lt.Fleet()
+	fleet.Clusters[0].Quota = 1e9
+	saved(t, d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Revision: d.Fleet().Revision, Fleet: fleet}}), 0)
+	d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{Suspend: true}))
+	refused(t, d.SubmitAs(lt.Admin, lt.Deploy(1, "a"), 2e6, 2e6), api.Conflict, "has not reported")
 }
 
 func TestKnownBugBelowLevel3ARestoredGroundGivesTheBackupsFloor(t *testing.T) {
