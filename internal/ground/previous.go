@@ -55,3 +55,10 @@ func patchFormat(reported version.Number, site level.Level, encrypted bool) vers
 	}
 	return version.Third
 }
+
+// guardWaves is for a new leader, which may follow one of release 3.0.
+func (g *Ground) guardWaves() {
+	if rollouts := g.ledger.BehindStanding(); len(rollouts) > 0 && g.ledger.LeaderDecides() {
+		g.record(ledger.Command{Guard: rollouts}, g.leading, func() {})
+	}
+}

@@ -63,6 +63,8 @@ type Command struct {
 	// Crate is one that has come from an outbox. Unbox discards some.
 	Crate *Heard[Crate]      `cbor:"390,keyasint,omitempty"`
 	Unbox *api.OutboxDiscard `cbor:"391,keyasint,omitempty"`
+	// Guard is from BehindStanding.
+	Guard []Rollout `cbor:"580,keyasint,omitempty"`
 }
 
 // Encode gives the command's form in the log.
@@ -245,5 +247,9 @@ func (u *update) record() {
 		u.noteBackup()
 	case u.Expire != nil:
 		u.expire()
+	case u.Guard != nil:
+		for _, rollout := range u.Guard {
+			u.guardRollout(rollout)
+		}
 	}
 }

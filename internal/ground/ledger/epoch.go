@@ -82,6 +82,9 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 			continue
 		}
 		epoch.Floors[i].Vacated, epoch.Floors[i].Homes = l.vacated(site, floor.App), len(site.Report.Homes[floor.App].Members())
+		if floor.Good != nil && pair.keptFromThree(floor.Good.Spec) {
+			epoch.Floors[i].Good = nil
+		}
 		epoch.Floors[i].Disks = site.Report.OwnDisks[floor.App]
 		epoch.Floors[i].Purge = cmp.Or(max(l.lastPurge(pair), pair.Purged), floor.Purge)
 		purge, _ := l.Step(pair.Cluster, pair.App, epoch.Floors[i].Purge)

@@ -84,7 +84,9 @@ func (l *Ledger) BehindStanding() (rollouts []Rollout) {
 			}
 		}
 	}
-	slices.SortFunc(rollouts, func(a, b Rollout) int { return cmp.Or(cmp.Compare(a.App, b.App), cmp.Compare(a.Generation, b.Generation)) })
+	slices.SortFunc(rollouts, func(a, b Rollout) int {
+		return cmp.Or(cmp.Compare(a.App, b.App), cmp.Compare(a.Generation, b.Generation))
+	})
 	return rollouts
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -20,15 +21,24 @@ func (u *update) noteUpgrade(site *Site, report message.Report) {
 	}
 }
 
-// AwaitsUpgrade reports whether a step is kept from a site that has lost its disks, and runs its installed package of 3.0 until
-// its upgrade has crossed again. That release takes every replica for new, and would load a dump over the data on its volumes.
-func (l *Ledger) AwaitsUpgrade(pair *Pair, step Step) bool {
-	latest, _ := pair.site.Latest()
-	own := pair.site.pairs[spec.SelfApp]
-	if !pair.site.Upgraded || !isThree(latest) || own == nil || own.Newest().Removes() || step.Removes() {
+// fellBackToThree reports whether a site has lost its disks, and runs its installed package of 3.0 until its upgrade has crossed again.
+func (s *Site) fellBackToThree() bool {
+	if own := s.pairs[spec.SelfApp]; !s.Upgraded || own == nil || own.Newest().Removes() {
 		return false
 	}
-	return l.Intent(pair, step).Spec.Restore.From != ""
+	latest, _ := s.Latest()
+	return isThree(latest) && (s.AsksForEpoch() || latest.Epoch > replica.FirstEpoch)
+}
+
+// keptFromThree reports whether such a site must not know of a spec. Release 3.0 would take each replica for new, and so have a dump
+// loaded over the data on its volumes. The last good spec is enough for it to record that.
+func (p *Pair) keptFromThree(app spec.App) bool {
+	return p.site.fellBackToThree() && !app.Restore.IsZero() && !app.RestoresUnasked()
+}
+
+// AwaitsUpgrade reports whether a step's intent is not sent, for that reason.
+func (l *Ledger) AwaitsUpgrade(pair *Pair, step Step) bool {
+	return pair.site.fellBackToThree() && !step.Removes() && pair.keptFromThree(l.Intent(pair, step).Spec)
 }
 
 // mayCrowdOut reports whether a generation that has yet to run wants the port of a pair's app, or reserves a resource that it does.

@@ -23,7 +23,8 @@ func TestASiteThatFellBackToItsPackageOfThreeIsSentNoRestoreUntilItsUpgradeRuns(
 		},
 	} {
 		d, restored := lt.New(), lt.Deploy(1, "a")
-		restored.Spec.Restore.From = "db/dumps"
+		restored.Spec.Stateful, restored.Spec.Volumes = true, []spec.Volume{{Host: "/srv/db"}}
+		restored.Spec.Restore = spec.Restore{From: "db/dumps", Command: []string{"load"}}
 		saved(t, upgrade(d, 3, 1, "a"), 1)
 		runs(d, 1, "3.1.0", message.Running)
 		saved(t, d.Submit(restored), 1)
@@ -52,5 +53,23 @@ func TestOnASiteOfThreeAPruningWaitsForNoUserIfItsPortIsWanted(t *testing.T) {
 		saved(t, change(d, at(c.port, member("store", 1, onA)), member(lt.App, 2, onA, "store"), pruning("cache")), 2)
 		ties := d.Pair("a", "cache").Newest().Ties
 		equal(t, c.version, []int{len(ties.Awaits), len(ties.Outlasts)}, []int{c.awaits, 1 - c.awaits})
+	}
+}
+
+func TestAWaveBehindAStandingCanaryOpensThoughThreeHasStoredThatAgain(t *testing.T) {
+	t.Parallel()
+	for _, passedMeanwhile := range []bool{false, true} {
+		d, later := lt.New(), lt.Deploy(1, "b")
+		saved(t, d.Submit(lt.Deploy(1, "a")), 1)
+		later.Waves = &api.Waves{First: []api.Targets{lt.On("a")}, Standing: []string{"a"}}
+		saved(t, d.Submit(later), 2)
+		d.Pair("a", lt.App).Steps[0].Guards = nil
+		if passedMeanwhile {
+			d.Report("a", 1, message.Running, 1)
+		}
+		d.Do(ledger.Command{Guard: d.BehindStanding()})
+		equal(t, "it waits", d.Pair("b", lt.App).Newest().Queued, !passedMeanwhile)
+		d.Report("a", 1, message.Running, 1)
+		equal(t, "it waits after the canary has passed", d.Pair("b", lt.App).Newest().Queued, false)
 	}
 }

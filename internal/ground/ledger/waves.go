@@ -58,8 +58,8 @@ func (f *Fleet) draftWaves(app string, input *api.Waves, clusters []string) (*Wa
 
 // Rollout is one generation of an app.
 type Rollout struct {
-	App        string
-	Generation uint64
+	App        string `cbor:"1,keyasint"`
+	Generation uint64 `cbor:"2,keyasint"`
 }
 
 // WaitingOn lists the rollouts that have a wave waiting for a cluster's report.

@@ -42,6 +42,8 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 		return v.Notice(), true
 	case pair.IsBelowFloor():
 		return belowFloor, true
+	case v.Ledger.AwaitsUpgrade(pair, step):
+		return "waiting for the cluster to repeat its upgrade of Lodestar, since release 3.0 would load a dump over the app's volumes", false
 	case step.Paused && pair.ReportedRevision(step.Generation) > step.Revision:
 		return "the cluster has had a later order than this pause, which the ground has lost; pause it again, or resume it", false
 	case by != 0 && (v.pauseRaces(pair, step) || len(step.Wave.Gate) > 0 && !pair.Confirmed(pair.Newest())):
