@@ -729,3 +729,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [No alert named the files that a restored ground had lost, if the site had had a power cut](lost-crates-go-untold-after-a-power-cut.md)
 - [A dump from before a purge was loaded, if the purge had run under 3.0](purge-under-three-hides-no-dump.md)
 - [A file that was packed twice counted twice towards `keep`](repacked-file-counts-twice.md)
+- [A site that was reinstalled from 3.0 loaded a dump over live data](a-reinstalled-site-loaded-a-dump-over-its-volume.md)
+- [Renaming an app with a fixed port deadlocked on a site of 3.0](a-rename-deadlocked-on-a-site-of-three.md)
+- [A wave never opened after the ground had gone back to 3.0](a-standing-canary-was-forgotten-by-three.md)
