@@ -34,10 +34,18 @@ func (g *Ground) govern() {
 func (g *Ground) ApplyPlan(caller api.Caller, input api.NewPlan, done func(api.Amendment, error)) {
 	var request ledger.Request
 	// Hashing a long file would hold up the loop.
-	g.loop.Go(func() { request = ledger.NewRequest(caller, input.RequestID, input) }, func() { g.applyPlan(caller, request, input, done) })
+	g.loop.Go(func() { request = ledger.NewRequest(caller, input.RequestID, input) }, func() {
+		Read(g, caller, status.View.Awaited, func(awaited map[string]ledger.Awaited, err error) {
+			if err != nil {
+				done(api.Amendment{}, err)
+				return
+			}
+			g.applyPlan(caller, request, input, awaited, done)
+		})
+	})
 }
 
-func (g *Ground) applyPlan(caller api.Caller, request ledger.Request, input api.NewPlan, done func(api.Amendment, error)) {
+func (g *Ground) applyPlan(caller api.Caller, request ledger.Request, input api.NewPlan, awaited map[string]ledger.Awaited, done func(api.Amendment, error)) {
 	g.amend(caller, request, input.DryRun, done, func() drafter {
 		fleet, now := g.ledger.Fleet(), g.config.Node.Now()
 		last := cmp.Or(fleet.PlanEpoch, fleet.Spec.Epoch, g.config.Fleet.Epoch, now)
@@ -63,7 +71,7 @@ func (g *Ground) applyPlan(caller api.Caller, request ledger.Request, input api.
 				return amend.Draft{}, err
 			}
 			draft, err := amend.Plan(fleet, charter, old, plan, input.Merge, now, behind...)
-			draft.Epoch = epoch
+			draft.Epoch, draft.Awaited = epoch, awaited
 			return draft, err
 		}
 	})
@@ -217,6 +225,9 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 			}
 			if g.ledger.LeaderDecides() {
 				amendment.Listed = fleet.ListedAfter(next.Charter)
+				if next.Awaited != nil {
+					amendment.Awaited = next.Awaited
+				}
 			}
 			g.propose(ledger.Command{Caller: &caller, Request: request, Amend: &amendment}, func(_ uint64, err error) {
 				// Another attempt at this request may have reached the log first.

@@ -39,7 +39,8 @@ type Alerter struct {
 // finding is one look at the fleet.
 type finding struct {
 	alerts []api.Alert
-	noted  map[string]api.Alert
+	// noted and untold are the ledger's, by key.
+	noted, untold map[string]api.Alert
 	// canChange is set once every replica applies Alerting.Changed, and Alert.Within.
 	canChange bool
 }
@@ -51,14 +52,14 @@ func (a Alerter) Run(ctx context.Context) {
 	for wait.For(ctx, lookEvery) {
 		if found, err := loop.Ask(ctx, a.Loop, a.look); err != nil && ctx.Err() == nil {
 			a.Log.Warn("cannot look for alerts", "error", err)
-		} else if news := merger.news(found, sighted, time.Now()); len(news.Begun)+len(news.Changed)+len(news.Ended) > 0 {
+		} else if news := merger.news(found, sighted, time.Now()); news.HasFindings() {
 			_ = a.commit(ctx, news) // what fails is found again by the next look, here or on the next leader
 		}
 		// What has been noted is posted, whatever became of the look.
 		hooks, _ := loop.Ask(ctx, a.Loop, func(done func([]ledger.Webhook, error)) { done(a.webhooks(), nil) })
 		for _, hook := range hooks {
 			if posters[hook.ID] == nil {
-				posters[hook.ID] = &poster{}
+				posters[hook.ID] = &poster{begun: beginnings{}}
 			}
 			if p := posters[hook.ID]; p.busy.TryLock() {
 				go a.serve(ctx, hook, p)
@@ -71,12 +72,13 @@ func (a Alerter) Run(ctx context.Context) {
 type poster struct {
 	busy     sync.Mutex
 	reminder reminder
+	begun    beginnings
 }
 
 func (a Alerter) serve(ctx context.Context, hook ledger.Webhook, p *poster) {
 	defer p.busy.Unlock()
-	if hook.Next != hook.First {
-		a.drain(ctx, hook.ID, &p.reminder)
+	if hook.Next != hook.First && time.Now().After(p.reminder.quietUntil) {
+		a.drain(ctx, hook.ID, p)
 	}
 	if p.reminder.isDue(hook) {
 		a.remind(ctx, hook.ID, &p.reminder)
@@ -90,15 +92,24 @@ func (a Alerter) look(done func(finding, error)) {
 		return
 	}
 	ground.Oversee(a.Ground, func(view status.View) (found finding, err error) {
-		found = finding{noted: map[string]api.Alert{}}
-		found.canChange = view.Ledger.Allows(ledger.Command{Alerting: &ledger.Alerting{Changed: []api.Alert{{}}}}) == nil
-		for alert := range view.Ledger.NotedAlerts() {
-			found.noted[alert.Key()] = alert
-		}
+		found = onRecord(view.Ledger)
 		found.alerts, err = view.EachAlert()
 		found.keepUnheard(view.Ledger)
 		return found, err
 	}, done)
+}
+
+// onRecord is a finding that has no alerts yet.
+func onRecord(book *ledger.Ledger) finding {
+	found := finding{noted: map[string]api.Alert{}, untold: map[string]api.Alert{}}
+	found.canChange = book.Allows(ledger.Command{Alerting: &ledger.Alerting{Changed: []api.Alert{{}}}}) == nil
+	for alert := range book.NotedAlerts() {
+		found.noted[alert.Key()] = alert
+	}
+	for alert := range book.UntoldAlerts() {
+		found.untold[alert.Key()] = alert
+	}
+	return found
 }
 
 // keepUnheard leaves open the alerts that came of reports which a vouching has cleared. Only a fresh report can end those.

@@ -23,6 +23,8 @@ type receiver struct {
 	ledger.OpenedWebhook
 	// fleet keeps this ground's alerts apart from another's at the same receiver.
 	fleet string
+	// lingersUntil is the earliest that Alertmanager may end the alert.
+	lingersUntil time.Time
 }
 
 // address completes an Alertmanager's, since people know it by its front page.
@@ -131,7 +133,10 @@ func (r receiver) managed(event ledger.Event, now time.Time) managedAlert {
 	if alert.Generation != 0 {
 		managed.Labels["generation"] = strconv.FormatUint(alert.Generation, 10)
 	}
-	if event.Ended {
+	if r.lingersUntil.After(now) {
+		managed.EndsAt = r.lingersUntil.UTC()
+		managed.Annotations["description"] += fmt.Sprintf(" (it ended at %s, before it could be posted)", api.Unix(event.Time).Format(time.RFC3339))
+	} else if event.Ended {
 		managed.EndsAt = now.Add(-clockSlack).UTC()
 		managed.StartsAt = slices.MinFunc([]time.Time{managed.StartsAt, managed.EndsAt}, time.Time.Compare)
 	}

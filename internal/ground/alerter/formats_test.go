@@ -108,10 +108,7 @@ func TestAWebhookForSomeClustersKnowsExactlyTheirAlerts(t *testing.T) {
 					}
 				}
 			}
-			now, found.noted = now.Add(mergedGap), map[string]api.Alert{}
-			for alert := range d.NotedAlerts() {
-				found.noted[alert.Key()] = alert
-			}
+			now, found.noted, found.untold = now.Add(mergedGap), onRecord(d.Ledger).noted, onRecord(d.Ledger).untold
 			d.Do(ledger.Command{Alerting: new(merger.news(found, map[string]time.Time{}, now))})
 			got := map[string]bool{}
 			for event := range d.Events(d.Webhooks()[0]) {
@@ -150,6 +147,21 @@ func TestTheManualListsTheKindsThatAreWarnings(t *testing.T) {
 	for _, kind := range warnings {
 		if !strings.Contains(row, "`"+string(kind)+"`") {
 			t.Errorf("the manual lacks %s", kind)
+		}
+	}
+}
+
+func TestAnAlertThatAlertmanagerMissedFiresForAsLongAsItHeld(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	for _, c := range []struct{ outage, held, fires time.Duration }{
+		{0, time.Minute, -clockSlack}, {time.Minute, time.Hour, -clockSlack}, {time.Hour, time.Minute, time.Minute}, {2 * time.Hour, time.Hour, longestLinger},
+	} {
+		begun, to, now := beginnings{}, receiverOf(api.AlertmanagerFormat, ""), start.Add(max(c.outage, c.held))
+		begun.took(ledger.Event{Time: start.Unix()}, start.Add(c.outage), start.Add(c.outage))
+		end := ledger.Event{Time: start.Add(c.held).Unix(), Ended: true}
+		to.lingersUntil = begun.lingersUntil(end)
+		if fires := to.managed(end, now).EndsAt.Sub(now); fires != c.fires {
+			t.Errorf("%+v: it fires for %v", c, fires)
 		}
 	}
 }

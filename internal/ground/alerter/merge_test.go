@@ -24,10 +24,7 @@ func TestWebhooksHearOfOneAlertWhileManyClustersShareIt(t *testing.T) {
 			found.alerts = append(found.alerts, api.Alert{Kind: api.ClusterOverdue, Subject: name, Cluster: name})
 		}
 		for range 4 { // one command has only so many
-			found.noted = map[string]api.Alert{}
-			for alert := range d.NotedAlerts() {
-				found.noted[alert.Key()] = alert
-			}
+			found.noted, found.untold = onRecord(d.Ledger).noted, onRecord(d.Ledger).untold
 			d.Do(ledger.Command{Alerting: new(merger.news(found, map[string]time.Time{}, now))})
 		}
 		hook, _ := d.Webhook("chat")
@@ -59,6 +56,52 @@ func TestWebhooksHearOfOneAlertWhileManyClustersShareIt(t *testing.T) {
 	} {
 		if posted := hold(step.after, step.from, step.to); !slices.Equal(posted, step.posted) {
 			t.Fatalf("on clusters %d to %d, it posted %q", step.from, step.to, posted)
+		}
+	}
+}
+
+// share has a leader note that an alert holds on so many clusters.
+func share(d *lt.Fixture, leader *merger, clusters int) (news ledger.Alerting) {
+	found := onRecord(d.Ledger)
+	for i := range clusters {
+		name := fmt.Sprintf("s%02d", i)
+		found.alerts = append(found.alerts, api.Alert{Kind: api.ClusterOverdue, Subject: name, Cluster: name})
+	}
+	news = leader.news(found, map[string]time.Time{}, d.Now)
+	d.Do(ledger.Command{Alerting: &news})
+	return news
+}
+
+func TestAnAlertThatJoinedASharedOneOutlivesTheLeader(t *testing.T) {
+	for _, left := range []int{22, 0} {
+		d, first, second := lt.New(), newMerger(), newMerger()
+		d.Do(ledger.Command{Caller: &lt.Admin, Alerting: &ledger.Alerting{Add: &ledger.Webhook{ID: "chat"}}})
+		share(d, first, 22)
+		share(d, first, 23)
+		share(d, second, left)
+		share(d, second, left)
+		hook, _ := d.Webhook("chat")
+		if !slices.ContainsFunc(slices.Collect(d.Events(hook)), func(e ledger.Event) bool {
+			return e.Alert.Cluster == "s22" || slices.Equal(e.Alert.Clusters, []string{"s22"})
+		}) {
+			t.Errorf("with %d left, nobody heard of it", left)
+		}
+		if news := share(d, second, left); news.HasFindings() || len(onRecord(d.Ledger).untold) > 0 {
+			t.Errorf("with %d left, it does not come to rest: %+v", left, news)
+		}
+	}
+}
+
+func TestANewWebhookIsToldOfASharedAlertAsItStands(t *testing.T) {
+	for _, counts := range [][]int{{22, 23}, {22, 23, 21}} {
+		d, last := lt.New(), counts[len(counts)-1]
+		for _, count := range counts {
+			share(d, newMerger(), count)
+		}
+		d.Do(ledger.Command{Caller: &lt.Admin, Alerting: &ledger.Alerting{Add: &ledger.Webhook{ID: "chat"}}})
+		hook, _ := d.Webhook("chat")
+		if told := slices.Collect(d.Events(hook))[0].Alert; told.Count != last || len(told.Clusters) != last {
+			t.Errorf("after %v, it is told %+v", counts, told)
 		}
 	}
 }

@@ -82,7 +82,7 @@ type due struct {
 }
 
 // drain posts a webhook's events, until it has none or this replica no longer leads.
-func (a Alerter) drain(ctx context.Context, id string, r *reminder) {
+func (a Alerter) drain(ctx context.Context, id string, p *poster) {
 	for q := newQueue(); ; {
 		next, _ := loop.Ask(ctx, a.Loop, func(done func(*due, error)) {
 			// After a freeze it may believe that it leads, while another has posted this event and its end.
@@ -97,32 +97,37 @@ func (a Alerter) drain(ctx context.Context, id string, r *reminder) {
 		if next == nil {
 			return
 		}
-		failure := next.hook.Failure
+		failure, taken := next.hook.Failure, false
 		if next.event != nil {
-			err := a.post(ctx, *next)
+			err := a.post(ctx, *next, p.begun)
+			taken = err == nil
 			if givenUp := q.record(*next.event, err, time.Now()); givenUp {
 				a.Log.Warn("a webhook refuses an event for good", "webhook", id, "alert", next.event.Alert.Key(), "error", err)
 			}
 			if isGone(err) {
 				failure = gone
-			} else if err != nil && q.failures[next.event.Number] > failuresBorne {
+			} else if err != nil && q.failures(*next.event) > failuresBorne {
 				// Only the first cause is kept, since one that names a port would differ each time.
 				failure = cmp.Or(failure, failureOf(err))
 			}
 		}
 		posted := ledger.Posting{Webhook: id, Before: q.advance(next.hook.First), Failure: failure}
+		if taken && next.event.Number > posted.Before {
+			posted.Taken = next.event.Serial()
+		}
 		if failure != next.hook.Failure {
 			a.Log.Warn("a webhook takes no alerts", "webhook", id, "error", failure)
 		} else if posted.Before != next.hook.First {
 			posted.Failure = ""
 		}
-		if (posted.Before != next.hook.First || posted.Failure != next.hook.Failure) && a.commit(ctx, ledger.Alerting{Posted: &posted}) != nil {
+		stored := ledger.Posting{Webhook: id, Before: next.hook.First, Failure: next.hook.Failure}
+		if posted != stored && a.commit(ctx, ledger.Alerting{Posted: &posted}) != nil {
 			return
 		}
-		if next.event == nil && q.ofEvent && r.isDue(next.hook) {
-			a.remind(ctx, id, r)
+		if next.event == nil && q.ofEvent && p.reminder.isDue(next.hook) {
+			a.remind(ctx, id, &p.reminder)
 		}
-		if next.event == nil && !wait.For(ctx, q.endRound()) {
+		if next.event == nil && !wait.For(ctx, max(q.endRound(), time.Until(p.reminder.quietUntil))) {
 			return
 		}
 	}
@@ -144,13 +149,20 @@ func failureOf(err error) string {
 	return strings.ToValidUTF8(fmt.Sprintf("%.*s", longestFailure, err), "?")
 }
 
-func (a Alerter) post(ctx context.Context, d due) error {
+func (a Alerter) post(ctx context.Context, d due, begun beginnings) error {
 	// A restored ground counts again from its backup, but at a later time.
-	id := fmt.Sprintf("%s-%d-%d", d.hook.ID, d.event.Time, d.event.Number)
+	id := fmt.Sprintf("%s-%d-%d", d.hook.ID, d.event.Time, d.event.Serial())
 	if err := a.resolveByFormerKeys(ctx, d, id); err != nil {
 		return err
 	}
-	return a.send(ctx, d, id, func(to receiver, now time.Time) any { return to.body(*d.event, now) })
+	err := a.send(ctx, d, id, func(to receiver, now time.Time) any {
+		to.lingersUntil = begun.lingersUntil(*d.event)
+		return to.body(*d.event, now)
+	})
+	if err == nil {
+		begun.took(*d.event, d.now, time.Now())
+	}
+	return err
 }
 
 // resolveByFormerKeys is for PagerDuty, which ends an incident only by the key that opened it.
@@ -199,7 +211,7 @@ func (a Alerter) send(ctx context.Context, d due, id string, content func(to rec
 	if err != nil {
 		return err
 	}
-	to, now := receiver{opened, a.Ground.FleetMark()}, time.Now()
+	to, now := receiver{OpenedWebhook: opened, fleet: a.Ground.FleetMark()}, time.Now()
 	body, err := json.Marshal(content(to, now))
 	if err != nil {
 		return err

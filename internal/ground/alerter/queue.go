@@ -3,35 +3,46 @@ package alerter
 import (
 	"errors"
 	"iter"
+	"maps"
 	"time"
 
 	"lodestar/internal/ground/ledger"
 )
 
 const (
-	// longestAsked bounds a Retry-After, and patience is how long an event is repeated once later ones are taken.
+	// longestAsked bounds a Retry-After, and patience is how long a refused event holds back its alert's end once later ones are taken.
 	longestAsked, patience = time.Hour, time.Hour
 	// mostRefused bounds the events that are passed over. So many show that the fault is the receiver's.
 	mostRefused = 200
+	// mostKept bounds those that are repeated beyond patience, so that they never add up to mostRefused and stop all others.
+	mostKept = mostRefused / 2
 )
 
 // queue decides which of a webhook's events to post next. Each round begins with the oldest,
 // so order holds through an outage. Only if the receiver keeps refusing that one does the round go on:
-// to each later event that is untried, and to one that has failed. It is the leader's memory alone,
-// so the next leader may repeat the events that were taken out of turn.
+// to each later event that is untried, and to one that has failed. It is the leader's memory alone.
 type queue struct {
-	// failures, passed and settled are by Event.Number. passed is when a later event was first seen to be taken.
-	failures map[uint64]int
-	passed   map[uint64]time.Time
-	settled  map[uint64]bool
-	// silent has the events whose last post met with silence.
-	silent map[uint64]bool
-	// newest is the number of the latest event that was taken, and newestOf that for each alert.
-	newest   uint64
-	newestOf map[string]uint64
-	round    round
+	// tried has the waiting events that have failed, by Event.Serial.
+	tried map[uint64]tries
+	// settled has the events that need no more posts, by Event.Number.
+	settled map[uint64]bool
+	// newest is the serial of the latest event that was taken. doneBefore is, for each alert, the first that may need a post.
+	newest     uint64
+	doneBefore map[string]uint64
+	round      round
 	// ofEvent is set if the last failure may have been due to its event, so that the receiver may take other posts.
 	ofEvent bool
+}
+
+// tries are one event's failed posts.
+type tries struct {
+	alert    string
+	failures int
+	// passed is when a later event was first seen to be taken, and stuck is set once that is longer ago than patience.
+	passed time.Time
+	stuck  bool
+	// silent is set if the last post met with silence.
+	silent bool
 }
 
 type round struct {
@@ -42,63 +53,75 @@ type round struct {
 }
 
 func newQueue() *queue {
-	return &queue{failures: map[uint64]int{}, passed: map[uint64]time.Time{}, settled: map[uint64]bool{}, silent: map[uint64]bool{}, newestOf: map[string]uint64{}}
+	return &queue{tried: map[uint64]tries{}, settled: map[uint64]bool{}, doneBefore: map[string]uint64{}}
 }
+
+func (q *queue) failures(event ledger.Event) int { return q.tried[event.Serial()].failures }
 
 // next picks among the waiting events, oldest first. It returns nil at the end of a round.
 func (q *queue) next(events iter.Seq[ledger.Event]) (leastTried *ledger.Event) {
 	refused, waiting, undecided := 0, map[string]bool{}, map[string]bool{}
+	clear(q.settled) // the ledger may have moved events up
 	for event := range events {
-		key := event.Alert.Key()
-		// After a later event of its alert, this one would leave the receiver with the wrong state.
-		if event.Number < q.newestOf[key] {
-			q.settled[event.Number] = true
-		}
+		key, tried := event.Alert.Key(), q.tried[event.Serial()]
 		switch {
-		case q.settled[event.Number]:
+		case event.Serial() < q.doneBefore[key]: // after a later event of its alert, it would leave the receiver with the wrong state
+			q.settled[event.Number] = true
 			continue
 		case q.round.pause == 0:
 			return &event
 		case !q.round.passing || refused == mostRefused:
 			return leastTried
-		case event.Ended && waiting[key]: // no end comes before its beginning
+		case event.Ended && waiting[key]: // an end waits for its beginning
 		case undecided[key]: // if a frozen receiver woke to take this one, the earlier would be lost
-		case q.failures[event.Number] == 0:
+		case tried.failures == 0:
 			return &event
-		case refused > 0 && (leastTried == nil || q.failures[event.Number] < q.failures[leastTried.Number]):
+		case refused > 0 && (leastTried == nil || tried.failures < q.failures(*leastTried)):
 			leastTried = &event
 		}
-		refused, waiting[key] = refused+1, true
-		undecided[key] = undecided[key] || q.silent[event.Number] && q.passed[event.Number].IsZero()
+		refused++
+		waiting[key] = waiting[key] || !tried.stuck
+		undecided[key] = undecided[key] || tried.silent && tried.passed.IsZero()
 	}
 	return leastTried
 }
 
 // record takes the result of a post, and reports whether its event is now given up.
 func (q *queue) record(event ledger.Event, err error, now time.Time) (givenUp bool) {
-	n := event.Number
+	serial := event.Serial()
 	if err == nil {
-		q.settled[n], q.newest, q.newestOf[event.Alert.Key()] = true, max(q.newest, n), n
+		q.newest = max(q.newest, serial)
+		q.settle(event)
 		return false
 	}
 	answer, _ := errors.AsType[refusal](err)
-	q.silent[n] = isSilence(err)
-	mayBeOfEvent := q.silent[n] || answer.mayBeOfEvent()
-	q.ofEvent = mayBeOfEvent
-	if q.failures[n]++; q.round.pause == 0 {
-		q.round = round{pause: backoff(q.failures[n]), passing: q.failures[n] > failuresBorne}
+	tried := q.tried[serial]
+	tried.alert, tried.silent = event.Alert.Key(), isSilence(err)
+	q.ofEvent = tried.silent || answer.mayBeOfEvent()
+	if tried.failures++; q.round.pause == 0 {
+		q.round = round{pause: backoff(tried.failures), passing: tried.failures > failuresBorne}
 	} else {
-		q.round.passing = q.failures[n] == 1
+		q.round.passing = tried.failures == 1
 	}
-	q.round = round{pause: max(q.round.pause, min(answer.pause, longestAsked)), passing: q.round.passing && mayBeOfEvent}
-	if n >= q.newest || !mayBeOfEvent {
-		return false
+	q.round = round{pause: max(q.round.pause, min(answer.pause, longestAsked)), passing: q.round.passing && q.ofEvent}
+	if wasPassed := serial < q.newest || event.Moved > 0; wasPassed && q.ofEvent {
+		if tried.passed.IsZero() {
+			tried.passed = now
+		}
+		tried.stuck = now.Sub(tried.passed) >= patience
+		givenUp = tried.stuck && len(q.tried) > mostKept
 	}
-	if q.passed[n].IsZero() {
-		q.passed[n] = now
+	if q.tried[serial] = tried; givenUp {
+		q.settle(event)
 	}
-	q.settled[n] = now.Sub(q.passed[n]) >= patience
-	return q.settled[n]
+	return givenUp
+}
+
+// settle ends the posts of an event, and of its alert's earlier ones.
+func (q *queue) settle(event ledger.Event) {
+	key := event.Alert.Key()
+	q.settled[event.Number], q.doneBefore[key] = true, event.Serial()+1
+	maps.DeleteFunc(q.tried, func(serial uint64, tried tries) bool { return tried.alert == key && serial <= event.Serial() })
 }
 
 func backoff(failures int) time.Duration { return min(firstPause<<min(failures-1, 10), longestPause) }
@@ -111,11 +134,8 @@ func (q *queue) endRound() (pause time.Duration) {
 
 // advance passes the settled events at the front, and gives the number of the first that is not.
 func (q *queue) advance(first uint64) uint64 {
-	for ; q.settled[first]; first++ {
-		delete(q.settled, first)
-		delete(q.failures, first)
-		delete(q.passed, first)
-		delete(q.silent, first)
+	for q.settled[first] {
+		first++
 	}
 	return first
 }

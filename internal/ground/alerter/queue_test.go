@@ -2,6 +2,7 @@ package alerter
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,32 +10,113 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
 )
 
-// deliver plays events, written as +a for a beginning and -a for an end, until none is left. It lists those that were taken.
-func deliver(t *testing.T, script string, answer func(number uint64, elapsed time.Duration) error) (taken string, lastAt time.Duration) {
+// delivery is a webhook's queue, in a ledger, and the leader that posts it.
+type delivery struct {
+	book *lt.Fixture
+	// term is how long each leader lasts, and limit how long they go on.
+	term, limit time.Duration
+}
+
+type answers func(serial uint64, elapsed time.Duration) error
+
+// deliver plays events, written as +a for a beginning and -a for an end, for four hours. It lists those that were taken.
+func deliver(t *testing.T, script string, answer answers) (taken string, lastAt time.Duration) {
+	t.Helper()
+	return delivery{lt.New(), 4 * time.Hour, 4 * time.Hour}.play(t, script, answer)
+}
+
+func (d delivery) note(news ledger.Alerting) { d.book.Do(ledger.Command{Alerting: &news}) }
+
+func (d delivery) play(t *testing.T, script string, answer answers) (taken string, lastAt time.Duration) {
 	t.Helper()
 	names := strings.Fields(script)
-	var events []ledger.Event
-	for n, name := range names {
-		events = append(events, ledger.Event{Number: uint64(n), Ended: name[0] == '-', Alert: api.Alert{Subject: name[1:]}})
+	d.book.Do(ledger.Command{Caller: &lt.Admin, Alerting: &ledger.Alerting{Add: &ledger.Webhook{ID: "x"}}})
+	for _, name := range names {
+		if alert := (api.Alert{Subject: name[1:]}); name[0] == '-' {
+			d.note(ledger.Alerting{Ended: []string{alert.Key()}})
+		} else {
+			d.note(ledger.Alerting{Begun: []api.Alert{alert}})
+		}
 	}
-	q, elapsed := newQueue(), time.Duration(0)
-	for first, steps := uint64(0), 0; first < uint64(len(events)); first, steps = q.advance(first), steps+1 {
-		if steps > 100_000 {
-			t.Fatalf("%s is never delivered", script)
+	q, elapsed, led := newQueue(), time.Duration(0), time.Duration(0)
+	for posts := 0; elapsed < d.limit; posts++ {
+		hook, _ := d.book.Webhook("x")
+		if hook.First == hook.Next {
+			break
+		} else if posts > 10_000 {
+			t.Fatalf("a round of %s never ends", script)
 		}
-		event := q.next(slices.Values(events[first:]))
-		if event == nil {
-			elapsed += q.endRound()
-			continue
+		event, posted := q.next(d.book.Events(hook)), ledger.Posting{Webhook: "x"}
+		if event != nil {
+			err := answer(event.Serial(), elapsed)
+			if q.record(*event, err, time.Unix(1, 0).Add(elapsed)); err == nil {
+				taken, lastAt, posted.Taken = taken+" "+names[event.Serial()], elapsed, event.Serial()
+			}
 		}
-		err := answer(event.Number, elapsed)
-		if q.record(*event, err, time.Unix(1, 0).Add(elapsed)); err == nil {
-			taken, lastAt = taken+" "+names[event.Number], elapsed
+		if posted.Before = q.advance(hook.First); posted.Before != hook.First || posted.Taken != 0 {
+			d.note(ledger.Alerting{Posted: &posted})
+		}
+		if event == nil && q.round.pause > 0 {
+			if elapsed, posts = elapsed+q.endRound(), 0; elapsed-led > d.term {
+				q, led = newQueue(), elapsed
+			}
 		}
 	}
 	return strings.TrimSpace(taken), lastAt
+}
+
+const week = 7 * 24 * time.Hour
+
+func refusing(failure error, until time.Duration, serials ...uint64) answers {
+	return func(serial uint64, elapsed time.Duration) error {
+		if slices.Contains(serials, serial) && elapsed < until {
+			return failure
+		}
+		return nil
+	}
+}
+
+func TestAnAlertThatWasRefusedForAWeekIsStillDeliveredAndNoOtherTwice(t *testing.T) {
+	for _, c := range []struct {
+		script  string
+		refused []uint64
+		until   time.Duration
+		want    string
+	}{
+		{"+a +b", []uint64{0}, week, "+b +a"},
+		{"+a +b -a +c -b +d", []uint64{0, 2, 3}, 9 * time.Hour, "+b -b +d +a -a +c"},
+		{"+a -a +b", []uint64{1}, 9 * time.Hour, "+a +b -a"},
+		{"+a +b -a +c", []uint64{0, 1}, 9 * time.Hour, "+c -a +b"},
+	} {
+		for _, failure := range []error{refusal{status: 500}, unanswered{errors.New("timeout")}} {
+			if taken, _ := (delivery{lt.New(), 2 * time.Hour, 2 * week}).play(t, c.script, refusing(failure, c.until, c.refused...)); taken != c.want {
+				t.Errorf("of %s under %v, it took %s", c.script, failure, taken)
+			}
+		}
+	}
+}
+
+// crowd has some alerts that are refused for a while, each before one that is not. It counts those that were taken.
+func crowd(t *testing.T, pairs int, until time.Duration) (refused, others int) {
+	var script []string
+	var serials []uint64
+	for n := range pairs {
+		script, serials = append(script, fmt.Sprint("+bad", n), fmt.Sprint("+good", n)), append(serials, uint64(2*n))
+	}
+	taken, _ := deliver(t, strings.Join(script, " "), refusing(refusal{status: 400}, until, serials...))
+	return strings.Count(taken, "bad"), strings.Count(taken, "good")
+}
+
+func TestRefusedEventsNeverPileUpToStopTheOthers(t *testing.T) {
+	if _, others := crowd(t, mostRefused+20, week); others != mostRefused+20 {
+		t.Errorf("it took only %d", others)
+	}
+	if refused, _ := crowd(t, mostKept, 2*patience); refused != mostKept {
+		t.Errorf("only %d were kept", refused)
+	}
 }
 
 func TestAnOutageOfAnyKindLosesAndReordersNothing(t *testing.T) {
@@ -115,5 +197,13 @@ func TestAFrozenReceiverLosesNothingWheneverItWakes(t *testing.T) {
 		if strings.Join(events, " ") != "+a -a +a +b -b +b" {
 			t.Errorf("woken after %d posts, it took %s", frozen, taken)
 		}
+	}
+}
+
+func TestAReminderKeepsToRetryAfter(t *testing.T) {
+	var r reminder
+	now := time.Now()
+	if r.failed(refusal{status: 429, pause: 2 * time.Minute}, now); r.next.Sub(now) != 2*time.Minute || !r.quietUntil.Equal(r.next) {
+		t.Errorf("the next is after %v, and events wait for %v", r.next.Sub(now), r.quietUntil.Sub(now))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"time"
 
@@ -25,6 +26,15 @@ const (
 type reminder struct {
 	next     time.Time
 	failures int
+	// quietUntil is when the last Retry-After ends. It binds events too.
+	quietUntil time.Time
+}
+
+func (r *reminder) failed(err error, now time.Time) {
+	answer, _ := errors.AsType[refusal](err)
+	asked := min(answer.pause, longestAsked)
+	r.failures++
+	r.next, r.quietUntil = now.Add(max(backoff(r.failures), asked)), now.Add(asked)
 }
 
 func (r *reminder) isDue(hook ledger.Webhook) bool {
@@ -49,8 +59,7 @@ func (a Alerter) remind(ctx context.Context, id string, r *reminder) {
 	case isGone(err):
 		posted.Failure = gone
 	default:
-		r.failures++
-		if r.next = time.Now().Add(backoff(r.failures)); r.failures <= failuresBorne {
+		if r.failed(err, time.Now()); r.failures <= failuresBorne {
 			return
 		}
 		posted.Failure = cmp.Or(found.hook.Failure, failureOf(err))

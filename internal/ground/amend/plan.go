@@ -11,6 +11,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/units"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -37,6 +38,8 @@ type Draft struct {
 	// Former and Uncounted, unless they are nil, replace those of Facts.
 	Former    []message.Member
 	Uncounted []string
+	// Awaited, unless it is nil, replaces the fleet's.
+	Awaited map[string]ledger.Awaited
 }
 
 func newDraft(fleet spec.Fleet, charter message.Charter) Draft {

@@ -16,6 +16,7 @@ import (
 
 const (
 	alertPrefix   = "alert/"   // KIND/SUBJECT
+	untoldPrefix  = "untold/"  // KIND/SUBJECT
 	webhookPrefix = "webhook/" // ID
 	eventPrefix   = "event/"   // ID/NUMBER, oldest first
 
@@ -32,10 +33,20 @@ type Alerting struct {
 	Posted *Posting    `cbor:"3,keyasint,omitzero"`
 	// Changed are noted alerts whose gist is new. Each begins again, with no end between. It needs level 3.
 	Changed []api.Alert `cbor:"6,keyasint,omitempty"`
+	// Restated are noted alerts as they now stand, of which no webhook is told. It needs level 3, like the next two.
+	Restated []api.Alert `cbor:"780,keyasint,omitempty"`
+	// Untold wait for the next post of the alert that they are Within, and Told are the keys of those that no longer do.
+	Untold []api.Alert `cbor:"781,keyasint,omitempty"`
+	Told   []string    `cbor:"782,keyasint,omitempty"`
 	// Add and Remove are an operator's.
 	Add    *Webhook   `cbor:"4,keyasint,omitzero"`
 	Remove string     `cbor:"5,keyasint,omitempty"`
 	Reseal *Resealing `cbor:"350,keyasint,omitzero"`
+}
+
+// HasFindings reports whether the leader has anything to note.
+func (a Alerting) HasFindings() bool {
+	return len(a.Begun)+len(a.Changed)+len(a.Ended)+len(a.Restated)+len(a.Untold)+len(a.Told) > 0
 }
 
 // Resealing is an operator's change to a webhook's secrets. It needs level 3.
@@ -52,6 +63,8 @@ type Posting struct {
 	// Before is the number of the first event that it has not taken.
 	Before  uint64 `cbor:"2,keyasint,omitempty"`
 	Failure string `cbor:"3,keyasint,omitempty"`
+	// Taken is the Serial of a later event that it has taken, or zero. Below level 3, that event stays in the queue.
+	Taken uint64 `cbor:"780,keyasint,omitempty"`
 }
 
 // Webhook is an address, and its queue: the events from First to before Next.
@@ -128,7 +141,12 @@ type Event struct {
 	Time   int64     `cbor:"2,keyasint"`
 	Ended  bool      `cbor:"3,keyasint,omitempty"`
 	Alert  api.Alert `cbor:"4,keyasint"`
+	// Moved is how much its Number has risen, as later events left the queue before it.
+	Moved uint64 `cbor:"780,keyasint,omitempty"`
 }
+
+// Serial is the Number with which it entered the queue.
+func (e Event) Serial() uint64 { return e.Number - e.Moved }
 
 // NotedAlert finds an alert that has begun and not ended.
 func (l *Ledger) NotedAlert(key string) (api.Alert, bool) {
@@ -159,6 +177,11 @@ func (l *Ledger) NotedAlerts() iter.Seq[api.Alert] {
 			}
 		}
 	}
+}
+
+// UntoldAlerts yields those that were Untold, and not Told since.
+func (l *Ledger) UntoldAlerts() iter.Seq[api.Alert] {
+	return scan[api.Alert](l.state, untoldPrefix, "")
 }
 
 func (u *update) saveAlert(alert api.Alert) {
@@ -195,7 +218,9 @@ func (u *update) noteAlerts() {
 	if posted := u.Alerting.Posted; posted != nil {
 		if hook, ok := u.Webhook(posted.Webhook); ok {
 			u.dequeue(&hook, posted.Before)
-			hook.Failure = posted.Failure
+			if hook.Failure = posted.Failure; posted.Taken != 0 {
+				u.rules().takeOutOfTurn(u, &hook, posted.Taken)
+			}
 			u.put(webhookPrefix+hook.ID, hook)
 		}
 		return
@@ -231,6 +256,22 @@ func (u *update) noteAlerts() {
 	for _, hook := range u.Webhooks() {
 		u.enqueue(hook, events)
 	}
+	u.noteUnposted()
+}
+
+// noteUnposted stores the findings that make no event.
+func (u *update) noteUnposted() {
+	for _, alert := range u.Alerting.Restated {
+		if _, noted := u.NotedAlert(alert.Key()); noted {
+			u.saveAlert(alert)
+		}
+	}
+	for _, key := range u.Alerting.Told {
+		u.delete(untoldPrefix + key)
+	}
+	for _, alert := range u.Alerting.Untold {
+		u.put(untoldPrefix+alert.Key(), alert)
+	}
 }
 
 func (u *update) enqueue(hook Webhook, events []Event) {
@@ -251,6 +292,31 @@ func (u *update) enqueue(hook Webhook, events []Event) {
 func (u *update) dequeue(hook *Webhook, before uint64) {
 	for ; hook.First < min(before, hook.Next); hook.First++ {
 		u.delete(eventKey(hook.ID, hook.First))
+	}
+}
+
+// takeOutOfTurn removes an event, and the earlier ones of its alert, which it outdates. The others
+// before it move up, since release 3.0 cannot post a queue that has gaps.
+func (current) takeOutOfTurn(u *update, hook *Webhook, serial uint64) {
+	var front []Event
+	for event := range u.Events(*hook) {
+		if event.Serial() > serial {
+			break
+		}
+		front = append(front, event)
+	}
+	if len(front) == 0 || front[len(front)-1].Serial() != serial {
+		return
+	}
+	taken := front[len(front)-1]
+	front = slices.DeleteFunc(front, func(event Event) bool { return event.Alert.Key() == taken.Alert.Key() })
+	if u.dequeue(hook, taken.Number+1-uint64(len(front))); len(front) == 0 {
+		hook.Failure = ""
+	}
+	for i, event := range front {
+		number := hook.First + uint64(i)
+		event.Number, event.Moved = number, number-event.Serial()
+		u.put(eventKey(hook.ID, number), event)
 	}
 }
 

@@ -78,9 +78,8 @@ func (p *Pair) forgetReleases() {
 	}
 }
 
-func (a *App) offer(release digest.Sum, measure Measure, most int) {
+func (a *App) offer(release digest.Sum, measure Measure) {
 	a.Offered = append(slices.DeleteFunc(a.Offered, func(r digest.Sum) bool { return r == release }), release)
-	a.Offered = lastOf(a.Offered, most)
 	if len(measure.Added) == 0 {
 		return
 	}

@@ -52,6 +52,18 @@ type Remarks struct {
 	Uncounted []string `cbor:"540,keyasint,omitempty"`
 	// Suspension is the latest.
 	Suspension Suspension `cbor:"521,keyasint,omitzero"`
+	// Awaited are, by site, the reports that should have set out before the plan last changed.
+	Awaited map[string]Awaited `cbor:"780,keyasint,omitempty"`
+}
+
+// Awaited says how far earlier plans should have brought a report. Its times are Unix times.
+type Awaited struct {
+	_ struct{} `cbor:",toarray"`
+	// Ready is when the site should have made it.
+	Ready int64
+	// Node should have had it At.
+	Node contact.Node
+	At   int64
 }
 
 func (f Fleet) indexed() *Fleet {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
@@ -90,6 +91,10 @@ type rules interface {
 	endOf(l *Ledger, app *App, retention spec.Retention) (at int64, unused bool)
 	// lapsed reports whether they may have gone by the replicas' clocks, with no command.
 	lapsed(l *Ledger, app *App, now int64) bool
+	// displace notes that some releases are no longer among an app's latest.
+	displace(u *update, app *App, releases []digest.Sum)
+	// takeOutOfTurn follows a webhook's taking an event while earlier ones wait.
+	takeOutOfTurn(u *update, hook *Webhook, serial uint64)
 	// part comes before the pairs of some retired sites are dropped.
 	part(u *update, retired []*Site)
 	// regatesNeedlessly reports whether a step that may have lost orders is left as it is.
@@ -131,6 +136,10 @@ func (previous) admit(command Command) Command {
 	}
 	return command
 }
+
+func (previous) displace(*update, *App, []digest.Sum) {}
+
+func (previous) takeOutOfTurn(*update, *Webhook, uint64) {}
 
 func (previous) reach(api.Caller, string) []string { return nil }
 

@@ -141,11 +141,38 @@ func (a *App) part(release digest.Sum, now int64, sites ...string) {
 // trimOffers follows a change of the retention.
 func (u *update) trimOffers() {
 	for _, app := range u.Apps() {
-		if most := u.Retention().Releases; len(app.Offered) > most {
-			app.Offered = lastOf(app.Offered, most)
+		if u.trimOffered(app) {
 			u.saveApp(app)
 		}
 	}
+}
+
+// trimOffered leaves an app as many latest releases as the retention says.
+func (u *update) trimOffered(app *App) (changed bool) {
+	most := u.Retention().Releases
+	if len(app.Offered) <= most {
+		return false
+	}
+	u.rules().displace(u, app, app.Offered[:len(app.Offered)-most])
+	app.Offered = lastOf(app.Offered, most)
+	return true
+}
+
+// displacedPrefix, with APP/RELEASE, has each release that has left App.Offered, until the audit log has its end. It keeps none.
+const displacedPrefix = "displaced/"
+
+func displacedOf(app *App) string { return displacedPrefix + app.Name + "/" }
+
+func (current) displace(u *update, app *App, releases []digest.Sum) {
+	for _, release := range releases {
+		u.put(displacedOf(app)+release.String(), release)
+	}
+}
+
+// displacedAndGone lists the releases that newer deploys have displaced, and that nothing keeps any more.
+func (l *Ledger) displacedAndGone(app *App) []digest.Sum {
+	displaced := slices.Collect(scan[digest.Sum](l.state, displacedOf(app), ""))
+	return slices.DeleteFunc(displaced, func(release digest.Sum) bool { return l.Keeps(app, release) })
 }
 
 // Expiring is the command that ends the releases of an app that were due at a time.
@@ -160,7 +187,7 @@ func (l *Ledger) Due(now int64) (apps []string) {
 		return nil
 	}
 	for _, app := range l.Apps() {
-		if slices.ContainsFunc(l.Kept(app, l.Retention(), now), func(k Kept) bool { return k.IsDue(now) }) {
+		if slices.ContainsFunc(l.Kept(app, l.Retention(), now), func(k Kept) bool { return k.IsDue(now) }) || len(l.displacedAndGone(app)) > 0 {
 			apps = append(apps, app.Name)
 		}
 	}
@@ -178,16 +205,23 @@ func (u *update) expire() {
 			due[k.Release] = true
 		}
 	}
-	if len(due) == 0 {
+	gone := u.displacedAndGone(app)
+	if len(due)+len(gone) == 0 {
 		return
 	}
 	if len(due) == len(kept) {
 		u.forgetReleases(app)
 	}
+	for _, release := range gone {
+		due[release] = true
+	}
+	for _, release := range slices.SortedFunc(maps.Keys(due), digest.Sum.Compare) {
+		u.delete(displacedOf(app) + release.String())
+	}
 	app.Parted = slices.DeleteFunc(app.Parted, func(p Parted) bool { return due[p.Release] })
 	u.saveApp(app)
 	u.note(Change{App: app.Name})
-	u.audit(api.AuditEntry{By: spec.GroundName, Action: "expire", App: app.Name, Detail: fmt.Sprintf("%d of %d releases", len(due), len(kept))})
+	u.audit(api.AuditEntry{By: spec.GroundName, Action: "expire", App: app.Name, Detail: fmt.Sprintf("%d of %d releases", len(due), len(kept)+len(gone))})
 }
 
 // Unkept reports whether an Unrecorded pair has run since before its site's retirement, from a release that has gone.

@@ -1,7 +1,9 @@
 package ledger_test
 
 import (
+	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -142,5 +144,37 @@ func TestRetentionCountsFromTheRaise(t *testing.T) {
 		}
 		wantKept(t, d, 29, 1)
 		wantKept(t, d, 2)
+	}
+}
+
+func TestEachReleaseThatGoesIsAuditedOnce(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	wantAudited := func(want string) {
+		t.Helper()
+		var details []string
+		for entry := range d.Audit(lt.App, math.MaxUint64) {
+			if entry.Action == "expire" {
+				details = slices.Insert(details, 0, strings.TrimSuffix(entry.Detail, " releases"))
+			}
+		}
+		equal(t, "the audit log", strings.Join(details, ", "), want)
+	}
+	applyFleet(d, spec.Retention{Releases: 3, Unused: spec.Duration(time.Hour)})
+	runVersions(d, "b", 1)
+	runVersions(d, "a", 2, 3, 4, 5)
+	wantKept(t, d, 1, 1, 3, 4, 5)
+	wantAudited("1 of 5")
+
+	applyFleet(d, spec.Retention{Releases: 1, Unused: spec.Duration(time.Hour)})
+	wantKept(t, d, 1, 1, 4, 5)
+	wantAudited("1 of 5, 1 of 4")
+
+	applyFleet(d, spec.Retention{Releases: 1, Unused: spec.Duration(time.Hour)}, "b")
+	wantKept(t, d, 1, 4, 5)
+	play(t, d, "remove, is removed")
+	for range 2 {
+		wantKept(t, d, 365)
+		wantAudited("1 of 5, 1 of 4, 1 of 3, 2 of 2")
 	}
 }

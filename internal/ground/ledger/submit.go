@@ -322,8 +322,9 @@ func (u *update) save(submit Submit, draft Draft) {
 	app.Newest, app.Versioned = draft.Generation.Number, app.Versioned || submission.Version != ""
 	if submission.Action == api.Deploy && !draft.Generation.Hotfix {
 		for _, release := range submission.Uploads() {
-			app.offer(release, submit.measureOf(release), u.Retention().Releases)
+			app.offer(release, submit.measureOf(release))
 		}
+		u.trimOffered(app)
 	}
 	u.noteDeployed(app, draft)
 	u.saveApp(app)

@@ -386,3 +386,49 @@ func TestAnAlertPromisesNoCauseThatTheReportsHaveStoppedGiving(t *testing.T) {
 		t.Errorf("the alerts are %+v", alerts)
 	}
 }
+
+// replan saves what the ground does with a plan, whose windows last ten minutes from some hours of the fleet's time.
+func (r *relayed) replan(at time.Duration, windows map[contact.Link]int) {
+	r.Fixture.Now = r.began.Add(at)
+	awaited, _ := r.view(lt.Admin).Awaited()
+	r.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Revision: r.Fleet().Revision, Fleet: r.Fleet().Spec, Remarks: ledger.Remarks{Awaited: awaited}}})
+	var planned contact.Schedule
+	for link, hour := range windows {
+		start := r.began.Add(time.Duration(hour) * time.Hour)
+		planned.Contacts = append(planned.Contacts, contact.Contact{From: link.From, To: link.To, Start: start, End: start.Add(10 * time.Minute), Rate: 1000, Delay: time.Minute})
+		start = start.Add(100 * time.Hour)
+		planned.Contacts = append(planned.Contacts, contact.Contact{From: link.From, To: link.To, Start: start, End: start.Add(20 * time.Hour), Rate: 1000, Delay: time.Minute})
+	}
+	var err error
+	if r.plan, err = contact.NewPlan(planned); err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func TestAMissedWindowThatLaterPlansDropMakesAReportOverdue(t *testing.T) {
+	t.Parallel()
+	r := newRelayed(t)
+	r.Submit(lt.Deploy(1, "a", "c"))
+	r.Report("a", 1, message.Running, 1)
+	r.Report("c", 1, message.Running, 1)
+	wantOverdue := func(at time.Duration, want string) {
+		t.Helper()
+		r.Fixture.Now = r.began.Add(at)
+		for _, cluster := range []string{"a", "c"} {
+			if got := r.row(cluster).Observed.Overdue; got != strings.Contains(want, cluster) {
+				t.Errorf("at %v, %s is overdue: %v", at, cluster, got)
+			}
+		}
+	}
+	direct, first, second := contact.Link{From: 4, To: 1}, contact.Link{From: 2, To: relayNode}, contact.Link{From: relayNode, To: 1}
+	r.replan(0, map[contact.Link]int{direct: 2, first: 2, second: 3})
+	r.replan(90*time.Minute, map[contact.Link]int{direct: 4, first: 4, second: 6})
+	wantOverdue(4*time.Hour, "") // windows that were called off in time were not missed
+	r.replan(4*time.Hour+12*time.Minute, map[contact.Link]int{direct: 20, first: 20, second: 6})
+	wantOverdue(5*time.Hour, "c")
+	r.replan(5*time.Hour, map[contact.Link]int{direct: 20, first: 20, second: 9})
+	wantOverdue(8*time.Hour, "c") // the relay may have a's report
+	wantOverdue(10*time.Hour, "a c")
+	r.Report("a", 1, message.Running, 1)
+	wantOverdue(19*time.Hour, "c")
+}

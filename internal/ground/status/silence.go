@@ -25,10 +25,61 @@ func (v View) overdueFrom(site string, last time.Time) time.Time {
 	if !v.now.After(next) {
 		return next // or later, which needs no search yet
 	}
-	if due, planned := v.inbound(site, next); planned {
+	if due, planned := v.reportArrives(site, next); planned {
 		return due.Add(overdueAfter).UTC().Truncate(time.Second)
 	}
 	return next
+}
+
+// reportArrives is when a report should be here, that a site made at some time.
+func (v View) reportArrives(site string, ready time.Time) (time.Time, bool) {
+	fleet := v.Ledger.Fleet()
+	if fleet.Awaited[site].Ready != ready.Unix() {
+		return v.inbound(site, ready)
+	}
+	_, routes := v.reportRoutes(site, ready)
+	return routes.Arrival(fleet.Spec.Ground.Node)
+}
+
+// reportRoutes lead a report home from its site, or from where earlier plans should have brought it, if that is sooner.
+func (v View) reportRoutes(site string, ready time.Time) (from ledger.Awaited, routes contact.Routes) {
+	fleet, router := v.Ledger.Fleet(), v.Network.Router()
+	ground := fleet.Spec.Ground.Node
+	from = ledger.Awaited{Ready: ready.Unix(), Node: fleet.Node(site), At: ready.Unix()}
+	routes = router.Routes(from.Node, ground, ready)
+	if earlier := fleet.Awaited[site]; earlier.Ready == from.Ready {
+		onward := router.Routes(earlier.Node, ground, api.Unix(earlier.At))
+		afresh, planned := routes.Arrival(ground)
+		if due, leads := onward.Arrival(ground); leads && (!planned || due.Before(afresh)) {
+			return earlier, onward
+		}
+	}
+	return from, routes
+}
+
+// Awaited says how far each site's next report should have come by now. It is saved with
+// a new plan, which may leave out the windows that have passed.
+func (v View) Awaited() (map[string]ledger.Awaited, error) {
+	all, ground := map[string]ledger.Awaited{}, v.Ledger.Fleet().Spec.Ground.Node
+	for _, site := range v.Ledger.Sites() {
+		_, moment := site.Latest()
+		if moment == nil || site.RelayOrGround || !v.now.After(taken(*moment).Add(reportEvery)) {
+			continue
+		}
+		reached, routes := v.reportRoutes(site.Name, taken(*moment).Add(reportEvery))
+		for _, hop := range routes.Path(ground) {
+			if arrives, _ := routes.Arrival(hop.To); arrives.Add(-hop.Delay).Before(v.now) {
+				reached.Node, reached.At = hop.To, arrives.Unix()
+			}
+		}
+		if reached.Node != ground {
+			reached.At = max(reached.At, v.now.Unix()) // it has had no window onward, whatever the next plan says of the past
+		}
+		if v.name(reached.Node) != site.Name {
+			all[site.Name] = reached
+		}
+	}
+	return all, nil
 }
 
 // alertedOf reports whether an alert is on record for the silence since a report. It holds

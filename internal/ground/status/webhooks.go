@@ -59,9 +59,16 @@ func (v View) unmatched(filter api.AlertFilter) (patterns []string) {
 func (v View) webhookAlerts() (alerts []api.Alert) {
 	for _, hook := range v.Ledger.Webhooks() {
 		if hook.Failure != "" {
+			trouble := "takes no alerts, so they are kept for it"
+			for oldest := range v.Ledger.Events(hook) {
+				if oldest.Moved > 0 {
+					trouble = fmt.Sprintf("has taken later alerts, but not one of %s, which is kept for it", oldest.Alert.Kind)
+				}
+				break
+			}
 			alerts = append(alerts, api.Alert{
 				Kind: api.WebhookFailing, Subject: "webhook " + hook.ID, Since: v.now,
-				Message: fmt.Sprintf("%s takes no alerts, so they are kept for it: %s", hook.Host, hook.Failure),
+				Message: fmt.Sprintf("%s %s: %s", hook.Host, trouble, hook.Failure),
 			})
 		}
 	}

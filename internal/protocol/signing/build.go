@@ -21,6 +21,8 @@ type Build struct {
 	Spec digest.Sum `cbor:"3,keyasint"`
 	// Varying has the sum of each value that a variable may have, if any override sets it. Zero stands for none.
 	Varying map[string][]digest.Sum `cbor:"4,keyasint,omitempty"`
+	// Layers say which of those values go together. Without any, all do.
+	Layers []Layer `cbor:"780,keyasint,omitempty"`
 }
 
 // NewBuild takes a spec as its file has it, and the names of its secrets.
@@ -33,7 +35,7 @@ func NewBuild(name string, releases []digest.Sum, app spec.App, secrets []string
 			build.Varying[variable] = slices.Compact(values)
 		}
 	}
-	build.Spec = build.sum(app, secrets)
+	build.Spec, build.Layers = build.sum(app, secrets), build.layersOf(app)
 	return build
 }
 
@@ -58,17 +60,12 @@ func (b Build) sum(app spec.App, secrets []string) digest.Sum {
 
 // Covers takes a spec as one cluster runs it, and the names of its secrets.
 func (b Build) Covers(name string, release digest.Sum, app spec.App, secrets []string) error {
-	for variable, values := range b.Varying {
-		if !slices.Contains(values, valueOf(app.Env, variable)) {
-			return errors.New("its signature is of other settings")
-		}
-	}
 	switch {
 	case b.App != name:
 		return errors.New("its signature is of another app")
 	case !slices.Contains(b.Releases, release):
 		return errors.New("its signature is of another release")
-	case b.Spec != b.sum(app, secrets):
+	case b.Spec != b.sum(app, secrets), !b.allows(app.Env):
 		return errors.New("its signature is of other settings")
 	}
 	return nil
