@@ -200,4 +200,5 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Suspicions about the cluster that needed no fix](suspicions-cluster.md)
 - [Suspicions about sites that needed no fix](suspicions-sites.md)
 - [Suspicions about delivery that are no bugs now](suspicions-delivery.md)
+- [Suspicions about access and alerts, and what stays open](suspicions-edges.md)
 - [A known issue that had been fixed already](suspicions-lists.md)
