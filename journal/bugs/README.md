@@ -732,3 +732,11 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A site that was reinstalled from 3.0 loaded a dump over live data](a-reinstalled-site-loaded-a-dump-over-its-volume.md)
 - [Renaming an app with a fixed port deadlocked on a site of 3.0](a-rename-deadlocked-on-a-site-of-three.md)
 - [A wave never opened after the ground had gone back to 3.0](a-standing-canary-was-forgotten-by-three.md)
+- [A release that newer deploys displaced went with no entry in the audit log](a-displaced-release-was-not-audited.md)
+- [A new plan made the ground forget a missed window](a-new-plan-forgot-a-missed-window.md)
+- [A new webhook was given a shared alert's last news](a-new-webhook-got-a-shared-alerts-old-news.md)
+- [An alert that its receiver kept refusing was dropped](a-refused-alert-was-dropped.md)
+- [The news of a shared alert was lost with the leader](a-shared-alerts-news-died-with-the-leader.md)
+- [A signature covered any mixture of its overrides' values](a-signature-covered-a-mixture-of-overrides.md)
+- [An alert that came and went while Alertmanager was down called nobody](an-alert-in-alertmanagers-outage-called-nobody.md)
+- [Reminders to Alertmanager ignored `Retry-After`](reminders-ignored-retry-after.md)
