@@ -143,7 +143,8 @@ type Controller struct {
 	// wake makes every app take a step. An app that waits for a time sets it.
 	wake *loop.Alarm
 	// clock is that of every view.
-	clock place.Clock
+	clock     place.Clock
+	seenDoubt seenDoubt
 
 	holdings *holdings
 	reporter *reporter
@@ -228,6 +229,7 @@ func start(config Config, node uplink, newIntake func(*Controller) arrivals) (*C
 		OnNews: func() { c.reporter.changed(true) }, OnUnblocked: func() { c.wake.Within(0) },
 	})
 	member.Watch(c.keeperChanged)
+	c.noteDoubt()
 	c.recount()
 	for _, name := range c.keeper.Apps() {
 		c.app(name)
@@ -354,6 +356,7 @@ func (c *Controller) takeOffice() {
 // keeperChanged follows each change of an app's value, or with "" any other news
 // from the keepers.
 func (c *Controller) keeperChanged(name string) {
+	c.noteDoubt()
 	if name == "" {
 		c.recount()
 		c.office.Review()

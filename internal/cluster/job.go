@@ -101,7 +101,7 @@ func (c *Controller) due(a *tracked, job *order.Version) bool {
 		since = time.Unix(max(since.Unix(), r.Dropped.Until), 0)
 	}
 	// The keepers that the crew gave up may have seen to any time before that.
-	if givenUp := time.Unix(c.keeper.Site().Doubt.Time, 0); givenUp.After(since) && !givenUp.After(now.Add(clockDoubt)) {
+	if givenUp := time.Unix(c.givenUpAt(), 0); givenUp.After(since) {
 		since = givenUp
 	}
 	passed := func(since time.Time, late int64) bool {
@@ -118,7 +118,7 @@ func (c *Controller) due(a *tracked, job *order.Version) bool {
 // mayHaveSkipped reports whether a time of the schedule has had no run that is known, and keepers that were given up may have seen to it.
 // If a later time is due, its run makes up for that.
 func (c *Controller) mayHaveSkipped(a *tracked, job *order.Version) bool {
-	givenUp, since := c.keeper.Site().Doubt.Time, max(runsOf(a).Last, a.Record.Scheduled)
+	givenUp, since := c.givenUpAt(), max(runsOf(a).Last, a.Record.Scheduled)
 	if since == 0 || givenUp <= since || givenUp > c.now() {
 		return false
 	}

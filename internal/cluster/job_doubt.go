@@ -1,0 +1,42 @@
+package cluster
+
+import (
+	"time"
+
+	"lodestar/internal/cluster/place"
+)
+
+// The keepers that an override gave up may have seen to any time of a schedule before it. The override is dated by a clock
+// that may have been wrong, so a controller also counts from the moment at which it learned of it.
+
+// justNow is how old an override can be when the controller that it put in charge begins work.
+const justNow = 5 * time.Minute
+
+type seenDoubt struct {
+	nonce uint64
+	// at is by the loop's elapsed time.
+	at time.Duration
+	// fresh is set if the override had only just been made.
+	fresh bool
+}
+
+func (c *Controller) noteDoubt() {
+	if doubt := c.keeper.Site().Doubt; doubt.Nonce != c.seenDoubt.nonce {
+		age := c.node.Now().Sub(time.Unix(doubt.Time, 0)).Abs()
+		c.seenDoubt = seenDoubt{doubt.Nonce, c.loop.Elapsed(), doubt.Open() && age < justNow+c.wall(place.Hiccup)}
+	}
+}
+
+// givenUpAt is the time of the last such override by the present clock, in Unix seconds. It is 0 if that is unknown, or there was none.
+func (c *Controller) givenUpAt() int64 {
+	c.noteDoubt()
+	dated := time.Unix(c.keeper.Site().Doubt.Time, 0)
+	seen := c.node.Now().Add(c.seenDoubt.at - c.loop.Elapsed())
+	switch {
+	case dated.Before(seen) && c.seenDoubt.fresh, dated.After(seen) && c.node.TimeIsSeconded():
+		return seen.Unix()
+	case dated.After(seen.Add(clockDoubt)):
+		return 0
+	}
+	return dated.Unix()
+}
