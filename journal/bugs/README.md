@@ -740,3 +740,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A signature covered any mixture of its overrides' values](a-signature-covered-a-mixture-of-overrides.md)
 - [An alert that came and went while Alertmanager was down called nobody](an-alert-in-alertmanagers-outage-called-nobody.md)
 - [Reminders to Alertmanager ignored `Retry-After`](reminders-ignored-retry-after.md)
+- [A takeover under a wrong clock repeated a run, or skipped an hour of them](a-takeover-under-a-wrong-clock.md)
