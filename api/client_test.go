@@ -3,6 +3,7 @@ package api_test
 import (
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -137,4 +138,16 @@ func TestAnAnswerThatTricklesInOutlastsPatienceAndIsAskedForOnce(t *testing.T) {
 			t.Fatal(apps, err, asked.Load())
 		}
 	})
+}
+
+func TestPulsesComeFromAReplicaThatAnswers(t *testing.T) {
+	client := dial(t, time.Minute, refusing(api.Unavailable), func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/pulse" {
+			_, _ = w.Write([]byte("data: "))
+		}
+		_, _ = w.Write([]byte("{}\n"))
+	})
+	if err := client.Pulses(t.Context(), func(api.Pulse) error { return api.ErrStop }); !errors.Is(err, api.ErrStop) {
+		t.Error(err)
+	}
 }

@@ -58,8 +58,7 @@ var ErrStop = errors.New("stop watching")
 func (c *Client) Watch(ctx context.Context, query Query, each func(Update) error) error {
 	var known mirror
 	for {
-		// This finds a replica that is current.
-		if _, err := get[any](ctx, c, "/v1/caller", nil); err != nil {
+		if err := c.preferCurrent(ctx); err != nil {
 			return err
 		}
 		var own error
@@ -80,7 +79,16 @@ func (c *Client) Watch(ctx context.Context, query Query, each func(Update) error
 
 // Pulses calls each at least every WatchPulse, until it returns an error or the replica fails.
 func (c *Client) Pulses(ctx context.Context, each func(Pulse) error) error {
+	if err := c.preferCurrent(ctx); err != nil {
+		return err
+	}
 	return stream(ctx, c, "/v1/pulse", "", each)
+}
+
+// preferCurrent finds a replica that is current, since a stream tries only the preferred one.
+func (c *Client) preferCurrent(ctx context.Context) error {
+	_, err := get[any](ctx, c, "/v1/caller", nil)
+	return err
 }
 
 // mirror has the rows of a watch, by cluster and app.

@@ -214,3 +214,18 @@ func TestSignOnWaitsForAPersonAndTrustsNoMoreThanItMust(t *testing.T) {
 	provider.withdrawn.Store(true)
 	ada.run("login --sso --addr "+s.url(0), 3, "signature")
 }
+
+func TestTheAuditLogShowsWhatARefusedTeamTried(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	s.run("apply -f "+scriptWith(t, "true", "  targets: {clusters: [mars]}"), 0)
+	team := s.as("nav", "deployer --app nav-*")
+	for _, command := range []string{"remove hello --cluster mars --purge", "token create bob --role admin", "machines retire mars 0", "rollback --change 1"} {
+		team.run(command, 3)
+	}
+	s.run("audit --by nav", 0, "its data", "bob", "machine 0")
+	s.run("audit --app hello --match rollback", 0, "mars", "to undo change 1")
+	s.run("token revoke nav", 0)
+	team.run("rollback --change 1 --cluster mars", 3)
+	s.run("audit --app hello --match revoked", 0, "rollback")
+}

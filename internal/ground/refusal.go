@@ -27,6 +27,8 @@ type Attempt struct {
 	// Steering, if it has no targets, is for all of its generation's.
 	Steering   bool
 	Generation uint64
+	// Undoes is the change that a rollback is of, if any.
+	Undoes uint64
 	// Detail is what else the request named, such as a machine.
 	Detail string
 }
@@ -44,10 +46,14 @@ func (g *Ground) AuditRefusal(caller api.Caller, attempt Attempt, refusal *api.E
 		g.loop.Post(func() { done(nil) })
 		return
 	}
+	if attempt.Undoes != 0 {
+		member := g.memberRefused(caller, attempt.Undoes)
+		attempt.App, attempt.Generation = member.App, member.Generation
+	}
 	var clusters []string
 	if !attempt.Targets.IsZero() && g.ledger.Fleet() != nil {
 		clusters, _ = g.ledger.Fleet().SelectFor(attempt.App, attempt.Targets) // the refusal may be that there are none
-	} else if attempt.Steering {
+	} else if attempt.Steering || attempt.Generation != 0 {
 		clusters = g.ledger.ClustersOf(attempt.App, attempt.Generation)
 	}
 	if attempt.Detail != "" {
@@ -59,4 +65,15 @@ func (g *Ground) AuditRefusal(caller api.Caller, attempt Attempt, refusal *api.E
 		}
 		done(err)
 	})
+}
+
+// memberRefused is the member of a change under which its refused undo is audited: the first that the caller may not deploy, or else the last.
+func (g *Ground) memberRefused(caller api.Caller, change uint64) (member ledger.Rollout) {
+	record, _ := g.ledger.SavedBatch(change)
+	for _, member = range record.Members {
+		if !caller.May(api.Deployer, member.App, "") {
+			break
+		}
+	}
+	return member
 }

@@ -83,6 +83,10 @@ func (a *attempt) describe(request any) {
 		if request.Purge {
 			a.Detail = "to delete its data too"
 		}
+	case api.Change:
+		if undo := request.Undo; undo != nil {
+			a.Action, a.Targets, a.Undoes, a.Detail = string(api.Rollback), undo.Targets, undo.Change, fmt.Sprintf("to undo change %d", undo.Change)
+		}
 	case api.Steering:
 		a.Steering, a.Generation = true, request.Generation
 	case api.OneOff:
@@ -117,7 +121,7 @@ func (a *attempt) describeToken(name string) { a.Detail = fmt.Sprintf("the token
 func (a *attempt) describeUnread(r *http.Request) {
 	request, ok := map[string]any{
 		"/v1/generations": &api.Submission{}, "/v1/trials": &api.Trial{}, "/v1/steerings": &api.Steering{}, "/v1/requests": &api.OneOff{},
-		"/v1/tokens": &api.NewToken{}, "/v1/freezes": &api.Freezing{},
+		"/v1/tokens": &api.NewToken{}, "/v1/freezes": &api.Freezing{}, "/v1/changes": &api.Change{},
 	}[r.URL.Path]
 	if ok && json.NewDecoder(io.LimitReader(r.Body, maxBody)).Decode(request) == nil && api.CheckInput(request) == nil {
 		a.describe(reflect.ValueOf(request).Elem().Interface())

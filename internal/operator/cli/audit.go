@@ -3,6 +3,7 @@ package cli
 import (
 	"io"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -44,7 +45,7 @@ func printAudit(term *terminal, w io.Writer, entries []api.AuditEntry) {
 			generation = strconv.FormatUint(entry.Generation, 10)
 		}
 		if entry.Refused != "" {
-			detail = "REFUSED: " + entry.Refused
+			detail = strings.TrimPrefix(detail+"; REFUSED: "+entry.Refused, "; ")
 		} else if entry.Message != "" {
 			detail += ": " + entry.Message
 		}

@@ -26,7 +26,7 @@ export function auditPage({app, by, match, from}) {
       'Entry#': entry => entry.number, 'When': entry => when(entry.time), 'Who': entry => entry.by, 'Action': entry => entry.action,
       'App': entry => entry.app && h('span.nowrap', appLink(entry.app)), 'Generation#': entry => entry.generation,
       'Clusters': entry => h('span', {title: entry.clusters?.join(', ')}, names(entry.clusters ?? [])),
-      'Detail': entry => [h('span.text', !entry.refused && entry.detail, entry.message && `: ${entry.message}`), entry.refused && h('div', badge('failed', 'Refused'), ' ', inConsoleWords(entry.refused))],
+      'Detail': entry => [h('span.text', entry.detail, entry.message && `: ${entry.message}`), entry.refused && h('div', badge('failed', 'Refused'), ' ', inConsoleWords(entry.refused))],
     }), pager(page.next)),
   ];
 }
