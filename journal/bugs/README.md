@@ -741,3 +741,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An alert that came and went while Alertmanager was down called nobody](an-alert-in-alertmanagers-outage-called-nobody.md)
 - [Reminders to Alertmanager ignored `Retry-After`](reminders-ignored-retry-after.md)
 - [A takeover under a wrong clock repeated a run, or skipped an hour of them](a-takeover-under-a-wrong-clock.md)
+- [A refused `rollback --change` was audited as an `apply` of nothing](a-refused-undo-was-audited-as-apply.md)
+- [The Go client's `Pulses` stayed with a dead replica](pulses-stayed-with-a-dead-replica.md)
+- [`audit` and the console hid what a refused request had named](the-audit-hid-what-was-refused.md)
