@@ -24,6 +24,8 @@ type controls struct {
 	receipt message.Receipt
 	// reviewed is the keepers' controls as the apps last acted on it.
 	reviewed digest.Short
+	// notingStopped is set while the keepers record what noteStopped has found.
+	notingStopped bool
 	// logged has the IDs of the crew's actions that this tenure has recalled, or seen confirmed.
 	logged map[uint64]bool
 }
@@ -57,11 +59,11 @@ func (d *controls) record(command site.Command, done func(error)) {
 		holds, duties := map[string]string{}, map[int]known.Duty{}
 		maps.Copy(holds, d.current().Holds)
 		maps.Copy(duties, d.current().Duties)
-		last, wasRetaken := d.current(), false
-		if command.Hold != nil {
-			last, wasRetaken = last.Repeated(command.Hold.App)
+		last, renewed := d.current(), false
+		if command.Hold != nil && command.Hold.Reason != "" {
+			last, renewed = c.keeper.Site().WithoutHearsay(command.Hold.App)
 		}
-		if !command.Amend(holds, duties) && !wasRetaken {
+		if !command.Amend(holds, duties) && !renewed {
 			return known.Controls{}, false
 		}
 		return last.Revise(c.office.Position().Epoch, c.office.Fence.Term, holds, duties), true
@@ -141,6 +143,9 @@ func (d *controls) describe(report *message.Report) {
 				report.RetiredUp.Add(index)
 			} else {
 				report.RetiredDown.Add(index)
+			}
+			if d.current().Duties[index].MayRun {
+				report.MayRun.Add(index)
 			}
 		} else if d.excused(index) {
 			report.Drained.Add(index)

@@ -79,17 +79,17 @@ func (c *Controller) Assign(machine int, action message.Action, done func(error)
 
 // Retire is for a machine that may still be running, unless the crew has just taken over from its computer.
 func (c *Controller) Retire(machine int, done func(error)) {
-	c.assign(known.Duty{Machine: machine, Action: message.Retire, MayRun: !c.office.HasJustReplaced(machine) && c.mayRunUnseen(machine)}, done)
+	c.assign(known.Duty{Machine: machine, Action: message.Retire, MayRun: !c.office.HasJustReplaced(machine) && c.office.Established && machine >= 0 && c.mayHaveReplica(machine)}, done)
 }
 
-// mayRunUnseen reports whether a machine has a stateful replica, and cannot be told to stop it.
-func (c *Controller) mayRunUnseen(machine int) bool {
-	return c.office.Established && machine >= 0 && machine < c.size && !c.machines[machine].Present && c.mayHaveReplica(machine)
-}
-
-// mayHaveReplica is true of any machine that is retired already, since reports leave its data out.
+// mayHaveReplica is true of any machine that is retired already, since reports leave its data out, and of all while homes are forgotten.
 func (c *Controller) mayHaveReplica(machine int) bool {
-	return c.controls.retired(machine) || len(c.report().DataOn(machine)) > 0
+	seeksHomes := func(name string) bool {
+		value := c.keeper.App(name)
+		hadHomes := value.Homes.Sought+value.Floor.Vacated.Homes > 0 || app.IsStateful(value.Begun.Version) || app.IsStateful(value.LastVerdict().Good)
+		return value.HomesForgotten() && hadHomes
+	}
+	return c.controls.retired(machine) || slices.ContainsFunc(c.keeper.Apps(), seeksHomes) || len(c.report().DataOn(machine)) > 0
 }
 
 func (c *Controller) assign(duty known.Duty, done func(error)) {

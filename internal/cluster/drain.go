@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -9,7 +10,6 @@ import (
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
-	"lodestar/internal/cluster/site"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -18,6 +18,7 @@ import (
 // answerDrains ends each request to drain or retire a machine once its instances have left and its
 // hooks have ended, or names those that have not. Whoever waits for the answer will then switch it off.
 func (d *controls) answerDrains() {
+	d.noteStopped()
 	for _, e := range slices.Clone(d.oneOffs) {
 		if !e.draining {
 			continue
@@ -34,7 +35,6 @@ func (d *controls) answerDrains() {
 		case !d.excused(e.Machine):
 			d.finish(e, "the machine has been enlisted since, and is in service")
 		case len(leaving)+len(kept) == 0:
-			d.noteStopped(e)
 			d.finish(e, "")
 		case !d.c.atHand(e.Machine):
 			d.answerForSilent(e, append(leaving, kept...))
@@ -129,15 +129,24 @@ func (c *Controller) unstoppable(s *place.Slot) bool {
 	return s.Hook.State.Open() && s.EndedHook == s.Hook.ID+1 && c.controls.retired(s.Machine) && c.passed(s.EndedHookAt, c.clock.StopWithin(s))
 }
 
-// noteStopped records that a retired machine has stopped its replicas, so that no later leader waits for it.
-func (d *controls) noteStopped(e *oneOff) {
-	if e.Action != message.Retire || !d.current().Duties[e.Machine].MayRun || e.Machine >= d.c.size || !d.c.machines[e.Machine].Present {
+// noteStopped records which retired machines have stopped their replicas, so that no later leader waits for them.
+func (d *controls) noteStopped() {
+	c, last := d.c, d.current()
+	if d.notingStopped || !c.office.Established {
 		return
 	}
-	command := site.Command{Duty: &known.Duty{Machine: e.Machine, Action: message.Retire, Request: e.ID}, Recorded: true}
-	d.record(command, func(err error) {
-		if err == nil { // otherwise --switched-off ends the wait
-			d.propose(command, func() {})
+	duties := maps.Clone(last.Duties)
+	for machine, duty := range maps.All(last.Duties) {
+		if !duty.MayRun || machine >= c.size || !c.machines[machine].Present {
+			continue
 		}
-	})
+		if leaving, kept := c.leftOn(machine); len(leaving)+len(kept) == 0 {
+			duty.MayRun = false
+			duties[machine], d.notingStopped = duty, true
+		}
+	}
+	if d.notingStopped {
+		next := last.Revise(c.office.Position().Epoch, c.office.Fence.Term, maps.Clone(last.Holds), duties)
+		c.keeper.Record(known.Value{Site: &known.Site{Controls: next}}, func() { d.notingStopped = false })
+	}
 }

@@ -41,24 +41,6 @@ func TestKnownBugAMachineThatNobodyCalledOffGetsNoTwinOfItsReplica(t *testing.T)
 				s.Run(time.Minute)
 			}
 		},
-		"by the answer to a loss": func(s *rig) {
-			s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Retire, Machine: home, MayRun: true})
-			s.Run(time.Hour)
-			equal(s.t, "the replicas before the loss", s.replicas(), "3=0 ")
-			answer := answerAfter(s.report)
-			answer.Floors = []message.Floor{{App: web, Generation: 1, Reported: 1, Settled: 1, Good: &db, Homes: 1}}
-			for _, m := range s.members {
-				if m != s.machines[home].member {
-					m.wipe()
-					m.Start()
-				}
-			}
-			s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
-			answer.Nonce = s.epochRequest.Nonce
-			s.tell(message.KindEpoch, answer)
-			s.await("the new epoch", func() bool { return s.report.Epoch >= answer.Epoch })
-			s.deploy(db)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 1, home+1)

@@ -77,15 +77,20 @@ func (s Site) Retake(epoch, term uint64, held []message.Hold, heard Controls) (n
 	return news, true
 }
 
-// Repeated is for the crew's own word on a hold, which no later word of the ground's may then lift. Revise must follow, if it was retaken.
-func (d Controls) Repeated(app string) (_ Controls, wasRetaken bool) {
-	dates := d.dates()
-	if _, wasRetaken = dates.Retaken[app]; wasRetaken {
-		dates.Retaken = copyOf(dates.Retaken)
-		delete(dates.Retaken, app)
-		d.Dates = &dates
+// InheritedHold reports whether a hold has been in force, with no word from the crew, since before their last override.
+func (s Site) InheritedHold(app string) bool {
+	return s.Declaration.Knew(app, s.Controls.Holds[app]) && s.Controls.dates().Holds[app].Compare(s.Declaration.Controls) <= 0
+}
+
+// WithoutHearsay leaves out a hold that the ground may yet say was lifted, so that Revise dates the crew's repetition of it as new.
+func (s Site) WithoutHearsay(app string) (controls Controls, was bool) {
+	controls = s.Controls
+	_, retaken := controls.dates().Retaken[app]
+	if was = retaken || s.Doubt.Open() && s.InheritedHold(app); was {
+		controls.Holds = copyOf(controls.Holds)
+		delete(controls.Holds, app)
 	}
-	return d, wasRetaken
+	return controls, was
 }
 
 // LiftRetaken ends the holds that were retaken on word from before the crew lifted them, and their alerts.

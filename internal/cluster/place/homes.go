@@ -168,7 +168,10 @@ func (v *View) MayRunOn(machine int) bool {
 		return s != nil && (s.Version != 0 || s.Busy)
 	}
 	target := v.Record.Target()
-	return target != nil && target.Spec.IsService()
+	if target == nil { // a record that was lost has none until its intents come again
+		return v.Known.HomesForgotten()
+	}
+	return target.Spec.IsService()
 }
 
 // MayStillRun tells a person how to end the wait for such a machine.

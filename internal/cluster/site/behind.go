@@ -12,13 +12,17 @@ import (
 
 // BarsStarts reports whether the site waits so.
 func (o *Office) BarsStarts() bool {
-	return o.keeper.Site().Doubt.BarsStarts() || o.config.Member.partner.unheard
+	return o.keeper.Site().Doubt.BarsStarts() || o.config.Member.partner.unheard || o.outspoken.Epoch != 0
 }
 
 func (o *Office) whyBarred() string {
 	const wayOut = "; `site override --start-anyway` takes that risk"
 	if o.keeper.Site().Doubt.BarsStarts() {
 		return "nothing starts until the ground has answered, since a newer generation may have run" + wayOut
+	}
+	if o.outspoken.Epoch != 0 {
+		return "nothing starts until " + NameOf(o.config.Member.partner.node) + " answers, since the ground has had later reports, " +
+			"so it has probably taken over; if it is gone, switch it off and retire its machine"
 	}
 	return "nothing starts until " + NameOf(o.config.Member.partner.node) + " or the ground answers, since it may have taken over, " +
 		"and run a newer generation or the same replicas" + wayOut
@@ -33,6 +37,9 @@ func (o *Office) HearOfReport(by order.Fence) {
 }
 
 func (o *Office) unbar() {
+	if o.outspoken.Epoch != 0 {
+		o.Review()
+	}
 	o.config.OnUnblocked()
 	o.config.OnNews()
 }
@@ -60,7 +67,8 @@ func (o *Office) waive(reason string, done func(error)) {
 		return
 	}
 	news := o.retakeBrought()
-	news.Override, news.Doubt = o.overrideFor("with --start-anyway: "+reason), o.keeper.Site().Doubt
+	o.noteOverride(&news, anyway+reason)
+	news.Doubt = o.keeper.Site().Doubt
 	news.Doubt.Waived = news.Doubt.Open()
 	o.keeper.Record(known.Value{Site: &news}, func() {
 		o.config.Member.partner.settle()
@@ -69,7 +77,14 @@ func (o *Office) waive(reason string, done func(error)) {
 	})
 }
 
-// overrideFor is what the ground will audit.
-func (o *Office) overrideFor(reason string) message.Override {
-	return message.Override{Time: max(o.now(), o.keeper.Site().Override.Time+1), Reason: order.Truncate(reason, app.LongestNote)}
+// noteOverride adds what the ground will audit. The last override may be unreported, so it joins the crew's actions, unless this only adds to it.
+func (o *Office) noteOverride(news *known.Site, reason string) {
+	site := o.keeper.Site()
+	last := site.Override
+	news.Override = message.Override{Time: max(o.now(), last.Time+1), Reason: order.Truncate(reason, app.LongestNote)}
+	if last.Time != 0 && reason != anyway+last.Reason {
+		news.Deeds = site.Deeds.With(last.Action())
+	}
 }
+
+const anyway = "with --start-anyway: "

@@ -141,7 +141,7 @@ func recalled(answer message.Controls) known.Controls {
 		duties[machine] = known.Duty{Machine: machine, Action: message.Drain}
 	}
 	for _, machine := range answer.Retired.Members() {
-		duties[machine] = known.Duty{Machine: machine, Action: message.Retire}
+		duties[machine] = known.Duty{Machine: machine, Action: message.Retire, MayRun: answer.MayRun.Has(machine)}
 	}
 	return known.Recall(answer.Change, answer.Holds, duties)
 }

@@ -80,7 +80,11 @@ func (o *Office) missedAtOverride(answer message.Epoch) *known.Site {
 	// The crew has taken over, so its word on the machines stands, and so does any hold that it has placed or lifted since.
 	if maps.Copy(holds, heard.Holds); site.Controls.Change() != knew {
 		maps.DeleteFunc(holds, site.Declaration.Knew)
-		maps.Copy(holds, site.Controls.Holds)
+		for app, reason := range maps.All(site.Controls.Holds) {
+			if heard.Holds[app] != "" || !site.InheritedHold(app) {
+				holds[app] = reason
+			}
+		}
 	}
 	if maps.Copy(duties, recalled(heard).Duties); o.alone() {
 		delete(duties, o.keeper.Seats().Holder(0))

@@ -61,7 +61,7 @@ func (o *Office) refuseOverride() error {
 
 // override declares the new roster. whole says that those in reach hold every record, and bounded that news has the ground's floors for the rest.
 func (o *Office) override(reason string, news known.Value, whole, bounded bool, done func(error)) {
-	news.Site.Override = o.overrideFor(reason)
+	o.noteOverride(news.Site, reason)
 	declaration := keeper.Declaration{Roster: o.census().Working(), News: news}
 	if !whole || o.keeper.Forgotten() {
 		news.Site.Doubt = known.Doubt{Time: max(news.Site.Override.Time, o.keeper.Site().Doubt.Time+1), Nonce: o.loop.Rand().Uint64() | 1}
@@ -121,7 +121,11 @@ func (o *Office) resolveDoubt(answer message.Epoch, done func()) {
 		done()
 		return
 	}
-	o.config.Member.partner.settle()
+	partner := o.config.Member.partner
+	if replaced := answer.Keepers.Number > o.keeper.Site().Newest().Number && answer.Keepers.Controllers.Has(partner.node.Index); !replaced || !partner.mayLead() {
+		partner.settle()
+		o.Review()
+	}
 	apps := map[string]known.App{}
 	for _, floor := range answer.Floors {
 		apps[floor.App] = known.App{Floor: known.Floor{Hooks: floor.Generation}}

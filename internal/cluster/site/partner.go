@@ -69,6 +69,9 @@ func (p *partner) review() {
 	}
 }
 
+// mayLead reports whether the partner may have taken the place, and still have it.
+func (p *partner) mayLead() bool { return p.unheard && (!p.emptied || !p.inReach) }
+
 func (p *partner) settle() {
 	p.unheard = false
 	if settledIn, expected := p.kv.Get(partnerKey); expected && p.life != "" && string(settledIn) != p.life {

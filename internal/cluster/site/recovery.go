@@ -36,6 +36,9 @@ type recovery struct {
 	// marked is the last position of this controller's own that the keepers recorded.
 	marked       known.Position
 	epochRequest epochRequest
+	// outspoken is a later epoch's report, which the partner may have made. A new epoch would
+	// displace the partner's, so it is acted on only once that cannot be leading.
+	outspoken known.Position
 	// stalled is set while the ground is told, with no epoch request, that this leader cannot take office.
 	stalled bool
 	// gathering is set while the keepers that have returned are asked, and for a rest after that.
@@ -87,6 +90,11 @@ func (o *Office) HearFromGround(reported known.Position, wentBack bool) {
 	if wentBack = wentBack && reported.Epoch >= site.Log.Epoch; !wentBack && site.Log.Merge(reported) == site.Log {
 		return
 	}
+	if reported.Epoch > site.Log.Epoch && o.config.Member.partner.mayLead() {
+		o.outspoken = o.outspoken.Merge(reported)
+		o.config.OnNews()
+		return
+	}
 	news := known.Site{Log: reported}
 	if wentBack { // this log may have come as far again by now, and must still begin a new epoch
 		news.Log.Term = max(reported.Term, site.Log.Term+1)
@@ -101,6 +109,10 @@ func (o *Office) HearFromGround(reported known.Position, wentBack bool) {
 }
 
 func (o *Office) review() {
+	if reported := o.outspoken; reported.Epoch != 0 && !o.config.Member.partner.mayLead() {
+		o.outspoken = known.Position{}
+		o.HearFromGround(reported, false)
+	}
 	status := o.group.Status()
 	if o.Established && (o.wentBack() || o.outOfStep() != "" || o.Declared != o.keeper.Site().Declared) {
 		o.become(order.Leader, o.Fence)

@@ -35,7 +35,7 @@ func (l *Ledger) controlsKey(site *Site) string {
 }
 
 func controlsIn(report message.Report) message.Controls {
-	controls := message.Controls{Change: report.Controls, Holds: map[string]string{}, Drained: report.Drained, Retired: report.Retired}
+	controls := message.Controls{Change: report.Controls, Holds: map[string]string{}, Drained: report.Drained, Retired: report.Retired, MayRun: report.MayRun}
 	for _, status := range append([]message.AppStatus{{Hold: report.Hold}}, report.Apps...) {
 		if status.Hold != "" {
 			controls.Holds[status.App] = status.Hold
@@ -150,6 +150,7 @@ func (l *Ledger) giveControls(epoch *message.Epoch, site *Site) {
 		epoch.Gone = heard.Gone
 	}
 	latest := heard.Latest
+	epoch.MayRun = latest.MayRun
 	epoch.Controls, epoch.Holds, epoch.Drained, epoch.Retired, epoch.Earlier = latest.Change, latest.Holds, latest.Drained, latest.Retired, heard.Earlier
 }
 

@@ -14,6 +14,9 @@ func crewKey(site *Site, action message.CrewAction) string {
 }
 
 func (current) auditCrew(u *update, site *Site, actions []message.CrewAction) {
+	if last := u.Report.Body.Override; last.Time != 0 { // it is audited already, and returns as an action once another replaces it
+		u.put(crewKey(site, last.Action()), true)
+	}
 	for _, action := range lastOf(actions, message.MostCrewActions) {
 		// Reports repeat an action until it is confirmed, and an old disk may bring it back after that.
 		key := crewKey(site, action)

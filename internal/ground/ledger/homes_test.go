@@ -66,3 +66,36 @@ func TestAnEpochSaysOnHowManyDisksOfItsOwnAnAppsDataWas(t *testing.T) {
 	d.Hear("a", message.Report{OwnDisks: map[string]int{lt.App: 2}})
 	equal(t, "the disks", offeredFloor(d, 100).Disks, 2)
 }
+
+func TestASiteThatRunsThreeIsNotToldToRetireAMachineThatMayRunAReplica(t *testing.T) {
+	var first message.Bitmap
+	first.Add(0)
+	for _, c := range []struct {
+		version      string
+		down         message.Bitmap
+		off, refused bool
+	}{{"3.0.0", first, false, true}, {"3.0.0", first, true, false}, {"3.0.0", nil, false, false}, {"3.1.0", first, false, false}} {
+		d := lt.New()
+		d.Hear("a", message.Report{Version: c.version, Down: c.down, Homes: map[string]message.Bitmap{lt.App: first}})
+		result := d.Do(ledger.Command{Caller: &lt.Admin, Ask: &api.OneOff{Action: "retire", Targets: lt.On("a"), Machine: new(0), SwitchedOff: c.off}})
+		if (result.Refusal != nil) != c.refused {
+			t.Errorf("%+v: the refusal is %v", c, result.Refusal)
+		}
+	}
+}
+
+func TestAnOverrideIsAuditedOnce(t *testing.T) {
+	d := lt.New()
+	first, second, third := message.Override{Time: 1}, message.Override{Time: 2}, message.Override{Time: 3}
+	d.Hear("a", message.Report{Override: first})
+	d.Hear("a", message.Report{Override: third, Crew: []message.CrewAction{first.Action(), second.Action()}})
+	audited := 0
+	for entry := range d.Audit("", 1<<60) {
+		if entry.Action == "override" {
+			audited++
+		}
+	}
+	if audited != 3 {
+		t.Errorf("%d overrides are audited", audited)
+	}
+}

@@ -47,6 +47,11 @@ func (u *update) ask() Result {
 	}
 	request.ID = max(u.meta.OneOffs, u.meta.RestoreBoundary) + 1
 	request.MayRun = u.rules().mayStillRun(*u.Ask, request)
+	for _, cluster := range clusters {
+		if refusal := u.sites[cluster].refuseTwins(request); refusal != nil {
+			return Result{Refusal: refusal}
+		}
+	}
 	u.meta.OneOffs = request.ID
 	u.saveMeta()
 	u.put(oneOffPrefix+newestFirst(request.ID), OneOff{Request: request, By: u.Caller.Name, Saved: u.Time, Clusters: clusters})
@@ -109,4 +114,15 @@ func (u *update) answer(site *Site, answer message.Answer) {
 
 func (current) mayStillRun(asked api.OneOff, request message.Request) bool {
 	return request.Action == message.Retire && !asked.SwitchedOff
+}
+
+// HeedsMayRun is false of a site that moves a retired machine's replicas at once, whether or not they have stopped.
+func (s *Site) HeedsMayRun() bool { return !s.dropsStaged() }
+
+func (s *Site) refuseTwins(request message.Request) *api.Error {
+	if !request.MayRun || s.HeedsMayRun() || !s.Report.Down.Has(request.Machine) || len(s.Report.DataOn(request.Machine)) == 0 {
+		return nil
+	}
+	return api.Errorf(api.Conflict, "machine %d was out of reach, and may still run its stateful replicas; %s runs a release that would start "+
+		"them again elsewhere at once, so switch the machine off, and repeat this with --switched-off", request.Machine, s.Name)
 }

@@ -15,3 +15,8 @@ type CrewAction struct {
 
 // MostCrewActions bounds those that wait for a Receipt. Past it, the oldest give way to one that counts them.
 const MostCrewActions = 200
+
+// Action is how an override is reported once another has replaced it.
+func (o Override) Action() CrewAction {
+	return CrewAction{ID: uint64(o.Time), Time: o.Time, Action: "override", Detail: o.Reason}
+}

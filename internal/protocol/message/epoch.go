@@ -37,6 +37,7 @@ type Epoch struct {
 	Holds   map[string]string `cbor:"31,keyasint,omitempty"`
 	Drained Bitmap            `cbor:"32,keyasint,omitempty"`
 	Retired Bitmap            `cbor:"33,keyasint,omitempty"`
+	MayRun  Bitmap            `cbor:"621,keyasint,omitempty"`
 	// Controls is the last change to those three that the report knew of.
 	Controls Change   `cbor:"34,keyasint,omitzero"`
 	Calendar Calendar `cbor:"430,keyasint,omitzero"`
@@ -56,10 +57,14 @@ type Controls struct {
 	Holds   map[string]string `cbor:"2,keyasint,omitempty"`
 	Drained Bitmap            `cbor:"3,keyasint,omitempty"`
 	Retired Bitmap            `cbor:"4,keyasint,omitempty"`
+	// MayRun is as in Report.
+	MayRun Bitmap `cbor:"620,keyasint,omitempty"`
 }
 
 // Latest is the controls as last reported.
-func (e Epoch) Latest() Controls { return Controls{e.Controls, e.Holds, e.Drained, e.Retired} }
+func (e Epoch) Latest() Controls {
+	return Controls{e.Controls, e.Holds, e.Drained, e.Retired, e.MayRun}
+}
 
 // Floor bounds what a cluster may have done with an app, and forgotten.
 type Floor struct {

@@ -87,6 +87,8 @@ type Report struct {
 	// RetiredUp and RetiredDown divide Retired, which Down leaves out.
 	RetiredUp   Bitmap `cbor:"202,keyasint,omitempty"`
 	RetiredDown Bitmap `cbor:"203,keyasint,omitempty"`
+	// MayRun has those of Retired that are neither known to have stopped their replicas, nor said to be off.
+	MayRun Bitmap `cbor:"620,keyasint,omitempty"`
 	// Disks are those that are full or filling. MoreDisks counts those that the summary had no room for.
 	Disks     []Disk      `cbor:"340,keyasint,omitempty"`
 	MoreDisks int         `cbor:"341,keyasint,omitempty"`
