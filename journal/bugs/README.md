@@ -744,3 +744,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A refused `rollback --change` was audited as an `apply` of nothing](a-refused-undo-was-audited-as-apply.md)
 - [The Go client's `Pulses` stayed with a dead replica](pulses-stayed-with-a-dead-replica.md)
 - [`audit` and the console hid what a refused request had named](the-audit-hid-what-was-refused.md)
+- [Of several overrides out of contact, only the last was audited](only-the-last-override-is-audited.md)
+- [A replaced computer displaced the one that had taken over](replaced-computer-displaces-the-second.md)
+- [A takeover brought back a lifted hold](takeover-brings-back-a-lifted-hold.md)
