@@ -1,10 +1,15 @@
 package sim
 
 import (
+	"maps"
+	"math"
 	"slices"
+	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/ground"
+	"lodestar/internal/ground/status"
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
 )
@@ -14,6 +19,8 @@ type hotfixes struct {
 	// made keeps each the same at every attempt.
 	made map[*scenario.Op]*api.Hotfix
 	apps map[string]bool
+	// builtOn has the release that each was made from, by cluster.
+	builtOn map[*scenario.Op]map[string]digest.Sum
 	// last has each row's latest fix, which the next one includes.
 	last map[row]savedFix
 }
@@ -26,7 +33,7 @@ type savedFix struct {
 }
 
 func newHotfixes() hotfixes {
-	return hotfixes{made: map[*scenario.Op]*api.Hotfix{}, apps: map[string]bool{}, last: map[row]savedFix{}}
+	return hotfixes{made: map[*scenario.Op]*api.Hotfix{}, apps: map[string]bool{}, builtOn: map[*scenario.Op]map[string]digest.Sum{}, last: map[row]savedFix{}}
 }
 
 // prepareHotfix makes an op's change to the release that each cluster has reported, and uploads those fixes.
@@ -61,6 +68,7 @@ func (r *run) hotfixOf(op *scenario.Op, rows []api.Status) *api.Hotfix {
 		return &api.Hotfix{}
 	}
 	fix := &api.Hotfix{Releases: map[string]digest.Sum{}, Bases: map[string]uint64{}}
+	r.hotfixes.builtOn[op] = map[string]digest.Sum{}
 	for _, status := range rows {
 		var running digest.Sum
 		if status.Observed == nil && slices.Contains(r.scenario.App(op.App).Preinstalled, status.Cluster) {
@@ -74,6 +82,7 @@ func (r *run) hotfixOf(op *scenario.Op, rows []api.Status) *api.Hotfix {
 			base = savedFix{release: running}
 		}
 		release := r.fixOn(op, base.release)
+		r.hotfixes.builtOn[op][status.Cluster] = base.release
 		if fix.Releases[status.Cluster] = release; base.generation != 0 {
 			fix.Bases[status.Cluster] = base.generation
 		}
@@ -83,6 +92,31 @@ func (r *run) hotfixOf(op *scenario.Op, rows []api.Status) *api.Hotfix {
 		fix.Release = r.catalog.Release(op.App, op.Version)
 	}
 	return fix
+}
+
+func asksForBase(err error) bool {
+	return api.KindOf(err) == api.Conflict && strings.Contains(err.Error(), "--built-on")
+}
+
+// nameBases answers that refusal, by looking up the generation of each release that the op's fix was made from.
+func (r *run) nameBases(n *node, op *scenario.Op, refusedID string) {
+	fix, builtOn := *r.hotfixes.made[op], r.hotfixes.builtOn[op]
+	fix.Bases = maps.Clone(fix.Bases)
+	ground.Read(n.ground, administrator, func(v status.View) (*api.Hotfix, error) {
+		for cluster, release := range builtOn {
+			step, found := v.Ledger.StepBefore(cluster, op.App, math.MaxUint64)
+			for ; found && fix.Bases[cluster] == 0; step, found = v.Ledger.StepBefore(cluster, op.App, step.Generation) {
+				if step.Release == release {
+					fix.Bases[cluster] = step.Origin
+				}
+			}
+		}
+		return &fix, nil
+	}, func(named *api.Hotfix, err error) {
+		if id := refusedID + "-built-on"; err == nil && !strings.HasPrefix(r.resubmitted[op], id) {
+			r.hotfixes.made[op], r.resubmitted[op] = named, id
+		}
+	})
 }
 
 func (r *run) fixOn(op *scenario.Op, base digest.Sum) digest.Sum {

@@ -96,6 +96,11 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 				finish(play.Answer{})
 				return
 			}
+			if asksForBase(err) {
+				r.nameBases(n, op, submission.RequestID)
+				finish(play.Answer{})
+				return
+			}
 			r.noteForecasts(op, saved)
 			for _, target := range saved.Clusters {
 				if op.Kind == scenario.Rollback && slices.Contains(r.crewHeld, target.Name) {
