@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/cluster/known"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/platform/knownbug"
@@ -280,4 +281,45 @@ func TestAWaivedGenerationDoesNotStartWithAnothersMigration(t *testing.T) {
 	started := slices.ContainsFunc(s.starts, func(p *program) bool { return p.App == web && p.Generation == 2 })
 	equal(t, "whether the waived generation started", started, false)
 	equal(t, "whether the other required one did", slices.ContainsFunc(s.starts, func(p *program) bool { return p.App == "api" && p.Generation == 2 }), true)
+}
+
+func TestKnownBugOldCodeGetsNoFilesOfALaterCommitThatBeganUnderThree(t *testing.T) {
+	t.Parallel()
+	s := newServed(t)
+	for _, release := range []string{"m1", "m2", "m3"} {
+		s.save(filesOf(model, 0, release), codeFor(release))
+		s.contact()
+	}
+	s.leader().apps[model].Record.Pairing = known.Pairing{} // release 3.0 kept none
+	back := lt.Act(api.Rollback, "a")
+	back.App, back.To = web, 1
+	s.do(ledger.Command{Submit: &ledger.Submit{Submission: back}})
+	s.contact()
+	knownbug.ShowsIf(t, s.running() == "m1 m1 m1" && s.models() == "m2 m2 m2", "the code of commit 1 runs on the Files of commit 2")
+}
+
+func TestKnownBugRequiredCodeThatThreeSavedGetsItsOwnFiles(t *testing.T) {
+	t.Parallel()
+	s := newServed(t)
+	s.save(filesOf(model, 0, "m1"), codeFor("m1"))
+	s.contact()
+	required := codeFor("second")
+	required.Required = true
+	s.save(filesOf(model, 0, "m2"), required)
+	s.save(filesOf(model, 0, "m3"), codeFor("m3"))
+	for _, pair := range s.ground.Site("a").Pairs() {
+		for _, step := range pair.Shipped() {
+			sent := s.ground.Intent(pair, *step)
+			if sent.App == model { // release 3.0 did not make those required
+				if sent.After = 0; sent.Generation == 2 {
+					continue
+				}
+			}
+			s.send(sent)
+			s.build(step.Release)
+		}
+	}
+	s.Run(2 * time.Hour)
+	mixed := slices.ContainsFunc(s.starts, func(p *program) bool { return p.Generation == 2 && p.Spec.Used[model] != releaseOf("m2") })
+	knownbug.ShowsIf(t, mixed, "it ran on another commit's")
 }
