@@ -747,3 +747,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Of several overrides out of contact, only the last was audited](only-the-last-override-is-audited.md)
 - [A replaced computer displaced the one that had taken over](replaced-computer-displaces-the-second.md)
 - [A takeover brought back a lifted hold](takeover-brings-back-a-lifted-hold.md)
+- [Commits from under 3.0 can still mix code and Files](commits-from-three-mix-their-files.md)
