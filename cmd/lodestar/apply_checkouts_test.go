@@ -1,8 +1,11 @@
 package main
 
 import (
+	"bytes"
+	"encoding/json"
 	"encoding/pem"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -10,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"lodestar/api"
@@ -82,20 +86,48 @@ func TestWhatAnInterruptedApplySavedCanBePruned(t *testing.T) {
 	writeApplied(t, dir, "web", onMoon, "")
 	mistake := writeApplied(t, dir, "mistake", onMoon, "")
 	// Through this front, nothing that follows the deploys reaches the ground.
-	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(s.url(0))))
-	proxy.Transport = s.browser().Transport
-	front := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	s.through(func(w http.ResponseWriter, r *http.Request, ground http.Handler) {
 		if r.Method == http.MethodPost && r.URL.Path == "/v1/claims" {
 			r = r.Clone(r.Context()) // the server still has to drain the body of its own
 			r.URL.Path = "/v1/comparisons"
 			r.Body, r.ContentLength = http.NoBody, 0
 		}
-		proxy.ServeHTTP(w, r)
-	}))
-	defer front.Close()
-	authority := write(t, filepath.Join(t.TempDir(), "ca.pem"), string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: front.Certificate().Raw})))
-	s.with("LODESTAR_ADDR="+front.URL, "LODESTAR_CACERT="+authority).run("apply --set s -f "+dir, 2)
+		ground.ServeHTTP(w, r)
+	}).run("apply --set s -f "+dir, 2)
 	s.wants("mistake@moon web@moon")
 	must(0, os.Remove(mistake))
 	s.applies(dir+" --set s --prune", "[{web unchanged 1} {mistake removed 2}]")
+}
+
+// through is the station as its operator reaches it by a proxy.
+func (s *station) through(serve func(w http.ResponseWriter, r *http.Request, ground http.Handler)) *station {
+	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(s.url(0))))
+	proxy.Transport = s.browser().Transport
+	front := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serve(w, r, proxy) }))
+	s.t.Cleanup(front.Close)
+	authority := write(s.t, filepath.Join(s.t.TempDir(), "ca.pem"), string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: front.Certificate().Raw})))
+	return s.with("LODESTAR_ADDR="+front.URL, "LODESTAR_CACERT="+authority)
+}
+
+func TestApplyUploadsAgainWhatTheReplicasHaveForgotten(t *testing.T) {
+	t.Parallel()
+	s, dir := newStation(t), t.TempDir()
+	writeApplied(t, dir, "web", onMoon, "")
+	// As after a restart, the ground forgets who uploaded the release, just before the first save.
+	var restarted, forgotten atomic.Bool
+	s.through(func(w http.ResponseWriter, r *http.Request, ground http.Handler) {
+		body, _ := io.ReadAll(r.Body)
+		saves := r.Method == http.MethodPost && r.URL.Path == "/v1/changes"
+		if saves && !restarted.Swap(true) || strings.HasPrefix(r.URL.Path, "/v1/uploads") {
+			forgotten.Store(saves)
+		}
+		if forgotten.Load() && (saves || bytes.Contains(body, []byte(`"stored":true`))) {
+			w.WriteHeader(http.StatusConflict)
+			_ = json.NewEncoder(w).Encode(api.Errorf(api.Incomplete, "upload it first"))
+			return
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		ground.ServeHTTP(w, r)
+	}).run("apply -f "+dir, 0)
+	s.wants("web@moon")
 }

@@ -155,13 +155,33 @@ func (a *applier) send(ctx context.Context, set apply.Set, changes []*change, re
 		fmt.Fprintf(a.term.err, "This is more than one change can hold, so it is saved as %d, one after another.\n", len(parts))
 	}
 	for _, part := range parts {
-		answer, err := a.client.SaveChange(ctx, api.Change{Members: part, Message: a.message, DryRun: a.dryRun})
+		answer, err := a.savePart(ctx, part, differing, described)
 		if err != nil {
 			return saved, []error{withFile(err, differing)}
 		}
 		saved = append(saved, answer)
 	}
 	return saved, nil
+}
+
+// savePart saves some members as one change. It prepares again those whose upload the ground has lost meanwhile, as by a restart.
+func (a *applier) savePart(ctx context.Context, members []api.Member, changes []*change, described map[string]bool) (api.SavedChange, error) {
+	const rounds = 3
+	for round := 1; ; round++ {
+		saved, err := a.client.SaveChange(ctx, api.Change{Members: members, Message: a.message, DryRun: a.dryRun})
+		if api.KindOf(err) != api.Incomplete || a.dryRun || round == rounds {
+			return saved, err
+		}
+		for i, member := range members {
+			if member.Submission.Action != api.Deploy || api.KindOf(a.client.Renew(ctx, member)) != api.Incomplete {
+				continue
+			}
+			at := slices.IndexFunc(changes, func(c *change) bool { return c.App == member.Submission.App })
+			if members[i], err = a.prepare(ctx, changes[at], described); err != nil {
+				return saved, fmt.Errorf("%s: %w", member.Submission.App, err)
+			}
+		}
+	}
 }
 
 // checkStillClaimed refuses to prune what another set has taken over while the releases were read and uploaded.
