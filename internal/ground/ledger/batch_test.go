@@ -9,6 +9,7 @@ import (
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 // member is a deploy to some clusters, whose needs are described by its change.
@@ -197,4 +198,10 @@ func TestAChangeThatPrunedANeededJobIsNotUndone(t *testing.T) {
 	saved(t, change(d, member(lt.App, 2, onA), ledger.Submit{Submission: api.Submission{Action: api.Remove, App: "schema", Targets: lt.On("a")}}), 2)
 	_, refusal := d.Undoing(lt.Admin, api.Undo{Change: 2}, "")
 	refused(t, ledger.Result{Refusal: refusal}, api.Conflict, "would wait for the job schema")
+}
+
+func TestAChangeIsStoredAsThreeStoredIt(t *testing.T) {
+	t.Parallel()
+	stored := wire.Encode(map[int]any{1: "ann", 2: 7, 4: []map[string]any{{"App": "db", "Generation": 2}}})
+	equal(t, "its bytes", wire.Encode(ledger.SavedBatch{By: "ann", Saved: 7, Members: []ledger.Rollout{{App: "db", Generation: 2}}}), stored)
 }

@@ -56,10 +56,10 @@ func (f *Fleet) draftWaves(app string, input *api.Waves, clusters []string) (*Wa
 	return waves, nil
 }
 
-// Rollout is one generation of an app.
+// Rollout is one generation of an app. SavedBatch stores it under its fields' names, as release 3.0 did.
 type Rollout struct {
-	App        string `cbor:"1,keyasint"`
-	Generation uint64 `cbor:"2,keyasint"`
+	App        string
+	Generation uint64
 }
 
 // WaitingOn lists the rollouts that have a wave waiting for a cluster's report.
