@@ -125,7 +125,7 @@ func (c *Controller) summarize(a *tracked, tally place.Tally, status *message.Ap
 	if !c.keepsLogbook() {
 		return
 	}
-	if status.LastDown != 0 && status.LastDown-a.Record.Outage.To <= outageLife {
+	if status.LastDown != 0 && c.now()-status.LastDown <= outageMemory && status.LastDown-a.Record.Outage.To <= outageLife {
 		status.Outage = a.Record.Outage
 	}
 	sum, streaks := &status.Exits, []message.Exits{}

@@ -43,15 +43,15 @@ func (c *Controller) recordOutage(a *tracked) {
 		return
 	}
 	a.outageEnded = false
-	if now, outage := c.now(), a.outage; outweighs(outage, a.Record.Outage) {
-		c.change(a, func(r *app.Record) { r.LastDown, r.Outage = now, outage })
+	if now, outage, unsure := c.now(), a.outage, !c.node.TimeIsSeconded(); outweighs(outage, a.Record.Outage) {
+		c.change(a, func(r *app.Record) { r.LastDown, r.LastDownUnsure, r.Outage = now, unsure, outage })
 	} else if now-a.Record.LastDown > outageSpacing || now < a.Record.LastDown {
-		c.change(a, func(r *app.Record) { r.LastDown = now })
+		c.change(a, func(r *app.Record) { r.LastDown, r.LastDownUnsure = now, unsure })
 	}
 }
 
 func (c *Controller) lastDown(r *app.Record) int64 {
-	if c.now()-r.LastDown > outageMemory {
+	if c.now()-r.LastDown > outageMemory && !r.LastDownUnsure {
 		return 0
 	}
 	return r.LastDown

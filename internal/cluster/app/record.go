@@ -152,6 +152,8 @@ type Record struct {
 
 	// Forgotten is the newest generation that came here and that the ground may have lost.
 	Forgotten uint64 `cbor:"63,keyasint,omitempty"`
+	// LastDownUnsure is set if no other node had confirmed the clock at LastDown, so that its age cannot be told.
+	LastDownUnsure bool `cbor:"629,keyasint,omitempty"`
 	// LastDown and Outage are as in message.AppStatus.
 	LastDown int64          `cbor:"154,keyasint,omitempty"`
 	Outage   message.Outage `cbor:"340,keyasint,omitzero"`
