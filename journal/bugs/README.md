@@ -750,3 +750,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Commits from under 3.0 can still mix code and Files](commits-from-three-mix-their-files.md)
 - [A pipeline's `apply` failed if a replica restarted between an upload and the save](apply-failed-when-a-replica-forgot-an-upload.md)
 - [The changes that 3.0 had saved lost their apps](changes-of-three-lost-their-apps.md)
+- [An outage under a reset clock raised no alert](outage-under-a-reset-clock.md)
