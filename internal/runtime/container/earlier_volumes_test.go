@@ -182,3 +182,27 @@ func TestAFailedTrysVolumeDoesNotReturnWhenItsPathIsEmptied(t *testing.T) {
 	r.prints(next, app, "rm /data/queue/new", "")
 	r.prints(next, app, "ls /data/queue", "")
 }
+
+func TestTheThirdReleaseCannotStartEmptyOnAVolumeThatHasMoved(t *testing.T) {
+	for from, to := range map[string]string{"/data": "/data/db", "/data/db": "/data"} {
+		t.Run(to, func(t *testing.T) {
+			r, app := newRig(t), spec.App{Stateful: true}
+			first, moved, named := r.withVolume(from, "data/db/README"), r.withVolume(to), r.containers.Path("volumes", "web", url.PathEscape(to[1:]))
+			r.prints(first, app, "echo one > /data/db/rows", "")
+			r.prints(moved, app, "echo two > /data/more", "")
+			r.prints(first, app, "cat /data/db/rows", "one")
+			r.prints(moved, app, "echo $(cat /data/db/rows /data/more)", "one two")
+			_, absent := os.Lstat(named)
+			if _, err := os.Stat(named); err == nil || absent != nil {
+				t.Errorf("after a move to %s, release 3.0 would mount a directory that lacks the rows", to)
+			}
+			for _, entry := range must(os.ReadDir(filepath.Dir(named))) {
+				if entry.IsDir() { // as when the data is set aside
+					must(0, os.RemoveAll(filepath.Join(filepath.Dir(named), entry.Name())))
+				}
+			}
+			r.prints(moved, app, "touch "+to+"/new", "")
+			must(os.Stat(filepath.Join(named, "new")))
+		})
+	}
+}

@@ -43,14 +43,17 @@ func (l *launcher) imageVolumes(launch process.Launch, config oci.ImageConfig, r
 		}
 		dir := url.PathEscape(target[1:])
 		if launch.Spec.Stateful {
-			volumes = append(volumes, imageVolume{target: target, dir: l.Path("volumes", launch.App, dir)})
+			usual := imageVolume{target: target, dir: l.Path("volumes", launch.App, dir)}
+			volumes = append(volumes, imageVolume{target: target, dir: usual.keptDir()})
 		} else if _, err := inImage(root, target); err != nil {
 			volumes = append(volumes, imageVolume{target: target, dir: filepath.Join(l.bundle(launch.ID), "volumes", dir)})
 		}
 	}
 	if launch.Spec.Stateful {
 		kept, parts := l.keptParts(launch)
-		return withEarlier(volumes, withoutFailed(launch.Instance, volumes, kept), root, withoutFailed(launch.Instance, volumes, parts)...)
+		all, err := withEarlier(volumes, withoutFailed(launch.Instance, volumes, kept), root, withoutFailed(launch.Instance, volumes, parts)...)
+		nameWrappers(all, volumes)
+		return all, err
 	}
 	return volumes, nil
 }
@@ -75,6 +78,9 @@ func inImage(root, target string) (string, error) {
 // seedVolumes gives each new volume what the image has there, as Docker does.
 func (l *launcher) seedVolumes(launch process.Launch, image unpacked, volumes []imageVolume, runAs user) error {
 	for _, volume := range volumes {
+		if err := l.tendMovedLink(volume); err != nil {
+			return err
+		}
 		if volume.inner != "" && !slices.Contains(l.notedPaths(launch.App, partPrefix), volume.target) {
 			if err := cmp.Or(l.notePath(launch.App, partPrefix, volume.target), l.sync(filepath.Dir(volume.dir))); err != nil {
 				return err
