@@ -2,10 +2,12 @@ package container
 
 import (
 	"errors"
+	"os"
 	"testing"
 
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/platform/knownbug"
+	"lodestar/internal/protocol/spec"
 )
 
 func TestKnownBugAnAdministratorsNewDirectoryIsNotTakenForAnOldVolume(t *testing.T) {
@@ -34,4 +36,13 @@ func TestKnownBugAMachineThatMissedARollbackLeavesOutTheFailedImagesVolume(t *te
 	run.noteMaker(2)
 	late := agent.Instance{Generation: 3, Rollback: true, Good: true} // UndoesFailure has ended with the rollout
 	knownbug.ShowsIf(t, len(withoutFailed(late, nil, []imageVolume{run})) > 0, "the good image has it")
+}
+
+// Release 3.0 mounts only what the image declares, and no link can make that fail.
+func TestKnownBugTheThirdReleaseCannotStartWithoutADroppedVolume(t *testing.T) {
+	r, app := newRig(t), spec.App{Stateful: true}
+	r.prints(r.withVolume("/data"), app, "echo one > /data/rows", "")
+	r.prints(r.withVolume("/logs"), app, "cat /data/rows", "one")
+	_, err := os.Stat(r.containers.Path("volumes", "web", "logs"))
+	knownbug.ShowsIf(t, err == nil, "it would start without /data")
 }
