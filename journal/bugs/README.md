@@ -751,3 +751,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A pipeline's `apply` failed if a replica restarted between an upload and the save](apply-failed-when-a-replica-forgot-an-upload.md)
 - [The changes that 3.0 had saved lost their apps](changes-of-three-lost-their-apps.md)
 - [An outage under a reset clock raised no alert](outage-under-a-reset-clock.md)
+- [A container whose volume had moved started empty on a site that went back to 3.0](moved-volume-is-empty-under-three.md)
