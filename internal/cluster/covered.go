@@ -24,6 +24,18 @@ func (c *Controller) covered(a *tracked, job *order.Version) known.Covered {
 	})
 }
 
+// redatedRun is the last run without the date that it got from a fast clock, if others have shown that. It must be recorded
+// while it is far ahead, since it would be believed again as that date came near.
+func (c *Controller) redatedRun(a *tracked, job *order.Version) (run known.Run, refuted bool) {
+	run = a.Known.Run
+	if runsOf(a).Count == 0 || run.Covered.Schedule != job.Spec.Schedule || c.covered(a, job) == run.Covered {
+		return run, false
+	}
+	run.Declared, run.Number = max(run.Declared, c.keeper.Site().Declared), run.Number+1
+	run.Covered, run.Runs.Last = c.covered(a, job), min(run.Runs.Last, c.now())
+	return run, true
+}
+
 // nextUncovered is the first time of a job's schedule after another that has had no run, or zero.
 func nextUncovered(job *order.Version, covered known.Covered, after time.Time) time.Time {
 	for {

@@ -23,7 +23,9 @@ const clockDoubt = time.Hour
 // runIfDue reports whether it has claimed a run for a slot.
 func (c *Controller) runIfDue(a *tracked, job *order.Version, s *place.Slot) bool {
 	free := !s.Hook.State.Open() && !c.controls.holds(a.Name)
-	if c.mayHaveSkipped(a, job) {
+	if run, refuted := c.redatedRun(a, job); refuted {
+		c.recordValue(a, known.App{Run: run}, func() {})
+	} else if c.mayHaveSkipped(a, job) {
 		c.endRun(a, c.nextRun(a, job, s), message.RunUnknown, "it may have been skipped: it fell due while the cluster's record was lost or out of reach", nil)
 	} else if free && c.due(a, job) && c.view(a).NeedsUp(job.Spec) {
 		c.recordValue(a, known.App{Run: c.nextRun(a, job, s)}, func() {})
@@ -104,6 +106,10 @@ func (c *Controller) due(a *tracked, job *order.Version) bool {
 	if givenUp := time.Unix(c.givenUpAt(), 0); givenUp.After(since) {
 		since = givenUp
 	}
+	// The ground may have heard of a later run than is remembered here.
+	if heard := time.Unix(a.Known.Floor.Attended, 0); heard.After(since) && !heard.After(now.Add(time.Minute)) {
+		since = heard
+	}
 	passed := func(since time.Time, late int64) bool {
 		next := nextUncovered(job, c.covered(a, job), since)
 		return !next.IsZero() && c.reached(next.Unix()+late)
@@ -119,7 +125,10 @@ func (c *Controller) due(a *tracked, job *order.Version) bool {
 // If a later time is due, its run makes up for that.
 func (c *Controller) mayHaveSkipped(a *tracked, job *order.Version) bool {
 	givenUp, since := c.givenUpAt(), max(runsOf(a).Last, a.Record.Scheduled)
-	if since == 0 || givenUp <= since || givenUp > c.now() {
+	if floor := a.Known.Floor; floor.Attended != 0 && runsOf(a).Count == 0 && a.Record.ScheduledBy <= floor.Settled { // it began anew after a loss
+		givenUp, since = max(givenUp, since), min(since, floor.Attended)
+	}
+	if since = max(since, a.Known.Floor.Attended); since == 0 || givenUp <= since || givenUp > c.now() {
 		return false
 	}
 	next := nextUncovered(job, c.covered(a, job), time.Unix(since, 0))

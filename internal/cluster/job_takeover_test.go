@@ -51,17 +51,73 @@ func TestATakeoverUnderASlowClockRepeatsNoRun(t *testing.T) {
 	equal(t, "the runs on the next", len(s.runs), 2)
 }
 
-func TestKnownBugARestartAfterATakeoverUnderASlowClockRepeatsNoRun(t *testing.T) {
-	t.Parallel()
+func restartedAfterASlowTakeover(t *testing.T, groundHeard bool) *rig {
 	s := siteWhoseStandbyMissedARun(t)
-	second := s.controllers[1]
+	second, reported := s.controllers[1], s.status().Runs.Last*int64(oneIf(groundHeard))
 	second.Skew(-2 * time.Hour)
 	s.standbyTakesOver()
 	second.Kill()
 	second.Skew(0)
 	second.Start()
 	s.Run(10 * time.Minute)
-	s.answerOverride(message.Floor{Generation: 1, Reported: 1, Settled: 1})
+	s.answerOverride(message.Floor{Generation: 1, Reported: 1, Settled: 1, Attended: reported})
 	s.Run(12 * time.Hour)
+	return s
+}
+
+func TestARestartAfterATakeoverUnderASlowClockRepeatsNoReportedRun(t *testing.T) {
+	t.Parallel()
+	s := restartedAfterASlowTakeover(t, true)
+	equal(t, "the runs on that day", len(s.runs), 1)
+	s.Run(12 * time.Hour)
+	equal(t, "the runs on the next", len(s.runs), 2)
+}
+
+func TestKnownBugARestartAfterATakeoverUnderASlowClockRepeatsNoUnreportedRun(t *testing.T) {
+	t.Parallel()
+	s := restartedAfterASlowTakeover(t, false)
 	knownbug.ShowsIf(t, len(s.runs) == 2, "the run of 02:00 was repeated")
+}
+
+func TestARunThatFellDueWhileEveryDiskWasLostIsNamed(t *testing.T) {
+	t.Parallel()
+	for _, missed := range []bool{false, true} {
+		s, daily := newSite(t, 1, 3), job(1, "0 9 * * *")
+		s.install(daily)
+		attended := s.leader().now()
+		if s.powerCut(); missed {
+			s.Run(10 * time.Hour)
+		}
+		for _, m := range s.members {
+			m.wipe()
+		}
+		s.startAll()
+		s.answer(message.Floor{Generation: 1, Reported: 1, Settled: 1, Attended: attended})
+		s.install(daily)
+		s.Run(time.Hour)
+		runs := s.status().Runs
+		equal(t, "that a run is called unknown", runs.State == message.RunUnknown && runs.Failures == 1, missed)
+		equal(t, "the runs", len(s.runs), 0)
+		s.Run(24 * time.Hour)
+		equal(t, "the runs a day later", len(s.runs), 1)
+	}
+}
+
+func TestAJobRunsAtItsTimeOnceAFastClockIsShownWrong(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 3)
+	s.install(job(1, "0 9 * * *"))
+	for _, skew := range []time.Duration{8 * time.Hour, 0} {
+		for _, c := range s.controllers {
+			c.Skew(skew)
+		}
+		s.Run(90 * time.Minute)
+	}
+	equal(t, "the early runs", len(s.runs), 1)
+	c := s.leader().Controller
+	c.node = corrected{c.node, 0}
+	s.Run(8*time.Hour + 55*time.Minute - s.Now())
+	equal(t, "the runs before its time", len(s.runs), 1)
+	s.Run(12 * time.Hour)
+	equal(t, "the runs after it", len(s.runs), 2)
 }

@@ -6,6 +6,6 @@
 
 **Fix.** A controller also counts the time since it learned of the override, and dates it by the present clock (`givenUpAt`).
 
-**Cost.** That count is only in memory. A controller that restarts between a slow clock's override and its correction can still repeat the run. A run that was made under a clock less than an hour fast still counts for the times that it read.
+**Cost.** That count is only in memory. A controller that restarts between a slow clock's override and its correction can still repeat a run that was never reported. The ground's answer names the last that was. A run that was made under a clock less than an hour fast still counts for the times that it read.
 
 **Test.** `TestATakeoverUnderASlowClockRepeatsNoRun` and `TestAJobKeepsItsScheduleAfterATakeoverUnderAFastClock`.

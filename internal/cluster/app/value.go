@@ -78,7 +78,7 @@ func (r *Record) WithHomes(value known.App, site known.Site) known.App {
 
 // Declared is what the ground's floor says of an app, in its answer with some epoch.
 func Declared(floor message.Floor, epoch uint64) known.App {
-	news := known.App{Floor: known.Floor{Generation: floor.Generation, Settled: floor.Settled}, Purge: floor.Purge}
+	news := known.App{Floor: known.Floor{Generation: floor.Generation, Settled: floor.Settled, Attended: floor.Attended}, Purge: floor.Purge}
 	if floor.PurgedAt != 0 {
 		news.PurgedAt = known.PurgedAt{Generation: floor.Purge, Time: floor.PurgedAt * 1000}
 	}

@@ -209,6 +209,8 @@ type Floor struct {
 	// Failure is the outcome of Settled, or of an earlier one, if that failed. It must not pass when it begins again.
 	Failure message.Outcome `cbor:"140,keyasint,omitzero"`
 	Vacated Vacated         `cbor:"280,keyasint,omitzero"`
+	// Attended is as in message.Floor.
+	Attended int64 `cbor:"700,keyasint,omitempty"`
 }
 
 // Vacated is message.Floor.Vacated, Homes and Disks, as the ground gave them with an epoch.
@@ -233,7 +235,7 @@ func (f Floor) merge(o Floor) Floor {
 	})
 	return Floor{
 		Generation: max(f.Generation, o.Generation), Settled: max(f.Settled, o.Settled), Hooks: max(f.Hooks, o.Hooks), Failure: failure,
-		Vacated: later(f.Vacated, o.Vacated, Vacated.compare),
+		Vacated: later(f.Vacated, o.Vacated, Vacated.compare), Attended: max(f.Attended, o.Attended),
 	}
 }
 

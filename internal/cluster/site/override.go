@@ -128,7 +128,7 @@ func (o *Office) resolveDoubt(answer message.Epoch, done func()) {
 	}
 	apps := map[string]known.App{}
 	for _, floor := range answer.Floors {
-		apps[floor.App] = known.App{Floor: known.Floor{Hooks: floor.Generation}}
+		apps[floor.App] = known.App{Floor: known.Floor{Hooks: floor.Generation, Attended: floor.Attended}}
 	}
 	o.addForgotten(apps, answer)
 	site := o.missedControls(answer)

@@ -93,11 +93,23 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 		for step := range l.past(pair) {
 			if step.Generation <= floor.Settled && step.Settled() && step.Outcome.State != message.Superseded {
 				epoch.Floors[i] = settledBy(epoch.Floors[i], step, epoch.Public)
+				epoch.Floors[i].Attended = attended(pair, floor.Good, step)
 				break
 			}
 		}
 	}
 	return epoch
+}
+
+// attended is message.Floor.Attended.
+func attended(pair *Pair, good *message.Intent, settled Step) int64 {
+	switch {
+	case pair.Shown != nil && pair.Shown.Status.Runs.Count > 0:
+		return pair.Shown.Status.Runs.Last
+	case good != nil && good.Spec.Schedule != "":
+		return settled.Outcome.Time
+	}
+	return 0
 }
 
 // settledBy gives a floor its last settled step. The words of a failure are not for relays to read.

@@ -99,3 +99,12 @@ func TestAnOverrideIsAuditedOnce(t *testing.T) {
 		t.Errorf("%d overrides are audited", audited)
 	}
 }
+
+func TestAnEpochSaysWhenAJobLastRan(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	outcomes := []message.Outcome{{Generation: 1, State: message.Running}}
+	d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running, Outcomes: outcomes, Runs: message.Runs{Count: 3, Last: 77}}}})
+	equal(t, "its last run", offeredFloor(d, 100).Attended, 77)
+}

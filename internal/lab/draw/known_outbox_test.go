@@ -14,7 +14,6 @@ func TestKnownBugAClusterGetsBackItsNewestCrateFromTheGround(t *testing.T) {
 	showsOutboxBug(t, "21001261")
 }
 
-
 func showsOutboxBug(t *testing.T, seed string) {
 	t.Helper()
 	saved, err := draw.Load("testdata/known/" + seed)

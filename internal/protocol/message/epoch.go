@@ -90,6 +90,8 @@ type Floor struct {
 	Homes int `cbor:"380,keyasint,omitempty"`
 	// Disks is as last reported in Report.OwnDisks.
 	Disks int `cbor:"470,keyasint,omitempty"`
+	// Attended is for a scheduled job: when its last reported run began, or else when Settled did settle, in Unix seconds.
+	Attended int64 `cbor:"700,keyasint,omitempty"`
 	// A relay is also told how Settled ended, and its Intent.Hash. A cluster is told only of a failure.
 	Cause  Cause        `cbor:"140,keyasint,omitempty"`
 	State  State        `cbor:"80,keyasint,omitempty"`
