@@ -752,3 +752,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The changes that 3.0 had saved lost their apps](changes-of-three-lost-their-apps.md)
 - [An outage under a reset clock raised no alert](outage-under-a-reset-clock.md)
 - [A container whose volume had moved started empty on a site that went back to 3.0](moved-volume-is-empty-under-three.md)
+- [A run under a fast clock was believed again as its date came near](a-fast-clocks-run-was-believed-again.md)
+- [A scheduled run was skipped in silence after a loss of disks](a-run-was-skipped-in-silence-after-a-loss.md)
