@@ -15,7 +15,7 @@ import (
 // should be sent again, since another of that group has been replaced since.
 func noteReverted(book *ledger.Ledger, pair *ledger.Pair, halted bool, difference *api.Difference) (again bool) {
 	step := pair.Newest()
-	if !book.AwaitsMending(pair, step) && (!halted || !step.Queued || pair.Begun(step)) {
+	if !book.AwaitsMending(pair, step) && (!halted || !book.AwaitsWave(pair, step)) {
 		return false
 	}
 	if difference.RevertedWith == nil {

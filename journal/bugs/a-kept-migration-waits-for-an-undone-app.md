@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestTheNextCommitFreesAMigrationWhoseUndoIsUnreported`.
+
+**The fix's tester** freed another team's migration that way. It now takes the right to deploy the job (`TestATeamRevivesNoMigrationThatItMayNotDeploy`).

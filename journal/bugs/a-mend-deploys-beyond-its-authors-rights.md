@@ -9,3 +9,5 @@
 **Cost.** Another team's app waits for its own next `apply`, as in 3.0.
 
 **Tests.** `TestAMendSendsAgainOnlyWhatItsAuthorCould`.
+
+**The fix's tester** saw `wait` for such a mend go on. A failed need now halts it with no further report (`TestAMendIsHaltedAtOnceByAPartnerThatItMayNotSendAgain`).

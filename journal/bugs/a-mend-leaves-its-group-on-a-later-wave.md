@@ -4,8 +4,8 @@
 
 **Cause.** A partner that the mend sent again to the canary counted as replaced on every cluster. `wait --change` left it out likewise.
 
-**Fix.** Both ask about each cluster.
+**Fix.** Both ask about each cluster. And the partner is sent again wherever it waits for the mended app's wave, so that an undo of the mend takes both back there too.
 
 **Cost.** None.
 
-**Tests.** `TestAMendKeepsItsPlaceOnAWaveThatItsPartnerHasOpened`.
+**Tests.** `TestAMendKeepsItsPlaceOnAWaveThatItsPartnerHasOpened`, `TestARevertedAppIsSentAgainWhereItWaitsForItsPartnersWave`.

@@ -116,7 +116,7 @@ func (l *Ledger) resubmission(origin Generation, reverted *Pair, change uint64) 
 	deploy, own := &submit.Submission, origin.Waves.Of(reverted.Cluster)
 	for _, cluster := range origin.Clusters {
 		pair := l.Pair(cluster, reverted.App)
-		if pair == nil || cluster != reverted.Cluster && (origin.Waves.Of(cluster) <= own || !pair.haltedAt(origin.Number)) {
+		if pair == nil || cluster != reverted.Cluster && (origin.Waves.Of(cluster) <= own || !l.haltedAt(pair, origin.Number)) {
 			continue
 		}
 		step := pair.Newest()
@@ -135,10 +135,21 @@ func (l *Ledger) resubmission(origin Generation, reverted *Pair, change uint64) 
 	return submit
 }
 
-// haltedAt reports whether the newest step is of a generation, and waits for nothing but its wave.
-func (p *Pair) haltedAt(generation uint64) bool {
-	step := p.Newest()
-	return step.Generation == generation && step.Queued && !step.Paused && !p.Begun(step)
+// haltedAt reports whether a pair's newest step is of a generation, and waits for nothing but a wave.
+func (l *Ledger) haltedAt(pair *Pair, generation uint64) bool {
+	step := pair.Newest()
+	return step.Generation == generation && !step.Paused && l.AwaitsWave(pair, step)
+}
+
+// AwaitsWave reports whether a step has not begun, since its wave has not opened, or that of another app of its group.
+func (l *Ledger) AwaitsWave(pair *Pair, step Step) bool {
+	shut := step.Queued
+	for app, member := range step.Ties.Group {
+		if other := l.Pair(pair.Cluster, app); other != nil && other.step(member) != nil {
+			shut = shut || other.step(member).Queued && other.Newest().Queued
+		}
+	}
+	return shut && !pair.Begun(step)
 }
 
 // successors are the later deploys that have taken places in the group of a pair's newest step.

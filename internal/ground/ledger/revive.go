@@ -8,6 +8,7 @@ import (
 )
 
 // A commit may want a waiting generation that would otherwise never run. That is revised, and not saved again, since it may have begun unreported.
+// Only someone who may deploy its app can have that done.
 
 // adoptJobs follows a deploy of a change. A job that it awaits, as its files describe that, may still wait for
 // apps that have been taken back since. The deploy takes their place in the job's group.
@@ -25,7 +26,7 @@ func (u *update) adoptJobs(app string, generation Generation, batch membership) 
 				other := u.Pair(cluster, partner)
 				return other != nil && !batch.changes(other) && other.tookBack(member)
 			})
-			if len(group) < len(job.Ties.Group) && u.OriginOf(cluster, name, job).Spec.RunsOnce() {
+			if len(group) < len(job.Ties.Group) && u.OriginOf(cluster, name, job).Spec.RunsOnce() && u.Caller.May(api.Deployer, name, cluster) {
 				u.reviseUnderPause(pair.clone(), job.Generation, func(step *Step) { step.Ties.Group = group.AtLeast(spec.Needs{app: generation.Number}) })
 			}
 		}
@@ -41,7 +42,7 @@ func (p *Pair) tookBack(generation uint64) bool {
 // keepEarlierFiles is for Files whose newest step no longer suits a user, since its code now lacks that commit. If the
 // step before was deployed for that code and still waits, it becomes required. releaseFiles undoes that.
 func (u *update) keepEarlierFiles(files *Pair, user string, lacks spec.Generations) {
-	if len(files.Steps) < 2 {
+	if len(files.Steps) < 2 || !u.Caller.May(api.Deployer, files.App, files.Cluster) {
 		return
 	}
 	later, own := files.Newest(), files.Steps[len(files.Steps)-2]

@@ -149,3 +149,45 @@ func TestACancellationIsNotHaltedByThePartnerOfWhatHasRun(t *testing.T) {
 	d.Hear("a", message.Report{Apps: []message.AppStatus{ranFirst(lt.App, message.Running, 0), ranFirst("web", message.Failed, message.ByCrew)}})
 	expectHalted(t, d, lt.App, "a", false)
 }
+
+func TestARevertedAppIsSentAgainWhereItWaitsForItsPartnersWave(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	for version := 1; version <= 2; version++ {
+		commitAs(t, d, lt.Admin, waved("db", version), waved("web", version, "db"))
+	}
+	d.Hear("a", message.Report{Apps: []message.AppStatus{ranFirst("db", message.Running, 0), ranFirst("web", 0, 0)}})
+	d.Hear("a", message.Report{Apps: []message.AppStatus{ranFirst("db", message.Failed, message.WithGroup), ranFirst("web", message.Failed, message.InRollout)}})
+	commitAs(t, d, lt.Admin, waved("web", 3, "db"))
+	if db := d.Pair("b", "db").Newest(); db.Generation != 3 || !db.Queued {
+		t.Errorf("the later wave has generation %d, which waits for its canary: %v", db.Generation, db.Queued)
+	}
+}
+
+var webTeam = api.Caller{Name: "team", Grants: []api.Grant{{Role: api.Deployer, Apps: []string{"web"}}, {Role: api.Viewer}}}
+
+func TestAMendIsHaltedAtOnceByAPartnerThatItMayNotSendAgain(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	for version := 1; version <= 2; version++ {
+		commitAs(t, d, lt.Admin, onCanary(waved("db", version)), onCanary(waved("web", version, "db")))
+	}
+	d.Hear("a", message.Report{Apps: []message.AppStatus{ranFirst("db", message.Failed, message.WithGroup), ranFirst("web", message.Failed, message.InRollout)}})
+	commitAs(t, d, webTeam, onCanary(waved("web", 3, "db")))
+	expectHalted(t, d, "web", "a", true)
+}
+
+func TestATeamRevivesNoMigrationThatItMayNotDeploy(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	for version := 1; version <= 2; version++ {
+		job := onCanary(waved("schema", version))
+		job.Submission.Spec.Job = true
+		commitAs(t, d, lt.Admin, job, onCanary(waved(lt.App, version, "schema")))
+	}
+	d.Submit(lt.Act(api.Rollback, "a"))
+	commitAs(t, d, webTeam, onCanary(waved("web", 1, "schema")))
+	if group := d.Pair("a", "schema").Newest().Ties.Group; group[lt.App] != 2 {
+		t.Errorf("its group is %v", group)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"lodestar/api"
@@ -58,7 +59,8 @@ func (v View) obstacleOf(pair *ledger.Pair, step ledger.Step, app spec.App) (lon
 		longest = obstacle{reason: "on carried media", until: api.Unix(pair.CarriedUntil)}
 	}
 	need := v.needsOf(pair, app)
-	need.halted = false // what it needs may be the next thing to be deployed, so only a report halts it
+	// What it needs may be the next thing to be deployed, so only a report, or a failure, halts it.
+	need.halted = strings.HasSuffix(need.reason, api.FailedPartner)
 	longest = longest.or(need).or(v.groupWait(pair, step))
 	for i, required := range requiredBefore(pair, step) {
 		longest = longest.or(v.behind(pair, required, i == 0))
