@@ -58,6 +58,15 @@ func (s served) undo(change uint64, abandon bool) {
 	s.do(ledger.Command{Batch: &batch})
 }
 
+func (s served) prune(apps ...string) {
+	s.t.Helper()
+	var batch ledger.Batch
+	for _, app := range apps {
+		batch.Submits = append(batch.Submits, ledger.Submit{Submission: api.Submission{Action: api.Remove, App: app, Targets: lt.On("a")}})
+	}
+	s.do(ledger.Command{Batch: &batch})
+}
+
 // deliver sends all that waits, and lets it run unheard.
 func (s served) deliver() {
 	for _, pair := range s.ground.Site("a").Pairs() {
@@ -236,9 +245,7 @@ func TestAPrunedAppReturnsFromAnUndoOnlyWhileItsUserNeedsIt(t *testing.T) {
 		s.save(unhooked(intent(0, "1")), front)
 		s.contact()
 		s.save(named("front", unhooked(intent(0, "f2", user))))
-		removal := lt.Act(api.Remove, "a")
-		removal.App = web
-		s.do(ledger.Command{Batch: &ledger.Batch{Submits: []ledger.Submit{{Submission: removal}}}})
+		s.prune(web)
 		s.deliver()
 		again := s.save(unhooked(intent(0, "3")))
 		s.deliver()
@@ -322,4 +329,55 @@ func TestKnownBugRequiredCodeThatThreeSavedGetsItsOwnFiles(t *testing.T) {
 	s.Run(2 * time.Hour)
 	mixed := slices.ContainsFunc(s.starts, func(p *program) bool { return p.Generation == 2 && p.Spec.Used[model] != releaseOf("m2") })
 	knownbug.ShowsIf(t, mixed, "it ran on another commit's")
+}
+
+func TestTheUndoOfAWaitingRevertLetsItsCommitRun(t *testing.T) {
+	t.Parallel()
+	s := newServed(t)
+	s.save(filesOf(model, 0, "m1"), codeFor("old"))
+	s.contact()
+	s.save(filesOf(model, 0, "m2"), codeFor("new"))
+	s.undo(s.save(codeFor("old")), false)
+	s.contact()
+	equal(t, "what runs", s.running()+", "+s.models(), "new new new, m2 m2 m2")
+}
+
+func TestTheUndoOfALaterUserStrandsNoMigration(t *testing.T) {
+	t.Parallel()
+	for _, pruned := range []bool{false, true} {
+		s := newServed(t)
+		migration, code := migrated(1)
+		s.save(migration, named("api", code), named("later", code), code)
+		s.contact()
+		migration, code = migrated(2)
+		if pruned {
+			s.save(migration, named("api", code), code)
+			s.prune("api")
+		} else {
+			s.undo(s.save(migration, code), false)
+		}
+		if s.undo(s.save(named("later", code)), false); !pruned {
+			s.do(ledger.Command{Submit: &ledger.Submit{Submission: api.Submission{Action: api.Rollback, App: web, Targets: lt.On("a"), To: 2}}})
+		}
+		s.contact()
+		equal(t, "what runs", s.running(), "2 2 2")
+	}
+}
+
+func TestAnUndoPrunesAChainAgain(t *testing.T) {
+	t.Parallel()
+	s, chain := newServed(t), func(release string) []message.Intent {
+		middle := named("middle", unhooked(intent(0, release)))
+		middle.Spec.Needs = spec.Needs{web: 0}
+		return []message.Intent{unhooked(intent(0, release)), middle}
+	}
+	front := named("front", unhooked(intent(0, "f1")))
+	front.Spec.Needs = spec.Needs{"middle": 0}
+	s.save(append(chain("1"), front)...)
+	s.contact()
+	s.save(named("front", unhooked(intent(0, "f2"))))
+	s.prune("middle", web)
+	s.undo(s.save(chain("3")...), false)
+	s.contact()
+	equal(t, "the state of its last app", s.statusOf(web).State, message.Removed)
 }

@@ -11,3 +11,5 @@
 **Tests.** `TestTheNextCommitFreesAMigrationWhoseUndoIsUnreported`.
 
 **The fix's tester** freed another team's migration that way. It now takes the right to deploy the job (`TestATeamRevivesNoMigrationThatItMayNotDeploy`).
+
+The same tester undid the later commit, and the migration then waited for that. A pruned app no longer gives up its place, and a rollback to the first commit takes its place back. So does the undo of a waiting revert, which had always hung (`TestTheUndoOfALaterUserStrandsNoMigration`, `TestTheUndoOfAWaitingRevertLetsItsCommitRun`).

@@ -10,4 +10,4 @@
 
 **Tests.** `TestAMendSendsAgainOnlyWhatItsAuthorCould`.
 
-**The fix's tester** saw `wait` for such a mend go on. A failed need now halts it with no further report (`TestAMendIsHaltedAtOnceByAPartnerThatItMayNotSendAgain`).
+**The fix's tester** saw `wait` for such a mend go on, and its partner stay when it failed. A failed need now halts it with no further report, and the partner joins it once that is sent again (`TestAMendIsHaltedAtOnceByAPartnerThatItMayNotSendAgain`).

@@ -188,7 +188,9 @@ func (l *Ledger) ties(pair *Pair, submit Submit, lacks spec.Generations) (ties m
 		// The same Files still suit no earlier code, though their own has failed.
 		again := tied.Release == submit.Submission.ReleaseFor(pair.Cluster) && other.turnedBack(partner) &&
 			slices.Contains(l.OriginOf(pair.Cluster, app, partner).Spec.Uses, pair.App)
-		if partner.Ties.Group[pair.App] != 0 && (again || l.staysTied(pair, tied, other)) {
+		// A mend whose author could not send this app again has waited for it.
+		mends := partner.Action == api.Deploy && other.waitingTies().Awaits[pair.App] == tied.Generation && pair.RevertedWithGroup(tied)
+		if mends || partner.Ties.Group[pair.App] != 0 && (again || l.staysTied(pair, tied, other)) {
 			ties.Group = ties.Group.AtLeast(spec.Needs{app: cmp.Or(partner.Origin, partner.Generation)})
 		}
 	}

@@ -35,7 +35,7 @@ func (l *Ledger) checkPruned(caller api.Caller, submits []Submit) *api.Error {
 // userOf names an app whose newest generation on a cluster needs another, if any does.
 func (l *Ledger) userOf(cluster, app string) string {
 	for _, other := range l.sites[cluster].Pairs() {
-		if !other.Newest().Needs {
+		if !other.Newest().Needs || len(other.Newest().Ties.WhileNeededBy) > 0 { // that one is about to be pruned again
 			continue
 		}
 		origin, _ := l.Generation(other.App, other.Newest().Origin)

@@ -157,7 +157,7 @@ func (l *Ledger) Stranded(pair *Pair) (apps []string, stranded, sure bool) {
 		}
 		newest := other.Newest()
 		switch {
-		case !other.tookBack(member), newest.Removes() && !newest.Ties.Undoes:
+		case !other.tookBack(member):
 			continue
 		case !newest.Removes():
 			apps = append(apps, app)

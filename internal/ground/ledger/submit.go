@@ -351,6 +351,7 @@ func (u *update) save(submit Submit, draft Draft) {
 		}
 	}
 	u.withdraw(app, draft.Generation)
+	u.restoreTies(app.Name, draft.Generation)
 	u.reviveInterims(app.Name, draft.Generation)
 	u.guard(submission, draft.Generation)
 	u.noteLargest(largestGuess{App: app.Name, Generation: app.Newest, Files: submit.Largest})

@@ -175,6 +175,10 @@ func TestAMendIsHaltedAtOnceByAPartnerThatItMayNotSendAgain(t *testing.T) {
 	d.Hear("a", message.Report{Apps: []message.AppStatus{ranFirst("db", message.Failed, message.WithGroup), ranFirst("web", message.Failed, message.InRollout)}})
 	commitAs(t, d, webTeam, onCanary(waved("web", 3, "db")))
 	expectHalted(t, d, "web", "a", true)
+	commitAs(t, d, lt.Admin, onCanary(waved("db", 2)))
+	if group := d.Pair("a", "db").Newest().Ties.Group; group["web"] != 3 {
+		t.Errorf("once it is sent again, its group is %v", group)
+	}
 }
 
 func TestATeamRevivesNoMigrationThatItMayNotDeploy(t *testing.T) {
