@@ -64,7 +64,7 @@ func (g *Ground) Account(done func(api.Replica, error)) {
 		}
 		account := g.Health()
 		account.Clock = api.Unix(g.config.Node.Now().Unix())
-		account.Notice, account.Copy = g.AwaitsAdmin(), g.copyOf(g.number())
+		account.Notice, account.Copy = g.notice(), g.copyOf(g.number())
 		if account.Applied = g.group.Status().Applied; digest != "" && mark.Epoch == account.Epoch {
 			account.Applied, account.Digest = mark.Index, digest
 		}

@@ -1,8 +1,6 @@
 package ground
 
 import (
-	"time"
-
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/loop"
@@ -70,9 +68,10 @@ type inbox struct {
 	waiting   map[message.Slot]unread
 	line      []message.Slot
 	recording int
-	// doubted are the waiting slots of sites that may have been revoked. The first came at doubtedAt.
-	doubted   []message.Slot
-	doubtedAt time.Duration
+	// doubted are the waiting slots of sites that may have been revoked. waited is set once patience has rung.
+	doubted  []message.Slot
+	patience *loop.Alarm
+	waited   bool
 }
 
 type unread struct {
@@ -82,7 +81,14 @@ type unread struct {
 	done func()
 }
 
-func newInbox(g *Ground) *inbox { return &inbox{g: g, waiting: map[message.Slot]unread{}} }
+func newInbox(g *Ground) *inbox {
+	in := &inbox{g: g, waiting: map[message.Slot]unread{}}
+	in.patience = loop.NewAlarm(g.loop, func() {
+		in.waited = true
+		in.reconsider()
+	})
+	return in
+}
 
 func (in *inbox) add(notice unread) {
 	if _, waits := in.waiting[notice.Slot]; !waits {

@@ -58,11 +58,11 @@ func TestARestoredGroundBelievesNoSiteThatAnotherMayKnowToBeRevoked(t *testing.T
 			if err := g.config.Node.Inject(message.Sign(notice, keys.NewRing(authority.Private(from.Site), charter))); err != nil {
 				t.Fatal(err)
 			}
-			s.Run(time.Minute)
+			s.Run(3 * time.Second)
 		}
 		check := func(when string, want bool) {
-			if believed := g.ledger.Site(first.Name).Moment != nil; believed != want || believed != (g.inbox.doubt() == "") {
-				t.Errorf("%s: the report is believed: %v, and the ground says %q", when, believed, g.inbox.doubt())
+			if believed := g.ledger.Site(first.Name).Moment != nil; believed != want {
+				t.Errorf("%s: the report is believed: %v", when, believed)
 			}
 		}
 		hear(first, message.KindReport, message.Report{Epoch: 1, Index: 1, Heard: g.ledger.Reformed()})
@@ -72,18 +72,21 @@ func TestARestoredGroundBelievesNoSiteThatAnotherMayKnowToBeRevoked(t *testing.T
 		case "it answers for itself":
 			hear(first, message.KindPlanCopy, answer)
 			check(then, false)
+			s.Run(time.Minute)
+			check("with no other site in contact", true)
 		case "another knows nothing":
 			hear(second, message.KindPlanCopy, message.PlanCopy{}) // as release 3.0 answers
 			check(then, true)
 		case "another has the revocation":
-			slice := message.MemberSlice{Retired: []contact.Node{first.Node}}
+			slice := message.MemberSlice{Retired: []contact.Node{first.Node}, Members: charter.Members[:1]}
 			proof := message.Notice{Slot: message.Slot{Kind: message.KindMembers, From: charter.Ground().Node, To: second.Node}, Body: wire.Encode(slice)}
 			answer.Revocations = [][]byte{message.Sign(proof, g.config.Keys)}
 			hear(second, message.KindPlanCopy, answer)
+			s.Run(time.Minute)
 			check(then, false)
 		default:
 			g.ChangeKeys(lt.Admin, api.KeyChange{Resume: true}, func(api.Amendment, error) {})
-			s.Run(time.Minute)
+			s.Run(3 * time.Second)
 			check(then, true)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 // resolve gives each target of a deploy its own values. It returns nil if one
 // spec serves all. A privileged spec is tied to the targets that were checked for it.
 func (g *Ground) resolve(submission api.Submission, clusters []string) (map[string]spec.App, error) {
-	if refusal := cmp.Or(g.checkClock(), g.awaitRoom(submission.Action, clusters)); refusal != nil {
+	if refusal := g.checkClock(); refusal != nil {
 		return nil, refusal
 	}
 	if len(submission.Spec.Overrides)+len(submission.Secrets) == 0 && submission.Spec.Privilege() == "" {

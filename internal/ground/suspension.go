@@ -35,16 +35,6 @@ func (g *Ground) justSuspended() bool {
 	return since == 0 || g.config.Node.Now().Sub(time.Unix(since, 0)).Abs() < loop.Wall(g.loop, witnessesWithin)
 }
 
-// awaitRoom has a deploy tried again while a target that is in contact may be about to report. The ledger would refuse a large one for good.
-func (g *Ground) awaitRoom(action api.Action, clusters []string) *api.Error {
-	for _, name := range clusters {
-		if action == api.Deploy && g.ledger.DoubtsRoom(g.ledger.Site(name)) && g.justSuspended() {
-			return api.Errorf(api.Unavailable, "%s has yet to tell the restored ground how much of its quota is free", name)
-		}
-	}
-	return nil
-}
-
 // checkClock refuses a generation whose number may be below one that a lost vouching gave out. Any cluster's report tells.
 func (g *Ground) checkClock() *api.Error {
 	suspension, heard := g.ledger.Suspension(), func(site *ledger.Site) bool { return !site.RelayOrGround && site.Moment != nil }

@@ -4,10 +4,10 @@
 
 **Cause.** Only secrets and signatures waited for the sites to give the revocations back.
 
-**Fix.** A cluster's reports, logs and answers wait in the leader's inbox until another site has answered, or an admin has run `keys resume`. Those of a site that is shown to be revoked are never read. An answer from 3.0 counts, though it gives nothing back, so its fleets need no new step.
+**Fix.** In part. A cluster's reports, logs and answers wait in the leader's inbox until another site has answered, for at most 15 s from the first. So a thief no longer wins a race with the sites that are in contact. Those of a site that is shown to be revoked are never read.
 
-**Cost.** A cluster with a direct link has an unknown status until a second site is heard. Behind a relay it waits for nothing, since the relay answers first.
+**Tried and undone.** The wait first had no bound but `keys resume`, with an alert. Drawn seeds and the cases behind a relay passed. But a sound cluster with a direct link, whose only fellow was away, had no status for good, and `wait` never ended. `TestAGroundRestoredFromAnOldBackupGoesOn` and `TestAGroundRestoredElsewhereSendsNothingUntilItIsMoved` hung so. They follow the manual of 3.0, which has no such command. To the ground, that sound cluster and a stolen one are the same backup and the same signed report.
 
-**What stays.** The site that answers may never have heard of the revocation. To wait for all would blank the fleet's status for as long as one ship is away. Below level 3 nothing is suspended.
+**Cost.** Up to 15 s for the first status after a restore.
 
-**Tests.** `TestARestoredGroundBelievesNoSiteThatAnotherMayKnowToBeRevoked`. `TestKnownBugBelowLevel3ARestoredGroundDoubtsNoKey` shows the last.
+**Tests.** `TestARestoredGroundBelievesNoSiteThatAnotherMayKnowToBeRevoked`. `TestKnownBugARestoredGroundBelievesTheFirstSiteThatItHears` and `TestKnownBugBelowLevel3ARestoredGroundDoubtsNoKey` show what is left.

@@ -6,10 +6,15 @@
 
 **Cause.** Until a cluster reports, the ledger cannot tell a backup that lacks nothing from one that lacks a quota's worth. The first needs the deploy saved, and the second refused.
 
-**Fix.** In part. Until a cluster reports, deploys may add 1 MB, or a twentieth of its quota if that is less, unless an admin runs `keys resume`. For the first 15 s a deploy is told to try again, so a cluster in contact costs no step.
+**Fix.** In part. Until a cluster reports, deploys may add only a twentieth of its quota, unless an admin runs `keys resume`. That limit ended with the suspension of secrets, which could be before the report. The suspension now waits for the reports too.
 
-**Tried and undone.** Allowing nothing was built twice, the second time with those 15 s and `keys resume`. Of 48 cases with a restore, on real processes, it broke one: a cluster that had lost its disks too was refused a release of a few hundred bytes. It takes longer than that to report. Every urgent fix for a silent cluster would likewise wait for a round trip or an admin, and the brief lets no request wait for the first. That is worse than a megabyte too many.
+**Tried and undone.** Allowing nothing was built twice. The second time, `keys resume` ended the refusal, and for the first 15 s a deploy was told to try again.
 
-**Cost.** A larger deploy waits for that report, or for an admin. The suspension of secrets now also lasts until every cluster has reported, since its end lifts this limit.
+- Of 48 cases with a restore, on real processes, that broke one. A cluster that had lost its disks too took longer to report, and was refused a release of a few hundred bytes.
+- A ground that is restored elsewhere hears no report until it is moved, so it saved no deploy. `TestAGroundRestoredElsewhereSendsNothingUntilItIsMoved`, which follows the manual of 3.0, failed.
 
-**Tests.** `TestARestoredGroundAddsLittleToAClusterUntilThatHasReported`, `TestARestoredGroundAddsNoMoreToALargeQuotaThanAMegabyte`. `TestKnownBugARestoredGroundCanAcceptWhatPassesTheQuota` shows what is left.
+Every urgent fix for a silent cluster would likewise wait for an admin, or for the round trip that the brief forbids.
+
+**Cost.** A large deploy waits for that report, or for an admin. A quota that the lost releases had filled can still be passed by a twentieth, and the room to receive it.
+
+**Tests.** `TestARestoredGroundAddsLittleToAClusterUntilThatHasReported`. `TestKnownBugARestoredGroundCanAcceptWhatPassesTheQuota` shows what is left.

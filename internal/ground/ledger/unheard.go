@@ -45,18 +45,12 @@ func (p *Pair) floor() uint64 {
 	return p.LostFloor
 }
 
-// DoubtsRoom reports whether releases that the ledger has lost may fill a cluster's quota, and no admin has said otherwise.
-func (l *Ledger) DoubtsRoom(site *Site) bool {
-	return site != nil && l.MayLack(site) && l.Suspension().Holds()
-}
-
-// One part in unheardShare of a quota, and at most mostUnheard bytes, may be added before a report says
-// what is free, so that a small fix waits for no round trip.
-const unheardShare, mostUnheard = 20, 1_000_000
+// One part in unheardShare of a quota may be added before a report says what is free, so that a fix waits for no round trip.
+const unheardShare = 20
 
 // checkUnheardRoom refuses a deploy that adds more than that, unless an admin has ended the restore's suspension.
 func (l *Ledger) checkUnheardRoom(next *Pair, quota int64) *api.Error {
-	if !l.DoubtsRoom(next.site) || next.Newest().Action != api.Deploy {
+	if !l.MayLack(next.site) || !l.Suspension().Holds() || next.Newest().Action != api.Deploy {
 		return nil
 	}
 	added := l.addedSinceLoss(next)
@@ -65,12 +59,11 @@ func (l *Ledger) checkUnheardRoom(next *Pair, quota int64) *api.Error {
 			added += l.addedSinceLoss(pair)
 		}
 	}
-	allowed := min(quota/unheardShare, mostUnheard)
-	if added <= allowed {
+	if added <= quota/unheardShare {
 		return nil
 	}
 	return api.Errorf(api.Conflict, "%s has not reported since the ground was restored, and releases that the backup lacks may fill its quota. Until then it takes %s, and %s would make that %s; "+
-		"if you know that there is room, and have repeated every revocation, run `lodestar keys resume`", next.Cluster, units.Size(allowed), next.App, units.Size(added))
+		"if you know that there is room, and have repeated every revocation, run `lodestar keys resume`", next.Cluster, units.Size(quota/unheardShare), next.App, units.Size(added))
 }
 
 func (l *Ledger) addedSinceLoss(pair *Pair) (added int64) {

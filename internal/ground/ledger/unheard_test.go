@@ -58,15 +58,6 @@ func TestARestoredGroundAddsLittleToAClusterUntilThatHasReported(t *testing.T) {
 	equal(t, "after the report", d.SubmitAs(lt.Admin, lt.Deploy(3, "a"), 160, 30).Refusal, nil)
 }
 
-func TestARestoredGroundAddsNoMoreToALargeQuotaThanAMegabyte(t *testing.T) {
-	t.Parallel()
-	d, fleet := lt.New(), lt.Fleet()
-	fleet.Clusters[0].Quota = 1e9
-	saved(t, d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Revision: d.Fleet().Revision, Fleet: fleet}}), 0)
-	d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{Suspend: true}))
-	refused(t, d.SubmitAs(lt.Admin, lt.Deploy(1, "a"), 2e6, 2e6), api.Conflict, "has not reported")
-}
-
 func TestKnownBugBelowLevel3ARestoredGroundGivesTheBackupsFloor(t *testing.T) {
 	d := lt.NewAt(level.Previous)
 	play(t, d, "deploy 1")
@@ -75,6 +66,20 @@ func TestKnownBugBelowLevel3ARestoredGroundGivesTheBackupsFloor(t *testing.T) {
 	knownbug.Shows(t, func() error {
 		if floor := d.Epoch(d.Site("a"), d.Site("a").Offers[0]).Floors[0].Generation; floor == 1 {
 			return errors.New("generation 1 may start, though a later one may have run")
+		}
+		return nil
+	})
+}
+
+// Cluster a was revoked after the backup.
+func TestKnownBugARestoredGroundBelievesTheFirstSiteThatItHears(t *testing.T) {
+	d := lt.New()
+	play(t, d, "deploy 1")
+	d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{Suspend: true}))
+	d.Report("a", 1, message.Running, 1)
+	knownbug.Shows(t, func() error {
+		if d.Suspension().Holds() && d.Pair("a", lt.App).Newest().Settled() {
+			return errors.New("its report has settled a generation")
 		}
 		return nil
 	})

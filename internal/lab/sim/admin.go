@@ -116,15 +116,6 @@ func (r *run) resumeKeys(n *node) {
 	})
 }
 
-// endDoubt does what the alert says, if a restored ground believes no report for want of a second site.
-func (r *run) endDoubt() {
-	for index := range lan.Replicas {
-		if n := r.groundReplica(index); r.owesResume && n.host.Reachable() && strings.Contains(n.ground.AwaitsAdmin(), "are not believed") {
-			r.resumeKeys(n)
-		}
-	}
-}
-
 func asksToResumeKeys(err error) bool {
 	return api.KindOf(err) == api.Conflict && strings.HasPrefix(err.Error(), "secrets and signers are suspended")
 }

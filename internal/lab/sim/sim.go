@@ -291,7 +291,6 @@ func (r *run) play(ctx context.Context, ambushes []Ambush) error {
 		}
 		r.world.Run(min(stride, end-r.now()))
 		r.vouch()
-		r.endDoubt()
 		r.rescue()
 		r.lookAtImages()
 		r.compareLedgers()
