@@ -215,18 +215,21 @@ func (in *instance) open() error {
 func (in *instance) attend() (exited bool) {
 	r := in.runtime
 	alive, ended := context.WithCancel(r.closed)
+	mounts := in.openLateMounts()
+	if mounts != nil {
+		defer unix.Close(mounts.table)
+	}
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	defer ended()
 	running := sync.OnceFunc(func() {
 		if in.running.Store(true); !in.Instance.Hook {
 			helpers.Go(func() { in.watchHealth(alive) })
+		} else if mounts != nil {
+			helpers.Go(func() { in.killAtLateMount(alive, mounts) })
 		}
 	})
 	helpers.Go(func() { in.passOnStop(alive) })
-	if watch := in.openLateMounts(); watch != nil {
-		helpers.Go(func() { in.killAtLateMount(alive, watch) })
-	}
 	context.AfterFunc(alive, func() { in.handle.Close() })
 	if in.Shim == 0 {
 		helpers.Go(func() {

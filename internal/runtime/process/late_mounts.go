@@ -46,7 +46,6 @@ func (w *lateMounts) points() []string {
 // await gives the place of the first new disk, or "" once alive has ended.
 func (w *lateMounts) await(alive context.Context) string {
 	const milliseconds = 50
-	defer unix.Close(w.table)
 	for ended := false; !ended; {
 		ended = alive.Err() != nil
 		if changes, _ := unix.Poll([]unix.PollFd{{Fd: int32(w.table), Events: unix.POLLPRI}}, milliseconds); changes <= 0 {
