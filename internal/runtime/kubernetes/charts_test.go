@@ -3,6 +3,7 @@ package kubernetes
 import (
 	"context"
 	"encoding/base64"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -102,13 +103,17 @@ func aChartsListsAreApplied(m *machine) {
 func referencesInEnvAreFilledIn(m *machine) {
 	m.env = map[string]string{"HOST": "db", "URL": "$(HOST):$(PORT)"}
 	release := m.release(workload("Deployment", "d", "one", ""), hook("migrate", "pre-upgrade", ""))
+	seenByThree := map[string]bool{}
 	for n, want := range []string{"$(HOST):$(PORT)", "db:$(PORT)"} {
 		started := m.instance(1)
 		started.Spec.Runtime, started.Spec.Derived.FillsEnv = "kubernetes", n > 0
 		m.stopAtRest(m.Rig.Start(started, release))
 		name := kube.Containers(kube.PodOf(m.get(theWorkload)))[0].List("envFrom")[0].Text("secretRef", "name")
 		m.equal("the value", string(must(base64.StdEncoding.DecodeString(m.get("secrets/"+name).Text("data", "URL")))), want)
+		seenByThree[name+m.get(theWorkload).Annotation("lodestar/applied")] = true
+		m.equal("how often its pods were made", m.get(theWorkload).Get("metadata", "generation"), fmt.Sprint(n+1))
 	}
+	m.equal("the names and stamps that release 3.0 would find", len(seenByThree), "1")
 	m.are(false, "batch/jobs/migrate")
 }
 

@@ -20,11 +20,15 @@ var (
 )
 
 func (d Desired) stamp() string {
-	rest := fmt.Appendln(nil, d.Restart, d.Registry)
-	if d.FillsEnv {
-		rest = append(rest, "filled"...)
-	}
-	return fmt.Sprintf("%s %.8s", d.Version, digest.Of(rest).String())
+	return fmt.Sprintf("%s %.8s", d.Version, digest.Of(fmt.Appendln(nil, d.Restart, d.Registry)).String())
+}
+
+// filledAnnotation marks what was applied with the references in env filled in. It is no part of
+// the stamp, or an agent of release 3.0 would take every object for outdated, and apply it with them unfilled.
+const filledAnnotation = "lodestar/filled"
+
+func (d Desired) isOutdated(live kube.Object) bool {
+	return live.Annotation(stampAnnotation) != d.stamp() || d.FillsEnv && live.Annotation(filledAnnotation) == ""
 }
 
 // stamped is a copy of a manifest, for change to edit.
@@ -34,6 +38,9 @@ func (d Desired) stamped(object kube.Object) kube.Object {
 		d.markJob(manifest)
 	}
 	manifest.Annotate(stampAnnotation, d.stamp())
+	if d.FillsEnv {
+		manifest.Annotate(filledAnnotation, "true")
+	}
 	return manifest
 }
 
@@ -59,7 +66,7 @@ func (p *planner) put(object kube.Object) error {
 	// A version that failed before it applied an object may yet have changed it, as by a hook that scales it down.
 	isDisturbed := !settled && p.inv.Change.Event == rollback && !p.inv.Change.Ready && (len(changedByOthers(object, live)) > 0 || isRescaled(object, live))
 	isDisturbed = isDisturbed || !settled && kube.HasStoppedServing(live)
-	if p.noteFilled(object, live); isDisturbed || stamp != p.stamp() || live.Deleting() || ref.Type() == kube.Job {
+	if p.noteFilled(object, live); isDisturbed || p.isOutdated(live) || live.Deleting() || ref.Type() == kube.Job {
 		err = p.change(p.stamped(object), live)
 	}
 	if err == nil {

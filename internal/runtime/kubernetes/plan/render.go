@@ -31,9 +31,7 @@ func Render(in agent.Instance, opened kube.Release, registry string) (Desired, e
 	// That tells apart what Helm would call revisions. A restart is no new one.
 	d.Version = digest.Of(wire.Encode([]any{in.Release, d.Environment.Ref().Name})).String()[:16]
 	// An agent of release 3.0 fills nothing in. Its successor must roll the pods, and yet take the version for the same.
-	if d.FillsEnv = in.Spec.Derived.FillsEnv && d.Environment != nil; d.FillsEnv {
-		d.Environment.Set(d.Environment.Ref().Name+"-filled", "metadata", "name")
-	}
+	d.FillsEnv = in.Spec.Derived.FillsEnv && d.Environment != nil
 	objects, err := opened.Objects()
 	d.Objects = slices.DeleteFunc(objects, kube.Object.IsTest)
 	for n, object := range d.Objects {
@@ -87,7 +85,11 @@ func encodeStringData(secret kube.Object) {
 // change to a template restarts its pods.
 func (d Desired) adapt(kind string, pod kube.Object) {
 	pod.Set(d.App, "metadata", "labels", OwnerLabel)
-	if d.Restart != 0 && (strings.HasPrefix(kind, "apps/") || neverRolls(kind)) {
+	serves := strings.HasPrefix(kind, "apps/") || neverRolls(kind)
+	if d.FillsEnv && serves {
+		pod.Set("true", "metadata", "annotations", filledAnnotation)
+	}
+	if d.Restart != 0 && serves {
 		pod.Set(strconv.FormatUint(d.Restart, 10), "metadata", "annotations", restartAnnotation)
 	}
 	for _, container := range kube.Containers(pod) {
