@@ -754,3 +754,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A container whose volume had moved started empty on a site that went back to 3.0](moved-volume-is-empty-under-three.md)
 - [A run under a fast clock was believed again as its date came near](a-fast-clocks-run-was-believed-again.md)
 - [A scheduled run was skipped in silence after a loss of disks](a-run-was-skipped-in-silence-after-a-loss.md)
+- [An agent of 3.0 applied a chart again, and erased a Secret's key](going-back-applied-a-chart-again.md)
