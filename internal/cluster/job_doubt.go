@@ -16,14 +16,14 @@ type seenDoubt struct {
 	nonce uint64
 	// at is by the loop's elapsed time.
 	at time.Duration
-	// fresh is set if the override had only just been made.
-	fresh bool
+	// open is set if the ground had yet to answer, and fresh if the override had also only just been made.
+	open, fresh bool
 }
 
 func (c *Controller) noteDoubt() {
 	if doubt := c.keeper.Site().Doubt; doubt.Nonce != c.seenDoubt.nonce {
 		age := c.node.Now().Sub(time.Unix(doubt.Time, 0)).Abs()
-		c.seenDoubt = seenDoubt{doubt.Nonce, c.loop.Elapsed(), doubt.Open() && age < justNow+c.wall(place.Hiccup)}
+		c.seenDoubt = seenDoubt{doubt.Nonce, c.loop.Elapsed(), doubt.Open(), doubt.Open() && age < justNow+c.wall(place.Hiccup)}
 	}
 }
 
@@ -32,10 +32,10 @@ func (c *Controller) givenUpAt() int64 {
 	c.noteDoubt()
 	dated := time.Unix(c.keeper.Site().Doubt.Time, 0)
 	seen := c.node.Now().Add(c.seenDoubt.at - c.loop.Elapsed())
-	switch {
-	case dated.Before(seen) && c.seenDoubt.fresh, dated.After(seen) && c.node.TimeIsSeconded():
+	switch refuted := dated.After(seen) && c.node.TimeIsSeconded(); {
+	case c.seenDoubt.fresh && dated.Before(seen), c.seenDoubt.open && refuted:
 		return seen.Unix()
-	case dated.After(seen.Add(clockDoubt)):
+	case refuted, dated.After(seen.Add(clockDoubt)):
 		return 0
 	}
 	return dated.Unix()

@@ -121,3 +121,22 @@ func TestAJobRunsAtItsTimeOnceAFastClockIsShownWrong(t *testing.T) {
 	s.Run(12 * time.Hour)
 	equal(t, "the runs after it", len(s.runs), 2)
 }
+
+func TestAMissedRunIsMadeUpLongAfterATakeoverUnderAFastClock(t *testing.T) {
+	t.Parallel()
+	s := newSiteWith(t, 1, 2, 2-lan.Replicas)
+	s.install(job(1, "0 9 * * *"))
+	s.takeOverUnder(30 * 24 * time.Hour)
+	s.assign(message.Retire, 0)
+	s.Run(32*time.Hour - s.Now())
+	before := len(s.runs)
+	s.powerCut()
+	s.Run(2 * time.Hour)
+	s.controllers[1].Start()
+	s.Run(time.Second)
+	c := s.controllers[1].Controller
+	c.node = corrected{c.node, 0}
+	s.machines[1].Host.Start()
+	s.Run(time.Hour)
+	equal(t, "the runs that were made up", len(s.runs)-before, 1)
+}

@@ -96,3 +96,47 @@ func TestKnownBugAGroupRevertsThoughAnAppThatItAwaitedTookItsRoom(t *testing.T) 
 	holds := s.holds("db")
 	knownbug.ShowsIf(t, holds != "0:a", "the database has stayed on its new release")
 }
+
+func TestAGroupKeepsNoRoomFromAnUpgradeOrAnotherGroup(t *testing.T) {
+	t.Parallel()
+	for _, grouped := range []bool{false, true} {
+		s, db, user := shrunkenGroup(t)
+		first, rival, partner := reserving("rival", 1, spec.Resources{}), reserving("rival", 2, oneGPU), reserving("partner", 1, spec.Resources{})
+		if first.Spec.Stateful, rival.Spec.Stateful = true, true; grouped {
+			rival.Ties.Group, partner.Ties.Group = spec.Needs{"partner": 1}, spec.Needs{"rival": 2}
+			first = partner
+		}
+		s.deploy(first)
+		user.Spec.Rollout.Probation = spec.Duration(10 * time.Hour)
+		s.deploy(db)
+		s.install(user)
+		s.deploy(rival)
+		equal(t, "the rival", s.holds("rival"), "0:a")
+	}
+}
+
+func TestAFailedGroupKeepsNoRoomForAMemberThatNeverBegins(t *testing.T) {
+	t.Parallel()
+	s, db, user := shrunkenGroup(t)
+	last := reserving("last", 2, spec.Resources{})
+	last.Spec.Needs, last.Ties = spec.Needs{web: 0}, message.Ties{Group: spec.Needs{"db": 2, web: 2}, Awaits: spec.Needs{web: 2}}
+	db.Ties.Group["last"], user.Ties.Group["last"] = 2, 2
+	user.Spec.Env, user.Spec.Rollout.OnFailure = map[string]string{"APP": "sick"}, spec.Hold
+	for _, in := range []message.Intent{reserving("rival", 1, oneGPU), db, user, last} {
+		s.deploy(in)
+	}
+	equal(t, "the rival", s.holds("rival"), "0:a")
+}
+
+func TestARevertKeepsItsPortOnAMachineThatTheUpgradeLeft(t *testing.T) {
+	t.Parallel()
+	s := siteOffering(t, spec.Offer{}, spec.Offer{})
+	both, one, rival := reserving(web, 1, spec.Resources{}), reserving(web, 2, spec.Resources{}), reserving("rival", 1, spec.Resources{})
+	both.Spec.Replicas, one.Spec.Rollout.Probation = 2, spec.Duration(90*time.Minute)
+	both.Spec.Port, one.Spec.Port, rival.Spec.Port = 80, 80, 80
+	s.install(both)
+	s.deploy(rival)
+	s.install(one)
+	equal(t, "the rival, on probation", s.holds("rival"), "")
+	equal(t, "the rival afterwards", s.holds("rival"), "1:")
+}

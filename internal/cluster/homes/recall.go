@@ -148,6 +148,10 @@ func (v View) lost(found known.Homes) (losses []message.Loss) {
 	if v.Value.LastVerdict().Proven < v.Value.Floor.Generation && slices.ContainsFunc(v.Machines, v.lostDisk) {
 		count = max(count, replicasOf(v.Target))
 	}
+	// The intent of a generation that the ground saw settle may not have come again yet.
+	if v.Value.LastVerdict().Proven < v.Value.Floor.Settled && v.Target == nil {
+		count = max(count, v.Value.Floor.Vacated.Homes)
+	}
 	if count > 0 { // one that a lower `replicas` has stopped would later look like one that never ran
 		count = max(count, v.Value.Homes.Sought, v.Value.Floor.Vacated.Homes)
 	}

@@ -46,11 +46,11 @@ func (v *View) Misfit(version *order.Version, machine int) string {
 	own := v.Slots[machine]
 	has := own != nil && own.Detail != nil && own.Detail.Spec.Port == port
 	for _, s := range m.Slots {
-		switch {
-		case s.App == v.Name || s.Detail == nil:
-		case s.Detail.Spec.Port == port:
+		switch other := v.Apps[s.App]; {
+		case s.App == v.Name:
+		case s.Detail != nil && s.Detail.Spec.Port == port:
 			return fmt.Sprintf("has given port %d to %s", port, s.App)
-		case !has && v.keptPort(v.Apps[s.App]) == port:
+		case !has && v.keptPort(other) == port && (s.Detail != nil || v.keepsRoom(other, s)):
 			return fmt.Sprintf("keeps port %d for the last good release of %s", port, s.App)
 		}
 	}

@@ -19,8 +19,9 @@ func (v *View) keptFor(other *App) *order.Version {
 	if fallback := r.Fallback(); fallback != nil || len(r.Ties.Group) == 0 {
 		return fallback
 	}
-	// A group that waited for this app would never free the room.
-	if r.Ties.Group[v.Name] != 0 || !v.groupMayRevert(other) || v.isAwaited() {
+	// An upgrade could fail for want of that room, and a group that waited for this app, or for its group, would never free it.
+	cannotWait := v.Record.Phase.InProgress() && (v.Record.Good != nil || len(v.Record.Ties.Group) > 0)
+	if cannotWait || r.Ties.Group[v.Name] != 0 || !v.groupMayRevert(other) || v.isAwaited() {
 		return nil
 	}
 	return r.GroupFallback()
@@ -33,17 +34,21 @@ func (v *View) keptPort(other *App) int {
 	return 0
 }
 
-func (v *View) groupMayRevert(a *App) bool {
+// groupMayRevert is false once a member's failure is old, since those that have yet to begin may be waiting for it.
+func (v *View) groupMayRevert(a *App) (may bool) {
 	group := a.Record.Ties.Group
-	return slices.ContainsFunc(slices.Sorted(maps.Keys(group)), func(name string) bool {
+	for _, name := range slices.Sorted(maps.Keys(group)) {
 		member := v.Apps[name]
 		if member == nil || !member.Record.MayFailAs(group[name], member.Record.Ties.Group[a.Name] == a.Record.Generation) {
-			return false
+			continue
 		}
 		r := member.Record
-		hasFailed := r.Generation >= group[name] && (r.Phase == app.Failed || r.Phase == app.Held)
-		return !hasFailed || !v.passed(member.Progressed, following)
-	})
+		if r.Generation >= group[name] && (r.Phase == app.Failed || r.Phase == app.Held) && v.passed(member.Progressed, following) {
+			return false
+		}
+		may = true
+	}
+	return may
 }
 
 // isAwaited reports whether a generation that has yet to begin needs this app.
