@@ -755,3 +755,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A run under a fast clock was believed again as its date came near](a-fast-clocks-run-was-believed-again.md)
 - [A scheduled run was skipped in silence after a loss of disks](a-run-was-skipped-in-silence-after-a-loss.md)
 - [An agent of 3.0 applied a chart again, and erased a Secret's key](going-back-applied-a-chart-again.md)
+- [A first stateful generation's data was lost in silence](a-first-stateful-generation-lost-data-in-silence.md)
+- [A revert's port was not kept on a machine that its upgrade had left](a-reverts-port-was-not-kept.md)
+- [An old takeover was dated anew at each start](an-old-takeover-was-dated-at-each-start.md)
+- [Two groups kept each other's room](two-groups-kept-each-others-room.md)
