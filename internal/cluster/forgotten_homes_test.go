@@ -255,3 +255,16 @@ func (s *rig) adoptOnReturn(machine int) {
 	contains(s.t, s.status().Note, "data adopt")
 	equal(s.t, "the adoption's problem", s.decide(message.Adopt, machine, nil), "")
 }
+
+func TestADoubtOfAMoveOutlastsTheEmptyMachine(t *testing.T) {
+	t.Parallel()
+	s := loseAllButAnUnheardRetiree(t)
+	for _, empty := range []int{0, 2} {
+		s.assign(message.Retire, empty)
+		s.Run(time.Hour)
+	}
+	s.restartLeader()
+	equal(t, "the replicas", s.replicas(), "")
+	equal(t, "the problem", s.decide(message.Adopt, 1, nil), "")
+	equal(t, "the replicas after a person's word", s.replicas(), "1=0 ")
+}

@@ -102,7 +102,15 @@ func (v View) Recall() (next known.Homes, losses []message.Loss, changed bool) {
 			return housed, v.lost(housed), true
 		}
 	}
-	return next, nil, !slices.Equal(homes, v.homes())
+	// The doubt is recorded, since the empty machine may go off, or be retired, before anyone has decided.
+	before := len(next.Left)
+	if matters && slices.ContainsFunc(v.Machines, v.lostDisk) {
+		next.Left = append(next.Left, v.where(func(index int, m Machine) bool {
+			mayClaim := slices.Contains(left, index) || m.away() && (!m.Heard || m.HasData())
+			return mayClaim && !slices.Contains(homes, index) && !slices.Contains(next.Left, index)
+		})...)
+	}
+	return next, nil, !slices.Equal(homes, v.homes()) || len(next.Left) > before
 }
 
 // keptDisk reports whether a machine is in service, with the disk that it had before the keepers' loss.
