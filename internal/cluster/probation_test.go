@@ -420,3 +420,18 @@ func TestKnownBugEndlessPowerCutsPassNoRelease(t *testing.T) {
 	_, passed := passesBetweenPowerCuts(t, 3, 5*time.Hour, 11)
 	knownbug.ShowsIf(t, passed, "it has passed, and no instance has lasted for half of the time")
 }
+
+func TestANewLeaderGoesOnCountingARunThatIsNotYetTheLongest(t *testing.T) {
+	t.Parallel()
+	s, in := newSite(t, 1, 3), onProbation(1, "a", 3)
+	in.Spec.Rollout.Probation = spec.Duration(4 * time.Hour)
+	s.install(in)
+	s.Run(3 * time.Hour)
+	s.powerCut()
+	s.startAll()
+	due := s.Now() + 4*time.Hour + 15*time.Minute
+	s.Run(2 * time.Hour)
+	s.restartLeader()
+	s.Run(due - s.Now())
+	equal(t, "whether it is on probation", s.status().Probation.Open(), false)
+}

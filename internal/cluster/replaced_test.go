@@ -139,3 +139,15 @@ func TestEachOverrideIsReported(t *testing.T) {
 	equal(t, "whether the last is the first", s.report.Override.Time == first.Time, false)
 	equal(t, "the crew's other actions", fmt.Sprint(s.report.Crew), fmt.Sprint([]message.CrewAction{first.Action()}))
 }
+
+func TestATakeoverBringsBackNoDrainThatEndedWhileTheStandbyWasOff(t *testing.T) {
+	t.Parallel()
+	s := smallSite(t, 2, 2)
+	s.assign(message.Drain, 1)
+	s.standbyTakesOver()
+	s.assign(message.Retire, 0)
+	missed := message.Controls{Change: message.Change{Epoch: 1, Revision: 1 << 20}}
+	s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: s.report.Epoch + 1, Earlier: missed})
+	s.Run(time.Hour)
+	equal(t, "the drained and the retired", fmt.Sprint(s.report.Drained.Members(), s.report.Retired.Members()), "[] [0]")
+}

@@ -8,6 +8,6 @@
 
 **Cost.** After a power cut, a probation can take as long again. At a site that never stays up for that long, it takes four times as long.
 
-**Tests.** `TestPowerCutsPassNoReleaseThatThreeReplicasWouldHaveFailed`, `TestPowerCutsPassNoReleaseThroughALongProbation`.
+**Tests.** `TestPowerCutsPassNoReleaseThatThreeReplicasWouldHaveFailed`, `TestPowerCutsPassNoReleaseThroughALongProbation`. A tester found that a new leader counted on only if the run was the longest so far: `TestANewLeaderGoesOnCountingARunThatIsNotYetTheLongest`.
 
 **Still open** (`TestKnownBugEndlessPowerCutsPassNoRelease`). At a site that is switched off each night, a sound release and one that crashes after a day leave the same record for ever. Holding back the second would keep every later wave of the first shut.

@@ -4,7 +4,7 @@
 
 **Cause.** After any change to its controls, a site kept all its holds against the ground's answer.
 
-**Fix.** It keeps only those that the crew has placed or repeated since the override, or that the ground still has.
+**Fix.** It keeps only those that the crew has placed or repeated since the override, or that the ground still has. The same goes for a drain, as the next tester showed (`TestATakeoverBringsBackNoDrainThatEndedWhileTheStandbyWasOff`).
 
 **Cost.** None.
 

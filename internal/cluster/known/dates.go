@@ -82,6 +82,13 @@ func (s Site) InheritedHold(app string) bool {
 	return s.Declaration.Knew(app, s.Controls.Holds[app]) && s.Controls.dates().Holds[app].Compare(s.Declaration.Controls) <= 0
 }
 
+// InheritedDrain is InheritedHold for a machine's drain.
+func (s Site) InheritedDrain(machine int) bool {
+	dates := s.Controls.dates()
+	changed := later(dates.Since, dates.Duties[machine], message.Change.Compare)
+	return s.Controls.Duties[machine].Action == message.Drain && changed.Compare(s.Declaration.Controls) <= 0
+}
+
 // WithoutHearsay leaves out a hold that the ground may yet say was lifted, so that Revise dates the crew's repetition of it as new.
 func (s Site) WithoutHearsay(app string) (controls Controls, was bool) {
 	controls = s.Controls

@@ -20,8 +20,9 @@ type Probation struct {
 	Exits []uint64 `cbor:"4,keyasint,omitempty"`
 	// Longest is the longest that one instance has been seen healthy in this stage, until that is long enough.
 	Longest time.Duration `cbor:"480,keyasint,omitempty"`
-	// Lasting is the incarnation of that instance's agent, for as long as the instance lasts. Compare ignores it.
-	Lasting uint64 `cbor:"490,keyasint,omitempty"`
+	// Lasting is the incarnation of the agent with the longest run that still goes on, and Lasted that run's length. Compare ignores them.
+	Lasting uint64        `cbor:"490,keyasint,omitempty"`
+	Lasted  time.Duration `cbor:"493,keyasint,omitempty"`
 	// Overtime is the running time beyond the probation in which it has waited for such an instance.
 	Overtime time.Duration `cbor:"491,keyasint,omitempty"`
 	// Instances is the most that have been seen at once. After a power cut, they return one by one.

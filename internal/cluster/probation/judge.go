@@ -97,7 +97,7 @@ func New(rollout spec.Rollout, sampled bool, progress known.Probation, speed flo
 		rollout.FailIf = nil
 	}
 	j := &Judge{rollout: rollout, speed: speed, progress: progress, recorded: progress, metrics: newMetrics(rollout.FailIf)}
-	j.inherited = inherited{agent: progress.Lasting, lasted: progress.Longest}
+	j.inherited = inherited{agent: progress.Lasting, lasted: progress.Lasted}
 	if progress.Blind {
 		j.blind, j.waits = true, stillBlind
 	}

@@ -23,7 +23,7 @@ func (j *Judge) unbroken() time.Duration {
 // mostOvertime bounds the wait for a run of over an hour. A site that is switched off each night has no run of a day.
 func (j *Judge) mostOvertime() time.Duration { return 3 * j.length() }
 
-// inherited is the longest run, if that was still going on when the last leader recorded it.
+// inherited is the longest run that was still going on at the last leader's last record.
 type inherited struct {
 	agent  uint64
 	lasted time.Duration
@@ -38,7 +38,7 @@ func (j *Judge) noteLongest(f Facts, healthy []*place.Slot) {
 			instances++
 		}
 	}
-	j.progress.Instances, j.progress.Lasting = max(j.progress.Instances, instances), 0
+	j.progress.Instances, j.progress.Lasting, j.progress.Lasted = max(j.progress.Instances, instances), 0, 0
 	for _, s := range healthy {
 		lasted, agent, run := f.Now-s.HealthySince, f.Incarnations[s.Machine], &j.inherited
 		if agent != 0 && agent == run.agent && len(s.Incidents) == 0 {
@@ -49,8 +49,8 @@ func (j *Judge) noteLongest(f Facts, healthy []*place.Slot) {
 				lasted = max(lasted, run.lasted+f.Now-run.seen)
 			}
 		}
-		if lasted = min(lasted, j.length()); lasted >= j.progress.Longest {
-			j.progress.Longest, j.progress.Lasting = lasted, agent
+		if lasted = min(lasted, j.length()); lasted >= j.progress.Lasted {
+			j.progress.Lasted, j.progress.Lasting, j.progress.Longest = lasted, agent, max(lasted, j.progress.Longest)
 		}
 	}
 }

@@ -90,7 +90,11 @@ func (o *Office) missedAtOverride(answer message.Epoch) *known.Site {
 		delete(duties, o.keeper.Seats().Holder(0))
 	}
 	if site.Controls.Change() != knew {
-		maps.Copy(duties, site.Controls.Duties)
+		for machine, duty := range maps.All(site.Controls.Duties) {
+			if heard.Drained.Has(machine) || !site.InheritedDrain(machine) {
+				duties[machine] = duty
+			}
+		}
 	}
 	return &known.Site{Controls: site.Controls.Revise(o.Position().Epoch, o.Fence.Term, holds, duties), Losses: o.lossesAfter(heard)}
 }
