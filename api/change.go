@@ -214,18 +214,25 @@ func (c *Client) WaitChange(ctx context.Context, number uint64, targets Targets)
 	return rows, err
 }
 
-// failedTogether names the apps of a change that have failed on some clusters, if there are several.
-// The first to be noticed may only have been reverted for another.
-func (c *Client) failedTogether(ctx context.Context, number uint64, chosen map[string]bool) error {
+// failedTogether names the apps of a change that have failed on some clusters, if any have.
+// The first to be noticed may only have been reverted for another, or wait behind it.
+func (c *Client) failedTogether(ctx context.Context, number uint64, chosen map[string]bool) (failure error) {
 	record, _ := c.Change(ctx, number) // without an answer, the first will do
 	var apps []string
 	for _, member := range slices.Concat(record.Apps, record.Joined) {
-		if at := slices.IndexFunc(member.Clusters, func(o Outcome) bool { return chosen[o.Name] && o.State == StateFailed }); at >= 0 {
-			apps = append(apps, fmt.Sprintf("generation %d of %s failed on %s", member.Generation.Generation, member.App, member.Clusters[at].Name))
+		var failed []string
+		for _, outcome := range member.Clusters {
+			if chosen[outcome.Name] && outcome.State == StateFailed {
+				failed = append(failed, outcome.Name)
+			}
+		}
+		if len(failed) > 0 {
+			apps = append(apps, fmt.Sprintf("generation %d of %s failed on %s", member.Generation.Generation, member.App, failed[0]))
+			failure = errFailedOn(member.App, member.Generation.Generation, failed)
 		}
 	}
 	if len(apps) < 2 {
-		return nil
+		return failure
 	}
 	return Errorf(Failed, "%s; `lodestar explain APP` says why", Names(apps, ", "))
 }

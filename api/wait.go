@@ -62,7 +62,8 @@ func (c *Client) follow(ctx context.Context, watched Query, waiters []*waiter) e
 		}
 		return nil
 	})
-	if err = cmp.Or(failure, err); err != nil && KindOf(err) != Failed && !errors.Is(err, context.DeadlineExceeded) {
+	anotherFailed := ctx.Err() != nil && KindOf(context.Cause(ctx)) == Failed
+	if err = cmp.Or(failure, err); err != nil && KindOf(err) != Failed && !anotherFailed && !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.patience/10)
@@ -291,9 +292,13 @@ func failures(app string, wanted Generation, rows []Status, later []Generation) 
 		}
 	}
 	if len(failed) > 0 {
-		return Errorf(Failed, "generation %d of %s failed on %s; `lodestar explain %s` has its logs", wanted.Generation, app, Names(failed, ", "), app)
+		return errFailedOn(app, wanted.Generation, failed)
 	}
 	return nil
+}
+
+func errFailedOn(app string, generation uint64, clusters []string) error {
+	return Errorf(Failed, "generation %d of %s failed on %s; `lodestar explain %s` has its logs", generation, app, Names(clusters, ", "), app)
 }
 
 // fulfilledOn reports whether one of some later generations has succeeded on a cluster, and did not take this one back.

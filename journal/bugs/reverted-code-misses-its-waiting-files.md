@@ -6,6 +6,6 @@
 
 **Fix.** The revert makes the first Files required. Any later generation of the Files waives that.
 
-**Cost.** One more release crosses the link. If it does not fit the quota, or is paused, staged or tied to a third app, it is skipped as before.
+**Cost.** One more release crosses the link. If it does not fit the quota, or is paused, staged or tied to a third app, it is skipped as before. A pause of it afterwards holds up the later Files too.
 
 **Tests.** `TestRevertedCodeGetsTheFilesThatWaitedBeforeItsCommit`.

@@ -6,6 +6,8 @@
 
 **Fix.** It is halted too if a need waits for a failed app, if its canary does, or if a partner's wave is halted. Status reads every silent canary for that, once for each question, so it also sees a freeze on any of them.
 
+Such a row can now be noticed before the failure itself, so `wait --change` names what has failed in any case, and reads the other apps' rows again (`TestALaterCommitSharesTheFateOfTheGroupThatItJoins`).
+
 **Cost.** Those rows raise `rollout-halted`.
 
 **Tests.** `TestAllThatWaitsBehindAFailedMigrationIsHalted`, `TestAMendKeepsItsPlaceOnAWaveThatItsPartnerHasOpened`.
