@@ -8,4 +8,6 @@
 
 **Cost.** A mark is written just after its crate is safe. If both of the crate's controllers fail in between, one of them losing it, the file before it is loaded. An export does not notice that a disk has gone back, for a box with no mark.
 
+**Still open.** With no mark to trust, two controllers see the same whether or not one of their disks has gone back and only the third has the newest crate. Drawn seeds 7809 and 52000079 end in such a wait, since no simulated person ends it. Neither was traced further.
+
 **Tests.** Those in `internal/cluster/restore_absent_test.go`, and the two saved seeds.

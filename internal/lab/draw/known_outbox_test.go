@@ -14,6 +14,12 @@ func TestKnownBugAClusterGetsBackItsNewestCrateFromTheGround(t *testing.T) {
 	showsOutboxBug(t, "21001261")
 }
 
+// One of three controllers dies for good, with three machines.
+func TestKnownBugARestoreNeverAwaitsAPersonForADeadController(t *testing.T) {
+	t.Parallel()
+	showsOutboxBug(t, "7809")
+}
+
 func showsOutboxBug(t *testing.T, seed string) {
 	t.Helper()
 	saved, err := draw.Load("testdata/known/" + seed)

@@ -46,3 +46,13 @@ func TestKnownBugTheThirdReleaseCannotStartWithoutADroppedVolume(t *testing.T) {
 	_, err := os.Stat(r.containers.Path("volumes", "web", "logs"))
 	knownbug.ShowsIf(t, err == nil, "it would start without /data")
 }
+
+func TestKnownBugUploadsSinceARevertOutliveTheThirdRelease(t *testing.T) {
+	r, app := newRig(t), spec.App{Stateful: true}
+	good := r.withVolume("/data")
+	r.prints(good, app, "", "")
+	r.prints(r.withVolume("/data/uploads", "data/uploads/README"), app, "touch /data/uploads/probe", "")
+	must(0, r.shows(good, agent.Instance{Reverts: true}, "touch /data/uploads/a || exit 7"))
+	must(0, os.WriteFile(r.containers.Path("volumes", "web", "data", "uploads", "b"), nil, 0o600)) // under 3.0, which mounts only /data
+	knownbug.Shows(t, func() error { return r.shows(good, agent.Instance{}, "test -e /data/uploads/a || exit 7") })
+}
