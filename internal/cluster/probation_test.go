@@ -435,3 +435,18 @@ func TestANewLeaderGoesOnCountingARunThatIsNotYetTheLongest(t *testing.T) {
 	s.Run(due - s.Now())
 	equal(t, "whether it is on probation", s.status().Probation.Open(), false)
 }
+
+func TestKnownBugRestartsOfAgentsAddLittleToALongProbation(t *testing.T) {
+	t.Parallel()
+	s, in := newSite(t, 1, 3), onProbation(1, "a", 3)
+	in.Spec.Rollout.Probation = spec.Duration(4 * time.Hour)
+	s.install(in)
+	s.Run(3 * time.Hour)
+	for _, m := range s.machines {
+		m.Kill()
+		m.Host.Start()
+		s.Run(time.Minute)
+	}
+	s.Run(2 * time.Hour)
+	knownbug.ShowsIf(t, s.status().Probation.Open(), "it is on probation, though its instances have lasted for five hours")
+}

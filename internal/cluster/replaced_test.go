@@ -151,3 +151,11 @@ func TestATakeoverBringsBackNoDrainThatEndedWhileTheStandbyWasOff(t *testing.T) 
 	s.Run(time.Hour)
 	equal(t, "the drained and the retired", fmt.Sprint(s.report.Drained.Members(), s.report.Retired.Members()), "[] [0]")
 }
+
+func TestAReplacedComputerPermitsNothingWhileItRecordsItsDoubt(t *testing.T) {
+	t.Parallel()
+	s := firstReturnsAlone(t)
+	office := s.leader().office
+	s.leader().Assign(1, message.Retire, func(error) {})
+	equal(t, "whether it allows starts at any moment", s.RunUntil(time.Minute, func() bool { return !office.BarsStarts() }), false)
+}

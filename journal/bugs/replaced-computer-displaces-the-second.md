@@ -8,4 +8,4 @@
 
 **Cost.** A first computer that is put back to before an epoch, while the second is off, needs one of those too.
 
-**Tests.** `TestAReplacedComputerThatReachesOnlyTheGroundDisplacesNobody`, `TestAReplacedComputerAsksTheGroundOnceTheOtherIsGone`.
+**Tests.** `TestAReplacedComputerThatReachesOnlyTheGroundDisplacesNobody`, `TestAReplacedComputerAsksTheGroundOnceTheOtherIsGone`. A tester of this fix started an older generation in the moment between the end of the wait and the record of the doubt: `TestAReplacedComputerPermitsNothingWhileItRecordsItsDoubt`.

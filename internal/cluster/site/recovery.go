@@ -39,6 +39,8 @@ type recovery struct {
 	// outspoken is a later epoch's report, which the partner may have made. A new epoch would
 	// displace the partner's, so it is acted on only once that cannot be leading.
 	outspoken known.Position
+	// conceding is set while the keeper records that.
+	conceding bool
 	// stalled is set while the ground is told, with no epoch request, that this leader cannot take office.
 	stalled bool
 	// gathering is set while the keepers that have returned are asked, and for a rest after that.
@@ -91,7 +93,7 @@ func (o *Office) HearFromGround(reported known.Position, wentBack bool) {
 		return
 	}
 	if reported.Epoch > site.Log.Epoch && o.config.Member.partner.mayLead() {
-		o.outspoken = o.outspoken.Merge(reported)
+		o.outspoken, o.conceding = o.outspoken.Merge(reported), false
 		o.config.OnNews()
 		return
 	}
@@ -108,11 +110,20 @@ func (o *Office) HearFromGround(reported known.Position, wentBack bool) {
 	o.keeper.Record(known.Value{Site: &news}, o.Review)
 }
 
-func (o *Office) review() {
-	if reported := o.outspoken; reported.Epoch != 0 && !o.config.Member.partner.mayLead() {
-		o.outspoken = known.Position{}
-		o.HearFromGround(reported, false)
+// reviewOutspoken bars starts until the keeper has the doubt that takes over from it. An asking that is under way ends before that.
+func (o *Office) reviewOutspoken() {
+	switch {
+	case o.outspoken.Epoch == 0 || o.config.Member.partner.mayLead():
+	case o.keeper.Site().Log.Epoch >= o.outspoken.Epoch:
+		o.outspoken, o.conceding = known.Position{}, false
+	case !o.conceding:
+		o.conceding = true
+		o.HearFromGround(o.outspoken, false)
 	}
+}
+
+func (o *Office) review() {
+	o.reviewOutspoken()
 	status := o.group.Status()
 	if o.Established && (o.wentBack() || o.outOfStep() != "" || o.Declared != o.keeper.Site().Declared) {
 		o.become(order.Leader, o.Fence)
