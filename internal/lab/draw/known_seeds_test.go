@@ -13,6 +13,7 @@ import (
 func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []string{
+		"7836",     // the ground drops a request that was signed before its site heard of its new key
 		"41900589", // after half the machines die, a generation that had not arrived is taken to have begun, and waits for no window
 		"50005470", // after an override, an older generation starts, since no report of the newer one is on the ground
 		"77000968", // after a lone computer is put back, history calls a generation superseded that ran

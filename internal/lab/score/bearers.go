@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
+	"lodestar/internal/protocol/spec"
 )
 
 // bearerLinks gives both directions of each bearer that the weather has.
@@ -31,8 +32,30 @@ func bearerLinks(s *scenario.Scenario) (links []*link) {
 	return links
 }
 
+// counts is how often a bearer's count began in a period. It starts again if its relay and its site's
+// only controller are wiped at once, since no other disk has it.
+func (c *checker) counts(b contact.Bearer, start time.Time) int64 {
+	relays, began := c.scenario.Fleet.Relays, int64(1)
+	for _, hub := range c.scenario.Faults {
+		ours := slices.ContainsFunc(relays, func(r spec.Relay) bool { return r.Node == b.Hub && r.Name == hub.Target.Site })
+		if hub.Kind != scenario.Wipe || !ours || b.Budget.Period(scenario.Epoch.Add(hub.At)) != b.Budget.Period(start) {
+			continue
+		}
+		for _, s := range c.sites {
+			atOnce := func(f scenario.Fault) bool {
+				return f.Kind == scenario.Wipe && during(f).from < s.growing.from && f.At <= hub.At+hub.For && hub.At <= f.At+f.For
+			}
+			if s.node == uint64(b.Site) && s.small == 1 && slices.ContainsFunc(s.onControllers, atOnce) {
+				began++
+			}
+		}
+	}
+	return began
+}
+
 // checkBills sums what was paid for, and finds each period in which a budget was passed.
-func (r *Result) checkBills(s *scenario.Scenario, events []record.Event) {
+func (c *checker) checkBills(events []record.Event) {
+	r, s := c.Result, c.scenario
 	type period struct {
 		site   contact.Node
 		bearer string
@@ -58,7 +81,7 @@ func (r *Result) checkBills(s *scenario.Scenario, events []record.Event) {
 	for _, p := range slices.SortedFunc(maps.Keys(totals), func(a, b period) int {
 		return cmp.Or(a.start.Compare(b.start), cmp.Compare(a.site, b.site), cmp.Compare(a.bearer, b.bearer))
 	}) {
-		if b, _ := s.Bearer(p.site, p.bearer); b.Budget.Bytes > 0 && totals[p] > b.Budget.Bytes {
+		if b, _ := s.Bearer(p.site, p.bearer); b.Budget.Bytes > 0 && totals[p] > b.Budget.Bytes*c.counts(b, p.start) {
 			r.broke(Budget, "bearer %s of node %d carried %d bytes from %s, over its budget of %d", b.Name, b.Site, totals[p], p.start.Format(time.DateOnly), b.Budget.Bytes)
 		}
 	}

@@ -44,11 +44,11 @@ type keeperNode struct {
 
 func (n *keeperNode) failing() bool { return n.out || n.stalled }
 
-// update applies the faults that last at t. A small site's machine became a keeper at keeping, or before.
-func (n *keeperNode) update(t, keeping float64) {
+// update applies the faults that last at t, each for lag longer. A small site's machine became a keeper at keeping, or before.
+func (n *keeperNode) update(t, lag, keeping float64) {
 	n.out, n.stalled = false, false
 	for _, f := range n.faults {
-		if t < during(f).from || t >= during(f).to+rejoining {
+		if t < during(f).from || t >= during(f).to+lag {
 			continue
 		}
 		switch f.Kind {
@@ -120,6 +120,20 @@ func (k *keepers) quorums(rosters []record.Event) (read, write bool) {
 	return read, write
 }
 
+func (k *keepers) update(t, lag float64) {
+	for _, n := range k.nodes {
+		n.update(t, lag, k.growing.to+k.patience)
+	}
+}
+
+// needDeclaration reports whether the keepers that are up at t are enough to record, but have forgotten too much to look.
+func (k *keepers) needDeclaration(t float64) bool {
+	k.update(t, 0)
+	read, _ := k.quorums(k.rosters)
+	_, fences := k.quorums(k.lastDone())
+	return fences && !read
+}
+
 func (k *keepers) lastDone() []record.Event {
 	for at, roster := range slices.Backward(k.rosters) {
 		if roster.State == record.Done {
@@ -180,12 +194,14 @@ func (s *site) findWaits(cluster string, events []record.Event, neglected func(t
 		}
 		assured := t >= declared
 		for ; len(rosters) > 0 && rosters[0].T <= t; rosters = rosters[1:] {
+			// Over a quick link, a declaration takes less time than the last keeper is given to rejoin.
+			if rosters[0].State == record.Done && waiting != never && forgetful == never && k.needDeclaration(t) {
+				forgetful = t
+			}
 			k.rosters, assured = append(k.rosters, rosters[0]), assured || rosters[0].State == record.Done
 		}
 		k.retire(t, waiting != never)
-		for _, n := range k.nodes {
-			n.update(t, s.growing.to+s.patience)
-		}
+		k.update(t, rejoining)
 		read, write := k.quorums(k.rosters)
 		_, fences := k.quorums(k.lastDone())
 		if read = read || assured; read || !fences {

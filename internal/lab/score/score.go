@@ -194,7 +194,7 @@ func Check(s *scenario.Scenario, events []record.Event) *Result {
 	c.checkWaves()
 	c.checkHolds(events)
 	c.checkLinks(events, needed)
-	c.checkBills(c.scenario, events)
+	c.checkBills(events)
 	return c.Result
 }
 
