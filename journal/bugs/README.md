@@ -759,3 +759,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A revert's port was not kept on a machine that its upgrade had left](a-reverts-port-was-not-kept.md)
 - [An old takeover was dated anew at each start](an-old-takeover-was-dated-at-each-start.md)
 - [Two groups kept each other's room](two-groups-kept-each-others-room.md)
+- [The checker held a bearer to a count that both ends had lost](checker-counts-a-budget-that-both-ends-lost.md)
+- [The checker missed a declaration that took under a second](checker-misses-a-quick-declaration.md)
+- [After a planned change of a site's key, its notices are dropped until it hears of that](new-key-drops-notices-under-way.md)
