@@ -125,3 +125,56 @@ The product's changes were read too, as of 8b2e209e:
 
 - Since b086620e, a second plain retirement of a cut-off machine acts as `--switched-off`, and its stateful replica runs twice. `Report.DataOn` leaves out retired machines, so the mark is cleared. The cluster's test rig shows it for the ground and the crew, and not with the earlier `crew.go` and `requests.go`.
 - An override by the command of 3.0 acts as `--start-anyway`. The changelog says so, but the promises and known issues do not.
+
+## Since 89c06d9e
+
+Another model, which wrote none of these changes, read their diffs up to 58049159, and those of 7cfdf1c8 and 8d7cbbc2. Verdicts are by reading, unless they name a run.
+
+### Weaker
+
+| Change | Verdict |
+|---|---|
+| `sim`: an image need not be noticed if it was taken after `site restored`, before the site led again | Narrow, and such a site waits for the ground. But the promises give `cluster-went-back` no exception. Run with the old rule, seed 52000080 has that one finding, so it passes by this allowance and not by a fix |
+| `sim`: the operator names a fix's base when asked | It names the true base, and no checker changed. But it answers every such refusal, so a needless one would pass. Only `TestAFixIsRefusedOnlyIfNothingTellsItsBase` bounds them |
+| Five tests of forgotten homes give `data adopt` | Looser on availability, as the recorded cost of ending a start on old data. Their assertions stand, and four also demand the wait |
+| `TestOnlyRunningTimeCountsWhateverHappensToTheLeaders` cuts the power of one replica, not two | An easier workload, and rightly: its bound demanded the bug. `TestPowerCutsPassNoReleaseThroughALongProbation` holds two replicas to a minute, though only after short cuts |
+| The outbox's drawn histories | Three more rules, but a thinner workload for the first three: two histories in five lose no disk. The earlier 300 were run against the new code, and pass, but are not kept |
+| The test of a lifted hold that an old intent brings back | It now accepts the hold for one round trip, and demands its end. Right, since a hold that stands looks the same |
+| The test of a missed window that a new plan drops | Stricter at level 3. Below that the bug stays, with an entry and no test |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `giveRemote`, and `PR_SET_DUMPABLE` in the test of syncs | As strict. Git must still succeed, and the same syncs are demanded |
+| `test/faults`: a twin needs an operator's word as well as a fault | Stricter, and planted |
+| Seeds 1109 and 7700233, and the other expected failures that must now pass | Stricter. Three have new histories, and demand more: a migration that the next commit frees, a retirement before a loss, and a displaced release |
+| An undone required migration runs unless it is waived | The old test demanded what Ordered forbids. The new one tries both ways |
+| `TestGoingBackRemovesNoAppWhoseRemovalStillWaited` allows a later pruning | As strict. The return is still demanded, and a cluster's test shows that the app stays while it is needed |
+| An epoch bounds every box, and need not mark each | As strict on data: such a box waits |
+| A restore without a dead controller is tried at level 3 | Stricter. It also demands the right file |
+| `TestAFailedTrysVolumeDoesNotReturnWhenItsPathIsEmptied` writes no file | As strict. It failed when run with its fix taken out |
+| The restore of Postgres waits for a dump that has the rows | The same demand, without a race |
+| `TestAnAppIsNotGivenAnEmptyAddressForAChart` demands a refusal | Stricter |
+| The alerter's `deliver` plays four hours through a ledger | The same lists. It no longer demands an empty queue, which took the dropping that was the bug |
+| The test of a proxy's password is deleted | No bug: 3.0 refuses that file too, and a test holds that |
+
+### Promises, and bugs that are given up
+
+These were left by a fix, and had no line among the known issues:
+
+- [A restore can load the file before the newest](bugs/restore-waits-for-a-dead-controller.md), if two controllers fail before its mark and one loses it. That is within the assumptions, and the fix brought it in.
+- [A repeated request id](bugs/a-repeated-deploy-differs-after-a-relabelling.md) is still refused after a relabelling, below level 3.
+- [Reverted code](bugs/reverted-code-misses-its-waiting-files.md) still misses Files that pass the quota, or are paused, staged or tied.
+- Release 3.0 still allows [a mixture of overrides](bugs/a-signature-covered-a-mixture-of-overrides.md), starts [a pruned release](bugs/an-undo-brings-back-a-pruned-release.md), and cannot start [a container whose volume has moved](bugs/moved-volume-is-empty-under-three.md).
+- [A run under a clock less than an hour fast](bugs/a-takeover-under-a-wrong-clock.md) still counts for its times. The manual was narrowed to say so.
+
+The manual's words on overlapping runs, clocks, lost Files and the quota are looser too, but only repeat exceptions that it had elsewhere.
+
+| Entry | Verdict |
+|---|---|
+| [A merge](bugs/a-merge-silently-kept-a-deleted-pass.md), [a silent machine](bugs/few-keepers-restart-nothing-unasked.md), [a return after an image](bugs/unreported-data-is-lost-in-silence.md), [endless power cuts](bugs/power-cuts-pass-three-replicas.md), [mode 0600](bugs/runtimes-cannot-tell.md) | Accepted. The histories look the same, and each entry says what a wait or a refusal would break |
+| [A revoked site's reports](bugs/a-restored-ground-believes-a-revoked-site.md), [the quota after a restore](bugs/quota-after-a-restore.md) | Real attempts, undone because they stopped procedures of 3.0. Trades, and no proofs |
+| [`app-missing` under a hold](suspicions-edges.md), [a move to a new relay](suspicions-ground.md) | Accepted as no bugs, the first by reading and the second by its author's four runs. Neither gained a test |
+| [Eight entries on access](suspicions-edges.md) | Shown for base64, the one-way link and the revoked token. The other five were not attempted, since each needs a feature or breaks 3.0 |
+| [A dropped volume and a purged outbox under 3.0](bugs/moved-volume-is-empty-under-three.md), [a late disk](bugs/restore-without-root-writes-to-a-late-disk.md), [commits from 3.0](bugs/commits-from-three-mix-their-files.md) | Open, and not given up: each has a fix left to try |
