@@ -128,7 +128,7 @@ The product's changes were read too, as of 8b2e209e:
 
 ## Since 89c06d9e
 
-Another model, which wrote none of these changes, read their diffs up to 58049159, and those of 7cfdf1c8 and 8d7cbbc2. Verdicts are by reading, unless they name a run.
+Another model, which wrote none of these changes, read their diffs up to f134f21f, and those of 7cfdf1c8 and 8d7cbbc2. Verdicts are by reading, unless they name a run.
 
 ### Weaker
 
@@ -136,6 +136,8 @@ Another model, which wrote none of these changes, read their diffs up to 5804915
 |---|---|
 | `sim`: an image need not be noticed if it was taken after `site restored`, before the site led again | Narrow, and such a site waits for the ground. But the promises give `cluster-went-back` no exception. Run with the old rule, seed 52000080 has that one finding, so it passes by this allowance and not by a fix |
 | `sim`: the operator names a fix's base when asked | It names the true base, and no checker changed. But it answers every such refusal, so a needless one would pass. Only `TestAFixIsRefusedOnlyIfNothingTellsItsBase` bounds them |
+| `score`: a budget starts again if a relay and a site's only controller are wiped at once | Looser, and right: the manual of 3.0 says so. Planted both ways. It allows a whole second budget, however little of the first was spent |
+| `score`: a declaration may be done before the last keeper's second to rejoin | Looser by that second, and right. The rule is the same, and is planted both ways |
 | Five tests of forgotten homes give `data adopt` | Looser on availability, as the recorded cost of ending a start on old data. Their assertions stand, and four also demand the wait |
 | `TestOnlyRunningTimeCountsWhateverHappensToTheLeaders` cuts the power of one replica, not two | An easier workload, and rightly: its bound demanded the bug. `TestPowerCutsPassNoReleaseThroughALongProbation` holds two replicas to a minute, though only after short cuts |
 | The outbox's drawn histories | Three more rules, but a thinner workload for the first three: two histories in five lose no disk. The earlier 300 were run against the new code, and pass, but are not kept |
@@ -157,6 +159,7 @@ Another model, which wrote none of these changes, read their diffs up to 5804915
 | The restore of Postgres waits for a dump that has the rows | The same demand, without a race |
 | `TestAnAppIsNotGivenAnEmptyAddressForAChart` demands a refusal | Stricter |
 | The alerter's `deliver` plays four hours through a ledger | The same lists. It no longer demands an empty queue, which took the dropping that was the bug |
+| Seeds 7809 and 7836 | New, listed, and expected to fail. Any finding would pass |
 | The test of a proxy's password is deleted | No bug: 3.0 refuses that file too, and a test holds that |
 
 ### Promises, and bugs that are given up
@@ -177,4 +180,4 @@ The manual's words on overlapping runs, clocks, lost Files and the quota are loo
 | [A revoked site's reports](bugs/a-restored-ground-believes-a-revoked-site.md), [the quota after a restore](bugs/quota-after-a-restore.md) | Real attempts, undone because they stopped procedures of 3.0. Trades, and no proofs |
 | [`app-missing` under a hold](suspicions-edges.md), [a move to a new relay](suspicions-ground.md) | Accepted as no bugs, the first by reading and the second by its author's four runs. Neither gained a test |
 | [Eight entries on access](suspicions-edges.md) | Shown for base64, the one-way link and the revoked token. The other five were not attempted, since each needs a feature or breaks 3.0 |
-| [A dropped volume and a purged outbox under 3.0](bugs/moved-volume-is-empty-under-three.md), [a late disk](bugs/restore-without-root-writes-to-a-late-disk.md), [commits from 3.0](bugs/commits-from-three-mix-their-files.md) | Open, and not given up: each has a fix left to try |
+| [A dropped volume and a purged outbox under 3.0](bugs/moved-volume-is-empty-under-three.md), [a late disk](bugs/restore-without-root-writes-to-a-late-disk.md), [commits from 3.0](bugs/commits-from-three-mix-their-files.md), [a new key](bugs/new-key-drops-notices-under-way.md) | Open, and not given up: each has a fix left to try |
