@@ -14,7 +14,7 @@ const justNow = 5 * time.Minute
 
 type seenDoubt struct {
 	nonce uint64
-	// at is by the loop's elapsed time.
+	// at is the latest that the override can have been made, by the loop's elapsed time.
 	at time.Duration
 	// open is set if the ground had yet to answer, and fresh if the override had also only just been made.
 	open, fresh bool
@@ -22,8 +22,11 @@ type seenDoubt struct {
 
 func (c *Controller) noteDoubt() {
 	if doubt := c.keeper.Site().Doubt; doubt.Nonce != c.seenDoubt.nonce {
-		age := c.node.Now().Sub(time.Unix(doubt.Time, 0)).Abs()
-		c.seenDoubt = seenDoubt{doubt.Nonce, c.loop.Elapsed(), doubt.Open(), doubt.Open() && age < justNow+c.wall(place.Hiccup)}
+		age := c.node.Now().Sub(time.Unix(doubt.Time, 0))
+		c.seenDoubt = seenDoubt{doubt.Nonce, c.loop.Elapsed(), doubt.Open(), doubt.Open() && age.Abs() < justNow+c.wall(place.Hiccup)}
+		if c.seenDoubt.fresh {
+			c.seenDoubt.at -= max(age, 0)
+		}
 	}
 }
 

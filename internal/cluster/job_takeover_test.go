@@ -140,3 +140,25 @@ func TestAMissedRunIsMadeUpLongAfterATakeoverUnderAFastClock(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "the runs that were made up", len(s.runs)-before, 1)
 }
+
+func TestARestartJustAfterATakeoverSkipsNoRun(t *testing.T) {
+	t.Parallel()
+	s := newSiteWith(t, 1, 2, 2-lan.Replicas)
+	s.install(job(1, "0 3 * * *"))
+	second := s.controllers[1]
+	s.Run(time.Minute)
+	s.powerCut()
+	second.Start()
+	s.machines[1].Host.Start()
+	s.Run(177*time.Minute - s.Now())
+	second.seat.TakePlace(func(error) {})
+	s.Run(time.Minute)
+	equal(t, "the override", s.startAnywayAt(1), nil)
+	second.Kill()
+	s.Run(181*time.Minute - s.Now())
+	second.Start()
+	s.Run(10 * time.Minute)
+	s.answerOverride(message.Floor{Generation: 1, Reported: 1, Settled: 1})
+	s.Run(time.Hour)
+	equal(t, "the runs", len(s.runs), 1)
+}
