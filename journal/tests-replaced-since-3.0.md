@@ -128,7 +128,7 @@ The product's changes were read too, as of 8b2e209e:
 
 ## Since 89c06d9e
 
-Another model, which wrote none of these changes, read their diffs up to f134f21f, and those of 7cfdf1c8 and 8d7cbbc2. Verdicts are by reading, unless they name a run.
+Another model, which wrote none of these changes, read their diffs up to 177f0ae4, and those of 7cfdf1c8 and 8d7cbbc2. Verdicts are by reading, unless they name a run.
 
 ### Weaker
 
@@ -164,7 +164,7 @@ Another model, which wrote none of these changes, read their diffs up to f134f21
 
 ### Promises, and bugs that are given up
 
-These were left by a fix, and had no line among the known issues:
+These were left by a fix, and have no test that is expected to fail. Only the first, and the moved volume, are among the known issues:
 
 - [A restore can load the file before the newest](bugs/restore-waits-for-a-dead-controller.md), if two controllers fail before its mark and one loses it. That is within the assumptions, and the fix brought it in.
 - [A repeated request id](bugs/a-repeated-deploy-differs-after-a-relabelling.md) is still refused after a relabelling, below level 3.
