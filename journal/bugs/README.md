@@ -762,3 +762,6 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The checker held a bearer to a count that both ends had lost](checker-counts-a-budget-that-both-ends-lost.md)
 - [The checker missed a declaration that took under a second](checker-misses-a-quick-declaration.md)
 - [After a planned change of a site's key, its notices are dropped until it hears of that](new-key-drops-notices-under-way.md)
+- [A reverted app stays down on a site that is reinstalled from 3.0](a-reverted-app-stays-down-on-a-reinstalled-site.md)
+- [A site that is reinstalled from 3.0 still loads a dump over live data](a-spec-on-its-way-reaches-a-reinstalled-site.md)
+- [An app waits for a staged upgrade on a site that is reinstalled from 3.0](an-app-waits-for-a-staged-upgrade-on-a-reinstalled-site.md)
