@@ -162,3 +162,13 @@ func TestARestartJustAfterATakeoverSkipsNoRun(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "the runs", len(s.runs), 1)
 }
+
+func TestKnownBugAJobKeepsItsScheduleAfterAClockWasALittleFast(t *testing.T) {
+	t.Parallel()
+	s := newSiteWith(t, 1, 2, 2-lan.Replicas)
+	s.install(job(1, "*/10 * * * *"))
+	s.takeOverUnder(50 * time.Minute)
+	before := len(s.runs)
+	s.Run(4 * time.Hour)
+	knownbug.ShowsIf(t, len(s.runs)-before < 24, "some runs were left out")
+}

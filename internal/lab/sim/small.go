@@ -135,9 +135,9 @@ func (r *run) checkImages() {
 		lostAgain := slices.ContainsFunc(r.played, func(later scenario.Fault) bool {
 			return later != f && later.Target.Site == f.Target.Site && later.At >= f.At-f.By && slices.Contains([]scenario.FaultKind{scenario.Wipe, scenario.StaleDisk, scenario.CorruptDisk}, later.Kind)
 		})
-		// The image of a site that was wiped, or told of its return, and has yet to lead again, waits for the ground.
+		// The image of a wiped site that has yet to lead again is an empty disk, which waits for the ground.
 		empty := slices.ContainsFunc(r.played, func(earlier scenario.Fault) bool {
-			return (earlier.Kind == scenario.Wipe || earlier.Told) && earlier.Target == f.Target && earlier.At >= i.led
+			return earlier.Kind == scenario.Wipe && earlier.Target == f.Target && earlier.At >= i.led
 		})
 		if !i.noticed && !empty && !lostAgain && r.restorer.lost == 0 && slices.ContainsFunc(events, forgotten) {
 			r.findings = append(r.findings, score.Finding{Promise: score.Ordered, Text: fmt.Sprintf("%s was put back at %.0f s, and nobody noticed", f.Target.Site, f.At.Seconds())})
