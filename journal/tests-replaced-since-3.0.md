@@ -128,7 +128,7 @@ The product's changes were read too, as of 8b2e209e:
 
 ## Since 89c06d9e
 
-Another model, which wrote none of these changes, read their diffs up to 177f0ae4, and those of 7cfdf1c8 and 8d7cbbc2. Verdicts are by reading, unless they name a run.
+Another model, which wrote none of these changes, read their diffs up to 7c049974, and those of 7cfdf1c8 and 8d7cbbc2. Verdicts are by reading, unless they name a run.
 
 ### Weaker
 
@@ -180,4 +180,4 @@ The manual's words on overlapping runs, clocks, lost Files and the quota are loo
 | [A revoked site's reports](bugs/a-restored-ground-believes-a-revoked-site.md), [the quota after a restore](bugs/quota-after-a-restore.md) | Real attempts, undone because they stopped procedures of 3.0. Trades, and no proofs |
 | [`app-missing` under a hold](suspicions-edges.md), [a move to a new relay](suspicions-ground.md) | Accepted as no bugs, the first by reading and the second by its author's four runs. Neither gained a test |
 | [Eight entries on access](suspicions-edges.md) | Shown for base64, the one-way link and the revoked token. The other five were not attempted, since each needs a feature or breaks 3.0 |
-| [A dropped volume and a purged outbox under 3.0](bugs/moved-volume-is-empty-under-three.md), [a late disk](bugs/restore-without-root-writes-to-a-late-disk.md), [commits from 3.0](bugs/commits-from-three-mix-their-files.md), [a new key](bugs/new-key-drops-notices-under-way.md) | Open, and not given up: each has a fix left to try |
+| [A dropped volume and a purged outbox under 3.0](bugs/moved-volume-is-empty-under-three.md), [a late disk](bugs/restore-without-root-writes-to-a-late-disk.md), [commits from 3.0](bugs/commits-from-three-mix-their-files.md), [a new key](bugs/new-key-drops-notices-under-way.md), [a reinstalled site](bugs/a-spec-on-its-way-reaches-a-reinstalled-site.md) | Open, and not given up: each has a fix left to try |
