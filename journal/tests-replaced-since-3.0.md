@@ -128,13 +128,13 @@ The product's changes were read too, as of 8b2e209e:
 
 ## Since 89c06d9e
 
-Another model, which wrote none of these changes, read their diffs up to 7c049974, and those of 7cfdf1c8 and 8d7cbbc2. Verdicts are by reading, unless they name a run.
+Another model, which wrote none of these changes, read their diffs up to 66cc4e5b, and those of 7cfdf1c8 and 8d7cbbc2. Verdicts are by reading, unless they name a run.
 
 ### Weaker
 
 | Change | Verdict |
 |---|---|
-| `sim`: an image need not be noticed if it was taken after `site restored`, before the site led again | Narrow, and such a site waits for the ground. But the promises give `cluster-went-back` no exception. Run with the old rule, seed 52000080 has that one finding, so it passes by this allowance and not by a fix |
+| `sim`: an image need not be noticed if it was taken after `site restored`, before the site led again | Narrow, and such a site waits for the ground. But the promises give `cluster-went-back` no exception. Run with the old rule, seed 52000080 has that one finding. The allowance has since been taken out, and the seed is listed and expected to fail |
 | `sim`: the operator names a fix's base when asked | It names the true base, and no checker changed. But it answers every such refusal, so a needless one would pass. Only `TestAFixIsRefusedOnlyIfNothingTellsItsBase` bounds them |
 | `score`: a budget starts again if a relay and a site's only controller are wiped at once | Looser, and right: the manual of 3.0 says so. Planted both ways. It allows a whole second budget, however little of the first was spent |
 | `score`: a declaration may be done before the last keeper's second to rejoin | Looser by that second, and right. The rule is the same, and is planted both ways |
@@ -170,9 +170,8 @@ These were left by a fix, and have no test that is expected to fail. Only the fi
 - [A repeated request id](bugs/a-repeated-deploy-differs-after-a-relabelling.md) is still refused after a relabelling, below level 3.
 - [Reverted code](bugs/reverted-code-misses-its-waiting-files.md) still misses Files that pass the quota, or are paused, staged or tied.
 - Release 3.0 still allows [a mixture of overrides](bugs/a-signature-covered-a-mixture-of-overrides.md), starts [a pruned release](bugs/an-undo-brings-back-a-pruned-release.md), and cannot start [a container whose volume has moved](bugs/moved-volume-is-empty-under-three.md).
-- [A run under a clock less than an hour fast](bugs/a-takeover-under-a-wrong-clock.md) still counts for its times. The manual was narrowed to say so.
 
-The manual's words on overlapping runs, clocks, lost Files and the quota are looser too, but only repeat exceptions that it had elsewhere.
+The manual's words on overlapping runs, clocks, lost Files and the quota are looser too, but only repeat exceptions that it had elsewhere. A new exception, for a clock that was under an hour fast, has since become an entry with a test.
 
 | Entry | Verdict |
 |---|---|
