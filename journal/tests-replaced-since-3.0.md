@@ -171,6 +171,8 @@ These were left by a fix, and have no test that is expected to fail. Only the fi
 - [Reverted code](bugs/reverted-code-misses-its-waiting-files.md) still misses Files that pass the quota, or are paused, staged or tied.
 - Release 3.0 still allows [a mixture of overrides](bugs/a-signature-covered-a-mixture-of-overrides.md), starts [a pruned release](bugs/an-undo-brings-back-a-pruned-release.md), and cannot start [a container whose volume has moved](bugs/moved-volume-is-empty-under-three.md).
 
+The request id, the reverted code, the mixture, the pruned release and the missed window have since gained an entry and a test each.
+
 The manual's words on overlapping runs, clocks, lost Files and the quota are looser too, but only repeat exceptions that it had elsewhere. A new exception, for a clock that was under an hour fast, has since become an entry with a test.
 
 | Entry | Verdict |

@@ -381,3 +381,40 @@ func TestAnUndoPrunesAChainAgain(t *testing.T) {
 	s.contact()
 	equal(t, "the state of its last app", s.statusOf(web).State, message.Removed)
 }
+
+func TestKnownBugRevertedCodeGetsItsWaitingFilesThoughTheyAreTiedToAnotherApp(t *testing.T) {
+	t.Parallel()
+	s := newServed(t)
+	s.save(filesOf(model, 0, "m1"), codeFor("old"))
+	s.contact()
+	s.save(filesOf(model, 0, "m2"), named("other", codeFor("other")))
+	s.save(filesOf(model, 0, "m3"), codeFor("new"))
+	s.save(codeFor("old"))
+	s.contact()
+	s.expectRunning("old old old")
+	given := slices.ContainsFunc(s.starts, func(p *program) bool { return p.App == web && p.Spec.Used[model] == releaseOf("m2") })
+	knownbug.ShowsIf(t, !given, "it runs on "+s.models())
+}
+
+func TestKnownBugAnUndoStartsNoPrunedReleaseOnASiteOfThree(t *testing.T) {
+	t.Parallel()
+	s := newServed(t)
+	front := named("front", unhooked(intent(0, "f1")))
+	front.Spec.Needs = spec.Needs{web: 0}
+	s.save(unhooked(intent(0, "1")), front)
+	s.contact()
+	s.save(named("front", unhooked(intent(0, "f2"))))
+	s.prune(web)
+	s.deliver()
+	again := s.save(unhooked(intent(0, "3")))
+	s.deliver()
+	s.expectRunning("3 3 3")
+	s.undo(again, false)
+	pair := s.ground.Pair("a", web)
+	back := *pair.Shipped()[0]
+	back.Ties.WhileNeededBy = nil // release 3.0 skips that
+	s.send(s.ground.IntentToSend(pair, back))
+	s.build(back.Release)
+	s.Run(time.Hour)
+	knownbug.ShowsIf(t, s.running() == "1 1 1", "the pruned release runs until its removal arrives")
+}

@@ -1,10 +1,12 @@
 package ground
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/keys"
@@ -29,4 +31,25 @@ func TestKnownBugBelowLevel3ADirectoryAsOldAsTheBackupDropsNoMachine(t *testing.
 	apply()
 	s.vouchForOne()
 	knownbug.ShowsIf(t, apply() == 9, "a site that may have grown is told of the backup's count before it has reported")
+}
+
+func TestKnownBugBelowLevel3ADeployCanBeRepeatedAfterARelabelling(t *testing.T) {
+	repeat := func(at level.Level) (result ledger.Result) {
+		g, d := newTrioAt(t, 3, at).leader().ground, lt.NewAt(at)
+		for artifact := range 2 { // the labels choose one of a file's artifacts
+			if result.Refusal != nil {
+				t.Fatal(result.Refusal)
+			}
+			deploy := lt.Deploy(artifact, "a")
+			deploy.RequestID, deploy.Choices = "once", lt.Release(9)
+			request := g.storableRequest(g.requestOf(lt.Admin, deploy))
+			result = d.Do(ledger.Command{Caller: &lt.Admin, Request: request, Submit: &ledger.Submit{Submission: deploy}})
+		}
+		return result
+	}
+	if refusal := repeat(level.Top).Refusal; refusal != nil {
+		t.Fatal(refusal)
+	}
+	refusal := repeat(level.Previous).Refusal
+	knownbug.ShowsIf(t, refusal != nil, fmt.Sprint(refusal))
 }

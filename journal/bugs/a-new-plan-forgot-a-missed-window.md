@@ -8,4 +8,4 @@
 
 **Cost.** One route search for each cluster that has been silent for an hour, when a plan is applied. It needs the ground at level 3.
 
-**Test.** `TestAMissedWindowThatLaterPlansDropMakesAReportOverdue`.
+**Test.** `TestAMissedWindowThatLaterPlansDropMakesAReportOverdue`. `TestKnownBugBelowLevel3AMissedWindowThatTheNextPlanDropsMakesAReportOverdue` shows what is left.

@@ -8,4 +8,4 @@
 
 **Cost.** With `--request-id`, `deploy` reads every entry of `artifacts`, and not only those that a target needs. Below level 3 nothing changes, since a replica of 2.0 would not store the hash.
 
-**Tests.** `TestADeployWithItsFilesWavesCanBeRepeatedOnceTheCanaryIsRelabelled`, `TestADeployOfArtifactsCanBeRepeatedOnceNoClusterHasItsLabel`.
+**Tests.** `TestADeployWithItsFilesWavesCanBeRepeatedOnceTheCanaryIsRelabelled`, `TestADeployOfArtifactsCanBeRepeatedOnceNoClusterHasItsLabel`. `TestKnownBugBelowLevel3ADeployCanBeRepeatedAfterARelabelling` shows what is left.

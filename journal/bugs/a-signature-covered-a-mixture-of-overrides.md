@@ -8,4 +8,4 @@
 
 **Cost.** About 15 bytes for each override, if two or more variables vary. A signature that 3.0 made, or a site on 3.0, still allows a mixture. Revoke its signer to void it.
 
-**Test.** `TestASignatureCoversNoMixtureOfOverrides`, `TestASignatureCoversExactlyWhatItsFileGivesSomeCluster`.
+**Test.** `TestASignatureCoversNoMixtureOfOverrides`, `TestASignatureCoversExactlyWhatItsFileGivesSomeCluster`. `TestKnownBugASignatureOfThreeCoversNoMixtureOfOverrides` shows what is left.

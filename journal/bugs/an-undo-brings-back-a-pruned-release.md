@@ -8,6 +8,6 @@
 
 **Cost.** One more generation, which the command's answer does not show. A cluster that runs 3.0 may start the earlier release until the removal arrives.
 
-**Tests.** `TestAnUndoRemovesAnAppWhosePruneRanUnreported`, `TestAPrunedAppReturnsFromAnUndoOnlyWhileItsUserNeedsIt`.
+**Tests.** `TestAnUndoRemovesAnAppWhosePruneRanUnreported`, `TestAPrunedAppReturnsFromAnUndoOnlyWhileItsUserNeedsIt`. `TestKnownBugAnUndoStartsNoPrunedReleaseOnASiteOfThree` shows what is left.
 
 **The fix's tester** found that the last app of a chain stayed. A user that is itself pruned again no longer keeps it (`TestAnUndoPrunesAChainAgain`). An app that is cancelled while another's newest generation needs it stays, until the next `--prune`.

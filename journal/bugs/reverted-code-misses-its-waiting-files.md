@@ -8,4 +8,4 @@
 
 **Cost.** One more release crosses the link. If it does not fit the quota, or is paused, staged or tied to a third app, it is skipped as before. A pause of it afterwards holds up the later Files too.
 
-**Tests.** `TestRevertedCodeGetsTheFilesThatWaitedBeforeItsCommit`.
+**Tests.** `TestRevertedCodeGetsTheFilesThatWaitedBeforeItsCommit`. `TestKnownBugRevertedCodeGetsItsWaitingFilesThoughTheyAreTiedToAnotherApp` shows what is left.
