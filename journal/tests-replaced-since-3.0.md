@@ -150,7 +150,7 @@ Another model, which wrote none of these changes, read their diffs up to 66cc4e5
 |---|---|
 | `giveRemote`, and `PR_SET_DUMPABLE` in the test of syncs | As strict. Git must still succeed, and the same syncs are demanded |
 | `test/faults`: a twin needs an operator's word as well as a fault | Stricter, and planted |
-| Seeds 1109 and 7700233, and the other expected failures that must now pass | Stricter. Three have new histories, and demand more: a migration that the next commit frees, a retirement before a loss, and a displaced release |
+| Seeds 1109 and 7700233, and the other expected failures that must now pass | Stricter. Three have new histories, and demand more: a migration that the next commit frees, a retirement before a loss, and a displaced release. The two seeds are expected to fail again, since [their fix was undone](bugs/restore-waits-for-a-dead-controller.md) |
 | An undone required migration runs unless it is waived | The old test demanded what Ordered forbids. The new one tries both ways |
 | `TestGoingBackRemovesNoAppWhoseRemovalStillWaited` allows a later pruning | As strict. The return is still demanded, and a cluster's test shows that the app stays while it is needed |
 | An epoch bounds every box, and need not mark each | As strict on data: such a box waits |
@@ -164,9 +164,8 @@ Another model, which wrote none of these changes, read their diffs up to 66cc4e5
 
 ### Promises, and bugs that are given up
 
-These were left by a fix, and have no test that is expected to fail. Only the first, and the moved volume, are among the known issues:
+These were left by a fix, and only the moved volume is among the known issues, with a test that is expected to fail:
 
-- [A restore can load the file before the newest](bugs/restore-waits-for-a-dead-controller.md), if two controllers fail before its mark and one loses it. That is within the assumptions, and the fix brought it in.
 - [A repeated request id](bugs/a-repeated-deploy-differs-after-a-relabelling.md) is still refused after a relabelling, below level 3.
 - [Reverted code](bugs/reverted-code-misses-its-waiting-files.md) still misses Files that pass the quota, or are paused, staged or tied.
 - Release 3.0 still allows [a mixture of overrides](bugs/a-signature-covered-a-mixture-of-overrides.md), starts [a pruned release](bugs/an-undo-brings-back-a-pruned-release.md), and cannot start [a container whose volume has moved](bugs/moved-volume-is-empty-under-three.md).

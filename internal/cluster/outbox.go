@@ -12,7 +12,7 @@ func newDock(c *Controller) *outbox.Dock {
 		Loop: c.loop, KV: c.config.KV, Net: c.net, Place: c.place, Alone: c.keeper.Seats().Alone,
 		Store: c.config.Crates, Link: c.node, Ground: c.config.Ground, Others: c.otherComputers,
 		OwnMachine: func() (int, bool) { return c.keeper.Seats().Holder(c.place), c.config.HostsAgent },
-		GivenUp:    c.isRetiredComputer, Epoch: c.outboxEpoch, Era: c.outboxEra, GroundEpoch: func() uint64 { return c.heard },
+		GivenUp:    c.isRetiredComputer, Epoch: c.outboxEpoch, GroundEpoch: func() uint64 { return c.heard },
 		Lost:       func(loss message.Loss) { c.recordLosses([]message.Loss{loss}) },
 		Purged:     func(app string) uint64 { return c.keeper.App(app).Purge },
 		Remembered: func(box message.Box) int64 { return c.keeper.Site().Crates.Of(box).Order },
@@ -35,12 +35,6 @@ func (c *Controller) outboxEpoch() uint64 {
 		return 0
 	}
 	return c.keeper.Site().Log.Epoch + 1
-}
-
-// outboxEra changes with each declaration, and when the site is found to have been put back.
-func (c *Controller) outboxEra() uint64 {
-	site := c.keeper.Site()
-	return (site.Declared+site.Doubt.Nonce)<<1 | 1
 }
 
 // otherComputers lists the machines in service, but for one that this process runs. With none, a standby is the other computer.

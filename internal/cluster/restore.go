@@ -28,9 +28,8 @@ func (c *Controller) copyFor(a *tracked, restore spec.Restore) order.Copy {
 	crate, _, sure := c.outbox.Newest(box)
 	var kept order.Copy
 	if !sure && c.outbox.AwaitsAbsent() {
-		marked := c.keeper.Site().Crates.Has(box) && c.outbox.MarksSuffice()
-		waived := value.Homes.WaivedAbsence != 0 && value.Homes.WaivedAbsence == c.outboxEpoch()
-		if sure = marked || waived; !sure {
+		// The keepers' mark cannot stand in for the absent: it is recorded only after its crate's files have been taken.
+		if sure = value.Homes.WaivedAbsence != 0 && value.Homes.WaivedAbsence == c.outboxEpoch(); !sure {
 			kept.Absence = c.outboxEpoch()
 		}
 	}
@@ -89,8 +88,7 @@ func (c *Controller) takeDumps(intent message.Intent, done func()) {
 	if at := intent.Dumps.PurgedAt; at != 0 && intent.Purged > c.keeper.App(intent.App).PurgedAt.Generation {
 		news.Apps = map[string]known.App{intent.App: {PurgedAt: known.PurgedAt{Generation: intent.Purged, Time: at * 1000}}}
 	}
-	// The ground knows only of crates that have come home, so its mark must not stand in for an absent controller.
-	if mark, marks := intent.Dumps.Newest, c.keeper.Site().Crates; mark.Compare(marks.Of(mark.Box)) > 0 && (marks.Has(mark.Box) || !c.outbox.MarksSuffice()) {
+	if mark, marks := intent.Dumps.Newest, c.keeper.Site().Crates; mark.Compare(marks.Of(mark.Box)) > 0 {
 		news.Site = &known.Site{Crates: known.Newest{mark}}
 	}
 	if news.Apps == nil && news.Site == nil {
@@ -110,13 +108,12 @@ func (c *Controller) noteNewest(a *tracked) {
 	if !c.hasRestore(a.Name) || !c.office.CanRecord() {
 		return
 	}
-	// A first mark must not vouch for itself, while an absent controller may have a newer crate.
-	if box := boxOf(a.Record.Replicated().Spec.Restore); !c.keeper.Site().Crates.Has(box) && c.outbox.MayBeginMarks() {
+	if box := boxOf(a.Record.Replicated().Spec.Restore); !c.keeper.Site().Crates.Has(box) {
 		c.recordMarks(known.Newest{c.outbox.NewestTaken(box)})
 	}
 }
 
-// renewMarks goes on for a box from which no app is restored any longer, since a later one would trust its mark.
+// renewMarks goes on for a box from which no app is restored any longer, since a later one may be.
 func (c *Controller) renewMarks() {
 	var newer known.Newest
 	for _, mark := range c.keeper.Site().Crates {

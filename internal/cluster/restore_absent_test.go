@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"lodestar/internal/cluster/known"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
@@ -37,7 +39,18 @@ func (s *rig) loseAControllerToAPowerCut() {
 	s.runRaised(20 * time.Minute)
 }
 
-func TestARestoreGoesOnWithoutADeadControllerAfterAPowerCut(t *testing.T) {
+func TestKnownBugARestoreGoesOnWithoutADeadControllerAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	s, two := newRaisedRestoringSite(t), restoring(2)
+	two.Spec.Replicas = 2
+	s.install(restoring(1))
+	s.loseAControllerToAPowerCut()
+	s.deploy(two)
+	s.Run(time.Hour)
+	knownbug.ShowsIf(t, strings.Contains(s.status().Note, "out of reach"), s.status().Note)
+}
+
+func TestAPersonLetsANewReplicaGoOnWithoutADeadController(t *testing.T) {
 	t.Parallel()
 	for from, loads := range map[string]string{"backup/dumps": "monday monday ", "backup/unused": ""} {
 		s, one, two := newRaisedRestoringSite(t), restoring(1), restoring(2)
@@ -46,7 +59,9 @@ func TestARestoreGoesOnWithoutADeadControllerAfterAPowerCut(t *testing.T) {
 		s.loseAControllerToAPowerCut()
 		s.deploy(two)
 		s.Run(time.Hour)
-		equal(t, "loads, and what an export leaves out", s.loaded()+s.leader().LeftOut(), loads)
+		equal(t, "the problem", s.decide(message.Discard, 1, nil), "")
+		s.Run(time.Hour)
+		equal(t, "the loads", s.loaded(), loads)
 		s.expect(2, message.Running)
 	}
 }
@@ -54,7 +69,7 @@ func TestARestoreGoesOnWithoutADeadControllerAfterAPowerCut(t *testing.T) {
 func TestAPersonEndsTheWaitForAControllerThatMayHaveTheNewestDump(t *testing.T) {
 	t.Parallel()
 	s := newRaisedRestoringSite(t)
-	s.loseAControllerToAPowerCut() // no app was restored from the box, so the keepers have no mark of it
+	s.loseAControllerToAPowerCut()
 	s.deploy(restoring(1))
 	s.Run(time.Hour)
 	contains(t, s.status().Note, "`data discard`")
@@ -84,6 +99,9 @@ func TestNoOlderDumpIsLoadedWhileOnlyAnAbsentControllerHasTheNewest(t *testing.T
 		s.loseAControllerToAPowerCut()
 		s.deploy(more)
 		s.Run(time.Hour)
+		contains(t, s.status().Note, "out of reach")
+		equal(t, "the problem", s.decide(message.Discard, 1, nil), "") // that waives the absence, but not the keepers' mark
+		s.Run(time.Hour)
 		equal(t, "loads and doubts", s.loaded()+s.doubts(), "monday 1@1 outdated; ")
 		contains(t, s.leader().LeftOut(), "out of reach")
 		s.controllers[2].Start()
@@ -106,4 +124,36 @@ func TestARestoreWaitsIfTheGroundsAnswerMayHaveLeftOutItsBox(t *testing.T) {
 		s.Run(time.Hour)
 		s.expect(1, message.Running)
 	}
+}
+
+func TestNoOlderDumpIsLoadedIfBothHoldersFailBeforeTheNewestIsMarked(t *testing.T) {
+	t.Parallel()
+	s, more := newRaisedRestoringSite(t), restoring(2)
+	more.Spec.Replicas = 2
+	s.install(restoring(1))
+	s.controllers[1].Kill()
+	s.Run(time.Minute)
+	leader := s.leader()
+	label := message.Crate{Box: boxOf(more.Spec.Restore), Machine: 99, Generation: 1, Order: leader.node.Now().UnixMilli()}
+	for _, m := range s.members { // too few keepers are left to record a mark
+		if m != s.controllers[0].member && m != s.controllers[2].member {
+			m.Kill()
+		}
+	}
+	s.controllers[0].Kill()
+	s.controllers[2].Kill()
+	s.controllers[0].Start()
+	s.controllers[2].Start()
+	s.runRaised(time.Minute)
+	s.pack("tuesday", label)
+	equal(t, "the newest that two controllers have", s.controllers[2].outbox.NewestTaken(label.Box).Order, label.Order)
+	s.controllers[0].Kill()
+	s.controllers[0].Disk().Wipe()
+	s.loseAControllerToAPowerCut()
+	s.deploy(more)
+	s.Run(time.Hour)
+	equal(t, "the loads", s.loaded(), "monday ")
+	s.controllers[2].Start()
+	s.runRaised(time.Hour)
+	equal(t, "the loads once it is back", s.loaded(), "monday tuesday ")
 }

@@ -1,13 +1,13 @@
-# A restore waited for a dead controller after a new epoch
+# A restore waits for a dead controller after a new epoch
 
 **Found by** drawn seeds 7700233 and 1109, and by a tester of the data's fixes. One of three controllers was dead, and the site had a power cut. No restore ran, no command ended the wait, and `export ground` exited with 1. An earlier fix caused it.
 
 **Cause.** Two controllers that go on without the third begin a new epoch. That may mean that a disk has gone back, so neither counted as having every crate until it had heard both others.
 
-**Fix.** The keepers mark the newest crate of each box that an app is restored from, and are on more disks. That mark now stands in for the absent controller, unless there has been a declaration since one of the two was level. An empty box is marked too, and a mark is renewed after its app has gone. Where a restore still waits, `data discard` ends that. An export fails only if one of the two is known to have lost something.
+**Fix.** In part: `data discard` ends the wait.
 
-**Cost.** A mark is written just after its crate is safe. If both of the crate's controllers fail in between, one of them losing it, the file before it is loaded. An export does not notice that a disk has gone back, for a box with no mark.
+**A fix that was undone.** The keepers' mark of a box's newest crate stood in for the absent controller. But a mark is recorded after its crate's files have been taken. If both of the crate's controllers failed in between, one losing it, the file before it was loaded unasked. That is worse than the wait. A mark could stand in if no file left its folder before it was marked, which has not been tried.
 
-**Still open.** With no mark to trust, two controllers see the same whether or not one of their disks has gone back and only the third has the newest crate. Drawn seeds 7809 and 52000079 end in such a wait, since no simulated person ends it. Neither was traced further.
+**Still open.** Two controllers see the same whether or not one of their disks has gone back and only the third has the newest crate. So the restore waits for a person, and an export exits with 1. Drawn seeds 1109, 7809, 7700233 and 52000079 end in such a wait, since no simulated person ends it.
 
-**Tests.** Those in `internal/cluster/restore_absent_test.go`, and the two saved seeds.
+**Tests.** Those in `internal/cluster/restore_absent_test.go`, and `TestKnownBugARestoreNeverAwaitsAPersonForADeadController`. `TestNoOlderDumpIsLoadedIfBothHoldersFailBeforeTheNewestIsMarked` fails with the fix that was undone.

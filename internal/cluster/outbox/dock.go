@@ -50,8 +50,6 @@ type DockConfig struct {
 	GivenUp func(controller lan.Peer) bool
 	// Epoch is the site's, or 0 while that may run a release without outboxes.
 	Epoch func() uint64
-	// Era is never 0, and changes whenever the keepers may have forgotten something.
-	Era func() uint64
 	// Lost is told of files that will never come home.
 	Lost func(message.Loss)
 	// Purged is an app's last generation that deletes its data.
@@ -82,8 +80,6 @@ type Dock struct {
 	caughtUp bool
 	// levelIn is the epoch in which this controller was last level with the others, or 0.
 	levelIn uint64
-	// era is the DockConfig.Era of that time. It outlasts the loss of a crate.
-	era     uint64
 	damaged map[digest.Sum]*damaged
 	// sender is nil unless this controller leads.
 	sender *sender
@@ -98,8 +94,8 @@ type session struct {
 	// heard is set once it has said all that it holds, and prompted once it was asked to.
 	heard, prompted bool
 	asks            []ask
-	// levelIn and era are a controller's.
-	levelIn, era uint64
+	// levelIn is a controller's.
+	levelIn uint64
 	// grants are for its asks.
 	grants map[message.Box]grant
 }
@@ -140,8 +136,7 @@ type box struct {
 // NewDock starts one, which sends nothing until Lead. Call it on the loop.
 func NewDock(config DockConfig) *Dock {
 	d := &Dock{
-		config: config, loop: config.Loop, self: lan.Replica(config.Place), home: loadReceipts(config.KV),
-		levelIn: loadNumber(config.KV, levelKey), era: loadNumber(config.KV, eraKey),
+		config: config, loop: config.Loop, self: lan.Replica(config.Place), home: loadReceipts(config.KV), levelIn: loadLevel(config.KV),
 		sessions: map[lan.Peer]*session{}, crates: map[digest.Sum]*held{}, boxes: map[message.Box]*box{}, copying: map[digest.Sum]bool{},
 	}
 	d.review, d.sweep = loop.NewAlarm(d.loop, d.step), loop.NewAlarm(d.loop, d.Review)
@@ -149,7 +144,7 @@ func NewDock(config DockConfig) *Dock {
 	d.stock = newStock(d.loop, config.Store, func(has []message.Crate, gone []digest.Sum) {
 		d.note(d.self, news{Has: has, Gone: gone})
 		if len(gone) > 0 || !loaded && len(d.stock.depot.Damaged()) > 0 {
-			defer d.setLevel(0, d.era) // which tells the others, whose first news must have all that is here
+			defer d.setLevel(0) // which tells the others, whose first news must have all that is here
 		}
 		if !loaded || len(has) > 0 {
 			config.Heard()
@@ -217,7 +212,7 @@ func (d *Dock) box(name message.Box) *box {
 }
 
 func (d *Dock) everything() news {
-	n := news{Has: d.stock.all(), Home: d.home.all(), LevelIn: d.levelIn, Era: d.era}
+	n := news{Has: d.stock.all(), Home: d.home.all(), LevelIn: d.levelIn}
 	for _, label := range n.Has {
 		if c := d.crates[label.Release]; c != nil && c.sent.Patch.ID != 0 {
 			n.Sent = append(n.Sent, d.sentOf(c))
@@ -231,7 +226,7 @@ func (d *Dock) sentOf(c *held) sent {
 }
 
 func (d *Dock) tellSiblings(n news) {
-	n.LevelIn, n.Era = d.levelIn, d.era
+	n.LevelIn = d.levelIn
 	for place := range lan.Replicas {
 		if d.sessions[lan.Replica(place)] != nil && d.stock.loaded {
 			tell(d.config.Net, lan.Replica(place), n)
@@ -282,7 +277,7 @@ func (d *Dock) Receive(peer lan.Peer, data []byte) {
 		n.Home, n.Sent = nil, nil
 	}
 	first, levelled := !s.heard && !n.More, s.heard && s.levelIn != n.LevelIn
-	s.heard, s.asks, s.levelIn, s.era = s.heard || !n.More, n.Asks, n.LevelIn, n.Era
+	s.heard, s.asks, s.levelIn = s.heard || !n.More, n.Asks, n.LevelIn
 	if d.note(peer, n); first && s.prompted || levelled && len(d.boxes) > 0 {
 		d.config.Heard()
 	}

@@ -72,7 +72,7 @@ func newLoneDock() *loneDock {
 			Store:      Store{Exists: true, Open: func() (depot.Crates, error) { return l.store, nil }},
 			OwnMachine: func() (int, bool) { return 0, false }, GivenUp: func(lan.Peer) bool { return false }, Epoch: func() uint64 { return 1 },
 			Others: func() []int { return nil }, Purged: func(string) uint64 { return 0 }, Changed: func(bool) {}, Heard: func() {},
-			Lost: func(loss message.Loss) { l.losses = append(l.losses, loss) }, Era: func() uint64 { return 1 }, Remembered: func(message.Box) int64 { return 0 },
+			Lost: func(loss message.Loss) { l.losses = append(l.losses, loss) }, Remembered: func(message.Box) int64 { return 0 },
 		})
 		l.dock.Lead(true)
 	}).Start()

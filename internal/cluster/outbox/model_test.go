@@ -99,11 +99,15 @@ func (m *model) verbs() []string {
 	return verbs
 }
 
-func (m *model) step(verb string) {
-	peer := oneOf(m, m.peers...)
+// victim draws a machine instead of the peer, for a verb that needs one.
+func (m *model) victim(random *rand.Rand, verb string, peer lan.Peer) lan.Peer {
 	if verb == "put" {
-		peer = oneOf(m, m.peers[:2]...)
+		return m.peers[random.IntN(2)]
 	}
+	return peer
+}
+
+func (m *model) step(verb string, peer lan.Peer) {
 	switch m.note(verb, peer); verb {
 	case "put":
 		m.putFile(peer.Index)
@@ -131,6 +135,8 @@ func (m *model) step(verb string) {
 	if m.Run(5 * time.Minute); len(m.down()) == 0 {
 		clear(m.harmed)
 	}
+	m.checkAllAreAmong(append(m.ground.kept(m.testSite), m.stored()...))
+	m.checkRestore()
 }
 
 func (m *model) putFile(machine int) {
@@ -380,22 +386,43 @@ func TestDrawnHistoriesLoseNoFileAndRestoreTheNewest(t *testing.T) {
 			m := newModel(t, seed)
 			verbs := m.verbs()
 			for range 40 {
-				m.step(oneOf(m, verbs...))
-				m.checkAllAreAmong(append(m.ground.kept(m.testSite), m.stored()...))
-				m.checkRestore()
+				verb := oneOf(m, verbs...)
+				m.step(verb, m.victim(m.random, verb, oneOf(m, m.peers...)))
 			}
-			m.start(m.down()...)
-			m.Run(time.Hour)
-			for range len(m.files) - len(m.taken()) + 1 {
-				m.contact()
-			}
-			if m.checkRestore() || len(m.taken()) < len(m.files) {
-				m.fail("a file or a restore still waits: %v are taken, and the problem is %q", m.taken(), m.problem())
-			}
-			m.checkAllAreAmong(m.ground.kept(m.testSite))
-			if m.owesAlert && !m.everHarmed && len(m.losses) == 0 {
-				m.fail("no loss was told")
-			}
+			m.finish()
 		})
+	}
+}
+
+// Every one of these has wipes among its few verbs, so they meet outages more often.
+func TestDrawnHistoriesOfWipesLoseNoFileAndRestoreTheNewest(t *testing.T) {
+	t.Parallel()
+	verbs := []string{"put", "put", "put", "switch", "switch", "wipe", "contact"}
+	for seed := range *histories {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m, random := newModel(t, seed), rand.New(rand.NewPCG(seed, 0))
+			for range 30 {
+				peer, verb := m.peers[random.IntN(len(m.peers))], verbs[random.IntN(len(verbs))]
+				m.step(verb, m.victim(random, verb, peer))
+			}
+			m.finish()
+		})
+	}
+}
+
+// finish brings every computer back, and checks what must hold at rest.
+func (m *model) finish() {
+	m.start(m.down()...)
+	m.Run(time.Hour)
+	for range len(m.files) - len(m.taken()) + 1 {
+		m.contact()
+	}
+	if m.checkRestore() || len(m.taken()) < len(m.files) {
+		m.fail("a file or a restore still waits: %v are taken, and the problem is %q", m.taken(), m.problem())
+	}
+	m.checkAllAreAmong(m.ground.kept(m.testSite))
+	if m.owesAlert && !m.everHarmed && len(m.losses) == 0 {
+		m.fail("no loss was told")
 	}
 }

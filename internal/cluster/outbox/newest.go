@@ -14,25 +14,22 @@ import (
 // controller whose disk is new, or has gone back, until it has heard all the others and copied what they have. It
 // is then level, until it loses a crate or the site begins another epoch.
 
-// levelKey and eraKey hold Dock.levelIn and Dock.era.
-const levelKey, eraKey = "outbox/level", "outbox/era"
+// levelKey holds the epoch in which this controller was last level.
+const levelKey = "outbox/level"
 
-func loadNumber(kv disk.KV, key string) uint64 {
-	if value, ok := kv.Get(key); ok && len(value) == 8 {
+func loadLevel(kv disk.KV) uint64 {
+	if value, ok := kv.Get(levelKey); ok && len(value) == 8 {
 		return binary.BigEndian.Uint64(value)
 	}
 	return 0
 }
 
-func (d *Dock) setLevel(epoch, era uint64) {
-	if d.levelIn == epoch && d.era == era {
+func (d *Dock) setLevel(epoch uint64) {
+	if d.levelIn == epoch {
 		return
 	}
-	d.levelIn, d.era = epoch, era
-	var batch disk.Batch
-	batch.Set(levelKey, binary.BigEndian.AppendUint64(nil, epoch))
-	batch.Set(eraKey, binary.BigEndian.AppendUint64(nil, era))
-	d.config.KV.Write(&batch)
+	d.levelIn = epoch
+	d.config.KV.Write(&disk.Batch{Changes: []disk.Change{{Key: levelKey, Value: binary.BigEndian.AppendUint64(nil, epoch)}}})
 	d.config.KV.Sync(func() {})
 	d.tellSiblings(news{})
 }
@@ -41,14 +38,12 @@ func (d *Dock) setLevel(epoch, era uint64) {
 func (d *Dock) isLevel(levelIn uint64) bool { return levelIn != 0 && levelIn == d.config.Epoch() }
 
 // awaitsLevel is false while the site has no outboxes.
-func (d *Dock) awaitsLevel() bool {
-	return d.config.Epoch() != 0 && (!d.isLevel(d.levelIn) || d.era != d.config.Era())
-}
+func (d *Dock) awaitsLevel() bool { return d.config.Epoch() != 0 && !d.isLevel(d.levelIn) }
 
 // noteLevel follows each step.
 func (d *Dock) noteLevel() {
 	if d.awaitsLevel() && d.heardAll() && d.Backlog() == "" {
-		d.setLevel(d.config.Epoch(), d.config.Era())
+		d.setLevel(d.config.Epoch())
 	}
 }
 
@@ -134,37 +129,12 @@ func (d *Dock) heardEnough() bool {
 		return d.isLevel(d.levelIn)
 	}
 	// Two controllers had each crate, and so one of any two still has.
-	return d.isLevel(d.levelIn) && d.hasSibling(func(s *session) bool { return d.isLevel(s.levelIn) })
-}
-
-// hasSibling reports whether another controller is in reach that passes a test.
-func (d *Dock) hasSibling(test func(*session) bool) bool {
-	return !d.config.Alone && slices.ContainsFunc(d.holders(), func(peer lan.Peer) bool { return d.sessions[peer] != nil && test(d.sessions[peer]) })
+	sibling := slices.ContainsFunc(d.holders(), func(peer lan.Peer) bool { return d.sessions[peer] != nil && d.isLevel(d.sessions[peer].levelIn) })
+	return sibling && d.isLevel(d.levelIn)
 }
 
 // AwaitsAbsent reports whether Newest is unsure only on account of a node that is out of reach.
 func (d *Dock) AwaitsAbsent() bool {
 	_, answered := d.poll()
 	return answered && !d.heardEnough()
-}
-
-// MarksSuffice reports whether the keepers' marks can stand in for that node. Two controllers that go on without the
-// third begin a new epoch, and cannot tell whether one of their disks has gone back. The keepers would know of the
-// crate that it had lost, unless they may have forgotten something since one of the two was level.
-func (d *Dock) MarksSuffice() bool {
-	era := d.config.Era()
-	return d.AwaitsAbsent() && d.hasSibling(func(s *session) bool { return s.era == era || d.era == era })
-}
-
-// MayBeginMarks is false if MarksSuffice, or may once a node in reach has answered.
-func (d *Dock) MayBeginMarks() bool {
-	_, answered := d.poll()
-	return d.config.Alone || answered && !d.MarksSuffice()
-}
-
-// seemsWhole reports whether the two controllers in reach were once level, and nothing shows that either has lost a crate since.
-func (d *Dock) seemsWhole() bool {
-	lacksMarked := func(name message.Box) bool { return d.config.Remembered(name) > d.boxes[name].order }
-	kept := d.levelIn != 0 && d.hasSibling(func(s *session) bool { return s.levelIn != 0 })
-	return kept && d.MarksSuffice() && !slices.ContainsFunc(d.names(), lacksMarked)
 }

@@ -105,9 +105,8 @@ type news struct {
 	// Home and Sent are from a controller.
 	Home []digest.Short `cbor:"4,keyasint,omitempty"`
 	Sent []sent         `cbor:"5,keyasint,omitempty"`
-	// LevelIn and Era are a controller's Dock.levelIn and Dock.era.
+	// LevelIn is a controller's Dock.levelIn.
 	LevelIn uint64 `cbor:"470,keyasint,omitempty"`
-	Era     uint64 `cbor:"471,keyasint,omitempty"`
 	// More is set if Has goes on in the next.
 	More bool `cbor:"6,keyasint,omitempty"`
 }

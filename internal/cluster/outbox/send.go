@@ -369,7 +369,7 @@ func (d *Dock) LeftOut() string {
 		return fmt.Sprintf("%d files that this controller has yet to copy from another computer; export again once it is ready", elsewhere)
 	case !d.stock.loaded:
 		return "the files that this controller has yet to read from its disk; export again once it is ready"
-	case awaits && len(d.boxes) > 0 && !d.seemsWhole():
+	case awaits && len(d.boxes) > 0:
 		return "any files that only a computer which is out of reach has; export again once that is back, or retired"
 	}
 	return ""

@@ -66,7 +66,7 @@ func newSite(t *testing.T, controllers, machines int) *testSite {
 				OwnMachine: func() (int, bool) { return s.own, s.own >= 0 }, GivenUp: func(lan.Peer) bool { return false }, Epoch: func() uint64 { return s.epoch },
 				Lost:   func(loss message.Loss) { s.losses = append(s.losses, loss) },
 				Purged: func(string) uint64 { return s.purged }, GroundEpoch: func() uint64 { return s.groundEpoch }, Changed: func(bool) {}, Heard: func() {},
-				Era: func() uint64 { return 1 }, Remembered: func(message.Box) int64 { return 0 },
+				Remembered: func(message.Box) int64 { return 0 },
 			})
 			s.docks[place].Lead(place == 0)
 		})

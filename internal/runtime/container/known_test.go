@@ -56,3 +56,12 @@ func TestKnownBugUploadsSinceARevertOutliveTheThirdRelease(t *testing.T) {
 	must(0, os.WriteFile(r.containers.Path("volumes", "web", "data", "uploads", "b"), nil, 0o600)) // under 3.0, which mounts only /data
 	knownbug.Shows(t, func() error { return r.shows(good, agent.Instance{}, "test -e /data/uploads/a || exit 7") })
 }
+
+// Release 3.0 mounts the directory that has the volume's name, and finds a link to nowhere.
+func TestKnownBugTheThirdReleaseStartsOnAVolumeThatHasMoved(t *testing.T) {
+	r, app := newRig(t), spec.App{Stateful: true}
+	r.prints(r.withVolume("/data", "data/db/README"), app, "echo one > /data/db/rows", "")
+	r.prints(r.withVolume("/data/db"), app, "cat /data/db/rows", "one")
+	_, err := os.Stat(r.containers.Path("volumes", "web", "data%2Fdb", "rows"))
+	knownbug.ShowsIf(t, err != nil, "it would not find /data/db")
+}

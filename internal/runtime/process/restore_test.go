@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/landlock"
@@ -89,6 +90,27 @@ func TestWithoutMountsOfItsOwnARestoreCannotWriteToADiskThatIsMountedWhileItRuns
 			t.Errorf("it has written to a disk on %s, and ended with %+v", point, exit)
 		}
 	}
+}
+
+func TestKnownBugWithNoAgentARestoreStaysOffADiskThatIsMountedBelowItsData(t *testing.T) {
+	needRoot(t)
+	r := newRigWithoutMounts(t)
+	point := r.Path("data", "web", "wal")
+	r.startRestore(`cd "$LODESTAR_DATA"; mkdir wal; until [ -e go ]; do sleep 0.01; done; echo old >wal/rows`)
+	r.loop.Await(func() bool { return unix.Access(point, unix.F_OK) == nil })
+	r.Close()
+	pid := must(readRecord(r.Own("instances", ownID("a")), ownID("a"))).Shim
+	if err := unix.Mount("disk", point, "tmpfs", 0, ""); err != nil {
+		r.open()
+		tooltest.Lacks(t, "the right to mount: "+err.Error())
+	}
+	t.Cleanup(func() { must(0, unix.Unmount(point, unix.MNT_DETACH)) })
+	must(0, os.WriteFile(r.Path("data", "web", "go"), nil, 0o644))
+	must(unix.Wait4(pid, nil, 0, nil))
+	written := len(must(os.ReadDir(point))) > 0
+	r.open()
+	r.awaitExit("a")
+	knownbug.ShowsIf(t, written, "it has written to that disk")
 }
 
 func newRigWithoutMounts(t *testing.T) *rig {
