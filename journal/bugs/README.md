@@ -59,6 +59,11 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An undo removed what it had installed under a user that was on hold](undo-removes-under-a-held-user.md)
 - [An undo waited for a migration that was never sent](undo-waits-for-an-unsent-migration.md)
 - [A fix of unknown base replaced newer code](fix-of-unknown-base.md)
+- [A mend left its group on a later wave, so nothing reverted there](a-mend-leaves-its-group-on-a-later-wave.md)
+- [`wait` failed a cancellation that was about to begin](a-cancellation-is-called-halted.md)
+- [A migration that the next commit kept waited for an undone app](a-kept-migration-waits-for-an-undone-app.md)
+- [A wave never opened after the ground had gone back to 3.0](a-standing-canary-was-forgotten-by-three.md)
+- [An app waits for a staged upgrade on a site that is reinstalled from 3.0](an-app-waits-for-a-staged-upgrade-on-a-reinstalled-site.md)
 
 ## The ground's replicas and its API
 - [An upload that was left behind used its request's response](body-outlives-its-response.md)
@@ -82,6 +87,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A repeated deploy failed once its label had gone](repeated-deploy-needs-its-label.md)
 - [The Go client's `Watch` swallowed its callback's error](watch-swallows-its-callbacks-error.md)
 - [A repeated deploy of an image was refused once no cluster had its label](repeated-deploy-without-its-label.md)
+- [A repeated deploy was refused once a cluster had been relabelled](a-repeated-deploy-differs-after-a-relabelling.md)
+- [A takeover under a wrong clock repeated a run, or skipped an hour of them](a-takeover-under-a-wrong-clock.md)
 
 ## Backups and restores
 - [The `fleet apply` of a restore put a key in force that its site lacked](a-restore-applies-a-pending-key.md)
@@ -142,6 +149,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A restored ground raised no alert for the files that it had lost](restored-ground-loses-files-silently.md)
 - [`backup` counted outboxes' crates among its releases](backup-counts-crates-as-releases.md)
 - [Below level 3, a vouch let a replica return to its older data](vouch-below-level-3-forgets-homes.md)
+- [A restored ground deleted files by the `keep` of a generation that had not succeeded](keep-of-an-app-newer-than-the-backup.md)
+- [No alert named the files that a restored ground had lost, if the site had had a power cut](lost-crates-go-untold-after-a-power-cut.md)
 
 ## Commands and the console
 - [`apply` ignored a `required` that was added to a file](apply-ignores-required.md)
@@ -192,6 +201,11 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A prune waited for ever on a generation that it had itself superseded](prune-waits-for-a-member-that-it-skips.md)
 - [`wait` hung on an app whose migration had failed](wait-hangs-behind-a-failed-migration.md)
 - [`remove --dry-run` left out what pruning could not delete](removal-dry-run-omits-the-unpruned.md)
+- [Reverted code got the Files of its failed commit, or of a later one after lost disks](reverted-code-gets-resent-files.md)
+- [`wait` never ended one step further behind a failure](wait-hangs-further-behind-a-failure.md)
+- [A signature covered any mixture of its overrides' values](a-signature-covered-a-mixture-of-overrides.md)
+- [Commits from under 3.0 can still mix code and Files](commits-from-three-mix-their-files.md)
+- [A pipeline's `apply` failed if a replica restarted between an upload and the save](apply-failed-when-a-replica-forgot-an-upload.md)
 
 ## Status, alerts and forecasts
 - [An open `rollout-failed` alert hid the app's later troubles](failure-hides-later-alerts.md)
@@ -221,6 +235,12 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The logbook lacked the exit of an instance that served beside its successor](outgoing-exit-is-not-logged.md)
 - [A logbook was called complete while events were still to come](a-logbook-was-complete-too-soon.md)
 - [Status said that a wave was shut, which a lost promotion had opened](a-lost-promotion-was-not-shown.md)
+- [A new webhook was given a shared alert's last news](a-new-webhook-got-a-shared-alerts-old-news.md)
+- [An alert that its receiver kept refusing was dropped](a-refused-alert-was-dropped.md)
+- [The news of a shared alert was lost with the leader](a-shared-alerts-news-died-with-the-leader.md)
+- [An alert that came and went while Alertmanager was down called nobody](an-alert-in-alertmanagers-outage-called-nobody.md)
+- [Reminders to Alertmanager ignored `Retry-After`](reminders-ignored-retry-after.md)
+- [An outage under a reset clock raised no alert](outage-under-a-reset-clock.md)
 
 ## Delivery and links
 - [A jump of the clock deleted fetched files](a-jump-of-the-clock-deleted-fetched-files.md)
@@ -265,6 +285,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The packaged manual's links led nowhere](packaged-manuals-links.md)
 - [Files that were sent again ran under the old code](resent-files-lose-their-code.md)
 - [`explain` listed hops for a release that no replica had](explain-routed-a-lost-release.md)
+- [An undo brought back a release that had been pruned](an-undo-brings-back-a-pruned-release.md)
+- [A new plan made the ground forget a missed window](a-new-plan-forgot-a-missed-window.md)
+- [After a planned change of a site's key, its notices are dropped until it hears of that](new-key-drops-notices-under-way.md)
 
 ## Carried media
 - [A release that was lost at both ends failed every export](export-fails-for-a-lost-release.md)
@@ -320,6 +343,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A site that is put back whole from images starts an older generation](site-put-back-starts-what-it-knew.md)
 - [Two empty controllers went on beside keepers that were cut off](unreported-keepers-go-on-beside-new-ones.md)
 - [A controller waited for a standby that could not have taken over](waits-for-a-standby-that-it-need-not.md)
+- [A takeover brought back a lifted hold](takeover-brings-back-a-lifted-hold.md)
+- [A scheduled run was skipped in silence after a loss of disks](a-run-was-skipped-in-silence-after-a-loss.md)
+- [An old takeover was dated anew at each start](an-old-takeover-was-dated-at-each-start.md)
 
 ## Rollouts, reverts and holds
 - [The crew's revert undid two generations](crew-revert-undid-too-much.md)
@@ -374,6 +400,14 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Open bugs of the runtimes, in which two histories look the same](runtimes-cannot-tell.md)
 - [A second copy that did not arrive was never made again](second-copy-is-ordered-once.md)
 - [A lifted hold returned with an intent](lifted-hold-returns-with-an-intent.md)
+- [A waived generation still started](a-waived-generation-still-starts.md)
+- [Reverted code missed the Files that had waited for it](reverted-code-misses-its-waiting-files.md)
+- [Renaming an app with a fixed port deadlocked on a site of 3.0](a-rename-deadlocked-on-a-site-of-three.md)
+- [The Go client's `Pulses` stayed with a dead replica](pulses-stayed-with-a-dead-replica.md)
+- [A replaced computer displaced the one that had taken over](replaced-computer-displaces-the-second.md)
+- [The changes that 3.0 had saved lost their apps](changes-of-three-lost-their-apps.md)
+- [A run under a fast clock was believed again as its date came near](a-fast-clocks-run-was-believed-again.md)
+- [A reverted app stays down on a site that is reinstalled from 3.0](a-reverted-app-stays-down-on-a-reinstalled-site.md)
 
 ## Placement, drains and retirements
 - [A drain answered "done" while an instance stayed](drain-names-nothing-that-stays.md)
@@ -395,6 +429,10 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A machine that was cut off restarted an older generation](cut-off-machine-restarts-an-older-generation.md)
 - [A stateful replica ran on beside its successor, on a machine that was retired while cut off](retired-replica-has-a-twin.md)
 - [A machine that freezes after its permit starts an older instance](start-after-a-freeze.md)
+- [A crew's revert took the room of another app's revert](a-crews-revert-took-kept-room.md)
+- [A group's revert lost its room](a-groups-revert-lost-its-room.md)
+- [A revert's port was not kept on a machine that its upgrade had left](a-reverts-port-was-not-kept.md)
+- [Two groups kept each other's room](two-groups-kept-each-others-room.md)
 
 ## Stateful replicas and their data
 - [A replica whose machine was off while every other disk was lost started empty elsewhere](forgotten-home-is-guessed.md)
@@ -458,6 +496,15 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A salvaged crate passed for the newest, without its newest file](salvage-passes-for-the-newest.md)
 - [A replica that waited for its lost dump had no folder to put it in](waiting-replica-has-no-box.md)
 - [A restore waits for a dead controller after a new epoch](restore-waits-for-a-dead-controller.md)
+- [A test restored a dump of half its migration](a-test-took-half-a-migrations-dump.md)
+- [A restore could load an older file from a box beyond an epoch's list](box-beyond-an-epochs-marks.md)
+- [Without root, a restore went on writing to a disk that was mounted below its data](restore-without-root-writes-to-a-late-disk.md)
+- [A box stopped if the leader's only copy of a crate was damaged](damaged-first-copy-stops-a-box.md)
+- [A dump from before a purge was loaded, if the purge had run under 3.0](purge-under-three-hides-no-dump.md)
+- [A file that was packed twice counted twice towards `keep`](repacked-file-counts-twice.md)
+- [A site that was reinstalled from 3.0 loaded a dump over live data](a-reinstalled-site-loaded-a-dump-over-its-volume.md)
+- [A first stateful generation's data was lost in silence](a-first-stateful-generation-lost-data-in-silence.md)
+- [A site that is reinstalled from 3.0 still loads a dump over live data](a-spec-on-its-way-reaches-a-reinstalled-site.md)
 
 ## Jobs and hooks
 - [A job's first scheduled run could be lost](first-scheduled-run-is-lost.md)
@@ -510,6 +557,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [An app could not write in the directories that its image had made in a volume](roots-directories-in-a-new-volume.md)
 - [A volume that moved down, and back, hid files or could not be written](volume-moved-down-and-back.md)
 - [A stable address dropped UDP answers from another of the server's addresses](udp-answer-from-another-address.md)
+- [A revert hid what the app had written in a failed image's inner volume](revert-hides-a-seeded-inner-volume.md)
+- [A container whose volume had moved started empty on a site that went back to 3.0](moved-volume-is-empty-under-three.md)
 
 ## Kubernetes
 - [An aggregated API that is down was taken for an outage](aggregated-api-is-an-outage.md)
@@ -605,6 +654,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A standby took over with the charter of its installation, and was cut off for good](a-standby-took-over-with-its-first-charter.md)
 - [A machine that woke from a freeze started an older generation's hook](kubernetes-late-hook.md)
 - [A restart left a workload that is a hook as it was](kubernetes-restart-skips-a-hook.md)
+- [A Kubernetes app that was deployed after its user gave it an empty address](a-later-chart-gives-an-empty-address.md)
+- [An agent of 3.0 applied a chart again, and erased a Secret's key](going-back-applied-a-chart-again.md)
 
 ## Keys, secrets and access
 - [An app could get more than its own rights](app-gains-rights.md)
@@ -652,6 +703,11 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A restored ground could not raise its relay for an hour, and kept secrets suspended](a-restored-ground-did-not-hear-its-relay.md)
 - [A secret inside longer base64 left its machine in a log that release 2.0 had written](log-of-2-0-keeps-a-basic-header.md)
 - [What the crew did out of contact was never audited](crews-actions-are-lost-with-the-log.md)
+- [A team's mend deployed another team's app, even through a freeze](a-mend-deploys-beyond-its-authors-rights.md)
+- [A release that newer deploys displaced went with no entry in the audit log](a-displaced-release-was-not-audited.md)
+- [A refused `rollback --change` was audited as an `apply` of nothing](a-refused-undo-was-audited-as-apply.md)
+- [`audit` and the console hid what a refused request had named](the-audit-hid-what-was-refused.md)
+- [Of several overrides out of contact, only the last was audited](only-the-last-override-is-audited.md)
 
 ## Upgrades of Lodestar
 - [A raised level was taken for proof that an agent on 7496711 had been wiped](a-raised-level-was-taken-for-a-wiped-disk.md)
@@ -707,61 +763,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [With few keepers, a crashed instance stays down while the controllers are](few-keepers-restart-nothing-unasked.md)
 - [A held deploy ran once the crew added `--start-anyway`](start-anyway-runs-a-held-deploy.md)
 - [A test's child was reaped before the test could wait for it](test-lost-its-child.md)
-- [A test restored a dump of half its migration](a-test-took-half-a-migrations-dump.md)
-- [A Kubernetes app that was deployed after its user gave it an empty address](a-later-chart-gives-an-empty-address.md)
-- [A repeated deploy was refused once a cluster had been relabelled](a-repeated-deploy-differs-after-a-relabelling.md)
-- [A restore could load an older file from a box beyond an epoch's list](box-beyond-an-epochs-marks.md)
-- [Without root, a restore went on writing to a disk that was mounted below its data](restore-without-root-writes-to-a-late-disk.md)
-- [A revert hid what the app had written in a failed image's inner volume](revert-hides-a-seeded-inner-volume.md)
-- [A team's mend deployed another team's app, even through a freeze](a-mend-deploys-beyond-its-authors-rights.md)
-- [A mend left its group on a later wave, so nothing reverted there](a-mend-leaves-its-group-on-a-later-wave.md)
-- [A waived generation still started](a-waived-generation-still-starts.md)
-- [An undo brought back a release that had been pruned](an-undo-brings-back-a-pruned-release.md)
-- [Reverted code got the Files of its failed commit, or of a later one after lost disks](reverted-code-gets-resent-files.md)
-- [`wait` never ended one step further behind a failure](wait-hangs-further-behind-a-failure.md)
-- [A crew's revert took the room of another app's revert](a-crews-revert-took-kept-room.md)
-- [A group's revert lost its room](a-groups-revert-lost-its-room.md)
-- [`wait` failed a cancellation that was about to begin](a-cancellation-is-called-halted.md)
-- [A migration that the next commit kept waited for an undone app](a-kept-migration-waits-for-an-undone-app.md)
-- [Reverted code missed the Files that had waited for it](reverted-code-misses-its-waiting-files.md)
-- [A box stopped if the leader's only copy of a crate was damaged](damaged-first-copy-stops-a-box.md)
-- [A restored ground deleted files by the `keep` of a generation that had not succeeded](keep-of-an-app-newer-than-the-backup.md)
-- [No alert named the files that a restored ground had lost, if the site had had a power cut](lost-crates-go-untold-after-a-power-cut.md)
-- [A dump from before a purge was loaded, if the purge had run under 3.0](purge-under-three-hides-no-dump.md)
-- [A file that was packed twice counted twice towards `keep`](repacked-file-counts-twice.md)
-- [A site that was reinstalled from 3.0 loaded a dump over live data](a-reinstalled-site-loaded-a-dump-over-its-volume.md)
-- [Renaming an app with a fixed port deadlocked on a site of 3.0](a-rename-deadlocked-on-a-site-of-three.md)
-- [A wave never opened after the ground had gone back to 3.0](a-standing-canary-was-forgotten-by-three.md)
-- [A release that newer deploys displaced went with no entry in the audit log](a-displaced-release-was-not-audited.md)
-- [A new plan made the ground forget a missed window](a-new-plan-forgot-a-missed-window.md)
-- [A new webhook was given a shared alert's last news](a-new-webhook-got-a-shared-alerts-old-news.md)
-- [An alert that its receiver kept refusing was dropped](a-refused-alert-was-dropped.md)
-- [The news of a shared alert was lost with the leader](a-shared-alerts-news-died-with-the-leader.md)
-- [A signature covered any mixture of its overrides' values](a-signature-covered-a-mixture-of-overrides.md)
-- [An alert that came and went while Alertmanager was down called nobody](an-alert-in-alertmanagers-outage-called-nobody.md)
-- [Reminders to Alertmanager ignored `Retry-After`](reminders-ignored-retry-after.md)
-- [A takeover under a wrong clock repeated a run, or skipped an hour of them](a-takeover-under-a-wrong-clock.md)
-- [A refused `rollback --change` was audited as an `apply` of nothing](a-refused-undo-was-audited-as-apply.md)
-- [The Go client's `Pulses` stayed with a dead replica](pulses-stayed-with-a-dead-replica.md)
-- [`audit` and the console hid what a refused request had named](the-audit-hid-what-was-refused.md)
-- [Of several overrides out of contact, only the last was audited](only-the-last-override-is-audited.md)
-- [A replaced computer displaced the one that had taken over](replaced-computer-displaces-the-second.md)
-- [A takeover brought back a lifted hold](takeover-brings-back-a-lifted-hold.md)
-- [Commits from under 3.0 can still mix code and Files](commits-from-three-mix-their-files.md)
-- [A pipeline's `apply` failed if a replica restarted between an upload and the save](apply-failed-when-a-replica-forgot-an-upload.md)
-- [The changes that 3.0 had saved lost their apps](changes-of-three-lost-their-apps.md)
-- [An outage under a reset clock raised no alert](outage-under-a-reset-clock.md)
-- [A container whose volume had moved started empty on a site that went back to 3.0](moved-volume-is-empty-under-three.md)
-- [A run under a fast clock was believed again as its date came near](a-fast-clocks-run-was-believed-again.md)
-- [A scheduled run was skipped in silence after a loss of disks](a-run-was-skipped-in-silence-after-a-loss.md)
-- [An agent of 3.0 applied a chart again, and erased a Secret's key](going-back-applied-a-chart-again.md)
-- [A first stateful generation's data was lost in silence](a-first-stateful-generation-lost-data-in-silence.md)
-- [A revert's port was not kept on a machine that its upgrade had left](a-reverts-port-was-not-kept.md)
-- [An old takeover was dated anew at each start](an-old-takeover-was-dated-at-each-start.md)
-- [Two groups kept each other's room](two-groups-kept-each-others-room.md)
 - [The checker held a bearer to a count that both ends had lost](checker-counts-a-budget-that-both-ends-lost.md)
 - [The checker missed a declaration that took under a second](checker-misses-a-quick-declaration.md)
-- [After a planned change of a site's key, its notices are dropped until it hears of that](new-key-drops-notices-under-way.md)
-- [A reverted app stays down on a site that is reinstalled from 3.0](a-reverted-app-stays-down-on-a-reinstalled-site.md)
-- [A site that is reinstalled from 3.0 still loads a dump over live data](a-spec-on-its-way-reaches-a-reinstalled-site.md)
-- [An app waits for a staged upgrade on a site that is reinstalled from 3.0](an-app-waits-for-a-staged-upgrade-on-a-reinstalled-site.md)
