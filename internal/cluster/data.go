@@ -21,7 +21,9 @@ func (c *Controller) homesView(a *tracked, value known.App) homes.View {
 		App: a.Name, Value: value, Machines: make([]homes.Machine, len(c.machines)), Good: r.Good, Target: r.Target(),
 		Rolling: r.Phase.InProgress(), Removed: r.Removed, Declared: site.Declared, ByHand: site.Declaration.ByHand, Booting: !c.passed(0, c.wall(place.Hiccup)),
 		Rank: func(version *order.Version) []int { return v.Best(version, len(c.machines), nil) },
-		Copy: func(version *order.Version) order.Copy { return c.copyFor(a, version.Spec.Restore) },
+		Copy: func(version *order.Version, machine int) order.Copy {
+			return c.copyFor(a, version.Spec.Restore, machine)
+		},
 	}
 	var empty order.Slot
 	for index := range c.machines {
@@ -58,6 +60,8 @@ func (c *Controller) trackHomes(a *tracked) bool {
 		c.recordHomes(a, recalled)
 	} else if followed := view.Followed(); !slices.Equal(followed, a.Known.Homes.Machines) {
 		c.recordHomes(a, view.Moved(followed))
+	} else if unwaived, changed := view.Unwaived(a.Known.Homes.Waiver.Absence != 0 && c.outbox.HeardEnough()); changed {
+		c.recordHomes(a, unwaived)
 	} else if written, changed := view.Written(); changed {
 		c.recordHomes(a, written)
 	} else if used, losses, changed := view.Mileage(); changed {

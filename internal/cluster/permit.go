@@ -154,7 +154,7 @@ func (c *Controller) grant(a *tracked, s *place.Slot, permit order.Permit, versi
 			s.Refused = true
 			return
 		}
-		permit.Env[order.ReplicaVariable], permit.Copy = strconv.Itoa(replica), c.copyFor(a, version.Spec.Restore)
+		permit.Env[order.ReplicaVariable], permit.Copy = strconv.Itoa(replica), c.copyFor(a, version.Spec.Restore, s.Machine)
 	}
 	c.publish(a, s, version, addressLists{})
 	addServices(c.view(a), permit.Env, version.Spec)

@@ -16,7 +16,7 @@ import (
 // controller says what there is to load, with each permit, which needs no leader.
 
 // copyFor leaves out a file that was put in its box before the app's last purge, since it has the data which that was to delete.
-func (c *Controller) copyFor(a *tracked, restore spec.Restore) order.Copy {
+func (c *Controller) copyFor(a *tracked, restore spec.Restore, machine int) order.Copy {
 	if restore.IsZero() {
 		return order.Copy{}
 	}
@@ -25,21 +25,16 @@ func (c *Controller) copyFor(a *tracked, restore spec.Restore) order.Copy {
 	if purged > c.node.Now().UnixMilli() { // by a clock that has since been set back, so it would hide every new file
 		purged = 0
 	}
-	crate, _, sure := c.outbox.Newest(box)
-	var kept order.Copy
-	if !sure && c.outbox.AwaitsAbsent() {
-		// The keepers' mark cannot stand in for the absent: it is recorded only after its crate's files have been taken.
-		if sure = value.Homes.WaivedAbsence != 0 && value.Homes.WaivedAbsence == c.outboxEpoch(); !sure {
-			kept.Absence = c.outboxEpoch()
-		}
-	}
-	kept.Sure = sure
+	waiver := value.Homes.Waiver.For(machine, restore.From)
+	// The keepers' mark cannot stand in for the absent: it is recorded only after its crate's files have been taken.
+	crate, absence, sure := c.outbox.Newest(box, waiver.Absence)
+	kept := order.Copy{Sure: sure, Absence: absence}
 	if crate.Order > purged {
 		kept.Crate, kept.Taken = crate.Release, crate.Taken
 	}
 	// The earlier doubt comes first, since waiving the later would waive both.
 	doubt := func(kind message.DoubtKind, upTo int64) {
-		if sure && upTo > value.Homes.Waived && (kept.Doubt == 0 || upTo < kept.Doubted) {
+		if sure && upTo > waiver.Doubted && (kept.Doubt == 0 || upTo < kept.Doubted) {
 			kept.Sure, kept.Doubt, kept.Doubted = false, kind, upTo
 		}
 	}
@@ -166,7 +161,7 @@ func (c *Controller) restoreNote(a *tracked, tally place.Tally) string {
 	if sound := a.Record.Phase == app.Running && tally.Healthy >= tally.Replicas; !sound {
 		return ""
 	}
-	if kept := c.copyFor(a, target.Spec.Restore); kept.Sure && !kept.Exists() {
+	if kept := c.copyFor(a, target.Spec.Restore, known.NoHome); kept.Sure && !kept.Exists() {
 		return fmt.Sprintf("%s has no file on this cluster yet, so a lost replica could not be restored", from)
 	} else if kept.Doubt == message.DataOutdated {
 		return fmt.Sprintf("this cluster has lost the newest file of %s, so a lost replica would wait for a person", from)

@@ -496,6 +496,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A salvaged crate passed for the newest, without its newest file](salvage-passes-for-the-newest.md)
 - [A replica that waited for its lost dump had no folder to put it in](waiting-replica-has-no-box.md)
 - [A restore waits for a dead controller after a new epoch](restore-waits-for-a-dead-controller.md)
+- [One `data discard` let later restores load an older dump unasked](a-discard-waived-later-restores.md)
 - [A test restored a dump of half its migration](a-test-took-half-a-migrations-dump.md)
 - [A restore could load an older file from a box beyond an epoch's list](box-beyond-an-epochs-marks.md)
 - [Without root, a restore went on writing to a disk that was mounted below its data](restore-without-root-writes-to-a-late-disk.md)

@@ -1,7 +1,6 @@
 package homes
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -78,9 +77,7 @@ func (v View) Discard(machine int) (Decision, error) {
 		return Decision{}, err
 	}
 	m, tenant := v.machine(machine), slices.Index(v.homes(), machine)
-	if kept := v.copyToLoad(cmp.Or(v.Target, v.Good), machine); kept.AwaitsPerson() && tenant >= 0 && !v.InDoubt(machine) {
-		next := v.Moved(v.homes())
-		next.Waived, next.WaivedAbsence = cmp.Or(kept.Doubted, next.Waived), cmp.Or(kept.Absence, next.WaivedAbsence)
+	if next, waits := v.waive(machine); waits {
 		return Decision{Homes: next}, nil
 	}
 	owner, owned := m.Owner(v.Value.Purge)

@@ -23,7 +23,7 @@ func (v View) GiveUpForRestore() (next known.Homes, loss message.Loss, found boo
 		if m := v.machine(home); v.doubtAtHome(replica) != message.DataMissing || m.DataSince != 0 || v.lacksDisks(m) {
 			continue
 		}
-		kept := v.Copy(v.Target)
+		kept := v.Copy(v.Target, home)
 		if loads := kept.Sure && kept.Exists(); !loads && kept.Doubt == 0 { // with a Doubt, the person is asked only about that
 			break
 		}
@@ -46,7 +46,32 @@ func (v View) copyToLoad(version *order.Version, machine int) order.Copy {
 	if !empty || !stateful(version) || version.Spec.Restore.IsZero() {
 		return order.Copy{}
 	}
-	return v.Copy(version)
+	return v.Copy(version, machine)
+}
+
+// waive lets a machine's restore go on, if that waits for a person, and so every other that waits now.
+func (v View) waive(machine int) (next known.Homes, waits bool) {
+	version := cmp.Or(v.Target, v.Good)
+	waiting := slices.DeleteFunc(slices.Clone(v.homes()), func(home int) bool { return !v.copyToLoad(version, home).AwaitsPerson() || v.InDoubt(home) })
+	if !slices.Contains(waiting, machine) {
+		return next, false
+	}
+	from := version.Spec.Restore.From
+	kept, before := v.Copy(version, machine), v.Value.Homes.Waiver.For(machine, from)
+	next = v.Moved(v.homes())
+	next.Waiver = known.Waiver{Machines: waiting, From: from, Doubted: cmp.Or(kept.Doubted, before.Doubted), Absence: cmp.Or(kept.Absence, before.Absence)}
+	return next, true
+}
+
+// Unwaived returns the homes without the waiver of those that have data by now, and reports whether that is news. It
+// also drops that of an absence which has ended: the same computer may go again, and take a newer file with it.
+func (v View) Unwaived(absenceEnded bool) (next known.Homes, changed bool) {
+	next, before := v.Moved(v.homes()), v.Value.Homes.Waiver
+	next.Waiver = before.Without(func(machine int) bool { return v.machine(machine).HasData() })
+	if absenceEnded {
+		next.Waiver.Absence = 0
+	}
+	return next, len(next.Waiver.Machines) < len(before.Machines) || next.Waiver.Absence != before.Absence
 }
 
 func (v View) lacksDisks(m Machine) bool { return v.Value.OwnDisks() > max(0, m.Disks-1) }

@@ -32,7 +32,7 @@ func TestOnlyANewDiskWithACopyToLoadNeedsNoDecision(t *testing.T) {
 		if v.Target = order.NewVersion(digest.Of(nil), app, 0); lacks != "the key in the good version" {
 			v.Good = v.Target
 		}
-		v.Copy = func(*order.Version) order.Copy { return kept }
+		v.Copy = func(*order.Version, int) order.Copy { return kept }
 		want := slices.DeleteFunc(v.Doubts(v.Target), func(d message.DataDoubt) bool {
 			m := v.Machines[d.Machine]
 			return lacks == "" && m.DataSince == 0 && m.Doubt == 0

@@ -57,8 +57,8 @@ type View struct {
 	Booting bool
 	// Rank lists the machines in reach that could take a version, best first.
 	Rank func(version *order.Version) []int
-	// Copy is what a version with a restore would load.
-	Copy func(version *order.Version) order.Copy
+	// Copy is what a version with a restore would load on a machine.
+	Copy func(version *order.Version, machine int) order.Copy
 }
 
 func stateful(version *order.Version) bool { return version != nil && version.Spec.Stateful }

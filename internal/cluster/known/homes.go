@@ -31,11 +31,38 @@ type Homes struct {
 	// Left lists the machines whose data a stopped replica may have left, and that were still undecided when that search ended.
 	Left []int `cbor:"400,keyasint,omitempty"`
 	// Disks is the most disks of its own on which any replica's data has been seen. It outlasts the homes.
-	Disks int `cbor:"470,keyasint,omitempty"`
-	// Waived is the last order.Copy.Doubted despite which a person has let a restore go on.
-	Waived int64 `cbor:"471,keyasint,omitempty"`
-	// WaivedAbsence is likewise the last order.Copy.Absence.
-	WaivedAbsence uint64 `cbor:"472,keyasint,omitempty"`
+	Disks  int    `cbor:"470,keyasint,omitempty"`
+	Waiver Waiver `cbor:"473,keyasint,omitzero"`
+}
+
+// Waiver is a person's word that the restores which were waiting may go on. It covers no later one.
+type Waiver struct {
+	// Machines are the homes that waited, and still have no data. From is their spec.Restore.From.
+	Machines []int  `cbor:"1,keyasint,omitempty"`
+	From     string `cbor:"2,keyasint,omitempty"`
+	// Doubted and Absence are those of the order.Copy for which they waited.
+	Doubted int64  `cbor:"3,keyasint,omitempty"`
+	Absence uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// For is zero unless the waiver covers a machine's restore from a box.
+func (w Waiver) For(machine int, from string) Waiver {
+	if w.From != from || !slices.Contains(w.Machines, machine) {
+		return Waiver{}
+	}
+	return w
+}
+
+// Without returns the waiver of the other machines, which is zero if there is none.
+func (w Waiver) Without(ends func(machine int) bool) Waiver {
+	if w.Machines = slices.DeleteFunc(slices.Clone(w.Machines), ends); len(w.Machines) == 0 {
+		return Waiver{}
+	}
+	return w
+}
+
+func (w Waiver) compare(o Waiver) int {
+	return cmp.Or(slices.Compare(w.Machines, o.Machines), cmp.Compare(w.From, o.From), cmp.Compare(w.Doubted, o.Doubted), cmp.Compare(w.Absence, o.Absence))
 }
 
 // Of is a replica's home, or NoHome.
@@ -76,6 +103,7 @@ func (h Homes) Moved(machines []int) Homes {
 	}
 	h.Machines, h.Written, h.Mileage = machines, written, mileage
 	h.Left = slices.DeleteFunc(slices.Clone(h.Left), func(machine int) bool { return slices.Contains(machines, machine) })
+	h.Waiver = h.Waiver.Without(func(machine int) bool { return !slices.Contains(machines, machine) })
 	return h
 }
 
@@ -83,8 +111,7 @@ func (h Homes) Moved(machines []int) Homes {
 func (h Homes) Compare(o Homes) int {
 	return cmp.Or(cmp.Compare(h.Declared, o.Declared), cmp.Compare(h.Epoch, o.Epoch), cmp.Compare(h.Revision, o.Revision),
 		slices.Compare(h.Machines, o.Machines), slices.Compare(h.Written, o.Written), cmp.Compare(h.Forgotten, o.Forgotten), cmp.Compare(h.Sought, o.Sought),
-		slices.Compare(h.Left, o.Left), slices.Compare(h.Mileage, o.Mileage), cmp.Compare(h.Disks, o.Disks), cmp.Compare(h.Waived, o.Waived),
-		cmp.Compare(h.WaivedAbsence, o.WaivedAbsence))
+		slices.Compare(h.Left, o.Left), slices.Compare(h.Mileage, o.Mileage), cmp.Compare(h.Disks, o.Disks), h.Waiver.compare(o.Waiver))
 }
 
 // HomesForgotten reports whether the app may have had homes that the keepers no longer know.

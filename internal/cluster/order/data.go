@@ -79,7 +79,7 @@ type Copy struct {
 	// Doubt is why a person must decide on the restore. It concerns the files up to the message.Crate.Order Doubted.
 	Doubt   message.DoubtKind `cbor:"471,keyasint,omitempty"`
 	Doubted int64             `cbor:"472,keyasint,omitempty"`
-	// Absence is set if only a computer that is out of reach keeps Sure false. It differs in each epoch.
+	// Absence is set if computers that are out of reach keep Sure false. It differs with those, and in each epoch.
 	Absence uint64 `cbor:"-"`
 }
 

@@ -365,9 +365,9 @@ func (m *model) checkRestore() (waits bool) {
 			newest = file
 		}
 	}
-	m.docks[0].Newest(dumps)
+	m.docks[0].Newest(dumps, 0)
 	m.Run(time.Second)
-	found, _, sure := m.docks[0].Newest(dumps)
+	found, _, sure := m.docks[0].Newest(dumps, 0)
 	if loaded := append(m.namesIn(found.Release), "")[0]; sure && (loaded < newest || slices.Contains(m.files[:m.unwanted], loaded)) {
 		m.fail("a restore would load %q, and not %q", loaded, newest)
 	}
@@ -415,7 +415,12 @@ func TestDrawnHistoriesOfWipesLoseNoFileAndRestoreTheNewest(t *testing.T) {
 func (m *model) finish() {
 	m.start(m.down()...)
 	m.Run(time.Hour)
-	for range len(m.files) - len(m.taken()) + 1 {
+	contacts := 1
+	// A full box takes the files that wait only as a contact makes room.
+	if slices.ContainsFunc(m.terms[:], func(g generation) bool { return g.Limit != 0 }) {
+		contacts += len(m.files) - len(m.taken())
+	}
+	for range contacts {
 		m.contact()
 	}
 	if m.checkRestore() || len(m.taken()) < len(m.files) {

@@ -3,8 +3,10 @@ package outbox
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
+	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
@@ -49,20 +51,23 @@ func (d *Dock) noteLevel() {
 
 // Newest finds the newest crate of a box that a controller can hand to a machine. Until
 // sure, a node that has yet to answer may have a newer one. Heard is called when that may have changed.
-func (d *Dock) Newest(name message.Box) (_ message.Crate, found, sure bool) {
-	sure = d.heardEnough()
+// absence is set if it waits for nodes that are out of reach. Given that as waived, it goes on without them.
+func (d *Dock) Newest(name message.Box, waived uint64) (_ message.Crate, absence uint64, sure bool) {
+	if absence, sure = d.absence(), d.HeardEnough(); absence != 0 && absence == waived {
+		absence, sure = 0, true
+	}
 	if b := d.boxes[name]; b != nil {
 		for _, c := range slices.Backward(b.crates) {
 			switch {
 			case d.purged(c):
 			case c.controllers() > 0:
-				return c.Crate, true, sure
+				return c.Crate, absence, sure
 			default:
 				sure = false // it is on its way from a machine
 			}
 		}
 	}
-	return message.Crate{}, false, sure
+	return message.Crate{}, absence, sure
 }
 
 // NewestTaken marks the newest crate of a box whose files may have left their folder. Heard is called when that changes.
@@ -119,8 +124,8 @@ func (d *Dock) heardAll() bool {
 	return answered && len(absent) == 0
 }
 
-// heardEnough reports whether the nodes that have answered must have every crate between them.
-func (d *Dock) heardEnough() bool {
+// HeardEnough reports whether the nodes that have answered must have every crate between them.
+func (d *Dock) HeardEnough() bool {
 	absent, answered := d.poll()
 	if !answered || len(absent) == 0 {
 		return answered
@@ -133,8 +138,11 @@ func (d *Dock) heardEnough() bool {
 	return sibling && d.isLevel(d.levelIn)
 }
 
-// AwaitsAbsent reports whether Newest is unsure only on account of a node that is out of reach.
-func (d *Dock) AwaitsAbsent() bool {
-	_, answered := d.poll()
-	return answered && !d.heardEnough()
+// absence stands for the epoch and the nodes that are out of reach, if only those keep HeardEnough false. Otherwise it is 0.
+func (d *Dock) absence() uint64 {
+	absent, answered := d.poll()
+	if !answered || d.HeardEnough() {
+		return 0
+	}
+	return uint64(digest.Of(fmt.Append(nil, d.config.Epoch(), absent)).Short()) | 1
 }

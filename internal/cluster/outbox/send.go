@@ -362,7 +362,7 @@ func (d *Dock) LeftOut() string {
 			elsewhere += c.Files
 		}
 	}
-	switch awaits := d.AwaitsAbsent(); {
+	switch awaits := d.absence() != 0; {
 	case here > message.MostBilled:
 		return fmt.Sprintf("%d crates, since it holds at most %d; export again once the ground's receipt has come", here-message.MostBilled, message.MostBilled)
 	case elsewhere > 0:

@@ -138,10 +138,10 @@ func (s *testSite) namesIn(id digest.Sum) (names []string) {
 // restores checks the file that a restore would load. It may also load "nothing", or "waits".
 func (s *testSite) restores(want string) {
 	s.t.Helper()
-	s.docks[0].Newest(dumps)
+	s.docks[0].Newest(dumps, 0)
 	s.Run(time.Second)
 	got := "waits"
-	if newest, _, sure := s.docks[0].Newest(dumps); sure {
+	if newest, _, sure := s.docks[0].Newest(dumps, 0); sure {
 		got = append(s.namesIn(newest.Release), "nothing")[0]
 	}
 	if got != want {
