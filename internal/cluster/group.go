@@ -87,7 +87,7 @@ func (c *Controller) hasReleases(a *tracked, intent message.Intent) bool {
 
 // hasArrived reports whether a waiting intent hasReleases, and nobody holds it back.
 func (c *Controller) hasArrived(a *tracked, intent message.Intent) bool {
-	stopped := intent.Paused && !c.gateOpen(a, a.Record, intent) || a.Record.TakenBack(intent, c.reached)
+	stopped := c.paused(a, a.Record, intent) || a.Record.TakenBack(intent, c.reached)
 	return c.hasReleases(a, intent) && !stopped && c.reached(intent.NotBefore) && !c.controls.holds(a.Name)
 }
 

@@ -90,7 +90,7 @@ func newHoldings(c *Controller) *holdings {
 	c.config.Depot.Watch(func() {
 		h.now()
 		for _, a := range c.sorted {
-			if len(a.Record.Waiting) > 0 {
+			if len(a.Record.Waiting) > 0 || a.Record.Phase == app.Rolling && app.IsFiles(a.Record.Version) {
 				c.touch(a)
 			}
 		}
@@ -250,8 +250,8 @@ func (h *holdings) review() {
 			held = append(held, release.Short())
 		}
 	}
-	relied := h.reliedOn()
-	h.publish(held, h.unobvious(relied, held), slices.DeleteFunc(withLosses(damaged, relied), func(d message.Damage) bool {
+	relied := h.reliedOn(false)
+	h.publish(held, h.unobvious(h.reliedOn(true), held), slices.DeleteFunc(withLosses(damaged, relied), func(d message.Damage) bool {
 		return elsewhere[d.Release] || h.copies[d.Release] == nil || h.copies[d.Release].failures == 0
 	}))
 }
@@ -280,11 +280,12 @@ func (h *holdings) retain(releases []digest.Sum) {
 	}
 }
 
-// reliedOn lists, in order, the releases that instances run from or may have to return to.
-func (h *holdings) reliedOn() []digest.Sum {
+// reliedOn lists, in order, the releases that instances run from or may have to return to. With unborn, it has those
+// of apps that have yet to begin again after a loss. The ground must keep these, but need not send them yet.
+func (h *holdings) reliedOn(unborn bool) []digest.Sum {
 	relied := map[digest.Sum]bool{}
 	for _, a := range h.c.sorted {
-		if r := a.Record; r.Phase != app.Unborn {
+		if r := a.Record; unborn || r.Phase != app.Unborn {
 			for _, release := range r.ReleasesOf(r.Relied()) {
 				relied[release] = true
 			}

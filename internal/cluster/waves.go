@@ -55,6 +55,13 @@ func (c *Controller) receiveSuccess(notice message.Notice, _ func()) {
 	c.touchAll()
 }
 
+// paused reports whether an intent awaits its resumption or its wave. An old log or a relay can bring back
+// a copy from before its pause. The report then has the ground send its own again.
+func (c *Controller) paused(a *tracked, r *app.Record, intent message.Intent) bool {
+	outdated := intent.Generation == a.Known.Shut.Generation && intent.Revision < a.Known.Shut.Revision
+	return outdated || intent.Paused && !c.gateOpen(a, r, intent)
+}
+
 // gateOpen reports whether the clusters of the earlier waves let a paused intent begin.
 func (c *Controller) gateOpen(a *tracked, r *app.Record, intent message.Intent) bool {
 	silent := func(canary contact.Node) bool { return !slices.Contains(c.successes[canary], intent.Wave.Ticket) }

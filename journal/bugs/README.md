@@ -347,6 +347,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A scheduled run was skipped in silence after a loss of disks](a-run-was-skipped-in-silence-after-a-loss.md)
 - [An old takeover was dated anew at each start](an-old-takeover-was-dated-at-each-start.md)
 
+- [Files went on rolling out after their lost release had returned](files-roll-out-for-good-after-a-loss.md)
+- [The ground let go of the last good release while its cluster recovered](good-release-dropped-after-a-loss.md)
+- [A paused generation began from a log that was older than its pause](old-log-lifts-a-pause.md)
 ## Rollouts, reverts and holds
 - [The crew's revert undid two generations](crew-revert-undid-too-much.md)
 - [A generation was judged by starts that were not its own](generation-judged-by-older-starts.md)

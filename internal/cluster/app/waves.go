@@ -54,13 +54,13 @@ func (r *Record) staged() (generations []uint64) {
 	return generations
 }
 
-// shut is the newest waiting intent whose gate the ground may have taken away, or that
+// shut is the newest waiting intent that the ground has paused, which takes any gate away, or that
 // has superseded an earlier one's. The keepers hold it, since a lost log takes what waits.
 // A staged generation that the log has lost counts too, since its time went with it.
 func (r *Record) shut(staged []uint64) known.Revision {
 	shut := []known.Revision{{}}
 	for _, w := range r.Waiting {
-		if awaitsWave(w) && w.Revision > 0 && len(w.Wave.Gate) == 0 {
+		if w.Paused && w.Revision > 0 && len(w.Wave.Gate) == 0 {
 			shut = append(shut, known.Revision{Generation: w.Generation, Revision: w.Revision})
 		}
 	}

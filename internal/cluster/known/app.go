@@ -35,7 +35,7 @@ type App struct {
 	Floor   Floor  `cbor:"9,keyasint,omitzero"`
 	Run     Run    `cbor:"10,keyasint,omitzero"`
 	Worked  Worked `cbor:"11,keyasint,omitzero"`
-	// Shut is the newest intent that was seen paused without its gate, or that superseded one. No older gate opens.
+	// Shut is the newest intent that was seen paused without its gate, or that superseded one. No older gate opens, and no older copy of it begins.
 	Shut Revision `cbor:"85,keyasint,omitzero"`
 	// Staged lists, in order, the generations above Shut that will supersede an older gate when their time comes.
 	Staged []uint64 `cbor:"86,keyasint,omitempty"`
