@@ -769,3 +769,4 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A test's child was reaped before the test could wait for it](test-lost-its-child.md)
 - [The checker held a bearer to a count that both ends had lost](checker-counts-a-budget-that-both-ends-lost.md)
 - [The checker missed a declaration that took under a second](checker-misses-a-quick-declaration.md)
+- [The checker took a displaced release for the last good one](checker-takes-a-displaced-release-for-good.md)

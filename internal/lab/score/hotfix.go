@@ -93,7 +93,8 @@ func (h *history) checkHotfixes(deploys []*scenario.Op) {
 		// Any since the last that had surely settled may have been running.
 		oldest, prior, since := 0, 0, 0.0
 		for at, earlier := range h.intents[:i] {
-			if sure := earlier.outcome == record.Running && earlier.full < in.began; earlier.version >= 0 && (sure || at > 0 && code(earlier.version) < oldest) {
+			sure := earlier.outcome == record.Running && earlier.full < in.began && !earlier.droppedBy(h.intents[at+1:i])
+			if earlier.version >= 0 && (sure || at > 0 && code(earlier.version) < oldest) {
 				if sure {
 					prior, since = oldest, earlier.op.At.Seconds()
 				}
@@ -106,4 +107,13 @@ func (h *history) checkHotfixes(deploys []*scenario.Op) {
 			h.broke(Ordered, in.began, "the hotfix of generation %d took the app back from the code of version %d to that of %d", in.generation, oldest, code(in.version))
 		}
 	}
+}
+
+// soonestProof is less than the seconds that any instance must run before its release is the last good one.
+const soonestProof = 1
+
+// droppedBy reports whether a broken deploy among the later intents displaced the intent before it could be proven.
+// That one's revert goes to the release before both.
+func (in *intent) droppedBy(later []*intent) bool {
+	return slices.ContainsFunc(later, func(next *intent) bool { return next.op.Broken && next.began < in.full+soonestProof })
 }
