@@ -19,6 +19,12 @@ func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 		"52000080", // a site returns to an image in which it awaited its epoch, and no cluster-went-back is raised
 		"77000968", // after a lone computer is put back, history calls a generation superseded that ran
 		"77001506", // a box's newest crate is on none of its site's computers
+		"53000237", // a whole site returns to images from before its replicas' data, and no data-lost is raised
+		"53000270", // a job waits for a new deploy after the ground and its cluster have both lost their records
+		"61001316", // after such losses, a job's generation is never shown to settle
+		"61001565", // a replica starts during the crew's hold, after a restore that began before it
+		"61000881", // a revert to a stateful release stops the last instance that serves
+		"61001520", // none of three replicas is left running a good release
 	} {
 		t.Run(seed, func(t *testing.T) {
 			t.Parallel()

@@ -1,0 +1,49 @@
+links:
+  - {from: '*', to: '*', loss: 0.0066, burst: 2, corrupt: 0.0002, duplicate: 0.0056, reorder: 0.0015, mtu: 1280}
+outages:
+  - {from: 40, to: 50, start: 3h26m42s, end: 3h45m8s}
+  - {from: 40, to: 50, start: 9h52m55s, end: 10h6m1s}
+  - {from: 50, to: 40, start: 16h36m0s, end: 16h50m8s}
+  - {from: 40, to: 50, start: 16h28m56s, end: 16h50m8s}
+  - {from: 15, to: 40, start: 2h7m15s, end: 2h20m47s}
+  - {from: 15, to: 40, start: 3h49m27s, end: 4h3m27s}
+  - {from: 40, to: 15, start: 5h42m57s, end: 5h54m45s}
+  - {from: 15, to: 40, start: 13h19m8s, end: 13h33m39s}
+  - {from: 40, to: 41, start: 8h45m13s, end: 8h57m28s}
+  - {from: 40, to: 41, start: 11h46m56s, end: 12h3m10s}
+  - {from: 41, to: 50, start: 2h43m14s, end: 2h55m36s}
+  - {from: 41, to: 50, start: 7h28m41s, end: 7h42m29s}
+  - {from: 41, to: 50, start: 9h31m17s, end: 9h37m20s}
+  - {from: 41, to: 50, start: 10h52m18s, end: 11h1m46s}
+  - {from: 41, to: 50, start: 12h14m13s, end: 12h34m31s}
+  - {from: 41, to: 50, start: 12h58m43s, end: 13h5m37s}
+  - {from: 41, to: 50, start: 16h18m25s, end: 16h28m46s}
+  - {from: 41, to: 8, start: 1h30m48s, end: 1h37m56s}
+  - {from: 8, to: 41, start: 2h21m35s, end: 2h32m29s}
+  - {from: 41, to: 8, start: 4h48m57s, end: 5h3m10s}
+  - {from: 41, to: 8, start: 5h52m11s, end: 5h58m19s}
+  - {from: 8, to: 41, start: 5h52m11s, end: 6h4m26s}
+  - {from: 8, to: 41, start: 9h31m54s, end: 9h48m40s}
+  - {from: 41, to: 8, start: 10h41m42s, end: 10h54m17s}
+  - {from: 41, to: 8, start: 12h55m7s, end: 13h9m34s}
+  - {from: 8, to: 41, start: 12h55m7s, end: 13h9m34s}
+  - {from: 41, to: 8, start: 17h41m47s, end: 17h50m19s}
+  - {from: 8, to: 15, start: 2h20m14s, end: 2h32m34s}
+  - {from: 15, to: 8, start: 2h20m14s, end: 2h32m34s}
+  - {from: 15, to: 8, start: 6h50m2s, end: 7h5m37s}
+  - {from: 15, to: 8, start: 8h56m7s, end: 9h9m44s}
+  - {from: 15, to: 8, start: 12h40m38s, end: 12h54m28s}
+  - {from: 8, to: 15, start: 17h52m12s, end: 18h6m29s}
+  - {from: 15, to: 8, start: 17h52m12s, end: 17h59m21s}
+  - {from: 40, to: 34, start: 2s, end: 10m13s}
+  - {from: 40, to: 34, start: 1h42m8s, end: 2h0m59s}
+  - {from: 40, to: 34, start: 10h10m28s, end: 10h23m18s}
+  - {from: 40, to: 34, start: 12h0m30s, end: 12h16m26s}
+  - {from: 40, to: 34, start: 13h49m53s, end: 14h2m3s}
+  - {from: 34, to: 15, start: 4m11s, end: 12m28s}
+  - {from: 34, to: 15, start: 56m59s, end: 1h6m54s}
+  - {from: 34, to: 15, start: 8h47m6s, end: 9h7m8s}
+  - {from: 34, to: 15, start: 14h22m26s, end: 14h30m32s}
+  - {from: 34, to: 15, start: 15h10m28s, end: 15h25m14s}
+ip: [{node: 50}, {node: 40}, {node: 15}, {node: 41}, {node: 8}, {node: 34}]
+downloads: []

@@ -1,0 +1,14 @@
+# Six drawn seeds that are still open
+
+**Found by** the lead, in fresh drawn seeds. No fix has been tried, and no checker was changed.
+
+| Seed | How it shows | What is known |
+|---|---|---|
+| 53000237 | Two replicas start empty, with no `data-lost` | All six disks of the site went back to images from before that data was made. The site reports that it went back, and that apps' data may be old, but names no app. The data was gone before the ground's restore |
+| 53000270 | A job's generation never settles | The ground was vouched for, and the cluster had lost its record. Status asks for a new deploy, which nobody in the lab makes. The checkers of services and of commands accept that wait, and that of jobs does not. Seeds 53000600 and 61001890 show the same |
+| 61001316 | The same | It has both losses too, but ends with no unsettled row. Not traced further |
+| 61001565 | A replica starts during the crew's hold | Its restore began two seconds before the hold, and the start followed its end |
+| 61000881 | The last instance that serves is stopped | A stateless release failed at its third exit. The revert to a stateful one stopped the other instance at once, to set its data aside |
+| 61001520 | None of three replicas runs a good release | Not traced |
+
+**Test.** `TestKnownBugTheOpenSeedsKeepThePromises`.
