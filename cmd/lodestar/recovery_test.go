@@ -186,7 +186,12 @@ func TestAControllerWithNoLeaderExportsTheFilesThatWait(t *testing.T) {
 	eventually(t, "an export with the crate", func() bool {
 		export := start(t, nil, "export", "ground", filepath.Join(dir, "down"), "--config", config)
 		<-export.Done
-		return strings.Contains(export.printed(), "releases: 1")
+		written := strings.Contains(export.printed(), "releases: 1")
+		// The two that are away may have had a crate that this one lacks.
+		if admitted := export.Status.ExitStatus() == 1 && strings.Contains(export.printed(), "it leaves out any files"); written && !admitted {
+			t.Fatalf("the export has exited with %d, and said: %s", export.Status.ExitStatus(), export.printed())
+		}
+		return written
 	})
 	o.operate("import", filepath.Join(dir, "down"))
 	o.operate("outbox", "get", "hello/science", "monday", "--out", dir)

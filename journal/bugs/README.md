@@ -737,6 +737,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 
 ## Tests and checkers
 - [The lab's fast clock shortened the test apps' deadlines](fast-clock-shortens-deadlines.md)
+- [The simulator demanded a second copy just after a retirement](checker-misses-a-fresh-retirement.md)
 - [A save that a test held back timed out](held-save-times-out.md)
 - [The checker took a held rollout for settled](hold-over-a-lost-proof.md)
 - [A test interrupted an agent that was changing its program](interrupted-while-going-back.md)

@@ -6,8 +6,8 @@
 
 **Fix.** In part: `data discard` ends the wait.
 
-**A fix that was undone.** The keepers' mark of a box's newest crate stood in for the absent controller. But a mark is recorded after its crate's files have been taken. If both of the crate's controllers failed in between, one losing it, the file before it was loaded unasked. That is worse than the wait. A mark could stand in if no file left its folder before it was marked, which has not been tried.
+**A fix that was undone.** The keepers' mark of a box's newest crate stood in for the absent controller. But a mark is recorded after its crate's files have been taken. If both of the crate's controllers failed in between, one losing it, the file before it was loaded unasked. That is worse than the wait. A mark could stand in if no file left its folder before it was marked, which has not been tried. An outbox would then stop whenever the keepers cannot record, and 3.0 takes files without marking them.
 
-**Still open.** Two controllers see the same whether or not one of their disks has gone back and only the third has the newest crate. So the restore waits for a person, and an export exits with 1. Drawn seeds 1109, 7809, 7700233 and 52000079 end in such a wait, since no simulated person ends it.
+**Still open.** Two controllers see the same whether or not one of their disks has gone back and only the third has the newest crate. So the restore waits for a person, and an export exits with 1. The simulated operator runs `data discard` as status advises, but only if one of three controllers is dead, and the site has begun a new epoch or a controller's disk was harmed. Drawn seeds 1109, 7809, 7700233, 53000375, 61000151 and 61000311 then keep every promise.
 
-**Tests.** Those in `internal/cluster/restore_absent_test.go`, and `TestKnownBugARestoreNeverAwaitsAPersonForADeadController`. `TestNoOlderDumpIsLoadedIfBothHoldersFailBeforeTheNewestIsMarked` fails with the fix that was undone.
+**Tests.** Those in `internal/cluster/restore_absent_test.go`, and the first three of those seeds. `TestAControllerWithNoLeaderExportsTheFilesThatWait` checks the exit code of an export. `TestNoOlderDumpIsLoadedIfBothHoldersFailBeforeTheNewestIsMarked` fails with the fix that was undone.

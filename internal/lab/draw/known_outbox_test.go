@@ -14,17 +14,6 @@ func TestKnownBugAClusterGetsBackItsNewestCrateFromTheGround(t *testing.T) {
 	showsOutboxBug(t, "21001261")
 }
 
-// One of three controllers dies for good, and the other two begin a new epoch.
-func TestKnownBugARestoreNeverAwaitsAPersonForADeadController(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []string{"1109", "7809", "7700233"} {
-		t.Run(seed, func(t *testing.T) {
-			t.Parallel()
-			showsOutboxBug(t, seed)
-		})
-	}
-}
-
 func showsOutboxBug(t *testing.T, seed string) {
 	t.Helper()
 	saved, err := draw.Load("testdata/known/" + seed)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +15,8 @@ import (
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/score"
 	"lodestar/internal/lab/usage"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/message"
 )
 
@@ -140,6 +143,9 @@ func (c *commander) remedies(cluster string) (commands []usage.Command) {
 		if app.Hold != "" {
 			crew(usage.Release, app.App, 0)
 		}
+		if machine, waits := awaitsAbsentCopy(app.Note); waits && c.mayLackCopy(cluster, report) {
+			crew(usage.Discard, app.App, machine)
+		}
 	}
 	for _, doubt := range report.Doubts {
 		if doubt.Kind != message.DataRival {
@@ -162,6 +168,32 @@ func (c *commander) remedies(cluster string) (commands []usage.Command) {
 		}
 	}
 	return commands
+}
+
+var absentCopy = regexp.MustCompile(`machine (\d+)\D*a computer that may have the newest file of \S+ is out of reach`)
+
+// awaitsAbsentCopy gives the machine whose restore waits for another computer, if an app's note names one.
+func awaitsAbsentCopy(note string) (machine int, waits bool) {
+	found := absentCopy.FindStringSubmatch(note)
+	if found == nil {
+		return 0, false
+	}
+	machine, err := strconv.Atoi(found[1])
+	return machine, err == nil
+}
+
+// mayLackCopy reports whether such a wait has a cause: one of three controllers is dead, and the others have
+// begun a new epoch, or a controller's disk was harmed. Any other wait is left for the checks to find.
+func (c *commander) mayLackCopy(cluster string, report message.Report) bool {
+	dead, harmed := false, false
+	for index := range c.controllers(cluster) {
+		n := c.controllerOf(cluster, index)
+		dead = dead || !n.host.Reachable()
+		harmed = harmed || slices.ContainsFunc(c.played, func(f scenario.Fault) bool {
+			return c.nodes[f.Target] == n && slices.Contains([]scenario.FaultKind{scenario.Wipe, scenario.StaleDisk, scenario.CorruptDisk}, f.Kind)
+		})
+	}
+	return c.controllers(cluster) >= lan.Replicas && dead && (harmed || report.Epoch > replica.FirstEpoch)
 }
 
 // lastHome is the machine, of those in doubt, on which a replica last ran.

@@ -143,10 +143,11 @@ func (r *run) computers(cluster string) (all []*node) {
 
 // copies is how many the cluster owes a crate that was first synced at some time. A computer that is added counts only once the cluster has heard of it, so this goes by those installed.
 func (s *shipper) copies(synced time.Duration) int {
+	_, report := s.leading(s.Cluster) // a retirement is otherwise witnessed only at the next look
 	machines := s.scenario.Cluster(s.Cluster).Machines
 	inService := max(s.scenario.Small[s.Cluster], machines)
 	for index := range machines {
-		if s.retirees[machineOf(s.Cluster, index)] > synced {
+		if s.retirees[machineOf(s.Cluster, index)] > synced || report.Retired.Has(index) {
 			inService--
 		}
 	}
@@ -166,7 +167,7 @@ func (r *run) witnessTaking(cluster string, label message.Crate, files []crate.F
 			continue
 		}
 		syncs := r.catalog.Shelf.Syncs(label.Release)
-		if len(syncs) == 0 || len(syncs) < s.copies(syncs[0]) {
+		if len(syncs) == 0 || len(syncs) == 1 && s.copies(syncs[0]) > 1 {
 			s.broke(score.Saved, "gave up %s at %.0f s, when only one computer had synced it", files[0].Name, r.now().Seconds())
 		}
 		r.world.Logger("lab").Info("a crate was taken", "cluster", cluster, "crate", label.Release.Short(), "box", label.Box, "order", label.Order, "files", label.Files, "newest", files[0].Name)
