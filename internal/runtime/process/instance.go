@@ -49,8 +49,6 @@ type instance struct {
 	stoppedWell atomic.Bool
 	// running is set once the command has started, after which Port and Shim do not change.
 	running atomic.Bool
-	// lateMount is where a disk was mounted, if a restore was killed for that.
-	lateMount string
 }
 
 func (in *instance) run() {
@@ -71,9 +69,7 @@ func (in *instance) run() {
 		exit.Lost, exit.Refused, exit.Problem = in.judge()
 		exit.OutOfMemory = in.outcome != nil && in.outcome.OutOfMemory
 	}
-	if in.lateMount != "" {
-		exit.Lost, exit.Problem = false, "it was killed, since a disk was mounted on "+in.lateMount+" while it ran"
-	} else if in.Instance.Restore && exit.Problem == "" {
+	if in.Instance.Restore && exit.Problem == "" {
 		exit.Problem = in.finishRestore()
 	}
 	if succeeded := in.Instance.Hook && exit.Problem == ""; !succeeded && !in.stoppedWell.Load() {
@@ -116,6 +112,10 @@ func (in *instance) start() error {
 	}
 	if l := r.config.Loop; launch.Hook && launch.Spec.Schedule != "" { // the next run may start elsewhere after that
 		in.request.Timeout = time.Duration(float64(agent.Limit(l, launch.Spec.Hooks.Timeout)) / l.Speed())
+	}
+	// With no mounts of its own, a restore would write an old dump over the data on a disk that is mounted late.
+	if n, isNative := r.launcher.(*native); launch.Restore && isNative && !n.canMount {
+		in.request.Guarded = in.data().dir
 	}
 	in.AsRoot = plan.Kind == shim.Container && plan.UID < 0
 	unlock := r.lockData(launch.App)
@@ -215,18 +215,12 @@ func (in *instance) open() error {
 func (in *instance) attend() (exited bool) {
 	r := in.runtime
 	alive, ended := context.WithCancel(r.closed)
-	mounts := in.openLateMounts()
-	if mounts != nil {
-		defer unix.Close(mounts.table)
-	}
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	defer ended()
 	running := sync.OnceFunc(func() {
 		if in.running.Store(true); !in.Instance.Hook {
 			helpers.Go(func() { in.watchHealth(alive) })
-		} else if mounts != nil {
-			helpers.Go(func() { in.killAtLateMount(alive, mounts) })
 		}
 	})
 	helpers.Go(func() { in.passOnStop(alive) })

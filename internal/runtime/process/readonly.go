@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lodestar/internal/platform/procs"
 	"lodestar/internal/runtime/hostpath"
 )
 
@@ -106,26 +107,14 @@ func within(path, dir string) bool {
 	return strings.HasPrefix(path+"/", strings.TrimSuffix(dir, "/")+"/")
 }
 
-var mountEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
-
 // mountsBelow lists where this thread has mounts below a directory.
 func mountsBelow(top *os.File) (below []string, err error) {
 	dir, lost := os.Readlink(hostpath.Of(top))
-	table, err := os.ReadFile(mountTable)
+	points, err := procs.MountPoints()
 	if err := cmp.Or(lost, err); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(mountPoints(table), func(point string) bool { return point == dir || !within(point, dir) }), nil
-}
-
-const mountTable = "/proc/thread-self/mountinfo"
-
-func mountPoints(table []byte) (points []string) {
-	for line := range strings.Lines(string(table)) {
-		const pointField = 4
-		points = append(points, mountEscapes.Replace(strings.Split(line, " ")[pointField]))
-	}
-	return points
+	return slices.DeleteFunc(points, func(point string) bool { return point == dir || !within(point, dir) }), nil
 }
 
 func remountReadOnly(point *os.File) error {

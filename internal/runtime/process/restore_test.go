@@ -92,21 +92,47 @@ func TestWithoutMountsOfItsOwnARestoreCannotWriteToADiskThatIsMountedWhileItRuns
 	}
 }
 
-func TestKnownBugWithNoAgentARestoreStaysOffADiskThatIsMountedBelowItsData(t *testing.T) {
-	needRoot(t)
-	r := newRigWithoutMounts(t)
-	point := r.Path("data", "web", "wal")
-	r.startRestore(`cd "$LODESTAR_DATA"; mkdir wal; until [ -e go ]; do sleep 0.01; done; echo old >wal/rows`)
+// mountUnderRestore starts a restore that then runs a script, closes the runtime, and mounts a disk below the data.
+func (r *rig) mountUnderRestore(t *testing.T, script string, before func(shim int)) (shim int, point string) {
+	point = r.Path("data", "web", "wal")
+	r.startRestore(`cd "$LODESTAR_DATA"; mkdir wal; ` + script)
 	r.loop.Await(func() bool { return unix.Access(point, unix.F_OK) == nil })
 	r.Close()
-	pid := must(readRecord(r.Own("instances", ownID("a")), ownID("a"))).Shim
+	shim = must(readRecord(r.Own("instances", ownID("a")), ownID("a"))).Shim
+	before(shim)
 	if err := unix.Mount("disk", point, "tmpfs", 0, ""); err != nil {
+		must(0, unix.Kill(shim, unix.SIGCONT))
 		r.open()
 		tooltest.Lacks(t, "the right to mount: "+err.Error())
 	}
 	t.Cleanup(func() { must(0, unix.Unmount(point, unix.MNT_DETACH)) })
-	must(0, os.WriteFile(r.Path("data", "web", "go"), nil, 0o644))
-	must(unix.Wait4(pid, nil, 0, nil))
+	return shim, point
+}
+
+func TestWithNoAgentARestoreIsKilledWhenADiskIsMountedBelowItsData(t *testing.T) {
+	needRoot(t)
+	r := newRigWithoutMounts(t)
+	shim, point := r.mountUnderRestore(t, "sleep 60; echo old >wal/rows", func(int) {})
+	must(unix.Wait4(shim, nil, 0, nil))
+	if len(must(os.ReadDir(point))) > 0 {
+		t.Error("it has written to that disk")
+	}
+	r.open()
+	r.awaitExit("a")
+}
+
+func TestKnownBugARestoreStaysOffADiskThatItsShimHasYetToNotice(t *testing.T) {
+	needRoot(t)
+	r := newRigWithoutMounts(t)
+	shim, point := r.mountUnderRestore(t, "until [ -e go ]; do sleep 0.01; done; echo old >wal/rows; rm go", func(shim int) {
+		must(0, unix.Kill(shim, unix.SIGSTOP))
+		must(unix.Wait4(shim, nil, unix.WUNTRACED, nil))
+	})
+	word := r.Path("data", "web", "go")
+	must(0, os.WriteFile(word, nil, 0o644))
+	r.loop.Await(func() bool { return unix.Access(word, unix.F_OK) != nil })
+	must(0, unix.Kill(shim, unix.SIGCONT))
+	must(unix.Wait4(shim, nil, 0, nil))
 	written := len(must(os.ReadDir(point))) > 0
 	r.open()
 	r.awaitExit("a")

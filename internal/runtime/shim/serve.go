@@ -62,6 +62,9 @@ func run(request Request, stops <-chan os.Signal, started func(pid int), finishE
 	}
 	defer finish()
 	t := &tree{Request: request, started: started}
+	if t.mounts, err = watchMounts(t.Guarded); err != nil {
+		return failure(err)
+	}
 	if t.Memory != 0 && t.Kind != Container {
 		if t.Cgroup == "" || t.Cgroup.Create(t.Memory) != nil {
 			t.Cgroup = ""

@@ -89,6 +89,8 @@ type Request struct {
 	Timeout time.Duration
 	// IsWork is set for a hook or a job, whose success says that what it sent has been passed on.
 	IsWork bool
+	// Guarded, unless it is empty, is a directory. The command is killed once a disk is mounted on, above or below that.
+	Guarded string
 }
 
 // User is who a command runs as.

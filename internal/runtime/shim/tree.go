@@ -35,6 +35,9 @@ type tree struct {
 	launching bool
 	outcome   Outcome
 	overLimit bool
+	mounts    lateMounts
+	// lateMount is where a disk came, if the command was killed for that.
+	lateMount string
 
 	// killAt is zero until a stop begins. signalled has the groups that were told of it.
 	killAt    time.Time
@@ -74,6 +77,10 @@ func (t *tree) attend(first int, exits, stops <-chan os.Signal) {
 		case <-timeout:
 			t.outcome.TimedOut = t.killAt.IsZero()
 			t.stop()
+		case <-t.mounts.changed:
+			if t.lateMount = cmp.Or(t.lateMount, t.mounts.look()); t.lateMount != "" {
+				t.kill()
+			}
 		case <-measure:
 			if exceeds(descendants(), t.Memory) {
 				t.overLimit, t.killAt = true, time.Now()
@@ -81,6 +88,19 @@ func (t *tree) attend(first int, exits, stops <-chan os.Signal) {
 		}
 	}
 	t.outcome.OutOfMemory = t.outcome.Problem != "" && (t.overLimit || t.Cgroup != "" && t.Cgroup.RanOut())
+	if point := cmp.Or(t.lateMount, t.mounts.look()); point != "" {
+		t.outcome.Problem = "it was killed, since a disk was mounted on " + point + " while it ran"
+	}
+}
+
+// kill begins with the main processes' groups, since finding the rest takes a reading of /proc.
+func (t *tree) kill() {
+	for _, pid := range t.mains {
+		if p, ok := procs.Find(pid); ok {
+			_ = p.SignalGroup(unix.SIGKILL) // it may be gone already
+		}
+	}
+	t.killAt = time.Now()
 }
 
 func (t *tree) stop() {
