@@ -53,6 +53,9 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The migration of an undone commit ran](undone-commit-runs-its-migration.md)
 - [A deploy with --cluster or -l skipped the file's canary](deploy-drops-the-files-waves.md)
 - [A wave behind a frozen canary was said to have perhaps opened](wave-behind-a-frozen-canary.md)
+- [`wait --change` fails for a mend that has succeeded](wait-fails-for-a-mend-that-succeeded.md)
+- [A mend stays halted behind two canaries](mend-stays-halted-behind-two-canaries.md)
+- [A cancellation goes back past a wave that opened without the ground](cancel-goes-back-past-an-opened-wave.md)
 - [An undo took code further back than its Files](undo-leaves-files-ahead-of-their-code.md)
 - [The console claimed a revert, gave no cause of a doubt, dropped an image's notes, and sent its hotfix whole](console-differs-from-the-command.md)
 - [An undo on probation started code on the Files from before it](undo-on-probation-gives-older-files.md)
