@@ -1,9 +1,13 @@
 # A cancellation goes back past a wave that opened without the ground
 
-**Found** by a tester of the core. Version 2 reaches a second wave through a relay while the ground's link is closed. Version 3 is deployed, and cancelled or rolled back. That cluster then runs version 1, and `wait` exits with 0.
+**Found** by a tester of the core. Version 2 reaches a second wave through a relay while the ground's link is closed. Version 3 is deployed, and cancelled or rolled back. That cluster then runs version 1, and `wait` exits with 0. A pause that came too late has the same effect.
 
 **Cause.** `Ledger.effects` takes a queued step never to have been in effect, though `Step.MayHaveBegun` holds for one with a gate. `targetSparing` passes over it.
 
-**Open.** No fix has been tried. Only the cluster knows whether its wave opened. A cancellation could leave the choice to it, as `overshoots` does, but then keeps the cancelled release if that has succeeded meanwhile. A plain rollback needs another rule.
+**Fix.** From level 3, a cancellation leaves the choice to the cluster, which keeps its last good release (`mayHaveOutrun`).
 
-**Test.** `test/known/waves/cancel-keeps-a-wave-that-opened-without-the-ground.py`, which is expected to fail.
+**Cost.** If the cancelled release succeeds before such a cancellation arrives, the cluster keeps it.
+
+**Open.** A plain rollback is unchanged, since the last good release may be the one to undo. So is a cancellation whose target is not known to have run, or that follows another rollback or cancellation.
+
+**Tests.** `TestACancellationLetsAClusterKeepWhatMayHaveOutrunTheGround`. The scripts in `test/known/waves` show the rollback, and are expected to fail.

@@ -110,7 +110,7 @@ func (l *Ledger) cancelTargetPast(pair *Pair, now int64, waive bool, barred func
 	mayRun := func(step Step) bool { return (step.ran() || !step.Settled()) && !pair.reverts(step) }
 	target, ok := l.targetSparing(pair, now, waive, never, skipped, barred)
 	switch spared, found := l.targetSparing(pair, now, waive, mayRun, skipped, barred); {
-	case ok && l.rules().overshoots(pair, target, now):
+	case ok && l.rules().overshoots(pair, target, now), ok && l.mayHaveOutrun(pair, target, now):
 		return Step{}, false, nil
 	case !found, spared.Origin == target.Origin:
 		return target, ok, nil
@@ -155,6 +155,31 @@ func (current) overshoots(pair *Pair, target Step, now int64) bool {
 		case step.LastGood:
 			followed = followed || step.Hotfix == nil
 		case followed && step.Origin > target.Origin && (step.Action != api.Deploy || step.MayHaveBegun(now)):
+			return true
+		}
+	}
+	return false
+}
+
+// mayHaveOutrun reports whether a deploy between a cancellation's target and the cancelled one may run, though the
+// ground holds it back. Its wave can open without the ground, and a pause can come too late. Only the cluster knows.
+// It is false if the target is not known to have run, since the cluster's own choice could drop that.
+func (l *Ledger) mayHaveOutrun(pair *Pair, target Step, now int64) bool {
+	if !l.LeaderDecides() || !target.ran() {
+		return false
+	}
+	pausedInTime := func(step Step) bool {
+		return step.Paused && slices.ContainsFunc(pair.Reported().Waiting, func(w message.Waiting) bool {
+			return w.Generation == step.Generation && w.Revision == step.Revision
+		})
+	}
+	newest := pair.Newest()
+	for _, step := range slices.Backward(pair.Steps) {
+		switch {
+		case step.Generation <= target.Generation, step.retreats():
+			return false
+		case step.Generation == newest.Generation, step.isFollowedBy(newest), step.Origin == 0, step.Abandoned, pausedInTime(step):
+		case step.HeldBack() && step.MayHaveBegun(now) && !l.failedElsewhere(pair, step):
 			return true
 		}
 	}

@@ -131,6 +131,12 @@ class Sky:
     def under(self, prefix):
         return [n for n in self.nodes if n.startswith(prefix)]
 
+    def now(self):
+        return self.epoch + (time.time() - self.zero) * self.speed
+
+    def clock(self, ahead=0):
+        return datetime.datetime.fromtimestamp(self.now() + ahead, datetime.timezone.utc).strftime('%Y-%m-%dT%H:%M:%SZ')
+
     def logfile(self, node):
         return TMP / (node.replace('/', '-') + '.log')
 

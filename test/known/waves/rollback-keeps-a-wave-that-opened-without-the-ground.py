@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`queue cancel` (or HOW=rollback) of an undelivered deploy leaves a cluster on the release that it runs, though its wave opened without the ground."""
+"""`rollback` (or HOW='queue cancel') of an undelivered deploy leaves a cluster on the release that it runs, though its wave opened without the ground."""
 import pathlib, sys; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent / 'lib'))
 from sky import *
 
@@ -16,7 +16,7 @@ heal = f.drop(deaf=ground, mute=ground)
 need(until(lambda: runs('b') == ['v2'], 40), 'the wave did not open through the relay')
 time.sleep(8)
 f.deploy('web', 'v3', on='a,b')
-done = f.say(*os.environ.get('HOW', 'queue cancel').split(), 'web', '--cluster', 'a,b')
+done = f.say(*os.environ.get('HOW', 'rollback').split(), 'web', '--cluster', 'a,b')
 if done.returncode:
     finish(True, 'it was refused')
 heal()
