@@ -493,6 +493,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A replica with a volume stayed down after a takeover and a retirement](replica-with-a-volume-waits-after-a-takeover.md)
 - [Data that the ground had not heard of was lost with no alert](unreported-data-is-lost-in-silence.md)
 - [An earlier image's volume hid data, or stopped a revert](earlier-volume-is-mounted-wrongly.md)
+- [A container lost sight of an earlier volume on a site that went back to 3.0](earlier-volume-is-not-mounted-under-three.md)
 - [A dump from before a purge was loaded after a loss of disks](purged-dump-is-loaded-after-a-loss.md)
 - [A restore loaded an older dump, or none, although a newer one had come home](restore-loads-an-older-dump.md)
 - [An outbox file came home with other bytes](outbox-file-with-other-bytes.md)

@@ -8,6 +8,6 @@
 
 **Cost.** The app is down while 3.0 runs.
 
-**Still open.** No link can stand for a volume that the image has dropped. Moving the files themselves was not tried: a hook runs beside the instance that has them, and a revert would have to move them back. The same tester showed that 3.0 does not find the files that waited in an outbox at a purge. No fix was tried: 3.0 takes only the visible files of a box's own folder, and labels them with the generation that runs. An app that is installed again would find them there, and its restore could load the purged data.
+**Still open.** No link can stand for a volume that the image has dropped, which has [its own fix](earlier-volume-is-not-mounted-under-three.md). Moving the files themselves was not tried: a hook runs beside the instance that has them, and a revert would have to move them back. The same tester showed that 3.0 does not find the files that waited in an outbox at a purge. No fix was tried: 3.0 takes only the visible files of a box's own folder, and labels them with the generation that runs. An app that is installed again would find them there, and its restore could load the purged data.
 
-**Tests.** `TestTheThirdReleaseCannotStartEmptyOnAVolumeThatHasMoved`, `TestKnownBugTheThirdReleaseCannotStartWithoutADroppedVolume` and `TestKnownBugTheThirdReleaseFindsTheFilesThatWaitedAtAPurge`.
+**Tests.** `TestTheThirdReleaseCannotStartEmptyOnAVolumeThatHasMoved` and `TestKnownBugTheThirdReleaseFindsTheFilesThatWaitedAtAPurge`.

@@ -8,6 +8,6 @@
 
 **Cost.** A lock that the failed image wrote there stays too, as it would in the outer volume.
 
-**Its tester** showed that the good image's later files go to that volume too, which 3.0 does not mount. That is open: `TestKnownBugUploadsSinceARevertOutliveTheThirdRelease`. The fix stays, since the old bug needed no going back.
+**Its tester** showed that the good image's later files go to that volume too, which 3.0 does not mount. See [that bug](earlier-volume-is-not-mounted-under-three.md).
 
 **Test.** `TestARevertKeepsWhatWasWrittenInASeededInnerVolume`.

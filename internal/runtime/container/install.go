@@ -32,10 +32,10 @@ func (l *launcher) install(id digest.Sum, dir string) error {
 	if err := checkRunc(); err != nil {
 		return nil // the start says so
 	}
-	if isFlat(dir) && isSealed(filepath.Join(dir, flatDir), filepath.Join(dir, flatSeal)) {
+	if isFlat(dir) && l.isSound(flat(dir)) {
 		return nil
 	}
-	if stack := filepath.Join(dir, stackDir); isSealed(stack, sealOf(stack)) && l.checkLayers(layersOf(dir)) == nil {
+	if l.isSound(stacked(filepath.Join(dir, stackDir), 0)) && l.checkLayers(layersOf(dir)) == nil {
 		return nil
 	}
 	defer l.sweepLayers()
@@ -60,6 +60,13 @@ func (l *launcher) install(id digest.Sum, dir string) error {
 	return os.WriteFile(filepath.Join(dir, problemFile), []byte(problem.Error()), 0o600)
 }
 
+// isSound checks an image's own directory, and not the layers that it links to.
+func (l *launcher) isSound(image unpacked) bool {
+	l.resealing.RLock()
+	defer l.resealing.RUnlock()
+	return isSealed(image.dir, image.seal)
+}
+
 func (l *launcher) unpack(files filetree.Tree, stack string) error {
 	images, err := image.Read(files)
 	if err != nil {
@@ -82,6 +89,8 @@ type unpacked struct {
 	// layers are relative to dir, the topmost first.
 	dir    string
 	layers []string
+	// seal is the file with the fingerprint of dir.
+	seal string
 }
 
 func installed(dir string) (u unpacked, err error) {
@@ -91,16 +100,14 @@ func installed(dir string) (u unpacked, err error) {
 	if u = stacked(filepath.Join(dir, stackDir), len(layersOf(dir))); isFlat(dir) {
 		u = flat(dir)
 	}
-	data, err := os.ReadFile(filepath.Join(u.dir, configFile))
-	if err == nil {
-		err = json.Unmarshal(data, &u.config)
-	}
+	stored, err := u.readConfig()
+	u.config = stored.ofImage()
 	return u, err
 }
 
 // stacked is the lowest layers of a stack.
 func stacked(stack string, count int) unpacked {
-	u := unpacked{dir: stack}
+	u := unpacked{dir: stack, seal: sealOf(stack)}
 	for n := count - 1; n >= 0; n-- {
 		u.layers = append(u.layers, strconv.Itoa(n))
 	}

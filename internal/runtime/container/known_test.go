@@ -38,23 +38,18 @@ func TestKnownBugAMachineThatMissedARollbackLeavesOutTheFailedImagesVolume(t *te
 	knownbug.ShowsIf(t, len(withoutFailed(late, nil, []imageVolume{run})) > 0, "the good image has it")
 }
 
-// Release 3.0 mounts only what the image declares, and no link can make that fail.
-func TestKnownBugTheThirdReleaseCannotStartWithoutADroppedVolume(t *testing.T) {
-	r, app := newRig(t), spec.App{Stateful: true}
-	r.prints(r.withVolume("/data"), app, "echo one > /data/rows", "")
-	r.prints(r.withVolume("/logs"), app, "cat /data/rows", "one")
-	_, err := os.Stat(r.containers.Path("volumes", "web", "logs"))
-	knownbug.ShowsIf(t, err == nil, "it would start without /data")
+func TestKnownBugAnImageThatFirstStartsUnderThreeHasTheEarlierVolumes(t *testing.T) {
+	r := newRig(t)
+	r.revertFromUploads()
+	next := r.withVolume("/data", "data/newer")
+	r.Lay("web", next)
+	knownbug.ShowsIf(t, r.mountedByThree(next) != "/data /data/uploads", "it would start without /data/uploads")
 }
 
-func TestKnownBugUploadsSinceARevertOutliveTheThirdRelease(t *testing.T) {
-	r, app := newRig(t), spec.App{Stateful: true}
-	good := r.withVolume("/data")
-	r.prints(good, app, "", "")
-	r.prints(r.withVolume("/data/uploads", "data/uploads/README"), app, "touch /data/uploads/probe", "")
-	must(0, r.shows(good, agent.Instance{Reverts: true}, "touch /data/uploads/a || exit 7"))
-	must(0, os.WriteFile(r.containers.Path("volumes", "web", "data", "uploads", "b"), nil, 0o600)) // under 3.0, which mounts only /data
-	knownbug.Shows(t, func() error { return r.shows(good, agent.Instance{}, "test -e /data/uploads/a || exit 7") })
+func TestKnownBugThreeMountsAnInnerVolumeThoughAnotherAppHasTheOuter(t *testing.T) {
+	r := newRig(t)
+	r.runsAs("other", r.withVolume("/data", "data/other"), "")
+	knownbug.ShowsIf(t, r.mountedByThree(r.revertFromUploads()) != "/data /data/uploads", "it would start without /data/uploads")
 }
 
 // Release 3.0 mounts the directory that has the volume's name, and finds a link to nowhere.

@@ -16,5 +16,5 @@ func isFlat(dir string) bool {
 }
 
 func flat(dir string) unpacked {
-	return unpacked{dir: filepath.Join(dir, flatDir), layers: []string{"root"}}
+	return unpacked{dir: filepath.Join(dir, flatDir), layers: []string{"root"}, seal: filepath.Join(dir, flatSeal)}
 }
