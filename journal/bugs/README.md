@@ -639,6 +639,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Without the right to claims, a removal hung, and `--abandon` deleted claims](kubernetes-removal-without-the-right-to-claims.md)
 - [A replaced kubeconfig was not used until the agent restarted](kubernetes-replaced-kubeconfig-is-not-read.md)
 - [A restart emptied a key that the chart's Job had filled in](kubernetes-restart-empties-what-a-job-filled.md)
+- [A restart overwrote a key that the chart's Job had written under 3.0](kubernetes-restart-overwrites-a-key-from-three.md)
 - [A revert left an app at zero pods, and called it healthy](kubernetes-revert-leaves-what-a-hook-stopped.md)
 - [Going back to an older definition erased a field from the crew's objects](kubernetes-rollback-erases-a-definitions-field.md)
 - [A restart of the API server failed a sound rollout](kubernetes-starting-server-fails-a-rollout.md)

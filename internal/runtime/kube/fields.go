@@ -100,6 +100,16 @@ func IsAsMade(live Object) bool {
 	})
 }
 
+// LastWritten is the server's time of the last write by any manager of a field. Such times sort as text.
+func LastWritten(live Object, field Field) (last string) {
+	for _, entry := range live.List("metadata", "managedFields") {
+		if entry.Get(append([]string{"fieldsV1"}, field...)...) != nil {
+			last = max(last, entry.Text("time"))
+		}
+	}
+	return last
+}
+
 // OthersLabelled reports whether someone else has set a label too. Own ends that.
 func OthersLabelled(live Object, label string) bool {
 	return slices.ContainsFunc(othersFields(live), func(set Object) bool { return set.Get("f:metadata", "f:labels", "f:"+label) != nil })

@@ -1,8 +1,10 @@
 package kubernetes
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
 	"lodestar/internal/runtime/kube"
 	"lodestar/internal/runtime/kube/kubetest"
@@ -12,7 +14,7 @@ func TestWhatJobsAndAppsHaveWritten(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"own-key": aRevertLeavesAKeyThatTheAppFilled, "switched": aRevertTakesBackASelector, "pruned": aPrunedJobRunsOnItsReturn,
 		"unscaled": whatAFailedUpgradeStoppedIsStarted, "refilled": anUndoneRemovalRunsTheJobWhoseWorkItDeleted, "mended": onlyAClaimThatWasUsedKeepsAPassword,
-		"own-rights": aReleaseBringsItsOwnRights, "edited": aChangeByHandRunsNoInstallJobAgain,
+		"own-rights": aReleaseBringsItsOwnRights, "edited": aChangeByHandRunsNoInstallJobAgain, "unnoted": aKeyThatAJobWroteUnderThreeOutlivesARestart,
 	})
 }
 
@@ -111,4 +113,20 @@ func aChangeByHandRunsNoInstallJobAgain(m *machine) {
 	m.rollback = 3
 	m.settle(3, chart...)
 	m.equal("what ran", m.k.Ran(m.app), "[seed]")
+}
+
+func aKeyThatAJobWroteUnderThreeOutlivesARestart(m *machine) {
+	chart := []string{object("v1", "Secret", "keys", `data: {key: bm9uZQ==}`), settings("level: info"), hook("keygen", "post-install", "")}
+	m.driven(1, chart...).ends()
+	m.edit("secrets/keys", kube.Object{"data": kube.Object{"key": "bWFkZQ=="}})
+	ofThree := m.inventory()
+	delete(ofThree, "unnotedUntil")
+	m.edit("configmaps/lodestar."+m.app, kube.Object{"data": kube.Object{inventoryKey: string(must(json.Marshal(ofThree)))}})
+	time.Sleep(time.Second) // the server's times are in whole seconds
+	m.edit("configmaps/web", kube.Object{"data": kube.Object{"level": "debug"}})
+	for m.restart = 1; m.restart <= 2; m.restart++ {
+		m.settle(1, chart...)
+		m.equal("the Job's key", m.get("secrets/keys")["data"], "map[key:bWFkZQ==]")
+		m.equal("what was changed by hand later", m.get("configmaps/web")["data"], "map[level:info]")
+	}
 }

@@ -12,7 +12,7 @@ import (
 func TestKnownBugsOfKubernetes(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"late": aFrozenMachineWritesNothingLate, "argument": anImageInAnArgumentIsServed, "items": whatThePreviousReleaseOverwroteComesBack,
-		"mounted": anUndoneRemovalRunsTheJobThatAlsoMountsAClaim, "unnoted": aKeyThatAJobWroteUnderThreeOutlivesARestart,
+		"mounted": anUndoneRemovalRunsTheJobThatAlsoMountsAClaim,
 	})
 }
 
@@ -55,13 +55,4 @@ func anUndoneRemovalRunsTheJobThatAlsoMountsAClaim(m *machine) {
 	m.rollback = 3
 	m.settle(3, chart...)
 	m.lacksSoFar(m.k.Ran(m.app), "[keygen keygen]")
-}
-
-func aKeyThatAJobWroteUnderThreeOutlivesARestart(m *machine) {
-	chart := []string{object("v1", "Secret", "keys", `data: {key: bm9uZQ==}`), hook("keygen", "post-install", "")}
-	m.settle(1, chart...)
-	m.edit("secrets/keys", kube.Object{"data": kube.Object{"key": "bWFkZQ=="}}) // release 3.0 noted nothing during the rollout
-	m.restart = 1
-	m.settle(1, chart...)
-	m.lacksSoFar(m.get("secrets/keys")["data"], "bWFkZQ==")
 }

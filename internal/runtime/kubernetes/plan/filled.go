@@ -40,7 +40,8 @@ func (p *planner) noteFilled(manifest, live kube.Object) {
 		if passingFields.MatchString(field.String()) {
 			continue
 		}
-		if isEmptyKey := placeholder == "" && manifest.Ref().Type() == "Secret"; mayBeAtWork || isEmptyKey || slices.Contains(p.inv.Filled[name], hash) {
+		mayBeAJobs := mayBeAtWork || p.wentUnnoted(field, live)
+		if isEmptyKey := placeholder == "" && manifest.Ref().Type() == "Secret"; mayBeAJobs || isEmptyKey || slices.Contains(p.inv.Filled[name], hash) {
 			hashes = append(hashes, hash)
 		}
 	}
@@ -50,6 +51,11 @@ func (p *planner) noteFilled(manifest, live kube.Object) {
 	if p.inv.Filled[name] = hashes; hashes == nil {
 		delete(p.inv.Filled, name)
 	}
+}
+
+// wentUnnoted reports whether a Job may have written a field in a rollout that release 3.0 made, or whose notes it dropped.
+func (p *planner) wentUnnoted(field kube.Field, live kube.Object) bool {
+	return p.want.hasWork && p.inv.UnnotedUntil != "" && kube.LastWritten(live, field) <= p.inv.UnnotedUntil
 }
 
 // leaveFilled takes out of a manifest the placeholders that have been filled in, and lists them.

@@ -49,6 +49,9 @@ type inventory struct {
 	Ran map[string]jobRun `json:"ran,omitempty"`
 	// Filled has, for each object, the filledHash of each value that the app's own Jobs may have written.
 	Filled map[string][]string `json:"filled,omitempty"`
+	// UnnotedUntil is the server's time of the last write of this inventory by a release up to 3.0, or is empty.
+	// Those drop this and Filled. Their last write came no earlier than the end of their last rollout.
+	UnnotedUntil string `json:"unnotedUntil"`
 	// Served is set once a version that had been ready is removed. The data that stays was made by its install.
 	Served bool `json:"served,omitempty"`
 	// LostWork is set once a removal has deleted values that a Job may have written, until a version is ready.
@@ -123,6 +126,7 @@ func (p *planner) loadInventory() (*inventory, error) {
 	if p.out.Basis = stored.Text("metadata", "resourceVersion"); stored == nil {
 		return v, err
 	}
+	v.UnnotedUntil = kube.LastWritten(stored, kube.Field{"f:data", "f:" + inventoryKey}) // this stands only if the key is absent
 	if err := json.Unmarshal([]byte(stored.Text("data", inventoryKey)), v); err != nil {
 		return nil, fmt.Errorf("%v is not an inventory: %w", ref, err)
 	}
