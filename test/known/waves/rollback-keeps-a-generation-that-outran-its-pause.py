@@ -15,7 +15,7 @@ time.sleep(4)
 if TRIGGER:
     f.say('rollout', 'pause', 'web')
 f.deploy('web', 'v3')
-if f.say(*os.environ.get('HOW', 'rollback').split(), 'web').returncode:
+if f.say(*os.environ.get('HOW', 'rollback').split(), 'web', '--cluster', 'a').returncode:
     finish(True, 'it was refused')
 heal()
 code = f.wait('web', seconds=120)
