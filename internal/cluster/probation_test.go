@@ -436,17 +436,28 @@ func TestANewLeaderGoesOnCountingARunThatIsNotYetTheLongest(t *testing.T) {
 	equal(t, "whether it is on probation", s.status().Probation.Open(), false)
 }
 
-func TestKnownBugRestartsOfAgentsAddLittleToALongProbation(t *testing.T) {
+func TestRestartsOfAgentsAddLittleToALongProbation(t *testing.T) {
 	t.Parallel()
-	s, in := newSite(t, 1, 3), onProbation(1, "a", 3)
-	in.Spec.Rollout.Probation = spec.Duration(4 * time.Hour)
-	s.install(in)
-	s.Run(3 * time.Hour)
-	for _, m := range s.machines {
-		m.Kill()
-		m.Host.Start()
-		s.Run(time.Minute)
+	for _, leaderToo := range []bool{false, true} {
+		s, in := newSite(t, 1, 3), onProbation(1, "a", 3)
+		in.Spec.Rollout.Probation = spec.Duration(4 * time.Hour)
+		due := s.Now() + 4*time.Hour
+		s.install(in)
+		s.Run(3 * time.Hour)
+		for _, m := range s.machines {
+			m.Kill()
+			m.Host.Start()
+			s.Run(time.Minute)
+		}
+		if leaderToo {
+			leader := s.leader()
+			leader.Kill()
+			s.Run(time.Minute)
+			leader.Start()
+		}
+		s.Run(due - time.Minute - s.Now())
+		equal(t, "whether it is on probation before its time", s.status().Probation.Open(), true)
+		s.Run(15 * time.Minute)
+		equal(t, "whether it is once its instances have lasted", s.status().Probation.Open(), false)
 	}
-	s.Run(2 * time.Hour)
-	knownbug.ShowsIf(t, s.status().Probation.Open(), "it is on probation, though its instances have lasted for five hours")
 }

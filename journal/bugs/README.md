@@ -399,6 +399,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A site that could only call out was never reached after a move, or when it was added](site-that-only-calls-out-is-lost.md)
 - [Power cuts helped a crashing release of three replicas through its probation](power-cuts-pass-three-replicas.md)
 - [Six drawn seeds that are still open](six-open-seeds.md)
+- [Restarts of agents made a probation take as long again](restarts-of-agents-prolong-a-probation.md)
 - [A site that knew only the followers' addresses was never answered](site-calls-only-followers.md)
 - [The eta of Files left out their users' rollouts](eta-of-files.md)
 - [A release could start with damage that its disk took after the full check](start-trusts-an-old-check.md)

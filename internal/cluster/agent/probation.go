@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -17,6 +19,15 @@ import (
 // watched reports whether the slot has a version whose settlement came with an order.Watch.
 func (s *slot) watched() bool {
 	return s.Settled.Watch != nil && s.Version != nil && s.Version.ID == s.Settled.Good && s.Settled.Generation == s.Generation
+}
+
+// spell is order.Slot.Spell, or 0 if no instance is healthy.
+func (s *slot) spell() uint64 {
+	if !s.current() || s.instance.phase < order.Healthy {
+		return 0
+	}
+	sum := sha256.Sum256(fmt.Append(nil, s.instance.id, s.Well))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 // noteSettlement comes before the slot takes one up. What an earlier watch saw says nothing of the next.

@@ -217,7 +217,7 @@ func (s *slot) status() order.Slot {
 		status.Exits, status.Ailing = s.Exits, s.Ailing
 	}
 	if s.watched() {
-		status.Incidents = s.Incidents
+		status.Incidents, status.Spell = s.Incidents, s.spell()
 	}
 	if s.current() && !s.instance.ending {
 		status.Phase, status.Port, status.Unchecked = s.instance.phase, s.instance.port, s.instance.unchecked

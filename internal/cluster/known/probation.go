@@ -20,7 +20,7 @@ type Probation struct {
 	Exits []uint64 `cbor:"4,keyasint,omitempty"`
 	// Longest is the longest that one instance has been seen healthy in this stage, until that is long enough.
 	Longest time.Duration `cbor:"480,keyasint,omitempty"`
-	// Lasting is the incarnation of the agent with the longest run that still goes on, and Lasted that run's length. Compare ignores them.
+	// Lasting identifies the longest run that still goes on, and Lasted is its length. Compare ignores them.
 	Lasting uint64        `cbor:"490,keyasint,omitempty"`
 	Lasted  time.Duration `cbor:"493,keyasint,omitempty"`
 	// Overtime is the running time beyond the probation in which it has waited for such an instance.

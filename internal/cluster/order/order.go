@@ -370,6 +370,8 @@ type Slot struct {
 	Flapping bool `cbor:"155,keyasint,omitempty"`
 	// Incidents are the last few under Settled.Watch, oldest first.
 	Incidents []Incident `cbor:"300,keyasint,omitempty"`
+	// Spell is set under Settled.Watch, and stays the same while one instance stays healthy, also if its agent restarts.
+	Spell uint64 `cbor:"560,keyasint,omitempty"`
 	// Exits are those of Version here. Ailing is since when it has had no healthy instance after a proof, in Unix seconds.
 	Exits  message.Exits `cbor:"340,keyasint,omitzero"`
 	Ailing int64         `cbor:"341,keyasint,omitempty"`

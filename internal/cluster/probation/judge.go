@@ -79,7 +79,9 @@ type Judge struct {
 	// progress is ahead of recorded by less than a step.
 	progress, recorded known.Probation
 	metrics            metrics
-	inherited          inherited
+	// inherited is the longest run that was still going on at the last leader's last record. runs has the latest on each machine.
+	inherited run
+	runs      map[int]run
 
 	// reviewed is the time of the last review, and counting whether time has run since.
 	reviewed time.Duration
@@ -97,7 +99,7 @@ func New(rollout spec.Rollout, sampled bool, progress known.Probation, speed flo
 		rollout.FailIf = nil
 	}
 	j := &Judge{rollout: rollout, speed: speed, progress: progress, recorded: progress, metrics: newMetrics(rollout.FailIf)}
-	j.inherited = inherited{agent: progress.Lasting, lasted: progress.Lasted}
+	j.inherited, j.runs = run{id: progress.Lasting, lasted: progress.Lasted}, map[int]run{}
 	if progress.Blind {
 		j.blind, j.waits = true, stillBlind
 	}

@@ -1,6 +1,7 @@
 package probation
 
 import (
+	"cmp"
 	"time"
 
 	"lodestar/internal/cluster/order"
@@ -23,11 +24,12 @@ func (j *Judge) unbroken() time.Duration {
 // mostOvertime bounds the wait for a run of over an hour. A site that is switched off each night has no run of a day.
 func (j *Judge) mostOvertime() time.Duration { return 3 * j.length() }
 
-// inherited is the longest run that was still going on at the last leader's last record.
-type inherited struct {
-	agent  uint64
+// run is one instance's time in good health.
+type run struct {
+	// id is its order.Slot.Spell, or the incarnation of an agent that names none.
+	id     uint64
 	lasted time.Duration
-	// seen is when this judge first saw the instance, and since its HealthySince then.
+	// seen is when this judge last saw it, and since its slot's HealthySince then.
 	seen, since time.Duration
 }
 
@@ -40,17 +42,24 @@ func (j *Judge) noteLongest(f Facts, healthy []*place.Slot) {
 	}
 	j.progress.Instances, j.progress.Lasting, j.progress.Lasted = max(j.progress.Instances, instances), 0, 0
 	for _, s := range healthy {
-		lasted, agent, run := f.Now-s.HealthySince, f.Incarnations[s.Machine], &j.inherited
-		if agent != 0 && agent == run.agent && len(s.Incidents) == 0 {
-			if run.seen == 0 {
-				run.seen, run.since = f.Now, s.HealthySince
-			}
-			if run.since == s.HealthySince {
-				lasted = max(lasted, run.lasted+f.Now-run.seen)
-			}
-		}
-		if lasted = min(lasted, j.length()); lasted >= j.progress.Lasted {
-			j.progress.Lasted, j.progress.Lasting, j.progress.Longest = lasted, agent, max(lasted, j.progress.Longest)
+		r := j.runOf(s, f)
+		j.runs[s.Machine] = r
+		if lasted := min(r.lasted, j.length()); lasted >= j.progress.Lasted {
+			j.progress.Lasted, j.progress.Lasting, j.progress.Longest = lasted, r.id, max(lasted, j.progress.Longest)
 		}
 	}
+}
+
+// runOf is that of a healthy slot. It goes on after a time out of sight, as while its agent restarts, but that time does not count.
+func (j *Judge) runOf(s *place.Slot, f Facts) run {
+	r := run{id: cmp.Or(s.Spell, f.Incarnations[s.Machine]), lasted: f.Now - s.HealthySince, seen: f.Now, since: s.HealthySince}
+	last, met := j.runs[s.Machine]
+	if !met {
+		last = run{id: j.inherited.id, lasted: j.inherited.lasted, seen: r.seen, since: r.since}
+	}
+	unbroken := s.Spell != 0 || last.since == r.since && len(s.Incidents) == 0
+	if r.id != 0 && r.id == last.id && unbroken {
+		r.lasted = max(r.lasted, last.lasted+f.Now-max(last.seen, r.since))
+	}
+	return r
 }
