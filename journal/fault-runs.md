@@ -294,3 +294,7 @@ All 32 profiles ran on 9a686bfc, under a load that reached 480 on 17 cores. **It
 All 33 profiles on 3a61b8c0 broke no promise, in 22,176 operations and 3,302 faults. They include `third`, in which a fleet of 3.0 upgrades and goes back. Each of the 125 rules caught its plant. Other work took the load to about 260 for part of the run.
 
 The rules now judge stateful replicas on sites that have lost a disk, and excuse no restart of an older generation. An empty start needs a decision that came before it, if the replica was waiting for one. A gap excuses a missing exit only where the site had a cause for one.
+
+## Seed 736400
+
+On 66cc4e5b it broke no promise, in 25,298 operations and 3,458 faults, and each of the 125 rules caught its plant. One step failed: no node felt the one bit flip of `builders`.

@@ -721,6 +721,11 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [Of several overrides out of contact, only the last was audited](only-the-last-override-is-audited.md)
 
 ## Upgrades of Lodestar
+- [A new schedule and a lost disk raise a false `job-failed`](new-schedule-and-lost-disk-fail-a-job.md)
+- [A leader that froze for 10 s seems to have gone back](frozen-leader-seems-to-go-back.md)
+- [A probation keeps a port from the app that it needs](probation-keeps-a-needed-port.md)
+- [A revert does not take back a filled Kubernetes `env`](filled-env-is-not-reverted.md)
+- [An upgrade from 3.0 erases a key that a chart's Job wrote](upgrade-erases-a-jobs-key.md)
 - [A raised level was taken for proof that an agent on 7496711 had been wiped](a-raised-level-was-taken-for-a-wiped-disk.md)
 - [Agents that were dropped while on 7496711 returned as a quorum, and a hook ran twice](dropped-agents-returned-as-a-quorum.md)
 - [A dry run was refused while the ground was mixed](dry-run-in-a-mixed-ground.md)
