@@ -17,6 +17,7 @@ func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 		"41900589", // after half the machines die, a generation that had not arrived is taken to have begun, and waits for no window
 		"50005470", // after an override, an older generation starts, since no report of the newer one is on the ground
 		"52000080", // a site returns to an image in which it awaited its epoch, and no cluster-went-back is raised
+		"61001335", // after a restore of the ground and the loss of all three voters, the newest generation does not arrive
 		"77000968", // after a lone computer is put back, history calls a generation superseded that ran
 		"77001506", // a box's newest crate is on none of its site's computers
 		"53000237", // a whole site returns to images from before its replicas' data, and no data-lost is raised
