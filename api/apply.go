@@ -164,7 +164,8 @@ func batches[T any](items []T) (all [][]T) {
 	bytes := 0
 	for _, item := range items {
 		encoded, _ := json.Marshal(item)
-		if bytes += len(encoded); all == nil || bytes > mostBytes || len(all[len(all)-1]) == MaxBatch {
+		bytes += len(encoded)
+		if all == nil || bytes > mostBytes || len(all[len(all)-1]) == MaxBatch {
 			all, bytes = append(all, nil), len(encoded)
 		}
 		all[len(all)-1] = append(all[len(all)-1], item)

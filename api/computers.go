@@ -72,7 +72,8 @@ func (c *Client) reseat(ctx context.Context, path string, change any) (Amendment
 			mu.Unlock()
 			told, err := exchange[Amendment](ctx, c, to.unpinned(), http.MethodPost, path, data)
 			mu.Lock()
-			if unanswered--; KindOf(err) != Conflict {
+			unanswered--
+			if KindOf(err) != Conflict {
 				return told, err
 			}
 			refusal = err

@@ -42,7 +42,8 @@ func (a Artifacts) name(submission *Submission, fixes Artifacts) (distinct []*re
 	}
 	if len(fixes) > 0 {
 		fix := new(*cmp.Or(submission.Hotfix, &Hotfix{}))
-		if fix.Release, fix.Releases = fixes.releases(byID); fix.Releases != nil {
+		fix.Release, fix.Releases = fixes.releases(byID)
+		if fix.Releases != nil {
 			fix.Release = digest.Sum{}
 		}
 		submission.Hotfix = fix

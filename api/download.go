@@ -85,7 +85,8 @@ func (r *resumed) Read(p []byte) (int, error) {
 
 func (r *resumed) readOn(p []byte) (int, error) {
 	skipped, err := io.CopyN(io.Discard, r.ReadCloser, r.given-r.read)
-	if r.read += skipped; err != nil {
+	r.read += skipped
+	if err != nil {
 		return 0, err
 	}
 	n, err := r.ReadCloser.Read(p)

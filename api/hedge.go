@@ -87,7 +87,8 @@ func hedgeFrom[T any](outer context.Context, c *Client, first int, attempt func(
 			}
 			whys[o.route] = o.err.Error()
 			heard.Store(nil)
-			if widen(); !stray && !late {
+			widen()
+			if !stray && !late {
 				start(o.route, retryAfter)
 			}
 		case <-silence.C:
@@ -95,7 +96,8 @@ func hedgeFrom[T any](outer context.Context, c *Client, first int, attempt func(
 				widen()
 			}
 		case <-patience.C:
-			if late = true; !arriving() {
+			late = true
+			if !arriving() {
 				why := strings.Join(slices.Compact(slices.Sorted(slices.Values(slices.DeleteFunc(whys, func(why string) bool { return why == "" })))), "; ")
 				return none, Errorf(Unavailable, "the ground did not answer within %s: %s", c.patience, cmp.Or(why, "no replica answered"))
 			}

@@ -24,7 +24,8 @@ var earliest, latest = time.Unix(0, 0).UTC(), time.Date(9999, 12, 31, 23, 59, 59
 // Excerpt makes any bytes into text of at most MaxText bytes.
 func Excerpt(text string) string {
 	const ellipsis = "..."
-	if text = strings.ToValidUTF8(text, "\ufffd"); len(text) > MaxText {
+	text = strings.ToValidUTF8(text, "\ufffd")
+	if len(text) > MaxText {
 		return strings.ToValidUTF8(text[:MaxText-len(ellipsis)], "") + ellipsis
 	}
 	return text

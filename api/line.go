@@ -67,7 +67,8 @@ func (c *Client) steadily(ctx context.Context, first int, attempt func(line) err
 			if time.Since(movedHere) < min(max(movedHere.Sub(began), time.Second), c.patience/2) {
 				continue
 			}
-			if tried++; tried >= len(c.routes) && time.Since(moved) > c.patience {
+			tried++
+			if tried >= len(c.routes) && time.Since(moved) > c.patience {
 				return err
 			}
 			break

@@ -148,7 +148,8 @@ func (c *Client) OutboxContents(ctx context.Context, query OutboxQuery) (OutboxP
 		values.Set("through", strconv.FormatUint(query.Through, 10))
 		page, err := get[OutboxPage](ctx, c, "/v1/outboxes/files", values)
 		files, lost = append(files, page.Files...), append(lost, page.Lost...)
-		if query.After = page.Next; err != nil || page.Next == 0 {
+		query.After = page.Next
+		if err != nil || page.Next == 0 {
 			return OutboxPage{Files: WithoutRepeats(files), Lost: lost}, err
 		}
 	}

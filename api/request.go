@@ -138,7 +138,8 @@ func (c *Client) Request(ctx context.Context, id uint64, wait bool) (request Req
 		if len(found) == 0 || found[0].ID != id {
 			return Errorf(NotFound, "there is no request %d", id)
 		}
-		if request = found[0]; !wait || request.Answered() {
+		request = found[0]
+		if !wait || request.Answered() {
 			return ErrStop
 		}
 		return nil

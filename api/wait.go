@@ -82,7 +82,8 @@ func (c *Client) follow(ctx context.Context, watched Query, waiters []*waiter) e
 // a person is given up only if this generation has failed elsewhere, so the wait cannot succeed without it.
 func (c *Client) update(ctx context.Context, w *waiter, newer []Status, whole bool) error {
 	app, generation := w.query.App, w.wanted.Generation
-	if replaceRows(w.rows, newer); whole { // a cluster that is retired, or no longer selected, will never show it
+	replaceRows(w.rows, newer)
+	if whole { // a cluster that is retired, or no longer selected, will never show it
 		w.rows = slices.DeleteFunc(w.rows, func(r Status) bool { return indexOf(newer, r.Cluster) < 0 })
 	}
 	if len(w.rows) == 0 {
@@ -141,7 +142,8 @@ func (c *Client) successors(ctx context.Context, app string, wanted Generation, 
 		}
 		from = 0
 		for _, generation := range page {
-			if from = generation.Generation - 1; generation.Generation > wanted.Generation {
+			from = generation.Generation - 1
+			if generation.Generation > wanted.Generation {
 				later = append(later, generation)
 			}
 		}

@@ -99,7 +99,8 @@ type mirror struct {
 
 // take gives an update with the rows that its Heard stands for.
 func (m *mirror) take(update Update) Update {
-	if m.cursor = update.Cursor; update.Whole || m.rows == nil {
+	m.cursor = update.Cursor
+	if update.Whole || m.rows == nil {
 		m.rows = map[string]map[string]Status{}
 	}
 	sent := len(update.Rows)

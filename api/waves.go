@@ -25,7 +25,8 @@ func (w *Waves) Among(targets, unproven []string, labels func(cluster string) ma
 			members[number].Clusters, narrowed.Standing = append(members[number].Clusters, cluster), append(narrowed.Standing, cluster)
 		}
 	}
-	if narrowed.First = slices.DeleteFunc(members[:last], Targets.IsZero); len(narrowed.First) == 0 {
+	narrowed.First = slices.DeleteFunc(members[:last], Targets.IsZero)
+	if len(narrowed.First) == 0 {
 		return nil
 	}
 	return narrowed

@@ -48,7 +48,8 @@ func (c *Controller) awaitsCalendar(work message.Work) (reason message.Reason, w
 	if margin == clockDoubt {
 		left = min(left, lookAgain)
 	}
-	if c.wake.Within(left); freeze.ID != 0 {
+	c.wake.Within(left)
+	if freeze.ID != 0 {
 		return message.ForFreeze, true
 	}
 	return message.ForWindow, true
@@ -59,7 +60,8 @@ func (c *Controller) untimely(r *app.Record, intent message.Intent) (reason mess
 	if r.PassesCalendar(intent, c.reached) {
 		return 0, false
 	}
-	if reason, waits = c.untimelyForUsers(r, intent); waits {
+	reason, waits = c.untimelyForUsers(r, intent)
+	if waits {
 		return reason, true
 	}
 	work := r.WorkOf(intent, c.size)

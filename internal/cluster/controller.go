@@ -318,7 +318,8 @@ func (c *Controller) receiveReceipt(receipt message.Receipt, done func()) {
 	c.office.HearOfLifted(receipt.Lifted)
 	open := 1
 	finish := func() {
-		if open--; open == 0 {
+		open--
+		if open == 0 {
 			done()
 		}
 	}
@@ -467,7 +468,8 @@ func (c *Controller) touch(a *tracked) {
 		return
 	}
 	a.dirty = true
-	if c.dirty = append(c.dirty, a); len(c.dirty) == 1 {
+	c.dirty = append(c.dirty, a)
+	if len(c.dirty) == 1 {
 		c.loop.Post(func() {
 			dirty := c.dirty
 			c.dirty = nil

@@ -121,7 +121,8 @@ func (d *controls) propose(command site.Command, done func()) {
 }
 
 func (d *controls) confirm(answers []uint64, crew uint64, done func()) {
-	if d.confirmDeeds(crew); d.Awaits(answers, crew) {
+	d.confirmDeeds(crew)
+	if d.Awaits(answers, crew) {
 		d.propose(site.Command{Confirm: answers, ConfirmCrew: crew}, done)
 	} else {
 		done()
@@ -139,7 +140,8 @@ func (d *controls) describe(report *message.Report) {
 	}
 	for index := range d.c.size {
 		if d.retired(index) {
-			if report.Retired.Add(index); d.c.machines[index].Present {
+			report.Retired.Add(index)
+			if d.c.machines[index].Present {
 				report.RetiredUp.Add(index)
 			} else {
 				report.RetiredDown.Add(index)

@@ -114,7 +114,8 @@ func (c *Controller) settleHomes(a *tracked, version *order.Version) bool {
 	for _, machine := range setAside {
 		c.orderIfHomesStand(a, c.slot(a, machine), order.Order{Stop: true, SetAside: true})
 	}
-	if a.Settling = nil; !slices.Equal(machines, a.Known.Homes.Machines) {
+	a.Settling = nil
+	if !slices.Equal(machines, a.Known.Homes.Machines) {
 		c.recordHomes(a, view.Moved(machines))
 	}
 	// A hook or a run that is claimed, and then cannot start, would keep every later generation waiting.
@@ -131,7 +132,8 @@ func (c *Controller) orderIfHomesStand(a *tracked, s *place.Slot, o order.Order)
 	s.Clearing = true
 	decidedOn := a.Known.Homes
 	c.consult(a, func(value known.App, err error) {
-		if s.Clearing = false; err == nil && value.Homes.Compare(decidedOn) == 0 && a.Slots[s.Machine] == s && c.atHand(s.Machine) {
+		s.Clearing = false
+		if err == nil && value.Homes.Compare(decidedOn) == 0 && a.Slots[s.Machine] == s && c.atHand(s.Machine) {
 			c.order(a, s, o)
 		} else {
 			c.wake.Within(c.wall(commitRetry))
@@ -238,7 +240,8 @@ func (c *Controller) stepDecision(a *tracked, view homes.View) bool {
 		if d.Action == message.Adopt {
 			decided, err = view.Adopt(d.Machine, d.Replica)
 		}
-		if d.decided = &decided; err != nil {
+		d.decided = &decided
+		if err != nil {
 			finish(err)
 		} else {
 			c.recordHomes(a, decided.Homes)

@@ -26,7 +26,8 @@ func (d *controls) answerDrains() {
 		leaving, kept := d.c.leftOn(e.Machine)
 		duty := "drained"
 		if d.retired(e.Machine) {
-			if duty = "retired"; d.c.atHand(e.Machine) && d.c.keeper.Site().Keeps(lan.Machine(e.Machine)) {
+			duty = "retired"
+			if d.c.atHand(e.Machine) && d.c.keeper.Site().Keeps(lan.Machine(e.Machine)) {
 				leaving = append(leaving, "a keeper")
 			}
 		}

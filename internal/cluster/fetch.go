@@ -155,7 +155,8 @@ func (d *controls) hearOfCopy(e *oneOff, found order.File) {
 		return
 	}
 	e.owing = slices.DeleteFunc(e.owing, func(owing int) bool { return owing == machine })
-	if f.refusal = cmp.Or(f.refusal, found.Problem); found.Problem == "" &&
+	f.refusal = cmp.Or(f.refusal, found.Problem)
+	if found.Problem == "" &&
 		(f.file == nil || cmp.Or(cmp.Compare(found.File.Modified, f.file.Modified), f.file.Machine-machine) > 0) {
 		f.file = &found.File
 	}
@@ -245,7 +246,8 @@ func (d *controls) resend(e *oneOff) {
 		d.finish(e, fmt.Sprintf("machine %d, which was sending the file, is out of reach", index))
 		return
 	}
-	if d.expectProgress(f); f.sending() {
+	d.expectProgress(f)
+	if f.sending() {
 		d.withdrawParts(e, f.posted)
 		f.handed, f.reading = nil, nil
 		d.sendParts(e)

@@ -134,7 +134,8 @@ func (j jury) complaintOf(user *tracked) (fail func(*app.Record)) {
 	}
 	return func(r *app.Record) {
 		note := fmt.Sprintf("on probation, in %s, which uses it, %s", user.Name, charge.Failure.Problem)
-		if c.keepLog(r, charge.Machine, &charge.Failure); r.OnProbation() {
+		c.keepLog(r, charge.Machine, &charge.Failure)
+		if r.OnProbation() {
 			r.FailProbation(note, "", c.now())
 		} else {
 			r.Fail(message.InRollout, note, c.now())
@@ -207,7 +208,8 @@ func (j jury) finish() {
 	}
 	watched, left := j.isOut(), app.Unreached{Generation: j.files.Record.Generation, Machines: j.c.view(j.files).Unreached()}
 	j.c.change(j.files, func(r *app.Record) {
-		if r.Unreached = left; !watched {
+		r.Unreached = left
+		if !watched {
 			r.Probation = known.Probation{Generation: r.Generation, Stage: known.Passed}
 		}
 		r.Finish(j.c.now())
@@ -225,7 +227,8 @@ func (j jury) probation() message.Probation {
 		if judge := user.probation.current(); judge != nil {
 			own = judge.Status()
 		}
-		if longest.Left = max(longest.Left, own.Left); own.Waits != "" {
+		longest.Left = max(longest.Left, own.Left)
+		if own.Waits != "" {
 			longest.Waits, longest.Blind = truncate("in "+user.Name+", "+own.Waits, app.LongestNote), own.Blind
 		}
 	}
@@ -243,7 +246,8 @@ func (c *Controller) untimelyForUsers(files *app.Record, intent message.Intent) 
 		if !slices.Contains(usesOf(target), files.App) || target.Spec.Job || target.Spec.Used[files.App] == intent.Release || comesWithCode {
 			continue
 		}
-		if reason, waits = c.awaitsCalendar(message.WorkOf(target.Spec.WithoutCommands(), c.size, files.Advances(intent))); waits {
+		reason, waits = c.awaitsCalendar(message.WorkOf(target.Spec.WithoutCommands(), c.size, files.Advances(intent)))
+		if waits {
 			return reason, true
 		}
 	}

@@ -15,7 +15,8 @@ func (c *Controller) hearOfForgotten(receipt message.Receipt) {
 	if receipt.Epoch != c.office.Fence.Epoch {
 		return
 	}
-	if c.forgotten, c.succeeded = receipt.Forgotten, receipt.Succeeded; len(c.forgotten)+len(c.succeeded) > 0 {
+	c.forgotten, c.succeeded = receipt.Forgotten, receipt.Succeeded
+	if len(c.forgotten)+len(c.succeeded) > 0 {
 		c.touchAll()
 	}
 }

@@ -144,7 +144,8 @@ func (h *holdings) hear(peer lan.Peer, heard *peerState) {
 			job.due = min(job.due, h.c.loop.Elapsed()+h.c.wall(followerPatience))
 		}
 	}
-	if h.peers[peer.Index] = heard; heard != nil {
+	h.peers[peer.Index] = heard
+	if heard != nil {
 		if h.upgraded[peer.Index] && !heard.Upgraded {
 			h.c.wake.Within(0) // a removal may be waiting for it
 		}
@@ -271,7 +272,8 @@ func (h *holdings) retain(releases []digest.Sum) {
 	case !h.current && !h.asking && c.group.Status().Led():
 		h.asking = true
 		c.group.Barrier(func(err error) {
-			if h.current, h.asking = err == nil, false; h.current {
+			h.current, h.asking = err == nil, false
+			if h.current {
 				h.now()
 			} else {
 				h.soon()
@@ -396,12 +398,14 @@ func (h *holdings) copy(release digest.Sum) {
 	}
 	job.busy = true
 	c.config.Depot.Fetch(release, func(err error) {
-		if c.group.NoteStored(err); err != nil {
+		c.group.NoteStored(err)
+		if err != nil {
 			c.loop.Log().Warn("cannot copy a release from the site", "release", release.Short(), "error", err)
 		}
 		job.busy, job.due = false, c.loop.Elapsed()+min(lastCopyRetry, firstCopyRetry<<min(job.failures, 10))
 		job.failures++
-		if job.absent = errors.Is(err, depot.ErrAbsent); job.absent && (len(c.forgotten) > 0 || job.failures == 1) { // a user of lost Files takes others
+		job.absent = errors.Is(err, depot.ErrAbsent)
+		if job.absent && (len(c.forgotten) > 0 || job.failures == 1) { // a user of lost Files takes others
 			c.touchAll()
 		}
 		h.now()

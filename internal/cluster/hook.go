@@ -113,10 +113,12 @@ func (c *Controller) closeHook(a *tracked, status order.HookStatus) {
 	c.change(a, func(r *app.Record) {
 		machine := r.Hook.Machine
 		r.Closed = c.claim(a)
-		if r.Closed.State = known.Spent; status.State == order.HookDeclined {
+		r.Closed.State = known.Spent
+		if status.State == order.HookDeclined {
 			r.Closed.State = known.Declined
 		}
-		if r.Hook = nil; r.Phase != app.Hooking || r.Closed.Generation != r.Generation {
+		r.Hook = nil
+		if r.Phase != app.Hooking || r.Closed.Generation != r.Generation {
 			return
 		}
 		switch status.State {

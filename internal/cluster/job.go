@@ -128,7 +128,8 @@ func (c *Controller) mayHaveSkipped(a *tracked, job *order.Version) bool {
 	if floor := a.Known.Floor; floor.Attended != 0 && runsOf(a).Count == 0 && a.Record.ScheduledBy <= floor.Settled { // it began anew after a loss
 		givenUp, since = max(givenUp, since), min(since, floor.Attended)
 	}
-	if since = max(since, a.Known.Floor.Attended); since == 0 || givenUp <= since || givenUp > c.now() {
+	since = max(since, a.Known.Floor.Attended)
+	if since == 0 || givenUp <= since || givenUp > c.now() {
 		return false
 	}
 	next := nextUncovered(job, c.covered(a, job), time.Unix(since, 0))
@@ -223,7 +224,8 @@ func (c *Controller) closeRun(a *tracked, state message.RunState, why string, fa
 }
 
 func (c *Controller) endRun(a *tracked, run known.Run, state message.RunState, why string, failure *order.Failure) {
-	if run.Runs.State = state; why != "" {
+	run.Runs.State = state
+	if why != "" {
 		if origin := a.Record.GoodOrigin(); !run.Runs.Failing || origin < run.Blamed {
 			run.Blamed = origin
 		}

@@ -20,7 +20,8 @@ const awaitsKubernetes = "no machine that reaches Kubernetes is up"
 // leaveKubernetes takes down what a generation that has settled on another runtime left in Kubernetes.
 func (c *Controller) leaveKubernetes(a *tracked) {
 	r, target := a.Record, a.Record.Target()
-	if c.passAbandon(a); c.mayReturnToKubernetes(a) {
+	c.passAbandon(a)
+	if c.mayReturnToKubernetes(a) {
 		return
 	}
 	if (r.Phase == app.Running || r.Phase == app.Failed) && target != nil && !app.RunsInKubernetes(target) && (r.Outside == r.Generation || app.RunsInKubernetes(r.Version)) {
@@ -113,7 +114,8 @@ func (c *Controller) withdraw(a *tracked, target *order.Version) *place.Slot {
 			s := c.slot(a, index)
 			o := order.Order{Stop: s.Version == 0, Withdraw: true, WithdrawData: r.Purged == r.Generation, WithdrawRelease: r.Leaving, Abandon: r.Abandoned, CallOff: r.CallsOff(c.reached)}
 			o.WithdrawGivesBack = givesBack(r)
-			if o.WithdrawUndoes = target == nil && r.Phase != app.Removing && r.Phase != app.Removed; !o.Stop {
+			o.WithdrawUndoes = target == nil && r.Phase != app.Removing && r.Phase != app.Removed
+			if !o.Stop {
 				o.Run = target
 			}
 			s.Withdrawn = r.Generation

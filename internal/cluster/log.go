@@ -112,7 +112,8 @@ func (c *Controller) change(a *tracked, decide func(r *app.Record)) {
 func (c *Controller) serve(a *tracked) bool {
 	count := min(len(a.requests), mostServed)
 	requests, next, changed := a.requests[:count:count], a.Record.Clone(), false
-	if a.requests = a.requests[count:]; len(a.requests) > 0 {
+	a.requests = a.requests[count:]
+	if len(a.requests) > 0 {
 		c.touch(a)
 	}
 	for _, r := range requests {

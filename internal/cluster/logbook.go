@@ -50,7 +50,8 @@ func (c *Controller) Sample(readings []logbook.Reading) {
 
 // askForEntries is the part of a greeting that has a machine send its logbook.
 func (c *Controller) askForEntries(index int) *logbook.Ack {
-	if c.binder.Forget(index); c.office.Role != order.Leader || !c.keepsLogbook() {
+	c.binder.Forget(index)
+	if c.office.Role != order.Leader || !c.keepsLogbook() {
 		return nil
 	}
 	return &logbook.Ack{Time: c.now()}
@@ -58,7 +59,8 @@ func (c *Controller) askForEntries(index int) *logbook.Ack {
 
 // noteDeparture comes before a machine is marked as out of reach.
 func (c *Controller) noteDeparture(index int) {
-	if c.binder.Forget(index); !c.office.Established || !c.machines[index].Present {
+	c.binder.Forget(index)
+	if !c.office.Established || !c.machines[index].Present {
 		return
 	}
 	c.Note(logbook.Event{Kind: logbook.MachineDown, Source: lan.Machine(index).String()})
@@ -133,7 +135,8 @@ func (c *Controller) summarize(a *tracked, tally place.Tally, status *message.Ap
 		if s.Exits.Count == 0 || s.Version != app.IDOf(tally.Version) {
 			continue
 		}
-		if sum.Count, streaks = sum.Count+s.Exits.Count, append(streaks, s.Exits); s.Exits.Last >= sum.Last {
+		sum.Count, streaks = sum.Count+s.Exits.Count, append(streaks, s.Exits)
+		if s.Exits.Last >= sum.Last {
 			sum.Last, sum.Problem = s.Exits.Last, s.Exits.Problem
 		}
 	}

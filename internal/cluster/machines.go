@@ -182,7 +182,8 @@ func (c *Controller) observe(a *tracked, index int, status order.Slot) {
 	}
 	c.noteVacancy(s, status.Detail)
 	s.Newcomer, s.Rebinding = s.Newcomer && !status.Ran, s.Rebinding && status.Phase < order.Healthy
-	if s.Slot = status; s.Detail != nil {
+	s.Slot = status
+	if s.Detail != nil {
 		s.Watched = s.Detail.Spec.Runtime == spec.Kubernetes
 	}
 	c.touch(a)
@@ -205,7 +206,8 @@ func reserves(version *order.Version) bool { return version != nil && !version.S
 func (c *Controller) spellOut(a *tracked, id digest.Short) *order.Version {
 	value := c.keeper.App(a.Name)
 	for _, version := range []*order.Version{value.Begun.Version, value.LastVerdict().Good} {
-		if version = value.Restarted(version); app.IDOf(version) == id {
+		version = value.Restarted(version)
+		if app.IDOf(version) == id {
 			return version
 		}
 	}
@@ -255,7 +257,8 @@ func (c *Controller) order(a *tracked, s *place.Slot, o order.Order) {
 			c.reporter.changed(false)
 		}
 	}
-	if s.Amend(o, c.loop.Elapsed()); awaitsJudging(s, a.Record) {
+	s.Amend(o, c.loop.Elapsed())
+	if awaitsJudging(s, a.Record) {
 		o.Judge, s.Judged, s.Failure = a.Record.Generation, a.Record.Generation, nil
 	}
 	c.send(s.Machine, order.ToAgent{Order: &o})

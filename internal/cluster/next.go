@@ -35,7 +35,8 @@ func (c *Controller) next(a *tracked, r *app.Record) (message.Intent, bool) {
 func (c *Controller) obstacle(a *tracked, r *app.Record, intent message.Intent) (reason message.Reason, waits bool) {
 	slots := c.present(a)
 	intent.Paused = c.paused(a, r, intent)
-	if reason, waits = r.Obstacle(intent, c.config.Depot.Has, c.reached); waits {
+	reason, waits = r.Obstacle(intent, c.config.Depot.Has, c.reached)
+	if waits {
 		// The cancellation that it gives way to may be waiting for the calendar too.
 		if calendar, untimely := c.untimely(r, intent); untimely && reason == message.ForRollout {
 			reason = calendar

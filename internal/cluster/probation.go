@@ -120,7 +120,8 @@ func (p *probationer) fail(r *app.Record, note string) {
 }
 
 func (p *probationer) endComparison(r *app.Record, charge *probation.Charge) {
-	if r.Probation = (known.Probation{Generation: r.Generation, Rebound: r.Progress().Rebound, Stage: known.Compared}); charge != nil {
+	r.Probation = (known.Probation{Generation: r.Generation, Rebound: r.Progress().Rebound, Stage: known.Compared})
+	if charge != nil {
 		r.Probation.Alike = truncate(charge.Failure.Problem, app.LongestNote/2)
 	}
 }
@@ -128,12 +129,14 @@ func (p *probationer) endComparison(r *app.Record, charge *probation.Charge) {
 // describe adds the probation to an app's status, or what followed its failure.
 func (p *probationer) describe(status *message.AppStatus) {
 	if r := p.a.Record; r.OnProbation() {
-		if status.Unproven = true; r.JudgedByUsers() {
+		status.Unproven = true
+		if r.JudgedByUsers() {
 			status.Probation = p.c.juryOf(p.a).probation()
 		} else {
 			status.Probation = p.current().Status()
 		}
-		if status.Probation.Fallback = r.FallbackOrigin(); status.Probation.Waits == "" {
+		status.Probation.Fallback = r.FallbackOrigin()
+		if status.Probation.Waits == "" {
 			status.Probation.Ends = p.c.now() + status.Probation.Left
 		}
 	} else if alike := r.Progress().Alike; alike != "" && status.Note == "" {

@@ -130,7 +130,8 @@ func (r *reporter) ageLosses() {
 	}
 	r.aging = true
 	c.loop.After(ageLossesEvery, func() {
-		if r.aging = false; c.office.Established {
+		r.aging = false
+		if c.office.Established {
 			c.reviseLosses(c.keeper.Site().Losses.Aged(ageLossesEvery))
 			r.ageLosses()
 		}

@@ -42,7 +42,8 @@ type oneOff struct {
 }
 
 func (d *controls) receive(request message.Request, done func()) {
-	if d.c.office.HearOfDuty(request); !d.c.office.Established { // the next leader is given it again
+	d.c.office.HearOfDuty(request)
+	if !d.c.office.Established { // the next leader is given it again
 		return
 	}
 	if calendar := request.Calendar; calendar != nil {
@@ -208,7 +209,8 @@ func (d *controls) hear(machine int, tail order.Tail) {
 	e.answer.Logs = append(e.answer.Logs, message.Log{
 		App: e.App, Generation: d.c.slot(d.c.apps[e.App], machine).Generation, Machine: machine, Tail: tail.Text, Dropped: tail.Dropped,
 	})
-	if e.owing = slices.DeleteFunc(e.owing, func(owing int) bool { return owing == machine }); len(e.owing) == 0 {
+	e.owing = slices.DeleteFunc(e.owing, func(owing int) bool { return owing == machine })
+	if len(e.owing) == 0 {
 		d.finish(e, "")
 	}
 }

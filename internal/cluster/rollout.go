@@ -25,7 +25,8 @@ func (c *Controller) step(a *tracked) {
 		return
 	}
 	c.touchFiles(a)
-	if a.Settling = nil; c.agree(a) {
+	a.Settling = nil
+	if c.agree(a) {
 		return
 	}
 	if c.machinesHeard {
@@ -39,7 +40,8 @@ func (c *Controller) step(a *tracked) {
 	if c.heedMachines(a, slots) || r.Hook != nil && c.followHook(a) || c.followRun(a) {
 		return
 	}
-	if c.cancelStrayHooks(a, slots); c.trackHomes(a) || c.office.BarsStarts() {
+	c.cancelStrayHooks(a, slots)
+	if c.trackHomes(a) || c.office.BarsStarts() {
 		return
 	}
 	if intent, ok := c.next(a, r); ok {
@@ -47,8 +49,10 @@ func (c *Controller) step(a *tracked) {
 		return
 	}
 	// A purge that the ground has seen done is never sent again, though a disk from before it has returned.
-	if c.catchUp(a, slots); r.Phase == app.Unborn || r.Behind() && !onlyRemoves(r, slots) {
-		if c.stopLeftovers(a, slots); r.Behind() && c.restarting(a) {
+	c.catchUp(a, slots)
+	if r.Phase == app.Unborn || r.Behind() && !onlyRemoves(r, slots) {
+		c.stopLeftovers(a, slots)
+		if r.Behind() && c.restarting(a) {
 			c.endRestarts(a, belowFloor(r))
 		}
 		return
@@ -192,7 +196,8 @@ func (c *Controller) finish(a *tracked) {
 			r.Note = truncate(r.WithCause(outlived), app.LongestNote)
 		}
 		r.Unreached, r.Note = left, cmp.Or(r.Note, outlived)
-		if r.Finish(c.now()); app.Scheduled(target) {
+		r.Finish(c.now())
+		if app.Scheduled(target) {
 			r.Scheduled, r.ScheduledBy = since, r.Generation
 			c.noteClock(r)
 		}

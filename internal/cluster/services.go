@@ -32,7 +32,8 @@ func (c *Controller) touchUsers(used *tracked) {
 func (c *Controller) publishAll(a *tracked) []*place.Slot {
 	slots, lists := c.present(a), addressLists{}
 	for _, s := range slots {
-		if c.publish(a, s, s.Detail, lists); s.Hook.State.Open() {
+		c.publish(a, s, s.Detail, lists)
+		if s.Hook.State.Open() {
 			c.publish(a, s, a.Record.Target(), lists)
 		}
 		if s.Outgoing.Version != 0 { // it serves on, and may use an app that its successor does not

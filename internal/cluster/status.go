@@ -107,7 +107,8 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 	}
 	if note == "" && r.Phase == app.Running {
 		// Beside missing replicas, the ground would take any note for their cause.
-		if note = cmp.Or(unheard(v), unpruned(v)); note == "" && tally.Healthy >= tally.Replicas {
+		note = cmp.Or(unheard(v), unpruned(v))
+		if note == "" && tally.Healthy >= tally.Replicas {
 			note = cmp.Or(c.filesNote(a), v.NeedLost(), laterDataNote(r))
 		}
 	} else if left := unpruned(v); note == "" && left != "" {

@@ -51,7 +51,8 @@ func (g *Ground) Judge(hash digest.Sum) Verdict {
 	case g.ledger.Fleet() == nil && hash == g.config.AdminToken:
 		verdict.Caller = api.Administrator(ledger.FirstAdmin)
 	case session != nil:
-		if verdict.Caller = g.ledger.Member(*session); session.Expires < now || session.Closed || len(verdict.Caller.Grants) == 0 {
+		verdict.Caller = g.ledger.Member(*session)
+		if session.Expires < now || session.Closed || len(verdict.Caller.Grants) == 0 {
 			return refuse(session.Name, "the session of %s has ended: run `lodestar login --sso`")
 		}
 	case known == nil:

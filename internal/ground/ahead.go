@@ -70,7 +70,8 @@ func (p *prospects) update(pair *ledger.Pair) {
 	}
 	t := p.trialOf(pair.App)
 	if step := pair.Newest(); t.read && step.Generation == t.generation && t.halted[pair.Cluster] != halts(step) {
-		if delete(t.halted, pair.Cluster); halts(step) {
+		delete(t.halted, pair.Cluster)
+		if halts(step) {
 			t.halted[pair.Cluster] = true
 		}
 		p.enqueue(pair.App, t)
@@ -78,7 +79,8 @@ func (p *prospects) update(pair *ledger.Pair) {
 	p.tell(pair, t)
 	if len(t.sending) > 0 && p.load(pair.App, t).stopped() {
 		for _, cluster := range slices.Sorted(maps.Keys(t.sending)) {
-			if delete(t.sending, cluster); p.ledger.Pair(cluster, pair.App) != nil {
+			delete(t.sending, cluster)
+			if p.ledger.Pair(cluster, pair.App) != nil {
 				p.tell(p.ledger.Pair(cluster, pair.App), t)
 			}
 		}
@@ -125,20 +127,23 @@ func (p *prospects) next() {
 		t := p.trialOf(p.due[0])
 		t.due = false
 		for _, pair := range p.ledger.PairsOf(p.due[0]) {
-			if looked++; pair.Newest().Generation < t.generation {
+			looked++
+			if pair.Newest().Generation < t.generation {
 				p.tell(pair, t)
 				told++
 			}
 		}
 	}
-	if p.pausing = told+len(p.due) > 0; p.pausing {
+	p.pausing = told+len(p.due) > 0
+	if p.pausing {
 		p.pace(time.Duration(told) * aheadPace)
 	}
 }
 
 func (p *prospects) tell(pair *ledger.Pair, t *trial) {
 	prospect := p.of(pair, t)
-	if delete(t.sending, pair.Cluster); !prospect.Release.IsZero() {
+	delete(t.sending, pair.Cluster)
+	if !prospect.Release.IsZero() {
 		t.sending[pair.Cluster] = true
 	}
 	p.expect(p.ledger.Fleet().Node(pair.Cluster), pair.App, prospect)
@@ -152,7 +157,8 @@ func (p *prospects) of(pair *ledger.Pair, t *trial) planner.Prospect {
 	if cluster, _ := fleet.Cluster(pair.Cluster); cluster.SendAhead == spec.Never || !knowsSendAhead(fleet, pair.Cluster) {
 		return planner.Prospect{}
 	}
-	if p.load(pair.App, t); t.never || !t.deployer.May(api.Deployer, pair.App, pair.Cluster) {
+	p.load(pair.App, t)
+	if t.never || !t.deployer.May(api.Deployer, pair.App, pair.Cluster) {
 		return planner.Prospect{}
 	}
 	prospect := planner.Prospect{Until: t.saved + aheadFor}

@@ -21,7 +21,8 @@ import (
 // was founded on may be older than this replica's files, and trust a replaced key.
 func (g *Ground) govern() {
 	if fleet := g.ledger.Fleet(); fleet != nil && fleet != g.governed && (fleet.Chartered || g.ledger.Reformed() == 0) {
-		if g.governed = fleet; fleet.Charter.Version <= g.ledger.Reformed() || !g.behind() {
+		g.governed = fleet
+		if fleet.Charter.Version <= g.ledger.Reformed() || !g.behind() {
 			g.config.Node.Govern(fleet.Charter)
 		}
 	}
@@ -216,7 +217,8 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 			if next.Uncounted != nil {
 				amendment.Uncounted = next.Uncounted
 			}
-			if amendment.PlanEpoch = cmp.Or(next.Epoch, fleet.PlanEpoch, fleet.Spec.Epoch); next.Whole {
+			amendment.PlanEpoch = cmp.Or(next.Epoch, fleet.PlanEpoch, fleet.Spec.Epoch)
+			if next.Whole {
 				amendment.Home, amendment.AppliedIn, amendment.Epoch = g.computers().Held(), reformed, passing
 			}
 			// The nodes may have ignored the charter that this ground last gave.

@@ -83,7 +83,8 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 		difference.Refusal = api.Errorf(api.Invalid, "%v", err)
 		return difference
 	}
-	if deploy.Targets.Clusters, difference.Retired = book.SplitRetired(deploy.Targets.Clusters); picksNone(book, deploy.Targets, difference.Retired) {
+	deploy.Targets.Clusters, difference.Retired = book.SplitRetired(deploy.Targets.Clusters)
+	if picksNone(book, deploy.Targets, difference.Retired) {
 		// The empty name refuses one who may deploy the app nowhere.
 		if refusal := caller.Check(api.Deployer, deploy.App, []string{""}); refusal != nil {
 			return api.Difference{App: deploy.App, Targeted: []string{}, Refusal: refusal}
@@ -94,7 +95,8 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 	}
 	// Only a deployer may ask, since the answer tells whether a guess at a secret is right.
 	clusters, refusal := book.Targets(deploy)
-	if difference.Refusal = cmp.Or(refusal, caller.CheckTargets(deploy.App, clusters, deploy.Targets.Clusters), checkOverrides(book, deploy)); difference.Refusal != nil {
+	difference.Refusal = cmp.Or(refusal, caller.CheckTargets(deploy.App, clusters, deploy.Targets.Clusters), checkOverrides(book, deploy))
+	if difference.Refusal != nil {
 		return difference
 	}
 	difference.Targeted, difference.Newest = clusters, book.Latest(deploy.App)
@@ -137,7 +139,8 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 			}
 			continue
 		}
-		if difference.Differing = append(difference.Differing, cluster); step.Action == api.Rollback || step.Action == api.Cancel {
+		difference.Differing = append(difference.Differing, cluster)
+		if step.Action == api.Rollback || step.Action == api.Cancel {
 			difference.TurnedBack = append(difference.TurnedBack, cluster)
 		}
 	}

@@ -34,7 +34,8 @@ func noteReverted(book *ledger.Ledger, pair *ledger.Pair, halted bool, differenc
 func noteWaiting(book *ledger.Ledger, deploy api.Submission, untried map[string]uint64, difference *api.Difference) {
 	queued, newest := map[uint64][]*ledger.Pair{}, uint64(0)
 	for _, cluster := range difference.Targeted {
-		if newest = max(newest, untried[cluster]); has(difference.Differing, cluster) {
+		newest = max(newest, untried[cluster])
+		if has(difference.Differing, cluster) {
 			continue
 		}
 		pair := book.Pair(cluster, deploy.App)
@@ -63,7 +64,8 @@ func noteWaiting(book *ledger.Ledger, deploy api.Submission, untried map[string]
 	if generation, _ := book.Generation(deploy.App, newest); generation.Waves != nil {
 		difference.Waves = &api.Waves{Manual: generation.Waves.Manual, Tolerate: generation.Waves.Tolerate}
 		for _, wave := range generation.Waves.Clusters {
-			if wave = slices.DeleteFunc(slices.Clone(wave), func(cluster string) bool { return !has(difference.Targeted, cluster) }); len(wave) > 0 {
+			wave = slices.DeleteFunc(slices.Clone(wave), func(cluster string) bool { return !has(difference.Targeted, cluster) })
+			if len(wave) > 0 {
 				difference.Waves.First = append(difference.Waves.First, api.Targets{Clusters: wave})
 			}
 		}

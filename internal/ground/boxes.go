@@ -43,7 +43,8 @@ func (b boxed) follow(l *ledger.Ledger, cluster string) (fresh []digest.Sum, cha
 		for c := range l.Crates(box.Cluster, box.Name(), kept.last) {
 			kept.ids, fresh = append(kept.ids, c.Label.Release), append(fresh, c.Label.Release)
 		}
-		if kept.last, changed = box.Last.Number, true; len(kept.ids) != box.Crates {
+		kept.last, changed = box.Last.Number, true
+		if len(kept.ids) != box.Crates {
 			kept.ids = kept.ids[:0]
 			for c := range l.Crates(box.Cluster, box.Name(), 0) {
 				kept.ids = append(kept.ids, c.Label.Release)
@@ -94,11 +95,13 @@ func (g *Ground) OutboxFiles(caller api.Caller, query api.OutboxQuery, done func
 			if query.Through != 0 && kept.Number > query.Through {
 				break
 			}
-			if count++; len(page.Files) >= filesAPage || count > cratesAPage {
+			count++
+			if len(page.Files) >= filesAPage || count > cratesAPage {
 				page.Next = last
 				break
 			}
-			if last = kept.Number; lost[kept.Label.Release] {
+			last = kept.Number
+			if lost[kept.Label.Release] {
 				page.Lost = append(page.Lost, api.LostCrate{Crate: kept.Number, Files: kept.Label.Files, Taken: api.Unix(kept.Label.Taken)})
 				continue
 			}

@@ -99,7 +99,8 @@ func (c *changing) listMembers() *api.Error {
 	pairs := 0
 	for _, member := range c.Members {
 		clusters, _ := c.ledger.Targets(member.Submission) // the ledger refuses it, and audits that
-		if pairs += len(clusters); pairs > api.MaxChangePairs {
+		pairs += len(clusters)
+		if pairs > api.MaxChangePairs {
 			return api.Errorf(api.Invalid, "a change covers at most %d apps on clusters; divide it", api.MaxChangePairs)
 		}
 	}
@@ -110,7 +111,8 @@ func (c *changing) prepareMember(i int, peers []string, done func(error)) {
 	member := c.Members[i]
 	take := func(submit ledger.Submit, err error) {
 		submit.Described = member.Described
-		if c.batch.Submits[i] = submit; err != nil {
+		c.batch.Submits[i] = submit
+		if err != nil {
 			err = api.Errorf(api.KindOf(err), "%s: %v", member.Submission.App, err)
 		}
 		done(err)

@@ -42,7 +42,8 @@ func (g *Ground) followSeating() {
 	member.Govern(g.group, g.ledger.LeaderDecides)
 	last := member.View()
 	member.Watch(func(view seating.View) {
-		if g.retention.computers = view; view.Stamp == last.Stamp {
+		g.retention.computers = view
+		if view.Stamp == last.Stamp {
 			return
 		}
 		for number := range g.peers {
@@ -50,7 +51,8 @@ func (g *Ground) followSeating() {
 				clear(g.peers[number : number+1])
 			}
 		}
-		if last = view; g.leading != (message.Stamp{}) {
+		last = view
+		if g.leading != (message.Stamp{}) {
 			g.loop.Post(g.catchUp)
 		}
 	})
@@ -116,7 +118,8 @@ func (g *Ground) seatingAlerts(now time.Time) (alerts []api.Alert) {
 	shared := ""
 	for place := range lan.Replicas {
 		zone := g.zoneOf(view.Holder(place))
-		if inZone[zone] = append(inZone[zone], fmt.Sprint("ground/", view.Holder(place))); len(inZone[zone]) > 1 {
+		inZone[zone] = append(inZone[zone], fmt.Sprint("ground/", view.Holder(place)))
+		if len(inZone[zone]) > 1 {
 			shared = zone
 		}
 	}

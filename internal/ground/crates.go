@@ -150,7 +150,8 @@ func (c *crates) takePart(notice message.Notice, answer func(accept bool)) {
 	}
 	c.store.Take(from, part, func(whole bool, err error) {
 		c.g.group.NoteStored(err)
-		if answer(err == nil); whole {
+		answer(err == nil)
+		if whole {
 			told(0, false)
 		} else {
 			told(fileNewsGap, false)
@@ -260,7 +261,8 @@ func (c *crates) unpack(s *sender, cluster string, p *landing.Patch, base digest
 			c.answer(next)
 		}
 		g.loop.After(pause, func() {
-			if delete(s.busy, p.Crate); c.senders[s.node] == s {
+			delete(s.busy, p.Crate)
+			if c.senders[s.node] == s {
 				s.review.Spare()
 			}
 		})

@@ -86,7 +86,8 @@ func (d *decider) follows(state replica.Status) bool {
 func (d *decider) log(command []byte, done func(ledger.Result, error)) {
 	d.group.Propose(ledger.Tag, command, func(applied any, err error) {
 		result, _ := applied.(ledger.Result)
-		if logFault(d.loop, result); result.Referred == 0 {
+		logFault(d.loop, result)
+		if result.Referred == 0 {
 			done(result, err)
 			return
 		}
@@ -159,7 +160,8 @@ func (d *decider) nextLane() (next int, found bool) {
 		if len(commands) == 0 {
 			continue
 		}
-		if d.passed[lane]++; !found || d.passed[lane] > mostPassed {
+		d.passed[lane]++
+		if !found || d.passed[lane] > mostPassed {
 			next, found = lane, true
 		}
 	}

@@ -100,11 +100,13 @@ func (d *demands) hand(pair *ledger.Pair, next told) {
 	if d.told[pair.Cluster] == nil {
 		d.told[pair.Cluster] = map[string]told{}
 	}
-	if d.told[pair.Cluster][pair.App] = next; !next.Until.IsZero() {
+	d.told[pair.Cluster][pair.App] = next
+	if !next.Until.IsZero() {
 		d.reviewAt(next.Until)
 	}
 	key := ledger.Change{Cluster: pair.Cluster, App: pair.App}
-	if delete(d.timed, key); !next.Until.IsZero() || pair.CarriedUntil != 0 || len(pair.Steps) > mostUndeferred {
+	delete(d.timed, key)
+	if !next.Until.IsZero() || pair.CarriedUntil != 0 || len(pair.Steps) > mostUndeferred {
 		d.timed[key] = true
 	}
 	if !next.yields.IsZero() {
@@ -175,7 +177,8 @@ func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, courier 
 	needed, removal := pair.Shipped(), pair.LastRemoval()
 	holdings := make(map[digest.Sum]ledger.Holding, len(pair.Holdings))
 	for _, holding := range pair.Holdings {
-		if holdings[holding.Release] = holding; holding.Gone && !holding.Release.IsZero() {
+		holdings[holding.Release] = holding
+		if holding.Gone && !holding.Release.IsZero() {
 			demand.Gone = append(demand.Gone, holding.Release)
 		}
 	}

@@ -142,7 +142,8 @@ func (v *visitor) Survey(link contact.Link) (contact.Survey, bool) {
 func remembered[K comparable, T any](v *visitor, known map[K]*T, key K, find func() (T, bool)) (value T, ok bool) {
 	if _, asked := known[key]; !asked {
 		v.visit(func() { value, ok = find() })
-		if known[key] = nil; ok {
+		known[key] = nil
+		if ok {
 			known[key] = &value
 		}
 	}

@@ -65,13 +65,15 @@ func (g *Ground) Account(done func(api.Replica, error)) {
 		account := g.Health()
 		account.Clock = api.Unix(g.config.Node.Now().Unix())
 		account.Notice, account.Copy = g.notice(), g.copyOf(g.number())
-		if account.Applied = g.group.Status().Applied; digest != "" && mark.Epoch == account.Epoch {
+		account.Applied = g.group.Status().Applied
+		if digest != "" && mark.Epoch == account.Epoch {
 			account.Applied, account.Digest = mark.Index, digest
 		}
 		account.Note, answered = account.Describe(), true
 		done(account, nil)
 	}
-	if g.digests.ask(answer); g.digests.whole {
+	g.digests.ask(answer)
+	if g.digests.whole {
 		g.loop.After(loop.Wall(g.loop, firstDigestPatience), func() { answer(ledger.Mark{}, "") })
 	}
 }

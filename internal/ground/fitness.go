@@ -34,7 +34,8 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		unfitHotfix = g.checkHotfixedHomes(hotfixed)
 		manifest, source, err := g.config.Open(id)
 		chunks := &watchedSource{Source: source}
-		if unread = err; err == nil && len(manifest.Entries()) > mostEntries {
+		unread = err
+		if err == nil && len(manifest.Entries()) > mostEntries {
 			fault = fmt.Errorf("it has %d files, and %s has the memory for %d; pack small files together, or add memory", len(manifest.Entries()), smallest, mostEntries)
 		} else if err == nil {
 			notes, fault = inspect.Release(submit.Submission.SpecOf(id), manifest, chunks)
@@ -50,10 +51,12 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 			done(submit, api.Errorf(api.Unavailable, "reading release %s: %v", id.Short(), unread))
 			return
 		}
-		if submit.Refused = cmp.Or(submit.Refused, unfitHotfix); fault != nil {
+		submit.Refused = cmp.Or(submit.Refused, unfitHotfix)
+		if fault != nil {
 			submit.Refused = api.Errorf(api.Invalid, "%s", api.Excerpt(fmt.Sprintf("release %s: %v", id.Short(), fault)))
 		}
-		if submit.Notes = slices.Concat(submit.Notes, notes); hasClaims {
+		submit.Notes = slices.Concat(submit.Notes, notes)
+		if hasClaims {
 			submit = g.markClaims(submit, id)
 		}
 		done(g.markForeign(submit, id, foreign), nil)

@@ -114,7 +114,8 @@ func (f *follower) lead() {
 	for name, apps := range f.offered {
 		rank := rankIdle
 		for _, priority := range apps {
-			if rank = min(rank, rankOrdinary); priority == message.Urgent {
+			rank = min(rank, rankOrdinary)
+			if priority == message.Urgent {
 				rank = rankUrgent
 			}
 		}
@@ -153,7 +154,8 @@ func (f *follower) work(cluster string) (cost int) {
 	for app := range offered {
 		wasHeld := work.record && len(g.outbox.offers[ledger.Change{Cluster: cluster, App: app}].held) > 0
 		if gone := g.ledger.Pair(cluster, app) == nil; gone || work.repost || held || wasHeld {
-			if work.apps[app] = true; gone {
+			work.apps[app] = true
+			if gone {
 				delete(offered, app)
 			}
 		}
@@ -171,7 +173,8 @@ func (f *follower) work(cluster string) (cost int) {
 	}
 	if work.unread {
 		g.planner.Finish(g.ledger.Fleet().Node(cluster))
-		if f.unread--; f.unread == 0 {
+		f.unread--
+		if f.unread == 0 {
 			g.loop.Post(g.flush)
 		}
 	}
@@ -197,7 +200,8 @@ func (f *follower) noteOffered(pair *ledger.Pair) {
 			best = min(best, step.Priority)
 		}
 	}
-	if delete(offered, pair.App); len(steps) > 0 || pair.Site().RelayOrGround {
+	delete(offered, pair.App)
+	if len(steps) > 0 || pair.Site().RelayOrGround {
 		offered[pair.App] = best
 	}
 }

@@ -38,7 +38,8 @@ func (g *Ground) guessEach(id digest.Sum, bases []digest.Sum, places []int, gues
 			if err == nil {
 				guesses[at] = own.Guesses[0]
 			}
-			if left--; left == 0 {
+			left--
+			if left == 0 {
 				done()
 			}
 		})

@@ -102,7 +102,8 @@ func (in *inbox) add(notice unread) {
 func (in *inbox) advance() {
 	for in.g.inbox == in && in.recording < mostRecording && len(in.line) > 0 {
 		next := in.waiting[in.line[0]]
-		if in.line = in.line[1:]; in.setAside(next.Slot) {
+		in.line = in.line[1:]
+		if in.setAside(next.Slot) {
 			continue
 		}
 		delete(in.waiting, next.Slot)

@@ -66,7 +66,8 @@ func newLogbooks(g *Ground) *logbooks {
 		},
 	}
 	l.annex.Loop.Post(func() {
-		if config.KV = l.annex.Open(); config.KV == nil {
+		config.KV = l.annex.Open()
+		if config.KV == nil {
 			g.loop.Post(func() { l.unopened = true })
 			return
 		}

@@ -144,7 +144,8 @@ func (o *outbox) updatePair(owner ledger.Change, afresh bool) {
 		}
 	}
 	o.replace(owner, reminders)
-	if delete(o.offers, owner); len(now.list) > 0 {
+	delete(o.offers, owner)
+	if len(now.list) > 0 {
 		o.offers[owner] = now
 	}
 }
@@ -200,7 +201,8 @@ func (o *outbox) replace(owner ledger.Change, notices []notice) {
 			o.node.Withdraw(old.kind, old.to, old.key)
 		}
 	}
-	if delete(o.posted, owner); len(slots) > 0 {
+	delete(o.posted, owner)
+	if len(slots) > 0 {
 		o.posted[owner] = slots
 	}
 }

@@ -55,7 +55,8 @@ func (g *Ground) HearAccount(other api.Replica) {
 	}
 	peer := &g.peers[other.Index]
 	peer.noLogbooks = other.NoLogbooks
-	if peer.room, peer.servesUntil = g.roomOf(other), 0; other.Healthy {
+	peer.room, peer.servesUntil = g.roomOf(other), 0
+	if other.Healthy {
 		peer.servesUntil = g.loop.Elapsed() + loop.Wall(g.loop, accountMemory)
 	}
 	if own := g.group.Status(); other.Digest != "" && other.Epoch == own.Epoch && other.Applied == own.Applied {

@@ -133,7 +133,8 @@ func (r *readers) snapshot() {
 }
 
 func (s *sitting) leave() {
-	if s.left--; s.left == 0 {
+	s.left--
+	if s.left == 0 {
 		s.state.Release()
 	}
 }

@@ -118,7 +118,8 @@ func (g *Ground) installations(cluster, app string) (generation uint64, installe
 		removed = removed || step.Outcome.State == message.Removed
 		mayKeepEarlier := !removed && (step.Outcome.OnProbation || len(step.Ties.Group) > 0 && !replaced)
 		replaced = replaced || ran
-		if read++; ran && !mayKeepEarlier || step.Purge && step.Outcome.State == message.Removed || read == mostRead {
+		read++
+		if ran && !mayKeepEarlier || step.Purge && step.Outcome.State == message.Removed || read == mostRead {
 			break
 		}
 	}

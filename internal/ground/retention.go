@@ -122,7 +122,8 @@ func (r *retention) checkKept(caller api.Caller, submit ledger.Submit, now int64
 			}
 		}
 	}
-	if releases = slices.DeleteFunc(slices.Compact(releases), digest.Sum.IsZero); len(releases) == 0 {
+	releases = slices.DeleteFunc(slices.Compact(releases), digest.Sum.IsZero)
+	if len(releases) == 0 {
 		done(submit, nil)
 		return
 	}
@@ -209,7 +210,8 @@ func (r *retention) retry() {
 
 // survey calls then once wanted would be quick, which for most ledgers is at once.
 func (r *retention) survey(apps []*ledger.App, then func()) {
-	if apps = r.ledger.Survey(apps); len(apps) == 0 {
+	apps = r.ledger.Survey(apps)
+	if len(apps) == 0 {
 		then()
 		return
 	}
@@ -228,10 +230,12 @@ func (r *retention) fetch() {
 		r.fetching++
 		r.depot.Fetch(release, func(err error) {
 			r.fetching--
-			if delete(r.nowhere, release); r.gone(err) {
+			delete(r.nowhere, release)
+			if r.gone(err) {
 				r.nowhere[release] = true
 			}
-			if r.stored(err); err != nil {
+			r.stored(err)
+			if err != nil {
 				r.loop.Log().Warn("cannot copy a release from the other replicas", "release", release.Short(), "error", err)
 				r.redo.Within(loop.Wall(r.loop, r.pause))
 			} else if delete(r.missing, release); len(r.missing) == 0 {

@@ -25,7 +25,8 @@ func (g *Ground) recallRevocations() {
 	if fleet == nil || g.leading == (message.Stamp{}) {
 		return
 	}
-	if g.reviewSuspension(); fleet.Charter.Revoked().Covers(revoked) || g.unconfirmed() || g.rival() != "" {
+	g.reviewSuspension()
+	if fleet.Charter.Revoked().Covers(revoked) || g.unconfirmed() || g.rival() != "" {
 		return
 	}
 	g.amend(api.Administrator(spec.GroundName), ledger.Request{}, false, func(_ api.Amendment, err error) {

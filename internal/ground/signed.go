@@ -73,7 +73,8 @@ func (g *Ground) approve(submit ledger.Submit, clusters []string, reuses bool) (
 func (g *Ground) earlierSignature(rules signing.Rules, site string, release digest.Sum, upgrade spec.App) []byte {
 	for step := range g.ledger.Runs(site, spec.SelfApp, release) {
 		origin, _ := g.ledger.Generation(spec.SelfApp, step.Origin)
-		if upgrade.Signature = origin.SpecOn(site).Signature; rules.Check(spec.SelfApp, release, upgrade) == nil {
+		upgrade.Signature = origin.SpecOn(site).Signature
+		if rules.Check(spec.SelfApp, release, upgrade) == nil {
 			return upgrade.Signature
 		}
 	}

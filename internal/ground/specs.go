@@ -69,7 +69,8 @@ func (g *Ground) seal(submit ledger.Submit, done func(ledger.Submit, error)) {
 			app.Sealed, failure = submission.Secrets.Seal(submission.App, func(label string, secret []byte) ([]byte, error) {
 				return g.config.Keys.Seal(nodes[name], label, secret)
 			})
-			if submit.Specs[name] = app; failure != nil {
+			submit.Specs[name] = app
+			if failure != nil {
 				// The charter that names a new cluster has not reached this replica.
 				failure = api.Errorf(api.Unavailable, "%s: %v", name, failure)
 				return

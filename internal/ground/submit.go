@@ -192,7 +192,8 @@ func (g *Ground) prepareTrial(caller api.Caller, trial api.Trial, done func(_ le
 			}
 			measured, unknown := asTold(told, submit.Measure.Bases)
 			submit.Guessed = true
-			if submit.Measured(id, measured); guessed == nil {
+			submit.Measured(id, measured)
+			if guessed == nil {
 				guessed = unknown
 			}
 			done(submit, nil)
@@ -224,13 +225,15 @@ func asTold(told api.Sizes, bases []digest.Sum) (measured depot.Measured, guesse
 	for _, base := range bases {
 		added, known := told.Added[base.String()]
 		if !known {
-			if added = told.Missing; !base.IsZero() {
+			added = told.Missing
+			if !base.IsZero() {
 				guessed = append(guessed, base.String())
 			}
 		}
 		added, bytes := min(max(added, 0), measured.Size), told.Guess.Install
 		if !base.IsZero() {
-			if bytes = 0; known && told.Guess.Changed > 0 {
+			bytes = 0
+			if known && told.Guess.Changed > 0 {
 				bytes = depot.Work{Changed: told.Guess.Changed, Guess: told.Guess.Upgrade}.Scaled(added)
 			}
 		}
@@ -311,7 +314,8 @@ func (g *Ground) examine(caller api.Caller, submission api.Submission, peers []s
 	for _, cluster := range clusters {
 		var base digest.Sum
 		if pair := g.ledger.Pair(cluster, submission.App); pair != nil {
-			if base, _ = pair.Base(); len(pair.Steps) > 1 && g.away(cluster) {
+			base, _ = pair.Base()
+			if len(pair.Steps) > 1 && g.away(cluster) {
 				submit.Away = append(submit.Away, cluster)
 			}
 		}
@@ -432,7 +436,8 @@ func (g *Ground) secure(submit ledger.Submit, id digest.Sum, done func(ledger.Su
 	var failure error
 	left := 2
 	end := func() {
-		if left--; left == 0 {
+		left--
+		if left == 0 {
 			done(measured, failure)
 		}
 	}

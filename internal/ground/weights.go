@@ -41,7 +41,8 @@ func (w *weights) weigh(app string, staying, going []digest.Sum) (all, freed int
 				continue
 			}
 			counted[chunk.Sum.Short()] = true
-			if all += int64(chunk.Size); i >= len(staying) {
+			all += int64(chunk.Size)
+			if i >= len(staying) {
 				freed += int64(chunk.Size)
 			}
 		}

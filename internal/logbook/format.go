@@ -110,7 +110,8 @@ func (c *columns) add(key Key, samples []Sample, lastStart int64) {
 	var step, units int64
 	at := lastStart
 	for i, sample := range samples {
-		if c.Times = binary.AppendVarint(c.Times, sample.Time-at-step); i > 0 {
+		c.Times = binary.AppendVarint(c.Times, sample.Time-at-step)
+		if i > 0 {
 			step = sample.Time - at
 		}
 		next := toUnits(sample.Value, exponent)
@@ -150,7 +151,8 @@ func (p Page) Samples(visit func(Key, []Sample)) error {
 	c, err := unpack[columns](p.Body)
 	next := func(column *[]byte) int64 {
 		number, size := binary.Varint(*column)
-		if *column = (*column)[max(0, size):]; size <= 0 {
+		*column = (*column)[max(0, size):]
+		if size <= 0 {
 			err = errMalformed
 		}
 		return number
@@ -162,7 +164,8 @@ func (p Page) Samples(visit func(Key, []Sample)) error {
 		count, exponent, at := next(&c.Times), int(next(&c.Values)), start
 		for samples = samples[:0]; int64(len(samples)) < count && err == nil; {
 			gap := step + next(&c.Times)
-			if at, units = at+gap, units+next(&c.Values); len(samples) > 0 {
+			at, units = at+gap, units+next(&c.Values)
+			if len(samples) > 0 {
 				step = gap
 			}
 			samples = append(samples, Sample{Time: at, Value: fromUnits(units, exponent)})

@@ -52,7 +52,8 @@ func (p *Pen) Note(event Event) {
 		p.sign(event)
 		return
 	}
-	if a.dropped++; a.dropped > 1 {
+	a.dropped++
+	if a.dropped > 1 {
 		return
 	}
 	gap := Event{Kind: Gap, Source: event.Source, App: event.App, Since: p.now()}

@@ -43,7 +43,8 @@ func (b *addressBook) adopt(charter message.Charter) {
 	b.roles = map[contact.Node]message.Role{}
 	for _, member := range charter.Members {
 		listed := member.Addresses
-		if b.roles[member.Node] = member.Role; len(member.Public) > 0 {
+		b.roles[member.Node] = member.Role
+		if len(member.Public) > 0 {
 			listed = member.Public
 		}
 		for _, text := range listed {

@@ -91,7 +91,8 @@ func (p *process) whoseKV(kv disk.KV, installed message.Charter) string {
 			continue
 		case slot.Kind.Charters() && (slot.To == self || slot.To == message.Everyone):
 			charter, err := notice.Charter()
-			if chartered = true; err == nil && charter.Ground().Keys.Exchange != installed.Ground().Keys.Exchange {
+			chartered = true
+			if err == nil && charter.Ground().Keys.Exchange != installed.Ground().Keys.Exchange {
 				return anotherFleet
 			}
 		case slot.Kind != message.KindInventory && slot.To != self && p.Role != config.Relay:

@@ -76,7 +76,8 @@ func (w *warnings) add(record slog.Record) {
 			text = append(text, attr.String())
 		}
 	}
-	if event.Text = strings.Join(text, " "); w.note != nil {
+	event.Text = strings.Join(text, " ")
+	if w.note != nil {
 		w.note(event)
 	} else {
 		w.early = append(w.early, event)

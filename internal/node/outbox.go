@@ -91,7 +91,8 @@ func (p *process) exportCrates(controller *cluster.Controller, crates *crateDepo
 			return err
 		}
 		label, err := media.Gather(ctx, p.siteClient(), p.ReplicaURLs(), spec.GroundName)
-		if label.Releases = ids; err != nil {
+		label.Releases = ids
+		if err != nil {
 			return err
 		}
 		if leaderless { // no node is active, to post it

@@ -217,7 +217,8 @@ func (p *process) startController(ctx context.Context) error {
 	}
 	resize(node.Charter())
 	source := fmt.Sprint("controller/", p.Index)
-	if p.warnings.into(source, controller.Note); hosted == nil {
+	p.warnings.into(source, controller.Note)
+	if hosted == nil {
 		p.sampleSelf(p.newGauge(source), controller.Sample)
 	}
 	p.onCopy = controller.NoteCopy

@@ -140,7 +140,8 @@ func (p *process) answerer(named int) (number int, url string) {
 
 // anyAnswerer is answerer for a computer that has no replica of its own.
 func (p *process) anyAnswerer(named int) (number int, url string) {
-	if number, url = p.answerer(named); url != "" {
+	number, url = p.answerer(named)
+	if url != "" {
 		return number, url
 	}
 	view := p.groundView()

@@ -34,7 +34,8 @@ type charterBoard struct {
 func (b *charterBoard) post(charter message.Charter) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.encoded = wire.Encode(charter); b.changed != nil {
+	b.encoded = wire.Encode(charter)
+	if b.changed != nil {
 		close(b.changed)
 		b.changed = nil
 	}

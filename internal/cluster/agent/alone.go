@@ -52,7 +52,8 @@ func (s *slot) startAlone() {
 	case !v.asked && a.machines() != 1:
 		v.asked = true
 		s.askNeighbours(func(enough bool) {
-			if v.heard = enough; !enough && l.unasked == v {
+			v.heard = enough
+			if !enough && l.unasked == v {
 				l.unasked = nil
 			}
 			s.changed()

@@ -67,7 +67,8 @@ func (s *slot) inspect(done func()) {
 			before := maps.Clone(s.data.had)
 			s.weighContents(found, ended)
 			s.noteFiles(found, before.haveFiles())
-			if s.noteRestoreDisks(before, found); s.current() {
+			s.noteRestoreDisks(before, found)
+			if s.current() {
 				s.noteMileage(s.Version)
 			}
 		}
@@ -140,7 +141,8 @@ func (s *slot) dataGuard(version *order.Version) func() error {
 			return err
 		}
 		a.loop.Post(func() {
-			if s.changed(); owner == s.ownerStamp() && !s.Purge {
+			s.changed()
+			if owner == s.ownerStamp() && !s.Purge {
 				s.missFolders(replaced)
 			}
 		})

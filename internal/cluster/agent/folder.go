@@ -114,7 +114,8 @@ func readFolders(app string, tags map[string]uint64, stamp uint64) (folders used
 		if name, ok := strings.CutPrefix(key, app+contentsTag); ok {
 			used := folders[name]
 			used.Identity, used.Files, used.missed, used.vacant = uint32(tag>>1), tag&filesBit != 0, tag&missedBit != 0, tag&vacantBit != 0
-			if folders[name] = used; tag>>stampShift != 0 && tag>>stampShift != stamp {
+			folders[name] = used
+			if tag>>stampShift != 0 && tag>>stampShift != stamp {
 				foreign = append(foreign, name)
 			}
 		} else if name, ok := strings.CutPrefix(key, app+formerTag); ok {
@@ -132,7 +133,8 @@ func (s *slot) tagFolder(name string, used usedFolder) {
 	if s.data.had == nil {
 		s.data.had = usedFolders{}
 	}
-	if s.data.had[name] = used; used.former != before.former {
+	s.data.had[name] = used
+	if used.former != before.former {
 		s.agent.config.Tags.Set(s.app+formerTag+name, uint64(used.former))
 	}
 	if stamp := s.ownerStamp(); used.contents(stamp) != before.contents(stamp) {

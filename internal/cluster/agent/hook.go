@@ -78,7 +78,8 @@ func (s *slot) permitHook(controller int, permit order.Permit) {
 	}
 	s.changed()
 	v := h.launch.weigh(s.agent, controller, permit)
-	if h.launch = nil; v != granted || s.purgesFirst(permit) || s.runWaits() || s.restoresFirst(&h.Version, h.Generation, permit) {
+	h.launch = nil
+	if v != granted || s.purgesFirst(permit) || s.runWaits() || s.restoresFirst(&h.Version, h.Generation, permit) {
 		return
 	}
 	started := s.describe(h.Generation, &h.Version, permit.Env)

@@ -31,7 +31,8 @@ func (a *Agent) followLeader(controller int, hello order.Hello) {
 	if hello.Role != order.Leader {
 		return
 	}
-	if a.recorder.Connect(nil); hello.Logbook == nil {
+	a.recorder.Connect(nil)
+	if hello.Logbook == nil {
 		return
 	}
 	a.recorder.Acknowledge(*hello.Logbook)
@@ -54,7 +55,8 @@ func (s *slot) record(event Event) {
 	if !event.Healthy && s.Ailing == 0 && s.trial.proved && (wasHealthy || event.Exited) {
 		s.Ailing, s.edited = s.agent.recorder.Now(), true
 	}
-	if s.Well = cmp.Or(s.Well, s.agent.recorder.Now()); !event.Healthy {
+	s.Well = cmp.Or(s.Well, s.agent.recorder.Now())
+	if !event.Healthy {
 		s.Well = 0
 	}
 	switch {
@@ -88,7 +90,8 @@ func (s *slot) recordExit(exit logbook.Event, outOfMemory bool) {
 
 // noteExit is for any instance, even one that is about to be replaced.
 func (s *slot) noteExit(in *instance, exit logbook.Event, outOfMemory bool) logbook.Event {
-	if exit.Kind, exit.Text = logbook.Exit, cmp.Or(exit.Text, "exit status 0"); outOfMemory {
+	exit.Kind, exit.Text = logbook.Exit, cmp.Or(exit.Text, "exit status 0")
+	if outOfMemory {
 		exit.Kind = logbook.OutOfMemory
 	}
 	exit.Time = s.agent.recorder.Now()

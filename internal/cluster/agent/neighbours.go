@@ -79,7 +79,8 @@ func (s *slot) askNeighbours(done func(enough bool)) {
 	a.config.AskMachines(asked, s.app, func(accounts []Account) {
 		unheard := len(asked)
 		for _, account := range accounts {
-			if s.heardOf = s.heardOf.Merge(account.App); counts(account) {
+			s.heardOf = s.heardOf.Merge(account.App)
+			if counts(account) {
 				unheard--
 			}
 		}

@@ -36,7 +36,8 @@ func (a *Agent) loadTags() error {
 		}
 	}
 	for _, s := range a.sorted() {
-		if s.replica = int(tags[replicaTag(s.app)]); !s.KeepsTags { // the data may be another replica's by now
+		s.replica = int(tags[replicaTag(s.app)])
+		if !s.KeepsTags { // the data may be another replica's by now
 			s.tagReplica(0)
 			s.KeepsTags, s.edited = true, true
 		}
@@ -96,7 +97,8 @@ func (s *slot) stepPurge() {
 	if !s.Purge || s.purging {
 		return
 	}
-	if s.stopInstance(); s.occupied() || s.hook != nil && s.Hook.State == order.HookRunning {
+	s.stopInstance()
+	if s.occupied() || s.hook != nil && s.Hook.State == order.HookRunning {
 		return
 	}
 	s.purging = true

@@ -45,7 +45,8 @@ func (s *slot) trackRelapses(event Event) {
 			return
 		}
 		s.edited = true
-		if r.Count++; r.flapping() {
+		r.Count++
+		if r.flapping() {
 			r.Longest = max(r.Longest, s.agent.loop.Elapsed()-r.healthySince)
 		}
 	}
@@ -54,7 +55,8 @@ func (s *slot) trackRelapses(event Event) {
 // awaitSteadiness starts the wait for an instance to outlast those that relapsed.
 func (s *slot) awaitSteadiness() {
 	r, wait := &s.Relapses, steadyAfter
-	if r.healthySince = s.agent.loop.Elapsed(); r.Count == 0 {
+	r.healthySince = s.agent.loop.Elapsed()
+	if r.Count == 0 {
 		return
 	}
 	if r.flapping() {

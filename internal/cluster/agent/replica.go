@@ -29,7 +29,8 @@ func (s *slot) claimData(version *order.Version, env map[string]string) {
 // claimForSurvivor is claimData for what an earlier agent started. That was given a directory, so if
 // the tags have gone, and the directory with them, the next start must not find the new tags sound.
 func (s *slot) claimForSurvivor(version *order.Version, env map[string]string) {
-	if s.claimData(version, env); s.replica > 0 && s.data.had[DataFolder].Identity == 0 {
+	s.claimData(version, env)
+	if s.replica > 0 && s.data.had[DataFolder].Identity == 0 {
 		s.tagFolder(DataFolder, s.data.had[DataFolder].accept(Folder{Identity: unknownIdentity}))
 	}
 }
@@ -68,11 +69,13 @@ func (s *slot) stepAside() {
 	if try == nil || try.moving || s.Purge || s.occupied() || s.Hook.State == order.HookRunning {
 		return
 	}
-	if try.moving = true; try.keepsOwner {
+	try.moving = true
+	if try.keepsOwner {
 		s.forgetFolders()
 	}
 	a.config.Tags.SetAside(s.app, func(err error) {
-		if s.changed(); err == nil {
+		s.changed()
+		if err == nil {
 			if !try.keepsOwner {
 				s.tagReplica(order.SetAside) // its age stays, for a purge to find it by
 			}

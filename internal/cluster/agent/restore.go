@@ -93,7 +93,8 @@ func (r *restore) mayHaveHalf() bool { return r.due() && r.state != cleared && !
 // wasReplaced follows a failure to set half a restore aside. It reports whether a person has put other files in the place of all of that.
 func (r *restore) wasReplaced(err error) bool {
 	now, unmovable := errors.AsType[*Unmovable](err)
-	if r.unmoved = cmp.Or(r.unmoved, now); !unmovable || now == r.unmoved {
+	r.unmoved = cmp.Or(r.unmoved, now)
+	if !unmovable || now == r.unmoved {
 		return false
 	}
 	return !slices.ContainsFunc(slices.Collect(maps.Keys(now.Entries)), func(entry string) bool { return r.unmoved.Entries[entry] })
@@ -208,7 +209,8 @@ func (s *slot) restBeforeRestore(d time.Duration) {
 // resumeRestore has the directory looked at again before the next permit is asked for.
 func (s *slot) resumeRestore() {
 	s.restore.waiting = false
-	if s.launch.outdate(); s.hook != nil {
+	s.launch.outdate()
+	if s.hook != nil {
 		s.hook.launch.outdate()
 	}
 	s.changed()
@@ -218,7 +220,8 @@ func (s *slot) fetchCopy(wanted *fetchedCopy) {
 	a, r := s.agent, &s.restore
 	r.waiting, r.fetched = true, wanted
 	a.outbox.WriteNewest(wanted.Crate, wanted.runtime.RestoreFile(s.app), func(name string, err error) {
-		if wanted.name, wanted.at = name, a.loop.Elapsed(); err == nil {
+		wanted.name, wanted.at = name, a.loop.Elapsed()
+		if err == nil {
 			s.resumeRestore()
 			return
 		}
@@ -259,14 +262,16 @@ func (s *slot) setRestoreTag(state restoreState) {
 }
 
 func (r *restore) take(state restoreState) {
-	if r.state, r.armed, r.unmoved = state, false, nil; state == 0 {
+	r.state, r.armed, r.unmoved = state, false, nil
+	if state == 0 {
 		r.failures, r.overruled = 0, false
 	}
 }
 
 // overruleRestore follows a person's word on the data. That is about their own files, so half a restore is set aside first.
 func (s *slot) overruleRestore() {
-	if s.restore.overruled = s.restore.mayHaveHalf(); s.restore.overruled {
+	s.restore.overruled = s.restore.mayHaveHalf()
+	if s.restore.overruled {
 		s.inspect(func() {})
 	} else {
 		s.setRestoreTag(0)
@@ -423,7 +428,8 @@ func (s *slot) stepRestore() {
 
 func (s *slot) describeRestore(status *order.Slot) {
 	r, next := &s.restore, s.nextToStart()
-	if status.Busy = status.Busy || r.loading != nil; next == nil || !s.needsRestore(next) {
+	status.Busy = status.Busy || r.loading != nil
+	if next == nil || !s.needsRestore(next) {
 		return
 	}
 	if s.restoreHasFailed(next) {

@@ -79,7 +79,8 @@ func (s *slot) sampleMetrics() {
 		for _, point := range result.Points {
 			readings = append(readings, logbook.Reading{Key: logbook.KeyOf(a.source(), s.app, point.Name, point.Labels), Value: point.Value})
 		}
-		if s.scraping = false; result.Excess > 0 {
+		s.scraping = false
+		if result.Excess > 0 {
 			readings = append(readings, logbook.Reading{Key: logbook.KeyOf(a.source(), s.app, logbook.AppExcess, nil), Value: float64(result.Excess)})
 		}
 		if len(readings) > 0 {
@@ -90,7 +91,8 @@ func (s *slot) sampleMetrics() {
 		if s.instance != asked || asked.phase != order.Proven {
 			return
 		}
-		if s.unsampled++; s.unsampled == 2 { // the first may have met an exit
+		s.unsampled++
+		if s.unsampled == 2 { // the first may have met an exit
 			problem := cmp.Or(result.Problem, "its page has none that metrics.keep names")
 			a.Note(logbook.Event{Kind: logbook.Warning, App: s.app, Generation: s.OrderedBy, Text: "no metrics: " + problem})
 		}

@@ -177,7 +177,8 @@ func (s *slot) save() {
 	var timer loop.Timer
 	saved := func() {
 		if s.saving == timer {
-			if stop(&s.saving); s.launch != nil || s.hook != nil {
+			stop(&s.saving)
+			if s.launch != nil || s.hook != nil {
 				s.changed()
 			}
 		}
@@ -226,7 +227,8 @@ func (s *slot) status() order.Slot {
 			status.Sick = s.trial.problem
 		}
 	}
-	if status.Stuck = cmp.Or(s.trial.refusal, s.withdrawalStuck); s.launch != nil {
+	status.Stuck = cmp.Or(s.trial.refusal, s.withdrawalStuck)
+	if s.launch != nil {
 		status.Stuck = cmp.Or(s.launch.files.stuck, s.awaitedLoan())
 	}
 	if s.aside != nil {
@@ -533,7 +535,8 @@ func (s *slot) adopt(runtime Runtime, survivor Instance) {
 			s.Generation, s.OrderedBy, s.Version = survivor.Generation, survivor.Generation, version
 		}
 		s.follow(runtime, survivor.ID, version, survivor.Env)
-		if s.instance.unchecked = true; s.current() {
+		s.instance.unchecked = true
+		if s.current() {
 			s.granted, s.former = survivor.Env, survivor.Former
 			s.trial.proved = version.ID == s.Proved || version.ID == s.Settled.Good
 		}

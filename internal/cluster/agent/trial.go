@@ -57,7 +57,8 @@ func (t *trial) end() {
 // note takes a check's result. A version that has been proven is started again at its deadline, whatever ails it.
 func (t *trial) note(event Event) {
 	t.checked, t.lasted = event.Checked, t.lasted && event.Healthy
-	if t.problem, t.blind, t.refusal = event.Problem, event.Refused && !t.proved, ""; t.blind {
+	t.problem, t.blind, t.refusal = event.Problem, event.Refused && !t.proved, ""
+	if t.blind {
 		t.refusal = event.Problem
 	}
 }
@@ -88,7 +89,8 @@ func (s *slot) hear(event Event) {
 		return
 	}
 	if event.Ending {
-		if s.instance.ending = true; current {
+		s.instance.ending = true
+		if current {
 			stop(&s.trial.proof)
 		}
 		return
@@ -96,9 +98,11 @@ func (s *slot) hear(event Event) {
 	if current && !event.Healthy && !s.trial.proved && s.instance.phase == order.Healthy {
 		s.trial.lapsed = true
 	}
-	if s.instance.note(event); current {
+	s.instance.note(event)
+	if current {
 		s.trial.checkBegan = s.agent.loop.Elapsed() - event.Took
-		if s.trial.note(event); s.trial.lasted {
+		s.trial.note(event)
+		if s.trial.lasted {
 			s.prove()
 		}
 		s.judge()
@@ -121,7 +125,8 @@ func (s *slot) judge() {
 	t, rollout, now := &s.trial, s.Version.Spec.Rollout, s.agent.loop.Elapsed()
 	switch s.instance.phase {
 	case order.Unhealthy:
-		if stop(&t.proof); t.blind {
+		stop(&t.proof)
+		if t.blind {
 			t.standStill(s.agent.limit(rollout.Deadline))
 			return
 		}
@@ -172,7 +177,8 @@ func (t *trial) standStill(limit time.Duration) {
 
 // last follows minHealthy of good health.
 func (s *slot) last() {
-	if s.trial.lasted = s.current(); !s.trial.checked {
+	s.trial.lasted = s.current()
+	if !s.trial.checked {
 		s.prove()
 	}
 }
@@ -241,7 +247,8 @@ func (s *slot) crashed(problem string) {
 	s.noteIncident(true, problem)
 	t.end() // the next instance has its own deadline, however long it waits for a permit
 	s.restFor(min(lastRestart, firstRestart<<min(t.crashes, 10)))
-	if t.crashes++; t.crashes >= mostCrashes || t.overdue {
+	t.crashes++
+	if t.crashes >= mostCrashes || t.overdue {
 		s.fail(fmt.Sprintf("exited %d times: %s", t.crashes, problem))
 	}
 }

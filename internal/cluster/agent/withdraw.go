@@ -133,7 +133,8 @@ func (s *slot) stepWithdrawal() {
 		s.changed()
 	}
 	done := func(left string, err error) {
-		if s.withdrawalStuck = ""; errors.Is(err, ErrCalledOff) {
+		s.withdrawalStuck = ""
+		if errors.Is(err, ErrCalledOff) {
 			s.CalledOff, s.edited = w.Generation, true
 		} else if err != nil {
 			s.withdrawalStuck = "cannot take the app down: " + err.Error()
@@ -143,7 +144,8 @@ func (s *slot) stepWithdrawal() {
 			return
 		}
 		if s.Withdrawal == w {
-			if s.Withdrawal, s.edited = nil, true; w.Then != 0 {
+			s.Withdrawal, s.edited = nil, true
+			if w.Then != 0 {
 				s.Withdrawal = &withdrawal{Generation: w.Then}
 			} else if s.Left = order.Brief(left); w.Data && err == nil {
 				s.Outside = ""

@@ -52,7 +52,8 @@ func (r *Record) noteSpared(intent message.Intent) {
 		r.Good, r.Proven = known.App{Restart: r.Restart}.Restarted(spared.Good), spared.Proven
 		r.Restored = known.Restored{Good: r.Good, Proven: r.Proven, Purge: r.Purged}
 	}
-	if r.Spared = (Spared{}); intent.Remove && RunsInKubernetes(r.Good) {
+	r.Spared = (Spared{})
+	if intent.Remove && RunsInKubernetes(r.Good) {
 		r.Spared = Spared{Good: r.Good, Proven: r.Proven}
 	}
 	if intent.Remove || r.Restored.Proven != r.Proven && r.Restored.Proven != r.PriorProven {

@@ -25,7 +25,8 @@ func (r *Record) PassesCalendar(intent message.Intent, reached func(when int64) 
 // WorkOf is that of a waiting intent on so many machines. After a loss nothing older
 // may start, so the app would be down until its window, and does not wait for that.
 func (r *Record) WorkOf(intent message.Intent, machines int) message.Work {
-	if intent, _ = r.resolve(intent); intent.LastGood && r.Good != nil {
+	intent, _ = r.resolve(intent)
+	if intent.LastGood && r.Good != nil {
 		intent.Spec = r.Good.Spec
 	}
 	return message.WorkOf(intent.Spec, machines, r.Advances(intent) && !intent.Remove && !r.Behind())

@@ -70,7 +70,8 @@ func (r *Record) noteAwaited() {
 			awaited[name] = known.Awaited{Need: need, Since: r.originOf(r.Generation)}
 		}
 	}
-	if r.Awaited = awaited; len(awaited) == 0 {
+	r.Awaited = awaited
+	if len(awaited) == 0 {
 		r.Awaited = nil
 	}
 }

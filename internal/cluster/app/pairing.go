@@ -219,7 +219,8 @@ func (r *Record) takesBack(user string, release digest.Sum) (taken bool) {
 		if p.Version.Release != release {
 			continue
 		}
-		if taken = p.Generation > r.TargetOrigin() && p.Group[user] == 0; !taken {
+		taken = p.Generation > r.TargetOrigin() && p.Group[user] == 0
+		if !taken {
 			break
 		}
 	}

@@ -131,7 +131,8 @@ func (r *Record) FailProbation(note, obstacle string, now int64) {
 	case obstacle != "":
 		note += "; it runs on, since the earlier release could not start: " + obstacle
 	default:
-		if r.restorePrior(); r.Good.ID != r.Version.ID {
+		r.restorePrior()
+		if r.Good.ID != r.Version.ID {
 			r.enterStage(known.Comparing)
 		}
 	}

@@ -261,7 +261,8 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 	// After an override, the cluster may have forgotten a purge that the ground no longer
 	// sends. This generation would start on its data. Data made since has a later tag, and stays.
 	if intent.Purged > r.Purged {
-		if r.Purged = intent.Purged; r.Restored.Purged(r.Proven, r.Purged) {
+		r.Purged = intent.Purged
+		if r.Restored.Purged(r.Proven, r.Purged) {
 			r.Good, r.Prior, r.Proven, r.PriorProven = nil, nil, 0, 0
 		}
 	}

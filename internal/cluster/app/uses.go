@@ -38,7 +38,8 @@ func (r *Record) Bind(b Binding) bool {
 	case r.Phase.TurnedBack():
 		r.Good = r.bound(b, r.Good, r.GoodOrigin())
 	case r.Phase == Running:
-		if r.Version = r.bound(b, r.Version, r.TargetOrigin()); r.Version != version {
+		r.Version = r.bound(b, r.Version, r.TargetOrigin())
+		if r.Version != version {
 			r.Good = r.Version
 		}
 	case r.Phase.Undecided():

@@ -61,7 +61,8 @@ func (r *Record) claims(floor known.Floor) (claims []known.Claim, over uint64) {
 	}
 	// No claim accounts for a hook that release 1.0 saw to, or that a floor forbids.
 	if r.Generation > 0 && (!r.Recorded || floor.Bars(r.Generation) && r.Phase == Rolling) {
-		if over = r.Generation; r.Hook != nil || r.Phase == Hooking {
+		over = r.Generation
+		if r.Hook != nil || r.Phase == Hooking {
 			over--
 		}
 	}
@@ -101,13 +102,15 @@ func (r *Record) Learn(value known.App, now int64) bool {
 	passed := func(generation uint64) bool {
 		return max(settled.Generation, value.Floor.Generation) < generation && generation < begun.Generation
 	}
-	if r.skip(now, func(w message.Intent) bool { return passed(w.Generation) }); passed(r.Generation) {
+	r.skip(now, func(w message.Intent) bool { return passed(w.Generation) })
+	if passed(r.Generation) {
 		r.conclude(message.Outcome{Generation: r.Generation, State: message.Superseded, Time: now})
 	}
 	if begun.Generation != r.Generation || begun.Intent != r.Intent {
 		r.noteKubernetes(begun.Generation)
 		r.Spared, r.Restored, r.Pairing, r.Awaited = Spared{}, begun.Restored, begun.Pairing, begun.Awaited
-		if r.Cause = 0; r.NeverGood != begun.NeverGood {
+		r.Cause = 0
+		if r.NeverGood != begun.NeverGood {
 			r.NeverGood, r.Dropped = begun.NeverGood, DroppedSchedule{Until: now}
 		}
 		if len(begun.Origins) > 0 { // release 2.0 kept them only in the log

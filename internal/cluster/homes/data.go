@@ -117,7 +117,8 @@ func (v View) Mileage() (next known.Homes, losses []message.Loss, changed bool) 
 		if !tracked || now == 0 || now == seen {
 			continue
 		}
-		if next.Mileage[replica], changed = now, true; now.Misses(seen) {
+		next.Mileage[replica], changed = now, true
+		if now.Misses(seen) {
 			text := fmt.Sprintf("the disk of machine %d has gone back to an older copy, so replica %d may lack what it wrote since", home, replica)
 			losses = append(losses, message.Loss{Kind: message.LostData, App: v.App, Text: text, Occasion: uint64(seen)})
 		}

@@ -107,7 +107,8 @@ func (v View) needsNoClearing(index int) bool {
 // stoppedHome is the last resort: the machine of the highest replica that neither the
 // target nor its revert would run. It is -1 while another may only be rebooting.
 func (v View) stoppedHome(version *order.Version, homes []int) (found int) {
-	if found = -1; slices.ContainsFunc(v.Machines, func(m Machine) bool { return m.away() && !m.Drained && m.Rebooting }) {
+	found = -1
+	if slices.ContainsFunc(v.Machines, func(m Machine) bool { return m.away() && !m.Drained && m.Rebooting }) {
 		return found
 	}
 	highest := max(replicasOf(v.Target), replicasOf(v.Good)) - 1

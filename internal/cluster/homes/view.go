@@ -130,7 +130,8 @@ func with(homes []int, replica, machine int) []int {
 // Moved is the app's homes with other machines. Any that were forgotten are still to be found.
 func (v View) Moved(machines []int) known.Homes {
 	next := v.Value.Homes.Moved(machines)
-	if next.Disks = v.Value.OwnDisks(); v.Value.HomesForgotten() {
+	next.Disks = v.Value.OwnDisks()
+	if v.Value.HomesForgotten() {
 		next.Forgotten = max(next.Forgotten, v.Value.Floor.Generation)
 	}
 	return next

@@ -160,7 +160,8 @@ func surveyOf(shipment message.Shipment, releases []digest.Sum) *survey {
 				s.waiting[useOf(patch)], s.unbuilt[patch.ID] = true, true
 			}
 			for _, base := range patch.Bases {
-				if based[base] = true; s.waiting[useOf(patch)] {
+				based[base] = true
+				if s.waiting[useOf(patch)] {
 					wanted[base], s.keep[base] = true, true
 				}
 			}

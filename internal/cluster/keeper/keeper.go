@@ -256,7 +256,8 @@ func (k *Keeper) merge(value known.Value, from *peer) {
 		return
 	}
 	k.save(&batch, func() {})
-	if k.startOver(); testified {
+	k.startOver()
+	if testified {
 		k.announce()
 	}
 	// Every node hears of rosters, voters and controls, so that any one can tell a controller that has lost them.
@@ -313,7 +314,8 @@ func (k *Keeper) save(batch *disk.Batch, done func()) {
 	k.stall.Within(loop.Wall(k.loop, syncPatience))
 	k.config.KV.Sync(func() {
 		k.stall.Stop()
-		if k.synced = max(k.synced, number); k.synced < k.saves {
+		k.synced = max(k.synced, number)
+		if k.synced < k.saves {
 			k.stall.Within(loop.Wall(k.loop, syncPatience))
 		}
 		wasStalled := k.stalled
@@ -348,7 +350,8 @@ func (k *Keeper) announce() {
 // send adds the site's value, if the peer may lack it.
 func (k *Keeper) send(to *peer, m packet) {
 	m.MostEntries = k.config.MostEntries
-	if m.Trust, m.Voterless, m.Hears, m.Keys = k.trust, k.Voterless(), k.hears(), k.config.Keys; m.Answer == 0 {
+	m.Trust, m.Voterless, m.Hears, m.Keys = k.trust, k.Voterless(), k.hears(), k.config.Keys
+	if m.Answer == 0 {
 		m.Stalled = k.stalled
 	}
 	if k.site.Doubt.Open() {
@@ -358,7 +361,8 @@ func (k *Keeper) send(to *peer, m packet) {
 		k.loop.Post(func() { k.receive(to, m) })
 		return
 	}
-	if m.Value.Declared, m.Dated = k.site.Declared, true; !to.hasSite {
+	m.Value.Declared, m.Dated = k.site.Declared, true
+	if !to.hasSite {
 		m.Value.Site, to.hasSite = &k.site, true
 	}
 	k.config.Net.Send(to.node, lan.Keepers, order.Encode(m))
@@ -429,7 +433,8 @@ func (k *Keeper) answer(to *peer, nonce uint64) {
 		k.sendAll(to, packet{Answer: nonce})
 		return
 	}
-	if to.owed, to.owedAfter = nonce, k.saves; k.stalled {
+	to.owed, to.owedAfter = nonce, k.saves
+	if k.stalled {
 		k.sendAll(to, packet{Answer: nonce, Stalled: true})
 	}
 }

@@ -187,10 +187,12 @@ func (k *Keeper) conclude(a *asking) {
 		if d == nil || d.Roster.Compare(k.site.Newest()) != 0 || !k.fences([]known.Roster{d.Roster}, k.sessions, a.answer) {
 			continue
 		}
-		if d.made = d.Since == 0 || k.fences(k.site.Rosters[:len(k.site.Rosters)-1], d.Since, a.answer); d.made {
+		d.made = d.Since == 0 || k.fences(k.site.Rosters[:len(k.site.Rosters)-1], d.Since, a.answer)
+		if d.made {
 			d.Roster.Done = true
 			value := k.value()
-			if value.Site = new(k.site.Merge(*rosterValue(d.Roster).Site)); d.Number != 0 {
+			value.Site = new(k.site.Merge(*rosterValue(d.Roster).Site))
+			if d.Number != 0 {
 				value = value.Declare(d.Number, d.Since == 0)
 			}
 			k.merge(value, nil)

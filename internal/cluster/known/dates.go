@@ -93,7 +93,8 @@ func (s Site) InheritedDrain(machine int) bool {
 func (s Site) WithoutHearsay(app string) (controls Controls, was bool) {
 	controls = s.Controls
 	_, retaken := controls.dates().Retaken[app]
-	if was = retaken || s.Doubt.Open() && s.InheritedHold(app); was {
+	was = retaken || s.Doubt.Open() && s.InheritedHold(app)
+	if was {
 		controls.Holds = copyOf(controls.Holds)
 		delete(controls.Holds, app)
 	}

@@ -55,7 +55,8 @@ func (w Waiver) For(machine int, from string) Waiver {
 
 // Without returns the waiver of the other machines, which is zero if there is none.
 func (w Waiver) Without(ends func(machine int) bool) Waiver {
-	if w.Machines = slices.DeleteFunc(slices.Clone(w.Machines), ends); len(w.Machines) == 0 {
+	w.Machines = slices.DeleteFunc(slices.Clone(w.Machines), ends)
+	if len(w.Machines) == 0 {
 		return Waiver{}
 	}
 	return w

@@ -34,7 +34,8 @@ func (s *sender) nextToBuild(name message.Box, priority message.Priority) *fligh
 	}
 	flying, all := map[*held]bool{}, 0
 	for _, f := range l.flights {
-		if flying[f.crate] = true; f.stored.IsZero() {
+		flying[f.crate] = true
+		if f.stored.IsZero() {
 			return f
 		}
 	}
@@ -98,11 +99,13 @@ func (s *sender) makePatch(l *line, f *flight) {
 			return
 		}
 		s.Review()
-		if s.building, s.failure = nil, err; err != nil {
+		s.building, s.failure = nil, err
+		if err != nil {
 			s.loop.Log().Warn("cannot make a crate's patch", "box", c.Box, "crate", c.Release.Short(), "error", err)
 			s.turns++
 			s.restUntil, l.turn = s.loop.Elapsed()+loop.Wall(s.loop, retryAfter), s.turns
-			if f.failures++; f.failures%failuresAStep == 0 {
+			f.failures++
+			if f.failures%failuresAStep == 0 {
 				f.rejections = min(f.rejections+1, mostRejections)
 			}
 			return
@@ -120,7 +123,8 @@ func (s *sender) makePatch(l *line, f *flight) {
 				f.arrived = a.Parts.Set()
 			}
 		}
-		if s.expect(f); len(f.handed) > 0 {
+		s.expect(f)
+		if len(f.handed) > 0 {
 			f.due = min(f.due, c.due)
 		}
 		s.remember(f)

@@ -147,7 +147,8 @@ func (d *Dock) direct(c *held, needed bool, others []int, mayMove bool) (moving 
 		switch {
 		case !peer.Machine:
 		case needed && c.controllers() == 0:
-			if moving = true; mayMove {
+			moving = true
+			if mayMove {
 				d.stock.expect(c.Release)
 				d.give(c, peer.Index, give)
 			}

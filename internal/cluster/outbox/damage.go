@@ -49,7 +49,8 @@ func (d *Dock) tendDamaged() {
 func (d *Dock) salvage(id digest.Sum, c *damaged) {
 	c.handled = true
 	d.stock.depot.Salvage(id, func(saved depot.Salvaged, err error) {
-		if d.stock.review.Within(0); err != nil {
+		d.stock.review.Within(0)
+		if err != nil {
 			d.loop.Log().Warn("cannot salvage a damaged crate yet", "crate", id.Short(), "error", err)
 			d.loop.After(loop.Wall(d.loop, retryAfter), func() {
 				c.handled = false

@@ -166,7 +166,8 @@ func (d *Dock) Lead(leading bool) {
 	if d.sender != nil {
 		d.sender.stop()
 	}
-	if d.sender = nil; leading {
+	d.sender = nil
+	if leading {
 		d.sender = newSender(d)
 	}
 	for _, c := range d.crates {
@@ -252,7 +253,8 @@ func (d *Dock) Up(peer lan.Peer) {
 func (d *Dock) Down(peer lan.Peer) {
 	delete(d.sessions, peer)
 	for _, c := range d.crates {
-		if d.forget(peer, c); peer.Machine {
+		d.forget(peer, c)
+		if peer.Machine {
 			delete(c.ordered, peer.Index)
 		}
 	}
@@ -278,7 +280,8 @@ func (d *Dock) Receive(peer lan.Peer, data []byte) {
 	}
 	first, levelled := !s.heard && !n.More, s.heard && s.levelIn != n.LevelIn
 	s.heard, s.asks, s.levelIn = s.heard || !n.More, n.Asks, n.LevelIn
-	if d.note(peer, n); first && s.prompted || levelled && len(d.boxes) > 0 {
+	d.note(peer, n)
+	if first && s.prompted || levelled && len(d.boxes) > 0 {
 		d.config.Heard()
 	}
 }
@@ -286,7 +289,8 @@ func (d *Dock) Receive(peer lan.Peer, data []byte) {
 func (d *Dock) note(from lan.Peer, n news) {
 	for _, id := range n.Gone {
 		if c := d.crates[id]; c != nil {
-			if d.forget(from, c); from.Machine {
+			d.forget(from, c)
+			if from.Machine {
 				delete(c.ordered, from.Index)
 			}
 		}
@@ -321,7 +325,8 @@ func (b *box) place(c *held) int {
 
 // forget notes that a node no longer has a crate, or is out of reach.
 func (d *Dock) forget(holder lan.Peer, c *held) {
-	if c.holders = slices.DeleteFunc(c.holders, func(peer lan.Peer) bool { return peer == holder }); len(c.holders) == 0 {
+	c.holders = slices.DeleteFunc(c.holders, func(peer lan.Peer) bool { return peer == holder })
+	if len(c.holders) == 0 {
 		b := d.boxes[c.Box]
 		at := b.place(c)
 		b.crates = slices.Delete(b.crates, at, at+1)

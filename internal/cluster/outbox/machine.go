@@ -204,12 +204,14 @@ func (m *Machine) waits(f *folder) bool {
 }
 
 func (m *Machine) look(f *folder) {
-	if f.stale = f.busy; f.busy || m.folders[f.Box] != f || m.waits(f) {
+	f.stale = f.busy
+	if f.busy || m.folders[f.Box] != f || m.waits(f) {
 		return
 	}
 	f.busy = true
 	m.config.Folders.Look(f.Box, Largest(f.Terms), func(found Found, open OpenFiles) {
-		if f.busy = false; f.stale {
+		f.busy = false
+		if f.stale {
 			f.look.Within(loop.Wall(m.loop, gatherTime))
 		}
 		if found.Files > 0 && f.failure != "" {
@@ -234,7 +236,8 @@ func (m *Machine) noteOpen(f *folder, open OpenFiles) (problem string) {
 		if !was {
 			since = now
 		}
-		if f.open[inode] = since; now-since >= time.Duration(patience) {
+		f.open[inode] = since
+		if now-since >= time.Duration(patience) {
 			problem = fmt.Sprintf("%q has been open for writing for over %v, and is not taken until it is closed", open[inode], patience)
 		}
 		f.look.Within(loop.Wall(m.loop, retryAfter)) // its closing does not change the folder
@@ -278,7 +281,8 @@ func (m *Machine) packed(f *folder, made message.Crate, err error) {
 	standing := Found{Problem: f.asked.Found.Problem} // or its alert would end with each crate, and begin again
 	f.busy, f.failure, f.asked = false, "", ask{Box: f.Box, Terms: f.Terms, Found: standing, Turn: f.asked.Turn + 1}
 	if err == nil {
-		if f.Order = made.Order; m.folders[f.Box] == f {
+		f.Order = made.Order
+		if m.folders[f.Box] == f {
 			m.store(f.terms)
 		}
 		m.stock.crates[made.Release] = made
@@ -375,7 +379,8 @@ func (m *Machine) work(id digest.Sum) {
 	m.working[id] = true
 	again := func(err error) {
 		pause := time.Duration(0)
-		if delete(m.working, id); err != nil {
+		delete(m.working, id)
+		if err != nil {
 			m.loop.Log().Warn("a step with a crate failed, and will be tried again", "crate", id.Short(), "error", err)
 			pause = loop.Wall(m.loop, retryAfter)
 		}
@@ -437,7 +442,8 @@ func (m *Machine) noteRemoval(f *folder, err error) {
 func (m *Machine) WriteNewest(id digest.Sum, path string, done func(name string, err error)) {
 	m.reading[id]++
 	finish := func(name string, err error) {
-		if m.reading[id]--; m.reading[id] == 0 {
+		m.reading[id]--
+		if m.reading[id] == 0 {
 			delete(m.reading, id)
 			m.work(id)
 		}

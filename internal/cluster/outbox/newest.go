@@ -53,7 +53,8 @@ func (d *Dock) noteLevel() {
 // sure, a node that has yet to answer may have a newer one. Heard is called when that may have changed.
 // absence is set if it waits for nodes that are out of reach. Given that as waived, it goes on without them.
 func (d *Dock) Newest(name message.Box, waived uint64) (_ message.Crate, absence uint64, sure bool) {
-	if absence, sure = d.absence(), d.HeardEnough(); absence != 0 && absence == waived {
+	absence, sure = d.absence(), d.HeardEnough()
+	if absence != 0 && absence == waived {
 		absence, sure = 0, true
 	}
 	if b := d.boxes[name]; b != nil {

@@ -60,7 +60,8 @@ func (p Packing) LabelOf(ages []time.Duration, purged bool) message.Crate {
 		return max(p.Label.Order-max(0, age).Milliseconds(), p.After+1)
 	}
 	label.Order = orderOf(slices.Min(ages))
-	if label.Span = label.Order - orderOf(slices.Max(ages)); purged {
+	label.Span = label.Order - orderOf(slices.Max(ages))
+	if purged {
 		label.Generation = 0
 	}
 	return label

@@ -71,7 +71,8 @@ func (d *Dock) grant() map[message.Box]message.BoxStatus {
 		s := d.sessions[peer]
 		for _, a := range s.asks {
 			status := refused[a.Box]
-			if status.Terms = a.Terms; a.Found.Problem != "" {
+			status.Terms = a.Terms
+			if a.Found.Problem != "" {
 				status.Problem = fmt.Sprintf("machine %d: %s", peer.Index, a.Found.Problem)
 			}
 			_, granted := s.grants[a.Box]
@@ -108,7 +109,8 @@ func (d *Dock) describe(refused map[message.Box]message.BoxStatus) {
 		status := refused[name]
 		status.Box = name
 		d.describeWaiting(&status)
-		if status.Problem = strings.ToValidUTF8(status.Problem[:min(len(status.Problem), longestProblem)], ""); status.Files > 0 || troubled(status) {
+		status.Problem = strings.ToValidUTF8(status.Problem[:min(len(status.Problem), longestProblem)], "")
+		if status.Files > 0 || troubled(status) {
 			all = append(all, status)
 		}
 	}

@@ -104,7 +104,8 @@ func newSender(d *Dock) *sender {
 }
 
 func (s *sender) stop() {
-	if s.share.Stop(); s.building != nil {
+	s.share.Stop()
+	if s.building != nil {
 		s.building.Cancel()
 	}
 	for _, l := range s.lines {
@@ -173,7 +174,8 @@ func (s *sender) follow() {
 			patches = append(patches, f.stored)
 		}
 	}
-	if s.moved = [message.Bulk + 1]uint64{}; late {
+	s.moved = [message.Bulk + 1]uint64{}
+	if late {
 		s.round++
 	}
 	s.stock.depot.RetainPatches(patches)
@@ -321,7 +323,8 @@ func (s *sender) postBill() {
 		return
 	}
 	post := s.config.Link.Post
-	if s.bill = (message.Waybill{Crates: crates, Round: s.round}); len(crates) > shortBill {
+	s.bill = (message.Waybill{Crates: crates, Round: s.round})
+	if len(crates) > shortBill {
 		post = s.config.Link.PostLazily
 	}
 	post(message.KindWaybill, s.config.Ground, message.ByLink, wire.Encode(s.bill))

@@ -43,7 +43,8 @@ type stock struct {
 
 func newStock(l loop.Loop, store Store, changed func([]message.Crate, []digest.Sum)) *stock {
 	s := &stock{loop: l, store: store, crates: map[digest.Sum]message.Crate{}, dropped: map[digest.Sum]bool{}, changed: changed, loaded: !store.Exists}
-	if s.review = loop.NewAlarm(l, s.compare); store.Exists {
+	s.review = loop.NewAlarm(l, s.compare)
+	if store.Exists {
 		s.review.Within(0)
 	}
 	return s
@@ -55,7 +56,8 @@ func (s *stock) open() bool {
 		return s.depot != nil
 	}
 	opened, err := s.store.Open()
-	if s.failure = err; err != nil {
+	s.failure = err
+	if err != nil {
 		s.loop.Log().Warn("cannot open the outbox's store", "error", err)
 		s.review.Within(loop.Wall(s.loop, retryAfter))
 		return false
@@ -102,7 +104,8 @@ func (s *stock) read(unread []digest.Sum, found []message.Crate, gone []digest.S
 			s.crates[c.Release] = c
 		}
 		s.reading, s.loaded = false, true
-		if s.changed(found, gone); len(found) > 0 {
+		s.changed(found, gone)
+		if len(found) > 0 {
 			s.review.Within(0) // the depot may have changed meanwhile
 		}
 		return

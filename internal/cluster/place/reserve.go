@@ -166,7 +166,8 @@ func (d *draft) awaitedRoom(version *order.Version) string {
 		}
 		// A machine that is full says more than one that has no such device.
 		why = note("too few machines have room: machine %d %s", machine, why)
-		if first = cmp.Or(first, why); m.Offer.HasDevices() || !version.Spec.Resources.HasDevices() {
+		first = cmp.Or(first, why)
+		if m.Offer.HasDevices() || !version.Spec.Resources.HasDevices() {
 			return why
 		}
 	}

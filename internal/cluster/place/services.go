@@ -43,7 +43,8 @@ func (v *View) address(s *Slot, port int) string {
 // agent, so it is stillListed after that has left, or for Grace if no other serves.
 // complete is false if one may be missing that an earlier leader knew of.
 func (v *View) AddressesOf(name string) (addresses []string, complete bool) {
-	if v = v.of(name); v == nil {
+	v = v.of(name)
+	if v == nil {
 		return nil, true
 	}
 	patience := v.Grace()

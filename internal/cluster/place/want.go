@@ -93,7 +93,8 @@ func Want(v View) Plan {
 	d := &draft{View: &v, slots: v.Present(), target: v.Record.Target(), placed: make([]int32, len(v.Machines))}
 	d.Places = make([]Place, 0, len(d.slots))
 	if v.Record.SeeksMachines() {
-		if d.seats, d.short = v.chooseSeats(d.target, d.slots); d.costsReplica() {
+		d.seats, d.short = v.chooseSeats(d.target, d.slots)
+		if d.costsReplica() {
 			d.seats, d.crowdedOut = nil, true
 		}
 	}
@@ -360,7 +361,8 @@ func (d *draft) installJob() {
 
 func (d *draft) schedule(job *order.Version, seats []*Slot) {
 	for _, s := range seats {
-		if d.place(s).Next = job; s.has(job) {
+		d.place(s).Next = job
+		if s.has(job) {
 			d.Job, d.Runner = job, s
 		}
 	}

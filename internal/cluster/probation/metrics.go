@@ -100,7 +100,8 @@ func (m *metrics) apply(index int, healthy []*place.Slot, now, patience time.Dur
 	var silence string
 	for _, s := range healthy {
 		latest, problem := m.latest(s.Machine, now, patience)
-		if silence = cmp.Or(silence, problem); latest != nil && !slices.ContainsFunc(latest[index], func(r rule.Reading) bool { return r.Early }) {
+		silence = cmp.Or(silence, problem)
+		if latest != nil && !slices.ContainsFunc(latest[index], func(r rule.Reading) bool { return r.Early }) {
 			instances = append(instances, rule.Instance{Machine: s.Machine, Readings: latest[index]})
 		}
 	}
@@ -122,7 +123,8 @@ func (m *metrics) apply(index int, healthy []*place.Slot, now, patience time.Dur
 // latest is a machine's last good scrape, unless that is too old. One that fails is no problem until then.
 func (m *metrics) latest(machine int, now, patience time.Duration) (rules [][]rule.Reading, problem string) {
 	for _, scrape := range slices.Backward(m.scrapes[machine]) {
-		if problem = cmp.Or(problem, scrape.Problem); scrape.Problem == "" && now-scrape.at <= patience {
+		problem = cmp.Or(problem, scrape.Problem)
+		if scrape.Problem == "" && now-scrape.at <= patience {
 			return scrape.Rules, ""
 		}
 	}
@@ -144,7 +146,8 @@ func (m *metrics) evidence(index int, instances []rule.Instance, now time.Durati
 			}
 			scrape := kept[len(kept)-back]
 			line := fmt.Sprintf("machine %d, %v before: %s\n", instance.Machine, (now - scrape.at).Round(time.Second), describe(r, scrape.Rules[index]))
-			if line = order.Truncate(line, evidenceBytes/2); len(text)+len(line) > evidenceBytes {
+			line = order.Truncate(line, evidenceBytes/2)
+			if len(text)+len(line) > evidenceBytes {
 				return []byte(text)
 			}
 			text += line

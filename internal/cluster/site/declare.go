@@ -98,7 +98,8 @@ func (o *Office) reviewEpochRequest() {
 			if p.nonce != nonce {
 				return
 			}
-			if p.answering = o.needsAnswer(); p.answering {
+			p.answering = o.needsAnswer()
+			if p.answering {
 				o.loop.Post(func() { o.obey(nonce) })
 			}
 			o.Review()

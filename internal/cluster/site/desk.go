@@ -132,7 +132,8 @@ func (d *Desk) Apply(tx replica.Tx, _ uint64, data []byte) any {
 		delete(d.Answers, id)
 		tx.Delete(answerPrefix + keyOf(id))
 	}
-	if d.state.Crew = d.state.Crew.after(command.ConfirmCrew); command.Crew != nil {
+	d.state.Crew = d.state.Crew.after(command.ConfirmCrew)
+	if command.Crew != nil {
 		d.state.Crew = d.state.Crew.with(*command.Crew)
 		if d.OnCrew != nil && !command.Recalled {
 			d.OnCrew(*command.Crew)
@@ -169,7 +170,8 @@ func (command Command) Amend(holds map[string]string, duties map[int]known.Duty)
 			duties[next.Machine], changed = last, true
 		} else if last.Overtaken != 0 && next.Request >= last.Overtaken && next.Action != message.Drain {
 			// The result is as if they had come in order.
-			if last.Action, last.Overtaken = message.Drain, next.Request+1; next.Action == message.Retire {
+			last.Action, last.Overtaken = message.Drain, next.Request+1
+			if next.Action == message.Retire {
 				last.Action, last.MayRun = message.Retire, next.MayRun
 			}
 			duties[next.Machine], changed = last, true
@@ -177,7 +179,8 @@ func (command Command) Amend(holds map[string]string, duties map[int]known.Duty)
 	}
 	if h := command.Hold; h != nil {
 		changed = changed || holds[h.App] != h.Reason
-		if holds[h.App] = h.Reason; h.Reason == "" {
+		holds[h.App] = h.Reason
+		if h.Reason == "" {
 			delete(holds, h.App)
 		}
 	}

@@ -46,7 +46,8 @@ func (o *Office) lostKeepers() (lost []int, all bool) {
 				all = false
 			}
 		}
-		if roster.Machines = slices.DeleteFunc(slices.Clone(roster.Machines), o.givenUp); !o.census().Viable(roster) {
+		roster.Machines = slices.DeleteFunc(slices.Clone(roster.Machines), o.givenUp)
+		if !o.census().Viable(roster) {
 			return nil, false
 		}
 	}

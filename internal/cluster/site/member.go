@@ -80,7 +80,8 @@ func (m *Member) Watch(changed func(app string)) { m.watcher = changed }
 func (m *Member) changed(app string) {
 	m.partner.review()
 	current := m.keeper.Seats()
-	if m.net.Set(current); app == "" && m.config.OnSite != nil {
+	m.net.Set(current)
+	if app == "" && m.config.OnSite != nil {
 		m.config.OnSite(m.keeper.Site(), current)
 	}
 	if place := current.Place(m.config.Number); place != m.place && !m.restarting {

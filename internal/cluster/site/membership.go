@@ -32,7 +32,8 @@ func (o *Office) reviewMembers() {
 	census, site := o.census(), o.keeper.Site()
 	current := site.Newest()
 	members, failing, left := census.Lasting(o.failing, o.loop.Elapsed())
-	if o.failing = failing; left > 0 {
+	o.failing = failing
+	if left > 0 {
 		o.rosterAlarm.Within(left)
 	}
 	o.promote()
@@ -56,7 +57,8 @@ func (o *Office) reviewMembers() {
 	_, write := o.keeper.Quorums()
 	possible := (write || len(site.Rosters) == 0) && !unsure && census.Viable(next)
 	needed := !current.Done || !slices.Equal(next.Members(), current.Members())
-	if o.changing = possible && needed; o.changing {
+	o.changing = possible && needed
+	if o.changing {
 		if slices.ContainsFunc(current.Members(), census.retired) {
 			o.changeIfAnswered(current, next)
 		} else {

@@ -78,7 +78,8 @@ func (o *Office) missedAtOverride(answer message.Epoch) *known.Site {
 	}
 	holds, duties := map[string]string{}, map[int]known.Duty{}
 	// The crew has taken over, so its word on the machines stands, and so does any hold that it has placed or lifted since.
-	if maps.Copy(holds, heard.Holds); site.Controls.Change() != knew {
+	maps.Copy(holds, heard.Holds)
+	if site.Controls.Change() != knew {
 		maps.DeleteFunc(holds, site.Declaration.Knew)
 		for app, reason := range maps.All(site.Controls.Holds) {
 			if heard.Holds[app] != "" || !site.InheritedHold(app) {
@@ -86,7 +87,8 @@ func (o *Office) missedAtOverride(answer message.Epoch) *known.Site {
 			}
 		}
 	}
-	if maps.Copy(duties, recalled(heard).Duties); o.alone() {
+	maps.Copy(duties, recalled(heard).Duties)
+	if o.alone() {
 		delete(duties, o.keeper.Seats().Holder(0))
 	}
 	if site.Controls.Change() != knew {

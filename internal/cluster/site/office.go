@@ -130,7 +130,8 @@ func (o *Office) HearPeer(place int, peer *Peer) {
 }
 
 func (o *Office) become(role order.Role, fence order.Fence) {
-	if o.endStalled(); o.Established {
+	o.endStalled()
+	if o.Established {
 		o.endEpochRequest()
 		o.config.Link.Deactivate()
 	}

@@ -69,7 +69,8 @@ func (o *Office) override(reason string, news known.Value, whole, bounded bool, 
 		declaration.Number = max(1, cmp.Or(o.epochRequest.answer, &message.Epoch{}).Epoch)
 	}
 	o.keeper.Declare(declaration, func(made bool) {
-		if o.Review(); !made {
+		o.Review()
+		if !made {
 			done(errors.New("too few of the nodes in reach could store the override; free their disks, and try again"))
 			return
 		}

@@ -85,7 +85,8 @@ func (p *partner) settle() {
 // HearOfRetirement follows each word that a machine is retired, also one that changes nothing.
 func (o *Office) HearOfRetirement(machine int) {
 	if p := o.config.Member.partner; p.node.Index == machine && p.isRetired() {
-		if p.expect(false); p.unheard {
+		p.expect(false)
+		if p.unheard {
 			p.settle()
 			o.unbar()
 		}

@@ -89,7 +89,8 @@ func (o *Office) HearOf(position known.Position) {
 // put back from images. No hook then runs until the ground has said which generations may have begun.
 func (o *Office) HearFromGround(reported known.Position, wentBack bool) {
 	site := o.keeper.Site()
-	if wentBack = wentBack && reported.Epoch >= site.Log.Epoch; !wentBack && site.Log.Merge(reported) == site.Log {
+	wentBack = wentBack && reported.Epoch >= site.Log.Epoch
+	if !wentBack && site.Log.Merge(reported) == site.Log {
 		return
 	}
 	if reported.Epoch > site.Log.Epoch && o.config.Member.partner.mayLead() {

@@ -140,7 +140,8 @@ func (c *channel) Down(peer lan.Peer) {
 		return
 	}
 	place := c.shown[peer.Index]
-	if delete(c.shown, peer.Index); place >= 0 {
+	delete(c.shown, peer.Index)
+	if place >= 0 {
 		c.handler.Down(peerAt(place))
 	}
 }

@@ -49,7 +49,8 @@ func (a *ahead) Read(p []byte) (int, error) {
 			a.empty <- a.held[:aheadSize]
 		}
 		var more bool
-		if a.held, more = <-a.full; !more {
+		a.held, more = <-a.full
+		if !more {
 			return 0, a.err
 		}
 		a.rest = a.held

@@ -23,7 +23,8 @@ func (l *layerCapabilities) note(header *tar.Header, _ io.Reader) error {
 	// After a word of flags come the permitted and inheritable sets' low halves, then their high halves.
 	const permittedLow, permittedHigh, size, mostPrograms = 4, 12, 20, 100
 	name, attribute := path.Join("/", header.Name), []byte(header.PAXRecords["SCHILY.xattr.security.capability"])
-	if delete(l.asked, name); len(l.replaced) < MaxEntries {
+	delete(l.asked, name)
+	if len(l.replaced) < MaxEntries {
 		l.replaced = append(l.replaced, maphash.String(nameSeed, name))
 	}
 	if len(attribute) < size || len(l.asked) >= mostPrograms {

@@ -155,7 +155,8 @@ func (r *reader) readLayout() error {
 }
 
 func (r *reader) count() error {
-	if r.described++; r.described > mostDescriptions {
+	r.described++
+	if r.described > mostDescriptions {
 		return fmt.Errorf("the archive describes more than %d images", mostDescriptions)
 	}
 	return nil

@@ -85,7 +85,8 @@ func (d *deframer) next() ([]byte, error) {
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
-	if d.sum.Write(frame); err != nil || len(frame) > 0 {
+	d.sum.Write(frame)
+	if err != nil || len(frame) > 0 {
 		return frame, err
 	}
 	switch last, err := io.ReadAll(io.LimitReader(d.in, sha256.Size+1)); {

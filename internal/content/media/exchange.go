@@ -179,7 +179,8 @@ const LeftOutHeader = "Lodestar-Left-Out"
 // GatherCrates gets that from whichever of the replicas at urls has any. It is nil if none has.
 func GatherCrates(ctx context.Context, client *http.Client, urls []string) (_ io.ReadCloser, leftOut string, _ error) {
 	for try, target := range slices.Concat(urls, urls) {
-		if target += CratesPath; try >= len(urls) {
+		target += CratesPath
+		if try >= len(urls) {
 			target += "?" + Leaderless
 		}
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, nil)
@@ -195,7 +196,8 @@ func GatherCrates(ctx context.Context, client *http.Client, urls []string) (_ io
 		}
 		leftOut = cmp.Or(leftOut, response.Header.Get(LeftOutHeader))
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
-		if response.Body.Close(); response.StatusCode == http.StatusInternalServerError {
+		response.Body.Close()
+		if response.StatusCode == http.StatusInternalServerError {
 			return nil, "", fmt.Errorf("%s cannot export the outboxes: %s", request.URL.Host, bytes.TrimSpace(reason))
 		}
 	}

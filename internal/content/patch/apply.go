@@ -310,8 +310,10 @@ func (a *applier) build(n *node) (err error) {
 	if err != nil {
 		return err
 	}
-	if n.size = sizeOf(n.chunks); !n.isFile() {
-		if n.size = n.blob.Size(); a.innerSize.Add(n.size) > a.innerLimit {
+	n.size = sizeOf(n.chunks)
+	if !n.isFile() {
+		n.size = n.blob.Size()
+		if a.innerSize.Add(n.size) > a.innerLimit {
 			return scratch.ErrFull
 		}
 	}
@@ -338,7 +340,8 @@ func (a *applier) splice(n *node, runs []run) error {
 		if err != nil {
 			return err
 		}
-		if n.chunks = append(n.chunks, r.chunks...); !n.isFile() {
+		n.chunks = append(n.chunks, r.chunks...)
+		if !n.isFile() {
 			blobs = append(blobs, r.blob)
 		}
 	}

@@ -38,7 +38,8 @@ func (c *chunkBlob) ReadAt(p []byte, at int64) (read int, err error) {
 		n := int(chunk.Size)
 		if at == c.start && n <= len(p)-read && len(c.loaded) == 0 {
 			var got []byte
-			if got, c.err = c.source.Append(p[read:read:read+n], chunk); len(got) > 0 && &got[0] != &p[read] {
+			got, c.err = c.source.Append(p[read:read:read+n], chunk)
+			if len(got) > 0 && &got[0] != &p[read] {
 				copy(p[read:], got)
 			}
 		} else {

@@ -51,7 +51,8 @@ func decodeListing(listing []byte) (entries []release.Entry, err error) {
 		}
 		bits := binary.BigEndian.Uint16(rest)
 		entry := release.Entry{Path: previous[:len(previous)-int(drop)] + string(added), Kind: release.Kind(bits >> 12), Mode: uint32(bits & 0o7777)}
-		if listing = rest[2:]; entry.Kind >= release.Symlink {
+		listing = rest[2:]
+		if entry.Kind >= release.Symlink {
 			var link []byte
 			link, listing, _ = bytes.Cut(listing, []byte{0})
 			entry.Link = string(link)

@@ -180,7 +180,8 @@ func (m *maker) encode(u *unit, o delta.Options) (e encodedUnit, err error) {
 	}); err != nil {
 		return e, err
 	}
-	if e.delta = bytes.NewReader(small.Bytes()); u.Disk != nil {
+	e.delta = bytes.NewReader(small.Bytes())
+	if u.Disk != nil {
 		e.delta, err = large.Blob()
 	}
 	return e, err

@@ -60,11 +60,13 @@ func (p *pairing) vanished(n *node) bool {
 
 // byName also reports whether the name leaves little doubt.
 func (p *pairing) byName(n *node) (partner *node, sure bool) {
-	if partner = p.byPath[n.fullName()]; partner != nil {
+	partner = p.byPath[n.fullName()]
+	if partner != nil {
 		return partner, true
 	} else if n.name == container.HostName {
 		// The earlier program may have had no streams to take out.
-		if partner, sure = p.byName(n.parent); partner != nil && partner.format != container.Embedded {
+		partner, sure = p.byName(n.parent)
+		if partner != nil && partner.format != container.Embedded {
 			return partner, sure
 		}
 	}
@@ -112,7 +114,8 @@ func (p *pairing) byChunks(n *node) (best *node) {
 	votes := map[*node]int{}
 	for _, chunk := range n.chunks {
 		if at, ok := p.chunks[chunk.Sum]; ok {
-			if votes[at.node]++; votes[at.node] > votes[best] {
+			votes[at.node]++
+			if votes[at.node] > votes[best] {
 				best = at.node
 			}
 		}
@@ -202,7 +205,8 @@ func (f *forest) resemblances(nodes, candidates []*node) ([]*node, error) {
 		votes := map[*node]int{nil: leastVotes - 1}
 		for _, feature := range s.features {
 			for _, holder := range holders[feature] {
-				if votes[holder]++; votes[holder] > votes[best[i]] {
+				votes[holder]++
+				if votes[holder] > votes[best[i]] {
 					best[i] = holder
 				}
 			}
@@ -218,14 +222,16 @@ func sketch(data []byte) []uint64 {
 	bound, window := ^uint64(0), uint64(0)
 	trim := func() {
 		slices.Sort(least)
-		if least = slices.Compact(least); len(least) >= size {
+		least = slices.Compact(least)
+		if len(least) >= size {
 			least, bound = least[:size], least[size-1]
 		}
 	}
 	for _, b := range data {
 		window = window<<4 + (uint64(b)+1)*0x9e3779b97f4a7c15
 		if hash := window * 0xbf58476d1ce4e5b9; hash < bound {
-			if least = append(least, hash); len(least) == 4*size {
+			least = append(least, hash)
+			if len(least) == 4*size {
 				trim()
 			}
 		}

@@ -86,7 +86,8 @@ func (p *planCoder) fail(reason string) {
 
 // spend counts steps against the limit, and reports whether all is well.
 func (p *planCoder) spend(steps int) bool {
-	if p.steps += steps; p.steps > maxSteps {
+	p.steps += steps
+	if p.steps > maxSteps {
 		p.fail("has too many steps")
 	} else if p.coder.Overrun() {
 		p.fail("is cut short")
@@ -132,15 +133,18 @@ func (p *planCoder) parts(parent *node) {
 		for i := 0; i < unchanged && p.err == nil; i++ {
 			p.unchanged(parent, at+i, expected.next(i))
 		}
-		if at, expected = at+unchanged, expected.next(unchanged); at == end || p.err != nil {
+		at, expected = at+unchanged, expected.next(unchanged)
+		if at == end || p.err != nil {
 			break
 		}
 		p.cursor = expected
-		if p.node(parent.part(at)); p.cursor != nil {
+		p.node(parent.part(at))
+		if p.cursor != nil {
 			expected = p.cursor.next(1)
 		}
 	}
-	if p.cursor = outer; len(expected) > 2 {
+	p.cursor = outer
+	if len(expected) > 2 {
 		p.cursor = expected[:len(expected)-1]
 	}
 }
@@ -196,7 +200,8 @@ func (p *planCoder) node(n *node) {
 
 // guide codes the text of a base whose tokens a container's are coded against.
 func (p *planCoder) guide(n *node) {
-	if n.guide = p.name(n, n.guide, 2); n.guide == nil {
+	n.guide = p.name(n, n.guide, 2)
+	if n.guide == nil {
 		return
 	} else if n.guide.inTarget() {
 		p.fail("copies what it cannot")
@@ -217,7 +222,8 @@ func (p *planCoder) runs(n *node) {
 		const isFresh, isWhole, isLast, isRenamed = 1, 2, 4, 8
 		kind := bit(r.fresh, isFresh) | bit(r.count == 0, isWhole) | bit(i == len(n.runs)-1, isLast) | bit(i == 0 || r.from != previous.from, isRenamed)
 		kind = p.number(numberRunKind, n, kind, min(i, 1))
-		if r.fresh, more = kind&isFresh != 0, kind&isLast == 0; kind&isRenamed == 0 {
+		r.fresh, more = kind&isFresh != 0, kind&isLast == 0
+		if kind&isRenamed == 0 {
 			r.from = previous.from
 		} else if r.from = p.name(n, r.from, 1); r.from != nil && origin == nil && !r.from.inTarget() {
 			origin = pathOf(r.from)
@@ -264,7 +270,8 @@ func (p *planCoder) freshRun(n *node, index int) {
 	}
 	// 0 starts a unit, and 1 is the newest.
 	age := p.number(numberUnit, n, len(p.fresh)-r.unit, 0)
-	if r.unit = len(p.fresh) - age; r.unit < 0 {
+	r.unit = len(p.fresh) - age
+	if r.unit < 0 {
 		p.fail("names an unknown unit")
 		return
 	} else if age == 0 {
@@ -286,7 +293,8 @@ func (p *planCoder) name(n, other *node, purpose int) *node {
 			choice, best = 2+2*i, shared
 		}
 	}
-	if choice = p.number(numberExpected, n, choice, purpose); choice == 0 || choice > 2*len(likely) {
+	choice = p.number(numberExpected, n, choice, purpose)
+	if choice == 0 || choice > 2*len(likely) {
 		return nil
 	}
 	expected := likely[(choice-1)/2]
@@ -295,7 +303,8 @@ func (p *planCoder) name(n, other *node, purpose int) *node {
 	} else {
 		want = expected
 	}
-	if other = p.resolve(n, want); other == nil {
+	other = p.resolve(n, want)
+	if other == nil {
 		return nil
 	}
 	if n.parent.format.HasRecipe() && n.index != container.TextPart && n.index <= container.FramePart {
@@ -355,7 +364,8 @@ func (p *planCoder) resolve(n *node, at path) *node {
 			found = found.mentioned[index]
 		}
 		if found.depth > 1 && at[0] > 0 && !found.counted {
-			if found.counted = true; !p.spend(1) {
+			found.counted = true
+			if !p.spend(1) {
 				return nil
 			}
 		}

@@ -93,7 +93,8 @@ func (m *maker) plan(v *survey) error {
 // walk decides which nodes are copied and which assembled, and lists the rest.
 func (p *planner) walk(parent *node) {
 	for _, n := range parent.parts {
-		if n.same = p.twin(n); n.same != nil {
+		n.same = p.twin(n)
+		if n.same != nil {
 			n.method, n.parts = copied, nil
 			continue
 		}
@@ -293,7 +294,8 @@ func (p *planner) splice(n, partner *node) {
 			for i < len(n.chunks) && at.index+i-start < limit && at.node.chunks[at.index+i-start] == n.chunks[i] {
 				i++
 			}
-			if n.runs = append(n.runs, run{from: at.node, first: at.index, count: i - start}); at.node == partner {
+			n.runs = append(n.runs, run{from: at.node, first: at.index, count: i - start})
+			if at.node == partner {
 				next = at.index + i - start
 			}
 			continue

@@ -172,7 +172,8 @@ func (m *maker) recode(v *survey, memory *Budget, losers map[digest.Sum]bool) (d
 			all, texts = append(all, &recoding{node: n, plain: v.missing(n.chunks), fresh: 100 * missing / max(size, 1)}), append(texts, n.parts[container.TextPart])
 		}
 	}
-	if collect(m.roots[0]); len(all) == 0 {
+	collect(m.roots[0])
+	if len(all) == 0 {
 		return nil, nil
 	}
 	if err := m.newPairing(v).chooseGuides(texts); err != nil {

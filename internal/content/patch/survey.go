@@ -92,7 +92,8 @@ func (m *maker) survey() (*survey, error) {
 		targets, bases = nil, nil
 		for _, n := range changed {
 			// A part takes a step of the plan; its run and the nodes that it names take more.
-			if parts += len(n.parts); parts > maxSteps/5 {
+			parts += len(n.parts)
+			if parts > maxSteps/5 {
 				parts -= len(n.parts)
 				n.parts, n.format = nil, container.None
 			}
@@ -115,7 +116,8 @@ func (m *maker) differences(v *survey, targets, bases []*node) (changed, vanishe
 		if v.wanted[n.identity] != nil || v.holdsAbove(n) {
 			continue
 		}
-		if v.wanted[n.identity] = n; v.held[n.identity] != nil {
+		v.wanted[n.identity] = n
+		if v.held[n.identity] != nil {
 			continue
 		}
 		anyNew = true

@@ -43,7 +43,8 @@ func (f *forest) layOut(runs []freshRun) (*unit, error) {
 			u.hints = append(u.hints, match.Hint{At: u.targetSize, From: placed[source] + r.lead()})
 		}
 		u.Targets = append(u.Targets, int(size))
-		if u.targetSize += int(size); int64(u.size()) > most {
+		u.targetSize += int(size)
+		if int64(u.size()) > most {
 			return nil, errLargeUnit
 		}
 	}

@@ -46,7 +46,8 @@ func (d *download) Read(p []byte) (int, error) {
 			return 0, err
 		}
 		// The pauses double, and together take about as long as a registry may be silent.
-		if d.failures++; d.failures > mostFailures || !wait.For(d.ctx, patience>>(mostFailures+1-d.failures)) {
+		d.failures++
+		if d.failures > mostFailures || !wait.For(d.ctx, patience>>(mostFailures+1-d.failures)) {
 			return 0, fmt.Errorf("the download broke off after %d of %d bytes: %w", d.offset, d.wanted.Size, err)
 		}
 	}

@@ -97,7 +97,8 @@ type walk struct {
 }
 
 func (w *walk) visit(ctx context.Context, entry oci.Descriptor) error {
-	if w.visited++; w.visited > mostManifests {
+	w.visited++
+	if w.visited > mostManifests {
 		return fmt.Errorf("%w: it lists more than %d manifests", release.ErrInvalid, mostManifests)
 	}
 	data, err := w.document(ctx, "manifests", entry)

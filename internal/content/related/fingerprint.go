@@ -160,7 +160,8 @@ func (r *chunkReader) Read(p []byte) (int, error) {
 			return 0, io.EOF
 		}
 		r.buf, r.err = r.source.Append(r.buf[:0], r.chunks[0])
-		if r.err = errors.Join(r.err, r.ctx.Err()); r.err != nil {
+		r.err = errors.Join(r.err, r.ctx.Err())
+		if r.err != nil {
 			return 0, r.err
 		}
 		r.rest, r.chunks = r.buf, r.chunks[1:]
@@ -187,7 +188,8 @@ func (s *scanner) Write(data []byte) (int, error) {
 	hash := s.hash
 	for _, b := range data {
 		// Each byte has left the hash after 32 more. A run of one byte gives one fingerprint at most.
-		if hash = hash<<2 + gear[b]; hash < math.MaxUint64/spacing && (s.found == nil || hash != s.found[len(s.found)-1]) {
+		hash = hash<<2 + gear[b]
+		if hash < math.MaxUint64/spacing && (s.found == nil || hash != s.found[len(s.found)-1]) {
 			s.found = append(s.found, hash)
 		}
 	}

@@ -33,7 +33,8 @@ func checkoutUmask(dir string) (umask uint32, found bool) {
 		dir, err = filepath.EvalSymlinks(dir)
 	}
 	for below := ""; err == nil && dir != below; below, dir = dir, filepath.Dir(dir) {
-		if umask, found = umaskAtTop(dir); found {
+		umask, found = umaskAtTop(dir)
+		if found {
 			break
 		}
 	}
@@ -163,7 +164,8 @@ func (m *Manifest) DiffersOnlyByCheckout(id digest.Sum) bool {
 	}
 	umask, usual := umaskOf(entries), make([]uint32, len(entries))
 	for i, entry := range entries {
-		if usual[i] = remasked(uninherited(entry.Kind, entry.Mode), umask, usualUmask); len(entries) < len(m.entries) { // it was shipped with its checkout
+		usual[i] = remasked(uninherited(entry.Kind, entry.Mode), umask, usualUmask)
+		if len(entries) < len(m.entries) { // it was shipped with its checkout
 			usual[i] = usualMode(entry.Kind, entry.Mode, umask)
 		}
 	}

@@ -83,7 +83,8 @@ func Cut(data []byte) int {
 	if n >= 0 {
 		return MinChunk + n
 	}
-	if n, _ = roll(data[normal:end], hash, easyCut); n >= 0 {
+	n, _ = roll(data[normal:end], hash, easyCut)
+	if n >= 0 {
 		return normal + n
 	}
 	return end
@@ -93,7 +94,8 @@ func Cut(data []byte) int {
 func roll(data []byte, hash, below uint64) (int, uint64) {
 	table := &gear
 	for i, b := range data {
-		if hash = hash<<1 + table[b]; hash < below {
+		hash = hash<<1 + table[b]
+		if hash < below {
 			return i + 1, hash
 		}
 	}

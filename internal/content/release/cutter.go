@@ -96,7 +96,8 @@ func (c *cutter) cut(ctx context.Context, file *node, reader io.Reader, at origi
 			c.slab = next
 		}
 		n, err := fill(reader, c.slab.data[c.used+len(carried):])
-		if ended = errors.Is(err, io.EOF); err != nil && !ended {
+		ended = errors.Is(err, io.EOF)
+		if err != nil && !ended {
 			return err
 		}
 		data := c.slab.data[c.used:][:len(carried)+n]

@@ -72,7 +72,8 @@ func Decode(data []byte) (*Manifest, error) {
 			entry.Chunks[j].Size = uint32(in.Count(MaxChunk))
 			copy(entry.Chunks[j].Sum[:], in.Take(len(digest.Sum{})))
 		}
-		if names += len(entry.Path); in.Failed() || names > MaxManifest || len(entry.Path) > MaxPath {
+		names += len(entry.Path)
+		if in.Failed() || names > MaxManifest || len(entry.Path) > MaxPath {
 			return nil, errMalformed
 		}
 		previous = entry.Path

@@ -144,7 +144,8 @@ func (m *Manifest) check() error {
 			}
 			checked = dir
 		}
-		if m.size += entry.Size(); m.size > MaxSize {
+		m.size += entry.Size()
+		if m.size > MaxSize {
 			return errTooLarge
 		}
 	}

@@ -107,7 +107,8 @@ func cleanPath(name string) (string, error) {
 	if strings.HasPrefix(name, "/") || strings.Contains("/"+name+"/", "/../") {
 		return "", invalid("the path %q escapes the release", name)
 	}
-	if name = path.Clean(name); name == "." {
+	name = path.Clean(name)
+	if name == "." {
 		return name, nil
 	}
 	return name, checkPath(name)

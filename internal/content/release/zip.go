@@ -83,7 +83,8 @@ func zipNameAndMode(entry *zip.File) (string, fs.FileMode, error) {
 	case !unix && unicodePath(entry) == "" && entry.Flags&isUTF8 == 0 && strings.ContainsFunc(name, func(r rune) bool { return r >= utf8.RuneSelf }):
 		return "", 0, invalid("the name %q may be in a Windows code page, and the zip does not say which; zip it with UTF-8 names, or make a tar", name)
 	}
-	if name = strings.ReplaceAll(name, `\`, "/"); strings.HasSuffix(name, "/") {
+	name = strings.ReplaceAll(name, `\`, "/")
+	if strings.HasSuffix(name, "/") {
 		return name, fs.ModeDir | 0o755, nil
 	}
 	return name, entry.Mode().Type() | 0o755, nil

@@ -44,7 +44,8 @@ func (s *Store) Hold(ids ...digest.Sum) (letGo func()) {
 		s.catalog.Lock()
 		defer s.catalog.Unlock()
 		for _, id := range ids {
-			if s.holds[id] += n; s.holds[id] == 0 {
+			s.holds[id] += n
+			if s.holds[id] == 0 {
 				delete(s.holds, id)
 			}
 			if n < 0 && s.releases[id] != nil {
@@ -222,7 +223,8 @@ func (s *Store) Scrub(ctx context.Context, rate int) {
 	for share := range byte(16) {
 		for _, chunk := range s.chunksWhere(func(sum digest.Sum, _ place) bool { return sum[0]%16 == share }) {
 			_, _ = s.Append(buf, chunk)
-			if unpaid += int(chunk.Size) + files.Block; unpaid < stride {
+			unpaid += int(chunk.Size) + files.Block
+			if unpaid < stride {
 				continue
 			}
 			if !wait.For(ctx, time.Duration(unpaid)*time.Second/time.Duration(rate)) {

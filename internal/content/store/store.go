@@ -257,7 +257,8 @@ func (s *Store) setFlaw(chunk release.Chunk, read place, found flaw) {
 	}
 	s.mu.Lock()
 	at, same := s.chunks[chunk.Sum], s.holdsLocked(read.pack, record{chunk, read.offset})
-	if at.flaw = found; same {
+	at.flaw = found
+	if same {
 		s.chunks[chunk.Sum] = at
 	}
 	s.mu.Unlock()

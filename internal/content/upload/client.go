@@ -136,7 +136,8 @@ func (c Client) sendChunks(ctx context.Context, m *release.Manifest, source rele
 // firstBatch is as many positions as fit in a size, and at least one.
 func firstBatch(m *release.Manifest, positions []uint32, size int64) []uint32 {
 	for i, position := range positions {
-		if size -= int64(m.Chunks()[position].Size) + positionSize; size < 0 {
+		size -= int64(m.Chunks()[position].Size) + positionSize
+		if size < 0 {
 			return positions[:max(i, 1)]
 		}
 	}

@@ -114,7 +114,8 @@ func (s *Server) serveMissing(w http.ResponseWriter, r *http.Request, begin bool
 		s.begin(m)
 	}
 	missing := s.store.Missing(m)
-	if s.noteLacked(m, missing); IsWhole(r) {
+	s.noteLacked(m, missing)
+	if IsWhole(r) {
 		missing = make([]uint32, len(m.Chunks()))
 		for position := range missing {
 			missing[position] = uint32(position)
@@ -227,7 +228,8 @@ func (s *Server) finish(upload *session, _ io.Reader) error {
 	if err := s.commit(upload.manifest); err != nil {
 		return err
 	}
-	if s.end(upload); s.Stored != nil {
+	s.end(upload)
+	if s.Stored != nil {
 		s.Stored(upload.manifest, upload.lacked)
 	}
 	return nil

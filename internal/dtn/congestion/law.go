@@ -219,7 +219,8 @@ func (w *Window) collapse(s stretch) {
 		w.rate.peak = through
 	}
 	w.rate.usual = min(w.rate.usual, w.rate.peak)
-	if w.ease(); s.loss() > 1-heavyLoss/2 {
+	w.ease()
+	if s.loss() > 1-heavyLoss/2 {
 		w.gain = 1 // more likely a break than a rate
 	}
 	w.nextRound(true)

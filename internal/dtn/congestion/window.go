@@ -124,7 +124,8 @@ func (w *Window) Pace() float64 {
 // Yield says whether what is now being sent gives way to other flows.
 func (w *Window) Yield(yields bool) {
 	was := w.yields
-	if w.yields = yields; was && !yields {
+	w.yields = yields
+	if was && !yields {
 		w.sprint() // as a new TCP flow would
 	}
 }

@@ -86,7 +86,8 @@ type Budget struct {
 
 // Period numbers the month or day of t. Every day's number is above every month's.
 func (b Budget) Period(t time.Time) int64 {
-	if t = later(t, Dawn).UTC(); b.Daily {
+	t = later(t, Dawn).UTC()
+	if b.Daily {
 		return firstDay + int64(t.Sub(Dawn)/day)
 	}
 	return int64(t.Year()-Dawn.Year())*12 + int64(t.Month()-time.January)
@@ -188,7 +189,8 @@ const guessedRate, guessedDelay = 125_000, 300 * time.Millisecond
 // WithBearers is the plan as nodes route by it: the two ends of a bearer are always in
 // contact. Its Schedule and its encoding stay those of p.
 func (p *Plan) WithBearers(bearers []Bearer) *Plan {
-	if p = p.Planned(); len(bearers) == 0 {
+	p = p.Planned()
+	if len(bearers) == 0 {
 		return p
 	}
 	with := &Plan{
@@ -200,7 +202,8 @@ func (p *Plan) WithBearers(bearers []Bearer) *Plan {
 	for _, b := range bearers {
 		with.nodes = append(with.nodes, b.Site, b.Hub)
 		for _, l := range []Link{{b.Site, b.Hub}, {b.Hub, b.Site}} {
-			if with.bearers[l] = append(with.bearers[l], b); len(with.bearers[l]) > 1 {
+			with.bearers[l] = append(with.bearers[l], b)
+			if len(with.bearers[l]) > 1 {
 				continue
 			}
 			guess := Always(l.From, l.To, cmp.Or(b.Limit, guessedRate), guessedDelay)

@@ -18,7 +18,8 @@ func (p *Plan) WithBygone(old *Plan, links []Link, now time.Time) (*Plan, error)
 	for _, l := range links {
 		last := old.byLink[l][len(old.byLink[l])-1]
 		if !old.isBygone(l, now) && (last.End.After(now) || !old.Metered(l.From, l.To)) {
-			if last.Start, last.End = bygoneBefore(now); old.Metered(l.From, l.To) {
+			last.Start, last.End = bygoneBefore(now)
+			if old.Metered(l.From, l.To) {
 				last.Start = last.Start.Add(-time.Minute) // its mark is the operator's, and must outlast a merge
 			}
 		}

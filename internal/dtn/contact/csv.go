@@ -49,7 +49,8 @@ func findTable(text []byte) (t table, found bool, err error) {
 	for t.body = text; t.line < mostTitleLines && len(t.body) > 0; {
 		var line []byte
 		line, t.body, _ = bytes.Cut(t.body, []byte("\n"))
-		if t.line++; len(line) > 4096 {
+		t.line++
+		if len(line) > 4096 {
 			continue
 		}
 		for _, t.comma = range ",;\t" {
@@ -61,7 +62,8 @@ func findTable(text []byte) (t table, found bool, err error) {
 			t.places = nil
 			for column, name := range columnNames {
 				place := slices.Index(cells, name)
-				if t.places = append(t.places, place); place < 0 && column != meteredColumn {
+				t.places = append(t.places, place)
+				if place < 0 && column != meteredColumn {
 					missing = append(missing, name)
 				} else if slices.Contains(cells[place+1:], name) {
 					err = fmt.Errorf("two columns are named %q", name)
@@ -92,7 +94,8 @@ func (t table) read(epoch *origin, sites map[string]Node) (contacts []located, m
 	// The reader would take such a row for a comment, and its contact would be missing without a word.
 	line := t.line
 	for text := range bytes.Lines(t.body) {
-		if line++; text[0] == '#' && errorCell.Match(text) {
+		line++
+		if text[0] == '#' && errorCell.Match(text) {
 			return nil, nil, &ParseError{Line: line, Cause: fmt.Errorf("the first cell is a spreadsheet's error, %s", errorCell.FindSubmatch(text)[1])}
 		}
 	}

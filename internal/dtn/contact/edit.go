@@ -50,7 +50,8 @@ func (p *Plan) Only(links []Link) *Plan {
 	}
 	s := Schedule{Period: p.schedule.Period, Contacts: make([]Contact, 0, count)}
 	for _, l := range links {
-		if s.Contacts = append(s.Contacts, p.byLink[l]...); p.Metered(l.From, l.To) {
+		s.Contacts = append(s.Contacts, p.byLink[l]...)
+		if p.Metered(l.From, l.To) {
 			s.Metered = append(s.Metered, l)
 		}
 	}
@@ -74,7 +75,8 @@ func (p *Plan) sum(l Link) digest.Sum {
 		var data []byte
 		for l, contacts := range p.byLink {
 			data = binary.AppendUvarint(binary.AppendUvarint(data[:0], uint64(l.From)), uint64(l.To))
-			if data = append(data, 0); p.Metered(l.From, l.To) {
+			data = append(data, 0)
+			if p.Metered(l.From, l.To) {
 				data[len(data)-1] = 1
 			}
 			for _, c := range contacts {
@@ -157,7 +159,8 @@ func (p *Plan) In(gaps []Gap) *Plan {
 	s := Schedule{Period: p.schedule.Period}
 	for _, g := range gaps {
 		from, until := g.within(p.byLink[g.Link()])
-		if s.Contacts = append(s.Contacts, p.byLink[g.Link()][from:until]...); p.Metered(g.From, g.To) {
+		s.Contacts = append(s.Contacts, p.byLink[g.Link()][from:until]...)
+		if p.Metered(g.From, g.To) {
 			s.Metered = append(s.Metered, g.Link())
 		}
 	}

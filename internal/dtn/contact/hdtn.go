@@ -105,7 +105,8 @@ func flattenOverlapping(contacts []located, end time.Time) (flat []located) {
 			heap.Pop(&open)
 		}
 		c := open[0]
-		if c.Start = t; len(contacts) > 0 && contacts[0].Start.Before(c.End) {
+		c.Start = t
+		if len(contacts) > 0 && contacts[0].Start.Before(c.End) {
 			c.End = contacts[0].Start
 		}
 		if last := len(flat) - 1; last >= 0 && flat[last].Rate == c.Rate && flat[last].Delay == c.Delay {

@@ -95,7 +95,8 @@ func (r *ionReader) delay(c Contact) (time.Duration, bool) {
 
 func (r *ionReader) command(line string) error {
 	marked := false
-	if line = strings.ToLower(line); strings.Contains(line, "#") {
+	line = strings.ToLower(line)
+	if strings.Contains(line, "#") {
 		line, marked = strings.CutPrefix(strings.Join(strings.Fields(line), " "), meteredMark+" ")
 		if mark := strings.Fields(line); len(mark) >= 3 && mark[0] == "##" && (mark[1] == "begin" || mark[1] == "end") {
 			r.foreign = mark[1] == "begin" && mark[2] != "ionadmin" && strings.HasSuffix(mark[2], "admin")

@@ -45,7 +45,8 @@ func (r Routes) find(node Node) (arrival, int) {
 }
 
 func (r *Routes) add(a arrival) {
-	if r.reached = append(r.reached, a); r.places == nil && len(r.reached) > 4*fewNodes {
+	r.reached = append(r.reached, a)
+	if r.places == nil && len(r.reached) > 4*fewNodes {
 		r.places = map[Node]int{}
 		for place, one := range r.reached {
 			r.places[one.node] = place

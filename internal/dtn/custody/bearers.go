@@ -214,7 +214,8 @@ func (n *Node) reviewFreeWays() {
 		if len(cluster.Jobs) == 0 {
 			continue
 		}
-		if n.freeWays.Within(freeWaysGap); n.peers[cluster.Node].freeFor != n.fleet.FreeFor(cluster, n.links.Now()) {
+		n.freeWays.Within(freeWaysGap)
+		if n.peers[cluster.Node].freeFor != n.fleet.FreeFor(cluster, n.links.Now()) {
 			n.postShipment(cluster, false)
 			n.replanNow(cluster)
 		}
@@ -224,7 +225,8 @@ func (n *Node) reviewFreeWays() {
 // freeFor is the FreeFor of a cluster's next shipment.
 func (n *Node) freeFor(cluster *fleet.Site) contact.Carries {
 	peer := n.peers[cluster.Node]
-	if peer.freeFor = contact.CarriesUnsaid; n.fleet.Self == n.fleet.Ground && len(cluster.Jobs) > 0 && n.fleet.HasPaidWays() {
+	peer.freeFor = contact.CarriesUnsaid
+	if n.fleet.Self == n.fleet.Ground && len(cluster.Jobs) > 0 && n.fleet.HasPaidWays() {
 		peer.freeFor = n.fleet.FreeFor(cluster, n.links.Now())
 		n.freeWays.Within(freeWaysGap)
 	}
@@ -333,7 +335,8 @@ func (n *Node) anyWork(peer *peer, p *pieces.Patch, rivals func() []fleet.Work, 
 				continue
 			}
 			w := n.fleet.WorkOf(j, j.Priority, peer.Site, n.links.Now())
-			if w.Rivals = rivals; test(w.Less(j, peer.Site, peer.channel.Runs())) {
+			w.Rivals = rivals
+			if test(w.Less(j, peer.Site, peer.channel.Runs())) {
 				return true
 			}
 		}
@@ -349,7 +352,8 @@ func (s *siblings) shareWays(ways map[contact.Node][]link.Way) {
 
 func (s *siblings) takeWays(ways map[contact.Node][]link.Way, hearsay bool) {
 	for _, to := range slices.Sorted(maps.Keys(ways)) {
-		if s.node.links.Recall(to, ways[to]); !s.node.active() && !hearsay {
+		s.node.links.Recall(to, ways[to])
+		if !s.node.active() && !hearsay {
 			s.node.setWays(to, ways[to])
 		}
 	}

@@ -206,7 +206,8 @@ func (n *Node) bookApart(r *fleet.Region) {
 	var made schedule.Round
 	state.working = true
 	n.loop.Go(func() { made = book() }, func() {
-		if state.working = false; n.regions[r] != state {
+		state.working = false
+		if n.regions[r] != state {
 			return // the fleet has changed, and the region with it
 		}
 		for s, start := range contacts {
@@ -219,7 +220,8 @@ func (n *Node) bookApart(r *fleet.Region) {
 		}
 		for _, s := range r.Peers {
 			// Whatever became due meanwhile has waited for this.
-			if n.peers[s.Node].lane(r).meanwhile = nil; s.Open {
+			n.peers[s.Node].lane(r).meanwhile = nil
+			if s.Open {
 				n.links.Wake(s.Node)
 			}
 		}
@@ -253,7 +255,8 @@ func (n *Node) setQueue(peer *peer, r *fleet.Region, q schedule.Queue, changes u
 	if deferred, count, wait := peer.channel.Deferred(); wait > 0 {
 		q, lane.life = q.Without(deferred, count), min(lane.life, wait)
 	}
-	if lane.sent, lane.meanwhile = lane.meanwhile, nil; lane.sent == nil && len(peer.Regions) > 1 {
+	lane.sent, lane.meanwhile = lane.meanwhile, nil
+	if lane.sent == nil && len(peer.Regions) > 1 {
 		lane.sent = map[*pieces.Patch]span.Set{}
 	}
 	peer.Parcels, q.Parcels = schedule.Merge(peer.Parcels, r, q.Parcels), nil

@@ -44,7 +44,8 @@ func (n *Node) Reader(named message.Patch) func(index int) ([]byte, bool) {
 // them, for others.
 func (n *Node) SetBuilt(id digest.Sum, built bool) {
 	if p := n.hold.Find(id.Short()); n.fleet.Self.Role == message.Cluster && p != nil && p.Built != built {
-		if p.Built = built; built {
+		p.Built = built
+		if built {
 			n.hold.Discard(p, p.Held)
 		}
 		n.postInventory(built)

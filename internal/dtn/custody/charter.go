@@ -60,7 +60,8 @@ func (n *Node) decode(charter message.Charter) chartered {
 	plan, err := n.config.DecodePlan(charter.Plan)
 	if err != nil {
 		n.loop.Log().Error("the charter's contact plan is unreadable; keeping the last one", "error", err)
-		if plan = n.given.plan; plan == nil {
+		plan = n.given.plan
+		if plan == nil {
 			plan = new(contact.Plan)
 		}
 	}

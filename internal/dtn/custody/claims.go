@@ -55,7 +55,8 @@ func (n *Node) shortOfRoom() bool {
 // good. A shipment travels ahead of its pieces, so one that has not come by now lists none.
 func (n *Node) releaseUnlisted() {
 	known, now := n.unlisted, n.loop.Elapsed()
-	if n.unlisted = nil; !n.shortOfRoom() {
+	n.unlisted = nil
+	if !n.shortOfRoom() {
 		return
 	}
 	n.unlisted = map[claimKey]time.Duration{}

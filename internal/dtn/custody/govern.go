@@ -85,7 +85,8 @@ func (n *Node) Govern(charter message.Charter) {
 // index works out the shares of the wanted charter, and then adopts it.
 func (n *Node) index() {
 	g := &n.governor
-	if g.stale = g.indexing; g.indexing {
+	g.stale = g.indexing
+	if g.indexing {
 		return
 	}
 	charter, known, backup, history := g.wanted, g.adopted.Plan, g.backup, n.fleet.Shares
@@ -104,7 +105,8 @@ func (n *Node) index() {
 		}
 	}
 	done := func() {
-		if g.indexing = false; err != nil {
+		g.indexing = false
+		if err != nil {
 			n.loop.Log().Error("the charter's contact plan is unreadable; keeping the last one", "error", err)
 		} else {
 			g.adopted, g.backup, n.fleet.Shares = charter, backup, history
@@ -115,7 +117,8 @@ func (n *Node) index() {
 			n.index()
 		}
 	}
-	if g.indexing = true; n.loaded && len(charter.Plan)+memberBytes*len(charter.Members) > smallCharter {
+	g.indexing = true
+	if n.loaded && len(charter.Plan)+memberBytes*len(charter.Members) > smallCharter {
 		n.loop.Go(work, done)
 		return
 	}
@@ -128,7 +131,8 @@ func (n *Node) postShares() {
 	if n.fleet.Self == n.fleet.Ground && n.active() {
 		n.governor.due = n.fleet.Clusters
 		n.serveUnsliced()
-		if n.postDue(); n.governor.adopted.Version > 1 {
+		n.postDue()
+		if n.governor.adopted.Version > 1 {
 			n.governor.review.Within(fleet.RefreshGap)
 		}
 	}
@@ -140,7 +144,8 @@ func (n *Node) postDue() {
 	for _, site := range g.due[:turn] {
 		n.postSlices(site)
 	}
-	if g.due = g.due[turn:]; len(g.due) > 0 {
+	g.due = g.due[turn:]
+	if len(g.due) > 0 {
 		g.alarm.Spare()
 	}
 }
@@ -279,7 +284,8 @@ func (n *Node) takeCopy(notice message.Notice) error {
 	}
 	n.governor.answered[notice.Slot.From], n.governor.unchecked[notice.Slot.From] = true, answer.Revocations
 	n.checkRevocations()
-	if n.noteWitness(notice.Slot.From, answer.Asked); answer.Version <= n.governor.wanted.PlanAsOf() {
+	n.noteWitness(notice.Slot.From, answer.Asked)
+	if answer.Version <= n.governor.wanted.PlanAsOf() {
 		return nil
 	}
 	given := share.Copy{Site: notice.Slot.From, Version: answer.Version}

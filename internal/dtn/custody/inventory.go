@@ -49,7 +49,8 @@ func encodeInventory(s fleet.Inventory) []byte {
 func (n *Node) takeInventory() fleet.Inventory {
 	s := fleet.Inventory{Incarnation: n.endpoint.Incarnation, At: n.links.Now().UnixMilli(), Charter: n.stored.version, Shipment: n.fleet.Self.Shipped, Signals: n.routedSignals()}
 	s.Share = n.stored.holds
-	if s.Weather = n.foulWeather(); n.fleet.Self.Role == message.Relay {
+	s.Weather = n.foulWeather()
+	if n.fleet.Self.Role == message.Relay {
 		s.Strangers = n.fleet.Strangers()
 		s.Parked, s.Ways = n.fleet.ListParked(), n.toldWays()
 		s.Custody, s.Cached = n.hold.Pinned, n.hold.Used-n.hold.Pinned+n.hold.PartSpace()
@@ -121,7 +122,8 @@ func (n *Node) believe(from *peer, s *fleet.Inventory) {
 			n.loop.Log().Warn("dropped a signal", "from", from.Name, "error", err)
 		}
 	}
-	if from.channel.Settle(taken); died {
+	from.channel.Settle(taken)
+	if died {
 		from.channel.Restarted(taken)
 	}
 	n.links.SetWeather(from.Node, s.Weather[n.fleet.Self.Node])

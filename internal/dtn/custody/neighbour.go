@@ -45,7 +45,8 @@ func (n *Node) newPeer(s *fleet.Site) *peer {
 	p := &peer{Site: s, lanes: map[*fleet.Region]*lane{}, channel: transfer.NewChannel(&n.endpoint, s)}
 	p.closing = loop.NewAlarm(n.loop, func() {
 		left := p.Contact.End.Sub(n.links.Now())
-		if p.AtEdge = left < 2*transfer.ClosingTime; !p.AtEdge {
+		p.AtEdge = left < 2*transfer.ClosingTime
+		if !p.AtEdge {
 			p.closing.Within(min(left-transfer.ClosingTime, fleet.RefreshGap))
 			n.flood.RepeatCharter(p.Site, 0) // a link that is always open has no next contact to wait for
 		}
@@ -110,7 +111,8 @@ type linkUser struct{ *Node }
 
 func (u linkUser) Opened(node contact.Node, c contact.Contact) {
 	peer := u.peers[node]
-	if u.opened[node] = c; peer == nil {
+	u.opened[node] = c
+	if peer == nil {
 		return
 	}
 	if u.fleet.Meet(peer.Site) {
@@ -127,7 +129,8 @@ func (u linkUser) Revised(node contact.Node, c contact.Contact) {
 	if peer := u.peers[node]; peer != nil && peer.Open {
 		peer.noting.Within(waysGap)
 		moved := !c.End.Equal(peer.Contact.End)
-		if peer.Contact = c; moved {
+		peer.Contact = c
+		if moved {
 			u.awaitClosing(peer)
 		}
 		u.changed(peer.Site)
@@ -198,7 +201,8 @@ func (u linkUser) Again(node contact.Node, tag uint64) (link.Outgoing, bool) {
 func (u linkUser) Sent(node contact.Node, tag uint64, arrives time.Time) {
 	if peer := u.peers[node]; peer != nil {
 		if f := peer.channel.Flight(tag); f != nil {
-			if peer.channel.Sent(f, arrives); f.Patch != nil {
+			peer.channel.Sent(f, arrives)
+			if f.Patch != nil {
 				u.siblings.shareFlight(peer.Site, &f.Sending)
 				if u.config.ObserveSent != nil {
 					u.config.ObserveSent(node, f.Patch.ID, f.Index, arrives)

@@ -144,7 +144,8 @@ func New(config Config) *Node {
 		Changed: n.changed, Routed: func() { n.postInventory(true) },
 	}
 	n.loadRevocations()
-	if n.loadCharter(); n.fleet.Self == n.fleet.Ground {
+	n.loadCharter()
+	if n.fleet.Self == n.fleet.Ground {
 		n.startGovernor()
 	}
 	n.hold = pieces.Open(pieces.Config{Role: n.fleet.Self.Role, Loop: n.loop, KV: config.KV, Blobs: config.Blobs, Source: config.Patches}, holder{n})

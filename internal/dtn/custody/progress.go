@@ -50,7 +50,8 @@ func (n *Node) Progress(to contact.Node, named message.Patch) Progress {
 	for _, relay := range cluster.Region.Relays {
 		doubted = doubted.Or(n.peers[relay.Node].channel.Doubted()[short])
 		if held := relay.Has[short].Or(n.peers[relay.Node].channel.PiecesUnderWay()[short]); len(held) > 0 {
-			if unsent = unsent.Minus(held); len(waiting) > 0 && !n.canOvertake(relay, cluster, cluster.Asked[short]) {
+			unsent = unsent.Minus(held)
+			if len(waiting) > 0 && !n.canOvertake(relay, cluster, cluster.Asked[short]) {
 				waiting = waiting.Minus(held)
 			}
 		}
@@ -99,7 +100,8 @@ func (n *Node) crowdedArrival(cluster *peer) time.Time {
 	room := int64(crowdedShare * float64(last.Volume(last.Start)))
 	for _, j := range cluster.Jobs {
 		for _, p := range j.Patches {
-			if room -= pieces.Bytes(p.Size, n.fleet.Lacks(cluster.Site, p)); room < 0 {
+			room -= pieces.Bytes(p.Size, n.fleet.Lacks(cluster.Site, p))
+			if room < 0 {
 				cluster.crowding.arrives, _ = routes.Arrival(cluster.Node)
 				return cluster.crowding.arrives
 			}

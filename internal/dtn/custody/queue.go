@@ -42,14 +42,17 @@ func (n *Node) nextPiece(peer *peer, worst link.Class, offer *link.Offer) *trans
 			continue
 		}
 		f := &transfer.Flight{Sending: fleet.Sending{Patch: next.Patch, Index: next.Lo, Class: next.Class}, Precedence: next.Precedence}
-		if next.Lo++; next.Lo == next.Hi {
-			if peer.Parcels = peer.Parcels[1:]; len(peer.Parcels) == 0 {
+		next.Lo++
+		if next.Lo == next.Hi {
+			peer.Parcels = peer.Parcels[1:]
+			if len(peer.Parcels) == 0 {
 				// The contact may hold more than was booked.
 				n.changed(peer.Site)
 			}
 		}
 		if len(f.Patch.Wanted) > 0 && f.Patch.Held.Has(f.Index) && !lane.sent[f.Patch].Has(f.Index) && (next.Doubted || !peer.Has[f.Patch.Short].Has(f.Index)) {
-			if f.Bound = n.boundFor(peer, f); f.Class != link.Spare {
+			f.Bound = n.boundFor(peer, f)
+			if f.Class != link.Spare {
 				n.state(region).usage.Charge(&f.Sending, n.loop.Elapsed())
 			}
 			peer.noteSent(f, lane)

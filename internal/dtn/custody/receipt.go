@@ -92,7 +92,8 @@ func (n *Node) takeFromLink(r *receipt) {
 		n.loop.Log().Warn("dropped a bundle", "from", r.from.Name, "error", err)
 		return
 	}
-	if arrived.From = r.from.Node; n.config.Observe != nil {
+	arrived.From = r.from.Node
+	if n.config.Observe != nil {
 		n.config.Observe(arrived)
 	}
 }
@@ -124,7 +125,8 @@ func (n *Node) take(r *receipt) (_ Arrived, err error) {
 	index := int(r.piece.Index)
 	arrived := Arrived{Patch: r.id, Index: index, Bytes: message.PieceLen(p.Size, index), Spare: block.Class == link.Spare}
 	arrived.Again, err = n.hold.Keep(&pieces.Arrival{Patch: p, Index: index, Bound: block.Bound, Done: r.done}, r.encoded, block.Priority())
-	if arrived.Refused = err != nil; arrived.Refused && n.receipts.refused != nil {
+	arrived.Refused = err != nil
+	if arrived.Refused && n.receipts.refused != nil {
 		n.receipts.refused(err)
 	}
 	n.hold.Tidy(p)

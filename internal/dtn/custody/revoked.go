@@ -80,7 +80,8 @@ func (n *Node) checkRevocations() {
 			}
 			return proven
 		})
-		if n.governor.unchecked[site] = returned; len(returned) == 0 {
+		n.governor.unchecked[site] = returned
+		if len(returned) == 0 {
 			delete(n.governor.unchecked, site)
 		}
 	}

@@ -29,7 +29,8 @@ func (n *Node) noteSurvey(to contact.Node) {
 	}
 	surveys := map[contact.Node]contact.Survey{}
 	maps.Copy(surveys, self.Surveys)
-	if surveys[to] = survey; !strays {
+	surveys[to] = survey
+	if !strays {
 		delete(surveys, to)
 	}
 	self.Surveys = surveys

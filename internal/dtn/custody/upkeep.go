@@ -24,7 +24,8 @@ func (n *Node) OnStatus(f func()) { n.onStatus = f }
 // Reserve sets aside some of a relay's storage for its program, and reports
 // whether the pieces have made way. Custody is never given up for it.
 func (n *Node) Reserve(space int64) bool {
-	if space = n.reservation(space); space != n.fleet.Self.Reserved {
+	space = n.reservation(space)
+	if space != n.fleet.Self.Reserved {
 		n.fleet.Self.Reserved = space
 		n.postInventory(true)
 	}

@@ -102,7 +102,8 @@ func (w Work) refusedAt(b contact.Bearer, way link.Way, period, used int64) Refu
 
 // Count is a bearer's present period, and its bytes in that so far.
 func Count(b contact.Bearer, way link.Way, now time.Time) (period, used int64) {
-	if period = b.Budget.Period(now); way.Period < period || way.Period > period+1 {
+	period = b.Budget.Period(now)
+	if way.Period < period || way.Period > period+1 {
 		return period, 0
 	}
 	return way.Period, way.Used

@@ -239,7 +239,8 @@ func (f *Fleet) SilentFrom(relay *Site, started time.Time) time.Time {
 func (f *Fleet) MissesTwo(s *Site, since time.Time) time.Time {
 	for range 2 {
 		heard, ok := f.Arrival(s.Node, f.Self.Node, since.Add(2*RefreshGap))
-		if since = heard.Add(LandingTime); !ok {
+		since = heard.Add(LandingTime)
+		if !ok {
 			return contact.Forever
 		}
 	}

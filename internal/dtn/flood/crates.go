@@ -38,7 +38,8 @@ func (f *Flood) NextCratePart(peer *fleet.Site, priority message.Priority) *Noti
 		// The difference wraps, so the site that had the last turn comes last.
 		held := slices.MinFunc(*line, func(a, b *Notice) int { return cmp.Compare(a.site-*last-1, b.site-*last-1) })
 		at := slices.Index(*line, held)
-		if *line = slices.Delete(*line, at, at+1); f.StillToSend(held, peer) && !f.giveUpPart(held, peer) {
+		*line = slices.Delete(*line, at, at+1)
+		if f.StillToSend(held, peer) && !f.giveUpPart(held, peer) {
 			*last = held.site
 			return held
 		}

@@ -35,7 +35,8 @@ func (f *Flood) usualGap(p *posting) time.Duration {
 			hop = next.Contact // its rate is measured
 		}
 		hop.Rate = min(hop.Rate, f.fleet.FreeRate(from, next))
-		if delay += 2 * hop.Delay; !hop.Open(now) || delay >= link.QuickRoundTrip || hop.Rate == 0 {
+		delay += 2 * hop.Delay
+		if !hop.Open(now) || delay >= link.QuickRoundTrip || hop.Rate == 0 {
 			return statusGap
 		}
 		gap = max(gap, hop.TimeFor(int64(float64(len(p.signed.Signed))/share)))

@@ -153,7 +153,8 @@ func (f *Flood) Prioritize(slot message.Slot, priority message.Priority) {
 	if p == nil {
 		return
 	}
-	if p.urgent = priority == message.Urgent; len(p.body) >= largeNotice && (p.priority == nil || *p.priority != priority) {
+	p.urgent = priority == message.Urgent
+	if len(p.body) >= largeNotice && (p.priority == nil || *p.priority != priority) {
 		p.priority = &priority
 		f.queuePosting(p, false)
 	}
@@ -173,7 +174,8 @@ func (f *Flood) SignOnce(slot message.Slot, body []byte) []byte {
 }
 
 func (f *Flood) posting(slot message.Slot) (p *posting, isNew bool) {
-	if p = f.outbox.posted[slot]; p != nil {
+	p = f.outbox.posted[slot]
+	if p != nil {
 		return p, false
 	}
 	p = &posting{slot: slot}
@@ -319,7 +321,8 @@ func (f *Flood) cutoff(held *Notice, batch []stamped) message.Stamp {
 		if one.slot.To != held.Slot.To {
 			continue
 		}
-		if replaced = append(replaced, one.slot); lower(one.held) {
+		replaced = append(replaced, one.slot)
+		if lower(one.held) {
 			lowest = one.held.Stamp
 		}
 	}

@@ -48,7 +48,8 @@ func (f *Flood) NextParcel(peer *fleet.Site) *Notice {
 func (f *Flood) takeOldest(peer *fleet.Site, k int) *Notice {
 	for line := &f.queue(peer).lines[k]; len(*line) > 0; {
 		held := (*line)[0]
-		if *line = (*line)[1:]; f.StillToSend(held, peer) && !f.giveUpPart(held, peer) {
+		*line = (*line)[1:]
+		if f.StillToSend(held, peer) && !f.giveUpPart(held, peer) {
 			return held
 		}
 	}
@@ -65,7 +66,8 @@ func (f *Flood) Refused(held *Notice, peer *fleet.Site) {
 	}
 	f.parts.refusing[peer.Node] = true
 	f.loop.After(refusalPause, func() {
-		if delete(f.parts.refusing, peer.Node); peer.Open {
+		delete(f.parts.refusing, peer.Node)
+		if peer.Open {
 			f.config.Links.Wake(peer.Node)
 		}
 	})

@@ -147,11 +147,13 @@ func (f *Flood) dropPart(key string) {
 
 // Accepted notes that a neighbour has taken custody of a notice.
 func (f *Flood) Accepted(held *Notice, peer *fleet.Site) {
-	if held.PassedBy(peer); !held.IsPart() || held.gone {
+	held.PassedBy(peer)
+	if !held.IsPart() || held.gone {
 		return
 	}
 	handed := f.parts.handed[held.Slot.Key]
-	if f.dropPart(held.Slot.Key); handed != nil {
+	f.dropPart(held.Slot.Key)
+	if handed != nil {
 		handed()
 	}
 }
@@ -207,7 +209,8 @@ func (f *Flood) relayPart(key string, signed []byte, via *fleet.Site, answer fun
 	}
 	f.dropPart(key)
 	f.parts.store.KeepPart(key, signed, func(stored bool) {
-		if answer(stored); stored {
+		answer(stored)
+		if stored {
 			f.WithdrawPart(key)
 			held := f.newPart(key)
 			held.PassedBy(via)

@@ -41,7 +41,8 @@ func (f *Flood) PostWhole(charter message.Charter) {
 	}
 	f.outbox.stamp.Count++
 	held := &Notice{Notice: message.Notice{Slot: f.wholeSlot(), Stamp: f.outbox.stamp, Body: wire.Encode(charter)}, edition: message.Edition{Version: charter.Version}}
-	if held.Signed = message.Sign(held.Notice, f.config.Trust); len(held.Signed) > message.MaxNotice {
+	held.Signed = message.Sign(held.Notice, f.config.Trust)
+	if len(held.Signed) > message.MaxNotice {
 		f.loop.Log().Error("the whole charter cannot be sent to the sites that run release 2.0", "error", message.ErrTooLarge)
 		return
 	}

@@ -256,13 +256,15 @@ func (f *Flood) RepeatCharter(peer *fleet.Site, volume int64) {
 		size += len(held.Signed)
 	}
 	credit := f.charterCredit[peer.Node] + int64(charterShare*float64(volume))
-	if f.charterCredit[peer.Node] = credit; credit >= int64(size) || size < largeNotice {
+	f.charterCredit[peer.Node] = credit
+	if credit >= int64(size) || size < largeNotice {
 		delete(f.charterCredit, peer.Node)
 	} else {
 		again = slices.DeleteFunc(again, func(held *Notice) bool { return len(held.Signed) >= largeNotice })
 	}
 	for _, held := range again {
-		if peer.Doubted = true; !f.Queued(held, peer) {
+		peer.Doubted = true
+		if !f.Queued(held, peer) {
 			f.offerAnew(held, peer)
 		}
 	}

@@ -26,7 +26,8 @@ func (f *Flood) countStored(slot message.Slot, size int) {
 		return
 	}
 	f.passing.total += int64(size) - f.passing.sizes[slot]
-	if f.passing.sizes[slot] = int64(size); size == 0 {
+	f.passing.sizes[slot] = int64(size)
+	if size == 0 {
 		delete(f.passing.sizes, slot)
 	}
 }

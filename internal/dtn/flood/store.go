@@ -195,7 +195,8 @@ func (f *Flood) Receive(signed []byte, via *fleet.Site) (*Notice, error) {
 	f.dropRetired(held)
 	f.fileCharter(held)
 	news := f.isNews(held, via != nil && via.Node == slot.From)
-	if f.compare(held, via, news); !news {
+	f.compare(held, via, news)
+	if !news {
 		f.returnCharter(held, via)
 		return nil, nil
 	}

@@ -127,7 +127,8 @@ func (l *Links) SetActive(active bool) {
 	if active == l.active {
 		return
 	}
-	if l.active = active; active {
+	l.active = active
+	if active {
 		var ctx context.Context
 		ctx, l.pause = context.WithCancel(l.ctx)
 		for _, t := range l.trunks {

@@ -54,7 +54,8 @@ func (j *joiner) add(payload []byte) (whole []byte) {
 		j.lists = append(j.lists[max(len(j.lists)+1-maxLists, 0):], payload[1:])
 	}
 	for _, list := range slices.Backward(j.lists) {
-		if whole = j.join(list); whole != nil {
+		whole = j.join(list)
+		if whole != nil {
 			*j = joiner{} // custody sends again whatever else was under way
 			return whole
 		}
@@ -70,7 +71,8 @@ func (j *joiner) keep(part []byte) {
 	if j.parts == nil {
 		j.parts = map[partName][]byte{}
 	}
-	if j.parts[name], j.order = part, append(j.order, name); len(j.order) > maxParts {
+	j.parts[name], j.order = part, append(j.order, name)
+	if len(j.order) > maxParts {
 		delete(j.parts, j.order[0])
 		j.order = j.order[1:]
 	}

@@ -238,7 +238,8 @@ func (p *peer) unwrap(b bundle.Bundle, l *line) error {
 	}
 	p.heard = p.Now()
 	p.credit(l, b)
-	if p.alarm.Within(0); p.takeGreeting(b.Payload) {
+	p.alarm.Within(0)
+	if p.takeGreeting(b.Payload) {
 		return nil
 	}
 	if whole := p.joiner.add(b.Payload); whole != nil && p.user != nil {

@@ -28,7 +28,8 @@ func greeting(from, to contact.Node, asks bool) []byte {
 		Flags: bundle.NoFragment | bundle.AdminRecord, CRC: bundle.CRC16, Lifetime: bundle.Forever,
 		Source: bundle.IPN(from, 0), Destination: bundle.IPN(to, 0), Payload: bundle.Signal{}.Encode(),
 	}
-	if b.SetAge(0); asks {
+	b.SetAge(0)
+	if asks {
 		b.Sequence = 1
 	}
 	return b.Encode()
@@ -76,7 +77,8 @@ func (p *peer) credit(l *line, b bundle.Bundle) {
 		p.provedHost = l.host
 		p.tellSiblings()
 	}
-	if l.newest[p.node] = max(l.newest[p.node], created); created >= p.lastCreated {
+	l.newest[p.node] = max(l.newest[p.node], created)
+	if created >= p.lastCreated {
 		p.lastCreated, p.lastSequence = created, uint32(b.Sequence)
 	}
 }

@@ -99,7 +99,8 @@ func (t *trunk) awaitCalls(ctx context.Context, all *callers) {
 				}
 				uncalled = 0
 			} else if t.inContact() {
-				if uncalled += lastRetry; uncalled > unreachableAfter {
+				uncalled += lastRetry
+				if uncalled > unreachableAfter {
 					t.tellIgnored(true)
 				}
 			}
@@ -185,7 +186,8 @@ func (t *trunk) serve(ctx context.Context, conn net.Conn, dialled bool, heard fu
 	if !t.Simple {
 		stop := context.AfterFunc(ctx, func() { conn.Close() })
 		session, err = tcpcl.Open(conn, bundle.IPN(t.config.Self, 0).String(), dialled)
-		if stop(); err != nil {
+		stop()
+		if err != nil {
 			return err
 		}
 		heard(spoke)
@@ -252,7 +254,8 @@ func (t *trunk) read(ctx context.Context, session tcpcl.Session, l *line, heard 
 		}
 		t.loop.Post(func() {
 			<-waiting
-			if t.complain(t.receive(data, l)); len(l.newest) > 0 {
+			t.complain(t.receive(data, l))
+			if len(l.newest) > 0 {
 				heard(proven)
 			}
 		})

@@ -271,7 +271,8 @@ func (a *account) mostStep() int64 { return max(int64(mostCredit*float64(a.limit
 
 func (a *account) say(c credit) {
 	a.limit()
-	if c.count = a.count; a.path.confirmed {
+	c.count = a.count
+	if a.path.confirmed {
 		a.path.send(errand{status: &status{credit: &c}, to: a.path.destinations()})
 	}
 }
@@ -317,7 +318,8 @@ func (a *account) grant(request *credit) {
 		a.reckon(request.first)
 	}
 	given := &credit{token: request.token, granted: true, bytes: request.bytes, owed: request.owed}
-	if a.Peers += given.owed; a.limit() > 0 {
+	a.Peers += given.owed
+	if a.limit() > 0 {
 		given.bytes = max(min(given.bytes, (a.terms.Spendable(a.limit())-a.Own-a.Peers)/2), 0)
 	} else {
 		given.bytes = 0
@@ -419,7 +421,8 @@ func (l *Layer) Recall(node contact.Node, ways []Way) {
 	for _, way := range ways {
 		if p := l.trunk(node).bearer(contact.Bearer{Name: way.Bearer}.ID()); p != nil && way.Bearer != "" {
 			a, before := &p.account, p.account.count
-			if a.merge(count{Period: way.Period, Limit: a.Limit, Own: way.Used - way.Sent, Peers: way.Sent}); a.count != before {
+			a.merge(count{Period: way.Period, Limit: a.Limit, Own: way.Used - way.Sent, Peers: way.Sent})
+			if a.count != before {
 				a.commit(func() {})
 			}
 		}

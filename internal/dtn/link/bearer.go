@@ -64,7 +64,8 @@ func (p *peer) setResting(resting bool) {
 	if resting == p.standsBy {
 		return
 	}
-	if p.standsBy = resting; !resting {
+	p.standsBy = resting
+	if !resting {
 		p.up = p.up && p.loop.Elapsed()-p.path.proven < downAfter
 		p.path.rouse()
 	}

@@ -102,13 +102,15 @@ func (c *clock) now() time.Time {
 	own, elapsed := c.layer.loop.Now().Round(0), c.layer.loop.Elapsed()
 	origin := own.Add(-elapsed)
 	step := origin.Sub(c.own.origin)
-	if c.own.origin = origin; step.Abs() > c.tolerance {
+	c.own.origin = origin
+	if step.Abs() > c.tolerance {
 		// The steady clock stands still while the machine is suspended.
 		slept := c.slept() - c.sleptSoFar
 		c.sleptSoFar += slept
 		c.woke(slept)
 		c.steppedAt, c.refuted = elapsed, false
-		if step -= slept; step.Abs() > c.tolerance {
+		step -= slept
+		if step.Abs() > c.tolerance {
 			c.own.doubtUntil, c.jump, c.setBackFrom = elapsed+voteLife, max(step, 0), time.Time{}
 			if step < 0 {
 				c.setBackFrom = origin.Add(-step)
@@ -295,7 +297,8 @@ func (c *clock) record(reading witness, busy bool) (changed bool) {
 		*w = reading
 		return true
 	}
-	if w.read, w.doubtUntil = reading.read, max(w.doubtUntil, reading.doubtUntil); !w.firstHand() {
+	w.read, w.doubtUntil = reading.read, max(w.doubtUntil, reading.doubtUntil)
+	if !w.firstHand() {
 		w.teller = reading.teller
 	}
 	if !lapsed && moved < time.Second/4 {

@@ -35,7 +35,8 @@ func (m *dropoutMeter) count(heard int, skipped uint64, pause, now time.Duration
 	if skipped > outageGap && pause < maxProbe {
 		m.dropouts, m.dead, m.latest = m.dropouts+1, m.dead+float64(skipped), now
 	}
-	if m.alive += float64(heard); m.alive+m.dead > dropoutCount {
+	m.alive += float64(heard)
+	if m.alive+m.dead > dropoutCount {
 		m.dropouts, m.dead, m.alive = m.dropouts/2, m.dead/2, m.alive/2
 	}
 }
@@ -101,7 +102,8 @@ func (s *sender) backOff(lost bool) {
 	if !lost || !s.sending() || s.flow != nil || s.window.Delay > shortDelay {
 		return
 	}
-	if s.misses++; s.misses > manyDropouts {
+	s.misses++
+	if s.misses > manyDropouts {
 		s.free = max(s.free, s.loop.Elapsed()+time.Duration(s.loop.Rand().Float64()*float64(outlastTime/2)))
 	}
 }

@@ -101,12 +101,14 @@ func (s *sender) nextStatus() *status {
 
 func (s *sender) statusRun(st *status) *Run {
 	run := s.newRun()
-	if st.top = s.top(); st.ack == nil {
+	st.top = s.top()
+	if st.ack == nil {
 		st.hearsay = s.clock.tell(s.node, s.free)
 	} else if t := st.ack.tally; t != nil {
 		t.Held = max(s.wallNow()-t.Arrived, 0)
 	}
-	if run.status, run.idle = st, s.idle(); st.poll && s.flow != nil {
+	run.status, run.idle = st, s.idle()
+	if st.poll && s.flow != nil {
 		s.ask(run)
 	}
 	s.sequence++
@@ -144,7 +146,8 @@ func (s *sender) probeIfDue() {
 		return
 	}
 	if s.tailAt != 0 && now >= s.tailAt {
-		if s.tailAt = 0; s.idle() {
+		s.tailAt = 0
+		if s.idle() {
 			s.probe(false)
 		}
 	}
@@ -222,7 +225,8 @@ func (s *sender) acknowledged(a *ack, arrived time.Duration) {
 		case len(holes) > 0 && holes[0].block <= number:
 			s.lacks(b, holes[0], e)
 		default:
-			if s.arrived(b); b.shape.sources > spacedSources {
+			s.arrived(b)
+			if b.shape.sources > spacedSources {
 				s.misses = 0
 			}
 			whole = append(whole, b)

@@ -66,7 +66,8 @@ func (p *peer) endFlow() {
 	if p.flow == nil {
 		return
 	}
-	if p.flow = nil; p.sending() {
+	p.flow = nil
+	if p.sending() {
 		if p.id == 0 {
 			p.pacer.setRate(min(p.pacer.rate, p.pacer.planned))
 		}
@@ -81,7 +82,8 @@ func (p *peer) followFlow() {
 	inFleetTime := func(rate float64) float64 { return math.Ceil(min(rate/p.loop.Speed(), most)) }
 	p.window.Rate = int64(inFleetTime(p.flow.Pace()))
 	if rate, measured := p.flow.Rate(); measured {
-		if rate = inFleetTime(rate); max(rate/p.pacer.rate, p.pacer.rate/rate) > worthTelling || p.id != 0 && !p.pacer.measured {
+		rate = inFleetTime(rate)
+		if max(rate/p.pacer.rate, p.pacer.rate/rate) > worthTelling || p.id != 0 && !p.pacer.measured {
 			p.pacer.rate, p.pacer.measured = rate, true
 			p.strayed()
 			p.reviewSoon()
@@ -134,10 +136,12 @@ func (s *sender) coverTail(b *block) {
 	if b.pass == idlePass || expected < worthCovering || thrifty && !crowded {
 		return
 	}
-	if b.addParity(int(math.Ceil(expected + 2*math.Sqrt(expected)))); b.pending == (symbolSet{}) {
+	b.addParity(int(math.Ceil(expected + 2*math.Sqrt(expected))))
+	if b.pending == (symbolSet{}) {
 		return
 	}
-	if b.pass = idlePass; crowded {
+	b.pass = idlePass
+	if crowded {
 		s.queues[b.class].addRepair(b)
 	} else {
 		s.extra.add(b)

@@ -99,7 +99,8 @@ func (c *Codec) hearTrain(l *Layer, datagrams [][]byte, how Arrival, fresh [][]b
 	}
 	defer func() { run.Count = 0 }()
 	only := &run.lanes[0]
-	if only.following = c.symbols; l.Hear(run, 0, run.Count, how) {
+	only.following = c.symbols
+	if l.Hear(run, 0, run.Count, how) {
 		return append(fresh, datagrams...)
 	}
 	if run.Count == 1 {

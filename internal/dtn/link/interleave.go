@@ -15,10 +15,12 @@ const trickleBy = 8
 func (s *sender) nextRun(horizon time.Duration) (run *Run, wake time.Duration) {
 	var blocks []*block
 	for run == nil {
-		if s.fill(); s.sender != s {
+		s.fill()
+		if s.sender != s {
 			return nil, 0
 		}
-		if blocks, wake = s.choose(); len(blocks) == 0 {
+		blocks, wake = s.choose()
+		if len(blocks) == 0 {
 			return nil, wake
 		}
 		if wake > 0 {
@@ -30,7 +32,8 @@ func (s *sender) nextRun(horizon time.Duration) (run *Run, wake time.Duration) {
 	}
 	s.fill()
 	charged := run.Bytes(run.Count)
-	if run.idle = s.idle(); run.idle {
+	run.idle = s.idle()
+	if run.idle {
 		s.wentIdle()
 	}
 	if s.flow != nil {
@@ -39,7 +42,8 @@ func (s *sender) nextRun(horizon time.Duration) (run *Run, wake time.Duration) {
 	s.stats.Acks += run.Bytes(run.Count) - charged // saying either takes a full header
 	if s.hurried && s.queues[Control].empty() && s.queues[Urgent].empty() && s.cover.empty() {
 		// Behind a backlog, the receiver would take its time over what these lack.
-		if s.hurried = false; !run.idle && s.backlog(Spare) > gaugeTrain {
+		s.hurried = false
+		if !run.idle && s.backlog(Spare) > gaugeTrain {
 			s.probe(true)
 		}
 	}
@@ -194,7 +198,8 @@ func (s *sender) advance(b *block, n, lanes int, last mark) {
 			return
 		}
 	}
-	if b.dequeue(); s.repeatsAtOnce() {
+	b.dequeue()
+	if s.repeatsAtOnce() {
 		s.coverTail(b)
 		return // it keeps its bytes for the repeats
 	}

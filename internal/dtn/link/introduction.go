@@ -48,7 +48,8 @@ func (c *Codec) Introduce(l *Layer, run *Run) [][]byte {
 		return nil
 	}
 	owed := c.owed[run.To]
-	if owed.after -= run.Count; owed.after > 0 && c.elapsed() < owed.at {
+	owed.after -= run.Count
+	if owed.after > 0 && c.elapsed() < owed.at {
 		c.owed[run.To] = owed
 		return nil
 	}

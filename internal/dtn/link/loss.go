@@ -26,7 +26,8 @@ type meter struct {
 }
 
 func (m *meter) arrived(n int) {
-	if m.datagrams += float64(n); m.datagrams > meterMemory {
+	m.datagrams += float64(n)
+	if m.datagrams > meterMemory {
 		*m = meter{m.datagrams / 2, m.lost / 2, m.gaps / 2, m.denseLost / 2, m.denseGaps / 2}
 	}
 }
@@ -128,7 +129,8 @@ func (k parityKey) table() *[codeLength]uint8 {
 			if lost > 0 {
 				bad[lost] = good[lost-1]*fades + bad[lost-1]*staysFaded
 			}
-			if tail += good[lost] + bad[lost]; tail <= aim {
+			tail += good[lost] + bad[lost]
+			if tail <= aim {
 				worst = lost - 1
 			}
 		}

@@ -137,7 +137,8 @@ func (c *pacer) nextGauge() *status {
 	}
 	var last gauged
 	if len(c.gauges) > 0 {
-		if last = c.gauges[len(c.gauges)-1]; c.busy-last.busy < span {
+		last = c.gauges[len(c.gauges)-1]
+		if c.busy-last.busy < span {
 			return nil
 		}
 	}
@@ -171,12 +172,14 @@ func (c *pacer) read(r *reading) {
 		busy: until.busy - from.busy, lag: r.took - (until.left - from.left),
 	}
 	// What has piled up in the radio delays urgent bundles, so it is let drain.
-	if c.queued = max(c.queued+l.lag, 0); c.queued > c.noise() {
+	c.queued = max(c.queued+l.lag, 0)
+	if c.queued > c.noise() {
 		c.free, c.queued = max(c.free, c.loop.Elapsed())+min(c.queued, lazyAck(0)), 0
 	}
 	switch {
 	case c.tried != 0 && r.until >= c.tried:
-		if c.tried = 0; l.pace() > c.rate*(1+margin) {
+		c.tried = 0
+		if l.pace() > c.rate*(1+margin) {
 			c.judgeTrial(l, until.left-from.left)
 		}
 	case r.from >= c.since && l.pace() < c.rate*(1+margin):
@@ -194,7 +197,8 @@ func (c *pacer) judgeTrial(l load, took time.Duration) {
 	if carried < c.rate*(1+margin+c.noise().Seconds()/l.busy.Seconds()/2) {
 		c.gain, c.rest = firstGain, min(2*c.rest, maxRest)
 		// Were the weather in truth a full radio, nothing else would show it.
-		if c.rechecking = c.yield < fairYield*(1-2*margin); c.rechecking {
+		c.rechecking = c.yield < fairYield*(1-2*margin)
+		if c.rechecking {
 			c.yield, c.slowedFrom, c.tally = fairYield, 0, load{}
 		}
 		return
@@ -216,7 +220,8 @@ func (c *pacer) falls(l load) bool {
 }
 
 func (c *pacer) judge(l load) {
-	if c.tally = c.tally.plus(l); !c.falls(l) {
+	c.tally = c.tally.plus(l)
+	if !c.falls(l) {
 		l = c.tally
 	}
 	if !c.falls(l) {
@@ -240,7 +245,8 @@ func (c *pacer) judge(l load) {
 	case c.slowedFrom == 0 || l.lag > c.noise()+l.busy/10:
 		c.slowedFrom, c.disown = c.rate, max(c.since, 1)
 		c.setRate(max(carried, c.suspect))
-		if c.gain, c.nextTrial = firstGain, c.free+c.rest; !c.rechecking {
+		c.gain, c.nextTrial = firstGain, c.free+c.rest
+		if !c.rechecking {
 			c.rest, c.nextTrial = minRest, c.free+minRest/2
 		}
 	case l.datagrams >= 2*gaugeSlots:

@@ -205,10 +205,12 @@ func (w *path) heardStatus(run *Run, from netip.AddrPort, arrived time.Duration)
 
 // called calls back a peer that keeps calling, since it may not be hearing the echoes.
 func (w *path) called(arrived time.Duration) {
-	if w.pressed++; arrived-w.lastCalled > 2*w.retry() {
+	w.pressed++
+	if arrived-w.lastCalled > 2*w.retry() {
 		w.pressed = 1
 	}
-	if w.lastCalled = arrived; w.pressed == downCalls && w.confirmed && w.unanswered == 0 && arrived-w.lastCall > downAfter {
+	w.lastCalled = arrived
+	if w.pressed == downCalls && w.confirmed && w.unanswered == 0 && arrived-w.lastCall > downAfter {
 		w.rouse()
 	}
 }
@@ -225,7 +227,8 @@ func (w *path) confirm(address netip.AddrPort, roundTrip time.Duration) {
 	}
 	defer w.account.answered()
 	w.unanswered, w.proven, w.roused = 0, w.loop.Elapsed(), false
-	if w.answers(); w.confirmed && address == w.address {
+	w.answers()
+	if w.confirmed && address == w.address {
 		return
 	}
 	w.trunk.reviewSoon()
@@ -346,7 +349,8 @@ func (w *path) watch() {
 
 func (w *path) callIfDue() {
 	if !w.roams() {
-		if w.lapse(); w.sending() {
+		w.lapse()
+		if w.sending() {
 			w.calling.Within(keepalive) // the way back may open later
 		}
 		return

@@ -77,7 +77,8 @@ func (p *peer) setActive(active bool) {
 	}
 	p.inherited = outage{}
 	// While the layer stays active, the user must be told what the way had under way.
-	if p.active = active; !p.Layer.active || p.sender == nil {
+	p.active = active
+	if !p.Layer.active || p.sender == nil {
 		p.forget()
 		p.account.restart()
 	}
@@ -176,7 +177,8 @@ func (p *peer) pump() {
 	defer s.notify()
 	if p.free < now {
 		// A wait for a tally is no pause in the work, and must not cost full headers.
-		if p.free = now; !p.awaitsTally() {
+		p.free = now
+		if !p.awaitsTally() {
 			p.train = 0
 		}
 	}
@@ -245,7 +247,8 @@ func (p *peer) emit(run *Run, to []netip.AddrPort) {
 	if len(to) > 1 {
 		p.stats.Copies += int64(len(to)-1) * run.Bytes(run.Count)
 	}
-	if p.path.spoke = p.loop.Elapsed(); run.status == nil {
+	p.path.spoke = p.loop.Elapsed()
+	if run.status == nil {
 		p.path.worked = p.path.spoke
 	}
 	if p.account.charge(run, to) {
@@ -270,7 +273,8 @@ func (p *peer) hear(run *Run, first, end int, from netip.AddrPort, arrived time.
 		return fresh
 	}
 	if fresh {
-		if p.noticed(run); p.failed || p.inherited.state.Failed() && p.sending() {
+		p.noticed(run)
+		if p.failed || p.inherited.state.Failed() && p.sending() {
 			p.heardWhileFailed(lastHeard)
 		}
 	}

@@ -179,7 +179,8 @@ func (s *sender) queueIdleRepair(b *block) {
 	if b.pending == (symbolSet{}) {
 		return
 	}
-	if b.pass = idlePass; b.bare && b.class == Urgent {
+	b.pass = idlePass
+	if b.bare && b.class == Urgent {
 		s.cover.add(b)
 	} else {
 		s.extra.add(b)
@@ -191,11 +192,13 @@ func (s *sender) queueIdleRepair(b *block) {
 func (s *sender) requeue(b *block, missing symbolSet) {
 	b.dequeue()
 	b.pass, b.pending, b.gap, b.idleSent, b.copies = repeatPass, missing, 0, 0, 0
-	if b.vain++; missing.count() != b.needed || s.repair != Adaptive || s.repeatsAtOnce() {
+	b.vain++
+	if missing.count() != b.needed || s.repair != Adaptive || s.repeatsAtOnce() {
 		b.needed, b.vain = missing.count(), 0
 	}
 	stuck := b.vain > 2 || b.vain > 0 && !s.converses(s.Now())
-	if b.bare = s.repair == RepeatOnly || !stuck && s.sending() && s.goesBare(); !b.bare {
+	b.bare = s.repair == RepeatOnly || !stuck && s.sending() && s.goesBare()
+	if !b.bare {
 		b.gap = s.gapFor(missing.count())
 		need := s.need(s.channel, min(missing.count(), maxSources), b.gap)
 		switch {
@@ -226,7 +229,8 @@ func (s *sender) protect() {
 		if b == nil || !b.bare {
 			continue
 		}
-		if b.bare = false; b.queue != nil && b.pass != idlePass {
+		b.bare = false
+		if b.queue != nil && b.pass != idlePass {
 			continue
 		}
 		b.parity -= b.pending.count()

@@ -233,7 +233,8 @@ func (s *sender) arrived(b *block) {
 func (s *sender) settle(b *block) {
 	s.drop(b)
 	for _, it := range b.items {
-		if it.unsettled--; it.unsettled == 0 {
+		it.unsettled--
+		if it.unsettled == 0 {
 			s.untrack(it)
 		}
 	}
@@ -278,7 +279,8 @@ func (s *sender) cancel(tag uint64) {
 	it.cancelled = true
 	s.untrack(it)
 	for _, b := range it.blocks {
-		if b.wanted--; b.wanted == 0 {
+		b.wanted--
+		if b.wanted == 0 {
 			s.drop(b)
 		}
 	}
@@ -289,7 +291,8 @@ func (s *sender) cancel(tag uint64) {
 
 func (s *sender) firstPassLeft(b *block) {
 	for _, it := range b.items {
-		if it.unsent--; it.unsent == 0 {
+		it.unsent--
+		if it.unsent == 0 {
 			s.callbacks = append(s.callbacks, callback{item: it, arrives: b.last.left + s.window.Delay})
 		}
 	}

@@ -80,7 +80,8 @@ func (s *stream) admit(sequence uint64, n int, dense bool, m *meter) (skipped ui
 	if sequence < s.next {
 		return 0, n == 1 && s.admitLate(sequence, m)
 	}
-	if skipped = sequence - s.next; skipped > 0 {
+	skipped = sequence - s.next
+	if skipped > 0 {
 		g := gap{from: s.next, until: sequence, metered: s.next > 0 && skipped <= outageGap, dense: dense}
 		if g.metered {
 			m.count(float64(skipped), 1, dense)
@@ -175,7 +176,8 @@ func (s *stream) add(l *lane, symbols symbolSet) [][]byte {
 	for i, symbol := range l.following {
 		p.store(l.first+1+i, symbol)
 	}
-	if p.have = p.have.with(symbols); p.have.count() < p.shape.sources {
+	p.have = p.have.with(symbols)
+	if p.have.count() < p.shape.sources {
 		return nil
 	}
 
@@ -222,7 +224,8 @@ func (s *stream) assemble(number uint64, whole *content, shape shape) [][]byte {
 		return nil
 	}
 	a.chunks[whole.part] = whole.chunks[0]
-	if a.missing--; a.missing > 0 {
+	a.missing--
+	if a.missing > 0 {
 		return nil
 	}
 	s.disband(a)

@@ -29,7 +29,8 @@ type surveyor struct {
 // ended takes the open contact, if the peer was heard in it.
 func (s *surveyor) ended(end time.Time) {
 	c := s.told
-	if c.End = end; !s.answered || c.Delay > shortDelay {
+	c.End = end
+	if !s.answered || c.Delay > shortDelay {
 		return
 	}
 	if c.Start.Sub(s.latest.End) > sameContact {
@@ -46,7 +47,8 @@ func (s *surveyor) windowEnded(planned contact.Contact, now time.Time) {
 	if !s.active || now.Before(planned.End) || !ok || !back.Start.Before(planned.End) || planned.Delay > shortDelay {
 		return
 	}
-	if s.Planned++; s.open && s.answered || s.latest.End.After(planned.Start) {
+	s.Planned++
+	if s.open && s.answered || s.latest.End.After(planned.Start) {
 		s.Kept++
 	}
 	if s.Planned == surveyMemory {

@@ -69,7 +69,8 @@ func (t *trunk) adopt() {
 			listed = append(listed, p)
 		}
 	}
-	if t.bearers = listed; len(listed) > 0 {
+	t.bearers = listed
+	if len(listed) > 0 {
 		t.reviewSoon()
 	}
 	t.activate()
@@ -175,7 +176,8 @@ func (t *trunk) contact() (c contact.Contact, open bool) {
 		case !p.usable():
 		case !open:
 			c, open = p.told, true
-			if c.Start = t.told.Start; !t.open {
+			c.Start = t.told.Start
+			if !t.open {
 				c.Start = t.Now()
 			}
 		case p.adds():

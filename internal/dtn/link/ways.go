@@ -115,7 +115,8 @@ func (p *peer) way() Way {
 	if way.State.Failed() {
 		since = p.failedAt
 	}
-	if way.Since = p.timeAt(since).Unix(); p.id != 0 {
+	way.Since = p.timeAt(since).Unix()
+	if p.id != 0 {
 		way.Used, way.Period = p.account.used(), p.account.Period
 		way.Sent, way.Crossed = p.account.Own-p.account.balance, p.crossed()
 	} else {
@@ -125,7 +126,8 @@ func (p *peer) way() Way {
 		way.Since = p.inherited.since
 	}
 	if way.State == Up {
-		if way.TLS = IsTunnel(p.path.address); p.flow != nil {
+		way.TLS = IsTunnel(p.path.address)
+		if p.flow != nil {
 			way.RoundTrip = p.fleetTime(p.flow.RoundTrip())
 		}
 		if p.pacer.measured {

@@ -28,7 +28,8 @@ func (l *Layer) SetWeather(node contact.Node, told Weather) {
 	}
 	p := l.trunk(node).planned
 	was := p.foul
-	if p.foul = told; told == was || p.everAcknowledged {
+	p.foul = told
+	if told == was || p.everAcknowledged {
 		return
 	}
 	// No acknowledgement will undo the last word, and an open contact may never end.

@@ -125,7 +125,8 @@ func (p *peer) revise(now time.Time) {
 	}
 	c.Rate = p.window.Rate
 	p.window, p.closes = c, p.loop.Elapsed()+c.End.Sub(now)-p.timing.Guard
-	if c.Rate = int64(p.pacer.rate); c != p.told {
+	c.Rate = int64(p.pacer.rate)
+	if c != p.told {
 		p.told = c
 		p.pumpSoon()
 		p.trunk.tell()
@@ -228,7 +229,8 @@ func (p *peer) watch() time.Duration {
 func (p *peer) fellSilent() {
 	p.surveyor.ended(p.Heard(p.node))
 	p.found, p.answered, p.polls = false, false, 0
-	if p.strayed(); !p.inPlan() {
+	p.strayed()
+	if !p.inPlan() {
 		p.sender.giveBack()
 	}
 }
@@ -244,7 +246,8 @@ func (p *peer) search(now time.Time, untilPlanned time.Duration) time.Duration {
 	elapsed, gap := p.loop.Elapsed(), maxProbe
 	switch {
 	case p.mayStray() && p.leads() && near.Delay <= shortDelay:
-		if gap = min(gap, untilPlanned/4, 2*(p.probed-p.ended)); p.strays() {
+		gap = min(gap, untilPlanned/4, 2*(p.probed-p.ended))
+		if p.strays() {
 			gap = min(gap, untilPlanned/16, strayProbe)
 		}
 	case p.mayStray() && p.leads(), p.stranded(now) && p.planRanOut(now):
@@ -273,7 +276,8 @@ func (p *peer) noticed(run *Run) {
 		return
 	case p.open:
 		// If it has only now come up, the contact begins again.
-		if p.answered = elapsed-p.began <= p.answerTime() || !p.converses(p.planned.Start) || p.receiver.hearsFirstRelease(); !p.answered {
+		p.answered = elapsed-p.began <= p.answerTime() || !p.converses(p.planned.Start) || p.receiver.hearsFirstRelease()
+		if !p.answered {
 			p.stale = true
 			p.strayed()
 		}

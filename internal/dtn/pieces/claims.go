@@ -59,7 +59,8 @@ func (c Claims) all() (pieces span.Set) {
 func (s *Store) Release(p *Patch, cluster contact.Node, pieces span.Set) bool {
 	for k, c := range p.Claims {
 		if rest := c.Pieces; c.Cluster == cluster {
-			if rest = rest.Minus(pieces); !slices.Equal(rest, c.Pieces) {
+			rest = rest.Minus(pieces)
+			if !slices.Equal(rest, c.Pieces) {
 				p.Claims[k].Pieces = rest
 				s.claimsChanged(p)
 				s.owner.Shrank()

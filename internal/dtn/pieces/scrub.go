@@ -43,7 +43,8 @@ func (s *Store) scrub() {
 				r.Lo = max(r.Lo, from.index)
 			}
 			for index := r.Lo; index < r.Hi; index++ {
-				if budget--; budget < 0 {
+				budget--
+				if budget < 0 {
 					s.scrubbed = scrubPlace{p.Short, index}
 					return
 				}

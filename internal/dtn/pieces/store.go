@@ -187,7 +187,8 @@ func (s *Store) Keep(a *Arrival, encoded []byte, priority message.Priority) (aga
 func (s *Store) put(p *Patch, index int, encoded []byte) error {
 	err := s.config.Blobs.Put(p.BlobKey(index), encoded)
 	if used := s.Used; err != nil && s.config.Role == message.Relay {
-		if s.evict(4*message.PieceSize, sentAhead); s.Used < used {
+		s.evict(4*message.PieceSize, sentAhead)
+		if s.Used < used {
 			err = s.config.Blobs.Put(p.BlobKey(index), encoded)
 		}
 	}
@@ -224,13 +225,15 @@ func (s *Store) save() {
 	clear(s.unsaved)
 	s.config.KV.Write(&batch)
 	arrivals := s.arrivals
-	if s.arrivals = nil; len(arrivals) == 0 {
+	s.arrivals = nil
+	if len(arrivals) == 0 {
 		s.syncing = false
 		return
 	}
 	pending, stored := 2, true
 	synced := func() {
-		if pending--; pending > 0 {
+		pending--
+		if pending > 0 {
 			return
 		}
 		s.syncing = false

@@ -28,7 +28,8 @@ func (in *Input) ahead(peer *fleet.Site) (jobs []*ranked) {
 				j.wanted = append(j.wanted, in.Fleet.Lacks(cluster, p))
 				j.bytes += pieces.Bytes(p.Size, j.wanted[i])
 			}
-			if j.lacking, j.score = j.wanted, float64(j.bytes)/j.worth; j.bytes > 0 {
+			j.lacking, j.score = j.wanted, float64(j.bytes)/j.worth
+			if j.bytes > 0 {
 				jobs = append(jobs, j)
 			}
 		}

@@ -79,7 +79,8 @@ func (a *account) queue(peer *fleet.Site, some span.Set) span.Set {
 
 func (b *Booking) account(p *pieces.Patch) *account {
 	if b.latest == nil || b.latest.patch != p {
-		if b.latest = b.accounts[p]; b.latest == nil {
+		b.latest = b.accounts[p]
+		if b.latest == nil {
 			b.latest = b.opened.keep(account{patch: p})
 			b.accounts[p] = b.latest
 		}

@@ -150,7 +150,8 @@ func (b *Booking) addCopy(p *pieces.Patch, fresh copyAt) {
 	for _, c := range slices.Backward(a.copies) {
 		alike := c.booked && c.vertex == fresh.vertex && c.first == fresh.first && c.yielded == fresh.yielded
 		if alike && (c.vertex.Role == message.Cluster || periodOf(c.at) == periodOf(fresh.at)) {
-			if c.pieces = c.pieces.Or(fresh.pieces); fresh.at > c.at {
+			c.pieces = c.pieces.Or(fresh.pieces)
+			if fresh.at > c.at {
 				c.at, c.route = fresh.at, fresh.route
 			}
 			return

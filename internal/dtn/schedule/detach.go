@@ -45,7 +45,8 @@ func Detach(live *Input) func() Round {
 			for k, p := range q.Parcels {
 				q.Parcels[k].Patch = d.PatchOf[p.Patch]
 			}
-			if queues[d.SiteOf[peer]] = q; !slices.Contains(bookings, q.booked) {
+			queues[d.SiteOf[peer]] = q
+			if !slices.Contains(bookings, q.booked) {
 				bookings = append(bookings, q.booked)
 			}
 		}

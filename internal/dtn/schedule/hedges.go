@@ -82,7 +82,8 @@ func (in *Input) hedges(peer *fleet.Site, jobs []*ranked, taken map[*pieces.Patc
 		}
 		for i, p := range j.Patches {
 			wanted, presumed := in.unconfirmed(j, i), j.Cluster.Presumed(p)
-			if wanted = wanted.And(p.Held).Minus(taken[p]); len(wanted) == 0 {
+			wanted = wanted.And(p.Held).Minus(taken[p])
+			if len(wanted) == 0 {
 				continue
 			}
 			taken[p] = taken[p].Or(wanted)

@@ -35,7 +35,8 @@ func Insert(in *Input, standing *Booking, jobs []*fleet.Job) *Booking {
 				leading[relay] = true
 			}
 		}
-		if ins.apps[j.Cluster.Node] = append(ins.apps[j.Cluster.Node], j.App); !slices.Contains(j.Cluster.Jobs, j) {
+		ins.apps[j.Cluster.Node] = append(ins.apps[j.Cluster.Node], j.App)
+		if !slices.Contains(j.Cluster.Jobs, j) {
 			extra = append(extra, j)
 		}
 		for _, other := range j.Cluster.JobsOf(j.App) {

@@ -102,7 +102,8 @@ func (in *Input) rank(listed []*ranked) []*ranked {
 		for i, p := range j.Patches {
 			j.bytes += pieces.Bytes(p.Size, j.lacking[i])
 		}
-		if j.remaining = j.bytes; j.before != nil {
+		j.remaining = j.bytes
+		if j.before != nil {
 			j.remaining += j.before.remaining
 		}
 		j.worth = float64(max(1, j.Waiting))

@@ -111,7 +111,8 @@ func (b *Booking) fit(j *ranked, route []leg, size float64, wanted int) int {
 	count := max(1, int(min(volume(route, size, b.deadline)/size, math.MaxInt32)))
 	for k := 0; k+1 < len(route); k++ {
 		relay, piece := route[k].edge.to, int64(size)+pieces.Overhead
-		if count = min(count, b.allowance(relay, j.Cluster).admits(route[k], route[k+1], piece)); count == 0 {
+		count = min(count, b.allowance(relay, j.Cluster).admits(route[k], route[k+1], piece))
+		if count == 0 {
 			return 0
 		}
 		if !b.limited {
@@ -121,7 +122,8 @@ func (b *Booking) fit(j *ranked, route []leg, size float64, wanted int) int {
 		least := max(piece, min(piece*int64(wanted), relay.Storage/50))
 		room, retry := b.room(relay, j.Priority, route[k].lands, route[k+1].leaves, least)
 		if room < least {
-			if relay.notBefore = retry; retry <= route[k].lands {
+			relay.notBefore = retry
+			if retry <= route[k].lands {
 				relay.notBefore = never
 			}
 			return 0

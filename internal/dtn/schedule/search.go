@@ -130,7 +130,8 @@ func (in *Input) try(jobs []*ranked, moves []move) trial {
 	end = func(j *ranked) float64 {
 		at, known := t.ends[j]
 		if j != nil && !known {
-			if at = end(j.before); j.bytes > 0 {
+			at = end(j.before)
+			if j.bytes > 0 {
 				result := b.outcomes[j.Job]
 				at = max(at, min(result.arrives, horizon)+result.risk*missCost)
 			}
@@ -187,7 +188,8 @@ type orderSearch struct {
 func (in *Input) improve(jobs []*ranked) Order {
 	order, patches := Order{made: in.Now, rounds: in.Order.rounds + 1}, 1
 	for _, j := range jobs {
-		if patches += len(j.Patches); j.urgent {
+		patches += len(j.Patches)
+		if j.urgent {
 			order.urgent += j.Since.Unix()
 		}
 	}
@@ -269,7 +271,8 @@ func (s *orderSearch) drawBack() (move, bool) {
 	return s.draw(func(offer func(move, float64)) {
 		for _, j := range s.jobs {
 			odds := math.Pow(float64(j.bytes), 1.5)
-			if offer(move{j.Cluster.Node, j.App, j.Since, 0}, odds); j.bytes > 0 && len(j.Patches[0].Wanted) > 1 {
+			offer(move{j.Cluster.Node, j.App, j.Since, 0}, odds)
+			if j.bytes > 0 && len(j.Patches[0].Wanted) > 1 {
 				offer(move{0, j.App, j.Since, 0}, odds)
 			}
 		}
@@ -281,7 +284,8 @@ func (s *orderSearch) draw(each func(offer func(move, float64))) (drawn move, ok
 	total := 0.0
 	each(func(m move, odds float64) {
 		if odds > 0 && !s.refused[m] {
-			if total += odds; s.random.Float64()*total < odds {
+			total += odds
+			if s.random.Float64()*total < odds {
 				drawn = m
 			}
 		}

@@ -61,7 +61,8 @@ func (b *Booking) room(relay *vertex, priority message.Priority, from, until flo
 	limit := relay.Limit(priority) - relay.Storage/100
 	bytes = limit
 	for k := periodOf(from); k <= periodOf(until) && relay.used != nil; k++ {
-		if bytes = min(bytes, limit-relay.used[k]); bytes < least {
+		bytes = min(bytes, limit-relay.used[k])
+		if bytes < least {
 			for k < periods && limit-relay.used[k] < least {
 				k++
 			}
@@ -178,7 +179,8 @@ func (a *allowance) admits(in, out leg, piece int64) int {
 		return int(a.left / piece)
 	}
 	a.lifted = min(a.lifted, max(out.leaves, in.lands))
-	if in.edge.to.notBefore = a.lifted + 1; open {
+	in.edge.to.notBefore = a.lifted + 1
+	if open {
 		in.edge.to.notBefore = max(a.lifted, in.window.ends+in.window.delay) + 1
 	}
 	return 0

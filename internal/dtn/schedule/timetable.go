@@ -141,7 +141,8 @@ func (b *Booking) addEdge(from, to *vertex, past bool) {
 		for ok && l.open != nil && c.Start.Before(to.Contact.End) {
 			c, ok = in.Fleet.NextContact(from.Site, to.Site, c.End)
 		}
-		if after = c.End; !ok {
+		after = c.End
+		if !ok {
 			return nil
 		}
 		return b.reserve(newWindow(expect(from.Site, survey, c), goodput, b.at(fleet.Later(c.Start, since)), b.at(c.End)))
@@ -209,7 +210,8 @@ func (l *edge) earliest(ready, notBefore, size float64) (leg, bool) {
 		if s == nil {
 			break
 		}
-		if from = max(ready, notBefore-s.delay); s.ends > from {
+		from = max(ready, notBefore-s.delay)
+		if s.ends > from {
 			tried++
 		}
 		if l.avoid && s == l.open {
@@ -235,7 +237,8 @@ func (l *edge) span(first int, rest float64) (spans []*window, lands float64, ok
 	for k := first; k < first+mostSpanned && l.window(k, 0) != nil; k++ {
 		if s := l.windows[k]; len(s.free) > 0 {
 			free := s.free[0]
-			if spans = append(spans, s); rest <= (free.to-free.from)*s.rate {
+			spans = append(spans, s)
+			if rest <= (free.to-free.from)*s.rate {
 				return spans, free.from + rest/s.rate + s.delay, true
 			}
 			rest -= max(0, free.to-free.from) * s.rate

@@ -31,7 +31,8 @@ func (in *Input) isFull(peer *fleet.Site, parcels []Parcel) bool {
 // cannot wait. If soonest is not nil, its limits on storage hold here too.
 func (in *Input) bookYielding(jobs []*ranked, soonest *Booking) *Booking {
 	b := in.newBooking(len(jobs), false)
-	if b.yields = true; soonest != nil && soonest.limited {
+	b.yields = true
+	if soonest != nil && soonest.limited {
 		b.limitStorage(soonest.held)
 	}
 	b.bookAll(jobs)

@@ -114,7 +114,8 @@ func Cut(charter message.Charter, plan *contact.Plan, node contact.Node) (messag
 func survey(charter message.Charter, plan *contact.Plan) *Atlas {
 	a := &Atlas{charter: charter, plan: plan.Planned(), planVersion: charter.PlanAsOf(), ground: charter.Ground().Node, sites: make(map[contact.Node]*site, len(charter.Members))}
 	for place, member := range charter.Members {
-		if a.sites[member.Node] = (&site{Member: member, place: place}); member.Role == message.Relay {
+		a.sites[member.Node] = (&site{Member: member, place: place})
+		if member.Role == message.Relay {
 			a.relays = append(a.relays, member.Node)
 		}
 	}
@@ -144,7 +145,8 @@ func (a *Atlas) trace(first *site) {
 			if node == a.ground || slices.Contains(s.backbones, b) {
 				continue
 			}
-			if s.backbones = append(s.backbones, b); s.Role == message.Relay {
+			s.backbones = append(s.backbones, b)
+			if s.Role == message.Relay {
 				b.relays = append(b.relays, node)
 			} else {
 				b.clusters = append(b.clusters, node)
@@ -235,7 +237,8 @@ func (a *Atlas) Share(node contact.Node) (message.Charter, *contact.Plan) {
 		return share, a.plan
 	}
 	plan := a.plan.Only(s.links)
-	if share.PlanVersion = a.planVersion; share.Version == 1 {
+	share.PlanVersion = a.planVersion
+	if share.Version == 1 {
 		share.PlanVersion = 0 // the same, and as an installation has always had it
 	}
 	share.Members, share.Plan = a.records(s, s.known), plan.Encode()

@@ -63,10 +63,12 @@ func (h *History) Then(a *Atlas) *History {
 		if was == nil || is == nil {
 			continue
 		}
-		if next.members[node] = h.members[node]; was.members != is.members {
+		next.members[node] = h.members[node]
+		if was.members != is.members {
 			next.members[node] = h.members[node].then(step[contact.Node]{a.charter.Version, was.members.Short(), h.changedMembers(a, was, is)})
 		}
-		if next.plans[node] = h.plans[node]; was.plan != is.plan {
+		next.plans[node] = h.plans[node]
+		if was.plan != is.plan {
 			next.plans[node] = h.plans[node].then(step[contact.Gap]{a.planVersion, was.plan.Short(), h.changedLinks(a, was, is, gaps)})
 		}
 	}
@@ -148,7 +150,8 @@ func (h *History) Plan(node contact.Node, shown Shown) message.PlanSlice {
 	s := h.cut(node)
 	changed, current, known := h.plans[node].since(shown, s.plan)
 	slice := message.PlanSlice{Whole: !current && !known}
-	if _, slice.Edition = h.Editions(node); slice.Whole {
+	_, slice.Edition = h.Editions(node)
+	if slice.Whole {
 		slice.Plan = h.plan.Only(s.links).Encode()
 		return slice
 	}

@@ -123,7 +123,8 @@ func (lengths Runs) Set() (s Set) {
 	at := 0
 	for k := 0; k+1 < len(lengths); k += 2 {
 		lo := at + int(lengths[k])
-		if at = lo + int(lengths[k+1]); at > lo {
+		at = lo + int(lengths[k+1])
+		if at > lo {
 			s.Add(lo, at)
 		}
 	}

@@ -142,7 +142,8 @@ func (s *session) readSegment(t *transfer) bool {
 		s.reply(message(xferRefuse, reason, id))
 	}
 	if flags&segmentStart != 0 {
-		if *t = (transfer{id: id, open: true}); !s.in.extensions(transferLengthItem) {
+		*t = (transfer{id: id, open: true})
+		if !s.in.extensions(transferLengthItem) {
 			refuse(refuseExtension)
 		} else if s.ended != nil {
 			refuse(refuseTerminating)
@@ -156,7 +157,8 @@ func (s *session) readSegment(t *transfer) bool {
 		s.in.skip(size)
 		return false
 	}
-	if t.data = s.in.bytes(t.data, size); s.in.err != nil {
+	t.data = s.in.bytes(t.data, size)
+	if s.in.err != nil {
 		return false
 	}
 	s.reply(message(xferAck, flags, id, uint64(len(t.data))))

@@ -83,7 +83,8 @@ func (c *Channel) Closed() {
 func (c *Channel) Sent(f *Flight, arrives time.Time) {
 	c.peer.Sent(arrives)
 	c.latest = fleet.Later(c.latest, arrives)
-	if f.Arrives, c.runs = arrives, nil; f.Notice != nil {
+	f.Arrives, c.runs = arrives, nil
+	if f.Notice != nil {
 		c.repeatAlarm.Within(c.jitter(repeatGap, true))
 	}
 }

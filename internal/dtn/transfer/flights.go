@@ -115,7 +115,8 @@ func (c *Channel) TakeBack() {
 // Orphan is for the end of an incarnation, whose link forgets them.
 func (c *Channel) Orphan() {
 	for _, f := range c.underWay() {
-		if f.Orphan = true; f.Notice != nil || f.Arrives.IsZero() {
+		f.Orphan = true
+		if f.Notice != nil || f.Arrives.IsZero() {
 			c.Drop(f)
 		}
 	}

@@ -41,7 +41,8 @@ func (c *Channel) noteLoss(f *Flight) {
 	if sentIn.Start.After(l.in) {
 		l.earlier, l.latest, l.in = l.earlier.Or(l.latest), nil, sentIn.Start
 	}
-	if l.latest.Add(f.Index, f.Index+1); l.earlier.Has(f.Index) {
+	l.latest.Add(f.Index, f.Index+1)
+	if l.earlier.Has(f.Index) {
 		l.twice.Add(f.Index, f.Index+1)
 	}
 }
@@ -49,13 +50,15 @@ func (c *Channel) noteLoss(f *Flight) {
 func (c *Channel) drawPlace() {
 	waiting := false
 	for p, l := range c.lost {
-		if l.twice = l.twice.Minus(c.peer.Has[p.Short]); len(p.Wanted) == 0 {
+		l.twice = l.twice.Minus(c.peer.Has[p.Short])
+		if len(p.Wanted) == 0 {
 			delete(c.lost, p)
 		} else if len(l.twice.Minus(c.PiecesUnderWay()[p.Short])) > 0 {
 			waiting = true
 		}
 	}
-	if c.place = (time.Time{}); waiting {
+	c.place = (time.Time{})
+	if waiting {
 		now, window := c.end.Links.Now(), c.peer.Contact
 		// Steps of the golden ratio leave no stretch untried for long.
 		c.phase = math.Mod(c.phase+math.Phi+c.end.Loop.Rand().Float64()/50, 1)
@@ -67,7 +70,8 @@ func (c *Channel) drawPlace() {
 // Deferred lists the pieces of which the best-ranked count must wait. There are
 // none once a near neighbour answers, since the link then mends losses.
 func (c *Channel) Deferred() (deferred map[*pieces.Patch]span.Set, count int, wait time.Duration) {
-	if wait = c.place.Sub(c.end.Links.Now()); wait <= 0 || c.peer.Answers(c.end.Links.Heard(c.peer.Node)) {
+	wait = c.place.Sub(c.end.Links.Now())
+	if wait <= 0 || c.peer.Answers(c.end.Links.Heard(c.peer.Node)) {
 		return nil, 0, 0
 	}
 	deferred = map[*pieces.Patch]span.Set{}

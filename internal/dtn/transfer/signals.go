@@ -59,7 +59,8 @@ func (c *Channel) answer(custody bundle.Custody, accept bool) {
 // so many until they are accepted, so a fast link would otherwise stand idle for most of SignalDelay.
 func (c *Channel) countPart(bytes int) {
 	const hurryAfter = 4 << 20
-	if c.partBytes += bytes; c.partBytes >= hurryAfter {
+	c.partBytes += bytes
+	if c.partBytes >= hurryAfter {
 		c.partBytes = 0
 		c.signalAlarm.Within(0)
 	}
@@ -130,7 +131,8 @@ func (c *Channel) ReceiveSignal(record []byte) error {
 		switch {
 		case f.Orphan:
 		case covers(signal.Accepted, f.number):
-			if c.accepted(f); f.Patch != nil {
+			c.accepted(f)
+			if f.Patch != nil {
 				landed = append(landed, f)
 			}
 		case covers(signal.Refused, f.number):

@@ -71,7 +71,8 @@ func (l *line) attach(conn net.Conn) {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		// It works without any of these.
 		_ = tcp.SetKeepAlive(false)
-		if l.raw, _ = tcp.SyscallConn(); l.raw != nil {
+		l.raw, _ = tcp.SyscallConn()
+		if l.raw != nil {
 			_ = l.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsent) })
 		}
 	}
@@ -82,7 +83,8 @@ func (l *line) send(way Way, datagrams [][]byte) {
 	defer l.mutex.Unlock()
 	l.way = way
 	l.idle.Reset(idleTime)
-	if l.sends++; l.sends == 2 {
+	l.sends++
+	if l.sends == 2 {
 		l.stale = time.Now()
 	} else if way.Host != "" && l.running && l.sends > staleSends && time.Since(l.stale) > staleTime {
 		l.end()
@@ -114,7 +116,8 @@ func (l *line) run(socket *websocket.Conn) error {
 	for {
 		waiting, cancel := context.WithTimeout(l.alive, idleTime)
 		_, message, err := socket.Read(waiting)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return err
 		}
 		var datagrams [][]byte
@@ -160,7 +163,8 @@ func (l *line) meter(read bool) {
 	var bytes int64
 	_ = l.raw.Control(func(fd uintptr) { // a closed connection has sent no more
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			if bytes = int64(info.Bytes_sent) + tcpHeaders*int64(info.Segs_out); l.way.Host != "" && !l.answered.Load() {
+			bytes = int64(info.Bytes_sent) + tcpHeaders*int64(info.Segs_out)
+			if l.way.Host != "" && !l.answered.Load() {
 				bytes += int64(info.Bytes_received) + tcpHeaders*int64(info.Segs_in)
 			}
 		}

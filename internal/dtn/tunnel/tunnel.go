@@ -81,7 +81,8 @@ func New(config Config) *Switch {
 
 // Start serves and dials until ctx ends.
 func (s *Switch) Start(ctx context.Context, user User) {
-	if s.open, s.user = ctx, user; s.config.Listener == nil {
+	s.open, s.user = ctx, user
+	if s.config.Listener == nil {
 		return
 	}
 	routes := http.NewServeMux()
@@ -163,13 +164,15 @@ func (s *Switch) dial(l *line, way Way) {
 	var failure error
 	for _, proxy := range proxies {
 		socket, err := s.connect(l, way, proxy)
-		if failure = errors.Join(failure, err); err == nil {
+		failure = errors.Join(failure, err)
+		if err == nil {
 			failure = l.run(socket)
 			break
 		}
 		s.user.Charge(way, failedDial)
 	}
-	if l.end(); s.open.Err() == nil && !l.answered.Load() {
+	l.end()
+	if s.open.Err() == nil && !l.answered.Load() {
 		s.user.Failed(way, failure)
 	}
 }

@@ -36,15 +36,18 @@ func (l *Links) via(name string) *Socket {
 		return v.socket
 	}
 	exit, err := via.Find(name)
-	if v.checked = time.Now(); err == nil && v.socket != nil && exit == v.exit {
+	v.checked = time.Now()
+	if err == nil && v.socket != nil && exit == v.exit {
 		return v.socket
 	}
 	v.close()
 	var conn Conn
-	if v.socket, v.exit = nil, exit; err == nil {
+	v.socket, v.exit = nil, exit
+	if err == nil {
 		conn, err = ListenWith(exit.Listener())
 	}
-	if l.complain(err); err == nil {
+	l.complain(err)
+	if err == nil {
 		var open context.Context
 		open, v.close = context.WithCancel(l.open)
 		context.AfterFunc(open, func() { _ = conn.Close() }) // nothing waits to be written

@@ -73,7 +73,8 @@ func shortBuffer(conn Conn) error {
 		err = raw.Control(func(fd uintptr) { size, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF) })
 	}
 	// The kernel doubles what it was asked for, to cover its own bookkeeping.
-	if size /= 2; err != nil || size >= leastBuffer {
+	size /= 2
+	if err != nil || size >= leastBuffer {
 		return err
 	}
 	return fmt.Errorf("net.core.rmem_max allows %d kB; run `sysctl -w net.core.rmem_max=%d` and restart the node", size/1000, socketBuffer)

@@ -56,7 +56,8 @@ var chatMarkup = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
 
 func describe(event ledger.Event) api.AlertEvent {
 	alert := event.Alert
-	if alert.Since = alert.Since.UTC(); alert.Reported != nil {
+	alert.Since = alert.Since.UTC()
+	if alert.Reported != nil {
 		alert.Reported = new(alert.Reported.UTC())
 	}
 	described := api.AlertEvent{Type: api.AlertBegan, Timestamp: api.Unix(event.Time), Data: alert, Text: chatMarkup.Replace(headline(event))}
@@ -74,7 +75,8 @@ func headline(event ledger.Event) string {
 }
 
 func clip(text string, bytes int) string {
-	if text = strings.ToValidUTF8(text, "?"); len(text) <= bytes {
+	text = strings.ToValidUTF8(text, "?")
+	if len(text) <= bytes {
 		return text
 	}
 	return strings.ToValidUTF8(text[:bytes-len("…")], "") + "…"

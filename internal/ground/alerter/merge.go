@@ -108,15 +108,18 @@ func (f finding) withoutMembers(merged map[string]api.Alert) (alerts []api.Alert
 		key := status.MergedKey(alert)
 		earlier, noted := f.noted[alert.Key()]
 		// One that was posted by itself stays so, or its end would be missed.
-		if found[alert.Key()] = true; merged[key].Count == 0 || noted && earlier.Within == "" {
+		found[alert.Key()] = true
+		if merged[key].Count == 0 || noted && earlier.Within == "" {
 			alerts = append(alerts, alert)
 			continue
 		}
-		if alert.Within = key; noted && same(alert, earlier) {
+		alert.Within = key
+		if noted && same(alert, earlier) {
 			alerts = append(alerts, alert)
 			continue
 		}
-		if untold[alert.Key()] = alert; noted {
+		untold[alert.Key()] = alert
+		if noted {
 			alerts = append(alerts, earlier)
 		}
 	}

@@ -98,7 +98,8 @@ func (q *queue) record(event ledger.Event, err error, now time.Time) (givenUp bo
 	tried := q.tried[serial]
 	tried.alert, tried.silent = event.Alert.Key(), isSilence(err)
 	q.ofEvent = tried.silent || answer.mayBeOfEvent()
-	if tried.failures++; q.round.pause == 0 {
+	tried.failures++
+	if q.round.pause == 0 {
 		q.round = round{pause: backoff(tried.failures), passing: tried.failures > failuresBorne}
 	} else {
 		q.round.passing = tried.failures == 1
@@ -111,7 +112,8 @@ func (q *queue) record(event ledger.Event, err error, now time.Time) (givenUp bo
 		tried.stuck = now.Sub(tried.passed) >= patience
 		givenUp = tried.stuck && len(q.tried) > mostKept
 	}
-	if q.tried[serial] = tried; givenUp {
+	q.tried[serial] = tried
+	if givenUp {
 		q.settle(event)
 	}
 	return givenUp

@@ -59,7 +59,8 @@ func (a Alerter) remind(ctx context.Context, id string, r *reminder) {
 	case isGone(err):
 		posted.Failure = gone
 	default:
-		if r.failed(err, time.Now()); r.failures <= failuresBorne {
+		r.failed(err, time.Now())
+		if r.failures <= failuresBorne {
 			return
 		}
 		posted.Failure = cmp.Or(found.hook.Failure, failureOf(err))

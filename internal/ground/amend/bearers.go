@@ -27,7 +27,8 @@ func (d *Draft) compareBearers(was, is message.Member) {
 	for i := range is.Bearers {
 		b := &is.Bearers[i]
 		at := slices.IndexFunc(was.Bearers, func(old contact.Bearer) bool { return old.Name == b.Name })
-		if b.Grants = nil; at < 0 {
+		b.Grants = nil
+		if at < 0 {
 			d.change("%s: add bearer %s, to %s", is.Name, b.Name, d.name(b.Hub))
 		} else if b.Grants = was.Bearers[at].Grants; !reflect.DeepEqual(*b, was.Bearers[at]) {
 			d.change("%s: change bearer %s", is.Name, b.Name)
@@ -108,7 +109,8 @@ func (d *Draft) checkBearerLevels() error {
 	ground, levels := d.Charter.Ground(), map[contact.Node]level.Level{}
 	relayed := ground.Level
 	for _, member := range d.Charter.Members {
-		if levels[member.Node] = member.Level; member.Role == message.Relay {
+		levels[member.Node] = member.Level
+		if member.Role == message.Relay {
 			relayed = min(relayed, member.Level)
 		}
 	}
@@ -159,7 +161,8 @@ func Spend(sites spec.Fleet, charter message.Charter, input api.Spending, links 
 	if b.Paid() {
 		change += ", at a cost of up to " + units.Money(b.Price(input.Bytes))
 	}
-	if draft.change("%s", change); b.Budget.Bytes > 0 {
+	draft.change("%s", change)
+	if b.Budget.Bytes > 0 {
 		draft.change("%s: the budget of %s is %s this %s", input.Site, b.Name, units.Size(b.Allowance(period)), b.Budget.Unit())
 	}
 	if state := links[shown].State; b.Budget.Bytes > 0 && state != link.Up.String() && state != link.Standby.String() {

@@ -17,11 +17,13 @@ var mixedEpochs = contact.Dawn
 // from the last plan's, provided that it is an edit of that plan. A file that has
 // no start in common with it could mean either epoch, and is refused.
 func ReadPlan(input api.NewPlan, fleet spec.Fleet, old *contact.Plan, last time.Time) (plan *contact.Plan, epoch time.Time, err error) {
-	if epoch = input.Epoch; epoch.IsZero() {
+	epoch = input.Epoch
+	if epoch.IsZero() {
 		epoch = last
 	}
 	file, err := contact.ParseFor(fleet.Nodes(), input.Name, input.File, epoch)
-	if plan = file.Plan; err != nil {
+	plan = file.Plan
+	if err != nil {
 		return nil, epoch, api.Errorf(api.Invalid, "%v", err)
 	}
 	if input.Merge && !epoch.Equal(last) {

@@ -13,7 +13,8 @@ import (
 // countMachines takes the count that the charter has had. A lower one than the ledger's is the admin's own word.
 func (d *Draft) countMachines(was, is spec.Cluster, chartered int, facts Facts) {
 	member := d.member(is)
-	if member.Machines = chartered; was.Machines != is.Machines {
+	member.Machines = chartered
+	if was.Machines != is.Machines {
 		member.Machines = is.Machines
 		d.change("%s: %d machines, from %d", is.Name, is.Machines, was.Machines)
 	}

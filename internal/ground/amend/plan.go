@@ -98,7 +98,8 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 	if merge {
 		draft.checkEnds(old, file, now)
 	}
-	if draft.Charter.Plan = plan.Encode(); bytes.Equal(draft.Charter.Plan, charter.Plan) {
+	draft.Charter.Plan = plan.Encode()
+	if bytes.Equal(draft.Charter.Plan, charter.Plan) {
 		return draft, nil
 	}
 	if size := len(draft.Charter.Plan); size > contact.MaxSize {
@@ -238,7 +239,8 @@ func compare(old, plan *contact.Plan, now time.Time) map[contact.Link]difference
 	for _, link := range slices.Compact(slices.SortedFunc(slices.Values(append(old.Links(), plan.Links()...)), contact.Link.Compare)) {
 		was, is = appendComing(was[:0], old, link, now), appendComing(is[:0], plan, link, now)
 		d := count(was, is)
-		if d.first = firstChange(whole(was), whole(is)); !d.first.IsZero() {
+		d.first = firstChange(whole(was), whole(is))
+		if !d.first.IsZero() {
 			differences[link] = d
 		}
 	}

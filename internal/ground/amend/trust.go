@@ -73,7 +73,8 @@ func (d *Draft) retire(old message.Charter, plan *contact.Plan, input api.NewFle
 			continue
 		}
 		d.change("retire %s %s", was.Role, was.Name)
-		if lostRelay = lostRelay || was.Role == message.Relay; undoable {
+		lostRelay = lostRelay || was.Role == message.Relay
+		if undoable {
 			d.Former = append(slices.Clip(d.Former), message.Member{Node: was.Node, Name: was.Name, Role: was.Role, Keys: was.Keys, Level: was.Level, Machines: was.Machines})
 		} else {
 			d.Charter.Retired = append(slices.Clip(d.Charter.Retired), was.Node)

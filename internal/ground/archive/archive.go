@@ -86,7 +86,8 @@ func (a *Archive) compare(from contact.Node, contents logbook.Contents, now time
 			wanted.Pages = append(wanted.Pages, logbook.Selection{Stream: extent.Stream, Numbers: lost.Runs()})
 		}
 	}
-	if a.SetContents(from, kept); len(wanted.Pages) > 0 {
+	a.SetContents(from, kept)
+	if len(wanted.Pages) > 0 {
 		a.config.Want(from, wanted)
 	}
 }

@@ -100,7 +100,8 @@ func (q Question) read(kv disk.Reader, most int) (events []logbook.Event, all bo
 		for _, event := range onPage {
 			// A site that remembers nothing cannot tell whether it is new. The archive can.
 			if event.Kind == logbook.Gap && event.Since == 0 {
-				if event.Since = lastKnown(kv, q.Site, event.Time); event.Since == 0 {
+				event.Since = lastKnown(kv, q.Site, event.Time)
+				if event.Since == 0 {
 					continue
 				}
 			}
@@ -134,7 +135,8 @@ func findGaps(kv disk.Reader, site contact.Node) (gaps []logbook.Event, complete
 	extents, had := contents.Streams, map[logbook.Stream]span.Set{}
 	for _, state := range shelf.StatesOf(kv, site) {
 		listed := slices.ContainsFunc(extents, func(e logbook.Extent) bool { return e.Stream == state.Stream })
-		if had[state.Stream] = state.Had; !listed && state.Stream.Tier == logbook.Events && len(state.Had) > 0 {
+		had[state.Stream] = state.Had
+		if !listed && state.Stream.Tier == logbook.Events && len(state.Had) > 0 {
 			end := state.Had[len(state.Had)-1].Hi
 			extents = append(extents, logbook.Extent{Stream: state.Stream, First: end, End: end})
 		}
@@ -146,7 +148,8 @@ func findGaps(kv disk.Reader, site contact.Node) (gaps []logbook.Event, complete
 			after, _ := shelf.Read(kv, logbook.ID{Stream: extent.Stream, Number: run.Hi})
 			// The next page may begin with an event that came late, and is older than those that are missing.
 			gap := logbook.Event{Kind: logbook.Gap, Time: cmp.Or(after.To, contents.Time), Text: "events were lost before they could be sent"}
-			if gap.Since = min(cmp.Or(before.To, extent.Stream.Begun()), cmp.Or(after.From, gap.Time)); run.Hi > extent.First {
+			gap.Since = min(cmp.Or(before.To, extent.Stream.Begun()), cmp.Or(after.From, gap.Time))
+			if run.Hi > extent.First {
 				gap.Text, completeTo = yetToArrive, min(completeTo, gap.Since)
 			}
 			gaps = append(gaps, gap)
@@ -186,7 +189,8 @@ func group(events []logbook.Event, each bool) []api.Event {
 		at, seen := latest[like]
 		if !seen || each || !repeats || e.Time-shown[at].Time.Unix() > repeatGap {
 			at, shown = len(shown), append(shown, api.Event{Kind: string(e.Kind), App: e.App, Generation: e.Generation, Text: text})
-			if latest[like] = at; e.Since != 0 {
+			latest[like] = at
+			if e.Since != 0 {
 				shown[at].Since = new(api.Unix(e.Since))
 			}
 		} else if shown[at].Since == nil {

@@ -57,7 +57,8 @@ func (a *Archive) forward() {
 		return
 	}
 	pages := a.nextBatch()
-	if a.busy = len(pages) > 0; !a.busy {
+	a.busy = len(pages) > 0
+	if !a.busy {
 		return
 	}
 	name, errs := a.name, make([]error, len(pages))
@@ -72,11 +73,13 @@ func (a *Archive) forward() {
 			default:
 				a.forwarded.Failed, failed = a.forwarded.Failed+1, true
 			}
-			if a.warn(err); err == nil || errors.Is(err, ErrRefused) {
+			a.warn(err)
+			if err == nil || errors.Is(err, ErrRefused) {
 				a.MarkSent(pages[i].ID)
 			}
 		}
-		if a.busy, a.wait = false, min(max(gatherFor, 2*a.wait), lastRetry); !failed {
+		a.busy, a.wait = false, min(max(gatherFor, 2*a.wait), lastRetry)
+		if !failed {
 			a.wait = 0
 		}
 		a.forwarding.Within(loop.Wall(a.config.Loop, a.wait))

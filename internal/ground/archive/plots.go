@@ -83,7 +83,8 @@ func (q Question) samplePages(kv disk.Reader) (pages []logbook.Page) {
 	for tier := logbook.Events + 1; tier < logbook.Tiers; tier++ {
 		bytes := 0
 		for page := range shelf.Between(kv, q.Site, tier, q.From, q.To) {
-			if pages, bytes = append(pages, page), bytes+len(page.Body); bytes > tierBytes {
+			pages, bytes = append(pages, page), bytes+len(page.Body)
+			if bytes > tierBytes {
 				break
 			}
 		}
@@ -102,7 +103,8 @@ func (q Question) visit(pages []logbook.Page, visit func(logbook.Key, []logbook.
 			if cmp.Or(q.App, app) != app || cmp.Or(q.Source, source) != source || !q.Sees(app) {
 				return
 			}
-			if samples = slices.DeleteFunc(samples, unwanted); len(samples) > 0 {
+			samples = slices.DeleteFunc(samples, unwanted)
+			if len(samples) > 0 {
 				visit(key, samples)
 			}
 		})

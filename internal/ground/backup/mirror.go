@@ -154,7 +154,8 @@ func (m Mirror) damaged(ctx context.Context, releases []digest.Sum) (damaged map
 		for _, chunk := range manifest.Chunks() {
 			if _, seen := sound[chunk]; !seen && ctx.Err() == nil {
 				_, err := readChecked(m.chunkPath(chunk.Sum), chunk.Sum)
-				if sound[chunk] = err == nil; err != nil {
+				sound[chunk] = err == nil
+				if err != nil {
 					faults = append(faults, err)
 				}
 			}

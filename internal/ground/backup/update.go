@@ -99,7 +99,8 @@ func (u *Updater) open() error {
 	}
 	defer file.Close()
 	last, err := check(context.Background(), bufio.NewReader(file))
-	if u.damaged = err != nil; !u.damaged {
+	u.damaged = err != nil
+	if !u.damaged {
 		u.last = &last
 	}
 	return nil
@@ -140,7 +141,8 @@ func (u *Updater) update(ctx context.Context, source Source) (Summary, error) {
 		clear(u.hashed)
 		for _, id := range next.Mirrored {
 			copied, err := u.fetchRelease(ctx, source, id, !earlier[id])
-			if summary.Copied += copied; err != nil {
+			summary.Copied += copied
+			if err != nil {
 				return summary, err
 			}
 		}

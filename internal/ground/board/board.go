@@ -132,7 +132,8 @@ func (b *Board) Advance(view status.View) {
 	if view.Ledger.Mark() != b.mark {
 		changes := view.Ledger.Since(b.mark)
 		b.follow(view, changes)
-		if b.mark, b.since = view.Ledger.Mark(), view.Ledger.Since; b.dropped == b.tick || slices.Contains(changes, ledger.Change{}) {
+		b.mark, b.since = view.Ledger.Mark(), view.Ledger.Since
+		if b.dropped == b.tick || slices.Contains(changes, ledger.Change{}) {
 			b.droppedAt = b.mark
 		}
 	}
@@ -186,7 +187,8 @@ func (b *Board) follow(view status.View, changes []ledger.Change) {
 func (b *Board) setSites(names []string) {
 	sites := make([]*site, len(names))
 	for index, name := range names {
-		if sites[index] = named(b.sites, name, siteName); sites[index] == nil {
+		sites[index] = named(b.sites, name, siteName)
+		if sites[index] == nil {
 			sites[index] = &site{name: name}
 		}
 		sites[index].index = index
@@ -240,7 +242,8 @@ func (b *Board) readStanding(view status.View, site *site) {
 	if site.standing != nil && standing != nil && !maps.Equal(site.standing.Labels, standing.Labels) {
 		b.relabelled = b.tick
 	}
-	if site.standing = standing; report != nil {
+	site.standing = standing
+	if report != nil {
 		report.AgeSeconds = 0
 	}
 	if !reflect.DeepEqual(report, site.report) {
@@ -303,7 +306,8 @@ func shapeOf(row api.Status, report *api.Sighting) shape {
 	own := false
 	// share takes out what the site's report says too.
 	share := func(taken *time.Time, age *int64, overdue *bool) {
-		if *age, own = 0, report == nil || !taken.Equal(report.Time) || *overdue != report.Overdue; !own {
+		*age, own = 0, report == nil || !taken.Equal(report.Time) || *overdue != report.Overdue
+		if !own {
 			*taken, *overdue = time.Time{}, false
 		}
 	}
@@ -337,7 +341,8 @@ func (b *Board) count(a *app, s *shape, cells int) {
 	if s.isOpen() {
 		b.open += cells
 	}
-	if s.cells += cells; s.cells == 0 {
+	s.cells += cells
+	if s.cells == 0 {
 		at := slices.Index(a.shapes, s)
 		a.shapes = slices.Delete(a.shapes, at, at+1)
 	}

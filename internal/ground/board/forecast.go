@@ -60,7 +60,8 @@ func (b *Board) forecast(view status.View, pick func(yield func(*cell) bool)) {
 		case f.making != nil && f.made.IsZero():
 			others[f.making] = true
 		case f.making == nil && (f.made.IsZero() || renewals < forecastsPerSecond):
-			if f.making = own; !f.made.IsZero() {
+			f.making = own
+			if !f.made.IsZero() {
 				renewals++
 			}
 			cells, claimed, keys = append(cells, cell), append(claimed, f), append(keys, ledger.Change{Cluster: cell.site.name, App: appOfCell(cell)})
@@ -104,7 +105,8 @@ func (b *Board) make(view status.View, keys []ledger.Change, cells []*cell, clai
 			if !found || cells[i].forecast != f || row.Desired != cells[i].shape.row.Desired {
 				continue
 			}
-			if f.eta, f.made = row.ETA, view.Now(); b.hasMoved(f.told, f.eta, view.Now()) {
+			f.eta, f.made = row.ETA, view.Now()
+			if b.hasMoved(f.told, f.eta, view.Now()) {
 				f.told, f.moved = f.eta, b.tick
 				named(b.apps, row.App, appName).changed = b.tick
 			}

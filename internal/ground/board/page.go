@@ -53,7 +53,8 @@ func newPage[T any](search api.Search) *page[T] {
 }
 
 func (p *page[T]) offer(at place, item T) {
-	if p.total++; p.byName {
+	p.total++
+	if p.byName {
 		at.rank = 0
 	}
 	if len(p.ranks[at.rank]) <= p.limit && at.follows(p.after) {

@@ -30,7 +30,8 @@ func rowsOf(view status.View, entries []entry) []api.Status {
 	rows := make([]api.Status, len(entries))
 	for i, e := range entries {
 		row := e.shape.row
-		if row.Cluster, row.ETA = e.site, e.eta; e.shape.ownTime {
+		row.Cluster, row.ETA = e.site, e.eta
+		if e.shape.ownTime {
 			row = row.Aged(view.Now())
 		} else if e.report != nil {
 			row = row.HeardAt(*e.report).Aged(view.Now())

@@ -42,7 +42,8 @@ func (b *Board) scope(r request) *scope {
 	s := &scope{request: r, apps: b.apps, sites: b.sites, words: api.WordsOf(r.Apps)}
 	if r.App != "" {
 		at, found := find(b.apps, r.App, appName)
-		if s.apps = nil; found {
+		s.apps = nil
+		if found {
 			s.apps = b.apps[at : at+1]
 		}
 	}

@@ -23,7 +23,8 @@ func (b *Board) Summary(view status.View, search api.Search) (api.Summary, error
 		return api.Summary{}, err
 	}
 	summary := b.counts(r)
-	if summary.Now = view.Now(); search.NoForecast || summary.Moving > mostForecast {
+	summary.Now = view.Now()
+	if search.NoForecast || summary.Moving > mostForecast {
 		return summary, nil
 	}
 	moving := func(yield func(*cell) bool) { b.scope(r).cells(func(s *shape) bool { return s.class.Moving() })(yield) }
@@ -71,11 +72,13 @@ func (b *Board) counts(r request) api.Summary {
 		if site.standing == nil {
 			continue
 		}
-		if summary.Clusters++; site.standing.Troubled() {
+		summary.Clusters++
+		if site.standing.Troubled() {
 			summary.Troubled++
 		}
 		if site.standing.Silent() {
-			if summary.Silent++; summary.Silent <= mostSilent {
+			summary.Silent++
+			if summary.Silent <= mostSilent {
 				summary.SomeSilent = append(summary.SomeSilent, site.name)
 			}
 		}

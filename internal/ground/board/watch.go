@@ -70,7 +70,8 @@ func (b *Board) changes(view status.View, r request, watch Watch) (update api.Up
 			return c.changed > since.tick || !watch.NoForecast && c.forecast != nil && c.forecast.moved > since.tick
 		}
 	}
-	if update.Whole = differs == nil; !update.Whole && since.board == b.id && b.changed <= since.tick {
+	update.Whole = differs == nil
+	if !update.Whole && since.board == b.id && b.changed <= since.tick {
 		scope.apps = slices.DeleteFunc(slices.Clone(scope.apps), func(a *app) bool { return a.changed <= since.tick })
 	}
 	heard := map[*site]bool{}

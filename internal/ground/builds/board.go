@@ -78,7 +78,8 @@ type published struct {
 func (p *published) show(board Board) {
 	p.Board, p.stale, p.places, p.running = board, false, map[[2]digest.Short]int{}, 0
 	for i, e := range slices.Backward(board.Builds) {
-		if p.places[[2]digest.Short{e.Target, e.Base}] = i; e.Computer != "" {
+		p.places[[2]digest.Short{e.Target, e.Base}] = i
+		if e.Computer != "" {
 			p.running++
 		}
 	}
@@ -100,7 +101,8 @@ func (q *Queue[W]) draw() (board Board) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(q.attempts)) {
 		a := q.attempts[id]
-		if making[a.maker]++; !a.build.Optional && a == a.build.attempts[len(a.build.attempts)-1] {
+		making[a.maker]++
+		if !a.build.Optional && a == a.build.attempts[len(a.build.attempts)-1] {
 			e := entry(a.build)
 			e.Since, e.Computer, e.Effort, e.Takes, e.Processor = a.began.UnixMilli(), a.maker.name(), a.order.Effort, a.takes, 0
 			board.Builds = append(board.Builds, e)

@@ -49,7 +49,8 @@ func (c *computer) name() string {
 func (c *computer) up() bool { return c.Cores > 0 && !c.resting }
 
 func (c *computer) charge(load int, urgent bool) {
-	if c.load += load; urgent {
+	c.load += load
+	if urgent {
 		c.urgentLoad += load
 	}
 }
@@ -146,7 +147,8 @@ func (q *Queue[W]) cores() (cores int) {
 
 // strike rests another computer whose attempt has failed.
 func (q *Queue[W]) strike(c *computer, cause error) {
-	if c.failure = cause.Error(); c.resting {
+	c.failure = cause.Error()
+	if c.resting {
 		return
 	}
 	c.strikes, c.resting = c.strikes+1, true

@@ -107,7 +107,8 @@ func (q *Queue[W]) dispatch() {
 		if maker == nil && !blocked && b.class != spare && q.abandonUnwanted() {
 			return // It has asked for another dispatch, which starts from the head of the queue.
 		}
-		if blocked = blocked || maker == nil; maker == nil {
+		blocked = blocked || maker == nil
+		if maker == nil {
 			continue
 		}
 		delayed := behind[message.Routine] + behind[message.Bulk]
@@ -152,7 +153,8 @@ func (q *Queue[W]) start(b *Build[W], chosen choice, maker, checker *computer) {
 		q.book(chosen)
 	}
 	b.attempts, q.attempts[a.id], q.board.stale = append(b.attempts, a), a, true
-	if a.charge(1); maker != q.replicas[q.Index] && len(b.attempts) == 1 {
+	a.charge(1)
+	if maker != q.replicas[q.Index] && len(b.attempts) == 1 {
 		q.watch(a, lateFactor*a.takes+loop.Wall(q.Loop, lateSlack))
 	}
 	q.Loop.Log().Debug("building", "release", a.order.Target.Short(), "effort", a.order.Effort, "computer", maker.name(), "class", b.class(),
@@ -167,10 +169,12 @@ func (q *Queue[W]) watch(a *attempt[W], patience time.Duration) {
 		if len(b.attempts) > 1 {
 			return
 		}
-		if b.lateness++; b.lateness == late {
+		b.lateness++
+		if b.lateness == late {
 			q.watch(a, (lateFactor-1)*patience)
 		}
-		if b.reach = max(b.reach, replicasOnly); len(b.waiters) > 0 {
+		b.reach = max(b.reach, replicasOnly)
+		if len(b.waiters) > 0 {
 			q.queued[b] = true
 			q.changed()
 		}
@@ -196,7 +200,8 @@ func (q *Queue[W]) freeMaker(a *attempt[W]) {
 
 // end frees an attempt's computers.
 func (q *Queue[W]) end(a *attempt[W]) {
-	if a.charge(-1); a.alarm != nil {
+	a.charge(-1)
+	if a.alarm != nil {
 		a.alarm.Stop()
 	}
 	delete(q.attempts, a.id)
@@ -211,7 +216,8 @@ func (q *Queue[W]) hear(a *attempt[W], built depot.Built, err error) {
 		return
 	}
 	q.Depot.FetchPatch(built.ID, func(err error) {
-		if q.Group.NoteStored(err); q.attempts[a.id] == a {
+		q.Group.NoteStored(err)
+		if q.attempts[a.id] == a {
 			q.conclude(a, built, err)
 		}
 	})
@@ -236,7 +242,8 @@ func (q *Queue[W]) succeed(a *attempt[W], built depot.Built) {
 	b := a.build
 	a.maker.strikes, a.maker.failure, a.checker.strikes, a.checker.failure = 0, "", 0, ""
 	for _, other := range slices.Clone(b.attempts) {
-		if q.cancel(other); other.id < a.id {
+		q.cancel(other)
+		if other.id < a.id {
 			q.strike(other.maker, errOvertaken)
 		}
 	}

@@ -204,7 +204,8 @@ func (q *Queue[W]) paceOf(link contact.Link, from time.Time) pace {
 	var bytes, open float64
 	end, count := from.Add(outlook), 0
 	for window := range q.windows(link, from) {
-		if count++; !window.Start.Before(end) || count > mostContacts {
+		count++
+		if !window.Start.Before(end) || count > mostContacts {
 			end = earlier(end, window.Start)
 			break
 		}
@@ -233,7 +234,8 @@ func (q *Queue[W]) carried(hop schedule.Hop, begins, ready time.Time, bytes int6
 	for window := range q.windows(contact.Link{From: hop.From, To: hop.To}, begins) {
 		start, rate := later(begins, window.Start), max(float64(window.Rate), 1)
 		if room := window.End.Sub(start).Seconds() * rate; left > room || !ready.Before(window.End) {
-			if left, count = max(left-room, 0), count+1; count < mostContacts {
+			left, count = max(left-room, 0), count+1
+			if count < mostContacts {
 				continue
 			}
 		}

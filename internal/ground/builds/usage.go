@@ -37,7 +37,8 @@ func (q *Queue[W]) use(processor time.Duration, waiters int, pressed float64) {
 // waiters behind it. On busy computers the delay is passed on to those that come later, until the queue empties.
 func (q *Queue[W]) crowd(behind int, pressed float64, class message.Priority) float64 {
 	u := q.fade()
-	if pressed = min(max(pressed, u.pressed/max(u.builds, 1)), 1); class == message.Urgent {
+	pressed = min(max(pressed, u.pressed/max(u.builds, 1)), 1)
+	if class == message.Urgent {
 		return pressed * float64(behind)
 	}
 	busy := min(u.processor/float64(loop.Wall(q.Loop, usageSpan))/float64(q.cores()), mostUse)

@@ -50,10 +50,12 @@ func follow(manifest *release.Manifest, name string) (entry release.Entry, found
 	at, rest, links := ".", strings.Split(name, "/"), 0
 	for len(rest) > 0 {
 		next := path.Join(at, rest[0])
-		if rest = rest[1:]; !filepath.IsLocal(next) {
+		rest = rest[1:]
+		if !filepath.IsLocal(next) {
 			return entry, false, false
 		}
-		if entry, found = manifest.Find(next); next == "." {
+		entry, found = manifest.Find(next)
+		if next == "." {
 			entry, found = release.Entry{Kind: release.Dir}, true
 		}
 		switch {

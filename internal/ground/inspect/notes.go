@@ -28,7 +28,8 @@ func noteBytecode(manifest *release.Manifest, chunks release.Source) []string {
 			return []string{fmt.Sprintf("Python will not use .pyc files such as %q, since a release keeps no times. "+
 				"To start sooner, make them with python -m compileall -f --invalidation-mode checked-hash.", entry.Path)}
 		}
-		if read++; read == mostRead {
+		read++
+		if read == mostRead {
 			break
 		}
 	}

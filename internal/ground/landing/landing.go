@@ -132,7 +132,8 @@ func (s *Store) Reader(p *Patch) depot.PieceReader {
 
 // Drop deletes a patch.
 func (s *Store) Drop(p *Patch) {
-	if delete(s.patches[p.Cluster], p.CratePatch); len(s.patches[p.Cluster]) == 0 {
+	delete(s.patches[p.Cluster], p.CratePatch)
+	if len(s.patches[p.Cluster]) == 0 {
 		delete(s.patches, p.Cluster)
 	}
 	for index := range p.Held.All {

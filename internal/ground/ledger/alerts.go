@@ -218,7 +218,8 @@ func (u *update) noteAlerts() {
 	if posted := u.Alerting.Posted; posted != nil {
 		if hook, ok := u.Webhook(posted.Webhook); ok {
 			u.dequeue(&hook, posted.Before)
-			if hook.Failure = posted.Failure; posted.Taken != 0 {
+			hook.Failure = posted.Failure
+			if posted.Taken != 0 {
 				u.rules().takeOutOfTurn(u, &hook, posted.Taken)
 			}
 			u.put(webhookPrefix+hook.ID, hook)
@@ -281,7 +282,8 @@ func (u *update) enqueue(hook Webhook, events []Event) {
 		}
 		event.Number, event.Time = hook.Next, u.Time
 		u.put(eventKey(hook.ID, hook.Next), event)
-		if hook.Next++; hook.Next-hook.First > mostEvents {
+		hook.Next++
+		if hook.Next-hook.First > mostEvents {
 			u.dequeue(&hook, hook.First+1)
 			hook.Dropped++
 		}
@@ -310,7 +312,8 @@ func (current) takeOutOfTurn(u *update, hook *Webhook, serial uint64) {
 	}
 	taken := front[len(front)-1]
 	front = slices.DeleteFunc(front, func(event Event) bool { return event.Alert.Key() == taken.Alert.Key() })
-	if u.dequeue(hook, taken.Number+1-uint64(len(front))); len(front) == 0 {
+	u.dequeue(hook, taken.Number+1-uint64(len(front)))
+	if len(front) == 0 {
 		hook.Failure = ""
 	}
 	for i, event := range front {

@@ -172,11 +172,13 @@ func (l *Ledger) ties(pair *Pair, submit Submit, lacks spec.Generations) (ties m
 	tied := l.lastTied(pair)
 	last := tied.Ties
 	if byHand { // it joins no group, and code from before a change needs nothing of that
-		if last.Group = nil; lacks.Has(tied.Generation) {
+		last.Group = nil
+		if lacks.Has(tied.Generation) {
 			return ties
 		}
 	}
-	if ties.Group = maps.Clone(submit.member.groups[pair.Cluster]); ties.Group != nil {
+	ties.Group = maps.Clone(submit.member.groups[pair.Cluster])
+	if ties.Group != nil {
 		delete(ties.Group, pair.App)
 	}
 	for _, app := range slices.Sorted(maps.Keys(last.Group)) {
@@ -221,7 +223,8 @@ func (l *Ledger) lastTied(pair *Pair) Step {
 	read := 0
 	for step := range l.past(pair) {
 		wentBack := step.Ties.IsZero() && len(step.Lacks) > 0 && read < vintageSearch
-		if read++; step.Action == api.Deploy && step.Hotfix == nil && !wentBack {
+		read++
+		if step.Action == api.Deploy && step.Hotfix == nil && !wentBack {
 			return step
 		}
 	}
@@ -294,7 +297,8 @@ func (l *Ledger) checkGroupWaves(submits []Submit) *api.Error {
 			for _, cluster := range wave {
 				for _, other := range slices.Sorted(maps.Keys(submit.member.groups[cluster])) {
 					number := waves[other].Of(cluster)
-					if latest[other] = max(latest[other], number); number < earlier[other] {
+					latest[other] = max(latest[other], number)
+					if number < earlier[other] {
 						return api.Errorf(api.Invalid, "%s and %s begin together, but their waves are in opposite orders, so neither could begin on %s; give them the same waves", app, other, cluster)
 					}
 				}
@@ -338,7 +342,8 @@ func (l *Ledger) Undoing(caller api.Caller, undo api.Undo, note string) (submiss
 			}
 			submission := api.Submission{Action: action, App: member.App, Targets: api.Targets{Clusters: targets[action]}, Message: note, Abandon: undo.Abandon, BreakFreeze: undo.BreakFreeze}
 			if action == api.Rollback {
-				if submission.Priority = undo.Priority; undo.Hotfix && member.App != spec.SelfApp {
+				submission.Priority = undo.Priority
+				if undo.Hotfix && member.App != spec.SelfApp {
 					submission.Hotfix = &api.Hotfix{}
 				}
 			}

@@ -108,7 +108,8 @@ func (l *Ledger) takePair(name string, data []byte, stale func(key string) bool)
 	if site := l.sites[cluster]; site != nil {
 		replace(site.pairs, app, data, func(next, last *Pair) {
 			l.loadPages(next, last, stale)
-			if next.rewrites = last.rewrites; last.purges.below <= next.Steps[0].Generation {
+			next.rewrites = last.rewrites
+			if last.purges.below <= next.Steps[0].Generation {
 				next.purges = last.purges
 			}
 		})
@@ -121,7 +122,8 @@ func (l *Ledger) takePair(name string, data []byte, stale func(key string) bool)
 }
 
 func (l *Ledger) takeClaims(app string, data []byte) {
-	if delete(l.claims, app); data != nil {
+	delete(l.claims, app)
+	if data != nil {
 		l.claims[app] = read[[]claim](data)
 	}
 }
@@ -136,7 +138,8 @@ func (l *Ledger) takeSession(name string, data []byte) {
 }
 
 func (l *Ledger) takeAlert(key string, data []byte) {
-	if delete(l.alerts, key); data != nil {
+	delete(l.alerts, key)
+	if data != nil {
 		l.alerts[key] = new(read[api.Alert](data))
 	}
 }

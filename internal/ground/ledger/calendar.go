@@ -39,7 +39,8 @@ func (l *Ledger) CalendarEdit(version uint64) CalendarEdit {
 
 func (l *Ledger) takeCalendar(cluster string, data []byte) {
 	if site := l.sites[cluster]; site != nil {
-		if site.frozen = (message.Calendar{}); data != nil {
+		site.frozen = (message.Calendar{})
+		if data != nil {
 			site.frozen = read[message.Calendar](data)
 		}
 	}
@@ -73,7 +74,8 @@ func (u *update) freeze() (Result, api.AuditEntry) {
 	if refusal != nil {
 		if u.LeaderDecides() { // below level 3, an older replica would audit it otherwise
 			entry.Clusters, _ = u.fleet.Select(asked.Targets)
-			if entry.Detail = fmt.Sprint("until ", api.Unix(edit.Freeze.Until).Format(time.RFC3339)); edit.Lifts {
+			entry.Detail = fmt.Sprint("until ", api.Unix(edit.Freeze.Until).Format(time.RFC3339))
+			if edit.Lifts {
 				entry.Detail = fmt.Sprint("lifting ", asked.Lift)
 			}
 		}

@@ -207,7 +207,8 @@ func (p *Pair) buildsOnCarried(release digest.Sum) bool {
 	var carried Holding
 	var since int64
 	for _, holding := range p.Holdings {
-		if since += holding.Added; holding.Release == release {
+		since += holding.Added
+		if holding.Release == release {
 			shared := holding.Size - since - (carried.Size - carried.Added)
 			return carried.Carried && shared > max(carried.Added/2, since)
 		} else if holding.Carried && !holding.Whole {

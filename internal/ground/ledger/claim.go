@@ -161,7 +161,8 @@ func (u *update) putClaim(c claim) {
 	var claims []claim
 	for _, other := range u.claims[c.App] {
 		other.Clusters = slices.DeleteFunc(slices.Clone(other.Clusters), func(cluster string) bool { return slices.Contains(c.Clusters, cluster) })
-		if other = u.trimmed(other); other.Set != c.Set && len(other.Clusters) > 0 {
+		other = u.trimmed(other)
+		if other.Set != c.Set && len(other.Clusters) > 0 {
 			claims = append(claims, other)
 		}
 	}

@@ -125,7 +125,8 @@ func (l *Ledger) HoldsOn(pair *Pair) (held []message.Hold) {
 func (l *Ledger) IntentToSend(pair *Pair, step Step) message.Intent {
 	intent := l.Intent(pair, step)
 	intent.Dumps = l.dumpsFor(pair, intent)
-	if intent.Held = l.HoldsOn(pair); !pair.site.RelayOrGround && pair.site.wentBack() {
+	intent.Held = l.HoldsOn(pair)
+	if !pair.site.RelayOrGround && pair.site.wentBack() {
 		intent.WentBack = pair.site.Report.Epoch
 	}
 	return intent.Guard(l.Fleet().Level(pair.Cluster))

@@ -101,7 +101,8 @@ func (l *Ledger) Decide(commands []Undecided) (entries [][]byte, results []Resul
 		}
 		command, err := wire.DecodeOwn[Command](undecided.Command)
 		result := l.execute(trial, command, err)
-		if results = append(results, result); undecided.Index != 0 {
+		results = append(results, result)
+		if undecided.Index != 0 {
 			d.Answers = append(d.Answers, referredResult{Index: undecided.Index, Result: result})
 		}
 	}
@@ -149,7 +150,8 @@ func (l *Ledger) takePart(tx replica.Tx, part Part) Result {
 	var data []byte
 	var keys []string
 	tx.Scan(partPrefix, func(key string, value []byte) bool {
-		if keys = append(keys, key); strings.HasPrefix(key, own) {
+		keys = append(keys, key)
+		if strings.HasPrefix(key, own) {
 			data = append(data, value...)
 		}
 		return true
@@ -157,7 +159,8 @@ func (l *Ledger) takePart(tx replica.Tx, part Part) Result {
 	for _, key := range keys {
 		tx.Delete(key)
 	}
-	if data = append(data, part.Data...); digest.Of(data).Short() != part.Decision { // the log has missed a part
+	data = append(data, part.Data...)
+	if digest.Of(data).Short() != part.Decision { // the log has missed a part
 		return Result{Void: true}
 	}
 	return Result{Void: !l.enact(tx, read[decision](data))}

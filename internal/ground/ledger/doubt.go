@@ -51,7 +51,8 @@ func (u *update) notePass(pair *Pair, step *Step, status message.AppStatus) bool
 		return false
 	}
 	// While the step is the current one, reviewCanary judges it afresh.
-	if step.Outcome.OnProbation = false; step.Doubt == unproven {
+	step.Outcome.OnProbation = false
+	if step.Doubt == unproven {
 		step.Doubt = 0
 	}
 	u.saveStep(pair, *step)

@@ -114,8 +114,10 @@ func attended(pair *Pair, good *message.Intent, settled Step) int64 {
 
 // settledBy gives a floor its last settled step. The words of a failure are not for relays to read.
 func settledBy(floor message.Floor, step Step, public bool) message.Floor {
-	if floor.Settled = step.Generation; step.Outcome.State == message.Failed {
-		if floor.State, floor.Cause, floor.Note = message.Failed, step.Outcome.Cause, step.Outcome.Note; public {
+	floor.Settled = step.Generation
+	if step.Outcome.State == message.Failed {
+		floor.State, floor.Cause, floor.Note = message.Failed, step.Outcome.Cause, step.Outcome.Note
+		if public {
 			floor.Note = "it failed before the cluster lost its disks"
 		}
 	}

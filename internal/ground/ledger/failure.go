@@ -71,7 +71,8 @@ func (l *Ledger) suspects(app *App, release digest.Sum) (numbers []uint64) {
 		if derived || slices.Contains(app.Failures, contentOf(release, generation)) {
 			numbers = append(numbers, generation.Number)
 		}
-		if read++; read == failureMemory {
+		read++
+		if read == failureMemory {
 			break
 		}
 	}

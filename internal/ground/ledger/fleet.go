@@ -241,7 +241,8 @@ func (u *update) saveFleet(fleet Fleet) {
 			u.deletePair(pair)
 		}
 		delete(u.sites, site.Name)
-		if u.delete(sitePrefix + site.Name); site.frozen.Version != 0 {
+		u.delete(sitePrefix + site.Name)
+		if site.frozen.Version != 0 {
 			u.delete(calendarPrefix + site.Name)
 		}
 	}

@@ -66,7 +66,8 @@ func (l *Ledger) firstWaves(waves *Waves) map[string]message.Wave {
 	for _, wave := range waves.Clusters {
 		for _, cluster := range wave {
 			part := parts[cluster]
-			if slices.Sort(part.Tell); waves.follows(cluster) {
+			slices.Sort(part.Tell)
+			if waves.follows(cluster) {
 				part.Ticket, part.Gate = waves.Hearing.Ticket, l.gate(waves, cluster, earlier)
 				parts[cluster] = part
 			}
@@ -110,7 +111,8 @@ func (u *update) regate(app string, generation Generation, shorten bool) {
 		}
 		// A wave that opened by itself can fail before the ground has opened it.
 		so := &u.tallyOf(app, generation).waves[number]
-		if halted = halted || so.halts() || so.count[resultSkipped] > 0; len(unproven) <= mostInGate {
+		halted = halted || so.halts() || so.count[resultSkipped] > 0
+		if len(unproven) <= mostInGate {
 			unproven = so.appendThose(unproven, result.silent)
 		}
 	}

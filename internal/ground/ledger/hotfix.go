@@ -60,7 +60,8 @@ func (l *Ledger) HotfixBases(submit Submit, clusters []string, now int64) (map[s
 		if !ofCode {
 			bases[cluster] = Step{}
 		} else if running, known := l.reportedRunning(pair); known && !release.IsZero() {
-			if bases[cluster] = running; oldest[release].Origin == 0 || l.firstVintage(pair.App, running) < l.firstVintage(pair.App, oldest[release]) {
+			bases[cluster] = running
+			if oldest[release].Origin == 0 || l.firstVintage(pair.App, running) < l.firstVintage(pair.App, oldest[release]) {
 				oldest[release], laggards[release] = running, pair
 			}
 		}
@@ -68,7 +69,8 @@ func (l *Ledger) HotfixBases(submit Submit, clusters []string, now int64) (map[s
 	rivals := map[digest.Sum]uint64{}
 	for release, pair := range laggards {
 		running := oldest[release]
-		if oldest[release] = l.likelyBase(pair, submit, running); oldest[release].Release == running.Release {
+		oldest[release] = l.likelyBase(pair, submit, running)
+		if oldest[release].Release == running.Release {
 			rivals[release] = l.rivalBase(pair, submit, running)
 		}
 	}
@@ -111,7 +113,8 @@ func (l *Ledger) likelyBase(pair *Pair, submit Submit, running Step) Step {
 	needless := pair.Newest().Release == running.Release && !Nearer(least, whole)
 	base, read := running, 0
 	for step := range l.past(pair) {
-		if read++; read > vintageSearch || !measured {
+		read++
+		if read > vintageSearch || !measured {
 			break
 		}
 		added, known := fix.addedTo(step.Release)
@@ -135,7 +138,8 @@ func (l *Ledger) rivalBase(pair *Pair, submit Submit, running Step) uint64 {
 		return 0
 	}
 	for step := range l.past(pair) {
-		if read++; read > vintageSearch {
+		read++
+		if read > vintageSearch {
 			break
 		}
 		added, known := fix.addedTo(step.Release)
@@ -282,7 +286,8 @@ func (l *Ledger) undone(pair *Pair, rollback bool, now int64) (generations []uin
 		if inEffect && step.retreats() {
 			retreats = append(retreats, step)
 		}
-		if read++; read == undoneSearch {
+		read++
+		if read == undoneSearch {
 			break
 		}
 	}

@@ -32,7 +32,8 @@ func (l *Ledger) keepInForce(cluster string, label message.Crate) int {
 		if named && terms.Keep == 0 {
 			return 0
 		}
-		if keep = max(keep, terms.Keep); named && step.ran() && !step.Outcome.OnProbation {
+		keep = max(keep, terms.Keep)
+		if named && step.ran() && !step.Outcome.OnProbation {
 			if step.Generation <= lost {
 				return 0
 			}
@@ -73,7 +74,8 @@ func (u *update) trim(box *Box) {
 	var going []Crate
 	crates, later := slices.Collect(u.Crates(box.Cluster, box.Name(), 0)), box.Files
 	for at, crate := range crates {
-		if later -= crate.Label.Files; later < keep {
+		later -= crate.Label.Files
+		if later < keep {
 			break
 		}
 		if hasNewer(crates[at+1:], crate.Label, keep) {

@@ -25,7 +25,8 @@ func (l *Ledger) CheckLimits(submission api.Submission, clusters []string) *api.
 		if site == nil || site.pairs[submission.App].counts() {
 			continue
 		}
-		if added++; len(site.pairs) >= MaxAppsOfCluster && site.counted() >= MaxAppsOfCluster {
+		added++
+		if len(site.pairs) >= MaxAppsOfCluster && site.counted() >= MaxAppsOfCluster {
 			return api.Errorf(api.OverQuota, "%s has %d apps, which is the most for one cluster; remove one with --purge", cluster, MaxAppsOfCluster)
 		}
 	}
@@ -64,7 +65,8 @@ func (l *Ledger) checkWaiting(submission api.Submission, clusters []string) *api
 			if step.Generation < needed[first].Generation {
 				break
 			}
-			if waiting++; waiting >= message.MostWaiting {
+			waiting++
+			if waiting >= message.MostWaiting {
 				return api.Errorf(api.OverQuota, "%d generations of %s wait on %s, the most that its release of Lodestar keeps; upgrade it, or stage this one once generation %d has begun",
 					message.MostWaiting, pair.App, cluster, needed[first].Generation)
 			}

@@ -77,7 +77,8 @@ func (l *Ledger) Generation(app string, number uint64) (Generation, bool) {
 	if !ok {
 		return Generation{}, false
 	}
-	if m.generationBytes += len(data); len(m.generations) == mostMemoGenerations || m.generationBytes > mostMemoBytes {
+	m.generationBytes += len(data)
+	if len(m.generations) == mostMemoGenerations || m.generationBytes > mostMemoBytes {
 		m.generations, m.generationBytes = map[string]*Generation{}, len(data)
 	}
 	m.generations[key] = new(read[Generation](data))

@@ -28,7 +28,8 @@ const mostRepeats, repeatSearch = 8, 64
 func (current) repeats(l *Ledger, pair *Pair, origin uint64) []uint64 {
 	read := 0
 	for step := range l.past(pair) {
-		if read++; origin == 0 || step.Generation <= origin || read > repeatSearch {
+		read++
+		if origin == 0 || step.Generation <= origin || read > repeatSearch {
 			break
 		}
 		if step.Origin == origin {
@@ -197,7 +198,8 @@ func (c circle) waits(app string, need uint64) bool {
 	some := false
 	for _, step := range pair.Steps {
 		if !step.Settled() && step.Meets(need) {
-			if some = true; !c.blocks(pair, step) {
+			some = true
+			if !c.blocks(pair, step) {
 				return false
 			}
 		}

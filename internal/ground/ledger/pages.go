@@ -23,7 +23,8 @@ func pageKey(pair *Pair, list string, page int) string {
 
 // savePair stores a pair in which anything may have changed.
 func (u *update) savePair(pair *Pair) {
-	if pair.rewrites++; u.deciding != nil {
+	pair.rewrites++
+	if u.deciding != nil {
 		u.deciding.Rewritten = append(u.deciding.Rewritten, Change{Cluster: pair.Cluster, App: pair.App})
 	}
 	u.storePair(pair, &Pair{})

@@ -162,7 +162,8 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 	}
 	for i, step := range slices.Backward(pair.Steps) {
 		if step.Outcome.State == message.Running || step.Outcome.State == message.Removed {
-			if pair.Steps = pair.Steps[i:]; step.Generation > pair.Spilled.Newest {
+			pair.Steps = pair.Steps[i:]
+			if step.Generation > pair.Spilled.Newest {
 				pair.Spilled = Spilled{}
 			}
 			break

@@ -76,7 +76,8 @@ func (u *update) unshelve(node contact.Node) (rollouts []Rollout) {
 		kept[pair.App] = u.Releases(u.apps[pair.App])
 	}
 	site.pairs, site.frozen, u.sites[site.Name] = map[string]*Pair{}, record.Calendar, site
-	if u.saveSite(site); site.frozen.Version != 0 {
+	u.saveSite(site)
+	if site.frozen.Version != 0 {
 		u.put(calendarPrefix+site.Name, site.frozen)
 	}
 	for _, pair := range pairs {

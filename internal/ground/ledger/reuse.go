@@ -28,7 +28,8 @@ func (l *Ledger) Reuse(deploy api.Submission, clusters []string) (api.Submission
 			return deploy, api.Errorf(api.Conflict, "the ground no longer keeps the release of generation %d of %s; deploy its artifact again", step.Generation, deploy.App)
 		}
 		// A version names a release, so it comes with that, and not from the new file.
-		if named.Releases[cluster] = step.Release; i == 0 {
+		named.Releases[cluster] = step.Release
+		if i == 0 {
 			named.Release, named.Version = step.Release, step.Version
 		} else if named.Version != step.Version {
 			named.Version = ""
@@ -58,7 +59,8 @@ func (l *Ledger) reused(deploy api.Submission, cluster string) (Step, string, *a
 	all, alike := map[digest.Sum]string{}, map[digest.Sum]string{}
 	for _, other := range generation.Clusters {
 		if step, _ := l.Step(other, deploy.App, generation.Number); step.Origin != 0 {
-			if all[step.Release] = other; l.sameArchitectures(cluster, other) {
+			all[step.Release] = other
+			if l.sameArchitectures(cluster, other) {
 				alike[step.Release] = other
 			}
 		}

@@ -68,7 +68,8 @@ func (l *Ledger) tiesWith(partner *Pair, app string, deploy Step) (ties message.
 	ties.Group, ties.Awaits, ties.Suits = maps.Clone(ties.Group), maps.Clone(ties.Awaits), maps.Clone(ties.Suits)
 	if member := ties.Group[app]; member != 0 {
 		revert, _ := l.Step(partner.Cluster, app, member)
-		if changed = revert.Lacks.Has(deploy.Generation); changed && ties.Awaits[app] == member {
+		changed = revert.Lacks.Has(deploy.Generation)
+		if changed && ties.Awaits[app] == member {
 			ties.Awaits[app] = deploy.Generation
 		}
 	} else {

@@ -186,7 +186,8 @@ func (l *Ledger) reach(submission api.Submission, clusters []string) []string {
 	if submission.Action == api.Cancel {
 		var latest uint64
 		for generation := range l.History(submission.App, math.MaxUint64) {
-			if latest = generation.Number; generation.Action == api.Deploy {
+			latest = generation.Number
+			if generation.Action == api.Deploy {
 				break
 			}
 		}
@@ -229,7 +230,8 @@ func (l *Ledger) keep(pair *Pair) []digest.Short {
 			}
 			if step.Generation < newest.Generation && !step.LastGood {
 				// The next patch starts from the release before a fix, which is only a branch.
-				if steps = append(steps, &step); step.Hotfix == nil {
+				steps = append(steps, &step)
+				if step.Hotfix == nil {
 					break
 				}
 			}

@@ -42,7 +42,8 @@ func (l *Ledger) loadSignOn() {
 
 func (u *update) saveSignOn(suspended bool) {
 	record := signOnRecord{SignOn: u.signOn}
-	if u.signOnSuspended = suspended; suspended {
+	u.signOnSuspended = suspended
+	if suspended {
 		record.SuspendedClient, record.Provider.ClientID = record.Provider.ClientID, ""
 	}
 	u.put(signOnKey, record)

@@ -73,13 +73,15 @@ func (l *Ledger) unshare(keys []string) {
 	moved := map[string]bool{}
 	for _, key := range keys {
 		kind, name, _ := strings.Cut(key, "/")
-		if kind += "/"; names[kind] == nil {
+		kind += "/"
+		if names[kind] == nil {
 			names[kind] = map[string]bool{}
 		}
 		if kind == calendarPrefix {
 			names[sitePrefix][name] = true
 		}
-		if names[kind][name] = true; kind == pairPrefix {
+		names[kind][name] = true
+		if kind == pairPrefix {
 			cluster, app, _ := strings.Cut(name, "/")
 			names[sitePrefix][cluster] = true
 			if _, stored := l.state.Get(key); stored != (l.Pair(cluster, app) != nil) {

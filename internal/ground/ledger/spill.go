@@ -147,7 +147,8 @@ func (p *Pair) spill(silent bool) {
 	holdings := p.Holdings[:0]
 	for _, holding := range p.Holdings {
 		if short := holding.Release.Short(); !holding.Present() && !kept[short] && !p.inUse(holding.Release) {
-			if holding.Gone = true; !named[short] {
+			holding.Gone = true
+			if !named[short] {
 				holding.Release = digest.Sum{}
 			}
 		}
@@ -175,7 +176,8 @@ func (u *update) unspill(pair *Pair) {
 		if step.Settled() || pair.step(step.Generation) != nil {
 			continue
 		}
-		if back = append(back, step); step.pinned() {
+		back = append(back, step)
+		if step.pinned() {
 			spilled.Pinned--
 		}
 		if _, held := pair.Holding(step.Release); !held && slices.Contains(pair.site.Report.Held, step.Release.Short()) {
@@ -185,7 +187,8 @@ func (u *update) unspill(pair *Pair) {
 	}
 	pair.Steps = append(back, pair.Steps...)
 	slices.SortFunc(pair.Steps, func(a, b Step) int { return a.compare(b.Generation) })
-	if spilled.Unsettled = reported + 1; reported >= spilled.Newest {
+	spilled.Unsettled = reported + 1
+	if reported >= spilled.Newest {
 		spilled.Unsettled, spilled.Pinned = 0, 0
 	}
 }

@@ -41,7 +41,8 @@ func (u *update) revise(pair *Pair, generation uint64, change func(*Step)) bool 
 // reviseUnderPause is revise for an order that resumes nothing. The new revision replaces any pause that was lost, so it must stand in for one.
 func (u *update) reviseUnderPause(pair *Pair, generation uint64, change func(*Step)) bool {
 	return u.revise(pair, generation, func(step *Step) {
-		if change(step); u.mayHidePause(pair, *step) {
+		change(step)
+		if u.mayHidePause(pair, *step) {
 			step.Paused, step.Wave.Gate = true, nil
 		}
 	})
@@ -259,7 +260,8 @@ func (u *update) steerSteps(order api.Steering, generation Generation) *api.Erro
 	for _, cluster := range clusters {
 		changed = u.revise(u.Pair(cluster, order.App), generation.Number, change) || changed
 	}
-	if u.regate(order.App, generation, false); !changed {
+	u.regate(order.App, generation, false)
+	if !changed {
 		return api.Errorf(api.Conflict, "generation %d of %s is not waiting for any of those clusters", generation.Number, order.App)
 	}
 	return nil

@@ -83,7 +83,8 @@ func keysOf(writes []write) []string {
 
 func (l *Ledger) store(tx replica.Tx, writes []write) {
 	for _, w := range writes {
-		if l.wrote(w.Key); w.Delete {
+		l.wrote(w.Key)
+		if w.Delete {
 			tx.Delete(w.Key)
 		} else {
 			tx.Set(w.Key, w.Value)

@@ -152,7 +152,8 @@ func (l *Ledger) Targets(submission api.Submission) ([]string, *api.Error) {
 	if refusal != nil || submission.Action == api.Remove || len(submission.Targets.Clusters) > 0 {
 		return clusters, refusal
 	}
-	if clusters = l.reach(submission, clusters); len(clusters) == 0 {
+	clusters = l.reach(submission, clusters)
+	if len(clusters) == 0 {
 		return nil, api.Errorf(api.NotFound, "none of those clusters has anything of %s to act on, unless you name it with --cluster", submission.App)
 	}
 	return clusters, nil
@@ -189,7 +190,8 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	submission := submit.Submission
 	pair = &Pair{Cluster: cluster, App: submission.App, site: l.siteFor(cluster)}
 	if current := l.Pair(cluster, submission.App); current != nil {
-		if pair = current.clone(); l.rules().lapsed(l, l.apps[pair.App], generation.Saved) {
+		pair = current.clone()
+		if l.rules().lapsed(l, l.apps[pair.App], generation.Saved) {
 			pair.forgetReleases()
 		}
 	} else {
@@ -274,7 +276,8 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	pair.Steps[len(pair.Steps)-1].Keep = l.keep(pair)
 	if !step.Release.IsZero() {
 		before, shortcut := len(pair.Holdings), l.rules().shortcut(pair, submit.Measure)
-		if pair.hold(step.Release, submit.Measure); len(pair.Holdings) > before {
+		pair.hold(step.Release, submit.Measure)
+		if len(pair.Holdings) > before {
 			pair.Holdings[before].Shortcut = shortcut
 		}
 	}
@@ -346,7 +349,8 @@ func (u *update) save(submit Submit, draft Draft) {
 				u.saveStep(pair, step)
 			}
 		}
-		if u.savePair(pair); submission.Abandon {
+		u.savePair(pair)
+		if submission.Abandon {
 			u.waiveWithCode(pair)
 		}
 	}

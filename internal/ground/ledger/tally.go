@@ -133,7 +133,8 @@ func (l *Ledger) tallyOf(app string, generation Generation) *tally {
 	key, m := generationKey(app, generation.Number), l.memo
 	t := m.tallies[key]
 	if t == nil {
-		if t = newTally(app, generation.Waves); len(m.tallies) == mostTallies {
+		t = newTally(app, generation.Waves)
+		if len(m.tallies) == mostTallies {
 			clear(m.tallies)
 		}
 		m.tallies[key] = t
@@ -168,7 +169,8 @@ func (t *tally) proven(open int) bool {
 func (t *tally) opensNext(waves *Waves) bool {
 	silent := 0
 	for _, wave := range t.waves[:waves.Open] {
-		if silent += wave.silent(); wave.halts() {
+		silent += wave.silent()
+		if wave.halts() {
 			return false
 		}
 	}

@@ -23,7 +23,8 @@ func (l *Ledger) ShownVersion(pair *Pair) string {
 				fallback = step.Version
 			}
 		}
-		if passed++; passed == furthest {
+		passed++
+		if passed == furthest {
 			break
 		}
 	}

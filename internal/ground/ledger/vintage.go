@@ -24,7 +24,8 @@ func (l *Ledger) lacks(pair *Pair, release digest.Sum, number uint64, alike func
 	}
 	read := 0
 	for step := range l.past(pair) {
-		if read++; read > vintageSearch {
+		read++
+		if read > vintageSearch {
 			break
 		} else if step.Release != release || step.isFollowedBy(Step{Generation: number}) {
 			continue
@@ -58,7 +59,8 @@ func (l *Ledger) sameCode(deploy api.Submission, before uint64) (numbers []uint6
 		if step, _ := l.Step(generation.Clusters[0], deploy.App, generation.Number); generation.Hotfix || step.Origin == 0 || slices.Contains(releases, step.Release) {
 			numbers = append(numbers, generation.Number)
 		}
-		if read++; read == vintageSearch {
+		read++
+		if read == vintageSearch {
 			break
 		}
 	}
@@ -84,7 +86,8 @@ func (l *Ledger) firstVintage(app string, step Step) uint64 {
 		if earlier.Origin != 0 && earlier.Release == step.Release && !earlier.isFollowedBy(later) {
 			vintage, later = min(vintage, earlier.vintage()), earlier
 		}
-		if read++; read == vintageSearch {
+		read++
+		if read == vintageSearch {
 			break
 		}
 	}

@@ -85,7 +85,8 @@ func (l *Ledger) IsAhead(now int64) bool {
 	const entries, seconds = 10, 600
 	read := 0
 	for entry := range l.Audit("", math.MaxUint64) {
-		if read++; read > entries {
+		read++
+		if read > entries {
 			break
 		} else if entry.Time.Unix() > now+seconds {
 			return true

@@ -27,7 +27,8 @@ func (w *planning) mayPass(release digest.Short) bool {
 	// Demand leaves out superseded intents, whose patches may be on their way already.
 	past := &w.pair.history
 	if !w.historyRead {
-		if w.historyRead = true; past.releases == nil {
+		w.historyRead = true
+		if past.releases == nil {
 			past.releases = map[digest.Short]bool{}
 		}
 		for generation, deployed := range w.deployed(w.pair.Cluster, w.pair.App, past.through) {

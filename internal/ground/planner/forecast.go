@@ -72,7 +72,8 @@ func (p *Planner) deferred(one *pair) Forecast {
 	for _, e := range one.path {
 		forecast.Earlier += p.lookUp(one.Cluster, e.Patch).Lacking
 	}
-	if forecast.Bytes += forecast.Earlier; len(forecast.Route) > 0 {
+	forecast.Bytes += forecast.Earlier
+	if len(forecast.Route) > 0 {
 		forecast.Arrives = forecast.Route[len(forecast.Route)-1].Arrives
 	}
 	return forecast

@@ -33,10 +33,12 @@ type fork struct {
 // known is false while the releases are being compared.
 func (w *planning) forkOf(k int) (chosen fork, known bool) {
 	one, target := w.pair, w.pair.Intents[k].Release
-	if chosen, known = one.forks[target]; known && (chosen.base.IsZero() || w.precedes(chosen.base, k)) {
+	chosen, known = one.forks[target]
+	if known && (chosen.base.IsZero() || w.precedes(chosen.base, k)) {
 		return chosen, true
 	}
-	if chosen, known = w.chooseFork(k); !known {
+	chosen, known = w.chooseFork(k)
+	if !known {
 		one.building = true
 		return fork{}, false
 	}
@@ -190,7 +192,8 @@ func (w *planning) venture(k int) {
 		return
 	}
 	e := w.answer(t.key())
-	if w.ventured[k] = true; e == nil {
+	w.ventured[k] = true
+	if e == nil {
 		w.order(t, w.priority(k))
 	} else if steps := w.cheapest(e.From); len(steps) > 0 || w.have[e.From] {
 		w.extend(steps)

@@ -49,7 +49,8 @@ func (g *gaps) guess(base, target digest.Sum) bool {
 	if !one.guessed {
 		one.asking, one.guessed = true, true
 		g.depot.Measure(target, []digest.Sum{base}, func(measured depot.Measured, err error) {
-			if one.asking = false; err == nil {
+			one.asking = false
+			if err == nil {
 				one.Guess = measured.Guesses[0]
 			}
 			g.answered(target.Short())

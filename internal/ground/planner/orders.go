@@ -81,7 +81,8 @@ func (w *planning) improve(e *edge) {
 		return
 	}
 	t := w.taskFor(k, w.release(e.From))
-	if t.merged, t.better, t.born = e.Merged, true, time.UnixMilli(e.Born); t.order.Base.IsZero() && keyOf(t.order) != e.Key {
+	t.merged, t.better, t.born = e.Merged, true, time.UnixMilli(e.Born)
+	if t.order.Base.IsZero() && keyOf(t.order) != e.Key {
 		t.order.Others = w.others()
 	}
 	if keyOf(t.order) != e.Key || w.progress(e).Unsent < max(minMergeSaving, e.Patch.Size*3/4) {

@@ -85,7 +85,8 @@ func (c *cluster) hold(one *pair) {
 func (c *cluster) letGo(one *pair) {
 	for _, release := range one.Held {
 		short := release.Short()
-		if c.holders[short] = slices.DeleteFunc(c.holders[short], func(h holder) bool { return h.pair == one }); len(c.holders[short]) == 0 {
+		c.holders[short] = slices.DeleteFunc(c.holders[short], func(h holder) bool { return h.pair == one })
+		if len(c.holders[short]) == 0 {
 			delete(c.holders, short)
 		}
 	}

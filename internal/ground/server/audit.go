@@ -52,7 +52,8 @@ func attemptOf(ctx context.Context) *attempt {
 func (a *attempt) Unwrap() http.ResponseWriter { return a.ResponseWriter }
 
 func (a *attempt) WriteHeader(status int) {
-	if a.status = status; status < http.StatusBadRequest {
+	a.status = status
+	if status < http.StatusBadRequest {
 		a.ResponseWriter.WriteHeader(status)
 	}
 }
@@ -220,7 +221,8 @@ func (s *Server) addAudit() {
 				return nil, err
 			}
 			found.Entries = append(found.Entries, slices.DeleteFunc(part.Entries, func(entry api.AuditEntry) bool { return !hasWords(entry, words) })...)
-			if found.Next = part.Next; len(found.Entries) > limit {
+			found.Next = part.Next
+			if len(found.Entries) > limit {
 				found.Entries, found.Next = found.Entries[:limit], found.Entries[limit].Number
 			}
 			if found.Next == 0 || len(found.Entries) == limit || time.Since(began) > searchFor {

@@ -38,7 +38,8 @@ func (s *Server) Follow() {
 func (s *Server) ledgerChanged() {
 	s.news.mu.Lock()
 	defer s.news.mu.Unlock()
-	if s.news.due = true; !s.news.advancing {
+	s.news.due = true
+	if !s.news.advancing {
 		s.news.advancing = true
 		go s.advance()
 	}
@@ -77,7 +78,8 @@ func (n *news) wake() time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	close(n.next)
-	if n.next = make(chan struct{}); n.watchers == 0 {
+	n.next = make(chan struct{})
+	if n.watchers == 0 {
 		return unwatchedEvery
 	}
 	return updateEvery
@@ -93,7 +95,8 @@ func (n *news) advanced() <-chan struct{} {
 func (n *news) join() (leave func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.watchers++; n.watchers == 1 {
+	n.watchers++
+	if n.watchers == 1 {
 		select {
 		case n.hurry <- struct{}{}:
 		default:

@@ -130,7 +130,8 @@ func (s *Server) withParts(next http.Handler) http.Handler {
 		defer file.Close()
 		r.Body, r.ContentLength = file, size
 		// A caller that lost the connection will ask again.
-		if next.ServeHTTP(w, r); r.Context().Err() == nil {
+		next.ServeHTTP(w, r)
+		if r.Context().Err() == nil {
 			s.parts.drop(path)
 		}
 	})

@@ -75,7 +75,8 @@ func init() {
 				message += "; " + detail.Error()
 			}
 		}
-		if message = api.Excerpt(message); len(named) < len(details) {
+		message = api.Excerpt(message)
+		if len(named) < len(details) {
 			message += fmt.Sprintf("; and %d more", len(details)-len(named))
 		}
 		// The body was late, or this replica was frozen while it came.

@@ -101,7 +101,8 @@ type hashedBody struct {
 
 func (b *hashedBody) Read(data []byte) (int, error) {
 	n, err := b.ReadCloser.Read(data)
-	if b.hash.Write(data[:n]); errors.Is(err, io.EOF) {
+	b.hash.Write(data[:n])
+	if errors.Is(err, io.EOF) {
 		b.ended(digest.Sum(b.hash.Sum(nil)))
 	}
 	return n, err

@@ -63,7 +63,8 @@ func (s *Server) watch(ctx context.Context, in *watched, send sse.Sender) error 
 			got.update, got.next, err = s.board.Changes(view, asked)
 			return got, err
 		})
-		if watch.Since = got.next; watch.Brief {
+		watch.Since = got.next
+		if watch.Brief {
 			got.update.Cursor = got.next.String()
 		}
 		if err != nil || send.Data(got.update) != nil {

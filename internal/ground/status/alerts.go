@@ -181,7 +181,8 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 	}
 	for _, kind := range kinds {
 		alert, seen := blank, v.observed(pair)
-		if alert.Kind = kind; kind == api.RolloutFailed || kind == api.RolloutStuck {
+		alert.Kind = kind
+		if kind == api.RolloutFailed || kind == api.RolloutStuck {
 			alert.Generation = seen.Generation
 		}
 		alert.Message, alert.Since, alert.Reported, alert.Cause = troubleText(kind, seen, pair.Shown.Status), seen.Time, &seen.Time, v.causeOf(alert, seen, site)

@@ -18,7 +18,8 @@ func (v View) Audit(app, by string, page api.Page) (api.AuditPage, error) {
 	from, limit := bounds(page)
 	found, searched := api.AuditPage{Entries: []api.AuditEntry{}}, 0
 	for entry := range v.Ledger.Audit(app, from) {
-		if searched++; searched > mostSearched || len(found.Entries) == limit {
+		searched++
+		if searched > mostSearched || len(found.Entries) == limit {
 			found.Next = entry.Number
 			break
 		}

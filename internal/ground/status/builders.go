@@ -110,7 +110,8 @@ func (v View) making(progress *builds.Progress) *api.Making {
 
 // whenMade adds to a guess how far its patch has got. Nothing leaves before that is made.
 func (v View) whenMade(pair *ledger.Pair, guess planner.Forecast, progress *builds.Progress) planner.Forecast {
-	if guess.Making = progress; progress != nil && progress.Computer != "" && !guess.Arrives.IsZero() {
+	guess.Making = progress
+	if progress != nil && progress.Computer != "" && !guess.Arrives.IsZero() {
 		if arrives, planned := v.outbound(pair.Cluster, fromMilli(progress.Since).Add(progress.Takes)); planned && arrives.After(guess.Arrives) {
 			guess.Arrives = arrives
 		}

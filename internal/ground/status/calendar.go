@@ -63,14 +63,16 @@ func (v View) freeze(site *ledger.Site, freeze message.Freeze) api.Freeze {
 		ID: freeze.ID, Cluster: site.Name, From: api.Unix(freeze.From), Until: api.Unix(freeze.Until),
 		Message: edit.Message, By: edit.By, Lifted: !site.Calendar().Has(freeze.ID),
 	}
-	if row.Confirmed = !row.Lifted && site.Report.Calendar.Version >= freeze.ID; row.Confirmed {
+	row.Confirmed = !row.Lifted && site.Report.Calendar.Version >= freeze.ID
+	if row.Confirmed {
 		return row
 	}
 	if row.Lifted {
 		edit = v.memo.edits.of(v.Ledger, site.Calendar().Version)
 	}
 	arrives, planned := v.noticeArrival(site, edit.Saved)
-	if row.Reaches = optional(arrives, planned); planned && arrives.After(v.now) {
+	row.Reaches = optional(arrives, planned)
+	if planned && arrives.After(v.now) {
 		setback, known := v.Network.Setback(v.Ledger.Fleet().Node(site.Name), nil)
 		row.Cautious = optional(arrives.Add(setback), known && setback > 0)
 	}

@@ -41,7 +41,8 @@ func (v View) Contacts(site string, within time.Duration) ([]api.Contact, error)
 		if from == "" || to == "" || !v.seesLink(planned.Link()) || (site != "" && site != from && site != to) || !v.excerpt.finds(from, to) {
 			continue
 		}
-		if links[planned.Link()] = true; v.excerpt.Links > 0 && len(links) > v.excerpt.Links {
+		links[planned.Link()] = true
+		if v.excerpt.Links > 0 && len(links) > v.excerpt.Links {
 			break
 		}
 		if len(contacts) == mostContacts {

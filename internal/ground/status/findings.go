@@ -161,7 +161,8 @@ func (f *findings) appendSite(alerts []api.Alert, v View, site *ledger.Site) []a
 	alerts = append(alerts, found.outboxes...)
 	for _, app := range found.restless {
 		pair := v.Ledger.Pair(site.Name, app)
-		if alerts = append(alerts, v.appAlerts(pair, found.own)...); pair.Newest().Removes() {
+		alerts = append(alerts, v.appAlerts(pair, found.own)...)
+		if pair.Newest().Removes() {
 			delete(f.lacks, app)
 		}
 	}

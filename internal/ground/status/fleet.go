@@ -129,7 +129,8 @@ func (v View) Machines(name string) ([]api.Machine, error) {
 			} else if down.Has(index) {
 				machine.State = "down"
 			}
-			if machine.Duty = dutyOf(report, role, index); machine.Duty == "retired" {
+			machine.Duty = dutyOf(report, role, index)
+			if machine.Duty == "retired" {
 				machine.State = retiredState(report, index)
 			}
 			if role == "worker" {

@@ -193,7 +193,8 @@ func (v View) describe(pair *ledger.Pair, step ledger.Step, app spec.App, eta *t
 	if !pair.Begun(step) && !pair.Exported(step) {
 		described.Cost, described.PaidOver = v.priceOf(pair, step, forecast)
 		described.Bearers = v.bearerWait(pair, step, func() planner.Forecast { return forecast })
-		if described.Silent = v.silentOnTheWay(pair, step, forecast); len(described.Silent) > 0 {
+		described.Silent = v.silentOnTheWay(pair, step, forecast)
+		if len(described.Silent) > 0 {
 			return described
 		}
 	}

@@ -55,7 +55,8 @@ func (v View) History(app string, page api.Page) ([]api.Generation, error) {
 		if !seen {
 			continue
 		}
-		if history = append(history, entry); len(history) == limit || read >= mostOutcomes {
+		history = append(history, entry)
+		if len(history) == limit || read >= mostOutcomes {
 			break
 		}
 	}

@@ -21,7 +21,8 @@ func (v View) Rehearse(submits ...ledger.Submit) (quoted []api.Saved, refusal *a
 	v.memo.arrivals = map[ledger.Change]time.Time{}
 	refusal = v.Ledger.Rehearse(v.caller, submits, v.now.Unix(), func(before *ledger.Ledger, app string, draft ledger.Draft) {
 		view := v
-		if view.Ledger = before; before != v.Ledger {
+		view.Ledger = before
+		if before != v.Ledger {
 			view.Shared = &Shared{} // nobody else is to see forecasts of what is not saved
 		}
 		if saved := view.Quote(app, draft); draft.Generation.Hotfix {

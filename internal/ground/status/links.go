@@ -67,7 +67,8 @@ func (v View) Links(site string) ([]api.Link, error) {
 		}
 		row.Since, row.AsOf = optional(api.Unix(w.Since), w.State != link.Unknown), optional(heard[b.Hub], !heard[b.Hub].IsZero())
 		if w.State == link.Up {
-			if row.Over, row.Rate, row.RoundTripSeconds = "udp", w.Rate, w.RoundTrip.Round(time.Millisecond).Seconds(); w.TLS {
+			row.Over, row.Rate, row.RoundTripSeconds = "udp", w.Rate, w.RoundTrip.Round(time.Millisecond).Seconds()
+			if w.TLS {
 				row.Over = "tls"
 			}
 		}
@@ -113,7 +114,8 @@ func (v View) linkAlerts() (alerts []api.Alert) {
 		// A hub that is silent may have been heard again since, or have lost more.
 		if _, stale := v.silentRelays()[b.Hub]; w.State.Failed() && v.now.Sub(alert.Since) >= downFor && !stale {
 			failed := alert
-			if failed.Kind, failed.Message = api.LinkDown, "nothing crosses between it and "+hub; w.State == link.OneWay {
+			failed.Kind, failed.Message = api.LinkDown, "nothing crosses between it and "+hub
+			if w.State == link.OneWay {
 				failed.Kind, failed.Message = api.LinkOneWay, hub+" hears it, but is not heard; check its firewall"
 			}
 			if _, silent := v.silentRelays()[b.Site]; silent {
@@ -124,7 +126,8 @@ func (v View) linkAlerts() (alerts []api.Alert) {
 				alerts = append(alerts, failed)
 			}
 		}
-		if alert.Gist, alert.Message = v.budgetTrouble(w); alert.Gist != "" {
+		alert.Gist, alert.Message = v.budgetTrouble(w)
+		if alert.Gist != "" {
 			alert.Kind, alert.Since = api.Budget, v.now
 			alerts = append(alerts, alert)
 		}

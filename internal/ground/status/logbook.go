@@ -141,7 +141,8 @@ func (v View) diskAlerts(site *ledger.Site) (alerts []api.Alert) {
 		if slices.ContainsFunc(alerts, func(other api.Alert) bool { return other.Subject == alert.Subject }) {
 			continue
 		}
-		if alert.Message, alert.Gist = fmt.Sprintf("the disk of %s is full", disk.Path), "full"; disk.Free > message.FullDisk {
+		alert.Message, alert.Gist = fmt.Sprintf("the disk of %s is full", disk.Path), "full"
+		if disk.Free > message.FullDisk {
 			full := api.Unix(disk.Full).Truncate(time.Minute)
 			alert.Message, alert.Gist = fmt.Sprintf("the disk of %s has %s free, and will be full at about %s%s",
 				disk.Path, units.Size(disk.Free), full.Format(time.RFC3339), v.lastChance(site.Name, api.Unix(moment.Received), full)), ""

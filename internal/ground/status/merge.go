@@ -49,7 +49,8 @@ func Merged(alerts []api.Alert) map[string]api.Alert {
 		}
 		// One cluster's alerts of a kind, such as those of its machines, come together.
 		if last[key] != alert.Cluster {
-			if one.Count++; one.Count <= mostListed {
+			one.Count++
+			if one.Count <= mostListed {
 				one.Clusters = append(one.Clusters, alert.Cluster)
 			}
 		}

@@ -94,7 +94,8 @@ func (v View) outboxesOf(cluster, app string, withBacklog bool) (rows []api.Outb
 		}
 		for _, status := range v.boxBacklogs(site) {
 			if r := row(status.Box, status.Terms); r != nil && withBacklog {
-				if r.Waiting = backlogOf(site, status); status.Files > 0 {
+				r.Waiting = backlogOf(site, status)
+				if status.Files > 0 {
 					r.Waiting.ETA, r.Waiting.CarriesDaily = v.homeAt(site, status), v.wayHome(cluster, priorityOf(status.Terms), v.now).daily()
 				}
 			}
@@ -183,7 +184,8 @@ func (v View) outboxAlerts(site *ledger.Site) (alerts []api.Alert, until time.Ti
 	for _, status := range v.boxBacklogs(site) {
 		backlog := backlogOf(site, status)
 		if due := backlog.Due; due != nil && !due.Before(v.now) {
-			if backlog.ETA = v.homeAt(site, status); due.Before(until) {
+			backlog.ETA = v.homeAt(site, status)
+			if due.Before(until) {
 				until = *due
 			}
 		}

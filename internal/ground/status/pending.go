@@ -58,7 +58,8 @@ func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halte
 		return "its wave was opened by an order that the ground has lost, so it waits for no other cluster; pause it, or promote it again", false
 	case step.Queued:
 		generation, _ := v.Ledger.Generation(pair.App, step.Generation)
-		if reason, halted = v.waveReason(pair.App, generation, v.Ledger.Progress(pair.App, generation)); len(step.Wave.Gate) > 0 && !v.canariesWait(pair.App, generation) {
+		reason, halted = v.waveReason(pair.App, generation, v.Ledger.Progress(pair.App, generation))
+		if len(step.Wave.Gate) > 0 && !v.canariesWait(pair.App, generation) {
 			reason += "; its wave may have opened without the ground"
 		}
 		return reason, halted

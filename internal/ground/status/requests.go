@@ -19,7 +19,8 @@ func (v View) Requests(app, cluster string, page api.Page) ([]api.Request, error
 	from, limit := bounds(page)
 	requests, searched := []api.Request{}, 0
 	for oneOff := range v.Ledger.OneOffs(from) {
-		if searched++; searched > mostRequestsSearched || len(requests) == limit {
+		searched++
+		if searched > mostRequestsSearched || len(requests) == limit {
 			break
 		}
 		if app != "" && oneOff.Request.App != app || cluster != "" && !slices.Contains(oneOff.Clusters, cluster) {

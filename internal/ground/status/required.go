@@ -100,7 +100,8 @@ func (v View) underWay(pair *ledger.Pair, step ledger.Step) obstacle {
 	}
 	wait := obstacle{reason: fmt.Sprintf("its rollout has %d of %d healthy", reported.Healthy, reported.Replicas), until: ends}
 	// Until one is healthy, nothing says that it will be before the deadline.
-	if wait.open = reported.Healthy == 0; wait.open && len(app.Hooks.BeforeRollout) > 0 {
+	wait.open = reported.Healthy == 0
+	if wait.open && len(app.Hooks.BeforeRollout) > 0 {
 		ends = ends.Add(time.Duration(app.Hooks.Timeout))
 	}
 	if v.unconfirmed(pair, ends) {

@@ -45,7 +45,8 @@ func (v View) roomFor(pair *ledger.Pair, app spec.App, replicas int) (int, []api
 			if other.App != pair.App {
 				theirs, instances, expected := v.reserver(other)
 				reserved := theirs.Of(resource) * int64(min(instances, offered.Machines))
-				if free = max(0, free-reserved); expected && reserved > 0 {
+				free = max(0, free-reserved)
+				if expected && reserved > 0 {
 					proviso = ", if their unfinished deploys all find room"
 				}
 			}

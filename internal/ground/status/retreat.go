@@ -107,7 +107,8 @@ func (v View) SpreadWarnings(cluster, app string, release digest.Sum, deploy led
 		proven, _ := v.Ledger.Generation(app, good.Origin)
 		failed, _ := v.Ledger.Generation(app, failure.Origin)
 		doubted, mended := entryChanges(cluster, proven, failed), entryChanges(cluster, failed, deploy)
-		if doubted = slices.DeleteFunc(doubted, func(name string) bool { return slices.Contains(mended, name) }); len(doubted) == 0 {
+		doubted = slices.DeleteFunc(doubted, func(name string) bool { return slices.Contains(mended, name) })
+		if len(doubted) == 0 {
 			return nil
 		}
 		what = "this change to " + strings.Join(doubted, ", ")

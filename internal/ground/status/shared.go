@@ -54,7 +54,8 @@ func (v View) guessOf(pair *ledger.Pair) (guess, bool) {
 	shared.Lock()
 	defer shared.Unlock()
 	found, known := shared.known[key]
-	if known = known && found.stands(v.now); known {
+	known = known && found.stands(v.now)
+	if known {
 		v.memo.guesses[key] = found
 	}
 	return found, known

@@ -160,7 +160,8 @@ func (v View) cutOffBy(site string) []string {
 			names = append(names, v.name(hop.To))
 		}
 	}
-	if query.AvoidLink = func(link contact.Link) bool { return !silent[link.To].IsZero() }; len(names) > 0 {
+	query.AvoidLink = func(link contact.Link) bool { return !silent[link.To].IsZero() }
+	if len(names) > 0 {
 		if _, detour := router.Plan().Earliest(query).Arrival(to); detour {
 			names = nil
 		}

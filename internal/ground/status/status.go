@@ -129,7 +129,8 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 		observed.Reason = cmp.Or(observed.Reason, "the ground has lost its record of this generation")
 	}
 	observed.Stuck, observed.Unpurged = hasTrouble(pair, api.RolloutStuck), shown.Status.Unpurged
-	if observed.Version = v.Ledger.ShownVersion(pair); pair.App == spec.SelfApp {
+	observed.Version = v.Ledger.ShownVersion(pair)
+	if pair.App == spec.SelfApp {
 		observed.Version = pair.Site().Report.Version
 	}
 	moment := shown.Moment

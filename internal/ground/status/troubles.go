@@ -57,7 +57,8 @@ func (v View) lacksInstances(pair *ledger.Pair) bool {
 	var unplanned bool
 	switch {
 	case shown.State == message.Running:
-		if missing += shown.Old; missing <= 0 {
+		missing += shown.Old
+		if missing <= 0 {
 			return false
 		}
 		unplanned = !v.restartTakes(pair, missing)

@@ -26,7 +26,8 @@ func (v View) judged(pair *ledger.Pair, row api.Status) api.Status {
 	if row.Observed != nil {
 		verdict.Observed, verdict.Cause = observedState(pair.Shown.Status, row.Observed)
 	}
-	if verdict.State = verdict.Observed; waits(row) {
+	verdict.State = verdict.Observed
+	if waits(row) {
 		verdict.State, verdict.Cause = v.waitingState(pair, row), row.Pending
 	}
 	causes := []string{verdict.Cause}

@@ -27,7 +27,8 @@ func (v View) Claims() ([]api.Claim, error) {
 // left, its labels go too, since alone they would pick more.
 func (v View) seenTargets(claim api.Claim) api.Targets {
 	targets := claim.Targets
-	if targets.Clusters = v.seenClusters(claim.App, targets.Clusters); len(targets.Clusters) == 0 && len(claim.Targets.Clusters) > 0 {
+	targets.Clusters = v.seenClusters(claim.App, targets.Clusters)
+	if len(targets.Clusters) == 0 && len(claim.Targets.Clusters) > 0 {
 		return api.Targets{}
 	}
 	return targets

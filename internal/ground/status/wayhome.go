@@ -69,11 +69,13 @@ func (w wayHome) loads(yield func(load) bool) {
 		for _, hop := range path[1:] {
 			day := window{hop.Link(), w.since.Add(l.leaves.Sub(w.since).Truncate(24 * time.Hour))}
 			l.bytes = max(0, min(l.bytes, w.volume(day.link, fleet.Later(day.start, hop.Start))-taken[day]))
-			if taken[day] += l.bytes; w.asUsed(hop).Rate < l.slowest.Rate {
+			taken[day] += l.bytes
+			if w.asUsed(hop).Rate < l.slowest.Rate {
 				l.slowest = w.asUsed(hop)
 			}
 		}
-		if at = first.End; l.bytes > 0 && !yield(l) {
+		at = first.End
+		if l.bytes > 0 && !yield(l) {
 			return
 		}
 	}
@@ -83,7 +85,8 @@ func (w wayHome) loads(yield func(load) bool) {
 func (w wayHome) volume(l contact.Link, from time.Time) (bytes int64) {
 	end := from.Add(24 * time.Hour)
 	for c := range w.Network.Plan().Contacts(l.From, l.To, from) {
-		if c = w.asUsed(c); !c.Start.Before(end) {
+		c = w.asUsed(c)
+		if !c.Start.Before(end) {
 			break
 		}
 		if c.End.After(end) {
@@ -150,7 +153,8 @@ func (w wayHome) carries(bytes int64) (time.Time, bool) {
 func (w wayHome) daily() (bytes int64) {
 	span := averagedOver
 	for l := range w.loads {
-		if span = l.leaves.Sub(w.since.Truncate(time.Minute)); span >= averagedOver {
+		span = l.leaves.Sub(w.since.Truncate(time.Minute))
+		if span >= averagedOver {
 			break
 		}
 		bytes += l.bytes

@@ -79,7 +79,8 @@ func (a App) first() Version {
 	random := rand.New(rand.NewPCG(a.Seed, a.stream(0)))
 	var used int64
 	add := func(path string, mode os.FileMode, size int64) {
-		if size = min(size, a.Size-used); size > 0 {
+		size = min(size, a.Size-used)
+		if size > 0 {
 			v.files = append(v.files, file{path: path, mode: mode, extents: []extent{{a.stream(0), used, size}}})
 			used += size
 		}

@@ -57,7 +57,8 @@ func drawEdits(random *rand.Rand, size, count int64) []edit {
 	var changes []edit
 	for left := count; left > 0; {
 		run := min(left, logUniform(random, shortestRun, longestRun))
-		if left -= run; count < size && random.IntN(3) == 0 {
+		left -= run
+		if count < size && random.IntN(3) == 0 {
 			changes = append(changes, edit{insert, run}, edit{remove, run})
 		} else {
 			changes = append(changes, edit{replace, run})
@@ -114,7 +115,8 @@ func (e *editor) take(most int64) extent {
 	taken := e.old[0]
 	taken.size = min(taken.size, most)
 	e.old[0].offset += taken.size
-	if e.old[0].size -= taken.size; e.old[0].size == 0 {
+	e.old[0].size -= taken.size
+	if e.old[0].size == 0 {
 		e.old = e.old[1:]
 	}
 	return taken

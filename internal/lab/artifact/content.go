@@ -87,7 +87,8 @@ func (h *History) reach(version int) Version {
 	}
 	for h.at < version {
 		e := h.revisions[h.at]
-		if h.last, h.at = cmp.Or(e.on, &h.last).Edit(e.number, e.change), h.at+1; h.at == len(h.marks)*markGap {
+		h.last, h.at = cmp.Or(e.on, &h.last).Edit(e.number, e.change), h.at+1
+		if h.at == len(h.marks)*markGap {
 			h.marks = append(h.marks, h.last)
 		}
 	}
@@ -129,7 +130,8 @@ func (c Content) Without(other Content) Content {
 			if t.offset > e.offset {
 				left = append(left, extent{e.stream, e.offset, t.offset - e.offset})
 			}
-			if e.offset = max(e.offset, t.offset+t.size); e.offset >= end {
+			e.offset = max(e.offset, t.offset+t.size)
+			if e.offset >= end {
 				break
 			}
 		}

@@ -31,7 +31,8 @@ func drawCalendars(c *Case) {
 			Verb: usage.Freeze, At: max(time.Second, pick(d, drawn...).At-d.span(time.Second, time.Hour)), Clusters: clusters[:d.between(1, len(clusters))],
 			Staged: pick(d, 0, d.span(time.Minute, 3*time.Hour)), For: pick(d, d.span(10*time.Minute, 8*time.Hour), d.span(time.Hour, 8*time.Hour), 1000*time.Hour),
 		}
-		if c.Commands = append(c.Commands, freeze); d.chance(0.4) {
+		c.Commands = append(c.Commands, freeze)
+		if d.chance(0.4) {
 			lift := usage.Command{Verb: usage.Lift, At: freeze.At + d.span(time.Second, time.Hour), Lifts: id + 1, Clusters: pick(d, nil, clusters[:1])}
 			c.Commands = append(c.Commands, lift)
 		}

@@ -106,7 +106,8 @@ func (d *drawer) drawCommands(theme theme) []usage.Command {
 }
 
 func (c *commandDrawer) add(command usage.Command) {
-	if command.At = c.now; command.Verb == usage.Deploy {
+	command.At = c.now
+	if command.Verb == usage.Deploy {
 		c.last[command.App] = command
 	}
 	c.commands = append(c.commands, command)
@@ -122,7 +123,8 @@ func (c *commandDrawer) install(app string) {
 	if strings.Contains(c.steps, "hotfix") {
 		settings.Hook = pick(c.drawer, "", usage.Quick, usage.Slow)
 	}
-	if settings.Uses = strings.Contains(c.steps, "model"); settings.Uses {
+	settings.Uses = strings.Contains(c.steps, "model")
+	if settings.Uses {
 		c.add(usage.Command{Verb: usage.Deploy, App: usage.Model, Clusters: c.targets(), Version: 1, Priority: message.Routine})
 	}
 	c.add(usage.Command{Verb: usage.Deploy, App: app, Clusters: c.targets(), Version: 1, Settings: settings, Priority: message.Routine})
@@ -151,7 +153,8 @@ func (c *commandDrawer) step(kind, app string) {
 		c.add(pick(d, command, command, c.gate(command)))
 	case "rollback":
 		command.Abandon = d.chance(0.2)
-		if command.LastGood = d.chance(0.3); !command.LastGood {
+		command.LastGood = d.chance(0.3)
+		if !command.LastGood {
 			command.Back = pick(d, 0, 0, d.between(1, 4))
 		}
 		c.add(pick(d, command, command, command, c.gate(command)))
@@ -213,7 +216,8 @@ func (c *commandDrawer) fault(kind string, local usage.Command) {
 			d.at(c.now, f)
 		}
 	case "dead":
-		if c.dead++; c.dead < home.machines {
+		c.dead++
+		if c.dead < home.machines {
 			local.Verb, local.Fault, local.For = usage.Strike, scenario.PowerOff, forGood
 			c.add(local)
 		}
@@ -221,12 +225,14 @@ func (c *commandDrawer) fault(kind string, local usage.Command) {
 		d.at(c.now, d.powerCut(home, lan.Replicas)...)
 	case "lose-disks":
 		local.Machine, local.For, c.lost = 0, d.span(time.Second, 2*time.Minute), c.now
-		if c.add(local); d.chance(0.5) { // the ground has not heard what came before
+		c.add(local)
+		if d.chance(0.5) { // the ground has not heard what came before
 			c.mute(pick(d, c.commands...).At, c.now+time.Second)
 		}
 	default:
 		kinds := map[string]scenario.FaultKind{"off": scenario.PowerOff, "cut": scenario.Partition, "wipe": scenario.Wipe, "crash": scenario.CrashApps}
-		if local.Verb, local.Fault = usage.Strike, kinds[kind]; kind != "crash" {
+		local.Verb, local.Fault = usage.Strike, kinds[kind]
+		if kind != "crash" {
 			local.For = c.lasting()
 		}
 		c.add(local)
@@ -254,7 +260,8 @@ func (c *commandDrawer) deploy(kind string, command usage.Command) {
 	case "required":
 		command.Required = true
 	case "reuse":
-		if command.Running = c.chance(0.5); !command.Running {
+		command.Running = c.chance(0.5)
+		if !command.Running {
 			command.Back = c.between(1, 3)
 		}
 	}
@@ -271,7 +278,8 @@ func (c *commandDrawer) gate(command usage.Command) usage.Command {
 	for _, index := range d.Perm(len(targets))[:d.between(1, len(targets)-1)] {
 		command.Canaries = append(command.Canaries, targets[index])
 	}
-	if command.Manual = d.chance(0.3); !command.Manual {
+	command.Manual = d.chance(0.3)
+	if !command.Manual {
 		command.Tolerate = pick(d, 0, 0, len(command.Canaries)-1)
 	}
 	return command

@@ -71,7 +71,8 @@ func (d *drawer) burnRack(script *sim.Script, c cluster, count int) {
 		faults[d.IntN(lan.Replicas)].For = away
 	}
 	for _, machine := range d.Perm(c.machines)[:d.between(c.machines/2, c.machines-1)] {
-		if faults[count+machine].For = away; away == forGood {
+		faults[count+machine].For = away
+		if away == forGood {
 			override.Gone = append(override.Gone, machine)
 		}
 	}

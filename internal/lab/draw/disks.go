@@ -24,7 +24,8 @@ func (d *drawer) drawSlowDisks() {
 		slow := scenario.Fault{Kind: scenario.SlowDisk, Target: target, For: d.span(time.Minute, 2*time.Hour), By: d.span(time.Second, 20*time.Second)}
 		faults := []scenario.Fault{slow}
 		if end := d.fault(pick(d, scenario.Kill, scenario.PowerOff), target); d.chance(0.6) {
-			if end.At = d.span(time.Second, 2*time.Minute); target.Role == scenario.Machine && d.chance(0.5) {
+			end.At = d.span(time.Second, 2*time.Minute)
+			if target.Role == scenario.Machine && d.chance(0.5) {
 				end.Kind = scenario.KillAgent
 			}
 			faults = append(faults, end)

@@ -63,7 +63,8 @@ func (d *drawer) fault(kind scenario.FaultKind, target scenario.Target) scenario
 		f.For = 0
 	case scenario.SkewClock:
 		behind := pick(d, true, false)
-		if f.By = d.span(5*time.Second, pick(d, 2*time.Hour, 400*24*time.Hour)); behind {
+		f.By = d.span(5*time.Second, pick(d, 2*time.Hour, 400*24*time.Hour))
+		if behind {
 			f.By = -f.By
 		}
 	}

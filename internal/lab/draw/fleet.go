@@ -89,7 +89,8 @@ func (d *drawer) drawStandbys() map[string]int {
 	standbys := map[string]int{}
 	d.line(scenario.HeaderFile, "standbys:")
 	for _, cluster := range d.clusters {
-		if standbys[cluster.name] = pick(d, 0, 0, 1, 2); cluster.small > 0 {
+		standbys[cluster.name] = pick(d, 0, 0, 1, 2)
+		if cluster.small > 0 {
 			standbys[cluster.name] = 0
 		}
 		d.line(scenario.HeaderFile, "  %s: %d", cluster.name, standbys[cluster.name])

@@ -57,7 +57,8 @@ func (d *drawer) drawOps(apps []*app) {
 	var times []time.Duration
 	for range d.between(3, 15) {
 		for at := d.moment(); at < d.duration; at += d.span(time.Second, 10*time.Minute) {
-			if times = append(times, at); d.chance(0.6) {
+			times = append(times, at)
+			if d.chance(0.6) {
 				break
 			}
 		}
@@ -87,7 +88,8 @@ func (d *drawer) drawOp(a *app) string {
 	}
 	text := fmt.Sprintf(`"op":%q,"app":%q,"clusters":%s`, kind, a.name, list(targets))
 	extras, deferred := d.opExtras(kind)
-	if a.halted = a.halted || a.waved; kind == scenario.Deploy {
+	a.halted = a.halted || a.waved
+	if kind == scenario.Deploy {
 		waves := d.drawWaves(targets)
 		extras, deferred, a.waved = extras+waves, deferred || waves != "", a.waved || waves != ""
 	}

@@ -30,7 +30,8 @@ func drawOutboxes(c *Case) {
 		}
 		for range d.between(1, 8) {
 			drop := sim.Drop{At: d.moment(), Machine: d.IntN(cluster.Machines), Files: pick(d, 1, 1, 2, 30)}
-			if drop.Size = int(d.scale(1, largest)) / drop.Files; len(c.Scenario.Faults) > 0 && d.chance(0.5) {
+			drop.Size = int(d.scale(1, largest)) / drop.Files
+			if len(c.Scenario.Faults) > 0 && d.chance(0.5) {
 				drop.At = max(time.Second, pick(d, c.Scenario.Faults...).At-time.Duration(d.scale(float64(time.Second/10), float64(10*time.Minute))))
 			}
 			box.Drops = append(box.Drops, drop)

@@ -72,7 +72,8 @@ func validated(s usage.Settings) usage.Settings {
 		s.Replicas, s.Override.Replicas, s.Port, s.Hook = 1, 0, 0, ""
 	}
 	if s.Job || s.Kubernetes {
-		if s.Probation = 0; s.Program == usage.Leaks || s.Program == usage.Errs {
+		s.Probation = 0
+		if s.Program == usage.Leaks || s.Program == usage.Errs {
 			s.Program = ""
 		}
 	}

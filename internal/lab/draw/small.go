@@ -64,7 +64,8 @@ func (c cluster) own(t scenario.Target) scenario.Target {
 // fit brings every computer back in the end, and announces most images.
 func (c cluster) fit(d *drawer, faults []scenario.Fault) (fitted []scenario.Fault) {
 	for _, f := range faults {
-		if f.Target = c.own(f.Target); f.Target.Site == c.name && f.For == forGood {
+		f.Target = c.own(f.Target)
+		if f.Target.Site == c.name && f.For == forGood {
 			f.For = d.span(time.Minute, 6*time.Hour)
 		}
 		if f.Target.Site == c.name && f.Target.Index < c.small && f.Kind == scenario.StaleDisk {

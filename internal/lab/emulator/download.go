@@ -91,13 +91,15 @@ func (d *download) step(p *path, plan *contact.Plan) {
 		d.flying = d.flying[1:]
 	}
 	c, open := p.contactAt(plan, now)
-	if d.next = now.Add(redial); !open {
+	d.next = now.Add(redial)
+	if !open {
 		return
 	}
 	for len(d.flying) < int(d.window) {
 		leaves := later(now, p.free)
 		sent := packet{sent: now, answered: leaves.Add(c.TimeFor(link.MTU) + 2*c.Delay), lost: leaves.Sub(now) > p.holds(c)}
-		if d.flying = append(d.flying, sent); !sent.lost {
+		d.flying = append(d.flying, sent)
+		if !sent.lost {
 			p.free, d.bytes = leaves.Add(c.TimeFor(link.MTU)), d.bytes+link.MTU
 		}
 	}

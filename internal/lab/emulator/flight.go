@@ -82,7 +82,8 @@ func (f *flight) add(a airborne) {
 	for at > 0 && f.queue[at-1].arrives.After(a.arrives) {
 		at--
 	}
-	if f.queue = slices.Insert(f.queue, at, a); at == 0 {
+	f.queue = slices.Insert(f.queue, at, a)
+	if at == 0 {
 		select {
 		case f.changed <- struct{}{}:
 		default:

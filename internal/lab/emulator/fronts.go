@@ -77,7 +77,8 @@ func (e *Emulator) route(datagram []byte, sender, to netip.AddrPort, t time.Time
 	front, known := e.frontOf[sender]
 	w := way{Link: route}
 	if id := link.BearerOf(datagram); id != 0 {
-		if w.bearer = e.bearers.find(route, id, to, t.Sub(e.config.Epoch)); w.bearer == nil {
+		w.bearer = e.bearers.find(route, id, to, t.Sub(e.config.Epoch))
+		if w.bearer == nil {
 			return
 		}
 		if !known && w.bearer.Node == route.From { // it has a socket of its own

@@ -59,7 +59,8 @@ func newPath(l contact.Link, w Weather, epoch time.Time, random *rand.Rand) *pat
 			p.downloads = append(p.downloads, &download{next: epoch.Add(d.Start), end: epoch.Add(d.End)})
 		}
 	}
-	if p.queue = queueLimit; p.ip && p.weather.Queue > 0 {
+	p.queue = queueLimit
+	if p.ip && p.weather.Queue > 0 {
 		p.queue = p.weather.Queue
 	}
 	slices.SortFunc(p.outages, func(a, b contact.Contact) int { return a.Start.Compare(b.Start) })
@@ -121,7 +122,8 @@ func (p *path) overflow(t time.Time, bytes int64) {
 }
 
 func (p *path) bill(t time.Time, bytes int64) {
-	if p.bytes += bytes; p.days != nil {
+	p.bytes += bytes
+	if p.days != nil {
 		p.days[t.UTC().Truncate(24*time.Hour)] += bytes
 	}
 }
@@ -175,7 +177,8 @@ func (p *path) draw(most int) (f fate, n int) {
 		n = min(n, p.intact)
 		p.intact -= n
 	}
-	if p.lasts -= n; p.lasts == 0 {
+	p.lasts -= n
+	if p.lasts == 0 {
 		p.enter(!p.faded)
 	}
 	return f, n

@@ -172,7 +172,8 @@ func (a antenna) Transmit(run *link.Run, to []netip.AddrPort) {
 	}
 	for _, remote := range to {
 		if run.Bearer != 0 {
-			if w.bearer = r.bearers.find(w.Link, run.Bearer, remote, r.world.Now()); w.bearer == nil {
+			w.bearer = r.bearers.find(w.Link, run.Bearer, remote, r.world.Now())
+			if w.bearer == nil {
 				continue
 			}
 		}
@@ -273,7 +274,8 @@ func (r *Radio) deliver(run *link.Run, w way, heard []stretch, between exchange)
 	arrived, to, byRadio := r.station(run.To).world.Now(), link.Untunnel(between.remote), between == exchange{}
 	if !byRadio {
 		var admitted bool
-		if to, admitted = w.router(run.To, r.routers).in(to, between.local, arrived); !admitted {
+		to, admitted = w.router(run.To, r.routers).in(to, between.local, arrived)
+		if !admitted {
 			return
 		}
 	}

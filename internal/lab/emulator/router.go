@@ -112,7 +112,8 @@ func (r *router) out(inside, remote netip.AddrPort, t time.Duration, nat ports) 
 			delete(r.answers, exchange{m.outside, remote})
 			nat.closePort(m.outside)
 		}
-		if m = (&mapping{inside: inside, outside: inside}); r.NAT {
+		m = (&mapping{inside: inside, outside: inside})
+		if r.NAT {
 			m.outside = nat.openPort(inside, r.address)
 		}
 		r.mappings[exchange{inside, remote}], r.answers[exchange{m.outside, remote}] = m, m

@@ -111,7 +111,8 @@ func (c *Child) Signal(signal unix.Signal) {
 
 // KillTree kills the process and its descendants, unless it has ended.
 func (c *Child) KillTree() {
-	if c.Signal(unix.SIGSTOP); !c.Gone() {
+	c.Signal(unix.SIGSTOP)
+	if !c.Gone() {
 		Signal(unix.SIGKILL, Freeze(c.PID)...)
 	}
 }

@@ -55,7 +55,8 @@ func Host(ctx context.Context, dir string) node.Host {
 	c.follow(dir)
 	go func() {
 		for range time.Tick(20 * time.Millisecond) {
-			if c.follow(dir); ctx.Err() != nil {
+			c.follow(dir)
+			if ctx.Err() != nil {
 				return
 			}
 		}

@@ -52,7 +52,8 @@ func (r *run) newOperators(ctx context.Context, fail func(error)) (_ *operators,
 	mine := map[string]bool{}
 	for i := range r.Scenario.Apps {
 		app := &r.Scenario.Apps[i]
-		if mine[app.Name] = r.Hosts.Owns(i); !mine[app.Name] {
+		mine[app.Name] = r.Hosts.Owns(i)
+		if !mine[app.Name] {
 			continue
 		}
 		if len(app.Preinstalled) > 0 {

@@ -105,7 +105,8 @@ func readNotebook(notebook []byte) (start time.Time, events []record.Event, cut 
 	var last float64
 	running := map[string]bool{}
 	for i, event := range events {
-		if last = max(last, event.T, event.Seconds); event.ID != "" {
+		last = max(last, event.T, event.Seconds)
+		if event.ID != "" {
 			events[i].ID += "-" // witnesses count from one again
 			running[events[i].ID] = event.Kind == record.Start
 		}

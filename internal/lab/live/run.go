@@ -234,7 +234,8 @@ func (r *run) quiet() (t time.Duration) {
 		t = max(t, op.At)
 	}
 	for _, fault := range r.Scenario.Faults {
-		if t = max(t, fault.At); fault.At+fault.For < r.Scenario.End() {
+		t = max(t, fault.At)
+		if fault.At+fault.For < r.Scenario.End() {
 			t = max(t, fault.At+fault.For+2*r.shortestFault())
 		}
 	}

@@ -65,7 +65,8 @@ func (r *run) weighRelay(ctx context.Context, relay *stage.Process) {
 	for pause := time.Duration(0); wait.For(ctx, pause); {
 		began := time.Now()
 		if used := relay.DiskUse(); used > peak {
-			if peak = used; r.mayLosePower() {
+			peak = used
+			if r.mayLosePower() {
 				note()
 			}
 		}

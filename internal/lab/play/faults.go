@@ -92,7 +92,8 @@ type diskCopy struct{ putBack, discard func() }
 // Play schedules the faults.
 func (p *Faults) Play(faults []scenario.Fault) {
 	for _, f := range faults {
-		if f.Target = p.Scenario.Process(f.Target); f.Kind != scenario.StaleDisk {
+		f.Target = p.Scenario.Process(f.Target)
+		if f.Kind != scenario.StaleDisk {
 			p.Clock.At(f.At, func() { p.begin(f, nil) })
 			continue
 		}
@@ -128,7 +129,8 @@ func (p *Faults) with(target scenario.Target, act func(*afflicted)) {
 func (p *Faults) begin(f scenario.Fault, copies map[scenario.Target]diskCopy) {
 	target := f.Target
 	if target.Index == scenario.Leader {
-		if target.Index = p.Leader(target); p.Struck != nil {
+		target.Index = p.Leader(target)
+		if p.Struck != nil {
 			p.Struck(f, target.Index)
 		}
 	}
@@ -151,7 +153,8 @@ func (p *Faults) begin(f scenario.Fault, copies map[scenario.Target]diskCopy) {
 		case scenario.Wipe:
 			v.Wipe()
 		case scenario.StaleDisk:
-			if copies[target].putBack(); f.Told {
+			copies[target].putBack()
+			if f.Told {
 				v.Restored()
 			}
 		case scenario.CorruptDisk:
@@ -180,7 +183,8 @@ func (v *afflicted) change(f scenario.Fault, step int) {
 			v.Kill(f.Kind == scenario.PowerOff)
 		}
 		if crosses(&v.down) && !begins {
-			if v.Start(); v.paused > 0 {
+			v.Start()
+			if v.paused > 0 {
 				v.SetPaused(true)
 			}
 		}

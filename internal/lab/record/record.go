@@ -215,7 +215,8 @@ func (l *Log) Follow(begin func([]Event) error, follower func(...Event)) error {
 func (l *Log) Add(e Event) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.events = append(l.events, e); l.follower != nil {
+	l.events = append(l.events, e)
+	if l.follower != nil {
 		l.follower(e)
 	}
 }
@@ -263,7 +264,8 @@ func Parse(name string, data []byte) ([]Event, error) {
 	var events []Event
 	number := 0
 	for line := range bytes.Lines(data) {
-		if number++; len(bytes.TrimSpace(line)) == 0 {
+		number++
+		if len(bytes.TrimSpace(line)) == 0 {
 			continue
 		}
 		var e Event

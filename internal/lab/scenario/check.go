@@ -113,7 +113,8 @@ func (o *opOrder) check(op *Op) error {
 		return err
 	}
 	if op.Kind == Deploy && !op.Abandon {
-		if o.versions[op.App]++; op.Version != o.versions[op.App] {
+		o.versions[op.App]++
+		if op.Version != o.versions[op.App] {
 			return yamlfile.Field("version", "the next version of %s is %d", op.App, o.versions[op.App])
 		}
 	}

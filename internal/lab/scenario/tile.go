@@ -119,7 +119,8 @@ func (t tile) addLinks(schedule *contact.Schedule, weather *emulator.Weather, s 
 		weather.Actual = append(weather.Actual, opening)
 	}
 	for _, site := range s.Weather.IP {
-		if site.Node = t.node(site.Node); t.index == 0 || site.Node != t.ground {
+		site.Node = t.node(site.Node)
+		if t.index == 0 || site.Node != t.ground {
 			weather.IP = append(weather.IP, site)
 		}
 	}

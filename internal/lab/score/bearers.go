@@ -74,7 +74,8 @@ func (c *checker) checkBills(events []record.Event) {
 		if !b.Budget.Daily {
 			start = start.AddDate(0, 0, 1-start.Day())
 		}
-		if totals[period{b.Site, b.Name, start}] += e.Bytes; b.Paid() {
+		totals[period{b.Site, b.Name, start}] += e.Bytes
+		if b.Paid() {
 			r.PaidBytes, r.Cost = r.PaidBytes+e.Bytes, r.Cost+b.Cost*float64(e.Bytes)/1e6
 		}
 	}

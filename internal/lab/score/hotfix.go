@@ -45,7 +45,8 @@ func (h *history) addHotfix(second *intent, events []record.Event) {
 	for _, e := range events {
 		ours := e.Cluster == h.cluster && e.App == h.app && e.Generation == first.generation
 		if ours && (urgent.Kind == scenario.Rollback || e.Version%filesStep == urgent.Version) {
-			if first.version = e.Version; e.Kind == record.Chosen {
+			first.version = e.Version
+			if e.Kind == record.Chosen {
 				break
 			}
 		}

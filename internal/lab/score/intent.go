@@ -88,7 +88,8 @@ func (c *checker) addIntents(op *scenario.Op, generation uint64, events []record
 			floor:   c.network.arrival(reach, h.site.node),
 			carried: never, waived: never, began: never, possible: never, settled: never, full: never, done: never, shown: never,
 		}
-		if _, in.lost = c.lostOp(op); in.lost {
+		_, in.lost = c.lostOp(op)
+		if in.lost {
 			in.waived = 0 // no later intent names it
 		}
 		for _, journey := range h.site.media {

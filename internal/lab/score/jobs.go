@@ -99,7 +99,8 @@ func (j Jobs) checkRun(run *JobRun, before []*JobRun) (problem string) {
 		// A run is dated by its claim, which a fault can put long before its start, but not before the run before.
 		since := last.From - noticing*time.Second
 		if disturbed(j.Faults, run.Cluster, since, run.From) {
-			if since = 0; len(before) > 1 {
+			since = 0
+			if len(before) > 1 {
 				since = before[len(before)-2].From
 			}
 		}

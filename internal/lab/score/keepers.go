@@ -204,7 +204,8 @@ func (s *site) findWaits(cluster string, events []record.Event, neglected func(t
 		k.update(t, rejoining)
 		read, write := k.quorums(k.rosters)
 		_, fences := k.quorums(k.lastDone())
-		if read = read || assured; read || !fences {
+		read = read || assured
+		if read || !fences {
 			declared = never
 		} else if declared == never {
 			forgetful, declared = t, s.recovered(t)

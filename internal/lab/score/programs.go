@@ -147,7 +147,8 @@ func (p Programs) checkChoice(c Choice, before []Choice, broke func(Promise, str
 			broke(Whole, "it took version %d, which nobody signed", c.Version)
 		}
 		// A generation is waived from the submission on, which may be long before its answer.
-		if waived = waived || u.Abandon; u.Required && !waived && u.Generation < c.Generation && !p.tried(site, c.At, func(t Trial) bool { return t.Generation == u.Generation }) && !p.troubled(site, u.Saved, c.At) {
+		waived = waived || u.Abandon
+		if u.Required && !waived && u.Generation < c.Generation && !p.tried(site, c.At, func(t Trial) bool { return t.Generation == u.Generation }) && !p.troubled(site, u.Saved, c.At) {
 			broke(Ordered, "upgrade %d passed required upgrade %d", c.Generation, u.Generation)
 		}
 	}
@@ -216,7 +217,8 @@ func (p Programs) checkOutcome(o Outcome) (problem string) {
 	needed := lan.Replicas
 	for _, t := range p.Trials {
 		if siteOf(t.Node) == o.Site && t.To <= o.At && t.Proved && t.Version == u.Version && t.Node.Role != scenario.Machine {
-			if proved[t.Node] = true; t.Node.Role == scenario.Relay || u.Saved < p.AloneUntil[o.Site] {
+			proved[t.Node] = true
+			if t.Node.Role == scenario.Relay || u.Saved < p.AloneUntil[o.Site] {
 				needed = 1
 			} else if t.Node.Role == scenario.Controller && p.disturbed(o.Site, u.Saved, o.At) {
 				needed = lan.Replicas - 1 // agents do not wait for one that is out of reach
@@ -271,7 +273,8 @@ func (p Programs) unfinishedOn(site string, nodes []Running) (problem string) {
 			if o.Site != site || o.Generation != last.Generation {
 				continue
 			}
-			if settled = true; !o.Failed && !p.forgotten(o) || last.Version == 0 {
+			settled = true
+			if !o.Failed && !p.forgotten(o) || last.Version == 0 {
 				oldest = last.Version
 			} else if !o.Failed {
 				newest = last.Version

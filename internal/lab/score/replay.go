@@ -116,7 +116,8 @@ func (r *replayer) checkOrder(e record.Event) {
 		}
 		if in.generation >= e.Generation && in.began == never && (in != own || e.Kind == record.Hook) && (in.version != nothing || !r.unasked(e)) {
 			// What looked like its outcome came too soon, unless the only disk that knew has been put back.
-			if in.settled = never; !r.site.isPutBack(e.T) {
+			in.settled = never
+			if !r.site.isPutBack(e.T) {
 				in.possible = never
 			}
 		}

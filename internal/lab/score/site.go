@@ -78,7 +78,8 @@ func (c *checker) newSite(index int, events []record.Event) *site {
 		rough: c.scenario.Rough, end: c.end, notice: noticing, returns: map[float64]float64{}, mending: map[string][]stretch{}, retired: map[string]float64{},
 		voters: []voters{{stretch{-never, never}, []int{0, 1, 2}}}, groundLosses: c.losses,
 	}
-	if s.small, s.growing = c.scenario.Small[cluster.Name], (stretch{never, never}); s.small > 0 {
+	s.small, s.growing = c.scenario.Small[cluster.Name], (stretch{never, never})
+	if s.small > 0 {
 		s.voters[0].controllers = []int{0}
 	}
 	var own []record.Event

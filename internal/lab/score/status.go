@@ -88,7 +88,8 @@ func (h *history) checkDelivered(end float64) {
 			// With no hook and nothing to restart, only the ground witnesses it.
 			in.done = min(in.done, h.firstShownSettled(in.generation))
 		}
-		if in.doneFrom = in.began; in.done < newer.done && in.second == nil {
+		in.doneFrom = in.began
+		if in.done < newer.done && in.second == nil {
 			newer = ending{in.done, in.began}
 		}
 		if in.done < fixed.done {

@@ -42,7 +42,8 @@ func (r *run) rotate(fleet spec.Fleet, rotations []Rotation) {
 	}
 	for i := range fleet.Clusters {
 		c := &fleet.Clusters[i]
-		if renew(&c.Site); c.Name == rotations[0].Grows {
+		renew(&c.Site)
+		if c.Name == rotations[0].Grows {
 			first, machines := c.Machines, c.Machines+rotations[0].By
 			c.Machines = machines
 			r.world.At(rotations[0].At, func() { r.addMachines(c.Name, first, machines) })
@@ -66,7 +67,8 @@ func (r *run) rotate(fleet spec.Fleet, rotations []Rotation) {
 			sent := input
 			n.ground.ApplyFleet(administrator, sent, func(_ api.Amendment, err error) {
 				r.world.Logger("lab").Info("rotating keys", "sites", rotations[0].Sites, "error", err)
-				if saved = saved || err == nil; err == nil {
+				saved = saved || err == nil
+				if err == nil {
 					return
 				}
 				switch site, _, unheard := strings.Cut(err.Error(), " has not been heard since the ground was vouched for"); {

@@ -64,7 +64,8 @@ func (r *run) wrongAhead(cluster spec.Cluster, jobs []message.Job) string {
 			if slices.Contains(r.neverAhead, app) || cluster.SendAhead == spec.Never {
 				return app + " ahead, although that is turned off"
 			}
-			if bytes += patch.Size; !patch.Key.IsZero() || message.Public(app) || job.App+job.Team != "" {
+			bytes += patch.Size
+			if !patch.Key.IsZero() || message.Public(app) || job.App+job.Team != "" {
 				return app + " ahead in a form that it or a relay can read"
 			}
 		}

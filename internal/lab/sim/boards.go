@@ -42,7 +42,8 @@ func (r *run) checkBoard(b *replicaBoard, view status.View) {
 	if len(apps) == 0 {
 		return
 	}
-	if b.checked = view.Now(); len(apps)*len(clusters) > mostBoardRows {
+	b.checked = view.Now()
+	if len(apps)*len(clusters) > mostBoardRows {
 		return
 	}
 	if r.boards.readers == nil {

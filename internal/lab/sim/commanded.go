@@ -42,7 +42,8 @@ func inZone(zone string) map[string]string {
 // SpecOf is what a deploy submits.
 func SpecOf(deploy *usage.Given) (app spec.App, secrets spec.Secrets) {
 	s := deploy.Settings
-	if app = spec.DefaultApp(); deploy.App == usage.Model {
+	app = spec.DefaultApp()
+	if deploy.App == usage.Model {
 		app.Runtime = spec.OnlyFiles
 		return app, nil
 	}
@@ -139,7 +140,8 @@ func (r *runtime) startCommanded(in *instance) {
 
 // useDirectory gives a commanded app's directory, which it makes if there is none.
 func (r *runtime) useDirectory(app string) (id int, found bool) {
-	if id, found = r.directory(app); found {
+	id, found = r.directory(app)
+	if found {
 		return id, true
 	}
 	c := r.run.commander
@@ -205,7 +207,8 @@ func (r *runtime) followCommanded(in *instance) {
 		case usage.Sick:
 			r.events(agent.Event{ID: in.ID, Problem: "the health check failed"})
 		default:
-			if in.process.Good = min(in.process.Good, r.run.now()); in.Hook {
+			in.process.Good = min(in.process.Good, r.run.now())
+			if in.Hook {
 				r.exit(in, "")
 			} else {
 				r.events(agent.Event{ID: in.ID, Healthy: true, Port: cmp.Or(in.Spec.Port, 20000+r.machine)})

@@ -51,7 +51,8 @@ func (c *commander) give(command usage.Command) {
 	case command.Crew:
 		c.giveAsCrew(command)
 	default:
-		if c.queue = append(c.queue, command); len(c.queue) == changeLength(c.queue[0]) {
+		c.queue = append(c.queue, command)
+		if len(c.queue) == changeLength(c.queue[0]) {
 			c.giveNext()
 		}
 	}
@@ -132,7 +133,8 @@ func (c *commander) giveAsCrew(command usage.Command) {
 	decisive := command.Verb == usage.Revert || command.Verb == usage.Adopt || command.Verb == usage.Discard
 	done := func(err error) {
 		if err == nil {
-			if given.To = c.now(); command.Verb == usage.Retire { // it may be enlisted again before the next look
+			given.To = c.now()
+			if command.Verb == usage.Retire { // it may be enlisted again before the next look
 				c.witnessRetirement(command.Clusters[0], command.Machine)
 			}
 		} else if decisive && !errors.Is(err, cluster.ErrNotLeader) && !strings.Contains(err.Error(), "ask again") {
@@ -173,10 +175,12 @@ func (c *commander) giveNext() {
 			return
 		}
 		attempt(n, func(saved api.Saved, request uint64, err error) {
-			if c.history.submissions++; given.To != usage.Never || err != nil && !isRefusal(err) {
+			c.history.submissions++
+			if given.To != usage.Never || err != nil && !isRefusal(err) {
 				return
 			}
-			if given.To = c.now(); err != nil {
+			given.To = c.now()
+			if err != nil {
 				given.Refusal = err.Error()
 			} else {
 				given.Generation, given.Targets, given.Request = saved.Generation, saved.Clusters, request
@@ -189,7 +193,8 @@ func (c *commander) giveNext() {
 			answered()
 		})
 	}, func() {
-		if c.queue = c.queue[changeLength(given.Command):]; len(c.queue) > 0 {
+		c.queue = c.queue[changeLength(given.Command):]
+		if len(c.queue) > 0 {
 			c.giveNext()
 		}
 	})
@@ -270,7 +275,8 @@ func (c *commander) submissionOf(given *usage.Given, id string) api.Submission {
 		given.Needed = c.savedDeploy(usage.Other(given.App), 1)
 	}
 	submission.Spec, submission.Secrets = SpecOf(given)
-	if submission.ReleaseOf = c.savedDeploy(given.App, given.Back); !submission.Reuses() {
+	submission.ReleaseOf = c.savedDeploy(given.App, given.Back)
+	if !submission.Reuses() {
 		submission.Release = c.catalog.Release(given.App, given.Version)
 	}
 	return submission
@@ -280,7 +286,8 @@ func (c *commander) submissionOf(given *usage.Given, id string) api.Submission {
 func (c *commander) savedDeploy(app string, back int) uint64 {
 	for _, given := range slices.Backward(c.Given) {
 		if given.App == app && given.Verb == usage.Deploy && given.Generation != 0 && !given.First {
-			if back--; back == 0 {
+			back--
+			if back == 0 {
 				return given.Generation
 			}
 		}

@@ -24,7 +24,8 @@ type decider struct {
 }
 
 func (d *decider) note(status api.Status) {
-	if delete(d.skipped, row{status.Cluster, status.App}); status.Halted && strings.Contains(status.Pending, "superseded") {
+	delete(d.skipped, row{status.Cluster, status.App})
+	if status.Halted && strings.Contains(status.Pending, "superseded") {
 		d.skipped[row{status.Cluster, status.App}] = status.Desired.Generation
 	}
 	if key := (row{status.Cluster, status.App}); status.Halted && status.Pending == message.ForDecision.String() {

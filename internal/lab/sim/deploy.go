@@ -48,7 +48,8 @@ func (r *run) deploy(at time.Duration, submission api.Submission, then func(gene
 		submit := func(error) { // after a failed upload, the submission fails in turn
 			ground.Submit(administrator, r.neverAhead.mark(submission), func(saved api.Saved, err error) {
 				r.world.Logger("lab").Info("deploying", "app", submission.App, "sites", submission.Targets.Clusters, "generation", saved.Generation, "error", err)
-				if r.history.submissions++; err == nil {
+				r.history.submissions++
+				if err == nil {
 					generation = saved.Generation
 					succeeded()
 				}

@@ -64,7 +64,8 @@ func (r *run) spring(ambush Ambush) {
 func (r *run) inflict(faults []scenario.Fault) {
 	r.played = append(r.played, faults...)
 	for _, f := range faults {
-		if r.calmAfter = max(r.calmAfter, f.At); f.At+f.For < r.scenario.End() {
+		r.calmAfter = max(r.calmAfter, f.At)
+		if f.At+f.For < r.scenario.End() {
 			r.calmAfter = max(r.calmAfter, f.At+f.For)
 		}
 		r.world.At(f.At, func() { r.world.Logger("lab").Info("fault", "kind", f.Kind, "target", f.Target, "for", f.For) })

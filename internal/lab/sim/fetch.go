@@ -115,7 +115,8 @@ func (r *run) fetch(wanted Fetch) {
 		r.history.submissions++
 		g.Ask(administrator, oneOff, func(request api.Request, err error) {
 			r.world.Logger("lab").Info("fetching", "cluster", f.Cluster, "request", request.ID, "error", err)
-			if r.history.submissions++; err == nil || api.KindOf(err) != api.Unavailable { // the app may not be there
+			r.history.submissions++
+			if err == nil || api.KindOf(err) != api.Unavailable { // the app may not be there
 				f.id, f.saved = request.ID, r.now()
 				succeeded()
 			}
@@ -155,7 +156,8 @@ func (f *fetcher) await() {
 		if forgotten {
 			return
 		}
-		if f.world.Logger("lab").Info("fetched", "request", f.id, "problem", answer.Problem); answer.File != nil {
+		f.world.Logger("lab").Info("fetched", "request", f.id, "problem", answer.Problem)
+		if answer.File != nil {
 			f.download(f.now(), func() { f.download(f.now()+f.Again, func() {}) })
 		} else if f.undisturbed() && !f.groundForgot() {
 			f.broke(score.NeverDropped, "was given up with no cause: %s", answer.Problem)

@@ -18,14 +18,16 @@ func (r *runtime) giveModel(in *instance) {
 	if !given {
 		return
 	}
-	if in.process.ModelRelease = release.Short().String(); !r.depot.Intact(release) {
+	in.process.ModelRelease = release.Short().String()
+	if !r.depot.Intact(release) {
 		in.process.Flaw = "a missing or damaged model"
 	}
 	for _, deploy := range r.run.commander.Given {
 		if deploy.App != usage.Model || deploy.Verb != usage.Deploy || r.run.catalog.Release(usage.Model, deploy.Version) != release {
 			continue
 		}
-		if in.process.Model = deploy.Version; !in.Hook {
+		in.process.Model = deploy.Version
+		if !in.Hook {
 			in.conduct, in.process.Tainted = cmp.Or(in.conduct, deploy.Settings.Program), deploy.Settings.Program != ""
 		}
 	}

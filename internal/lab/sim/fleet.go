@@ -159,7 +159,8 @@ func (r *run) add(site *world.Site, depots *simdepot.Site, target scenario.Targe
 		n.depot = depots.Open(p, peer)
 		mustStart(boot(n, p))
 	})
-	if r.nodes[target] = n; r.scenario.Combined(target) {
+	r.nodes[target] = n
+	if r.scenario.Combined(target) {
 		site.Plug(n.host, lan.Machine(target.Index))
 		n.runtime, r.nodes[machineOf(target.Site, target.Index)] = &runtime{run: r, cluster: target.Site, machine: target.Index}, n
 	}
@@ -300,7 +301,8 @@ func (r *run) bootAgent(n *node, p *world.Process, config agent.Config) (err err
 func (r *run) openCustody(n *node, p *world.Process, site spec.Site, config custody.Config) ring {
 	installed, plan := r.shares.Share(site.Node)
 	config.Self, config.Charter, config.Loop, config.KV = site.Node, installed, p, p.KV()
-	if site.KeyVersion += r.spareKeys; r.asWide {
+	site.KeyVersion += r.spareKeys
+	if r.asWide {
 		config.Bounds.Joined, config.Bounds.Crowded = 1, 1
 	}
 	trust := ring{Ring: keys.NewRing(r.authority.Private(site), installed), self: site.Node, adopted: n.adopted, stolen: &r.upgrades.stolen}

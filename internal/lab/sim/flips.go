@@ -125,14 +125,16 @@ func kindOf(key string) string {
 func (f *flipper) drawKey(volume, prefix string) (key, kind string) {
 	byKind, kinds := map[string][]string{}, []string{}
 	for _, key := range f.disk.Keys(volume) {
-		if kind = kindOf(key); volume == world.BlobVolume {
+		kind = kindOf(key)
+		if volume == world.BlobVolume {
 			kind = "piece"
 		}
 		if strings.HasPrefix(key, prefix) {
 			byKind[kind], kinds = append(byKind[kind], key), append(kinds, kind)
 		}
 	}
-	if slices.Sort(kinds); len(kinds) == 0 {
+	slices.Sort(kinds)
+	if len(kinds) == 0 {
 		return "", ""
 	}
 	kinds = slices.Compact(kinds)

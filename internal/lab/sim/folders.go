@@ -108,12 +108,14 @@ func (f *folders) Pack(order outbox.Packing, done func(digest.Sum, error)) {
 	var ages []time.Duration
 	waiting := f.list(order.Label.Box)
 	for _, file := range waiting {
-		if order.Most -= int64(file.Size); order.Most < 0 || len(files) == crate.MostFiles || file.Purged != waiting[0].Purged {
+		order.Most -= int64(file.Size)
+		if order.Most < 0 || len(files) == crate.MostFiles || file.Purged != waiting[0].Purged {
 			break
 		}
 		files, ages = append(files, simdepot.SizedFile(file.Name, int64(file.At), file.Size)), append(ages, f.run.now()-file.At)
 	}
-	if slices.Reverse(files); len(files) == 0 {
+	slices.Reverse(files)
+	if len(files) == 0 {
 		f.process.Post(func() { done(digest.Sum{}, outbox.ErrUnsettled) })
 		return
 	}

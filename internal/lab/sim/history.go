@@ -152,7 +152,8 @@ func linearizable(operations []operation) bool {
 	}
 	newest, now := uint64(0), time.Duration(math.MinInt64)
 	for _, w := range writes {
-		if now = max(now, w.call); now > w.answer || !follows(newest, w.generation) {
+		now = max(now, w.call)
+		if now > w.answer || !follows(newest, w.generation) {
 			return false
 		}
 		newest = w.generation

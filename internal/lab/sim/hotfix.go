@@ -83,7 +83,8 @@ func (r *run) hotfixOf(op *scenario.Op, rows []api.Status) *api.Hotfix {
 		}
 		release := r.fixOn(op, base.release)
 		r.hotfixes.builtOn[op][status.Cluster] = base.release
-		if fix.Releases[status.Cluster] = release; base.generation != 0 {
+		fix.Releases[status.Cluster] = release
+		if base.generation != 0 {
 			fix.Bases[status.Cluster] = base.generation
 		}
 		r.hotfixes.last[row{status.Cluster, op.App}] = savedFix{release: release, includes: append(base.includes, base.release)}

@@ -34,7 +34,8 @@ func (r *run) playJobs() {
 	}
 	job, wanted := jobs[version-1], spec.DefaultApp()
 	wanted.Job, wanted.Command, wanted.Timeout = true, []string{"./job"}, spec.Duration(jobTimeout)
-	if wanted.Env = map[string]string{play.VersionEnv: strconv.Itoa(version)}; job.Broken {
+	wanted.Env = map[string]string{play.VersionEnv: strconv.Itoa(version)}
+	if job.Broken {
 		wanted.Env[play.BrokenEnv] = "1"
 	}
 	if job.Every > 0 {

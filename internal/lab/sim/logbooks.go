@@ -52,7 +52,8 @@ func (r *run) checkLogbook(book api.Logbook) {
 	whole := book.CompleteTo != nil && !book.Earlier && !r.tampered &&
 		!slices.ContainsFunc(r.played, func(f scenario.Fault) bool { return f.Target.Site == book.Site })
 	for _, event := range book.Events {
-		if whole = whole && event.Kind != "gap"; agentsOwnExits.MatchString(event.Text) || event.Kind != "exit" && event.Kind != "out-of-memory" {
+		whole = whole && event.Kind != "gap"
+		if agentsOwnExits.MatchString(event.Text) || event.Kind != "exit" && event.Kind != "out-of-memory" {
 			continue
 		}
 		subject := event.App + " on " + event.Sources[0]

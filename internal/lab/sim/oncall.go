@@ -46,7 +46,8 @@ func (c *commander) watchCommands() {
 	}
 	o.since = cmp.Or(o.since, c.now())
 	mended := c.mend()
-	if o.unfinished = usage.Unfinished(c.soFar()); mended || len(o.unfinished) > 0 {
+	o.unfinished = usage.Unfinished(c.soFar())
+	if mended || len(o.unfinished) > 0 {
 		o.rounds = 0
 	} else {
 		o.rounds++

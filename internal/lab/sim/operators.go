@@ -85,7 +85,8 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 		owedResume := r.owesResume
 		n.ground.Submit(operator, r.neverAhead.mark(submission), func(saved api.Saved, err error) {
 			if (owedResume || r.owesResume) && (len(submission.Secrets) > 0 && asksToResumeKeys(err) || doubtsQuota(err)) {
-				if r.resumeKeys(n); doubtsQuota(err) {
+				r.resumeKeys(n)
+				if doubtsQuota(err) {
 					r.resubmitted[op] = fmt.Sprint("op-", op.Line, "-at-", r.now().Milliseconds())
 				}
 				finish(play.Answer{})
@@ -107,7 +108,8 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 					r.witness(record.Event{Kind: record.Returned, T: record.Seconds(r.now()), Line: op.Line, Cluster: target.Name, Generation: target.Restores})
 				}
 			}
-			if hotfix = saved.Hotfix; hotfix != nil {
+			hotfix = saved.Hotfix
+			if hotfix != nil {
 				r.noteForecasts(op, *hotfix)
 			}
 			finish(play.AnswerOf(saved, err))
@@ -175,7 +177,8 @@ func (rd *reader) ask(wanted row) {
 	asked := rd.run.now()
 	rd.process.Post(func() {
 		question := func(view status.View) ([]api.Status, error) {
-			if rd.run.checkBoard(rd.board, view); asked < 0 {
+			rd.run.checkBoard(rd.board, view)
+			if asked < 0 {
 				return nil, nil // Nothing goes on record before time zero.
 			}
 			return view.Status(query)
@@ -237,7 +240,8 @@ func (r *run) preinstall() error {
 		if app := &r.scenario.Apps[i]; len(app.Preinstalled) > 0 {
 			pending++
 			r.install(play.Preinstall(app), func(answer play.Answer) {
-				if pending--; answer.Refusal != "" {
+				pending--
+				if answer.Refusal != "" {
 					failure = fmt.Errorf("preinstalling %s: %s", app.Name, answer.Refusal)
 				}
 			})
@@ -249,7 +253,8 @@ func (r *run) preinstall() error {
 	for i, cluster := range r.scenario.Fleet.Clusters {
 		pending++
 		r.groundReplica(0).ground.Export(api.Administrator("installer"), cluster.Name, setupTime, func(cargo ground.Cargo, err error) {
-			if pending--; err != nil {
+			pending--
+			if err != nil {
 				failure = fmt.Errorf("exporting %s: %w", cluster.Name, err)
 				return
 			}

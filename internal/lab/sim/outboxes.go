@@ -241,7 +241,8 @@ func (s *shipper) look(succeeded func()) {
 			if err != nil && (api.KindOf(err) != api.NotFound || len(home) > 0) {
 				return
 			}
-			if s.wrong = cmp.Or(s.checkKept(home, page.Files), s.checkLeft(len(home) == len(taken))); s.wrong == "" {
+			s.wrong = cmp.Or(s.checkKept(home, page.Files), s.checkLeft(len(home) == len(taken)))
+			if s.wrong == "" {
 				s.listed = len(page.Files)
 				succeeded()
 			}
@@ -286,7 +287,8 @@ func (s *shipper) checkLeft(allCame bool) string {
 		if !n.host.Reachable() {
 			continue
 		}
-		if up++; n.hasCrate(newest.label.Release) {
+		up++
+		if n.hasCrate(newest.label.Release) {
 			holders++
 		}
 		superseded := false

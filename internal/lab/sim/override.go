@@ -44,7 +44,8 @@ func (r *run) override(o Override) {
 				asked = -1
 				return
 			}
-			if r.world.Logger("lab").Info("the crew's override", "cluster", o.Cluster, "error", err); err == nil {
+			r.world.Logger("lab").Info("the crew's override", "cluster", o.Cluster, "error", err)
+			if err == nil {
 				r.witness(record.Event{Kind: record.Override, T: record.Seconds(r.now()), Cluster: o.Cluster})
 			}
 			if err == nil || !strings.Contains(err.Error(), "try again") {
@@ -69,12 +70,14 @@ func (r *run) retire(o Override) {
 			if err == nil {
 				given.To = r.now()
 			}
-			if retired = retired || err == nil; !errors.Is(err, cluster.ErrNotLeader) {
+			retired = retired || err == nil
+			if !errors.Is(err, cluster.ErrNotLeader) {
 				succeeded()
 			}
 		})
 	}, func() {
-		if o.At = r.now() + stride; retired {
+		o.At = r.now() + stride
+		if retired {
 			o.Gone = o.Gone[1:]
 			r.retire(o)
 		} else {

@@ -12,7 +12,8 @@ import (
 // What commanded apps do on probation.
 
 func putOnProbation(app *spec.App, s usage.Settings) {
-	if app.Rollout.Probation = spec.Duration(s.Probation); s.Rule {
+	app.Rollout.Probation = spec.Duration(s.Probation)
+	if s.Rule {
 		app.Metrics = spec.Metrics{HTTP: "/metrics", Keep: []string{"requests_total", "errors_total"}}
 		app.Rollout.FailIf = []string{"rate(errors_total[5m]) / rate(requests_total[5m]) > 0.02"}
 	}

@@ -99,7 +99,8 @@ func (r *run) loadBackup(n *node, p *world.Process, index int) {
 // by applying the plan that it may have forgotten.
 func (r *run) awaitsVouchAfterRestore() bool {
 	if first := r.groundReplica(0); r.restorer.stage == vouching && first.host.Reachable() && first.ground.Health().Healthy {
-		if r.restorer.stage = idle; r.plans.wanted != nil {
+		r.restorer.stage = idle
+		if r.plans.wanted != nil {
 			r.applyPlan(r.plans.wanted)
 		}
 	}

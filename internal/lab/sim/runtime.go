@@ -97,7 +97,8 @@ func (r *runtime) Start(wanted agent.Instance) {
 
 // follow tells the agent how an instance turns out.
 func (r *runtime) follow(in *instance) {
-	if in.stopping = false; in.load != nil {
+	in.stopping = false
+	if in.load != nil {
 		r.followRestore(in)
 		return
 	}
@@ -146,7 +147,8 @@ func (r *runtime) witness(in *instance) {
 func (r *runtime) Stop(id string) {
 	for _, in := range r.instances {
 		if in.ID == id && !in.stopping {
-			if in.stopping = true; in.process != nil {
+			in.stopping = true
+			if in.process != nil {
 				in.process.Stopped = r.run.now()
 			}
 			in.next.Stop()

@@ -39,7 +39,8 @@ func (r *run) checkShares() {
 				continue
 			}
 			// One of a cluster's replicas is enough, since the others may have just come back.
-			if wrong = differs(ground, n.custody, member.Node); !wrong {
+			wrong = differs(ground, n.custody, member.Node)
+			if !wrong {
 				break
 			}
 		}

@@ -309,10 +309,12 @@ func (r *run) play(ctx context.Context, ambushes []Ambush) error {
 			busy = r.now()
 		}
 	}
-	if r.over = true; !r.scenario.Rough || r.commanded {
+	r.over = true
+	if !r.scenario.Rough || r.commanded {
 		return nil
 	}
-	if r.readOutcomes(); r.check().Err() != nil {
+	r.readOutcomes()
+	if r.check().Err() != nil {
 		// A cluster that lost its log may still be putting right what the ground
 		// showed as settled long ago, or be waiting for its crew.
 		r.world.Run(max(0, min(end, r.calmAfter+rescueAfter)-r.now()))

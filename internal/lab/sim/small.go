@@ -83,7 +83,8 @@ func (r *run) aloneUntil() map[string]time.Duration {
 	const joining = 20 * time.Minute
 	until := map[string]time.Duration{}
 	for name := range r.scenario.Small {
-		if until[name] = math.MaxInt64; r.grown[name] > 0 {
+		until[name] = math.MaxInt64
+		if r.grown[name] > 0 {
 			until[name] = r.grown[name] + joining
 		}
 	}

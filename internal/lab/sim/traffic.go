@@ -70,7 +70,8 @@ func (r *run) adoptWatch(part *watch) {
 		for _, patch := range patches {
 			for index, seen := range part.copies[sitePatch{site, patch}] {
 				j := r.passage(site, patch, index)
-				if j.expect(seen.due); seen.arrived != 0 {
+				j.expect(seen.due)
+				if seen.arrived != 0 {
 					j.arrived, j.from = seen.arrived, seen.from
 				}
 			}

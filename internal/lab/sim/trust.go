@@ -64,7 +64,8 @@ func (r ring) Rules(statements []signing.Statement) signing.Rules {
 }
 
 func (r ring) Adopt(charter message.Charter) {
-	if r.Ring.Adopt(charter); r.adopted != nil {
+	r.Ring.Adopt(charter)
+	if r.adopted != nil {
 		r.adopted(charter)
 	}
 }

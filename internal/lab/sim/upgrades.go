@@ -112,7 +112,8 @@ func (r *run) deployProgram(at time.Duration, deploy score.Upgrade, then func())
 	if deploy.Version > 0 {
 		submission.Action, submission.Release, submission.Spec = api.Deploy, r.catalog.Release(spec.SelfApp, deploy.Version), r.programSpec(deploy)
 		deploy.Unsigned = r.upgrades.planned[deploy.Version-1].Flaw == Unsigned
-		if r.upgrades.stolen = deploy.Unsigned; !deploy.Unsigned {
+		r.upgrades.stolen = deploy.Unsigned
+		if !deploy.Unsigned {
 			build := signing.NewBuild(spec.SelfApp, []digest.Sum{submission.Release}, submission.Spec, nil)
 			submission.Signature = wire.Encode(r.authority.State(signing.Claim{Build: &build}))
 		}

@@ -53,7 +53,8 @@ func (d *Depot) Build(order depot.Order, done func(depot.Built, error)) depot.Jo
 
 func (j *job) end(built depot.Built, err error) {
 	if !j.ended {
-		if j.ended = true; j.task != nil {
+		j.ended = true
+		if j.task != nil {
 			j.on.stop(j.task)
 		}
 		j.finish(built, err)
@@ -87,7 +88,8 @@ func (j *job) check(p *patch, work cost.Task, sound bool) {
 
 // Hurry implements depot.Job.
 func (j *job) Hurry() {
-	if j.order.Urgent = true; j.task != nil {
+	j.order.Urgent = true
+	if j.task != nil {
 		j.on.change(func() { j.task.urgent = true })
 	}
 }

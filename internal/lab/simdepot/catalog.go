@@ -237,7 +237,8 @@ func (c *Catalog) patch(order depot.Order) *patch {
 	}
 	recipe := fmt.Sprint(p.Target, p.Bases, p.repairs)
 	charged := c.charged(p.target, order, content)
-	if p.novel, p.apply = content, charged.Apply; charged.Bytes > content {
+	p.novel, p.apply = content, charged.Apply
+	if charged.Bytes > content {
 		p.hurried, content, recipe = true, charged.Bytes, fmt.Sprint(recipe, order.Effort, charged.Bytes)
 	}
 	p.Size, p.seed = patchHeader+int64(float64(content)*(1+patchOverhead)), digest.Of([]byte(recipe))

@@ -74,8 +74,10 @@ func (c *computer) share() (next float64) {
 	var running []*task
 	var wanted int64
 	for _, t := range c.tasks {
-		if t.rate = 0; t.urgent == urgent {
-			if running = append(running, t); !c.isSmall(t) {
+		t.rate = 0
+		if t.urgent == urgent {
+			running = append(running, t)
+			if !c.isSmall(t) {
 				wanted += t.Memory
 			}
 		}

@@ -154,7 +154,8 @@ func (d *Depot) obtainable(id digest.Sum) bool {
 		if !ok {
 			continue
 		}
-		if other.releases.check(id); !found {
+		other.releases.check(id)
+		if !found {
 			missing, found = slices.Clone(theirs.Damaged), true
 		}
 		missing = slices.DeleteFunc(missing, func(chunk uint32) bool { return !slices.Contains(theirs.Damaged, chunk) })
@@ -176,7 +177,8 @@ func (d *Depot) Fetch(id digest.Sum, done func(error)) {
 		d.process.After(takes(d.copied(d.release(id)), lanRate), func() {
 			if d.obtainable(id) {
 				d.releases.put(id, func(err error) {
-					if done(err); err == nil {
+					done(err)
+					if err == nil {
 						d.stopApplying(id.Short(), nil)
 					}
 				})

@@ -84,7 +84,8 @@ func (s *store) check(id digest.Sum) bool {
 	if stored := s.items[id]; len(stored.Damaged) > 0 && !stored.Noticed {
 		stored.Noticed = true
 		s.set(id, stored)
-		if s.changed(); s.mend != nil {
+		s.changed()
+		if s.mend != nil {
 			s.mend(id)
 		}
 	}
@@ -140,7 +141,8 @@ type pins map[digest.Sum]int
 func (p pins) use(id digest.Sum) (release func()) {
 	p[id]++
 	return func() {
-		if p[id]--; p[id] == 0 {
+		p[id]--
+		if p[id] == 0 {
 			delete(p, id)
 		}
 	}
@@ -186,7 +188,8 @@ func (s *store) collect() {
 	}
 	for _, id := range s.ids() {
 		if !kept[id] && s.pins[id] == 0 && s.lastUse[id] <= s.keptAt {
-			if s.drop(id); s.surplus != nil {
+			s.drop(id)
+			if s.surplus != nil {
 				s.noteSurplus()
 			}
 		}

@@ -119,7 +119,8 @@ func (o Options) equip(p *stage.Process) {
 	if p.Role != config.Agent {
 		return
 	}
-	if p.Labels = map[string]string{group: all}; p.Index == o.Machines {
+	p.Labels = map[string]string{group: all}
+	if p.Index == o.Machines {
 		p.Labels[group] = one
 	}
 	p.AppUser = strconv.Itoa(os.Geteuid()) // another user may not be able to enter the lab's directory

@@ -56,7 +56,8 @@ func (p *Process) Corrupt() {
 	sizes, largest := map[string]int64{}, ""
 	eachFile(p.Data, func(path string, info fs.FileInfo) {
 		if info.Mode().IsRegular() && info.Size() > 0 {
-			if sizes[path] = info.Size(); info.Size() > sizes[largest] {
+			sizes[path] = info.Size()
+			if info.Size() > sizes[largest] {
 				largest = path
 			}
 		}

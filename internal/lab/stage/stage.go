@@ -213,7 +213,8 @@ func (s *Stage) OpenLinks(now func() time.Time, speed float64) (err error) {
 		if err != nil {
 			return err
 		}
-		if settings.Sites[site.Node] = resolved[1:]; s.Hosts.IsLocal(site.Radio) {
+		settings.Sites[site.Node] = resolved[1:]
+		if s.Hosts.IsLocal(site.Radio) {
 			settings.Radios[site.Node] = resolved[0]
 		}
 	}

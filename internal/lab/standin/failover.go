@@ -65,7 +65,8 @@ func (r *run) awaitPowerCut(ctx context.Context, leader config.Node, release api
 	operators, both := errgroup.WithContext(ctx)
 	operators.Go(func() error {
 		at, err := r.awaitListening(both, leader, false)
-		if close(lost); err != nil {
+		close(lost)
+		if err != nil {
 			return err
 		}
 		return rollBack(at)

@@ -37,7 +37,8 @@ func (h *host) install(installation *config.Installation) error {
 		return !hosts.IsLocal(n.Listen) || n.Role != config.Ground && (!h.options.Real || away[n.Site])
 	})
 	for i := range nodes {
-		if nodes[i].Listen = hosts.ListenAt(nodes[i].Listen); nodes[i].Role == config.Ground {
+		nodes[i].Listen = hosts.ListenAt(nodes[i].Listen)
+		if nodes[i].Role == config.Ground {
 			nodes[i].Logbook.Size = h.options.LogbookSize
 		} else if nodes[i].AgentPart().Role == config.Agent {
 			nodes[i].AppUser = strconv.Itoa(os.Geteuid()) // another user may not be able to enter the lab's directory

@@ -47,7 +47,8 @@ func (r *run) startLogbooks() {
 
 func (d *diarist) tick() {
 	const mostWaiting = 256
-	if d.loop.After(d.gap, d.tick); d.waiting < mostWaiting {
+	d.loop.After(d.gap, d.tick)
+	if d.waiting < mostWaiting {
 		d.write()
 	}
 }
@@ -57,7 +58,8 @@ func (d *diarist) write() {
 	exit := logbook.Event{Epoch: 1, Number: uint64(span), Time: now, Kind: logbook.Exit, Source: "machine/0", App: commonApp(0), Text: "exit status 1"}
 	exit.Tail = strconv.AppendInt(nil, span, 10)
 	d.post(logbook.Events, logbook.EventPages([]logbook.Event{exit}))
-	if d.post(logbook.Minutes, series.Pages()); span%6 == 5 {
+	d.post(logbook.Minutes, series.Pages())
+	if span%6 == 5 {
 		for key, samples := range series {
 			series[key] = logbook.Extremes(samples)
 		}
@@ -90,7 +92,8 @@ func (d *diarist) post(tier logbook.Tier, pages []logbook.Page) {
 	for _, page := range pages {
 		page.ID = logbook.ID{Stream: logbook.Stream{Site: d.member.Node, Writer: d.writer, Tier: tier}, Number: d.next[tier]}
 		parcel := logbook.Parcel{Pages: []logbook.Page{page}}
-		if d.next[tier]++; tier == logbook.Events {
+		d.next[tier]++
+		if tier == logbook.Events {
 			parcel.Contents = &logbook.Contents{Time: page.To, Streams: []logbook.Extent{{Stream: page.ID.Stream, End: d.next[tier]}}}
 		}
 		d.waiting++
@@ -142,7 +145,8 @@ func (r *run) awaitEvents(ctx context.Context, d *diarist, began time.Time) erro
 		r.result.since("a site's events", asked)
 		seen, gaps := map[string]bool{}, false
 		for _, event := range books[0].Events {
-			if gaps = gaps || event.Kind == string(logbook.Gap); seen[event.Tail] && !gaps {
+			gaps = gaps || event.Kind == string(logbook.Gap)
+			if seen[event.Tail] && !gaps {
 				r.truth.find("event %s of %s is shown twice", event.Tail, d.member.Name)
 			}
 			seen[event.Tail] = true

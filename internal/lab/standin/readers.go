@@ -89,7 +89,8 @@ func (r *run) console(ctx context.Context, client *api.Client, number int, serve
 	changed := false
 	onPulse := func(pulse api.Pulse) error {
 		rest := latest
-		if changed = changed || pulse.Changed; changed {
+		changed = changed || pulse.Changed
+		if changed {
 			rest = min(max(soonest, restPerWait*took), latest)
 		}
 		if time.Since(asked) < rest {
@@ -97,7 +98,8 @@ func (r *run) console(ctx context.Context, client *api.Client, number int, serve
 		}
 		first, began := asked.IsZero(), time.Now()
 		size, err := r.screen(ctx, client, searches)
-		if asked, took, changed = began, time.Since(began), false; err == nil && first {
+		asked, took, changed = began, time.Since(began), false
+		if err == nil && first {
 			r.result.add("the first screen, JSON before compression", bytes, float64(size))
 			served()
 		} else if err == nil {

@@ -80,7 +80,8 @@ func (t *truth) saved(answer api.Saved, release digest.Sum, clusters []string) {
 	if _, taken := t.releases[id]; taken {
 		t.findLocked("generation %d of %s was given to two submissions", id.number, id.app)
 	}
-	if t.releases[id] = release; len(answer.Clusters) != len(clusters) {
+	t.releases[id] = release
+	if len(answer.Clusters) != len(clusters) {
 		t.findLocked("generation %d of %s was saved for %d clusters, not %d", id.number, id.app, len(answer.Clusters), len(clusters))
 	}
 	for _, cluster := range clusters {

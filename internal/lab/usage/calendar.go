@@ -49,7 +49,8 @@ func (p *placement) frozen(freeze *Given, shown time.Duration) (from, until time
 
 // beganBetween bounds when a generation first began. Both are Never if it did not.
 func (p *placement) beganBetween(in *intent) (after, by time.Duration) {
-	if by = p.began(in); by == Never {
+	by = p.began(in)
+	if by == Never {
 		return Never, Never
 	}
 	// A purge can come and go between two looks, and leave the app unlisted.

@@ -41,7 +41,8 @@ func (p *placement) checkModelChanges() {
 		}
 		key := [2]uint64{uint64(process.Machine), process.Generation}
 		saved := only(p.apps[Model].intents, func(in *intent) bool { return in.From <= process.From })
-		if changes[key]++; changes[key] > 2*(len(saved)-1) && !p.mayHaveForgotten(0, process.From) {
+		changes[key]++
+		if changes[key] > 2*(len(saved)-1) && !p.mayHaveForgotten(0, process.From) {
 			p.broke(score.Ordered, process.From, "%v has had its model changed %d times there", process, changes[key])
 		}
 	}

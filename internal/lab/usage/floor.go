@@ -17,7 +17,8 @@ func (p *placement) checkFloors() {
 	var last uint64
 	for _, look := range p.looks {
 		if floor := look.app(p.app).Floor; floor != 0 && floor != last {
-			if last = floor; !p.mayHaveForgottenFloor(floor) {
+			last = floor
+			if !p.mayHaveForgottenFloor(floor) {
 				p.broke(score.Available, look.From, "nothing starts below generation %d, which the cluster cannot have forgotten", floor)
 			}
 		}

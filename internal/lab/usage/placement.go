@@ -108,7 +108,8 @@ func (p *placement) checkRestarts() {
 		if p.holdAt(old.Stopped) != nil && !adopted {
 			p.broke(score.Ordered, t, "%v is a restart during the crew's hold", process)
 		}
-		if replaced[process.Machine]++; replaced[process.Machine] > len(p.given(t, Restart, Adopt)) {
+		replaced[process.Machine]++
+		if replaced[process.Machine] > len(p.given(t, Restart, Adopt)) {
 			p.broke(score.Ordered, t, "%v is restart number %d there, and fewer were asked for", process, replaced[process.Machine])
 		}
 	}

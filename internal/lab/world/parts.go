@@ -125,7 +125,8 @@ func (w *World) playAlone(end time.Duration) {
 func (w *World) post(from *World) {
 	for _, l := range from.letters {
 		at := max(l.at, w.now)
-		if l.to.At(at, l.f); l.to != w {
+		l.to.At(at, l.f)
+		if l.to != w {
 			w.parts.due[l.to.place] = min(w.parts.due[l.to.place], at)
 		}
 	}

@@ -84,7 +84,8 @@ func (q *queue) pop(now, end time.Duration) *event {
 	}
 	e := q.present[q.next]
 	q.present[q.next] = nil
-	if q.next++; q.next == len(q.present) {
+	q.next++
+	if q.next == len(q.present) {
 		q.present, q.next = q.present[:0], 0
 	}
 	return e

@@ -224,7 +224,8 @@ func (e *endpoint) Send(to lan.Peer, channel lan.Channel, message []byte) {
 	if v == nil || e.process.dead || v.cable.session != v.session {
 		return
 	}
-	if e.process.host.did(Send); !v.cable.open() {
+	e.process.host.did(Send)
+	if !v.cable.open() {
 		v.session.held = append(v.session.held, func() { e.transmit(v, channel, message) })
 		return
 	}

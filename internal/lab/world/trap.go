@@ -25,7 +25,8 @@ func (h *Host) Trap(action Action, n int, f func()) { h.traps = append(h.traps, 
 func (h *Host) did(action Action) {
 	for i := range h.traps {
 		if t := &h.traps[i]; t.action == action {
-			if t.left--; t.left == 0 {
+			t.left--
+			if t.left == 0 {
 				h.world.After(0, t.spring)
 			}
 		}

@@ -156,7 +156,8 @@ func (b *Binder) Take(index int, entry logbook.Entry) {
 	} else {
 		b.Sample(entry.Time, entry.Readings)
 	}
-	if m.seq = entry.Seq; *open == 0 {
+	m.seq = entry.Seq
+	if *open == 0 {
 		*open = entry.Seq
 	}
 }
@@ -182,7 +183,8 @@ func (b *Binder) Sample(at int64, readings []logbook.Reading) {
 		}
 	}
 	b.samplesDue.Within(samplesSpan)
-	if b.firstSample = min(cmp.Or(b.firstSample, at), at); !b.joined && b.leading {
+	b.firstSample = min(cmp.Or(b.firstSample, at), at)
+	if !b.joined && b.leading {
 		b.joining.Within(loop.Wall(b.loop, offerTime))
 	}
 }
@@ -190,7 +192,8 @@ func (b *Binder) Sample(at int64, readings []logbook.Reading) {
 // noteBlank notes a gap where the samples that lead up to this process's first break off. The site was then off, or has
 // lost what it wrote, and nothing else would show that: it has no numbers to miss.
 func (b *Binder) noteBlank() {
-	if b.joined = !b.shelf.Copying(); !b.joined {
+	b.joined = !b.shelf.Copying()
+	if !b.joined {
 		return
 	}
 	shortest := int64(max(samplesSpan, 5*logbook.SampleGap(b.loop)).Seconds())
@@ -206,7 +209,8 @@ func (b *Binder) bindAll() {
 }
 
 func (b *Binder) bindEvents() {
-	if b.eventsDue.Stop(); len(b.events) == 0 {
+	b.eventsDue.Stop()
+	if len(b.events) == 0 {
 		return
 	}
 	if ids, all := b.shelve(logbook.Events, logbook.EventPages(b.events)); all {
@@ -226,7 +230,8 @@ func (b *Binder) bindEvents() {
 }
 
 func (b *Binder) bindSamples() {
-	if b.samplesDue.Stop(); len(b.samples) == 0 {
+	b.samplesDue.Stop()
+	if len(b.samples) == 0 {
 		return
 	}
 	near := logbook.Series{}

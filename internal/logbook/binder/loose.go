@@ -27,7 +27,8 @@ func (b *Binder) addOwn(event logbook.Event) {
 func (b *Binder) keepLoose(events ...logbook.Event) {
 	var batch disk.Batch
 	for _, event := range events {
-		if b.addEvent(event); len(b.loose) < mostWaiting {
+		b.addEvent(event)
+		if len(b.loose) < mostWaiting {
 			b.loose = append(b.loose, event)
 			batch.Set(looseKey(event), wire.Encode(event))
 		}
@@ -63,7 +64,8 @@ func (b *Binder) dropLoose() {
 	for _, event := range b.loose {
 		batch.Delete(looseKey(event))
 	}
-	if b.loose = nil; len(batch.Changes) > 0 {
+	b.loose = nil
+	if len(batch.Changes) > 0 {
 		b.config.KV.Write(&batch)
 	}
 }

@@ -86,7 +86,8 @@ func (b *Binder) send() {
 				flush()
 			}
 			parcel.Pages, size = append(parcel.Pages, page), size+bytes
-			if room -= int64(bytes); room <= 0 {
+			room -= int64(bytes)
+			if room <= 0 {
 				break
 			}
 		}
@@ -137,7 +138,8 @@ func (b *Binder) patience(tier logbook.Tier) time.Duration {
 }
 
 func remove(sets map[logbook.Stream]span.Set, id logbook.ID) {
-	if sets[id.Stream] = sets[id.Stream].Without(id.Number); len(sets[id.Stream]) == 0 {
+	sets[id.Stream] = sets[id.Stream].Without(id.Number)
+	if len(sets[id.Stream]) == 0 {
 		delete(sets, id.Stream)
 	}
 }

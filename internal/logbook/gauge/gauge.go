@@ -118,7 +118,8 @@ func (g *Gauge) readDisks(paths []string, add adder) {
 		if unix.Stat(path, &file) != nil || seen[file.Dev] || unix.Statfs(path, &disk) != nil {
 			continue
 		}
-		if seen[file.Dev] = true; disk.Blocks == 0 || disk.Flags&unix.ST_RDONLY != 0 {
+		seen[file.Dev] = true
+		if disk.Blocks == 0 || disk.Flags&unix.ST_RDONLY != 0 {
 			continue
 		}
 		labels := map[string]string{"path": logbook.Clip(path, 200)}
@@ -140,7 +141,8 @@ func sizeOf(dir string) (bytes float64, whole bool) {
 		if stat, ok := info.Sys().(*syscall.Stat_t); ok {
 			bytes += 512 * float64(stat.Blocks)
 		}
-		if files++; files > mostFiles {
+		files++
+		if files > mostFiles {
 			return fs.SkipAll
 		}
 		return nil

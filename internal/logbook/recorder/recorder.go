@@ -69,7 +69,8 @@ func keyOf(e *logbook.Event) string {
 
 func (r *Recorder) enter(entry logbook.Entry) logbook.Entry {
 	r.seq++
-	if entry.Seq = r.seq; r.send != nil {
+	entry.Seq = r.seq
+	if r.send != nil {
 		r.send(entry)
 	}
 	return entry
@@ -78,7 +79,8 @@ func (r *Recorder) enter(entry logbook.Entry) logbook.Entry {
 func (r *Recorder) keep(event logbook.Event) {
 	var batch disk.Batch
 	batch.Set(keyOf(&event), wire.Encode(event))
-	if r.events = append(r.events, r.enter(logbook.Entry{Event: &event})); len(r.events) > mostEvents {
+	r.events = append(r.events, r.enter(logbook.Entry{Event: &event}))
+	if len(r.events) > mostEvents {
 		// The second becomes a gap that stands for both.
 		first, second := r.events[0].Event, r.events[1].Event
 		gap := &logbook.Event{
@@ -116,7 +118,8 @@ func (r *Recorder) dropSample() {
 
 // Connect sends a new leader all that waits, and then each entry as it comes. nil ends that.
 func (r *Recorder) Connect(send func(logbook.Entry)) {
-	if r.send = send; send == nil {
+	r.send = send
+	if send == nil {
 		return
 	}
 	waiting := slices.Concat(r.events, r.samples)
@@ -129,7 +132,8 @@ func (r *Recorder) Connect(send func(logbook.Entry)) {
 // Acknowledge forgets what the leader has made safe, and takes up its time.
 func (r *Recorder) Acknowledge(ack logbook.Ack) {
 	off := time.Unix(ack.Time, 0).Sub(r.loop.Now())
-	if r.offset = 0; off.Abs() > loop.Wall(r.loop, clockSlack) {
+	r.offset = 0
+	if off.Abs() > loop.Wall(r.loop, clockSlack) {
 		r.offset = int64(off.Seconds())
 	}
 	for len(r.samples) > 0 && r.samples[0].Seq <= ack.Seq {

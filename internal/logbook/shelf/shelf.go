@@ -133,7 +133,8 @@ func (s *Shelf) Used() (bytes int64) {
 }
 
 func (s *Shelf) index(state *State) {
-	if delete(s.unsent, state.Stream); len(state.Held.Minus(state.Sent)) > 0 {
+	delete(s.unsent, state.Stream)
+	if len(state.Held.Minus(state.Sent)) > 0 {
 		s.unsent[state.Stream] = state
 	}
 }
@@ -183,7 +184,8 @@ func (s *Shelf) makeRoom(batch *disk.Batch, tier logbook.Tier) {
 	prefix, future := fmt.Sprintf("%s%d/", agePrefix, tier), s.config.Loop.Now().Add(farAhead).Unix()
 	if len(s.sites) > 1 {
 		for misdated := range scan[card](s.config.KV, prefix, prefix+sortable(future)) {
-			if s.drop(batch, misdated); s.used[tier] <= limit || len(batch.Changes) > mostChanges {
+			s.drop(batch, misdated)
+			if s.used[tier] <= limit || len(batch.Changes) > mostChanges {
 				return
 			}
 		}
@@ -193,7 +195,8 @@ func (s *Shelf) makeRoom(batch *disk.Batch, tier logbook.Tier) {
 			return
 		}
 		s.drop(batch, oldest)
-		if s.oldest[tier] = oldest.ageKey(); s.used[tier] <= limit || len(batch.Changes) > mostChanges {
+		s.oldest[tier] = oldest.ageKey()
+		if s.used[tier] <= limit || len(batch.Changes) > mostChanges {
 			return
 		}
 	}
@@ -207,7 +210,8 @@ func (s *Shelf) drop(batch *disk.Batch, filed card) {
 	s.used[stream.Tier] -= int64(filed.Size)
 	state := s.state(stream)
 	state.Held = state.Held.Without(filed.ID.Number)
-	if s.save(batch, state); len(state.Held) == 0 && len(s.sites[stream.Site]) > mostStreams {
+	s.save(batch, state)
+	if len(state.Held) == 0 && len(s.sites[stream.Site]) > mostStreams {
 		delete(s.sites[stream.Site], stream)
 		batch.Delete(stateKey(stream))
 	}

@@ -135,7 +135,8 @@ func (s *Shelf) Down(peer lan.Peer) {
 		return
 	}
 	orphans := s.siblings[peer.Index].loose
-	if s.siblings[peer.Index] = (sibling{}); len(orphans) > 0 {
+	s.siblings[peer.Index] = (sibling{})
+	if len(orphans) > 0 {
 		s.config.OnOrphans(orphans)
 	}
 }
@@ -204,12 +205,14 @@ func (s *Shelf) pull(peer lan.Peer) {
 		for number := range asked.All {
 			ids = append(ids, logbook.ID{Stream: stream, Number: number})
 		}
-		if other.more[stream] = lacking.Minus(asked); len(ids) == pullWindow {
+		other.more[stream] = lacking.Minus(asked)
+		if len(ids) == pullWindow {
 			break
 		}
 		delete(other.more, stream)
 	}
-	if other.asked = len(ids) > 0; other.asked {
+	other.asked = len(ids) > 0
+	if other.asked {
 		s.config.Send(peer, wire.Encode(siblingMessage{Pull: ids}))
 	}
 }

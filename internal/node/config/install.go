@@ -133,7 +133,8 @@ func (in *Installation) Nodes() []Node {
 		}
 		for index := in.combined(cluster); index < cluster.Machines; index++ {
 			agent := in.node(Agent, cluster.Site, index, cluster.MachineAddresses)
-			if agent.MachineCount = cluster.Machines; len(agent.Machines) > 0 {
+			agent.MachineCount = cluster.Machines
+			if len(agent.Machines) > 0 {
 				agent.Listen = agent.Machines[index]
 			}
 			nodes = append(nodes, agent)
@@ -195,7 +196,8 @@ func (in *Installation) Write(nodes []Node) error {
 	issuer := in.Authority.Issuer(in.Fleet.Ground).PEM()
 	if first := slices.IndexFunc(nodes, func(n Node) bool { return n.Role == Ground }); first >= 0 {
 		written, err := secretsFile.read(nodes[first].Dir)
-		if issuer = written.Identity.Issuer; err != nil {
+		issuer = written.Identity.Issuer
+		if err != nil {
 			return err
 		}
 	}
@@ -229,7 +231,8 @@ func (in *Installation) writeNode(node Node, site spec.Site, shares *share.Atlas
 		secrets.Identity, secrets.Machine = written.Identity, written.Machine
 	} else {
 		issuer := in.Authority.Issuer(site)
-		if secrets.Identity = issuer.Issue(node.Peer(), hosts...); node.Agent {
+		secrets.Identity = issuer.Issue(node.Peer(), hosts...)
+		if node.Agent {
 			secrets.Machine = issuer.Issue(node.AgentPart().Peer())
 		}
 	}
@@ -265,7 +268,8 @@ func (n Node) update() error {
 	next := edited
 	next.Replicas, next.Machines, next.MachineCount, next.Radio, next.Gateways = n.Replicas, n.Machines, n.MachineCount, n.Radio, n.Gateways
 	next.Agent = n.Agent
-	if next.Listen = n.Listen; net.ParseIP(edited.Listen.Host).IsUnspecified() {
+	next.Listen = n.Listen
+	if net.ParseIP(edited.Listen.Host).IsUnspecified() {
 		next.Listen = spec.Address{Host: edited.Listen.Host, Port: cmp.Or(n.Listen.Port, edited.Listen.Port)}
 	}
 	if reflect.DeepEqual(next, edited) {

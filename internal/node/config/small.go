@@ -56,7 +56,8 @@ func (in *Installation) keepCombined(earlier CharterFile) error {
 		} else if joins {
 			delete(in.Combined, cluster.Node)
 		}
-		if in.Combined[cluster.Node] = in.combined(cluster); in.Combined[cluster.Node] == 0 {
+		in.Combined[cluster.Node] = in.combined(cluster)
+		if in.Combined[cluster.Node] == 0 {
 			delete(in.Combined, cluster.Node)
 		}
 	}

@@ -66,7 +66,8 @@ func Groups(needs map[string]spec.Needs) (groups [][]string) {
 				seen[app], group, next = true, append(group, app), append(next, joined[app]...)
 			}
 		}
-		if slices.Sort(group); len(group) > 0 {
+		slices.Sort(group)
+		if len(group) > 0 {
 			groups = append(groups, group)
 		}
 	}

@@ -102,14 +102,16 @@ func (s *Set) find(claims []api.Claim) {
 		// One file does not show where its directory begins.
 		named := claim.File == file.Name || !s.dir.Whole && path.Base(claim.File) == file.Name
 		if described && (named && here(claim.Set) || (named || !s.dir.Whole) && s.meets(file, claim)) {
-			if files[claim.Set]++; s.within(file, claim) {
+			files[claim.Set]++
+			if s.within(file, claim) {
 				copies[claim.Set]++
 			}
 		} else if described && named && len(claim.Clusters) > 0 {
 			apart[claim.Set] = true // it is another directory's file for the same app
 		}
 		taken = taken || claim.Set == fresh && (described || s.dir.Whole)
-		if claim.Clusters = without(claim.Clusters, s.picked(file)); len(claim.Clusters) > 0 && (described || s.dir.Whole) && claim.App != spec.SelfApp {
+		claim.Clusters = without(claim.Clusters, s.picked(file))
+		if len(claim.Clusters) > 0 && (described || s.dir.Whole) && claim.App != spec.SelfApp {
 			lacks[claim.Set] = claim
 		}
 	}

@@ -56,7 +56,8 @@ func firstOfEachKind(w io.Writer, alerts []api.Alert) []api.Alert {
 	summary := api.SumUp(alerts, shownOfLong/2)
 	var counts []string
 	for _, kind := range summary.Kinds {
-		if counts = append(counts, fmt.Sprint(kind.Count, " ", kind.Kind)); kind.Down {
+		counts = append(counts, fmt.Sprint(kind.Count, " ", kind.Kind))
+		if kind.Down {
 			counts[len(counts)-1] += " (down)"
 		}
 	}

@@ -210,7 +210,8 @@ func (a *applier) compare(ctx context.Context, files []apply.File, set apply.Set
 	if err := readers.Wait(); err != nil {
 		return nil, err
 	}
-	if mistakes = slices.DeleteFunc(mistakes, func(err error) bool { return err == nil }); len(mistakes) > 0 {
+	mistakes = slices.DeleteFunc(mistakes, func(err error) bool { return err == nil })
+	if len(mistakes) > 0 {
 		return nil, apply.Join(mistakes)
 	}
 	differences, err := a.client.Compare(ctx, deploys)
@@ -219,7 +220,8 @@ func (a *applier) compare(ctx context.Context, files []apply.File, set apply.Set
 	}
 	for i, difference := range differences {
 		changes[i].Difference = difference
-		if a.allowForFleet(changes[i], set); changes[i].Refusal != nil {
+		a.allowForFleet(changes[i], set)
+		if changes[i].Refusal != nil {
 			mistakes = append(mistakes, fmt.Errorf("%s: %w", files[i].Path, difference.Refusal))
 		}
 		changes[i].claim, _ = set.Claim(changes[i].file, difference.Targeted, nil)
@@ -229,7 +231,8 @@ func (a *applier) compare(ctx context.Context, files []apply.File, set apply.Set
 
 // describe fills in a change's deploy and identities.
 func (a *applier) describe(c *change, identities apply.Identities) error {
-	if c.deploy = api.DeployOf(c.file.AppFile); !c.deploy.Release.IsZero() {
+	c.deploy = api.DeployOf(c.file.AppFile)
+	if !c.deploy.Release.IsZero() {
 		return nil
 	}
 	identify := func(name string) error {
@@ -305,7 +308,8 @@ func withResult(results []applied, action string, saved api.Saved, change uint64
 func (a *applier) print(w io.Writer, results []applied) {
 	count := map[string]int{}
 	for _, result := range results {
-		if count[result.Action]++; result.Action != actionUnchanged {
+		count[result.Action]++
+		if result.Action != actionUnchanged {
 			fmt.Fprintf(w, "%s, generation %d:\n", result.App, result.Generation)
 			printSaved(a.term, w, api.Saved{App: result.App, Generation: result.Generation, Clusters: result.Clusters, Warnings: result.Warnings, Hotfix: result.Hotfix})
 			offerHotfix(a.term, w, a.hotfixCommand(result), result.Clusters)

@@ -112,7 +112,8 @@ func (a *applier) send(ctx context.Context, set apply.Set, changes []*change, re
 	defer cancel()
 	described := map[string]bool{}
 	for _, c := range changes {
-		if described[c.App] = true; a.checkSpread(c) != nil {
+		described[c.App] = true
+		if a.checkSpread(c) != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", c.file.Path, a.checkSpread(c)))
 		}
 	}
@@ -142,7 +143,8 @@ func (a *applier) send(ctx context.Context, set apply.Set, changes []*change, re
 		})
 	}
 	_ = preparers.Wait()
-	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 0 {
+	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+	if len(failures) > 0 {
 		return nil, failures
 	}
 	if err := a.checkStillClaimed(ctx, set, removals); err != nil {
@@ -353,7 +355,8 @@ func (a *applier) printChanges(w io.Writer, results []applied) {
 		if number == 0 || a.dryRun {
 			continue
 		}
-		if fmt.Fprintf(w, "Change %d: %s.", number, a.term.names(apps[number])); !untimed[number] {
+		fmt.Fprintf(w, "Change %d: %s.", number, a.term.names(apps[number]))
+		if !untimed[number] {
 			fmt.Fprintf(w, " All of it should run by %s.", stamp(ends[number]))
 		}
 		fmt.Fprintln(w)

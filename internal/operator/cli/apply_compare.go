@@ -109,7 +109,8 @@ func (a *applier) checkHeard(changes []*change) error {
 	for _, c := range changes {
 		clusters = append(clusters, c.Unheard...)
 	}
-	if slices.Sort(clusters); len(clusters) == 0 || a.dryRun {
+	slices.Sort(clusters)
+	if len(clusters) == 0 || a.dryRun {
 		return nil
 	}
 	return api.Errorf(api.Conflict, "the ground was restored, and cannot tell whether the unchanged apps run as their files say on %s; apply again after the next report, or `lodestar deploy` them",

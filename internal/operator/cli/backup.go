@@ -121,7 +121,8 @@ func saveBackup(ctx context.Context, path string, stream io.Reader, from api.Rep
 	}
 	var written string
 	for n := 1; ; n++ {
-		if written = fmt.Sprintf("%s.partial-%d", path, n); !exists(written) || outdates(label, written) {
+		written = fmt.Sprintf("%s.partial-%d", path, n)
+		if !exists(written) || outdates(label, written) {
 			break
 		}
 	}

@@ -41,7 +41,8 @@ func printBuilders(w io.Writer, builders api.Builders) {
 		}
 		rows.row(c.Name, c.Address, state, cores, memory, fmt.Sprint(c.Making), note)
 	}
-	if rows.end(); builders.Oldest == nil {
+	rows.end()
+	if builders.Oldest == nil {
 		fmt.Fprintln(w, "No patch waits.")
 		return
 	}

@@ -45,7 +45,8 @@ func dataCommand(term *terminal, action message.Action, short string) *cobra.Com
 func bindData(command *cobra.Command, machine *int, adopts bool) (replica func() *int) {
 	var number int
 	command.Flags().IntVar(machine, "machine", 0, "the number of the machine")
-	if requireFlags(command, "machine"); adopts {
+	requireFlags(command, "machine")
+	if adopts {
 		command.Flags().IntVar(&number, "replica", 0, "the replica whose data it is, if that is not clear")
 	}
 	return func() *int {

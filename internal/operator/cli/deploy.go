@@ -79,7 +79,8 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 	sources := sourcesOf(file)
 	switch {
 	case cmd.Flags().Changed("release"):
-		if submission.Running = o.release == "running"; !submission.Running {
+		submission.Running = o.release == "running"
+		if !submission.Running {
 			if submission.ReleaseOf, err = strconv.ParseUint(o.release, 10, 64); err != nil || submission.ReleaseOf == 0 {
 				return exit.BadInput.Errorf("--release takes a generation's number or the word running, not %q", o.release)
 			}

@@ -128,7 +128,8 @@ func gatherReports(ctx context.Context, client *http.Client, urls []string) (io.
 	if err != nil {
 		return nil, err
 	}
-	if label.Keep(func(kind message.Kind) bool { return !kind.FromGround() }); len(label.Notices) == 0 {
+	label.Keep(func(kind message.Kind) bool { return !kind.FromGround() })
+	if len(label.Notices) == 0 {
 		return nil, errors.New("the cluster has no report yet; its controllers may still be starting")
 	}
 	var file bytes.Buffer

@@ -127,7 +127,8 @@ func (p *priority) Set(text string) error { return (*message.Priority)(p).Unmars
 // commaList refuses an empty list, as from an unset variable, since no list often stands for everything.
 func commaList(text string) (items []string, err error) {
 	for item := range strings.SplitSeq(text, ",") {
-		if item = strings.TrimSpace(item); item != "" {
+		item = strings.TrimSpace(item)
+		if item != "" {
 			items = append(items, item)
 		}
 	}

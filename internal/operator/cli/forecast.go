@@ -35,7 +35,8 @@ func printSpread(w io.Writer, targets []api.Target) {
 	if total.Cost > 0 {
 		fmt.Fprintf(w, "It should cost %s in all.\n", units.Money(total.Cost))
 	}
-	if slices.SortFunc(times, time.Time.Compare); len(times) > 0 {
+	slices.SortFunc(times, time.Time.Compare)
+	if len(times) > 0 {
 		fmt.Fprintf(w, "It should run on the first at %s, on %d by %s, and on %d by %s.\n",
 			stamp(times[0]), (len(times)+1)/2, stamp(times[(len(times)-1)/2]), len(times), stamp(times[len(times)-1]))
 	}

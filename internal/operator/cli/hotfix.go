@@ -83,7 +83,8 @@ func offerHotfix(term *terminal, w io.Writer, command string, targets []api.Targ
 			continue
 		}
 		effect := "put these settings on the running release"
-		if offered = true; target.Restores != 0 {
+		offered = true
+		if target.Restores != 0 {
 			effect = "return to a good release that is there"
 		}
 		said.add("On ", target.Name, fmt.Sprintf(" a hotfix would %s at %s.", effect, stamp(*target.HotfixETA)))

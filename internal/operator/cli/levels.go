@@ -47,7 +47,8 @@ func newLevels(term *terminal) *cobra.Command {
 func printLevelTotals(w io.Writer, levels []api.SiteLevel) {
 	sites, ready := map[int]int{}, map[int]int{}
 	for _, row := range levels {
-		if sites[row.Level]++; row.Programs > row.Level && row.Obstacle == "" {
+		sites[row.Level]++
+		if row.Programs > row.Level && row.Obstacle == "" {
 			ready[row.Level]++
 		}
 	}

@@ -63,7 +63,8 @@ func usedText(l api.Link) string {
 	if l.Budget > 0 {
 		text += " of " + size(l.Budget)
 	}
-	if text += period; l.Price > 0 {
+	text += period
+	if l.Price > 0 {
 		text += ", cost " + units.Money(l.Cost)
 	}
 	return text

@@ -110,7 +110,8 @@ func boxCommand(command *cobra.Command, run func(cmd *cobra.Command, client *api
 		clusters := targets.Clusters
 		if len(clusters) != 1 || len(targets.Labels) > 0 {
 			rows, err := client.Outboxes(cmd.Context(), api.Query{App: box.App, Targets: targets})
-			if clusters = nil; err != nil {
+			clusters = nil
+			if err != nil {
 				return err
 			}
 			for _, row := range rows {

@@ -175,11 +175,13 @@ func saveAll(ctx context.Context, client *api.Client, box api.OutboxName, files 
 func printDownloads(w io.Writer, files []savedFile, dir string, all bool) {
 	count, bytes, last := 0, int64(0), uint64(0)
 	for _, file := range files {
-		if last = max(last, file.Crate); file.Written {
+		last = max(last, file.Crate)
+		if file.Written {
 			count, bytes = count+1, bytes+file.Size
 		}
 	}
-	if fmt.Fprintf(w, "Wrote %s in %s", filesText(count, bytes), plain(dir)); count < len(files) {
+	fmt.Fprintf(w, "Wrote %s in %s", filesText(count, bytes), plain(dir))
+	if count < len(files) {
 		fmt.Fprintf(w, "; %d more were there already", len(files)-count)
 	}
 	if all && last > 0 {

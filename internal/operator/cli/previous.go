@@ -85,7 +85,8 @@ func (a *applier) save(ctx context.Context, changes []*change) (results []applie
 	_ = savers.Wait()
 	results = []applied{}
 	for i, c := range changes {
-		if c.failed = errs[i] != nil; c.failed {
+		c.failed = errs[i] != nil
+		if c.failed {
 			failures = append(failures, fmt.Errorf("%s: %w", c.file.Path, errs[i]))
 		} else {
 			results = append(results, all[i])

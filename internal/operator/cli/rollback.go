@@ -26,7 +26,8 @@ func newRollback(term *terminal) *cobra.Command {
 		if change != 0 {
 			return options.undoChange(cmd, term, client, change)
 		}
-		if options.submission.LastGood = to == "last-good"; to != "" && to != "last-good" {
+		options.submission.LastGood = to == "last-good"
+		if to != "" && to != "last-good" {
 			generation, err := strconv.ParseUint(to, 10, 64)
 			if err != nil || generation == 0 {
 				return exit.BadInput.Errorf("--to takes a generation's number or last-good, not %q", to)

@@ -150,7 +150,8 @@ func printStatus(term *terminal, rows []api.Status) {
 		generation, state, healthy, release := fmt.Sprint("- > ", row.Desired.Generation), "unknown", "", ""
 		asOf, overdue := "no report", false
 		if seen := row.Observed; seen != nil {
-			if generation = fmt.Sprint(seen.Generation); seen.Generation != row.Desired.Generation {
+			generation = fmt.Sprint(seen.Generation)
+			if seen.Generation != row.Desired.Generation {
 				generation += fmt.Sprint(" > ", row.Desired.Generation)
 			}
 			state, healthy, release = shownState(row), fmt.Sprintf("%d/%d", seen.Healthy, seen.Replicas), versioned(seen.Release, versionOf(row))

@@ -48,7 +48,8 @@ func printStorage(w io.Writer, storage api.Storage, tried bool) {
 			if release.Until == nil {
 				continue
 			}
-			if going++; going == 1 || release.Until.Before(first) {
+			going++
+			if going == 1 || release.Until.Before(first) {
 				first = *release.Until
 			}
 		}
@@ -58,7 +59,8 @@ func printStorage(w io.Writer, storage api.Storage, tried bool) {
 		}
 		rows.row(cells...)
 	}
-	if rows.end(); tried {
+	rows.end()
+	if tried {
 		fmt.Fprintf(w, "Nothing was changed. To have this, put `retention: %v` in the fleet file, and apply it.\n", storage.Retention)
 	} else {
 		fmt.Fprintf(w, "The retention is %v.\n", storage.Retention)

@@ -19,7 +19,8 @@ func newTable(w io.Writer, headings ...any) table {
 func (t table) row(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
-		if texts[i] = plain(fmt.Sprint(cell)); texts[i] == "" && i < len(cells)-1 {
+		texts[i] = plain(fmt.Sprint(cell))
+		if texts[i] == "" && i < len(cells)-1 {
 			texts[i] = "-"
 		}
 	}

@@ -70,7 +70,8 @@ func (a *Agenda[K]) Slice() {
 		next, _ := a.order.Min()
 		spent += a.Finish(next.key)
 	}
-	if a.alarm.Stop(); a.Len() > 0 {
+	a.alarm.Stop()
+	if a.Len() > 0 {
 		a.alarm.Spare()
 	}
 }

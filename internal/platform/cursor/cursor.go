@@ -31,7 +31,8 @@ func (c *Cursor) Require(ok bool) {
 
 // Take reads n bytes without copying them.
 func (c *Cursor) Take(n int) []byte {
-	if c.Require(n >= 0 && n <= len(c.rest)); c.failed {
+	c.Require(n >= 0 && n <= len(c.rest))
+	if c.failed {
 		return nil
 	}
 	taken := c.rest[:n:n]
@@ -53,7 +54,8 @@ func (c *Cursor) Fixed(size int) (n uint64) {
 // Varint reads an unsigned varint, and fails if it is above most.
 func (c *Cursor) Varint(most uint64) uint64 {
 	n, size := binary.Uvarint(c.rest)
-	if c.Require(size > 0 && n <= most); c.failed {
+	c.Require(size > 0 && n <= most)
+	if c.failed {
 		return 0
 	}
 	c.rest = c.rest[size:]

@@ -116,7 +116,8 @@ func (g *Group) NoteStored(err error) {
 // all three replicas, and a gateway only to the leader, so only followers tell of it.
 func (g *Group) NoteHeard(neighbour uint64) {
 	now := g.loop.Elapsed()
-	if g.heard[neighbour] = now; g.deafUntil[neighbour] != 0 {
+	g.heard[neighbour] = now
+	if g.deafUntil[neighbour] != 0 {
 		delete(g.deafUntil, neighbour)
 		g.wake()
 	}

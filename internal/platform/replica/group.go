@@ -161,7 +161,8 @@ func (g *Group) Status() Status {
 		if term <= origin.Term {
 			return
 		}
-		if s.Blank = false; i.Members != 0 && i.Lineage.Epoch == s.HighestEpoch {
+		s.Blank = false
+		if i.Members != 0 && i.Lineage.Epoch == s.HighestEpoch {
 			s.Holders++
 		}
 	}
@@ -247,7 +248,8 @@ func (g *Group) sync(done func()) {
 			g.noteLate()
 		}
 		g.stall.Stop()
-		if g.syncs--; g.syncs > 0 {
+		g.syncs--
+		if g.syncs > 0 {
 			g.stall.Within(g.wall(stallAfter))
 		}
 		done()

@@ -26,7 +26,8 @@ type pace struct {
 func (g *Group) noteSync(began time.Duration) {
 	now := g.loop.Elapsed()
 	took := now - max(began, g.synced)
-	if g.synced = now; took < g.wall(stallAfter) && now-began >= g.wall(stallAfter) {
+	g.synced = now
+	if took < g.wall(stallAfter) && now-began >= g.wall(stallAfter) {
 		return // it shared the last one's write
 	}
 	g.expected, g.slow = min(took, max(paceGrowth*g.expected, g.wall(reformPatience))), 0

@@ -115,7 +115,8 @@ func (g *Group) announce() {
 	}
 	r := g.report()
 	for _, p := range g.peers {
-		if r.Reform = (reform{}); p.party {
+		r.Reform = (reform{})
+		if p.party {
 			r.Reform = g.reform
 		}
 		if p.told != nil {

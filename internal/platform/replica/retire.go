@@ -11,7 +11,8 @@ func (g *Group) Retire(epoch uint64) {
 	if epoch == g.retiredIn {
 		return
 	}
-	if g.retiredIn = epoch; g.retired() {
+	g.retiredIn = epoch
+	if g.retired() {
 		g.stopRaft()
 	}
 	g.wake()

@@ -253,7 +253,8 @@ func (s *store) compact(kept uint64) {
 	entries := s.after(s.Base.Index)
 	cut, size := s.Applied, 0
 	for ; cut > s.Base.Index && s.Applied-cut < kept; cut-- {
-		if size += len(entries[cut-s.Base.Index-1].Data); size > keptBytes {
+		size += len(entries[cut-s.Base.Index-1].Data)
+		if size > keptBytes {
 			break
 		}
 	}

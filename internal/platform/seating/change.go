@@ -262,7 +262,8 @@ func (m *Member) propose(next Seating, done func(error)) {
 	m.proposing = true
 	command := wire.Encode(decision{Epoch: m.group.Status().Epoch, From: m.record.Seating.Stamp, Next: next})
 	m.group.Propose(tag, command, func(follows any, err error) {
-		if m.proposing = false; follows == false {
+		m.proposing = false
+		if follows == false {
 			err = ErrBusy
 		}
 		m.review.Within(loop.Wall(m.config.Loop, retryAfter))

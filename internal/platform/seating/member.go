@@ -82,13 +82,15 @@ func Join(config Config) (*Member, error) {
 	}
 	s, own := m.record.Seating, &m.record.Met[config.Number]
 	if len(config.Addresses) > 0 && own.Address != config.Addresses[config.Number] {
-		if own.Address = config.Addresses[config.Number]; own.Disk == 0 {
+		own.Address = config.Addresses[config.Number]
+		if own.Disk == 0 {
 			own.Disk = config.Loop.Rand().Uint64()
 		}
 		m.write()
 	}
 	m.stored = s.Stamp
-	if m.place, m.tenure = m.seatIn(s); m.place < 0 {
+	m.place, m.tenure = m.seatIn(s)
+	if m.place < 0 {
 		m.write()
 		config.KV.Sync(func() {
 			m.writes = true
@@ -108,7 +110,8 @@ func Join(config Config) (*Member, error) {
 
 // seatIn is this computer's place in a Seating, and since when it has held that.
 func (m *Member) seatIn(s Seating) (place int, since Stamp) {
-	if place = s.Place(m.config.Number); place < 0 || m.evictedIn(s) {
+	place = s.Place(m.config.Number)
+	if place < 0 || m.evictedIn(s) {
 		return -1, Stamp{}
 	}
 	return place, s.Seats[place].Since
@@ -170,7 +173,8 @@ func (m *Member) adopt(s Seating) {
 		m.place, m.ending = -1, true
 	}
 	m.config.KV.Sync(func() {
-		if m.stored = s.Stamp; restarts {
+		m.stored = s.Stamp
+		if restarts {
 			m.config.Restart()
 		}
 		m.update()

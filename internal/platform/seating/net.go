@@ -36,7 +36,8 @@ func (m *Member) announce() {
 		return
 	}
 	h := hello{Seating: m.record.Seating, Stored: m.stored, Face: m.record.Met[m.config.Number], Place: m.place, Tenure: m.tenure, Reaches: m.View().Reaches}
-	if h.Writes = m.writes && !m.ending; h.Writes {
+	h.Writes = m.writes && !m.ending
+	if h.Writes {
 		h.HasLog = replica.HasLog(m.config.KV)
 	}
 	data := wire.Encode(h)

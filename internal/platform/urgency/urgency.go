@@ -38,7 +38,8 @@ type key struct{}
 // Begin starts a job, which the returned context carries. It must be ended.
 func (g *Gate) Begin(ctx context.Context, urgent bool) (context.Context, *Job) {
 	j := &Job{gate: g, working: 1}
-	if j.hurried, j.hurry = context.WithCancel(context.Background()); urgent {
+	j.hurried, j.hurry = context.WithCancel(context.Background())
+	if urgent {
 		j.Hurry()
 	}
 	return context.WithValue(ctx, key{}, j), j

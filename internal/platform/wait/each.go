@@ -21,7 +21,8 @@ func ForEach(ctx context.Context, count int, ask func(ctx context.Context, index
 	var asking sync.WaitGroup
 	for i := range count {
 		asking.Go(func() {
-			if errs[i] = ask(ctx, i); errs[i] == nil {
+			errs[i] = ask(ctx, i)
+			if errs[i] == nil {
 				answered()
 			}
 		})

@@ -61,7 +61,8 @@ func Text(data []byte) (string, error) {
 	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data))
 	number := 0
 	for line := range strings.Lines(text) {
-		if number++; !utf8.ValidString(line) || strings.ContainsRune(line, 0) {
+		number++
+		if !utf8.ValidString(line) || strings.ContainsRune(line, 0) {
 			return "", &Error{Line: number, Cause: "this is not UTF-8 text; save the file as UTF-8"}
 		}
 		// The parser names no line for these, and takes one of them for a line's end.
@@ -116,7 +117,8 @@ func aliasesOf(data []byte) aliases { return aliases{left: len(data) + maxValues
 func (a *aliases) follow(node *yaml.Node) (*yaml.Node, error) {
 	const bytesPerValue = 16
 	target := cmp.Or(node.Alias, node)
-	if a.left -= 1 + len(target.Value)/bytesPerValue; a.left < 0 {
+	a.left -= 1 + len(target.Value)/bytesPerValue
+	if a.left < 0 {
 		return nil, errorAt(node, "", "the file's aliases stand for more than %d values", maxValues)
 	}
 	return target, nil

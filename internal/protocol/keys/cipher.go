@@ -122,7 +122,8 @@ func (r *Ring) Decrypt(peer contact.Node, context, encrypted []byte) ([]byte, er
 		if err != nil {
 			return nil, err
 		}
-		if cipher.NewCTR(key.block, iv).XORKeyStream(plain, encrypted[aes.BlockSize:]); hmac.Equal(key.iv(context, plain), iv) {
+		cipher.NewCTR(key.block, iv).XORKeyStream(plain, encrypted[aes.BlockSize:])
+		if hmac.Equal(key.iv(context, plain), iv) {
 			return plain, nil
 		}
 	}

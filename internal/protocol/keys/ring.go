@@ -56,7 +56,8 @@ func (r *Ring) Adopt(charter message.Charter) {
 	for _, member := range charter.Members {
 		next.members[member.Node] = member
 	}
-	if next.statements = next.ground.Statements; r.known.Load() != nil {
+	next.statements = next.ground.Statements
+	if r.known.Load() != nil {
 		next.statements = signing.Union(next.statements, r.known.Load().statements)
 	}
 	next.rules = sync.OnceValue(func() signing.Rules { return r.Rules(next.statements) })

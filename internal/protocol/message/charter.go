@@ -143,7 +143,8 @@ func (c Charter) AsStrictAs(earlier Charter) Charter {
 	}
 	for i := range c.Members {
 		member, was := &c.Members[i], former[c.Members[i].Node]
-		if member.Level = max(member.Level, was.Level); member.Keys.Version < was.Keys.Version {
+		member.Level = max(member.Level, was.Level)
+		if member.Keys.Version < was.Keys.Version {
 			member.Keys = was.Keys
 		}
 	}

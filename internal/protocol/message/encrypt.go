@@ -38,7 +38,8 @@ func (n Notice) encrypt(cipher Cipher) Notice {
 		}
 		private = n.Body
 	}
-	if n.Body = public; len(private) > 0 {
+	n.Body = public
+	if len(private) > 0 {
 		// For a site that has left the fleet this fails, and the notice says nothing.
 		n.Encrypted, _ = cipher.Encrypt(n.Slot.To, n.context(), private)
 	}
@@ -96,7 +97,8 @@ func (s Shipment) split(cipher Cipher) (public, private []byte) {
 			continue
 		}
 		own := privateJob{App: job.App, Team: job.Team}
-		if job.App = cipher.Alias(job.App); job.Team != "" {
+		job.App = cipher.Alias(job.App)
+		if job.Team != "" {
 			job.Team = cipher.Alias(job.Team)
 		}
 		for k, patch := range job.Patches {

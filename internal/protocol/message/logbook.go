@@ -84,7 +84,8 @@ func (r *Report) TrimSummary() {
 	slices.SortStableFunc(apps, func(a, b *AppStatus) int { return cmp.Compare(b.Exits.Last, a.Exits.Last) })
 	problems := make([]string, len(apps))
 	for i, app := range apps {
-		if problems[i], app.Exits.Problem = app.Exits.Problem, ""; app.Exits.Count > 0 && !fits(app.Exits) {
+		problems[i], app.Exits.Problem = app.Exits.Problem, ""
+		if app.Exits.Count > 0 && !fits(app.Exits) {
 			app.Exits = Exits{}
 		}
 	}

@@ -190,7 +190,8 @@ func Admit(data []byte) (notice Notice, unpadded []byte, err error) {
 	if err != nil {
 		return Notice{}, nil, err
 	}
-	if unpadded = wire.Encode(outer); len(unpadded) > MaxNotice {
+	unpadded = wire.Encode(outer)
+	if len(unpadded) > MaxNotice {
 		return Notice{}, nil, ErrTooLarge
 	}
 	notice.Body, notice.Encrypted = within(unpadded, notice.Body), within(unpadded, notice.Encrypted)

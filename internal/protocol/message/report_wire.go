@@ -138,7 +138,8 @@ func (r *Report) UnmarshalCBOR(data []byte) error {
 	}
 	*r = Report(read.reportFields)
 	p := packer{data: read.Packed, reading: true}
-	if p.report(r); p.broken {
+	p.report(r)
+	if p.broken {
 		return errors.New("the report's apps are malformed")
 	}
 	for i := range r.Apps {
@@ -316,7 +317,8 @@ func (p *packer) hash(value *digest.Short) {
 func (p *packer) text(value *string) {
 	text := legible(*value)
 	size := len(text)
-	if number(p, &size); p.reading {
+	number(p, &size)
+	if p.reading {
 		*value = legible(string(p.take(size)))
 	} else {
 		p.data = append(p.data, text...)
@@ -327,7 +329,8 @@ func (p *packer) text(value *string) {
 func list[T any](p *packer, items *[]T, item func(*T)) {
 	const leastBytes, mostAtOnce = 4, 512
 	count := len(*items)
-	if number(p, &count); p.reading && count > 0 {
+	number(p, &count)
+	if p.reading && count > 0 {
 		*items = make([]T, 0, min(count, len(p.data)/leastBytes, mostAtOnce))
 	}
 	for i := 0; i < count && !p.broken; i++ {

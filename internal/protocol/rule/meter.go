@@ -93,7 +93,8 @@ func (m *Meter) Read(now time.Duration, points []Point) Reading {
 			continue
 		}
 		chosen, known := m.term.selects(point.Labels)
-		if reading.Absent = reading.Absent && !known; chosen {
+		reading.Absent = reading.Absent && !known
+		if chosen {
 			values[labelText(point.Labels)] += point.Value // masking a secret can make two series one
 		}
 	}
@@ -159,7 +160,8 @@ func (m *Meter) rise(now time.Duration, raw map[string]float64) (rises map[strin
 		if c := m.counters[labels]; !c.repeated || c.seen <= m.marks[0].at {
 			continue
 		}
-		if rises[labels] = (total - m.marks[0].risen[labels]) / span.Seconds(); !m.term.perSecond {
+		rises[labels] = (total - m.marks[0].risen[labels]) / span.Seconds()
+		if !m.term.perSecond {
 			rises[labels] *= window.Seconds()
 		}
 	}

@@ -35,7 +35,8 @@ func Parse(text string) (*Rule, error) {
 		return nil, fmt.Errorf("it has %d characters, and the limit is %d", len(text), longestRule)
 	}
 	p := &parser{rule: &Rule{Text: strings.Join(strings.Fields(text), " ")}, tokens: tokens().FindAllString(text, -1)}
-	if p.rule.root = p.expression(0); p.peek() != "" {
+	p.rule.root = p.expression(0)
+	if p.peek() != "" {
 		p.unexpected("one of + - * / > < >= <= == != and or")
 	}
 	switch {
@@ -137,7 +138,8 @@ func (p *parser) operand() node {
 	case slices.Contains([]string{"sum", "avg", "min", "max"}, strings.ToLower(name)):
 		return p.aggregate(strings.ToLower(name))
 	case !p.accept("("):
-		if p.matchers(term); strings.HasPrefix(p.peek(), "[") {
+		p.matchers(term)
+		if strings.HasPrefix(p.peek(), "[") {
 			p.fail("%s%s needs rate() or increase() around it", name, p.peek())
 		}
 	case name == "rate" || name == "increase":
@@ -202,7 +204,8 @@ func (p *parser) matchers(term *Term) {
 		return
 	}
 	for p.peek() != "}" {
-		if term.matchers = append(term.matchers, p.matcher()); !p.accept(",") {
+		term.matchers = append(term.matchers, p.matcher())
+		if !p.accept(",") {
 			break
 		}
 	}

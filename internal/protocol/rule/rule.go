@@ -144,7 +144,8 @@ func reduce(how string, all []Series) []Series {
 	sum, least, most := 0.0, all[0].Value, all[0].Value
 	for _, series := range all {
 		// A NaN, as of an idle instance's ratio, gives way to any number.
-		if sum += series.Value; series.Value < least || math.IsNaN(least) {
+		sum += series.Value
+		if series.Value < least || math.IsNaN(least) {
 			least = series.Value
 		}
 		if series.Value > most || math.IsNaN(most) {

@@ -13,7 +13,8 @@ const (
 
 // UnmarshalText refuses an unknown class, which would protect nothing.
 func (c *Class) UnmarshalText(text []byte) error {
-	if *c = Class(text); *c != Upgrades && *c != Privileged {
+	*c = Class(text)
+	if *c != Upgrades && *c != Privileged {
 		return fmt.Errorf("expected %s or %s, not %q", Upgrades, Privileged, text)
 	}
 	return nil

@@ -33,7 +33,8 @@ func (a App) Level() (needed level.Level, field string) {
 	if !slices.Contains([]Runtime{"", Process, Container, Kubernetes, Self}, a.Runtime) {
 		return level.Top, "spec.runtime"
 	}
-	if field = laterField(reflect.ValueOf(a), "spec"); field != "" {
+	field = laterField(reflect.ValueOf(a), "spec")
+	if field != "" {
 		return level.Top, field
 	}
 	return level.Previous, ""

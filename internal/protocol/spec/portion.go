@@ -30,7 +30,8 @@ func (p *Portion) UnmarshalText(text []byte) error {
 	if err != nil || n < 0 {
 		return fmt.Errorf("expected a whole number of at least 1, or a percentage such as 25%%, not %q", text)
 	}
-	if *p = Portion(n); percent {
+	*p = Portion(n)
+	if percent {
 		*p = Percent(n)
 	}
 	return nil
@@ -74,7 +75,8 @@ func (r Rollout) MarshalCBOR() ([]byte, error) {
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (r *Rollout) UnmarshalCBOR(data []byte) error {
 	stored, err := wire.Decode[storedRollout](data)
-	if *r = Rollout(stored.plainRollout); stored.Percent != 0 {
+	*r = Rollout(stored.plainRollout)
+	if stored.Percent != 0 {
 		r.MaxUnavailable = Percent(stored.Percent)
 	}
 	return err

@@ -73,7 +73,8 @@ func (s Secrets) Validate(app App) error {
 		if _, inEnv := app.Env[name]; inEnv || inOverride {
 			return yamlfile.Field(path, "it is under env too")
 		}
-		if size += len(name) + len(s[name]); size > MaxSecretsSize {
+		size += len(name) + len(s[name])
+		if size > MaxSecretsSize {
 			return yamlfile.Field(path, "the secrets take more than %d bytes", MaxSecretsSize)
 		}
 		if hasNUL(s[name]) || !utf8.ValidString(s[name]) {

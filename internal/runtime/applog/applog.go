@@ -176,10 +176,12 @@ func Bound(ctx context.Context, path string, failed func(error)) {
 		if err != nil {
 			return
 		}
-		if pause = min(2*pause, quietPoll); info.Size()-size > Keep/16 {
+		pause = min(2*pause, quietPoll)
+		if info.Size()-size > Keep/16 {
 			pause = busyPoll
 		}
-		if size = info.Size(); size-trimmedAt > 2*Keep || size < trimmedAt {
+		size = info.Size()
+		if size-trimmedAt > 2*Keep || size < trimmedAt {
 			trimmedAt = max(0, size-Keep)
 			if err := trim(path); err != nil {
 				failed(err)

@@ -29,7 +29,8 @@ func (w *Writer) Write(data []byte) (int, error) {
 			w.lost = 0
 		}
 	}
-	if w.written = 0; err == nil {
+	w.written = 0
+	if err == nil {
 		w.written, _ = w.file.Write(data)
 	}
 	w.lost += len(data) - w.written

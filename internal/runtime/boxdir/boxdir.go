@@ -148,7 +148,8 @@ func (d Dir) Pack(order outbox.Packing, done func(digest.Sum, error)) {
 				packed, ages, from, most = append(packed, file), append(ages, ageOf(next)), next.folder, most-next.size
 			}
 		}
-		if slices.Reverse(packed); len(packed) == 0 {
+		slices.Reverse(packed)
+		if len(packed) == 0 {
 			return nil, cmp.Or(err, outbox.ErrUnsettled)
 		}
 		return crate.Close(order.LabelOf(ages, from.purged), packed, sink)

@@ -75,7 +75,8 @@ func (d Dir) purgeBox(top *os.Root, name message.Box, largest int64) error {
 			err = errors.Join(err, files.RemoveIn(top, filepath.Join(name.Name, file)))
 		}
 	}
-	if box.dropEmptyPurged(); err != nil || len(waiting) == 0 {
+	box.dropEmptyPurged()
+	if err != nil || len(waiting) == 0 {
 		return err
 	}
 	own, dir := box.own(), purgedPrefix+rand.Text()

@@ -54,7 +54,8 @@ func (s *Seen) order(box message.Box, files []candidate) {
 		came[key] = cmp.Or(before[key], before[stored], file.came)
 		files[i].came = came[key]
 	}
-	if s.came[box] = came; !maps.Equal(before, came) {
+	s.came[box] = came
+	if !maps.Equal(before, came) {
 		s.store(box, files)
 	}
 	slices.SortStableFunc(files, func(a, b candidate) int {

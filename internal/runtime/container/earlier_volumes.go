@@ -205,7 +205,8 @@ func hasFiles(dir, name string, except ...string) (found bool) {
 		if err == nil && entry.IsDir() && slices.Contains(except, at) {
 			return fs.SkipDir
 		}
-		if found = err == nil && !entry.IsDir(); found {
+		found = err == nil && !entry.IsDir()
+		if found {
 			return fs.SkipAll
 		}
 		return nil

@@ -97,7 +97,8 @@ func installed(dir string) (u unpacked, err error) {
 	if problem, err := os.ReadFile(filepath.Join(dir, problemFile)); err == nil {
 		return u, fmt.Errorf("the release: %s", problem)
 	}
-	if u = stacked(filepath.Join(dir, stackDir), len(layersOf(dir))); isFlat(dir) {
+	u = stacked(filepath.Join(dir, stackDir), len(layersOf(dir)))
+	if isFlat(dir) {
 		u = flat(dir)
 	}
 	stored, err := u.readConfig()

@@ -89,7 +89,8 @@ func (l *launcher) stackLayers(i *image.Image, stack string) error {
 	count := min(max(len(i.Layers), 1), mostLayers)
 	keys, ends := make([]string, count), make([]int, count)
 	for n := range count {
-		if ends[n] = n + 1; n == count-1 {
+		ends[n] = n + 1
+		if n == count-1 {
 			ends[n] = len(i.Layers)
 		}
 		keys[n] = layerKey(i, n, ends[n])
@@ -176,7 +177,8 @@ func (u unpacked) mount(target, upper, work string, options ...string) error {
 		return fmt.Errorf("this machine cannot run containers: %w", err)
 	}
 	// Relative paths keep a comma or colon in the agent's directory out of the options.
-	if options = append(options, "lowerdir="+strings.Join(u.layers, ":")); upper != "" {
+	options = append(options, "lowerdir="+strings.Join(u.layers, ":"))
+	if upper != "" {
 		relativeUpper, badUpper := filepath.Rel(u.dir, upper)
 		relativeWork, badWork := filepath.Rel(u.dir, work)
 		if err := errors.Join(badUpper, badWork); err != nil {
@@ -216,7 +218,8 @@ func (l *launcher) keepLayers(layers []string) (letGo func()) {
 		l.sweeping.Lock()
 		defer l.sweeping.Unlock()
 		for _, files := range layers {
-			if l.kept[files] += n; l.kept[files] == 0 {
+			l.kept[files] += n
+			if l.kept[files] == 0 {
 				delete(l.kept, files)
 			}
 		}

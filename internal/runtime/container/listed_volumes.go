@@ -94,7 +94,8 @@ func (l *launcher) withListed(app string, image unpacked, targets []string) (nex
 		return next, false, err
 	}
 	next = storedConfig{ImageConfig: stored.ofImage(), Earlier: maps.Collect(maps.All(stored.Earlier))}
-	if next.Earlier[app] = targets; targets == nil {
+	next.Earlier[app] = targets
+	if targets == nil {
 		delete(next.Earlier, app)
 	}
 	for _, target := range slices.Concat(slices.Collect(maps.Values(next.Earlier))...) {

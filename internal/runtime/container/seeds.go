@@ -78,7 +78,8 @@ func (v imageVolume) unseed() (hasOwn bool) {
 		return err == nil && listed[name] == stateOf(info)
 	}
 	_ = fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
-		if hasOwn = err != nil || !entry.IsDir() && !isSeed(name); hasOwn {
+		hasOwn = err != nil || !entry.IsDir() && !isSeed(name)
+		if hasOwn {
 			return fs.SkipAll
 		}
 		return nil

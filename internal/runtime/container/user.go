@@ -51,7 +51,8 @@ func lookUp(root, text string) (found user, err error) {
 	who, group, _ := strings.Cut(text, ":")
 	account, known := image.ParseAccounts(textIn(root, "etc/passwd")).Find(who)
 	if !known { // as in docker, a number that the image does not know is in group 0
-		if account = (image.Account{UID: who, GID: "0"}); who == "root" {
+		account = (image.Account{UID: who, GID: "0"})
+		if who == "root" {
 			account.UID = "0"
 		}
 	}

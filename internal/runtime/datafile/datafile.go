@@ -73,11 +73,13 @@ func followLinks(root *os.Root, path string) (string, error) {
 	for links := 0; len(rest) > 0; {
 		next := reached + "/" + rest[0]
 		target, err := root.Readlink(next)
-		if rest = rest[1:]; err != nil { // it is no link, or else opening it fails too
+		rest = rest[1:]
+		if err != nil { // it is no link, or else opening it fails too
 			reached = next
 			continue
 		}
-		if links++; links > mostLinks {
+		links++
+		if links > mostLinks {
 			return "", syscall.ELOOP
 		}
 		if filepath.IsAbs(target) {

@@ -85,7 +85,8 @@ func (s *streams) noteLoss(client *end) {
 
 // noteArrival follows an instance's accepting a client.
 func (s *streams) noteArrival(client *end) {
-	if s.unanswered = false; client.began.After(s.newest) {
+	s.unanswered = false
+	if client.began.After(s.newest) {
 		s.newest = client.began
 	}
 }

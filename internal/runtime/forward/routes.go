@@ -63,14 +63,16 @@ func (r *routes) refresh() {
 		listed = strings.Fields(r.service.Initial)
 	}
 	_, err = os.Lstat(r.service.Spread)
-	if r.spread = err == nil; r.notes == nil || !slices.Equal(listed, r.listed) {
+	r.spread = err == nil
+	if r.notes == nil || !slices.Equal(listed, r.listed) {
 		r.listed, r.notes, r.failing = listed, map[string]note{}, time.Time{}
 	}
 }
 
 // usable needs the mutex.
 func (r *routes) usable() []string {
-	if r.refresh(); r.spread {
+	r.refresh()
+	if r.spread {
 		return r.listed
 	}
 	return r.listed[:min(1, len(r.listed))]
@@ -90,12 +92,14 @@ func (r *routes) proven() (address string, resolved netip.AddrPort) {
 	defer r.mutex.Unlock()
 	usable := r.usable()
 	for range usable {
-		if address = usable[r.turn%len(usable)]; !r.shunned(address) {
+		address = usable[r.turn%len(usable)]
+		if !r.shunned(address) {
 			break
 		}
 		r.turn++
 	}
-	if resolved = r.notes[address].resolved; resolved.IsValid() {
+	resolved = r.notes[address].resolved
+	if resolved.IsValid() {
 		r.turn++
 	}
 	return address, resolved
@@ -123,7 +127,8 @@ func (r *routes) next() []string {
 func (r *routes) try(network string) (conn net.Conn, address string) {
 	for _, address := range r.next() {
 		conn, _ = net.DialTimeout(network, address, dialTimeout) // nobody is there to be told why
-		if r.note(address, conn); conn != nil {
+		r.note(address, conn)
+		if conn != nil {
 			return conn, address
 		}
 	}

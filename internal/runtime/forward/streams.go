@@ -99,7 +99,8 @@ func (s *streams) run() {
 				short = !s.accept()
 			}
 		}
-		if s.mutex.Unlock(); short && count == 1 { // of files, most likely, and the client waits in the queue
+		s.mutex.Unlock()
+		if short && count == 1 { // of files, most likely, and the client waits in the queue
 			time.Sleep(time.Millisecond)
 		}
 	}
@@ -184,7 +185,8 @@ func (s *streams) handle(e *end, events uint32) {
 		go s.seek(e.peer)
 		return
 	case e.dialling != "":
-		if e.dialling = ""; s.watch(e.peer) != nil || s.pass(e.peer) != nil {
+		e.dialling = ""
+		if s.watch(e.peer) != nil || s.pass(e.peer) != nil {
 			s.hangUp(e, true)
 			return
 		}
@@ -247,7 +249,8 @@ func (s *streams) pass(from *end) error {
 		if sent > 0 {
 			from.passed, from.moved, from.repeated = from.passed+int64(sent), time.Now(), false
 		}
-		if from.pending = append(from.pending[:0], data[sent:]...); len(from.pending) > 0 {
+		from.pending = append(from.pending[:0], data[sent:]...)
+		if len(from.pending) > 0 {
 			return nil
 		}
 	}

@@ -48,7 +48,8 @@ func Watch(ctx context.Context, instance agent.Instance, speed float64, check fu
 			event.Problem = strings.ToValidUTF8(err.Error(), "?")
 		}
 		timed, isTimed := errors.AsType[Timed](err)
-		if event.Took = timed.Took; (event != last || event.Checked || isTimed) && ctx.Err() == nil {
+		event.Took = timed.Took
+		if (event != last || event.Checked || isTimed) && ctx.Err() == nil {
 			last = event
 			emit(event)
 		}
@@ -64,7 +65,8 @@ func Watch(ctx context.Context, instance agent.Instance, speed float64, check fu
 		limited, cancel := context.WithTimeout(ctx, checkTimeout)
 		err := check(limited)
 		cancel()
-		if misses++; err == nil {
+		misses++
+		if err == nil {
 			misses, proven = 0, last.Healthy && time.Since(changed) > trial
 		}
 		if err == nil || !proven || misses >= mostMisses {

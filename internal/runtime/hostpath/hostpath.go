@@ -27,11 +27,13 @@ func Open(path string) (*os.File, error) {
 			reached, rest = next, rest[1:]
 			continue
 		}
-		if rest = append(strings.Split(target, "/"), rest[1:]...); filepath.IsAbs(target) {
+		rest = append(strings.Split(target, "/"), rest[1:]...)
+		if filepath.IsAbs(target) {
 			reached.Close()
 			reached, err = os.OpenFile("/", unix.O_PATH, 0)
 		}
-		if links++; links > mostLinks {
+		links++
+		if links > mostLinks {
 			reached.Close()
 			return nil, unix.ELOOP
 		}

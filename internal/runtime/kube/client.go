@@ -39,7 +39,8 @@ type Client struct {
 func NewClient(kubeconfig string) *Client { return &Client{kubeconfig: kubeconfig} }
 
 func (c *Client) connect() (conn *connection, err error) {
-	if conn = c.connection.Load(); conn != nil {
+	conn = c.connection.Load()
+	if conn != nil {
 		return conn, nil
 	}
 	written := writtenAt(c.kubeconfig)
@@ -179,7 +180,8 @@ func (c *Client) List(ctx context.Context, kind Ref, selector string) (objects [
 			item["apiVersion"], item["kind"] = kind.APIVersion, kind.Kind
 			objects = append(objects, item)
 		}
-		if query.Set("continue", list.Text("metadata", "continue")); query.Get("continue") == "" {
+		query.Set("continue", list.Text("metadata", "continue"))
+		if query.Get("continue") == "" {
 			return objects, nil
 		}
 	}

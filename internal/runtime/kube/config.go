@@ -112,7 +112,8 @@ func (k kubeconfig) connect(dir string) (*connection, error) {
 	}
 	secure := &tls.Config{ServerName: cluster.ServerName}
 	if len(authority) > 0 {
-		if secure.RootCAs = x509.NewCertPool(); !secure.RootCAs.AppendCertsFromPEM(authority) {
+		secure.RootCAs = x509.NewCertPool()
+		if !secure.RootCAs.AppendCertsFromPEM(authority) {
 			return nil, errors.New("certificate-authority holds no certificate")
 		}
 	}

@@ -37,7 +37,8 @@ func returnable(set Object, theirs []Object, live, earlier any) Object {
 	for key := range set {
 		was, inner, within := member(earlier, key), set.Map(key), inside(theirs, key)
 		if len(inner) > 0 {
-			if inner = returnable(inner, within, member(live, key), was); len(inner) > 0 {
+			inner = returnable(inner, within, member(live, key), was)
+			if len(inner) > 0 {
 				picked[key] = map[string]any(inner)
 			}
 		} else if was != nil && len(within) == 0 {

@@ -129,7 +129,8 @@ func OthersFields(live Object) []Field {
 	for _, set := range othersFields(live) {
 		theirs = union(theirs, set)
 	}
-	if delete(theirs, "f:status"); len(theirs) == 0 {
+	delete(theirs, "f:status")
+	if len(theirs) == 0 {
 		return nil
 	}
 	all := managedByAnyone(live)

@@ -73,7 +73,8 @@ func subtract(theirs, ours Object) {
 		if len(shared) == 0 {
 			delete(inner, ".")
 		}
-		if subtract(inner, shared); len(inner) == 0 {
+		subtract(inner, shared)
+		if len(inner) == 0 {
 			delete(theirs, key)
 		}
 	}

@@ -97,7 +97,8 @@ func (r *Release) addImages(name string, archive filetree.Tree) error {
 				names = append(names, path.Base(name)+":"+given)
 			}
 		}
-		if found.Names = names; len(names) == 0 {
+		found.Names = names
+		if len(names) == 0 {
 			found.Names = []string{path.Base(name)}
 		}
 	}
@@ -170,7 +171,8 @@ func (r Release) matching(matches func(*image.Image) bool) []*image.Image {
 func (r Release) Objects() (objects []Object, err error) {
 	var size int64
 	for _, name := range r.Manifests.Names() {
-		if size += r.Manifests[name].Size; size > MaxManifestBytes {
+		size += r.Manifests[name].Size
+		if size > MaxManifestBytes {
 			return nil, fmt.Errorf("the manifests take more than %d MiB", MaxManifestBytes>>20)
 		}
 		text, err := r.Manifests[name].ReadAll(MaxManifestBytes)

@@ -27,7 +27,8 @@ type converger struct {
 
 // check plans and writes until nothing more can be done at once. The last plan's Verdict is the check's.
 func (c *converger) check(ctx context.Context) (last plan.Plan) {
-	if c.desired.Namespace, last.Verdict = c.server.Namespace(); last.Verdict != nil {
+	c.desired.Namespace, last.Verdict = c.server.Namespace()
+	if last.Verdict != nil {
 		return last
 	}
 	// The agent judges a rollout only by a check that has ended.
@@ -86,7 +87,8 @@ func (c *converger) carryOut(ctx context.Context, p *plan.Plan) (again bool, _ e
 		}
 		c.memory.Unfenced = p.Memory.Unfenced
 		err := c.write(ctx, action)
-		if again = again || err == nil || errors.Is(err, kube.ErrConflict); err == nil {
+		again = again || err == nil || errors.Is(err, kube.ErrConflict)
+		if err == nil {
 			continue
 		}
 		err, failed[action.Ref] = fmt.Errorf("%v: %w", action.Ref, err), true
@@ -102,7 +104,8 @@ func (c *converger) carryOut(ctx context.Context, p *plan.Plan) (again bool, _ e
 	if p.Persists {
 		failure = kube.NotYet(failure)
 	}
-	if p.Verdict = cmp.Or(failure, p.Verdict); again {
+	p.Verdict = cmp.Or(failure, p.Verdict)
+	if again {
 		p.Verdict = kube.NotYet(p.Verdict)
 	}
 	return again || p.Memory.JustReady, nil

@@ -78,7 +78,8 @@ func (r *Runtime) follow(ctx context.Context, started agent.Instance, confirmed 
 			if last.OlderImages != nil {
 				r.notePulled(started.App, r.releasesWith(started.App, started.Release, last.OlderImages))
 			}
-			if unpruned, overwritten, unrestarted = last.Left, last.Overwritten, last.Unrestarted; last.Untidy != nil {
+			unpruned, overwritten, unrestarted = last.Left, last.Overwritten, last.Unrestarted
+			if last.Untidy != nil {
 				unpruned = strings.ToValidUTF8(plan.WithoutSecrets(last.Untidy.Error(), desired.Secrets), "?")
 			}
 			return nil

@@ -56,7 +56,8 @@ func (c *converger) read(ctx context.Context, reads []plan.Read, live plan.Snaps
 			if read.Ref == c.desired.InventoryRef() && answer.Err != nil && !errors.Is(answer.Err, kube.ErrNotFound) {
 				return answer.Err
 			}
-			if answer.Err = c.unlessOutage(ctx, answer.Err); interrupts(answer.Err) {
+			answer.Err = c.unlessOutage(ctx, answer.Err)
+			if interrupts(answer.Err) {
 				return answer.Err
 			}
 			mu.Lock()
@@ -73,7 +74,8 @@ func (c *converger) readTogether(ctx context.Context, reads []plan.Read, live pl
 	kinds := map[kube.Ref]map[plan.Query]bool{}
 	for _, read := range reads {
 		kind := read.Ref
-		if kind.Name = ""; read.Question == plan.Get {
+		kind.Name = ""
+		if read.Question == plan.Get {
 			if kinds[kind] == nil {
 				kinds[kind] = map[plan.Query]bool{}
 			}

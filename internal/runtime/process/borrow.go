@@ -84,12 +84,14 @@ func (in *instance) shareWithRoot(plan Plan) (shared bool, err error) {
 // server is the guest, if that has one of the directories. Otherwise it is the owner of the first that is not root's, or else of the first such file in them.
 func (d appData) server(guest int) (user account, found bool) {
 	for _, dir := range d.dirs() {
-		if user, _ = ownerOf(dir); user.uid == guest && guest != 0 {
+		user, _ = ownerOf(dir)
+		if user.uid == guest && guest != 0 {
 			return user, true
 		}
 	}
 	for _, dir := range d.dirs() {
-		if user, _ = ownerOf(dir); user.uid != 0 {
+		user, _ = ownerOf(dir)
+		if user.uid != 0 {
 			return user, true
 		}
 	}
@@ -105,7 +107,8 @@ func (d appData) server(guest int) (user account, found bool) {
 			}
 			return nil
 		})
-		if root.Close(); found {
+		root.Close()
+		if found {
 			break
 		}
 	}

@@ -102,7 +102,8 @@ func (in *instance) start() error {
 	in.StopSignal, in.request = plan.Signal, plan.Request
 	in.request.Mask, in.request.Mark, in.request.IsWork = launch.Mask(), in.mark(), launch.Hook
 	in.request.Log, in.request.Outcome, in.request.Grace = r.LogPath(launch.App, launch.Hook), in.outcomePath(), launch.Spec.Stop.Period()
-	if in.request.Memory = int64(launch.Spec.Resources.Memory); in.request.Memory != 0 {
+	in.request.Memory = int64(launch.Spec.Resources.Memory)
+	if in.request.Memory != 0 {
 		in.Cgroup = cgroup.Of(launch.ID)
 		in.request.Cgroup = in.Cgroup
 	}
@@ -121,7 +122,8 @@ func (in *instance) start() error {
 	unlock := r.lockData(launch.App)
 	defer func() { in.views.close() }()
 	err = r.WithRoom(func() error { return in.provide(plan) })
-	if unlock(); err != nil {
+	unlock()
+	if err != nil {
 		return Unfit(err)
 	}
 	r.Recall(launch.App, launch.Spec)
@@ -219,7 +221,8 @@ func (in *instance) attend() (exited bool) {
 	defer helpers.Wait()
 	defer ended()
 	running := sync.OnceFunc(func() {
-		if in.running.Store(true); !in.Instance.Hook {
+		in.running.Store(true)
+		if !in.Instance.Hook {
 			helpers.Go(func() { in.watchHealth(alive) })
 		}
 	})
@@ -279,7 +282,8 @@ func (in *instance) passOnStop(alive context.Context) {
 		return
 	}
 	in.askToStop()
-	if in.killAt = time.Now().Add(in.Instance.Spec.Stop.Period()); wait.For(alive, time.Until(in.killAt)) {
+	in.killAt = time.Now().Add(in.Instance.Spec.Stop.Period())
+	if wait.For(alive, time.Until(in.killAt)) {
 		in.signal(unix.SIGKILL)
 	}
 }

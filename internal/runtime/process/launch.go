@@ -127,7 +127,8 @@ func (l Launch) WriteConfig(env map[string]string, mode fs.FileMode, uid, gid in
 	}
 	var paths []string
 	err := filepath.WalkDir(l.Config, func(path string, entry fs.DirEntry, err error) error {
-		if paths = append(paths, path); err != nil || !entry.IsDir() {
+		paths = append(paths, path)
+		if err != nil || !entry.IsDir() {
 			return err
 		}
 		return os.Chmod(path, 0o200|executable)

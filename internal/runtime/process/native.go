@@ -82,7 +82,8 @@ func openNative(config Config) (n *native, err error) {
 		}
 		return tunnel(n.barrier, n.Path(), nil)
 	})
-	if n.canMount = err == nil; err != nil && n.barrier != "" {
+	n.canMount = err == nil
+	if err != nil && n.barrier != "" {
 		return nil, fmt.Errorf("apps cannot enter %s (%w); run chmod o+x on it, or move the agent's data", n.barrier, err)
 	}
 	return n, nil
@@ -150,7 +151,8 @@ func (n *native) Plan(launch Launch) (Plan, error) {
 	}
 	env := n.environment(launch, runAs)
 	request, err := n.request(launch, runAs, env, launch.Command())
-	if request.Signal = launch.StopSignal(""); !launch.Hook {
+	request.Signal = launch.StopSignal("")
+	if !launch.Hook {
 		request.Kind = shim.Service
 	}
 	request.Env = append(request.Env, Marker(launch.ID))

@@ -39,7 +39,8 @@ func (in *instance) openForwards() (ports []forward.Port, err error) {
 	app := in.Instance.Spec
 	for _, name := range app.Addressed() {
 		variable, service := spec.ServiceVariable(name), in.runtime.service(name)
-		if service.Initial = in.Instance.Env[variable]; service.Initial == "" || app.Env[variable] != "" || app.Sealed[variable] != nil {
+		service.Initial = in.Instance.Env[variable]
+		if service.Initial == "" || app.Env[variable] != "" || app.Sealed[variable] != nil {
 			continue
 		}
 		port, err := forward.Open(service)

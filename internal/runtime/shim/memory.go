@@ -25,7 +25,8 @@ func collect() {
 	heap.Lock()
 	defer heap.Unlock()
 	heap.allocated[0].Name = "/gc/heap/allocs:bytes"
-	if metrics.Read(heap.allocated[:]); heap.allocated[0].Value.Uint64() > heap.collected+mostGarbage {
+	metrics.Read(heap.allocated[:])
+	if heap.allocated[0].Value.Uint64() > heap.collected+mostGarbage {
 		heap.collected = heap.allocated[0].Value.Uint64()
 		runtime.GC()
 	}

@@ -39,7 +39,8 @@ func serve(finishErrand Finish, unbegun error) {
 	// The agent may be gone, or the disk full. Either way is enough, and without both the outcome is unknown.
 	agent := gob.NewEncoder(os.Stdout)
 	started := func(pid int) {
-		if _ = agent.Encode(News{Main: pid}); pid == 0 && request.Kind != Check && request.Outcome != "" {
+		_ = agent.Encode(News{Main: pid})
+		if pid == 0 && request.Kind != Check && request.Outcome != "" {
 			_ = os.WriteFile(request.Outcome+endingSuffix, nil, 0o600)
 		}
 	}

@@ -44,7 +44,8 @@ func spawn(r Request, output *os.File) (pid int, err error) {
 	}
 	defer nothing.Close()
 	defer runtime.KeepAlive(output) // only its number is held until the fork, and a collected file is closed
-	if unix.Umask(0o022); r.Umask != nil {
+	unix.Umask(0o022)
+	if r.Umask != nil {
 		unix.Umask(int(*r.Umask))
 	}
 	if r.Mark != 0 { // it fails where an administrator has set a lower one

@@ -47,7 +47,8 @@ type tree struct {
 // attend returns once the last process is gone.
 func (t *tree) attend(first int, exits, stops <-chan os.Signal) {
 	t.began, t.mains, t.signalled = time.Now(), []int{first}, map[int]bool{}
-	if t.launching = t.Kind == Container; !t.launching {
+	t.launching = t.Kind == Container
+	if !t.launching {
 		t.started(first)
 	}
 	var measure, timeout, follow <-chan time.Time
@@ -78,7 +79,8 @@ func (t *tree) attend(first int, exits, stops <-chan os.Signal) {
 			t.outcome.TimedOut = t.killAt.IsZero()
 			t.stop()
 		case <-t.mounts.changed:
-			if t.lateMount = cmp.Or(t.lateMount, t.mounts.look()); t.lateMount != "" {
+			t.lateMount = cmp.Or(t.lateMount, t.mounts.look())
+			if t.lateMount != "" {
 				t.kill()
 			}
 		case <-measure:
@@ -146,7 +148,8 @@ func (t *tree) exited(problem string) {
 			}
 		}
 	}
-	if t.launching = false; problem == "" && len(t.mains) > 0 {
+	t.launching = false
+	if problem == "" && len(t.mains) > 0 {
 		t.started(t.mains[0])
 		return
 	}

@@ -96,7 +96,8 @@ func (u *Upgrader) countBoot() error {
 	if counted != "" || !handedOver && !current.Steadies && !current.Release.IsZero() {
 		return nil
 	}
-	if u.countStart(); handedOver {
+	u.countStart()
+	if handedOver {
 		return os.Setenv(countedEnv, countedLate)
 	}
 	return os.Setenv(countedEnv, countedFirst)
@@ -107,7 +108,8 @@ func (u *Upgrader) countBoot() error {
 func startAgain(ctx context.Context, path string, t trial, logs io.Writer) (output []byte, verdict error) {
 	judge := newJudge(t)
 	judge.again = true
-	if output, verdict = guard(ctx, path, judge, logs); verdict != nil {
+	output, verdict = guard(ctx, path, judge, logs)
+	if verdict != nil {
 		verdict = fmt.Errorf("at its second start, %w", verdict)
 	}
 	return output, verdict

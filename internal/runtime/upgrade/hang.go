@@ -87,7 +87,8 @@ func (s *state) countHang(running time.Duration) {
 	}
 	s.Ran = 0
 	if running >= lasting { // which has cleared the count of its starts
-		if s.Relapses++; s.Relapses >= mostHangs {
+		s.Relapses++
+		if s.Relapses >= mostHangs {
 			s.Starts = mostStarts
 		}
 	}

@@ -138,7 +138,8 @@ func (r *Runtime) pursue() {
 			case event.Refused && !again:
 				r.exit(event)
 			default:
-				if r.events(event); again {
+				r.events(event)
+				if again {
 					r.upgrader.later(attempt)
 				}
 			}
@@ -204,7 +205,8 @@ func (r *Runtime) tidy() {
 		r.tidying.Within(r.upgrader.pollGap())
 	}
 	r.loop.Go(func() {
-		if r.upgrader.sweep(retained...); unwanted && !r.upgrader.resting(installed) {
+		r.upgrader.sweep(retained...)
+		if unwanted && !r.upgrader.resting(installed) {
 			if err := r.upgrader.begin(installed, always); err != nil {
 				r.upgrader.log.Warn("cannot go back to the installed program", "error", err)
 			}

@@ -26,7 +26,8 @@ func (u *Upgrader) countStart() {
 	if s.Current == s.Spare { // there is only the installed one
 		return
 	}
-	if s.Starts++; s.Starts > mostStarts {
+	s.Starts++
+	if s.Starts > mostStarts {
 		problem := fmt.Sprintf("the program passed its trial, and then failed at %d starts in a row", mostStarts)
 		if s.Hangs > 0 {
 			problem = "the program passed its trial, and then kept hanging"

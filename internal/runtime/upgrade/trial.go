@@ -165,7 +165,8 @@ func (u *Upgrader) Prove(index int, group *Group, inTouch func() bool) {
 		emptied := u.Emptied != nil && u.Emptied()
 		u.Loop.Go(func() {
 			was := ready
-			if ready = u.Ready(); ready {
+			ready = u.Ready()
+			if ready {
 				excusedUntil = u.wall(now) + groupPatience
 			}
 			switch {

@@ -274,7 +274,8 @@ func (u *Upgrader) locate(p *program, command []string) (err error) {
 	if len(command) != 1 {
 		return errors.New("the command must be one word: the new program's path in the release")
 	}
-	if p.File = strings.ReplaceAll(command[0], "$ARCH", runtime.GOARCH); !filepath.IsLocal(p.File) {
+	p.File = strings.ReplaceAll(command[0], "$ARCH", runtime.GOARCH)
+	if !filepath.IsLocal(p.File) {
 		return fmt.Errorf("%s is outside the release", p.File)
 	}
 	if p.Sum, err = u.disk.Hash(p.Release, p.File); err != nil {

@@ -88,7 +88,8 @@ func (r *Rig) Do(call func(done func(error))) {
 	r.t.Helper()
 	var results []error
 	call(func(err error) { results = append(results, err) })
-	if r.Loop.Await(func() bool { return results != nil }); results[0] != nil {
+	r.Loop.Await(func() bool { return results != nil })
+	if results[0] != nil {
 		r.t.Fatal(results[0])
 	}
 }
@@ -96,7 +97,8 @@ func (r *Rig) Do(call func(done func(error))) {
 // Healthy waits until an instance is.
 func (r *Rig) Healthy(id string) {
 	r.t.Helper()
-	if r.Loop.Await(func() bool { return r.Last[id].Healthy || r.Last[id].Exited }); r.Last[id].Exited {
+	r.Loop.Await(func() bool { return r.Last[id].Healthy || r.Last[id].Exited })
+	if r.Last[id].Exited {
 		r.t.Fatalf("%s exited: %s", id, r.Last[id].Problem)
 	}
 }

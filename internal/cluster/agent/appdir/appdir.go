@@ -159,7 +159,8 @@ func (s *Tree) CreateLog(app string, hook bool) (*os.File, error) {
 // file that has changed since, so whoever asks meanwhile waits for the next.
 func (s *Tree) Prepare(app string, id digest.Sum, done func(error)) {
 	dir := s.ReleaseFor(app, id)
-	if s.preparing[dir] = append(s.preparing[dir], done); len(s.preparing[dir]) == 1 {
+	s.preparing[dir] = append(s.preparing[dir], done)
+	if len(s.preparing[dir]) == 1 {
 		s.prepare(app, id, dir)
 	}
 }
@@ -174,7 +175,8 @@ func (s *Tree) prepare(app string, id digest.Sum, dir string) {
 			s.loop.Log().Info("prepared a release's files", "app", app, "release", id.Short(), "took", time.Since(began).Round(time.Millisecond))
 		}
 	}, func() {
-		if s.preparing[dir] = s.preparing[dir][len(answered):]; len(s.preparing[dir]) > 0 {
+		s.preparing[dir] = s.preparing[dir][len(answered):]
+		if len(s.preparing[dir]) > 0 {
 			s.prepare(app, id, dir)
 		} else {
 			delete(s.preparing, dir)
@@ -290,7 +292,8 @@ func (s *Tree) Retain(releases []digest.Sum) {
 		trash := s.Own("trash", digest.Short(s.loop.Rand().Uint64()).String())
 		s.Warn("cannot discard a release", os.Rename(dir, trash))
 		s.loop.Go(func() {
-			if s.Warn("cannot delete a release", release.Remove(trash)); s.OnDiscard != nil {
+			s.Warn("cannot delete a release", release.Remove(trash))
+			if s.OnDiscard != nil {
 				s.OnDiscard()
 			}
 		}, func() {})

@@ -92,7 +92,8 @@ func (s *Tree) Use(dir string, access Access) (end func()) {
 	add := func(n int) {
 		s.seals.mu.Lock()
 		defer s.seals.mu.Unlock()
-		if s.seals.users[use{dir, access}] += n; s.seals.users[use{dir, access}] == 0 {
+		s.seals.users[use{dir, access}] += n
+		if s.seals.users[use{dir, access}] == 0 {
 			delete(s.seals.users, use{dir, access})
 		}
 	}

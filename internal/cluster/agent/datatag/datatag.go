@@ -42,7 +42,8 @@ func Decode(tag string) uint64 {
 	}
 	first, second, third := tag[:digits], tag[digits:2*digits], tag[2*digits:]
 	if first != second && first != third {
-		if first = second; second != third {
+		first = second
+		if second != third {
 			return 0
 		}
 	}

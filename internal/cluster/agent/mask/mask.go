@@ -166,7 +166,8 @@ func (m Mask) unfinished(before, text string) (first, likely int) {
 				continue
 			}
 			divided := form.Wraps && strings.ContainsAny(text[start:min(start+unbroken, len(text))], "\r\n")
-			if first = min(first, start); !divided || mayLeadToBase64(before+text[max(0, start-context):start]) || goesOn(text[start:]) {
+			first = min(first, start)
+			if !divided || mayLeadToBase64(before+text[max(0, start-context):start]) || goesOn(text[start:]) {
 				likely = start
 			}
 		}

@@ -208,7 +208,8 @@ func (w *writer) text(s string) {
 }
 
 func (w *writer) chunk(chunk release.Chunk) {
-	if w.number(int(chunk.Size)); w.err == nil {
+	w.number(int(chunk.Size))
+	if w.err == nil {
 		w.buf, w.err = w.source.Append(w.buf[:0], chunk)
 		w.err = errors.Join(w.err, w.ctx.Err())
 		w.write(w.buf)

@@ -36,7 +36,8 @@ func (g *Ground) Build(order depot.Order, done func(depot.Built, error)) depot.J
 		defer cancel()
 		defer turn.End()
 		began := time.Now()
-		if turn.Idle(func() { err = g.fetchAll(ctx, needed) }); err != nil {
+		turn.Idle(func() { err = g.fetchAll(ctx, needed) })
+		if err != nil {
 			return
 		}
 		err = g.withMending(needed, func() (err error) {

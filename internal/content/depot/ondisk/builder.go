@@ -83,7 +83,8 @@ func (b *Builder) use(ids ...digest.Sum) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, id := range ids {
-		if b.used[id] = time.Now(); b.retained != nil {
+		b.used[id] = time.Now()
+		if b.retained != nil {
 			b.retained[id] = true
 		}
 	}
@@ -109,7 +110,8 @@ func (b *Builder) tidy(now time.Time, room depot.Room) {
 // Handler serves the ground's replicas. Whoever mounts it must admit only them.
 func (b *Builder) Handler() http.Handler {
 	uploads := upload.NewServer(b.store, func(m *release.Manifest) error {
-		if b.use(m.ID()); b.store.Has(m.ID()) && len(b.store.Missing(m)) == 0 {
+		b.use(m.ID())
+		if b.store.Has(m.ID()) && len(b.store.Missing(m)) == 0 {
 			return nil
 		}
 		return b.commit(m)

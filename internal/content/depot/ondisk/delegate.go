@@ -92,7 +92,8 @@ func (g *Ground) WatchBuilders(addresses []string, tell func(string, depot.Compu
 			for ctx.Err() == nil {
 				has, err := g.builderAt(address).ask(ctx, "")
 				if has != told && ctx.Err() == nil {
-					if told = has; err != nil {
+					told = has
+					if err != nil {
 						g.config.Loop.Log().Warn("a builder cannot be reached", "address", address, "error", err)
 					}
 					g.config.Loop.Post(func() {

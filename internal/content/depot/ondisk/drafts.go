@@ -144,7 +144,8 @@ func (d *Depot) Expect(id digest.Sum, controller lan.Peer) {
 		go func() {
 			wait.For(kept, expectedFor)
 			d.drafts.end(expected)
-			if lease.Close(); !d.store.Has(id) {
+			lease.Close()
+			if !d.store.Has(id) {
 				d.garbage.Store(true)
 				d.collect.raise()
 			}
@@ -176,11 +177,13 @@ func (d *Depot) follow(ctx context.Context, id digest.Sum, controller lan.Peer) 
 			if err = d.pullChunks(ctx, peer, id, d.store.Lacking(page.Chunks)); err == nil && len(d.store.Lacking(page.Chunks)) == 0 {
 				break
 			}
-			if failed = append(failed, peer); peer == controller || isStoreError(err) {
+			failed = append(failed, peer)
+			if peer == controller || isStoreError(err) {
 				return
 			}
 		}
-		if from += len(page.Chunks); len(page.Chunks) < batchChunks {
+		from += len(page.Chunks)
+		if len(page.Chunks) < batchChunks {
 			wait.For(ctx, draftGap)
 		}
 	}

@@ -48,7 +48,8 @@ func (g *Ground) measure(id digest.Sum, bases []digest.Sum) (depot.Measured, err
 			continue
 		}
 		// A base that lacks nothing, as after a canary, says nothing about the others.
-		if m.Added[i] = target.UniqueSize(manifests[i]); m.Added[i] > 0 && (nearest < 0 || m.Added[i] < m.Added[nearest]) {
+		m.Added[i] = target.UniqueSize(manifests[i])
+		if m.Added[i] > 0 && (nearest < 0 || m.Added[i] < m.Added[nearest]) {
 			nearest = i
 		}
 	}

@@ -136,7 +136,8 @@ func (d *Depot) sources(ctx context.Context, id digest.Sum) iter.Seq[lan.Peer] {
 	return func(yield func(lan.Peer) bool) {
 		groups := [2][]lan.Peer{d.otherReplicas()}
 		if offered, ok := ctx.Value(offerKey{}).(offer); ok && slices.Contains(groups[0], offered.holder) {
-			if groups[0] = slices.DeleteFunc(groups[0], func(peer lan.Peer) bool { return peer == offered.holder }); !yield(offered.holder) {
+			groups[0] = slices.DeleteFunc(groups[0], func(peer lan.Peer) bool { return peer == offered.holder })
+			if !yield(offered.holder) {
 				return
 			}
 		}

@@ -46,7 +46,8 @@ func (g *Ground) EncodePiece(buffer []byte, patch digest.Sum, index int) ([]byte
 	a, name := &g.ahead, pieceName{patch, index}
 	var r readPiece
 	early, expected := a.waiting[name]
-	if delete(a.waiting, name); expected {
+	delete(a.waiting, name)
+	if expected {
 		r = <-early
 	}
 	// A patch that was damaged then may have been made again since.

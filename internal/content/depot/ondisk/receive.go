@@ -52,7 +52,8 @@ func (g *Ground) receive(ctx context.Context, archive io.Reader, derive release.
 	if err == nil {
 		err = errors.Join(g.commitUpload(given), g.commitUpload(derived))
 	}
-	if lease.Close(); err != nil {
+	lease.Close()
+	if err != nil {
 		g.garbage.Store(true)
 		return nil, nil, err
 	}

@@ -54,7 +54,8 @@ func (g *Ground) copyEarly(m *release.Manifest, brought []uint32) {
 		defer close(early.done)
 		chunks := make([][]byte, len(brought))
 		for i, position := range brought {
-			if chunks[i], early.err = g.store.Append(nil, m.Chunks()[position]); early.err != nil {
+			chunks[i], early.err = g.store.Append(nil, m.Chunks()[position])
+			if early.err != nil {
 				return
 			}
 		}
@@ -75,7 +76,8 @@ func (g *Ground) secure(id digest.Sum) error {
 	}
 	if found, ok := g.early.LoadAndDelete(id); ok {
 		early := found.(*earlyCopy) //nolint:forcetypeassert // nothing else is stored
-		if <-early.done; early.err == nil {
+		<-early.done
+		if early.err == nil {
 			return nil
 		}
 	}
@@ -87,7 +89,8 @@ func (g *Ground) secure(id digest.Sum) error {
 func (g *Ground) copyToOne(id digest.Sum, chunks [][]byte) error {
 	var body []byte
 	if m, err := g.store.Manifest(id); err == nil {
-		if body = m.Encode(); len(body) > mostOffered {
+		body = m.Encode()
+		if len(body) > mostOffered {
 			body = nil
 		}
 	}

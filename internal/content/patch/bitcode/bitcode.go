@@ -188,7 +188,8 @@ func (w *walker) readBits(n int) uint64 {
 
 func (w *walker) writeBits(v uint64, n int) {
 	w.pending |= v & (1<<n - 1) << w.count
-	if w.count += n; w.count >= 32 && w.require(len(w.out) < w.limit) {
+	w.count += n
+	if w.count >= 32 && w.require(len(w.out) < w.limit) {
 		w.out, w.pending, w.count = binary.LittleEndian.AppendUint32(w.out, uint32(w.pending)), w.pending>>32, w.count-32
 	}
 }
@@ -235,7 +236,8 @@ func (w *walker) variable(width int) (v uint64) {
 	for shift := 0; ; shift += width - 1 {
 		chunk := w.readBits(width)
 		digits := chunk &^ more
-		if v |= digits << shift; !w.require(digits<<shift>>shift == digits && (chunk > 0 || shift == 0)) || chunk < more {
+		v |= digits << shift
+		if !w.require(digits<<shift>>shift == digits && (chunk > 0 || shift == 0)) || chunk < more {
 			return w.writeNumber(v)
 		}
 	}
@@ -251,7 +253,8 @@ func (w *walker) align() {
 }
 
 func (w *walker) bytes(n uint64) {
-	if w.align(); !w.require(n <= uint64(min(len(w.in)-w.read, w.limit-len(w.out)))) || w.failed {
+	w.align()
+	if !w.require(n <= uint64(min(len(w.in)-w.read, w.limit-len(w.out)))) || w.failed {
 		return
 	}
 	w.out, w.read = append(w.out, w.in[w.read:][:n]...), w.read+int(n)
@@ -264,7 +267,8 @@ func (w *walker) bytes(n uint64) {
 
 // beginBlock passes a block's length, and returns where in the bitstream its contents start.
 func (w *walker) beginBlock() int {
-	if w.align(); w.packing {
+	w.align()
+	if w.packing {
 		w.writeBits(0, 32)
 		return len(w.out)
 	}

@@ -115,7 +115,8 @@ func (b *block) codes() []code {
 func (c *code) read(r *bitReader) int {
 	rank, passed := 0, 0
 	for _, count := range c.counts[1:] {
-		if rank = rank<<1 | r.read(1); rank < count {
+		rank = rank<<1 | r.read(1)
+		if rank < count {
 			return int(c.symbols[passed+rank])
 		}
 		rank, passed = rank-count, passed+count
@@ -128,7 +129,8 @@ func (b *block) readSelectors(r *bitReader) bool {
 	for i := range b.selectors {
 		place := 0
 		for r.read(1) == 1 {
-			if place++; place == len(b.lengths) {
+			place++
+			if place == len(b.lengths) {
 				return false
 			}
 		}
@@ -142,7 +144,8 @@ func (b *block) readSymbols(r *bitReader) (symbols []uint16) {
 	codes := b.codes()
 	for len(symbols) < groupSize*len(b.selectors) && r.err == nil {
 		symbol := codes[b.selectors[len(symbols)/groupSize]].read(r)
-		if symbols = append(symbols, uint16(symbol)); symbol < 0 {
+		symbols = append(symbols, uint16(symbol))
+		if symbol < 0 {
 			break
 		} else if symbol == len(b.inUse)+1 {
 			return symbols
@@ -201,7 +204,8 @@ func unpackBlock(w *bufio.Writer, r *bitReader, notes *bitWriter) bool {
 	sound = sound && b.readSelectors(r)
 	r.copy = notes
 	sound = sound && b.readCodes(r)
-	if r.copy = nil; !sound {
+	r.copy = nil
+	if !sound {
 		return false
 	}
 	symbols := b.readSymbols(r)
@@ -254,7 +258,8 @@ func Pack(w io.Writer, text scratch.Blob, description []byte) error {
 			return lz.ErrRecipe
 		}
 		own := io.NewSectionReader(text, int64(at), int64(p.size))
-		if at += p.size; queue.Go(func() (*bitWriter, error) { return &p.head, p.pack(own) }) != nil {
+		at += p.size
+		if queue.Go(func() (*bitWriter, error) { return &p.head, p.pack(own) }) != nil {
 			return queue.Wait()
 		}
 	}
@@ -278,7 +283,8 @@ func (p *packing) read(r *bitReader) bool {
 	p.largest, p.departures = [...]int{shortRuns, longRuns}[r.read(1)], make([]byte, len(p.selectors))
 	for group, step := -1, r.number(); step > 0; step = r.number() {
 		selector := r.read(3)
-		if group += step; group >= len(p.departures) || selector >= len(p.lengths) {
+		group += step
+		if group >= len(p.departures) || selector >= len(p.lengths) {
 			return false
 		}
 		p.departures[group] = byte(selector + 1)

@@ -27,7 +27,8 @@ func expand(w *bufio.Writer, last []byte, origin int) (size, largest int) {
 	row, run, previous := uint32(origin), 0, byte(0)
 	for range last {
 		b, count := byte(next[row]), 1
-		if row = next[row] >> 8; run == leastRun {
+		row = next[row] >> 8
+		if run == leastRun {
 			b, count, run, largest = previous, int(b), 0, max(largest, int(b))
 		} else if run++; b != previous {
 			previous, run = b, 1

@@ -93,7 +93,8 @@ func (z zeros) Size() int64 { return int64(z) }
 
 func (z zeros) ReadAt(p []byte, at int64) (int, error) {
 	n := int(min(max(int64(z)-at, 0), int64(len(p))))
-	if clear(p[:n]); n < len(p) {
+	clear(p[:n])
+	if n < len(p) {
 		return n, io.EOF
 	}
 	return n, nil
@@ -145,7 +146,8 @@ func (o Opener) carve(data scratch.Blob, files []file, alignment int) ([]Part, e
 		} else {
 			fields = binary.AppendUvarint(fields, uint64(p.offset))
 		}
-		if own.next = p.offset + p.length; own.next == p.file.size {
+		own.next = p.offset + p.length
+		if own.next == p.file.size {
 			flags |= endsFile
 		} else {
 			fields = binary.AppendUvarint(fields, uint64(p.length))
@@ -157,7 +159,8 @@ func (o Opener) carve(data scratch.Blob, files []file, alignment int) ([]Part, e
 		if i+1 < len(pieces) {
 			next = pieces[i+1].at
 		}
-		if at = end; end+(-end&(alignment-1)) <= next {
+		at = end
+		if end+(-end&(alignment-1)) <= next {
 			padding, err := readRange(data, int64(end), int64(end+(-end&(alignment-1))), maxAlignment)
 			if err != nil {
 				return nil, err
@@ -187,7 +190,8 @@ func uncarve(skeleton, rest scratch.Blob, files []scratch.Blob) (scratch.Blob, e
 	var next []int64 // in each file that has begun
 	var at, size int64
 	add := func(b scratch.Blob) {
-		if size += b.Size(); b.Size() > 0 {
+		size += b.Size()
+		if b.Size() > 0 {
 			blobs = append(blobs, b)
 		}
 	}
@@ -215,7 +219,8 @@ func uncarve(skeleton, rest scratch.Blob, files []scratch.Blob) (scratch.Blob, e
 			to = from + number(to-from)
 		}
 		next[index] = to
-		if add(slice(files[index], from, to)); flags&padded != 0 {
+		add(slice(files[index], from, to))
+		if flags&padded != 0 {
 			add(zeros(-size & (alignment - 1)))
 		}
 	}

@@ -37,7 +37,8 @@ func gzipHeader(data scratch.Blob, at int64) ([]byte, error) {
 			n += bytes.IndexByte(head[n:], 0) + 1
 		}
 	}
-	if n += int(flags & hasCRC); n > len(head) {
+	n += int(flags & hasCRC)
+	if n > len(head) {
 		return nil, nil
 	}
 	return head[:n], nil
@@ -66,7 +67,8 @@ func (o Opener) openGzip(data scratch.Blob) ([]Part, error) {
 		size := s.text.Size() - before
 		xor32(trailer, sum.Sum32())
 		xor32(trailer[4:], uint32(size))
-		if frame = append(appendField(frame, header), trailer...); len(frame) > maxGzipFrame {
+		frame = append(appendField(frame, header), trailer...)
+		if len(frame) > maxGzipFrame {
 			return nil, ErrUnsuitable
 		}
 		if header, err = gzipHeader(data, at); err != nil {
@@ -93,7 +95,8 @@ func closeGzip(w io.Writer, parts []scratch.Blob) error {
 		if err := errors.Join(err1, err2, err3); err != nil {
 			return err
 		}
-		if size--; size < 0 {
+		size--
+		if size < 0 {
 			size, last = text.Size()-at, true
 		}
 		if _, err := w.Write(header); err != nil {

@@ -56,7 +56,8 @@ func (m *image) read(at, size int) record {
 	}
 	m.allowance -= max(size, leastCharge)
 	var r record
-	if r, m.err = readRange(m.data, int64(at), int64(at+size), mostBytes); m.err != nil {
+	r, m.err = readRange(m.data, int64(at), int64(at+size), mostBytes)
+	if m.err != nil {
 		return nil
 	}
 	return r
@@ -65,7 +66,8 @@ func (m *image) read(at, size int) record {
 // keep gathers a file, while memory allows.
 func (m *image) keep(f file) {
 	const mostBytes = 48 << 20
-	if m.gathered += 64 + len(f.name) + 24*len(f.pieces); len(f.pieces) > 0 && f.size > 0 && m.gathered < mostBytes {
+	m.gathered += 64 + len(f.name) + 24*len(f.pieces)
+	if len(f.pieces) > 0 && f.size > 0 && m.gathered < mostBytes {
 		m.files = append(m.files, f)
 	}
 }

@@ -54,7 +54,8 @@ func (m *image) cpioMembers() {
 		nameSize, err2 := strconv.ParseUint(header.text(nameSizeAt, 8), 16, 32)
 		if !isCpio(header) || err1 != nil || err2 != nil || nameSize > mostName {
 			following := string(m.read(at, min(m.size-at, mostPadding)))
-			if at += len(following) - len(strings.TrimLeft(following, "\x00")); following != "" {
+			at += len(following) - len(strings.TrimLeft(following, "\x00"))
+			if following != "" {
 				m.keep(wholeFile(":tail", at, m.size-at))
 			}
 			return

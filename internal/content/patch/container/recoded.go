@@ -110,7 +110,8 @@ func filter(store *scratch.Store, text scratch.Blob, streams []stream, undo bool
 			w := store.NewWriter()
 			err1 := f.Run(w, scratch.Reader(piece), undo)
 			var err2 error
-			if piece, err2 = w.Blob(); err1 != nil || err2 != nil {
+			piece, err2 = w.Blob()
+			if err1 != nil || err2 != nil {
 				return nil, errors.Join(err1, err2)
 			}
 		}
@@ -124,7 +125,8 @@ func filter(store *scratch.Store, text scratch.Blob, streams []stream, undo bool
 
 // filteredText returns a Recoded container's streams, and their text as it was compressed.
 func filteredText(store *scratch.Store, parts []scratch.Blob) (text scratch.Blob, streams []stream, err error) {
-	if text = parts[TextPart]; len(parts) > FramePart+1 {
+	text = parts[TextPart]
+	if len(parts) > FramePart+1 {
 		if text, err = uncarve(parts[FramePart+1], text, parts[FramePart+2:]); err != nil {
 			return nil, nil, err
 		}

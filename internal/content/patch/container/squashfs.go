@@ -50,7 +50,8 @@ func (o Opener) openSquashfs(data scratch.Blob) ([]Part, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.findFiles(); s.err != nil {
+	s.findFiles()
+	if s.err != nil {
 		return nil, s.err
 	}
 	stretches, inText, err := s.unpackData()
@@ -195,7 +196,8 @@ func (s *squashfs) unpackData() (stretches []unpacked, inText map[int]int, err e
 		for i, place := range r.places {
 			inText[place] = size + r.texts[i]
 		}
-		if stretches, size = append(stretches, r.unpacked), size+int(r.trace.Text.Size()); int64(size) > s.Limit {
+		stretches, size = append(stretches, r.unpacked), size+int(r.trace.Text.Size())
+		if int64(size) > s.Limit {
 			return lz.ErrExpansion
 		}
 		return nil
@@ -204,7 +206,8 @@ func (s *squashfs) unpackData() (stretches []unpacked, inText map[int]int, err e
 	for start := 0; start < end && err == nil; {
 		n, _ := slices.BinarySearch(places, start+stretchSize)
 		from, to, r := start, end, result{places: places[:n]}
-		if places = places[n:]; len(places) > 0 {
+		places = places[n:]
+		if len(places) > 0 {
 			to = places[0]
 		}
 		start, err = to, queue.Go(func() (_ result, err error) {

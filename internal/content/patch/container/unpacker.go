@@ -96,7 +96,8 @@ func (u *unpacker) stream(c codec, size int64, window uint32, filters []lzma.Fil
 			sink = &recipe
 		}
 		size, err = deflate.Unpack(u.text, sink, u.in, u.Limit)
-		if u.seek(start + size); sink != nil {
+		u.seek(start + size)
+		if sink != nil {
 			_, _ = u.recipes.Write(appendField(nil, recipe.Bytes()))
 		}
 	default:

@@ -128,7 +128,8 @@ func findDirectory(v version.Number, data scratch.Blob) (start, end, origin int6
 			offset = int64(record(tail).uint64(i - zip64Size + 48))
 		}
 	}
-	if origin = end - size - offset; origin < 0 {
+	origin = end - size - offset
+	if origin < 0 {
 		return 0, 0, 0, ErrUnsuitable
 	}
 	return end - size, end, origin, nil
@@ -245,7 +246,8 @@ func closeZip(out io.Writer, skeleton *bufio.Reader, members []scratch.Blob) err
 			}
 			held += len(*field)
 		}
-		if e.data = members[i]; len(e.central) < centralSize || held > 4*maxDirectory {
+		e.data = members[i]
+		if len(e.central) < centralSize || held > 4*maxDirectory {
 			return ErrUnsuitable
 		}
 	}

@@ -36,7 +36,8 @@ func (r *bitReader) refillSlowly() {
 			n, r.err = r.source.Read(r.buffer)
 			r.unread = r.buffer[:n]
 		}
-		if r.fetched++; len(r.unread) == 0 {
+		r.fetched++
+		if len(r.unread) == 0 {
 			r.padding++
 			continue
 		}
@@ -73,7 +74,8 @@ type bitWriter struct {
 // write takes up to 32 bits.
 func (w *bitWriter) write(v uint32, n uint) {
 	w.bits |= uint64(v) << (w.count & 63)
-	if w.count += n; w.count >= 32 {
+	w.count += n
+	if w.count >= 32 {
 		w.out = binary.LittleEndian.AppendUint32(w.out, uint32(w.bits))
 		w.bits, w.count = w.bits>>32, w.count-32
 	}

@@ -48,7 +48,8 @@ func (o *occurrences) each(at, length int, visit func(distance int) bool) {
 	}
 	from := at
 	for range maxWalk {
-		if from = int(o.back[from%len(o.back)]) - 1; from < max(at-windowSize, 0) {
+		from = int(o.back[from%len(o.back)]) - 1
+		if from < max(at-windowSize, 0) {
 			return
 		}
 		if match.CommonPrefix(o.data[from:], o.data[at:at+length]) == length && !visit(at-from) {
@@ -76,12 +77,14 @@ func (c *corrector) occurrences() *occurrences {
 // note appends the correction that puts t at a position.
 func (c *corrector) note(out []byte, at int, t token) []byte {
 	out = binary.AppendUvarint(binary.AppendUvarint(out, uint64(at-c.last)), uint64(t.length()))
-	if c.last = at + t.length(); t == literal {
+	c.last = at + t.length()
+	if t == literal {
 		return out
 	}
 	rank, found := 0, false
 	c.occurrences().each(at, t.length(), func(distance int) bool {
-		if found = distance == t.distance(); !found {
+		found = distance == t.distance()
+		if !found {
 			rank++
 		}
 		return !found && rank < maxRank
@@ -103,7 +106,8 @@ func (c *corrector) nextAt(in *cursor.Cursor) int {
 // read reads the rest of the correction at a position.
 func (c *corrector) read(in *cursor.Cursor, at int) token {
 	length := in.Count(min(maxMatch, len(c.data)-at))
-	if c.last = at + length; length < minMatch {
+	c.last = at + length
+	if length < minMatch {
 		return literal
 	}
 	rank, distance := int(in.Byte()), 0

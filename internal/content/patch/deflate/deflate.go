@@ -99,7 +99,8 @@ func (f *inflater) unpack(plain io.Writer, limit int64, describe bool, queue *or
 			}
 			// Only goSpeed writes blocks of this size, unless they are stored.
 			if first := s.blocks[0]; first.size == maxStored && first.kind != storedBlock || speed != nil {
-				if size++; speed == nil {
+				size++
+				if speed == nil {
 					speed = new(speedTable)
 				}
 				speed.follow(&s.text)
@@ -153,7 +154,8 @@ func readSegments(plain io.Reader, left int64, recipe *bufio.Reader, queue *orde
 		n, err1 := binary.ReadUvarint(recipe)
 		length, err2 := binary.ReadUvarint(recipe)
 		size := n/2 - 1
-		if final = n/2 == 0; final {
+		final = n/2 == 0
+		if final {
 			size = uint64(left)
 		}
 		if err1 != nil || err2 != nil || size > min(maxSegment, uint64(left)) || length > 3*size+segmentBlocks*512 {

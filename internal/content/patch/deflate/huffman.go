@@ -191,7 +191,8 @@ func heapLengths(counts []int32, limit int) []uint8 {
 	var perLength [maxCodeLength + 1]int
 	excess := 0
 	for _, node := range slices.Backward(joined) {
-		if depths[node] = depths[parents[node]] + 1; int(depths[node]) > limit {
+		depths[node] = depths[parents[node]] + 1
+		if int(depths[node]) > limit {
 			depths[node] = uint8(limit)
 			excess++
 		}

@@ -60,13 +60,15 @@ func (f *inflater) expand(t trees) bool {
 	text, tokens, limit := f.text, f.tokens, len(f.text)+maxBlock
 	for len(text) <= limit {
 		if f.count < 48 {
-			if f.refill(); f.overran() {
+			f.refill()
+			if f.overran() {
 				return false
 			}
 		}
 		symbol := f.symbol(&f.literals)
 		if uint(symbol) < endOfBlock {
-			if text = append(text, byte(symbol)); tokens != nil {
+			text = append(text, byte(symbol))
+			if tokens != nil {
 				tokens = append(tokens, literal)
 			}
 			continue
@@ -78,11 +80,13 @@ func (f *inflater) expand(t trees) bool {
 		length := maxMatch
 		if symbol < 285 {
 			least, width := span(symbol-endOfBlock-1, 2)
-			if length = minMatch + least + int(f.take(width)); length == maxMatch {
+			length = minMatch + least + int(f.take(width))
+			if length == maxMatch {
 				return false
 			}
 		}
-		if symbol = f.symbol(&f.distances); uint(symbol) >= 30 {
+		symbol = f.symbol(&f.distances)
+		if uint(symbol) >= 30 {
 			return false
 		}
 		least, width := span(symbol, 1)

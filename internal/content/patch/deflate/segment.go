@@ -93,7 +93,8 @@ func (s *segment) identify() (best int, corrections []byte) {
 				break
 			}
 		} else if !whole && (i == 0 || len(sample) < len(bestSample)) {
-			if best, bestSample = i, sample; len(sample) == 0 {
+			best, bestSample = i, sample
+			if len(sample) == 0 {
 				break
 			}
 		}
@@ -147,7 +148,8 @@ func (s *segment) describe() []byte {
 				b.header.write(&spelled)
 			}
 		}
-		if list = append(list, description); description&(countsBytes|countsTokens) != 0 {
+		list = append(list, description)
+		if description&(countsBytes|countsTokens) != 0 {
 			list = binary.AppendUvarint(list, uint64(count))
 		}
 		list = append(list, spelled.align()...)

@@ -151,14 +151,16 @@ func (s *searcher) search(at, end, candidate, beat int) token {
 		if binary.LittleEndian.Uint16(data[candidate+longest-1:]) == tail {
 			n := match.CommonPrefix(data[candidate:], ahead)
 			if n > longest && (s.family != goFlate || n > s.least || at-candidate <= farForShort) {
-				if best, longest = matchToken(n, at-candidate), n; n >= nice {
+				best, longest = matchToken(n, at-candidate), n
+				if n >= nice {
 					break
 				}
 				tail = binary.LittleEndian.Uint16(ahead[longest-1:])
 			}
 		}
 		next := int(s.previous[uint(candidate)%windowSize]) - 1
-		if tries--; tries == 0 || next < floor || next >= candidate {
+		tries--
+		if tries == 0 || next < floor || next >= candidate {
 			break
 		}
 		candidate = next
@@ -193,7 +195,8 @@ func (s *searcher) recall() {
 func (s *searcher) parseGreedy(tokens []token, at, end int) []token {
 	for at < end {
 		t := s.search(at, end, s.insert(at), 0)
-		if tokens = append(tokens, t); t.length() <= s.patience {
+		tokens = append(tokens, t)
+		if t.length() <= s.patience {
 			s.insertAll(at+1, at+t.length())
 		}
 		at += t.length()
@@ -207,7 +210,8 @@ func (s *searcher) parseLazy(tokens []token, at, end int) []token {
 		indexed := at + 1
 		for t != literal && t.length() < s.patience {
 			better := s.search(at+1, end, s.insert(at+1), t.length())
-			if indexed++; better == literal {
+			indexed++
+			if better == literal {
 				break
 			}
 			tokens, t = append(tokens, literal), better
@@ -273,7 +277,8 @@ func (table *speedTable) parseBlock(tokens []token, data []byte, at int) []token
 		for distance != 0 {
 			n := match.CommonPrefix(data[at-distance:], data[at:min(at+maxMatch, len(data))])
 			tokens = append(tokens, matchToken(n, distance))
-			if at += n; at >= limit {
+			at += n
+			if at >= limit {
 				break
 			}
 			table.exchange(data, at-1)

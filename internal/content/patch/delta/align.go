@@ -50,8 +50,10 @@ func align(ctx context.Context, arena *offheap.Arena, u Unit, executables bool, 
 	finder := match.NewFinder(temporary, u.Data, targetAt, options)
 	a.find(finder, u.Data)
 	undivided := a
-	if a.divide(u, u.Data, o); len(a.lanes) > 1 {
-		if a.find(finder, u.Data); o.Modelled == Unlimited && undivided.beats(a, u) {
+	a.divide(u, u.Data, o)
+	if len(a.lanes) > 1 {
+		a.find(finder, u.Data)
+		if o.Modelled == Unlimited && undivided.beats(a, u) {
 			return undivided
 		}
 	}
@@ -75,7 +77,8 @@ func (a *alignment) alignExecutables(arena *offheap.Arena, u Unit, options match
 	defer pass.Free()
 	targetAt := u.targetAt()
 	references, view := u.blanked(arena, temporary)
-	if a.references = references; references == nil {
+	a.references = references
+	if references == nil {
 		return false
 	} else if options.Pause() != nil {
 		return true
@@ -92,14 +95,17 @@ func (a *alignment) alignExecutables(arena *offheap.Arena, u Unit, options match
 	moves.Learn(u.Data, a.segments)
 	u.Disk.Copy(view, u.Data)
 	moves.Rewrite(view, a.segments)
-	if pass.Free(); options.Pause() != nil {
+	pass.Free()
+	if options.Pause() != nil {
 		return true
 	}
 	finder := match.NewFinder(pass, view, targetAt, options)
-	if a.find(finder, view); o.Modelled == Unlimited && len(a.lanes) > 1 && len(u.Targets) > 1 {
+	a.find(finder, view)
+	if o.Modelled == Unlimited && len(a.lanes) > 1 && len(u.Targets) > 1 {
 		undivided := *a
 		undivided.lanes = []match.Range{{Start: targetAt, End: len(u.Data)}}
-		if undivided.find(finder, view); undivided.beats(*a, u) {
+		undivided.find(finder, view)
+		if undivided.beats(*a, u) {
 			*a = undivided
 		}
 	}
@@ -111,7 +117,8 @@ func (a *alignment) alignExecutables(arena *offheap.Arena, u Unit, options match
 func (u Unit) blanked(arena, temporary *offheap.Arena) (references *exe.References, view []byte) {
 	targetAt, view := u.targetAt(), offheap.Clone(temporary, u.Data)
 	offheap.Together(func() { u.reader().Blank(view[targetAt:], u.Data[targetAt:], u.Targets) }, func() {
-		if references = u.reader().Scan(arena, u.Data[:targetAt], u.Sources); references != nil {
+		references = u.reader().Scan(arena, u.Data[:targetAt], u.Sources)
+		if references != nil {
 			references.BlankCopy(view)
 		}
 	})
@@ -120,7 +127,8 @@ func (u Unit) blanked(arena, temporary *offheap.Arena) (references *exe.Referenc
 
 // find parses data, within the limits on segments and on edits.
 func (a *alignment) find(finder *match.Finder, data []byte) {
-	if a.segments = finder.Find(a.lanes); len(a.segments) > a.maxSegments {
+	a.segments = finder.Find(a.lanes)
+	if len(a.segments) > a.maxSegments {
 		slices.SortStableFunc(a.segments, func(x, y match.Segment) int { return cmp.Compare(y.Len, x.Len) })
 		a.segments = a.segments[:a.maxSegments]
 		slices.SortFunc(a.segments, func(x, y match.Segment) int { return cmp.Compare(x.At, y.At) })
@@ -215,7 +223,8 @@ func (a *alignment) eachStretch(data []byte, at, end int, segments []match.Segme
 	for _, s := range append(slices.Clip(segments), match.Segment{At: end}) {
 		for block := range slices.Chunk(data[at:s.At], literalBlock) {
 			walk.At(at - start)
-			if at += len(block); !LooksRandom(block) {
+			at += len(block)
+			if !LooksRandom(block) {
 				visit(s, at, workload{literals: len(block)})
 			}
 		}
@@ -225,7 +234,8 @@ func (a *alignment) eachStretch(data []byte, at, end int, segments []match.Segme
 			sourceWalk.At(at - s.At)
 			for end := min(at+literalBlock, s.End()); at < end; {
 				same := match.CommonPrefix(data[at+offset:], data[at:end])
-				if at += same; at < end {
+				at += same
+				if at < end {
 					at, w.edits, w.bursts = at+1, w.edits+1, w.bursts+min(same/32, 1)
 				}
 			}

@@ -33,7 +33,8 @@ func (b *lane) hear(e echo, at, distance int) mix.Guess {
 }
 
 func (e *echo) score(guess mix.Guess, actual byte) {
-	if e.matched <<= 1; guess.Value == actual {
+	e.matched <<= 1
+	if guess.Value == actual {
 		e.matched |= 1
 	}
 }
@@ -187,7 +188,8 @@ func (b *lane) codeEdit(sp *span, i int) (change byte) {
 		asItself = b.coder.Rehearse(func() { e.replacement.Symbol(uint32(old+change), 8) })
 	}
 	*lead += asDifference - asItself - *lead>>6
-	if e.winners <<= 1; asItself < asDifference {
+	e.winners <<= 1
+	if asItself < asDifference {
 		e.winners |= 1
 	}
 	e.lastChange[old] = change

@@ -113,7 +113,8 @@ func (u Unit) regions(start int, sizes []int) (regions regionList) {
 const derivedBits = 12
 
 func tableBitsOf(b byte) (tableBits int, derives bool) {
-	if tableBits = int(b & 31); tableBits < mix.MinTableBits && tableBits+derivedBits >= mix.MinTableBits {
+	tableBits = int(b & 31)
+	if tableBits < mix.MinTableBits && tableBits+derivedBits >= mix.MinTableBits {
 		return tableBits + derivedBits, true
 	}
 	return tableBits, false
@@ -125,7 +126,8 @@ const HeadSize = 2
 // DecodeDemand estimates the memory that Decode needs: for its models, and
 // for all that can go to a Disk, the unit and the delta included.
 func DecodeDemand(head []byte, deltaSize, sourceSize, targetSize int) (models, bulk int) {
-	if bulk = deltaSize + sourceSize + targetSize; len(head) < 2 {
+	bulk = deltaSize + sourceSize + targetSize
+	if len(head) < 2 {
 		return 0, bulk
 	}
 	if string(head[:2]) == swiftFloatsHead {
@@ -133,14 +135,16 @@ func DecodeDemand(head []byte, deltaSize, sourceSize, targetSize int) (models, b
 	} else if isSwift(head) {
 		// Each segment takes 24 bytes, and has at least three in the streams.
 		room := min(roomOf(head[0]), mostRoom(sourceSize+targetSize))
-		if models, bulk = min(8*room, 24*targetSize/leastSegment), bulk+room; head[1] == swiftExecutables {
+		models, bulk = min(8*room, 24*targetSize/leastSegment), bulk+room
+		if head[1] == swiftExecutables {
 			models, bulk = models+min(sourceSize/3, 64<<20), bulk+sourceSize/2
 		}
 		return models, bulk
 	}
 	lanes := 1 + int(head[1]>>5)
 	tableBits, derives := tableBitsOf(head[1])
-	if models = lanes * 13 << min(tableBits, mix.MaxTableBits) / 8; derives {
+	models = lanes * 13 << min(tableBits, mix.MaxTableBits) / 8
+	if derives {
 		models += derive.Demand(sourceSize, targetSize)
 	}
 	if head[0]&flagExecutables != 0 {

@@ -263,7 +263,8 @@ func (b *lane) passSuspects(sp *span, i, edit int) int {
 	e, n := &b.edits, len(sp.expected)
 	e.changed, e.quiet = 0, atSuspect
 	for i = e.nextSuspect(sp.expected, i, n); i < n && len(e.alarms) < maxAlarms; i = e.nextSuspect(sp.expected, i+1, n) {
-		if b.prepare(sp, i); e.flag.Flag(i == edit) {
+		b.prepare(sp, i)
+		if e.flag.Flag(i == edit) {
 			return i
 		}
 		e.alarms = append(e.alarms, suspectKey(sp.expected, i))
@@ -377,7 +378,8 @@ func (b *lane) prepare(sp *span, i int) {
 		state = 2
 	}
 	m.Coarse, m.Fine = int(b.kind)*4+state, e.role+32*min(e.place, 1)
-	if e.ahead = ahead; b.version >= version.Second {
+	e.ahead = ahead
+	if b.version >= version.Second {
 		b.widenFlag(sp, i, &contexts)
 	} else {
 		copy(m.Contexts, contexts[:])

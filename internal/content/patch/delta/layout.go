@@ -79,7 +79,8 @@ func (b *lane) codeSegments() error {
 		lastGap := gap
 		n.Around = b.sourceRegions.indexAt(at + recent.entries[0].From - recent.entries[0].At)
 		gap = n.Uint(numberGap, s.At-at, gap, magnitude(length)<<8|min(index, 2))
-		if at += gap; at == end {
+		at += gap
+		if at == end {
 			break
 		}
 		// After a replacement the alignment holds. After an insertion the source resumes where it stopped.
@@ -133,7 +134,8 @@ func codeCorrections(c *mix.Coder, n *mix.Numbers, moves *exe.Moves, known exe.C
 	previous, nonzero := 0, 0
 	for i, drift := range known.Drifts {
 		previous = n.Int(numberDrift, int(drift), nonzero, previous)
-		if known.Drifts[i] = int32(previous); previous != 0 {
+		known.Drifts[i] = int32(previous)
+		if previous != 0 {
 			nonzero = previous
 		}
 	}
@@ -150,7 +152,8 @@ func codeCorrections(c *mix.Coder, n *mix.Numbers, moves *exe.Moves, known exe.C
 		gap = n.Uint(numberOverrideGap, int(o.First)-next, magnitude(gap), magnitude(length))
 		length = 1 + n.Uint(numberOverrideCount, int(o.Count)-1, magnitude(length), magnitude(gap))
 		first := next + gap
-		if next = first + length; next > int(moves.Targets()) || c.Overrun() {
+		next = first + length
+		if next > int(moves.Targets()) || c.Overrun() {
 			return errRange
 		}
 		// The shifts around a run are likely ones for it.

@@ -139,7 +139,8 @@ func (b *lane) literal(at, left int, old, next mix.Guess) {
 	m := b.literals.Model
 	b.enter(at)
 	b.foresee(at)
-	if b.fillLiteral(m, at, old); b.version >= version.Second {
+	b.fillLiteral(m, at, old)
+	if b.version >= version.Second {
 		b.widenLiteral(m, at, left, old, next)
 	}
 	if v := byte(m.Symbol(uint32(b.data[at]), 8)); v != b.data[at] {

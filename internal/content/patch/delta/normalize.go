@@ -33,7 +33,8 @@ func normalize(u Unit) (fixes []fix, ok bool) {
 	}
 	each, most := make([][]fix, len(executables)), u.mostFixes()
 	offheap.Each(len(executables), func(i int) { each[i] = u.findFixes(executables[i], most+1) })
-	if fixes = slices.Concat(each...); len(executables) == 0 || len(fixes) > most {
+	fixes = slices.Concat(each...)
+	if len(executables) == 0 || len(fixes) > most {
 		return nil, false
 	}
 	u.eachFile(0, slices.Concat(u.Sources, u.Targets), u.reader().Normalize)
@@ -53,7 +54,8 @@ func (u Unit) findFixes(r match.Range, most int) (fixes []fix) {
 		walks[0].At(at)
 		walks[1].At(at)
 		end := min(at+step, len(file))
-		if at += match.CommonPrefix(file[at:end], trial[at:]); at < end {
+		at += match.CommonPrefix(file[at:end], trial[at:])
+		if at < end {
 			fixes, at = append(fixes, fix{r.Start + at, file[at]}), at+1
 		}
 	}
@@ -74,7 +76,8 @@ func (j *job) codeFixes(c *mix.Coder, n *mix.Numbers) error {
 	at, gap := j.targetAt, 0
 	for i, f := range j.fixes {
 		gap = n.Uint(numberOverrideGap, f.at-at, gap, 0)
-		if at += gap; at >= len(j.data) || c.Overrun() {
+		at += gap
+		if at >= len(j.data) || c.Overrun() {
 			return errRange
 		}
 		j.fixes[i] = fix{at, byte(c.Raw(uint64(f.value), 8))}

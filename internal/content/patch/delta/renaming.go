@@ -48,7 +48,8 @@ func (r *renaming) learn(fields []registerField, old, actual byte) {
 			continue
 		}
 		register, change := old>>f.shift&f.mask, (old^actual)>>f.shift&f.mask
-		if r.held[register] <<= 1; r.to[register] == change {
+		r.held[register] <<= 1
+		if r.to[register] == change {
 			r.held[register] |= 1
 		}
 		if change != 0 || r.held[register]&3 == 0 {

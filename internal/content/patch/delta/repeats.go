@@ -70,13 +70,15 @@ func (b *lane) guess(i, at int) mix.Guess {
 	case !b.sees(at + r.offset):
 		r.offset = 0
 	case at != r.at+1:
-		if r.length, r.misses = commonSuffix(data, at, at+r.offset), 1; r.length < 2 {
+		r.length, r.misses = commonSuffix(data, at, at+r.offset), 1
+		if r.length < 2 {
 			r.offset = 0
 		}
 	case data[r.at] == data[r.at+r.offset]:
 		r.length++
 	default:
-		if r.length, r.misses = 0, r.misses+1; r.misses > maxMisses {
+		r.length, r.misses = 0, r.misses+1
+		if r.misses > maxMisses {
 			r.offset = 0
 		}
 	}

@@ -66,7 +66,8 @@ func (s *streams) write(w io.Writer, arena *offheap.Arena, level zstd.EncoderLev
 	offheap.Each(len(blocks), func(i int) {
 		pause()
 		b := &blocks[i]
-		if b.frame, errs[i] = compress(arena, b.raw, level); len(b.frame) >= len(b.raw) {
+		b.frame, errs[i] = compress(arena, b.raw, level)
+		if len(b.frame) >= len(b.raw) {
 			b.frame = b.raw
 		}
 	})

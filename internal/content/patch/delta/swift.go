@@ -66,7 +66,8 @@ func encodeSwift(ctx context.Context, w io.Writer, u Unit, o Options) ([]Cost, e
 	defer s.memory.Free()
 	if !o.Raw {
 		var executables bool
-		if s.fixes, executables = normalize(u); executables {
+		s.fixes, executables = normalize(u)
+		if executables {
 			kind = swiftExecutables
 		}
 		level = zstd.SpeedBetterCompression
@@ -125,7 +126,8 @@ func (s *swift) predict(out []byte) {
 				break
 			}
 			place := out[segment.At-targetAt:][:segment.Len]
-			if s.Disk.Copy(place, s.Data[segment.From:]); s.moves != nil {
+			s.Disk.Copy(place, s.Data[segment.From:])
+			if s.moves != nil {
 				s.moves.Predict(place, segment)
 			}
 		}
@@ -151,7 +153,8 @@ func (s *swift) split() (out streams, counts []count) {
 		for at < end {
 			c := countAt(at)
 			part := s.Data[at:min(end, ends[file], at+1<<20)]
-			if c.literals, at = c.literals+len(part), at+len(part); len(part) >= 256 && LooksRandom(part[:min(len(part), 4<<10)]) {
+			c.literals, at = c.literals+len(part), at+len(part)
+			if len(part) >= 256 && LooksRandom(part[:min(len(part), 4<<10)]) {
 				c.random += len(part)
 			}
 		}
@@ -183,7 +186,8 @@ func (s *swift) split() (out streams, counts []count) {
 			out[streamEdits], skipped = append(out[streamEdits], actual[i]-expected[i]), 0
 			countAt(segment.At+i).others++
 		}
-		if at = segment.End(); segment.Len >= settledLength {
+		at = segment.End()
+		if segment.Len >= settledLength {
 			offset = segment.From - segment.At
 		}
 	}

@@ -36,10 +36,12 @@ func decodeSwift(ctx context.Context, u Unit, delta []byte) error {
 	if prologue.failed {
 		return ErrMalformed
 	}
-	if s.predict(u.Data[targetAt:]); !s.merge(&in) {
+	s.predict(u.Data[targetAt:])
+	if !s.merge(&in) {
 		return ErrMalformed
 	}
-	if s.pause(); executables {
+	s.pause()
+	if executables {
 		u.eachFile(targetAt, u.Targets, u.reader().Restore)
 	}
 	for _, f := range s.fixes {
@@ -63,7 +65,8 @@ func (s *swift) readSegments(in *streams, count int) bool {
 		if gaps.failed || offsets.failed || lengths.failed {
 			return false
 		}
-		if at, literals = segment.End(), literals-segment.Len; segment.Len >= settledLength {
+		at, literals = segment.End(), literals-segment.Len
+		if segment.Len >= settledLength {
 			offset = segment.From - segment.At
 		}
 	}

@@ -37,7 +37,8 @@ func (b *lane) charge(at, end int) {
 		}
 		t.costs[i].Bytes += share(&coded)
 		bypassed := share(&stored)
-		if t.stored[i] += bypassed; b.overspent {
+		t.stored[i] += bypassed
+		if b.overspent {
 			t.costs[i].Hurried += bypassed
 		} else {
 			t.costs[i].Random += bypassed

@@ -23,7 +23,8 @@ func (t *varintTracker) advance(data []byte, at int) {
 	}
 	for ; t.at < at; t.at++ {
 		t.value |= uint32(data[t.at]&0x7f) << (7 * t.length)
-		if t.length++; data[t.at] >= 0x80 && t.length < 4 {
+		t.length++
+		if data[t.at] >= 0x80 && t.length < 4 {
 			continue
 		}
 		if change := int32(t.value>>1) ^ -int32(t.value&1); t.count&1 == 0 {
@@ -32,7 +33,8 @@ func (t *varintTracker) advance(data []byte, at int) {
 			}
 			t.level += change
 		}
-		if t.count++; t.value == 0 && t.count > 1 {
+		t.count++
+		if t.value == 0 && t.count > 1 {
 			t.count, t.level = 0, 0
 		}
 		copy(t.last[1:], t.last[:])

@@ -30,7 +30,8 @@ func newAlignment(segments []match.Segment, targetAt int) alignment {
 // segmentAt returns the segment that holds a position in the targets, or else the next. Past the last it is empty.
 func (a *alignment) segmentAt(at int) match.Segment {
 	if s := a.segments; a.last >= len(s) || s[a.last].End() <= at || a.last > 0 && s[a.last-1].End() > at {
-		if a.last = sort.Search(len(s), func(i int) bool { return s[i].End() > at }); a.last == len(s) {
+		a.last = sort.Search(len(s), func(i int) bool { return s[i].End() > at })
+		if a.last == len(s) {
 			return match.Segment{At: -none}
 		}
 	}

@@ -136,7 +136,8 @@ func (c *coder) flag(t *topic, yes bool, set int, contexts ...int) bool {
 func (c *coder) sure(t *topic, v, guess, context int, ask func() int) int {
 	run := t.run(context)
 	if *run < leastRun<<1 || c.Counted(&t.breaks[bits.Len16(*run)], uint32(bit(v != guess))) == 1 {
-		if v = ask(); v != guess {
+		v = ask()
+		if v != guess {
 			*run = uint16(v & 1)
 			return v
 		}

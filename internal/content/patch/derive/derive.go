@@ -125,7 +125,8 @@ func (t *Tables) Code(c *mix.Coder, segments []match.Segment, check func() error
 	j := &job{Tables: t, coder: coder{Coder: c, memory: make([]recollection, 1<<min(bits.Len(uint(len(t.data))), 19))}, alignment: newAlignment(segments, t.targetAt), check: check, steps: 16 * len(t.data)}
 	jumps, frames, handlers, functions := &jumpCoder{job: j}, &frameCoder{job: j}, &handlerCoder{job: j}, newGoCoder(j)
 	for i, p := range t.programs {
-		if t.reader.Turn(p.file); i < t.sources {
+		t.reader.Turn(p.file)
+		if i < t.sources {
 			p.restoreJumps()
 			p.frames = p.readFrames()
 			p.frames.measureHandlers()
@@ -146,7 +147,8 @@ func (t *Tables) Code(c *mix.Coder, segments []match.Segment, check func() error
 
 // spend takes from the room, and reports why coding must stop, if it must.
 func (j *job) spend(bytes int) error {
-	if j.room -= bytes; j.room < 0 {
+	j.room -= bytes
+	if j.room < 0 {
 		return errRange
 	}
 	return j.check()

@@ -157,7 +157,8 @@ func (c *frameCoder) code() error {
 			f = truth.frameAt(place)
 		}
 		following, expected := c.following()
-		if kind = c.choice(&t.kind, kind, 0, []int{functionEntry, otherEntry, noEntry}, key(bit(place == 0), bit(place+frameHandlers >= len(table.section))), expected); kind == functionEntry {
+		kind = c.choice(&t.kind, kind, 0, []int{functionEntry, otherEntry, noEntry}, key(bit(place == 0), bit(place+frameHandlers >= len(table.section))), expected)
+		if kind == functionEntry {
 			f.place = int32(place)
 			c.codeFunction(&f, want, common)
 			table.frames = append(table.frames, f)
@@ -317,7 +318,8 @@ func (c *frameCoder) writeRules(l listing, scale, padding int) []byte {
 		default:
 			out = appendWords(append(out, advance4), n)
 		}
-		if pc = int(l[r.index].at); r.step&0xff == setDepth {
+		pc = int(l[r.index].at)
+		if r.step&0xff == setDepth {
 			out = binary.AppendUvarint(append(out, setDepth), uint64(r.step>>8&0xffffff))
 		} else {
 			out = appendWords(out, r.step)[:len(out)+1+max(operands(r.step&0xff), 0)]
@@ -337,7 +339,8 @@ func (c *frameCoder) codeProgram(want, like []byte, l listing, before int) []byt
 			scale = tried * bit(ok)
 		}
 	}
-	if scale = c.choice(&t.scale, scale, 0, []int{1, 4, 0}, 0, 0); scale <= 0 {
+	scale = c.choice(&t.scale, scale, 0, []int{1, 4, 0}, 0, 0)
+	if scale <= 0 {
 		return c.blob(&t.program, want, like, 3, 0)
 	}
 	c.codeRules(l)
@@ -380,7 +383,8 @@ func (c *frameCoder) codeRules(l listing) {
 			u.prologue = key(u.prologue, int(before.shape))
 		}
 		for previous := 0; len(c.rules) < mostRules(l); done++ {
-			if previous = c.codeStep(wanted(i), previous, &u, effect, before, bit(i+8 > len(l))); previous == 0 {
+			previous = c.codeStep(wanted(i), previous, &u, effect, before, bit(i+8 > len(l)))
+			if previous == 0 {
 				break
 			}
 			c.rules, u.last = append(c.rules, rule{i, previous}), previous
@@ -415,7 +419,8 @@ func (c *frameCoder) codeStep(step, previous int, u *unwinding, effect int, in *
 	}
 	switch operand := step >> 8 & 0xffffff; step & 0xff {
 	case setDepth:
-		if u.depth = operand - len(depths); u.depth < 0 {
+		u.depth = operand - len(depths)
+		if u.depth < 0 {
 			u.depth = depths[operand]
 		}
 		step = setDepth | u.depth<<8

@@ -23,7 +23,8 @@ func (c *goCoder) codeData(f, e *function, fit int) {
 		first := func(b []byte) int { return slices.IndexFunc(offers[:], func(o []byte) bool { return same(o, b) }) }
 		for i, offer := range offers {
 			// A stack map begins with the number of its rows.
-			if candidates[i] = first(offer); k <= localMaps && i > 0 && offer != nil && wordAt(offer, 0) < most[mapTable] {
+			candidates[i] = first(offer)
+			if k <= localMaps && i > 0 && offer != nil && wordAt(offer, 0) < most[mapTable] {
 				candidates[i] = none
 			}
 		}
@@ -32,7 +33,8 @@ func (c *goCoder) codeData(f, e *function, fit int) {
 		} else {
 			f.data[k] = c.codeNewData(f, k, e.data[k], abouts[k], most)
 		}
-		if c.dataKeys[k] = keys; k == argumentMaps || k == argumentInfo {
+		c.dataKeys[k] = keys
+		if k == argumentMaps || k == argumentInfo {
 			before = int(hash(from(f.data[k], 4*bit(k == argumentMaps))))
 		}
 	}

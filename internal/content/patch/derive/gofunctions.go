@@ -216,9 +216,11 @@ func (c *goCoder) codeFunction(f *function) {
 	}
 	f.unit = c.choice(&t.unit, f.unit, c.last.unit, units, 0, 0)
 	f.line = c.choice(&t.line, f.line, c.last.line, lines, bit(f.unit == c.last.unit), bit(c.last.line == 1))
-	if c.remember(key(lineOfName, f.name), f.line); sameName {
+	c.remember(key(lineOfName, f.name), f.line)
+	if sameName {
 		c.remember(key(fileFromOld, from.at, old.unit), f.unit)
-		if c.lastOld.unit = f.unit - old.unit; old.line > 1 {
+		c.lastOld.unit = f.unit - old.unit
+		if old.line > 1 {
 			c.lastOld.line = f.line - old.line
 		}
 	}
@@ -283,7 +285,8 @@ func (c *goCoder) expect(f *function, from *goTables, old *function) function {
 		for lines.advance() {
 			for pc := lines.start; pc < lines.end; pc = nodes.end {
 				shift := f.line - old.line
-				if nodes.seek(pc); nodes.value >= 0 {
+				nodes.seek(pc)
+				if nodes.value >= 0 {
 					shift = wordAt(tree, nodes.value*nodeSize+nodeLine) - wordAt(old.data[inlineTree], nodes.value*nodeSize+nodeLine)
 				}
 				w.set(pc, lines.value+shift)
@@ -318,7 +321,8 @@ func (c *goCoder) refile(unit int, from *goTables, oldUnit, file int) int {
 		return file
 	} else if found == none {
 		names, old := from.Go.Files.Of(from.file), wordAt(from.Go.Units.Of(from.file), 4*(oldUnit+file))
-		if found = c.fileNumber(unit, lookUp(c.files, c.hashText(names, old))); found == none {
+		found = c.fileNumber(unit, lookUp(c.files, c.hashText(names, old)))
+		if found == none {
 			found = c.fileLike(unit, file, text(names, old))
 		}
 		c.remember(k, found)
@@ -333,7 +337,8 @@ func (c *goCoder) fileLike(unit, near int, path []byte) int {
 	for step := 0; step < 2*reach && c.steps >= 0; step++ {
 		file := near + (step+1)/2*(step&1*2-1)
 		other := text(c.p.Go.Files.Of(c.p.file), wordAt(c.p.Go.Units.Of(c.p.file), 4*(unit+file)))
-		if c.steps -= len(other) / 16; file >= 0 && bytes.HasSuffix(other, last) {
+		c.steps -= len(other) / 16
+		if file >= 0 && bytes.HasSuffix(other, last) {
 			return file
 		}
 	}

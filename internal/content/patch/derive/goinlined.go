@@ -10,7 +10,8 @@ func (c *goCoder) codeNode(l listing, i, kin int, w *witness) int {
 	candidates := []int{none, none, count, n.outer, c.earlier[inlineTable] + 1, 0, now + 1, c.nodes[n.outer].outer}
 	if w != nil {
 		alias := key(w.start, w.readings[inlineTable].value)
-		if candidates[0] = c.recall(key(nodeOfAlias, c.listed, alias)); candidates[0] == none {
+		candidates[0] = c.recall(key(nodeOfAlias, c.listed, alias))
+		if candidates[0] == none {
 			candidates[0] = count * bit(w.readings[inlineTable].value >= 0)
 		}
 	}
@@ -69,14 +70,16 @@ func (c *goCoder) bringUp(l listing, i int, w *witness, depth, outer int) {
 		names[0], n.mark = c.rename(w.from, w.nodeWord(old, nodeName)), int(l[i].at)+w.nodeWord(old, nodeMark)-w.pc
 	}
 	var found bool
-	if n.name, found = c.pick(&c.on.name, wordAt(want, nodeName), names, key(depth, l[i].operation()), bit(outer == len(c.nodes)-1)); !found {
+	n.name, found = c.pick(&c.on.name, wordAt(want, nodeName), names, key(depth, l[i].operation()), bit(outer == len(c.nodes)-1))
+	if !found {
 		n.name = c.codeRareName(wordAt(want, nodeName), last, key(depth, int(l[i].shape)))
 	}
 	c.noteInlined(n.name)
 	for _, key := range keys {
 		c.remember(key, n.name)
 	}
-	if starts[0] = c.recall(key(lineOfName, n.name)); n.name == names[0] {
+	starts[0] = c.recall(key(lineOfName, n.name))
+	if n.name == names[0] {
 		starts[1] = w.nodeWord(old, nodeLine)
 	}
 	if starts[0] == none {
@@ -118,7 +121,8 @@ func (c *goCoder) codeRareName(name, last, about int) int {
 	if !c.Decoding() {
 		age = slices.Index(c.inlined, int32(name))
 	}
-	if age = c.number(&c.on.name, age, 0, nil, 0, about); age >= 0 && age < len(c.inlined) {
+	age = c.number(&c.on.name, age, 0, nil, 0, about)
+	if age >= 0 && age < len(c.inlined) {
 		return int(c.inlined[age])
 	}
 	return word(c.nextName + c.number(&c.on.name, name-c.nextName, 1, nil, 1, 1))
@@ -137,7 +141,8 @@ func (c *goCoder) codeFile(f *function, n *node, want int, w *witness) int {
 	n.file = c.choice(&c.on.file, want, max(c.recall(highest), 0), candidates, mask(isRoot, n.start == 1, n.start < c.last.line, f.unit == c.last.unit), bit(n.visited))
 	c.remember(key(fileOfName, n.name), wordAt(c.p.Go.Units.Of(c.p.file), 4*(f.unit+n.file)))
 	c.remember(key(fileOfName, f.unit, bit(n.start == 1), 0), n.file)
-	if c.remember(highest, max(c.recall(highest), n.file)); isRoot {
+	c.remember(highest, max(c.recall(highest), n.file))
+	if isRoot {
 		c.lastFile = n.file
 	}
 	return n.file

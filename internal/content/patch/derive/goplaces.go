@@ -42,7 +42,8 @@ func (c *goCoder) codePlace(kind, at int, content, region []byte, places map[uin
 	// Equal funcdata are not always shared. Those that were before most likely are again.
 	if k := kind - mostTables; k >= 0 && k != inlineTree && same(content, c.old.data[k]) {
 		old := uint32(key(int(c.lastRef.program), c.old.dataAt[k]) >> 32)
-		if precedent = 1; lookUp(c.movedData, old) != none {
+		precedent = 1
+		if lookUp(c.movedData, old) != none {
 			shared, precedent = lookUp(c.movedData, old), 2
 		}
 		defer func() { c.movedData[old] = int32(at) }()
@@ -56,7 +57,8 @@ func (c *goCoder) codePlace(kind, at int, content, region []byte, places map[uin
 		at = c.codeSorted(kind, at, len(content), *next)
 	}
 	put(region, at, content)
-	if places[h] = int32(at); at >= *next {
+	places[h] = int32(at)
+	if at >= *next {
 		*next = at + len(content)
 	}
 	return at

@@ -81,7 +81,8 @@ func (c *goCoder) witnessOf(position int) *witness {
 		}
 		g := c.known[ref.program-1]
 		start := g.at + g.Go.Text + int(g.entries[ref.index])
-		if w = &c.witnesses[int(ref.index)%len(c.witnesses)]; w.from != g || w.start != start {
+		w = &c.witnesses[int(ref.index)%len(c.witnesses)]
+		if w.from != g || w.start != start {
 			*w = witness{from: g, start: start, end: g.at + g.Go.Text + int(g.entries[ref.index+1]), function: g.record(int(ref.index)), pc: -none}
 			w.data[inlineTree] = from(g.data, w.dataAt[inlineTree])
 		}
@@ -91,7 +92,8 @@ func (c *goCoder) witnessOf(position int) *witness {
 	for t := range w.readings {
 		r := &w.readings[t]
 		if pc < w.pc && (pc < r.start || w.pc == -none) {
-			if *r = w.from.reading(nil); w.tableAt[t] != 0 {
+			*r = w.from.reading(nil)
+			if w.tableAt[t] != 0 {
 				r.rest = from(w.from.tables, w.tableAt[t])
 			}
 		}
@@ -111,8 +113,10 @@ func (c *goCoder) fillRows(f *function, l listing) bool {
 		r := c.g.reading(table)
 		for i := range c.values {
 			r.seek(int(l[i].at))
-			if c.values[i][t] = int32(r.value); t == inlineTable {
-				if nodes = max(nodes, r.value+1); r.value < -1 {
+			c.values[i][t] = int32(r.value)
+			if t == inlineTable {
+				nodes = max(nodes, r.value+1)
+				if r.value < -1 {
 					return false
 				}
 			}
@@ -240,7 +244,8 @@ func (c *goCoder) codeStates(l listing, i int, w *witness) {
 // sinceCall sums up, for a call, the instructions since the last one. What is live changes with them.
 func (c *goCoder) sinceCall(l listing, i int) (sum int) {
 	for k := i - 1; l[i].flow == call && k >= max(i-12, 0); k-- {
-		if sum = key(sum, l[k].operation()); l[k].flow == call {
+		sum = key(sum, l[k].operation())
+		if l[k].flow == call {
 			break
 		}
 	}
@@ -309,10 +314,12 @@ func (c *goCoder) codePosition(f *function, l listing, i int, w *witness) {
 		if old >= 0 {
 			start = w.nodeWord(old, nodeLine)
 		}
-		if alike = n.alias == key(w.start, old); !alike {
+		alike = n.alias == key(w.start, old)
+		if !alike {
 			n.alias, n.drift = key(w.start, old), n.start-start
 		}
-		if guesses[0] = lines.value + n.drift - n.line; told == 2 {
+		guesses[0] = lines.value + n.drift - n.line
+		if told == 2 {
 			guesses[1] = lines.value - lines.before
 		}
 		alike = alike || n.start == start

@@ -99,7 +99,8 @@ func (p *program) readGoTables() *goTables {
 		g.places = append(g.places, int32(place))
 		f := g.record(len(g.entries))
 		for _, at := range f.dataAt {
-			if g.bound(at); at <= len(g.data) {
+			g.bound(at)
+			if at <= len(g.data) {
 				last = max(last, at)
 			}
 		}
@@ -124,7 +125,8 @@ func (g *goTables) record(i int) (f function) {
 		f.tableAt[t] = wordAt(r, 16+4*t+16*bit(t >= unsafeTable))
 	}
 	for k := range f.dataAt {
-		if f.dataAt[k] = -1; k < f.dataCount() {
+		f.dataAt[k] = -1
+		if k < f.dataCount() {
 			f.dataAt[k] = wordAt(r, recordSize+4*(f.tableCount()-unsafeTable+k))
 		}
 	}
@@ -215,7 +217,8 @@ func (p *program) withholdFunctions(keep func([]byte) []byte) *goTables {
 				return nil
 			}
 		}
-		if room -= g.work(&f); room < 0 {
+		room -= g.work(&f)
+		if room < 0 {
 			return nil
 		}
 	}
@@ -261,7 +264,8 @@ func (g *goTables) reading(table []byte) reading {
 func (r *reading) varint() (v int) {
 	for shift := 0; len(r.rest) > 0 && shift < 35; shift += 7 {
 		b := r.rest[0]
-		if r.rest, v = r.rest[1:], v|int(b&0x7f)<<shift; b < 0x80 {
+		r.rest, v = r.rest[1:], v|int(b&0x7f)<<shift
+		if b < 0x80 {
 			break
 		}
 	}

@@ -196,7 +196,8 @@ func (c *handlerCoder) readOlder(h *handlers, position int) (start, end int) {
 func (c *handlerCoder) codeTable(want []byte, f frame, place int) []byte {
 	t, h, start := &c.topics, &c.own, c.p.at+int(f.start)
 	h.read(want, place)
-	if c.out = h.write(c.out, place); !c.flag(&t.regular, bytes.Equal(c.out, want), 0) {
+	c.out = h.write(c.out, place)
+	if !c.flag(&t.regular, bytes.Equal(c.out, want), 0) {
 		return c.blob(&t.raw, want, nil, 4, 0)
 	}
 	oldStart, oldEnd := c.readOlder(&c.old, c.origin(start+int(f.size)/2))
@@ -216,7 +217,8 @@ func (c *handlerCoder) codeTable(want []byte, f frame, place int) []byte {
 	width := h.typeWidth
 	h.typeWidth = 0
 	zeros := h.zeros
-	if h.zeros = [2]int{}; h.typeFormat != omitted {
+	h.zeros = [2]int{}
+	if h.typeFormat != omitted {
 		size := len(h.write(c.out, place)) - len(h.parts[1]) - 2
 		h.typeWidth = c.choice(&t.width, width, 0, []int{1 + bit(size >= 1<<7) + bit(size >= 1<<14), 2}, min(size, 1<<7), 0) & 7
 	}
@@ -299,7 +301,8 @@ func (c *handlerCoder) codeSites(h *handlers, l listing) {
 		}
 		return site{start: -1}
 	}
-	if h.sites = h.sites[:0]; !c.flag(&t.listed, listable(want, l), 0) {
+	h.sites = h.sites[:0]
+	if !c.flag(&t.listed, listable(want, l), 0) {
 		for i, count := 0, c.number(&t.listed, len(want), 0, nil, 4); i < min(count, len(c.p.file)/4) && !c.Overrun(); i++ {
 			s := wanted(i)
 			for k, v := range [...]*int{&s.start, &s.end, &s.pad, &s.action} {
@@ -337,12 +340,14 @@ func (c *handlerCoder) codeSites(h *handlers, l listing) {
 			h.sites[last].end = pc
 		}
 		s, about := wanted(last+1), key(state, afterCall, min(distance, 5), bit(len(c.used) > 0 && i > c.firstPad))
-		if open = !open || c.flag(&t.begins, s.start == pc, told, key(told, trust&3, state), about, key(coming, state), key(about, int(in.shape))); !open {
+		open = !open || c.flag(&t.begins, s.start == pc, told, key(told, trust&3, state), about, key(coming, state), key(about, int(in.shape)))
+		if !open {
 			continue
 		}
 		s.start, s.end = pc, int(l[len(l)-1].at)
 		lands := c.flag(&t.lands, s.pad != 0, told|bit(old.pad != 0)<<3, key(told, bit(old.pad != 0), trust&3, state), about, key(coming, state, min(distance, 5)), key(about, int(in.shape)), key(about, int(l[i+1].flow), int(l.near(i+2).flow), int(in.flow)))
-		if s.pad *= bit(lands); lands {
+		s.pad *= bit(lands)
+		if lands {
 			s.pad = c.codePad(l, i, s.pad, old.pad, landed, key(coming, bit(afterCall == 1 && coming == int(before.whole))))
 			if s.pad != landed[0] {
 				landed = [2]int{s.pad, landed[0]}
@@ -353,7 +358,8 @@ func (c *handlerCoder) codeSites(h *handlers, l listing) {
 			known = none * bit(lands)
 		}
 		s.action = c.choice(&t.action, s.action, c.lastAction, []int{known, old.action, 0, c.lastAction}, told, int(l.near(l.index(s.pad)+1).whole))
-		if c.lastAction = max(c.lastAction*bit(last >= 0), s.action); lands {
+		c.lastAction = max(c.lastAction*bit(last >= 0), s.action)
+		if lands {
 			c.used[s.pad], c.firstPad = s.action, min(c.firstPad, l.index(s.pad))
 		}
 		h.sites = append(h.sites, s)
@@ -394,7 +400,8 @@ func (c *handlerCoder) codePad(l listing, i, pad, old int, landed [2]int, about 
 	_, likely := slices.BinarySearch(c.pads, l.index(candidates[1]))
 	_, taken := c.used[candidates[1]]
 	var found bool
-	if pad, found = c.pick(&t.pad, pad, candidates, about, mask(likely, taken, l.near(i-1).flow == call)); found {
+	pad, found = c.pick(&t.pad, pad, candidates, about, mask(likely, taken, l.near(i-1).flow == call))
+	if found {
 		return pad
 	}
 	centre, asked := len(c.pads), [2]int{}

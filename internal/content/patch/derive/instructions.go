@@ -113,7 +113,8 @@ func decodeX86(code []byte) (in instruction, size int) {
 			numbers = numbers*0x2f0b4c47 + b + 1
 		}
 		size++
-		if x.Step(byte(b)); x == (exe.X86{}) {
+		x.Step(byte(b))
+		if x == (exe.X86{}) {
 			break
 		}
 	}
@@ -174,14 +175,16 @@ func (j *job) codeSize(t *topic, start, size int, candidates []int, fit int) int
 			if in.flow == branch && in.target < jumpReach || in.flow == jump && in.target < 128 {
 				furthest = max(furthest, at+int(in.target))
 			}
-			if at += n; in.flow >= call && in.flow <= stop && !yield(at, in) {
+			at += n
+			if in.flow >= call && in.flow <= stop && !yield(at, in) {
 				return
 			}
 		}
 	}
 	reachable := false
 	for end := range ends {
-		if reachable = end == size; end >= size || j.Decoding() {
+		reachable = end == size
+		if end >= size || j.Decoding() {
 			break
 		}
 	}

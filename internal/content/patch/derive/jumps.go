@@ -68,10 +68,12 @@ const (
 
 func (c *jumpCoder) code() error {
 	truth := c.p.withheld.jumps
-	if c.text = c.p.Code.Of(c.p.file); len(c.text) == 0 || !c.flag(&c.topics.derived, truth.places != nil, 0) {
+	c.text = c.p.Code.Of(c.p.file)
+	if len(c.text) == 0 || !c.flag(&c.topics.derived, truth.places != nil, 0) {
 		return nil
 	}
-	if c.places = truth.places; c.Decoding() {
+	c.places = truth.places
+	if c.Decoding() {
 		c.places = exe.Jumps(c.text, c.p.ARM, 0)
 		truth.distances = make([]int16, len(c.places))
 	}
@@ -106,7 +108,8 @@ func (c *jumpCoder) foresee(jump exe.Jump) (distance, old int, within bool) {
 		return 0, 0, false
 	}
 	old = start + jump.Origin() + shift + distance
-	if within = old >= s.From && old < s.From+s.Len; within {
+	within = old >= s.From && old < s.From+s.Len
+	if within {
 		return distance, old, true
 	}
 	if to := c.nearby(old, start+jump.At()); to != none {
@@ -161,7 +164,8 @@ func (c *jumpCoder) listAround(i int) {
 		for ; first < len(c.places) && c.places[first].At() < start+int(in.at); first++ {
 			open += int32(bit(c.states[first] != settled))
 		}
-		if c.open = append(c.open, open); (in.flow == branch || in.flow == jump) && in.target != l[k+1].at && in.target != in.at {
+		c.open = append(c.open, open)
+		if (in.flow == branch || in.flow == jump) && in.target != l[k+1].at && in.target != in.at {
 			c.label(k, l.index(int(in.target)))
 		}
 	}
@@ -229,7 +233,8 @@ func (c *jumpCoder) codeLead(i, want int) {
 		return
 	}
 	foreseen, old, _ := c.foresee(jump)
-	if c.asked = c.asked[:0]; foreseen != 0 {
+	c.asked = c.asked[:0]
+	if foreseen != 0 {
 		s.near = origin + foreseen
 		c.asked = append(c.asked, l.index(s.near))[:bit(c.states[i] == misforeseen)]
 	} else if old != 0 {
@@ -275,7 +280,8 @@ func (c *jumpCoder) search(s *lead, alias, offset int) int {
 
 	way := noClass
 	if s.want >= 0 && !c.Decoding() {
-		if way = c.class(s.want); isShort(int(l[s.want].at - l[s.from+1].at)) {
+		way = c.class(s.want)
+		if isShort(int(l[s.want].at - l[s.from+1].at)) {
 			way = anyClass
 		}
 		way |= bit(s.want <= s.from) << 3
@@ -288,7 +294,8 @@ func (c *jumpCoder) search(s *lead, alias, offset int) int {
 		return -1
 	}
 	for i := s.from + bit(step > 0); i >= 0 && i < len(l); i += step {
-		if c.steps--; class != anyClass && (isShort(int(l[i].at-l[s.from+1].at)) || c.class(i) != class) {
+		c.steps--
+		if class != anyClass && (isShort(int(l[i].at-l[s.from+1].at)) || c.class(i) != class) {
 			continue
 		} else if rank == mostAsked || max(i-s.from, s.from-i) > jumpReach/8 {
 			return c.codeBeyond(s, i, step, class)
@@ -322,7 +329,8 @@ func (c *jumpCoder) codeBeyond(s *lead, i, step, class int) int {
 	}
 	n = expected + c.number(&c.topics.beyond, n-expected, 0, nil, key(class, bit(expected > 0)))
 	for end := i + step*jumpReach; i != end && i >= 0 && i < len(c.listing); i += step {
-		if n -= bit(class == anyClass || c.class(i) == class); n < 0 {
+		n -= bit(class == anyClass || c.class(i) == class)
+		if n < 0 {
 			return i
 		}
 	}

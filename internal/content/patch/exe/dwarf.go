@@ -127,7 +127,8 @@ func (d *dwarfScanner) readAbbreviations(at int64) (map[int64][]dwarfAttribute, 
 		for {
 			var a dwarfAttribute
 			a.name, at = d.uleb(at)
-			if a.form, at = d.uleb(at); a.name == 0 {
+			a.form, at = d.uleb(at)
+			if a.name == 0 {
 				break
 			}
 			if a.form == formImplicitConst {

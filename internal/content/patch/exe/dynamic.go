@@ -78,7 +78,8 @@ func (im *image) cancelHashes() {
 		if symbols.Type != elf.SHT_DYNSYM || !symbols.InFile() || symbols.Link >= len(im.Sections) || im.Sections[symbols.Link].Type != elf.SHT_STRTAB {
 			continue
 		}
-		if done[s.Type] = true; s.Type == elf.SHT_GNU_HASH {
+		done[s.Type] = true
+		if s.Type == elf.SHT_GNU_HASH {
 			im.cancelGNUHash(s, im.hashNames(symbols, 5381, func(h, b uint32) uint32 { return h*33 + b }))
 		} else if s.Type == elf.SHT_HASH {
 			im.rankHash(s, im.hashNames(symbols, 0, func(h, b uint32) uint32 {
@@ -95,7 +96,8 @@ func (im *image) hashNames(symbols *elf64.Section, first uint32, step func(hash,
 	for i := range hashes {
 		hashes[i] = first
 		for at := names.Offset + im.i32(symbols.Offset+24*int64(i)); at >= names.Offset && at < names.Offset+names.Size && budget > 0; at++ {
-			if budget--; im.data[at] == 0 {
+			budget--
+			if im.data[at] == 0 {
 				break
 			}
 			hashes[i] = step(hashes[i], uint32(im.data[at]))

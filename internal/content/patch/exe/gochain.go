@@ -86,7 +86,8 @@ func (c *goChain) function(record int64, visit func(kind, start int64)) {
 	if tables > inlineIndex {
 		inlined = c.linkTable(record + c.funcSize + 4*inlineIndex)
 	}
-	if c.entry = (entry + size + 31) &^ 31; c.Machine == elf.EM_AARCH64 {
+	c.entry = (entry + size + 31) &^ 31
+	if c.Machine == elf.EM_AARCH64 {
 		c.entry = (entry + 4*size + 15) &^ 15
 	}
 	for kind := range min(c.u8(record+c.funcSize-1), int64(len(goAlignments))) {

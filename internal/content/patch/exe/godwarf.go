@@ -54,7 +54,8 @@ const goStackTable, goFileTable, goLineTable = 16, 20, 24
 // table reads one of the tables of the function that starts at an address. It is empty if there is none.
 func (d *goDebug) table(spans []span, addr, place int64) []span {
 	i := sort.Search(len(d.records), func(i int) bool { return d.textAddr+d.i32(d.records[i]) >= addr })
-	if spans = spans[:0]; i == len(d.records) || d.textAddr+d.i32(d.records[i]) != addr || d.i32(d.records[i]+place) <= 0 {
+	spans = spans[:0]
+	if i == len(d.records) || d.textAddr+d.i32(d.records[i]) != addr || d.i32(d.records[i]+place) <= 0 {
 		return spans
 	}
 	quantum := int64(1)
@@ -156,12 +157,14 @@ func (d *goDebug) convertLines(section *elf64.Section, undo bool) {
 				size = copy(program, d.spell(program))
 				copy(start, lineStart)
 			} else if string(start) == lineStart {
-				if notes, size = d.note(notes[:0], program); !undo && size > len(notes) && bytes.Equal(d.spell(notes), program[:size]) {
+				notes, size = d.note(notes[:0], program)
+				if !undo && size > len(notes) && bytes.Equal(d.spell(notes), program[:size]) {
 					clear(program[copy(program, notes):size])
 					copy(start, notedStart)
 				}
 			}
-			if at += lineStartSize + int64(size); size == 0 {
+			at += lineStartSize + int64(size)
+			if size == 0 {
 				break
 			}
 		}
@@ -223,7 +226,8 @@ func (d *goDebug) note(notes, program []byte) (_ []byte, size int) {
 			if op < firstSpecial {
 				return notes, 0
 			}
-			if pc += (op - firstSpecial) / lineRange; !inside || pc != r.next() {
+			pc += (op - firstSpecial) / lineRange
+			if !inside || pc != r.next() {
 				flags |= (pc - r.pc + 1) << 2
 			}
 			notes, flags, inside = binary.AppendUvarint(notes, uint64(flags)), 0, r.move(pc)

@@ -156,7 +156,8 @@ func (s *scanner) scanGo(m *goModule) {
 func (s *scanner) scanGoFunctions(m *goModule) {
 	funcData := map[int64]int64{} // which kind of funcdata starts at each offset
 	for i, function := range m.records() {
-		if s.pass(function); m.entrySize == 8 {
+		s.pass(function)
+		if m.entrySize == 8 {
 			s.index(m.funcIndex+16*int64(i)+8, m.funcs)
 		} else {
 			s.index(function, m.text)
@@ -180,7 +181,8 @@ func (s *scanner) scanGoTypes(m *goModule) {
 		}
 	}
 	for at := m.types; at >= 0 && at+goTypeSize <= m.typesEnd; at += 8 {
-		if s.pass(at); m.looksLikeType(at) {
+		s.pass(at)
+		if m.looksLikeType(at) {
 			s.scanGoType(m, at)
 		}
 	}

@@ -138,7 +138,8 @@ func (im *image) uleb(at int64) (value, next int64) {
 	for shift := 0; shift < 70; shift += 7 {
 		b := im.u8(at)
 		value |= b & 0x7f << shift
-		if at++; b < 0x80 {
+		at++
+		if b < 0x80 {
 			break
 		}
 	}
@@ -188,7 +189,8 @@ func (r Reader) Restore(data []byte) {
 			module.cancelIndexes()
 		}
 		im.cancelFrameIndex()
-		if im.rebase(-1); im.version >= version.Second {
+		im.rebase(-1)
+		if im.version >= version.Second {
 			im.relateCallSites(true)
 			im.cancelHashes()
 			im.foldAddends(true)

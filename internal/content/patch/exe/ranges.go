@@ -55,7 +55,8 @@ func (im *image) relateCallSites(undo bool) {
 			continue
 		}
 		im.pass(start)
-		if at = start + 2; im.u8(start+1) != omitted {
+		at = start + 2
+		if im.u8(start+1) != omitted {
 			_, at = im.uleb(at)
 		}
 		if im.u8(at) != inLEB128 {
@@ -88,7 +89,8 @@ func (im *image) eachListEntry(section *elf64.Section, withExpressions bool, vis
 		} else if at = visit(kind, at+1); kind <= baseIndex {
 			continue
 		}
-		if _, at = im.uleb(at); withExpressions {
+		_, at = im.uleb(at)
+		if withExpressions {
 			n, next := im.uleb(at)
 			at = next + n&0xffff
 		}

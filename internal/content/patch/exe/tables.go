@@ -91,7 +91,8 @@ func (im *image) chainRelocations(undo bool) {
 			im.pass(at)
 			v := int32(im.i32(at))
 			swapped := nearCase.swap(v, previous)
-			if im.put32(at, swapped); undo {
+			im.put32(at, swapped)
+			if undo {
 				v = swapped
 			}
 			previous = v
@@ -103,7 +104,8 @@ func (im *image) chainRelocations(undo bool) {
 // table of call frames, passing over the common entries.
 func (im *image) eachFrame(section *elf64.Section, commonID int64, visit func(at, addr int64)) {
 	for at := section.Offset; at+16 <= section.Offset+section.Size && im.i32(at) > 0; at += 4 + im.i32(at) {
-		if im.pass(at); im.i32(at+4) != commonID {
+		im.pass(at)
+		if im.i32(at+4) != commonID {
 			visit(at, section.Addr+at-section.Offset)
 		}
 	}
@@ -122,7 +124,8 @@ type frameChain struct {
 // function converts the distance from an entry's field to its function, and returns both forms.
 func (c *frameChain) function(v int32, chained bool, field int64, length int32) (plain, linked int32) {
 	expected := func(i int) int32 { return (c.ends[i]+15)&^15 - int32(field) }
-	if plain, linked = v, v; chained {
+	plain, linked = v, v
+	if chained {
 		plain = nearFunction[0].swap(nearFunction[1].swap(v, expected(1)), expected(0))
 	} else {
 		linked = nearFunction[1].swap(nearFunction[0].swap(v, expected(0)), expected(1))
@@ -152,12 +155,14 @@ func (im *image) chainFrames(undo bool) {
 		if undo {
 			linked = plain
 		}
-		if im.put32(at+frameFunction, linked); !im.hasHandlers(section, at) {
+		im.put32(at+frameFunction, linked)
+		if !im.hasHandlers(section, at) {
 			return
 		}
 		field, v := int32(addr+frameHandlers), int32(im.i32(at+frameHandlers))
 		swapped := nearHandlers.swap(v, chain.handlers-field)
-		if im.put32(at+frameHandlers, swapped); undo {
+		im.put32(at+frameHandlers, swapped)
+		if undo {
 			v = swapped
 		}
 		if v != 0 {

@@ -70,7 +70,8 @@ func (x *X86) Step(b byte) {
 		if x.Map == 0 {
 			x.Map = max(b&3, 1)
 		}
-		if x.Left--; x.Left == 0 {
+		x.Left--
+		if x.Left == 0 {
 			x.Next = Escaped
 		}
 	case ModRM:
@@ -93,7 +94,8 @@ func (x *X86) Step(b byte) {
 			x.displace()
 		}
 	default:
-		if x.Left--; x.Left == 0 {
+		x.Left--
+		if x.Left == 0 {
 			x.finish()
 		}
 	}
@@ -180,7 +182,8 @@ var x86Shapes = sync.OnceValue(func() *shapeTable {
 		}
 		x, length, latest := X86{Next: Part(i >> 16), Map: uint8(i >> 16)}, uint8(0), Opcode
 		for rest := i & 0xffff; length == 0 || x != (X86{}); rest, length = rest>>8, length+1 {
-			if latest = max(latest, x.Next); x.Next == SIB && x.Operand < 0x40 {
+			latest = max(latest, x.Next)
+			if x.Next == SIB && x.Operand < 0x40 {
 				latest = 15 // That byte says whether a displacement follows.
 			}
 			x.Step(byte(rest))
@@ -197,7 +200,8 @@ func (t *shapeTable) skip(code []byte, at int, from Part) int {
 		if w&0xf0 == 0x40 {
 			before = 1
 		}
-		if w >>= 8 * uint(before); w&0xff == 0x0f {
+		w >>= 8 * uint(before)
+		if w&0xff == 0x0f {
 			escaped = 1
 		}
 		shape := t[w>>(8*escaped)&0xffff|escaped<<16]

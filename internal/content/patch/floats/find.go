@@ -100,13 +100,15 @@ const indexEvery = 1020
 func (f *finder) plan(target []byte, at int, last block) block {
 	b := recognise(target, at, last)
 	start, end := b.span(at, len(target))
-	if b.shift = last.shift; b.format == plainBytes && last.format != plainBytes {
+	b.shift = last.shift
+	if b.format == plainBytes && last.format != plainBytes {
 		// Zeros and constants among weights, which are cheap as either.
 		if from, to := (block{format: last.format}).span(at, len(target)); to > from && f.resembles(target, from, to, last.shift, last.format) {
 			b.format, start, end = last.format, from, to
 		}
 	}
-	if b.based = f.resembles(target, start, end, b.shift, b.format); !b.based && b.format != plainBytes {
+	b.based = f.resembles(target, start, end, b.shift, b.format)
+	if !b.based && b.format != plainBytes {
 		if shift, found := f.search(target, start, end, b.format); found {
 			b.based, b.shift = true, shift
 		}
@@ -114,7 +116,8 @@ func (f *finder) plan(target []byte, at int, last block) block {
 	if b.format != plainBytes {
 		var set uint32
 		for i := start; i < end && set&1 == 0; i += widths[b.format] {
-			if set |= b.format.load(target[i:]); b.based {
+			set |= b.format.load(target[i:])
+			if b.based {
 				set |= b.format.load(f.source[i+b.shift:])
 			}
 		}
@@ -158,7 +161,8 @@ func (f *finder) search(target []byte, start, end int, format format) (shift int
 	for at := start + width - 1; at < end; at += width {
 		signs = signs<<1 | uint32(target[at]>>7)
 		if place, ok := f.places[width][signs]; ok {
-			if shift = place - (at - 31*width); shift == int(int32(shift)) && f.resembles(target, start, end, shift, format) {
+			shift = place - (at - 31*width)
+			if shift == int(int32(shift)) && f.resembles(target, start, end, shift, format) {
 				return shift, true
 			}
 		}

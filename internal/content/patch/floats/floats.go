@@ -91,7 +91,8 @@ func Decode(source, target, code []byte) error {
 	defer arena.Free()
 	in := cursor.Over(code)
 	c := &coder{Coder: mix.NewDecoder(&arena, mix.MinTableBits, in.Take(in.Count(in.Len()))), source: source, target: target}
-	if c.raw = (rawBits{data: in.Rest(), reading: true}); in.Failed() {
+	c.raw = (rawBits{data: in.Rest(), reading: true})
+	if in.Failed() {
 		return ErrMalformed
 	}
 	return c.run(func(int, block) block { return block{} })
@@ -122,7 +123,8 @@ func (c *coder) run(plan func(at int, last block) block) error {
 			c.plain(at, start, block{})
 			c.numbers(start, end, b)
 		}
-		if at = end; c.Overrun() || c.raw.overrun {
+		at = end
+		if c.Overrun() || c.raw.overrun {
 			return ErrMalformed
 		}
 	}
@@ -141,7 +143,8 @@ func (c *coder) header(b, last block) block {
 		return last
 	}
 	b.format, b.lead, b.zeros = format(c.raw.code(uint32(b.format), 2)), int(c.raw.code(uint32(b.lead), 2)), int(c.raw.code(uint32(b.zeros), 5))
-	if b.based = c.flag(&c.repeats[1], b.based); !b.based || c.flag(&c.repeats[1], b.shift == last.shift) {
+	b.based = c.flag(&c.repeats[1], b.based)
+	if !b.based || c.flag(&c.repeats[1], b.shift == last.shift) {
 		b.shift = last.shift
 	} else {
 		b.shift = int(int32(c.raw.code(uint32(b.shift), 32)))
@@ -210,7 +213,8 @@ func (r *rawBits) code(value uint32, bits int) uint32 {
 		return value & uint32(mask)
 	}
 	for ; r.count < bits; r.count += 8 {
-		if r.overrun = r.overrun || len(r.data) == 0; !r.overrun {
+		r.overrun = r.overrun || len(r.data) == 0
+		if !r.overrun {
 			r.pending, r.data = r.pending|uint64(r.data[0])<<r.count, r.data[1:]
 		}
 	}

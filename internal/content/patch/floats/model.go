@@ -119,7 +119,8 @@ func (m *model) alone(value uint32) uint32 {
 		trend = trends
 	}
 	magnitude := m.magnitude(value&(signBit-1), expected, &m.exponents[trend][phase], &m.tops[phase])
-	if m.wasZero = magnitude == 0; !m.wasZero {
+	m.wasZero = magnitude == 0
+	if !m.wasZero {
 		m.size.observe(m.logarithm(magnitude))
 	}
 	return sign*signBit | magnitude
@@ -166,7 +167,8 @@ func (m *model) against(value, earlier uint32) uint32 {
 	}
 	expected -= gap
 	context := min(max(expected+4, 0), 11)*4 + phase/2
-	if m.wasSame = !m.flag(&m.changed[count(m.wasSame)][context], distance != 0); m.wasSame {
+	m.wasSame = !m.flag(&m.changed[count(m.wasSame)][context], distance != 0)
+	if m.wasSame {
 		if expected >= -1 {
 			m.change.observe(int32(gap-2) * step)
 		} else if expected >= -2 {
@@ -193,7 +195,8 @@ func (m *model) against(value, earlier uint32) uint32 {
 	if !ok {
 		length = int(m.raw.code(uint32(bits.Len32(size)-1), 5)) + 1
 	}
-	if length = min(max(length, 1), 32); length > 1 {
+	length = min(max(length, 1), 32)
+	if length > 1 {
 		modelled := min(3, length-1)
 		rest := length - 1 - modelled
 		size = (1<<modelled|m.tree(m.seconds[edge][context/2][rank][:], size>>rest, modelled))<<rest | m.raw.code(size, rest)

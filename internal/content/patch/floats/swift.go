@@ -142,7 +142,8 @@ type swiftEncoder struct {
 func (e *swiftEncoder) group(b block, at, n int) {
 	var valueRoom, earlierRoom [group]uint32
 	s, values, earlier := shapeOf(b), valueRoom[:n], earlierRoom[:n]
-	if b.format.loadAll(values, e.target[at:]); b.based {
+	b.format.loadAll(values, e.target[at:])
+	if b.based {
 		b.format.loadAll(earlier, e.source[at+b.shift:])
 	}
 	var sum float32
@@ -178,7 +179,8 @@ func (e *swiftEncoder) group(b block, at, n int) {
 		} else {
 			symbol, rest, width = change(s.ordinal(value) - s.ordinal(earlier[i]))
 		}
-		if e.streams[class] = append(e.streams[class], symbol); width > 0 {
+		e.streams[class] = append(e.streams[class], symbol)
+		if width > 0 {
 			e.bits = e.bits.write(raw, rest, width)
 		}
 	}
@@ -263,7 +265,8 @@ type swiftDecoder struct {
 
 func (d *swiftDecoder) symbol(stream int) int {
 	at := d.read[stream]
-	if d.read[stream]++; at >= len(d.streams[stream]) {
+	d.read[stream]++
+	if at >= len(d.streams[stream]) {
 		d.failed = true
 		return 0
 	}
@@ -384,7 +387,8 @@ type bitReader struct {
 
 func (r *bitReader) read(bits int) uint32 {
 	at := r.at
-	if r.at += bits; at>>3+8 > len(r.data) {
+	r.at += bits
+	if at>>3+8 > len(r.data) {
 		return 0
 	}
 	return uint32(binary.LittleEndian.Uint64(r.data[at>>3:]) >> (at & 7) & (1<<(bits&63) - 1))

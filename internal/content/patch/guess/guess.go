@@ -96,7 +96,8 @@ func (f *file) cost() patch.Cost {
 	}
 	switch {
 	case f.format == container.None || f.format == container.Tar:
-		if packed = f.packed; packed > plain {
+		packed = f.packed
+		if packed > plain {
 			cost.Why = "compressed in an unknown way, or encrypted: it goes as plain bytes"
 		}
 	case !f.paired:

@@ -174,7 +174,8 @@ func (p *place) edits() int {
 			if runs[a].score < switched.score {
 				runs[a] = switched
 			}
-			if runs[a].score += int(alignment[w]); runs[a].score > best.score {
+			runs[a].score += int(alignment[w])
+			if runs[a].score > best.score {
 				best = runs[a]
 			}
 		}

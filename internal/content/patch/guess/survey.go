@@ -101,7 +101,8 @@ func (s *survey) sample() error {
 			for ; next < float64(chunk.Size); next += s.stride {
 				offsets = append(offsets, int(max(0, next-s.stride/2)))
 			}
-			if next -= float64(chunk.Size); len(offsets) == 0 {
+			next -= float64(chunk.Size)
+			if len(offsets) == 0 {
 				continue
 			}
 			if f == nil {
@@ -166,7 +167,8 @@ func (s *survey) take(places []place, chunk release.Chunk, offsets []int) error 
 	for i, from := range offsets {
 		p, from := &places[i], max(0, min(from, len(data)-min(mostSpan, int(s.stride))))
 		probe := data[max(0, min(from, len(data)-probeSize)):]
-		if p.span, p.ratio, probe = min(len(data)-from, int(s.stride), mostSpan), 1, probe[:min(len(probe), probeSize)]; !delta.LooksRandom(probe) {
+		p.span, p.ratio, probe = min(len(data)-from, int(s.stride), mostSpan), 1, probe[:min(len(probe), probeSize)]
+		if !delta.LooksRandom(probe) {
 			p.ratio = min(1, float64(len(compressor().EncodeAll(probe, nil)))/float64(len(probe)))
 		}
 		for w := range p.windows {

@@ -170,7 +170,8 @@ func (j *job) run(ctx context.Context, o Options) (err error) {
 		j.finder = newFinder(&arena, reach, j.size)
 	}
 	if j.base != nil {
-		if j.moves = newMoves(int(j.base.Text.Size())); j.in == nil {
+		j.moves = newMoves(int(j.base.Text.Size()))
+		if j.in == nil {
 			if j.landmarks, err = findLandmarks(j.base.Text); err != nil {
 				return err
 			}
@@ -198,7 +199,8 @@ func (j *job) codeSpans(m *mix.Linear) error {
 		kind := int(s.Dialect) | fresh*bit(s.Floor != last.Floor) | reset*bit(s.Reset) | widened*bit(s.Window != last.Window) |
 			whole*bit(size == usual) | final*bit(s.End == j.size)
 		kind = m.Number(kindLayout, kind, 1, 1+int(last.Dialect)+4*bit(lastSize == usual))
-		if s.Dialect, s.Reset, s.Floor = Dialect(kind&3), kind&reset != 0, last.Floor; kind&fresh != 0 {
+		s.Dialect, s.Reset, s.Floor = Dialect(kind&3), kind&reset != 0, last.Floor
+		if kind&fresh != 0 {
 			s.Floor = last.End
 		}
 		if kind&widened != 0 {
@@ -263,7 +265,8 @@ func (j *job) round(layout *mix.Linear, reach int) error {
 
 	models := make([]*mix.Linear, len(active))
 	for i, l := range active {
-		if models[i], l.matches = l.model, l.matches[:0]; j.in == nil {
+		models[i], l.matches = l.model, l.matches[:0]
+		if j.in == nil {
 			l.state, l.matches = j.state, j.reader.appendBefore(l.matches, l.to)
 			j.state.replay(j.spans, l.matches, l.to)
 		}

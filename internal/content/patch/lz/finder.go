@@ -73,7 +73,8 @@ func (c *chain) fill(w *window, from, to int) {
 		hash := le.Uint64(w.text[at-w.base:]) << (drop & 63) >> (drop & 63) * prime
 		head := &c.heads[hash>>(shift&63)]
 		distance := uint32(at+1) - *head
-		if *head = uint32(at + 1); distance > uint32(c.reach) {
+		*head = uint32(at + 1)
+		if distance > uint32(c.reach) {
 			distance = 0
 		}
 		if at-c.lap == c.size {
@@ -86,7 +87,8 @@ func (c *chain) fill(w *window, from, to int) {
 
 // link returns how far before a position the one that it is linked to lies, or 0.
 func (c *chain) link(at int) int {
-	if at -= c.lap; at < 0 {
+	at -= c.lap
+	if at < 0 {
 		at += c.size
 	}
 	return int(le.Uint32(c.links[3*at:]) & 0xffffff)
@@ -128,7 +130,8 @@ func (f *finder) nearest(out []found, w *window, at, reach, least, limit, depth 
 		steps := depth
 		for ; length < want && steps > 0; steps-- {
 			link := c.link(gram - distance)
-			if distance += link; link == 0 || distance > most {
+			distance += link
+			if link == 0 || distance > most {
 				break
 			}
 			if distance > beyond && w.text[here-distance+want-1] == w.text[here+want-1] {
@@ -156,7 +159,8 @@ func (f *finder) occurrences(out []int, w *window, at, reach, length int) []int 
 	gram := f.rarest(c, at, length)
 	for steps, distance := 4*cap(out), 0; steps > 0 && len(out) < cap(out); steps-- {
 		link := c.link(gram - distance)
-		if distance += link; link == 0 || distance > min(reach, c.reach) {
+		distance += link
+		if link == 0 || distance > min(reach, c.reach) {
 			break
 		}
 		if common(w.text[here-distance:], w.text[here:], length) == length {

@@ -83,7 +83,8 @@ func (g *guide) index() int {
 	clear(g.heads)
 	for seed := (len(g.text) - seedSize) / seedStride; seed > 0; seed-- {
 		head := &g.heads[seedHash(g.text[seed*seedStride:], 64-width)]
-		if g.links[seed] = *head; int(*head) == seed+1 {
+		g.links[seed] = *head
+		if int(*head) == seed+1 {
 			g.links[seed] = g.links[seed+1] // one seed does for a run of equal bytes
 		}
 		*head = int32(seed)
@@ -135,7 +136,8 @@ func (g *guide) align(text []byte) {
 			if score < max(held+margin, probe/2) {
 				continue
 			}
-			if score += g.agreement(text, at+probe, at+longProbe, shift) / 4; score > bestScore {
+			score += g.agreement(text, at+probe, at+longProbe, shift) / 4
+			if score > bestScore {
 				best, bestScore = shift, score
 			}
 		}
@@ -150,7 +152,8 @@ func (g *guide) align(text []byte) {
 func (g *guide) handover(text []byte, before stretch, at, shift int) int {
 	const patience = 24
 	for i, gain, most := at-1, 0, 0; i >= max(before.at, -shift) && gain > most-patience; i-- {
-		if gain += 2*bit(text[i] == g.text[i+shift]) - g.agreement(text, i, i+1, before.shift) - 1; gain > most {
+		gain += 2*bit(text[i] == g.text[i+shift]) - g.agreement(text, i, i+1, before.shift) - 1
+		if gain > most {
 			at, most = i, gain
 		}
 	}

@@ -68,7 +68,8 @@ func (l *landmarks) resembling(text []byte, near int) []int {
 		page, holders := -1, 0
 		for _, entry := range l.sorted[max(i-2, 0):min(i+2, len(l.sorted))] {
 			if other := int(uint32(entry)); entry>>32 == hash>>32 {
-				if holders++; page < 0 || abs(other-near) < abs(page-near) {
+				holders++
+				if page < 0 || abs(other-near) < abs(page-near) {
 					page = other
 				}
 			}

@@ -39,7 +39,8 @@ type state struct {
 
 // enter goes into a span at its start.
 func (s *state) enter(span Span) {
-	if s.afterLiteral = false; span.Reset {
+	s.afterLiteral = false
+	if span.Reset {
 		s.repeats = FirstRepeats(span.Dialect)
 	}
 }
@@ -114,11 +115,13 @@ func (l *lane) codeSegment() error {
 			l.least, l.most = 3, maxMatch
 		}
 		if i == 0 && l.at == 0 || i > 0 && l.at == l.spans[i-1].End {
-			if l.enter(l.span); l.span.Reset {
+			l.enter(l.span)
+			if l.span.Reset {
 				l.prices, l.recent = prices{}, 0
 			}
 		}
-		if l.prices.zstd = l.span.Dialect == Zstd; l.span.Dialect == Stored {
+		l.prices.zstd = l.span.Dialect == Zstd
+		if l.span.Dialect == Stored {
 			l.at = l.span.End
 		}
 		for end := min(l.span.End, l.to); l.at < end && l.err == nil; {
@@ -253,7 +256,8 @@ func (l *lane) extent(at, distance, limit int) int {
 		}
 		most := min(limit-n, c.at+lineSize-source)
 		same := common(c.text[source-c.at:], w.text[at+n-w.base:], most)
-		if n += same; same < most {
+		n += same
+		if same < most {
 			break
 		}
 	}

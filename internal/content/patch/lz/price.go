@@ -16,7 +16,8 @@ var bitPrices = func() (t [128]int) {
 		whole := bits.Len64(v) - 1
 		v <<= 30 - whole
 		for range 4 {
-			if v, log = v*v>>30, log<<1; v >= 2<<30 {
+			v, log = v*v>>30, log<<1
+			if v >= 2<<30 {
 				v, log = v>>1, log+1
 			}
 		}
@@ -56,7 +57,8 @@ type situation struct {
 func (s *situation) afterLiteral() bool { return s.recent < 7 }
 
 func (s *situation) move(d Dialect, t token, repeat int) {
-	if s.at += max(t.length, 1); t.length == 0 {
+	s.at += max(t.length, 1)
+	if t.length == 0 {
 		s.recent = int([...]uint8{0, 0, 0, 0, 1, 2, 3, 4, 5, 6, 4, 5}[s.recent])
 		return
 	}
@@ -138,7 +140,8 @@ func (p *prices) match(s *situation, t token, repeat int) int {
 	if extra > 0 {
 		slot = 2*extra + 2 + d>>extra&1
 	}
-	if price += p.tree(p.slots[min(t.length-2, 3)&3][:], slot&63, 6); extra < 6 {
+	price += p.tree(p.slots[min(t.length-2, 3)&3][:], slot&63, 6)
+	if extra < 6 {
 		return price + extra*priceUnit
 	}
 	return price + (extra-4)*priceUnit + p.tree(p.align[:], int(bits.Reverse8(uint8(d))>>4), 4)

@@ -37,7 +37,8 @@ func (l *lane) recall() (r recalled) {
 	for g.stretches[l.stretch+1].at <= l.at-l.from {
 		l.stretch++
 	}
-	if r.at = l.at - l.from + g.stretches[l.stretch].shift; r.at < 0 || r.at >= len(g.text) {
+	r.at = l.at - l.from + g.stretches[l.stretch].shift
+	if r.at < 0 || r.at >= len(g.text) {
 		return recalled{}
 	}
 	r.same = common(g.text[r.at:], l.window.text[l.at-l.window.base:], min(32, len(g.text)-r.at, l.size-l.at))
@@ -49,12 +50,14 @@ func (l *lane) recall() (r recalled) {
 	was, room := int(old.end)-r.at, l.room(l.at)
 	source, offered := g.origin(r.at)-int(old.distance), l.repeats.Offered(l.span.Dialect, l.afterLiteral)
 	guesses := [...]uint32{uint32(l.at-source) - l.moves.of(source), old.distance, uint32(l.at-source) - l.moves.of(source+1<<moveShift), 0}
-	if r.repeat = int(old.repeat); r.repeat > 0 {
+	r.repeat = int(old.repeat)
+	if r.repeat > 0 {
 		guesses[0], guesses[3] = offered[r.repeat-1], guesses[0]
 	}
 	for _, distance := range guesses {
 		if n := l.extent(l.at, int(distance), min(room, was+lookahead)); n > r.length {
-			if r.token = (token{n, int(distance)}); n >= was {
+			r.token = (token{n, int(distance)})
+			if n >= was {
 				break
 			}
 		}

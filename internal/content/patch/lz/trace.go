@@ -43,7 +43,8 @@ func Join(traces []*Trace) (*Trace, error) {
 		texts, matches = append(texts, t.Text), append(matches, t.matches)
 		at, offset = at+int(t.Text.Size()), offset+int(t.matches.Size())
 	}
-	if all.Text, all.matches = scratch.Join(texts...), scratch.Join(matches...); len(all.Spans) > maxSpans {
+	all.Text, all.matches = scratch.Join(texts...), scratch.Join(matches...)
+	if len(all.Spans) > maxSpans {
 		return nil, errSpans
 	}
 	return all, nil
@@ -245,7 +246,8 @@ func (r *Recorder) Write(p []byte) (int, error) {
 func (r *Recorder) keep() {
 	if r.err == nil {
 		var blob scratch.Blob
-		if blob, r.err = r.store.Keep(r.text[r.keptEnd-r.base:]); r.err == nil {
+		blob, r.err = r.store.Keep(r.text[r.keptEnd-r.base:])
+		if r.err == nil {
 			r.kept, r.keptEnd = append(r.kept, blob), r.Size()
 			r.keptAll = scratch.Join(r.kept...)
 		}
@@ -254,7 +256,8 @@ func (r *Recorder) keep() {
 
 // Trace ends the Recorder.
 func (r *Recorder) Trace() (*Trace, error) {
-	if r.keep(); r.err != nil {
+	r.keep()
+	if r.err != nil {
 		return nil, r.err
 	}
 	return r.matches.finish(r.keptAll, r.spans)
@@ -311,7 +314,8 @@ func (p *Player) Stored(n int) ([]byte, error) {
 	if n > min(p.end-p.at, MaxSpan) || p.reader.next.At < p.at+n {
 		return nil, errors.Join(ErrRecipe, p.reader.err)
 	}
-	if p.at += n; p.at > w.base+len(w.text) {
+	p.at += n
+	if p.at > w.base+len(w.text) {
 		if err := w.cover(max(p.at-n-nearby, w.base), min(max(p.at, p.at-n+nearby), p.end)); err != nil {
 			return nil, err
 		}

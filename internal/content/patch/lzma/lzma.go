@@ -34,7 +34,8 @@ func Unpack(out *lz.Recorder, r *bufio.Reader, window uint32) (description []byt
 	var m model
 	var data []byte
 	read := func(n int) []byte {
-		if data = slices.Grow(data[:0], n)[:n]; err == nil {
+		data = slices.Grow(data[:0], n)[:n]
+		if err == nil {
 			_, err = io.ReadFull(r, data)
 		}
 		return data
@@ -61,11 +62,13 @@ func Unpack(out *lz.Recorder, r *bufio.Reader, window uint32) (description []byt
 			return nil, errDamaged
 		}
 		textSize, codeSize := int(control&0x1f)<<16+size(), size()
-		if description = append(description, control&codedFresh); control >= setsProps {
+		description = append(description, control&codedFresh)
+		if control >= setsProps {
 			description = append(description, read(1)[0])
 		}
 		ready := m.prepare(control, description[len(description)-1])
-		if read(codeSize); err != nil {
+		read(codeSize)
+		if err != nil {
 			return nil, err
 		} else if !ready || !m.decode(out, data, textSize) {
 			return nil, errDamaged
@@ -103,7 +106,8 @@ func Pack(w io.Writer, p *lz.Player, description []byte) error {
 			} else if !m.prepare(control, chunk[header-1]) {
 				return lz.ErrRecipe
 			}
-			if chunk = m.encode(chunk, p, origin, at, text, matches); len(chunk)-header > maxChunk {
+			chunk = m.encode(chunk, p, origin, at, text, matches)
+			if len(chunk)-header > maxChunk {
 				return lz.ErrRecipe
 			}
 			chunk[0] |= byte((len(text) - 1) >> 16)

@@ -43,8 +43,10 @@ func (r *ranger) finish() []byte {
 
 // shift moves on by a byte.
 func (r *ranger) shift() {
-	if r.width <<= 8; r.decoding {
-		if r.code <<= 8; r.next < len(r.data) {
+	r.width <<= 8
+	if r.decoding {
+		r.code <<= 8
+		if r.next < len(r.data) {
 			r.code |= uint32(r.data[r.next])
 		}
 		r.next++
@@ -195,7 +197,8 @@ func (m *model) match(position int, t lz.Match) lz.Match {
 		t.Length = m.length(&m.fresh, phase, t.Length)
 		t.Repeat, t.Distance, next = 0, m.distance(t.Length, t.Distance-1)+1, [2]uint8{7, 10}
 	case !m.flag(&m.notFirst[s], t.Repeat > 1):
-		if t.Repeat = 1; !m.flag(&m.isLong[s][phase], t.Length > 1) {
+		t.Repeat = 1
+		if !m.flag(&m.isLong[s][phase], t.Length > 1) {
 			t.Length, next[0] = 1, 9
 		}
 	case !m.flag(&m.notSecond[s], t.Repeat > 2):
@@ -206,7 +209,8 @@ func (m *model) match(position int, t lz.Match) lz.Match {
 		t.Repeat = 4
 	}
 	if t.Repeat > 0 {
-		if t.Distance = m.repeats[t.Repeat-1]; next[0] == 8 {
+		t.Distance = m.repeats[t.Repeat-1]
+		if next[0] == 8 {
 			t.Length = m.length(&m.repeated, phase, t.Length)
 		}
 	}
@@ -233,7 +237,8 @@ func (m *model) distance(length int32, d uint32) uint32 {
 	if width := bits.Len32(d); width > 2 {
 		slot = uint32(2*width-2) | d>>(width-2)&1
 	}
-	if slot = m.tree(m.slots[min(length-minLength, 3)][:], slot, 6); slot < 4 {
+	slot = m.tree(m.slots[min(length-minLength, 3)][:], slot, 6)
+	if slot < 4 {
 		return slot
 	}
 	rest := int(slot>>1 - 1)

@@ -104,7 +104,8 @@ func (f *follower) parse() []Segment {
 		if f.open {
 			if n := f.run(at, f.offset); n >= steady {
 				f.gain(at, n)
-				if at, misses = at+n, 0; f.end-f.start >= 4*horizon {
+				at, misses = at+n, 0
+				if f.end-f.start >= 4*horizon {
 					settled = f.offset
 				}
 				continue
@@ -139,7 +140,8 @@ func (f *follower) fits(at, offset int) bool {
 }
 
 func (f *follower) gain(at, n int) {
-	if f.deficit -= n; f.deficit <= 0 {
+	f.deficit -= n
+	if f.deficit <= 0 {
 		f.end, f.deficit = at+n, 0
 	}
 }
@@ -201,7 +203,8 @@ func (f *follower) switchTo(at, offset int) {
 		if f.open && back < f.end {
 			theirs = f.worth(back, f.offset)
 		}
-		if lead, flat = lead+f.worth(back, offset)-theirs, flat+1; lead > best {
+		lead, flat = lead+f.worth(back, offset)-theirs, flat+1
+		if lead > best {
 			start, best, flat = back, lead, 0
 		}
 	}

@@ -73,7 +73,8 @@ type Finder struct {
 
 // NewFinder readies data for searching, in memory from arena.
 func NewFinder(arena *offheap.Arena, data []byte, targetAt int, o Options) *Finder {
-	if o.Sizes = cmp.Or(o.Sizes, DefaultSizes); len(data) <= o.Window {
+	o.Sizes = cmp.Or(o.Sizes, DefaultSizes)
+	if len(data) <= o.Window {
 		return indexed(arena, data, targetAt, o)
 	}
 	f := &Finder{Options: o, data: data, targetAt: targetAt, disk: arena.Disk}
@@ -120,7 +121,8 @@ func (f *Finder) Find(ranges []Range) (segments []Segment) {
 		var last Segment
 		for ; next < ends[i]; next++ {
 			part := jobs[next].segments
-			if jobs[next] = nil; last.Len > 0 {
+			jobs[next] = nil
+			if last.Len > 0 {
 				part = f.join(&last, part)
 			}
 			for _, s := range part {

@@ -126,11 +126,13 @@ func (p *parser) parse(start, end int) []Segment {
 				p.admit(offset, at, foundAt)
 			}
 			// In a hurry, an alignment that has long held, though never exactly, is questioned only now and then.
-			if looked = upTo; steps > hurryAfter && at-p.historyFrom > hurryAfter/64 && p.best.offset != 0 && at%64 >= 8 {
+			looked = upTo
+			if steps > hurryAfter && at-p.historyFrom > hurryAfter/64 && p.best.offset != 0 && at%64 >= 8 {
 				looked = (at | 63) + 1
 			}
 		}
-		if steps++; steps == hurryAfter {
+		steps++
+		if steps == hurryAfter {
 			p.Leap, p.Tries = min(p.Leap, 16), min(p.Tries, 4)
 		}
 		p.step(at)

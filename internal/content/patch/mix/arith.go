@@ -56,7 +56,8 @@ func NewDecoder(arena *offheap.Arena, tableBits int, data []byte) *Coder {
 
 // For makes the models that c creates those of a version of patch, and returns c.
 func (c *Coder) For(v version.Number) *Coder {
-	if c.version = v; v >= version.Second {
+	c.version = v
+	if v >= version.Second {
 		c.usage = 1<<cellShift - 1
 	}
 	return c

@@ -88,7 +88,8 @@ func (l *Linear) Number(kind, v, a, b int) int {
 	node, want := 1, bits.Len(uint(v))
 	for i := widthBits - 1; i >= 0; i-- {
 		yes := l.Flag(kind, want>>i&1 != 0, node, a<<8+node, b<<8+node, (a*1021+b)<<8+node)
-		if node <<= 1; yes {
+		node <<= 1
+		if yes {
 			node++
 		}
 	}
@@ -100,7 +101,8 @@ func (l *Linear) Number(kind, v, a, b int) int {
 			known |= got << 12
 		}
 		yes := l.Flag(kind+1, v>>i&1 != 0, known, a<<20+known, b<<20+known)
-		if got <<= 1; yes {
+		got <<= 1
+		if yes {
 			got++
 		}
 	}

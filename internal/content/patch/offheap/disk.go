@@ -47,7 +47,8 @@ func (d *Disk) mapFile(size int) (_ []byte, err error) {
 	_ = unix.Madvise(data, unix.MADV_RANDOM)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.files = append(d.files, mappedFile{file, data}); d.releasing == nil {
+	d.files = append(d.files, mappedFile{file, data})
+	if d.releasing == nil {
 		d.releasing = time.AfterFunc(lookEvery, d.release)
 	}
 	return data, nil

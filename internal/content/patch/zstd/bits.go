@@ -49,7 +49,8 @@ type bitWriter struct {
 // write adds the low n bits of v, at most 32.
 func (w *bitWriter) write(v, n int) {
 	w.pending |= uint64(v) & (1<<(n&63) - 1) << (w.count & 63)
-	if w.count += n; w.count >= 32 {
+	w.count += n
+	if w.count >= 32 {
 		w.out, w.pending, w.count = le.AppendUint32(w.out, uint32(w.pending)), w.pending>>32, w.count-32
 	}
 }

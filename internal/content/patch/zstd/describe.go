@@ -50,7 +50,8 @@ func (n *notes) list(values, expected []int) {
 		for !n.reading && values[at+gap] == expected[at+gap] {
 			gap++
 		}
-		if at += n.number(gap, len(values)); at >= len(values) {
+		at += n.number(gap, len(values))
+		if at >= len(values) {
 			n.failed = true
 			return
 		}
@@ -72,7 +73,8 @@ func bit(set bool) int {
 // follow from those almost exactly, so only the differences are noted.
 func (b *block) describe(n *notes) {
 	form := n.number(b.literalsKind|b.sizeFormat<<2|bit(b.longCount)<<4, 31)
-	if b.literalsKind, b.sizeFormat, b.longCount = form&3, form>>2&3, form>>4 != 0; b.literalsKind == newCode {
+	b.literalsKind, b.sizeFormat, b.longCount = form&3, form>>2&3, form>>4 != 0
+	if b.literalsKind == newCode {
 		b.describeCode(n)
 	}
 	if len(b.sequences) == 0 {
@@ -121,7 +123,8 @@ func (b *block) describeCode(n *notes) {
 			expected[order[0]], order = length, order[1:]
 		}
 	}
-	if n.list(h.lengths[:], expected[:]); !h.assign() {
+	n.list(h.lengths[:], expected[:])
+	if !h.assign() {
 		n.failed = true
 	} else if n.number(bit(h.table != nil), 1) == 1 {
 		weights := make([]int, maxCodeLength+1)
@@ -158,7 +161,8 @@ func codesPerLength(counts, order []int, longest int) []int {
 		for _, it := range items {
 			perLength[length] += bit(it.leaf)
 		}
-		if taken = 2 * (len(items) - perLength[length]); length > 1 {
+		taken = 2 * (len(items) - perLength[length])
+		if length > 1 {
 			perLength[length-1] -= perLength[length]
 		}
 	}
@@ -186,7 +190,8 @@ func describeFSE(n *notes, t *fse, counts []int, last, maxLog int) *fse {
 	both := n.number((log-minLog)*habits+habit, (maxLog+1-minLog)*habits-1)
 	log, habit = minLog+both/habits, both%habits
 	n.list(shares, shareOut(counts, last, log, habit))
-	if t = newFSE(log, shares); t == nil {
+	t = newFSE(log, shares)
+	if t == nil {
 		n.failed = true
 	}
 	return t
@@ -212,7 +217,8 @@ func shareOut(counts []int, last, log, habit int) []int {
 		share := 1 - habit&marksRare
 		if count > total>>log {
 			exact := count * (1 << 62 / total) >> (42 - log)
-			if share = exact >> 20; share < len(roundUpAbove) && exact&(1<<20-1) > roundUpAbove[share] {
+			share = exact >> 20
+			if share < len(roundUpAbove) && exact&(1<<20-1) > roundUpAbove[share] {
 				share++
 			}
 			if share > most {

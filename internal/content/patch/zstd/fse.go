@@ -28,7 +28,8 @@ func newFSE(log int, shares []int) *fse {
 	size := 1 << log
 	t := &fse{log: log, shares: shares, cells: make([]cell, size), states: make([]uint16, size), first: make([]int, len(shares)+1)}
 	for symbol, share := range shares {
-		if t.first[symbol+1] = t.first[symbol] + statesOf(share); share < -1 || share > size {
+		t.first[symbol+1] = t.first[symbol] + statesOf(share)
+		if share < -1 || share > size {
 			return nil
 		}
 	}
@@ -121,7 +122,8 @@ func readFSE(data []byte, maxLog, symbols int) (*fse, []byte) {
 	for left := 1 << log; left > 0 && len(shares) <= symbols; {
 		n, short := shareCode(left)
 		v := int(bitsAt(data, at, n-1))
-		if at += n - 1; v >= short {
+		at += n - 1
+		if v >= short {
 			v += int(bitsAt(data, at, 1)) * (1<<(n-1) - short)
 			at++
 		}

@@ -29,7 +29,8 @@ type huffman struct {
 
 // assign works out the codes from the lengths, and reports whether they make a whole code.
 func (h *huffman) assign() bool {
-	if h.longest = slices.Max(h.lengths[:]); h.longest > maxCodeLength || h.longest == 0 || slices.Min(h.lengths[:]) < 0 {
+	h.longest = slices.Max(h.lengths[:])
+	if h.longest > maxCodeLength || h.longest == 0 || slices.Min(h.lengths[:]) < 0 {
 		return false
 	}
 	next := 0
@@ -88,7 +89,8 @@ func readHuffman(data []byte) (*huffman, []byte) {
 
 // readWeights decodes with two states by turns, until the bits run out.
 func (h *huffman) readWeights(data []byte) (weights []int) {
-	if h.table, data = readFSE(data, maxWeightLog, maxCodeLength+1); h.table == nil {
+	h.table, data = readFSE(data, maxWeightLog, maxCodeLength+1)
+	if h.table == nil {
 		return nil
 	}
 	t, r := h.table, newBackward(data)
@@ -162,7 +164,8 @@ func (h *huffman) decode(literals, data []byte, format int) bool {
 			stream[k] = symbols[bitsAt(r.data, r.left-h.longest, h.longest)]
 			r.left -= h.lengths[stream[k]]
 		}
-		if at = end; r.left != 0 {
+		at = end
+		if r.left != 0 {
 			return false
 		}
 	}
@@ -177,7 +180,8 @@ func (h *huffman) encode(out, literals []byte, format int) []byte {
 		for _, b := range slices.Backward(stream) {
 			w.write(int(h.codes[b]), h.lengths[b])
 		}
-		if out = w.close(); i < len(streams)-1 {
+		out = w.close()
+		if i < len(streams)-1 {
 			le.PutUint16(out[sizes+2*i:], uint16(len(out)-start))
 		}
 	}

@@ -115,7 +115,8 @@ func (b *block) readSequences(data []byte) bool {
 			a, symbol := &alphabets[field], b.tables[field].cells[states[field]].symbol
 			s.symbols[field], s.values[field] = symbol, uint32(a.bases[symbol]+r.read(a.extra[symbol]))
 		}
-		if b.sequences = append(b.sequences, s); i == count-1 {
+		b.sequences = append(b.sequences, s)
+		if i == count-1 {
 			break
 		}
 		for _, field := range stateOrder {
@@ -149,7 +150,8 @@ func (b *block) appendSequences(out []byte) []byte {
 			return nil
 		}
 		symbol := b.sequences[count-1].symbols[field]
-		if states[field] = t.state(int(symbol), b.ranks[field]); b.mode(field) == singleTable {
+		states[field] = t.state(int(symbol), b.ranks[field])
+		if b.mode(field) == singleTable {
 			out = append(out, symbol)
 		} else if b.mode(field) == newTable {
 			out = t.appendTo(out)

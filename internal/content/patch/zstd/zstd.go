@@ -55,7 +55,8 @@ func Unpack(out *lz.Recorder, r *bufio.Reader, window uint32) ([]byte, error) {
 			return nil, err
 		}
 		kind, size := int(header[0]>>1&3), int(bitsAt(header[:], 3, 21))
-		if last = header[0]&1 != 0; size > maxBlock || kind > compressedBlock {
+		last = header[0]&1 != 0
+		if size > maxBlock || kind > compressedBlock {
 			return nil, errDamaged
 		}
 		stored := size
@@ -76,10 +77,12 @@ func Unpack(out *lz.Recorder, r *bufio.Reader, window uint32) ([]byte, error) {
 			n.number(size, maxBlock)
 			out.Literals(data)
 		default:
-			if dialect = lz.Zstd; !b.readSequences(b.readLiterals(data)) || !b.record(out, &repeats) {
+			dialect = lz.Zstd
+			if !b.readSequences(b.readLiterals(data)) || !b.record(out, &repeats) {
 				return nil, errDamaged
 			}
-			if b.describe(&n); n.failed {
+			b.describe(&n)
+			if n.failed {
 				return nil, errDamaged
 			}
 		}
@@ -104,7 +107,8 @@ func (b *block) record(out *lz.Recorder, repeats *lz.Repeats) bool {
 		if offset <= repeatCodes {
 			distance, repeat = repeats.Offered(lz.Zstd, run > 0)[offset-1], uint8(offset)
 		}
-		if literals = literals[run:]; !out.Copy(length, distance, repeat) {
+		literals = literals[run:]
+		if !out.Copy(length, distance, repeat) {
 			return false
 		}
 		repeats.Use(lz.Zstd, run > 0, distance, repeat)
@@ -143,7 +147,8 @@ func Pack(w io.Writer, p *lz.Player, description []byte) error {
 			if err != nil {
 				return err
 			}
-			if size = len(text); kind == sameBlock {
+			size = len(text)
+			if kind == sameBlock {
 				text = []byte{byte(bitsAt(text, 0, 8))}
 			}
 			out = append(out, text...)
@@ -154,10 +159,12 @@ func Pack(w io.Writer, p *lz.Player, description []byte) error {
 				return err
 			}
 			b.take(start, text, matches)
-			if b.describe(&n); n.failed {
+			b.describe(&n)
+			if n.failed {
 				return lz.ErrRecipe
 			}
-			if out = b.appendLiterals(out); out != nil {
+			out = b.appendLiterals(out)
+			if out != nil {
 				out = b.appendSequences(out)
 			}
 			size = len(out) - blockHeader

@@ -71,7 +71,8 @@ func firstOdd(rows, others []api.Status) string {
 // follow does what the API's guide tells a client to.
 func (r *Reader) follow(b *board.Board, view status.View) (rows []api.Status, err error) {
 	update, next, err := b.Changes(view, r.Watch)
-	if r.Since = board.ParseCursor(next.String()); update.Whole {
+	r.Since = board.ParseCursor(next.String())
+	if update.Whole {
 		r.rows = map[[2]string]api.Status{}
 		r.Wholes++
 	}
@@ -94,7 +95,8 @@ func (r *Reader) follow(b *board.Board, view status.View) (rows []api.Status, er
 func all[T any](view status.View, search api.Search, read func(status.View, api.Search) (api.Listing[T], error)) (items []T, _ error) {
 	for {
 		page, err := read(view, search)
-		if items, search.After = append(items, page.Items...), page.Next; err != nil {
+		items, search.After = append(items, page.Items...), page.Next
+		if err != nil {
 			return nil, err
 		}
 		if page.Next == "" && page.Total != len(items) {

@@ -28,7 +28,8 @@ func (s *Store) flushWhenAsked() {
 		if err == nil {
 			err = unreported
 		}
-		if unreported = err; len(syncs) > 0 {
+		unreported = err
+		if len(syncs) > 0 {
 			unreported = nil
 			s.loop.Post(func() {
 				for _, done := range syncs {

@@ -37,7 +37,8 @@ func Conformance(t *testing.T, s Subject) {
 		asked++
 		number := asked
 		kv.Sync(func() {
-			if synced++; synced != number {
+			synced++
+			if synced != number {
 				t.Errorf("sync %d completed in place of %d", number, synced)
 			}
 		})

@@ -151,7 +151,8 @@ func (kv *KV) save() {
 			done()
 		}
 		kv.waiting = slices.Delete(kv.waiting, 0, covered)
-		if kv.saving = len(kv.waiting) > 0; kv.saving {
+		kv.saving = len(kv.waiting) > 0
+		if kv.saving {
 			kv.save()
 		}
 	})

@@ -132,7 +132,8 @@ func Give(dir string, uid, gid int, chosen func(owner int) bool) error {
 			case file.isDir():
 				err = under(file)
 			case file.Nlink > 1 && (file.Uid != top.Uid || file.Uid == 0):
-				if names[file.Ino]++; names[file.Ino] < file.Nlink {
+				names[file.Ino]++
+				if names[file.Ino] < file.Nlink {
 					return nil
 				}
 			}
@@ -172,7 +173,8 @@ func Merge(from, to string) error {
 	merged := false
 	err := workingDir.with(from, func(source held) error {
 		return workingDir.with(to, func(target held) error {
-			if merged = target.isDir(); !merged {
+			merged = target.isDir()
+			if !merged {
 				return nil
 			}
 			return target.take(source, target.Mode)
@@ -212,7 +214,8 @@ func (dir held) take(source held, mode uint16) error {
 func (dir held) put(name string, source, next held) error {
 	var merged bool
 	err := dir.with(name, func(old held) error {
-		if merged = old.isDir() && next.isDir() && !old.isMount(); merged {
+		merged = old.isDir() && next.isDir() && !old.isMount()
+		if merged {
 			return old.take(next, next.Mode)
 		} else if old.isDir() || next.isDir() {
 			return dir.remove(name)

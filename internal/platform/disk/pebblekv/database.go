@@ -88,7 +88,8 @@ func openDatabase(dir string, options Options, log *slog.Logger) (*database, err
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(pebble.DataCorruptionInfo) {}, // the operation fails too
 			BackgroundError: func(err error) {
-				if d.log.Error("pebble failed in the background", "error", err); isDamage(err) {
+				d.log.Error("pebble failed in the background", "error", err)
+				if isDamage(err) {
 					go d.must(err)
 				}
 			},

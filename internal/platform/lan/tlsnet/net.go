@@ -146,7 +146,8 @@ func (n *Net) reach(ctx context.Context, address string, patience time.Duration)
 	for _, ip := range found {
 		dialling, cancel := context.WithTimeout(ctx, patience)
 		conn, err = n.config.Dial(dialling, "tcp", net.JoinHostPort(ip, port))
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			break
 		}
 	}

@@ -192,7 +192,8 @@ func readFrame(r io.Reader) (frame, error) {
 func (s *session) enqueue(f frame) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.mu.cost += f.cost(); s.mu.cost > maxQueued {
+	s.mu.cost += f.cost()
+	if s.mu.cost > maxQueued {
 		s.end(errors.New("the peer is too far behind"))
 		return
 	}

@@ -112,7 +112,8 @@ func (l *Loop) turn(f func()) {
 	began := time.Since(l.started)
 	f()
 	took := time.Since(l.started) - began
-	if l.use.Busy += took; took > LongTurn {
+	l.use.Busy += took
+	if took > LongTurn {
 		l.use.LongTurns++
 		l.config.Log.Debug("a turn of the loop was long", "took", took, "callback", runtime.FuncForPC(reflect.ValueOf(f).Pointer()).Name())
 	}
@@ -179,7 +180,8 @@ const spareRound = 2 * time.Millisecond
 func (l *Loop) runSpare() (more bool) {
 	for until, left := l.use.Busy+spareRound, len(l.spare); left > 0 && l.use.Busy < until; left-- {
 		f := l.spare[0].f
-		if l.spare[0], l.spare = nil, l.spare[1:]; f != nil {
+		l.spare[0], l.spare = nil, l.spare[1:]
+		if f != nil {
 			l.turn(f)
 		}
 	}

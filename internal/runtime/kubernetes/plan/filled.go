@@ -48,7 +48,8 @@ func (p *planner) noteFilled(manifest, live kube.Object) {
 	if kube.OthersWrote(live) && (mayBeAtWork && p.inv.Change.Event == install || slices.Contains(p.inv.Filled[name], addedKeys)) {
 		hashes = append(hashes, addedKeys)
 	}
-	if p.inv.Filled[name] = hashes; hashes == nil {
+	p.inv.Filled[name] = hashes
+	if hashes == nil {
 		delete(p.inv.Filled, name)
 	}
 }

@@ -97,7 +97,8 @@ func (r *reader) workloadOf(ref kube.Ref) (user kube.Ref, found bool, failure er
 			if needs && err == nil {
 				needs, err = r.stays(workload.Ref(), workload.UID(), mostOwners)
 			}
-			if failure = cmp.Or(failure, err); needs {
+			failure = cmp.Or(failure, err)
+			if needs {
 				return workload.Ref(), true, nil
 			}
 		}

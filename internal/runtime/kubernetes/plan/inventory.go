@@ -123,7 +123,8 @@ func (p *planner) loadInventory() (*inventory, error) {
 		Ran: map[string]jobRun{}, Filled: map[string][]string{},
 	}
 	stored, err := p.get(ref)
-	if p.out.Basis = stored.Text("metadata", "resourceVersion"); stored == nil {
+	p.out.Basis = stored.Text("metadata", "resourceVersion")
+	if stored == nil {
 		return v, err
 	}
 	v.UnnotedUntil = kube.LastWritten(stored, kube.Field{"f:data", "f:" + inventoryKey}) // this stands only if the key is absent
@@ -144,7 +145,8 @@ func (v *inventory) migrate(d Desired) {
 	const unrecorded = "unrecorded"
 	if v.Holder != "" && v.Change.Version == "" {
 		// A generation that kept its instance left no trace, so the number alone does not tell.
-		if v.Change.Version = unrecorded; d.LastGood || d.Generation == v.Generation && !d.isRemoval() {
+		v.Change.Version = unrecorded
+		if d.LastGood || d.Generation == v.Generation && !d.isRemoval() {
 			v.Change.Version = d.Version
 		}
 	}
@@ -175,7 +177,8 @@ func (v *inventory) begin(d Desired) {
 	next := change{Version: d.Version, Event: upgrade, Run: d.Holder}
 	switch at := slices.Index(v.Good, d.Version); {
 	case v.Change.Version == d.Version:
-		if next = v.Change; d.Generation != v.Generation && next.Failure != "" {
+		next = v.Change
+		if d.Generation != v.Generation && next.Failure != "" {
 			next.Run, next.Failure = d.Holder, ""
 		}
 	case len(v.Good) == 0:

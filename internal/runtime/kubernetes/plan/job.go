@@ -89,7 +89,8 @@ func (p *planner) changePod(pod, live kube.Object) error {
 		for _, container := range kube.Containers(pod) {
 			images = append(images, strings.TrimPrefix(container.Text("image"), p.Registry))
 		}
-		if pod.Annotate(workAnnotation, digest.Of(wire.Encode(images)).String()); differs(workAnnotation) {
+		pod.Annotate(workAnnotation, digest.Of(wire.Encode(images)).String())
+		if differs(workAnnotation) {
 			if err := p.couldCreate(pod); err != nil {
 				return err
 			}
@@ -170,11 +171,13 @@ func (p *planner) redirect(work kube.Object) (stranded bool) {
 			if !cannotPull(pod, container) || !strings.HasPrefix(pinned, p.App+"@") {
 				continue
 			}
-			if lacks = lacks || !p.Images[pinned]; p.Images[pinned] && host != p.Registry {
+			lacks = lacks || !p.Images[pinned]
+			if p.Images[pinned] && host != p.Registry {
 				container["image"], moved = p.Registry+"/"+pinned, true
 			}
 		}
-		if stranded = stranded && lacks; moved {
+		stranded = stranded && lacks
+		if moved {
 			p.tidy(fmt.Sprintf("gave %v this machine's images", pod.Ref()), kube.Save(pod))
 		}
 	}

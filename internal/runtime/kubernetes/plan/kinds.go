@@ -99,7 +99,8 @@ func exclusives(object kube.Object) (names []string) {
 	}
 	for _, container := range pod.List("spec", "containers") {
 		for _, port := range container.List("ports") {
-			if add("host port", port["hostPort"]); pod.Get("spec", "hostNetwork") == true {
+			add("host port", port["hostPort"])
+			if pod.Get("spec", "hostNetwork") == true {
 				add("host port", port["containerPort"])
 			}
 		}

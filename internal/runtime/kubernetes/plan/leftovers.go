@@ -57,7 +57,8 @@ func (p *planner) leftClaims() (names []string, _ error) {
 		abandoned := owner(claim) == "" && claim.Get("metadata", "ownerReferences") == nil && namedAsASets.MatchString(ref.Name)
 		if abandoned {
 			_, used, err := p.userOf(claim)
-			if abandoned = !used; err != nil {
+			abandoned = !used
+			if err != nil {
 				return err
 			}
 		}

@@ -157,7 +157,8 @@ type planner struct {
 func Make(desired Desired, memory Memory, live Snapshot, now time.Time) Plan {
 	p := &planner{Desired: desired, reader: &reader{snapshot: live}, now: now, was: memory}
 	p.out.Memory = Memory{Begun: memory.Begun, Settled: copySet(memory.Settled), Made: copySet(memory.Made), Waits: map[string]time.Time{}}
-	if p.inv, p.out.Verdict = p.loadInventory(); p.out.Verdict == nil {
+	p.inv, p.out.Verdict = p.loadInventory()
+	if p.out.Verdict == nil {
 		if p.isRemoval() {
 			p.out.Verdict = p.remove()
 		} else {

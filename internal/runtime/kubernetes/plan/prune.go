@@ -31,7 +31,8 @@ func (p *planner) prune(pass *pruning) error {
 				continue
 			}
 			over, err := p.letGo(ref, pass)
-			if errs = append(errs, about(ref, err)); over {
+			errs = append(errs, about(ref, err))
+			if over {
 				p.inv.drop(ref)
 			}
 		}

@@ -66,7 +66,8 @@ func (p *planner) put(object kube.Object) error {
 	// A version that failed before it applied an object may yet have changed it, as by a hook that scales it down.
 	isDisturbed := !settled && p.inv.Change.Event == rollback && !p.inv.Change.Ready && (len(changedByOthers(object, live)) > 0 || isRescaled(object, live))
 	isDisturbed = isDisturbed || !settled && kube.HasStoppedServing(live)
-	if p.noteFilled(object, live); isDisturbed || p.isOutdated(live) || live.Deleting() || ref.Type() == kube.Job {
+	p.noteFilled(object, live)
+	if isDisturbed || p.isOutdated(live) || live.Deleting() || ref.Type() == kube.Job {
 		err = p.change(p.stamped(object), live)
 	}
 	if err == nil {
@@ -114,7 +115,8 @@ func (p *planner) apply(manifest, live kube.Object) error {
 			return err
 		}
 		// A revert leaves others the fields that they share with the failed version.
-		if p.keepOneWayChanges(manifest, live); !kube.HoldsData(ref) {
+		p.keepOneWayChanges(manifest, live)
+		if !kube.HoldsData(ref) {
 			owning = kube.Own(live, p.inv.Change.Event != rollback && writer(live) != p.Version)
 		}
 	}

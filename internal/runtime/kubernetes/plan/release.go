@@ -84,7 +84,8 @@ func (p *planner) place() (r release) {
 func (p *planner) placed(object kube.Object, namespaced bool) kube.Object {
 	object, metadata := maps.Clone(object), maps.Clone(object.Map("metadata"))
 	object["metadata"] = map[string]any(metadata)
-	if metadata["namespace"] = cmp.Or(object.Ref().Namespace, p.Namespace); !namespaced {
+	metadata["namespace"] = cmp.Or(object.Ref().Namespace, p.Namespace)
+	if !namespaced {
 		delete(metadata, "namespace")
 	}
 	if object.Ref().Type() != "Namespace" {

@@ -42,7 +42,8 @@ func (p *planner) storeDeleteHooks() error {
 	} else if err != nil {
 		return about(ref, err)
 	}
-	if p.inv.Objects = including(p.inv.Objects, ref); stored.Text("data", removalKey) == text {
+	p.inv.Objects = including(p.inv.Objects, ref)
+	if stored.Text("data", removalKey) == text {
 		return nil
 	}
 	p.do("", kube.Apply(secret))
@@ -102,7 +103,8 @@ func (p *planner) isForced() bool { return p.isRemoval() && p.Abandon && p.inv.C
 
 func (p *planner) takeDown() error {
 	v, err := p.inv, p.loadDeleteHooks()
-	if v.beginRemoval(p.Desired); p.isForced() { // other machines may be at the same removal, and not have been told
+	v.beginRemoval(p.Desired)
+	if p.isForced() { // other machines may be at the same removal, and not have been told
 		v.finish(preDelete)
 		v.finish(postDelete)
 	}
@@ -158,7 +160,8 @@ func (v *inventory) beginRemoval(d Desired) {
 	v.Served = !d.Purge && (v.Served || wasHeld && len(v.Good) > 0 && v.Generation != d.Generation)
 	// The app has run on since a removal was called off, so what that one's hooks did is out of date.
 	startsAfresh := wasHeld || v.CalledOff == v.Generation
-	if v.pass(d.Generation, ""); startsAfresh {
+	v.pass(d.Generation, "")
+	if startsAfresh {
 		v.Change = change{Run: fmt.Sprint("removal ", d.Generation), Back: undoes}
 	} else if d.Purge {
 		v.Change.Back = false

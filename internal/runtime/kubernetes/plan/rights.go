@@ -140,7 +140,8 @@ func (p *planner) roleOf(binding kube.Object, own []kube.Object) (kube.Object, e
 		return own[0], nil
 	}
 	ref := rightKind(binding.Text("roleRef", "kind"))
-	if ref.Name = binding.Text("roleRef", "name"); ref.Kind == "Role" {
+	ref.Name = binding.Text("roleRef", "name")
+	if ref.Kind == "Role" {
 		ref.Namespace = binding.Ref().Namespace
 	}
 	return p.get(ref)

@@ -17,7 +17,8 @@ func (p *planner) rollOut() error {
 	} else if !holds && p.was.Begun {
 		return p.standBy()
 	}
-	if p.want = p.place(); !holds {
+	p.want = p.place()
+	if !holds {
 		if err := p.takeOver(); err != nil {
 			return err
 		}
@@ -36,7 +37,8 @@ func (p *planner) takeOver() error {
 		return fmt.Errorf("generation %d has been applied, which is newer than %d", p.inv.Generation, p.Generation)
 	}
 	resumes := p.inv.Change.Version == p.Version
-	if p.inv.begin(p.Desired); !resumes && p.inv.Change.Event == install {
+	p.inv.begin(p.Desired)
+	if !resumes && p.inv.Change.Event == install {
 		p.beginInstall()
 	} else if !resumes && p.inv.Change.Event == upgrade && p.want.hasWork {
 		if err := p.noteScales(); err != nil {
@@ -143,7 +145,8 @@ func (p *planner) conclude(unready error) error {
 		return kube.NotYet(err)
 	}
 	p.out.Memory.JustReady = p.want.hasWork && !p.inv.Change.Ready
-	if p.inv.succeed(); p.LastGood {
+	p.inv.succeed()
+	if p.LastGood {
 		p.inv.CalledOff = 0
 		// A Job that is now pruned runs again on its return, since what it wrote to may be pruned too.
 		maps.DeleteFunc(p.inv.Ran, func(name string, _ jobRun) bool {

@@ -110,7 +110,8 @@ func (p *planner) changeBareSet(manifest, live kube.Object) error {
 			first = template
 		}
 	}
-	if manifest.Annotate(firstAnnotation, first); template != first {
+	manifest.Annotate(firstAnnotation, first)
+	if template != first {
 		pod.Annotate(templateAnnotation, template)
 	}
 	return p.apply(manifest, live)
