@@ -135,3 +135,21 @@ func TestSeedsPlayWhatTheyDraw(t *testing.T) {
 		awaited, played = slices.DeleteFunc(awaited, func(line string) bool { return strings.Contains(log.String(), line) }), played+1
 	}
 }
+
+func TestHashesTellSeedsApartAndRepeat(t *testing.T) {
+	t.Parallel()
+	hashes := func(seed uint64) sim.Hashes {
+		_, outcome, err := draw.Play(t.Context(), seed, sim.Options{Hashed: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return outcome.Hashes
+	}
+	first, again, other := hashes(2), hashes(2), hashes(4)
+	if first != again {
+		t.Errorf("one seed gave %v, and then %v", first, again)
+	}
+	if first.Record == other.Record || first.Status == other.Status || first.Ledger == other.Ledger {
+		t.Errorf("two seeds share a hash: %v and %v", first, other)
+	}
+}

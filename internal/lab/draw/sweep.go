@@ -27,6 +27,7 @@ func (c *Case) Play(ctx context.Context, options sim.Options) (*sim.Outcome, err
 type Verdict struct {
 	Seed          uint64
 	Faults, Pairs int
+	Hashes        sim.Hashes
 	Err           error // a broken promise or a panic
 }
 
@@ -61,5 +62,5 @@ func judge(ctx context.Context, seed uint64, options sim.Options) Verdict {
 	if err != nil {
 		return Verdict{Seed: seed, Err: err}
 	}
-	return Verdict{Seed: seed, Faults: len(outcome.Faults), Pairs: len(outcome.Pairs), Err: outcome.Err()}
+	return Verdict{Seed: seed, Faults: len(outcome.Faults), Pairs: len(outcome.Pairs), Hashes: outcome.Hashes, Err: outcome.Err()}
 }

@@ -84,6 +84,8 @@ type Options struct {
 	// Apart plays a small fleet's sites on several cores, as a wide one's are. It is off because few sites
 	// are seldom busy at once; tests set it. See journal/wide-simulation.md.
 	Apart bool
+	// Hashed asks for the outcome's Hashes.
+	Hashed bool
 }
 
 // Outcome is a finished run.
@@ -105,6 +107,8 @@ type Outcome struct {
 	Programs  score.Programs
 	// Usage is nil unless the script has commands.
 	Usage *usage.Log
+	// Hashes is zero unless the options ask for it.
+	Hashes Hashes
 }
 
 // run is one simulation.
@@ -198,7 +202,11 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (outcome *O
 	if err := r.play(ctx, options.Ambushes); err != nil {
 		return nil, err
 	}
-	return r.finish(), nil
+	outcome = r.finish()
+	if options.Hashed {
+		outcome.Hashes = hashesOf(r, outcome.Events)
+	}
+	return outcome, nil
 }
 
 // schedule sets the people going, and the flips.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -36,6 +37,7 @@ type labSimOptions struct {
 	draw, jobs, tile    int
 	log                 []string
 	hotfixes            string
+	hashes              bool
 }
 
 func newLabSim(term *terminal) *cobra.Command {
@@ -58,6 +60,7 @@ func newLabSim(term *terminal) *cobra.Command {
 	flags.StringVar(&options.out, "out", "", "write record.jsonl and pairs.csv to this directory")
 	flags.Uint64Var(&options.seed, "seed", 1, "the seed of every random choice; with --draw, the first seed")
 	flags.IntVar(&options.draw, "draw", 0, "play this many scenarios, each drawn from a seed")
+	flags.BoolVar(&options.hashes, "hashes", false, "print hashes of each drawn seed's record, final status and ledger, to compare two builds")
 	flags.IntVar(&options.jobs, "jobs", runtime.GOMAXPROCS(0), "how many drawn scenarios to play at once")
 	flags.IntVar(&options.tile, "tile", 1, "play this many copies of the scenario around one ground")
 	flags.StringSliceVar(&options.log, "log", nil, "print the logs of the nodes whose names begin so, such as ground, relay/NAME or cluster/NAME; lab for faults; all")
@@ -82,16 +85,20 @@ func (o *labSimOptions) check(args []string) error {
 		return exit.BadInput.Errorf("--tile needs a scenario")
 	case o.draw > 0 && o.hotfixes != "":
 		return exit.BadInput.Errorf("--hotfixes needs a scenario")
-	case o.draw > 1 && (o.out != "" || len(o.log) > 0):
-		return exit.BadInput.Errorf("--out and --log are for one run: use --draw 1 --seed N")
+	case o.hashes && o.draw == 0:
+		return exit.BadInput.Errorf("--hashes needs --draw")
+	case o.sweeps() && (o.out != "" || len(o.log) > 0):
+		return exit.BadInput.Errorf("--out and --log are for one run: use --draw 1 --seed N, without --hashes")
 	case o.out != "":
 		return os.MkdirAll(o.out, 0o755)
 	}
 	return nil
 }
 
+func (o *labSimOptions) sweeps() bool { return o.draw > 1 || o.hashes }
+
 func (o *labSimOptions) run(ctx context.Context, term *terminal, args []string) error {
-	if o.draw > 1 {
+	if o.sweeps() {
 		return o.sweep(ctx, term)
 	}
 	began := time.Now()
@@ -153,14 +160,18 @@ func (o *labSimOptions) play(ctx context.Context, term *terminal, args []string)
 
 func (o *labSimOptions) sweep(ctx context.Context, term *terminal) error {
 	total := struct {
-		Seeds  int      `json:"seeds"`
-		Faults int      `json:"faults"`
-		Pairs  int      `json:"pairs"`
-		Failed []uint64 `json:"failed"`
-	}{Failed: []uint64{}}
+		Seeds  int               `json:"seeds"`
+		Faults int               `json:"faults"`
+		Pairs  int               `json:"pairs"`
+		Failed []uint64          `json:"failed"`
+		Hashes map[uint64]string `json:"hashes,omitempty"`
+	}{Failed: []uint64{}, Hashes: map[uint64]string{}}
 	defer debug.SetGCPercent(debug.SetGCPercent(sweepGCPercent))
-	err := draw.Sweep(ctx, o.seed, o.draw, o.jobs, sim.Options{NominalCosts: o.costs == "nominal"}, func(v draw.Verdict) {
+	err := draw.Sweep(ctx, o.seed, o.draw, o.jobs, sim.Options{NominalCosts: o.costs == "nominal", Hashed: o.hashes}, func(v draw.Verdict) {
 		total.Seeds, total.Faults, total.Pairs = total.Seeds+1, total.Faults+v.Faults, total.Pairs+v.Pairs
+		if o.hashes {
+			total.Hashes[v.Seed] = v.Hashes.String()
+		}
 		if v.Err != nil {
 			total.Failed = append(total.Failed, v.Seed)
 			cause, _, _ := strings.Cut(v.Err.Error(), "\n")
@@ -169,6 +180,9 @@ func (o *labSimOptions) sweep(ctx context.Context, term *terminal) error {
 	})
 	slices.Sort(total.Failed)
 	err = errors.Join(err, term.print(total, func(w io.Writer) {
+		for _, seed := range slices.Sorted(maps.Keys(total.Hashes)) {
+			fmt.Fprintf(w, "seed %d: %s\n", seed, total.Hashes[seed])
+		}
 		fmt.Fprintf(w, "%d seeds with %d faults and %d pairs: %d failed\n", total.Seeds, total.Faults, total.Pairs, len(total.Failed))
 	}))
 	if len(total.Failed) > 0 {
