@@ -35,7 +35,9 @@ func (c *Client) Download(ctx context.Context, request uint64, cluster string, f
 		more, err := c.unpack(ctx, path, given, file.Size+1, io.MultiWriter(hash, w))
 		if err == nil {
 			break
-		} else if given += more; more == 0 || !errors.Is(err, io.ErrUnexpectedEOF) {
+		}
+		given += more
+		if more == 0 || !errors.Is(err, io.ErrUnexpectedEOF) {
 			return err
 		}
 	}

@@ -238,8 +238,11 @@ func (r *retention) fetch() {
 			if err != nil {
 				r.loop.Log().Warn("cannot copy a release from the other replicas", "release", release.Short(), "error", err)
 				r.redo.Within(loop.Wall(r.loop, r.pause))
-			} else if delete(r.missing, release); len(r.missing) == 0 {
-				r.pause = firstPause
+			} else {
+				delete(r.missing, release)
+				if len(r.missing) == 0 {
+					r.pause = firstPause
+				}
 			}
 			if err == nil {
 				r.copied(release)

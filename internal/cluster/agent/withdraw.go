@@ -147,8 +147,11 @@ func (s *slot) stepWithdrawal() {
 			s.Withdrawal, s.edited = nil, true
 			if w.Then != 0 {
 				s.Withdrawal = &withdrawal{Generation: w.Then}
-			} else if s.Left = order.Brief(left); w.Data && err == nil {
-				s.Outside = ""
+			} else {
+				s.Left = order.Brief(left)
+				if w.Data && err == nil {
+					s.Outside = ""
+				}
 			}
 		}
 		finish()

@@ -35,7 +35,8 @@ func readAhead(stream io.Reader) *ahead {
 				n, err := stream.Read(buf[filled:])
 				filled, a.err = filled+n, err
 			}
-			if a.full <- buf[:filled]; a.err != nil {
+			a.full <- buf[:filled]
+			if a.err != nil {
 				return
 			}
 		}

@@ -197,7 +197,9 @@ func (a *applier) decodeUnits(r *bufio.Reader, units [][]freshRun) error {
 		u, err := a.layOut(runs)
 		if err != nil {
 			return err
-		} else if fresh += int64(u.targetSize); fresh > a.limit+a.innerLimit {
+		}
+		fresh += int64(u.targetSize)
+		if fresh > a.limit+a.innerLimit {
 			return scratch.ErrFull
 		}
 		length, err := readLength(r, maxDelta(u.targetSize))

@@ -95,7 +95,9 @@ func (f *forest) readListing(r *bufio.Reader, base *release.Manifest, most int64
 	size, err := readLength(r, int(max(min(int64(maxListing-len(old)), most), 0))+1)
 	if err != nil {
 		return nil, err
-	} else if size--; size < 0 {
+	}
+	size--
+	if size < 0 {
 		return decodeListing(old)
 	}
 	encoded, err := readSection(r, maxDelta(size))

@@ -225,8 +225,11 @@ func (p *planCoder) runs(n *node) {
 		r.fresh, more = kind&isFresh != 0, kind&isLast == 0
 		if kind&isRenamed == 0 {
 			r.from = previous.from
-		} else if r.from = p.name(n, r.from, 1); r.from != nil && origin == nil && !r.from.inTarget() {
-			origin = pathOf(r.from)
+		} else {
+			r.from = p.name(n, r.from, 1)
+			if r.from != nil && origin == nil && !r.from.inTarget() {
+				origin = pathOf(r.from)
+			}
 		}
 		if kind&isWhole == 0 {
 			r.first = next[r.from] + p.signed(numberFirst, n, r.first-next[r.from], kind)

@@ -188,8 +188,11 @@ func (r *receiver) opened() {
 	r.alarm.Stop()
 	if s := r.current; s != nil && s.hasHoles() && s.oldest == r.oldest {
 		r.unheeded++
-	} else if r.unheeded = 0; s != nil {
-		r.oldest = s.oldest
+	} else {
+		r.unheeded = 0
+		if s != nil {
+			r.oldest = s.oldest
+		}
 	}
 	r.owed, r.repeated, r.silence = true, false, 0
 	r.ackIfDue()

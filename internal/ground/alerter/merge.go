@@ -128,8 +128,11 @@ func (f finding) withoutMembers(merged map[string]api.Alert) (alerts []api.Alert
 		alone := merged[alert.Within].Count == 0
 		if noted && (earlier.Within == "" || same(alert, earlier)) || alone && found[key] {
 			delete(untold, key)
-		} else if alert.Within = ""; alone {
-			alerts = append(alerts, alert)
+		} else {
+			alert.Within = ""
+			if alone {
+				alerts = append(alerts, alert)
+			}
 		}
 	}
 	return alerts, untold

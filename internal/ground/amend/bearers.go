@@ -30,8 +30,11 @@ func (d *Draft) compareBearers(was, is message.Member) {
 		b.Grants = nil
 		if at < 0 {
 			d.change("%s: add bearer %s, to %s", is.Name, b.Name, d.name(b.Hub))
-		} else if b.Grants = was.Bearers[at].Grants; !reflect.DeepEqual(*b, was.Bearers[at]) {
-			d.change("%s: change bearer %s", is.Name, b.Name)
+		} else {
+			b.Grants = was.Bearers[at].Grants
+			if !reflect.DeepEqual(*b, was.Bearers[at]) {
+				d.change("%s: change bearer %s", is.Name, b.Name)
+			}
 		}
 	}
 	for _, old := range was.Bearers {

@@ -44,7 +44,9 @@ func (l *Ledger) lastStepOf(pair *Pair, origin uint64) Step {
 	for step := range l.past(pair) {
 		if step.Origin == origin {
 			return step
-		} else if read++; read == repeatSearch {
+		}
+		read++
+		if read == repeatSearch {
 			break
 		}
 	}

@@ -73,8 +73,11 @@ func (n *keeperNode) update(t, lag, keeping float64) {
 func (n *keeperNode) catchUp(t float64, read, assured bool) {
 	if !read || n.failing() {
 		n.sureAt = never
-	} else if n.sureAt = min(n.sureAt, t+looking); assured || t >= n.sureAt {
-		n.doubt = sure
+	} else {
+		n.sureAt = min(n.sureAt, t+looking)
+		if assured || t >= n.sureAt {
+			n.doubt = sure
+		}
 	}
 }
 

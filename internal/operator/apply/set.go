@@ -49,8 +49,11 @@ func (d Directory) Set(name string, claims []api.Claim, clusters []api.Cluster) 
 	for _, claim := range claims {
 		if claim.Set == set.Name {
 			set.claims[claim.App] = claim
-		} else if claim.Clusters = without(claim.Clusters, without(claim.Clusters, set.picked(byApp[claim.App]))); len(claim.Clusters) > 0 {
-			set.Taken = claim
+		} else {
+			claim.Clusters = without(claim.Clusters, without(claim.Clusters, set.picked(byApp[claim.App])))
+			if len(claim.Clusters) > 0 {
+				set.Taken = claim
+			}
 		}
 	}
 	return set

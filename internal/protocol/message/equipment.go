@@ -43,8 +43,11 @@ func (e Equipment) with(machines []map[string]string) (_ Equipment, fits bool) {
 		labels = e.covered(labels)
 		if at := slices.IndexFunc(e.Groups, func(g MachineGroup) bool { return maps.Equal(g.Labels, labels) }); at >= 0 {
 			e.Groups[at].Count++
-		} else if e.Groups = append(e.Groups, MachineGroup{Count: 1, Labels: labels}); len(wire.Encode(e)) > mostEquipmentBytes {
-			return Equipment{}, false
+		} else {
+			e.Groups = append(e.Groups, MachineGroup{Count: 1, Labels: labels})
+			if len(wire.Encode(e)) > mostEquipmentBytes {
+				return Equipment{}, false
+			}
 		}
 	}
 	return e, true

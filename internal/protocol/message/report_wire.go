@@ -233,10 +233,13 @@ func (p *packer) app(r *Report, app *AppStatus) {
 	number(p, &app.Replicas)
 	if flags&isHeld == 0 {
 		number(p, &app.Release)
-	} else if number(p, &held); held >= 0 && held < len(r.Held) {
-		assign(p, &app.Release, r.Held[held])
 	} else {
-		p.broken = true
+		number(p, &held)
+		if held >= 0 && held < len(r.Held) {
+			assign(p, &app.Release, r.Held[held])
+		} else {
+			p.broken = true
+		}
 	}
 	if flags&hasWaiting != 0 {
 		list(p, &app.Waiting, func(w *Waiting) {

@@ -122,12 +122,18 @@ func (w *walker) abbreviation() (a abbreviation) {
 		var o operand
 		if w.fixed(1) == 1 {
 			w.variable(8)
-		} else if o.kind = int(w.fixed(3)); o.kind == fixed || o.kind == variable {
-			width := w.variable(5)
-			w.require(width <= 32 && (width != 1 || o.kind == fixed))
-			o.width = int(width)
-		} else if w.require(o.kind >= array && o.kind <= blob); o.kind == char6 {
-			o = operand{fixed, 6}
+		} else {
+			o.kind = int(w.fixed(3))
+			if o.kind == fixed || o.kind == variable {
+				width := w.variable(5)
+				w.require(width <= 32 && (width != 1 || o.kind == fixed))
+				o.width = int(width)
+			} else {
+				w.require(o.kind >= array && o.kind <= blob)
+				if o.kind == char6 {
+					o = operand{fixed, 6}
+				}
+			}
 		}
 		if inArray := len(a) > 0 && a[len(a)-1].kind == array; o.width > 0 || o.kind >= array && !inArray {
 			a = append(a, o)

@@ -30,8 +30,11 @@ func expand(w *bufio.Writer, last []byte, origin int) (size, largest int) {
 		row = next[row] >> 8
 		if run == leastRun {
 			b, count, run, largest = previous, int(b), 0, max(largest, int(b))
-		} else if run++; b != previous {
-			previous, run = b, 1
+		} else {
+			run++
+			if b != previous {
+				previous, run = b, 1
+			}
 		}
 		for size += count; count > 0; count-- {
 			_ = w.WriteByte(b) // Flush reports a failure

@@ -274,7 +274,9 @@ func (c *handlerCoder) witnessed(position int) (s site, told int) {
 	i := sort.Search(len(w.sites), func(i int) bool { return w.sites[i].start > pc }) - 1
 	if i < 0 || w.sites[i].end < pc {
 		return s, bit(len(w.sites) > 0)
-	} else if s = w.sites[i]; s.end == pc {
+	}
+	s = w.sites[i]
+	if s.end == pc {
 		return site{}, 3
 	}
 	s.pad += w.start * bit(s.pad != 0)
@@ -336,7 +338,9 @@ func (c *handlerCoder) codeSites(h *handlers, l listing) {
 		}
 		if !changes {
 			continue
-		} else if since = i; open {
+		}
+		since = i
+		if open {
 			h.sites[last].end = pc
 		}
 		s, about := wanted(last+1), key(state, afterCall, min(distance, 5), bit(len(c.used) > 0 && i > c.firstPad))

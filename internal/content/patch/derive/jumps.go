@@ -104,7 +104,9 @@ func (c *jumpCoder) foresee(jump exe.Jump) (distance, old int, within bool) {
 	shift := s.From - s.At
 	if s.At > start+jump.At() {
 		return 0, 0, false
-	} else if distance = jump.Read(c.data, start+jump.At()+shift); distance == 0 {
+	}
+	distance = jump.Read(c.data, start+jump.At()+shift)
+	if distance == 0 {
 		return 0, 0, false
 	}
 	old = start + jump.Origin() + shift + distance

@@ -86,7 +86,9 @@ func (im *image) eachListEntry(section *elf64.Section, withExpressions bool, vis
 		kind := im.u8(at)
 		if kind == 2 || kind > offsetPair {
 			return
-		} else if at = visit(kind, at+1); kind <= baseIndex {
+		}
+		at = visit(kind, at+1)
+		if kind <= baseIndex {
 			continue
 		}
 		_, at = im.uleb(at)

@@ -116,9 +116,12 @@ func (g *guide) align(text []byte) {
 		now := g.stretches[len(g.stretches)-1]
 		if old := at + now.shift; old < 0 || old >= len(g.text) || g.text[old] != text[at] {
 			doubt = 2 * seedStride
-		} else if doubt--; doubt < 0 {
-			at += common(text[at:], g.text[old:], min(len(text)-at, len(g.text)-old)) - 1
-			continue
+		} else {
+			doubt--
+			if doubt < 0 {
+				at += common(text[at:], g.text[old:], min(len(text)-at, len(g.text)-old)) - 1
+				continue
+			}
 		}
 		best, bestScore, held := 0, 0, -1
 		for seed, tries := int(g.heads[seedHash(text[at:], hashShift)]), 0; seed > 0 && tries < mostTries; seed, tries = int(g.links[seed]), tries+1 {

@@ -150,8 +150,11 @@ func (f *follower) gain(at, n int) {
 func (f *follower) judge(at int) {
 	if f.fits(at, f.offset) {
 		f.gain(at, 1)
-	} else if f.deficit += missCost; f.deficit > giveUp || at+f.offset >= len(f.source) {
-		f.close(f.end)
+	} else {
+		f.deficit += missCost
+		if f.deficit > giveUp || at+f.offset >= len(f.source) {
+			f.close(f.end)
+		}
 	}
 }
 
