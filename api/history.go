@@ -57,7 +57,9 @@ type Outcome struct {
 	// Time is when it settled, by the cluster's clock.
 	Time   *time.Time `json:"time"`
 	Reason string     `json:"reason,omitempty"`
-	Purge  bool       `json:"purge,omitempty"`
+	// Wait is set while it is pending. Reason then says it in words.
+	Wait  *Wait `json:"wait,omitempty"`
+	Purge bool  `json:"purge,omitempty"`
 	// PauseMissed is set if it began before its pause arrived.
 	PauseMissed bool `json:"pauseMissed,omitempty"`
 	// Logs are from the instances and hooks that failed.

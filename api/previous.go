@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
@@ -15,4 +16,19 @@ func (l line) takesGuesses(ctx context.Context) (bool, error) {
 	return slices.ContainsFunc(sites, func(site SiteLevel) bool {
 		return site.Role == message.Ground.String() && site.Programs >= level.Third.Number()
 	}), err
+}
+
+// waitOr is a wait as the ground sent it. Release 3.1 sends only words, from which this takes what a client decides by.
+func waitOr(wait *Wait, words string) Wait {
+	switch {
+	case wait != nil:
+		return *wait
+	case strings.HasPrefix(words, haltedWave):
+		return Wait{Kind: WaitCanaryFailed}
+	case strings.HasSuffix(words, "has failed there"):
+		return Wait{Kind: WaitNeedFailed}
+	case strings.HasPrefix(words, "withdrawn by generation "):
+		return Wait{Kind: WaitWithdrawn}
+	}
+	return Wait{}
 }

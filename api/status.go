@@ -40,7 +40,8 @@ type Status struct {
 	ETA *time.Time `json:"eta"`
 	// Waiting lists newer generations that have arrived but not begun.
 	Waiting []Waiting `json:"waiting,omitempty"`
-	// Pending says what the desired generation waits for, until it has begun.
+	// Wait is what the desired generation waits for, until it has begun. Pending says it in words.
+	Wait    *Wait  `json:"wait,omitempty"`
 	Pending string `json:"pending,omitempty"`
 	// Behind is the required generation that must settle first, unless it is waived.
 	Behind uint64 `json:"behind,omitempty"`
@@ -65,6 +66,11 @@ type Status struct {
 	// Files is set for a release that other apps use, and that runs nothing itself.
 	Files   bool    `json:"files,omitempty"`
 	Verdict Verdict `json:"verdict,omitzero"`
+}
+
+// SetWait sets Wait, and the fields that repeat it.
+func (s *Status) SetWait(wait Wait) {
+	s.Wait, s.Pending, s.Halted = wait.OrNil(), wait.String(), wait.Halted
 }
 
 // HeardAt is the row after a newer report of its cluster that says the same of the app.

@@ -95,7 +95,7 @@ func (c *Client) update(ctx context.Context, w *waiter, newer []Status, whole bo
 			return nil
 		}
 		shown = shown && row.shows(generation)
-		troubled = troubled || row.waveHalted() || row.behindFailure() || row.shows(generation) && row.Observed.State == StateFailed
+		troubled = troubled || row.isHopeless() || row.shows(generation) && row.Observed.State == StateFailed
 	}
 	if !shown && !troubled {
 		return nil
@@ -221,25 +221,18 @@ func (s Status) shows(generation uint64) bool {
 	return s.Observed.Settled() && s.Observed.Generation >= generation
 }
 
-// HaltedWave begins the Pending of a row whose wave will not open by itself, because of
-// what became of an earlier one.
-const HaltedWave = "halted: "
+// isHopeless reports whether a row's wave is halted, or what it needs has failed.
+func (s Status) isHopeless() bool {
+	wait := waitOr(s.Wait, s.Pending)
+	return s.Halted && (wait.WaveIsHalted() || wait.IsForFailure())
+}
 
-func (s Status) waveHalted() bool { return s.Halted && strings.HasPrefix(s.Pending, HaltedWave) }
-
-// FailedPartner ends the Pending of a row that waits for a failed generation of another app.
-const FailedPartner = "has failed there"
-
-func (s Status) behindFailure() bool { return s.Halted && strings.HasSuffix(s.Pending, FailedPartner) }
-
-// WithdrawnBy begins the Pending of a generation that a later one keeps from ever beginning.
-const WithdrawnBy = "withdrawn by generation "
-
-// stranded reports whether a row's wave is halted, or what it needs has failed, for a generation or for the one that has taken its place there.
+// stranded reports whether a row is hopeless for a generation, or for the one that has taken its place there.
 func (s Status) stranded(wanted Generation) bool {
 	own, _ := wanted.on(s.Cluster)
-	replaced := strings.HasPrefix(own.Reason, WithdrawnBy) || strings.HasPrefix(own.Reason, HaltedWave)
-	return !s.shows(wanted.Generation) && (s.waveHalted() || s.behindFailure()) && (s.Desired.Generation == wanted.Generation || replaced)
+	wait := waitOr(own.Wait, own.Reason)
+	replaced := wait.IsWithdrawn() || wait.WaveIsHalted()
+	return !s.shows(wanted.Generation) && s.isHopeless() && (s.Desired.Generation == wanted.Generation || replaced)
 }
 
 func (c *Client) generation(ctx context.Context, app string, number uint64) (Generation, error) {
@@ -315,7 +308,7 @@ func (g Generation) fulfilledOn(cluster string, later []Generation) bool {
 func unfinished(app string, wanted Generation, rows []Status) error {
 	for _, row := range rows {
 		if row.stranded(wanted) {
-			return Errorf(Failed, "generation %d of %s has not begun on %s, and is %s%s", wanted.Generation, app, row.Cluster, HaltedWave, strings.TrimPrefix(row.Pending, HaltedWave))
+			return Errorf(Failed, "generation %d of %s has not begun on %s, and is %s%s", wanted.Generation, app, row.Cluster, haltedWave, strings.TrimPrefix(row.Pending, haltedWave))
 		} else if wanted.Purge && row.shows(wanted.Generation) && row.Observed.Unpurged {
 			return Errorf(Failed, "generation %d of %s has not purged all of %s yet: %s", wanted.Generation, app, row.Cluster, cmp.Or(row.Observed.Reason, "a machine is out of reach"))
 		}

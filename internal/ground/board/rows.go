@@ -54,10 +54,11 @@ func hidesClusters(caller api.Caller) bool {
 
 // hideCanaries has the view say again what a row waits for, since the board's words may name any cluster.
 func hideCanaries(view status.View, row *api.Status) {
-	row.Pending, row.Verdict.Cause = "it has not begun", "it has not begun"
+	row.SetWait(api.Wait{Kind: api.WaitUndisclosed, Halted: row.Halted})
+	row.Verdict.Cause = row.Pending
 	for _, own := range view.Rows([]ledger.Change{{Cluster: row.Cluster, App: row.App}}, false) {
 		if own.Desired == row.Desired && own.Pending != "" {
-			row.Pending, row.Verdict.Cause = own.Pending, own.Verdict.Cause
+			row.Wait, row.Pending, row.Verdict.Cause = own.Wait, own.Pending, own.Verdict.Cause
 		}
 	}
 }

@@ -224,12 +224,12 @@ func (l *Ledger) CheckCalendars(caller api.Caller, submission api.Submission, cl
 	return nil
 }
 
-// CalendarWait words a result of message.Calendar.Admits.
-func CalendarWait(begins time.Time, freeze message.Freeze) string {
+// CalendarWait is a result of message.Calendar.Admits.
+func CalendarWait(begins time.Time, freeze message.Freeze) api.Wait {
 	if freeze.ID == 0 {
-		return "it waits for its window, at " + begins.UTC().Format(time.RFC3339)
+		return api.Wait{Kind: api.WaitWindow, Time: begins.UTC()}
 	}
-	return fmt.Sprintf("freeze %d keeps it until %s", freeze.ID, begins.UTC().Format(time.RFC3339))
+	return api.Wait{Kind: api.WaitFreeze, Freeze: freeze.ID, Time: begins.UTC()}
 }
 
 func checkBreak(caller api.Caller, app string, clusters []string) *api.Error {

@@ -203,7 +203,7 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 	if !mayHalt(pair) {
 		return alerts
 	}
-	if reason, halted := v.pending(pair, step); halted {
+	if wait := v.pending(pair, step); wait.Halted {
 		since, cause := v.now, ""
 		if step.Paused {
 			since = api.Unix(max(step.Saved, step.Revised))
@@ -216,7 +216,7 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 			cause = blank.Subject
 		}
 		alert := blank
-		alert.Kind, alert.Since, alert.Message, alert.Cause = api.RolloutHalted, since, fmt.Sprintf("generation %d: %s", step.Generation, reason), cause
+		alert.Kind, alert.Since, alert.Message, alert.Cause = api.RolloutHalted, since, fmt.Sprintf("generation %d: %s", step.Generation, wait), cause
 		alerts = append(alerts, alert)
 	}
 	return alerts

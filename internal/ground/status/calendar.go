@@ -123,7 +123,7 @@ func (v View) restartWait(site *ledger.Site, request message.Request, arrives ti
 	cluster, _ := v.Ledger.Fleet().Cluster(site.Name)
 	running := v.servingSpec(pair)
 	if begins, freeze := v.admitsWork(site, message.RestartOf(running, cluster.Machines), arrives); begins.After(arrives) && !running.Job {
-		return obstacle{reason: ledger.CalendarWait(begins, freeze), until: begins}
+		return obstacle{Wait: ledger.CalendarWait(begins, freeze), until: begins}
 	}
 	return obstacle{}
 }
@@ -134,20 +134,20 @@ func (v View) calendarWait(pair *ledger.Pair, step ledger.Step, app spec.App, re
 	if !begins.After(ready) {
 		return obstacle{}
 	}
-	return obstacle{reason: ledger.CalendarWait(begins, freeze), until: begins}
+	return obstacle{Wait: ledger.CalendarWait(begins, freeze), until: begins}
 }
 
-// awaitedCalendar says so if the calendar keeps a step from beginning, or will once it has arrived.
-func (v View) awaitedCalendar(pair *ledger.Pair, step ledger.Step, app spec.App) string {
+// awaitedCalendar is the wait for the calendar, if that keeps a step from beginning, or will once it has arrived.
+func (v View) awaitedCalendar(pair *ledger.Pair, step ledger.Step, app spec.App) api.Wait {
 	if _, mayWait := v.Ledger.WorkOf(pair, step, app); !mayWait {
-		return ""
+		return api.Wait{}
 	}
 	arrives, planned := v.intentArrival(pair, step)
 	if !planned {
-		return ""
+		return api.Wait{}
 	}
 	if wait := v.calendarWait(pair, step, app, slices.MaxFunc([]time.Time{arrives, api.Unix(step.NotBefore)}, time.Time.Compare)); wait.until.After(v.now) {
-		return wait.reason
+		return wait.Wait
 	}
-	return ""
+	return api.Wait{}
 }

@@ -1,7 +1,6 @@
 package status_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -53,7 +52,7 @@ func ranFirst(app string, second message.State, cause message.Cause) message.App
 func expectHalted(t *testing.T, d *lt.Fixture, app, cluster string, want bool) {
 	t.Helper()
 	rows, _ := view(d, lt.Admin).Status(api.Query{App: app, Targets: lt.On(cluster)})
-	endsWait := strings.HasPrefix(rows[0].Pending, api.HaltedWave) || strings.HasSuffix(rows[0].Pending, api.FailedPartner)
+	endsWait := rows[0].Wait != nil && (rows[0].Wait.WaveIsHalted() || rows[0].Wait.IsForFailure())
 	if got := rows[0].Halted && endsWait; got != want {
 		t.Errorf("%s on %s is halted: %v, and says %q", app, cluster, rows[0].Halted, rows[0].Pending)
 	}

@@ -1,7 +1,6 @@
 package status
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -80,32 +79,27 @@ func (v View) groupWait(pair *ledger.Pair, step ledger.Step) (longest obstacle) 
 		if !v.sees(name, pair.Cluster) {
 			name = anotherApp
 		}
-		wait, newest := obstacle{open: true, halted: true}, other.Newest()
-		because := func(why string) {
-			wait.reason = fmt.Sprintf("it begins with generation %d of %s, which %s", member, name, why)
-		}
+		wait, newest := endless(api.Wait{App: name, Generation: member, Halted: true}), other.Newest()
 		switch {
 		case newest.Removes() && !newest.Ties.Undoes, other.Provides(member):
 			continue
 		case !newest.Meets(member):
-			because("was rolled back there")
+			wait.Kind = api.WaitPartnerRolledBack
 		case newest.Outcome.State == message.Failed:
-			because(api.FailedPartner)
+			wait.Kind = api.WaitPartnerFailed
 		case other.Begun(newest), newest.Queued && step.Queued:
 			continue
 		case v.waveIsHalted(other, newest):
-			because("waits for a wave that is halted")
-			wait.reason = api.HaltedWave + wait.reason
+			wait.Kind = api.WaitPartnerHalted
 		case newest.HeldBack():
-			because("is paused, or waits for its wave")
-			wait.halted = false
+			wait.Kind, wait.Halted = api.WaitPartnerHeldBack, false
 		default:
 			arrives, known := v.memo.arrivals[ledger.Change{Cluster: other.Cluster, App: other.App}]
 			if !known {
 				arrives, known = v.arrival(other, newest, v.forecast(other))
 			}
-			wait = obstacle{until: slices.MaxFunc([]time.Time{arrives, api.Unix(newest.NotBefore)}, time.Time.Compare), open: !known}
-			because("has yet to arrive")
+			wait.Kind, wait.Halted = api.WaitPartner, false
+			wait.until, wait.open = slices.MaxFunc([]time.Time{arrives, api.Unix(newest.NotBefore)}, time.Time.Compare), !known
 		}
 		longest = longest.or(wait)
 	}

@@ -1,8 +1,6 @@
 package status
 
 import (
-	"strings"
-
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/protocol/message"
@@ -35,10 +33,10 @@ func (v View) heldCanaries(app string, generation ledger.Generation) heldCanarie
 		}
 		switch {
 		case pair.Begun(step):
-		case step.Needs && (strings.HasSuffix(v.unmetNeed(pair, step), api.FailedPartner) || v.partnerHasFailed(pair, step)):
+		case step.Needs && (v.unmetNeed(pair, step).IsForFailure() || v.partnerHasFailed(pair, step)):
 			held.stranded = append(held.stranded, cluster)
 		case held.untimely > generation.Waves.Tolerate || pair.Site().LacksCalendar():
-		case v.awaitedCalendar(pair, step, v.specOf(pair, step, generation)) != "":
+		case !v.awaitedCalendar(pair, step, v.specOf(pair, step, generation)).IsZero():
 			held.untimely++
 		}
 	}
@@ -69,6 +67,5 @@ func (v View) waveIsHalted(pair *ledger.Pair, step ledger.Step) bool {
 	if !step.Queued || generation.Waves == nil || openedByLost(pair, step) {
 		return false
 	}
-	reason, _ := v.waveReason(pair.App, generation, v.Ledger.Progress(pair.App, generation))
-	return strings.HasPrefix(reason, api.HaltedWave)
+	return v.waveWait(pair.App, generation).WaveIsHalted()
 }

@@ -1,7 +1,6 @@
 package status
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -30,20 +29,14 @@ func (v View) mayHideCanaries(pair *ledger.Pair) bool {
 }
 
 // canaries names the first few clusters that the caller may see, and counts the rest.
-func (v View) canaries(app string, clusters []string) string {
+func (v View) canaries(app string, clusters []string) (names []string, others int) {
 	const mostNamed = 5
-	var names []string
 	for i := 0; i < len(clusters) && len(names) < mostNamed; i++ {
 		if v.sees(app, clusters[i]) {
 			names = append(names, clusters[i])
 		}
 	}
-	if hidden := len(clusters) - len(names); hidden == 1 {
-		names = append(names, "1 other cluster")
-	} else if hidden > 1 {
-		names = append(names, fmt.Sprint(hidden, " other clusters"))
-	}
-	return strings.Join(names, ", ")
+	return names, len(clusters) - len(names)
 }
 
 // seenAlert is a shared alert in the caller's words.

@@ -110,7 +110,8 @@ func (v View) outcome(app, cluster string, generation ledger.Generation) api.Out
 	case step.Abandoned:
 		outcome.Reason = "waived"
 	default:
-		outcome.Reason, _ = v.pending(pair, step)
+		wait := v.pending(pair, step)
+		outcome.Wait, outcome.Reason = rewritten(wait.OrNil(), func(text string) string { return v.veiled(text, app, cluster) }), wait.String()
 	}
 	if (step.Outcome.State == message.Failed || outcome.State == api.StateRollingOut) && v.mayReadLogs(app, cluster, step, outcome.Reason) {
 		for log := range v.Ledger.Logs(cluster, app, step.Generation) {

@@ -2,10 +2,8 @@ package status
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"lodestar/api"
@@ -16,19 +14,20 @@ import (
 
 // obstacle is something besides the links that the ground knows will hold a step back.
 type obstacle struct {
-	reason string
+	api.Wait
 	// until is when it should end, unless nobody can tell and open is set.
 	until time.Time
 	open  bool
-	// halted is set if it will not end until someone acts.
-	halted bool
-	// need is the other app that it waits for, if any.
+	// need is the other app that its spec needs, if it waits for one.
 	need string
 }
 
+// endless is an obstacle whose end nobody can tell.
+func endless(wait api.Wait) obstacle { return obstacle{Wait: wait, open: true} }
+
 // or gives the one that lasts longer.
 func (o obstacle) or(other obstacle) obstacle {
-	if other.halted && !o.halted || !o.open && (other.open || other.until.After(o.until)) {
+	if other.Halted && !o.Halted || !o.open && (other.open || other.until.After(o.until)) {
 		return other
 	}
 	return o
@@ -41,26 +40,26 @@ func (v View) obstacleOf(pair *ledger.Pair, step ledger.Step, app spec.App) (lon
 	}
 	reported := pair.Reported()
 	if hold := cmp.Or(reported.Hold, pair.Site().Report.Hold); hold != "" {
-		return obstacle{reason: message.ForCrew.String() + ": " + hold, open: true}
+		return endless(api.Wait{Kind: api.WaitCluster, Reason: message.ForCrew, Detail: hold})
 	}
 	for _, w := range reported.Waiting {
 		undecided := w.Reason == message.ForDecision && (w.Generation == step.Generation || w.Generation <= step.After)
 		if w.Reason == message.ForHook || undecided {
-			return obstacle{reason: w.Reason.String(), open: true}
+			return endless(api.Wait{Kind: api.WaitCluster, Reason: w.Reason})
 		}
 	}
 	if v.awaitsFetch(pair, step) {
-		return obstacle{reason: message.ForFetch.String(), open: true}
+		return endless(api.Wait{Kind: api.WaitCluster, Reason: message.ForFetch})
 	}
 	if v.awaitsLost(pair, step) {
-		return obstacle{reason: "no replica of the ground has its release; deploy its artifact again", open: true, halted: true}
+		return endless(api.Wait{Kind: api.WaitReleaseLost, Halted: true})
 	}
 	if v.Ledger.Courier(pair, v.Network).Holds(step) {
-		longest = obstacle{reason: "on carried media", until: api.Unix(pair.CarriedUntil)}
+		longest = obstacle{Wait: api.Wait{Kind: api.WaitMedia}, until: api.Unix(pair.CarriedUntil)}
 	}
 	need := v.needsOf(pair, app)
 	// What it needs may be the next thing to be deployed, so only a report, or a failure, halts it.
-	need.halted = strings.HasSuffix(need.reason, api.FailedPartner)
+	need.Halted = need.IsForFailure()
 	longest = longest.or(need).or(v.groupWait(pair, step))
 	for i, required := range requiredBefore(pair, step) {
 		longest = longest.or(v.behind(pair, required, i == 0))
@@ -88,10 +87,6 @@ func (v View) awaitsFetch(pair *ledger.Pair, step ledger.Step) bool {
 	return slices.ContainsFunc(pair.Site().OneOffs, isFetch) && slices.ContainsFunc(pair.Steps, isDuePurge)
 }
 
-func stagedUntil(step ledger.Step) string {
-	return "staged until " + api.Unix(step.NotBefore).Format(time.RFC3339)
-}
-
 // needsOf is the wait for the other apps that a spec needs.
 func (v View) needsOf(pair *ledger.Pair, app spec.App) (longest obstacle) {
 	for _, name := range slices.Sorted(maps.Keys(app.Needs)) {
@@ -99,23 +94,15 @@ func (v View) needsOf(pair *ledger.Pair, app spec.App) (longest obstacle) {
 		if name == pair.App || v.isMet(other, app.Needs[name]) {
 			continue
 		}
-		need := obstacle{reason: needText(name, app.Needs[name]), open: true, need: name}
+		need := obstacle{Wait: api.Wait{Kind: api.WaitNeed, App: name, Generation: app.Needs[name]}, open: true, need: name}
 		if step, hopeless := provider(other, app.Needs[name]); hopeless != "" {
-			need.reason, need.halted = need.reason+", which "+hopeless, true
+			need.Kind, need.Halted = hopeless, true
 		} else if eta := v.etaOfNeeded(other, step); eta != nil {
 			need.until, need.open = *eta, false
 		}
 		longest = longest.or(need)
 	}
 	return longest
-}
-
-// needText words a need. Generation 0 is any.
-func needText(app string, generation uint64) string {
-	if generation == 0 {
-		return "it needs " + app
-	}
-	return fmt.Sprintf("it needs generation %d of %s", generation, app)
 }
 
 // isMet reports whether a cluster is known to meet a need of the pair's app, if only with the release that a failure returned it to.
@@ -132,9 +119,9 @@ func (v View) isMet(pair *ledger.Pair, need uint64) bool {
 }
 
 // provider is the step that should meet a need, or else why none will.
-func provider(pair *ledger.Pair, generation uint64) (step ledger.Step, hopeless string) {
+func provider(pair *ledger.Pair, generation uint64) (step ledger.Step, hopeless api.WaitKind) {
 	if pair == nil || pair.Newest().Generation < generation {
-		return step, "has not been deployed there"
+		return step, api.WaitNeedAbsent
 	}
 	for _, step := range pair.Needed() {
 		if !step.Settled() && (step.Meets(generation) || step.LastGood) {
@@ -143,13 +130,13 @@ func provider(pair *ledger.Pair, generation uint64) (step ledger.Step, hopeless 
 	}
 	switch newest := pair.Newest(); {
 	case newest.Removes():
-		return step, "is being removed there"
+		return step, api.WaitNeedRemoved
 	case newest.Action == api.Deploy && newest.Lacks.Has(generation):
-		return step, "has other code than is wanted there"
+		return step, api.WaitNeedOtherCode
 	case newest.Outcome.State == message.Failed:
-		return step, api.FailedPartner
+		return step, api.WaitNeedFailed
 	}
-	return step, "was rolled back there"
+	return step, api.WaitNeedRolledBack
 }
 
 // etaOfNeeded is worked out once for a question, which also ends a circle of needs.

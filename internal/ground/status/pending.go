@@ -1,11 +1,8 @@
 package status
 
 import (
-	"cmp"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
@@ -13,115 +10,123 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-func waitingReason(waiting message.Waiting) string {
-	if waiting.Reason == message.ForRelease && waiting.Percent > 0 {
-		return fmt.Sprintf("%d%% of its release has arrived", waiting.Percent)
+// clusterWait is a wait as its cluster gives it.
+func clusterWait(waiting message.Waiting) api.Wait {
+	wait := api.Wait{Kind: api.WaitCluster, Reason: waiting.Reason}
+	if waiting.Reason == message.ForRelease {
+		wait.Percent = int(waiting.Percent)
 	}
-	return waiting.Reason.String()
+	wait.Halted = waiting.Reason == message.ForDecision || waiting.Reason == message.ForCrew
+	return wait
 }
 
-// reportedWait words a wait that a cluster has reported. A cluster takes any intent that the ground holds back for a paused one.
-func (v View) reportedWait(pair *ledger.Pair, waiting message.Waiting) string {
+// reportedWait corrects a clusterWait. A cluster takes any intent that the ground holds back for a paused one.
+func (v View) reportedWait(pair *ledger.Pair, waiting message.Waiting) api.Wait {
 	if waiting.Reason == message.ForResume {
 		step, _ := v.Ledger.Step(pair.Cluster, pair.App, waiting.Generation)
 		if by := v.Ledger.WithdrawnBy(pair, step); by != 0 {
-			return fmt.Sprint(api.WithdrawnBy, by)
+			return api.Wait{Kind: api.WaitWithdrawn, Generation: by}
 		} else if step.Queued && !step.Paused {
-			return "its wave has not opened"
+			return api.Wait{Kind: api.WaitWave}
 		}
 	}
-	return waitingReason(waiting)
+	return clusterWait(waiting)
 }
 
-const belowFloor = "nothing starts, since both the ground and the cluster may have lost a later generation; deploy what is wanted again, or remove the app"
+// either is the first of two waits, unless that is none.
+func either(first, second api.Wait) api.Wait {
+	if first.IsZero() {
+		return second
+	}
+	return first
+}
 
-// pending says what a step that has not begun waits for, as far as is known.
-func (v View) pending(pair *ledger.Pair, step ledger.Step) (reason string, halted bool) {
+// pending is what a step that has not begun waits for, as far as is known.
+func (v View) pending(pair *ledger.Pair, step ledger.Step) api.Wait {
 	switch by := v.Ledger.WithdrawnBy(pair, step); {
 	case v.Mute != nil && v.Mute():
-		return v.Notice(), true
+		return api.Wait{Kind: api.WaitGroundMute, Detail: v.Notice(), Halted: true}
 	case pair.IsBelowFloor():
-		return belowFloor, true
+		return api.Wait{Kind: api.WaitBelowFloor, Halted: true}
 	case v.Ledger.AwaitsUpgrade(pair, step):
-		return "waiting for the cluster to repeat its upgrade of Lodestar, since release 3.0 would load a dump over the app's volumes", false
+		return api.Wait{Kind: api.WaitRepeatedUpgrade}
 	case step.Paused && pair.ReportedRevision(step.Generation) > step.Revision:
-		return "the cluster has had a later order than this pause, which the ground has lost; pause it again, or resume it", false
+		return api.Wait{Kind: api.WaitPauseOverruled}
 	case by != 0 && (v.pauseRaces(pair, step) || len(step.Wave.Gate) > 0 && !pair.Confirmed(pair.Newest())):
-		return fmt.Sprint(api.WithdrawnBy, by, ", but it may begin before that arrives"), false
+		return api.Wait{Kind: api.WaitWithdrawing, Generation: by}
 	case by != 0:
-		return fmt.Sprint(api.WithdrawnBy, by), true
+		return api.Wait{Kind: api.WaitWithdrawn, Generation: by, Halted: true}
 	case step.Paused && v.pauseRaces(pair, step):
-		return "pause on its way: it may begin before that arrives", false
+		return api.Wait{Kind: api.WaitPausing}
 	case step.Paused:
-		return "paused", true
+		return api.Wait{Kind: api.WaitPaused, Halted: true}
 	case step.Queued && openedByLost(pair, step):
-		return "its wave was opened by an order that the ground has lost, so it waits for no other cluster; pause it, or promote it again", false
+		return api.Wait{Kind: api.WaitOpenedByLost}
 	case step.Queued:
 		generation, _ := v.Ledger.Generation(pair.App, step.Generation)
-		reason, halted = v.waveReason(pair.App, generation, v.Ledger.Progress(pair.App, generation))
+		wait := v.waveWait(pair.App, generation)
 		if len(step.Wave.Gate) > 0 && !v.canariesWait(pair.App, generation) {
-			reason += "; its wave may have opened without the ground"
+			return wait.And(api.Wait{Kind: api.WaitWaveMayBeOpen})
 		}
-		return reason, halted
+		return wait
 	case step.NotBefore > v.now.Unix() && step.Removes():
-		return stagedUntil(step) + " as a removal", false
+		return api.Wait{Kind: api.WaitStagedRemoval, Time: api.Unix(step.NotBefore)}
 	case step.NotBefore > v.now.Unix():
-		return stagedUntil(step), false
+		return api.Wait{Kind: api.WaitStaged, Time: api.Unix(step.NotBefore)}
 	}
 	app := v.specOf(pair, step, ledger.Generation{})
-	wait := v.obstacleOf(pair, step, app)
+	known := v.obstacleOf(pair, step, app)
 	for _, waiting := range pair.Reported().Waiting {
 		// What holds up a required generation holds up all that follow it.
 		if waiting.Reason == message.ForDecision && step.After != 0 && waiting.Generation <= step.After {
-			return waitingReason(waiting), true
+			return clusterWait(waiting)
 		}
-		if waiting.Generation == step.Generation && waiting.Revision >= step.Revision {
-			if need := v.unmetNeed(pair, step); waiting.Reason == message.ForNeed && step.Removes() {
-				return "it stays while another app runs, or may go back to, a release that needs it", need != ""
-			} else if waiting.Reason == message.ForNeed && need != "" {
-				return need, true
-			}
-			if v.Ledger.BehindLost(pair, step, waiting.Reason) {
-				return "a required generation that the ground has lost must settle first, unless --abandon waives it", false
-			}
-			if wait.halted || waiting.Reason == message.ForGroup && wait.reason != "" || v.awaitsFetch(pair, step) && waiting.Reason == message.ForTime {
-				return wait.reason, wait.halted
-			}
-			if wait.reason != "" && (waiting.Reason == message.ForRequired || waiting.Reason == message.ForRelease && v.Ledger.Courier(pair, v.Network).Holds(step)) {
-				return wait.reason, wait.halted
-			}
-			if waiting.Reason == message.ForFreeze || waiting.Reason == message.ForWindow {
-				return cmp.Or(v.awaitedCalendar(pair, step, app), waitingReason(waiting)), false
-			}
-			if waiting.Reason == message.ForRelease {
-				if bearers := v.bearerWait(pair, step, v.foreseer(pair)); bearers != "" {
-					return bearers, false
-				}
-			}
-			if silent := v.cutOffBy(pair.Cluster); waiting.Reason == message.ForRelease && len(silent) > 0 {
-				return waitingReason(waiting) + "; " + silenceText(silent), false
-			}
-			return waitingReason(waiting), waiting.Reason == message.ForDecision || waiting.Reason == message.ForCrew
+		if waiting.Generation != step.Generation || waiting.Revision < step.Revision {
+			continue
 		}
+		if need := v.unmetNeed(pair, step); waiting.Reason == message.ForNeed && step.Removes() {
+			return api.Wait{Kind: api.WaitUser, Halted: !need.IsZero()}
+		} else if waiting.Reason == message.ForNeed && !need.IsZero() {
+			return need
+		}
+		if v.Ledger.BehindLost(pair, step, waiting.Reason) {
+			return api.Wait{Kind: api.WaitRequiredLost}
+		}
+		carried := waiting.Reason == message.ForRelease && v.Ledger.Courier(pair, v.Network).Holds(step)
+		explains := !known.IsZero() && (waiting.Reason == message.ForGroup || waiting.Reason == message.ForRequired || carried)
+		switch {
+		case known.Halted, explains, waiting.Reason == message.ForTime && v.awaitsFetch(pair, step):
+			return known.Wait
+		case waiting.Reason == message.ForFreeze, waiting.Reason == message.ForWindow:
+			return either(v.awaitedCalendar(pair, step, app), clusterWait(waiting))
+		case waiting.Reason == message.ForRelease:
+			if bearers := v.bearerWait(pair, step, v.foreseer(pair)); bearers != "" {
+				return api.Wait{Kind: api.WaitBearer, Detail: bearers}
+			}
+			return clusterWait(waiting).And(relayWait(v.cutOffBy(pair.Cluster)))
+		}
+		return clusterWait(waiting)
 	}
-	if wait.open || v.Ledger.Courier(pair, v.Network).Holds(step) {
-		return wait.reason, wait.halted
-	} else if wait.until.After(v.now) {
-		return wait.or(v.calendarWait(pair, step, app, wait.until)).reason, wait.halted
+	if known.open || v.Ledger.Courier(pair, v.Network).Holds(step) {
+		return known.Wait
+	} else if known.until.After(v.now) {
+		wait := known.or(v.calendarWait(pair, step, app, known.until)).Wait
+		wait.Halted = known.Halted
+		return wait
 	}
 	if bearers := v.bearerWait(pair, step, v.foreseer(pair)); bearers != "" {
-		return bearers, false
+		return api.Wait{Kind: api.WaitBearer, Detail: bearers}
 	}
 	if silent := v.cutOffBy(pair.Cluster); len(silent) > 0 {
-		return silenceText(silent), false
+		return relayWait(silent)
 	}
 	switch arrives, planned := v.intentArrival(pair, step); {
 	case !planned:
-		return "no contact is planned", false
+		return api.Wait{Kind: api.WaitContact}
 	case arrives.After(v.now):
-		return strings.TrimSuffix("on its way; "+v.awaitedCalendar(pair, step, app), "; "), false
+		return api.Wait{Kind: api.WaitOnItsWay}.And(v.awaitedCalendar(pair, step, app))
 	}
-	return cmp.Or(v.awaitedCalendar(pair, step, app), "no report of it yet"), false
+	return either(v.awaitedCalendar(pair, step, app), api.Wait{Kind: api.WaitFirstReport})
 }
 
 // before lists what is still to start while a pair's newest step is staged or paused. A pause of that one does not stop them.
@@ -141,8 +146,12 @@ func (v View) before(pair *ledger.Pair) (earlier []api.Earlier) {
 	return earlier
 }
 
-func silenceText(relays []string) string {
-	return "relay " + strings.Join(relays, " and relay ") + " on the way has gone silent"
+// relayWait is the wait for some silent relays, if there are any.
+func relayWait(silent []string) api.Wait {
+	if len(silent) == 0 {
+		return api.Wait{}
+	}
+	return api.Wait{Kind: api.WaitRelay, Relays: silent}
 }
 
 // pauseRaces reports whether the cluster may have, or may first get, a version
@@ -174,12 +183,12 @@ func pauseMissed(pair *ledger.Pair, step ledger.Step) bool {
 	return step.Paused && pair != nil && pair.Reported().Generation == step.Generation
 }
 
-// unmetNeed says which app a step needs, directly or through others, that is not on its way to the generation needed.
-func (v View) unmetNeed(pair *ledger.Pair, step ledger.Step) string {
+// unmetNeed is the wait for an app that a step needs, directly or through others, and that is not on its way to the generation needed.
+func (v View) unmetNeed(pair *ledger.Pair, step ledger.Step) api.Wait {
 	return v.unmetNeedPast(pair, step, map[string]bool{})
 }
 
-func (v View) unmetNeedPast(pair *ledger.Pair, step ledger.Step, seen map[string]bool) string {
+func (v View) unmetNeedPast(pair *ledger.Pair, step ledger.Step, seen map[string]bool) api.Wait {
 	origin, _ := v.Ledger.Generation(pair.App, step.Origin)
 	needs := step.NeedsWith(origin)
 	seen[pair.App] = true
@@ -190,37 +199,49 @@ func (v View) unmetNeedPast(pair *ledger.Pair, step ledger.Step, seen map[string
 		}
 		switch next, hopeless := provider(other, needs[app]); {
 		case hopeless != "":
-			return needText(app, needs[app]) + ", which " + hopeless
+			return api.Wait{Kind: hopeless, App: app, Generation: needs[app], Halted: true}
 		case seen[app] || step.Removes() || other.Begun(next) || next.Generation != other.Newest().Generation: // a later one may need less
-		case strings.HasSuffix(v.unmetNeedPast(other, next, seen), api.FailedPartner), v.partnerHasFailed(other, next):
-			return needText(app, needs[app]) + ", which waits for an app that " + api.FailedPartner
+		case v.unmetNeedPast(other, next, seen).IsForFailure(), v.partnerHasFailed(other, next):
+			return api.Wait{Kind: api.WaitNeedStranded, App: app, Generation: needs[app], Halted: true}
 		}
 	}
-	return ""
+	return api.Wait{}
 }
 
-func (v View) waveReason(app string, generation ledger.Generation, progress ledger.Progress) (reason string, halted bool) {
-	switch waves, stranded := generation.Waves, v.heldCanaries(app, generation).stranded; {
-	case len(progress.Failed) > 0:
-		return api.HaltedWave + "it failed on " + v.canaries(app, progress.Failed), true
-	case len(progress.Ailing) > 0 && len(progress.TakenBack) == 0:
-		return api.HaltedWave + "it was last seen unhealthy on " + v.canaries(app, progress.Ailing), true
-	case len(progress.TakenBack) > 0:
-		return api.HaltedWave + "an operator took it back on " + v.canaries(app, progress.TakenBack), true
-	case len(progress.Skipped) > waves.Tolerate || !progress.Proven && len(progress.Skipped) > 0 && len(progress.Skipped) == len(progress.Silent):
-		return api.HaltedWave + "a newer generation superseded it on " + v.canaries(app, progress.Skipped), true
-	case len(stranded) > waves.Tolerate || !progress.Proven && len(stranded) > 0 && len(stranded) == len(progress.Silent):
-		return api.HaltedWave + "it waits for an app that has failed on " + v.canaries(app, stranded), true
-	case !progress.Proven && len(progress.Silent) == 0:
-		return api.HaltedWave + fmt.Sprintf("%s was retired untried, so wave %d waits for an operator to promote it", v.canaries(app, progress.Retired), waves.Open+1), true
-	case waves.Manual && progress.Proven && len(progress.Silent) <= waves.Tolerate:
-		return fmt.Sprintf("wave %d waits for an operator to promote it", waves.Open+1), true
-	case len(progress.Unproven) > 0 && len(progress.Unproven) == len(progress.Silent) && (generation.Spec.Rollout.Probation > 0 || generation.Spec.IsFiles()):
-		return "it waits for the end of its probation on " + v.canaries(app, progress.Unproven), false
-	case len(progress.Unproven) > 0 && len(progress.Unproven) == len(progress.Silent):
-		return "it waits for a successful run on " + v.canaries(app, progress.Unproven), false
+// waveWait is what keeps a generation's next wave shut.
+func (v View) waveWait(app string, generation ledger.Generation) api.Wait {
+	waves, progress, stranded := generation.Waves, v.Ledger.Progress(app, generation), v.heldCanaries(app, generation).stranded
+	on := func(kind api.WaitKind, canaries []string) api.Wait {
+		wait := api.Wait{Kind: kind, Wave: waves.Open + 1}
+		wait.Clusters, wait.Others = v.canaries(app, canaries)
+		wait.Halted = wait.WaveIsHalted()
+		return wait
 	}
-	return "an earlier wave has not reported success on " + v.canaries(app, progress.Silent), false
+	areAll := func(canaries []string) bool { return len(canaries) > 0 && len(canaries) == len(progress.Silent) }
+	tooMany := func(canaries []string) bool {
+		return len(canaries) > waves.Tolerate || !progress.Proven && areAll(canaries)
+	}
+	switch {
+	case len(progress.Failed) > 0:
+		return on(api.WaitCanaryFailed, progress.Failed)
+	case len(progress.TakenBack) > 0:
+		return on(api.WaitCanaryTakenBack, progress.TakenBack)
+	case len(progress.Ailing) > 0:
+		return on(api.WaitCanaryUnhealthy, progress.Ailing)
+	case tooMany(progress.Skipped):
+		return on(api.WaitCanarySuperseded, progress.Skipped)
+	case tooMany(stranded):
+		return on(api.WaitCanaryStranded, stranded)
+	case !progress.Proven && len(progress.Silent) == 0:
+		return on(api.WaitCanaryRetired, progress.Retired)
+	case waves.Manual && progress.Proven && len(progress.Silent) <= waves.Tolerate:
+		return api.Wait{Kind: api.WaitPromotion, Wave: waves.Open + 1, Halted: true}
+	case areAll(progress.Unproven) && (generation.Spec.Rollout.Probation > 0 || generation.Spec.IsFiles()):
+		return on(api.WaitCanaryProbation, progress.Unproven)
+	case areAll(progress.Unproven):
+		return on(api.WaitCanaryRun, progress.Unproven)
+	}
+	return on(api.WaitCanary, progress.Silent)
 }
 
 // openedByLost reports whether the cluster has a later revision of a step than the ledger, which lets it begin.

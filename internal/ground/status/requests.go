@@ -74,8 +74,8 @@ func (v View) request(oneOff ledger.OneOff, withLogs bool) api.Request {
 		} else if v.Percent != nil && v.Percent(site, sent.ID) > 0 {
 			answer.Percent = v.Percent(site, sent.ID)
 		} else if arrives, planned := v.outbound(cluster, request.Time); planned {
-			if wait := v.restartWait(site, sent, arrives); wait.reason != "" {
-				arrives, answer.Note = wait.until, wait.reason+"; a restart with --break-freeze does not wait"
+			if wait := v.restartWait(site, sent, arrives); !wait.IsZero() {
+				arrives, answer.Note = wait.until, wait.String()+"; a restart with --break-freeze does not wait"
 			}
 			answer.Due = optional(v.inbound(cluster, arrives))
 		}

@@ -2,7 +2,6 @@ package status
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -67,21 +66,20 @@ func (v View) behind(pair *ledger.Pair, required *ledger.Step, next bool) (wait 
 	case pair.Begun(*required):
 		wait = v.underWay(pair, *required)
 	case required.HeldBack():
-		wait.open = true
-		wait.reason, wait.halted = v.pending(pair, *required)
+		wait = endless(v.pending(pair, *required))
 	case required.NotBefore > v.now.Unix():
-		wait = obstacle{reason: stagedUntil(*required), until: api.Unix(required.NotBefore)}
+		wait = obstacle{Wait: api.Wait{Kind: api.WaitStaged, Time: api.Unix(required.NotBefore)}, until: api.Unix(required.NotBefore)}
 	}
 	// Hundreds may be piled up, and each spec is read from the disk.
 	if (next || required.Needs) && !pair.Begun(*required) {
 		app := v.specOf(pair, *required, ledger.Generation{})
 		wait = wait.or(v.needsOf(pair, app))
 		if why := v.misfit(pair, *required, app); why != "" {
-			wait = wait.or(obstacle{reason: why, open: true, halted: true})
+			wait = wait.or(endless(api.Wait{Kind: api.WaitMachine, Detail: why, Halted: true}))
 		}
 	}
 	if wait.open || !wait.until.IsZero() {
-		wait.reason = fmt.Sprintf("behind required generation %d: %s", required.Generation, wait.reason)
+		wait.Behind = required.Generation
 	}
 	return wait
 }
@@ -92,21 +90,21 @@ func (v View) underWay(pair *ledger.Pair, step ledger.Step) obstacle {
 	ends := v.lastAdvance(pair).Add(v.trials(pair, step, app))
 	switch {
 	case hasTrouble(pair, api.RolloutStuck):
-		return obstacle{reason: "its rollout is stuck: " + cmp.Or(reported.Note, "it gives no cause"), open: true, halted: true}
+		return endless(api.Wait{Kind: api.WaitStuck, Detail: cmp.Or(reported.Note, "it gives no cause"), Halted: true})
 	case reported.Reverting:
-		return obstacle{reason: "it has failed, and is being reverted", open: true}
+		return endless(api.Wait{Kind: api.WaitReverting})
 	case app.Job:
-		return obstacle{reason: "its run has not ended", open: true}
+		return endless(api.Wait{Kind: api.WaitRun})
 	}
-	wait := obstacle{reason: fmt.Sprintf("its rollout has %d of %d healthy", reported.Healthy, reported.Replicas), until: ends}
+	wait := obstacle{Wait: api.Wait{Kind: api.WaitUnderWay, Healthy: reported.Healthy, Replicas: reported.Replicas}, until: ends}
 	// Until one is healthy, nothing says that it will be before the deadline.
 	wait.open = reported.Healthy == 0
 	if wait.open && len(app.Hooks.BeforeRollout) > 0 {
 		ends = ends.Add(time.Duration(app.Hooks.Timeout))
 	}
 	if v.unconfirmed(pair, ends) {
-		wait.open, wait.halted = true, true
-		wait.reason += fmt.Sprintf(", and has not got on since %s; each instance may take %v", v.lastAdvance(pair).Format(time.RFC3339), time.Duration(app.Rollout.Deadline))
+		wait.open, wait.Halted = true, true
+		wait.Time, wait.Detail = v.lastAdvance(pair), time.Duration(app.Rollout.Deadline).String()
 	}
 	return wait
 }

@@ -124,7 +124,7 @@ func (v View) target(pair *ledger.Pair, step ledger.Step, generation ledger.Gene
 	}
 	target.Paused, target.Group = step.Paused && !pair.Begun(step), v.groupOf(pair, step)
 	if wait := v.obstacleOf(pair, step, v.specOf(pair, step, generation)); !step.Settled() {
-		target.Waits, target.Behind = wait.reason, firstRequired(pair, step)
+		target.Waits, target.Behind = wait.String(), firstRequired(pair, step)
 	}
 	target.Changes = changes(pair.Cluster, before, step, v.originOf(pair, before, generation), v.originOf(pair, step, generation))
 	if step.Hotfix != nil && step.Origin != 0 {

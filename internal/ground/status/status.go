@@ -81,7 +81,7 @@ func (v View) row(pair *ledger.Pair) api.Status {
 	row.Desired.Removal = step.Removes()
 	row.Hold = cmp.Or(pair.Reported().Hold, pair.Site().Report.Hold)
 	for _, waiting := range pair.Reported().Waiting {
-		row.Waiting = append(row.Waiting, api.Waiting{Generation: waiting.Generation, Reason: v.reportedWait(pair, waiting)})
+		row.Waiting = append(row.Waiting, api.Waiting{Generation: waiting.Generation, Reason: v.reportedWait(pair, waiting).String()})
 	}
 	if row.Observed == nil && pair.Reported().Generation == 0 {
 		deferred := step.NotBefore != 0 || step.Needs || step.HeldBack()
@@ -90,10 +90,10 @@ func (v View) row(pair *ledger.Pair) api.Status {
 		}
 	}
 	if !pair.Begun(step) {
-		row.Pending, row.Halted = v.pending(pair, step)
+		row.SetWait(v.pending(pair, step))
 		row.Paused, row.Queued, row.Behind = step.Paused, step.Queued, firstRequired(pair, step)
 		row.Before = v.before(pair)
-		row.Frozen = v.awaitedCalendar(pair, step, v.specOf(pair, step, ledger.Generation{})) != ""
+		row.Frozen = !v.awaitedCalendar(pair, step, v.specOf(pair, step, ledger.Generation{})).IsZero()
 	}
 	row.PauseMissed = pauseMissed(pair, step)
 	return row

@@ -95,7 +95,18 @@ func (v View) Veiled(row api.Status) api.Status {
 	for _, text := range texts {
 		*text = v.veiled(*text, row.App, row.Cluster)
 	}
+	row.Wait = rewritten(row.Wait, func(text string) string { return v.veiled(text, row.App, row.Cluster) })
 	return row
+}
+
+// rewritten is a copy of a wait, with each text that may name an app passed through a function.
+func rewritten(wait *api.Wait, rewrite func(string) string) *api.Wait {
+	if wait == nil {
+		return nil
+	}
+	own := *wait
+	own.App, own.Detail, own.Also = rewrite(own.App), rewrite(own.Detail), rewritten(own.Also, rewrite)
+	return &own
 }
 
 // VeiledProblems is a copy of a cluster's problems, as the caller may read them.

@@ -76,7 +76,7 @@ func (v View) waitingState(pair *ledger.Pair, row api.Status) string {
 	case row.Halted:
 		return api.StateHalted
 	case slices.ContainsFunc(pair.Reported().Waiting, arrived), step.NotBefore > v.now.Unix(),
-		step.Needs && v.needsOf(pair, v.specOf(pair, step, ledger.Generation{})).reason != "":
+		step.Needs && !v.needsOf(pair, v.specOf(pair, step, ledger.Generation{})).IsZero():
 		return api.StateWaiting
 	}
 	return api.StatePending

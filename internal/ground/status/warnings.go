@@ -137,11 +137,11 @@ func (v View) timeWarnings(pair *ledger.Pair, step ledger.Step, app spec.App, ta
 	begins := slices.MaxFunc([]time.Time{arrives, wait.until, v.requiredEnd(pair, step)}, time.Time.Compare)
 	switch frozen := v.calendarWait(pair, step, app, slices.MaxFunc([]time.Time{begins, staged}, time.Time.Compare)); {
 	case wait.open:
-		return []api.Warning{{Kind: api.WarnBlocked, App: wait.need, Message: "it will wait: " + wait.reason}}
-	case routed && frozen.reason != "":
-		return warning(api.WarnFrozen, "%s, unless you use --break-freeze, or `rollout break-freeze` once it is saved", frozen.reason)
+		return []api.Warning{{Kind: api.WarnBlocked, App: wait.need, Message: "it will wait: " + wait.String()}}
+	case routed && !frozen.IsZero():
+		return warning(api.WarnFrozen, "%s, unless you use --break-freeze, or `rollout break-freeze` once it is saved", frozen.Wait)
 	case len(target.Forecast.Silent) > 0:
-		return warning(api.WarnNoRoute, "%s, so there is no time for it", silenceText(target.Forecast.Silent))
+		return warning(api.WarnNoRoute, "%s, so there is no time for it", relayWait(target.Forecast.Silent))
 	case target.Forecast.Bearers != "":
 		// The forecast says it.
 	case !routed:

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/lab/play"
@@ -25,10 +24,10 @@ type decider struct {
 
 func (d *decider) note(status api.Status) {
 	delete(d.skipped, row{status.Cluster, status.App})
-	if status.Halted && strings.Contains(status.Pending, "superseded") {
+	if status.Halted && status.Wait.Kind == api.WaitCanarySuperseded {
 		d.skipped[row{status.Cluster, status.App}] = status.Desired.Generation
 	}
-	if key := (row{status.Cluster, status.App}); status.Halted && status.Pending == message.ForDecision.String() {
+	if key := (row{status.Cluster, status.App}); status.Halted && status.Wait.Is(message.ForDecision) {
 		d.halted[key] = status.Desired.Generation
 	} else {
 		delete(d.halted, key)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"lodestar/api"
@@ -296,5 +295,5 @@ func asksForDeploy(status api.Status) bool {
 			return true
 		}
 	}
-	return strings.HasPrefix(status.Pending, "nothing starts, since both")
+	return status.Wait != nil && status.Wait.Kind == api.WaitBelowFloor
 }

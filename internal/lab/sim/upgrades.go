@@ -145,7 +145,7 @@ func (r *run) noteUpgrade(status api.Status) {
 	u.Outcomes = r.withOutcome(u.Outcomes, status)
 	last, sent := u.Last(status.Cluster)
 	waits := slices.ContainsFunc(status.Waiting, func(w api.Waiting) bool { return w.Reason == message.ForRequired.String() })
-	waits = waits && r.vouched && r.scenario.Cluster(status.Cluster) == nil || status.Halted && status.Pending == message.ForDecision.String()
+	waits = waits && r.vouched && r.scenario.Cluster(status.Cluster) == nil || status.Halted && status.Wait.Is(message.ForDecision)
 	if waits && sent && (!last.Abandon || status.Halted) && status.Desired.Generation == last.Generation && !u.waiving && len(u.Upgrades) >= len(u.planned) {
 		u.waiving = true
 		r.deployProgram(r.now(), score.Upgrade{Version: last.Version, Sites: []string{status.Cluster}, Together: 1, Abandon: true}, func() { u.waiving = false })
