@@ -162,9 +162,6 @@ func (g *Ground) OpenSession(session ledger.Session, by api.SignOn, done func(er
 		case g.ledger.SignOn().Provider.ClientID != by.Provider.ClientID || g.ledger.SignOn().GroupsClaim != by.GroupsClaim:
 			done(api.Errorf(api.Unauthenticated, "single sign-on was changed meanwhile; sign on again"))
 		default:
-			if !g.ledger.LeaderDecides() { // an older replica would not end the session by it
-				session.Alias = ""
-			}
 			command := ledger.Command{Caller: &caller, Request: ledger.NewRequest(caller, session.Hash.String(), session), Open: &session}
 			g.propose(command, func(_ uint64, err error) { done(err) })
 		}

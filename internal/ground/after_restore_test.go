@@ -69,8 +69,8 @@ func TestAGroundThatIsBehindItsFilesCanBeRaisedAndSpreadsNoCharter(t *testing.T)
 			return amend.Raise(fleet, charter, api.Raise{All: true}, []api.SiteLevel{{Site: spec.GroundName, Programs: 3}})
 		}
 	})
-	if s.Run(time.Minute); !g.behind() || !g.ledger.LeaderDecides() || g.config.Node.Charter().Version > 1 {
-		t.Errorf("behind: %v; raised: %v; the sites are sent charter %d", g.behind(), g.ledger.LeaderDecides(), g.config.Node.Charter().Version)
+	if s.Run(time.Minute); !g.behind() || !g.ledger.Converted() || g.config.Node.Charter().Version > 1 {
+		t.Errorf("behind: %v; raised: %v; the sites are sent charter %d", g.behind(), g.ledger.Converted(), g.config.Node.Charter().Version)
 	}
 }
 

@@ -111,18 +111,6 @@ func TestWhoIsSentACanarysReleaseAhead(t *testing.T) {
 	}
 }
 
-func TestNothingIsSentAheadBelowItsLevel(t *testing.T) {
-	t.Parallel()
-	r := newTrialRig(level.Previous)
-	r.Submit(lt.Deploy(2, "a"))
-	if r.settle(); r.sentTo() != "" {
-		t.Errorf("it goes to %q", r.sentTo())
-	}
-	if generation, _ := r.Generation(lt.App, 2); generation.Reach != nil {
-		t.Errorf("the generation has a field that release 2.0 would not store: %v", generation.Reach)
-	}
-}
-
 func TestSendingAheadStopsAtOnce(t *testing.T) {
 	t.Parallel()
 	for name, event := range map[string]func(*trialRig){

@@ -225,11 +225,9 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 			if passing != 0 || !bytes.Equal(wire.Encode(next.Charter), wire.Encode(present)) {
 				next.Charter.Version, amendment.Charter = version, &next.Charter
 			}
-			if g.ledger.LeaderDecides() {
-				amendment.Listed = fleet.ListedAfter(next.Charter)
-				if next.Awaited != nil {
-					amendment.Awaited = next.Awaited
-				}
+			amendment.Listed = fleet.ListedAfter(next.Charter)
+			if next.Awaited != nil {
+				amendment.Awaited = next.Awaited
 			}
 			g.propose(ledger.Command{Caller: &caller, Request: request, Amend: &amendment}, func(_ uint64, err error) {
 				// Another attempt at this request may have reached the log first.

@@ -144,9 +144,7 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 			difference.TurnedBack = append(difference.TurnedBack, cluster)
 		}
 	}
-	if book.LeaderDecides() {
-		noteWaiting(book, deploy, untried, &difference)
-	}
+	noteWaiting(book, deploy, untried, &difference)
 	difference.Refusal = cmp.Or(caller.CheckPrivilege(deploy.App, deploy.Spec, difference.Differing), book.CheckLevels(deploy, difference.Differing),
 		book.CheckLimits(deploy, difference.Differing))
 	return difference

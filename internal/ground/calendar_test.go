@@ -72,10 +72,7 @@ func TestARestoredGroundKeepsTheFreezesThatItsClusterReports(t *testing.T) {
 	}
 }
 
-func TestAFreezeIsRefusedBelowLevel3AndPastItsLimit(t *testing.T) {
-	if freezeFor(lt.NewAt(level.Previous), time.Hour).Refusal == nil {
-		t.Error("a cluster that would skip the freeze was given one")
-	}
+func TestAFreezeIsRefusedPastItsLimit(t *testing.T) {
 	d := lt.New()
 	for i := range 17 {
 		if refusal := freezeFor(d, time.Hour).Refusal; (refusal != nil) != (i == 16) {

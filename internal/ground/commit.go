@@ -60,7 +60,7 @@ func (g *Ground) commit(command ledger.Command, done func(uint64, error)) {
 			return
 		}
 		g.flush()
-		done(outcome(command.Told(result)))
+		done(outcome(result))
 	})
 }
 

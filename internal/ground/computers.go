@@ -39,7 +39,7 @@ func (g *Ground) followSeating() {
 	if member == nil {
 		return
 	}
-	member.Govern(g.group, g.ledger.LeaderDecides)
+	member.Govern(g.group, g.ledger.Converted)
 	last := member.View()
 	member.Watch(func(view seating.View) {
 		g.retention.computers = view

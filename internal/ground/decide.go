@@ -66,7 +66,7 @@ func newDecider(l loop.Loop, group *replica.Group, book *ledger.Ledger, net lan.
 // commit takes an encoded command.
 func (d *decider) commit(command []byte, done func(ledger.Result, error)) {
 	switch state := d.follow(); {
-	case !d.ledger.LeaderDecides():
+	case !d.ledger.Converted():
 		d.log(command, done)
 	case state.Leading:
 		d.enqueue(pending{Undecided: ledger.Undecided{Command: command}, done: done})

@@ -30,13 +30,13 @@ func rewrite[T any](t testing.TB, kv disk.KV, name string, change func(*T)) {
 	kv.Write(&batch)
 }
 
-// reopenAtTheFirstLevel restarts the replicas on ledgers of release 1.0's format, after an edit of each.
-func (s *trio) reopenAtTheFirstLevel(edit func(index int, kv disk.KV)) {
+// reopenIn restarts the replicas on ledgers of an earlier format, after an edit of each.
+func (s *trio) reopenIn(format int, edit func(index int, kv disk.KV)) {
 	s.Run(time.Minute) // a sync covers only what a follower has applied by then
 	for index, m := range s.members {
 		m.ground.config.KV.Sync(func() {})
 		m.edit = func(kv disk.KV) {
-			rewrite(s.t, kv, "meta", func(meta *map[uint64]any) { (*meta)[1] = 1 })
+			rewrite(s.t, kv, "meta", func(meta *map[uint64]any) { (*meta)[1] = format })
 			edit(index, kv)
 		}
 	}
@@ -52,7 +52,7 @@ func TestAPurgeThatTheFirstLevelLeftStagedIsWithdrawnAtOpen(t *testing.T) {
 		purge.Purge, purge.NotBefore = true, s.leader().ground.config.Node.Now().AddDate(0, 0, days)
 		s.save(purge)
 	}
-	s.reopenAtTheFirstLevel(func(_ int, kv disk.KV) {
+	s.reopenIn(1, func(_ int, kv disk.KV) {
 		rewrite(t, kv, "pair/a/"+lt.App, func(pair *ledger.Pair) { pair.Steps[1].Paused, pair.Steps[1].Revision = false, 0 })
 	})
 	for _, m := range s.members {
@@ -62,12 +62,13 @@ func TestAPurgeThatTheFirstLevelLeftStagedIsWithdrawnAtOpen(t *testing.T) {
 	}
 }
 
-func TestReplicasThatMadeDifferentLedgersOfTheFirstLevelsLogEndAlike(t *testing.T) {
-	for odd := range 3 {
-		t.Run(fmt.Sprint(odd), func(t *testing.T) {
+func TestReplicasThatMadeDifferentLedgersOfAnEarlierLevelsLogEndAlike(t *testing.T) {
+	for run := range 6 {
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
+			odd, format := run%3, []int{1, 3}[run/3]
 			s := newTrioAt(t, 3, level.First)
 			s.save(lt.Deploy(1, "a"))
-			s.reopenAtTheFirstLevel(func(index int, kv disk.KV) {
+			s.reopenIn(format, func(index int, kv disk.KV) {
 				rewrite(t, kv, "pair/a/"+lt.App, func(pair *ledger.Pair) { pair.Steps[0].Needs = index == odd })
 			})
 			s.save(lt.Deploy(2, "a"))

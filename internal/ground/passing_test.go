@@ -1,19 +1,14 @@
 package ground
 
 import (
-	"errors"
-	"fmt"
 	"syscall"
 	"testing"
-	"time"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/release/releasetest"
-	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -47,19 +42,6 @@ func TestADeployThatMetTwoFullDisksIsSavedOnceOneIsFreed(t *testing.T) {
 		s.save(urgent)
 		full[0].used = 0
 		s.save(deploy)
-	}
-}
-
-func TestOnlyAReplicaThatIsKnownToBeOlderRefusesANewFormat(t *testing.T) {
-	for want, found := range map[api.Kind]error{api.Unavailable: errors.New("replica 2 does not answer"), api.Conflict: fmt.Errorf("replica 2 %w", level.ErrOlder)} {
-		s := newTrioAt(t, 3, level.Previous)
-		g := s.leader().ground
-		g.config.CheckPeers = func(level.Level) error { return found }
-		var err error
-		g.propose(ledger.Command{Amend: &ledger.Amendment{Charter: new(lt.Charter(level.Top))}}, func(_ uint64, answer error) { err = answer })
-		if s.Run(time.Minute); api.KindOf(err) != want {
-			t.Errorf("%v gave the %s error %v", found, api.KindOf(err), err)
-		}
 	}
 }
 

@@ -36,14 +36,6 @@ func (g *Ground) storable(file message.File) *message.File {
 	return &file
 }
 
-// storableRequest does the same for a request.
-func (g *Ground) storableRequest(request ledger.Request) ledger.Request {
-	if !g.ledger.LeaderDecides() {
-		request.Given = 0
-	}
-	return request
-}
-
 // patchFormat is the newest that a site is sure to read. A wiped node runs its installed package until
 // it has been upgraded, and an upgrade is not encrypted. That may be release 1.0 on a relay that has not reported.
 func patchFormat(reported version.Number, site level.Level, encrypted bool) version.Number {
@@ -58,7 +50,7 @@ func patchFormat(reported version.Number, site level.Level, encrypted bool) vers
 
 // guardWaves is for a new leader, which may follow one of release 3.0.
 func (g *Ground) guardWaves() {
-	if rollouts := g.ledger.BehindStanding(); len(rollouts) > 0 && g.ledger.LeaderDecides() {
+	if rollouts := g.ledger.BehindStanding(); len(rollouts) > 0 {
 		g.record(ledger.Command{Guard: rollouts}, g.leading, func() {})
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"lodestar/api"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
@@ -71,9 +70,6 @@ func newRetention(g *Ground) *retention {
 func (r *retention) update(pair *ledger.Pair) {
 	r.tidy.Within(tidyAfter)
 	app := r.ledger.App(pair.App)
-	if pair.Newest().Purge && r.expired(app) {
-		return
-	}
 	for _, holding := range pair.Holdings {
 		if !holding.Gone {
 			r.want(holding.Release)
@@ -103,40 +99,6 @@ func (r *retention) want(release digest.Sum) {
 	if !r.missing[release] && !r.depot.Has(release) {
 		r.missing[release] = false
 	}
-}
-
-func (r *retention) expired(app *ledger.App) bool {
-	at, ok := r.ledger.Expiry(app)
-	return ok && r.loop.Now().Unix() >= at
-}
-
-// checkKept refuses to bring back a purged app's release that has gone before its time.
-// Only the clock ends that time, and it may since have been put right.
-func (r *retention) checkKept(caller api.Caller, submit ledger.Submit, now int64, done func(ledger.Submit, error)) {
-	var releases []digest.Sum
-	if app := r.ledger.App(submit.Submission.App); app != nil {
-		if _, purged := r.ledger.Expiry(app); purged {
-			draft, _ := r.ledger.Draft(caller, submit, now) // the ledger repeats a refusal
-			for _, pair := range draft.Pairs {
-				releases = append(releases, pair.Newest().Release)
-			}
-		}
-	}
-	releases = slices.DeleteFunc(slices.Compact(releases), digest.Sum.IsZero)
-	if len(releases) == 0 {
-		done(submit, nil)
-		return
-	}
-	inTurn(submit, releases, done, func(submit ledger.Submit, release digest.Sum, done func(ledger.Submit, error)) {
-		r.depot.Secure(release, func(err error) {
-			if r.gone(err) {
-				submit.Refused, err = api.Errorf(api.Conflict, "the ground no longer keeps release %s; deploy it again", release.Short()), nil
-			} else if err != nil {
-				err = api.Errorf(api.Unavailable, "storing release %s on two replicas: %v", release.Short(), err)
-			}
-			done(submit, err)
-		})
-	})
 }
 
 // wanted lists the releases that this replica should have, in order.
@@ -189,9 +151,7 @@ func (r *retention) pick(chosen func(digest.Sum) bool) (picked []digest.Sum) {
 	r.updateCrates("") // the follower may be behind
 	r.boxed.all(take)
 	for _, app := range r.ledger.Apps() {
-		if !r.expired(app) {
-			slices.Values(r.ledger.Releases(app))(take)
-		}
+		slices.Values(r.ledger.Releases(app))(take)
 	}
 	slices.SortFunc(picked, digest.Sum.Compare)
 	return slices.Compact(picked)
@@ -271,10 +231,5 @@ func (r *retention) collect() {
 			r.want(release)
 		}
 		r.fetch()
-		for _, app := range r.ledger.Apps() {
-			if at, ok := r.ledger.Expiry(app); ok && !r.expired(app) {
-				r.tidy.Within(time.Unix(at, 0).Sub(r.loop.Now()))
-			}
-		}
 	})
 }

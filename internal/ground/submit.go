@@ -73,7 +73,7 @@ func (g *Ground) submit(caller api.Caller, submission api.Submission, request le
 				return
 			}
 			submit.Refused = g.checkUsers(caller, submit, nil)
-			g.propose(ledger.Command{Caller: &caller, Request: g.storableRequest(request), Submit: &submit}, g.saved(caller, submission.App, func(saved api.Saved, err error) {
+			g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, func(saved api.Saved, err error) {
 				if err == nil {
 					saved = withWarnings(saved, submit)
 				}
@@ -91,7 +91,7 @@ func (g *Ground) prepare(caller api.Caller, submission api.Submission, peers []s
 			return
 		}
 		if submission.Action != api.Deploy {
-			g.retention.checkKept(caller, submit, g.config.Node.Now().Unix(), done)
+			done(submit, nil)
 			return
 		}
 		disown := func() {
@@ -166,7 +166,7 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 					g.foreseeRemoval(submission, withLargest(withWarnings(quoted[0], submit), submit.Largest), done)
 				case trial.Earnest:
 					submit.Refused = refusal
-					g.propose(ledger.Command{Caller: &caller, Request: g.storableRequest(request), Submit: &submit}, g.saved(caller, submission.App, done))
+					g.propose(ledger.Command{Caller: &caller, Request: request, Submit: &submit}, g.saved(caller, submission.App, done))
 				default:
 					done(api.Saved{}, refusal)
 				}
@@ -200,7 +200,7 @@ func (g *Ground) prepareTrial(caller api.Caller, trial api.Trial, done func(_ le
 		}
 		switch {
 		case submission.Action != api.Deploy:
-			g.retention.checkKept(caller, submit, g.config.Node.Now().Unix(), finish)
+			finish(submit, nil)
 			return
 		case trial.Stored && len(foreign) > 0:
 			finish(submit, errForeign(caller, foreign[0]))
@@ -288,8 +288,7 @@ func (g *Ground) examine(caller api.Caller, submission api.Submission, peers []s
 	// The ledger does not check these, since its log may hold deploys from before the rules.
 	submit.Refused = cmp.Or(
 		caller.CheckTargets(submission.App, clusters, submission.Targets.Clusters), unnamed, caller.CheckPrivilege(submission.App, submission.Spec, clusters), g.checkNeeds(caller, submission, peers),
-		g.checkStaged(submission), g.ledger.CheckPurge(submission, clusters), g.ledger.CheckCancellation(submission, clusters, g.config.Node.Now().Unix()),
-		g.ledger.PermitCancellation(caller, submission, clusters, g.config.Node.Now().Unix()),
+		g.checkStaged(submission), g.ledger.CheckPurge(submission, clusters),
 		g.ledger.CheckLevels(submission, clusters), g.ledger.CheckLimits(submission, clusters), g.ledger.CheckCalendars(caller, submission, clusters),
 		g.ledger.Allows(ledger.Command{Submit: &submit}), checkReleases(submission, clusters), g.checkAddresses(caller, submission, clusters, peers))
 	var err error

@@ -174,36 +174,6 @@ func TestADeployThatOutlastsOneOfItsReleasesIsNotSaved(t *testing.T) {
 	}
 }
 
-func TestARollbackOfAPurgedAppIsRefusedIfItsReleaseHasGone(t *testing.T) {
-	s := newTrioAt(t, 3, level.Previous)
-	report := func(generation uint64, state message.State) {
-		status := message.AppStatus{App: lt.App, Generation: generation, State: state}
-		if state == message.Running {
-			status.Release, status.Healthy, status.Replicas = lt.Release(1).Short(), 1, 1
-		}
-		body := message.Report{Epoch: 1, Index: generation, Machines: 3, Apps: []message.AppStatus{status}}
-		s.leader().ground.commit(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: "a", Body: body}}, func(uint64, error) {})
-		s.Run(time.Minute)
-	}
-	purge, back := lt.Act(api.Remove, "a"), lt.Act(api.Rollback, "a")
-	purge.Purge, back.To = true, s.save(lt.Deploy(1, "a"))
-	report(back.To, message.Running)
-	report(s.save(purge), message.Removed)
-
-	kept := s.leader().secure
-	s.leader().secure = func(_ digest.Sum, done func(error)) { done(depot.ErrAbsent) }
-	if generation, err := s.submit(back); generation != 0 || api.KindOf(err) != api.Conflict {
-		t.Errorf("it gave generation %d, and %v", generation, err)
-	}
-	s.leader().secure = func(_ digest.Sum, done func(error)) { done(errors.Join(depot.ErrAbsent, depot.ErrUnheard)) }
-	back.RequestID = "back"
-	if generation, err := s.submit(back); generation != 0 || api.KindOf(err) != api.Unavailable {
-		t.Errorf("with a replica unheard, it gave generation %d, and %v", generation, err)
-	}
-	s.leader().secure = kept
-	s.save(back)
-}
-
 func TestNumbersAfterAVouchingBeginAtTheClocksEpoch(t *testing.T) {
 	s := newTrio(t, 3)
 	s.save(lt.Deploy(1, "a"))

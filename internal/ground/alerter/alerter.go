@@ -41,8 +41,6 @@ type finding struct {
 	alerts []api.Alert
 	// noted and untold are the ledger's, by key.
 	noted, untold map[string]api.Alert
-	// canChange is set once every replica applies Alerting.Changed, and Alert.Within.
-	canChange bool
 }
 
 // Run works whenever the replica leads, until the context ends.
@@ -102,7 +100,6 @@ func (a Alerter) look(done func(finding, error)) {
 // onRecord is a finding that has no alerts yet.
 func onRecord(book *ledger.Ledger) finding {
 	found := finding{noted: map[string]api.Alert{}, untold: map[string]api.Alert{}}
-	found.canChange = book.Allows(ledger.Command{Alerting: &ledger.Alerting{Changed: []api.Alert{{}}}}) == nil
 	for alert := range book.NotedAlerts() {
 		found.noted[alert.Key()] = alert
 	}
@@ -142,12 +139,9 @@ func (f finding) news(sighted map[string]time.Time, now time.Time) (news ledger.
 		key := alert.Key()
 		holding[key] = true
 		if earlier, noted := f.noted[key]; noted && earlier.Generation == alert.Generation && !ledger.Renews(alert, earlier) {
-			switch {
-			case earlier.Gist == alert.Gist && earlier.Within == alert.Within || len(news.Begun)+len(news.Changed) >= mostNews:
-			case f.canChange:
+			differs := earlier.Gist != alert.Gist || earlier.Within != alert.Within
+			if differs && len(news.Begun)+len(news.Changed) < mostNews {
 				news.Changed = append(news.Changed, alert)
-			default:
-				news.Ended, news.Begun = append(news.Ended, key), append(news.Begun, alert)
 			}
 			continue
 		}

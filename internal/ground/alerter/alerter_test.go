@@ -25,10 +25,6 @@ func TestANewGistIsNews(t *testing.T) {
 		alert := noted
 		alert.Gist = gist
 		found := finding{alerts: []api.Alert{alert}, noted: map[string]api.Alert{noted.Key(): noted}}
-		if news := found.news(map[string]time.Time{}, time.Now()); news.Changed != nil || len(news.Begun) != want || len(news.Ended) != want {
-			t.Errorf("%q, at level 2: %+v", gist, news)
-		}
-		found.canChange = true
 		if news := found.news(map[string]time.Time{}, time.Now()); len(news.Changed) != want || news.Begun != nil || news.Ended != nil {
 			t.Errorf("%q: %+v", gist, news)
 		}

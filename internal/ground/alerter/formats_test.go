@@ -15,7 +15,6 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 )
 
 func receiverOf(format api.WebhookFormat, address string) (r receiver) {
@@ -69,16 +68,13 @@ func TestAFormerSecretSignsOnlyUntilItsTime(t *testing.T) {
 	}
 }
 
-func TestSettingsNeedTheLevelAndNoUpdateUndoesAnother(t *testing.T) {
+func TestNoUpdateOfAWebhookUndoesAnother(t *testing.T) {
 	add := func(format api.WebhookFormat) ledger.Command {
 		return ledger.Command{Caller: &lt.Admin, Alerting: &ledger.Alerting{Add: &ledger.Webhook{ID: "x", Sealed: []byte("first"), Format: format}}}
 	}
 	reseal := func(sealed string) ledger.Command {
 		change := &ledger.Resealing{Webhook: ledger.Webhook{ID: "x", Sealed: []byte(sealed)}, Was: digest.Of([]byte("first"))}
 		return ledger.Command{Caller: &lt.Admin, Alerting: &ledger.Alerting{Reseal: change}}
-	}
-	if old := lt.NewAt(level.Second); old.Allows(add("")) != nil || old.Allows(add(api.StandardFormat)) == nil || old.Allows(reseal("second")) == nil {
-		t.Error("level 2 must take a plain webhook, and nothing more")
 	}
 	d := lt.New()
 	for _, command := range []ledger.Command{add(""), reseal("second"), reseal("third")} {
@@ -96,7 +92,7 @@ func TestAWebhookForSomeClustersKnowsExactlyTheirAlerts(t *testing.T) {
 		d, random, merger, now := lt.New(), rand.New(rand.NewPCG(seed, 0)), newMerger(), time.Now()
 		d.Do(ledger.Command{Caller: &lt.Admin, Alerting: &ledger.Alerting{Add: &ledger.Webhook{ID: "x", Filter: filter}}})
 		for step := range 20 {
-			found, want, share := finding{canChange: true}, map[string]bool{}, random.Float64()
+			found, want, share := finding{}, map[string]bool{}, random.Float64()
 			for _, kind := range []api.Alert{{Kind: api.ClusterOverdue}, {Kind: api.RolloutFailed, App: "nav"}, {Kind: api.AppDegraded, App: "nav"}, {Kind: api.AppDegraded, App: "web"}} {
 				for i := range 40 {
 					alert := kind

@@ -32,10 +32,6 @@ func newMerger() *merger { return &merger{posted: map[string]time.Time{}} }
 
 // news is finding.news, with one alert in the place of many.
 func (m *merger) news(f finding, sighted map[string]time.Time, now time.Time) ledger.Alerting {
-	if !f.canChange {
-		*m = *newMerger()
-		return f.news(sighted, now)
-	}
 	merged := status.Merged(f.alerts)
 	maps.DeleteFunc(merged, func(key string, one api.Alert) bool {
 		_, noted := f.noted[key]

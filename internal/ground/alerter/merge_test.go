@@ -18,7 +18,7 @@ func TestWebhooksHearOfOneAlertWhileManyClustersShareIt(t *testing.T) {
 	merger, now := newMerger(), time.Now()
 	hold := func(after time.Duration, from, to int) (posted []string) {
 		now = now.Add(after)
-		found := finding{canChange: true}
+		found := finding{}
 		for i := from; i < to; i++ {
 			name := fmt.Sprintf("s%04d", i)
 			found.alerts = append(found.alerts, api.Alert{Kind: api.ClusterOverdue, Subject: name, Cluster: name})

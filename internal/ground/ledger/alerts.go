@@ -220,7 +220,7 @@ func (u *update) noteAlerts() {
 			u.dequeue(&hook, posted.Before)
 			hook.Failure = posted.Failure
 			if posted.Taken != 0 {
-				u.rules().takeOutOfTurn(u, &hook, posted.Taken)
+				takeOutOfTurn(u, &hook, posted.Taken)
 			}
 			u.put(webhookPrefix+hook.ID, hook)
 		}
@@ -299,7 +299,7 @@ func (u *update) dequeue(hook *Webhook, before uint64) {
 
 // takeOutOfTurn removes an event, and the earlier ones of its alert, which it outdates. The others
 // before it move up, since release 3.0 cannot post a queue that has gaps.
-func (current) takeOutOfTurn(u *update, hook *Webhook, serial uint64) {
+func takeOutOfTurn(u *update, hook *Webhook, serial uint64) {
 	var front []Event
 	for event := range u.Events(*hook) {
 		if event.Serial() > serial {

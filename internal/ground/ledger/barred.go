@@ -11,7 +11,7 @@ import (
 // them. A cancellation, or the undoing of a change, does return to the one before, but that must then go on waiting.
 
 // noteBar keeps Step.Barred, since a report no longer says why a step waited once that has been superseded.
-func (current) noteBar(u *update, pair *Pair, step *Step) {
+func noteBar(u *update, pair *Pair, step *Step) {
 	reason, waits := pair.reportedWait(*step)
 	if !waits && pair.Reported().Generation != step.Generation {
 		return
@@ -30,9 +30,9 @@ func (p *Pair) reportedWait(step Step) (reason message.Reason, waits bool) {
 	return 0, false
 }
 
-// barred gives a test of whether a step was kept from beginning until the next one took its place, or was
+// barredSteps gives a test of whether a step was kept from beginning until the next one took its place, or was
 // cancelled with no release named. It must be asked of steps newest first.
-func (current) barred(l *Ledger, pair *Pair, now int64) func(Step) bool {
+func barredSteps(l *Ledger, pair *Pair, now int64) func(Step) bool {
 	replaced, cancelled := now, uint64(0)
 	return func(step Step) bool {
 		until := replaced
@@ -100,9 +100,9 @@ func (l *Ledger) stillBarred(pair *Pair, submission api.Submission, now int64) f
 	return func(step Step) bool { return l.untimely(pair, step, now) }
 }
 
-// resume has a cancellation, or the undoing of a change, leave the step that it returns to as that was, if it has yet to begin.
+// resumeTarget has a cancellation, or the undoing of a change, leave the step that it returns to as that was, if it has yet to begin.
 // Leave to break a freeze was given for going back, and does not let that step through.
-func (current) resume(l *Ledger, pair *Pair, step *Step) {
+func resumeTarget(l *Ledger, pair *Pair, step *Step) {
 	defer l.rejoin(pair, step)
 	for _, target := range slices.Backward(pair.Steps) {
 		if target.Origin != step.Origin || step.Origin == 0 {

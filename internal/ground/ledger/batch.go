@@ -166,7 +166,7 @@ func groupsOf(submits []Submit, members []int, numbers map[string]uint64, togeth
 // It keeps what is still open of the last deploy's. lacks is its Step.Lacks.
 func (l *Ledger) ties(pair *Pair, submit Submit, lacks spec.Generations) (ties message.Ties) {
 	byHand := submit.member.change == 0 && submit.Submission.Hotfix == nil
-	if !l.TakesTies(pair.Cluster) || byHand && (submit.Submission.Abandon || len(submit.Submission.Spec.AllNeeds()) == 0) {
+	if byHand && (submit.Submission.Abandon || len(submit.Submission.Spec.AllNeeds()) == 0) {
 		return ties
 	}
 	tied := l.lastTied(pair)

@@ -72,12 +72,10 @@ func (u *update) freeze() (Result, api.AuditEntry) {
 	}
 	entry := api.AuditEntry{Action: "freeze", Clusters: edit.Clusters}
 	if refusal != nil {
-		if u.LeaderDecides() { // below level 3, an older replica would audit it otherwise
-			entry.Clusters, _ = u.fleet.Select(asked.Targets)
-			entry.Detail = fmt.Sprint("until ", api.Unix(edit.Freeze.Until).Format(time.RFC3339))
-			if edit.Lifts {
-				entry.Detail = fmt.Sprint("lifting ", asked.Lift)
-			}
+		entry.Clusters, _ = u.fleet.Select(asked.Targets)
+		entry.Detail = fmt.Sprint("until ", api.Unix(edit.Freeze.Until).Format(time.RFC3339))
+		if edit.Lifts {
+			entry.Detail = fmt.Sprint("lifting ", asked.Lift)
 		}
 		return Result{Refusal: refusal}, entry
 	}
@@ -141,7 +139,7 @@ func (u *update) freezable(targets api.Targets) ([]string, *api.Error) {
 			return nil, api.Errorf(api.OverQuota, "%s has %d freezes ahead already; lift one first", name, mostFreezes)
 		}
 	}
-	return clusters, cmp.Or(refusal, u.checkCalendarLevels(clusters))
+	return clusters, refusal
 }
 
 // findFrozen completes a lift with the targets that have its freeze, and with that freeze's times.

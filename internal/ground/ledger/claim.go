@@ -146,7 +146,7 @@ func (u *update) takeClaims(asked ...api.Claim) *api.Error {
 		claim.Clusters = slices.Compact(slices.Sorted(slices.Values(clusters)))
 		*claim = u.trimmed(*claim)
 		// The empty name refuses one who may deploy the app nowhere.
-		if refusal := u.rules().checkDeployer(*u.Caller, claim.App, slices.Concat(targeted, claim.Clusters, []string{""}), nil); refusal != nil {
+		if refusal := u.Caller.CheckTargets(claim.App, slices.Concat(targeted, claim.Clusters, []string{""}), nil); refusal != nil {
 			return refusal
 		}
 	}

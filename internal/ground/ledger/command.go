@@ -46,7 +46,7 @@ type Command struct {
 	Answer       *Heard[message.Answer]       `cbor:"24,keyasint,omitzero"`
 	// Part is one of a decision.
 	Part *Part `cbor:"191,keyasint,omitempty"`
-	// Migrate is the Digest of the replica that led when a ledger of the first level was opened.
+	// Migrate is the Digest of the replica that led when a ledger below level 3 was opened.
 	Migrate *digest.Short `cbor:"190,keyasint,omitempty"`
 	// Again has the EpochRequest answered although it was before.
 	Again bool `cbor:"25,keyasint,omitempty"`
@@ -132,7 +132,7 @@ func (u *update) perform() (Result, api.AuditEntry) {
 		entry := u.entryOf(*u.Submit)
 		u.trimClaims(entry.App, 0) // a staged removal may have come due
 		numbers, refusal := u.submit([]Submit{*u.Submit}, nil)
-		if refusal != nil && u.Submit.Submission.Purge && u.LeaderDecides() {
+		if refusal != nil && u.Submit.Submission.Purge {
 			entry.Detail += ", deleting its data"
 		}
 		return Result{Number: cmp.Or(numbers...), Refusal: refusal}, entry
@@ -144,7 +144,7 @@ func (u *update) perform() (Result, api.AuditEntry) {
 			entry.Detail = u.Steer.Priority.String()
 		}
 		result := u.steer()
-		if result.Refusal != nil && u.Steer.Targets.IsZero() && u.LeaderDecides() {
+		if result.Refusal != nil && u.Steer.Targets.IsZero() {
 			entry.Clusters = u.ClustersOf(u.Steer.App, u.Steer.Generation)
 		}
 		return result, entry

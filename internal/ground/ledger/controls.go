@@ -44,7 +44,8 @@ func controlsIn(report message.Report) message.Controls {
 	return controls
 }
 
-func (current) noteControls(u *update, site *Site, report message.Report) {
+// noteControls comes before a report takes the place of a site's last, and before auditCrew.
+func noteControls(u *update, site *Site, report message.Report) {
 	if untouched := report.Controls == (message.Change{}) && site.Report.Controls == (message.Change{}); untouched && site.Moment != nil {
 		return
 	}
@@ -156,6 +157,6 @@ func (l *Ledger) giveControls(epoch *message.Epoch, site *Site) {
 }
 
 // forgetsFailure reports whether an outcome comes from a cluster that has only forgotten how a step ended.
-func (current) forgetsFailure(site *Site, step Step, outcome message.Outcome) bool {
+func forgetsFailure(site *Site, step Step, outcome message.Outcome) bool {
 	return step.Outcome.State == message.Failed && outcome.State == message.Running && !site.RelayOrGround && site.hasGap()
 }

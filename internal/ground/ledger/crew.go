@@ -13,7 +13,8 @@ func crewKey(site *Site, action message.CrewAction) string {
 	return fmt.Sprintf("%s%s/%x", crewPrefix, site.Name, action.ID)
 }
 
-func (current) auditCrew(u *update, site *Site, actions []message.CrewAction) {
+// auditCrew enters each of the crew's actions once.
+func auditCrew(u *update, site *Site, actions []message.CrewAction) {
 	if last := u.Report.Body.Override; last.Time != 0 { // it is audited already, and returns as an action once another replaces it
 		u.put(crewKey(site, last.Action()), true)
 	}

@@ -17,7 +17,7 @@ const (
 )
 
 // reviewCanary brings a step's Doubt up to the latest report, and reports whether it changed.
-func (current) reviewCanary(u *update, pair *Pair, step *Step, justSettled bool) bool {
+func reviewCanary(u *update, pair *Pair, step *Step, justSettled bool) bool {
 	status, doubt := pair.Reported(), step.Doubt
 	unseen := justSettled && step.Outcome.State == message.Running && status.Generation > step.Generation
 	if status.Generation == step.Generation && !step.clashes(status) {

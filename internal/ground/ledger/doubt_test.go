@@ -45,12 +45,6 @@ func TestAnUnhealthyCanaryHaltsTheWavesWhateverIsTolerated(t *testing.T) {
 		if d.Report("a", 2, message.Running, 2); opened() {
 			t.Errorf("a fix for a canary that was %s let the broken release out", name)
 		}
-
-		d, hear, opened = canaries(level.Previous)
-		hear(status)
-		if d.Report("b", 1, message.Running, 1); !opened() {
-			t.Errorf("%s: a replica of the release before would differ", name)
-		}
 	}
 }
 

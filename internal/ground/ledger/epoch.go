@@ -186,14 +186,14 @@ func (u *update) epochRequest() {
 	} else if !u.Again || site.offers(epochRequest.Nonce) {
 		return
 	}
-	u.rules().pauseDoubtfulPurges(u, site)
+	pauseDoubtfulPurges(u, site)
 	site.Issued = max(site.Issued, epochRequest.Epoch, site.Report.Epoch, replica.FirstEpoch, u.meta.Reformed) + 1
 	epoch := message.Epoch{Nonce: epochRequest.Nonce, Epoch: site.Issued, Request: max(u.meta.OneOffs, u.meta.RestoreBoundary)}
 	// A controller that was wiped runs its installed program, and may not decrypt.
 	epoch.Public = u.EpochRequest.Clear
 	room := roomForGood
 	for _, pair := range site.Pairs() {
-		floor := message.Floor{App: pair.App, Generation: u.rules().floorOf(u, pair)}
+		floor := message.Floor{App: pair.App, Generation: floorOf(u, pair)}
 		if pair.Shown != nil {
 			// After a restore, a report may have shown a generation that the ledger lacks.
 			floor.Reported = pair.Shown.Status.Generation
@@ -212,7 +212,7 @@ func (u *update) epochRequest() {
 		epoch.Floors = append(epoch.Floors, floor)
 	}
 	site.Offers = lastOf(append(site.Offers, Offer{epoch, u.Time}), mostOffers)
-	u.rules().noteAnswer(site, u.Time)
+	noteAnswer(site, u.Time)
 	u.saveSite(site)
 	u.audit(api.AuditEntry{By: site.Name, Action: "new-epoch", Clusters: []string{site.Name}, Detail: "its controllers could not trust their log"})
 }
@@ -253,7 +253,8 @@ func (l *Ledger) lastGood(pair *Pair, now int64) *message.Intent {
 	return nil
 }
 
-func (current) noteAnswer(site *Site, now int64) { site.Answered = now }
+// noteAnswer follows the answer to an epoch request.
+func noteAnswer(site *Site, now int64) { site.Answered = now }
 
 // mayHaveForgotten reports whether a cluster that calls a step superseded may have run it before it lost its disks.
 func (s *Site) mayHaveForgotten(step Step) bool {
@@ -263,7 +264,8 @@ func (s *Site) mayHaveForgotten(step Step) bool {
 // hasGap reports whether a cluster knows that it may have forgotten something.
 func (s *Site) hasGap() bool { return s.Report.Epoch > replica.FirstEpoch && !s.Report.Remembers }
 
-func (current) noteRegression(site *Site, report message.Report) {
+// noteRegression comes before a report takes the place of a site's last.
+func noteRegression(site *Site, report message.Report) {
 	if regresses(site.Report, report) {
 		site.Regressed = report.Epoch
 	}
@@ -284,7 +286,7 @@ func regresses(before, after message.Report) bool {
 
 // wentBack reports whether a cluster has reported less than it once did, and knows of no gap in its memory that explains it.
 func (s *Site) wentBack() bool {
-	if epoch := max(s.Regressed, s.regressed); epoch != 0 && epoch == s.Report.Epoch {
+	if s.Regressed != 0 && s.Regressed == s.Report.Epoch {
 		return true
 	}
 	if s.hasGap() {

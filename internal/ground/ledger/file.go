@@ -37,7 +37,8 @@ func (s *Site) KeptFile(id uint64, now int64) (KeptFile, bool) {
 	return KeptFile{}, false
 }
 
-func (current) checkFetch(u *update, clusters []string) *api.Error {
+// checkFetch refuses a fetch for which there is no room.
+func checkFetch(u *update, clusters []string) *api.Error {
 	for _, name := range clusters {
 		var open []uint64
 		for _, request := range u.sites[name].OneOffs {
@@ -86,9 +87,6 @@ func (l *Ledger) CheckPurge(submission api.Submission, clusters []string) *api.E
 	return nil
 }
 
-// purged leaves the fetched files, which their operator may have yet to download.
-func (current) purged(*update, *Pair, Step) {}
-
 // discardFiles ends a fetch on all its clusters, finished or not.
 func (u *update) discardFiles() (Result, api.AuditEntry) {
 	id := *u.Discard
@@ -97,7 +95,7 @@ func (u *update) discardFiles() (Result, api.AuditEntry) {
 	if asked.Request.Action != message.Fetch {
 		return Result{Refusal: api.Errorf(api.NotFound, "request %d is no fetch", id)}, entry
 	}
-	if refusal := u.rules().checkDeployer(*u.Caller, asked.Request.App, asked.Clusters, nil); refusal != nil {
+	if refusal := u.Caller.CheckTargets(asked.Request.App, asked.Clusters, nil); refusal != nil {
 		return Result{Refusal: refusal}, entry
 	}
 	for _, cluster := range asked.Clusters {

@@ -9,7 +9,6 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -60,25 +59,6 @@ func TestAPurgeSparesTheFilesThatWereAskedForBeforeIt(t *testing.T) {
 	d.Report("a", d.Submit(purge).Number, message.Removed)
 	if _, kept := d.Site("a").KeptFile(id, 0); !kept {
 		t.Error("the purge took the ground's copy")
-	}
-}
-
-func TestUntilTheGroundIsRaisedFilesGoOnceTheClusterHasPurgedTheirApp(t *testing.T) {
-	t.Parallel()
-	d := ledgertest.NewAt(level.Previous)
-	d.Submit(ledgertest.Deploy(1, "a"))
-	whole, open := askForFile(d).Number, askForFile(d).Number
-	takeFile(d, whole)
-	purge := ledgertest.Act(api.Remove, "a")
-	purge.Purge = true
-	generation := d.Submit(purge).Number
-	if _, kept := d.Site("a").KeptFile(whole, 0); !kept || !d.Site("a").AwaitsFile(open) {
-		t.Fatal("a purge that may yet be cancelled took the files")
-	}
-	d.Report("a", generation, message.Removed)
-	reply, _ := d.Reply(open, "a")
-	if _, kept := d.Site("a").KeptFile(whole, 0); kept || d.Site("a").AwaitsFile(open) || reply.Problem == "" {
-		t.Errorf("after the purge, the file is kept: %v, and the open fetch has %+v", kept, reply)
 	}
 }
 

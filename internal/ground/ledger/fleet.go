@@ -230,7 +230,7 @@ func (u *update) saveFleet(fleet Fleet) {
 		_, stays := u.fleet.Cluster(site.Name)
 		return stays
 	})
-	u.rules().part(u, retired)
+	partWith(u, retired)
 	u.trimOffers()
 	for _, site := range retired {
 		unblocked = append(unblocked, u.WaitingOn(site.Name)...)

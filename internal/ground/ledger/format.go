@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"lodestar/api"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
@@ -14,7 +12,7 @@ import (
 type Format uint8
 
 const (
-	// thirdFormat comes with level.Second. Those before it are only read, by migrate.go.
+	// thirdFormat came with level.Second. It and those before it are only read, by migrate.go.
 	thirdFormat Format = 3 + iota
 	// fourthFormat comes with level.Third.
 	fourthFormat
@@ -23,19 +21,10 @@ const (
 )
 
 // Level is the lowest at which a replica reads the format.
-func (f Format) Level() level.Level {
-	if f >= fourthFormat {
-		return level.Third
-	}
-	return level.Second
-}
+func (f Format) Level() level.Level { return level.Third }
 
 // Format is the one in force.
 func (l *Ledger) Format() Format { return l.meta.Format }
-
-func (u *update) storesPlanApart() bool {
-	return max(u.Ledger.Format(), u.Command.Format) >= fourthFormat
-}
 
 // Need is the lowest format whose replicas all understand a command.
 type Need struct {
@@ -45,40 +34,7 @@ type Need struct {
 }
 
 // Needs gives what the command needs.
-func (c Command) Needs() Need {
-	switch {
-	case c.Part != nil:
-		return Need{fourthFormat, "a decision"}
-	case c.BackedUp != "", c.Issue != nil && c.Issue.Caller().BacksUp(), c.Backup && c.Caller != nil && c.Caller.BacksUp():
-		return Need{fourthFormat, "the role backup"}
-	case c.Expire != nil:
-		return Need{fourthFormat, "retention"}
-	case c.Crate != nil, c.Unbox != nil:
-		return Need{fourthFormat, "an outbox"}
-	case c.Level() >= level.Third:
-		return Need{fourthFormat, "raising the ground's level"}
-	case c.Submit != nil && c.Submit.Submission.Hotfix != nil:
-		return Need{fourthFormat, "a hotfix"}
-	case c.Freeze != nil, c.Submit != nil && c.Submit.Submission.BreakFreeze, c.Ask != nil && c.Ask.BreakFreeze, c.Steer != nil && c.Steer.Verb == api.BreakFreeze:
-		return Need{fourthFormat, "a freeze, or breaking one,"}
-	case c.Batch != nil:
-		return Need{fourthFormat, "a change of several apps"}
-	case c.Steer != nil && c.Steer.Verb == api.Waive:
-		return Need{fourthFormat, "a waiver other than --abandon"}
-	case c.Alerting != nil && c.Alerting.Add != nil && c.Alerting.Add.Format != "":
-		return Need{fourthFormat, "a webhook with a format, headers or a filter"}
-	case c.Alerting != nil && c.Alerting.Reseal != nil:
-		return Need{fourthFormat, "updating a webhook"}
-	case c.Alerting != nil && len(c.Alerting.Changed) > 0:
-		return Need{fourthFormat, "a change to an alert"}
-	case c.Alerting != nil && slices.ContainsFunc(c.Alerting.Begun, func(alert api.Alert) bool { return alert.Count > 0 || alert.Within != "" }):
-		return Need{fourthFormat, "one alert for many clusters"}
-	}
-	if ask := c.Ask; ask != nil && (ask.Action == message.Adopt.String() || ask.Action == message.Discard.String() || ask.Replica != nil) {
-		return Need{fourthFormat, "adopting or discarding data"}
-	}
-	return Need{Format: thirdFormat}
-}
+func (c Command) Needs() Need { return Need{Format: fourthFormat} }
 
 // Level is the ground's in the charter that the command brings, if it brings one.
 func (c Command) Level() level.Level { return c.charter().Ground().Level }

@@ -130,7 +130,7 @@ func (u *update) regateOne(pair *Pair, generation Generation, unproven []string,
 	if halted || step.Paused || !step.Queued {
 		gate = nil
 	}
-	if u.rules().regatesNeedlessly(*step, gate) && u.mayHaveLostOrders(pair, *step) {
+	if regatesNeedlessly(*step, gate) && u.mayHaveLostOrders(pair, *step) {
 		return
 	}
 	retired := slices.ContainsFunc(step.Wave.Gate, func(node contact.Node) bool { return u.fleet.Name(node) == "" })
@@ -143,7 +143,7 @@ func (u *update) regateOne(pair *Pair, generation Generation, unproven []string,
 
 // regatesNeedlessly reports whether a step can do without a revision, which would end a pause that was
 // lost. The ground opens a wave whether or not it has a new gate, and an open wave has none to shut.
-func (current) regatesNeedlessly(step Step, gate []contact.Node) bool {
+func regatesNeedlessly(step Step, gate []contact.Node) bool {
 	return gate != nil || !step.Queued
 }
 
@@ -152,7 +152,7 @@ func (u *update) noticeOpening(pair *Pair, step *Step) {
 	status := pair.Reported()
 	ran := status.Generation == step.Generation && !step.clashes(status) || step.Settled() && step.Outcome.State != message.Superseded
 	if ran && step.Paused {
-		u.rules().endMissedPause(u, pair, step)
+		endMissedPause(u, pair, step)
 	}
 	if ran && step.Queued && step.Wave.Ticket != (message.Ticket{}) {
 		step.Queued, step.Wave.Gate, step.Revision = false, nil, step.Revision+1

@@ -6,7 +6,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 )
 
 func TestARefusalNamesNoClusterThatItsCallerCannotSee(t *testing.T) {
@@ -26,8 +25,8 @@ func TestBelowLevel3ARefusedSteeringOrRequestIsToldWithoutAHiddenCluster(t *test
 		{Caller: &onlyA, Steer: &api.Steering{Verb: api.Pause, App: lt.App, Targets: labelled}},
 		{Caller: &onlyA, Ask: &api.OneOff{Action: "restart", App: lt.App, Targets: labelled}},
 	} {
-		d := lt.NewAt(level.Previous)
+		d := lt.New()
 		d.Submit(lt.Deploy(1, "a", "b", "c"))
-		refused(t, command.Told(d.Do(command)), api.Forbidden, "not a deployer of nav on every cluster that this would reach")
+		refused(t, d.Do(command), api.Forbidden, "not a deployer of nav on every cluster that this would reach")
 	}
 }

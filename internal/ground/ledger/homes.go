@@ -12,12 +12,6 @@ import (
 // A retirement counts for every app, since the last report may be older than a home, or gone.
 func (l *Ledger) vacated(s *Site, app string) message.Bitmap {
 	machines := slices.Clone(s.Report.Vacated[app])
-	unknown := l.rules().forgetsHomes() && l.meta.Reformed != 0 && s.Moment == nil
-	if latest, _ := s.Latest(); unknown && latest.Machines > 1 {
-		for machine := range latest.Machines {
-			machines.Add(machine)
-		}
-	}
 	for _, request := range slices.Concat(s.OneOffs, s.Retirements) {
 		if request.Action == message.Retire {
 			machines.Add(request.Machine)
@@ -26,7 +20,8 @@ func (l *Ledger) vacated(s *Site, app string) message.Bitmap {
 	return machines
 }
 
-func (current) noteRetirement(site *Site, answered uint64) {
+// noteRetirement comes before an answered one-off is dropped.
+func noteRetirement(site *Site, answered uint64) {
 	for _, request := range site.OneOffs {
 		if request.ID == answered && request.Action == message.Retire && !slices.Contains(site.Report.Answers, answered) {
 			site.Retirements = lastOf(append(slices.Clip(site.Retirements), request), mostOneOffs)
@@ -40,8 +35,7 @@ func (s *Site) dropRetirements() {
 	s.Retirements = slices.DeleteFunc(slices.Clone(s.Retirements), func(r message.Request) bool { return handedBack || slices.Contains(s.Report.Answers, r.ID) })
 }
 
-func (current) keptAtVouch(report message.Report) message.Report {
+// keptAtVouch is what stays of a site's last report.
+func keptAtVouch(report message.Report) message.Report {
 	return message.Report{Homes: report.Homes, Vacated: report.Vacated, OwnDisks: report.OwnDisks}
 }
-
-func (current) forgetsHomes() bool { return false }

@@ -47,11 +47,6 @@ func floorAfterAVouch(at level.Level) message.Floor {
 	return offeredFloor(d, 100)
 }
 
-func TestBelowLevel3AVouchLeavesEveryMachinesDataInDoubt(t *testing.T) {
-	t.Parallel()
-	equal(t, "vacated", floorAfterAVouch(level.Previous).Vacated.Members(), []int{0, 1, 2})
-}
-
 func TestAnEpochRepeatsTheHomesFromBeforeAVouch(t *testing.T) {
 	t.Parallel()
 	floor := floorAfterAVouch(level.Top)
@@ -65,23 +60,6 @@ func TestAnEpochSaysOnHowManyDisksOfItsOwnAnAppsDataWas(t *testing.T) {
 	d.Submit(lt.Deploy(1, "a"))
 	d.Hear("a", message.Report{OwnDisks: map[string]int{lt.App: 2}})
 	equal(t, "the disks", offeredFloor(d, 100).Disks, 2)
-}
-
-func TestASiteThatRunsThreeIsNotToldToRetireAMachineThatMayRunAReplica(t *testing.T) {
-	var first message.Bitmap
-	first.Add(0)
-	for _, c := range []struct {
-		version      string
-		down         message.Bitmap
-		off, refused bool
-	}{{"3.0.0", first, false, true}, {"3.0.0", first, true, false}, {"3.0.0", nil, false, false}, {"3.1.0", first, false, false}} {
-		d := lt.New()
-		d.Hear("a", message.Report{Version: c.version, Down: c.down, Homes: map[string]message.Bitmap{lt.App: first}})
-		result := d.Do(ledger.Command{Caller: &lt.Admin, Ask: &api.OneOff{Action: "retire", Targets: lt.On("a"), Machine: new(0), SwitchedOff: c.off}})
-		if (result.Refusal != nil) != c.refused {
-			t.Errorf("%+v: the refusal is %v", c, result.Refusal)
-		}
-	}
 }
 
 func TestAnOverrideIsAuditedOnce(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -89,9 +88,6 @@ func TestAHotfixThatIsRefusedOrOnlyTriedLeavesNothing(t *testing.T) {
 	equal(t, "in memory", []any{d.App(lt.App).Newest, unsent(d, "a"), d.Site("a").Used(), d.Pair("c", lt.App) == nil}, []any{uint64(2), []uint64{2}, used, true})
 	saved(t, d.Submit(lt.Deploy(3, "a")), 3)
 
-	if refusal := lt.NewAt(level.Previous).CheckLevels(hotfix(lt.Deploy(2)), []string{"a"}); refusal == nil {
-		t.Error("a cluster of the previous level was given a hotfix")
-	}
 }
 
 func TestAFixReplacesOnlyTheOldestRunningReleaseAndItsFixes(t *testing.T) {

@@ -43,7 +43,7 @@ func (l *Ledger) stepOf(pair *Pair, release digest.Sum) Step {
 }
 
 // reviewHoldings follows Pair.takeInventory. before are the holdings that the pair had until then.
-func (current) reviewHoldings(u *update, pair *Pair, before []Holding) {
+func reviewHoldings(u *update, pair *Pair, before []Holding) {
 	pair.leaveToTwins()
 	u.keepWayBack(pair, before)
 }

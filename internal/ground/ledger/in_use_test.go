@@ -172,30 +172,20 @@ func TestADeployThatAnotherOvertakesIsNotChargedItsWholeRelease(t *testing.T) {
 	}
 }
 
-func TestNoMoreAreStagedThanAClusterKeeps(t *testing.T) {
+func TestAnyNumberOfGenerationsCanBeStaged(t *testing.T) {
 	t.Parallel()
 	for _, apart := range []time.Duration{0, time.Hour} {
 		d := lt.New()
 		runVersions(d, "a", 1)
-		runs := func(version string) {
-			d.Hear("a", message.Report{Version: version, Held: shorts(1), Apps: d.Site("a").Report.Apps})
-		}
-		runs("3.0.0")
 		stage := func(after time.Duration) ledger.Result {
 			deploy := lt.Deploy(1, "a")
 			deploy.NotBefore = d.Now.Add(24*time.Hour + after)
 			return d.Submit(deploy)
 		}
-		for i := range message.MostWaiting {
+		for i := range message.MostWaiting + 1 {
 			if refusal := stage(time.Duration(i) * apart).Refusal; refusal != nil {
 				t.Fatalf("number %d: %v", i+1, refusal)
 			}
-		}
-		if apart != 0 {
-			refused(t, stage(message.MostWaiting*apart), api.OverQuota, "once generation 2 has begun")
-			runs("3.1.0")
-			equal(t, "once the cluster keeps them all", stage(message.MostWaiting*apart).Refusal, nil)
-			runs("3.0.0")
 		}
 		if refusal := stage(0).Refusal; refusal != nil {
 			t.Errorf("one that supersedes them all: %v", refusal)

@@ -147,7 +147,7 @@ func (l *Ledger) Apply(tx replica.Tx, index uint64, data []byte) any {
 	switch {
 	case command.Part != nil:
 		return l.takePart(tx, *command.Part)
-	case l.LeaderDecides():
+	case l.Converted():
 		l.Refer.Undecided(Undecided{Index: index, Command: data})
 		return Result{Referred: index}
 	}
@@ -157,7 +157,7 @@ func (l *Ledger) Apply(tx replica.Tx, index uint64, data []byte) any {
 // execute applies the rules to a command. err is that of its decoding.
 func (l *Ledger) execute(tx replica.Tx, command Command, err error) (result Result) {
 	if err == nil {
-		err = l.transact(tx, func(tx replica.Tx) { result = (&update{Ledger: l, tx: tx, Command: l.rules().admit(command)}).apply() })
+		err = l.transact(tx, func(tx replica.Tx) { result = (&update{Ledger: l, tx: tx, Command: command}).apply() })
 	}
 	if err != nil {
 		return Result{Refusal: api.Errorf(api.Internal, "the ground could not apply this, and saved nothing; its log says why"), Fault: err}
@@ -176,8 +176,8 @@ func (u *update) apply() (result Result) {
 		u.record()
 	}
 	if result.Refusal == nil && u.Command.Format > u.Ledger.Format() {
-		if u.Command.Format == topFormat {
-			u.leavePrevious()
+		if !u.Converted() && u.Command.Format >= fourthFormat {
+			u.beginRetention()
 		}
 		u.meta.Format = u.Command.Format
 		u.saveMeta()

@@ -20,15 +20,8 @@ func (l *Ledger) CheckLevels(submission api.Submission, sites []string) *api.Err
 			return api.Errorf(api.Conflict, "%s cannot go back: its level was raised, and the ground has lost that; run `lodestar levels raise --all`", sites[at])
 		}
 	}
-	if at := slices.IndexFunc(sites, func(site string) bool { return !l.TakesHotfixes(site) }); at >= 0 && submission.Hotfix != nil {
-		return api.Errorf(api.Conflict, "a hotfix needs level %v, and %s has level %v; upgrade it and run `lodestar levels raise %[2]s`, or deploy twice, first with --release running",
-			level.Third, sites[at], l.fleet.Level(sites[at]))
-	}
 	if submission.Action != api.Deploy {
 		return nil
-	}
-	if slices.ContainsFunc(submission.Spec.Overrides, spec.Override.Empties) && !l.LeaderDecides() {
-		return api.Errorf(api.Conflict, "spec.overrides: empty machines or resources need the ground at level %v; leave the key out, or raise it", level.Third)
 	}
 	var needed level.Level
 	var field string
@@ -45,21 +38,6 @@ func (l *Ledger) CheckLevels(submission api.Submission, sites []string) *api.Err
 	}
 	return nil
 }
-
-// TakesHotfixes reports whether a site, and the ground, know message.Hotfix.
-func (l *Ledger) TakesHotfixes(site string) bool {
-	return l.fleet.Level(site) >= level.Third && l.LeaderDecides()
-}
-
-func (l *Ledger) checkCalendarLevels(sites []string) *api.Error {
-	if at := slices.IndexFunc(sites, func(site string) bool { return l.fleet.Level(site) < level.Third }); at >= 0 {
-		return api.Errorf(api.Conflict, "a freeze needs level %v, and %s has level %v; upgrade it, and run `lodestar levels raise %[2]s`", level.Third, sites[at], l.fleet.Level(sites[at]))
-	}
-	return nil
-}
-
-// TakesTies reports whether they know message.Ties and spec.App.Lacks.
-func (l *Ledger) TakesTies(site string) bool { return l.TakesHotfixes(site) }
 
 // LostRaise reports whether a cluster has said that it has a higher level than a restored ledger gives it.
 func (l *Ledger) LostRaise(name string) bool {

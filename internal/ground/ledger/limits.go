@@ -1,10 +1,7 @@
 package ledger
 
 import (
-	"slices"
-
 	"lodestar/api"
-	"lodestar/internal/protocol/message"
 )
 
 // The limits of one ground, set well above the largest fleet that it has been timed with. Every
@@ -16,8 +13,8 @@ const (
 
 // CheckLimits refuses a deploy that would bring an app to more clusters than the limits allow. One that has been purged counts for nothing.
 func (l *Ledger) CheckLimits(submission api.Submission, clusters []string) *api.Error {
-	if refusal := l.checkWaiting(submission, clusters); refusal != nil || submission.Action != api.Deploy {
-		return refusal
+	if submission.Action != api.Deploy {
+		return nil
 	}
 	added := 0
 	for _, cluster := range clusters {
@@ -41,42 +38,6 @@ func (l *Ledger) CheckLimits(submission api.Submission, clusters []string) *api.
 		return api.Errorf(api.OverQuota, "status has %d rows, this would add %d, and one ground holds at most %d; remove an app with --purge", pairs, added, MaxPairs)
 	}
 	return nil
-}
-
-// checkWaiting refuses to stage a generation behind so many that a cluster would pass over one whose turn comes sooner.
-func (l *Ledger) checkWaiting(submission api.Submission, clusters []string) *api.Error {
-	if submission.NotBefore.IsZero() {
-		return nil
-	}
-	for _, cluster := range clusters {
-		pair := l.Pair(cluster, submission.App)
-		if pair == nil || !pair.site.dropsStaged() || l.Latest(pair.App)-pair.Steps[0].Generation+1 < message.MostWaiting {
-			continue
-		}
-		needed := pair.Shipped()
-		first := slices.IndexFunc(needed, func(s *Step) bool {
-			return !s.Required && !s.Purge && !s.Settled() && !pair.Begun(*s) && s.NotBefore < submission.NotBefore.Unix()
-		})
-		if first < 0 {
-			continue
-		}
-		waiting := first
-		for step := range l.past(pair) {
-			if step.Generation < needed[first].Generation {
-				break
-			}
-			waiting++
-			if waiting >= message.MostWaiting {
-				return api.Errorf(api.OverQuota, "%d generations of %s wait on %s, the most that its release of Lodestar keeps; upgrade it, or stage this one once generation %d has begun",
-					message.MostWaiting, pair.App, cluster, needed[first].Generation)
-			}
-		}
-	}
-	return nil
-}
-
-func (current) checkLimits(l *Ledger, submission api.Submission, clusters []string) *api.Error {
-	return l.CheckLimits(submission, clusters)
 }
 
 // SiteCount is the length of Sites.

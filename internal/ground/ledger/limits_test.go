@@ -8,8 +8,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/platform/knownbug"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -40,9 +38,9 @@ func TestAClusterTakesNoAppPastItsLimitUntilOneIsPurged(t *testing.T) {
 }
 
 // Only a proposer may check the limit while a replica can run release 2.0, whose rules have none.
-func TestKnownBugConcurrentDeploysKeepToTheLimitOfAppsBelowLevel3(t *testing.T) {
+func TestConcurrentDeploysKeepToTheLimitOfApps(t *testing.T) {
 	t.Parallel()
-	d := lt.NewAt(level.Previous)
+	d := lt.New()
 	deploy := func(app int) api.Submission {
 		submission := lt.Deploy(1, "a")
 		submission.App = fmt.Sprint("app", app)
@@ -57,10 +55,5 @@ func TestKnownBugConcurrentDeploysKeepToTheLimitOfAppsBelowLevel3(t *testing.T) 
 		}
 	}
 	saved(t, d.SubmitAs(lt.Admin, deploy(-1), 0, 0), 1)
-	knownbug.Shows(t, func() error {
-		if d.SubmitAs(lt.Admin, deploy(-2), 0, 0).Refusal == nil {
-			return fmt.Errorf("the cluster has %d apps", d.Pairs())
-		}
-		return nil
-	})
+	refused(t, d.SubmitAs(lt.Admin, deploy(-2), 0, 0), api.OverQuota, "the most for one cluster")
 }

@@ -44,9 +44,7 @@ func (l *Ledger) Missed(pair *Pair) uint64 {
 	}
 	note(status.Generation, func(step Step) bool { return !step.clashes(status) })
 	note(status.Forgotten, func(Step) bool { return true })
-	if l.LeaderDecides() {
-		note(pair.floor(), func(Step) bool { return true })
-	}
+	note(pair.floor(), func(Step) bool { return true })
 	for _, waiting := range status.Waiting {
 		// The ledger's own intent replaces another that waits under its number.
 		note(waiting.Generation, func(Step) bool { return true })
@@ -68,7 +66,7 @@ func (l *Ledger) followedByLost(pair *Pair, step Step) bool {
 // rolled back in the time that was lost, so the success opens no wave until a report has borne it out.
 func (l *Ledger) resultSinceLoss(pair *Pair, step Step) result {
 	switch {
-	case pair == nil || !l.LeaderDecides():
+	case pair == nil:
 	case l.followedByLost(pair, step):
 		return resultSkipped
 	case l.Unheard(pair, step) && pair.step(step.Generation) != nil:
@@ -164,7 +162,7 @@ func (l *Ledger) checkSetKnown(pair *Pair) *api.Error {
 // mayHoldLost reports whether the cluster has failed a lost generation, whose spec may have asked for no revert.
 func (l *Ledger) mayHoldLost(pair *Pair) bool {
 	reported := pair.Reported()
-	return l.LeaderDecides() && reported.State == message.Failed && reported.Generation == l.Missed(pair) && reported.Why() != message.ByCrew
+	return reported.State == message.Failed && reported.Generation == l.Missed(pair) && reported.Why() != message.ByCrew
 }
 
 // BehindLost reports whether a step waits for a required generation that the ledger lacks.
@@ -182,7 +180,7 @@ func (l *Ledger) MayBeWithdrawn(pair *Pair, step Step) bool {
 }
 
 // pauseDoubtfulPurges leaves those to an operator, once nobody is left who could tell.
-func (current) pauseDoubtfulPurges(u *update, site *Site) {
+func pauseDoubtfulPurges(u *update, site *Site) {
 	for _, pair := range site.Pairs() {
 		for _, step := range pair.Steps {
 			if u.MayBeWithdrawn(pair, step) {

@@ -24,8 +24,8 @@ func (s Step) NeedsWith(origin Generation) spec.Needs {
 // mostRepeats bounds Step.Repeats, and repeatSearch the steps that are read to find them.
 const mostRepeats, repeatSearch = 8, 64
 
-// repeats is the Step.Repeats of a rollback that is about to join the pair.
-func (current) repeats(l *Ledger, pair *Pair, origin uint64) []uint64 {
+// repeatsOf is the Step.Repeats of a rollback that is about to join the pair.
+func repeatsOf(l *Ledger, pair *Pair, origin uint64) []uint64 {
 	read := 0
 	for step := range l.past(pair) {
 		read++

@@ -46,12 +46,7 @@ func (u *update) ask() Result {
 		return Result{Refusal: refusal}
 	}
 	request.ID = max(u.meta.OneOffs, u.meta.RestoreBoundary) + 1
-	request.MayRun = u.rules().mayStillRun(*u.Ask, request)
-	for _, cluster := range clusters {
-		if refusal := u.sites[cluster].refuseTwins(request); refusal != nil {
-			return Result{Refusal: refusal}
-		}
-	}
+	request.MayRun = mayStillRun(*u.Ask, request)
 	u.meta.OneOffs = request.ID
 	u.saveMeta()
 	u.put(oneOffPrefix+newestFirst(request.ID), OneOff{Request: request, By: u.Caller.Name, Saved: u.Time, Clusters: clusters})
@@ -69,7 +64,7 @@ func (u *update) oneOffTargets(request message.Request) (clusters []string, refu
 			clusters, refusal = u.fleet.Select(u.Ask.Targets)
 		}
 	} else if clusters, refusal = u.running(request.App, u.Ask.Targets, false, func(*Pair) bool { return true }); refusal == nil {
-		refusal = u.rules().checkDeployer(*u.Caller, request.App, clusters, u.Ask.Targets.Clusters)
+		refusal = u.Caller.CheckTargets(request.App, clusters, u.Ask.Targets.Clusters)
 	}
 	if refusal != nil {
 		return nil, refusal
@@ -90,7 +85,7 @@ func (u *update) oneOffTargets(request message.Request) (clusters []string, refu
 		return clusters, checkBreak(*u.Caller, request.App, clusters)
 	}
 	if request.Action == message.Fetch {
-		return clusters, u.rules().checkFetch(u, clusters)
+		return clusters, checkFetch(u, clusters)
 	}
 	return clusters, nil
 }
@@ -107,22 +102,12 @@ func (u *update) reply() {
 func (u *update) answer(site *Site, answer message.Answer) {
 	u.put(replyKey(answer.ID, site.Name), answer)
 	wasFetch := site.AwaitsFile(answer.ID)
-	u.rules().noteRetirement(site, answer.ID)
+	noteRetirement(site, answer.ID)
 	site.OneOffs = slices.DeleteFunc(site.OneOffs, func(r message.Request) bool { return r.ID == answer.ID })
 	u.storeSite(site, !wasFetch)
 }
 
-func (current) mayStillRun(asked api.OneOff, request message.Request) bool {
+// mayStillRun is a request's MayRun.
+func mayStillRun(asked api.OneOff, request message.Request) bool {
 	return request.Action == message.Retire && !asked.SwitchedOff
-}
-
-// HeedsMayRun is false of a site that moves a retired machine's replicas at once, whether or not they have stopped.
-func (s *Site) HeedsMayRun() bool { return !s.dropsStaged() }
-
-func (s *Site) refuseTwins(request message.Request) *api.Error {
-	if !request.MayRun || s.HeedsMayRun() || !s.Report.Down.Has(request.Machine) || len(s.Report.DataOn(request.Machine)) == 0 {
-		return nil
-	}
-	return api.Errorf(api.Conflict, "machine %d was out of reach, and may still run its stateful replicas; %s runs a release that would start "+
-		"them again elsewhere at once, so switch the machine off, and repeat this with --switched-off", request.Machine, s.Name)
 }

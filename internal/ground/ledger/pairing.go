@@ -14,7 +14,7 @@ import (
 
 // rejoin gives a cancellation, or the undoing of a change, the ties that keep the commit which it returns to together.
 func (l *Ledger) rejoin(pair *Pair, step *Step) {
-	if step.Origin == 0 || !l.TakesTies(pair.Cluster) {
+	if step.Origin == 0 {
 		return
 	}
 	target, cancels := l.lastStepOf(pair, step.Origin), step.Action == api.Cancel

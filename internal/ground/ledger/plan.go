@@ -14,10 +14,6 @@ func planKey(part int) string { return fmt.Sprintf("%s%05d", planPrefix, part) }
 
 // putFleet stores a fleet in the place of the present one, and returns it as it will be read.
 func (u *update) putFleet(fleet Fleet) Fleet {
-	if !u.storesPlanApart() {
-		u.put(fleetKey, fleet)
-		return fleet
-	}
 	var stored [][]byte
 	if u.fleet != nil && u.fleet.PlanParts > 0 {
 		stored = slices.Collect(slices.Chunk(u.fleet.Charter.Plan, planPart))

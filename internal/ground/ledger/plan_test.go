@@ -9,7 +9,7 @@ import (
 	"lodestar/internal/protocol/level"
 )
 
-func TestALongPlanIsStoredInPartsFromTheThirdLevel(t *testing.T) {
+func TestALongPlanIsStoredInParts(t *testing.T) {
 	t.Parallel()
 	for _, at := range []level.Level{level.Previous, level.Top} {
 		d := lt.NewAt(at)
@@ -24,7 +24,7 @@ func TestALongPlanIsStoredInPartsFromTheThirdLevel(t *testing.T) {
 			if d.Load(d.State); !bytes.Equal(d.Fleet().Charter.Plan, charter.Plan) || stored > size+20_000 {
 				t.Errorf("at level %v, a plan of %d bytes came back as %d, from %d in all", at, size, len(d.Fleet().Charter.Plan), stored)
 			}
-			if inParts := largest < 40_000; size > 0 && inParts != (at == level.Top) {
+			if largest >= 40_000 {
 				t.Errorf("at level %v the largest record has %d bytes", at, largest)
 			}
 		}

@@ -50,9 +50,6 @@ func (l *Ledger) userOf(cluster, app string) string {
 // a release which needs the pair's app. Its new release may wait for its wave, or fail.
 // A user that is pruned too stays for as long as its own users need it, so those stand in for it. leaving has it, for Ties.Outlasts.
 func (l *Ledger) formerUsers(pair *Pair, member membership) (users spec.Needs, leaving []string) {
-	if !l.TakesTies(pair.Cluster) {
-		return nil, nil
-	}
 	pruned := []string{pair.App}
 	for i := 0; i < len(pruned); i++ {
 		for _, other := range pair.site.Pairs() {

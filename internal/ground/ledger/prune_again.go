@@ -29,7 +29,7 @@ func (l *Ledger) replacedPrune(pair *Pair) (Step, bool) {
 
 // whileNeededBy is the Ties.WhileNeededBy of a cancellation, or the undoing of a change, that is about to join the pair.
 func (l *Ledger) whileNeededBy(pair *Pair, back Step) []string {
-	if back.Removes() || back.Action == api.Deploy || back.Hotfix != nil || !l.TakesTies(pair.Cluster) {
+	if back.Removes() || back.Action == api.Deploy || back.Hotfix != nil {
 		return nil
 	}
 	prune, replaced := l.replacedPrune(pair)

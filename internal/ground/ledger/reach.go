@@ -6,8 +6,8 @@ import (
 	"lodestar/api"
 )
 
-// reach gives the patterns of the clusters to which a caller may deploy an app.
-func (current) reach(caller api.Caller, app string) (patterns []string) {
+// reachOf gives the patterns of the clusters to which a caller may deploy an app.
+func reachOf(caller api.Caller, app string) (patterns []string) {
 	for _, grant := range caller.Grants {
 		if !(api.Caller{Grants: []api.Grant{grant}}).May(api.Deployer, app, "") {
 			continue

@@ -47,7 +47,7 @@ func (l *Ledger) siteFor(name string) *Site {
 // Reporter is the site that a report is recorded for, or nil. A relay that tells of
 // an upgrade has one, even if the ledger is from a backup taken before its first.
 func (l *Ledger) Reporter(name string, report message.Report) *Site {
-	if l.sites[name] == nil && l.fleet != nil && l.fleet.IsRelayOrGround(name) && len(report.Apps) > 0 && l.meta.Reformed != 0 && l.LeaderDecides() {
+	if l.sites[name] == nil && l.fleet != nil && l.fleet.IsRelayOrGround(name) && len(report.Apps) > 0 && l.meta.Reformed != 0 {
 		return l.siteFor(name)
 	}
 	return l.sites[name]

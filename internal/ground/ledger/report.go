@@ -36,7 +36,7 @@ func (u *update) report() {
 	}
 	site, report := u.Reporter(u.Report.Cluster, u.Report.Body), tidied(u.Report.Body)
 	u.sites[site.Name] = site
-	succession := u.rules().succession(site, report)
+	succession := successionOf(site, report)
 	if site.Recovering != nil && (report.Epoch > site.Report.Epoch || report.Time >= site.Recovering.Moment.Observed) {
 		site.Recovering = nil
 	}
@@ -49,9 +49,9 @@ func (u *update) report() {
 		u.audit(api.AuditEntry{By: site.Name, Action: "override", Clusters: []string{site.Name}, Detail: api.Excerpt(report.Override.Reason)})
 	}
 	u.noteUpgrade(site, report)
-	u.rules().noteRegression(site, report)
-	u.rules().noteControls(u, site, report)
-	u.rules().auditCrew(u, site, report.Crew)
+	noteRegression(site, report)
+	noteControls(u, site, report)
+	auditCrew(u, site, report.Crew)
 	forgotten := u.noticeLoss(site, report)
 	// The cluster has dropped outcomes on a receipt that the ledger no longer remembers giving.
 	wentBack := !newEpoch && report.Confirmed > site.Report.Index
@@ -79,7 +79,7 @@ func (u *update) report() {
 		pair.show(previous)
 		holdings := pair.Holdings
 		pair.takeInventory(u.Time)
-		u.rules().reviewHoldings(u, pair, holdings)
+		reviewHoldings(u, pair, holdings)
 		u.reclaim(pair)
 		pair.spill(false)
 		if !bytes.Equal(before, wire.Encode(pair)) {
@@ -121,7 +121,7 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 		if pair.site.RelayOrGround && outcome.State == message.Failed && (step.Outcome.State == message.Running || step.Outcome.State == message.Removed) {
 			continue
 		}
-		if u.rules().forgetsFailure(pair.site, *step, outcome) {
+		if forgetsFailure(pair.site, *step, outcome) {
 			continue
 		}
 		implied := status.Generation > step.Generation && !slices.Contains(status.Outcomes, outcome)
@@ -137,10 +137,6 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 		if outcome.State == message.Failed {
 			u.noteFailure(pair, *step)
 		}
-		// A superseded purge may have been carried out for a later intent, unless it was withdrawn.
-		if step.Purge && (outcome.State == message.Removed || outcome.State == message.Superseded && !step.HeldBack()) {
-			u.rules().purged(u, pair, *step)
-		}
 		// One that began must be repeated on any disk that comes back from before it.
 		overtaken := outcome.State == message.Superseded && status.Purged == step.Generation
 		if step.Purge && (outcome.State == message.Removed || overtaken) && !step.Clashed {
@@ -153,9 +149,9 @@ func (u *update) settle(pair *Pair, gap, forgotten bool) (generations []uint64) 
 		step := &pair.Steps[i]
 		u.noticeOpening(pair, step)
 		u.noteBase(pair, step)
-		u.rules().noteBar(u, pair, step)
+		noteBar(u, pair, step)
 		passed := u.notePass(pair, step, status)
-		if settled := slices.Contains(generations, step.Generation); (u.rules().reviewCanary(u, pair, step, settled) || passed) && !settled {
+		if settled := slices.Contains(generations, step.Generation); (reviewCanary(u, pair, step, settled) || passed) && !settled {
 			generations = append(generations, step.Generation)
 		}
 		generations = append(generations, step.Guards...)

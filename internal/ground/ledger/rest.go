@@ -22,8 +22,8 @@ type succession struct {
 	lost, gained []digest.Short
 }
 
-// succession is nil if something has changed that may bear on any pair of the site.
-func (current) succession(site *Site, next message.Report) *succession {
+// successionOf is nil if something has changed that may bear on any pair of the site.
+func successionOf(site *Site, next message.Report) *succession {
 	last := site.Report
 	if site.Moment == nil || site.RelayOrGround || site.Recovering != nil || len(next.Damage) > 0 || !reflect.DeepEqual(siteWide(last), siteWide(next)) {
 		return nil

@@ -44,7 +44,7 @@ func (l *Ledger) Kept(app *App, retention spec.Retention, now int64) (kept []Kep
 	if len(e.releases) == 0 {
 		return nil
 	}
-	ends, unused := l.rules().endOf(l, app, retention)
+	ends, unused := endOfReleases(l, app, retention)
 	for _, release := range e.releases {
 		k := Kept{Release: release, For: api.KeptLatest, Until: ends}
 		parted := slices.IndexFunc(app.Parted, func(p Parted) bool { return p.Release == release })
@@ -73,8 +73,8 @@ func after(since int64, retention spec.Retention) int64 {
 	return since + int64(time.Duration(retention.Unused).Seconds())
 }
 
-// endOf takes the later of two clocks for a removal, since either may have been behind.
-func (current) endOf(l *Ledger, app *App, retention spec.Retention) (at int64, unused bool) {
+// endOfReleases takes the later of two clocks for a removal, since either may have been behind.
+func endOfReleases(l *Ledger, app *App, retention spec.Retention) (at int64, unused bool) {
 	since := max(app.Left, l.meta.RetainsFrom)
 	for pair := range l.pairsOf(app) {
 		step := pair.Newest()
@@ -95,8 +95,6 @@ func (current) endOf(l *Ledger, app *App, retention spec.Retention) (at int64, u
 	return after(since, retention), true
 }
 
-func (current) lapsed(*Ledger, *App, int64) bool { return false }
-
 // mayRunAgain reports whether a site that is served again has a release, or has yet to say.
 func (l *Ledger) mayRunAgain(app *App, parted Parted) bool {
 	return slices.ContainsFunc(parted.Sites, func(name string) bool {
@@ -105,7 +103,8 @@ func (l *Ledger) mayRunAgain(app *App, parted Parted) bool {
 	})
 }
 
-func (current) part(u *update, retired []*Site) {
+// partWith comes before the pairs of some retired sites are dropped.
+func partWith(u *update, retired []*Site) {
 	left := map[string]bool{}
 	for _, site := range retired {
 		now := max(u.Time, site.Report.Time)
@@ -153,7 +152,7 @@ func (u *update) trimOffered(app *App) (changed bool) {
 	if len(app.Offered) <= most {
 		return false
 	}
-	u.rules().displace(u, app, app.Offered[:len(app.Offered)-most])
+	noteDisplaced(u, app, app.Offered[:len(app.Offered)-most])
 	app.Offered = lastOf(app.Offered, most)
 	return true
 }
@@ -163,7 +162,8 @@ const displacedPrefix = "displaced/"
 
 func displacedOf(app *App) string { return displacedPrefix + app.Name + "/" }
 
-func (current) displace(u *update, app *App, releases []digest.Sum) {
+// noteDisplaced notes that some releases are no longer among an app's latest.
+func noteDisplaced(u *update, app *App, releases []digest.Sum) {
 	for _, release := range releases {
 		u.put(displacedOf(app)+release.String(), release)
 	}
@@ -183,9 +183,6 @@ type Expiring struct {
 
 // Due lists the apps that have releases to expire.
 func (l *Ledger) Due(now int64) (apps []string) {
-	if l.Allows(Command{Expire: &Expiring{}}) != nil {
-		return nil
-	}
 	for _, app := range l.Apps() {
 		if slices.ContainsFunc(l.Kept(app, l.Retention(), now), func(k Kept) bool { return k.IsDue(now) }) || len(l.displacedAndGone(app)) > 0 {
 			apps = append(apps, app.Name)

@@ -10,9 +10,9 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
+	"lodestar/internal/protocol/wire"
 )
 
 // keptAfter lets some days pass, expires what is due, and lists the versions that are left.
@@ -127,16 +127,23 @@ func TestAnAppOfARetiredSiteAloneLosesAllItsReleases(t *testing.T) {
 	wantKept(t, d, 2)
 }
 
-func TestRetentionCountsFromTheRaise(t *testing.T) {
+func TestRetentionCountsFromTheConversion(t *testing.T) {
 	t.Parallel()
 	for _, purged := range []bool{false, true} {
-		d := lt.NewAt(level.Previous)
+		d := lt.New()
 		runVersions(d, "a", 1)
 		removal := lt.Act(api.Remove, "a")
 		removal.Purge = purged
 		d.Report("a", d.Submit(removal).Number, message.Removed)
-		wantKept(t, d, 400, 1)
-		d.Do(ledger.Command{Caller: &lt.Admin, Amend: &ledger.Amendment{Fleet: lt.Fleet(), Charter: new(lt.Charter(level.Top))}})
+		meta, _ := wire.DecodeOwn[map[uint64]any](d.State["meta"])
+		meta[1] = 3 // the format of level 2, which has no Parted
+		app := *d.App(lt.App)
+		app.Parted = nil
+		d.State["app/"+lt.App] = wire.Encode(app)
+		d.State["meta"], d.Now = wire.Encode(meta), d.Now.AddDate(0, 0, 400)
+		d.Load(d.State)
+		migration, _ := d.Migration()
+		d.Do(migration)
 		if purged {
 			// The replicas deleted it long ago, and must not look for it.
 			wantKept(t, d, 0)

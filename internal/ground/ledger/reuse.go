@@ -125,7 +125,8 @@ func (l *Ledger) checkLeft(pair *Pair, good Step, waive bool) *api.Error {
 	return nil
 }
 
-func (current) built(pair *Pair, deploy api.Submission) spec.Architectures {
+// builtFor is the Step.Built of a deploy.
+func builtFor(pair *Pair, deploy api.Submission) spec.Architectures {
 	if deploy.Sources[pair.Cluster].IsZero() {
 		return 0
 	}

@@ -36,7 +36,7 @@ func (l *Ledger) permitSpec(caller api.Caller, pair *Pair, step Step, origin Gen
 	case step.Action == api.Rollback:
 		return caller.CheckPrivilege(pair.App, origin.Spec, []string{pair.Cluster})
 	case step.Action == api.Cancel:
-		return l.rules().permitCancellation(l, caller, pair, step)
+		return permitCancellation(l, caller, pair, step)
 	case step.Action == api.Deploy && step.Hotfix != nil:
 		return cmp.Or(caller.CheckReads(pair.App, origin.SpecOn(pair.Cluster), pair.Cluster), l.permitSettings(caller, pair, step))
 	}
@@ -45,7 +45,7 @@ func (l *Ledger) permitSpec(caller api.Caller, pair *Pair, step Step, origin Gen
 
 // permitPause checks the caller's rights against the waiting step that would begin in the place of a paused one.
 func (l *Ledger) permitPause(caller api.Caller, pair *Pair, generation uint64, now int64) *api.Error {
-	if pair == nil || pair.step(generation) == nil || !l.LeaderDecides() { // below level 3, an older replica would not refuse it
+	if pair == nil || pair.step(generation) == nil {
 		return nil
 	}
 	paused := pair.step(generation)
@@ -63,9 +63,6 @@ func (l *Ledger) permitPause(caller api.Caller, pair *Pair, generation uint64, n
 
 // permitStart checks the caller's rights against the waiting steps that an order would let begin.
 func (l *Ledger) permitStart(caller api.Caller, order api.Steering, clusters []string) *api.Error {
-	if !l.LeaderDecides() { // below level 3, an older replica would not refuse it
-		return nil
-	}
 	for _, cluster := range clusters {
 		pair := l.Pair(cluster, order.App)
 		if pair == nil {
@@ -77,7 +74,7 @@ func (l *Ledger) permitStart(caller api.Caller, order api.Steering, clusters []s
 			}
 			refusal := caller.CheckPrivilege(pair.App, l.OriginOf(cluster, pair.App, step).Spec, []string{cluster})
 			if step.Action == api.Cancel {
-				refusal = l.rules().permitCancellation(l, caller, pair, step)
+				refusal = permitCancellation(l, caller, pair, step)
 			}
 			if refusal != nil {
 				return refusal
@@ -129,7 +126,7 @@ func (l *Ledger) permitSettings(caller api.Caller, pair *Pair, hotfix Step) *api
 
 // permitCancellation lets any deployer keep what a cluster has reported running. To go back
 // to anything else takes the rights that a rollback to it would.
-func (current) permitCancellation(l *Ledger, caller api.Caller, pair *Pair, step Step) *api.Error {
+func permitCancellation(l *Ledger, caller api.Caller, pair *Pair, step Step) *api.Error {
 	reported, _ := l.Step(pair.Cluster, pair.App, pair.Reported().Generation)
 	good, _ := l.ReportedGood(pair)
 	if step.Origin == 0 || step.Origin == reported.Origin && reported.Outcome.State != message.Failed || step.Origin == good.Origin {

@@ -131,7 +131,7 @@ func TestACancellationStartsNoPrivilegedVersionThatHasNotRun(t *testing.T) {
 				d.Report("a", 2, message.Running, 1, 2)
 			}
 			d.Submit(lt.Deploy(3, "a"))
-			submit := ledger.Submit{Submission: cancel, Refused: d.PermitCancellation(plainDeployer, cancel, []string{"a"}, d.Now.Unix())}
+			submit := ledger.Submit{Submission: cancel}
 			if result := d.Do(ledger.Command{Caller: &plainDeployer, Submit: &submit}); ran {
 				saved(t, result, 4)
 			} else {

@@ -75,7 +75,7 @@ func (l *Ledger) restoration(pair *Pair, submit Submit, now int64) (Step, *api.E
 		var refusal *api.Error
 		if submission.Action != api.Cancel {
 			target, ok = earlier(pair, now, submission.Abandon)
-		} else if target, ok, refusal = l.cancelTargetPast(pair, now, submission.Abandon, barred); refusal != nil {
+		} else if target, ok, refusal = l.cancelTarget(pair, now, submission.Abandon, barred); refusal != nil {
 			return Step{}, refusal
 		}
 		if held := l.heldSince(pair, target); held != 0 && submission.Action == api.Cancel {
@@ -96,7 +96,7 @@ func (l *Ledger) restoration(pair *Pair, submit Submit, now int64) (Step, *api.E
 			return Step{}, refusal
 		}
 	}
-	if app := l.apps[pair.App]; l.rules().lapsed(l, app, now) || !l.Keeps(app, target.Release) {
+	if !l.Keeps(l.apps[pair.App], target.Release) {
 		return Step{}, api.Errorf(api.Conflict, "the ground no longer keeps the release of generation %d of %s; deploy it again", target.Origin, pair.App)
 	}
 	if submit.member.undoes {

@@ -85,7 +85,7 @@ func never(Step) bool { return false }
 // rollbackTarget is what was in effect before the latest deploy or removal, passing
 // over whatever failed, was taken back or was barred. waive passes over binding steps too.
 func (l *Ledger) rollbackTarget(pair *Pair, now int64, waive bool) (Step, bool) {
-	return l.targetSparing(pair, now, waive, never, func(step Step) bool { return l.lostItsPartner(pair, step, false) }, l.rules().barred(l, pair, now))
+	return l.targetSparing(pair, now, waive, never, func(step Step) bool { return l.lostItsPartner(pair, step, false) }, barredSteps(l, pair, now))
 }
 
 // undoTarget is rollbackTarget for the undoing of a change. That leads to the whole commit before, even if some of that still waits.
@@ -99,18 +99,13 @@ func (l *Ledger) undoTarget(pair *Pair, now int64, waive bool, barred func(Step)
 
 // cancelTarget is rollbackTarget for a cancellation, which must undo only the latest deploy. So
 // it passes over nothing that runs, or may run, for the failure of another try or another cluster.
-// It is false if the cluster should choose.
-func (l *Ledger) cancelTarget(pair *Pair, now int64, waive bool) (Step, bool, *api.Error) {
-	return l.cancelTargetPast(pair, now, waive, never)
-}
-
-// cancelTargetPast passes over some barred steps too.
-func (l *Ledger) cancelTargetPast(pair *Pair, now int64, waive bool, barred func(Step) bool) (Step, bool, *api.Error) {
-	skipped := func(step Step) bool { return l.rules().skipped(pair, step) }
+// It passes over barred steps, and is false if the cluster should choose.
+func (l *Ledger) cancelTarget(pair *Pair, now int64, waive bool, barred func(Step) bool) (Step, bool, *api.Error) {
+	skipped := func(step Step) bool { return passedOver(pair, step) }
 	mayRun := func(step Step) bool { return (step.ran() || !step.Settled()) && !pair.reverts(step) }
 	target, ok := l.targetSparing(pair, now, waive, never, skipped, barred)
 	switch spared, found := l.targetSparing(pair, now, waive, mayRun, skipped, barred); {
-	case ok && l.rules().overshoots(pair, target, now), ok && l.mayHaveOutrun(pair, target, now):
+	case ok && overshoots(pair, target, now), ok && l.mayHaveOutrun(pair, target, now):
 		return Step{}, false, nil
 	case !found, spared.Origin == target.Origin:
 		return target, ok, nil
@@ -126,9 +121,9 @@ func (l *Ledger) cancelTargetPast(pair *Pair, now int64, waive bool, barred func
 	}
 }
 
-// skipped reports whether a cluster has passed over a step, which so left nothing for a cancellation to
+// passedOver reports whether a cluster has passed over a step, which so left nothing for a cancellation to
 // return to. One whose outcome was lost may have succeeded, and the cluster then reports its release.
-func (current) skipped(pair *Pair, step Step) bool {
+func passedOver(pair *Pair, step Step) bool {
 	// One that was replaced before it had proved itself, by one that then failed, has given way to the release before it.
 	if shown := pair.Shown; step.ran() && shown != nil && shown.Status.Generation > step.Generation {
 		return shown.Status.Good != 0 && shown.Status.Good < step.Origin
@@ -146,7 +141,7 @@ func (current) skipped(pair *Pair, step Step) bool {
 // overshoots reports whether a cancellation's target is older than the release of an unreported deploy or rollback, which
 // an unreported --to last-good follows. The cluster has then kept that release or the one before
 // it, and only it knows which. To count both as undone would start a release that nobody asked for.
-func (current) overshoots(pair *Pair, target Step, now int64) bool {
+func overshoots(pair *Pair, target Step, now int64) bool {
 	followed := false
 	for _, step := range slices.Backward(pair.Steps) {
 		switch {
@@ -165,7 +160,7 @@ func (current) overshoots(pair *Pair, target Step, now int64) bool {
 // ground holds it back. Its wave can open without the ground, and a pause can come too late. Only the cluster knows.
 // It is false if the target is not known to have run, since the cluster's own choice could drop that.
 func (l *Ledger) mayHaveOutrun(pair *Pair, target Step, now int64) bool {
-	if !l.LeaderDecides() || !target.ran() {
+	if !target.ran() {
 		return false
 	}
 	pausedInTime := func(step Step) bool {

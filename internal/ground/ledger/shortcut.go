@@ -20,7 +20,8 @@ func (p *Pair) Behind() (release digest.Sum, largest int64, ok bool) {
 	return digest.Sum{}, 0, false
 }
 
-func (current) shortcut(pair *Pair, measure Measure) int64 {
+// shortcutOf is the Shortcut of a release that is about to be held.
+func shortcutOf(pair *Pair, measure Measure) int64 {
 	held, passed, behind := pair.Behind()
 	usual, _ := pair.Base()
 	fromHeld, _ := measure.addedTo(held)

@@ -58,9 +58,7 @@ type Site struct {
 
 	// frozen is the calendar as operators last changed it. It is stored apart, so that a freeze of every site rewrites no report.
 	frozen message.Calendar
-	// regressed stands in for Regressed until the ground's level is raised.
-	regressed uint64
-	pairs     map[string]*Pair
+	pairs  map[string]*Pair
 }
 
 // How many of a cluster's log IDs and epoch request nonces are remembered.

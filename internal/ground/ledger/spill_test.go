@@ -8,7 +8,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -114,25 +113,4 @@ func TestFailuresDoNotPileUp(t *testing.T) {
 	}
 	d.Submit(lt.Act(api.Rollback, "a"))
 	equal(t, "the rollback's release", d.Pair("a", lt.App).Newest().Release, lt.Release(1))
-}
-
-func TestBelowTheTopLevelAPurgedAppsReleasesExpire(t *testing.T) {
-	t.Parallel()
-	d := lt.NewAt(level.Previous)
-	winter(t, d, 3, nil)
-	purge := lt.Act(api.Remove, "a")
-	purge.Purge = true
-	d.Submit(purge)
-	if _, expires := d.Expiry(d.App(lt.App)); expires {
-		t.Fatal("its releases expire before the purge is reported")
-	}
-	d.Report("a", 4, message.Removed)
-	at, _ := d.Expiry(d.App(lt.App))
-	d.Now = time.Unix(at, 0)
-	back := lt.Act(api.Rollback, "a")
-	if back.To = 3; d.Submit(back).Refusal == nil {
-		t.Error("a rollback to an expired release was saved")
-	}
-	d.Submit(lt.Deploy(9, "a"))
-	equal(t, "the releases kept", len(d.Releases(d.App(lt.App))), 1)
 }

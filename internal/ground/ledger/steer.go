@@ -71,7 +71,7 @@ func (l *Ledger) checkUnpaused(app string, generation uint64, clusters []string)
 
 // endMissedPause lifts a pause that came too late, which nobody can resume. Left in place, it would travel
 // with the intent to a cluster that has lost its disks, and keep the generation that was running from starting again.
-func (current) endMissedPause(u *update, pair *Pair, step *Step) {
+func endMissedPause(u *update, pair *Pair, step *Step) {
 	step.Paused, step.PauseMissed, step.Revision = false, true, step.Revision+1
 	u.saveStep(pair, *step)
 }
@@ -134,7 +134,7 @@ func (u *update) steerWaves(order api.Steering, generation Generation) *api.Erro
 	if waves == nil || waves.Open == len(waves.Clusters) {
 		return api.Errorf(api.Conflict, "generation %d of %s has no wave waiting", generation.Number, order.App)
 	}
-	if refusal := cmp.Or(waves.checkNext(order), u.rules().checkDeployer(*u.Caller, order.App, waves.Clusters[waves.Open], nil)); refusal != nil {
+	if refusal := cmp.Or(waves.checkNext(order), u.Caller.CheckTargets(order.App, waves.Clusters[waves.Open], nil)); refusal != nil {
 		return refusal
 	}
 	if refusal := u.checkWithdrawn(order.App, generation.Number, slices.Concat(waves.Clusters[waves.Open:]...)); refusal != nil {
@@ -222,7 +222,7 @@ func (u *update) steerSteps(order api.Steering, generation Generation) *api.Erro
 		return refusal
 	}
 	clusters = slices.DeleteFunc(clusters, func(c string) bool { return !among(generation.Clusters, c) })
-	if refusal := u.rules().checkDeployer(*u.Caller, order.App, clusters, nil); refusal != nil {
+	if refusal := u.Caller.CheckTargets(order.App, clusters, nil); refusal != nil {
 		return refusal
 	}
 	if refusal := u.permitStart(*u.Caller, order, clusters); refusal != nil {

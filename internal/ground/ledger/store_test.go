@@ -101,7 +101,7 @@ func TestTheDigestFollowsDecisionsAndNotWhatAnOlderReplicaDrops(t *testing.T) {
 		return d
 	}
 	plain := play(message.Running, message.Report{}, ledger.Vouching{}).Digest()
-	equal(t, "with newer fields", play(message.Running, message.Report{Keys: 2}, ledger.Vouching{By: ledger.FirstAdmin, Suspend: true}).Digest(), plain)
+	equal(t, "with newer fields", play(message.Running, message.Report{Keys: 2}, ledger.Vouching{}).Digest(), plain)
 	equal(t, "alike with a token suspended", play(message.Running, message.Report{}, ledger.Vouching{Suspend: true}).Digest() == plain, false)
 	equal(t, "alike with another outcome", play(message.Failed, message.Report{}, ledger.Vouching{}).Digest() == plain, false)
 }

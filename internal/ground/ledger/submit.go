@@ -89,10 +89,10 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 	if refusal != nil {
 		return Draft{}, refusal
 	}
-	if refusal := l.rules().checkDeployer(caller, submission.App, clusters, submission.Targets.Clusters); refusal != nil {
+	if refusal := caller.CheckTargets(submission.App, clusters, submission.Targets.Clusters); refusal != nil {
 		return Draft{}, refusal
 	}
-	if refusal := cmp.Or(l.checkRelaysAndGround(submit, clusters), l.rules().checkLimits(l, submission, clusters)); refusal != nil {
+	if refusal := cmp.Or(l.checkRelaysAndGround(submit, clusters), l.CheckLimits(submission, clusters)); refusal != nil {
 		return Draft{}, refusal
 	}
 	if want := submission.IfGeneration; want != nil && *want != l.Latest(submission.App) {
@@ -102,7 +102,7 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 		Number: l.nextGeneration(submission.App), Action: submission.Action, By: caller.Name, Saved: now,
 		Message: submission.Message, Priority: submission.EffectivePriority(), Required: submission.Required,
 		Abandon: submission.Abandon, Clusters: clusters, Spec: submission.Spec, Specs: submit.Specs, Version: submission.Version,
-		Fingerprints: submit.Fingerprints, Sources: submission.Sources, Reach: l.rules().reach(caller, submission.App),
+		Fingerprints: submit.Fingerprints, Sources: submission.Sources, Reach: reachOf(caller, submission.App),
 		Change: submit.member.change,
 	}}
 	if draft.Generation.Waves, refusal = l.fleet.draftWaves(submission.App, submission.Waves, clusters); refusal != nil {
@@ -122,7 +122,7 @@ func (l *Ledger) Draft(caller api.Caller, submit Submit, now int64) (Draft, *api
 	parts := l.firstWaves(draft.Generation.Waves)
 	for _, cluster := range draft.Generation.Clusters {
 		pair, left, refusal := l.draftPair(caller, submit, draft.Generation, cluster, parts[cluster])
-		if refusal != nil && refusal.Kind == api.OverQuota && l.rules().overtakes(l.Pair(cluster, submission.App), submit) {
+		if refusal != nil && refusal.Kind == api.OverQuota && overtakes(l.Pair(cluster, submission.App), submit) {
 			refusal = errDeployOvertaken
 		}
 		if refusal != nil {
@@ -191,9 +191,6 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	pair = &Pair{Cluster: cluster, App: submission.App, site: l.siteFor(cluster)}
 	if current := l.Pair(cluster, submission.App); current != nil {
 		pair = current.clone()
-		if l.rules().lapsed(l, l.apps[pair.App], generation.Saved) {
-			pair.forgetReleases()
-		}
 	} else {
 		pair.Since = generation.Number
 	}
@@ -207,19 +204,19 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		if refusal = cmp.Or(l.checkUsed(cluster, submit), l.checkStillRunning(cluster, submit)); refusal != nil {
 			return nil, 0, refusal
 		}
-		submit.Measure = l.rules().rebased(pair, submit.measureOf(submission.ReleaseFor(cluster)))
+		submit.Measure = rebased(pair, submit.measureOf(submission.ReleaseFor(cluster)))
 		step = Step{Origin: generation.Number, Release: submission.ReleaseFor(cluster), Size: submit.Measure.Size}
 		step.Lacks = l.lacks(pair, step.Release, generation.Number, submit.alike)
 		if refusal = l.checkOwnFiles(pair, submission.Spec.Uses, step.Lacks); refusal != nil {
 			return nil, 0, refusal
 		}
-		step.Ties, step.Built = l.ties(pair, submit, step.Lacks), l.rules().built(pair, submission)
+		step.Ties, step.Built = l.ties(pair, submit, step.Lacks), builtFor(pair, submission)
 	case submission.Action != api.Remove:
 		if step, refusal = l.restoration(pair, submit, generation.Saved); refusal != nil {
 			return nil, 0, refusal
 		}
 		origin = l.OriginOf(cluster, pair.App, step)
-		submit.Measure, step.Repeats = Measure{Size: step.Size}, l.rules().repeats(l, pair, step.Origin)
+		submit.Measure, step.Repeats = Measure{Size: step.Size}, repeatsOf(l, pair, step.Origin)
 	default:
 		if submit.member.prunes {
 			step.Ties.Awaits, step.Ties.Outlasts = l.formerUsers(pair, submit.member)
@@ -230,7 +227,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		step.Ties.Undoes = submit.member.undoes && len(l.lastTied(pair).Ties.Group) > 0
 	}
 	if step.Removes() && (submit.member.undoes || submission.Action != api.Remove) {
-		step.Ties.GivesBack = l.TakesTies(cluster) && l.deploysToKubernetes(pair)
+		step.Ties.GivesBack = l.deploysToKubernetes(pair)
 	}
 	if refusal = l.checkRetreat(pair, step); refusal != nil {
 		return nil, 0, refusal
@@ -240,7 +237,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	step.LostGenerations = l.lostGenerations(pair, generation.Saved, submission.Abandon)
 	step.BreaksFreeze = submit.breaksFreeze(pair, step)
 	if submission.Action == api.Cancel || submit.member.undoes {
-		l.rules().resume(l, pair, &step)
+		resumeTarget(l, pair, &step)
 		step.Ties.WhileNeededBy = l.whileNeededBy(pair, step)
 	}
 	if submit.member.undoes {
@@ -275,7 +272,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	}
 	pair.Steps[len(pair.Steps)-1].Keep = l.keep(pair)
 	if !step.Release.IsZero() {
-		before, shortcut := len(pair.Holdings), l.rules().shortcut(pair, submit.Measure)
+		before, shortcut := len(pair.Holdings), shortcutOf(pair, submit.Measure)
 		pair.hold(step.Release, submit.Measure)
 		if len(pair.Holdings) > before {
 			pair.Holdings[before].Shortcut = shortcut
@@ -319,9 +316,6 @@ func (u *update) save(submit Submit, draft Draft) {
 	if app == nil {
 		app = &App{Name: submission.App, clusters: map[string]bool{}}
 	}
-	if u.rules().lapsed(u.Ledger, app, u.Time) {
-		u.forgetReleases(app)
-	}
 	app.Newest, app.Versioned = draft.Generation.Number, app.Versioned || submission.Version != ""
 	if submission.Action == api.Deploy && !draft.Generation.Hotfix {
 		for _, release := range submission.Uploads() {
@@ -359,10 +353,6 @@ func (u *update) save(submit Submit, draft Draft) {
 	u.reviveInterims(app.Name, draft.Generation)
 	u.guard(submission, draft.Generation)
 	u.noteLargest(largestGuess{App: app.Name, Generation: app.Newest, Files: submit.Largest})
-}
-
-func (current) checkDeployer(caller api.Caller, app string, clusters, named []string) *api.Error {
-	return caller.CheckTargets(app, clusters, named)
 }
 
 // deploysToKubernetes reports whether any step of a pair has that runtime.

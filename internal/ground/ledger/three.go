@@ -16,7 +16,7 @@ func isThree(report message.Report) bool { return strings.HasPrefix(report.Versi
 
 // noteUpgrade sets Site.Upgraded from a report in which a generation of Lodestar has settled.
 func (u *update) noteUpgrade(site *Site, report message.Report) {
-	if u.LeaderDecides() && statusOf(report, spec.SelfApp).State.Settled() {
+	if statusOf(report, spec.SelfApp).State.Settled() {
 		site.Upgraded = !isThree(report)
 	}
 }

@@ -12,7 +12,7 @@ import (
 // failed, a floor of 8 would keep the app down for good. So a floor leaves out what reports prove has never begun.
 
 // floorOf is the newest generation that a pair's cluster may have begun, for the answer to an epoch request.
-func (current) floorOf(u *update, pair *Pair) uint64 {
+func floorOf(u *update, pair *Pair) uint64 {
 	lost := u.lostFloor(pair)
 	return max(lost, u.savedFloor(u.Pair(pair.Cluster, pair.App)))
 }

@@ -11,7 +11,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
@@ -189,22 +188,6 @@ func TestWhatARollbackOrACancellationReturnsTo(t *testing.T) {
 			equal(t, "it returns to", choice(d, d.Submit(order(d, c[1]))), c[2])
 		})
 	}
-}
-
-func TestBelowTheTopLevelACancellationThatWouldStartASkippedReleaseIsRefused(t *testing.T) {
-	t.Parallel()
-	d := lt.NewAt(level.Previous)
-	play(t, d, "deploy 1, runs, deploy 2")
-	equal(t, "a plain one", d.CheckCancellation(order(d, "cancel"), []string{"a"}, d.Now.Unix()), nil)
-	play(t, d, "deploy 3, is held, deploy 4")
-	refused(t, ledger.Result{Refusal: d.CheckCancellation(order(d, "cancel"), []string{"a"}, d.Now.Unix())}, api.Conflict, "has skipped")
-}
-
-func TestBelowTheTopLevelACancellationThatWouldPassARollbacksTargetIsRefused(t *testing.T) {
-	t.Parallel()
-	d := lt.NewAt(level.Previous)
-	play(t, d, "deploy 1, runs, deploy 2, deploy 3, runs, rollback, rollback last-good, deploy 4")
-	refused(t, ledger.Result{Refusal: d.CheckCancellation(order(d, "cancel"), []string{"a"}, d.Now.Unix())}, api.Conflict, "further than its rollbacks")
 }
 
 func TestACancellationSparesWhatARestoredLedgerHasForgotten(t *testing.T) {

@@ -58,17 +58,15 @@ func TestARestoredGroundAddsLittleToAClusterUntilThatHasReported(t *testing.T) {
 	equal(t, "after the report", d.SubmitAs(lt.Admin, lt.Deploy(3, "a"), 160, 30).Refusal, nil)
 }
 
-func TestKnownBugBelowLevel3ARestoredGroundGivesTheBackupsFloor(t *testing.T) {
-	d := lt.NewAt(level.Previous)
+func TestAGroundThatIsRestoredFromLevel2DoesNotGiveTheBackupsFloor(t *testing.T) {
+	d := lt.NewAt(level.Second)
 	play(t, d, "deploy 1")
 	d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{Suspend: true}))
 	d.Do(d.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: message.EpochRequest{Nonce: 1}}))
-	knownbug.Shows(t, func() error {
-		if floor := d.Epoch(d.Site("a"), d.Site("a").Offers[0]).Floors[0].Generation; floor == 1 {
-			return errors.New("generation 1 may start, though a later one may have run")
-		}
-		return nil
-	})
+	if floor := d.Epoch(d.Site("a"), d.Site("a").Offers[0]).Floors[0].Generation; floor == 1 {
+		t.Error("generation 1 may start, though a later one may have run")
+	}
+
 }
 
 // Cluster a was revoked after the backup.
@@ -85,10 +83,12 @@ func TestKnownBugARestoredGroundBelievesTheFirstSiteThatItHears(t *testing.T) {
 	})
 }
 
-func TestKnownBugBelowLevel3ARestoredGroundDoubtsNoKey(t *testing.T) {
-	d := lt.NewAt(level.Previous)
+func TestAGroundThatIsRestoredFromLevel2DoubtsItsKeys(t *testing.T) {
+	d := lt.NewAt(level.Second)
 	d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{Suspend: true}))
-	knownbug.ShowsIf(t, !d.Suspension().Holds(), "a site that was revoked after the backup is believed, and is sealed secrets")
+	if !d.Suspension().Holds() {
+		t.Error("a site that was revoked after the backup is believed, and is sealed secrets")
+	}
 }
 
 func TestTheBackupsKeepDeletesNothingWhileALostGenerationMayHaveRaisedIt(t *testing.T) {

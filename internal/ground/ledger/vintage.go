@@ -15,7 +15,7 @@ const vintageSearch = 32
 
 // lacks is the Step.Lacks of a deploy that is about to join the pair. alike is sameCode.
 func (l *Ledger) lacks(pair *Pair, release digest.Sum, number uint64, alike func() []uint64) spec.Generations {
-	if len(pair.Steps) == 0 || !l.TakesTies(pair.Cluster) || pair.App == spec.SelfApp {
+	if len(pair.Steps) == 0 || pair.App == spec.SelfApp {
 		return nil
 	}
 	app := l.apps[pair.App]
@@ -46,7 +46,7 @@ const mostDeployed = 2 * vintageSearch
 
 func (l *Ledger) noteDeployed(app *App, draft Draft) {
 	for _, pair := range draft.Pairs {
-		if release := pair.Newest().Release; !release.IsZero() && !slices.Contains(app.Deployed, release.Short()) && l.TakesTies(pair.Cluster) {
+		if release := pair.Newest().Release; !release.IsZero() && !slices.Contains(app.Deployed, release.Short()) {
 			app.Deployed = lastOf(append(slices.Clip(app.Deployed), release.Short()), mostDeployed)
 		}
 	}

@@ -50,9 +50,7 @@ func EpochAt(now int64) uint64 {
 func (l *Ledger) NewEpoch(tx replica.Tx, epoch uint64, note []byte) {
 	vouching := readVouching(note)
 	u := &update{Ledger: l, tx: tx, Command: Command{Time: vouching.Time}}
-	if l.LeaderDecides() {
-		countDecision(tx)
-	}
+	countDecision(tx)
 	if vouching.Suspend {
 		u.suspend(vouching.By)
 	}
@@ -106,7 +104,7 @@ func (s Suspension) Holds() bool { return s.Epoch != 0 && !s.Ended }
 // Suspension is the fleet's, or one with no Since that the leader has yet to record, as NewEpoch cannot.
 func (l *Ledger) Suspension() Suspension {
 	switch {
-	case l.fleet == nil || !l.LeaderDecides():
+	case l.fleet == nil:
 		return Suspension{}
 	case l.lossy > l.fleet.Suspension.Epoch:
 		return Suspension{Epoch: l.lossy}
@@ -122,7 +120,7 @@ func (u *update) beginEpoch(epoch uint64) {
 }
 
 func (u *update) forgetReports(site *Site) {
-	site.Moment, site.Report, site.Stamp, site.Offers, site.Recovering = nil, u.rules().keptAtVouch(site.Report), message.Stamp{}, nil, nil
+	site.Moment, site.Report, site.Stamp, site.Offers, site.Recovering = nil, keptAtVouch(site.Report), message.Stamp{}, nil, nil
 	site.EpochRequests = nil // their answers are gone, so they must be answered again
 	u.saveSite(site)
 	for _, pair := range site.Pairs() {

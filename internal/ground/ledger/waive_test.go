@@ -6,7 +6,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -20,8 +19,8 @@ func TestAWaiverIsSentToJustItsClustersAndKeepsLaterRequirements(t *testing.T) {
 	}
 	d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.RollingOut, Waiting: []message.Waiting{{Generation: 2}, {Generation: 3}, {Generation: 4}}}}})
 	waiver := ledger.Command{Caller: &api.Caller{Name: "viewer"}, Steer: &api.Steering{Verb: api.Waive, App: lt.App, Generation: 2, Targets: lt.On("a")}}
-	if d.Do(waiver).Refusal == nil || lt.NewAt(level.Previous).Allows(waiver) == nil {
-		t.Error("a waiver needs no rights, or would be taken for a resumption by an older replica")
+	if d.Do(waiver).Refusal == nil {
+		t.Error("a waiver needs no rights")
 	}
 	waiver.Caller = &lt.Admin
 	if first, second := d.Do(waiver).Refusal, d.Do(waiver).Refusal; first != nil || second == nil {

@@ -51,7 +51,7 @@ func (v View) entryFor(entry api.AuditEntry) (api.AuditEntry, bool) {
 		}
 	}
 	if entry.By == v.caller.Name {
-		entry.Refused = ledger.Tell(v.caller, entry.Refused, nil)
+		entry.Refused = ledger.Tell(v.caller, entry.Refused)
 	}
 	if !admin && entry.By != v.caller.Name && entry.Refused != "" {
 		entry.Refused = v.veilOf(entry).over(entry.Refused)

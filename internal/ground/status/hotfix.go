@@ -60,7 +60,7 @@ func (v View) hotfixETA(pair *ledger.Pair, step ledger.Step, app spec.App, plann
 	if step.Priority != message.Urgent || step.Origin == 0 || step.After != 0 || forecast.Bytes == 0 {
 		return nil
 	}
-	possible := v.Ledger.TakesHotfixes(pair.Cluster) && pair.App != spec.SelfApp && app.TakesHotfix()
+	possible := pair.App != spec.SelfApp && app.TakesHotfix()
 	used, repeats := false, step.Action == api.Rollback
 	for _, other := range pair.Steps {
 		used = used || other.Hotfix != nil && other.Generation+1 >= step.Generation

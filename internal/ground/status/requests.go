@@ -97,7 +97,7 @@ func (v View) dataAtStake(request message.Request, site *ledger.Site) string {
 		return ""
 	case request.Action == message.Drain:
 		return "stateful replicas will stay on the machine: " + strings.Join(apps, ", ")
-	case request.MayRun && site.HeedsMayRun() && site.Report.Down.Has(request.Machine):
+	case request.MayRun && site.Report.Down.Has(request.Machine):
 		return "it gives up the machine's data, but that was out of reach, so its stateful replicas will not move unless you repeat this with --switched-off: " + strings.Join(apps, ", ")
 	default:
 		return "it gives up the machine's data, so " + message.FatesOf(apps, func(app string) bool {

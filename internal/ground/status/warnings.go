@@ -2,7 +2,6 @@ package status
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -34,7 +33,7 @@ func (v View) SpecWarnings(app spec.App) (warnings api.Warnings) {
 // warnings lists all that is known to keep a step that has not begun from doing what was asked. app is what it runs.
 func (v View) warnings(pair *ledger.Pair, step ledger.Step, app spec.App, target api.Target, forecast planner.Forecast) []api.Warning {
 	warnings := slices.Concat(v.machineWarnings(pair, step, app), v.userWarnings(pair, step), v.stayWarnings(pair, step, target), v.timeWarnings(pair, step, app, target, forecast))
-	warnings = slices.Concat(warnings, v.purgeWarnings(pair, step), undoneWarnings(pair, step), misfitWarnings(pair, step), v.needWarnings(pair, step, app), v.addressWarnings(pair, app))
+	warnings = slices.Concat(warnings, v.purgeWarnings(pair, step), undoneWarnings(pair, step), misfitWarnings(pair, step), v.addressWarnings(pair, app))
 	for _, key := range app.Literal() {
 		if step.Action == api.Deploy {
 			warnings = append(warnings, literalWarning(key)...)
@@ -42,19 +41,6 @@ func (v View) warnings(pair *ledger.Pair, step ledger.Step, app spec.App, target
 	}
 	if target.FailedBefore {
 		warnings = append(warnings, warning(api.WarnFailedBefore, "generation %d is known to have failed there", target.Restores)...)
-	}
-	return warnings
-}
-
-// needWarnings are for the needs with no number, on a cluster that goes only by numbers.
-func (v View) needWarnings(pair *ledger.Pair, step ledger.Step, app spec.App) (warnings []api.Warning) {
-	if step.Action != api.Deploy || v.Ledger.TakesTies(pair.Cluster) {
-		return nil
-	}
-	for _, name := range slices.Sorted(maps.Keys(app.Needs)) {
-		if app.Needs[name] == 0 {
-			warnings = append(warnings, warning(api.WarnLevel, "any generation of %s meets its need, even under `apply`; write the number, or run `lodestar levels raise`", name)...)
-		}
 	}
 	return warnings
 }

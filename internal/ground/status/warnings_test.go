@@ -10,7 +10,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -76,20 +75,6 @@ func TestWhatWillNotWorkIsSaidAlikeByADryRunAndASubmission(t *testing.T) {
 		right := len(said) == 1 && said[0].Kind == c.kind && strings.Contains(said[0].Message, c.words) || len(said) == 0 && c.kind == ""
 		if !right || !reflect.DeepEqual(said, tried.Warnings) || c.kind == api.WarnNoMachine && saved.Clusters[0].ETA != nil {
 			t.Errorf("story %d: want %s %q, but the dry run said %v, and the submission %+v", i, c.kind, c.words, tried.Warnings, saved)
-		}
-	}
-}
-
-func TestANeedWithNoNumberIsWarnedOfWhereOnlyNumbersCount(t *testing.T) {
-	t.Parallel()
-	for at, want := range map[level.Level]bool{level.Previous: true, level.Top: false} {
-		d := lt.NewAt(at)
-		d.Submit(lt.Deploy(1, "a"))
-		d.Report("a", 1, message.Running, 1)
-		d.Submit(deployWith("log", func(a *spec.App) { a.Needs.SetKeys([]string{lt.App}) }))
-		said := view(d, lt.Admin).Saved("log", 1).Warnings
-		if warned := len(said) == 1 && said[0].Kind == api.WarnLevel; warned != want {
-			t.Errorf("at level %v it said %v", at, said)
 		}
 	}
 }

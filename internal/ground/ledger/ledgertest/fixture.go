@@ -70,7 +70,7 @@ func Fleet() spec.Fleet {
 
 // Commit takes an encoded command through the log, as the leader would.
 func (d *Fixture) Commit(tx replica.Tx, command []byte) ledger.Result {
-	if !d.LeaderDecides() {
+	if !d.Converted() {
 		return d.Apply(tx, 0, command).(ledger.Result)
 	}
 	entries, results := d.Decide([]ledger.Undecided{{Command: command}})
