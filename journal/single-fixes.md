@@ -2,6 +2,10 @@
 
 The changelog has one line for each family of fixes. These are the lines that those replaced, as they were written. Later fixes are only in [bugs/](bugs/README.md).
 
+## 4.0
+
+- A write that waited for keepers that were down, such as a pause, a deploy behind a wave or a restart, kept the app's lost replicas from healing (`newest/pause-keeps-no-app-from-healing`). Deferring such writes would have missed the one that is under way as the computer dies, so the controller now heals what has settled beside any waiting write.
+
 ## 3.0
 
 - A `restart` of an app that is below its floor is answered with that reason, and no longer waits for good (seed 21000453).

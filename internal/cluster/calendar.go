@@ -74,9 +74,10 @@ func (c *Controller) untimely(r *app.Record, intent message.Intent) (reason mess
 	return c.awaitsCalendar(work)
 }
 
-// restartWaits reports whether the crew or the calendar keeps a restart from beginning.
+// restartWaits reports whether the crew, the calendar or a want of keepers keeps a restart from beginning.
+// Half recorded, it would keep the app from healing.
 func (c *Controller) restartWaits(request message.Request) bool {
-	if c.controls.holds(request.App) {
+	if c.controls.holds(request.App) || !c.office.CanRecord() {
 		return true
 	}
 	a := c.apps[request.App]

@@ -17,8 +17,11 @@ func (c *Controller) step(a *tracked) {
 		return
 	}
 	if !c.office.Established || a.committing && !c.office.CanRecord() {
-		c.ready()
+		ready := c.ready()
 		c.permitRestarts(a, c.publishAll(a))
+		if ready && c.office.Established && !c.office.BarsStarts() {
+			healUnrecorded(c, a)
+		}
 		return
 	}
 	if a.committing {
@@ -67,6 +70,28 @@ func (c *Controller) step(a *tracked) {
 	}
 	c.pursue(a)
 	c.recordOutage(a)
+}
+
+// healUnrecorded replaces lost replicas while a write waits for keepers that are down, which it may do for good.
+// A pause, say, has no bearing on what has settled. Each start still needs its permit from the keepers that are left.
+func healUnrecorded(c *Controller, a *tracked) {
+	r, value := a.Record.Clone(), c.keeper.App(a.Name)
+	r.RequestRestart(value.Restart) // if that is the write, permits already go by it
+	settled := r.Phase == app.Running || r.Phase == app.Failed
+	moves := r.Target() != nil && !r.Target().Spec.Stateful
+	if !settled || !moves || r.Behind() {
+		return
+	}
+	stands := value.Begun.Generation == r.Generation && value.AtRest() && value.May().Allows(r.Target().ID)
+	if !stands || value.Failed() != (r.Phase == app.Failed) {
+		return
+	}
+	v := c.view(a)
+	v.App = new(a.App)
+	v.Record = r
+	plan := place.Want(*v)
+	c.wakeAt(plan.WakeAt)
+	c.move(a, place.Moves(v.Present(), plan.Places, plan.Budget))
 }
 
 // view is the site and one app as they are now. Whatever it finds to be only a
