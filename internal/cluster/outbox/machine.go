@@ -84,7 +84,7 @@ type terms struct {
 	Box        message.Box `cbor:"1,keyasint"`
 	Terms      spec.Box    `cbor:"2,keyasint,omitzero"`
 	Generation uint64      `cbor:"3,keyasint,omitempty"`
-	// Order is that of the last crate that was packed here.
+	// Order is that of the newest crate that was packed here.
 	Order int64 `cbor:"470,keyasint,omitempty"`
 }
 
@@ -281,7 +281,7 @@ func (m *Machine) packed(f *folder, made message.Crate, err error) {
 	standing := Found{Problem: f.asked.Found.Problem} // or its alert would end with each crate, and begin again
 	f.busy, f.failure, f.asked = false, "", ask{Box: f.Box, Terms: f.Terms, Found: standing, Turn: f.asked.Turn + 1}
 	if err == nil {
-		f.Order = made.Order
+		f.Order = max(f.Order, made.Order)
 		if m.folders[f.Box] == f {
 			m.store(f.terms)
 		}

@@ -41,26 +41,26 @@ type Packing struct {
 	Label message.Crate
 	// Most bounds the bytes of its files.
 	Most int64
-	// After is the Order of this machine's last crate of the box.
+	// After is the Order of this machine's newest crate of the box.
 	After int64
 }
 
-// LabelOf dates the crate by how long each of its files has been in the box. Otherwise a dump that lay on a
-// machine which was down would pass for the newest, and displace those that were written since on another.
-// Files that waited at a purge get no Generation, so that no restore loads them.
-func (p Packing) LabelOf(ages []time.Duration, purged bool) message.Crate {
-	label := p.Label
+// OrderOf dates a file by how long it has been in the box. Otherwise a dump that lay on a machine
+// which was down would pass for the newest, and displace those that were written since on another.
+// It is for a file that came after this machine's last crate, and stays after that whatever the clock has done to its age.
+func (p Packing) OrderOf(age time.Duration) int64 {
 	// If the cluster's clock has gone back, earlier orders are not times by it, and so cannot be compared with any.
-	clockWentBack := label.Order >= (label.Taken+1)*1000
-	orderOf := func(age time.Duration) int64 {
-		if clockWentBack {
-			age = 0
-		}
-		// A machine's own crates stay in order, whatever its clock has done to their ages.
-		return max(p.Label.Order-max(0, age).Milliseconds(), p.After+1)
+	if p.Label.Order >= (p.Label.Taken+1)*1000 {
+		age = 0
 	}
-	label.Order = orderOf(slices.Min(ages))
-	label.Span = label.Order - orderOf(slices.Max(ages))
+	return max(p.Label.Order-max(0, age).Milliseconds(), p.After+1)
+}
+
+// LabelOf takes the order of each of the crate's files. Files that waited at a purge get no Generation, so that no restore loads them.
+func (p Packing) LabelOf(orders []int64, purged bool) message.Crate {
+	label := p.Label
+	label.Order = slices.Max(orders)
+	label.Span = label.Order - slices.Min(orders)
 	if purged {
 		label.Generation = 0
 	}

@@ -42,7 +42,12 @@ func TestNoClockPutsAMachinesCratesOutOfOrder(t *testing.T) {
 		"one that has gone back":           {now, 0, now, 0, []time.Duration{-time.Hour}},
 		"a cluster's that has gone back":   {5 * now, 0, 5 * now, 0, []time.Duration{time.Second}},
 	} {
-		label := Packing{Label: message.Crate{Taken: now / 1000, Order: c.granted}, After: c.after}.LabelOf(c.ages, false)
+		packing := Packing{Label: message.Crate{Taken: now / 1000, Order: c.granted}, After: c.after}
+		var orders []int64
+		for _, age := range c.ages {
+			orders = append(orders, packing.OrderOf(age))
+		}
+		label := packing.LabelOf(orders, false)
 		if label.Order != c.order || label.Span != c.span {
 			t.Errorf("%s: the label is %+v", name, label)
 		}

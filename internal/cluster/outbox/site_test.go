@@ -209,12 +209,12 @@ func (f folders) Look(_ message.Box, _ int64, done func(Found, OpenFiles)) {
 
 func (f folders) Pack(order Packing, done func(digest.Sum, error)) {
 	var files []crate.File
-	var ages []time.Duration
+	var orders []int64
 	oldest := slices.Sorted(maps.Keys(f.files))[:min(len(f.files), int(order.Most/fileSize))]
 	for _, name := range slices.Backward(oldest) {
-		files, ages = append(files, simdepot.SizedFile(name, int64(f.files[name]), fileSize)), append(ages, f.site.Now()-f.files[name])
+		files, orders = append(files, simdepot.SizedFile(name, int64(f.files[name]), fileSize)), append(orders, order.OrderOf(f.site.Now()-f.files[name]))
 	}
-	f.site.stores[f.peer].Pack(order.LabelOf(ages, false), files, done)
+	f.site.stores[f.peer].Pack(order.LabelOf(orders, false), files, done)
 }
 
 func (f folders) Remove(id digest.Sum, done func(error)) {

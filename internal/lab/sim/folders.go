@@ -105,21 +105,21 @@ func (f *folders) Look(box message.Box, _ int64, done func(outbox.Found, outbox.
 
 func (f *folders) Pack(order outbox.Packing, done func(digest.Sum, error)) {
 	var files []crate.File
-	var ages []time.Duration
+	var orders []int64
 	waiting := f.list(order.Label.Box)
 	for _, file := range waiting {
 		order.Most -= int64(file.Size)
 		if order.Most < 0 || len(files) == crate.MostFiles || file.Purged != waiting[0].Purged {
 			break
 		}
-		files, ages = append(files, simdepot.SizedFile(file.Name, int64(file.At), file.Size)), append(ages, f.run.now()-file.At)
+		files, orders = append(files, simdepot.SizedFile(file.Name, int64(file.At), file.Size)), append(orders, order.OrderOf(f.run.now()-file.At))
 	}
 	slices.Reverse(files)
 	if len(files) == 0 {
 		f.process.Post(func() { done(digest.Sum{}, outbox.ErrUnsettled) })
 		return
 	}
-	f.crates.Pack(order.LabelOf(ages, waiting[0].Purged), files, done)
+	f.crates.Pack(order.LabelOf(orders, waiting[0].Purged), files, done)
 }
 
 func (f *folders) Remove(id digest.Sum, done func(error)) {

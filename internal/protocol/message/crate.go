@@ -46,7 +46,7 @@ type Crate struct {
 	Generation uint64 `cbor:"4,keyasint,omitempty"`
 	Machine    int    `cbor:"5,keyasint,omitempty"`
 	// Taken is in Unix seconds, by the cluster's clock. Order is about when its newest file was put in its folder,
-	// in milliseconds, and is above that of its machine's earlier crates. Its oldest file came Span before that.
+	// in milliseconds, and is above that of the files that came before on its machine. Its oldest file came Span before that.
 	Taken int64 `cbor:"6,keyasint,omitempty"`
 	Order int64 `cbor:"7,keyasint,omitempty"`
 	Span  int64 `cbor:"470,keyasint,omitempty"`

@@ -97,7 +97,10 @@ func (d Dir) Look(name message.Box, largest int64, done func(found outbox.Found,
 			found.Problem = "cannot read the folder: " + err.Error()
 		}
 		for _, file := range files {
-			if !file.isClosed() {
+			if file.withheld {
+				continue
+			}
+			if file.isOpen() {
 				open[file.inode] = file.name
 				continue
 			}
@@ -129,11 +132,12 @@ func (d Dir) Pack(order outbox.Packing, done func(digest.Sum, error)) {
 		waiting, _, err := box.list(outbox.Largest(order.Label.Terms))
 		d.Seen.order(order.Label.Box, waiting)
 		var packed []crate.File
-		var ages []time.Duration
-		var from boxFolder
-		most := order.Most
+		var orders []int64
+		var from *boxFolder
+		most, dates := order.Most, dating{order: order, ageOf: ageOf}
 		for _, next := range waiting {
-			if !next.isClosed() {
+			if next.withheld || next.isOpen() {
+				dates.skip(next)
 				continue
 			}
 			if next.size > most || len(packed) == crate.MostFiles || len(packed) > 0 && next.folder != from {
@@ -145,29 +149,22 @@ func (d Dir) Pack(order outbox.Packing, done func(digest.Sum, error)) {
 			} else if file, failure := add(ctx, next, sink); failure != nil {
 				err = cmp.Or(err, fmt.Errorf("%q: %w", next.name, failure))
 			} else {
-				packed, ages, from, most = append(packed, file), append(ages, ageOf(next)), next.folder, most-next.size
+				packed, orders, from, most = append(packed, file), append(orders, dates.take(next)), next.folder, most-next.size
+				continue
 			}
+			dates.skip(next)
 		}
 		slices.Reverse(packed)
 		if len(packed) == 0 {
 			return nil, cmp.Or(err, outbox.ErrUnsettled)
 		}
-		return crate.Close(order.LabelOf(ages, from.purged), packed, sink)
+		d.Seen.notePassed(order.Label.Box, dates.passed)
+		return crate.Close(order.LabelOf(orders, from.purged), packed, sink)
 	}, done)
 }
 
 func openAt(folder *os.File, name string) (int, error) {
 	return unix.Openat(int(folder.Fd()), name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-}
-
-// isClosed is true of a file that cannot be opened, so that packing it says why.
-func isClosed(folder *os.File, name string) bool {
-	fd, err := openAt(folder, name)
-	if err != nil {
-		return true
-	}
-	defer unix.Close(fd)
-	return !hasWriter(fd)
 }
 
 // add refuses a file that is being written, as one is that was copied into place.
@@ -184,7 +181,7 @@ func add(ctx context.Context, listed candidate, sink release.Sink) (crate.File, 
 	if err := unix.Fstat(fd, &before); err != nil {
 		return crate.File{}, err
 	}
-	if before.Mode&unix.S_IFMT != unix.S_IFREG || before.Size != listed.size || hasWriter(fd) {
+	if before.Mode&unix.S_IFMT != unix.S_IFREG || before.Size != listed.size || listed.folder.hasWriter(fd) {
 		return crate.File{}, outbox.ErrUnsettled
 	}
 	file, err := crate.Add(ctx, crate.File{Name: listed.name, Modified: before.Mtim.Nano(), Mark: markOf(before)}, io.LimitReader(content, before.Size), sink)
@@ -192,15 +189,6 @@ func add(ctx context.Context, listed candidate, sink release.Sink) (crate.File, 
 		err = outbox.ErrUnsettled
 	}
 	return file, err
-}
-
-// hasWriter asks for a lease, which Linux denies while a file is open for writing. It is false if that cannot be told.
-func hasWriter(fd int) bool {
-	_, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK)
-	if err == nil {
-		_, _ = unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_UNLCK) // closing the file ends it too
-	}
-	return errors.Is(err, unix.EAGAIN)
 }
 
 // WriteNewest implements outbox.Folders.

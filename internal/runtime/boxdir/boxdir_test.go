@@ -189,7 +189,7 @@ func TestAFileThatIsOpenedJustAsItIsHiddenIsPutBackBesideItsSuccessor(t *testing
 	m.put("readings", "one")
 	id, _, _ := m.pack(100)
 	_, files, _ := crate.Open(must(m.Crates()).Source(), id)
-	folder := must(os.Open(m.folder))
+	folder := &boxFolder{File: must(os.Open(m.folder))}
 	defer folder.Close()
 	hidden := must(m.hide(folder, files[0]))
 	late := must(os.OpenFile(m.path(hidden.name), os.O_WRONLY|os.O_APPEND, 0))

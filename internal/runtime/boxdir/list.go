@@ -36,10 +36,13 @@ type boxFolder struct {
 	purged bool
 	// place is its index in its openedBox.
 	place int
+	// stuck is why a hidden file could not be put back in it.
+	stuck   error
+	writers writers
 }
 
 // openedBox has a box's folders, and ends with its own.
-type openedBox []boxFolder
+type openedBox []*boxFolder
 
 func (b openedBox) own() *os.File { return b[len(b)-1].File }
 
@@ -67,19 +70,19 @@ func (d Dir) openBox(name message.Box) (box openedBox, err error) {
 	if err != nil {
 		return nil, err
 	}
-	d.emptyBin(name, own)
+	stuck := d.emptyBin(name, own)
 	names, _ := namesIn(own) // a failure comes again when its files are listed
 	for _, name := range names {
 		if !strings.HasPrefix(name, purgedPrefix) {
 			continue
 		}
 		if purged, err := openFolder(own, name); err == nil { // or it is the app's, or has just gone
-			box = append(box, boxFolder{purged, true, len(box)})
+			box = append(box, &boxFolder{File: purged, purged: true, place: len(box)})
 		}
 	}
-	box = append(box, boxFolder{File: own, place: len(box)})
+	box = append(box, &boxFolder{File: own, place: len(box)})
 	for _, folder := range box {
-		putBack(folder.File)
+		folder.stuck = cmp.Or(putBack(folder.File), stuck)
 	}
 	return box, nil
 }
@@ -94,44 +97,56 @@ func namesIn(folder *os.File) ([]string, error) {
 	return names, err
 }
 
-// candidate is a file that could be taken. Its times are in Unix nanoseconds.
+// candidate is a file that waits. Its times are in Unix nanoseconds.
 type candidate struct {
-	folder         boxFolder
+	folder         *boxFolder
 	name           string
 	inode          uint64
 	size, modified int64
 	// came is when it was put in the box. A rename sets that, and an app cannot, as it can modified with `cp -p`.
 	came int64
+	// withheld is set while it is too large, or is hidden since another file has its name.
+	withheld bool
+	// order is 0 unless a later file has been packed before it.
+	order int64
 }
 
-func (c candidate) isClosed() bool { return isClosed(c.folder.File, c.name) }
+func (c candidate) isOpen() bool { return c.folder.isOpen(c.name) }
 
-// list gives the files that could be taken, and what is wrong with some other.
+// list gives the files that wait, and what is wrong with any that cannot be taken.
 func (b openedBox) list(largest int64) (found []candidate, problem string, err error) {
 	for _, folder := range b {
+		if folder.stuck != nil {
+			problem = folder.stuck.Error()
+		}
 		names, failure := namesIn(folder.File)
 		err = cmp.Or(err, failure)
 		var own unix.Stat_t
 		err = cmp.Or(err, unix.Fstat(int(folder.Fd()), &own))
-		for _, name := range names {
+		for _, entry := range names {
+			name, hidden := unhidden(entry)
 			if strings.HasPrefix(name, ".") {
 				continue
 			}
-			switch stat, err := statAt(folder.File, name); {
+			switch stat, err := statAt(folder.File, entry); {
 			case err != nil: // the app has taken it back
 			case name == lostAndFound && stat.Mode&unix.S_IFMT == unix.S_IFDIR:
 			case stat.Mode&unix.S_IFMT != unix.S_IFREG:
 				problem = fmt.Sprintf("%q is not a regular file, and is left where it is", name)
 			case !crate.IsName(name):
 				problem = fmt.Sprintf("the name %q is not plain UTF-8 text, so the file is left where it is", name)
-			case stat.Size > largest:
-				problem = fmt.Sprintf("%q has %s, and is left where it is, since the limit is %s", name, units.Size(stat.Size), units.Size(largest))
-			case folder.purged: // the purge has renamed it since
-				found = append(found, candidate{folder, name, stat.Ino, stat.Size, stat.Mtim.Nano(), min(stat.Mtim.Nano(), stat.Ctim.Nano())})
 			default:
+				if stat.Size > largest {
+					problem = fmt.Sprintf("%q has %s, and is left where it is, since the limit is %s", name, units.Size(stat.Size), units.Size(largest))
+				}
 				// A chown, or a backup that is put back, renews a file's change time but not its folder's last entry.
 				came := min(stat.Ctim.Nano(), max(stat.Mtim.Nano(), own.Mtim.Nano()))
-				found = append(found, candidate{folder, name, stat.Ino, stat.Size, stat.Mtim.Nano(), came})
+				if folder.purged || hidden { // the agent has renamed it since
+					came = min(stat.Mtim.Nano(), stat.Ctim.Nano())
+				}
+				found = append(found, candidate{
+					folder: folder, name: name, inode: stat.Ino, size: stat.Size, modified: stat.Mtim.Nano(), came: came, withheld: hidden || stat.Size > largest,
+				})
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package boxdir
 import (
 	"cmp"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,11 +18,20 @@ import (
 // Seen remembers when each waiting file came, since the times on the disk move on: a file's
 // when another link to it is removed or its disk is copied, and its folder's with every other file.
 type Seen struct {
-	// Dir keeps that for the next agent, in a file for each box.
+	// Dir keeps that for the next agent, in files for each box.
 	Dir string
 
-	mu   sync.Mutex
-	came map[message.Box]map[sighting]int64
+	mu    sync.Mutex
+	boxes map[message.Box]*memory
+}
+
+// memory has candidate.came for each of a box's files, and candidate.order for those that have one.
+type memory struct{ came, passed numbers }
+
+// numbers is one for each of some files, and the file that stores them.
+type numbers struct {
+	path string
+	of   map[sighting]int64
 }
 
 type sighting struct {
@@ -31,60 +41,86 @@ type sighting struct {
 	inode uint64
 }
 
+func (c candidate) sighting() sighting { return sighting{c.name, c.size, c.modified, c.inode} }
+
 type storedSighting struct {
-	_                    struct{} `cbor:",toarray"`
-	Name                 string
-	Size, Modified, Came int64
+	_                      struct{} `cbor:",toarray"`
+	Name                   string
+	Size, Modified, Number int64
 }
 
 // order dates all of a box's files as they were when first seen, and puts the oldest first.
 func (s *Seen) order(box message.Box, files []candidate) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.came == nil {
-		s.came = map[message.Box]map[sighting]int64{}
+	if s.boxes == nil {
+		s.boxes = map[message.Box]*memory{}
 	}
-	before, came := s.came[box], map[sighting]int64{}
-	if before == nil {
-		before = s.load(box)
+	m, looked := s.boxes[box]
+	if !looked {
+		path := filepath.Join(s.Dir, box.App+"@"+box.Name)
+		m = &memory{came: loadNumbers(path), passed: loadNumbers(path + "@passed")}
+		s.boxes[box] = m
 	}
-	for i, file := range files {
-		stored := sighting{name: file.name, size: file.size, modified: file.modified}
-		key := sighting{file.name, file.size, file.modified, file.inode}
-		came[key] = cmp.Or(before[key], before[stored], file.came)
-		files[i].came = came[key]
-	}
-	s.came[box] = came
-	if !maps.Equal(before, came) {
-		s.store(box, files)
-	}
-	slices.SortStableFunc(files, func(a, b candidate) int {
-		if a.folder != b.folder { // those of a purge are listed first
-			return cmp.Compare(a.folder.place, b.folder.place)
+	came, passed := map[sighting]int64{}, map[sighting]int64{}
+	for i := range files {
+		file := &files[i]
+		first := m.came.get(*file)
+		file.came, file.order = cmp.Or(first, file.came), m.passed.get(*file)
+		if !looked && first == 0 && file.withheld {
+			file.order = passedUnseen
 		}
-		return cmp.Or(cmp.Compare(a.came, b.came), cmp.Compare(a.modified, b.modified))
+		came[file.sighting()] = file.came
+		if file.order != 0 {
+			passed[file.sighting()] = file.order
+		}
+	}
+	m.passed.set(passed)
+	m.came.set(came)
+	place := func(c candidate) int64 { return cmp.Or(c.order, math.MaxInt64) }
+	slices.SortStableFunc(files, func(a, b candidate) int {
+		// Those of a purge are listed first.
+		return cmp.Or(cmp.Compare(a.folder.place, b.folder.place), cmp.Compare(place(a), place(b)), cmp.Compare(a.came, b.came), cmp.Compare(a.modified, b.modified))
 	})
 }
 
-func (s *Seen) path(box message.Box) string { return filepath.Join(s.Dir, box.App+"@"+box.Name) }
-
-func (s *Seen) load(box message.Box) map[sighting]int64 {
-	data, _ := os.ReadFile(s.path(box)) // without it, the times on the disk are used
-	all, _ := wire.DecodeOwn[[]storedSighting](data)
-	came := map[sighting]int64{}
-	for _, file := range all {
-		came[sighting{name: file.Name, size: file.Size, modified: file.Modified}] = file.Came
+// notePassed follows order.
+func (s *Seen) notePassed(box message.Box, files []candidate) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	passed := maps.Clone(s.boxes[box].passed.of)
+	for _, file := range files {
+		passed[file.sighting()] = file.order
 	}
-	return came
+	s.boxes[box].passed.set(passed)
 }
 
-// store leaves no earlier record if it fails, since a full disk must still be emptied.
-func (s *Seen) store(box message.Box, files []candidate) {
-	var all []storedSighting
-	for _, file := range files {
-		all = append(all, storedSighting{Name: file.name, Size: file.size, Modified: file.modified, Came: file.came})
+func loadNumbers(path string) numbers {
+	data, _ := os.ReadFile(path) // without it, the times on the disk are used
+	all, _ := wire.DecodeOwn[[]storedSighting](data)
+	n := numbers{path: path, of: map[sighting]int64{}}
+	for _, file := range all {
+		n.of[sighting{name: file.Name, size: file.Size, modified: file.Modified}] = file.Number
 	}
-	if len(all) == 0 || os.MkdirAll(s.Dir, 0o700) != nil || renameio.WriteFile(s.path(box), wire.Encode(all), 0o600, renameio.WithTempDir(s.Dir)) != nil {
-		_ = os.Remove(s.path(box)) // there may be none
+	return n
+}
+
+func (n *numbers) get(file candidate) int64 {
+	return cmp.Or(n.of[file.sighting()], n.of[sighting{name: file.name, size: file.size, modified: file.modified}])
+}
+
+// set leaves no earlier record if it cannot store this one, since a full disk must still be emptied.
+func (n *numbers) set(of map[sighting]int64) {
+	if maps.Equal(n.of, of) {
+		return
+	}
+	n.of = of
+	var all []storedSighting
+	for file, number := range of {
+		all = append(all, storedSighting{Name: file.name, Size: file.size, Modified: file.modified, Number: number})
+	}
+	dir := filepath.Dir(n.path)
+	if len(all) == 0 || os.MkdirAll(dir, 0o700) != nil || renameio.WriteFile(n.path, wire.Encode(all), 0o600, renameio.WithTempDir(dir)) != nil {
+		_ = os.Remove(n.path) // there may be none
 	}
 }

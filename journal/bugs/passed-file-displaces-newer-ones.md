@@ -1,0 +1,9 @@
+# A dump that had been too large displaced the newer ones
+
+**Found by** a user's report: `reported/dump-that-was-too-large-displaces-no-newer-one`.
+
+**Cause.** Each crate was put after its machine's last one, so that a clock which leaps reorders nothing. That is only right of a file that came after that crate. One that was too large, open, unreadable or hidden came before, and passed for the newest: `keep` deleted the others, and a restore loaded it.
+
+**Fix.** A file gets its order when a later one passes it, and the agent stores that. Dating it by its age alone was rejected: a computer that boots in 1970 and sets its clock afterwards would lose its newest dump to `keep`. Only a file that was too large before the agent had any record of it is dated so.
+
+**Tests.** `TestAFileThatLaterOnesHavePassedStaysBeforeThem`, `TestAFileThatWasTooLargeBeforeAnyRecordIsDatedByItsAge`.
