@@ -12,7 +12,8 @@ import (
 
 // BarsStarts reports whether the site waits so.
 func (o *Office) BarsStarts() bool {
-	return o.keeper.Site().Doubt.BarsStarts() || o.config.Member.partner.unheard || o.outspoken.Epoch != 0
+	contradicted := o.checking > 0 || o.outspoken.Epoch != 0
+	return o.keeper.Site().Doubt.BarsStarts() || o.config.Member.partner.unheard || contradicted
 }
 
 func (o *Office) whyBarred() string {
@@ -23,6 +24,9 @@ func (o *Office) whyBarred() string {
 	if o.outspoken.Epoch != 0 {
 		return "nothing starts until " + NameOf(o.config.Member.partner.node) + " answers, since the ground has had later reports, " +
 			"so it has probably taken over; if it is gone, switch it off and retire its machine"
+	}
+	if !o.config.Member.partner.unheard {
+		return "nothing starts until the keepers answer, since the ground has had a later report than this controller knows of"
 	}
 	return "nothing starts until " + NameOf(o.config.Member.partner.node) + " or the ground answers, since it may have taken over, " +
 		"and run a newer generation or the same replicas" + wayOut

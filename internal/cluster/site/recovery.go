@@ -41,6 +41,8 @@ type recovery struct {
 	outspoken known.Position
 	// conceding is set while the keeper records that.
 	conceding bool
+	// checking counts the ground's words of a later position about which the keepers are being asked.
+	checking int
 	// stalled is set while the ground is told, with no epoch request, that this leader cannot take office.
 	stalled bool
 	// gathering is set while the keepers that have returned are asked, and for a rest after that.
@@ -84,33 +86,6 @@ func (o *Office) HearOf(position known.Position) {
 	}
 }
 
-// HearFromGround is HearOf for the position of a report. The keepers record that before it is sent, so if
-// they have forgotten it, more disks have gone back than they can bear, as when the whole site is
-// put back from images. No hook then runs until the ground has said which generations may have begun.
-func (o *Office) HearFromGround(reported known.Position, wentBack bool) {
-	site := o.keeper.Site()
-	wentBack = wentBack && reported.Epoch >= site.Log.Epoch
-	if !wentBack && site.Log.Merge(reported) == site.Log {
-		return
-	}
-	if reported.Epoch > site.Log.Epoch && o.config.Member.partner.mayLead() {
-		o.outspoken, o.conceding = o.outspoken.Merge(reported), false
-		o.config.OnNews()
-		return
-	}
-	news := known.Site{Log: reported}
-	if wentBack { // this log may have come as far again by now, and must still begin a new epoch
-		news.Log.Term = max(reported.Term, site.Log.Term+1)
-	}
-	if !site.Doubt.Open() { // the crew's override has not told of it already
-		const text = "the site has gone back to an earlier state, as from an image, or a copy has spoken for it; " +
-			"a hook may have run again, an older release may have started, and apps' data may be old"
-		news.Doubt = known.Doubt{Time: max(o.now(), site.Doubt.Time+1), Nonce: o.loop.Rand().Uint64() | 1, WentBack: true, Unbounded: true}
-		news.Losses = site.Losses.With(message.Loss{Kind: message.LostHistory, Text: text, Occasion: reported.Epoch})
-	}
-	o.keeper.Record(known.Value{Site: &news}, o.Review)
-}
-
 // reviewOutspoken bars starts until the keeper has the doubt that takes over from it. An asking that is under way ends before that.
 func (o *Office) reviewOutspoken() {
 	switch {
@@ -119,7 +94,7 @@ func (o *Office) reviewOutspoken() {
 		o.outspoken, o.conceding = known.Position{}, false
 	case !o.conceding:
 		o.conceding = true
-		o.HearFromGround(o.outspoken, false)
+		hearsay{position: o.outspoken}.concede(o, o.Review)
 	}
 }
 
@@ -197,7 +172,7 @@ func (o *Office) establish() {
 		switch {
 		case !leads():
 		case o.wentBack() && o.wasPutBack():
-			o.HearFromGround(o.keeper.Site().Log, true)
+			hearsay{position: o.keeper.Site().Log, wentBack: true}.concede(o, o.Review)
 		case o.wentBack():
 			// A leader that was deposed meanwhile would find the same.
 			o.restUntil = o.loop.Elapsed() + o.wall(time.Second)

@@ -1,0 +1,68 @@
+package site
+
+import (
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/protocol/message"
+)
+
+// The keepers record a report's position before it is sent. If they have forgotten it, more disks have gone back than
+// they can bear, as when the whole site is put back from images. Nothing then starts until the ground has answered.
+
+// hearsay is word from outside the keepers of how far the site has come.
+type hearsay struct {
+	position known.Position
+	// wentBack is set if the site is known to have been there in another history.
+	wentBack bool
+}
+
+// HearFromGround is HearOf for the position of a report. One controller's copy of the record proves nothing: a leader
+// that was deposed while it was frozen lacks its successor's positions too. So the keepers are asked first, and
+// nothing starts meanwhile.
+func (o *Office) HearFromGround(reported known.Position, wentBack bool) {
+	word := hearsay{reported, wentBack}
+	if !word.contradicts(o.keeper.Site().Log) {
+		return
+	}
+	o.checking++
+	o.keeper.Look(func() {
+		word.concede(o, func() {
+			o.checking--
+			o.Review()
+			o.config.OnUnblocked()
+		})
+	})
+}
+
+func (h hearsay) repeats(own known.Position) bool {
+	return h.wentBack && h.position.Epoch >= own.Epoch
+}
+
+func (h hearsay) contradicts(own known.Position) bool {
+	return h.repeats(own) || own.Merge(h.position) != own
+}
+
+// concede opens a doubt if the keepers, which have just been asked, are contradicted.
+func (h hearsay) concede(o *Office, done func()) {
+	site := o.keeper.Site()
+	if !h.contradicts(site.Log) {
+		done()
+		return
+	}
+	if h.position.Epoch > site.Log.Epoch && o.config.Member.partner.mayLead() {
+		o.outspoken, o.conceding = o.outspoken.Merge(h.position), false
+		o.config.OnNews()
+		done()
+		return
+	}
+	news := known.Site{Log: h.position}
+	if h.repeats(site.Log) { // this log may have come as far again by now, and must still begin a new epoch
+		news.Log.Term = max(h.position.Term, site.Log.Term+1)
+	}
+	if !site.Doubt.Open() { // the crew's override has not told of it already
+		const text = "the site has gone back to an earlier state, as from an image, or a copy has spoken for it; " +
+			"a hook may have run again, an older release may have started, and apps' data may be old"
+		news.Doubt = known.Doubt{Time: max(o.now(), site.Doubt.Time+1), Nonce: o.loop.Rand().Uint64() | 1, WentBack: true, Unbounded: true}
+		news.Losses = site.Losses.With(message.Loss{Kind: message.LostHistory, Text: text, Occasion: h.position.Epoch})
+	}
+	o.keeper.Record(known.Value{Site: &news}, done)
+}
