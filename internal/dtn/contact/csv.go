@@ -294,7 +294,7 @@ func (r *row) metered() bool {
 }
 
 // CSV writes contacts as a table. name gives a site's, or is empty for a node that has none.
-func (s Schedule) CSV(name func(Node) string) []byte {
+func (s Schedule) CSV(name func(Node) string, copied Copy) []byte {
 	var text bytes.Buffer
 	out := csv.NewWriter(&text)
 	site := func(node Node) string {
@@ -303,7 +303,12 @@ func (s Schedule) CSV(name func(Node) string) []byte {
 		}
 		return fmt.Sprint("ipn:", node)
 	}
-	_ = out.Write(columnNames) // a buffer cannot fail
+	// The mark heads an empty column, where it outlasts a spreadsheet's sorting and troubles no reader of CSV.
+	header := columnNames
+	if mark := copied.mark(); mark != "" {
+		header = append(slices.Clip(header), mark)
+	}
+	_ = out.Write(header) // a buffer cannot fail
 	for _, c := range s.Contacts {
 		metered := "no"
 		if _, found := slices.BinarySearchFunc(s.Metered, c.Link(), Link.Compare); found {
@@ -311,8 +316,8 @@ func (s Schedule) CSV(name func(Node) string) []byte {
 		}
 		_ = out.Write([]string{
 			site(c.From), site(c.To), c.Start.UTC().Format(time.RFC3339Nano), c.End.UTC().Format(time.RFC3339Nano),
-			strconv.FormatInt(c.Rate, 10), strconv.FormatFloat(c.Delay.Seconds(), 'f', -1, 64), metered,
-		})
+			strconv.FormatInt(c.Rate, 10), strconv.FormatFloat(c.Delay.Seconds(), 'f', -1, 64), metered, "",
+		}[:len(header)])
 	}
 	out.Flush()
 	return text.Bytes()

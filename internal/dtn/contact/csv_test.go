@@ -16,7 +16,7 @@ func TestACSVPlanReadsTheSameHoweverItIsSaved(t *testing.T) {
 		{From: 2, To: 3, Start: epoch, End: Forever, Rate: 32_000, Delay: 600 * time.Millisecond},
 	}}
 	for name, text := range map[string]string{
-		"as it is written": string(want.CSV(func(node Node) string { return map[Node]string{1: "ground", 3: "davis"}[node] })),
+		"as it is written": string(want.CSV(func(node Node) string { return map[Node]string{1: "ground", 3: "davis"}[node] }, Copy{})),
 		"by a spreadsheet": "\ufeffsep=;\r\nWeek 1;;\r\n\r\nFrom;To;Start;End;Rate;Delay;Metered;Note\r\nGround;Hobart;2031-01-01 06:00;1 Jan 2031 07:00;250\u00a0000;1320;FALSE;\"a; b\"\r\n" +
 			"hobart;davis;2031-01-01;never;32000,00;0,6;TRUE;\r\n;;;;;;;\r\n",
 		"with tabs and units": "delay\trate\tend\tstart\tto\tfrom\tmetered\n22m\t2 Mbit/s\t+25200\t+21600\thobart\t1\n600 ms\t32kB/s\tnever\t+0\t3\thobart\tx\n",

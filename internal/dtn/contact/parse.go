@@ -116,6 +116,9 @@ func parse(sites map[string]Node, name string, data []byte, epoch *origin) (*Pla
 	if err != nil {
 		return nil, &ParseError{Line: lineOf(err, contacts), Cause: err}
 	}
+	if plan.copied, err = readCopy(text); err != nil {
+		return nil, &ParseError{Cause: err}
+	}
 	return plan, nil
 }
 

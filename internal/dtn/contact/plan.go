@@ -121,6 +121,8 @@ type Plan struct {
 	// sums has the hash of each link, once a Digest has been asked for.
 	sums   map[Link]digest.Sum
 	summed sync.Once
+	// copied is set for a file that was written out from a plan.
+	copied Copy
 	// These are set by WithBearers.
 	planned    *Plan
 	bearers    map[Link][]Bearer

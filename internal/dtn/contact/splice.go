@@ -15,8 +15,12 @@ const (
 )
 
 // Span is the start of a plan's first contact, and the end of its last. An empty plan's ends before it starts.
+// A copy also spans the passes that were deleted from its ends.
 func (p *Plan) Span() (start, end time.Time) {
 	start, end = Forever, Dawn
+	if !p.copied.Until.IsZero() {
+		start, end = Dawn, p.copied.Until
+	}
 	for _, c := range p.schedule.Contacts {
 		start, end = sooner(start, c.Start), later(end, c.End)
 	}
@@ -49,7 +53,7 @@ func (p *Plan) Merge(part *Plan, now time.Time) (*Plan, error) {
 		lastStart = later(lastStart, c.Start)
 	}
 	kept, err := p.remaining(now, lastStart.Add(unrolled), func(l Link) (from, until time.Time) {
-		if part.byLink[l] == nil {
+		if !part.speaksOf(l) {
 			return Forever, Forever
 		}
 		return start, end

@@ -7,7 +7,10 @@ import (
 )
 
 // Text writes contacts and metered links in ION's form, with absolute times. It has no way to say that they repeat.
-func (s Schedule) Text() (text []byte) {
+func (s Schedule) Text(copied Copy) (text []byte) {
+	if mark := copied.mark(); mark != "" {
+		text = fmt.Appendln(text, mark)
+	}
 	for _, c := range s.Contacts {
 		where := fmt.Sprintf("%s %s %d %d", ionTime(c.Start), ionTime(c.End), c.From, c.To)
 		text = fmt.Appendf(text, "a contact %s %d\na range %[1]s %[3]s\n", where, c.Rate, strconv.FormatFloat(c.Delay.Seconds(), 'f', -1, 64))

@@ -105,7 +105,7 @@ func TestEverySliceBringsTheShareThatTheAtlasHas(t *testing.T) {
 					h.share.PlanVersion, partial = slice.Version, partial+1
 				}
 				if !bytes.Equal(h.plan.Encode(), want.Plan) || !bytes.Equal(wire.Encode(h.share.Members), wire.Encode(want.Members)) {
-					t.Fatalf("seed %d: at version %d node %d has %v and\n%s\nnot %v and\n%s", seed, version, member.Node, h.share.Members, h.plan.Schedule().Text(), want.Members, wantPlan.Schedule().Text())
+					t.Fatalf("seed %d: at version %d node %d has %v and\n%s\nnot %v and\n%s", seed, version, member.Node, h.share.Members, h.plan.Schedule().Text(contact.Copy{}), want.Members, wantPlan.Schedule().Text(contact.Copy{}))
 				}
 				if random.IntN(3) == 0 {
 					h.speak()

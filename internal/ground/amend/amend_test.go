@@ -1,7 +1,6 @@
 package amend_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/amend"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
@@ -190,9 +188,9 @@ func TestAFileReplacesOnlyWhatItCovers(t *testing.T) {
 			continue
 		}
 		got, _ := contact.Decode(draft.Charter.Plan)
-		reread, err := contact.Parse("", got.Schedule().Text(), time.Time{})
+		reread, err := contact.Parse("", got.Schedule().Text(contact.Copy{}), time.Time{})
 		if err != nil || !slices.Equal(reread.Encode(), windows(t, c.want).Encode()) {
-			t.Errorf("%s: %v; the plan is\n%s", name, err, got.Schedule().Text())
+			t.Errorf("%s: %v; the plan is\n%s", name, err, got.Schedule().Text(contact.Copy{}))
 		}
 		if again, err := amend.Plan(sites, draft.Charter, planOf(t, draft.Charter), windows(t, c.file), c.merge, now); err != nil || len(again.Changes) > 0 {
 			t.Errorf("%s, again: %v, %q", name, err, again.Changes)
@@ -267,21 +265,6 @@ func TestALinkThatAFileLeavesAsItIsKeepsItsPastContacts(t *testing.T) {
 	charter.Plan = windows(t, "1 2 0 10, 1 2 100 110, 2 3 0 10, 2 3 100 110").Encode()
 	draft, err := amend.Plan(sites, charter, planOf(t, charter), windows(t, "1 2 100 110, 2 3 100 120"), false, epoch.Add(time.Minute))
 	if err != nil || !slices.Equal(draft.Charter.Plan, windows(t, "1 2 0 10, 1 2 100 110, 2 3 100 120").Encode()) {
-		t.Fatalf("%v: %s", err, planOf(t, draft.Charter).Schedule().Text())
+		t.Fatalf("%v: %s", err, planOf(t, draft.Charter).Schedule().Text(contact.Copy{}))
 	}
-}
-
-func TestKnownBugAMergedCopyLosesTheLastPassThatWasDeletedFromIt(t *testing.T) {
-	sites, charter := fleet(t)
-	charter.Plan = windows(t, "1 2 100 200, 1 2 300 400").Encode()
-	draft, err := amend.Plan(sites, charter, planOf(t, charter), windows(t, "1 2 100 200"), true, epoch)
-	if err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, func() error {
-		if _, kept := planOf(t, draft.Charter).Next(1, 2, epoch.Add(250*time.Second)); kept {
-			return errors.New("the pass is still planned")
-		}
-		return nil
-	})
 }

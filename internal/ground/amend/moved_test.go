@@ -25,7 +25,7 @@ func TestASiteThatIsMovedKeepsItsOldLinkUntilItHasThePlan(t *testing.T) {
 		plan := planOf(t, charter)
 		_, open := plan.Next(2, 3, now)
 		if kept := slices.Contains(plan.Neighbours(2), 3) && slices.Contains(plan.Neighbours(3), 2); kept != c.kept || open {
-			t.Errorf("after step %d the plan is\n%s", step, plan.Schedule().Text())
+			t.Errorf("after step %d the plan is\n%s", step, plan.Schedule().Text(contact.Copy{}))
 		}
 	}
 }
@@ -43,7 +43,7 @@ func TestADroppedLinkIsMeteredUntilAPlanBringsItBack(t *testing.T) {
 			}
 			charter = draft.Charter
 			if plan := planOf(t, charter); plan.Metered(2, 3) != (file == moved) || plan.Metered(1, 2) {
-				t.Errorf("merge %v: the plan is\n%s", merge, plan.Schedule().Text())
+				t.Errorf("merge %v: the plan is\n%s", merge, plan.Schedule().Text(contact.Copy{}))
 			}
 		}
 	}

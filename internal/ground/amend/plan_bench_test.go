@@ -39,7 +39,7 @@ func BenchmarkALongPlan(b *testing.B) {
 	}
 	old, next := planAt(0), planAt(time.Minute).Schedule()
 	charter := authority.Charter(sites, old.Encode())
-	for name, file := range map[string][]byte{"ion": next.Text(), "csv": next.CSV(func(contact.Node) string { return "" })} {
+	for name, file := range map[string][]byte{"ion": next.Text(contact.Copy{}), "csv": next.CSV(func(contact.Node) string { return "" }, contact.Copy{})} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				plan, _, err := amend.ReadPlan(api.NewPlan{File: file}, sites, old, epoch)

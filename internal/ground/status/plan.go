@@ -37,8 +37,9 @@ func (v View) PlanFile(query api.PlanQuery) (api.PlanFile, error) {
 	if charter := fleet.Charter; charter.Version < v.Ledger.Reformed() || charter.InheritsPlan() {
 		text = "# No plan has been applied since a restore or vouching. The sites may have a newer one.\n"
 	}
+	copied := contact.CopyOf(seen.Contacts, site)
 	if query.Format == "csv" {
-		return api.PlanFile{Text: text + string(seen.CSV(v.name))}, nil
+		return api.PlanFile{Text: text + string(seen.CSV(v.name, copied))}, nil
 	}
-	return api.PlanFile{Text: text + string(seen.Text())}, nil
+	return api.PlanFile{Text: text + string(seen.Text(copied))}, nil
 }

@@ -70,7 +70,7 @@ func (r *run) applyPlan(plan *contact.Plan) {
 		input.Name, input.File = "plan.csv", plan.Schedule().CSV(func(node contact.Node) string {
 			member, _ := r.charter.Member(node)
 			return member.Name
-		})
+		}, contact.Copy{})
 	}
 	var attempt func()
 	attempt = func() {
