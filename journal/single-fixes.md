@@ -6,6 +6,10 @@ The changelog has one line for each family of fixes. These are the lines that th
 
 - A write that waited for keepers that were down, such as a pause, a deploy behind a wave or a restart, kept the app's lost replicas from healing (`newest/pause-keeps-no-app-from-healing`). Deferring such writes would have missed the one that is under way as the computer dies, so the controller now heals what has settled beside any waiting write.
 
+## 4.0
+
+- A site that listens for a gateway served any caller if the plan had no contact back, since no proof could be counted on. It now always waits for the proof, and `init` refuses that set-up. The ground does not know sites' gateways, so `contacts apply` cannot; the node logs it. Test: `TestAStrangerIsSentNoBundleOverAOneWayLink`.
+
 ## 3.0
 
 - A `restart` of an app that is below its floor is answered with that reason, and no longer waits for good (seed 21000453).

@@ -12,7 +12,6 @@ import (
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/disk/blobs"
 	"lodestar/internal/protocol/keys"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -104,12 +103,6 @@ func (p *process) openLinks(charter message.Charter, book *addressBook, parts cu
 		return links, nil
 	}
 	settings := gateway.Config{Self: p.secrets.Site.Node, Plan: plan, Keys: p.ring.LinkKey, Network: p.host, LAN: parts.LAN}
-	p.onCharter = append(p.onCharter, func(newer message.Charter) { charter = newer })
-	settings.Level = func(peer contact.Node) level.Level { return charter.Level(peer) }
-	settings.Beyond = func(peer contact.Node) bool {
-		member, _ := charter.Member(peer)
-		return p.Role == config.Ground || member.Role == message.Cluster
-	}
 	for _, g := range p.Gateways {
 		settings.Gateways = append(settings.Gateways,
 			gateway.Gateway{Simple: g.Protocol == spec.STCP, Connect: string(g.Connect), Listen: string(g.Listen), Peers: g.Peers})

@@ -307,3 +307,8 @@ func (p *Plan) Contacts(from, to Node, t time.Time) iter.Seq[Contact] {
 		}
 	}
 }
+
+// IsOneWay reports whether contacts lead from one node to another, and none leads back.
+func (p *Plan) IsOneWay(from, to Node) bool {
+	return len(p.byLink[Link{from, to}]) > 0 && len(p.byLink[Link{to, from}]) == 0
+}

@@ -15,7 +15,6 @@ import (
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
-	"lodestar/internal/protocol/level"
 )
 
 // Gateway is another bundle node, and the neighbours that lie behind it.
@@ -43,10 +42,6 @@ type Config struct {
 	Network  Network
 	// LAN is nil at a site of one node.
 	LAN lan.Net
-	// Level says which formats a peer reads.
-	Level func(peer contact.Node) level.Level
-	// Beyond reports whether a peer is sure to send its inventories this way.
-	Beyond func(peer contact.Node) bool
 }
 
 // Links sends each peer's bundles through its gateway, or else over the direct
@@ -119,6 +114,13 @@ func (l *Links) SetPlan(plan *contact.Plan) {
 	}
 	l.Links.SetPlan(direct.WithBearers(plan.AllBearers()))
 	l.wakeAll()
+	for _, g := range l.config.Gateways {
+		for _, node := range g.Peers {
+			if g.Connect == "" && plan.IsOneWay(l.config.Self, node) {
+				l.loop.Log().Warn("the plan has no contact back from a peer, so no caller may prove to be its gateway; give that gateway `connect`", "node", node)
+			}
+		}
+	}
 }
 
 // SetActive implements link.Links.

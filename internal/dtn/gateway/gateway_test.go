@@ -15,7 +15,6 @@ import (
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/dtn/tcpcl"
 	"lodestar/internal/platform/loop/looptest"
-	"lodestar/internal/protocol/level"
 )
 
 func must[T any](value T, err error) T {
@@ -84,7 +83,7 @@ func startWith(t *testing.T, lp looptest.Loop, self contact.Node, g gateway.Gate
 	s := &site{calls: make(pipes, 100)}
 	config := gateway.Config{
 		Self: self, Plan: plan, Network: s.calls, Keys: func(contact.Node) ([32]byte, bool) { return [32]byte{1}, true },
-		Gateways: []gateway.Gateway{g}, Level: func(contact.Node) level.Level { return level.Top },
+		Gateways: []gateway.Gateway{g},
 	}
 	for _, change := range changes {
 		change(&config)

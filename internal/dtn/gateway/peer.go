@@ -13,7 +13,6 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/platform/loop"
-	"lodestar/internal/protocol/level"
 )
 
 // Service is the ipn service number between which wrapped bundles travel.
@@ -140,7 +139,7 @@ func (p *peer) take(l *line) bool {
 	if !ok {
 		return false
 	}
-	if len(out.Bytes) <= maxWhole || p.config.Level(p.node) < level.Second {
+	if len(out.Bytes) <= maxWhole {
 		p.rest = []link.Outgoing{out}
 	} else {
 		for _, payload := range split(out.Bytes) {

@@ -8,7 +8,6 @@ import (
 	"lodestar/internal/dtn/bundle"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
-	"lodestar/internal/protocol/level"
 )
 
 // Anyone can call a port, and a gateway has no key. So a caller proves itself by bringing
@@ -22,7 +21,7 @@ const (
 	longestRun = 1 << 24
 )
 
-// greeting is a custody signal that says nothing, which a site at 1.0 passes over.
+// greeting is a custody signal that says nothing.
 func greeting(from, to contact.Node, asks bool) []byte {
 	b := bundle.Bundle{
 		Flags: bundle.NoFragment | bundle.AdminRecord, CRC: bundle.CRC16, Lifetime: bundle.Forever,
@@ -59,13 +58,7 @@ func (p *peer) proved() (best *line) {
 	return best
 }
 
-func (p *peer) needsProof() bool { return p.Connect == "" && p.willSpeak() }
-
-// willSpeak reports whether a proof can be counted on. None comes over a one-way link,
-// and a site at 1.0 speaks unasked only towards the ground.
-func (p *peer) willSpeak() bool {
-	return slices.Contains(p.config.Plan.Neighbours(p.node), p.config.Self) && (p.config.Level(p.node) >= level.Second || p.config.Beyond(p.node))
-}
+func (p *peer) needsProof() bool { return p.Connect == "" }
 
 // credit takes a signed bundle for its line's proof, unless its sender's later ones have come already.
 func (p *peer) credit(l *line, b bundle.Bundle) {

@@ -10,7 +10,6 @@ import (
 	"lodestar/internal/dtn/gateway"
 	"lodestar/internal/dtn/tcpcl"
 	"lodestar/internal/platform/loop/looptest"
-	"lodestar/internal/protocol/level"
 )
 
 func listen(t *testing.T, lp looptest.Loop, self contact.Node, change ...func(*gateway.Config)) *site {
@@ -166,21 +165,18 @@ func TestAGatewayThatCallsAgainWithNothingToBringIsServed(t *testing.T) {
 	}
 }
 
-func TestAPeerThatMayNeverSpeakIsServed(t *testing.T) {
-	for name, change := range map[string]func(*gateway.Config){
-		"over a one-way link": func(c *gateway.Config) {
-			c.Plan = must(contact.NewPlan(contact.Schedule{Contacts: []contact.Contact{contact.Always(1, 2, rate, 0)}}))
-		},
-		"at 1.0, nearer the ground": func(c *gateway.Config) {
-			c.Level, c.Beyond = func(contact.Node) level.Level { return level.First }, func(contact.Node) bool { return false }
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			lp := looptest.New(t, 1)
-			listener := listen(t, lp, 1, change)
-			listener.queue(3, 100)
-			got := collect(lp, listener.call(t))
-			lp.Await(func() bool { return got.bundles == 3 })
-		})
+func TestAStrangerIsSentNoBundleOverAOneWayLink(t *testing.T) {
+	lp := looptest.New(t, 1)
+	listener := listen(t, lp, 1, func(c *gateway.Config) {
+		c.Plan = must(contact.NewPlan(contact.Schedule{Contacts: []contact.Contact{contact.Always(1, 2, rate, 0)}}))
+	})
+	listener.queue(1, 100)
+	stranger := collect(lp, listener.call(t))
+	lp.Await(func() bool { return stranger.first != nil })
+	// The first may be the request for a proof, so wait until another caller has had its own.
+	second := collect(lp, listener.call(t))
+	lp.Await(func() bool { return second.first != nil || stranger.bundles > 0 })
+	if stranger.bundles+second.bundles > 0 {
+		t.Error("a caller that has proved nothing has the peer's bundle")
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/dtn/tcpcl"
 	"lodestar/internal/platform/loop/realloop"
-	"lodestar/internal/protocol/level"
 )
 
 type ignoredUser struct {
@@ -90,7 +89,7 @@ func TestAGatewayThatDoesNotCallDuringAContactIsReported(t *testing.T) {
 		lp.Post(func() {
 			links := New(lp, clockOnly{}, Config{
 				Self: 1, Plan: plan, Network: network, Gateways: []Gateway{{Listen: ":4556", Peers: []contact.Node{7}}},
-				Keys: func(contact.Node) ([32]byte, bool) { return [32]byte{1}, true }, Level: func(contact.Node) level.Level { return level.Top },
+				Keys: func(contact.Node) ([32]byte, bool) { return [32]byte{1}, true },
 			})
 			t.Cleanup(func() { links.Close() })
 			links.Start(user)

@@ -76,6 +76,8 @@ func TestAnAddressThatCannotBeReachedIsRefused(t *testing.T) {
 		{"", "orbiter.example", ""},
 		{", radio: 127.0.0.1", "'[2001:db8::1]'", ""},
 		{", gateways: [{connect: ion, peers: [2]}]", "'[2001:db8::1]'], gateways: [{connect: ion, peers: [1]}", ""},
+		{", gateways: [{connect: ion, peers: [2]}]", "10.1.0.1], gateways: [{listen: '0.0.0.0:4556', peers: [1]}", ""},
+		{", gateways: [{listen: '0.0.0.0:4556', peers: [2]}]", "10.1.0.1], gateways: [{connect: ion, peers: [1]}", "no contact back from orbiter"},
 		{"", "'[2001:db8::1]'", "(IPv4) and orbiter at 2001:db8::1 (IPv6)"},
 		{", radio: '[::1]'", "10.1.0.1", "its radio"},
 		{"", "127.0.0.1", "(loopback)"},

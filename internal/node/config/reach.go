@@ -28,6 +28,13 @@ func CheckAddresses(fleet spec.Fleet, plan *contact.Plan) error {
 		if err := checkPairs(site.Name, site.Addresses, site.Name, slices.Concat(site.Addresses, machines[site.Node]), isLoopback); err != nil {
 			return err
 		}
+		for _, g := range site.Gateways {
+			oneWay := slices.IndexFunc(g.Peers, func(peer contact.Node) bool { return plan.IsOneWay(site.Node, peer) })
+			if g.Connect == "" && oneWay >= 0 {
+				return fmt.Errorf("%s only listens for its gateway, and the plan has no contact back from %s, whose bundles would tell that gateway from a stranger; give the gateway `connect`",
+					site.Name, sites[g.Peers[oneWay]].Name)
+			}
+		}
 		if !site.Radio.IsZero() {
 			if err := checkPairs(site.Name, site.Addresses, "its radio", []spec.Address{site.Radio}, family); err != nil {
 				return err
