@@ -53,6 +53,14 @@ func (b Bearer) Stricter(other Bearer) bool {
 	return cmp.Or(cmp.Compare(b.Cost, other.Cost), cmp.Compare(daily(other), daily(b))) > 0
 }
 
+// CarriesAllOf reports whether it takes every priority that another would.
+func (b Bearer) CarriesAllOf(other Bearer) bool {
+	if b.Carries == CarriesUnsaid && b.Paid() && !other.Paid() {
+		return other.Carries == CarriesUrgent // the other is a free way, so this one refuses the rest
+	}
+	return cmp.Or(b.Carries, CarriesAll) >= cmp.Or(other.Carries, CarriesAll)
+}
+
 // Price is what so many bytes cost.
 func (b Bearer) Price(bytes int64) float64 { return b.Cost * float64(bytes) / 1e6 }
 
@@ -194,13 +202,13 @@ func (p *Plan) WithBearers(bearers []Bearer) *Plan {
 		return p
 	}
 	with := &Plan{
-		schedule: p.schedule, planned: p, allBearers: bearers, bearers: map[Link][]Bearer{},
+		schedule: p.schedule, planned: p, allBearers: bearers, bearers: map[Link][]Bearer{}, bySite: map[Node][]Bearer{},
 		byLink: map[Link][]Contact{}, neighbours: map[Node][]Node{}, nodes: slices.Clone(p.nodes),
 	}
 	maps.Copy(with.byLink, p.byLink)
 	maps.Copy(with.neighbours, p.neighbours)
 	for _, b := range bearers {
-		with.nodes = append(with.nodes, b.Site, b.Hub)
+		with.nodes, with.bySite[b.Site] = append(with.nodes, b.Site, b.Hub), append(with.bySite[b.Site], b)
 		for _, l := range []Link{{b.Site, b.Hub}, {b.Hub, b.Site}} {
 			with.bearers[l] = append(with.bearers[l], b)
 			if len(with.bearers[l]) > 1 {
@@ -225,6 +233,9 @@ func (p *Plan) Planned() *Plan { return cmp.Or(p.planned, p) }
 
 // Bearers lists those between two nodes, best first.
 func (p *Plan) Bearers(a, b Node) []Bearer { return p.bearers[Link{a, b}] }
+
+// BearersOf lists a site's, to any hub, best first.
+func (p *Plan) BearersOf(site Node) []Bearer { return p.bySite[site] }
 
 // AllBearers is what WithBearers was given.
 func (p *Plan) AllBearers() []Bearer { return p.allBearers }

@@ -126,6 +126,7 @@ type Plan struct {
 	// These are set by WithBearers.
 	planned    *Plan
 	bearers    map[Link][]Bearer
+	bySite     map[Node][]Bearer
 	allBearers []Bearer
 }
 

@@ -135,10 +135,15 @@ func PassedOver(b contact.Bearer, all []contact.Bearer, ways []link.Way) bool {
 	return false
 }
 
-// Ready reports whether work may be planned for one of a link's bearers. A standby is woken for it.
+// Ready reports whether work may be planned for one of a link's bearers. A standby is woken
+// for it, by way of a better bearer of the same link.
 func Ready(b contact.Bearer, all []contact.Bearer, ways []link.Way) bool {
+	awake := func(b contact.Bearer) bool {
+		way, _ := WayOf(ways, b.Name)
+		return way.State == link.Up || way.State == link.Unknown
+	}
 	way, _ := WayOf(ways, b.Name)
-	return way.State == link.Up || way.State == link.Unknown || way.State == link.Standby && !PassedOver(b, all, ways)
+	return awake(b) || way.State == link.Standby && slices.ContainsFunc(all, awake) && !PassedOver(b, all, ways)
 }
 
 // FreeRate is the bytes a second that a link can carry for good at no cost, whatever its speed.

@@ -11,12 +11,9 @@ import (
 
 // A bearer is a peer whose contact never closes, and which sends nothing but calls until
 // they are answered. Its site calls. The hub calls only an address that has lately worked.
-const (
-	// A bearer is down once downCalls have gone unanswered, for downAfter.
-	downCalls, downAfter = 4, 5 * time.Second
-	// standbyCheck is how often a resting bearer is tried.
-	standbyCheck = 2 * time.Hour
-)
+
+// A bearer is down once downCalls have gone unanswered, for downAfter.
+const downCalls, downAfter = 4, 5 * time.Second
 
 // listed reports whether the peer is a bearer that this node's plan has.
 func (p *peer) listed() bool { return p.terms.Name != "" }
@@ -57,18 +54,6 @@ func (p *peer) mostRate() float64 {
 		return p.pacer.planned
 	}
 	return contact.MaxRate
-}
-
-// setResting stops a standby's calls, or has it prove itself again.
-func (p *peer) setResting(resting bool) {
-	if resting == p.standsBy {
-		return
-	}
-	p.standsBy = resting
-	if !resting {
-		p.up = p.up && p.loop.Elapsed()-p.path.proven < downAfter
-		p.path.rouse()
-	}
 }
 
 // routed reports whether a router chooses between this bearer and another, so that this

@@ -75,7 +75,7 @@ const (
 	optionPoll = 1 << iota
 	optionAck
 	optionFinal
-	optionSilent
+	optionSilent // without optionAck, a standby rests
 	optionHearsay
 	optionGauge // with optionAck, a reading
 	optionAlive
@@ -188,7 +188,7 @@ func (s *status) append(out []byte, oldest uint64) []byte {
 	a := s.ack
 	out = appendVarints(out, s.top-oldest)
 	if a == nil {
-		out = append(out, bit(s.poll, optionPoll)|bit(s.hearsay != nil, optionHearsay)|bit(s.gauge != nil, optionGauge)|bit(s.echo != 0, optionEcho))
+		out = append(out, bit(s.poll, optionPoll)|bit(s.resting, optionSilent)|bit(s.hearsay != nil, optionHearsay)|bit(s.gauge != nil, optionGauge)|bit(s.echo != 0, optionEcho))
 		if h := s.hearsay; h != nil {
 			out = appendVarints(out, uint64(h.owner), uint64(max(h.shows.UnixMilli(), 0)), 2*uint64(h.age/time.Second)+uint64(bit(h.doubted, 1)))
 		}
@@ -289,6 +289,7 @@ func (r *Run) readBody(body []byte) bool {
 		r.status.ack = readAck(&c, options)
 		return !c.Failed()
 	}
+	r.status.resting = options&optionSilent != 0
 	if options&optionHearsay != 0 {
 		owner, shows, age := c.Varint(math.MaxUint32), c.Varint(math.MaxUint32*1000), c.Varint(2*uint64(voteLife/time.Second)+1)
 		r.status.hearsay = &hearsay{contact.Node(owner), time.UnixMilli(int64(shows)), time.Duration(age/2) * time.Second, age%2 == 1}

@@ -103,7 +103,7 @@ func (s *sender) statusRun(st *status) *Run {
 	run := s.newRun()
 	st.top = s.top()
 	if st.ack == nil {
-		st.hearsay = s.clock.tell(s.node, s.free)
+		st.hearsay, st.resting = s.clock.tell(s.node, s.free), s.standsBy && s.isSite()
 	} else if t := st.ack.tally; t != nil {
 		t.Held = max(s.wallNow()-t.Arrived, 0)
 	}

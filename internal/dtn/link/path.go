@@ -228,6 +228,7 @@ func (w *path) confirm(address netip.AddrPort, roundTrip time.Duration) {
 	defer w.account.answered()
 	w.unanswered, w.proven, w.roused = 0, w.loop.Elapsed(), false
 	w.answers()
+	w.trunk.reviewOtherHubs() // less of its budget may be left
 	if w.confirmed && address == w.address {
 		return
 	}
@@ -236,6 +237,9 @@ func (w *path) confirm(address netip.AddrPort, roundTrip time.Duration) {
 		w.loop.Log().Debug("a neighbour answers at a new address", "node", w.node, "address", address)
 	}
 	w.address, w.confirmed, w.moved, w.triedUDP = address, true, w.proven, w.proven
+	if IsTunnel(address) {
+		checkRivals(w.peer)
+	}
 	w.wake()
 	w.startFlow(roundTrip)
 	if len(w.sender.blocks) > 0 {

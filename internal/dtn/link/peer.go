@@ -268,6 +268,9 @@ func (p *peer) hear(run *Run, first, end int, from netip.AddrPort, arrived time.
 			p.account.heard(run.status.credit, p.sending())
 		}
 		p.trunk.summon(run.status.summons)
+		if run.status.ack == nil {
+			standby{p}.heardResting(run.status.resting)
+		}
 	}
 	if !p.active || p.loop.Elapsed()-arrived >= answerSlack+p.timing.Jitter {
 		return fresh

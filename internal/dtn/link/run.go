@@ -68,6 +68,8 @@ type status struct {
 	hearsay *hearsay
 	gauge   *gauge
 	echo    uint32
+	// resting is a site's word that the bearer is a standby at rest.
+	resting bool
 	// Only on a bearer, it may end in one of these.
 	credit  *credit
 	summons contact.BearerID

@@ -122,10 +122,11 @@ func (t *trunk) review() {
 	if t.user == nil {
 		return
 	}
-	for i, p := range t.bearers {
-		p.setResting(p.terms.Standby && !p.summoned() && slices.ContainsFunc(t.bearers[:i], (*peer).promising))
+	for _, p := range t.bearers {
+		standby{p}.setResting(standby{p}.shouldRest())
 		p.repeatSummons()
 	}
+	t.reviewOtherHubs()
 	if slices.ContainsFunc(t.bearers, (*peer).usable) {
 		for _, p := range t.ways() {
 			if p.sender != nil && !p.usable() && (p.id != 0 || !p.active) {

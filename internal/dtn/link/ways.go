@@ -2,7 +2,6 @@ package link
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"lodestar/internal/dtn/contact"
@@ -93,18 +92,6 @@ func (l *Layer) Bearer(run *Run) (contact.Bearer, bool) {
 	return contact.Bearer{}, false
 }
 
-// CedesProxy reports whether a bearer must do without the environment's proxy, since a bearer with stricter terms
-// works through that. A proxy leads over one service whoever dials it, so this one's bytes would be billed there.
-// A seenFrom lets the hub tell the two apart instead.
-func (l *Layer) CedesProxy(node contact.Node, id contact.BearerID) bool {
-	t := l.trunk(node)
-	p := t.bearer(id)
-	return p != nil && slices.ContainsFunc(t.bearers, func(b *peer) bool {
-		byProxy := b.terms.Proxy == "" && b.up && IsTunnel(b.path.address)
-		return byProxy && b.terms.Stricter(p.terms) && len(b.terms.SeenFrom)+len(p.terms.SeenFrom) == 0
-	})
-}
-
 func (p *peer) way() Way {
 	way := Way{Bearer: p.terms.Name, State: p.state()}
 	way.Answered = way.State == Standby && p.up
@@ -170,6 +157,10 @@ type health struct {
 	// heardSince is since when the peer has kept being heard, though the way has failed.
 	heardSince time.Duration
 	standsBy   bool
+	// recheckAfter paces the checks that are out of turn, as a budget does all calls.
+	recheckAfter time.Duration
+	// toldAwake is set at a hub while the site's last status did not say that the standby rests.
+	toldAwake bool
 	// A standby that was summoned stays awake at least until awakeUntil.
 	awakeUntil, summonAgain time.Duration
 
