@@ -197,11 +197,8 @@ func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts
 	for i, artifact := range distinct {
 		sampled[i].Guess = c.guess(ctx, artifact, sizes[i].Added)
 	}
-	// During an upgrade, the trial may reach a replica of release 2.0, which refuses the guesses.
-	if measured, _, err := try(sampled, false); KindOf(err) != Invalid {
-		return measured, sampled, err
-	}
-	return try(sizes, false)
+	measured, _, err := try(sampled, false)
+	return measured, sampled, err
 }
 
 // guess samples an artifact as the ground does a saved one, against the nearest of some bases.
@@ -213,19 +210,15 @@ func (c *Client) guess(ctx context.Context, artifact *release.Artifact, added ma
 			nearest = base
 		}
 	}
-	taken := false
-	_ = c.steadily(ctx, c.home(artifact), func(l line) (err error) {
-		if taken, err = l.takesGuesses(ctx); !taken || nearest == "" {
-			return err
-		}
-		if guessed.Upgrade, err = l.uploader().Guess(ctx, artifact.Manifest, artifact, nearest); err == nil {
-			guessed.Changed = added[nearest]
-		}
-		return uploadError(err)
-	})
-	if taken {
-		guessed.Install, _, _ = guess.Patch(ctx, artifact.Manifest, nil, artifact)
+	if nearest != "" {
+		_ = c.steadily(ctx, c.home(artifact), func(l line) (err error) {
+			if guessed.Upgrade, err = l.uploader().Guess(ctx, artifact.Manifest, artifact, nearest); err == nil {
+				guessed.Changed = added[nearest]
+			}
+			return uploadError(err)
+		})
 	}
+	guessed.Install, _, _ = guess.Patch(ctx, artifact.Manifest, nil, artifact)
 	return guessed
 }
 

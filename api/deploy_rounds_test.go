@@ -60,38 +60,34 @@ func TestADeployUploadsToAnotherReplicaWhenOneLosesItsRelease(t *testing.T) {
 	})
 }
 
-func TestADryRunOffersAGuessOnlyToAGroundThatTakesOne(t *testing.T) {
-	for programs, want := range map[string]bool{"2": false, "3": true} {
-		nettest.Test(t, func(t *testing.T) {
-			submission, _ := smallDeploy(t)
-			dir := t.TempDir()
-			if err := os.WriteFile(filepath.Join(dir, "file"), []byte("new"), 0o600); err != nil {
-				t.Fatal(err)
+func TestADryRunOffersAGuess(t *testing.T) {
+	nettest.Test(t, func(t *testing.T) {
+		submission, _ := smallDeploy(t)
+		dir := t.TempDir()
+		if err := os.WriteFile(filepath.Join(dir, "file"), []byte("new"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		artifact, err := release.Open(t.Context(), dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer artifact.Close()
+		var offered atomic.Bool
+		_, err = dial(t, time.Minute, func(w http.ResponseWriter, r *http.Request) {
+			switch path.Base(r.URL.Path) {
+			case "missing":
+				_, _ = w.Write(wire.Encode([]uint32{0}))
+			case "added":
+				_, _ = w.Write(wire.Encode(3))
+			case "lacked", "guess":
+				offered.Store(true)
+				refusing(api.NotFound)(w, r)
+			default:
+				_, _ = io.WriteString(w, `{"bases": ["`+artifact.ID().String()+`"]}`)
 			}
-			artifact, err := release.Open(t.Context(), dir)
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer artifact.Close()
-			var offered atomic.Bool
-			_, err = dial(t, time.Minute, func(w http.ResponseWriter, r *http.Request) {
-				switch path.Base(r.URL.Path) {
-				case "missing":
-					_, _ = w.Write(wire.Encode([]uint32{0}))
-				case "added":
-					_, _ = w.Write(wire.Encode(3))
-				case "levels":
-					_, _ = io.WriteString(w, `[{"role": "ground", "programs": `+programs+`}]`)
-				case "lacked", "guess":
-					offered.Store(true)
-					refusing(api.NotFound)(w, r)
-				default:
-					_, _ = io.WriteString(w, `{"bases": ["`+artifact.ID().String()+`"]}`)
-				}
-			}).TryDeployEach(t.Context(), submission, api.Artifacts{"": artifact})
-			if err != nil || offered.Load() != want {
-				t.Errorf("with programs of level %s, offered is %v, and the dry run gave %v", programs, offered.Load(), err)
-			}
-		})
-	}
+		}).TryDeployEach(t.Context(), submission, api.Artifacts{"": artifact})
+		if err != nil || !offered.Load() {
+			t.Errorf("offered is %v, and the dry run gave %v", offered.Load(), err)
+		}
+	})
 }

@@ -38,8 +38,6 @@ const (
 	WarnUnsigned WarningKind = "unsigned"
 	// WarnNoHotfix is of a cluster that gets only the second generation of a hotfix.
 	WarnNoHotfix WarningKind = "no-hotfix"
-	// WarnLevel is of a setting that means something else at the cluster's level.
-	WarnLevel WarningKind = "lower-level"
 	// WarnUnheard is of an app that is unchanged only as far as a restored ground knows.
 	WarnUnheard WarningKind = "unheard"
 )

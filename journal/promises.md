@@ -149,7 +149,7 @@ From the changelog and the manual.
 | P107 | A waiver passes only what it names, and outlasts a loss | `TestAWaiverIsSentToJustItsClustersAndKeepsLaterRequirements`, `TestAWaiverOutlastsTheLostRemovalThatBroughtIt` |
 | P108 | A purge costs no file that was asked for before it | Rule `purge-spares-a-fetch`. `TestAPurgeIsRefusedWhileAFileOfItsAppIsOnTheWay`, `TestAPurgeThatComesDueWaitsForAFileOnItsWay`, `TestAPurgeSparesTheFilesThatWereAskedForBeforeIt` |
 | P109 | One commit is one release, from any checkout | Rule `apply-changes-once`. `TestOneCommitIsOneReleaseFromAnyCheckout` |
-| P110 | A saved generation runs as it did when it was saved, whatever Lodestar is upgraded to | `TestASpecRunsAsItDidWhenItWasSaved`, `TestADeployIsReadByItsClustersLevelAndStaysUnchanged` |
+| P110 | A saved generation runs as it did when it was saved, whatever Lodestar is upgraded to | `TestASpecRunsAsItDidWhenItWasSaved`, `TestADeployIsReadInFullAtAnyLevelAndStaysUnchanged` |
 | P111 | An upgrade that comes too early is turned back | `TestAnUpgradeThatComesTooEarlyIsTurnedBackAndNamesTheRemedy` |
 | P112 | A dry run warns of the same as a submission | `TestWhatWillNotWorkIsSaidAlikeByADryRunAndASubmission` |
 | P113 | An outage or a failure between reports raises an alert, and a sound restart none | `TestAReportRecallsEveryOutageAndNothingElse`, `TestAnOutageBetweenReportsIsAlertedOnce`, `TestAGenerationThatFailedBetweenReportsIsAlerted`, `TestARestartAlertsOnlyIfItGoesWrong` |

@@ -223,7 +223,7 @@ func start(config Config, node uplink, newIntake func(*Controller) arrivals) (*C
 	c.office = site.NewOffice(site.Config{
 		Member: member, Group: group, Link: node, Ground: config.Ground, Desk: desk,
 		Facts: func() site.Facts {
-			return site.Facts{Machines: c.machines, Size: c.size, Heard: c.machinesHeard, Broken: c.broken != nil, MayTellStalled: c.mayTellStalled()}
+			return site.Facts{Machines: c.machines, Size: c.size, Heard: c.machinesHeard, Broken: c.broken != nil}
 		},
 		OnTenure: c.beginTenure, OnEstablished: c.takeOffice, Announce: c.holdings.announceOffice,
 		OnNews: func() { c.reporter.changed(true) }, OnUnblocked: func() { c.wake.Within(0) },

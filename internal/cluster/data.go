@@ -29,7 +29,7 @@ func (c *Controller) homesView(a *tracked, value known.App) homes.View {
 	for index := range c.machines {
 		m := &c.machines[index]
 		seen := homes.Machine{
-			Slot: &empty, FirstEpoch: m.FirstEpoch, StartEpoch: m.StartEpoch, Present: m.Present, Heard: m.Heard, Copied: m.Copied, Retags: retags(m), Drained: c.controls.excused(index), Retired: c.controls.retired(index),
+			Slot: &empty, FirstEpoch: m.FirstEpoch, StartEpoch: m.StartEpoch, Present: m.Present, Heard: m.Heard, Copied: m.Copied, Drained: c.controls.excused(index), Retired: c.controls.retired(index),
 			Restarting: !m.Present && !c.passed(m.Since, c.wall(place.Hiccup)), Rebooting: !m.Present && !c.passed(m.Since, c.grace()),
 		}
 		seen.MayRun = v.MayRunOn(index)

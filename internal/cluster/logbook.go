@@ -32,26 +32,20 @@ func newBinder(c *Controller) *binder.Binder {
 	})
 }
 
-func (c *Controller) keepsLogbook() bool { return logbook.KeptAt(c.level) }
-
 // Note adds an event to the logbook.
 func (c *Controller) Note(event logbook.Event) {
-	if c.keepsLogbook() {
-		c.binder.Note(event)
-	}
+	c.binder.Note(event)
 }
 
 // Sample adds readings of this controller's own computer.
 func (c *Controller) Sample(readings []logbook.Reading) {
-	if c.keepsLogbook() {
-		c.binder.Sample(c.now(), readings)
-	}
+	c.binder.Sample(c.now(), readings)
 }
 
 // askForEntries is the part of a greeting that has a machine send its logbook.
 func (c *Controller) askForEntries(index int) *logbook.Ack {
 	c.binder.Forget(index)
-	if c.office.Role != order.Leader || !c.keepsLogbook() {
+	if c.office.Role != order.Leader {
 		return nil
 	}
 	return &logbook.Ack{Time: c.now()}
@@ -109,7 +103,7 @@ func (c *Controller) noteOutage(a *tracked) (outage message.Outage) {
 	}
 	outage.From = min(outage.From, c.now())
 	c.Note(logbook.Event{Kind: logbook.Outage, App: a.Name, Generation: a.Record.Generation, Since: outage.From})
-	if outage.From == 0 || !c.keepsLogbook() {
+	if outage.From == 0 {
 		return message.Outage{}
 	}
 	return message.Outage{From: outage.From, To: c.now()}
@@ -124,9 +118,6 @@ func outweighs(outage, earlier message.Outage) bool {
 
 // summarize adds an app's part of the summary to its status.
 func (c *Controller) summarize(a *tracked, tally place.Tally, status *message.AppStatus) {
-	if !c.keepsLogbook() {
-		return
-	}
 	if status.LastDown != 0 && c.now()-status.LastDown <= outageMemory && status.LastDown-a.Record.Outage.To <= outageLife {
 		status.Outage = a.Record.Outage
 	}

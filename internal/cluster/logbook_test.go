@@ -13,11 +13,6 @@ import (
 func TestTheSummaryOutlivesLeadersAndBeginsAgainWithAVersion(t *testing.T) {
 	t.Parallel()
 	s, first := newSite(t, 1, 3), stateless(1, 2)
-	raise := func() {
-		for _, c := range s.controllers {
-			c.SetLevel(level.Top)
-		}
-	}
 	tell := func(healthy bool) {
 		for _, p := range s.instances(web) {
 			s.machines[p.machine].emit(agent.Event{ID: p.ID, Healthy: healthy})
@@ -29,13 +24,10 @@ func TestTheSummaryOutlivesLeadersAndBeginsAgainWithAVersion(t *testing.T) {
 		s.crashInstance(s.instances(web)[0])
 		s.Run(10 * time.Minute)
 	}
-	equal(t, "the exits below the level", s.status().Exits, message.Exits{})
-	raise()
 	began := s.Now()
 	tell(false)
 	s.Run(30 * time.Minute)
 	s.restartLeader()
-	raise()
 	s.Run(began + 78*time.Minute - s.Now())
 	tell(true)
 	s.Run(10 * time.Minute)

@@ -31,9 +31,6 @@ func (c *Controller) isRetiredComputer(controller lan.Peer) bool {
 }
 
 func (c *Controller) outboxEpoch() uint64 {
-	if !c.hasOutboxes() {
-		return 0
-	}
 	return c.keeper.Site().Log.Epoch + 1
 }
 
@@ -61,16 +58,10 @@ func (c *Controller) NotHome() []digest.Sum { return c.outbox.NotHome() }
 
 // LeftOut is outbox.Dock.LeftOut.
 func (c *Controller) LeftOut() string {
-	if !c.hasOutboxes() {
-		return ""
-	}
 	return c.outbox.LeftOut()
 }
 
 // Backlog is outbox.Dock.Backlog.
 func (c *Controller) Backlog() string {
-	if !c.hasOutboxes() {
-		return ""
-	}
 	return c.outbox.Backlog()
 }

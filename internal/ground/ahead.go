@@ -154,7 +154,7 @@ func (p *prospects) of(pair *ledger.Pair, t *trial) planner.Prospect {
 	if own := pair.Newest(); own.Generation >= t.generation || own.Removes() {
 		return planner.Prospect{}
 	}
-	if cluster, _ := fleet.Cluster(pair.Cluster); cluster.SendAhead == spec.Never || !knowsSendAhead(fleet, pair.Cluster) {
+	if cluster, _ := fleet.Cluster(pair.Cluster); cluster.SendAhead == spec.Never {
 		return planner.Prospect{}
 	}
 	p.load(pair.App, t)
@@ -183,8 +183,6 @@ func (p *prospects) load(app string, t *trial) *trial {
 		if pair == nil || pair.Newest().Generation != t.generation {
 			continue
 		}
-		// A deploy to a cluster that lacks the key had no way to say never.
-		t.never = t.never || !knowsSendAhead(p.ledger.Fleet(), cluster)
 		next := canary{pair.Newest(), pair.Site().Report.Architectures}
 		if halts(next.Step) {
 			t.halted[cluster] = true

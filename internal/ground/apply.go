@@ -120,7 +120,7 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 		// Secrets that were sealed before the ledger kept fingerprints are not known to be the same.
 		sameSecrets := len(wanted.Sealed) == len(prints) && maps.Equal(origin.Fingerprints, prints)
 		// What was saved below level 3 reads the same file in another way. That is no reason to run a job again.
-		sameMeaning := len(wanted.Literal()) == 0 || wanted.RunsOnce() || mayRunPrevious(book, cluster)
+		sameMeaning := len(wanted.Literal()) == 0 || wanted.RunsOnce()
 		wanted.Sealed, wanted.Derived, wanted.Signature = nil, deploy.Spec.Derived, nil
 		release := deploy.ReleaseFor(cluster)
 		sameRelease := release == step.Release || !release.IsZero() && release == origin.Sources[cluster]

@@ -21,21 +21,17 @@ import (
 func TestASiteGetsAPatchFormatThatWhateverItMayRunReads(t *testing.T) {
 	for _, c := range []struct {
 		reported, want version.Number
-		level          level.Level
 		encrypted      bool
 	}{
-		{version.First, version.First, level.Previous, false},
-		{version.First, version.Second, level.Previous, true},
-		{0, version.First, level.Top, false},
-		{0, version.Second, level.Previous, true},
-		{version.Second, version.Second, level.Previous, false},
-		// It can still go back.
-		{version.Third, version.Second, level.Previous, true},
+		{version.First, version.First, false},
+		{0, version.First, false},
+		{0, version.Third, true},
+		{version.Second, version.Second, false},
 		// A wiped node's installed package has to read its upgrade.
-		{version.Third, version.Second, level.Top, false},
-		{version.Third, version.Third, level.Top, true},
+		{version.Third, version.Second, false},
+		{version.Third, version.Third, true},
 	} {
-		if got := patchFormat(c.reported, c.level, c.encrypted); got != c.want {
+		if got := patchFormat(c.reported, c.encrypted); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}
 	}

@@ -24,7 +24,7 @@ func (g *Ground) derive(submit ledger.Submit, clusters []string, change func(clu
 			continue
 		}
 		change(cluster, &app)
-		specs[cluster] = g.readableBy(cluster, app)
+		specs[cluster] = app
 	}
 	differs := func(cluster string) bool {
 		return specs[cluster].Derived != specs[clusters[0]].Derived || !bytes.Equal(specs[cluster].Signature, specs[clusters[0]].Signature)

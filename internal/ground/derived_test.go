@@ -18,27 +18,26 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-func TestADeployIsReadByItsClustersLevelAndStaysUnchanged(t *testing.T) {
+func TestADeployIsReadInFullAtAnyLevelAndStaysUnchanged(t *testing.T) {
 	refers := map[string]string{"A": ":$(PORT)"}
-	for _, at := range []level.Level{level.Previous, level.Top} {
+	for _, at := range []level.Level{level.Second, level.Top} {
 		s := newTrioAt(t, 3, at)
 		for i, edit := range []func(*spec.App){
 			func(a *spec.App) { a.Env = refers },
 			func(a *spec.App) { a.Overrides = []spec.Override{{Clusters: []string{"a"}, Env: refers}} },
 			func(a *spec.App) { a.Job, a.Schedule = true, "0 0 */2 * 1" },
 		} {
-			g, deploy, warned := s.leader().ground, lt.Deploy(1, "a", "b"), false
+			g, deploy := s.leader().ground, lt.Deploy(1, "a", "b")
 			edit(&deploy.Spec)
-			g.Submit(lt.Admin, deploy, func(saved api.Saved, err error) {
+			g.Submit(lt.Admin, deploy, func(_ api.Saved, err error) {
 				if err != nil {
 					t.Errorf("at level %v, file %d is refused: %v", at, i, err)
 				}
-				warned = slices.ContainsFunc(saved.Warnings, func(w api.Warning) bool { return w.Kind == api.WarnLevel })
 			})
 			s.Run(time.Minute)
 			saved, _ := g.ledger.Generation(lt.App, g.ledger.Latest(lt.App))
-			if derived := saved.SpecOn("a").Derived != (spec.Derived{}); derived != (at == level.Top) || warned == derived {
-				t.Errorf("at level %v, file %d has %+v, and warned is %v", at, i, saved.SpecOn("a").Derived, warned)
+			if saved.SpecOn("a").Derived == (spec.Derived{}) {
+				t.Errorf("at level %v, file %d is read literally", at, i)
 			}
 			if difference := g.compare(g.ledger, lt.Admin, deploy, func(checkouts) bool { return false }); difference.Refusal != nil || len(difference.Differing) > 0 {
 				t.Errorf("at level %v, file %d gives %+v", at, i, difference)

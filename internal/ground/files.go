@@ -160,7 +160,7 @@ func (f *files) answer() {
 		}
 		g.outbox.updateSite(site.Name)
 		if file.Whole() && f.store.Copied(file) {
-			f.record(site.Name, message.Answer{ID: file.ID.Request, Time: file.Time, File: f.g.storable(file.File)})
+			f.record(site.Name, message.Answer{ID: file.ID.Request, Time: file.Time, File: new(file.File)})
 		}
 	}
 }

@@ -1,6 +1,9 @@
 package ground
 
-import "lodestar/api"
+import (
+	"lodestar/api"
+	"lodestar/internal/ground/ledger"
+)
 
 // opened reports whether the ledger has been founded, and has this release's form.
 func (g *Ground) opened() bool {
@@ -20,5 +23,12 @@ func (g *Ground) open(done func(error)) {
 			g.group.CopyLeader()
 		}
 		done(api.Errorf(api.Unavailable, "ground replica %d is converting its ledger", g.number()))
+	}
+}
+
+// guardWaves is for a new leader, whose ledger release 3.0 may have stored last.
+func (g *Ground) guardWaves() {
+	if rollouts := g.ledger.BehindStanding(); len(rollouts) > 0 {
+		g.record(ledger.Command{Guard: rollouts}, g.leading, func() {})
 	}
 }

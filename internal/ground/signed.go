@@ -39,10 +39,8 @@ func (g *Ground) approve(submit ledger.Submit, clusters []string, reuses bool) (
 	if refusal := g.checkKeys(); refusal != nil && problem == nil && !build.By.Is(rules.Root) {
 		return submit, refusal
 	}
-	if g.keepsSignatures(spec.GroundName) {
-		submit.SignedBy = build.By.Name
-	}
-	advice := "Run `lodestar sign FILE --key KEY` and deploy again, or set LODESTAR_SIGNING_KEY. KEY is a signer's SSH key, or the authority.key that init wrote. A command line older than 3.0 sends no signature"
+	submit.SignedBy = build.By.Name
+	advice := "Run `lodestar sign FILE --key KEY` and deploy again, or set LODESTAR_SIGNING_KEY. KEY is a signer's SSH key, or the authority.key that init wrote"
 	if reuses {
 		advice = "A key signs nothing under --release, since only the ground would vouch for those files. Deploy from the artifact instead; it is not sent again"
 	}
@@ -110,7 +108,7 @@ func (g *Ground) checkReturn(caller api.Caller, submit ledger.Submit) *api.Error
 		if lastGood := pair.Steps[0]; app.Class() != spec.Privileged || lastGood.Origin == step.Origin && lastGood.Outcome.State == message.Running {
 			continue
 		}
-		if err := rules.Check(pair.App, step.Release, app); err != nil && g.keepsSignatures(pair.Cluster) {
+		if err := rules.Check(pair.App, step.Release, app); err != nil {
 			return unsigned(fmt.Sprintf("generation %d of %s", step.Origin, pair.App), app, err,
 				"Deploy that version again from your own file and artifact, signed")
 		}
@@ -131,7 +129,7 @@ func (g *Ground) warnUnsigned(book *ledger.Ledger, deploy api.Submission, differ
 	// Most clusters have the same version, and a check is slow.
 	problems := map[digest.Sum]error{}
 	for _, cluster := range difference.Targeted {
-		if slices.Contains(difference.Differing, cluster) || !g.keepsSignatures(cluster) {
+		if slices.Contains(difference.Differing, cluster) {
 			continue
 		}
 		step := book.Pair(cluster, deploy.App).Newest()

@@ -33,7 +33,7 @@ func (t watchedTrust) Adopt(charter message.Charter) {
 // the role's own parts: its KV, and any LAN and Patches.
 func (p *process) startCustody(charter message.Charter, settings custody.Config) (*custody.Node, error) {
 	p.ring = keys.NewRing(p.secrets.Site, charter)
-	p.onCharter = append(p.onCharter, p.keepChecking)
+	p.noteChecking()
 	book := &addressBook{loop: p.loop, self: p.secrets.Site.Node, radio: p.Radio, lookups: map[spec.Address]*lookup{}}
 	book.siblings = p.siblings()
 	book.adopt(charter)

@@ -123,18 +123,6 @@ func (p *process) keepRelaysLogbook(kv disk.KV, node *custody.Node) {
 	const source = "relay"
 	b := binder.New(binder.Config{Loop: p.loop, KV: kv, Link: node, Limit: func() int64 { return relayShelf }})
 	b.Lead(true)
-	kept := func() bool {
-		self, _ := node.Charter().Member(node.Self())
-		return logbook.KeptAt(self.Level)
-	}
-	p.warnings.into(source, func(event logbook.Event) {
-		if kept() {
-			b.Note(event)
-		}
-	})
-	p.sampleSelf(p.newGauge(source), func(readings []logbook.Reading) {
-		if kept() {
-			b.Sample(node.Now().Unix(), readings)
-		}
-	})
+	p.warnings.into(source, b.Note)
+	p.sampleSelf(p.newGauge(source), func(readings []logbook.Reading) { b.Sample(node.Now().Unix(), readings) })
 }

@@ -8,7 +8,6 @@ import (
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/lan"
-	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/runtime/upgrade"
 )
@@ -51,14 +50,13 @@ func (p *process) allowUpgrades(ctx context.Context, depot *ondisk.Depot) {
 	p.upgrader.Prove(place.Index, group, func() bool { return !mustHear || p.read().heard })
 }
 
-// keepChecking makes a node that has once checked signatures do so after any restart, or loss of its data.
-func (p *process) keepChecking(message.Charter) {
+// noteChecking has an installed program of release 3 check signatures after a loss of the node's data.
+func (p *process) noteChecking() {
 	if p.ChecksSignatures() {
-		p.ring.Checks.Store(true)
-	} else if p.ring.Checks.Load() {
-		if err := p.NoteChecking(); err != nil {
-			p.log.Warn("cannot note beside node.yaml that signatures are checked", "error", err)
-		}
+		return
+	}
+	if err := p.NoteChecking(); err != nil {
+		p.log.Warn("cannot note beside node.yaml that signatures are checked", "error", err)
 	}
 }
 

@@ -132,7 +132,7 @@ func (v View) Outdated() []int {
 	return v.where(func(index int, m Machine) bool {
 		replica, known := m.Owner(v.Value.Purge)
 		left := known && v.intact(replica) && !slices.Contains(v.homes(), index)
-		return left && m.Present && m.Retags && m.AtRest()
+		return left && m.Present && m.AtRest()
 	})
 }
 

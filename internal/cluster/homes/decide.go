@@ -9,8 +9,6 @@ import (
 	"lodestar/internal/cluster/order"
 )
 
-var errOlderAgent = errors.New("the machine's agent runs an older version; upgrade it first")
-
 // Decision is a person's word on one machine's data. The homes are recorded first.
 type Decision struct {
 	Homes known.Homes
@@ -45,9 +43,6 @@ func (v View) Adopt(machine int, chosen *int) (Decision, error) {
 		return Decision{}, fmt.Errorf("replica %d may still be running on machine %d; bring that back, or retire it with --switched-off once it is off", replica, home)
 	case empty && v.intact(replica):
 		return Decision{}, fmt.Errorf("machine %d has no data of the app, and replica %d has its own on machine %d", machine, replica, home)
-	}
-	if !m.Retags {
-		return Decision{}, errOlderAgent
 	}
 	next := v.Moved(with(v.homes(), replica, machine))
 	// Until the machine has its new tag, its data then counts as missing, and so is not set aside.
@@ -92,9 +87,6 @@ func (v View) Discard(machine int) (Decision, error) {
 	}
 	if m.HasData() || m.Doubt != 0 {
 		decision.Retag = order.Stale
-	}
-	if decision.Retag != 0 && !m.Retags {
-		return Decision{}, errOlderAgent
 	}
 	return decision, nil
 }

@@ -24,7 +24,7 @@ var views = rapid.Custom(func(t *rapid.T) homes.View {
 	v := homes.View{App: "db", Good: version, Target: version, Value: known.App{Begun: known.Begun{Generation: 5}, Purge: purge}}
 	var inService []int
 	for index := range machines {
-		m := homes.Machine{Slot: &order.Slot{}, Present: !oneIn(4, "away"), Retired: oneIn(5, "retired"), Retags: true}
+		m := homes.Machine{Slot: &order.Slot{}, Present: !oneIn(4, "away"), Retired: oneIn(5, "retired")}
 		if m.Heard = m.Present; m.Present && !oneIn(3, "no tag") {
 			m.DataSince, m.Replica = 3, rapid.IntRange(order.Stale, 3).Draw(t, "tag")
 		}

@@ -24,8 +24,6 @@ type Machine struct {
 	// Copied is set if its agent runs on data that was last used elsewhere.
 	Copied           bool
 	Drained, Retired bool
-	// Retags is false for an agent of release 2.0, which ignores order.Order.Retag.
-	Retags bool
 	// Restarting and Rebooting are set while it has been away for less than its agent's restart, or its own, takes.
 	Restarting, Rebooting bool
 	// MayRun is set if it is retired and out of reach, and nobody has said that it is off.

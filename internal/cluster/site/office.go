@@ -39,8 +39,6 @@ type Facts struct {
 	Heard bool
 	// Broken is set if a newer version has written the log.
 	Broken bool
-	// MayTellStalled is set if the ground knows an epoch request with no nonce to ask for nothing.
-	MayTellStalled bool
 }
 
 // Peer is what a controller tells the others of its office.

@@ -14,7 +14,7 @@ const tellStalledAfter = 30 * time.Second
 // it sends a request with no nonce, which carries its problems and gets no answer.
 func (o *Office) reviewStalled() {
 	waits := o.Role == order.Leader && !o.Established && o.epochRequest.nonce == 0
-	if o.stalled || !waits || o.outOfStep() != "" || !o.config.Facts().MayTellStalled {
+	if o.stalled || !waits || o.outOfStep() != "" {
 		return
 	}
 	if !o.CanRecord() && o.passed(o.Began+o.wall(tellStalledAfter)) {

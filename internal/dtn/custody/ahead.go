@@ -22,7 +22,7 @@ func (n *Node) CanSendAhead(to contact.Node) bool {
 			if _, linked := f.NextContact(relay, way[k], n.links.Now()); !linked {
 				continue
 			}
-			if f.HasTerms(relay, way[k]) || f.HasTerms(way[k], relay) || !relay.ReadsAhead() {
+			if f.HasTerms(relay, way[k]) || f.HasTerms(way[k], relay) {
 				return false
 			}
 			if !slices.Contains(way, relay) {

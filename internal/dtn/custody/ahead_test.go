@@ -3,7 +3,6 @@ package custody
 import (
 	"testing"
 
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -50,7 +49,7 @@ func TestWhatWasSentAheadNeitherMovesNorGoesOnceStopped(t *testing.T) {
 	}
 }
 
-func TestNothingIsSentAheadOverAPaidLinkOrThroughAnOlderRelay(t *testing.T) {
+func TestNothingIsSentAheadOverAPaidLink(t *testing.T) {
 	t.Parallel()
 	for paid := range 3 {
 		net := newNetwork(t, ample, []window{{a: 1, b: 2, start: 1, end: 100, metered: paid == 1}, {a: 2, b: 10, start: 1, end: 100, metered: paid == 2}})
@@ -59,10 +58,6 @@ func TestNothingIsSentAheadOverAPaidLinkOrThroughAnOlderRelay(t *testing.T) {
 		if net.runUntil(50); net.has(10, ahead) != (paid == 0) || net.nodes[ground].CanSendAhead(10) != (paid == 0) {
 			t.Errorf("with link %d paid for, arrived is %v", paid, net.has(10, ahead))
 		}
-	}
-	net := newNetworkAt(t, level.Previous, ample, []window{{a: 1, b: 2, start: 1, end: 100}, {a: 2, b: 10, start: 1, end: 100}})
-	if net.runUntil(1); net.nodes[ground].CanSendAhead(10) {
-		t.Error("a relay of release 2.0 is counted on")
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -60,13 +59,12 @@ func TestParcelsTakeAFiftiethOfABusyLink(t *testing.T) {
 	}
 }
 
-func TestNoParcelTakesAMeteredLinkOrGoesToAnEarlierRelease(t *testing.T) {
+func TestNoParcelTakesAMeteredLink(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		at           level.Level
 		first, trunk bool
-	}{"the first hop": {level.Top, true, false}, "the trunk": {level.Top, false, true}, "the previous level": {at: level.Previous}} {
-		net := newNetworkAt(t, c.at, 100e6, []window{{a: 10, b: 2, start: 1, end: 30, metered: c.first}, {a: 2, b: 1, start: 1, end: 30, metered: c.trunk}})
+	}{"the first hop": {true, false}, "the trunk": {false, true}} {
+		net := newNetwork(t, 100e6, []window{{a: 10, b: 2, start: 1, end: 30, metered: c.first}, {a: 2, b: 1, start: 1, end: 30, metered: c.trunk}})
 		heard := net.hearParts()
 		net.runUntil(5)
 		room := net.nodes[10].ParcelRoom()

@@ -50,7 +50,7 @@ func (f *Flood) NextCratePart(peer *fleet.Site, priority message.Priority) *Noti
 
 // TakesCrates reports whether a neighbour can get their parts to the ground.
 func (f *Flood) TakesCrates(peer *fleet.Site) bool {
-	return f.leadsHome(peer, func(_, to *fleet.Site) bool { return knowsCrates(to) })
+	return f.leadsHome(peer, func(_, _ *fleet.Site) bool { return true })
 }
 
 // CanSendCrates reports whether any neighbour would take a part of one.

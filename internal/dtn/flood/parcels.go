@@ -75,7 +75,7 @@ func (f *Flood) Refused(held *Notice, peer *fleet.Site) {
 
 // TakesParcels reports whether a neighbour can get one to the ground over links that cost nothing.
 func (f *Flood) TakesParcels(peer *fleet.Site) bool {
-	return knowsParcels(f.fleet.Self) && f.leadsHome(peer, f.isFree)
+	return f.leadsHome(peer, f.isFree)
 }
 
 // leadsHome reports whether a neighbour takes parts, and is on a way to the ground whose every hop is usable.
@@ -98,7 +98,7 @@ func (f *Flood) leadsHome(peer *fleet.Site, usable func(from, to *fleet.Site) bo
 }
 
 func (f *Flood) isFree(from, to *fleet.Site) bool {
-	return knowsParcels(to) && f.hasFreeWay(from, to, CarriesParcels)
+	return f.hasFreeWay(from, to, CarriesParcels)
 }
 
 // hasFreeWay reports whether a link has planned contacts that are not metered, or a bearer that is free.

@@ -13,7 +13,6 @@ import (
 	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/platform/units"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -105,27 +104,6 @@ func (f Facts) wayOf(b contact.Bearer) link.Way {
 func (f Facts) answers(b contact.Bearer) bool {
 	way := f.wayOf(b)
 	return way.State == link.Up || way.Answered
-}
-
-// checkBearerLevels refuses a bearer that some node on its way would not know of.
-func (d *Draft) checkBearerLevels() error {
-	ground, levels := d.Charter.Ground(), map[contact.Node]level.Level{}
-	relayed := ground.Level
-	for _, member := range d.Charter.Members {
-		levels[member.Node] = member.Level
-		if member.Role == message.Relay {
-			relayed = min(relayed, member.Level)
-		}
-	}
-	for _, b := range d.Charter.Bearers() {
-		switch {
-		case !hasBearers(min(levels[b.Site], ground.Level)):
-			return api.Errorf(api.Conflict, "bearer %s needs the ground and %s at level %v; see `lodestar upgrade`", b.Name, d.name(b.Site), level.Top)
-		case b.Hub != ground.Node && !hasBearers(relayed):
-			return api.Errorf(api.Conflict, "bearer %s of %s leads to a relay, and needs every relay at level %v; see `lodestar upgrade`", b.Name, d.name(b.Site), level.Top)
-		}
-	}
-	return nil
 }
 
 // mostGrants bounds those of one bearer in one period, since the charter carries them.

@@ -9,7 +9,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/units"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -41,19 +40,12 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 	if err := draft.state(facts.Root.Rules(charter.Ground().Statements), draft.Charter.Ground().Statements); err != nil {
 		return Draft{}, err
 	}
-	if err := draft.checkBearerLevels(); err != nil {
+	draft.compareBuilders(old, fleet)
+	if err := draft.compareGround(old, charter, facts); err != nil {
 		return Draft{}, err
 	}
-	if err := cmp.Or(draft.compareBuilders(old, fleet), draft.compareGround(old, charter, facts)); err != nil {
-		return Draft{}, err
-	}
-	if err := draft.compareRetention(old.Retention.Or(spec.DefaultRetention), fleet.Retention.Or(spec.DefaultRetention)); err != nil {
-		return Draft{}, err
-	}
+	draft.compareRetention(old.Retention.Or(spec.DefaultRetention), fleet.Retention.Or(spec.DefaultRetention))
 	for _, cluster := range fleet.Clusters {
-		if cluster.SendAhead != "" && !sendsAhead(draft.Charter.Ground().Level) {
-			return Draft{}, api.Errorf(api.Conflict, "sendAhead needs the ground at level %v, and nothing is sent ahead until then; see `lodestar levels`", level.Top)
-		}
 		if was, ok := old.Cluster(cluster.Name); ok {
 			member, _ := charter.Member(was.Node)
 			draft.compareCluster(was, cluster, member.Machines, facts)
@@ -129,27 +121,20 @@ func (d *Draft) compareMember(old message.Charter, member message.Member, input 
 	return nil
 }
 
-func (d *Draft) compareBuilders(was, is spec.Fleet) error {
-	if len(is.Builders) > 0 && !hasBuilders(d.Charter.Ground().Level) {
-		return api.Errorf(api.Conflict, "builders need the ground at level %v; see `lodestar levels`", level.Top)
-	}
+func (d *Draft) compareBuilders(was, is spec.Fleet) {
 	if !slices.Equal(was.Builders, is.Builders) {
 		d.change("builders %v, from %v", is.Builders, was.Builders)
 	}
-	return nil
 }
 
-func (d *Draft) compareRetention(was, is spec.Retention) error {
+func (d *Draft) compareRetention(was, is spec.Retention) {
 	switch {
 	case is == was:
-		return nil
-	case !hasRetention(d.Charter.Ground().Level):
-		return api.Errorf(api.Conflict, "retention needs the ground at level %v; see `lodestar levels`", level.Top)
+		return
 	case is.Releases < was.Releases || is.Unused < was.Unused:
 		d.warn("releases go for good; `lodestar storage --releases %d --unused %v` lists them before this is applied", is.Releases, is.Unused)
 	}
 	d.change("retention %v, from %v", is, was)
-	return nil
 }
 
 func (d *Draft) compareCluster(was, is spec.Cluster, chartered int, facts Facts) {

@@ -3,9 +3,7 @@ package amend
 import (
 	"slices"
 
-	"lodestar/api"
 	"lodestar/internal/platform/lan"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -28,9 +26,6 @@ func GroundAt(fleet spec.Fleet, charter message.Charter, addresses []string) Dra
 
 func (d *Draft) compareGround(old spec.Fleet, charter message.Charter, facts Facts) error {
 	ground, zones := d.Charter.Ground(), d.Fleet.Ground.Zones
-	if len(zones) > 0 && !hasZones(ground.Level) {
-		return api.Errorf(api.Conflict, "zones need the ground at level %v; see `lodestar levels`", level.Top)
-	}
 	if !slices.Equal(old.Ground.Zones, zones) {
 		d.change("%s: zones %v, from %v", spec.GroundName, zones, old.Ground.Zones)
 	}

@@ -51,8 +51,6 @@ func (d *Draft) state(before signing.Rules, statements []signing.Statement) erro
 	switch {
 	case len(after.Statements) == len(before.Statements):
 		return nil
-	case !keepsStatements(d.Charter.Ground().Level):
-		return api.Errorf(api.Conflict, "signers and `signed` need the ground at a higher level; upgrade it, and run `lodestar levels raise %s`", spec.GroundName)
 	case len(after.Statements) > mostStatements && len(after.Revoked) == len(before.Revoked):
 		return api.Errorf(api.Conflict, "a fleet has at most %d grants of signers and changes of `signed`", mostStatements)
 	}
@@ -117,10 +115,8 @@ func Recall(fleet spec.Fleet, charter message.Charter, revoked message.Revoked, 
 		}
 		draft.change("node %d was revoked for good after the backup", node)
 	}
-	if keepsStatements(charter.Ground().Level) {
-		rules := facts.Root.Rules(charter.Ground().Statements)
-		draft.restate(rules, rules.With(revoked.Statements...))
-	}
+	rules := facts.Root.Rules(charter.Ground().Statements)
+	draft.restate(rules, rules.With(revoked.Statements...))
 	return draft, nil
 }
 

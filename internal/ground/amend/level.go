@@ -44,11 +44,3 @@ func Raise(fleet spec.Fleet, charter message.Charter, input api.Raise, levels []
 	}
 	return draft, nil
 }
-
-func hasBearers(l level.Level) bool { return l >= level.Third }
-
-func hasBuilders(l level.Level) bool { return l >= level.Third }
-
-func hasRetention(l level.Level) bool { return l >= level.Third }
-
-func sendsAhead(l level.Level) bool { return l >= level.Third }

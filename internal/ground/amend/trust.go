@@ -67,18 +67,14 @@ func (d *Draft) checkKey(member message.Member, input api.NewFleet, facts Facts)
 // retire drops the sites that the fleet no longer lists, if each was named. A token is enough for that, so it can be undone.
 func (d *Draft) retire(old message.Charter, plan *contact.Plan, input api.NewFleet, facts Facts, now time.Time) error {
 	var unnamed, effects []string
-	lostRelay, undoable := false, keepsStatements(old.Ground().Level)
+	lostRelay := false
 	for _, was := range old.Members {
 		if _, stays := d.Charter.Member(was.Node); stays {
 			continue
 		}
 		d.change("retire %s %s", was.Role, was.Name)
 		lostRelay = lostRelay || was.Role == message.Relay
-		if undoable {
-			d.Former = append(slices.Clip(d.Former), message.Member{Node: was.Node, Name: was.Name, Role: was.Role, Keys: was.Keys, Level: was.Level, Machines: was.Machines})
-		} else {
-			d.Charter.Retired = append(slices.Clip(d.Charter.Retired), was.Node)
-		}
+		d.Former = append(slices.Clip(d.Former), message.Member{Node: was.Node, Name: was.Name, Role: was.Role, Keys: was.Keys, Level: was.Level, Machines: was.Machines})
 		if !slices.Contains(input.Retire, was.Name) {
 			unnamed = append(unnamed, was.Name)
 		}
@@ -89,7 +85,6 @@ func (d *Draft) retire(old message.Charter, plan *contact.Plan, input api.NewFle
 			effects = append(effects, fmt.Sprintf("a wave of %s waits for %s; `lodestar status` will say whether it must be promoted", rollout, was.Name))
 		}
 	}
-	slices.Sort(d.Charter.Retired)
 	for _, name := range input.Retire {
 		if slices.ContainsFunc(d.Charter.Members, func(m message.Member) bool { return m.Name == name }) {
 			return api.Errorf(api.Invalid, "%s is still in this fleet; take it out of fleet.yaml, and run init again", name)
@@ -102,9 +97,6 @@ func (d *Draft) retire(old message.Charter, plan *contact.Plan, input api.NewFle
 		}
 	}
 	if len(unnamed) > 0 {
-		if !undoable {
-			effects = append(effects, "at the ground's level that cannot be undone")
-		}
 		return api.Errorf(api.Conflict, "this would retire %s%s. If that is meant, give --retire %s",
 			strings.Join(unnamed, ", "), strings.Join(slices.Insert(effects, 0, ""), "; "), strings.Join(unnamed, ","))
 	}

@@ -41,7 +41,7 @@ func (r Request) repeats(earlier answer) bool {
 func (l *Ledger) Answered(request Request) (Result, bool) {
 	earlier, ok := get[answer](l.state, answerPrefix+request.Key.String())
 	if ok && !request.repeats(earlier) {
-		return Result{Refusal: api.Errorf(api.Conflict, api.ReusedID)}, true
+		return Result{Refusal: api.Errorf(api.Conflict, "this request id was already used for a different request")}, true
 	}
 	return earlier.Result, ok
 }

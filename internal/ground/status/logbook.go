@@ -44,9 +44,6 @@ func (v View) Logbooks(query api.LogbookQuery) (questions []archive.Question, er
 			Veil:  v.veilOn(name).over,
 			Known: api.Logbook{Site: name, MoreDue: optional(v.inbound(name, v.now))},
 		}
-		if !logbook.KeptAt(fleet.Level(name)) {
-			q.Known.Note = "it keeps no logbook until its level is raised"
-		}
 		if site := v.Ledger.Site(name); site != nil {
 			for _, pair := range site.Pairs() {
 				if cmp.Or(query.App, pair.App) == pair.App {

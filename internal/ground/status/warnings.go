@@ -34,23 +34,10 @@ func (v View) SpecWarnings(app spec.App) (warnings api.Warnings) {
 func (v View) warnings(pair *ledger.Pair, step ledger.Step, app spec.App, target api.Target, forecast planner.Forecast) []api.Warning {
 	warnings := slices.Concat(v.machineWarnings(pair, step, app), v.userWarnings(pair, step), v.stayWarnings(pair, step, target), v.timeWarnings(pair, step, app, target, forecast))
 	warnings = slices.Concat(warnings, v.purgeWarnings(pair, step), undoneWarnings(pair, step), misfitWarnings(pair, step), v.addressWarnings(pair, app))
-	for _, key := range app.Literal() {
-		if step.Action == api.Deploy {
-			warnings = append(warnings, literalWarning(key)...)
-		}
-	}
 	if target.FailedBefore {
 		warnings = append(warnings, warning(api.WarnFailedBefore, "generation %d is known to have failed there", target.Restores)...)
 	}
 	return warnings
-}
-
-func literalWarning(key string) []api.Warning {
-	effect := "keeps its references as typed"
-	if key == "schedule" {
-		effect = "runs on its days and also on its weekdays"
-	}
-	return warning(api.WarnLevel, "spec.%s %s, until you run `lodestar levels raise` and deploy again", key, effect)
 }
 
 func (v View) machineWarnings(pair *ledger.Pair, step ledger.Step, app spec.App) []api.Warning {

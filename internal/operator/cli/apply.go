@@ -127,10 +127,6 @@ func (a *applier) run(ctx context.Context) error {
 	if a.clusters, err = a.client.Clusters(ctx, api.Targets{}); err != nil {
 		return err
 	}
-	takesChanges, err := takesChanges(ctx, a.client)
-	if err != nil {
-		return err
-	}
 	set := dir.Set(a.setName, claims, a.clusters)
 	if err := set.CheckPrune(); a.prune && err != nil {
 		return err
@@ -154,11 +150,7 @@ func (a *applier) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	save := a.saveTogether
-	if !takesChanges {
-		save = a.saveEach
-	}
-	results, claims, failures := save(ctx, set, changes)
+	results, claims, failures := a.saveTogether(ctx, set, changes)
 	if results == nil && errors.Is(failures[0], errTakenOver) { // the set no longer has that app, so another pass leaves it alone
 		return a.run(ctx)
 	} else if results == nil {
@@ -188,7 +180,6 @@ type change struct {
 	// claim is saved with the deploy.
 	claim api.Claim
 	api.Difference
-	failed bool
 }
 
 // compare finds what differs, and the mistakes that show without a look into an artifact.
@@ -276,9 +267,6 @@ func (a *applier) tidy(set apply.Set, changes []*change, send func(removal api.S
 		return send(api.Submission{Action: api.Remove, App: app, Targets: api.Targets{Clusters: clusters}, Message: a.message, Priority: &a.priority, BreakFreeze: a.breakFreeze && fix == nil, Abandon: a.abandon})
 	}
 	for _, c := range changes {
-		if c.failed {
-			continue
-		}
 		if c.Vacant { // its claim stays as it is, and loses each cluster with the removal
 			remove(c.App, set.Untargeted(c.App, nil))
 			continue

@@ -63,10 +63,10 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 	if err != nil {
 		return err
 	}
-	waves, fileWaves := cmp.Or(submission.Waves, api.WavesOf(file)), submission.Waves == nil && !submission.Targets.IsZero()
+	waves := cmp.Or(submission.Waves, api.WavesOf(file))
 	if submission.Targets.IsZero() {
 		submission.Targets, submission.Waves = api.TargetsOf(file), waves
-	} else if fileWaves {
+	} else if submission.Waves == nil {
 		if submission.Waves, err = wavesAmong(cmd.Context(), client, waves, submission); err != nil {
 			return err
 		}
@@ -124,13 +124,7 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 	return o.report(cmd, term, deploy.submission, func(submission api.Submission) (api.Saved, error) {
 		progress, end := progressBar(term, "Uploading")
 		defer end()
-		saved, err := deploy.send(submission, o.dryRun, progress)
-		// Release 3.0 sent none of a file's waves to targets that flags chose. The id has its answer, so nothing more can be saved.
-		if api.IsReusedID(err) && fileWaves && submission.Waves != nil {
-			submission.Waves = nil
-			return deploy.send(submission, o.dryRun, progress)
-		}
-		return saved, err
+		return deploy.send(submission, o.dryRun, progress)
 	})
 }
 

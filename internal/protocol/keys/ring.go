@@ -16,10 +16,6 @@ import (
 // implements message.Trust. Adopt is called from the node's loop, and the
 // other methods from anywhere.
 type Ring struct {
-	// Checks is set for good once a charter has had the site at a level that is sent signatures.
-	// A later charter cannot end that by a lower level, even if the earlier one was only installed.
-	Checks atomic.Bool
-
 	private  Private
 	exchange *ecdh.PrivateKey
 	aliasKey [32]byte
@@ -64,9 +60,6 @@ func (r *Ring) Adopt(charter message.Charter) {
 	next.version = min(int(next.members[r.private.Node].Keys.Version), len(r.private.Signing)-1)
 	next.signer = ed25519.NewKeyFromSeed(r.private.Signing[next.version][:])
 	r.known.Store(next)
-	if getsSignatures(r.Level()) {
-		r.Checks.Store(true)
-	}
 }
 
 // Holds reports whether this site has the secret of one of its public keys.

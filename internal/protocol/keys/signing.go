@@ -33,7 +33,7 @@ func (r *Ring) Rules(statements []signing.Statement) signing.Rules {
 // CheckSigned refuses a version that this site may run only with a signature, and that lacks a good one.
 // It goes by every statement that any adopted charter has had.
 func (r *Ring) CheckSigned(app string, release digest.Sum, wanted spec.App) error {
-	if wanted.SignedAs() == "" || !r.Checks.Load() {
+	if wanted.SignedAs() == "" {
 		return nil
 	}
 	return r.known.Load().rules().Check(app, release, wanted)

@@ -9,9 +9,6 @@ import (
 // TakesSlices is false for a site that is sent, and stores, the whole charter, as release 2.0 needs it.
 func (m Member) TakesSlices() bool { return m.Level >= level.Third }
 
-// ReadsAhead is false for a site that may skip Shipment.Ahead, as release 2.0 does.
-func (m Member) ReadsAhead() bool { return m.Level >= level.Third }
-
 // Release 2.0 sends and stores no Cause, and its ground reads one from these words.
 const (
 	// TheHook begins the note of a failure InHook.
