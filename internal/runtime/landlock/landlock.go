@@ -27,6 +27,10 @@ var everyonesPlaces = []string{"/dev", "/tmp", "/var/tmp"}
 // Available reports whether the kernel has Landlock.
 func Available() bool { return knownRights() != 0 }
 
+// RenamesAcross reports whether a confined process can rename or link a file from one of its directories
+// to another. Before Linux 5.19 no rule allows that, and it fails as it does between file systems.
+func RenamesAcross() bool { return knownRights()&unix.LANDLOCK_ACCESS_FS_REFER != 0 }
+
 // knownRights are those that the kernel can withhold.
 func knownRights() uint64 {
 	switch version, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, 0, 0, unix.LANDLOCK_CREATE_RULESET_VERSION); {
@@ -57,8 +61,9 @@ type Volume struct {
 }
 
 // Restrict confines this thread, and all that it starts.
-func (c Rules) Restrict() error {
-	known := knownRights()
+func (c Rules) Restrict() error { return c.restrict(knownRights()) }
+
+func (c Rules) restrict(known uint64) error {
 	handled := unix.LandlockRulesetAttr{Handled_access_fs: known}
 	fd, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&handled)), unsafe.Sizeof(handled), 0)
 	if errno != 0 {
@@ -88,6 +93,12 @@ func (c Rules) Restrict() error {
 	}
 	if _, _, errno := unix.Syscall(unix.SYS_LANDLOCK_RESTRICT_SELF, fd, 0, 0); errno != 0 {
 		return fmt.Errorf("applying Landlock rules: %w", errno)
+	}
+	if known&unix.LANDLOCK_ACCESS_FS_TRUNCATE != 0 {
+		return nil
+	}
+	if err := forbidBlindTruncation(); err != nil {
+		return fmt.Errorf("before Linux 6.2, Landlock needs a seccomp filter beside it: %w", err)
 	}
 	return nil
 }

@@ -62,6 +62,9 @@ func openNative(config Config) (n *native, err error) {
 	if n.accounts, err = openAccounts(config.User, n.Path("users")); err != nil {
 		return nil, err
 	}
+	if n.accounts.register == "" && n.hasLandlock && !landlock.RenamesAcross() {
+		config.Loop.Log().Warn("before Linux 5.19, apps that share a user cannot rename or link a file into another directory; run the agent as root, with no appUser")
+	}
 	uid := n.accounts.common.uid
 	if n.accounts.register != "" {
 		uid = firstAppID
