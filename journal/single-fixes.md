@@ -10,6 +10,10 @@ The changelog has one line for each family of fixes. These are the lines that th
 
 - A site that listens for a gateway served any caller if the plan had no contact back, since no proof could be counted on. It now always waits for the proof, and `init` refuses that set-up. The ground does not know sites' gateways, so `contacts apply` cannot; the node logs it. Test: `TestAStrangerIsSentNoBundleOverAOneWayLink`.
 
+## 4.0
+
+- Under systemd, an upgrade that ran out of memory on trial was tried for ever, since the unit stopped with it. Every unit now has `OOMPolicy=continue`.
+
 ## 3.0
 
 - A `restart` of an app that is below its floor is answered with that reason, and no longer waits for good (seed 21000453).

@@ -29,6 +29,14 @@ func TestTheUnitsLiftTheLimitsOnFilesAndTasks(t *testing.T) {
 	}
 }
 
+func TestNoUnitStopsWhenAProgramOnTrialRunsOutOfMemory(t *testing.T) {
+	for _, name := range []string{"lodestar-agent.service", "role.service.in"} {
+		if policy := unitFile(name)["OOMPolicy"]; policy != "continue" {
+			t.Errorf("%s has the policy %q", name, policy)
+		}
+	}
+}
+
 func TestPurgingThePackageDeletesItsFolderOnlyIfThatIsEmpty(t *testing.T) {
 	home := filepath.Join(t.TempDir(), "lodestar")
 	script := strings.ReplaceAll(string(must(os.ReadFile(filepath.Join("..", "..", "packaging", "debian", "postrm")))), "/var/lib/lodestar", home)
