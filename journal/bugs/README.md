@@ -574,6 +574,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A stable address dropped UDP answers from another of the server's addresses](udp-answer-from-another-address.md)
 - [A revert hid what the app had written in a failed image's inner volume](revert-hides-a-seeded-inner-volume.md)
 - [A container whose volume had moved started empty on a site that went back to 3.0](moved-volume-is-empty-under-three.md)
+- [Before Linux 6.2, an app could empty the node's files](landlock-lets-an-app-truncate.md)
 
 ## Kubernetes
 - [An aggregated API that is down was taken for an outage](aggregated-api-is-an-outage.md)

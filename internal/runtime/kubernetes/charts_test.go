@@ -3,7 +3,6 @@ package kubernetes
 import (
 	"context"
 	"encoding/base64"
-	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -101,19 +100,32 @@ func aChartsListsAreApplied(m *machine) {
 }
 
 func referencesInEnvAreFilledIn(m *machine) {
-	m.env = map[string]string{"HOST": "db", "URL": "$(HOST):$(PORT)"}
+	const typed, filled = "$(HOST):$(PORT)", "db:$(PORT)"
+	m.env = map[string]string{"HOST": "db", "URL": typed}
 	release := m.release(workload("Deployment", "d", "one", ""), hook("migrate", "pre-upgrade", ""))
-	seenByThree := map[string]bool{}
-	for n, want := range []string{"$(HOST):$(PORT)", "db:$(PORT)"} {
-		started := m.instance(1)
-		started.Spec.Runtime, started.Spec.Derived.FillsEnv = "kubernetes", n > 0
+	names := map[string]bool{}
+	for _, step := range []struct {
+		what           string
+		generation     uint64
+		fills, reverts bool
+		want, rolls    string
+	}{
+		{"as release 3.0 applies it", 1, false, false, typed, "1"},
+		{"after an upgrade of Lodestar", 1, true, false, typed, "1"},
+		{"after a deploy", 2, true, false, filled, "2"},
+		{"after its revert", 2, false, true, typed, "3"},
+		{"after another deploy", 3, true, false, filled, "4"},
+		{"after a rollback", 4, false, false, typed, "5"},
+	} {
+		started := m.instance(step.generation)
+		started.Spec.Runtime, started.Spec.Derived.FillsEnv, started.Reverts = "kubernetes", step.fills, step.reverts
 		m.stopAtRest(m.Rig.Start(started, release))
 		name := kube.Containers(kube.PodOf(m.get(theWorkload)))[0].List("envFrom")[0].Text("secretRef", "name")
-		m.equal("the value", string(must(base64.StdEncoding.DecodeString(m.get("secrets/"+name).Text("data", "URL")))), want)
-		seenByThree[name+m.get(theWorkload).Annotation("lodestar/applied")] = true
-		m.equal("how often its pods were made", m.get(theWorkload).Get("metadata", "generation"), fmt.Sprint(n+1))
+		m.equal("the value "+step.what, string(must(base64.StdEncoding.DecodeString(m.get("secrets/"+name).Text("data", "URL")))), step.want)
+		m.equal("how often its pods were made "+step.what, m.get(theWorkload).Get("metadata", "generation"), step.rolls)
+		names[name+m.get(theWorkload).Annotation("lodestar/applied")] = true
 	}
-	m.equal("the names and stamps that release 3.0 would find", len(seenByThree), "1")
+	m.equal("the names and stamps that release 3.1 would find", len(names), "1")
 	m.are(false, "batch/jobs/migrate")
 }
 

@@ -76,6 +76,8 @@ type change struct {
 	// Back is Desired.Rollback, for a later instance or another machine, which may not be told.
 	// To the hooks that may be an upgrade, since the version need never have run here.
 	Back bool `json:"back,omitempty"`
+	// Again is set in a revert, and once a later generation has asked for the same version.
+	Again bool `json:"again,omitempty"`
 	// Run is different for each change, and marks the hooks that were made for it.
 	Run string `json:"run"`
 	// Done names the events, hooks and Jobs that have completed.
@@ -178,6 +180,7 @@ func (v *inventory) begin(d Desired) {
 	switch at := slices.Index(v.Good, d.Version); {
 	case v.Change.Version == d.Version:
 		next = v.Change
+		next.Again = next.Again || d.Generation != v.Generation
 		if d.Generation != v.Generation && next.Failure != "" {
 			next.Run, next.Failure = d.Holder, ""
 		}
@@ -192,7 +195,7 @@ func (v *inventory) begin(d Desired) {
 	v.Change = next
 	v.Change.Back = next.Back || d.Rollback
 	if d.Reverts {
-		v.Reverted = d.Generation
+		v.Reverted, v.Change.Again = d.Generation, true
 	}
 }
 

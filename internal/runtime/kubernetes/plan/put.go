@@ -23,12 +23,14 @@ func (d Desired) stamp() string {
 	return fmt.Sprintf("%s %.8s", d.Version, digest.Of(fmt.Appendln(nil, d.Restart, d.Registry)).String())
 }
 
-// filledAnnotation marks what was applied with the references in env filled in. It is no part of
-// the stamp, or an agent of release 3.0 would take every object for outdated, and apply it with them unfilled.
+// filledAnnotation marks what was applied with the references in env filled in. Release 3.1 gave
+// such a generation the version and the stamp of one that leaves them as typed, so only this tells the two apart.
 const filledAnnotation = "lodestar/filled"
 
-func (d Desired) isOutdated(live kube.Object) bool {
-	return live.Annotation(stampAnnotation) != d.stamp() || d.FillsEnv && live.Annotation(filledAnnotation) == ""
+// isOutdated lets only a deploy or a revert change how env is read. An upgrade of Lodestar must rewrite no object.
+func (d Desired) isOutdated(live kube.Object, c change) bool {
+	readsEnvOtherwise := d.FillsEnv != (live.Annotation(filledAnnotation) != "")
+	return live.Annotation(stampAnnotation) != d.stamp() || c.Again && readsEnvOtherwise
 }
 
 // stamped is a copy of a manifest, for change to edit.
@@ -67,7 +69,7 @@ func (p *planner) put(object kube.Object) error {
 	isDisturbed := !settled && p.inv.Change.Event == rollback && !p.inv.Change.Ready && (len(changedByOthers(object, live)) > 0 || isRescaled(object, live))
 	isDisturbed = isDisturbed || !settled && kube.HasStoppedServing(live)
 	p.noteFilled(object, live)
-	if isDisturbed || p.isOutdated(live) || live.Deleting() || ref.Type() == kube.Job {
+	if isDisturbed || p.isOutdated(live, p.inv.Change) || live.Deleting() || ref.Type() == kube.Job {
 		err = p.change(p.stamped(object), live)
 	}
 	if err == nil {

@@ -30,7 +30,6 @@ func Render(in agent.Instance, opened kube.Release, registry string) (Desired, e
 	}
 	// That tells apart what Helm would call revisions. A restart is no new one.
 	d.Version = digest.Of(wire.Encode([]any{in.Release, d.Environment.Ref().Name})).String()[:16]
-	// An agent of release 3.0 fills nothing in. Its successor must roll the pods, and yet take the version for the same.
 	d.FillsEnv = in.Spec.Derived.FillsEnv && d.Environment != nil
 	objects, err := opened.Objects()
 	d.Objects = slices.DeleteFunc(objects, kube.Object.IsTest)
