@@ -21,7 +21,11 @@ processor. A quiet run has yet to be timed.
 | `GOGC=600` | 32.5 against 34.3 processor seconds for one simulator test, at twice the memory |
 | Looking for a hot spot under `-race` | It is the detector itself. `cluster` takes 37 s without it |
 
-Running `cluster`, `lab/draw` and `dtn/link` without the detector would save the most, and each of their tests has one goroutine. But parallel tests do show state that nodes share by mistake, so it stays.
+Running `cluster`, `lab/draw` and `dtn/link` without the detector would save the most, and each of their tests has one goroutine. But parallel tests do show state that nodes share by mistake, so it stayed until 4.0.
+
+## 4.0: a sample under the detector
+
+Runs had grown to 916 to 1,188 s, at loads of 200, and each saved seed added to that. The six packages that run under virtual time now run whole without the detector, and every eighth test runs with it, beside the one that plays sites on several goroutines. Without it they and the ledger's and status's tests took 20 processor minutes. The steps that can each fill the machine take turns on three quarters of it, where they ran side by side.
 
 ## Failures under a load of 200 to 600
 - **A stray instance was killed with no stop signal.** Its grace began before the search of all processes, which by reading can outlast it; the test took 46 s. The grace now begins after the first search. No test forces so slow a search.
