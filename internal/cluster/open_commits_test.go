@@ -395,26 +395,3 @@ func TestKnownBugRevertedCodeGetsItsWaitingFilesThoughTheyAreTiedToAnotherApp(t 
 	given := slices.ContainsFunc(s.starts, func(p *program) bool { return p.App == web && p.Spec.Used[model] == releaseOf("m2") })
 	knownbug.ShowsIf(t, !given, "it runs on "+s.models())
 }
-
-func TestKnownBugAnUndoStartsNoPrunedReleaseOnASiteOfThree(t *testing.T) {
-	t.Parallel()
-	s := newServed(t)
-	front := named("front", unhooked(intent(0, "f1")))
-	front.Spec.Needs = spec.Needs{web: 0}
-	s.save(unhooked(intent(0, "1")), front)
-	s.contact()
-	s.save(named("front", unhooked(intent(0, "f2"))))
-	s.prune(web)
-	s.deliver()
-	again := s.save(unhooked(intent(0, "3")))
-	s.deliver()
-	s.expectRunning("3 3 3")
-	s.undo(again, false)
-	pair := s.ground.Pair("a", web)
-	back := *pair.Shipped()[0]
-	back.Ties.WhileNeededBy = nil // release 3.0 skips that
-	s.send(s.ground.IntentToSend(pair, back))
-	s.build(back.Release)
-	s.Run(time.Hour)
-	knownbug.ShowsIf(t, s.running() == "1 1 1", "the pruned release runs until its removal arrives")
-}

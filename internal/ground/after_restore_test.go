@@ -242,3 +242,17 @@ func TestAReleaseThatNoReplicaHasMakesNoneUnhealthy(t *testing.T) {
 		t.Errorf("its account was %+v, and is %+v", before, after)
 	}
 }
+
+func TestNoNewDeployHasASignatureThatCoversAMixtureOfOverrides(t *testing.T) {
+	g, upgrade := newTrio(t, 3).leader().ground, lt.Deploy(1, "a")
+	upgrade.App, upgrade.Spec.Runtime = spec.SelfApp, spec.Self
+	upgrade.Spec.Overrides = []spec.Override{{Clusters: []string{"b"}, Env: map[string]string{"A": "1", "B": "2"}}}
+	build := signing.NewBuild(spec.SelfApp, []digest.Sum{lt.Release(1)}, upgrade.Spec, nil)
+	for _, layers := range [][]signing.Layer{build.Layers, nil} { // release 3.0 wrote none
+		build.Layers = layers
+		upgrade.Signature = wire.Encode(keys.SeededAuthority(1).State(signing.Claim{Build: &build}))
+		if _, refusal := g.approve(ledger.Submit{Submission: upgrade}, []string{"a"}, false); (refusal == nil) != (layers != nil) {
+			t.Errorf("with %d layers: %v", len(layers), refusal)
+		}
+	}
+}

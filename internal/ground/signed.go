@@ -1,6 +1,7 @@
 package ground
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -17,8 +18,7 @@ import (
 	"lodestar/internal/protocol/wire"
 )
 
-// The sites check signatures for themselves. The ground's check only saves a round trip, and
-// covers the sites that are too old to check.
+// The sites check signatures for themselves. The ground's check only saves a round trip.
 
 // signingRules include what the sites have given back since a restore, which the ledger may not have taken yet.
 func (g *Ground) signingRules() signing.Rules {
@@ -39,7 +39,7 @@ func (g *Ground) approve(submit ledger.Submit, clusters []string, reuses bool) (
 	if refusal := g.checkKeys(); refusal != nil && problem == nil && !build.By.Is(rules.Root) {
 		return submit, refusal
 	}
-	submit.SignedBy = build.By.Name
+	submit.SignedBy, problem = build.By.Name, cmp.Or(problem, build.CheckLayers())
 	advice := "Run `lodestar sign FILE --key KEY` and deploy again, or set LODESTAR_SIGNING_KEY. KEY is a signer's SSH key, or the authority.key that init wrote"
 	if reuses {
 		advice = "A key signs nothing under --release, since only the ground would vouch for those files. Deploy from the artifact instead; it is not sent again"

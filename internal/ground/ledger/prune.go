@@ -62,10 +62,6 @@ func (l *Ledger) formerUsers(pair *Pair, member membership) (users spec.Needs, l
 			}
 		}
 	}
-	// Release 3.0 obeys Awaits even if a user waits for the app that takes over the pruned one's port. It skips Outlasts.
-	if len(users) > 0 && isThree(pair.site.Report) && l.mayCrowdOut(pair) {
-		return nil, append(leaving, slices.Sorted(maps.Keys(users))...)
-	}
 	return users, leaving
 }
 

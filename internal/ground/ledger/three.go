@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"maps"
-	"slices"
 	"strings"
 
 	"lodestar/internal/platform/replica"
@@ -39,22 +37,4 @@ func (p *Pair) keptFromThree(app spec.App) bool {
 // AwaitsUpgrade reports whether a step's intent is not sent, for that reason.
 func (l *Ledger) AwaitsUpgrade(pair *Pair, step Step) bool {
 	return pair.site.fellBackToThree() && !step.Removes() && pair.keptFromThree(l.Intent(pair, step).Spec)
-}
-
-// mayCrowdOut reports whether a generation that has yet to run wants the port of a pair's app, or reserves a resource that it does.
-func (l *Ledger) mayCrowdOut(pair *Pair) bool {
-	old := l.Intent(pair, pair.Newest()).Spec
-	reserved := maps.Collect(old.Resources.All())
-	return slices.ContainsFunc(pair.site.Pairs(), func(other *Pair) bool {
-		if other.App == pair.App || other.Newest().Settled() {
-			return false
-		}
-		wanted := l.Intent(other, other.Newest()).Spec
-		for resource, amount := range wanted.Resources.All() {
-			if isNew := !other.Steps[0].ran(); isNew && amount > 0 && reserved[resource] > 0 {
-				return true
-			}
-		}
-		return wanted.Port != 0 && wanted.Port == old.Port
-	})
 }

@@ -37,25 +37,6 @@ func TestASiteThatFellBackToItsPackageOfThreeIsSentNoRestoreUntilItsUpgradeRuns(
 	}
 }
 
-func TestOnASiteOfThreeAPruningWaitsForNoUserIfItsPortIsWanted(t *testing.T) {
-	t.Parallel()
-	at := func(port int, submit ledger.Submit) ledger.Submit {
-		submit.Submission.Spec.Port = port
-		return submit
-	}
-	for _, c := range []struct {
-		version      string
-		port, awaits int
-	}{{"3.0.0", 80, 0}, {"3.0.0", 81, 1}, {"3.1.0", 80, 1}} {
-		d := lt.New()
-		d.Hear("a", message.Report{Version: c.version})
-		saved(t, change(d, at(80, member("cache", 1, onA)), member(lt.App, 1, onA, "cache")), 1)
-		saved(t, change(d, at(c.port, member("store", 1, onA)), member(lt.App, 2, onA, "store"), pruning("cache")), 2)
-		ties := d.Pair("a", "cache").Newest().Ties
-		equal(t, c.version, []int{len(ties.Awaits), len(ties.Outlasts)}, []int{c.awaits, 1 - c.awaits})
-	}
-}
-
 func TestAWaveBehindAStandingCanaryOpensThoughThreeHasStoredThatAgain(t *testing.T) {
 	t.Parallel()
 	for _, passedMeanwhile := range []bool{false, true} {

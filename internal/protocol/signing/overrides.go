@@ -1,6 +1,7 @@
 package signing
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -138,4 +139,12 @@ func (b Build) mending(variable, value int, cluster traits) (ways []traits, righ
 		}
 	}
 	return ways, false
+}
+
+// CheckLayers refuses, for a new deploy, a build that covers any mixture of its overrides' values.
+func (b Build) CheckLayers() error {
+	if len(b.Varying) > 1 && len(b.Layers) == 0 {
+		return errors.New("its signature is from an earlier release, and covers any mixture of its overrides")
+	}
+	return nil
 }

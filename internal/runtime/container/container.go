@@ -45,8 +45,6 @@ type launcher struct {
 	// kept counts the installs that need each layer and have no link to it, under sweeping.
 	sweeping sync.Mutex
 	kept     map[string]int
-	// resealing keeps an install from finding a new configFile beside the old seal.
-	resealing sync.RWMutex
 }
 
 // New returns the container runtime, beside the process runtime that config
@@ -132,7 +130,6 @@ func (l *launcher) Plan(launch process.Launch) (process.Plan, error) {
 		if err := errors.Join(err, l.seedVolumes(launch, image, volumes, runAs), l.tendStubs(launch, volumes)); err != nil {
 			return err
 		}
-		l.Warn("release 3.0 would start this image without the app's earlier volumes", l.listEarlier(launch.App, image, volumes))
 		return shim.OnDoomedThread(func() error {
 			bundle := l.bundle(launch.ID)
 			if err := cmp.Or(image.mount(filepath.Join(bundle, bundleRoot), filepath.Join(bundle, "upper"), filepath.Join(bundle, "work")), unix.Chdir(bundle)); err != nil {

@@ -32,10 +32,10 @@ func (l *launcher) install(id digest.Sum, dir string) error {
 	if err := checkRunc(); err != nil {
 		return nil // the start says so
 	}
-	if isFlat(dir) && l.isSound(flat(dir)) {
+	if isFlat(dir) && flat(dir).isSound() {
 		return nil
 	}
-	if l.isSound(stacked(filepath.Join(dir, stackDir), 0)) && l.checkLayers(layersOf(dir)) == nil {
+	if stacked(filepath.Join(dir, stackDir), 0).isSound() && l.checkLayers(layersOf(dir)) == nil {
 		return nil
 	}
 	defer l.sweepLayers()
@@ -58,13 +58,6 @@ func (l *launcher) install(id digest.Sum, dir string) error {
 		return errors.Join(problem, err)
 	}
 	return os.WriteFile(filepath.Join(dir, problemFile), []byte(problem.Error()), 0o600)
-}
-
-// isSound checks an image's own directory, and not the layers that it links to.
-func (l *launcher) isSound(image unpacked) bool {
-	l.resealing.RLock()
-	defer l.resealing.RUnlock()
-	return isSealed(image.dir, image.seal)
 }
 
 func (l *launcher) unpack(files filetree.Tree, stack string) error {
@@ -92,6 +85,9 @@ type unpacked struct {
 	// seal is the file with the fingerprint of dir.
 	seal string
 }
+
+// isSound checks an image's own directory, and not the layers that it links to.
+func (u unpacked) isSound() bool { return isSealed(u.dir, u.seal) }
 
 func installed(dir string) (u unpacked, err error) {
 	if problem, err := os.ReadFile(filepath.Join(dir, problemFile)); err == nil {

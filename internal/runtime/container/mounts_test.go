@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 	"golang.org/x/sys/unix"
@@ -176,23 +175,10 @@ func (r *rig) writesTo(volume string) bool {
 // leaveTo makes a directory with one file, as release 2.0 left it to a container's user.
 func leaveTo(dir string, uid int) string {
 	must(0, errors.Join(os.MkdirAll(dir, 0o755), os.Chmod(dir, 0o755), os.Chown(dir, uid, uid), os.WriteFile(filepath.Join(dir, "old"), nil, 0o644)))
-	time.Sleep(20 * time.Millisecond) // files are dated by a coarse clock
 	return dir
 }
 
-func TestASecondAppSharesTheVolumeOfAContainerThatThePreviousReleaseRemoved(t *testing.T) {
-	r := newRig(t)
-	home := leaveTo(t.TempDir(), 1000)
-	leaveTo(r.containers.Path("data", "web"), 1000)
-	if !r.writesTo(leaveTo(t.TempDir(), 1000)) {
-		t.Error(r.Log("second"))
-	}
-	if r.writesTo(home) || r.writesTo(leaveTo(t.TempDir(), 1001)) {
-		t.Error("a directory that the container cannot have been given was shared")
-	}
-}
-
-func TestKnownBugASecondAppSharesTheVolumeOfAContainerThatThePreviousReleasePurged(t *testing.T) {
+func TestKnownBugASecondAppSharesTheVolumeOfAContainerThatRelease2Removed(t *testing.T) {
 	r := newRig(t)
 	knownbug.Shows(t, func() error {
 		if !r.writesTo(leaveTo(t.TempDir(), 1000)) {
@@ -200,4 +186,12 @@ func TestKnownBugASecondAppSharesTheVolumeOfAContainerThatThePreviousReleasePurg
 		}
 		return nil
 	})
+}
+
+func TestAnAdministratorsNewDirectoryIsNotTakenForAnOldVolume(t *testing.T) {
+	r := newRig(t)
+	leaveTo(r.containers.Path("data", "web"), 1000)
+	if r.writesTo(leaveTo(t.TempDir(), 1000)) {
+		t.Error("it was shared")
+	}
 }

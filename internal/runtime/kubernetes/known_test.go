@@ -11,7 +11,7 @@ import (
 
 func TestKnownBugsOfKubernetes(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
-		"late": aFrozenMachineWritesNothingLate, "argument": anImageInAnArgumentIsServed, "items": whatThePreviousReleaseOverwroteComesBack,
+		"late": aFrozenMachineWritesNothingLate, "argument": anImageInAnArgumentIsServed,
 		"mounted": anUndoneRemovalRunsTheJobThatAlsoMountsAClaim,
 	})
 }
@@ -33,13 +33,6 @@ func aFrozenMachineWritesNothingLate(m *machine) {
 func anImageInAnArgumentIsServed(m *machine) {
 	m.settle(1, workload("Deployment", "d", "--image=web", ""))
 	m.lacksSoFar(kube.Containers(kube.PodOf(m.get(theWorkload)))[0]["args"], m.config.Registry.String())
-}
-
-func whatThePreviousReleaseOverwroteComesBack(m *machine) {
-	failOverTwoPorts(m, "spec: {ports: [{name: http, port: 82}]}")
-	m.edit("secrets/lodestar.items.before."+m.uid("services/web"), kube.Object{"data": kube.Object{"applied": ""}}) // release 2.0 noted nothing
-	m.withdraw(1, false)
-	m.lacksSoFar(webPorts(m), "[80 81]")
 }
 
 func anUndoneRemovalRunsTheJobThatAlsoMountsAClaim(m *machine) {

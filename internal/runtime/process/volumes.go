@@ -87,7 +87,7 @@ func (l Launch) provideVolume(path string, uid, gid int) error {
 	}
 	ofAnotherApp := owner != uid && (IsAppUser(owner) || int(stat.Gid) == group)
 	unshared := owner != uid && owner != 0 && stat.Mode&(unix.S_ISGID|0o070) == 0o050
-	ofAContainer := unshared && !ofAnotherApp && (l.writers.besides(l.App, path, owner) || l.writers.unnoted(found, stat))
+	ofAContainer := unshared && !ofAnotherApp && l.writers.besides(l.App, path, owner)
 	switch othersWrite := stat.Mode&0o022 != 0; {
 	case othersWrite:
 		return nil
