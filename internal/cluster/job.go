@@ -103,7 +103,7 @@ func (c *Controller) due(a *tracked, job *order.Version) bool {
 		since = time.Unix(max(since.Unix(), r.Dropped.Until), 0)
 	}
 	// The keepers that the crew gave up may have seen to any time before that.
-	if givenUp := time.Unix(c.givenUpAt(), 0); givenUp.After(since) {
+	if givenUp := time.Unix(c.givenUpAt(a), 0); givenUp.After(since) {
 		since = givenUp
 	}
 	// The ground may have heard of a later run than is remembered here.
@@ -124,7 +124,7 @@ func (c *Controller) due(a *tracked, job *order.Version) bool {
 // mayHaveSkipped reports whether a time of the schedule has had no run that is known, and keepers that were given up may have seen to it.
 // If a later time is due, its run makes up for that.
 func (c *Controller) mayHaveSkipped(a *tracked, job *order.Version) bool {
-	givenUp, since := c.givenUpAt(), max(runsOf(a).Last, a.Record.Scheduled)
+	givenUp, since := c.givenUpAt(a), max(runsOf(a).Last, a.Record.Scheduled)
 	if floor := a.Known.Floor; floor.Attended != 0 && runsOf(a).Count == 0 && a.Record.ScheduledBy <= floor.Settled { // it began anew after a loss
 		givenUp, since = max(givenUp, since), min(since, floor.Attended)
 	}

@@ -31,12 +31,23 @@ func (c *Controller) noteDoubt() {
 }
 
 // givenUpAt is the time of the last such override by the present clock, in Unix seconds. It is 0 if that is unknown, or there was none.
-func (c *Controller) givenUpAt() int64 {
+func (c *Controller) givenUpAt(a *tracked) int64 {
 	c.noteDoubt()
-	dated := time.Unix(c.keeper.Site().Doubt.Time, 0)
+	site := c.keeper.Site()
+	dated := time.Unix(site.Doubt.Time, 0)
 	seen := c.node.Now().Add(c.seenDoubt.at - c.loop.Elapsed())
+	latest := seen
+	if until := time.Unix(site.Doubt.Until, 0); site.Doubt.Until != 0 && until.Before(seen) {
+		latest = until
+	}
+	// After a restart nothing tells a slow clock from an override that is long past. That costs a job one run at most,
+	// since the date is believed once the job has had a run under the override.
+	bounded := c.seenDoubt.open || site.Doubt.Until != 0
+	mayBeSlow := c.seenDoubt.fresh || bounded && a.Known.Run.Declared < site.Declared
 	switch refuted := dated.After(seen) && c.node.TimeIsSeconded(); {
-	case c.seenDoubt.fresh && dated.Before(seen), c.seenDoubt.open && refuted:
+	case mayBeSlow && dated.Before(latest):
+		return latest.Unix()
+	case c.seenDoubt.open && refuted:
 		return seen.Unix()
 	case refuted, dated.After(seen.Add(clockDoubt)):
 		return 0

@@ -73,10 +73,32 @@ func TestARestartAfterATakeoverUnderASlowClockRepeatsNoReportedRun(t *testing.T)
 	equal(t, "the runs on the next", len(s.runs), 2)
 }
 
-func TestKnownBugARestartAfterATakeoverUnderASlowClockRepeatsNoUnreportedRun(t *testing.T) {
+func TestARestartAfterATakeoverUnderASlowClockRepeatsNoUnreportedRun(t *testing.T) {
 	t.Parallel()
 	s := restartedAfterASlowTakeover(t, false)
-	knownbug.ShowsIf(t, len(s.runs) == 2, "the run of 02:00 was repeated")
+	equal(t, "the runs on that day", len(s.runs), 1)
+	s.Run(12 * time.Hour)
+	equal(t, "the runs on the next", len(s.runs), 2)
+}
+
+func TestTheTimeOfTheGroundsAnswerBoundsTheRunsThatMayHaveBeenMade(t *testing.T) {
+	t.Parallel()
+	s := siteWhoseStandbyMissedARun(t)
+	second, ground := s.controllers[1], s.controllers[0].now()
+	began := s.Now()
+	second.Skew(-3 * time.Hour)
+	s.standbyTakesOver()
+	ground += int64((s.Now() - began).Seconds())
+	s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: s.report.Epoch + 1, Time: ground})
+	s.Run(time.Minute)
+	second.Kill()
+	second.Skew(0)
+	second.Start()
+	s.tell(message.KindReceipt, message.Receipt{Epoch: s.report.Epoch, Term: s.leader().office.Fence.Term})
+	s.Run(12 * time.Hour)
+	equal(t, "the runs on that day", len(s.runs), 1)
+	s.Run(12 * time.Hour)
+	equal(t, "the runs on the next", len(s.runs), 2)
 }
 
 func TestARunThatFellDueWhileEveryDiskWasLostIsNamed(t *testing.T) {

@@ -175,8 +175,9 @@ func (k *Keeper) Declare(d Declaration, done func(made bool)) {
 }
 
 // Restate is a declaration where nobody knows of any roster, and so there is none to fence.
-func (k *Keeper) Restate(number uint64, controls known.Controls) {
-	k.merge(known.Value{Declared: k.site.Declared, Site: &known.Site{Controls: controls}}, nil)
+func (k *Keeper) Restate(number uint64, news known.Value) {
+	news.Declared = k.site.Declared
+	k.merge(news, nil)
 	k.merge(k.value().Declare(number, false), nil)
 }
 

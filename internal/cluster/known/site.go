@@ -50,6 +50,8 @@ type Doubt struct {
 	Unbounded bool `cbor:"620,keyasint,omitempty"`
 	// Waived is set once the crew has chosen to start apps all the same.
 	Waived bool `cbor:"621,keyasint,omitempty"`
+	// Until is the answer's Time. The override was no later, whatever the clock that dated it.
+	Until int64 `cbor:"810,keyasint,omitempty"`
 }
 
 // BarsStarts reports whether nothing may begin or start, hook or not.
@@ -60,7 +62,7 @@ func (d Doubt) Open() bool { return d.Nonce != 0 && !d.Answered }
 
 func (d Doubt) compare(o Doubt) int {
 	return cmp.Or(cmp.Compare(d.Time, o.Time), cmp.Compare(d.Nonce, o.Nonce), oneIf(d.Answered)-oneIf(o.Answered), oneIf(d.WentBack)-oneIf(o.WentBack),
-		oneIf(d.Waived)-oneIf(o.Waived), oneIf(d.Unbounded)-oneIf(o.Unbounded))
+		oneIf(d.Waived)-oneIf(o.Waived), oneIf(d.Unbounded)-oneIf(o.Unbounded), cmp.Compare(d.Until, o.Until))
 }
 
 // Position is how far the controllers' log has been seen to come. A log that

@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"time"
 
-	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
@@ -124,29 +123,6 @@ func (p *epochRequest) groundsRosters() []known.Roster {
 	return []known.Roster{{Number: told.Number, Done: true, Controllers: told.Controllers.Members(), Machines: told.Machines.Members()}}
 }
 
-// declared is what the ground's answer says.
-func (p *epochRequest) declared() known.Value {
-	site := known.Site{Log: known.Position{Epoch: p.answer.Epoch}, Request: p.answer.Request, Controls: recalled(p.answer.Latest()), Calendar: p.answer.Calendar}
-	site.Crates = site.Crates.Merge(p.answer.Newest)
-	news := known.Value{Site: &site, Apps: map[string]known.App{}}
-	for _, floor := range p.answer.Floors {
-		news.Apps[floor.App] = known.App{}.Extend(app.Declared(floor, p.answer.Epoch))
-	}
-	return news
-}
-
-// recalled is the controls in the ground's answer.
-func recalled(answer message.Controls) known.Controls {
-	duties := map[int]known.Duty{}
-	for _, machine := range answer.Drained.Members() {
-		duties[machine] = known.Duty{Machine: machine, Action: message.Drain}
-	}
-	for _, machine := range answer.Retired.Members() {
-		duties[machine] = known.Duty{Machine: machine, Action: message.Retire, MayRun: answer.MayRun.Has(machine)}
-	}
-	return known.Recall(answer.Change, answer.Holds, duties)
-}
-
 // fences reports whether some nodes are enough to keep the rest from going on
 // without them. Where nobody knows of any keepers, the only controller is. Two are if no other two nodes
 // are silent, which could be enough keepers to start apps by a roster that the ground never heard of.
@@ -178,7 +154,7 @@ func (o *Office) obey(nonce uint64) {
 	if o.epochRequest.nonce != nonce {
 		return
 	}
-	answer := *o.epochRequest.answer
+	answer, news := *o.epochRequest.answer, rebuilt(o.keeper, *o.epochRequest.answer)
 	var lapse func()
 	lapse = func() {
 		switch {
@@ -191,15 +167,15 @@ func (o *Office) obey(nonce uint64) {
 		}
 	}
 	o.loop.After(time.Minute+o.wall(2*reformRetry), lapse)
-	if len(o.keeper.Site().Rosters) == 0 {
+	if len(o.keeper.Site().Rosters) == 0 { // no keepers can record the floors, so the log has them too
 		if err := o.group.Reform(answer.Epoch, order.Encode(answer)); err != nil {
 			o.loop.Log().Warn("cannot begin a new epoch", "error", err)
 		} else {
-			o.keeper.Restate(answer.Epoch, recalled(answer.Latest()))
+			o.keeper.Restate(answer.Epoch, news)
 		}
 		return
 	}
-	o.keeper.Declare(keeper.Declaration{Roster: o.census().Working(), News: o.epochRequest.declared(), Since: o.epochRequest.moment, Number: answer.Epoch}, func(made bool) {
+	o.keeper.Declare(keeper.Declaration{Roster: o.census().Working(), News: news, Since: o.epochRequest.moment, Number: answer.Epoch}, func(made bool) {
 		o.loop.Log().Warn("the ground has declared a new roster", "stored", made)
 		o.Review()
 	})

@@ -79,7 +79,7 @@ func (o *Office) reviewLostKeepers() {
 			}
 			news := known.Value{Site: &known.Site{}}
 			if !whole {
-				news = o.epochRequest.declared()
+				news = rebuilt(o.keeper, *o.epochRequest.answer)
 				news.Site.Rosters, news.Site.Request = o.epochRequest.groundsRosters(), 0
 			}
 			o.override(fmt.Sprintf("machines %v were retired while they were silent keepers", lost), news, whole, true, rest)

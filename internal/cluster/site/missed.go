@@ -8,7 +8,6 @@ import (
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
-	"lodestar/internal/protocol/spec"
 )
 
 // A standby that was off, or a site that was put back from images, lacks what people did meanwhile. The ground's answer has that.
@@ -139,26 +138,4 @@ func (o *Office) returnsTo(machine int) (losses []message.Loss) {
 		}
 	}
 	return losses
-}
-
-// forgottenFailure is the verdict on a generation that runs here, and that the ground has since seen fail, as by the crew's revert.
-func forgottenFailure(value known.App, floor message.Floor) (news known.App, forgotten bool) {
-	last := value.LastVerdict()
-	// A floor tells only of its newest generation. But if that left an older one good than this site's, the site's had failed too.
-	if floor.Reported > value.Begun.Generation && floor.Good != nil && floor.Good.Generation < last.Proven {
-		floor = message.Floor{Settled: last.Proven, State: message.Failed, Note: "it failed, or the crew reverted it, before the cluster lost its record"}
-	}
-	if floor.State != message.Failed || floor.Settled != value.Begun.Generation || value.Begun.Version == nil || value.Failed() {
-		return news, false
-	}
-	news.Verdict = known.Verdict{Generation: floor.Settled, Failed: true, Cause: floor.Cause, Note: floor.Note, Rebound: last.Rebound}
-	if last.Proven == floor.Settled {
-		news.Verdict.Good, news.Verdict.Proven = last.Prior, last.PriorProven
-	} else {
-		news.Verdict.Good, news.Verdict.Proven, news.Verdict.Prior, news.Verdict.PriorProven = last.Good, last.Proven, last.Prior, last.PriorProven
-	}
-	if holds := value.Begun.Version.Spec.Rollout.OnFailure == spec.Hold && floor.Cause != message.ByCrew; holds || news.Verdict.Good == nil {
-		news.Settled = known.Settled{Generation: floor.Settled, State: message.Failed, Intent: value.Begun.Intent, Held: true}
-	}
-	return news, true
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 
-	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
@@ -84,35 +83,20 @@ func (o *Office) givenUpBounds() known.Value {
 	request := &o.epochRequest
 	// The ground's floors then stand in. It could not declare by itself, for the keepers that are gone.
 	if o.forgotten() {
-		news := request.declared()
+		news := rebuilt(o.keeper, *request.answer)
 		news.Site.Rosters = request.groundsRosters()
 		return news
 	}
 	news := known.Value{Site: &known.Site{}, Apps: map[string]known.App{}}
+	if request.answer != nil {
+		news = told(o.keeper, *request.answer, nothingUnreported)
+	}
 	for _, name := range o.keeper.Apps() {
 		if value := o.keeper.App(name); !value.AtRest() && !value.HookOver() { // they may have let it run
-			news.Apps[name] = known.App{Floor: known.Floor{Generation: value.Begun.Generation}}
+			news.Apps[name] = news.Apps[name].Merge(known.App{Floor: known.Floor{Generation: value.Begun.Generation}})
 		}
-	}
-	if request.answer != nil {
-		o.addForgotten(news.Apps, *request.answer)
-		news.Site.Controls = recalled(request.answer.Latest())
-		news.Site.Crates = news.Site.Crates.Merge(request.answer.Newest)
 	}
 	return news
-}
-
-// addForgotten adds the floor of each app of which the ground has seen more than is remembered here.
-func (o *Office) addForgotten(apps map[string]known.App, answer message.Epoch) {
-	for _, floor := range answer.Floors {
-		value := o.keeper.App(floor.App)
-		if floor.Reported > value.Begun.Generation || floor.Settled > value.Settled.Generation {
-			apps[floor.App] = apps[floor.App].Extend(app.Declared(floor, answer.Epoch))
-		}
-		if failure, forgotten := forgottenFailure(value, floor); forgotten {
-			apps[floor.App] = apps[floor.App].Extend(failure)
-		}
-	}
 }
 
 // resolveDoubt bars the hooks that the ground's answer to an override covers, and lets later ones run.
@@ -127,14 +111,14 @@ func (o *Office) resolveDoubt(answer message.Epoch, done func()) {
 		partner.settle()
 		o.Review()
 	}
-	apps := map[string]known.App{}
-	for _, floor := range answer.Floors {
-		apps[floor.App] = known.App{Floor: known.Floor{Hooks: floor.Generation, Attended: floor.Attended}}
+	news := told(o.keeper, answer, unreportedHooks)
+	news.Site.Controls = known.Controls{} // the site may have changed its own since, so they are weighed one by one
+	*news.Site = news.Site.Merge(*o.missedControls(answer))
+	if doubt.WentBack {
+		news.Site.Losses = news.Site.Losses.Merge(o.keeper.Site().Losses).With(oldData(o.keeper, answer)...)
 	}
-	o.addForgotten(apps, answer)
-	site := o.missedControls(answer)
-	site.Crates = site.Crates.Merge(answer.Newest)
-	o.endDoubt(doubt, known.Value{Site: site, Apps: apps}, done)
+	doubt.Until = answer.Time
+	o.endDoubt(doubt, news, done)
 }
 
 // reviewDoubt ends a doubt without the ground, once the keepers that were given up have returned.

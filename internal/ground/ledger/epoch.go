@@ -73,7 +73,7 @@ func (l *Ledger) EpochRequestCommand(heard *Heard[message.EpochRequest]) Command
 // steps as settled, but those left nothing running that machines could remember.
 func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 	epoch := offer.Epoch
-	epoch.Floors, epoch.Keepers = slices.Clone(epoch.Floors), site.Report.Keepers
+	epoch.Floors, epoch.Keepers, epoch.Time = slices.Clone(epoch.Floors), site.Report.Keepers, offer.Made
 	l.giveControls(&epoch, site)
 	epoch.Calendar, epoch.Newest = site.Calendar(), l.newestCrates(site.Name)
 	for i, floor := range epoch.Floors {
@@ -90,6 +90,9 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 		purge, _ := l.Step(pair.Cluster, pair.App, epoch.Floors[i].Purge)
 		epoch.Floors[i].PurgedAt = purge.Outcome.Time
 		epoch.Floors[i].Generation, epoch.Floors[i].Settled = max(l.lastReleased(pair, floor.Generation), min(floor.Generation, pair.LostFloor)), 0
+		epoch.Floors[i].Stateful = slices.ContainsFunc(pair.Steps, func(step Step) bool {
+			return step.Generation <= epoch.Floors[i].Generation && !step.Removes() && l.Intent(pair, step).Spec.Stateful
+		})
 		for step := range l.past(pair) {
 			if step.Generation <= floor.Settled && step.Settled() && step.Outcome.State != message.Superseded {
 				epoch.Floors[i] = settledBy(epoch.Floors[i], step, epoch.Public)
@@ -102,14 +105,15 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 }
 
 // attended is message.Floor.Attended.
-func attended(pair *Pair, good *message.Intent, settled Step) int64 {
-	switch {
-	case pair.Shown != nil && pair.Shown.Status.Runs.Count > 0:
-		return pair.Shown.Status.Runs.Last
-	case good != nil && good.Spec.Schedule != "":
-		return settled.Outcome.Time
+func attended(pair *Pair, good *message.Intent, settled Step) (last int64) {
+	if pair.Shown != nil && pair.Shown.Status.Runs.Count > 0 {
+		last = pair.Shown.Status.Runs.Last
 	}
-	return 0
+	// Large intents are left out of an answer, so a run may be the only sign of a schedule.
+	if last != 0 || good != nil && good.Spec.Schedule != "" {
+		last = max(last, settled.Outcome.Time)
+	}
+	return last
 }
 
 // settledBy gives a floor its last settled step. The words of a failure are not for relays to read.
@@ -258,16 +262,20 @@ func noteAnswer(site *Site, now int64) { site.Answered = now }
 
 // mayHaveForgotten reports whether a cluster that calls a step superseded may have run it before it lost its disks.
 func (s *Site) mayHaveForgotten(step Step) bool {
-	return step.Saved <= s.Answered && !step.neverLet() && s.hasGap()
+	return step.Saved <= max(s.Answered, s.Forgot) && !step.neverLet() && (s.hasGap() || s.Regressed == s.Report.Epoch)
 }
 
 // hasGap reports whether a cluster knows that it may have forgotten something.
 func (s *Site) hasGap() bool { return s.Report.Epoch > replica.FirstEpoch && !s.Report.Remembers }
 
 // noteRegression comes before a report takes the place of a site's last.
-func noteRegression(site *Site, report message.Report) {
+func noteRegression(site *Site, report message.Report, now int64) {
 	if regresses(site.Report, report) {
-		site.Regressed = report.Epoch
+		site.Regressed, site.Forgot = report.Epoch, now
+	}
+	// Such a report may come ahead of the epoch request, and go on for long before that is answered.
+	if report.Epoch > max(site.Report.Epoch, replica.FirstEpoch) && !report.Remembers && site.Moment != nil {
+		site.Forgot = now
 	}
 }
 

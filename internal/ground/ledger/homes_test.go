@@ -78,11 +78,13 @@ func TestAnOverrideIsAuditedOnce(t *testing.T) {
 	}
 }
 
-func TestAnEpochSaysWhenAJobLastRan(t *testing.T) {
+func TestAnEpochSaysWhenAJobLastRanOrItsScheduleLastChanged(t *testing.T) {
 	t.Parallel()
-	d := lt.New()
-	d.Submit(lt.Deploy(1, "a"))
-	outcomes := []message.Outcome{{Generation: 1, State: message.Running}}
-	d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running, Outcomes: outcomes, Runs: message.Runs{Count: 3, Last: 77}}}})
-	equal(t, "its last run", offeredFloor(d, 100).Attended, 77)
+	for settled, want := range map[int64]int64{50: 77, 90: 90} {
+		d := lt.New()
+		d.Submit(lt.Deploy(1, "a"))
+		outcomes := []message.Outcome{{Generation: 1, State: message.Running, Time: settled}}
+		d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running, Outcomes: outcomes, Runs: message.Runs{Count: 3, Last: 77}}}})
+		equal(t, "the time up to which it was attended", offeredFloor(d, 100).Attended, want)
+	}
 }

@@ -1,7 +1,6 @@
 package draw_test
 
 import (
-	"strings"
 	"testing"
 
 	"lodestar/internal/lab/draw"
@@ -15,12 +14,10 @@ func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 	for _, seed := range []string{
 		"7836",     // the ground drops a request that was signed before its site heard of its new key
 		"41900589", // after half the machines die, a generation that had not arrived is taken to have begun, and waits for no window
-		"50005470", // after an override, an older generation starts, since no report of the newer one is on the ground
 		"52000080", // a site returns to an image in which it awaited its epoch, and no cluster-went-back is raised
 		"61001335", // after a restore of the ground and the loss of all three voters, the newest generation does not arrive
 		"77000968", // after a lone computer is put back, history calls a generation superseded that ran
 		"77001506", // a box's newest crate is on none of its site's computers
-		"53000237", // a whole site returns to images from before its replicas' data, and no data-lost is raised
 		"53000270", // a job waits for a new deploy after the ground and its cluster have both lost their records
 		"61001316", // after such losses, a job's generation is never shown to settle
 		"61001565", // a replica starts during the crew's hold, after a restore that began before it
@@ -36,12 +33,6 @@ func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 			outcome, err := saved.Play(t.Context(), sim.Options{})
 			if err != nil {
 				t.Fatal(err)
-			}
-			// That seed also guards a purge. Its open bug shows only as a removal that did not last.
-			for _, finding := range outcome.Broken {
-				if seed == "50005470" && !strings.Contains(finding.Text, "generation 2 shown as removed") {
-					t.Error(finding)
-				}
 			}
 			knownbug.Shows(t, outcome.Err)
 		})

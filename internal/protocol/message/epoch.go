@@ -47,6 +47,8 @@ type Epoch struct {
 	Newest []CrateMark `cbor:"471,keyasint,omitempty"`
 	// Gone has the holds that have left the reports with no word that the crew lifted them.
 	Gone []Hold `cbor:"620,keyasint,omitempty"`
+	// Time is when the request reached the ground, in Unix seconds.
+	Time int64 `cbor:"811,keyasint,omitempty"`
 	// Public sends it in the clear, to a controller that is below its site's level.
 	Public bool `cbor:"21,keyasint,omitempty"`
 }
@@ -90,7 +92,9 @@ type Floor struct {
 	Homes int `cbor:"380,keyasint,omitempty"`
 	// Disks is as last reported in Report.OwnDisks.
 	Disks int `cbor:"470,keyasint,omitempty"`
-	// Attended is for a scheduled job: when its last reported run began, or else when Settled did settle, in Unix seconds.
+	// Stateful is set if a generation that may have run there is.
+	Stateful bool `cbor:"810,keyasint,omitempty"`
+	// Attended is for a scheduled job: when its last reported run began or Settled did settle, whichever is later, in Unix seconds.
 	Attended int64 `cbor:"700,keyasint,omitempty"`
 	// A relay is also told how Settled ended, and its Intent.Hash. A cluster is told only of a failure.
 	Cause  Cause        `cbor:"140,keyasint,omitempty"`

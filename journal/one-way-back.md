@@ -1,0 +1,35 @@
+# One way back from a loss
+
+## The problem
+
+The ground has one answer to an epoch request, and four functions each took a part of it: `declared`, `givenUpBounds`, `resolveDoubt` and `appLog.NewEpoch`. Each new field had to be added to all four, and seldom was.
+
+We first wrote `TestAfterAnyLossASiteKnowsAllThatTheGroundKnew`. It draws a history for each of nine kinds of loss, and compares the leader's value with the answer. On the old functions six kinds failed:
+
+| Loss | What the site lacked after the answer |
+|---|---|
+| Put back from images, with three controllers or one | The calendar, the bound on served requests, and any `data-lost` |
+| An override on old disks, or by an old standby | The calendar, and the bound on requests |
+| A declaration that finds one old disk | That the crew had reverted what that disk runs |
+| The ground knows no roster | The calendar, and the newest crates |
+
+Only the `data-lost` was a known issue.
+
+## The choice
+
+`site.told` takes the whole answer. Its one parameter says what must be assumed of work that was sent and never reported: nothing yet, that its hooks and requests may have run, or that it may also have begun.
+
+Two things stay outside it.
+
+- **Controls, after a doubt.** The site may have changed them since, so `missed.go` weighs them one by one.
+- **The log's copy of the floors,** where nobody knows a roster. No keepers can record anything then, and the controller that was answered may die before its first asking. Deleting `appLog.NewEpoch` would also make 4.0 and 3.1 apply one entry differently.
+
+## What is unknown is said
+
+- **Data.** A site that went back raises `data-lost` for each app that it, or the ground, knows as stateful. The image may be older than the app, so only the answer can name it. If only a controller's disk went back, the alert is needless; nothing on the site can tell.
+- **Outcomes.** A generation that was passed over is `unknown` if it was saved before the last sign of a loss. That was only the epoch request; now it is also the first report that shows one.
+- **Runs.** An override's date may come from a slow clock. The bound on the lost keepers' runs is now the earlier of this controller's first sight of the doubt, and the answer's time. Using the answer's time alone would skip a run that fell due between a takeover and the answer, on a right clock too. Using the first sight at every restart would skip a night's job for as long as a site that is switched off at night awaits the ground. So the bound holds only until the job's first run under the override.
+
+## What it did not end
+
+Seed 77000968 still calls a generation superseded that ran. A lone computer ran it for three minutes, and was put back before any report left. Neither its disk nor the ground has a trace of that, so it is the limit of a site that is put back untold. Calling every passed generation `unknown` would end it, and make the word useless.
