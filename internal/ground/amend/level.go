@@ -39,7 +39,8 @@ func Raise(fleet spec.Fleet, charter message.Charter, input api.Raise, levels []
 		}
 	}
 	// An older ground replica would drop the levels from the charter.
-	if len(draft.Changes) > 0 && draft.Charter.Ground().Level < level.Top {
+	ground := draft.Charter.Ground().Level
+	if slices.ContainsFunc(draft.Charter.Members, func(m message.Member) bool { return m.Level > ground }) {
 		return Draft{}, api.Errorf(api.Conflict, "no site can be above the ground's level; raise %s first, or with it", spec.GroundName)
 	}
 	return draft, nil

@@ -16,12 +16,19 @@ const (
 	thirdFormat Format = 3 + iota
 	// fourthFormat comes with level.Third.
 	fourthFormat
+	// fifthFormat comes with level.Fourth.
+	fifthFormat
 
-	topFormat = fourthFormat
+	topFormat = fifthFormat
 )
 
 // Level is the lowest at which a replica reads the format.
-func (f Format) Level() level.Level { return level.Third }
+func (f Format) Level() level.Level {
+	if f >= fifthFormat {
+		return level.Fourth
+	}
+	return level.Third
+}
 
 // Format is the one in force.
 func (l *Ledger) Format() Format { return l.meta.Format }
@@ -34,7 +41,12 @@ type Need struct {
 }
 
 // Needs gives what the command needs.
-func (c Command) Needs() Need { return Need{Format: fourthFormat} }
+func (c Command) Needs() Need {
+	if c.Level() >= level.Fourth {
+		return Need{fifthFormat, "raising the ground's level"}
+	}
+	return Need{Format: fourthFormat}
+}
 
 // Level is the ground's in the charter that the command brings, if it brings one.
 func (c Command) Level() level.Level { return c.charter().Ground().Level }

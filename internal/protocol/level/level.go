@@ -24,11 +24,13 @@ const (
 	Second
 	// Third adds every format that is newer than release 2.0.
 	Third
+	// Fourth adds every format that release 3.1 cannot safely skip, and hides all but their upgrade from earlier programs.
+	Fourth
 
 	// Previous is that of the release before this one, the oldest that this program runs beside.
 	Previous = Second
 	// Top is the highest that this program has.
-	Top = Third
+	Top = Fourth
 )
 
 // String counts from 1, as users do.

@@ -11,7 +11,7 @@ import (
 
 // previousFields are the CBOR keys that a site of level.Previous reads. The list
 // is closed, so a field that is added later cannot be forgotten here: any other
-// key that is set needs level.Top, unless the field has the tag level:"any",
+// key that is set needs level.Third, unless the field has the tag level:"any",
 // which says that a site loses nothing by skipping it.
 var previousFields = map[reflect.Type][]string{
 	reflect.TypeFor[App](): {
@@ -31,11 +31,11 @@ var previousFields = map[reflect.Type][]string{
 // A new value of an older field needs a case of its own here.
 func (a App) Level() (needed level.Level, field string) {
 	if !slices.Contains([]Runtime{"", Process, Container, Kubernetes, Self}, a.Runtime) {
-		return level.Top, "spec.runtime"
+		return level.Third, "spec.runtime"
 	}
 	field = laterField(reflect.ValueOf(a), "spec")
 	if field != "" {
-		return level.Top, field
+		return level.Third, field
 	}
 	return level.Previous, ""
 }
