@@ -173,6 +173,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [`deep-ops` and `status-flood` on part of one machine](largest-on-one-machine.md)
 - [The independent check](independent-check.md)
 - [The promises that are checked](promises.md)
+- [Which known issues are limits](impossible-rows.md)
 - [Runs of the independent check](fault-runs.md)
 - [Making the fault run see more](seeing-more.md)
 - [A second reading of changed tests](second-reading.md)

@@ -200,7 +200,7 @@ func TestAMissedRunIsMadeUpForOnceOthersAgreeOnTheTime(t *testing.T) {
 	}
 }
 
-func TestKnownBugOutOfContactAClockThatWasSetRightDelaysAMissedRun(t *testing.T) {
+func TestLimitOutOfContactAClockThatWasSetRightDelaysAMissedRun(t *testing.T) {
 	s := missARun(t, 30*24*time.Hour, 0)
 	s.Run(10 * time.Hour)
 	knownbug.Shows(t, func() error {

@@ -43,7 +43,7 @@ func TestADiskThatGoesBackToAnOlderCopyIsNamed(t *testing.T) {
 	}
 }
 
-func TestKnownBugADiskThatGoesBackByAMinuteIsNamed(t *testing.T) {
+func TestLimitADiskThatGoesBackByAMinuteIsNamed(t *testing.T) {
 	t.Parallel()
 	losses := lossesAfterAnImage(t, func(*rig) {}, time.Minute)
 	knownbug.Shows(t, func() error {
@@ -82,7 +82,7 @@ func TestAClockThatJumpsEndsNoAlertOfALoss(t *testing.T) {
 	equal(t, "the losses", len(s.report.Losses), 1)
 }
 
-func TestKnownBugNoReplicaReturnsToAnUnheardRetireeAfterAnImage(t *testing.T) {
+func TestLimitNoReplicaReturnsToAnUnheardRetireeAfterAnImage(t *testing.T) {
 	t.Parallel()
 	s, one := newSiteWith(t, 1, 2, 1-lan.Replicas), unhooked(stateful(1, 1))
 	s.install(one)

@@ -18,7 +18,7 @@ func (s *rig) breaches() func() error {
 	return func() error { return errors.Join(all...) }
 }
 
-func TestKnownBugAMachineThatFreezesAfterItsPermitStartsNothingOlder(t *testing.T) {
+func TestLimitAMachineThatFreezesAfterItsPermitStartsNothingOlder(t *testing.T) {
 	t.Parallel()
 	s := installed(t, 4)
 	host, wake := s.host(0), func() {}
@@ -74,7 +74,7 @@ func TestAnAgentWhoseDiskTookNoRecordStartsNothingOlderAfterAPowerCut(t *testing
 	}
 }
 
-func TestKnownBugAnOverrideStartsNothingOlderThanAGenerationThatWasNeverReported(t *testing.T) {
+func TestLimitAnOverrideStartsNothingOlderThanAGenerationThatWasNeverReported(t *testing.T) {
 	t.Parallel()
 	s, old := leftBehind(t, 1)
 	s.controllers[0].Disk().Restore(old)

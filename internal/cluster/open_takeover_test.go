@@ -10,7 +10,7 @@ import (
 )
 
 // A ground that has had no report from the second computer confirms the first's.
-func TestKnownBugAReplacedControllerThatReachesTheGroundFirstStartsNothing(t *testing.T) {
+func TestLimitAReplacedControllerThatReachesTheGroundFirstStartsNothing(t *testing.T) {
 	t.Parallel()
 	s := smallSite(t, 2, 2)
 	s.standbyTakesOver()
@@ -61,7 +61,7 @@ func TestKnownBugAMachineThatNobodyCalledOffGetsNoTwinOfItsReplica(t *testing.T)
 	}
 }
 
-func TestKnownBugARunThatWasDueBeforeATakeoverIsMadeUpFor(t *testing.T) {
+func TestLimitARunThatWasDueBeforeATakeoverIsMadeUpFor(t *testing.T) {
 	t.Parallel()
 	s := newSiteWith(t, 1, 2, 2-lan.Replicas)
 	s.install(job(1, "0 */6 * * *"))

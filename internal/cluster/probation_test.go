@@ -415,7 +415,7 @@ func TestPowerCutsPassNoReleaseThroughALongProbation(t *testing.T) {
 }
 
 // A sound release at a site that never stays up leaves the same record, and must pass.
-func TestKnownBugEndlessPowerCutsPassNoRelease(t *testing.T) {
+func TestLimitEndlessPowerCutsPassNoRelease(t *testing.T) {
 	t.Parallel()
 	_, passed := passesBetweenPowerCuts(t, 3, 5*time.Hour, 11)
 	knownbug.ShowsIf(t, passed, "it has passed, and no instance has lasted for half of the time")

@@ -39,7 +39,7 @@ func (s *rig) loseAControllerToAPowerCut() {
 	s.runRaised(20 * time.Minute)
 }
 
-func TestKnownBugARestoreGoesOnWithoutADeadControllerAfterAPowerCut(t *testing.T) {
+func TestLimitARestoreGoesOnWithoutADeadControllerAfterAPowerCut(t *testing.T) {
 	t.Parallel()
 	s, two := newRaisedRestoringSite(t), restoring(2)
 	two.Spec.Replicas = 2

@@ -94,7 +94,7 @@ func TestAMachineRestartsNothingThatWasRemovedWhileItWasCutOff(t *testing.T) {
 }
 
 // The second history of TestAMachineRestartsNothingOlderThanRunsOnOneThatIsNoKeeper looks the same to machine 0.
-func TestKnownBugACrashedInstanceRestartsUnaskedThoughAnotherMachineIsSilent(t *testing.T) {
+func TestLimitACrashedInstanceRestartsUnaskedThoughAnotherMachineIsSilent(t *testing.T) {
 	t.Parallel()
 	s := smallSite(t, 1, 2)
 	s.machines[1].powerOff()

@@ -96,15 +96,30 @@ func TestEveryPackageIsOnTheMap(t *testing.T) {
 	}
 }
 
+// scriptsOfBugs names the scripts of test/known, but for those that its README lists as showing a limit.
+func scriptsOfBugs(t *testing.T) (names []string) {
+	t.Helper()
+	for _, file := range matching(t, "test/known/*/*.py") {
+		names = append(names, strings.TrimSuffix(strings.TrimPrefix(file, "test/known/"), ".py"))
+	}
+	_, limits, _ := strings.Cut(prose(t, "test/known/README.md"), "\n## Limits\n")
+	for _, item := range regexp.MustCompile("(?m)^- `(.+)`$").FindAllStringSubmatch(limits, -1) {
+		at := slices.Index(names, item[1])
+		if at < 0 {
+			t.Fatalf("test/known/README.md lists %s, which is no script", item[1])
+		}
+		names = slices.Delete(names, at, at+1)
+	}
+	return names
+}
+
 func TestTheKnownIssuesNameEachTestThatIsExpectedToFail(t *testing.T) {
 	_, issues, _ := strings.Cut(prose(t, "README.md"), "\n## Known issues\n")
-	var listed, kept []string
+	var listed []string
 	for _, cell := range regexp.MustCompile("(?m)\\| `([^|]+)` \\|$").FindAllStringSubmatch(issues, -1) {
 		listed = append(listed, strings.Split(cell[1], "`, `")...)
 	}
-	for _, file := range matching(t, "test/known/*/*.py") {
-		kept = append(kept, strings.TrimSuffix(strings.TrimPrefix(file, "test/known/"), ".py"))
-	}
+	kept := scriptsOfBugs(t)
 	declared := regexp.MustCompile(`\nfunc (TestKnownBug\w+)`)
 	for _, file := range matching(t, "*/*_test.go", "*/*/*_test.go", "*/*/*/*_test.go", "*/*/*/*/*_test.go") {
 		for _, match := range declared.FindAllStringSubmatch(prose(t, file), -1) {

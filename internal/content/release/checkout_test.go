@@ -172,7 +172,7 @@ func TestClosingOneFileOfAFolderIsAChange(t *testing.T) {
 	}
 }
 
-func TestKnownBugACommittedFileStaysPrivateUnderUmask077(t *testing.T) {
+func TestLimitACommittedFileStaysPrivateUnderUmask077(t *testing.T) {
 	entry, _ := manifestAt(t, checkOut(t, 0o077, ".git/config")).Find("app/site/index.html")
 	knownbug.Shows(t, func() error {
 		if entry.Mode != 0o600 {

@@ -7,7 +7,7 @@ import (
 	"lodestar/internal/platform/knownbug"
 )
 
-func TestKnownBugASpentBudgetOutlastsAnyNumberOfLostDisks(t *testing.T) {
+func TestLimitASpentBudgetOutlastsAnyNumberOfLostDisks(t *testing.T) {
 	t.Parallel()
 	knownbug.Shows(t, func() error {
 		if used := loseDisks(t, 400); used > 1 {

@@ -64,7 +64,7 @@ func TestAfterARestoreAnAppThatHasMovedOnIsNotCountedAgain(t *testing.T) {
 }
 
 // The cluster stores 900 bytes of its 1,000, in releases that were saved after the backup.
-func TestKnownBugARestoredGroundCanAcceptWhatPassesTheQuota(t *testing.T) {
+func TestLimitARestoredGroundCanAcceptWhatPassesTheQuota(t *testing.T) {
 	lost := lt.Release(6).Short()
 	for name, report := range map[string]*message.Report{
 		"before the first report": nil,

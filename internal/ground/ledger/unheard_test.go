@@ -70,7 +70,7 @@ func TestAGroundThatIsRestoredFromLevel2DoesNotGiveTheBackupsFloor(t *testing.T)
 }
 
 // Cluster a was revoked after the backup.
-func TestKnownBugARestoredGroundBelievesTheFirstSiteThatItHears(t *testing.T) {
+func TestLimitARestoredGroundBelievesTheFirstSiteThatItHears(t *testing.T) {
 	d := lt.New()
 	play(t, d, "deploy 1")
 	d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{Suspend: true}))

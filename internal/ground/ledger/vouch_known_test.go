@@ -12,7 +12,7 @@ import (
 	"lodestar/internal/protocol/wire"
 )
 
-func TestKnownBugARestoreUnderAnEarlierClockNumbersTooLowUntilAReport(t *testing.T) {
+func TestLimitARestoreUnderAnEarlierClockNumbersTooLowUntilAReport(t *testing.T) {
 	d := lt.New()
 	vouchAndDeploy := func(now time.Time) uint64 {
 		d.NewEpoch(d.State, ledger.EpochAt(now.Unix()), wire.Encode(ledger.Vouching{By: "ada"}))

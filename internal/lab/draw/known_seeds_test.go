@@ -18,23 +18,28 @@ func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 		"61001335", // after a restore of the ground and the loss of all three voters, the newest generation does not arrive
 		"77000968", // after a lone computer is put back, history calls a generation superseded that ran
 		"77001506", // a box's newest crate is on none of its site's computers
-		"53000270", // a job waits for a new deploy after the ground and its cluster have both lost their records
 		"61001316", // after such losses, a job's generation is never shown to settle
 		"61001565", // a replica starts during the crew's hold, after a restore that began before it
 		"61000881", // a revert to a stateful release stops the last instance that serves
 		"61001520", // none of three replicas is left running a good release
 	} {
-		t.Run(seed, func(t *testing.T) {
-			t.Parallel()
-			saved, err := draw.Load("testdata/known/" + seed)
-			if err != nil {
-				t.Fatal(err)
-			}
-			outcome, err := saved.Play(t.Context(), sim.Options{})
-			if err != nil {
-				t.Fatal(err)
-			}
-			knownbug.Shows(t, outcome.Err)
-		})
+		t.Run(seed, func(t *testing.T) { showsABreach(t, seed) })
 	}
+}
+
+func TestLimitAJobSettlesAfterBothSidesHaveLostTheirRecords(t *testing.T) {
+	showsABreach(t, "53000270")
+}
+
+func showsABreach(t *testing.T, seed string) {
+	t.Parallel()
+	saved, err := draw.Load("testdata/known/" + seed)
+	if err != nil {
+		t.Fatal(err)
+	}
+	outcome, err := saved.Play(t.Context(), sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, outcome.Err)
 }

@@ -15,7 +15,7 @@ func Shows(t testing.TB, check func() error) {
 		t.Logf("known bug: %v", err)
 		return
 	}
-	t.Error("this known bug no longer shows: make this an ordinary test, and take the bug out of the README's known issues")
+	t.Error("this known bug no longer shows: make this an ordinary test, and take it out of the README's known issues or the limits in docs/promises.md")
 }
 
 // ShowsIf is Shows for a check that has been made already.

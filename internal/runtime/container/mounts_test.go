@@ -178,7 +178,7 @@ func leaveTo(dir string, uid int) string {
 	return dir
 }
 
-func TestKnownBugASecondAppSharesTheVolumeOfAContainerThatRelease2Removed(t *testing.T) {
+func TestLimitASecondAppSharesTheVolumeOfAContainerThatRelease2Removed(t *testing.T) {
 	r := newRig(t)
 	knownbug.Shows(t, func() error {
 		if !r.writesTo(leaveTo(t.TempDir(), 1000)) {

@@ -14,7 +14,7 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-func TestKnownBugAnAppThatSharesItsUserCanChangeAnothersModes(t *testing.T) {
+func TestLimitAnAppThatSharesItsUserCanChangeAnothersModes(t *testing.T) {
 	needRoot(t)
 	r := newRigAs(t, "4321")
 	others := r.Path("data", "db")
