@@ -26,12 +26,12 @@ func upgradeSteps(page, heading string) (commands []string) {
 	return commands
 }
 
-func TestTheManualHasTheChangelogsUpgradeSteps(t *testing.T) {
-	for release, heading := range map[string]string{"3.0": "Upgrade from 2.0", "3.1": "Upgrade from 3.0"} {
-		steps := upgradeSteps("../../CHANGELOG.md", release)
-		if manual := upgradeSteps("../../docs/upgrade.md", heading); len(steps) == 0 || !slices.Equal(steps, manual) {
-			t.Errorf("the changelog has %q, and the manual %q", steps, manual)
-		}
+const changelog, upgradePage, upgradeHeading = "../../CHANGELOG.md", "../../docs/upgrade.md", "Upgrade from 3.1"
+
+func TestTheChangelogHasNoOtherUpgradeStepsThanTheManual(t *testing.T) {
+	steps, manual := upgradeSteps(changelog, "4.0"), upgradeSteps(upgradePage, upgradeHeading)
+	if len(manual) == 0 || len(steps) > 0 && !slices.Equal(steps, manual) {
+		t.Errorf("the changelog has %q, and the manual %q", steps, manual)
 	}
 }
 
@@ -41,8 +41,9 @@ func TestTheChangelogsStepsTakeAFleetThroughEveryRelease(t *testing.T) {
 	in.install(everyNode()...)
 	in.deploy(1, "mars", 1)
 	running := livingInstancesOf(in.computers, 1)
-	in.followSteps("2.0", 2, releasedProgram(t), slices.Concat(three("ground"), clusterNodes("mars")))
-	in.followSteps("3.0", 3, must(os.Executable()), three("ground"))
+	in.followSteps(changelog, "2.0", 2, secondProgram(t), slices.Concat(three("ground"), clusterNodes("mars")))
+	in.followSteps(changelog, "3.0", 3, releasedProgram(t), three("ground"))
+	in.followSteps(upgradePage, upgradeHeading, 4, must(os.Executable()), three("ground"))
 	if now := livingInstancesOf(in.computers, 1); !slices.Equal(now, running) {
 		t.Errorf("the app's instances were %v, and are %v", running, now)
 	}
@@ -50,17 +51,17 @@ func TestTheChangelogsStepsTakeAFleetThroughEveryRelease(t *testing.T) {
 }
 
 // followSteps types a release's steps. Its program stands for the checkout, and for the package, which some nodes get.
-func (in *installation) followSteps(release string, level int, program string, packaged []string) {
+func (in *installation) followSteps(page, heading string, level int, program string, packaged []string) {
 	in.t.Helper()
-	steps, upgrade := upgradeSteps("../../CHANGELOG.md", release), ""
+	steps, upgrade := upgradeSteps(page, heading), ""
 	if !strings.HasPrefix(steps[0], "lodestar backup ") {
-		in.t.Fatalf("the steps of %s begin with %q", release, steps[0])
+		in.t.Fatalf("the steps of %s begin with %q", heading, steps[0])
 	}
 	for _, step := range steps {
 		in.t.Log(step)
 		switch words := strings.Fields(strings.NewReplacer("dist/upgrade.yaml", upgrade, "fleet/", in.out+"/").Replace(step)); {
 		case step == "packaging/build":
-			upgrade = writeUpgrade(in.t, release, fmt.Sprintf(`exec %q "$@"`, program))
+			upgrade = writeUpgrade(in.t, fmt.Sprint("level", level), fmt.Sprintf(`exec %q "$@"`, program))
 		case words[0] == "apt":
 			in.reinstall(program, packaged...)
 		case words[1] == "backup":

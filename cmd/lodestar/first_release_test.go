@@ -63,7 +63,7 @@ func TestAFleetOfTheFirstReleaseGoesOnOnceEveryProgramIsReplaced(t *testing.T) {
 
 func TestAnUpgradeThatComesTooEarlyIsTurnedBackAndNamesTheRemedy(t *testing.T) {
 	t.Parallel()
-	first, released := firstProgram(t), releasedProgram(t)
+	first, second := firstProgram(t), secondProgram(t)
 	in, _, _ := newInstallationOf(t, first)
 	in.install(everyNode()...)
 	upgrade, version := writeUpgrade(t, "new", ""), 0
@@ -82,7 +82,7 @@ func TestAnUpgradeThatComesTooEarlyIsTurnedBackAndNamesTheRemedy(t *testing.T) {
 	}
 	turnedBack("too early", "ground", "orbiter", "mars")
 
-	in.replace(released, slices.Concat(three("ground"), clusterNodes("mars"))...)
+	in.replace(second, slices.Concat(three("ground"), clusterNodes("mars"))...)
 	turnedBack("is at level 1", "ground", "mars")
 }
 

@@ -12,13 +12,15 @@ import (
 	"testing"
 
 	"lodestar/api"
-	"lodestar/internal/content/release"
 	"lodestar/internal/lab/stage"
 	"lodestar/internal/node/config"
 )
 
-// releasedProgram is release 2.0, which has the level before this one's.
-func releasedProgram(t *testing.T) string { return programNamedBy(t, "LODESTAR_RELEASED") }
+// releasedProgram is release 3.1, the only one that this program runs beside.
+func releasedProgram(t *testing.T) string { return programNamedBy(t, "LODESTAR_PREVIOUS") }
+
+// secondProgram is release 2.0, the oldest package with which a wiped node can fetch its upgrade.
+func secondProgram(t *testing.T) string { return programNamedBy(t, "LODESTAR_RELEASED") }
 
 // programNamedBy reads a variable that .ci/run sets.
 func programNamedBy(t *testing.T, variable string) string {
@@ -115,7 +117,7 @@ func TestThisVersionMixesWithTheReleasedOneInEveryRole(t *testing.T) {
 	in.running["ground/0"].interrupt().exits(0)
 	in.program = released
 	in.start("ground/0")
-	if why := in.running["ground/0"].exits(1); !strings.Contains(why, "ledger has format 4") {
+	if why := in.running["ground/0"].exits(1); !strings.Contains(why, "ledger has format 5") {
 		t.Errorf("a released replica met the newer ledger with: %s", why)
 	}
 }
@@ -180,30 +182,21 @@ func TestAReleasedFleetUpgradesOverItsLinksAndIsRaised(t *testing.T) {
 	t.Log("The released program is sent as if it were an upgrade.")
 	in.operate("deploy", "-f", writeUpgrade(t, "old", fmt.Sprintf(`exec %q "$@"`, released)), "--cluster", "orbiter")
 	start(t, environment(in.out), "wait", "lodestar", "--cluster", "orbiter").exits(4)
-	if why := in.operate("explain", "lodestar", "--cluster", "orbiter"); !strings.Contains(why, "has level 2") {
+	if why := in.operate("explain", "lodestar", "--cluster", "orbiter"); !strings.Contains(why, "has level 3") {
 		t.Errorf("the ground says only: %s", why)
 	}
 
 	t.Log("Nodes are wiped. They run the released program, and upgrade again.")
 	in.program = released
 	for _, nodes := range [][]string{{"cluster/mars/controller/1"}, {"cluster/mars/machine/0"}, three("cluster/mars/controller")} {
-		for _, node := range nodes {
-			in.running[node].interrupt().exits(0)
-			must(0, release.Remove(in.node(node).Data))
-		}
-		for _, node := range nodes {
-			in.start(node)
-		}
-		for _, node := range nodes {
-			eventually(t, node+" to upgrade again", func() bool { return markOf(in.running[node].PID) == "new" && stage.Health(in.node(node)).Ready })
-		}
+		in.wipeAndAwait("new", nodes...)
 	}
 	works()
 }
 
-func TestCustodyThatTheReleasedVersionTookIsDeliveredByThisOne(t *testing.T) {
+func TestCustodyThatTheSecondReleaseTookIsDeliveredByThisOne(t *testing.T) {
 	t.Parallel()
-	in, _, _ := newInstallationOf(t, releasedProgram(t))
+	in, _, _ := newInstallationOf(t, secondProgram(t))
 	in.install(append(three("ground"), "relay/orbiter")...)
 	const size = 2 << 20
 	in.operate("deploy", "-f", writeLargeApp(t, size), "--cluster", "mars")

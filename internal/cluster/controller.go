@@ -65,6 +65,8 @@ type Config struct {
 	PatchFormat uint8
 	// Version is that of this program.
 	Version string
+	// OldPackage is as in a message.Report.
+	OldPackage bool
 	// Unseal opens a secret that was sealed to this cluster.
 	Unseal func(label string, sealed []byte) ([]byte, error)
 	// CheckSigned, if set, refuses a version that needs a signature and lacks a good one.

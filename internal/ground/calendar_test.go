@@ -120,7 +120,7 @@ func TestThePreviousReleaseFindsNoAppInAnIntentForARaisedSite(t *testing.T) {
 	freezeFor(d, time.Hour)
 	d.Submit(lt.Deploy(2, "a"))
 	pair := d.Pair("a", lt.App)
-	for site, app := range map[level.Level]string{level.Previous: lt.App, level.Third: ""} {
+	for site, app := range map[level.Level]string{level.Second: lt.App, level.Third: ""} {
 		for _, step := range pair.Steps {
 			sent, err := wire.Decode[message.Intent](wire.Encode(d.Intent(pair, step).Guard(site)))
 			if err != nil || sent.App != app || sent.Unguard().Hash() != step.Hash {

@@ -22,7 +22,6 @@ import (
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/alerter"
-	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/server"
 	"lodestar/internal/node/config"
 	"lodestar/internal/node/follow"
@@ -51,7 +50,7 @@ func (p *process) startRelay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := p.checkOwnLevel(node); err != nil {
+	if err := p.checkOwnSite(node, p.upgrader.HasGood()); err != nil {
 		return err
 	}
 	depot, err := p.openDepot()
@@ -93,8 +92,7 @@ func (p *process) startGround(ctx context.Context) error {
 	if !holds {
 		return p.standByGround(ctx, member)
 	}
-	stored, _ := ledger.CharterIn(parts.KV)
-	if err := p.upgrader.CheckLevels(stored.Members...); err != nil {
+	if err := checkFleet(p.upgrader, parts.KV, nil); err != nil {
 		return err
 	}
 	settings := p.depotConfig()
@@ -108,6 +106,9 @@ func (p *process) startGround(ctx context.Context) error {
 	parts.Patches = depot
 	node, err := p.startCustody(installed.Charter, parts)
 	if err != nil {
+		return err
+	}
+	if err := checkFleet(p.upgrader, parts.KV, node.Relays()); err != nil {
 		return err
 	}
 	files, err := blobs.Open(p.dataPath("fetched"), p.loop)
@@ -199,13 +200,14 @@ func (p *process) startController(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := p.checkOwnLevel(node); err != nil {
+	if err := p.checkOwnSite(node, cluster.HasGoodUpgrade(parts.KV)); err != nil {
 		return err
 	}
 	crates := p.newCrateDepot(depot)
 	controller, err := cluster.New(cluster.Config{
 		Loop: p.loop, KV: parts.KV, Member: member, Depot: depot, Stored: depot.Stored, Node: node, Crates: crates.store(), HostsAgent: hosted != nil,
-		Ground: installed.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, CheckSigned: p.ring.CheckSigned, PatchFormat: patch.Version, Version: Version(),
+		Ground: installed.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, CheckSigned: p.ring.CheckSigned, PatchFormat: patch.Version,
+		Version: Version(), OldPackage: p.upgrader.OldPackage,
 	})
 	if err != nil {
 		return err

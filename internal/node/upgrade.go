@@ -5,7 +5,6 @@ import (
 
 	"lodestar/internal/content/depot/ondisk"
 	"lodestar/internal/content/digest"
-	"lodestar/internal/dtn/custody"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/spec"
@@ -13,12 +12,6 @@ import (
 )
 
 func (p *process) programs() upgrade.Dir { return upgrade.Dir(p.dataPath("program")) }
-
-// checkOwnLevel is for a relay or a voter. Standbys and agents try a program only once the voters have proved it.
-func (p *process) checkOwnLevel(node *custody.Node) error {
-	site, _ := node.Charter().Member(p.secrets.Site.Node)
-	return p.upgrader.CheckLevels(site)
-}
 
 // allowUpgrades connects the upgrader to the running node.
 func (p *process) allowUpgrades(ctx context.Context, depot *ondisk.Depot) {
@@ -48,16 +41,6 @@ func (p *process) allowUpgrades(ctx context.Context, depot *ondisk.Depot) {
 	// group's leader hears a gateway, so there the last replica's trial has to show that.
 	mustHear := place == lan.Replica(0) && (group == nil || len(p.Gateways) == 0)
 	p.upgrader.Prove(place.Index, group, func() bool { return !mustHear || p.read().heard })
-}
-
-// noteChecking has an installed program of release 3 check signatures after a loss of the node's data.
-func (p *process) noteChecking() {
-	if p.ChecksSignatures() {
-		return
-	}
-	if err := p.NoteChecking(); err != nil {
-		p.log.Warn("cannot note beside node.yaml that signatures are checked", "error", err)
-	}
 }
 
 // checkProgram lets a node return to any program that it has run, even after it has lost its data.

@@ -13,9 +13,9 @@ func TestEachPackageTestsTheNewestLevelInOneFile(t *testing.T) {
 	allowed := []string{"previous.go", "level.go", "format.go"}
 	eachFile(t, func(name string, file *ast.File) {
 		ast.Inspect(file, func(node ast.Node) bool {
-			if n, ok := node.(*ast.SelectorExpr); ok && n.Sel.Name == "Third" && !slices.Contains(allowed, path.Base(name)) {
+			if n, ok := node.(*ast.SelectorExpr); ok && n.Sel.Name == "Fourth" && !slices.Contains(allowed, path.Base(name)) {
 				if pkg, ok := n.X.(*ast.Ident); ok && pkg.Name == "level" {
-					t.Errorf("%s names level.Third, which only %v may", name, allowed)
+					t.Errorf("%s names level.Fourth, which only %v may", name, allowed)
 				}
 			}
 			return true
@@ -32,5 +32,19 @@ func TestNoRuleAsksWhetherItsSiteIsRaised(t *testing.T) {
 				t.Errorf("%s declares %s; write the rule for the newest level, and convert down in previous.go", name, f.Name.Name)
 			}
 		}
+	})
+}
+
+// A level says what a site reads. To go by a release's number as well would make two ways to be old.
+func TestOnlyWhatServesAnEarlierReleaseGoesByItsNumber(t *testing.T) {
+	allowed := []string{"previous.go", "migrate.go", "version.go"}
+	number := regexp.MustCompile(`^"[2-9]\.\d+\.(\d+)?"$`)
+	eachFile(t, func(name string, file *ast.File) {
+		ast.Inspect(file, func(node ast.Node) bool {
+			if text, ok := node.(*ast.BasicLit); ok && number.MatchString(text.Value) && !slices.Contains(allowed, path.Base(name)) {
+				t.Errorf("%s has the release's number %s, which only %v may", name, text.Value, allowed)
+			}
+			return true
+		})
 	})
 }

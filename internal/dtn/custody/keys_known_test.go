@@ -36,8 +36,8 @@ func installedEarly(t *testing.T, at level.Level, change func(*spec.Fleet)) erro
 func TestKnownBugANodeIsInstalledWithAKeyThatItCannotBeToldIsEarly(t *testing.T) {
 	t.Parallel()
 	for at, change := range map[level.Level]func(*spec.Fleet){
-		level.Top:      func(f *spec.Fleet) { f.Ground.KeyVersion++ },
-		level.Previous: func(f *spec.Fleet) { f.Clusters[0].KeyVersion++ },
+		level.Top:    func(f *spec.Fleet) { f.Ground.KeyVersion++ },
+		level.Second: func(f *spec.Fleet) { f.Clusters[0].KeyVersion++ },
 	} {
 		if err := installedEarly(t, at, func(*spec.Fleet) {}); err != nil {
 			t.Fatalf("at level %v, with no key changed: %v", at, err)

@@ -39,7 +39,7 @@ func TestAShipmentWithTheStampOfALostOneIsSentAgain(t *testing.T) {
 
 func TestARelaySpeaksAtOnceToAGroundThatWasRestored(t *testing.T) {
 	t.Parallel()
-	net := newNetworkAt(t, level.Previous, ample, []window{{a: 1, b: 2, start: 1, end: 300}, {a: 2, b: 10, start: 1, end: 300}})
+	net := newNetworkAt(t, level.Second, ample, []window{{a: 1, b: 2, start: 1, end: 300}, {a: 2, b: 10, start: 1, end: 300}})
 	net.runUntil(20)
 	host := net.hosts[ground]
 	host.PowerOff()

@@ -14,7 +14,7 @@ import (
 )
 
 func eachLevel(t *testing.T, test func(*testing.T, level.Level)) {
-	for _, at := range []level.Level{level.Previous, level.Top} {
+	for _, at := range []level.Level{level.Second, level.Top} {
 		t.Run("level "+at.String(), func(t *testing.T) { test(t, at) })
 	}
 }
@@ -157,7 +157,7 @@ func TestOnlyTheWayToASiteThatTakesNoSlicesCarriesTheWholeCharter(t *testing.T) 
 	t.Parallel()
 	for _, old := range []contact.Node{2, 10} {
 		windows := twoBranches(100)
-		net := newNetworkAt(t, level.Previous, ample, windows)
+		net := newNetworkAt(t, level.Second, ample, windows)
 		net.recharter(func(c *message.Charter) {
 			for i := range c.Members {
 				if c.Members[i].Node != old {

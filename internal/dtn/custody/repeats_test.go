@@ -36,7 +36,7 @@ func TestIntentsForADeadOrDeafClusterDoNotCrossTheTrunkAtEveryContact(t *testing
 func TestALongCharterIsNotSentBackAtEveryContact(t *testing.T) {
 	t.Parallel()
 	windows := repeated(60, 12, window{a: 1, b: 2, start: 1, end: 11}, window{a: 2, b: 10, start: 20, end: 21})
-	net := newNetworkAt(t, level.Previous, ample, windows)
+	net := newNetworkAt(t, level.Second, ample, windows)
 	for k := range 20_000 {
 		start := float64(10*minutesADay + 10*k)
 		windows = append(windows, window{a: 1, b: 10, start: start + rand.New(rand.NewPCG(1, uint64(k))).Float64(), end: start + 5})

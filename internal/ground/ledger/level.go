@@ -29,7 +29,7 @@ func (l *Ledger) CheckLevels(submission api.Submission, sites []string) *api.Err
 		if site, _ := l.fleet.Cluster(name); i == 0 || len(submission.Spec.Overrides) > 0 {
 			needed, field = submission.Spec.For(name, site.Labels).Level()
 		}
-		if submission.App == spec.SelfApp && needed > level.Previous {
+		if submission.App == spec.SelfApp && needed > level.Second {
 			return api.Errorf(api.Invalid, "%s cannot be used in an upgrade, which every version must be able to read", field)
 		}
 		if has := l.fleet.Level(name); needed > max(has, level.Previous) {
@@ -90,6 +90,9 @@ func (u *update) noteLostUpgrade(site *Site) {
 // checkRetreat keeps a site from going back to a program that is below its
 // level, and so could read neither its own records nor its next intent.
 func (l *Ledger) checkRetreat(pair *Pair, step Step) *api.Error {
+	if pair.App == spec.SelfApp && step.Removes() && pair.site.Report.OldPackage {
+		return api.Errorf(api.Conflict, "%s cannot go back to its installed program, which is too old; install a newer package there, or use `lodestar rollback %s`", pair.Cluster, spec.SelfApp)
+	}
 	since := pair.site.RaisedUnder
 	if pair.App != spec.SelfApp || since == 0 || step.LastGood || step.Origin >= since {
 		return nil

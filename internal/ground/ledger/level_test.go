@@ -25,12 +25,13 @@ func TestASpecThatASiteWouldMisreadIsRefusedUntilItIsRaised(t *testing.T) {
 		t.Fatal(refusal)
 	}
 	later.Spec.Runtime = "later"
-	if refusal := d.CheckLevels(later, []string{"a"}); refusal == nil || !strings.Contains(refusal.Message, "spec.runtime needs level 3, and a has level 2") {
+	if refusal := d.CheckLevels(later, []string{"a"}); refusal == nil || !strings.Contains(refusal.Message, "spec.runtime needs level 4, and a has level 3") {
 		t.Fatal(refusal)
 	}
 	if refusal := raiseAll(d); refusal != nil || d.CheckLevels(later, []string{"a"}) != nil {
 		t.Fatalf("after the raise (%v): %v", refusal, d.CheckLevels(later, []string{"a"}))
 	}
+	later.Spec.Runtime, later.Spec.Rollout.Probation = spec.Self, spec.Duration(1)
 	if later.App = spec.SelfApp; d.CheckLevels(later, []string{"a"}) == nil {
 		t.Error("an upgrade that a wiped node would misread was accepted")
 	}

@@ -1,9 +1,13 @@
 package ledger
 
 import (
+	"cmp"
+	"slices"
+
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -16,4 +20,27 @@ func CharterIn(kv disk.Reader) (charter message.Charter, ok bool) {
 	data, _ := replica.Peek(kv, Tag, fleetKey)
 	fleet, err := wire.Decode[Fleet](data)
 	return fleet.Charter, err == nil
+}
+
+// HasGoodUpgrade reads a stopped replica's KV, and reports whether the ground has one.
+func HasGoodUpgrade(kv disk.Reader) bool {
+	data, _ := replica.Peek(kv, Tag, pairPrefix+spec.GroundName+"/"+spec.SelfApp)
+	pair, _ := wire.DecodeOwn[Pair](data) // the ledger says why it cannot be read
+	for _, step := range slices.Backward(pair.Steps) {
+		if state := step.Outcome.State; state == message.Running || state == message.Removed {
+			return state == message.Running
+		}
+	}
+	return false
+}
+
+// SettledVersion reads a stopped replica's KV for the version of a site's program. It is empty if
+// that may be only a package that will be upgraded again. told is any report that has passed the ledger by.
+func SettledVersion(kv disk.Reader, name string, told message.Report) string {
+	data, _ := replica.Peek(kv, Tag, sitePrefix+name)
+	site, _ := wire.DecodeOwn[Site](data)
+	if site.Upgraded {
+		return ""
+	}
+	return cmp.Or(told.Version, site.Report.Version)
 }

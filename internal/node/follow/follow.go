@@ -43,7 +43,7 @@ func Ground(u *upgrade.Upgrader, index int, group *upgrade.Group, g *ground.Grou
 				asking = false
 				progress.Step(own.Now, store.Has, members)
 				report := progress.Report(slices.DeleteFunc(own.Releases, func(release digest.Sum) bool { return !store.Has(release) }))
-				report.Version = version
+				report.Version, report.OldPackage = version, u.OldPackage
 				g.ReportOwn(own, report)
 			})
 		}

@@ -28,7 +28,7 @@ const (
 	Fourth
 
 	// Previous is that of the release before this one, the oldest that this program runs beside.
-	Previous = Second
+	Previous = Third
 	// Top is the highest that this program has.
 	Top = Fourth
 )

@@ -26,7 +26,7 @@ func TestTheKeysOfThePreviousReleaseNeedNoHigherLevel(t *testing.T) {
 		"capabilities: [SYS_NICE]":                          "spec.capabilities",
 	} {
 		file, err := readApp(t, leastApp+"  "+line+"\n")
-		if needed, field := file.Spec.Level(); err != nil || needed != level.Previous {
+		if needed, field := file.Spec.Level(); err != nil || needed != level.Second {
 			t.Errorf("%s needs level %v for %q: %v", line, needed, field, err)
 		}
 		privileged := slices.Contains([]string{"spec.volumes", "spec.devices", "spec.capabilities"}, want)

@@ -9,11 +9,11 @@ import (
 	"lodestar/internal/protocol/level"
 )
 
-// previousFields are the CBOR keys that a site of level.Previous reads. The list
-// is closed, so a field that is added later cannot be forgotten here: any other
-// key that is set needs level.Third, unless the field has the tag level:"any",
-// which says that a site loses nothing by skipping it.
-var previousFields = map[reflect.Type][]string{
+// fields lists CBOR keys by their type.
+type fields map[reflect.Type][]string
+
+// upgradeFields are those that an upgrade may have, since a wiped node with the oldest package must read it.
+var upgradeFields = fields{
 	reflect.TypeFor[App](): {
 		"1", "2", "3", "4", "5", "6", "7", "8", "9", "10", "11", "12", "13", "14", "15", "20", "21", "65", "66", "67", "68", "69", "80", "81", "82",
 	},
@@ -26,28 +26,46 @@ var previousFields = map[reflect.Type][]string{
 	reflect.TypeFor[Volume]():    {"1", "2", "3"},
 }
 
+// previousFields are the others that a site of level.Previous reads. The lists are closed, so a field
+// that is added later cannot be forgotten here: any other key that is set needs level.Top, unless
+// the field has the tag level:"any", which says that a site loses nothing by skipping it.
+var previousFields = fields{
+	reflect.TypeFor[App]():       {"130", "170", "290", "340", "390", "400", "410", "411"},
+	reflect.TypeFor[Resources](): {"430", "431"},
+	reflect.TypeFor[Rollout]():   {"300", "301", "302", "320", "430"},
+	reflect.TypeFor[Window]():    {"1", "2"},
+	reflect.TypeFor[Override]():  {"1", "2", "3", "4", "5", "6", "470", "471"},
+	reflect.TypeFor[Metrics]():   {"1", "2"},
+	reflect.TypeFor[Box]():       {"1", "2", "3", "4"},
+	reflect.TypeFor[Restore]():   {"1", "2", "3"},
+	reflect.TypeFor[Derived]():   {"1", "2", "3", "4"},
+	reflect.TypeFor[Run]():       {""},
+}
+
 // Level is the lowest at which a site runs the app as it is written, and field
 // is one that needs it. Ask it of the app as one cluster runs it: see For.
 // A new value of an older field needs a case of its own here.
 func (a App) Level() (needed level.Level, field string) {
 	if !slices.Contains([]Runtime{"", Process, Container, Kubernetes, Self}, a.Runtime) {
-		return level.Third, "spec.runtime"
+		return level.Top, "spec.runtime"
 	}
-	field = laterField(reflect.ValueOf(a), "spec")
-	if field != "" {
-		return level.Third, field
+	if field := laterField(reflect.ValueOf(a), "spec", upgradeFields, previousFields); field != "" {
+		return level.Top, field
 	}
-	return level.Previous, ""
+	if field := laterField(reflect.ValueOf(a), "spec", upgradeFields); field != "" {
+		return level.Previous, field
+	}
+	return level.Second, ""
 }
 
-// laterField is the path of a field that is set, and that level.Previous lacks.
-func laterField(value reflect.Value, path string) (found string) {
+// laterField is the path of a field that is set, and that none of some lists has.
+func laterField(value reflect.Value, path string, known ...fields) (found string) {
 	switch value.Kind() {
 	case reflect.Pointer:
-		return laterField(value.Elem(), path)
+		return laterField(value.Elem(), path, known...)
 	case reflect.Map, reflect.Slice:
 		for _, item := range value.Seq2() {
-			found = max(found, laterField(item, path))
+			found = max(found, laterField(item, path, known...))
 		}
 	case reflect.Struct:
 		for field, inner := range value.Fields() {
@@ -57,10 +75,10 @@ func laterField(value reflect.Value, path string) (found string) {
 			}
 			name, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
 			name = path + "." + cmp.Or(strings.Trim(name, "-"), strings.ToLower(field.Name))
-			if !slices.Contains(previousFields[value.Type()], key) {
+			if !slices.ContainsFunc(known, func(list fields) bool { return slices.Contains(list[value.Type()], key) }) {
 				return name
 			}
-			found = cmp.Or(found, laterField(inner, name))
+			found = cmp.Or(found, laterField(inner, name, known...))
 		}
 	default:
 	}

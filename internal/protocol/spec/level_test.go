@@ -7,9 +7,9 @@ import (
 	"lodestar/internal/protocol/level"
 )
 
-// A default that the previous level lacks would keep every app off its sites.
-func TestTheDefaultAppRunsAtThePreviousLevel(t *testing.T) {
-	if needed, field := DefaultApp().Level(); needed != level.Previous {
+// A default that level 2 lacks would have every upgrade refused.
+func TestTheDefaultAppCanBeAnUpgrade(t *testing.T) {
+	if needed, field := DefaultApp().Level(); needed != level.Second {
 		t.Errorf("%s needs level %v", field, needed)
 	}
 }
@@ -20,10 +20,9 @@ func TestAFieldThatThePreviousLevelLacksIsNamed(t *testing.T) {
 		Volume []string `cbor:"65,keyasint" yaml:"volume"`
 		Note   string   `cbor:"66,keyasint" yaml:"note"   level:"any"`
 	}
-	previousFields[reflect.TypeFor[later]()] = []string{"1"}
-	defer delete(previousFields, reflect.TypeFor[later]())
+	known := fields{reflect.TypeFor[later](): {"1"}}
 	for want, value := range map[string]later{"": {Port: 1, Volume: []string{}, Note: "n"}, "spec.volume": {Volume: []string{"data"}}} {
-		if got := laterField(reflect.ValueOf([]*later{nil, &value}), "spec"); got != want {
+		if got := laterField(reflect.ValueOf([]*later{nil, &value}), "spec", known); got != want {
 			t.Errorf("%+v: got %q, want %q", value, got, want)
 		}
 	}

@@ -166,7 +166,7 @@ func (r *Relay) report() {
 	report := r.progress.Report(slices.DeleteFunc(slices.Clone(kept), func(release digest.Sum) bool { return !r.Has(release) }))
 	report.Damage = slices.DeleteFunc(slices.Clone(r.Damaged()), func(d message.Damage) bool { return !slices.Contains(kept, d.Release) })
 	report.Version, report.PatchFormat, report.Level = r.version, patch.Version, level.Top
-	report.Keys = r.Keys
+	report.Keys, report.OldPackage = r.Keys, r.upgrader.OldPackage
 	if r.Copy != nil && r.Copy() != "" {
 		report.Problems = []string{"two computers have its identity; the one at " + r.Copy() + " is kept out"}
 	}

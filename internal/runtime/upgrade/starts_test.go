@@ -115,7 +115,7 @@ func TestAnInstalledProgramBelowTheSitesLevelIsOnlyTheLastResort(t *testing.T) {
 		installed string
 		site      level.Level
 		starts    int
-	}{{"", level.Previous, mostStarts}, {level.Top.String(), level.Top, mostStarts}, {"", level.Top, mostRounds * mostStarts}} {
+	}{{"", level.Second, mostStarts}, {level.Top.String(), level.Top, mostStarts}, {"", level.Top, mostRounds * mostStarts}} {
 		t.Setenv(installedEnv, "older")
 		t.Setenv(installedLevelEnv, c.installed)
 		t.Setenv(programEnv, upgraded.name())

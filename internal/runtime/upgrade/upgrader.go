@@ -29,11 +29,16 @@ type Upgrader struct {
 	Node
 	// Held is as in Status.
 	Held atomic.Bool
-	disk Disk
-	log  *slog.Logger
+	// OldPackage is set if the node cannot go back to its installed program, for its age.
+	OldPackage bool
+	disk       Disk
+	log        *slog.Logger
 	// judge is set in a candidate.
 	judge io.Writer
-	mu    struct {
+	// judgeVersion and predates are set by lookBack.
+	judgeVersion string
+	predates     func(program) bool
+	mu           struct {
 		sync.Mutex
 		state state
 		// failedAt is zero for a failure from before this start.
@@ -230,7 +235,7 @@ func (u *Upgrader) begin(want Want, mayStop func() bool) error {
 	const leastDeadline = 10 * time.Second
 	t := trial{Program: program{Release: want.Release}, Generation: want.Generation, Deadline: readyWithin}
 	if u.Level != nil {
-		t.Level = u.Level()
+		t.Level = max(u.Level(), level.Previous)
 	}
 	if rollout := want.Spec.Rollout; !want.Release.IsZero() {
 		t.MinHealthy, t.Deadline = u.wall(time.Duration(rollout.MinHealthy)), max(leastDeadline, u.wall(time.Duration(rollout.Deadline)))
@@ -240,6 +245,9 @@ func (u *Upgrader) begin(want Want, mayStop func() bool) error {
 		if unfit := u.locate(&t.Program, want.Spec.Command); unfit != nil {
 			return u.refuse(want, unfit)
 		}
+	}
+	if tooOld := u.checkAge(t.Program); tooOld != nil {
+		return u.refuse(want, tooOld)
 	}
 
 	u.mu.Lock()

@@ -11,11 +11,10 @@ import (
 	"lodestar/internal/lab/stage"
 )
 
-// Release 3.0 has this one's level, so nothing stops a site from going back to it.
-func TestAFleetOfTheThirdReleaseUpgradesMixesAndGoesBack(t *testing.T) {
+func TestFilesComeHomeWhileAReleasedFleetUpgradesMixesAndGoesBack(t *testing.T) {
 	t.Parallel()
-	third, current := programNamedBy(t, "LODESTAR_THREE"), must(os.Executable())
-	in, _, _ := newInstallationOf(t, third)
+	released, current := releasedProgram(t), must(os.Executable())
+	in, _, _ := newInstallationOf(t, released)
 	in.install(everyNode()...)
 
 	// Each mixture must carry a release out and a file home, and each command line is used in turn.
@@ -24,7 +23,7 @@ func TestAFleetOfTheThirdReleaseUpgradesMixesAndGoesBack(t *testing.T) {
 		t.Helper()
 		t.Log(mixture)
 		version++
-		in.program = []string{current, third}[version%2]
+		in.program = []string{current, released}[version%2]
 		app := writeApp(t, version)
 		script := filepath.Join(filepath.Dir(app), "files", "run.sh")
 		write(t, script, fmt.Sprintf("cd \"$LODESTAR_OUTBOX/notes\"; echo note >.draft; mv .draft note-%d\n%s", version, must(os.ReadFile(script))))
@@ -45,8 +44,9 @@ func TestAFleetOfTheThirdReleaseUpgradesMixesAndGoesBack(t *testing.T) {
 		}
 	}
 
-	works("all run 3.0")
-	in.followSteps("3.1", 3, current, nil)
+	works("all run 3.1")
+	in.operate("deploy", "-f", writeUpgrade(t, "new", ""), "--cluster", "ground,orbiter,mars")
+	in.operate("wait", "lodestar")
 	works("all have upgraded")
 	goBack("ground", three("ground")...)
 	works("only the ground has gone back, on data that this version wrote")
@@ -54,7 +54,7 @@ func TestAFleetOfTheThirdReleaseUpgradesMixesAndGoesBack(t *testing.T) {
 	works("so has the cluster")
 	in.operate("deploy", "-f", writeUpgrade(t, "again", ""), "--cluster", "ground")
 	in.operate("wait", "lodestar", "--cluster", "ground")
-	works("a new ground, which serves a cluster of 3.0")
+	works("a new ground, which serves a cluster of 3.1")
 	home := in.operate("outbox", "list", "hello/notes")
 	for each := range version {
 		if !strings.Contains(home, fmt.Sprint("note-", each+1)) {

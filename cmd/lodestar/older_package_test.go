@@ -1,0 +1,83 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"lodestar/internal/content/release"
+	"lodestar/internal/lab/stage"
+)
+
+// No site is raised to this release's level here, so only what it has settled on tells its trials apart.
+func TestAFleetWithAnOlderPackageComesByTheReleasedProgramAndCatchesUpAfterAWipe(t *testing.T) {
+	t.Parallel()
+	for variable, cause := range map[string]string{"LODESTAR_RELEASED": "is at level 2", "LODESTAR_THREE": "runs 3.0"} {
+		t.Run(variable, func(t *testing.T) {
+			t.Parallel()
+			installed, released := programNamedBy(t, variable), releasedProgram(t)
+			in, _, _ := newInstallationOf(t, installed)
+			in.install(everyNode()...)
+			current, previous := writeUpgrade(t, "new", ""), writeUpgrade(t, "released", fmt.Sprintf(`exec %q "$@"`, released))
+			upgrade := func(file string, sites ...string) {
+				t.Helper()
+				in.operate("deploy", "-f", file, "--cluster", strings.Join(sites, ","))
+			}
+			turnedBack := func(site, blamed string) {
+				t.Helper()
+				start(t, environment(in.out), "wait", "lodestar", "--cluster", site).exits(4)
+				eventually(t, site+" to name the remedy", func() bool {
+					return strings.Contains(in.operate("explain", "lodestar", "--cluster", site), blamed+" "+cause+"; first upgrade to 3.1")
+				})
+			}
+
+			upgrade(current, "ground", "orbiter", "mars")
+			for _, site := range []string{"ground", "orbiter", "mars"} {
+				turnedBack(site, site)
+			}
+			in.deploy(1, "mars", 1)
+
+			t.Log("The ground does not go ahead of a site that it serves.")
+			upgrade(previous, "ground", "orbiter")
+			in.operate("wait", "lodestar", "--cluster", "ground,orbiter")
+			in.program = released
+			in.raise("ground", "orbiter")
+			upgrade(current, "ground")
+			turnedBack("ground", "mars")
+
+			upgrade(previous, "mars")
+			in.operate("wait", "lodestar", "--cluster", "mars")
+			in.raise("mars")
+			upgrade(current, "ground", "orbiter", "mars")
+			in.operate("wait", "lodestar")
+			in.program = must(os.Executable())
+			for _, site := range []string{"ground", "orbiter", "mars"} {
+				in.refusal(3, "which is too old", "remove", "lodestar", "--cluster", site)
+			}
+
+			t.Log("Nodes are wiped. They run their package, and upgrade again.")
+			in.program = installed
+			for _, nodes := range [][]string{{"cluster/mars/controller/0"}, {"relay/orbiter"}, clusterNodes("mars")} {
+				in.wipeAndAwait("new", nodes...)
+			}
+			in.program = must(os.Executable())
+			in.deploy(2, "mars", 1)
+		})
+	}
+}
+
+// wipeAndAwait empties some nodes together, and waits until they run the upgrade that has a mark.
+func (in *installation) wipeAndAwait(mark string, nodes ...string) {
+	in.t.Helper()
+	for _, node := range nodes {
+		in.running[node].interrupt().exits(0)
+		must(0, release.Remove(in.node(node).Data))
+	}
+	for _, node := range nodes {
+		in.start(node)
+	}
+	for _, node := range nodes {
+		eventually(in.t, node+" to upgrade again", func() bool { return markOf(in.running[node].PID) == mark && stage.Health(in.node(node)).Ready })
+	}
+}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/custody"
+	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
+	"lodestar/internal/runtime/upgrade"
+)
+
+// checkOwnSite is for a relay or a voter. Standbys and agents try a program only once the voters have proved it.
+func (p *process) checkOwnSite(node *custody.Node, upgraded bool) error {
+	site, _ := node.Charter().Member(p.secrets.Site.Node)
+	return p.upgrader.CheckSites(upgrade.Standing{Name: site.Name, Level: site.Level, Upgraded: upgraded})
+}
+
+// checkFleet is for a ground replica, before it opens its ledger, which it might convert.
+func checkFleet(upgrader *upgrade.Upgrader, kv disk.Reader, relays []custody.RelayUse) error {
+	charter, founded := ledger.CharterIn(kv)
+	if !founded || upgrader.Running().Settled {
+		return nil
+	}
+	told := map[contact.Node]message.Report{}
+	for _, relay := range relays {
+		told[relay.Node], _ = wire.Decode[message.Report](relay.Status)
+	}
+	var served []upgrade.Standing
+	for _, site := range charter.Members {
+		if site.Role != message.Ground {
+			served = append(served, upgrade.Standing{Name: site.Name, Level: site.Level, Version: ledger.SettledVersion(kv, site.Name, told[site.Node])})
+		}
+	}
+	ground := charter.Ground()
+	return upgrader.CheckSites(upgrade.Standing{Name: ground.Name, Level: ground.Level, Upgraded: ledger.HasGoodUpgrade(kv)}, served...)
+}
+
+// noteChecking has an installed program of release 3 check signatures after a loss of the node's data.
+func (p *process) noteChecking() {
+	if p.ChecksSignatures() {
+		return
+	}
+	if err := p.NoteChecking(); err != nil {
+		p.log.Warn("cannot note beside node.yaml that signatures are checked", "error", err)
+	}
+}
