@@ -1,7 +1,9 @@
 package release
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"os"
 	"slices"
 
@@ -9,20 +11,23 @@ import (
 )
 
 // Kept is a directory in which another release was written. The zero value has nothing.
+//
+// No inode is ever in two trees. Loaders such as ONNX's refuse a file with a second link, and
+// a link changes the file for the release that had it first.
 type Kept struct {
 	Dir      string
 	Manifest *Manifest
-	// Shares reports whether a file may be one inode in both trees. That is for files which nobody writes.
-	Shares func(Entry) bool
+	// Intact reports whether nobody writes to such a file.
+	Intact func(Entry) bool
 }
 
 // sources maps each of a release's entries to the kept one with its bytes and mode, or to -1. One that has
-// moved to a new path is found too. No kept file serves twice, or two of a release's own would seem to be one.
+// moved to a new path is found too. No kept file serves twice.
 func (k Kept) sources(m *Manifest) []int32 {
 	old, from := k.Manifest.entries, slices.Repeat([]int32{-1}, len(m.entries))
 	taken := make([]bool, len(old))
 	take := func(i, j int) bool {
-		if e := &m.entries[i]; len(e.Chunks) == 0 || e.Mode != old[j].Mode || !slices.Equal(e.Chunks, old[j].Chunks) || !k.Shares(*e) {
+		if e := &m.entries[i]; len(e.Chunks) == 0 || e.Mode != old[j].Mode || !slices.Equal(e.Chunks, old[j].Chunks) || !k.Intact(*e) {
 			return false
 		}
 		from[i], taken[j] = int32(j), true
@@ -61,28 +66,89 @@ func (k Kept) sources(m *Manifest) []int32 {
 	return from
 }
 
-// link says which of a release's entries it has made under root. One that cannot be linked, for any reason, is left to be written.
-func (k Kept) link(ctx context.Context, root *os.Root, m *Manifest) (linked []bool, err error) {
-	linked = make([]bool, len(m.entries))
+// twins are the files of a new tree that a kept one has too.
+type twins struct {
+	kept     Kept
+	keptRoot *os.Root
+	root     *os.Root
+	m        *Manifest
+	sources  []int32
+}
+
+// twinsOf finds none if the kept tree has been deleted since it was chosen. The caller must close them.
+func (k Kept) twinsOf(root *os.Root, m *Manifest) twins {
 	if k.Manifest == nil {
-		return linked, nil
+		return twins{}
 	}
 	keptRoot, err := os.OpenRoot(k.Dir)
 	if err != nil {
-		return linked, nil //nolint:nilerr // It may have been deleted since it was chosen.
+		return twins{}
 	}
-	defer keptRoot.Close()
-	sources := k.sources(m)
-	return linked, eachSpan(ctx, m, func() (func(span) error, func()) {
-		from, to := &folder{root: keptRoot}, &folder{root: root}
+	return twins{kept: k, keptRoot: keptRoot, root: root, m: m, sources: k.sources(m)}
+}
+
+func (t twins) close() {
+	if t.keptRoot != nil {
+		_ = t.keptRoot.Close() // it was only read
+	}
+}
+
+// each visits them in parallel, with the index of the new entry and the path of the kept one.
+func (t twins) each(ctx context.Context, visit func(index int, from, to *folder, keptPath string) error) error {
+	if t.keptRoot == nil {
+		return nil
+	}
+	return eachSpan(ctx, t.m, func() (func(span) error, func()) {
+		from, to := &folder{root: t.keptRoot}, &folder{root: t.root}
 		return func(s span) error {
-			if sources[s.index] < 0 || !s.last {
+			if t.sources[s.index] < 0 || !s.last {
 				return nil
 			}
-			fromDir, fromName, absent := from.enter(k.Manifest.entries[sources[s.index]].Path)
-			toDir, toName, err := to.enter(m.entries[s.index].Path)
-			linked[s.index] = absent == nil && err == nil && unix.Linkat(fromDir, fromName, toDir, toName, 0) == nil
-			return err
+			return visit(s.index, from, to, t.kept.Manifest.entries[t.sources[s.index]].Path)
 		}, func() { from.close(); to.close() }
+	})
+}
+
+// clone makes those that the file system can give the kept file's blocks, as XFS and Btrfs can, and marks them. The rest are left to be written.
+func (t twins) clone(ctx context.Context, cloned []bool) error {
+	err := t.each(ctx, func(index int, from, to *folder, keptPath string) error {
+		source, err := from.open(keptPath, unix.O_RDONLY, 0)
+		if err != nil {
+			return nil //nolint:nilerr // It is written instead.
+		}
+		defer unix.Close(source)
+		entry := &t.m.entries[index]
+		file, err := to.open(entry.Path, unix.O_WRONLY|unix.O_CREAT, 0o600)
+		if err != nil {
+			return to.about("write", entry.Path, err)
+		}
+		defer unix.Close(file)
+		if cloneFile(file, source) != nil { // it may have cloned a part
+			return cmp.Or(to.about("write", entry.Path, unix.Ftruncate(file, 0)), errNoClones)
+		}
+		cloned[index] = true
+		return to.about("write", entry.Path, unix.Fchmod(file, entry.Mode))
+	})
+	if errors.Is(err, errNoClones) {
+		return nil
+	}
+	return err
+}
+
+var errNoClones = errors.New("the file system clones no files")
+
+// keepTimes gives each the time of the kept file, so that caches which go by that stay good.
+func (t twins) keepTimes(ctx context.Context) error {
+	return t.each(ctx, func(index int, from, to *folder, keptPath string) error {
+		var stat unix.Stat_t
+		dir, name, err := from.enter(keptPath)
+		if err != nil || unix.Fstatat(dir, name, &stat, unix.AT_SYMLINK_NOFOLLOW) != nil {
+			return nil //nolint:nilerr // A new time only costs those caches.
+		}
+		path := t.m.entries[index].Path
+		if dir, name, err = to.enter(path); err != nil {
+			return err
+		}
+		return to.about("date", path, unix.UtimesNanoAt(dir, name, []unix.Timespec{stat.Atim, stat.Mtim}, unix.AT_SYMLINK_NOFOLLOW))
 	})
 }

@@ -10,9 +10,13 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
+
+// ErrLinked is from a Verify that has found nothing wrong, but that a file has a link which the release lacks.
+var ErrLinked = errors.New("a file is linked from outside its release")
 
 // Verify reads every byte in dir, and says how it differs from a release, if it does.
 // Names that the release lacks are returned apart, since a running app may add some.
@@ -22,7 +26,12 @@ func Verify(ctx context.Context, dir string, m *Manifest) (extra []string, err e
 		return nil, err
 	}
 	defer root.Close()
-	v := &verifier{m: m, root: root}
+	v := &verifier{m: m, root: root, links: map[string]uint64{}}
+	for _, entry := range m.entries {
+		if entry.Kind == HardLink {
+			v.links[entry.Link]++
+		}
+	}
 	if err := v.list("."); err != nil {
 		return nil, err
 	}
@@ -34,14 +43,20 @@ func Verify(ctx context.Context, dir string, m *Manifest) (extra []string, err e
 		return nil, err
 	}
 	slices.Sort(v.extra)
+	if v.linked.Load() {
+		return v.extra, ErrLinked
+	}
 	return v.extra, nil
 }
 
 type verifier struct {
-	m     *Manifest
-	root  *os.Root
-	mu    sync.Mutex
-	extra []string
+	m    *Manifest
+	root *os.Root
+	// links counts the hard links to each file that has any.
+	links  map[string]uint64
+	linked atomic.Bool
+	mu     sync.Mutex
+	extra  []string
 }
 
 func (v *verifier) differs(entry *Entry, where string) error {
@@ -105,6 +120,9 @@ func (v *verifier) read(c *folder, entry *Entry, s span, buf []byte) error {
 	}
 	if uint32(stat.Mode) != unix.S_IFREG|entry.Mode || s.last && stat.Size != entry.Size() { //nolint:unconvert // It has 16 bits on macOS.
 		return v.differs(entry, "")
+	}
+	if uint64(stat.Nlink) > 1+v.links[entry.Path] { //nolint:unconvert // Its type varies by platform.
+		v.linked.Store(true)
 	}
 	for _, chunk := range s.chunks {
 		if err := readAt(file, buf[:chunk.Size], s.offset); err != nil && !errors.Is(err, io.EOF) {

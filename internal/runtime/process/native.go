@@ -93,7 +93,7 @@ func openNative(config Config) (n *native, err error) {
 }
 
 // derive begins a new directory from the one that an app got last. An app that has the
-// agent's user gets files of its own, since it could write to the next release's through its own.
+// agent's user is passed over, since it may have written to that.
 func (n *native) derive(app string, id digest.Sum, dir string, runAs account) {
 	if _, err := os.Lstat(dir); n.config.Derive == nil || runAs.uid <= 0 || err == nil {
 		return
@@ -106,7 +106,7 @@ func (n *native) derive(app string, id digest.Sum, dir string, runAs account) {
 		}
 	}
 	if !kept.IsZero() {
-		n.Warn("cannot share files between releases", n.config.Derive(id, dir, kept, n.ReleaseFor(app, kept), runAs.uid, runAs.gid))
+		n.Warn("cannot lay a release out beside the last", n.config.Derive(id, dir, kept, n.ReleaseFor(app, kept), runAs.uid, runAs.gid))
 	}
 }
 

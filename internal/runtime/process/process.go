@@ -33,10 +33,10 @@ type Config struct {
 	// Install makes dir hold exactly a release's files, readable by a user. It
 	// is called off the loop.
 	Install func(release digest.Sum, dir string, uid, gid int) error
-	// Derive, if set, is a quicker way to a dir that Install will find right: it shares files with
-	// another release's directory. It is called off the loop, and only for a user who cannot write to those.
+	// Derive, if set, makes a dir that Install will find right, in which the files that another release's
+	// directory has too keep their times. It is called off the loop, and only for a user who cannot write to those.
 	Derive func(release digest.Sum, dir string, kept digest.Sum, keptDir string, uid, gid int) error
-	// Share is Install for files that anyone may read and nobody may write. It links those that keptDir, if there is one, has too.
+	// Share is Install for files that anyone may read and nobody may write. keptDir, if there is one, is as for Derive.
 	Share func(release digest.Sum, dir string, kept digest.Sum, keptDir string) error
 	// Read lets use read a release in place, perhaps more than once. It is called off the loop.
 	Read func(release digest.Sum, use func(filetree.Tree) error) error

@@ -14,7 +14,7 @@ import (
 
 // The Files that an app uses are in releases/ID.APP.uses/files, for either runtime. Anyone may read the inner
 // directory and nobody may write to it, so it suits a container of any user. Only the app may enter the outer one.
-// The files are links to those of other apps and releases, so a machine stores each once.
+// Each has its own inodes. Where the file system can clone, they share their blocks with those of other apps and releases.
 
 const usesSuffix, usedDir = ".uses", "files"
 

@@ -39,14 +39,19 @@ func (d *Depot) Install(id digest.Sum, dir string, uid, gid int) error {
 
 func (d *Depot) makeExact(id digest.Sum, dir string, m *release.Manifest) error {
 	// A check is never paused, since a replica may be down until it ends.
-	if extra, err := release.Verify(d.ctx, dir, m); err != nil || removeAll(dir, extra) != nil {
+	extra, err := release.Verify(d.ctx, dir, m)
+	linked := errors.Is(err, release.ErrLinked)
+	if err != nil && !linked || removeAll(dir, extra) != nil {
 		return d.rewrite(id, dir, m, release.Kept{})
+	}
+	if linked { // as release 3.1 laid it out. Most apps run on that, so a disk with no room for a copy stops none.
+		_ = d.rewrite(id, dir, m, release.Kept{})
 	}
 	return nil
 }
 
 // Share is Install with the modes of AsShared, in a dir that anyone may enter. With a keptDir,
-// where Share has put some release, it first lays dir out anew with links to the files that are the same.
+// where Share has put some release, it first lays dir out anew beside that, as Derive does.
 func (d *Depot) Share(id digest.Sum, dir string, kept digest.Sum, keptDir string) error {
 	defer d.store.Hold(id)()
 	defer d.installs.take(dir)()
@@ -57,7 +62,7 @@ func (d *Depot) Share(id digest.Sum, dir string, kept digest.Sum, keptDir string
 		}
 		if keptDir != "" {
 			if old, err := d.asShared(kept); err == nil { // makeExact meets any failure again
-				_ = d.rewrite(id, dir, m, release.Kept{Dir: keptDir, Manifest: old, Shares: func(release.Entry) bool { return true }})
+				_ = d.rewrite(id, dir, m, release.Kept{Dir: keptDir, Manifest: old, Intact: func(release.Entry) bool { return true }})
 			}
 		}
 		if err := d.makeExact(id, dir, m); err != nil {
@@ -78,9 +83,8 @@ func (d *Depot) asShared(id digest.Sum) (*release.Manifest, error) {
 	return m.AsShared()
 }
 
-// Derive lays a release out in a new dir, as Install would, with the unchanged files linked from keptDir,
-// where Install has put another. It checks none of those, so Install must follow. An app
-// can write to no file that is linked, as long as it is not this process's user.
+// Derive lays a release out in a new dir, as Install would, beside keptDir, where Install has put another.
+// Unchanged files keep their times, and may be clones. It checks none of those, so Install must follow.
 func (d *Depot) Derive(id digest.Sum, dir string, kept digest.Sum, keptDir string, uid, gid int) error {
 	defer d.store.Hold(id)()
 	defer d.installs.take(dir)()
@@ -92,8 +96,8 @@ func (d *Depot) Derive(id digest.Sum, dir string, kept digest.Sum, keptDir strin
 	if err != nil {
 		return err
 	}
-	shares := func(e release.Entry) bool { return e.Mode&0o022 == 0 && !isHandedOver(e) }
-	if err := d.rewrite(id, dir, m, release.Kept{Dir: keptDir, Manifest: old, Shares: shares}); err != nil {
+	intact := func(e release.Entry) bool { return e.Mode&0o022 == 0 && !isHandedOver(e) }
+	if err := d.rewrite(id, dir, m, release.Kept{Dir: keptDir, Manifest: old, Intact: intact}); err != nil {
 		return err
 	}
 	return handOver(dir, m, uid, gid)

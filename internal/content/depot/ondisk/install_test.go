@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
@@ -22,7 +23,7 @@ func TestAnInstalledReleaseIsClosedToOtherUsers(t *testing.T) {
 	}
 }
 
-func TestANewTreeSharesOnlyWhatIsUnchangedAndThatNoAppCanWrite(t *testing.T) {
+func TestANewTreeSharesNoInodeAndKeepsTheTimesOfUnchangedFiles(t *testing.T) {
 	agent, top := newSite(t, 1)[3], t.TempDir()
 	type file struct {
 		path, text string
@@ -45,24 +46,60 @@ func TestANewTreeSharesOnlyWhatIsUnchangedAndThatNoAppCanWrite(t *testing.T) {
 	next := plant(file{"changed", "2", 0o644}, file{"copy", "s", 0o644}, file{"large", large, 0o755}, file{"mode", "m", 0o755}, file{"moved", "v", 0o644},
 		file{"open", "o", 0o666}, file{"private", "p", 0o600}, file{"same", "s", 0o644}, file{"this", "new", 0o644})
 	ok(t, agent.Install(old, top+"/old", -1, -1))
-	shared := func(dir string) (names []string) {
-		ok(t, errors.Join(agent.Derive(next, dir, old, top+"/old", -1, -1), agent.Install(next, dir, -1, -1)))
-		if m, err := release.Read(t.Context(), dir, release.Discard); err != nil || m.ID() != next {
-			t.Errorf("it is not the release: %v", err)
-		}
-		entries, _ := os.ReadDir(dir)
-		for _, entry := range entries {
-			if info, err := entry.Info(); err == nil && info.Sys().(*syscall.Stat_t).Nlink > 1 {
-				names = append(names, entry.Name())
-			}
-		}
-		return names
+	long := time.Unix(1e9, 0)
+	for _, name := range filesOf(t, top+"/old", func(os.FileInfo) bool { return true }) {
+		ok(t, os.Chtimes(top+"/old/"+name, long, long))
 	}
-	if got := shared(top + "/next"); !slices.Equal(got, []string{"large", "moved", "same"}) {
-		t.Errorf("it shares %v", got)
+	ok(t, errors.Join(agent.Derive(next, top+"/next", old, top+"/old", -1, -1), agent.Install(next, top+"/next", -1, -1)))
+	if got := filesOf(t, top+"/next", func(info os.FileInfo) bool { return info.ModTime().Equal(long) }); !slices.Equal(got, []string{"large", "moved", "same"}) {
+		t.Errorf("%v keep their times", got)
 	}
+	// Two apps use one release of Files, and then one of them the next.
+	ok(t, errors.Join(agent.Share(old, top+"/a", digest.Sum{}, ""), agent.Share(old, top+"/b", old, top+"/a"), agent.Share(next, top+"/c", old, top+"/a")))
 	ok(t, os.WriteFile(top+"/old/same", []byte("x"), 0))
-	if got := shared(top + "/beside damage"); got != nil {
-		t.Errorf("it shares %v with a damaged tree", got)
+	ok(t, errors.Join(agent.Derive(next, top+"/beside damage", old, top+"/old", -1, -1), agent.Install(next, top+"/beside damage", -1, -1)))
+	for _, dir := range []string{"old", "next", "a", "b", "c", "beside damage"} {
+		if got := filesOf(t, top+"/"+dir, isLinked); got != nil {
+			t.Errorf("in %s, %v have a second link", dir, got)
+		}
+	}
+	for _, dir := range []string{"next", "beside damage"} {
+		if m, err := release.Read(t.Context(), top+"/"+dir, release.Discard); err != nil || m.ID() != next {
+			t.Errorf("%s is not the release: %v", dir, err)
+		}
+	}
+	ok(t, release.Remove(top))
+}
+
+func isLinked(info os.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink > 1 }
+
+func filesOf(t *testing.T, dir string, picks func(os.FileInfo) bool) (names []string) {
+	entries, err := os.ReadDir(dir)
+	ok(t, err)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && !info.IsDir() && picks(info) {
+			names = append(names, entry.Name())
+		}
+	}
+	return names
+}
+
+func TestATreeThatIsLinkedFromAnotherGetsItsOwnFilesAndKeepsItsOwnLinks(t *testing.T) {
+	agent, top := newSite(t, 1)[3], t.TempDir()
+	chunks, err := release.Split([]byte("weights"), agent.store)
+	ok(t, err)
+	m, err := release.New([]release.Entry{
+		{Path: "model", Mode: 0o644, Chunks: chunks}, {Path: "tool", Mode: 0o755, Chunks: chunks}, {Path: "twin", Kind: release.HardLink, Link: "tool"},
+	})
+	ok(t, errors.Join(err, agent.commit(m), agent.Install(m.ID(), top+"/tree", -1, -1)))
+	before, err := os.Stat(top + "/tree/tool")
+	ok(t, err)
+	ok(t, agent.Install(m.ID(), top+"/tree", -1, -1))
+	if after, err := os.Stat(top + "/tree/tool"); err != nil || !os.SameFile(before, after) {
+		t.Error("it is written again for its own link")
+	}
+	ok(t, errors.Join(os.Link(top+"/tree/model", top+"/model"), agent.Install(m.ID(), top+"/tree", -1, -1)))
+	if got := filesOf(t, top+"/tree", isLinked); !slices.Equal(got, []string{"tool", "twin"}) {
+		t.Errorf("%v have a second link", got)
 	}
 }
