@@ -10,12 +10,12 @@ The design for 4.0 called 32 of the 134 known issues of 2b1b8942 impossible to f
 
 | Row | The argument | Against it | Verdict |
 |--:|---|---|---|
-| 7 | Without root or a user namespace, a later mount cannot be hidden | The agent does not try such a namespace for a restore. One with private mounts would not see the disk | Bug. Once fixed, a limit remains for hosts that forbid the namespace |
+| 7 | Without root or a user namespace, a later mount cannot be hidden | The agent does not try such a namespace for a restore. One with private mounts would not see the disk | Fixed. A limit remains for hosts that forbid the namespace |
 | 23 | Those times have had their runs | In the test they have not. The takeover wrote them off by a clock that was 50 minutes fast, and the test beside it keeps the schedule at 100 minutes. The time in the ground's answer could bound what is written off | Bug for times that were written off. Limit for times that had a run |
 | 36 | A fast clock, or a relay that delivered unheard, leaves the same bytes | True of a staged generation. But the ground could commit a mark before it first hands a generation to any link. One with no mark, on a ground that was not restored, cannot have run. That costs a write among the replicas, and no trip to the site | Bug for what was never sent. Limit for what is staged |
 | 37 | The silent keepers may have begun it, so it starts or the app stays down | That is a choice, and a staged generation makes the other one: it stays down until it is due. Here the release had not even arrived. The seed was not replayed | Bug. Keep the window, or show that it must be so |
 | 38 | No write is conditional on another object | A write can be conditional on its own object. In the test the newer generation has written that very object. Read its `resourceVersion` before the fence and write on that condition, or create it if it was absent | Bug for an overwrite. Limit for an object that the newer generation left alone |
-| 48 | Without root there is one user | From Linux 6.12 Landlock can confine signals to a process's own domain, and the agent does not ask for that. It has no right for `chmod` | Bug for signals from 6.12. Limit otherwise |
+| 48 | Without root there is one user | From Linux 6.12 Landlock can confine signals to a process's own domain, and the agent does not ask for that. It has no right for `chmod` | Limit. That scope is one for each start, so it would also stop a hook or a health command from signalling its own app, as `pg_ctl status` does |
 | 68 | One directory cannot be shown to two owners | True, but the agent knows that before the hook. It could fail the deploy by name while an instance of another user serves, and leave that its data | Bug. It left the limits |
 | 80 | Nobody knows whether the job ran | Holds for seed 53000270: both records are gone. Seed 61001316 is not traced, so the argument says nothing of it | Limit, but for that seed |
 | 107 | Damage can always follow the last check | That covers seconds, and is a limit already. The row is about two minutes, for which a seal trusts the kernel's cache. Reading every byte again just before the start would find it, at the cost of that time in each rollout | Bug |

@@ -9,3 +9,5 @@
 **Still open.** The command can write in the moment before. A shim of 3.0 does not watch. A user namespace would close that, but was not tried: many machines refuse one, and it takes away the app's capabilities.
 
 **Tests.** `TestWithoutMountsOfItsOwnARestoreIsKilledWhenADiskIsMountedBelowItsData`, `TestWithNoAgentARestoreIsKilledWhenADiskIsMountedBelowItsData` and `TestKnownBugARestoreStaysOffADiskThatItsShimHasYetToNotice`.
+
+**In 4.0** the restore's shim starts in a user namespace with private mounts, where the machine allows one. Landlock forbids the command to do that itself. The agent cannot write the shim's maps, since it is not dumpable, so the shim keeps `CAP_SYS_ADMIN` in there, writes its own, and drops that before the command. `TestWithoutRootARestoreNeverSeesALateDisk` shows it.

@@ -86,17 +86,22 @@ func TestAppsThatAreGivenOneUserAreKeptApartToo(t *testing.T) {
 	checkApart(t, "4321")
 }
 
-func TestAllOfThisHoldsWithoutRoot(t *testing.T) {
+// withoutRoot is a run of this package's tests as nobody, in a directory of their own.
+func withoutRoot(t *testing.T, args ...string) *exec.Cmd {
 	needRoot(t)
 	dir := must(os.MkdirTemp("/tmp", "unprivileged"))
 	t.Cleanup(func() { os.RemoveAll(dir) })
 	program := filepath.Join(dir, "test")
 	must(0, os.WriteFile(program, must(os.ReadFile(must(os.Executable()))), 0o755))
 	must(0, os.Chown(dir, nobody, nobody))
-	cmd := exec.CommandContext(t.Context(), program)
+	cmd := exec.CommandContext(t.Context(), program, args...)
 	cmd.Dir, cmd.Env = dir, []string{"PATH=/usr/bin:/bin", "TMPDIR=" + dir}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
-	if output, err := cmd.CombinedOutput(); err != nil {
+	return cmd
+}
+
+func TestAllOfThisHoldsWithoutRoot(t *testing.T) {
+	if output, err := withoutRoot(t).CombinedOutput(); err != nil {
 		t.Errorf("%v:\n%s", err, output)
 	}
 }

@@ -159,6 +159,10 @@ func (n *native) Plan(launch Launch) (Plan, error) {
 		request.Kind = shim.Service
 	}
 	request.Env = append(request.Env, Marker(launch.ID))
+	// A capability means nothing in a user namespace, so a restore that has one is only watched.
+	if launch.Restore && runAs == agentsOwn && len(request.Capabilities) == 0 && shim.CanFreezeMounts() {
+		request.Self = &shim.User{UID: uint32(os.Geteuid()), GID: uint32(os.Getegid())}
+	}
 	start := func(cmd *exec.Cmd) error {
 		var files unix.Stat_t
 		if runAs != agentsOwn && unix.Stat(launch.Files, &files) == nil && int(files.Gid) != runAs.gid { // it was laid out for the app's other user
@@ -171,6 +175,9 @@ func (n *native) Plan(launch Launch) (Plan, error) {
 		})
 		if err != nil {
 			return Unfit(err)
+		}
+		if request.Self != nil {
+			shim.FreezeMounts(cmd)
 		}
 		return n.enclose(launch, cmd)
 	}

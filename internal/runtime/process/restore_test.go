@@ -121,7 +121,7 @@ func TestWithNoAgentARestoreIsKilledWhenADiskIsMountedBelowItsData(t *testing.T)
 	r.awaitExit("a")
 }
 
-func TestKnownBugARestoreStaysOffADiskThatItsShimHasYetToNotice(t *testing.T) {
+func TestLimitWithNoNamespaceARestoreStaysOffADiskThatItsShimHasYetToNotice(t *testing.T) {
 	needRoot(t)
 	r := newRigWithoutMounts(t)
 	shim, point := r.mountUnderRestore(t, "until [ -e go ]; do sleep 0.01; done; echo old >wal/rows; rm go", func(shim int) {

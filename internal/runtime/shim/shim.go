@@ -91,6 +91,8 @@ type Request struct {
 	IsWork bool
 	// Guarded, unless it is empty, is a directory. The command is killed once a disk is mounted on, above or below that.
 	Guarded string
+	// Self is the agent's user, for a shim that was started with FreezeMounts.
+	Self *User
 }
 
 // User is who a command runs as.

@@ -38,6 +38,11 @@ func spawn(r Request, output *os.File) (pid int, err error) {
 			return 0, err
 		}
 	}
+	if r.Self != nil {
+		if err := become(*r.Self); err != nil {
+			return 0, fmt.Errorf("entering a user namespace: %w", err)
+		}
+	}
 	nothing, err := os.Open(os.DevNull)
 	if err != nil {
 		return 0, err
@@ -75,6 +80,11 @@ func spawn(r Request, output *os.File) (pid int, err error) {
 		// Any app can leave a set-id program where another finds it. A container's runtime sets this itself.
 		if r.Kind != Container {
 			if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+				return err
+			}
+		}
+		if r.Self != nil {
+			if err := unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0); err != nil {
 				return err
 			}
 		}
