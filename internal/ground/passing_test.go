@@ -1,14 +1,19 @@
 package ground
 
 import (
+	"errors"
+	"fmt"
 	"syscall"
 	"testing"
+	"time"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/release/releasetest"
+	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -68,3 +73,16 @@ func TestAReleaseThatCannotBeReadIsNotCalledUnfit(t *testing.T) {
 
 // account has no digest, which takes a turn of the loop.
 func (m *member) account() api.Replica { return m.ground.Health() }
+
+func TestOnlyAReplicaThatIsKnownToBeOlderRefusesANewFormat(t *testing.T) {
+	for want, found := range map[api.Kind]error{api.Unavailable: errors.New("replica 2 does not answer"), api.Conflict: fmt.Errorf("replica 2 %w", level.ErrOlder)} {
+		s := newTrioAt(t, 3, level.Previous)
+		g := s.leader().ground
+		g.config.CheckPeers = func(level.Level) error { return found }
+		var err error
+		g.propose(ledger.Command{Amend: &ledger.Amendment{Charter: new(lt.Charter(level.Top))}}, func(_ uint64, answer error) { err = answer })
+		if s.Run(time.Minute); api.KindOf(err) != want {
+			t.Errorf("%v gave the %s error %v", found, api.KindOf(err), err)
+		}
+	}
+}
