@@ -116,6 +116,11 @@ func (c *Client) uploadAll(ctx context.Context, artifacts []*release.Artifact, r
 			return err
 		}
 	}
+	for _, artifact := range artifacts {
+		if err := artifact.CheckSteady(); err != nil {
+			return Errorf(Invalid, "%v", err)
+		}
+	}
 	return nil
 }
 

@@ -30,6 +30,9 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 	var notes []string
 	var unfitHotfix *api.Error
 	hotfixed := g.hotfixedImages(submit)
+	// New settings for a release that the app has must not wait for a better artifact.
+	app := g.ledger.App(submit.Submission.App)
+	isNew := app == nil || !g.ledger.Keeps(app, id)
 	g.loop.Go(func() {
 		unfitHotfix = g.checkHotfixedHomes(hotfixed)
 		manifest, source, err := g.config.Open(id)
@@ -40,6 +43,11 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		} else if err == nil {
 			notes, fault = inspect.Release(submit.Submission.SpecOf(id), manifest, chunks)
 			fault = cmp.Or(fault, inspect.Secrets(submit.Submission.Secrets, manifest, chunks))
+			if fault == nil && isNew {
+				var further []string
+				further, fault = inspect.Meant(submit.Submission.SpecOf(id), manifest, chunks, nil)
+				notes = append(notes, further...)
+			}
 			foreign = inspect.Foreign(submit.Submission.Spec, manifest, chunks)
 			hasClaims = fault == nil && inspect.HasClaims(submit.Submission.SpecOf(id), manifest, chunks)
 		}

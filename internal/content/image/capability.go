@@ -2,12 +2,13 @@ package image
 
 import (
 	"archive/tar"
-	"encoding/binary"
 	"hash/maphash"
 	"io"
 	"maps"
 	"path"
 	"slices"
+
+	"lodestar/internal/content/release"
 )
 
 // layerCapabilities is what one layer does to FileCapabilities.
@@ -20,25 +21,19 @@ type layerCapabilities struct {
 var nameSeed = maphash.MakeSeed()
 
 func (l *layerCapabilities) note(header *tar.Header, _ io.Reader) error {
-	// After a word of flags come the permitted and inheritable sets' low halves, then their high halves.
-	const permittedLow, permittedHigh, size, mostPrograms = 4, 12, 20, 100
-	name, attribute := path.Join("/", header.Name), []byte(header.PAXRecords["SCHILY.xattr.security.capability"])
+	const mostPrograms = 100
+	name, numbers := path.Join("/", header.Name), release.CapabilitiesIn(header)
 	delete(l.asked, name)
 	if len(l.replaced) < MaxEntries {
 		l.replaced = append(l.replaced, maphash.String(nameSeed, name))
 	}
-	if len(attribute) < size || len(l.asked) >= mostPrograms {
+	if len(numbers) == 0 || len(l.asked) >= mostPrograms {
 		return nil
 	}
 	if l.asked == nil {
 		l.asked = map[string][]int{}
 	}
-	permitted := uint64(binary.LittleEndian.Uint32(attribute[permittedLow:])) | uint64(binary.LittleEndian.Uint32(attribute[permittedHigh:]))<<32
-	for number := range 64 {
-		if permitted&(1<<number) != 0 {
-			l.asked[name] = append(l.asked[name], number)
-		}
-	}
+	l.asked[name] = numbers
 	return nil
 }
 

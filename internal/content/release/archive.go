@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"strings"
 )
 
@@ -123,6 +124,7 @@ func addTarEntry(header *tar.Header, files *tree) (*node, error) {
 	case tar.TypeLink:
 		return nil, files.link(header.Name, header.Linkname)
 	case tar.TypeReg, tar.TypeCont, tar.TypeGNUSparse:
+		files.built.noteCapabilities(strings.Clone(path.Clean(header.Name)), CapabilitiesIn(header))
 		return files.add(header.Name, fileMode(uint32(header.Mode)), header.Size, "")
 	case tar.TypeDir, tar.TypeSymlink, tar.TypeChar, tar.TypeBlock, tar.TypeFifo:
 		_, err := files.add(header.Name, header.FileInfo().Mode(), 0, header.Linkname)

@@ -31,6 +31,9 @@ func read(ctx context.Context, artifact string, files *tree, put putFunc) (*Mani
 		return nil, err
 	}
 	hashers, ctx := startHashers(ctx, put)
+	if info.IsDir() || info.Mode().IsRegular() {
+		files.sightings = []sighting{sight(artifact, info)}
+	}
 	if info.IsDir() {
 		err = readDir(ctx, artifact, files, hashers)
 	} else {
@@ -39,6 +42,10 @@ func read(ctx context.Context, artifact string, files *tree, put putFunc) (*Mani
 	var m *Manifest
 	if err = hashers.finish(err); err == nil {
 		m, err = files.manifest()
+	}
+	// An archive that is still arriving is also cut short, but this says why.
+	if changed := checkAll(files.sightings); changed != nil {
+		return nil, changed
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", artifact, err)
@@ -128,6 +135,12 @@ func readDir(ctx context.Context, root string, files *tree, hashers *hashers) er
 		if err == nil && !files.verbatim {
 			umasks.undo(name, node, info)
 		}
+		if err == nil && node.kind != Symlink {
+			files.sightings = append(files.sightings, sight(full, info))
+		}
+		if err == nil && node.kind == File && info.Mode()&0o111 != 0 {
+			files.built.noteCapabilities(name, permitted(capabilityOf(full)))
+		}
 		if err == nil && node.kind == File {
 			seen[inodeOf(info)] = name
 			pending = append(pending, pendingFile{node, func() (io.ReadCloser, error) { return os.Open(full) }, origin{path: full}})
@@ -135,6 +148,9 @@ func readDir(ctx context.Context, root string, files *tree, hashers *hashers) er
 		return errors.Join(err, ctx.Err())
 	})
 	if err != nil {
+		return err
+	}
+	if files.built.Dir, err = filepath.Abs(root); err != nil {
 		return err
 	}
 	umasks.undoPulls(ctx)
@@ -146,6 +162,7 @@ func readDir(ctx context.Context, root string, files *tree, hashers *hashers) er
 // itself, and spools only those that it had to decompress.
 type Artifact struct {
 	*Manifest
+	Built   Built
 	spool   *Spool
 	origins map[Chunk]origin
 }
@@ -189,6 +206,12 @@ func open(ctx context.Context, artifact string, files *tree) (*Artifact, error) 
 	if err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
+	a.Built = files.built
+	for _, s := range files.sightings {
+		if s.large {
+			a.Built.large = append(a.Built.large, s)
+		}
+	}
 	return a, nil
 }
 
@@ -223,7 +246,7 @@ func (a *Artifact) Put(chunk Chunk, data []byte) error {
 
 // As is another release of the same chunks. Closing either closes both.
 func (a *Artifact) As(m *Manifest) *Artifact {
-	return &Artifact{Manifest: m, spool: a.spool, origins: a.origins}
+	return &Artifact{Manifest: m, Built: a.Built, spool: a.spool, origins: a.origins}
 }
 
 // Close frees the artifact's temporary disk space.

@@ -37,10 +37,14 @@ type tree struct {
 	// names is the bytes of all paths and links.
 	names int
 	// verbatim keeps what differs between checkouts.
-	verbatim bool
+	verbatim  bool
+	built     Built
+	sightings []sighting
 }
 
-func newTree() *tree { return &tree{nodes: map[string]*node{}} }
+func newTree() *tree {
+	return &tree{nodes: map[string]*node{}, built: Built{Capabilities: map[string][]int{}}}
+}
 
 // add records an entry before its bytes are read, so limits are met early.
 func (t *tree) add(name string, mode fs.FileMode, size int64, target string) (*node, error) {

@@ -12,23 +12,30 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-// checkCommands refuses a program of the release that the kernel would not start.
-func checkCommands(app spec.App, manifest *release.Manifest, chunks release.Source) error {
-	for _, use := range []struct {
-		field   string
-		command []string
-	}{
+// use is a command, and the key that has it.
+type use struct {
+	field   string
+	command []string
+}
+
+func usesOf(app spec.App) []use {
+	return []use{
 		{"spec.command", app.Command},
 		{"spec.hooks.beforeRollout", app.Hooks.BeforeRollout},
 		{"spec.restore.command", app.Restore.Command},
 		{"spec.health.exec", app.Health.Exec},
-	} {
+	}
+}
+
+// checkCommands refuses a program of the release that the kernel would not start.
+func checkCommands(app spec.App, manifest *release.Manifest, chunks release.Source) error {
+	for _, use := range usesOf(app) {
 		if len(use.command) == 0 || !strings.Contains(use.command[0], "/") || strings.Contains(use.command[0], "$(") {
 			continue // only the machine knows where it is
 		}
 		name := use.command[0]
-		switch entry, found, inside := follow(manifest, name); {
-		case !inside:
+		switch entry, found, outside := follow(manifest, name); {
+		case outside != "":
 		case !found:
 			return fmt.Errorf("%s: the artifact has no %s%s", use.field, name, elsewhere(manifest, name))
 		default:
@@ -41,18 +48,18 @@ func checkCommands(app spec.App, manifest *release.Manifest, chunks release.Sour
 }
 
 // follow resolves a path as the kernel would. Of one that leaves the release,
-// nothing can be known.
-func follow(manifest *release.Manifest, name string) (entry release.Entry, found, inside bool) {
+// only where it leads is known: a path that is absolute, or begins with "..".
+func follow(manifest *release.Manifest, name string) (entry release.Entry, found bool, outside string) {
 	const mostLinks = 40
 	if path.IsAbs(name) {
-		return entry, false, false
+		return entry, false, name
 	}
 	at, rest, links := ".", strings.Split(name, "/"), 0
 	for len(rest) > 0 {
 		next := path.Join(at, rest[0])
 		rest = rest[1:]
 		if !filepath.IsLocal(next) {
-			return entry, false, false
+			return entry, false, path.Join(next, path.Join(rest...))
 		}
 		entry, found = manifest.Find(next)
 		if next == "." {
@@ -60,11 +67,11 @@ func follow(manifest *release.Manifest, name string) (entry release.Entry, found
 		}
 		switch {
 		case !found, links > mostLinks:
-			return entry, false, true
+			return entry, false, ""
 		case entry.Kind != release.Symlink:
 			at = next
 		case path.IsAbs(entry.Link):
-			return entry, false, false
+			return entry, false, path.Join(entry.Link, path.Join(rest...))
 		default:
 			rest, links = append(strings.Split(entry.Link, "/"), rest...), links+1
 		}
@@ -72,7 +79,7 @@ func follow(manifest *release.Manifest, name string) (entry release.Entry, found
 	if entry.Kind == release.HardLink {
 		entry, found = manifest.Find(entry.Link)
 	}
-	return entry, found, true
+	return entry, found, ""
 }
 
 // elsewhere suggests a file of the same name in another directory.

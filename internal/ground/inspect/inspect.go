@@ -24,7 +24,7 @@ func Release(app spec.App, manifest *release.Manifest, chunks release.Source) (n
 	}()
 	switch app.Runtime {
 	case spec.Process:
-		return noteBytecode(manifest, chunks), checkCommands(app, manifest, chunks)
+		return append(noteBytecode(manifest, chunks), noteSetID(manifest)...), checkCommands(app, manifest, chunks)
 	case spec.Container:
 		images, err := image.Check(filetree.Release(manifest, chunks), app.Command)
 		return noteImages(app, images), cmp.Or(err, checkHome(app, images))

@@ -59,19 +59,35 @@ func noteImages(app spec.App, images []*image.Image) (notes []string) {
 
 func noteCapabilities(app spec.App, found *image.Image) (notes []string) {
 	for program, numbers := range found.FileCapabilities {
-		var lacking []string
-		for _, number := range numbers {
-			name := spec.CapabilityNumbered(number).Name()
-			granted := name == "NET_BIND_SERVICE" || slices.ContainsFunc(app.Capabilities, func(c spec.Capability) bool { return c.Number() == number })
-			if name != "" && !granted {
-				lacking = append(lacking, name)
-			}
-		}
-		if lacking != nil {
+		if lacking := lackingCapabilities(app, numbers, true); lacking != nil {
 			notes = append(notes, fmt.Sprintf("%q runs without its file capabilities. If the app needs them, set capabilities: [%s].", program, strings.Join(lacking, ", ")))
 		}
 	}
 	return notes
+}
+
+// lackingCapabilities names those of a program's that its app is not given.
+func lackingCapabilities(app spec.App, numbers []int, bindsLowPorts bool) (lacking []string) {
+	for _, number := range numbers {
+		name := spec.CapabilityNumbered(number).Name()
+		listed := slices.ContainsFunc(app.Capabilities, func(c spec.Capability) bool { return c.Number() == number })
+		implied := name == "NET_BIND_SERVICE" && bindsLowPorts
+		if name != "" && !listed && !implied {
+			lacking = append(lacking, name)
+		}
+	}
+	return lacking
+}
+
+// noteSetID finds a program that counts on a bit which no machine installs.
+func noteSetID(manifest *release.Manifest) []string {
+	const setID, anyoneRuns = 0o6000, 0o111
+	for _, entry := range manifest.Entries() {
+		if entry.Kind == release.File && entry.Mode&setID != 0 && entry.Mode&anyoneRuns != 0 {
+			return []string{fmt.Sprintf("Programs such as %q lose their set-user-id or set-group-id bit. If the app needs rights, set capabilities.", entry.Path)}
+		}
+	}
+	return nil
 }
 
 // noteReference is for Kubernetes, whose containers get env from a Secret.

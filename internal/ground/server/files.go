@@ -32,7 +32,7 @@ func (f *file) Resolve(ctx huma.Context) []error {
 
 // addFiles does for a browser what the command line does on the operator's machine.
 func (s *Server) addFiles() {
-	takeFile(s, "/v1/specs", "read-spec", "Read an app's YAML file", readSpec)
+	takeFile(s, "/v1/specs", "read-spec", "Read an app's YAML file", make(specTurns, 2).readSpec)
 	takeFile(s, "/v1/archives", "store-archive", "Store the release in a whole archive", s.storeArchive)
 }
 
@@ -49,10 +49,19 @@ func takeFile[Out any](s *Server, path, id, summary string, take func(context.Co
 	})
 }
 
-func readSpec(_ context.Context, in *file) (api.AppFile, error) {
+// specTurns bounds how many files are parsed at once, since each takes many times its size.
+type specTurns chan struct{}
+
+func (turns specTurns) readSpec(ctx context.Context, in *file) (api.AppFile, error) {
 	text, err := io.ReadAll(io.LimitReader(in.content, yamlfile.MaxSize+1))
 	if err != nil {
 		return api.AppFile{}, api.Errorf(api.Unavailable, "receiving %s: %v", in.Name, err)
+	}
+	select {
+	case turns <- struct{}{}:
+		defer func() { <-turns }()
+	case <-ctx.Done():
+		return api.AppFile{}, ctx.Err()
 	}
 	parsed, err := spec.ParseApp(in.Name, text)
 	if err != nil {

@@ -294,11 +294,12 @@ func (o *artifactOpener) inspect(artifacts api.Artifacts) error {
 		}
 		inspected[artifact.ID()] = true
 		notes, err := inspect.Release(o.submission.Spec, artifact.Manifest, artifact)
+		further, unmeant := inspect.Meant(o.submission.Spec, artifact.Manifest, artifact, &artifact.Built)
 		leaks, unread := inspect.NoteSecrets(o.submission.Secrets, artifact.Manifest, artifact)
-		if err = cmp.Or(err, unread, inspect.Secrets(o.submission.Secrets, artifact.Manifest, artifact)); err != nil {
+		if err = cmp.Or(unmeant, err, unread, inspect.Secrets(o.submission.Secrets, artifact.Manifest, artifact)); err != nil {
 			return exit.BadInput.Errorf("%s: %w", o.names[artifact.ID()], err)
 		}
-		for _, note := range append(notes, leaks...) {
+		for _, note := range slices.Concat(notes, further, leaks) {
 			if !noted[note] {
 				noted[note] = true
 				fmt.Fprintln(o.term.err, note)

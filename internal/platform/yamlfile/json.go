@@ -20,6 +20,9 @@ func AsJSON(data []byte) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkValues(text, maxValues); err != nil {
+		return nil, err
+	}
 	if isJSON(text) {
 		text = yamlBreaks.Replace(text)
 	}

@@ -22,6 +22,18 @@ const (
 	maxParsed  = 2 * MaxSize // the bytes parsed again and again to mend a file
 )
 
+// checkValues counts the marks that can begin a value, since the parser's tree takes 300 bytes for each that a file has in two.
+func checkValues(text string, most int) error {
+	marks := 0
+	for _, mark := range []string{"\n", ",", "[", "{", "- ", "-\t", "? ", "?\t", "\u2028", "\u2029"} {
+		marks += strings.Count(text, mark)
+	}
+	if marks > most {
+		return fmt.Errorf("the file has more than %d lines and entries", most)
+	}
+	return nil
+}
+
 // documents parses a file into the top node of each document.
 func documents(text string) ([]*yaml.Node, error) {
 	for parsed := len(text); ; parsed += len(text) {

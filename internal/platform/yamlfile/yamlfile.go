@@ -84,6 +84,9 @@ func (f *File) Locate(err error) error {
 	return &located
 }
 
+// Small is a target whose file never needs many values, and is refused unparsed if it may have more.
+type Small interface{ MostValues() int }
+
 // Read is Parse for a file on disk.
 func Read(path string, target any) (*File, error) {
 	file, err := os.Open(path)
@@ -105,7 +108,7 @@ func Read(path string, target any) (*File, error) {
 // calls it last, and a CheckVersion() error before that.
 func Parse(name string, data []byte, target any) (*File, error) {
 	file := &File{name: name, lines: map[string]int{}}
-	body, err := parseDocument(data)
+	body, err := parseDocument(data, target)
 	if err == nil {
 		decoder := decoder{aliases: aliasesOf(data), lines: file.lines}
 		err = decoder.decode(body, reflect.ValueOf(target).Elem(), "")
@@ -121,13 +124,18 @@ func Parse(name string, data []byte, target any) (*File, error) {
 }
 
 // parseDocument gives the one document that is not empty.
-func parseDocument(data []byte) (*yaml.Node, error) {
+func parseDocument(data []byte, target any) (*yaml.Node, error) {
 	if len(data) > MaxSize {
 		return nil, fmt.Errorf("the file is larger than %d MiB", MaxSize>>20)
 	}
 	text, err := Text(data)
 	if err != nil {
 		return nil, err
+	}
+	if small, ok := target.(Small); ok {
+		if err := checkValues(text, small.MostValues()); err != nil {
+			return nil, err
+		}
 	}
 	tops, err := documents(text)
 	if err != nil {

@@ -216,3 +216,6 @@ func CheckReleaseVersion(version string) error {
 	}
 	return nil
 }
+
+// MostValues implements yamlfile.Small. It leaves room for the names of every site of a fleet.
+func (*AppFile) MostValues() int { return 100_000 }

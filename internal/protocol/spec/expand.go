@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -54,30 +55,54 @@ func isOwnVariable(name string) bool {
 	return optional || prefixed || slices.Contains(reservedEnv, name)
 }
 
+// MaxExpansion bounds what references may add to an app's env, to a command, and to its files.
+// Values that refer to each other can double at each step. Linux starts no program with this much.
+const MaxExpansion = 8 << 20
+
+// budget is what is left of that.
+type budget int
+
+// expand leaves references as they are typed once the budget is spent.
+func (b *budget) expand(text string, lookUp func(name string) (string, bool)) string {
+	return expand(text, func(name string) (string, bool) {
+		value, known := lookUp(name)
+		if known {
+			*b -= budget(len(value))
+		}
+		return value, known && *b >= 0
+	})
+}
+
 // ExpandCommand fills in references to the variables that Lodestar sets. The
 // app's own are left out: a shell's $(date) must not depend on what env holds,
 // and anyone on a machine can read a command's arguments.
 func ExpandCommand(command []string, env map[string]string) []string {
-	expanded := make([]string, len(command))
+	expanded, left := make([]string, len(command)), budget(MaxExpansion)
 	for i, argument := range command {
-		expanded[i] = expand(argument, func(name string) (string, bool) { return env[name], isOwnVariable(name) })
+		expanded[i] = left.expand(argument, func(name string) (string, bool) { return env[name], isOwnVariable(name) })
 	}
 	return expanded
 }
 
-// Expand is the file's text, with references to any of an instance's variables filled in.
-func (f File) Expand(env map[string]string) string {
-	return expand(f.Text, func(name string) (string, bool) {
-		value, set := env[name]
-		return value, set || isOwnVariable(name)
-	})
+// ExpandFiles gives the text of each of the app's files, with references to any of an instance's variables filled in.
+func (a App) ExpandFiles(env map[string]string) (map[string]string, error) {
+	texts, left := map[string]string{}, budget(MaxExpansion)
+	for name, file := range a.Files {
+		texts[name] = left.expand(file.Text, func(name string) (string, bool) {
+			value, set := env[name]
+			return value, set || isOwnVariable(name)
+		})
+	}
+	if left < 0 {
+		return nil, fmt.Errorf("spec.files: their references stand for more than %d MiB", MaxExpansion>>20)
+	}
+	return texts, nil
 }
 
 // ExpandEnv fills in the references of the app's env among an instance's variables. A variable that
 // refers to itself, as PATH: $(PATH):/opt/bin does, gets its value in defaults. Secrets stay as they are.
 func (a App) ExpandEnv(variables, defaults map[string]string) map[string]string {
-	// Values that refer to each other can double at each step. Linux starts no program with this much.
-	budget := 8 << 20
+	left := MaxExpansion
 	var valueOf func(name string, within ...string) (string, bool)
 	valueOf = func(name string, within ...string) (string, bool) {
 		value, set := variables[name]
@@ -87,13 +112,13 @@ func (a App) ExpandEnv(variables, defaults map[string]string) map[string]string 
 			return "", false
 		case slices.Contains(within, name):
 			value, set = defaults[name]
-		case budget < 0 && len(within) > 0:
+		case left < 0 && len(within) > 0:
 			return "", false
 		case ofEnv && !secret && a.Derived.FillsEnv:
-			budget -= len(value) + len(within)
+			left -= len(value) + len(within)
 			value = expand(value, func(other string) (string, bool) { return valueOf(other, append(within, name)...) })
 		}
-		budget -= len(value)
+		left -= len(value)
 		return value, set || isOwnVariable(name) && a.Runtime != Kubernetes // there, PORT may be the manifest's own
 	}
 	expanded := map[string]string{}

@@ -62,7 +62,8 @@ func TestOnlyKnownReferencesAreFilledIn(t *testing.T) {
 	if got := spec.ExpandCommand([]string{text}, env)[0]; got != want {
 		t.Errorf("a command: %s", got)
 	}
-	if got := (spec.File{Text: text}).Expand(env); got != strings.Replace(want, "$(KEY)", "secret", 1) {
+	files, _ := spec.App{Files: map[string]spec.File{"f": {Text: text}}}.ExpandFiles(env)
+	if got := files["f"]; got != strings.Replace(want, "$(KEY)", "secret", 1) {
 		t.Errorf("a file: %s", got)
 	}
 }

@@ -61,7 +61,7 @@ func (s SecretSource) read(appFile string) (string, error) {
 	return strings.TrimSuffix(strings.TrimSuffix(strings.TrimPrefix(string(data), "\ufeff"), "\n"), "\r"), err
 }
 
-// Validate returns the first mistake in an app's secrets. It never quotes a value.
+// Validate returns the first mistake in an app's secrets, or in its references, which may name them. It never quotes a value.
 func (s Secrets) Validate(app App) error {
 	size := 0
 	for _, name := range slices.Sorted(maps.Keys(s)) {
@@ -81,7 +81,7 @@ func (s Secrets) Validate(app App) error {
 			return yamlfile.Field(path, "the value is not text; encode it, for example in base64")
 		}
 	}
-	return nil
+	return app.checkReferences(s)
 }
 
 // Seal returns the App.Sealed of an app, given a way to seal to one cluster.

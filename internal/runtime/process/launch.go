@@ -114,6 +114,10 @@ func (l Launch) WriteConfig(env map[string]string, mode fs.FileMode, uid, gid in
 	if len(l.Spec.Files) == 0 {
 		return nil
 	}
+	texts, err := l.Spec.ExpandFiles(l.known(env))
+	if err != nil {
+		return err
+	}
 	executable := mode | mode&0o444>>2
 	for name, file := range l.Spec.Files {
 		path := filepath.Join(l.Config, name)
@@ -121,12 +125,12 @@ func (l Launch) WriteConfig(env map[string]string, mode fs.FileMode, uid, gid in
 		if file.IsScript() {
 			fileMode = executable
 		}
-		if err := cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(file.Expand(l.known(env))), 0o600), os.Chmod(path, fileMode)); err != nil {
+		if err := cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(texts[name]), 0o600), os.Chmod(path, fileMode)); err != nil {
 			return errors.Join(err, os.RemoveAll(l.Config)) // a second attempt could not write over what is read-only
 		}
 	}
 	var paths []string
-	err := filepath.WalkDir(l.Config, func(path string, entry fs.DirEntry, err error) error {
+	err = filepath.WalkDir(l.Config, func(path string, entry fs.DirEntry, err error) error {
 		paths = append(paths, path)
 		if err != nil || !entry.IsDir() {
 			return err
