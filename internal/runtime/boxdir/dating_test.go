@@ -88,3 +88,17 @@ func TestAFileThatWasTooLargeBeforeAnyRecordIsDatedByItsAge(t *testing.T) {
 		t.Errorf("it has the order %d, after %d", monday, tuesday)
 	}
 }
+
+func TestAFileThatIsTooLargeAtTheFirstLookStaysBehindEarlierOnes(t *testing.T) {
+	t.Parallel()
+	m := &taker{machine: newMachine(t), now: time.Now(), limit: spec.Box{Limit: 100}}
+	m.put("monday", "one")
+	m.put("tuesday", strings.Repeat("x", 101))
+	must(0, os.Chtimes(m.path("tuesday"), time.Time{}, time.Now()))
+	monday := m.take()
+	m.limit.Limit = 0
+	tuesday := m.take()
+	if monday >= tuesday {
+		t.Errorf("the orders are %d and %d", monday, tuesday)
+	}
+}

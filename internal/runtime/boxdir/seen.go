@@ -62,14 +62,20 @@ func (s *Seen) order(box message.Box, files []candidate) {
 		m = &memory{came: loadNumbers(path), passed: loadNumbers(path + "@passed")}
 		s.boxes[box] = m
 	}
+	for i, file := range files {
+		files[i].came, files[i].order = cmp.Or(m.came.get(file), file.came), m.passed.get(file)
+	}
+	place := func(c candidate) int64 { return cmp.Or(c.order, math.MaxInt64) }
+	slices.SortStableFunc(files, func(a, b candidate) int {
+		// Those of a purge are listed first.
+		return cmp.Or(cmp.Compare(a.folder.place, b.folder.place), cmp.Compare(place(a), place(b)), cmp.Compare(a.came, b.came), cmp.Compare(a.modified, b.modified))
+	})
+	// Nothing can have passed a file that is behind one which has yet to be passed or taken.
+	for i := 0; !looked && i < len(files) && files[i].withheld && m.came.get(files[i]) == 0; i++ {
+		files[i].order = passedUnseen
+	}
 	came, passed := map[sighting]int64{}, map[sighting]int64{}
-	for i := range files {
-		file := &files[i]
-		first := m.came.get(*file)
-		file.came, file.order = cmp.Or(first, file.came), m.passed.get(*file)
-		if !looked && first == 0 && file.withheld {
-			file.order = passedUnseen
-		}
+	for _, file := range files {
 		came[file.sighting()] = file.came
 		if file.order != 0 {
 			passed[file.sighting()] = file.order
@@ -77,11 +83,6 @@ func (s *Seen) order(box message.Box, files []candidate) {
 	}
 	m.passed.set(passed)
 	m.came.set(came)
-	place := func(c candidate) int64 { return cmp.Or(c.order, math.MaxInt64) }
-	slices.SortStableFunc(files, func(a, b candidate) int {
-		// Those of a purge are listed first.
-		return cmp.Or(cmp.Compare(a.folder.place, b.folder.place), cmp.Compare(place(a), place(b)), cmp.Compare(a.came, b.came), cmp.Compare(a.modified, b.modified))
-	})
 }
 
 // notePassed follows order.
