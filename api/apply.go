@@ -31,9 +31,6 @@ type Difference struct {
 	Differing []string `json:"differing,omitempty"`
 	// TurnedBack are those of Differing whose newest generation is a rollback or a cancellation.
 	TurnedBack []string `json:"turnedBack,omitempty"`
-	// RevertedWith has, for each target where the app was reverted only because another of its group failed, or that waits
-	// behind such a wave, that group's other apps. It should be sent again there with any of those.
-	RevertedWith map[string][]string `json:"revertedWith,omitempty"`
 	// Unheard are those where it is the same as in a restored backup, and which have yet to report.
 	Unheard []string `json:"unheard,omitempty"`
 	// Widened are the targets that do not differ, but have gained an architecture since their release was made from the deploy's image.

@@ -56,7 +56,7 @@ type Undo struct {
 	Hotfix      bool `json:"hotfix,omitempty" cbor:"5,keyasint,omitempty"`
 }
 
-// SavedChange is the answer to a Change, with one entry for each member.
+// SavedChange is the answer to a Change, with one entry for each member, and for each app that it takes along.
 type SavedChange struct {
 	Change uint64  `json:"change"`
 	Apps   []Saved `json:"apps"`
@@ -69,7 +69,8 @@ type ChangeRecord struct {
 	Time    time.Time    `json:"time"`
 	Message string       `json:"message,omitempty"`
 	Apps    []ChangedApp `json:"apps"`
-	// Joined has the waiting generations of earlier changes whose groups it joined, each with the clusters where it did.
+	// Joined has the generations of earlier changes whose groups it joined, and that it did not take along. Each has the
+	// clusters where it did, but for those where that one had failed first.
 	Joined []ChangedApp `json:"joined,omitempty"`
 }
 
@@ -189,6 +190,9 @@ func (c *Client) WaitChange(ctx context.Context, number uint64, targets Targets)
 	if err := readers.Wait(); err != nil {
 		return nil, err
 	}
+	for _, w := range waiters {
+		w.ofChange = true
+	}
 	// A few apps are a small part of a wide fleet's rows, so each has a watch. Many share one.
 	waits, untilFailure := errgroup.WithContext(ctx)
 	if len(waiters) > atOnce {
@@ -198,13 +202,13 @@ func (c *Client) WaitChange(ctx context.Context, number uint64, targets Targets)
 			waits.Go(func() error { return c.follow(untilFailure, w.query, []*waiter{w}) })
 		}
 	}
-	if err = waits.Wait(); err == nil || KindOf(err) == Failed {
-		// The ground adds an app to the change once it hears that the failure which this mends had reverted it.
-		if now, _ := c.Change(ctx, number); len(now.Apps) > len(record.Apps) {
+	err = waits.Wait()
+	if KindOf(err) == Failed {
+		// The report of that failure may show that it came before this change.
+		now, unread := c.Change(ctx, number)
+		if unread == nil && now.joinedPairs() < record.joinedPairs() {
 			return c.WaitChange(ctx, number, targets)
 		}
-	}
-	if KindOf(err) == Failed {
 		err = fmt.Errorf("change %d: %w", number, cmp.Or(c.failedTogether(ctx, number, chosen), err))
 	}
 	var rows []Status
@@ -212,6 +216,13 @@ func (c *Client) WaitChange(ctx context.Context, number uint64, targets Targets)
 		rows = append(rows, w.rows...)
 	}
 	return rows, err
+}
+
+func (r ChangeRecord) joinedPairs() (count int) {
+	for _, joined := range r.Joined {
+		count += len(joined.Clusters)
+	}
+	return count
 }
 
 // failedTogether names the apps of a change that have failed on some clusters, if any have.
@@ -222,7 +233,7 @@ func (c *Client) failedTogether(ctx context.Context, number uint64, chosen map[s
 	for _, member := range slices.Concat(record.Apps, record.Joined) {
 		var failed []string
 		for _, outcome := range member.Clusters {
-			if chosen[outcome.Name] && outcome.State == StateFailed {
+			if chosen[outcome.Name] && outcome.State == StateFailed && !outcome.Aside {
 				failed = append(failed, outcome.Name)
 			}
 		}

@@ -62,6 +62,8 @@ type Outcome struct {
 	Purge bool  `json:"purge,omitempty"`
 	// PauseMissed is set if it began before its pause arrived.
 	PauseMissed bool `json:"pauseMissed,omitempty"`
+	// Aside marks a repeat that the cluster did not try, since it had failed there for a cause that its change does not touch.
+	Aside bool `json:"aside,omitempty"`
 	// Logs are from the instances and hooks that failed.
 	Logs []Log `json:"logs,omitempty"`
 }

@@ -16,6 +16,8 @@ type Wait struct {
 	Halted bool `json:"halted,omitempty"`
 	// Behind is set if the wait is that of this earlier, required generation.
 	Behind uint64 `json:"behind,omitempty"`
+	// Reapply is set if App was reverted with its group, and the change that mends that could not take it along.
+	Reapply bool `json:"reapply,omitempty"`
 	// App is the other app that it waits for. Generation is one of that app's, or else of its own.
 	App        string `json:"app,omitempty"`
 	Generation uint64 `json:"generation,omitempty"`
@@ -169,6 +171,9 @@ func (w Wait) String() string {
 	text := w.words()
 	if w.Kind.haltsWave() {
 		text = haltedWave + text
+	}
+	if w.Reapply {
+		text = fmt.Sprintf("apply the file of %s again: %s", w.App, text)
 	}
 	if w.Behind != 0 {
 		text = fmt.Sprintf("behind required generation %d: %s", w.Behind, text)

@@ -232,6 +232,8 @@ type Sizes struct {
 type Saved struct {
 	App        string `json:"app"`
 	Generation uint64 `json:"generation"`
+	// Again is set if a change took the app along unchanged. It is the generation that this one repeats.
+	Again uint64 `json:"again,omitempty"`
 	// Follows is a trial's: the IfGeneration under which its answer holds.
 	Follows *uint64 `json:"follows,omitempty"`
 	// Bases are a trial's too: the clusters' releases against which it could only guess.

@@ -28,6 +28,8 @@ type waiter struct {
 	rows   []Status
 	// newest is set if no generation was named.
 	newest, done bool
+	// ofChange is set in the wait for a whole change, which does not answer for what stood Aside.
+	ofChange bool
 }
 
 func (c *Client) waiterFor(ctx context.Context, query Query, generation uint64) (*waiter, error) {
@@ -104,13 +106,17 @@ func (c *Client) update(ctx context.Context, w *waiter, newer []Status, whole bo
 	if err != nil {
 		return err
 	}
-	later, err := c.successors(ctx, app, wanted, w.rows)
+	rows := slices.DeleteFunc(slices.Clone(w.rows), func(r Status) bool {
+		own, _ := wanted.on(r.Cluster)
+		return w.ofChange && own.Aside
+	})
+	later, err := c.successors(ctx, app, wanted, rows)
 	if err != nil {
 		return err
 	}
 	// A halted wave ends the wait only once no other row can still come to a result.
 	personal := func(r Status) bool { return !r.shows(generation) && !r.stranded(wanted) }
-	if err = cmp.Or(failures(app, wanted, w.rows, later), takenBack(app, wanted, w.rows, later), w.passedByLost()); err == nil && !slices.ContainsFunc(w.rows, personal) {
+	if err = cmp.Or(failures(app, wanted, rows, later), takenBack(app, wanted, rows, later), w.passedByLost()); err == nil && !slices.ContainsFunc(w.rows, personal) {
 		err = unfinished(app, wanted, w.rows)
 	}
 	w.done = err != nil || shown

@@ -5,10 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"path"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -98,34 +96,5 @@ func TestAWaitForALargeChangeEndsAtAFailureOfItsLastApp(t *testing.T) {
 	})
 	if got, err := client.WaitChange(t.Context(), 1, api.Targets{}); api.KindOf(err) != api.Failed || len(got) != len(rows) {
 		t.Errorf("%d rows: %v", len(got), err)
-	}
-}
-
-func TestAWaitFollowsAnAppThatTheGroundAddsToItsChange(t *testing.T) {
-	const mend, again = `{"app": "web", "generation": 3, "clusters": [{"name": "a", "state": "running"}]}`, `{"app": "db", "generation": 3, "clusters": [{"name": "a"}]}`
-	const reverted = `{"app": "db", "generation": 2, "clusters": [{"name": "a", "state": "failed"}]}`
-	var watched atomic.Bool
-	client := dial(t, time.Minute, func(w http.ResponseWriter, r *http.Request) {
-		const row = `{"cluster": "a", "desired": {"generation": 3}, "observed": {"generation": 3, "state": "running"}}`
-		switch call := path.Base(r.URL.Path); {
-		case call == "watch":
-			watched.Store(true)
-			fmt.Fprintf(w, "data: {\"whole\": true, \"rows\": [%s]}\n\n%s", row, endOfNews)
-		case call == "status":
-			fmt.Fprintf(w, "[%s]", row)
-		case call == "clusters":
-			fmt.Fprint(w, `[{"name": "a"}]`)
-		case call == "history" && r.URL.Query().Get("from") == "2":
-			fmt.Fprintf(w, "[%s]", reverted)
-		case call == "history":
-			fmt.Fprintf(w, "[%s]", mend)
-		case watched.Load():
-			fmt.Fprintf(w, `{"apps": [%s, %s]}`, again, mend)
-		default:
-			fmt.Fprintf(w, `{"apps": [%s], "joined": [%s]}`, mend, reverted)
-		}
-	})
-	if _, err := client.WaitChange(t.Context(), 3, api.Targets{}); err != nil {
-		t.Error(err)
 	}
 }

@@ -14,6 +14,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Going back, and not going on](going-back.md)
 - [An urgent change on what the cluster has](hotfix.md)
 - [A commit as one change](one-change.md)
+- [A change is fixed when it is saved](a-change-is-fixed.md)
 - [Raft without ticks](quiescent-raft.md)
 - [Reads on the protocol's own loop](reads.md)
 - [Splitting the ground's loop](splitting-the-loop.md)

@@ -91,6 +91,67 @@ func (c *Controller) hasArrived(a *tracked, intent message.Intent) bool {
 	return c.hasReleases(a, intent) && !stopped && c.reached(intent.NotBefore) && !c.controls.holds(a.Name)
 }
 
+// begin makes a waiting intent an app's generation. r is the record that is being changed.
+func begin(c *Controller, a *tracked, r *app.Record, intent message.Intent) {
+	if standsAside(c.apps, intent) {
+		intent.Ties.Aside, intent.Ties.Awaits = true, r.Ties.Awaits
+	}
+	reopen := !intent.Ties.Aside && !partnersHavePassed(c.apps, r, intent) && c.mayFollowGroup(a)
+	intent.Ties.Group = groupOf(c.apps, intent)
+	if app.Repeats(r, intent) {
+		app.BeginAgain(r, intent, reopen, c.now())
+	} else {
+		r.Begin(intent, c.now())
+	}
+}
+
+// groupOf is an intent's group, less those that a ground with newer reports would have left out: repeats that stand aside, and the members
+// of an earlier change that have failed by their own fault. Files stay tied to their failed code, though, since no earlier code suits them.
+func groupOf(apps map[string]*tracked, intent message.Intent) spec.Needs {
+	if intent.Ties.Aside || standsAside(apps, intent) {
+		return nil
+	}
+	group := maps.Clone(intent.Ties.Group)
+	maps.DeleteFunc(group, func(name string, member uint64) bool {
+		if apps[name] == nil {
+			return false
+		}
+		other := apps[name].Record
+		repeat, waits := app.WaitingRepeat(other, member)
+		if waits || other.Generation != member {
+			return waits && standsAside(apps, repeat)
+		}
+		failed := (other.Phase.TurnedBack() || other.Phase == app.Held) && other.Cause != message.WithGroup
+		earlier := other.Ties.Group[intent.App] < intent.Generation
+		return other.Ties.Aside || failed && earlier && !intent.Spec.IsFiles()
+	})
+	return group
+}
+
+// standsAside reports whether a waiting intent is a repeat that is to take no part in its group. The rest of its earlier group may have
+// passed, so that it came only for want of a report. Or it would overrule the crew, or repeat a hook that may be half done.
+func standsAside(apps map[string]*tracked, intent message.Intent) bool {
+	r := apps[intent.App].Record
+	switch {
+	case !app.Repeats(r, intent), r.Cause == message.WithGroup:
+		return false
+	case r.Cause == message.InHook, r.Cause == message.ByCrew, r.Cause == message.Untried:
+		return true
+	}
+	sharesFiles := intent.Spec.IsFiles() || len(intent.Spec.Uses) > 0
+	return !sharesFiles && partnersHavePassed(apps, r, intent)
+}
+
+// partnersHavePassed reports whether the rest of a record's group has become good, before the generations that come with its repeat.
+func partnersHavePassed(apps map[string]*tracked, r *app.Record, repeat message.Intent) bool {
+	for name, member := range r.Ties.Group {
+		if apps[name] == nil || !app.HasPassed(apps[name].Record, member, repeat.Ties.Group[name]) {
+			return false
+		}
+	}
+	return true
+}
+
 // followGroup reverts an app because another of its group has failed, and reports whether it has committed.
 func (c *Controller) followGroup(a *tracked) bool {
 	culprit := c.culprit(a, map[string]bool{})
@@ -105,7 +166,7 @@ func (c *Controller) followGroup(a *tracked) bool {
 		}
 		inCircle := a.Name < name && c.mayFollowGroup(user) && c.needsThrough(a, name, map[string]bool{})
 		reverting := user.Record.Phase == app.Reverting && !c.passed(user.Progressed, stallAfter)
-		if reverting || !inCircle && (user.Record.HasBegun(a.Record.Ties.Group[name]) || user.Record.Phase == app.Held) {
+		if reverting || !inCircle && (user.Record.HasBegun(app.MemberOf(user.Record, a.Record.Ties.Group[name])) || user.Record.Phase == app.Held) {
 			return false
 		}
 	}
@@ -121,7 +182,7 @@ func (c *Controller) culprit(a *tracked, seen map[string]bool) string {
 	seen[a.Name] = true
 	for _, name := range slices.Sorted(maps.Keys(r.Ties.Group)) {
 		other := c.apps[name]
-		if other == nil || seen[name] || !other.Record.FailedAs(r.Ties.Group[name], other.Record.Ties.Group[a.Name] == r.Generation) {
+		if other == nil || seen[name] || !other.Record.FailedAs(r) {
 			continue
 		}
 		if slices.ContainsFunc(other.Record.Waiting, func(w message.Intent) bool { return app.StandsFor(w, r.Ties.Group[name]) && c.hasArrived(other, w) }) {
@@ -141,7 +202,9 @@ func (c *Controller) culprit(a *tracked, seen map[string]bool) string {
 func (c *Controller) awaitedOutside(a *tracked) bool {
 	for _, name := range slices.Sorted(maps.Keys(c.apps)) {
 		user := c.apps[name].Record
-		if a.Record.Ties.Group[name] == 0 && user.ReliesOn(a.Name, a.Record.Generation) {
+		again := a.Record.Ties.Again
+		relies := user.ReliesOn(a.Name, a.Record.Generation) || again != 0 && user.ReliesOn(a.Name, again)
+		if a.Record.Ties.Group[name] == 0 && relies {
 			return true
 		}
 	}

@@ -37,7 +37,7 @@ func (c *Controller) mayReturnToKubernetes(a *tracked) bool {
 	}
 	return r.OnProbation() || r.GroupFallback() != nil && slices.ContainsFunc(slices.Sorted(maps.Keys(r.Ties.Group)), func(name string) bool {
 		other := c.apps[name]
-		return other == nil || other.Record.MayFailAs(r.Ties.Group[name], other.Record.Ties.Group[a.Name] == r.Generation)
+		return other == nil || other.Record.MayFailAs(r)
 	})
 }
 

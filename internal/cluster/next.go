@@ -70,7 +70,7 @@ func (c *Controller) obstacle(a *tracked, r *app.Record, intent message.Intent) 
 
 // awaitedGroup is an intent's group, less the members of an earlier change that the crew has reverted. The crew stops only the app that it names.
 func (c *Controller) awaitedGroup(intent message.Intent) spec.Needs {
-	group := maps.Clone(intent.Ties.Group)
+	group := maps.Clone(groupOf(c.apps, intent))
 	maps.DeleteFunc(group, func(name string, member uint64) bool {
 		other := c.apps[name]
 		if other != nil && intent.Required && other.Record.PutsBack(member) { // its release may never come, and this one cannot be skipped

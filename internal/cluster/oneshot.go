@@ -23,7 +23,7 @@ func (c *Controller) advance(a *tracked, r *app.Record, intent message.Intent) {
 	}
 	before := *r
 	r.ReviewGood(a.Known.Worked, c.config.Unseal, now)
-	r.Begin(intent, now)
+	begin(c, a, r, intent)
 	r.InheritHold(&before)
 	r.NotePairing(&before, func() map[string]digest.Sum { return c.releasesInUse(a.Name) })
 	c.bind(r)

@@ -34,7 +34,7 @@ func (c *Controller) possibleNeeds(a *tracked) (needs []string) {
 	r := a.Record
 	versions := []*order.Version{r.Target(), r.Fallback()}
 	for name, member := range r.Ties.Group {
-		if other := c.apps[name]; other == nil || !c.isSkipped(other.Record, member) && other.Record.MayFailAs(member, other.Record.Ties.Group[a.Name] == r.Generation) {
+		if other := c.apps[name]; other == nil || !c.isSkipped(other.Record, member) && other.Record.MayFailAs(r) {
 			versions = append(versions, r.GroupFallback())
 			break
 		}

@@ -133,7 +133,7 @@ func (g *Ground) compare(book *ledger.Ledger, caller api.Caller, deploy api.Subm
 		} else if queued {
 			untried[cluster] = step.Generation
 		}
-		if same && !noteReverted(book, book.Pair(cluster, deploy.App), halted[step.Origin], &difference) {
+		if same && !wasLeftBehind(book, book.Pair(cluster, deploy.App), halted[step.Origin]) {
 			if release != step.Release && book.Widened(book.Pair(cluster, deploy.App)) {
 				difference.Widened = append(difference.Widened, cluster)
 			}

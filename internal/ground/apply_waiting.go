@@ -10,22 +10,17 @@ import (
 
 // A file is compared with what will run. A generation that is just as the file says, but can never begin, is not unchanged.
 
-// noteReverted fills in a difference for a cluster where what is wanted is the same as the file, but was reverted with
-// its group, or is halted since it was on another. It reports whether the deploy
-// should be sent again, since another of that group has been replaced since.
-func noteReverted(book *ledger.Ledger, pair *ledger.Pair, halted bool, difference *api.Difference) (again bool) {
+// wasLeftBehind reports whether what is wanted was reverted with its group, or is halted since it
+// was on another cluster, and a change has since replaced another of that group without taking it along.
+func wasLeftBehind(book *ledger.Ledger, pair *ledger.Pair, halted bool) bool {
 	step := pair.Newest()
-	if !book.AwaitsMending(pair, step) && (!halted || !book.AwaitsWave(pair, step)) {
+	if !pair.RevertedWithGroup(step) && (!halted || !book.AwaitsWave(pair, step)) {
 		return false
 	}
-	if difference.RevertedWith == nil {
-		difference.RevertedWith = map[string][]string{}
-	}
-	difference.RevertedWith[pair.Cluster] = slices.Sorted(maps.Keys(step.Ties.Group))
-	return slices.ContainsFunc(difference.RevertedWith[pair.Cluster], func(app string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(step.Ties.Group)), func(app string) bool {
 		other := book.Pair(pair.Cluster, app)
 		replaced := other != nil && other.Newest().Generation > step.Ties.Group[app]
-		return replaced && book.MayMend(other, pair, step) && (!other.Newest().Removes() || other.Removed())
+		return replaced && (!other.Newest().Removes() || other.Removed())
 	})
 }
 

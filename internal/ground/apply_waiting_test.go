@@ -207,14 +207,54 @@ func TestARevertThatIsHeardOfAfterItsMendIsSentAgain(t *testing.T) {
 	p.apply("", mended...)
 	p.hear("a", "db", 3, message.Running)
 	p.queued("db", "")
+}
 
-	p = twoCommits(t, "ab", "db[a b]nav[a b]") // the later commit is what fails
-	p.apply("nav[a b]", mended...)
-	p.hear("a", "nav", 3, message.Failed)
-	p.hear("a", "db", 2, message.Failed, withGroup)
-	if latest := p.Latest("db"); latest != 2 {
-		t.Errorf("db has generation %d", latest)
+func TestNothingIsAddedToAChangeOnceItIsSaved(t *testing.T) {
+	t.Parallel()
+	p := twoCommits(t, "ab", "db[a b]nav[a b]")
+	p.apply("nav[a b]", appFile("db", 12, "ab"), appFile("nav", 3, "ab", needing("db")))
+	for _, generation := range []uint64{2, 3} {
+		p.hear("a", "nav", generation, message.Failed)
+		p.hear("a", "db", generation, message.Failed, withGroup)
+		if record, _ := p.SavedBatch(3); p.Latest("db") != 3 || len(record.Members) != 2 {
+			t.Errorf("db has generation %d, and the change has %v", p.Latest("db"), record.Members)
+		}
 	}
+}
+
+func TestAMendPassesAnyNumberOfCanariesThatHadFailedUnheard(t *testing.T) {
+	t.Parallel()
+	p, twoCanaries := newPipeline(t), func(s *api.Submission) { s.Waves.First = []api.Targets{lt.On("a", "b")} }
+	commit := func(sent string, db, nav int) {
+		p.apply(sent, appFile("db", db, "abc", twoCanaries), appFile("nav", nav, "abc", twoCanaries, needing("db")))
+	}
+	commit("db[a b c]nav[a b c]", 11, 1)
+	for _, cluster := range []string{"a", "b", "c"} {
+		p.hear(cluster, "db", 1, message.Running)
+		p.hear(cluster, "nav", 1, message.Running)
+	}
+	commit("db[a b c]nav[a b c]", 12, 2)
+	commit("nav[a b c]", 12, 3)
+	for _, cluster := range []string{"a", "b"} {
+		p.hear(cluster, "nav", 2, message.Failed)
+		p.hear(cluster, "db", 2, message.Failed, withGroup)
+	}
+	commit("", 12, 3)
+	for _, cluster := range []string{"a", "b"} {
+		p.queued("db", "c")
+		p.hear(cluster, "db", p.Latest("db"), message.Running)
+	}
+	p.queued("db", "")
+}
+
+func TestARepeatOpensNoWaveThatWaitsForAnOperator(t *testing.T) {
+	t.Parallel()
+	p, manual := twoCommits(t, "ab", "db[a b]nav[a b]"), func(s *api.Submission) { s.Waves.Manual = true }
+	p.apply("db[a b]nav[a b]", appFile("db", 13, "ab", manual), appFile("nav", 3, "ab", manual, needing("db")))
+	p.hear("a", "db", 3, message.Running)
+	p.hear("a", "nav", 3, message.Running)
+	p.apply("nav[a b]", appFile("db", 13, "ab", manual), appFile("nav", 4, "ab", needing("db")))
+	p.queued("db", "b")
 }
 
 func TestARevertThatIsHeardOfWhileItsMendUploadsIsSentAgain(t *testing.T) {

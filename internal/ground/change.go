@@ -170,31 +170,51 @@ func (c *changing) answer(number uint64, err error) {
 	}
 	glance(c.Ground, c.caller, func(view status.View) (api.SavedChange, error) {
 		record, _ := view.Ledger.SavedBatch(number)
-		answer, prepared := api.SavedChange{Change: number}, c.batch.Submits
+		answer := api.SavedChange{Change: number}
 		for _, member := range record.Members {
-			saved := withLargest(view.Saved(member.App, member.Generation), view.Ledger.LargestFiles(member.App, member.Generation))
-			if len(prepared) > 0 && prepared[0].Submission.App == member.App { // a retry has prepared nothing, nor has anyone what the ledger sends again
-				saved, prepared = withWarnings(saved, prepared[0]), prepared[1:]
-			}
-			answer.Apps = append(answer.Apps, saved)
+			answer.Apps = append(answer.Apps, withLargest(view.Saved(member.App, member.Generation), view.Ledger.LargestFiles(member.App, member.Generation)))
+		}
+		for i, at := range placesOf(c.batch.Submits, answer.Apps) { // a retry has prepared nothing
+			answer.Apps[at] = withWarnings(answer.Apps[at], c.batch.Submits[i])
 		}
 		return answer, nil
 	}, c.done)
 }
 
+// placesOf finds each submission's answer among those of its change, which may have taken other apps along.
+func placesOf(submits []ledger.Submit, answers []api.Saved) (places []int) {
+	own := map[string][]int{}
+	for at, answer := range answers {
+		if answer.Again == 0 {
+			own[answer.App] = append(own[answer.App], at)
+		}
+	}
+	for _, submit := range submits {
+		if app := submit.Submission.App; len(own[app]) > 0 {
+			places, own[app] = append(places, own[app][0]), own[app][1:]
+		}
+	}
+	return places
+}
+
 func (c *changing) rehearse() {
 	glance(c.Ground, c.caller, func(view status.View) (api.SavedChange, error) {
-		quoted, refusal := view.Rehearse(view.Ledger.Join(c.batch, view.Now().Unix())...)
+		var quoted []api.Saved
+		refusal := ledger.TryBatch(view.Ledger, c.caller, c.batch, view.Now().Unix(), func(submits []ledger.Submit) (refusal *api.Error) {
+			quoted, refusal = view.Rehearse(submits...)
+			return refusal
+		})
 		if refusal != nil {
 			return api.SavedChange{}, refusal
 		}
 		return api.SavedChange{Change: view.Ledger.NextBatch(), Apps: quoted}, nil
 	}, func(answer api.SavedChange, err error) {
 		c.unless(func() {
+			places := placesOf(c.batch.Submits, answer.Apps)
 			c.eachMember(func(i int, done func(error)) {
-				submit := c.batch.Submits[i]
-				c.foreseeRemoval(submit.Submission, withLargest(withWarnings(answer.Apps[i], submit), submit.Largest), func(saved api.Saved, err error) {
-					answer.Apps[i] = saved
+				submit, at := c.batch.Submits[i], places[i]
+				c.foreseeRemoval(submit.Submission, withLargest(withWarnings(answer.Apps[at], submit), submit.Largest), func(saved api.Saved, err error) {
+					answer.Apps[at] = saved
 					done(err)
 				})
 			}, c.unless(func() { c.done(answer, nil) }))

@@ -4,6 +4,6 @@
 
 **Cause.** The first canary's report has the reverted app sent again, with the other canary standing at the old generation (`wavesAgain`). When that one reports its revert, the app is sent again to it alone: `haltedAt` looks for the old generation, which the last wave no longer has. `standingResult` stays failed. 3.0 sends nothing again by itself, and always needs the second `apply`.
 
-**Open.** No fix has been tried.
+**Fix.** [A change is fixed when it is saved](../a-change-is-fixed.md).
 
-**Test.** `test/known/commits/mend-passes-two-canaries.py`, which is expected to fail.
+**Test.** `TestAMendPassesAnyNumberOfCanariesThatHadFailedUnheard`.

@@ -4,6 +4,6 @@
 
 **Cause.** `joined`, in `status/group.go`, lists the partner's failed generation among the change's, although the change has since sent that app again. `WaitChange` judges both.
 
-**Open.** No fix has been tried.
+**Fix.** [A change is fixed when it is saved](../a-change-is-fixed.md), and a wait passes over an earlier generation that had failed first.
 
-**Test.** `test/known/commits/wait-for-a-mend-that-succeeded-exits-0.py`, which is expected to fail.
+**Tests.** `TestAChangeJoinsNoGenerationThatHadFailedFirst`, `TestDrawnCommitsDoTheSameHoweverLateTheirReportsAre`.

@@ -6,7 +6,6 @@ import (
 
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
-	"lodestar/internal/protocol/spec"
 )
 
 // StandsFor reports whether an intent is a generation that some group names, or a later one that takes its place there.
@@ -27,22 +26,29 @@ func (r *Record) HasBegun(member uint64) bool {
 	return target != nil && r.Phase != Held && r.TargetOrigin() >= member && !target.Spec.Lacks.Has(member)
 }
 
-// FailedAs reports whether a generation that some group names has failed, or a later one that joined
-// the group in its place before it had run. The crew reverts only the app that it names.
-func (r *Record) FailedAs(member uint64, joined bool) bool {
-	inPlace := r.Generation == member || joined && r.Generation > member && r.GoodOrigin() < member
-	return inPlace && (r.Phase.TurnedBack() || r.Phase == Held) && r.Cause != message.ByCrew
+// FailedAs reports whether the generation that a partner's group names has failed, or a later one that
+// joined the group in its place before it had run. The crew reverts only the app that it names.
+func (r *Record) FailedAs(partner *Record) bool {
+	member := partner.Ties.Group[r.App]
+	inPlace := r.Generation == member || hasJoined(r, partner) && r.Generation > member && r.GoodOrigin() < member
+	return inPlace && (r.Phase.TurnedBack() || r.Phase == Held) && r.Cause != message.ByCrew && !r.Ties.Aside
 }
 
 // MayFailAs reports whether FailedAs is true, or may yet be.
-func (r *Record) MayFailAs(member uint64, joined bool) bool {
-	switch {
+func (r *Record) MayFailAs(partner *Record) bool {
+	switch member := partner.Ties.Group[r.App]; {
 	case r.Generation < member:
 		return true
-	case r.Generation > member && !joined, r.Phase == Removing, r.Phase == Removed:
+	case r.Generation > member && !hasJoined(r, partner), r.Phase == Removing, r.Phase == Removed, r.Ties.Aside:
 		return false
+	default:
+		return r.OnProbation() || r.Phase != Running && (r.Generation == member || r.GoodOrigin() < member)
 	}
-	return r.OnProbation() || r.Phase != Running && (r.Generation == member || r.GoodOrigin() < member)
+}
+
+// hasJoined reports whether a record's generation names a partner's in its group.
+func hasJoined(r, partner *Record) bool {
+	return MemberOf(partner, r.Ties.Group[partner.App]) == partner.Generation
 }
 
 // GroupFallback is the version that the failure of another app of its group returns this one to. It is nil if the app is
@@ -52,8 +58,8 @@ func (r *Record) GroupFallback() *order.Version {
 		return nil
 	}
 	fallback, origin := r.earlier()
-	switch own := r.Version.Spec; {
-	case own.Stateful, own.Derived.HasClaims, own.Rollout.OnFailure == spec.Hold, own.RunsOnce():
+	switch {
+	case !r.Version.Spec.RevertsWithGroup():
 		return nil
 	case r.Rollback && origin >= r.TargetOrigin(): // that is what it has undone
 		return nil

@@ -148,7 +148,7 @@ func (r *Record) restorePrior() {
 func (r *Record) endProbation(next message.Intent) (inherits bool) {
 	ranOn := r.Phase.TurnedBack() && r.Cause == message.OnProbation && r.Proven == r.Generation
 	cancelled := next.Cancels && next.Undoes == r.Generation && r.Proven == r.Generation
-	if unproven := r.OnProbation() || ranOn || cancelled; !unproven || r.Prior == nil {
+	if unproven := r.OnProbation() || ranOn || cancelled || r.reopened; !unproven || r.Prior == nil {
 		return false
 	}
 	if r.Version.Spec.Rollout.OnFailure == spec.Hold && !next.LastGood {

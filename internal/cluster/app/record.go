@@ -162,6 +162,8 @@ type Record struct {
 	Inline int `cbor:"-"`
 	// replaced lists the waiting generations that this change gives another intent.
 	replaced []uint64
+	// reopened is set while BeginAgain replaces a generation that is not to count as good.
+	reopened bool
 	// Closed is the claim that this change closes. Only the keepers store it.
 	Closed known.Claim `cbor:"-"`
 }

@@ -59,8 +59,9 @@ func (r *Record) claims(floor known.Floor) (claims []known.Claim, over uint64) {
 	if r.Closed.ID != 0 {
 		claims = append(claims, r.Closed)
 	}
-	// No claim accounts for a hook that release 1.0 saw to, or that a floor forbids.
-	if r.Generation > 0 && (!r.Recorded || floor.Bars(r.Generation) && r.Phase == Rolling) {
+	// No claim accounts for a hook that release 1.0 saw to, that a floor forbids, or that a repeat leaves out.
+	leftOut := r.Phase == Rolling && (floor.Bars(r.Generation) || r.Ties.Again != 0)
+	if r.Generation > 0 && (!r.Recorded || leftOut) {
 		over = r.Generation
 		if r.Hook != nil || r.Phase == Hooking {
 			over--

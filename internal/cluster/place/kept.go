@@ -39,7 +39,7 @@ func (v *View) groupMayRevert(a *App) (may bool) {
 	group := a.Record.Ties.Group
 	for _, name := range slices.Sorted(maps.Keys(group)) {
 		member := v.Apps[name]
-		if member == nil || !member.Record.MayFailAs(group[name], member.Record.Ties.Group[a.Name] == a.Record.Generation) {
+		if member == nil || !member.Record.MayFailAs(a.Record) {
 			continue
 		}
 		r := member.Record

@@ -29,8 +29,6 @@ type SavedBatch struct {
 	Saved   int64     `cbor:"2,keyasint"`
 	Message string    `cbor:"3,keyasint,omitempty"`
 	Members []Rollout `cbor:"4,keyasint"`
-	// Grants are those that By had, which bound what the ledger may add to it. Release 3.0 kept none.
-	Grants []api.Grant `cbor:"5,keyasint,omitempty"`
 }
 
 // SavedBatch reads a change by its number.
@@ -43,16 +41,22 @@ func (l *Ledger) NextBatch() uint64 { return max(l.meta.Batches, l.meta.RestoreB
 
 // saveBatch audits each generation by itself, or else the submission that is refused.
 func (u *update) saveBatch() (Result, api.AuditEntry) {
-	number, entries := u.NextBatch(), make([]api.AuditEntry, len(u.Batch.Submits))
-	for i, submit := range u.Batch.Submits {
-		entries[i] = u.entryOf(submit)
+	for _, submit := range u.Batch.Submits {
 		u.trimClaims(submit.Submission.App, 0) // a staged removal may have come due
 	}
-	generations, refusal := u.submit(u.Join(*u.Batch, u.Time), nil)
+	number, entries, generations := u.NextBatch(), []api.AuditEntry{}, []uint64{}
+	refusal := TryBatch(u.Ledger, *u.Caller, *u.Batch, u.Time, func(submits []Submit) (refusal *api.Error) {
+		entries = entries[:0]
+		for _, submit := range submits {
+			entries = append(entries, u.entryOf(submit))
+		}
+		generations, refusal = u.submit(submits, nil)
+		return refusal
+	})
 	if refusal != nil {
 		return Result{Refusal: refusal}, entries[min(len(generations), len(entries)-1)]
 	}
-	record := SavedBatch{By: u.Caller.Name, Saved: u.Time, Message: u.Batch.Message, Grants: u.Caller.Grants}
+	record := SavedBatch{By: u.Caller.Name, Saved: u.Time, Message: u.Batch.Message}
 	for i, entry := range entries {
 		record.Members = append(record.Members, Rollout{entry.App, generations[i]})
 		entries[i].By, entries[i].Generation, entries[i].Detail = u.Caller.Name, generations[i], fmt.Sprintf("%s, in change %d", entry.Detail, number)
@@ -63,7 +67,6 @@ func (u *update) saveBatch() (Result, api.AuditEntry) {
 	u.meta.Batches = number
 	u.saveMeta()
 	u.put(batchPrefix+newestFirst(number), record)
-	u.resendPartners(record.Members)
 	return Result{Number: number}, entries[len(entries)-1]
 }
 
@@ -80,8 +83,8 @@ type membership struct {
 	undoes bool
 	// targets has each app of the batch with each of its clusters.
 	targets map[Change]bool
-	// waives has the apps that it submits with Abandon.
-	waives map[string]bool
+	// waives has the pairs that it submits with Abandon, or whose requirement a repeat takes over.
+	waives map[Change]bool
 	// removals has the clusters that the batch removes each app from.
 	removals map[string][]string
 	// requiredBy lists the batch's required deploys that use this app's Files.
@@ -95,19 +98,33 @@ func (m membership) changes(pair *Pair) bool {
 	return m.targets[Change{Cluster: pair.Cluster, App: pair.App}]
 }
 
-// Join gives a batch's submissions their parts in it, for Rehearse or to be saved.
-func (l *Ledger) Join(batch Batch, now int64) []Submit {
-	submits, position, numbers := slices.Clone(batch.Submits), map[string]int{}, map[string]uint64{}
-	deployed, targets, waives, removals := map[string][]int{}, map[Change]bool{}, map[string]bool{}, map[string][]string{}
+// TryBatch hands a batch's submissions to a function that saves or rehearses them, with those that they take along. If that is
+// refused, as for quota, it hands them over alone. Status then asks for the files of the others to be applied again.
+func TryBatch(l *Ledger, caller api.Caller, batch Batch, now int64, try func([]Submit) *api.Error) *api.Error {
+	whole := withRepeats(l, caller, batch, now)
+	if len(whole.Submits) > len(batch.Submits) && try(l.join(whole, now)) == nil {
+		return nil
+	}
+	return try(l.join(batch, now))
+}
+
+// join gives a batch's submissions their parts in it.
+func (l *Ledger) join(batch Batch, now int64) []Submit {
+	submits, position, numbers := slices.Clone(batch.Submits), map[string]int{}, make([]uint64, len(batch.Submits))
+	deployed, targets, waives, removals := map[string][]int{}, map[Change]bool{}, map[Change]bool{}, map[string][]string{}
 	for i, submit := range submits {
 		clusters, _ := l.Targets(submit.Submission)
 		for _, cluster := range clusters {
-			targets[Change{Cluster: cluster, App: submit.Submission.App}] = true
+			key := Change{Cluster: cluster, App: submit.Submission.App}
+			targets[key], waives[key] = true, submit.Submission.Abandon || submit.again && submit.Submission.Required
 		}
-		waives[submit.Submission.App] = submit.Submission.Abandon
 		if submission := submit.Submission; submission.Action == api.Deploy && submission.App != spec.SelfApp {
 			parts, _ := l.generations(submit, now)
-			position[submission.App], numbers[submission.App] = i, l.nextGeneration(submission.App)+uint64(len(parts))-1
+			numbers[i] = l.nextGeneration(submission.App) + uint64(len(parts)) - 1
+			if earlier, twice := position[submission.App]; twice { // a repeat, on other clusters
+				numbers[i] = numbers[earlier] + 1
+			}
+			position[submission.App] = i
 			for _, cluster := range clusters {
 				deployed[cluster] = append(deployed[cluster], i)
 			}
@@ -122,9 +139,10 @@ func (l *Ledger) Join(batch Batch, now int64) []Submit {
 	}
 	uses := map[Rollout][]string{}
 	for cluster, members := range deployed {
-		for app, group := range groupsOf(submits, members, numbers, l.usedTogether(cluster, submits, members, uses)) {
-			if len(group) > 1 && len(group) <= api.MaxGroup {
-				submits[position[app]].member.groups[cluster] = group
+		groups := groupsWithRepeats(l, cluster, submits, members, numbers, l.usedTogether(cluster, submits, members, uses))
+		for _, i := range members {
+			if group := groups[submits[i].Submission.App]; len(group) > 1 && len(group) <= api.MaxGroup {
+				submits[i].member.groups[cluster] = group
 			}
 		}
 	}
@@ -132,11 +150,11 @@ func (l *Ledger) Join(batch Batch, now int64) []Submit {
 }
 
 // groupsOf gives each of some deploys its group, by app. Each list in together is joined too.
-func groupsOf(submits []Submit, members []int, numbers map[string]uint64, together [][]string) map[string]spec.Needs {
+func groupsOf(submits []Submit, members []int, numbers []uint64, together [][]string) map[string]spec.Needs {
 	groups := map[string]spec.Needs{}
 	for _, i := range members {
 		app := submits[i].Submission.App
-		groups[app] = spec.Needs{app: numbers[app]}
+		groups[app] = spec.Needs{app: numbers[i]}
 	}
 	join := func(app, other string) {
 		larger, smaller := groups[app], groups[other]
@@ -181,6 +199,9 @@ func (l *Ledger) ties(pair *Pair, submit Submit, lacks spec.Generations) (ties m
 	if ties.Group != nil {
 		delete(ties.Group, pair.App)
 	}
+	if submit.again {
+		ties.Again = firstOf(pair.Newest())
+	}
 	for _, app := range slices.Sorted(maps.Keys(last.Group)) {
 		other := l.Pair(pair.Cluster, app)
 		if other == nil || len(ties.Group) >= api.MaxGroup-1 || submit.member.changes(other) {
@@ -191,8 +212,8 @@ func (l *Ledger) ties(pair *Pair, submit Submit, lacks spec.Generations) (ties m
 		again := tied.Release == submit.Submission.ReleaseFor(pair.Cluster) && other.turnedBack(partner) &&
 			slices.Contains(l.OriginOf(pair.Cluster, app, partner).Spec.Uses, pair.App)
 		// A mend whose author could not send this app again has waited for it.
-		mends := partner.Action == api.Deploy && other.waitingTies().Awaits[pair.App] == tied.Generation && pair.RevertedWithGroup(tied)
-		if mends || partner.Ties.Group[pair.App] != 0 && (again || l.staysTied(pair, tied, other)) {
+		mends := partner.Action == api.Deploy && other.waitingTies().Awaits[pair.App] >= firstOf(tied) && pair.RevertedWithGroup(tied)
+		if mends || partner.Ties.Group[pair.App] != 0 && (again || submit.again || l.staysTied(pair, tied, other)) {
 			ties.Group = ties.Group.AtLeast(spec.Needs{app: cmp.Or(partner.Origin, partner.Generation)})
 		}
 	}
@@ -204,6 +225,9 @@ func (l *Ledger) ties(pair *Pair, submit Submit, lacks spec.Generations) (ties m
 		}
 		kept := last.Awaits[app] != 0 && !slices.Contains(submit.Described, app) && !other.Provides(last.Awaits[app])
 		need := other.Newest().Origin
+		if !slices.Contains(submit.Submission.Spec.Uses, app) { // a repeat adds nothing to wait for, where the first still runs
+			need = cmp.Or(other.Newest().Ties.Again, need)
+		}
 		if kept && !other.Newest().Meets(last.Awaits[app]) { // a higher number on older code ends no wait
 			need = last.Awaits[app]
 		}
@@ -266,7 +290,7 @@ func (u *update) retie(app string, generation Generation, batch membership) {
 		for _, other := range pair.site.Pairs() {
 			waiting := other.Newest()
 			ties, getsItsOwn := waiting.Ties, (waiting.binding() || pair.Newest().Ties.Group[other.App] > waiting.Generation) && pair.Newest().After != 0 && waiting.Ties.Awaits[app] == pair.Newest().After
-			if waiting.Removes() || getsItsOwn || waiting.binding() && batch.waives[other.App] || !lacks.Has(ties.Awaits[app]) && !lacks.Has(ties.Group[app]) {
+			if waiting.Removes() || getsItsOwn || waiting.binding() && batch.waives[Change{Cluster: cluster, App: other.App}] || !lacks.Has(ties.Awaits[app]) && !lacks.Has(ties.Group[app]) {
 				continue
 			}
 			if slices.Contains(generation.Spec.Uses, other.App) && ties.Suits[app] == 0 {
@@ -435,6 +459,12 @@ func (l *Ledger) HaltedByGroup(app string, generation Generation) bool {
 }
 
 // RevertedWithGroup reports whether a step has been turned back, or is being, only because another app of its group failed.
-func (p *Pair) RevertedWithGroup(step Step) bool {
-	return step.Outcome.Why() == message.WithGroup || p.reverts(step) && p.Reported().Why() == message.WithGroup
+func (p *Pair) RevertedWithGroup(step Step) bool { return causeOf(p, step) == message.WithGroup }
+
+// causeOf is why a step has been turned back, or is being, or else zero.
+func causeOf(pair *Pair, step Step) message.Cause {
+	if pair.reverts(step) {
+		return cmp.Or(pair.Reported().Why(), step.Outcome.Why())
+	}
+	return step.Outcome.Why()
 }

@@ -7,6 +7,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
@@ -113,14 +114,14 @@ func TestALaterDeployTakesAWaitingMembersPlace(t *testing.T) {
 	d := upgrading()
 	saved(t, change(d, member("db", 1, onA), member(lt.App, 3, onA, "db")), 1)
 	saved(t, change(d, member("db", 2, onA)), 2)
-	equal(t, "the database's group", d.Pair("a", "db").Newest().Ties.Group, spec.Needs{lt.App: 3})
-	alone, kept := member(lt.App, 4, onA, "db"), message.Ties{Awaits: spec.Needs{"db": 2}, Group: spec.Needs{"db": 2}}
+	equal(t, "the database's group", d.Pair("a", "db").Newest().Ties.Group, spec.Needs{lt.App: 4})
+	alone, kept := member(lt.App, 4, onA, "db"), message.Ties{Awaits: spec.Needs{"db": 2}, Group: spec.Needs{"db": 3}}
 	alone.Described = nil
 	saved(t, change(d, alone), 3)
 	equal(t, "applied alone", newest(d, "a").Ties, kept)
-	saved(t, d.SubmitAs(lt.Admin, hotfix(alone.Submission), 1, 1), 6)
+	saved(t, d.SubmitAs(lt.Admin, hotfix(alone.Submission), 1, 1), 7)
 	equal(t, "after a hotfix", newest(d, "a").Ties, kept)
-	saved(t, d.SubmitAs(lt.Admin, alone.Submission, 1, 1), 7)
+	saved(t, d.SubmitAs(lt.Admin, alone.Submission, 1, 1), 8)
 	equal(t, "deployed by hand", newest(d, "a").Ties, message.Ties{Awaits: kept.Awaits})
 }
 
@@ -168,7 +169,7 @@ func TestAFloorLeavesOutOnlyWhatCannotHaveBegun(t *testing.T) {
 		"at a second loss":         {db: failedDB, floor: 1, then: func(d *lt.Fixture) { d.Do(epochRequest(d, 9, 1)) }},
 		"it is under way":          {db: rolling, floor: 2},
 		"it has failed, and runs":  {db: message.AppStatus{Generation: 2, State: message.Failed, Cause: message.OnProbation}, floor: 2},
-		"its fix may have arrived": {db: failedDB, floor: 2, then: func(d *lt.Fixture) { change(d, member("db", 13, onA)) }},
+		"its fix may have arrived": {db: failedDB, floor: 3, then: func(d *lt.Fixture) { change(d, member("db", 13, onA)) }},
 		"after an epoch of the keepers' own": {db: failedDB, floor: 1, then: func(d *lt.Fixture) {
 			report := d.Site("a").Report
 			report.Epoch, report.Remembers = 2, true
@@ -204,4 +205,30 @@ func TestAChangeIsStoredAsThreeStoredIt(t *testing.T) {
 	t.Parallel()
 	stored := wire.Encode(map[int]any{1: "ann", 2: 7, 4: []map[string]any{{"App": "db", "Generation": 2}}})
 	equal(t, "its bytes", wire.Encode(ledger.SavedBatch{By: "ann", Saved: 7, Members: []ledger.Rollout{{App: "db", Generation: 2}}}), stored)
+}
+
+func TestARestoredGroundRepeatsNothingThatMayHaveBeenPaused(t *testing.T) {
+	t.Parallel()
+	d := failedMigration(failedDB)
+	vouch(d)
+	hearOfDB(d, failedDB)
+	change(d, member("db", 13, onA))
+	equal(t, "the waiting user", d.Latest(lt.App), 2)
+}
+
+func TestASiteOfTheLastReleaseIsSentAHookAgainOnlyOnceItsRevertIsKnown(t *testing.T) {
+	t.Parallel()
+	for _, reverted := range []bool{false, true} {
+		d := lt.NewAt(level.Third)
+		for version := 1; version <= 2; version++ {
+			db := member("db", 10+version, onA)
+			db.Submission.Spec.Hooks.BeforeRollout = []string{"./migrate"}
+			change(d, db, member(lt.App, version, onA, "db"))
+		}
+		if reverted {
+			hearOfDB(d, message.AppStatus{Generation: 2, State: message.Failed, Cause: message.WithGroup})
+		}
+		change(d, member(lt.App, 3, onA, "db"))
+		equal(t, "whether it is repeated", d.Latest("db") == 3, reverted)
+	}
 }

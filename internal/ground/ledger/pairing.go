@@ -140,18 +140,6 @@ func (l *Ledger) outrunsUndoneUser(pair *Pair, step Step) bool {
 	return false
 }
 
-// AwaitsMending reports whether a step has been turned back, and is to be sent again once another of its group has changed.
-// Files that fail together are, since nobody can tell which of them failed their user.
-func (l *Ledger) AwaitsMending(pair *Pair, step Step) bool {
-	if pair.RevertedWithGroup(step) {
-		return true
-	}
-	return pair.turnedBack(step) && l.bringsFiles(pair.App, step) && slices.ContainsFunc(slices.Collect(maps.Keys(step.Ties.Group)), func(app string) bool {
-		partner, _ := l.Step(pair.Cluster, app, step.Ties.Group[app])
-		return l.bringsFiles(app, partner)
-	})
-}
-
 // staysTied reports whether the deploy that follows a group's member takes its place beside another. It does while that
 // waits, and until the member has passed: it inherits the fallback, and so its failure goes back to before both.
 func (l *Ledger) staysTied(pair *Pair, member Step, other *Pair) bool {
@@ -166,13 +154,6 @@ func (l *Ledger) staysTied(pair *Pair, member Step, other *Pair) bool {
 	}
 	// Files wait for their user's verdict instead, and that user then judges them.
 	return !slices.Contains(l.OriginOf(other.Cluster, other.App, partner).Spec.Uses, pair.App)
-}
-
-// MayMend is false if another pair's newest step was only sent again with the very change in which a step has failed by its own fault.
-func (l *Ledger) MayMend(other, pair *Pair, step Step) bool {
-	own, _ := l.Generation(pair.App, step.Generation)
-	mender, _ := l.Generation(other.App, other.Newest().Generation)
-	return mender.Change != own.Change || !pair.turnedBack(step) || pair.RevertedWithGroup(step)
 }
 
 // suitsRemainingCode reports whether a step is of Files that were reverted only with their group, and whose commit's code is to stay.

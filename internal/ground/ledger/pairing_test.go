@@ -167,7 +167,7 @@ func TestUndoingTheMendOfFilesThatFailedIsRefusedWhileTheirCodeStays(t *testing.
 	change(d, filesMember("model", 13, onA))
 	hearOf(d, having("model", 10, message.Running, message.Failed, message.Running), having(lt.App, 0, message.Running, message.Running))
 	submissions, _ := d.Undoing(lt.Admin, api.Undo{Change: 3}, "")
-	batch := ledger.Batch{Undoes: 3, Submits: []ledger.Submit{{Submission: submissions[0]}}}
+	batch := ledger.Batch{Undoes: 3, Submits: []ledger.Submit{{Submission: submissions[0]}, {Submission: submissions[1]}}}
 	refused(t, d.Do(ledger.Command{Caller: &lt.Admin, Batch: &batch}), api.Conflict, "roll that back first")
 	d.Submit(lt.Act(api.Rollback, "a"))
 	undoWhole(t, d, 3)
@@ -258,7 +258,7 @@ func TestFilesThatAreSentAgainStayTiedToTheirFailedCode(t *testing.T) {
 	files.Outcomes[2].Cause = message.WithGroup
 	hearOf(d, files, having(lt.App, 0, message.Running, message.Running, message.Failed))
 	change(d, filesMember("model", 13, onA))
-	equal(t, "their group", d.Pair("a", "model").Newest().Ties.Group, spec.Needs{lt.App: 3})
+	equal(t, "their group", d.Pair("a", "model").Newest().Ties.Group, spec.Needs{lt.App: 4})
 }
 
 func TestGoingBackToACommitThatWaitsSendsItsMigration(t *testing.T) {
@@ -311,7 +311,7 @@ func TestAWaiverOfCodeWaivesWhatWasRequiredForIt(t *testing.T) {
 	change(d, member("db", 11, onBoth))
 	later.Submission.Abandon = true
 	change(d, later)
-	equal(t, "what the revert follows", []uint64{d.Pair("a", "db").Newest().After, d.Pair("b", "db").Newest().After}, []uint64{0, 2})
+	equal(t, "what the revert follows", []uint64{d.Pair("a", "db").Newest().After, d.Pair("b", "db").Newest().After}, []uint64{0, 3})
 }
 
 func TestNoCodeIsKeptWithoutWhatItNeedsInTurn(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -38,3 +39,6 @@ func (p *Pair) keptFromThree(app spec.App) bool {
 func (l *Ledger) AwaitsUpgrade(pair *Pair, step Step) bool {
 	return pair.site.fellBackToThree() && !step.Removes() && pair.keptFromThree(l.Intent(pair, step).Spec)
 }
+
+// takesRepeats reports whether a site heeds message.Ties.Again. Release 3.1 would run the deploy's hook a second time.
+func takesRepeats(site level.Level) bool { return site >= level.Fourth }

@@ -89,7 +89,7 @@ func TestAPruningWaitsForAUserThatItsGroupMayStillRevert(t *testing.T) {
 	change(d, member("api", 12, onA), member(lt.App, 2, onA, "api"))
 	hearOf(d, having("api", 10, message.Running, message.Running), having("db", 20, message.Running), having(lt.App, 0, message.Running))
 	saved(t, change(d, pruning("db")), 3)
-	equal(t, "its users", d.Pair("a", "db").Newest().Ties.Awaits, spec.Needs{"api": 2})
+	equal(t, "its users", d.Pair("a", "db").Newest().Ties.Awaits, spec.Needs{"api": 3})
 }
 
 func TestAPruningOutlastsTheUsersThatArePrunedWithIt(t *testing.T) {

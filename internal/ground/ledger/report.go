@@ -92,9 +92,6 @@ func (u *update) report() {
 	for _, status := range report.Apps {
 		u.outrun(status)
 	}
-	for _, pair := range restless {
-		u.resendIfMended(site.Name, pair.App)
-	}
 }
 
 // settle records the outcomes that the latest report gives or implies, and

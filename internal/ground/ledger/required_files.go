@@ -44,8 +44,8 @@ func (l *Ledger) requiredSpec(cluster, app string, generation uint64) spec.App {
 
 // neededByRequiredCode reports whether a step's group has a required generation that needs it, of an app that matches.
 func (l *Ledger) neededByRequiredCode(pair *Pair, step Step, matches func(app string) bool) bool {
-	for app, member := range step.Ties.Group {
-		if _, needs := l.requiredSpec(pair.Cluster, app, member).AllNeeds()[pair.App]; needs && matches(app) {
+	for app := range step.Ties.Group {
+		if _, needs := l.requiredSpec(pair.Cluster, app, requiredMember(l, pair, step, app)).AllNeeds()[pair.App]; needs && matches(app) {
 			return true
 		}
 	}
@@ -65,8 +65,8 @@ func (l *Ledger) keepForRequiredCode(pair *Pair, next Step, submit Submit) *api.
 		return nil
 	}
 	isReplaced := func(app string) bool {
-		user, member := l.Pair(pair.Cluster, app), last.Ties.Group[app]
-		waits := !submit.member.waives[app] && user.Reported().Generation < member
+		user, member := l.Pair(pair.Cluster, app), requiredMember(l, pair, *last, app)
+		waits := !submit.member.waives[Change{Cluster: pair.Cluster, App: app}] && user.Reported().Generation < member
 		return waits && (submit.member.changes(user) || user.Newest().Generation > member)
 	}
 	if !l.neededThroughBatch(pair, *last, submit.member.all, isReplaced) {
@@ -97,7 +97,7 @@ func (l *Ledger) neededThroughBatch(pair *Pair, step Step, batch []Submit, match
 				return false
 			}
 			_, needs := l.OriginOf(user.Cluster, user.App, user.Newest()).Spec.AllNeeds()[pair.App]
-			reverts := next.Action == api.Remove || l.lacks(user, next.ReleaseFor(user.Cluster), member+1, func() []uint64 { return nil }).Has(member)
+			reverts := next.Action == api.Remove || putsBack(l, user, next, member)
 			return needs && reverts && needed(user, user.Newest())
 		})
 	}

@@ -85,7 +85,11 @@ func never(Step) bool { return false }
 // rollbackTarget is what was in effect before the latest deploy or removal, passing
 // over whatever failed, was taken back or was barred. waive passes over binding steps too.
 func (l *Ledger) rollbackTarget(pair *Pair, now int64, waive bool) (Step, bool) {
-	return l.targetSparing(pair, now, waive, never, func(step Step) bool { return l.lostItsPartner(pair, step, false) }, barredSteps(l, pair, now))
+	again := pair.Newest().Ties.Again // a deploy and its repeats are undone as one
+	omit := func(step Step) bool {
+		return again != 0 && step.Generation >= again || l.lostItsPartner(pair, step, false)
+	}
+	return l.targetSparing(pair, now, waive, never, omit, barredSteps(l, pair, now))
 }
 
 // undoTarget is rollbackTarget for the undoing of a change. That leads to the whole commit before, even if some of that still waits.

@@ -45,6 +45,8 @@ type Submit struct {
 	Running bool `cbor:"470,keyasint,omitempty"`
 
 	member membership
+	// again is set for a deploy that its batch takes along.
+	again bool
 	// alike is sameCode, worked out once for a draft.
 	alike func() []uint64
 	// hotfix is HotfixBases, in the Submit that stands for the first of a hotfix's generations.
@@ -234,6 +236,9 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	}
 	step.Generation, step.Action, step.Priority, step.Saved = generation.Number, generation.Action, generation.Priority, generation.Saved
 	step.Required, step.Purge, step.Queued = submission.Required, submission.Purge, generation.Waves.Of(cluster) > 1
+	if submit.again { // it takes over only a requirement that still stands
+		step.Required = step.Required && pair.Newest().binding()
+	}
 	step.LostGenerations = l.lostGenerations(pair, generation.Saved, submission.Abandon)
 	step.BreaksFreeze = submit.breaksFreeze(pair, step)
 	if submission.Action == api.Cancel || submit.member.undoes {
@@ -304,10 +309,11 @@ func (p *Pair) append(step Step, submission api.Submission, change bool) *api.Er
 	return nil
 }
 
-// replacesRequired reports whether the step requires the same release as an earlier one
-// whose wave has not opened. To run it in that one's place skips no migration.
+// replacesRequired reports whether the step requires the same release as an earlier one that it
+// repeats, or whose wave has not opened. To run it in that one's place skips no migration.
 func (s Step) replacesRequired(earlier Step) bool {
-	return s.Required && s.Release == earlier.Release && earlier.Queued && !earlier.Paused
+	repeats := s.Ties.Again != 0 && s.Ties.Again <= earlier.Generation
+	return s.Required && s.Release == earlier.Release && (repeats || earlier.Queued) && !earlier.Paused
 }
 
 func (u *update) save(submit Submit, draft Draft) {
@@ -344,7 +350,7 @@ func (u *update) save(submit Submit, draft Draft) {
 			}
 		}
 		u.savePair(pair)
-		if submission.Abandon {
+		if submission.Abandon || submit.again {
 			u.waiveWithCode(pair)
 		}
 	}

@@ -1,6 +1,7 @@
 package status_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -87,8 +88,9 @@ func TestAMendKeepsItsPlaceOnAWaveThatItsPartnerHasOpened(t *testing.T) {
 	mend := commitAs(t, d, lt.Admin, onCanary(waved("db", 2)), waved("web", 3, "db"))
 	expectHalted(t, d, "db", "b", false)
 	record, _ := view(d, lt.Admin).Change(mend)
-	if group := d.Pair("b", "web").Newest().Ties.Group; group["db"] != 2 || len(record.Joined) != 1 {
-		t.Errorf("on the later wave its group is %v, and its change has joined %+v", group, record.Joined)
+	group := d.Pair("b", "web").Newest().Ties.Group
+	if group["db"] != 4 || len(record.Apps) != 3 || record.Apps[1].Clusters[0].Name != "b" {
+		t.Errorf("on the later wave its group is %v, and its change has %+v", group, record.Apps)
 	}
 }
 
@@ -174,6 +176,10 @@ func TestAMendIsHaltedAtOnceByAPartnerThatItMayNotSendAgain(t *testing.T) {
 	d.Hear("a", message.Report{Apps: []message.AppStatus{ranFirst("db", message.Failed, message.WithGroup), ranFirst("web", message.Failed, message.InRollout)}})
 	commitAs(t, d, webTeam, onCanary(waved("web", 3, "db")))
 	expectHalted(t, d, "web", "a", true)
+	rows, _ := view(d, lt.Admin).Status(api.Query{App: "web"})
+	if !strings.HasPrefix(rows[0].Pending, "apply the file of db again") {
+		t.Errorf("status says %q", rows[0].Pending)
+	}
 	commitAs(t, d, lt.Admin, onCanary(waved("db", 2)))
 	if group := d.Pair("a", "db").Newest().Ties.Group; group["web"] != 3 {
 		t.Errorf("once it is sent again, its group is %v", group)
@@ -192,5 +198,30 @@ func TestATeamRevivesNoMigrationThatItMayNotDeploy(t *testing.T) {
 	commitAs(t, d, webTeam, onCanary(waved("web", 1, "schema")))
 	if group := d.Pair("a", "schema").Newest().Ties.Group; group[lt.App] != 2 {
 		t.Errorf("its group is %v", group)
+	}
+}
+
+func TestAChangeJoinsNoGenerationThatHadFailedFirst(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		failure message.Outcome
+		joined  int
+	}{
+		"before the change ran": {message.Outcome{Time: 10, Cause: message.InRollout}, 0},
+		"with its group":        {message.Outcome{Time: 30, Cause: message.WithGroup}, 0},
+		"after the change ran":  {message.Outcome{Time: 30, Cause: message.InRollout}, 1},
+	} {
+		d := lt.New()
+		commitAs(t, d, lt.Admin, onCanary(waved("db", 1)), onCanary(waved("web", 1, "db")))
+		mend := commitAs(t, d, lt.Admin, onCanary(waved("db", 2)))
+		c.failure.Generation, c.failure.State = 1, message.Failed
+		d.Hear("a", message.Report{Apps: []message.AppStatus{
+			{App: "db", Generation: 2, State: message.Running, Outcomes: []message.Outcome{{Generation: 2, State: message.Running, Time: 20}}},
+			{App: "web", Generation: 1, State: message.Failed, Outcomes: []message.Outcome{c.failure}},
+		}})
+		record, _ := view(d, lt.Admin).Change(mend)
+		if len(record.Joined) != c.joined {
+			t.Errorf("with a failure %s, it has joined %+v", name, record.Joined)
+		}
 	}
 }

@@ -40,7 +40,8 @@ func (v View) joined(saved ledger.SavedBatch) (apps []api.ChangedApp) {
 			step, _ := v.Ledger.Step(cluster, member.App, member.Generation)
 			for _, app := range slices.Sorted(maps.Keys(step.Ties.Group)) {
 				other := ledger.Rollout{App: app, Generation: step.Ties.Group[app]}
-				if own[other] {
+				partner, _ := v.Ledger.Step(cluster, app, other.Generation)
+				if own[other] || hadFailedBefore(partner, step) {
 					continue
 				}
 				if clusters[other] == nil {
@@ -59,6 +60,16 @@ func (v View) joined(saved ledger.SavedBatch) (apps []api.ChangedApp) {
 		}
 	}
 	return apps
+}
+
+// hadFailedBefore reports whether the failure of an earlier change's step is none of a later one's concern.
+// If the later one had begun in its group, it is reverted too, or has settled first.
+func hadFailedBefore(partner, later ledger.Step) bool {
+	if partner.Outcome.State != message.Failed {
+		return false
+	}
+	settledFirst := later.Outcome.State == message.Running && later.Outcome.Time <= partner.Outcome.Time
+	return partner.Outcome.Cause == message.WithGroup || !settledFirst && later.Outcome.State != message.Failed
 }
 
 // groupOf names the other apps of a step's group that the caller may see.
@@ -86,7 +97,7 @@ func (v View) groupWait(pair *ledger.Pair, step ledger.Step) (longest obstacle) 
 		case !newest.Meets(member):
 			wait.Kind = api.WaitPartnerRolledBack
 		case newest.Outcome.State == message.Failed:
-			wait.Kind = api.WaitPartnerFailed
+			wait.Kind, wait.Reapply = api.WaitPartnerFailed, leftBehind(other, pair.App, step)
 		case other.Begun(newest), newest.Queued && step.Queued:
 			continue
 		case v.waveIsHalted(other, newest):
@@ -104,6 +115,15 @@ func (v View) groupWait(pair *ledger.Pair, step ledger.Step) (longest obstacle) 
 		longest = longest.or(wait)
 	}
 	return longest
+}
+
+// leftBehind reports whether a pair, which may be nil, was reverted with a group in which a step of an app has since taken its place.
+func leftBehind(other *ledger.Pair, app string, step ledger.Step) bool {
+	if other == nil {
+		return false
+	}
+	member := other.Newest().Ties.Group[app]
+	return member != 0 && member < step.Generation && other.RevertedWithGroup(other.Newest())
 }
 
 // alignGroups delays each target of a dry run until its group should have arrived. The later

@@ -94,6 +94,7 @@ func (v View) outcome(app, cluster string, generation ledger.Generation) api.Out
 	}
 	pair := v.Ledger.Pair(cluster, app)
 	outcome.Purge, outcome.PauseMissed = step.Purge, pauseMissed(pair, step)
+	outcome.Aside = step.StoodAside()
 	switch {
 	case step.Clashed:
 		outcome.State, outcome.Reason, outcome.Time = api.StateFailed, clashed, new(api.Unix(step.Outcome.Time))

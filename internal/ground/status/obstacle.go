@@ -96,7 +96,7 @@ func (v View) needsOf(pair *ledger.Pair, app spec.App) (longest obstacle) {
 		}
 		need := obstacle{Wait: api.Wait{Kind: api.WaitNeed, App: name, Generation: app.Needs[name]}, open: true, need: name}
 		if step, hopeless := provider(other, app.Needs[name]); hopeless != "" {
-			need.Kind, need.Halted = hopeless, true
+			need.Kind, need.Halted, need.Reapply = hopeless, true, leftBehind(other, pair.App, pair.Newest())
 		} else if eta := v.etaOfNeeded(other, step); eta != nil {
 			need.until, need.open = *eta, false
 		}

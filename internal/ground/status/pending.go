@@ -199,7 +199,7 @@ func (v View) unmetNeedPast(pair *ledger.Pair, step ledger.Step, seen map[string
 		}
 		switch next, hopeless := provider(other, needs[app]); {
 		case hopeless != "":
-			return api.Wait{Kind: hopeless, App: app, Generation: needs[app], Halted: true}
+			return api.Wait{Kind: hopeless, App: app, Generation: needs[app], Halted: true, Reapply: leftBehind(other, pair.App, step)}
 		case seen[app] || step.Removes() || other.Begun(next) || next.Generation != other.Newest().Generation: // a later one may need less
 		case v.unmetNeedPast(other, next, seen).IsForFailure(), v.partnerHasFailed(other, next):
 			return api.Wait{Kind: api.WaitNeedStranded, App: app, Generation: needs[app], Halted: true}

@@ -26,11 +26,6 @@ func Carry(changes []*api.Difference, removals []api.Member) {
 		}
 	}
 	for _, c := range changes {
-		for cluster, group := range c.RevertedWith {
-			if slices.ContainsFunc(group, func(app string) bool { return differs[pair{app, cluster}] }) {
-				c.Differing = append(c.Differing, cluster)
-			}
-		}
 		// One that differs takes the place of what was waited for. Of one that has no file here, nothing is known.
 		for cluster, apps := range c.Stranded {
 			allDescribed := !slices.ContainsFunc(apps, func(app string) bool { return !described[pair{app, cluster}] })

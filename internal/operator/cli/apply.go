@@ -29,6 +29,7 @@ type applied struct {
 	Action     string       `json:"action"`
 	Generation uint64       `json:"generation"`
 	Change     uint64       `json:"change,omitempty"`
+	Again      uint64       `json:"again,omitempty"`
 	Clusters   []api.Target `json:"clusters,omitempty"`
 	Warnings   api.Warnings `json:"warnings,omitempty"`
 	Hotfix     *api.Saved   `json:"hotfix,omitempty"`
@@ -290,7 +291,7 @@ func (a *applier) tidy(set apply.Set, changes []*change, send func(removal api.S
 // withResult adds one to some results, in place of any that calls its app unchanged.
 func withResult(results []applied, action string, saved api.Saved, change uint64) []applied {
 	results = slices.DeleteFunc(results, func(r applied) bool { return r.App == saved.App && r.Action == actionUnchanged })
-	return append(results, applied{App: saved.App, Action: action, Generation: saved.Generation, Change: change, Clusters: saved.Clusters, Warnings: saved.Warnings})
+	return append(results, applied{App: saved.App, Action: action, Generation: saved.Generation, Change: change, Again: saved.Again, Clusters: saved.Clusters, Warnings: saved.Warnings})
 }
 
 func (a *applier) print(w io.Writer, results []applied) {
@@ -299,6 +300,9 @@ func (a *applier) print(w io.Writer, results []applied) {
 		count[result.Action]++
 		if result.Action != actionUnchanged {
 			fmt.Fprintf(w, "%s, generation %d:\n", result.App, result.Generation)
+			if result.Again != 0 {
+				fmt.Fprintf(w, "It repeats generation %d, whose group is not known to have passed. Where that still runs, nothing restarts.\n", result.Again)
+			}
 			printSaved(a.term, w, api.Saved{App: result.App, Generation: result.Generation, Clusters: result.Clusters, Warnings: result.Warnings, Hotfix: result.Hotfix})
 			offerHotfix(a.term, w, a.hotfixCommand(result), result.Clusters)
 			fmt.Fprintln(w)

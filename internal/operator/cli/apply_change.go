@@ -67,7 +67,7 @@ func (a *applier) saveTogether(ctx context.Context, set apply.Set, changes []*ch
 		}
 	}
 	for _, other := range answers {
-		action := actionSaved // the ground has sent it again, since it was reverted with one of these
+		action := actionSaved // the change has taken it along
 		if slices.ContainsFunc(removals, func(removal api.Member) bool { return answersFor(other.Saved, removal.Submission) }) {
 			action = actionRemoved
 		}

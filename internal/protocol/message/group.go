@@ -24,9 +24,13 @@ type Ties struct {
 	Outlasts []string `cbor:"491,keyasint,omitempty"`
 	// WhileNeededBy is for a return to a release that had been pruned. It begins only while one of these may need it. A removal follows.
 	WhileNeededBy []string `cbor:"492,keyasint,omitempty"`
+	// Again marks a deploy that only repeats this earlier one, as do all between them, because another app of its group has changed.
+	Again uint64 `cbor:"700,keyasint,omitempty"`
+	// Aside is set by a cluster, in its own record, for such a deploy that takes no part in its group.
+	Aside bool `cbor:"701,keyasint,omitempty"`
 }
 
 // IsZero reports whether there are none.
 func (t Ties) IsZero() bool {
-	return len(t.Awaits)+len(t.Group)+len(t.Excludes)+len(t.Rejoins)+len(t.Suits)+len(t.Outlasts)+len(t.WhileNeededBy) == 0 && !t.Undoes && !t.GivesBack
+	return len(t.Awaits)+len(t.Group)+len(t.Excludes)+len(t.Rejoins)+len(t.Suits)+len(t.Outlasts)+len(t.WhileNeededBy) == 0 && !t.Undoes && !t.GivesBack && t.Again == 0
 }

@@ -8,6 +8,11 @@ import (
 // RunsOnce reports whether the app is a job with no schedule.
 func (a App) RunsOnce() bool { return a.Job && a.Schedule == "" }
 
+// RevertsWithGroup is false for an app that stays as it is when another of its group fails: its data may have changed, or it is a job that has run.
+func (a App) RevertsWithGroup() bool {
+	return !a.Stateful && !a.Derived.HasClaims && a.Rollout.OnFailure != Hold && !a.RunsOnce()
+}
+
 // TakesHotfix reports whether the app has anything running that a hotfix could be put on.
 func (a App) TakesHotfix() bool { return !a.RunsOnce() && !a.IsFiles() }
 
