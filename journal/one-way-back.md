@@ -33,3 +33,13 @@ Two things stay outside it.
 ## What it did not end
 
 Seed 77000968 still calls a generation superseded that ran. A lone computer ran it for three minutes, and was put back before any report left. Neither its disk nor the ground has a trace of that, so it is the limit of a site that is put back untold. Calling every passed generation `unknown` would end it, and make the word useless.
+
+## An older program's answer
+
+From level 4, a program below its site's level is answered with its upgrade alone. The upgraded program must then find out that it has no floors.
+
+The prototype kept `Floored`, the last declaration that 4.0 had made, and barred apps while a later one stood. That cannot tell a part of an answer from the whole one that 3.1 had at level 3, so a site that had ever lost its disks would stop its apps at the raise. Setting `Floored` while the site is below level 4 fails too: a wiped site believes its package's charter until a newer one arrives. And an older program can also close a doubt, which is no declaration.
+
+So the answer marks itself. It has a floor under a name that no app can have, and every release stores each floor that it is given, by each of its ways back. The upgraded program finds that floor, bars its other apps, and asks once the upgrade is at rest. That costs one more round trip.
+
+An answer for an older program names no change of the controls. With the real change and no holds, the site would later take the holds for ones that it had lifted.

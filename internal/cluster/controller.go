@@ -225,7 +225,7 @@ func start(config Config, node uplink, newIntake func(*Controller) arrivals) (*C
 	c.office = site.NewOffice(site.Config{
 		Member: member, Group: group, Link: node, Ground: config.Ground, Desk: desk,
 		Facts: func() site.Facts {
-			return site.Facts{Machines: c.machines, Size: c.size, Heard: c.machinesHeard, Broken: c.broken != nil}
+			return site.Facts{Machines: c.machines, Size: c.size, Heard: c.machinesHeard, Broken: c.broken != nil, Level: c.level}
 		},
 		OnTenure: c.beginTenure, OnEstablished: c.takeOffice, Announce: c.holdings.announceOffice,
 		OnNews: func() { c.reporter.changed(true) }, OnUnblocked: func() { c.wake.Within(0) },
@@ -360,7 +360,7 @@ func (c *Controller) takeOffice() {
 // from the keepers.
 func (c *Controller) keeperChanged(name string) {
 	c.noteDoubt()
-	if name == "" {
+	if name == "" || name == message.Rest {
 		c.recount()
 		c.office.Review()
 		c.office.ReviewMembers()

@@ -47,7 +47,7 @@ func (c *Controller) obstacle(a *tracked, r *app.Record, intent message.Intent) 
 	tie, tied := c.tiedUp(a, r, intent)
 	hooked, barred := r.RunsHook(intent), a.Known.Floor.Bars(intent.Generation)
 	switch {
-	case hooked && !barred && c.keeper.Site().Doubt.Open(), c.office.BarsStarts():
+	case hooked && !barred && c.keeper.Site().Doubt.Open(), c.office.Bars(a.Name):
 		return message.ForGround, true
 	// Its failure would let later generations pass a hook that may never have run.
 	case hooked && barred && intent.Required && intent.Spec.Hooks.OnUnknown != spec.Continue && intent.Generation > r.Floor.Settled:

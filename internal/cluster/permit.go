@@ -85,7 +85,7 @@ func (c *Controller) permit(a *tracked, s *place.Slot, ask uint64, answered *uin
 		case err != nil:
 			*answered = 0
 			c.wake.Within(c.wall(commitRetry))
-		case c.office.BarsStarts():
+		case c.office.Bars(a.Name):
 			*answered = 0
 		case version == nil, ask != s.Ask && ask != s.Hook.Ask:
 		case instead:

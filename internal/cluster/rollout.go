@@ -7,6 +7,7 @@ import (
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/protocol/level"
 )
 
@@ -19,7 +20,7 @@ func (c *Controller) step(a *tracked) {
 	if !c.office.Established || a.committing && !c.office.CanRecord() {
 		ready := c.ready()
 		c.permitRestarts(a, c.publishAll(a))
-		if ready && c.office.Established && !c.office.BarsStarts() {
+		if ready && c.office.Established && !c.office.Bars(a.Name) {
 			healUnrecorded(c, a)
 		}
 		return
@@ -44,7 +45,10 @@ func (c *Controller) step(a *tracked) {
 		return
 	}
 	c.cancelStrayHooks(a, slots)
-	if c.trackHomes(a) || c.office.BarsStarts() {
+	if site.LacksFloor(c.office, a.Name) { // which alone says that its homes are forgotten
+		return
+	}
+	if c.trackHomes(a) || c.office.Bars(a.Name) {
 		return
 	}
 	if intent, ok := c.next(a, r); ok {

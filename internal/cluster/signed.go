@@ -37,6 +37,7 @@ func (c *Controller) checkSignedFor(user *order.Version, name string, files *ord
 
 // receiveEpoch does not take the ground's word that a version without its signature was the last good one.
 func (c *Controller) receiveEpoch(answer message.Epoch, done func()) {
+	answer = answer.Unseal()
 	answer.Floors = slices.Clone(answer.Floors)
 	for i, floor := range answer.Floors {
 		if good := floor.Good; good != nil && c.checkSigned(floor.App, &order.Version{Release: good.Release, Spec: good.Spec}, nil) != nil {

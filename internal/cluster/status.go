@@ -40,7 +40,7 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 	status.Note, status.Stuck = c.explain(a, tally)
 	status.Unpurged = r.Phase == app.Removed && r.Purged == r.Generation && status.Stuck || c.view(a).MissedPurge()
 	a.probation.describe(&status)
-	if (a.committing || len(r.Waiting) > 0 || r.Phase.InProgress() || status.Healthy < status.Replicas) && (!c.office.CanRecord() || c.office.BarsStarts()) {
+	if (a.committing || len(r.Waiting) > 0 || r.Phase.InProgress() || status.Healthy < status.Replicas) && (!c.office.CanRecord() || c.office.Bars(a.Name)) {
 		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), app.LongestNote), true
 	}
 	for at, intent := range r.Waiting {

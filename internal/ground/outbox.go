@@ -83,7 +83,7 @@ func (o *outbox) updateSite(cluster string) {
 		notices = append(notices, notice{slot: slot{message.KindReceipt, to, ""}, body: receipt})
 	}
 	for _, offer := range site.Offers {
-		notices = append(notices, notice{slot: slot{message.KindEpoch, to, strconv.FormatUint(offer.Epoch.Epoch, 10)}, body: o.ledger.Epoch(site, offer)})
+		notices = append(notices, notice{slot: slot{message.KindEpoch, to, strconv.FormatUint(offer.Epoch.Epoch, 10)}, body: ledger.Answer(o.ledger, site, offer)})
 	}
 	o.replace(ledger.Change{Cluster: site.Name}, slices.Concat(notices, o.calendar(site), o.oneOffs(site)))
 }

@@ -6,6 +6,7 @@ import (
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -52,6 +53,8 @@ type Doubt struct {
 	Waived bool `cbor:"621,keyasint,omitempty"`
 	// Until is the answer's Time. The override was no later, whatever the clock that dated it.
 	Until int64 `cbor:"810,keyasint,omitempty"`
+	// Program is the highest level of the program that opened it. Those below the fourth leave it out.
+	Program level.Level `cbor:"811,keyasint,omitempty"`
 }
 
 // BarsStarts reports whether nothing may begin or start, hook or not.
@@ -62,7 +65,7 @@ func (d Doubt) Open() bool { return d.Nonce != 0 && !d.Answered }
 
 func (d Doubt) compare(o Doubt) int {
 	return cmp.Or(cmp.Compare(d.Time, o.Time), cmp.Compare(d.Nonce, o.Nonce), oneIf(d.Answered)-oneIf(o.Answered), oneIf(d.WentBack)-oneIf(o.WentBack),
-		oneIf(d.Waived)-oneIf(o.Waived), oneIf(d.Unbounded)-oneIf(o.Unbounded), cmp.Compare(d.Until, o.Until))
+		oneIf(d.Waived)-oneIf(o.Waived), oneIf(d.Unbounded)-oneIf(o.Unbounded), cmp.Compare(d.Until, o.Until), cmp.Compare(d.Program, o.Program))
 }
 
 // Position is how far the controllers' log has been seen to come. A log that

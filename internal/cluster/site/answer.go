@@ -21,6 +21,8 @@ const (
 	nothingUnreported unknown = iota
 	// unreportedHooks is for one that has a record, which may be old. Each hook may have run, and each request been served.
 	unreportedHooks
+	// allButUpgrade is unreportedHooks for the upgrade, and unreportedStarts for the apps that an older program has not seen.
+	allButUpgrade
 	// unreportedStarts is for one that has none. Each generation may also have begun, so nothing older starts.
 	unreportedStarts
 )
@@ -35,17 +37,21 @@ func told(k *keeper.Keeper, answer message.Epoch, assumed unknown) known.Value {
 	for _, floor := range answer.Floors {
 		news.Apps[floor.App] = toldOfApp(k.App(floor.App), floor, answer.Epoch, assumed)
 	}
+	if assumed >= allButUpgrade && owesRest(k) && !answer.OnlyUpgrade() {
+		news.Apps[message.Rest] = known.App{Floor: known.Floor{Settled: answer.Epoch}}
+	}
 	return news
 }
 
 func toldOfApp(own known.App, floor message.Floor, epoch uint64, assumed unknown) known.App {
 	news := known.App{Floor: known.Floor{Attended: floor.Attended}}
-	if assumed == unreportedHooks {
+	unrecorded := assumed == unreportedStarts || assumed == allButUpgrade && floor.App != spec.SelfApp
+	if assumed >= unreportedHooks && !unrecorded {
 		news.Floor.Hooks = floor.Generation
 	}
 	// A record that lacks something which the ground has seen is as good as none.
 	lacks := floor.Reported > own.Begun.Generation || floor.Settled > own.Settled.Generation || floor.Purge > own.Purge
-	if lacks || assumed == unreportedStarts {
+	if lacks || unrecorded {
 		news = news.Extend(app.Declared(floor, epoch))
 	}
 	if failure, forgotten := forgottenFailure(own, floor); forgotten {

@@ -10,16 +10,23 @@ import (
 // A site that has reason to think its record old begins and starts nothing, though its keepers answer.
 // What runs goes on. Someone who knows better ends the wait, or the crew takes the risk.
 
-// BarsStarts reports whether the site waits so.
-func (o *Office) BarsStarts() bool {
+// BarsStarts reports whether the site waits so, unless for its upgrade.
+func (o *Office) BarsStarts() bool { return o.Bars("") }
+
+// Bars reports whether an app waits so.
+func (o *Office) Bars(app string) bool {
 	contradicted := o.checking > 0 || o.outspoken.Epoch != 0
-	return o.keeper.Site().Doubt.BarsStarts() || o.config.Member.partner.unheard || contradicted
+	inDoubt := o.keeper.Site().Doubt.BarsStarts() || LacksFloor(o, app)
+	return inDoubt || contradicted || o.config.Member.partner.unheard
 }
 
 func (o *Office) whyBarred() string {
 	const wayOut = "; `site override --start-anyway` takes that risk"
 	if o.keeper.Site().Doubt.BarsStarts() {
 		return "nothing starts until the ground has answered, since a newer generation may have run" + wayOut
+	}
+	if awaitsRest(o) {
+		return "no app starts until the ground has answered, since an older program has gone on here after a loss, and was told only of its upgrade" + wayOut
 	}
 	if o.outspoken.Epoch != 0 {
 		return "nothing starts until " + NameOf(o.config.Member.partner.node) + " answers, since the ground has had later reports, " +

@@ -12,6 +12,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
 )
@@ -196,15 +197,17 @@ func (o *Office) endEpochRequest() {
 func (o *Office) RequestEpoch(post func(kind message.Kind, to contact.Node, key string, body []byte), report func() message.Report) {
 	site := o.keeper.Site()
 	ask := func(nonce uint64) {
-		epoch := max(o.group.Status().HighestEpoch, site.Log.Epoch, site.Declared)
-		post(message.KindEpochRequest, o.config.Ground, keyOf(nonce), wire.Encode(message.EpochRequest{Nonce: nonce, Epoch: epoch, Report: report(), Stalled: nonce == 0}))
+		epoch := max(o.group.Status().HighestEpoch, site.Log.Epoch, site.Declared, o.keeper.App(message.Rest).Owed())
+		request := message.EpochRequest{Nonce: nonce, Epoch: epoch, Report: report(), Stalled: nonce == 0, Program: level.Top}
+		post(message.KindEpochRequest, o.config.Ground, keyOf(nonce), wire.Encode(request))
 	}
 	if nonce := o.epochRequest.nonce; nonce != 0 || o.stalled {
 		ask(nonce)
 	}
 	// With no leader, only an epoch request gives a controller the links.
 	asksAlone := site.Doubt.BarsStarts() && o.isUnledSinceOverride() && o.epochRequest.nonce != 0
-	if site.Doubt.Open() && o.Established || asksAlone {
+	asksInOffice := site.Doubt.Open() && o.Established && !finishesUpgrade(o.keeper)
+	if asksInOffice || asksAlone {
 		ask(site.Doubt.Nonce)
 	}
 }

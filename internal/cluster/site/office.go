@@ -16,6 +16,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -39,6 +40,8 @@ type Facts struct {
 	Heard bool
 	// Broken is set if a newer version has written the log.
 	Broken bool
+	// Level is the site's.
+	Level level.Level
 }
 
 // Peer is what a controller tells the others of its office.

@@ -63,7 +63,7 @@ func (o *Office) override(reason string, news known.Value, whole, bounded bool, 
 	o.noteOverride(news.Site, reason)
 	declaration := keeper.Declaration{Roster: o.census().Working(), News: news}
 	if !whole || o.keeper.Forgotten() {
-		news.Site.Doubt = known.Doubt{Time: max(news.Site.Override.Time, o.keeper.Site().Doubt.Time+1), Nonce: o.loop.Rand().Uint64() | 1}
+		news.Site.Doubt = newDoubt(o, news.Site.Override.Time)
 		news.Site.Doubt.Unbounded = !bounded || o.keeper.Site().Doubt.BarsStarts()
 		declaration.Number = max(1, cmp.Or(o.epochRequest.answer, &message.Epoch{}).Epoch)
 	}
@@ -111,10 +111,14 @@ func (o *Office) resolveDoubt(answer message.Epoch, done func()) {
 		partner.settle()
 		o.Review()
 	}
-	news := told(o.keeper, answer, unreportedHooks)
+	assumed := unreportedHooks
+	if owesRest(o.keeper) || hasOlderDoubt(o) {
+		assumed = allButUpgrade
+	}
+	news := told(o.keeper, answer, assumed)
 	news.Site.Controls = known.Controls{} // the site may have changed its own since, so they are weighed one by one
 	*news.Site = news.Site.Merge(*o.missedControls(answer))
-	if doubt.WentBack {
+	if doubt.WentBack && doubt.Unbounded { // otherwise it has only asked for the rest
 		news.Site.Losses = news.Site.Losses.Merge(o.keeper.Site().Losses).With(oldData(o.keeper, answer)...)
 	}
 	doubt.Until = answer.Time

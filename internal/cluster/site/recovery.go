@@ -47,6 +47,8 @@ type recovery struct {
 	stalled bool
 	// gathering is set while the keepers that have returned are asked, and for a rest after that.
 	gathering bool
+	// openingRest is set while the keepers record the doubt that asks for what an older program was not told.
+	openingRest bool
 	// duties has the ground's last request to retire or enlist each machine.
 	duties map[int]message.Request
 	// overriding is set while keepers that are retired are being overridden, and for a rest after that.
@@ -119,6 +121,7 @@ func (o *Office) review() {
 	o.reviewEpochRequest()
 	o.reviewStalled()
 	o.reviewDoubt()
+	reviewRest(o)
 	o.reviewLostKeepers()
 	switch {
 	case sound, o.busy, o.outOfStep() != "", o.config.Facts().Broken, !o.passed(o.restUntil):

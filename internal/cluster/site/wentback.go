@@ -61,7 +61,8 @@ func (h hearsay) concede(o *Office, done func()) {
 	if !site.Doubt.Open() { // the crew's override has not told of it already
 		const text = "the site has gone back to an earlier state, as from an image, or a copy has spoken for it; " +
 			"a hook may have run again, an older release may have started, and apps' data may be old"
-		news.Doubt = known.Doubt{Time: max(o.now(), site.Doubt.Time+1), Nonce: o.loop.Rand().Uint64() | 1, WentBack: true, Unbounded: true}
+		news.Doubt = newDoubt(o, o.now())
+		news.Doubt.WentBack, news.Doubt.Unbounded = true, true
 		news.Losses = site.Losses.With(message.Loss{Kind: message.LostHistory, Text: text, Occasion: h.position.Epoch})
 	}
 	o.keeper.Record(known.Value{Site: &news}, done)

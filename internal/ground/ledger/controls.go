@@ -148,8 +148,11 @@ func (l *Ledger) giveControls(epoch *message.Epoch, site *Site) {
 			}
 		}
 	}
-	if !epoch.Public {
-		epoch.Gone = heard.Gone
+	for _, hold := range heard.Gone {
+		if epoch.Public {
+			hold.Reason = hiddenReason
+		}
+		epoch.Gone = append(epoch.Gone, hold)
 	}
 	latest := heard.Latest
 	epoch.MayRun = latest.MayRun

@@ -6,7 +6,9 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -14,6 +16,8 @@ import (
 type Offer struct {
 	Epoch message.Epoch `cbor:"1,keyasint"`
 	Made  int64         `cbor:"2,keyasint"`
+	// Asker is the request's Program.
+	Asker level.Level `cbor:"810,keyasint,omitempty"`
 }
 
 // HeardRequest is the newest copy heard of an epoch request, which its controller repeats.
@@ -58,15 +62,19 @@ func (s *Site) replayed(heard *Heard[message.EpochRequest]) bool {
 	return slices.ContainsFunc(s.Copies, func(p HeardRequest) bool { return p.Nonce == heard.Body.Nonce && heard.Stamp.Compare(p.Stamp) <= 0 })
 }
 
-func (s *Site) offers(nonce uint64) bool {
-	return slices.ContainsFunc(s.Offers, func(offer Offer) bool { return offer.Epoch.Nonce == nonce })
+// offers reports whether an answer stands that the asker can read. Programs of two levels may ask about one doubt.
+func (s *Site) offers(request message.EpochRequest, at level.Level) bool {
+	return slices.ContainsFunc(s.Offers, func(offer Offer) bool {
+		return offer.Epoch.Nonce == request.Nonce && at.HidesFrom(offer.Asker) == at.HidesFrom(request.Program)
+	})
 }
 
 // EpochRequestCommand is the command for an epoch request. An offer may be dropped before it
 // arrives, so a repeat is answered again unless one stands.
 func (l *Ledger) EpochRequestCommand(heard *Heard[message.EpochRequest]) Command {
 	site, nonce := l.sites[heard.Cluster], heard.Body.Nonce
-	return Command{EpochRequest: heard, Again: site != nil && slices.Contains(site.EpochRequests, nonce) && !site.offers(nonce) && !site.replayed(heard)}
+	repeated := site != nil && slices.Contains(site.EpochRequests, nonce) && !site.replayed(heard)
+	return Command{EpochRequest: heard, Again: repeated && !site.offers(heard.Body, l.fleet.Level(site.Name))}
 }
 
 // Epoch is an offer as it is sent. Its floors were stored counting superseded
@@ -99,6 +107,36 @@ func (l *Ledger) Epoch(site *Site, offer Offer) message.Epoch {
 				epoch.Floors[i].Attended = attended(pair, floor.Good, step)
 				break
 			}
+		}
+	}
+	return epoch
+}
+
+// Answer is an offer in the form that its asker may read.
+func Answer(l *Ledger, site *Site, offer Offer) message.Epoch {
+	epoch := l.Epoch(site, offer)
+	switch at := l.fleet.Level(site.Name); {
+	case at.HidesFrom(offer.Asker):
+		return onlyUpgrade(epoch, site.pairs[spec.SelfApp])
+	case at.HidesFrom(level.Previous):
+		return epoch.Seal()
+	}
+	return epoch
+}
+
+// onlyUpgrade is what an older program needs of an answer in order to repeat its upgrade. Nothing in it may hold that
+// back: no hold, no freeze, and no floor above the upgrade that last ran. It names no change of the controls, so that
+// the holds are news when they come.
+func onlyUpgrade(whole message.Epoch, own *Pair) message.Epoch {
+	epoch := message.Epoch{
+		Nonce: whole.Nonce, Epoch: whole.Epoch, Request: whole.Request, Keepers: whole.Keepers, Time: whole.Time, Public: whole.Public,
+		Drained: whole.Drained, Retired: whole.Retired, MayRun: whole.MayRun,
+		Floors: []message.Floor{{App: message.Rest, Generation: whole.Epoch, Reported: whole.Epoch}},
+	}
+	for _, floor := range whole.Floors {
+		if floor.App == spec.SelfApp && own != nil && own.Steps[0].Outcome.State == message.Running {
+			ran := own.Steps[0].Generation
+			epoch.Floors = append(epoch.Floors, message.Floor{App: floor.App, Generation: ran, Reported: ran, Settled: ran, Good: floor.Good})
 		}
 	}
 	return epoch
@@ -187,7 +225,7 @@ func (u *update) epochRequest() {
 	}
 	if !slices.Contains(site.EpochRequests, epochRequest.Nonce) {
 		site.EpochRequests = lastOf(append(site.EpochRequests, epochRequest.Nonce), rememberedEpochRequests)
-	} else if !u.Again || site.offers(epochRequest.Nonce) {
+	} else if !u.Again || site.offers(epochRequest, u.fleet.Level(site.Name)) {
 		return
 	}
 	pauseDoubtfulPurges(u, site)
@@ -215,7 +253,7 @@ func (u *update) epochRequest() {
 		}
 		epoch.Floors = append(epoch.Floors, floor)
 	}
-	site.Offers = lastOf(append(site.Offers, Offer{epoch, u.Time}), mostOffers)
+	site.Offers = lastOf(append(site.Offers, Offer{epoch, u.Time, epochRequest.Program}), mostOffers)
 	noteAnswer(site, u.Time)
 	u.saveSite(site)
 	u.audit(api.AuditEntry{By: site.Name, Action: "new-epoch", Clusters: []string{site.Name}, Detail: "its controllers could not trust their log"})

@@ -33,6 +33,10 @@ const (
 	Top = Fourth
 )
 
+// HidesFrom reports whether a site of this level shows a program nothing but its upgrade. Such a program was
+// installed on a wiped node, and would misread the rest. One from before the fourth level states none, and so has First.
+func (l Level) HidesFrom(program Level) bool { return l >= Fourth && program < l }
+
 // String counts from 1, as users do.
 func (l Level) String() string { return strconv.Itoa(l.Number()) }
 

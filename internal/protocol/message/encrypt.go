@@ -19,8 +19,8 @@ type Cipher interface {
 
 // Public reports whether an app's intents and patches travel in the clear. A
 // wiped node runs its installed program, which may be too old to decrypt, and
-// it must be able to read its upgrade.
-func Public(app string) bool { return app == spec.SelfApp }
+// it must be able to read its upgrade, and to store the floor named Rest.
+func Public(app string) bool { return app == spec.SelfApp || app == Rest }
 
 // encrypt moves all that relays have no use for from Body to Encrypted. A kind
 // that is not listed here is encrypted whole.

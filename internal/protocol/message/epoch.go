@@ -1,6 +1,11 @@
 package message
 
-import "lodestar/internal/content/digest"
+import (
+	"slices"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/level"
+)
 
 // EpochRequest is posted by a controller whose cluster cannot go on by itself, as when
 // too many of its keepers have lost their disks. Its key is made from its Nonce,
@@ -15,6 +20,8 @@ type EpochRequest struct {
 	Report Report `cbor:"3,keyasint"`
 	// Stalled marks one that asks for nothing, and has no Nonce. It only brings the Report of a leader that cannot take office.
 	Stalled bool `cbor:"360,keyasint,omitempty"`
+	// Program is the highest level of the program that asks. Those below the fourth leave it out.
+	Program level.Level `cbor:"810,keyasint,omitempty"`
 }
 
 // Epoch answers an EpochRequest, under the empty key. The cluster ignores it if it has
@@ -51,6 +58,29 @@ type Epoch struct {
 	Time int64 `cbor:"811,keyasint,omitempty"`
 	// Public sends it in the clear, to a controller that is below its site's level.
 	Public bool `cbor:"21,keyasint,omitempty"`
+	// Sealed stands in place of all the other fields but Public. See Seal.
+	Sealed *Epoch `cbor:"810,keyasint,omitempty"`
+}
+
+// Rest names the floor that stands for all that an answer to an older program leaves out. No app can have that name. Every
+// release stores each floor that it is given, so the upgraded program finds this one, and asks again. Its Generation is the answer's epoch.
+const Rest = "lodestar.rest"
+
+// OnlyUpgrade reports whether an answer is one to an older program.
+func (e Epoch) OnlyUpgrade() bool {
+	return slices.ContainsFunc(e.Floors, func(floor Floor) bool { return floor.App == Rest })
+}
+
+// Seal hides an answer from programs below the fourth level, which find no nonce in it. One of those could otherwise
+// take it, since a doubt's nonce passes from one controller to the next.
+func (e Epoch) Seal() Epoch { return Epoch{Sealed: &e, Public: e.Public} }
+
+// Unseal undoes Seal.
+func (e Epoch) Unseal() Epoch {
+	if e.Sealed != nil {
+		return *e.Sealed
+	}
+	return e
 }
 
 // Controls is what people have asked of a cluster as a whole, as of one Change.

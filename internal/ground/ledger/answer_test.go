@@ -1,0 +1,64 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"lodestar/internal/ground/ledger"
+	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
+)
+
+// heldAndUpgraded has an app, a hold, an upgrade that runs, and a later one that waits.
+func heldAndUpgraded(at level.Level) *lt.Fixture {
+	d := lt.NewAt(at)
+	d.Submit(lt.Deploy(1, "a"))
+	for version := 2; version <= 3; version++ {
+		upgrade := lt.Deploy(version, "a")
+		upgrade.App, upgrade.Spec.Runtime = spec.SelfApp, spec.Self
+		d.Submit(upgrade)
+	}
+	d.Hear("a", message.Report{Hold: "docking", Controls: message.Change{Epoch: 1, Revision: 1}, Apps: []message.AppStatus{
+		{App: spec.SelfApp, Generation: 1, State: message.Running}, {App: lt.App, Generation: 1, State: message.Running},
+	}})
+	return d
+}
+
+// answerForProgram is the newest that stands after a program has asked about one doubt.
+func answerForProgram(d *lt.Fixture, program level.Level, term uint64) message.Epoch {
+	heard := epochRequest(d, 100, 1).EpochRequest
+	heard.Body.Program, heard.Stamp.Term = program, term
+	d.Do(d.EpochRequestCommand(heard))
+	site := d.Site("a")
+	return ledger.Answer(d.Ledger, site, site.Offers[len(site.Offers)-1])
+}
+
+func floorsOf(answer message.Epoch) map[string]uint64 {
+	floors := map[string]uint64{}
+	for _, floor := range answer.Floors {
+		floors[floor.App] = floor.Generation
+	}
+	return floors
+}
+
+func TestFromTheFourthLevelAnOlderProgramIsToldOnlyOfTheUpgradeThatRan(t *testing.T) {
+	t.Parallel()
+	whole := map[string]uint64{spec.SelfApp: 2, lt.App: 1}
+	equal(t, "the floors at level 3", floorsOf(answerForProgram(heldAndUpgraded(level.Third), level.First, 1)), whole)
+
+	d := heldAndUpgraded(level.Fourth)
+	for term, program := range []level.Level{level.First, level.Fourth} {
+		answer := answerForProgram(d, program, uint64(term+1))
+		equal(t, "the holds that an older program reads", len(answer.Holds), 0)
+		if program == level.First {
+			equal(t, "its floors", floorsOf(answer), map[string]uint64{spec.SelfApp: 1, message.Rest: answer.Epoch})
+		} else {
+			equal(t, "the nonce that an older program reads", answer.Nonce, 0)
+			equal(t, "the upgraded program's floors", floorsOf(answer.Unseal()), whole)
+			equal(t, "its hold", answer.Unseal().Holds[""], "docking")
+		}
+	}
+	answerForProgram(d, level.Fourth, 3)
+	equal(t, "the answers, after a repeat", len(d.Site("a").Offers), 2)
+}
