@@ -75,17 +75,23 @@ func TestAFileThatLaterOnesHavePassedStaysBeforeThem(t *testing.T) {
 	}
 }
 
-func TestAFileThatWasTooLargeBeforeAnyRecordIsDatedByItsAge(t *testing.T) {
+func TestAFileThatWasPassedWithNoRecordIsDatedByItsAge(t *testing.T) {
 	t.Parallel()
 	m := &taker{machine: newMachine(t), now: time.Now()}
-	m.put("monday", strings.Repeat("x", 101))
+	m.put("a-open", strings.Repeat("x", 100))
+	m.put("b-large", strings.Repeat("x", 101))
+	open := must(os.OpenFile(m.path("a-open"), os.O_WRONLY, 0))
 	must(0, os.Chtimes(m.folder, time.Time{}, m.now.Add(-48*time.Hour)))
-	tuesday := m.now.Add(-24 * time.Hour).UnixMilli()
-	m.after = tuesday
 	m.look()
-	monday := m.take()
-	if monday >= tuesday {
-		t.Errorf("it has the order %d, after %d", monday, tuesday)
+	must(0, os.RemoveAll(m.Seen.boxes[box].passed.path))
+	yesterday := m.now.Add(-24 * time.Hour).UnixMilli()
+	m.Seen, m.after = &Seen{Dir: m.Seen.Dir}, yesterday
+	m.look()
+	must(0, open.Close())
+	for range 2 {
+		if order := m.take(); order >= yesterday {
+			t.Errorf("one has the order %d, after %d", order, yesterday)
+		}
 	}
 }
 

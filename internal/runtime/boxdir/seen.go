@@ -70,8 +70,9 @@ func (s *Seen) order(box message.Box, files []candidate) {
 		// Those of a purge are listed first.
 		return cmp.Or(cmp.Compare(a.folder.place, b.folder.place), cmp.Compare(place(a), place(b)), cmp.Compare(a.came, b.came), cmp.Compare(a.modified, b.modified))
 	})
-	// Nothing can have passed a file that is behind one which has yet to be passed or taken.
-	for i := 0; !looked && i < len(files) && files[i].withheld && m.came.get(files[i]) == 0; i++ {
+	// Release 3.1 kept no record of what it passed. But nothing has passed a file that is behind one which can be taken.
+	mayBePassed := func(c candidate) bool { return c.order == 0 && (c.withheld || c.isOpen()) }
+	for i := 0; !looked && i < len(files) && mayBePassed(files[i]); i++ {
 		files[i].order = passedUnseen
 	}
 	came, passed := map[sighting]int64{}, map[sighting]int64{}
