@@ -191,10 +191,11 @@ func (g *Ground) prepareTrial(caller api.Caller, trial api.Trial, done func(_ le
 				told = sizes[at]
 			}
 			measured, unknown := asTold(told, submit.Measure.Bases)
+			measured, untold := toldOfNeighbours(g.ledger, caller, submit, told, measured)
 			submit.Guessed = true
 			submit.Measured(id, measured)
 			if guessed == nil {
-				guessed = unknown
+				guessed = append(unknown, untold...)
 			}
 			done(submit, nil)
 		}
@@ -454,8 +455,10 @@ func (g *Ground) measure(submit ledger.Submit, id digest.Sum, done func(ledger.S
 			return
 		}
 		g.guessEach(id, submit.Measure.Bases, tiedBases(submit, id, measured), measured.Guesses, func() {
-			submit.Measured(id, measured)
-			g.inspect(submit, id, done)
+			drawOnNeighbours(g, submit, id, measured, func(measured depot.Measured) {
+				submit.Measured(id, measured)
+				g.inspect(submit, id, done)
+			})
 		})
 	})
 }

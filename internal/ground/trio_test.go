@@ -80,8 +80,12 @@ func (*member) Estimate(depot.Order, depot.Work) depot.Estimate      { return de
 func (m *member) Secure(id digest.Sum, done func(error))             { m.secure(id, done) }
 
 func (m *member) Measure(_ digest.Sum, bases []digest.Sum, done func(depot.Measured, error)) {
-	measured := depot.Measured{Size: lt.Size, Added: make([]int64, len(bases)), Largest: []depot.Cost{{Path: "model", Bytes: lt.Size}}}
+	measured := depot.Measured{Size: lt.Size, Added: make([]int64, len(bases)), Guesses: make([]int64, len(bases)), Largest: []depot.Cost{{Path: "model", Bytes: lt.Size}}}
 	m.ground.loop.Post(func() { done(measured, nil) })
+}
+
+func (m *member) Compare(_ digest.Sum, bases []digest.Sum, done func([]int64)) {
+	m.ground.loop.Post(func() { done(slices.Repeat([]int64{lt.Added}, len(bases))) })
 }
 
 func (m *member) Build(_ depot.Order, done func(depot.Built, error)) depot.Job {
