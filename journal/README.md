@@ -100,6 +100,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Local state on a full or damaged disk](local-state.md)
 - [Placement is not in the log](placement.md)
 - [Probation](probation.md)
+- [Going back rests on what the cluster ran](going-back-from-facts.md)
 - [A site's calendar](calendar.md)
 - [Reservations](reservations.md)
 - [Files, and the apps that use them](files-and-uses.md)

@@ -131,10 +131,9 @@ func TestAScheduleThatReturnsPastAJobThatNeverRanMakesUpForNoTime(t *testing.T) 
 	t.Parallel()
 	const hourly = "10 * * * *"
 	for name, third := range map[string]message.Intent{
-		"a deploy":        job(3, hourly),
-		"a rollback":      {App: web, Generation: 3, Rollback: true, LastGood: true},
-		"a failure":       job(3, "", "HOOK=fail"),
-		"a stuck upgrade": onMachines(job(3, inJune), "none"),
+		"a deploy":   job(3, hourly),
+		"a rollback": {App: web, Generation: 3, Rollback: true, LastGood: true},
+		"a failure":  job(3, "", "HOOK=fail"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, 1, 3)

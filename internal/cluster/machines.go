@@ -205,7 +205,7 @@ func reserves(version *order.Version) bool { return version != nil && !version.S
 // spellOut finds a version that a machine took up without an order from here.
 func (c *Controller) spellOut(a *tracked, id digest.Short) *order.Version {
 	value := c.keeper.App(a.Name)
-	for _, version := range []*order.Version{value.Begun.Version, value.LastVerdict().Good} {
+	for _, version := range []*order.Version{value.Begun.Version, value.LastVerdict().Good, value.May().Good} {
 		version = value.Restarted(version)
 		if app.IDOf(version) == id {
 			return version

@@ -21,9 +21,12 @@ func (c *Controller) advance(a *tracked, r *app.Record, intent message.Intent) {
 		view.Good, view.Target = r.Good, r.Target()
 		r.Homes = view.Followed()
 	}
-	before := *r
+	before, failing := *r, shownRuns(a).Failing
 	r.ReviewGood(a.Known.Worked, c.config.Unseal, now)
 	begin(c, a, r, intent)
+	if len(r.Replaced) > 0 && failing && app.Scheduled(r.Replaced[0].Version) { // the job before it is the better stopgap
+		r.Replaced[0].Settled = false
+	}
 	r.InheritHold(&before)
 	r.NotePairing(&before, func() map[string]digest.Sum { return c.releasesInUse(a.Name) })
 	c.bind(r)

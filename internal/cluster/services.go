@@ -22,7 +22,7 @@ func (c *Controller) touchUsers(used *tracked) {
 	for _, a := range c.sorted {
 		needs := slices.ContainsFunc(a.Record.Waiting, func(w message.Intent) bool { return len(w.Spec.Needs)+len(w.Spec.Uses) > 0 || !w.Ties.IsZero() })
 		_, grouped := a.Record.Ties.Group[used.Name]
-		if needs || grouped || uses(a.Record.Version) || uses(a.Record.Good) {
+		if needs || grouped || uses(a.Record.Version) || uses(a.Record.Good) || uses(app.Serving(a.Record)) {
 			c.touch(a)
 		}
 	}
@@ -37,7 +37,7 @@ func (c *Controller) publishAll(a *tracked) []*place.Slot {
 			c.publish(a, s, a.Record.Target(), lists)
 		}
 		if s.Outgoing.Version != 0 { // it serves on, and may use an app that its successor does not
-			c.publish(a, s, a.Record.Good, lists)
+			c.publish(a, s, app.Serving(a.Record), lists)
 			c.publish(a, s, a.Record.Version, lists)
 		}
 	}

@@ -8,9 +8,12 @@ import (
 	"lodestar/internal/protocol/message"
 )
 
-// resolve turns a hotfix into the ordinary intent that it stands for here and now, and is false if there is none.
-// Any other intent stays as it is. Reports must name the Hash of the intent as it came.
+// resolve turns a hotfix, or a return that the cluster chooses, into the ordinary intent that it stands for here and now.
+// It is false for a hotfix that has none. Any other intent stays as it is. Reports must name the Hash of the intent as it came.
 func (r *Record) resolve(intent message.Intent) (message.Intent, bool) {
+	if intent.Cancels {
+		return resolveReturn(r, intent), true
+	}
 	if intent.Hotfix == nil {
 		return intent, true
 	}

@@ -13,7 +13,13 @@ import (
 func (r *Record) Kept() []digest.Short {
 	relied := r.Relied()
 	crowded := slices.ContainsFunc(relied, func(v *order.Version) bool { return v.Release != relied[0].Release })
-	return slices.DeleteFunc(slices.Clone(r.Keep), func(release digest.Short) bool {
+	kept := slices.DeleteFunc(slices.Clone(r.Keep), func(release digest.Short) bool {
 		return crowded && slices.ContainsFunc(r.Waiting, func(w message.Intent) bool { return w.Paused && w.Release.Short() == release })
 	})
+	for _, w := range r.Waiting {
+		if w.Cancels { // the ground could not name its release
+			kept = append(kept, resolveReturn(r, w).Release.Short())
+		}
+	}
+	return kept
 }

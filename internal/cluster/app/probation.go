@@ -147,11 +147,11 @@ func (r *Record) restorePrior() {
 // the fallback. It does not from one with onFailure: hold, whose data the older code must not meet unasked.
 func (r *Record) endProbation(next message.Intent) (inherits bool) {
 	ranOn := r.Phase.TurnedBack() && r.Cause == message.OnProbation && r.Proven == r.Generation
-	cancelled := next.Cancels && next.Undoes == r.Generation && r.Proven == r.Generation
+	cancelled := !next.LastGood && (next.TakesBack(r.Proven) || next.TakesBack(r.GoodOrigin()))
 	if unproven := r.OnProbation() || ranOn || cancelled || r.reopened; !unproven || r.Prior == nil {
 		return false
 	}
-	if r.Version.Spec.Rollout.OnFailure == spec.Hold && !next.LastGood {
+	if !cancelled && !next.LastGood && r.Version.Spec.Rollout.OnFailure == spec.Hold {
 		return false
 	}
 	r.NeverGood, r.Dropped = r.Proven, DroppedSchedule{}

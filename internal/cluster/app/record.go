@@ -76,8 +76,9 @@ type Record struct {
 	// Proven and PriorProven are the generations that made Good and Prior good.
 	Proven      uint64 `cbor:"22,keyasint,omitempty"`
 	PriorProven uint64 `cbor:"25,keyasint,omitempty"`
-	// NeverGood is as in known.Begun.
-	NeverGood uint64 `cbor:"131,keyasint,omitempty"`
+	// NeverGood and Replaced are as in known.Begun.
+	NeverGood uint64         `cbor:"131,keyasint,omitempty"`
+	Replaced  known.Replaced `cbor:"800,keyasint,omitempty"`
 	// Dropped is that generation's schedule, unless the log has missed it.
 	Dropped DroppedSchedule `cbor:"133,keyasint,omitzero"`
 	// Probation may be an earlier generation's. Read it through Progress.
@@ -204,7 +205,7 @@ func (r *Record) Target() *order.Version {
 // InForce is the version whose schedule is followed, if it has one.
 func (r *Record) InForce() *order.Version {
 	if r.Phase.Undecided() {
-		return r.Good
+		return Serving(r)
 	}
 	return r.Target()
 }
@@ -236,7 +237,7 @@ func (r *Record) conclude(o message.Outcome) {
 
 // Begin makes a waiting intent the current generation.
 func (r *Record) Begin(intent message.Intent, now int64) {
-	hash := intent.Hash()
+	hash, ran := intent.Hash(), history(r)
 	intent, _ = r.resolve(intent) // Obstacle has seen that it fits
 	r.noteSpared(intent)
 	r.noteKubernetes(intent.Generation)
@@ -280,6 +281,8 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 		}
 	case intent.LastGood && r.Good == nil:
 		r.Phase, r.Version, r.Cause, r.Note = Reverting, nil, message.Untried, "no release has been good on this cluster"
+	case intent.LastGood && intent.Cancels:
+		r.Phase, r.Version, r.Cause, r.Note = Reverting, r.Good, message.Untried, "the cluster has no earlier release; roll back with --to"
 	case r.misguided(intent):
 		r.Phase, r.Version, r.Cause = Reverting, r.Good, message.Untried
 		r.Note = fmt.Sprintf("it would go back past generation %d, which the ground has lost; roll back with --to, or deploy again", r.Forgotten)
@@ -288,6 +291,7 @@ func (r *Record) Begin(intent message.Intent, now int64) {
 	default:
 		r.roll(order.NewVersion(intent.Release, intent.Spec, r.Restart))
 	}
+	r.Replaced = stillReplaced(r, ran)
 	r.Untried = untouched && r.Good != nil && !UndoesInKubernetes(r.Good, r.Version)
 }
 
@@ -410,7 +414,7 @@ func (r *Record) RequestRestart(request uint64) bool {
 	if request <= r.Restart {
 		return false
 	}
-	r.Restart = request
+	r.Restart, r.Replaced = request, r.Replaced.Restarted(request)
 	for _, version := range []**order.Version{&r.Version, &r.Good, &r.Prior} {
 		if old := *version; old != nil {
 			*version = order.NewVersion(old.Release, old.Spec, request)

@@ -66,7 +66,7 @@ func TestNothingCountsAsTriedUntilSomeGenerationSinceTheGoodOneIs(t *testing.T) 
 // Whatever happens, a log that starts empty learns from the keepers' value what the lost one said.
 func TestAnEmptyRecordLearnsAllThatDecidesWhatRuns(t *testing.T) {
 	essence := func(r *Record) string {
-		return fmt.Sprint(r.Generation, r.Phase, r.Cause, IDOf(r.Target()), IDOf(r.Good), IDOf(r.Prior), r.GoodOrigin(), r.Left)
+		return fmt.Sprint(r.Generation, r.Phase, r.Cause, IDOf(r.Target()), IDOf(r.Good), IDOf(r.Prior), r.GoodOrigin(), r.Left, IDOf(Serving(r)))
 	}
 	for seed := range uint64(500) {
 		random, r := rand.New(rand.NewPCG(seed, 0)), &Record{App: "web", Recorded: true}
@@ -85,7 +85,7 @@ func TestAnEmptyRecordLearnsAllThatDecidesWhatRuns(t *testing.T) {
 			}
 			value = r.Extend(value)
 			learnt := &Record{App: "web"}
-			if learnt.Learn(value, 0); essence(learnt) != essence(r) || IDOf(value.May().Good) != IDOf(r.Good) {
+			if learnt.Learn(value, 0); essence(learnt) != essence(r) || IDOf(value.May().Good) != IDOf(Serving(r)) {
 				t.Fatalf("seed %d, step %d: it learnt %s, not %s", seed, step, essence(learnt), essence(r))
 			}
 		}

@@ -15,6 +15,9 @@ func (r *Record) Relied() []*order.Version {
 	if r.OnProbation() {
 		versions = append(versions, r.Prior)
 	}
+	if serving := Serving(r); serving != r.Good && !IsFiles(serving) {
+		versions = append(versions, serving)
+	}
 	return slices.DeleteFunc(versions, func(version *order.Version) bool { return version == nil })
 }
 

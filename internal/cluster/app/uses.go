@@ -32,7 +32,7 @@ type Binding struct {
 
 // Bind gives the versions that may start the files that they should have now, and reports whether that changed any.
 func (r *Record) Bind(b Binding) bool {
-	version, good := r.Version, r.Good
+	version, good, serving := r.Version, r.Good, Serving(r)
 	switch {
 	case r.Phase == Held: // its instances stay as they are
 	case r.Phase.TurnedBack():
@@ -44,8 +44,14 @@ func (r *Record) Bind(b Binding) bool {
 		}
 	case r.Phase.Undecided():
 		r.Version, r.Good = r.bound(b, r.Version, r.TargetOrigin()), r.bound(b, r.Good, r.GoodOrigin())
+		r.Replaced = r.Replaced.With(func(ran known.Ran) *order.Version {
+			if ran.Version != serving {
+				return ran.Version
+			}
+			return r.bound(b, serving, ran.Origin)
+		})
 	}
-	return r.Version != version || r.Good != good
+	return r.Version != version || r.Good != good || Serving(r) != serving
 }
 
 func (r *Record) bound(b Binding, version *order.Version, origin uint64) *order.Version {

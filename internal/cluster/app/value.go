@@ -17,7 +17,7 @@ func (r *Record) Extend(value known.App) known.App {
 	news.Purge, news.Restart = max(news.Purge, r.Purged), r.Restart
 	news.Begun = known.Begun{
 		Generation: r.Generation, Intent: r.Intent, Version: r.Version, Required: r.Required, Rollback: r.Rollback, Ties: r.Ties, Rebound: r.Rebound,
-		Remove: r.Phase == Removing || r.Phase == Removed, Former: r.Former, Left: r.Left, NeverGood: r.NeverGood, Origins: r.Origins, Restored: r.Restored,
+		Remove: r.Phase == Removing || r.Phase == Removed, Former: r.Former, Left: r.Left, NeverGood: r.NeverGood, Replaced: r.Replaced, Origins: r.Origins, Restored: r.Restored,
 		Spared: r.Spared.Good, SparedProven: r.Spared.Proven, Pairing: r.Pairing, Awaited: r.Awaited,
 	}
 	verdict := known.Verdict{Generation: r.Settled, Failed: r.SettledState == message.Failed, Good: r.Good, Proven: r.Proven, Prior: r.Prior, PriorProven: r.PriorProven, Rebound: r.Rebound}
@@ -120,7 +120,7 @@ func (r *Record) Learn(value known.App, now int64) bool {
 		r.Generation, r.Intent, r.Required, r.Rollback = begun.Generation, begun.Intent, begun.Required, begun.Rollback
 		r.Protected, r.Passed, r.Untried, r.Lost, r.Note, r.Former, r.Left = false, false, false, nil, "", begun.Former, begun.Left
 	}
-	r.Ties = begun.Ties
+	r.Ties, r.Replaced = begun.Ties, begun.Replaced.Restarted(value.Restart)
 	r.Gap = r.Gap || max(begun.Generation, value.Floor.Generation) > max(before.Generation, before.Floor.Generation)
 	if at, waiting := slices.BinarySearchFunc(r.Waiting, r.Generation, ByGeneration); waiting && r.Waiting[at].Hash() == r.Intent {
 		r.noteWave(r.Waiting[at], r.Wave.Began)
@@ -168,13 +168,13 @@ func (r *Record) Learn(value known.App, now int64) bool {
 }
 
 // copied is the parts of a record that can lack fields though their IDs are equal.
-func (r *Record) copied() [4]any { return [...]any{r.Version, r.Good, r.Prior, r.Ties} }
+func (r *Record) copied() [5]any { return [...]any{r.Version, r.Good, r.Prior, r.Ties, r.Replaced} }
 
 // summary is what learn may change in a record, in a form that compares.
-func (r *Record) summary() [21]any {
+func (r *Record) summary() [22]any {
 	return [...]any{
 		r.Generation, r.Intent, r.Phase, r.Note, len(r.Waiting), IDOf(r.Version), IDOf(r.Good), IDOf(r.Prior), r.Proven, r.PriorProven, r.GoodOrigin(),
-		r.Purged, r.Restart, r.Settled, r.SettledState, r.Recorded, r.Floor.Generation, r.Floor.Settled, r.Floor.Good, r.Hook, r.Required,
+		r.Purged, r.Restart, r.Settled, r.SettledState, r.Recorded, r.Floor.Generation, r.Floor.Settled, r.Floor.Good, r.Hook, r.Required, IDOf(Serving(r)),
 	}
 }
 

@@ -90,6 +90,8 @@ type Begun struct {
 	Left []digest.Short `cbor:"9,keyasint,omitempty"`
 	// NeverGood is the last generation that was replaced on probation, or before any run of its scheduled job had succeeded.
 	NeverGood uint64 `cbor:"130,keyasint,omitempty"`
+	// Replaced is as the generation found it.
+	Replaced Replaced `cbor:"800,keyasint,omitempty"`
 	// Origins has the deploy that this generation returns to if it is a rollback, and the same for the last few that were good.
 	Origins  map[uint64]uint64 `cbor:"131,keyasint,omitempty"`
 	Restored Restored          `cbor:"260,keyasint,omitzero"`

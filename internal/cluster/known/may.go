@@ -15,7 +15,8 @@ type Starts struct {
 	Generation, Purge uint64
 	// Hook is the claim whose hook, or scheduled run, may start, or 0.
 	Hook uint64
-	// Own is the generation's version, and Good the last good one. Either may be nil.
+	// Own is the generation's version. Good is the last good one or, until the generation
+	// has worked or failed, the one that it found serving. Either may be nil.
 	Own, Good *order.Version
 	// Left has the Lineage of each further version that may start again where it already is.
 	Left []digest.Short
@@ -31,6 +32,9 @@ func (a App) May() Starts {
 	}
 	if verdict := a.LastVerdict(); !begun.Restored.Purged(verdict.Proven, a.Purge) {
 		may.Good = a.Restarted(verdict.Good)
+	}
+	if serving := begun.Replaced.Serving(a.LastVerdict().Proven); serving != nil && !a.AtRest() && !a.Failed() {
+		may.Good = a.Restarted(serving)
 	}
 	if a.Holds() && (!a.AtRest() || a.Held()) {
 		may.Left = begun.Left

@@ -10,12 +10,12 @@ import (
 )
 
 // A rollout may wait without limit: for its hook, for the crew, for a machine that can
-// take it, or for its first proof. The last good version goes on meanwhile.
+// take it, or for its first proof. The version that it found serving goes on meanwhile.
 
 // fallBack keeps that version at its count of replicas, or on its schedule. Any instance
 // that serves on one of its seats stands for a replica, and so does one of the target.
 func (d *draft) fallBack() {
-	good := d.Record.Good
+	good := app.Serving(d.Record)
 	if app.Scheduled(good) {
 		d.keepSchedule(good)
 	}
@@ -79,7 +79,7 @@ func (v *View) barsOldCode() bool {
 	return mayBeForgotten || !r.NothingTried()
 }
 
-// keepSchedule runs the last good job while no machine can take the generation that replaces it.
+// keepSchedule runs the earlier job while no machine can take the generation that replaces it.
 func (d *draft) keepSchedule(job *order.Version) {
 	r := d.Record
 	// A job that follows jobs needs no NothingTried, which a lost log would take.

@@ -122,7 +122,7 @@ func (d *draft) fateMeanwhile(s *Slot, staying []*Slot) fate {
 	own := s.Version == app.IDOf(d.target)
 	// Only while some version may make up for it is an instance given up for being down.
 	madeUpFor := d.pace == free || d.healing
-	if own && s.Version != app.IDOf(d.Record.Good) {
+	if own && s.Version != app.IDOf(app.Serving(d.Record)) {
 		madeUpFor = d.pace != paused || d.Record.Phase != app.Held && !d.mayPlace(d.target, s.Machine)
 	}
 	// The order may have been given just before the generation's hook was claimed.

@@ -23,7 +23,7 @@ type Plan struct {
 	Budget Budget
 	// HookSeat is where the generation's hook can run now, or nil.
 	HookSeat *Slot
-	// Fallback is the last good version, while it may start on further machines.
+	// Fallback is app.Serving, while it may start on further machines.
 	Fallback *order.Version
 	// FallbackNeedsHomes is View.NeedsHomes for it. While the target takes machines, it gets no
 	// new home: clearing one for it would stop the target there, over and over.
@@ -277,7 +277,7 @@ func (d *draft) inTurn(seats []*Slot) []*Slot {
 			return 2
 		case !s.has(d.target):
 			return 5
-		case s.Version != app.IDOf(d.Record.Good): // a displaced rollout left it
+		case s.Version != app.IDOf(app.Serving(d.Record)): // a displaced rollout left it
 			return 3
 		}
 		return 4

@@ -30,36 +30,24 @@ func (p *Pair) reportedWait(step Step) (reason message.Reason, waits bool) {
 	return 0, false
 }
 
-// barredSteps gives a test of whether a step was kept from beginning until the next one took its place, or was
-// cancelled with no release named. It must be asked of steps newest first.
-func barredSteps(l *Ledger, pair *Pair, now int64) func(Step) bool {
-	replaced, cancelled := now, uint64(0)
-	return func(step Step) bool {
-		until := replaced
-		replaced = min(replaced, max(step.Saved, step.NotBefore))
-		if step.Action == api.Cancel && step.LastGood && step.Outcome.State != message.Failed {
-			deploy, _ := l.StepBefore(pair.Cluster, pair.App, step.Generation)
-			cancelled = deploy.Generation
-		}
-		switch {
-		case step.Generation == cancelled:
-			return true
-		case step.Required, step.Purge, step.Lost:
-			return false
-		case step.Outcome.State == message.Superseded:
-			return step.Barred || l.untimely(pair, step, until)
-		case step.Settled(), pair.Begun(step):
-			return false
-		case step.Barred && pair.hasSuccessorWaiting(step):
-			return true
-		}
-		return l.untimely(pair, step, until) // any other wait may have ended since its report, but the calendar is known
+// mayWait reports whether anything that was saved or reported could have kept a step from beginning: a freeze, its
+// window, the crew or other apps. A step that no later one may skip has its turn all the same.
+func mayWait(l *Ledger, pair *Pair, step Step, now int64) bool {
+	if step.Required || step.Purge || step.Lost {
+		return false
 	}
-}
-
-// hasSuccessorWaiting reports whether a later step was barred in the same report, and so goes first once they are free.
-func (p *Pair) hasSuccessorWaiting(step Step) bool {
-	return slices.ContainsFunc(p.Steps, func(later Step) bool { return later.Generation > step.Generation && later.Barred })
+	onHold := pair.Reported().Hold != "" || pair.site.Report.Hold != ""
+	if step.Barred || onHold && !step.Settled() {
+		return true
+	}
+	origin := l.OriginOf(pair.Cluster, pair.App, step)
+	for app, need := range step.NeedsWith(origin).AtLeast(step.Ties.Group) {
+		if other := l.Pair(pair.Cluster, app); app != pair.App && (other == nil || !l.everMet(other, need)) {
+			return true
+		}
+	}
+	frozen := slices.ContainsFunc(pair.site.Calendar().Freezes, func(f message.Freeze) bool { return f.From <= now && step.Saved < f.Until })
+	return !pair.PassesCalendar(step) && (frozen || origin.SpecOn(pair.Cluster).Rollout.Window.Cron != "")
 }
 
 // untimely reports whether a freeze or its window has kept a step from beginning all the while until some time.

@@ -81,7 +81,7 @@ func (u *update) keepWayBack(pair *Pair, before []Holding) {
 		return
 	}
 	now, app := max(u.Time, pair.site.Report.Time), u.apps[pair.App]
-	target, _ := u.rollbackTarget(pair, now, false)
+	target := u.rollbackWay(pair, now, false).target
 	good, _ := u.goodBeforeRemoval(pair, now)
 	for _, holding := range before {
 		if _, held := pair.Holding(holding.Release); !held && !holding.Gone && (holding.Release == target.Release || holding.Release == good.Release) {

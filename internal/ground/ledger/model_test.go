@@ -67,7 +67,9 @@ type naiveIntent struct {
 	generation, version uint64
 	action              api.Action
 	lastGood, breaks    bool
-	saved, due          time.Time
+	// undone has the generations that it keeps the cluster from choosing.
+	undone     []uint64
+	saved, due time.Time
 	// heldBy is the freeze that it was saved in, or last reported waiting for.
 	heldBy   *naiveFreeze
 	seenHeld bool
@@ -159,6 +161,9 @@ func (m *undoModel) frozen() bool { return m.Now.Before(m.freeze.until) }
 
 func (m *undoModel) apply(c naiveCluster, in naiveIntent) naiveCluster {
 	c.generation, c.state = in.generation, message.Running
+	if slices.Contains(in.undone, c.good) && c.prior != 0 {
+		c.good, c.prior = c.prior, 0
+	}
 	switch {
 	case in.removes():
 		return naiveCluster{generation: in.generation, state: message.Removed}
@@ -252,7 +257,7 @@ func (m *undoModel) submit(words []string) error {
 	refusal := m.SubmitAs(lt.Admin, submission, 10, 1).Refusal
 	if refusal == nil {
 		step := m.Pair("a", lt.App).Newest()
-		in.version, in.lastGood, in.breaks = step.Origin, step.LastGood, step.BreaksFreeze
+		in.version, in.lastGood, in.breaks, in.undone = step.Origin, step.LastGood, step.BreaksFreeze, step.Undone
 	}
 	if m.frozen() && !in.breaks && !in.staged() {
 		in.heldBy = m.freeze
@@ -335,12 +340,25 @@ func (m *undoModel) endings(c naiveCluster, intents []naiveIntent) (versions []u
 func (m *undoModel) judgeRollback(rollback naiveIntent, refusal *api.Error) error {
 	wanted := m.beforeLatestDeploy()
 	switch {
+	case m.inDoubt() && (rollback.lastGood || refusal != nil && strings.Contains(refusal.Error(), "--to")):
 	case refusal == nil && rollback.version != wanted, refusal == nil && wanted == 0:
 		return fmt.Errorf("the rollback goes to version %d, not %d", rollback.version, wanted)
 	case refusal != nil && wanted != 0 && !strings.Contains(refusal.Error(), "no longer keeps"):
 		return fmt.Errorf("it should go to version %d: %w", wanted, refusal)
 	}
 	return nil
+}
+
+// inDoubt reports whether an unreported generation could have waited, or been followed by a choice of the
+// cluster's. What the cluster then chooses is judged on real controllers, by TestGoingBackReturnsToWhatRan.
+func (m *undoModel) inDoubt() bool {
+	return slices.ContainsFunc(m.intents, func(in naiveIntent) bool {
+		return m.known[in.generation] == 0 && (m.mayHaveFrozen(in) || in.staged() || in.lastGood)
+	})
+}
+
+func (m *undoModel) mayHaveFrozen(in naiveIntent) bool {
+	return in.seenHeld || !in.breaks && m.freeze.until.After(in.saved)
 }
 
 // beforeLatestDeploy is the manual's rule: the version from before the latest deploy or removal, passing over
@@ -361,7 +379,7 @@ func (m *undoModel) beforeLatestDeploy() uint64 {
 			return l.action != api.Deploy && !l.removes() && l.version < in.version && !leftItRunning
 		})
 		switch {
-		case early && !began, heldUp && !began, in.seenHeld && m.known[in.generation] == message.Superseded:
+		case early && !began, heldUp && !began, m.mayHaveFrozen(in) && m.known[in.generation] == message.Superseded:
 		case in.removes():
 			return 0
 		case !in.lastGood && !failed && !takenBack:

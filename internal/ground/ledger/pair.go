@@ -78,6 +78,10 @@ type Step struct {
 	Resumes bool `cbor:"471,keyasint,omitempty"`
 	// Barred is set if the last report that showed it waiting blamed the calendar, the crew or its group.
 	Barred bool `cbor:"472,keyasint,omitempty"`
+	// Undone lists the generations that the cluster must not return to, if LastGood leaves it to find what it ran before them.
+	Undone []uint64 `cbor:"800,keyasint,omitempty"`
+	// Tentative is set if its release can run for long before it is good: on probation, or as a job that awaits its first run.
+	Tentative bool `cbor:"801,keyasint,omitempty"`
 	// Claimed has the set and the file of the claim that a pruning removal took the cluster from.
 	Claimed *api.Claim `cbor:"473,keyasint,omitzero"`
 	// Built has the architectures that the cluster had reported, if the release was derived from an image for it.
@@ -334,6 +338,9 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 	}
 	if at, _ := slices.BinarySearchFunc(pair.Steps, step.Generation, Step.compare); at > 0 && intent.Rollback && (intent.Spec.Job || step.LastGood) {
 		intent.Undoes, intent.AlsoUndoes = pair.Steps[at-1].Generation, alsoUndone(pair.Steps[:at], step)
+	}
+	if len(step.Undone) > 0 {
+		intent.Cancels, intent.Undoes, intent.AlsoUndoes = true, step.Undone[0], step.Undone[1:]
 	}
 	if pair.Purged < step.Generation {
 		intent.Purged = pair.Purged

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"strings"
 
 	"lodestar/internal/platform/replica"
@@ -42,3 +43,23 @@ func (l *Ledger) AwaitsUpgrade(pair *Pair, step Step) bool {
 
 // takesRepeats reports whether a site heeds message.Ties.Again. Release 3.1 would run the deploy's hook a second time.
 func takesRepeats(site level.Level) bool { return site >= level.Fourth }
+
+// choosesRightly reports whether a site can be left to find what it ran. A relay or the ground remembers too little.
+// Release 3.1 takes its last good release for that, and passes over only one undone generation.
+func choosesRightly(l *Ledger, pair *Pair, way wayBack) bool {
+	if pair.site.RelayOrGround {
+		return false
+	}
+	if l.fleet.Level(pair.Cluster) >= level.Fourth {
+		return true
+	}
+	mayBeGood := func(step Step) bool {
+		return step.Outcome.State != message.Failed && step.Outcome.State != message.Superseded
+	}
+	mayNotBeGood := func(step Step) bool {
+		app := l.OriginOf(pair.Cluster, pair.App, step).SpecOn(pair.Cluster)
+		unsettled := app.Rollout.OnFailure == spec.Hold && !step.ran()
+		return tentative(app) || app.IsFiles() || unsettled
+	}
+	return !slices.ContainsFunc(slices.Concat(way.undone[1:], stillUndone(l, pair)), mayBeGood) && !mayNotBeGood(way.target) && !slices.ContainsFunc(way.unsure, mayNotBeGood)
+}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -37,11 +38,7 @@ func (l *Ledger) pastFrom(pair *Pair, spilled uint64) iter.Seq[Step] {
 // restoration picks the earlier step that a rollback or a cancellation brings
 // back. It is empty if the cluster itself decides, or the app is to stop.
 func (l *Ledger) restoration(pair *Pair, submit Submit, now int64) (Step, *api.Error) {
-	submission, earlier := submit.Submission, l.rollbackTarget
-	barred := l.stillBarred(pair, submission, now)
-	if submit.member.undoes {
-		earlier = func(pair *Pair, now int64, waive bool) (Step, bool) { return l.undoTarget(pair, now, waive, barred) }
-	}
+	submission := submit.Submission
 	var target Step
 	var ok bool
 	newest := pair.Newest()
@@ -72,12 +69,8 @@ func (l *Ledger) restoration(pair *Pair, submit Submit, now int64) (Step, *api.E
 			return Step{LastGood: true}, nil
 		}
 	case submission.Action == api.Cancel, unopened:
-		var refusal *api.Error
-		if submission.Action != api.Cancel {
-			target, ok = earlier(pair, now, submission.Abandon)
-		} else if target, ok, refusal = l.cancelTarget(pair, now, submission.Abandon, barred); refusal != nil {
-			return Step{}, refusal
-		}
+		way := wayBackOf(l, pair, submit, now)
+		target = way.target
 		if held := l.heldSince(pair, target); held != 0 && submission.Action == api.Cancel {
 			return Step{}, api.Errorf(api.Conflict, "%s holds generation %d of %s, which failed, and a cancellation would go back past it; roll back with --to %[2]d to keep it, or to an earlier one",
 				pair.Cluster, held, pair.App)
@@ -86,14 +79,23 @@ func (l *Ledger) restoration(pair *Pair, submit Submit, now int64) (Step, *api.E
 			return Step{}, api.Errorf(api.Conflict, "generation %d of %s has failed on %s, and may have been left in place, but the ground has lost it; deploy again, or roll back with --to",
 				pair.Reported().Generation, pair.App, pair.Cluster)
 		}
-		if !ok || l.forgotten(pair) || l.checkTarget(pair, target) != nil {
-			return l.blindCancellation(pair, now)
+		if !way.found() || l.forgotten(pair) || l.checkTarget(pair, target) != nil {
+			return l.blindCancellation(pair, way, now)
+		}
+		if len(way.unsure) > 0 {
+			return leaveToCluster(l, pair, way)
 		}
 	default:
-		if target, ok = earlier(pair, now, submission.Abandon); !ok {
-			return Step{}, api.Errorf(api.Conflict, "%s has no earlier release on %s that is not known to have failed", pair.App, pair.Cluster)
-		} else if refusal := l.checkTarget(pair, target); refusal != nil {
+		way := wayBackOf(l, pair, submit, now)
+		target = way.target
+		if !way.found() {
+			return Step{}, api.Errorf(api.Conflict, "%s has no earlier release on %s that is not known to have failed%s", pair.App, pair.Cluster, way.advice())
+		}
+		if refusal := l.checkTarget(pair, target); refusal != nil {
 			return Step{}, refusal
+		}
+		if len(way.unsure) > 0 {
+			return leaveToCluster(l, pair, way)
 		}
 	}
 	if !l.Keeps(l.apps[pair.App], target.Release) {
@@ -112,6 +114,77 @@ func (l *Ledger) restoration(pair *Pair, submit Submit, now int64) (Step, *api.E
 		step.Guess = l.guess(target)
 	}
 	return step, nil
+}
+
+func wayBackOf(l *Ledger, pair *Pair, submit Submit, now int64) (way wayBack) {
+	switch submission := submit.Submission; {
+	case submission.Action == api.Cancel:
+		way = l.cancelWay(pair, now, submission.Abandon, l.stillBarred(pair, submission, now))
+	case submit.member.undoes:
+		way = l.undoWay(pair, now, submission.Abandon, l.stillBarred(pair, submission, now))
+	default:
+		way = l.rollbackWay(pair, now, submission.Abandon)
+	}
+	// A staged deploy is no reason to refuse, or to risk a target that the cluster may not have yet.
+	wary := way
+	wary.unsure = slices.Concat(way.unsure, way.staged)
+	hasTarget := way.target.ran() || pair.Steps[0].ran() && pair.Steps[0].Origin == way.target.Origin
+	if len(way.staged) > 0 && hasTarget && choosesRightly(l, pair, wary) {
+		return wary
+	}
+	return way
+}
+
+// advice ends a refusal, if the cluster may have run a step that the ground cannot vouch for.
+func (w wayBack) advice() string {
+	if len(w.unsure) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; it may have begun generation %d, to which `rollback --to %[1]d` returns", w.unsure[0].Generation)
+}
+
+// leaveToCluster has the cluster return to what it ran before the undone steps.
+func leaveToCluster(l *Ledger, pair *Pair, way wayBack) (Step, *api.Error) {
+	if !choosesRightly(l, pair, way) {
+		return Step{}, api.Errorf(api.Conflict, "only %s knows what it ran before, and it cannot choose for itself; `rollback --to %d` returns to what is known%s",
+			pair.Cluster, way.target.Generation, way.advice())
+	}
+	return clustersChoice(l, pair, way), nil
+}
+
+// clustersChoice is the step that lists what the cluster must not return to.
+func clustersChoice(l *Ledger, pair *Pair, way wayBack) Step {
+	step := Step{LastGood: true, Tentative: way.target.Tentative || slices.ContainsFunc(way.unsure, func(s Step) bool { return s.Tentative })}
+	for _, undone := range slices.Concat(way.undone, stillUndone(l, pair)) {
+		if len(step.Undone) < undoneSearch && !slices.Contains(step.Undone, undone.Generation) {
+			step.Undone = append(step.Undone, undone.Generation)
+		}
+	}
+	return step
+}
+
+// stillUndone lists, newest first, what earlier retreats have undone that are not known to have run.
+// The cluster may have run that, and skipped those.
+func stillUndone(l *Ledger, pair *Pair) (undone []Step) {
+	var retreats []Step
+	read := 0
+	for step := range l.past(pair) {
+		// The newest retreat that bears on it decides, since a rollback may return to what an earlier one undid.
+		at := slices.IndexFunc(retreats, func(retreat Step) bool {
+			return step.barredBy(retreat) || !retreat.LastGood && retreat.Origin == step.Origin
+		})
+		if at >= 0 && step.barredBy(retreats[at]) && !retreats[at].ran() {
+			undone = append(undone, step)
+		}
+		if step.retreats() && !step.deferred() {
+			retreats = append(retreats, step)
+		}
+		read++
+		if read == undoneSearch {
+			break
+		}
+	}
+	return undone
 }
 
 // heldSince is a failed generation after a step that the cluster has left in place, as its spec asked, or 0.
@@ -165,7 +238,7 @@ func (l *Ledger) forgotten(pair *Pair) bool {
 }
 
 // blindCancellation undoes a deploy when the ground cannot name what came before it.
-func (l *Ledger) blindCancellation(pair *Pair, now int64) (Step, *api.Error) {
+func (l *Ledger) blindCancellation(pair *Pair, way wayBack, now int64) (Step, *api.Error) {
 	reported := pair.Reported()
 	switch {
 	case l.firstInstall(pair, now):
@@ -174,7 +247,7 @@ func (l *Ledger) blindCancellation(pair *Pair, now int64) (Step, *api.Error) {
 		// With no good release, the cluster would stop the one that it holds.
 		return Step{}, api.Errorf(api.Conflict, "%s runs on %s, but no release is known to have succeeded there; roll back to a generation by its number, or remove it", pair.App, pair.Cluster)
 	}
-	return Step{LastGood: true}, nil
+	return clustersChoice(l, pair, way), nil
 }
 
 // reach picks, of the clusters that a rollback or a cancellation covers without naming
@@ -236,9 +309,7 @@ func (l *Ledger) keep(pair *Pair) []digest.Short {
 				}
 			}
 		}
-		if target, ok := l.rollbackTarget(pair, max(newest.Saved, newest.NotBefore), false); ok {
-			steps = append(steps, &target)
-		}
+		steps = append(steps, new(l.rollbackWay(pair, max(newest.Saved, newest.NotBefore), false).target))
 	}
 	var keep []digest.Short
 	for _, step := range steps {

@@ -82,47 +82,65 @@ func (l *Ledger) effects(pair *Pair, now int64) iter.Seq2[Step, bool] {
 
 func never(Step) bool { return false }
 
-// rollbackTarget is what was in effect before the latest deploy or removal, passing
-// over whatever failed, was taken back or was barred. waive passes over binding steps too.
-func (l *Ledger) rollbackTarget(pair *Pair, now int64, waive bool) (Step, bool) {
-	again := pair.Newest().Ties.Again // a deploy and its repeats are undone as one
-	omit := func(step Step) bool {
-		return again != 0 && step.Generation >= again || l.lostItsPartner(pair, step, false)
-	}
-	return l.targetSparing(pair, now, waive, never, omit, barredSteps(l, pair, now))
+// wayBack is what the ground knows of what a cluster had before its latest deploy or removal.
+type wayBack struct {
+	// target is the newest step before that one which has run, or which nothing could hold back. It is zero if there is none.
+	target Step
+	// unsure has the steps in between that may or may not have run, newest first. Only the cluster can then choose.
+	unsure []Step
+	// staged has the deploys in between that are not yet due, but may be before the way back arrives.
+	staged []Step
+	// undone has the steps that it must not choose, newest first.
+	undone []Step
 }
 
-// undoTarget is rollbackTarget for the undoing of a change. That leads to the whole commit before, even if some of that still waits.
-func (l *Ledger) undoTarget(pair *Pair, now int64, waive bool, barred func(Step) bool) (Step, bool) {
-	inUse := func(step Step) bool { return l.suitsRemainingCode(pair, step) }
+func (w wayBack) found() bool { return w.target.Generation != 0 }
+
+// backRules are what differs between a rollback, a cancellation and the undoing of a change.
+type backRules struct {
+	// waive passes over binding steps.
+	waive bool
+	// repeated is the first deploy that the latest one only repeats, or 0. They are undone as one.
+	repeated uint64
+	// omits is true of a step that does not count at all.
+	omits func(Step) bool
+	// waits is true of one that is no target unless it has begun, since it may have been waiting.
+	waits func(Step) bool
+	// spares is true of one that is a target whatever has failed.
+	spares func(Step) bool
+	// doubts is true of one that has failed elsewhere, or in another try, and must stay all the same if it runs.
+	doubts func(Step) bool
+}
+
+// rollbackWay leads to what ran before the latest deploy or removal, past whatever failed or was taken back.
+func (l *Ledger) rollbackWay(pair *Pair, now int64, waive bool) wayBack {
+	return l.wayBack(pair, now, backRules{
+		waive: waive, repeated: pair.Newest().Ties.Again, spares: never, doubts: never,
+		omits: func(step Step) bool { return l.lostItsPartner(pair, step, false) },
+		waits: func(step Step) bool { return mayWait(l, pair, step, now) },
+	})
+}
+
+// undoWay leads to the whole commit before a change, even if some of that still waits.
+func (l *Ledger) undoWay(pair *Pair, now int64, waive bool, barred func(Step) bool) wayBack {
 	if carried, ok := l.carriedThroughWave(pair); ok {
-		return carried, true
+		return wayBack{target: carried}
 	}
-	return l.targetSparing(pair, now, waive, inUse, func(step Step) bool { return l.lostItsPartner(pair, step, true) || l.outrunsUndoneUser(pair, step) }, barred)
+	return l.wayBack(pair, now, backRules{
+		waive: waive, waits: barred, doubts: never,
+		spares: func(step Step) bool { return l.suitsRemainingCode(pair, step) },
+		omits:  func(step Step) bool { return l.lostItsPartner(pair, step, true) || l.outrunsUndoneUser(pair, step) },
+	})
 }
 
-// cancelTarget is rollbackTarget for a cancellation, which must undo only the latest deploy. So
-// it passes over nothing that runs, or may run, for the failure of another try or another cluster.
-// It passes over barred steps, and is false if the cluster should choose.
-func (l *Ledger) cancelTarget(pair *Pair, now int64, waive bool, barred func(Step) bool) (Step, bool, *api.Error) {
-	skipped := func(step Step) bool { return passedOver(pair, step) }
-	mayRun := func(step Step) bool { return (step.ran() || !step.Settled()) && !pair.reverts(step) }
-	target, ok := l.targetSparing(pair, now, waive, never, skipped, barred)
-	switch spared, found := l.targetSparing(pair, now, waive, mayRun, skipped, barred); {
-	case ok && overshoots(pair, target, now), ok && l.mayHaveOutrun(pair, target, now):
-		return Step{}, false, nil
-	case !found, spared.Origin == target.Origin:
-		return target, ok, nil
-	case spared.ran():
-		return spared, ok, nil
-	case spared.Generation == pair.Reported().Generation && spared.Release != target.Release: // or a revert would not show
-		return spared, true, nil
-	case l.hasFailed(pair, spared, nil):
-		return target, ok && !target.ran(), nil
-	default:
-		return target, false, api.Errorf(api.Conflict, "generation %d of %s has failed elsewhere, but may have begun on %s; roll back with --to %[1]d to keep it, or to an earlier one",
-			spared.Generation, pair.App, pair.Cluster)
-	}
+// cancelWay undoes only the latest deploy. So it passes over nothing that runs, or may run, for the failure of another try or another cluster.
+func (l *Ledger) cancelWay(pair *Pair, now int64, waive bool, barred func(Step) bool) wayBack {
+	return l.wayBack(pair, now, backRules{
+		waive: waive, waits: barred,
+		omits:  func(step Step) bool { return passedOver(pair, step) },
+		spares: func(step Step) bool { return step.ran() && !pair.reverts(step) },
+		doubts: func(step Step) bool { return !step.Settled() && !pair.reverts(step) },
+	})
 }
 
 // passedOver reports whether a cluster has passed over a step, which so left nothing for a cancellation to
@@ -142,58 +160,14 @@ func passedOver(pair *Pair, step Step) bool {
 	return !step.Lost || !step.LastGood && pair.Reported().Release != step.Release.Short()
 }
 
-// overshoots reports whether a cancellation's target is older than the release of an unreported deploy or rollback, which
-// an unreported --to last-good follows. The cluster has then kept that release or the one before
-// it, and only it knows which. To count both as undone would start a release that nobody asked for.
-func overshoots(pair *Pair, target Step, now int64) bool {
-	followed := false
-	for _, step := range slices.Backward(pair.Steps) {
-		switch {
-		case step.Settled() || step.Generation <= target.Generation:
-			return false
-		case step.LastGood:
-			followed = followed || step.Hotfix == nil
-		case followed && step.Origin > target.Origin && (step.Action != api.Deploy || step.MayHaveBegun(now)):
-			return true
-		}
-	}
-	return false
-}
-
-// mayHaveOutrun reports whether a deploy between a cancellation's target and the cancelled one may run, though the
-// ground holds it back. Its wave can open without the ground, and a pause can come too late. Only the cluster knows.
-// It is false if the target is not known to have run, since the cluster's own choice could drop that.
-func (l *Ledger) mayHaveOutrun(pair *Pair, target Step, now int64) bool {
-	if !target.ran() {
-		return false
-	}
-	pausedInTime := func(step Step) bool {
-		return step.Paused && slices.ContainsFunc(pair.Reported().Waiting, func(w message.Waiting) bool {
-			return w.Generation == step.Generation && w.Revision == step.Revision
-		})
-	}
-	newest := pair.Newest()
-	for _, step := range slices.Backward(pair.Steps) {
-		switch {
-		case step.Generation <= target.Generation, step.retreats():
-			return false
-		case step.Generation == newest.Generation, step.isFollowedBy(newest), step.Origin == 0, step.Abandoned, pausedInTime(step):
-		case step.HeldBack() && step.MayHaveBegun(now) && !l.failedElsewhere(pair, step):
-			return true
-		}
-	}
-	return false
-}
-
-// targetSparing is rollbackTarget with some steps that no failure bars, some that do not count at all, and some
-// that are no target, though what they took back stays so.
-func (l *Ledger) targetSparing(pair *Pair, now int64, waive bool, spare, omit, barred func(Step) bool) (Step, bool) {
+// wayBack walks a pair's steps from the newest to the first that is sure to have come before the latest deploy or removal.
+func (l *Ledger) wayBack(pair *Pair, now int64, rules backRules) (way wayBack) {
 	var failed, retreats []Step
 	// latest is the deploy or removal that is undone, and its hotfix with it.
 	latest, nextRan := Step{}, uint64(math.MaxUint64)
 	for step, inEffect := range l.effects(pair, now) {
-		passed := inEffect && barred(step)
-		inEffect = inEffect && !omit(step)
+		outruns := !inEffect && mayOutrun(l, pair, step, now)
+		inEffect = inEffect && !rules.omits(step)
 		if step.Outcome.State == message.Failed || pair.reverts(step) {
 			failed = append(failed, step)
 		} else if step.ran() {
@@ -201,33 +175,81 @@ func (l *Ledger) targetSparing(pair *Pair, now int64, waive bool, spare, omit, b
 			failed = slices.DeleteFunc(failed, func(s Step) bool { return s.Origin == step.Origin && s.Generation < nextRan && s.stoppedInHook() })
 			nextRan = step.Generation
 		}
+		unheard := !step.Settled() && !pair.Begun(step)
+		bad := func() bool {
+			return !rules.spares(step) && (l.hasFailed(pair, step, failed) || l.failedElsewhere(pair, step))
+		}
 		switch {
 		case latest.Generation == 0:
 			if step.Action == api.Deploy || step.Action == api.Remove {
-				latest = step
+				latest, way.undone = step, append(way.undone, step)
 			}
-		case step.isFollowedBy(latest), !inEffect, passed, waive && step.binding() && !pair.Begun(step):
-		case step.Removes():
-			return Step{}, false
-		case slices.ContainsFunc(retreats, step.takenBackBy):
+		case rules.repeated != 0 && step.Generation >= rules.repeated:
+			way.undone = append(way.undone, step)
+		case !inEffect && !outruns:
+			willBeDue := step.Action == api.Deploy && step.NotBefore > now && mayOutrun(l, pair, step, step.NotBefore)
+			if willBeDue && !slices.ContainsFunc(retreats, step.barredBy) {
+				way.staged = append(way.staged, step)
+			}
+		case step.isFollowedBy(latest), rules.waive && step.binding() && unheard:
+			way.undone = append(way.undone, step)
+		case step.Outcome.State == message.Superseded && rules.waits(step):
+		case step.Removes() && (!unheard || !rules.waits(step)):
+			return way
+		case slices.ContainsFunc(retreats, step.barredBy):
+			way.undone = append(way.undone, step)
+		case slices.ContainsFunc(retreats, step.takenBackBy): // unless the cluster has chosen to keep it
+			if !step.Settled() {
+				way.unsure = append(way.unsure, step)
+			}
 		case step.ChangesSettings() && step.ran():
-			return l.asReturn(pair, step)
+			way.target, _ = l.asReturn(pair, step)
+			return way
 		case step.LastGood:
-		case spare(step), !l.hasFailed(pair, step, failed) && !l.failedElsewhere(pair, step):
-			return step, true
+		case bad() && !rules.doubts(step):
+			way.undone = append(way.undone, step)
+		case bad(), outruns, unheard && rules.waits(step):
+			way.unsure = append(way.unsure, step)
+		default:
+			way.target = step
+			way.unsure = slices.DeleteFunc(way.unsure, func(s Step) bool { return s.Origin == step.Origin && s.Settings == step.Settings })
+			return way
 		}
 		if inEffect && step.retreats() {
 			retreats = append(retreats, step)
 		}
 	}
-	return Step{}, false
+	return way
+}
+
+// mayOutrun reports whether a step may have run though it was not free to: a wave can open without
+// the ground, a pause can come too late, and so can the generation that was to supersede a staged one.
+func mayOutrun(l *Ledger, pair *Pair, step Step, now int64) bool {
+	pausedInTime := step.Paused && slices.ContainsFunc(pair.Reported().Waiting, func(w message.Waiting) bool {
+		return w.Generation == step.Generation && w.Revision == step.Revision
+	})
+	if step.Origin == 0 || step.Abandoned || pausedInTime {
+		return false
+	}
+	return step.MayHaveBegun(now) && !l.lacksNeed(pair, step, now)
+}
+
+// barredBy is takenBackBy, if the retreat left the cluster no choice of keeping the step.
+func (s Step) barredBy(retreat Step) bool {
+	return s.takenBackBy(retreat) && (!retreat.LastGood || retreat.lists(s))
 }
 
 // takenBackBy reports whether a later rollback or cancellation went back past the step.
-// One that failed, or that left the choice to the cluster, spares what had succeeded.
+// One that failed, or that left the choice to the cluster, spares what had succeeded, unless it lists that.
 func (s Step) takenBackBy(retreat Step) bool {
 	past := s.Origin > retreat.Origin || s.ChangesSettings() && s.Generation > max(retreat.Origin, retreat.Settings)
-	return past && (!s.ran() || !retreat.LastGood && retreat.Outcome.State != message.Failed)
+	chose := retreat.LastGood && !retreat.lists(s)
+	return past && (!s.ran() || !chose && retreat.Outcome.State != message.Failed)
+}
+
+// lists reports whether a retreat keeps the cluster from choosing another step.
+func (s Step) lists(other Step) bool {
+	return slices.Contains(s.Undone, other.Generation) || slices.Contains(s.Undone, other.Origin)
 }
 
 // hasFailed reports whether a step's release is known to be bad with its spec,

@@ -85,22 +85,20 @@ func TestNoCommandReturnsToAnUntriedReleaseThatFailedElsewhere(t *testing.T) {
 		d.Report("a", 2, message.Failed)
 		d.Submit(lt.Deploy(3, "b", "c"))
 		if action == api.Cancel { // b may have begun it
-			refused(t, d.Submit(lt.Act(api.Cancel, "b")), api.Conflict, "--to 2")
+			saved(t, d.Submit(lt.Act(api.Cancel, "b")), 4)
+			equal(t, "the cluster keeps it if it has", newest(d, "b").Cancels && !newest(d, "b").TakesBack(2), true)
+		} else {
+			saved(t, d.Submit(lt.Act(api.Rollback, "b")), 4)
+			equal(t, "release", newest(d, "b").Release, lt.Release(1))
 		}
-		saved(t, d.Submit(lt.Act(api.Rollback, "b")), 4)
-		equal(t, "release", newest(d, "b").Release, lt.Release(1))
-		refused(t, d.Submit(lt.Act(api.Cancel, "c")), api.Conflict, "--to 2")
-		equal(t, "the newest after the refusal", newest(d, "c").Generation, 3)
-		d.Report("c", 2, message.RollingOut, 2)
 		saved(t, d.Submit(lt.Act(api.Cancel, "c")), 5)
-		equal(t, "a cancellation removes what is running", newest(d, "c").Remove, false)
-		equal(t, "what it returns to", newest(d, "c").Origin, 2)
+		equal(t, "so does one that has reported nothing", newest(d, "c").Cancels && !newest(d, "c").TakesBack(2), true)
 	}
 }
 
 func TestACancellationSparesWhatHasBegunThoughItFailedElsewhere(t *testing.T) {
 	t.Parallel()
-	for script, origin := range map[string]uint64{"": 2, "rollback to 1, ": 1} {
+	for script, origin := range map[string]uint64{"": 0, "rollback to 1, ": 1} {
 		d := lt.New()
 		d.Submit(lt.Deploy(1, "a", "b"))
 		play(t, d, "runs")
@@ -110,6 +108,7 @@ func TestACancellationSparesWhatHasBegunThoughItFailedElsewhere(t *testing.T) {
 		d.Report("a", 2, message.RollingOut, 1, 2)
 		play(t, d, script+"deploy 3, cancel")
 		equal(t, script+"it returns to", newest(d, "a").Origin, origin)
+		equal(t, script+"it takes back what has begun", newest(d, "a").TakesBack(2), false)
 	}
 }
 

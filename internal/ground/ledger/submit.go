@@ -254,7 +254,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	}
 	step.Team, step.Needs = origin.Spec.Team, len(origin.Spec.AllNeeds()) > 0 && !step.LastGood || !step.Ties.IsZero() && !step.Removes()
 	if step.Origin != 0 {
-		step.Version = origin.Version
+		step.Version, step.Tentative = origin.Version, tentative(origin.SpecOn(cluster))
 	}
 	step.Interim, step.Yields = l.interimGeneration(pair, step, step.NeedsWith(origin)), true
 	step.Hash = intentOf(pair, step, origin).Hash()
@@ -289,6 +289,8 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	quotaLeft, refusal = l.fits(pair)
 	return pair, quotaLeft, refusal
 }
+
+func tentative(app spec.App) bool { return app.Rollout.Probation > 0 || app.Schedule != "" }
 
 // append puts a step behind the required ones that it does not waive. change is set if it is saved in a Batch.
 func (p *Pair) append(step Step, submission api.Submission, change bool) *api.Error {

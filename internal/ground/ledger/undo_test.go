@@ -40,6 +40,9 @@ func order(d *lt.Fixture, line string) api.Submission {
 	if has("hold") {
 		submission.Spec.Rollout.OnFailure = spec.Hold
 	}
+	if has("probation") {
+		submission.Spec.Rollout.Probation = spec.Duration(time.Hour)
+	}
 	submission.LastGood, submission.Purge, submission.Required, submission.Abandon = has("last-good"), has("purge"), has("required"), has("abandon")
 	return submission
 }
@@ -130,18 +133,18 @@ func TestWhatARollbackOrACancellationReturnsTo(t *testing.T) {
 		{"deploy 1, runs, deploy 2, runs, deploy 3 at 5, cancel, fails, deploy 4, runs", "rollback", "generation 1"},
 		{"deploy 1, runs, deploy 2, runs, deploy 3, runs, rollback, fails its hook", "rollback", "generation 1"},
 		{"deploy 1, is held, deploy 2", "cancel", "refused"},
-		{"deploy 1, runs, deploy 2, fails, rollback, fails, deploy 3", "cancel", "last good"},
+		{"deploy 1, runs, deploy 2, fails, rollback, fails, deploy 3", "cancel", "generation 1"},
 		{"deploy 1, runs, deploy 2, runs, deploy 2, fails, deploy 3 at 5", "cancel", "generation 2"},
 		{"deploy 1, runs, deploy 2, runs, deploy 2, fails, rollback last-good, runs, deploy 3", "cancel", "generation 2"},
 		{"deploy 1, runs, deploy 2, runs, deploy 2, fails, rollback, deploy 3", "cancel", "generation 1"},
 		{"deploy 1, runs, deploy 2, runs, deploy 2, fails, deploy 2, deploy 3", "cancel", "last good"},
 		{"deploy 1, runs, deploy 2, fails, deploy 2, deploy 3", "cancel", "last good"},
-		{"deploy 1, runs, deploy 2, fails, deploy 2, begins, deploy 3", "cancel", "generation 3"},
+		{"deploy 1, runs, deploy 2, fails, deploy 2, begins, deploy 3", "cancel", "last good"},
 		{"deploy 1, runs, deploy 2, fails, deploy 2, reverts, deploy 3", "cancel", "generation 1"},
 		{"deploy 1, runs, deploy 2, reverts, deploy 3", "cancel", "generation 1"},
 		{"deploy 1, runs, deploy 2, reverts, deploy 3", "rollback", "generation 1"},
 		{"deploy 1, runs, deploy 2, runs, the crew reverts, deploy 3", "cancel", "generation 1"},
-		{"deploy 1, runs, deploy 1, runs, the crew reverts, deploy 3", "cancel", "last good"},
+		{"deploy 1, runs, deploy 1, runs, the crew reverts, deploy 3", "cancel", "generation 1"},
 		{"deploy 1, runs, deploy 1 hold, reverts its settings, deploy 3", "cancel", "generation 1"},
 		{"deploy 1, runs, vouch", "cancel", "refused"},
 		{"vouch, deploy 1", "cancel", "last good"},
@@ -157,7 +160,7 @@ func TestWhatARollbackOrACancellationReturnsTo(t *testing.T) {
 		{"deploy 1, deploy 2, fails, deploy 3", "cancel", "removal"},
 
 		{"deploy 1, runs, deploy 2 at 5, a day, deploy 3", "cancel", "generation 2"},
-		{"deploy 1, runs, deploy 2 at 5, deploy 3, a day", "cancel", "generation 1"},
+		{"deploy 1, runs, deploy 2 at 5, deploy 3, a day", "cancel", "last good"},
 		{"deploy 1, runs, deploy 2 at 5, deploy 3 at 50, a day", "cancel", "generation 2"},
 		{"deploy 1, runs, deploy 2, runs, rollback at 5, deploy 3", "cancel", "generation 2"},
 		{"deploy 1, runs, deploy 2, runs, rollback at 5, a day, deploy 3", "cancel", "generation 1"},

@@ -20,7 +20,7 @@ func TestARollbackPassesOverAGenerationThatItsNeedsKeptFromRunning(t *testing.T)
 		"the need failed":                    {message.Failed, false, 1},
 		"the need was met":                   {message.Running, true, 2},
 		"it was passed over while it waited": {message.RollingOut, true, 1},
-		"it may have run, unreported":        {message.RollingOut, false, 2},
+		"only the cluster knows":             {message.RollingOut, false, 0},
 	} {
 		d := lt.New()
 		d.Submit(needing("db", nil))

@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -93,22 +94,46 @@ func TestARollbackPassesOverADeployThatWasCancelledTooLate(t *testing.T) {
 	equal(t, "the rollback", choice(d, d.Submit(order(d, "rollback"))), "generation 2")
 }
 
-func TestAFreezeIsNotTakenToHaveBarredADeployFromBeforeIt(t *testing.T) {
+func TestOnlyTheClusterKnowsWhetherADeployOutranAFreeze(t *testing.T) {
 	t.Parallel()
 	d := lt.New()
 	play(t, d, "deploy 1, runs, deploy 2")
 	d.Now = d.Now.Add(10 * time.Second)
 	d.Do(ledger.Command{Caller: &lt.Admin, Freeze: &api.Freezing{Targets: lt.On("a"), Until: d.Now.Add(time.Hour)}})
 	play(t, d, "deploy 3")
-	equal(t, "the rollback", choice(d, d.Submit(order(d, "rollback"))), "generation 2")
+	equal(t, "the rollback", choice(d, d.Submit(order(d, "rollback"))), "last good")
 }
 
-func TestAnOldReportOfAHoldBarsNoLaterDeploy(t *testing.T) {
+func TestARollbackWithNothingKnownToReturnToNamesWhatMayHaveRun(t *testing.T) {
 	t.Parallel()
 	d := lt.New()
 	d.Hear("a", message.Report{Hold: "a spacewalk"})
 	play(t, d, "a day, deploy 1, deploy 2")
-	equal(t, "the rollback", choice(d, d.Submit(order(d, "rollback"))), "generation 1")
+	refused(t, d.Submit(order(d, "rollback")), api.Conflict, "--to 1")
+}
+
+func TestAPausedDeployThatACancellationSupersedesCannotSeemToResume(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	play(t, d, "deploy 1, runs, deploy 2, pause, deploy 3 at 5, cancel")
+	refused(t, steer(d, api.Resume, 2, "a"), api.Conflict, "submit it again")
+}
+
+func TestASiteOfThePreviousReleaseChoosesOnlyWhereItsLastGoodReleaseIsRight(t *testing.T) {
+	t.Parallel()
+	for script, want := range map[string]string{
+		"deploy 1, runs, deploy 2, pause, deploy 3":                   "last good",
+		"deploy 1 probation, runs, deploy 2, pause, deploy 3":         "refused",
+		"deploy 1, runs, deploy 2 probation, pause, deploy 3":         "refused",
+		"deploy 1, runs, deploy 2 hold, pause, deploy 3":              "refused",
+		"deploy 1, runs, deploy 2, pause, deploy 3, cancel, deploy 4": "refused",
+	} {
+		for _, command := range []string{"rollback", "cancel"} {
+			d := lt.NewAt(level.Third)
+			play(t, d, script)
+			equal(t, script+", "+command, choice(d, d.Submit(order(d, command))), want)
+		}
+	}
 }
 
 func TestADeployMayHaveRunSinceItWasReportedWaiting(t *testing.T) {
@@ -118,6 +143,6 @@ func TestADeployMayHaveRunSinceItWasReportedWaiting(t *testing.T) {
 		play(t, d, "deploy 1, runs, deploy 2")
 		d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running, Waiting: []message.Waiting{{Generation: 2, Reason: reason}}}}})
 		play(t, d, "deploy 3")
-		equal(t, "the rollback", choice(d, d.Submit(order(d, "rollback"))), "generation 2")
+		equal(t, "the rollback", choice(d, d.Submit(order(d, "rollback"))), "last good")
 	}
 }

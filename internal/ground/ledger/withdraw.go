@@ -20,6 +20,8 @@ func (s Step) Withdraws(earlier Step) bool {
 		return false
 	case earlier.Purge:
 		return early || earlier.HeldBack()
+	case earlier.Paused && s.Action == api.Cancel && s.Origin != earlier.Origin:
+		return true
 	case earlier.Queued:
 		return s.Action != api.Deploy || s.Queued || s.NotBefore <= s.Saved
 	}

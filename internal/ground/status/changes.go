@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"reflect"
 	"slices"
@@ -26,6 +27,8 @@ func changes(cluster string, before, after ledger.Step, from, to ledger.Generati
 		return append(settingChanges(cluster, from, to), "on the running release")
 	case after.LastGood && after.Hotfix != nil:
 		return []string{"back to a good release that is there"}
+	case len(after.Undone) > 0:
+		return []string{fmt.Sprintf("back to what it ran before generation %d", after.Undone[0])}
 	case after.LastGood:
 		return []string{"back to the last good release"}
 	case before.Removes():

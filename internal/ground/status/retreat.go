@@ -25,7 +25,7 @@ func (v View) stayWarnings(pair *ledger.Pair, step ledger.Step, target api.Targe
 	}
 	const advice = "to leave it, give --to an earlier generation; `lodestar history` lists them"
 	switch release := releaseName(before.Release); {
-	case before.Origin == 0, before.Action != api.Deploy && before.Outcome.State == message.Failed:
+	case len(step.Undone) > 0, before.Origin == 0, before.Action != api.Deploy && before.Outcome.State == message.Failed:
 	case step.LastGood && before.Outcome.State == message.Running && !pair.Reported().Reverting && !pair.Reported().Unproven:
 		return warning(api.WarnReleaseStays, "generation %d is already the last good one, so release %.12s stays; %s", before.Generation, release, advice)
 	case step.LastGood && before.Action == api.Deploy && before.MayHaveBegun(max(v.now.Unix(), step.NotBefore)) && !pair.Reported().Reverting:
@@ -62,23 +62,20 @@ func undoneWarnings(pair *ledger.Pair, step ledger.Step) []api.Warning {
 		return nil
 	}
 	cancelled := slices.IndexFunc(pair.Steps, func(s ledger.Step) bool { return s.Generation == step.Generation }) - 1
-	clusterChose := false
 	for _, earlier := range slices.Backward(pair.Steps[:max(cancelled, 0)]) {
 		switch {
-		case earlier.Generation <= step.Origin, earlier.Settled(), earlier.HeldBack(), earlier.Generation == step.Settings:
+		case earlier.Generation <= step.Origin, earlier.Settled(), earlier.Generation == step.Settings:
 		case earlier.Hotfix != nil && earlier.Generation+1 == pair.Steps[cancelled].Generation:
 			return warning(api.WarnAlsoUndone, "no report has shown its hotfix, generation %d, and this undoes that too; roll back with --to %[1]d to keep it", earlier.Generation)
-		case earlier.Hotfix != nil:
-		case earlier.LastGood:
-			clusterChose = !step.LastGood
-		case earlier.Action == api.Rollback && clusterChose:
-			return warning(api.WarnAlsoUndone, "the cluster may have skipped rollback %d, or kept it as its last good release, so this is a guess; roll back with --to to choose", earlier.Generation)
-		case earlier.Action != api.Deploy:
+		case earlier.Hotfix != nil, slices.Contains(step.Undone, earlier.Generation), earlier.Removes():
+		case earlier.LastGood, earlier.Origin == step.Origin:
 			return nil
 		case earlier.NotBefore > step.Saved:
-			return warning(api.WarnAlsoUndone, "staged generation %d stays superseded; stage it again with `deploy --release %[1]d --at TIME`", earlier.Generation)
-		case step.BreaksFreeze && !earlier.BreaksFreeze && !step.LastGood:
-			return warning(api.WarnAlsoUndone, "waiting generation %d stays superseded; send it again with `deploy --release %[1]d`", earlier.Generation)
+			return warning(api.WarnAlsoUndone, "staged generation %d stays superseded; stage it again with `deploy --release %d --at TIME`", earlier.Generation, earlier.Origin)
+		case step.LastGood && pair.Begun(earlier):
+			return nil
+		default:
+			return warning(api.WarnAlsoUndone, "waiting generation %d stays superseded, unless it has begun; send it again with `deploy --release %d`", earlier.Generation, earlier.Origin)
 		}
 	}
 	return nil

@@ -33,6 +33,10 @@ func tell(t *testing.T, script string, kind api.WarningKind) (said string) {
 		case "freeze":
 			d.Do(ledger.Command{Caller: &lt.Admin, Freeze: &api.Freezing{Targets: submission.Targets, Until: d.Now.Add(time.Hour)}})
 			continue
+		case "pause":
+			command, _ := d.Pin(lt.Admin, api.Steering{Verb: api.Pause, App: lt.App, Targets: submission.Targets})
+			d.Do(command)
+			continue
 		case "cancel":
 			submission.Action = api.Cancel
 		case "purge", "stage-purge":
@@ -138,9 +142,10 @@ func TestACancellationSaysWhatElseItUndoes(t *testing.T) {
 		"stage a 2, deploy a,b 3, cancel a,b": "[a] staged generation 2",
 		"stage c 2, deploy c 3, cancel c":     "[c] staged generation 2",
 
-		"deploy a 2, runs a, rollback a, last-good a, deploy a 3, cancel a": "[a] the cluster may have skipped rollback 3",
-		"freeze a, deploy a 2, deploy a 3 break, cancel a break":            "[a] waiting generation 2 stays superseded",
-		"freeze a, deploy a 2, deploy a 3, cancel a break":                  "",
+		"canary a,b 2, stage b 3, cancel b":                      "[b] waiting generation 2 stays superseded",
+		"deploy a 2, pause a, stage a 3, cancel a":               "[a] waiting generation 2 stays superseded",
+		"freeze a, deploy a 2, deploy a 3 break, cancel a break": "[a] waiting generation 2 stays superseded",
+		"freeze a, deploy a 2, deploy a 3, cancel a break":       "",
 
 		"deploy a 2, last-good a, deploy a 3, cancel a":          "",
 		"stage a 2, cancel a":                                    "",

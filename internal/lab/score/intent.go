@@ -101,7 +101,7 @@ func (c *checker) addIntents(op *scenario.Op, generation uint64, events []record
 		case op.Kind == scenario.Remove:
 			in.version = nothing
 		case op.Kind == scenario.Rollback:
-			in.version = c.rollbackVersion(h, op, events)
+			in.version = c.rollbackVersion(h, op, generation, events)
 		case op.Broken:
 			in.outcome = record.Failed
 		}

@@ -21,16 +21,18 @@ func TestARollbackMayPassOverOnlyWhatAHoldKeptFromBeginning(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, test := range map[string]struct {
-		heldUntil      float64
-		named          uint64
-		began, excused bool
+		heldFrom, heldUntil float64
+		named               uint64
+		began, excused      bool
 	}{
 		"held":                        {heldUntil: 5015, named: 1, excused: true},
 		"released before it was made": {heldUntil: 50, named: 1},
 		"released before it arrived":  {heldUntil: 500, named: 1},
 		"begun all the same":          {heldUntil: 5015, named: 1, began: true},
 		"the answer named it":         {heldUntil: 5015, named: 2},
-		"the answer named nothing":    {heldUntil: 5015},
+		"the cluster chose":           {heldUntil: 5015, excused: true},
+		"it chose past what began":    {heldUntil: 5015, began: true},
+		"it chose with no reason":     {heldFrom: 4000, heldUntil: 5015},
 		"the answer named no deploy":  {heldUntil: 5015, named: 9},
 	} {
 		events := []record.Event{
@@ -39,7 +41,7 @@ func TestARollbackMayPassOverOnlyWhatAHoldKeptFromBeginning(t *testing.T) {
 			{Kind: record.Saved, T: 201, Line: 2, Generation: 3},
 			{Kind: record.Saved, T: 2001, Line: 3, Generation: 4},
 			{Kind: record.Returned, T: 2001, Line: 3, Cluster: "c", Generation: test.named},
-			{Kind: record.Held, Asked: 10, T: test.heldUntil, Cluster: "c"},
+			{Kind: record.Held, Asked: 10 + test.heldFrom, T: test.heldUntil, Cluster: "c"},
 		}
 		if test.began {
 			events = append(events, hook(1060, 2))

@@ -103,7 +103,7 @@ func (r *run) submit(op *scenario.Op, done func(play.Answer)) {
 			}
 			r.noteForecasts(op, saved)
 			for _, target := range saved.Clusters {
-				if op.Kind == scenario.Rollback && slices.Contains(r.crewHeld, target.Name) {
+				if op.Kind == scenario.Rollback && (target.Restores == 0 || slices.Contains(r.crewHeld, target.Name)) {
 					r.witness(record.Event{Kind: record.Returned, T: record.Seconds(r.now()), Line: op.Line, Cluster: target.Name, Generation: target.Restores})
 				}
 			}

@@ -16,6 +16,7 @@ import (
 func Check(log *Log) []score.Finding {
 	return judge(log, true, []func(*site){(*site).checkCrewsWord, (*site).checkFiles}, []func(*placement){
 		(*placement).checkStarts, (*placement).checkOrder, (*placement).checkFloors, (*placement).checkOutcomes,
+		checkStandIns, checkReturns,
 		(*placement).checkGates, (*placement).checkAddresses, (*placement).checkPromptness, (*placement).checkHolds,
 		(*placement).checkMachines, (*placement).checkAvailability, (*placement).checkRestarts,
 		(*placement).checkReplicas, (*placement).checkRestores, (*placement).checkPurges, (*placement).checkProbation, (*placement).checkSurge,

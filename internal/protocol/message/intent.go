@@ -1,6 +1,8 @@
 package message
 
 import (
+	"slices"
+
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
@@ -64,7 +66,8 @@ type Intent struct {
 	BreaksFreeze bool `cbor:"431,keyasint,omitempty"`
 	// Resumes marks a cancellation, or the undoing of a change, whose Origin was waiting. Unless that has begun, it keeps to its window.
 	Resumes bool `cbor:"471,keyasint,omitempty"`
-	// Cancels marks a LastGood that is a cancellation. The deploy that it Undoes does not count as good, even if it has succeeded first.
+	// Cancels marks a LastGood that returns to what the cluster ran before the generations in Undoes and AlsoUndoes,
+	// good or not. Those do not count as good, even if they have succeeded first.
 	Cancels bool `cbor:"476,keyasint,omitempty"`
 	// Held has the crew's holds on the app as this was posted, for a site that has forgotten them. The cluster stores them apart.
 	Held []Hold `cbor:"620,keyasint,omitempty"`
@@ -74,6 +77,11 @@ type Intent struct {
 	Dumps Dumps `cbor:"477,keyasint,omitzero"`
 	// Guarded stands in place of all the other fields. See Guard.
 	Guarded *Intent `cbor:"432,keyasint,omitzero"`
+}
+
+// TakesBack reports whether the intent Cancels a generation.
+func (i Intent) TakesBack(generation uint64) bool {
+	return i.Cancels && generation != 0 && (generation == i.Undoes || slices.Contains(i.AlsoUndoes, generation))
 }
 
 // Meets reports whether a generation that runs some deploy is one that another app needs.

@@ -1,0 +1,42 @@
+# Going back rests on what the cluster ran
+
+## The problem
+
+The ground predicted which of a cluster's generations had run, from the calendar, pauses and waves. Each wrong prediction had got a rule of its own (`barred`, `overshoots`, `mayHaveOutrun`), and the last of those handed the choice to the cluster's *last good* release. That is not what it runs when a release is on probation, or is a job that has yet to run. So 3.1 had these, with no fault at all:
+
+- A plain rollback went back past a wave that had opened without the ground (row 10).
+- `queue cancel` went back two releases, and ran the older hook (`newest/cancel-keeps-*`).
+- A sound deploy started the release of two deploys ago on free machines (`newest/deploy-on-probation-starts-no-older-release`).
+
+## What was built
+
+**The cluster remembers.** `Begun.Replaced` has up to two versions that a later generation replaced before they were good. With the current one, `Good` and `Prior` they make one list (`app/ran.go`). A revert takes its newest good entry, healing its newest settled one, and a return its newest that the intent does not undo. That return is then resolved into an ordinary named rollback, as a hotfix is, so probation, holds and jobs needed no new rule.
+
+**The ground sorts steps into three,** in one walk (`wayBack`): sure, unsure and undone. With no unsure step above the newest sure one, it names that. Otherwise it sends `LastGood`, `Cancels` and the undone generations, in fields that 3.1 already has.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The prototype: `LastGood` wherever a held-back step lies between | Passes row 10, and has the second bug above |
+| Name the release, and let the cluster overrule it | It would never drop an undelivered deploy. But the step's origin, hash and size would change on a report, and a site that lost its disks would be sent another intent under the same number. Not built |
+| Make the undelivered deploy required, so that it runs first | Runs its hook twice, and a blocked one blocks the way back. Not built |
+| Let the cluster choose, from its own list | Chosen |
+
+The price: where the cluster chooses, an earlier deploy that had not begun stays superseded. A cancellation warns of that, and `rollout resume` of a paused one is refused by name. It had been accepted, and done nothing.
+
+## What the drawn test found in the first version
+
+`TestGoingBackReturnsToWhatRan` joins a real ledger to real controllers. In its first 3,000 histories 32 failed, for these causes:
+
+- Listing only the latest deploy as undone is not enough. A cluster can run a cancelled deploy, skip the cancellation, and then be asked to return. The list now has what every unconfirmed retreat undid.
+- A staged deploy that is not yet due can fall due while the way back travels. It counts as unsure if the target is known to be there. If not, the ground names the target and warns, since an undelivered deploy is the commoner case.
+- A cluster that skipped a rollback and then settled two undone releases has nothing left to return to. It fails the generation, and names `--to`.
+
+A wrong guess: that an unproven scheduled job should always keep its schedule while its successor has no machine. One whose runs have failed gives way to the job before it, as in 3.1.
+
+## Older sites
+
+Release 3.1 chooses rightly only if every candidate becomes good as soon as it settles, and one generation is undone. Otherwise a site below level 4 gets a refusal that names `--to`. So does a relay or the ground, which keep only one good version.
+
+The release that serves during a rollout is now kept beside the good one, so an app with a probation or a schedule counts one more copy in the quota.
