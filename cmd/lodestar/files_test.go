@@ -48,8 +48,8 @@ func TestAModelRollsItsUsersAndABadOneReverts(t *testing.T) {
 			copies = append(copies, must(os.Stat(path)))
 		}
 	}
-	if len(copies) != 2 || !os.SameFile(copies[0], copies[1]) {
-		t.Errorf("two users do not share one file: %v", copies)
+	if len(copies) != 2 || os.SameFile(copies[0], copies[1]) {
+		t.Errorf("two users do not each have a file: %v", copies)
 	}
 
 	s.run("deploy -f "+writeModel(t, dir, "bad"), 0)

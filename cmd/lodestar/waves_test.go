@@ -77,13 +77,15 @@ func TestADeployWithItsFilesWavesCanBeRepeatedOnceTheCanaryIsRelabelled(t *testi
 	s.run(deploy, 3, "a different request")
 }
 
-func TestADeployThatWasSavedWithoutItsFilesWavesCanBeRepeated(t *testing.T) {
+func TestARequestIDIsRefusedOnceItsFileHasGainedWaves(t *testing.T) {
 	t.Parallel()
 	s, dir := newStation(t), t.TempDir()
-	for _, waves := range []string{"[]", "[{ring: canary}]"} { // the first is what the command of 3.0 sent for either
+	deploy := func(waves string, code int, said string) {
 		writeApplied(t, dir, "web", "{clusters: [moon, mars], waves: "+waves+"}", "")
-		s.run("deploy --cluster moon,mars --request-id once -f "+must(filepath.Glob(filepath.Join(dir, "*.yaml")))[0], 0, "generation 1")
+		s.run("deploy --cluster moon,mars --request-id once -f "+must(filepath.Glob(filepath.Join(dir, "*.yaml")))[0], code, said)
 	}
+	deploy("[]", 0, "generation 1")
+	deploy("[{ring: canary}]", 3, "a different request")
 }
 
 func TestADeployOfArtifactsCanBeRepeatedOnceNoClusterHasItsLabel(t *testing.T) {

@@ -48,7 +48,7 @@ func (r referrer) names() (names []string) {
 
 // given lists the variables that Lodestar may set for the app, on any cluster.
 func (a App) given() []string {
-	names := slices.Clone(reservedEnv)
+	names := append(slices.Clone(reservedEnv), gpu.Variable())
 	if len(a.Files) > 0 {
 		names = append(names, FilesVariable)
 	}
@@ -103,6 +103,10 @@ func (a App) checkReference(r referrer, name string, known []string) error {
 	if _, found := slices.BinarySearch(known, name); found {
 		return nil
 	}
+	// An empty list of devices is of use: it hides them from an app that reserves none.
+	if strings.HasPrefix(name, devicePrefix) && !slices.ContainsFunc(known, func(other string) bool { return isSlipFor(name, other) }) {
+		return nil
+	}
 	if strings.HasPrefix(name, "LODESTAR_") {
 		return yamlfile.Field(r.field, "the app has no variable %s%s", name, remedyFor(name, known))
 	}
@@ -136,7 +140,7 @@ func remedyFor(name string, known []string) string {
 		return "; did you mean " + known[at] + "?"
 	}
 	for _, source := range [][2]string{
-		{servicePrefix, "that app under needs or discover"}, {usesPrefix, "those Files under uses"}, {devicePrefix, "that device under resources"},
+		{servicePrefix, "that app under needs or discover"}, {usesPrefix, "those Files under uses"},
 		{FilesVariable, "an entry of files"}, {OutboxVariable, "an outbox"}, {RestoreVariable, "a restore"},
 	} {
 		if strings.HasPrefix(name, source[0]) {

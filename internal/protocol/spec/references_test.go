@@ -24,11 +24,11 @@ func TestAReferenceToAVariableThatTheAppWillNeverHaveIsRefused(t *testing.T) {
 		`files: {a.conf: {text: "$(LODESTAR_USES_MAPS)"}}`:                                             "spec.files.a.conf",
 		`health: {exec: [test, "$(LODESTAR_DAT)"]}`:                                                    "did you mean LODESTAR_DATA?",
 		`hooks: {beforeRollout: [cat, "$(LODESTAR_FILES)/a"]}`:                                         "an entry of files",
-		`overrides: [{clusters: [a], env: {A: "$(LODESTAR_DEVICE_GPU)"}}]`:                             "spec.overrides[0].env.A",
+		`overrides: [{clusters: [a], env: {A: "$(LODESTAR_DEVICE_GPUS)"}}]`:                            "spec.overrides[0].env.A",
 		`env: {URL: "$(PASWORD)"}`:                                                                     "did you mean PASSWORD?",
 		`env: {URL: ":$(PROT)"}`:                                                                       "did you mean PORT?",
 		`discover: [db], uses: [my-maps], env: {A: "$(LODESTAR_SERVICE_DB) $(LODESTAR_USES_MY_MAPS)"}`: "",
-		`env: {A: "$(LODESTAR_DEVICE_GPU)"}, overrides: [{clusters: [a], resources: {gpu: 1}}]`:        "",
+		`env: {A: "$(LODESTAR_DEVICE_GPU) $(LODESTAR_DEVICE_CAMERA)"}`:                                 "",
 		`env: {LODESTAR_SERVICE_DB: "db:80", A: "$(LODESTAR_SERVICE_DB) $$(LODESTAR_OUTBOX)"}`:         "",
 		`env: {PATH: "$(PATH):$(HOME)", HOST: a, A: "$(PASSWORD) $(date) $(port) $(CC) $(MAKEFLAGS)"}`: "",
 	} {
