@@ -118,9 +118,5 @@ func (c *Client) Alerts(ctx context.Context) ([]Alert, error) {
 
 // EachAlert is Alerts with every cluster's own.
 func (c *Client) EachAlert(ctx context.Context) ([]Alert, error) {
-	alerts, err := get[[]Alert](ctx, c, "/v1/alerts", url.Values{"each": {"true"}})
-	if KindOf(err) == Invalid { // A ground of release 2.0 refuses the key, and merges none.
-		return c.Alerts(ctx)
-	}
-	return alerts, err
+	return get[[]Alert](ctx, c, "/v1/alerts", url.Values{"each": {"true"}})
 }

@@ -31,11 +31,6 @@ type strayError struct{ error }
 
 func (s strayError) Unwrap() error { return s.error }
 
-// noSuchPath is a stranger's answer, or that of a ground which is older than the operation.
-type noSuchPath struct{ error }
-
-func (n noSuchPath) Unwrap() error { return n.error }
-
 // hedge tries the replicas until one gives an answer other than Unavailable.
 // Each has at most one attempt under way, and a silent one delays no other.
 func hedge[T any](ctx context.Context, c *Client, attempt func(context.Context, route) (T, error)) (T, error) {

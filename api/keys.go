@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"net/http"
 	"net/url"
 
@@ -45,13 +44,9 @@ type KeyChange struct {
 	RequestID string `json:"requestId,omitempty"`
 }
 
-// Keys lists the signers. site may be empty. A ground of release 2.0 answers NotFound.
+// Keys lists the signers. site may be empty.
 func (c *Client) Keys(ctx context.Context, site string) (Keys, error) {
-	keys, err := get[Keys](ctx, c, "/v1/keys", url.Values{"site": {site}})
-	if _, older := errors.AsType[noSuchPath](err); older {
-		return keys, Errorf(NotFound, "the ground has no signers before release 3.0: %v", err)
-	}
-	return keys, err
+	return get[Keys](ctx, c, "/v1/keys", url.Values{"site": {site}})
 }
 
 // ChangeKeys has the ground take up a statement, and pass it on.

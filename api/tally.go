@@ -34,13 +34,6 @@ type Class struct {
 // Class sums a row up.
 func (s Status) Class() Class {
 	class := Class{State: s.Verdict.State, Attention: s.Verdict.Attention, Urgent: s.Desired.Priority == "urgent", Healthy: s.Verdict.Observed == StateRunning}
-	if class.State == "" { // a ground of release 2.0 gives no verdict
-		class.State = StatePending
-		if s.Observed != nil && s.Observed.Generation >= s.Desired.Generation {
-			class.State = s.Observed.Condition()
-		}
-		class.Attention = s.Halted || slices.Contains([]string{StateFailed, StateDown, StateDegraded}, class.State)
-	}
 	// A later generation is one that the ground has lost, and says nothing of the desired one.
 	class.Done = s.shows(s.Desired.Generation) && s.Observed.Generation == s.Desired.Generation && s.Observed.State != StateFailed
 	return class

@@ -242,7 +242,7 @@ func (c *Client) do(to route, request *http.Request) (*http.Response, error) {
 				hint = "the ground's release may be too old for this: `lodestar version` shows it"
 			}
 			refusal.Message += "; " + hint
-			return nil, strayError{noSuchPath{&refusal}}
+			return nil, strayError{&refusal}
 		}
 		return nil, strayError{&refusal}
 	}

@@ -170,7 +170,7 @@ func (d *Dock) obstacle(newest *held) string {
 	case d.sender.failure != nil:
 		return "cannot make a patch: " + d.sender.failure.Error()
 	case !d.config.Link.CanSendCrates():
-		return "no way to the ground has level 3 throughout; upgrade a relay, and run `lodestar levels raise`"
+		return "no way to the ground takes files; see `lodestar contacts` and `lodestar levels`"
 	case d.receipt.NoRoom:
 		return "the ground is short of disk, and takes no files"
 	case d.secure(newest, d.config.Others):

@@ -25,7 +25,7 @@ func Processors(app spec.App, manifest *release.Manifest, chunks release.Source,
 		case someFit && len(app.Machines) > 0:
 			return cause + ", so spec.machines must pick none of those machines."
 		case someFit && app.Replicas != spec.All:
-			return cause + ", and will fail on those machines. From level 3, a cluster picks them last."
+			return cause + ", and will fail on those machines. A cluster picks them last."
 		default:
 			return cause + ", and will fail on those machines."
 		}

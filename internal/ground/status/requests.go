@@ -126,7 +126,7 @@ func (v View) Fetched(id uint64, cluster string) (message.File, error) {
 		}
 	}
 	return message.File{}, api.Errorf(api.NotFound,
-		"the file is gone: the ground keeps a cluster's last %d, for %d days, and none that was discarded or, at level 2, whose app was purged", ledger.KeptFiles, ledger.KeptDays)
+		"the file is gone: the ground keeps a cluster's last %d, for %d days, and none that was discarded", ledger.KeptFiles, ledger.KeptDays)
 }
 
 func fetched(file message.File) api.File {

@@ -91,7 +91,7 @@ func really(link *api.RealLink) string {
 	return cmp.Or(strings.Join(parts, ", "), "-")
 }
 
-// sayWhoIsBehind follows a list of contacts. A ground of release 2.0 does not know, and then it says nothing.
+// sayWhoIsBehind follows a list of contacts.
 func sayWhoIsBehind(ctx context.Context, term *terminal, client *api.Client, site string) {
 	lags, _ := client.Behind(ctx)
 	var names []string

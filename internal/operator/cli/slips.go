@@ -79,7 +79,7 @@ func mayBeFile(word string) bool {
 	return err == nil || filepath.Ext(word) != "" || filepath.Base(word) != word
 }
 
-// noCluster finds a refusal that ends with the unknown name. Release 2.0 goes on to suggest one itself.
+// noCluster finds a refusal that ends with the unknown name.
 var noCluster = regexp.MustCompile(`there is no cluster named "([^"]*)"$`)
 
 // suggestCluster adds to the refusal of a cluster's name the nearest that the caller may see.

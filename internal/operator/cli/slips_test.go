@@ -101,24 +101,14 @@ func TestANodesOtherPortIsNamedAsSuch(t *testing.T) {
 	}
 }
 
-func TestAGroundOfTheReleaseBeforeIsNamedAsSuch(t *testing.T) {
+func TestAGroundThatLacksAnOperationIsCalledTooOld(t *testing.T) {
 	logInTo(t, httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch w.Header().Set(api.ReplicaHeader, "0"); {
-		case r.URL.Path != "/v1/alerts":
-			http.NotFound(w, r)
-		case r.URL.Query().Has("each"):
-			w.WriteHeader(http.StatusBadRequest)
-			_ = json.NewEncoder(w).Encode(api.Errorf(api.Invalid, "unknown query parameter"))
-		default:
-			_ = json.NewEncoder(w).Encode([]api.Alert{{Subject: "mars"}})
-		}
+		w.Header().Set(api.ReplicaHeader, "0")
+		http.NotFound(w, r)
 	})))
 	for _, line := range []string{"apps", "links", "builders", "contacts behind"} {
 		if _, said, _ := typed(t, line); !strings.Contains(said, "too old") || strings.Contains(said, "7403") {
 			t.Errorf("%s: %s", line, said)
 		}
-	}
-	if out, said, code := typed(t, "alerts --each"); code != exit.Done || !strings.Contains(out, "mars") {
-		t.Errorf("exit %d, with %s%s", code, out, said)
 	}
 }

@@ -38,7 +38,7 @@ func newStatus(term *terminal) *cobra.Command {
 			return watchStatus(cmd.Context(), term, client, query)
 		}
 		if query.App == "" && term.format == formatText {
-			// A ground of release 2.0 has no summaries, and any other error comes again below.
+			// Any other error comes again below.
 			if summary, err := client.Summary(cmd.Context(), api.Search{Query: api.Query{Targets: query.Targets, NoForecast: true}}); err == nil && term.isLong(summary.Rows) {
 				return printOverview(cmd.Context(), term, client, query, summary)
 			} else if api.KindOf(err) == api.Unavailable {
@@ -59,7 +59,7 @@ func newStatus(term *terminal) *cobra.Command {
 			fmt.Fprintln(term.err, nothingDeployed)
 			return nil
 		}
-		// The rows are worth showing without it, and a ground of release 2.0 has none. An app on one cluster has no other to be sent to.
+		// The rows are worth showing without it. An app on one cluster has no other to be sent to.
 		var ahead []api.Ahead
 		if len(rows) > 1 || len(query.Targets.Clusters)+len(query.Targets.Labels) > 0 {
 			ahead, _ = client.Ahead(cmd.Context(), query)

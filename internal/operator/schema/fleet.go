@@ -34,7 +34,7 @@ var siteKeys = map[string]string{
 }
 
 var fleetKeys = map[string]string{
-	"ground.zones": "One name for each of its addresses, for [what may be lost with it](regions.md). It needs the ground at level 3.",
+	"ground.zones": "One name for each of its addresses, for [what may be lost with it](regions.md).",
 
 	"relays.storage":            "The disk that it may use.\n\nNotices and its own state take 1%, and a fifth up to 32 MiB. Bulk work may fill 80% of the rest, routine 95%, and urgent all.",
 	"clusters.machines":         "How many agents, numbered from 0; at most 10,000.",
@@ -43,11 +43,11 @@ var fleetKeys = map[string]string{
 	"clusters.labels":           "What `-l key=value` selects.",
 	"clusters.machineAddresses": "One for each machine, so that agents can serve releases and metrics. Without them, agents only dial out.\n\nA node fetches from machines that you add only once it has started with the new `node.yaml`.",
 
-	"retention":          "[What the ground keeps](retention.md) beyond what its sites need. It needs the ground at level 3.",
+	"retention":          "[What the ground keeps](retention.md) beyond what its sites need.",
 	"retention.releases": "How many of each app's latest releases; default 10, at most 1,000.",
 	"retention.unused":   "How long those stay once no site wants the app; default `30d`, at least `1h`.",
 
-	"builders": "`HOST` or `HOST:PORT` of each further computer that [makes patches](patches.md#add-builders); at most 256. They need the ground at level 3.",
+	"builders": "`HOST` or `HOST:PORT` of each further computer that [makes patches](patches.md#add-builders); at most 256.",
 
 	"signed": "The kinds of app that run only with a [signature](security.md#signed-builds): `[lodestar]`, the default, or `[lodestar, privileged]`.",
 
