@@ -53,6 +53,7 @@ type Channel struct {
 	losses
 	silence
 	unmended
+	orphanAlarm *loop.Alarm
 }
 
 // NewChannel starts with nothing under way.
@@ -62,12 +63,14 @@ func NewChannel(end *Endpoint, peer *fleet.Site) *Channel {
 	c.repeatAlarm = loop.NewAlarm(end.Loop, c.RepeatNotices)
 	c.silenceAlarm = loop.NewAlarm(end.Loop, c.doubtSilentWindow)
 	c.unmendedAlarm = loop.NewAlarm(end.Loop, c.dropUnmended)
+	c.orphanAlarm = loop.NewAlarm(end.Loop, c.dropOrphans)
 	return c
 }
 
 // Opened is for the start of a contact.
 func (c *Channel) Opened() {
 	c.forgetOld()
+	c.watchOrphans()
 	c.doubtSilentWindow()
 	c.drawPlace()
 	c.RepeatNotices()

@@ -24,7 +24,7 @@ type Flight struct {
 	number uint64
 	// Precedence is its place in line on the link.
 	Precedence link.Class
-	// Orphan is set if an earlier incarnation sent it. Only an inventory settles it.
+	// Orphan is set if an earlier incarnation sent it. No signal settles it.
 	Orphan bool
 	// silent is set if nothing was heard in its window, and doubted if it therefore no longer counts as under way.
 	silent, doubted bool

@@ -36,6 +36,9 @@ type signals struct {
 // answer accepts or refuses custody of a bundle.
 func (c *Channel) answer(custody bundle.Custody, accept bool) {
 	if custody.Series != c.series {
+		if len(c.Accepts) > 0 { // only an inventory can tell a new leader what came from the last, before it sends that again
+			c.end.Loop.Post(func() { c.end.Flood.Hurry(c.peer) })
+		}
 		c.series, c.Accepts, c.refusals = custody.Series, nil, nil
 	}
 	set, delay := &c.Accepts, fleet.SignalDelay
