@@ -57,6 +57,7 @@ type Links struct {
 	active bool
 	// sequence starts at random, so that no restart repeats a bundle's identity.
 	sequence uint32
+	check    clockCheck
 
 	ctx    context.Context // until Close
 	cancel context.CancelFunc
