@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net"
 	"os"
 	"runtime"
 	"slices"
@@ -323,6 +324,11 @@ func (p *process) runAgent(ctx context.Context, seams agentSeams) error {
 func (p *process) reachedAt() string {
 	if p.Index < len(p.Machines) {
 		return p.Machines[p.Index].Host
+	}
+	if p.within != nil && p.Index < len(p.Replicas) { // its computer is a controller's too
+		if host := p.Replicas[p.Index].Host; host != "" && !net.ParseIP(host).IsUnspecified() {
+			return host
+		}
 	}
 	name, _ := os.Hostname() // it fails on no running system
 	return name
