@@ -118,7 +118,7 @@ func (o *Office) resolveDoubt(answer message.Epoch, done func()) {
 	news := told(o.keeper, answer, assumed)
 	news.Site.Controls = known.Controls{} // the site may have changed its own since, so they are weighed one by one
 	*news.Site = news.Site.Merge(*o.missedControls(answer))
-	if doubt.WentBack && doubt.Unbounded { // otherwise it has only asked for the rest
+	if followsGoingBack(o.keeper.Site()) {
 		news.Site.Losses = news.Site.Losses.Merge(o.keeper.Site().Losses).With(oldData(o.keeper, answer)...)
 	}
 	doubt.Until = answer.Time

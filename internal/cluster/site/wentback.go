@@ -1,6 +1,8 @@
 package site
 
 import (
+	"slices"
+
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/protocol/message"
 )
@@ -66,4 +68,11 @@ func (h hearsay) concede(o *Office, done func()) {
 		news.Losses = site.Losses.With(message.Loss{Kind: message.LostHistory, Text: text, Occasion: h.position.Epoch})
 	}
 	o.keeper.Record(known.Value{Site: &news}, done)
+}
+
+// followsGoingBack reports whether the open doubt is the one that going back opened, or asks for the
+// rest after an older program has taken the answer to that.
+func followsGoingBack(site known.Site) bool {
+	alerted := slices.ContainsFunc(site.Losses.Untold(), func(loss message.Loss) bool { return loss.Kind == message.LostHistory })
+	return site.Doubt.WentBack && (site.Doubt.Unbounded || alerted)
 }

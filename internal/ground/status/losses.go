@@ -13,7 +13,7 @@ import (
 var lossKinds = map[message.LossKind]api.AlertKind{message.LostHistory: api.ClusterWentBack, message.LostHold: api.HoldLost, message.LostData: api.DataLost}
 
 // lossAlerts are those of what a cluster has gone on without, and of the data that waits for a decision.
-func lossAlerts(site *ledger.Site) (alerts []api.Alert) {
+func lossAlerts(l *ledger.Ledger, site *ledger.Site) (alerts []api.Alert) {
 	report, moment := site.Latest()
 	add := func(kind api.AlertKind, app, text string) {
 		alert := api.Alert{Kind: kind, Subject: site.Name, App: app, Cluster: site.Name, Since: taken(*moment), Reported: new(taken(*moment)), Message: text}
@@ -27,7 +27,9 @@ func lossAlerts(site *ledger.Site) (alerts []api.Alert) {
 		}
 	}
 	for _, loss := range report.Losses {
-		if kind, known := lossKinds[loss.Kind]; known {
+		// A site that has forgotten a purge misses the data that it deleted.
+		moot := loss.Kind == message.LostData && isPurged(l.Pair(site.Name, loss.App))
+		if kind, known := lossKinds[loss.Kind]; known && !moot {
 			add(kind, loss.App, loss.Text)
 		}
 	}
@@ -38,4 +40,8 @@ func lossAlerts(site *ledger.Site) (alerts []api.Alert) {
 		alerts[i].Gist = alerts[i].Message // a further loss is news
 	}
 	return alerts
+}
+
+func isPurged(pair *ledger.Pair) bool {
+	return pair != nil && pair.Newest().Purge && pair.Newest().Outcome.State == message.Removed
 }

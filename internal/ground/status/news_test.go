@@ -36,3 +36,20 @@ func TestFilesThatWaitForAUserAreStuckOnlyIfTheirClusterSaysSo(t *testing.T) {
 		}
 	}
 }
+
+func TestAPurgedAppHasNoDataToLose(t *testing.T) {
+	t.Parallel()
+	for _, purge := range []bool{false, true} {
+		d := newRelayed(t)
+		d.Submit(lt.Deploy(1, "a"))
+		d.Submit(api.Submission{Action: api.Remove, App: lt.App, Targets: lt.On("a"), Purge: purge})
+		d.Hear("a", message.Report{
+			Apps:   []message.AppStatus{{App: lt.App, Generation: 2, State: message.Removed}},
+			Losses: []message.Loss{{Kind: message.LostData, App: lt.App, Text: "its replicas start empty"}},
+		})
+		alerts, _ := d.view(lt.Admin).EachAlert()
+		if slices.ContainsFunc(alerts, func(a api.Alert) bool { return a.Kind == api.DataLost }) == purge {
+			t.Errorf("purge is %v, and the alerts are %+v", purge, alerts)
+		}
+	}
+}
