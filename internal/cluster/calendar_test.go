@@ -115,3 +115,20 @@ func TestADeployWaitsForItsWindowAndARollbackDoesNot(t *testing.T) {
 	s.Run(2 * time.Hour)
 	s.install(back)
 }
+
+func TestACancellationBorrowsLeaveOnlyFromADeployThatHasYetToBegin(t *testing.T) {
+	t.Parallel()
+	for begun, want := range map[uint64]string{1: "b b b", 2: "b b b", 3: "c c c"} {
+		s := installed(t, 3)
+		for generation := uint64(2); generation <= begun; generation++ {
+			s.install(intent(generation, string(rune('a'+generation-1))))
+		}
+		cancel := intent(4, "b")
+		cancel.Calendar, cancel.Rollback, cancel.Resumes, cancel.Origin = s.frozen(0, 100*time.Hour), true, true, 2
+		cancel.BreaksFreeze, cancel.LeaveLent = true, true
+		s.deploy(cancel)
+		s.Run(time.Hour)
+		s.expectRunning(want)
+		equal(t, "whether it has begun", s.status().Generation == 4, begun == 1)
+	}
+}

@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 
 ## The ground's ledger: rollbacks, cancellations and waves
 - [`queue cancel` ran a finished job again](cancel-runs-an-old-job.md)
+- [A cancellation began in a freeze, on an earlier deploy's leave](cancellation-borrows-a-spent-leave.md)
 - [`queue cancel` started the old release on migrated data](cancel-undoes-a-held-failure.md)
 - [`queue cancel` also undid the generation before, if that had failed on another cluster](cancel-undoes-what-failed-elsewhere.md)
 - [A cancellation's failed hook made a later rollback skip a good release](failed-hook-bars-the-good-release.md)

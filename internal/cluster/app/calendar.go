@@ -10,11 +10,15 @@ import (
 // PassesCalendar reports whether a waiting intent may begin in a freeze. One that breaks the freeze
 // takes along those that it cannot skip. One that ran before the cluster lost its record only heals the app.
 func (r *Record) PassesCalendar(intent message.Intent, reached func(when int64) bool) bool {
-	if intent.BreaksFreeze || intent.Generation <= r.Floor.Settled {
+	hasLeave := func(i message.Intent) bool {
+		lapsed := i.LeaveLent && r.Generation >= i.Origin
+		return i.BreaksFreeze && !lapsed
+	}
+	if hasLeave(intent) || intent.Generation <= r.Floor.Settled {
 		return true
 	}
 	return slices.ContainsFunc(r.Waiting, func(later message.Intent) bool {
-		if !later.BreaksFreeze || later.Generation < intent.Generation {
+		if !hasLeave(later) || later.Generation < intent.Generation {
 			return false
 		}
 		follows := intent.Purge || intent.Required && r.After(later) >= intent.Generation

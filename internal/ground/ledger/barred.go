@@ -100,7 +100,7 @@ func resumeTarget(l *Ledger, pair *Pair, step *Step) {
 		}
 		step.Resumes = target.Action == api.Deploy || target.Resumes
 		if l.untimely(pair, target, step.Saved) && l.newestWaits(pair, step.Saved) || step.Resumes && target.BreaksFreeze {
-			step.BreaksFreeze = target.BreaksFreeze
+			step.BreaksFreeze, step.LeaveLent = target.BreaksFreeze, target.BreaksFreeze && !step.BreaksFreeze
 		}
 		return
 	}

@@ -166,11 +166,15 @@ func (u *update) findFrozen(lift *CalendarEdit, targets api.Targets) *api.Error 
 
 // PassesCalendar reports whether a step may begin in a freeze: it breaks it, or a later one does that cannot skip it.
 func (p *Pair) PassesCalendar(step Step) bool {
+	hasLeave := func(s Step) bool {
+		lapsed := s.LeaveLent && p.Reported().Generation >= s.Origin
+		return s.BreaksFreeze && !lapsed
+	}
 	if !step.Required && !step.Purge {
-		return step.BreaksFreeze
+		return hasLeave(step)
 	}
 	return slices.ContainsFunc(p.Steps, func(later Step) bool {
-		return later.BreaksFreeze && later.Generation >= step.Generation && !later.HeldBack()
+		return hasLeave(later) && later.Generation >= step.Generation && !later.HeldBack()
 	})
 }
 
@@ -246,7 +250,7 @@ func (u *update) breakFreeze(app string, generation uint64, clusters []string) *
 	}
 	changed := false
 	for _, cluster := range clusters {
-		changed = u.reviseUnderPause(u.Pair(cluster, app), generation, func(step *Step) { step.BreaksFreeze = true }) || changed
+		changed = u.reviseUnderPause(u.Pair(cluster, app), generation, func(step *Step) { step.BreaksFreeze, step.LeaveLent = true, false }) || changed
 	}
 	if !changed {
 		return api.Errorf(api.Conflict, "generation %d of %s is not waiting for any of those clusters", generation, app)

@@ -74,6 +74,8 @@ type Step struct {
 	Settings uint64 `cbor:"294,keyasint,omitempty"`
 	// BreaksFreeze is its intent's.
 	BreaksFreeze bool `cbor:"430,keyasint,omitempty"`
+	// LeaveLent is too.
+	LeaveLent bool `cbor:"810,keyasint,omitempty"`
 	// Resumes is its intent's.
 	Resumes bool `cbor:"471,keyasint,omitempty"`
 	// Barred is set if the last report that showed it waiting blamed the calendar, the crew or its group.
@@ -312,6 +314,7 @@ func (l *Ledger) Intent(pair *Pair, step Step) message.Intent {
 	}
 	intent := intentOf(pair, step, origin)
 	intent.Abandon, intent.BreaksFreeze, intent.Calendar = own.Abandon, step.BreaksFreeze, pair.site.CalendarFor(step.Saved)
+	intent.LeaveLent = step.LeaveLent
 	return intent
 }
 

@@ -30,7 +30,7 @@ func (u *update) revise(pair *Pair, generation uint64, change func(*Step)) bool 
 	// A purge's pause is sent even while it waits for its wave, so that it outlasts the ledger.
 	case step.HeldBack() != was.HeldBack(), step.After != was.After, !slices.Equal(step.LostGenerations, was.LostGenerations), !slices.Equal(step.Wave.Gate, was.Wave.Gate), step.Purge && step.Paused != was.Paused:
 		step.Revision, step.Revised = step.Revision+1, u.Time
-	case !maps.Equal(step.Ties.Awaits, was.Ties.Awaits), !maps.Equal(step.Ties.Group, was.Ties.Group), step.BreaksFreeze != was.BreaksFreeze:
+	case !maps.Equal(step.Ties.Awaits, was.Ties.Awaits), !maps.Equal(step.Ties.Group, was.Ties.Group), step.BreaksFreeze != was.BreaksFreeze, step.LeaveLent != was.LeaveLent:
 		step.Revision, step.Revised = step.Revision+1, u.Time
 	}
 	u.saveStep(pair, *step)

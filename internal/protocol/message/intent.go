@@ -64,6 +64,8 @@ type Intent struct {
 	Calendar Calendar `cbor:"430,keyasint,omitzero"`
 	// BreaksFreeze lets it begin in a freeze, and outside its window.
 	BreaksFreeze bool `cbor:"431,keyasint,omitempty"`
+	// LeaveLent says that this leave is only that of Origin, which it Resumes. It lapses once that or a later generation has begun.
+	LeaveLent bool `cbor:"810,keyasint,omitempty"`
 	// Resumes marks a cancellation, or the undoing of a change, whose Origin was waiting. Unless that has begun, it keeps to its window.
 	Resumes bool `cbor:"471,keyasint,omitempty"`
 	// Cancels marks a LastGood that returns to what the cluster ran before the generations in Undoes and AlsoUndoes,

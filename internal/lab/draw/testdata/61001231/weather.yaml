@@ -1,0 +1,29 @@
+links:
+  - {from: '*', to: '*', loss: 0.0098, burst: 8, corrupt: 0.0002, duplicate: 0.0022, reorder: 0.0069, mtu: 0}
+outages:
+  - {from: 33, to: 40, start: 1h28m55s, end: 1h42m19s}
+  - {from: 40, to: 33, start: 1h33m23s, end: 1h42m19s}
+  - {from: 40, to: 33, start: 5h57m9s, end: 6h7m57s}
+  - {from: 33, to: 40, start: 8h52m6s, end: 9h2m52s}
+  - {from: 40, to: 33, start: 8h52m6s, end: 9h2m52s}
+  - {from: 33, to: 11, start: 4h23m20s, end: 4h37m11s}
+  - {from: 33, to: 11, start: 10h25m23s, end: 10h31m35s}
+  - {from: 11, to: 40, start: 1h29m17s, end: 1h37m1s}
+  - {from: 40, to: 11, start: 1h29m17s, end: 1h37m1s}
+  - {from: 40, to: 11, start: 7h48m9s, end: 8h0m50s}
+  - {from: 11, to: 40, start: 9h39m9s, end: 9h51m51s}
+  - {from: 40, to: 11, start: 9h39m9s, end: 10h4m32s}
+  - {from: 12, to: 40, start: 15m43s, end: 25m54s}
+  - {from: 40, to: 12, start: 5h5m54s, end: 5h20m30s}
+  - {from: 12, to: 40, start: 4h58m36s, end: 5h20m30s}
+  - {from: 40, to: 12, start: 7h27m5s, end: 7h37m6s}
+  - {from: 40, to: 12, start: 9h59m40s, end: 10h11m28s}
+  - {from: 12, to: 25, start: 7m9s, end: 21m23s}
+  - {from: 4, to: 12, start: 5h32m58s, end: 5h54m46s}
+  - {from: 4, to: 12, start: 6h9m35s, end: 6h20m37s}
+  - {from: 12, to: 4, start: 7h8m18s, end: 7h23m3s}
+  - {from: 33, to: 4, start: 5h28m25s, end: 5h39m19s}
+  - {from: 4, to: 33, start: 6h38m54s, end: 6h48m41s}
+  - {from: 33, to: 4, start: 6h34m1s, end: 6h41m21s}
+  - {from: 4, to: 33, start: 8h16m58s, end: 8h33m19s}
+  - {from: 4, to: 33, start: 9h0m56s, end: 9h25m17s}
