@@ -3,8 +3,8 @@ package node
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"net"
+	"net/http"
 	"os"
 	"runtime"
 	"slices"

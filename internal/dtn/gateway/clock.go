@@ -20,7 +20,7 @@ type clockCheck struct {
 
 // unwitnessed reports whether only the ground's answer can check the clock. It forgets an answer from before a step or a sleep.
 func (l *Links) unwitnessed() bool {
-	if len(l.peers) == 0 || l.Links.Seconded() || l.Links.Disputed() {
+	if len(l.peers) == 0 || l.Seconded() || l.Links.Disputed() {
 		return false
 	}
 	elapsed := l.loop.Elapsed()
