@@ -31,6 +31,11 @@ func (o Object) DeletedWhen(policy string) bool {
 	return slices.Contains(o.annotationList("helm.sh/hook-delete-policy"), policy)
 }
 
+// DeletedBeforeCreation reports whether a hook has the policy before-hook-creation, which one with no policy has.
+func (o Object) DeletedBeforeCreation() bool {
+	return len(o.annotationList("helm.sh/hook-delete-policy")) == 0 || o.DeletedWhen("before-hook-creation")
+}
+
 // Kept reports whether an object asks to outlive its release.
 func (o Object) Kept() bool {
 	return slices.Contains(o.annotationList("helm.sh/resource-policy"), "keep")

@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -63,6 +64,16 @@ func Adopts(workload, object Object) bool {
 		fits, selector = ref.Type() == "Pod", Object{"matchLabels": map[string]any(selector)}
 	}
 	return fits && ref.Namespace == workload.Ref().Namespace && selects(selector, object.Map("metadata", "labels"))
+}
+
+// LabelSelector is the query for the labels that a workload's selector fixes. Others' pods may have them too.
+func LabelSelector(workload Object) string {
+	var terms []string
+	labels := workload.Map("spec", "selector", "matchLabels")
+	for _, key := range slices.Sorted(maps.Keys(labels)) {
+		terms = append(terms, key+"="+labels.Text(key))
+	}
+	return strings.Join(terms, ",")
 }
 
 func selects(selector, labels Object) bool {

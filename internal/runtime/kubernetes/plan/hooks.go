@@ -145,6 +145,8 @@ func (p *planner) startHook(manifest, live kube.Object, run string) error {
 		return errLeaving
 	case live != nil && runsOnce(live.Ref()):
 		return p.makeRoom(live)
+	case isMadeAnew(manifest, live) && !p.isOrdinaryToo(manifest):
+		return clearForHook(p, manifest, live)
 	case manifest.Ref().Type() == kube.Job:
 		delete(manifest.Map("spec"), expiry)
 	case live.Ref().Type() == "Secret" && p.keepsPasswords(manifest): // the kept claims need those passwords

@@ -118,7 +118,7 @@ func (r *reader) hasBegun(live kube.Object) (bool, error) {
 	if live.Ref().Type() == "Pod" {
 		return kube.IsUnderWay(live), nil
 	}
-	pods, err := r.list(podKind, live.Ref().Namespace, "job-name="+live.Ref().Name)
+	pods, err := r.list(podKind, live.Ref().Namespace, kube.LabelSelector(live))
 	if errors.Is(err, kube.ErrForbidden) {
 		// A pod that is at work in an init container, or has yet to pass a probe, is not ready.
 		hasInit := len(kube.PodOf(live).List("spec", "initContainers")) > 0

@@ -4,10 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
-	"slices"
-	"strings"
 
 	"lodestar/internal/content/digest"
 	"lodestar/internal/runtime/kube"
@@ -35,11 +32,7 @@ func (p *planner) tend(set kube.Object, reverts bool) (outdated []kube.Object, _
 	if !isTended(set.Ref()) {
 		return nil, nil
 	}
-	var selector []string
-	for _, key := range slices.Sorted(maps.Keys(set.Map("spec", "selector", "matchLabels"))) {
-		selector = append(selector, key+"="+set.Text("spec", "selector", "matchLabels", key))
-	}
-	pods, err := p.list(podKind, set.Ref().Namespace, strings.Join(selector, ","))
+	pods, err := p.list(podKind, set.Ref().Namespace, kube.LabelSelector(set))
 	switch isBare := neverRolls(set.Ref().Type()); {
 	case isBare && errors.Is(err, kube.ErrForbidden) && kube.PodOf(set).Annotation(templateAnnotation) == "":
 		return nil, nil
