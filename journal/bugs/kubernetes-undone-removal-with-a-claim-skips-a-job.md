@@ -11,3 +11,5 @@
 **Test.** `TestWhatJobsAndAppsHaveWritten/refilled`.
 
 **Its tester** showed that any change by hand counted, so the data was seeded again. Now only what was written during a rollout counts, or in a Secret's empty key, and a Job that mounts a claim never runs again. `TestWhatJobsAndAppsHaveWritten/edited` shows it.
+
+**That guess was wrong too,** for a Job that both writes a key and mounts a claim: the key came back empty. Nothing can tell, so such a rollback now fails before its first write, and names the Job. The annotation `lodestar/run-again` decides, and counts in a plain deploy too, since a rollback's release cannot be given one. `TestWhatJobsAndAppsHaveWritten/mounted` shows it.

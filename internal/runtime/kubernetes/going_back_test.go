@@ -2,12 +2,14 @@ package kubernetes
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"lodestar/internal/runtime/kube"
 	"lodestar/internal/runtime/kube/kubetest"
+	"lodestar/internal/runtime/kubernetes/plan"
 )
 
 func TestWhatJobsAndAppsHaveWritten(t *testing.T) {
@@ -15,6 +17,7 @@ func TestWhatJobsAndAppsHaveWritten(t *testing.T) {
 		"own-key": aRevertLeavesAKeyThatTheAppFilled, "switched": aRevertTakesBackASelector, "pruned": aPrunedJobRunsOnItsReturn,
 		"unscaled": whatAFailedUpgradeStoppedIsStarted, "refilled": anUndoneRemovalRunsTheJobWhoseWorkItDeleted, "mended": onlyAClaimThatWasUsedKeepsAPassword,
 		"own-rights": aReleaseBringsItsOwnRights, "edited": aChangeByHandRunsNoInstallJobAgain, "unnoted": aKeyThatAJobWroteUnderThreeOutlivesARestart,
+		"mounted": aJobWithKeptAndDeletedWorkIsNotGuessedAt,
 	})
 }
 
@@ -77,6 +80,41 @@ func anUndoneRemovalRunsTheJobWhoseWorkItDeleted(m *machine) {
 	m.rollback = 3
 	m.settle(3, chart...)
 	m.equal("what ran", m.k.Ran(m.app), "[keygen seed keygen]")
+}
+
+func aJobWithKeptAndDeletedWorkIsNotGuessedAt(m *machine) {
+	const pod = "serviceAccountName: keygen, volumes: [{name: data, persistentVolumeClaim: {claimName: data}}], restartPolicy:"
+	chart := func(annotation string) []string {
+		return []string{
+			object("v1", "Secret", "keys", `data: {key: ""}`), object("v1", "PersistentVolumeClaim", "data", claimSpec("1Gi")), object("v1", "ServiceAccount", "keygen", ""),
+			strings.Replace(hook("keygen", "post-install", annotation), "restartPolicy:", pod, 1),
+		}
+	}
+	fillAndRemove := func(generation uint64, manifests []string) {
+		m.edit("secrets/keys", kube.Object{"data": kube.Object{"key": "bWFkZQ=="}})
+		m.settle(generation, manifests...)
+		m.withdraw(generation+1, false)
+	}
+	unsaid, never, again := chart(""), chart("lodestar/run-again: 'false'"), chart("lodestar/run-again: 'true'")
+	m.settle(1, unsaid...)
+	fillAndRemove(1, unsaid)
+	m.rollback = 3
+	m.driven(3, unsaid...).until("the refusal", func(p plan.Plan) bool {
+		refused := strings.Contains(fmt.Sprint(p.Verdict), "Job mounted/keygen may have written values")
+		if !refused && p.Verdict == nil {
+			m.t.Fatal("the rollback went through")
+		}
+		return refused
+	})
+	m.are(false, "secrets/keys")
+	m.withdraw(3, false)
+	m.settle(4, never...)
+	m.equal("what ran in a deploy that leaves it out", m.k.Ran(m.app), "[keygen]")
+	m.settle(5, again...)
+	fillAndRemove(5, again)
+	m.rollback = 7
+	m.settle(7, again...)
+	m.equal("what ran in a rollback that may repeat it", m.k.Ran(m.app), "[keygen keygen]")
 }
 
 func onlyAClaimThatWasUsedKeepsAPassword(m *machine) {

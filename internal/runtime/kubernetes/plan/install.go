@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"slices"
 
 	"lodestar/internal/runtime/kube"
@@ -60,19 +61,63 @@ func (p *planner) keepsPasswords(hook kube.Object) bool {
 	return p.onlyInstalls(hook) && (p.inv.Served || p.inv.Change.FindsData)
 }
 
-// hasServedItsInstall reports whether a hook is left out, since a removal is being undone: its work is in the data that was kept.
-func (p *planner) hasServedItsInstall(hook, live kube.Object) bool {
-	undoes := p.inv.Served && (p.inv.Change.Back || p.Reverts)
-	workIsKept := runsOnce(hook.Ref()) && p.inv.Change.FindsData && !p.mayHaveLostItsWork(hook)
-	return undoes && p.onlyInstalls(hook) && (workIsKept || kube.IsData(live) && !live.Deleting())
+// againAnnotation says whether an install's Job may run again on the data that a removal has kept: "true" or "false".
+const againAnnotation = "lodestar/run-again"
+
+// repeat is what an install does with one of its Jobs.
+type repeat int
+
+const (
+	runs repeat = iota
+	leftOut
+	// undecided is for a Job whose work may lie both in what the removal kept and in what it deleted.
+	undecided
+)
+
+func undoesRemoval(d Desired, v *inventory) bool { return v.Served && (v.Change.Back || d.Reverts) }
+
+// repeatOf is for a Job that only an install runs. To write the values that a removal has deleted
+// takes rights, so if the chart gives any pod an account, a Job with none only worked on the data.
+func repeatOf(job kube.Object, d Desired, v *inventory) repeat {
+	hasAccount := func(work kube.Object) bool { return kube.PodOf(work).Text("spec", "serviceAccountName") != "" }
+	mayHaveLostWork := v.LostWork && (hasAccount(job) || !slices.ContainsFunc(d.Objects, hasAccount))
+	mountsData := slices.ContainsFunc(kube.PodOf(job).List("spec", "volumes"), func(volume kube.Object) bool { return volume["persistentVolumeClaim"] != nil })
+	switch said := job.Annotation(againAnnotation); {
+	case !v.Served || !v.Change.FindsData || said == "true":
+		return runs
+	case said == "false":
+		return leftOut
+	case !undoesRemoval(d, v):
+		return runs
+	case !mayHaveLostWork:
+		return leftOut
+	case mountsData:
+		return undecided
+	}
+	return runs
 }
 
-// mayHaveLostItsWork reports whether an install's Job may have written values that the removal deleted. That takes rights, so if
-// the chart gives any pod an account, a Job with none only worked on the data. One that mounts a claim must never meet its own work.
-func (p *planner) mayHaveLostItsWork(job kube.Object) bool {
-	hasAccount := func(work kube.Object) bool { return kube.PodOf(work).Text("spec", "serviceAccountName") != "" }
-	mountsData := slices.ContainsFunc(kube.PodOf(job).List("spec", "volumes"), func(volume kube.Object) bool { return volume["persistentVolumeClaim"] != nil })
-	return p.inv.LostWork && !mountsData && (hasAccount(job) || !slices.ContainsFunc(p.Objects, hasAccount))
+// vetRepeats refuses to undo a removal, before the first write, if either choice for a Job may be wrong.
+func vetRepeats(p *planner) error {
+	for _, hook := range p.want.hooks {
+		isInstallsJob := runsOnce(hook.Ref()) && p.willRun(hook) && p.onlyInstalls(hook)
+		if isInstallsJob && repeatOf(hook, p.Desired, p.inv) == undecided {
+			return fmt.Errorf(`%v may have written values that the removal deleted, and mounts data that it kept; `+
+				`deploy the release to run it again, or with the annotation %s: "false" to leave it out`, hook.Ref(), againAnnotation)
+		}
+	}
+	return nil
+}
+
+// hasServedItsInstall reports whether a hook is left out, since its work is in the data that a removal has kept.
+func (p *planner) hasServedItsInstall(hook, live kube.Object) bool {
+	switch {
+	case !p.onlyInstalls(hook):
+		return false
+	case runsOnce(hook.Ref()):
+		return repeatOf(hook, p.Desired, p.inv) != runs
+	}
+	return undoesRemoval(p.Desired, p.inv) && kube.IsData(live) && !live.Deleting()
 }
 
 // markToKeep gives a hook's object the marks by which a removal keeps it, since the hook's event may not have come since it got them.

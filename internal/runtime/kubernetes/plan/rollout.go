@@ -40,6 +40,9 @@ func (p *planner) takeOver() error {
 	p.inv.begin(p.Desired)
 	if !resumes && p.inv.Change.Event == install {
 		p.beginInstall()
+		if err := vetRepeats(p); err != nil {
+			return err
+		}
 	} else if !resumes && p.inv.Change.Event == upgrade && p.want.hasWork {
 		if err := p.noteScales(); err != nil {
 			return err
