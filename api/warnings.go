@@ -12,6 +12,8 @@ const (
 	WarnFewMachines WarningKind = "too-few-machines"
 	// WarnProcessor is of a release that is built for none of a cluster's machines. A dry run has it only if the ground has the release.
 	WarnProcessor WarningKind = "wrong-processor"
+	// WarnChart is of a Kubernetes release that sets one of the app's variables, or that a cluster's level cannot adapt.
+	WarnChart WarningKind = "chart"
 	// WarnOverride is of an override whose labels no cluster has.
 	WarnOverride WarningKind = "override-unmatched"
 	// WarnNeeded is of a removal or a rollback that takes away what another app uses.

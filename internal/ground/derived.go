@@ -8,6 +8,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/ground/inspect"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/protocol/spec"
 )
@@ -67,4 +68,31 @@ func (g *Ground) markClaims(submit ledger.Submit, id digest.Sum) ledger.Submit {
 	return g.derive(submit, clusters, func(cluster string, app *spec.App) {
 		app.Derived.HasClaims = app.Derived.HasClaims || submit.Submission.ReleaseFor(cluster) == id
 	})
+}
+
+// markAdapts tells the clusters that get a chart whether it must be adapted. It warns of each that cannot do that.
+func markAdapts(g *Ground, submit ledger.Submit, id digest.Sum, chart inspect.Chart) ledger.Submit {
+	if submit.Refused != nil || submit.Submission.SpecOf(id).Runtime != spec.Kubernetes {
+		return submit
+	}
+	clusters, _ := g.ledger.Targets(submit.Submission)
+	secrets, warnings := slices.Collect(maps.Keys(submit.Submission.Secrets)), submit.Warnings
+	submit = g.derive(submit, clusters, func(cluster string, app *spec.App) {
+		if submit.Submission.ReleaseFor(cluster) != id || !chart.Adapts(*app, secrets) {
+			return
+		}
+		app.Derived.Adapts = adaptsCharts(g.ledger.Fleet().Level(cluster))
+		replaced := strings.Join(chart.Replaced(*app, secrets), ", ")
+		warn := func(text string) { warnings.Add(api.Warning{Kind: api.WarnChart, Message: text}, cluster) }
+		switch {
+		case !app.Derived.Adapts && replaced != "":
+			warn("below level 4, the chart's own " + replaced + " wins over the app's; raise the level, and deploy again")
+		case !app.Derived.Adapts:
+			warn("below level 4, only a field named image is pointed at the release's image, and at its build for the agent's processor; raise the level, and deploy again")
+		case replaced != "":
+			warn("the chart sets " + replaced + " too, and the app's value wins")
+		}
+	})
+	submit.Warnings = warnings
+	return submit
 }

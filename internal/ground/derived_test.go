@@ -2,6 +2,7 @@ package ground
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
+	it "lodestar/internal/content/image/imagetest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/release/releasetest"
 	"lodestar/internal/ground/ledger"
@@ -83,5 +85,59 @@ func TestOnlyAClusterOfMixedProcessorsIsToldWhichAreForeign(t *testing.T) {
 	g.Submit(lt.Admin, deploy, hear)
 	if s.Run(time.Minute); !slices.Equal(warned, []string{"c", "c"}) {
 		t.Errorf("a dry run and a deploy warn of the processors of %v", warned)
+	}
+}
+
+func TestAChartIsAdaptedOnlyWhereThatChangesItAndTheSiteCannotGoBack(t *testing.T) {
+	const pod = "{apiVersion: v1, kind: Pod, metadata: {name: a}, spec: {containers: [{image: 'web:1', env: [{name: KEY, value: a}], args: [%s]}]}}"
+	one, two := it.Layout(it.Image{Name: "web:1"}), it.Layout(it.Image{Name: "web:1", Architecture: "amd64"}, it.Image{Name: "web:1", Architecture: "arm64"})
+	for _, at := range []level.Level{level.Third, level.Fourth} {
+		s := newTrioAt(t, 3, at)
+		g := s.leader().ground
+		for _, c := range []struct {
+			what, argument string
+			images         it.Files
+			edit           func(*api.Submission)
+			// adapted are the clusters where it would differ.
+			adapted string
+		}{
+			{"a plain chart", "", one, func(d *api.Submission) { d.Spec.Env = map[string]string{"OTHER": "b"} }, ""},
+			{"a secret", "", one, func(d *api.Submission) { d.Secrets = map[string]string{"KEY": "b"} }, "ab"},
+			{"an override", "", one, func(d *api.Submission) {
+				d.Spec.Overrides = []spec.Override{{Clusters: []string{"b"}, Env: map[string]string{"KEY": "b"}}}
+			}, "b"},
+			{"an argument", "'--image=web:1'", one, func(*api.Submission) {}, "ab"},
+			{"two processors", "", two, func(*api.Submission) {}, "ab"},
+		} {
+			artifact, err := release.Open(t.Context(), it.Files{"a.yaml": fmt.Appendf(nil, pod, c.argument), "web.tar": c.images.Tar()}.Write(t.TempDir()))
+			if err != nil {
+				t.Fatal(err)
+			}
+			g.config.Open = func(digest.Sum) (*release.Manifest, release.Source, error) { return artifact.Manifest, artifact, nil }
+			deploy, adapted, warned := lt.Deploy(1, "a", "b"), "", ""
+			deploy.Spec.Runtime, deploy.Spec.Command = spec.Kubernetes, nil
+			c.edit(&deploy)
+			g.Submit(lt.Admin, deploy, func(saved api.Saved, err error) {
+				if err != nil {
+					t.Errorf("%s is refused: %v", c.what, err)
+				}
+				for _, warning := range saved.Warnings {
+					if warning.Kind == api.WarnChart {
+						warned += strings.Join(warning.Clusters, "")
+					}
+				}
+			})
+			s.Run(time.Minute)
+			artifact.Close()
+			saved, _ := g.ledger.Generation(lt.App, g.ledger.Latest(lt.App))
+			for _, cluster := range []string{"a", "b"} {
+				if saved.SpecOn(cluster).Derived.Adapts {
+					adapted += cluster
+				}
+			}
+			if at == level.Fourth && adapted != c.adapted || at == level.Third && (adapted != "" || warned != c.adapted) {
+				t.Errorf("at level %v, %s is adapted on %q, with warnings of %q", at, c.what, adapted, warned)
+			}
+		}
 	}
 }

@@ -27,6 +27,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 	var fault, unread error
 	var foreign spec.Architectures
 	var hasClaims bool
+	var chart inspect.Chart
 	var notes []string
 	var unfitHotfix *api.Error
 	hotfixed := g.hotfixedImages(submit)
@@ -50,6 +51,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 			}
 			foreign = inspect.Foreign(submit.Submission.Spec, manifest, chunks)
 			hasClaims = fault == nil && inspect.HasClaims(submit.Submission.SpecOf(id), manifest, chunks)
+			chart = inspect.ReadChart(submit.Submission.SpecOf(id), manifest, chunks)
 		}
 		if failure := chunks.failure.Load(); failure != nil {
 			unread = *failure
@@ -67,7 +69,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		if hasClaims {
 			submit = g.markClaims(submit, id)
 		}
-		done(g.markForeign(submit, id, foreign), nil)
+		done(g.markForeign(markAdapts(g, submit, id, chart), id, foreign), nil)
 	})
 }
 

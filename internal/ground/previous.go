@@ -1,6 +1,9 @@
 package ground
 
-import "lodestar/internal/content/patch/version"
+import (
+	"lodestar/internal/content/patch/version"
+	"lodestar/internal/protocol/level"
+)
 
 // patchFormat is the newest that a site is sure to read. A wiped node runs its installed package until
 // it has been upgraded, and an upgrade is not encrypted. That may be release 1.0 on a relay that has not reported.
@@ -13,3 +16,6 @@ func patchFormat(reported version.Number, encrypted bool) version.Number {
 	}
 	return version.Third
 }
+
+// adaptsCharts reports whether a site knows spec.Derived.Adapts. Release 3.1 would run such a generation otherwise, and so repeat its hooks and Jobs.
+func adaptsCharts(site level.Level) bool { return site >= level.Fourth }

@@ -676,6 +676,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A Kubernetes app that was deployed after its user gave it an empty address](a-later-chart-gives-an-empty-address.md)
 - [An agent of 3.0 applied a chart again, and erased a Secret's key](going-back-applied-a-chart-again.md)
 - [A hook of a custom kind ran once, and never again](kubernetes-custom-hook-runs-once.md)
+- [A chart's variable shadowed a secret, and pods got the wrong image or none](kubernetes-chart-is-not-adapted.md)
 
 ## Keys, secrets and access
 - [An app could get more than its own rights](app-gains-rights.md)

@@ -12,4 +12,6 @@
 
 **Test.** `TestWhatCannotWorkIsRefusedBeforeItIsSent`.
 
-**Still open.** `--image=web:2` may name an image for an operator to run, or a version that it compares or reports. The manifests look the same. The first needs the registry's address, and the second breaks with it. `TestKnownBugsOfKubernetes/argument` shows the first.
+**It stayed open.** `--image=web:2` may name an image for an operator to run, or a version that it compares or reports. The manifests look the same. The first needs the registry's address, and the second breaks with it.
+
+**Since 4.0** such a value is rewritten, and keeps its tag before the digest, which serves both. See [adapting a chart](kubernetes-chart-is-not-adapted.md).

@@ -11,6 +11,9 @@ type Derived struct {
 	Foreign Architectures `cbor:"3,keyasint,omitempty"`
 	// HasClaims is set if a Kubernetes release keeps data in claims, which is how it says that it is stateful.
 	HasClaims bool `cbor:"4,keyasint,omitempty"`
+	// Adapts is set if a Kubernetes release needs more than its image fields rewritten: the app's variables replace the chart's own,
+	// its images are served wherever they are named, and each node picks its build. It needs level 4.
+	Adapts bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Derive gives the part of Derived that follows from one cluster's spec, and the names of any secrets that are yet to be sealed.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"path"
-	"runtime"
 	"slices"
 	"strings"
 
@@ -33,17 +32,18 @@ func Check(m *release.Manifest, chunks release.Source) (notes []string, err erro
 		if object.IsTest() {
 			continue
 		}
-		EachImage(object, func(holder Object) {
-			name := holder.Text("image")
-			found, findErr := opened.Find(name, runtime.GOARCH)
-			if err = cmp.Or(err, findErr); found == nil {
-				absent[name] = true
-				return
+		for _, mention := range Mentions(object) {
+			served, findErr := opened.Served(mention.Name)
+			err = cmp.Or(err, findErr)
+			if served == nil && mention.Place != InText {
+				absent[mention.Name] = true
 			}
-			for _, alias := range found.Names {
-				used[alias] = true
+			for _, found := range opened.Builds(mention.Name) {
+				for _, alias := range found.Names {
+					used[alias] = true
+				}
 			}
-		})
+		}
 		if err := cmp.Or(err, checkText(object), checkLists(object)); err != nil {
 			return nil, fmt.Errorf("%v: %w", object.Ref(), err)
 		}
@@ -51,7 +51,7 @@ func Check(m *release.Manifest, chunks release.Source) (notes []string, err erro
 	for _, found := range opened.Images {
 		if len(found.Names) > 0 && !slices.ContainsFunc(found.Names, func(name string) bool { return used[name] }) {
 			used[found.Names[0]] = true // it may be there for several processors
-			notes = append(notes, fmt.Sprintf("No image field names %q. An argument or a variable that does is not rewritten, so the cluster must find that image by itself.", found.Names[0]))
+			notes = append(notes, fmt.Sprintf("No image field names %q, and no other value is that whole name with its tag. Nothing is rewritten to it, so the cluster must find that image by itself.", found.Names[0]))
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(absent)) {

@@ -106,7 +106,7 @@ func FuzzManifests(f *testing.F) {
 			if ref := object.Ref(); ref.Name+object.Text("metadata", "generateName") == "" || strings.Contains(ref.Name+ref.Namespace, "/") {
 				t.Errorf("%v was accepted", ref)
 			}
-			EachImage(object, func(Object) {})
+			Mentions(object)
 			_ = Unready(object)
 		}
 	})

@@ -49,7 +49,19 @@ func indexBy(items []Object, key string, like Object) int {
 // isOverridden reports whether a later variable takes this one's place before any value is built on it.
 func isOverridden(variable Object, later []Object) bool {
 	at := indexBy(later, "name", variable)
-	return at >= 0 && !slices.ContainsFunc(later[:at+1], func(v Object) bool { return strings.Contains(v.Text("value"), "$("+variable.Text("name")+")") })
+	return at >= 0 && !slices.ContainsFunc(later[:at+1], func(v Object) bool { return isBuiltOn(v, variable) })
+}
+
+// Overriding lists the variables that a pod's containers set in place of whatever envFrom gives, and do not build on that.
+func Overriding(pod Object) (variables []Object) {
+	for _, container := range Containers(pod) {
+		variables = append(variables, slices.DeleteFunc(container.List("env"), func(v Object) bool { return isBuiltOn(v, v) })...)
+	}
+	return variables
+}
+
+func isBuiltOn(variable, other Object) bool {
+	return strings.Contains(variable.Text("value"), "$("+other.Text("name")+")")
 }
 
 func dropItems(holder Object, list string, goes func(item Object, later []Object) bool) {

@@ -79,29 +79,3 @@ func Decode(data []byte, into any) error {
 	decoder.UseNumber()
 	return decoder.Decode(into)
 }
-
-// EachImage calls visit with each part of an object that names an image, as a
-// container does.
-func EachImage(object Object, visit func(holder Object)) {
-	if ref := object.Ref(); ref.APIVersion != "v1" || ref.Kind == "Pod" || ref.Kind == "ReplicationController" {
-		eachImage(object.Get("spec"), visit)
-	}
-}
-
-func eachImage(value any, visit func(holder Object)) {
-	switch value := value.(type) {
-	case []any:
-		for _, item := range value {
-			eachImage(item, visit)
-		}
-	case map[string]any:
-		if Object(value).Text("image") != "" {
-			visit(value)
-		}
-		for key, inner := range value {
-			if !slices.Contains([]string{"metadata", "selector", "nodeSelector", "matchLabels"}, key) {
-				eachImage(inner, visit)
-			}
-		}
-	}
-}

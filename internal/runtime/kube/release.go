@@ -1,10 +1,12 @@
 package kube
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -106,23 +108,60 @@ func (r *Release) addImages(name string, archive filetree.Tree) error {
 	return err
 }
 
-// Find returns the release's image that a reference names, or nil. It prefers
-// one for an architecture.
-func (r Release) Find(name, architecture string) (*image.Image, error) {
-	found := r.named(name)
+// Builds are the release's images that a reference names, for whichever processors.
+func (r Release) Builds(name string) []*image.Image {
 	if _, sum, pinned := strings.Cut(name, "@"); pinned {
-		found = r.matching(func(i *image.Image) bool { return i.Has(sum) })
+		return r.matching(func(i *image.Image) bool { return i.Has(sum) })
 	}
+	return r.named(name)
+}
+
+// Find returns one of those, or nil. It prefers one for an architecture.
+func (r Release) Find(name, architecture string) (*image.Image, error) {
+	found := r.Builds(name)
 	if len(found) == 0 {
 		return nil, nil
 	} else if len(image.For(found, architecture)) == 0 {
 		return found[0], nil
 	}
 	only, err := image.Only(found, architecture)
-	if err != nil {
-		return nil, fmt.Errorf("more than one of the release's images is named %s", name)
+	return only, ambiguous(name, err)
+}
+
+// Served is what a pod is to pull for a reference, or nil. With builds for several processors, that is an index.
+func (r Release) Served(name string) (*image.Image, error) {
+	found := r.Builds(name)
+	architectures := image.Architectures(found)
+	if len(architectures) < 2 {
+		return r.Find(name, cmp.Or(append(architectures, runtime.GOARCH)...))
 	}
-	return only, nil
+	index, err := image.Index(found)
+	return index, ambiguous(name, err)
+}
+
+func ambiguous(name string, choice error) error {
+	if choice != nil {
+		return fmt.Errorf("more than one of the release's images is named %s", name)
+	}
+	return nil
+}
+
+// AllServed is the release's images, and each index that its manifests need.
+func (r Release) AllServed() []*image.Image {
+	all := slices.Clone(r.Images)
+	if len(image.Architectures(all)) < 2 {
+		return all
+	}
+	objects, _ := r.Objects() // a start says what is wrong with them
+	for _, object := range objects {
+		for _, mention := range Mentions(object) {
+			served, _ := r.Served(mention.Name) // likewise
+			if served != nil && !slices.ContainsFunc(all, func(i *image.Image) bool { return i.Digests[0] == served.Digests[0] }) {
+				all = append(all, served)
+			}
+		}
+	}
+	return all
 }
 
 // named returns the images with a reference's name and tag, whatever its digest.

@@ -120,9 +120,10 @@ func (r *Runtime) open(id digest.Sum) (kube.Release, error) {
 		return kube.Release{}, err
 	}
 	opened, err := kube.Open(files)
+	served := opened.AllServed()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.mu.served[id] = opened.Images
+	r.mu.served[id] = served
 	return opened, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -42,6 +43,9 @@ type machine struct {
 	kubeconfig string
 	env        map[string]string
 	sealed     map[string][]byte
+	// adapts is the next version's too, and archives are further images in its release.
+	adapts   bool
+	archives it.Files
 }
 
 func newMachine(t testing.TB, k *kubetest.Cluster, kubeconfig string) *machine {
@@ -66,12 +70,14 @@ func newMachine(t testing.TB, k *kubetest.Cluster, kubeconfig string) *machine {
 func (m *machine) release(manifests ...string) string {
 	built := it.Image{Name: "web", Layers: [][]byte{it.Layer()}}
 	files := it.Files{"all.yaml": []byte(strings.Join(manifests, "\n---\n")), "web.tar": it.Layout(built).Tar()}
+	maps.Copy(files, m.archives)
 	return files.Write(filepath.Join(m.releases, digest.Of(files["all.yaml"]).String()))
 }
 
 func (m *machine) instance(generation uint64) agent.Instance {
 	started := agent.Instance{App: m.app, Generation: generation, Env: m.env, Rollback: generation == m.rollback, Reverts: generation == m.revert, Restart: m.restart}
 	started.Spec.Env, started.Spec.Sealed, started.Abandon = m.env, m.sealed, generation == m.abandon
+	started.Spec.Derived.Adapts = m.adapts
 	return started
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strings"
 
 	"lodestar/internal/runtime/kube"
 )
@@ -170,9 +169,11 @@ func ownersOf(object kube.Object) (owners []ownerRef) {
 func (p *planner) olderImages() []string {
 	images := []string{}
 	add := func(object kube.Object) {
-		kube.EachImage(object, func(holder kube.Object) {
-			images = append(images, strings.TrimPrefix(holder.Text("image"), p.Registry+"/"))
-		})
+		for _, mention := range kube.Mentions(object) {
+			if registry, pinned := source(mention); registry == p.Registry {
+				images = append(images, pinned)
+			}
+		}
 	}
 	for _, hook := range p.want.hooks {
 		if !runsOnce(hook.Ref()) && hook["spec"] != nil {

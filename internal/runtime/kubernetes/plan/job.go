@@ -131,28 +131,15 @@ func (r *reader) hasBegun(live kube.Object) (bool, error) {
 	return underWay || live.Number("status", "succeeded") > 0, err
 }
 
-// eachMovedImage visits the containers whose image a live pod has from another machine.
-func eachMovedImage(pod, live kube.Object, visit func(container kube.Object, image string)) {
-	for _, container := range kube.Containers(pod) {
-		for _, old := range kube.Containers(live) {
-			host, pinned, _ := strings.Cut(container.Text("image"), "/")
-			oldHost, oldPinned, _ := strings.Cut(old.Text("image"), "/")
-			if old.Text("name") == container.Text("name") && host != oldHost && pinned == oldPinned && strings.Contains(pinned, "@") {
-				visit(container, old.Text("image"))
-			}
-		}
-	}
-}
-
 func pullsFromElsewhere(manifest, live kube.Object) (moved bool) {
-	eachMovedImage(kube.PodOf(manifest), kube.PodOf(live), func(kube.Object, string) { moved = true })
+	eachMovedImage(kube.PodOf(manifest), kube.PodOf(live), func(kube.Mention, string) { moved = true })
 	return moved
 }
 
 // keepRunningImages spares a Pod that runs once the restart that another address for its image would bring.
 func keepRunningImages(pod, live kube.Object) {
 	if live.Text("spec", "restartPolicy") != "Always" && kube.IsUnderWay(live) {
-		eachMovedImage(pod, live, func(container kube.Object, image string) { container["image"] = image })
+		eachMovedImage(pod, live, pullFrom)
 	}
 }
 
@@ -199,12 +186,8 @@ func (p *planner) redirectStanding(hook kube.Object) {
 	if isDue || p.isOrdinaryToo(hook) {
 		return
 	}
-	next, moved := live.Clone(), false
-	kube.EachImage(next, func(holder kube.Object) {
-		if host, pinned, _ := strings.Cut(holder.Text("image"), "/"); p.Images[pinned] && host != p.Registry {
-			holder["image"], moved = p.Registry+"/"+pinned, true
-		}
-	})
+	next := live.Clone()
+	moved := p.pullFromHere(next)
 	if restart := p.restartOf(hook); restart != "" && restart != kube.PodOf(live).Annotation(restartAnnotation) {
 		kube.PodOf(next).Annotate(restartAnnotation, restart)
 		p.do(fmt.Sprint("restarted ", live.Ref()), kube.Save(next))

@@ -68,11 +68,7 @@ func (p *planner) loadDeleteHooks() error {
 	}
 	p.want.hooks, p.Deadline = stored.Hooks, stored.Deadline
 	for _, hook := range stored.Hooks {
-		kube.EachImage(hook, func(holder kube.Object) {
-			if _, pinned, _ := strings.Cut(holder.Text("image"), "/"); p.Images[pinned] {
-				holder["image"] = p.Registry + "/" + pinned
-			}
-		})
+		p.pullFromHere(hook)
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"maps"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,7 +12,7 @@ import (
 
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/content/digest"
-	"lodestar/internal/content/image"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 	"lodestar/internal/runtime/kube"
 )
@@ -29,7 +28,11 @@ func Render(in agent.Instance, opened kube.Release, registry string) (Desired, e
 		Deadline: time.Duration(in.Spec.Rollout.Deadline), Registry: registry, Secrets: in.Mask(),
 	}
 	// That tells apart what Helm would call revisions. A restart is no new one.
-	d.Version = digest.Of(wire.Encode([]any{in.Release, d.Environment.Ref().Name})).String()[:16]
+	revision := []any{in.Release, d.Environment.Ref().Name}
+	if in.Spec.Derived.Adapts {
+		revision = append(revision, true)
+	}
+	d.Version = digest.Of(wire.Encode(revision)).String()[:16]
 	d.FillsEnv = in.Spec.Derived.FillsEnv && d.Environment != nil
 	objects, err := opened.Objects()
 	d.Objects = slices.DeleteFunc(objects, kube.Object.IsTest)
@@ -50,24 +53,31 @@ func Render(in agent.Instance, opened kube.Release, registry string) (Desired, e
 		for _, field := range []string{"uid", "resourceVersion", "managedFields"} {
 			delete(object.Map("metadata"), field)
 		}
-		kube.EachImage(object, func(holder kube.Object) {
-			found, findErr := opened.Find(holder.Text("image"), runtime.GOARCH)
-			if err = cmp.Or(err, findErr); found != nil {
-				holder["image"] = registry + "/" + Pinned(in.App, found)
-				if holder["imagePullPolicy"] == "Never" { // no node has it under that name
-					holder["imagePullPolicy"] = "IfNotPresent"
-				}
-			}
-		})
+		err = cmp.Or(err, d.serveImages(object, opened, in.Spec.Derived.Adapts))
 		if pod := kube.PodOf(object); pod != nil {
 			d.adapt(object.Ref().Type(), pod)
+			replaceVariables(pod, in.Spec, d.Environment)
 		}
 	}
 	return d, err
 }
 
-// Pinned is how one of an app's images is named after the registry's address.
-func Pinned(app string, own *image.Image) string { return fmt.Sprintf("%s@%s", app, own.Digests[0]) }
+// replaceVariables has the app's own take the place of the chart's, which would override envFrom. Each
+// entry stays in the list, or a workload that was handed over would keep the one that its maker gave it.
+func replaceVariables(pod kube.Object, app spec.App, environment kube.Object) {
+	for _, variable := range kube.Overriding(pod) {
+		name := variable.Text("name")
+		_, isPlain := app.Env[name]
+		_, isSecret := app.Sealed[name]
+		if !app.Derived.Adapts || !isPlain && !isSecret {
+			continue
+		}
+		if variable["value"] != nil {
+			variable["value"] = ""
+		}
+		variable["valueFrom"] = map[string]any{"secretKeyRef": map[string]any{"name": environment.Ref().Name, "key": name}}
+	}
+}
 
 // encodeStringData does what the server would. There, a key that a later release
 // drops from stringData would stay in data, since nobody had applied it there.
