@@ -18,3 +18,6 @@ func waitOr(wait *Wait, words string) Wait {
 	}
 	return Wait{}
 }
+
+// mayRefuseAccessTokens reports whether an answer to a NewSession may be that of release 3.1, which lacks the field.
+func mayRefuseAccessTokens(err error) bool { return err != nil && KindOf(err) == Invalid }

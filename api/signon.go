@@ -4,12 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
-	"fmt"
 	"net/http"
-
-	"github.com/coreos/go-oidc/v3/oidc"
-	"golang.org/x/oauth2"
+	"slices"
 )
 
 // Provider is an OpenID Connect provider that operators sign on with.
@@ -21,10 +17,15 @@ type Provider struct {
 	Scopes []string `json:"scopes,omitempty" cbor:"3,keyasint,omitempty"`
 }
 
+// Equal reports whether both ask the same of one provider.
+func (p Provider) Equal(other Provider) bool {
+	return p.Issuer == other.Issuer && p.ClientID == other.ClientID && slices.Equal(p.Scopes, other.Scopes)
+}
+
 // SignOn is the provider, and what the members of its groups may do.
 type SignOn struct {
 	Provider Provider `json:"provider" cbor:"1,keyasint,omitzero"`
-	// GroupsClaim names the ID token's list of groups.
+	// GroupsClaim names the list of groups, in the ID token or at the UserInfo endpoint.
 	GroupsClaim string             `json:"groupsClaim,omitempty" cbor:"2,keyasint,omitempty"`
 	Groups      map[string][]Grant `json:"groups,omitempty" cbor:"3,keyasint,omitempty"`
 	// Revision counts the changes. A change names the one that it was made to.
@@ -37,9 +38,16 @@ type NewSignOn struct {
 	RequestID string `json:"requestId,omitempty"`
 }
 
-// NewSession trades an ID token for a token that its caller drew.
-type NewSession struct {
+// Identity is what a provider gives to someone who has signed on.
+type Identity struct {
 	IDToken string `json:"idToken"`
+	// AccessToken lets the ground ask for the groups, if the ID token lacks them. It is not kept.
+	AccessToken string `json:"accessToken,omitempty"`
+}
+
+// NewSession trades an identity for a token that its caller drew.
+type NewSession struct {
+	Identity
 	// Hash is the new token's SHA-256, in hex.
 	Hash string `json:"hash"`
 }
@@ -59,35 +67,18 @@ type SignOnStep struct {
 	Error string `json:"error,omitempty"`
 }
 
-// DeviceFlow waits for a person to sign on at the provider (RFC 8628).
-func (p Provider) DeviceFlow(ctx context.Context, found *oidc.Provider, prompt func(SignOnStep)) (idToken string, err error) {
-	flow := oauth2.Config{ClientID: p.ClientID, Endpoint: found.Endpoint(), Scopes: append([]string{oidc.ScopeOpenID, "email"}, p.Scopes...)}
-	flow.Endpoint.AuthStyle = oauth2.AuthStyleInParams
-	device, err := flow.DeviceAuth(ctx)
-	if err != nil {
-		return "", fmt.Errorf("starting the sign-on: %w", err)
-	}
-	prompt(SignOnStep{URL: device.VerificationURI, Code: device.UserCode})
-	granted, err := flow.DeviceAccessToken(ctx, device)
-	if err != nil {
-		return "", Errorf(Unauthenticated, "signing on: %v", err)
-	}
-	idToken, ok := granted.Extra("id_token").(string)
-	if !ok {
-		return "", errors.New("the identity provider gave no ID token")
-	}
-	return idToken, nil
-}
-
 // Provider needs no token.
 func (c *Client) Provider(ctx context.Context) (Provider, error) {
 	return get[Provider](ctx, c, "/v1/sessions/provider", nil)
 }
 
-// OpenSession returns a token for whoever an ID token names. It needs no other.
-func (c *Client) OpenSession(ctx context.Context, idToken string) (secret string, err error) {
+// OpenSession returns a token for whoever an identity names. It needs no other.
+func (c *Client) OpenSession(ctx context.Context, identity Identity) (secret string, err error) {
 	secret, hash := drawSecret()
-	_, err = call[struct{}](ctx, c, http.MethodPost, "/v1/sessions", NewSession{IDToken: idToken, Hash: hash})
+	_, err = call[struct{}](ctx, c, http.MethodPost, "/v1/sessions", NewSession{Identity: identity, Hash: hash})
+	if mayRefuseAccessTokens(err) && identity.AccessToken != "" {
+		return c.OpenSession(ctx, Identity{IDToken: identity.IDToken})
+	}
 	return secret, err
 }
 

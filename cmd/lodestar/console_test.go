@@ -260,7 +260,7 @@ func TestConsoleSingleSignOn(t *testing.T) {
 	s := newStation(t).with("SSL_CERT_FILE=" + certificate)
 	s.killGround(0)
 	s.startGround(0)
-	s.run("sso enable --client-id lodestar --issuer "+issuer, 0)
+	s.run("sso enable --client-id lodestar --issuer "+issuer+" --addr "+s.url(0), 0) // only that replica trusts the provider
 	b := s.browse(chromium)
 	b.press("Sign on at")
 	b.sees("in no group")

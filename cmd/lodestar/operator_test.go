@@ -201,6 +201,8 @@ type identityProvider struct {
 	slowUntil atomic.Int64
 	// withdrawn takes the key that it signs with off its list.
 	withdrawn atomic.Bool
+	// userInfo is the map that its endpoint of that name gives.
+	userInfo atomic.Value
 }
 
 func newIdentityProvider(t *testing.T, claims *atomic.Value) *identityProvider {
@@ -209,9 +211,10 @@ func newIdentityProvider(t *testing.T, claims *atomic.Value) *identityProvider {
 	keys := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "k", Algorithm: oidc.RS256}}}
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		self := "https://" + r.Host
-		signed := fmt.Sprintf(`{"iss": %q, "sub": "1", "exp": %d, "email": "ada@example.com", "email_verified": true, %s}`, self, time.Now().Add(time.Hour).Unix(), claims.Load())
+		signed := fmt.Sprintf(`{"iss": %q, "sub": "1", "iat": %d, "exp": %d, "email": "ada@example.com", "email_verified": true, %s}`,
+			self, time.Now().Unix(), time.Now().Add(time.Hour).Unix(), claims.Load())
 		answer, ok := map[string]map[string]any{
-			"/.well-known/openid-configuration": {"issuer": self, "jwks_uri": self + "/keys", "token_endpoint": self + "/token", "device_authorization_endpoint": self + "/device"},
+			"/.well-known/openid-configuration": {"issuer": self, "jwks_uri": self + "/keys", "token_endpoint": self + "/token", "device_authorization_endpoint": self + "/device", "userinfo_endpoint": self + "/userinfo"},
 			"/device":                           {"device_code": "d", "user_code": "ABCD", "verification_uri": self, "interval": 1, "expires_in": 600},
 			"/token":                            {"access_token": "a", "id_token": oidctest.SignIDToken(key, "k", oidc.RS256, signed)},
 		}[r.URL.Path]
@@ -220,6 +223,11 @@ func newIdentityProvider(t *testing.T, claims *atomic.Value) *identityProvider {
 		case r.URL.Path == "/token" && time.Now().UnixMilli() < p.slowUntil.Load():
 			w.WriteHeader(http.StatusBadRequest)
 			answer = map[string]any{"error": "authorization_pending"}
+		case r.URL.Path == "/device" && r.FormValue("client_id") != "lodestar":
+			w.WriteHeader(http.StatusUnauthorized)
+			answer = map[string]any{"error": "invalid_client"}
+		case r.URL.Path == "/userinfo" && r.Header.Get("Authorization") == "Bearer a":
+			answer, _ = p.userInfo.Load().(map[string]any)
 		case !ok && p.withdrawn.Load():
 			answer = map[string]any{"keys": []any{}}
 		case !ok:
@@ -252,6 +260,26 @@ func TestSingleSignOn(t *testing.T) {
 	ada.run("login --sso", 0, "ABCD", "Logged in as sso:ada@example.com")
 	ada.run("deploy --cluster mars -f "+writeApp(t, 1), 0)
 	s.run("history hello", 0, "sso:ada@example.com")
+
+	s.run("sso enable --client-id lodestar --issuer "+issuer+"/", 2, "nothing was changed", "issuer")
+	s.run("sso enable --client-id loadstar --issuer "+issuer, 2, "nothing was changed", "invalid_client")
+	ada.run("status", 0, "hello")
+
+	claims.Store(`"aud": "lodestar", "email_verified": null`)
+	provider.userInfo.Store(map[string]any{"sub": "2", "groups": []string{"flight"}})
+	ada.run("login --sso", 3, "someone else")
+	provider.userInfo.Store(map[string]any{"sub": "1"})
+	ada.run("login --sso", 3, "names no group", "--groups-claim")
+	provider.userInfo.Store(map[string]any{"sub": "1", "groups": []string{"flight"}, "email": "ada@example.com", "email_verified": true})
+	ada.run("login --sso", 0, "Logged in as sso:ada@example.com")
+	claims.Store(`"aud": "lodestar", "_claim_names": {"groups": "src1"}, "_claim_sources": {"src1": {"endpoint": "https://graph.invalid"}}`)
+	ada.run("login --sso", 3, "too many groups")
+	claims.Store(`"aud": "lodestar", "email_verified": null, "groups": ["flight"]`)
+	ada.run("login --sso", 0, "Logged in as sso:1")
+	s.run("audit", 0, "as sso:ada@example.com, unverified")
+	s.run("token revoke sso:ada@example.com", 0)
+	ada.run("status", 3, "revoked")
+	ada.run("login --sso", 0)
 
 	claims.Store(`"aud": "another-client", "groups": ["flight"]`)
 	ada.run("login --sso", 3, "audience")

@@ -5,10 +5,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/platform/loop"
 )
 
 // Authenticate finds whom a token stands for. A revocation that was saved
@@ -121,7 +123,7 @@ func (g *Ground) ResumeTokens(caller api.Caller, input api.Resumption, done func
 
 // SetSignOn replaces the settings of single sign-on.
 func (g *Ground) SetSignOn(caller api.Caller, change api.NewSignOn, done func(error)) {
-	if err := checkSignOn(change.SignOn); err != nil {
+	if err := CheckSignOn(change.SignOn); err != nil {
 		g.loop.Post(func() { done(err) })
 		return
 	}
@@ -136,7 +138,8 @@ func (g *Ground) SetSignOn(caller api.Caller, change api.NewSignOn, done func(er
 	})
 }
 
-func checkSignOn(settings api.SignOn) error {
+// CheckSignOn finds what is wrong with some settings, short of asking their provider.
+func CheckSignOn(settings api.SignOn) error {
 	for _, group := range slices.Sorted(maps.Keys(settings.Groups)) {
 		if err := checkGrants(settings.Groups[group]); err != nil {
 			return err
@@ -149,21 +152,40 @@ func checkSignOn(settings api.SignOn) error {
 	return nil
 }
 
-// OpenSession gives a token to someone whose ID token has been verified, by some settings.
-func (g *Ground) OpenSession(session ledger.Session, by api.SignOn, done func(error)) {
+// Vouched is someone whose ID token has been verified.
+type Vouched struct {
+	Session ledger.Session
+	// By are the settings that it was verified by.
+	By api.SignOn
+	// Age is how long ago it was issued, in wall time. It is nil if the token does not say.
+	Age *time.Duration
+	// TooManyGroups is set if the provider left them out for that.
+	TooManyGroups bool
+}
+
+// OpenSession gives that person a token.
+func (g *Ground) OpenSession(vouched Vouched, done func(error)) {
+	session, by := vouched.Session, vouched.By
 	caller := api.Caller{Name: session.Name}
+	request := ledger.NewRequest(caller, session.Hash.String(), session)
+	if vouched.Age != nil {
+		session.Issued = g.config.Node.Now().Add(-loop.Wall(g.loop, *vouched.Age)).Round(time.Second).Unix()
+	}
+	refuse := func(refusal *api.Error) {
+		g.AuditRefusal(caller, Attempt{Action: "sign-on"}, refusal, func(error) { done(refusal) })
+	}
 	g.read(func(err error) {
 		switch {
 		case err != nil:
 			done(err)
 		case g.ledger.SignOnSuspended():
-			refusal := api.Errorf(api.Forbidden, "single sign-on is suspended, since the ground was restored; ask an admin for `lodestar token resume --all`")
-			g.AuditRefusal(caller, Attempt{Action: "sign-on"}, refusal, func(error) { done(refusal) })
+			refuse(api.Errorf(api.Forbidden, "single sign-on is suspended, since the ground was restored; ask an admin for `lodestar token resume --all`"))
 		case g.ledger.SignOn().Provider.ClientID != by.Provider.ClientID || g.ledger.SignOn().GroupsClaim != by.GroupsClaim:
 			done(api.Errorf(api.Unauthenticated, "single sign-on was changed meanwhile; sign on again"))
+		case vouched.TooManyGroups:
+			refuse(api.Errorf(api.Forbidden, "%s is in too many groups, so the provider left out the claim %q; have it send only those that are assigned to this client", session.Name, by.GroupsClaim))
 		default:
-			command := ledger.Command{Caller: &caller, Request: ledger.NewRequest(caller, session.Hash.String(), session), Open: &session}
-			g.propose(command, func(_ uint64, err error) { done(err) })
+			g.propose(ledger.Command{Caller: &caller, Request: request, Open: &session}, func(_ uint64, err error) { done(err) })
 		}
 	})
 }

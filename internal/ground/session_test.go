@@ -20,7 +20,7 @@ func TestNoSessionOpensBySettingsThatHaveSinceChanged(t *testing.T) {
 		by, opened := now, false
 		by.Provider.ClientID = client
 		session := ledger.Session{Hash: digest.Of([]byte(client)), Name: "sso:operator", Groups: []string{"ops"}, Issuer: by.Provider.Issuer}
-		g.OpenSession(session, by, func(err error) { opened = err == nil })
+		g.OpenSession(Vouched{Session: session, By: by}, func(err error) { opened = err == nil })
 		if s.Run(time.Minute); opened != (client == "present") {
 			t.Errorf("by the %s client, whether it opened is %v", client, opened)
 		}

@@ -729,6 +729,8 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A refused `rollback --change` was audited as an `apply` of nothing](a-refused-undo-was-audited-as-apply.md)
 - [`audit` and the console hid what a refused request had named](the-audit-hid-what-was-refused.md)
 - [Of several overrides out of contact, only the last was audited](only-the-last-override-is-audited.md)
+- [A revoked operator returned with an earlier ID token](revoked-operator-returns-by-an-id-token.md)
+- [Sign-on failed with ordinary providers, and a typo shut everyone out](sign-on-assumed-one-kind-of-provider.md)
 
 ## Upgrades of Lodestar
 - [A new schedule and a lost disk raise a false `job-failed`](new-schedule-and-lost-disk-fail-a-job.md)

@@ -178,7 +178,7 @@ func (u *update) perform() (Result, api.AuditEntry) {
 	case u.Configure != nil:
 		return u.administer(u.setSignOn), api.AuditEntry{Action: "set-sign-on", Detail: fmt.Sprintf("issuer %q, groups %v", u.Configure.Provider.Issuer, u.Configure.Groups)}
 	case u.Open != nil:
-		return u.openSession(), api.AuditEntry{Action: "sign-on", Detail: api.GrantText(u.Member(*u.Open).Grants)}
+		return u.openSession(), api.AuditEntry{Action: "sign-on", Detail: u.Open.describe(u.Member(*u.Open).Grants)}
 	case u.Alerting != nil:
 		return u.changeWebhooks()
 	case u.Command.Claims != nil:

@@ -26,21 +26,22 @@ const (
 	metaKey          = "meta"
 	fleetKey         = "fleet"
 	signOnKey        = "sign-on"
-	appPrefix        = "app/"     // APP
-	generationPrefix = "gen/"     // APP/NUMBER
-	stepPrefix       = "step/"    // APP/CLUSTER/NUMBER
-	pairPrefix       = "pair/"    // CLUSTER/APP
-	pagePrefix       = "page/"    // CLUSTER/APP/LIST and index
-	sitePrefix       = "site/"    // CLUSTER
-	logPrefix        = "log/"     // APP/CLUSTER/NUMBER/ID
-	answerPrefix     = "request/" // hash of the caller and the request id
-	auditPrefix      = "audit/"   // APP/NUMBER, and /NUMBER for the whole log
-	crewPrefix       = "crew/"    // CLUSTER/ID
-	revokedPrefix    = "revoked/" // HASH
-	tokenPrefix      = "token/"   // NAME
-	sessionPrefix    = "session/" // HASH
-	oneOffPrefix     = "errand/"  // ID
-	replyPrefix      = "reply/"   // ID/CLUSTER
+	appPrefix        = "app/"      // APP
+	generationPrefix = "gen/"      // APP/NUMBER
+	stepPrefix       = "step/"     // APP/CLUSTER/NUMBER
+	pairPrefix       = "pair/"     // CLUSTER/APP
+	pagePrefix       = "page/"     // CLUSTER/APP/LIST and index
+	sitePrefix       = "site/"     // CLUSTER
+	logPrefix        = "log/"      // APP/CLUSTER/NUMBER/ID
+	answerPrefix     = "request/"  // hash of the caller and the request id
+	auditPrefix      = "audit/"    // APP/NUMBER, and /NUMBER for the whole log
+	crewPrefix       = "crew/"     // CLUSTER/ID
+	revokedPrefix    = "revoked/"  // HASH
+	tokenPrefix      = "token/"    // NAME
+	sessionPrefix    = "session/"  // HASH
+	signOffPrefix    = "sign-off/" // NAME
+	oneOffPrefix     = "errand/"   // ID
+	replyPrefix      = "reply/"    // ID/CLUSTER
 )
 
 func newestFirst(number uint64) string { return fmt.Sprintf("%016x", math.MaxUint64-number) }

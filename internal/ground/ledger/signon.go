@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"reflect"
 	"slices"
@@ -10,8 +11,11 @@ import (
 	"lodestar/internal/content/digest"
 )
 
-// sessionLife is how many seconds a sign-on lasts.
+// sessionLife is how many seconds a sign-on lasts, from when the provider vouched for it.
 const sessionLife = 12 * 3600
+
+// SignOnPrefix begins the name of everyone who signs on.
+const SignOnPrefix = "sso:"
 
 // Session is a token that a sign-on made. It holds groups and not grants, so
 // a change to a group's roles counts at once.
@@ -25,6 +29,22 @@ type Session struct {
 	Closed bool `cbor:"46,keyasint,omitempty"`
 	// Alias is the name that an unverified address would give it, by which it can be revoked too. It needs level 3.
 	Alias string `cbor:"480,keyasint,omitempty"`
+	// Issued is when its ID token was, or zero if that is not known, and Subject the one name that the provider never changes. Release 3.1 has neither.
+	Issued  int64  `cbor:"860,keyasint,omitempty"`
+	Subject string `cbor:"861,keyasint,omitempty"`
+}
+
+// names are all by which it can be revoked.
+func (s Session) names() []string {
+	return slices.DeleteFunc([]string{s.Name, s.Alias, s.Subject}, func(name string) bool { return name == "" })
+}
+
+// describe is for the audit log, where it says who an opaque name is.
+func (s Session) describe(grants []api.Grant) string {
+	if s.Alias == "" {
+		return api.GrantText(grants)
+	}
+	return fmt.Sprintf("as %s, unverified: %s", s.Alias, api.GrantText(grants))
 }
 
 // signOnRecord is the settings as they are stored. While they are suspended, the provider's
@@ -98,16 +118,56 @@ func (u *update) setSignOn() *api.Error {
 
 func (u *update) openSession() Result {
 	session := *u.Open
-	if len(u.Member(session).Grants) == 0 {
+	session.Expires = min(cmp.Or(session.Issued, u.Time), u.Time) + sessionLife
+	isRevoked := slices.ContainsFunc(session.names(), func(name string) bool {
+		until, revoked := get[int64](u.state, signOffPrefix+name)
+		return revoked && session.Issued <= until
+	})
+	switch {
+	case isRevoked && session.Issued == 0:
+		return Result{Refusal: api.Errorf(api.Unauthenticated, "%s was revoked, and that ID token has no claim iat to show that it is newer", session.Name)}
+	case isRevoked:
+		return Result{Refusal: api.Errorf(api.Unauthenticated, "%s was revoked after that ID token was issued; sign on again", session.Name)}
+	case session.Expires <= u.Time:
+		return Result{Refusal: api.Errorf(api.Unauthenticated, "the ID token is older than a session lasts; sign on again, or check the clocks of the ground and the provider")}
+	case len(session.Groups) == 0:
+		return Result{Refusal: api.Errorf(api.Forbidden, "the provider names no group of %s in the claim %q; check `sso enable --scope` and `--groups-claim`", session.Name, u.signOn.GroupsClaim)}
+	case len(u.Member(session).Grants) == 0:
 		return Result{Refusal: api.Errorf(api.Forbidden, "%s is in no group that has a role", session.Name)}
-	}
-	if u.Token(session.Hash) != nil || u.sessions[session.Hash] != nil {
+	case u.Token(session.Hash) != nil || u.sessions[session.Hash] != nil:
 		return Result{Refusal: api.Errorf(api.Conflict, "that token is in use")}
 	}
 	u.endSessions(func(s *Session) bool { return s.Expires < u.Time })
-	session.Expires = u.Time + sessionLife
 	u.saveSession(session)
 	return Result{}
+}
+
+// signOff ends the sessions of whoever has a name, under any other too. No ID token that was issued until now opens another.
+func signOff(u *update, name string) *api.Error {
+	names, until := map[string]bool{name: true}, u.Time
+	for _, session := range u.sessions {
+		if slices.Contains(session.names(), name) {
+			names[cmp.Or(session.Subject, session.Name)] = true
+		}
+	}
+	ended := u.endSessions(func(s *Session) bool {
+		isTheirs := slices.ContainsFunc(s.names(), func(name string) bool { return names[name] })
+		if isTheirs {
+			until = max(until, s.Issued) // the provider's clock may be ahead
+		}
+		return isTheirs
+	})
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		earlier, _ := get[int64](u.state, signOffPrefix+name)
+		u.put(signOffPrefix+name, max(until, earlier))
+	}
+	for _, hash := range ended {
+		u.put(revokedPrefix+hash.String(), name)
+	}
+	if len(ended) == 0 {
+		return api.Errorf(api.NotFound, "%s has no session; no ID token that has been issued to that name opens one", name)
+	}
+	return nil
 }
 
 func (u *update) saveSession(session Session) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
@@ -90,11 +91,8 @@ func (u *update) saveToken(token Token) {
 
 func (u *update) revoke() *api.Error {
 	name := *u.Revoke
-	if ended := u.endSessions(func(s *Session) bool { return s.Name == name || s.Alias == name && name != "" }); len(ended) > 0 {
-		for _, hash := range ended {
-			u.put(revokedPrefix+hash.String(), name)
-		}
-		return nil
+	if strings.HasPrefix(name, SignOnPrefix) {
+		return signOff(u, name)
 	}
 	if u.tokens[name] == nil {
 		return api.Errorf(api.NotFound, "there is no token named %s", name)

@@ -2,10 +2,7 @@ package server
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -13,14 +10,13 @@ import (
 	"github.com/danielgtaylor/huma/v2/sse"
 
 	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/ground"
-	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/status"
 	"lodestar/internal/platform/wait"
 )
 
 const (
-	providerTimeout = 10 * time.Second
 	// Anyone may begin a device flow, and each polls the provider, so they are bounded.
 	mostDeviceFlows   = 300
 	longestDeviceFlow = 10 * time.Minute
@@ -30,9 +26,9 @@ const (
 
 func (s *Server) addSignOn() {
 	read(s, "/v1/sign-on", "sign-on", "The settings of single sign-on", func(view status.View, _ nothing) (api.SignOn, error) { return view.SignOn() })
-	write(s, http.MethodPut, "/v1/sign-on", "set-sign-on", "Replace the settings of single sign-on",
-		func(caller api.Caller, change api.NewSignOn, done func(nothing, error)) {
-			s.ground.SetSignOn(caller, change, empty(done))
+	huma.Register(s.api, huma.Operation{OperationID: "set-sign-on", Method: http.MethodPut, Path: "/v1/sign-on", Summary: "Replace the settings of single sign-on", MaxBodyBytes: maxBody, BodyReadTimeout: time.Minute},
+		func(ctx context.Context, in *body[api.NewSignOn]) (*body[nothing], error) {
+			return &body[nothing]{}, setSignOn(ctx, s, in.Body)
 		})
 
 	public := []map[string][]string{{}}
@@ -49,6 +45,28 @@ func (s *Server) addSignOn() {
 		map[string]any{"message": api.SignOnStep{}}, func(ctx context.Context, in *body[api.NewDeviceSession], send sse.Sender) {
 			s.streamDeviceSession(ctx, in.Body.Hash, send)
 		})
+}
+
+// setSignOn first tries a provider that has changed, since that ends every session, and a mistake would let nobody back in.
+func setSignOn(ctx context.Context, s *Server, change api.NewSignOn) error {
+	attemptOf(ctx).describe(change)
+	if refusal := api.CheckInput(change); refusal != nil {
+		return refusal
+	}
+	caller, provider := callerOf(ctx), change.SignOn.Provider
+	if caller.CheckAdmin() == nil && ground.CheckSignOn(change.SignOn) == nil && provider.Issuer != "" { // otherwise SetSignOn refuses it
+		was, err := s.signOn(ctx)
+		if err != nil && api.KindOf(err) != api.NotFound {
+			return err
+		}
+		if !was.Provider.Equal(provider) {
+			if err := provider.Try(ctx); err != nil {
+				return api.Errorf(api.Invalid, "nobody could sign on so, and nothing was changed: %s", api.Excerpt(err.Error()))
+			}
+		}
+	}
+	_, err := onLoop(ctx, s, func(done func(nothing, error)) { s.ground.SetSignOn(caller, change, empty(done)) })
+	return err
 }
 
 // streamDeviceSession is never silent for long. The deadline of each write
@@ -92,15 +110,15 @@ func (s *Server) openDeviceSession(ctx context.Context, hash string, prompt func
 	if err != nil {
 		return err
 	}
-	provider, err := findProvider(ctx, settings.Provider.Issuer)
+	provider, err := findProvider(ctx, settings.Provider)
 	if err != nil {
 		return err
 	}
-	idToken, err := settings.Provider.DeviceFlow(ctx, provider, prompt)
+	identity, err := settings.Provider.DeviceFlow(ctx, provider, prompt)
 	if err != nil {
 		return err
 	}
-	return throughElection(ctx, func() error { return s.openSession(ctx, api.NewSession{IDToken: idToken, Hash: hash}) })
+	return throughElection(ctx, func() error { return s.openSession(ctx, api.NewSession{Identity: identity, Hash: hash}) })
 }
 
 // throughElection repeats a step of a device flow while the ground is unavailable. Its caller could only begin again, with a new code.
@@ -127,69 +145,42 @@ func (s *Server) openSession(ctx context.Context, given api.NewSession) error {
 	if err != nil {
 		return err
 	}
-	session := ledger.Session{Issuer: settings.Provider.Issuer}
-	if session.Hash.UnmarshalText([]byte(given.Hash)) != nil {
+	var hash digest.Sum
+	if hash.UnmarshalText([]byte(given.Hash)) != nil {
 		return api.Errorf(api.Invalid, "the token's hash must be a SHA-256 in hex")
 	}
-	provider, err := findProvider(ctx, session.Issuer)
+	provider, err := findProvider(ctx, settings.Provider)
 	if err != nil {
 		return err
 	}
-	claims, err := verify(ctx, provider, settings.Provider.ClientID, given.IDToken)
+	said, issued, err := verify(ctx, provider, settings.Provider.ClientID, given.IDToken)
 	if err != nil {
 		return api.Errorf(api.Unauthenticated, "the ID token is refused: %v", err)
 	}
-	// The prefix keeps these names apart from those of tokens.
-	session.Name = fmt.Sprint("sso:", claims["sub"])
-	if email, ok := claims["email"].(string); ok && fmt.Sprint(claims["email_verified"]) == "true" { // some providers send it as text
-		session.Name = "sso:" + email
-	} else if ok && api.CheckInput(email) == nil {
-		session.Alias = "sso:" + email
+	if err := said.complete(ctx, provider, given.AccessToken, settings.GroupsClaim); err != nil {
+		return api.Errorf(api.Unauthenticated, "the ID token has no claim %q, and the provider's UserInfo is of no use: %s", settings.GroupsClaim, api.Excerpt(err.Error()))
 	}
-	groups, isList := claims[settings.GroupsClaim].([]any)
-	if !isList {
-		groups = []any{claims[settings.GroupsClaim]}
-	}
-	for _, group := range groups {
-		if name, ok := group.(string); ok {
-			session.Groups = append(session.Groups, name)
-		}
-	}
+	session := said.session(settings.GroupsClaim)
+	session.Hash, session.Issuer = hash, settings.Provider.Issuer
 	if refusal := api.CheckInput(session); refusal != nil {
 		return refusal
 	}
-	_, err = onLoop(ctx, s, func(done func(nothing, error)) { s.ground.OpenSession(session, settings, empty(done)) })
+	_, err = onLoop(ctx, s, func(done func(nothing, error)) {
+		vouched := ground.Vouched{Session: session, By: settings, TooManyGroups: said.leavesOut(settings.GroupsClaim)}
+		if !issued.IsZero() {
+			vouched.Age = new(time.Since(issued))
+		}
+		s.ground.OpenSession(vouched, empty(done))
+	})
 	return err
 }
 
 // findProvider asks afresh for each sign-on, since a key that was remembered
 // would still be trusted after the provider had withdrawn it.
-func findProvider(ctx context.Context, issuer string) (*oidc.Provider, error) {
-	provider, err := oidc.NewProvider(oidc.ClientContext(ctx, &http.Client{Timeout: providerTimeout}), issuer)
+func findProvider(ctx context.Context, provider api.Provider) (*oidc.Provider, error) {
+	found, err := provider.Find(ctx)
 	if err != nil {
-		return nil, api.Errorf(api.Internal, "reaching the identity provider: %v", err)
+		return nil, api.Errorf(api.Internal, "%v", err)
 	}
-	return provider, nil
-}
-
-// verify returns the claims of an ID token that was issued to this client alone.
-func verify(ctx context.Context, provider *oidc.Provider, clientID, idToken string) (claims map[string]any, err error) {
-	verified, err := provider.Verifier(&oidc.Config{ClientID: clientID}).Verify(ctx, idToken)
-	if err != nil {
-		return nil, err
-	}
-	if err := verified.Claims(&claims); err != nil {
-		return nil, err
-	}
-	// Any other party to the token could present it here as its holder.
-	if at := slices.IndexFunc(verified.Audience, func(audience string) bool { return audience != clientID }); at >= 0 {
-		return nil, fmt.Errorf("it is also meant for %q; have the provider name only %q as its audience", verified.Audience[at], clientID)
-	}
-	if party, named := claims["azp"]; named && party != clientID {
-		return nil, fmt.Errorf("it was issued to %q", party)
-	}
-	if verified.Subject == "" {
-		return nil, errors.New("it has no subject")
-	}
-	return claims, nil
+	return found, nil
 }

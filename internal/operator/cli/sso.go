@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/spf13/cobra"
 
 	"lodestar/api"
@@ -97,15 +96,15 @@ func signOn(ctx context.Context, term *terminal, client *api.Client) (token stri
 	if err != nil {
 		return "", err
 	}
-	provider, err := oidc.NewProvider(ctx, settings.Issuer)
+	provider, err := settings.Find(ctx)
 	if err != nil {
-		return "", fmt.Errorf("reaching the identity provider: %w", err)
+		return "", err
 	}
-	idToken, err := settings.DeviceFlow(ctx, provider, func(prompt api.SignOnStep) {
+	identity, err := settings.DeviceFlow(ctx, provider, func(prompt api.SignOnStep) {
 		fmt.Fprintf(term.err, "Open %s and enter the code %s\n", plain(prompt.URL), plain(prompt.Code))
 	})
 	if err != nil {
 		return "", err
 	}
-	return client.OpenSession(ctx, idToken)
+	return client.OpenSession(ctx, identity)
 }
