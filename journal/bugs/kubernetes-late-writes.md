@@ -17,3 +17,5 @@ Reading showed that an object which the late write made again stayed for good, i
 **Checked** by a second reader. It fails without the read before each object, and without taking the holder away.
 
 **Since then,** [the runtime has been rewritten](../kubernetes-plan.md), which says what became of all that is left open here.
+
+**Since 4.0** an apply is conditional on its own object, as a reviewer proposed. Its `resourceVersion` is read just before the fence, which costs a request. The plan's own reading would do without that, but the plan's earlier writes to the object outdate it. An absent object of a built-in kind is given version 1, which the server ignores when it creates and refuses otherwise. A plain create would have recorded the fields under another operation, which later applies do not drop. `TestAnInstanceThatWasOvertaken/late` shows it.

@@ -81,12 +81,16 @@ func (c *converger) carryOut(ctx context.Context, p *plan.Plan) (again bool, _ e
 		if failed[action.Ref] {
 			continue
 		}
-		// The machine may have been frozen since the last write.
+		// The machine may have been frozen since the last write. It may be frozen after the fence
+		// too, so the write's own condition is read first, while no newer generation can have begun.
+		action, err := c.conditional(ctx, action)
 		if err := c.fence(ctx, p.Basis); err != nil {
 			return false, err
 		}
 		c.memory.Unfenced = p.Memory.Unfenced
-		err := c.write(ctx, action)
+		if err == nil {
+			err = c.write(ctx, action)
+		}
 		again = again || err == nil || errors.Is(err, kube.ErrConflict)
 		if err == nil {
 			continue
@@ -109,6 +113,18 @@ func (c *converger) carryOut(ctx context.Context, p *plan.Plan) (again bool, _ e
 		p.Verdict = kube.NotYet(p.Verdict)
 	}
 	return again || p.Memory.JustReady, nil
+}
+
+// conditional has an apply fail if its object is written meanwhile. The plan's own reading is too old
+// for that: the plan's earlier writes, and the controllers that act on them, would fail it each time.
+func (c *converger) conditional(ctx context.Context, action plan.Action) (plan.Action, error) {
+	if action.Verb != kube.Applying || action.Body.Get("metadata", "resourceVersion") != nil {
+		return action, nil
+	}
+	limited, cancel := context.WithTimeout(ctx, readWait)
+	defer cancel()
+	version, err := c.server.Version(limited, action.Ref)
+	return action.At(version), c.unlessOutage(ctx, err)
 }
 
 func (c *converger) write(ctx context.Context, action plan.Action) error {

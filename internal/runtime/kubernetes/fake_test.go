@@ -79,6 +79,9 @@ func (f *fake) Try(ctx context.Context, w kube.Write) (kube.Object, error) {
 	if _, err := f.Namespaced(ctx, w.Ref); err != nil {
 		return nil, err
 	}
+	if live == nil && w.Verb == kube.Applying {
+		delete(body.Map("metadata"), "resourceVersion")
+	}
 	for _, same := range []string{"uid", "resourceVersion"} {
 		if want := body.Text("metadata", same) + body.Text("preconditions", same); want != "" && want != live.Text("metadata", same) {
 			return nil, errFakeConflict

@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"strings"
@@ -15,7 +16,7 @@ func TestAnInstanceThatWasOvertaken(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"other": provesNoOtherVersion, "same": takesItsOwnVersionBackOnceItIsTheLastGoodOne, "frozen": hasWhatItOverwroteAppliedAgain,
 		"reverted": aLateWithdrawalSparesARevert, "pruned": whatIsMadeAfterItsPruningGoesAgain, "removed": whatIsMadeAfterARemovalGoesAgain,
-		"late-set": aSetThatIsMadeAfterARemovalGoesWithoutItsClaims,
+		"late-set": aSetThatIsMadeAfterARemovalGoesWithoutItsClaims, "late": aFrozenMachineOverwritesNothing,
 	})
 }
 
@@ -50,13 +51,38 @@ func takesItsOwnVersionBackOnceItIsTheLastGoodOne(m *machine) {
 	}
 }
 
+func aFrozenMachineOverwritesNothing(m *machine) {
+	m.driven(1, versioned("old")...).writesLate("a", func() { m.other().settle(2, versioned("new")...) })
+	m.equal("what was absent when it froze", m.get("configmaps/a")["data"], "map[v:new]")
+	m.driven(3, versioned("old")...).writesLate("a", func() { m.other().settle(4, versioned("newer")...) })
+	m.equal("what was there", m.get("configmaps/a")["data"], "map[v:newer]")
+	m.driven(5, versioned("old")...).writesLate("a", func() { m.other().withdraw(6, false) })
+	m.are(false, "configmaps/a")
+}
+
+// unconditional applies as release 3.1 does.
+type unconditional struct{ server }
+
+func (u unconditional) Write(ctx context.Context, write kube.Write) (kube.Object, error) {
+	if write.Verb == kube.Applying {
+		delete(write.Body.Map("metadata"), "resourceVersion")
+		delete(write.Body.Map("metadata"), "uid")
+	}
+	return u.server.Write(ctx, write)
+}
+
+func (d *driven) unconditionally() *driven {
+	d.server = unconditional{d.server}
+	return d
+}
+
 // The machine dies with its late write, so only the rightful instance can mend that.
 func hasWhatItOverwroteAppliedAgain(m *machine) {
 	state := func() []any {
 		return []any{m.get("configmaps/a").Get("data", "v"), m.get("configmaps/b").Get("data", "v")}
 	}
 	newer := m.other().driven(2, versioned("new")...)
-	late := m.driven(1, versioned("old")...).writesLate("a", func() { newer.ends() })
+	late := m.driven(1, versioned("old")...).unconditionally().writesLate("a", func() { newer.ends() })
 	m.equal("the object under way, and the next", state(), "[old new]")
 	newer.ends()
 	m.equal("after the next check", state(), "[new new]")
@@ -106,7 +132,7 @@ func TestAPurgeTakesAClaimThatWasHandedOver(t *testing.T) {
 	inNamespaces(t, map[string]func(*machine){
 		"late-write": after(func(m *machine, release []string) {
 			m.restart = 1
-			m.driven(1, release...).writesLate("b", func() { m.other().withdraw(2, false) }).until("its end", isFinal)
+			m.driven(1, release...).unconditionally().writesLate("b", func() { m.other().withdraw(2, false) }).until("its end", isFinal)
 		}),
 		"failed-install": after(func(m *machine, release []string) {
 			m.withdraw(2, false)
@@ -128,7 +154,7 @@ func aSetThatIsMadeAfterARemovalGoesWithoutItsClaims(m *machine) {
 	const web = "apps/statefulsets/web"
 	m.settle(1, storing(1))
 	uid := m.uid(firstClaim)
-	late := m.driven(2, strings.Replace(storing(1), "replicas:", "persistentVolumeClaimRetentionPolicy: {whenDeleted: Delete}, replicas:", 1)).writesLate("web", func() {
+	late := m.driven(2, strings.Replace(storing(1), "replicas:", "persistentVolumeClaimRetentionPolicy: {whenDeleted: Delete}, replicas:", 1)).unconditionally().writesLate("web", func() {
 		m.other().withdraw(3, false)
 		m.k.Await("its pod to go", func() bool { return m.get("pods/web-0") == nil })
 	})

@@ -103,6 +103,25 @@ type Action struct {
 	Over string
 }
 
+// noVersion is one that no object has. An apply that names it creates an object that is absent, and fails on any other.
+const noVersion = "1"
+
+// At makes an apply conditional on its object's resourceVersion, which is empty if that is absent.
+// Only a built-in kind is known to take noVersion: a custom one may have a server of its own.
+func (a Action) At(version string) Action {
+	if version == "" && !isCustom(a.Ref) {
+		version = noVersion
+	}
+	a.Body = a.Body.Clone()
+	if version != "" {
+		a.Body.Set(version, "metadata", "resourceVersion")
+	}
+	if a.Over != "" { // or it would make again what has been deleted meanwhile
+		a.Body.Set(a.Over, "metadata", "uid")
+	}
+	return a
+}
+
 // Plan is what to do next.
 type Plan struct {
 	// Reads are what the snapshot lacks. If there are any, the rest of the plan is empty.

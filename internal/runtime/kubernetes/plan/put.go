@@ -11,7 +11,7 @@ import (
 )
 
 // stampAnnotation has the version that last applied an object and, except on a hook, a hash of all else that its manifest depends on.
-// An object is applied when that differs, which also mends a late write by a machine that was frozen.
+// An object is applied when that differs, which also mends a late write that no condition could stop.
 const stampAnnotation = "lodestar/applied"
 
 var (
