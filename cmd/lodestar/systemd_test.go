@@ -3,10 +3,13 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
+	"lodestar/internal/platform/tooltest"
 	"lodestar/internal/runtime/cgroup"
 )
 
@@ -37,9 +40,65 @@ func TestNoUnitStopsWhenAProgramOnTrialRunsOutOfMemory(t *testing.T) {
 	}
 }
 
+// packageScript is one of the Debian package's files, with some paths replaced.
+func packageScript(name string, paths ...string) string {
+	return strings.NewReplacer(paths...).Replace(string(must(os.ReadFile(filepath.Join("..", "..", "packaging", "debian", name)))))
+}
+
+func TestAUnitStaysEnabledUntilThePackageIsPurged(t *testing.T) {
+	dir := t.TempDir()
+	own, other := filepath.Join(dir, "multi-user.target.wants", "lodestar-relay.service"), filepath.Join(dir, "multi-user.target.wants", "ssh.service")
+	write(t, own, "")
+	write(t, other, "")
+	run := func(name, action string) {
+		t.Helper()
+		systemctl := `systemctl() { [ "$1" != disable ] || rm ` + own + "; }\n"
+		script := packageScript(name, "/var/lib/lodestar", filepath.Join(dir, "absent"), "/etc/systemd/system", dir, "/run/systemd/system", dir)
+		launch(t, []string{"/bin/sh"}, nil, "-c", systemctl+script, name, action).exits(0)
+	}
+	run("prerm", "remove")
+	run("postrm", "remove")
+	if !exists(own) {
+		t.Error("a removal disabled it")
+	}
+	run("postrm", "purge")
+	if exists(own) || !exists(other) {
+		t.Errorf("after a purge, it is enabled: %v, and another package's is: %v", exists(own), exists(other))
+	}
+}
+
+func TestNeedrestartLeavesEveryUnitAlone(t *testing.T) {
+	_, pattern, _ := strings.Cut(packageScript("needrestart.conf"), "qr(")
+	pattern, _, _ = strings.Cut(pattern, ")} = 0;")
+	for _, name := range []string{"ground", "builder", "relay", "controller", "agent", "apps", "backup"} {
+		if !regexp.MustCompile(pattern).MatchString("lodestar-" + name + ".service") {
+			t.Errorf("it restarts the %s", name)
+		}
+	}
+}
+
+func TestAUnitTakesBackAFileThatRootHasReplaced(t *testing.T) {
+	if os.Geteuid() != 0 {
+		tooltest.Lacks(t, "root")
+	}
+	dir := t.TempDir()
+	keys, outside := write(t, filepath.Join(dir, "keys"), ""), write(t, filepath.Join(t.TempDir(), "shadow"), "")
+	if err := os.Symlink(outside, filepath.Join(dir, "link")); err != nil {
+		t.Fatal(err)
+	}
+	command := strings.NewReplacer("-+", "", "/var/lib/lodestar/@ROLE@", dir, "lodestar:", "nobody:").Replace(unitFile("role.service.in")["ExecStartPre"])
+	launch(t, []string{"/bin/sh"}, nil, "-c", command).exits(0)
+	for path, isRoots := range map[string]bool{keys: false, outside: true} {
+		var stat syscall.Stat_t
+		if err := syscall.Stat(path, &stat); err != nil || (stat.Uid == 0) != isRoots {
+			t.Errorf("%s belongs to %d: %v", path, stat.Uid, err)
+		}
+	}
+}
+
 func TestPurgingThePackageDeletesItsFolderOnlyIfThatIsEmpty(t *testing.T) {
 	home := filepath.Join(t.TempDir(), "lodestar")
-	script := strings.ReplaceAll(string(must(os.ReadFile(filepath.Join("..", "..", "packaging", "debian", "postrm")))), "/var/lib/lodestar", home)
+	script := packageScript("postrm", "/var/lib/lodestar", home, "/etc/systemd/system", t.TempDir())
 	purge := func() {
 		t.Helper()
 		launch(t, []string{"/bin/sh"}, nil, "-c", script, "postrm", "purge").exits(0)
