@@ -122,6 +122,11 @@ func IsIndex(mediaType string) bool {
 	return mediaType == oci.MediaTypeImageIndex || mediaType == dockerListType
 }
 
+// IsManifest reports whether a media type is that of one image's manifest.
+func IsManifest(mediaType string) bool {
+	return mediaType == oci.MediaTypeImageManifest || mediaType == dockerImageType
+}
+
 // BlobPath is where a layout has a blob.
 func BlobPath(sum digest.Digest) (string, error) {
 	if err := sum.Validate(); err != nil {
@@ -179,7 +184,7 @@ func (r *reader) descend(entry oci.Descriptor, names []string, above []digest.Di
 		for i := 0; err == nil && i < len(index.Manifests); i++ {
 			err = r.descend(index.Manifests[i], names, digests)
 		}
-	case entry.MediaType == oci.MediaTypeImageManifest, entry.MediaType == dockerImageType:
+	case IsManifest(entry.MediaType):
 		var manifest oci.Manifest
 		found := &Image{Names: names, Digests: digests, MediaType: entry.MediaType}
 		if found.Manifest, err = readJSON(r.files, name, entry.Digest, &manifest); err == nil {

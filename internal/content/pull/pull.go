@@ -122,7 +122,8 @@ func (w *walk) visit(ctx context.Context, entry oci.Descriptor) error {
 		return err
 	}
 	for _, child := range listed.Manifests {
-		if child.Platform == nil || w.takes(*child.Platform) {
+		isKnown := image.IsIndex(child.MediaType) || image.IsManifest(child.MediaType) // an index may list anything else
+		if isKnown && (child.Platform == nil || w.takes(*child.Platform)) {
 			if err := w.visit(ctx, child); err != nil {
 				return err
 			}

@@ -36,6 +36,7 @@ func serve(t *testing.T, handler http.HandlerFunc) string {
 	t.Setenv("DOCKER_CONFIG", t.TempDir())
 	t.Setenv("REGISTRY_AUTH_FILE", "")
 	t.Setenv("XDG_RUNTIME_DIR", t.TempDir())
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	return server.Listener.Addr().String()
@@ -265,6 +266,35 @@ func TestPodmansLoginsAreUsed(t *testing.T) {
 	t.Setenv("REGISTRY_AUTH_FILE", path)
 	if _, err := take(t, address+"/team/web:1"); err != nil {
 		t.Errorf("in REGISTRY_AUTH_FILE: %v", err)
+	}
+	t.Setenv("REGISTRY_AUTH_FILE", "")
+	t.Setenv("XDG_CONFIG_HOME", filepath.Dir(filepath.Dir(path)))
+	if _, err := take(t, address+"/team/web:1"); err != nil {
+		t.Errorf("among the user's settings: %v", err)
+	}
+	if got := podmansDirs()[0]; got != fmt.Sprint("/run/containers/", os.Getuid()) {
+		t.Errorf("with no session, it looks in %s", got)
+	}
+}
+
+func TestAnIndexMayListWhatIsNoImage(t *testing.T) {
+	notes := fmt.Sprintf(`"manifests":[{"mediaType":"application/vnd.example.notes","digest":%q,"size":2},`, digest.FromString("{}"))
+	var index []byte
+	address := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		answer := httptest.NewRecorder()
+		r.URL.Path = strings.Replace(r.URL.Path, digest.FromBytes(index).String(), "1", 1)
+		registry(answer, r)
+		body := answer.Body.Bytes()
+		if strings.HasSuffix(r.URL.Path, "/1") {
+			index = bytes.Replace(body, []byte(`"manifests":[`), []byte(notes), 1)
+			body = index
+		}
+		w.Header().Set("Content-Type", answer.Header().Get("Content-Type"))
+		w.WriteHeader(answer.Code)
+		_, _ = w.Write(body)
+	})
+	if one, err := take(t, address+"/web:1", "arm64"); err != nil || len(one) != 1 {
+		t.Errorf("%v: %v", one, err)
 	}
 }
 

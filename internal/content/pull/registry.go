@@ -73,17 +73,36 @@ func savedLogins() (credentials.Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	stores := []credentials.Store{docker}
 	if path := os.Getenv("REGISTRY_AUTH_FILE"); path != "" {
 		named, err := credentials.NewStore(path, credentials.StoreOptions{})
-		return credentials.NewStoreWithFallbacks(named, docker), err
+		if err != nil {
+			return nil, err
+		}
+		stores = []credentials.Store{named, docker}
 	}
-	if dir := os.Getenv("XDG_RUNTIME_DIR"); dir != "" {
+	for _, dir := range podmansDirs() {
 		// Under su, the directory is another user's, and cannot be read.
-		if podman, err := credentials.NewStore(filepath.Join(dir, "containers", "auth.json"), credentials.StoreOptions{}); err == nil {
-			return credentials.NewStoreWithFallbacks(docker, podman), nil
+		if podman, err := credentials.NewStore(filepath.Join(dir, "auth.json"), credentials.StoreOptions{}); err == nil {
+			stores = append(stores, podman)
 		}
 	}
-	return docker, nil
+	return credentials.NewStoreWithFallbacks(stores[0], stores[1:]...), nil
+}
+
+// podmansDirs are where it keeps logins until the next boot, and for good.
+func podmansDirs() []string {
+	dirs := []string{fmt.Sprint("/run/containers/", os.Getuid())}
+	if session := os.Getenv("XDG_RUNTIME_DIR"); session != "" {
+		dirs[0] = filepath.Join(session, "containers")
+	}
+	if config := os.Getenv("XDG_CONFIG_HOME"); config != "" {
+		return append(dirs, filepath.Join(config, "containers"))
+	}
+	if home, err := os.UserHomeDir(); err == nil { // on macOS too
+		dirs = append(dirs, filepath.Join(home, ".config", "containers"))
+	}
+	return dirs
 }
 
 // loginFor prefers the login that names most of an image's path, as podman saves them.
