@@ -79,11 +79,21 @@ func under(controller, id string) Dir {
 	return Dir(filepath.Join(own, Name(id)))
 }
 
-// Create makes the group, with a limit on its memory.
-func (d Dir) Create(limit int64) error {
-	file := "memory.limit_in_bytes"
+// CountsSwap reports whether the kernel can limit a group's swap.
+func CountsSwap() bool {
+	pattern := "memory/memory.memsw.limit_in_bytes"
 	if Unified() {
-		file = "memory.max"
+		pattern = "*/memory.swap.max" // the root has none
+	}
+	found, _ := filepath.Glob(filepath.Join(root, pattern)) // the pattern is sound
+	return len(found) > 0
+}
+
+// Create makes the group, with a limit on its memory. Swap adds nothing to that, or an app that leaks would fill it first.
+func (d Dir) Create(limit int64) error {
+	file, swapFile, swap := "memory.limit_in_bytes", "memory.memsw.limit_in_bytes", limit
+	if Unified() {
+		file, swapFile, swap = "memory.max", "memory.swap.max", 0
 		if err := Dir(filepath.Dir(string(d))).divide(root, "memory"); err != nil {
 			return err
 		}
@@ -91,7 +101,11 @@ func (d Dir) Create(limit int64) error {
 	if err := os.Mkdir(string(d), 0o755); err != nil {
 		return err
 	}
-	if err := d.write(file, strconv.FormatInt(limit, 10)); err != nil {
+	err := d.write(file, strconv.FormatInt(limit, 10))
+	if err == nil && CountsSwap() {
+		err = d.write(swapFile, strconv.FormatInt(swap, 10))
+	}
+	if err != nil {
 		return errors.Join(err, d.Remove())
 	}
 	return nil

@@ -2,10 +2,13 @@ package cgroup
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"lodestar/internal/platform/tooltest"
 )
 
 func TestNothingIsWrittenOutsideADelegatedSubtree(t *testing.T) {
@@ -28,5 +31,22 @@ func TestNothingIsWrittenOutsideADelegatedSubtree(t *testing.T) {
 		if err != nil || !slices.Equal(written, want) {
 			t.Errorf("with %q, it wrote in %v: %v", delegated, written, err)
 		}
+	}
+}
+
+func TestSwapAddsNothingToAGroupsMemory(t *testing.T) {
+	if os.Geteuid() != 0 || !CountsSwap() {
+		tooltest.Lacks(t, "root, on a kernel that counts swap")
+	}
+	group, file, want := Of(fmt.Sprint("swap-test-", os.Getpid())), "memory.memsw.limit_in_bytes", "33554432\n"
+	if Unified() {
+		file, want = "memory.swap.max", "0\n"
+	}
+	if err := group.Create(32 << 20); err != nil {
+		t.Fatal(err)
+	}
+	text, err := os.ReadFile(filepath.Join(string(group), file))
+	if err := errors.Join(err, group.Remove()); err != nil || string(text) != want {
+		t.Errorf("%s has %q: %v", file, text, err)
 	}
 }

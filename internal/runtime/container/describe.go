@@ -165,6 +165,9 @@ func resources(limits spec.Resources, devices []specs.LinuxDevice) *specs.LinuxR
 	}
 	if limits.Memory != 0 {
 		r.Memory = &specs.LinuxMemory{Limit: new(int64(limits.Memory))}
+		if cgroup.CountsSwap() {
+			r.Memory.Swap = r.Memory.Limit // that is for both together
+		}
 	}
 	if limits.CPU != 0 {
 		const period = 100_000 // microseconds
