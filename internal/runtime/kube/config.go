@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,6 +34,7 @@ type entry struct {
 		ServerName    string `json:"tls-server-name"`
 		Authority     string `json:"certificate-authority"`
 		AuthorityData []byte `json:"certificate-authority-data"`
+		Proxy         string `json:"proxy-url"`
 		Insecure      bool   `json:"insecure-skip-tls-verify"`
 	}
 	User struct {
@@ -124,11 +127,16 @@ func (k kubeconfig) connect(dir string) (*connection, error) {
 		}
 		secure.Certificates = []tls.Certificate{pair}
 	}
+	transport := &http.Transport{TLSClientConfig: secure, IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 8}
+	if cluster.Proxy != "" {
+		proxy, err := url.Parse(cluster.Proxy)
+		if err != nil || !slices.Contains([]string{"http", "https", "socks5"}, proxy.Scheme) {
+			return nil, errors.New("proxy-url must be an http, https or socks5 address") // it may hold a password
+		}
+		transport.Proxy = http.ProxyURL(proxy)
+	}
 	return &connection{
 		server: strings.TrimSuffix(cluster.Server, "/"), namespace: cmp.Or(current.Context.Namespace, "default"), token: strings.TrimSpace(string(token)),
-		http: &http.Client{
-			Transport: &http.Transport{TLSClientConfig: secure, IdleConnTimeout: time.Minute, MaxIdleConnsPerHost: 8},
-			Timeout:   requestTimeout,
-		},
+		http: &http.Client{Transport: transport, Timeout: requestTimeout},
 	}, nil
 }

@@ -189,11 +189,26 @@ func TestAnUnfitKubeconfigSaysWhy(t *testing.T) {
 		`no context named ""`:       "",
 		"no credential plugin":      fmt.Sprintf(frame, server, "exec: {command: login}"),
 		"server that it can verify": fmt.Sprintf(frame, server+", insecure-skip-tls-verify: true", ""),
+		"proxy-url must be":         fmt.Sprintf(frame, server+", proxy-url: 'bastion:3128'", ""),
 		"absent: no such file":      fmt.Sprintf(frame, server, "tokenFile: absent"),
 	} {
 		_, err := NewClient(filepath.Join(it.Files{"config": []byte(text)}.Write(t.TempDir()), "config")).Namespace()
 		if !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
+	}
+}
+
+func TestAKubeconfigsProxyIsUsed(t *testing.T) {
+	asked := make(chan string, 1)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked <- r.Method + " " + r.Host
+		w.WriteHeader(http.StatusBadGateway)
+	}))
+	defer proxy.Close()
+	text := fmt.Appendf(nil, frame, "server: 'https://127.0.0.1:1', proxy-url: '"+proxy.URL+"'", "")
+	_, err := NewClient(filepath.Join(it.Files{"config": text}.Write(t.TempDir()), "config")).Get(t.Context(), aPod)
+	if len(asked) == 0 || <-asked != "CONNECT 127.0.0.1:1" || !errors.Is(err, ErrUnavailable) {
+		t.Errorf("the proxy was not asked for the server: %v", err)
 	}
 }
