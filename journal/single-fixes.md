@@ -7,6 +7,11 @@ The changelog has one line for each family of fixes. These are the lines that th
 - On a site whose computers are controllers too, apps were given a host name that need not resolve, though the fleet had the address.
 - A cluster that heard only gateways kept a wrong clock. It now asks the ground once for each leader, and moves its time by the least that fits the signed answer.
 - `data-lost` named a purged app, after a takeover or a return to an image from before the purge.
+- A login that podman had saved was missed with no `XDG_RUNTIME_DIR`, and in `~/.config`. An index with an entry of an unknown type could not be pulled.
+- One route that refused a train of datagrams ended segmentation offload for every peer.
+- A kubeconfig's `proxy-url` was ignored.
+- An app could pass `resources.memory` by as much swap as the machine had.
+- The package let `needrestart` restart all three replicas at once, lacked `ca-certificates`, and disabled its units at a plain removal. A `keys` file that root had replaced kept a node from starting; the unit now takes it back. These were found by reading, and no systemd ran.
 - A running hook whose Job has `manualSelector: true` was replaced by a second, since its pods were found by `job-name`. They are now found by the Job's selector.
 - A write that waited for keepers that were down, such as a pause, a deploy behind a wave or a restart, kept the app's lost replicas from healing (`newest/pause-keeps-no-app-from-healing`). Deferring such writes would have missed the one that is under way as the computer dies, so the controller now heals what has settled beside any waiting write.
 

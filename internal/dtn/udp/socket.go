@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -85,8 +84,8 @@ type Socket struct {
 	Conn
 	data    *buffer
 	control []byte
-	// singly is set once the network device has refused a train.
-	singly atomic.Bool
+	// singly has each netip.Addr whose route has refused a train.
+	singly sync.Map
 }
 
 // buffer holds the longest train.
@@ -198,7 +197,8 @@ func trainLength(datagrams [][]byte) int {
 }
 
 func (s *Socket) writeTrain(train [][]byte, joined []byte, to netip.AddrPort) error {
-	tried := len(train) > 1 && !s.singly.Load()
+	_, refused := s.singly.Load(to.Addr())
+	tried := len(train) > 1 && !refused
 	if tried {
 		if _, _, err := s.WriteMsgUDPAddrPort(joined, segmentSize(len(train[0])), to); err == nil {
 			return nil
@@ -210,7 +210,7 @@ func (s *Socket) writeTrain(train [][]byte, joined []byte, to netip.AddrPort) er
 		}
 	}
 	if tried {
-		s.singly.Store(true)
+		s.singly.Store(to.Addr(), true)
 	}
 	return nil
 }

@@ -201,3 +201,35 @@ func TestASmallReceiveBufferIsMentioned(t *testing.T) {
 func TestAStrangerIsHeardOnceItHasIntroducedItself(t *testing.T) {
 	network{speed: 20, rate: 250_000, delay: time.Second, stranger: true}.carry(t, [][]byte{[]byte("charter")})
 }
+
+// pickyRoute refuses trains to one address, and counts those that it takes.
+type pickyRoute struct {
+	udp.Conn
+	refuses netip.AddrPort
+	trains  map[netip.AddrPort]int
+}
+
+func (p pickyRoute) WriteMsgUDPAddrPort(data, control []byte, to netip.AddrPort) (size, controlSize int, err error) {
+	if control == nil {
+		return len(data), 0, nil
+	}
+	p.trains[to]++
+	if to == p.refuses {
+		return 0, 0, errors.ErrUnsupported
+	}
+	return len(data), len(control), nil
+}
+
+func TestARouteThatRefusesTrainsCostsNoOtherItsOwn(t *testing.T) {
+	picky, sound := netip.MustParseAddrPort("127.0.0.1:1"), netip.MustParseAddrPort("127.0.0.2:1")
+	conn := pickyRoute{refuses: picky, trains: map[netip.AddrPort]int{}}
+	socket := udp.NewSocket(conn)
+	for range 3 {
+		if err := socket.Write([][]byte{{1}, {2}}, []netip.AddrPort{picky, sound}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if conn.trains[picky] != 1 || conn.trains[sound] != 3 {
+		t.Errorf("it tried these trains: %v", conn.trains)
+	}
+}
