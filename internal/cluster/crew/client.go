@@ -75,9 +75,20 @@ func askLeader(ctx context.Context, client *http.Client, controllers []string, c
 		// A standby that takes a place is out of reach while it starts again.
 		sentOn = errors.Is(err, cluster.ErrNotLeader) || sentOn && command.Verb == Override
 		if !sentOn || time.Since(began) > electionWait || !wait.For(ctx, electionPoll) {
-			return Status{}, fmt.Errorf("no controller could answer; a change needs a leader\n%w", err)
+			return Status{}, fmt.Errorf("%s\n%w", advice(command, failures), err)
 		}
 	}
+}
+
+// advice is for a command that no controller took. Of two, one is the other's standby, which only the crew can put in its place.
+func advice(command Command, failures []error) string {
+	answered := func(err error) bool { return errors.Is(err, cluster.ErrNotLeader) }
+	if len(failures) != 2 || answered(failures[0]) == answered(failures[1]) || command.Verb == Override {
+		return "no controller could answer; a change needs a leader"
+	}
+	standby := slices.IndexFunc(failures, answered)
+	return fmt.Sprintf("computer %d does not answer, and computer %d cannot take over by itself; apps that run there go on. "+
+		"If computer %[1]d is gone, switch it off, and run `lodestar site override -m WHY` on computer %[2]d", 1-standby, standby)
 }
 
 type refusal string

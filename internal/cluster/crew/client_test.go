@@ -64,3 +64,29 @@ func TestKnownBugAnOverrideByTheCommandOfThreeWaitsForTheGround(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAStandbyThatIsAloneNamesTheOverride(t *testing.T) {
+	nettest.Test(t, func(t *testing.T) {
+		server := nettest.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { respond(w, Status{}, cluster.ErrNotLeader) }))
+		server.StartTLS()
+		defer server.Close()
+		const dead = "no address"
+		standby := server.Listener.Addr().String()
+		for _, c := range []struct {
+			controllers []string
+			want        string
+		}{
+			{[]string{dead, standby}, "`lodestar site override -m WHY` on computer 1"},
+			{[]string{standby, dead}, "If computer 1 is gone"},
+			{[]string{standby, standby}, "no controller could answer"},
+			{[]string{dead, standby, standby}, "no controller could answer"},
+		} {
+			for _, verb := range []Verb{Look, Hold} {
+				_, err := askThrough(t.Context(), nettest.ClientOf(server), c.controllers, Command{Verb: verb})
+				if err == nil || !strings.Contains(err.Error(), c.want) {
+					t.Errorf("%s of %v: got %v", verb, c.controllers, err)
+				}
+			}
+		}
+	})
+}
