@@ -7,6 +7,8 @@ The changelog has one line for each family of fixes. These are the lines that th
 - On a site whose computers are controllers too, apps were given a host name that need not resolve, though the fleet had the address.
 - A cluster that heard only gateways kept a wrong clock. It now asks the ground once for each leader, and moves its time by the least that fits the signed answer.
 - `data-lost` named a purged app, after a takeover or a return to an image from before the purge.
+- With the first of a site's two computers dead, `site status` on the second said only that nobody could answer. It now names `site override`.
+- A disk that became read-only ended a node with a stack trace, and each later start blamed another process. The node now names the disk, and exits.
 - A login that podman had saved was missed with no `XDG_RUNTIME_DIR`, and in `~/.config`. An index with an entry of an unknown type could not be pulled.
 - One route that refused a train of datagrams ended segmentation offload for every peer.
 - A kubeconfig's `proxy-url` was ignored.

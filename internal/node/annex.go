@@ -25,7 +25,7 @@ func (p *process) openAnnex(ctx context.Context, diskSize int64) ground.Annex {
 	annex := ground.Annex{Loop: own, Limit: cmp.Or(int64(p.Logbook.Size), min(usualArchive, diskSize/archiveShare), usualArchive)}
 	var opened atomic.Pointer[pebblekv.KV]
 	annex.Open = func() disk.KV {
-		kv, err := pebblekv.Open(own, p.dataPath("logbooks"), pebblekv.Options{Small: annex.Limit < usualArchive/40, OnDamage: p.restart})
+		kv, err := pebblekv.Open(own, p.dataPath("logbooks"), pebblekv.Options{Small: annex.Limit < usualArchive/40, OnDamage: p.restart, OnFailure: p.stopForDisk})
 		if err != nil {
 			p.log.Error("this replica keeps no logbooks", "error", err)
 			return nil

@@ -44,7 +44,9 @@ type process struct {
 	copies   copies
 	log      *slog.Logger
 	warnings warnings
-	loop     *realloop.Loop
+	// stopForDisk ends the process, with a disk's error as the cause.
+	stopForDisk func(error)
+	loop        *realloop.Loop
 	// fail stops the node, from any goroutine.
 	fail    context.CancelCauseFunc
 	closers []io.Closer
@@ -81,6 +83,11 @@ func Run(ctx context.Context, node config.Node, host Host, logs io.Writer, asJSO
 	p.log = slog.New(warningHandler{logTo(queue).Handler(), &p.warnings})
 	p.loop = realloop.New(realloop.Config{Now: now, Speed: node.Clock.Speed, Log: p.log})
 	p.warnings.loop = p.loop
+	p.stopForDisk = func(cause error) {
+		p.log.Error("the disk has failed, or is read-only; see the kernel's log, and repair or replace it", "data", p.Data, "error", cause)
+		queue.flush(flushPatience)
+		os.Exit(1)
+	}
 	if p.secrets, err = node.Secrets(); err != nil {
 		return err
 	}

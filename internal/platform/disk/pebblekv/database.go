@@ -51,6 +51,9 @@ type Options struct {
 	// damaged. It must start the process again, and the next Open gives an empty
 	// KV. Whatever found the damage never returns.
 	OnDamage func(error)
+	// OnFailure is called, from any goroutine, when the disk has failed or become read-only, so
+	// that the KV cannot go on. It must end the process. If it is nil, the KV panics.
+	OnFailure func(error)
 
 	// adjust lets a test change Pebble's options.
 	adjust func(*pebble.Options)
@@ -59,14 +62,15 @@ type Options struct {
 // database is Pebble with what it lacks: patience with a full disk, and the
 // means to tell damage at the end of its log from a crash.
 type database struct {
-	dir      string
-	log      *slog.Logger
-	options  *pebble.Options
-	db       *pebble.DB
-	lock     *pebble.Lock
-	files    *patientFS
-	onDamage func(error)
-	damage   sync.Once
+	dir       string
+	log       *slog.Logger
+	options   *pebble.Options
+	db        *pebble.DB
+	lock      *pebble.Lock
+	files     *patientFS
+	onDamage  func(error)
+	onFailure failure
+	damage    sync.Once
 
 	witness  *os.File
 	syncs    uint64
@@ -79,10 +83,10 @@ func openDatabase(dir string, options Options, log *slog.Logger) (*database, err
 	if options.Small {
 		memtable, cache, reserve = 256<<10, 2<<20, 1<<20
 	}
-	d := &database{dir: dir, log: log, onDamage: options.OnDamage}
-	d.files = &patientFS{FS: vfs.Default, log: log, ballast: ballast.At(filepath.Join(dir, ballastFile), reserve)}
+	d := &database{dir: dir, log: log, onDamage: options.OnDamage, onFailure: options.OnFailure}
+	d.files = &patientFS{FS: vfs.Default, log: log, onFailure: d.onFailure, ballast: ballast.At(filepath.Join(dir, ballastFile), reserve)}
 	d.options = &pebble.Options{
-		FS: d.files, Logger: logger{log}, FormatMajorVersion: pebble.FormatWALSyncChunks,
+		FS: d.files, Logger: logger{log, d.onFailure}, FormatMajorVersion: pebble.FormatWALSyncChunks,
 		MemTableSize: uint64(memtable), CacheSize: int64(cache), LBaseMaxBytes: int64(8 * memtable),
 		MaxManifestFileSize: int64(memtable),
 		EventListener: &pebble.EventListener{
@@ -108,7 +112,11 @@ func openDatabase(dir string, options Options, log *slog.Logger) (*database, err
 		return nil, err
 	}
 	var err error
-	if d.lock, err = pebble.LockDirectory(dir, d.files); err != nil {
+	d.lock, err = pebble.LockDirectory(dir, d.files)
+	if errors.As(err, new(*fs.PathError)) { // the lock's file cannot even be made
+		d.onFailure.check(err)
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("another process may be using it: %w", err)
 	}
 	if err = d.open(); err != nil && isDamage(err) {
@@ -259,6 +267,7 @@ func (d *database) must(err error) {
 		return
 	}
 	if !isDamage(err) {
+		d.onFailure.check(err)
 		panic(fmt.Sprintf("pebblekv: %s: %v", d.dir, err))
 	}
 	d.damage.Do(func() {
@@ -274,8 +283,29 @@ func (d *database) close() error {
 
 // logger keeps Pebble's errors. Its fatal ones are failed syncs and broken
 // invariants, after which nothing that it holds in memory can be trusted.
-type logger struct{ log *slog.Logger }
+type logger struct {
+	log       *slog.Logger
+	onFailure failure
+}
 
 func (logger) Infof(string, ...any)             {}
 func (l logger) Errorf(format string, v ...any) { l.log.Error("pebble: " + fmt.Sprintf(format, v...)) }
-func (logger) Fatalf(format string, v ...any)   { panic("pebble: " + fmt.Sprintf(format, v...)) }
+
+func (l logger) Fatalf(format string, v ...any) {
+	for _, value := range v {
+		if err, ok := value.(error); ok {
+			l.onFailure.check(err)
+		}
+	}
+	panic("pebble: " + fmt.Sprintf(format, v...))
+}
+
+// failure is Options.OnFailure.
+type failure func(error)
+
+// check passes on an error that is the disk's, where a stack trace would blame the program.
+func (f failure) check(err error) {
+	if f != nil && (errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EIO)) {
+		f(err)
+	}
+}

@@ -1,10 +1,13 @@
 package pebblekv
 
 import (
+	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -80,5 +83,41 @@ func TestAScrubThatCannotReadCondemnsNothing(t *testing.T) {
 		close(stop)
 		<-stopped
 		f.must(kv.Close())
+	}
+}
+
+func TestADiskThatFailsUnderACommitIsNamedWithNoPanic(t *testing.T) {
+	for _, errno := range []syscall.Errno{syscall.EROFS, syscall.EIO} {
+		var broken atomic.Bool
+		adjust := func(o *pebble.Options) {
+			o.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if broken.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+					return &fs.PathError{Op: "write", Path: op.Path, Err: errno}
+				}
+				return nil
+			}))
+		}
+		failures := make(chan error)
+		end := func(err error) {
+			failures <- err
+			select {} // as if the process had ended
+		}
+		d, err := openDatabase(t.TempDir(), Options{Small: true, OnFailure: end, adjust: adjust}, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		broken.Store(true)
+		go d.commit([]change{{}}, true)
+		if err := <-failures; !errors.Is(err, errno) {
+			t.Errorf("for %v, got %v", errno, err)
+		}
+	}
+}
+
+func TestALockThatCannotBeMadeBlamesNoOtherProcess(t *testing.T) {
+	f := newFixture(t, 1)
+	f.must(os.MkdirAll(filepath.Join(f.dir, "LOCK"), 0o700))
+	if _, err := Open(f.loop, f.dir, Options{Small: true}); !errors.Is(err, syscall.EISDIR) || strings.Contains(err.Error(), "another process") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -20,15 +20,19 @@ const retryAfter = 100 * time.Millisecond
 // patientFS waits for room, where Pebble would stop the process.
 type patientFS struct {
 	vfs.FS
-	log     *slog.Logger
-	ballast *ballast.File
-	waiting atomic.Int32
+	log       *slog.Logger
+	ballast   *ballast.File
+	waiting   atomic.Int32
+	onFailure failure
 }
 
 func isFull(err error) bool { return files.IsFull(err) || errors.Is(err, syscall.EFBIG) }
 
 func (p *patientFS) retry(operation func() error) error {
 	err := operation()
+	if errors.Is(err, syscall.EROFS) { // after any other failure, a compaction may yet succeed
+		p.onFailure.check(err)
+	}
 	if !isFull(err) {
 		return err
 	}
