@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
+	"strings"
 	"time"
 )
 
@@ -13,22 +13,30 @@ import (
 type Copy struct {
 	// Until is when its last contact ended. It had every earlier one of its links. Zero is no copy.
 	Until time.Time
-	// Sites are those of which it had every link. They are several if copies were joined.
-	Sites []Node
+	// Links, in order, are those that it speaks of even if all their passes are deleted.
+	Links []Link
 }
 
 // copyTime is unlike a contact's, so that a search which deletes a pass by its time spares the mark.
 const copyTime = "20060102T150405Z"
 
-var copyMark = regexp.MustCompile(`#copy until (\d{8}T\d{6}Z)(?: of node (\d+))?`)
+var copyMark = regexp.MustCompile(`#copy until (\d{8}T\d{6}Z)((?: \d+>\d+)*)`)
 
-// CopyOf describes a file that has these contacts. They are all of site's, unless that is zero.
-func CopyOf(contacts []Contact, site Node) (c Copy) {
+// mostMarked keeps a mark within the line that a header may take.
+const mostMarked = 128
+
+// CopyOf describes a file that has these contacts. Only that of one site lists its links, since
+// a script that picks some sites' rows from a wider copy must not cancel the others'.
+func CopyOf(contacts []Contact, ofOneSite bool) (c Copy) {
 	for _, contact := range contacts {
 		c.Until = later(c.Until, contact.End.Add(time.Second-1).Truncate(time.Second))
+		if ofOneSite {
+			c.Links = append(c.Links, contact.Link())
+		}
 	}
-	if site != 0 {
-		c.Sites = []Node{site}
+	c.Links = slices.Compact(slices.SortedFunc(slices.Values(c.Links), Link.Compare))
+	if len(c.Links) > mostMarked {
+		c.Links = nil
 	}
 	return c
 }
@@ -39,8 +47,8 @@ func (c Copy) mark() (text string) {
 		return ""
 	}
 	text = "#copy until " + c.Until.UTC().Format(copyTime)
-	if len(c.Sites) > 0 {
-		text += fmt.Sprint(" of node ", c.Sites[0])
+	for _, l := range c.Links {
+		text += fmt.Sprintf(" %d>%d", l.From, l.To)
 	}
 	return text
 }
@@ -49,25 +57,23 @@ func readCopy(text []byte) (c Copy, err error) {
 	for _, mark := range copyMark.FindAllSubmatch(text, -1) {
 		until, err := time.Parse(copyTime, string(mark[1]))
 		if err != nil {
-			return Copy{}, fmt.Errorf("%q has no valid time", mark[0])
+			return Copy{}, fmt.Errorf("the mark of a copy has no valid time in %q", mark[1])
 		}
 		c.Until = later(c.Until, sooner(until, Forever))
-		if mark[2] == nil {
-			continue
+		for word := range strings.FieldsSeq(string(mark[2])) {
+			var l Link
+			if _, err := fmt.Sscanf(word, "%d>%d", &l.From, &l.To); err != nil {
+				return Copy{}, fmt.Errorf("the mark of a copy has no valid direction in %.40q", word)
+			}
+			c.Links = append(c.Links, l)
 		}
-		site, err := strconv.ParseUint(string(mark[2]), 10, 32)
-		if err != nil {
-			return Copy{}, fmt.Errorf("%q has no valid node", mark[0])
-		}
-		c.Sites = append(c.Sites, Node(site))
 	}
-	slices.Sort(c.Sites)
+	slices.SortFunc(c.Links, Link.Compare)
 	return c, nil
 }
 
-// speaksOf reports whether a file names a link, or is a copy that would have named it.
+// speaksOf reports whether a file names a link, or is a copy that did.
 func (p *Plan) speaksOf(l Link) bool {
-	_, from := slices.BinarySearch(p.copied.Sites, l.From)
-	_, to := slices.BinarySearch(p.copied.Sites, l.To)
-	return p.byLink[l] != nil || from || to
+	_, had := slices.BinarySearchFunc(p.copied.Links, l, Link.Compare)
+	return p.byLink[l] != nil || had
 }

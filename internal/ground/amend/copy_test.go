@@ -27,7 +27,7 @@ func TestAnyPassThatIsDeletedFromACopyIsCancelled(t *testing.T) {
 			without := func(contacts []contact.Contact) []contact.Contact {
 				return slices.DeleteFunc(slices.Clone(contacts), func(c contact.Contact) bool { return c == deleted })
 			}
-			text := write(contact.Schedule{Contacts: without(all[2:])}, contact.CopyOf(all[2:], 3))
+			text := write(contact.Schedule{Contacts: without(all[2:])}, contact.CopyOf(all[2:], true))
 			file, err := contact.Parse(name, bytes.ReplaceAll(text, []byte("\n"), []byte("\r\n")), epoch)
 			if err != nil {
 				t.Fatal(err)
@@ -50,7 +50,7 @@ func TestACopyCancelsOnlyWhatItHad(t *testing.T) {
 	old := windows(t, "1 2 100 200, 1 2 300 400, 1 2 500 600, 2 1 300 400")
 	charter.Plan = old.Encode()
 	for merge, want := range map[bool]string{true: "1 2 300 400, 1 2 500 600, 2 1 300 400", false: "1 2 300 400"} {
-		file, err := contact.Parse("", contact.Schedule{Contacts: had[1:2]}.Text(contact.CopyOf(had, 0)), epoch)
+		file, err := contact.Parse("", contact.Schedule{Contacts: had[1:2]}.Text(contact.CopyOf(had, false)), epoch)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -62,5 +62,19 @@ func TestACopyCancelsOnlyWhatItHad(t *testing.T) {
 		if fmt.Sprint(got) != fmt.Sprint(windows(t, want).Schedule().Contacts) {
 			t.Errorf("with merge %v the plan is %v", merge, got)
 		}
+	}
+}
+
+func TestASitesCopyCancelsNoLinkThatItNeverHad(t *testing.T) {
+	sites, charter := fleet(t)
+	old := windows(t, "1 2 100 900, 2 1 100 900, 2 3 300 400, 3 2 300 400")
+	charter.Plan = old.Encode()
+	seen := old.Schedule().Contacts[:2]
+	file, err := contact.Parse("", contact.Schedule{Contacts: seen}.Text(contact.CopyOf(seen, true)), epoch)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if draft, err := amend.Plan(sites, charter, old, file, true, epoch); err != nil || len(draft.Changes) > 0 {
+		t.Errorf("%q, %v", draft.Changes, err)
 	}
 }

@@ -37,7 +37,7 @@ func (v View) PlanFile(query api.PlanQuery) (api.PlanFile, error) {
 	if charter := fleet.Charter; charter.Version < v.Ledger.Reformed() || charter.InheritsPlan() {
 		text = "# No plan has been applied since a restore or vouching. The sites may have a newer one.\n"
 	}
-	copied := contact.CopyOf(seen.Contacts, site)
+	copied := contact.CopyOf(seen.Contacts, known)
 	if query.Format == "csv" {
 		return api.PlanFile{Text: text + string(seen.CSV(v.name, copied))}, nil
 	}
