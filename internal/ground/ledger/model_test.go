@@ -76,8 +76,9 @@ type naiveIntent struct {
 }
 
 type naiveFreeze struct {
-	id    uint64
-	until time.Time
+	id     uint64
+	until  time.Time
+	lifted bool
 }
 
 func (in naiveIntent) removes() bool { return in.version == 0 && !in.lastGood }
@@ -148,7 +149,7 @@ func disagreement(history []string) error {
 
 // lift may reach the cluster before the next intent does, so only one that was reported with that is known to be passed over.
 func (m *undoModel) lift() {
-	m.freeze.until = m.Now
+	m.freeze.until, m.freeze.lifted = m.Now, true
 	for i, in := range m.intents {
 		passed := m.known[in.generation] == message.Superseded || slices.ContainsFunc(m.intents[i+1:], func(later naiveIntent) bool { return later.seenHeld })
 		if in.heldBy == m.freeze && (!in.seenHeld || !passed) {
@@ -358,7 +359,7 @@ func (m *undoModel) inDoubt() bool {
 }
 
 func (m *undoModel) mayHaveFrozen(in naiveIntent) bool {
-	return in.seenHeld || !in.breaks && m.freeze.until.After(in.saved)
+	return in.seenHeld || !in.breaks && !m.freeze.lifted && m.freeze.until.After(in.saved)
 }
 
 // beforeLatestDeploy is the manual's rule: the version from before the latest deploy or removal, passing over

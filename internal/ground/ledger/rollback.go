@@ -124,6 +124,12 @@ func wayBackOf(l *Ledger, pair *Pair, submit Submit, now int64) (way wayBack) {
 		way = l.undoWay(pair, now, submission.Abandon, l.stillBarred(pair, submission, now))
 	default:
 		way = l.rollbackWay(pair, now, submission.Abandon)
+		if !way.found() && !submission.BreakFreeze {
+			way.target = likeliest(l, pair, way.unsure)
+			if way.found() {
+				return wayBack{target: way.target}
+			}
+		}
 	}
 	// A staged deploy is no reason to refuse, or to risk a target that the cluster may not have yet.
 	wary := way
@@ -133,6 +139,23 @@ func wayBackOf(l *Ledger, pair *Pair, submit Submit, now int64) (way wayBack) {
 		return wary
 	}
 	return way
+}
+
+// likeliest is for a rollback with nothing sure to return to, which the cluster may not have either. It is the newest of
+// some steps that is not known to have been held back or to have waited, or zero. The rollback waits for whatever that would.
+func likeliest(l *Ledger, pair *Pair, unsure []Step) Step {
+	for _, step := range unsure {
+		takesBack := func(later Step) bool {
+			return later.Generation > step.Generation && later.retreats() && step.takenBackBy(later)
+		}
+		if step.Origin == 0 || step.deferred() || slices.ContainsFunc(pair.Steps, takesBack) {
+			break
+		}
+		if !step.Barred && !l.untimely(pair, step, pair.Newest().Saved) {
+			return step
+		}
+	}
+	return Step{}
 }
 
 // advice ends a refusal, if the cluster may have run a step that the ground cannot vouch for.

@@ -104,12 +104,14 @@ func TestOnlyTheClusterKnowsWhetherADeployOutranAFreeze(t *testing.T) {
 	equal(t, "the rollback", choice(d, d.Submit(order(d, "rollback"))), "last good")
 }
 
-func TestARollbackWithNothingKnownToReturnToNamesWhatMayHaveRun(t *testing.T) {
+func TestARollbackWithNothingKnownToReturnToStartsNothingThatWasHeldBack(t *testing.T) {
 	t.Parallel()
-	d := lt.New()
-	d.Hear("a", message.Report{Hold: "a spacewalk"})
-	play(t, d, "a day, deploy 1, deploy 2")
-	refused(t, d.Submit(order(d, "rollback")), api.Conflict, "--to 1")
+	for script, want := range map[string]string{"deploy 1, deploy 2": "generation 1", "deploy 1, pause, deploy 2": "refused"} {
+		d := lt.New()
+		d.Hear("a", message.Report{Hold: "a spacewalk"})
+		play(t, d, script)
+		equal(t, script, choice(d, d.Submit(order(d, "rollback"))), want)
+	}
 }
 
 func TestAPausedDeployThatACancellationSupersedesCannotSeemToResume(t *testing.T) {
