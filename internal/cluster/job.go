@@ -27,7 +27,7 @@ func (c *Controller) runIfDue(a *tracked, job *order.Version, s *place.Slot) boo
 		c.recordValue(a, known.App{Run: run}, func() {})
 	} else if c.mayHaveSkipped(a, job) {
 		c.endRun(a, c.nextRun(a, job, s), message.RunUnknown, "it may have been skipped: it fell due while the cluster's record was lost or out of reach", nil)
-	} else if free && c.due(a, job) && c.view(a).NeedsUp(job.Spec) {
+	} else if free && c.due(a, job) && c.view(a).NeedDown(job.Spec) == "" {
 		c.recordValue(a, known.App{Run: c.nextRun(a, job, s)}, func() {})
 	}
 	return a.committing

@@ -85,3 +85,15 @@ func TestAJobKeepsItsOneRunWhileWhatItWaitedForIsInstalledAnew(t *testing.T) {
 	s.expect(2, message.Running)
 	contains(t, s.hooks[0].Env["LODESTAR_SERVICE_DB"], ":800")
 }
+
+func TestAScheduledJobSaysThatItWaitsForAnAppThatIsDown(t *testing.T) {
+	t.Parallel()
+	s := needingDB(t, "*/10 * * * *")
+	s.await("a run", func() bool { return len(s.runs) == 1 })
+	s.deploy(holding(ofDB(intent(2, "db2", "APP=sick"))))
+	s.Run(time.Hour)
+	contains(t, s.status().Note, "its runs wait for db")
+	equal(t, "whether it raises an alert of its own", s.status().Stuck, false)
+	s.deploy(ofDB(intent(3, "db")))
+	s.await("the note's end", func() bool { return s.status().Note == "" })
+}

@@ -99,6 +99,9 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 	case app.Scheduled(shown) && runsOf(a).State != message.RunOpen:
 		note = cmp.Or(v.NeedGone(shown.Spec), c.plan(a).Reason.Text, c.repeatedTimes(a, shown))
 		stuck = note != ""
+		if down := v.NeedDown(shown.Spec); !stuck && down != "" {
+			note = "its runs wait for " + down + ", which it needs, to be healthy"
+		}
 	case tally.Healthy < tally.Replicas || a.wait.Text != "":
 		note = c.plan(a).Reason.Text
 		if hidesCause := r.Phase == app.Failed || r.Phase == app.Held && !failsAlone(v.Present(), r.Version); note != "" && hidesCause {

@@ -124,17 +124,18 @@ func (v *View) NeedsMet(user spec.App) bool {
 	})
 }
 
-// NeedsUp reports whether each service that a spec needs has a healthy instance.
-func (v *View) NeedsUp(user spec.App) bool {
-	for name := range user.Needs {
-		if needed := v.shownOf(name); needed == nil || needed.Spec.IsService() && !v.of(name).Serves() {
-			return false
+// NeedDown names an app that a spec needs, and that is not here or is a service with no healthy instance, if any is.
+func (v *View) NeedDown(user spec.App) string {
+	for _, name := range slices.Sorted(maps.Keys(user.Needs)) {
+		needed := v.shownOf(name)
+		if needed == nil || needed.Spec.IsService() && !v.of(name).Serves() {
+			return name
 		}
 	}
-	return true
+	return ""
 }
 
-// NeedGone names an app that a spec needs and that is no longer here. One that is merely down says so itself.
+// NeedGone names an app that a spec needs and that is no longer here. One that is merely down raises its own alert.
 func (v *View) NeedGone(user spec.App) string {
 	for _, name := range slices.Sorted(maps.Keys(user.Needs)) {
 		if v.shownOf(name) == nil {

@@ -120,7 +120,8 @@ func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status
 	case message.ForSecond:
 		return in.First
 	case message.ForDecision:
-		if in.Required && in.settings.Hook != "" && p.changedEpoch(in.From, p.log.Now) { // its own hook may have run
+		runsOnce := in.settings.Hook != "" || in.settings.Job && in.settings.Every == 0
+		if in.Required && runsOnce && p.changedEpoch(in.From, p.log.Now) { // its own hook, or its one run, may have been made
 			return true
 		}
 		return slices.ContainsFunc(p.intents, func(required *intent) bool {

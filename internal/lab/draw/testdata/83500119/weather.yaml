@@ -1,0 +1,8 @@
+links:
+  - {from: '*', to: '*', loss: 0.0103, burst: 3, corrupt: 0.0002, duplicate: 0.0216, reorder: 0.0127, mtu: 0}
+outages:
+  - {from: 32, to: 27, start: 36m45s, end: 51m5s}
+  - {from: 5, to: 32, start: 7h41m57s, end: 7h52m18s}
+  - {from: 5, to: 27, start: 4h36m16s, end: 4h46m16s}
+  - {from: 32, to: 37, start: 2h56m8s, end: 3h2m15s}
+bearers: [{node: 27, name: lte, rate: 219850, delay: 0.159, loss: 0.0131, routed: true, moves: [4h29m33s], down: [{start: 2h17m48s, end: 2h19m18s}, {start: 47m50s, end: 50m15s}, {start: 1h4m27s, end: 1h10m21s}], deaf: [{start: 3h11m42s, end: 3h12m59s}], noUDP: [{start: 4h1m10s, end: 4h6m27s}]}, {node: 27, name: sat, rate: 21202, address: 127.65.27.2, delay: 0.103, loss: 0.0013, routed: true, moves: [2h2m19s], down: [], deaf: [], noUDP: [{start: 5h2m12s, end: 5h22m27s}]}, {node: 32, name: lte, rate: 117441, delay: 0.038, loss: 0.0055, routed: true, moves: [1h59m15s], down: [{start: 4h6m21s, end: 4h6m42s}], deaf: [{start: 23m53s, end: 1h7m5s}], noUDP: [{start: 40m13s, end: 41m29s}]}, {node: 32, name: sat, rate: 49090, address: 127.65.32.2, delay: 0.065, loss: 0.0511, routed: true, moves: [3h11m23s], down: [], deaf: [{start: 1h59m39s, end: 2h1m21s}], noUDP: [{start: 3h12m27s, end: 3h27m41s}]}, {node: 37, name: lte, rate: 231612, delay: 0.177, loss: 0.0066, routed: false, moves: [4h53m1s], down: [{start: 3h54m11s, end: 5h34m54s}], deaf: [], noUDP: [{start: 1h34m16s, end: 1h37m24s}]}, {node: 37, name: sat, rate: 52811, address: 127.65.37.2, delay: 0.064, loss: 0.0252, routed: false, moves: [5h18m52s], down: [{start: 3h31m54s, end: 3h34m57s}, {start: 2h53m21s, end: 3h33m44s}], deaf: [], noUDP: []}]
