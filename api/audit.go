@@ -44,3 +44,6 @@ func (c *Client) SearchAudit(ctx context.Context, app, by, words string, page Pa
 	values.Set("by", by)
 	return get[AuditPage](ctx, c, "/v1/audit", values)
 }
+
+// DryRunAction is the Action of an entry for a dry run or a forecast. Those are audited only if they are refused for want of rights.
+const DryRunAction = "dry-run"

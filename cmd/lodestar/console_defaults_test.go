@@ -63,3 +63,21 @@ func TestConsoleShowsAndPausesWhatIsStagedBeforeTheNewestGeneration(t *testing.T
 		t.Errorf("%+v", row)
 	}
 }
+
+func TestConsoleRollsBackTheClustersThatHaveTheAppAndNotItsNewestRemoval(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	for _, version := range []string{"one", "two"} {
+		tinyDeploy(t, s.client(), "hello", version, "mars", "moon")
+	}
+	b := s.console()
+	for _, removal := range []string{"remove hello --cluster mars", "remove hello --cluster mars --purge"} {
+		s.run(removal, 0)
+		b.goTo("f", "Fleet")
+		b.visit("app?name=hello")
+		b.sees("remove, ")
+		b.press("Roll back")
+		b.ticked("moon")
+		b.confirm("Close")
+	}
+}

@@ -37,8 +37,10 @@ type attempt struct {
 	ground.Attempt
 	// harmless is set if it would have changed nothing, and audited if the ledger refused it.
 	harmless, audited bool
-	status            int
-	answer            bytes.Buffer
+	// dryRun is set if it only asked what its Action would do.
+	dryRun bool
+	status int
+	answer bytes.Buffer
 }
 
 // attemptOf gives a stand-in for a request that needs no token.
@@ -75,14 +77,15 @@ func nameAttempt(ctx huma.Context, next func(huma.Context)) {
 // describe takes from a request's body the fields that all kinds of request name alike.
 func (a *attempt) describe(request any) {
 	if trial, ok := request.(api.Trial); ok {
-		request, a.harmless = trial.Submission, !trial.Earnest
+		request, a.dryRun = trial.Submission, !trial.Earnest && !trial.Stored
+		a.harmless = !trial.Earnest
 	}
 	switch request := request.(type) {
 	case api.Comparison:
 		a.harmless = true
 	case api.Submission:
 		if request.Purge {
-			a.Detail = "to delete its data too"
+			a.Detail = "to delete its data too, by a purge"
 		}
 	case api.Change:
 		if undo := request.Undo; undo != nil {
@@ -111,7 +114,7 @@ func (a *attempt) describe(request any) {
 		case "RequestID":
 			a.RequestID = value.String()
 		case "DryRun":
-			a.harmless = value.Bool()
+			a.harmless, a.dryRun = value.Bool(), value.Bool()
 		}
 	}
 }
@@ -187,6 +190,9 @@ func (s *Server) audit(ctx context.Context, caller api.Caller, a *attempt) error
 	if !rights && (a.harmless || !slices.Contains([]api.Kind{api.Invalid, api.NotFound, api.Conflict, api.OverQuota}, refusal.Kind)) {
 		return nil
 	}
+	if a.dryRun {
+		a.Action, a.Detail = api.DryRunAction, strings.TrimSuffix("of "+a.Action+", "+a.Detail, ", ")
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), auditPatience)
 	defer cancel()
 	_, err := onLoop(ctx, s, func(done func(nothing, error)) { s.ground.AuditRefusal(caller, a.Attempt, &refusal, empty(done)) })
@@ -234,6 +240,9 @@ func (s *Server) addAudit() {
 
 func hasWords(entry api.AuditEntry, words []string) bool {
 	fields := append([]string{entry.By, entry.Action, entry.App, entry.Detail, entry.Message}, entry.Clusters...)
+	if entry.Action == string(api.NextWave) || entry.Action == string(api.Reprioritise) { // the name of the command for each
+		fields = append(fields, "promote")
+	}
 	if entry.Refused != "" {
 		fields = append(fields, "refused", entry.Refused)
 	}

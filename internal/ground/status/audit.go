@@ -92,7 +92,7 @@ func (v View) fateOfData(entry api.AuditEntry) string {
 		return ""
 	}
 	if step, _ := v.Ledger.Step(entry.Clusters[0], entry.App, entry.Generation); step.Purge {
-		return ", deleting its data"
+		return ", deleting its data by a purge"
 	}
 	return ", keeping its data"
 }

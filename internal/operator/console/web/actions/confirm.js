@@ -13,6 +13,7 @@ import {Change, form} from './form.js';
 export function confirm({title, note, fields, label, path, request, done, deliver = body => post(path, body)}) {
   const change = new Change(), forecaster = path === 'generations' ? new Forecaster() : null;
   async function commit() {
+    if (forecaster && !forecaster.answer && !change.locked) return forecaster.insist();
     const answer = await change.send(forecaster?.pinned(request()) ?? request(), deliver);
     if (answer === null) return;
     if (!isOpen()) return announce(title, change.error);
@@ -23,7 +24,7 @@ export function confirm({title, note, fields, label, path, request, done, delive
   const isOpen = openDialog(title, () => {
     if (!change.locked) forecaster?.follow(request() && {submission: request()});
     return form(h('p', typeof note === 'function' ? note() : note), h('fieldset.fields', {disabled: change.locked}, fields?.()), forecaster?.describe(), problem(change.error),
-      h('footer', button('Close', closeDialog), change.button(typeof label === 'function' ? label() : label, forecaster ? forecaster.answer : request(), commit)));
+      h('footer', button('Close', closeDialog), change.button(typeof label === 'function' ? label() : label, forecaster ? forecaster.ready : request(), commit)));
   });
 }
 

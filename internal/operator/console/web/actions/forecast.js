@@ -35,6 +35,19 @@ export class Forecaster {
     }, typingPause);
   }
 
+  // ready is true once there is something to press the button for.
+  get ready() { return Boolean(this.answer) || ['over-quota', 'forbidden'].includes(this.error?.kind); }
+
+  // insist is that press after a refusal. It saves nothing, but puts the attempt in the audit log, as lodestar deploy does.
+  async insist() {
+    const {question} = this, trial = JSON.parse(question);
+    const error = await ask({...trial, submission: {...trial.submission, requestId: crypto.randomUUID()}, earnest: true}).then(() => null, error => error);
+    if (question !== this.question) return;
+    if (error) this.error = Object.assign(error, {message: `${error.message}. Nothing was saved`});
+    else this.renew();
+    redraw();
+  }
+
   renew() { this.question = ''; }
 
   // pinned is refused if someone else has saved a generation since the forecast.

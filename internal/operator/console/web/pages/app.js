@@ -72,10 +72,14 @@ function actions(app, rows, chosen, picked, waveOf) {
   // Clusters may wait for different generations, and each is steered by itself.
   const waiting = [...Map.groupBy(rows.filter(waits), row => row.desired.generation).values()]
     .sort((a, b) => b.includes(chosen) - a.includes(chosen) || b[0].desired.generation - a[0].desired.generation).slice(0, mostSteered);
-  // A rollback undoes the newest generation, unless a cluster was chosen or calls for attention. To undo an older removal would install the app.
+  // A rollback undoes the newest generation, unless a cluster was chosen or calls for attention. To undo a
+  // removal installs the app, so that is offered only for a chosen cluster, or if no other has the app.
   const singled = picked || !chosen.desired.removal && (needsAttention(chosen) || underWay(chosen));
-  const undone = singled ? chosen.desired.generation : Math.max(...rows.map(row => row.desired.generation));
-  const alike = row => row.desired.generation === undone;
+  const installed = rows.filter(row => !row.desired.removal);
+  const undone = singled ? chosen.desired.generation : Math.max(...(installed.length > 0 ? installed : rows).map(row => row.desired.generation));
+  // One rollback may remove a first install from one cluster, and bring an earlier release back on another.
+  const reinstalls = picked ? chosen.desired.removal : installed.length === 0;
+  const alike = row => row.desired.generation === undone && (reinstalls || !row.desired.removal);
   const ticked = allowed => new Set(allowed.includes(chosen) ? [chosen.cluster] : []);
   return [
     waiting.map(group => steering(group, waveOf, waiting.length > 1 ? ` (generation ${group[0].desired.generation})` : '')),

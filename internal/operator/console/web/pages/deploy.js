@@ -173,6 +173,7 @@ async function deliver(draft, request) {
 }
 
 async function commit(draft) {
+  if (!draft.forecaster.answer && !draft.change.locked) return draft.forecaster.insist();
   const saved = await draft.change.send(draft.forecaster.pinned(submission(draft)), request => deliver(draft, request));
   if (saved === null) return;
   if (saved) drafts.delete(draft.app);
@@ -207,7 +208,7 @@ export function deployPage({app = ''}) {
       card('3. How', null, h('div.fields', priorityField(values), input(values, 'at', 'Send now, but begin at (UTC)', {type: 'datetime-local'}), messageField(values),
         requiredField(draft), checkbox(values, 'abandon', 'Waive required generations that have not finished, and what is stuck in Kubernetes'), freezeField(values), hotfixFields(draft)))),
     card('4. Forecast', null, needed.length > 0 && empty(`A forecast needs ${new Intl.ListFormat('en-GB').format(needed)}.`), forecaster.describe(), problem(change.error),
-      h('footer', change.button(forecaster.answer ? `Deploy generation ${forecaster.answer.generation}` : 'Deploy', forecaster.answer, () => commit(draft))))))];
+      h('footer', change.button(forecaster.answer ? `Deploy generation ${forecaster.answer.generation}` : 'Deploy', forecaster.ready, () => commit(draft))))))];
 }
 
 const hotfixFields = draft => [
