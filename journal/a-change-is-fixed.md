@@ -34,6 +34,17 @@ The design also dropped `Joined`, the earlier generations that a wait follows. A
 
 A shared case found that a repeat ended a pause which a restored ground had lost. A generation from before a restore is now repeated only once it has begun.
 
+## What a tester found
+
+Within ten minutes, five faults, all from treating a repeat as a deploy of its own:
+
+| Fault | Fix |
+|---|---|
+| A pause, or a cancellation, stopped only the repeat, and the release ran under its first number | An order is for a deploy and all its repeats |
+| The undoing of the change ran the unchanged app's hook, as a rollback | It runs none where the version stays |
+| After a lost disk, the repeat failed for a hook that it would never have run | A floor is asked about the first generation's hook |
+| A site of 3.1 took the repeat for its own fallback, so its group reverted without it | Below level 4, only a reported revert is repeated. The design had this for hooks alone |
+
 ## Cost
 
-A generation for an unchanged app, while its group's verdict is unreported. On probation, that begins again. A site of 3.1 treats a repeat as a deploy: nothing restarts, but if the new group fails, the app stays on its release.
+A generation for an unchanged app, while its group's verdict is unreported. On probation, that begins again. Below level 4, a mend that is saved before its failure is heard of needs a second `apply`.

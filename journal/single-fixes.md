@@ -15,6 +15,13 @@ The changelog has one line for each family of fixes. These are the lines that th
 - An app could pass `resources.memory` by as much swap as the machine had.
 - The package let `needrestart` restart all three replicas at once, lacked `ca-certificates`, and disabled its units at a plain removal. A `keys` file that root had replaced kept a node from starting; the unit now takes it back. These were found by reading, and no systemd ran.
 - A running hook whose Job has `manualSelector: true` was replaced by a second, since its pods were found by `job-name`. They are now found by the Job's selector.
+- The console's Roll back ticked the clusters of the newest generation, and so reinstalled an app that had just been removed from one. It passes over removals unless one is chosen, or no cluster has the app. Test: `TestConsoleRollsBackTheClustersThatHaveTheAppAndNotItsNewestRemoval`.
+- The audit log called a refused forecast a deploy, and had nothing of a console's deploy that quota stopped, since its button was disabled. A forecast is now a `dry-run`, and the button makes the same audited check as the command. Test: `TestTheAuditLogTellsAForecastFromADeploy`.
+- A promotion's audit entry listed every cluster of its generation, and neither "promote" nor "purge" found anything. Test: `TestAPromotionIsAuditedWithItsWaveAndFoundByItsCommandsName`.
+- Seed 83501785: a scheduled job made no run for three days, and said nothing, while an app that it needs had no room. The paused generation was a bystander. Its note now names that app. Test: `TestAScheduledJobSaysThatItWaitsForAnAppThatIsDown`.
+- Seed 83500119 was the checker's fault. A required job was saved while its site's takeover awaited the ground, so its run may have been made, and it rightly waits for a decision. The checker allowed that only for a hook.
+- A required deploy that `apply` sent again waited behind its own stranded generation (row 102). One with the same release and spec now takes over the requirement. Test: `TestAStrandedGenerationThatIsSentAgainTakesOverItsRequirement`.
+- Cancelling a pruned chain's new deploys from the bottom left the needed app installed (row 106). That is refused, and names the user. Test: `TestAChainThatWasPrunedAndDeployedAgainIsCancelledFromItsUsersDown`.
 - A write that waited for keepers that were down, such as a pause, a deploy behind a wave or a restart, kept the app's lost replicas from healing (`newest/pause-keeps-no-app-from-healing`). Deferring such writes would have missed the one that is under way as the computer dies, so the controller now heals what has settled beside any waiting write.
 
 ## 4.0

@@ -1,12 +1,18 @@
 package main
 
 import (
+	"crypto/rand"
+	"encoding/json"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp/kb"
+
 	"lodestar/api"
+	"lodestar/internal/platform/tooltest"
 )
 
 // tried lists an operator's entries in the audit log, oldest first.
@@ -96,5 +102,51 @@ func TestTheLogbookHasADrainOrARetirementFromTheGround(t *testing.T) {
 	for _, verb := range []string{"drain", "retire", "enlist"} {
 		s.run("machines "+verb+" moon 0", 0)
 		s.shows("events --cluster moon --since 30d", "machine/0: by an operator, "+verb)
+	}
+}
+
+func TestTheAuditLogTellsAForecastFromADeploy(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	app := writeApp(t, 1)
+	large := make([]byte, 2<<20)
+	must(rand.Read(large))
+	write(t, filepath.Join(filepath.Dir(app), "files", "large"), string(large))
+	b := s.browse(tooltest.Path(t, "chromium"))
+	b.signIn(s.run("token create team --role deployer", 0))
+	expect := func(want ...string) {
+		t.Helper()
+		// A forecast that stays on the page is asked for again.
+		got := slices.Compact(s.tried("team"))
+		if !slices.Equal(got, want) {
+			t.Errorf("the log has %q, not %q", got, want)
+		}
+	}
+	b.goTo("d", "Deploy")
+	b.chooseApp(app)
+	b.fill("mars", " ")
+	b.sees("over the quota")
+	expect()
+	b.until(`!document.querySelector('button.primary').disabled`)
+	evaluate[bool](b, `document.querySelector('button.primary').click() ?? true`)
+	b.sees("Nothing was saved")
+	expect("deploy hello[mars]")
+	b.fill("Priority", kb.Home)
+	b.sees("may not")
+	expect("deploy hello[mars]", "dry-run hello[mars]")
+}
+
+func TestAPromotionIsAuditedWithItsWaveAndFoundByItsCommandsName(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	s.run("deploy --cluster mars,moon --wave mars -f "+writeApp(t, 1), 0)
+	s.run("rollout promote hello", 0)
+	s.run("remove hello --cluster mars --purge", 0)
+	for word, want := range map[string]string{"promote": "next-wave[moon]", "purge": "remove[mars]"} {
+		var found []api.AuditEntry
+		must(0, json.Unmarshal([]byte(s.run("audit -o json --match "+word, 0)), &found))
+		if len(found) != 1 || fmt.Sprint(found[0].Action, found[0].Clusters) != want {
+			t.Errorf("%q finds %+v", word, found)
+		}
 	}
 }

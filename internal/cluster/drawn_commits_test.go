@@ -2,8 +2,10 @@ package cluster
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -105,6 +107,15 @@ func playCommits(t *testing.T, commits [][]draftedApp, heard int) string {
 		for _, p := range s.instances(app.name) {
 			running = append(running, p.Env["RELEASE"])
 		}
+	}
+	files := map[string]draftedApp{}
+	for _, app := range slices.Concat(commits...) {
+		files[app.name] = app
+	}
+	isFlawed := func(app draftedApp) bool { return app.flaw != "" }
+	isStale := func(app draftedApp) bool { return !slices.Contains(running, fmt.Sprint(app.name, app.version)) }
+	if latest := slices.Collect(maps.Values(files)); !slices.ContainsFunc(latest, isFlawed) && slices.ContainsFunc(latest, isStale) {
+		t.Errorf("%v\nwith reports %04b, every file is sound, but there run %v", commits, heard, running)
 	}
 	last, _ := s.ground.SavedBatch(uint64(len(commits)))
 	succeeded := true
@@ -218,10 +229,60 @@ func TestARollbackUndoesADeployTogetherWithItsRepeats(t *testing.T) {
 
 func TestUndoingAChangeLeavesWhatItRepeated(t *testing.T) {
 	t.Parallel()
-	s := unheardUpgrade(t, draftedApp{}, draftedApp{})
-	change := s.save(draftedApp{name: web, needs: "db", version: 3}.intent())
-	s.contact()
-	s.undo(change, false)
-	s.expectDB("db2", message.Running)
-	s.expectRunning("web2")
+	for _, before := range []func(served){served.contact, served.deliver, func(served) {}} {
+		s := unheardUpgrade(t, draftedApp{hooked: true}, draftedApp{})
+		change := s.save(draftedApp{name: web, needs: "db", version: 3}.intent())
+		before(s)
+		s.undo(change, false)
+		s.expectDB("db2", message.Running)
+		s.expectRunning("web2")
+		equal(t, "the hooks", len(s.hooks), 1)
+	}
+}
+
+func TestAPauseOrACancellationStopsADeployWithItsRepeats(t *testing.T) {
+	t.Parallel()
+	steer := func(verb api.Verb, generation uint64) ledger.Command {
+		return ledger.Command{Steer: &api.Steering{Verb: verb, App: "db", Generation: generation}}
+	}
+	cancel := ledger.Command{Submit: &ledger.Submit{Submission: api.Submission{Action: api.Cancel, App: "db", Targets: lt.On("a")}}}
+	for _, order := range []ledger.Command{steer(api.Pause, 2), steer(api.Pause, 3), cancel} {
+		s := newServed(t)
+		for version := 1; version <= 2; version++ {
+			if version > 1 {
+				s.contact()
+			}
+			s.save(draftedApp{name: "db", version: version}.intent(), draftedApp{name: web, needs: "db", version: version}.intent())
+		}
+		s.save(draftedApp{name: web, needs: "db", version: 3}.intent())
+		s.do(order)
+		s.contact()
+		equal(t, "the starts of the stopped release", s.startsOf("db2"), 0)
+		if order.Steer != nil {
+			s.do(steer(api.Resume, 0))
+			s.expectDB("db2", message.Running)
+			s.expectRunning("web3")
+		}
+	}
+}
+
+func TestARepeatOfWhatRunsIsNotCancelled(t *testing.T) {
+	t.Parallel()
+	s := unheardUpgrade(t, draftedApp{}, draftedApp{probation: true})
+	s.ground.Hear("a", s.report)
+	s.save(draftedApp{name: web, needs: "db", version: 3}.intent())
+	refusal := s.ground.Submit(api.Submission{Action: api.Cancel, App: "db", Targets: lt.On("a")}).Refusal
+	contains(t, fmt.Sprint(refusal), "rollback undoes one that has begun")
+}
+
+func TestAfterALossARepeatAnswersForTheHookThatItRepeats(t *testing.T) {
+	t.Parallel()
+	for flaw, want := range map[string]bool{"": true, "hook": false} {
+		s := unheardUpgrade(t, draftedApp{hooked: true, probation: true, flaw: flaw}, draftedApp{})
+		s.ground.Hear("a", s.report)
+		s.save(draftedApp{name: web, needs: "db", version: 3}.intent())
+		s.loseAllDisks()
+		equal(t, "whether the commit runs", s.running() == "web3", want)
+		equal(t, "the hooks", len(s.hooks), 1)
+	}
 }

@@ -100,9 +100,11 @@ func begin(c *Controller, a *tracked, r *app.Record, intent message.Intent) {
 	intent.Ties.Group = groupOf(c.apps, intent)
 	if app.Repeats(r, intent) {
 		app.BeginAgain(r, intent, reopen, c.now())
-	} else {
-		r.Begin(intent, c.now())
+		return
 	}
+	before := *r
+	r.Begin(intent, c.now())
+	app.SpareHook(r, &before)
 }
 
 // groupOf is an intent's group, less those that a ground with newer reports would have left out: repeats that stand aside, and the members

@@ -16,9 +16,9 @@ import (
 // hold the claim first, so a later leader that finds no claim knows that the hook has not run.
 func (c *Controller) claimHook(a *tracked, s *place.Slot) {
 	r := a.Record
-	if a.Known.Floor.Bars(r.Generation) {
+	if a.Known.Floor.Bars(app.HookGeneration(r)) {
 		c.change(a, func(r *app.Record) {
-			if c.succeededBefore(a) {
+			if c.succeededBefore(a) || app.RepeatsPastHook(r, a.Known.Floor) {
 				r.Phase = app.Rolling
 			} else {
 				r.LoseHook("the cluster lost its record of it", c.now())

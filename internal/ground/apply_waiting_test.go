@@ -318,3 +318,18 @@ func TestUndoingACanarysSettingKeepsTheReleaseThatItTookAlong(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrandedGenerationThatIsSentAgainTakesOverItsRequirement(t *testing.T) {
+	t.Parallel()
+	p, required := twoCommits(t, "a", "db[a]nav[a]"), func(s *api.Submission) { s.Required = true }
+	p.hear("a", "db", 2, message.Running)
+	p.hear("a", "nav", 2, message.Running)
+	p.apply("db[a]nav[a]", appFile("db", 13, "a"), appFile("nav", 3, "a", needing("db"), required))
+	p.hear("a", "db", 3, message.Failed)
+	p.Submit(api.Submission{Action: api.Rollback, App: "db", Targets: lt.On("a")})
+	p.apply("nav[a]", appFile("db", 12, "a"), appFile("nav", 3, "a", needing("db"), required))
+	again := p.Pair("a", "nav").Newest()
+	if !again.Required || again.After != 0 {
+		t.Errorf("it is required: %v, and waits for generation %d", again.Required, again.After)
+	}
+}

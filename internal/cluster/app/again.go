@@ -3,6 +3,8 @@ package app
 import (
 	"slices"
 
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
 	"lodestar/internal/protocol/message"
 )
 
@@ -11,7 +13,7 @@ import (
 
 // Repeats reports whether an intent is the record's own deploy again.
 func Repeats(r *Record, intent message.Intent) bool {
-	return intent.Ties.Again != 0 && intent.Ties.Again <= r.Generation && !r.Behind()
+	return intent.Ties.Again != 0 && !intent.Rollback && intent.Ties.Again <= r.Generation && !r.Behind()
 }
 
 // WaitingRepeat is the intent of some generation, if that waits and Repeats.
@@ -54,4 +56,27 @@ func BeginAgain(r *Record, intent message.Intent, reopen bool, now int64) {
 	case before.Phase.TurnedBack() && r.Ties.Aside:
 		r.Fail(message.Untried, before.Note, now)
 	}
+}
+
+// SpareHook follows Begin. The undoing of a repeat has nothing to undo where it leaves the same version, so it runs no hook.
+func SpareHook(r, before *Record) {
+	ran := before.Phase == Rolling || before.Phase == Running
+	if r.Rollback && r.Ties.Again != 0 && r.Phase == Hooking && ran && order.SameButForFiles(r.Version, before.Version) {
+		r.Phase = Rolling
+	}
+}
+
+// HookGeneration is the one whose hook the record's generation would run: the first of the deploys that it repeats, or else its own.
+func HookGeneration(r *Record) uint64 {
+	if r.Ties.Again != 0 && !r.Rollback {
+		return r.Ties.Again
+	}
+	return r.Generation
+}
+
+// RepeatsPastHook reports whether a floor shows that the generation repeats one which had got past its hook.
+func RepeatsPastHook(r *Record, floor known.Floor) bool {
+	first, failure := HookGeneration(r), floor.Failure
+	stopped := failure.Generation >= first && (failure.Cause == message.InHook || failure.Cause == message.Untried)
+	return first < r.Generation && floor.Settled >= first && !stopped
 }

@@ -130,7 +130,7 @@ func (r repeater) mayRepeat(pair *Pair, origin Generation) bool {
 		return false
 	case r.l.Missed(pair) >= step.Generation, !app.RevertsWithGroup():
 		return false
-	case len(app.Hooks.BeforeRollout) > 0 && !pair.RevertedWithGroup(step) && !takesRepeats(r.l.fleet.Level(pair.Cluster)):
+	case !pair.RevertedWithGroup(step) && !takesRepeats(r.l.fleet.Level(pair.Cluster)):
 		return false
 	case cmp.Or(r.caller.Check(api.Deployer, pair.App, target), r.caller.CheckPrivilege(pair.App, origin.Spec, target)) != nil:
 		return false
@@ -142,7 +142,35 @@ func (r repeater) mayRepeat(pair *Pair, origin Generation) bool {
 }
 
 // firstOf is the deploy that a step repeats, or else the step's own generation.
-func firstOf(step Step) uint64 { return cmp.Or(step.Ties.Again, step.Generation) }
+func firstOf(step Step) uint64 { return cmp.Or(step.Repeated(), step.Generation) }
+
+// Repeated is the first of the deploys that a step repeats, or zero.
+func (s Step) Repeated() uint64 {
+	if s.Action != api.Deploy {
+		return 0
+	}
+	return s.Ties.Again
+}
+
+// withRepeatsOf lists the generations of a pair, which may be nil, that are one deploy with some generation. An order to one is for all.
+func withRepeatsOf(pair *Pair, generation uint64) (all []uint64) {
+	if pair == nil || pair.step(generation) == nil {
+		return []uint64{generation}
+	}
+	first := firstOf(*pair.step(generation))
+	for _, step := range pair.Steps {
+		if firstOf(step) == first && (!step.Abandoned || step.Generation == generation) {
+			all = append(all, step.Generation)
+		}
+	}
+	return all
+}
+
+// repeatsWhatRuns reports whether a pair's newest step repeats a deploy that is known to have begun, and not to have been turned back.
+func repeatsWhatRuns(pair *Pair) bool {
+	first, current := pair.Newest().Repeated(), pair.step(pair.Reported().Generation)
+	return first != 0 && current != nil && current.Generation >= first && !pair.turnedBack(*current)
+}
 
 // targetsOf gives a repeat's clusters and their waves, which are those that it had. The later waves come along, since a revert
 // would halt them. But a cluster whose wave is shut never comes first, or the repeat would promote it.
@@ -256,7 +284,7 @@ func (l *Ledger) AwaitsWave(pair *Pair, step Step) bool {
 // requiredMember is an app's generation in a step's group. A repeat answers for an earlier one that is required, and changed with what it repeats.
 func requiredMember(l *Ledger, pair *Pair, step Step, app string) uint64 {
 	member, user := step.Ties.Group[app], l.Pair(pair.Cluster, app)
-	if step.Ties.Again == 0 || user == nil {
+	if step.Repeated() == 0 || user == nil {
 		return member
 	}
 	for _, code := range slices.Backward(user.Steps) {
@@ -295,4 +323,4 @@ func groupsWithRepeats(l *Ledger, cluster string, submits []Submit, members []in
 }
 
 // StoodAside reports whether a step is a repeat of a failure, which its cluster has left as it was.
-func (s Step) StoodAside() bool { return s.Ties.Again != 0 && s.Outcome.Cause == message.Untried }
+func (s Step) StoodAside() bool { return s.Repeated() != 0 && s.Outcome.Cause == message.Untried }

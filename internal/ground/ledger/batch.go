@@ -226,7 +226,7 @@ func (l *Ledger) ties(pair *Pair, submit Submit, lacks spec.Generations) (ties m
 		kept := last.Awaits[app] != 0 && !slices.Contains(submit.Described, app) && !other.Provides(last.Awaits[app])
 		need := other.Newest().Origin
 		if !slices.Contains(submit.Submission.Spec.Uses, app) { // a repeat adds nothing to wait for, where the first still runs
-			need = cmp.Or(other.Newest().Ties.Again, need)
+			need = cmp.Or(other.Newest().Repeated(), need)
 		}
 		if kept && !other.Newest().Meets(last.Awaits[app]) { // a higher number on older code ends no wait
 			need = last.Awaits[app]
@@ -298,7 +298,7 @@ func (u *update) retie(app string, generation Generation, batch membership) {
 				u.keepEarlierFiles(other, app, lacks)
 			}
 			u.reviseUnderPause(u.Pair(cluster, other.App).clone(), waiting.Generation, func(step *Step) {
-				step.Ties = message.Ties{Awaits: moved(ties.Awaits), Group: moved(ties.Group), Suits: ties.Suits}
+				step.Ties = message.Ties{Awaits: moved(ties.Awaits), Group: moved(ties.Group), Suits: ties.Suits, Again: ties.Again}
 			})
 		}
 	}

@@ -216,14 +216,12 @@ func TestARestoredGroundRepeatsNothingThatMayHaveBeenPaused(t *testing.T) {
 	equal(t, "the waiting user", d.Latest(lt.App), 2)
 }
 
-func TestASiteOfTheLastReleaseIsSentAHookAgainOnlyOnceItsRevertIsKnown(t *testing.T) {
+func TestASiteOfTheLastReleaseIsSentARepeatOnlyOnceItsRevertIsKnown(t *testing.T) {
 	t.Parallel()
 	for _, reverted := range []bool{false, true} {
 		d := lt.NewAt(level.Third)
 		for version := 1; version <= 2; version++ {
-			db := member("db", 10+version, onA)
-			db.Submission.Spec.Hooks.BeforeRollout = []string{"./migrate"}
-			change(d, db, member(lt.App, version, onA, "db"))
+			change(d, member("db", 10+version, onA), member(lt.App, version, onA, "db"))
 		}
 		if reverted {
 			hearOfDB(d, message.AppStatus{Generation: 2, State: message.Failed, Cause: message.WithGroup})

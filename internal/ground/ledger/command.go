@@ -143,9 +143,12 @@ func (u *update) perform() (Result, api.AuditEntry) {
 		if u.Steer.Priority != nil {
 			entry.Detail = u.Steer.Priority.String()
 		}
+		number, wave := nextWave(u.Ledger, *u.Steer)
 		result := u.steer()
 		if result.Refusal != nil && u.Steer.Targets.IsZero() {
 			entry.Clusters = u.ClustersOf(u.Steer.App, u.Steer.Generation)
+		} else if result.Refusal == nil && u.Steer.Verb == api.NextWave {
+			entry.Clusters, entry.Detail = wave, fmt.Sprint("wave ", number)
 		}
 		return result, entry
 	case u.Freeze != nil:
@@ -200,6 +203,9 @@ func (l *Ledger) ClustersOf(app string, number uint64) []string {
 func (l *Ledger) entryOf(submit Submit) api.AuditEntry {
 	submission := submit.Submission
 	clusters, _ := l.Targets(submission)
+	if submission.Action == api.DryRunAction { // its app may be new
+		clusters = submission.Targets.Clusters
+	}
 	detail := submission.EffectivePriority().String()
 	if submission.Hotfix != nil {
 		detail += ", with a hotfix"

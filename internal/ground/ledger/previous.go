@@ -41,7 +41,8 @@ func (l *Ledger) AwaitsUpgrade(pair *Pair, step Step) bool {
 	return pair.site.fellBackToThree() && !step.Removes() && pair.keptFromThree(l.Intent(pair, step).Spec)
 }
 
-// takesRepeats reports whether a site heeds message.Ties.Again. Release 3.1 would run the deploy's hook a second time.
+// takesRepeats reports whether a site heeds message.Ties.Again. Release 3.1 would run the deploy's hook a
+// second time, and take the deploy for its own fallback. So it is sent a repeat only of what it has reported reverted.
 func takesRepeats(site level.Level) bool { return site >= level.Fourth }
 
 // choosesRightly reports whether a site can be left to find what it ran. A relay or the ground remembers too little.

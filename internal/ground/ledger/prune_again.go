@@ -14,14 +14,20 @@ import (
 
 // replacedPrune is the pruning that came just before the pair's latest deploy, if that is its newest submission.
 func (l *Ledger) replacedPrune(pair *Pair) (Step, bool) {
+	step, found := beforeLatestDeploy(l, pair)
+	return step, found && step.awaitsUsers() && !step.HeldBack()
+}
+
+// beforeLatestDeploy is the step before the pair's latest deploy, if that is its newest submission.
+func beforeLatestDeploy(l *Ledger, pair *Pair) (Step, bool) {
 	passedDeploy := false
 	for step := range l.past(pair) {
 		switch {
-		case step.Hotfix != nil:
+		case step.Hotfix != nil, !passedDeploy && step.Repeated() != 0:
 		case !passedDeploy && step.Action == api.Deploy:
 			passedDeploy = true
 		default:
-			return step, passedDeploy && step.awaitsUsers() && !step.HeldBack()
+			return step, passedDeploy
 		}
 	}
 	return Step{}, false
@@ -40,6 +46,25 @@ func (l *Ledger) whileNeededBy(pair *Pair, back Step) []string {
 	names := slices.AppendSeq(slices.Concat(leaving, prune.Ties.Outlasts), maps.Keys(users.AtLeast(prune.Ties.Awaits)))
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// checkUsersCancelled refuses to cancel the deploy that replaced a pruning, while a user's own such deploy stands. The app would stay for good.
+func checkUsersCancelled(l *Ledger, caller api.Caller, pair *Pair) *api.Error {
+	_, replaced := l.replacedPrune(pair)
+	user := l.userOf(pair.Cluster, pair.App)
+	if !replaced || user == "" {
+		return nil
+	}
+	other := l.Pair(pair.Cluster, user)
+	prune, found := beforeLatestDeploy(l, other)
+	if !found || !prune.Removes() || !l.cancellable(other) {
+		return nil
+	}
+	if !caller.May(api.Viewer, user, pair.Cluster) {
+		user = "another app"
+	}
+	return api.Errorf(api.Conflict, "%s needs %s on %s, and both were pruned before their waiting deploys; cancel that one first, or roll %[2]s back to keep it",
+		user, pair.App, pair.Cluster)
 }
 
 // pruneAgain saves the removal that follows a generation, wherever that has Ties.WhileNeededBy.

@@ -114,3 +114,20 @@ func TestAnUndoRemovesAnAppWhosePruneRanUnreported(t *testing.T) {
 	equal(t, "whether it does once the prune is reported", removes(true), true)
 	equal(t, "whether it does before that", removes(false), true)
 }
+
+func TestAChainThatWasPrunedAndDeployedAgainIsCancelledFromItsUsersDown(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	change(d, member("db", 21, onA), member("api", 11, onA, "db"), member(lt.App, 1, onA, "api"))
+	hearOf(d, having("api", 10, message.Running), having("db", 20, message.Running), having(lt.App, 0, message.Running))
+	change(d, member(lt.App, 2, onA), pruning("api"), pruning("db"))
+	change(d, member("db", 22, onA), member("api", 12, onA, "db"))
+	cancel := func(app string) ledger.Result {
+		return d.Submit(api.Submission{Action: api.Cancel, App: app, Targets: lt.On("a")})
+	}
+	refused(t, cancel("db"), api.Conflict, "api needs db on a")
+	for _, app := range []string{"api", "db"} {
+		saved(t, cancel(app), 4)
+		equal(t, "whether "+app+" is pruned again", d.Pair("a", app).Newest().Removes(), true)
+	}
+}

@@ -249,7 +249,7 @@ func (l *Ledger) cancellable(pair *Pair) bool {
 	if pair.Shown != nil {
 		shown = max(shown, pair.Shown.Status.Generation)
 	}
-	return newest.Action == api.Deploy && !pair.Begun(newest) && !newest.Settled() && shown < newest.Generation
+	return newest.Action == api.Deploy && !pair.Begun(newest) && !newest.Settled() && shown < newest.Generation && !repeatsWhatRuns(pair)
 }
 
 // forgotten reports whether the cluster has begun a generation that the ledger has lost.

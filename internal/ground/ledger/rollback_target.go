@@ -115,7 +115,7 @@ type backRules struct {
 // rollbackWay leads to what ran before the latest deploy or removal, past whatever failed or was taken back.
 func (l *Ledger) rollbackWay(pair *Pair, now int64, waive bool) wayBack {
 	return l.wayBack(pair, now, backRules{
-		waive: waive, repeated: pair.Newest().Ties.Again, spares: never, doubts: never,
+		waive: waive, repeated: pair.Newest().Repeated(), spares: never, doubts: never,
 		omits: func(step Step) bool { return l.lostItsPartner(pair, step, false) },
 		waits: func(step Step) bool { return mayWait(l, pair, step, now) },
 	})
@@ -136,7 +136,7 @@ func (l *Ledger) undoWay(pair *Pair, now int64, waive bool, barred func(Step) bo
 // cancelWay undoes only the latest deploy. So it passes over nothing that runs, or may run, for the failure of another try or another cluster.
 func (l *Ledger) cancelWay(pair *Pair, now int64, waive bool, barred func(Step) bool) wayBack {
 	return l.wayBack(pair, now, backRules{
-		waive: waive, waits: barred,
+		waive: waive, repeated: pair.Newest().Repeated(), waits: barred,
 		omits:  func(step Step) bool { return passedOver(pair, step) },
 		spares: func(step Step) bool { return step.ran() && !pair.reverts(step) },
 		doubts: func(step Step) bool { return !step.Settled() && !pair.reverts(step) },

@@ -148,6 +148,16 @@ func (u *update) steerWaves(order api.Steering, generation Generation) *api.Erro
 	return nil
 }
 
+// nextWave is the one that a promotion would open.
+func nextWave(l *Ledger, order api.Steering) (number int, clusters []string) {
+	generation, _ := l.Generation(order.App, cmp.Or(order.Generation, l.Latest(order.App)))
+	waves := generation.Waves
+	if order.Verb != api.NextWave || waves == nil || waves.Open == len(waves.Clusters) {
+		return 0, nil
+	}
+	return waves.Open + 1, waves.Clusters[waves.Open]
+}
+
 // checkNext refuses an order that names a wave other than the next.
 func (w *Waves) checkNext(order api.Steering) *api.Error {
 	switch next := w.Open + 1; {
@@ -256,11 +266,17 @@ func (u *update) steerSteps(order api.Steering, generation Generation) *api.Erro
 		}
 		clusters = slices.DeleteFunc(clusters, func(cluster string) bool { return u.withdrawnOn(cluster, order.App, generation.Number) != 0 })
 	}
-	changed := false
+	changed, revised := false, map[uint64]bool{generation.Number: true}
 	for _, cluster := range clusters {
-		changed = u.revise(u.Pair(cluster, order.App), generation.Number, change) || changed
+		for _, number := range withRepeatsOf(u.Pair(cluster, order.App), generation.Number) {
+			changed = u.revise(u.Pair(cluster, order.App), number, change) || changed
+			revised[number] = true
+		}
 	}
-	u.regate(order.App, generation, false)
+	for _, number := range slices.Sorted(maps.Keys(revised)) {
+		own, _ := u.Generation(order.App, number)
+		u.regate(order.App, own, false)
+	}
 	if !changed {
 		return api.Errorf(api.Conflict, "generation %d of %s is not waiting for any of those clusters", generation.Number, order.App)
 	}

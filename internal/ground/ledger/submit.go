@@ -214,6 +214,12 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		}
 		step.Ties, step.Built = l.ties(pair, submit, step.Lacks), builtFor(pair, submission)
 	case submission.Action != api.Remove:
+		if submission.Action == api.Cancel {
+			refusal = checkUsersCancelled(l, caller, pair)
+		}
+		if refusal != nil {
+			return nil, 0, refusal
+		}
 		if step, refusal = l.restoration(pair, submit, generation.Saved); refusal != nil {
 			return nil, 0, refusal
 		}
@@ -247,6 +253,10 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	}
 	if submit.member.undoes {
 		l.excludeTwins(pair, &step, submit.member)
+		first := pair.Newest().Repeated()
+		if step.LastGood || step.Origin >= first {
+			step.Ties.Again = first
+		}
 	}
 	step.Wave, step.Follows = wave, generation.Waves.follows(cluster)
 	if !submission.NotBefore.IsZero() {
@@ -262,6 +272,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	if step.Priority, refusal = l.permit(caller, submission, pair, step, origin); refusal != nil {
 		return nil, 0, refusal
 	}
+	takeOverRequirement(l, pair, step, generation)
 	step.Required = step.Required || l.servesRequiredCode(pair, step, submit.member.requiredBy)
 	l.releaseFiles(pair, step)
 	if refusal = l.keepForRequiredCode(pair, step, submit); refusal != nil {
@@ -311,10 +322,23 @@ func (p *Pair) append(step Step, submission api.Submission, change bool) *api.Er
 	return nil
 }
 
+// takeOverRequirement waives the pair's newest step for a required deploy that a change sends again with the same release
+// and spec. The earlier one may be waiting for a group that has been taken back, and the later would wait behind it for ever.
+func takeOverRequirement(l *Ledger, pair *Pair, step Step, generation Generation) {
+	if len(pair.Steps) == 0 || generation.Change == 0 || !step.Required || step.Action != api.Deploy {
+		return
+	}
+	last := &pair.Steps[len(pair.Steps)-1]
+	waits := last.binding() && !last.Paused && !pair.Begun(*last)
+	if waits && last.Origin != 0 && l.content(pair.App, *last) == contentOf(step.Release, generation) {
+		last.Abandoned = true
+	}
+}
+
 // replacesRequired reports whether the step requires the same release as an earlier one that it
 // repeats, or whose wave has not opened. To run it in that one's place skips no migration.
 func (s Step) replacesRequired(earlier Step) bool {
-	repeats := s.Ties.Again != 0 && s.Ties.Again <= earlier.Generation
+	repeats := s.Repeated() != 0 && s.Ties.Again <= earlier.Generation
 	return s.Required && s.Release == earlier.Release && (repeats || earlier.Queued) && !earlier.Paused
 }
 

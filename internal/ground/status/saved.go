@@ -63,7 +63,7 @@ func (v View) Quote(app string, draft ledger.Draft) api.Saved {
 // addTarget adds what a generation means for one cluster, alike whether or not it is saved.
 func (v View) addTarget(saved *api.Saved, pair *ledger.Pair, step ledger.Step, generation ledger.Generation, forecast planner.Forecast, quotaLeft int64) {
 	target, app := v.target(pair, step, generation), v.specOf(pair, step, generation)
-	target.QuotaLeft, saved.Again = quotaLeft, step.Ties.Again
+	target.QuotaLeft, saved.Again = quotaLeft, step.Repeated()
 	if pair.Open(step) {
 		ends := v.plannedEnd(pair, step, app, forecast)
 		target.ETA, target.Forecast = v.notPast(ends), v.describe(pair, step, app, ends, forecast)

@@ -25,6 +25,7 @@ type Ties struct {
 	// WhileNeededBy is for a return to a release that had been pruned. It begins only while one of these may need it. A removal follows.
 	WhileNeededBy []string `cbor:"492,keyasint,omitempty"`
 	// Again marks a deploy that only repeats this earlier one, as do all between them, because another app of its group has changed.
+	// It also marks the undoing of such a deploy's change.
 	Again uint64 `cbor:"700,keyasint,omitempty"`
 	// Aside is set by a cluster, in its own record, for such a deploy that takes no part in its group.
 	Aside bool `cbor:"701,keyasint,omitempty"`
