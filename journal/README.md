@@ -87,6 +87,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Order rests on keepers, not on the log](keepers.md)
 - [After a loss, nothing is guessed](after-a-loss.md)
 - [One way back from a loss](one-way-back.md)
+- [An older program sees only its upgrade](only-its-upgrade.md)
 - [Restoring a replica](restoring-a-replica.md)
 - [A site that is put back, and keepers that are gone for good](site-put-back.md)
 - [Seven small bugs of the cluster](seven-cluster-bugs.md)

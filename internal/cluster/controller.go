@@ -148,6 +148,7 @@ type Controller struct {
 	clock     place.Clock
 	seenDoubt seenDoubt
 
+	sealer   sealer
 	holdings *holdings
 	reporter *reporter
 	office   *site.Office
@@ -213,6 +214,7 @@ func start(config Config, node uplink, newIntake func(*Controller) arrivals) (*C
 		apps: map[string]*tracked{}, placed: map[string]*place.App{}, clock: place.Clock{Speed: config.Loop.Speed()},
 		size: config.Machines, successes: map[contact.Node][]message.Ticket{},
 	}
+	c.sealer.c = c
 	c.track(config.Machines)
 	c.wake = loop.NewAlarm(c.loop, c.touchAll)
 	desk := &site.Desk{OnUnreadable: c.unreadable, OnSize: c.recount, OnCrew: c.noteCrew, OnApplied: func(news bool) {
@@ -225,7 +227,7 @@ func start(config Config, node uplink, newIntake func(*Controller) arrivals) (*C
 	c.office = site.NewOffice(site.Config{
 		Member: member, Group: group, Link: node, Ground: config.Ground, Desk: desk,
 		Facts: func() site.Facts {
-			return site.Facts{Machines: c.machines, Size: c.size, Heard: c.machinesHeard, Broken: c.broken != nil, Level: c.level}
+			return site.Facts{Machines: c.machines, Size: c.size, Heard: c.machinesHeard, Broken: c.broken != nil, Level: max(c.level, keeper.Level(c.keeper))}
 		},
 		OnTenure: c.beginTenure, OnEstablished: c.takeOffice, Announce: c.holdings.announceOffice,
 		OnNews: func() { c.reporter.changed(true) }, OnUnblocked: func() { c.wake.Within(0) },
@@ -245,6 +247,7 @@ func start(config Config, node uplink, newIntake func(*Controller) arrivals) (*C
 	}
 	group.Watch(func(status replica.Status) {
 		c.office.Watch(status)
+		c.loop.Post(c.sealer.catchUp)
 		c.holdings.now()
 	})
 	// A receipt cannot tell of a copy's epoch once the ground has been restored or vouched for.
@@ -289,6 +292,10 @@ func (c *Controller) receiveIntent(intent message.Intent, done func()) {
 	intent = intent.Unguard()
 	if err := spec.CheckAppName(intent.App); err != nil {
 		c.loop.Log().Warn("dropping an intent", "error", err)
+		done()
+		return
+	}
+	if len(intent.Held) > 0 && site.FinishesUpgrade(c.keeper) { // the ground sends it again
 		done()
 		return
 	}
@@ -345,6 +352,7 @@ func (c *Controller) takeOffice() {
 		a.Known, a.agreed = c.keeper.App(a.Name), nil
 	}
 	c.calendar = c.keeper.Site().Calendar
+	c.sealer.compare()
 	c.binder.Lead(true)
 	c.outbox.Lead(true)
 	c.controls.markSeeded()
@@ -385,6 +393,10 @@ func (c *Controller) keeperChanged(name string) {
 func (c *Controller) SetLevel(site level.Level) {
 	raised := site > c.level
 	c.level = site
+	keeper.NoteLevel(c.keeper, site)
+	if raised {
+		c.sealer.compare()
+	}
 	c.outbox.Review()
 	for index, m := range c.machines {
 		if raised && m.Up && c.office.Role != order.Follower {

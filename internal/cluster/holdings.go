@@ -144,6 +144,9 @@ func (h *holdings) hear(peer lan.Peer, heard *peerState) {
 			job.due = min(job.due, h.c.loop.Elapsed()+h.c.wall(followerPatience))
 		}
 	}
+	if heard != nil && h.peers[peer.Index] == nil {
+		h.c.sealer.compare()
+	}
 	h.peers[peer.Index] = heard
 	if heard != nil {
 		if h.upgraded[peer.Index] && !heard.Upgraded {

@@ -28,7 +28,8 @@ func (l *appLog) Load(state disk.Reader) {
 	for _, a := range c.sorted {
 		a.Record = &app.Record{App: a.Name}
 	}
-	state.Scan(appPrefix, func(_ string, value []byte) bool {
+	c.sealer.load(state)
+	read := func(_ string, value []byte) bool {
 		r, err := order.Decode[app.Record](value)
 		if err != nil {
 			c.unreadable(err)
@@ -37,16 +38,25 @@ func (l *appLog) Load(state disk.Reader) {
 		c.gather(state, &r, nil)
 		c.app(r.App).Record = &r
 		return true
-	})
+	}
+	state.Scan(appPrefix, read)
+	state.Scan(sealedPrefix, read)
 	c.holdings.soon()
 }
 
-func (l *appLog) Apply(tx replica.Tx, index uint64, command []byte) any {
+func (l *appLog) Apply(tx replica.Tx, index uint64, body []byte) any {
 	c := (*Controller)(l)
-	next, err := order.Decode[app.Record](command)
+	command, err := order.Decode[logCommand](body)
 	if err != nil {
 		c.unreadable(err)
 		return false
+	}
+	next := command.Record
+	if seal := command.Seal; seal != nil {
+		if !c.sealer.admit(tx, index, *seal) || seal.Record == nil {
+			return false
+		}
+		next = *seal.Record
 	}
 	a := c.app(next.App)
 	if next.Revision != a.Record.Revision+1 {
@@ -66,7 +76,11 @@ func (l *appLog) Apply(tx replica.Tx, index uint64, command []byte) any {
 
 func (l *appLog) NewEpoch(tx replica.Tx, _ uint64, note []byte) {
 	c := (*Controller)(l)
-	for _, floor := range readOwn[message.Epoch](c, note).Floors {
+	answer := readOwn[message.Epoch](c, note)
+	if answer.Sealed != nil {
+		c.sealer.count(tx, c.sealer.tally.Last)
+	}
+	for _, floor := range answer.Unseal().Floors {
 		a := c.app(floor.App)
 		next := a.Record.Clone()
 		next.Revision++
@@ -157,7 +171,7 @@ func (c *Controller) propose(a *tracked, next *app.Record, requests []request) {
 	next.Revision++
 	a.committing = true
 	tenure := c.office.Number
-	c.group.Propose(appsTag, order.Encode(next.Packed(a.Record)), func(result any, err error) {
+	c.group.Propose(appsTag, c.sealer.command(next.Packed(a.Record)), func(result any, err error) {
 		if tenure != c.office.Number {
 			return
 		}

@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/cluster/place"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -131,7 +132,7 @@ func (c *Controller) machinesChanged() {
 func (c *Controller) greet(index int) {
 	c.seq++
 	c.sessions[index].greeting = c.seq
-	c.send(index, order.ToAgent{Hello: &order.Hello{Role: c.office.Role, Fence: c.office.Fence, Seq: c.seq, Level: c.level, Logbook: c.askForEntries(index)}})
+	c.send(index, order.ToAgent{Hello: &order.Hello{Role: c.office.Role, Fence: c.office.Fence, Seq: c.seq, Level: c.level, Program: level.Top, Logbook: c.askForEntries(index)}})
 }
 
 func (c *Controller) send(index int, m order.ToAgent) {

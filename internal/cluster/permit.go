@@ -119,19 +119,20 @@ func (c *Controller) consult(a *tracked, done func(known.App, error)) {
 			done(value, ErrNotLeader)
 		}
 	}
+	record := func() { c.keeper.Record(known.Value{Apps: map[string]known.App{a.Name: {}}}, answer) }
 	// A look may find a generation that only one keeper has stored. It must be
 	// recorded before it acts, or a later look could miss it and go back.
 	if !c.keeper.App(a.Name).AtRest() {
-		c.keeper.Record(known.Value{}, answer)
+		record()
 		return
 	}
 	c.keeper.Look(func() {
 		if c.keeper.App(a.Name).AtRest() {
 			answer()
 		} else {
-			c.keeper.Record(known.Value{}, answer)
+			record()
 		}
-	})
+	}, a.Name)
 }
 
 func (c *Controller) grant(a *tracked, s *place.Slot, permit order.Permit, version *order.Version, value known.App) {

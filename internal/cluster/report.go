@@ -242,7 +242,7 @@ func (c *Controller) report() message.Report {
 	report := message.Report{
 		Epoch: position.Epoch, Index: position.Index, Time: c.now(), Machines: c.size,
 		Held: c.holdings.held, InUse: c.holdings.inUse, Damage: c.holdings.damage, PatchFormat: c.config.PatchFormat, Heard: c.heard, Version: c.config.Version, OldPackage: c.config.OldPackage,
-		Problems: c.problems(), Level: level.Top,
+		Problems: c.problems(), Level: level.Top, Program: level.Top,
 	}
 	if c.heard > replica.FirstEpoch && c.config.Stored != nil {
 		report.Stored = c.config.Stored()

@@ -93,3 +93,20 @@ func TestAnOlderProgramsDoubtBarsOtherAppsOnlyFromTheFourthLevel(t *testing.T) {
 		s.expectRunning("a a a")
 	}
 }
+
+func TestAHoldThatAnIntentBringsStopsNoRepeatedUpgradeHalfWay(t *testing.T) {
+	t.Parallel()
+	s := declaredWithOnlyItsUpgrade(t)
+	upgrade := unhooked(intent(1, "lodestar"))
+	upgrade.App, upgrade.Spec.Runtime = spec.SelfApp, spec.Self
+	s.deploy(upgrade)
+	s.await("the upgrade to begin", func() bool { return s.leader().apps[spec.SelfApp].Record.Phase.InProgress() })
+	held := intent(2, "b")
+	held.Held = []message.Hold{{Reason: "a storm", Seen: message.Change{Epoch: 1, Revision: 9}}}
+	s.send(held)
+	s.Run(time.Hour)
+	equal(t, "the upgrade", s.statusOf(spec.SelfApp).State, message.Running)
+	s.send(held)
+	s.Run(time.Hour)
+	equal(t, "the hold, once the ground has repeated it", s.report.Hold, "a storm")
+}

@@ -5,16 +5,21 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
 	"lodestar/internal/cluster/site"
 	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
 )
 
 // step takes an app as far as it can go now. It commits at most once, and the
 // commit brings the next step.
 func (c *Controller) step(a *tracked) {
 	if c.office.Role == order.Follower || c.broken != nil {
+		return
+	}
+	if keeper.Hides(c.keeper, level.Top) && !message.Public(a.Name) { // this program is itself below the site's level
 		return
 	}
 	if !c.office.Established || a.committing && !c.office.CanRecord() {
@@ -105,7 +110,7 @@ func (c *Controller) view(a *tracked) *place.View {
 	c.clock.Now = c.loop.Elapsed()
 	return &place.View{App: &a.App, Clock: &c.clock, Site: place.Site{
 		Machines: c.machines, Size: c.size, Apps: c.placed,
-		Controls: site.Controls, InDoubt: site.Doubt.Open(), Level: max(c.level, level.Previous),
+		Controls: site.Controls, InDoubt: site.Doubt.Open(), Level: max(c.level, keeper.Level(c.keeper), level.Previous),
 	}}
 }
 

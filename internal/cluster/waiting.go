@@ -34,7 +34,7 @@ func (c *Controller) store(tx replica.Tx, a *tracked, next *app.Record) {
 		return slices.ContainsFunc(next.Added, func(added message.Intent) bool { return added.Generation == w.Generation })
 	})
 	next.Added = nil
-	tx.Set(appPrefix+a.Name, order.Encode(next))
+	tx.Set(c.sealer.keyOf(a.Name), order.Encode(next))
 	c.gather(tx, next, unchanged)
 	a.Record = next
 }

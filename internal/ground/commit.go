@@ -28,7 +28,7 @@ func (g *Ground) propose(command ledger.Command, done func(uint64, error)) {
 			if errors.Is(err, level.ErrOlder) {
 				kind = api.Conflict
 			}
-			done(0, api.Errorf(kind, "%s needs all three ground replicas up and upgraded: %v", command.Needs().For, err))
+			done(0, api.Errorf(kind, "%s needs all of the ground's computers up and upgraded: %v", command.Needs().For, err))
 			return
 		}
 		g.commit(command, done)

@@ -99,8 +99,8 @@ func (g *Ground) addCargo(cargo *Cargo, pair *ledger.Pair) {
 
 // addOneOffs adds those that the caller could have asked for.
 func (g *Ground) addOneOffs(cargo *Cargo, caller api.Caller, site *ledger.Site) {
-	for _, n := range g.outbox.oneOffs(site) {
-		if app := n.body.(message.Request).App; caller.CheckAdmin() == nil || app != "" && caller.May(api.Deployer, app, site.Name) {
+	for i, n := range g.outbox.oneOffs(site) {
+		if app := site.OneOffs[i].App; caller.CheckAdmin() == nil || app != "" && caller.May(api.Deployer, app, site.Name) {
 			g.addNotice(cargo, n)
 		}
 	}

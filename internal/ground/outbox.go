@@ -93,7 +93,7 @@ func (o *outbox) oneOffs(site *ledger.Site) (notices []notice) {
 		if calendar := site.Calendar(); request.Action == message.Restart && calendar.Version != 0 {
 			request.Calendar = &calendar
 		}
-		notices = append(notices, notice{slot{message.KindRequest, o.ledger.Fleet().Node(site.Name), strconv.FormatUint(request.ID, 10)}, request})
+		notices = append(notices, notice{slot{message.KindRequest, o.ledger.Fleet().Node(site.Name), strconv.FormatUint(request.ID, 10)}, request.For(o.ledger.Fleet().Level(site.Name))})
 	}
 	return notices
 }
@@ -130,7 +130,8 @@ func (o *outbox) updatePair(owner ledger.Change, afresh bool) {
 	if pair := o.ledger.Pair(owner.Cluster, owner.App); pair != nil && pair.Cluster != spec.GroundName {
 		unchanged := before.list
 		now.rewrites, now.held = pair.Rewrites(), o.ledger.HoldsOn(pair)
-		if afresh || now.rewrites != before.rewrites || !slices.Equal(now.held, before.held) || pair.Site().RelayOrGround {
+		// An upgrade's form depends on what its site has reported.
+		if afresh || now.rewrites != before.rewrites || !slices.Equal(now.held, before.held) || message.Public(pair.App) {
 			unchanged = nil
 		}
 		now.list = o.postIntents(pair, unchanged)

@@ -1,10 +1,14 @@
 package node
 
 import (
+	"context"
+	"fmt"
 	"os"
 
 	"lodestar/internal/platform/disk/files"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/level"
+	"lodestar/internal/runtime/upgrade"
 )
 
 // An agent has no charter. It keeps its cluster's level as an empty file of this name, so
@@ -30,4 +34,20 @@ func (p *process) keptLevel() level.Level {
 		}
 	}
 	return level.First
+}
+
+// checkGround is the ground's Config.CheckPeers. It asks the standby too.
+func checkGround(ctx context.Context, p *process, group *upgrade.Group) func(level.Level) error {
+	return func(least level.Level) error {
+		if !p.groundView().HasStandby() {
+			return group.Check(least)
+		}
+		standby := upgrade.Member{Name: "the standby"}
+		ask := upgrade.AskOverHTTP(ctx, p.siteClient(), func(lan.Peer) string { return p.groundContentURL(lan.Machine(0)) + standbyProgram })
+		standby.Status, standby.Err = ask(0)
+		if standby.Err != nil {
+			standby.Err = fmt.Errorf("%s %w", standby.Name, standby.Err)
+		}
+		return group.Check(least, standby)
+	}
 }

@@ -124,7 +124,7 @@ func (p *process) startGround(ctx context.Context) error {
 		Open: depot.Files, Crates: depot.Source(), Uploaded: uploaders.Uploaded, History: installed.History,
 		Seating: member, URL: operatorsURL, Identify: func(address spec.Address) (int, error) { return p.identify(ctx, address) },
 		Keys: p.ring, Fleet: installed.Fleet, AdminToken: p.secrets.AdminToken,
-		Version: Version(), CheckPeers: group.Check, MostEntries: release.EntriesWithin(footprint.Memory(), release.GroundBytesPerEntry),
+		Version: Version(), CheckPeers: checkGround(ctx, p, group), MostEntries: release.EntriesWithin(footprint.Memory(), release.GroundBytesPerEntry),
 		Accounts: func() []api.Replica { return alerter.Accounts(ctx, peers.Client, peers.Locate()) },
 	})
 	if err != nil {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -283,15 +284,22 @@ func (p *process) standByGround(ctx context.Context, member *seating.Member) err
 	if err := p.tunnels.Close(); err != nil {
 		return err
 	}
-	if err := p.serveContent(standbyRoutes(p.Index, depot.Handler())); err != nil {
+	routes := standbyRoutes(p.Index, depot.Handler())
+	routes.HandleFunc("GET "+standbyProgram+upgrade.StatusPath, func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(p.upgrader.Running()) // the asker has gone
+	})
+	if err := p.serveContent(routes); err != nil {
 		return err
 	}
 	return p.serveOperators(front.StandBy(p.Index, front.Forward(p.Index, p.anyAnswerer, p.siteClient().Transport, front.NoReplica(p.Index))))
 }
 
+// standbyProgram comes before a standby's upgrade.StatusPath, so that it is never counted as a replica.
+const standbyProgram = "/standby"
+
 // standbyRoutes turns away a peer that takes this computer for a replica. To that peer
 // a missing route would mean release 1.0, which is taken to have seen every upload.
-func standbyRoutes(number int, depot http.Handler) http.Handler {
+func standbyRoutes(number int, depot http.Handler) *http.ServeMux {
 	routes := http.NewServeMux()
 	routes.Handle("/content/", depot)
 	routes.Handle("/v1/", front.NoReplica(number))

@@ -124,6 +124,8 @@ type Agent struct {
 type session struct {
 	up   bool
 	role order.Role
+	// program is from its last greeting.
+	program level.Level
 }
 
 // New starts an agent. Call it on the loop. It fails on state from a newer version.
@@ -131,7 +133,10 @@ func New(config Config) (*Agent, error) {
 	config.Runtimes = maskAll(config.Runtimes)
 	a := &Agent{handed: map[uint64]handedParts{}, config: config, loop: config.Loop, slots: map[string]*slot{}, listeners: map[string]func(Event){}, loans: map[string]loan{}}
 	a.started, a.incarnation, a.recorder = a.loop.Elapsed(), a.draw(), recorder.Open(a.loop, cmp.Or(config.Logbook, config.KV))
-	a.outbox = outbox.NewMachine(outbox.MachineConfig{Loop: a.loop, KV: config.KV, Net: config.Net, Machine: config.Machine, Store: config.Crates, Folders: config.Boxes})
+	a.outbox = outbox.NewMachine(outbox.MachineConfig{
+		Loop: a.loop, KV: config.KV, Net: config.Net, Machine: config.Machine, Store: config.Crates, Folders: config.Boxes,
+		Ignores: func(controller lan.Peer) bool { return keeper.HidesFrom(a.keeper, controller) },
+	})
 	var err error
 	config.KV.Scan(slotPrefix, func(key string, value []byte) bool {
 		s := a.slot(key[len(slotPrefix):])
@@ -233,10 +238,10 @@ func (a *Agent) host() string {
 	return order.Brief(a.config.Host())
 }
 
-// tell sends news to the leader, and to the controllers that have none.
-func (a *Agent) tell(news []byte) {
+// tell sends news of an app to the leader, and to the controllers that have none.
+func (a *Agent) tell(app string, news []byte) {
 	for index, s := range a.sessions {
-		if s.role != order.Follower {
+		if s.role != order.Follower && a.shows(index, app) {
 			a.config.Net.Send(lan.Replica(index), lan.Agents, news)
 		}
 	}
@@ -257,7 +262,7 @@ func (a *Agent) Cleared(app string) bool {
 }
 
 func (a *Agent) led() bool {
-	return slices.ContainsFunc(a.sessions[:], func(s session) bool { return s.role == order.Leader })
+	return slices.ContainsFunc(a.sessions[:], func(s session) bool { return s.role == order.Leader && !keeper.Hides(a.keeper, s.program) })
 }
 
 // Connected reports whether any controller is in reach, other than a standby.
@@ -282,7 +287,7 @@ func (a *Agent) rewire(peer lan.Peer, up bool) {
 		return
 	}
 	a.noteLed()
-	a.sessions[peer.Index], a.rewired = session{up: up}, a.loop.Elapsed()
+	a.sessions[peer.Index], a.rewired = session{up: up, program: level.Top}, a.loop.Elapsed()
 	if !a.Connected() {
 		for _, s := range a.sorted() {
 			s.changed()
@@ -301,6 +306,7 @@ func (h *handler) Receive(peer lan.Peer, data []byte) {
 	switch {
 	case err != nil || peer.Machine:
 		a.loop.Log().Warn("dropping a message", "from", peer, "error", err)
+	case a.isOlder(peer.Index) && !isForUpgrade(received):
 	case received.Hello != nil:
 		a.greet(peer.Index, *received.Hello)
 	case received.Order != nil && a.sessions[peer.Index].role == order.Leader:
@@ -335,6 +341,8 @@ func (a *Agent) read(asker lan.Peer, read order.Read) {
 
 func (a *Agent) greet(controller int, hello order.Hello) {
 	a.noteLed()
+	keeper.NoteLevel(a.keeper, hello.Level)
+	a.sessions[controller].program = hello.Program
 	if a.config.OnLevel != nil {
 		a.config.OnLevel(hello.Level)
 	}
@@ -361,6 +369,9 @@ func (a *Agent) greet(controller int, hello order.Hello) {
 		Offer: a.config.Offer.Total(), Hardware: a.config.Hardware,
 	}
 	for _, s := range a.sorted() {
+		if !a.shows(controller, s.app) {
+			continue
+		}
 		if len(answer.Slots) == slotsPerMessage {
 			answer.More = true
 			a.config.Net.Send(lan.Replica(controller), lan.Agents, order.Encode(answer))

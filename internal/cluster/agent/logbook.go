@@ -32,7 +32,7 @@ func (a *Agent) followLeader(controller int, hello order.Hello) {
 		return
 	}
 	a.recorder.Connect(nil)
-	if hello.Logbook == nil {
+	if hello.Logbook == nil || a.isOlder(controller) {
 		return
 	}
 	a.recorder.Acknowledge(*hello.Logbook)

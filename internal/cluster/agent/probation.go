@@ -104,7 +104,7 @@ func (s *slot) meter(m *metering) {
 		}
 		readings := m.read(s.agent.loop, result)
 		readings.App = s.app
-		s.agent.tell(order.Encode(order.FromAgent{Readings: &readings}))
+		s.agent.tell(s.app, order.Encode(order.FromAgent{Readings: &readings}))
 		m.next = s.agent.loop.After(s.Settled.Watch.Every, func() { s.meter(m) })
 	})
 }

@@ -196,7 +196,7 @@ func (s *slot) publish() {
 	news := order.Encode(order.FromAgent{Slots: []order.Slot{s.status()}, Host: s.agent.host()})
 	if !bytes.Equal(news, s.told) {
 		s.told = news
-		s.agent.tell(news)
+		s.agent.tell(s.app, news)
 	}
 }
 

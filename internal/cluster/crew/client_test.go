@@ -1,15 +1,16 @@
 package crew
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"lodestar/internal/cluster"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/platform/nettest"
 )
 
@@ -43,26 +44,22 @@ func TestARevertOutlastsAnElectionAndKeepsToItsGeneration(t *testing.T) {
 	})
 }
 
-func TestACommandOfThreeKeepsItsMeaning(t *testing.T) {
-	own, _ := json.Marshal(Command{Verb: Override})
-	for text, want := range map[string]bool{`{"verb": "override"}`: true, string(own): false} {
-		if command, err := readCommand(strings.NewReader(text)); err != nil || command.StartAnyway != want || command.SwitchedOff != want {
-			t.Errorf("%s is read as %+v: %v", text, command, err)
+func TestACommandOfThreeTakesNoRiskAndIsToldOfTheProgramThatCan(t *testing.T) {
+	for _, verb := range []Verb{Override, Retire} {
+		command, hint, err := readCommand(strings.NewReader(`{"verb": "` + string(verb) + `"}`))
+		if err != nil || command != (Command{Verb: verb}) {
+			t.Errorf("%s is read as %+v: %v", verb, command, err)
+		}
+		program, _ := os.Executable()
+		said := hint.status(Status{}).Problems[0] + hint.refusal(cluster.ErrNotLeader).Error()
+		if strings.Count(said, program) != 2 || !errors.Is(hint.refusal(cluster.ErrNotLeader), cluster.ErrNotLeader) {
+			t.Errorf("%s is answered with %q", verb, said)
+		}
+		own, _ := json.Marshal(Command{Verb: verb, StartAnyway: true, SwitchedOff: true})
+		if command, hint, _ := readCommand(bytes.NewReader(own)); !command.StartAnyway || !command.SwitchedOff || hint != "" {
+			t.Errorf("%s is read as %+v, with the hint %q", own, command, hint)
 		}
 	}
-}
-
-func TestKnownBugAnOverrideByTheCommandOfThreeWaitsForTheGround(t *testing.T) {
-	command, err := readCommand(strings.NewReader(`{"verb": "override"}`))
-	if err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, func() error {
-		if command.StartAnyway {
-			return errors.New("it starts apps at once")
-		}
-		return nil
-	})
 }
 
 func TestAStandbyThatIsAloneNamesTheOverride(t *testing.T) {

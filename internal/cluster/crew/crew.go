@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"time"
 
@@ -80,18 +79,11 @@ func Standby(l loop.Loop, member *site.Member) http.Handler {
 	})
 }
 
-// readCommand gives a command of 3.0 the meaning that it had. A site that is upgraded over its link keeps that program for its crew, and it has no flag to end a wait.
-func readCommand(body io.Reader) (Command, error) {
-	command := Command{StartAnyway: true, SwitchedOff: true}
-	err := json.NewDecoder(body).Decode(&command)
-	return command, err
-}
-
 // serve calls act on the loop.
 func serve(l loop.Loop, act func(Command, func(Status, error))) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		const longest = 4 << 10
-		command, err := readCommand(http.MaxBytesReader(w, r.Body, longest))
+		command, hint, err := readCommand(http.MaxBytesReader(w, r.Body, longest))
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
@@ -113,7 +105,7 @@ func serve(l loop.Loop, act func(Command, func(Status, error))) http.Handler {
 		})
 		select {
 		case err := <-finished:
-			respond(w, status, err)
+			respond(w, hint.status(status), hint.refusal(err))
 		case <-time.After(patience):
 			http.Error(w, "no outcome in time; see the status before you repeat it", http.StatusGatewayTimeout)
 		}

@@ -37,6 +37,18 @@ type waiter struct {
 	patient bool
 	// strict is never ended by Config.TrustLog.
 	strict bool
+	// hidden is set if it is about an app that an older program is not shown.
+	hidden bool
+}
+
+// reach is what some answers reach: for the site and its upgrade, and for the other apps.
+type reach struct{ shown, hidden goal }
+
+func (r reach) serves(w *waiter) bool {
+	if w.hidden {
+		return w.declaration == nil && w.goal <= r.hidden
+	}
+	return w.declaration == nil && w.goal <= r.shown
 }
 
 func (w *waiter) isPatient() bool { return w.patient }
@@ -54,6 +66,8 @@ type asker struct {
 	lastAnswers map[lan.Peer]known.Answer
 	awake       bool
 	slow        *loop.Alarm
+	// gapAt, unless 0, is when the silent keepers will have had their time to close a gap.
+	gapAt time.Duration
 }
 
 // asking is two passes over the keepers, with no change of any value in between.
@@ -66,8 +80,10 @@ type asking struct {
 	asked, pending []*peer
 	// answers are this pass's. first are the first pass's, during the second.
 	answers, first map[lan.Peer]known.Answer
+	// hidden has this pass's as they count for the apps that an older program is not shown.
+	hidden map[lan.Peer]known.Answer
 	// reached is what the first pass reached, once the second has begun.
-	reached goal
+	reached reach
 	overdue bool
 }
 
@@ -79,14 +95,16 @@ func (k *Keeper) initAsker() {
 	})
 }
 
-// Look calls done once this node holds everything that was recorded before now.
-// That waits for as long as too few keepers answer.
-func (k *Keeper) Look(done func()) { k.wait(&waiter{goal: looked, done: done}) }
+// Look calls done once this node holds everything that was recorded before now, of the site and of any
+// apps that are named. That waits for as long as too few keepers answer.
+func (k *Keeper) Look(done func(), apps ...string) {
+	k.wait(&waiter{goal: looked, done: done, hidden: slices.ContainsFunc(apps, isHidden)})
+}
 
 // Record adds news, and calls done once all that this node holds is recorded. The
 // values may by then have grown by what the keepers knew. News counts as chosen under the present declaration.
 func (k *Keeper) Record(news known.Value, done func()) {
-	k.wait(&waiter{goal: recorded, news: news, done: done})
+	k.wait(&waiter{goal: recorded, news: news, done: done, hidden: hasHidden(news)})
 }
 
 // Survey adds news, and calls done once those in reach have answered, however few.
@@ -144,7 +162,7 @@ func (k *Keeper) startOver() {
 // rewired follows a session's start or end, or a change in a peer's trust.
 func (k *Keeper) rewired(p *peer) {
 	k.changed("")
-	if a := k.asking; a != nil && (k.wanted(p) && a.reached == nothing || slices.Contains(a.asked, p) && k.peer(p.node) != p) {
+	if a := k.asking; a != nil && (k.wanted(p) && a.reached.shown == nothing || slices.Contains(a.asked, p) && k.peer(p.node) != p) {
 		k.startOver()
 	}
 	k.wake()
@@ -156,8 +174,10 @@ func (k *Keeper) wanted(p *peer) bool {
 
 // doubtful reports whether a look would make any keeper sure.
 func (k *Keeper) doubtful() bool {
-	return len(k.site.Rosters)+len(k.guests) > 0 && slices.ContainsFunc(k.peers, func(p *peer) bool { return p.trust != known.Sure && !p.assured && k.wanted(p) })
+	return len(k.site.Rosters)+len(k.guests) > 0 && slices.ContainsFunc(k.peers, func(p *peer) bool { return (p.unassured() || p.incomplete()) && k.wanted(p) })
 }
+
+func (p *peer) unassured() bool { return p.trust != known.Sure && !p.assured }
 
 func (k *Keeper) step() {
 	k.awake = false
@@ -165,7 +185,7 @@ func (k *Keeper) step() {
 		k.advance(a)
 	}
 	a := k.asking
-	stuck := a != nil && a.reached == nothing && a.quiet() && len(k.queued) > 0
+	stuck := a != nil && a.reached.shown == nothing && a.quiet() && len(k.queued) > 0
 	if stuck || a == nil && (len(k.waiting)+len(k.queued) > 0 || k.doubtful()) {
 		k.begin()
 	}
@@ -187,7 +207,7 @@ func (k *Keeper) begin() {
 func (k *Keeper) pass(peers []*peer) {
 	a := k.asking
 	a.nonce, a.pending, a.answers, a.overdue = k.loop.Rand().Uint64()|1, slices.Clone(peers), map[lan.Peer]known.Answer{}, false
-	k.lastAnswers = a.answers
+	k.lastAnswers, a.hidden = a.answers, map[lan.Peer]known.Answer{}
 	k.slow.Stop()
 	k.slow.Within(loop.Wall(k.loop, askPatience))
 	for _, p := range peers {
@@ -198,6 +218,7 @@ func (k *Keeper) pass(peers []*peer) {
 func (k *Keeper) hear(from *peer, m packet) {
 	if a := k.asking; a != nil && m.Answer == a.nonce {
 		a.answers[from.node] = known.Answer{Trust: m.Trust, Stored: !m.Stalled}
+		a.hidden[from.node] = forHidden(k, a.answers[from.node], m.Standing)
 		a.pending = slices.DeleteFunc(a.pending, func(p *peer) bool { return p == from })
 		k.wake()
 	}
@@ -225,17 +246,34 @@ func (a *asking) answer(node lan.Peer) (known.Answer, bool) {
 	return answer, ok
 }
 
+func (a *asking) hiddenAnswer(node lan.Peer) (known.Answer, bool) {
+	shown, ok := a.answer(node)
+	answer := a.hidden[node]
+	answer.Stored = answer.Stored && shown.Stored
+	return answer, ok
+}
+
+// isOfUse reports whether a second pass would end some wait, or make some keeper sure, though older programs count for less.
+func isOfUse(k *Keeper, a *asking, reached reach) bool {
+	gains := func(p *peer) bool { return p.unassured() || p.incomplete() && reached.hidden >= looked }
+	return slices.ContainsFunc(k.waiting, reached.serves) || slices.ContainsFunc(a.asked, gains)
+}
+
 func (k *Keeper) waitsFor(g goal) bool {
 	return slices.ContainsFunc(k.waiting, func(w *waiter) bool { return w.goal == g })
 }
 
 func (k *Keeper) advance(a *asking) {
-	reached := k.judge(a.answer)
+	reached := reach{shown: k.judge(a.answer), hidden: k.judge(a.hiddenAnswer)}
+	enough := reached.shown == recorded || reached.shown == looked && (k.waitsFor(looked) || k.doubtful()) && (a.quiet() || !k.waitsFor(recorded))
+	if reached.hidden != nothing {
+		k.gapAt = 0
+	}
 	switch {
-	case a.reached != nothing && reached >= a.reached:
-		k.assure(a)
-		k.finish(func(w *waiter) bool { return w.declaration == nil && w.goal <= a.reached })
-	case a.reached != nothing:
+	case a.reached.shown != nothing && reached.shown >= a.reached.shown && reached.hidden >= a.reached.hidden:
+		k.assure(a, a.reached.hidden >= looked)
+		k.finish(a.reached.serves)
+	case a.reached.shown != nothing:
 		if a.quiet() {
 			k.startOver()
 		}
@@ -247,11 +285,15 @@ func (k *Keeper) advance(a *asking) {
 		if a.quiet() {
 			k.finish((*waiter).isPatient)
 		}
-	case reached == recorded, reached == looked && (k.waitsFor(looked) || k.doubtful()) && (a.quiet() || !k.waitsFor(recorded)):
+	case k.config.Gap != nil && hasGap(k, a, reached):
+		k.merge(k.config.Gap(), nil)
+		k.assure(a, true)
+		k.startOver()
+	case enough && (reached.hidden == reached.shown || a.quiet() && isOfUse(k, a, reached)):
 		a.reached, a.first = reached, a.answers
 		k.pass(slices.DeleteFunc(slices.Clone(a.asked), func(p *peer) bool { _, ok := a.first[p.node]; return !ok }))
 	case a.quiet() && len(k.site.Rosters) == 0 && k.doubtful():
-		k.assure(a)
+		k.assure(a, true)
 		k.startOver()
 	case a.quiet() && k.waitsFor(nothing):
 		k.finish(func(w *waiter) bool { return w.goal == nothing })
@@ -260,12 +302,12 @@ func (k *Keeper) advance(a *asking) {
 	}
 }
 
-// assure sends what a look found to those that were not sure.
-func (k *Keeper) assure(a *asking) {
+// assure sends what a look found to those that were not sure. completes says that it counted for every app.
+func (k *Keeper) assure(a *asking, completes bool) {
 	for _, p := range a.asked {
-		if p.trust != known.Sure && !p.assured {
-			p.assured = true
-			k.sendAll(p, packet{Assure: true})
+		if p.unassured() || completes && p.incomplete() {
+			p.assured, p.completed = true, p.completed || completes
+			k.sendAll(p, packet{Assure: true, Completes: completes})
 		}
 	}
 }

@@ -53,15 +53,19 @@ type Config struct {
 	// TrustLog, if set, says whether an asking may end with those who answered,
 	// because the controllers' log must stand in for the keepers.
 	TrustLog func() bool
+	// Gap, if set, gives the news which bars all apps but the upgrade until the ground has said what they may have done.
+	// It is recorded when too many keepers were filled by an older program for any look to count for those.
+	Gap func() known.Value
 }
 
 // Keeper is one node's copy.
 type Keeper struct {
-	config Config
-	loop   loop.Loop
-	site   known.Site
-	apps   map[string]known.App
-	trust  known.Trust
+	config   Config
+	loop     loop.Loop
+	site     known.Site
+	apps     map[string]known.App
+	trust    known.Trust
+	standing Standing
 	// testimony is for the last doubt that was heard of while it was open.
 	testimony testimony
 
@@ -86,10 +90,11 @@ type peer struct {
 	node    lan.Peer
 	session uint64
 	// speaks is false until it has been heard.
-	speaks  bool
-	trust   known.Trust
-	stalled bool
-	keys    uint32
+	speaks   bool
+	trust    known.Trust
+	standing Standing
+	stalled  bool
+	keys     uint32
 	// voterless is set if it had no voter in reach when it last spoke.
 	voterless bool
 	// hears lists the voters with a disk that it had in reach then.
@@ -103,8 +108,8 @@ type peer struct {
 	lacks bool
 	// owed is its last asking, until the disk has taken the owedAfter saves that came before that.
 	owed, owedAfter uint64
-	// assured is set once it has been told that it is sure.
-	assured bool
+	// assured is set once it has been told that it is sure, and completed once that was of every app.
+	assured, completed bool
 }
 
 // packet is one message. The value comes first, so it is merged before the rest is acted on.
@@ -131,12 +136,15 @@ type packet struct {
 	Dated bool `cbor:"12,keyasint,omitempty"`
 	// MostEntries is the sender's Config.MostEntries.
 	MostEntries int `cbor:"13,keyasint,omitempty"`
+	Standing
+	// Completes goes with Assure, if the look counted for the apps that an older program is not shown.
+	Completes bool `cbor:"823,keyasint,omitempty"`
 }
 
 // New reads the node's copy and begins to answer. Call it on the loop. It fails on
 // state from a newer version.
 func New(config Config) (k *Keeper, err error) {
-	k = &Keeper{config: config, loop: config.Loop, apps: map[string]known.App{}, entryBounds: map[int]int{}}
+	k = &Keeper{config: config, loop: config.Loop, apps: map[string]known.App{}, entryBounds: map[int]int{}, standing: storedStanding(config.KV)}
 	k.noteBound(config.Self, config.MostEntries)
 	if data, ok := config.KV.Get(siteKey); ok {
 		k.site, err = order.Decode[known.Site](data)
@@ -159,7 +167,7 @@ func New(config Config) (k *Keeper, err error) {
 	k.stall = loop.NewAlarm(k.loop, k.giveUpOnDisk)
 	k.initAsker()
 	self := k.open(config.Self)
-	self.speaks, self.trust, self.testimony = true, k.trust, k.testimony
+	self.speaks, self.trust, self.testimony, self.standing = true, k.trust, k.testimony, k.standing
 	// What was read may be only in the page cache, after a process that died before its sync.
 	k.save(&disk.Batch{}, func() {})
 	config.Net.Handle(lan.Keepers, (*handler)(k))
@@ -349,7 +357,7 @@ func (k *Keeper) announce() {
 
 // send adds the site's value, if the peer may lack it.
 func (k *Keeper) send(to *peer, m packet) {
-	m.MostEntries = k.config.MostEntries
+	m.MostEntries, m.Standing = k.config.MostEntries, k.standing
 	m.Trust, m.Voterless, m.Hears, m.Keys = k.trust, k.Voterless(), k.hears(), k.config.Keys
 	if m.Answer == 0 {
 		m.Stalled = k.stalled
@@ -374,7 +382,7 @@ func (k *Keeper) sendAll(to *peer, m packet) {
 		to.lacks = false
 		var lacking []string
 		for name := range k.apps {
-			if !to.has[name] {
+			if withheld := isHidden(name) && Hides(k, to.standing.Program); !to.has[name] && !withheld {
 				lacking = append(lacking, name)
 			}
 		}
@@ -397,10 +405,12 @@ func (k *Keeper) receive(from *peer, m packet) {
 	if !m.Dated {
 		m.Value.Declared = cmp.Or(m.Value.Site, &k.site).Declared
 	}
+	was := from.standing
+	screen(k, from, &m)
 	k.merge(m.Value, from)
 	from.voterless, from.hears, from.keys = m.Voterless, m.Hears, m.Keys
 	k.noteBound(from.node, m.MostEntries)
-	if !from.speaks || from.trust != m.Trust {
+	if !from.speaks || from.trust != m.Trust || was.Complete != m.Complete {
 		from.speaks, from.trust = true, m.Trust
 		k.rewired(from)
 	}
@@ -416,11 +426,17 @@ func (k *Keeper) receive(from *peer, m packet) {
 		k.answer(from, m.Ask)
 	case m.Answer != 0:
 		k.hear(from, m)
-	case m.Assure && k.trust != known.Sure:
+	case m.Assure && k.trust != known.Sure, m.Completes && k.standing.Complete != known.Sure:
 		var batch disk.Batch
 		batch.Set(wholeKey, []byte{1})
+		if m.Completes {
+			batch.Set(completeKey, []byte{1})
+		}
 		k.save(&batch, func() {
 			k.trust = known.Sure
+			if m.Completes {
+				k.standing.Complete = known.Sure
+			}
 			k.announce()
 		})
 	}

@@ -23,6 +23,8 @@ type node struct {
 	disks  []world.Snapshot
 	// lost is set from the loss of its disk until it is sure again.
 	lost bool
+	// older has it start as a program below the site's level.
+	older bool
 }
 
 // site records numbered facts, each as a claim. It fails if any look or record
@@ -34,6 +36,8 @@ type site struct {
 	nodes    []*node
 	facts    uint64
 	recorded map[uint64]bool
+	// gaps counts the times that the ground would have been asked for all that was recorded.
+	gaps int
 }
 
 const app = "app"
@@ -49,7 +53,7 @@ func newSite(t *testing.T, seed uint64, machines int) *site {
 		}
 		n.Host = network.Add(n.peer, func(p *world.Process) {
 			var err error
-			if n.keeper, err = New(Config{Loop: p, KV: p.KV(), Net: p.Net(), Self: n.peer}); err != nil {
+			if n.keeper, err = New(s.configOf(n, p)); err != nil {
 				t.Fatal(err)
 			}
 		})
@@ -105,7 +109,7 @@ func (s *site) ask(n *node) {
 		case 0:
 			k.Change(s.roster(1+s.random.IntN(len(s.nodes)-lan.Replicas)), func() {})
 		case 1, 2, 3:
-			k.Look(func() { s.check(k, "look", before) })
+			k.Look(func() { s.check(k, "look", before) }, app)
 		default:
 			s.record(k, func() {})
 		}
@@ -195,7 +199,7 @@ func TestNothingRecordedIsMissedWhenItsHoldersFail(t *testing.T) {
 				}
 				s.askAmong(holders[2:], func(k *Keeper) {
 					before := maps.Clone(s.recorded)
-					k.Look(func() { s.check(k, "look", before) })
+					k.Look(func() { s.check(k, "look", before) }, app)
 				})
 				for _, n := range s.nodes {
 					n.Heal()

@@ -197,7 +197,7 @@ func (k *Keeper) conclude(a *asking) {
 				value = value.Declare(d.Number, d.Since == 0)
 			}
 			k.merge(value, nil)
-			k.assure(a)
+			k.assure(a, true)
 		}
 	}
 	k.finish(func(w *waiter) bool { return w.declaration != nil })

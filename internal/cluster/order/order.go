@@ -139,6 +139,8 @@ type Hello struct {
 	Logbook *logbook.Ack `cbor:"340,keyasint,omitempty"`
 	// Level is the site's.
 	Level level.Level `cbor:"32,keyasint,omitempty"`
+	// Program is the controller's highest level. Those below the fourth leave it out.
+	Program level.Level `cbor:"820,keyasint,omitempty"`
 }
 
 // Order changes one slot. The agent answers each with the slot.

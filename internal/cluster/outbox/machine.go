@@ -42,6 +42,8 @@ type MachineConfig struct {
 	Store   Store
 	// Folders is nil where apps have none.
 	Folders Folders
+	// Ignores, if set, is true of a controller whose orders do not count.
+	Ignores func(lan.Peer) bool
 }
 
 // Machine is an agent's part. It sends nothing, and sets no timer, until an app has an outbox.
@@ -356,7 +358,7 @@ func (m *Machine) Down(peer lan.Peer) {
 // Receive implements lan.Handler.
 func (m *Machine) Receive(peer lan.Peer, data []byte) {
 	switch o, err := wire.Decode[order](data); {
-	case peer.Machine:
+	case peer.Machine, m.config.Ignores != nil && m.config.Ignores(peer):
 	case err != nil:
 		m.loop.Log().Warn("dropping a message about the outbox", "from", peer, "error", err)
 	case !m.stock.loaded: // it tells all once it is

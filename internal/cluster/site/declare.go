@@ -169,7 +169,7 @@ func (o *Office) obey(nonce uint64) {
 	}
 	o.loop.After(time.Minute+o.wall(2*reformRetry), lapse)
 	if len(o.keeper.Site().Rosters) == 0 { // no keepers can record the floors, so the log has them too
-		if err := o.group.Reform(answer.Epoch, order.Encode(answer)); err != nil {
+		if err := o.group.Reform(answer.Epoch, order.Encode(forLog(o.keeper, answer))); err != nil {
 			o.loop.Log().Warn("cannot begin a new epoch", "error", err)
 		} else {
 			o.keeper.Restate(answer.Epoch, news)
@@ -206,7 +206,7 @@ func (o *Office) RequestEpoch(post func(kind message.Kind, to contact.Node, key 
 	}
 	// With no leader, only an epoch request gives a controller the links.
 	asksAlone := site.Doubt.BarsStarts() && o.isUnledSinceOverride() && o.epochRequest.nonce != 0
-	asksInOffice := site.Doubt.Open() && o.Established && !finishesUpgrade(o.keeper)
+	asksInOffice := site.Doubt.Open() && o.Established && !FinishesUpgrade(o.keeper)
 	if asksInOffice || asksAlone {
 		ask(site.Doubt.Nonce)
 	}

@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
 )
 
 // MemberConfig is what a controller's process has, whether it votes or stands by.
@@ -51,6 +52,9 @@ func Join(config MemberConfig) (m *Member, err error) {
 	m.keeper, err = keeper.New(keeper.Config{
 		Loop: config.Loop, KV: config.KV, Net: config.Net, Self: lan.Replica(config.Number), Alone: lan.Places(config.Count) == 1, Keys: config.Keys, Changed: m.changed,
 		MostEntries: config.MostEntries, TrustLog: func() bool { return m.trustsLog != nil && m.trustsLog() },
+		Gap: func() known.Value {
+			return known.Value{Apps: map[string]known.App{message.Rest: known.OweRest(m.keeper.App(message.Rest))}, Declared: m.keeper.Site().Declared}
+		},
 	})
 	if err != nil {
 		return nil, err

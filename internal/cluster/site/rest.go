@@ -1,6 +1,8 @@
 package site
 
 import (
+	"slices"
+
 	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/protocol/level"
@@ -41,13 +43,23 @@ func reviewRest(o *Office) {
 	}
 }
 
-// finishesUpgrade reports whether the ground is to be asked only later. A hold in its answer would stop the
+// FinishesUpgrade reports whether the ground is to be heard only later. A hold in its answer, or in an intent, would stop the
 // upgrade half way, and an agent that is left on the older program is given no app.
-func finishesUpgrade(k *keeper.Keeper) bool {
+func FinishesUpgrade(k *keeper.Keeper) bool {
 	return owesRest(k) && !k.App(spec.SelfApp).AtRest() && !k.Site().Doubt.BarsStarts()
 }
 
 // newDoubt outranks the site's last one.
 func newDoubt(o *Office, now int64) known.Doubt {
 	return known.Doubt{Time: max(now, o.keeper.Site().Doubt.Time+1), Nonce: o.loop.Rand().Uint64() | 1, Program: level.Top}
+}
+
+// forLog is an answer as the log has it, where an older controller may read it.
+func forLog(k *keeper.Keeper, answer message.Epoch) message.Epoch {
+	if !keeper.Hides(k, level.Previous) {
+		return answer
+	}
+	note := message.Epoch{Request: answer.Request, Sealed: &answer}
+	note.Floors = slices.DeleteFunc(slices.Clone(answer.Floors), func(floor message.Floor) bool { return !message.Public(floor.App) })
+	return note
 }

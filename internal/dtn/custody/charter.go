@@ -173,6 +173,12 @@ func (n *Node) adopt(next chartered) (rewired bool) {
 
 func (n *Node) rewire(charter message.Charter, plan *contact.Plan) {
 	was, _ := n.fleet.Charter.Member(n.config.Self)
+	raised := map[contact.Node]bool{}
+	for _, member := range charter.Members {
+		if known := n.fleet.Sites[member.Node]; known != nil && member.Level > known.Level {
+			raised[member.Node] = true
+		}
+	}
 	retired := n.fleet.Adopt(charter, plan)
 	n.regions = map[*fleet.Region]*regionState{}
 	for _, s := range sorted.Values(n.fleet.Sites) {
@@ -197,7 +203,7 @@ func (n *Node) rewire(charter message.Charter, plan *contact.Plan) {
 			linkUser{n}.Opened(c.To, c)
 		}
 	}
-	n.flood.Rechartered(was.Keys.Version != n.fleet.Self.Keys.Version)
+	n.flood.Rechartered(was.Keys.Version != n.fleet.Self.Keys.Version, raised)
 	if n.noteKeys != nil {
 		n.noteKeys()
 	}

@@ -103,10 +103,22 @@ func (f *Flood) Handle(kind message.Kind, receive func(notice message.Notice, do
 
 // Rechartered is for a new charter. Nodes that have it no longer take what a
 // replaced key signed, so with a new key all is signed again.
-func (f *Flood) Rechartered(newKey bool) {
+//
+// So is all for a site whose level was raised. Relays still hold notices that were withdrawn, in a
+// form that an older program would act on, and only a cutoff above those makes them drop them.
+func (f *Flood) Rechartered(newKey bool, raised map[contact.Node]bool) {
 	f.outbox.unpark(anyPosting)
 	if newKey {
 		f.signAgain()
+	}
+	if len(raised) == 0 || f.fleet.Self != f.fleet.Ground {
+		return
+	}
+	for _, slot := range sortedSlots(f.outbox.posted) {
+		if raised[slot.To] {
+			f.route(slot).recutIn = termOf(f.outbox.stamp)
+			f.queuePosting(f.outbox.posted[slot], false)
+		}
 	}
 }
 

@@ -302,7 +302,8 @@ func (f *Flood) stamp(p *posting, batch []stamped) *Notice {
 		f.outbox.stamp.Count++
 	}
 	held := &Notice{Notice: message.Notice{Slot: p.slot, Stamp: f.outbox.stamp, Body: p.body, Priority: p.priority}}
-	if f.fleet.Self.Role != message.Relay && f.loop.Elapsed()-f.outbox.activated > cutoffDelay {
+	cuts := f.loop.Elapsed()-f.outbox.activated > cutoffDelay || f.route(p.slot).recutIn == termOf(f.outbox.stamp)
+	if f.fleet.Self.Role != message.Relay && cuts {
 		held.Cutoff = f.cutoff(held, batch)
 	}
 	if p.slot.Kind.HasEdition() {
@@ -310,6 +311,11 @@ func (f *Flood) stamp(p *posting, batch []stamped) *Notice {
 	}
 	p.waiting = false
 	return held
+}
+
+// termOf is never the zero Stamp.
+func termOf(stamp message.Stamp) message.Stamp {
+	return message.Stamp{Epoch: stamp.Epoch, Term: stamp.Term, Count: 1}
 }
 
 // cutoff is the lowest stamp that a notice's addressee is still offered, once a batch has been kept.

@@ -27,6 +27,8 @@ type routeNotices struct {
 	slots map[message.Slot]*Notice
 	// cutoff is the highest that the sender has declared.
 	cutoff message.Stamp
+	// recutIn is the stamp of the term in which the addressee's level was raised. Its cutoff then waits for no cutoffDelay.
+	recutIn message.Stamp
 	// highest has the highest stamp, even if it has left its slot.
 	highest *Notice
 }

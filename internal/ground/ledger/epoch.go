@@ -308,7 +308,7 @@ func (s *Site) hasGap() bool { return s.Report.Epoch > replica.FirstEpoch && !s.
 
 // noteRegression comes before a report takes the place of a site's last.
 func noteRegression(site *Site, report message.Report, now int64) {
-	if regresses(site.Report, report) {
+	if !site.Hidden && regresses(site.Report, report) {
 		site.Regressed, site.Forgot = report.Epoch, now
 	}
 	// Such a report may come ahead of the epoch request, and go on for long before that is answered.
@@ -335,7 +335,7 @@ func (s *Site) wentBack() bool {
 	if s.Regressed != 0 && s.Regressed == s.Report.Epoch {
 		return true
 	}
-	if s.hasGap() {
+	if s.hasGap() || s.Hidden {
 		return false
 	}
 	for _, pair := range s.pairs {

@@ -219,7 +219,7 @@ func (p *Pair) Needed() []*Step {
 		if first {
 			meanwhile = 0
 		}
-		if len(needed) == 0 || step.binding() || (first || !ready && !step.deferred()) && !step.Settled() {
+		if len(needed) == 0 || step.binding() || repeatsUpgrade(p, *step) || (first || !ready && !step.deferred()) && !step.Settled() {
 			needed, meanwhile = append(needed, step), max(meanwhile, p.yieldsTo(step))
 		}
 		ready = ready || !step.deferred()

@@ -23,7 +23,7 @@ func (u *update) noteUpgrade(site *Site, report message.Report) {
 
 // fellBackToThree reports whether a site has lost its disks, and runs its installed package of 3.0 until its upgrade has crossed again.
 func (s *Site) fellBackToThree() bool {
-	if own := s.pairs[spec.SelfApp]; !s.Upgraded || own == nil || own.Newest().Removes() {
+	if own := s.pairs[spec.SelfApp]; s.Hidden || !s.Upgraded || own == nil || own.Newest().Removes() {
 		return false
 	}
 	latest, _ := s.Latest()

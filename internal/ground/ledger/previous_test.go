@@ -6,6 +6,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -22,7 +23,7 @@ func TestASiteThatFellBackToItsPackageOfThreeIsSentNoRestoreUntilItsUpgradeRuns(
 			saved(t, d.Submit(api.Submission{Action: api.Remove, App: spec.SelfApp, Targets: lt.On("a")}), 2)
 		},
 	} {
-		d, restored := lt.New(), lt.Deploy(1, "a")
+		d, restored := lt.NewAt(level.Previous), lt.Deploy(1, "a")
 		restored.Spec.Stateful, restored.Spec.Volumes = true, []spec.Volume{{Host: "/srv/db"}}
 		restored.Spec.Restore = spec.Restore{From: "db/dumps", Command: []string{"load"}}
 		saved(t, upgrade(d, 3, 1, "a"), 1)

@@ -57,6 +57,8 @@ type Site struct {
 	Retirements []message.Request `cbor:"380,keyasint,omitempty"`
 	// Upgraded is set if it ran a later release than 3.0 when a generation of Lodestar had last settled there.
 	Upgraded bool `cbor:"580,keyasint,omitempty"`
+	// Hidden is set if Report was made by a program that is shown only its upgrade. It then says nothing of other apps.
+	Hidden bool `cbor:"820,keyasint,omitempty"`
 
 	// frozen is the calendar as operators last changed it. It is stored apart, so that a freeze of every site rewrites no report.
 	frozen message.Calendar

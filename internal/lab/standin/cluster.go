@@ -129,7 +129,7 @@ func (c *cluster) report() message.Report {
 	c.index++
 	report := message.Report{
 		Epoch: replica.FirstEpoch, Index: c.index, Confirmed: c.confirmed, Time: c.loop.Now().Unix(), Heard: c.heard,
-		Held: slices.Sorted(maps.Keys(c.held)), Machines: c.member.Machines, PatchFormat: patch.Version, Level: level.Top, Keys: 1,
+		Held: slices.Sorted(maps.Keys(c.held)), Machines: c.member.Machines, PatchFormat: patch.Version, Level: level.Top, Program: level.Top, Keys: 1,
 	}
 	for _, a := range sorted.Values(c.apps) {
 		a.outcomes = slices.DeleteFunc(a.outcomes, func(o outcome) bool { return o.index <= c.confirmed })

@@ -1,14 +1,11 @@
 package message
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -35,19 +32,4 @@ func TestACalendarAgreesWithALookAtEveryMinute(t *testing.T) {
 			t.Fatalf("from %d, %v admits %v at %d, not %d", from, calendar, work, got.Unix(), want)
 		}
 	}
-}
-
-func TestKnownBugAFrozenUpgradeIsKeptFromThePreviousRelease(t *testing.T) {
-	isRead := func(app string) bool {
-		return Intent{App: app, Generation: 2, Calendar: Calendar{Freezes: []Freeze{{ID: 1}}}}.Guard(level.Third).App != ""
-	}
-	if isRead("web") {
-		t.Error("it would begin an app's generation")
-	}
-	knownbug.Shows(t, func() error {
-		if isRead(spec.SelfApp) {
-			return errors.New("it would begin the upgrade")
-		}
-		return nil
-	})
 }

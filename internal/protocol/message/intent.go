@@ -79,6 +79,8 @@ type Intent struct {
 	Dumps Dumps `cbor:"477,keyasint,omitzero"`
 	// Guarded stands in place of all the other fields. See Guard.
 	Guarded *Intent `cbor:"432,keyasint,omitzero"`
+	// Sealed does so too, for all programs below the fourth level.
+	Sealed *Intent `cbor:"820,keyasint,omitzero"`
 }
 
 // TakesBack reports whether the intent Cancels a generation.

@@ -1,9 +1,12 @@
 package message
 
 import (
+	"bytes"
+	"cmp"
 	"strings"
 
 	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/wire"
 )
 
 // TakesSlices is false for a site that is sent, and stores, the whole charter, as release 2.0 needs it.
@@ -50,10 +53,26 @@ func (i Intent) Guard(site level.Level) Intent {
 	return Intent{Guarded: &i}
 }
 
-// Unguard undoes Guard.
-func (i Intent) Unguard() Intent {
-	if i.Guarded != nil {
-		return *i.Guarded
+// Seal gives an intent a form that every program below the fourth level drops, for having no app.
+func (i Intent) Seal() Intent { return Intent{Sealed: &i} }
+
+// Unguard undoes Guard and Seal.
+func (i Intent) Unguard() Intent { return *cmp.Or(i.Sealed, i.Guarded, &i) }
+
+// For is a request as a site of some level is sent it. From the fourth, one about an app is an array of one, which no
+// earlier program can decode. Under a new key, they would answer it as a request that has no ID.
+func (r Request) For(site level.Level) any {
+	if r.App == "" || !site.HidesFrom(level.Previous) {
+		return r
 	}
-	return i
+	return []Request{r}
+}
+
+// UnmarshalCBOR reads both forms.
+func (r *Request) UnmarshalCBOR(data []byte) error {
+	const arrayOfOne = "\x81"
+	type fields Request // without this method
+	read, err := wire.Decode[fields](bytes.TrimPrefix(data, []byte(arrayOfOne)))
+	*r = Request(read)
+	return err
 }

@@ -99,6 +99,8 @@ type Report struct {
 	Version string `cbor:"20,keyasint,omitempty"`
 	// OldPackage is set if the site cannot go back to the reporter's installed program, for its age.
 	OldPackage bool `cbor:"850,keyasint,omitempty"`
+	// Program is the highest level of the program that made the report. Those below the fourth leave it out.
+	Program level.Level `cbor:"820,keyasint,omitempty"`
 	// Level is the highest that every node of the site has, its agents too.
 	Level level.Level `cbor:"21,keyasint,omitempty"`
 	// Raised is the level that the cluster was given. It is told only to a ground that has been restored.

@@ -47,13 +47,20 @@ func (g *Group) Members() []Member {
 	return members
 }
 
-// Check fails unless all answer, and have a level.
-func (g *Group) Check(least level.Level) (err error) {
-	for _, member := range g.Members() {
-		if member.Err == nil && member.Status.Level < least {
+// Check fails unless all answer, and have a level, in their packages too. A wiped one runs its package, and so does
+// a standby, which is among the others. Neither could read what the rest would then store, and so never upgrade.
+func (g *Group) Check(least level.Level, others ...Member) (err error) {
+	members := append(g.Members(), others...)
+	for _, member := range members {
+		if errors.Is(member.Err, errNoStatus) || member.Err == nil && member.Status.Level < least {
 			return fmt.Errorf("%s %w", member.Name, level.ErrOlder)
 		}
 		err = cmp.Or(err, member.Err)
+	}
+	for _, member := range members {
+		if member.Err == nil && member.Status.Installed < least {
+			return fmt.Errorf("%s %w whenever its disk is wiped; install this release's package there, and restart it", member.Name, level.ErrOlder)
+		}
 	}
 	return err
 }

@@ -52,8 +52,8 @@ func installedLevel(said string) level.Level {
 // lookBack learns, at a node's start, what it must know of the programs before this one.
 func (u *Upgrader) lookBack(ctx context.Context, dir Dir) {
 	u.predates = func(p program) bool { return isThree(versionOf(ctx, dir.program(p))) }
-	installed := installedLevel(os.Getenv(installedLevelEnv))
-	u.OldPackage = installed < level.Previous || installed == level.Previous && u.predates(program{})
+	u.installed = installedLevel(os.Getenv(installedLevelEnv))
+	u.OldPackage = u.installed < level.Previous || u.installed == level.Previous && u.predates(program{})
 	if os.Getenv(trialEnv) != "" {
 		u.judgeVersion = versionOf(ctx, fmt.Sprintf("/proc/%d/exe", os.Getppid()))
 	}

@@ -58,3 +58,20 @@ func TestACandidateFailsItsTrialOnlyIfItCouldMeetAReleaseBeforeThePrevious(t *te
 		}
 	}
 }
+
+func TestARaiseNeedsTheLevelInEveryComputersPackage(t *testing.T) {
+	current, upgraded := Status{Level: level.Top, Installed: level.Top}, Status{Level: level.Top, Installed: level.Previous}
+	for want, c := range map[string]struct {
+		last    Status
+		standby Member
+	}{
+		"":                                  {current, Member{Status: current}},
+		"replica 2 runs an older version w": {upgraded, Member{Status: current}},
+		"the standby runs an older version": {current, Member{Name: "the standby", Err: errNoStatus}},
+	} {
+		group := Group{Noun: "replica", Ask: func(index int) (Status, error) { return []Status{current, current, c.last}[index], nil }}
+		if err := group.Check(level.Top, c.standby); (err == nil) != (want == "") || err != nil && !strings.HasPrefix(err.Error(), want) {
+			t.Errorf("the check gives %v, and not %q", err, want)
+		}
+	}
+}

@@ -35,7 +35,8 @@ type Upgrader struct {
 	log        *slog.Logger
 	// judge is set in a candidate.
 	judge io.Writer
-	// judgeVersion and predates are set by lookBack.
+	// installed, judgeVersion and predates are set by lookBack.
+	installed    level.Level
 	judgeVersion string
 	predates     func(program) bool
 	mu           struct {
@@ -84,6 +85,8 @@ type Status struct {
 	Failure *Failure `json:"failure,omitempty"`
 	// Level is the highest that the running program has.
 	Level level.Level `json:"level,omitempty"`
+	// Installed is the highest that the node's package has. Programs below the fourth level leave it out.
+	Installed level.Level `json:"installed,omitempty"`
 	// Unanswered is true until a neighbour has acknowledged this process.
 	Unanswered bool `json:"unanswered,omitempty"`
 	// Held is set by a controller while the crew holds an upgrade that is under way.
@@ -110,7 +113,7 @@ func (u *Upgrader) Running() Status {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	s := u.mu.state
-	status := Status{Release: s.Current.Release, Settled: s.Trial == nil, Failure: s.Failure, Level: level.Top}
+	status := Status{Release: s.Current.Release, Settled: s.Trial == nil, Failure: s.Failure, Level: level.Top, Installed: u.installed}
 	if u.judge != nil {
 		status.Release = s.Trial.Program.Release
 	}

@@ -80,8 +80,11 @@ func (d *Fixture) Commit(tx replica.Tx, command []byte) ledger.Result {
 	return results[0]
 }
 
-// Do applies a command.
+// Do applies a command. A report that names no version is this program's.
 func (d *Fixture) Do(command ledger.Command) ledger.Result {
+	if heard := command.Report; heard != nil && heard.Body.Version == "" {
+		heard.Body.Program = level.Top
+	}
 	command.Time = d.Now.Unix()
 	result := d.Commit(d.State, command.Encode())
 	if result.Fault != nil {

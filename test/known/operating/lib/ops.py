@@ -2,7 +2,7 @@
 import os, pathlib, sys
 sys.dont_write_bytecode = True
 KNOWN = pathlib.Path(__file__).resolve().parents[2]
-sys.path[:0] = [str(KNOWN / 'reinstalls/lib'), str(KNOWN)]
+sys.path[:0] = [str(KNOWN)]
 from mixed import *
 
 

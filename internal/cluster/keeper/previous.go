@@ -1,0 +1,121 @@
+package keeper
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"lodestar/internal/cluster/known"
+	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/lan"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
+)
+
+// A program below its site's level is given the site's value and its upgrade's, and counts in full for those, or
+// the site could never upgrade it. For every other app it counts as an empty disk. So does the disk that it
+// leaves to the upgraded program, until a look that counted in that way has filled it.
+
+const (
+	levelKey = "known/level"
+	// completeKey is wholeKey for the other apps.
+	completeKey = "known/complete"
+)
+
+// Standing is what a node says of its program, and of the apps that an older one is not shown.
+type Standing struct {
+	Program level.Level `cbor:"820,keyasint,omitempty"`
+	// Site is the highest level that the node has heard its site to have.
+	Site level.Level `cbor:"821,keyasint,omitempty"`
+	// Complete is its trust in its copy of those apps.
+	Complete known.Trust `cbor:"822,keyasint,omitempty"`
+}
+
+func storedStanding(kv disk.Reader) Standing {
+	standing := Standing{Program: level.Top}
+	if data, _ := kv.Get(levelKey); len(data) == 1 {
+		standing.Site = level.Level(data[0])
+	}
+	if _, ok := kv.Get(completeKey); ok {
+		standing.Complete = known.Unsure
+	}
+	return standing
+}
+
+// NoteLevel takes word of the site's level, which never falls, and passes it on.
+func NoteLevel(k *Keeper, site level.Level) {
+	if site <= k.standing.Site || !site.HidesFrom(level.Previous) {
+		return
+	}
+	k.standing.Site = site
+	k.save(&disk.Batch{Changes: []disk.Change{{Key: levelKey, Value: []byte{byte(site)}}}}, func() {})
+	k.startOver()
+	for _, p := range k.peers {
+		k.send(p, packet{})
+	}
+}
+
+// Level is the highest that this node has heard its site to have, or First if that is below the fourth.
+func Level(k *Keeper) level.Level { return k.standing.Site }
+
+// Hides reports whether a program is shown only its upgrade.
+func Hides(k *Keeper, program level.Level) bool { return k.standing.Site.HidesFrom(program) }
+
+// HidesFrom reports whether a node in reach is known to run such a program.
+func HidesFrom(k *Keeper, node lan.Peer) bool {
+	p := k.peer(node)
+	return p != nil && p.speaks && Hides(k, p.standing.Program)
+}
+
+func isHidden(app string) bool { return !message.Public(app) }
+
+// hasHidden reports whether a value has an app that an older program is not shown.
+func hasHidden(value known.Value) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(value.Apps)), isHidden)
+}
+
+// screen takes a packet's standing, and leaves out what an older program cannot know.
+func screen(k *Keeper, from *peer, m *packet) {
+	NoteLevel(k, m.Site)
+	from.standing = m.Standing
+	if Hides(k, m.Program) {
+		maps.DeleteFunc(m.Value.Apps, func(app string, _ known.App) bool { return isHidden(app) })
+	}
+}
+
+// forHidden is a keeper's answer as it counts for those apps.
+func forHidden(k *Keeper, answer known.Answer, standing Standing) known.Answer {
+	switch {
+	case Hides(k, standing.Program):
+		return known.Answer{Trust: known.Empty}
+	case Hides(k, level.Previous):
+		answer.Trust = min(answer.Trust, standing.Complete)
+	}
+	return answer
+}
+
+// incomplete reports whether a look that counts for those apps would make a peer sure of them.
+func (p *peer) incomplete() bool {
+	return p.standing.Program > level.Previous && p.standing.Complete != known.Sure && !p.completed
+}
+
+// gapPatience is how long silent keepers have to return, before the ground is asked in their place.
+const gapPatience = 10 * time.Minute
+
+// hasGap reports whether the keepers can record, and yet too few of them were filled with the hidden apps for any look to count.
+func hasGap(k *Keeper, a *asking, reached reach) bool {
+	if reached != (reach{shown: recorded}) || !a.quiet() || !slices.ContainsFunc(a.asked, (*peer).incomplete) {
+		return false
+	}
+	atBest := k.judge(func(node lan.Peer) (known.Answer, bool) {
+		if answer, answered := a.hiddenAnswer(node); answered {
+			return answer, true
+		}
+		return known.Answer{Trust: known.Sure}, true
+	})
+	if atBest != nothing && k.gapAt == 0 {
+		k.gapAt = k.loop.Elapsed() + gapPatience
+		k.loop.After(gapPatience, k.wake)
+	}
+	return atBest == nothing || k.loop.Elapsed() >= k.gapAt
+}
