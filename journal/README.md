@@ -105,6 +105,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [A site's calendar](calendar.md)
 - [Reservations](reservations.md)
 - [Files, and the apps that use them](files-and-uses.md)
+- [Code and Files match by a stamp](stamps.md)
 - [One function says what runs where](one-plan.md)
 - [When a release counts as good, and how fast it returns](good-releases.md)
 - [When a rollout gives way](displacing-rollouts.md)

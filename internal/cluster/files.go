@@ -59,10 +59,7 @@ func (j jury) review() bool {
 	if !a.Record.OnProbation() {
 		return false
 	}
-	// Only for Files that have gone back does the ground send the earlier release again.
-	if user := j.partner(a.Record.ForcedOn); user != "" && c.holdings.absent(a.Record.Prior.Release) {
-		c.change(a, func(r *app.Record) { r.RevertWithGroup(user+", which changed with it, has gone back", c.now()) })
-	} else if !j.isOut() {
+	if !j.isOut() {
 		c.change(a, func(r *app.Record) { r.PassProbation(c.now()) })
 	}
 	return a.committing
@@ -170,6 +167,15 @@ func (j jury) awaited() place.Reason {
 	if at := slices.IndexFunc(j.c.sorted, func(user *tracked) bool { return user.Record.CannotTry(files) }); at >= 0 {
 		return place.Reason{Text: "it waits for " + j.c.sorted[at].Name + ", which uses it, and whose failure is left in place; mend that or roll it back", Stuck: true}
 	}
+	if at := slices.IndexFunc(j.c.sorted, func(user *tracked) bool { return app.AwaitsCode(files, user.Record) }); at >= 0 {
+		user := j.c.sorted[at]
+		meant := files.Version.Spec.Stamp.With[user.Name].For
+		text := fmt.Sprintf("it waits for %s, which uses it, to run generation %d", user.Name, meant)
+		if user.Record.Phase.TurnedBack() && user.Record.Generation == meant {
+			text += "; deploy it again to give it to the earlier code"
+		}
+		return place.Reason{Text: text, Stuck: j.c.passed(j.files.Progressed, stallAfter)}
+	}
 	if at := slices.IndexFunc(j.c.sorted, func(user *tracked) bool { return user.Record.WillFollow(files) }); at >= 0 {
 		return place.Reason{Text: "it waits for " + j.c.sorted[at].Name + ", which uses it, to start again", Stuck: j.c.passed(j.files.Progressed, stallAfter)}
 	}
@@ -184,7 +190,8 @@ func (c *Controller) stillAwaited(a *tracked, intent message.Intent) spec.Needs 
 		if files == nil || files.Record.Phase != app.Rolling || !files.Record.HasBegun(awaits[name]) {
 			continue
 		}
-		if r.WillFollow(files.Record) || r.CannotTry(files.Record) || r.Follows(files.Record) && (r.Phase.InProgress() || c.view(a).Hindrance() != "") {
+		unable := r.WillFollow(files.Record) || r.CannotTry(files.Record) || app.AwaitsCode(files.Record, r)
+		if unable || r.Follows(files.Record) && (r.Phase.InProgress() || c.view(a).Hindrance() != "") {
 			awaits = maps.Clone(awaits)
 			delete(awaits, name)
 		}

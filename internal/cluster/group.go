@@ -19,7 +19,7 @@ func (c *Controller) tiedUp(a *tracked, r *app.Record, intent message.Intent) (r
 	// One that ran before the cluster lost its record must come back, whatever has become of the others since.
 	case intent.Generation <= max(r.Floor.Settled, r.Generation):
 	case ties.IsZero():
-		return message.ForNeed, intent.Generation > r.Floor.Generation && c.lacksOwnFiles(intent)
+		return message.ForNeed, intent.Generation > r.Floor.Generation && c.withholder(intent) != nil
 	case intent.Remove:
 		return message.ForNeed, c.stillNeeded(a, ties)
 	case len(ties.WhileNeededBy) > 0 && !c.reachedFrom(ties.WhileNeededBy, c.possibleNeeds)[a.Name]:
@@ -28,7 +28,7 @@ func (c *Controller) tiedUp(a *tracked, r *app.Record, intent message.Intent) (r
 		return message.ForNeed, true
 	case intent.Generation <= r.Floor.Generation: // nothing older may start after that loss, so the app is down while it waits
 		return message.ForGroup, r.Advances(intent) && c.groupOnItsWay(ties.Group)
-	case c.lacksOwnFiles(intent):
+	case c.withholder(intent) != nil:
 		return message.ForNeed, true
 	case !r.Advances(intent): // a rollback never waits for a group
 	case !c.groupReady(ties.Group, map[memberOf]bool{{a.Name, intent.Generation}: true}):

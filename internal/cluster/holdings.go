@@ -366,6 +366,9 @@ func (h *holdings) wanted(names map[digest.Short]digest.Sum) map[digest.Sum]bool
 		for _, release := range r.Pairing.Apart {
 			keep(release.Short())
 		}
+		for _, release := range awaitedFiles(h.c, r) {
+			keep(release.Short())
+		}
 		// The newest that was built is the base of the ground's next patch.
 		_ = slices.ContainsFunc(r.Recent, keep)
 		if r.KeepsPrior() {

@@ -9,10 +9,8 @@ import (
 	"time"
 
 	"lodestar/api"
-	"lodestar/internal/cluster/known"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -74,6 +72,9 @@ func (s served) deliver() {
 			s.send(s.ground.IntentToSend(pair, *step))
 			s.build(step.Release)
 		}
+		for _, step := range s.ground.Missing(pair) {
+			s.build(step.Release)
+		}
 	}
 	s.Run(2 * time.Hour)
 }
@@ -92,11 +93,13 @@ func (s served) loseAllDisks() {
 	for _, m := range s.members {
 		m.wipe()
 	}
+	s.epochRequest = message.EpochRequest{}
 	s.startAll()
 	s.await("a request for an epoch", func() bool { return s.epochRequest.Nonce != 0 })
 	s.ground.Do(s.ground.EpochRequestCommand(&ledger.Heard[message.EpochRequest]{Cluster: "a", Body: s.epochRequest}))
 	s.tell(message.KindEpoch, s.ground.Epoch(s.ground.Site("a"), s.ground.Site("a").Offers[0]))
 	s.Run(time.Hour)
+	s.epochRequest = message.EpochRequest{}
 	s.contact()
 }
 
@@ -138,20 +141,6 @@ func TestOldCodeGetsNoLaterFilesOnceItsOwnAreLost(t *testing.T) {
 	equal(t, "their Files", s.models(), "m1 m1 m1")
 }
 
-func TestKnownBugOldCodeThatRunsGetsNoLaterFilesOnceItsOwnAreLost(t *testing.T) {
-	t.Parallel()
-	s := newServed(t)
-	for _, release := range []string{"m1", "m2"} {
-		s.save(filesOf(model, 0, release), codeFor(release))
-		s.contact()
-	}
-	s.save(codeFor("m1"))
-	s.contact()
-	equal(t, "its Files", s.models(), "m1 m1 m1")
-	s.loseAllDisks()
-	knownbug.ShowsIf(t, s.running() == "m1 m1 m1" && s.models() == "m2 m2 m2", "the code of commit 1 runs on the Files of commit 2")
-}
-
 func TestCodeThatIsRevertedAfterItsCommitFailedKeepsItsOwnFiles(t *testing.T) {
 	t.Parallel()
 	s := newServed(t)
@@ -169,32 +158,6 @@ func TestCodeThatIsRevertedAfterItsCommitFailedKeepsItsOwnFiles(t *testing.T) {
 	s.contact()
 	s.expectRunning("mended mended mended")
 	equal(t, "their Files", s.models(), "m2 m2 m2")
-}
-
-func TestRevertedCodeGetsTheFilesThatWaitedBeforeItsCommit(t *testing.T) {
-	t.Parallel()
-	for _, code := range []string{"old", "second"} {
-		for _, want := range []string{"m2", "m4", "m1"} {
-			s := newServed(t)
-			s.save(filesOf(model, 0, "m1"), codeFor("old"))
-			s.contact()
-			if code == "old" {
-				s.save(filesOf(model, 0, "m2"))
-			} else {
-				s.save(filesOf(model, 0, "m2"), codeFor(code))
-			}
-			s.save(filesOf(model, 0, "m3"), codeFor("new"))
-			s.save(codeFor(code))
-			if want != "m2" {
-				s.save(filesOf(model, 0, want))
-				equal(t, "what later Files must follow", s.ground.Pair("a", model).Newest().After, 0)
-			}
-			s.contact()
-			s.expectRunning(strings.TrimSpace(strings.Repeat(code+" ", 3)))
-			equal(t, "the Files of "+code, s.models(), strings.TrimSpace(strings.Repeat(want+" ", 3)))
-			equal(t, "the generations that still wait", len(s.statusOf(web).Waiting)+len(s.statusOf(model).Waiting), 0)
-		}
-	}
 }
 
 func TestTheNextCommitFreesAMigrationWhoseUndoIsUnreported(t *testing.T) {
@@ -290,47 +253,6 @@ func TestAWaivedGenerationDoesNotStartWithAnothersMigration(t *testing.T) {
 	equal(t, "whether the other required one did", slices.ContainsFunc(s.starts, func(p *program) bool { return p.App == "api" && p.Generation == 2 }), true)
 }
 
-func TestKnownBugOldCodeGetsNoFilesOfALaterCommitThatBeganUnderThree(t *testing.T) {
-	t.Parallel()
-	s := newServed(t)
-	for _, release := range []string{"m1", "m2", "m3"} {
-		s.save(filesOf(model, 0, release), codeFor(release))
-		s.contact()
-	}
-	s.leader().apps[model].Record.Pairing = known.Pairing{} // release 3.0 kept none
-	back := lt.Act(api.Rollback, "a")
-	back.App, back.To = web, 1
-	s.do(ledger.Command{Submit: &ledger.Submit{Submission: back}})
-	s.contact()
-	knownbug.ShowsIf(t, s.running() == "m1 m1 m1" && s.models() == "m2 m2 m2", "the code of commit 1 runs on the Files of commit 2")
-}
-
-func TestKnownBugRequiredCodeThatThreeSavedGetsItsOwnFiles(t *testing.T) {
-	t.Parallel()
-	s := newServed(t)
-	s.save(filesOf(model, 0, "m1"), codeFor("m1"))
-	s.contact()
-	required := codeFor("second")
-	required.Required = true
-	s.save(filesOf(model, 0, "m2"), required)
-	s.save(filesOf(model, 0, "m3"), codeFor("m3"))
-	for _, pair := range s.ground.Site("a").Pairs() {
-		for _, step := range pair.Shipped() {
-			sent := s.ground.Intent(pair, *step)
-			if sent.App == model { // release 3.0 did not make those required
-				if sent.After = 0; sent.Generation == 2 {
-					continue
-				}
-			}
-			s.send(sent)
-			s.build(step.Release)
-		}
-	}
-	s.Run(2 * time.Hour)
-	mixed := slices.ContainsFunc(s.starts, func(p *program) bool { return p.Generation == 2 && p.Spec.Used[model] != releaseOf("m2") })
-	knownbug.ShowsIf(t, mixed, "it ran on another commit's")
-}
-
 func TestTheUndoOfAWaitingRevertLetsItsCommitRun(t *testing.T) {
 	t.Parallel()
 	s := newServed(t)
@@ -380,18 +302,4 @@ func TestAnUndoPrunesAChainAgain(t *testing.T) {
 	s.undo(s.save(chain("3")...), false)
 	s.contact()
 	equal(t, "the state of its last app", s.statusOf(web).State, message.Removed)
-}
-
-func TestKnownBugRevertedCodeGetsItsWaitingFilesThoughTheyAreTiedToAnotherApp(t *testing.T) {
-	t.Parallel()
-	s := newServed(t)
-	s.save(filesOf(model, 0, "m1"), codeFor("old"))
-	s.contact()
-	s.save(filesOf(model, 0, "m2"), named("other", codeFor("other")))
-	s.save(filesOf(model, 0, "m3"), codeFor("new"))
-	s.save(codeFor("old"))
-	s.contact()
-	s.expectRunning("old old old")
-	given := slices.ContainsFunc(s.starts, func(p *program) bool { return p.App == web && p.Spec.Used[model] == releaseOf("m2") })
-	knownbug.ShowsIf(t, !given, "it runs on "+s.models())
 }

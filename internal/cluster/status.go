@@ -10,6 +10,7 @@ import (
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // hashedWaiting is how many of an app's waiting intents a report names by hash.
@@ -51,8 +52,11 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 		if reason, waits := c.obstacle(a, r, intent); waits {
 			waiting.Reason = reason
 		}
-		if waiting.Reason == message.ForNeed && at == len(r.Waiting)-1 && !status.Stuck && c.lacksOwnFiles(intent) {
-			status.Note = fmt.Sprintf("generation %d waits for the files of its own commit, which this cluster lacks; roll those back too", intent.Generation)
+		if matters := at == len(r.Waiting)-1 || intent.Required; matters && waiting.Reason == message.ForNeed && !status.Stuck {
+			missed := missedFiles(intent.Spec, c.withholder(intent))
+			if missed != "" && c.view(a).NeedsMet(spec.App{Needs: intent.Ties.Awaits}) {
+				status.Note = fmt.Sprintf("generation %d %s", intent.Generation, missed)
+			}
 		}
 		if waiting.Reason == message.ForRelease {
 			arrived, total := c.intake.Progress(a.Name, intent.Release)
@@ -80,6 +84,9 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 	r, v, shown := a.Record, c.view(a), tally.Version
 	if why := v.AwaitedRun(); why != "" {
 		return why, true
+	}
+	if files := c.apps[unbound(shown)]; files != nil && r.SeeksMachines() && missedFiles(shown.Spec, files) != "" {
+		return "it " + missedFiles(shown.Spec, files), true
 	}
 	switch {
 	case r.Phase == app.Hooking && r.Hook != nil && !c.canAnswerFor(r.Hook.Machine, r.Hook.Incarnation):

@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // The user's side of `uses`. The Files' side is in files.go, and the rules of both in package app.
@@ -40,12 +41,46 @@ func (c *Controller) releasesInUse(files string) map[string]digest.Sum {
 	return releases
 }
 
-// lacksOwnFiles reports whether a waiting intent's code could begin only on another commit's Files.
-func (c *Controller) lacksOwnFiles(intent message.Intent) bool {
-	return slices.ContainsFunc(intent.Spec.Uses, func(name string) bool {
+// withholder gives some Files of which the site has none that a waiting intent's code goes with, or nil.
+func (c *Controller) withholder(intent message.Intent) *tracked {
+	user := c.apps[intent.App].Record
+	for _, name := range app.UsesOf(user, intent) {
+		if files := c.apps[name]; files != nil && app.Withholds(files.Record, user, intent, c.config.Depot.Has) {
+			return files
+		}
+	}
+	return nil
+}
+
+// awaitedFiles lists the releases of Files on which an app's newest waiting intent would begin.
+func awaitedFiles(c *Controller, r *app.Record) (releases []digest.Sum) {
+	if len(r.Waiting) == 0 {
+		return nil
+	}
+	intent := r.Waiting[len(r.Waiting)-1]
+	for _, name := range intent.Spec.Uses {
 		files := c.apps[name]
-		return files != nil && files.Record.Withholds(c.apps[intent.App].Record, intent, c.config.Depot.Has)
-	})
+		if files == nil {
+			continue
+		}
+		if own := app.FilesFor(files.Record, intent, c.config.Depot.Has); own != nil {
+			releases = append(releases, own.Release)
+		}
+	}
+	return releases
+}
+
+// missedFiles says what some code waits for, if that is Files which no generation on its way brings. files may be nil.
+func missedFiles(code spec.App, files *tracked) string {
+	if files == nil {
+		return ""
+	}
+	r := files.Record
+	onTheirWay := len(r.Waiting) > 0 || r.Behind() || r.Generation < code.Stamp.With[files.Name].Through
+	if onTheirWay || !app.IsFiles(r.Version) {
+		return ""
+	}
+	return fmt.Sprintf("waits for the files of %s from its own commit, which this cluster lacks; roll those back too", files.Name)
 }
 
 // bind gives a record's versions their files, and reports whether that changed any.

@@ -9,3 +9,5 @@
 **Cost.** One more release crosses the link. If it does not fit the quota, or is paused, staged or tied to a third app, it is skipped as before. A pause of it afterwards holds up the later Files too.
 
 **Tests.** `TestRevertedCodeGetsTheFilesThatWaitedBeforeItsCommit`. `TestKnownBugRevertedCodeGetsItsWaitingFilesThoughTheyAreTiedToAnotherApp` shows what is left.
+
+**Since 4.0** such a revert is refused instead, and both tests are gone: see [stamps](../stamps.md).

@@ -1,7 +1,6 @@
 package app
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -68,28 +67,9 @@ func (r *Record) bound(b Binding, version *order.Version, origin uint64) *order.
 		if files == nil {
 			continue
 		}
-		offered, leftOut := files.offer(r, version, b), files.leavesOut(r.App, version, origin)
-		present, has := used[name]
-		if leftOut && files.takesBack(r.App, present) {
-			has = false
-		}
-		newerThanOffer := offered == files.Good && present == files.droppedFor(r.App, origin)
-		switch {
-		case has && (leftOut || newerThanOffer) && !b.Lost(present):
-			continue
-		case leftOut && !has && !files.Phase.TurnedBack():
-			if own, _ := files.suited(r.App, version, origin, r.awaitedBy(version)[name], b.Has); own != nil && !b.Lost(own.Release) {
-				offered = own
-			}
-		case !leftOut && files.Phase == Rolling && files.undoesWith(r.App) && !has:
-			offered = files.Version
-		case !leftOut && offered == files.Good && files.goodIsLater(r.App, version, origin):
-			if tried := IsFiles(files.Version) && present == files.Version.Release; has && !tried && !b.Lost(present) {
-				continue
-			}
-			offered = cmp.Or(files.lastBefore(r.App, version, origin, 0, b.Has), offered)
-		}
-		if remnant, kept := files.remnant(r.App, offered); kept && has && !b.Lost(remnant) {
+		present := used[name]
+		offered := matchOf(files, r, version, origin).choose(present, b)
+		if remnant, kept := files.remnant(r.App, offered); kept && !present.IsZero() && !b.Lost(remnant) {
 			used[name] = remnant
 		} else if IsFiles(offered) && used[name] != offered.Release && b.Fits(version, name, offered) {
 			used[name] = offered.Release
@@ -98,44 +78,8 @@ func (r *Record) bound(b Binding, version *order.Version, origin uint64) *order.
 	return version.Using(used)
 }
 
-// awaitedBy is the Ties.Awaits of one of the record's versions, as far as they are known.
-func (r *Record) awaitedBy(version *order.Version) spec.Needs {
-	if version != r.Version {
-		return nil
-	}
-	return r.Ties.Awaits
-}
-
-// offer is the version of these Files that a user should have. One that is in a rollout of its own
-// gets no new files meanwhile: nobody could tell which of the two had failed. That is unless it has no choice.
-func (r *Record) offer(user *Record, version *order.Version, b Binding) *order.Version {
-	if r.Phase != Rolling {
-		return r.Good
-	}
-	awaits := version == user.Version && !r.Meets(user.Ties.Awaits[r.App])
-	given := version.Spec.Used[r.App] == r.Version.Release
-	ready := (!b.OnHold || given) && (!user.Phase.InProgress() || r.ReturnsToServed() || given && r.undoesWith(user.App))
-	if ready || awaits || r.Good != nil && b.Lost(r.Good.Release) {
-		return r.Version
-	}
-	return r.Good
-}
-
 // ReturnsToServed reports whether the generation is a rollback to a version that has been good here.
 func (r *Record) ReturnsToServed() bool { return r.Rollback && r.HasServed(r.Version) }
-
-// leavesOut reports whether these Files changed together with a user, and some version of that is on the other side
-// of the change. Code from before it keeps the files from before it, and its own code keeps its own files.
-func (r *Record) leavesOut(user string, version *order.Version, origin uint64) bool {
-	member := r.Ties.Group[user]
-	if member != 0 {
-		member = cmp.Or(r.Ties.Suits[user], member)
-	} else if r.Rollback && !r.Phase.TurnedBack() {
-		member = r.memberWith(user, r.TargetOrigin())
-	}
-	ofTheChange := !precedes(version, origin, member) && !r.Ties.Excludes[user].Has(origin)
-	return (member != 0 || r.undoesWith(user)) && ofTheChange == r.Phase.TurnedBack()
-}
 
 // Follows reports whether the app is to be given whatever generation of some Files comes to run.
 func (r *Record) Follows(files *Record) bool {
@@ -144,7 +88,7 @@ func (r *Record) Follows(files *Record) bool {
 		return false
 	}
 	_, uses := target.Spec.Used[files.App]
-	return uses && !files.leavesOut(r.App, target, r.TargetOrigin())
+	return uses && matchOf(files, r, target, r.TargetOrigin()).takesCurrent()
 }
 
 // WillFollow reports whether the app has yet to come back after a loss, and will then be the one to try a new release of some Files.
@@ -152,7 +96,7 @@ func (r *Record) WillFollow(files *Record) bool {
 	if r.Phase != Unborn && !r.Behind() || r.Good == nil || !r.Good.Spec.IsService() || !files.hasOtherRelease() {
 		return false
 	}
-	return slices.Contains(r.Good.Spec.Uses, files.App) && !files.leavesOut(r.App, r.Good, r.GoodOrigin())
+	return slices.Contains(r.Good.Spec.Uses, files.App) && matchOf(files, r, r.Good, r.GoodOrigin()).takesCurrent()
 }
 
 func (r *Record) hasOtherRelease() bool {
@@ -193,12 +137,6 @@ func (r *Record) Outran(user *Record) bool {
 	}
 	unproven := user.Phase == Rolling && !user.Required && !user.Version.Spec.RunsOnce() || user.OnProbation()
 	return unproven && slices.ContainsFunc(user.Waiting, func(w message.Intent) bool { return w.Ties.Awaits[r.App] > r.NeverGood })
-}
-
-// ForcedOn reports whether a user's code from before these Files has had to take them, since the site has lost the earlier ones.
-func (r *Record) ForcedOn(user *Record) bool {
-	target := user.Target()
-	return target != nil && !target.Spec.RunsOnce() && r.hasOtherRelease() && r.leavesOut(user.App, target, user.TargetOrigin()) && user.Has(r)
 }
 
 // Has reports whether a user that Follows some Files has been given their current generation.

@@ -55,7 +55,7 @@ func NewVersion(release digest.Sum, app spec.App, restart uint64) *Version {
 	instance.Machines, instance.Needs, instance.Discover, instance.Team = nil, nil, nil, ""
 	instance.OnSilence, instance.Derived.Foreign, instance.Signature = "", 0, nil
 	instance.Metrics = spec.Metrics{}
-	instance.Lacks, instance.Derived.HasClaims = nil, false
+	instance.Lacks, instance.Stamp, instance.Derived.HasClaims = nil, spec.Stamp{}, false
 	id := digest.Of(wire.Encode([]any{release, instance, restart})).Short()
 	return &Version{ID: id, Release: release, Spec: app, Restart: restart}
 }

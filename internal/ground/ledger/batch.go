@@ -295,7 +295,6 @@ func (u *update) retie(app string, generation Generation, batch membership) {
 			}
 			if slices.Contains(generation.Spec.Uses, other.App) && ties.Suits[app] == 0 {
 				ties.Suits = ties.Suits.AtLeast(spec.Needs{app: ties.Group[app]})
-				u.keepEarlierFiles(other, app, lacks)
 			}
 			u.reviseUnderPause(u.Pair(cluster, other.App).clone(), waiting.Generation, func(step *Step) {
 				step.Ties = message.Ties{Awaits: moved(ties.Awaits), Group: moved(ties.Group), Suits: ties.Suits, Again: ties.Again}

@@ -92,6 +92,10 @@ type Step struct {
 	Hotfix *message.Hotfix  `cbor:"290,keyasint,omitzero"`
 	Lacks  spec.Generations `cbor:"291,keyasint,omitempty"`
 	Ties   message.Ties     `cbor:"292,keyasint,omitzero"`
+	// Stamp is its spec's. Commits has, for each app that this names, the commits of the two that the step belongs to.
+	// Only Files can have several, and new code joins the first.
+	Stamp   spec.Stamp          `cbor:"830,keyasint,omitzero"`
+	Commits map[string][]uint64 `cbor:"831,keyasint,omitempty"`
 }
 
 func (s Step) clashes(status message.AppStatus) bool {
@@ -326,7 +330,7 @@ func intentOf(pair *Pair, step Step, origin Generation) message.Intent {
 		Remove: step.Removes(), Purge: step.Purge,
 		Revision: step.Revision, Paused: step.HeldBack(), NotBefore: step.NotBefore, Wave: step.Wave, LostGenerations: step.LostGenerations, Guess: step.Guess,
 	}
-	intent.Hotfix, intent.Ties, intent.Spec.Lacks = step.Hotfix, step.Ties, step.Lacks
+	intent.Hotfix, intent.Ties, intent.Spec.Lacks, intent.Spec.Stamp = step.Hotfix, step.Ties, step.Lacks, step.Stamp
 	if step.Action != api.Deploy {
 		intent.Ties.Group, intent.Ties.Rejoins = nil, step.Ties.Group
 	}

@@ -226,6 +226,7 @@ func TestACommitSkipsNothingThatRequiredCodeStillNeeds(t *testing.T) {
 func TestWaitingFilesRememberTheirCodeWhenThatIsPutBack(t *testing.T) {
 	t.Parallel()
 	d := threeCommits()
+	d.Hear("a", message.Report{Held: []digest.Short{lt.Release(12).Short()}})
 	change(d, userMember(lt.App, 2, onA, "model"))
 	equal(t, "the ties", d.Pair("a", "model").Newest().Ties, message.Ties{Group: spec.Needs{lt.App: 4}, Suits: spec.Needs{lt.App: 3}})
 }

@@ -86,28 +86,3 @@ func (l *Ledger) tiesWith(partner *Pair, app string, deploy Step) (ties message.
 	}
 	return ties, changed
 }
-
-// keepEarlierFiles is for Files whose newest step no longer suits a user, since its code now lacks that commit. If the
-// step before was deployed for that code and still waits, it becomes required. releaseFiles undoes that.
-func (u *update) keepEarlierFiles(files *Pair, user string, lacks spec.Generations) {
-	if len(files.Steps) < 2 || !u.Caller.May(api.Deployer, files.App, files.Cluster) {
-		return
-	}
-	later, own := files.Newest(), files.Steps[len(files.Steps)-2]
-	waits := own.Action == api.Deploy && !own.Settled() && !files.Begun(own)
-	free := !own.HeldBack() && own.NotBefore <= u.Time && !own.Required
-	// Another app of its group might never let it begin.
-	suits := len(own.Ties.Group) == 0 || len(own.Ties.Group) == 1 && own.Ties.Group[user] != 0 && !lacks.Has(own.Ties.Group[user])
-	if !waits || !free || !suits || u.failedElsewhere(files, own) || !u.Keeps(u.apps[files.App], own.Release) {
-		return
-	}
-	kept := files.clone()
-	kept.step(own.Generation).Required = true
-	if _, held := kept.Holding(own.Release); !held {
-		return
-	} else if _, refusal := u.fits(kept); refusal != nil {
-		return
-	}
-	u.reviseUnderPause(kept, own.Generation, func(step *Step) { step.Revision, step.Revised = step.Revision+1, u.Time })
-	u.reviseUnderPause(kept, later.Generation, func(step *Step) { step.After = own.Generation })
-}

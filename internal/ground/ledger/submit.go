@@ -209,9 +209,6 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		submit.Measure = rebased(pair, submit.measureOf(submission.ReleaseFor(cluster)))
 		step = Step{Origin: generation.Number, Release: submission.ReleaseFor(cluster), Size: submit.Measure.Size}
 		step.Lacks = l.lacks(pair, step.Release, generation.Number, submit.alike)
-		if refusal = l.checkOwnFiles(pair, submission.Spec.Uses, step.Lacks); refusal != nil {
-			return nil, 0, refusal
-		}
 		step.Ties, step.Built = l.ties(pair, submit, step.Lacks), builtFor(pair, submission)
 	case submission.Action != api.Remove:
 		if submission.Action == api.Cancel {
@@ -257,6 +254,9 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		if step.LastGood || step.Origin >= first {
 			step.Ties.Again = first
 		}
+	}
+	if refusal = stamp(l, pair, &step, origin.Spec, submit); refusal != nil {
+		return nil, 0, refusal
 	}
 	step.Wave, step.Follows = wave, generation.Waves.follows(cluster)
 	if !submission.NotBefore.IsZero() {

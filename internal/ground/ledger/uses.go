@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"lodestar/api"
-	"lodestar/internal/protocol/spec"
 )
 
 // checkUsed refuses a deploy that would wait for ever, since what it uses is an app of another kind on that cluster.
@@ -16,28 +15,6 @@ func (l *Ledger) checkUsed(cluster string, submit Submit) *api.Error {
 		}
 		if origin, _ := l.Generation(name, other.Newest().Origin); !origin.Spec.IsFiles() {
 			return api.Errorf(api.Conflict, "spec.uses: %s is not kind: Files on %s; list a service or a job under needs", name, cluster)
-		}
-	}
-	return nil
-}
-
-// checkOwnFiles refuses a deploy of earlier code that would wait for ever, since its cluster has only the Files of later commits.
-func (l *Ledger) checkOwnFiles(pair *Pair, uses []string, lacks spec.Generations) *api.Error {
-	for _, name := range uses {
-		files := l.Pair(pair.Cluster, name)
-		if files == nil || len(lacks) == 0 {
-			continue
-		}
-		later := 0
-		for step := range l.past(files) {
-			if step.ran() && lacks.Has(step.Ties.Group[pair.App]) {
-				later++
-				continue
-			}
-			if holding, _ := files.Holding(step.Release); later > 1 && step.ran() && !holding.Whole {
-				return api.Errorf(api.Conflict, "this is earlier code of %s, and %s has deleted the files of %s that went with it; put those back too", pair.App, pair.Cluster, name)
-			}
-			break
 		}
 	}
 	return nil

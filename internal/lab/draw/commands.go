@@ -45,7 +45,7 @@ var themes = []theme{
 	{steps: "deploy deploy deploy gated gated scale reuse rollback cancel restart revert hold release off", keys: "probation probation probation probation late-flaw late-flaw flaw needs onFailure replicas stateful port hook"},
 	{steps: "deploy deploy deploy deploy scale rollback cancel remove restart revert hold release drain crash", keys: "maxSurge maxSurge maxSurge maxSurge minHealthy minHealthy flaw flaw replicas stateful port container kind hook onFailure needs probation"},
 	{steps: "deploy deploy gated gated gated apply scale pause resume cancel cancel rollback mute hold release off", keys: "probation probation probation replicas replicas zone hook onFailure", quiet: true},
-	{steps: "model model model model with-model with-model model-back deploy deploy scale rollback restart revert hold release crash off blackout empty-controllers", keys: "replicas replicas stateful probation probation flaw hook minHealthy maxUnavailable container"},
+	{steps: "model model model with-model with-model with-model model-back deploy deploy scale rollback rollback cancel restart revert hold release crash off blackout empty-controllers", keys: "replicas replicas stateful probation probation flaw hook minHealthy maxUnavailable container"},
 }
 
 // commandDrawer draws a theme's steps, one at each of some times.

@@ -148,6 +148,7 @@ func (c *commander) remedies(cluster string) (commands []usage.Command) {
 			crew(usage.Discard, app.App, machine)
 		}
 	}
+	commands = append(commands, c.mendModel(cluster, report)...)
 	for _, doubt := range report.Doubts {
 		if doubt.Kind != message.DataRival {
 			crew(usage.Discard, doubt.App, doubt.Machine)

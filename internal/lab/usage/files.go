@@ -54,6 +54,9 @@ func (s *site) wrongModel(process *Process) string {
 	if len(brings) == 0 {
 		return "which this cluster was never given"
 	}
+	if problem := s.otherCommit(process, brings); problem != "" {
+		return problem
+	}
 	if web.predecessor(process) != nil && s.mayLackPermits(t) || web.startedLate(process) {
 		return ""
 	}
@@ -79,11 +82,32 @@ func (s *site) wrongModel(process *Process) string {
 	return ""
 }
 
-// leavesOut reports whether a deploy of the model may be tied to newer code than some deploy of its user. A later one takes a waiting member's place.
+// otherCommit says so if a change of both lies between a process's code and its model. No fault excuses that.
+// brings has the generations that have brought that model so far.
+func (s *site) otherCommit(process *Process, brings []*intent) string {
+	code, files := s.apps[Web].deploysOf(process.Version)[0], brings[0]
+	if files.With != nil && files.With.Generation > code.Generation && files.With.Version != code.Version {
+		return "which changed together with newer code"
+	}
+	if wentBack := len(brings) > 1; code.With != nil && code.With.Generation > files.Generation && !wentBack {
+		return "which is from before the one that changed together with that code"
+	}
+	return ""
+}
+
+// leavesOut reports whether a deploy of the model may be for another commit's code than some deploy of its user.
+// It is for the code that was wanted when it was saved.
 func (s *site) leavesOut(files, code *intent) bool {
-	return slices.ContainsFunc(s.apps[Model].intents, func(in *intent) bool {
-		return in.With != nil && files.With != nil && in.Generation <= files.Generation && in.With.Generation > code.Generation
-	})
+	commits := only(s.apps[Model].intents, func(in *intent) bool { return in.With != nil && in.Generation <= files.Generation })
+	saved := only(s.apps[Web].intents, func(in *intent) bool { return in.From <= files.To || files.With == in.Given })
+	if len(commits) == 0 || len(saved) == 0 {
+		return false
+	}
+	if wanted := saved[len(saved)-1].origin; files.With == nil && wanted != nil && wanted.Version == code.Version {
+		return false
+	}
+	wentBack := slices.ContainsFunc(saved, func(in *intent) bool { return in.Verb != Deploy && in.From > commits[0].From })
+	return commits[len(commits)-1].With.Generation > code.Generation || files.With == nil && wentBack
 }
 
 // wasTried is false if a service ran that used the model, from before a deploy of that until it passed, and had not served on it for long enough.

@@ -55,6 +55,7 @@ func TestEachRuleOnFilesFindsWhatIsPlantedForIt(t *testing.T) {
 		"model: generation 2 failed":    func(l *usage.Log) { l.Looks[cluster][2].Report.Apps[1].State = message.Failed },
 		"another model than status":     func(l *usage.Log) { l.Processes[5].ModelRelease = digest.Short(1).String() },
 		"together with newer code":      func(l *usage.Log) { l.Given[3].With = &usage.Given{Generation: 3} },
+		"from before the one that":      func(l *usage.Log) { l.Given[1].With = l.Given[3] },
 		"model changed 3 times":         func(l *usage.Log) { giveModel(l, giveModel(l, l.Processes[5], 1, 6*hour), 2, 7*hour) },
 	} {
 		log := logWithModels()

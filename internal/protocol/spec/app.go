@@ -72,6 +72,8 @@ type App struct {
 	// Lacks is set by the ground for one cluster, if the release is older than the deploy. It has the
 	// generations between that brought other releases. No app that needs one of those begins on this.
 	Lacks Generations `cbor:"290,keyasint,omitempty" yaml:"-" json:"-"`
+	// Stamp is set by the ground for one cluster too, in Files and in their users.
+	Stamp Stamp `cbor:"830,keyasint,omitzero" yaml:"-" json:"-"`
 }
 
 // DefaultApp is an app whose file sets nothing.

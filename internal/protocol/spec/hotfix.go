@@ -42,7 +42,7 @@ func (a App) Onto(old App) (App, bool) {
 		a.Derived.FillsEnv = a.Derived.FillsEnv || old.Derived.FillsEnv
 	}
 	a.Command, a.Hooks, a.Health, a.Stop.Signal, a.Needs = old.Command, old.Hooks, old.Health, old.Stop.Signal, old.Needs
-	a.Uses, a.Used, a.Restore = old.Uses, old.Used, old.Restore
+	a.Uses, a.Used, a.Stamp, a.Restore = old.Uses, old.Used, old.Stamp, old.Restore
 	a.Metrics, a.Rollout.FailIf, a.Derived.Foreign = old.Metrics, old.Rollout.FailIf, old.Derived.Foreign
 	a.Derived.HasClaims, a.Derived.Adapts = old.Derived.HasClaims, a.Derived.Adapts || old.Derived.Adapts
 	return a, true
