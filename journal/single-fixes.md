@@ -4,6 +4,7 @@ The changelog has one line for each family of fixes. These are the lines that th
 
 ## 4.0
 
+- With two replicas frozen, the console said a third of the time that it had no connection. The browser's cache held its question to the third behind one to a frozen replica, since they have one address. After a reload it now names those that are down, too.
 - On a site whose computers are controllers too, apps were given a host name that need not resolve, though the fleet had the address.
 - A cluster that heard only gateways kept a wrong clock. It now asks the ground once for each leader, and moves its time by the least that fits the signed answer.
 - `data-lost` named a purged app, after a takeover or a return to an image from before the purge.

@@ -9,9 +9,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
 	"lodestar/api"
@@ -121,6 +123,31 @@ func TestConsoleShowsEachReplicaAndALostMajority(t *testing.T) {
 	s.killGround(1)
 	b.sees("The ground has no majority. Start ground/1 and ground/2.", "ground/1 ▼ Down")
 	b.lacks("No connection")
+}
+
+func TestConsoleNamesFrozenReplicasEvenAfterAReload(t *testing.T) {
+	t.Parallel()
+	s := newStation(t)
+	b := s.console()
+	b.sees("● Live")
+	for _, frozen := range s.ground[1:] {
+		frozen.Signal(syscall.SIGSTOP)
+		defer frozen.Signal(syscall.SIGCONT)
+	}
+	b.sees("The ground has no majority. Start ground/1 and ground/2.")
+	// The first request hangs until the second has been answered.
+	const askBoth = `import('/web/api.js').then(async ({exchange}) => {
+		const stop = new AbortController();
+		const frozen = exchange('replica', {replica: '1', patience: 600_000, signal: stop.signal}).catch(() => 'gave up');
+		await new Promise(resolve => setTimeout(resolve, 100));
+		const own = exchange('replica', {replica: '0', patience: 15_000}).then(() => 'answered', () => 'held back');
+		return Promise.race([frozen, own]).finally(() => stop.abort());
+	})`
+	if got := evaluate[string](b, askBoth); got != "answered" {
+		t.Errorf("a question to the replica that is up, behind one to a frozen one: %s", got)
+	}
+	b.do(chromedp.Reload())
+	b.sees("It has no majority. Start ground/1 and ground/2.")
 }
 
 func TestConsoleNamesTheDataThatARetirementGivesUp(t *testing.T) {

@@ -1,6 +1,6 @@
 # Sign-on failed with ordinary providers, and a typo shut everyone out
 
-**Found by** a reading of the documents of Okta, Entra ID and Keycloak. Each was shown on a mock, and the first also at the package oidc-provider. None of the three was at hand, so the fixes too were tried only on mocks.
+**Found by** a reading of the documents of Okta, Entra ID and Keycloak. Each was shown on a mock, and the first also at the package oidc-provider. None of the three was at hand, so the fixes were tried on mocks, and the first at that package too.
 
 | Assumed | Now |
 |---|---|

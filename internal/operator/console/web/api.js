@@ -52,6 +52,8 @@ async function* receive(path, {body, bytes, method = body ? 'POST' : 'GET', head
   let timer = setTimeout(() => stop.abort(), patience);
   try {
     const response = await fetch(`v1/${path}`, {
+      // A browser holds a request back while another for the same address might fill its cache, though that is to a replica that hangs.
+      cache: 'no-store',
       method, body: bytes ?? (body && JSON.stringify(body)), signal: signal ? AbortSignal.any([signal, stop.signal]) : stop.signal,
       headers: {
         'Authorization': `Bearer ${secret}`, 'Content-Type': body ? 'application/json' : 'application/octet-stream', ...replica && {'Lodestar-Replica': replica}, ...headers,

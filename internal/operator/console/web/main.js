@@ -19,7 +19,7 @@ import {queuePage} from './pages/queue.js';
 import {beginSignIn, signInPage} from './pages/signin.js';
 import {todayPage} from './pages/today.js';
 import {button, empty, heading} from './parts.js';
-import {noMajority} from './replicas.js';
+import {noMajority, someAnswer} from './replicas.js';
 import {href, route} from './route.js';
 
 const tabs = [
@@ -59,8 +59,8 @@ function topBar(current, alerts) {
 
 function alarm({errors, stale}) {
   if (live.heard > 0 && !connected()) {
-    const remedy = noMajority();
-    return [h('b', remedy ? 'The ground has no majority. ' : 'No connection to the ground. '), remedy, `This is what was known at ${iso(live.groundTime).slice(11, 19)} UTC`,
+    const remedy = noMajority(), otherwise = someAnswer() ? 'This replica cannot serve just now. ' : 'No connection to the ground. ';
+    return [h('b', remedy ? 'The ground has no majority. ' : otherwise), remedy, `This is what was known at ${iso(live.groundTime).slice(11, 19)} UTC`,
       h('span', {'aria-hidden': 'true'}, `, ${span(Date.now() - live.heard)} ago`), '. Trying again', remedy ? '.' : '; any other replica serves the console too.'];
   }
   if (errors.length > 0) return [h('b', 'Part of this page is missing or out of date: '), errors.join('; ')];

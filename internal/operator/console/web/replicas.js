@@ -48,6 +48,9 @@ export function noMajority() {
   return silent.length > 0 ? `Start ${silent.join(' and ')}. ` : 'Its replicas answer, and have no leader. ';
 }
 
+// someAnswer is true if the console has a connection to any replica.
+export const someAnswer = () => readReplicas().some(replica => replica.account);
+
 // Only the alerts know how one replica's ledger compares with the others'.
 function troublesOf({index, account, error}) {
   const alerts = connected() && readAlerts()?.items.filter(alert => alert.subject === `ground/${index}`) || [];

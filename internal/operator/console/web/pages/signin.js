@@ -2,6 +2,7 @@ import {events, get, pause, throughElection, token} from '../api.js';
 import {h, redraw} from '../dom.js';
 import {live, signIn, signOut} from '../live.js';
 import {button, problem} from '../parts.js';
+import {noMajority} from '../replicas.js';
 
 const retryAfter = 1000;
 const form = {resuming: false, error: null, outage: null, provider: null, device: null};
@@ -69,8 +70,14 @@ function singleSignOn() {
     ' and enter the code ', h('kbd', code), '. This page goes on by itself.');
 }
 
-const waiting = () => form.outage && h('main.signin', h('div.card', {role: 'status'},
-  h('p', h('b', 'Waiting for the ground. '), 'This page goes on by itself.'), problem(form.outage), button('Sign out', () => signOut())));
+// waiting can name the replicas that are down, since each that is up judges the tab's token by itself.
+function waiting() {
+  if (!form.outage) return null;
+  const remedy = noMajority();
+  return h('main.signin', h('div.card', {role: 'status'},
+    h('p', h('b', 'Waiting for the ground. '), 'This page goes on by itself.'),
+    remedy ? h('p', h('b', 'It has no majority. '), remedy) : problem(form.outage), button('Sign out', () => signOut())));
+}
 
 export const signInPage = () => form.resuming ? waiting() : h('main.signin', h('form.card', {onsubmit: submit},
   h('h1.brand', h('img', {src: 'web/star.svg', alt: ''}), 'Lodestar'),
