@@ -5,6 +5,7 @@ The changelog has one line for each family of fixes. These are the lines that th
 ## 4.0
 
 - With two replicas frozen, the console said a third of the time that it had no connection. The browser's cache held its question to the third behind one to a frozen replica, since they have one address. After a reload it now names those that are down, too.
+- A replica whose restore began before the crew's hold started during it (row 41, seed 61001565). It did ask again, but a permit goes by the keepers' value, which a hold does not change. Refusing every first start under a hold would have left a machine empty whose old instance had just been stopped, so the agent says that it has been restored.
 - On a site whose computers are controllers too, apps were given a host name that need not resolve, though the fleet had the address.
 - A cluster that heard only gateways kept a wrong clock. It now asks the ground once for each leader, and moves its time by the least that fits the signed answer.
 - `data-lost` named a purged app, after a takeover or a return to an image from before the purge.

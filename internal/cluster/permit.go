@@ -37,7 +37,12 @@ func (c *Controller) permitStart(a *tracked, s *place.Slot) {
 			}
 			return version, true
 		}
+		// A restore may have taken hours since the order, and no instance was stopped for it.
+		heldSinceOrder := s.Restored && c.view(a).OnHold() && !value.AtRest() && asked != app.IDOf(may.Good)
 		switch {
+		case asked == app.IDOf(may.Own) && heldSinceOrder:
+			s.Refused = true
+			return nil, false
 		case asked == app.IDOf(may.Own):
 			return may.Own, false
 		case app.UndoesInKubernetes(may.Good, may.Own):

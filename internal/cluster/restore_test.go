@@ -319,3 +319,25 @@ func TestAReplicaThatWaitsForADumpOfItsOwnBoxHasAFolderForIt(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "the doubts and the folder", s.doubts()+s.dumps.provided, "0@0 outdated; web/dumps")
 }
+
+func TestAReplicaWhoseRestoreEndsDuringAHoldStartsOnlyIfItsReleaseHasRun(t *testing.T) {
+	t.Parallel()
+	for _, heals := range []bool{false, true} {
+		s, db := newRestoringSite(t), restoring(1, "HOOK=slow")
+		s.deploy(db)
+		if heals {
+			s.Run(time.Hour)
+			home := s.machines[s.starts[0].machine]
+			home.powerOff()
+			s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Retire, Machine: home.index})
+		}
+		before := len(s.starts)
+		s.await("a restore", func() bool { return len(s.dumps.loads) > before })
+		s.holdWeb("a storm")
+		s.Run(3 * time.Hour)
+		equal(t, "whether it has started during the hold", len(s.starts) > before, heals)
+		s.holdWeb("")
+		s.Run(time.Hour)
+		equal(t, "the starts, the loads and the state", fmt.Sprint(len(s.starts)-before, len(s.dumps.loads)-before, s.status().State), "1 1 running")
+	}
+}

@@ -71,6 +71,8 @@ type restore struct {
 	hasFiles bool
 	// unmoved is what the last try was first found to have left, if that could not be set aside.
 	unmoved *Unmovable
+	// restored is set from a command's success until an instance starts.
+	restored bool
 	// storing is set while the tag is being synced.
 	storing bool
 	// waiting is set during a step that runs no command, and a rest.
@@ -377,6 +379,7 @@ func (s *slot) followRestore(l *loading) {
 			s.failRestore(l, cmp.Or(event.Problem, "its outcome is unknown"))
 		default:
 			a.Note(l.event(logbook.Restore, "restored from "+l.source()))
+			s.restore.restored = true
 			s.claimData(l.version, l.Env)
 			s.storeRestoreTag(0)
 		}
@@ -428,7 +431,7 @@ func (s *slot) stepRestore() {
 
 func (s *slot) describeRestore(status *order.Slot) {
 	r, next := &s.restore, s.nextToStart()
-	status.Busy = status.Busy || r.loading != nil
+	status.Busy, status.Restored = status.Busy || r.loading != nil, r.restored
 	if next == nil || !s.needsRestore(next) {
 		return
 	}

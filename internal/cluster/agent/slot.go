@@ -463,6 +463,7 @@ func (s *slot) permit(controller int, permit order.Permit) {
 
 func (s *slot) startInstance(generation uint64) {
 	s.Generation, s.launch, s.trial.refusal, s.edited = generation, nil, "", true
+	s.restore.restored = false
 	started := s.describe(generation, s.Version, s.granted)
 	started.Former = s.former
 	started.Abandon = s.Abandon == started.Generation

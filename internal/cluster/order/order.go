@@ -366,6 +366,8 @@ type Slot struct {
 	Earlier bool `cbor:"475,keyasint,omitempty"`
 	// Restoring is set while a replica that had no data is being restored.
 	Restoring bool `cbor:"401,keyasint,omitempty"`
+	// Restored is set from the end of a restore until the replica starts.
+	Restored bool `cbor:"820,keyasint,omitempty"`
 	// Sick says how the instance fails its check, if the version has been proven here.
 	Sick string `cbor:"50,keyasint,omitempty"`
 	// Flapping is true from when Version has twice lost its health after a proof, until it has lasted longer.
