@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/lab/world"
 	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 )
@@ -32,26 +31,6 @@ func TestLimitAMachineThatFreezesAfterItsPermitStartsNothingOlder(t *testing.T) 
 	broken := s.breaches()
 	host.Resume()
 	wake()
-	knownbug.Shows(t, broken)
-}
-
-// Controllers 0 and 1 share their computers with the machines, as on a site of two that has grown.
-func TestKnownBugTwoComputersWithTwoKeepersEachMayBePutBack(t *testing.T) {
-	t.Parallel()
-	s := installed(t, 2)
-	shared := []*member{s.controllers[0].member, s.machines[0].member, s.controllers[1].member, s.machines[1].member}
-	var images []world.Snapshot
-	for _, m := range shared {
-		images = append(images, m.Disk().Snapshot())
-	}
-	s.install(intent(2, "b"))
-	s.powerCut()
-	broken := s.breaches()
-	for i, m := range shared {
-		m.Disk().Restore(images[i])
-		m.Start()
-	}
-	s.Run(time.Hour)
 	knownbug.Shows(t, broken)
 }
 

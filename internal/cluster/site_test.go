@@ -35,6 +35,8 @@ type rig struct {
 	dumps *dumpStores
 	// listed is how many controllers the nodes' configuration has, from their next start.
 	listed int
+	// hosted is how many of the first machines say that they run in their controllers, from their next start.
+	hosted int
 	// uncounted is how many of the last machines the controllers' configuration leaves out.
 	uncounted int
 
@@ -180,6 +182,7 @@ func (s *rig) bootAgent(m *fakeRuntime, p *world.Process) {
 		p.Post(func() { done(values) })
 	}
 	config.Copied, config.Claim = m.copied, func() { m.copied = false }
+	config.Hosted = m.index < s.hosted
 	config.Upgraded, config.Offer, config.Hardware = m.upgraded, m.offer, spec.Resources{Memory: 8 << 30, CPU: 4}
 	m.equip(&config)
 	var err error

@@ -293,6 +293,7 @@ func (p *process) runAgent(ctx context.Context, seams agentSeams) error {
 		OnLevel: p.outermost().keepLevel, Host: p.reachedAt, Runtimes: map[spec.Runtime]agent.Runtime{spec.Self: self}, Architecture: spec.ArchitectureNamed(runtime.GOARCH),
 		MostEntries: release.EntriesWithin(footprint.Memory(), release.AgentBytesPerEntry),
 	}
+	parts.Hosted = p.within != nil
 	parts.Upgraded, parts.Machines = !p.upgrader.Running().Release.IsZero(), p.MachineCount
 	if err := p.addRuntimes(ctx, &parts, depot); err != nil {
 		return err

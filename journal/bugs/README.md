@@ -325,6 +325,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A leader's slow clock expired a fetched file as it came](slow-clock-expires-a-fetched-file.md)
 
 ## Keepers, and a cluster's lost disks
+- [One computer counted as two keepers](one-computer-counted-as-two-keepers.md)
 - [Holds and retirements were forgotten with the last keeper's disk](controls-lost-with-every-keeper.md)
 - [A frozen leader took its successor's report for a loss](frozen-leader-thinks-it-went-back.md)
 - [A hook failed as unknown though the missing keepers were back](doubt-outlives-the-keepers-return.md)

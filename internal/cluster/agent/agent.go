@@ -44,6 +44,8 @@ type Config struct {
 	OnVoters func(known.Seats)
 	// Alone is set if the controllers' group has one place.
 	Alone bool
+	// Hosted is set if the agent runs in its controller's process.
+	Hosted bool
 	// OnLevel, if set, is told the site's level by each controller that greets the agent.
 	OnLevel func(level.Level)
 	// Machines is how many the cluster had when this one was installed.
@@ -146,7 +148,7 @@ func New(config Config) (*Agent, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the agent's state: %w", err)
 	}
-	if a.keeper, err = keeper.New(keeper.Config{Loop: a.loop, KV: config.Known, Net: config.Net, Self: lan.Machine(config.Machine), Alone: config.Alone, Changed: a.tellVoters}); err != nil {
+	if a.keeper, err = keeper.New(keeper.Config{Loop: a.loop, KV: config.Known, Net: config.Net, Self: lan.Machine(config.Machine), Alone: config.Alone, Hosted: config.Hosted, Changed: a.tellVoters}); err != nil {
 		return nil, err
 	}
 	a.tellVoters("")

@@ -217,7 +217,7 @@ func (k *Keeper) pass(peers []*peer) {
 
 func (k *Keeper) hear(from *peer, m packet) {
 	if a := k.asking; a != nil && m.Answer == a.nonce {
-		a.answers[from.node] = known.Answer{Trust: m.Trust, Stored: !m.Stalled}
+		a.answers[from.node] = known.Answer{Trust: m.Trust, Stored: !m.Stalled, Hosted: m.Hosted}
 		a.hidden[from.node] = forHidden(k, a.answers[from.node], m.Standing)
 		a.pending = slices.DeleteFunc(a.pending, func(p *peer) bool { return p == from })
 		k.wake()

@@ -43,6 +43,8 @@ type Config struct {
 	Self lan.Peer
 	// Alone is set if the cluster's group has one place.
 	Alone bool
+	// Hosted is set for an agent that runs in its controller's process.
+	Hosted bool
 	// Keys counts the site's signing keys on a controller, for the others to report.
 	Keys uint32
 	// MostEntries is release.EntriesWithin a controller's memory, for the others to report.
@@ -95,6 +97,7 @@ type peer struct {
 	standing Standing
 	stalled  bool
 	keys     uint32
+	hosted   bool
 	// voterless is set if it had no voter in reach when it last spoke.
 	voterless bool
 	// hears lists the voters with a disk that it had in reach then.
@@ -139,6 +142,7 @@ type packet struct {
 	Standing
 	// Completes goes with Assure, if the look counted for the apps that an older program is not shown.
 	Completes bool `cbor:"823,keyasint,omitempty"`
+	Hosted    bool `cbor:"824,keyasint,omitempty"`
 }
 
 // New reads the node's copy and begins to answer. Call it on the loop. It fails on
@@ -357,7 +361,7 @@ func (k *Keeper) announce() {
 
 // send adds the site's value, if the peer may lack it.
 func (k *Keeper) send(to *peer, m packet) {
-	m.MostEntries, m.Standing = k.config.MostEntries, k.standing
+	m.MostEntries, m.Standing, m.Hosted = k.config.MostEntries, k.standing, k.config.Hosted
 	m.Trust, m.Voterless, m.Hears, m.Keys = k.trust, k.Voterless(), k.hears(), k.config.Keys
 	if m.Answer == 0 {
 		m.Stalled = k.stalled
@@ -408,7 +412,7 @@ func (k *Keeper) receive(from *peer, m packet) {
 	was := from.standing
 	screen(k, from, &m)
 	k.merge(m.Value, from)
-	from.voterless, from.hears, from.keys = m.Voterless, m.Hears, m.Keys
+	from.voterless, from.hears, from.keys, from.hosted = m.Voterless, m.Hears, m.Keys, m.Hosted
 	k.noteBound(from.node, m.MostEntries)
 	if !from.speaks || from.trust != m.Trust || was.Complete != m.Complete {
 		from.speaks, from.trust = true, m.Trust

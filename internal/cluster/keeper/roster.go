@@ -15,12 +15,14 @@ type Node struct {
 	Stalled bool
 	// Keys is its Config.Keys.
 	Keys uint32
+	// Hosted is its Config.Hosted.
+	Hosted bool
 }
 
 // Node is false for one that is out of reach, or runs a program with no keeper.
 func (k *Keeper) Node(node lan.Peer) (Node, bool) {
 	if p := k.peer(node); p != nil && p.speaks {
-		return Node{Trust: p.trust, Stalled: p.stalled, Keys: p.keys}, true
+		return Node{Trust: p.trust, Stalled: p.stalled, Keys: p.keys, Hosted: p.hosted}, true
 	}
 	return Node{}, false
 }
@@ -94,7 +96,7 @@ func (k *Keeper) Quorums() (read, write bool) {
 // expected is the answer that a node would give now, if any.
 func (k *Keeper) expected(peer lan.Peer) (known.Answer, bool) {
 	node, ok := k.Node(peer)
-	return known.Answer{Trust: node.Trust, Stored: !node.Stalled}, ok
+	return known.Answer{Trust: node.Trust, Stored: !node.Stalled, Hosted: node.Hosted}, ok
 }
 
 // Invite makes some nodes catch up, so that a roster can name them and need not wait.

@@ -76,12 +76,16 @@ type Answer struct {
 	Trust Trust
 	// Stored is false if its disk has yet to take what it was told.
 	Stored bool
+	// Hosted is set by a machine whose agent runs in the controller of its number, on one disk.
+	Hosted bool
 }
 
 // Tally counts one roster's answers.
 type Tally struct {
 	roster                        Roster
 	silent, unsure, empty, stored int
+	// twins counts the unsure machines that share a disk with a controller of the roster.
+	twins int
 }
 
 // Count asks for each keeper's answer, if it gave one.
@@ -92,15 +96,18 @@ func (r Roster) Count(answer func(lan.Peer) (Answer, bool)) Tally {
 		t.silent += oneIf(!ok)
 		t.unsure += oneIf(ok && a.Trust != Sure)
 		t.empty += oneIf(ok && a.Trust == Empty)
+		t.twins += oneIf(ok && a.Trust != Sure && a.Hosted && r.Has(lan.Replica(member.Index)))
 		t.stored += oneIf(ok && a.Stored)
 	}
 	return t
 }
 
 // Looked is the read quorum: no record can lie wholly on keepers that are silent
-// or may have forgotten it.
+// or may have forgotten it. An old disk may be that of two keepers.
 func (t Tally) Looked() bool {
-	return t.silent+max(t.empty, min(t.unsure, t.roster.Losses())) < t.roster.WriteQuorum()
+	losses := t.roster.Losses()
+	old := min(t.unsure, losses+min(t.twins, losses), t.roster.WriteQuorum()-1)
+	return t.silent+max(t.empty, old) < t.roster.WriteQuorum()
 }
 
 // Stored is the write quorum.

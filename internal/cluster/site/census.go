@@ -113,12 +113,26 @@ func (c Census) Working() known.Roster {
 	return c.fill(slices.DeleteFunc(c.Site.Newest().Members(), func(peer lan.Peer) bool { return !c.works(peer) }))
 }
 
-// fill adds every controller that works, and machines up to the limit.
+// fill makes a roster with one keeper on each computer. If three or fewer are left, the loss of any would stop every
+// record. The machines that share a controller's disk then count too, and Tally.Looked allows for that.
 func (c Census) fill(members []lan.Peer) known.Roster {
+	hosted := func(peer lan.Peer) bool {
+		node, _ := c.Node(peer)
+		return node.Hosted
+	}
+	if roster := c.fillBut(members, hosted); len(roster.Members()) > fewestKeepers {
+		return roster
+	}
+	return c.fillBut(members, func(lan.Peer) bool { return false })
+}
+
+// fillBut adds every controller that works, and machines up to the limit. It leaves some nodes out.
+func (c Census) fillBut(members []lan.Peer, leftOut func(lan.Peer) bool) known.Roster {
+	members = slices.DeleteFunc(slices.Clone(members), leftOut)
 	var spare []int
 	for _, peer := range c.InReach() {
 		switch {
-		case !c.works(peer) || slices.Contains(members, peer):
+		case leftOut(peer) || !c.works(peer) || slices.Contains(members, peer):
 		case !peer.Machine:
 			members = append(members, peer)
 		case peer.Index < len(c.Machines):
