@@ -6,6 +6,12 @@ The changelog has one line for each family of fixes. These are the lines that th
 
 - With two replicas frozen, the console said a third of the time that it had no connection. The browser's cache held its question to the third behind one to a frozen replica, since they have one address. After a reload it now names those that are down, too.
 - A replica whose restore began before the crew's hold started during it (row 41, seed 61001565). It did ask again, but a permit goes by the keepers' value, which a hold does not change. Refusing every first start under a hold would have left a machine empty whose old instance had just been stopped, so the agent says that it has been restored.
+- A machine that a lower `machines` drops counts as one that may still run its stateful replica (row 40). Controllers that had restarted did not track it at all, so they now track every home.
+- A machine's mark that the good release had settled there outlasted that release, so a revert took room that had been given away (row 43). The agent notes that its slot was emptied. Clearing the mark was rejected, since Kubernetes' pruning reads it.
+- A member of a group whose room was taken says that it stays (row 44). To keep that room instead would block the app that the group waits for.
+- Setting a machine's data aside stopped its instance outside the plan, and so outside `maxUnavailable` (row 81, seed 61000881).
+- An app keeps no room or port for its revert from an app that it needs and that has no instance (row 82).
+- The release that an unfinished removal spares is reported as in use, so the ground keeps it and counts it while controllers lack a copy (row 110).
 - On a site whose computers are controllers too, apps were given a host name that need not resolve, though the fleet had the address.
 - A cluster that heard only gateways kept a wrong clock. It now asks the ground once for each leader, and moves its time by the least that fits the signed answer.
 - `data-lost` named a purged app, after a takeover or a return to an image from before the purge.

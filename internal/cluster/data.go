@@ -46,6 +46,11 @@ func (c *Controller) trackHomes(a *tracked) bool {
 	if a.Record.Replicated() == nil && len(a.Known.Homes.Machines)+len(a.decisions) == 0 && !a.Known.HomesForgotten() {
 		return false
 	}
+	for _, home := range a.Known.Homes.Machines { // a lower count may have dropped it
+		if home != known.NoHome {
+			c.track(home + 1)
+		}
+	}
 	c.noteNewest(a)
 	if doubts := c.doubts(a); !slices.Equal(doubts, a.doubts) {
 		a.doubts = doubts
@@ -111,7 +116,7 @@ func (c *Controller) settleHomes(a *tracked, version *order.Version) bool {
 		return false
 	}
 	machines, setAside := view.Settle(version)
-	for _, machine := range setAside {
+	for _, machine := range place.MayClear(c.view(a), version, machines, setAside) {
 		c.orderIfHomesStand(a, c.slot(a, machine), order.Order{Stop: true, SetAside: true})
 	}
 	a.Settling = nil

@@ -222,6 +222,19 @@ func (c *Controller) mayFollowGroup(a *tracked) bool {
 	return (app.IsFiles(fallback) || c.config.Depot.Has(fallback.Release)) && c.cannotReturn(a, fallback) == ""
 }
 
+// staysNote says why an app has not followed its group back, if its earlier release has nowhere to start.
+func staysNote(c *Controller, a *tracked) string {
+	culprit, fallback := c.culprit(a, map[string]bool{}), a.Record.GroupFallback()
+	if culprit == "" || fallback == nil {
+		return ""
+	}
+	obstacle := c.cannotReturn(a, fallback)
+	if obstacle == "" {
+		return ""
+	}
+	return truncate(fmt.Sprintf("it stays, though %s, which changed with it, has failed, since the earlier release could not start: %s", culprit, obstacle), app.LongestNote)
+}
+
 // needsThrough reports whether an app needs another, or needs one of its group that does.
 func (c *Controller) needsThrough(user *tracked, name string, seen map[string]bool) bool {
 	seen[user.Name] = true

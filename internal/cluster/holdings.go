@@ -355,7 +355,7 @@ func (h *holdings) wanted(names map[digest.Short]digest.Sum) map[digest.Sum]bool
 			}
 		}
 		if r.Phase == app.Removing || r.Spared.CalledOff {
-			versions, kept = append(versions, r.Spared.Good), append(kept, r.Leaving.Short())
+			kept = append(kept, r.Leaving.Short())
 		}
 		for _, release := range r.ReleasesOf(versions) {
 			wanted[release] = true

@@ -25,42 +25,6 @@ func TestLimitAReplacedControllerThatReachesTheGroundFirstStartsNothing(t *testi
 	knownbug.ShowsIf(t, s.running() == "a", "the computer that was replaced and retired runs the app")
 }
 
-func TestKnownBugAMachineThatNobodyCalledOffGetsNoTwinOfItsReplica(t *testing.T) {
-	t.Parallel()
-	const home = 3
-	db := unhooked(stateful(1, 1))
-	for name, retire := range map[string]func(*rig){
-		"by a ground below level 3": func(s *rig) {
-			s.tell(message.KindRequest, message.Request{ID: 1, Action: message.Retire, Machine: home})
-		},
-		"by a lower count": func(s *rig) {
-			s.uncounted++
-			for _, c := range s.controllers {
-				c.Kill()
-				c.Start()
-				s.Run(time.Minute)
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newSite(t, 1, home+1)
-			for other := range home {
-				s.assign(message.Drain, other)
-			}
-			s.install(db)
-			for other := range home {
-				s.assign(message.Enlist, other)
-			}
-			s.Run(time.Hour)
-			equal(t, "the replicas", s.replicas(), "3=0 ")
-			s.machines[home].Partition()
-			retire(s)
-			s.Run(time.Hour)
-			knownbug.ShowsIf(t, len(s.instances(web)) == 2, "the replica runs twice: "+s.replicas())
-		})
-	}
-}
-
 func TestLimitARunThatWasDueBeforeATakeoverIsMadeUpFor(t *testing.T) {
 	t.Parallel()
 	s := newSiteWith(t, 1, 2, 2-lan.Replicas)

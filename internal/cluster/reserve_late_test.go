@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -85,7 +84,7 @@ func TestAGroupKeepsNoRoomFromAnAppThatItAwaits(t *testing.T) {
 	}
 }
 
-func TestKnownBugAGroupRevertsThoughAnAppThatItAwaitedTookItsRoom(t *testing.T) {
+func TestAMemberThatGaveItsRoomAwaySaysThatItStaysAndRevertsOnceThatIsFree(t *testing.T) {
 	t.Parallel()
 	s, db, user := shrunkenGroup(t)
 	user.Spec.Needs["rival"], user.Spec.Env = 1, map[string]string{"APP": "sick"}
@@ -93,8 +92,10 @@ func TestKnownBugAGroupRevertsThoughAnAppThatItAwaitedTookItsRoom(t *testing.T) 
 		s.deploy(in)
 	}
 	s.expect(2, message.Failed)
-	holds := s.holds("db")
-	knownbug.ShowsIf(t, holds != "0:a", "the database has stayed on its new release")
+	equal(t, "the database", s.holds("db"), "0:")
+	contains(t, s.statusOf("db").Note, "it stays, though web")
+	s.send(message.Intent{App: "rival", Generation: 2, Remove: true})
+	equal(t, "the database once the room is free", s.holds("db"), "0:a")
 }
 
 func TestAGroupKeepsNoRoomFromAnUpgradeOrAnotherGroup(t *testing.T) {

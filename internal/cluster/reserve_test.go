@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -205,7 +204,7 @@ func TestARevertKeepsItsRoomUnderALoweredOffer(t *testing.T) {
 	equal(t, "its healthy instances", s.status().Healthy, 1)
 }
 
-func TestKnownBugARevertTakesNoRoomThatADrainGaveAway(t *testing.T) {
+func TestARevertTakesNoRoomThatADrainGaveAway(t *testing.T) {
 	t.Parallel()
 	offer, large := spec.Offer{Memory: 4 << 30}, spec.Resources{Memory: 3 << 30}
 	s, good, small := siteOffering(t, offer, offer, offer), reserving(web, 1, large), reserving(web, 2, spec.Resources{}, "APP=sick")
@@ -220,11 +219,5 @@ func TestKnownBugARevertTakesNoRoomThatADrainGaveAway(t *testing.T) {
 	s.assign(message.Drain, 2)
 	s.deploy(small)
 	s.expect(2, message.Failed)
-	holds := s.holds(web)
-	knownbug.Shows(t, func() error {
-		if holds != "1:" {
-			return fmt.Errorf("the reverted app has the machines %s", holds)
-		}
-		return nil
-	})
+	equal(t, "the reverted app", s.holds(web), "1:")
 }

@@ -252,7 +252,7 @@ func (c *Controller) mark(a *tracked) {
 			continue
 		}
 		marked := s.Settled.Generation == r.Generation && s.Settled.Good == target.ID && slices.Equal(s.Settled.Homes, r.Homes)
-		marked = marked && (s.Settled.Watch == nil) == (settled.Watch == nil)
+		marked = marked && !s.Settled.Left && (s.Settled.Watch == nil) == (settled.Watch == nil)
 		marked = marked && (settled.Revocable || !s.Settled.Revocable) // an agent of release 3.0 never says that it is
 		forRuns := app.Scheduled(target) && s.Fetch == target.Fetch().Key()
 		if s.Version == target.ID && !marked {

@@ -119,7 +119,7 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 		// Beside missing replicas, the ground would take any note for their cause.
 		note = cmp.Or(unheard(v), unpruned(v))
 		if note == "" && tally.Healthy >= tally.Replicas {
-			note = cmp.Or(c.filesNote(a), v.NeedLost(), laterDataNote(r))
+			note = cmp.Or(staysNote(c, a), c.filesNote(a), v.NeedLost(), laterDataNote(r))
 		}
 	} else if left := unpruned(v); note == "" && left != "" {
 		note = truncate(r.Note+"; "+left, app.LongestNote)

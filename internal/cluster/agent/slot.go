@@ -305,6 +305,7 @@ func (s *slot) obey(o order.Order) {
 			s.aside = &aside{}
 		}
 		s.setVersion(o.Run)
+		s.Settled.Left = s.Settled.Left || o.Run == nil && s.Settled.Good != 0
 		if o.Settled != nil {
 			if s.Good != nil && o.Run != nil && s.Good.Release != o.Run.Release {
 				s.Previous = s.Good.Release

@@ -11,7 +11,7 @@ import (
 
 // Relied lists the versions that instances run, or may have to return to with no word from anyone.
 func (r *Record) Relied() []*order.Version {
-	versions := []*order.Version{r.Target(), r.Good}
+	versions := []*order.Version{r.Target(), r.Good, r.Spared.Good}
 	if r.OnProbation() {
 		versions = append(versions, r.Prior)
 	}

@@ -202,6 +202,8 @@ type Settled struct {
 	Revocable bool `cbor:"520,keyasint,omitempty"`
 	// GivesBack is as Order.WithdrawGivesBack.
 	GivesBack bool `cbor:"521,keyasint,omitempty"`
+	// Left is set by the machine once its slot has been emptied since, so that other apps may have taken Good's room.
+	Left bool `cbor:"800,keyasint,omitempty"`
 }
 
 // Fetch names a release to get ready.

@@ -45,6 +45,27 @@ func (v *View) atHome(version *order.Version) (machines []int) {
 	return machines
 }
 
+// MayClear picks, of the machines that must set the app's data aside to become a version's homes, those that may do so now.
+// That stops their instances, so one that serves waits while maxUnavailable of the other replicas do not.
+func MayClear(v *View, version *order.Version, homes, machines []int) (now []int) {
+	unavailable := 0
+	for _, home := range homes[:min(len(homes), int(version.Spec.Replicas))] {
+		if home >= 0 && v.atHand(home) && !v.Retired(home) {
+			s := v.slot(home)
+			unavailable += oneIf(s.Clearing || s.Phase < order.Healthy || s.Version == version.ID && !s.proven())
+		}
+	}
+	batch := version.Spec.Rollout.Batch(int(version.Spec.Replicas))
+	for _, machine := range machines {
+		s := v.slot(machine)
+		serves := s.Phase >= order.Healthy && !s.Clearing
+		if !serves || unavailable < batch {
+			now, unavailable = append(now, machine), unavailable+oneIf(serves)
+		}
+	}
+	return now
+}
+
 // homeless says why a stateful replica has nowhere to run, if one has not.
 func (v *View) homeless(version *order.Version) string {
 	if !version.Spec.Stateful {
@@ -55,7 +76,7 @@ func (v *View) homeless(version *order.Version) string {
 	if replica < 0 {
 		replica = len(homes)
 	} else if replica < int(version.Spec.Replicas) && v.MayRunOn(homes[replica]) {
-		return mayHaveTwin(replica, homes[replica])
+		return mayHaveTwin(v, replica, homes[replica])
 	}
 	if replica < int(version.Spec.Replicas) {
 		return fmt.Sprintf("replica %d waits for a machine that fits the spec, is not drained, and is free of the app's other data", replica)
@@ -63,8 +84,12 @@ func (v *View) homeless(version *order.Version) string {
 	return v.misfitHome(version)
 }
 
-func mayHaveTwin(replica, home int) string {
-	return fmt.Sprintf("replica %d may still be running on machine %d, which is out of reach; %s", replica, home, MayStillRun)
+func mayHaveTwin(v *View, replica, home int) string {
+	why := fmt.Sprintf("replica %d may still be running on machine %d, which is out of reach; %s", replica, home, MayStillRun)
+	if home >= v.Size {
+		why += ", for which machines must first be raised again"
+	}
+	return why
 }
 
 // homeAway names a home that is a copy, or has been out of reach for longer than a reboot.
@@ -72,7 +97,7 @@ func (v *View) homeAway(version *order.Version) string {
 	for replica, home := range v.HomesOf(version) {
 		switch {
 		case v.MayRunOn(home):
-			return mayHaveTwin(replica, home)
+			return mayHaveTwin(v, replica, home)
 		case v.Retired(home) || v.originalAtHand(home):
 		case v.atHand(home):
 			return fmt.Sprintf("replica %d waits for machine %d, which runs on a copy of its data; enlist it if the original is gone", replica, home)
@@ -161,7 +186,12 @@ func (v *View) Unhoused() string {
 // MayRunOn reports whether the app's instance may still be running on a retired machine that is out of reach.
 func (v *View) MayRunOn(machine int) bool {
 	duty := v.Controls.Duties[machine]
-	if duty.Action != message.Retire || !duty.MayRun || machine >= v.Size || v.Machines[machine].Present {
+	mayRun := duty.Action == message.Retire && duty.MayRun
+	if machine >= v.Size { // a lower count does not say that it is off
+		isHome := slices.Contains(v.Record.Homes, machine) && v.Record.Replicated() != nil
+		mayRun = isHome && (mayRun || duty.Action != message.Retire)
+	}
+	if !mayRun || machine >= len(v.Machines) || v.Machines[machine].Present {
 		return false
 	}
 	if s := v.Slots[machine]; v.Machines[machine].Heard {

@@ -16,6 +16,10 @@ const following = 15 * time.Minute
 // keptFor is the version for whose return another app keeps its room and its port from this one, or nil.
 func (v *View) keptFor(other *App) *order.Version {
 	r := other.Record
+	// While an app that it needs is down, its rollout or its probation stands still, and would keep that room for good.
+	if r.Fallback() != nil && v.neededBy(other.Name, map[string]bool{}) && !slices.ContainsFunc(v.Present(), (*Slot).Up) {
+		return nil
+	}
 	if fallback := r.Fallback(); fallback != nil || len(r.Ties.Group) == 0 {
 		return fallback
 	}

@@ -97,11 +97,14 @@ func (v *View) shortage(version *order.Version, machine int, expected expecting)
 	return ""
 }
 
-// neverHad reports whether a slot reserves an amount only for a fallback that is not known to have run
+// neverHad reports whether a slot reserves an amount only for a fallback that is not known to have stayed
 // there, and other apps' instances have that room. A smaller upgrade may take a machine that the fallback does not fit.
 // A revert that comes from outside may have given its room up, so it also yields to what others keep for their own.
 func (v *View) neverHad(own *Slot, resource spec.Resource, amount int64) bool {
-	if own == nil || amount <= demand(own.Detail, resource) || own.Settled.Good == app.IDOf(v.Record.Fallback()) {
+	if own == nil || amount <= demand(own.Detail, resource) {
+		return false
+	}
+	if own.Settled.Good == app.IDOf(v.Record.Fallback()) && !own.Settled.Left {
 		return false
 	}
 	m, taken := &v.Machines[own.Machine], int64(0)

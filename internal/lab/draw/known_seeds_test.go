@@ -19,8 +19,6 @@ func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 		"77000968", // after a lone computer is put back, history calls a generation superseded that ran
 		"77001506", // a box's newest crate is on none of its site's computers
 		"61001316", // after such losses, a job's generation is never shown to settle
-		"61000881", // a revert to a stateful release stops the last instance that serves
-		"61001520", // none of three replicas is left running a good release
 	} {
 		t.Run(seed, func(t *testing.T) { showsABreach(t, seed) })
 	}

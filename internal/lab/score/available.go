@@ -1,9 +1,12 @@
 package score
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"lodestar/internal/lab/record"
+	"lodestar/internal/lab/scenario"
 )
 
 // checkStop checks that a stop leaves enough good replicas. One that takes no
@@ -13,7 +16,11 @@ func (r *replayer) checkStop(e record.Event, before int) {
 	if before >= r.replicas {
 		r.whole = e.T
 	}
-	harmless := left == before && (r.site.wasHeadless(0, e.T) || r.site.mayHaveWaited(r.whole, e.T))
+	// A fault that crashes an instance during such a wait is no doing of the cluster's either.
+	crashed := slices.ContainsFunc(r.site.onMachines, func(f scenario.Fault) bool {
+		return f.Kind == scenario.CrashApps && math.Abs(f.At.Seconds()-e.T) < time.Millisecond.Seconds()
+	})
+	harmless := (left == before || crashed) && (r.site.wasHeadless(0, e.T) || r.site.mayHaveWaited(r.whole, e.T))
 	if e.Kind != record.Stop || r.site.wasHeadless(e.T, e.T) || harmless || r.belowFloor(e.T-r.site.notice, e.T) {
 		return
 	}
