@@ -248,6 +248,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 
 ## Delivery and links
 - [A standby to another hub never rested, and a failed one lost its proxy](a-standby-saw-only-its-own-hub.md)
+- [A link that returned to the plan carried nothing](link-that-returns-to-the-plan-stays-closed.md)
 - [A piece that was lost with its leader waited up to an hour](piece-lost-with-its-leader.md)
 - [A pass that was deleted from the end of a copy stayed in the plan](a-copy-forgot-its-span.md)
 - [A jump of the clock deleted fetched files](a-jump-of-the-clock-deleted-fetched-files.md)

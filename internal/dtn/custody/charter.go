@@ -3,6 +3,7 @@ package custody
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -197,10 +198,10 @@ func (n *Node) rewire(charter message.Charter, plan *contact.Plan) {
 		}
 	}
 	n.links.SetPlan(n.orCalls(plan))
-	for _, c := range sorted.Values(n.opened) {
+	for _, node := range slices.Sorted(maps.Keys(n.opened)) {
 		// The plan may name a site before the fleet does, and its contact be open already.
-		if peer := n.peers[c.To]; peer != nil && !peer.Open && slices.Contains(n.fleet.Neighbours, peer.Site) {
-			linkUser{n}.Opened(c.To, c)
+		if peer := n.peers[node]; peer != nil && !peer.Open && slices.Contains(n.fleet.Neighbours, peer.Site) {
+			linkUser{n}.Opened(node, n.opened[node])
 		}
 	}
 	n.flood.Rechartered(was.Keys.Version != n.fleet.Self.Keys.Version, raised)

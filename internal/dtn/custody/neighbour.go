@@ -126,7 +126,9 @@ func (u linkUser) Opened(node contact.Node, c contact.Contact) {
 func (u linkUser) Revised(node contact.Node, c contact.Contact) {
 	u.opened[node] = c
 	u.noteSurvey(node)
-	if peer := u.peers[node]; peer != nil && peer.Open {
+	if peer := u.peers[node]; peer != nil && !peer.Open { // a new plan has left out a site that the link still answers
+		u.Opened(node, c)
+	} else if peer != nil {
 		peer.noting.Within(waysGap)
 		moved := !c.End.Equal(peer.Contact.End)
 		peer.Contact = c

@@ -311,3 +311,28 @@ func TestAGroundThatIsRestoredToItsInstallationGetsTheNewerPlanBack(t *testing.T
 		net.mustHave(69, newer, ground, 2, 10)
 	})
 }
+
+// A link goes on answering a site that a new plan has left out, and then names no ends in its contact.
+func TestAContactThatOutlivesItsPlaceInThePlanIsStillUsed(t *testing.T) {
+	t.Parallel()
+	both := []window{{a: 1, b: 10, start: 1, end: minutesADay}, {a: 1, b: 11, start: 1, end: minutesADay}}
+	for _, revisedBefore := range []bool{true, false} {
+		net := newNetwork(t, ample, both)
+		net.runUntil(5)
+		node, radio := net.nodes[ground], net.radios[ground]
+		answered := *radio.open[10]
+		answered.From, answered.To = 0, 0
+		adopt := func(windows []window) { node.rewire(node.fleet.Charter, planOf(t, windows)) }
+		if revisedBefore {
+			radio.user.Revised(10, answered)
+			adopt(both[1:])
+			adopt(both)
+		} else {
+			adopt(both[1:])
+			radio.user.Revised(10, answered)
+		}
+		if !node.peers[10].Open {
+			t.Errorf("the contact is closed, if whether the plan has it again is %v", revisedBefore)
+		}
+	}
+}

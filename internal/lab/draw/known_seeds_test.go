@@ -15,7 +15,6 @@ func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 		"7836",     // the ground drops a request that was signed before its site heard of its new key
 		"41900589", // after half the machines die, a generation that had not arrived is taken to have begun, and waits for no window
 		"52000080", // a site returns to an image in which it awaited its epoch, and no cluster-went-back is raised
-		"61001335", // after a restore of the ground and the loss of all three voters, the newest generation does not arrive
 		"77000968", // after a lone computer is put back, history calls a generation superseded that ran
 		"77001506", // a box's newest crate is on none of its site's computers
 		"61001316", // after such losses, a job's generation is never shown to settle
