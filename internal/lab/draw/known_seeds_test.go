@@ -17,14 +17,9 @@ func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 		"52000080", // a site returns to an image in which it awaited its epoch, and no cluster-went-back is raised
 		"77000968", // after a lone computer is put back, history calls a generation superseded that ran
 		"77001506", // a box's newest crate is on none of its site's computers
-		"61001316", // after such losses, a job's generation is never shown to settle
 	} {
 		t.Run(seed, func(t *testing.T) { showsABreach(t, seed) })
 	}
-}
-
-func TestLimitAJobSettlesAfterBothSidesHaveLostTheirRecords(t *testing.T) {
-	showsABreach(t, "53000270")
 }
 
 func showsABreach(t *testing.T, seed string) {

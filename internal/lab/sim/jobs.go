@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -20,6 +21,8 @@ type Job struct {
 	Every  int `json:",omitempty"`
 	Takes  time.Duration
 	Broken bool `json:",omitempty"`
+	// repeats is the version whose release it has, if the script did not plan it.
+	repeats int
 }
 
 const (
@@ -43,7 +46,7 @@ func (r *run) playJobs() {
 	}
 	submission := api.Submission{
 		Action: api.Deploy, App: jobApp, RequestID: fmt.Sprint("job-", version), Targets: api.Targets{Clusters: job.Clusters},
-		Release: r.catalog.Release(jobApp, version), Spec: wanted,
+		Release: r.catalog.Release(jobApp, cmp.Or(job.repeats, version)), Spec: wanted,
 	}
 	r.deploy(job.At, submission, func(generation uint64) {
 		r.jobs.Deploys = append(r.jobs.Deploys, score.JobDeploy{
@@ -61,7 +64,30 @@ func (r *runtime) witnessRun(in *instance) {
 	r.run.jobs.Runs = append(r.run.jobs.Runs, in.run)
 }
 
-func (r *run) noteJob(status api.Status) { r.jobs.Outcomes = r.withOutcome(r.jobs.Outcomes, status) }
+func (r *run) noteJob(status api.Status) {
+	r.jobs.Outcomes = r.withOutcome(r.jobs.Outcomes, status)
+	if r.doubted != 0 && asksForDeploy(status) {
+		deployJobAgain(r, status)
+	}
+}
+
+// deployJobAgain does as status asks of a job whose past both the ground and its cluster have lost. The new generation must then settle.
+func deployJobAgain(r *run, status api.Status) {
+	for index, job := range slices.Backward(r.plannedJobs) {
+		if !slices.Contains(job.Clusters, status.Cluster) {
+			continue
+		}
+		if index < len(r.jobs.Deploys) && r.jobs.Deploys[index].Generation == status.Desired.Generation {
+			idle := len(r.jobs.Deploys) == len(r.plannedJobs)
+			job.At, job.Clusters, job.repeats = r.now(), []string{status.Cluster}, cmp.Or(job.repeats, index+1)
+			r.plannedJobs = append(slices.Clip(r.plannedJobs), job)
+			if idle {
+				r.playJobs()
+			}
+		}
+		return
+	}
+}
 
 // withOutcome adds a row's generation, if it is shown settled for the first time.
 func (r *run) withOutcome(outcomes []score.Outcome, status api.Status) []score.Outcome {

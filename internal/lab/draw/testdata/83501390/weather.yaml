@@ -1,0 +1,25 @@
+links:
+  - {from: '*', to: '*', loss: 0.0029, burst: 4, corrupt: 0.0002, duplicate: 0.0016, reorder: 0.0031, mtu: 0}
+outages:
+  - {from: 12, to: 15, start: 10h49m46s, end: 11h5m57s}
+  - {from: 15, to: 26, start: 58m19s, end: 1h10m20s}
+  - {from: 26, to: 12, start: 1m9s, end: 28m31s}
+  - {from: 12, to: 26, start: 50m4s, end: 1h0m19s}
+  - {from: 12, to: 26, start: 3h6m2s, end: 3h11m22s}
+  - {from: 26, to: 12, start: 5h25m48s, end: 5h45m45s}
+  - {from: 12, to: 26, start: 9h18m3s, end: 9h23m5s}
+  - {from: 23, to: 26, start: 23m39s, end: 34m20s}
+  - {from: 23, to: 26, start: 4h34m10s, end: 4h59m3s}
+  - {from: 26, to: 23, start: 6h51m33s, end: 7h1m16s}
+  - {from: 26, to: 23, start: 9h27m58s, end: 9h40m45s}
+  - {from: 15, to: 23, start: 7h50m38s, end: 7h57m10s}
+  - {from: 30, to: 26, start: 3h48m27s, end: 3h59m10s}
+  - {from: 15, to: 30, start: 12m28s, end: 23m1s}
+  - {from: 30, to: 15, start: 47m14s, end: 55m57s}
+  - {from: 15, to: 30, start: 5h27m14s, end: 5h57m1s}
+  - {from: 30, to: 15, start: 10h6m33s, end: 10h26m57s}
+  - {from: 30, to: 15, start: 10h59m9s, end: 11h9m53s}
+  - {from: 8, to: 23, start: 3m29s, end: 13m5s}
+  - {from: 8, to: 23, start: 1h52m21s, end: 2h2m26s}
+  - {from: 23, to: 8, start: 4h39m6s, end: 4h46m30s}
+  - {from: 23, to: 8, start: 9h27m51s, end: 9h37m30s}
