@@ -219,6 +219,8 @@ type fakeRuntime struct {
 	offer spec.Offer
 	// unprepared is what Prepare answers.
 	unprepared error
+	// tagHangs, if set, says whether the next write of a tag never ends.
+	tagHangs func() bool
 }
 
 func (r *fakeRuntime) Retain([]digest.Sum) {}
@@ -335,7 +337,11 @@ func (r *fakeRuntime) All() (map[string]uint64, error) {
 	return all, nil
 }
 
-func (r *fakeRuntime) Set(app string, since uint64) { r.tags[app] = since }
+func (r *fakeRuntime) Set(app string, since uint64) {
+	if r.tagHangs == nil || !r.tagHangs() {
+		r.tags[app] = since
+	}
+}
 
 // powerOff ends the machine's programs too.
 func (r *fakeRuntime) powerOff() {

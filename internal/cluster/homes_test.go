@@ -35,7 +35,9 @@ func (r *fakeRuntime) Contents(app string) agent.Contents {
 
 func (r *fakeRuntime) Store(name string, value uint64, done func(bool)) {
 	r.Set(name, value)
-	r.Process().Post(func() { done(true) })
+	if r.tags[name] == value {
+		r.Process().Post(func() { done(true) })
+	}
 }
 
 func (r *fakeRuntime) SetAside(app string, done func(error)) {

@@ -341,3 +341,20 @@ func TestAReplicaWhoseRestoreEndsDuringAHoldStartsOnlyIfItsReleaseHasRun(t *test
 		equal(t, "the starts, the loads and the state", fmt.Sprint(len(s.starts)-before, len(s.dumps.loads)-before, s.status().State), "1 1 running")
 	}
 }
+
+func TestAPowerCutBetweenAnyTwoTagsSkipsNoRestore(t *testing.T) {
+	t.Parallel()
+	for written := range 3 {
+		s, left := newRestoringSite(t), written
+		for _, m := range s.machines {
+			m.tagHangs = func() bool { left--; return left < 0 }
+		}
+		s.deploy(restoring(1))
+		s.Run(time.Minute)
+		for _, m := range s.machines {
+			m.whileOff(func() { m.tagHangs = nil })
+		}
+		s.Run(time.Hour)
+		equal(t, fmt.Sprint("loads and replicas, after ", written, " tags"), s.loaded()+s.replicas(), "monday 0=0 ")
+	}
+}

@@ -495,6 +495,7 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [A file that was put in last passed for an older one](files-are-ordered-by-their-own-dates.md)
 - [A purge kept a file that could never go home, and its alert](purge-spares-what-can-never-go.md)
 - [A rotated log raised `outbox-stuck`](rotated-log-is-called-stuck.md)
+- [A power cut just before a restore let the replica start empty](power-cut-before-a-restore.md)
 - [A dump that had been too large displaced the newer ones](passed-file-displaces-newer-ones.md)
 - [An outbox on NFS sent nothing, or hid a file for good](outbox-on-nfs.md)
 - [A second computer stayed unready for a crate that had gone](second-computer-owes-a-deleted-crate.md)

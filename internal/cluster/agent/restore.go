@@ -183,6 +183,8 @@ func (s *slot) restoresFirst(version *order.Version, generation uint64, permit o
 		return s.forgoRestore(from, generation)
 	case r.fetched == nil || r.fetched.Crate != kept.Crate && s.agent.loop.Elapsed()-r.fetched.at > s.agent.wall(fetchedLife):
 		s.fetchCopy(&fetchedCopy{Copy: kept, version: version, runtime: runtime})
+	case !r.due(): // synced first: after a power cut, data with an age and no such tag passes for data that the app has run on
+		s.storeRestoreTag(cleared)
 	case !r.armed:
 		s.tag(generation) // for a purge to find what the command leaves
 		s.tagReplica(order.SetAside)
@@ -250,7 +252,7 @@ func (s *slot) storeRestoreTag(state restoreState) {
 			return
 		}
 		r.take(state)
-		r.storing, r.armed, r.stuck = false, state != 0, ""
+		r.storing, r.armed, r.stuck = false, state != 0 && state != cleared, ""
 		s.resumeRestore()
 	})
 }
