@@ -431,3 +431,27 @@ func (m *model) finish() {
 		m.fail("no loss was told")
 	}
 }
+
+// A lone controller's own machine is no second computer, since one disk has both.
+func TestDrawnHistoriesKeepALoneControllersNewestOnASecondComputer(t *testing.T) {
+	t.Parallel()
+	for seed := range *histories / 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, 2*seed)
+			m.own = int(seed%2) - 1
+			verbs := m.verbs()
+			for range 30 {
+				verb := oneOf(m, verbs...)
+				m.step(verb, m.victim(m.random, verb, oneOf(m, m.peers...)))
+				newest, _, _ := m.docks[0].Newest(dumps, 0)
+				isSecond := func(peer lan.Peer) bool {
+					return peer.Machine && peer.Index != m.own && m.stores[peer].Has(newest.Release)
+				}
+				if len(m.down()) == 0 && !newest.Release.IsZero() && !slices.ContainsFunc(m.peers, isSecond) {
+					m.fail("only the controller's computer has %v", m.namesIn(newest.Release))
+				}
+			}
+		})
+	}
+}
