@@ -109,15 +109,18 @@ func (t twins) each(ctx context.Context, visit func(index int, from, to *folder,
 	})
 }
 
-// clone makes those that the file system can give the kept file's blocks, as XFS and Btrfs can, and marks them. The rest are left to be written.
+// clone makes the large ones that the file system can give the kept file's blocks, as XFS and Btrfs can, and marks them. The rest are left to be written.
 func (t twins) clone(ctx context.Context, cloned []bool) error {
 	err := t.each(ctx, func(index int, from, to *folder, keptPath string) error {
+		entry := &t.m.entries[index]
+		if entry.Size() < largeFile { // a clone waits for the disk, so many small files are written sooner
+			return nil
+		}
 		source, err := from.open(keptPath, unix.O_RDONLY, 0)
 		if err != nil {
 			return nil //nolint:nilerr // It is written instead.
 		}
 		defer unix.Close(source)
-		entry := &t.m.entries[index]
 		file, err := to.open(entry.Path, unix.O_WRONLY|unix.O_CREAT, 0o600)
 		if err != nil {
 			return to.about("write", entry.Path, err)

@@ -1,6 +1,7 @@
 package ondisk
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -46,5 +47,27 @@ func BenchmarkTrees(b *testing.B) {
 				b.StartTimer()
 			}
 		})
+	}
+}
+
+// BenchmarkModel times an upgrade that changes one line beside 512 MB of weights.
+func BenchmarkModel(b *testing.B) {
+	agent, top := newSite(b, 1)[3], b.TempDir()
+	weights, err := release.Split(noise(1, 512<<20), agent.store)
+	ok(b, err)
+	plant := func(version int) digest.Sum {
+		code, err := release.Split(fmt.Append(nil, version), agent.store)
+		ok(b, err)
+		m, err := release.New([]release.Entry{{Path: "run", Mode: 0o755, Chunks: code}, {Path: "weights", Mode: 0o644, Chunks: weights}})
+		ok(b, errors.Join(err, agent.commit(m)))
+		return m.ID()
+	}
+	old, next, kept, dir := plant(0), plant(1), filepath.Join(top, "kept"), filepath.Join(top, "next")
+	ok(b, agent.Install(old, kept, -1, -1))
+	for b.Loop() {
+		ok(b, errors.Join(agent.Derive(next, dir, old, kept, -1, -1), agent.Install(next, dir, -1, -1)))
+		b.StopTimer()
+		ok(b, os.RemoveAll(dir))
+		b.StartTimer()
 	}
 }
