@@ -2,6 +2,7 @@ package ground
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -43,6 +44,9 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 			fault = fmt.Errorf("it has %d files, and %s has the memory for %d; pack small files together, or add memory", len(manifest.Entries()), smallest, mostEntries)
 		} else if err == nil {
 			notes, fault = inspect.Release(submit.Submission.SpecOf(id), manifest, chunks)
+			if !isNew && errors.Is(fault, inspect.ErrUnmeant) {
+				fault = nil
+			}
 			fault = cmp.Or(fault, inspect.Secrets(submit.Submission.Secrets, manifest, chunks))
 			if fault == nil && isNew {
 				var further []string

@@ -49,6 +49,8 @@ type Image struct {
 	Blobs map[digest.Digest]filetree.File
 	// FileCapabilities has the numbers of the capabilities that programs ask for, by path. Verify fills it in.
 	FileCapabilities map[string][]int
+	// Pointers has release.PointerIn of some files that are such, by path. Verify fills it in.
+	Pointers map[string]string
 	// Accounts are those of the last layer that has any. Verify fills them in.
 	Accounts Accounts
 

@@ -52,7 +52,7 @@ func describeLayer(file filetree.File, content digest.Digest) (oci.Descriptor, e
 
 // Verify reads every layer, and fails as Unpack would on a damaged one, or past the limits.
 func (i *Image) Verify() error {
-	failures, capabilities := make([]error, len(i.Layers)), make([]layerCapabilities, len(i.Layers))
+	failures, odd := make([]error, len(i.Layers)), make([]oddities, len(i.Layers))
 	accounts := make([]Accounts, len(i.Layers))
 	var total tally
 	var group errgroup.Group
@@ -60,13 +60,15 @@ func (i *Image) Verify() error {
 	for n := range i.Layers {
 		group.Go(func() error {
 			failures[n] = i.eachEntry(n, func(header *tar.Header, content io.Reader) error {
-				return cmp.Or(total.add(header), capabilities[n].note(header, content), accounts[n].note(header, content))
+				content, err := odd[n].note(header, content)
+				return cmp.Or(total.add(header), err, accounts[n].note(header, content))
 			})
 			return nil
 		})
 	}
 	_ = group.Wait() // the lowest layer's failure is told, whichever came first
-	i.FileCapabilities = mergeCapabilities(capabilities)
+	i.FileCapabilities = merged(odd, func(o oddities) map[string][]int { return o.capabilities })
+	i.Pointers = merged(odd, func(o oddities) map[string]string { return o.pointers })
 	for _, listed := range accounts {
 		if listed != nil {
 			i.Accounts = listed

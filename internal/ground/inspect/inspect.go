@@ -27,7 +27,8 @@ func Release(app spec.App, manifest *release.Manifest, chunks release.Source) (n
 		return append(noteBytecode(manifest, chunks), noteSetID(manifest)...), checkCommands(app, manifest, chunks)
 	case spec.Container:
 		images, err := image.Check(filetree.Release(manifest, chunks), app.Command)
-		return noteImages(app, images), cmp.Or(err, checkHome(app, images))
+		notes, unmeant := checkImagePointers(images)
+		return append(noteImages(app, images), notes...), cmp.Or(err, checkHome(app, images), unmeant)
 	case spec.Kubernetes:
 		notes, err := kube.Check(manifest, chunks)
 		return append(notes, noteReference(app)...), err

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -10,6 +11,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"lodestar/internal/content/image"
 
 	"lodestar/internal/content/release"
 	"lodestar/internal/protocol/spec"
@@ -107,29 +110,36 @@ func (o origin) start(entry release.Entry) []byte {
 	return start
 }
 
-// pointers are what a checkout has in the place of large files that it has not fetched. Only files of their sizes are read.
-var pointers = []struct {
-	form          *regexp.Regexp
-	owner, remedy string
-}{
-	{regexp.MustCompile(`\Aversion https://(git-lfs|hawser)\.github\.com/spec/v1\r?\n(ext-.*\n)*oid sha256:[0-9a-f]{64}\r?\nsize \d+\s*\z`), "Git LFS", "git lfs pull"},
-	{regexp.MustCompile(`\A/annex/objects/[A-Z0-9_]+-s\d+--\S+\s*\z`), "git-annex", "git annex get"},
-}
-
 func (o origin) checkPointers() error {
-	const smallest, largest = 50, 250
 	for _, entry := range o.manifest.Entries() {
-		if len(entry.Chunks) != 1 || entry.Size() < smallest || entry.Size() > largest {
+		if len(entry.Chunks) != 1 || !release.MayBePointer(entry.Size()) {
 			continue
 		}
-		text := o.start(entry)
-		for _, pointer := range pointers {
-			if pointer.form.Match(text) {
-				return fmt.Errorf("%s is a pointer of %s, and not the file itself; run `%s`, or leave it out", entry.Path, pointer.owner, pointer.remedy)
-			}
+		if problem := release.PointerIn(o.start(entry)); problem != "" {
+			return fmt.Errorf("%s %s", entry.Path, problem)
 		}
 	}
 	return nil
+}
+
+// ErrUnmeant is wrapped by a fault from Release that, like those from Meant, bars only a new release.
+var ErrUnmeant = errors.New("the image cannot be what was meant")
+
+// checkImagePointers refuses one among an app's own files. Those of a base image or a library may be nobody's to mend.
+func checkImagePointers(images []*image.Image) (notes []string, err error) {
+	for _, found := range images {
+		own := path.Join("/", found.Config.Config.WorkingDir)
+		for _, name := range slices.Sorted(maps.Keys(found.Pointers)) {
+			ofLibrary := strings.Contains(name, "-packages/") || strings.Contains(name, "/node_modules/")
+			if own != "/" && isUnder(name, own) && !ofLibrary {
+				return nil, fmt.Errorf("%w: %s %s", ErrUnmeant, name, found.Pointers[name])
+			}
+			if notes == nil {
+				notes = []string{fmt.Sprintf("In the image, %s %s.", name, found.Pointers[name])}
+			}
+		}
+	}
+	return notes, nil
 }
 
 // interpreterLine also matches what pip writes if the path is too long for a first line.

@@ -9,6 +9,11 @@ import (
 	"strings"
 	"testing"
 
+	oci "github.com/opencontainers/image-spec/specs-go/v1"
+
+	it "lodestar/internal/content/image/imagetest"
+	"lodestar/internal/platform/knownbug"
+
 	"lodestar/internal/content/release"
 	"lodestar/internal/protocol/spec"
 )
@@ -122,4 +127,31 @@ func TestAProgramIsRefusedUnlessItsAppHasItsFileCapabilities(t *testing.T) {
 	if err, _ := judge(t, spec.App{Runtime: spec.Process, Capabilities: []spec.Capability{"NET_RAW"}}, file.Name()); err != nil {
 		t.Errorf("with it: %v", err)
 	}
+}
+
+func TestAnImageIsRefusedForAPointerAmongItsOwnFiles(t *testing.T) {
+	for name, c := range map[string]struct {
+		layers         [][]byte
+		refused, noted bool
+	}{
+		"its own":       {layers: [][]byte{it.Layer(it.File("app/net.onnx", pointer))}, refused: true},
+		"a library's":   {layers: [][]byte{it.Layer(it.File("app/node_modules/a/logo", pointer))}, noted: true},
+		"fetched later": {layers: [][]byte{it.Layer(it.File("app/net.onnx", pointer)), it.Layer(it.File("app/net.onnx", "weights"))}},
+		"deleted later": {layers: [][]byte{it.Layer(it.File("app/docs/logo", pointer)), it.Layer(it.File("app/.wh.docs", ""))}},
+	} {
+		image := it.Image{Config: oci.ImageConfig{Cmd: []string{"serve"}, WorkingDir: "/app"}, Layers: c.layers}.Docker()
+		files, err := release.Open(t.Context(), image.Write(t.TempDir()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer files.Close()
+		if notes, err := Release(spec.App{Runtime: spec.Container}, files.Manifest, files); errors.Is(err, ErrUnmeant) != c.refused || (notes != nil) != c.noted {
+			t.Errorf("%s: %q, %v", name, notes, err)
+		}
+	}
+}
+
+func TestKnownBugTheGroundRefusesAProcessWhoseLinkLeadsOutOfItsArchive(t *testing.T) {
+	_, onGround := judge(t, spec.App{Runtime: spec.Process}, build(t, map[string]string{"net": "->../blobs/5f"}))
+	knownbug.ShowsIf(t, onGround == nil, "an upload through the console gets only a warning")
 }
