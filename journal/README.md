@@ -133,6 +133,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Encryption from end to end](encryption.md)
 - [Which node is which](node-identity.md)
 - [Levels](levels.md)
+- [Only 3.1 runs beside this release](only-the-release-before.md)
 - [Only adjacent releases meet](adjacent-releases.md)
 - [Upgrading the control system with nobody there](self-upgrade.md)
 - [A relay that has forgotten its upgrades](relay-upgrades.md)

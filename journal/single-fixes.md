@@ -12,6 +12,10 @@ The changelog has one line for each family of fixes. These are the lines that th
 - Setting a machine's data aside stopped its instance outside the plan, and so outside `maxUnavailable` (row 81, seed 61000881).
 - An app keeps no room or port for its revert from an app that it needs and that has no instance (row 82).
 - The release that an unfinished removal spares is reported as in use, so the ground keeps it and counts it while controllers lack a copy (row 110).
+- A reference to a `LODESTAR_` variable that the app lacks became empty (`adopting/misspelt-reference-is-named`). It is refused, as is a slip of one letter in a process's `env`. The first version also refused `$(LODESTAR_DEVICE_GPU)` in an app with no GPU, which is how one hides them.
+- An app file of 17 kB took 1.2 GB of an agent (`newest/small-app-file-takes-little-of-an-agent`). References in `env`, files and commands are counted at submission, and an agent stops at 8 MiB.
+- A list of four million entries took 1.2 GB of a replica (`newest/long-list-takes-little-of-the-ground`). The marks that can begin a value are counted before parsing, for manifests too, and a replica parses two app files at a time.
+- A second image with the same base was forecast at 14.6 MB, and sent in 0.02 (`edge/shared-base-is-not-forecast-as-new`). The planner draws on other apps' releases for a first install, and the guess did not. It now counts those that all such targets hold, in a dry run too. If only some hold one, it stays too high until the patch is made.
 - On a site whose computers are controllers too, apps were given a host name that need not resolve, though the fleet had the address.
 - A cluster that heard only gateways kept a wrong clock. It now asks the ground once for each leader, and moves its time by the least that fits the signed answer.
 - `data-lost` named a purged app, after a takeover or a return to an image from before the purge.

@@ -798,3 +798,5 @@ One file for each: how it showed, its cause, its fix, its cost and its test. Tho
 - [The checker held a bearer to a count that both ends had lost](checker-counts-a-budget-that-both-ends-lost.md)
 - [The checker missed a declaration that took under a second](checker-misses-a-quick-declaration.md)
 - [The checker took a displaced release for the last good one](checker-takes-a-displaced-release-for-good.md)
+- [A new release broke the good one's model](releases-shared-inodes.md)
+- [An artifact that could not be what was meant ran as a success](artifact-is-not-what-was-meant.md)
