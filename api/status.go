@@ -130,6 +130,8 @@ type Observed struct {
 	Stuck bool `json:"stuck,omitempty"`
 	// Unpurged is set while some machine may still have the data of the last purge.
 	Unpurged bool `json:"unpurged,omitempty"`
+	// Lagging lists the standbys that have yet to follow an upgrade of Lodestar, or its removal. They do once that has settled.
+	Lagging []int `json:"lagging,omitempty"`
 	// Old counts the healthy instances of earlier generations that are still up.
 	Old int `json:"old,omitempty"`
 	// Serving counts the healthy instances of any generation.

@@ -93,7 +93,8 @@ func (c *Client) update(ctx context.Context, w *waiter, newer []Status, whole bo
 	}
 	shown, troubled := true, false
 	for _, row := range w.rows {
-		if !row.shows(generation) && !row.Halted {
+		lags := row.Observed != nil && row.Observed.Generation == generation && len(row.Observed.Lagging) > 0
+		if lags || !row.shows(generation) && !row.Halted {
 			return nil
 		}
 		shown = shown && row.shows(generation)

@@ -49,3 +49,21 @@ func TestAWaitEndsOnceAClusterThatItAwaitsHasGone(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitForAnUpgradeLastsUntilTheStandbysRunIt(t *testing.T) {
+	const lags = `{"cluster": "a", "desired": {"generation": 2}, "observed": {"generation": 2, "state": "running", "lagging": [3]}}`
+	client := dial(t, time.Minute, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case strings.HasSuffix(r.URL.Path, "/watch"):
+			fmt.Fprintf(w, "data: {\"whole\": true, \"rows\": [%s]}\n\ndata: {\"rows\": [%s]}\n\n", lags, strings.Replace(lags, "[3]", "[]", 1))
+		case strings.HasSuffix(r.URL.Path, "/status"):
+			fmt.Fprintf(w, "[%s]", lags)
+		default:
+			fmt.Fprint(w, `[{"generation": 2, "clusters": [{"name": "a", "state": "running"}]}]`)
+		}
+	})
+	rows, err := client.Wait(t.Context(), api.Query{App: "lodestar"}, 0)
+	if err != nil || len(rows[0].Observed.Lagging) > 0 {
+		t.Errorf("it ends with %+v, %v", rows[0].Observed, err)
+	}
+}

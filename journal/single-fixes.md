@@ -16,6 +16,9 @@ The changelog has one line for each family of fixes. These are the lines that th
 - An app file of 17 kB took 1.2 GB of an agent (`newest/small-app-file-takes-little-of-an-agent`). References in `env`, files and commands are counted at submission, and an agent stops at 8 MiB.
 - A list of four million entries took 1.2 GB of a replica (`newest/long-list-takes-little-of-the-ground`). The marks that can begin a value are counted before parsing, for manifests too, and a replica parses two app files at a time.
 - A second image with the same base was forecast at 14.6 MB, and sent in 0.02 (`edge/shared-base-is-not-forecast-as-new`). The planner draws on other apps' releases for a first install, and the guess did not. It now counts those that all such targets hold, in a dry run too. If only some hold one, it stays too high until the patch is made.
+- `wait` for an upgrade of Lodestar, or its removal, ended before the standbys had followed (rows 130 and 103). They take a program only once it has settled, so the generation cannot wait for them. Each now says what it has proved, reports name those that lag, and the client waits. Tests: `TestAReportNamesTheStandbysThatHaveYetToFollowAnUpgrade`, `TestAWaitForAnUpgradeLastsUntilTheStandbysRunIt`.
+- A sound follower was once called deaf to a link that was cut before it had ever answered (row 131). That run left no log, so the cause is inferred: one bundle that only another replica got was enough. A follower that has never heard a link now needs two such words, a minute apart. Test: `TestAFollowerIsNotCalledDeafForOneBundleOfALinkThatItNeverHeard`.
+- Row 89, the bound of 100 refused alerts, stays. One entry for each alert would not bound the work: each post that passes them rewrites every refused event, since 3.1 cannot post a queue that has gaps. With thousands, a faulty receiver would load the ledger.
 - On a site whose computers are controllers too, apps were given a host name that need not resolve, though the fleet had the address.
 - A cluster that heard only gateways kept a wrong clock. It now asks the ground once for each leader, and moves its time by the least that fits the signed answer.
 - `data-lost` named a purged app, after a takeover or a return to an image from before the purge.

@@ -146,7 +146,7 @@ func (j jury) awaited() place.Reason {
 	for _, user := range j.users {
 		r, v := user.Record, j.c.view(user)
 		waits := func(why string, stuck bool) place.Reason {
-			return place.Reason{Text: truncate("it waits for "+user.Name+", which uses it"+why, app.LongestNote), Stuck: stuck}
+			return place.Reason{About: message.NoteAwaitsUser, Text: truncate("it waits for "+user.Name+", which uses it"+why, app.LongestNote), Stuck: stuck}
 		}
 		switch has := r.Has(files); {
 		case r.Phase.InProgress() && has && files.ReturnsToServed():
@@ -165,7 +165,7 @@ func (j jury) awaited() place.Reason {
 		return place.Reason{}
 	}
 	if at := slices.IndexFunc(j.c.sorted, func(user *tracked) bool { return user.Record.CannotTry(files) }); at >= 0 {
-		return place.Reason{Text: "it waits for " + j.c.sorted[at].Name + ", which uses it, and whose failure is left in place; mend that or roll it back", Stuck: true}
+		return place.Reason{About: message.NoteAwaitsUser, Text: "it waits for " + j.c.sorted[at].Name + ", which uses it, and whose failure is left in place; mend that or roll it back", Stuck: true}
 	}
 	if at := slices.IndexFunc(j.c.sorted, func(user *tracked) bool { return app.AwaitsCode(files, user.Record) }); at >= 0 {
 		user := j.c.sorted[at]
@@ -174,10 +174,10 @@ func (j jury) awaited() place.Reason {
 		if user.Record.Phase.TurnedBack() && user.Record.Generation == meant {
 			text += "; deploy it again to give it to the earlier code"
 		}
-		return place.Reason{Text: text, Stuck: j.c.passed(j.files.Progressed, stallAfter)}
+		return place.Reason{About: message.NoteAwaitsUser, Text: text, Stuck: j.c.passed(j.files.Progressed, stallAfter)}
 	}
 	if at := slices.IndexFunc(j.c.sorted, func(user *tracked) bool { return user.Record.WillFollow(files) }); at >= 0 {
-		return place.Reason{Text: "it waits for " + j.c.sorted[at].Name + ", which uses it, to start again", Stuck: j.c.passed(j.files.Progressed, stallAfter)}
+		return place.Reason{About: message.NoteAwaitsUser, Text: "it waits for " + j.c.sorted[at].Name + ", which uses it, to start again", Stuck: j.c.passed(j.files.Progressed, stallAfter)}
 	}
 	return place.Reason{}
 }

@@ -116,6 +116,7 @@ func TestFilesWaitForTheCrewsHoldOnTheirUser(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "on hold", s.models(), "m1 m1 m1")
 	contains(t, s.statusOf(model).Note, "web, which uses it, and which the crew holds")
+	equal(t, "its code", s.statusOf(model).About, message.NoteAwaitsUser)
 	hold("")
 	equal(t, "afterwards", s.models(), "m2 m2 m2")
 }

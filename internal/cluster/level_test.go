@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -123,4 +125,26 @@ func TestARemovalThatWaitsForAControllerHoldsUpNoLaterUpgrade(t *testing.T) {
 	upgrade(3, "newer")
 	equal(t, "the generation", s.statusOf(spec.SelfApp).Generation, 3)
 	equal(t, "its state", s.statusOf(spec.SelfApp).State, message.Running)
+}
+
+func TestAReportNamesTheStandbysThatHaveYetToFollowAnUpgrade(t *testing.T) {
+	t.Parallel()
+	s := newSiteWith(t, 1, 1, 2)
+	upgrade := intent(1, "new")
+	upgrade.App, upgrade.Spec.Runtime, upgrade.Spec.Replicas, upgrade.Spec.Hooks = spec.SelfApp, spec.Self, spec.All, spec.Hooks{}
+	lagging := func(standby int, runs keeper.Runs) string {
+		keeper.SetRuns(s.controllers[standby].seat.Keeper(), runs)
+		s.Run(2 * time.Minute)
+		return fmt.Sprint(s.statusOf(spec.SelfApp).Lagging.Members())
+	}
+	s.deploy(upgrade)
+	s.Run(time.Hour)
+	equal(t, "on the installed program", lagging(3, keeper.Runs{Proven: true}), "[3 4]")
+	equal(t, "with one that its agent upgrades", lagging(4, keeper.Runs{ByAgent: true}), "[3]")
+	equal(t, "on trial", lagging(3, keeper.Runs{Release: upgrade.Release.Short()}), "[3]")
+	equal(t, "once it is proven", lagging(3, keeper.Runs{Proven: true, Release: upgrade.Release.Short()}), "[]")
+	s.send(message.Intent{App: spec.SelfApp, Generation: 2, Remove: true})
+	s.Run(time.Hour)
+	equal(t, "after a removal", lagging(4, keeper.Runs{ByAgent: true}), "[3]")
+	equal(t, "once it has gone back", lagging(3, keeper.Runs{Proven: true}), "[]")
 }

@@ -45,6 +45,8 @@ type reporter struct {
 	keys uint32
 	// bound is the controllersBound that it last looked at.
 	bound int
+	// lagging is the last AppStatus.Lagging.
+	lagging message.Bitmap
 	// overrideHeard is the time of the last override that the ground has confirmed.
 	overrideHeard int64
 	// losses is the sum of those last seen.
@@ -110,6 +112,10 @@ func (r *reporter) review() {
 	if bound := r.c.controllersBound(); bound != r.bound {
 		r.bound = bound
 		r.changed(true)
+	}
+	if lagging := laggingStandbys(r.c); !slices.Equal(lagging, r.lagging) {
+		r.lagging = lagging
+		r.changed(true) // an operator waits for the last
 	}
 }
 

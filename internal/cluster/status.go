@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
+	"lodestar/internal/cluster/site"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -38,9 +39,13 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 	if r.Purged < r.Generation {
 		status.Purged = r.Purged
 	}
-	status.Note, status.Stuck = c.explain(a, tally)
+	reason := c.explain(a, tally)
+	status.Note, status.Stuck, status.About = reason.Text, reason.Stuck, reason.About
 	status.Unpurged = r.Phase == app.Removed && r.Purged == r.Generation && status.Stuck || c.view(a).MissedPurge()
 	a.probation.describe(&status)
+	if a.Name == spec.SelfApp {
+		status.Lagging = laggingStandbys(c)
+	}
 	if (a.committing || len(r.Waiting) > 0 || r.Phase.InProgress() || status.Healthy < status.Replicas) && (!c.office.CanRecord() || c.office.Bars(a.Name)) {
 		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), app.LongestNote), true
 	}
@@ -73,6 +78,17 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 	return status
 }
 
+// laggingStandbys is the AppStatus.Lagging of Lodestar's own app.
+func laggingStandbys(c *Controller) message.Bitmap {
+	switch a := c.apps[spec.SelfApp]; {
+	case a != nil && a.Record.Phase == app.Running:
+		return site.Lagging(c.office, a.Record.Version.Release.Short())
+	case a != nil && a.Record.Phase == app.Removed:
+		return site.Lagging(c.office, 0)
+	}
+	return nil
+}
+
 // failsAlone reports whether an instance of a version has failed, and no other ails.
 func failsAlone(slots []*place.Slot, version *order.Version) bool {
 	first := place.Failing(slots, version)
@@ -80,29 +96,30 @@ func failsAlone(slots []*place.Slot, version *order.Version) bool {
 }
 
 // explain says what keeps an app from its target, and whether that will stay so unaided.
-func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck bool) {
+func (c *Controller) explain(a *tracked, tally place.Tally) place.Reason {
+	note, stuck := "", false
 	r, v, shown := a.Record, c.view(a), tally.Version
 	if why := v.AwaitedRun(); why != "" {
-		return why, true
+		return place.Reason{Text: why, Stuck: true}
 	}
 	if files := c.apps[unbound(shown)]; files != nil && r.SeeksMachines() && missedFiles(shown.Spec, files) != "" {
-		return "it " + missedFiles(shown.Spec, files), true
+		return place.Reason{Text: "it " + missedFiles(shown.Spec, files), Stuck: true}
 	}
 	switch {
 	case r.Phase == app.Hooking && r.Hook != nil && !c.canAnswerFor(r.Hook.Machine, r.Hook.Incarnation):
 		if c.atHand(r.Hook.Machine) {
-			return fmt.Sprintf("machine %d runs on a copy of its data, and the original may still be running the hook; enlist it if that is gone", r.Hook.Machine), true
+			return place.Reason{Text: fmt.Sprintf("machine %d runs on a copy of its data, and the original may still be running the hook; enlist it if that is gone", r.Hook.Machine), Stuck: true}
 		}
-		return fmt.Sprintf("machine %d is silent, and may still be running the hook; bring it back, or retire it", r.Hook.Machine), true
+		return place.Reason{Text: fmt.Sprintf("machine %d is silent, and may still be running the hook; bring it back, or retire it", r.Hook.Machine), Stuck: true}
 	case r.Phase.InProgress():
 		reason := cmp.Or(c.plan(a).Reason, v.AwaitedNeed(shown), c.juryOf(a).awaited())
-		if !reason.Stuck {
-			return cmp.Or(r.Note, reason.Text), false
+		if !reason.Stuck && r.Note != "" {
+			return place.Reason{Text: r.Note}
 		}
-		return reason.Text, true
+		return reason
 	case r.Phase == app.Removed:
 		blocked := unpurged(v.Present())
-		return cmp.Or(blocked, unheard(v), r.Note), blocked != ""
+		return place.Reason{Text: cmp.Or(blocked, unheard(v), r.Note), Stuck: blocked != ""}
 	case app.Scheduled(shown) && runsOf(a).State != message.RunOpen:
 		note = cmp.Or(v.NeedGone(shown.Spec), c.plan(a).Reason.Text, c.repeatedTimes(a, shown))
 		stuck = note != ""
@@ -126,7 +143,7 @@ func (c *Controller) explain(a *tracked, tally place.Tally) (note string, stuck 
 	} else if r.Phase == app.Running && tally.Healthy < tally.Replicas && c.filesNote(a) != "" {
 		note = truncate(note+"; "+c.filesNote(a), app.LongestNote)
 	}
-	return cmp.Or(note, c.restoreNote(a, tally)), stuck
+	return place.Reason{Text: cmp.Or(note, c.restoreNote(a, tally)), Stuck: stuck}
 }
 
 // unpruned names what earlier versions left in Kubernetes, if it cannot be deleted.

@@ -26,6 +26,9 @@ func (p *process) standBy(ctx context.Context, member *site.Member, hosted *host
 	} else if err := hosted.start(ctx, agentSeams{store: depot, depot: spares}); err != nil { // it upgrades the process in its turn
 		return err
 	}
+	if hosted != nil {
+		follow.Hosted(member)
+	}
 	others := slices.Delete(p.ReplicaURLs(), p.Index, p.Index+1)
 	for _, url := range others {
 		go p.copyCharters(ctx, url)

@@ -68,6 +68,7 @@ type Keeper struct {
 	apps     map[string]known.App
 	trust    known.Trust
 	standing Standing
+	runs     Runs
 	// testimony is for the last doubt that was heard of while it was open.
 	testimony testimony
 
@@ -113,6 +114,7 @@ type peer struct {
 	owed, owedAfter uint64
 	// assured is set once it has been told that it is sure, and completed once that was of every app.
 	assured, completed bool
+	runs               Runs
 }
 
 // packet is one message. The value comes first, so it is merged before the rest is acted on.
@@ -143,6 +145,7 @@ type packet struct {
 	// Completes goes with Assure, if the look counted for the apps that an older program is not shown.
 	Completes bool `cbor:"823,keyasint,omitempty"`
 	Hosted    bool `cbor:"824,keyasint,omitempty"`
+	Runs      Runs `cbor:"700,keyasint,omitzero"`
 }
 
 // New reads the node's copy and begins to answer. Call it on the loop. It fails on
@@ -361,7 +364,7 @@ func (k *Keeper) announce() {
 
 // send adds the site's value, if the peer may lack it.
 func (k *Keeper) send(to *peer, m packet) {
-	m.MostEntries, m.Standing, m.Hosted = k.config.MostEntries, k.standing, k.config.Hosted
+	m.MostEntries, m.Standing, m.Hosted, m.Runs = k.config.MostEntries, k.standing, k.config.Hosted, k.runs
 	m.Trust, m.Voterless, m.Hears, m.Keys = k.trust, k.Voterless(), k.hears(), k.config.Keys
 	if m.Answer == 0 {
 		m.Stalled = k.stalled
@@ -414,6 +417,10 @@ func (k *Keeper) receive(from *peer, m packet) {
 	k.merge(m.Value, from)
 	from.voterless, from.hears, from.keys, from.hosted = m.Voterless, m.Hears, m.Keys, m.Hosted
 	k.noteBound(from.node, m.MostEntries)
+	if from.runs != m.Runs {
+		from.runs = m.Runs
+		k.changed("")
+	}
 	if !from.speaks || from.trust != m.Trust || was.Complete != m.Complete {
 		from.speaks, from.trust = true, m.Trust
 		k.rewired(from)

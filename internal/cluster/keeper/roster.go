@@ -17,12 +17,13 @@ type Node struct {
 	Keys uint32
 	// Hosted is its Config.Hosted.
 	Hosted bool
+	Runs   Runs
 }
 
 // Node is false for one that is out of reach, or runs a program with no keeper.
 func (k *Keeper) Node(node lan.Peer) (Node, bool) {
 	if p := k.peer(node); p != nil && p.speaks {
-		return Node{Trust: p.trust, Stalled: p.stalled, Keys: p.keys, Hosted: p.hosted}, true
+		return Node{Trust: p.trust, Stalled: p.stalled, Keys: p.keys, Hosted: p.hosted, Runs: p.runs}, true
 	}
 	return Node{}, false
 }

@@ -8,6 +8,7 @@ import (
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/protocol/message"
 )
 
 // Reason says what keeps the app from its target, if anything does.
@@ -15,6 +16,8 @@ type Reason struct {
 	Text string
 	// Stuck is true if a rollout or a schedule cannot go on by itself.
 	Stuck bool
+	// About is set for a reason that the ground decides by.
+	About message.NoteKind
 }
 
 func note(format string, args ...any) string {

@@ -6,8 +6,10 @@ import (
 
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
 )
 
 // leastSilence is in wall time, so that a fast fleet clock replaces no controller
@@ -88,4 +90,15 @@ func (o *Office) FewestKeys() uint32 {
 		}
 	}
 	return fewest
+}
+
+// Lagging lists the standbys that have yet to run a release of Lodestar, of which 0 is the installed one. One that is down has its own alert.
+func Lagging(o *Office, release digest.Short) (lagging message.Bitmap) {
+	for _, number := range o.standbys() {
+		node, answers := o.keeper.Node(lan.Replica(number))
+		if answers && node.Runs.Lags(release) || !answers && o.restarting(number) {
+			lagging.Add(number)
+		}
+	}
+	return lagging
 }

@@ -2,6 +2,7 @@ package status
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -132,6 +133,10 @@ func (v View) observed(pair *ledger.Pair) *api.Observed {
 	observed.Version = v.Ledger.ShownVersion(pair)
 	if pair.App == spec.SelfApp {
 		observed.Version = pair.Site().Report.Version
+	}
+	if len(shown.Status.Lagging) > 0 {
+		observed.Lagging = shown.Status.Lagging.Members()
+		observed.Reason = cmp.Or(observed.Reason, fmt.Sprintf("the standbys %v have yet to follow", observed.Lagging))
 	}
 	moment := shown.Moment
 	if moment == nil {

@@ -244,6 +244,8 @@ func (r *run) upgradeController(n *node, p *world.Process, member *site.Member) 
 		follow.Controller(u, place, group, n.controller)
 	} else if u != nil && n.runtime == nil { // otherwise its agent upgrades it
 		follow.Standby(u, member, n.spares)
+	} else if u != nil {
+		follow.Hosted(member)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"lodestar/internal/cluster"
 	"lodestar/internal/cluster/intake"
+	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/site"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
@@ -67,11 +68,16 @@ func Controller(u *upgrade.Upgrader, place int, group *upgrade.Group, c *cluster
 	})
 }
 
+// Hosted is for a standby whose process an agent upgrades.
+func Hosted(member *site.Member) { keeper.SetRuns(member.Keeper(), keeper.Runs{ByAgent: true}) }
+
 // Standby follows what has settled on the rest of its cluster, so that it can read
 // the log when its turn comes.
 func Standby(u *upgrade.Upgrader, member *site.Member, store depot.Depot) {
 	fetching := false
 	u.Follow(0, nil, func() (upgrade.Want, bool) {
+		running := u.Running()
+		keeper.SetRuns(member.Keeper(), keeper.Runs{Proven: running.Settled, Release: running.Release.Short()})
 		version, generation, ok := member.Settled(spec.SelfApp)
 		want := upgrade.WantOf(version, generation)
 		if !ok || want.Release.IsZero() || store.Has(want.Release) {

@@ -75,7 +75,9 @@ type ability struct {
 	keys, keyInUse uint32
 	// These are by neighbour.
 	heard, told, deafUntil, ignoredUntil, ignoredFor map[uint64]time.Duration
-	lastLed                                          time.Duration
+	// missed has those of which it has had word, and has never heard.
+	missed  map[uint64]bool
+	lastLed time.Duration
 
 	// cutOffAt has, for each replica that reaches few of the machines, when that will have lasted long enough to count.
 	cutOffAt map[int]time.Duration
@@ -95,7 +97,7 @@ func newAbility(g *Group) ability {
 	return ability{
 		heard: map[uint64]time.Duration{}, told: map[uint64]time.Duration{}, deafUntil: map[uint64]time.Duration{},
 		ignoredUntil: map[uint64]time.Duration{}, ignoredFor: map[uint64]time.Duration{}, cutOffAt: map[int]time.Duration{},
-		reconsider: loop.NewAlarm(g.loop, g.wake),
+		missed: map[uint64]bool{}, reconsider: loop.NewAlarm(g.loop, g.wake),
 	}
 }
 
@@ -153,7 +155,11 @@ func (g *Group) checkHearing(neighbour uint64) {
 		return
 	}
 	g.loop.After(g.wall(hearingAfter), func() {
-		if g.heard[neighbour] < from {
+		_, hasHeard := g.heard[neighbour]
+		// One bundle, as a link is cut, proves little of a follower that never heard it. Only a leader cannot wait for a second.
+		if first := !hasHeard && !g.missed[neighbour]; first && g.route.leader() != g.index {
+			g.missed[neighbour] = true
+		} else if g.heard[neighbour] < from {
 			g.deafUntil[neighbour] = g.loop.Elapsed() + deafMemory
 			g.wake()
 		}

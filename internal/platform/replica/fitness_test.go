@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -108,4 +109,20 @@ func TestEachReplicaGetsATurnWhileANeighbourHearsNoLeader(t *testing.T) {
 	last.NoteIgnored(7, false)
 	s.Run(3 * time.Hour)
 	s.expectLeader(last, "once it is heard")
+}
+
+func TestAFollowerIsNotCalledDeafForOneBundleOfALinkThatItNeverHeard(t *testing.T) {
+	t.Parallel()
+	s := runningSite(t, 1)
+	s.Run(time.Hour)
+	leader, misses, hears := s.roles()
+	index := slices.Index(s.members[:], misses)
+	for _, want := range []replica.Trouble{replica.Sound, replica.Deaf} {
+		leader.NoteHeard(7)
+		hears.NoteHeard(7)
+		s.Run(2 * time.Minute)
+		if got := leader.TroubleOf(index); got != want {
+			t.Errorf("its trouble is %q, not %q", got, want)
+		}
+	}
 }

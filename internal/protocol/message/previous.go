@@ -76,3 +76,8 @@ func (r *Request) UnmarshalCBOR(data []byte) error {
 	*r = Request(read)
 	return err
 }
+
+// NoteIs reports whether a status has a note of some kind, even if release 3.1 worded it, which gives no code.
+func (s AppStatus) NoteIs(kind NoteKind) bool {
+	return s.About == kind || s.About == 0 && kind == NoteAwaitsUser && strings.Contains(s.Note, ", which uses it")
+}

@@ -172,6 +172,8 @@ type AppStatus struct {
 	Outcomes []Outcome `cbor:"9,keyasint,omitempty"`
 	// Note says what its rollout is stuck on, or why replicas are missing.
 	Note string `cbor:"10,keyasint,omitempty"`
+	// About is the code of a Note that the ground decides by. Read it through NoteIs.
+	About NoteKind `cbor:"702,keyasint,omitempty"`
 	// Runs is a scheduled job's.
 	Runs Runs `cbor:"80,keyasint,omitzero"`
 	// Hold is the crew's reason, while they hold this app.
@@ -205,7 +207,15 @@ type AppStatus struct {
 	Good uint64 `cbor:"133,keyasint,omitempty"`
 	// Purged is the last purge that began before Generation. Its data goes even if its outcome is superseded.
 	Purged uint64 `cbor:"360,keyasint,omitempty"`
+	// Lagging is for an upgrade of Lodestar, or its removal, that has settled. It has the standbys that have yet to follow.
+	Lagging Bitmap `cbor:"701,keyasint,omitempty"`
 }
+
+// NoteKind says what a note is about, so that no decision rests on its words. Its numbers are part of the wire format.
+type NoteKind uint8
+
+// NoteAwaitsUser is of Files that wait for a user's verdict, as every rollout of theirs does.
+const NoteAwaitsUser NoteKind = 1
 
 // Down reports whether a service has no healthy instance of its Release.
 func (s AppStatus) Down() bool { return s.Replicas > 0 && s.Healthy == 0 }

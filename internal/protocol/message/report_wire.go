@@ -20,20 +20,22 @@ type wireReport struct {
 	reportFields
 	Packed []byte `cbor:"4,keyasint,omitempty"`
 	// These hold, by place in Apps, what the packed form has no room for.
-	Rollouts   map[int]rollout `cbor:"30,keyasint,omitempty"`
-	Runs       map[int]Runs    `cbor:"81,keyasint,omitempty"`
-	Forgotten  map[int]uint64  `cbor:"63,keyasint,omitempty"`
-	Reverting  map[int]bool    `cbor:"132,keyasint,omitempty"`
-	Good       map[int]uint64  `cbor:"133,keyasint,omitempty"`
-	Restarting Bitmap          `cbor:"152,keyasint,omitempty"`
-	Unproven   Bitmap          `cbor:"153,keyasint,omitempty"`
-	LastDown   map[int]int64   `cbor:"154,keyasint,omitempty"`
-	Flapping   Bitmap          `cbor:"155,keyasint,omitempty"`
-	Unpurged   Bitmap          `cbor:"475,keyasint,omitempty"`
-	Purged     map[int]uint64  `cbor:"360,keyasint,omitempty"`
-	Floors     map[int]uint64  `cbor:"400,keyasint,omitempty"`
-	Outages    map[int]Outage  `cbor:"342,keyasint,omitempty"`
-	Exits      map[int]Exits   `cbor:"343,keyasint,omitempty"`
+	Rollouts   map[int]rollout  `cbor:"30,keyasint,omitempty"`
+	Runs       map[int]Runs     `cbor:"81,keyasint,omitempty"`
+	Forgotten  map[int]uint64   `cbor:"63,keyasint,omitempty"`
+	Reverting  map[int]bool     `cbor:"132,keyasint,omitempty"`
+	Good       map[int]uint64   `cbor:"133,keyasint,omitempty"`
+	Restarting Bitmap           `cbor:"152,keyasint,omitempty"`
+	Unproven   Bitmap           `cbor:"153,keyasint,omitempty"`
+	LastDown   map[int]int64    `cbor:"154,keyasint,omitempty"`
+	Flapping   Bitmap           `cbor:"155,keyasint,omitempty"`
+	Unpurged   Bitmap           `cbor:"475,keyasint,omitempty"`
+	Purged     map[int]uint64   `cbor:"360,keyasint,omitempty"`
+	Floors     map[int]uint64   `cbor:"400,keyasint,omitempty"`
+	Outages    map[int]Outage   `cbor:"342,keyasint,omitempty"`
+	Exits      map[int]Exits    `cbor:"343,keyasint,omitempty"`
+	Lagging    map[int]Bitmap   `cbor:"701,keyasint,omitempty"`
+	About      map[int]NoteKind `cbor:"702,keyasint,omitempty"`
 	// Causes is by place in Report.causes.
 	Causes map[int]Cause `cbor:"190,keyasint,omitempty"`
 
@@ -62,7 +64,14 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	probation := map[int]Probation{}
 	lastDown := map[int]int64{}
 	outages, exits := map[int]Outage{}, map[int]Exits{}
+	lagging, about := map[int]Bitmap{}, map[int]NoteKind{}
 	for i, app := range r.Apps {
+		if len(app.Lagging) > 0 {
+			lagging[i] = app.Lagging
+		}
+		if app.About != 0 {
+			about[i] = app.About
+		}
 		if app.Probation != (Probation{}) {
 			app.Probation.Waits = legible(app.Probation.Waits)
 			probation[i] = app.Probation
@@ -126,7 +135,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		reportFields: reportFields(r), Packed: p.data, Rollouts: rollouts, Runs: runs, Forgotten: forgotten, Reverting: reverting, Restarting: restarting, Unproven: unproven,
 		Probation: probation, OnProbation: onProbation, Unpurged: unpurged,
 		Causes: causes, Good: good, LastDown: lastDown, Flapping: flapping, Purged: purged, Floors: floors,
-		Outages: outages, Exits: exits,
+		Outages: outages, Exits: exits, Lagging: lagging, About: about,
 	}), nil
 }
 
@@ -149,6 +158,7 @@ func (r *Report) UnmarshalCBOR(data []byte) error {
 		r.Apps[i].Restarting, r.Apps[i].Unproven = read.Restarting.Has(i), read.Unproven.Has(i)
 		r.Apps[i].LastDown, r.Apps[i].Flapping, r.Apps[i].Purged = read.LastDown[i], read.Flapping.Has(i), read.Purged[i]
 		r.Apps[i].Outage, r.Apps[i].Exits, r.Apps[i].Floor = read.Outages[i], read.Exits[i], read.Floors[i]
+		r.Apps[i].Lagging, r.Apps[i].About = read.Lagging[i], read.About[i]
 	}
 	for i, cause := range r.causes() {
 		*cause = read.Causes[i]
