@@ -10,7 +10,7 @@ import (
 	"lodestar/internal/lab/stage"
 )
 
-// No site is raised to this release's level here, so only what it has settled on tells its trials apart.
+// Until the end no site is raised to this release's level, so only what it has settled on tells its trials apart.
 func TestAFleetWithAnOlderPackageComesByTheReleasedProgramAndCatchesUpAfterAWipe(t *testing.T) {
 	t.Parallel()
 	for variable, cause := range map[string]string{"LODESTAR_RELEASED": "is at level 2", "LODESTAR_THREE": "runs 3.0"} {
@@ -63,6 +63,22 @@ func TestAFleetWithAnOlderPackageComesByTheReleasedProgramAndCatchesUpAfterAWipe
 			}
 			in.program = must(os.Executable())
 			in.deploy(2, "mars", 1)
+
+			t.Log("Once it is raised, the package of a wiped site hears of no app.")
+			in.refusal(3, "whenever its disk is wiped", "levels", "raise", "ground")
+			in.reinstall(in.program, three("ground")...)
+			in.raise("ground", "orbiter", "mars")
+			in.deploy(3, "mars", 1)
+			in.program = installed
+			controllers := three("cluster/mars/controller")
+			in.wipeAndAwait("new", controllers...)
+			in.program = must(os.Executable())
+			in.deploy(4, "mars", 1)
+			for _, node := range controllers {
+				if said, _, _ := strings.Cut(in.running[node].interrupt().exits(0), "trying another program"); strings.Contains(said, "app=hello") {
+					t.Errorf("the package on %s has acted on the app:\n%s", node, said)
+				}
+			}
 		})
 	}
 }

@@ -23,7 +23,7 @@ const outageLife = 24 * 60 * 60
 
 func newBinder(c *Controller) *binder.Binder {
 	return binder.New(binder.Config{
-		Loop: c.loop, KV: c.config.KV, Link: c.node, Net: c.net, Away: c.absences,
+		Loop: c.loop, KV: c.config.KV, Link: c.node, Net: c.net, Away: c.absences, Unnoticed: c.wall(unnoticed),
 		Limit:   func() int64 { return leastShelf + shelfPerMachine*int64(c.size) },
 		OnDisks: func() { c.reporter.changed(true) },
 		Acknowledge: func(machine int, seq uint64) {
@@ -91,7 +91,7 @@ func (c *Controller) noteCrew(action message.CrewAction) {
 // noteDuty is for a duty that the ground has assigned. Its text stands alone, since a ground of 3.0 does not know the kind.
 func (c *Controller) noteDuty(duty known.Duty, givenUp string) {
 	text := strings.TrimSuffix(fmt.Sprintf("by an operator, %v: %s", duty.Action, givenUp), ": ")
-	c.Note(logbook.Event{Kind: logbook.Duty, Source: lan.Machine(duty.Machine).String(), Text: text})
+	c.Note(logbook.Event{Kind: logbook.Duty, Source: lan.Machine(duty.Machine).String(), Text: text, Request: duty.Request})
 }
 
 // noteOutage comes before the news of a slot that ends one. It began when the last instance

@@ -58,6 +58,8 @@ type Event struct {
 	Text       string `cbor:"9,keyasint,omitempty"`
 	// Tail is the last that the app printed, with its secrets masked. It need not be text.
 	Tail []byte `cbor:"10,keyasint,omitempty"`
+	// Request is the ground's that led to it, if any. Each leader that is given that may note it.
+	Request uint64 `cbor:"820,keyasint,omitempty"`
 }
 
 // Clip cuts a text to some bytes, and makes it UTF-8.

@@ -79,6 +79,8 @@ type Contents struct {
 	Streams []Extent `cbor:"2,keyasint,omitempty"`
 	// Away are the machines that keep their events for want of a leader in reach.
 	Away []Absence `cbor:"540,keyasint,omitempty"`
+	// Unnoticed is how many seconds before Time a machine may have been cut off, and yet not be among those Away.
+	Unnoticed int64 `cbor:"820,keyasint,omitempty"`
 	// Older is set if some streams of events are not listed this time.
 	Older Tally `cbor:"541,keyasint,omitzero"`
 }

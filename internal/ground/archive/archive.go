@@ -71,7 +71,8 @@ func (a *Archive) Take(from contact.Node, body []byte, now time.Time, answer fun
 
 // compare asks for what should have come by now, and keeps what readers need of a site's contents.
 func (a *Archive) compare(from contact.Node, contents logbook.Contents, now time.Time) {
-	wanted, kept := logbook.Wanted{Time: contents.Time}, logbook.Contents{Time: min(contents.Time, now.Unix()), Away: contents.Away, Older: contents.Older}
+	wanted := logbook.Wanted{Time: contents.Time}
+	kept := logbook.Contents{Time: min(contents.Time, now.Unix()), Away: contents.Away, Unnoticed: max(0, contents.Unnoticed), Older: contents.Older}
 	for _, extent := range contents.Streams {
 		if extent.Stream.Site != from || extent.First < 0 {
 			continue

@@ -73,6 +73,7 @@ func newRig(seed uint64, limit int64) *rig {
 			r.links[i] = &link{rig: r, process: p}
 			r.binders[i] = binder.New(binder.Config{
 				Loop: p, KV: p.KV(), Net: p.Net(), Link: r.links[i], Limit: func() int64 { return limit }, Away: func() []logbook.Absence { return r.away },
+				Unnoticed:   10 * time.Second,
 				Acknowledge: func(_ int, seq uint64) { r.recorder.Acknowledge(logbook.Ack{Seq: seq, Time: p.Now().Unix()}) },
 			})
 		})
@@ -441,5 +442,29 @@ func TestAMachineThatIsOutOfReachIsAGapUntilItReturns(t *testing.T) {
 		if got := r.ask(0, r.question()).Events; len(got) != c.gaps || c.gaps > 0 && got[0].Kind != "gap" {
 			t.Errorf("with %d away it has %+v", c.away, got)
 		}
+	}
+}
+
+func TestALogbookIsNotCompleteToAMomentAtWhichACutMayHaveBeenUnnoticed(t *testing.T) {
+	r := newRig(1, 1<<20)
+	r.Run(time.Minute)
+	r.binders[r.leader].Note(logbook.Event{Kind: logbook.Crew, Text: "hold"})
+	cut := r.time()
+	r.Run(9 * time.Second)
+	if book := r.ask(0, r.question()); len(book.Events) != 1 || book.CompleteTo == nil || !book.CompleteTo.Before(cut) {
+		t.Errorf("with a machine cut off at %v, the logbook has %q and is complete to %v", cut, texts(book), book.CompleteTo)
+	}
+}
+
+func TestADutyThatTwoLeadersHaveNotedIsShownOnce(t *testing.T) {
+	r := newRig(1, 1<<20)
+	for place, request := range []uint64{7, 7, 8} {
+		r.binders[place].Note(logbook.Event{Kind: logbook.Duty, Source: "machine/1", Text: "drain", Request: request})
+		r.Run(time.Hour)
+	}
+	question := r.question()
+	question.Each = true
+	if got := texts(r.ask(0, question)); len(got) != 2 {
+		t.Errorf("two requests are shown as %q", got)
 	}
 }

@@ -108,6 +108,9 @@ func (q Question) read(kv disk.Reader, most int) (events []logbook.Event, all bo
 			if event.Kind == logbook.Gap && event.Source+event.App == "" { // each leader may find the same one
 				event.Epoch, event.Number = 0, uint64(event.Since)
 			}
+			if event.Request != 0 {
+				event.Epoch, event.Number = 0, event.Request
+			}
 			if id := (identity{event.Epoch, event.Number, event.Kind}); q.wants(event) && !seen[id] {
 				seen[id], events = true, append(events, event)
 			}
@@ -141,7 +144,7 @@ func findGaps(kv disk.Reader, site contact.Node) (gaps []logbook.Event, complete
 			extents = append(extents, logbook.Extent{Stream: state.Stream, First: end, End: end})
 		}
 	}
-	completeTo = contents.Time
+	completeTo = contents.Time - contents.Unnoticed
 	for _, extent := range extents {
 		for _, run := range span.Whole(max(1, extent.End)).Minus(had[extent.Stream]) {
 			before, _ := shelf.Read(kv, logbook.ID{Stream: extent.Stream, Number: run.Lo - 1})

@@ -62,6 +62,8 @@ type Config struct {
 	OnDisks     func()
 	// Away, if set, lists the machines whose events cannot come just now.
 	Away func() []logbook.Absence
+	// Unnoticed is the longest that a machine can be out of reach before Away lists it.
+	Unnoticed time.Duration
 }
 
 // Binder is one node's.

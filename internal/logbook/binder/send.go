@@ -183,7 +183,7 @@ func (b *Binder) contents(streams []logbook.Stream, withSamples bool) *logbook.C
 			contents.Older.Pages += state.Held.Count()
 		}
 	}
-	contents.Away = b.away()
+	contents.Away, contents.Unnoticed = b.away(), int64(b.config.Unnoticed/time.Second)
 	return contents
 }
 
