@@ -43,3 +43,11 @@ The prototype kept `Floored`, the last declaration that 4.0 had made, and barred
 So the answer marks itself. It has a floor under a name that no app can have, and every release stores each floor that it is given, by each of its ways back. The upgraded program finds that floor, bars its other apps, and asks once the upgrade is at rest. That costs one more round trip.
 
 An answer for an older program names no change of the controls. With the real change and no holds, the site would later take the holds for ones that it had lifted.
+
+## Three more that the answer can end
+
+- **An image in which the site awaited the ground** has no position for a receipt to contradict, and no alert was raised (seed 52000080). The proposal was to notice an answered request that comes again, but a nonce is never stored, so none does. A lone controller now stores its first nonce, and names it in each request. If that disk has had an epoch reported, and asks from below it, the answer says that it went back.
+- **A window after a loss.** Any app below its floor passed its window, even with every instance still serving. Now only one with no healthy instance does. Keeping the window for that one too would leave an uncrewed site's app down for up to a week, for a generation that may already have run there. That part is now a stated limit, and seed 41900589 shows it.
+- **A takeover under a fast clock** wrote off the times up to the one that it read, unless another clock seconded the right time. The answer's time now bounds that too: 24 runs in four hours, where there were 19. With `--start-anyway` a run is made under the fast clock before any answer, so that part stays a known issue.
+
+**Not done: the hook of a deploy that was never sent.** A mark that is committed before the first hand-off would not pass the case. Its link opens, and takes the intent, half a minute before the wiped site asks. The proof needs the time of that hand-off and the age of each keeper's session, and belongs in the keepers' model first.

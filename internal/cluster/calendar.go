@@ -7,7 +7,10 @@ import (
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/place"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 )
 
 // The calendar decides only when a generation or a restart begins. What has begun goes on, as do
@@ -65,6 +68,11 @@ func (c *Controller) untimely(r *app.Record, intent message.Intent) (reason mess
 		return reason, true
 	}
 	work := r.WorkOf(intent, c.size)
+	// After a loss nothing older may start, so an app that is down would stay so until its window.
+	serves := func(s *place.Slot) bool { return s.Phase >= order.Healthy }
+	if r.Behind() && !slices.ContainsFunc(c.present(c.app(r.App)), serves) {
+		work.Window = spec.Window{}
+	}
 	// Its group starts in turn, and a freeze must not fall between a migration and the app that needs it.
 	for _, name := range slices.Sorted(maps.Keys(intent.Ties.Group)) {
 		if other := c.apps[name]; other != nil && name != r.App {

@@ -132,3 +132,27 @@ func TestACancellationBorrowsLeaveOnlyFromADeployThatHasYetToBegin(t *testing.T)
 		equal(t, "whether it has begun", s.status().Generation == 4, begun == 1)
 	}
 }
+
+func TestAfterALossOnlyAnAppThatIsDownPassesItsWindow(t *testing.T) {
+	t.Parallel()
+	for down, want := range map[bool]string{false: "a a a", true: "b b b"} {
+		s := installed(t, 3)
+		next := unhooked(intent(2, "b"))
+		next.Spec.Rollout.Window = spec.Window{Cron: "0 20 * * *", For: spec.Duration(time.Hour)}
+		if down {
+			s.powerCut()
+		}
+		for _, c := range s.controllers {
+			c.wipe()
+		}
+		s.machines[0].wipe()
+		s.startAll()
+		s.answer(message.Floor{Generation: 2, Reported: 1, Settled: 1})
+		s.deploy(next)
+		s.Run(time.Hour)
+		equal(t, "whether it has begun", s.status().Generation == 2, down)
+		contains(t, want, s.running())
+		s.Run(20 * time.Hour)
+		s.expectRunning("b b b")
+	}
+}

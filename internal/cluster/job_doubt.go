@@ -44,8 +44,9 @@ func (c *Controller) givenUpAt(a *tracked) int64 {
 	// since the date is believed once the job has had a run under the override.
 	bounded := c.seenDoubt.open || site.Doubt.Until != 0
 	mayBeSlow := c.seenDoubt.fresh || bounded && a.Known.Run.Declared < site.Declared
+	wasFast := site.Doubt.Until != 0 && site.Doubt.Until < site.Doubt.Time && dated.After(seen)
 	switch refuted := dated.After(seen) && c.node.TimeIsSeconded(); {
-	case mayBeSlow && dated.Before(latest):
+	case mayBeSlow && dated.Before(latest), wasFast:
 		return latest.Unix()
 	case c.seenDoubt.open && refuted:
 		return seen.Unix()

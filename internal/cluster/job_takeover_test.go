@@ -194,3 +194,26 @@ func TestKnownBugAJobKeepsItsScheduleAfterAClockWasALittleFast(t *testing.T) {
 	s.Run(4 * time.Hour)
 	knownbug.ShowsIf(t, len(s.runs)-before < 24, "some runs were left out")
 }
+
+// No other clock seconds this site's, as behind gateways.
+func TestTheGroundsAnswerShowsThatATakeoverWasDatedTooLate(t *testing.T) {
+	t.Parallel()
+	s := newSiteWith(t, 1, 2, 2-lan.Replicas)
+	s.install(job(1, "*/10 * * * *"))
+	second := s.controllers[1]
+	s.powerCut()
+	second.Skew(50 * time.Minute)
+	second.Start()
+	s.machines[1].Host.Start()
+	s.Run(time.Hour)
+	second.seat.TakePlace(func(error) {})
+	s.Run(time.Minute)
+	equal(t, "the override", s.overrideAt(1), nil)
+	second.Skew(0)
+	s.Run(time.Minute)
+	s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: s.report.Epoch + 1, Time: second.now()})
+	s.Run(time.Minute)
+	before := len(s.runs)
+	s.Run(4 * time.Hour)
+	equal(t, "the runs in four hours", len(s.runs)-before, 24)
+}

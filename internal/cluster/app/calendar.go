@@ -26,14 +26,13 @@ func (r *Record) PassesCalendar(intent message.Intent, reached func(when int64) 
 	})
 }
 
-// WorkOf is that of a waiting intent on so many machines. After a loss nothing older
-// may start, so the app would be down until its window, and does not wait for that.
+// WorkOf is that of a waiting intent on so many machines.
 func (r *Record) WorkOf(intent message.Intent, machines int) message.Work {
 	intent, _ = r.resolve(intent)
 	if intent.LastGood && r.Good != nil {
 		intent.Spec = r.Good.Spec
 	}
-	return message.WorkOf(intent.Spec, machines, r.Advances(intent) && !intent.Remove && !r.Behind())
+	return message.WorkOf(intent.Spec, machines, r.Advances(intent) && !intent.Remove)
 }
 
 // Advances reports whether a waiting intent is no rollback, or only lets a deploy go on that has yet to begin here.

@@ -33,6 +33,9 @@ func told(k *keeper.Keeper, answer message.Epoch, assumed unknown) known.Value {
 	if assumed >= unreportedHooks {
 		site.Request = answer.Request
 	}
+	if answer.WentBack {
+		site.Losses = k.Site().Losses.With(lostHistory(answer.Epoch)).With(oldData(k, answer)...)
+	}
 	news := known.Value{Site: &site, Apps: map[string]known.App{}}
 	for _, floor := range answer.Floors {
 		news.Apps[floor.App] = toldOfApp(k.App(floor.App), floor, answer.Epoch, assumed)

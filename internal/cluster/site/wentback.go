@@ -1,9 +1,11 @@
 package site
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"lodestar/internal/cluster/known"
+	"lodestar/internal/platform/disk"
 	"lodestar/internal/protocol/message"
 )
 
@@ -61,11 +63,9 @@ func (h hearsay) concede(o *Office, done func()) {
 		news.Log.Term = max(h.position.Term, site.Log.Term+1)
 	}
 	if !site.Doubt.Open() { // the crew's override has not told of it already
-		const text = "the site has gone back to an earlier state, as from an image, or a copy has spoken for it; " +
-			"a hook may have run again, an older release may have started, and apps' data may be old"
 		news.Doubt = newDoubt(o, o.now())
 		news.Doubt.WentBack, news.Doubt.Unbounded = true, true
-		news.Losses = site.Losses.With(message.Loss{Kind: message.LostHistory, Text: text, Occasion: h.position.Epoch})
+		news.Losses = site.Losses.With(lostHistory(h.position.Epoch))
 	}
 	o.keeper.Record(known.Value{Site: &news}, done)
 }
@@ -75,4 +75,29 @@ func (h hearsay) concede(o *Office, done func()) {
 func followsGoingBack(site known.Site) bool {
 	alerted := slices.ContainsFunc(site.Losses.Untold(), func(loss message.Loss) bool { return loss.Kind == message.LostHistory })
 	return site.Doubt.WentBack && (site.Doubt.Unbounded || alerted)
+}
+
+func lostHistory(epoch uint64) message.Loss {
+	const text = "the site has gone back to an earlier state, as from an image, or a copy has spoken for it; " +
+		"a hook may have run again, an older release may have started, and apps' data may be old"
+	return message.Loss{Kind: message.LostHistory, Text: text, Occasion: epoch}
+}
+
+const diskKey = "site/disk"
+
+// diskOf is message.EpochRequest.Disk. A site that is put back to an image in which it awaited the ground has no
+// position to contradict, and only this tells it from one that has been emptied again.
+func diskOf(o *Office, nonce uint64) uint64 {
+	if !o.alone() || nonce == 0 {
+		return 0
+	}
+	kv := o.config.Member.config.KV
+	if data, _ := kv.Get(diskKey); len(data) == 8 {
+		return binary.BigEndian.Uint64(data)
+	}
+	var batch disk.Batch
+	batch.Set(diskKey, binary.BigEndian.AppendUint64(nil, nonce))
+	kv.Write(&batch)
+	kv.Sync(func() {})
+	return nonce
 }

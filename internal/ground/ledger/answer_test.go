@@ -62,3 +62,23 @@ func TestFromTheFourthLevelAnOlderProgramIsToldOnlyOfTheUpgradeThatRan(t *testin
 	answerForProgram(d, level.Fourth, 3)
 	equal(t, "the answers, after a repeat", len(d.Site("a").Offers), 2)
 }
+
+func TestASiteThatAsksAgainFromTheImageOfAnAnsweredDiskHasGoneBack(t *testing.T) {
+	t.Parallel()
+	d := lt.New()
+	d.Submit(lt.Deploy(1, "a"))
+	ask := func(nonce, disk, epoch uint64) message.Epoch {
+		command := epochRequest(d, nonce, epoch)
+		command.EpochRequest.Body.Disk, command.EpochRequest.Body.Epoch = disk, epoch
+		d.Do(command)
+		site := d.Site("a")
+		return d.Epoch(site, site.Offers[len(site.Offers)-1])
+	}
+	equal(t, "at first", ask(1, 7, 0).WentBack, false)
+	answer := ask(3, 7, 0)
+	equal(t, "after a restart", answer.WentBack, false)
+	d.Hear("a", message.Report{Epoch: answer.Epoch})
+	equal(t, "at a later override", ask(5, 7, answer.Epoch).WentBack, false)
+	equal(t, "from the image", ask(7, 7, 0).WentBack, true)
+	equal(t, "from a new disk", ask(9, 8, 0).WentBack, false)
+}

@@ -20,6 +20,23 @@ type Offer struct {
 	Asker level.Level `cbor:"810,keyasint,omitempty"`
 }
 
+// EmptiedDisk is a request's Disk, and the first epoch that it was offered.
+type EmptiedDisk struct {
+	Disk  uint64 `cbor:"1,keyasint"`
+	Epoch uint64 `cbor:"2,keyasint"`
+}
+
+// noteDisk follows the issue of an epoch, and reports whether the site has returned to an image in which it awaited an earlier one.
+func noteDisk(site *Site, request message.EpochRequest) (wentBack bool) {
+	if request.Disk == 0 {
+		return false
+	}
+	if request.Disk != site.Emptied.Disk {
+		site.Emptied = EmptiedDisk{request.Disk, site.Issued}
+	}
+	return site.Report.Epoch >= site.Emptied.Epoch && request.Epoch < site.Emptied.Epoch
+}
+
 // HeardRequest is the newest copy heard of an epoch request, which its controller repeats.
 type HeardRequest struct {
 	Nonce uint64        `cbor:"1,keyasint"`
@@ -231,6 +248,7 @@ func (u *update) epochRequest() {
 	pauseDoubtfulPurges(u, site)
 	site.Issued = max(site.Issued, epochRequest.Epoch, site.Report.Epoch, replica.FirstEpoch, u.meta.Reformed) + 1
 	epoch := message.Epoch{Nonce: epochRequest.Nonce, Epoch: site.Issued, Request: max(u.meta.OneOffs, u.meta.RestoreBoundary)}
+	epoch.WentBack = noteDisk(site, epochRequest)
 	// A controller that was wiped runs its installed program, and may not decrypt.
 	epoch.Public = u.EpochRequest.Clear
 	room := roomForGood

@@ -51,6 +51,8 @@ type Site struct {
 	Answered int64 `cbor:"221,keyasint,omitempty"`
 	// Forgot is when a report last showed that it had lost some of its record. The same holds of that.
 	Forgot int64 `cbor:"810,keyasint,omitempty"`
+	// Emptied is the last disk that asked for an epoch.
+	Emptied EmptiedDisk `cbor:"811,keyasint,omitzero"`
 	// Regressed is the last epoch in which it reported an app below an earlier report of that epoch.
 	Regressed uint64 `cbor:"220,keyasint,omitempty"`
 	// Retirements are those that it has answered, and of which no report has told yet.

@@ -13,13 +13,15 @@ func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []string{
 		"7836",     // the ground drops a request that was signed before its site heard of its new key
-		"41900589", // after half the machines die, a generation that had not arrived is taken to have begun, and waits for no window
-		"52000080", // a site returns to an image in which it awaited its epoch, and no cluster-went-back is raised
 		"77000968", // after a lone computer is put back, history calls a generation superseded that ran
 		"77001506", // a box's newest crate is on none of its site's computers
 	} {
 		t.Run(seed, func(t *testing.T) { showsABreach(t, seed) })
 	}
+}
+
+func TestLimitAnAppThatIsDownAfterALossWaitsForItsWindow(t *testing.T) {
+	showsABreach(t, "41900589")
 }
 
 func showsABreach(t *testing.T, seed string) {

@@ -22,6 +22,8 @@ type EpochRequest struct {
 	Stalled bool `cbor:"360,keyasint,omitempty"`
 	// Program is the highest level of the program that asks. Those below the fourth leave it out.
 	Program level.Level `cbor:"810,keyasint,omitempty"`
+	// Disk names the state of a site's only controller, by the first nonce that it drew. An image of that state has the same.
+	Disk uint64 `cbor:"811,keyasint,omitempty"`
 }
 
 // Epoch answers an EpochRequest, under the empty key. The cluster ignores it if it has
@@ -56,6 +58,8 @@ type Epoch struct {
 	Gone []Hold `cbor:"620,keyasint,omitempty"`
 	// Time is when the request reached the ground, in Unix seconds.
 	Time int64 `cbor:"811,keyasint,omitempty"`
+	// WentBack is set if the asker's Disk has already had an answer, gone on from it, and forgotten that.
+	WentBack bool `cbor:"812,keyasint,omitempty"`
 	// Public sends it in the clear, to a controller that is below its site's level.
 	Public bool `cbor:"21,keyasint,omitempty"`
 	// Sealed stands in place of all the other fields but Public. See Seal.
