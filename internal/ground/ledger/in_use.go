@@ -91,9 +91,16 @@ func (u *update) keepWayBack(pair *Pair, before []Holding) {
 	}
 }
 
-// hasRelease reports whether the site says that it has, or needs, any of the pair's holdings.
-func (p *Pair) hasRelease() bool {
-	return slices.ContainsFunc(p.Holdings, func(h Holding) bool { return !h.Gone && (h.Whole || p.inUse(h.Release)) })
+// needsRelease reports whether a site may need any of a removed pair's holdings. Files outlast their removal while
+// an app reads them. Any other release that it has is on its way out, though the report of the removal may be its last.
+func needsRelease(l *Ledger, pair *Pair) bool {
+	return slices.ContainsFunc(pair.Holdings, func(h Holding) bool {
+		mayBeRead := func() bool {
+			step := l.stepOf(pair, h.Release)
+			return step.Origin == 0 || l.bringsFiles(pair.App, step)
+		}
+		return !h.Gone && (pair.inUse(h.Release) || h.Whole && mayBeRead())
+	})
 }
 
 // waitsLong reports whether the cluster says that a step waits for more than its release and its turn.

@@ -47,7 +47,9 @@ func TestTheWayBackFromARemovalGoesInItsTime(t *testing.T) {
 func TestRemovedFilesStayForAsLongAsTheirSiteUsesThem(t *testing.T) {
 	t.Parallel()
 	d := lt.New()
-	runVersions(d, "a", 1)
+	files := lt.Deploy(1, "a")
+	files.Spec.Runtime, files.Spec.Command = spec.OnlyFiles, nil
+	d.Report("a", d.Submit(files).Number, message.Running, 1)
 	removed := []message.AppStatus{{App: lt.App, Generation: d.Submit(lt.Act(api.Remove, "a")).Number, State: message.Removed}}
 	for _, report := range []message.Report{{Held: shorts(1)}, {Held: shorts(1), InUse: shorts(1)}, {InUse: shorts(1)}} {
 		report.Apps = removed

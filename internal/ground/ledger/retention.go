@@ -78,7 +78,7 @@ func endOfReleases(l *Ledger, app *App, retention spec.Retention) (at int64, unu
 	since := max(app.Left, l.meta.RetainsFrom)
 	for pair := range l.pairsOf(app) {
 		step := pair.Newest()
-		if step.Outcome.State != message.Removed || pair.hasRelease() {
+		if step.Outcome.State != message.Removed || needsRelease(l, pair) {
 			return 0, false
 		}
 		since = max(since, step.Saved, step.Outcome.Time)

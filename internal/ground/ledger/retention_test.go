@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/message"
@@ -183,5 +184,22 @@ func TestEachReleaseThatGoesIsAuditedOnce(t *testing.T) {
 	for range 2 {
 		wantKept(t, d, 365)
 		wantAudited("1 of 5, 1 of 4, 1 of 3, 2 of 2")
+	}
+}
+
+func TestASiteThatFallsSilentAsItRemovesAnAppKeepsOnlyWhatItUses(t *testing.T) {
+	t.Parallel()
+	for _, uses := range []bool{false, true} {
+		d := lt.New()
+		runVersions(d, "a", 1, 2)
+		removed := message.AppStatus{App: lt.App, Generation: d.Submit(lt.Act(api.Remove, "a")).Number, State: message.Removed}
+		report := message.Report{Machines: 3, Heard: d.Reformed(), Apps: []message.AppStatus{removed}, Held: []digest.Short{lt.Release(2).Short()}}
+		var want []int
+		if uses {
+			report.InUse, want = report.Held, []int{1, 2}
+		}
+		d.Hear("a", report)
+		wantKept(t, d, 29, 1, 2)
+		wantKept(t, d, 2, want...)
 	}
 }
