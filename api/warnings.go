@@ -52,6 +52,8 @@ type Warning struct {
 	// App is the other app that it is about, if there is one and the caller may see it.
 	App     string `json:"app,omitempty"`
 	Message string `json:"message"`
+	// FailedOn is the cluster of a WarnFailedElsewhere, if the caller may see it.
+	FailedOn string `json:"failedOn,omitempty"`
 }
 
 // Warnings has each once, with all its clusters.

@@ -31,3 +31,18 @@ func (w *Waves) Among(targets, unproven []string, labels func(cluster string) ma
 	}
 	return narrowed
 }
+
+// Guards reports whether some clusters get a generation only once it has succeeded on a canary. The waves must be Among's.
+func (w *Waves) Guards(canary string, clusters []string) bool {
+	if w == nil || w.Tolerate > 0 || slices.Contains(w.Standing, canary) {
+		return false
+	}
+	for _, wave := range w.First {
+		if slices.ContainsFunc(clusters, func(cluster string) bool { return slices.Contains(wave.Clusters, cluster) }) {
+			return false
+		} else if slices.Contains(wave.Clusters, canary) {
+			return true
+		}
+	}
+	return false
+}

@@ -5,6 +5,8 @@ The changelog has one line for each family of fixes. These are the lines that th
 ## 4.0
 
 - A logbook was "complete" to a moment at which a machine had been cut off, unnoticed, and a drain that two leaders were given was entered twice (row 134). It is now complete only to ten seconds before a parcel, and a duty is known by its request. Ending at each machine's last entry was the plan, but a quiet machine would have held the whole site back for minutes.
+- `apply` refused the commit that mends the setting with which a release failed on its canary. It now goes ahead if that cluster is in an earlier wave than all that the release has yet to reach.
+- The ground kept all of a purged app's releases for as long as the site was silent, if its last report was the removal's own, which still lists the release as held. Now only Files do, or a release that the site says it uses. The clock's guard was suspected, wrongly.
 - With two replicas frozen, the console said a third of the time that it had no connection. The browser's cache held its question to the third behind one to a frozen replica, since they have one address. After a reload it now names those that are down, too.
 - A replica whose restore began before the crew's hold started during it (row 41, seed 61001565). It did ask again, but a permit goes by the keepers' value, which a hold does not change. Refusing every first start under a hold would have left a machine empty whose old instance had just been stopped, so the agent says that it has been restored.
 - A machine that a lower `machines` drops counts as one that may still run its stateful replica (row 40). Controllers that had restarted did not track it at all, so they now track every home.

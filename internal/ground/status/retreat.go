@@ -110,9 +110,10 @@ func (v View) SpreadWarnings(cluster, app string, release digest.Sum, deploy led
 		}
 		what = "this change to " + strings.Join(doubted, ", ")
 	}
-	where := "another cluster"
+	spread := api.Warning{Kind: api.WarnFailedElsewhere}
 	if v.sees(app, failure.Cluster) {
-		where = failure.Cluster
+		spread.FailedOn = failure.Cluster
 	}
-	return warning(api.WarnFailedElsewhere, "%s failed on %s, as generation %d", what, where, failure.Generation)
+	spread.Message = fmt.Sprintf("%s failed on %s, as generation %d", what, cmp.Or(spread.FailedOn, "another cluster"), failure.Generation)
+	return []api.Warning{spread}
 }

@@ -277,11 +277,12 @@ func divide(members []api.Member) (parts [][]api.Member) {
 	return parts
 }
 
-// checkSpread refuses to take a failure to further clusters.
+// checkSpread refuses to take a failure to further clusters, unless they wait for a new try where it failed.
 func (a *applier) checkSpread(c *change) error {
-	if at := slices.IndexFunc(c.Warnings, func(w api.Warning) bool { return w.Kind == api.WarnFailedElsewhere }); at >= 0 && !a.again {
-		return api.Errorf(api.Conflict, "%s, so it is not sent to %s; deploy it there until it succeeds, or give --again",
-			c.Warnings[at].Message, a.term.names(c.Warnings[at].Clusters))
+	for _, w := range c.Warnings {
+		if w.Kind == api.WarnFailedElsewhere && !a.again && !a.deployOf(c).Waves.Guards(w.FailedOn, w.Clusters) {
+			return api.Errorf(api.Conflict, "%s, so it is not sent to %s; deploy it there until it succeeds, or give --again", w.Message, a.term.names(w.Clusters))
+		}
 	}
 	return nil
 }
