@@ -41,6 +41,8 @@ type (
 // These name what the ground adds to an App. A client does not set them.
 type (
 	AppDerived    = spec.Derived
+	AppStamp      = spec.Stamp
+	StampMatch    = spec.Match
 	Architectures = spec.Architectures
 	Generations   = spec.Generations
 	GenerationRun = spec.Run
