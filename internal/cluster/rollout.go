@@ -8,78 +8,8 @@ import (
 	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
-	"lodestar/internal/cluster/site"
 	"lodestar/internal/protocol/level"
-	"lodestar/internal/protocol/message"
 )
-
-// step takes an app as far as it can go now. It commits at most once, and the
-// commit brings the next step.
-func (c *Controller) step(a *tracked) {
-	if c.office.Role == order.Follower || c.broken != nil {
-		return
-	}
-	if keeper.Hides(c.keeper, level.Top) && !message.Public(a.Name) { // this program is itself below the site's level
-		return
-	}
-	if !c.office.Established || a.committing && !c.office.CanRecord() {
-		ready := c.ready()
-		c.permitRestarts(a, c.publishAll(a))
-		if ready && c.office.Established && !c.office.Bars(a.Name) {
-			healUnrecorded(c, a)
-		}
-		return
-	}
-	if a.committing {
-		return
-	}
-	c.touchFiles(a)
-	a.Settling = nil
-	if c.agree(a) {
-		return
-	}
-	if c.machinesHeard {
-		c.mark(a)
-	}
-	if len(a.requests) > 0 && c.serve(a) || !c.ready() {
-		return
-	}
-	r, slots := a.Record, c.publishAll(a)
-	c.endRetiredHooks(a, slots)
-	if c.heedMachines(a, slots) || r.Hook != nil && c.followHook(a) || c.followRun(a) {
-		return
-	}
-	c.cancelStrayHooks(a, slots)
-	if site.LacksFloor(c.office, a.Name) { // which alone says that its homes are forgotten
-		return
-	}
-	if c.trackHomes(a) || c.office.Bars(a.Name) {
-		return
-	}
-	if intent, ok := c.next(a, r); ok {
-		c.change(a, func(r *app.Record) { c.advance(a, r, intent) })
-		return
-	}
-	// A purge that the ground has seen done is never sent again, though a disk from before it has returned.
-	c.catchUp(a, slots)
-	if r.Phase == app.Unborn || r.Behind() && !onlyRemoves(r, slots) {
-		c.stopLeftovers(a, slots)
-		if r.Behind() && c.restarting(a) {
-			c.endRestarts(a, belowFloor(r))
-		}
-		return
-	}
-	c.answerRestarts(a)
-	c.leaveKubernetes(a)
-	if c.followFiles(a) || c.juryOf(a).review() {
-		return
-	}
-	if r.Phase.Undecided() && c.judge(a, slots) || a.probation.review(slots) || c.followGroup(a) {
-		return
-	}
-	c.pursue(a)
-	c.recordOutage(a)
-}
 
 // healUnrecorded replaces lost replicas while a write waits for keepers that are down, which it may do for good.
 // A pause, say, has no bearing on what has settled. Each start still needs its permit from the keepers that are left.
