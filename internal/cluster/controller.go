@@ -4,8 +4,8 @@
 // The keepers hold what is known to have happened to each app (value.go), and
 // that alone says what may start (permit.go). The log holds the leader's working
 // copy, with what waits (package app). The agents say what is so (machines.go).
-// Whenever any of these changes, the leader takes that app one step (rollout.go)
-// towards what package place wants for it.
+// Whenever any of these changes, the leader takes that app one step (step.go): to the
+// generation whose turn it is (package turn), and towards what package place wants for that.
 //
 // It runs on one loop, starts no process itself, and shares only messages with the ground.
 package cluster
@@ -23,6 +23,7 @@ import (
 	"lodestar/internal/cluster/outbox"
 	"lodestar/internal/cluster/place"
 	"lodestar/internal/cluster/site"
+	"lodestar/internal/cluster/turn"
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
@@ -127,7 +128,7 @@ type Controller struct {
 	// copies holds the computers that are kept out, by the node that each claims to be.
 	copies map[string]sighting
 	// successes holds the tickets that other clusters have sent in this tenure.
-	successes map[contact.Node][]message.Ticket
+	successes turn.Tickets
 	// forgotten is from the last receipt of this tenure.
 	forgotten []uint64
 	// succeeded is the last receipt's too.
@@ -212,7 +213,7 @@ func start(config Config, node uplink, newIntake func(*Controller) arrivals) (*C
 	c := &Controller{
 		config: config, loop: config.Loop, group: group, node: node, keeper: member.Keeper(), net: member.Net(), place: index, copies: map[string]sighting{},
 		apps: map[string]*tracked{}, placed: map[string]*place.App{}, clock: place.Clock{Speed: config.Loop.Speed()},
-		size: config.Machines, successes: map[contact.Node][]message.Ticket{},
+		size: config.Machines, successes: turn.Tickets{},
 	}
 	c.sealer.c = c
 	c.track(config.Machines)

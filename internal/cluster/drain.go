@@ -10,6 +10,7 @@ import (
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
+	"lodestar/internal/cluster/turn"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -41,7 +42,7 @@ func (d *controls) answerDrains() {
 			d.answerForSilent(e, append(leaving, kept...))
 		case len(leaving) == 0:
 			d.finish(e, truncate(fmt.Sprintf("the machine is %s, but onFailure: hold keeps %s on it until the next generation", duty, strings.Join(kept, ", ")), app.LongestNote))
-		case d.c.passed(e.drained, stallAfter):
+		case d.c.passed(e.drained, turn.StallAfter):
 			d.finish(e, truncate(fmt.Sprintf("the machine is %s, but still runs %s; see their status", duty, strings.Join(append(leaving, kept...), ", ")), app.LongestNote))
 		}
 	}

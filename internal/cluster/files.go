@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/place"
+	"lodestar/internal/cluster/turn"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -174,10 +175,10 @@ func (j jury) awaited() place.Reason {
 		if user.Record.Phase.TurnedBack() && user.Record.Generation == meant {
 			text += "; deploy it again to give it to the earlier code"
 		}
-		return place.Reason{About: message.NoteAwaitsUser, Text: text, Stuck: j.c.passed(j.files.Progressed, stallAfter)}
+		return place.Reason{About: message.NoteAwaitsUser, Text: text, Stuck: j.c.passed(j.files.Progressed, turn.StallAfter)}
 	}
 	if at := slices.IndexFunc(j.c.sorted, func(user *tracked) bool { return user.Record.WillFollow(files) }); at >= 0 {
-		return place.Reason{About: message.NoteAwaitsUser, Text: "it waits for " + j.c.sorted[at].Name + ", which uses it, to start again", Stuck: j.c.passed(j.files.Progressed, stallAfter)}
+		return place.Reason{About: message.NoteAwaitsUser, Text: "it waits for " + j.c.sorted[at].Name + ", which uses it, to start again", Stuck: j.c.passed(j.files.Progressed, turn.StallAfter)}
 	}
 	return place.Reason{}
 }
@@ -240,23 +241,4 @@ func (j jury) probation() message.Probation {
 		}
 	}
 	return longest
-}
-
-// untimelyForUsers is untimely for the restarts that a waiting generation of Files would bring.
-func (c *Controller) untimelyForUsers(files *app.Record, intent message.Intent) (reason message.Reason, waits bool) {
-	if !intent.Spec.IsFiles() {
-		return 0, false
-	}
-	for _, user := range c.sorted {
-		target, member := user.Record.Target(), intent.Ties.Group[user.Name]
-		comesWithCode := member != 0 && !user.Record.HasBegun(member)
-		if !slices.Contains(usesOf(target), files.App) || target.Spec.Job || target.Spec.Used[files.App] == intent.Release || comesWithCode {
-			continue
-		}
-		reason, waits = c.awaitsCalendar(message.WorkOf(target.Spec.WithoutCommands(), c.size, files.Advances(intent)))
-		if waits {
-			return reason, true
-		}
-	}
-	return 0, false
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/app"
+	"lodestar/internal/cluster/turn"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -87,7 +88,7 @@ func (c *Controller) hasReleases(a *tracked, intent message.Intent) bool {
 
 // hasArrived reports whether a waiting intent hasReleases, and nobody holds it back.
 func (c *Controller) hasArrived(a *tracked, intent message.Intent) bool {
-	stopped := c.paused(a, a.Record, intent) || a.Record.TakenBack(intent, c.reached)
+	stopped := c.successes.Paused(a.Record, a.Known.Shut, intent, c.reached) || a.Record.TakenBack(intent, c.reached)
 	return c.hasReleases(a, intent) && !stopped && c.reached(intent.NotBefore) && !c.controls.holds(a.Name)
 }
 
@@ -167,7 +168,7 @@ func (c *Controller) followGroup(a *tracked) bool {
 			continue
 		}
 		inCircle := a.Name < name && c.mayFollowGroup(user) && c.needsThrough(a, name, map[string]bool{})
-		reverting := user.Record.Phase == app.Reverting && !c.passed(user.Progressed, stallAfter)
+		reverting := user.Record.Phase == app.Reverting && !c.passed(user.Progressed, turn.StallAfter)
 		if reverting || !inCircle && (user.Record.HasBegun(app.MemberOf(user.Record, a.Record.Ties.Group[name])) || user.Record.Phase == app.Held) {
 			return false
 		}

@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/cluster/place"
+	"lodestar/internal/cluster/turn"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -18,7 +19,7 @@ import (
 // claimed in the app's value before it starts, as a hook is.
 
 // clockDoubt is how far a run may lie in the future and still be believed.
-const clockDoubt = time.Hour
+const clockDoubt = turn.ClockDoubt
 
 // runIfDue reports whether it has claimed a run for a slot.
 func (c *Controller) runIfDue(a *tracked, job *order.Version, s *place.Slot) bool {

@@ -6,6 +6,7 @@ import (
 
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
+	"lodestar/internal/cluster/turn"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -135,7 +136,7 @@ func defersFiles(used []*tracked) bool {
 // no longer be gone back to, so it must not become the last good one in the time that the next takes to begin.
 func (c *Controller) isOutrun(a *tracked) bool {
 	return slices.ContainsFunc(c.usedBy(a), func(files *tracked) bool {
-		return files.Record.Outran(a.Record) && !c.passed(files.Progressed, stallAfter)
+		return files.Record.Outran(a.Record) && !c.passed(files.Progressed, turn.StallAfter)
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/app"
-	"lodestar/internal/cluster/known"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
@@ -53,24 +52,4 @@ func (c *Controller) receiveSuccess(notice message.Notice, _ func()) {
 	success, _ := wire.Decode[message.Success](notice.Body)
 	c.successes[notice.Slot.From] = success.Tickets
 	c.touchAll()
-}
-
-// paused reports whether an intent awaits its resumption or its wave. An old log or a relay can bring back
-// a copy from before its pause. The report then has the ground send its own again.
-func (c *Controller) paused(a *tracked, r *app.Record, intent message.Intent) bool {
-	outdated := intent.Generation == a.Known.Shut.Generation && intent.Revision < a.Known.Shut.Revision
-	return outdated || intent.Paused && !c.gateOpen(a, r, intent)
-}
-
-// gateOpen reports whether the clusters of the earlier waves let a paused intent begin.
-func (c *Controller) gateOpen(a *tracked, r *app.Record, intent message.Intent) bool {
-	silent := func(canary contact.Node) bool { return !slices.Contains(c.successes[canary], intent.Wave.Ticket) }
-	// A relay may replay a gate that a pause has shut, once the log or every disk has been lost.
-	replayed := known.Revision{Generation: intent.Generation, Revision: intent.Revision}.Compare(a.Known.Shut) < 0 || intent.Generation <= r.Floor.Generation
-	// Only a deploy that is staged for later leaves an older wave to open.
-	supersedes := func(w message.Intent) bool {
-		return w.Generation > intent.Generation && !intent.IsFollowedBy(w) && (w.Paused || c.reached(w.NotBefore))
-	}
-	return len(intent.Wave.Gate) > 0 && !replayed && !slices.ContainsFunc(intent.Wave.Gate, silent) &&
-		!r.TakesBack(intent.Generation) && !slices.ContainsFunc(r.Waiting, supersedes)
 }

@@ -94,7 +94,7 @@ func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
 
 func TestProtocolLogicRunsOnlyOnItsLoop(t *testing.T) {
 	protocols := []string{
-		"cluster", "cluster/agent", "cluster/app", "cluster/intake", "cluster/keeper", "cluster/site", "cluster/place", "cluster/probation",
+		"cluster", "cluster/agent", "cluster/app", "cluster/intake", "cluster/keeper", "cluster/site", "cluster/place", "cluster/probation", "cluster/turn",
 		"dtn/custody", "dtn/fleet", "dtn/flood", "dtn/link", "dtn/pieces", "dtn/schedule", "dtn/transfer",
 		"ground", "ground/builds", "ground/fetched", "ground/ledger", "ground/planner", "platform/replica",
 		"cluster/outbox", "ground/landing", "ground/archive", "logbook", "logbook/binder", "logbook/recorder", "logbook/shelf",
