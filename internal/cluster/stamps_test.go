@@ -47,6 +47,9 @@ func TestDrawnCommitsStartCodeOnlyOnItsOwnFiles(t *testing.T) {
 			}
 			defer func() { t.Log(strings.Join(r.story, "\n")) }()
 			r.apply(r.newFiles(), r.newCode(true))
+			if seed%2 == 1 { // a user that never changes takes any Files, and judges them
+				r.save(named("other", codeFor("other")))
+			}
 			r.change = 0 // its undoing would leave nothing to pair
 			r.contact()
 			for range 14 {
@@ -64,6 +67,9 @@ func TestDrawnCommitsStartCodeOnlyOnItsOwnFiles(t *testing.T) {
 			r.checkStarts()
 			r.expectRunning(strings.TrimSpace(strings.Repeat(r.names[code.Release]+" ", 3)))
 			r.checkRest()
+			for _, p := range r.instances("other") {
+				equal(t, "the other user's Files", r.names[p.Spec.Used[model]], r.names[files.Release])
+			}
 		})
 	}
 }
@@ -292,7 +298,7 @@ func (r *repository) together(code, files digest.Sum) bool {
 
 func (r *repository) checkStarts() {
 	for _, p := range r.starts[r.checked:] {
-		if code, files := p.Release, p.Spec.Used[model]; !r.together(code, files) {
+		if code, files := p.Release, p.Spec.Used[model]; p.App == web && !r.together(code, files) {
 			r.t.Fatalf("generation %d started %s, of commits %v, on %s, of %v", p.Generation, r.names[code], r.commits[code], r.names[files], r.commits[files])
 		}
 	}

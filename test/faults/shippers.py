@@ -72,6 +72,9 @@ def modeller(f, name):
         weights, files = r.randbytes(200_000), app(f, api, script, f.clusters, uses=[model])
         files[f'{model}.yaml'] = json.dumps({'kind': 'Files', 'metadata': {'name': model}, 'spec': {'artifact': model, 'targets': {'clusters': f.clusters}}})
         content = {'weights': weights, 'number': str(n), 'sum': f'{hashlib.sha256(weights).hexdigest()}  weights\n', 'flawed' if n > 1 and r.random() < .3 else 'sound': ''}
+        if n > 2 and r.random() < .3:  # the code alone, which must get its own model or wait
+            f.command('rollback', api)
+            f.stop.wait(10)
         shutil.rmtree(f.work / name, ignore_errors=True)
         ship(f, r, f'{name}-{n}', 'apply', '-f', write(f.work / name, files | {f'{model}/{path}': data for path, data in content.items()}), '--set', name)
 

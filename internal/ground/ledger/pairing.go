@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -51,25 +50,6 @@ func (l *Ledger) lastStepOf(pair *Pair, origin uint64) Step {
 		}
 	}
 	return Step{}
-}
-
-// excludeUndone adds, for each app that is undone together with the pair's newest step, all its code
-// so far but that which it returns to. An app is undone before those that it needs, so its rollback has been saved.
-func (l *Ledger) excludeUndone(pair *Pair, excludes map[string]spec.Generations) {
-	for app, member := range pair.Newest().Ties.Group {
-		other := l.Pair(pair.Cluster, app)
-		if other == nil {
-			continue
-		}
-		back := other.Newest()
-		switch undoing, _ := l.Generation(app, back.Generation); {
-		case undoing.Change != l.NextBatch():
-		case back.Origin == 0:
-			excludes[app] = spec.Generations{}.With(member, member)
-		default:
-			excludes[app] = spec.Generations{}.With(1, back.Origin-1).With(back.Origin+1, member)
-		}
-	}
 }
 
 // excludeTwins does as excludeUndone for the other Files of a group, whose rollbacks may come later in the batch.
@@ -192,24 +172,3 @@ func (l *Ledger) checkRemainingCode(pair *Pair, target Step) *api.Error {
 	return nil
 }
 
-// suits is the Ties.Suits of Files that are sent again, unchanged since the step tied, in a group with code from before that step's commit.
-func (l *Ledger) suits(pair *Pair, tied Step, submit Submit, group spec.Needs) (suits spec.Needs) {
-	if !submit.Submission.Spec.IsFiles() || tied.Release != submit.Submission.ReleaseFor(pair.Cluster) {
-		return nil
-	}
-	for app, member := range group {
-		user, first := l.Pair(pair.Cluster, app), cmp.Or(tied.Ties.Suits[app], tied.Ties.Group[app])
-		if user == nil || first == 0 {
-			continue
-		}
-		lacks := user.Newest().Lacks
-		if at := slices.IndexFunc(submit.member.all, func(s Submit) bool { return s.Submission.App == app }); at >= 0 && user.Newest().Generation < member {
-			code := submit.member.all[at].Submission
-			lacks = l.lacks(user, code.ReleaseFor(pair.Cluster), member, func() []uint64 { return l.sameCode(code, member) })
-		}
-		if lacks.Has(first) {
-			suits = suits.AtLeast(spec.Needs{app: first})
-		}
-	}
-	return suits
-}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -63,4 +64,47 @@ func choosesRightly(l *Ledger, pair *Pair, way wayBack) bool {
 		return tentative(app) || app.IsFiles() || unsettled
 	}
 	return !slices.ContainsFunc(slices.Concat(way.undone[1:], stillUndone(l, pair)), mayBeGood) && !mayNotBeGood(way.target) && !slices.ContainsFunc(way.unsure, mayNotBeGood)
+}
+
+// Release 3.1 reads no stamp. It tells which code some Files are not for by Ties.Excludes and Ties.Suits.
+
+// excludeUndone adds, for each app that is undone together with the pair's newest step, all its code
+// so far but that which it returns to. An app is undone before those that it needs, so its rollback has been saved.
+func (l *Ledger) excludeUndone(pair *Pair, excludes map[string]spec.Generations) {
+	for app, member := range pair.Newest().Ties.Group {
+		other := l.Pair(pair.Cluster, app)
+		if other == nil {
+			continue
+		}
+		back := other.Newest()
+		switch undoing, _ := l.Generation(app, back.Generation); {
+		case undoing.Change != l.NextBatch():
+		case back.Origin == 0:
+			excludes[app] = spec.Generations{}.With(member, member)
+		default:
+			excludes[app] = spec.Generations{}.With(1, back.Origin-1).With(back.Origin+1, member)
+		}
+	}
+}
+
+// suits is the Ties.Suits of Files that are sent again, unchanged since the step tied, in a group with code from before that step's commit.
+func (l *Ledger) suits(pair *Pair, tied Step, submit Submit, group spec.Needs) (suits spec.Needs) {
+	if !submit.Submission.Spec.IsFiles() || tied.Release != submit.Submission.ReleaseFor(pair.Cluster) {
+		return nil
+	}
+	for app, member := range group {
+		user, first := l.Pair(pair.Cluster, app), cmp.Or(tied.Ties.Suits[app], tied.Ties.Group[app])
+		if user == nil || first == 0 {
+			continue
+		}
+		lacks := user.Newest().Lacks
+		if at := slices.IndexFunc(submit.member.all, func(s Submit) bool { return s.Submission.App == app }); at >= 0 && user.Newest().Generation < member {
+			code := submit.member.all[at].Submission
+			lacks = l.lacks(user, code.ReleaseFor(pair.Cluster), member, func() []uint64 { return l.sameCode(code, member) })
+		}
+		if lacks.Has(first) {
+			suits = suits.AtLeast(spec.Needs{app: first})
+		}
+	}
+	return suits
 }
