@@ -10,7 +10,7 @@ The cluster inferred which Files suit which code, from `Past`, `Excludes`, `Suit
 | The code names its Files' releases | A cluster gives a privileged app only Files whose signed spec it has, and a name has none |
 | **The ground keeps that number (`Step.Commits`). The later of two generations lists the other app's earlier ones that are not its own** | A new stamp also speaks for versions that 3.1 began. No stamp ever changes, and none needs a level |
 
-The stamp is in the spec, as `Lacks` is, so it stays with a version that the cluster returns to by itself. Only where the later of the two was saved by 3.1 does the cluster go by groups, in 25 lines of `app/previous.go`. The ground works out an unstamped step's commit from the history. `TestAHistoryWithNoStampsLeadsToTheSameOnes` compares that with stamps that were made at the time.
+The stamp is in the spec, as `Lacks` is, so it stays with a version that the cluster returns to by itself. Only where the later of the two was saved by 3.1 does the cluster go by groups, in 40 lines of `app/previous.go`. The ground works out an unstamped step's commit from the history. `TestAHistoryWithNoStampsLeadsToTheSameOnes` compares that with stamps that were made at the time.
 
 A stamp goes on from the last one of the same commit, so a save reads only the steps since then.
 
@@ -26,6 +26,7 @@ A stamp goes on from the last one of the same commit, so a save reads only the s
 - That a release which had only ever failed could join the present commit. The drawn test started such code on a later commit's Files, in about 1 of 100 histories.
 - That `--abandon` should join the commit that runs. A seed then started new code on the model from before a commit that had run meanwhile.
 - That a version with no stamp could go by its generation. `--to last-good` gives it a new one, which no stamp had covered, so it passed for new Files.
+- That two unstamped versions need only the Files' own group. Once the drawn test began with unstamped generations, 1 of 300 histories returned old code to Files that had followed a later commit.
 
 ## The test
 `TestDrawnCommitsStartCodeOnlyOnItsOwnFiles` joins a real ledger to a real controller. It draws commits, single deploys, reverts, rollbacks, undos, cancellations, hotfixes, partial and unreported deliveries, and wipes. It reads no stamp. With the rule taken out, 31 of its 60 histories fail.

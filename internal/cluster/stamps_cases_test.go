@@ -154,3 +154,16 @@ func TestFilesThatReturnToTheirLastGoodReleaseWaitForNoLaterCode(t *testing.T) {
 	equal(t, "the mismatch", s.mismatch(), nil)
 	contains(t, s.status().Note, "it keeps release")
 }
+
+func TestUnstampedCodeReturnsToNoFilesThatFollowedALaterCommit(t *testing.T) {
+	t.Parallel()
+	s := withModel(t, intent(1, "m1"))
+	s.deployAll(commit(intent(2, "m2")))
+	s.Run(time.Hour)
+	s.deploy(filesOf(model, 3, "m3"))
+	s.Run(time.Hour)
+	s.deploy(returnTo(3, using(intent(1, "m1"), model)))
+	s.Run(time.Hour)
+	mixed := slices.ContainsFunc(s.starts, func(p *program) bool { return p.Release == releaseOf("m1") && p.Spec.Used[model] != releaseOf("m1") })
+	equal(t, "whether it started on later Files", mixed, false)
+}

@@ -50,6 +50,9 @@ func TestDrawnCommitsStartCodeOnlyOnItsOwnFiles(t *testing.T) {
 			if seed%2 == 1 { // a user that never changes takes any Files, and judges them
 				r.save(named("other", codeFor("other")))
 			}
+			if seed%3 == 2 {
+				r.beginUnstamped()
+			}
 			r.change = 0 // its undoing would leave nothing to pair
 			r.contact()
 			for range 14 {
@@ -72,6 +75,26 @@ func TestDrawnCommitsStartCodeOnlyOnItsOwnFiles(t *testing.T) {
 			}
 		})
 	}
+}
+
+// beginUnstamped runs the first generations as release 3.1 would have saved them.
+func (r *repository) beginUnstamped() {
+	for range 1 + r.random.IntN(4) {
+		r.ground.Unstamp()
+		r.contact()
+		r.ground.Now = r.ground.Now.Add(time.Hour)
+		switch r.random.IntN(4) {
+		case 0:
+			r.alone(r.newFiles(), web)
+		case 1:
+			r.alone(r.newCode(true), model)
+		default:
+			r.apply(r.newFiles(), r.newCode(true))
+		}
+	}
+	r.ground.Unstamp()
+	r.ground.Now = r.ground.Now.Add(time.Hour)
+	r.note("  so far with no stamps")
 }
 
 func (r *repository) note(what ...any) {

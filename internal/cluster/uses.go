@@ -64,7 +64,7 @@ func awaitedFiles(c *Controller, r *app.Record) (releases []digest.Sum) {
 		if files == nil {
 			continue
 		}
-		if own := app.FilesFor(files.Record, intent, c.config.Depot.Has); own != nil {
+		if own := app.FilesFor(files.Record, r, intent, c.config.Depot.Has); own != nil {
 			releases = append(releases, own.Release)
 		}
 	}

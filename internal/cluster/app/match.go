@@ -125,12 +125,12 @@ func Withholds(files, user *Record, intent message.Intent, has func(digest.Sum) 
 	if had, bound := intent.Spec.Used[files.App]; intent.LastGood || !IsFiles(files.Version) || bound && has(had) {
 		return false
 	}
-	return FilesFor(files, intent, has) == nil
+	return FilesFor(files, user, intent, has) == nil
 }
 
 // FilesFor gives the Files that a user's intent could begin on, or nil.
-func FilesFor(files *Record, intent message.Intent, has func(digest.Sum) bool) *order.Version {
-	m := match{files, &Record{App: intent.App}, &order.Version{Spec: intent.Spec}, cmp.Or(intent.Origin, intent.Generation), intent.Ties}
+func FilesFor(files, user *Record, intent message.Intent, has func(digest.Sum) bool) *order.Version {
+	m := match{files, user, &order.Version{Release: intent.Release, Spec: intent.Spec}, cmp.Or(intent.Origin, intent.Generation), intent.Ties}
 	return m.choose(digest.Sum{}, Binding{Has: has, Lost: func(digest.Sum) bool { return false }})
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lodestar/internal/cluster/known"
+	"lodestar/internal/cluster/order"
 )
 
 // takesUnstamped is takes where the later of the two was saved by release 3.1, which tells only whom Files changed with.
@@ -26,7 +27,19 @@ func (m match) takesUnstamped(files known.PastFiles) bool {
 			return !has
 		case p.Generation == r.Generation && r.Phase.TurnedBack():
 			return member == m.origin
+		case p.Generation < r.originOf(files.Generation):
+			return !has && !m.ranAsTheyBegan(files)
 		}
 		return has && p.Generation > files.Generation
+	})
+}
+
+// ranAsTheyBegan is for Files that were deployed alone after a commit of later code. They are for this code only if it was running then.
+func (m match) ranAsTheyBegan(files known.PastFiles) bool {
+	if rolling := files.Generation == m.files.Generation && m.files.Phase == Rolling; rolling && m.code == m.user.Good {
+		return true
+	}
+	return slices.ContainsFunc([]*order.Version{m.code, m.user.Good, m.user.Prior}, func(ran *order.Version) bool {
+		return ran != nil && ran.Release == m.code.Release && ran.Spec.Used[m.files.App] == files.Version.Release
 	})
 }

@@ -171,4 +171,3 @@ func (l *Ledger) checkRemainingCode(pair *Pair, target Step) *api.Error {
 	}
 	return nil
 }
-

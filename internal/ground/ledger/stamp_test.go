@@ -3,37 +3,13 @@ package ledger_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
 	"lodestar/api"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/protocol/spec"
-	"lodestar/internal/protocol/wire"
 )
-
-// unstamp leaves the ledger as release 3.1 would have stored it.
-func unstamp(t *testing.T, d *lt.Fixture) {
-	for key, value := range d.State {
-		var record any
-		if step, err := wire.Decode[ledger.Step](value); strings.HasPrefix(key, "step/") && err == nil {
-			step.Stamp, step.Commits = spec.Stamp{}, nil
-			record = step
-		} else if pair, err := wire.Decode[ledger.Pair](value); strings.HasPrefix(key, "pair/") && err == nil {
-			for i := range pair.Steps {
-				pair.Steps[i].Stamp, pair.Steps[i].Commits = spec.Stamp{}, nil
-			}
-			record = pair
-		}
-		if record != nil {
-			d.State[key] = wire.Encode(record)
-		}
-	}
-	d.Load(d.State)
-	equal(t, "whether the newest step is unstamped", newest(d, "a").Spec.Stamp.IsZero(), true)
-}
 
 func TestAHistoryWithNoStampsLeadsToTheSameOnes(t *testing.T) {
 	t.Parallel()
@@ -44,7 +20,8 @@ func TestAHistoryWithNoStampsLeadsToTheSameOnes(t *testing.T) {
 			kind, back := random.IntN(min(5, 1+5*round)), 1+random.Uint64N(3)
 			story += fmt.Sprint(" ", kind, "/", back)
 			if round == upgrade {
-				unstamp(t, ledgers[1])
+				ledgers[1].Unstamp()
+				equal(t, "whether the newest step is unstamped", newest(ledgers[1], "a").Spec.Stamp.IsZero(), true)
 			}
 			for _, d := range ledgers {
 				d.Now = d.Now.Add(time.Hour)
