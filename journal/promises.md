@@ -10,7 +10,7 @@ One row for each thing that the brief or the manual says will hold. [The fault r
 | P2 | The number is given only after two ground replicas have synced | `TestSecureNeedsTwoReplicasAndWaitsForNoThird`, `TestOldDiskCannotOutvoteASavedCommand`, `TestDrawnSeedsKeepThePromises`, whose crashes drop unsynced writes. A killed process does not |
 | P3 | An app's generations take effect in rising order on each cluster | Rules `order-on-machine`, `order-in-cluster` |
 | P4 | No generation has its effect twice | Rule `hook-once` |
-| P5 | What starts has exactly the files that were submitted | Rules `files-whole`, `right-release` |
+| P5 | What starts has exactly the files that were submitted | Rules `files-whole`, `right-release`, `no-older-release` |
 | P6 | After a failure, the last good release runs | Rule `last-good-stays` |
 | P7 | Each row of status has a generation, and the time of its observation | Rule `status-time` |
 | P8 | That generation never falls | Rules `status-forward`, `watch-forward` |
