@@ -73,7 +73,7 @@ type App struct {
 	// generations between that brought other releases. No app that needs one of those begins on this.
 	Lacks Generations `cbor:"290,keyasint,omitempty" yaml:"-" json:"-"`
 	// Stamp is set by the ground for one cluster too, in Files and in their users.
-	Stamp Stamp `cbor:"830,keyasint,omitzero" yaml:"-" json:"-"`
+	Stamp Stamp `cbor:"830,keyasint,omitzero" yaml:"-" json:"-" level:"any"`
 }
 
 // DefaultApp is an app whose file sets nothing.

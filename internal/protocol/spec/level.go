@@ -46,7 +46,7 @@ var previousFields = fields{
 // is one that needs it. Ask it of the app as one cluster runs it: see For.
 // A new value of an older field needs a case of its own here.
 func (a App) Level() (needed level.Level, field string) {
-	if !slices.Contains([]Runtime{"", Process, Container, Kubernetes, Self}, a.Runtime) {
+	if !slices.Contains([]Runtime{"", Process, Container, Kubernetes, Self, OnlyFiles}, a.Runtime) {
 		return level.Top, "spec.runtime"
 	}
 	if field := laterField(reflect.ValueOf(a), "spec", upgradeFields, previousFields); field != "" {
@@ -54,6 +54,9 @@ func (a App) Level() (needed level.Level, field string) {
 	}
 	if field := laterField(reflect.ValueOf(a), "spec", upgradeFields); field != "" {
 		return level.Previous, field
+	}
+	if a.IsFiles() {
+		return level.Previous, "kind"
 	}
 	return level.Second, ""
 }

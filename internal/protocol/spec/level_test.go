@@ -27,3 +27,13 @@ func TestAFieldThatThePreviousLevelLacksIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestEachRuntimeOfThePreviousReleaseNeedsNoLaterLevel(t *testing.T) {
+	for runtime, want := range map[Runtime]level.Level{Process: level.Second, Container: level.Second, Kubernetes: level.Second, OnlyFiles: level.Previous, "later": level.Top} {
+		app := DefaultApp()
+		app.Runtime = runtime
+		if needed, _ := app.Level(); needed != want {
+			t.Errorf("%s needs level %v, and not %v", runtime, needed, want)
+		}
+	}
+}
