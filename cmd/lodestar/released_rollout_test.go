@@ -96,7 +96,7 @@ func TestAReleasedFleetUpgradesAndGoesBackInMidRollout(t *testing.T) {
 	amid("new", upgrade...)
 	amid("", "remove", "lodestar")
 	amid("new", upgrade...)
-	in.program = current
+	in.reinstall(current, three("ground")...)
 	in.raise("ground", "orbiter", "mars")
 	deploy(version + 1)
 	settle(version + 1)

@@ -172,7 +172,7 @@ func TestAReleasedFleetUpgradesOverItsLinksAndIsRaised(t *testing.T) {
 	works()
 	self("deploy", "-f", upgrade)
 
-	in.program = current
+	in.reinstall(current, three("ground")...)
 	in.raise("ground", "orbiter", "mars")
 	works()
 	for _, site := range []string{"ground", "orbiter", "mars"} {

@@ -46,7 +46,7 @@ func TestUnderTheReleasedPackageAProgramThatKeepsFailingIsGivenUp(t *testing.T) 
 
 	t.Log("The released program cannot read a raised ledger, so the upgrade gets its turn again.")
 	released := in.program
-	in.program = must(os.Executable())
+	in.reinstall(must(os.Executable()), three("ground")...)
 	in.raise("ground")
 	in.program = released
 	in.failUntilGivenUp("ground/1")
@@ -62,7 +62,7 @@ func TestAnAgentOfARaisedClusterNeverFallsBackToTheReleasedPackage(t *testing.T)
 	in.operate("deploy", "-f", writeUpgrade(t, "new", ""), "--cluster", "ground,mars")
 	in.operate("wait", "lodestar")
 	released := in.program
-	in.program = must(os.Executable())
+	in.reinstall(must(os.Executable()), three("ground")...)
 	in.raise("ground", "mars")
 	in.program = released
 	eventually(t, "the agent to hear of the raise", func() bool { return exists(filepath.Join(in.node(machine).Data, "level-4")) })
