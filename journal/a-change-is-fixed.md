@@ -26,7 +26,7 @@ Until the ground has heard that a group has passed, a change to one member takes
 | It stands aside if its earlier partners have passed, and joins no others | 17 | It lost its ties to a partner that was known to have failed, and "no group" also meant "aside" |
 | It keeps its ties, and `Aside` is a field | 5 | Three had a failed hook, which the ground left out if it knew. It now always lets the cluster decide. In two, a failed release was tried once more, with the same end |
 
-The test now compares what runs in the end, and the wait's answer.
+The test now compares what runs in the end, and the wait's answer. It also demands that a repository whose files are all sound comes to run. With no repeats at all, the comparison alone failed 3 of its 60 seeds. The simulator's seeds draw one-app commits too; 21 of 162 such seeds had a repeat.
 
 I first meant a repeat to leave a release alone that had failed by its own fault. But the ground cannot know that in time, and the commit that fixes a database must try again the app that failed on it. So the whole group is tried again, as Files that failed together already were. A hook that has failed is never repeated.
 

@@ -40,7 +40,7 @@ var themes = []theme{
 	{steps: "deploy deploy gated rollback staged-removal staged-removal", afterLoss: "deploy rollback cancel logs old-disk lose-disks", keys: "flaw flaw hook kind", quiet: true},
 	{steps: "deploy deploy rollback remove restart hold drain images", keys: "replicas stateful flaw hook kind", quiet: true},
 	{steps: "deploy hotfix hotfix hotfix gated required rollback hotfix-rollback cancel remove pause resume next-wave hold release revert crash", keys: "replicas flaw onFailure secret override"},
-	{steps: "apply apply apply apply deploy rollback remove pause resume hold release crash off blackout", keys: "replicas stateful flaw flaw hook kind onFailure"},
+	{steps: "apply apply apply mend mend deploy rollback remove pause resume hold release crash off blackout", keys: "replicas stateful flaw flaw hook kind onFailure"},
 	{steps: "deploy deploy restart rollback dead dead retire blackout", keys: "replicas stateful zone hook kind", quiet: true},
 	{steps: "deploy deploy deploy gated gated scale reuse rollback cancel restart revert hold release off", keys: "probation probation probation probation late-flaw late-flaw flaw needs onFailure replicas stateful port hook"},
 	{steps: "deploy deploy deploy deploy scale rollback cancel remove restart revert hold release drain crash", keys: "maxSurge maxSurge maxSurge maxSurge minHealthy minHealthy flaw flaw replicas stateful port container kind hook onFailure needs probation"},
@@ -114,6 +114,13 @@ func (c *commandDrawer) add(command usage.Command) {
 	c.commands = append(c.commands, command)
 }
 
+// setNeeds changes the deploy that was added last, so that a later one of its version is alike.
+func (c *commandDrawer) setNeeds(needs bool) {
+	last := &c.commands[len(c.commands)-1]
+	last.Settings.Needs = needs
+	c.last[last.App] = *last
+}
+
 // targets always has the first cluster, where the crew and the faults are, so that steps meet.
 func (c *commandDrawer) targets() []string {
 	return slices.Compact(append([]string{c.clusters[0].name}, c.someClusters(0.8)...))
@@ -138,12 +145,16 @@ func (c *commandDrawer) step(kind, app string) {
 	switch kind {
 	case "deploy", "gated", "required", "scale", "reuse":
 		c.deploy(kind, command)
+	case "mend":
+		command.Applied = true
+		c.deploy("deploy", command)
+		c.setNeeds(app == usage.Web)
 	case "apply":
 		needed, user := command, command
 		needed.App, needed.Leads, user.App = usage.DB, true, usage.Web
 		c.deploy(pick(d, "deploy", "deploy", "required"), needed)
 		c.deploy(pick(d, "deploy", "deploy", "gated"), user)
-		c.commands[len(c.commands)-1].Settings.Needs = true
+		c.setNeeds(true)
 	case "model", "with-model", "model-back":
 		c.changeModel(kind, command)
 	case "hotfix":

@@ -167,6 +167,8 @@ func (c *commander) giveNext() {
 	attempt := c.attemptOf(given, fmt.Sprint("command-", len(c.Given)))
 	if given.Leads {
 		attempt = c.attemptTogether(given, c.note(c.queue[1]))
+	} else if given.Applied {
+		attempt = attemptApplied(c, given, fmt.Sprint("change-", len(c.Given)))
 	}
 	c.insist(c.now(), func(answered func()) {
 		c.history.submissions++
@@ -285,7 +287,7 @@ func (c *commander) submissionOf(given *usage.Given, id string) api.Submission {
 // savedDeploy is the generation of an app's latest deploy if back is 1, and so on. It is 0 if there is none.
 func (c *commander) savedDeploy(app string, back int) uint64 {
 	for _, given := range slices.Backward(c.Given) {
-		if given.App == app && given.Verb == usage.Deploy && given.Generation != 0 && !given.First {
+		if given.App == app && given.Verb == usage.Deploy && given.Generation != 0 && !given.First && given.Again == 0 {
 			back--
 			if back == 0 {
 				return given.Generation

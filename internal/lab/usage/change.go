@@ -56,7 +56,7 @@ func mayAwaitChange(in *intent, look Look) bool {
 // unfollowed says if a generation still runs, although the other deploy of its change has failed and gone back.
 func (p *placement) unfollowed(look Look, status message.AppStatus) string {
 	in := p.intent(status.Generation)
-	if in == nil || in.With == nil || !in.settings.follows() || status.State != message.Running {
+	if in == nil || in.With == nil || in.Applied || in.Again != 0 || !in.settings.follows() || status.State != message.Running {
 		return ""
 	}
 	other, before := look.app(in.With.App), p.lastGood(p.began(in))
@@ -66,4 +66,14 @@ func (p *placement) unfollowed(look Look, status message.AppStatus) string {
 		return ""
 	}
 	return "it has not been reverted with its change"
+}
+
+// awaitedOf is the generation of another app that a deploy waits for. One that is Applied means whichever that cluster was sent last.
+func awaitedOf(needed *placement, deploy *intent) (generation uint64) {
+	for _, in := range needed.intents {
+		if deploy.Applied && in.From < deploy.From && in.Again == 0 {
+			generation = in.Generation
+		}
+	}
+	return max(generation, deploy.Needed)
 }

@@ -113,6 +113,8 @@ type Command struct {
 	LastGood bool `json:",omitempty"`
 	// Leads marks a deploy of DB or Model that is saved in one change with the next command, a deploy of Web that needs or uses it.
 	Leads bool `json:",omitempty"`
+	// Applied marks a deploy that is saved as a change by itself.
+	Applied bool `json:",omitempty"`
 	// Hotfix is --hotfix running.
 	Hotfix   bool             `json:",omitempty"`
 	Purge    bool             `json:",omitempty"`

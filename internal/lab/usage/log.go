@@ -65,6 +65,8 @@ type Given struct {
 	First bool
 	// With is the other deploy of its change, if there is one.
 	With *Given
+	// Again is set on a copy of a deploy's command, which stands for its repeat by a later change. It is the deploy's generation.
+	Again uint64
 }
 
 func (g *Given) accepted() bool { return g.To != Never && g.Refusal == "" }

@@ -111,7 +111,7 @@ func (p *placement) mayWait(in *intent, reason message.Reason, look Look, status
 		}
 		needed := p.apps[Other(p.app)]
 		runs := needed.intent(look.app(needed.app).Generation)
-		met := runs != nil && runs.Verb == Deploy && in.origin != nil && runs.Generation >= in.origin.Needed && look.app(needed.app).State == message.Running
+		met := runs != nil && runs.Verb == Deploy && in.origin != nil && runs.Generation >= awaitedOf(needed, in.origin) && look.app(needed.app).State == message.Running
 		return !met || needed.lacksCodeOf(runs, in.origin.Needed)
 	case message.ForRequired, message.ForRollout:
 		return status.State == message.RollingOut || len(status.Waiting) > 1
