@@ -26,6 +26,8 @@ A new format or cipher cannot keep an old program out, since it then cannot read
 
 A disk counts for the second only once a look of this release has filled it. If too few are left for any such look, the keepers record the mark that asks the ground for the rest. The drawn test showed that this first fired whenever a restarted controller had yet to meet one keeper, in 13 of 180 draws. Silent keepers now get ten minutes.
 
+While too many keepers are older, no other app can be recorded. At first the leader began a deploy all the same, and the write that never ended kept crashed instances from restarting. It now begins nothing, and says which nodes it waits for.
+
 **The log.** Other apps' records go inside one that older programs skip, and are stored under keys that they never read. An upgraded controller cannot tell from its disk whether it has skipped any. So each sealed command carries the proposer's count of them. A controller that disagrees drops those records, and copies the leader's. If the leader is the one that is behind, the others take its state, and the keepers and the ground supply the rest, as after a lost log. An exact match at the start of a term was tried on paper first, but an earlier leader's late command would have broken it.
 
 **Agents** neither tell nor obey an older controller about other apps, nor take its orders for their outboxes.

@@ -31,7 +31,7 @@ func calendarOf(c *Controller) message.Calendar { return c.calendar.Merge(c.keep
 // restartWaits reports whether the crew, the calendar or a want of keepers keeps a restart from beginning.
 // Half recorded, it would keep the app from healing.
 func (c *Controller) restartWaits(request message.Request) bool {
-	if c.controls.holds(request.App) || !c.office.CanRecord() {
+	if c.controls.holds(request.App) || !canRecord(c, request.App) {
 		return true
 	}
 	a := c.apps[request.App]

@@ -25,7 +25,7 @@ func (c *Controller) next(a *tracked, r *app.Record) (message.Intent, bool) {
 	intent, ok := v.Next()
 	lookAgain(c, v.Clock)
 	// Begun on too few keepers, it would keep the last good release from restarting.
-	return intent, ok && c.office.CanRecord()
+	return intent, ok && canRecord(c, a.Name)
 }
 
 // obstacle says what a waiting intent waits for, if anything.

@@ -145,3 +145,8 @@ func (s *sealer) catchUp() {
 		s.c.group.CopyLeader()
 	}
 }
+
+// canRecord is Office.CanRecord for one app, which keepers that run an older program may not be shown.
+func canRecord(c *Controller, app string) bool {
+	return c.office.CanRecord() && (message.Public(app) || len(keeper.TooManyOlder(c.keeper)) == 0)
+}

@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"lodestar/internal/cluster/app"
 	"lodestar/internal/cluster/order"
 	"lodestar/internal/platform/disk"
+	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
@@ -104,4 +107,41 @@ func TestAProgramBelowItsSitesLevelBeginsNoApp(t *testing.T) {
 	s.Run(time.Hour)
 	s.expectRunning("a a a")
 	equal(t, "the generation", s.leader().apps[web].Record.Generation, uint64(1))
+}
+
+// olderKeeper takes the program's level out of a keeper's packets.
+type olderKeeper struct{ lan.Net }
+
+func (o olderKeeper) Send(to lan.Peer, channel lan.Channel, data []byte) {
+	if channel == lan.Keepers {
+		const programKey = 820
+		fields, _ := order.Decode[map[int]cbor.RawMessage](data)
+		delete(fields, programKey)
+		data = order.Encode(fields)
+	}
+	o.Net.Send(to, channel, data)
+}
+
+func TestASiteWithTooManyOlderKeepersSaysSoAndStillHeals(t *testing.T) {
+	t.Parallel()
+	s := installed(t, 3)
+	s.raise()
+	restartAgents := func(older int) {
+		s.olderKeepers = older
+		for _, m := range s.machines {
+			m.Kill()
+			m.Host.Start()
+			s.Run(time.Minute)
+		}
+	}
+	restartAgents(3)
+	s.deploy(intent(2, "b"))
+	s.Run(time.Hour)
+	s.crashInstance(s.instances(web)[0])
+	s.Run(time.Hour)
+	s.expectRunning("a a a")
+	contains(t, s.status().Note, "machine 0 runs an older package")
+	restartAgents(0)
+	s.Run(time.Hour)
+	s.expectRunning("b b b")
 }

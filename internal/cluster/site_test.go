@@ -37,6 +37,8 @@ type rig struct {
 	listed int
 	// hosted is how many of the first machines say that they run in their controllers, from their next start.
 	hosted int
+	// olderKeepers is how many of them have a keeper that states no level, likewise.
+	olderKeepers int
 	// uncounted is how many of the last machines the controllers' configuration leaves out.
 	uncounted int
 
@@ -182,6 +184,9 @@ func (s *rig) bootAgent(m *fakeRuntime, p *world.Process) {
 		p.Post(func() { done(values) })
 	}
 	config.Copied, config.Claim = m.copied, func() { m.copied = false }
+	if m.index < s.olderKeepers {
+		config.Net = olderKeeper{config.Net}
+	}
 	config.Hosted = m.index < s.hosted
 	config.Upgraded, config.Offer, config.Hardware = m.upgraded, m.offer, spec.Resources{Memory: 8 << 30, CPU: 4}
 	m.equip(&config)

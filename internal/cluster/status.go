@@ -46,7 +46,7 @@ func (c *Controller) status(a *tracked) message.AppStatus {
 	if a.Name == spec.SelfApp {
 		status.Lagging = laggingStandbys(c)
 	}
-	if (a.committing || len(r.Waiting) > 0 || r.Phase.InProgress() || status.Healthy < status.Replicas) && (!c.office.CanRecord() || c.office.Bars(a.Name)) {
+	if (a.committing || len(r.Waiting) > 0 || r.Phase.InProgress() || status.Healthy < status.Replicas) && (!canRecord(c, a.Name) || c.office.Bars(a.Name)) {
 		status.Note, status.Stuck = truncate(strings.Join(c.problems(), "; "), app.LongestNote), true
 	}
 	for at, intent := range r.Waiting {

@@ -56,7 +56,7 @@ func (s *stepping) awaitOffice() (stop bool) {
 	if keeper.Hides(c.keeper, level.Top) && !message.Public(a.Name) { // this program is itself below the site's level
 		return true
 	}
-	stalled := a.committing && !c.office.CanRecord()
+	stalled := a.committing && !canRecord(c, a.Name)
 	if c.office.Established && !stalled {
 		return a.committing
 	}

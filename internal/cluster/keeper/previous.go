@@ -119,3 +119,21 @@ func hasGap(k *Keeper, a *asking, reached reach) bool {
 	}
 	return atBest == nothing || k.loop.Elapsed() >= k.gapAt
 }
+
+// TooManyOlder names the keepers that run an older program, if no hidden app can be recorded without some of them.
+func TooManyOlder(k *Keeper) (older []lan.Peer) {
+	for _, node := range k.site.Newest().Members() {
+		if node != k.config.Self && HidesFrom(k, node) {
+			older = append(older, node)
+		}
+	}
+	withoutThem := func(node lan.Peer) (known.Answer, bool) {
+		answer, ok := k.expected(node)
+		answer.Stored = answer.Stored && !slices.Contains(older, node)
+		return answer, ok
+	}
+	if len(older) == 0 || k.judge(withoutThem) == recorded {
+		return nil
+	}
+	return older
+}

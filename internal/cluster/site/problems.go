@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/place"
 	"lodestar/internal/platform/lan"
@@ -44,6 +45,9 @@ func (o *Office) Problems() (problems []string) {
 		if trouble := o.group.TroubleOf(place); trouble != replica.Sound && trouble.Votes() {
 			problems = append(problems, fmt.Sprintf("%s is impaired: %v", NameOf(lan.Replica(voter)), trouble))
 		}
+	}
+	for _, peer := range keeper.TooManyOlder(o.keeper) {
+		problems = append(problems, NameOf(peer)+" runs an older package, so too few keepers can record a deploy until it has been upgraded")
 	}
 	if doubt := o.keeper.Site().Doubt; doubt.Open() && doubt.WentBack {
 		problems = append(problems, "no hook runs until the ground has said what the site may have forgotten")
