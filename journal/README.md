@@ -102,6 +102,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Placement is not in the log](placement.md)
 - [Probation](probation.md)
 - [Going back rests on what the cluster ran](going-back-from-facts.md)
+- [The controller decides, then acts](controller-step.md)
 - [A site's calendar](calendar.md)
 - [Reservations](reservations.md)
 - [Files, and the apps that use them](files-and-uses.md)

@@ -40,3 +40,9 @@ A wrong guess: that an unproven scheduled job should always keep its schedule wh
 Release 3.1 chooses rightly only if every candidate becomes good as soon as it settles, and one generation is undone. Otherwise a site below level 4 gets a refusal that names `--to`. So does a relay or the ground, which keep only one good version.
 
 The release that serves during a rollout is now kept beside the good one, so an app with a probation or a schedule counts one more copy in the quota.
+
+## With the rule taken out
+
+With `Replaced` left empty and no step taken for unsure, 10 of the drawn test's 150 histories fail: 6 go back too far, and 4 start an older release under a sound deploy. Of seeds 1 to 500, seed 37 fails the new check of which release starts.
+
+Seed 346 found a fault of the first version. An app that was installed anew under a reported hold had nothing sure to return to, so its rollback was refused. It now returns to the newest deploy that is not known to have waited.
