@@ -4,7 +4,7 @@
 Release 3.1 ran beside 3.0 and 2.0. Nineteen known issues were of a site that ran one of those, or was below level 3. The ledger had two sets of rules, with 47 calls that chose between them.
 
 ## What went
-About 1,690 lines of code, for about 690: the rules of level 2, `apply` one app at a time, each feature's test of level 3, and what was written for a return to 3.0. For the step that removed those tests of the level, 40 seeds kept their records, status and ledgers. The step that removed the second set of rules was checked only by 60 passing seeds.
+About 1,690 lines of code, for about 690: the rules of level 2, `apply` one app at a time, each feature's test of level 3, and what was written for a return to 3.0. 100 seeds kept their records, status and ledgers when the second set of rules went, and 40 when the tests of the level did.
 
 What brings a wiped node of 2.0 its upgrade stays, and so does the ledger's guard for a site that is reinstalled from 3.0 and not raised.
 
