@@ -286,3 +286,17 @@ func TestAfterALossARepeatAnswersForTheHookThatItRepeats(t *testing.T) {
 		equal(t, "the hooks", len(s.hooks), 1)
 	}
 }
+
+func TestUndoingAChangeWaitsForNoRequiredRepeat(t *testing.T) {
+	t.Parallel()
+	for _, probation := range []bool{false, true} {
+		s := unheardUpgrade(t, draftedApp{hooked: true, required: true}, draftedApp{probation: probation})
+		s.undo(s.save(draftedApp{name: web, needs: "db", version: 3}.intent()), false)
+		equal(t, "whether the release is still required", s.ground.Pair("a", "db").Newest().Required, true)
+		s.contact()
+		s.expectDB("db2", message.Running)
+		s.expectRunning("web2")
+		equal(t, "the generations that wait", len(s.statusOf("db").Waiting)+len(s.status().Waiting), 0)
+		equal(t, "the hooks", len(s.hooks), 1)
+	}
+}

@@ -126,6 +126,12 @@ func (l *Ledger) undoWay(pair *Pair, now int64, waive bool, barred func(Step) bo
 	if carried, ok := l.carriedThroughWave(pair); ok {
 		return wayBack{target: carried}
 	}
+	// What a repeat has relieved of its requirement may have run all the same.
+	before, _ := l.StepBefore(pair.Cluster, pair.App, pair.Newest().Generation)
+	relieved := pair.Newest().Repeated() != 0 && before.Abandoned && !before.Settled() && !before.HeldBack()
+	if relieved && !pair.reverts(before) {
+		return wayBack{target: before}
+	}
 	return l.wayBack(pair, now, backRules{
 		waive: waive, waits: barred, doubts: never,
 		spares: func(step Step) bool { return l.suitsRemainingCode(pair, step) },

@@ -254,6 +254,10 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 		if step.LastGood || step.Origin >= first {
 			step.Ties.Again = first
 		}
+		// The repeat would wait for a group that is being undone, so the step, which runs the same release, takes over its requirement.
+		if last := &pair.Steps[len(pair.Steps)-1]; first != 0 && step.Origin >= first && last.binding() {
+			last.Abandoned, step.Required = true, true
+		}
 	}
 	if refusal = stamp(l, pair, &step, origin.Spec, submit); refusal != nil {
 		return nil, 0, refusal
