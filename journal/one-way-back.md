@@ -51,3 +51,10 @@ An answer for an older program names no change of the controls. With the real ch
 - **A takeover under a fast clock** wrote off the times up to the one that it read, unless another clock seconded the right time. The answer's time now bounds that too: 24 runs in four hours, where there were 19. With `--start-anyway` a run is made under the fast clock before any answer, so that part stays a known issue.
 
 **Not done: the hook of a deploy that was never sent.** A mark that is committed before the first hand-off would not pass the case. Its link opens, and takes the intent, half a minute before the wiped site asks. The proof needs the time of that hand-off and the age of each keeper's session, and belongs in the keepers' model first.
+
+## Fresh seeds
+
+With all of this, two of the 500 seeds from 84700000 fail. Both fail on 3.1 too, and are saved as known issues.
+
+- **84700054.** The declaration came at 53,403 s. Two apps that had settled began again at 59,334 s, after the next report had shown that they were forgotten. The answer could bring their intents, and save that round trip.
+- **84700431.** A lone computer went back from generation 6 to 3, with 7 staged for 40 days, so nothing may begin. The restored ground then shows no row, it seems because every report is below what it had shown before. Nobody has confirmed that in the code.
