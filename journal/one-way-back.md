@@ -58,3 +58,7 @@ With all of this, two of the 500 seeds from 84700000 fail. Both fail on 3.1 too,
 
 - **84700054.** The declaration came at 53,403 s. Two apps that had settled began again at 59,334 s, after the next report had shown that they were forgotten. The answer could bring their intents, and save that round trip.
 - **84700431.** A lone computer went back from generation 6 to 3, with 7 staged for 40 days, so nothing may begin. The restored ground then shows no row, it seems because every report is below what it had shown before. Nobody has confirmed that in the code.
+
+## A held app on a reinstalled site
+
+On real processes, with a package of 3.1 and a hold on one app, that app was still unknown to the site half an hour after its upgrade. Its intent had been dropped, so that its hold could not stop the upgrade half way, and the ground had not sent it again. Now the intent is kept, and its holds are set aside until the answer, as during any doubt. `TestAHeldAppsIntentIsKeptWhileTheUpgradeFinishes` shows it.

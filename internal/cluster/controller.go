@@ -296,7 +296,8 @@ func (c *Controller) receiveIntent(intent message.Intent, done func()) {
 		done()
 		return
 	}
-	if len(intent.Held) > 0 && site.FinishesUpgrade(c.keeper) { // the ground sends it again
+	// Other apps wait for the answer that brings their holds. A later upgrade would not, so the ground must send that again.
+	if message.Public(intent.App) && len(intent.Held) > 0 && site.FinishesUpgrade(c.keeper) {
 		done()
 		return
 	}

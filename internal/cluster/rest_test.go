@@ -110,3 +110,20 @@ func TestAHoldThatAnIntentBringsStopsNoRepeatedUpgradeHalfWay(t *testing.T) {
 	s.Run(time.Hour)
 	equal(t, "the hold, once the ground has repeated it", s.report.Hold, "a storm")
 }
+
+func TestAHeldAppsIntentIsKeptWhileTheUpgradeFinishes(t *testing.T) {
+	t.Parallel()
+	s := declaredWithOnlyItsUpgrade(t)
+	upgrade, held := unhooked(intent(1, "lodestar")), intent(2, "b")
+	upgrade.App, upgrade.Spec.Runtime, upgrade.Spec.Rollout.MinHealthy = spec.SelfApp, spec.Self, spec.Duration(time.Minute)
+	s.deploy(upgrade)
+	s.await("its beginning", func() bool { return s.leader().keeper.App(spec.SelfApp).Begun.Generation == 1 })
+	held.Held = []message.Hold{{Reason: "docking", Seen: message.Change{Epoch: 1, Revision: 7}}}
+	s.deploy(held)
+	s.await("the upgrade", func() bool { return s.statusOf(spec.SelfApp).State == message.Running })
+	floors := []message.Floor{{App: web, Generation: 2, Reported: 2, Settled: 2}}
+	s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: s.epochRequest.Epoch + 1, Floors: floors, Gone: held.Held})
+	s.expectWaiting(2, message.ForCrew)
+	s.holdAll("")
+	s.expect(2, message.Running)
+}

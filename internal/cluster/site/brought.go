@@ -3,6 +3,7 @@ package site
 import (
 	"slices"
 
+	"lodestar/internal/cluster/keeper"
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/protocol/message"
 )
@@ -10,9 +11,11 @@ import (
 // While a doubt bars starts, an intent's holds are set aside, since the ground's answer may say that they were lifted.
 // They come into force if the crew will not wait for it.
 
+func setsHoldsAside(k *keeper.Keeper) bool { return k.Site().Doubt.BarsStarts() || FinishesUpgrade(k) }
+
 // TakeHolds calls done once an intent's holds are in force or set aside, unless the tenure ends first.
 func (o *Office) TakeHolds(held []message.Hold, done func()) {
-	if len(held) == 0 || !o.keeper.Site().Doubt.BarsStarts() {
+	if len(held) == 0 || !setsHoldsAside(o.keeper) {
 		o.HearOfHolds(held, done)
 		return
 	}

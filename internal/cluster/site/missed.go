@@ -16,7 +16,7 @@ import (
 func (o *Office) HearOfHolds(held []message.Hold, done func()) {
 	// A relay's copy of an intent may be from before the hold was lifted. The ground's answer to a doubt is later word.
 	site := o.keeper.Site()
-	held = slices.DeleteFunc(slices.Clone(held), func(hold message.Hold) bool { return site.Doubt.BarsStarts() || hold.Seen.Compare(site.Heard) <= 0 })
+	held = slices.DeleteFunc(slices.Clone(held), func(hold message.Hold) bool { return setsHoldsAside(o.keeper) || hold.Seen.Compare(site.Heard) <= 0 })
 	news, missed := site.Retake(o.Position().Epoch, o.Fence.Term, held, known.Controls{})
 	if !missed {
 		done()
