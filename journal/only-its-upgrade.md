@@ -35,3 +35,9 @@ While too many keepers are older, no other app can be recorded. At first the lea
 **The crew's command** of 3.0 used to mean `--start-anyway`. It now waits, and the answer names the program that has the flags.
 
 **The ground** cannot hide its ledger from itself. A raise is refused until each of its computers has the new package.
+
+## On real processes
+
+Sites of one and three controllers were installed with 2.0, 3.0 and 3.1, upgraded and raised. Then some of their nodes, or all with the relay, were reinstalled from that package. No older program named an app in its log, and the volume kept its data. On open links the apps were back in 4 to 93 seconds of wall time, at speed 20, on a busy machine.
+
+One set-up is slow afterwards, in four runs of four: a failed upgrade, and three controllers and a machine reinstalled beside a keeper that survives. The ground sends the good program raw, and then keeps its four cores busy with another patch, most likely that program's at the best effort. The next deploy had not arrived after 130 s. From this release's package it arrived at once. The cause was not traced further.
