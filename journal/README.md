@@ -184,7 +184,8 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Making the fault run see more](seeing-more.md)
 - [A second reading of changed tests](second-reading.md)
 - [Tests that were replaced since 3.0](tests-replaced-since-3.0.md)
-- [The goals of 3.0 that were missed](goals.md)
+- [Proving a refactoring, and guarding the shape](hashes-and-shape.md)
+- [The goals that were missed](goals.md)
 - [Reading every package](the-read.md)
 - [The measurements that the long manual held](measurements.md)
 

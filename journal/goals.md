@@ -1,6 +1,20 @@
-# The goals of 3.0 that were missed
+# The goals that were missed
 
 Each row has the last figure, and links to its method. A goal that is not here was met, or was dropped with its feature.
+
+## 4.0
+
+Only the work on known losses and wrong answers has been attempted so far.
+
+| Goal | Result | What holds it |
+|---|---|---|
+| No known issue runs the wrong thing or breaks order | [Some remain](../README.md#known-issues) | See [the scheduled run](bugs/scheduled-run-outlives-its-shim.md), [the deploy that was never sent](one-way-back.md), and [the refuted limits](impossible-rows.md). The full read just before each start was not tried |
+| Fewer lines of rules in `ground/ledger` and `cluster` | Without tests, 13,844 became 14,315, and 28,904 became 30,614 | What serves 3.1 beside the new rules stays for one release. [Stamps](stamps.md) and [repeats](a-change-is-fixed.md) each took more lines than they replaced |
+| `ledger/ties` | Not cut out | It needs `Step` and `Pair` moved out of the ledger first |
+| Each rule is drawn by the seeds, and judged by the fault run | Rule 2 has neither. Rules 3 and 6 have no rule of their own in the fault run | Not built yet |
+| No decision matches English | The ground still reads a note's words in three places, and so does part of the lab | Not built yet |
+
+## 3.0
 
 **Not built:** tickets and rotation of keys, with `ground.tls`; the outbox's bucket, and booking its files; `files` and `secrets` in `overrides`.
 
@@ -27,7 +41,7 @@ Each row has the last figure, and links to its method. A goal that is not here w
 | [The forwarder](../docs/figures.md#on-a-machine), at p99 | 0.2 ms | 0.18 ms on one computer, 0.35 on another | The cost of a second connection there |
 | Old and new timed alternately | Every figure | Deploys, a real day and regions only | 2.0 has no bearers, and cannot hold 2,000 sites |
 
-## Fresh seeds
+### Fresh seeds
 | Build | Seeds | Failed |
 |---|--:|---|
 | 19a2076 | 2,000 from 11000001 | 1, fixed |

@@ -28,9 +28,9 @@ func upgradeSteps(page, heading string) (commands []string) {
 
 const changelog, upgradePage, upgradeHeading = "../../CHANGELOG.md", "../../docs/upgrade.md", "Upgrade from 3.1"
 
-func TestTheChangelogHasNoOtherUpgradeStepsThanTheManual(t *testing.T) {
+func TestTheManualHasTheChangelogsUpgradeSteps(t *testing.T) {
 	steps, manual := upgradeSteps(changelog, "4.0"), upgradeSteps(upgradePage, upgradeHeading)
-	if len(manual) == 0 || len(steps) > 0 && !slices.Equal(steps, manual) {
+	if len(manual) == 0 || !slices.Equal(steps, manual) {
 		t.Errorf("the changelog has %q, and the manual %q", steps, manual)
 	}
 }

@@ -158,11 +158,14 @@ func (c *frameCoder) code() error {
 		}
 		following, expected := c.following()
 		kind = c.choice(&t.kind, kind, 0, []int{functionEntry, otherEntry, noEntry}, key(bit(place == 0), bit(place+frameHandlers >= len(table.section))), expected)
+		if kind != functionEntry && kind != otherEntry {
+			break
+		}
 		if kind == functionEntry {
 			f.place = int32(place)
 			c.codeFunction(&f, want, common)
 			table.frames = append(table.frames, f)
-		} else if kind == otherEntry {
+		} else {
 			if expected == otherEntry {
 				other = following
 			}
@@ -170,8 +173,6 @@ func (c *frameCoder) code() error {
 				other = c.blob(&t.other, want, other, 4, 0)
 			}
 			c.entry, common, f = append(c.entry[:0], other...), place, frame{}
-		} else {
-			break
 		}
 		put(table.section, place, c.entry)
 		if err := c.spend(max(len(c.entry), 1) + f.work()); err != nil {

@@ -79,9 +79,10 @@ func (im *image) cancelHashes() {
 			continue
 		}
 		done[s.Type] = true
-		if s.Type == elf.SHT_GNU_HASH {
+		switch s.Type {
+		case elf.SHT_GNU_HASH:
 			im.cancelGNUHash(s, im.hashNames(symbols, 5381, func(h, b uint32) uint32 { return h*33 + b }))
-		} else if s.Type == elf.SHT_HASH {
+		case elf.SHT_HASH:
 			im.rankHash(s, im.hashNames(symbols, 0, func(h, b uint32) uint32 {
 				h = h<<4 + b
 				return (h ^ h>>24&0xf0) & 0x0fffffff
