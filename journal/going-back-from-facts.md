@@ -46,3 +46,13 @@ The release that serves during a rollout is now kept beside the good one, so an 
 With `Replaced` left empty and no step taken for unsure, 10 of the drawn test's 150 histories fail: 6 go back too far, and 4 start an older release under a sound deploy. Of seeds 1 to 500, seed 37 fails the new check of which release starts.
 
 Seed 346 found a fault of the first version. An app that was installed anew under a reported hold had nothing sure to return to, so its rollback was refused. It now returns to the newest deploy that is not known to have waited.
+
+## A staged deploy that falls due on the way
+
+Naming the target past a staged deploy was a prediction too. With 2 unreported, 3 staged and 4 undone, the cluster ran 3 while the way back travelled, and then went to 2. The drawn test had excused that. With the excuse taken out its 150 histories still passed, so the histories are now listed by hand.
+
+**Tried: every staged step is unsure.** `mayOutrun` and `firstInstall` asked at the step's own time, and `wayBack.staged` was deleted. All of 1,500 joined histories passed. But the ledger's naive model failed 2 of its 1,000: if 2 is still undelivered, the cluster's choice drops it, and a cancellation must end as if only 4 had never been saved. In both, 2 was the first install, so the app never came. That trades one wrong result for another, and the model was not loosened.
+
+**Kept: that rule for a plain rollback,** which promises only what ran before. A site that cannot choose gets the refusal that names `--to`. The price is the usual one: an undelivered 2 stays superseded.
+
+**Left:** a cancellation, and the undoing of a change, which takes the same branch (read, not run). They need "2, unless you ran something later", which is the second option above. Also from reading: a staged *rollback* is never counted as unsure before its time, and a cancellation after a staged first install is a removal.

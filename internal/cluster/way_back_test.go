@@ -15,6 +15,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
+	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -55,6 +56,9 @@ func TestGoingBackReturnsToWhatRanInHistoriesThatOnceFailed(t *testing.T) {
 		"deploy staged, deliver, wait, pause, deploy, rollback",
 		"deploy probation waved, deliver, open, deploy, deliver, rollback",
 		"deploy staged, deliver, deploy staged, cancel, wait",
+		"deploy, deliver, deploy staged, deliver, deploy, rollback, wait",
+		"deploy, deliver, deploy staged probation, deliver, deploy staged, deliver, rollback, wait",
+		"deploy job, deliver, deploy job staged, deliver, deploy job, rollback, wait",
 		"deploy probation fewer, deliver, deploy fewer slow",
 		"deploy probation, deliver, deploy slow, deliver, lose",
 		"deploy job, deliver, wait, deploy job rare, deliver, deploy job misplaced, deliver, wait",
@@ -63,6 +67,17 @@ func TestGoingBackReturnsToWhatRanInHistoriesThatOnceFailed(t *testing.T) {
 			t.Errorf("%s: %v", acts, err)
 		}
 	}
+}
+
+func TestKnownBugACancellationKeepsAStagedDeployThatFellDueOnItsWay(t *testing.T) {
+	t.Parallel()
+	j := join(t)
+	j.excusesDropped = false
+	err := j.play(strings.Split("deploy, deliver, deploy staged, deliver, deploy staged, cancel, wait", ", "))
+	if err != nil && !strings.Contains(err.Error(), "went back to release 2, past 3") {
+		t.Fatal(err)
+	}
+	knownbug.ShowsIf(t, err != nil, "it went back past the staged deploy")
 }
 
 func drawWayBack(seed uint64) (acts []string) {
@@ -101,6 +116,8 @@ type joined struct {
 	onHold   bool
 	stranded bool
 	wrong    error
+	// excusesDropped lets a return pass over a savedStep that is dropped.
+	excusesDropped bool
 }
 
 // savedStep is generation n at index n-1. undoes is the deploy that a rollback or a cancellation takes back.
@@ -109,15 +126,21 @@ type savedStep struct {
 	undoes uint64
 	// heldBack is set once the operator has staged it for later, paused it or put it behind a wave.
 	heldBack bool
-	// dropped is set if it was staged for later when the ground named a way back to an unreported release before it.
+	// dropped is set if it was staged for later when a cancellation named an unreported release before it, which is a known bug.
 	dropped bool
 }
 
 const canaryNode contact.Node = 3
 
-func playWayBack(t *testing.T, acts []string) error {
-	j := &joined{rig: newSite(t, 1, 4), ground: lt.New(), ran: map[uint64]uint64{}, settled: map[uint64]bool{}}
+func playWayBack(t *testing.T, acts []string) error { return join(t).play(acts) }
+
+func join(t *testing.T) *joined {
+	j := &joined{rig: newSite(t, 1, 4), ground: lt.New(), ran: map[uint64]uint64{}, settled: map[uint64]bool{}, excusesDropped: true}
 	j.observer, j.breach = j, j.faults
+	return j
+}
+
+func (j *joined) play(acts []string) error {
 	for _, act := range slices.Concat([]string{"deploy", "deliver", "report"}, acts, []string{"deliver"}) {
 		j.ground.Now = j.leader().node.Now()
 		j.act(strings.Fields(act))
@@ -145,7 +168,9 @@ func (j *joined) act(words []string) {
 		submission := api.Submission{Action: api.Action(words[0]), App: web, Targets: targets}
 		if j.ground.Submit(submission).Refusal == nil {
 			j.saved = append(j.saved, savedStep{action: submission.Action, undoes: j.latestDeploy()})
-			j.noteDropped()
+			if submission.Action == api.Cancel && j.excusesDropped {
+				j.noteDropped()
+			}
 		}
 	case "pause":
 		latest := j.latestDeploy()

@@ -123,22 +123,29 @@ func wayBackOf(l *Ledger, pair *Pair, submit Submit, now int64) (way wayBack) {
 	case submit.member.undoes:
 		way = l.undoWay(pair, now, submission.Abandon, l.stillBarred(pair, submission, now))
 	default:
-		way = l.rollbackWay(pair, now, submission.Abandon)
+		way = l.rollbackWay(pair, now, submission.Abandon).wary()
 		if !way.found() && !submission.BreakFreeze {
 			way.target = likeliest(l, pair, way.unsure)
 			if way.found() {
 				return wayBack{target: way.target}
 			}
 		}
+		return way
 	}
-	// A staged deploy is no reason to refuse, or to risk a target that the cluster may not have yet.
-	wary := way
-	wary.unsure = slices.Concat(way.unsure, way.staged)
+	// These two owe the cluster a deploy that is still on its way, which its own choice would drop.
+	wary := way.wary()
 	hasTarget := way.target.ran() || pair.Steps[0].ran() && pair.Steps[0].Origin == way.target.Origin
 	if len(way.staged) > 0 && hasTarget && choosesRightly(l, pair, wary) {
 		return wary
 	}
 	return way
+}
+
+// wary counts the staged deploys as unsure.
+func (w wayBack) wary() wayBack {
+	w.unsure = slices.Concat(w.unsure, w.staged)
+	slices.SortFunc(w.unsure, func(x, y Step) int { return cmp.Compare(y.Generation, x.Generation) })
+	return w
 }
 
 // likeliest is for a rollback with nothing sure to return to, which the cluster may not have either. It is the newest of
@@ -162,6 +169,9 @@ func likeliest(l *Ledger, pair *Pair, unsure []Step) Step {
 func (w wayBack) advice() string {
 	if len(w.unsure) == 0 {
 		return ""
+	}
+	if len(w.staged) > 0 && w.staged[0].Generation == w.unsure[0].Generation {
+		return fmt.Sprintf("; staged generation %d may begin before this arrives", w.staged[0].Generation)
 	}
 	return fmt.Sprintf("; it may have begun generation %d, to which `rollback --to %[1]d` returns", w.unsure[0].Generation)
 }

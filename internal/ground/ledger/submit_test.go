@@ -293,5 +293,7 @@ func TestARollbackDoesNotLetOutAStagedRelease(t *testing.T) {
 	equal(t, "needed meanwhile", len(d.Pair("a", lt.App).Needed()), 2)
 	d.Submit(lt.Deploy(3, "a"))
 	d.Submit(lt.Act(api.Rollback, "a"))
-	equal(t, "release", newest(d, "a").Release, lt.Release(1))
+	back := newest(d, "a")
+	equal(t, "it names no release", back.Release.IsZero(), true)
+	equal(t, "the cluster returns to what it ran before 3", back.LastGood && back.TakesBack(3), true)
 }

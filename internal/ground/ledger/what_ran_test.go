@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,5 +147,19 @@ func TestADeployMayHaveRunSinceItWasReportedWaiting(t *testing.T) {
 		d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.Running, Waiting: []message.Waiting{{Generation: 2, Reason: reason}}}}})
 		play(t, d, "deploy 3")
 		equal(t, "the rollback", choice(d, d.Submit(order(d, "rollback"))), "last good")
+	}
+}
+
+func TestARollbackPastAStagedDeployIsRefusedWhereTheSiteCannotChoose(t *testing.T) {
+	t.Parallel()
+	d := lt.NewAt(level.Third)
+	play(t, d, "deploy 1, runs")
+	staged := order(d, "deploy 2 at 5")
+	staged.Spec.Rollout.Probation = spec.Duration(time.Hour)
+	d.Submit(staged)
+	play(t, d, "deploy 3")
+	refusal := d.Submit(order(d, "rollback")).Refusal
+	if refusal == nil || !strings.Contains(refusal.Error(), "`rollback --to 1` returns to what is known; staged generation 2 may begin") {
+		t.Errorf("the refusal: %v", refusal)
 	}
 }
