@@ -200,28 +200,45 @@ func (c *Client) tryDeploy(ctx context.Context, submission Submission, artifacts
 	}
 	sampled := slices.Clone(sizes)
 	for i, artifact := range distinct {
-		sampled[i].Guess = c.guess(ctx, artifact, sizes[i].Added)
+		sampled[i].Guess = c.guess(ctx, artifact, sizes[i].Added, guessed.Rivals)
 	}
 	measured, _, err := try(sampled, false)
 	return measured, sampled, err
 }
 
-// guess samples an artifact as the ground does a saved one, against the nearest of some bases.
+// guess samples an artifact as the ground does a saved one, against the nearest of some bases and any rivals that tie.
 // What cannot be guessed is left zero, which only makes the forecast cautious.
-func (c *Client) guess(ctx context.Context, artifact *release.Artifact, added map[string]int64) (guessed Guess) {
+func (c *Client) guess(ctx context.Context, artifact *release.Artifact, added map[string]int64, rivals []string) (guessed Guess) {
 	var nearest string
 	for _, base := range slices.Sorted(maps.Keys(added)) {
 		if added[base] > 0 && (nearest == "" || added[base] < added[nearest]) {
 			nearest = base
 		}
 	}
-	if nearest != "" {
-		_ = c.steadily(ctx, c.home(artifact), func(l line) (err error) {
-			if guessed.Upgrade, err = l.uploader().Guess(ctx, artifact.Manifest, artifact, nearest); err == nil {
-				guessed.Changed = added[nearest]
-			}
+	sample := func(base string) (bytes int64, err error) {
+		err = c.steadily(ctx, c.home(artifact), func(l line) (err error) {
+			bytes, err = l.uploader().Guess(ctx, artifact.Manifest, artifact, base)
 			return uploadError(err)
 		})
+		return bytes, err
+	}
+	if nearest != "" {
+		if bytes, err := sample(nearest); err == nil {
+			guessed.Upgrade, guessed.Changed = bytes, added[nearest]
+		}
+	}
+	from := map[string]int64{}
+	for _, base := range rivals {
+		ties := slices.ContainsFunc(rivals, func(other string) bool { return other != base && added[other] == added[base] })
+		if !ties || added[base] == 0 || base == nearest {
+			continue
+		}
+		if bytes, err := sample(base); err == nil {
+			from[base] = bytes
+		}
+	}
+	if len(from) > 0 {
+		guessed.From = from
 	}
 	guessed.Install, _, _ = guess.Patch(ctx, artifact.Manifest, nil, artifact)
 	return guessed

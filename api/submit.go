@@ -217,6 +217,8 @@ type Guess struct {
 	// Upgrade is from a base that lacks Changed bytes of the release. Other bases are taken in proportion.
 	Upgrade int64 `json:"upgrade,omitempty"`
 	Changed int64 `json:"changed,omitempty"`
+	// From is for those of an earlier answer's Rivals that were sampled by themselves.
+	From map[string]int64 `json:"from,omitempty"`
 }
 
 // Sizes are a Trial's Size, Missing, Added and Guess for one release.
@@ -238,6 +240,9 @@ type Saved struct {
 	Follows *uint64 `json:"follows,omitempty"`
 	// Bases are a trial's too: the clusters' releases against which it could only guess.
 	Bases []string `json:"bases,omitempty"`
+	// Rivals are those of Bases that a cluster has while an upgrade travels, and those upgrades.
+	// If two lack as many bytes of the release, only a sample against each tells which it was built on.
+	Rivals []string `json:"rivals,omitempty"`
 	// Release is empty for a removal, or if it differs between the clusters.
 	Release  string   `json:"release"`
 	Version  string   `json:"version,omitempty"`

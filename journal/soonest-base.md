@@ -13,7 +13,7 @@
 A base counts as a fork only if its patch is under nine tenths of the largest that it passes over. A line of releases never meets that, so the rules for merging, which were [tuned](which-patches.md), still decide there. The usual patch is begun during the comparison, so an ordinary deploy waits for nothing.
 
 ## The first forecast
-A deploy is answered before any replica has compared manifests, so a fix was forecast behind the upgrade that it passes. A submission is now also measured against up to four releases that its clusters hold. Only the nearest base is sampled, so that costs a comparison of manifests. On real processes a fix behind 18 MB went from "~18 MB" to "~152 B". A tie between the bases shows a fork only if the changed chunks are few.
+A deploy is answered before any replica has compared manifests, so a fix was forecast behind the upgrade that it passes. A submission is now also measured against up to four releases that its clusters hold. Only the nearest base is sampled, so that costs a comparison of manifests. On real processes a fix behind 18 MB went from "~18 MB" to "~152 B". If the bases tie by their chunks, each is sampled. Below level 4, a tie shows a fork only if the changed chunks are few.
 
 Trying that by hand showed the opposite error, which no test had: a forecast counted what was shipped and its own guess, but no earlier patch that was still being made. A small change just after a large one was forecast for 92 s, and ran at 2,211 s. Those guesses are now added.
 

@@ -108,6 +108,41 @@ func TestADryRunTellsAnEditFromAFileThatReplacesOneAsLarge(t *testing.T) {
 	}
 }
 
+func TestAFixThatRenewsEveryChunkIsForecastWithoutTheUpgradeThatItPasses(t *testing.T) {
+	t.Parallel()
+	const size = 200_000
+	s, app := newStation(t), sealedApp(t, size)
+	model, deploy := filepath.Join(filepath.Dir(app), "files", "model.enc"), "deploy --cluster moon -f "+app
+	running := must(os.ReadFile(model))
+	moon := s.startCluster("moon")
+	s.run(deploy, 0)
+	s.run("wait sealed", 0)
+	for _, controller := range moon {
+		controller.kill()
+	}
+	upgrade := slices.Clone(running)
+	slices.Reverse(upgrade)
+	write(t, model, string(upgrade))
+	s.run(deploy, 0)
+	forecast := func(base []byte, flag string) int64 {
+		edited := slices.Clone(base)
+		for at := 0; at < size; at += 2000 {
+			edited[at]++
+		}
+		write(t, model, string(edited))
+		saved, _ := s.saved(deploy + flag)
+		return saved.Clusters[0].Forecast.Bytes
+	}
+	if got := forecast(upgrade, " --dry-run"); got < size*9/10 {
+		t.Errorf("a release that follows the upgrade is forecast as %d bytes", got)
+	}
+	for _, flag := range []string{" --dry-run", ""} {
+		if got := forecast(running, flag); got > size/4 {
+			t.Errorf("deploy%s forecasts a fix as %d bytes", flag, got)
+		}
+	}
+}
+
 func TestADeployIsRepeatedOnceNoClusterHasItsLabel(t *testing.T) {
 	t.Parallel()
 	registry := httptest.NewServer(imagetest.Registry("1", sparseImage(runtime.GOARCH, imagetest.Shell(t))))

@@ -23,12 +23,13 @@ import (
 
 func (s *station) startMoon() { s.startCluster("moon") }
 
-func (s *station) startCluster(name string) {
+func (s *station) startCluster(name string) (controllers []command) {
 	for index := range 3 {
-		start(s.t, nil, "controller", "--config", s.config(fmt.Sprint("cluster/", name, "/controller/", index)))
+		controllers = append(controllers, start(s.t, nil, "controller", "--config", s.config(fmt.Sprint("cluster/", name, "/controller/", index))))
 	}
 	s.letAppsIn()
 	start(s.t, nil, "agent", "--config", s.config("cluster/"+name+"/machine/0"))
+	return controllers
 }
 
 // letAppsIn opens the directories to the user that an agent that is root runs apps as.

@@ -162,7 +162,7 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 				case err != nil:
 					done(api.Saved{}, err)
 				case refusal == nil:
-					quoted[0].Bases = guessed
+					quoted[0].Bases, quoted[0].Rivals = guessed, rivalsAmong(g.ledger, submit, guessed)
 					g.foreseeRemoval(submission, withLargest(withWarnings(quoted[0], submit), submit.Largest), done)
 				case trial.Earnest:
 					submit.Refused = refusal
@@ -237,6 +237,7 @@ func asTold(told api.Sizes, bases []digest.Sum) (measured depot.Measured, guesse
 			if known && told.Guess.Changed > 0 {
 				bytes = depot.Work{Changed: told.Guess.Changed, Guess: told.Guess.Upgrade}.Scaled(added)
 			}
+			bytes = cmp.Or(told.Guess.From[base.String()], bytes)
 		}
 		measured.Added, measured.Guesses = append(measured.Added, added), append(measured.Guesses, min(max(bytes, 0), release.MaxSize))
 	}
@@ -454,7 +455,8 @@ func (g *Ground) measure(submit ledger.Submit, id digest.Sum, done func(ledger.S
 			done(submit, api.Errorf(api.Unavailable, "measuring release %s: %v", id.Short(), err))
 			return
 		}
-		g.guessEach(id, submit.Measure.Bases, tiedBases(submit, id, measured), measured.Guesses, func() {
+		tied := slices.Concat(tiedBases(submit, id, measured), tiedRivals(g.ledger, submit, measured))
+		g.guessEach(id, submit.Measure.Bases, slices.Compact(slices.Sorted(slices.Values(tied))), measured.Guesses, func() {
 			drawOnNeighbours(g, submit, id, measured, func(measured depot.Measured) {
 				submit.Measured(id, measured)
 				g.inspect(submit, id, done)

@@ -108,3 +108,7 @@ func (l *Ledger) suits(pair *Pair, tied Step, submit Submit, group spec.Needs) (
 	}
 	return suits
 }
+
+// SamplesRivals reports whether a release is sampled against both an upgrade on its way and the release before that,
+// where their chunks tie. A replica of 3.1 would take the two guesses for one, and store another Shortcut.
+func SamplesRivals(l *Ledger) bool { return l.fleet.Level(spec.GroundName) >= level.Fourth }

@@ -292,7 +292,7 @@ func (l *Ledger) draftPair(caller api.Caller, submit Submit, generation Generati
 	}
 	pair.Steps[len(pair.Steps)-1].Keep = l.keep(pair)
 	if !step.Release.IsZero() {
-		before, shortcut := len(pair.Holdings), shortcutOf(pair, submit.Measure)
+		before, shortcut := len(pair.Holdings), shortcutOf(pair, submit.Measure, SamplesRivals(l))
 		pair.hold(step.Release, submit.Measure)
 		if len(pair.Holdings) > before {
 			pair.Holdings[before].Shortcut = shortcut
