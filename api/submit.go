@@ -297,6 +297,9 @@ type Forecast struct {
 	Bytes     int64 `json:"bytes"`
 	Estimated bool  `json:"estimated,omitempty"`
 	Route     []Hop `json:"route,omitempty"`
+	// Hurried is about what Bytes would be if a backlog or a closing window had
+	// that patch made in the greatest hurry. It is zero if that is no more.
+	Hurried int64 `json:"hurried,omitempty"`
 	// Making is how far that patch has got, once it has been ordered.
 	Making *Making `json:"making,omitempty"`
 	// Earlier are those of Bytes that belong to earlier versions, on which this one builds.

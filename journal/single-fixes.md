@@ -22,6 +22,7 @@ The changelog has one line for each family of fixes. These are the lines that th
 - `wait` for an upgrade of Lodestar, or its removal, ended before the standbys had followed (rows 130 and 103). They take a program only once it has settled, so the generation cannot wait for them. Each now says what it has proved, reports name those that lag, and the client waits. Tests: `TestAReportNamesTheStandbysThatHaveYetToFollowAnUpgrade`, `TestAWaitForAnUpgradeLastsUntilTheStandbysRunIt`.
 - A sound follower was once called deaf to a link that was cut before it had ever answered (row 131). That run left no log, so the cause is inferred: one bundle that only another replica got was enough. A follower that has never heard a link now needs two such words, a minute apart. Test: `TestAFollowerIsNotCalledDeafForOneBundleOfALinkThatItNeverHeard`.
 - A fix and the upgrade that it passes may each renew every chunk of one program. Only one base was then sampled, and the fix was forecast behind the upgrade (row 99). Both are now sampled, in a dry run too. That needs level 4, since replicas store the result. Calling the forecast an upper bound would have left it useless where it is needed most.
+- A forecast had the bytes of the effort that its patch would get if it were begun at once and alone. A backlog or a closing window can hurry it later, which no forecast can know, so it now gives the most hurried size too (row 133). Times and costs stay those of the likely size. A fix that passes an upgrade was not scaled to its effort at all, and now is.
 - Row 89, the bound of 100 refused alerts, stays. One entry for each alert would not bound the work: each post that passes them rewrites every refused event, since 3.1 cannot post a queue that has gaps. With thousands, a faulty receiver would load the ledger.
 - On a site whose computers are controllers too, apps were given a host name that need not resolve, though the fleet had the address.
 - A cluster that heard only gateways kept a wrong clock. It now asks the ground once for each leader, and moves its time by the least that fits the signed answer.

@@ -39,10 +39,15 @@ func newStation(t *testing.T) *station {
 
 func newStationOf(t *testing.T, quota string) *station {
 	t.Helper()
+	return newStationAtRate(t, quota, 100_000)
+}
+
+func newStationAtRate(t *testing.T, quota string, rate int) *station {
+	t.Helper()
 	home := t.TempDir()
 	var plan string
 	for _, link := range []string{"1 2", "2 1", "1 3", "3 1"} {
-		plan += fmt.Sprintf("a contact +0 +864000 %s 100000\na range +0 +864000 %s 0\n", link, link)
+		plan += fmt.Sprintf("a contact +0 +864000 %s %d\na range +0 +864000 %s 0\n", link, rate, link)
 	}
 	write(t, filepath.Join(home, "contacts.ionrc"), plan)
 	write(t, filepath.Join(home, "fleet.yaml"), fmt.Sprintf(`ground: {node: 1, addresses: %s}

@@ -143,6 +143,18 @@ func TestAFixThatRenewsEveryChunkIsForecastWithoutTheUpgradeThatItPasses(t *test
 	}
 }
 
+func TestAForecastGivesTheSizeOfAHurriedPatchToo(t *testing.T) {
+	t.Parallel()
+	// A slow link is worth the best effort.
+	s, app := newStationAtRate(t, "10MB", 100), sealedApp(t, 1)
+	var text strings.Builder
+	for line := range 100_000 {
+		fmt.Fprintf(&text, "line %d has the square %d\n", line, line*line)
+	}
+	write(t, filepath.Join(filepath.Dir(app), "files", "table.txt"), text.String())
+	s.run("deploy --dry-run --cluster moon -f "+app, 0, "On moon it would take ~", "if its patch had to be hurried")
+}
+
 func TestADeployIsRepeatedOnceNoClusterHasItsLabel(t *testing.T) {
 	t.Parallel()
 	registry := httptest.NewServer(imagetest.Registry("1", sparseImage(runtime.GOARCH, imagetest.Shell(t))))

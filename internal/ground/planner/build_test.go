@@ -154,6 +154,25 @@ func TestMergedPatchesTakeBoundedRoom(t *testing.T) {
 	}
 }
 
+func TestAForecastAlsoHasTheBytesOfAPatchThatIsHurriedAfterAll(t *testing.T) {
+	r := newRig(t, map[string]int64{"a>b": 20 * mb},
+		contact.Contact{From: 1, To: 10, Start: epoch.Add(time.Hour), End: epoch.Add(time.Hour + time.Minute), Rate: 10 * mb},
+		contact.Contact{From: 1, To: 10, Start: epoch.Add(200 * time.Hour), End: epoch.Add(201 * time.Hour), Rate: 10 * mb})
+	r.Run(time.Second)
+	forecast := r.planner.Quote([]custody.Guess{{Cluster: 10, App: "app", Priority: message.Routine, Release: r.release("b"), Bytes: 20 * mb, Changed: 100 * mb}})[0]
+	// The window is about to close when the patch is begun.
+	r.Run(time.Hour)
+	d := r.demand(10, "a", "b:routine")
+	d.Intents[1].Size, d.Intents[1].Work = 100*mb, depot.Work{Changed: 100 * mb, Guess: 20 * mb}
+	r.planner.Set(d)
+	for len(r.built) == 0 {
+		r.Run(time.Second)
+	}
+	if made, _ := r.planner.PatchSize(r.release("a"), r.release("b")); forecast.Bytes != 20*mb || made != 40*mb || forecast.Hurried != made {
+		t.Errorf("%d were forecast, or %d if hurried, and %d made", forecast.Bytes, forecast.Hurried, made)
+	}
+}
+
 func TestAForecastHasTheBytesOfTheEffortThatThePatchIsThenMadeAt(t *testing.T) {
 	for rate, want := range map[int64]int64{10_000: 20 * mb, 100_000_000: 40 * mb} {
 		r := newRig(t, map[string]int64{"a>b": 20 * mb}, contact.Contact{From: 1, To: 10, Start: epoch, End: epoch.Add(100 * time.Hour), Rate: rate})

@@ -23,6 +23,8 @@ type Forecast struct {
 	Earlier int64
 	// Building is set while a patch is being made, so that Bytes is a guess.
 	Building bool
+	// Hurried is what Bytes would be if that patch were made in the greatest hurry, or zero if that is no more.
+	Hurried int64
 	// Making is how far that patch has got, if it has been ordered.
 	Making *builds.Progress
 	// Deferred is set if it is not to be begun yet. Bytes then has the guess already.
@@ -84,7 +86,8 @@ func (p *Planner) Quote(guesses []custody.Guess) (forecasts []Forecast) {
 	for _, guess := range guesses {
 		p.Finish(guess.Cluster)
 	}
-	guesses = p.atTheirEfforts(p.lessAhead(guesses))
+	guesses = p.lessAhead(guesses)
+	more := p.atTheirEfforts(guesses)
 	unbuilt := make([]int64, len(guesses))
 	for i, guess := range guesses {
 		unbuilt[i] = p.unbuiltBefore(guess)
@@ -92,7 +95,11 @@ func (p *Planner) Quote(guesses []custody.Guess) (forecasts []Forecast) {
 	}
 	for i, outlook := range p.node.Quote(guesses) {
 		outlook.Earlier += unbuilt[i]
-		forecasts = append(forecasts, forecastOf(outlook, true))
+		forecast := forecastOf(outlook, true)
+		if more[i] > 0 {
+			forecast.Hurried = forecast.Bytes + more[i]
+		}
+		forecasts = append(forecasts, forecast)
 	}
 	return forecasts
 }
@@ -116,12 +123,15 @@ func (p *Planner) unbuiltBefore(guess custody.Guess) (bytes int64) {
 }
 
 // atTheirEfforts scales guesses in place, from the best effort to the one that each patch is likely to be made at.
-func (p *Planner) atTheirEfforts(guesses []custody.Guess) []custody.Guess {
+// A backlog or a closing window may hurry it further, and more is what that could add to each.
+func (p *Planner) atTheirEfforts(guesses []custody.Guess) (more []int64) {
+	type factors struct{ likely, most float64 }
+	more = make([]int64, len(guesses))
 	shared := func(guess custody.Guess) custody.Guess {
 		guess.Cluster = 0
 		return guess
 	}
-	clusters, growth := map[custody.Guess][]contact.Node{}, map[custody.Guess]float64{}
+	clusters, growth := map[custody.Guess][]contact.Node{}, map[custody.Guess]factors{}
 	for _, guess := range guesses {
 		clusters[shared(guess)] = append(clusters[shared(guess)], guess.Cluster)
 	}
@@ -129,17 +139,20 @@ func (p *Planner) atTheirEfforts(guesses []custody.Guess) []custody.Guess {
 		if guess.Bytes == 0 || guess.Changed <= guess.Bytes {
 			continue
 		}
-		if growth[shared(guess)] == 0 {
+		times, known := growth[shared(guess)]
+		if !known {
 			t := builds.Task{Order: depot.Order{Target: guess.Release}, Work: depot.Work{Changed: guess.Changed, Guess: guess.Bytes}}
 			if one := p.cluster(guess.Cluster).pairs[guess.App]; one != nil {
 				// An estimate asks only whether there is a base.
 				t.Order.Format, t.Order.Base = one.Format, cmp.Or(cmp.Or(one.Held...), one.tip.Release)
 			}
-			growth[shared(guess)] = p.builds.Growth(clusters[shared(guess)], t, guess.Priority)
+			times.likely, times.most = p.builds.Growth(clusters[shared(guess)], t, guess.Priority)
+			growth[shared(guess)] = times
 		}
-		guesses[i].Bytes = min(int64(float64(guess.Bytes)*growth[shared(guess)]), guess.Changed)
+		guesses[i].Bytes = min(int64(float64(guess.Bytes)*times.likely), guess.Changed)
+		more[i] = min(int64(float64(guess.Bytes)*times.most), guess.Changed) - guesses[i].Bytes
 	}
-	return guesses
+	return more
 }
 
 func forecastOf(o schedule.Outlook, building bool) Forecast {

@@ -61,9 +61,9 @@ func (v View) guess(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
 			Bytes: v.patchSize(pair, holding), Release: step.Release, Changed: holding.Added,
 		}
 		if bytes := v.shortcut(pair, step); bytes > 0 {
-			guesses[i].App, guesses[i].Bytes, guesses[i].Changed = apart(pair.App), bytes, bytes
+			guesses[i].App, guesses[i].Bytes, guesses[i].Changed = apart(pair.App), bytes, changedFor(holding, bytes)
 		} else if holding.Shortcut > 0 { // it follows a required upgrade, but is not patched against that
-			guesses[i].Bytes, guesses[i].Changed = holding.Shortcut, holding.Shortcut
+			guesses[i].Bytes, guesses[i].Changed = holding.Shortcut, changedFor(holding, holding.Shortcut)
 		}
 		// A draft of the release that is on its way adds nothing to what is shipped.
 		if saved := v.Ledger.Pair(pair.Cluster, pair.App); saved != nil && lastRelease(saved) == step.Release && !v.planned(saved).Building {
@@ -75,6 +75,12 @@ func (v View) guess(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
 		forecasts[guessKeyOf(pairs[i])] = forecast
 	}
 	return forecasts
+}
+
+// changedFor guesses the chunks that a patch from another base than the usual one covers, which the ledger does not keep.
+func changedFor(holding ledger.Holding, bytes int64) int64 {
+	share := min(float64(bytes)/float64(max(holding.Guess, 1)), 1)
+	return max(bytes, int64(share*float64(holding.Added)))
 }
 
 // shortcut guesses all that a step needs if it passes the upgrades on their way: as a fix, or by following
@@ -189,7 +195,7 @@ func (v View) arrival(pair *ledger.Pair, step ledger.Step, forecast planner.Fore
 
 // describe takes the step's planned time, which may have passed while its report is on the way.
 func (v View) describe(pair *ledger.Pair, step ledger.Step, app spec.App, eta *time.Time, forecast planner.Forecast) api.Forecast {
-	described := api.Forecast{Bytes: forecast.Bytes, Earlier: forecast.Earlier, Estimated: forecast.Building, Dearest: Costs(forecast.Largest), Making: v.making(forecast.Making)}
+	described := api.Forecast{Bytes: forecast.Bytes, Earlier: forecast.Earlier, Estimated: forecast.Building, Hurried: forecast.Hurried, Dearest: Costs(forecast.Largest), Making: v.making(forecast.Making)}
 	if !pair.Begun(step) && !pair.Exported(step) {
 		described.Cost, described.PaidOver = v.priceOf(pair, step, forecast)
 		described.Bearers = v.bearerWait(pair, step, func() planner.Forecast { return forecast })

@@ -139,7 +139,11 @@ func printProgress(out table, journey api.Journey) {
 		out.row("  Patch", makingText(*making))
 	}
 	if journey.Forecast.Bytes > 0 || !journey.Status.Halted {
-		out.row("  To arrive", bytesToSend(journey.Forecast))
+		text := bytesToSend(journey.Forecast)
+		if hurried := ifHurried(journey.Forecast); hurried != "" {
+			text += ", or " + hurried
+		}
+		out.row("  To arrive", text)
 	}
 	if journey.Forecast.Cost > 0 {
 		out.row("  Cost", costText(journey.Forecast))

@@ -104,6 +104,9 @@ func printRemarks(term *terminal, w io.Writer, saved api.Saved) {
 		if target.Withdraws != 0 {
 			said.add("On ", target.Name, fmt.Sprintf(" it withdraws generation %d, unless that begins before this arrives.", target.Withdraws))
 		}
+		if hurried := ifHurried(target.Forecast); hurried != "" {
+			said.add("On ", target.Name, " it would take "+hurried+".")
+		}
 		if target.Forecast.Earlier > 0 {
 			said.add("On ", target.Name, fmt.Sprintf(" it waits behind up to %s of earlier versions, which are not known to have arrived.", size(target.Forecast.Earlier)))
 		}
@@ -146,6 +149,15 @@ func bytesToSend(forecast api.Forecast) string {
 		return "~" + size(forecast.Bytes)
 	}
 	return size(forecast.Bytes)
+}
+
+// ifHurried is empty if the difference is not worth telling.
+func ifHurried(forecast api.Forecast) string {
+	const worthTelling = 100_000
+	if forecast.Hurried-forecast.Bytes < max(worthTelling, forecast.Bytes/4) {
+		return ""
+	}
+	return "~" + size(forecast.Hurried) + " if its patch had to be hurried"
 }
 
 func routeText(route []api.Hop) string {

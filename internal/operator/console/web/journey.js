@@ -54,7 +54,7 @@ function hops(forecast, places) {
   return [
     forecast.making && makingStep(forecast.making),
     (forecast.bytes > 0 || passed.length > 0) && step('pending', `${toSend(forecast)} yet to arrive`, null,
-      forecast.estimated && 'An estimate, until the patch is made.', fold('places', passed, 5, shown => shown.map(holding))),
+      forecast.estimated && `An estimate, until the patch is made${forecast.hurried ? `: ~${size(forecast.hurried)} if that has to be hurried` : ''}.`, fold('places', passed, 5, shown => shown.map(holding))),
     route.map(hop => step('forecast', `${hop.from} → ${hop.to}`, hop.arrives, 'Leaves ', when(hop.leaves), holding(places.find(place => place.name === hop.to)))),
   ];
 }
