@@ -4,6 +4,7 @@ The changelog has one line for each family of fixes. These are the lines that th
 
 ## 4.0
 
+- `apply` refused a commit that put back both code and its Files, and told the operator to put back both. The client tries each member alone first, and that trial could not see the Files. It now leaves that question to the change. Test: `TestEarlierCodeIsNotRefusedInATrialThatCannotSeeItsFiles`.
 - A logbook was "complete" to a moment at which a machine had been cut off, unnoticed, and a drain that two leaders were given was entered twice (row 134). It is now complete only to ten seconds before a parcel, and a duty is known by its request. Ending at each machine's last entry was the plan, but a quiet machine would have held the whole site back for minutes.
 - `apply` refused the commit that mends the setting with which a release failed on its canary. It now goes ahead if that cluster is in an earlier wave than all that the release has yet to reach.
 - The ground kept all of a purged app's releases for as long as the site was silent, if its last report was the removal's own, which still lists the release as held. Now only Files do, or a release that the site says it uses. The clock's guard was suspected, wrongly.

@@ -122,6 +122,19 @@ func TestEarlierCodeIsDeployedAloneOnlyWhereItsLastFilesAreHeld(t *testing.T) {
 	}
 }
 
+func TestEarlierCodeIsNotRefusedInATrialThatCannotSeeItsFiles(t *testing.T) {
+	t.Parallel()
+	s := afterCommits(t, "m1")
+	s.save(filesOf(model, 0, "m2"), named("other", codeFor("other")))
+	s.save(filesOf(model, 0, "m3"), codeFor("m3"))
+	code, deploy := codeFor("m1"), lt.Deploy(0, "a")
+	deploy.App, deploy.Release, deploy.Spec = code.App, code.Release, code.Spec
+	for with, refused := range map[string]bool{model: false, "other": true} {
+		_, refusal := s.ground.Draft(lt.Admin, ledger.Submit{Submission: deploy, Measure: ledger.Measure{Size: 1}, With: []string{with}}, 0)
+		equal(t, "whether it is refused in a change with "+with, refusal != nil, refused)
+	}
+}
+
 func TestFilesThatFollowAWaitingCommitAreTriedOnlyByItsCode(t *testing.T) {
 	t.Parallel()
 	for _, sound := range []bool{true, false} {

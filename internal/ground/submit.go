@@ -178,7 +178,10 @@ func (g *Ground) try(caller api.Caller, trial api.Trial, request ledger.Request,
 // prepareTrial is prepare for releases that need not be here. guessed is as in asTold.
 func (g *Ground) prepareTrial(caller api.Caller, trial api.Trial, done func(_ ledger.Submit, guessed []string, _ error)) {
 	var guessed []string
-	submission, finish := trial.Submission, func(submit ledger.Submit, err error) { done(submit, guessed, err) }
+	submission, finish := trial.Submission, func(submit ledger.Submit, err error) {
+		submit.With = trial.With
+		done(submit, guessed, err)
+	}
 	g.examine(caller, submission, trial.With, trial.Earnest, finish, func(submit ledger.Submit, foreign []digest.Sum) {
 		sizes := append(slices.Clip(trial.Further), api.Sizes{Release: submission.Release, Size: trial.Size, Missing: trial.Missing, Added: trial.Added, Guess: trial.Guess})
 		measure := func(submit ledger.Submit, id digest.Sum, done func(ledger.Submit, error)) {

@@ -36,7 +36,9 @@ func stamp(l *Ledger, pair *Pair, step *Step, runs spec.App, submit Submit) *api
 			continue
 		}
 		commit, earlier := c.commitForCode(*step, submit)
-		if earlier {
+		// The change may put the Files back too. It is judged whole when it is saved.
+		triedAlone := submit.member.targets == nil && slices.Contains(submit.With, name)
+		if earlier && !triedAlone {
 			if refusal := c.checkHeld(commit); refusal != nil {
 				return refusal
 			}

@@ -35,6 +35,8 @@ type Submit struct {
 	Notes    []string     `cbor:"-"`
 	// Guessed is set in a trial of a release that the proposer lacks, and has measured by its sender's word.
 	Guessed bool `cbor:"-"`
+	// With is set in the trial of one member of a change: the apps that may be saved with it, which the trial cannot see.
+	With []string `cbor:"-"`
 	// Further measures the submission's releases after the first.
 	Further map[digest.Short]Measure `cbor:"90,keyasint,omitempty"`
 	// SignedBy names the signer of a deploy, for the audit log.
