@@ -184,6 +184,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Making the fault run see more](seeing-more.md)
 - [A second reading of changed tests](second-reading.md)
 - [Tests that were replaced since 3.0](tests-replaced-since-3.0.md)
+- [Tests that were replaced since 3.1](tests-replaced-since-3.1.md)
 - [Proving a refactoring, and guarding the shape](hashes-and-shape.md)
 - [The goals that were missed](goals.md)
 - [Reading every package](the-read.md)

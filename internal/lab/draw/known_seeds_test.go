@@ -1,9 +1,11 @@
 package draw_test
 
 import (
+	"strings"
 	"testing"
 
 	"lodestar/internal/lab/draw"
+	"lodestar/internal/lab/score"
 	"lodestar/internal/lab/sim"
 	"lodestar/internal/platform/knownbug"
 )
@@ -23,10 +25,14 @@ func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 }
 
 func TestLimitAnAppThatIsDownAfterALossWaitsForItsWindow(t *testing.T) {
-	showsABreach(t, "41900589")
+	for _, finding := range showsABreach(t, "41900589") {
+		if !strings.HasSuffix(finding.Text, "began outside its window") {
+			t.Errorf("the limit does not cover this: %v", finding)
+		}
+	}
 }
 
-func showsABreach(t *testing.T, seed string) {
+func showsABreach(t *testing.T, seed string) []score.Finding {
 	t.Parallel()
 	saved, err := draw.Load("testdata/known/" + seed)
 	if err != nil {
@@ -37,4 +43,5 @@ func showsABreach(t *testing.T, seed string) {
 		t.Fatal(err)
 	}
 	knownbug.Shows(t, outcome.Err)
+	return outcome.Broken
 }

@@ -10,6 +10,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/lab/play"
 	"lodestar/internal/lab/score"
+	"lodestar/internal/platform/replica"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -66,9 +67,15 @@ func (r *runtime) witnessRun(in *instance) {
 
 func (r *run) noteJob(status api.Status) {
 	r.jobs.Outcomes = r.withOutcome(r.jobs.Outcomes, status)
-	if r.doubted != 0 && asksForDeploy(status) {
+	if r.doubted != 0 && asksForDeploy(status) && mayHaveLostRecord(r, status.Cluster) {
 		deployJobAgain(r, status)
 	}
+}
+
+// mayHaveLostRecord asks the cluster itself, so that the ground's status is not its own excuse.
+func mayHaveLostRecord(r *run, cluster string) bool {
+	leader, report := r.leading(cluster)
+	return leader == nil || report.Epoch != replica.FirstEpoch
 }
 
 // deployJobAgain does as status asks of a job whose past both the ground and its cluster have lost. The new generation must then settle.

@@ -56,7 +56,11 @@ func mayAwaitChange(in *intent, look Look) bool {
 // unfollowed says if a generation still runs, although the other deploy of its change has failed and gone back.
 func (p *placement) unfollowed(look Look, status message.AppStatus) string {
 	in := p.intent(status.Generation)
-	if in == nil || in.With == nil || in.Applied || in.Again != 0 || !in.settings.follows() || status.State != message.Running {
+	if in == nil || in.With == nil || !in.settings.follows() || status.State != message.Running {
+		return ""
+	}
+	mayStandAside := in.Applied || in.Again != 0
+	if mayStandAside && !triedAgain(p, in.Given) && !triedAgain(p.apps[in.With.App], in.With) {
 		return ""
 	}
 	other, before := look.app(in.With.App), p.lastGood(p.began(in))
@@ -66,6 +70,15 @@ func (p *placement) unfollowed(look Look, status message.AppStatus) string {
 		return ""
 	}
 	return "it has not been reverted with its change"
+}
+
+// triedAgain reports whether a repeat started a release that had failed or been reverted. It is then a member of its change like any other.
+func triedAgain(p *placement, repeat *Given) bool {
+	failed := p.firstShown(func(s message.AppStatus) bool { return s.Generation == repeat.Again && s.State == message.Failed })
+	started := slices.ContainsFunc(p.processes, func(process *Process) bool {
+		return process.Generation == repeat.Generation && process.Version == repeat.Version
+	})
+	return repeat.Again != 0 && failed != Never && started
 }
 
 // awaitedOf is the generation of another app that a deploy waits for. One that is Applied means whichever that cluster was sent last.

@@ -107,7 +107,8 @@ func (s *site) leavesOut(files, code *intent) bool {
 		return false
 	}
 	wentBack := slices.ContainsFunc(saved, func(in *intent) bool { return in.Verb != Deploy && in.From > commits[0].From })
-	return commits[len(commits)-1].With.Generation > code.Generation || files.With == nil && wentBack
+	joinsFiles := code.Generation > saved[len(saved)-1].Generation // as new code that is deployed after them does
+	return commits[len(commits)-1].With.Generation > code.Generation || files.With == nil && wentBack && !joinsFiles
 }
 
 // wasTried is false if a service ran that used the model, from before a deploy of that until it passed, and had not served on it for long enough.
