@@ -1,6 +1,6 @@
 # Tests that were replaced since 3.1
 
-A wrong test may be replaced only by one as strict, checked by someone else. This is that check of the changes from 2b1b8942 to 95a6bcd1. The reader was a model that wrote none of them, and had about twenty minutes. It read the whole diff of `lab/score`, `lab/usage`, `test/faults` and the promises. The last section says what it read only in part.
+A wrong test may be replaced only by one as strict, checked by someone else. This is that check of the changes from 2b1b8942 to 95a6bcd1, and of 225bf54c. The reader was a model that wrote none of them, and had about twenty minutes. It read the whole diff of `lab/score`, `lab/usage`, `test/faults` and the promises. The last section says what it read only in part.
 
 ## Tightened
 
@@ -14,19 +14,19 @@ Each still passes the seeds or the record that it concerns, and none showed a bu
 | `usage`, `unfollowed`: a repeat may stand aside | Every repeat, and every deploy that might take one along, was exempt. Both are now judged where the repeat has started a release that had failed |
 | The lab deploys a job again when status asks | The limit is real, and the checker is unchanged. But the ground's status was its own excuse. Now a cluster that is still in its first epoch gets no second deploy |
 | Seed 41900589 is a `TestLimit…` | The manual of 3.1 did say that the window is passed. But any finding would pass the test, and now only that one does |
+| `TestARollbackDoesNotLetOutAStagedRelease` wants no release named | Right, since the named one was the bug. But that left its subject to `TestGoingBackReturnsToWhatRan`, which let a way back start a staged release early. That is now a fault there. Rollbacks are no longer excused in it, which is stricter |
 | The limit on a scheduled time under a fast clock | It gave up more than the manual and the code do. It now has their exception |
 
 ## Still less strict
 
 | Change | Verdict |
 |---|---|
-| `score`, `rollbackVersion`: the cluster may choose | Needed by the design. But after any earlier hold, time or wave, a generation that left no trace may be either passed over or started, where the old rule took one answer. The record cannot tell whether it began. `TestGoingBackReturnsToWhatRan` must catch a return to what never ran |
+| `score`, `rollbackVersion`: the cluster may choose | Needed by the design. But after any earlier hold, time or wave, a generation that left no trace may be either passed over or started, where the old rule took one answer. The record cannot tell whether it began. `TestGoingBackReturnsToWhatRan` forbids a return to what was paused, staged or behind a wave, but not to what only a hold or a freeze kept from running |
 | The ledger's model of undoing, `inDoubt` | It takes "last good" or a refusal wherever an unreported generation could have waited. The same test has that burden |
 | `usage`, `unfollowed` | A repeat of a generation that still runs is not judged, though the manual reverts it if its group had not passed |
 | `usage`, `leavesOut` | After a way back, a lone model need not reach earlier code of the same commit, other than the one that was wanted |
 | The lab deploys a model when status asks, `mendModel` | Both waits are in the manual. But it goes by the cluster's own note and any later epoch, so a needless wait after a loss would be mended and not found |
 | The lab deploys a job again | A service is excused only if no report of it was shown since the vouch. A job has no such condition |
-| `TestTheChangelogHasNoOtherUpgradeStepsThanTheManual` | It passes while the changelog has no steps. Drop `len(steps) > 0` once it has them |
 
 ## As strict
 
@@ -45,6 +45,7 @@ Each still passes the seeds or the record that it concerns, and none showed a bu
 | Trees share no inode; a request id whose file gained waves; a stranger on a one-way link; a crew's command of 3.0 | Each asserted the bug, and now asserts its absence |
 | Removed Files stay while they are used | The same assertions, on real Files |
 | A member that gave its room away | It no longer demands the revert at once, but demands the note, and the revert once there is room |
+| `TestTheManualHasTheChangelogsUpgradeSteps` | It passed for a while with no steps, and is restored |
 | A twin after a lower count of machines | Now an ordinary test |
 | Nothing is added to a saved change; earlier code alone is refused; a stuck upgrade of a job | They lost their subjects to the design, and each has a test of the new rule |
 

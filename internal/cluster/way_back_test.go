@@ -56,6 +56,7 @@ func TestGoingBackReturnsToWhatRanInHistoriesThatOnceFailed(t *testing.T) {
 		"deploy staged, deliver, wait, pause, deploy, rollback",
 		"deploy probation waved, deliver, open, deploy, deliver, rollback",
 		"deploy staged, deliver, deploy staged, cancel, wait",
+		"deploy staged, deliver, deploy, rollback",
 		"deploy, deliver, deploy staged, deliver, deploy, rollback, wait",
 		"deploy, deliver, deploy staged probation, deliver, deploy staged, deliver, rollback, wait",
 		"deploy job, deliver, deploy job staged, deliver, deploy job, rollback, wait",
@@ -124,8 +125,10 @@ type joined struct {
 type savedStep struct {
 	action api.Action
 	undoes uint64
-	// heldBack is set once the operator has staged it for later, paused it or put it behind a wave.
+	// heldBack is set once the operator has paused it or put it behind a wave.
 	heldBack bool
+	// due is the time that it was staged for, or zero.
+	due time.Time
 	// dropped is set if it was staged for later when a cancellation named an unreported release before it, which is a known bug.
 	dropped bool
 }
@@ -260,7 +263,7 @@ func (j *joined) deployAs(has func(string) bool) {
 	if refusal := j.ground.Do(ledger.Command{Caller: &lt.Admin, Submit: &submit}).Refusal; refusal != nil {
 		j.t.Fatal(refusal)
 	}
-	j.saved = append(j.saved, savedStep{action: api.Deploy, heldBack: has("waved")})
+	j.saved = append(j.saved, savedStep{action: api.Deploy, heldBack: has("waved"), due: submit.Submission.NotBefore})
 	j.tickets = append(j.tickets, j.ground.Pair("a", web).Newest().Wave.Ticket)
 }
 
@@ -331,5 +334,7 @@ func (j *joined) judgeReturn(generation, release uint64) {
 		j.faults("generation %d went back to release %d, past %d", generation, release, before)
 	case release > before && j.saved[release-1].heldBack && !slices.Contains(slices.Collect(maps.Values(j.ran)), release):
 		j.faults("generation %d started release %d, which was held back", generation, release)
+	case release > before && j.leader().node.Now().Before(j.saved[release-1].due):
+		j.faults("generation %d started release %d before its time", generation, release)
 	}
 }
