@@ -6,6 +6,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -129,6 +130,20 @@ func TestTheKnownIssuesNameEachTestThatIsExpectedToFail(t *testing.T) {
 	for _, name := range slices.Concat(listed, kept) {
 		if slices.Contains(listed, name) != slices.Contains(kept, name) {
 			t.Errorf("%s needs both its test and its entry in the README's known issues", name)
+		}
+	}
+}
+
+func TestTheKnownIssuesAreCountedByKind(t *testing.T) {
+	_, issues, _ := strings.Cut(prose(t, "README.md"), "\n## Known issues\n")
+	table := regexp.MustCompile(`\| (.+) \|\n\|[-:|]+\n\| ([\d |]+) \|\n`).FindStringSubmatch(issues)
+	if table == nil {
+		t.Fatal("the known issues have no table of counts")
+	}
+	rows, counts := strings.Replace(issues, table[0], "", 1), strings.Split(table[2], " | ")
+	for i, kind := range strings.Split(table[1], " | ") {
+		if listed := strconv.Itoa(strings.Count(rows, "\n| "+kind+" |")); listed != counts[i] {
+			t.Errorf("%s: %s are listed, and %s counted", kind, listed, counts[i])
 		}
 	}
 }

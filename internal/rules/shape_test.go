@@ -44,9 +44,9 @@ const manyMethods = 60
 
 // largeTypes has the most methods that each may have. Lower a count when methods go, and never raise one.
 var largeTypes = map[string]int{
-	"cluster.Controller":              240,
+	"cluster.Controller":              229,
 	"cluster/agent.slot":              136,
-	"cluster/app.Record":              150,
+	"cluster/app.Record":              138,
 	"cluster/homes.View":              63,
 	"cluster/keeper.Keeper":           66,
 	"cluster/place.View":              90,
@@ -54,21 +54,21 @@ var largeTypes = map[string]int{
 	"content/depot/ondisk.Depot":      72,
 	"dtn/custody.Node":                188,
 	"dtn/flood.Flood":                 119,
-	"dtn/link.peer":                   82,
+	"dtn/link.peer":                   81,
 	"dtn/link.sender":                 61,
-	"ground.Ground":                   205,
+	"ground.Ground":                   201,
 	"ground/builds.Queue":             62,
-	"ground/ledger.Ledger":            353,
-	"ground/ledger.Pair":              88,
-	"ground/ledger.update":            138,
+	"ground/ledger.Ledger":            333,
+	"ground/ledger.Pair":              86,
+	"ground/ledger.update":            134,
 	"ground/planner.planning":         60,
-	"ground/status.View":              247,
+	"ground/status.View":              246,
 	"lab/draw.drawer":                 67,
 	"lab/sim.run":                     148,
 	"lab/usage.placement":             107,
 	"node.process":                    90,
 	"platform/replica.Group":          105,
-	"runtime/kubernetes/plan.planner": 140,
+	"runtime/kubernetes/plan.planner": 139,
 }
 
 // Rules pile up on a type that can reach everything. A new one goes in a function or a type of its own.
