@@ -1,28 +1,44 @@
 # The checks of 4.0
 
-## After the six rules
+A helper who wrote none of the code ran these on 32 cores, beside a rehearsal of CI and other tests. A fifth or more of the processors' time was stolen when it was sampled.
 
-Most of these ran side by side, at loads of 100 to 380 on 32 cores, with up to a quarter of the time taken by the host. That was a mistake of planning, and it weakens whatever depends on timing.
+## The shared cases
+On 95a6bcd1, with `JOBS=16`, all folders but `scale`, `backlog`, `wanted` and `sizes`. The set-ups were those of [the entry on earlier releases](only-the-release-before.md). It took 21 minutes, at a load of 63 to 392. **650 passed and 16 failed.** No case was found that passes on 3.1 and fails here, but no quiet machine was to be had, and one timing is not settled.
 
-| Check | Commit | Result |
+| Case | Cause |
+|---|---|
+| The five of `admitted`, `suspected` and `record` that must fail | [Four limits and a known issue](impossible-rows.md) |
+| `adopting/fast-bearer-waits-for-no-long-patch`, `edge/archive-sends-only-the-sites-platform`, `edge/urgent-fix-passes-a-large-release-on-slow-disks` | Known bugs of 3.1, still open. The urgent fix took 67 s at this load |
+| `paths/firefox-trusts-the-ground` | `certutil` is not installed, so it showed nothing |
+| `upgrading/raised-site-that-was-added-again-cannot-go-back` | Lost its subject. It passed with 3.1 as its package |
+| `sites/replacing-controllers-in-turn-loses-no-waiting-file`, `suspected/restore-to-a-volume-outlives-a-power-cut`, `suspected/restored-ground-gets-the-file-that-its-site-keeps` | A deploy of their set-up did not settle in time, at a load of 215 to 392. Each passed its one further run, at about 190 |
+| `suspected/following-mirror-follows-the-moved-ground`, `suspected/site-that-was-away-finds-the-moved-ground` | Each gives a new replica 1 s to listen, and failed there in every run. So did the first on 3.1; the second was not tried on it. Copies that wait for the port, and judge the same, both passed at a load of 100 to 200; replicas then listened within 0.7 s |
+| `siblings/silent-cluster-returns-after-a-restore` | **Not settled.** The right release ran, but `status` was slow: at most 2.7 s, then 11.4 s, at a load of about 270. 3.1 failed too, with 2.4 s at about 205. The busiest replica used 30 and 29 s of processor, against 26 s |
+
+## The fault run
+`test/faults/run --jobs 10` on ade5a921, with the fresh seed 770728, at a load of 82 to 392. It was run once.
+
+All 32 profiles ended in 15 minutes, with 22,153 operations and 3,281 faults. 113 promises held, 2 broke, and 35 are left to tests. The plants were not run. **It is not clean.** `released` broke nothing: all five moves of a loaded fleet of 3.1 left no node behind.
+
+| Profile | Broke | Who is wrong |
 |---|---|---|
-| The soak, 80 minutes | edecc83c, before any rule | 254 releases, no fault |
-| CI | b3b759eb | Three tests of `cmd/lodestar` failed, and the linter. Two tests asserted bugs that had been fixed, and one showed a wrong refusal of a reference |
-| CI, stopped once its tests with real processes had passed | 95a6bcd1 | No failure until then |
-| The end-to-end cases, without those on timing, sizes and missing features | 95a6bcd1 | 650 of 666 |
+| `small` | P97, `doubt-has-cause`, once | The rule, by a reading of the record and the code. It is not changed |
+| `small` | P202, `logbook-is-complete`, once | The product gives a false cause, and the rule cannot see that the exit is there. Neither is changed |
 
-The 16 cases that failed:
+**The doubt had a cause.** Of a site of two computers, machine 0 lost its disk at 78 s, while machine 1 had no power. The site forgot its replicas' homes, and at 111 s called replica 1's data on machine 1 `left`. That kind is for a forgotten home, as `rival` is. But the rule accepts a loss anywhere in the site only for `rival`, and for `left` wants it on the machine that still has the data. After `data adopt` the replica started on its own data.
 
-| Cases | Why |
-|--:|---|
-| 5 | Limits, and the deploy that was never sent |
-| 3 | Large releases and slow disks, which are not yet worked on |
-| 1 | A tool was missing |
-| 3 | They passed alone. Two could not be set up under that load, and the third is not traced |
-| 1 | It needs 3.1 in the place of 2.0, and then passes |
-| 2 | `silent-cluster-returns-after-a-restore` and `following-mirror-follows-the-moved-ground` failed with 3.1 too, under that load |
-| 1 | `site-that-was-away-finds-the-moved-ground` failed twice, as the last did: the new computer did not answer in time. A copy with diagnostics passed. It is not traced |
+**The exit is in the logbook, with the wrong cause.** Machine 0's disk was full from 150 to 159 s, and its agent started again at 152 s. An app exited with status 7 at 154.95 s. The logbook has an exit there at 155.03 s, but with no last words, and says "its shim was killed, so it was ended". No fault killed that shim. By the code, it had no pipe to the new agent and no room for its outcome's file, and `judge` in `runtime/process/instance.go` takes any missing outcome for a killed shim. The rule knows an exit only by its last words.
+
+## Not run
+The 2,000 fresh seeds of the simulator were left out, to keep the machine quiet for CI.
+
+The lead ran these side by side to save time. That was a mistake: it weakens whatever depends on timing, and the host took up to a quarter of the processors.
+
+## The soak and CI
+A soak of 80 minutes on edecc83c, before any rule, had 254 releases and no fault. CI failed at b3b759eb, in the linter and three tests of `cmd/lodestar`. Two asserted bugs that had been fixed, and one showed a wrong refusal of a reference. CI's 500 seeds passed at d0cf01e8.
 
 ## Testers
 
 Two testers, who wrote none of the code, used the rules together on real processes, and made 15 finds. Ten came from this release's own changes, and seven of those from [repeats](a-change-is-fixed.md). What is not fixed is in the known issues. Neither tried Kubernetes, sign-on, Landlock, gateways or wrong clocks.
+
+The last three fixes, of undone commits, came after the fault run and the cases, and had no tester.

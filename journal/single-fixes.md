@@ -4,6 +4,9 @@ The changelog has one line for each family of fixes. These are the lines that th
 
 ## 4.0
 
+- The undo of a commit made its repeat required, for required code from before it, and the repeat then waited for a group that was undone. Such code needs only the deploy that was repeated. Test: `TestARequiredCommitBeginsThoughTheOneThatRepeatedItIsUndone`.
+- If a commit first ran by the undo of the next, only the app that failed reverted: its group named deploys, and the records had the rollbacks' numbers. A rollback now answers for the deploy that it returns to. The rule is the cluster's, so a site of 3.1 lacks it. Test: `TestACommitThatFirstRunsByAnUndoRevertsAsOne`.
+- The undo of a commit that had failed behind one on probation sent its apps to different commits, since each judged the earlier one by its own outcomes. All now return to it, unless one of its own deploys was at fault. Below level 4 the change has no repeats to undo, so the bug remains there. Tests: `TestUndoingAFailedCommitReturnsItsWholeGroupToTheOneOnProbation`, `TestUndoingACommitPassesOverOneThatFailedWhileItWasRepeated`.
 - `apply` refused a commit that put back both code and its Files, and told the operator to put back both. The client tries each member alone first, and that trial could not see the Files. It now leaves that question to the change. Test: `TestEarlierCodeIsNotRefusedInATrialThatCannotSeeItsFiles`.
 - A logbook was "complete" to a moment at which a machine had been cut off, unnoticed, and a drain that two leaders were given was entered twice (row 134). It is now complete only to ten seconds before a parcel, and a duty is known by its request. Ending at each machine's last entry was the plan, but a quiet machine would have held the whole site back for minutes.
 - `apply` refused the commit that mends the setting with which a release failed on its canary. It now goes ahead if that cluster is in an earlier wave than all that the release has yet to reach.

@@ -46,9 +46,10 @@ func (r *Record) MayFailAs(partner *Record) bool {
 	}
 }
 
-// hasJoined reports whether a record's generation names a partner's in its group.
+// hasJoined reports whether a record's generation names a partner's in its group, or the deploy to which that has returned.
 func hasJoined(r, partner *Record) bool {
-	return MemberOf(partner, r.Ties.Group[partner.App]) == partner.Generation
+	named := r.Ties.Group[partner.App]
+	return MemberOf(partner, named) == partner.Generation || r.Rollback && named == partner.originOf(partner.Generation)
 }
 
 // GroupFallback is the version that the failure of another app of its group returns this one to. It is nil if the app is

@@ -67,7 +67,9 @@ func (l *Ledger) keepForRequiredCode(pair *Pair, next Step, submit Submit) *api.
 	isReplaced := func(app string) bool {
 		user, member := l.Pair(pair.Cluster, app), requiredMember(l, pair, *last, app)
 		waits := !submit.member.waives[Change{Cluster: pair.Cluster, App: app}] && user.Reported().Generation < member
-		return waits && (submit.member.changes(user) || user.Newest().Generation > member)
+		// Code from before a repeat waits only for the deploy that was repeated.
+		served := member < last.Ties.Group[app] && next.Meets(firstOf(*last))
+		return waits && !served && (submit.member.changes(user) || user.Newest().Generation > member)
 	}
 	if !l.neededThroughBatch(pair, *last, submit.member.all, isReplaced) {
 		return nil

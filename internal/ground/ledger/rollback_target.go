@@ -134,8 +134,12 @@ func (l *Ledger) undoWay(pair *Pair, now int64, waive bool, barred func(Step) bo
 	}
 	return l.wayBack(pair, now, backRules{
 		waive: waive, waits: barred, doubts: never,
-		spares: func(step Step) bool { return l.suitsRemainingCode(pair, step) },
-		omits:  func(step Step) bool { return l.lostItsPartner(pair, step, true) || l.outrunsUndoneUser(pair, step) },
+		spares: func(step Step) bool {
+			return l.suitsRemainingCode(pair, step) || onlyItsRepeatWasReverted(pair, step) || revertedForLaterCommit(l, pair, step)
+		},
+		omits: func(step Step) bool {
+			return l.lostItsPartner(pair, step, true) || l.outrunsUndoneUser(pair, step) || partnerFailedAsRepeat(l, pair, step)
+		},
 	})
 }
 

@@ -87,10 +87,12 @@ func (m machine) left() (names []string) {
 func TestOnlyTheBytesThatWerePackedAreDeleted(t *testing.T) {
 	t.Parallel()
 	m := newMachine(t)
-	for _, name := range []string{"a-linked", "b-replaced", "c-withdrawn", "d-plain", "z-beyond"} {
+	// Files are packed as they came, so the link must come before the one that is to be left.
+	m.put("a-linked", "one")
+	must(0, os.Link(m.path("a-linked"), m.path("a-linked-too")))
+	for _, name := range []string{"b-replaced", "c-withdrawn", "d-plain", "z-beyond"} {
 		m.put(name, "one")
 	}
-	must(0, os.Link(m.path("a-linked"), m.path("a-linked-too")))
 	id, names, err := m.pack(15)
 	if err != nil || len(names) != 5 || len(m.left()) != 6 {
 		t.Fatalf("the crate has %v, and the folder %v: %v", names, m.left(), err)
