@@ -109,20 +109,18 @@ func (c *changing) listMembers() *api.Error {
 
 func (c *changing) prepareMember(i int, peers []string, done func(error)) {
 	member := c.Members[i]
-	take := func(submit ledger.Submit, err error) {
-		submit.Described = member.Described
-		c.batch.Submits[i] = submit
+	s, ready := &saving{g: c.Ground, caller: c.caller, given: api.Trial{Submission: member.Submission, With: peers, Earnest: true}}, prepare
+	if c.DryRun {
+		s.given, ready = api.Trial{Submission: member.Submission, Further: member.Sizes, Stored: len(member.Sizes) == 0, With: slices.Concat(peers, member.Described)}, prepareTrial
+	}
+	ready(s, func(err error) {
+		s.submit.Described = member.Described
+		c.batch.Submits[i] = s.submit
 		if err != nil {
 			err = api.Errorf(api.KindOf(err), "%s: %v", member.Submission.App, err)
 		}
 		done(err)
-	}
-	if !c.DryRun {
-		c.prepare(c.caller, member.Submission, peers, take)
-		return
-	}
-	trial := api.Trial{Submission: member.Submission, Further: member.Sizes, Stored: len(member.Sizes) == 0, With: slices.Concat(peers, member.Described)}
-	c.prepareTrial(c.caller, trial, func(submit ledger.Submit, _ []string, err error) { take(submit, err) })
+	})
 }
 
 // eachMember takes a few members at a time through a step, each in a turn of its own, until one fails.

@@ -2,20 +2,20 @@ package ground
 
 import (
 	"lodestar/internal/dtn/contact"
-	"lodestar/internal/ground/ledger"
 )
 
-// hear finds the clusters that can open their waves for each other, and draws their ticket.
+// findHearing finds the clusters that can open their waves for each other, and draws their ticket.
 // That asks of every cluster about every earlier one, and so is done off the loop.
-func (g *Ground) hear(submit ledger.Submit, clusters []string, done func(ledger.Submit)) {
+func findHearing(s *saving, next func(error)) {
+	g, submit := s.g, &s.submit
 	if submit.Submission.Waves == nil {
-		done(submit)
+		next(nil)
 		return
 	}
 	fleet, router, now := g.ledger.Fleet(), g.config.Node.Router(), g.config.Node.Now()
 	g.loop.Go(func() {
 		searched := map[contact.Node]*contact.Routes{}
-		submit.Hearing = fleet.Hearing(submit, clusters, func(from, to contact.Node) bool {
+		submit.Hearing = fleet.Hearing(*submit, s.clusters, func(from, to contact.Node) bool {
 			if searched[from] == nil {
 				searched[from] = new(router.From(from, now))
 			}
@@ -28,6 +28,6 @@ func (g *Ground) hear(submit ledger.Submit, clusters []string, done func(ledger.
 				submit.Hearing.Ticket[i] = byte(g.loop.Rand().Uint32())
 			}
 		}
-		done(submit)
+		next(nil)
 	})
 }

@@ -5,20 +5,20 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
-	"lodestar/internal/ground/ledger"
 )
 
-// foreign finds the releases of a deploy that its caller has not uploaded, and that belong to
+// findForeign finds the releases of a deploy that its caller has not uploaded, and that belong to
 // no app that it may deploy. An app can print its files, so naming one must not be enough.
-func (g *Ground) foreign(caller api.Caller, submit ledger.Submit, done func([]digest.Sum)) {
+func findForeign(s *saving, next func(error)) {
+	g, caller, submit := s.g, s.caller, s.submit
 	if submit.Submission.Action != api.Deploy || submit.Refused != nil || g.config.Uploaded == nil || caller.MayAll(api.Deployer, "") {
-		done(nil)
+		next(nil)
 		return
 	}
 	releases := slices.DeleteFunc(submit.Submission.Uploads(), func(id digest.Sum) bool { return g.MayRead(caller, id) })
 	g.loop.Go(func() {
-		releases = slices.DeleteFunc(releases, func(id digest.Sum) bool { return g.config.Uploaded(caller.Name, id) })
-	}, func() { done(releases) })
+		s.foreign = slices.DeleteFunc(releases, func(id digest.Sum) bool { return g.config.Uploaded(caller.Name, id) })
+	}, func() { next(nil) })
 }
 
 // MayRead reports whether a caller could have an app print a release, whoever uploaded it.

@@ -56,7 +56,7 @@ var largeTypes = map[string]int{
 	"dtn/flood.Flood":                 119,
 	"dtn/link.peer":                   81,
 	"dtn/link.sender":                 61,
-	"ground.Ground":                   201,
+	"ground.Ground":                   193,
 	"ground/builds.Queue":             62,
 	"ground/ledger.Ledger":            333,
 	"ground/ledger.Pair":              86,
