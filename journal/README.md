@@ -186,6 +186,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Tests that were replaced since 3.0](tests-replaced-since-3.0.md)
 - [Tests that were replaced since 3.1](tests-replaced-since-3.1.md)
 - [Proving a refactoring, and guarding the shape](hashes-and-shape.md)
+- [Where the time of a delivery goes](where-the-time-goes.md)
 - [The checks of 4.0](checks-of-4.0.md)
 - [The goals that were missed](goals.md)
 - [Reading every package](the-read.md)

@@ -151,3 +151,25 @@ func TestLabSpreadHoldsMachinesToTheirRate(t *testing.T) {
 		t.Errorf("got %+v, or the nodes' data is left", result)
 	}
 }
+
+func TestLabUpSharesAFleetAmongHosts(t *testing.T) {
+	t.Parallel()
+	hosts, dirs, secret := []string{loopback(), loopback()}, []string{t.TempDir(), t.TempDir()}, rand.Text()
+	var labs []command
+	for i, dir := range dirs {
+		labs = append(labs, start(t, []string{"LODESTAR_LAB_SECRET=" + secret}, "lab", "up", faults, "--speed", "100", "--dir", dir,
+			"--hosts", strings.Join(hosts, ","), "--host", strconv.Itoa(i)))
+	}
+	for i, dir := range dirs {
+		eventually(t, "the env file", func() bool { return exists(filepath.Join(dir, "env")) || labs[i].Gone() })
+	}
+	start(t, environment(dirs[1]), "deploy", "-f", writeApp(t, 1), "--cluster", "mars").exits(0)
+	start(t, environment(dirs[0]), "wait", "hello", "--generation", "1").exits(0)
+	first, second := len(instancesOf(dirs[0], 1)), len(instancesOf(dirs[1], 1))
+	if first == 0 || second == 0 || first+second != 3 {
+		t.Errorf("the hosts run %d and %d of three instances", first, second)
+	}
+	for _, lab := range labs {
+		lab.interrupt().exits(0)
+	}
+}

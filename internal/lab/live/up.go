@@ -8,13 +8,11 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"time"
 
 	"github.com/google/renameio/v2"
 
 	"lodestar/internal/lab/stage"
 	"lodestar/internal/node/config"
-	"lodestar/internal/protocol/keys"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -27,20 +25,21 @@ type Fleet struct {
 	Clock config.Clock
 }
 
-// Up starts a fleet and its links, whose plan repeats, and calls use. It then
-// stops everything, and deletes the nodes' data unless something failed.
+// Up starts this host's share of a fleet and its links, whose plan repeats, and calls use.
+// It then stops everything, and deletes the nodes' data unless something failed.
 func Up(ctx context.Context, options Options, use func(context.Context, Fleet) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	s, err := stage.New(stage.Options{
-		Scenario: options.Scenario, Dir: options.Dir, Hosts: options.Hosts, Authority: keys.NewAuthority(), Repeat: true, Fail: fail,
+		Scenario: options.Scenario, Dir: options.Dir, Hosts: options.Hosts, Authority: options.Authority(), Repeat: true, Fail: fail,
 		Died: func(p *stage.Process, how string) { fmt.Fprintf(options.Progress, "%s ended (%s)\n", p.Target(), how) },
 	})
 	if err != nil {
 		return err
 	}
-	fleet := Fleet{Stage: s, Clock: new(clock).set(time.Now(), options.Speed)}
-	if err = errors.Join(fleet.retract(), fleet.giveKubernetes(options.Kubeconfig)); err == nil {
+	present, err := s.Barrier.Meet(ctx, "present")
+	fleet := Fleet{Stage: s, Clock: new(clock).set(present, options.Speed)}
+	if err = errors.Join(err, fleet.retract(), fleet.giveKubernetes(options.Kubeconfig)); err == nil {
 		err = fleet.start(ctx)
 	}
 	if err == nil {
@@ -63,6 +62,9 @@ func (f Fleet) start(ctx context.Context) error {
 		return err
 	}
 	if err := stage.Start(ctx, f.Processes); err != nil {
+		return err
+	}
+	if _, err := f.Barrier.Meet(ctx, "started"); err != nil {
 		return err
 	}
 	return f.announce()
@@ -91,7 +93,7 @@ func (f Fleet) announce() error {
 		Data   string   `json:"data"`
 		Argv   []string `json:"argv"`
 	}
-	var entries []entry
+	entries := []entry{}
 	for _, p := range f.Processes {
 		entries = append(entries, entry{p.Target(), p.PID(), p.Data, p.Argv()})
 	}

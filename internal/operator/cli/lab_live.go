@@ -60,7 +60,7 @@ func newLabUpCommand(term *terminal) *cobra.Command {
 		Short: "Start a scenario's fleet, links and weather, until interrupted",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := completeLiveOptions(term, &options, args[0]); err != nil {
+			if err := errors.Join(completeLiveOptions(term, &options, args[0]), completeSharing(&options)); err != nil {
 				return err
 			}
 			if address != "" {
@@ -73,6 +73,8 @@ func newLabUpCommand(term *terminal) *cobra.Command {
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "where the nodes' data, their logs, env and nodes.json go")
 	cmd.Flags().StringVar(&address, "address", "", "this computer's name or address, to listen on in place of a loopback one")
 	cmd.Flags().StringVar(&options.Kubeconfig, "kubeconfig", "", "a Kubernetes cluster, for the first cluster's kubernetes apps")
+	sharingFlags(cmd, &options)
+	cmd.MarkFlagsMutuallyExclusive("address", "hosts")
 	requireFlags(cmd, "dir")
 	return cmd
 }
