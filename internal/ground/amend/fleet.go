@@ -26,7 +26,7 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 		_, returns := draft.Charter.Member(m.Node)
 		return returns
 	})
-	if err := fleet.Validate(); err != nil {
+	if err := cmp.Or(fleet.Validate(), checkWidth(fleet, charter.Ground().Level)); err != nil {
 		return Draft{}, api.Errorf(api.Invalid, "%v", err)
 	}
 	if len(members) != len(fleet.Sites()) || slices.ContainsFunc(fleet.Sites(), func(site spec.Site) bool { return draft.name(site.Node) != site.Name }) {

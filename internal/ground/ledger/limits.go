@@ -2,13 +2,15 @@ package ledger
 
 import (
 	"lodestar/api"
+	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/spec"
 )
 
-// The limits of one ground, set well above the largest fleet that it has been timed with. Every
+// The limits of one ground, set above the largest fleet that it has been timed with. Every
 // report has all the apps of its cluster, and every replica holds each pair in memory.
 const (
 	MaxAppsOfCluster = 2_000
-	MaxPairs         = 500_000
+	MaxPairs         = 1_250_000
 )
 
 // CheckLimits refuses a deploy that would bring an app to more clusters than the limits allow. One that has been purged counts for nothing.
@@ -27,15 +29,20 @@ func (l *Ledger) CheckLimits(submission api.Submission, clusters []string) *api.
 			return api.Errorf(api.OverQuota, "%s has %d apps, which is the most for one cluster; remove one with --purge", cluster, MaxAppsOfCluster)
 		}
 	}
-	if added == 0 || l.Pairs()+added <= MaxPairs {
+	ground := l.fleet.Level(spec.GroundName)
+	if added == 0 || checkRows(l.Pairs(), added, ground) == nil {
 		return nil
 	}
 	pairs := 0
 	for _, app := range l.apps {
 		pairs += l.extentOf(app).counted
 	}
-	if pairs+added > MaxPairs {
-		return api.Errorf(api.OverQuota, "status has %d rows, this would add %d, and one ground holds at most %d; remove an app with --purge", pairs, added, MaxPairs)
+	return checkRows(pairs, added, ground)
+}
+
+func checkRows(pairs, added int, ground level.Level) *api.Error {
+	if most, raise := mostPairs(ground); pairs+added > most {
+		return api.Errorf(api.OverQuota, "status has %d rows, this would add %d, and one ground holds at most %d; remove an app with --purge%s", pairs, added, most, raise)
 	}
 	return nil
 }

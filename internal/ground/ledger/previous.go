@@ -112,3 +112,11 @@ func (l *Ledger) suits(pair *Pair, tied Step, submit Submit, group spec.Needs) (
 // SamplesRivals reports whether a release is sampled against both an upgrade on its way and the release before that,
 // where their chunks tie. A replica of 3.1 would take the two guesses for one, and store another Shortcut.
 func SamplesRivals(l *Ledger) bool { return l.fleet.Level(spec.GroundName) >= level.Fourth }
+
+// mostPairs is MaxPairs, or the limit of a ground that may go back to 3.1, with the way past that.
+func mostPairs(ground level.Level) (most int, raise string) {
+	if ground < level.Fourth {
+		return 500_000, ", or run `lodestar levels raise " + spec.GroundName + "`"
+	}
+	return MaxPairs, ""
+}

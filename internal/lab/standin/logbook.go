@@ -37,7 +37,7 @@ type diarist struct {
 func (r *run) startLogbooks() {
 	r.diarists = map[string]*diarist{}
 	for name, c := range r.sites {
-		if r.Logbooks > 0 && r.inContact(name) {
+		if r.Logbooks > 0 {
 			d := &diarist{cluster: c, gap: time.Duration(float64(samplesSpan) / r.Logbooks), writer: logbook.NewWriter(time.Now().Unix(), 0)}
 			r.diarists[name] = d
 			c.loop.Post(func() { c.loop.After(time.Duration(c.loop.Rand().Float64()*float64(d.gap)), d.tick) })

@@ -42,7 +42,7 @@ func (r *run) crowd(ctx context.Context, figure string, read reader) error {
 		})
 		readers.Go(func() error {
 			defer firstRows()
-			client, err := r.ground.client()
+			client, err := r.ground.client(r.Patience)
 			if err != nil {
 				return err
 			}

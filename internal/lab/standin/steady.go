@@ -54,15 +54,7 @@ func (r *run) steady(ctx context.Context) error {
 		if number%urgentEvery == 0 {
 			submission.Priority = new(api.Urgent)
 		}
-		operators.Go(func() error {
-			d, err := r.deploy(ctx, submission)
-			if err != nil {
-				return err
-			}
-			r.result.since(name+", saved", d.began)
-			defer r.result.since(name+", shown", d.began)
-			return r.awaitShown(ctx, d.Saved, submission.Targets)
-		})
+		operators.Go(func() error { return r.timeRelease(ctx, submission, name) })
 	}
 	return operators.Wait()
 }

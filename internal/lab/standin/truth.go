@@ -26,6 +26,8 @@ type truth struct {
 	pairs map[pair]*history
 	// releases has what each saved generation must run.
 	releases map[generation]digest.Sum
+	// doubtful has the app of each release whose submission got no answer, and so may have been saved.
+	doubtful map[string]string
 	// marks has the release that each script is in.
 	marks map[string]digest.Sum
 	// rollouts is set if they take time, so that a generation may be shown as rolling out before it has run.
@@ -44,7 +46,7 @@ type history struct {
 }
 
 func newTruth() *truth {
-	return &truth{pairs: map[pair]*history{}, releases: map[generation]digest.Sum{}, marks: map[string]digest.Sum{}, news: make(chan struct{})}
+	return &truth{pairs: map[pair]*history{}, releases: map[generation]digest.Sum{}, marks: map[string]digest.Sum{}, doubtful: map[string]string{}, news: make(chan struct{})}
 }
 
 func (t *truth) of(p pair) *history {
@@ -88,6 +90,25 @@ func (t *truth) saved(answer api.Saved, release digest.Sum, clusters []string) {
 		h := t.of(pair{id.app, cluster})
 		h.saved = max(h.saved, id.number)
 	}
+}
+
+func (t *truth) unanswered(app string, release digest.Sum) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.doubtful[release.String()] = app
+}
+
+// mayBeSaved reports whether a generation that no answer named can be one of those whose submissions got none.
+func (t *truth) mayBeSaved(id generation, release string) bool {
+	_, named := t.releases[id]
+	return !named && t.doubtful[release] == id.app
+}
+
+// arrivedAt is when a pair's newest intent did.
+func (t *truth) arrivedAt(p pair) time.Time {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.of(p).arrivedAt
 }
 
 func (t *truth) arrived(p pair, generation uint64) {
@@ -173,6 +194,9 @@ func (t *truth) settled(rows []api.Status, inContact func(cluster string) bool) 
 		if observed > 0 && !inContact(row.Cluster) {
 			t.findLocked("%s is shown on %s, which has had no contact", row.App, row.Cluster)
 		}
+		if h := t.of(p); row.Desired.Generation > h.saved && t.mayBeSaved(generation{p.app, row.Desired.Generation}, row.Desired.Release) {
+			h.saved = row.Desired.Generation
+		}
 		if saved := t.of(p).saved; row.Desired.Generation != saved || listed[p] {
 			t.findLocked("%s on %s is listed twice, or wants generation %d and not %d", row.App, row.Cluster, row.Desired.Generation, saved)
 		}
@@ -186,7 +210,7 @@ func (t *truth) settled(rows []api.Status, inContact func(cluster string) bool) 
 			t.findLocked("%s on %s is not listed", p.app, p.cluster)
 		}
 		for number, release := range h.runs {
-			if want := t.releases[generation{p.app, number}]; release != want || number > h.saved {
+			if id := (generation{p.app, number}); release != t.releases[id] && !t.mayBeSaved(id, release.String()) || number > h.saved {
 				t.findLocked("%s ran %v as generation %d of %s, which was not saved for it so", p.cluster, release, number, p.app)
 			}
 		}

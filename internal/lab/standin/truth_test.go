@@ -44,6 +44,12 @@ func TestEachKindOfWrongAnswerIsFound(t *testing.T) {
 			truth.rollouts, unsaved.Observed.State = true, api.StateRollingOut
 			truth.shown(unsaved, 0)
 		},
+		"wants generation 3": func(truth *truth) {
+			truth.unanswered(site.app, first)
+			unnamed := row(3, 2, second)
+			unnamed.Desired.Release = second.String()
+			settle(truth, unnamed)
+		},
 		"not saved for it": func(truth *truth) {
 			truth.ran(site, 2, first)
 			settle(truth, row(2, 1, first))
