@@ -123,6 +123,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [Nine known bugs of machines](machines-known-bugs.md)
 - [An agent's work follows the change](agents-trees.md)
 - [Urgent work first, and stages that overlap](overlap-at-a-site.md)
+- [A slow disk delays only bulk](slow-disks.md)
 - [A shim for each instance](shim.md)
 - [Containers as supervised processes](containers.md)
 - [Kubernetes as a runtime](kubernetes.md)

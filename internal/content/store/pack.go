@@ -41,6 +41,8 @@ type pack struct {
 	size    int64
 	records []record
 	synced  int
+	// written is how much has been sent to the disk. It is changed under Store.sealing too.
+	written int64
 	// live counts the pack's chunks in the index, and is guarded by Store.mu.
 	live int
 }

@@ -20,6 +20,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/platform/disk/files"
+	"lodestar/internal/platform/disk/pace"
 )
 
 // Store is one process's chunks and manifests. It is safe for concurrent use.
@@ -40,6 +41,7 @@ type Store struct {
 	unsealed []*pack
 	nextPack int
 	closed   bool
+	backlog  backlog
 
 	mu     sync.Mutex
 	packs  []*pack
@@ -91,6 +93,7 @@ func Open(dir string, damaged func()) (*Store, error) {
 		releases: map[digest.Sum]*holding{}, holds: map[digest.Sum]int{}, lastHeld: map[digest.Sum]Moment{},
 		manifests: map[digest.Sum]weak.Pointer[release.Manifest]{},
 	}
+	s.backlog = backlog{pacer: pace.New(), shrank: sync.NewCond(&s.writing)}
 	if err := files.CheckFormat(dir, 1); err != nil {
 		return nil, err
 	}
@@ -287,7 +290,7 @@ func (s *Store) index(p *pack, records []record) {
 var recordBuffers = sync.Pool{New: func() any { return new([headerSize + release.MaxChunk]byte) }}
 
 // Put implements release.Sink. The chunk becomes durable with the next Commit,
-// and stays until then if a lease is open.
+// and stays until then if a lease is open. It waits for a disk that has fallen behind.
 func (s *Store) Put(chunk release.Chunk, data []byte) error {
 	if s.use(chunk) {
 		return nil
@@ -311,11 +314,14 @@ func (s *Store) Put(chunk release.Chunk, data []byte) error {
 	r := record{chunk, uint32(p.size)}
 	p.records, p.size = append(p.records, r), r.end()
 	if p.size >= packSize || len(p.records) >= packRecords {
-		// Syncing full packs as they come leaves little for Commit to wait for.
 		s.active = nil
-		go s.sync() //nolint:errcheck // A failure drops the chunks, which Commit then notices.
 	}
+	s.announce(p, r)
+	s.awaitDiskLocked(int64(len(encoded)))
+	return nil
+}
 
+func (s *Store) announce(p *pack, r record) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.addLocked(p, r)
@@ -323,7 +329,6 @@ func (s *Store) Put(chunk release.Chunk, data []byte) error {
 		close(s.arrived)
 		s.arrived = nil
 	}
-	return nil
 }
 
 func (s *Store) activeLocked() (*pack, error) {
@@ -371,9 +376,10 @@ func (s *Store) sync() error {
 func (s *Store) syncPack(p *pack) error {
 	s.writing.Lock()
 	from, to, full := p.synced, len(p.records), p != s.active
+	end := p.size
 	s.writing.Unlock()
-	var err error
-	if from < to {
+	err := s.writeOut(p, end)
+	if err == nil && from < to {
 		if err = p.file.Sync(); err == nil && from == 0 {
 			err = files.SyncDir(s.packDir)
 		}

@@ -85,7 +85,7 @@ func (s *Store) claimsChanged(p *Patch) {
 	s.Pinned += pinned - p.pinned
 	p.pinned = pinned
 	s.unsaved[p.Short] = p
-	s.saveSoon()
+	s.saveSoon(s.routine)
 }
 
 // Owed lists the clusters that have, or have had, a claim.

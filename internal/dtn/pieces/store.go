@@ -70,9 +70,10 @@ type Store struct {
 	owed map[contact.Node]map[digest.Short]*Patch
 	// unsaved patches have claims that differ from the stored ones.
 	unsaved map[digest.Short]*Patch
-	// arrivals wait for the next fsync, and syncing is set during one.
-	arrivals []*Arrival
-	syncing  bool
+	// routine and urgent are one queue, unless the disk has two lanes.
+	routine, urgent *queue
+	// queued has the queue of each piece that is arriving.
+	queued map[pieceOf]*queue
 
 	scrubber *loop.Alarm
 	scrubbed scrubPlace
@@ -90,11 +91,27 @@ type Arrival struct {
 	Done func(stored bool)
 }
 
+// A queue has the arrivals that wait for a lane's next fsync, and syncing is set during one.
+type queue struct {
+	lane     disk.Lane
+	arrivals []*Arrival
+	syncing  bool
+}
+
+type pieceOf struct {
+	patch *Patch
+	index int
+}
+
 // Open lists the pieces and claims that are on the disk.
 func Open(config Config, owner Owner) *Store {
 	s := &Store{
 		config: config, owner: owner, patches: map[digest.Short]*Patch{}, unsaved: map[digest.Short]*Patch{},
-		owed: map[contact.Node]map[digest.Short]*Patch{},
+		owed: map[contact.Node]map[digest.Short]*Patch{}, queued: map[pieceOf]*queue{}, routine: &queue{lane: config.Blobs},
+	}
+	s.urgent = s.routine
+	if laned, ok := config.Blobs.(disk.Laned); ok {
+		s.urgent = &queue{lane: laned.Urgent()}
 	}
 	s.scrubber = loop.NewAlarm(config.Loop, s.scrub)
 	s.load()
@@ -111,7 +128,7 @@ func (s *Store) All() []*Patch { return sorted.Values(s.patches) }
 func (s *Store) Len() int { return len(s.patches) }
 
 // Idle reports whether all that has arrived is durable.
-func (s *Store) Idle() bool { return !s.syncing }
+func (s *Store) Idle() bool { return !s.routine.syncing && !s.urgent.syncing }
 
 // DemandChanged says that what clusters want, and so what to evict, has changed.
 func (s *Store) DemandChanged() { s.victims = nil }
@@ -157,18 +174,20 @@ func (s *Store) Keep(a *Arrival, encoded []byte, priority message.Priority) (aga
 	if again && len(a.Bound) > 0 && !p.Claims.all().Has(a.Index) && !s.withinShare(p.Space(span.One(a.Index)), priority) {
 		return true, errNoRoom
 	}
+	q := s.queueFor(a, priority)
 	if !again {
 		// Marked first, so that evicting its other pieces does not forget the patch.
 		p.arriving.Add(a.Index, a.Index+1)
 		space := p.Space(span.One(a.Index))
 		if err = errNoRoom; s.makeRoom(p, space, priority, len(a.Bound) > 0) {
-			err = s.put(p, a.Index, encoded)
+			err = s.put(q.lane, p, a.Index, encoded)
 		}
 		if err != nil {
 			p.arriving = p.arriving.Without(a.Index)
 			return false, err
 		}
 		s.Used += space
+		s.queued[pieceOf{p, a.Index}] = q
 	}
 	if !p.Built && len(a.Bound) > 0 {
 		for _, to := range a.Bound {
@@ -178,37 +197,48 @@ func (s *Store) Keep(a *Arrival, encoded []byte, priority message.Priority) (aga
 		}
 		s.claimsChanged(p)
 	}
-	s.arrivals = append(s.arrivals, a)
-	s.saveSoon()
+	q.arrivals = append(q.arrivals, a)
+	s.saveSoon(q)
 	return again, nil
 }
 
+// queueFor has a second copy wait with the first, since only that lane's fsync covers it.
+func (s *Store) queueFor(a *Arrival, priority message.Priority) *queue {
+	if q := s.queued[pieceOf{a.Patch, a.Index}]; q != nil {
+		return q
+	}
+	if priority == message.Urgent {
+		return s.urgent
+	}
+	return s.routine
+}
+
 // put gives up the cache, and then the parts of files, if the disk is fuller than this node's own count.
-func (s *Store) put(p *Patch, index int, encoded []byte) error {
-	err := s.config.Blobs.Put(p.BlobKey(index), encoded)
+func (s *Store) put(lane disk.Lane, p *Patch, index int, encoded []byte) error {
+	err := lane.Put(p.BlobKey(index), encoded)
 	if used := s.Used; err != nil && s.config.Role == message.Relay {
 		s.evict(4*message.PieceSize, sentAhead)
 		if s.Used < used {
-			err = s.config.Blobs.Put(p.BlobKey(index), encoded)
+			err = lane.Put(p.BlobKey(index), encoded)
 		}
 	}
 	for err != nil && len(s.parts) > 0 {
 		s.DropPart(s.parts[len(s.parts)-1])
-		err = s.config.Blobs.Put(p.BlobKey(index), encoded)
+		err = lane.Put(p.BlobKey(index), encoded)
 	}
 	return err
 }
 
-func (s *Store) saveSoon() {
-	if !s.syncing {
-		s.syncing = true
-		s.config.Loop.Post(s.save)
+func (s *Store) saveSoon(q *queue) {
+	if !q.syncing {
+		q.syncing = true
+		s.config.Loop.Post(func() { s.save(q) })
 	}
 }
 
 // save makes all that has arrived durable under one fsync of each store. Only then is a
 // piece accepted, or a power cut could lose one whose sender had let it go.
-func (s *Store) save() {
+func (s *Store) save(q *queue) {
 	var batch disk.Batch
 	for _, p := range sorted.Values(s.unsaved) {
 		key := claimPrefix + string(p.ID[:8])
@@ -224,10 +254,10 @@ func (s *Store) save() {
 	}
 	clear(s.unsaved)
 	s.config.KV.Write(&batch)
-	arrivals := s.arrivals
-	s.arrivals = nil
+	arrivals := q.arrivals
+	q.arrivals = nil
 	if len(arrivals) == 0 {
-		s.syncing = false
+		q.syncing = false
 		return
 	}
 	pending, stored := 2, true
@@ -236,24 +266,25 @@ func (s *Store) save() {
 		if pending > 0 {
 			return
 		}
-		s.syncing = false
-		s.land(arrivals, stored)
-		if len(s.arrivals)+len(s.unsaved) > 0 {
-			s.saveSoon()
+		q.syncing = false
+		s.land(q, arrivals, stored)
+		if len(q.arrivals)+len(s.unsaved) > 0 {
+			s.saveSoon(q)
 		}
 	}
 	s.config.KV.Sync(synced)
-	s.config.Blobs.Sync(func(err error) {
+	q.lane.Sync(func(err error) {
 		stored = err == nil
 		synced()
 	})
 }
 
-func (s *Store) land(arrivals []*Arrival, stored bool) {
+func (s *Store) land(q *queue, arrivals []*Arrival, stored bool) {
 	completed, fresh := false, make([]*Arrival, 0, len(arrivals))
 	for _, a := range arrivals {
 		p := a.Patch
-		if p.arriving.Has(a.Index) {
+		if s.queued[pieceOf{p, a.Index}] == q {
+			delete(s.queued, pieceOf{p, a.Index})
 			p.arriving = p.arriving.Without(a.Index)
 			p.Held.Add(a.Index, a.Index+1)
 			if !stored || p.Built {

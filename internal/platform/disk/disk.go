@@ -87,3 +87,15 @@ type Blobs interface {
 	// an error if some may not be. Calls complete in order.
 	Sync(done func(error))
 }
+
+// Lane is the writing side of Blobs. Its Sync covers only its own Puts.
+type Lane interface {
+	Put(key string, data []byte) error
+	Sync(done func(error))
+}
+
+// Laned is Blobs on a disk that may be far behind its Puts.
+type Laned interface {
+	// Urgent is a second lane, which waits for nothing in the first.
+	Urgent() Lane
+}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 
+	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/disk/files"
 )
 
@@ -24,20 +25,13 @@ type Store struct {
 	workers sync.WaitGroup
 
 	mu sync.Mutex
-	// changed wakes the flusher, the reclaimer, and a Put that waits for it.
+	// changed wakes the flushers, the reclaimer, and a Put that waits for it.
 	changed  *sync.Cond
 	index    index
 	segments map[*segment]struct{}
-	active   *segment
 	next     int
-	// dirty segments have rows to write, and created says that one is new.
-	dirty   map[*segment]struct{}
-	created bool
-	// retired segments emptied since the last flush, and their files may still be there.
-	retired []*segment
-	syncs   []func(error)
-	// flushDue asks for a flush that nobody waits for.
-	flushDue bool
+	// routine also has the segments that were found at the start.
+	routine, urgent *lane
 	// holes wait to be punched, and backlog is their size.
 	holes   []hole
 	backlog int64
@@ -49,12 +43,14 @@ const maxBacklog = 1 << 20
 
 // Open loads or creates a store. Sync's callbacks are posted to loop.
 func Open(dir string, loop Poster) (*Store, error) {
-	s := &Store{dir: dir, loop: loop, segments: map[*segment]struct{}{}, dirty: map[*segment]struct{}{}}
+	s := &Store{dir: dir, loop: loop, segments: map[*segment]struct{}{}}
+	s.routine, s.urgent = newLane(s), newLane(s)
 	s.changed = sync.NewCond(&s.mu)
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the blob store: %w", err), s.Close())
 	}
-	s.workers.Go(s.flushWhenAsked)
+	s.workers.Go(s.routine.flushWhenAsked)
+	s.workers.Go(s.urgent.flushWhenAsked)
 	s.workers.Go(s.reclaim)
 	return s, nil
 }
@@ -73,7 +69,7 @@ func (s *Store) load() error {
 		if _, err := fmt.Sscanf(name, "%d.", &number); err != nil || number < s.next {
 			continue
 		}
-		g, err := openSegment(s.dir, number)
+		g, err := openSegment(s.routine, number)
 		if err != nil {
 			return err
 		}
@@ -116,7 +112,7 @@ func (s *Store) Close() error {
 	s.changed.Broadcast()
 	s.mu.Unlock()
 	s.workers.Wait()
-	err := s.flush()
+	err := errors.Join(s.urgent.flush(), s.routine.flush())
 	for g := range s.segments {
 		err = errors.Join(err, g.close())
 	}
@@ -124,7 +120,13 @@ func (s *Store) Close() error {
 }
 
 // Put implements disk.Blobs.
-func (s *Store) Put(key string, data []byte) error {
+func (s *Store) Put(key string, data []byte) error { return s.routine.Put(key, data) }
+
+// Urgent implements disk.Laned.
+func (s *Store) Urgent() disk.Lane { return s.urgent }
+
+func (l *lane) Put(key string, data []byte) error {
+	s := l.store
 	if len(key) > maxKey || len(data) > segmentSize {
 		return fmt.Errorf("a blob of %d bytes with a key of %d is too large", len(data), len(key))
 	}
@@ -134,7 +136,7 @@ func (s *Store) Put(key string, data []byte) error {
 	for s.backlog > maxBacklog && !s.closed {
 		s.changed.Wait()
 	}
-	g, err := s.activeLocked()
+	g, err := l.activeLocked()
 	if err != nil {
 		return err
 	}
@@ -147,23 +149,24 @@ func (s *Store) Put(key string, data []byte) error {
 	g.size, g.written = e.end(), g.written+1
 	s.deleteLocked(key)
 	s.index.part(key)[key] = place{g, e}
-	g.rows, g.fresh, s.dirty[g] = appendRow(g.rows, row{key, e}), append(g.fresh, key), struct{}{}
+	g.rows, g.fresh, l.dirty[g] = appendRow(g.rows, row{key, e}), append(g.fresh, key), struct{}{}
 	return nil
 }
 
-func (s *Store) activeLocked() (*segment, error) {
+func (l *lane) activeLocked() (*segment, error) {
+	s := l.store
 	if s.closed {
 		return nil, os.ErrClosed
 	}
-	full := s.active
-	if full != nil && full.size < segmentSize && full.written < segmentBlobs {
+	full := l.active
+	if full != nil && full.size < segmentSize && full.written < segmentBlobs && !full.draining {
 		return full, nil
 	}
-	g, err := openSegment(s.dir, s.next)
+	g, err := openSegment(l, s.next)
 	if err != nil {
 		return nil, err
 	}
-	s.active, s.segments[g], s.next, s.created = g, struct{}{}, s.next+1, true
+	l.active, s.segments[g], s.next, l.created = g, struct{}{}, s.next+1, true
 	if full != nil {
 		s.retireIfEmptyLocked(full)
 	}
@@ -219,9 +222,4 @@ func (s *Store) Keys(visit func(key string)) {
 }
 
 // Sync implements disk.Blobs.
-func (s *Store) Sync(done func(error)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.syncs = append(s.syncs, done)
-	s.changed.Broadcast()
-}
+func (s *Store) Sync(done func(error)) { s.routine.Sync(done) }

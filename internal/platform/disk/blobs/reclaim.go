@@ -25,13 +25,13 @@ func (s *Store) deleteLocked(key string) {
 }
 
 func (s *Store) freeLocked(at place) {
-	g := at.segment
-	if len(s.dirty) == 0 {
-		time.AfterFunc(deletesWait, s.flushSoon)
+	g, l := at.segment, at.segment.lane
+	if len(l.dirty) == 0 {
+		time.AfterFunc(deletesWait, l.flushSoon)
 	}
-	g.rows, s.dirty[g] = appendRow(g.rows, row{extent: extent{offset: at.offset, size: deleted}}), struct{}{}
+	g.rows, l.dirty[g] = appendRow(g.rows, row{extent: extent{offset: at.offset, size: deleted}}), struct{}{}
 	from, to := g.subtract(at.extent)
-	if g == s.active && to > g.size {
+	if g == l.active && to > g.size {
 		// The next blob must not start in a block that is about to be freed.
 		g.size = to
 	}
@@ -41,18 +41,11 @@ func (s *Store) freeLocked(at place) {
 	s.retireIfEmptyLocked(g)
 }
 
-func (s *Store) flushSoon() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.flushDue = true
-	s.changed.Broadcast()
-}
-
 func (s *Store) retireIfEmptyLocked(g *segment) {
-	if g.live == 0 && g != s.active {
+	if g.live == 0 && g != g.lane.active {
 		delete(s.segments, g)
-		delete(s.dirty, g)
-		s.retired = append(s.retired, g)
+		delete(g.lane.dirty, g)
+		g.lane.retired = append(g.lane.retired, g)
 		s.queueLocked(hole{segment: g, whole: true})
 	}
 }

@@ -31,9 +31,14 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // segment's fields are guarded by Store.mu, but for logSize, which is the flusher's.
 type segment struct {
+	lane       *lane
 	data, keys *os.File
 	size       int64
 	logSize    int64
+	// flushed is how much of data the flusher has taken on.
+	flushed int64
+	// draining is set once the disk is behind. The segment then takes no more blobs, which its fsync would write unpaced.
+	draining bool
 	// written counts every blob ever put here, and live those that remain.
 	written, live int
 	// users counts the live blobs that touch each block.
@@ -52,8 +57,8 @@ func (e extent) blocks() (first, last int) {
 
 func (e extent) end() int64 { return int64(e.offset) + int64(max(e.size, 1)) }
 
-func openSegment(dir string, number int) (*segment, error) {
-	name := filepath.Join(dir, fmt.Sprintf("%08d", number))
+func openSegment(l *lane, number int) (*segment, error) {
+	name := filepath.Join(l.store.dir, fmt.Sprintf("%08d", number))
 	keys, err := os.OpenFile(name+".keys", os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
@@ -62,7 +67,7 @@ func openSegment(dir string, number int) (*segment, error) {
 	if err != nil {
 		return nil, errors.Join(err, keys.Close())
 	}
-	return &segment{data: data, keys: keys}, nil
+	return &segment{lane: l, data: data, keys: keys}, nil
 }
 
 func (g *segment) close() error { return errors.Join(g.data.Close(), g.keys.Close()) }
