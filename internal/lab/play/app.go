@@ -7,6 +7,7 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/lab/scenario"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -29,8 +30,9 @@ type Program struct {
 }
 
 // Preinstall is the deploy of an app's version 0. It is no line of ops.jsonl.
+// It is routine, since an urgent release does not wait for carried media if a link is open.
 func Preinstall(app *scenario.App) *scenario.Op {
-	return &scenario.Op{Operator: "installer", Kind: scenario.Deploy, App: app.Name, Clusters: app.Preinstalled}
+	return &scenario.Op{Operator: "installer", Kind: scenario.Deploy, App: app.Name, Clusters: app.Preinstalled, Priority: message.Routine}
 }
 
 // Submission is the request for an op, the same at every attempt. release is

@@ -3,6 +3,7 @@ package score
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -53,11 +54,31 @@ func (r *Result) StatusLateness() Summary {
 	return Summarize(values)
 }
 
+// Wait describes the whole time from each pair's op until it was done. Unlike lateness, it shows a floor that has moved.
+func (r *Result) Wait() Summary {
+	values := make([]float64, len(r.Pairs))
+	for i, p := range r.Pairs {
+		values[i] = p.Wait()
+	}
+	return Summarize(values)
+}
+
+// LastSite describes the time from each op until the last of its clusters was done.
+func (r *Result) LastSite() Summary {
+	longest := map[int]float64{}
+	for _, p := range r.Pairs {
+		longest[p.Op.Line] = max(longest[p.Op.Line], p.Wait())
+	}
+	return Summarize(slices.Collect(maps.Values(longest)))
+}
+
 // Figures is the report for programs. Times are in seconds.
 type Figures struct {
 	Scenario    string             `json:"scenario"`
 	Broken      []Finding          `json:"broken"`
 	Lateness    map[string]Summary `json:"lateness"`
+	Wait        Summary            `json:"wait"`
+	LastSite    Summary            `json:"lastSite"`
 	Status      Summary            `json:"statusLateness"`
 	Save        Summary            `json:"save"`
 	LinkBytes   int64              `json:"linkBytes"`
@@ -72,7 +93,10 @@ func (r *Result) Figures() Figures {
 	for priority := message.Urgent; priority <= message.Bulk; priority++ {
 		lateness[priority.String()] = r.Lateness(priority)
 	}
-	return Figures{r.Scenario, append([]Finding{}, r.Broken...), lateness, r.StatusLateness(), Summarize(r.Saves), r.LinkBytes, r.ReturnBytes, r.PaidBytes, r.Cost}
+	return Figures{
+		Scenario: r.Scenario, Broken: append([]Finding{}, r.Broken...), Lateness: lateness, Wait: r.Wait(), LastSite: r.LastSite(),
+		Status: r.StatusLateness(), Save: Summarize(r.Saves), LinkBytes: r.LinkBytes, ReturnBytes: r.ReturnBytes, PaidBytes: r.PaidBytes, Cost: r.Cost,
+	}
 }
 
 // MarshalJSON writes null for a time that never came.
@@ -116,6 +140,9 @@ func (r *Result) Report() string {
 	row("all", r.Lateness())
 	row("status", r.StatusLateness())
 	row("save", Summarize(r.Saves))
+	say("minutes from the op until it ran, on each of its clusters and on the last")
+	row("wait", r.Wait())
+	row("last site", r.LastSite())
 	say("links carried %.3f GB; clusters sent %.0f bytes per machine per day", float64(r.LinkBytes)/1e9, r.ReturnBytes)
 	if r.PaidBytes > 0 {
 		say("%.3f MB of that was paid for; bearers cost %.2f", float64(r.PaidBytes)/1e6, r.Cost)

@@ -77,6 +77,9 @@ func (p Pair) Lateness() float64 {
 	return max(0, p.Done-p.Floor)
 }
 
+// Wait is how many seconds after its op the pair was done.
+func (p Pair) Wait() float64 { return max(0, p.Done-p.Op.At.Seconds()) }
+
 // Result is the verdict on a run, and its figures.
 type Result struct {
 	Scenario string

@@ -92,6 +92,9 @@ func TestLatenessOfACorrectRun(t *testing.T) {
 	if got, want := result.Lateness(), (score.Summary{Count: 2, P50: 30, P99: 60, Mean: 45, Max: 60}); got != want {
 		t.Errorf("lateness %+v, want %+v", got, want)
 	}
+	if wait, last := result.Wait(), result.LastSite(); wait.Count != 2 || wait.Mean <= 45 || last.Max != wait.Max {
+		t.Errorf("the wait is %+v, and the last site's %+v", wait, last)
+	}
 	if got := result.StatusLateness(); got.P50 != 0 || got.Max != 55 {
 		t.Errorf("status lateness %+v, want 0 and 55", got)
 	}

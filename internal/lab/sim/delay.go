@@ -15,18 +15,19 @@ type Stage int
 
 // The stages, in the order in which a release passes them.
 const (
-	OnGround  Stage = iota // saving and building, or waiting for a newer generation
-	OnTrunk                // from the ground to a relay
-	AtRelay                // from relay to relay
-	OnLastHop              // to the cluster
-	InRepair               // on any hop, after a piece should first have arrived
-	Overtaken              // its bytes never all came, and a generation that needed none ended it
-	AtCluster              // bytes there, but not the intent, or not its turn yet
-	InRollout              // from the hook on
+	OnGround   Stage = iota // saving and building, or waiting for a newer generation
+	OnTrunk                 // from the ground to a relay
+	AtRelay                 // from relay to relay
+	OnLastHop               // to the cluster
+	InRepair                // on any hop, after a piece should first have arrived
+	InDecoding              // its bytes were there, but not yet its release
+	Overtaken               // its bytes never all came, and a generation that needed none ended it
+	AtCluster               // bytes there, but not the intent, or not its turn yet
+	InRollout               // from the hook on
 	stages
 )
 
-var stageNames = [stages]string{"ground", "trunk", "relay", "last hop", "repair", "overtaken", "its turn", "rollout"}
+var stageNames = [stages]string{"ground", "trunk", "relay", "last hop", "repair", "decoding", "overtaken", "its turn", "rollout"}
 
 // Delay divides a pair's lateness among the stages, in seconds.
 //
@@ -44,30 +45,29 @@ type delivery struct {
 	patch digest.Sum
 	index int
 	at    float64
+	// decoded is when the cluster had the release that the patch led to.
+	decoded float64
 }
 
 func (r *run) delays(result *score.Result) []Delay {
-	deliveries := map[[2]string][]delivery{}
+	var delays []Delay
 	nodes := map[string]contact.Node{}
 	for _, cluster := range r.scenario.Fleet.Clusters {
 		nodes[cluster.Name] = cluster.Node
-		for _, patch := range r.watch.received[cluster.Node] {
-			if last, whole := lastPiece(r.watch.copies[sitePatch{cluster.Node, patch}]); whole {
-				last.patch = patch
-				key := [2]string{cluster.Name, r.catalog.Describe(patch).App}
-				deliveries[key] = append(deliveries[key], last)
-			}
-		}
 	}
-	var delays []Delay
 	for _, pair := range result.Pairs {
 		if math.IsInf(pair.Done, 1) {
 			continue
 		}
+		// Only the patches behind the release that ran count. The app's later ones may arrive while those are decoded.
+		const rounding = time.Millisecond
+		began := time.Duration(min(pair.Began, pair.Done)*float64(time.Second)) + rounding
 		var critical delivery
-		for _, d := range deliveries[[2]string{pair.Cluster, pair.Op.App}] {
-			if d.at > max(critical.at, pair.Floor) && d.at <= min(pair.Began, pair.Done) {
-				critical = d
+		for _, made := range r.at(pair.Cluster).lans[pair.Cluster].depots.Rebuilds.Behind(pair.Op.App, pair.Op.At, began) {
+			critical.decoded = max(critical.decoded, made.At.Seconds())
+			last, whole := lastPiece(r.watch.copies[sitePatch{nodes[pair.Cluster], made.Patch}])
+			if whole && last.at > max(critical.at, pair.Floor) {
+				critical.patch, critical.index, critical.at = made.Patch, last.index, last.at
 			}
 		}
 		delays = append(delays, r.divide(result, pair, nodes[pair.Cluster], critical))
@@ -121,6 +121,7 @@ func (r *run) divide(result *score.Result, pair score.Pair, cluster contact.Node
 			charge(stage, best(site, j.arrived))
 		}
 	}
+	charge(InDecoding, critical.decoded)
 	if critical.at == 0 && pair.Skipped {
 		charge(Overtaken, pair.Began)
 	}

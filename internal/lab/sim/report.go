@@ -71,9 +71,9 @@ func columns[T any](values []T, format string) (line string) {
 
 // Table has a line of comma-separated values for each delivered pair, in seconds.
 func (o *Outcome) Table() []byte {
-	table := fmt.Appendln(nil, "op,app,cluster,priority,generation,at,eta,floor,lateness,status lateness"+columns(stageNames[:], ",%s"))
+	table := fmt.Appendln(nil, "op,app,cluster,priority,generation,at,eta,floor,lateness,wait,status lateness"+columns(stageNames[:], ",%s"))
 	for _, d := range o.Delays {
-		times := append([]float64{d.Op.At.Seconds(), d.ETA, d.Floor, d.Lateness(), d.StatusLateness}, d.Stages[:]...)
+		times := append([]float64{d.Op.At.Seconds(), d.ETA, d.Floor, d.Lateness(), d.Wait(), d.StatusLateness}, d.Stages[:]...)
 		table = fmt.Appendf(table, "%d,%s,%s,%v,%d%s\n", d.Op.Line, d.Op.App, d.Cluster, d.Op.Priority, d.Generation, columns(times, ",%.0f"))
 	}
 	return table

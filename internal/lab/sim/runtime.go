@@ -129,6 +129,7 @@ func (r *runtime) witness(in *instance) {
 	event := record.Event{Kind: record.Hook, T: record.Seconds(r.run.now()), Cluster: r.cluster, App: in.App, Generation: in.Generation}
 	version, err := strconv.Atoi(in.Env[play.VersionEnv])
 	on, right := r.run.filesOf(in.App, version, in.Release)
+	r.depot.NoteRun(in.Release)
 	if in.Hook && r.run.hotfixes.apps[in.App] {
 		chosen := event
 		chosen.Kind, chosen.Version, chosen.On = record.Chosen, version, on

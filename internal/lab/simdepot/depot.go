@@ -19,6 +19,7 @@ type Site struct {
 	builders map[string]*Builder // by address
 	members  []*Depot            // replicas, then machines; the latest start of each
 	crates   *Site               // the same for crates
+	Rebuilds Rebuilds
 }
 
 // NewSite returns a site with no depot open.
@@ -50,8 +51,9 @@ type Depot struct {
 }
 
 var (
-	_ depot.Ground  = (*Depot)(nil)
-	_ depot.Cluster = (*Depot)(nil)
+	_ depot.Ground     = (*Depot)(nil)
+	_ depot.Cluster    = (*Depot)(nil)
+	_ depot.Overlapper = (*Depot)(nil)
 
 	errDamaged = errors.New("a chunk is damaged")
 )

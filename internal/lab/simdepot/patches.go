@@ -1,7 +1,6 @@
 package simdepot
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -14,10 +13,7 @@ import (
 // How long a new upload, and a new patch, is safe from collection.
 const grace, patchGrace = depot.Grace, time.Minute
 
-var (
-	errAlone        = errors.New("no other replica can be reached")
-	errMissingPiece = errors.New("a piece is missing")
-)
+var errAlone = errors.New("no other replica can be reached")
 
 // KeepAWhile covers what a ground replica was given just before it restarted.
 func (d *Depot) KeepAWhile() {
@@ -214,95 +210,3 @@ func (d *Depot) FetchPatch(id digest.Sum, done func(error)) {
 
 // RetainPatches implements depot.Ground.
 func (d *Depot) RetainPatches(ids []digest.Sum) { d.patches.retain(ids) }
-
-// Apply implements depot.Cluster.
-func (d *Depot) Apply(named message.Patch, read depot.PieceReader, done func(error)) {
-	if target := d.Shelf.find(named.Target); target != nil {
-		d.applyCrate(target, named, read, done)
-		return
-	}
-	p := d.built(named.ID)
-	if p == nil || p.Target != named.Target {
-		d.process.Post(func() { done(depot.ErrBadPatch) })
-		return
-	}
-	needed := []digest.Sum{p.target.id}
-	for _, base := range p.bases {
-		needed = append(needed, base.id)
-	}
-	release := d.useAll(needed)
-	a := &application{target: p.Target}
-	a.end = func(made bool, err error) {
-		d.applies = slices.DeleteFunc(d.applies, func(other *application) bool { return other == a })
-		delete(d.hurried, p.Target)
-		if made && err == nil {
-			d.releases.put(p.target.id, done)
-		} else {
-			d.process.Post(func() { done(err) })
-		}
-		release()
-	}
-	a.task = d.applying().run(p.apply, d.hurried[p.Target], func() {
-		if slices.Contains(d.applies, a) {
-			a.end(true, d.tryPatch(p, read.Decrypted(named.Key)))
-		}
-	})
-	d.applies, d.controller = append(d.applies, a), true
-}
-
-// An application is a patch that is being applied.
-type application struct {
-	*task
-	target digest.Short
-	end    func(made bool, err error)
-}
-
-// Abandon implements depot.Abandoner.
-func (d *Depot) Abandon(release digest.Short) { d.stopApplying(release, depot.ErrAbandoned) }
-
-func (d *Depot) stopApplying(release digest.Short, err error) {
-	for _, a := range slices.Clone(d.applies) {
-		if a.target == release {
-			d.applying().stop(a.task)
-			a.end(false, err)
-		}
-	}
-}
-
-// Hurry has a release's patch pause the others that are being applied.
-func (d *Depot) Hurry(release digest.Short) {
-	d.hurried[release] = true
-	for _, a := range d.applies {
-		if a.target == release {
-			d.applying().change(func() { a.urgent = true })
-		}
-	}
-}
-
-func (d *Depot) tryPatch(p *patch, read depot.PieceReader) error {
-	for i := range message.PieceCount(p.Size) {
-		if data, ok := read(i); !ok {
-			return errMissingPiece
-		} else if !bytes.Equal(data, p.data(i)) {
-			return depot.ErrBadPatch
-		}
-	}
-	if slices.ContainsFunc(p.bases, func(base *release) bool { return !d.releases.check(base.id) }) {
-		return errDamaged
-	}
-	if len(p.repairs) == 0 {
-		return nil
-	}
-	broken, ok := d.releases.items[p.target.id]
-	if !ok {
-		return depot.ErrAbsent
-	}
-	broken.Damaged = slices.DeleteFunc(slices.Clone(broken.Damaged), func(chunk uint32) bool { return slices.Contains(p.repairs, chunk) })
-	if len(broken.Damaged) > 0 {
-		broken.Noticed = true
-		d.releases.set(p.target.id, broken)
-		d.changed()
-		return errDamaged
-	}
-	return nil
-}

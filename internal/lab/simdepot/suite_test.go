@@ -3,6 +3,7 @@ package simdepot_test
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"lodestar/internal/content/depot"
@@ -24,6 +25,7 @@ func TestEitherDepot(t *testing.T) {
 		"damage is found on use, and repaired":     repairing,
 		"damage is mended from the site":           mending,
 		"an abandoned patch can be applied later":  abandoning,
+		"a patch is applied as its pieces arrive":  arriving,
 		"only what is not retained is collected":   collecting,
 	} {
 		for kind, open := range map[string]func(*testing.T) *pair{"real": newRealPair, "simulated": newSimulatedPair} {
@@ -131,6 +133,24 @@ func abandoning(p *pair) {
 		p.Errorf("it ended with %v", err)
 	}
 	p.must(p.apply(patch, 0))
+}
+
+func arriving(p *pair) {
+	p.install()
+	patch := p.build(0, depot.Order{Target: p.versions[1], Base: p.versions[0]})
+	var misses atomic.Int32
+	p.must(p.await(func(done func(error)) {
+		p.controllers[0].(depot.Overlapper).ApplyArriving(patch, func(index int) ([]byte, bool) {
+			if index == message.PieceCount(patch.Size)-1 && misses.Add(1) <= 3 {
+				return nil, false
+			}
+			piece, ok := p.ground[0].Piece(patch.ID, index)
+			return piece.Data, ok
+		}, done)
+	}))
+	if !p.has(p.controllers[0], 1) {
+		p.Error("the release is not there")
+	}
 }
 
 func absent(p *pair) {
