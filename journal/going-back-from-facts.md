@@ -55,4 +55,16 @@ Naming the target past a staged deploy was a prediction too. With 2 unreported, 
 
 **Kept: that rule for a plain rollback,** which promises only what ran before. A site that cannot choose gets the refusal that names `--to`. The price is the usual one: an undelivered 2 stays superseded.
 
-**Left:** a cancellation, and the undoing of a change, which takes the same branch (read, not run). They need "2, unless you ran something later", which is the second option above. Also from reading: a staged *rollback* is never counted as unsure before its time, and a cancellation after a staged first install is a removal.
+**Then: every staged step is unsure, and the one corner is refused.** A cancellation needs "2, unless you ran something later". Three ways to say that were weighed, by reading:
+
+| Option | Why not |
+|---|---|
+| Name 2, and let the cluster overrule it | The ground would believe that the step ran 2, whenever the next generation hid the report |
+| The cluster chooses, but only after 2 has had its turn | A new wait, which a floor after lost disks can turn into a deadlock, and 4 must be kept from beginning meanwhile |
+| Return to 3, at its time | If 4 has begun, it stays until then |
+
+So `wayBack.staged` and `wary` are gone, and staged rollbacks count too, named or not. `checkStaged` refuses a cancellation or an undo whose target is unreported. The model allows that refusal and no other. In 20 of its 1,000 histories the staged step was a first install, which a cancellation had removed even if it ran by then.
+
+## Files that are cancelled alone
+
+The known issue blamed `required`. Of 60 cancellations of a commit's Files (required or not, with nothing, either half or both delivered), 24 started new code on the old Files, and `required` on the code made no difference. It takes only a cancellation that comes after a part of the commit. One that came in time left the code waiting for ever. `checkRemainingCode`, which guarded only the undoing of a change, now guards both, and also where the cluster chooses. The drawn commits no longer let a cancellation give Files to later code.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -179,4 +180,31 @@ func TestUnstampedCodeReturnsToNoFilesThatFollowedALaterCommit(t *testing.T) {
 	s.Run(time.Hour)
 	mixed := slices.ContainsFunc(s.starts, func(p *program) bool { return p.Release == releaseOf("m1") && p.Spec.Used[model] != releaseOf("m1") })
 	equal(t, "whether it started on later Files", mixed, false)
+}
+
+func TestFilesAreCancelledOnlyAfterTheCodeOfTheirCommit(t *testing.T) {
+	t.Parallel()
+	for _, required := range []bool{false, true} {
+		s, code := afterCommits(t, "m1"), codeFor("m2")
+		cancel := func(app string) *api.Error {
+			back := lt.Act(api.Cancel, "a")
+			back.App = app
+			return s.ground.Do(ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{Submission: back}}).Refusal
+		}
+		code.Required = required
+		s.save(filesOf(model, 0, "m2"), code)
+		for _, pair := range s.ground.Site("a").Pairs() {
+			s.send(s.ground.IntentToSend(pair, pair.Newest()))
+			s.build(pair.Newest().Release)
+		}
+		s.Run(time.Hour)
+		equal(t, "the refusal of later Files", s.byHand(filesOf(model, 0, "m3")), nil)
+		equal(t, "the refusal of their cancellation", cancel(model), nil)
+		s.save(filesOf(model, 0, "m4"), codeFor("m4"))
+		contains(t, fmt.Sprint(cancel(model)), "leave web on files from before its code")
+		equal(t, "the refusal for the code", cancel(web), nil)
+		equal(t, "the refusal for the Files, after that", cancel(model), nil)
+		s.contact()
+		equal(t, "what runs", s.running()+", "+s.models(), "m2 m2 m2, m2 m2 m2")
+	}
 }

@@ -217,7 +217,7 @@ func (r *repository) alone(member message.Intent, other string) {
 func (r *repository) act(submission api.Submission) {
 	refusal := r.ground.Do(ledger.Command{Caller: &lt.Admin, Submit: &ledger.Submit{Submission: submission}}).Refusal
 	r.note(submission.Action, submission.App, "to", submission.To, "last good", submission.LastGood, "is", r.names[r.ground.Pair("a", submission.App).Newest().Release], refusal)
-	if refusal == nil && submission.App == model {
+	if refusal == nil && submission.App == model && submission.Action != api.Cancel {
 		r.filesWentBack()
 	}
 }

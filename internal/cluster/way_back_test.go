@@ -15,7 +15,6 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
@@ -60,6 +59,9 @@ func TestGoingBackReturnsToWhatRanInHistoriesThatOnceFailed(t *testing.T) {
 		"deploy, deliver, deploy staged, deliver, deploy, rollback, wait",
 		"deploy, deliver, deploy staged probation, deliver, deploy staged, deliver, rollback, wait",
 		"deploy job, deliver, deploy job staged, deliver, deploy job, rollback, wait",
+		"deploy, deliver, deploy staged, deliver, deploy staged, cancel, wait",
+		"deploy, deliver, report, rollback staged, deliver, deploy staged, rollback, wait",
+		"deploy, deliver, report, rollback staged, deliver, deploy staged, cancel, wait",
 		"deploy probation fewer, deliver, deploy fewer slow",
 		"deploy probation, deliver, deploy slow, deliver, lose",
 		"deploy job, deliver, wait, deploy job rare, deliver, deploy job misplaced, deliver, wait",
@@ -68,17 +70,6 @@ func TestGoingBackReturnsToWhatRanInHistoriesThatOnceFailed(t *testing.T) {
 			t.Errorf("%s: %v", acts, err)
 		}
 	}
-}
-
-func TestKnownBugACancellationKeepsAStagedDeployThatFellDueOnItsWay(t *testing.T) {
-	t.Parallel()
-	j := join(t)
-	j.excusesDropped = false
-	err := j.play(strings.Split("deploy, deliver, deploy staged, deliver, deploy staged, cancel, wait", ", "))
-	if err != nil && !strings.Contains(err.Error(), "went back to release 2, past 3") {
-		t.Fatal(err)
-	}
-	knownbug.ShowsIf(t, err != nil, "it went back past the staged deploy")
 }
 
 func drawWayBack(seed uint64) (acts []string) {
@@ -117,8 +108,6 @@ type joined struct {
 	onHold   bool
 	stranded bool
 	wrong    error
-	// excusesDropped lets a return pass over a savedStep that is dropped.
-	excusesDropped bool
 }
 
 // savedStep is generation n at index n-1. undoes is the deploy that a rollback or a cancellation takes back.
@@ -129,8 +118,6 @@ type savedStep struct {
 	heldBack bool
 	// due is the time that it was staged for, or zero.
 	due time.Time
-	// dropped is set if it was staged for later when a cancellation named an unreported release before it, which is a known bug.
-	dropped bool
 }
 
 const canaryNode contact.Node = 3
@@ -138,7 +125,7 @@ const canaryNode contact.Node = 3
 func playWayBack(t *testing.T, acts []string) error { return join(t).play(acts) }
 
 func join(t *testing.T) *joined {
-	j := &joined{rig: newSite(t, 1, 4), ground: lt.New(), ran: map[uint64]uint64{}, settled: map[uint64]bool{}, excusesDropped: true}
+	j := &joined{rig: newSite(t, 1, 4), ground: lt.New(), ran: map[uint64]uint64{}, settled: map[uint64]bool{}}
 	j.observer, j.breach = j, j.faults
 	return j
 }
@@ -169,11 +156,11 @@ func (j *joined) act(words []string) {
 		j.deployAs(func(word string) bool { return slices.Contains(words, word) })
 	case "rollback", "cancel":
 		submission := api.Submission{Action: api.Action(words[0]), App: web, Targets: targets}
+		if slices.Contains(words, "staged") {
+			submission.NotBefore = j.ground.Now.Add(time.Hour)
+		}
 		if j.ground.Submit(submission).Refusal == nil {
-			j.saved = append(j.saved, savedStep{action: submission.Action, undoes: j.latestDeploy()})
-			if submission.Action == api.Cancel && j.excusesDropped {
-				j.noteDropped()
-			}
+			j.saved = append(j.saved, savedStep{action: submission.Action, undoes: j.latestDeploy(), due: submission.NotBefore})
 		}
 	case "pause":
 		latest := j.latestDeploy()
@@ -208,16 +195,6 @@ func (j *joined) act(words []string) {
 		j.restartLeader()
 	case "wait":
 		j.Run(90 * time.Minute)
-	}
-}
-
-func (j *joined) noteDropped() {
-	pair := j.ground.Pair("a", web)
-	back := pair.Newest()
-	for _, step := range pair.Steps {
-		if back.Origin > pair.Steps[0].Origin && step.Origin > back.Origin && step.NotBefore > back.Saved {
-			j.saved[step.Generation-1].dropped = true
-		}
 	}
 }
 
@@ -323,7 +300,7 @@ func (j *joined) judgeReturn(generation, release uint64) {
 	}
 	var before uint64
 	for earlier := range generation {
-		if ran := j.ran[earlier]; ran != 0 && !takenBack(ran) && !j.saved[ran-1].dropped {
+		if ran := j.ran[earlier]; ran != 0 && !takenBack(ran) {
 			before = ran
 		}
 	}

@@ -300,6 +300,14 @@ func (m *undoModel) judgeCancel(cancel naiveIntent, refusal *api.Error) error {
 		retried := slices.ContainsFunc(m.intents[m.reported.generation:], func(in naiveIntent) bool {
 			return in.action != api.Deploy && in.version != 0 && m.knownToFail(in.version, m.intents)
 		})
+		// Nor can it both keep a staged generation that falls due on its way, and deliver an unreported one from before that.
+		staged := slices.IndexFunc(m.intents[:deploy.generation-1], func(in naiveIntent) bool {
+			return in.due.After(m.Now) && m.known[in.generation] == 0 && !in.removes()
+		})
+		owes := staged >= 0 && (m.reported.runs == 0 || slices.ContainsFunc(m.intents[m.reported.generation:deploy.generation-1], func(in naiveIntent) bool { return !in.due.After(m.Now) }))
+		if owes && strings.Contains(refusal.Error(), "staged generation") {
+			return nil
+		}
 		if m.broken[m.reported.runs] || retried || strings.Contains(refusal.Error(), "no longer keeps") {
 			return nil
 		}

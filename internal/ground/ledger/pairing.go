@@ -153,8 +153,9 @@ func (l *Ledger) remainingUser(pair *Pair, step Step) string {
 	return ""
 }
 
-// checkRemainingCode refuses an undo that would take Files back past the commit of code which stays, as when that commit's own have failed.
-func (l *Ledger) checkRemainingCode(pair *Pair, target Step) *api.Error {
+// checkRemainingCode refuses a cancellation, or the undoing of a change, that would take Files back past the commit of code which stays.
+// That code may have begun by the time it arrives. together is set if the code of their newest commit goes back too.
+func (l *Ledger) checkRemainingCode(pair *Pair, target Step, together bool) *api.Error {
 	for step := range l.past(pair) {
 		if step.Generation <= target.Generation {
 			break
@@ -162,10 +163,10 @@ func (l *Ledger) checkRemainingCode(pair *Pair, target Step) *api.Error {
 		step.Ties.Group = maps.Clone(step.Ties.Group)
 		maps.DeleteFunc(step.Ties.Group, func(app string, member uint64) bool {
 			code, _ := l.Generation(app, member)
-			return step.Generation == pair.Newest().Generation || target.Ties.Group[app] >= member || code.Spec.RunsOnce()
+			return together && step.Generation == pair.Newest().Generation || target.Ties.Group[app] >= member || code.Spec.RunsOnce()
 		})
 		if user := l.remainingUser(pair, step); user != "" {
-			return api.Errorf(api.Conflict, "%s would go back past generation %d on %s, and leave %s on files from before its code; roll that back first, or roll %[1]s back with --to",
+			return api.Errorf(api.Conflict, "%s would go back past generation %d on %s, and leave %s on files from before its code; cancel or roll that back first, or roll %[1]s back with --to",
 				pair.App, step.Generation, pair.Cluster, user)
 		}
 	}

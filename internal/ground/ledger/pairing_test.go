@@ -68,6 +68,7 @@ func TestGoingBackToACommitThatWaitsKeepsItsGroup(t *testing.T) {
 	t.Parallel()
 	undone, cancelled := threeCommits(), threeCommits()
 	undoWhole(t, undone, 3)
+	cancelled.Submit(lt.Act(api.Cancel, "a"))
 	cancelled.Submit(api.Submission{Action: api.Cancel, App: "model", Targets: lt.On("a")})
 	for _, d := range []*lt.Fixture{undone, cancelled} {
 		pair := d.Pair("a", "model")
@@ -188,7 +189,7 @@ func TestTheFilesOfRequiredCodeAreSkippedOnlyForOthersOfThatCode(t *testing.T) {
 		"mended files":     {func(d *lt.Fixture) { change(d, files) }, 0},
 		"and a commit":     {func(d *lt.Fixture) { change(d, files); change(d, filesMember("model", 14, onA), user) }, 3},
 		"a waiver":         {func(d *lt.Fixture) { d.Submit(waiver); change(d, files) }, 0},
-		"a cancellation":   {func(d *lt.Fixture) { d.Submit(api.Submission{Action: api.Cancel, App: "model", Targets: lt.On("a")}) }, 0},
+		"a rollback":       {func(d *lt.Fixture) { d.Submit(api.Submission{Action: api.Rollback, App: "model", Targets: lt.On("a")}) }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d, code := lt.New(), userMember(lt.App, 2, onA, "model")

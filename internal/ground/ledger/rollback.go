@@ -69,7 +69,10 @@ func (l *Ledger) restoration(pair *Pair, submit Submit, now int64) (Step, *api.E
 			return Step{LastGood: true}, nil
 		}
 	case submission.Action == api.Cancel, unopened:
-		way := wayBackOf(l, pair, submit, now)
+		way, refusal := wayBackOf(l, pair, submit, now)
+		if refusal != nil {
+			return Step{}, refusal
+		}
 		target = way.target
 		if held := l.heldSince(pair, target); held != 0 && submission.Action == api.Cancel {
 			return Step{}, api.Errorf(api.Conflict, "%s holds generation %d of %s, which failed, and a cancellation would go back past it; roll back with --to %[2]d to keep it, or to an earlier one",
@@ -83,28 +86,26 @@ func (l *Ledger) restoration(pair *Pair, submit Submit, now int64) (Step, *api.E
 			return l.blindCancellation(pair, way, now)
 		}
 		if len(way.unsure) > 0 {
-			return leaveToCluster(l, pair, way)
+			return leaveToCluster(l, pair, way, now)
 		}
 	default:
-		way := wayBackOf(l, pair, submit, now)
+		way, refusal := wayBackOf(l, pair, submit, now)
+		if refusal != nil {
+			return Step{}, refusal
+		}
 		target = way.target
 		if !way.found() {
-			return Step{}, api.Errorf(api.Conflict, "%s has no earlier release on %s that is not known to have failed%s", pair.App, pair.Cluster, way.advice())
+			return Step{}, api.Errorf(api.Conflict, "%s has no earlier release on %s that is not known to have failed%s", pair.App, pair.Cluster, way.advice(now))
 		}
 		if refusal := l.checkTarget(pair, target); refusal != nil {
 			return Step{}, refusal
 		}
 		if len(way.unsure) > 0 {
-			return leaveToCluster(l, pair, way)
+			return leaveToCluster(l, pair, way, now)
 		}
 	}
 	if !l.Keeps(l.apps[pair.App], target.Release) {
 		return Step{}, api.Errorf(api.Conflict, "the ground no longer keeps the release of generation %d of %s; deploy it again", target.Origin, pair.App)
-	}
-	if submit.member.undoes {
-		if refusal := l.checkRemainingCode(pair, target); refusal != nil {
-			return Step{}, refusal
-		}
 	}
 	step := Step{Origin: target.Origin, Release: target.Release, Size: target.Size, Lacks: target.Lacks, Settings: target.Settings}
 	if deployed, _ := l.Step(pair.Cluster, pair.App, target.Origin); !deployed.ran() && !target.ran() { // it may never have had what it needs
@@ -116,36 +117,43 @@ func (l *Ledger) restoration(pair *Pair, submit Submit, now int64) (Step, *api.E
 	return step, nil
 }
 
-func wayBackOf(l *Ledger, pair *Pair, submit Submit, now int64) (way wayBack) {
+func wayBackOf(l *Ledger, pair *Pair, submit Submit, now int64) (way wayBack, refusal *api.Error) {
 	switch submission := submit.Submission; {
 	case submission.Action == api.Cancel:
 		way = l.cancelWay(pair, now, submission.Abandon, l.stillBarred(pair, submission, now))
 	case submit.member.undoes:
 		way = l.undoWay(pair, now, submission.Abandon, l.stillBarred(pair, submission, now))
 	default:
-		way = l.rollbackWay(pair, now, submission.Abandon).wary()
+		way = l.rollbackWay(pair, now, submission.Abandon)
 		if !way.found() && !submission.BreakFreeze {
 			way.target = likeliest(l, pair, way.unsure)
 			if way.found() {
-				return wayBack{target: way.target}
+				return wayBack{target: way.target}, nil
 			}
 		}
-		return way
+		return way, nil
 	}
-	// These two owe the cluster a deploy that is still on its way, which its own choice would drop.
-	wary := way.wary()
-	hasTarget := way.target.ran() || pair.Steps[0].ran() && pair.Steps[0].Origin == way.target.Origin
-	if len(way.staged) > 0 && hasTarget && choosesRightly(l, pair, wary) {
-		return wary
+	if way.found() {
+		refusal = l.checkRemainingCode(pair, way.target, submit.member.undoes)
 	}
-	return way
+	return way, cmp.Or(refusal, checkStaged(pair, way, now))
 }
 
-// wary counts the staged deploys as unsure.
-func (w wayBack) wary() wayBack {
-	w.unsure = slices.Concat(w.unsure, w.staged)
-	slices.SortFunc(w.unsure, func(x, y Step) int { return cmp.Compare(y.Generation, x.Generation) })
-	return w
+// checkStaged refuses a cancellation, or the undoing of a change, that no intent would get right. With 2 unreported and 3 staged,
+// one that names 2 goes back past 3 if that falls due on its way. One that lets the cluster choose drops 2 if that has yet to arrive.
+func checkStaged(pair *Pair, way wayBack, now int64) *api.Error {
+	at := slices.IndexFunc(way.unsure, func(step Step) bool { return step.NotBefore > now })
+	hasTarget := way.target.ran() || pair.Steps[0].ran() && pair.Steps[0].Origin == way.target.Origin
+	if at < 0 || hasTarget {
+		return nil
+	}
+	unknown, remedy := "nothing before it is known to run there", "`remove` it"
+	if way.found() {
+		unknown = fmt.Sprintf("generation %d has not been reported running", way.target.Generation)
+		remedy = fmt.Sprintf("`rollback --to %d` to go back past both", way.target.Generation)
+	}
+	return api.Errorf(api.Conflict, "staged generation %d of %s may begin on %s before this arrives, and %s; deploy what you want there, or %s",
+		way.unsure[at].Generation, pair.App, pair.Cluster, unknown, remedy)
 }
 
 // likeliest is for a rollback with nothing sure to return to, which the cluster may not have either. It is the newest of
@@ -166,21 +174,21 @@ func likeliest(l *Ledger, pair *Pair, unsure []Step) Step {
 }
 
 // advice ends a refusal, if the cluster may have run a step that the ground cannot vouch for.
-func (w wayBack) advice() string {
+func (w wayBack) advice(now int64) string {
 	if len(w.unsure) == 0 {
 		return ""
 	}
-	if len(w.staged) > 0 && w.staged[0].Generation == w.unsure[0].Generation {
-		return fmt.Sprintf("; staged generation %d may begin before this arrives", w.staged[0].Generation)
+	if w.unsure[0].NotBefore > now {
+		return fmt.Sprintf("; staged generation %d may begin before this arrives", w.unsure[0].Generation)
 	}
 	return fmt.Sprintf("; it may have begun generation %d, to which `rollback --to %[1]d` returns", w.unsure[0].Generation)
 }
 
 // leaveToCluster has the cluster return to what it ran before the undone steps.
-func leaveToCluster(l *Ledger, pair *Pair, way wayBack) (Step, *api.Error) {
+func leaveToCluster(l *Ledger, pair *Pair, way wayBack, now int64) (Step, *api.Error) {
 	if !choosesRightly(l, pair, way) {
 		return Step{}, api.Errorf(api.Conflict, "only %s knows what it ran before, and it cannot choose for itself; `rollback --to %d` returns to what is known%s",
-			pair.Cluster, way.target.Generation, way.advice())
+			pair.Cluster, way.target.Generation, way.advice(now))
 	}
 	return clustersChoice(l, pair, way), nil
 }

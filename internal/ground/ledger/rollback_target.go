@@ -86,10 +86,9 @@ func never(Step) bool { return false }
 type wayBack struct {
 	// target is the newest step before that one which has run, or which nothing could hold back. It is zero if there is none.
 	target Step
-	// unsure has the steps in between that may or may not have run, newest first. Only the cluster can then choose.
+	// unsure has the steps in between that may or may not have run by the time that the way back arrives, newest first.
+	// Only the cluster can then choose.
 	unsure []Step
-	// staged has the deploys in between that are not yet due, but may be before the way back arrives.
-	staged []Step
 	// undone has the steps that it must not choose, newest first.
 	undone []Step
 }
@@ -197,10 +196,6 @@ func (l *Ledger) wayBack(pair *Pair, now int64, rules backRules) (way wayBack) {
 		case rules.repeated != 0 && step.Generation >= rules.repeated:
 			way.undone = append(way.undone, step)
 		case !inEffect && !outruns:
-			willBeDue := step.Action == api.Deploy && step.NotBefore > now && mayOutrun(l, pair, step, step.NotBefore)
-			if willBeDue && !slices.ContainsFunc(retreats, step.barredBy) {
-				way.staged = append(way.staged, step)
-			}
 		case step.isFollowedBy(latest), rules.waive && step.binding() && unheard:
 			way.undone = append(way.undone, step)
 		case step.Outcome.State == message.Superseded && rules.waits(step):
@@ -215,7 +210,7 @@ func (l *Ledger) wayBack(pair *Pair, now int64, rules backRules) (way wayBack) {
 		case step.ChangesSettings() && step.ran():
 			way.target, _ = l.asReturn(pair, step)
 			return way
-		case step.LastGood:
+		case step.LastGood && !outruns:
 		case bad() && !rules.doubts(step):
 			way.undone = append(way.undone, step)
 		case bad(), outruns, unheard && rules.waits(step):
@@ -234,13 +229,15 @@ func (l *Ledger) wayBack(pair *Pair, now int64, rules backRules) (way wayBack) {
 
 // mayOutrun reports whether a step may have run though it was not free to: a wave can open without
 // the ground, a pause can come too late, and so can the generation that was to supersede a staged one.
+// However far off that one's time is, no way back is sure to arrive before it.
 func mayOutrun(l *Ledger, pair *Pair, step Step, now int64) bool {
 	pausedInTime := step.Paused && slices.ContainsFunc(pair.Reported().Waiting, func(w message.Waiting) bool {
 		return w.Generation == step.Generation && w.Revision == step.Revision
 	})
-	if step.Origin == 0 || step.Abandoned || pausedInTime {
+	if step.Removes() || step.Abandoned || pausedInTime {
 		return false
 	}
+	now = max(now, step.NotBefore)
 	return step.MayHaveBegun(now) && !l.lacksNeed(pair, step, now)
 }
 
@@ -296,7 +293,7 @@ func (l *Ledger) firstInstall(pair *Pair, now int64) bool {
 			removal = step.Generation
 			break
 		}
-		if !step.Removes() && (step.ran() || step.Lost || step.MayHaveBegun(now)) {
+		if !step.Removes() && (step.ran() || step.Lost || step.MayHaveBegun(max(now, step.NotBefore))) {
 			return false
 		}
 	}

@@ -115,7 +115,12 @@ func TestWhatARollbackOrACancellationReturnsTo(t *testing.T) {
 	t.Parallel()
 	for _, c := range [][3]string{
 		{"deploy 1", "cancel", "removal"},
-		{"deploy 1 at 5, deploy 2", "cancel", "removal"},
+		{"deploy 1 at 5, deploy 2", "cancel", "refused"},
+		{"deploy 1, deploy 2 at 5, deploy 3", "cancel", "refused"},
+		{"deploy 1, runs, deploy 2, deploy 3 at 5, deploy 4 at 9", "cancel", "refused"},
+		{"deploy 1, runs, deploy 2 at 5, deploy 3", "cancel", "last good"},
+		{"deploy 1, runs, deploy 2, runs, rollback at 5, deploy 3", "rollback", "last good"},
+		{"deploy 1, runs, deploy 2, runs, rollback last-good at 5, deploy 3", "rollback", "last good"},
 		{"deploy 1, fails, deploy 2", "cancel", "removal"},
 		{"deploy 1, runs, remove, deploy 2", "cancel", "removal"},
 		{"deploy 1, runs, remove at 5, a day, deploy 2", "cancel", "removal"},
@@ -162,7 +167,7 @@ func TestWhatARollbackOrACancellationReturnsTo(t *testing.T) {
 		{"deploy 1, runs, deploy 2 at 5, a day, deploy 3", "cancel", "generation 2"},
 		{"deploy 1, runs, deploy 2 at 5, deploy 3, a day", "cancel", "last good"},
 		{"deploy 1, runs, deploy 2 at 5, deploy 3 at 50, a day", "cancel", "generation 2"},
-		{"deploy 1, runs, deploy 2, runs, rollback at 5, deploy 3", "cancel", "generation 2"},
+		{"deploy 1, runs, deploy 2, runs, rollback at 5, deploy 3", "cancel", "last good"},
 		{"deploy 1, runs, deploy 2, runs, rollback at 5, a day, deploy 3", "cancel", "generation 1"},
 
 		{"deploy 1, runs, deploy 2, rollback last-good, deploy 3", "cancel", "last good"},

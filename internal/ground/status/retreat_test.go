@@ -140,7 +140,6 @@ func TestACancellationSaysWhatElseItUndoes(t *testing.T) {
 	t.Parallel()
 	expectWarnings(t, api.WarnAlsoUndone, map[string]string{
 		"stage a 2, deploy a,b 3, cancel a,b": "[a] staged generation 2",
-		"stage c 2, deploy c 3, cancel c":     "[c] staged generation 2",
 
 		"canary a,b 2, stage b 3, cancel b":                      "[b] waiting generation 2 stays superseded",
 		"deploy a 2, pause a, stage a 3, cancel a":               "[a] waiting generation 2 stays superseded",
