@@ -68,3 +68,7 @@ So `wayBack.staged` and `wary` are gone, and staged rollbacks count too, named o
 ## Files that are cancelled alone
 
 The known issue blamed `required`. Of 60 cancellations of a commit's Files (required or not, with nothing, either half or both delivered), 24 started new code on the old Files, and `required` on the code made no difference. It takes only a cancellation that comes after a part of the commit. One that came in time left the code waiting for ever. `checkRemainingCode`, which guarded only the undoing of a change, now guards both, and also where the cluster chooses. The drawn commits no longer let a cancellation give Files to later code.
+
+## A release that the last good one replaced
+
+Seed 91100255 had a release on probation, `rollback --to last-good`, a deploy and a rollback, which brought the first one back with its hook. The ground took every step that had run for one that such a return spares. A probation, and a job before its first run, run without being good. They are now unsure behind that return, so the cluster chooses.

@@ -62,6 +62,9 @@ func TestGoingBackReturnsToWhatRanInHistoriesThatOnceFailed(t *testing.T) {
 		"deploy, deliver, deploy staged, deliver, deploy staged, cancel, wait",
 		"deploy, deliver, report, rollback staged, deliver, deploy staged, rollback, wait",
 		"deploy, deliver, report, rollback staged, deliver, deploy staged, cancel, wait",
+		"deploy probation, deliver, wait, report, rollback last-good, deliver, report, deploy, rollback",
+		"deploy probation, deliver, wait, report, rollback last-good, deploy staged, cancel",
+		"deploy job, deliver, wait, deploy job rare, deliver, report, rollback last-good, deliver, deploy job, rollback",
 		"deploy probation fewer, deliver, deploy fewer slow",
 		"deploy probation, deliver, deploy slow, deliver, lose",
 		"deploy job, deliver, wait, deploy job rare, deliver, deploy job misplaced, deliver, wait",
@@ -159,9 +162,15 @@ func (j *joined) act(words []string) {
 		if slices.Contains(words, "staged") {
 			submission.NotBefore = j.ground.Now.Add(time.Hour)
 		}
-		if j.ground.Submit(submission).Refusal == nil {
-			j.saved = append(j.saved, savedStep{action: submission.Action, undoes: j.latestDeploy(), due: submission.NotBefore})
+		submission.LastGood = slices.Contains(words, "last-good")
+		if j.ground.Submit(submission).Refusal != nil {
+			break
 		}
+		back := savedStep{action: submission.Action, due: submission.NotBefore}
+		if !submission.LastGood {
+			back.undoes = j.latestDeploy()
+		}
+		j.saved = append(j.saved, back)
 	case "pause":
 		latest := j.latestDeploy()
 		if command, refusal := j.ground.Pin(lt.Admin, api.Steering{Verb: api.Pause, App: web, Generation: latest, Targets: targets}); refusal == nil && j.ground.Do(command).Refusal == nil {
@@ -256,7 +265,7 @@ func (j *joined) reported(message.Report) {
 		if releaseOf(fmt.Sprint(release)).Short() != status.Release {
 			continue
 		}
-		if j.ran[status.Generation] == 0 && j.saved[status.Generation-1].action != api.Deploy {
+		if j.ran[status.Generation] == 0 && j.saved[status.Generation-1].undoes != 0 {
 			j.judgeReturn(status.Generation, release)
 		}
 		j.ran[status.Generation] = release
@@ -309,7 +318,9 @@ func (j *joined) judgeReturn(generation, release uint64) {
 		j.faults("generation %d runs release %d, which was taken back", generation, release)
 	case release < before:
 		j.faults("generation %d went back to release %d, past %d", generation, release, before)
-	case release > before && j.saved[release-1].heldBack && !slices.Contains(slices.Collect(maps.Values(j.ran)), release):
+	case release > before && slices.Contains(slices.Collect(maps.Values(j.ran)), release):
+		j.faults("generation %d brought back release %d, which had given way to %d", generation, release, before)
+	case release > before && j.saved[release-1].heldBack:
 		j.faults("generation %d started release %d, which was held back", generation, release)
 	case release > before && j.leader().node.Now().Before(j.saved[release-1].due):
 		j.faults("generation %d started release %d before its time", generation, release)

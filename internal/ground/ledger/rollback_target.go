@@ -204,7 +204,7 @@ func (l *Ledger) wayBack(pair *Pair, now int64, rules backRules) (way wayBack) {
 		case slices.ContainsFunc(retreats, step.barredBy):
 			way.undone = append(way.undone, step)
 		case slices.ContainsFunc(retreats, step.takenBackBy): // unless the cluster has chosen to keep it
-			if !step.Settled() {
+			if !step.Settled() || step.ran() {
 				way.unsure = append(way.unsure, step)
 			}
 		case step.ChangesSettings() && step.ran():
@@ -248,10 +248,12 @@ func (s Step) barredBy(retreat Step) bool {
 
 // takenBackBy reports whether a later rollback or cancellation went back past the step.
 // One that failed, or that left the choice to the cluster, spares what had succeeded, unless it lists that.
+// A return to the last good release may not spare a Tentative one, which runs before it is good.
 func (s Step) takenBackBy(retreat Step) bool {
 	past := s.Origin > retreat.Origin || s.ChangesSettings() && s.Generation > max(retreat.Origin, retreat.Settings)
 	chose := retreat.LastGood && !retreat.lists(s)
-	return past && (!s.ran() || !chose && retreat.Outcome.State != message.Failed)
+	succeeded := s.ran() && (!s.Tentative || !retreat.LastGood || len(retreat.Undone) > 0)
+	return past && (!succeeded || !chose && retreat.Outcome.State != message.Failed)
 }
 
 // lists reports whether a retreat keeps the cluster from choosing another step.
