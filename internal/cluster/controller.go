@@ -64,6 +64,8 @@ type Config struct {
 	Stored func() int64
 	// PatchFormat is the newest patch format that Depot applies.
 	PatchFormat uint8
+	// Cores is how many this controller has to apply patches with, or 0 if that is not known.
+	Cores int
 	// Version is that of this program.
 	Version string
 	// OldPackage is as in a message.Report.

@@ -202,7 +202,7 @@ func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, courier 
 			step.Priority = min(step.Priority, pair.Steps[i-1].Priority)
 		}
 		holding, held := holdings[step.Release]
-		work = depot.Work{Changed: min(work.Changed+holding.Added, step.Size), Guess: min(work.Guess+cmp.Or(holding.Guess, holding.Added), step.Size)}
+		work = work.Then(depot.Work{Changed: holding.Added, Guess: cmp.Or(holding.Guess, holding.Added), Makeup: holding.Makeup}, step.Size)
 		if !courier.Base && slices.Contains(courier.Releases, step.Release) {
 			continue
 		}
@@ -234,4 +234,14 @@ func (d *demands) addIntents(demand *planner.Demand, pair *ledger.Pair, courier 
 // deployed is the planner's Config.Deployed.
 func (g *Ground) deployed(cluster contact.Node, app string, above uint64) iter.Seq2[uint64, digest.Sum] {
 	return g.ledger.ReleasesAbove(g.ledger.Fleet().Name(cluster), app, above)
+}
+
+// decodeCores gives the planner's Config.DecodeCores.
+func decodeCores(book *ledger.Ledger) func(contact.Node) int {
+	return func(cluster contact.Node) int {
+		if site := book.Site(book.Fleet().Name(cluster)); site != nil {
+			return site.Report.Equipment.DecodeCores
+		}
+		return 0
+	}
 }

@@ -208,7 +208,7 @@ func (p *process) startController(ctx context.Context) error {
 	controller, err := cluster.New(cluster.Config{
 		Loop: p.loop, KV: parts.KV, Member: member, Depot: depot, Stored: depot.Stored, Node: node, Crates: crates.store(), HostsAgent: hosted != nil,
 		Ground: installed.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, CheckSigned: p.ring.CheckSigned, PatchFormat: patch.Version,
-		Version: Version(), OldPackage: p.upgrader.OldPackage,
+		Version: Version(), OldPackage: p.upgrader.OldPackage, Cores: cores.Count(),
 	})
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch/guess/makeup"
 	"lodestar/internal/content/patch/version"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
@@ -122,6 +123,19 @@ type Estimate struct {
 	Bytes int64
 	// Make includes the check, on a computer that has nothing else to do. Processor is the same for all its cores together.
 	Make, Processor, Apply time.Duration
+	// Apply is on UsualCores. Width is how many cores it can keep busy, or zero if more make no difference.
+	Width float64
+}
+
+// UsualCores is what a site is taken to decode with, unless it says otherwise.
+const UsualCores = 2
+
+// ApplyOn is Apply at a site that decodes with so many cores. Zero stands for UsualCores.
+func (e Estimate) ApplyOn(cores int) time.Duration {
+	if cores <= 0 || e.Width < 1 {
+		return e.Apply
+	}
+	return time.Duration(float64(e.Apply) * min(e.Width, UsualCores) / min(e.Width, float64(cores)))
 }
 
 // Built is a stored patch.
@@ -149,6 +163,8 @@ type Measured struct {
 	// Guesses are of the patch from each base. Largest is for the nearest one.
 	Guesses []int64
 	Largest []Cost
+	// Makeups are of the change from each base, if they are known.
+	Makeups []makeup.Shares
 }
 
 // Work is what is known of a patch before it is made.
@@ -156,7 +172,38 @@ type Work struct {
 	// Changed is the length of the chunks that its bases lack, and Guess about its own.
 	Changed, Guess int64
 	// Alike is the Likeness.Share of an order's Related.
-	Alike float64
+	Alike  float64
+	Makeup makeup.Shares
+}
+
+// Then is the work of one patch that stands for two in a row, to a release of some size.
+func (w Work) Then(next Work, size int64) Work {
+	sum := Work{Changed: min(w.Changed+next.Changed, size), Guess: min(w.Guess+next.Guess, size)}
+	if w.Makeup != (makeup.Shares{}) || next.Makeup != (makeup.Shares{}) {
+		sum.Makeup = w.Parts().Add(next.Parts()).Shares()
+	}
+	return sum
+}
+
+// Parts divides it by Makeup.
+func (w Work) Parts() makeup.Parts {
+	return w.Makeup.Of(makeup.Part{Changed: w.Changed, Guess: w.Guess})
+}
+
+// Whole is the work of a first install of some size, going by that of an upgrade to it.
+func (w Work) Whole(size int64) Work {
+	// About this much is left of each kind.
+	left := [...]float64{makeup.Plain: 0.2, makeup.Archives: 0.7, makeup.Floats: 0.84, makeup.Random: 1}
+	parts, whole := w.Makeup.Of(makeup.Part{Changed: size}), Work{Changed: size}
+	for kind := range parts {
+		parts[kind].Guess = int64(left[kind] * float64(parts[kind].Changed))
+		whole.Guess += parts[kind].Guess
+	}
+	whole.Guess = max(whole.Guess, w.Guess)
+	if w.Makeup != (makeup.Shares{}) {
+		whole.Makeup = parts.Shares()
+	}
+	return whole
 }
 
 // Scaled is the guess for a base that lacks added bytes, given that of a nearer one.

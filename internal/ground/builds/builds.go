@@ -10,6 +10,7 @@ import (
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/schedule"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/platform/loop"
@@ -36,6 +37,8 @@ type Config[W comparable] struct {
 	KeyFor func(plain digest.Sum) message.PatchKey
 	// ClusterOf is where a waiter's patches go.
 	ClusterOf func(W) contact.Node
+	// DecodeCores is how many a cluster decodes a patch with, or zero if that is not known. It may be nil.
+	DecodeCores func(contact.Node) int
 	// Refresh brings the waiters' orders up to date. It is called before any build starts.
 	Refresh func()
 	// Built is called for each waiter of a patch that has been recorded.
@@ -56,6 +59,7 @@ type Links interface {
 	Route(to contact.Node, leaving time.Time) []schedule.Hop
 	Plan() *contact.Plan
 	Survey(l contact.Link) (contact.Survey, bool)
+	Ways() *custody.Ways
 }
 
 // Task is a patch to build.
@@ -104,10 +108,9 @@ type Queue[W comparable] struct {
 	orders map[W][]*Build[W]
 	needs  map[W]need
 
-	replicas [lan.Replicas]*computer
-	builders []*computer
-	// clear is about when each link will have carried the patches that were begun for it.
-	clear      map[contact.Link]time.Time
+	replicas   [lan.Replicas]*computer
+	builders   []*computer
+	weigher    weigher
 	usage      usage
 	hand       hand
 	board      published
@@ -118,7 +121,11 @@ type Queue[W comparable] struct {
 func New[W comparable](config Config[W]) *Queue[W] {
 	q := &Queue[W]{
 		Config: config, builds: map[string]*Build[W]{}, queued: map[*Build[W]]bool{}, attempts: map[uint64]*attempt[W]{},
-		orders: map[W][]*Build[W]{}, needs: map[W]need{}, clear: map[contact.Link]time.Time{}, hand: hand{},
+		orders: map[W][]*Build[W]{}, needs: map[W]need{}, hand: hand{},
+		weigher: weigher{config.Links, config.DecodeCores, map[contact.Link]booking{}},
+	}
+	if config.DecodeCores == nil {
+		q.weigher.decodeCores = func(contact.Node) int { return 0 }
 	}
 	for i := range q.replicas {
 		q.replicas[i] = &computer{replica: i}
@@ -202,6 +209,9 @@ func (q *Queue[W]) Want(waiter W, t Task, priority message.Priority) *Build[W] {
 	// A patch that was ordered to be sent ahead, or to save bytes, must not keep its low class once a deploy needs it.
 	if b.Optional && !t.Optional || b.Better && !t.Better {
 		b.Optional, b.Better, b.Record = t.Optional, t.Better, t.Record
+		for _, a := range b.attempts {
+			a.review.Within(0)
+		}
 		q.changed()
 	}
 	q.Await(waiter, b, priority)

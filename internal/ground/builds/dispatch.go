@@ -47,8 +47,12 @@ type attempt[W comparable] struct {
 	began          time.Time
 	takes          time.Duration
 	alarm          loop.Timer
-	// made is set once only its check is left.
-	made bool
+	// chosen is what it was begun as. review has that weighed again.
+	chosen choice
+	review *loop.Alarm
+	booked bookings
+	// made is set once only its check is left, and checked once only its copy to the leader is.
+	made, checked bool
 }
 
 // charge adds the attempt's load to its computers, or with a sign of -1 takes it off.
@@ -104,7 +108,7 @@ func (q *Queue[W]) dispatch() {
 			continue
 		}
 		maker, _ := q.place(b.Build, b.class, b.best.Make)
-		if maker == nil && !blocked && b.class != spare && q.abandonUnwanted() {
+		if maker == nil && !blocked && b.class != spare && q.abandonUnwanted(nil) {
 			return // It has asked for another dispatch, which starts from the head of the queue.
 		}
 		blocked = blocked || maker == nil
@@ -120,17 +124,20 @@ func (q *Queue[W]) dispatch() {
 		} else {
 			maker, checker := q.place(b.Build, b.class, min(choice.Make, b.best.Make))
 			q.use(choice.Processor, b.delayed(), pressed())
+			if b.class != spare {
+				q.abandonUnwanted(maker)
+			}
 			q.start(b.Build, choice, maker, checker)
 		}
 	}
 	q.board.alarm.Within(loop.Wall(q.Loop, publishGap))
 }
 
-// abandonUnwanted stops the builds that nothing waits for any more, and reports whether there were any.
+// abandonUnwanted stops the builds that nothing waits for any more, on one computer or on all, and reports whether there were any.
 // Until their computers are needed they run on, since a release that was withdrawn is often deployed again.
-func (q *Queue[W]) abandonUnwanted() (found bool) {
+func (q *Queue[W]) abandonUnwanted(on *computer) (found bool) {
 	for _, id := range slices.Sorted(maps.Keys(q.attempts)) {
-		if a := q.attempts[id]; len(a.build.waiters) == 0 {
+		if a := q.attempts[id]; len(a.build.waiters) == 0 && (on == nil || on == a.maker) {
 			q.cancel(a)
 			q.forgetIfIdle(a.build)
 			found = true
@@ -141,17 +148,20 @@ func (q *Queue[W]) abandonUnwanted() (found bool) {
 
 func (q *Queue[W]) cancel(a *attempt[W]) {
 	q.end(a)
+	q.weigher.unbook(a.booked)
 	q.send(lan.Replica(a.checker.replica), note{Cancel: a.id})
 }
 
 func (q *Queue[W]) start(b *Build[W], chosen choice, maker, checker *computer) {
 	q.lastID++
-	a := &attempt[W]{id: q.lastID, build: b, order: chosen.order, maker: maker, checker: checker, began: q.Links.Now(), takes: chosen.Make}
+	a := &attempt[W]{id: q.lastID, build: b, order: chosen.order, maker: maker, checker: checker, began: q.Links.Now(), takes: chosen.Make, chosen: chosen}
 	a.order.Urgent, a.order.Builder = b.class() == message.Urgent, maker.address
 	delete(q.queued, b)
 	if len(b.attempts) == 0 {
-		q.book(chosen)
+		a.booked = q.weigher.book(chosen)
 	}
+	a.review = loop.NewAlarm(q.Loop, func() { q.reconsider(a) })
+	a.review.Within(q.reviewGap(a.takes))
 	b.attempts, q.attempts[a.id], q.board.stale = append(b.attempts, a), a, true
 	a.charge(1)
 	if maker != q.replicas[q.Index] && len(b.attempts) == 1 {
@@ -186,6 +196,7 @@ func (q *Queue[W]) hurry(a *attempt[W]) {
 		a.charge(-1)
 		a.order.Urgent = true
 		a.charge(1)
+		a.review.Within(0)
 		q.send(lan.Replica(a.checker.replica), note{Hurry: a.id})
 	}
 }
@@ -204,6 +215,7 @@ func (q *Queue[W]) end(a *attempt[W]) {
 	if a.alarm != nil {
 		a.alarm.Stop()
 	}
+	a.review.Stop()
 	delete(q.attempts, a.id)
 	a.build.attempts = slices.DeleteFunc(a.build.attempts, func(other *attempt[W]) bool { return other == a })
 	q.changed()
@@ -215,6 +227,7 @@ func (q *Queue[W]) hear(a *attempt[W], built depot.Built, err error) {
 		q.conclude(a, built, err)
 		return
 	}
+	a.checked = true
 	q.Depot.FetchPatch(built.ID, func(err error) {
 		q.Group.NoteStored(err)
 		if q.attempts[a.id] == a {

@@ -14,5 +14,5 @@ func (q *Queue[W]) Growth(clusters []contact.Node, t Task, priority message.Prio
 	}
 	choices := q.choices(t, true)
 	times := func(c choice) float64 { return float64(max(c.Bytes, 1)) / float64(max(choices[0].Bytes, 1)) }
-	return times(q.cheapest(choices, all, 0)), times(choices[len(choices)-1])
+	return times(q.weigher.cheapest(choices, all, 0)), times(choices[len(choices)-1])
 }

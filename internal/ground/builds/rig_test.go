@@ -11,6 +11,8 @@ import (
 	"lodestar/internal/content/depot/cost"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/custody"
+	"lodestar/internal/dtn/link"
 	"lodestar/internal/dtn/schedule"
 	"lodestar/internal/lab/world"
 	"lodestar/internal/platform/lan"
@@ -26,6 +28,9 @@ type ground struct {
 	replicas [lan.Replicas]*replica
 	// plan gives each cluster one contact in every 12 hours.
 	plan *contact.Plan
+	ways map[contact.Link][]link.Way
+	// decodeCores is that of every cluster.
+	decodeCores int
 	// ran has every order that was begun, and recorded when each patch was.
 	ran      []run
 	recorded map[string]time.Duration
@@ -77,6 +82,7 @@ func newGround(t *testing.T, opens, closes time.Duration, rate int64) *ground {
 			r.queue = New(Config[int]{
 				Loop: p, Depot: r, Group: r, Links: r, Net: p.Net(), Index: index, KeyFor: func(digest.Sum) message.PatchKey { return message.PatchKey{7} },
 				ClusterOf: func(waiter int) contact.Node { return contact.Node(10 + waiter) }, Refresh: func() {}, Built: func(int) {}, Retry: func(digest.Short) {},
+				DecodeCores: func(contact.Node) int { return g.decodeCores },
 			})
 		})
 		g.replicas[index] = r
@@ -152,6 +158,8 @@ func (r *replica) Now() time.Time           { return r.process.Now() }
 func (r *replica) Plan() *contact.Plan      { return r.g.plan }
 
 func (r *replica) Survey(contact.Link) (contact.Survey, bool) { return contact.Survey{}, false }
+
+func (r *replica) Ways() *custody.Ways { return &custody.Ways{Of: r.g.ways} }
 
 func (r *replica) WatchBuilders(_ []string, tell func(string, depot.Computer)) { r.tell = tell }
 

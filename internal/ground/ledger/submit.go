@@ -57,7 +57,7 @@ type Submit struct {
 
 // Measured records the size of one of a deploy's releases, and what it adds to each of Measure.Bases.
 func (s *Submit) Measured(release digest.Sum, m depot.Measured) {
-	measure := Measure{Size: m.Size, Bases: s.Measure.Bases, Added: m.Added, Guesses: m.Guesses}
+	measure := Measure{Size: m.Size, Bases: s.Measure.Bases, Added: m.Added, Guesses: m.Guesses, Makeups: m.Makeups}
 	if release == s.Submission.Release {
 		s.Measure, s.Largest = measure, m.Largest
 		return

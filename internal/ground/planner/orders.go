@@ -33,7 +33,7 @@ func (t task) key() string {
 
 func (p *Planner) newQueue(config Config) *builds.Queue[*pair] {
 	return builds.New(builds.Config[*pair]{
-		Loop: p.loop, Depot: p.depot, Group: p.group, Links: p.node, Net: config.Net, Index: config.Index, KeyFor: p.keyFor,
+		Loop: p.loop, Depot: p.depot, Group: p.group, Links: p.node, Net: config.Net, Index: config.Index, KeyFor: p.keyFor, DecodeCores: config.DecodeCores,
 		ClusterOf: func(one *pair) contact.Node { return one.Cluster },
 		Refresh:   p.stale.Slice, Built: p.markStale, Retry: p.replanFor,
 	})

@@ -258,6 +258,7 @@ func (r *run) bootController(n *node, p *world.Process, net lan.Net, c spec.Clus
 		Crates: crates, HostsAgent: n.runtime != nil,
 		Loop: p, KV: p.KV(), Member: member, Depot: n.depot, Node: n.custody, Unseal: trust.Unseal, CheckSigned: trust.CheckSigned,
 		Ground: r.scenario.Fleet.Ground.Node, Machines: c.Machines, KeptEntries: r.keptEntries, PatchFormat: patch.Version, Version: version,
+		Cores: r.scenario.Computers.ControllerCores,
 	})
 	n.adopted(n.custody.Charter())
 	r.upgradeController(n, p, member)

@@ -20,6 +20,8 @@ type Equipment struct {
 	// MostEntries bounds the files of a release by the least memory among the controllers and the machines. It is 0 for no bound.
 	MostEntries int    `cbor:"170,keyasint,omitempty"`
 	Offers      Offers `cbor:"430,keyasint,omitempty"`
+	// DecodeCores is how many can work on one patch. The ground chooses efforts by it. It is 0 if it is not known.
+	DecodeCores int `cbor:"900,keyasint,omitempty"`
 }
 
 // MachineGroup is some machines that have the same labels.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lodestar/internal/content/depot"
+	"lodestar/internal/content/patch/guess/makeup"
 	"lodestar/internal/content/patch/version"
 )
 
@@ -34,14 +35,14 @@ func (t Task) On(cores int) time.Duration {
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
 // ControllerCores is what a controller is taken to have.
-const ControllerCores = 2
+const ControllerCores = depot.UsualCores
 
 // Estimate is for a ground whose computers have so many cores, and whose clock runs at a speed.
 func (c Cost) Estimate(cores int, speed float64) depot.Estimate {
 	scaled := func(d time.Duration) time.Duration { return time.Duration(float64(d) * speed) }
 	return depot.Estimate{
 		Bytes: c.Bytes, Make: scaled(c.Make.On(cores) + c.Apply.On(cores)), Processor: scaled(seconds(c.Make.Seconds + c.Apply.Seconds)),
-		Apply: scaled(c.Apply.On(ControllerCores)),
+		Apply: scaled(c.Apply.On(ControllerCores)), Width: max(c.Apply.Width, 1),
 	}
 }
 
@@ -79,6 +80,8 @@ var (
 	chunks    = tariff{price{.017, 0}, price{.005, 0}, 0, 0, 2.15, 0}
 	// Bytes that are random, or packed and left so, cost this at any effort.
 	passing = tariff{make: price{.02, 0}, apply: price{.005, 0}}
+	// An upgrade pays this besides for each archive that it opens, since both ends must compress it again as it was.
+	reopening = tariff{make: price{.18, 0}, apply: price{.16, 0}}
 )
 
 const (
@@ -89,16 +92,64 @@ const (
 	quickInstall = 64
 	// alikeSaves is the share of what resembles another app's bytes that need not be sent.
 	alikeSaves = 0.8
+	// unopened is the share of an archive's changed chunks that an upgrade sends if it does not open it.
+	unopened = 0.3
 )
 
 // Of prices an order at its effort.
 func Of(order depot.Order, work depot.Work) Cost {
-	changed, guess := float64(work.Changed)/mb, float64(work.Guess)/mb
 	if order.Plain || len(order.Repair) > 0 {
-		return chunks.cost(changed, 0, float64(work.Guess)/mb)
+		return chunks.cost(float64(work.Changed)/mb, 0, float64(work.Guess)/mb)
 	}
-	// A patch of half its changed chunks or more is of bytes that are packed already, or random.
-	packed := max(0, min(1, 4*guess/(changed+1/mb)-1))
+	if work.Makeup == (makeup.Shares{}) {
+		return unsorted(order, work)
+	}
+	parts := work.Parts()
+	of := func(p makeup.Part) depot.Work {
+		return depot.Work{Changed: p.Changed, Guess: p.Guess, Alike: work.Alike}
+	}
+	plain, archives, random := of(parts[makeup.Plain]), of(parts[makeup.Archives]), parts[makeup.Random]
+	c := passing.cost(float64(random.Changed)/mb, 0, float64(random.Guess)/mb).beside(Weights(order, of(parts[makeup.Floats])))
+	changed := float64(archives.Changed) / mb
+	switch {
+	case order.Base.IsZero():
+		c = c.beside(newArchives(order, archives, float64(work.Changed)/mb))
+	case order.Effort == depot.Raw:
+		c = c.beside(passing.cost(changed, 0, max(float64(archives.Guess)/mb, unopened*changed)))
+	default:
+		c, plain.Changed, plain.Guess = c.beside(reopening.cost(changed, 0, 0)), plain.Changed+archives.Changed, plain.Guess+archives.Guess
+	}
+	return c.beside(programs(order, plain, 0))
+}
+
+// newArchives prices those of a first install of some MB. Only the two slowest efforts open them.
+func newArchives(order depot.Order, work depot.Work, install float64) Cost {
+	const inflation = 2.5
+	changed, guess := float64(work.Changed)/mb, float64(work.Guess)/mb
+	opening := tariff{make: price{.4, 0}, apply: price{.15, 0}}
+	switch {
+	case order.Effort == depot.Best:
+		return installs[depot.Best].cost(inflation*changed, guess/2, guess/2)
+	case order.Effort == depot.Quick && install <= quickInstall:
+		return opening.cost(changed, 0, .75*guess)
+	case order.Effort == depot.Quick:
+		return opening.cost(changed, 0, .86*changed)
+	case order.Effort == depot.Rough:
+		return tariff{make: price{.026, 0}, apply: price{.004, 0}}.cost(changed, 0, .91*changed)
+	case order.Effort == depot.Raw:
+		return tariff{make: price{.009, 0}, apply: price{.004, 0}}.cost(changed, 0, .92*changed)
+	}
+	return passing.cost(changed, 0, .92*changed)
+}
+
+// unsorted prices a change whose makeup is not known. A patch of half its changed chunks or more is taken to be of packed bytes.
+func unsorted(order depot.Order, work depot.Work) Cost {
+	return programs(order, work, max(0, min(1, 4*float64(work.Guess)/float64(work.Changed+1)-1)))
+}
+
+// programs prices what compresses, but for a share that is packed already, or random.
+func programs(order depot.Order, work depot.Work, packed float64) Cost {
+	changed, guess := float64(work.Changed)/mb, float64(work.Guess)/mb
 	t, novel := tariffOf(order, changed), guess*(1-packed)
 	bytes := t.bytes(changed*(1-packed), novel)
 	if !order.Base.IsZero() && t == chunks {
@@ -159,6 +210,10 @@ func (t tariff) cost(changed, novel, bytes float64) Cost {
 		return Task{p.changed*changed + p.novel*slow, min(mostWidth, width+changed/unit), int64(mb * min(copies*changed, mostMemory))}
 	}
 	return Cost{int64(math.Round(bytes * mb)), task(t.make, 1.5, 6), task(t.apply, 1+min(slow*t.apply.novel/13, 1), 2.5)}
+}
+
+func (c Cost) beside(other Cost) Cost {
+	return Cost{c.Bytes + other.Bytes, c.Make.beside(other.Make), c.Apply.beside(other.Apply)}
 }
 
 func (t Task) beside(other Task) Task {

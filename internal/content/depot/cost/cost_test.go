@@ -5,6 +5,7 @@ import (
 
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch/guess/makeup"
 	"lodestar/internal/content/patch/version"
 )
 
@@ -58,6 +59,37 @@ func TestTimesAreWithinAFactorOfTwoOfRealOnes(t *testing.T) {
 		c.order.Effort = c.effort
 		got := Of(c.order, c.work)
 		if making, applying := got.Make.Seconds/c.make, got.Apply.Seconds/c.apply; min(making, applying) < 0.5 || max(making, applying) > 2 {
+			t.Errorf("%+v is priced at %+v", c, got)
+		}
+	}
+}
+
+func all(kind makeup.Kind, changed, guess int64) depot.Work {
+	var parts makeup.Parts
+	parts[kind] = makeup.Part{Changed: changed, Guess: guess}
+	return depot.Work{Changed: changed, Guess: guess, Makeup: parts.Shares()}
+}
+
+// These rows are of Spark's jars and RoBERTa's weights.
+func TestArchivesAndFloatsHavePricesOfTheirOwn(t *testing.T) {
+	upgrade := depot.Order{Base: digest.Sum{1}}
+	jars, spark := all(makeup.Archives, 42_399_360, 29_574_959), all(makeup.Archives, 490_997_987, 339_085_372)
+	sparkUpgrade, weights := all(makeup.Archives, 35_366_528, 321_975), all(makeup.Floats, 96e6, 80e6)
+	for _, c := range []struct {
+		order           depot.Order
+		effort          depot.Effort
+		work            depot.Work
+		make, apply, mb float64
+	}{
+		{depot.Order{}, depot.Quick, jars, 27, 10, 22}, {depot.Order{}, depot.Fast, jars, .47, .21, 39},
+		{depot.Order{}, depot.Rough, spark, 12.7, 1.7, 446},
+		{upgrade, depot.Best, sparkUpgrade, 39, 26, .26}, {upgrade, depot.Fast, sparkUpgrade, 26, 18, .5}, {upgrade, depot.Rough, sparkUpgrade, 11, 8.6, .67},
+		{depot.Order{}, depot.Best, weights, 10.7, 5.4, 79.6},
+	} {
+		c.order.Effort = c.effort
+		got := Of(c.order, c.work)
+		making, applying, bytes := got.Make.Seconds/c.make, got.Apply.Seconds/c.apply, float64(got.Bytes)/mb/c.mb
+		if min(making, applying, bytes) < 0.5 || max(making, applying, bytes) > 2 {
 			t.Errorf("%+v is priced at %+v", c, got)
 		}
 	}

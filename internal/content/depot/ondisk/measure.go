@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch"
 	"lodestar/internal/content/patch/guess"
+	"lodestar/internal/content/patch/guess/makeup"
 	"lodestar/internal/content/release"
 )
 
@@ -41,7 +42,7 @@ func (g *Ground) measure(id digest.Sum, bases []digest.Sum) (depot.Measured, err
 		return depot.Measured{}, fmt.Errorf("%w: %w", depot.ErrAbsent, err)
 	}
 	size := target.UniqueSize()
-	m := depot.Measured{Size: size, Added: slices.Repeat([]int64{size}, len(bases)), Guesses: make([]int64, len(bases))}
+	m := depot.Measured{Size: size, Added: slices.Repeat([]int64{size}, len(bases)), Guesses: make([]int64, len(bases)), Makeups: make([]makeup.Shares, len(bases))}
 	manifests, nearest := make([]*release.Manifest, len(bases)), -1
 	for i, baseID := range bases {
 		if manifests[i], err = g.baseManifest(g.ctx, baseID); err != nil {
@@ -54,25 +55,25 @@ func (g *Ground) measure(id digest.Sum, bases []digest.Sum) (depot.Measured, err
 		}
 	}
 	// A guess reads all that changed, so that of the nearest base stands for the others.
-	var upgrade, install int64
-	var largest []patch.Cost
+	var upgrade, install guess.Found
 	if slices.Contains(manifests, nil) {
-		install, largest = g.guess(target, nil, size)
+		install = g.guess(target, nil, size)
+		m.Largest = costsOf(install.Largest)
 	}
 	if nearest >= 0 {
-		upgrade, largest = g.guess(target, manifests[nearest], m.Added[nearest])
+		upgrade = g.guess(target, manifests[nearest], m.Added[nearest])
+		m.Largest = costsOf(upgrade.Largest)
 	}
 	for i, base := range manifests {
 		switch {
 		case base == nil:
-			m.Guesses[i] = install
+			m.Guesses[i], m.Makeups[i] = install.Bytes, install.Makeup
 		case m.Added[i] == 0:
 			m.Guesses[i] = guess.Least
 		default:
-			m.Guesses[i] = depot.Work{Changed: m.Added[nearest], Guess: upgrade}.Scaled(m.Added[i])
+			m.Guesses[i], m.Makeups[i] = depot.Work{Changed: m.Added[nearest], Guess: upgrade.Bytes}.Scaled(m.Added[i]), upgrade.Makeup
 		}
 	}
-	m.Largest = costsOf(largest)
 	return m, nil
 }
 
@@ -92,12 +93,12 @@ func (g *Ground) baseManifest(ctx context.Context, id digest.Sum) (*release.Mani
 }
 
 // guess falls back on the changed chunks, since a base may be only partly here.
-func (g *Ground) guess(target, base *release.Manifest, changed int64) (int64, []patch.Cost) {
-	bytes, largest, err := guess.Patch(g.ctx, target, base, g.store)
+func (g *Ground) guess(target, base *release.Manifest, changed int64) guess.Found {
+	found, err := guess.Survey(g.ctx, target, base, g.store)
 	if err != nil {
-		return changed, nil
+		return guess.Found{Bytes: changed}
 	}
-	return bytes, largest
+	return found
 }
 
 func costsOf(costs []patch.Cost) (same []depot.Cost) {

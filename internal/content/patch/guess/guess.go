@@ -11,6 +11,7 @@ import (
 
 	"lodestar/internal/content/patch"
 	"lodestar/internal/content/patch/container"
+	"lodestar/internal/content/patch/guess/makeup"
 	"lodestar/internal/content/patch/offheap"
 	"lodestar/internal/content/release"
 )
@@ -39,25 +40,42 @@ const Least = 100
 
 // Patch guesses the length of the patch from base, which may be nil, to target, and which files cost the most.
 func Patch(ctx context.Context, target, base *release.Manifest, source release.Source) (bytes int64, largest []patch.Cost, err error) {
+	found, err := Survey(ctx, target, base, source)
+	return found.Bytes, found.Largest, err
+}
+
+// Found is all that the samples show of a patch.
+type Found struct {
+	Bytes   int64
+	Largest []patch.Cost
+	Makeup  makeup.Shares
+}
+
+// Survey is Patch, and also tells what kinds of bytes changed.
+func Survey(ctx context.Context, target, base *release.Manifest, source release.Source) (Found, error) {
 	s := surveyAgainst(target, base, source)
 	if err := s.sample(); err != nil {
-		return 0, nil, err
+		return Found{}, err
 	}
 	return s.guess(ctx)
 }
 
-func (s *survey) guess(ctx context.Context) (bytes int64, largest []patch.Cost, err error) {
+func (s *survey) guess(ctx context.Context) (Found, error) {
 	if err := offheap.Guard(func() error { return s.compare(ctx) }); err != nil {
-		return 0, nil, err
+		return Found{}, err
 	}
-	bytes = Least + perFile*int64(s.changedFiles)
+	var largest []patch.Cost
+	var all makeup.Parts
+	bytes := Least + perFile*int64(s.changedFiles)
 	for _, f := range s.files {
-		if cost := f.cost(); cost.Bytes > 0 {
+		cost, parts := f.cost()
+		all = all.Add(parts)
+		if cost.Bytes > 0 {
 			bytes, largest = bytes+cost.Bytes, append(largest, cost)
 		}
 	}
 	slices.SortStableFunc(largest, func(a, b patch.Cost) int { return cmp.Compare(b.Bytes, a.Bytes) })
-	return bytes, largest[:min(len(largest), patch.MostCosts)], nil
+	return Found{bytes, largest[:min(len(largest), patch.MostCosts)], all.Shares()}, nil
 }
 
 // file is what the samples show of one that changed. Its lengths are in bytes.
@@ -73,16 +91,18 @@ type file struct {
 	same, near, fresh, packed float64
 	// edits is about how many times bytes were put in, taken out or moved.
 	edits float64
+	// changed is all that its samples stand for, and dense the part of that which compression hardly shrinks.
+	changed, dense float64
 }
 
-func (f *file) cost() patch.Cost {
+func (f *file) cost() (patch.Cost, makeup.Parts) {
 	var plain, packed float64
 	cost := patch.Cost{Path: f.path}
 	switch {
 	case f.floats && f.paired:
-		plain = tunedFloats * f.fresh
+		plain = tunedFloats * (f.fresh + f.packed)
 	case f.floats:
-		plain = newFloats * f.fresh
+		plain = newFloats * (f.fresh + f.packed)
 	case !f.paired && f.program:
 		plain = newProgram * f.fresh
 	case !f.paired:
@@ -95,6 +115,7 @@ func (f *file) cost() patch.Cost {
 		plain = (editedText + addedText*min(1, f.growth/(f.near+f.fresh+1))) * f.fresh
 	}
 	switch {
+	case f.floats:
 	case f.format == container.None || f.format == container.Tar:
 		packed = f.packed
 		if packed > plain {
@@ -113,5 +134,24 @@ func (f *file) cost() patch.Cost {
 		cost.Why = cmp.Or(cost.Why, "new")
 	}
 	cost.Bytes = int64(plain + packed)
-	return cost
+	return cost, f.parts(plain, packed)
+}
+
+// parts sorts the file's bytes by kind. plain and packed are the two terms of its cost.
+func (f *file) parts(plain, packed float64) (parts makeup.Parts) {
+	whole, dense := makeup.Part{Changed: int64(f.changed), Guess: int64(plain + packed)}, makeup.Part{Changed: int64(f.dense), Guess: int64(packed)}
+	switch {
+	case f.floats:
+		parts[makeup.Floats] = whole
+		return parts
+	case f.format == container.None:
+		parts[makeup.Random] = dense
+	case f.format == container.Zip && f.dense > f.changed/2: // The names between a jar's members compress well.
+		parts[makeup.Archives] = whole
+		return parts
+	default:
+		parts[makeup.Archives] = dense
+	}
+	parts[makeup.Plain] = makeup.Part{Changed: whole.Changed - dense.Changed, Guess: whole.Guess - dense.Guess}
+	return parts
 }

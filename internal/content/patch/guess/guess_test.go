@@ -1,8 +1,12 @@
 package guess_test
 
 import (
+	"archive/zip"
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +15,7 @@ import (
 
 	"lodestar/internal/content/patch"
 	"lodestar/internal/content/patch/guess"
+	"lodestar/internal/content/patch/guess/makeup"
 	"lodestar/internal/content/patch/patchtest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/release/releasetest"
@@ -100,4 +105,31 @@ func guessRemotely(t *testing.T, target, base *release.Manifest, chunks release.
 	guessed, guessErr := sample.Patch(t.Context(), target, base, chunks)
 	patchtest.Must(t, err, decodeErr, guessErr)
 	return guessed
+}
+
+func TestASurveyTellsKindsOfBytesApart(t *testing.T) {
+	var jar bytes.Buffer
+	members := zip.NewWriter(&jar)
+	for i := range uint64(20) {
+		member, err := members.Create(fmt.Sprint("table", i))
+		patchtest.Must(t, err)
+		_, err = member.Write(table(i)[:100_000])
+		patchtest.Must(t, err)
+	}
+	patchtest.Must(t, members.Close())
+	var weights []byte
+	for draw := rand.New(rand.NewPCG(1, 2)); len(weights) < 1<<20; { //nolint:gosec // The seed makes the test repeat.
+		weights = binary.LittleEndian.AppendUint32(weights, math.Float32bits(float32(draw.NormFloat64()/50)))
+	}
+	for kind, data := range map[makeup.Kind][]byte{makeup.Plain: table(1), makeup.Archives: jar.Bytes(), makeup.Floats: weights, makeup.Random: patchtest.Random(1, 1<<20)} {
+		chunks := &releasetest.Memory{}
+		found, err := guess.Survey(t.Context(), read(t, chunks, map[string][]byte{"file": data}), nil, chunks)
+		patchtest.Must(t, err)
+		if part := found.Makeup.Of(makeup.Part{Changed: 100, Guess: 100})[kind]; found.Makeup == (makeup.Shares{}) || part.Changed < 90 || part.Guess < 90 {
+			t.Errorf("bytes of kind %d are taken for %v", kind, found.Makeup)
+		}
+		if kind == makeup.Floats && found.Bytes > int64(len(data))*9/10 {
+			t.Errorf("%d bytes of weights are guessed to take %d", len(data), found.Bytes)
+		}
+	}
 }

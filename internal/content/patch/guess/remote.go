@@ -67,6 +67,6 @@ func (sample Sample) Patch(ctx context.Context, target, base *release.Manifest, 
 			return 0, ErrSample
 		}
 	}
-	bytes, _, err := s.guess(ctx)
-	return bytes, err
+	found, err := s.guess(ctx)
+	return found.Bytes, err
 }

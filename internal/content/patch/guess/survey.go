@@ -26,6 +26,8 @@ const (
 	probeSize = 16 << 10
 	// packedAbove is the share that compression leaves of what is compressed already.
 	packedAbove = 0.9
+	// zippedAbove is the same for a zip, whose small members each have a header.
+	zippedAbove = 0.7
 	// workers is how many goroutines share a guess, since a deploy waits for it. It is fixed, so that the guess is.
 	workers = 4
 )
@@ -134,6 +136,10 @@ func (s *survey) compare(ctx context.Context) error {
 	for _, p := range s.places {
 		p.file.floats = p.file.floats || p.floats && p.file.format == container.None
 		p.file.edits += float64(p.edits()) * s.stride / float64(p.span)
+		p.file.changed += s.stride
+		if p.ratio > packedAbove || p.file.format == container.Zip && p.ratio > zippedAbove {
+			p.file.dense += s.stride
+		}
 		for w, equal := range p.best {
 			switch {
 			case equal == windowSize:
