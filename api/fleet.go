@@ -208,8 +208,12 @@ type NewPlan struct {
 // NewFleet replaces the sites, their keys, quotas and labels.
 type NewFleet struct {
 	Fleet spec.Fleet `json:"fleet"`
-	// Members is the CBOR list of the sites' public keys that init wrote.
+	// Members is the CBOR list of the sites, with their addresses and bearers, and the public keys that init wrote.
 	Members []byte `json:"members"`
+	// KeepKeys is set for a fleet file, whose Members have no keys.
+	KeepKeys bool `json:"keepKeys,omitempty"`
+	// Endorsement is the root's signature on Members, which a new site needs. It travels as History does.
+	Endorsement []byte `json:"-"`
 	// History has the fingerprints of the fleets that init wrote in that directory.
 	// Unless the present fleet is among them, or Overwrite is set, it is refused.
 	// It travels in the query, which a ground of the first level ignores.

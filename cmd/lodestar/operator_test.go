@@ -172,8 +172,13 @@ func TestThePlanAndTheFleetChangeWhileRunning(t *testing.T) {
 	s.run("contacts --site moon", 0, "50 kB/s")
 
 	file := filepath.Join(s.dir, "..", "fleet.yaml")
+	write(t, file, strings.ReplaceAll(string(must(os.ReadFile(file))), "name: moon,", "name: moon, sendAhead: never,"))
+	s.run("fleet apply "+file, 0, "moon: sendAhead never", "Saved")
+	s.run("fleet apply "+s.dir, 3, "Run init with the newest file")
+	s.run("fleet apply "+write(t, file+".signed", string(must(os.ReadFile(file)))+"\nsigned: []\n"), 3, "only the root")
 	edited := strings.NewReplacer("name: mars, node: 3", "name: titan, node: 4", "quota: 1MB", "quota: 2MB").Replace(string(must(os.ReadFile(file))))
 	write(t, file, edited)
+	s.run("fleet apply --retire mars "+file, 3, "a token alone cannot add its key")
 	write(t, filepath.Join(s.dir, "..", "contacts.ionrc"), text)
 	s.init()
 	s.run("fleet apply "+s.dir, 3, "--retire mars")

@@ -90,7 +90,7 @@ func (g *Ground) ApplyFleet(caller api.Caller, input api.NewFleet, done func(api
 				return amend.Draft{}, api.Errorf(api.Invalid, "the fleet's keys cannot be read: %v", err)
 			case rival != "" && !input.MoveGround:
 				return amend.Draft{}, api.Errorf(api.Conflict, "%s", rival)
-			case !g.config.Keys.Holds(message.Charter{Members: members}.Ground().Keys):
+			case !input.KeepKeys && !g.config.Keys.Holds(message.Charter{Members: members}.Ground().Keys):
 				return amend.Draft{}, api.Errorf(api.Conflict,
 					"ground replica %d lacks the ground's key in this charter; install what init wrote on all three replicas and restart them first", g.number())
 			}
@@ -132,7 +132,12 @@ func (g *Ground) keyCheck() func(version uint32) error {
 
 func (g *Ground) facts() amend.Facts {
 	facts := amend.Facts{Keys: map[string]uint32{}, Machines: map[string]int{}, Vouched: g.ledger.Reformed() != 0, Rollouts: map[string][]string{}}
-	facts.HasStandby = g.computers().HasStandby()
+	computers := g.computers()
+	facts.HasStandby, facts.Edits = computers.HasStandby(), g.ledger.Fleet().Edits
+	facts.Locate = func(charter message.Charter) []string { return listed(computers, charter) }
+	if g.unconfirmed() {
+		facts.Installed = keyVersions(g.config.Fleet)
+	}
 	facts.Root, facts.Former, facts.Ways = g.config.Keys, g.ledger.Fleet().Former, g.config.Node.Ways().Of
 	facts.Restored, facts.Uncounted = g.ledger.Suspension().Epoch > g.ledger.Fleet().AppliedIn, g.ledger.Fleet().Uncounted
 	for _, site := range g.ledger.Sites() {
@@ -216,6 +221,9 @@ func (g *Ground) amendOnce(caller api.Caller, request ledger.Request, dryRun boo
 			}
 			if next.Uncounted != nil {
 				amendment.Uncounted = next.Uncounted
+			}
+			if next.Edits != nil {
+				amendment.Edits = *next.Edits
 			}
 			amendment.PlanEpoch = cmp.Or(next.Epoch, fleet.PlanEpoch, fleet.Spec.Epoch)
 			if next.Whole {

@@ -83,13 +83,18 @@ func (g *Ground) behind() bool {
 	if at := slices.Index(history, fleet.Charter.Fingerprint(fleet.Spec)); at >= 0 && at < len(history)-1 {
 		return true
 	}
-	installed := map[contact.Node]uint32{}
-	for _, site := range g.config.Fleet.Sites() {
-		installed[site.Node] = site.KeyVersion
-	}
+	installed := keyVersions(g.config.Fleet)
 	return slices.ContainsFunc(fleet.Charter.Members, func(member message.Member) bool {
 		return installed[member.Node] > member.Keys.Version
 	})
+}
+
+func keyVersions(fleet spec.Fleet) map[contact.Node]uint32 {
+	versions := map[contact.Node]uint32{}
+	for _, site := range fleet.Sites() {
+		versions[site.Node] = site.KeyVersion
+	}
+	return versions
 }
 
 // checkConfirmed refuses what would spread, or seal secrets by, a fleet that may be out of date.

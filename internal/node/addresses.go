@@ -42,12 +42,8 @@ func (b *addressBook) adopt(charter message.Charter) {
 	b.members = map[contact.Node][]spec.Address{}
 	b.roles = map[contact.Node]message.Role{}
 	for _, member := range charter.Members {
-		listed := member.Addresses
 		b.roles[member.Node] = member.Role
-		if len(member.Public) > 0 {
-			listed = member.Public
-		}
-		for _, text := range listed {
+		for _, text := range member.CalledAt() {
 			var address spec.Address
 			if address.UnmarshalText([]byte(text)) == nil {
 				b.members[member.Node] = append(b.members[member.Node], address)

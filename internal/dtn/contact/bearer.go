@@ -207,6 +207,7 @@ func (p *Plan) WithBearers(bearers []Bearer) *Plan {
 	}
 	maps.Copy(with.byLink, p.byLink)
 	maps.Copy(with.neighbours, p.neighbours)
+	gained := map[Node][]Node{}
 	for _, b := range bearers {
 		with.nodes, with.bySite[b.Site] = append(with.nodes, b.Site, b.Hub), append(with.bySite[b.Site], b)
 		for _, l := range []Link{{b.Site, b.Hub}, {b.Hub, b.Site}} {
@@ -216,12 +217,15 @@ func (p *Plan) WithBearers(bearers []Bearer) *Plan {
 			}
 			guess := Always(l.From, l.To, cmp.Or(b.Limit, guessedRate), guessedDelay)
 			if planned := p.byLink[l]; len(planned) == 0 {
-				with.neighbours[l.From] = slices.Sorted(slices.Values(append(slices.Clip(with.neighbours[l.From]), l.To)))
+				gained[l.From] = append(gained[l.From], l.To)
 			} else if planned[0].Delay <= guessedDelay {
 				guess.Rate = planned[0].Rate
 			}
 			with.byLink[l] = []Contact{guess}
 		}
+	}
+	for node, more := range gained {
+		with.neighbours[node] = slices.Sorted(slices.Values(slices.Concat(p.neighbours[node], more)))
 	}
 	slices.Sort(with.nodes)
 	with.nodes = slices.Compact(with.nodes)

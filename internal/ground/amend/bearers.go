@@ -48,10 +48,10 @@ func (d *Draft) compareBearers(was, is message.Member) {
 
 // checkBearers refuses a change that could cut a site off, or have it spend a budget twice.
 // A site takes up its new bearers at once, and only they could bring it a correction.
-func (d *Draft) checkBearers(old message.Charter, plan *contact.Plan, input api.NewFleet, facts Facts, now time.Time) error {
+func (d *Draft) checkBearers(old roster, plan *contact.Plan, forced []string, byRoot bool, facts Facts, now time.Time) error {
 	for _, is := range d.Charter.Members {
-		was, known := old.Member(is.Node)
-		if !known || slices.Contains(input.ForceBearers, is.Name) {
+		was, force := old.numbered[is.Node], slices.Contains(forced, is.Name)
+		if was == nil || force && byRoot {
 			continue
 		}
 		var working []string
@@ -62,6 +62,9 @@ func (d *Draft) checkBearers(old message.Charter, plan *contact.Plan, input api.
 				return next.Via == b.Via && slices.Equal(next.SeenFrom, b.SeenFrom)
 			})
 			_, used := fleet.Count(b, way, now)
+			if force { // a token may start a count again
+				used = 0
+			}
 			named := func(next contact.Bearer) bool { return next.Name == b.Name }
 			if at >= 0 && used > 0 && is.Bearers[at].Budget.Bytes > 0 && !slices.ContainsFunc(is.Bearers, named) {
 				return api.Errorf(api.Conflict, "%s of %s has used %s this %s, and as %s it would start from nothing; keep its name, or give --force-bearers %[2]s",
@@ -86,7 +89,7 @@ func (d *Draft) checkBearers(old message.Charter, plan *contact.Plan, input api.
 		})
 		if len(working) > 0 && !stays && !planned {
 			return api.Errorf(api.Conflict, "%s would keep none of the ways that reach it now (%s), so a slip would cut it off until someone goes there. "+
-				"Add the new bearer first, and wait until `lodestar links` shows it up, or give --force-bearers %[1]s", is.Name, strings.Join(working, ", "))
+				"Add the new bearer first, and wait until `lodestar links` shows it up, or apply the fleet's directory with --force-bearers %[1]s", is.Name, strings.Join(working, ", "))
 		}
 		if len(was.Bearers) == 0 && len(is.Bearers) > 0 && !planned {
 			d.warn("%s will leave its planned IP link; if `lodestar links` shows no bearer up, correct them before either end restarts", is.Name)

@@ -45,7 +45,9 @@ func TestAChangeOfBearersThatCouldStrandASiteOrSpendTwiceMustBeMeant(t *testing.
 		"the dead one dropped": {ship(sat), ""},
 	} {
 		for force, refusal := range map[string]string{"other": c.refusal, "ship": ""} {
-			_, err := amend.Fleet(old, charter, api.NewFleet{Fleet: c.fleet, ForceBearers: []string{force}}, authority.Members(c.fleet), facts, epoch)
+			input := directory(old, c.fleet)
+			input.ForceBearers = []string{force}
+			_, err := amend.Fleet(old, charter, input, authority.Members(c.fleet), facts, epoch)
 			if (err == nil) != (refusal == "") || !strings.Contains(fmt.Sprint(err), refusal) {
 				t.Errorf("%s, forcing %s: got %v, want %q", name, force, err, refusal)
 			}

@@ -13,7 +13,7 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-// Fleet drafts the replacement of the sites and their keys. The plan stays.
+// Fleet drafts the replacement of the sites, and of their keys unless the input keeps those. The plan stays.
 func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members []message.Member, facts Facts, now time.Time) (Draft, error) {
 	fleet := input.Fleet
 	draft := newDraft(fleet, charter)
@@ -22,18 +22,14 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 	known := charter
 	known.Members = slices.Concat(facts.Former, charter.Members)
 	draft.Charter.KeepLevels(known)
-	draft.Former = slices.DeleteFunc(append([]message.Member{}, facts.Former...), func(m message.Member) bool {
-		_, returns := draft.Charter.Member(m.Node)
-		return returns
-	})
-	if err := cmp.Or(fleet.Validate(), checkWidth(fleet, charter.Ground().Level)); err != nil {
-		return Draft{}, api.Errorf(api.Invalid, "%v", err)
+	sites := rosters{old: newRoster(charter.Members), next: newRoster(members), former: newRoster(facts.Former)}
+	draft.Former = slices.DeleteFunc(append([]message.Member{}, facts.Former...), func(m message.Member) bool { return sites.next.has(m.Node) })
+	byRoot := endorsed(input, charter, facts.Root)
+	if err := draft.compareMembers(charter, sites, input, facts); err != nil {
+		return Draft{}, err
 	}
-	if len(members) != len(fleet.Sites()) || slices.ContainsFunc(fleet.Sites(), func(site spec.Site) bool { return draft.name(site.Node) != site.Name }) {
-		return Draft{}, api.Errorf(api.Invalid, "the keys are not those of this fleet; run init again")
-	}
-	for _, member := range members {
-		if err := draft.compareMember(charter, member, input, facts); err != nil {
+	if !byRoot {
+		if err := draft.checkTokenAlone(sites, facts); err != nil {
 			return Draft{}, err
 		}
 	}
@@ -45,12 +41,7 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 		return Draft{}, err
 	}
 	draft.compareRetention(old.Retention.Or(spec.DefaultRetention), fleet.Retention.Or(spec.DefaultRetention))
-	for _, cluster := range fleet.Clusters {
-		if was, ok := old.Cluster(cluster.Name); ok {
-			member, _ := charter.Member(was.Node)
-			draft.compareCluster(was, cluster, member.Machines, facts)
-		}
-	}
+	draft.compareClusters(old, sites, facts)
 	plan, err := contact.Decode(charter.Plan)
 	if err != nil {
 		return Draft{}, err
@@ -58,34 +49,57 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 	if err := draft.retire(charter, plan, input, facts, now); err != nil {
 		return Draft{}, err
 	}
-	if err := draft.checkBearers(charter, plan, input, facts, now); err != nil {
+	if err := draft.checkBearers(sites.old, plan, input.ForceBearers, byRoot, facts, now); err != nil {
 		return Draft{}, err
 	}
-	if err := draft.checkLineage(input, charter.Fingerprint(old)); err != nil {
+	if err := draft.checkLineage(input, old, charter, facts.Edits); err != nil {
 		return Draft{}, err
+	}
+	if input.KeepKeys {
+		draft.noteEdits(old, charter, facts.Edits)
 	}
 	draft.checkReach(plan, now)
 	return draft, nil
 }
 
-func (d *Draft) compareMember(old message.Charter, member message.Member, input api.NewFleet, facts Facts) error {
-	if slices.Contains(old.Retired, member.Node) {
-		return api.Errorf(api.Conflict, "node %d is shut out for good, and whoever has its keys could speak for %s; give it a number that was never used", member.Node, member.Name)
+func (d *Draft) compareMembers(old message.Charter, sites rosters, input api.NewFleet, facts Facts) error {
+	if err := cmp.Or(d.Fleet.Validate(), checkWidth(d.Fleet, old.Ground().Level)); err != nil {
+		return api.Errorf(api.Invalid, "%v", err)
 	}
-	at := slices.IndexFunc(old.Members, func(m message.Member) bool { return m.Node == member.Node || m.Name == member.Name })
-	former := slices.IndexFunc(facts.Former, func(m message.Member) bool { return m.Node == member.Node })
+	listed := func(a, b message.Member) bool { return a.Node == b.Node && a.Name == b.Name && a.Role == b.Role }
+	if !slices.EqualFunc(d.Charter.Members, message.MembersOf(d.Fleet), listed) {
+		return api.Errorf(api.Invalid, "the keys are not those of this fleet; run init again")
+	}
+	if input.KeepKeys {
+		if err := d.keepKeys(sites); err != nil {
+			return err
+		}
+	}
+	for _, member := range d.Charter.Members {
+		if _, barred := slices.BinarySearch(old.Retired, member.Node); barred {
+			return api.Errorf(api.Conflict, "node %d is shut out for good, and whoever has its keys could speak for %s; give it a number that was never used", member.Node, member.Name)
+		}
+		if err := d.compareMember(sites, member, input, facts); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Draft) compareMember(sites rosters, member message.Member, input api.NewFleet, facts Facts) error {
+	present, former := cmp.Or(sites.old.numbered[member.Node], sites.old.named[member.Name]), sites.former.numbered[member.Node]
 	var was message.Member
 	switch {
-	case at >= 0:
-		was = old.Members[at]
-	case former < 0:
+	case present != nil:
+		was = *present
+	case former == nil:
 		d.change("add %s %s", member.Role, member.Name)
 		return nil
-	case facts.Former[former].Name != member.Name || facts.Former[former].Role != member.Role:
-		return api.Errorf(api.Conflict, "node %d was %s, and whoever has its keys could speak for %s; give it a number that was never used", member.Node, facts.Former[former].Name, member.Name)
+	case former.Name != member.Name || former.Role != member.Role:
+		return api.Errorf(api.Conflict, "node %d was %s, and whoever has its keys could speak for %s; give it a number that was never used", member.Node, former.Name, member.Name)
 	default:
 		was = member
-		was.Keys = facts.Former[former].Keys
+		was.Keys = former.Keys
 		d.change("add %s %s again", member.Role, member.Name)
 		if member.Role == message.Cluster {
 			d.warn("%s still runs its apps, and is now sent what was waiting for it, unless that release has expired, or it was retired by release 3.0", member.Name)
@@ -105,6 +119,8 @@ func (d *Draft) compareMember(old message.Charter, member message.Member, input 
 		if err := d.checkKey(member, input, facts); err != nil {
 			return err
 		}
+	default: // the sites take no charter whose ground has a wrong endorsement
+		sites.next.numbered[member.Node].Keys = was.Keys
 	}
 	if !slices.Equal(was.Addresses, member.Addresses) {
 		d.change("%s: addresses %v, from %v", was.Name, member.Addresses, was.Addresses)
@@ -137,11 +153,25 @@ func (d *Draft) compareRetention(was, is spec.Retention) {
 	d.change("retention %v, from %v", is, was)
 }
 
-func (d *Draft) compareCluster(was, is spec.Cluster, chartered int, facts Facts) {
+func (d *Draft) compareClusters(old spec.Fleet, sites rosters, facts Facts) {
+	before := make(map[contact.Node]spec.Cluster, len(old.Clusters))
+	for _, cluster := range old.Clusters {
+		before[cluster.Node] = cluster
+	}
+	for _, is := range d.Fleet.Clusters {
+		if was, stays := before[is.Node]; stays {
+			member := sites.next.numbered[is.Node]
+			member.Machines = sites.old.numbered[is.Node].Machines
+			d.compareCluster(was, is, member, facts)
+		}
+	}
+}
+
+func (d *Draft) compareCluster(was, is spec.Cluster, member *message.Member, facts Facts) {
 	if was.Quota != is.Quota {
 		d.change("%s: quota %s, from %s", is.Name, is.Quota, was.Quota)
 	}
-	d.countMachines(was, is, chartered, facts)
+	d.countMachines(was, is, member, facts)
 	if was.SendAhead != is.SendAhead {
 		d.change("%s: sendAhead %s, from %s", is.Name, cmp.Or(is.SendAhead, spec.WhenIdle), cmp.Or(was.SendAhead, spec.WhenIdle))
 	}

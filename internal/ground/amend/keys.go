@@ -18,6 +18,7 @@ const mostStatements = 200
 type Root interface {
 	Rules([]signing.Statement) signing.Rules
 	Endorses(message.Member) bool
+	EndorsesMembers(members, signature []byte) bool
 }
 
 // Keys drafts the effect of one statement.

@@ -10,10 +10,8 @@ import (
 // The directory that is applied after a restore may be as old as the backup, and a cluster gives up the
 // machines beyond a charter's count. So it is sent no count until a report shows that this would drop none.
 
-// countMachines takes the count that the charter has had. A lower one than the ledger's is the admin's own word.
-func (d *Draft) countMachines(was, is spec.Cluster, chartered int, facts Facts) {
-	member := d.member(is)
-	member.Machines = chartered
+// countMachines takes a member with the count that the charter has had. A lower one than the ledger's is the admin's own word.
+func (d *Draft) countMachines(was, is spec.Cluster, member *message.Member, facts Facts) {
 	if was.Machines != is.Machines {
 		member.Machines = is.Machines
 		d.change("%s: %d machines, from %d", is.Name, is.Machines, was.Machines)

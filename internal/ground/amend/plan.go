@@ -40,6 +40,8 @@ type Draft struct {
 	Uncounted []string
 	// Awaited, unless it is nil, replaces the fleet's.
 	Awaited map[string]ledger.Awaited
+	// Edits, unless it is nil, replaces that of Facts.
+	Edits *ledger.Edits
 }
 
 func newDraft(fleet spec.Fleet, charter message.Charter) Draft {

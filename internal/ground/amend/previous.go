@@ -3,7 +3,9 @@ package amend
 import (
 	"fmt"
 
+	"lodestar/api"
 	"lodestar/internal/protocol/level"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -14,4 +16,9 @@ func checkWidth(fleet spec.Fleet, ground level.Level) error {
 		return fmt.Errorf("the fleet has %d relays and clusters, and a ground of level %v holds at most %d; run `lodestar levels raise %s`", sites, ground, most, spec.GroundName)
 	}
 	return nil
+}
+
+// endorsed reports whether the root stands behind a list of members. Release 3.1 signs no directory, so below level 4 any passes.
+func endorsed(input api.NewFleet, charter message.Charter, root Root) bool {
+	return !input.KeepKeys && (charter.Ground().Level < level.Fourth || root.EndorsesMembers(input.Members, input.Endorsement))
 }

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"lodestar/api"
-	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/link"
+	"lodestar/internal/ground/ledger"
 	"lodestar/internal/protocol/message"
 )
 
@@ -34,16 +34,12 @@ type Facts struct {
 	Root   Root
 	// Ways is how each link stands, by its sender's last word.
 	Ways map[contact.Link][]link.Way
-}
-
-// checkLineage refuses a directory that has never described the fleet as it is,
-// and so would undo what someone else has applied.
-func (d *Draft) checkLineage(input api.NewFleet, present digest.Short) error {
-	if input.Overwrite || len(input.History) == 0 || len(d.Changes) == 0 || slices.Contains(input.History, present.String()) {
-		return nil
-	}
-	return api.Errorf(api.Conflict,
-		"this directory is older than the fleet, which was since changed from another; applying it would: %s. Use that directory, or give --overwrite", Summary(d.Changes))
+	// Edits are the latest that fleet files have made.
+	Edits ledger.Edits
+	// Installed has the key versions in this replica's own files, from a vouching until the fleet is next applied.
+	Installed map[contact.Node]uint32
+	// Locate gives what a charter should have for the ground's addresses.
+	Locate func(message.Charter) []string
 }
 
 // checkKey refuses a key that a site says it lacks: nothing that the site signs
@@ -67,15 +63,19 @@ func (d *Draft) checkKey(member message.Member, input api.NewFleet, facts Facts)
 // retire drops the sites that the fleet no longer lists, if each was named. A token is enough for that, so it can be undone.
 func (d *Draft) retire(old message.Charter, plan *contact.Plan, input api.NewFleet, facts Facts, now time.Time) error {
 	var unnamed, effects []string
-	lostRelay := false
+	lostRelay, next, meant := false, newRoster(d.Charter.Members), map[string]bool{}
+	for _, name := range input.Retire {
+		meant[name] = true
+	}
+	d.Former = slices.Clip(d.Former)
 	for _, was := range old.Members {
-		if _, stays := d.Charter.Member(was.Node); stays {
+		if next.has(was.Node) {
 			continue
 		}
 		d.change("retire %s %s", was.Role, was.Name)
 		lostRelay = lostRelay || was.Role == message.Relay
-		d.Former = append(slices.Clip(d.Former), message.Member{Node: was.Node, Name: was.Name, Role: was.Role, Keys: was.Keys, Level: was.Level, Machines: was.Machines})
-		if !slices.Contains(input.Retire, was.Name) {
+		d.Former = append(d.Former, message.Member{Node: was.Node, Name: was.Name, Role: was.Role, Keys: was.Keys, Level: was.Level, Machines: was.Machines})
+		if !meant[was.Name] {
 			unnamed = append(unnamed, was.Name)
 		}
 		if was.Role == message.Cluster {
@@ -86,12 +86,12 @@ func (d *Draft) retire(old message.Charter, plan *contact.Plan, input api.NewFle
 		}
 	}
 	for _, name := range input.Retire {
-		if slices.ContainsFunc(d.Charter.Members, func(m message.Member) bool { return m.Name == name }) {
-			return api.Errorf(api.Invalid, "%s is still in this fleet; take it out of fleet.yaml, and run init again", name)
+		if next.named[name] != nil {
+			return api.Errorf(api.Invalid, "%s is still in this fleet; take it out of fleet.yaml, and run init again if you apply a directory", name)
 		}
 	}
 	if lostRelay {
-		if names := d.stranded(old, plan, now); len(names) > 0 {
+		if names := d.stranded(old, next, plan, now); len(names) > 0 {
 			effects = append(effects, fmt.Sprintf("%s would hear from no site known there, until a new plan links one or a new relay. "+
 				"A site at level 1 hears a new relay only once it has the new charter on carried media (`lodestar export`), or new files from init", strings.Join(names, ", ")))
 		}
@@ -106,7 +106,7 @@ func (d *Draft) retire(old message.Charter, plan *contact.Plan, input api.NewFle
 
 // stranded names the sites that the plan brings nothing from a site that they
 // already know. Release 1.0 could not hear the charter that names the others.
-func (d *Draft) stranded(old message.Charter, plan *contact.Plan, now time.Time) (names []string) {
+func (d *Draft) stranded(old message.Charter, next roster, plan *contact.Plan, now time.Time) (names []string) {
 	ground := old.Ground().Node
 	routes, served := d.routes(plan, ground, now), map[contact.Node]bool{ground: true}
 	for _, sender := range old.Members {
@@ -114,7 +114,7 @@ func (d *Draft) stranded(old message.Charter, plan *contact.Plan, now time.Time)
 		if sender.Node == ground {
 			at, reached = now, true
 		}
-		if _, stays := d.Charter.Member(sender.Node); !stays || !reached || sender.Role == message.Cluster {
+		if !next.has(sender.Node) || !reached || sender.Role == message.Cluster {
 			continue
 		}
 		for _, receiver := range plan.Neighbours(sender.Node) {
@@ -123,7 +123,7 @@ func (d *Draft) stranded(old message.Charter, plan *contact.Plan, now time.Time)
 		}
 	}
 	for _, was := range old.Members {
-		if _, stays := d.Charter.Member(was.Node); stays && !served[was.Node] {
+		if next.has(was.Node) && !served[was.Node] {
 			names = append(names, was.Name)
 		}
 	}

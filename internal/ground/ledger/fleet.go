@@ -54,6 +54,16 @@ type Remarks struct {
 	Suspension Suspension `cbor:"521,keyasint,omitzero"`
 	// Awaited are, by site, the reports that should have set out before the plan last changed.
 	Awaited map[string]Awaited `cbor:"780,keyasint,omitempty"`
+	// Edits say which directories may follow the fleet files that were last applied.
+	Edits Edits `cbor:"960,keyasint,omitzero"`
+}
+
+// Edits are what some fleet files in a row have changed. They are out of date unless the fleet's fingerprint is To.
+type Edits struct {
+	From digest.Short `cbor:"1,keyasint"`
+	To   digest.Short `cbor:"2,keyasint"`
+	// Replaced has a hash of each value that they took away, in order.
+	Replaced []uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // Awaited says how far earlier plans should have brought a report. Its times are Unix times.

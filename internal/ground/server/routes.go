@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"encoding/hex"
 	"net/http"
 	"strings"
 	"time"
@@ -15,7 +16,7 @@ import (
 	"lodestar/internal/ground/status"
 )
 
-// Limits on a request's body. A plan file grows by a third in JSON.
+// Limits on a request's body. A plan file grows by a third in JSON, and a fleet may be as large.
 const (
 	maxBody     = 4 << 20
 	maxPlanBody = contact.MaxFileSize/3*4 + maxBody
@@ -30,7 +31,7 @@ type nothing struct{}
 // route registers an operation that runs on the loop.
 func route[In, Out any](s *Server, method, path, id, summary string, run func(api.Caller, In, func(Out, error))) {
 	operation := huma.Operation{OperationID: id, Method: method, Path: path, Summary: summary, MaxBodyBytes: maxBody, BodyReadTimeout: time.Minute}
-	if path == "/v1/contacts" {
+	if path == "/v1/contacts" || path == "/v1/fleet" {
 		operation.MaxBodyBytes = maxPlanBody
 	}
 	huma.Register(s.api, operation, func(ctx context.Context, in *In) (*body[Out], error) {
@@ -170,8 +171,9 @@ func (s *Server) addApps() {
 }
 
 type newFleet struct {
-	History []string `query:"history" doc:"Fingerprints of the fleets that init wrote in the directory"`
-	Body    api.NewFleet
+	History     []string `query:"history" doc:"Fingerprints of the fleets that init wrote in the directory"`
+	Endorsement string   `query:"endorsement" doc:"The root's signature on the members, in hexadecimal" pattern:"^([0-9a-f]{2})*$"`
+	Body        api.NewFleet
 }
 
 func (f newFleet) content() any { return f.Body }
@@ -215,6 +217,7 @@ func (s *Server) addFleet() {
 	route(s, http.MethodPut, "/v1/fleet", "apply-fleet", "Replace the sites, their keys, quotas and labels",
 		func(caller api.Caller, in newFleet, done func(api.Amendment, error)) {
 			in.Body.History = in.History
+			in.Body.Endorsement, _ = hex.DecodeString(in.Endorsement) // it has the pattern
 			s.ground.ApplyFleet(caller, in.Body, done)
 		})
 	read(s, "/v1/levels", "levels", "The sites' levels", func(view status.View, _ nothing) ([]api.SiteLevel, error) { return view.Levels() })

@@ -75,6 +75,7 @@ func New(seed uint64) (*Case, error) {
 	drawReservations(c)
 	drawRestores(c)
 	drawRegions(c)
+	drawEdits(c)
 	return c, drawBearers(c)
 }
 

@@ -15,12 +15,23 @@ import (
 )
 
 // Rotation is a change to the fleet. It gives some sites new signing keys, which
-// were installed beforehand, or one cluster more machines.
+// were installed beforehand, or one cluster more machines, or by a fleet file another label.
 type Rotation struct {
 	At    time.Duration
 	Sites []string
 	Grows string `json:",omitempty"`
 	By    int    `json:",omitempty"`
+	Edits string `json:",omitempty"`
+}
+
+// spareKeys is enough for each rotation that is not a file's.
+func spareKeys(rotations []Rotation) (count uint32) {
+	for _, rotation := range rotations {
+		if rotation.Edits == "" {
+			count++
+		}
+	}
+	return count
 }
 
 var administrator = api.Administrator("administrator")
@@ -31,6 +42,10 @@ func (r *run) rotate(fleet spec.Fleet, rotations []Rotation) {
 		return
 	}
 	fleet.Relays, fleet.Clusters = slices.Clone(fleet.Relays), slices.Clone(fleet.Clusters)
+	if rotations[0].Edits != "" {
+		playEdit(r, fleet, rotations[0], fmt.Sprint("edit-", len(rotations)), func() { r.rotate(fleet, rotations[1:]) })
+		return
+	}
 	renew := func(site *spec.Site) {
 		if slices.Contains(rotations[0].Sites, site.Name) {
 			site.KeyVersion++
@@ -104,7 +119,7 @@ func (r *run) vouch() {
 				r.doubted = r.now()
 			}
 			r.world.Logger("lab").Info("vouched", "replica", index)
-			r.vouched, r.owesResume = true, true
+			r.vouched, r.owesResume, r.vouchings = true, true, r.vouchings+1
 			return
 		}
 	}

@@ -51,6 +51,7 @@ type fleet struct {
 	shares     *share.Atlas // the charter's
 	signatures *signatures
 	asWide     bool
+	vouchings  int
 	spareKeys  uint32 // installed at every site, for rotations
 	nodes      map[scenario.Target]*node
 	lans       map[string]siteLAN                // by cluster

@@ -258,7 +258,7 @@ func newRun(s *scenario.Scenario, options Options) *run {
 	r.catalog.Nominal, r.workshop = options.NominalCosts, options.Workshop
 	r.rescues, r.commanded, r.near = options.Rescues, len(options.Commands) > 0, options.Near
 	r.reserving = slices.ContainsFunc(options.Commands, func(c usage.Command) bool { return c.Settings.GPUs+c.Settings.Memory > 0 })
-	r.spareKeys, r.asWide = uint32(len(options.Rotations)), options.AsWide
+	r.spareKeys, r.asWide = spareKeys(options.Rotations), options.AsWide
 	r.neverAhead, r.regions = options.NeverAhead, options.Regions
 	r.board = play.NewBoard(&r.log)
 	if ahead := lookahead(s, options); ahead > 0 {

@@ -44,6 +44,8 @@ type CharterFile struct {
 	History []digest.Short `cbor:"40,keyasint,omitempty"`
 	// Combined is Installation.Combined, in init's output.
 	Combined map[contact.Node]int `cbor:"220,keyasint,omitempty"`
+	// Endorsement is the root's signature on the charter's members, in init's output.
+	Endorsement []byte `cbor:"960,keyasint,omitempty"`
 }
 
 // pemFile is a kind of file that holds one CBOR value, as a PEM block with a

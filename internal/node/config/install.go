@@ -204,7 +204,9 @@ func (in *Installation) Write(nodes []Node) error {
 	return errors.Join(
 		replaceChanged(filepath.Join(in.Dir, CAFile), issuer, 0o644),
 		in.WriteEnv(in.Dir),
-		charterFile.write(in.Dir, CharterFile{Charter: in.Charter, Fleet: in.Fleet, History: in.History, Combined: in.Combined}),
+		charterFile.write(in.Dir, CharterFile{
+			Charter: in.Charter, Fleet: in.Fleet, History: in.History, Combined: in.Combined, Endorsement: in.Authority.EndorseMembers(wire.Encode(in.Charter.Members)),
+		}),
 	)
 }
 

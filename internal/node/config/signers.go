@@ -58,12 +58,17 @@ func (in *Installation) Grant(signers ...signing.Signer) error {
 	return exit.BadInput.Wrap(signing.Read(in.Authority.Public(), in.Charter.Ground().Statements).CheckNames())
 }
 
+// SignedIn lists, in order, the kinds of app for which a fleet file demands a signature.
+func SignedIn(fleet spec.Fleet) []spec.Class {
+	if fleet.Signed == nil {
+		return signing.DefaultPolicy().Signed
+	}
+	return append([]spec.Class{}, slices.Compact(slices.Sorted(slices.Values(fleet.Signed)))...)
+}
+
 // statePolicy has the root say what needs a signature, if the fleet file has changed that.
 func (in *Installation) statePolicy() {
-	present, signed := signing.Read(in.Authority.Public(), in.Charter.Ground().Statements).Policy, signing.DefaultPolicy().Signed
-	if in.Fleet.Signed != nil {
-		signed = append([]spec.Class{}, slices.Compact(slices.Sorted(slices.Values(in.Fleet.Signed)))...)
-	}
+	present, signed := signing.Read(in.Authority.Public(), in.Charter.Ground().Statements).Policy, SignedIn(in.Fleet)
 	if !slices.Equal(signed, present.Signed) {
 		// The time orders the policies of two copies of the directory.
 		policy := signing.Policy{Serial: max(present.Serial+1, uint64(time.Now().Unix())), Signed: signed}

@@ -1,13 +1,18 @@
 package cli
 
 import (
+	"context"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"lodestar/api"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/exit"
+	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/spec"
 	"lodestar/internal/protocol/wire"
 )
 
@@ -16,14 +21,14 @@ func init() { register(newFleet) }
 func newFleet(term *terminal) *cobra.Command {
 	var change api.NewFleet
 	apply := &cobra.Command{
-		Use: "apply DIR", Short: "Add or retire sites, or change quotas, labels or keys", Args: cobra.ExactArgs(1),
-		Example: `  lodestar init -f fleet.yaml --out fleet
-  lodestar fleet apply fleet --dry-run`,
+		Use: "apply FILE|DIR", Short: "Change labels, quotas, addresses or bearers, or add or retire sites", Args: cobra.ExactArgs(1),
+		Example: `  lodestar fleet apply fleet.yaml --dry-run
+  lodestar init -f fleet.yaml --out fleet && lodestar fleet apply fleet`,
 	}
 	// Shows which sites and keys would change. Off because the command is there to save; use it before a
 	// retirement or a change of keys. Its gain was not measured, and no journal entry covers it.
 	apply.Flags().BoolVar(&change.DryRun, "dry-run", false, "show what would change and save nothing")
-	apply.Flags().Var((*names)(&change.Retire), "retire", "stop serving these sites, which DIR leaves out")
+	apply.Flags().Var((*names)(&change.Retire), "retire", "stop serving these sites, which the fleet leaves out")
 	apply.Flags().Var((*names)(&change.ForceBearers), "force-bearers", "change the bearers of these sites although none that works stays, or a budget's count starts again")
 	apply.Flags().Var((*names)(&change.RevokeKey), "revoke-key", "replace the keys of these sites although they lack the new ones, which cuts them off meanwhile")
 	// Lets a restored ground speak for the fleet. Off so that a restore drill cannot take production over; use it once the
@@ -34,16 +39,17 @@ func newFleet(term *terminal) *cobra.Command {
 	apply.Flags().BoolVar(&change.Overwrite, "overwrite", false, "apply DIR although the fleet was last changed from another directory")
 	command := &cobra.Command{Use: "fleet", Short: "Change the running fleet", GroupID: groupFleet}
 	command.AddCommand(operatorCommand(apply, func(cmd *cobra.Command, client *api.Client, args []string) error {
-		if info, err := os.Stat(args[0]); err == nil && !info.IsDir() {
-			return exit.BadInput.Errorf("%s is a file; run `lodestar init -f %[1]s --out DIR`, with the fleet's DIR, and then `lodestar fleet apply DIR`", args[0])
+		info, err := os.Stat(args[0])
+		if err != nil {
+			return exit.BadInput.Wrap(err)
 		}
-		installed, err := config.ReadCharter(args[0])
+		if info.IsDir() {
+			err = readFleetDir(args[0], &change)
+		} else {
+			err = readFleetFile(cmd.Context(), client, args[0], &change)
+		}
 		if err != nil {
 			return err
-		}
-		change.Fleet, change.Members = installed.Fleet, wire.Encode(installed.Charter.Members)
-		for _, fingerprint := range installed.History {
-			change.History = append(change.History, fingerprint.String())
 		}
 		amendment, err := client.ApplyFleet(cmd.Context(), change)
 		if err != nil {
@@ -52,4 +58,39 @@ func newFleet(term *terminal) *cobra.Command {
 		return printAmendment(term, amendment)
 	}))
 	return command
+}
+
+func readFleetDir(dir string, change *api.NewFleet) error {
+	installed, err := config.ReadCharter(dir)
+	if err != nil {
+		return err
+	}
+	change.Fleet, change.Members, change.Endorsement = installed.Fleet, wire.Encode(installed.Charter.Members), installed.Endorsement
+	for _, fingerprint := range installed.History {
+		change.History = append(change.History, fingerprint.String())
+	}
+	return nil
+}
+
+func readFleetFile(ctx context.Context, client *api.Client, path string, change *api.NewFleet) error {
+	if len(change.RevokeKey) > 0 {
+		return exit.BadInput.Errorf("a fleet file replaces no key; give --revoke-key with the directory that init wrote")
+	}
+	fleet, err := spec.ReadFleet(path)
+	if err != nil {
+		return err
+	}
+	// The plan beside the file was only the first, and may be long out of date.
+	if err := config.CheckAddresses(fleet, new(contact.Plan)); err != nil {
+		return exit.BadInput.Errorf("%s: %w", path, err)
+	}
+	keys, err := client.Keys(ctx, "")
+	if err != nil {
+		return err
+	}
+	if signed := config.SignedIn(fleet); !slices.Equal(signed, keys.Signed) {
+		return api.Errorf(api.Forbidden, "the fleet has `signed: %v`, and only the root can make that %v; correct %s, or run `lodestar init` and apply its directory", keys.Signed, signed, path)
+	}
+	change.Fleet, change.Members, change.KeepKeys = fleet, wire.Encode(message.MembersOf(fleet)), true
+	return nil
 }

@@ -53,7 +53,7 @@ func TestASlipIsAnsweredWithWhatWasMeant(t *testing.T) {
 		"wait nav 7":                         "`lodestar wait nav --generation 7`",
 		"logs nav mars":                      "`lodestar logs nav --cluster mars`",
 		"machines":                           "`lodestar machines CLUSTER`",
-		"fleet apply " + file:                "`lodestar init -f " + file,
+		"fleet apply " + file:                file + ": the file is empty",
 		"rollout paus nav":                   `did you mean "pause"?`,
 		"pause nav --cluster mars":           "`lodestar rollout pause`",
 		"promote nav":                        "`lodestar queue promote` or `lodestar rollout promote`",

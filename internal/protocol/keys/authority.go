@@ -13,7 +13,6 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
-	"slices"
 	"strconv"
 
 	"lodestar/internal/dtn/contact"
@@ -73,31 +72,11 @@ func (a Authority) Private(site spec.Site) Private {
 	return private
 }
 
-// Members lists a fleet's sites with their public keys, and with their
-// addresses unless radios carry everything.
+// Members lists a fleet's sites with their public keys.
 func (a Authority) Members(fleet spec.Fleet) []message.Member {
-	ground := a.member(fleet.Ground, message.Ground)
-	ground.Name = spec.GroundName
-	members := []message.Member{ground}
-	for _, relay := range fleet.Relays {
-		member := a.member(relay.Site, message.Relay)
-		member.Storage = int64(relay.Storage)
-		members = append(members, member)
-	}
-	for _, cluster := range fleet.Clusters {
-		members = append(members, a.member(cluster.Site, message.Cluster))
-	}
-	sites := fleet.Sites()
-	if slices.ContainsFunc(sites, func(site spec.Site) bool { return site.Radio.IsZero() || len(site.Bearers) > 0 }) {
-		for i, site := range sites {
-			members[i].Bearers = fleet.BearersOf(site)
-			for _, address := range site.Public {
-				members[i].Public = append(members[i].Public, address.String())
-			}
-			for _, address := range site.Addresses {
-				members[i].Addresses = append(members[i].Addresses, address.String())
-			}
-		}
+	members := message.MembersOf(fleet)
+	for i, site := range fleet.Sites() {
+		members[i] = a.withKeys(members[i], site.KeyVersion)
 	}
 	return members
 }
@@ -118,13 +97,13 @@ func (a Authority) AdminToken() string {
 	return "lodestar_" + base64.RawURLEncoding.EncodeToString(secret[:])
 }
 
-func (a Authority) member(site spec.Site, role message.Role) message.Member {
-	member := message.Member{Node: site.Node, Name: site.Name, Role: role, Keys: message.PublicKeys{
-		Version:  site.KeyVersion,
-		Signing:  signingPublic(a.derive("signing", site.Node, site.KeyVersion)),
-		Exchange: [32]byte(exchangeKey(a.derive("exchange", site.Node)).PublicKey().Bytes()),
-	}}
-	if role == message.Ground || site.KeyVersion > 0 {
+func (a Authority) withKeys(member message.Member, version uint32) message.Member {
+	member.Keys = message.PublicKeys{
+		Version:  version,
+		Signing:  signingPublic(a.derive("signing", member.Node, version)),
+		Exchange: [32]byte(exchangeKey(a.derive("exchange", member.Node)).PublicKey().Bytes()),
+	}
+	if member.Role == message.Ground || version > 0 {
 		member.Keys.Endorsement = ed25519.Sign(a.key(), endorsed(member))
 	}
 	return member

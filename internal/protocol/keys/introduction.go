@@ -18,7 +18,7 @@ const exchangeSize = 32
 
 // Introduction is a relay's.
 func (a Authority) Introduction(relay spec.Site) []byte {
-	public := a.member(relay, message.Relay).Keys.Exchange
+	public := a.withKeys(message.Member{Node: relay.Node, Name: relay.Name, Role: message.Relay}, relay.KeyVersion).Keys.Exchange
 	return append(public[:], ed25519.Sign(a.key(), introduced(relay.Node, public[:]))...)
 }
 

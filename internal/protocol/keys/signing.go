@@ -54,3 +54,15 @@ func endorsed(member message.Member) []byte {
 	}
 	return wire.Encode([]any{what, member.Node, member.Keys.Version, member.Keys.Signing, member.Keys.Exchange})
 }
+
+// EndorseMembers signs a whole list of members, in its wire form, for `fleet apply`.
+func (a Authority) EndorseMembers(members []byte) []byte {
+	return ed25519.Sign(a.key(), endorsedMembers(members))
+}
+
+// EndorsesMembers reports whether the root signed a list of members.
+func (r *Ring) EndorsesMembers(members, signature []byte) bool {
+	return ed25519.Verify(r.private.Authority[:], endorsedMembers(members), signature)
+}
+
+func endorsedMembers(members []byte) []byte { return wire.Encode([]any{"members", digest.Of(members)}) }
