@@ -24,10 +24,10 @@ func Fleet(old spec.Fleet, charter message.Charter, input api.NewFleet, members 
 	draft.Charter.KeepLevels(known)
 	sites := rosters{old: newRoster(charter.Members), next: newRoster(members), former: newRoster(facts.Former)}
 	draft.Former = slices.DeleteFunc(append([]message.Member{}, facts.Former...), func(m message.Member) bool { return sites.next.has(m.Node) })
-	byRoot := endorsed(input, charter, facts.Root)
 	if err := draft.compareMembers(charter, sites, input, facts); err != nil {
 		return Draft{}, err
 	}
+	byRoot := endorsed(input, charter, facts.Root)
 	if !byRoot {
 		if err := draft.checkTokenAlone(sites, facts); err != nil {
 			return Draft{}, err
