@@ -35,14 +35,14 @@ func TestADeafReplicaIsNamedUntilItHears(t *testing.T) {
 	deaf := s.leader()
 	for _, m := range s.members {
 		if m != deaf {
-			m.ground.group.NoteHeard(2)
+			m.ground.group.NoteHeard(2, 0)
 		}
 	}
 	s.Run(time.Minute)
 	if text, health := s.alertOn(deaf), deaf.ground.Health(); text != "it does not hear a link that the others do" || !health.Deaf || health.Healthy {
 		t.Errorf("its alert is %q, and its health %+v", text, health)
 	}
-	deaf.ground.group.NoteHeard(2)
+	deaf.ground.group.NoteHeard(2, 0)
 	s.Run(time.Minute)
 	if text, health := s.alertOn(deaf), deaf.ground.Health(); text != "" || health.Deaf || !health.Healthy {
 		t.Errorf("once it hears, its alert is %q, and its health %+v", text, health)

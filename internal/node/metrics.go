@@ -21,6 +21,7 @@ import (
 	"lodestar/internal/node/config"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/message"
 	"lodestar/internal/runtime/upgrade"
 )
 
@@ -184,9 +185,15 @@ func (r *reading) addAgent(a *agent.Agent) {
 func (r *reading) addLinks(node *custody.Node, links link.Links, self contact.Node, uptime time.Duration) {
 	charter, now := node.Charter(), links.Now()
 	r.gauge("charter_version", "The version of the fleet's members and plan known here.", float64(max(charter.Version, charter.PlanVersion)))
-	for _, peer := range node.Plan().Neighbours(self) {
-		member, known := charter.Member(peer)
-		if !known || r.healthOnly {
+	r.answered = upgrade.Answered(links, charter.Members)
+	if r.healthOnly {
+		r.heard = slices.ContainsFunc(charter.Members, func(member message.Member) bool { return !links.Heard(member.Node).IsZero() })
+		return
+	}
+	neighbours := node.Plan().Neighbours(self)
+	for _, member := range charter.Members {
+		peer := member.Node
+		if _, linked := slices.BinarySearch(neighbours, peer); !linked {
 			continue
 		}
 		stats := links.Stats(peer)
@@ -200,7 +207,6 @@ func (r *reading) addLinks(node *custody.Node, links link.Links, self contact.No
 		r.gauge("link_open", "Whether a contact to the peer is open.", oneIf(planned && next.Open(now) || links.Room(peer) > 0), "peer", member.Name)
 		r.addWays(member.Name, node.Plan().Bearers(self, peer), links.Ways(peer), links.TrustedNow())
 	}
-	r.answered = upgrade.Answered(links, charter.Members)
 	// Over a one-way link, a site hears one that it cannot transmit to.
 	for _, member := range charter.Members {
 		silence := uptime

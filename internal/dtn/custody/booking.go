@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"slices"
 	"time"
 
 	"lodestar/internal/content/digest"
@@ -129,8 +130,31 @@ func (l ownLinks) UnderWay(to contact.Node) map[digest.Short]span.Set {
 // changed notes news of a site that may alter what to send.
 func (n *Node) changed(s *fleet.Site) {
 	for _, r := range s.Regions {
-		n.changedIn(r)
+		if !standsApart(n.fleet, s) {
+			n.changedIn(r)
+			continue
+		}
+		n.state(r).changes++
+		for _, peer := range slices.Concat(r.Relays, []*fleet.Site{s}) {
+			if peer.Open {
+				n.links.Wake(peer.Node)
+			}
+		}
 	}
+}
+
+// standsApart reports whether a site is one of very many last hops. Each has a link of its own, so
+// a hub that woke or reviewed all of them for the news of one would work for the square of their number.
+func standsApart(f *fleet.Fleet, s *fleet.Site) bool {
+	return f.IsLastHop(s) && len(s.Region.Clusters) > fewClusters
+}
+
+// bearingOn is the part of a region whose news bears on a neighbour's queue.
+func bearingOn(f *fleet.Fleet, peer *fleet.Site, r *fleet.Region) *fleet.Region {
+	if standsApart(f, peer) {
+		return peer.Alone()
+	}
+	return r
 }
 
 func (n *Node) changedIn(r *fleet.Region) {
@@ -154,7 +178,7 @@ func (n *Node) refresh(peer *peer) {
 		if n.state(r).working || n.stands(peer, r) {
 			continue
 		}
-		for _, s := range r.Peers {
+		for _, s := range bearingOn(n.fleet, peer.Site, r).Peers {
 			n.peers[s.Node].channel.DropMistimed()
 		}
 		peer.channel.Expedite()
@@ -174,10 +198,10 @@ func (n *Node) refresh(peer *peer) {
 // stands reports whether a region's part of a queue is still to be followed, and wakes the link when it no longer is.
 func (n *Node) stands(peer *peer, r *fleet.Region) bool {
 	lane, state := peer.lane(r), n.state(r)
-	life := lane.life
+	life, bearing := lane.life, bearingOn(n.fleet, peer.Site, r)
 	if lane.planned < state.pressing {
 		life = min(life, urgentGap)
-	} else if r.Dormant() {
+	} else if bearing.Dormant() {
 		life = dormantLife
 	} else if lane.planned != state.changes {
 		life = min(life, lane.gap)
@@ -186,7 +210,7 @@ func (n *Node) stands(peer *peer, r *fleet.Region) bool {
 	if !lane.fresh || wait <= 0 {
 		return false
 	}
-	if life <= lane.gap || r.HasJobs() {
+	if life <= lane.gap || bearing.HasJobs() {
 		peer.wake.Within(wait)
 	}
 	return true
@@ -249,7 +273,7 @@ func (n *Node) startAfresh(peer *peer) {
 
 func (n *Node) setQueue(peer *peer, r *fleet.Region, q schedule.Queue, changes uint64) {
 	lane := peer.lane(r)
-	lane.gap = replanGap * time.Duration(1+r.JobsFrom(n.links.Now().Add(-pileAge))/pileStep)
+	lane.gap = replanGap * time.Duration(1+bearingOn(n.fleet, peer.Site, r).JobsFrom(n.links.Now().Add(-pileAge))/pileStep)
 	lane.gap = max(lane.gap, gapForEachPatch*time.Duration(n.hold.Len()))
 	lane.life = time.Duration(float64(schedule.PlanLife) * (1 + peer.Luck) / 2)
 	if deferred, count, wait := peer.channel.Deferred(); wait > 0 {

@@ -22,8 +22,10 @@ import (
 	"lodestar/internal/protocol/spec"
 )
 
-// In these tests the ground is node 1, relays are 2 to 9, and clusters 10 up.
+// In these tests the ground is node 1, relays are 2 to 9 or from furtherRelays up, and clusters are between.
 const ground contact.Node = 1
+
+const furtherRelays contact.Node = 10_000
 
 const testRate = 100_000
 
@@ -95,7 +97,7 @@ func newNetworkAt(t *testing.T, at level.Level, storage units.Size, windows []wi
 		switch sites = append(sites, site); {
 		case node == ground:
 			net.fleet.Ground = site
-		case node < 10:
+		case node < 10 || node >= furtherRelays:
 			net.fleet.Relays = append(net.fleet.Relays, spec.Relay{Site: site, Storage: storage})
 		default:
 			net.fleet.Clusters = append(net.fleet.Clusters, spec.Cluster{Site: site})
@@ -105,10 +107,11 @@ func newNetworkAt(t *testing.T, at level.Level, storage units.Size, windows []wi
 	for i := range charter.Members {
 		charter.Members[i].Level = at
 	}
+	atlas := share.NewAtlas(charter, plan)
 	for _, site := range sites {
 		net.installed[site.Node] = charter
 		if at == level.Top {
-			net.installed[site.Node], _ = share.Cut(charter, plan, site.Node)
+			net.installed[site.Node], _ = atlas.Share(site.Node)
 		}
 		net.hosts[site.Node] = net.NewHost(site.Name, func(p *world.Process) { net.boot(p, site, net.installed[site.Node]) })
 		net.hosts[site.Node].Start()

@@ -1,10 +1,14 @@
 package custody
 
-import "lodestar/internal/dtn/contact"
+import (
+	"time"
+
+	"lodestar/internal/dtn/contact"
+)
 
 // Group is the replica group, which chooses the transmitter.
 type Group interface {
-	NoteHeard(neighbour uint64)
+	NoteHeard(neighbour uint64, waited time.Duration)
 	NoteIgnored(neighbour uint64, ignored bool)
 	NoteStored(err error)
 	NoteKeys(held, inUse uint32)
@@ -28,9 +32,15 @@ func (i informer) Ignored(node contact.Node, ignored bool) {
 	i.group.NoteIgnored(uint64(node), ignored)
 }
 
-func (i informer) Called(node contact.Node) { i.group.NoteHeard(uint64(node)) }
+func (i informer) Called(node contact.Node) {
+	var waited time.Duration
+	if arrived := i.links.Heard(node); !arrived.IsZero() {
+		waited = i.links.Now().Sub(arrived)
+	}
+	i.group.NoteHeard(uint64(node), waited)
+}
 
 func (i informer) Receive(node contact.Node, data []byte) {
-	i.group.NoteHeard(uint64(node))
+	i.Called(node)
 	i.linkUser.Receive(node, data)
 }

@@ -3,6 +3,7 @@ package custody
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"lodestar/internal/dtn/link"
 	"lodestar/internal/lab/world"
@@ -15,9 +16,9 @@ type informed struct {
 	stored           error
 }
 
-func (i *informed) NoteHeard(neighbour uint64) { i.heard = neighbour }
-func (*informed) NoteKeys(_, _ uint32)         {}
-func (i *informed) NoteStored(err error)       { i.stored = err }
+func (i *informed) NoteHeard(neighbour uint64, _ time.Duration) { i.heard = neighbour }
+func (*informed) NoteKeys(_, _ uint32)                          {}
+func (i *informed) NoteStored(err error)                        { i.stored = err }
 
 func (i *informed) NoteIgnored(neighbour uint64, ignored bool) {
 	if i.ignoredBy = 0; ignored {

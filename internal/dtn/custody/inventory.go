@@ -107,10 +107,7 @@ func (n *Node) believe(from *peer, s *fleet.Inventory) {
 	restarted, charterLost := from.Incarnation != s.Incarnation, s.Charter < from.SeenCharter || s.Share.PlanVersion < from.Holds.PlanVersion
 	unsliced := from.Unsliced()
 	first := from.InventoryAt.Before(from.Contact.Start.Add(-inventoryWait))
-	died := restarted && from.Incarnation != 0
-	if died {
-		n.fleet.Restarts.Add(n.links.Now())
-	}
+	died := n.fleet.NoteIncarnation(from.Site, s.Incarnation, n.links.Now())
 	from.CheckRelays(s)
 	ways := from.Ways
 	from.Believe(s, n.links.Now())

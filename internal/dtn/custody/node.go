@@ -140,7 +140,7 @@ func New(config Config) *Node {
 		Vouched: n.greetGround,
 	})
 	n.endpoint = transfer.Endpoint{
-		Loop: n.loop, Links: n.links, KV: config.KV, Fleet: n.fleet, Flood: n.flood,
+		Loop: n.loop, Links: n.links, KV: config.KV, Fleet: n.fleet, Flood: n.flood, Checker: flood.NewChecker(n.flood),
 		Changed: n.changed, Routed: func() { n.postInventory(true) },
 	}
 	n.loadRevocations()

@@ -229,9 +229,14 @@ func (s *siblings) Receive(peer lan.Peer, data []byte) {
 	if peer.Machine || err != nil {
 		return
 	}
+	complain := func(err error) {
+		if err != nil {
+			n.loop.Log().Warn("dropped a sibling's message", "from", peer, "error", err)
+		}
+	}
 	switch {
 	case m.Notice != nil:
-		_, err = n.flood.Receive(m.Notice, nil)
+		n.endpoint.Checker.Receive(m.Notice, nil, complain)
 	case m.Share != nil:
 		n.takeShare(*m.Share)
 	case m.Piece != nil:
@@ -262,9 +267,7 @@ func (s *siblings) Receive(peer lan.Peer, data []byte) {
 	default:
 		s.inherit(m.Flights)
 	}
-	if err != nil {
-		n.loop.Log().Warn("dropped a sibling's message", "from", peer, "error", err)
-	}
+	complain(err)
 	s.pull(peer)
 }
 

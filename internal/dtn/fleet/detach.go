@@ -8,6 +8,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/pieces"
 	"lodestar/internal/dtn/span"
+	"lodestar/internal/platform/sorted"
 	"lodestar/internal/protocol/message"
 )
 
@@ -40,11 +41,12 @@ func (f *Fleet) Detach(r *Region) *Detached {
 		}
 	}
 	d.Self, d.Ground, d.Neighbours = d.Sites[f.Self.Node], d.Sites[f.Ground.Node], d.copies(r.Peers)
-	*d.Region = Region{Relays: d.copies(r.Relays), Clusters: d.copies(r.Clusters), Peers: d.Neighbours}
+	*d.Region = Region{Relays: d.copies(r.Relays), Clusters: d.copies(r.Clusters), Peers: d.Neighbours, jobs: r.jobs}
 	d.Relays, d.Clusters = d.Region.Relays, d.Region.Clusters
+	d.countHeard()
 	d.Restarts.Count *= d.heard() / f.heard()
 	for _, s := range d.Sites {
-		s.Onward, s.told, s.Jobs, s.Landed, s.Regions, s.Region = d.copies(s.Onward), nil, nil, nil, nil, nil
+		s.Onward, s.told, s.Jobs, s.Landed, s.Regions, s.Region = d.onward(s), nil, nil, nil, nil, nil
 		s.presumed, s.Ways, s.Ahead = maps.Clone(s.presumed), maps.Clone(s.Ways), nil
 	}
 	for _, s := range d.Region.Clusters {
@@ -69,6 +71,14 @@ func (d *Detached) copies(sites []*Site) (list []*Site) {
 		}
 	}
 	return list
+}
+
+// onward is the copies of the sites that one can transmit to. The ground's may be thousands, and the region's few.
+func (d *Detached) onward(from *Site) []*Site {
+	if len(from.Onward) <= len(d.Sites) {
+		return d.copies(from.Onward)
+	}
+	return slices.DeleteFunc(sorted.Values(d.Sites), func(s *Site) bool { return !from.sendsTo(s) })
 }
 
 func (d *Detached) job(j *Job, cluster *Site) *Job {

@@ -29,9 +29,13 @@ type Fleet struct {
 	// Shares is set only at the ground, and says what the others know.
 	Shares     *share.History
 	wayChanges uint64
+	// inventoried counts the Clusters of which an inventory has come.
+	inventoried int
 	// searches remembers routes, since jobs and forecasts ask for the same often.
 	toward   map[contact.Node][]*Site
 	searches map[search]contact.Routes
+	// followers is nil once the neighbours have changed.
+	followers *followers
 	// These lists are in order of node number. Clusters are all the destinations,
 	// and so include the relays.
 	Neighbours, Clusters, Relays []*Site
@@ -45,11 +49,12 @@ func New(self contact.Node) *Fleet { return &Fleet{node: self, Bounds: UsualBoun
 func (f *Fleet) Adopt(charter message.Charter, plan *contact.Plan) (retired []*Site) {
 	f.Retime(charter, plan)
 	retired = f.listSites()
+	f.countHeard()
 	f.findRegions()
 	for _, peer := range f.Neighbours {
 		peer.Reaches = reachableFrom(peer, f.Self)
 	}
-	f.toward = nil
+	f.toward, f.followers = nil, nil
 	return retired
 }
 
@@ -69,7 +74,7 @@ func (f *Fleet) Meet(peer *Site) bool {
 	}
 	peer.Reaches = reachableFrom(peer, f.Self)
 	peer.Reaches[f.Ground.Node] = peer.Role != message.Cluster
-	f.Neighbours, f.toward = append(slices.Clip(f.Neighbours), peer), nil
+	f.Neighbours, f.toward, f.followers = append(slices.Clip(f.Neighbours), peer), nil, nil
 	peer.joinPeers()
 	return true
 }

@@ -28,6 +28,7 @@ type Region struct {
 	Relays, Clusters []*Site
 	// Peers are those of both that are this node's neighbours.
 	Peers []*Site
+	jobs  int
 }
 
 // findRegions joins those that share a link.
@@ -57,6 +58,7 @@ func (f *Fleet) findRegions() {
 	}
 	for _, s := range f.Clusters {
 		s.Regions = []*Region{s.Region}
+		s.Region.jobs += len(s.Jobs)
 	}
 	for _, r := range f.Regions() {
 		for _, guest := range r.Relays {
@@ -146,9 +148,18 @@ func (f *Fleet) divide(whole *Region) {
 }
 
 // Jobs counts those of all its clusters.
-func (r *Region) Jobs() (count int) {
-	for _, cluster := range r.Clusters {
-		count += len(cluster.Jobs)
+func (r *Region) Jobs() int { return r.jobs }
+
+// SetJobs replaces a destination's.
+func (s *Site) SetJobs(jobs []*Job) {
+	if s.Region != nil {
+		s.Region.jobs += len(jobs) - len(s.Jobs)
 	}
-	return count
+	s.Jobs = jobs
+}
+
+// Alone is a cluster as if its region had no other.
+func (s *Site) Alone() *Region {
+	only := []*Site{s}
+	return &Region{Relays: s.Region.Relays, Clusters: only, Peers: only, jobs: len(s.Jobs)}
 }

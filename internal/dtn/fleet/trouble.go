@@ -31,8 +31,12 @@ func (f *Fleet) Trouble(r *Region, now time.Time) float64 {
 	const usualRestarts, restartWeight, usualMissed, missedWeight = 0.05, 4, 0.03, 2
 	var missed, links float64
 	for _, from := range append([]*Site{f.Ground}, r.Relays...) {
-		for _, to := range from.Onward {
-			if to.Region == r {
+		onward := from.Onward
+		if from == f.Self {
+			onward = r.Peers // the ground's others may be thousands
+		}
+		for _, to := range onward {
+			if to.Region == r && (from != f.Self || from.sendsTo(to)) {
 				missed, links = missed+1-from.Surveys[to.Node].Reliability(), links+1
 			}
 		}
@@ -41,11 +45,24 @@ func (f *Fleet) Trouble(r *Region, now time.Time) float64 {
 }
 
 // heard counts the sites whose restarts this node would see, and is at least 1.
-func (f *Fleet) heard() (count float64) {
+func (f *Fleet) heard() float64 { return float64(max(f.inventoried, 1)) }
+
+func (f *Fleet) countHeard() {
+	f.inventoried = 0
 	for _, s := range f.Clusters {
 		if s.Incarnation != 0 {
-			count++
+			f.inventoried++
 		}
 	}
-	return max(count, 1)
+}
+
+// NoteIncarnation is for an inventory that is about to be believed. It counts a restart, and reports whether there was one.
+func (f *Fleet) NoteIncarnation(s *Site, incarnation uint32, now time.Time) (restarted bool) {
+	restarted = s.Incarnation != 0 && s.Incarnation != incarnation
+	if restarted {
+		f.Restarts.Add(now)
+	} else if s.Incarnation != incarnation {
+		f.inventoried++
+	}
+	return restarted
 }

@@ -57,6 +57,8 @@ type Flood struct {
 	active        bool
 	lift          uint64
 	onEpoch       func(uint64)
+	// charters counts those adopted.
+	charters uint64
 	// groundEpoch is the highest in any notice from the ground, or zero.
 	groundEpoch uint64
 	// answerUntil is when the last intent stops being recent.
@@ -71,7 +73,10 @@ func New(config Config) *Flood {
 		addressees: map[contact.Node]*addressee{}, charterCredit: map[contact.Node]int64{}, passing: passing{sizes: map[message.Slot]int64{}},
 	}
 	f.parts = parts{waiting: map[string]*Notice{}, handed: map[string]func(){}, refusing: map[contact.Node]bool{}}
-	f.outbox = outbox{posted: map[message.Slot]*posting{}, alarm: loop.NewAlarm(f.loop, f.flush), retry: loop.NewAlarm(f.loop, f.retry)}
+	f.outbox = outbox{
+		posted: map[message.Slot]*posting{}, byAddressee: map[contact.Node]map[*posting]bool{}, unsigned: newUnsigned(),
+		alarm: loop.NewAlarm(f.loop, func() { f.signPosted(false) }), retry: loop.NewAlarm(f.loop, f.retry),
+	}
 	return f
 }
 
@@ -88,7 +93,7 @@ func (f *Flood) Activate(epoch, term uint64) {
 // Deactivate withdraws all that was posted.
 func (f *Flood) Deactivate() {
 	f.active = false
-	for _, slot := range sortedSlots(f.outbox.posted) {
+	for slot := range f.outbox.posted {
 		f.Withdraw(slot)
 	}
 	for key := range f.parts.handed {
@@ -107,7 +112,8 @@ func (f *Flood) Handle(kind message.Kind, receive func(notice message.Notice, do
 // So is all for a site whose level was raised. Relays still hold notices that were withdrawn, in a
 // form that an older program would act on, and only a cutoff above those makes them drop them.
 func (f *Flood) Rechartered(newKey bool, raised map[contact.Node]bool) {
-	f.outbox.unpark(anyPosting)
+	f.charters++
+	f.outbox.wakeAll()
 	if newKey {
 		f.signAgain()
 	}

@@ -3,10 +3,12 @@ package flood
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
@@ -29,17 +31,18 @@ const (
 	checkGap = 250 * time.Millisecond
 	// signedInATurn bounds the urgent postings that one turn of the loop signs, and also the others.
 	signedInATurn = 128
-	// mostHurried is how many postings may wait for Hurry still to sign within its caller's turn.
+	// mostHurried is how many postings there may be for Hurry still to sign within its caller's turn.
 	mostHurried = 8 * signedInATurn
 )
 
 // outbox holds what this site has to say. A posting is signed only when a
 // contact can take it, so most versions of a report are never signed at all.
 type outbox struct {
-	posted   map[message.Slot]*posting
-	unsigned []*posting
-	// parked are the unsigned that no open contact could take. queued counts all that have joined either list.
-	parked       []*posting
+	posted map[message.Slot]*posting
+	// byAddressee indexes those that wait for a signature.
+	byAddressee map[contact.Node]map[*posting]bool
+	unsigned
+	// queued counts all that have come to wait.
 	queued       uint64
 	stamp        message.Stamp
 	activated    time.Duration
@@ -58,7 +61,10 @@ type posting struct {
 	// waiting is set while the body is not signed, and lazy if it may wait long.
 	waiting, lazy bool
 	// turn is the outbox's queued when it joined, and orders the signatures.
-	turn     uint64
+	turn uint64
+	// line is the one that it waits in, if any, and due the end of its rest.
+	line     *line
+	due      time.Duration
 	signed   *Notice
 	signedAt time.Duration
 	// paidUntil is when the versions so far would have ended, a usualGap apart.
@@ -77,7 +83,7 @@ type posting struct {
 func (f *Flood) Withdraw(slot message.Slot) {
 	if p := f.outbox.posted[slot]; p != nil {
 		delete(f.outbox.posted, slot)
-		p.waiting = false
+		f.outbox.release(p)
 		if p.signed != nil {
 			p.signed.gone = true
 			delete(f.route(slot).slots, slot)
@@ -100,33 +106,44 @@ func (f *Flood) PostFresh(slot message.Slot, body func() []byte, lazy bool) {
 
 // Hurry signs what a neighbour has a use for, however lazily it was posted.
 func (f *Flood) Hurry(peer *fleet.Site) {
-	f.outbox.unpark(func(p *posting) bool { return f.useful(p.slot, peer) })
-	for _, p := range f.outbox.unsigned {
-		if f.useful(p.slot, peer) {
-			p.lazy = false
+	addressees := slices.Collect(maps.Keys(peer.Reaches))
+	if f.fleet.Self != f.fleet.Ground {
+		addressees = slices.Collect(maps.Keys(f.outbox.byAddressee))
+	}
+	for _, to := range append(addressees, message.Everyone) {
+		for p := range f.outbox.byAddressee[to] {
+			if f.useful(p.slot, peer) {
+				p.lazy = false
+				f.outbox.wake(p)
+			}
 		}
 	}
 	// A new leader's contacts all open together. If each signed its own at once, nothing could pass them.
-	if len(f.outbox.parked)+len(f.outbox.unsigned) > mostHurried {
+	if len(f.outbox.posted) > mostHurried {
 		f.outbox.alarm.Within(0)
 		return
 	}
-	f.flush()
+	f.signPosted(false)
 }
 
-// unpark gives the chosen postings their old places among the unsigned.
-func (o *outbox) unpark(chosen func(*posting) bool) {
-	o.parked = slices.DeleteFunc(o.parked, func(p *posting) bool {
-		leaves := p.waiting && chosen(p)
-		if leaves {
-			o.unsigned = append(o.unsigned, p)
+// wakeAll has every posting that waits looked at again.
+func (o *outbox) wakeAll() {
+	for _, waiting := range o.byAddressee {
+		for p := range waiting {
+			o.wake(p)
 		}
-		return leaves || !p.waiting
-	})
-	slices.SortFunc(o.unsigned, func(a, b *posting) int { return cmp.Compare(a.turn, b.turn) })
+	}
 }
 
-func anyPosting(*posting) bool { return true }
+// release ends a posting's wait for a signature.
+func (o *outbox) release(p *posting) {
+	p.waiting = false
+	p.leaveLine()
+	delete(o.byAddressee[p.slot.To], p)
+	if len(o.byAddressee[p.slot.To]) == 0 {
+		delete(o.byAddressee, p.slot.To)
+	}
+}
 
 // CheckAnswers looks for postings whose confirmation is overdue: at once, unless there are very many to look at.
 func (f *Flood) CheckAnswers() {
@@ -154,6 +171,9 @@ func (f *Flood) Prioritize(slot message.Slot, priority message.Priority) {
 		return
 	}
 	p.urgent = priority == message.Urgent
+	if p.line != nil {
+		f.outbox.wake(p)
+	}
 	if len(p.body) >= largeNotice && (p.priority == nil || *p.priority != priority) {
 		p.priority = &priority
 		f.queuePosting(p, false)
@@ -189,48 +209,49 @@ func (f *Flood) queuePosting(p *posting, lazy bool) {
 	}
 	if !p.waiting {
 		f.outbox.queued++
-		p.turn, f.outbox.unsigned = f.outbox.queued, append(f.outbox.unsigned, p)
+		p.turn = f.outbox.queued
+		if f.outbox.byAddressee[p.slot.To] == nil {
+			f.outbox.byAddressee[p.slot.To] = map[*posting]bool{}
+		}
+		f.outbox.byAddressee[p.slot.To][p] = true
 	}
 	p.waiting, p.lazy = true, lazy
+	f.outbox.wake(p)
 	f.outbox.alarm.Within(0)
 }
 
-func (f *Flood) flush() { f.signPosted(false) }
-
 // signPosted signs the postings that are due and have a contact, or all.
 func (f *Flood) signPosted(all bool) {
-	if all {
-		f.outbox.unpark(anyPosting)
+	now := f.loop.Elapsed()
+	switch {
+	case all:
+		f.outbox.wakeAll()
+	case f.fleet.Self == f.fleet.Ground:
+		f.outbox.wakeDue(now)
+	default:
+		// A report's gap shortens with the news, and a site has few postings.
+		f.outbox.wakeDue(untilAContact)
 	}
-	list := f.outbox.unsigned
-	f.outbox.unsigned = nil
-	kept, now, soonest := list[:0], f.loop.Elapsed(), untilAContact
+	var due []*posting
+	for _, l := range []*line{f.outbox.urgent, f.outbox.others} {
+		for taken, looked := 0, 0; l.Len() > 0 && (all || taken < signedInATurn && looked < mostHurried); looked++ {
+			p, _ := l.Min()
+			p.leaveLine()
+			switch wait := f.waitOf(p, now); {
+			case all || wait <= 0:
+				due, taken = append(due, p), taken+1
+			case wait < untilAContact:
+				f.outbox.rest(p, now+wait)
+			}
+		}
+	}
+	slices.SortFunc(due, func(a, b *posting) int { return cmp.Compare(a.turn, b.turn) })
 	var batch []stamped
-	var urgent, others int
-	for _, p := range list {
-		if !p.waiting {
-			continue
-		}
-		taken := &others
-		if p.urgent {
-			taken = &urgent
-		}
-		wait := f.waitOf(p, now)
-		if !all && wait == untilAContact {
-			f.outbox.parked = append(f.outbox.parked, p)
-			continue
-		}
-		if !all && (wait > 0 || *taken == signedInATurn) {
-			kept, soonest = append(kept, p), min(soonest, wait)
-			continue
-		}
+	for _, p := range due {
 		batch = append(batch, stamped{p, f.stamp(p, batch)})
-		*taken++
 	}
-	clear(list[len(kept):])
-	f.outbox.unsigned = append(kept, f.outbox.unsigned...)
-	if soonest < untilAContact {
-		f.outbox.alarm.Within(max(soonest, 0))
+	if wait, some := f.outbox.next(now); some {
+		f.outbox.alarm.Within(wait)
 	}
 	f.loop.Each(len(batch), func(i int) { batch[i].held.Signed = message.Sign(batch[i].held.Notice, f.config.Trust) })
 	for _, one := range batch {
@@ -309,7 +330,7 @@ func (f *Flood) stamp(p *posting, batch []stamped) *Notice {
 	if p.slot.Kind.HasEdition() {
 		_ = held.parse() // this node has encoded it
 	}
-	p.waiting = false
+	f.outbox.release(p)
 	return held
 }
 

@@ -79,7 +79,9 @@ func urgency(kind message.Kind) int {
 // audience lists the neighbours for which useful may be true.
 func (f *Flood) audience(slot message.Slot) []*fleet.Site {
 	switch slot.Kind {
-	case message.KindCharter, message.KindPart, message.KindSuccess, message.KindInventory:
+	case message.KindInventory:
+		return f.fleet.Followers(slot.From)
+	case message.KindCharter, message.KindPart, message.KindSuccess:
 		return f.fleet.Neighbours
 	default:
 		return f.fleet.Toward(slot.To)
@@ -182,9 +184,9 @@ func (f *Flood) offerable(peer *fleet.Site) (list []*Notice) {
 		}
 	}
 	add(f.routes[message.Everyone][ground])
-	if peer.Role == message.Cluster {
-		for _, from := range peer.Onward {
-			add(f.routes[ground][from.Node])
+	if followed, listed := f.fleet.Followed(peer); listed {
+		for _, from := range followed {
+			add(f.routes[ground][from])
 		}
 	} else {
 		// A relay that does not lead to the ground has a use only for the inventories of the sites that it follows.

@@ -168,29 +168,36 @@ func (f *Flood) Receive(signed []byte, via *fleet.Site) (*Notice, error) {
 	if err != nil {
 		return nil, err
 	}
-	slot := opened.Slot
-	if known := f.held(slot); known != nil && slices.Equal(known.Signed, signed) {
+	return f.take(&Notice{Notice: opened, Signed: signed}, via, false)
+}
+
+// take is Receive for a notice that has been read, and perhaps verified with the present keys.
+func (f *Flood) take(held *Notice, via *fleet.Site, verified bool) (_ *Notice, err error) {
+	slot := held.Slot
+	if known := f.held(slot); known != nil && slices.Equal(known.Signed, held.Signed) {
 		known.PassedBy(via)
 		return nil, nil
 	}
-	if _, err = message.Verify(signed, f.config.Trust); err != nil {
+	if !verified {
+		_, err = message.Verify(held.Signed, f.config.Trust)
+	}
+	if err != nil {
 		if via != nil && via.Node == slot.From {
 			// It may sign with a retired key, and need the charter whatever its size.
 			f.charterCredit[via.Node] = message.MaxNotice
-			if held := (Notice{Notice: opened}); held.parse() == nil && held.Inventory != nil {
+			if held.parse() == nil && held.Inventory != nil {
 				f.config.Stranger(via, held.Inventory.Share == message.Holds{})
 			}
 		}
 		return nil, err
 	}
 	if slot.From == f.fleet.Self.Node && slot.Kind != message.KindCharter {
-		f.overtaken(opened.Stamp)
+		f.overtaken(held.Stamp)
 		return nil, nil
 	}
 	if err = f.checkAddress(slot); err != nil {
 		return nil, err
 	}
-	held := &Notice{Notice: opened, Signed: signed}
 	if err = held.parse(); err != nil {
 		return nil, err
 	}

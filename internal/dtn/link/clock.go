@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/platform/loop"
 )
 
 // A node schedules by the time that has the most evidence behind it. Each clock
@@ -33,6 +34,8 @@ const (
 	// A sighting lasts until the peer has been silent for sightingGap.
 	sightingGap  = 30 * time.Minute
 	maxSightings = 32
+	// With more than fewWitnesses, nearly every datagram is news. They are then weighed once in an electionGap.
+	fewWitnesses, electionGap = 32, time.Second
 )
 
 // earliest is later than any date that a clock resets to, and earlier than any fleet.
@@ -56,6 +59,26 @@ func (w *witness) weight(full int, now time.Duration) int {
 		return weightDoubted
 	}
 	return full
+}
+
+// witnesses are the other nodes' clocks.
+type witnesses struct {
+	// list is in the order in which they came to be known.
+	list   []*witness
+	byNode map[contact.Node]*witness
+	// vouched is, for each teller, the clock that it last told of.
+	vouched map[contact.Node]contact.Node
+}
+
+func (all *witnesses) add(w *witness) { all.list, all.byNode[w.node] = append(all.list, w), w }
+
+// vouch notes which clock a teller follows, and forgets the one before if that was known only by its word.
+func (all *witnesses) vouch(teller, owner contact.Node) {
+	if w := all.byNode[all.vouched[teller]]; w != nil && w.teller == teller && !w.firstHand() && w.node != owner {
+		all.list = slices.DeleteFunc(all.list, func(other *witness) bool { return other == w })
+		delete(all.byNode, w.node)
+	}
+	all.vouched[teller] = owner
 }
 
 // hearsay is a node's word on the clock that it schedules by.
@@ -84,7 +107,8 @@ type clock struct {
 	// setBackFrom is its origin before its last step, if that was backward.
 	setBackFrom time.Time
 	steppedAt   time.Duration
-	others      []*witness
+	others      witnesses
+	election    *loop.Alarm
 	sightings   []*sighting
 
 	borrowed *witness // nil while the node's own clock is in use
@@ -126,7 +150,7 @@ func (c *clock) now() time.Time {
 
 // woke moves all that was learned before a sleep back by its length.
 func (c *clock) woke(slept time.Duration) {
-	for _, w := range c.others {
+	for _, w := range c.others.list {
 		w.origin, w.read = w.origin.Add(slept), w.read-slept
 	}
 	for _, s := range c.sightings {
@@ -154,13 +178,13 @@ func (c *clock) trusted() time.Time {
 func (c *clock) disputed() bool {
 	now := c.layer.loop.Elapsed()
 	seconds := func(w *witness) bool { return now-w.read <= voteLife && c.agree(w.origin, c.own.origin) }
-	return !c.agree(c.now(), c.trusted()) && !slices.ContainsFunc(c.others, seconds)
+	return !c.agree(c.now(), c.trusted()) && !slices.ContainsFunc(c.others.list, seconds)
 }
 
 // seconded reports whether another node has shown the time that this one trusts.
 func (c *clock) seconded() bool {
 	origin := c.trusted().Add(-c.layer.loop.Elapsed())
-	return slices.ContainsFunc(c.others, func(w *witness) bool { return !w.disowned && c.agree(w.origin, origin) })
+	return slices.ContainsFunc(c.others.list, func(w *witness) bool { return !w.disowned && c.agree(w.origin, origin) })
 }
 
 // settle takes what the ground's clock showed at some moment between asked and now. A relay
@@ -183,12 +207,7 @@ func (c *clock) stamp(at time.Duration) uint32 {
 	return uint32(min(max(c.own.origin.Add(at).Unix(), 0), math.MaxUint32))
 }
 
-func (c *clock) witness(node contact.Node) *witness {
-	if i := slices.IndexFunc(c.others, func(w *witness) bool { return w.node == node }); i >= 0 {
-		return c.others[i]
-	}
-	return nil
-}
+func (c *clock) witness(node contact.Node) *witness { return c.others.byNode[node] }
 
 // tell is for a peer that could be misled by this node's stamps, or is by its
 // own clock. It is nil if neither is so.
@@ -227,9 +246,7 @@ func (c *clock) observe(run *Run, way *contact.Plan, busy bool, arrived time.Dur
 				w.concededUntil = arrived + voteLife
 			}
 		}
-		c.others = slices.DeleteFunc(c.others, func(w *witness) bool {
-			return w.teller == run.From && !w.firstHand() && w.node != told.owner // it no longer vouches for that one
-		})
+		c.others.vouch(run.From, told.owner)
 		if origin, delay, ok := c.originOf(run.From, way, told.shows, arrived); ok && told.owner != c.layer.self && told.owner != run.From {
 			reading := witness{node: told.owner, origin: origin, read: arrived - delay - told.age, teller: run.From}
 			if told.doubted {
@@ -238,7 +255,9 @@ func (c *clock) observe(run *Run, way *contact.Plan, busy bool, arrived time.Dur
 			c.record(reading, busy)
 		}
 	}
-	if changed {
+	if changed && len(c.others.list) > fewWitnesses {
+		c.election.Within(electionGap)
+	} else if changed {
 		c.elect()
 	}
 }
@@ -277,7 +296,7 @@ func (c *clock) sight(node contact.Node, at time.Duration) bool {
 func (c *clock) record(reading witness, busy bool) (changed bool) {
 	w := c.witness(reading.node)
 	if w == nil {
-		c.others = append(c.others, &reading)
+		c.others.add(&reading)
 		return true
 	}
 	if c.jump > 0 && reading.firstHand() && c.agree(reading.origin, w.origin.Add(c.jump)) {
@@ -311,14 +330,21 @@ func (c *clock) record(reading witness, busy bool) (changed bool) {
 func (c *clock) elect() {
 	now := c.layer.loop.Elapsed()
 	var borrowed *witness
+	var weighed map[time.Time]bool
 	origin, most := c.own.origin, 0
-	for _, w := range c.others {
+	for _, w := range c.others.list {
 		if now-w.read > voteLife || c.agree(w.origin, c.own.origin) {
 			continue
 		}
-		if borrowed == nil {
-			most = c.evidence(origin, now)
+		if weighed == nil {
+			most, weighed = c.evidence(origin, now), map[time.Time]bool{}
 		}
+		// Of many clocks that are alike, one speaks for all.
+		claim := w.origin.Truncate(c.tolerance)
+		if weighed[claim] && len(c.others.list) > fewWitnesses && w.node != c.layer.ground {
+			continue
+		}
+		weighed[claim] = true
 		if total := c.evidence(w.origin, now); total > most {
 			borrowed, origin, most = w, w.origin, total
 		}
@@ -348,7 +374,7 @@ func (c *clock) evidence(origin time.Time, now time.Duration) int {
 	if c.agree(origin, c.own.origin) {
 		others = c.own.weight(weightOwn, now)
 	}
-	for _, w := range c.others {
+	for _, w := range c.others.list {
 		switch {
 		case now-w.read > voteLife || !c.agree(origin, w.origin):
 		case w.node == c.layer.ground:

@@ -73,6 +73,8 @@ func New(lp loop.Loop, config Config, radio Radio) *Layer {
 	}
 	origin := lp.Now().Round(0).Add(-lp.Elapsed())
 	l.clock = clock{layer: l, tolerance: stampError + l.timing.Jitter, own: witness{origin: origin}, origin: origin, slept: config.Slept}
+	l.clock.others = witnesses{byNode: map[contact.Node]*witness{}, vouched: map[contact.Node]contact.Node{}}
+	l.clock.election = loop.NewAlarm(lp, l.clock.elect)
 	if config.Slept == nil {
 		l.clock.slept = func() time.Duration { return 0 }
 	}

@@ -251,6 +251,14 @@ func (a *Atlas) Routes(node, other contact.Node) bool {
 	return s == nil || has(s.near, other)
 }
 
+// Near lists the sites for which Routes is true, unless the node has no share and so routes to all.
+func (a *Atlas) Near(node contact.Node) (sites []contact.Node, cut bool) {
+	if s := a.cut(node); s != nil {
+		return s.near, true
+	}
+	return nil, false
+}
+
 // MembersDigest names the members of a share.
 func MembersDigest(share message.Charter) digest.Sum {
 	sums := make(map[contact.Node]digest.Sum, len(share.Members))

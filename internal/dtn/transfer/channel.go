@@ -28,12 +28,13 @@ const (
 
 // Endpoint is what a node's channels share.
 type Endpoint struct {
-	Loop  loop.Loop
-	Links link.Links
-	KV    disk.KV
-	Fleet *fleet.Fleet
-	Flood *flood.Flood
-	Store *pieces.Store
+	Loop    loop.Loop
+	Links   link.Links
+	KV      disk.KV
+	Fleet   *fleet.Fleet
+	Flood   *flood.Flood
+	Checker *flood.Checker
+	Store   *pieces.Store
 	// Incarnation is drawn at each activation, and is zero while inactive.
 	Incarnation uint32
 

@@ -120,10 +120,14 @@ func (c *Channel) Receive(data []byte, piece func(rawBlock, encoded []byte, answ
 	answer := func(accept bool) { c.answer(custody, accept) }
 	switch b.Destination.Service {
 	case NoticeService:
-		if _, err = c.end.Flood.Receive(b.Payload, c.peer); err == nil {
+		c.end.Checker.Receive(b.Payload, c.peer, func(err error) {
+			if err != nil {
+				c.end.Loop.Log().Warn("dropped a bundle", "from", c.peer.Name, "error", err)
+				return
+			}
 			c.end.KV.Sync(func() { answer(true) })
-		}
-		return err
+		})
+		return nil
 	case PartService:
 		return c.end.Flood.ReceivePart(b.Payload, c.peer, func(accept bool) {
 			answer(accept)

@@ -19,11 +19,6 @@ import (
 const (
 	// failureMemory is how long a failure to store counts, unless a success follows.
 	failureMemory = 10 * time.Minute
-	// A replica is deaf to a neighbour if it hears nothing from it between
-	// hearingBefore and hearingAfter around the word that another replica has.
-	hearingBefore, hearingAfter = 15 * time.Second, 3 * time.Second
-	// tellGap spaces that word, and deafMemory ends its effect. Both are fleet time.
-	tellGap, deafMemory = time.Minute, 12 * time.Hour
 	// A replica that was not heard may try again after a fleet time that grows fourfold between these.
 	// Each new leader begins its bundles afresh, so frequent turns would stop the thin links that work.
 	firstIgnored, longestIgnored = 2 * time.Hour, 48 * time.Hour
@@ -73,11 +68,10 @@ type ability struct {
 	machines     int
 	// keys is 0 until it is told.
 	keys, keyInUse uint32
+	hearing
 	// These are by neighbour.
-	heard, told, deafUntil, ignoredUntil, ignoredFor map[uint64]time.Duration
-	// missed has those of which it has had word, and has never heard.
-	missed  map[uint64]bool
-	lastLed time.Duration
+	ignoredUntil, ignoredFor map[uint64]time.Duration
+	lastLed                  time.Duration
 
 	// cutOffAt has, for each replica that reaches few of the machines, when that will have lasted long enough to count.
 	cutOffAt map[int]time.Duration
@@ -95,9 +89,9 @@ type ability struct {
 
 func newAbility(g *Group) ability {
 	return ability{
-		heard: map[uint64]time.Duration{}, told: map[uint64]time.Duration{}, deafUntil: map[uint64]time.Duration{},
+		hearing:      newHearing(),
 		ignoredUntil: map[uint64]time.Duration{}, ignoredFor: map[uint64]time.Duration{}, cutOffAt: map[int]time.Duration{},
-		missed: map[uint64]bool{}, reconsider: loop.NewAlarm(g.loop, g.wake),
+		reconsider: loop.NewAlarm(g.loop, g.wake),
 	}
 }
 
@@ -114,27 +108,6 @@ func (g *Group) NoteStored(err error) {
 	}
 }
 
-// NoteHeard says that a bundle has come from a neighbour. The radio gives each to
-// all three replicas, and a gateway only to the leader, so only followers tell of it.
-func (g *Group) NoteHeard(neighbour uint64) {
-	now := g.loop.Elapsed()
-	g.heard[neighbour] = now
-	if g.deafUntil[neighbour] != 0 {
-		delete(g.deafUntil, neighbour)
-		g.wake()
-	}
-	told, ever := g.told[neighbour]
-	if g.route.leader() == g.index || now-g.lastLed < g.wall(hearingAfter) || ever && now-told < tellGap {
-		return
-	}
-	g.told[neighbour] = now
-	for _, p := range g.peers {
-		if p.heard != nil && p.heard.Fitness.Known {
-			g.send(p, message{Heard: neighbour})
-		}
-	}
-}
-
 // NoteIgnored says whether a neighbour fails to hear this replica.
 func (g *Group) NoteIgnored(neighbour uint64, ignored bool) {
 	if !ignored {
@@ -146,24 +119,6 @@ func (g *Group) NoteIgnored(neighbour uint64, ignored bool) {
 		g.ignoredUntil[neighbour] = g.loop.Elapsed() + g.ignoredFor[neighbour]
 	}
 	g.wake()
-}
-
-// checkHearing acts on word that another replica has heard a neighbour.
-func (g *Group) checkHearing(neighbour uint64) {
-	from := g.loop.Elapsed() - g.wall(hearingBefore)
-	if g.heard[neighbour] >= from {
-		return
-	}
-	g.loop.After(g.wall(hearingAfter), func() {
-		_, hasHeard := g.heard[neighbour]
-		// One bundle, as a link is cut, proves little of a follower that never heard it. Only a leader cannot wait for a second.
-		if first := !hasHeard && !g.missed[neighbour]; first && g.route.leader() != g.index {
-			g.missed[neighbour] = true
-		} else if g.heard[neighbour] < from {
-			g.deafUntil[neighbour] = g.loop.Elapsed() + deafMemory
-			g.wake()
-		}
-	})
 }
 
 // forgetTroubles ends what is too old to count, and wakes for the next.

@@ -59,19 +59,19 @@ func TestALeaderThatIsDeafToALinkGivesWay(t *testing.T) {
 	s.Run(time.Hour)
 	leader, alsoDeaf, hears := s.roles()
 	for _, m := range s.members {
-		m.NoteHeard(7)
+		m.NoteHeard(7, 0)
 	}
 	s.Run(time.Hour)
-	leader.NoteHeard(8) // through a gateway
+	leader.NoteHeard(8, 0) // through a gateway
 	s.expectLeader(leader, "while it hears all")
 	index := leader.Status().Leader
 
-	hears.NoteHeard(7)
+	hears.NoteHeard(7, 0)
 	s.expectLeader(hears, "when only one hears")
 	if got := alsoDeaf.TroubleOf(index); got != replica.Deaf {
 		t.Errorf("the old leader's trouble is %q", got)
 	}
-	leader.NoteHeard(7)
+	leader.NoteHeard(7, 0)
 	if s.Run(time.Second); hears.TroubleOf(index) != replica.Sound {
 		t.Errorf("once it hears again, its trouble is %q", hears.TroubleOf(index))
 	}
@@ -118,11 +118,64 @@ func TestAFollowerIsNotCalledDeafForOneBundleOfALinkThatItNeverHeard(t *testing.
 	leader, misses, hears := s.roles()
 	index := slices.Index(s.members[:], misses)
 	for _, want := range []replica.Trouble{replica.Sound, replica.Deaf} {
-		leader.NoteHeard(7)
-		hears.NoteHeard(7)
+		leader.NoteHeard(7, 0)
+		hears.NoteHeard(7, 0)
 		s.Run(2 * time.Minute)
 		if got := leader.TroubleOf(index); got != want {
 			t.Errorf("its trouble is %q, not %q", got, want)
 		}
 	}
+}
+
+func TestALeaderWithManyLinksGivesWayOnlyForLastingDeafness(t *testing.T) {
+	t.Parallel()
+	s := runningSite(t, 1)
+	s.Run(time.Hour)
+	leader, alsoHears, hears := s.roles()
+	missOne := func() {
+		for neighbour := range uint64(100) {
+			leader.NoteHeard(100+neighbour, 0)
+		}
+		hears.NoteHeard(7, 0)
+		alsoHears.NoteHeard(7, 0)
+		s.Run(2 * time.Minute)
+	}
+	for range 3 {
+		missOne()
+		s.expectLeader(leader, "after one lost bundle")
+		leader.NoteHeard(7, 0)
+		s.Run(time.Minute)
+	}
+	missOne()
+	missOne()
+	if s.leader() == leader {
+		t.Error("it leads after missing a neighbour twice in a row")
+	}
+}
+
+func TestALeaderWithManyLinksGivesWayAtOnceIfItHearsNone(t *testing.T) {
+	t.Parallel()
+	s := runningSite(t, 1)
+	leader, _, hears := s.roles()
+	for neighbour := range uint64(100) {
+		leader.NoteHeard(1+neighbour, 0)
+	}
+	s.Run(time.Hour)
+	hears.NoteHeard(7, 0)
+	s.Run(5 * time.Second)
+	if s.leader() == leader {
+		t.Error("it still leads")
+	}
+}
+
+func TestAFollowerThatIsBehindCallsNoLeaderDeaf(t *testing.T) {
+	t.Parallel()
+	s := runningSite(t, 1)
+	s.Run(time.Hour)
+	leader, _, behind := s.roles()
+	leader.NoteHeard(7, 0)
+	s.Run(20 * time.Second)
+	behind.NoteHeard(7, 20*time.Second)
+	s.Run(time.Minute)
+	s.expectLeader(leader, "after a follower was late")
 }

@@ -1,0 +1,116 @@
+package flood
+
+import (
+	"bytes"
+	"errors"
+
+	"lodestar/internal/dtn/fleet"
+	"lodestar/internal/protocol/message"
+)
+
+const (
+	// A worker checks checkedTogether notices at most, which also bounds the turn in which they are stored.
+	checkedTogether = 64
+	mostCheckers    = 4
+	// Past mostUnchecked, the loop checks for itself. That slows its reading, and so the senders.
+	mostUnchecked = 8192
+)
+
+// Checker takes in notices as Flood.Receive does. On a wide fleet's ground it has workers
+// verify their signatures, which would otherwise be a fifth of the loop's work.
+type Checker struct {
+	flood *Flood
+	// waiting have no worker yet. batches have or had one, oldest first, and end in that order.
+	waiting []*arrival
+	batches []*checkBatch
+	// latest has each slot's last notice that is being verified. A follower gets most twice.
+	latest map[message.Slot]*arrival
+}
+
+// arrival is a notice that has been read, and not yet taken in.
+type arrival struct {
+	held *Notice
+	via  *fleet.Site
+	done func(error)
+	// repeat is set if the same bytes are ahead of it. verified is the worker's verdict.
+	repeat, verified bool
+}
+
+type checkBatch struct {
+	arrivals []*arrival
+	// charters is the Flood's count as it began.
+	charters uint64
+	checked  bool
+}
+
+// NewChecker serves a flood.
+func NewChecker(f *Flood) *Checker {
+	return &Checker{flood: f, latest: map[message.Slot]*arrival{}}
+}
+
+// Receive calls done, now or later, with the error that Flood.Receive would give.
+func (c *Checker) Receive(signed []byte, via *fleet.Site, done func(error)) {
+	f := c.flood
+	opened, signed, err := message.Admit(signed)
+	if err != nil {
+		done(err)
+		return
+	}
+	a := &arrival{held: &Notice{Notice: opened, Signed: signed}, via: via, done: done}
+	wide := f.fleet.Self == f.fleet.Ground && len(f.fleet.Sites) > f.fleet.Bounds.Crowded
+	if known := f.held(opened.Slot); !wide || len(c.waiting) >= mostUnchecked || known != nil && bytes.Equal(known.Signed, signed) {
+		c.finish(a, false)
+		return
+	}
+	ahead := c.latest[opened.Slot]
+	a.repeat = ahead != nil && bytes.Equal(ahead.held.Signed, signed)
+	c.waiting, c.latest[opened.Slot] = append(c.waiting, a), a
+	c.dispatch()
+}
+
+// dispatch takes a further worker only for a full batch, so that a trickle is checked together too.
+func (c *Checker) dispatch() {
+	for len(c.batches) == 0 && len(c.waiting) > 0 || len(c.batches) < mostCheckers && len(c.waiting) >= checkedTogether {
+		count, trust := min(len(c.waiting), checkedTogether), c.flood.config.Trust
+		batch := &checkBatch{arrivals: c.waiting[:count:count], charters: c.flood.charters}
+		c.waiting, c.batches = c.waiting[count:], append(c.batches, batch)
+		c.flood.loop.Go(func() {
+			for _, a := range batch.arrivals {
+				if !a.repeat {
+					_, err := message.Verify(a.held.Signed, trust)
+					a.verified = err == nil
+				}
+			}
+		}, func() {
+			batch.checked = true
+			c.advance()
+		})
+	}
+}
+
+func (c *Checker) advance() {
+	for len(c.batches) > 0 && c.batches[0].checked {
+		batch := c.batches[0]
+		c.batches[0], c.batches = nil, c.batches[1:]
+		for _, a := range batch.arrivals {
+			if c.latest[a.held.Slot] == a {
+				delete(c.latest, a.held.Slot)
+			}
+			// A new charter may have replaced the key that the worker used.
+			c.finish(a, a.verified && batch.charters == c.flood.charters)
+		}
+		clear(batch.arrivals)
+	}
+	c.dispatch()
+}
+
+var errRetired = errors.New("the neighbour has left the fleet")
+
+func (c *Checker) finish(a *arrival, verified bool) {
+	if a.via != nil && c.flood.fleet.Sites[a.via.Node] != a.via {
+		a.done(errRetired)
+		return
+	}
+	_, err := c.flood.take(a.held, a.via, verified)
+	a.done(err)
+}
