@@ -298,3 +298,10 @@ The rules now judge stateful replicas on sites that have lost a disk, and excuse
 ## Seed 736400
 
 On 66cc4e5b it broke no promise, in 25,298 operations and 3,458 faults, and each of the 125 rules caught its plant. One step failed: no node felt the one bit flip of `builders`.
+
+## The two rules that seed 770728 broke
+
+[The run](checks-of-4.0.md#the-fault-run) is not replayed here, and both changes come from reading its account and the code.
+
+- **`doubt-has-cause` was wrong.** `left` is said of the machine that still has the data, once the site has forgotten the replica's home (`leftBehind`). The rule wanted that very machine to have lost its disk. It now wants a loss in the site since the replica last started there, which is less than `rival` is allowed.
+- **`logbook-is-complete` found a bug, and could not have seen its fix.** The exit now has its status. Its last words are still lost with the full disk. There, and only there, the rule takes an exit with that status, on that machine, within two seconds.

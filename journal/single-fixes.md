@@ -331,3 +331,4 @@ The changelog has one line for each family of fixes. These are the lines that th
 - A deploy could stay undelivered after the ground had lost two disks unnoticed.
 - An agent that woke from a freeze could go back to the installed program on an old order.
 - A relay that dropped the ground's word of a new epoch, or kept a report signed with a replaced key, could keep a cluster's status from being shown for good.
+- An exit on a full disk, after the agent had restarted, was put down to a killed shim, and a hook's success was unknown. The shim now leaves the outcome's gist in a symbolic link, which needs no block. Room set aside for the file would not do on a disk that copies on write (`TestTheNextAgentLearnsHowACommandEndedOnAFullDisk`).

@@ -68,3 +68,23 @@ func TestACommandsEndIsToldIfItsShimIsSignalled(t *testing.T) {
 		r.awaitExit("a")
 	}
 }
+
+func TestTheNextAgentLearnsHowACommandEndedOnAFullDisk(t *testing.T) {
+	const wait = `until test -e "$LODESTAR_DATA/go"; do sleep 0.05; done; `
+	for problem, work := range map[string]agent.Instance{"exit status 7": script("a", wait+"exit 7"), "": hook("a", wait+"exit 0")} {
+		r := newRig(t)
+		r.Start(work)
+		var left record
+		r.loop.Await(func() bool {
+			left, _ = readRecord(r.Own("instances", work.ID), work.ID)
+			return left.PID != 0
+		})
+		r.Close()
+		r.open()
+		must(0, unix.Prlimit(left.Shim, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+		must(0, os.WriteFile(r.Path("data", "web", "go"), nil, 0o644))
+		if exit := r.awaitExit("a"); exit.Problem != problem || exit.Lost {
+			t.Errorf("exit: %+v, not %q", exit, problem)
+		}
+	}
+}

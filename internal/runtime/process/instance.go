@@ -309,6 +309,8 @@ func (in *instance) reap() {
 // judge says who is to blame for the instance's end.
 func (in *instance) judge() (lost, refused bool, problem string) {
 	switch o := in.outcome; {
+	case o == nil && in.Shim != 0 && in.adopted:
+		return true, false, "its shim was killed, or the disk took no record of how it ended"
 	case o == nil && in.Shim != 0:
 		return true, false, "its shim was killed, so it was ended"
 	case o == nil:

@@ -50,8 +50,8 @@ func serve(finishErrand Finish, unbegun error) {
 	} else {
 		last.Outcome = run(request, stops, started, finishErrand)
 	}
-	if file, err := os.OpenFile(request.Outcome, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
-		_ = errors.Join(gob.NewEncoder(file).Encode(last), file.Close())
+	if request.Outcome != "" {
+		saveOutcome(request.Outcome, last.Outcome)
 	}
 	_ = agent.Encode(last)
 }

@@ -124,20 +124,6 @@ type Outcome struct {
 	Interrupted bool
 }
 
-// ReadOutcome reads the file that a Request named. It is nil if the shim left none.
-func ReadOutcome(path string) *Outcome {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil
-	}
-	defer file.Close()
-	var news News
-	if gob.NewDecoder(file).Decode(&news) != nil {
-		return nil
-	}
-	return news.Outcome
-}
-
 // endingSuffix names an empty file beside the outcome's, for an agent that has no pipe to the shim.
 const endingSuffix = ".ending"
 
