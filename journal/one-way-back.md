@@ -62,3 +62,9 @@ With all of this, two of the 500 seeds from 84700000 fail. Both fail on 3.1 too,
 ## A held app on a reinstalled site
 
 On real processes, with a package of 3.1 and a hold on one app, that app was still unknown to the site half an hour after its upgrade. Its intent had been dropped, so that its hold could not stop the upgrade half way, and the ground had not sent it again. Now the intent is kept, and its holds are set aside until the answer, as during any doubt. `TestAHeldAppsIntentIsKeptWhileTheUpgradeFinishes` shows it.
+
+## A run under a clock that was a little fast
+
+With `--start-anyway`, a clock 50 minutes fast and a run every ten, the site made 19 runs in the next four hours. Its one early run counted for the whole hour before it, and the last run's date kept every earlier time from being due. A run now covers no time from before the override, which `givenUpAt` guards and can take back. While the last run lies ahead, `Covered` alone says which times have had theirs. Each of the 24 times now has one run, the early one included. The old test wanted 24 more, which would have repeated that one.
+
+Not taken: believing a seconded clock over any run that lies ahead. A clock two minutes fast would then run a daily job twice.

@@ -49,13 +49,14 @@ func nextUncovered(job *order.Version, covered known.Covered, after time.Time) t
 }
 
 // coveredByRun adds a run that starts now. It joins the last one's stretch, unless it is so late that the clock may have jumped.
+// It has no time that an override wrote off: givenUpAt guards those, and gives them back if its clock proves to have been fast.
 func (c *Controller) coveredByRun(a *tracked, job *order.Version) known.Covered {
 	covered, now, last := c.covered(a, job), c.node.Now(), time.Unix(runsOf(a).Last, 0)
 	from := now.Add(-clockDoubt)
 	if runsOf(a).Count > 0 && !last.After(now) && nextUncovered(job, covered, last).After(from) {
 		from = last
 	}
-	return covered.With(known.Stretch{From: from.Unix(), To: now.Unix(), Seconded: c.node.TimeIsSeconded()})
+	return covered.With(known.Stretch{From: max(from.Unix(), min(c.givenUpAt(a), now.Unix())), To: now.Unix(), Seconded: c.node.TimeIsSeconded()})
 }
 
 // repeatedTimes says so if a job must wait for over clockDoubt, since the clock has gone back to times that it has run.

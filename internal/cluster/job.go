@@ -94,6 +94,8 @@ func (c *Controller) due(a *tracked, job *order.Version) bool {
 	since := time.Unix(runs.Last, 0)
 	if runs.Count == 0 || since.After(now.Add(clockDoubt)) {
 		since = a.scheduledAt
+	} else if since.After(now) && a.Known.Run.Covered.Schedule == job.Spec.Schedule { // that says which of the times to come have had a run
+		since = slices.MaxFunc([]time.Time{since.Add(-clockDoubt), a.scheduledAt}, time.Time.Compare)
 	}
 	// The first time may have passed under another leader, or none.
 	if from := time.Unix(a.Record.Scheduled, 0); !from.After(now) && (from.After(since) || runs.Count == 0 && a.Record.ScheduledBy == a.Record.Generation) {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"lodestar/internal/platform/knownbug"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/message"
 )
@@ -185,14 +184,16 @@ func TestARestartJustAfterATakeoverSkipsNoRun(t *testing.T) {
 	equal(t, "the runs", len(s.runs), 1)
 }
 
-func TestKnownBugAJobKeepsItsScheduleAfterAClockWasALittleFast(t *testing.T) {
+func TestEachTimeHasOneRunAfterATakeoverUnderAClockThatWasALittleFast(t *testing.T) {
 	t.Parallel()
-	s := newSiteWith(t, 1, 2, 2-lan.Replicas)
-	s.install(job(1, "*/10 * * * *"))
-	s.takeOverUnder(50 * time.Minute)
-	before := len(s.runs)
-	s.Run(4 * time.Hour)
-	knownbug.ShowsIf(t, len(s.runs)-before < 24, "some runs were left out")
+	for _, skew := range []time.Duration{15 * time.Minute, 30 * time.Minute, 50 * time.Minute} {
+		s := newSiteWith(t, 1, 2, 2-lan.Replicas)
+		s.install(job(1, "*/10 * * * *"))
+		s.takeOverUnder(skew)
+		equal(t, "the runs under the fast clock", len(s.runs), 1)
+		s.Run(4 * time.Hour)
+		equal(t, "with those of the next four hours, after a skew of "+skew.String(), len(s.runs), 24)
+	}
 }
 
 // No other clock seconds this site's, as behind gateways.
