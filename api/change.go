@@ -120,7 +120,7 @@ func (c *Client) Prepare(ctx context.Context, member Member, artifacts Artifacts
 		if err := c.uploadAll(ctx, distinct, round-1, nil); err != nil {
 			return member, err
 		}
-		if err := c.patientFor(distinct).Renew(ctx, member); KindOf(err) != Incomplete || round == uploadRounds {
+		if err := c.patientFor(distinct).Renew(withWorkOn(ctx, distinct), member); KindOf(err) != Incomplete || round == uploadRounds {
 			return member, err
 		}
 	}

@@ -97,7 +97,7 @@ func (c *Client) DeployHotfix(ctx context.Context, submission Submission, artifa
 		if err := c.uploadAll(WithPurpose(ctx, submission), distinct, round-1, progress); err != nil {
 			return Saved{}, err
 		}
-		saved, err := c.patientFor(distinct).Submit(ctx, submission)
+		saved, err := c.patientFor(distinct).Submit(withWorkOn(ctx, distinct), submission)
 		if KindOf(err) != Incomplete || round == uploadRounds {
 			return saved, err
 		}

@@ -159,6 +159,7 @@ func exchange[T any](ctx context.Context, c *Client, to route, method, path stri
 	if err != nil {
 		return answer, err
 	}
+	defer c.askAfter(request, to)()
 	return answerTo[T](line{client: c, route: to}, request)
 }
 

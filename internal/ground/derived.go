@@ -58,6 +58,9 @@ func (g *Ground) markForeign(submit ledger.Submit, id digest.Sum, foreign spec.A
 	return g.derive(submit, clusters, func(cluster string, app *spec.App) {
 		if site := g.ledger.Site(cluster); site != nil && submit.Submission.ReleaseFor(cluster) == id && site.Report.Architectures&^foreign != 0 {
 			app.Derived.Foreign = site.Report.Architectures & foreign
+			if !submit.Submission.Sources[cluster].IsZero() { // other builds may have been left out, and a machine may yet join
+				app.Derived.Foreign = foreign
+			}
 		}
 	})
 }

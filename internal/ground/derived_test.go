@@ -72,6 +72,13 @@ func TestOnlyAClusterOfMixedProcessorsIsToldWhichAreForeign(t *testing.T) {
 		}
 	}
 
+	derived := deploy
+	derived.RequestID, derived.Sources = "derived", map[string]digest.Sum{"b": digest.Of([]byte("an archive"))}
+	saved, _ = g.ledger.Generation(lt.App, s.save(derived))
+	if foreign := saved.SpecOn("b").Derived.Foreign; foreign&(amd|arm) != arm {
+		t.Errorf("of a release that was made for b's processors, a machine that joins is told %v", foreign.Names())
+	}
+
 	var warned []string
 	hear := func(saved api.Saved, _ error) {
 		for _, warning := range saved.Warnings {

@@ -43,7 +43,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		if err == nil && len(manifest.Entries()) > mostEntries {
 			fault = fmt.Errorf("it has %d files, and %s has the memory for %d; pack small files together, or add memory", len(manifest.Entries()), smallest, mostEntries)
 		} else if err == nil {
-			notes, fault = inspect.Release(submit.Submission.SpecOf(id), manifest, chunks)
+			notes, fault = inspect.Release(submit.Submission.SpecOf(id), manifest, chunks, g.config.Layers)
 			if !isNew && errors.Is(fault, inspect.ErrUnmeant) {
 				fault = nil
 			}

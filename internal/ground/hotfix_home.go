@@ -51,7 +51,7 @@ func (g *Ground) checkHotfixedHomes(images []hotfixed) *api.Error {
 			return api.Errorf(api.Invalid, "the hotfix, on release %s: that keeps its HOME on a volume which the file drops; keep the volume, or deploy with no hotfix", image.release.Short())
 		}
 		if manifest, chunks, err := g.config.Open(image.release); err == nil { // a release that cannot be read must not hold up a hotfix
-			if err := inspect.Home(image.app, manifest, chunks); err != nil {
+			if err := inspect.Home(image.app, manifest, chunks, g.config.Layers); err != nil {
 				return api.Errorf(api.Invalid, "the hotfix, on release %s: %v", image.release.Short(), err)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/image"
 	it "lodestar/internal/content/image/imagetest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/release/releasetest"
@@ -39,6 +40,7 @@ func TestAHotfixIsRefusedAUserWhoseHomeTheOldImageDoesNotKeep(t *testing.T) {
 		}
 		manifests[lt.Release(i+1)] = manifest
 	}
+	g.config.Layers = new(image.Learnt)
 	g.config.Open = func(id digest.Sum) (*release.Manifest, release.Source, error) { return manifests[id], &store, nil }
 	deploy := func(version int, user string) api.Submission {
 		submission := lt.Deploy(version, "a")

@@ -38,3 +38,12 @@ func (g *Ground) MayRead(caller api.Caller, id digest.Sum) bool {
 	}
 	return false
 }
+
+// Readable lists an app's latest releases, oldest first, if a caller could have the app print them.
+func Readable(g *Ground, caller api.Caller, name string) []digest.Sum {
+	app := g.ledger.App(name)
+	if app == nil || !caller.May(api.Deployer, name, "") {
+		return nil
+	}
+	return slices.Clone(app.Offered)
+}

@@ -23,6 +23,7 @@ import (
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/alerter"
+	"lodestar/internal/ground/layers"
 	"lodestar/internal/ground/server"
 	"lodestar/internal/node/config"
 	"lodestar/internal/node/follow"
@@ -118,10 +119,11 @@ func (p *process) startGround(ctx context.Context) error {
 	}
 	group, peers := p.group(ctx), server.Peers{Client: p.siteClient(), Locate: func() []string { return slices.Delete(p.holderURLs(), place, place+1) }}
 	uploaders := &server.Uploaders{Peers: peers}
+	read := layers.Memory{Dir: p.dataPath("layers"), Client: peers.Client, Peers: peers.Locate}
 	heaplimit.Allow(garbageAtLoad)
 	g, err := ground.New(ground.Config{
 		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: place, Depot: depot, Files: files, Node: node, Annex: p.openAnnex(ctx, depot.Room().Size),
-		Open: depot.Files, Crates: depot.Source(), Uploaded: uploaders.Uploaded, History: installed.History,
+		Open: depot.Files, Layers: read, Crates: depot.Source(), Uploaded: uploaders.Uploaded, History: installed.History,
 		Seating: member, URL: operatorsURL, Identify: func(address spec.Address) (int, error) { return p.identify(ctx, address) },
 		Keys: p.ring, Fleet: installed.Fleet, AdminToken: p.secrets.AdminToken,
 		Version: Version(), CheckPeers: checkGround(ctx, p, group), MostEntries: release.EntriesWithin(footprint.Memory(), release.GroundBytesPerEntry),
@@ -159,11 +161,12 @@ func (p *process) startGround(ctx context.Context) error {
 	routes.Handle("/content/", depot.Handler())
 	routes.Handle("GET "+media.NoticesPath, exchange)
 	routes.Handle("GET "+alerter.AccountPath, alerts)
+	routes.Handle("PUT "+layers.Path, forReplicas(read))
 	gather := func(ctx context.Context, site string) (media.Label, error) {
 		return media.Gather(ctx, p.siteClient(), p.holderURLs(), site)
 	}
 	return p.serveAPI(server.Config{
-		Loop: p.loop, Ground: g, Uploads: depot.Uploads(), Receive: depot.Receive,
+		Loop: p.loop, Ground: g, Uploads: depot.Uploads(), Receive: depot.Receive, Layers: layers.Finder{Open: depot.Files, Memory: read},
 		Media: server.Media{Gather: gather, Inject: exchange.Inject, Load: depot.Load, Releases: depot.Source(), Unseal: p.ring.Unseal, Unload: depot.Unload},
 		Peers: peers, Uploaders: uploaders, CheckPass: p.secrets.Site.CheckPass,
 	}, routes)

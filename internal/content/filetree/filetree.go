@@ -28,7 +28,27 @@ type File struct {
 	Size   int64
 	offset int64
 	source func() (source, error)
+	// chunks and from are set for a whole file of a release.
+	chunks []release.Chunk
+	from   release.Source
 }
+
+// OfChunks is the file that some chunks make.
+func OfChunks(chunks []release.Chunk, from release.Source) File {
+	open := func() (source, error) { return &chunked{from: from, chunks: chunks}, nil }
+	return File{Size: release.Entry{Chunks: chunks}.Size(), source: open, chunks: chunks, from: from}
+}
+
+// Lazy is a file whose chunks are fetched only if it is opened.
+func Lazy(size int64, from release.Source, fetch func() ([]release.Chunk, error)) File {
+	return File{Size: size, source: func() (source, error) {
+		chunks, err := fetch()
+		return &chunked{from: from, chunks: chunks}, err
+	}}
+}
+
+// Chunks name the file's bytes. It has none unless it is a whole file of a release.
+func (f File) Chunks() []release.Chunk { return f.chunks }
 
 type source interface {
 	io.ReaderAt
@@ -150,7 +170,7 @@ func Release(m *release.Manifest, chunks release.Source) Tree {
 	for _, entry := range m.Entries() {
 		switch entry.Kind {
 		case release.File:
-			tree[entry.Path] = File{Size: entry.Size(), source: func() (source, error) { return &chunked{from: chunks, chunks: entry.Chunks}, nil }}
+			tree[entry.Path] = OfChunks(entry.Chunks, chunks)
 		case release.Symlink:
 			links[entry.Path] = path.Join(path.Dir(entry.Path), entry.Link)
 		case release.HardLink:

@@ -1,11 +1,6 @@
 package image
 
-import (
-	"archive/tar"
-	"io"
-	"path"
-	"strings"
-)
+import "strings"
 
 // Account is a line of an image's /etc/passwd.
 type Account struct{ Name, UID, GID, Home string }
@@ -32,14 +27,4 @@ func (a Accounts) Find(who string) (Account, bool) {
 		}
 	}
 	return Account{}, false
-}
-
-// note reads a layer's entry if that is /etc/passwd.
-func (a *Accounts) note(header *tar.Header, content io.Reader) error {
-	if path.Join("/", header.Name) != "/etc/passwd" {
-		return nil
-	}
-	text, err := io.ReadAll(io.LimitReader(content, LargestDocument))
-	*a = ParseAccounts(string(text))
-	return err
 }

@@ -5,8 +5,7 @@ import (
 	"io"
 )
 
-// ahead reads a stream on a goroutine of its own. Reading a layer hashes it twice, which
-// takes about as long as writing its files.
+// ahead reads a stream on a goroutine of its own.
 type ahead struct {
 	full, empty chan []byte
 	// err is set before full is closed.
@@ -14,7 +13,7 @@ type ahead struct {
 	held, rest []byte
 }
 
-const aheadBuffers, aheadSize = 4, 256 << 10
+const aheadBuffers, aheadSize = 8, 256 << 10
 
 // readAhead returns a reader that must be closed before the stream is used again.
 func readAhead(stream io.Reader) *ahead {
@@ -44,17 +43,21 @@ func readAhead(stream io.Reader) *ahead {
 	return a
 }
 
-func (a *ahead) Read(p []byte) (int, error) {
-	for len(a.rest) == 0 {
+// peek gives the next bytes, which stay until they are read. It gives none only at the end.
+func (a *ahead) peek() []byte {
+	for more := true; more && len(a.rest) == 0; {
 		if a.held != nil {
 			a.empty <- a.held[:aheadSize]
 		}
-		var more bool
 		a.held, more = <-a.full
-		if !more {
-			return 0, a.err
-		}
 		a.rest = a.held
+	}
+	return a.rest
+}
+
+func (a *ahead) Read(p []byte) (int, error) {
+	if len(a.peek()) == 0 {
+		return 0, a.err
 	}
 	n := copy(p, a.rest)
 	a.rest = a.rest[n:]

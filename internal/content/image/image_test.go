@@ -141,7 +141,7 @@ func TestDamageToAnyFileIsFound(t *testing.T) {
 				if _, err := unpack(t, files); err == nil {
 					t.Errorf("damage to %s was not found", name)
 				}
-				if images, err := read(t, files); err == nil && images[0].Verify() == nil {
+				if images, err := read(t, files); err == nil && images[0].Verify(new(image.Learnt)) == nil {
 					t.Errorf("damage to %s was verified", name)
 				}
 			}
@@ -177,7 +177,7 @@ func FuzzRead(f *testing.F) {
 	f.Fuzz(func(t *testing.T, archive []byte) {
 		files, _ := filetree.Tar(must(filetree.Dir(it.Files{"a": archive}.Write(t.TempDir())))["a"])
 		if images, err := image.Read(files); err == nil {
-			_ = images[0].Verify()
+			_ = images[0].Verify(new(image.Learnt))
 		}
 	})
 }
@@ -223,7 +223,7 @@ func TestAnImagePastTheLimitIsFoundBeforeItIsUnpacked(t *testing.T) {
 		return bytes.ReplaceAll(it.Layer(hole), []byte("GNU_sparse"), []byte("GNU.sparse"))
 	}
 	for count, fits := range map[int]bool{1: true, 2: false} {
-		err := must(read(t, it.Layout(it.Image{Layers: [][]byte{sparse("a"), sparse("b")}[:count]})))[0].Verify()
+		err := must(read(t, it.Layout(it.Image{Layers: [][]byte{sparse("a"), sparse("b")}[:count]})))[0].Verify(new(image.Learnt))
 		if fits != (err == nil) || !fits && !strings.Contains(err.Error(), "64 GiB") {
 			t.Errorf("with %d layers: %v", count, err)
 		}

@@ -50,28 +50,24 @@ func describeLayer(file filetree.File, content digest.Digest) (oci.Descriptor, e
 	return layer, err
 }
 
-// Verify reads every layer, and fails as Unpack would on a damaged one, or past the limits.
-func (i *Image) Verify() error {
-	failures, odd := make([]error, len(i.Layers)), make([]oddities, len(i.Layers))
-	accounts := make([]Accounts, len(i.Layers))
+// Verify fails as Unpack would on a damaged layer, or past the limits. It reads those that memory lacks.
+func (i *Image) Verify(memory Memory) error {
+	failures, layers := make([]error, len(i.Layers)), make([]Facts, len(i.Layers))
 	var total tally
 	var group errgroup.Group
 	group.SetLimit(layersAtOnce())
 	for n := range i.Layers {
 		group.Go(func() error {
-			failures[n] = i.eachEntry(n, func(header *tar.Header, content io.Reader) error {
-				content, err := odd[n].note(header, content)
-				return cmp.Or(total.add(header), err, accounts[n].note(header, content))
-			})
+			layers[n], failures[n] = i.facts(n, memory, &total)
 			return nil
 		})
 	}
 	_ = group.Wait() // the lowest layer's failure is told, whichever came first
-	i.FileCapabilities = merged(odd, func(o oddities) map[string][]int { return o.capabilities })
-	i.Pointers = merged(odd, func(o oddities) map[string]string { return o.pointers })
-	for _, listed := range accounts {
-		if listed != nil {
-			i.Accounts = listed
+	i.FileCapabilities = merged(layers, func(f Facts) map[string][]int { return f.Capabilities })
+	i.Pointers = merged(layers, func(f Facts) map[string]string { return f.Pointers })
+	for _, layer := range layers {
+		if layer.Accounts != nil {
+			i.Accounts = *layer.Accounts
 		}
 	}
 	return cmp.Or(failures...)
@@ -80,56 +76,64 @@ func (i *Image) Verify() error {
 // layersAtOnce bounds memory: a zstd layer's window may take 128 MiB.
 func layersAtOnce() int { return min(4, runtime.GOMAXPROCS(0)) }
 
-func (i *Image) eachEntry(n int, visit func(*tar.Header, io.Reader) error) error {
-	return i.readLayer(n, func(stream io.Reader) error {
-		for layer := tar.NewReader(stream); ; {
-			header, err := layer.Next()
-			if errors.Is(err, io.EOF) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			if err := visit(header, layer); err != nil {
-				return fmt.Errorf("%q: %w", header.Name, err)
-			}
+func eachIn(stream io.Reader, visit func(*tar.Header, io.Reader) error) error {
+	for layer := tar.NewReader(stream); ; {
+		header, err := layer.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
 		}
-	})
+		if err := visit(header, layer); err != nil {
+			return fmt.Errorf("%q: %w", header.Name, err)
+		}
+	}
 }
 
-// readLayer gives use a layer's tar, and then checks both that and its blob.
+func inLayer(n int, err error) error {
+	if err != nil {
+		return fmt.Errorf("layer %d of the image: %w", n+1, err)
+	}
+	return nil
+}
+
+// readLayer gives use a layer's tar, and then checks both that and its blob. Each hash, the
+// decompressor and use have a core of their own, so the slowest of them sets the time.
 func (i *Image) readLayer(n int, use func(io.Reader) error) (err error) {
 	defer func() {
 		// The bytes are anyone's, and on this goroutine no caller could keep a decoder's fault from ending the process.
 		if fault := recover(); fault != nil {
 			err = fmt.Errorf("it cannot be read: %v", fault)
 		}
-		if err != nil {
-			err = fmt.Errorf("layer %d of the image: %w", n+1, err)
-		}
+		err = inLayer(n, err)
 	}()
 	blob, content := i.Layers[n].Digest, i.Config.RootFS.DiffIDs[n]
-	reader, err := i.Blobs[blob].Open()
+	reader, err := i.Blobs[blob].Stream()
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
 	outer := blob.Verifier()
-	inflated, err := Decompress(reader, io.TeeReader(reader, outer))
-	if err != nil {
-		return err
-	}
-	defer inflated.Close()
-	inner, stream := outer, io.LimitReader(inflated, MaxSize)
-	if blob != content || IsCompressed(reader) {
+	packed := readAhead(io.TeeReader(reader, outer))
+	defer packed.Close()
+	stream, inner := packed, outer
+	if head := bytes.NewReader(packed.peek()); blob != content || IsCompressed(head) {
+		decoder, err := Decompress(head, packed)
+		if err != nil {
+			return err
+		}
+		defer decoder.Close()
+		inflated := readAhead(io.LimitReader(decoder, MaxSize))
+		defer inflated.Close()
 		inner = content.Verifier()
-		stream = io.TeeReader(stream, inner)
+		stream = readAhead(io.TeeReader(inflated, inner))
+		defer stream.Close()
 	}
-	buffered := readAhead(stream)
-	defer buffered.Close()
-	if err := use(buffered); err != nil {
+	if err := use(stream); err != nil {
 		return err
 	}
-	if _, err := io.Copy(io.Discard, buffered); err != nil {
+	// A hash may be looked at only once its goroutine has come to the end.
+	if _, err := io.Copy(io.Discard, io.MultiReader(stream, packed)); err != nil {
 		return err
 	}
 	if !outer.Verified() || !inner.Verified() {

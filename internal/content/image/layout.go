@@ -1,13 +1,14 @@
 package image
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/opencontainers/go-digest"
@@ -21,16 +22,9 @@ import (
 // formerDigests annotates an inflated image with the digests that it had, so that references pinned to them still find it.
 const formerDigests = "lodestar.digests"
 
-// IsCompressed reports whether any of the image's layers is.
+// IsCompressed reports whether any of the image's layers is, unless that is damaged. It reads none.
 func (i *Image) IsCompressed() bool {
-	return slices.ContainsFunc(i.Layers, func(layer oci.Descriptor) bool {
-		reader, err := i.Blobs[layer.Digest].Open()
-		if err != nil {
-			return false // the failure comes again when the layer is read
-		}
-		defer reader.Close()
-		return IsCompressed(reader)
-	})
+	return !slices.EqualFunc(i.Layers, i.Config.RootFS.DiffIDs, func(layer oci.Descriptor, content digest.Digest) bool { return layer.Digest == content })
 }
 
 // Packaging tells the files of an archive that make up its images from any that lie beside them.
@@ -67,11 +61,30 @@ func (l Layout) Finish(index oci.Index, sink release.Sink) error {
 	return nil
 }
 
-// Inflate makes a layout of the same images with no layer compressed. Their
-// configurations, and so their ids, stay as they are.
-func Inflate(ctx context.Context, images []*Image, sink release.Sink) (Layout, error) {
-	w := &layoutWriter{sink: sink, files: Layout{}}
-	if err := w.addLayers(ctx, images); err != nil {
+// Gather makes a layout of only some of a release's images, as they are. It reads no layer.
+func Gather(images []*Image, sink release.Sink) (Layout, error) {
+	files, index := Layout{}, oci.Index{Versioned: specs.Versioned{SchemaVersion: 2}}
+	for _, found := range images {
+		for sum, blob := range found.Blobs {
+			files[validBlobPath(sum)] = blob.Chunks()
+		}
+		entry := oci.Descriptor{MediaType: found.MediaType, Digest: found.Digests[0], Size: int64(len(found.Manifest))}
+		if err := files.AddBlob(found.Manifest, entry.Digest, sink); err != nil {
+			return nil, err
+		}
+		index.Manifests = append(index.Manifests, found.listings(entry)...)
+	}
+	return files, files.Finish(index, sink)
+}
+
+// Tars has the chunks of some layers' tars, by their digests.
+type Tars map[digest.Digest][]release.Chunk
+
+// Inflate makes a layout of the same images with no layer compressed. Their configurations, and so their
+// ids, stay as they are. It reads only the layers that tars lacks, adds them there, and teaches them to memory.
+func Inflate(ctx context.Context, images []*Image, tars Tars, sink release.Sink, memory Memory) (Layout, error) {
+	w := &layoutWriter{sink: sink, files: Layout{}, tars: tars}
+	if err := w.addLayers(ctx, images, memory); err != nil {
 		return nil, err
 	}
 	index := oci.Index{Versioned: specs.Versioned{SchemaVersion: 2}}
@@ -88,8 +101,8 @@ func Inflate(ctx context.Context, images []*Image, sink release.Sink) (Layout, e
 type layoutWriter struct {
 	sink  release.Sink
 	size  atomic.Int64
-	mu    sync.Mutex
 	files Layout
+	tars  Tars
 }
 
 // Put stops a few small layers from inflating without end.
@@ -100,16 +113,32 @@ func (w *layoutWriter) Put(chunk release.Chunk, data []byte) error {
 	return w.sink.Put(chunk, data)
 }
 
-func (w *layoutWriter) add(ctx context.Context, name string, content io.Reader) error {
-	chunks, err := release.SplitStream(ctx, content, w)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.files[name] = chunks
-	return err
+// Split inflates a layer into chunks, and learns its facts on the way.
+func (i *Image) Split(ctx context.Context, n int, sink release.Sink) (Known, error) {
+	known := Known{Content: i.Config.RootFS.DiffIDs[n]}
+	err := i.readLayer(n, func(stream io.Reader) error {
+		toCut, copied := io.Pipe()
+		var cutting errgroup.Group
+		cutting.Go(func() (err error) {
+			known.Chunks, err = release.SplitStream(ctx, toCut, sink)
+			toCut.CloseWithError(err)
+			return err
+		})
+		defer copied.Close()
+		both := bufio.NewReaderSize(io.TeeReader(stream, copied), aheadSize)
+		facts, err := factsOf(both, new(tally))
+		if err == nil {
+			_, err = io.Copy(io.Discard, both)
+		}
+		known.Facts = facts
+		copied.CloseWithError(err)
+		return cmp.Or(cutting.Wait(), err)
+	})
+	return known, err
 }
 
 // addLayers inflates each distinct layer once, the largest first so that the cores finish together.
-func (w *layoutWriter) addLayers(ctx context.Context, images []*Image) error {
+func (w *layoutWriter) addLayers(ctx context.Context, images []*Image, memory Memory) error {
 	type layer struct {
 		*Image
 		n int
@@ -118,7 +147,7 @@ func (w *layoutWriter) addLayers(ctx context.Context, images []*Image) error {
 	seen := map[[2]digest.Digest]bool{}
 	for _, found := range images {
 		for n, content := range found.Config.RootFS.DiffIDs {
-			if key := [2]digest.Digest{found.Layers[n].Digest, content}; !seen[key] {
+			if key := [2]digest.Digest{found.Layers[n].Digest, content}; !seen[key] && w.tars[content] == nil {
 				seen[key], layers = true, append(layers, layer{found, n})
 			}
 		}
@@ -126,12 +155,21 @@ func (w *layoutWriter) addLayers(ctx context.Context, images []*Image) error {
 	slices.SortFunc(layers, func(a, b layer) int { return int(b.Layers[b.n].Size - a.Layers[a.n].Size) })
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(layersAtOnce())
-	for _, l := range layers {
-		group.Go(func() error {
-			return l.readLayer(l.n, func(tar io.Reader) error { return w.add(ctx, validBlobPath(l.Config.RootFS.DiffIDs[l.n]), tar) })
+	read := make([]Known, len(layers))
+	for at, l := range layers {
+		group.Go(func() (err error) {
+			read[at], err = l.Split(ctx, l.n, w)
+			return err
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, known := range read {
+		w.tars[known.Content] = known.Chunks
+		known.Teach(memory)
+	}
+	return nil
 }
 
 // addImage adds the configuration and a manifest, once the layers are there.
@@ -146,7 +184,8 @@ func (w *layoutWriter) addImage(found *Image) (oci.Descriptor, error) {
 	manifest := newManifest(found.config.Digest, found.config.Size)
 	manifest.Layers = []oci.Descriptor{}
 	for _, content := range found.Config.RootFS.DiffIDs {
-		size := release.Entry{Chunks: w.files[validBlobPath(content)]}.Size()
+		w.files[validBlobPath(content)] = w.tars[content]
+		size := release.Entry{Chunks: w.tars[content]}.Size()
 		manifest.Layers = append(manifest.Layers, oci.Descriptor{MediaType: oci.MediaTypeImageLayer, Digest: content, Size: size})
 	}
 	data, err := json.Marshal(manifest)

@@ -45,25 +45,36 @@ func (i *Image) isBuildOf(other *Image) bool {
 
 func (i *Image) top() string { return i.Digests[len(i.Digests)-1].String() }
 
+// CheckChoice fails unless some machine has an image to run, and none has two to choose from.
+func CheckChoice(images []*Image) error {
+	if !slices.ContainsFunc(images, (*Image).forLinux) {
+		return fmt.Errorf("the image is for %s, and only Linux images run", images[0].Config.OS)
+	}
+	for _, found := range images {
+		if _, err := Only(images, found.Config.Architecture); err != nil && found.forLinux() {
+			return err
+		}
+	}
+	return nil
+}
+
 // Check finds what would keep an archive from running as a container, on any machine.
-func Check(files filetree.Tree, command []string) ([]*Image, error) {
+func Check(files filetree.Tree, command []string, memory Memory) ([]*Image, error) {
 	images, err := Read(files)
 	if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(images, (*Image).forLinux) {
-		return nil, fmt.Errorf("the image is for %s, and only Linux images run", images[0].Config.OS)
+	if err := CheckChoice(images); err != nil {
+		return nil, err
 	}
 	for _, found := range images {
 		if !found.forLinux() {
 			continue
 		}
-		_, choiceErr := Only(images, found.Config.Architecture)
-		_, commandErr := Command(found.Config.Config, command)
-		if err := cmp.Or(choiceErr, commandErr); err != nil {
+		if _, err := Command(found.Config.Config, command); err != nil {
 			return nil, err
 		}
-		if err := found.Verify(); err != nil {
+		if err := found.Verify(memory); err != nil {
 			return nil, err
 		}
 	}

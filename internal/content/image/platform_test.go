@@ -63,7 +63,7 @@ func TestTheImageIsFoundAmongWhatToolsSaveBesideIt(t *testing.T) {
 	} {
 		l.Files[oci.ImageIndexFile] = must(json.Marshal(oci.Index{Manifests: top}))
 		files := must(filetree.Dir(l.Write(t.TempDir())))
-		if _, err := image.Check(files, nil); err != nil {
+		if _, err := image.Check(files, nil, new(image.Learnt)); err != nil {
 			t.Errorf("%s: %v", name, err)
 		} else if got := must(image.Only(must(image.Read(files)), "amd64")).Config.Config.Cmd[0]; got != "amd64" {
 			t.Errorf("%s: got the image for %s", name, got)

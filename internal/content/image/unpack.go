@@ -43,14 +43,22 @@ func (i *Image) Unpack(root string) error {
 // UnpackLayers applies some of the image's layers to a root that has those before them. It
 // touches root only from the caller's goroutine, which may have mounts of its own.
 func (i *Image) UnpackLayers(root string, from, to int) error {
-	u := &unpacker{root: root, owners: os.Geteuid() == 0, buffer: make([]byte, 128<<10)}
+	u := newUnpacker(root)
 	for n := from; n < to; n++ {
-		u.added, u.parents = map[string]bool{}, map[string]string{}
-		if err := i.eachEntry(n, u.apply); err != nil {
+		if err := u.unpack(i, n); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func newUnpacker(root string) *unpacker {
+	return &unpacker{root: root, owners: os.Geteuid() == 0, buffer: make([]byte, 128<<10)}
+}
+
+func (u *unpacker) unpack(i *Image, n int) error {
+	u.added, u.parents = map[string]bool{}, map[string]string{}
+	return i.readLayer(n, func(stream io.Reader) error { return eachIn(stream, u.apply) })
 }
 
 type unpacker struct {
@@ -61,14 +69,16 @@ type unpacker struct {
 	added map[string]bool
 	// parents has what directories' names have resolved to, until an entry may have changed that.
 	parents map[string]string
+	// spared is nil unless the layer is unpacked beside another.
+	spared *Spared
 	tally
 }
 
 // tally holds an image's entries to the limits. Several layers may add to it at once.
 type tally struct{ size, entries atomic.Int64 }
 
-func (t *tally) add(header *tar.Header) error {
-	if header.Size > MaxSize || t.entries.Add(1) > MaxEntries || t.size.Add(header.Size) > MaxSize {
+func (t *tally) add(size, entries int64) error {
+	if size > MaxSize || t.entries.Add(entries) > MaxEntries || t.size.Add(size) > MaxSize {
 		return fmt.Errorf("an image may unpack to %d files and %d GiB", MaxEntries, MaxSize>>30)
 	}
 	return nil
@@ -100,7 +110,7 @@ func (u *unpacker) link(link func(old, name string) error, old, name string) err
 }
 
 func (u *unpacker) apply(header *tar.Header, content io.Reader) error {
-	if err := u.add(header); err != nil {
+	if err := u.add(header.Size, 1); err != nil {
 		return err
 	}
 	target, err := u.resolve(header.Name)
@@ -126,6 +136,13 @@ func (u *unpacker) apply(header *tar.Header, content io.Reader) error {
 		return u.hide(filepath.Join(parent, hidden))
 	}
 	u.added[target] = true
+	if u.spared != nil {
+		return u.spared.place(target, header, content)
+	}
+	return u.replace(target, header, content)
+}
+
+func (u *unpacker) replace(target string, header *tar.Header, content io.Reader) error {
 	if info, err := os.Lstat(target); err == nil && (!info.IsDir() || header.Typeflag != tar.TypeDir) {
 		if err := u.remove(target); err != nil {
 			return err
@@ -140,6 +157,9 @@ func (u *unpacker) makeParents(dir string) error {
 	}
 	if info, err := os.Lstat(dir); err == nil && info.IsDir() && u.added[dir] {
 		return nil
+	}
+	if u.spared != nil && u.spared.Has(dir[len(u.root):]) {
+		return unix.ENOTDIR
 	}
 	if err := u.makeParents(filepath.Dir(dir)); err != nil {
 		return err

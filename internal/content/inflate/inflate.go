@@ -47,21 +47,35 @@ func archives(runtime spec.Runtime, files filetree.Tree) map[string]filetree.Tre
 	return nil
 }
 
+// Inflater reads each layer once at most, for all the releases that it makes.
+type Inflater struct {
+	store  release.Store
+	memory image.Memory
+	tars   image.Tars
+	lender *lender
+}
+
+// New returns an inflater that puts new chunks in store, and teaches memory each layer.
+func New(store release.Store, memory image.Memory) *Inflater {
+	return &Inflater{store: store, memory: memory, tars: image.Tars{}}
+}
+
+// Images is Inflater.Images, for a caller that will not inspect the release.
+func Images(ctx context.Context, runtime spec.Runtime, m *release.Manifest, store release.Store) (*release.Manifest, error) {
+	return New(store, new(image.Learnt)).Images(ctx, runtime, m)
+}
+
 // Images returns the release with each archive that has compressed layers
-// replaced by a layout that has none, and puts the new chunks in store. It
+// replaced by a layout that has none. It
 // returns m itself if there is no such archive. One that is damaged stays as
 // it is, for the release's inspection to explain.
-func Images(ctx context.Context, runtime spec.Runtime, m *release.Manifest, store release.Store) (*release.Manifest, error) {
+func (in *Inflater) Images(ctx context.Context, runtime spec.Runtime, m *release.Manifest) (*release.Manifest, error) {
 	var edited edit
-	for at, files := range archives(runtime, filetree.Release(m, store)) {
-		images, err := image.Read(files)
-		if err != nil || !slices.ContainsFunc(images, (*image.Image).IsCompressed) {
-			continue
-		}
-		layout, err := image.Inflate(ctx, images, store)
-		if ctx.Err() != nil || errors.Is(err, release.ErrMissing) || errors.As(err, new(*fs.PathError)) {
-			return nil, errors.Join(err, ctx.Err())
-		} else if err != nil {
+	for at, files := range archives(runtime, filetree.Release(m, in.store)) {
+		images, layout, err := in.inflate(ctx, files)
+		if err != nil {
+			return nil, err
+		} else if layout == nil {
 			continue
 		}
 		if edited == nil {
@@ -69,14 +83,31 @@ func Images(ctx context.Context, runtime spec.Runtime, m *release.Manifest, stor
 		}
 		edited.replace(at, image.Packaging(images), layout)
 	}
-	if edited == nil {
-		return m, nil
+	return edited.release(m), nil
+}
+
+// Layout is Images for the files of one layout, which need be in no release yet. It gives nil if that is to stay as it is.
+func (in *Inflater) Layout(ctx context.Context, files filetree.Tree) (*release.Manifest, error) {
+	_, layout, err := in.inflate(ctx, files)
+	if layout == nil {
+		return nil, err
 	}
-	inflated, err := release.New(edited.entries(m))
-	if err != nil {
-		return m, nil //nolint:nilerr // Inflated, it would pass a limit that it keeps as it is.
+	m, _ := release.OfFiles(layout) // as in edit.release
+	return m, nil
+}
+
+// inflate gives no layout for an archive that is damaged, or has no compressed layer.
+func (in *Inflater) inflate(ctx context.Context, files filetree.Tree) ([]*image.Image, image.Layout, error) {
+	images, _ := image.Read(files) // one that is damaged has none
+	in.borrow(ctx, images)
+	if !slices.ContainsFunc(images, (*image.Image).IsCompressed) {
+		return nil, nil, nil
 	}
-	return inflated, nil
+	layout, err := image.Inflate(ctx, images, in.tars, in.store, in.memory)
+	if ctx.Err() != nil || errors.Is(err, release.ErrMissing) || errors.As(err, new(*fs.PathError)) {
+		return nil, nil, errors.Join(err, ctx.Err())
+	}
+	return images, layout, nil
 }
 
 // edit is a release's entries, by their paths.
@@ -88,6 +119,18 @@ func newEdit(m *release.Manifest) edit {
 		e[entry.Path] = entry
 	}
 	return e
+}
+
+// release is the original if nothing was edited, or if the edit would pass a limit that the original keeps.
+func (e edit) release(original *release.Manifest) *release.Manifest {
+	if e == nil {
+		return original
+	}
+	edited, err := release.New(e.entries(original))
+	if err != nil {
+		return original
+	}
+	return edited
 }
 
 // replace puts a layout where an archive is. A tar becomes a directory of its name.

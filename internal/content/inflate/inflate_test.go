@@ -147,7 +147,7 @@ func TestPinnedAndNamedImagesOfAKubernetesReleaseCanBePulled(t *testing.T) {
 	store := newStore(t)
 	given, inflated := open(t, store, spec.Kubernetes, dir)
 	app := spec.App{Runtime: inflate.Guess(given, store)}
-	must(inspect.Release(app, inflated, store))
+	must(inspect.Release(app, inflated, store, new(image.Learnt)))
 	opened := must(kube.Open(filetree.Release(inflated, store)))
 	if len(opened.Manifests) != 1 || slices.ContainsFunc(opened.Images, (*image.Image).IsCompressed) {
 		t.Fatalf("it opens as %+v", opened)

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/distribution/reference"
 	"github.com/opencontainers/go-digest"
@@ -22,6 +23,7 @@ import (
 	"oras.land/oras-go/v2/content"
 	"oras.land/oras-go/v2/registry/remote"
 
+	"lodestar/internal/content/filetree"
 	"lodestar/internal/content/image"
 	"lodestar/internal/content/release"
 )
@@ -40,9 +42,11 @@ type Image struct {
 	repository *remote.Repository
 	root       oci.Descriptor
 	store      release.Store
-	// documents are the manifests and indexes so far, and blobs the rest.
+	// documents are the manifests and indexes so far. blobs fetch the rest, each once, and in turns.
 	documents map[digest.Digest][]byte
-	blobs     image.Layout
+	blobs     map[digest.Digest]func() ([]release.Chunk, error)
+	turns     chan struct{}
+	failure   atomic.Pointer[error]
 }
 
 // Open finds an image by a name as docker takes it. Its blobs will go to store.
@@ -52,7 +56,8 @@ func Open(ctx context.Context, name string, store release.Store, notes io.Writer
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w; a name is like registry.example.org/team/web:1.4", ErrBadName, err)
 	}
-	i := &Image{name: named, store: store, documents: map[digest.Digest][]byte{}, blobs: image.Layout{}}
+	i := &Image{name: named, store: store, documents: map[digest.Digest][]byte{}, blobs: map[digest.Digest]func() ([]release.Chunk, error){}}
+	i.turns = make(chan struct{}, blobsAtOnce)
 	if i.repository, i.root, err = resolve(ctx, named, notes); err != nil {
 		return nil, i.explain(err)
 	}
@@ -62,9 +67,9 @@ func Open(ctx context.Context, name string, store release.Store, notes io.Writer
 // ID tells this build from any other, whichever of its platforms are fetched.
 func (i *Image) ID() [sha256.Size]byte { return sha256.Sum256([]byte(i.root.Digest)) }
 
-// Release fetches the image's builds for Linux on some architectures, or on all if none is given.
+// Select finds the image's builds for Linux on some architectures, or on all if none is given.
 // It needs a build for each, unless someWillDo, as for an app that keeps to some of a cluster's machines.
-func (i *Image) Release(ctx context.Context, architectures []string, someWillDo bool) (*release.Manifest, error) {
+func (i *Image) Select(ctx context.Context, architectures []string, someWillDo bool) (*Builds, error) {
 	w := walk{Image: i, architectures: architectures, files: image.Layout{}, wanted: map[string]oci.Descriptor{}}
 	if err := w.visit(ctx, i.root); err != nil {
 		return nil, i.explain(err)
@@ -74,17 +79,55 @@ func (i *Image) Release(ctx context.Context, architectures []string, someWillDo 
 	if image.IsIndex(i.root.MediaType) && !enough {
 		return nil, fmt.Errorf("%w: it has no build for linux/%s, only for [%s]; build one, or pick other machines with spec.machines", ErrBadName, lacking[0], strings.Join(w.offered, ", "))
 	}
-	if err := i.fetchBlobs(ctx, w.wanted); err != nil {
-		return nil, i.explain(err)
-	}
-	for name := range w.wanted {
-		w.files[name] = i.blobs[name]
+	for _, blob := range w.wanted {
+		if i.blobs[blob.Digest] == nil {
+			i.blobs[blob.Digest] = sync.OnceValues(func() ([]release.Chunk, error) { return i.fetchBlob(ctx, blob) })
+		}
 	}
 	entry := oci.Descriptor{MediaType: i.root.MediaType, Digest: i.root.Digest, Size: i.root.Size, Annotations: map[string]string{oci.AnnotationRefName: i.name.String()}}
 	if err := w.files.Finish(oci.Index{Versioned: specs.Versioned{SchemaVersion: 2}, Manifests: []oci.Descriptor{entry}}, i.store); err != nil {
 		return nil, err
 	}
-	return release.OfFiles(w.files)
+	return &Builds{image: i, documents: w.files, blobs: w.wanted}, nil
+}
+
+// Builds are a layout of some of an image's builds, by paths. Its layers are fetched only as they are needed.
+type Builds struct {
+	image     *Image
+	documents image.Layout
+	blobs     map[string]oci.Descriptor
+}
+
+// Files fetches each blob as it is first opened.
+func (b *Builds) Files() filetree.Tree {
+	files := filetree.Tree{}
+	for name, blob := range b.blobs {
+		files[name] = filetree.Lazy(blob.Size, b.image.store, b.image.blobs[blob.Digest])
+	}
+	for name, chunks := range b.documents {
+		files[name] = filetree.OfChunks(chunks, b.image.store)
+	}
+	return files
+}
+
+// Release fetches all the blobs.
+func (b *Builds) Release() (*release.Manifest, error) {
+	files := maps.Clone(b.documents)
+	var group errgroup.Group
+	var mu sync.Mutex
+	for name, blob := range b.blobs {
+		group.Go(func() error {
+			chunks, err := b.image.blobs[blob.Digest]()
+			mu.Lock()
+			defer mu.Unlock()
+			files[name] = chunks
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return release.OfFiles(files)
 }
 
 // walk gathers what some architectures need of an image.
@@ -172,26 +215,13 @@ func (i *Image) document(ctx context.Context, kind string, entry oci.Descriptor)
 	return data, err
 }
 
-func (i *Image) fetchBlobs(ctx context.Context, wanted map[string]oci.Descriptor) error {
-	lacking := slices.DeleteFunc(slices.Sorted(maps.Keys(wanted)), func(name string) bool { return i.blobs[name] != nil })
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(blobsAtOnce)
-	var mu sync.Mutex
-	for _, name := range lacking {
-		group.Go(func() error {
-			chunks, err := i.fetchBlob(ctx, wanted[name])
-			mu.Lock()
-			defer mu.Unlock()
-			if err == nil {
-				i.blobs[name] = chunks
-			}
-			return err
-		})
-	}
-	return group.Wait()
-}
-
+// fetchBlob asks for nothing more once one blob has failed, since each failure may have taken minutes.
 func (i *Image) fetchBlob(ctx context.Context, blob oci.Descriptor) ([]release.Chunk, error) {
+	i.turns <- struct{}{}
+	defer func() { <-i.turns }()
+	if failure := i.failure.Load(); failure != nil {
+		return nil, *failure
+	}
 	body := &download{ctx: ctx, repository: i.repository, kind: "blobs", wanted: blob}
 	defer body.Close()
 	checked := content.NewVerifyReader(body, blob)
@@ -200,7 +230,8 @@ func (i *Image) fetchBlob(ctx context.Context, blob oci.Descriptor) ([]release.C
 		err = checked.Verify()
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the blob %s: %w", blob.Digest, err)
+		i.failure.CompareAndSwap(nil, new(i.explain(fmt.Errorf("the blob %s: %w", blob.Digest, err))))
+		return nil, *i.failure.Load()
 	}
 	return chunks, nil
 }

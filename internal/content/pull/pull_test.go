@@ -48,11 +48,15 @@ func take(t *testing.T, name string, architectures ...string) ([]*image.Image, e
 	if err != nil {
 		return nil, err
 	}
-	m, err := found.Release(t.Context(), architectures, false)
+	builds, err := found.Select(t.Context(), architectures, false)
 	if err != nil {
 		return nil, err
 	}
-	return image.Check(filetree.Release(m, store), []string{"/program"})
+	m, err := builds.Release()
+	if err != nil {
+		return nil, err
+	}
+	return image.Check(filetree.Release(m, store), []string{"/program"}, new(image.Learnt))
 }
 
 func TestOnlyTheWantedPlatformsAreTaken(t *testing.T) {
@@ -236,11 +240,11 @@ func TestAnAppOnSomeMachinesNeedsABuildForSome(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, someWillDo := range []bool{true, false} {
-		if _, err := found.Release(t.Context(), []string{"amd64", "riscv64"}, someWillDo); (err == nil) != someWillDo {
+		if _, err := found.Select(t.Context(), []string{"amd64", "riscv64"}, someWillDo); (err == nil) != someWillDo {
 			t.Errorf("someWillDo is %v: %v", someWillDo, err)
 		}
 	}
-	if _, err := found.Release(t.Context(), []string{"arm", "riscv64"}, true); !errors.Is(err, ErrBadName) {
+	if _, err := found.Select(t.Context(), []string{"arm", "riscv64"}, true); !errors.Is(err, ErrBadName) {
 		t.Errorf("with no build that fits: %v", err)
 	}
 }

@@ -15,6 +15,8 @@ type Spool struct {
 	mu      sync.RWMutex
 	offsets map[Chunk]int64
 	size    int64
+	// promised has the way to get each of some further chunks.
+	promised map[Chunk]func() error
 }
 
 // NewSpool makes an empty spool in dir, or in the temporary directory if dir is "".
@@ -23,7 +25,7 @@ func NewSpool(dir string) (*Spool, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Spool{file: file, offsets: map[Chunk]int64{}}, os.Remove(file.Name())
+	return &Spool{file: file, offsets: map[Chunk]int64{}, promised: map[Chunk]func() error{}}, os.Remove(file.Name())
 }
 
 // Put implements Sink.
@@ -41,11 +43,30 @@ func (s *Spool) Put(chunk Chunk, data []byte) error {
 	return nil
 }
 
+func (s *Spool) promise(chunks []Chunk, load func() error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, chunk := range chunks {
+		s.promised[chunk] = load
+	}
+}
+
+func (s *Spool) find(chunk Chunk) (offset int64, ok bool, load func() error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	offset, ok = s.offsets[chunk]
+	return offset, ok, s.promised[chunk]
+}
+
 // Append implements Source.
 func (s *Spool) Append(buf []byte, chunk Chunk) ([]byte, error) {
-	s.mu.RLock()
-	offset, ok := s.offsets[chunk]
-	s.mu.RUnlock()
+	offset, ok, load := s.find(chunk)
+	if !ok && load != nil {
+		if err := load(); err != nil {
+			return buf, err
+		}
+		offset, ok, _ = s.find(chunk)
+	}
 	if !ok {
 		return buf, fmt.Errorf("%w: %s", ErrMissing, chunk.Sum)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"lodestar/internal/content/image"
 	"lodestar/internal/content/release"
 	"lodestar/internal/ground/inspect"
 	"lodestar/internal/protocol/spec"
@@ -57,7 +58,7 @@ func TestOnlyWhatCannotStartIsRefused(t *testing.T) {
 		{hooked, "spec.hooks.beforeRollout"},
 		{spec.App{Runtime: spec.Container}, "image"},
 	} {
-		_, err := inspect.Release(c.app, files.Manifest, files)
+		_, err := inspect.Release(c.app, files.Manifest, files, new(image.Learnt))
 		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%v gave %v, not %q", c.app.Command, err, c.want)
 		}

@@ -13,8 +13,8 @@ import (
 )
 
 // Home is checkHome for a release that has been found sound before.
-func Home(app spec.App, manifest *release.Manifest, chunks release.Source) error {
-	images, _ := image.Check(filetree.Release(manifest, chunks), app.Command) // damage is no fault of the settings
+func Home(app spec.App, manifest *release.Manifest, chunks release.Source, layers image.Memory) error {
+	images, _ := image.Check(filetree.Release(manifest, chunks), app.Command, layers) // damage is no fault of the settings
 	return checkHome(app, images)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 
+	"lodestar/internal/content/image"
 	it "lodestar/internal/content/image/imagetest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/release/releasetest"
@@ -41,7 +42,7 @@ func TestAStatefulContainerWhoseHomeIsNotKeptMustChooseIt(t *testing.T) {
 			t.Fatal(err)
 		}
 		c.app.Runtime, c.app.Command = spec.Container, []string{"/run"}
-		if _, err := inspect.Release(c.app, manifest, &store); (err == nil) != (c.lost == "") || err != nil && !strings.Contains(err.Error(), c.lost) {
+		if _, err := inspect.Release(c.app, manifest, &store, new(image.Learnt)); (err == nil) != (c.lost == "") || err != nil && !strings.Contains(err.Error(), c.lost) {
 			t.Errorf("%+v as %q: %v", c.image, c.app.User, err)
 		}
 	}

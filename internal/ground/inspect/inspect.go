@@ -14,8 +14,8 @@ import (
 	"lodestar/internal/runtime/kube"
 )
 
-// Release returns the first fault, and notes on what may be one.
-func Release(app spec.App, manifest *release.Manifest, chunks release.Source) (notes []string, err error) {
+// Release returns the first fault, and notes on what may be one. It reads no image's layer that layers recalls.
+func Release(app spec.App, manifest *release.Manifest, chunks release.Source, layers image.Memory) (notes []string, err error) {
 	// The files are anyone's, and a fault in a parser must not end a replica.
 	defer func() {
 		if fault := recover(); fault != nil {
@@ -26,11 +26,11 @@ func Release(app spec.App, manifest *release.Manifest, chunks release.Source) (n
 	case spec.Process:
 		return append(noteBytecode(manifest, chunks), noteSetID(manifest)...), checkCommands(app, manifest, chunks)
 	case spec.Container:
-		images, err := image.Check(filetree.Release(manifest, chunks), app.Command)
+		images, err := image.Check(filetree.Release(manifest, chunks), app.Command, layers)
 		notes, unmeant := checkImagePointers(images)
 		return append(noteImages(app, images), notes...), cmp.Or(err, checkHome(app, images), unmeant)
 	case spec.Kubernetes:
-		notes, err := kube.Check(manifest, chunks)
+		notes, err := kube.Check(manifest, chunks, layers)
 		return append(notes, noteReference(app)...), err
 	}
 	return nil, nil

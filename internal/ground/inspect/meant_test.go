@@ -11,6 +11,7 @@ import (
 
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 
+	"lodestar/internal/content/image"
 	it "lodestar/internal/content/image/imagetest"
 	"lodestar/internal/platform/knownbug"
 
@@ -139,13 +140,13 @@ func TestAnImageIsRefusedForAPointerAmongItsOwnFiles(t *testing.T) {
 		"fetched later": {layers: [][]byte{it.Layer(it.File("app/net.onnx", pointer)), it.Layer(it.File("app/net.onnx", "weights"))}},
 		"deleted later": {layers: [][]byte{it.Layer(it.File("app/docs/logo", pointer)), it.Layer(it.File("app/.wh.docs", ""))}},
 	} {
-		image := it.Image{Config: oci.ImageConfig{Cmd: []string{"serve"}, WorkingDir: "/app"}, Layers: c.layers}.Docker()
-		files, err := release.Open(t.Context(), image.Write(t.TempDir()))
+		saved := it.Image{Config: oci.ImageConfig{Cmd: []string{"serve"}, WorkingDir: "/app"}, Layers: c.layers}.Docker()
+		files, err := release.Open(t.Context(), saved.Write(t.TempDir()))
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer files.Close()
-		if notes, err := Release(spec.App{Runtime: spec.Container}, files.Manifest, files); errors.Is(err, ErrUnmeant) != c.refused || (notes != nil) != c.noted {
+		if notes, err := Release(spec.App{Runtime: spec.Container}, files.Manifest, files, new(image.Learnt)); errors.Is(err, ErrUnmeant) != c.refused || (notes != nil) != c.noted {
 			t.Errorf("%s: %q, %v", name, notes, err)
 		}
 	}

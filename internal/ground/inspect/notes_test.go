@@ -7,6 +7,7 @@ import (
 
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 
+	"lodestar/internal/content/image"
 	it "lodestar/internal/content/image/imagetest"
 	"lodestar/internal/content/release"
 	"lodestar/internal/ground/inspect"
@@ -33,7 +34,7 @@ func TestWhatWillDifferOnTheClusterIsNoted(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer files.Close()
-		if notes, err := inspect.Release(c.app, files.Manifest, files); err != nil || !slices.EqualFunc(notes, c.want, strings.Contains) {
+		if notes, err := inspect.Release(c.app, files.Manifest, files, new(image.Learnt)); err != nil || !slices.EqualFunc(notes, c.want, strings.Contains) {
 			t.Errorf("got %q and %v, want %q", notes, err, c.want)
 		}
 	}

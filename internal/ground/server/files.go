@@ -77,7 +77,7 @@ func (s *Server) storeArchive(ctx context.Context, in *file) (api.Archive, error
 	var runtime spec.Runtime
 	manifest, inflated, err := s.config.Receive(ctx, in.content, func(m *release.Manifest, chunks release.Store) (*release.Manifest, error) {
 		runtime = inflate.Guess(m, chunks)
-		return inflate.Images(ctx, runtime, m, chunks)
+		return inflate.New(chunks, s.config.Layers.Memory).Images(ctx, runtime, m)
 	})
 	if errors.Is(err, release.ErrInvalid) {
 		return api.Archive{}, api.Errorf(api.Invalid, "%s: %v", in.Name, err)

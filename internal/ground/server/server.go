@@ -23,6 +23,7 @@ import (
 	"lodestar/internal/content/upload"
 	"lodestar/internal/ground"
 	"lodestar/internal/ground/board"
+	"lodestar/internal/ground/layers"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/platform/units"
 	"lodestar/internal/protocol/spec"
@@ -36,6 +37,7 @@ type Config struct {
 	Uploads http.Handler
 	// Receive stores the release in a whole archive, and the one that derive makes of it.
 	Receive func(ctx context.Context, archive io.Reader, derive release.Derive) (given, derived *release.Manifest, err error)
+	Layers  layers.Finder
 	Media   Media
 	Peers   Peers
 	// Uploaders is told who has shown this replica a release.
@@ -117,10 +119,14 @@ func New(config Config) *Server {
 	s.addLogbooks()
 	allowNulls(s.api.OpenAPI().Components.Schemas)
 	routes.Handle("/v1/uploads/", s.forDeployers(http.StripPrefix("/v1/uploads", s.guardingBases(s.notingManifests(config.Uploads)))))
+	routes.Handle("POST /v1/uploads/layers", s.forDeployers(http.HandlerFunc(s.serveLayers)))
+
+	working := &jobs{byName: map[string]int{}}
+	routes.Handle("GET /v1/uploads/jobs/{name}", working)
 
 	outer := http.NewServeMux()
 	authenticated, admitted := s.guard(s.withParts(routes), s.authenticate), s.guard(s.withParts(routes), s.admit)
-	outer.Handle("/v1/", authenticated)
+	outer.Handle("/v1/", working.noting(authenticated))
 	outer.Handle("POST /v1/uploads/{id}/chunks", admitted)
 	outer.Handle("POST /v1/uploads/{id}/commit", admitted)
 	outer.HandleFunc("POST /v1/uploads/begin", func(w http.ResponseWriter, r *http.Request) {

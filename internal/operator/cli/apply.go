@@ -241,7 +241,7 @@ func (a *applier) describe(c *change, identities apply.Identities) error {
 	}
 	c.deploy.Releases = map[string]digest.Sum{}
 	for _, cluster := range clusters {
-		name, err := sourcesOf(c.file.AppFile).of(cluster)
+		name, err := sourcesOf(c.file.Path, c.file.AppFile).of(cluster)
 		if err != nil {
 			return err
 		}

@@ -243,7 +243,7 @@ func withFile(err error, changes []*change) error {
 func (a *applier) prepare(ctx context.Context, c *change, described map[string]bool) (api.Member, error) {
 	deploy := a.deployOf(c)
 	deploy.Claim = &c.claim
-	prepared, err := prepareDeploy(ctx, a.term, a.client, deploy, sourcesOf(c.file.AppFile))
+	prepared, err := prepareDeploy(ctx, a.term, a.client, deploy, sourcesOf(c.file.Path, c.file.AppFile))
 	if err != nil {
 		return api.Member{}, err
 	}

@@ -69,15 +69,15 @@ func (a *applier) spareVerbatim(ctx context.Context, changes []*change, set appl
 	return nil
 }
 
-// widen compares by its release an image in a registry whose cluster has gained a processor. Its digest is the same for all its builds.
+// widen compares by its release an image whose cluster has gained a processor. Its source is the same for all its builds.
 func (a *applier) widen(ctx context.Context, changes []*change) error {
 	for _, c := range changes {
-		if len(c.Widened) == 0 || !strings.HasPrefix(c.file.Spec.Artifact, spec.RegistryPrefix) {
+		if len(c.Widened) == 0 || c.file.Spec.Runtime != spec.Container || c.file.Spec.Artifact == "" {
 			continue
 		}
 		deploy := api.DeployOf(c.file.AppFile)
 		deploy.Targets, deploy.Waves = api.Targets{Clusters: c.Widened}, nil
-		prepared, err := prepareDeploy(ctx, a.term, a.client, deploy, sourcesOf(c.file.AppFile))
+		prepared, err := prepareDeploy(ctx, a.term, a.client, deploy, sourcesOf(c.file.Path, c.file.AppFile))
 		if errors.Is(err, pull.ErrBadName) { // it has no such build, and the fleet's change must not hold up the other files
 			fmt.Fprintf(a.term.err, "%s stays as it is on %s: %s\n", c.App, a.term.names(c.Widened), plain(err.Error()))
 			continue

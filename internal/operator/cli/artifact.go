@@ -10,16 +10,19 @@ import (
 	"slices"
 	"strings"
 
+	oci "github.com/opencontainers/go-digest"
+
 	"lodestar/api"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/image"
 	"lodestar/internal/content/inflate"
 	"lodestar/internal/content/patch"
 	"lodestar/internal/content/pull"
 	"lodestar/internal/content/release"
 	"lodestar/internal/ground/inspect"
+	"lodestar/internal/node/config"
 	"lodestar/internal/platform/exit"
 	"lodestar/internal/platform/heaplimit"
-	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/spec"
 )
 
@@ -32,10 +35,13 @@ type artifactSources struct {
 	byArchitecture map[string]string
 	// notes are the app file's, and are printed if it is deployed.
 	notes []string
+	// signed is set if a signature lies beside the app file. It names an archive's release with all its platforms.
+	signed bool
 }
 
-func sourcesOf(file spec.AppFile) artifactSources {
-	return artifactSources{one: file.Spec.Artifact, byArchitecture: file.Spec.Artifacts, notes: file.Notes}
+func sourcesOf(path string, file spec.AppFile) artifactSources {
+	_, unsigned := config.ReadSignature(path)
+	return artifactSources{one: file.Spec.Artifact, byArchitecture: file.Spec.Artifacts, notes: file.Notes, signed: unsigned == nil}
 }
 
 // identify tells one artifact or image from another, at less cost than making its release.
@@ -102,19 +108,17 @@ type artifactOpener struct {
 	opened map[string]*openSource
 	// names has the source of each release, for messages.
 	names map[digest.Sum]string
+	// signed is that of its sources.
+	signed bool
+	layers *image.Learnt
 }
 
 type openSource struct {
 	*release.Artifact
-	// image is set for one in a registry, and platforms then has its releases so far, by their architectures.
-	image     *pull.Image
-	platforms map[platforms]*release.Artifact
-}
-
-// platforms are what a cluster needs of an image.
-type platforms struct {
-	architectures string
-	someWillDo    bool
+	// image is set for one in a registry.
+	image    *pull.Image
+	inflater *inflate.Inflater
+	forms    map[platforms]*forms
 }
 
 func (o *artifactOpener) close() {
@@ -126,29 +130,30 @@ func (o *artifactOpener) close() {
 func (o *artifactOpener) open(sources artifactSources) (api.Artifacts, error) {
 	heaplimit.Start()
 	o.opened, o.names = map[string]*openSource{}, map[digest.Sum]string{}
+	o.signed, o.layers = sources.signed, new(image.Learnt)
 	clusters, err := o.targets(sources)
 	if err != nil {
 		return nil, err
 	}
-	given := api.Artifacts{}
+	offered := map[string]*forms{}
 	for _, cluster := range clusters {
 		name, _ := sources.of(cluster)
-		artifact, err := o.read(name, cluster)
-		if err != nil {
+		if offered[cluster.Name], err = o.formsFor(name, cluster); err != nil {
 			return nil, blame(err)
 		}
-		given[cluster.Name], o.names[artifact.ID()] = artifact, name
 	}
-	artifacts, err := o.inflate(given, clusters)
+	artifacts, err := o.choose(offered, clusters)
 	if err != nil {
-		return nil, err
+		return nil, blame(err)
 	}
 	for _, cluster := range clusters {
 		name, _ := sources.of(cluster)
-		if image := o.opened[name].image; image != nil {
-			o.submission.NoteSource(cluster.Name, image.ID())
-		} else if id := given[cluster.Name].ID(); id != artifacts[cluster.Name].ID() {
-			o.submission.NoteSource(cluster.Name, id)
+		source, id := o.opened[name], artifacts[cluster.Name].ID()
+		o.names[id] = name
+		if source.image != nil {
+			o.submission.NoteSource(cluster.Name, source.image.ID())
+		} else if id != source.ID() {
+			o.submission.NoteSource(cluster.Name, source.ID())
 		}
 	}
 	if err := o.inspect(artifacts); err != nil {
@@ -204,85 +209,39 @@ func (o *artifactOpener) mayBeRepeated(err error) bool {
 	return o.submission.RequestID != "" && api.KindOf(err) == api.NotFound
 }
 
-func (o *artifactOpener) read(name string, cluster api.Cluster) (*release.Artifact, error) {
-	if strings.HasPrefix(name, spec.RegistryPrefix) {
-		artifact, err := o.pull(name, cluster)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
-		}
-		return artifact, nil
+// read opens each source once. Of an image in a registry, it fetches nothing yet.
+func (o *artifactOpener) read(name string) (_ *openSource, err error) {
+	if o.opened[name] != nil {
+		return o.opened[name], nil
 	}
-	if o.opened[name] == nil {
-		artifact, err := release.Open(o.ctx, name)
-		if err != nil {
-			return nil, err
-		}
-		o.opened[name] = &openSource{Artifact: artifact}
+	source := &openSource{forms: map[platforms]*forms{}}
+	reference, isPulled := strings.CutPrefix(name, spec.RegistryPrefix)
+	switch {
+	case !isPulled:
+		source.Artifact, err = release.Open(o.ctx, name)
+	case o.submission.Spec.Runtime != spec.Container:
+		err = exit.BadInput.Errorf("%s: an image from a registry needs runtime: container", name)
+	default:
+		source.Artifact, err = release.NewArtifact()
 	}
-	return o.opened[name].Artifact, nil
+	if err != nil {
+		return nil, err
+	}
+	o.opened[name] = source
+	source.inflater = inflate.Borrowing(source.Artifact, o.layers, func(ctx context.Context, contents []oci.Digest) []image.Known {
+		return o.client.KnownLayers(ctx, o.submission.App, contents)
+	})
+	if isPulled {
+		source.image, err = pull.Open(o.ctx, reference, source.Artifact, o.term.err)
+	}
+	return source, named(name, err)
 }
 
-// pull takes only the platforms that a cluster has, or all of them if that is not known.
-func (o *artifactOpener) pull(name string, cluster api.Cluster) (*release.Artifact, error) {
-	if o.submission.Spec.Runtime != spec.Container {
-		return nil, exit.BadInput.Errorf("an image from a registry needs runtime: container")
+func named(name string, err error) error {
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
 	}
-	source := o.opened[name]
-	if source == nil {
-		spool, err := release.NewArtifact()
-		if err != nil {
-			return nil, err
-		}
-		source = &openSource{Artifact: spool, platforms: map[platforms]*release.Artifact{}}
-		o.opened[name] = source
-		if source.image, err = pull.Open(o.ctx, strings.TrimPrefix(name, spec.RegistryPrefix), spool, o.term.err); err != nil {
-			return nil, err
-		}
-	}
-	architectures := architecturesOf(cluster)
-	key := platforms{strings.Join(architectures, " and "), len(o.submission.Spec.For(cluster.Name, cluster.Labels).Machines) > 0}
-	if source.platforms[key] == nil {
-		fmt.Fprintf(o.term.err, "Pulling %s for %s.\n", plain(name), cmp.Or(key.architectures, "every architecture"))
-		m, err := source.image.Release(o.ctx, architectures, key.someWillDo)
-		if err != nil {
-			return nil, err
-		}
-		source.platforms[key] = source.As(m)
-	}
-	return source.platforms[key], nil
-}
-
-// inflate inflates the images of every target that would not be the worse for it.
-func (o *artifactOpener) inflate(given api.Artifacts, clusters []api.Cluster) (api.Artifacts, error) {
-	artifacts, inflated := maps.Clone(given), map[digest.Sum]*release.Artifact{}
-	for _, cluster := range clusters {
-		// The first level's patches cannot see into zstd layers that it holds, so they would all be sent again.
-		if cluster.Level < level.Second.Number() {
-			continue
-		}
-		artifact := given[cluster.Name]
-		if inflated[artifact.ID()] == nil {
-			m, err := inflate.Images(o.ctx, o.submission.Spec.Runtime, artifact.Manifest, artifact)
-			if err != nil {
-				return nil, err
-			}
-			inflated[artifact.ID()], o.names[m.ID()] = artifact.As(m), o.names[artifact.ID()]
-		}
-		artifacts[cluster.Name] = inflated[artifact.ID()]
-	}
-	larger := maps.Clone(artifacts)
-	maps.DeleteFunc(larger, func(cluster string, artifact *release.Artifact) bool { return artifact.ID() == given[cluster].ID() })
-	if len(larger) == 0 {
-		return given, nil
-	}
-	refusals, err := o.client.OverQuota(o.ctx, o.submission, larger)
-	for _, cluster := range clusters {
-		if refusal := refusals[cluster.Name]; refusal != nil {
-			fmt.Fprintf(o.term.err, "The layers stay compressed for %s, so its upgrades may cost more. Inflated, %s.\n", cluster.Name, plain(refusal.Error()))
-			artifacts[cluster.Name] = given[cluster.Name]
-		}
-	}
-	return artifacts, err
+	return nil
 }
 
 func (o *artifactOpener) inspect(artifacts api.Artifacts) error {
@@ -293,7 +252,7 @@ func (o *artifactOpener) inspect(artifacts api.Artifacts) error {
 			continue
 		}
 		inspected[artifact.ID()] = true
-		notes, err := inspect.Release(o.submission.Spec, artifact.Manifest, artifact)
+		notes, err := inspect.Release(o.submission.Spec, artifact.Manifest, artifact, o.layers)
 		further, unmeant := inspect.Meant(o.submission.Spec, artifact.Manifest, artifact, &artifact.Built)
 		leaks, unread := inspect.NoteSecrets(o.submission.Secrets, artifact.Manifest, artifact)
 		if err = cmp.Or(unmeant, err, unread, inspect.Secrets(o.submission.Secrets, artifact.Manifest, artifact)); err != nil {

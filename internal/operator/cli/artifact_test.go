@@ -7,8 +7,10 @@ import (
 	"testing"
 
 	"lodestar/api"
-	"lodestar/internal/content/digest"
+	"lodestar/internal/content/filetree"
+	"lodestar/internal/content/image"
 	"lodestar/internal/content/image/imagetest"
+	"lodestar/internal/content/inflate"
 	"lodestar/internal/content/release"
 	"lodestar/internal/protocol/spec"
 )
@@ -35,9 +37,13 @@ func TestAClusterOfTheFirstLevelGetsAnImageAsItWasGiven(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer given.Close()
-	opener := &artifactOpener{ctx: t.Context(), submission: api.Submission{Spec: spec.App{Runtime: spec.Container}}, names: map[digest.Sum]string{}}
+	opener := &artifactOpener{ctx: t.Context(), submission: api.Submission{Spec: spec.App{Runtime: spec.Container}}}
+	offered, err := opener.archivedForms(&openSource{Artifact: given, inflater: inflate.New(given, new(image.Learnt))}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
 	// A ground of the first level names no level at all.
-	chosen, err := opener.inflate(api.Artifacts{"moon": given, "mars": given}, []api.Cluster{{Name: "moon", Level: 1}, {Name: "mars"}})
+	chosen, err := opener.choose(map[string]*forms{"moon": offered, "mars": offered}, []api.Cluster{{Name: "moon", Level: 1}, {Name: "mars"}})
 	if err != nil || chosen["moon"].ID() != given.ID() || chosen["mars"].ID() != given.ID() {
 		t.Errorf("%v: %v", chosen, err)
 	}
@@ -57,5 +63,37 @@ func TestADeployWarnsOfAFileThatHoldsASecret(t *testing.T) {
 	opener := &artifactOpener{term: &terminal{err: &said}, submission: api.Submission{Spec: spec.DefaultApp(), Secrets: spec.Secrets{"KEY": "swordfish"}}}
 	if err := opener.inspect(api.Artifacts{"moon": artifact}); err != nil || !strings.Contains(said.String(), `".env" holds the secret KEY`) {
 		t.Errorf("it said %q: %v", &said, err)
+	}
+}
+
+func TestAnArchiveKeepsEveryBuildWhereAnotherProcessorMayNeedOne(t *testing.T) {
+	build := func(name string) imagetest.Image {
+		return imagetest.Image{Architecture: name, Layers: [][]byte{imagetest.Layer(imagetest.File("a", name))}}
+	}
+	archive := imagetest.Layout(build("amd64"), build("arm64")).Write(t.TempDir())
+	for name, c := range map[string]struct {
+		edit   func(*artifactOpener, *api.Cluster)
+		builds int
+	}{
+		"one processor":      {func(*artifactOpener, *api.Cluster) {}, 1},
+		"no report":          {func(_ *artifactOpener, c *api.Cluster) { c.Architectures = nil }, 2},
+		"a machine is down":  {func(_ *artifactOpener, c *api.Cluster) { c.MachinesDown = 1 }, 2},
+		"on all machines":    {func(o *artifactOpener, _ *api.Cluster) { o.submission.Spec.Replicas = spec.All }, 2},
+		"pods":               {func(o *artifactOpener, _ *api.Cluster) { o.submission.Spec.Runtime = spec.Kubernetes }, 2},
+		"signed beforehand":  {func(o *artifactOpener, _ *api.Cluster) { o.signed = true }, 2},
+		"at the first level": {func(_ *artifactOpener, c *api.Cluster) { c.Level = 1 }, 2},
+	} {
+		opener := &artifactOpener{ctx: t.Context(), submission: api.Submission{Spec: spec.App{Runtime: spec.Container, Replicas: 1}}, opened: map[string]*openSource{}}
+		cluster := api.Cluster{Level: 3, Architectures: []string{"arm64"}}
+		c.edit(opener, &cluster)
+		offered, err := opener.formsFor(archive, cluster)
+		if err != nil {
+			t.Fatal(err)
+		}
+		given, _ := offered.given()
+		if images, err := image.Read(filetree.Release(given, offered.source)); len(images) != c.builds || images[len(images)-1].Config.Architecture != "arm64" {
+			t.Errorf("%s: %d builds: %v", name, len(images), err)
+		}
+		opener.close()
 	}
 }

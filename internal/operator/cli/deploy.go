@@ -76,7 +76,7 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 	}
 	submission.Spec, submission.Required = file.Spec.App, submission.Required || file.Spec.Required
 	submission.Secrets, submission.Version = file.Secrets, file.Metadata.Version
-	sources := sourcesOf(file)
+	sources := sourcesOf(o.file, file)
 	switch {
 	case cmd.Flags().Changed("release"):
 		submission.Running = o.release == "running"

@@ -7,7 +7,7 @@ type Derived struct {
 	FillsEnv bool `cbor:"1,keyasint,omitempty"`
 	// BothDays is set if a schedule needs both its day and its weekday to match, though it limits each.
 	BothDays bool `cbor:"2,keyasint,omitempty"`
-	// Foreign are the processors that the release is not built for, on a cluster that has others too.
+	// Foreign are the processors that the release is not built for, on a cluster that has others too or may gain them.
 	Foreign Architectures `cbor:"3,keyasint,omitempty"`
 	// HasClaims is set if a Kubernetes release keeps data in claims, which is how it says that it is stateful.
 	HasClaims bool `cbor:"4,keyasint,omitempty"`

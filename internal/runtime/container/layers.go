@@ -1,7 +1,6 @@
 package container
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -25,11 +24,14 @@ import (
 //
 //	OWN/layers/KEY.RANDOM/files       what it changes, as overlayfs has written that
 //	OWN/layers/KEY.RANDOM/files.seal  there once it is whole
+//	OWN/layers/KEY.RANDOM/sketch      what tells whether a later layer is much like it
+//	OWN/layers/KEY+BASE.RANDOM        only what differs from the layer named BASE, on which it is stacked
 //
 // A damaged layer is replaced under a new name, since other apps may be running on it.
 const (
 	layersDir = "layers"
 	filesDir  = "files"
+	onBase    = "+"
 	// inUseFile, in an instance's bundle, names the layers that it runs on. Its release may come to link to others.
 	inUseFile = "layers"
 	// viewDir is where a thread mounts an image to look at it.
@@ -96,13 +98,13 @@ func (l *launcher) stackLayers(i *image.Image, stack string) error {
 		keys[n] = layerKey(i, n, ends[n])
 	}
 	kept := l.findLayers(keys)
-	defer l.keepLayers(slices.Concat(kept...))()
-	sound := make([]string, count)
+	defer l.keepLayers(slices.Concat(slices.Concat(kept...)...))()
+	sound := make([][]string, count)
 	var checks errgroup.Group
 	checks.SetLimit(4)
 	for n := range count {
 		checks.Go(func() error {
-			if at := slices.IndexFunc(kept[n], func(files string) bool { return l.checkLayer(files) == nil }); at >= 0 {
+			if at := slices.IndexFunc(kept[n], func(parts []string) bool { return l.checkLayers(parts) == nil }); at >= 0 {
 				sound[n] = kept[n][at]
 			}
 			return nil
@@ -111,36 +113,47 @@ func (l *launcher) stackLayers(i *image.Image, stack string) error {
 	_ = checks.Wait() // none fails
 	var sealing errgroup.Group
 	defer sealing.Wait() //nolint:errcheck // An earlier error is the one to tell.
-	for n, files := range sound {
-		if files == "" {
-			files = l.Own(layersDir, fmt.Sprintf("%s.%s", keys[n], rand.Text()), filesDir)
+	var below []string
+	for n, parts := range sound {
+		// Linux refuses an overlay that has one directory twice.
+		if parts == nil || slices.Contains(below, parts[0]) {
+			next := newLayer{launcher: l, image: i, from: n, to: ends[n], key: keys[n], lower: stacked(stack, len(below)), below: below}
+			defer next.letGo()
+			var err error
+			if parts, err = next.unpack(); err != nil {
+				return err
+			}
+			// Sealing reads every byte, so it is the full check for the first start.
+			made := parts[len(parts)-1]
+			sealing.Go(func() error { return l.Tree.Check(made, func() error { return seal(made) }) })
 		}
-		// The link comes first, so that no sweep takes a layer that is being made.
-		relative, err := filepath.Rel(stack, files)
-		if err := errors.Join(err, os.Symlink(relative, filepath.Join(stack, strconv.Itoa(n)))); err != nil {
-			return err
+		for _, files := range parts {
+			relative, err := filepath.Rel(stack, files)
+			if err := errors.Join(err, os.Symlink(relative, filepath.Join(stack, strconv.Itoa(len(below))))); err != nil {
+				return err
+			}
+			below = append(below, files)
 		}
-		if sound[n] != "" {
-			continue
-		}
-		if err := unpackLayer(stacked(stack, n), files, func(root string) error { return i.UnpackLayers(root, n, ends[n]) }); err != nil {
-			return err
-		}
-		sealing.Go(func() error { return seal(files) })
 	}
 	return sealing.Wait()
 }
 
-// findLayers lists the sealed copies of each of some layers.
-func (l *launcher) findLayers(keys []string) [][]string {
-	found := make([][]string, len(keys))
+// findLayers lists the sealed copies of each of some layers. A copy is its files, after those of its base if it has one.
+func (l *launcher) findLayers(keys []string) [][][]string {
+	found := make([][][]string, len(keys))
 	entries, _ := os.ReadDir(l.Own(layersDir)) // they are then unpacked again
 	for _, entry := range entries {
-		key, _, _ := strings.Cut(entry.Name(), ".")
-		files := l.Own(layersDir, entry.Name(), filesDir)
-		if n := slices.Index(keys, key); n >= 0 && unix.Access(sealOf(files), unix.F_OK) == nil {
-			found[n] = append(found[n], files)
+		name := strings.TrimSuffix(entry.Name(), filepath.Ext(entry.Name()))
+		key, base, hasBase := strings.Cut(name, onBase)
+		parts := []string{l.Own(layersDir, entry.Name(), filesDir)}
+		n := slices.Index(keys, key)
+		if n < 0 || unix.Access(sealOf(parts[0]), unix.F_OK) != nil {
+			continue
 		}
+		if hasBase {
+			parts = []string{l.Own(layersDir, base, filesDir), parts[0]}
+		}
+		found[n] = append(found[n], parts)
 	}
 	return found
 }

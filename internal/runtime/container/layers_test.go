@@ -81,21 +81,24 @@ func listing(root string) (map[string]string, error) {
 	})
 }
 
-func drawLayers(random *rand.Rand, count int) (layers [][]byte) {
+func drawEntries(random *rand.Rand, count int) (entries []it.Entry) {
 	name := func() string { return []string{"a", "b", "c"}[random.IntN(3)] }
 	dir := func() string { return []string{"", "", name() + "/", name() + "/" + name() + "/"}[random.IntN(4)] }
 	for range count {
-		var entries []it.Entry
-		for range 1 + random.IntN(3) {
-			file := it.File(dir()+"f"+name(), fmt.Sprint(random.Int()))
-			entry := []it.Entry{
-				file, file, it.File(dir()+name(), ""), it.Dir(dir()+name(), 0o700+int64(random.IntN(0o100))), it.Symlink(dir()+name(), "/"+dir()),
-				it.Link(dir()+"l", "fa"), it.File(dir()+".wh."+name(), ""), it.File(dir()+".wh.f"+name(), ""), it.File(dir()+".wh..wh..opq", ""),
-			}[random.IntN(9)]
-			entry.Uid = random.IntN(3)
-			entries = append(entries, entry)
-		}
-		layers = append(layers, it.Layer(entries...))
+		file := it.File(dir()+"f"+name(), fmt.Sprint(random.Int()))
+		entry := []it.Entry{
+			file, file, it.File(dir()+name(), ""), it.Dir(dir()+name(), 0o700+int64(random.IntN(0o100))), it.Symlink(dir()+name(), "/"+dir()),
+			it.Link(dir()+"l", "fa"), it.File(dir()+".wh."+name(), ""), it.File(dir()+".wh.f"+name(), ""), it.File(dir()+".wh..wh..opq", ""),
+		}[random.IntN(9)]
+		entry.Uid = random.IntN(3)
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+func drawLayers(random *rand.Rand, count int) (layers [][]byte) {
+	for range count {
+		layers = append(layers, it.Layer(drawEntries(random, 1+random.IntN(3))...))
 	}
 	return layers
 }

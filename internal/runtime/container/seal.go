@@ -86,8 +86,8 @@ func sumEntry(sum *[sha256.Size]byte, path, name string) error {
 		_, err = io.CopyBuffer(hash, io.LimitReader(file, info.Size()), buf[:])
 		return err
 	case fs.ModeDir:
-		var opaque [1]byte // overlayfs' mark of a directory that hides the lower layers'
-		if n, err := unix.Lgetxattr(path, "trusted.overlay.opaque", opaque[:]); err == nil {
+		var opaque [1]byte
+		if n, err := unix.Lgetxattr(path, opaqueMark, opaque[:]); err == nil {
 			hash.Write(opaque[:n])
 		}
 	}

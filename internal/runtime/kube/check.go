@@ -9,12 +9,13 @@ import (
 	"strings"
 
 	"lodestar/internal/content/filetree"
+	"lodestar/internal/content/image"
 	"lodestar/internal/content/release"
 )
 
 // Check finds what is wrong with a release before any cluster has it. The notes
 // are about what may be meant, and may be a mistake.
-func Check(m *release.Manifest, chunks release.Source) (notes []string, err error) {
+func Check(m *release.Manifest, chunks release.Source, layers image.Memory) (notes []string, err error) {
 	files := filetree.Release(m, chunks)
 	if err := checkLinks(m, files); err != nil {
 		return nil, err
@@ -69,7 +70,7 @@ func Check(m *release.Manifest, chunks release.Source) (notes []string, err erro
 		}
 	}
 	for _, found := range opened.Images {
-		if err := found.Verify(); err != nil {
+		if err := found.Verify(layers); err != nil {
 			return nil, err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"lodestar/internal/content/image"
 	it "lodestar/internal/content/image/imagetest"
 	"lodestar/internal/content/release"
 )
@@ -37,7 +38,7 @@ func TestWhatCannotWorkIsRefusedBeforeItIsSent(t *testing.T) {
 			must(0, os.Symlink(c.link, filepath.Join(dir, "link")))
 		}
 		artifact := must(release.Open(t.Context(), dir))
-		if got := fmt.Sprintln(Check(artifact.Manifest, artifact)); !strings.Contains(got, c.want) {
+		if got := fmt.Sprintln(Check(artifact.Manifest, artifact, new(image.Learnt))); !strings.Contains(got, c.want) {
 			t.Errorf("%+v: got %s", c, got)
 		}
 		artifact.Close()
@@ -48,7 +49,7 @@ func TestAHiddenManifestIsNamed(t *testing.T) {
 	files := it.Files{"a.yaml": []byte(twoMaps), "._a.yaml": {0}, ".a/README.md": nil, ".old/b.yaml": nil, ".old/c.yaml": nil}
 	artifact := must(release.Open(t.Context(), files.Write(t.TempDir())))
 	defer artifact.Close()
-	if notes := must(Check(artifact.Manifest, artifact)); len(notes) != 1 || !strings.Contains(notes[0], ".old/b.yaml") {
+	if notes := must(Check(artifact.Manifest, artifact, new(image.Learnt))); len(notes) != 1 || !strings.Contains(notes[0], ".old/b.yaml") {
 		t.Errorf("got %q", notes)
 	}
 }
