@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/hex"
 	"maps"
 	"net/http"
 	"net/url"
@@ -102,8 +101,8 @@ func (c *Client) ApplyPlan(ctx context.Context, plan NewPlan) (Amendment, error)
 // ApplyFleet replaces the sites, their keys, quotas and labels.
 func (c *Client) ApplyFleet(ctx context.Context, fleet NewFleet) (Amendment, error) {
 	fleet.RequestID = cmp.Or(fleet.RequestID, rand.Text())
-	query := url.Values{"history": {strings.Join(fleet.History, ",")}, "endorsement": {hex.EncodeToString(fleet.Endorsement)}}
-	return call[Amendment](ctx, c, http.MethodPut, "/v1/fleet?"+query.Encode(), fleet)
+	amendment, err := call[Amendment](withEndorsement(ctx, fleet), c, http.MethodPut, "/v1/fleet?"+url.Values{"history": {strings.Join(fleet.History, ",")}}.Encode(), fleet)
+	return amendment, explainKeepKeys(err)
 }
 
 // Caller is who the ground takes this client for.

@@ -212,7 +212,7 @@ type NewFleet struct {
 	Members []byte `json:"members"`
 	// KeepKeys is set for a fleet file, whose Members have no keys.
 	KeepKeys bool `json:"keepKeys,omitempty"`
-	// Endorsement is the root's signature on Members, which a new site needs. It travels as History does.
+	// Endorsement is the root's signature on Members, which a new site needs.
 	Endorsement []byte `json:"-"`
 	// History has the fingerprints of the fleets that init wrote in that directory.
 	// Unless the present fleet is among them, or Overwrite is set, it is refused.

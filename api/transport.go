@@ -6,7 +6,6 @@ import (
 	"compress/gzip"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +19,7 @@ import (
 	"time"
 
 	"lodestar/internal/content/upload"
+	"lodestar/internal/platform/certs"
 	"lodestar/internal/platform/lan"
 )
 
@@ -96,9 +96,8 @@ func NewClient(config ClientConfig) (*Client, error) {
 	// Debian 12's nginx goes no higher than TLS 1.2 by default.
 	secure := &tls.Config{MinVersion: tls.VersionTLS12}
 	if len(config.CACert) > 0 {
-		secure.RootCAs = x509.NewCertPool()
-		if !secure.RootCAs.AppendCertsFromPEM(config.CACert) {
-			return nil, Errorf(Invalid, "the certificate authority's file holds no PEM certificate")
+		if err := certs.Trust(secure, config.CACert); err != nil {
+			return nil, Errorf(Invalid, "%v", err)
 		}
 	}
 	client.http = &http.Client{Transport: bearer{token: strings.TrimSpace(config.Token), Transport: &http.Transport{
@@ -127,6 +126,7 @@ func (b bearer) RoundTrip(request *http.Request) (*http.Response, error) {
 	request.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
 	addPurpose(request)
 	addChoices(request)
+	addEndorsement(request)
 	return b.Transport.RoundTrip(request)
 }
 

@@ -84,6 +84,8 @@ func TestThisVersionMixesWithTheReleasedOneInEveryRole(t *testing.T) {
 	upgrade := writeUpgrade(t, "new", "")
 
 	works("all released")
+	in.program = current
+	in.operate("fleet", "apply", in.out, "--dry-run")
 	self("new", "deploy", "-f", upgrade, "--cluster", "mars")
 	works("a cluster that upgraded over the links")
 	self("", "remove", "lodestar", "--cluster", "mars")

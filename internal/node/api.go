@@ -9,6 +9,7 @@ import (
 	"lodestar/internal/ground/server"
 	"lodestar/internal/node/config"
 	"lodestar/internal/operator/console"
+	"lodestar/internal/platform/certs"
 	"lodestar/internal/protocol/keys"
 )
 
@@ -32,8 +33,10 @@ func (p *process) serveAPI(parts server.Config, site *http.ServeMux) error {
 }
 
 func (p *process) serveOperators(routed http.Handler) error {
+	shown := &certs.Server{Fleets: &p.tls.Certificates[0], Read: p.OwnCertificate, Log: p.log}
+	shown.Reload()
 	// Operators prove themselves by token, not by certificate.
-	public := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: p.tls.Certificates, NextProtos: []string{"h2", "http/1.1"}}
+	public := &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: shown.Certificate, NextProtos: []string{"h2", "http/1.1"}}
 	return p.serve(p.Listen.Plus(config.APIPort), public, front.Compress(console.Handler(routed)))
 }
 

@@ -172,7 +172,7 @@ func (s *Server) addApps() {
 
 type newFleet struct {
 	History     []string `query:"history" doc:"Fingerprints of the fleets that init wrote in the directory"`
-	Endorsement string   `query:"endorsement" doc:"The root's signature on the members, in hexadecimal" pattern:"^([0-9a-f]{2})*$"`
+	Endorsement string   `header:"Lodestar-Endorsement" doc:"The root's signature on the members, in hexadecimal" pattern:"^([0-9a-f]{2})*$"`
 	Body        api.NewFleet
 }
 

@@ -192,17 +192,8 @@ func (in *Installation) Write(nodes []Node) error {
 	if err := writers.Wait(); err != nil {
 		return err
 	}
-	// The issuer is the one that the ground's first replica has, which stays the same from run to run.
-	issuer := in.Authority.Issuer(in.Fleet.Ground).PEM()
-	if first := slices.IndexFunc(nodes, func(n Node) bool { return n.Role == Ground }); first >= 0 {
-		written, err := secretsFile.read(nodes[first].Dir)
-		issuer = written.Identity.Issuer
-		if err != nil {
-			return err
-		}
-	}
 	return errors.Join(
-		replaceChanged(filepath.Join(in.Dir, CAFile), issuer, 0o644),
+		replaceChanged(filepath.Join(in.Dir, CAFile), in.Authority.Issuer(in.Fleet.Ground).LimitedPEM(), 0o644),
 		in.WriteEnv(in.Dir),
 		charterFile.write(in.Dir, CharterFile{
 			Charter: in.Charter, Fleet: in.Fleet, History: in.History, Combined: in.Combined, Endorsement: in.Authority.EndorseMembers(wire.Encode(in.Charter.Members)),
@@ -226,6 +217,9 @@ func (in *Installation) writeNode(node Node, site spec.Site, shares *share.Atlas
 		installed.History, installed.Charter.Retired = in.History, nil
 		secrets.AdminToken = digest.Of([]byte(in.Authority.AdminToken()))
 		hosts, installed.Fleet = []string{site.Addresses[node.Index].Host}, in.Fleet
+		if err := node.writeTLS(site.TLS); err != nil {
+			return err
+		}
 	}
 	// A certificate differs each time that it is signed, so one that was issued for the same is kept.
 	secrets.Issued = digest.Of(wire.Encode([]any{secrets.Owner, site.LANKeyVersion, hosts, node.Agent})).Short()

@@ -14,6 +14,7 @@ import (
 
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/node/config"
+	"lodestar/internal/platform/certs"
 	"lodestar/internal/platform/exit"
 	"lodestar/internal/protocol/signing"
 	"lodestar/internal/protocol/spec"
@@ -77,6 +78,7 @@ func runInit(term *terminal, file, out string, signers []string) error {
 	if err := installation.Write(nodes); err != nil {
 		return err
 	}
+	warnOfCertificate(term.err, fleet.Ground.TLS)
 	if addressed {
 		warnOfSingleDisks(term.err, fleet)
 	}
@@ -95,6 +97,17 @@ func runInit(term *terminal, file, out string, signers []string) error {
 		fmt.Fprintf(w, "Move each node's directory to its computer and start it there, as in:\n  lodestar ground --config %s\n", nodes[0].Path())
 		fmt.Fprintf(w, "Then reach the ground with:\n  source %s\n", filepath.Join(out, config.EnvFile))
 	})
+}
+
+// warnOfCertificate tries the files of ground.tls if this computer has them, as the ground's will.
+func warnOfCertificate(w io.Writer, paths spec.TLS) {
+	chain, key, err := certs.ReadFiles(paths.Certificate, paths.Key)
+	if err != nil {
+		return
+	}
+	if err := certs.Check(chain, key); err != nil {
+		fmt.Fprintf(w, "The ground will not use ground.tls while %v.\n", err)
+	}
 }
 
 // readFirstPlan reads the plan that nodes start with.

@@ -36,6 +36,10 @@ var siteKeys = map[string]string{
 var fleetKeys = map[string]string{
 	"ground.zones": "One name for each of its addresses, for [what may be lost with it](regions.md).",
 
+	"ground.tls":             "[Your own certificate](install.md#use-your-own-certificate) for the API and the console.",
+	"ground.tls.certificate": "The absolute path of its chain in PEM, on each of the ground's computers.",
+	"ground.tls.key":         "That of its key, with no passphrase. It may be the same file.",
+
 	"relays.storage":            "The disk that it may use.\n\nNotices and its own state take 1%, and a fifth up to 32 MiB. Bulk work may fill 80% of the rest, routine 95%, and urgent all.",
 	"clusters.machines":         "How many agents, numbered from 0; at most 10,000.",
 	"clusters.sendAhead":        "`idle` (the default) lets it be sent its apps' newest releases before they are deployed there. `never` does not.",

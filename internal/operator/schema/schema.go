@@ -34,6 +34,7 @@ func Fleet() *jsonschema.Schema {
 	schema := describe("Lodestar fleet", spec.Fleet{}, keys)
 	for _, sites := range []string{"relays", "clusters"} {
 		schema.Properties.Value(sites).Items.Properties.Delete("zones")
+		schema.Properties.Value(sites).Items.Properties.Delete("tls")
 	}
 	return schema
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/platform/certs"
 	"lodestar/internal/platform/lan"
 	"lodestar/internal/protocol/spec"
 )
@@ -34,7 +35,7 @@ const memberName = "member.lodestar.internal"
 // BuilderName is in a builder's certificate in its place, so that no member takes a builder for another member.
 const BuilderName = "builder.lodestar.internal"
 
-const issuerName = "Lodestar node %d"
+const issuerName = certs.IssuerPrefix + "%d"
 
 // Issuer is one site's certificate authority. Each site has its own, so a
 // stolen machine's certificate is of no use at another site.
@@ -67,7 +68,7 @@ func (a Authority) tlsKey(purpose ...any) *ecdsa.PrivateKey {
 	}
 }
 
-// PEM is the certificate that clients and members trust.
+// PEM is the certificate that members trust.
 func (i *Issuer) PEM() []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: i.certificate.Raw})
 }
