@@ -25,6 +25,7 @@ func (p *process) startBuilder(context.Context) error {
 		r.gauge("builder_patches_making", "Patches that this builder is making.", float64(builder.Making.Load()))
 		r.add(prometheus.CounterValue, "builder_patches_made_total", "Patches that it has made.", float64(builder.Made.Load()))
 		r.add(prometheus.CounterValue, "builder_patches_failed_total", "Patches that it could not make.", float64(builder.Failed.Load()))
+		r.add(prometheus.CounterValue, "builder_patches_checked_total", "Other builders' patches that it has passed.", float64(builder.Checked.Load()))
 		r.gauge("builder_cached_bytes", "The chunks that it keeps of recent releases.", float64(builder.Stored()))
 	})
 	return p.serve(p.Listen, p.tls, builder.Handler())

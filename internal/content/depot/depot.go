@@ -71,6 +71,9 @@ type Order struct {
 	Urgent bool
 	// Builder is the address of the computer that is to make the patch, or empty for this one.
 	Builder string
+	// Checker is the address of another builder, which is to check the patch in this replica's place. The replica
+	// checks it after all if that one does not pass it, or if it has become urgent.
+	Checker string
 	// Made, unless it is nil, is called on the loop once Builder has no more to do. The check may go on.
 	Made func()
 }
@@ -90,6 +93,8 @@ type Job interface {
 type Computer struct {
 	Cores  int   `cbor:"1,keyasint"`
 	Memory int64 `cbor:"2,keyasint"`
+	// Checks is set by a builder that can check another's patches.
+	Checks bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Likeness is what a target has in common with other apps' releases, beyond whole chunks.
@@ -145,6 +150,8 @@ type Built struct {
 	Hurried bool
 	// Largest are the files that cost the most, in order.
 	Largest []Cost
+	// CheckerFault says what was wrong with the order's Checker, if it did not pass this good patch.
+	CheckerFault string
 }
 
 // Cost is about what one file adds to a patch.
@@ -174,11 +181,13 @@ type Work struct {
 	// Alike is the Likeness.Share of an order's Related.
 	Alike  float64
 	Makeup makeup.Shares
+	// Size is that of the whole release, or zero if it is not known.
+	Size int64
 }
 
 // Then is the work of one patch that stands for two in a row, to a release of some size.
 func (w Work) Then(next Work, size int64) Work {
-	sum := Work{Changed: min(w.Changed+next.Changed, size), Guess: min(w.Guess+next.Guess, size)}
+	sum := Work{Changed: min(w.Changed+next.Changed, size), Guess: min(w.Guess+next.Guess, size), Size: size}
 	if w.Makeup != (makeup.Shares{}) || next.Makeup != (makeup.Shares{}) {
 		sum.Makeup = w.Parts().Add(next.Parts()).Shares()
 	}
@@ -194,7 +203,7 @@ func (w Work) Parts() makeup.Parts {
 func (w Work) Whole(size int64) Work {
 	// About this much is left of each kind.
 	left := [...]float64{makeup.Plain: 0.2, makeup.Archives: 0.7, makeup.Floats: 0.84, makeup.Random: 1}
-	parts, whole := w.Makeup.Of(makeup.Part{Changed: size}), Work{Changed: size}
+	parts, whole := w.Makeup.Of(makeup.Part{Changed: size}), Work{Changed: size, Size: size}
 	for kind := range parts {
 		parts[kind].Guess = int64(left[kind] * float64(parts[kind].Changed))
 		whole.Guess += parts[kind].Guess
@@ -243,8 +252,7 @@ type Ground interface {
 	// Compare gives only Measured.Added, for which it reads no chunks. A release that no replica within reach has is as far as can be.
 	Compare(release digest.Sum, bases []digest.Sum, done func(added []int64))
 	// Build makes a patch, applies it to check it, and stores it durably. It
-	// first fetches any release that it lacks. It begins at once. The check is
-	// always made here, whoever made the patch.
+	// first fetches any release that it lacks. It begins at once.
 	Build(order Order, done func(Built, error)) Job
 	// Liken finds an order's Related. It finds none if it fails.
 	Liken(order Order, done func(Likeness))

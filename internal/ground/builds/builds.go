@@ -255,6 +255,13 @@ func (q *Queue[W]) Reorder(waiter W) (done func()) {
 				q.forgetIfIdle(b)
 				q.changed()
 			}
+			// One that would only have saved bytes is of no use to a later deploy either.
+			if len(b.waiters) == 0 && b.Better && len(b.attempts) > 0 {
+				for len(b.attempts) > 0 {
+					q.cancel(b.attempts[0])
+				}
+				q.forgetIfIdle(b)
+			}
 		}
 	}
 }

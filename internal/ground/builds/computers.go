@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
 )
@@ -35,6 +36,10 @@ type computer struct {
 	strikes int
 	failure string
 	resting bool
+	// doubts counts how many more of a builder's patches a replica must pass before another builder's word is enough, or its own for another's.
+	doubts int
+	// sent has the releases that a builder was last sent, the newest last.
+	sent []digest.Short
 	// lost is when it was first found unreachable, by Elapsed.
 	lost time.Duration
 }
@@ -68,7 +73,7 @@ func (c *computer) takes(class message.Priority, brief bool) bool {
 		room += whole
 	}
 	if class != message.Urgent && !brief {
-		room -= making * c.checks // Nobody else can do those, and each takes as many cores as a build.
+		room -= making * c.checks // Each takes as many cores as a build.
 	}
 	switch class {
 	case message.Urgent:
@@ -91,41 +96,6 @@ const (
 	leaderOnly
 )
 
-// place finds the computer that is to make a build, and the replica that is to check it, or nil.
-func (q *Queue[W]) place(b *Build[W], class message.Priority, takes time.Duration) (maker, checker *computer) {
-	self, brief := q.replicas[q.Index], takes <= loop.Wall(q.Loop, briefBuild)
-	free := func(c *computer) bool {
-		return c.up() && c.takes(class, brief) && !slices.ContainsFunc(b.attempts, func(a *attempt[W]) bool { return a.maker == c })
-	}
-	// A brief build would take longer to hand out.
-	if b.reach == leaderOnly || brief && free(self) {
-		if !free(self) {
-			return nil, nil
-		}
-		return self, self
-	}
-	maker = q.leastBusy(q.replicas[:], free)
-	// An urgent build has a replica to itself, and need not wait for its releases to be sent on.
-	if b.reach == replicasOnly || b.Order.Plain || len(b.Order.Repair) > 0 || maker != nil && (brief || class == message.Urgent && maker.urgentLoad == 0) {
-		return maker, maker
-	}
-	// Checks may fill a replica twice over, so that its own builds do not leave the builders idle.
-	checker = q.leastBusy(q.replicas[:], func(c *computer) bool { return c.up() && (c.load < 2*c.room() || class == message.Urgent) })
-	if builder := q.leastBusy(q.builders, free); builder != nil && checker != nil && (maker == nil || q.crowding(builder) <= q.crowding(maker)) {
-		return builder, checker
-	}
-	return maker, maker
-}
-
-func (q *Queue[W]) leastBusy(computers []*computer, fit func(*computer) bool) (least *computer) {
-	for _, c := range computers {
-		if fit(c) && (least == nil || q.crowding(c) < q.crowding(least)) {
-			least = c
-		}
-	}
-	return least
-}
-
 // crowding is the load on each core, with one more build. The leader has other work too.
 func (q *Queue[W]) crowding(c *computer) float64 {
 	load := float64(c.load + whole)
@@ -136,14 +106,7 @@ func (q *Queue[W]) crowding(c *computer) float64 {
 }
 
 // cores counts those that can be used.
-func (q *Queue[W]) cores() (cores int) {
-	for _, c := range slices.Concat(q.replicas[:], q.builders) {
-		if c.up() {
-			cores += c.Cores
-		}
-	}
-	return max(cores, 1)
-}
+func (q *Queue[W]) cores() int { return max(coresOf(q.replicas[:])+coresOf(q.builders), 1) }
 
 // strike rests another computer whose attempt has failed.
 func (q *Queue[W]) strike(c *computer, cause error) {

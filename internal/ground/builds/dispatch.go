@@ -38,15 +38,15 @@ const (
 
 var errOvertaken = errors.New("it was so slow that another computer made the patch first")
 
-// attempt is one try at a build. checker is the replica that was given it.
+// attempt is one try at a build.
 type attempt[W comparable] struct {
-	id             uint64
-	build          *Build[W]
-	order          depot.Order
-	maker, checker *computer
-	began          time.Time
-	takes          time.Duration
-	alarm          loop.Timer
+	id    uint64
+	build *Build[W]
+	order depot.Order
+	crew
+	began time.Time
+	takes time.Duration
+	alarm loop.Timer
 	// chosen is what it was begun as. review has that weighed again.
 	chosen choice
 	review *loop.Alarm
@@ -63,6 +63,14 @@ func (a *attempt[W]) charge(sign int) {
 		a.maker.charge(sign*making, a.order.Urgent)
 	}
 	a.checker.charge(sign*checking, a.order.Urgent)
+}
+
+// laggard is the computer that it waits for.
+func (a *attempt[W]) laggard() *computer {
+	if a.made && a.checker != a.replica {
+		return a.checker
+	}
+	return a.maker
 }
 
 // delayed counts the waiters that cannot do without a build.
@@ -107,7 +115,7 @@ func (q *Queue[W]) dispatch() {
 		if b.likeness == likening || b.class == spare && blocked {
 			continue
 		}
-		maker, _ := q.place(b.Build, b.class, b.best.Make)
+		maker := q.place(b.Build, b.class, b.best.Make).maker
 		if maker == nil && !blocked && b.class != spare && q.abandonUnwanted(nil) {
 			return // It has asked for another dispatch, which starts from the head of the queue.
 		}
@@ -122,12 +130,12 @@ func (q *Queue[W]) dispatch() {
 		if choice := q.choose(b.Build, q.crowd(delayed, pressed(), b.class)); choice.unlikened {
 			q.liken(b.Build)
 		} else {
-			maker, checker := q.place(b.Build, b.class, min(choice.Make, b.best.Make))
+			team := q.place(b.Build, b.class, min(choice.Make, b.best.Make))
 			q.use(choice.Processor, b.delayed(), pressed())
 			if b.class != spare {
-				q.abandonUnwanted(maker)
+				q.abandonUnwanted(team.maker)
 			}
-			q.start(b.Build, choice, maker, checker)
+			q.start(b.Build, choice, team)
 		}
 	}
 	q.board.alarm.Within(loop.Wall(q.Loop, publishGap))
@@ -149,13 +157,20 @@ func (q *Queue[W]) abandonUnwanted(on *computer) (found bool) {
 func (q *Queue[W]) cancel(a *attempt[W]) {
 	q.end(a)
 	q.weigher.unbook(a.booked)
-	q.send(lan.Replica(a.checker.replica), note{Cancel: a.id})
+	q.send(lan.Replica(a.replica.replica), note{Cancel: a.id})
 }
 
-func (q *Queue[W]) start(b *Build[W], chosen choice, maker, checker *computer) {
+func (q *Queue[W]) start(b *Build[W], chosen choice, team crew) {
+	maker := team.maker
 	q.lastID++
-	a := &attempt[W]{id: q.lastID, build: b, order: chosen.order, maker: maker, checker: checker, began: q.Links.Now(), takes: chosen.Make, chosen: chosen}
+	a := &attempt[W]{id: q.lastID, build: b, order: chosen.order, crew: team, began: q.Links.Now(), takes: chosen.Make, chosen: chosen}
 	a.order.Urgent, a.order.Builder = b.class() == message.Urgent, maker.address
+	// The draw is made only now, since a build may be placed many times before it begins.
+	if a.order.Urgent || a.checker.address != "" && q.Loop.Rand().IntN(sampled) == 0 {
+		a.checker = a.replica
+	}
+	a.order.Checker = a.checker.address
+	a.supplied(a.order)
 	delete(q.queued, b)
 	if len(b.attempts) == 0 {
 		a.booked = q.weigher.book(chosen)
@@ -169,7 +184,7 @@ func (q *Queue[W]) start(b *Build[W], chosen choice, maker, checker *computer) {
 	}
 	q.Loop.Log().Debug("building", "release", a.order.Target.Short(), "effort", a.order.Effort, "computer", maker.name(), "class", b.class(),
 		"waiters", len(b.waiters), "waited", q.Loop.Elapsed()-b.ordered, "takes", a.takes, "bytes", chosen.Bytes, "best", b.best.Bytes)
-	q.send(lan.Replica(checker.replica), note{Assign: assignmentOf(a.id, a.order)})
+	q.send(lan.Replica(a.replica.replica), note{Assign: assignmentOf(a.id, a.order)})
 }
 
 // watch queues a build again while its only attempt runs on, since a slow computer never fails.
@@ -194,14 +209,14 @@ func (q *Queue[W]) watch(a *attempt[W], patience time.Duration) {
 func (q *Queue[W]) hurry(a *attempt[W]) {
 	if !a.order.Urgent {
 		a.charge(-1)
-		a.order.Urgent = true
+		a.order.Urgent, a.checker = true, a.replica
 		a.charge(1)
 		a.review.Within(0)
-		q.send(lan.Replica(a.checker.replica), note{Hurry: a.id})
+		q.send(lan.Replica(a.replica.replica), note{Hurry: a.id})
 	}
 }
 
-// freeMaker lets a builder begin its next patch while a replica checks the last.
+// freeMaker lets a builder begin its next patch while the last is checked.
 func (q *Queue[W]) freeMaker(a *attempt[W]) {
 	a.charge(-1)
 	a.made = true
@@ -223,7 +238,7 @@ func (q *Queue[W]) end(a *attempt[W]) {
 
 // hear takes an attempt's result. A patch that another replica has is copied here before anything names it.
 func (q *Queue[W]) hear(a *attempt[W], built depot.Built, err error) {
-	if err != nil || a.checker == q.replicas[q.Index] {
+	if err != nil || a.replica == q.replicas[q.Index] {
 		q.conclude(a, built, err)
 		return
 	}
@@ -243,9 +258,10 @@ func (q *Queue[W]) conclude(a *attempt[W], built depot.Built, err error) {
 	case err == nil:
 		q.succeed(a, built)
 	case a.maker.address != "" && errors.Is(err, depot.ErrBuilder):
+		a.maker.doubts = probation
 		q.passOver(a, a.maker, replicasOnly, err)
-	case a.checker != self:
-		q.passOver(a, a.checker, leaderOnly, err)
+	case a.replica != self:
+		q.passOver(a, a.replica, leaderOnly, err)
 	case len(b.attempts) == 0:
 		q.finish(b, err)
 	}
@@ -253,11 +269,19 @@ func (q *Queue[W]) conclude(a *attempt[W], built depot.Built, err error) {
 
 func (q *Queue[W]) succeed(a *attempt[W], built depot.Built) {
 	b := a.build
-	a.maker.strikes, a.maker.failure, a.checker.strikes, a.checker.failure = 0, "", 0, ""
+	a.maker.strikes, a.maker.failure, a.replica.strikes, a.replica.failure = 0, "", 0, ""
+	switch {
+	case a.checker == a.replica:
+		a.maker.doubts = max(a.maker.doubts-1, 0)
+	case built.CheckerFault != "":
+		q.Loop.Log().Warn("a builder failed to check a patch, so a replica did", "computer", a.checker.name(), "error", built.CheckerFault)
+		a.checker.doubts = probation
+		q.strike(a.checker, errors.New(built.CheckerFault))
+	}
 	for _, other := range slices.Clone(b.attempts) {
 		q.cancel(other)
 		if other.id < a.id {
-			q.strike(other.maker, errOvertaken)
+			q.strike(other.laggard(), errOvertaken)
 		}
 	}
 	delete(q.queued, b)
@@ -289,7 +313,7 @@ func (q *Queue[W]) requeue(b *Build[W]) {
 // lose gives up the attempts of a replica whose session has ended. It does the same.
 func (q *Queue[W]) lose(c *computer) {
 	for _, id := range slices.Sorted(maps.Keys(q.attempts)) {
-		if a := q.attempts[id]; a.checker == c {
+		if a := q.attempts[id]; a.replica == c {
 			q.end(a)
 			q.requeue(a.build)
 		}

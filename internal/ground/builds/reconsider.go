@@ -48,5 +48,5 @@ func (q *Queue[W]) reconsider(a *attempt[W]) {
 	again.Make = time.Duration(float64(again.Make) / slowness)
 	q.cancel(a)
 	b.lateness = onTime
-	q.start(b, again, a.maker, a.checker)
+	q.start(b, again, a.crew)
 }

@@ -1,6 +1,7 @@
 package builds
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -101,7 +102,7 @@ func (g *ground) leader() *Queue[int] { return g.replicas[0].queue }
 func (g *ground) addBuilders(addresses ...string) {
 	g.leader().SetBuilders(addresses)
 	for _, address := range addresses {
-		g.replicas[0].tell(address, twoSlots)
+		g.replicas[0].tell(address, depot.Computer{Cores: twoSlots.Cores, Memory: twoSlots.Memory, Checks: true})
 	}
 }
 
@@ -214,6 +215,9 @@ func (r *replica) Build(order depot.Order, done func(depot.Built, error)) depot.
 		if r.stored[built.ID] = true; order.KeyFor != nil {
 			built.Key = order.KeyFor(built.ID)
 		}
+		if r.g.wrong[order.Checker] {
+			built.CheckerFault = "it refused a good patch"
+		}
 		done(built, nil)
 	}
 	if r.g.freeAt != nil {
@@ -226,7 +230,7 @@ func (r *replica) Build(order depot.Order, done func(depot.Built, error)) depot.
 			if order.Builder != "" {
 				order.Made()
 			}
-			r.process.After(inTurn(fmt.Sprint("ground/", r.index)), checked)
+			r.process.After(inTurn(cmp.Or(order.Checker, fmt.Sprint("ground/", r.index))), checked)
 		}
 	}
 	r.g.ran = append(r.g.ran, run{Order: order, on: on, timer: r.process.After(takes, finish)})

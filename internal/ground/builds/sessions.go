@@ -42,10 +42,12 @@ type assignment struct {
 	Effort    depot.Effort   `cbor:"10,keyasint,omitempty"`
 	Urgent    bool           `cbor:"11,keyasint,omitempty"`
 	Builder   string         `cbor:"12,keyasint,omitempty"`
+	// A replica that does not know Checker checks the patch itself.
+	Checker string `cbor:"13,keyasint,omitempty"`
 }
 
 func assignmentOf(id uint64, o depot.Order) *assignment {
-	return &assignment{id, o.Target, o.Base, o.Others, o.Related, o.Repair, o.Plain, o.Format, o.KeyFor != nil, o.Effort, o.Urgent, o.Builder}
+	return &assignment{id, o.Target, o.Base, o.Others, o.Related, o.Repair, o.Plain, o.Format, o.KeyFor != nil, o.Effort, o.Urgent, o.Builder, o.Checker}
 }
 
 func (a *assignment) order(keyFor func(digest.Sum) message.PatchKey) depot.Order {
@@ -54,7 +56,7 @@ func (a *assignment) order(keyFor func(digest.Sum) message.PatchKey) depot.Order
 	}
 	return depot.Order{
 		Target: a.Target, Base: a.Base, Others: a.Others, Related: a.Related, Repair: a.Repair, Plain: a.Plain,
-		Format: a.Format, KeyFor: keyFor, Effort: a.Effort, Urgent: a.Urgent, Builder: a.Builder,
+		Format: a.Format, KeyFor: keyFor, Effort: a.Effort, Urgent: a.Urgent, Builder: a.Builder, Checker: a.Checker,
 	}
 }
 
@@ -67,8 +69,9 @@ type result struct {
 	Hurried bool             `cbor:"4,keyasint,omitempty"`
 	Largest []depot.Cost     `cbor:"5,keyasint,omitempty"`
 	// Error is empty if it succeeded. OfBuilder says that it was depot.ErrBuilder.
-	Error     string `cbor:"6,keyasint,omitempty"`
-	OfBuilder bool   `cbor:"7,keyasint,omitempty"`
+	Error        string `cbor:"6,keyasint,omitempty"`
+	OfBuilder    bool   `cbor:"7,keyasint,omitempty"`
+	CheckerFault string `cbor:"8,keyasint,omitempty"`
 }
 
 // remoteError is a result's.
@@ -81,7 +84,7 @@ func (r *result) outcome() (depot.Built, error) {
 	if r.Error != "" {
 		return depot.Built{}, remoteError{r}
 	}
-	built := depot.Built{Patch: r.Patch, Hurried: r.Hurried, Largest: r.Largest}
+	built := depot.Built{Patch: r.Patch, Hurried: r.Hurried, Largest: r.Largest, CheckerFault: r.CheckerFault}
 	built.Key = r.Key
 	return built, nil
 }
@@ -119,11 +122,11 @@ func (q *Queue[W]) receive(from lan.Peer, n note) {
 	case n.Cancel != 0:
 		q.drop(held{from, n.Cancel})
 	case n.Made != 0:
-		if a := q.attempts[n.Made]; a != nil && a.checker == q.replicas[from.Index] {
+		if a := q.attempts[n.Made]; a != nil && a.replica == q.replicas[from.Index] {
 			q.freeMaker(a)
 		}
 	case n.Result != nil:
-		if a := q.attempts[n.Result.ID]; a != nil && a.checker == q.replicas[from.Index] {
+		if a := q.attempts[n.Result.ID]; a != nil && a.replica == q.replicas[from.Index] {
 			built, err := n.Result.outcome()
 			q.hear(a, built, err)
 		}
@@ -147,7 +150,7 @@ func (q *Queue[W]) run(leader lan.Peer, a *assignment) {
 			return
 		}
 		delete(q.hand, key)
-		r := &result{ID: a.ID, Patch: built.Patch, Key: built.Key, Hurried: built.Hurried, Largest: built.Largest, OfBuilder: errors.Is(err, depot.ErrBuilder)}
+		r := &result{ID: a.ID, Patch: built.Patch, Key: built.Key, Hurried: built.Hurried, Largest: built.Largest, CheckerFault: built.CheckerFault, OfBuilder: errors.Is(err, depot.ErrBuilder)}
 		if err != nil {
 			r.Error = fmt.Sprint(err)
 		}

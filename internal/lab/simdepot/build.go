@@ -17,11 +17,14 @@ var errCancelled = errors.New("the build was cancelled")
 // job is a build on a replica. Its task is on that replica's computer, or on a builder's.
 type job struct {
 	*Depot
-	order  depot.Order
-	on     *computer
-	task   *task
-	ended  bool
-	finish func(depot.Built, error)
+	order depot.Order
+	on    *computer
+	task  *task
+	ended bool
+	// fault is as in depot.Built. takeOver, while a second builder has the check, has the replica do that instead.
+	fault    string
+	takeOver func()
+	finish   func(depot.Built, error)
 }
 
 // Build implements depot.Ground.
@@ -68,28 +71,65 @@ func (j *job) work(on *computer, work cost.Task, next func()) {
 }
 
 func (j *job) check(p *patch, work cost.Task, sound bool) {
-	if j.Nominal {
-		work = cost.Task{} // The nominal rate of making includes it.
-	}
-	j.work(j.making(), work, func() {
-		if j.ended {
-			return
-		} else if !sound {
+	j.work(j.making(), j.checking(work), func() {
+		if sound {
+			j.store(p)
+		} else {
 			j.end(depot.Built{}, fmt.Errorf("%w: its patch does not give the release", depot.ErrBuilder))
-			return
 		}
-		if p.built == 0 {
-			p.built = j.process.Host().World().Now()
+	})
+}
+
+// checking is the work of a check. The nominal rate of making includes it.
+func (j *job) checking(work cost.Task) cost.Task {
+	if j.Nominal {
+		return cost.Task{}
+	}
+	return work
+}
+
+func (j *job) store(p *patch) {
+	if j.ended {
+		return
+	}
+	if p.built == 0 {
+		p.built = j.process.Host().World().Now()
+	}
+	j.process.After(patchGrace, j.patches.use(p.ID))
+	j.patches.put(p.ID, func(err error) { j.end(depot.Built{Patch: p.Patch, Hurried: p.hurried, CheckerFault: j.fault}, err) })
+}
+
+// checkOn has a second builder check a patch. A wrong one passes none.
+func (j *job) checkOn(b *Builder, p *patch, work cost.Task, sound bool) {
+	j.takeOver = func() {
+		j.on.stop(j.task)
+		j.takeOver = nil
+		j.check(p, work, sound)
+	}
+	if b.condition == Dead {
+		j.loseBuilder()
+		return
+	}
+	b.take(j, p)
+	j.work(b.computer, j.checking(work), func() {
+		switch {
+		case j.takeOver == nil:
+		case sound && b.condition != Wrong:
+			j.takeOver = nil
+			j.store(p)
+		default:
+			j.fault = "it refused a good patch"
+			j.takeOver()
 		}
-		j.process.After(patchGrace, j.patches.use(p.ID))
-		j.patches.put(p.ID, func(err error) { j.end(depot.Built{Patch: p.Patch, Hurried: p.hurried}, err) })
 	})
 }
 
 // Hurry implements depot.Job.
 func (j *job) Hurry() {
 	j.order.Urgent = true
-	if j.task != nil {
+	if j.takeOver != nil {
+		j.takeOver()
+	} else if j.task != nil {
 		j.on.change(func() { j.task.urgent = true })
 	}
 }
@@ -116,13 +156,13 @@ const (
 // builderPatience is how long a replica takes to notice that a builder has died.
 const builderPatience = 5 * time.Second
 
-// Builder is a computer that only makes patches.
+// Builder is a computer that only makes and checks patches.
 type Builder struct {
 	site      *Site
 	address   string
 	computer  *computer
 	condition Condition
-	// jobs are those that it is making, and holds the releases that it has been sent.
+	// jobs are those that it is making or checking, and holds the releases that it has been sent.
 	jobs  []*job
 	holds map[*release]bool
 }
@@ -140,8 +180,10 @@ func (b *Builder) Set(condition Condition) {
 	b.computer.change(func() { b.computer.slowness = map[Condition]float64{Slow: 100}[condition] })
 	if condition == Dead {
 		for _, j := range b.jobs {
-			b.computer.stop(j.task)
-			j.loseBuilder()
+			if j.on == b.computer {
+				b.computer.stop(j.task)
+				j.loseBuilder()
+			}
 		}
 		b.jobs = nil
 	}
@@ -153,7 +195,15 @@ func (b *Builder) Set(condition Condition) {
 }
 
 func (j *job) loseBuilder() {
-	j.process.After(builderPatience, func() { j.end(depot.Built{}, fmt.Errorf("%w: it does not answer", depot.ErrBuilder)) })
+	checking := j.takeOver != nil
+	j.process.After(builderPatience, func() {
+		if !checking {
+			j.end(depot.Built{}, fmt.Errorf("%w: it does not answer", depot.ErrBuilder))
+		} else if j.takeOver != nil {
+			j.fault = "it does not answer"
+			j.takeOver()
+		}
+	})
 }
 
 // delegate sends a builder the releases that it lacks, and has it make a patch.
@@ -174,17 +224,26 @@ func (j *job) delegate(b *Builder, p *patch, work cost.Cost) {
 			j.loseBuilder()
 			return
 		}
-		for _, r := range append(slices.Clone(p.bases), p.target) {
-			b.holds[r] = true
-		}
-		b.jobs = append(slices.DeleteFunc(b.jobs, func(other *job) bool { return other.ended || other.on != b.computer }), j)
+		b.take(j, p)
 		j.work(b.computer, work.Make, func() {
 			if j.order.Made != nil {
 				j.order.Made()
 			}
-			j.check(p, work.Apply, b.condition != Wrong)
+			if checker := j.site.builders[j.order.Checker]; checker != nil && !j.order.Urgent {
+				j.checkOn(checker, p, work.Apply, b.condition != Wrong)
+			} else {
+				j.check(p, work.Apply, b.condition != Wrong)
+			}
 		})
 	})
+}
+
+// take gives a builder a job, and the releases of its patch.
+func (b *Builder) take(j *job, p *patch) {
+	for _, r := range append(slices.Clone(p.bases), p.target) {
+		b.holds[r] = true
+	}
+	b.jobs = append(slices.DeleteFunc(b.jobs, func(other *job) bool { return other.ended || other.on != b.computer }), j)
 }
 
 // WatchBuilders implements depot.Ground.
@@ -204,6 +263,7 @@ func (d *Depot) tellOf(b *Builder) {
 	var has depot.Computer
 	if b.condition != Dead {
 		has = d.Computer()
+		has.Checks = true
 	}
 	d.tell(b.address, has)
 }

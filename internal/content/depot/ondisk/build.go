@@ -45,7 +45,7 @@ func (g *Ground) Build(order depot.Order, done func(depot.Built, error)) depot.J
 			return err
 		})
 		if err == nil {
-			g.config.Loop.Log().Info("built a patch", "release", built.Target, "bases", built.Bases, "effort", order.Effort, "builder", order.Builder, "bytes", built.Size, "took", since(began))
+			g.config.Loop.Log().Info("built a patch", "release", built.Target, "bases", built.Bases, "effort", order.Effort, "builder", order.Builder, "checker", order.Checker, "bytes", built.Size, "took", since(began))
 		}
 	}, func() { done(built, err) })
 	return building{turn, cancel}
@@ -78,6 +78,7 @@ func (g *Ground) build(ctx context.Context, order depot.Order, needed []digest.S
 	}
 	defer draft.Discard()
 	built := depot.Built{Patch: message.Patch{Size: draft.size, Target: job.target.ID().Short()}, Largest: costsOf(draft.largest)}
+	built.CheckerFault = draft.checkerFault
 	built.Hurried = order.Effort != depot.Best && slices.ContainsFunc(draft.largest, func(c patch.Cost) bool { return !c.Incompressible() })
 	if order.KeyFor != nil {
 		built.Key = order.KeyFor(draft.tree().PatchID())

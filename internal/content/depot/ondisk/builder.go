@@ -47,15 +47,15 @@ type outcome struct {
 	Largest []patch.Cost `cbor:"2,keyasint,omitempty"`
 }
 
-// Builder is the depot of a computer that only makes patches. It asks nobody for anything,
+// Builder is the depot of a computer that only makes and checks patches. It asks nobody for anything,
 // and all that it stores is a cache of what the ground's replicas have sent it.
 type Builder struct {
 	*Depot
 	computer depot.Computer
 	// jobs has the *urgency.Job of each commission, by name.
 	jobs sync.Map
-	// Making, Made and Failed count its commissions.
-	Making, Made, Failed atomic.Int64
+	// Making, Made and Failed count its commissions, and Checked the patches of others that it has passed.
+	Making, Made, Failed, Checked atomic.Int64
 	// used is when each release was last sent or read. Depot.mu guards it.
 	used map[digest.Sum]time.Time
 }
@@ -69,6 +69,7 @@ func OpenBuilder(config Config) (*Builder, error) {
 		return nil, err
 	}
 	b := &Builder{Depot: d, computer: thisComputer(builderShare), used: map[digest.Sum]time.Time{}}
+	b.computer.Checks = true
 	d.memory = patch.NewBudget(b.computer.Memory)
 	b.use(d.store.Known()...)
 	d.workers.Go(func() {
@@ -123,6 +124,7 @@ func (b *Builder) Handler() http.Handler {
 	mux.Handle(builderPath+"/uploads/", http.StripPrefix(builderPath+"/uploads", uploads))
 	mux.HandleFunc("GET "+builderPath+"/computer", b.serveComputer)
 	mux.HandleFunc("POST "+builderPath+"/patches", b.servePatch)
+	mux.HandleFunc("POST "+builderPath+"/checks", b.serveCheck)
 	return mux
 }
 
@@ -177,11 +179,15 @@ func (b *Builder) make(ctx context.Context, w io.Writer, c commission) ([]patch.
 		b.Failed.Add(1)
 		log.Warn("a patch could not be made", "error", err)
 	}
-	// Reading it all finds the rest of the damage, so that the next upload mends it.
-	for i := 0; isDamage(err) && i < len(ids); i++ {
-		b.store.Examine(ids[i])
-	}
+	examineIfDamaged(b.Depot, ids, err)
 	return largest, err
+}
+
+// examineIfDamaged finds the rest of the damage that some work met, so that the next upload mends it.
+func examineIfDamaged(d *Depot, ids []digest.Sum, err error) {
+	for i := 0; isDamage(err) && i < len(ids); i++ {
+		d.store.Examine(ids[i])
+	}
 }
 
 // flushing sends each write at once, so that the patch can be checked as it is made.

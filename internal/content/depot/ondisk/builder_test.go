@@ -25,7 +25,9 @@ type remote struct {
 	*Builder
 	address string
 	// forge, if set, answers for a patch. It is given the patch that was really made.
-	forge    atomic.Pointer[func(w io.Writer, made []byte)]
+	forge atomic.Pointer[func(w io.Writer, made []byte)]
+	// verdict, if set, answers for every check.
+	verdict  atomic.Pointer[verdict]
 	frozen   atomic.Bool
 	received atomic.Int64
 }
@@ -50,6 +52,8 @@ func newRemote(t *testing.T, ground *member) *remote {
 		switch forge := r.forge.Load(); {
 		case r.frozen.Load():
 			<-request.Context().Done()
+		case r.verdict.Load() != nil && strings.HasSuffix(request.URL.Path, "/checks"):
+			_, _ = w.Write(wire.Encode(r.verdict.Load()))
 		case forge != nil && strings.HasSuffix(request.URL.Path, "/patches"):
 			c, _ := wire.Decode[commission](body)
 			honest := httptest.NewRecorder()
@@ -119,7 +123,7 @@ func TestABuilderMakesTheSamePatchAndIsSentEachChunkOnce(t *testing.T) {
 
 func TestNothingThatAWrongBuilderMakesIsStored(t *testing.T) {
 	ground := newSite(t, 0)[0]
-	builder := newRemote(t, ground)
+	builder, checker := newRemote(t, ground), newRemote(t, ground)
 	order, _, _ := upgradeOn(t, ground)
 	order.Builder, order.Format = builder.address, version.Second
 	for name, forge := range map[string]func(io.Writer, []byte){
@@ -137,8 +141,10 @@ func TestNothingThatAWrongBuilderMakesIsStored(t *testing.T) {
 		},
 	} {
 		builder.forge.Store(&forge)
-		if err := ground.tryBuild(order); !errors.Is(err, depot.ErrBuilder) || len(ground.ground.patches.all) > 0 {
-			t.Errorf("%s gave %v", name, err)
+		for _, order.Checker = range []string{"", checker.address} {
+			if err := ground.tryBuild(order); !errors.Is(err, depot.ErrBuilder) || len(ground.ground.patches.all) > 0 {
+				t.Errorf("%s gave %v, with the checker %q", name, err, order.Checker)
+			}
 		}
 	}
 }

@@ -40,8 +40,8 @@ func (g *Ground) builderAt(address string) builderAt {
 	return builderAt{g.config.Builders, "https://" + address + builderPath}
 }
 
-func (b builderAt) request(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, b.url+path, bytes.NewReader(body))
+func (b builderAt) request(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, b.url+path, body)
 	if err != nil {
 		return nil, err
 	}
@@ -110,8 +110,20 @@ func (g *Ground) WatchBuilders(addresses []string, tell func(string, depot.Compu
 
 // delegate sends a builder the chunks that it lacks, and has it make a difference. Nothing
 // that it returns is trusted: the caller checks the patch, and this bounds its format and size.
-func (j job) delegate(ctx context.Context, w io.Writer, address string, r recipe) ([]patch.Cost, error) {
-	b, name, turn := j.builderAt(address), rand.Text(), urgency.Of(ctx)
+func (j job) delegate(ctx context.Context, w io.Writer, address string, r recipe) (largest []patch.Cost, err error) {
+	b := j.builderAt(address)
+	err = b.attend(ctx, func(ctx context.Context, name string) (err error) {
+		if err = j.supply(ctx, b); err == nil {
+			largest, err = j.exchange(ctx, w, b, commission{r, name, urgency.Of(ctx).Urgent()})
+		}
+		return err
+	})
+	return largest, err
+}
+
+// attend runs some work with a builder under a new name, passes on any hurry, and ends it if the builder stops answering.
+func (b builderAt) attend(ctx context.Context, work func(ctx context.Context, name string) error) error {
+	name, turn := rand.Text(), urgency.Of(ctx)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
@@ -125,20 +137,24 @@ func (j job) delegate(ctx context.Context, w io.Writer, address string, r recipe
 			}
 		}
 	}()
-	largest, err := j.exchange(ctx, w, b, commission{r, name, turn.Urgent()})
-	if err != nil {
-		err = cmp.Or(context.Cause(ctx), err)
+	if err := work(ctx, name); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
 	}
-	return largest, err
+	return nil
+}
+
+// supply sends a builder the chunks that it lacks.
+func (j job) supply(ctx context.Context, b builderAt) error {
+	for _, m := range append([]*release.Manifest{j.target}, j.bases...) {
+		if err := (upload.Client{HTTP: b.client, URL: b.url + "/uploads"}).Send(ctx, m, j.store, nil); err != nil {
+			return fmt.Errorf("sending it release %s: %w", m.ID().Short(), err)
+		}
+	}
+	return nil
 }
 
 func (j job) exchange(ctx context.Context, w io.Writer, b builderAt, c commission) ([]patch.Cost, error) {
-	for _, m := range append([]*release.Manifest{j.target}, j.bases...) {
-		if err := (upload.Client{HTTP: b.client, URL: b.url + "/uploads"}).Send(ctx, m, j.store, nil); err != nil {
-			return nil, fmt.Errorf("sending it release %s: %w", m.ID().Short(), err)
-		}
-	}
-	body, err := b.request(ctx, http.MethodPost, "/patches", wire.Encode(c))
+	body, err := b.request(ctx, http.MethodPost, "/patches", bytes.NewReader(wire.Encode(c)))
 	if err != nil {
 		return nil, err
 	}

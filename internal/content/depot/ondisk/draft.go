@@ -2,11 +2,9 @@ package ondisk
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,7 +39,7 @@ func (j job) draftSmallest(order depot.Order) (*patchDraft, error) {
 	difference, err := j.draftFrom(func(ctx context.Context, w io.Writer) (err error) {
 		largest, err = j.writeDifference(ctx, w, order)
 		return err
-	}, order.Builder != "")
+	}, order)
 	if err != nil {
 		if isDamage(err) || j.ctx.Err() != nil {
 			return nil, err
@@ -61,7 +59,7 @@ func (j job) draftSmallest(order depot.Order) (*patchDraft, error) {
 		return difference, nil //nolint:nilerr // The difference is good whatever stopped the other.
 	}
 	difference.Discard()
-	chunks.largest = largest
+	chunks.largest, chunks.checkerFault = largest, difference.checkerFault
 	return chunks, nil
 }
 
@@ -94,7 +92,7 @@ func (j job) writeChunks(w io.Writer) error {
 }
 
 func (j job) writeDifference(ctx context.Context, w io.Writer, order depot.Order) ([]patch.Cost, error) {
-	r := recipe{Target: j.target.ID(), HasBase: !order.Base.IsZero(), Bases: idsOf(j.bases), Related: idsOf(j.related), Effort: order.Effort, Format: order.Format}
+	r := j.recipeOf(order)
 	if order.Builder != "" {
 		if order.Made != nil {
 			defer j.config.Loop.Post(order.Made)
@@ -102,6 +100,10 @@ func (j job) writeDifference(ctx context.Context, w io.Writer, order depot.Order
 		return j.delegate(ctx, w, order.Builder, r)
 	}
 	return j.makeDifference(ctx, w, r)
+}
+
+func (j job) recipeOf(order depot.Order) recipe {
+	return recipe{Target: j.target.ID(), HasBase: !order.Base.IsZero(), Bases: idsOf(j.bases), Related: idsOf(j.related), Effort: order.Effort, Format: order.Format}
 }
 
 func idsOf(manifests []*release.Manifest) (ids []digest.Sum) {
@@ -158,70 +160,35 @@ func (j job) draftRepair(positions []uint32) (*patchDraft, error) {
 }
 
 func (j job) draft(write func(io.Writer) error) (*patchDraft, error) {
-	return j.draftFrom(func(_ context.Context, w io.Writer) error { return write(w) }, false)
+	return j.draftFrom(func(_ context.Context, w io.Writer) error { return write(w) }, depot.Order{})
 }
 
 // draftFrom writes a patch to disk, and checks it from there as it grows. If it is
-// made elsewhere, the wait for it pauses no other build.
-func (j job) draftFrom(write func(context.Context, io.Writer) error, elsewhere bool) (*patchDraft, error) {
+// made by a builder, the wait for it pauses no other build.
+func (j job) draftFrom(write func(context.Context, io.Writer) error, order depot.Order) (*patchDraft, error) {
 	draft, err := j.patches.newDraft()
 	if err != nil {
 		return nil, err
 	}
 	growing := newGrowing(draft)
-	if elsewhere {
+	if order.Builder != "" {
 		growing.idle = urgency.Of(j.ctx).Idle
 	}
 	both, ctx := errgroup.WithContext(j.ctx)
 	both.Go(func() error { return growing.end(write(ctx, growing)) })
-	both.Go(func() error { return j.check(ctx, growing) })
+	both.Go(func() error {
+		passed, fault := j.checkElsewhere(ctx, order, growing)
+		if fault != nil {
+			draft.checkerFault = fault.Error()
+		}
+		if passed {
+			return nil
+		}
+		return rehearse(ctx, j.Depot, growing.reader(ctx), j.target, j.bases, j.wanted)
+	})
 	if err := both.Wait(); err != nil {
 		draft.Discard()
 		return nil, err
 	}
 	return draft, nil
-}
-
-// check applies a patch as a cluster with only its bases would. A bad one would otherwise
-// be found out only there, and cost a round trip.
-func (j job) check(ctx context.Context, written io.Reader) error {
-	cluster := &rehearsal{source: j.store, has: map[release.Chunk]bool{}}
-	for _, base := range j.bases {
-		for _, chunk := range base.Chunks() {
-			cluster.has[chunk] = true
-		}
-	}
-	built, err := j.decode(ctx, written, j.bases, cluster, cluster)
-	if err != nil {
-		return fmt.Errorf("checking the patch: %w", err)
-	}
-	if built != nil && built.ID() != j.target.ID() || slices.ContainsFunc(j.wanted, func(chunk release.Chunk) bool { return !cluster.has[chunk] }) {
-		return fmt.Errorf("the patch does not give release %s", j.target.ID().Short())
-	}
-	return nil
-}
-
-// rehearsal stands in for a cluster's store. It need keep no bytes, since the
-// ground has every chunk that a good patch gives.
-type rehearsal struct {
-	source release.Source
-	mu     sync.Mutex
-	has    map[release.Chunk]bool
-}
-
-func (r *rehearsal) Put(chunk release.Chunk, _ []byte) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.has[chunk] = true
-	return nil
-}
-
-func (r *rehearsal) Append(buf []byte, chunk release.Chunk) ([]byte, error) {
-	r.mu.Lock()
-	has := r.has[chunk]
-	r.mu.Unlock()
-	if !has {
-		return buf, errors.New("the patch reads a chunk that its bases lack")
-	}
-	return r.source.Append(buf, chunk)
 }

@@ -203,6 +203,8 @@ type patchDraft struct {
 	hashes []byte
 	// largest are the files that cost the most.
 	largest []patch.Cost
+	// checkerFault is as in depot.Built.
+	checkerFault string
 }
 
 func (p *patches) newDraft() (*patchDraft, error) {

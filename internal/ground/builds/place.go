@@ -1,0 +1,111 @@
+package builds
+
+import (
+	"slices"
+	"time"
+
+	"lodestar/internal/content/depot"
+	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/loop"
+	"lodestar/internal/protocol/message"
+)
+
+const (
+	// One in sampled of the patches that a second builder could check goes to a replica, which so finds out two that are wrong alike.
+	sampled = 16
+	// probation is a builder's doubts after a failure.
+	probation = 8
+	// Once the builders have ample times the replicas' cores, the replicas need theirs for uploads, samples and sending releases on.
+	ample = 2
+	// supplyRate is about the bytes a second at which a builder is sent a release, by the wall clock.
+	supplyRate = 100e6
+	// mostSent bounds what is remembered of a builder's releases.
+	mostSent = 2048
+)
+
+// crew is the computers of one attempt. The replica is given it, stores its patch, and may be the maker or the checker too.
+type crew struct{ maker, checker, replica *computer }
+
+func alone(replica *computer) crew { return crew{replica, replica, replica} }
+
+// place finds the crew for a build. It has no maker if the build must wait.
+func (q *Queue[W]) place(b *Build[W], class message.Priority, takes time.Duration) crew {
+	self, brief := q.replicas[q.Index], takes <= loop.Wall(q.Loop, briefBuild)
+	free := func(c *computer) bool {
+		return c.up() && c.takes(class, brief) && !slices.ContainsFunc(b.attempts, func(a *attempt[W]) bool { return a.maker == c })
+	}
+	// A brief build would take longer to hand out.
+	if b.reach == leaderOnly || brief && free(self) {
+		if !free(self) {
+			return crew{}
+		}
+		return alone(self)
+	}
+	own := least(q.replicas[:], free, q.crowding)
+	// An urgent build has a replica to itself, and need not wait for its releases to be sent on.
+	if b.reach == replicasOnly || b.Order.Plain || len(b.Order.Repair) > 0 || own != nil && (brief || class == message.Urgent && own.urgentLoad == 0) {
+		return alone(own)
+	}
+	// supplying is how long a builder would wait for the base, in times the build's own length.
+	supplying := func(c *computer) float64 {
+		if b.Order.Base.IsZero() || slices.Contains(c.sent, b.Order.Base.Short()) {
+			return 0
+		}
+		return float64(loop.Wall(q.Loop, time.Duration(float64(b.Work.Size)/supplyRate*float64(time.Second)))) / float64(max(takes, 1))
+	}
+	dearness := func(c *computer) float64 { return q.crowding(c) * (1 + supplying(c)) }
+	builder := least(q.builders, free, dearness)
+	spared := coresOf(q.builders) >= ample*coresOf(q.replicas[:])
+	if spared && class != message.Urgent && (builder == nil || supplying(builder) < 1) {
+		own = nil
+	}
+	// Checks may fill a computer twice over, so that its own builds do not leave the builders idle.
+	checks := func(c *computer) bool { return c.up() && (c.load < 2*c.room() || class == message.Urgent) }
+	team := crew{maker: builder, replica: least(q.replicas[:], checks, q.crowding)}
+	if builder == nil || team.replica == nil || own != nil && q.crowding(builder)*max(supplying(builder), 1) > q.crowding(own) {
+		return alone(own)
+	}
+	team.checker = least(q.builders, func(c *computer) bool {
+		return c != builder && c.Checks && c.up() && c.doubts+builder.doubts == 0 && supplying(c) <= max(supplying(builder), 1)
+	}, dearness)
+	if team.checker == nil || !spared && q.crowding(team.replica) <= q.crowding(team.checker) {
+		team.checker = team.replica
+	}
+	return team
+}
+
+// least is the first of the fit computers that scores lowest, or nil.
+func least(computers []*computer, fit func(*computer) bool, score func(*computer) float64) (found *computer) {
+	var lowest float64
+	for _, c := range computers {
+		if !fit(c) {
+			continue
+		}
+		if s := score(c); found == nil || s < lowest {
+			found, lowest = c, s
+		}
+	}
+	return found
+}
+
+// coresOf counts those that can be used.
+func coresOf(computers []*computer) (cores int) {
+	for _, c := range computers {
+		if c.up() {
+			cores += c.Cores
+		}
+	}
+	return cores
+}
+
+// supplied notes that its builders have an order's releases, of which the target is likely to be the next one's base.
+func (team crew) supplied(order depot.Order) {
+	for _, c := range []*computer{team.maker, team.checker} {
+		if c.address == "" {
+			continue
+		}
+		own := []digest.Short{order.Base.Short(), order.Target.Short()}
+		c.sent = append(slices.DeleteFunc(c.sent, func(id digest.Short) bool { return slices.Contains(own, id) }), own...)
+		c.sent = c.sent[max(len(c.sent)-mostSent, 0):]
+	}
+}
