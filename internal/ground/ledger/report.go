@@ -217,7 +217,10 @@ func (p *Pair) takeInventory(now int64) {
 		holding.Whole = slices.Contains(p.site.Report.Held, holding.Release.Short())
 		holding.Carried = holding.Carried && p.Carried != 0
 	}
-	p.release()
+	// A site that has lost its record cannot yet say what it relies on, such as a probation's fallback that no step names.
+	if forgot := p.Shown != nil && p.Shown.Status.Release != 0 && p.Reported().Generation < p.Shown.Status.Generation; !forgot {
+		p.release()
+	}
 }
 
 // Receipt is what the ground should tell the cluster that it has stored.
