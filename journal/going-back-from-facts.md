@@ -72,3 +72,7 @@ The known issue blamed `required`. Of 60 cancellations of a commit's Files (requ
 ## A release that the last good one replaced
 
 Seed 91100255 had a release on probation, `rollback --to last-good`, a deploy and a rollback, which brought the first one back with its hook. The ground took every step that had run for one that such a return spares. A probation, and a job before its first run, run without being good. They are now unsure behind that return, so the cluster chooses.
+
+## Undoing a change below level 4
+
+Two bugs were left there. A change to one app has no repeats, so its undoing brings back that app alone from a group that has reverted. And 3.1 reverts alone an app that first ran by an undo. Both need the commit before the change to be a group that can still fail, so `mayPartGroup` refuses just that. Refusing only once the revert is reported would leave the first bug for the hours that the report takes. The price is real: until a site is raised, two commits that wait together are taken back with `apply`, or app by app.

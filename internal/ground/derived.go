@@ -73,13 +73,14 @@ func (g *Ground) markClaims(submit ledger.Submit, id digest.Sum) ledger.Submit {
 	})
 }
 
-// markAdapts tells the clusters that get a chart whether it must be adapted. It warns of each that cannot do that.
+// markAdapts tells the clusters that get a chart whether it must be adapted. It refuses a deploy whose setting one of them would ignore.
 func markAdapts(g *Ground, submit ledger.Submit, id digest.Sum, chart inspect.Chart) ledger.Submit {
 	if submit.Refused != nil || submit.Submission.SpecOf(id).Runtime != spec.Kubernetes {
 		return submit
 	}
 	clusters, _ := g.ledger.Targets(submit.Submission)
 	secrets, warnings := slices.Collect(maps.Keys(submit.Submission.Secrets)), submit.Warnings
+	var refusal *api.Error
 	submit = g.derive(submit, clusters, func(cluster string, app *spec.App) {
 		if submit.Submission.ReleaseFor(cluster) != id || !chart.Adapts(*app, secrets) {
 			return
@@ -89,13 +90,13 @@ func markAdapts(g *Ground, submit ledger.Submit, id digest.Sum, chart inspect.Ch
 		warn := func(text string) { warnings.Add(api.Warning{Kind: api.WarnChart, Message: text}, cluster) }
 		switch {
 		case !app.Derived.Adapts && replaced != "":
-			warn("below level 4, the chart's own " + replaced + " wins over the app's; raise the level, and deploy again")
+			refusal = api.Errorf(api.Conflict, "the chart sets %s too, which below level 4 would win over the app's; set it in only one of them, or raise the level", replaced)
 		case !app.Derived.Adapts:
 			warn("below level 4, only a field named image is pointed at the release's image, and at its build for the agent's processor; raise the level, and deploy again")
 		case replaced != "":
 			warn("the chart sets " + replaced + " too, and the app's value wins")
 		}
 	})
-	submit.Warnings = warnings
+	submit.Warnings, submit.Refused = warnings, refusal
 	return submit
 }

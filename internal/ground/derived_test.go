@@ -125,8 +125,10 @@ func TestAChartIsAdaptedOnlyWhereThatChangesItAndTheSiteCannotGoBack(t *testing.
 			deploy.Spec.Runtime, deploy.Spec.Command = spec.Kubernetes, nil
 			c.edit(&deploy)
 			g.Submit(lt.Admin, deploy, func(saved api.Saved, err error) {
-				if err != nil {
-					t.Errorf("%s is refused: %v", c.what, err)
+				if ignored := at == level.Third && (c.what == "a secret" || c.what == "an override"); ignored != (err != nil) {
+					t.Errorf("at level %v, the refusal of %s is %v", at, c.what, err)
+				} else if ignored {
+					c.adapted = ""
 				}
 				for _, warning := range saved.Warnings {
 					if warning.Kind == api.WarnChart {

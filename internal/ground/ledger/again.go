@@ -74,7 +74,7 @@ func (r repeater) find() []*repeat {
 		}
 		for app := range group {
 			partner := r.l.Pair(key.Cluster, app)
-			if partner == nil || partner.Newest().Ties.Group[key.App] == 0 || !isUndecided(r.l, partner) {
+			if partner == nil || partner.Newest().Ties.Group[key.App] == 0 || !isUndecided(r.l, partner, partner.Newest()) {
 				continue
 			}
 			// Files suit no code from before their own commit, so a return to such code has no use for them.
@@ -101,14 +101,13 @@ func putsBack(l *Ledger, pair *Pair, deploy api.Submission, generation uint64) b
 	return l.lacks(pair, deploy.ReleaseFor(pair.Cluster), generation+1, func() []uint64 { return nil }).Has(generation)
 }
 
-// isUndecided reports whether a pair's newest step, or another of its group, is not known to have passed.
-func isUndecided(l *Ledger, pair *Pair) bool {
+// isUndecided reports whether a pair's step, or another of its group, is not known to have passed.
+func isUndecided(l *Ledger, pair *Pair, step Step) bool {
 	passed := func(pair *Pair, member uint64) bool {
 		return pair == nil || slices.ContainsFunc(pair.Steps, func(s Step) bool {
 			return s.Generation >= member && (s.ran() && !s.Outcome.OnProbation || s.Outcome.State == message.Removed)
 		})
 	}
-	step := pair.Newest()
 	for app, member := range step.Ties.Group {
 		if !passed(l.Pair(pair.Cluster, app), member) {
 			return true

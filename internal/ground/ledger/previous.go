@@ -46,6 +46,13 @@ func (l *Ledger) AwaitsUpgrade(pair *Pair, step Step) bool {
 // second time, and take the deploy for its own fallback. So it is sent a repeat only of what it has reported reverted.
 func takesRepeats(site level.Level) bool { return site >= level.Fourth }
 
+// mayPartGroup reports whether undoing the change after a step could leave the apps of its group on different commits. With no
+// repeats, the change lacks the others, which its failure reverts. And release 3.1 reverts alone an app that an undoing has brought.
+func mayPartGroup(l *Ledger, pair *Pair, before Step) bool {
+	mayFail := len(before.Ties.Group) > 0 && !pair.turnedBack(before) && isUndecided(l, pair, before)
+	return mayFail && !takesRepeats(l.fleet.Level(pair.Cluster))
+}
+
 // choosesRightly reports whether a site can be left to find what it ran. A relay or the ground remembers too little.
 // Release 3.1 takes its last good release for that, and passes over only one undone generation.
 func choosesRightly(l *Ledger, pair *Pair, way wayBack) bool {

@@ -55,3 +55,29 @@ func TestAWaveBehindAStandingCanaryOpensThoughThreeHasStoredThatAgain(t *testing
 		equal(t, "it waits after the canary has passed", d.Pair("b", lt.App).Newest().Queued, false)
 	}
 }
+
+func TestBelowLevelFourNoChangeIsUndoneToACommitThatMayYetFail(t *testing.T) {
+	t.Parallel()
+	const ran = message.Running
+	onProbation := having("db", 10, ran, ran)
+	onProbation.Outcomes[1].OnProbation = true
+	for name, c := range map[string]struct {
+		at      level.Level
+		heard   []message.AppStatus
+		refused bool
+	}{
+		"unreported":   {level.Third, []message.AppStatus{having("db", 10, ran), having(lt.App, 0, ran)}, true},
+		"on probation": {level.Third, []message.AppStatus{onProbation, having(lt.App, 0, ran, ran)}, true},
+		"passed":       {level.Third, []message.AppStatus{having("db", 10, ran, ran), having(lt.App, 0, ran, ran)}, false},
+		"raised":       {level.Fourth, []message.AppStatus{having("db", 10, ran), having(lt.App, 0, ran)}, false},
+	} {
+		d := lt.NewAt(c.at)
+		for version := 1; version <= 2; version++ {
+			change(d, member("db", 10+version, onA), member(lt.App, version, onA, "db"))
+		}
+		hearOf(d, c.heard...)
+		saved(t, change(d, member(lt.App, 3, onA, "db")), 3)
+		_, refusal := d.Undoing(lt.Admin, api.Undo{Change: 3}, "")
+		equal(t, name+": whether it is refused", refusal != nil, c.refused)
+	}
+}
