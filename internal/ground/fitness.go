@@ -50,7 +50,7 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 			fault = cmp.Or(fault, inspect.Secrets(submit.Submission.Secrets, manifest, chunks))
 			if fault == nil && isNew {
 				var further []string
-				further, fault = inspect.Meant(submit.Submission.SpecOf(id), manifest, chunks, nil)
+				further, fault = inspect.Meant(submit.Submission.SpecOf(id), manifest, chunks, builtOf(g.config, submit.By, id))
 				notes = append(notes, further...)
 			}
 			foreign = inspect.Foreign(submit.Submission.Spec, manifest, chunks)
@@ -75,6 +75,13 @@ func (g *Ground) inspect(submit ledger.Submit, id digest.Sum, done func(ledger.S
 		}
 		done(g.markForeign(markAdapts(g, submit, id, chart), id, foreign), nil)
 	})
+}
+
+func builtOf(config Config, by string, id digest.Sum) *release.Built {
+	if config.Built == nil {
+		return nil
+	}
+	return config.Built(by, id)
 }
 
 // mostEntries is how many files one of a deploy's releases may have, and the site whose memory sets that.

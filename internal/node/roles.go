@@ -123,7 +123,7 @@ func (p *process) startGround(ctx context.Context) error {
 	heaplimit.Allow(garbageAtLoad)
 	g, err := ground.New(ground.Config{
 		Loop: p.loop, KV: parts.KV, Net: parts.LAN, Index: place, Depot: depot, Files: files, Node: node, Annex: p.openAnnex(ctx, depot.Room().Size),
-		Open: depot.Files, Layers: read, Crates: depot.Source(), Uploaded: uploaders.Uploaded, History: installed.History,
+		Open: depot.Files, Layers: read, Crates: depot.Source(), Uploaded: uploaders.Uploaded, Built: uploaders.Built, History: installed.History,
 		Seating: member, URL: operatorsURL, Identify: func(address spec.Address) (int, error) { return p.identify(ctx, address) },
 		Keys: p.ring, Fleet: installed.Fleet, AdminToken: p.secrets.AdminToken,
 		Version: Version(), CheckPeers: checkGround(ctx, p, group), MostEntries: release.EntriesWithin(footprint.Memory(), release.GroundBytesPerEntry),

@@ -53,7 +53,7 @@ type Store interface {
 }
 
 // Derive makes another release of one that is in chunks, and adds its chunks there. It may return m.
-type Derive func(m *Manifest, chunks Store) (*Manifest, error)
+type Derive func(m *Manifest, built Built, chunks Store) (*Manifest, error)
 
 // Discard is the Sink for those who want only a manifest.
 var Discard Sink = discard{}

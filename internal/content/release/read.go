@@ -18,7 +18,15 @@ import (
 // gzip, zstd, xz or bzip2. An image archive is the tar that it is.
 // Version control's own files are left out, and a directory in a checkout loses that checkout's umask.
 func Read(ctx context.Context, artifact string, sink Sink) (*Manifest, error) {
-	return read(ctx, artifact, newTree(), func(chunk Chunk, data []byte, _ origin) error { return sink.Put(chunk, data) })
+	m, _, err := ReadBuilt(ctx, artifact, sink)
+	return m, err
+}
+
+// ReadBuilt is Read, and also gives what the release leaves out.
+func ReadBuilt(ctx context.Context, artifact string, sink Sink) (*Manifest, Built, error) {
+	files := newTree()
+	m, err := read(ctx, artifact, files, func(chunk Chunk, data []byte, _ origin) error { return sink.Put(chunk, data) })
+	return m, files.built, err
 }
 
 func read(ctx context.Context, artifact string, files *tree, put putFunc) (*Manifest, error) {

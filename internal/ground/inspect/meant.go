@@ -19,7 +19,7 @@ import (
 )
 
 // Meant refuses a new release that cannot be what its operator meant, since it stands for files that stay on
-// the computer that built it. built is nil on the ground, which has only the release to go by.
+// the computer that built it. built is nil where there is only the release to go by.
 func Meant(app spec.App, manifest *release.Manifest, chunks release.Source, built *release.Built) (notes []string, err error) {
 	if app.Runtime != spec.Process && !app.IsFiles() {
 		return nil, nil

@@ -13,8 +13,6 @@ import (
 
 	"lodestar/internal/content/image"
 	it "lodestar/internal/content/image/imagetest"
-	"lodestar/internal/platform/knownbug"
-
 	"lodestar/internal/content/release"
 	"lodestar/internal/protocol/spec"
 )
@@ -150,9 +148,4 @@ func TestAnImageIsRefusedForAPointerAmongItsOwnFiles(t *testing.T) {
 			t.Errorf("%s: %q, %v", name, notes, err)
 		}
 	}
-}
-
-func TestKnownBugTheGroundRefusesAProcessWhoseLinkLeadsOutOfItsArchive(t *testing.T) {
-	_, onGround := judge(t, spec.App{Runtime: spec.Process}, build(t, map[string]string{"net": "->../blobs/5f"}))
-	knownbug.ShowsIf(t, onGround == nil, "an upload through the console gets only a warning")
 }

@@ -30,6 +30,8 @@ type Submit struct {
 	// Fingerprints becomes Generation.Fingerprints.
 	Fingerprints map[string]digest.Short `cbor:"86,keyasint,omitempty"`
 	Hearing      *Hearing                `cbor:"87,keyasint,omitzero"`
+	// By is its caller's name, for the proposer to ask how its releases were uploaded.
+	By string `cbor:"-"`
 	// Warnings and Notes are what the proposer found in the release, for its own answer.
 	Warnings api.Warnings `cbor:"-"`
 	Notes    []string     `cbor:"-"`

@@ -75,8 +75,9 @@ func (turns specTurns) readSpec(ctx context.Context, in *file) (api.AppFile, err
 
 func (s *Server) storeArchive(ctx context.Context, in *file) (api.Archive, error) {
 	var runtime spec.Runtime
-	manifest, inflated, err := s.config.Receive(ctx, in.content, func(m *release.Manifest, chunks release.Store) (*release.Manifest, error) {
-		runtime = inflate.Guess(m, chunks)
+	var built release.Built
+	manifest, inflated, err := s.config.Receive(ctx, in.content, func(m *release.Manifest, left release.Built, chunks release.Store) (*release.Manifest, error) {
+		runtime, built = inflate.Guess(m, chunks), left
 		return inflate.New(chunks, s.config.Layers.Memory).Images(ctx, runtime, m)
 	})
 	if errors.Is(err, release.ErrInvalid) {
@@ -84,7 +85,7 @@ func (s *Server) storeArchive(ctx context.Context, in *file) (api.Archive, error
 	} else if err != nil {
 		return api.Archive{}, api.Errorf(api.Unavailable, "this replica cannot store %s: %v", in.Name, err)
 	}
-	s.config.Uploaders.note(callerOf(ctx).Name, manifest.ID(), inflated.ID())
+	s.config.Uploaders.note(callerOf(ctx).Name, &built, manifest.ID(), inflated.ID())
 	archive := api.Archive{Release: manifest.ID(), Size: manifest.UniqueSize()}
 	if inflated.ID() != manifest.ID() {
 		archive.Inflated = &api.Inflated{Release: inflated.ID(), Size: inflated.UniqueSize(), Runtime: runtime}

@@ -8,14 +8,19 @@ import (
 	"hash"
 	"io"
 	"net/http"
+	"path"
 	"strings"
 	"sync"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
 )
 
 // UploaderPath is where a replica tells the other two whether an operator has shown it a release.
 const UploaderPath = "/access/v1/uploaders/"
+
+// BuiltPath is where it tells them what an operator's archive had beside its release.
+const BuiltPath = UploaderPath + "built/"
 
 // leastRemembered is how many uploads a replica remembers. It forgets none before as many more have come.
 const leastRemembered = 50_000
@@ -26,26 +31,64 @@ type Uploaders struct {
 	Peers Peers
 
 	mu            sync.Mutex
-	recent, older map[digest.Sum]bool
+	recent, older map[digest.Sum]shown
+}
+
+// shown is an operator's latest upload of a release.
+type shown struct {
+	// Built is nil unless that was a whole archive. Otherwise the operator's own program has judged it.
+	Built *release.Built `json:"built,omitempty"`
 }
 
 func uploadKey(by string, release digest.Sum) digest.Sum { return digest.Of(append(release[:], by...)) }
 
-func (u *Uploaders) note(by string, releases ...digest.Sum) {
+func (u *Uploaders) note(by string, built *release.Built, releases ...digest.Sum) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.recent == nil || len(u.recent) >= leastRemembered {
-		u.recent, u.older = map[digest.Sum]bool{}, u.recent
+		u.recent, u.older = map[digest.Sum]shown{}, u.recent
 	}
 	for _, release := range releases {
-		u.recent[uploadKey(by, release)] = true
+		u.recent[uploadKey(by, release)] = shown{built}
 	}
 }
 
-func (u *Uploaders) has(key digest.Sum) bool {
+// find gives nil for an upload that it does not remember.
+func (u *Uploaders) find(key digest.Sum) *shown {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.recent[key] || u.older[key]
+	for _, uploads := range []map[digest.Sum]shown{u.recent, u.older} {
+		if found, ok := uploads[key]; ok {
+			return &found
+		}
+	}
+	return nil
+}
+
+func (u *Uploaders) has(key digest.Sum) bool { return u.find(key) != nil }
+
+// Built blocks, and gives what the archive had in which an operator sent a release to any replica in reach. It is nil if there was none.
+func (u *Uploaders) Built(by string, id digest.Sum) *release.Built {
+	key := uploadKey(by, id)
+	if found := u.find(key); found != nil {
+		return found.Built
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), peerPatience)
+	defer cancel()
+	urls := u.Peers.urls()
+	answers := make(chan *shown, len(urls))
+	for _, base := range urls {
+		go func() {
+			found, _ := askPeer[*shown](ctx, u.Peers, base+BuiltPath+key.String())
+			answers <- found
+		}()
+	}
+	for range urls {
+		if found := <-answers; found != nil {
+			return found.Built
+		}
+	}
+	return nil
 }
 
 // Uploaded blocks, and reports whether an operator has shown a release to any replica in reach.
@@ -73,11 +116,15 @@ func (u *Uploaders) Uploaded(by string, release digest.Sum) bool {
 	return false
 }
 
-// ServeHTTP serves UploaderPath. Whoever mounts it must admit only the site's replicas.
+// ServeHTTP serves UploaderPath and BuiltPath. Whoever mounts it must admit only the site's replicas.
 func (u *Uploaders) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var key digest.Sum
-	known := key.UnmarshalText([]byte(strings.TrimPrefix(r.URL.Path, UploaderPath))) == nil && u.has(key)
-	_ = json.NewEncoder(w).Encode(known) // the asker has gone
+	_ = key.UnmarshalText([]byte(path.Base(r.URL.Path))) // no upload has a bad key
+	var answer any = u.has(key)
+	if strings.HasPrefix(r.URL.Path, BuiltPath) {
+		answer = u.find(key)
+	}
+	_ = json.NewEncoder(w).Encode(answer) // the asker has gone
 }
 
 // notingManifests notes the manifests with which uploads begin. A release's id is the hash of one.
@@ -85,7 +132,7 @@ func (s *Server) notingManifests(uploads http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/missing" || r.URL.Path == "/begin" {
 			by := callerOf(r.Context()).Name
-			r.Body = &hashedBody{ReadCloser: r.Body, hash: sha256.New(), ended: func(id digest.Sum) { s.config.Uploaders.note(by, id) }}
+			r.Body = &hashedBody{ReadCloser: r.Body, hash: sha256.New(), ended: func(id digest.Sum) { s.config.Uploaders.note(by, nil, id) }}
 		}
 		uploads.ServeHTTP(w, r)
 	})

@@ -44,8 +44,9 @@ func (g *Ground) receive(ctx context.Context, archive io.Reader, derive release.
 		return nil, nil, fmt.Errorf("%w: it has more than %d bytes", release.ErrInvalid, release.MaxSize)
 	}
 	lease := g.store.Lease()
-	if given, err = release.Read(ctx, file.Name(), g.store); err == nil {
-		derived, err = derive(given, g.store)
+	given, built, err := release.ReadBuilt(ctx, file.Name(), g.store)
+	if err == nil {
+		derived, err = derive(given, built, g.store)
 	} else if cause := errors.Unwrap(err); cause != nil {
 		err = cause // The temporary file's name means nothing to the caller.
 	}
