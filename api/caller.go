@@ -33,6 +33,8 @@ type Grant struct {
 	// Privileged allows root containers and Kubernetes apps, which can reach
 	// beyond their own app. An admin always has it.
 	Privileged bool `json:"privileged,omitempty" cbor:"5,keyasint,omitempty"`
+	// DryRuns lets a viewer ask for the dry runs that a deployer with this grant could.
+	DryRuns bool `json:"dryRuns,omitempty" cbor:"960,keyasint,omitempty"`
 }
 
 // Caller is an authenticated operator.
@@ -59,6 +61,9 @@ func (g Grant) Validate() error {
 	if g.Role == Backup && (len(g.Apps)+len(g.Clusters) > 0 || g.Urgent || g.Privileged) {
 		return Errorf(Invalid, "the role backup covers every app and cluster, and deploys none")
 	}
+	if g.DryRuns && g.Role != Viewer {
+		return Errorf(Invalid, "dry runs alone are for the role viewer; a deployer has them already, and can also save")
+	}
 	for _, pattern := range slices.Concat(g.Apps, g.Clusters) {
 		if _, err := path.Match(pattern, ""); err != nil || pattern == "" {
 			return Errorf(Invalid, "%q is not a name, or a pattern such as nav-*", pattern)
@@ -80,6 +85,9 @@ func (g Grant) String() string {
 	}
 	if g.Privileged {
 		text += " (privileged)"
+	}
+	if g.DryRuns {
+		text += " (dry runs)"
 	}
 	return text
 }

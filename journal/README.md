@@ -25,6 +25,7 @@ To learn the design, begin with [custody](custody-by-state.md), [scheduling](sch
 - [A ground that has forgotten](restore.md)
 - [Backups that follow the change](mirrors.md)
 - [Changes to the fleet, and a ground that has gone back](fleet-changes.md)
+- [A fleet file with no key, the API's certificate, and the way to tickets](keys.md)
 - [A new plan, and an old one after a restore](splicing-plans.md)
 - [How fast the ground saves and patches](ground-speed.md)
 

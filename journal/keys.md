@@ -1,42 +1,66 @@
-# Keys that never need a round trip
+# A fleet file with no key, the API's certificate, and the way to tickets
 
 ## The problem
-A cluster may be silent for 400 days, and boot with its clock in 1970. In that time the ground's key may be replaced
-more than once. The first intent that then arrives must be accepted, with nothing asked back. Relays carry everything
-and are not trusted. Anything with an expiry date, a handshake or a revocation query is out.
+Changing one label needed `authority.key`, because `fleet apply` sent the keys that `init` derived. So the root lived on a laptop.
+Reading the code showed the opposite fault too: the ground took any first key for a new site, so a token and a hand-made request could add one.
+And operators had to give their browsers an authority that could vouch for any name until the year 9999.
 
-## Options for replacing the ground's key
-These were reasoned about, not built side by side: they differ in what an attacker can do, not in any figure.
+## A fleet file
+The client sends the sites with no keys (`message.MembersOf`), and the ground fills in those that it has. Sending the YAML was the other choice.
+It would suit `curl`, but has the ground parse megabytes of it, and the simulator write it.
 
-| Option | Charter grows by | A stolen old ground key can | Verdict |
-|---|---|---|---|
-| A chain, each key signing the next | 96 B a rotation, for ever | Fork the chain for any cluster that has not caught up, and own it for good | The first plan; dropped |
-| Every version derived from one seed on the ground | nothing | Compute every later key | Rotation in name only |
-| An offline authority endorses the present key and its version | 64 B, once | Forge until the new charter arrives, and no longer | Chosen |
+One rule decides the rest: a request is either **endorsed**, by the root's signature on its whole list of members, or rests on a token.
+A token adds no site, replaces no key, and cannot force a site off its last bearer. A signature for each new member would have added 64 bytes a site
+to every charter. The signature on the list is stored nowhere. It covers addresses and bearers, so an old one cannot be replayed for others.
 
-With the authority, a cluster that missed three rotations needs only the newest charter
-(`TestAClusterThatMissedRotationsCatchesUpFromOneCharter`). The cost is a file that must be kept: without
-`authority.key` the fleet runs on, but gains no site and replaces no key. A certificate authority's key needed that care already.
+A token can still cut a link in two steps, as it can with a plan. The checks on addresses are against slips.
 
-## One secret, everything derived
-All keys come from the authority by HKDF, with the node number and a version in the purpose. The alternative was random
-keys kept in a directory. Deriving made three things fall out:
+**What failed.** The endorsement first went in the query, as the history does. A real ground of 3.1 refuses unknown parameters, so
+`fleet apply DIR` broke against it, and no test showed that. It is a header now, and the test of mixed releases applies a directory.
 
-- `init` can be run again at any time and gives the same keys, so adding a site or replacing a machine is the same command.
-- Rotation is a number in `fleet.yaml`.
-- The hosts of a shared lab run work out the same fleet from one secret, without talking.
+## A directory after a file
+The ground refuses a directory that has never described the present fleet. After one file, that is every directory.
 
-It also means that a node number is an identity. `init` refuses to give a known number to another name.
+| Option | Result |
+|---|---|
+| Always need `--overwrite` | The check would be off for good |
+| A history beside the file | A pipeline's checkout forgets it |
+| The ground lists the sites that files changed, and a directory must leave those alone | Built first. It refused a new quota for a site whose `sendAhead` a file had set, and told the user to do what they had just done |
+| The ground keeps a hash of each value that files replaced, and a directory may bring none back | Chosen. It costs 9 bytes a value. Only a directory that means to return to such a value needs `--overwrite` |
 
-## A wrong first guess: rotating link keys with signing keys
-The first sketch replaced a site's X25519 key together with its signing key. On paper that deadlocks: the charter that
-announces the new key must cross a link encrypted under it, and a cluster behind that one relay can never read it.
-So exchange keys do not rotate. A link key only keeps strangers off one hop, and every notice is signed end to end regardless.
+## Cost
+`go test ./internal/ground/amend -bench 20000` drafts one label's change among 20,000 sites, each with a bearer. It took 0.67 s, off the loop,
+on three cores of a busy machine. At 10,000 sites it took 1.30 s once members were found by a map, and 0.37 s once `Plan.WithBearers` no longer
+sorted a hub's neighbours for each bearer. The earlier searches were not timed. What is left is linear: three fingerprints of the whole fleet, two encodings of each
+site, and a route to each and back. Those could be kept between drafts, but an administrator does not wait on a second. The whole fleet is still one record of the ledger.
 
-The same trap exists for signing, in a milder form: a replica that signs with a key before the charter names it is
-ignored by everyone. So a site holds all its versions, and signs with whichever its adopted charter names.
+## The API's authority
+A separate authority for the API would need new keys files on the ground. Constraints on the present issuer would make the other replicas refuse one that has moved.
+So `ca.pem` is a second certificate for the issuer's own key and name, with constraints, and members keep the first. No leaf changes, so it also works
+for a ground that 3.1 installed, or a wiped replica. The command line lifts the constraints, since it asks that authority about nothing but the ground, and a mirror must follow a move.
+OpenSSL and Go were tried with it. No browser was.
 
-## Certificates
-They hold from 1950 to 9999, so no clock can invalidate them. They use P-256, since browsers take no Ed25519 certificate
-and the ground serves a console. Each site has its own issuer, so a stolen machine's certificate opens no other site.
-Members check one fixed name in place of a host name, so addresses can change without new certificates.
+## An organisation's certificate
+`node.yaml` cannot have the paths, since an installed 3.1 refuses unknown keys before it starts its upgrade. The ledger cannot, since TLS comes first, and a token could then name any file.
+They are in `tls.yaml`. The three files are read at each handshake, and parsed when they differ. That needs no timer, and no watch that a replaced link defeats.
+
+Choosing by the name alone would break `fleet/env` whenever the certificate covers the ground's own addresses, and lock everyone out when it expires.
+So a client that trusts the fleet's authority says so through ALPN. A bad pair is only logged. An alert for one, and for one that is about to expire, is still to do.
+
+## Dry runs
+Letting every viewer try one would tell it whether a guess at a secret is right. A new role would leave its holder with no rights on a replica of 3.1.
+So it is a flag on a viewer's grant, and only the server's routes that save nothing read it (`server/dry_runs.go`). The ledger's rules do not know of it.
+
+## What tickets and rotation must change
+In this order. They land together, at level 4.
+
+1. **`protocol/signing`.** Add claims that grant and revoke tickets and members. `Rules` follows chains from the root, and gives each site's good keys. Test it against the model's histories first.
+2. **`protocol/keys`.** `Ring` takes those from statements, in place of `Member.Keys`: `Verify` tries a site's good keys, and `Seal` has several recipients. `LinkKey` and the pair keys of `cipher.go`
+   become keys that the sender draws, and announces in a hello. `Introduction` and all of `Authority`'s derivations move to `previous.go`, for wiped nodes' upgrades.
+3. **`dtn/link`, `dtn/custody`.** Send a hello until it is acknowledged, and keep several keys for each peer. `dtn/share` gives a site only its neighbours' statements, which now all ride in the ground's entry, under a limit of 200.
+4. **`ground/amend`.** `MembersOf` and `keepKeys` become the only path. In `checkTokenAlone`, a new site passes if a signer has granted its ticket. `checkKey`, `Facts.Installed`, the endorsement and then `lineage.go` go.
+   Statements need their own records in the ledger, so that a join does not rewrite the fleet's.
+5. **`node/config`.** `join` writes what `writeNode` does, with a key of the node's own, and `init` calls it. Statements are kept beside `keys`. `Open` stops needing the authority.
+6. **LAN TLS.** `MutualTLS` and `PeerOf` check a member's grant in place of an issuer. The ground's ticket takes over `LimitedPEM`. `platform/certs` stays as it is.
+7. **`cluster`.** Controllers seal their secrets again when an inbox is voided. `Charter.AsStrictAs` and `Retired` give way to the union of statements.
+8. **`lab/sim`.** `Rotation` and `spareKeys` become drawn joins, thefts and revocations, and `trust.go` checks the invariant.

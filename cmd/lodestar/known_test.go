@@ -25,16 +25,6 @@ func TestKnownBugAGroupOfOver32AppsIsUpgradedAsOneChange(t *testing.T) {
 	knownbug.Shows(t, func() error { return errors.New(s.run("apply -f "+dir, 3, "--split")) })
 }
 
-func TestKnownBugADryRunNeedsNoTokenThatCanDeploy(t *testing.T) {
-	t.Parallel()
-	s := newStation(t)
-	apply := "apply -f " + scriptWith(t, "true", "  targets: {clusters: [mars]}")
-	s.as("pipeline", "deployer").run(apply+" --dry-run", 0)
-	knownbug.Shows(t, func() error {
-		return errors.New(s.as("review", "viewer").run(apply+" --dry-run", 3, "not a deployer"))
-	})
-}
-
 func TestKnownBugTheMetricsShowNoNamesWithoutAToken(t *testing.T) {
 	t.Parallel()
 	s := newStation(t)

@@ -169,7 +169,7 @@ func (s *Server) auditRefusal(caller api.Caller, w http.ResponseWriter, r *http.
 
 // compare audits a want of rights that a comparison has found, since an apply then asks no further.
 func (s *Server) compare(caller api.Caller, comparison api.Comparison, done func([]api.Difference, error)) {
-	s.ground.Compare(caller, comparison, func(differences []api.Difference, err error) {
+	s.ground.Compare(caller.InDryRun(), comparison, func(differences []api.Difference, err error) {
 		at := slices.IndexFunc(differences, func(d api.Difference) bool { return d.Refusal != nil && d.Refusal.Kind == api.Forbidden })
 		if err != nil || at < 0 {
 			done(differences, err)

@@ -41,7 +41,7 @@ func takeFile[Out any](s *Server, path, id, summary string, take func(context.Co
 		Content: map[string]*huma.MediaType{"application/octet-stream": {}},
 	}}
 	huma.Register(s.api, operation, func(ctx context.Context, in *file) (*body[Out], error) {
-		if err := checkDeployer(ctx); err != nil {
+		if err := checkDeployer(callerOf(ctx)); err != nil {
 			return nil, err
 		}
 		out, err := take(ctx, in)

@@ -14,7 +14,7 @@ func (s *Server) guardingBases(uploads http.Handler) http.Handler {
 		if r.URL.Path == upload.GuessPath {
 			var base digest.Sum
 			_ = base.UnmarshalText([]byte(r.URL.Query().Get("base"))) // The handler refuses a bad id.
-			caller := callerOf(r.Context())
+			caller := callerOf(r.Context()).InDryRun()
 			may, err := onLoop(r.Context(), s, func(done func(bool, error)) { done(s.config.Ground.MayRead(caller, base), nil) })
 			if err == nil && !may {
 				err = api.Errorf(api.Forbidden, "release %s belongs to no app that %s may deploy", base.Short(), caller.Name)

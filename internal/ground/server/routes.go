@@ -126,9 +126,11 @@ func (s *Server) addApps() {
 	})
 	route(s, http.MethodPost, "/v1/trials", "try", "Forecast a submission without saving it", func(caller api.Caller, in chosen[api.Trial], done func(api.Saved, error)) {
 		in.Body.Submission.Choices = in.choices()
-		s.ground.Try(caller, in.Body, done)
+		s.ground.Try(rightsOf(caller, !in.Body.Earnest), in.Body, done)
 	})
-	write(s, http.MethodPost, "/v1/changes", "apply", "Save several submissions or none, or undo such a change", s.ground.SaveChange)
+	write(s, http.MethodPost, "/v1/changes", "apply", "Save several submissions or none, or undo such a change", func(caller api.Caller, change api.Change, done func(api.SavedChange, error)) {
+		s.ground.SaveChange(rightsOf(caller, change.DryRun), change, done)
+	})
 	type changeOf struct {
 		Change uint64 `query:"change"`
 	}

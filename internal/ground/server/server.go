@@ -188,7 +188,7 @@ func (portion) Schema(huma.Registry) *huma.Schema {
 
 func (s *Server) forDeployers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := checkDeployer(r.Context()); err != nil {
+		if err := checkDeployer(rightsOf(callerOf(r.Context()), onlyMeasures(r))); err != nil {
 			refuse(w, err)
 			return
 		}
@@ -196,8 +196,8 @@ func (s *Server) forDeployers(next http.Handler) http.Handler {
 	})
 }
 
-func checkDeployer(ctx context.Context) error {
-	if caller := callerOf(ctx); !caller.May(api.Deployer, "", "") {
+func checkDeployer(caller api.Caller) error {
+	if !caller.May(api.Deployer, "", "") {
 		return api.Errorf(api.Forbidden, "%s is not a deployer of any app", caller.Name)
 	}
 	return nil

@@ -37,6 +37,9 @@ func (o *grantOptions) bind(command *cobra.Command) {
 	// to those whom you would give root there. Its gain was not measured; see
 	// journal/bugs/rollback-permissions.md.
 	flags.BoolVar(&o.grant.Privileged, "privileged", false, "a deployer may deploy root containers and Kubernetes apps")
+	// Lets a pull request be tried with a token that can save nothing. Off because a dry run tells whether a guess at a secret
+	// is right; grant it to pipelines. Its gain was not measured; see journal/keys.md.
+	flags.BoolVar(&o.grant.DryRuns, "dry-runs", false, "a viewer may ask for a deployer's dry runs")
 	// Lets one token deploy its own apps and watch the whole fleet. Off because viewers read each app's env; grant
 	// it where teams hide nothing from each other. Its gain was not measured; see
 	// journal/bugs/views-past-a-role.md.
