@@ -51,6 +51,12 @@ So a client that trusts the fleet's authority says so through ALPN. A bad pair i
 Letting every viewer try one would tell it whether a guess at a secret is right. A new role would leave its holder with no rights on a replica of 3.1.
 So it is a flag on a viewer's grant, and only the server's routes that save nothing read it (`server/dry_runs.go`). The ledger's rules do not know of it.
 
+## The metrics' port
+Only the ground knows operators' tokens, and its metrics matter most when it has no majority. So there is one token for scrapers, whose hash is in each `keys` file.
+Leaving out the named samples for a caller without it would have silenced alerting rules with no sign. A 401 shows as a target that is down.
+A fleet that upgrades over its links keeps its files, and so its scrapers. The node's own computer needs no token, since apps there see each other's command lines anyway.
+The token is derived from the root, so it cannot be replaced until `join` writes the nodes' files.
+
 ## What tickets and rotation must change
 In this order. They land together, at level 4.
 

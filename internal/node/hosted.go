@@ -31,7 +31,7 @@ type hostedAgent struct {
 // hostAgent prepares the agent, and returns the controller's Net with a session to it.
 func (p *process) hostAgent(ctx context.Context, site lan.Net) (*hostedAgent, lan.Net, error) {
 	m := &process{Node: p.AgentPart(), within: p, host: p.host, upgrader: p.upgrader, log: p.log, loop: p.loop, fail: p.fail}
-	m.secrets = config.Secrets{Identity: p.secrets.Machine, Owner: p.secrets.Owner}
+	m.secrets = config.Secrets{Identity: p.secrets.Machine, Owner: p.secrets.Owner, MetricsToken: p.secrets.MetricsToken}
 	m.secrets.Owner.Role, m.copies.id = config.Agent, p.copies.id
 	p.closeLater(closerFunc(m.close))
 	var err error

@@ -69,7 +69,7 @@ func (p *process) serveMetrics() error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{p}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.Handle("GET /metrics", forScrapers(p.secrets.MetricsToken, promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})))
 	mux.HandleFunc("GET "+HealthPath, func(w http.ResponseWriter, _ *http.Request) {
 		health := p.read().Health
 		w.Header().Set("Content-Type", "application/json")

@@ -30,6 +30,8 @@ type Secrets struct {
 	Machine keys.Identity `cbor:"220,keyasint,omitzero"`
 	// Introduction is a relay's, for sites whose charter does not name it yet.
 	Introduction []byte `cbor:"22,keyasint,omitempty"`
+	// MetricsToken is the hash of the one that other computers must show.
+	MetricsToken digest.Sum `cbor:"960,keyasint,omitzero"`
 	// Issued names what Identity was issued for.
 	Issued digest.Short `cbor:"240,keyasint,omitempty"`
 }

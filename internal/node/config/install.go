@@ -28,8 +28,9 @@ import (
 
 // Files at the top of an installation's directory, for operators.
 const (
-	EnvFile = "env"
-	CAFile  = "ca.pem"
+	EnvFile          = "env"
+	CAFile           = "ca.pem"
+	MetricsTokenFile = "metrics.token"
 )
 
 // mostHistory bounds CharterFile.History.
@@ -194,6 +195,7 @@ func (in *Installation) Write(nodes []Node) error {
 	}
 	return errors.Join(
 		replaceChanged(filepath.Join(in.Dir, CAFile), in.Authority.Issuer(in.Fleet.Ground).LimitedPEM(), 0o644),
+		replaceChanged(filepath.Join(in.Dir, MetricsTokenFile), []byte(in.Authority.MetricsToken()+"\n"), 0o600),
 		in.WriteEnv(in.Dir),
 		charterFile.write(in.Dir, CharterFile{
 			Charter: in.Charter, Fleet: in.Fleet, History: in.History, Combined: in.Combined, Endorsement: in.Authority.EndorseMembers(wire.Encode(in.Charter.Members)),
@@ -206,6 +208,7 @@ func (in *Installation) writeNode(node Node, site spec.Site, shares *share.Atlas
 		return err
 	}
 	secrets := Secrets{Owner: Owner{Fleet: in.Authority.Public(), Node: site.Node, Site: site.Name, Role: node.Role, Index: node.Index}}
+	secrets.MetricsToken = digest.Of([]byte(in.Authority.MetricsToken()))
 	if node.Role == Builder {
 		secrets.Identity = in.Authority.Issuer(site).IssueBuilder(node.Index)
 		return errors.Join(secretsFile.write(node.Dir, secrets), node.update())

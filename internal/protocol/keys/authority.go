@@ -92,8 +92,13 @@ func (a Authority) Charter(fleet spec.Fleet, plan []byte) message.Charter {
 }
 
 // AdminToken is the first operator's token.
-func (a Authority) AdminToken() string {
-	secret := a.derive("admin token")
+func (a Authority) AdminToken() string { return a.token("admin token") }
+
+// MetricsToken reads any node's metrics, and nothing else.
+func (a Authority) MetricsToken() string { return a.token("metrics token") }
+
+func (a Authority) token(purpose string) string {
+	secret := a.derive(purpose)
 	return "lodestar_" + base64.RawURLEncoding.EncodeToString(secret[:])
 }
 
