@@ -66,6 +66,8 @@ type Config struct {
 	PatchFormat uint8
 	// Cores is how many this controller has to apply patches with, or 0 if that is not known.
 	Cores int
+	// Listening counts the machines, from 0, that have an address. Only those can decode for it.
+	Listening int
 	// Version is that of this program.
 	Version string
 	// OldPackage is as in a message.Report.
@@ -200,7 +202,7 @@ type tracked struct {
 func New(config Config) (*Controller, error) {
 	return start(config, config.Node, func(c *Controller) arrivals {
 		in := intake.New(config.Loop, config.Node, config.Depot, c.holdings.now)
-		in.OnApply, in.Share = c.expect, c.holdings.share
+		in.OnApply, in.Share, in.Terms = c.expect, c.holdings.share, lending{c}.terms
 		return in
 	})
 }

@@ -316,7 +316,7 @@ func (c *Controller) equipment() message.Equipment {
 	}
 	equipment := message.EquipmentOf(labels)
 	equipment.MostEntries, equipment.Offers = mostEntries, message.OffersOf(offers)
-	equipment.DecodeCores = c.config.Cores
+	equipment.DecodeCores = lending{c}.cores()
 	return equipment
 }
 

@@ -17,6 +17,7 @@ import (
 	"lodestar/internal/cluster/known"
 	"lodestar/internal/cluster/site"
 	"lodestar/internal/content/depot/ondisk"
+	"lodestar/internal/content/lend"
 	"lodestar/internal/content/media"
 	"lodestar/internal/content/patch"
 	"lodestar/internal/content/release"
@@ -209,9 +210,9 @@ func (p *process) startController(ctx context.Context) error {
 	}
 	crates := p.newCrateDepot(depot)
 	controller, err := cluster.New(cluster.Config{
-		Loop: p.loop, KV: parts.KV, Member: member, Depot: depot, Stored: depot.Stored, Node: node, Crates: crates.store(), HostsAgent: hosted != nil,
+		Loop: p.loop, KV: parts.KV, Member: member, Depot: ondisk.ForController(depot), Stored: depot.Stored, Node: node, Crates: crates.store(), HostsAgent: hosted != nil,
 		Ground: installed.Charter.Ground().Node, Machines: p.MachineCount, Unseal: p.ring.Unseal, CheckSigned: p.ring.CheckSigned, PatchFormat: patch.Version,
-		Version: Version(), OldPackage: p.upgrader.OldPackage, Cores: cores.Count(),
+		Version: Version(), OldPackage: p.upgrader.OldPackage, Cores: cores.Count(), Listening: len(p.Machines),
 	})
 	if err != nil {
 		return err
@@ -321,7 +322,10 @@ func (p *process) runAgent(ctx context.Context, seams agentSeams) error {
 	self.Cleared = a.Cleared
 	p.probes = append(p.probes, func(r *reading) { r.addAgent(a) })
 	go footprint.ShrinkWhenIdle(ctx)
-	return p.serveContent(p.withKnown(a, depot.Handler()))
+	routes := http.NewServeMux()
+	routes.Handle("/", depot.Handler())
+	routes.Handle(lend.Path, forReplicas(lend.NewLender(parts.Labels)))
+	return p.serveContent(p.withKnown(a, routes))
 }
 
 // reachedAt is the name by which other machines reach an agent's apps.

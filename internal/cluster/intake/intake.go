@@ -34,6 +34,8 @@ type Intake struct {
 	OnApply func(target digest.Short)
 	// Share may give more than one place only if the depot is a depot.Abandoner.
 	Share func() Share
+	// Terms, if set, says which machines may help a depot.Borrower with a patch of an app, to which the shipment brings some releases.
+	Terms func(app string, releases []digest.Short, patch message.Patch) depot.Terms
 
 	loop    loop.Loop
 	node    *custody.Node
@@ -128,6 +130,17 @@ func leadingTo(shipment message.Shipment, app string, release digest.Sum) (patch
 	return patches[:1+slices.IndexFunc(patches, func(patch message.Patch) bool { return patch.Target == release.Short() })]
 }
 
+func releasesOf(shipment message.Shipment, app string) (releases []digest.Short) {
+	for _, job := range shipment.Jobs {
+		for _, patch := range job.Patches {
+			if job.App == app {
+				releases = append(releases, patch.Target)
+			}
+		}
+	}
+	return releases
+}
+
 // survey compares the shipment with the releases that are here.
 type survey struct {
 	held, keep map[digest.Short]bool
@@ -214,7 +227,7 @@ func (in *Intake) tasks() (tasks []task) {
 			if !s.waiting[id] {
 				continue
 			}
-			t := task{Patch: patch, priority: job.Priority, distance: share.distance(job.App)}
+			t := task{Patch: patch, app: job.App, priority: job.Priority, distance: share.distance(job.App)}
 			if hurrier, ok := in.store.(depot.Hurrier); ok && t.urgent() {
 				hurrier.Hurry(patch.Target)
 			}
@@ -262,6 +275,10 @@ func (in *Intake) ready(patch message.Patch, held map[digest.Short]bool) bool {
 func (in *Intake) apply(t task, how func(message.Patch, depot.PieceReader, func(error)), then func(message.Patch, error)) {
 	patch := t.Patch
 	in.applying[useOf(patch)] = t
+	// Each controller applies what is urgent, and any patch when it has nothing else to do. Only one borrows for it.
+	if borrower, ok := in.store.(depot.Borrower); ok && in.Terms != nil && !t.spare && (t.distance == 0 || !t.urgent()) {
+		borrower.Borrow(in.Terms(t.app, releasesOf(in.node.Shipment(), t.app), patch))
+	}
 	how(patch, in.node.Reader(patch), func(err error) {
 		delete(in.applying, useOf(patch))
 		in.surveyed = nil

@@ -32,6 +32,7 @@ func (s Share) distance(app string) int {
 // A task is a patch that could be applied, or that is.
 type task struct {
 	message.Patch
+	app      string
 	priority message.Priority
 	distance int
 	// spare work gives way to any other.

@@ -12,7 +12,9 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
+	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch/container"
 	"lodestar/internal/content/patch/delta"
 	"lodestar/internal/content/patch/mix"
@@ -33,6 +35,8 @@ type ApplyOptions struct {
 	// Await, if set, returns once the patch's reader has some more bytes at hand. It is for a
 	// patch that is still arriving, whose units must not take memory and then wait for a link.
 	Await func(size int) error
+	// Delegate, if set, may have other computers decode. A failure may then be theirs.
+	Delegate Delegate
 }
 
 // Apply reads a patch and returns its target. held must include every release
@@ -53,6 +57,7 @@ func applyPatch(ctx context.Context, patch io.Reader, held []*release.Manifest, 
 	}
 	limit := min(cmp.Or(o.MaxSize, release.MaxSize), release.MaxSize)
 	a := &applier{forest: forest{ctx: ctx, version: header.Version, roots: []*node{nil}, source: yielding{ctx, source}, tempDir: o.TempDir}, sink: sink, await: o.Await, limit: limit}
+	a.delegated, a.bases = o.Delegate, header.Bases
 	a.failure = new(atomic.Pointer[error])
 	a.memory = cmp.Or(o.Memory, NewBudget(ApplyMemory))
 	var first *release.Manifest
@@ -103,6 +108,9 @@ type applier struct {
 	sink   release.Sink
 	memory *Budget
 	await  func(size int) error
+	// delegated is nil if all is decoded here. bases are the ids of the roots after the first.
+	delegated Delegate
+	bases     []digest.Short
 	// size counts the bytes of the target's files so far, and innerSize those of their parts.
 	size, innerSize   atomic.Int64
 	limit, innerLimit int64
@@ -191,9 +199,9 @@ func (a *applier) prepare(n *node) error {
 
 func (a *applier) decodeUnits(r *bufio.Reader, units [][]freshRun) error {
 	group, ctx := errgroup.WithContext(a.ctx)
-	group.SetLimit(workers())
+	quick, errands := semaphore.NewWeighted(int64(workers())), semaphore.NewWeighted(mostErrands)
 	var fresh int64
-	start := func(runs []freshRun) error {
+	start := func(index int, runs []freshRun) error {
 		u, err := a.layOut(runs)
 		if err != nil {
 			return err
@@ -212,48 +220,78 @@ func (a *applier) decodeUnits(r *bufio.Reader, units [][]freshRun) error {
 			}
 		}
 		head, _ := r.Peek(min(length, delta.HeadSize)) // reading the whole will meet any error again
-		models, bulk := delta.DecodeDemand(head, length, u.sourceSize, u.targetSize)
-		giveBack, err := a.makeRoom(ctx, u, a.memory, models, bulk)
-		if err != nil {
+		var work func() error
+		turns := quick
+		if a.delegated != nil && delta.Slow(head) {
+			turns = errands
+		}
+		if err := turns.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		arena := &offheap.Arena{Disk: u.Disk}
-		var encoded []byte
-		err = offheap.Guard(func() error {
-			encoded = offheap.Spill[byte](arena, length)
-			return cutShort(u.Disk.Fill(encoded, r))
-		})
-		group.Go(func() error {
-			defer giveBack()
-			defer arena.Free()
-			if err != nil {
-				return err
-			}
-			return a.withUnit(u, u.sources, func() error { return a.decode(u, encoded) })
-		})
+		if turns == errands {
+			work, err = a.delegate(ctx, r, index, u, length)
+		} else {
+			work, err = a.readUnit(ctx, r, u, head, length)
+		}
+		if err == nil {
+			group.Go(func() error {
+				defer turns.Release(1)
+				return work()
+			})
+		}
 		return err
 	}
-	for _, runs := range units {
-		if err := start(runs); err != nil {
+	for index, runs := range units {
+		if err := start(index, runs); err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
 	}
 	return group.Wait()
 }
 
-// decode makes a unit's runs, and puts each where its node will need it.
-func (a *applier) decode(u *unit, encoded []byte) error {
-	if err := delta.Decode(a.ctx, u.Unit, encoded); errors.Is(err, delta.ErrMalformed) {
-		return malformed("%w", err)
-	} else if err != nil {
-		return err
+// readUnit waits for a unit's memory, reads its delta, and returns the rest of its work.
+func (a *applier) readUnit(ctx context.Context, r io.Reader, u *unit, head []byte, length int) (work func() error, err error) {
+	models, bulk := delta.DecodeDemand(head, length, u.sourceSize, u.targetSize)
+	giveBack, err := a.makeRoom(ctx, u, a.memory, models, bulk)
+	if err != nil {
+		return nil, err
 	}
+	arena := &offheap.Arena{Disk: u.Disk}
+	end := func() { arena.Free(); giveBack() }
+	var encoded []byte
+	if err := offheap.Guard(func() error {
+		encoded = offheap.Spill[byte](arena, length)
+		return cutShort(u.Disk.Fill(encoded, r))
+	}); err != nil {
+		end()
+		return nil, err
+	}
+	return func() error {
+		defer end()
+		return a.withUnit(u, u.sources, func() error {
+			if err := decodeUnit(a.ctx, u, encoded); err != nil {
+				return err
+			}
+			return a.keepTargets(u, u.Data[u.sourceSize:])
+		})
+	}, nil
+}
+
+func decodeUnit(ctx context.Context, u *unit, encoded []byte) error {
+	err := delta.Decode(ctx, u.Unit, encoded)
+	if errors.Is(err, delta.ErrMalformed) {
+		return malformed("%w", err)
+	}
+	return err
+}
+
+// keepTargets puts each of a unit's runs where its node will need it.
+func (a *applier) keepTargets(u *unit, rest []byte) error {
 	type output struct {
 		freshRun
 		data []byte
 	}
 	outputs := make([]output, 0, len(u.Targets))
-	rest := u.Data[u.sourceSize:]
 	for i, size := range u.Targets {
 		outputs, rest = append(outputs, output{u.runs[i], rest[:size]}), rest[size:]
 	}

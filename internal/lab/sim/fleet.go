@@ -259,7 +259,7 @@ func (r *run) bootController(n *node, p *world.Process, net lan.Net, c spec.Clus
 		Crates: crates, HostsAgent: n.runtime != nil,
 		Loop: p, KV: p.KV(), Member: member, Depot: n.depot, Node: n.custody, Unseal: trust.Unseal, CheckSigned: trust.CheckSigned,
 		Ground: r.scenario.Fleet.Ground.Node, Machines: c.Machines, KeptEntries: r.keptEntries, PatchFormat: patch.Version, Version: version,
-		Cores: r.scenario.Computers.ControllerCores,
+		Cores: r.scenario.Computers.ControllerCores, Listening: spec.MaxMachines,
 	})
 	n.adopted(n.custody.Charter())
 	r.upgradeController(n, p, member)
@@ -289,6 +289,7 @@ func (r *run) bootAgent(n *node, p *world.Process, config agent.Config) (err err
 	r.upgradeAgent(n, config.Runtimes)
 	if r.commanded {
 		apps.equip(&config)
+		n.depot.Labels = config.Labels
 	}
 	n.folders = &folders{run: r, cluster: apps.cluster, process: p, watchers: map[message.Box]func(){}}
 	n.folders.crates, config.Crates = r.openCrates(n, p, lan.Machine(apps.machine))

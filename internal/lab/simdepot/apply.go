@@ -32,6 +32,8 @@ func (d *Depot) ApplyArriving(named message.Patch, read depot.PieceReader, done 
 }
 
 func (d *Depot) apply(named message.Patch, read depot.PieceReader, parts int, done func(error)) {
+	terms := d.terms
+	d.terms = depot.Terms{}
 	if target := d.Shelf.find(named.Target); target != nil {
 		d.applyCrate(target, named, read, done)
 		return
@@ -46,7 +48,7 @@ func (d *Depot) apply(named message.Patch, read depot.PieceReader, parts int, do
 		needed = append(needed, base.id)
 	}
 	release := d.useAll(needed)
-	a := &application{depot: d, patch: p, read: read.Decrypted(named.Key), parts: parts, target: p.Target}
+	a := &application{depot: d, patch: p, read: read.Decrypted(named.Key), parts: parts, target: p.Target, terms: terms}
 	a.end = func(made bool, err error) {
 		d.applies = slices.DeleteFunc(d.applies, func(other *application) bool { return other == a })
 		delete(d.hurried, p.Target)
@@ -69,8 +71,9 @@ type application struct {
 	target digest.Short
 	read   depot.PieceReader
 	end    func(made bool, err error)
-	// task is the latest part's, or nil before the first.
-	task *task
+	terms  depot.Terms
+	// tasks are those that the controller itself has been given.
+	tasks []*task
 	// begun counts the parts that have begun, and seen the pieces that have been found.
 	parts, begun, seen int
 }
@@ -101,7 +104,8 @@ func (a *application) advance(waited time.Duration) {
 	part := a.patch.apply
 	part.Seconds /= float64(a.parts)
 	a.begun++
-	a.task = d.applying().run(part, d.hurried[a.target], func() { a.advance(0) })
+	changed := min(a.patch.target.size, a.patch.target.growth()*a.patch.novel)
+	a.spread(part, 2*changed/int64(a.parts), func() { a.advance(0) })
 }
 
 // Abandon implements depot.Abandoner.
@@ -110,7 +114,9 @@ func (d *Depot) Abandon(release digest.Short) { d.stopApplying(release, depot.Er
 func (d *Depot) stopApplying(release digest.Short, err error) {
 	for _, a := range slices.Clone(d.applies) {
 		if a.target == release {
-			d.applying().stop(a.task)
+			for _, t := range a.tasks {
+				d.applying().stop(t)
+			}
 			a.end(false, err)
 		}
 	}
@@ -120,8 +126,10 @@ func (d *Depot) stopApplying(release digest.Short, err error) {
 func (d *Depot) Hurry(release digest.Short) {
 	d.hurried[release] = true
 	for _, a := range d.applies {
-		if a.target == release && a.task != nil {
-			d.applying().change(func() { a.task.urgent = true })
+		for _, t := range a.tasks {
+			if a.target == release {
+				d.applying().change(func() { t.urgent = true })
+			}
 		}
 	}
 }

@@ -44,6 +44,11 @@ type Depot struct {
 	hurried map[digest.Short]bool
 	// controller is set once it has applied a patch.
 	controller bool
+	// terms are those of the next patch.
+	terms depot.Terms
+	// Labels are a machine's, and lentUntil is when it ends its last errand.
+	Labels    map[string]string
+	lentUntil time.Duration
 	// Full makes Room report that nothing is free.
 	Full bool
 	// StandsBy keeps Secure from copying to it.

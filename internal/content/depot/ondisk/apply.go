@@ -9,6 +9,7 @@ import (
 
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/lend"
 	"lodestar/internal/content/release"
 	"lodestar/internal/content/store"
 	"lodestar/internal/platform/disk"
@@ -18,12 +19,12 @@ import (
 
 // Apply implements depot.Cluster.
 func (d *Depot) Apply(patch message.Patch, read depot.PieceReader, done func(error)) {
-	d.apply(patch, read, 0, done)
+	d.apply(patch, read, 0, nil, done)
 }
 
 // ApplyArriving implements depot.Overlapper.
 func (d *Depot) ApplyArriving(patch message.Patch, read depot.PieceReader, done func(error)) {
-	d.apply(patch, read, piecePatience, done)
+	d.apply(patch, read, piecePatience, nil, done)
 }
 
 // Abandon implements depot.Abandoner.
@@ -33,7 +34,7 @@ func (d *Depot) Abandon(release digest.Short) {
 	}
 }
 
-func (d *Depot) apply(patch message.Patch, read depot.PieceReader, patience time.Duration, done func(error)) {
+func (d *Depot) apply(patch message.Patch, read depot.PieceReader, patience time.Duration, loan *lend.Loan, done func(error)) {
 	bases, err := d.resolve(patch.Bases...)
 	letGoBases, letGoTarget := d.store.Hold(bases...), func() {}
 	var target digest.Sum
@@ -48,15 +49,24 @@ func (d *Depot) apply(patch message.Patch, read depot.PieceReader, patience time
 		ctx, end := d.work(ctx, patch.Target)
 		defer end()
 		var m *release.Manifest
-		pieces := &pieceStream{ctx: ctx, read: read.Decrypted(patch.Key), patience: patience, count: message.PieceCount(patch.Size), arrived: began}
-		if m, err = d.unpack(ctx, patch, bases, pieces, under.through(d.store)); err == nil {
+		pieces := &pieceStream{ctx: ctx, read: read.Decrypted(patch.Key), patience: patience, count: message.PieceCount(patch.Size), arrived: began, loan: loan}
+		m, err = d.unpack(ctx, patch, bases, pieces, under.through(d.store))
+		for loan != nil && errors.Is(err, depot.ErrBadPatch) && loan.Again() {
+			d.garbage.Store(true)
+			m, err = d.unpack(ctx, patch, bases, pieces, under.through(d.store))
+		}
+		lent := 0
+		if err == nil && loan != nil {
+			lent = loan.Confirm()
+		}
+		if err == nil {
 			target, letGoTarget = m.ID(), d.store.Hold(m.ID())
 			err = d.withMending(append(bases, target), func() error { return d.commit(m) })
 		}
 		var supplied suppliedError
 		switch {
 		case err == nil:
-			d.config.Loop.Log().Info("applied a patch", "release", patch.Target, "bytes", patch.Size, "took", since(pieces.arrived), "ahead", pieces.arrived.Sub(began).Round(time.Millisecond))
+			d.config.Loop.Log().Info("applied a patch", "release", patch.Target, "bytes", patch.Size, "took", since(pieces.arrived), "ahead", pieces.arrived.Sub(began).Round(time.Millisecond), "lent", lent)
 		case m == nil && errors.As(context.Cause(ctx), &supplied):
 			target, err = supplied.release, nil
 			d.config.Loop.Log().Info("gave up a patch, since its release has come another way", "release", patch.Target, "after", since(began))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lodestar/internal/content/depot"
+	"lodestar/internal/content/lend"
 	"lodestar/internal/platform/urgency"
 	"lodestar/internal/platform/wait"
 	"lodestar/internal/protocol/message"
@@ -34,11 +35,16 @@ type pieceStream struct {
 	lost atomic.Bool
 	// arrived is when it last had to wait.
 	arrived time.Time
+	// loan is nil unless machines may decode for it.
+	loan *lend.Loan
 }
 
 func (p *pieceStream) rewind() {
 	p.next, p.rest = 0, nil
 	p.lost.Store(false)
+	if p.loan != nil {
+		p.loan.Begin()
+	}
 }
 
 func (p *pieceStream) Read(buf []byte) (int, error) {

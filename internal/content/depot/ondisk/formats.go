@@ -34,6 +34,9 @@ func (d *Depot) decode(ctx context.Context, r io.Reader, bases []*release.Manife
 	options := patch.ApplyOptions{TempDir: d.config.Dir, Memory: d.memory}
 	if pieces, ok := r.(*pieceStream); ok {
 		options.Await = pieces.await
+		if pieces.loan != nil {
+			options.Delegate = pieces.loan
+		}
 	}
 	return patch.Apply(ctx, in, bases, source, sink, options)
 }

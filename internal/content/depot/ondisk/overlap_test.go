@@ -90,7 +90,7 @@ func TestAPatchWhosePiecesStopComingIsNotCalledBad(t *testing.T) {
 	t.Parallel()
 	controller, p := newSite(t, 1)[0], newTrickle(t, newSample(t, noise(1, 1<<20)))
 	firstTwo := func(index int) ([]byte, bool) { return p.pieces[index], index < 2 }
-	err := await(func(done func(error)) { controller.Depot.apply(p.Patch, firstTwo, 3*pieceGap, done) })
+	err := await(func(done func(error)) { controller.Depot.apply(p.Patch, firstTwo, 3*pieceGap, nil, done) })
 	if !errors.Is(err, errLostPiece) || errors.Is(err, depot.ErrBadPatch) {
 		t.Errorf("got %v", err)
 	}
