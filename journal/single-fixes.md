@@ -334,3 +334,5 @@ The changelog has one line for each family of fixes. These are the lines that th
 - An exit on a full disk, after the agent had restarted, was put down to a killed shim, and a hook's success was unknown. The shim now leaves the outcome's gist in a symbolic link, which needs no block. Room set aside for the file would not do on a disk that copies on write (`TestTheNextAgentLearnsHowACommandEndedOnAFullDisk`).
 - A site that lost its disks on probation was not sent its fallback. The cancellation's `Keep` was suspected, but any inherited fallback did it: no step names one, and a blank report ahead of the epoch request made the ground forget its holding. Nothing is now forgotten on a report that is behind what was shown (`TestAClusterThatLosesItsDisksOnProbationIsSentItsFallback`).
 - Below level 4, a chart's own variable won over the app's setting or secret, with a warning. That deploy is now refused. A release for two processors is still only warned of: it is right on a cluster of one kind, and the ground cannot see Kubernetes' nodes. On another kind the pod fails to start (`TestAChartIsAdaptedOnlyWhereThatChangesItAndTheSiteCannotGoBack`).
+- The third of three controllers crashed if it led when the ground answered an override with a later roster. It looked up a partner, which only a site of two has (saved seed 91101152).
+- The simulator crashed when its operator on call mended a model on two clusters, since it had one version to spare (saved seed 91101725).

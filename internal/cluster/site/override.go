@@ -107,7 +107,9 @@ func (o *Office) resolveDoubt(answer message.Epoch, done func()) {
 		return
 	}
 	partner := o.config.Member.partner
-	if replaced := answer.Keepers.Number > o.keeper.Site().Newest().Number && answer.Keepers.Controllers.Has(partner.node.Index); !replaced || !partner.mayLead() {
+	newer := answer.Keepers.Number > o.keeper.Site().Newest().Number
+	// Only a site of two has a partner that may lead, or one with a number.
+	if replaced := partner.mayLead() && newer && answer.Keepers.Controllers.Has(partner.node.Index); !replaced {
 		partner.settle()
 		o.Review()
 	}

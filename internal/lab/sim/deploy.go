@@ -28,8 +28,12 @@ func withScriptApps(s *scenario.Scenario, script Script) *scenario.Scenario {
 	add(spec.SelfApp, len(script.Upgrades))
 	add(jobApp, len(script.Jobs))
 	for _, app := range []string{usage.Web, usage.DB, usage.Model} {
+		extra := 1 // for the operator on call
+		if app == usage.Model {
+			extra = mostModelMends
+		}
 		if last := lastDeploy(script.Commands, app); last.Version > 0 {
-			add(app, last.Version+1) // the operator on call deploys one more
+			add(app, last.Version+extra)
 		}
 	}
 	return &more

@@ -38,6 +38,9 @@ func (r *runtime) giveModel(in *instance) {
 	}
 }
 
+// mostModelMends is how many more versions of the model the operator on call has, for all clusters.
+const mostModelMends = 4
+
 // mendModel deploys one if status asks for that with cause: a commit of both has failed, or a loss has taken the
 // model of earlier code. Any other wait is left for the checks to find.
 func (c *commander) mendModel(cluster string, report message.Report) []usage.Command {
@@ -54,7 +57,8 @@ func (c *commander) mendModel(cluster string, report message.Report) []usage.Com
 		lost := strings.HasPrefix(status.Note, "it waits for the files of") && report.Epoch > replica.FirstEpoch
 		return status.Stuck && (lost || strings.Contains(status.Note, "deploy it again to give it to the earlier code"))
 	}
-	if !committed || mendedOfLate || !slices.ContainsFunc(report.Apps, asks) {
+	givenUp := version >= lastDeploy(c.planned, usage.Model).Version+mostModelMends
+	if !committed || mendedOfLate || givenUp || !slices.ContainsFunc(report.Apps, asks) {
 		return nil
 	}
 	return []usage.Command{{Verb: usage.Deploy, App: usage.Model, Version: version + 1, Priority: message.Routine}}
