@@ -17,10 +17,7 @@ func (c *Controller) warnNext(a *tracked, plan place.Plan) {
 	}
 }
 
-// expectFrom is the size of a release below which its fetch is too quick to be worth beginning early.
-const expectFrom = 4 << 20
-
-// expect tells the machines that are likely to run a release that this leader has begun to build it.
+// expect tells the machines that are likely to run a release that this leader is still building it.
 // It is only advice. The generation has not begun, and its placement may differ.
 func (c *Controller) expect(release digest.Short) {
 	if !c.office.Established {
@@ -29,7 +26,7 @@ func (c *Controller) expect(release digest.Short) {
 	for _, a := range c.sorted {
 		for _, intent := range a.Record.Waiting {
 			due := !intent.Paused && intent.NotBefore <= c.now()
-			if intent.Release.Short() != release || !due || intent.Size < expectFrom {
+			if intent.Release.Short() != release || !due {
 				continue
 			}
 			replicas := int(intent.Spec.Replicas)

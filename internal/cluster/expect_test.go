@@ -37,9 +37,9 @@ func TestOnlyTheMachinesThatWillRunAReleaseSoonExpectIt(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, 5)
 	s.install(intent(1, "a"))
-	small, staged, due := intent(2, "small"), intent(3, "staged"), intent(4, "due")
-	staged.NotBefore, staged.Size, due.Size = s.leader().now()+3600, expectFrom, expectFrom
-	for _, next := range []message.Intent{small, staged, due} {
+	staged, due := intent(2, "staged"), intent(3, "due")
+	staged.NotBefore = s.leader().now() + 3600
+	for _, next := range []message.Intent{staged, due} {
 		s.send(next)
 		s.leader().expect(next.Release.Short())
 		s.Run(time.Second)

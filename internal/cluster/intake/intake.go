@@ -25,12 +25,14 @@ const (
 	// scratchAttempts gives other patches time to free their temporary space, and
 	// other controllers time to build the release, before whole chunks are asked for.
 	scratchAttempts = 3
+	// longApply is the wall time after which a release is worth fetching while it is built. A patch's size does not tell.
+	longApply = 100 * time.Millisecond
 )
 
 // Intake applies each patch of the cluster's shipment once its pieces and its
 // bases are here. The depot's watchers hear of the result.
 type Intake struct {
-	// OnApply, if set, is told the target of each patch that a depot.Overlapper begins to apply.
+	// OnApply, if set, is told the target of each patch that a depot.Overlapper has been applying for longApply.
 	OnApply func(target digest.Short)
 	// Share may give more than one place only if the depot is a depot.Abandoner.
 	Share func() Share
@@ -288,7 +290,11 @@ func (in *Intake) apply(t task, how func(message.Patch, depot.PieceReader, func(
 		}
 	})
 	if in.arriving != nil && in.OnApply != nil {
-		in.OnApply(patch.Target)
+		in.loop.After(loop.Wall(in.loop, longApply), func() {
+			if _, still := in.applying[useOf(patch)]; still {
+				in.OnApply(patch.Target)
+			}
+		})
 	}
 }
 
