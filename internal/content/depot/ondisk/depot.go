@@ -72,6 +72,8 @@ type Depot struct {
 	// auditAgain follows an audit during which the disk failed.
 	auditAgain *time.Timer
 	swarms     swarms
+	paces      paces
+	passing    passing
 	hurried    hurried
 	drafts     drafts
 	// following has a context.CancelFunc for each release whose draft an agent follows.

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -207,29 +206,32 @@ func (d *Depot) batchFor(chunks []release.Chunk) int {
 }
 
 func (d *Depot) pullBatch(ctx context.Context, source *chunkSource, id digest.Sum, chunks []release.Chunk) error {
-	response, err := d.request(ctx, source.patience, source.peer, http.MethodPost, "chunks/"+id.String(), wire.Encode(chunks))
+	asked, began := d.paces.packing(source.peer), time.Now()
+	path := fmt.Sprintf("chunks/%s?%s=%s", id, packingKey, asked)
+	response, err := d.request(ctx, source.patience, source.peer, http.MethodPost, path, wire.Encode(chunks))
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	in, buf := bufio.NewReader(response.Body), make([]byte, release.MaxChunk)
+	buffers := bufferPool.Get().(*buffers)
+	defer bufferPool.Put(buffers)
+	in, bytes := bufio.NewReader(response.Body), int64(0)
 	for _, chunk := range chunks {
-		if present, err := in.ReadByte(); err != nil {
-			return err
-		} else if present == 0 {
+		record, data, err := buffers.read(in, chunk)
+		if err != nil {
+			return fmt.Errorf("%s: %w", source.peer, err)
+		} else if record == nil {
 			continue
 		}
-		data := buf[:chunk.Size]
-		if _, err := io.ReadFull(in, data); err != nil {
-			return err
-		}
-		if release.ChunkOf(data) != chunk {
-			return fmt.Errorf("%s sent a wrong chunk", source.peer)
-		}
 		source.received.Add(1)
+		bytes += int64(len(data))
+		d.passing.add(chunk.Sum, record) // before Put wakes whoever waits for it
 		if err := d.store.Put(chunk, data); err != nil {
 			return storeError{err}
 		}
+	}
+	if asked == mayPack {
+		d.paces.note(source.peer, bytes, time.Since(began))
 	}
 	// Reaching the end lets the connection be used again.
 	_, _ = in.ReadByte()

@@ -51,7 +51,7 @@ func (d *Depot) serveManifest(w http.ResponseWriter, r *http.Request, id digest.
 	_, _ = w.Write(m.Encode())
 }
 
-// serveChunks answers each chunk asked for with a 0, or with a 1 and its bytes.
+// serveChunks answers each chunk asked for with a record.
 func (d *Depot) serveChunks(w http.ResponseWriter, r *http.Request, id digest.Sum) {
 	body, _ := io.ReadAll(io.LimitReader(r.Body, 64*batchChunks))
 	chunks, err := wire.Decode[[]release.Chunk](body)
@@ -59,17 +59,31 @@ func (d *Depot) serveChunks(w http.ResponseWriter, r *http.Request, id digest.Su
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	buf := make([]byte, 1, 1+release.MaxChunk)
+	if d.config.Self.Machine {
+		d.passing.asked()
+	}
+	buffers, asked := bufferPool.Get().(*buffers), packing(r.URL.Query().Get(packingKey))
+	defer bufferPool.Put(buffers)
 	for _, chunk := range chunks {
 		d.awaitChunk(w, r, id, chunk)
-		buf[0] = 1
-		if buf, err = d.store.Append(buf[:1], chunk); err != nil {
-			buf[0] = 0
-		}
-		if _, err := w.Write(buf); err != nil {
+		if _, err := w.Write(d.recordOf(chunk, asked, buffers)); err != nil {
 			return
 		}
 	}
+}
+
+func (d *Depot) recordOf(chunk release.Chunk, asked packing, b *buffers) record {
+	r := d.passing.get(chunk.Sum)
+	if r == nil || r[0] == packedRecord && asked == "" {
+		var err error
+		if r, err = d.store.Append(append(b.plain[:0], plainRecord), chunk); err != nil {
+			return record{absentRecord}
+		}
+	}
+	if r[0] == plainRecord && asked == mustPack {
+		return r.packed(b.packed)
+	}
+	return r
 }
 
 // awaitChunk holds an agent's answer while its own fetch may yet bring the

@@ -1,0 +1,206 @@
+package ondisk
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/content/release"
+	"lodestar/internal/platform/lan"
+)
+
+// A member answers each chunk that it is asked for with a record:
+//
+//	0                     it lacks the chunk
+//	1 bytes
+//	2 length(4) S2 block  only if the request has a packing
+type record []byte
+
+const (
+	absentRecord = iota
+	plainRecord
+	packedRecord
+
+	packedHeader = 5
+)
+
+// packing is what a request says of packed records. One of 3.1 says nothing, and reads none.
+type packing string
+
+const (
+	packingKey = "packing"
+
+	// mayPack takes a record that is packed already, and mustPack asks for the work too.
+	mayPack  packing = "may"
+	mustPack packing = "please"
+)
+
+// packed returns a plain record packed into buf, unless that saves little.
+func (r record) packed(buf []byte) record {
+	block := s2.Encode(buf[packedHeader:], r[1:])
+	if len(block) > len(r)-len(r)/8 {
+		return r
+	}
+	binary.LittleEndian.PutUint32(buf[1:], uint32(len(block)))
+	buf[0] = packedRecord
+	return buf[:packedHeader+len(block)]
+}
+
+// buffers hold one chunk in either form.
+type buffers struct{ plain, packed []byte }
+
+var bufferPool = sync.Pool{New: func() any {
+	return &buffers{make([]byte, 1+release.MaxChunk), make([]byte, packedHeader+s2.MaxEncodedLen(release.MaxChunk))}
+}}
+
+var errWrongChunk = errors.New("it sent a wrong chunk")
+
+// read returns the next record and its chunk's bytes, which are right. Both are nil if the peer lacks it.
+func (b *buffers) read(in *bufio.Reader, chunk release.Chunk) (r record, data []byte, err error) {
+	kind, err := in.ReadByte()
+	if err != nil || kind == absentRecord {
+		return nil, nil, err
+	}
+	r = b.plain[:1+chunk.Size]
+	r[0], data = kind, r[1:]
+	if kind == plainRecord {
+		_, err = io.ReadFull(in, data)
+	} else {
+		r, err = b.unpack(in, data)
+	}
+	if err == nil && release.ChunkOf(data) != chunk {
+		err = errWrongChunk
+	}
+	return r, data, err
+}
+
+// unpack reads the rest of a packed record, whose chunk must fill data.
+func (b *buffers) unpack(in io.Reader, data []byte) (record, error) {
+	b.packed[0] = packedRecord
+	if _, err := io.ReadFull(in, b.packed[1:packedHeader]); err != nil {
+		return nil, err
+	}
+	length := binary.LittleEndian.Uint32(b.packed[1:])
+	if length > release.MaxChunk {
+		return nil, errWrongChunk
+	}
+	block := b.packed[packedHeader:][:length]
+	if _, err := io.ReadFull(in, block); err != nil {
+		return nil, err
+	}
+	if size, err := s2.DecodedLen(block); err != nil || size != len(data) {
+		return nil, errWrongChunk
+	}
+	if _, err := s2.Decode(data, block); err != nil {
+		return nil, errWrongChunk
+	}
+	return b.packed[:packedHeader+length], nil
+}
+
+// Packing takes three times the processor of sending, so it is asked only of a peer that has been slower than it.
+const (
+	// slowStream is the bytes a second below which a stream is slow. All of a pull's then just pass a gigabit.
+	slowStream = 160e6 / fetchStreams
+	// paceSample is how much is taken plain before a peer is judged, for paceLife.
+	paceSample = 4 << 20
+	paceLife   = 10 * time.Minute
+)
+
+// paces knows how fast each peer has sent plain chunks.
+type paces struct {
+	mu sync.Mutex
+	of map[lan.Peer]pace
+}
+
+type pace struct {
+	bytes int64
+	took  time.Duration
+	began time.Time
+}
+
+func (p *paces) packing(peer lan.Peer) packing {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if at := p.of[peer]; time.Since(at.began) < paceLife && at.bytes >= paceSample && float64(at.bytes) < slowStream*at.took.Seconds() {
+		return mustPack
+	}
+	return mayPack
+}
+
+// note follows a batch that was not asked for packed. A small one shows only the round trip.
+func (p *paces) note(peer lan.Peer, bytes int64, took time.Duration) {
+	if bytes < batchBytes/4 {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.of == nil {
+		p.of = map[lan.Peer]pace{}
+	}
+	at := p.of[peer]
+	if time.Since(at.began) >= paceLife {
+		at = pace{began: time.Now()}
+	}
+	p.of[peer] = pace{at.bytes + bytes, at.took + took, at.began}
+}
+
+const (
+	passingBytes = 32 << 20
+	passingLife  = 5 * time.Second
+)
+
+// passing keeps the records that an agent has just received, while another is behind it in line.
+// They go on as they came, so a chunk is read and packed once for a whole chain.
+type passing struct {
+	mu sync.Mutex
+	// records is nil unless a chunk has been asked for within passingLife.
+	records map[digest.Sum]record
+	order   []digest.Sum
+	bytes   int
+	expiry  *time.Timer
+}
+
+// asked follows each request for chunks.
+func (p *passing) asked() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.records == nil {
+		p.records = map[digest.Sum]record{}
+	}
+	if p.expiry == nil {
+		p.expiry = time.AfterFunc(passingLife, p.forget)
+	}
+	p.expiry.Reset(passingLife)
+}
+
+func (p *passing) forget() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.records, p.order, p.bytes = nil, nil, 0
+}
+
+func (p *passing) add(sum digest.Sum, r record) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.records == nil || p.records[sum] != nil {
+		return
+	}
+	p.records[sum], p.order, p.bytes = slices.Clone(r), append(p.order, sum), p.bytes+len(r)
+	for ; p.bytes > passingBytes; p.order = p.order[1:] {
+		p.bytes -= len(p.records[p.order[0]])
+		delete(p.records, p.order[0])
+	}
+}
+
+func (p *passing) get(sum digest.Sum) record {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.records[sum]
+}
