@@ -55,9 +55,9 @@ def report(delivery, *gathered):
     patches = [event for node in roles['ground'] for event in node.events if event['msg'] == 'built a patch']
     arrived, applied = {}, {}
     for node in roles['controller']:
-        if event := node.first('applied a patch'):
-            arrived[node.site] = min(arrived.get(node.site, math.inf), event['time'] - duration(event['took']))
-            applied[node.site] = min(applied.get(node.site, math.inf), event['time'])
+        event = node.first('applied a patch')
+        if event and event['time'] < applied.get(node.site, math.inf):
+            arrived[node.site], applied[node.site] = event['time'] - duration(event['took']), event['time']
     started = {node.name: node.first('starting')['time'] for node in roles['machine']}
     phases = {
         'Saved': [run['saved']], 'Patch made and checked': [event['time'] for event in patches], 'Last piece at the site': arrived.values(),

@@ -256,11 +256,19 @@ func (s *slot) current() bool {
 
 func (s *slot) appendReleases(releases []digest.Sum) []digest.Sum {
 	if s.Version != nil {
-		releases = append(s.Version.AppendReleases(releases), s.PreviousUsed...)
+		releases = append(releases, s.PreviousUsed...)
 		// A controller keeps the release before for as long as the quota has room.
 		if _, lent := s.agent.config.Depot.(depot.Lent); !lent {
 			releases = append(releases, s.Previous)
 		}
+	}
+	return appendNeeded(s, releases)
+}
+
+// appendNeeded adds the releases that something of a slot runs from, or may.
+func appendNeeded(s *slot, releases []digest.Sum) []digest.Sum {
+	if s.Version != nil {
+		releases = s.Version.AppendReleases(releases)
 	}
 	if s.Version != nil && s.Good != nil {
 		releases = s.Good.AppendReleases(releases)

@@ -123,9 +123,9 @@ func (s *slot) prepare(fetch order.Fetch) *preparation {
 
 // prepareFrom gets the Used releases ready from one on, and then the app's own.
 func (s *slot) prepareFrom(p *preparation, next int, done func(error)) {
-	release, layOut := p.Release, func() { p.runtime.Prepare(s.app, p.Release, done) }
+	release, ready := p.Release, func() { layOut(s, p, done) }
 	if giver, gives := as[FilesGiver](p.runtime); gives && next < len(p.Used) {
-		release, layOut = p.Used[next], func() {
+		release, ready = p.Used[next], func() {
 			giver.PrepareUsed(s.app, p.Used[next], func(err error) {
 				if err != nil || p.cancelled {
 					done(err)
@@ -136,7 +136,7 @@ func (s *slot) prepareFrom(p *preparation, next int, done func(error)) {
 		}
 	}
 	if s.agent.config.Depot.Has(release) {
-		layOut()
+		ready()
 		return
 	}
 	s.agent.config.Depot.Fetch(release, func(err error) {
@@ -144,7 +144,7 @@ func (s *slot) prepareFrom(p *preparation, next int, done func(error)) {
 			done(err)
 			return
 		}
-		layOut()
+		ready()
 	})
 }
 

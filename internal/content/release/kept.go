@@ -8,7 +8,15 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"lodestar/internal/content/digest"
 )
+
+// Laid is a release, and a directory in which it was written.
+type Laid struct {
+	Release digest.Sum
+	Dir     string
+}
 
 // Kept is a directory in which another release was written. The zero value has nothing.
 //
@@ -19,6 +27,8 @@ type Kept struct {
 	Manifest *Manifest
 	// Intact reports whether nobody writes to such a file.
 	Intact func(Entry) bool
+	// Spare, if set, is another that nothing uses any more. Its files may be moved to the new tree.
+	Spare *Kept
 }
 
 // sources maps each of a release's entries to the kept one with its bytes and mode, or to -1. One that has
@@ -109,11 +119,35 @@ func (t twins) each(ctx context.Context, visit func(index int, from, to *folder,
 	})
 }
 
+// move takes them from a spare tree, and marks them. Each gets a new time, since the
+// release between may have had other bytes there. The rest are left to be written.
+func (t twins) move(ctx context.Context, moved []bool) error {
+	owner := uint32(os.Geteuid())
+	return t.each(ctx, func(index int, from, to *folder, sparePath string) error {
+		path := t.m.entries[index].Path
+		dir, name, err := to.enter(path)
+		if err != nil {
+			return err
+		}
+		var stat unix.Stat_t
+		spareDir, spareName, err := from.enter(sparePath)
+		if err != nil || unix.Fstatat(spareDir, spareName, &stat, unix.AT_SYMLINK_NOFOLLOW) != nil {
+			return nil //nolint:nilerr // It is written instead.
+		}
+		isOwnFile := stat.Mode&unix.S_IFMT == unix.S_IFREG && stat.Nlink == 1 && stat.Uid == owner
+		moved[index] = isOwnFile && unix.Renameat(spareDir, spareName, dir, name) == nil
+		if !moved[index] {
+			return nil
+		}
+		return to.about("date", path, unix.UtimesNanoAt(dir, name, nil, unix.AT_SYMLINK_NOFOLLOW))
+	})
+}
+
 // clone makes the large ones that the file system can give the kept file's blocks, as XFS and Btrfs can, and marks them. The rest are left to be written.
-func (t twins) clone(ctx context.Context, cloned []bool) error {
+func (t twins) clone(ctx context.Context, made []bool) error {
 	err := t.each(ctx, func(index int, from, to *folder, keptPath string) error {
 		entry := &t.m.entries[index]
-		if entry.Size() < largeFile { // a clone waits for the disk, so many small files are written sooner
+		if made[index] || entry.Size() < largeFile { // a clone waits for the disk, so many small files are written sooner
 			return nil
 		}
 		source, err := from.open(keptPath, unix.O_RDONLY, 0)
@@ -129,7 +163,7 @@ func (t twins) clone(ctx context.Context, cloned []bool) error {
 		if cloneFile(file, source) != nil { // it may have cloned a part
 			return cmp.Or(to.about("write", entry.Path, unix.Ftruncate(file, 0)), errNoClones)
 		}
-		cloned[index] = true
+		made[index] = true
 		return to.about("write", entry.Path, unix.Fchmod(file, entry.Mode))
 	})
 	if errors.Is(err, errNoClones) {

@@ -20,8 +20,8 @@ func Write(ctx context.Context, dir string, m *Manifest, source Source) error {
 	return WriteBeside(ctx, dir, m, source, Kept{})
 }
 
-// WriteBeside is Write, but the files that a kept tree has already keep their times, and are cloned where
-// that can be done. It reads none of those, so the result is only as good as that tree until it is verified.
+// WriteBeside is Write, but the files that a kept tree has already keep their times, and are moved from its spare
+// or cloned where that can be done. It reads none of those, so the result is only as good as those trees until it is verified.
 func WriteBeside(ctx context.Context, dir string, m *Manifest, source Source, kept Kept) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
@@ -45,15 +45,22 @@ func WriteBeside(ctx context.Context, dir string, m *Manifest, source Source, ke
 			return err
 		}
 	}
-	twins, cloned := kept.twinsOf(root, m), make([]bool, len(m.entries))
+	twins, made := kept.twinsOf(root, m), make([]bool, len(m.entries))
 	defer twins.close()
-	if err := twins.clone(ctx, cloned); err != nil {
+	if kept.Spare != nil {
+		spares := kept.Spare.twinsOf(root, m)
+		defer spares.close()
+		if err := spares.move(ctx, made); err != nil {
+			return err
+		}
+	}
+	if err := twins.clone(ctx, made); err != nil {
 		return err
 	}
 	if err := eachSpan(ctx, m, func() (func(span) error, func()) {
 		c, buf := &folder{root: root}, make([]byte, MaxChunk)
 		return func(s span) error {
-			if entry := &m.entries[s.index]; entry.Kind == File && !cloned[s.index] {
+			if entry := &m.entries[s.index]; entry.Kind == File && !made[s.index] {
 				return c.about("write", entry.Path, s.write(c, entry, source, buf))
 			}
 			return nil
@@ -72,7 +79,7 @@ func WriteBeside(ctx context.Context, dir string, m *Manifest, source Source, ke
 		}
 	}
 	for i, entry := range slices.Backward(m.entries) {
-		if entry.Kind == Dir || len(entry.Chunks) > spanChunks && !cloned[i] {
+		if entry.Kind == Dir || len(entry.Chunks) > spanChunks && !made[i] {
 			if err := root.Chmod(entry.Path, fileMode(entry.Mode)); err != nil {
 				return err
 			}

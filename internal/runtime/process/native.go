@@ -74,6 +74,7 @@ func openNative(config Config) (n *native, err error) {
 		// Its apps have its user, and could otherwise read its keys from its memory.
 		return n, unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)
 	}
+	n.Recycles = config.Derive != nil && uid > 0
 	n.closeShared()
 	n.path = strings.Join(slices.DeleteFunc(filepath.SplitList(os.Getenv("PATH")), func(folder string) bool {
 		return !filepath.IsAbs(folder) || outermostBarrier(folder, uid) != ""
@@ -98,15 +99,15 @@ func (n *native) derive(app string, id digest.Sum, dir string, runAs account) {
 	if _, err := os.Lstat(dir); n.config.Derive == nil || runAs.uid <= 0 || err == nil {
 		return
 	}
-	var kept digest.Sum
+	var kept release.Laid
 	var newest time.Time
 	for other, keptDir := range n.Installed {
 		if info, err := os.Lstat(keptDir); err == nil && keptDir == n.ReleaseFor(app, other) && info.ModTime().After(newest) && !n.MayBeWritten(keptDir) {
-			kept, newest = other, info.ModTime()
+			kept, newest = release.Laid{Release: other, Dir: keptDir}, info.ModTime()
 		}
 	}
-	if !kept.IsZero() {
-		n.Warn("cannot lay a release out beside the last", n.config.Derive(id, dir, kept, n.ReleaseFor(app, kept), runAs.uid, runAs.gid))
+	if kept.Dir != "" {
+		n.Warn("cannot lay a release out beside the last", n.config.Derive(id, dir, kept, n.Spare(dir), runAs.uid, runAs.gid))
 	}
 }
 

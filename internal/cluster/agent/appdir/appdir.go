@@ -26,6 +26,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -54,6 +55,8 @@ type Tree struct {
 	// set, is called off the loop after a release's directory has gone. They are set before any use.
 	Parts     func(dir string) []string
 	OnDiscard func()
+	// Recycles is set, likewise, if its install takes files from a Spare.
+	Recycles bool
 
 	loop     loop.Loop
 	dir, own string
@@ -65,6 +68,8 @@ type Tree struct {
 	// adopted has the logs of the instances that outlived an earlier agent.
 	adopted map[string]bool
 	seals   seals
+	// spares has a release.Laid for each directory whose install has been given one.
+	spares sync.Map
 }
 
 // Open makes the directories, and empties the trash. own is relative to dir.
@@ -175,6 +180,7 @@ func (s *Tree) prepare(app string, id digest.Sum, dir string) {
 			s.loop.Log().Info("prepared a release's files", "app", app, "release", id.Short(), "took", time.Since(began).Round(time.Millisecond))
 		}
 	}, func() {
+		s.dropSpare(dir)
 		s.preparing[dir] = s.preparing[dir][len(answered):]
 		if len(s.preparing[dir]) > 0 {
 			s.prepare(app, id, dir)
@@ -289,7 +295,7 @@ func (s *Tree) Retain(releases []digest.Sum) {
 			continue
 		}
 		s.Forget(dir)
-		trash := s.Own("trash", digest.Short(s.loop.Rand().Uint64()).String())
+		trash := s.newTrash()
 		s.Warn("cannot discard a release", os.Rename(dir, trash))
 		s.loop.Go(func() {
 			s.Warn("cannot delete a release", release.Remove(trash))
@@ -298,6 +304,10 @@ func (s *Tree) Retain(releases []digest.Sum) {
 			}
 		}, func() {})
 	}
+}
+
+func (s *Tree) newTrash() string {
+	return s.Own("trash", digest.Short(s.loop.Rand().Uint64()).String())
 }
 
 func (s *Tree) isPreparing(id digest.Sum) bool {

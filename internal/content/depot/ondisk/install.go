@@ -83,21 +83,25 @@ func (d *Depot) asShared(id digest.Sum) (*release.Manifest, error) {
 	return m.AsShared()
 }
 
-// Derive lays a release out in a new dir, as Install would, beside keptDir, where Install has put another.
-// Unchanged files keep their times, and may be clones. It checks none of those, so Install must follow.
-func (d *Depot) Derive(id digest.Sum, dir string, kept digest.Sum, keptDir string, uid, gid int) error {
+// Derive lays a release out in a new dir, as Install would, beside two that Install has laid out.
+// The files that kept has too keep their times, and may be clones. Those that spare has, if there is
+// one, are taken from it. It checks none of those, so Install must follow.
+func (d *Depot) Derive(id digest.Sum, dir string, kept, spare release.Laid, uid, gid int) error {
 	defer d.store.Hold(id)()
 	defer d.installs.take(dir)()
 	m, err := d.asInstalled(id)
 	if err != nil {
 		return err
 	}
-	old, err := d.asInstalled(kept)
-	if err != nil {
-		return err
+	asKept := func(tree release.Laid) release.Kept {
+		old, _ := d.asInstalled(tree.Release) // without it, the files are written
+		return release.Kept{Dir: tree.Dir, Manifest: old, Intact: func(e release.Entry) bool { return e.Mode&0o022 == 0 && !isHandedOver(e) }}
 	}
-	intact := func(e release.Entry) bool { return e.Mode&0o022 == 0 && !isHandedOver(e) }
-	if err := d.rewrite(id, dir, m, release.Kept{Dir: keptDir, Manifest: old, Intact: intact}); err != nil {
+	beside := asKept(kept)
+	if spare.Dir != "" {
+		beside.Spare = new(asKept(spare))
+	}
+	if err := d.rewrite(id, dir, m, beside); err != nil {
 		return err
 	}
 	return handOver(dir, m, uid, gid)

@@ -36,7 +36,9 @@ func BenchmarkTrees(b *testing.B) {
 		work func() error
 	}{
 		{"write", func() error { return agent.Install(next, dir, -1, -1) }},
-		{"derive", func() error { return agent.Derive(next, dir, old, kept, -1, -1) }},
+		{"derive", func() error {
+			return agent.Derive(next, dir, release.Laid{Release: old, Dir: kept}, release.Laid{}, -1, -1)
+		}},
 		{"verify", func() error { return agent.Install(old, kept, -1, -1) }},
 	} {
 		b.Run(c.name, func(b *testing.B) {
@@ -65,7 +67,7 @@ func BenchmarkModel(b *testing.B) {
 	old, next, kept, dir := plant(0), plant(1), filepath.Join(top, "kept"), filepath.Join(top, "next")
 	ok(b, agent.Install(old, kept, -1, -1))
 	for b.Loop() {
-		ok(b, errors.Join(agent.Derive(next, dir, old, kept, -1, -1), agent.Install(next, dir, -1, -1)))
+		ok(b, errors.Join(agent.Derive(next, dir, release.Laid{Release: old, Dir: kept}, release.Laid{}, -1, -1), agent.Install(next, dir, -1, -1)))
 		b.StopTimer()
 		ok(b, os.RemoveAll(dir))
 		b.StartTimer()

@@ -50,14 +50,14 @@ func TestANewTreeSharesNoInodeAndKeepsTheTimesOfUnchangedFiles(t *testing.T) {
 	for _, name := range filesOf(t, top+"/old", func(os.FileInfo) bool { return true }) {
 		ok(t, os.Chtimes(top+"/old/"+name, long, long))
 	}
-	ok(t, errors.Join(agent.Derive(next, top+"/next", old, top+"/old", -1, -1), agent.Install(next, top+"/next", -1, -1)))
+	ok(t, errors.Join(agent.Derive(next, top+"/next", release.Laid{Release: old, Dir: top + "/old"}, release.Laid{}, -1, -1), agent.Install(next, top+"/next", -1, -1)))
 	if got := filesOf(t, top+"/next", func(info os.FileInfo) bool { return info.ModTime().Equal(long) }); !slices.Equal(got, []string{"large", "moved", "same"}) {
 		t.Errorf("%v keep their times", got)
 	}
 	// Two apps use one release of Files, and then one of them the next.
 	ok(t, errors.Join(agent.Share(old, top+"/a", digest.Sum{}, ""), agent.Share(old, top+"/b", old, top+"/a"), agent.Share(next, top+"/c", old, top+"/a")))
 	ok(t, os.WriteFile(top+"/old/same", []byte("x"), 0))
-	ok(t, errors.Join(agent.Derive(next, top+"/beside damage", old, top+"/old", -1, -1), agent.Install(next, top+"/beside damage", -1, -1)))
+	ok(t, errors.Join(agent.Derive(next, top+"/beside damage", release.Laid{Release: old, Dir: top + "/old"}, release.Laid{}, -1, -1), agent.Install(next, top+"/beside damage", -1, -1)))
 	for _, dir := range []string{"old", "next", "a", "b", "c", "beside damage"} {
 		if got := filesOf(t, top+"/"+dir, isLinked); got != nil {
 			t.Errorf("in %s, %v have a second link", dir, got)
