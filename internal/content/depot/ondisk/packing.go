@@ -60,6 +60,20 @@ var bufferPool = sync.Pool{New: func() any {
 	return &buffers{make([]byte, 1+release.MaxChunk), make([]byte, packedHeader+s2.MaxEncodedLen(release.MaxChunk))}
 }}
 
+// recordOf answers for a chunk. r is the record in which it came, or nil.
+func (b *buffers) recordOf(chunk release.Chunk, r record, stored release.Source, asked packing) record {
+	if r == nil || r[0] == packedRecord && asked == "" {
+		var err error
+		if r, err = stored.Append(append(b.plain[:0], plainRecord), chunk); err != nil {
+			return record{absentRecord}
+		}
+	}
+	if r[0] == plainRecord && asked == mustPack {
+		return r.packed(b.packed)
+	}
+	return r
+}
+
 var errWrongChunk = errors.New("it sent a wrong chunk")
 
 // read returns the next record and its chunk's bytes, which are right. Both are nil if the peer lacks it.

@@ -66,24 +66,10 @@ func (d *Depot) serveChunks(w http.ResponseWriter, r *http.Request, id digest.Su
 	defer bufferPool.Put(buffers)
 	for _, chunk := range chunks {
 		d.awaitChunk(w, r, id, chunk)
-		if _, err := w.Write(d.recordOf(chunk, asked, buffers)); err != nil {
+		if _, err := w.Write(buffers.recordOf(chunk, d.passing.get(chunk.Sum), d.store, asked)); err != nil {
 			return
 		}
 	}
-}
-
-func (d *Depot) recordOf(chunk release.Chunk, asked packing, b *buffers) record {
-	r := d.passing.get(chunk.Sum)
-	if r == nil || r[0] == packedRecord && asked == "" {
-		var err error
-		if r, err = d.store.Append(append(b.plain[:0], plainRecord), chunk); err != nil {
-			return record{absentRecord}
-		}
-	}
-	if r[0] == plainRecord && asked == mustPack {
-		return r.packed(b.packed)
-	}
-	return r
 }
 
 // awaitChunk holds an agent's answer while its own fetch may yet bring the
