@@ -68,3 +68,9 @@ On real processes, with a package of 3.1 and a hold on one app, that app was sti
 With `--start-anyway`, a clock 50 minutes fast and a run every ten, the site made 19 runs in the next four hours. Its one early run counted for the whole hour before it, and the last run's date kept every earlier time from being due. A run now covers no time from before the override, which `givenUpAt` guards and can take back. While the last run lies ahead, `Covered` alone says which times have had theirs. Each of the 24 times now has one run, the early one included. The old test wanted 24 more, which would have repeated that one.
 
 Not taken: believing a seconded clock over any run that lies ahead. A clock two minutes fast would then run a daily job twice.
+
+## What the ground says of a site that was put back
+
+- **84700431** was as guessed: every report was below `ShownBefore`. Showing it would break Honest, and the restored ground has nothing else to show, so the row stays unknown. But nothing said that the app was down. `app-missing` now does, with the site's own note, if that report is stuck. The seed's checker accepts an unknown row only with that alert.
+- **`data-lost` under 3.1.** The ground now raises it from `cluster-went-back` for each stateful app, whatever the site's program, and a round trip sooner. The site still names the apps that a restored ground has lost.
+- **77000968** is now a limit. The generation began and the disk was put back with no report between, so every disk and message is the same as if it had never begun.

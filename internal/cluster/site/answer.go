@@ -118,8 +118,7 @@ func oldData(k *keeper.Keeper, answer message.Epoch) (losses []message.Loss) {
 	}
 	slices.Sort(stateful)
 	for _, name := range slices.Compact(stateful) {
-		const text = "the site has gone back to an earlier state, so its replicas may lack what they wrote since, or have started empty"
-		losses = append(losses, message.Loss{Kind: message.LostData, App: name, Text: text, Occasion: answer.Epoch})
+		losses = append(losses, message.Loss{Kind: message.LostData, App: name, Text: message.OldData, Occasion: answer.Epoch})
 	}
 	return losses
 }

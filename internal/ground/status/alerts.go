@@ -170,6 +170,9 @@ func (v View) appAlerts(pair *ledger.Pair, site []api.Alert) (alerts []api.Alert
 	} else if pair.Shown != nil && v.isRecent(pair.Shown.Trend.Outage) {
 		alerts = append(alerts, pastOutage(pair))
 	}
+	if alert, is := missingUnshown(pair); is {
+		alerts = append(alerts, alert)
+	}
 	if alert, is := v.restarting(pair, kinds); is {
 		alerts = append(alerts, alert)
 	}

@@ -33,6 +33,17 @@ func lossAlerts(l *ledger.Ledger, site *ledger.Site) (alerts []api.Alert) {
 			add(kind, loss.App, loss.Text)
 		}
 	}
+	// The site's own word of that takes a round trip, and never comes if the image has an earlier program.
+	if slices.ContainsFunc(report.Losses, func(loss message.Loss) bool { return loss.Kind == message.LostHistory }) {
+		for _, pair := range site.Pairs() {
+			ranStateful := func(step ledger.Step) bool {
+				return step.Settled() && l.OriginOf(pair.Cluster, pair.App, step).SpecOn(pair.Cluster).Stateful
+			}
+			if slices.ContainsFunc(pair.Steps, ranStateful) && !isPurged(pair) {
+				add(api.DataLost, pair.App, message.OldData)
+			}
+		}
+	}
 	for _, doubt := range report.Doubts {
 		add(api.DataInDoubt, doubt.App, doubt.String())
 	}

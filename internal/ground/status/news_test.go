@@ -5,8 +5,10 @@ import (
 	"testing"
 
 	"lodestar/api"
+	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/protocol/message"
+	"lodestar/internal/protocol/wire"
 )
 
 func TestEachFurtherLossOfAnAppsDataIsNews(t *testing.T) {
@@ -50,6 +52,40 @@ func TestAPurgedAppHasNoDataToLose(t *testing.T) {
 		alerts, _ := d.view(lt.Admin).EachAlert()
 		if slices.ContainsFunc(alerts, func(a api.Alert) bool { return a.Kind == api.DataLost }) == purge {
 			t.Errorf("purge is %v, and the alerts are %+v", purge, alerts)
+		}
+	}
+}
+
+func TestASiteThatWentBackMayHaveLostEachStatefulAppsData(t *testing.T) {
+	t.Parallel()
+	for _, stateful := range []bool{false, true} {
+		d, deploy := newRelayed(t), lt.Deploy(1, "a")
+		deploy.Spec.Stateful = stateful
+		d.Submit(deploy)
+		d.Report("a", 1, message.Running, 1)
+		d.Hear("a", message.Report{Losses: []message.Loss{{Kind: message.LostHistory, Text: "it went back"}}})
+		alerts, _ := d.view(lt.Admin).EachAlert()
+		if slices.ContainsFunc(alerts, func(a api.Alert) bool { return a.Kind == api.DataLost && a.App == lt.App }) != stateful {
+			t.Errorf("stateful is %v, and the alerts are %+v", stateful, alerts)
+		}
+	}
+}
+
+func TestAnAppThatIsStuckBehindWhatARestoredGroundHadShownIsMissing(t *testing.T) {
+	t.Parallel()
+	for _, stuck := range []bool{false, true} {
+		d := newRelayed(t)
+		d.Submit(lt.Deploy(1, "a"))
+		d.Submit(lt.Deploy(2, "a"))
+		d.Report("a", 2, message.Running, 2)
+		d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{By: "ada"}))
+		d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.RollingOut, Stuck: stuck, Note: "nothing starts"}}})
+		alerts, _ := d.view(lt.Admin).EachAlert()
+		named := func(a api.Alert) bool {
+			return a.Kind == api.AppMissing && a.Message == "the cluster has lost its record of generation 2: nothing starts"
+		}
+		if slices.ContainsFunc(alerts, named) != stuck {
+			t.Errorf("stuck is %v, and the alerts are %+v", stuck, alerts)
 		}
 	}
 }

@@ -42,6 +42,19 @@ func troublesOf(pair *ledger.Pair) (kinds []api.AlertKind) {
 	return nil
 }
 
+// missingUnshown is app-missing for a cluster that is stuck behind what a ground had shown before its own loss. Status may not go
+// back to that report, and has nothing later. One that is not stuck may only have been long on its way.
+func missingUnshown(pair *ledger.Pair) (api.Alert, bool) {
+	status := pair.Reported()
+	if pair.Shown != nil || status.Generation >= pair.ShownBefore || !status.Stuck {
+		return api.Alert{}, false
+	}
+	alert, reported := alertOn(pair, api.AppMissing), taken(*pair.Site().Moment)
+	alert.Gist = fmt.Sprintf("the cluster has lost its record of generation %d", pair.ShownBefore)
+	alert.Message, alert.Since, alert.Reported = alert.Gist+": "+status.Note, reported, &reported
+	return alert, true
+}
+
 func hasTrouble(pair *ledger.Pair, kind api.AlertKind) bool {
 	return slices.Contains(troublesOf(pair), kind)
 }

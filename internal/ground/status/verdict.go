@@ -46,7 +46,8 @@ func (v View) judged(pair *ledger.Pair, row api.Status) api.Status {
 	verdict.Cause = strings.TrimPrefix(strings.Join(causes, "; "), "; ")
 	// A fix that is on its way does not make a failure old news.
 	ails := slices.Contains([]string{api.StateFailed, api.StateDown, api.StateStuck, api.StateDegraded}, verdict.Observed)
-	verdict.Attention = ails || row.Halted || hasTrouble(pair, api.AppMissing)
+	_, missing := missingUnshown(pair)
+	verdict.Attention = ails || row.Halted || missing || hasTrouble(pair, api.AppMissing)
 	return row
 }
 

@@ -15,10 +15,8 @@ func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []string{
 		"7836",     // the ground drops a request that was signed before its site heard of its new key
-		"77000968", // after a lone computer is put back, history calls a generation superseded that ran
 		"77001506", // a box's newest crate is on none of its site's computers
 		"84700054", // after a declaration, an app that had settled is down for one more round trip, until its intent is sent again
-		"84700431", // after a site and then the ground have gone back, status shows nothing of an app behind a staged generation
 	} {
 		t.Run(seed, func(t *testing.T) { showsABreach(t, seed) })
 	}
@@ -27,6 +25,14 @@ func TestKnownBugTheOpenSeedsKeepThePromises(t *testing.T) {
 func TestLimitAnAppThatIsDownAfterALossWaitsForItsWindow(t *testing.T) {
 	for _, finding := range showsABreach(t, "41900589") {
 		if !strings.HasSuffix(finding.Text, "began outside its window") {
+			t.Errorf("the limit does not cover this: %v", finding)
+		}
+	}
+}
+
+func TestLimitALoneComputerThatIsPutBackMayLeaveNoTraceOfAGeneration(t *testing.T) {
+	for _, finding := range showsABreach(t, "77000968") {
+		if !strings.HasSuffix(finding.Text, "superseded, but it ran") {
 			t.Errorf("the limit does not cover this: %v", finding)
 		}
 	}

@@ -266,12 +266,17 @@ func (p *placement) asksForDeploy(status message.AppStatus, seen *api.Observed) 
 func (p *placement) misreported(status message.AppStatus) string {
 	seen := p.observed()
 	forgotten := status.Generation == 0 && seen != nil && seen.Release != ""
+	// The generation shown may not go back, and a restored ground has only the number that it showed. An alert must then speak for it.
+	missing := func(a api.Alert) bool {
+		return a.Kind == api.AppMissing && a.Cluster == p.cluster && a.App == p.app && strings.HasSuffix(a.Message, ": "+status.Note)
+	}
 	asks := awaitsDecision(status) || forgotten && p.asksForDeploy(status, seen)
 	switch {
 	case forgotten && !asks:
 		return fmt.Sprintf("it has been down since its cluster lost generation %d, which was %s, and status asks for nothing", seen.Generation, seen.State)
 	case status.Generation == 0, seen == nil && status.State == message.Removed && p.log.Restored != 0:
 	case seen != nil && seen.Generation > status.Generation && p.mayHaveForgotten(0, p.log.Now):
+	case seen == nil && p.log.Restored != 0 && p.mayHaveForgotten(0, p.log.Now) && slices.ContainsFunc(p.log.Ground.Alerts, missing):
 	case seen == nil || seen.Generation != status.Generation || seen.State != status.State.String():
 		return "the ground shows another generation or state"
 	case seen.Serving != status.Healthy+status.Old || seen.Old != status.Old:

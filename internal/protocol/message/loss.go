@@ -30,6 +30,9 @@ const (
 	LostData
 )
 
+// OldData is the Text of a stateful app's LostData on a site that has had a LostHistory.
+const OldData = "the site has gone back to an earlier state, so its replicas may lack what they wrote since, or have started empty"
+
 // SumOf is how a Receipt names a report's losses. It is 0 for none.
 func SumOf(losses []Loss) digest.Short {
 	if len(losses) == 0 {
