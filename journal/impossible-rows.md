@@ -49,3 +49,14 @@ None was changed here. Each is in a part that was being rewritten, or needs a ne
 | 109 | A copy looks like a machine that has moved | Tie a machine to its hardware | A copy of a virtual machine can keep that, and each repair would wait for a person |
 | 112 | 2.0 deleted the hash | Audit every unknown token | It could not be named, and anyone could fill the audit log |
 | 126 | Nothing tells it from the app's own | Delete an empty file at a dropped entry's path | The app may have made it, and an empty file can be data |
+
+## A second attempt at the rows that stay
+
+These were weighed by reading. None was built, and each stays a known issue.
+
+| Row | Tried | Why not |
+|---|---|---|
+| A scheduled run's new group outlives its shim and agent | A PID namespace, whose end kills all; `PTRACE_O_EXITKILL` | The first needs root, changes every pid that a job sees, and takes its orphans from the shim. The second stops the job at each signal and bars a debugger. A cgroup kills nothing by itself |
+| Damage within a seal's two minutes | Ask the kernel whether a page was evicted | It forgets that once the page is read in again. Only a second reading finds it, in every rollout's time |
+| Two of three computers are put back | Record on all three | Right, but a dead controller would then stop every deploy, which is what the site grew to prevent |
+| Over 100 refused alerts | Count none that was passed towards `mostRefused` | Each post that is taken rewrites every refused event before it, so the queue needs another stored form first |

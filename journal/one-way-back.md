@@ -71,6 +71,6 @@ Not taken: believing a seconded clock over any run that lies ahead. A clock two 
 
 ## What the ground says of a site that was put back
 
-- **84700431** was as guessed: every report was below `ShownBefore`. Showing it would break Honest, and the restored ground has nothing else to show, so the row stays unknown. But nothing said that the app was down. `app-missing` now does, with the site's own note, if that report is stuck. The seed's checker accepts an unknown row only with that alert.
+- **84700431** was as guessed: every report was below `ShownBefore`. Showing it would break Honest, and the restored ground has nothing else to show, so the row stays unknown. But nothing said that the app was down. `app-missing` now does, with the site's own note. The seed's checker accepts an unknown row only with that alert.
 - **`data-lost` under 3.1.** The ground now raises it from `cluster-went-back` for each stateful app, whatever the site's program, and a round trip sooner. The site still names the apps that a restored ground has lost.
 - **77000968** is now a limit. The generation began and the disk was put back with no report between, so every disk and message is the same as if it had never begun.

@@ -336,3 +336,4 @@ The changelog has one line for each family of fixes. These are the lines that th
 - Below level 4, a chart's own variable won over the app's setting or secret, with a warning. That deploy is now refused. A release for two processors is still only warned of: it is right on a cluster of one kind, and the ground cannot see Kubernetes' nodes. On another kind the pod fails to start (`TestAChartIsAdaptedOnlyWhereThatChangesItAndTheSiteCannotGoBack`).
 - The third of three controllers crashed if it led when the ground answered an override with a later roster. It looked up a partner, which only a site of two has (saved seed 91101152).
 - The simulator crashed when its operator on call mended a model on two clusters, since it had one version to spare (saved seed 91101725).
+- Seed 580034: a hold that was placed after an override, reported, and lifted came back with the ground's answer, since the site had begun a new epoch between and took its own report for another's. The date of the lift now decides (`TestTheGroundsAnswerBringsBackNoHoldThatWasPlacedAndLiftedSinceTheOverride`).

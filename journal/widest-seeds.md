@@ -86,3 +86,15 @@ Each used fresh seeds of the widest range.
 | f54ec7a | 50,070 | 5 |
 
 The last five are 70008658, 70020055, 70020456, 70023107 and 70032894. They and 60046490 have since been traced, and all but 70008658 mended: see `override-gave-up-too-much`, `floors-of-a-failed-declaration`, `upgrade-from-an-old-disk` and `fetch-before-the-slots` in [bugs/](bugs/).
+
+## Five fresh seeds whose checker lacks a case
+
+Each was read from its record, and none was traced further. The product seems to have done what the manual says, and no checker was changed.
+
+| Seed | What happened |
+|---|---|
+| 91100559 | Code was rolled back past six later Files, and waits for its own, as its note says. A `Look` does not have the releases that are held |
+| 91101104 | The ground declared a roster for a wiped controller that was split from the others, so a required hook waited for an operator |
+| 91101714 | A plain rollback was refused, and named `--to`. The checker takes any refusal for the quota's |
+| 510012 | A site that was put back had no release left to return to, and failed the rollback by name |
+| 59008 | The run ended 20 minutes after a site returned from its image, with no report of it shown |

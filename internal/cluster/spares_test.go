@@ -90,6 +90,20 @@ func TestTheGroundsAnswerBringsBackNoLiftedHoldAndNoRevertedRelease(t *testing.T
 	equal(t, "the last good generation", s.leader().keeper.App(web).LastVerdict().Proven, 1)
 }
 
+func TestTheGroundsAnswerBringsBackNoHoldThatWasPlacedAndLiftedSinceTheOverride(t *testing.T) {
+	t.Parallel()
+	s := smallSite(t, 2, 2)
+	s.standbyTakesOver()
+	s.holdAll("docking")
+	s.Run(time.Minute)
+	heard := message.Controls{Change: s.report.Controls, Holds: map[string]string{"": "docking"}}
+	s.holdAll("")
+	// Earlier has what the ground had heard before the site's last new epoch.
+	s.tell(message.KindEpoch, message.Epoch{Nonce: s.epochRequest.Nonce, Epoch: s.report.Epoch + 1, Earlier: heard})
+	s.Run(time.Hour)
+	equal(t, "the hold", s.report.Hold, "")
+}
+
 func TestAHoldOnASiteThatWasPutBackOutlivesTheGroundsAnswer(t *testing.T) {
 	t.Parallel()
 	s := installed(t, 1)

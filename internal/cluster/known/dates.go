@@ -82,6 +82,12 @@ func (s Site) InheritedHold(app string) bool {
 	return s.Declaration.Knew(app, s.Controls.Holds[app]) && s.Controls.dates().Holds[app].Compare(s.Declaration.Controls) <= 0
 }
 
+// LiftedSince reports whether the crew has lifted a hold since their last override, and later than some change that had it.
+func (s Site) LiftedSince(app string, seen message.Change) bool {
+	lifted := s.Controls.dates().Holds[app]
+	return s.Controls.Holds[app] == "" && lifted.Compare(seen) > 0 && lifted.Compare(s.Declaration.Controls) > 0
+}
+
 // InheritedDrain is InheritedHold for a machine's drain.
 func (s Site) InheritedDrain(machine int) bool {
 	dates := s.Controls.dates()

@@ -79,7 +79,9 @@ func (o *Office) missedAtOverride(answer message.Epoch) *known.Site {
 	// The crew has taken over, so its word on the machines stands, and so does any hold that it has placed or lifted since.
 	maps.Copy(holds, heard.Holds)
 	if site.Controls.Change() != knew {
-		maps.DeleteFunc(holds, site.Declaration.Knew)
+		maps.DeleteFunc(holds, func(app, reason string) bool {
+			return site.Declaration.Knew(app, reason) || site.LiftedSince(app, heard.Change)
+		})
 		for app, reason := range maps.All(site.Controls.Holds) {
 			if heard.Holds[app] != "" || !site.InheritedHold(app) {
 				holds[app] = reason

@@ -71,21 +71,25 @@ func TestASiteThatWentBackMayHaveLostEachStatefulAppsData(t *testing.T) {
 	}
 }
 
-func TestAnAppThatIsStuckBehindWhatARestoredGroundHadShownIsMissing(t *testing.T) {
+func TestAnAppThatIsBehindWhatARestoredGroundHadShownIsMissing(t *testing.T) {
 	t.Parallel()
-	for _, stuck := range []bool{false, true} {
-		d := newRelayed(t)
-		d.Submit(lt.Deploy(1, "a"))
-		d.Submit(lt.Deploy(2, "a"))
-		d.Report("a", 2, message.Running, 2)
-		d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{By: "ada"}))
-		d.Hear("a", message.Report{Apps: []message.AppStatus{{App: lt.App, Generation: 1, State: message.RollingOut, Stuck: stuck, Note: "nothing starts"}}})
-		alerts, _ := d.view(lt.Admin).EachAlert()
-		named := func(a api.Alert) bool {
-			return a.Kind == api.AppMissing && a.Message == "the cluster has lost its record of generation 2: nothing starts"
+	d := newRelayed(t)
+	d.Submit(lt.Deploy(1, "a"))
+	d.Submit(lt.Deploy(2, "a"))
+	d.Report("a", 2, message.Running, 2)
+	d.NewEpoch(d.State, 5_000_000, wire.Encode(ledger.Vouching{By: "ada"}))
+	for generation, want := range []string{"", "the cluster has lost its record of generation 2: nothing starts", ""} {
+		if generation > 0 {
+			status := message.AppStatus{App: lt.App, Generation: uint64(generation), State: message.RollingOut, Note: "nothing starts"}
+			d.Hear("a", message.Report{Heard: 5_000_000, Apps: []message.AppStatus{status}})
 		}
-		if slices.ContainsFunc(alerts, named) != stuck {
-			t.Errorf("stuck is %v, and the alerts are %+v", stuck, alerts)
+		alerts, _ := d.view(lt.Admin).EachAlert()
+		got := ""
+		if at := slices.IndexFunc(alerts, func(a api.Alert) bool { return a.Kind == api.AppMissing }); at >= 0 {
+			got = alerts[at].Message
+		}
+		if got != want {
+			t.Errorf("with generation %d reported, the alert says %q", generation, got)
 		}
 	}
 }

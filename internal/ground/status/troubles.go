@@ -42,16 +42,16 @@ func troublesOf(pair *ledger.Pair) (kinds []api.AlertKind) {
 	return nil
 }
 
-// missingUnshown is app-missing for a cluster that is stuck behind what a ground had shown before its own loss. Status may not go
-// back to that report, and has nothing later. One that is not stuck may only have been long on its way.
+// missingUnshown is app-missing for a cluster that is behind what a ground had shown before its own loss.
+// Status may not go back to that report, and has nothing later.
 func missingUnshown(pair *ledger.Pair) (api.Alert, bool) {
-	status := pair.Reported()
-	if pair.Shown != nil || status.Generation >= pair.ShownBefore || !status.Stuck {
+	status, moment := pair.Reported(), pair.Site().Moment
+	if unshown := pair.Shown == nil && moment != nil && status.Generation < pair.ShownBefore; !unshown || pair.Removed() {
 		return api.Alert{}, false
 	}
-	alert, reported := alertOn(pair, api.AppMissing), taken(*pair.Site().Moment)
+	alert, reported := alertOn(pair, api.AppMissing), taken(*moment)
 	alert.Gist = fmt.Sprintf("the cluster has lost its record of generation %d", pair.ShownBefore)
-	alert.Message, alert.Since, alert.Reported = alert.Gist+": "+status.Note, reported, &reported
+	alert.Message, alert.Since, alert.Reported = strings.TrimSuffix(alert.Gist+": "+status.Note, ": "), reported, &reported
 	return alert, true
 }
 
