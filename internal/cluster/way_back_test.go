@@ -65,6 +65,7 @@ func TestGoingBackReturnsToWhatRanInHistoriesThatOnceFailed(t *testing.T) {
 		"deploy probation, deliver, wait, report, rollback last-good, deliver, report, deploy, rollback",
 		"deploy probation, deliver, wait, report, rollback last-good, deploy staged, cancel",
 		"deploy job, deliver, wait, deploy job rare, deliver, report, rollback last-good, deliver, deploy job, rollback",
+		"deploy slow, deliver, deliver, deliver, deliver, crew, deploy slow, deliver, crew, lose",
 		"deploy probation fewer, deliver, deploy fewer slow",
 		"deploy probation, deliver, deploy slow, deliver, lose",
 		"deploy job, deliver, wait, deploy job rare, deliver, deploy job misplaced, deliver, wait",
@@ -82,6 +83,7 @@ func drawWayBack(seed uint64) (acts []string) {
 	}
 	kinds := some("probation", "waved", "staged", "fewer", "hold", "slow", "rare")
 	others := append(some("pause", "freeze", "crew", "wait", "lose", "report", "report", "leader"), "deliver", "deliver", "deliver", "open")
+	backs := append(some("rollback staged", "rollback last-good"), "cancel", "rollback")
 	jobs := r.IntN(5) == 0
 	for range 3 + r.IntN(4) {
 		deploy := append([]string{"deploy"}, some(slices.Clone(kinds)...)...)
@@ -93,7 +95,10 @@ func drawWayBack(seed uint64) (acts []string) {
 			acts = append(acts, others[r.IntN(len(others))])
 		}
 		if r.IntN(2) == 0 {
-			acts = append(acts, []string{"cancel", "rollback"}[r.IntN(2)])
+			acts = append(acts, backs[r.IntN(len(backs))])
+			for range r.IntN(3) {
+				acts = append(acts, others[r.IntN(len(others))])
+			}
 		}
 	}
 	return acts
@@ -105,8 +110,10 @@ type joined struct {
 	ground *lt.Fixture
 	saved  []savedStep
 	// ran has the release that each generation has run, and settled those that did so on all replicas.
-	ran      map[uint64]uint64
-	settled  map[uint64]bool
+	ran     map[uint64]uint64
+	settled map[uint64]bool
+	// last has the release that each machine started last, unless it was told to stop that.
+	last     map[int]uint64
 	tickets  []message.Ticket
 	onHold   bool
 	stranded bool
@@ -121,6 +128,8 @@ type savedStep struct {
 	heldBack bool
 	// due is the time that it was staged for, or zero.
 	due time.Time
+	// at is when a rollback or a cancellation was saved.
+	at time.Time
 }
 
 const canaryNode contact.Node = 3
@@ -128,7 +137,7 @@ const canaryNode contact.Node = 3
 func playWayBack(t *testing.T, acts []string) error { return join(t).play(acts) }
 
 func join(t *testing.T) *joined {
-	j := &joined{rig: newSite(t, 1, 4), ground: lt.New(), ran: map[uint64]uint64{}, settled: map[uint64]bool{}}
+	j := &joined{rig: newSite(t, 1, 4), ground: lt.New(), ran: map[uint64]uint64{}, settled: map[uint64]bool{}, last: map[int]uint64{}}
 	j.observer, j.breach = j, j.faults
 	return j
 }
@@ -166,7 +175,7 @@ func (j *joined) act(words []string) {
 		if j.ground.Submit(submission).Refusal != nil {
 			break
 		}
-		back := savedStep{action: submission.Action, due: submission.NotBefore}
+		back := savedStep{action: submission.Action, due: submission.NotBefore, at: j.ground.Now}
 		if !submission.LastGood {
 			back.undoes = j.latestDeploy()
 		}
@@ -253,7 +262,7 @@ func (j *joined) deployAs(has func(string) bool) {
 	j.tickets = append(j.tickets, j.ground.Pair("a", web).Newest().Wave.Ticket)
 }
 
-func (j *joined) stopping(*program) {}
+func (j *joined) stopping(p *program) { delete(j.last, p.machine) }
 
 func (j *joined) reported(message.Report) {
 	status := j.status()
@@ -285,7 +294,7 @@ func (j *joined) skippedARetreat(before uint64) bool {
 	return false
 }
 
-// starting allows only the generation's own release, and the one that it found serving.
+// starting allows only the generation's own release, the one that it found serving, and a machine's restart of what it ran.
 func (j *joined) starting(p *program) {
 	release, err := strconv.ParseUint(p.Env["RELEASE"], 10, 64)
 	if err != nil {
@@ -297,19 +306,30 @@ func (j *joined) starting(p *program) {
 			serving = j.ran[generation]
 		}
 	}
-	if j.saved[p.Generation-1].action == api.Deploy && release != p.Generation && release != serving {
+	if j.saved[p.Generation-1].action == api.Deploy && release != p.Generation && release != serving && release != j.last[p.machine] {
 		j.faults("release %d started under generation %d, which found %d serving", release, p.Generation, serving)
 	}
+	j.last[p.machine] = release
 }
 
 // judgeReturn wants the newest release that has run and was not taken back, or else a later one that nobody held back.
 func (j *joined) judgeReturn(generation, release uint64) {
 	takenBack := func(deploy uint64) bool {
-		return slices.ContainsFunc(j.saved[:generation], func(s savedStep) bool { return s.undoes == deploy })
+		for at, s := range j.saved[:generation] {
+			// A staged rollback takes back nothing until it begins.
+			if number := uint64(at + 1); s.undoes == deploy && (s.due.IsZero() || number == generation || j.ran[number] != 0) {
+				return true
+			}
+		}
+		return false
+	}
+	// One that fell due before it was delivered may count or not, as the ground or the cluster chooses.
+	overdue := func(deploy uint64) bool {
+		return slices.ContainsFunc(j.saved[:generation], func(s savedStep) bool { return s.undoes == deploy && !s.due.After(j.saved[generation-1].at) })
 	}
 	var before uint64
 	for earlier := range generation {
-		if ran := j.ran[earlier]; ran != 0 && !takenBack(ran) {
+		if ran := j.ran[earlier]; ran != 0 && !takenBack(ran) && !overdue(ran) {
 			before = ran
 		}
 	}
@@ -318,7 +338,7 @@ func (j *joined) judgeReturn(generation, release uint64) {
 		j.faults("generation %d runs release %d, which was taken back", generation, release)
 	case release < before:
 		j.faults("generation %d went back to release %d, past %d", generation, release, before)
-	case release > before && slices.Contains(slices.Collect(maps.Values(j.ran)), release):
+	case release > before && !overdue(release) && slices.Contains(slices.Collect(maps.Values(j.ran)), release):
 		j.faults("generation %d brought back release %d, which had given way to %d", generation, release, before)
 	case release > before && j.saved[release-1].heldBack:
 		j.faults("generation %d started release %d, which was held back", generation, release)
