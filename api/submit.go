@@ -304,6 +304,8 @@ type Forecast struct {
 	Making *Making `json:"making,omitempty"`
 	// Earlier are those of Bytes that belong to earlier versions, on which this one builds.
 	Earlier int64 `json:"earlier,omitempty"`
+	// Ahead is how many more bytes were sent ahead, and are on the cluster already.
+	Ahead int64 `json:"ahead,omitempty"`
 	// Cautious is when it should run if any one window on its way fails. It is null
 	// if the links never close, or no later window is planned.
 	Cautious *time.Time `json:"cautious,omitempty"`

@@ -6,27 +6,29 @@ import (
 	"time"
 
 	"lodestar/api"
+	"lodestar/internal/content/patch/version"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
+	"lodestar/internal/ground/ledger/ahead"
 	"lodestar/internal/ground/planner"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/spec"
 )
 
-const (
-	// aheadFor is how many seconds after a deploy its release is sent ahead, and kept.
-	aheadFor = 14 * 24 * 60 * 60
-	// aheadPace is the pause after telling each pair of a new release. A deploy to one of
-	// 2,000 sites costs the ground as much as one to all, so only so many a day are followed up.
-	aheadPace = 2 * time.Second
-)
+// aheadPace is the pause after telling each pair of a canary's release. A deploy to one of
+// 2,000 sites costs the ground as much as one to all, so only so many a day are followed up.
+const aheadPace = 2 * time.Second
 
-// prospects tells the planner which release each pair may be sent ahead: that of its app's newest generation.
+// prospects tells the planner which releases each pair may be sent ahead: the builds
+// that operators have named for it, and that of its app's newest generation.
 type prospects struct {
 	ledger *ledger.Ledger
-	expect func(contact.Node, string, planner.Prospect)
-	apps   map[string]*trial
+	expect func(planner.Expectation)
+	stock  *stock
+	// installs has, by cluster, the apps that it has no pair of, and whose builds the planner has been told of.
+	installs map[string]map[string]bool
+	apps     map[string]*trial
 	// due are the apps whose other pairs have yet to hear of their newest generation. pace runs next after a pause.
 	due     []string
 	pace    func(time.Duration)
@@ -58,7 +60,7 @@ type canary struct {
 }
 
 func newProspects(g *Ground) *prospects {
-	p := &prospects{ledger: g.ledger, expect: g.planner.Expect, apps: map[string]*trial{}}
+	p := &prospects{ledger: g.ledger, expect: g.planner.Expect, stock: newStock(g), installs: map[string]map[string]bool{}, apps: map[string]*trial{}}
 	p.pace = loop.NewAlarm(g.loop, p.next).Within
 	return p
 }
@@ -146,7 +148,77 @@ func (p *prospects) tell(pair *ledger.Pair, t *trial) {
 	if !prospect.Release.IsZero() {
 		t.sending[pair.Cluster] = true
 	}
-	p.expect(p.ledger.Fleet().Node(pair.Cluster), pair.App, prospect)
+	expected := p.named(pair.Cluster, pair.App)
+	if !slices.ContainsFunc(expected.Prospects, func(named planner.Prospect) bool { return named.Release == prospect.Release }) && prospect.Until != 0 {
+		expected.Prospects = append(expected.Prospects, prospect)
+	}
+	p.expect(expected)
+}
+
+// named has the builds that operators have had sent to a cluster.
+func (p *prospects) named(name, app string) planner.Expectation {
+	cluster, _ := p.ledger.Fleet().Cluster(name)
+	expected := planner.Expectation{Cluster: p.ledger.Fleet().Node(name), App: app}
+	var reads version.Number
+	if site := p.ledger.Site(name); site != nil {
+		reads = version.Number(site.Report.PatchFormat)
+	}
+	expected.Format = patchFormat(reads, true)
+	for _, build := range p.stock.builds[app] {
+		if build.IsFor(cluster.Node) && cluster.SendAhead != spec.Never {
+			expected.Prospects = append(expected.Prospects, planner.Prospect{Release: build.Release, Size: build.Size, Version: build.Version, Named: build.Since, Until: build.Until()})
+		}
+	}
+	return expected
+}
+
+// reread takes up an app's builds, and names the clusters whose own have changed. The follower
+// has those told after their demands, or a build that is deployed would be recalled in between.
+func (p *prospects) reread(app string) []string {
+	return p.namesOf(p.stock.replace(app, ledger.BuildsAhead(p.ledger, app)))
+}
+
+// rereadAll is for a ledger in which anything may have changed. It names every cluster that has or had a build.
+func (p *prospects) rereadAll() []string {
+	return append(p.namesOf(p.stock.replaceAll(maps.Collect(ledger.AllBuildsAhead(p.ledger)))), slices.Collect(maps.Keys(p.installs))...)
+}
+
+func (p *prospects) namesOf(nodes []contact.Node) (names []string) {
+	for _, node := range nodes {
+		if name := p.ledger.Fleet().Name(node); name != "" {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// updateInstalls is update for the apps that a cluster has never had.
+func (p *prospects) updateInstalls(cluster string, work *siteWork) {
+	apps := slices.Collect(maps.Keys(work.apps))
+	if work.whole {
+		apps = slices.AppendSeq(slices.AppendSeq(apps, maps.Keys(p.installs[cluster])), maps.Keys(p.stock.builds))
+	}
+	slices.Sort(apps)
+	for _, app := range slices.Compact(apps) {
+		told := p.installs[cluster][app]
+		delete(p.installs[cluster], app)
+		if p.ledger.Pair(cluster, app) != nil {
+			continue
+		}
+		expected := p.named(cluster, app)
+		if len(expected.Prospects) > 0 {
+			if p.installs[cluster] == nil {
+				p.installs[cluster] = map[string]bool{}
+			}
+			p.installs[cluster][app] = true
+		}
+		if told || len(expected.Prospects) > 0 {
+			p.expect(expected)
+		}
+	}
+	if len(p.installs[cluster]) == 0 {
+		delete(p.installs, cluster)
+	}
 }
 
 func (p *prospects) of(pair *ledger.Pair, t *trial) planner.Prospect {
@@ -161,7 +233,7 @@ func (p *prospects) of(pair *ledger.Pair, t *trial) planner.Prospect {
 	if t.never || !t.deployer.May(api.Deployer, pair.App, pair.Cluster) {
 		return planner.Prospect{}
 	}
-	prospect := planner.Prospect{Until: t.saved + aheadFor}
+	prospect := planner.Prospect{Until: t.saved + ahead.Life}
 	// Several releases for the same processors were made for their own clusters, and say nothing of this one's.
 	alike := slices.DeleteFunc(slices.Clone(t.canaries), func(c canary) bool { return c.architectures != pair.Site().Report.Architectures })
 	if !t.stopped() && len(alike) == 1 {
@@ -201,7 +273,7 @@ func (g *Ground) unpromised(node contact.Node) int64 {
 	if site := g.ledger.Site(name); known && site != nil {
 		return int64(cluster.Quota) - site.Used()
 	}
-	return 0
+	return int64(cluster.Quota)
 }
 
 func (g *Ground) sentAhead(clusters []contact.Node, app string) (all []planner.Ahead) {

@@ -1,12 +1,12 @@
 package ground
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
-	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/ground/planner"
@@ -40,7 +40,10 @@ func (r *trialRig) start() {
 	r.told = map[string]planner.Prospect{}
 	r.prospects = &prospects{
 		ledger: r.Ledger, apps: map[string]*trial{}, pace: func(d time.Duration) { r.paused += d },
-		expect: func(node contact.Node, _ string, prospect planner.Prospect) { r.told[r.Fleet().Name(node)] = prospect },
+		stock: &stock{},
+		expect: func(expected planner.Expectation) {
+			r.told[r.Fleet().Name(expected.Cluster)] = cmp.Or(expected.Prospects...)
+		},
 	}
 }
 

@@ -67,18 +67,28 @@ func (f *follower) add(changes []ledger.Change) {
 		if change == (ledger.Change{}) {
 			f.addAll()
 		}
+		if change.IsOfApp() {
+			for _, cluster := range f.g.prospects.reread(change.App) {
+				f.addApp(f.workAt(cluster, rankIdle), change.App)
+			}
+		}
 		if change.Cluster == "" {
 			f.g.retention.tidy.Within(tidyAfter)
 			continue
 		}
 		work := f.workAt(change.Cluster, f.rank(change, len(changes)))
-		switch {
-		case change.App == "":
+		if change.App == "" {
 			work.record, work.whole = true, work.whole || !change.Heard
-		case !work.apps[change.App]:
-			work.apps[change.App] = true
-			f.pairs++
+		} else {
+			f.addApp(work, change.App)
 		}
+	}
+}
+
+func (f *follower) addApp(work *siteWork, app string) {
+	if !work.apps[app] {
+		work.apps[app] = true
+		f.pairs++
 	}
 }
 
@@ -95,7 +105,7 @@ func (f *follower) rank(change ledger.Change, among int) int {
 // addAll includes the sites that have been retired.
 func (f *follower) addAll() {
 	f.g.retention.retry()
-	names := slices.Collect(maps.Keys(f.offered))
+	names := append(slices.Collect(maps.Keys(f.offered)), f.g.prospects.rereadAll()...)
 	for _, site := range f.g.ledger.Sites() {
 		names = append(names, site.Name)
 	}
@@ -143,6 +153,7 @@ func (f *follower) work(cluster string) (cost int) {
 		f.noteOffered(pair)
 		work.apps[pair.App] = true
 	}
+	g.prospects.updateInstalls(cluster, work)
 	if work.record {
 		g.retention.updateCrates(cluster)
 		g.crates.changed(cluster)

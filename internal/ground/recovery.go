@@ -36,6 +36,7 @@ func (g *Ground) Health() api.Replica {
 	room := g.config.Depot.Room()
 	health.DiskFree, health.DiskSize = room.Free, room.Size
 	health.Spare, health.Short = g.spare()
+	g.prospects.stock.review()
 	health.Spare = max(health.Spare, 0)
 	trouble := g.group.TroubleOf(g.config.Index)
 	health.Deaf, health.Keyless = trouble == replica.Deaf, trouble == replica.Keyless

@@ -28,9 +28,11 @@ type retention struct {
 	depot   depot.Ground
 	ledger  *ledger.Ledger
 	planned func() []digest.Sum
-	read    func(done func(error))
-	stored  func(error)
-	copied  func(digest.Sum)
+	// ahead lists the builds that are being sent ahead. They are kept if they are here, and never missed.
+	ahead  func() []digest.Sum
+	read   func(done func(error))
+	stored func(error)
+	copied func(digest.Sum)
 	// computers says who else may have releases.
 	computers seating.View
 	// boxed was read since the ledger was last reformed, which may have taken it back.
@@ -51,6 +53,7 @@ func newRetention(g *Ground) *retention {
 	r := &retention{
 		loop: g.loop, depot: g.config.Depot, ledger: g.ledger, planned: g.planner.Releases, read: g.read, stored: g.group.NoteStored,
 		missing: map[digest.Sum]bool{}, nowhere: map[digest.Sum]bool{}, pause: firstPause, boxed: boxed{},
+		ahead:  func() []digest.Sum { return g.prospects.stock.releases() },
 		copied: func(release digest.Sum) { g.crates.copied(release) },
 	}
 	r.tidy, r.redo = loop.NewAlarm(g.loop, func() { r.survey(r.ledger.Apps(), r.collect) }), loop.NewAlarm(g.loop, func() {
@@ -222,7 +225,7 @@ func (r *retention) collect() {
 			return
 		}
 		wanted := r.wanted()
-		finish(slices.Concat(wanted, crateBases(r.ledger)))
+		finish(slices.Concat(wanted, crateBases(r.ledger), r.ahead()))
 		maps.DeleteFunc(r.missing, func(release digest.Sum, _ bool) bool {
 			_, found := slices.BinarySearchFunc(wanted, release, digest.Sum.Compare)
 			return !found

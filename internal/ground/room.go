@@ -41,6 +41,7 @@ func (g *Ground) checkRoom(submit ledger.Submit, coming int64, crowded func(), d
 	var short []int
 	var others []api.Replica
 	if here {
+		g.prospects.stock.shed()
 		g.retention.tidy.Within(0)
 		short = append(short, g.number())
 	}

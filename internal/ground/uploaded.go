@@ -5,6 +5,7 @@ import (
 
 	"lodestar/api"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/ground/ledger/ahead"
 )
 
 // findForeign finds the releases of a deploy that its caller has not uploaded, and that belong to
@@ -25,6 +26,11 @@ func findForeign(s *saving, next func(error)) {
 func (g *Ground) MayRead(caller api.Caller, id digest.Sum) bool {
 	if caller.MayAll(api.Deployer, "") {
 		return true
+	}
+	for app, builds := range g.prospects.stock.builds {
+		if caller.May(api.Deployer, app, "") && slices.ContainsFunc(builds, func(build ahead.Build) bool { return build.Release == id }) {
+			return true
+		}
 	}
 	for _, app := range g.ledger.Apps() {
 		if !caller.May(api.Deployer, app.Name, "") {

@@ -39,6 +39,8 @@ type Command struct {
 	Batch  *Batch          `cbor:"290,keyasint,omitzero"`
 	Freeze *api.Freezing   `cbor:"430,keyasint,omitzero"`
 
+	SendingAhead *SendingAhead `cbor:"590,keyasint,omitempty"`
+
 	Found        *Founding                    `cbor:"20,keyasint,omitzero"`
 	Report       *Heard[message.Report]       `cbor:"21,keyasint,omitzero"`
 	Log          *Heard[message.Log]          `cbor:"22,keyasint,omitzero"`
@@ -153,6 +155,8 @@ func (u *update) perform() (Result, api.AuditEntry) {
 		return result, entry
 	case u.Freeze != nil:
 		return u.freeze()
+	case u.SendingAhead != nil:
+		return sendAhead(u)
 	case u.Carry != nil:
 		return u.carry(), api.AuditEntry{Action: "export", Clusters: []string{u.Carry.Cluster}}
 	case u.Issue != nil:

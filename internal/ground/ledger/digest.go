@@ -6,13 +6,14 @@ import (
 	"strings"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/ground/ledger/ahead"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/protocol/message"
 	"lodestar/internal/protocol/wire"
 )
 
 // inPlay are the records that decisions are made from. History follows from them.
-var inPlay = []string{metaKey, fleetKey, signOnKey, appPrefix, sitePrefix, pairPrefix, pagePrefix, tokenPrefix, sessionPrefix, alertPrefix, webhookPrefix, claimPrefix, calendarPrefix}
+var inPlay = []string{metaKey, fleetKey, signOnKey, appPrefix, sitePrefix, pairPrefix, pagePrefix, tokenPrefix, sessionPrefix, alertPrefix, webhookPrefix, claimPrefix, calendarPrefix, ahead.Prefix}
 
 // Fields with these numbers are remarks: they are written at any format, and
 // older replicas drop them, so no command's effect may depend on one.

@@ -45,6 +45,9 @@ func (c Command) Needs() Need {
 	if c.Level() >= level.Fourth {
 		return Need{fifthFormat, "raising the ground's level"}
 	}
+	if c.SendingAhead != nil {
+		return Need{fifthFormat, "sending a build ahead"}
+	}
 	return Need{Format: fourthFormat}
 }
 

@@ -364,6 +364,7 @@ func (u *update) save(submit Submit, draft Draft) {
 		u.trimOffered(app)
 	}
 	u.noteDeployed(app, draft)
+	endBuildsAhead(u, app.Name, draft)
 	u.saveApp(app)
 	u.put(generationKey(app.Name, app.Newest), draft.Generation)
 	for _, pair := range draft.Pairs {

@@ -19,9 +19,17 @@ type aheadRig struct {
 
 func newAheadRig(t *testing.T) *aheadRig {
 	r := &aheadRig{newRig(t, map[string]int64{"a>b": 10 * mb, "b>c": 2 * mb, "a>c": 12 * mb, "Z>b": 15 * mb}), 1000 * mb}
+	r.allEncrypted = true
 	r.planner.unpromised = func(contact.Node) int64 { return r.room }
 	r.ship(r.demand(11, "a", ""))
 	return r
+}
+
+// demand has its patches encrypted, as are those of every app that is sent ahead.
+func (r *aheadRig) demand(cluster contact.Node, held, intents string) Demand {
+	d := r.rig.demand(cluster, held, intents)
+	d.Encrypted = true
+	return d
 }
 
 // try deploys to the canary.
@@ -33,8 +41,12 @@ func (r *aheadRig) try(intents string) {
 
 func (r *aheadRig) expect(prospect Prospect) {
 	prospect.Until = epoch.Add(10 * 24 * time.Hour).Unix()
-	r.planner.Expect(11, "app", prospect)
+	r.tell(prospect)
 	r.Run(time.Hour)
+}
+
+func (r *aheadRig) tell(prospects ...Prospect) {
+	r.planner.Expect(Expectation{Cluster: 11, App: "app", Prospects: prospects})
 }
 
 func (r *aheadRig) mustSend(t *testing.T, want string) {
@@ -72,7 +84,7 @@ func TestAReleaseThatWasOnlySentAheadIsNotBuiltOnTheWayToALaterOne(t *testing.T)
 	r.atRelay("a>b")
 	r.ship(r.demand(10, "a", "b:routine c:routine"))
 	r.planner.Set(r.demand(11, "a", "c:routine"))
-	r.planner.Expect(11, "app", Prospect{})
+	r.tell()
 	if r.Run(time.Hour); r.shipped(11) != "routine [a>c]" {
 		t.Fatalf("shipped %q, after building %v", r.shipped(11), r.built)
 	}
@@ -84,7 +96,7 @@ func TestAPatchThatWasToGoAheadTakesThePriorityOfItsDeploy(t *testing.T) {
 		r.ship(r.demand(11, "Z", ""))
 		r.ship(r.demand(10, "a", "b:routine"))
 		r.fillBuilders()
-		r.planner.Expect(11, "app", Prospect{Release: r.release("b"), Size: 100 * mb, Until: epoch.Add(24 * time.Hour).Unix()})
+		r.tell(Prospect{Release: r.release("b"), Size: 100 * mb, Until: epoch.Add(24 * time.Hour).Unix()})
 		r.Run(time.Second)
 		r.planner.Set(r.demand(11, "Z", "b:"+priority))
 		r.Run(time.Hour)

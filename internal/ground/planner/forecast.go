@@ -21,6 +21,8 @@ type Forecast struct {
 	Bytes int64
 	// Earlier are those of Bytes that lead only to earlier versions.
 	Earlier int64
+	// Ahead is how many more were sent ahead, and are there already.
+	Ahead int64
 	// Building is set while a patch is being made, so that Bytes is a guess.
 	Building bool
 	// Hurried is what Bytes would be if that patch were made in the greatest hurry, or zero if that is no more.
@@ -62,6 +64,9 @@ func (p *Planner) Forecast(cluster contact.Node, app string) Forecast {
 	}
 	forecast := forecastOf(outlook, building)
 	forecast.Largest = largest
+	if one := p.cluster(cluster).pairs[app]; one != nil {
+		forecast.Ahead = one.early
+	}
 	if progress, ordered := p.builds.Progress(p.cluster(cluster).pairs[app]); ordered && building {
 		forecast.Making = &progress
 	}
@@ -86,7 +91,7 @@ func (p *Planner) Quote(guesses []custody.Guess) (forecasts []Forecast) {
 	for _, guess := range guesses {
 		p.Finish(guess.Cluster)
 	}
-	guesses = p.lessAhead(guesses)
+	guesses, ahead := p.lessAhead(guesses)
 	more := p.atTheirEfforts(guesses)
 	unbuilt := make([]int64, len(guesses))
 	for i, guess := range guesses {
@@ -96,6 +101,7 @@ func (p *Planner) Quote(guesses []custody.Guess) (forecasts []Forecast) {
 	for i, outlook := range p.node.Quote(guesses) {
 		outlook.Earlier += unbuilt[i]
 		forecast := forecastOf(outlook, true)
+		forecast.Ahead = ahead[i]
 		if more[i] > 0 {
 			forecast.Hurried = forecast.Bytes + more[i]
 		}

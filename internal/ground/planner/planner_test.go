@@ -49,6 +49,8 @@ type rig struct {
 	work   map[digest.Sum]depot.Work
 	failOn string
 	stuck  bool
+	// allEncrypted leaves the encryption out of patches' names.
+	allEncrypted bool
 	// Compare takes comparing, finds at least leastChanged, and counts its bases in compared.
 	comparing    time.Duration
 	leastChanged int64
@@ -157,7 +159,10 @@ func (r *rig) Build(order depot.Order, done func(depot.Built, error)) depot.Job 
 		name = "first:" + name
 	}
 	if order.KeyFor != nil {
-		name, patch.Key = "encrypted:"+name, order.KeyFor(digest.Sum{})
+		patch.Key = order.KeyFor(digest.Sum{})
+	}
+	if order.KeyFor != nil && !r.allEncrypted {
+		name = "encrypted:" + name
 	}
 	work := r.work[order.Target]
 	if order.Effort != depot.Best {

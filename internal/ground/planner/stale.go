@@ -27,7 +27,7 @@ func (one *pair) rank() int {
 
 // rests reports whether a pair has nothing to ship, to build or to take back, whoever leads.
 func (one *pair) rests() bool {
-	return !one.stale && !one.building && !one.review && !one.Batched && len(one.path)+len(one.ahead)+len(one.weighed)+len(one.Damaged) == 0 && len(one.jobs) == 0
+	return !one.stale && !one.building && !one.review && !one.Batched && len(one.path)+len(one.leads)+len(one.weighed)+len(one.Damaged) == 0 && len(one.jobs) == 0
 }
 
 func (p *Planner) replanNow(one *pair) {
@@ -58,7 +58,7 @@ func (p *Planner) planStale(node contact.Node) (planned int) {
 			one.history = history{}
 			delete(c.busy, one)
 		}
-		if len(one.Intents)+len(one.Held) == 0 && one.Until.IsZero() {
+		if len(one.Intents)+len(one.Held)+len(one.leads) == 0 && one.Until.IsZero() {
 			delete(c.pairs, one.App)
 			delete(c.busy, one)
 		}

@@ -125,7 +125,7 @@ func (a *attempt) describeToken(name string) { a.Detail = fmt.Sprintf("the token
 func (a *attempt) describeUnread(r *http.Request) {
 	request, ok := map[string]any{
 		"/v1/generations": &api.Submission{}, "/v1/trials": &api.Trial{}, "/v1/steerings": &api.Steering{}, "/v1/requests": &api.OneOff{},
-		"/v1/tokens": &api.NewToken{}, "/v1/freezes": &api.Freezing{}, "/v1/changes": &api.Change{},
+		"/v1/tokens": &api.NewToken{}, "/v1/freezes": &api.Freezing{}, "/v1/changes": &api.Change{}, "/v1/ahead": &api.Build{},
 	}[r.URL.Path]
 	if ok && json.NewDecoder(io.LimitReader(r.Body, maxBody)).Decode(request) == nil && api.CheckInput(request) == nil {
 		a.describe(reflect.ValueOf(request).Elem().Interface())

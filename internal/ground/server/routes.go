@@ -164,6 +164,9 @@ func (s *Server) addApps() {
 	read(s, "/v1/apps", "apps", "Name the apps", func(view status.View, _ nothing) ([]string, error) { return view.Apps() })
 	read(s, "/v1/status", "status", "What is desired and what was observed, for each app and cluster",
 		func(view status.View, in Selection) ([]api.Status, error) { return view.Status(in.query()) })
+	write(s, http.MethodPost, "/v1/ahead", api.SendAheadAction, "Have a build sent in idle time, or withdraw it", func(caller api.Caller, build api.Build, done func(api.SentAhead, error)) {
+		ground.SendAhead(s.ground, caller, build, done)
+	})
 	read(s, "/v1/ahead", "ahead", "The releases that clusters are sent in idle time, before any deploy asks for them",
 		func(view status.View, in Selection) ([]api.Ahead, error) { return view.Ahead(in.query()) })
 	read(s, "/v1/journeys", "explain", "Where an app's newest generation is, and what it waits for",

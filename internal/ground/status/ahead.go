@@ -22,9 +22,10 @@ func (v View) Ahead(query api.Query) ([]api.Ahead, error) {
 		if cluster := fleet.Name(one.Cluster); v.sees(one.App, cluster) {
 			list = append(list, api.Ahead{
 				App: one.App, Cluster: cluster, Release: one.Release.String(), Version: one.Version, Bytes: one.Bytes, Arrived: one.Arrived, Stopped: one.Stopped,
+				Hindrance: one.Hindrance, Why: one.Hindrance.Words(),
 			})
 		}
 	}
-	slices.SortFunc(list, func(a, b api.Ahead) int { return cmp.Or(cmp.Compare(a.App, b.App), cmp.Compare(a.Cluster, b.Cluster)) })
+	slices.SortStableFunc(list, func(a, b api.Ahead) int { return cmp.Or(cmp.Compare(a.App, b.App), cmp.Compare(a.Cluster, b.Cluster)) })
 	return list, nil
 }

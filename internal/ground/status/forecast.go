@@ -195,7 +195,7 @@ func (v View) arrival(pair *ledger.Pair, step ledger.Step, forecast planner.Fore
 
 // describe takes the step's planned time, which may have passed while its report is on the way.
 func (v View) describe(pair *ledger.Pair, step ledger.Step, app spec.App, eta *time.Time, forecast planner.Forecast) api.Forecast {
-	described := api.Forecast{Bytes: forecast.Bytes, Earlier: forecast.Earlier, Estimated: forecast.Building, Hurried: forecast.Hurried, Dearest: Costs(forecast.Largest), Making: v.making(forecast.Making)}
+	described := api.Forecast{Bytes: forecast.Bytes, Earlier: forecast.Earlier, Ahead: forecast.Ahead, Estimated: forecast.Building, Hurried: forecast.Hurried, Dearest: Costs(forecast.Largest), Making: v.making(forecast.Making)}
 	if !pair.Begun(step) && !pair.Exported(step) {
 		described.Cost, described.PaidOver = v.priceOf(pair, step, forecast)
 		described.Bearers = v.bearerWait(pair, step, func() planner.Forecast { return forecast })

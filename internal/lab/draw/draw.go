@@ -68,6 +68,9 @@ func New(seed uint64) (*Case, error) {
 	if err := drawNetworks(c); err != nil {
 		return nil, err
 	}
+	if err := drawOffers(c); err != nil {
+		return nil, err
+	}
 	drawWorkshop(c)
 	drawNeverAhead(c)
 	drawCalendars(c)

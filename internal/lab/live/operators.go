@@ -13,7 +13,6 @@ import (
 	"lodestar/api"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/release"
-	"lodestar/internal/lab/artifact"
 	"lodestar/internal/lab/play"
 	"lodestar/internal/lab/scenario"
 	"lodestar/internal/lab/witness"
@@ -70,11 +69,7 @@ func (r *run) newOperators(ctx context.Context, fail func(error)) (_ *operators,
 			return nil, exit.BadInput.Errorf("op %d has a hotfix, which only `lab sim` plays", op.Line)
 		}
 		if op.Kind == scenario.Deploy {
-			var history []*scenario.Op
-			for version := op.Version; version > 0; version = history[0].Parent() {
-				history = slices.Insert(history, 0, deploys[op.App][version-1])
-			}
-			o.addBuild(&op, history)
+			o.addBuild(&op, historyOf(deploys[op.App], op.Version))
 		}
 	}
 	o.client, err = r.stage.Client()
@@ -83,13 +78,9 @@ func (r *run) newOperators(ctx context.Context, fail func(error)) (_ *operators,
 
 // addBuild prepares a deploy, whose version is the outcome of some deploys.
 func (o *operators) addBuild(op *scenario.Op, history []*scenario.Op) {
-	app, dir := o.Scenario.App(op.App), o.stage.Scratch(buildName(op))
+	dir := o.stage.Scratch(buildName(op))
 	o.builds[buildName(op)] = &build{dir: dir, write: sync.OnceValues(func() (string, error) {
-		version := artifact.App{Seed: o.Scenario.Seed, Name: app.Name, Kind: string(app.Kind), Size: int64(app.Size)}.Version()
-		for _, deploy := range history {
-			version = version.Edit(deploy.Version, deploy.Change)
-		}
-		if err := version.Write(dir); err != nil {
+		if err := o.edited(op.App, history).Write(dir); err != nil {
 			return "", err
 		}
 		return witness.HashFiles(dir)
@@ -120,11 +111,9 @@ func (o *operators) preinstall(ctx context.Context) error {
 // buildAhead writes each version just before it is due. Making up files is the
 // lab's work, so it must not count as lateness; reading and uploading them does.
 func (o *operators) buildAhead() {
-	const slowestBytesPerSecond = 20e6
 	for _, op := range o.ops {
 		if op.Kind == scenario.Deploy {
-			seconds := 2 + float64(o.Scenario.App(op.App).Size)/slowestBytesPerSecond
-			o.clock.At(op.At-time.Duration(seconds*o.Speed*float64(time.Second)), func() {
+			o.clock.At(op.At-o.writingTime(op.App), func() {
 				_, _ = o.builds[buildName(&op)].write() // the attempt gets the error
 			})
 		}

@@ -188,6 +188,7 @@ func (r *run) play(ctx context.Context, o *operators, faults []scenario.Fault) e
 	}
 	ops := &play.Operators{Clock: r.clock, Log: &r.log, Board: r.board, Submit: o.submit}
 	o.buildAhead()
+	o.playOffers()
 	ops.Play(o.ops)
 	r.playFaults(ctx, faults)
 	r.tellTime(r.Scenario.End() / 12)

@@ -49,8 +49,11 @@ func Load(name string) (*Scenario, error) {
 		source, dir = scenarios.Files, name
 	}
 	files := Files{}
-	for _, file := range []string{HeaderFile, FleetFile, ContactsFile, WeatherFile, OpsFile, FaultsFile} {
+	for _, file := range []string{HeaderFile, FleetFile, ContactsFile, WeatherFile, OpsFile, FaultsFile, OffersFile} {
 		data, err := fs.ReadFile(source, path.Join(dir, file))
+		if file == OffersFile && errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
 		if err != nil {
 			return nil, exit.BadInput.Errorf("%s: %w", name, err)
 		}
@@ -67,7 +70,7 @@ func (f Files) Parse(dir string) (*Scenario, error) {
 		parse func(path string, data []byte) error
 	}{
 		{FleetFile, r.fleet}, {HeaderFile, r.header}, {ContactsFile, r.contacts},
-		{WeatherFile, r.weather}, {OpsFile, r.ops}, {FaultsFile, r.faults},
+		{WeatherFile, r.weather}, {OpsFile, r.ops}, {FaultsFile, r.faults}, {OffersFile, r.offers},
 	} {
 		if err := file.parse(filepath.Join(dir, file.name), f[file.name]); err != nil {
 			return nil, exit.BadInput.Wrap(err)

@@ -1,4 +1,4 @@
-// Package scenario reads the six files that describe a lab run: the fleet, its
+// Package scenario reads the files that describe a lab run: the fleet, its
 // contact plan, the weather, the apps, what operators do, and what goes wrong.
 package scenario
 
@@ -26,6 +26,7 @@ type Scenario struct {
 	Weather emulator.Weather
 	Ops     []Op    // in order of time
 	Faults  []Fault // in order of time
+	Offers  []Offer // in order of time
 }
 
 // Header is scenario.yaml.

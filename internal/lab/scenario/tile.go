@@ -30,12 +30,17 @@ func (s *Scenario) Tile(copies int) (*Scenario, error) {
 		t.addSites(big, s)
 		t.addLinks(&schedule, &big.Weather, s)
 		t.addWork(big, s)
+		for _, offer := range s.Offers {
+			offer.App, offer.Clusters = t.name(offer.App), t.names(offer.Clusters)
+			big.Offers = append(big.Offers, offer)
+		}
 	}
 	slices.SortStableFunc(big.Ops, func(a, b Op) int { return cmp.Compare(a.At, b.At) })
 	for i := range big.Ops {
 		big.Ops[i].Line = i + 1
 	}
 	SortFaults(big.Faults)
+	slices.SortStableFunc(big.Offers, func(a, b Offer) int { return cmp.Compare(a.At, b.At) })
 	var err error
 	big.Plan, err = contact.NewPlan(schedule)
 	return big, err

@@ -10,7 +10,7 @@ import (
 
 // checkCarried checks that new bytes had time to cross the last hop, and
 // returns the fewest that can have crossed.
-func (h *history) checkCarried() (least int64) {
+func (h *history) checkCarried(s *scenario.Scenario) (least int64) {
 	if h.spec.Kind == scenario.Image {
 		return 0 // its new bytes are capped by what lies outside its base
 	}
@@ -25,7 +25,7 @@ func (h *history) checkCarried() (least int64) {
 		if in.second == nil { // a hotfix has the same bytes as its second generation
 			least += int64(bytes)
 		}
-		if t := h.acts[first].T; t < network.sized(network.reach(network.ground, in.op.At.Seconds()), h.site.node, bytes)-rounding {
+		if t := h.acts[first].T; t < network.sized(network.reach(network.ground, s.BuiltAt(in.op).Seconds()), h.site.node, bytes)-rounding {
 			h.broke(Possible, t, "version %d started before its bytes could have arrived", in.version)
 		}
 	}

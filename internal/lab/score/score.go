@@ -191,7 +191,7 @@ func Check(s *scenario.Scenario, events []record.Event) *Result {
 		h.checkReadings()
 		h.checkDelivered(c.end)
 		h.checkOutcomes()
-		needed[h.site.node] += h.checkCarried()
+		needed[h.site.node] += h.checkCarried(s)
 		c.Pairs = append(c.Pairs, h.pairs()...)
 	}
 	c.checkWaves()

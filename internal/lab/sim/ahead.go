@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -46,7 +47,7 @@ func (r *run) checkAhead() {
 		if r.aheadFailed || n == nil || n.custody == nil || !n.host.Reachable() {
 			continue
 		}
-		if wrong := r.wrongAhead(cluster, n.custody.Shipment().Ahead); wrong != "" {
+		if wrong := cmp.Or(r.wrongAhead(cluster, n.custody.Shipment().Ahead), r.pipeline.readable(cluster.Name, n)); wrong != "" {
 			text := fmt.Sprintf("at %v, %s is sent %s", r.now(), cluster.Name, wrong)
 			r.aheadFailed, r.findings = true, append(r.findings, score.Finding{Promise: score.Unasked, Text: text})
 		}

@@ -68,7 +68,9 @@ type Script struct {
 	Rescues    bool       `json:",omitempty"`
 	Workshop   *Workshop  `json:",omitempty"`
 	NeverAhead NeverAhead `json:",omitempty"`
-	Regions    *Regions   `json:",omitempty"`
+	// Offers are for the apps of Commands.
+	Offers  []scenario.Offer `json:",omitempty"`
+	Regions *Regions         `json:",omitempty"`
 	// Standbys, if set, replaces the scenario's.
 	Standbys map[string]int `json:",omitempty"`
 }
@@ -174,6 +176,7 @@ type run struct {
 
 	neverAhead  NeverAhead
 	aheadFailed bool
+	pipeline    *pipeline
 
 	// files, if a test sets it, replaces every machine's.
 	files agent.DataFiles
@@ -219,6 +222,7 @@ func (r *run) schedule(script Script) {
 	r.playFlips(script.Flips)
 	r.tampered = len(script.Flips)+len(script.Copies)+len(script.Growths) > 0
 	r.playJobs()
+	r.pipeline = playOffers(r, slices.Concat(r.scenario.Offers, script.Offers))
 	r.playCommands(script.Commands)
 	for _, fetch := range script.Fetches {
 		r.fetch(fetch)

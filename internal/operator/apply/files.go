@@ -48,7 +48,17 @@ type Stray struct {
 }
 
 // Read takes one app file, or all that are under a directory. It fails if any has a mistake.
-func Read(path string) (Directory, error) {
+func Read(path string) (Directory, error) { return read(path, readFile) }
+
+// ReadBuilds is Read for what saves no generation. It leaves every secret empty, and a file may lack its targets and its artifact.
+func ReadBuilds(path string) (Directory, error) {
+	return read(path, func(path, name string) (File, error) {
+		file, err := spec.ReadAppToSign(path)
+		return File{AppFile: file, Path: path, Name: name}, err
+	})
+}
+
+func read(path string, readFile func(path, name string) (File, error)) (Directory, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return Directory{}, exit.BadInput.Wrap(err)

@@ -107,6 +107,9 @@ func printRemarks(term *terminal, w io.Writer, saved api.Saved) {
 		if hurried := ifHurried(target.Forecast); hurried != "" {
 			said.add("On ", target.Name, " it would take "+hurried+".")
 		}
+		if target.Forecast.Ahead > 0 {
+			said.add("On ", target.Name, fmt.Sprintf(" %s of it were sent ahead, and have arrived.", size(target.Forecast.Ahead)))
+		}
 		if target.Forecast.Earlier > 0 {
 			said.add("On ", target.Name, fmt.Sprintf(" it waits behind up to %s of earlier versions, which are not known to have arrived.", size(target.Forecast.Earlier)))
 		}

@@ -49,7 +49,9 @@ func newStatus(term *terminal) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if len(rows) == 0 && query.App != "" {
+		// The rows are worth showing without it.
+		ahead, _ := client.Ahead(cmd.Context(), query)
+		if len(rows)+len(ahead) == 0 && query.App != "" {
 			// A list that is empty must not pass for the status of a mistyped name.
 			if _, err := client.History(cmd.Context(), query.App, api.Page{Limit: 1}); err != nil {
 				return err
@@ -57,12 +59,8 @@ func newStatus(term *terminal) *cobra.Command {
 		}
 		if len(rows) == 0 && !term.json() {
 			fmt.Fprintln(term.err, nothingDeployed)
+			printAhead(term, ahead)
 			return nil
-		}
-		// The rows are worth showing without it. An app on one cluster has no other to be sent to.
-		var ahead []api.Ahead
-		if len(rows) > 1 || len(query.Targets.Clusters)+len(query.Targets.Labels) > 0 {
-			ahead, _ = client.Ahead(cmd.Context(), query)
 		}
 		return term.print(withAhead(rows, ahead), func(io.Writer) {
 			shown, rest := cutRows(term, rows)

@@ -8,9 +8,9 @@ import {card, fold, muted, releaseName, table} from './parts.js';
 export function aheadCard(app) {
   const ahead = read(withQuery('ahead', {app}), app);
   return ahead?.length > 0 && card('Sent ahead', muted('In idle time. A cluster cannot read or run it until it is deployed there'),
-    fold('ahead', ahead, 10, shown => table(shown, one => one.cluster, {
+    fold('ahead', ahead, 10, shown => table(shown, one => `${one.cluster} ${one.release}`, {
       'Cluster': one => one.cluster,
       'Release': releaseName,
-      'Arrived': one => `${size(one.arrived)} of ${size(one.bytes)}${one.stopped ? ', stopped' : ''}`,
+      'Arrived': one => one.hindrance ? muted(`None: ${one.why}`) : `${size(one.arrived)} of ${size(one.bytes)}${one.stopped ? ', stopped' : ''}`,
     })));
 }

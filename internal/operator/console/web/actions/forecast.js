@@ -107,7 +107,7 @@ function forecast({app, generation, clusters, warnings, notes, hotfix}) {
       'Cluster': target => [h('span.nowrap', target.name), h('small.nowrap', (target.forecast.route ?? []).slice(0, -1).map((hop, i) => `${i ? ' →' : 'by'} ${hop.to}`))],
       'Wave#': clusters.some(target => target.wave) && (target => target.wave),
       'Changes': target => target.restores ? [`back to generation ${target.restores} `, target.failedBefore && warning('it failed there')] : target.changes?.join(', ') ?? 'none',
-      'To send#': target => [toSend(target.forecast), target.forecast.hurried > 0 && h('small.nowrap', `~${size(target.forecast.hurried)} if hurried`), target.forecast.earlier > 0 && h('small.nowrap', `${size(target.forecast.earlier)} of earlier versions`)],
+      'To send#': target => [toSend(target.forecast), target.forecast.hurried > 0 && h('small.nowrap', `~${size(target.forecast.hurried)} if hurried`), target.forecast.ahead > 0 && h('small.nowrap', `${size(target.forecast.ahead)} sent ahead`), target.forecast.earlier > 0 && h('small.nowrap', `${size(target.forecast.earlier)} of earlier versions`)],
       'Quota left#': target => size(target.quotaLeft),
       'Should run': target => target.eta ? [when(target.eta), target.forecast.cautious && h('small.nowrap', 'if a window fails, ', when(target.forecast.cautious))] : muted(misfits.has(target.name) ? 'no machine fits' : target.wave > 1 ? `after wave ${target.wave - 1}` : target.waits || target.forecast.bearers ? 'once its wait ends' : target.forecast.silent ? 'not while a relay is silent' : 'no contact is planned'),
       'Confirmed': target => target.forecast.confirmed && when(target.forecast.confirmed),

@@ -1,0 +1,95 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lodestar/api"
+)
+
+// name has some builds sent ahead to cluster 11, and no others.
+func (r *aheadRig) name(builds ...string) {
+	var prospects []Prospect
+	for _, build := range builds {
+		prospects = append(prospects, Prospect{Release: r.release(build), Size: 100 * mb, Named: epoch.Unix() + int64(build[0]), Until: epoch.Add(10 * 24 * time.Hour).Unix()})
+	}
+	r.tell(prospects...)
+	r.Run(time.Hour)
+}
+
+func (r *aheadRig) hindrances() (all []api.Hindrance) {
+	for _, ahead := range r.planner.Ahead(11, "app") {
+		all = append(all, ahead.Hindrance)
+	}
+	return all
+}
+
+func TestNoBuildIsSentByWayOfAnotherThatWasNotDeployed(t *testing.T) {
+	r := newAheadRig(t)
+	r.ship(r.demand(10, "a", "b:routine c:routine"))
+	r.name("b", "c")
+	r.mustSend(t, "a>b a>c")
+	r.atRelay("a>b", "a>c")
+	built := len(r.built)
+	r.planner.Set(r.demand(11, "a", "c:routine"))
+	r.name()
+	if r.shipped(11) != "routine [a>c]" || len(r.built) != built {
+		t.Fatalf("shipped %q, after building %v", r.shipped(11), r.built)
+	}
+	r.mustSend(t, "")
+}
+
+func TestABuildThatHasNotLeftStartsFromWhatHasBeenDeployedSince(t *testing.T) {
+	r := newAheadRig(t)
+	r.name("b", "c")
+	r.atRelay("a>b")
+	r.planner.Set(r.demand(11, "a", "b:routine"))
+	r.name("c")
+	r.mustSend(t, "b>c")
+}
+
+func TestABuildIsSentToAClusterThatHasNeverHadItsApp(t *testing.T) {
+	r := newAheadRig(t)
+	r.sizes[">b"] = 20 * mb
+	r.planner.Set(Demand{Cluster: 11, App: "app"})
+	r.Run(time.Second)
+	r.name("b")
+	r.mustSend(t, ">b")
+	if e := r.planner.cluster(11).pairs["app"].ahead[0]; e.Patch.Key.IsZero() {
+		t.Error("it is sent in the clear")
+	}
+	r.name()
+	if len(r.planner.cluster(11).pairs) > 0 {
+		t.Error("the pair outlives its withdrawal")
+	}
+}
+
+func TestABuildWaitsForQuotaAndDisplacesNoneThatHasIt(t *testing.T) {
+	r := newAheadRig(t)
+	r.room = 13 * mb
+	r.name("c")
+	r.name("b", "c")
+	r.mustSend(t, "a>c")
+	if got := r.hindrances(); !slices.Equal(got, []api.Hindrance{api.AheadNoQuota, ""}) {
+		t.Errorf("the hindrances are %q", got)
+	}
+	r.room = 0
+	r.name("b")
+	r.room = 100 * mb
+	r.planner.ReviewRoom(11)
+	r.Run(time.Hour)
+	r.mustSend(t, "a>b")
+}
+
+func TestBuildsThatAreNeverDeployedTakeAtMostTwiceTheReleasesSize(t *testing.T) {
+	r := newAheadRig(t)
+	r.planner.lookUp = allSent
+	for _, build := range []string{"p", "q", "r", "s"} {
+		r.sizes["a>"+build] = 60 * mb
+		r.name(build)
+	}
+	if got := r.hindrances(); len(r.built) != 3 || !slices.Equal(got, []api.Hindrance{api.AheadSpent}) {
+		t.Errorf("built %v, and the hindrances are %q", r.built, got)
+	}
+}
