@@ -16,12 +16,12 @@ import (
 // Submit saves a generation. A deploy's release must be uploaded already.
 func (c *Client) Submit(ctx context.Context, submission Submission) (Saved, error) {
 	submission.RequestID = cmp.Or(submission.RequestID, rand.Text())
-	return call[Saved](withChoices(ctx, submission), c, http.MethodPost, "/v1/generations", submission)
+	return call[Saved](submitting(ctx, submission), c, http.MethodPost, "/v1/generations", submission)
 }
 
 // Try answers as Submit would, and saves nothing.
 func (c *Client) Try(ctx context.Context, trial Trial) (Saved, error) {
-	return call[Saved](withChoices(ctx, trial.Submission), c, http.MethodPost, "/v1/trials", trial)
+	return call[Saved](submitting(ctx, trial.Submission), c, http.MethodPost, "/v1/trials", trial)
 }
 
 // Steer pauses, resumes or hastens a generation, or opens its next wave.

@@ -89,7 +89,9 @@ func (c *Client) DeployHotfix(ctx context.Context, submission Submission, artifa
 		return Saved{}, err
 	}
 	if len(distinct) != 1 || !isTiny(distinct[0]) {
-		if _, _, err := c.tryDeploy(ctx, submission, artifacts, fixes, trialOf{earnest: true}); err != nil {
+		tried := submission
+		tried.Brief = true // only a refusal matters
+		if _, _, err := c.tryDeploy(ctx, tried, artifacts, fixes, trialOf{earnest: true}); err != nil {
 			return Saved{}, err
 		}
 	}

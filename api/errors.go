@@ -3,7 +3,10 @@ package api
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
+	"strconv"
+	"time"
 
 	"lodestar/internal/platform/exit"
 )
@@ -30,6 +33,8 @@ const (
 type Error struct {
 	Kind    Kind   `json:"kind"`
 	Message string `json:"message"`
+	// RetryAfter is set by an overloaded replica, and travels as the header Retry-After.
+	RetryAfter time.Duration `json:"-" cbor:"-"`
 }
 
 // Errorf makes an Error.
@@ -69,6 +74,14 @@ func (e *Error) ExitCode() exit.Code {
 		return exit.TimedOut
 	}
 	return exit.Error
+}
+
+// GetHeaders are the HTTP headers for this error.
+func (e *Error) GetHeaders() http.Header {
+	if e.RetryAfter == 0 {
+		return nil
+	}
+	return http.Header{"Retry-After": {strconv.Itoa(int(math.Ceil(e.RetryAfter.Seconds())))}}
 }
 
 // GetStatus is the HTTP status for this error.

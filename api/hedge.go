@@ -25,6 +25,30 @@ const (
 	trickleFor = 3 * time.Second
 )
 
+// backoff spaces the attempts on one replica. It counts the times that the replica has said that it is overloaded.
+type backoff int
+
+// mostDoublings keeps several attempts within a command's patience.
+const mostDoublings = 2
+
+// after is the pause that follows an error. It is drawn, so that those who were turned away together come back apart.
+func (b *backoff) after(err error) time.Duration {
+	pause := askedPause(err) << min(*b, mostDoublings)
+	if pause == 0 {
+		return retryAfter
+	}
+	*b++
+	return pause + rand.N(pause)
+}
+
+// askedPause is an error's RetryAfter, within reason.
+func askedPause(err error) time.Duration {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return min(refusal.RetryAfter, defaultPatience)
+	}
+	return 0
+}
+
 // strayError is the answer of something other than the ground. Asking there
 // again is no use, but another address may be right.
 type strayError struct{ error }
@@ -65,10 +89,10 @@ func hedgeFrom[T any](outer context.Context, c *Client, first int, attempt func(
 		}
 	}
 	widen()
-	silence, patience := time.NewTicker(hedgeAfter), time.NewTimer(c.patience)
+	silence, patience := time.NewTicker(c.silence), time.NewTimer(c.patience)
 	defer silence.Stop()
 	defer patience.Stop()
-	whys := make([]string, len(c.routes))
+	whys, pauses := make([]string, len(c.routes)), make([]backoff, len(c.routes))
 	for late := false; ; {
 		select {
 		case o := <-outcomes:
@@ -84,7 +108,7 @@ func hedgeFrom[T any](outer context.Context, c *Client, first int, attempt func(
 			heard.Store(nil)
 			widen()
 			if !stray && !late {
-				start(o.route, retryAfter)
+				start(o.route, pauses[o.route].after(o.err))
 			}
 		case <-silence.C:
 			if !arriving() {

@@ -51,7 +51,7 @@ func (c *Client) steadily(ctx context.Context, first int, attempt func(line) err
 			return err
 		}
 		began := time.Now()
-		movedHere := began
+		movedHere, pauses := began, backoff(0)
 		for {
 			err := attempt(line{client: c, route: found, moved: func() { moved, movedHere, tried = time.Now(), time.Now(), 0 }})
 			if err == nil {
@@ -60,11 +60,15 @@ func (c *Client) steadily(ctx context.Context, first int, attempt func(line) err
 			if KindOf(err) != Unavailable {
 				return err
 			}
-			if !wait.For(ctx, retryAfter) {
+			overloaded := askedPause(err) > 0
+			if overloaded && time.Since(moved) > c.patience {
+				return err
+			}
+			if !wait.For(ctx, pauses.after(err)) {
 				return ctx.Err()
 			}
 			// Another replica would need every byte again, so this one gets as long as it has had.
-			if time.Since(movedHere) < min(max(movedHere.Sub(began), time.Second), c.patience/2) {
+			if overloaded || time.Since(movedHere) < min(max(movedHere.Sub(began), time.Second), c.patience/2) {
 				continue
 			}
 			tried++

@@ -18,15 +18,17 @@ type Purpose struct {
 	App       string  `json:"app"`
 	Targets   Targets `json:"targets"`
 	RequestID string  `json:"requestId"`
+	// Routine lets an overloaded replica refuse the deploy before its upload.
+	Routine bool `json:"routine,omitempty"`
 }
 
 type purposeKey struct{}
 
 // WithPurpose marks the requests that prepare a deploy.
 func WithPurpose(ctx context.Context, submission Submission) context.Context {
-	text, _ := json.Marshal(Purpose{submission.App, submission.Targets, submission.RequestID})
+	text, _ := json.Marshal(Purpose{submission.App, submission.Targets, submission.RequestID, !submission.IsUrgent()})
 	if len(text) > longestPurpose {
-		text, _ = json.Marshal(Purpose{App: submission.App, RequestID: submission.RequestID})
+		text, _ = json.Marshal(Purpose{App: submission.App, RequestID: submission.RequestID, Routine: !submission.IsUrgent()})
 	}
 	return context.WithValue(ctx, purposeKey{}, url.QueryEscape(string(text)))
 }

@@ -48,6 +48,8 @@ type Submission struct {
 	// Choices identifies the waves and the artifacts from which a client chose Waves and the releases, by the fleet as it then was.
 	// A retry with the same Choices may differ in those. It travels as ChoicesHeader. Below level 3 it is ignored.
 	Choices digest.Sum `json:"-" cbor:"-"`
+	// Brief lets the answer be, if there are very many targets, so that it waits for no forecast. It travels as PreferBrief.
+	Brief bool `json:"-" cbor:"-"`
 	// IfGeneration refuses the submission unless the app's newest generation
 	// is this one. Zero stands for an app that has none.
 	IfGeneration *uint64 `json:"ifGeneration,omitempty" cbor:"5,keyasint,omitzero"`
@@ -234,6 +236,8 @@ type Sizes struct {
 type Saved struct {
 	App        string `json:"app"`
 	Generation uint64 `json:"generation"`
+	// Brief is set if each target has only its Name, Release, Version and Wave. Client.Forecast gives the rest.
+	Brief bool `json:"brief,omitempty"`
 	// Again is set if a change took the app along unchanged. It is the generation that this one repeats.
 	Again uint64 `json:"again,omitempty"`
 	// Follows is a trial's: the IfGeneration under which its answer holds.

@@ -21,6 +21,7 @@ import (
 	"lodestar/internal/content/upload"
 	"lodestar/internal/platform/certs"
 	"lodestar/internal/platform/lan"
+	"lodestar/internal/platform/retryafter"
 )
 
 const (
@@ -47,9 +48,11 @@ type ClientConfig struct {
 
 // Client talks to whichever ground replica answers. It is safe for concurrent use.
 type Client struct {
-	routes    []route
-	http      *http.Client
-	patience  time.Duration
+	routes   []route
+	http     *http.Client
+	patience time.Duration
+	// silence is how long a replica may take before the next is asked too.
+	silence   time.Duration
 	preferred *atomic.Int32
 	proven    *atomic.Pointer[proven]
 	answered  *atomic.Pointer[answered]
@@ -66,7 +69,7 @@ func (r route) unpinned() route { return route{url: r.url} }
 
 // NewClient checks the configuration. It makes no connection.
 func NewClient(config ClientConfig) (*Client, error) {
-	client := &Client{patience: config.Patience, preferred: new(atomic.Int32), proven: new(atomic.Pointer[proven]), answered: new(atomic.Pointer[answered])}
+	client := &Client{patience: config.Patience, silence: hedgeAfter, preferred: new(atomic.Int32), proven: new(atomic.Pointer[proven]), answered: new(atomic.Pointer[answered])}
 	if client.patience == 0 {
 		client.patience = defaultPatience
 	}
@@ -126,6 +129,7 @@ func (b bearer) RoundTrip(request *http.Request) (*http.Response, error) {
 	request.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
 	addPurpose(request)
 	addChoices(request)
+	addPreference(request)
 	addEndorsement(request)
 	return b.Transport.RoundTrip(request)
 }
@@ -228,6 +232,7 @@ func (c *Client) do(to route, request *http.Request) (*http.Response, error) {
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBody))
 	var refusal Error
 	if json.Unmarshal(text, &refusal) == nil && refusal.Kind != "" {
+		refusal.RetryAfter = retryafter.Asked(response.Header)
 		return nil, &refusal
 	}
 	// The answer is the upload handler's, a proxy's, or a stranger's.

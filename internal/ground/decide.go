@@ -28,6 +28,7 @@ type decider struct {
 	ledger *ledger.Ledger
 	net    lan.Net
 	place  int
+	gate   *Gate
 
 	// lanes are the leader's, and busy is set while it has a decision under way.
 	lanes [ledger.Lanes][]pending
@@ -51,12 +52,13 @@ type leadership struct {
 // pending is a command, and who is told its result. replica.ErrUnknown means that it may yet take effect.
 type pending struct {
 	ledger.Undecided
-	done     func(ledger.Result, error)
-	deadline time.Duration
+	done func(ledger.Result, error)
+	// since is when it began to wait.
+	since time.Duration
 }
 
-func newDecider(l loop.Loop, group *replica.Group, book *ledger.Ledger, net lan.Net, place int) *decider {
-	d := &decider{loop: l, group: group, ledger: book, net: net, place: place}
+func newDecider(l loop.Loop, group *replica.Group, book *ledger.Ledger, net lan.Net, place int, gate *Gate) *decider {
+	d := &decider{loop: l, group: group, ledger: book, net: net, place: place, gate: gate}
 	net.Handle(lan.Referrals, referrals{d})
 	d.next, d.bulk, d.expiry = loop.NewAlarm(l, d.decide), loop.NewAlarm(l, d.decide), loop.NewAlarm(l, d.expire)
 	book.Refer = d
@@ -97,9 +99,8 @@ func (d *decider) log(command []byte, done func(ledger.Result, error)) {
 
 // await gives done the result that a decision has under a number.
 func (d *decider) await(number uint64, done func(ledger.Result, error)) {
-	patience := loop.Wall(d.loop, referralPatience)
-	d.referred = append(d.referred, pending{ledger.Undecided{Index: number}, done, d.loop.Elapsed() + patience})
-	d.expiry.Within(patience)
+	d.referred = append(d.referred, pending{ledger.Undecided{Index: number}, done, d.loop.Elapsed()})
+	d.expiry.Within(loop.Wall(d.loop, referralPatience))
 }
 
 // follow gives up what was left to an earlier leader, since the next one knows nothing of it.
@@ -121,7 +122,9 @@ func (d *decider) fail(commands []pending, err error) {
 
 func (d *decider) enqueue(command pending) {
 	lane := ledger.LaneOf(command.Command)
+	command.since = d.loop.Elapsed()
 	d.lanes[lane] = append(d.lanes[lane], command)
+	d.gate.review()
 	d.wake()
 }
 
@@ -145,6 +148,14 @@ func (d *decider) waiting() (count int) {
 		count += len(lane)
 	}
 	return count + len(d.referred)
+}
+
+// waited is for how long the oldest of the operators' routine commands has.
+func (d *decider) waited() time.Duration {
+	if lane := d.lanes[ledger.OperatorsLane]; len(lane) > 0 {
+		return d.loop.Elapsed() - lane[0].since
+	}
+	return 0
 }
 
 func (d *decider) failWaiting() {
@@ -187,7 +198,7 @@ func (d *decider) Decided(index uint64, result ledger.Result) {
 
 func (d *decider) expire() {
 	for ; len(d.referred) > 0; d.referred = d.referred[1:] {
-		if left := d.referred[0].deadline - d.loop.Elapsed(); left > 0 {
+		if left := d.referred[0].since + loop.Wall(d.loop, referralPatience) - d.loop.Elapsed(); left > 0 {
 			d.expiry.Within(left)
 			return
 		}

@@ -1,7 +1,10 @@
 package ground
 
 import (
+	"time"
+
 	"lodestar/api"
+	"lodestar/internal/dtn/contact"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/platform/loop"
 	"lodestar/internal/protocol/message"
@@ -55,7 +58,7 @@ func handle[Body any](g *Ground, kind message.Kind, toCommand func(*ledger.Heard
 		command, news := toCommand(&ledger.Heard[Body]{Cluster: cluster, Stamp: notice.Stamp, Body: body, Clear: len(notice.Encrypted) == 0})
 		return command, news && g.ledger.Site(cluster) != nil
 	}
-	g.config.Node.Handle(kind, func(notice message.Notice, done func()) { g.inbox.add(unread{notice, read, done}) })
+	g.config.Node.Handle(kind, func(notice message.Notice, done func()) { g.inbox.add(unread{Notice: notice, read: read, done: done}) })
 }
 
 // mostRecording is enough for the next decision to be full while one is under way.
@@ -64,10 +67,11 @@ const mostRecording = 2 * mostDecided
 // inbox puts one term's notices through the log, a few at a time. One that waits gives its place to a
 // newer one of its slot, as on any relay. So a ground that falls behind has one report to read for each site.
 type inbox struct {
-	g         *Ground
-	waiting   map[message.Slot]unread
-	line      []message.Slot
-	recording int
+	g       *Ground
+	waiting map[message.Slot]unread
+	// pressing are from sites with an urgent generation open, and pass line.
+	pressing, line []message.Slot
+	recording      int
 	// doubted are the waiting slots of sites that may have been revoked. waited is set once patience has rung.
 	doubted  []message.Slot
 	patience *loop.Alarm
@@ -79,6 +83,8 @@ type unread struct {
 	read func(message.Notice) (command ledger.Command, news bool)
 	// done says that its effect is durable.
 	done func()
+	// since is when its slot began to wait.
+	since time.Duration
 }
 
 func newInbox(g *Ground) *inbox {
@@ -91,18 +97,42 @@ func newInbox(g *Ground) *inbox {
 }
 
 func (in *inbox) add(notice unread) {
-	if _, waits := in.waiting[notice.Slot]; !waits {
+	earlier, waits := in.waiting[notice.Slot]
+	notice.since = in.g.loop.Elapsed()
+	switch {
+	case waits:
+		notice.since = earlier.since
+	case len(in.line) > 0 && in.awaitsUrgently(notice.Slot.From):
+		in.pressing = append(in.pressing, notice.Slot)
+	default:
 		in.line = append(in.line, notice.Slot)
 	}
 	in.waiting[notice.Slot] = notice
 	in.advance()
 }
 
+func (in *inbox) awaitsUrgently(from contact.Node) bool {
+	site := in.g.ledger.Site(in.g.ledger.Fleet().Name(from))
+	return site != nil && site.HasUrgentOpen()
+}
+
+// age is how long the next in line has waited. A replica that does not lead has no inbox.
+func (in *inbox) age() time.Duration {
+	if in == nil || len(in.line) == 0 {
+		return 0
+	}
+	return in.g.loop.Elapsed() - in.waiting[in.line[0]].since
+}
+
 // advance stops when this replica's term does. The next leader's node is given the notices again.
 func (in *inbox) advance() {
-	for in.g.inbox == in && in.recording < mostRecording && len(in.line) > 0 {
-		next := in.waiting[in.line[0]]
-		in.line = in.line[1:]
+	for in.g.inbox == in && in.recording < mostRecording && len(in.pressing)+len(in.line) > 0 {
+		line := &in.line
+		if len(in.pressing) > 0 {
+			line = &in.pressing
+		}
+		next := in.waiting[(*line)[0]]
+		*line = (*line)[1:]
 		if in.setAside(next.Slot) {
 			continue
 		}

@@ -164,7 +164,7 @@ func readLogbooks[T any](g *Ground, caller api.Caller, query api.LogbookQuery, r
 	Read(g, caller, func(view status.View) ([]archive.Question, error) { return view.Logbooks(query) }, func(questions []archive.Question, err error) {
 		var answer T
 		if err == nil && l.readers == mostLogbookReaders {
-			err = g.overloaded("reads no more logbooks")
+			err = g.gate.overloaded("reads no more logbooks")
 		}
 		if err != nil {
 			done(answer, err)

@@ -61,7 +61,7 @@ func newReaders(g *Ground) *readers {
 func Read[T any](g *Ground, caller api.Caller, question func(status.View) (T, error), done func(T, error)) {
 	g.read(func(err error) {
 		if err == nil && g.readers.waiting() >= mostQuestions {
-			err = g.overloaded("takes no more questions")
+			err = g.gate.overloaded("takes no more questions")
 		}
 		if err != nil {
 			var none T

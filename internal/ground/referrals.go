@@ -11,7 +11,7 @@ import (
 //
 //	| number: 8 bytes, big-endian | command |
 //
-// The number is drawn at random, above any index of the log.
+// The number is drawn at random, above any index of the log. One byte alone goes the other way, and is the leader's strain.
 const (
 	referralHeader = 8
 	leastReferral  = 1 << 63
@@ -31,6 +31,9 @@ func (referrals) Up(lan.Peer)   {}
 func (referrals) Down(lan.Peer) {}
 
 func (r referrals) Receive(_ lan.Peer, message []byte) {
+	if len(message) == 1 && r.follow().Leader != r.place {
+		r.gate.note(strain(message[0]))
+	}
 	if len(message) > referralHeader && r.follow().Leader == r.place {
 		command := ledger.Undecided{Index: binary.BigEndian.Uint64(message), Command: message[referralHeader:]}
 		r.enqueue(pending{Undecided: command, done: func(ledger.Result, error) {}})

@@ -105,7 +105,7 @@ func recall(s *saving, next func(error)) {
 		next(nil)
 		return
 	}
-	s.g.saved(s.caller, s.given.Submission.App, s.answering(next))(outcome(earlier))
+	s.saved(s.answering(next))(outcome(earlier))
 }
 
 func refuseForeign(s *saving, next func(error)) {
@@ -138,7 +138,23 @@ func proposeSaving(s *saving, next func(error)) {
 }
 
 func (s *saving) propose(done func(api.Saved, error)) {
-	s.g.propose(ledger.Command{Caller: &s.caller, Request: s.request, Submit: &s.submit}, s.g.saved(s.caller, s.given.Submission.App, done))
+	s.g.propose(ledger.Command{Caller: &s.caller, Request: s.request, Submit: &s.submit}, s.saved(done))
+}
+
+// saved is Ground.saved, unless the caller prefers a brief answer to a wait for very many forecasts.
+func (s *saving) saved(done func(api.Saved, error)) func(uint64, error) {
+	g, app := s.g, s.given.Submission.App
+	return func(generation uint64, err error) {
+		if saved, _ := g.ledger.Generation(app, generation); err == nil && s.isBrief(len(saved.Clusters)) {
+			done(status.Outline(g.view.For(s.caller), app, generation), nil)
+			return
+		}
+		g.saved(s.caller, app, done)(generation, err)
+	}
+}
+
+func (s *saving) isBrief(targets int) bool {
+	return s.given.Submission.Brief && targets > mostForecastUnasked
 }
 
 func (g *Ground) saved(caller api.Caller, app string, done func(api.Saved, error)) func(uint64, error) {

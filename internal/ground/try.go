@@ -103,7 +103,12 @@ func forecast(s *saving, next func(error)) {
 	var refusal *api.Error
 	targets, _ := g.ledger.Targets(submission)
 	describe(g, s.caller, len(targets), func(view status.View) (quoted []api.Saved, _ error) {
-		quoted, refusal = view.Rehearse(s.submit)
+		if s.isBrief(len(targets)) {
+			quoted = make([]api.Saved, 1)
+			quoted[0], refusal = status.OutlineTrial(view, s.submit)
+		} else {
+			quoted, refusal = view.Rehearse(s.submit)
+		}
 		return quoted, nil
 	}, func(quoted []api.Saved, err error) {
 		switch {

@@ -26,19 +26,18 @@ func (l *Ledger) FailureOf(name string, release digest.Sum) (latest Failure, fou
 	if app == nil || release.IsZero() {
 		return latest, false
 	}
-	pairs := l.sortedPairsOf(app)
 	consider := func(pair *Pair, step Step) {
 		if step.Generation > latest.Generation && (pair.failedWhenTried(step) || l.ailsAsCanary(pair, step)) && l.isFrom(pair, step, release) {
 			latest, found = Failure{pair.Cluster, step}, true
 		}
 	}
-	for _, pair := range pairs {
+	for _, pair := range troubledPairs(l, app) {
 		for _, step := range lastOf(pair.Steps, failureMemory) {
 			consider(pair, step)
 		}
 	}
 	for _, number := range l.suspects(app, release) {
-		for _, pair := range pairs {
+		for _, pair := range l.sortedPairsOf(app) {
 			step, _ := l.Step(pair.Cluster, name, number)
 			consider(pair, step)
 		}

@@ -22,17 +22,19 @@ type memo struct {
 	extents         map[string]extent
 	// tallies are by the key of their generation.
 	tallies map[string]*tally
+	// troubles are by app.
+	troubles map[string]*troubles
 }
 
 func newMemo() *memo {
-	return &memo{generations: map[string]*Generation{}, extents: map[string]extent{}, tallies: map[string]*tally{}}
+	return &memo{generations: map[string]*Generation{}, extents: map[string]extent{}, tallies: map[string]*tally{}, troubles: map[string]*troubles{}}
 }
 
-// inherited is for the next snapshot. It leaves out the tallies, which change in place.
+// inherited is for the next snapshot. It leaves out the tallies and the troubles, which change in place.
 func (m *memo) inherited() *memo {
 	m.Lock()
 	defer m.Unlock()
-	return &memo{generations: maps.Clone(m.generations), generationBytes: m.generationBytes, extents: maps.Clone(m.extents), tallies: map[string]*tally{}}
+	return &memo{generations: maps.Clone(m.generations), generationBytes: m.generationBytes, extents: maps.Clone(m.extents), tallies: map[string]*tally{}, troubles: map[string]*troubles{}}
 }
 
 // forget must be told of each record that changes, before anything is next asked of the ledger.
@@ -56,8 +58,13 @@ func (m *memo) forget(key string) {
 	}
 }
 
-// recount marks a cluster in the tallies of one app, or of all.
+// recount marks a cluster in the tallies and troubles of one app, or of all.
 func (m *memo) recount(cluster, app string) {
+	for name, t := range m.troubles {
+		if app == "" || app == name {
+			t.stale[cluster] = true
+		}
+	}
 	for _, t := range m.tallies {
 		if at, targeted := t.places[cluster]; targeted && (app == "" || app == t.app) {
 			t.stale[at] = true

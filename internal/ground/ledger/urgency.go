@@ -40,3 +40,13 @@ func LaneOf(data []byte) Lane {
 	}
 	return SitesLane
 }
+
+// HasUrgentOpen reports whether somebody waits to hear how an urgent generation has ended there.
+func (s *Site) HasUrgentOpen() bool {
+	for _, pair := range s.pairs {
+		if newest := &pair.Steps[len(pair.Steps)-1]; newest.Priority == api.Urgent && !newest.Settled() {
+			return true
+		}
+	}
+	return false
+}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"reflect"
 	"slices"
 	"strings"
@@ -134,9 +133,7 @@ func (a *attempt) describeUnread(r *http.Request) {
 
 // describePurpose names the deploy that a request prepares, as its client gives it.
 func (a *attempt) describePurpose(r *http.Request) {
-	var purpose api.Purpose
-	text, _ := url.QueryUnescape(r.Header.Get(api.PurposeHeader))
-	if json.Unmarshal([]byte(text), &purpose) == nil && api.CheckInput(purpose) == nil {
+	if purpose, given := purposeOf(r); given && api.CheckInput(purpose) == nil {
 		a.Action = string(api.Deploy)
 		a.describe(purpose)
 	}

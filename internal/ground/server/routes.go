@@ -107,10 +107,13 @@ func (p paged) page() api.Page { return api.Page{From: p.From, Limit: p.Limit} }
 // chosen is a body with an api.ChoicesHeader.
 type chosen[T any] struct {
 	Choices string `header:"Lodestar-Choices" doc:"Names what a deploy's waves and releases were chosen from. A retry with the same may differ in those"`
+	Prefer  string `header:"Prefer" doc:"With return=minimal, an answer for more than 256 clusters is brief, and waits for no forecast"`
 	Body    T
 }
 
 func (c chosen[T]) content() any { return c.Body }
+
+func (c chosen[T]) isBrief() bool { return strings.Contains(c.Prefer, api.PreferBrief) }
 
 func (c chosen[T]) choices() digest.Sum {
 	if c.Choices == "" {
@@ -121,11 +124,18 @@ func (c chosen[T]) choices() digest.Sum {
 
 func (s *Server) addApps() {
 	route(s, http.MethodPost, "/v1/generations", "submit", "Save a deploy, rollback, removal or cancellation", func(caller api.Caller, in chosen[api.Submission], done func(api.Saved, error)) {
-		in.Body.Choices = in.choices()
+		in.Body.Choices, in.Body.Brief = in.choices(), in.isBrief()
 		s.ground.Submit(caller, in.Body, done)
 	})
+	type numbered struct {
+		App        string `query:"app" required:"true"`
+		Generation uint64 `query:"generation" required:"true"`
+	}
+	route(s, http.MethodGet, "/v1/generations", "forecast", "The whole answer to the submission that saved a generation, as of now", func(caller api.Caller, in numbered, done func(api.Saved, error)) {
+		ground.Forecast(s.ground, caller, in.App, in.Generation, done)
+	})
 	route(s, http.MethodPost, "/v1/trials", "try", "Forecast a submission without saving it", func(caller api.Caller, in chosen[api.Trial], done func(api.Saved, error)) {
-		in.Body.Submission.Choices = in.choices()
+		in.Body.Submission.Choices, in.Body.Submission.Brief = in.choices(), in.isBrief()
 		s.ground.Try(rightsOf(caller, !in.Body.Earnest), in.Body, done)
 	})
 	write(s, http.MethodPost, "/v1/changes", "apply", "Save several submissions or none, or undo such a change", func(caller api.Caller, change api.Change, done func(api.SavedChange, error)) {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"reflect"
 	"sync/atomic"
@@ -142,7 +143,7 @@ func New(config Config) *Server {
 	outer.Handle("/v1/sessions", routes)
 	outer.Handle("/v1/sessions/", routes)
 	outer.Handle("/", routes)
-	s.Handler = dropStalled(withLongQueries(outer), stallLimit)
+	s.Handler = dropStalled(turningAway(s.ground, withLongQueries(outer)), stallLimit)
 	return s
 }
 
@@ -205,6 +206,9 @@ func checkDeployer(caller api.Caller) error {
 
 func refuse(w http.ResponseWriter, err error) {
 	refusal := api.Errorf(api.KindOf(err), "%v", err)
+	if known, ok := errors.AsType[*api.Error](err); ok {
+		maps.Copy(w.Header(), known.GetHeaders())
+	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(refusal.GetStatus())
 	_ = json.NewEncoder(w).Encode(refusal)

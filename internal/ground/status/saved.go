@@ -109,7 +109,7 @@ func (v View) guessDrafts(pairs []*ledger.Pair) map[guessKey]planner.Forecast {
 }
 
 func (v View) target(pair *ledger.Pair, step ledger.Step, generation ledger.Generation) api.Target {
-	target := api.Target{Name: pair.Cluster, Release: releaseName(step.Release), Version: step.Version, Wave: generation.Waves.Of(pair.Cluster)}
+	target := outlineOf(pair.Cluster, step, generation)
 	if step.Origin != step.Generation {
 		target.Restores = cmp.Or(step.Settings, step.Origin)
 		restored, _ := v.Ledger.Step(pair.Cluster, pair.App, step.Origin)

@@ -30,7 +30,7 @@ func (r *run) recall(ctx context.Context) error {
 		return err
 	}
 	began := time.Now()
-	saved, err := r.client.Submit(ctx, api.Submission{Action: api.Rollback, App: good.App, Targets: everySite, To: good.Generation})
+	saved, err := r.client.Submit(ctx, api.Submission{Action: api.Rollback, App: good.App, Targets: everySite, To: good.Generation, Brief: true})
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,8 @@ func (r *run) recall(ctx context.Context) error {
 	}
 	r.result.since("a rollback to all, shown", began)
 	for cluster := range r.open {
-		r.result.add("a rollback to all, at each site", seconds, r.truth.arrivedAt(pair{saved.App, cluster}).Sub(began).Seconds())
+		arrived, _ := r.truth.times(pair{saved.App, cluster})
+		r.result.add("a rollback to all, at each site", seconds, arrived.Sub(began).Seconds())
 	}
 	return nil
 }

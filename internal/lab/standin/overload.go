@@ -42,7 +42,12 @@ func (r *run) overload(ctx context.Context) error {
 	operators.Go(func() (err error) {
 		fix := api.Submission{App: urgentApp, Priority: new(api.Urgent), Targets: api.Targets{Clusters: []string{r.layout.fleet.Clusters[1].Name}}}
 		for err == nil && time.Now().Before(end) {
-			err = r.timeRelease(ctx, fix, "an urgent deploy")
+			began := time.Now()
+			if err = r.timeRelease(ctx, fix, "an urgent deploy"); err == nil {
+				arrived, ran := r.truth.times(pair{fix.App, fix.Targets.Clusters[0]})
+				r.result.add("an urgent deploy, intent at its site", seconds, arrived.Sub(began).Seconds())
+				r.result.add("an urgent deploy, running", seconds, ran.Sub(began).Seconds())
+			}
 		}
 		return err
 	})

@@ -40,7 +40,7 @@ type truth struct {
 // history is one pair's.
 type history struct {
 	saved, arrived, running uint64
-	arrivedAt               time.Time
+	arrivedAt, ranAt        time.Time
 	// runs has the release of each generation that the site has run.
 	runs map[uint64]digest.Sum
 }
@@ -104,11 +104,11 @@ func (t *truth) mayBeSaved(id generation, release string) bool {
 	return !named && t.doubtful[release] == id.app
 }
 
-// arrivedAt is when a pair's newest intent did.
-func (t *truth) arrivedAt(p pair) time.Time {
+// times says when a pair's newest intent arrived, and when its newest generation ran.
+func (t *truth) times(p pair) (arrived, ran time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.of(p).arrivedAt
+	return t.of(p).arrivedAt, t.of(p).ranAt
 }
 
 func (t *truth) arrived(p pair, generation uint64) {
@@ -144,7 +144,7 @@ func (t *truth) ran(p pair, generation uint64, release digest.Sum) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	h := t.of(p)
-	h.running, h.runs[generation] = generation, release
+	h.running, h.runs[generation], h.ranAt = generation, release, time.Now()
 }
 
 func (t *truth) mark(mark string, release digest.Sum) {

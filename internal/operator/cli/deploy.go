@@ -121,7 +121,7 @@ func (o *deployOptions) deploy(cmd *cobra.Command, term *terminal, client *api.C
 	if err := deploy.sign(o.file, o.key); err != nil {
 		return err
 	}
-	return o.report(cmd, term, deploy.submission, func(submission api.Submission) (api.Saved, error) {
+	return o.report(cmd, term, client, deploy.submission, func(submission api.Submission) (api.Saved, error) {
 		progress, end := progressBar(term, "Uploading")
 		defer end()
 		return deploy.send(submission, o.dryRun, progress)

@@ -103,7 +103,7 @@ func (o *submitOptions) run(cmd *cobra.Command, term *terminal, client *api.Clie
 	if err != nil {
 		return err
 	}
-	return o.report(cmd, term, submission, func(submission api.Submission) (api.Saved, error) {
+	return o.report(cmd, term, client, submission, func(submission api.Submission) (api.Saved, error) {
 		return sendPlain(cmd.Context(), client, submission, o.dryRun)
 	})
 }
@@ -125,11 +125,18 @@ func (o *submitOptions) unsure(cmd *cobra.Command, err error, requestID string) 
 }
 
 // report sends a submission and prints the answer.
-func (o *submitOptions) report(cmd *cobra.Command, term *terminal, submission api.Submission, send func(api.Submission) (api.Saved, error)) error {
+func (o *submitOptions) report(cmd *cobra.Command, term *terminal, client *api.Client, submission api.Submission, send func(api.Submission) (api.Saved, error)) error {
 	submission.RequestID = cmp.Or(submission.RequestID, rand.Text())
+	submission.Brief = !o.dryRun
 	saved, err := send(submission)
 	if err != nil {
 		return o.unsure(cmd, err, submission.RequestID)
+	}
+	if saved.Brief {
+		fmt.Fprintf(term.err, "Generation %d is saved and on its way. Forecasting for %d clusters...\n", saved.Generation, len(saved.Clusters))
+		if saved, err = client.Forecast(cmd.Context(), saved); err != nil {
+			fmt.Fprintf(term.err, "There is no forecast: %v\n", err)
+		}
 	}
 	return term.print(saved, func(w io.Writer) {
 		heading := "Saved generation %d of %s.\n"
@@ -137,6 +144,9 @@ func (o *submitOptions) report(cmd *cobra.Command, term *terminal, submission ap
 			heading = "Nothing was saved. This would be generation %d of %s.\n"
 		}
 		fmt.Fprintf(w, heading, saved.Generation, saved.App)
+		if saved.Brief {
+			return
+		}
 		printSaved(term, w, saved)
 		offerHotfix(term, w, retyped(cmd), saved.Clusters)
 		printRemovals(w, saved.Clusters, submission)

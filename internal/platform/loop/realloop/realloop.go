@@ -35,6 +35,8 @@ type Loop struct {
 	set     uint64 // timers ever set
 	spare   []*slice
 	use     Use
+	// passed is how long posts and timers have run since the slices last could.
+	passed time.Duration
 
 	wake chan struct{}
 	mu   struct {
@@ -74,12 +76,12 @@ func (l *Loop) Run(ctx context.Context) {
 		l.mu.posted = nil
 		l.mu.Unlock()
 		for _, f := range posted {
-			l.turn(f)
+			l.pressingTurn(f)
 		}
 		for now := l.Elapsed(); len(l.timers) > 0 && l.timers[0].due <= now; {
 			t := l.timers[0]
 			t.Stop()
-			l.turn(t.f)
+			l.pressingTurn(t.f)
 		}
 		if l.runSpare() {
 			continue
@@ -177,7 +179,21 @@ func (l *Loop) Spare(f func()) loop.Timer {
 // spareRound is the wall time after which slices give way. Tiny ones would otherwise each wait for a whole round.
 const spareRound = 2 * time.Millisecond
 
+// pressingRound is how long posts and timers may pass the slices. Datagrams are among those, so a loop
+// whose every round was long would otherwise hear next to nothing, however urgent.
+const pressingRound = 2 * spareRound
+
+func (l *Loop) pressingTurn(f func()) {
+	before := l.use.Busy
+	l.turn(f)
+	l.passed += l.use.Busy - before
+	if l.passed > pressingRound && len(l.spare) > 0 {
+		l.runSpare()
+	}
+}
+
 func (l *Loop) runSpare() (more bool) {
+	l.passed = 0
 	for until, left := l.use.Busy+spareRound, len(l.spare); left > 0 && l.use.Busy < until; left-- {
 		f := l.spare[0].f
 		l.spare[0], l.spare = nil, l.spare[1:]

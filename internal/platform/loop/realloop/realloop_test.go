@@ -80,3 +80,20 @@ func TestEachNumberIsWorkedOnOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestALongRoundOfPostsLetsBulkWorkIn(t *testing.T) {
+	l := looptest.New(t, 1)
+	const posts = 5
+	ran, ranBySlice := 0, 0
+	l.Spare(func() { ranBySlice = ran })
+	for range posts {
+		l.Post(func() {
+			time.Sleep(5 * time.Millisecond)
+			ran++
+		})
+	}
+	l.Await(func() bool { return ran == posts })
+	if ranBySlice != 1 {
+		t.Errorf("the slice waited for %d long posts", ranBySlice)
+	}
+}
