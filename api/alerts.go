@@ -52,6 +52,7 @@ const (
 	RolloutHalted     AlertKind = "rollout-halted"
 	ClusterHeld       AlertKind = "cluster-held"
 	PlanEnding        AlertKind = "plan-ending"
+	ContactWanted     AlertKind = "contact-wanted"
 	RelayFull         AlertKind = "relay-full"
 	QuotaFull         AlertKind = "quota-full"
 	BuilderDown       AlertKind = "builder-down"
@@ -68,7 +69,7 @@ var AlertKinds = []AlertKind{
 	HoldLost, DataLost, DataInDoubt,
 	RolloutFailed, RolloutStuck, AppDegraded, AppRestarting, AppWasDown, JobFailed, MetricsMissing, AppMissing, GenerationLost, ReleaseGone, AppLacking, ClusterHeld, RolloutHalted,
 	OutboxStuck, OutboxFull, OutboxLate,
-	StandbyDown, ZoneShared, BuilderDown, BuildersBehind, DiskFilling, PlanEnding, RelayFull, QuotaFull, BackupOld, WebhookFailing,
+	StandbyDown, ZoneShared, BuilderDown, BuildersBehind, DiskFilling, PlanEnding, ContactWanted, RelayFull, QuotaFull, BackupOld, WebhookFailing,
 }
 
 // Alert is one thing that needs a person. Its kind and subject identify it.

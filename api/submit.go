@@ -313,6 +313,8 @@ type Forecast struct {
 	// Cautious is when it should run if any one window on its way fails. It is null
 	// if the links never close, or no later window is planned.
 	Cautious *time.Time `json:"cautious,omitempty"`
+	// MissesWindow is set if the bytes come long after the first contact. WantedContacts may then have a request for it.
+	MissesWindow bool `json:"missesWindow,omitempty"`
 	// Silent names the relays on the way that have stopped reporting. With any,
 	// there is no route and no time.
 	Silent []string `json:"silent,omitempty"`

@@ -79,7 +79,7 @@ type visitor struct {
 func (g *Ground) visiting(view status.View) *status.View {
 	v := &visitor{view.Group.(*detached), g, map[status.Subject]planner.Forecast{}, map[contact.Link]*contact.Survey{}, map[[2]digest.Sum]*int64{}}
 	view.Network, view.Planner, view.Prepare, view.Percent = v, v, v.prepare, v.percent
-	view.SentAhead = v.sentAhead
+	view.SentAhead, view.Gains = v.sentAhead, v.gains
 	return &view
 }
 

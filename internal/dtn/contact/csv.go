@@ -297,12 +297,6 @@ func (r *row) metered() bool {
 func (s Schedule) CSV(name func(Node) string, copied Copy) []byte {
 	var text bytes.Buffer
 	out := csv.NewWriter(&text)
-	site := func(node Node) string {
-		if text := name(node); strings.Trim(text, "0123456789") != "" {
-			return text
-		}
-		return fmt.Sprint("ipn:", node)
-	}
 	// The mark heads an empty column, where it outlasts a spreadsheet's sorting and troubles no reader of CSV.
 	header := columnNames
 	if mark := copied.mark(); mark != "" {
@@ -314,11 +308,25 @@ func (s Schedule) CSV(name func(Node) string, copied Copy) []byte {
 		if _, found := slices.BinarySearchFunc(s.Metered, c.Link(), Link.Compare); found {
 			metered = "yes"
 		}
-		_ = out.Write([]string{
-			site(c.From), site(c.To), c.Start.UTC().Format(time.RFC3339Nano), c.End.UTC().Format(time.RFC3339Nano),
-			strconv.FormatInt(c.Rate, 10), strconv.FormatFloat(c.Delay.Seconds(), 'f', -1, 64), metered, "",
-		}[:len(header)])
+		_ = out.Write(append(c.Cells(name), metered, "")[:len(header)])
 	}
 	out.Flush()
 	return text.Bytes()
+}
+
+// Columns are those that a table needs.
+func Columns() []string { return slices.Clone(columnNames[:meteredColumn]) }
+
+// Cells are a contact's, under Columns. name is as for CSV.
+func (c Contact) Cells(name func(Node) string) []string {
+	site := func(node Node) string {
+		if text := name(node); strings.Trim(text, "0123456789") != "" {
+			return text
+		}
+		return fmt.Sprint("ipn:", node)
+	}
+	return []string{
+		site(c.From), site(c.To), c.Start.UTC().Format(time.RFC3339Nano), c.End.UTC().Format(time.RFC3339Nano),
+		strconv.FormatInt(c.Rate, 10), strconv.FormatFloat(c.Delay.Seconds(), 'f', -1, 64),
+	}
 }

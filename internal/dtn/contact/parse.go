@@ -104,7 +104,8 @@ func parse(sites map[string]Node, name string, data []byte, epoch *origin) (*Pla
 	if mistake != nil {
 		return nil, mistake
 	}
-	if len(contacts) == 0 {
+	adds := hasAddsMark(text)
+	if len(contacts) == 0 && !adds {
 		return nil, &ParseError{Cause: ErrNoContacts}
 	}
 
@@ -116,6 +117,7 @@ func parse(sites map[string]Node, name string, data []byte, epoch *origin) (*Pla
 	if err != nil {
 		return nil, &ParseError{Line: lineOf(err, contacts), Cause: err}
 	}
+	plan.adds = adds
 	if plan.copied, err = readCopy(text); err != nil {
 		return nil, &ParseError{Cause: err}
 	}

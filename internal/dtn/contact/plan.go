@@ -123,6 +123,8 @@ type Plan struct {
 	summed sync.Once
 	// copied is set for a file that was written out from a plan.
 	copied Copy
+	// adds is set for a file with the AddsMark.
+	adds bool
 	// These are set by WithBearers.
 	planned    *Plan
 	bearers    map[Link][]Bearer

@@ -46,6 +46,7 @@ func (p *Plan) FollowedBy(next *Plan, now time.Time) (*Plan, error) {
 }
 
 // Merge is the plan with part's links replaced over the time that part spans. A metered link stays so.
+// If part OnlyAdds, it replaces them only while its own contacts last.
 func (p *Plan) Merge(part *Plan, now time.Time) (*Plan, error) {
 	start, end := part.Span()
 	lastStart := now
@@ -53,13 +54,16 @@ func (p *Plan) Merge(part *Plan, now time.Time) (*Plan, error) {
 		lastStart = later(lastStart, c.Start)
 	}
 	kept, err := p.remaining(now, lastStart.Add(unrolled), func(l Link) (from, until time.Time) {
-		if !part.speaksOf(l) {
+		if part.adds || !part.speaksOf(l) {
 			return Forever, Forever
 		}
 		return start, end
 	})
 	if err != nil {
 		return nil, err
+	}
+	if part.adds {
+		kept = part.outside(kept)
 	}
 	// Nodes seek their former neighbours when a link's contacts have run out, so its last one stays.
 	for l, contacts := range p.byLink {

@@ -1,6 +1,8 @@
 package custody
 
 import (
+	"time"
+
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/fleet"
@@ -26,28 +28,14 @@ type Guess struct {
 // region. Those of one app and size are taken to be one patch. Where much
 // work waits they are fitted into the standing bookings, and then name no delays.
 func (n *Node) Quote(guesses []Guess) []schedule.Outlook {
-	outlooks, extras := make([]schedule.Outlook, len(guesses)), make([]*fleet.Job, len(guesses))
-	type content struct {
-		app  string
-		size int64
-	}
-	patches, byRegion := map[content]*pieces.Patch{}, map[*fleet.Region][]*fleet.Job{}
-	for i, guess := range guesses {
-		cluster := n.fleet.Sites[guess.Cluster]
-		if cluster == nil {
-			outlooks[i].Bytes = guess.Bytes
-			continue
+	outlooks, extras := make([]schedule.Outlook, len(guesses)), guessedJobs(n.fleet, guesses, n.links.Now())
+	byRegion := map[*fleet.Region][]*fleet.Job{}
+	for i, extra := range extras {
+		if extra == nil {
+			outlooks[i].Bytes = guesses[i].Bytes
+		} else {
+			byRegion[extra.Cluster.Region] = append(byRegion[extra.Cluster.Region], extra)
 		}
-		size := min(max(guess.Bytes, 0), message.MaxPatchSize)
-		same := content{guess.App, size}
-		if patches[same] == nil {
-			patches[same] = &pieces.Patch{Size: size, Count: message.PieceCount(size), Held: span.Whole(message.PieceCount(size))}
-		}
-		extras[i] = &fleet.Job{Cluster: cluster, App: guess.App, Priority: guess.Priority, Since: n.links.Now(), Patches: []*pieces.Patch{patches[same]}}
-		if shipped := cluster.JobsOf(guess.App); len(shipped) > 0 {
-			extras[i].Team = shipped[0].Team
-		}
-		byRegion[cluster.Region] = append(byRegion[cluster.Region], extras[i])
 	}
 	waiting := 0
 	for r := range byRegion {
@@ -73,4 +61,29 @@ func (n *Node) Quote(guesses []Guess) []schedule.Outlook {
 		outlooks[i].Delays = delays
 	}
 	return outlooks
+}
+
+// guessedJobs has a job for each guess, or nil if the fleet lacks its cluster.
+func guessedJobs(f *fleet.Fleet, guesses []Guess, now time.Time) []*fleet.Job {
+	type content struct {
+		app  string
+		size int64
+	}
+	jobs, patches := make([]*fleet.Job, len(guesses)), map[content]*pieces.Patch{}
+	for i, guess := range guesses {
+		cluster := f.Sites[guess.Cluster]
+		if cluster == nil {
+			continue
+		}
+		size := min(max(guess.Bytes, 0), message.MaxPatchSize)
+		same := content{guess.App, size}
+		if patches[same] == nil {
+			patches[same] = &pieces.Patch{Size: size, Count: message.PieceCount(size), Held: span.Whole(message.PieceCount(size))}
+		}
+		jobs[i] = &fleet.Job{Cluster: cluster, App: guess.App, Priority: guess.Priority, Since: now, Patches: []*pieces.Patch{patches[same]}}
+		if shipped := cluster.JobsOf(guess.App); len(shipped) > 0 {
+			jobs[i].Team = shipped[0].Team
+		}
+	}
+	return jobs
 }

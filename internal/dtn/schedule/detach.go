@@ -22,23 +22,9 @@ type Round struct {
 // Detach copies an input, and returns a function that makes its Round. That
 // function may run off the loop, and its result names the fleet's own sites, jobs and patches.
 func Detach(live *Input) func() Round {
-	d, in := live.Fleet.Detach(live.Region), *live
-	links := linksAt{}
-	for _, peer := range live.Region.Peers {
-		link := linkAt{goodput: live.Links.Goodput(peer.Node), heard: live.Links.Heard(peer.Node), underWay: live.Links.UnderWay(peer.Node)}
-		if peer.Open {
-			link.room = live.Links.Room(peer.Node)
-		}
-		for _, run := range live.Links.Runs(peer.Node) {
-			run.Sending = new(*run.Sending)
-			run.Patch = d.Patch(run.Patch)
-			link.runs = append(link.runs, run)
-		}
-		links[peer.Node] = link
-	}
-	in.Fleet, in.Region, in.Links, in.Usage = d.Fleet, d.Region, links, maps.Clone(live.Usage)
+	in, d := detach(live)
 	return func() Round {
-		made := Queues(&in)
+		made := Queues(in)
 		queues, bookings := map[*fleet.Site]Queue{}, []*Booking{made.Booking}
 		for peer, q := range made.Queues {
 			q.Parcels = slices.Clone(q.Parcels)
@@ -56,6 +42,31 @@ func Detach(live *Input) func() Round {
 		made.Queues = queues
 		return made
 	}
+}
+
+// Copy is an input that may be booked off the loop. Its bookings name its own sites, jobs and patches.
+func Copy(live *Input) *Input {
+	in, _ := detach(live)
+	return in
+}
+
+func detach(live *Input) (*Input, *fleet.Detached) {
+	d, in := live.Fleet.Detach(live.Region), *live
+	links := linksAt{}
+	for _, peer := range live.Region.Peers {
+		link := linkAt{goodput: live.Links.Goodput(peer.Node), heard: live.Links.Heard(peer.Node), underWay: live.Links.UnderWay(peer.Node)}
+		if peer.Open {
+			link.room = live.Links.Room(peer.Node)
+		}
+		for _, run := range live.Links.Runs(peer.Node) {
+			run.Sending = new(*run.Sending)
+			run.Patch = d.Patch(run.Patch)
+			link.runs = append(link.runs, run)
+		}
+		links[peer.Node] = link
+	}
+	in.Fleet, in.Region, in.Links, in.Usage = d.Fleet, d.Region, links, maps.Clone(live.Usage)
+	return &in, d
 }
 
 // attach makes what is read of a finished booking name the originals, without reading those.

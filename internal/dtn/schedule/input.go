@@ -23,6 +23,9 @@ type Input struct {
 	Usage  Usage
 	// Order is from the last call that returned one.
 	Order Order
+	// Stretch, if set, says how much longer than planned each contact is supposed to last. Such a
+	// booking shows what more time would gain, and nothing may be sent by it.
+	Stretch func(contact.Contact) time.Duration
 
 	flying map[digest.Short][]flight
 	// insertion is nil unless only some jobs are booked.

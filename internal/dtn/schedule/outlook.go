@@ -38,7 +38,9 @@ type Cargo struct {
 	App      string
 	Priority message.Priority
 	Bytes    int64
-	rank     place
+	// Left is when the last of them has been sent.
+	Left time.Time
+	rank place
 }
 
 // Outlook is how and when an app's patches should reach a cluster.

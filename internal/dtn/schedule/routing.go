@@ -3,6 +3,7 @@ package schedule
 import (
 	"math"
 	"slices"
+	"time"
 
 	"lodestar/internal/dtn/fleet"
 	"lodestar/internal/dtn/pieces"
@@ -172,7 +173,7 @@ func (b *Booking) take(j *ranked, p *pieces.Patch, l lot, route []leg, result *o
 		}
 		arrives, risk = left+hop.window.delay, max(risk, b.risk(hop.window, left))
 		if b.fleet.Self == b.fleet.Ground && !b.trial {
-			hop.window.load(j, j.plainRank(b.Made), bytes, gap{hop.leaves, left})
+			hop.window.load(j, j.plainRank(b.Made), bytes, gap{hop.leaves, left}, b.time(left))
 			hops = append(slices.Grow(hops, len(route)-k), Hop{From: hop.edge.from.Node, To: hop.edge.to.Node, Leaves: b.time(hop.leaves), Arrives: b.time(arrives)})
 		}
 		yielded := b.yields && b.deadline < never && k < len(route)-1
@@ -197,14 +198,14 @@ func (b *Booking) firstHop(l lot, start leg) *fleet.Site {
 	return nil
 }
 
-func (s *window) load(j *ranked, rank place, bytes int64, sent gap) {
+func (s *window) load(j *ranked, rank place, bytes int64, sent gap, left time.Time) {
 	if len(s.cargo) == 0 {
 		s.loaded = sent
 	}
 	s.loaded = gap{min(s.loaded.from, sent.from), max(s.loaded.to, sent.to)}
 	if k := len(s.cargo) - 1; k >= 0 && s.cargo[k].Cluster == j.Cluster.Node && s.cargo[k].App == j.App {
-		s.cargo[k].Bytes += bytes
+		s.cargo[k].Bytes, s.cargo[k].Left = s.cargo[k].Bytes+bytes, fleet.Later(s.cargo[k].Left, left)
 		return
 	}
-	s.cargo = append(s.cargo, Cargo{Cluster: j.Cluster.Node, App: j.App, Priority: j.Priority, Bytes: bytes, rank: rank})
+	s.cargo = append(s.cargo, Cargo{Cluster: j.Cluster.Node, App: j.App, Priority: j.Priority, Bytes: bytes, Left: left, rank: rank})
 }

@@ -145,7 +145,7 @@ func (b *Booking) addEdge(from, to *vertex, past bool) {
 		if !ok {
 			return nil
 		}
-		return b.reserve(newWindow(expect(from.Site, survey, c), goodput, b.at(fleet.Later(c.Start, since)), b.at(c.End)))
+		return b.reserve(newWindow(expect(from.Site, survey, c), goodput, b.at(fleet.Later(c.Start, since)), b.at(in.endOf(c))))
 	}
 	if from.Site == in.Fleet.Self && to.Open {
 		// The link knows better than the plan how long this one lasts, and at what rate.
@@ -154,6 +154,7 @@ func (b *Booking) addEdge(from, to *vertex, past bool) {
 		// What the link has taken already goes first.
 		free := &l.open.free[0]
 		free.from = min(max(0, free.to-float64(in.Links.Room(to.Node))/l.open.rate), mostBacklog)
+		b.stretchOpen(l.open)
 		b.reserve(l.open)
 		b.open = append(b.open, l)
 	}

@@ -47,8 +47,11 @@ type finding struct {
 func (a Alerter) Run(ctx context.Context) {
 	posters := map[string]*poster{}
 	sighted, merger := map[string]time.Time{}, newMerger()
+	var contacts wants
+	go contacts.search(ctx, a)
+	look := func(done func(finding, error)) { a.look(&contacts, done) }
 	for wait.For(ctx, lookEvery) {
-		if found, err := loop.Ask(ctx, a.Loop, a.look); err != nil && ctx.Err() == nil {
+		if found, err := loop.Ask(ctx, a.Loop, look); err != nil && ctx.Err() == nil {
 			a.Log.Warn("cannot look for alerts", "error", err)
 		} else if news := merger.news(found, sighted, time.Now()); news.HasFindings() {
 			_ = a.commit(ctx, news) // what fails is found again by the next look, here or on the next leader
@@ -84,7 +87,7 @@ func (a Alerter) serve(ctx context.Context, hook ledger.Webhook, p *poster) {
 }
 
 // look reads a snapshot, off the loop.
-func (a Alerter) look(done func(finding, error)) {
+func (a Alerter) look(contacts *wants, done func(finding, error)) {
 	if _, leading := a.Ground.Alerting(); !leading {
 		done(finding{}, nil)
 		return
@@ -92,6 +95,7 @@ func (a Alerter) look(done func(finding, error)) {
 	ground.Oversee(a.Ground, func(view status.View) (found finding, err error) {
 		found = onRecord(view.Ledger)
 		found.alerts, err = view.EachAlert()
+		found.alerts = contacts.renew(found.alerts)
 		found.keepUnheard(view.Ledger)
 		return found, err
 	}, done)

@@ -73,6 +73,11 @@ type difference struct {
 // With merge it replaces only the links that it names, over the time that it spans. old is the charter's.
 // behind are the sites that have yet to confirm old.
 func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, merge bool, now time.Time, behind ...contact.Node) (Draft, error) {
+	if file.OnlyAdds() && !merge {
+		return Draft{}, api.Errorf(api.Invalid, "the file is marked %s, so it is no whole plan; apply it with --merge", contact.AddsMark)
+	} else if file.OnlyAdds() && len(file.Nodes()) == 0 {
+		return newDraft(fleet, charter), nil
+	}
 	splice, takesOver := old.FollowedBy, now
 	start, end := file.Span()
 	if merge {
@@ -97,7 +102,7 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 	if !draft.reachesAny(plan, takesOver) {
 		return Draft{}, api.Errorf(api.Invalid, "the plan has no contact from the ground to any site after %s; check its node numbers and --epoch", stamp(now))
 	}
-	if merge {
+	if merge && !file.OnlyAdds() {
 		draft.checkEnds(old, file, now)
 	}
 	draft.Charter.Plan = plan.Encode()
@@ -118,7 +123,9 @@ func Plan(fleet spec.Fleet, charter message.Charter, old, file *contact.Plan, me
 	changesFrom := map[contact.Node]time.Time{}
 	for k, link := range slices.SortedFunc(maps.Keys(differences), contact.Link.Compare) {
 		d := differences[link]
-		if k < mostLinks {
+		if k < mostLinks && file.OnlyAdds() {
+			draft.change("%s to %s: %d contacts lengthened or added, from %s", draft.name(link.From), draft.name(link.To), d.added, stamp(d.first))
+		} else if k < mostLinks {
 			draft.change("%s to %s: %d contacts added and %d dropped, from %s", draft.name(link.From), draft.name(link.To), d.added, d.dropped, stamp(d.first))
 		} else if k == mostLinks {
 			draft.change("%d more directions change", len(differences)-k)

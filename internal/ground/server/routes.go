@@ -220,6 +220,7 @@ func (s *Server) addFleet() {
 	read(s, "/v1/contacts", "contacts", "The coming contacts, with what each will carry", func(view status.View, in span) ([]api.Contact, error) {
 		return view.Only(status.Excerpt(in.Excerpt)).Contacts(in.Site, time.Duration(in.WithinSeconds)*time.Second)
 	})
+	read(s, "/v1/contacts/wanted", "wanted-contacts", "The extra contact time that would save the most lateness", status.WantedContacts)
 	read(s, "/v1/queue", "queue", "The backlog of each link", func(view status.View, in Excerpt) ([]api.Backlog, error) {
 		return view.Only(status.Excerpt(in)).Queue()
 	})

@@ -14,6 +14,8 @@ import (
 // mostContacts bounds one answer.
 const mostContacts = 50_000
 
+var errPlanBehind = api.Errorf(api.Unavailable, "the newest contact plan has not reached this replica")
+
 // Contacts lists those that are open or open within a time, in order of start.
 // A site's name, unless empty, keeps only those to and from it.
 func (v View) Contacts(site string, within time.Duration) ([]api.Contact, error) {
@@ -21,7 +23,7 @@ func (v View) Contacts(site string, within time.Duration) ([]api.Contact, error)
 		return nil, api.Errorf(api.NotFound, "there is no site named %q", site)
 	}
 	if v.Network.Charter().Version < v.Ledger.Fleet().Charter.Version {
-		return nil, api.Errorf(api.Unavailable, "the newest contact plan has not reached this replica")
+		return nil, errPlanBehind
 	}
 	type window struct {
 		link  contact.Link

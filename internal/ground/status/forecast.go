@@ -203,6 +203,7 @@ func (v View) describe(pair *ledger.Pair, step ledger.Step, app spec.App, eta *t
 		if len(described.Silent) > 0 {
 			return described
 		}
+		described.MissesWindow = missesWindow(v, pair, step, forecast)
 	}
 	if eta != nil && len(v.cutOffBy(pair.Cluster)) == 0 {
 		described.Confirmed = v.notPast(optional(v.inbound(pair.Cluster, *eta)))

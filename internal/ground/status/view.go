@@ -11,6 +11,7 @@ import (
 	"lodestar/internal/dtn/contact"
 	"lodestar/internal/dtn/custody"
 	"lodestar/internal/dtn/schedule"
+	"lodestar/internal/dtn/wanted"
 	"lodestar/internal/ground/builds"
 	"lodestar/internal/ground/ledger"
 	"lodestar/internal/ground/planner"
@@ -57,6 +58,8 @@ type View struct {
 	Planner Planner
 	// SentAhead is the planner's Ahead for some clusters.
 	SentAhead func(clusters []contact.Node, app string) []planner.Ahead
+	// Gains blocks. It covers at least a site's and an app's releases, or all if those are zero.
+	Gains func(terms wanted.Terms, site contact.Node, app string) []wanted.Gain
 	// Prepare, if set, is told of the forecasts that the Planner is about to be asked for.
 	Prepare func([]Subject)
 	Network Network

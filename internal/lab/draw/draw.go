@@ -79,6 +79,7 @@ func New(seed uint64) (*Case, error) {
 	drawRestores(c)
 	drawRegions(c)
 	drawEdits(c)
+	drawGrants(c)
 	return c, drawBearers(c)
 }
 

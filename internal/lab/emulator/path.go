@@ -41,6 +41,25 @@ func newPath(l contact.Link, w Weather, epoch time.Time, random *rand.Rand) *pat
 			p.weather = row
 		}
 	}
+	p.foresee(w, epoch)
+	for _, d := range w.Downloads {
+		if d.From == l.From && d.To == l.To {
+			p.downloads = append(p.downloads, &download{next: epoch.Add(d.Start), end: epoch.Add(d.End)})
+		}
+	}
+	p.queue = queueLimit
+	if p.ip && p.weather.Queue > 0 {
+		p.queue = p.weather.Queue
+	}
+	p.intact = p.trials(p.weather.Corrupt) - 1
+	p.enter(random.Float64() < p.weather.Loss)
+	return p
+}
+
+// foresee takes the link's outages and real openings from the weather.
+func (p *path) foresee(w Weather, epoch time.Time) {
+	l := p.link
+	p.outages, p.actual = nil, nil
 	for _, o := range w.Outages {
 		if o.From.Matches(l.From) && o.To.Matches(l.To) {
 			p.outages = append(p.outages, contact.Contact{Start: epoch.Add(o.Start), End: epoch.Add(o.End)})
@@ -54,19 +73,7 @@ func newPath(l contact.Link, w Weather, epoch time.Time, random *rand.Rand) *pat
 			})
 		}
 	}
-	for _, d := range w.Downloads {
-		if d.From == l.From && d.To == l.To {
-			p.downloads = append(p.downloads, &download{next: epoch.Add(d.Start), end: epoch.Add(d.End)})
-		}
-	}
-	p.queue = queueLimit
-	if p.ip && p.weather.Queue > 0 {
-		p.queue = p.weather.Queue
-	}
 	slices.SortFunc(p.outages, func(a, b contact.Contact) int { return a.Start.Compare(b.Start) })
-	p.intact = p.trials(p.weather.Corrupt) - 1
-	p.enter(random.Float64() < p.weather.Loss)
-	return p
 }
 
 // trials draws how many tries it takes for something of a chance to happen.

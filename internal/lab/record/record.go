@@ -47,6 +47,7 @@ const (
 	Damaged    Kind = "damaged"    // T, Cluster, Machine, App: a bit has flipped in that machine's copy of one of the app's releases
 	Retired    Kind = "retired"    // T, Cluster, Machine: the crew has first seen that machine retired
 	Backup     Kind = "backup"     // T: when the one that the ground is restored from was asked for
+	Granted    Kind = "granted"    // T, From, To, Ends, Seconds: the contact that was to end then lasts so much longer
 	Outcome    Kind = "outcome"    // T, Cluster, App, Generation, State: the ground's history, in the end
 
 	Link  Kind = "link"  // From, To, Bytes
@@ -105,9 +106,10 @@ type Event struct {
 	State    string   `json:"state"` // empty before the first report
 	Observed *float64 `json:"observed"`
 
-	From  uint64 `json:"from"`
-	To    uint64 `json:"to"`
-	Bytes int64  `json:"bytes"`
+	From  uint64  `json:"from"`
+	To    uint64  `json:"to"`
+	Bytes int64   `json:"bytes"`
+	Ends  float64 `json:"ends"`
 
 	Name      string `json:"name"`
 	PeakBytes int64  `json:"peak_bytes"`
@@ -134,6 +136,8 @@ func (e Event) fields() []any {
 			fields = append(fields, "on", e.On)
 		}
 		return fields
+	case Granted:
+		return []any{"t", e.T, "from", e.From, "to", e.To, "ends", e.Ends, "seconds", e.Seconds}
 	case Hotfix, Returned:
 		return []any{"t", e.T, "line", e.Line, "cluster", e.Cluster, "generation", e.Generation}
 	case Chosen:

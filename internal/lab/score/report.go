@@ -85,6 +85,7 @@ type Figures struct {
 	ReturnBytes float64            `json:"returnBytesPerMachineDay"`
 	PaidBytes   int64              `json:"paidBytes"`
 	Cost        float64            `json:"cost"`
+	Contact     Grants             `json:"contactSeconds"`
 }
 
 // Figures sums the result up.
@@ -95,7 +96,7 @@ func (r *Result) Figures() Figures {
 	}
 	return Figures{
 		Scenario: r.Scenario, Broken: append([]Finding{}, r.Broken...), Lateness: lateness, Wait: r.Wait(), LastSite: r.LastSite(),
-		Status: r.StatusLateness(), Save: Summarize(r.Saves), LinkBytes: r.LinkBytes, ReturnBytes: r.ReturnBytes, PaidBytes: r.PaidBytes, Cost: r.Cost,
+		Status: r.StatusLateness(), Save: Summarize(r.Saves), LinkBytes: r.LinkBytes, ReturnBytes: r.ReturnBytes, PaidBytes: r.PaidBytes, Cost: r.Cost, Contact: r.Grants,
 	}
 }
 
@@ -144,6 +145,9 @@ func (r *Result) Report() string {
 	row("wait", r.Wait())
 	row("last site", r.LastSite())
 	say("links carried %.3f GB; clusters sent %.0f bytes per machine per day", float64(r.LinkBytes)/1e9, r.ReturnBytes)
+	if g := r.Grants; g.Extra > 0 {
+		say("%.0f more minutes of contact were granted, %.1f%% of those planned", g.Extra/60, 100*g.Extra/max(1, g.Planned))
+	}
 	if r.PaidBytes > 0 {
 		say("%.3f MB of that was paid for; bearers cost %.2f", float64(r.PaidBytes)/1e6, r.Cost)
 	}

@@ -95,6 +95,8 @@ type Result struct {
 	// ReturnBytes is what clusters sent, per machine and day.
 	ReturnBytes float64
 
+	Grants Grants
+
 	// Lost are the ops whose every copy went with the ground's disks.
 	Lost []LostOp
 
@@ -167,9 +169,14 @@ type checker struct {
 func Check(s *scenario.Scenario, events []record.Event) *Result {
 	events = slices.Clone(events)
 	slices.SortStableFunc(events, func(a, b record.Event) int { return cmp.Compare(a.T, b.T) })
-	s = new(*s)
+	planned := s
+	s, err := s.WithGrants(events)
+	if err != nil {
+		return &Result{Scenario: planned.Name, Broken: []Finding{{Possible, err.Error()}}, network: newNetwork(planned)}
+	}
 	s.Faults = s.Felt(s.Faults)
 	c := newChecker(s, events)
+	c.Grants = grantsOf(planned, events)
 	c.hotfixes = hotfixEvents(events)
 	c.checkAnswers(events)
 	for _, h := range c.histories {

@@ -17,6 +17,7 @@ import (
 	"lodestar/internal/cluster/agent"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/dtn/contact"
+	"lodestar/internal/dtn/wanted"
 	"lodestar/internal/lab/play"
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
@@ -71,6 +72,8 @@ type Script struct {
 	// Offers are for the apps of Commands.
 	Offers  []scenario.Offer `json:",omitempty"`
 	Regions *Regions         `json:",omitempty"`
+	// Grants, if set, are the terms of a provider that grants what `contacts wanted` asks for. The script may then have no Plans.
+	Grants *wanted.Terms `json:",omitempty"`
 	// Standbys, if set, replaces the scenario's.
 	Standbys map[string]int `json:",omitempty"`
 }
@@ -139,6 +142,7 @@ type run struct {
 	owesResume     bool
 	unfinished     int // people's tasks, which are being retried
 	plans          replanner
+	provider       *provider
 	restorer       restorer
 	upgrades       upgrades
 	etas, cautious map[opTarget]float64
@@ -216,6 +220,9 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (outcome *O
 func (r *run) schedule(script Script) {
 	r.rotate(r.scenario.Fleet, script.Rotations)
 	r.replan(script.Plans)
+	if script.Grants != nil {
+		r.provider = &provider{run: r, terms: *script.Grants, granted: r.scenario}
+	}
 	r.scheduleRestore(script.Restore)
 	r.playReplacements()
 	r.playUpgrades()
@@ -302,6 +309,9 @@ func (r *run) play(ctx context.Context, ambushes []Ambush) error {
 			return err
 		}
 		r.world.Run(min(stride, end-r.now()))
+		if err := r.provider.attend(); err != nil {
+			return err
+		}
 		r.vouch()
 		r.rescue()
 		r.lookAtImages()

@@ -15,8 +15,8 @@ func oneSite(t *testing.T, size int, plan, ops string) string {
 	dir := t.TempDir()
 	for name, text := range map[string]string{
 		"fleet.yaml":     "ground: {node: 1}\nclusters: [{name: mars, node: 2, machines: 1, quota: 10GB}]\n",
-		"scenario.yaml":  fmt.Sprintf("{name: one, seed: 1, duration: 2h, drain: 22h, apps: [{name: web, size: %d, kind: binary, replicas: 1, preinstalled: [mars]}]}", size),
-		"contacts.ionrc": "a range +0 +90000 1 2 1\n" + plan, "weather.yaml": "links: []", "faults.jsonl": "", "ops.jsonl": ops,
+		"scenario.yaml":  fmt.Sprintf("{name: one, seed: 1, duration: 2h, drain: 288h, apps: [{name: web, size: %d, kind: binary, replicas: 1, preinstalled: [mars]}]}", size),
+		"contacts.ionrc": "a range +0 +1100000 1 2 1\n" + plan, "weather.yaml": "links: []", "faults.jsonl": "", "ops.jsonl": ops,
 	} {
 		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
 			t.Fatal(err)

@@ -169,7 +169,12 @@ func (a *applier) run(ctx context.Context) error {
 	if err := a.nameStillFrozen(ctx, changes); err != nil {
 		failures = append(failures, err)
 	}
-	return apply.Join(append(failures, a.term.print(results, func(w io.Writer) { a.print(w, results) })))
+	return apply.Join(append(failures, a.term.print(results, func(w io.Writer) {
+		a.print(w, results)
+		if !a.dryRun {
+			offerContacts(ctx, w, a.client, results...)
+		}
+	})))
 }
 
 // change is a file, and how it differs from what is wanted.

@@ -25,7 +25,7 @@ func newContacts(term *terminal) *cobra.Command {
 	command.Flags().StringVar(&site, "site", "", "only those to and from this cluster or relay")
 	durationFlag(command, &within, "within", "how far ahead to look (default 24h)")
 	_ = command.RegisterFlagCompletionFunc("site", completeClusters)
-	command.AddCommand(newContactsApply(term), newContactsGet(term), newContactsBehind(term))
+	command.AddCommand(newContactsApply(term), newContactsGet(term), newContactsWanted(term), newContactsBehind(term))
 	return operatorCommand(command, func(cmd *cobra.Command, client *api.Client, _ []string) error {
 		contacts, err := client.Contacts(cmd.Context(), site, within)
 		if err != nil {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lodestar/internal/dtn/wanted"
 	"lodestar/internal/lab/draw"
 	"lodestar/internal/lab/record"
 	"lodestar/internal/lab/scenario"
@@ -38,10 +39,11 @@ type labSimOptions struct {
 	log                 []string
 	hotfixes            string
 	hashes              bool
+	grants              wanted.Terms
 }
 
 func newLabSim(term *terminal) *cobra.Command {
-	var options labSimOptions
+	options := labSimOptions{grants: wanted.Terms{Notice: wanted.Usual.Notice}}
 	command := &cobra.Command{
 		Use:   "sim {SCENARIO | --draw COUNT}",
 		Short: "Play a scenario in one process under virtual time",
@@ -69,6 +71,9 @@ func newLabSim(term *terminal) *cobra.Command {
 	flags.StringVar(&options.costs, "patch-costs", "real", "what making and applying a patch cost: real, as for real software on the scenario's computers, or nominal, as in release 2.0")
 	// Shows what --hotfix would gain a scenario. Off because a hotfix changes what runs. See journal/hotfix.md.
 	flags.StringVar(&options.hotfixes, "hotfixes", "", "give every urgent op of the scenario a hotfix, and its second generation this priority")
+	// Halves lateness on most shapes. Off because few providers can grant time; use it to see what yours would gain. See journal/asking-for-time.md.
+	durationFlag(command, &options.grants.Most, "grant", "grant what 'contacts wanted' asks for, up to this much for each window")
+	durationFlag(command, &options.grants.Notice, "notice", "with --grant, how long before a window ends it must be asked for (default 1h)")
 	flags.StringVar(&options.profile, "cpu-profile", "", "write a CPU profile to this file")
 	return command
 }
@@ -85,6 +90,8 @@ func (o *labSimOptions) check(args []string) error {
 		return exit.BadInput.Errorf("--tile needs a scenario")
 	case o.draw > 0 && o.hotfixes != "":
 		return exit.BadInput.Errorf("--hotfixes needs a scenario")
+	case o.draw > 0 && o.grants.Most > 0:
+		return exit.BadInput.Errorf("--grant needs a scenario")
 	case o.hashes && o.draw == 0:
 		return exit.BadInput.Errorf("--hashes needs --draw")
 	case o.sweeps() && (o.out != "" || len(o.log) > 0):
@@ -147,6 +154,9 @@ func (o *labSimOptions) play(ctx context.Context, term *terminal, args []string)
 				return nil, exit.BadInput.Errorf("--hotfixes: %v", err)
 			}
 			s = s.WithHotfixes(*second)
+		}
+		if o.grants.Most > 0 {
+			options.Grants = &o.grants
 		}
 		defer sim.TuneHeap(s)()
 		return sim.Run(ctx, s, options)

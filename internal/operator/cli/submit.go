@@ -149,6 +149,9 @@ func (o *submitOptions) report(cmd *cobra.Command, term *terminal, client *api.C
 		}
 		printSaved(term, w, saved)
 		offerHotfix(term, w, retyped(cmd), saved.Clusters)
+		if !o.dryRun {
+			offerContacts(cmd.Context(), w, client, applied{App: saved.App, Clusters: saved.Clusters})
+		}
 		printRemovals(w, saved.Clusters, submission)
 	})
 }

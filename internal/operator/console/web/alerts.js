@@ -56,6 +56,7 @@ const kinds = {
   'cluster-held': ['halted', 'Held', 'held'],
   'rollout-halted': ['halted', 'Halted', 'halted'],
   'plan-ending': ['degraded', 'Plan ending', 'near the plan’s end'],
+  'contact-wanted': ['degraded', 'Wants time', 'site wants contact time', 'sites want contact time'],
   'builder-down': ['degraded', 'Builder down', 'builder down', 'builders down'],
   'builders-behind': ['degraded', 'Builders behind', 'backlog of patches', 'backlogs of patches'],
   'relay-full': ['degraded', 'Nearly full', 'relay nearly full', 'relays nearly full'],

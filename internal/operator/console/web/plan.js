@@ -10,8 +10,9 @@ import {hasRole, read} from './live.js';
 import {announce} from './notices.js';
 import {button, card, fold, muted, problem, table, warning, when} from './parts.js';
 import {upload} from './upload.js';
+import {askForTime} from './wanted.js';
 
-export const planButtons = () => h('div.actions', button('Download the plan', downloadPlan), hasRole('admin') && button('Change the plan', changePlan));
+export const planButtons = () => h('div.actions', button('Download the plan', downloadPlan), button('Ask for more time', askForTime), hasRole('admin') && button('Change the plan', changePlan));
 
 function downloadPlan() {
   const values = {format: 'csv'};
