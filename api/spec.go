@@ -19,6 +19,7 @@ type (
 	Duration      = spec.Duration
 	ConfigFile    = spec.File
 	Hooks         = spec.Hooks
+	HotfixChoice  = spec.Hotfix
 	SendAhead     = spec.SendAhead
 	OnFailure     = spec.OnFailure
 	OnSilence     = spec.OnSilence

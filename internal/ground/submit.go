@@ -18,7 +18,9 @@ func (g *Ground) Submit(caller api.Caller, submission api.Submission, done func(
 }
 
 // prepare makes a submission ready for the log, with its releases on a majority.
-func prepare(s *saving, next func(error)) {
+func prepare(s *saving, next func(error)) { withChosenHotfix(s, prepareAsGiven, next) }
+
+func prepareAsGiven(s *saving, next func(error)) {
 	s.run(next, examine, sealSecrets, findHearing, findForeign, refuseForeign, findRoom, secureReleases)
 }
 

@@ -18,7 +18,9 @@ func (g *Ground) Try(caller api.Caller, trial api.Trial, done func(api.Saved, er
 }
 
 // prepareTrial is prepare for releases that need not be here.
-func prepareTrial(s *saving, next func(error)) {
+func prepareTrial(s *saving, next func(error)) { withChosenHotfix(s, prepareTrialAsGiven, next) }
+
+func prepareTrialAsGiven(s *saving, next func(error)) {
 	s.run(func(err error) {
 		s.submit.With = s.given.With
 		next(err)

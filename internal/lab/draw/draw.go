@@ -71,6 +71,9 @@ func New(seed uint64) (*Case, error) {
 	if err := drawOffers(c); err != nil {
 		return nil, err
 	}
+	if err := drawHotfixChoices(c); err != nil {
+		return nil, err
+	}
 	drawWorkshop(c)
 	drawNeverAhead(c)
 	drawCalendars(c)

@@ -2,6 +2,8 @@ package draw
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"strings"
 
 	"lodestar/internal/lab/scenario"
 )
@@ -16,4 +18,19 @@ func (d *drawer) drawFix(kind scenario.OpKind, versions int) string {
 		return fmt.Sprintf(`,"builtOn":%d`, d.fixing.IntN(versions+1))
 	}
 	return ""
+}
+
+// drawHotfixChoices has some apps choose hotfixes in their files.
+func drawHotfixChoices(c *Case) (err error) {
+	d, header := &drawer{Rand: rand.New(rand.NewPCG(c.Seed, 590))}, string(c.Files[scenario.HeaderFile])
+	for _, app := range c.Scenario.Apps {
+		if name := "{name: " + app.Name + ", "; len(c.Commands) == 0 && d.chance(0.5) {
+			header = strings.Replace(header, name, name+"hotfix: running, ", 1)
+		}
+	}
+	if header != string(c.Files[scenario.HeaderFile]) {
+		c.Files[scenario.HeaderFile] = []byte(header)
+		c.Scenario, err = c.Files.Parse(c.Scenario.Name)
+	}
+	return err
 }

@@ -65,7 +65,7 @@ func (r *run) newOperators(ctx context.Context, fail func(error)) (_ *operators,
 		o.addBuild(op, nil)
 	}
 	for _, op := range o.ops {
-		if op.Hotfix {
+		if o.Scenario.MayHaveHotfix(&op) {
 			return nil, exit.BadInput.Errorf("op %d has a hotfix, which only `lab sim` plays", op.Line)
 		}
 		if op.Kind == scenario.Deploy {

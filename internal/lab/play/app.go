@@ -54,6 +54,7 @@ func (p Program) Submission(app *scenario.App, op *scenario.Op, release digest.S
 	wanted := spec.DefaultApp()
 	wanted.Command, wanted.Health, wanted.Replicas = p.Command, p.Health, spec.Replicas(app.Replicas)
 	wanted.Hooks.BeforeRollout, wanted.Hooks.OnUnknown = p.Hook, spec.Continue
+	wanted.Rollout.Hotfix = app.Hotfix
 	wanted.Env = map[string]string{VersionEnv: strconv.Itoa(op.Version)}
 	if op.Broken {
 		wanted.Env[BrokenEnv] = "1"

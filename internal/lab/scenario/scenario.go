@@ -88,6 +88,8 @@ type App struct {
 	Replicas int        `yaml:"replicas"`
 	// Preinstalled lists the clusters that run version 0 at the start.
 	Preinstalled []string `yaml:"preinstalled"`
+	// Hotfix is its spec.rollout.hotfix. Only the simulator plays that.
+	Hotfix spec.Hotfix `yaml:"hotfix"`
 }
 
 // OpKind is what an operator does.
@@ -173,6 +175,11 @@ func (op *Op) Parent() int {
 		return *op.BuiltOn
 	}
 	return op.Version - 1
+}
+
+// MayHaveHotfix reports whether an op is given a hotfix, or its app's file lets the ground give it one.
+func (s *Scenario) MayHaveHotfix(op *Op) bool {
+	return op.Hotfix || op.Priority == message.Urgent && op.Kind != Remove && s.App(op.App).Hotfix == spec.OnRunning
 }
 
 // WithHotfixes gives every urgent deploy and rollback a hotfix. Its second generation gets a priority.

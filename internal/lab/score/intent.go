@@ -111,7 +111,7 @@ func (c *checker) addIntents(op *scenario.Op, generation uint64, events []record
 		if op.Abandon {
 			h.abandon(op.At.Seconds())
 		}
-		if op.Hotfix {
+		if c.scenario.MayHaveHotfix(op) {
 			h.addHotfix(in, c.hotfixes)
 		}
 		h.intents = append(h.intents, in)

@@ -28,7 +28,7 @@ const (
 func lookahead(s *scenario.Scenario, options Options) time.Duration {
 	contacts := s.Plan.Schedule().Contacts
 	plain := reflect.DeepEqual(options.Script, Script{Seed: options.Seed}) && len(s.Weather.IP)+len(s.Weather.Bearers) == 0
-	fixes := slices.ContainsFunc(s.Ops, func(op scenario.Op) bool { return op.Hotfix })
+	fixes := slices.ContainsFunc(s.Ops, func(op scenario.Op) bool { return s.MayHaveHotfix(&op) })
 	if !plain || fixes || len(contacts) == 0 || len(s.Fleet.Clusters) < leastApart && !options.Apart {
 		return 0
 	}

@@ -18,6 +18,8 @@ import (
 type hotfixes struct {
 	// made keeps each the same at every attempt.
 	made map[*scenario.Op]*api.Hotfix
+	// left are the ops whose hotfix is left to the ground.
+	left []*scenario.Op
 	apps map[string]bool
 	// builtOn has the release that each was made from, by cluster.
 	builtOn map[*scenario.Op]map[string]digest.Sum
@@ -39,6 +41,9 @@ func newHotfixes() hotfixes {
 // prepareHotfix makes an op's change to the release that each cluster has reported, and uploads those fixes.
 func (r *run) prepareHotfix(n *node, op *scenario.Op, done func(error)) {
 	if !op.Hotfix {
+		if r.scenario.MayHaveHotfix(op) && !slices.Contains(r.hotfixes.left, op) {
+			r.hotfixes.left, r.hotfixes.apps[op.App] = append(r.hotfixes.left, op), true
+		}
 		done(nil)
 		return
 	}
@@ -148,6 +153,11 @@ func (r *run) filesOf(app string, version int, release digest.Sum) (on *int, rig
 			fixes := fix.AllReleases()
 			return new(r.catalog.Code(release)), len(fixes) == 0 || slices.Contains(fixes, release)
 		}
+	}
+	if slices.ContainsFunc(r.hotfixes.left, func(op *scenario.Op) bool {
+		return op.App == app && op.Kind == scenario.Deploy && op.Version == version
+	}) {
+		return new(r.catalog.Code(release)), true
 	}
 	return nil, false
 }

@@ -77,6 +77,8 @@ func scalar(t reflect.Type) *jsonschema.Schema {
 		return words(spec.Process, spec.Container, spec.Kubernetes)
 	case reflect.TypeFor[spec.OnFailure]():
 		return words(spec.Revert, spec.Hold)
+	case reflect.TypeFor[spec.Hotfix]():
+		return words(spec.NoHotfix, spec.OnRunning)
 	case reflect.TypeFor[spec.SendAhead]():
 		return words(spec.WhenIdle, spec.Never)
 	case reflect.TypeFor[spec.OnUnknown]():

@@ -210,6 +210,9 @@ type Rollout struct {
 	// Window confines deploys and restarts to some hours. It is off because each then waits for those; set it where
 	// people depend on the app at other times. See journal/calendar.md.
 	Window Window `cbor:"430,keyasint,omitzero" yaml:"window" json:"window,omitzero"`
+	// Hotfix has the ground give urgent rollbacks, and urgent changes of settings, a hotfix if they would wait for bytes. It is off because
+	// a cluster then runs a pairing of release and settings that nobody has tested; set it where settings suit older code. See journal/hotfix.md.
+	Hotfix Hotfix `cbor:"590,keyasint,omitempty" yaml:"hotfix" json:"hotfix,omitempty"`
 	// SendAhead is read only by the ground.
 	SendAhead SendAhead `cbor:"320,keyasint,omitempty" yaml:"sendAhead" json:"sendAhead,omitempty"`
 }

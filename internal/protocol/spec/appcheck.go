@@ -136,6 +136,7 @@ func (a App) checkRollout() error {
 		a.checkSurge(),
 		a.checkWindow(),
 		oneOf("spec.rollout.onFailure", a.Rollout.OnFailure, Revert, Hold),
+		a.checkHotfix(),
 		a.Rollout.SendAhead.check("spec.rollout.sendAhead"),
 		oneOf("spec.hooks.onUnknown", a.Hooks.OnUnknown, Fail, Continue),
 	)

@@ -1,9 +1,29 @@
 package spec
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+
+	"lodestar/internal/platform/yamlfile"
 )
+
+// Hotfix says which hotfix an app's urgent changes get when their submission names none.
+type Hotfix string
+
+// NoHotfix is the default, for which the empty value stands too.
+const (
+	NoHotfix  Hotfix = "never"
+	OnRunning Hotfix = "running"
+)
+
+func (a App) checkHotfix() error {
+	const field = "spec.rollout.hotfix"
+	if a.Rollout.Hotfix == OnRunning && a.RunsOnce() {
+		return yamlfile.Field(field, "a job with no schedule has no hotfix, which would run its old release again")
+	}
+	return oneOf(field, cmp.Or(a.Rollout.Hotfix, NoHotfix), NoHotfix, OnRunning)
+}
 
 // RunsOnce reports whether the app is a job with no schedule.
 func (a App) RunsOnce() bool { return a.Job && a.Schedule == "" }
