@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"lodestar/internal/content/patch/offheap"
 )
@@ -68,11 +69,9 @@ func Demand(size, stride int) (bytes int) {
 		size, bytes = DefaultSizes.Window, DefaultSizes.Window
 	}
 	count := max(size-longKey, 0) / stride
-	// The positions, the long keys, the starts of the buckets, and those of each stripe as it is sorted.
-	return bytes + 4*count + (16+4+4*stripes(count))<<bits.Len(uint(count))/8
+	// The positions, what sorts them, the long keys and the starts of the buckets.
+	return bytes + (4+2)*count + (16+4)<<bits.Len(uint(count))/8
 }
-
-func stripes(positions int) int { return min(1+positions>>20, 4) }
 
 func newIndex(arena *offheap.Arena, data []byte, stride int) *index {
 	count := max(len(data)-longKey, 0) / stride
@@ -85,47 +84,112 @@ func newIndex(arena *offheap.Arena, data []byte, stride int) *index {
 		first:      offheap.Make[entry](arena, 1<<(width-1)),
 		longShift:  uint(64 - (width - 1)),
 	}
-	offheap.Together(func() {
-		for p := (count - 1) * stride; p >= 0; p -= stride {
-			x.first[hashLong(data[p:])>>x.longShift] = entryOf(p, hashShort(data[p:]))
-		}
-	}, func() { x.sort(data) })
+	x.noteFirsts(data)
+	x.sort(data)
 	return x
 }
 
-// sort is a counting sort. Each goroutine counts, and then places, the positions of one stripe of data.
+// stripe is how many positions one goroutine takes at a time.
+const stripe = 1 << 19
+
+func (x *index) stripes() int { return (len(x.positions) + stripe - 1) / stripe }
+
+// eachStripe gives work the first position of each stripe, and the end of its last.
+func (x *index) eachStripe(work func(i, from, to int)) {
+	offheap.Each(x.stripes(), func(i int) { work(i, i*stripe*x.stride, min((i+1)*stripe, len(x.positions))*x.stride) })
+}
+
+// noteFirsts fills in x.first. The lowest position wins each slot, in whatever order the stripes come.
+func (x *index) noteFirsts(data []byte) {
+	x.eachStripe(func(_, from, to int) {
+		// The slots of a batch wait for memory together.
+		var slots [64]*uint32
+		for from < to {
+			n := min(len(slots), (to-from)/x.stride)
+			for i := range n {
+				slots[i] = (*uint32)(&x.first[hashLong(data[from+i*x.stride:])>>x.longShift])
+				offheap.Prefetch(slots[i])
+			}
+			for _, slot := range slots[:n] {
+				own := uint32(entryOf(from, hashShort(data[from:])))
+				for held := atomic.LoadUint32(slot); (held == 0 || held > own) && !atomic.CompareAndSwapUint32(slot, held, own); {
+					held = atomic.LoadUint32(slot)
+				}
+				from += x.stride
+			}
+		}
+	})
+	// The entry of position 0 may be zero, and so have been taken for an empty slot.
+	if len(x.positions) > 0 {
+		x.first[hashLong(data)>>x.longShift] = entryOf(0, hashShort(data))
+	}
+}
+
+// sort is a counting sort in two passes, each of which writes to few enough places at once for
+// the cache to hold them. The first deals the positions into groups of buckets, and the second sorts each group.
 func (x *index) sort(data []byte) {
+	const mostGroupBits = 8
 	var arena offheap.Arena
 	defer arena.Free()
-	next := make([][]int32, stripes(len(x.positions)))
-	eachStripe := func(work func(next []int32, from, to int)) {
-		offheap.Each(len(next), func(i int) {
-			work(next[i], i*len(x.positions)/len(next)*x.stride, (i+1)*len(x.positions)/len(next)*x.stride)
-		})
-	}
-	for i := range next {
-		next[i] = offheap.Make[int32](&arena, len(x.starts))
-	}
-	eachStripe(func(counts []int32, from, to int) {
+	bucketBits := 64 - x.shortShift
+	lowBits := bucketBits - min(bucketBits, mostGroupBits)
+	groups, groupShift := 1<<(bucketBits-lowBits), (x.shortShift+lowBits)&63
+	next := make([][1 << mostGroupBits]int32, x.stripes())
+	x.eachStripe(func(i, from, to int) {
 		for p := from; p < to; p += x.stride {
-			counts[hashShort(data[p:])>>x.shortShift]++
+			next[i][uint8(hashShort(data[p:])>>groupShift)]++
 		}
 	})
-	total := int32(0)
-	for h := range x.starts {
-		x.starts[h] = total
-		for _, stripe := range next {
-			stripe[h], total = total, total+stripe[h]
+	ends, total := make([]int32, groups+1), int32(0)
+	for group := range groups {
+		for i := range next {
+			next[i][group], total = total, total+next[i][group]
 		}
+		ends[group+1] = total
 	}
-	eachStripe(func(next []int32, from, to int) {
+	// lows has each position's bucket within its group.
+	lows := offheap.Make[uint16](&arena, len(x.positions))
+	x.eachStripe(func(i, from, to int) {
+		positions, next := x.positions, &next[i]
 		for p := from; p < to; p += x.stride {
 			hash := hashShort(data[p:])
-			slot := &next[hash>>x.shortShift]
-			x.positions[*slot] = entryOf(p, hash)
-			*slot++
+			place := &next[uint8(hash>>groupShift)]
+			positions[*place], lows[*place] = entryOf(p, hash), uint16(hash>>(x.shortShift&63))&(1<<lowBits-1)
+			*place++
 		}
 	})
+	x.starts[len(x.starts)-1] = total
+	workers := min(x.stripes(), 16)
+	offheap.Each(workers, func(worker int) {
+		longest := 0
+		for group := worker; group < groups; group += workers {
+			longest = max(longest, int(ends[group+1]-ends[group]))
+		}
+		var own offheap.Arena
+		defer own.Free()
+		room := offheap.Make[entry](&own, longest)
+		for group := worker; group < groups; group += workers {
+			from, to := ends[group], ends[group+1]
+			sortGroup(x.positions[from:to], lows[from:to], x.starts[group<<lowBits:(group+1)<<lowBits], from, room)
+		}
+	})
+}
+
+// sortGroup puts entries in the order of their buckets, and gives each bucket its start, counting from first.
+func sortGroup(entries []entry, buckets []uint16, starts []int32, first int32, room []entry) {
+	for _, bucket := range buckets {
+		starts[bucket]++
+	}
+	end := first
+	for i, count := range starts {
+		end += count
+		starts[i] = end
+	}
+	for i, e := range slices.Backward(room[:copy(room, entries)]) {
+		start := &starts[buckets[i]]
+		*start--
+		entries[*start-first] = e
+	}
 }
 
 func (x *index) bucket(hash uint64) []entry {

@@ -33,25 +33,48 @@ func (f *Finder) vote() []ballot {
 	for i := range ballots {
 		ballots[i] = ballot{}
 	}
-	buffer := make([]byte, f.Block+longKey)
-	for start := 0; start < len(f.data); start += f.Block {
-		block := buffer[:min(len(buffer), len(f.data)-start)]
-		f.disk.Copy(block, f.data[start:])
-		for i := range len(block) - longKey {
-			if (hashShort(block[i:])+golden)>>(64-sparseness) != 0 {
-				continue
-			}
-			hash, at := hashLong(block[i:]), start+i
-			entry, check := &table[hash>>(64-tableBits)], hash>>16<<positionBits
-			switch first := *entry ^ check; {
-			case first < 1<<positionBits && at >= f.targetAt:
-				ballots[(at-f.targetAt)/f.Slab][int(first)/f.Block]++
-			case *entry == 0 && (at < f.targetAt || !f.SourceOnly):
-				*entry = check | uint64(at)
+	// Blocks are sampled side by side, a round at a time, and their samples then vote in order.
+	const round = 64
+	samples := make([][]sample, round)
+	for first := 0; first < len(f.data); first += round * f.Block {
+		count := min(round, (len(f.data)-first+f.Block-1)/f.Block)
+		offheap.Each(count, func(i int) { samples[i] = f.sampleBlock(samples[i][:0], first+i*f.Block, sparseness) })
+		for _, block := range samples[:count] {
+			for i, s := range block {
+				offheap.Prefetch(&table[block[min(i+8, len(block)-1)].hash>>(64-tableBits)])
+				entry, check := &table[s.hash>>(64-tableBits)], s.hash>>16<<positionBits
+				switch first := *entry ^ check; {
+				case first < 1<<positionBits && s.at >= f.targetAt:
+					ballots[(s.at-f.targetAt)/f.Slab][int(first)/f.Block]++
+				case *entry == 0 && (s.at < f.targetAt || !f.SourceOnly):
+					*entry = check | uint64(s.at)
+				}
 			}
 		}
 	}
 	return ballots
+}
+
+// sample is a string's place, and its hash.
+type sample struct {
+	at   int
+	hash uint64
+}
+
+// sampleBlock appends one in 1<<sparseness of a block's strings. A block that repeats one of those gives no more than a few times its share.
+func (f *Finder) sampleBlock(samples []sample, start, sparseness int) []sample {
+	block := f.data[start:min(start+f.Block+longKey, len(f.data))]
+	if f.disk != nil {
+		block = make([]byte, len(block))
+		f.disk.Copy(block, f.data[start:])
+	}
+	limit, most := uint64(1)<<(64-sparseness), f.Block/8
+	for i := 0; i < len(block)-longKey && len(samples) < most; i++ {
+		if hashShort(block[i:])+golden < limit {
+			samples = append(samples, sample{start + i, hashLong(block[i:])})
+		}
+	}
+	return samples
 }
 
 // A window is some pieces of the buffer, in order and end to end.
