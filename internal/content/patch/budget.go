@@ -48,6 +48,16 @@ func (b *Budget) take(ctx context.Context, need int64) (giveBack func(), err err
 	return func() { share.Release(need); end() }, nil
 }
 
+// takeSpare is take for a unit that is too large for that, if a large budget has the room at once. It leaves half to the others.
+func (b *Budget) takeSpare(ctx context.Context, need int64) (giveBack func(), ok bool) {
+	const most = 4 << 30
+	if need > min(b.size/2, most) || !b.routine.TryAcquire(need) {
+		return nil, false
+	}
+	end := urgency.Of(ctx).Work()
+	return func() { b.routine.Release(need); end() }, true
+}
+
 // await returns the share from which it has taken need.
 func (b *Budget) await(ctx context.Context, job *urgency.Job, need int64) (*semaphore.Weighted, error) {
 	if b.small.TryAcquire(need) {

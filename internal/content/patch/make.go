@@ -168,6 +168,9 @@ func (m *maker) encode(u *unit, o delta.Options) (e encodedUnit, err error) {
 		extents = append(extents, f.run().own)
 	}
 	o.Hints, e.unit = u.hints, u
+	if u.roomy {
+		o.Windows = roomyTables
+	}
 	var small bytes.Buffer
 	large := m.store.NewWriter()
 	if err := m.withUnit(u, extents, func() error {

@@ -16,7 +16,11 @@ type unit struct {
 	delta.Unit
 	hints                  []match.Hint
 	sourceSize, targetSize int
+	// roomy is set if it is large, and has the memory for all its bulk and roomyTables times its tables.
+	roomy bool
 }
+
+const roomyTables = 3
 
 // layOut puts each distinct source once, in the order of first use.
 func (f *forest) layOut(runs []freshRun) (*unit, error) {
@@ -71,10 +75,14 @@ var errLargeUnit = malformed("a unit is too large")
 
 func (u *unit) size() int { return u.sourceSize + u.targetSize }
 
-// makeRoom waits for the memory that a unit needs. If that is more than a patch may
+// makeRoom waits for the memory that a unit needs. If that is more than a patch can
 // have, its bulk goes to a Disk, and waits in the page cache for as long as there is room.
 func (f *forest) makeRoom(ctx context.Context, u *unit, memory *Budget, tables, bulk int) (giveBack func(), err error) {
 	if int64(tables+bulk) > memory.largest() {
+		giveBack, u.roomy = memory.takeSpare(ctx, int64(roomyTables*tables+bulk))
+		if u.roomy {
+			return giveBack, nil
+		}
 		u.Disk, bulk = &offheap.Disk{Dir: f.tempDir}, min(bulk/4, offheap.Resident/2)
 	}
 	return memory.take(ctx, int64(tables+bulk))

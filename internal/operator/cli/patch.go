@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -19,9 +18,11 @@ import (
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/inflate"
 	"lodestar/internal/content/patch"
+	"lodestar/internal/content/patch/growing"
 	"lodestar/internal/content/patch/version"
 	"lodestar/internal/content/release"
 	"lodestar/internal/platform/exit"
+	"lodestar/internal/platform/footprint"
 	"lodestar/internal/platform/heaplimit"
 	"lodestar/internal/platform/units"
 )
@@ -157,23 +158,31 @@ func makePatch(ctx context.Context, oldPath, newPath, file string, o patch.MakeO
 		return result, fmt.Errorf("cannot write %s: %w", file, err)
 	}
 	defer func() { err = errors.Join(err, out.Cleanup()) }()
-	start, w := time.Now(), bufio.NewWriter(out)
+	start := time.Now()
 	o.Base, o.Costs = old.Manifest, func(costs []patch.Cost) { result.Dearest = costs }
-	bases, err := patch.Make(ctx, w, target.Manifest, eitherSource{target, old}, o)
-	if err := errors.Join(err, w.Flush()); err != nil {
+	o.Memory = patch.NewBudget(max(footprint.Memory()/4, patch.MakeMemory))
+	// The check follows the patch as it is written.
+	written := growing.New(out, out)
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() error {
+		_, err := patch.Make(ctx, written, target.Manifest, eitherSource{target, old}, o)
+		result.Seconds = time.Since(start).Seconds()
+		return written.End(err)
+	})
+	var unchecked error
+	both.Go(func() error {
+		options := patch.ApplyOptions{Memory: o.Memory}
+		_, unchecked = patch.Apply(ctx, written.Reader(ctx), []*release.Manifest{old.Manifest}, old, release.Discard, options)
+		return nil
+	})
+	if err := both.Wait(); err != nil {
 		return result, err
+	} else if unchecked != nil {
+		return result, errors.New("checking the new patch: " + unchecked.Error()) // not wrapped: the input is not to blame
 	}
-	result.Release, result.ReleaseBytes, result.Seconds = target.ID(), target.Size(), time.Since(start).Seconds()
+	result.Release, result.ReleaseBytes = target.ID(), target.Size()
 	if result.PatchBytes, err = out.Seek(0, io.SeekCurrent); err != nil {
 		return result, err
-	}
-	written, err := os.Open(out.Name())
-	if err != nil {
-		return result, err
-	}
-	defer written.Close()
-	if _, err := patch.Apply(ctx, written, bases, old, release.Discard, patch.ApplyOptions{}); err != nil {
-		return result, errors.New("checking the new patch: " + err.Error()) // not wrapped: the input is not to blame
 	}
 	return result, out.CloseAtomicallyReplace()
 }

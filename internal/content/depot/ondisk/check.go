@@ -16,6 +16,7 @@ import (
 
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch/growing"
 	"lodestar/internal/content/release"
 	"lodestar/internal/platform/urgency"
 	"lodestar/internal/protocol/wire"
@@ -78,7 +79,7 @@ type verdict struct {
 
 // checkElsewhere has the order's Checker check a patch, and reports whether that passed it. If not, the caller
 // must check it, and only if it is then good does the fault mean anything. An urgent patch is left to the caller.
-func (j job) checkElsewhere(ctx context.Context, order depot.Order, written *growing) (passed bool, fault error) {
+func (j job) checkElsewhere(ctx context.Context, order depot.Order, written *growing.File) (passed bool, fault error) {
 	turn := urgency.Of(ctx)
 	if order.Checker == "" || turn.Urgent() {
 		return false, nil
@@ -90,7 +91,7 @@ func (j job) checkElsewhere(ctx context.Context, order depot.Order, written *gro
 		if err := j.supply(ctx, b); err != nil {
 			return err
 		}
-		return b.check(ctx, commission{Recipe: j.recipeOf(order), Name: name}, written.reader(ctx))
+		return b.check(ctx, commission{Recipe: j.recipeOf(order), Name: name}, written.Reader(ctx))
 	})
 	if turn.Urgent() {
 		return false, nil

@@ -12,6 +12,7 @@ import (
 	"lodestar/internal/content/depot/chunkpatch"
 	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch"
+	"lodestar/internal/content/patch/growing"
 	"lodestar/internal/content/patch/version"
 	"lodestar/internal/content/release"
 	"lodestar/internal/platform/urgency"
@@ -170,21 +171,21 @@ func (j job) draftFrom(write func(context.Context, io.Writer) error, order depot
 	if err != nil {
 		return nil, err
 	}
-	growing := newGrowing(draft)
+	written := growing.New(draft, draft.file)
 	if order.Builder != "" {
-		growing.idle = urgency.Of(j.ctx).Idle
+		written.Idle = urgency.Of(j.ctx).Idle
 	}
 	both, ctx := errgroup.WithContext(j.ctx)
-	both.Go(func() error { return growing.end(write(ctx, growing)) })
+	both.Go(func() error { return written.End(write(ctx, written)) })
 	both.Go(func() error {
-		passed, fault := j.checkElsewhere(ctx, order, growing)
+		passed, fault := j.checkElsewhere(ctx, order, written)
 		if fault != nil {
 			draft.checkerFault = fault.Error()
 		}
 		if passed {
 			return nil
 		}
-		return rehearse(ctx, j.Depot, growing.reader(ctx), j.target, j.bases, j.wanted)
+		return rehearse(ctx, j.Depot, written.Reader(ctx), j.target, j.bases, j.wanted)
 	})
 	if err := both.Wait(); err != nil {
 		draft.Discard()

@@ -51,6 +51,7 @@ func align(ctx context.Context, arena *offheap.Arena, u Unit, executables bool, 
 	a.find(finder, u.Data)
 	undivided := a
 	a.divide(u, u.Data, o)
+	a.widen(u, u.Data, o)
 	if len(a.lanes) > 1 {
 		a.find(finder, u.Data)
 		if o.Modelled == Unlimited && undivided.beats(a, u) {
@@ -95,6 +96,7 @@ func (a *alignment) alignExecutables(arena *offheap.Arena, u Unit, options match
 	moves.Learn(u.Data, a.segments)
 	u.Disk.Copy(view, u.Data)
 	moves.Rewrite(view, a.segments)
+	a.widen(u, view, o)
 	pass.Free()
 	if options.Pause() != nil {
 		return true

@@ -45,6 +45,8 @@ type Options struct {
 	Modelled int
 	// Cores is the most that the decoder can be expected to give this unit.
 	Cores int
+	// Windows is as in match.Options. Each takes the tables of EncodeDemand.
+	Windows int
 }
 
 // EncodeDemand estimates the memory that Encode needs: for its tables, and

@@ -31,23 +31,36 @@ func normalize(u Unit) (fixes []fix, ok bool) {
 			executables = append(executables, match.Range{Start: at, End: at + len(file)})
 		}
 	}
-	each, most := make([][]fix, len(executables)), u.mostFixes()
-	offheap.Each(len(executables), func(i int) { each[i] = u.findFixes(executables[i], most+1) })
-	fixes = slices.Concat(each...)
-	if len(executables) == 0 || len(fixes) > most {
+	if len(executables) == 0 {
 		return nil, false
 	}
-	u.eachFile(0, slices.Concat(u.Sources, u.Targets), u.reader().Normalize)
+	// All are normalized side by side, and put back from this copy in the rare case that it was in vain.
+	arena := u.arena()
+	defer arena.Free()
+	given := offheap.Clone(arena, u.Data)
+	each, most := make([][]fix, len(executables)), u.mostFixes()
+	offheap.Each(len(executables)+1, func(i int) {
+		if i == 0 {
+			u.eachFile(0, u.Sources, u.reader().Normalize)
+		} else {
+			each[i-1] = u.normalizeTarget(executables[i-1], given, most+1)
+		}
+	})
+	fixes = slices.Concat(each...)
+	if len(fixes) > most {
+		u.Disk.Copy(u.Data, given)
+		return nil, false
+	}
 	return fixes, true
 }
 
-func (u Unit) findFixes(r match.Range, most int) (fixes []fix) {
+// normalizeTarget also finds the target's fixes. given is the unit's data as it was.
+func (u Unit) normalizeTarget(r match.Range, given []byte, most int) (fixes []fix) {
 	const step = 1 << 20
 	arena := u.arena()
 	defer arena.Free()
-	file := u.Data[r.Start:r.End]
-	trial := offheap.Clone(arena, file)
-	u.reader().Normalize(trial)
+	u.reader().Normalize(u.Data[r.Start:r.End:r.End])
+	file, trial := given[r.Start:r.End], offheap.Clone(arena, u.Data[r.Start:r.End])
 	u.reader().Restore(trial)
 	walks := [2]offheap.Walk{offheap.NewWalk(u.Disk, file), offheap.NewWalk(u.Disk, trial)}
 	for at := 0; at < len(file) && len(fixes) < most; {

@@ -67,7 +67,7 @@ func textureOf(data []byte, samples int) texture {
 func searchOptions(u Unit, o Options) match.Options {
 	targetAt := u.targetAt()
 	whole := textureOf(u.Data[targetAt:], 64)
-	options := match.Options{Stride: o.stride(len(u.Data)), Tries: 16, Leap: 128, Hints: o.Hints, Prices: firstPrices[whole]}
+	options := match.Options{Stride: o.stride(len(u.Data)), Tries: 16, Leap: 128, Hints: o.Hints, Windows: o.Windows, Prices: firstPrices[whole]}
 	if whole == randomTexture {
 		options.Stride, options.Random = randomStride, true
 	} else if u.Version >= version.Second {

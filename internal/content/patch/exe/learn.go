@@ -2,6 +2,7 @@ package exe
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"lodestar/internal/content/patch/match"
 	"lodestar/internal/content/patch/offheap"
@@ -31,6 +32,23 @@ func (m *Moves) eachChange(data []byte, segments []match.Segment, visit func(f *
 	}
 }
 
+// stripesOf divides segments into runs of about equal length, for as many goroutines. It does not depend on the cores.
+func stripesOf(segments []match.Segment) (stripes [][]match.Segment) {
+	const most, least = 16, 4 << 20
+	total := 0
+	for _, s := range segments {
+		total += s.Len
+	}
+	for share := max(total/most, least); len(segments) > 0; {
+		n := 0
+		for length := 0; n < len(segments) && length < share; n++ {
+			length += segments[n].Len
+		}
+		stripes, segments = append(stripes, segments[:n]), segments[n:]
+	}
+	return stripes
+}
+
 // Learn finds, and applies, the corrections that are worth their bytes.
 func (m *Moves) Learn(data []byte, segments []match.Segment) Corrections {
 	c := Corrections{Drifts: m.learnDrifts(data, segments)}
@@ -42,17 +60,21 @@ func (m *Moves) Learn(data []byte, segments []match.Segment) Corrections {
 
 // learnDrifts gives each anchor the drift that most of its fields agree on (Boyer and Moore's vote).
 func (m *Moves) learnDrifts(data []byte, segments []match.Segment) []int32 {
-	drifts, leads := make([]int32, len(m.anchors)), make([]int32, len(m.anchors))
-	m.eachChange(data, segments, func(f *field, shift int32) {
-		switch drift := m.shifts[f.target] - shift; {
-		case drifts[f.anchor] == drift:
-			leads[f.anchor]++
-		case leads[f.anchor] > 0:
-			leads[f.anchor]--
-		default:
-			drifts[f.anchor], leads[f.anchor] = drift, 1
-		}
+	stripes := stripesOf(segments)
+	votes := make([][]vote, len(stripes))
+	offheap.Each(len(stripes), func(i int) {
+		own := make([]vote, len(m.anchors))
+		m.eachChange(data, stripes[i], func(f *field, shift int32) { own[f.anchor].add(vote{m.shifts[f.target] - shift, 1}) })
+		votes[i] = own
 	})
+	drifts := make([]int32, len(m.anchors))
+	for anchor := range drifts {
+		var all vote
+		for _, stripe := range votes {
+			all.add(stripe[anchor])
+		}
+		drifts[anchor] = all.drift
+	}
 	for i, a := range m.anchors {
 		if a.origin == ownPosition && a.bias == 0 {
 			drifts[i] = 0
@@ -61,19 +83,37 @@ func (m *Moves) learnDrifts(data []byte, segments []match.Segment) []int32 {
 	return drifts
 }
 
+// vote is the drift that leads, and by how much.
+type vote struct{ drift, lead int32 }
+
+func (v *vote) add(other vote) {
+	switch {
+	case v.drift == other.drift:
+		v.lead += other.lead
+	case v.lead >= other.lead:
+		v.lead -= other.lead
+	default:
+		*v = vote{other.drift, other.lead - v.lead}
+	}
+}
+
 // learnOverrides picks the runs of targets for which one shift predicts more
 // fields than Follow does, by the Viterbi algorithm. Its states are the shifts.
 func (m *Moves) learnOverrides(data []byte, segments []match.Segment) []Override {
 	const gain, cost = 10, 15 // of a field predicted, and of an override
 	agreeing := make([]int32, m.count)
-	var dissent []uint64
-	m.eachChange(data, segments, func(f *field, shift int32) {
-		if shift == m.shifts[f.target] {
-			agreeing[f.target]++
-		} else {
-			dissent = append(dissent, uint64(f.target)<<32|uint64(uint32(shift)))
-		}
+	stripes := stripesOf(segments)
+	dissents := make([][]uint64, len(stripes))
+	offheap.Each(len(stripes), func(i int) {
+		m.eachChange(data, stripes[i], func(f *field, shift int32) {
+			if shift == m.shifts[f.target] {
+				atomic.AddInt32(&agreeing[f.target], 1)
+			} else {
+				dissents[i] = append(dissents[i], uint64(f.target)<<32|uint64(uint32(shift)))
+			}
+		})
 	})
+	dissent := slices.Concat(dissents...)
 	slices.Sort(dissent)
 
 	type choice struct {

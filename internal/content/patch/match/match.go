@@ -52,6 +52,8 @@ type Options struct {
 	Hints []Hint
 	// Pause, if set, is called before each slice is parsed. If it fails, nothing is found in that slice.
 	Pause func() error
+	// Windows is how many of them may be searched at once, in a buffer that needs several. It does not affect the result.
+	Windows int
 	// Sizes, if zero, are DefaultSizes.
 	Sizes
 }

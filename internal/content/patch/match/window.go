@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"lodestar/internal/content/patch/offheap"
 )
@@ -167,13 +168,21 @@ func (w window) outside(segments []Segment) (out []Segment) {
 
 // parseInWindows is parseAll for a buffer that has no index.
 func (f *Finder) parseInWindows(jobs []*slice) {
+	var slabs [][]*slice
 	for len(jobs) > 0 {
-		index := (jobs[0].Start - f.targetAt) / f.Slab
-		n := sort.Search(len(jobs), func(i int) bool { return (jobs[i].Start-f.targetAt)/f.Slab > index })
-		f.parseSlab(jobs[:n], f.ballots[index])
-		jobs = jobs[n:]
+		n := sort.Search(len(jobs), func(i int) bool { return f.slabOf(jobs[i]) > f.slabOf(jobs[0]) })
+		slabs, jobs = append(slabs, jobs[:n]), jobs[n:]
 	}
+	// A few slices have most of a slab's work, so one slab leaves cores idle.
+	var next atomic.Int64
+	offheap.Each(max(f.Windows, 1), func(int) {
+		for i := int(next.Add(1)); i <= len(slabs); i = int(next.Add(1)) {
+			f.parseSlab(slabs[i-1], f.ballots[f.slabOf(slabs[i-1][0])])
+		}
+	})
 }
+
+func (f *Finder) slabOf(s *slice) int { return (s.Start - f.targetAt) / f.Slab }
 
 func (f *Finder) parseSlab(jobs []*slice, votes ballot) {
 	var arena offheap.Arena
