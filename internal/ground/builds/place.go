@@ -68,7 +68,7 @@ func (q *Queue[W]) place(b *Build[W], class message.Priority, takes time.Duratio
 	team.checker = least(q.builders, func(c *computer) bool {
 		return c != builder && c.Checks && c.up() && c.doubts+builder.doubts == 0 && supplying(c) <= max(supplying(builder), 1)
 	}, dearness)
-	if team.checker == nil || !spared && q.crowding(team.replica) <= q.crowding(team.checker) {
+	if team.checker == nil || coresOf(q.builders) <= coresOf(q.replicas[:]) && q.crowding(team.replica) <= q.crowding(team.checker) {
 		team.checker = team.replica
 	}
 	return team
