@@ -78,6 +78,9 @@ type Order struct {
 	Made func()
 }
 
+// Mark tells an order's releases from those of others.
+func (o Order) Mark() uint64 { return uint64(o.Target.Short()) ^ uint64(o.Base.Short())>>1 }
+
 // ErrBuilder is wrapped by the failure of an order's Builder, or of the patch that it made.
 var ErrBuilder = errors.New("the builder failed")
 
@@ -95,6 +98,8 @@ type Computer struct {
 	Memory int64 `cbor:"2,keyasint"`
 	// Checks is set by a builder that can check another's patches.
 	Checks bool `cbor:"3,keyasint,omitempty"`
+	// Begun has the Mark of the last few patches that it has begun and not finished. It keeps their finished parts.
+	Begun [8]uint64 `cbor:"4,keyasint,omitzero"`
 }
 
 // Likeness is what a target has in common with other apps' releases, beyond whole chunks.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 
+	"lodestar/internal/content/digest"
 	"lodestar/internal/content/patch/delta"
 	"lodestar/internal/content/patch/mix"
 	"lodestar/internal/content/patch/offheap"
@@ -33,6 +34,8 @@ type MakeOptions struct {
 	Memory *Budget
 	// TempDir holds what is inflated. "" means the system's.
 	TempDir string
+	// Keep, unless it is empty, is a directory for the finished units. Given the same one again, Make codes only the rest.
+	Keep string
 	// Costs, unless it is nil, is told which files cost the most, the largest first.
 	Costs func([]Cost)
 }
@@ -63,6 +66,7 @@ func makePatch(ctx context.Context, w io.Writer, target *release.Manifest, sourc
 	if err := m.writeListing(w, target, first, m.deltaOptions(1, 8)); err != nil {
 		return nil, err
 	}
+	m.kept = keptUnits{o.Keep, digest.Of(append(header.encode(), byte(o.Effort)))}
 	m.store = scratch.New(o.TempDir, maxScratch)
 	return bases, errors.Join(m.write(w, cmp.Or(o.Memory, NewBudget(MakeMemory)), o.Costs), m.store.Close())
 }
@@ -110,6 +114,7 @@ type maker struct {
 	effort Effort
 	// searched counts the first bases, in which the target's files look for their like.
 	searched int
+	kept     keptUnits
 }
 
 func (m *maker) writePlanned(w io.Writer, known *survey, memory *Budget) (account, error) {
@@ -123,7 +128,9 @@ func (m *maker) writePlanned(w io.Writer, known *survey, memory *Budget) (accoun
 	if err != nil {
 		return nil, err
 	}
-	if err := writeSection(w, bytes.NewReader(coder.Finish())); err != nil {
+	plan := coder.Finish()
+	kept := keptUnits{m.kept.dir, digest.Of(slices.Concat(m.kept.plan[:], plan))}
+	if err := writeSection(w, bytes.NewReader(plan)); err != nil {
 		return nil, err
 	}
 	units, total := make([]*unit, len(planned)), int64(0)
@@ -139,14 +146,24 @@ func (m *maker) writePlanned(w io.Writer, known *survey, memory *Budget) (accoun
 		spent.add(e.unit, e.costs)
 		return writeSection(w, e.delta)
 	})
-	for _, u := range units {
+	for i, u := range units {
+		if e, found := kept.load(i, u, m.store); found {
+			if err := queue.Go(func() (encodedUnit, error) { return e, nil }); err != nil {
+				return nil, cmp.Or(queue.Wait(), err)
+			}
+			continue
+		}
 		options := m.unitOptions(u, total)
 		tables, bulk := delta.EncodeDemand(u.sourceSize, u.targetSize, options)
 		giveBack, err := m.makeRoom(m.ctx, u, memory, tables, bulk)
 		if err == nil {
 			err = queue.Go(func() (encodedUnit, error) {
 				defer giveBack()
-				return m.encode(u, options)
+				e, err := m.encode(u, options)
+				if err == nil {
+					kept.save(i, e)
+				}
+				return e, err
 			})
 		}
 		if err != nil {

@@ -40,6 +40,8 @@ type Server struct {
 	http.Handler
 	// Base finds the release that another is measured against. By default, only in the store.
 	Base func(context.Context, digest.Sum) (*release.Manifest, error)
+	// Plain invites no compression, which spares the client's processors.
+	Plain bool
 	// Stored, if set, is told of each release that is committed, with the positions of the chunks that its upload brought.
 	Stored func(m *release.Manifest, brought []uint32)
 
@@ -121,7 +123,9 @@ func (s *Server) serveMissing(w http.ResponseWriter, r *http.Request, begin bool
 			missing[position] = uint32(position)
 		}
 	}
-	w.Header().Set("Accept-Encoding", encoding)
+	if !s.Plain {
+		w.Header().Set("Accept-Encoding", encoding)
+	}
 	_, _ = w.Write(wire.Encode(missing))
 }
 

@@ -143,7 +143,7 @@ func (q *Queue[W]) Lead(leading bool) {
 	if q.leading != leading {
 		q.board.show(Board{})
 		q.publish() // One that steps down withdraws its board.
-		q.leading = leading
+		q.leading, q.replicas[q.Index].Computer = leading, q.Depot.Computer()
 		q.watchBuilders()
 		q.changed()
 	}

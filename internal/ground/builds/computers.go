@@ -32,6 +32,8 @@ type computer struct {
 	load, urgentLoad int
 	// checks counts the patches that builders have finished, and that it has yet to pass.
 	checks int
+	// serving counts the attempts that a replica has been given for two builders.
+	serving int
 	// strikes counts its failures since it last succeeded, and failure is the latest.
 	strikes int
 	failure string

@@ -62,6 +62,9 @@ func (a *attempt[W]) charge(sign int) {
 	} else {
 		a.maker.charge(sign*making, a.order.Urgent)
 	}
+	if a.checker != a.replica {
+		a.replica.serving += sign
+	}
 	a.checker.charge(sign*checking, a.order.Urgent)
 }
 

@@ -1,6 +1,7 @@
 package builds
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,23 +47,29 @@ func (q *Queue[W]) place(b *Build[W], class message.Priority, takes time.Duratio
 	if b.reach == replicasOnly || b.Order.Plain || len(b.Order.Repair) > 0 || own != nil && (brief || class == message.Urgent && own.urgentLoad == 0) {
 		return alone(own)
 	}
-	// supplying is how long a builder would wait for the base, in times the build's own length.
+	// A computer that was stopped in the middle of this patch has kept some of it.
+	resumer := least(slices.Concat(q.replicas[:], q.builders), func(c *computer) bool { return free(c) && slices.Contains(c.Begun[:], b.Order.Mark()) }, q.crowding)
+	if resumer != nil && resumer.address == "" {
+		return alone(resumer)
+	}
+	// supplying is how long a builder would wait for the releases, in times the build's own length.
 	supplying := func(c *computer) float64 {
-		if b.Order.Base.IsZero() || slices.Contains(c.sent, b.Order.Base.Short()) {
-			return 0
+		lacked := b.Work.Changed
+		if !b.Order.Base.IsZero() && !slices.Contains(c.sent, b.Order.Base.Short()) {
+			lacked += b.Work.Size
 		}
-		return float64(loop.Wall(q.Loop, time.Duration(float64(b.Work.Size)/supplyRate*float64(time.Second)))) / float64(max(takes, 1))
+		return float64(loop.Wall(q.Loop, time.Duration(float64(lacked)/supplyRate*float64(time.Second)))) / float64(max(takes, 1))
 	}
 	dearness := func(c *computer) float64 { return q.crowding(c) * (1 + supplying(c)) }
-	builder := least(q.builders, free, dearness)
+	builder := cmp.Or(resumer, least(q.builders, free, dearness))
 	spared := coresOf(q.builders) >= ample*coresOf(q.replicas[:])
 	if spared && class != message.Urgent && (builder == nil || supplying(builder) < 1) {
 		own = nil
 	}
 	// Checks may fill a computer twice over, so that its own builds do not leave the builders idle.
 	checks := func(c *computer) bool { return c.up() && (c.load < 2*c.room() || class == message.Urgent) }
-	team := crew{maker: builder, replica: least(q.replicas[:], checks, q.crowding)}
-	if builder == nil || team.replica == nil || own != nil && q.crowding(builder)*max(supplying(builder), 1) > q.crowding(own) {
+	team := crew{maker: builder, replica: least(q.replicas[:], checks, func(c *computer) float64 { return q.crowding(c) + float64(c.serving)/8 })}
+	if builder == nil || team.replica == nil || resumer == nil && own != nil && q.crowding(builder)*max(supplying(builder), 1) > q.crowding(own) {
 		return alone(own)
 	}
 	team.checker = least(q.builders, func(c *computer) bool {

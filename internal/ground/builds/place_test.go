@@ -7,6 +7,7 @@ import (
 
 	"lodestar/internal/content/depot"
 	"lodestar/internal/content/digest"
+	"lodestar/internal/content/patch/guess/makeup"
 	"lodestar/internal/protocol/message"
 )
 
@@ -117,6 +118,24 @@ func TestABetterPatchThatIsNoLongerWantedIsStoppedAtOnce(t *testing.T) {
 	g.Run(time.Second)
 	g.leader().Reorder(0)()
 	if g.Run(time.Second); len(g.ran) != 1 || !g.ran[0].cancelled {
+		t.Errorf("it ran %+v", g.ran)
+	}
+}
+
+func TestABuildGoesBackToTheComputerThatBeganIt(t *testing.T) {
+	g := newSlowGround(t)
+	g.addManyBuilders(3)
+	g.replicas[0].tell("builder2", depot.Computer{Cores: twoSlots.Cores, Memory: twoSlots.Memory, Begun: [8]uint64{upgradeOf("0").Mark()}})
+	if g.burst(t, 1); g.ran[0].on != "builder2" {
+		t.Errorf("it ran %+v", g.ran)
+	}
+}
+
+func TestAQuickInstallIsNotSentToABuilder(t *testing.T) {
+	g := newGround(t, 0, 12*time.Hour, gigabit)
+	g.addManyBuilders(6)
+	g.order(0, "app", depot.Order{Target: digest.Sum{1}}, depot.Work{Changed: 1e9, Guess: 1e9, Size: 1e9, Makeup: makeup.Parts{makeup.Archives: {Changed: 1, Guess: 1}}.Shares()}, message.Routine)
+	if g.finish(t, 1); g.ran[0].Builder != "" {
 		t.Errorf("it ran %+v", g.ran)
 	}
 }

@@ -188,6 +188,12 @@ func (s sessions[W]) Down(peer lan.Peer) {
 			s.drop(key)
 		}
 	}
+	// The next leader should know what was begun here.
+	for _, c := range s.replicas {
+		if c.Cores > 0 && c.replica != peer.Index {
+			s.Up(lan.Replica(c.replica))
+		}
+	}
 	if !s.leading && s.board.from == peer {
 		s.board.show(Board{})
 	}

@@ -2,10 +2,12 @@ package ondisk
 
 import (
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"mime/multipart"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -52,6 +54,7 @@ type outcome struct {
 type Builder struct {
 	*Depot
 	computer depot.Computer
+	begun    *begun
 	// jobs has the *urgency.Job of each commission, by name.
 	jobs sync.Map
 	// Making, Made and Failed count its commissions, and Checked the patches of others that it has passed.
@@ -69,6 +72,9 @@ func OpenBuilder(config Config) (*Builder, error) {
 		return nil, err
 	}
 	b := &Builder{Depot: d, computer: thisComputer(builderShare), used: map[digest.Sum]time.Time{}}
+	if b.begun, err = openBegun(filepath.Join(config.Dir, begunDir)); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
 	b.computer.Checks = true
 	d.memory = patch.NewBudget(b.computer.Memory)
 	b.use(d.store.Known()...)
@@ -120,6 +126,7 @@ func (b *Builder) Handler() http.Handler {
 		b.garbage.Store(true)
 		b.collect.raise()
 	})
+	uploads.Plain = true // Compressing was half of all that a replica did for a builder.
 	mux := http.NewServeMux()
 	mux.Handle(builderPath+"/uploads/", http.StripPrefix(builderPath+"/uploads", uploads))
 	mux.HandleFunc("GET "+builderPath+"/computer", b.serveComputer)
@@ -132,7 +139,7 @@ func (b *Builder) serveComputer(w http.ResponseWriter, r *http.Request) {
 	if job, ok := b.jobs.Load(r.URL.Query().Get("hurry")); ok {
 		job.(*urgency.Job).Hurry()
 	}
-	_, _ = w.Write(wire.Encode(b.computer))
+	_, _ = w.Write(wire.Encode(b.begun.on(b.computer)))
 }
 
 // servePatch answers with two parts: the patch as it is made, and then its outcome.
@@ -169,7 +176,7 @@ func (b *Builder) make(ctx context.Context, w io.Writer, c commission) ([]patch.
 	defer b.jobs.Delete(c.Name)
 	b.Making.Add(1)
 	defer b.Making.Add(-1)
-	largest, err := b.makeDifference(ctx, w, c.Recipe)
+	largest, err := b.makeDifference(ctx, b.begun, w, c.Recipe)
 	log := b.config.Loop.Log().With("release", c.Recipe.Target.Short(), "effort", c.Recipe.Effort)
 	switch {
 	case err == nil:

@@ -100,7 +100,7 @@ func (j job) writeDifference(ctx context.Context, w io.Writer, order depot.Order
 		}
 		return j.delegate(ctx, w, order.Builder, r)
 	}
-	return j.makeDifference(ctx, w, r)
+	return j.makeDifference(ctx, j.begun, w, r)
 }
 
 func (j job) recipeOf(order depot.Order) recipe {
@@ -126,7 +126,7 @@ type recipe struct {
 }
 
 // makeDifference makes one here, and says which files cost the most.
-func (d *Depot) makeDifference(ctx context.Context, w io.Writer, r recipe) (largest []patch.Cost, err error) {
+func (d *Depot) makeDifference(ctx context.Context, unfinished *begun, w io.Writer, r recipe) (largest []patch.Cost, err error) {
 	if int(r.Effort) >= len(efforts) || r.Format > version.Newest || r.HasBase && len(r.Bases) == 0 {
 		return nil, fmt.Errorf("this version of Lodestar cannot make a patch of format %d at effort %d", r.Format, r.Effort)
 	}
@@ -140,7 +140,11 @@ func (d *Depot) makeDifference(ctx context.Context, w io.Writer, r recipe) (larg
 		options.Base, options.Others = options.Others[0], options.Others[1:]
 	}
 	options.Costs = func(costs []patch.Cost) { largest = costs }
-	_, err = patch.Make(ctx, w, all[0], d.store, options)
+	var finish func()
+	options.Keep, finish = unfinished.begin(r)
+	if _, err = patch.Make(ctx, w, all[0], d.store, options); err == nil {
+		finish()
+	}
 	return largest, err
 }
 

@@ -16,7 +16,7 @@ func (g *Ground) Estimate(order depot.Order, work depot.Work) depot.Estimate {
 }
 
 // Computer implements depot.Ground.
-func (g *Ground) Computer() depot.Computer { return g.computer }
+func (g *Ground) Computer() depot.Computer { return g.begun.on(g.computer) }
 
 // A replica's patches leave most of its memory to the ledger, uploads and the page cache. A builder has only the last.
 const replicaShare, builderShare = 0.3, 0.5

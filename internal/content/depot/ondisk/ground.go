@@ -36,6 +36,7 @@ type Ground struct {
 
 	finder   related.Finder
 	computer depot.Computer
+	begun    *begun
 	// unwatch ends the last WatchBuilders. It is used on the loop.
 	unwatch context.CancelFunc
 }
@@ -60,6 +61,9 @@ func openGround(config Config, grace time.Duration) (*Ground, error) {
 	// Patches are made and checked from one budget, so that a check does not wait while memory lies idle.
 	d.memory = patch.NewBudget(g.computer.Memory)
 	if g.patches, err = openPatches(filepath.Join(config.Dir, "patches")); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	if g.begun, err = openBegun(filepath.Join(config.Dir, begunDir)); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	g.uploads = upload.NewServer(d.store, g.commitUpload, func() { d.garbage.Store(true) })
