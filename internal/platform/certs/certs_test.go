@@ -86,11 +86,12 @@ func newReplica(hosts ...string) *replica {
 func (r *replica) shows(client *tls.Config, host string) (*x509.Certificate, error) {
 	listener := must(tls.Listen("tcp", "127.0.0.1:0", &tls.Config{GetCertificate: r.Certificate, NextProtos: []string{"h2"}}))
 	defer listener.Close()
-	served := make(chan error)
+	served := make(chan struct{})
 	go func() {
 		conn := must(listener.Accept())
+		defer close(served)
 		defer conn.Close()
-		served <- conn.(*tls.Conn).Handshake()
+		_ = conn.(*tls.Conn).Handshake() // the client has the verdict
 	}()
 	defer func() { <-served }()
 	client.ServerName = host
