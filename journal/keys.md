@@ -32,7 +32,17 @@ The ground refuses a directory that has never described the present fleet. After
 `go test ./internal/ground/amend -bench 20000` drafts one label's change among 20,000 sites, each with a bearer. It took 0.67 s, off the loop,
 on three cores of a busy machine. At 10,000 sites it took 1.30 s once members were found by a map, and 0.37 s once `Plan.WithBearers` no longer
 sorted a hub's neighbours for each bearer. The earlier searches were not timed. What is left is linear: three fingerprints of the whole fleet, two encodings of each
-site, and a route to each and back. Those could be kept between drafts, but an administrator does not wait on a second. The whole fleet is still one record of the ledger.
+site, and a route to each and back. The whole fleet is still one record of the ledger.
+
+The whole command was timed with a file of 20,000 sites (3.4 MB), and three real replicas that shared those cores with it:
+
+| | Wall | The client's processor time | The replicas', together |
+|---|---|---|---|
+| At first | 6.2 to 7.8 s | 5.4 to 6.2 s | 4.4 to 5.2 s |
+| With `yamlfile` reflecting on each type once, and not at every key | 4.6 to 5.5 s | 3.1 to 3.5 s | 4.8 s |
+
+Reading and sending 3.4 MB should take well under a second. What stands in the way is that every step handles the whole fleet, from the YAML to the ledger's record.
+Each replica counted 17 to 25 long turns of its loop over its start and these changes, and which were the changes' is not known. Sending and storing only the sites that differ would end both.
 
 ## The API's authority
 A separate authority for the API would need new keys files on the ground. Constraints on the present issuer would make the other replicas refuse one that has moved.

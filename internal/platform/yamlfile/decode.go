@@ -15,6 +15,8 @@ import (
 type decoder struct {
 	aliases
 	lines map[string]int
+	// fields has the answers of fieldsOf, which a wide fleet asks for at every key of every site.
+	fields map[reflect.Type]map[string][]int
 }
 
 // NeverBlank marks a type whose absence lifts a restraint, so that a key with no value is refused.
@@ -179,9 +181,9 @@ func (d *decoder) decodeEntry(key, node *yaml.Node, parent reflect.Value, parent
 		parent.SetMapIndex(mapKey, element)
 		return nil
 	}
-	fields := fieldsOf(parent)
-	if field, ok := fields[name]; ok {
-		err := d.decode(node, field, path)
+	fields := d.fieldsOf(parent.Type())
+	if index, ok := fields[name]; ok {
+		err := d.decode(node, parent.FieldByIndex(index), path)
 		if sectioned, ok := reflect.TypeAssert[Sectioned](parent.Addr()); ok && cmp.Or(node.Alias, node).Kind == yaml.MappingNode {
 			sectioned.SectionGiven(name)
 		}
@@ -194,18 +196,27 @@ func (d *decoder) decodeEntry(key, node *yaml.Node, parent reflect.Value, parent
 	return errorAt(key, parentPath, "unknown key %q; the keys here are %s", name, strings.Join(names, ", "))
 }
 
-// fieldsOf maps a struct's keys to its fields. A field without a tag goes by
+// fieldsOf maps a struct's keys to its fields' indexes. A field without a tag goes by
 // its name in lower case.
-func fieldsOf(value reflect.Value) map[string]reflect.Value {
-	fields := map[string]reflect.Value{}
-	for field, fieldValue := range value.Fields() {
+func (d *decoder) fieldsOf(kind reflect.Type) map[string][]int {
+	if fields, known := d.fields[kind]; known {
+		return fields
+	}
+	fields := map[string][]int{}
+	for field := range kind.Fields() {
 		name, options, _ := strings.Cut(field.Tag.Get("yaml"), ",")
 		switch {
 		case strings.Contains(options, "inline"):
-			maps.Copy(fields, fieldsOf(fieldValue))
+			for inner, index := range d.fieldsOf(field.Type) {
+				fields[inner] = slices.Concat(field.Index, index)
+			}
 		case field.IsExported() && name != "-":
-			fields[cmp.Or(name, strings.ToLower(field.Name))] = fieldValue
+			fields[cmp.Or(name, strings.ToLower(field.Name))] = field.Index
 		}
 	}
+	if d.fields == nil {
+		d.fields = map[reflect.Type]map[string][]int{}
+	}
+	d.fields[kind] = fields
 	return fields
 }
