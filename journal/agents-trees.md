@@ -20,7 +20,7 @@ The quick check then became parallel, which took each of a turn's two from 0.25 
 
 | Option | Verdict |
 |---|---|
-| Update the oldest kept tree in place | Not built. An app's first upgrade has no spare tree, and a rollback during the rollout would lose its own |
+| Update the oldest kept tree in place | Not built then, and [built since](machines-share.md#trees). An app's first upgrade has no spare tree, and a rollback during the rollout would lose its own |
 | Reflinks | ext4 has none |
 | Hard links from the last tree | Chosen, and [given up since](bugs/releases-shared-inodes.md). It also saves the space. Only files that the app cannot write are shared, so an agent without root writes them all |
 
