@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"lodestar/api"
 	"lodestar/internal/protocol/message"
@@ -69,6 +70,9 @@ func (e *editor) request() api.NewFleet {
 
 func (e *editor) answered(amendment api.Amendment, err error) {
 	e.run.world.Logger("lab").Info("applying a fleet file", "step", e.step, "changes", amendment.Changes, "error", err)
+	if e.run.upgrades.stolen { // that ground pretends to another policy than its charter's, and so finds it changed by any fleet
+		amendment.Changes = slices.DeleteFunc(slices.Clone(amendment.Changes), func(change string) bool { return strings.HasPrefix(change, "signed: ") })
+	}
 	lostAKey := e.run.vouched && e.run.spareKeys > 0 && api.KindOf(err) == api.Forbidden
 	switch {
 	case e.step == addingAKey && api.KindOf(err) != api.Forbidden:
