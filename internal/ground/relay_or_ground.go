@@ -22,12 +22,27 @@ const (
 	clockDoubt = 10 * time.Minute
 )
 
-// reviewRelays records the next relay's status that the ledger lacks.
+// relayPause gathers news for a review, which looks at every relay. Up to a hundred need none.
+func relayPause(fleet *ledger.Fleet) time.Duration {
+	if fleet == nil {
+		return 0
+	}
+	return time.Duration(len(fleet.Spec.Relays)/100) * 50 * time.Millisecond
+}
+
+func bearsOnRelays(l *ledger.Ledger, change ledger.Change) bool {
+	return change.App == "" && (change.Cluster == "" || l.Fleet().IsRelayOrGround(change.Cluster))
+}
+
+// reviewRelays records the relays' statuses that the ledger lacks.
 func (g *Ground) reviewRelays() {
 	if g.ledger.Fleet() == nil { // this replica is empty
 		return
 	}
 	for _, use := range g.config.Node.Relays() {
+		if len(use.Status) == 0 {
+			continue
+		}
 		report, err := wire.Decode[message.Report](use.Status)
 		site := g.ledger.Reporter(g.ledger.Fleet().Name(use.Node), report)
 		if site == nil || err != nil {
@@ -71,16 +86,16 @@ func stale(site *ledger.Site, now time.Time) bool {
 	return now.Sub(api.Unix(site.Report.Time)).Abs() > refreshAfter
 }
 
-// reportFor commits one report at a time, and only on the leader.
+// reportFor commits one report of a site at a time, and only on the leader.
 func (g *Ground) reportFor(site *ledger.Site, report message.Report, taken time.Time) {
 	report.Index, report.Time, report.Heard = site.Report.Index, site.Report.Time, g.ledger.Reformed()
 	same := bytes.Equal(wire.Encode(report), wire.Encode(site.Report))
-	if g.reporting || g.leading == (message.Stamp{}) || same && !stale(site, taken) {
+	if g.reporting[site.Name] || len(g.reporting) >= mostRecording || g.leading == (message.Stamp{}) || same && !stale(site, taken) {
 		return
 	}
-	g.reporting, report.Index, report.Time = true, report.Index+1, taken.Unix()
+	g.reporting[site.Name], report.Index, report.Time = true, report.Index+1, taken.Unix()
 	g.propose(ledger.Command{Report: &ledger.Heard[message.Report]{Cluster: site.Name, Body: report}}, func(uint64, error) {
-		g.reporting = false
+		delete(g.reporting, site.Name)
 		g.relays.Within(loop.Wall(g.loop, retryAfter))
 	})
 }

@@ -25,7 +25,7 @@ import (
 
 // openKV opens a relay's or a replica's state, and founds a new replica's group.
 func (p *process) openKV(charter message.Charter) (disk.KV, error) {
-	kv, err := pebblekv.Open(p.loop, p.dataPath("kv"), pebblekv.Options{Small: p.Role != config.Ground, OnDamage: p.restart, OnFailure: p.stopForDisk})
+	kv, err := pebblekv.Open(p.loop, p.dataPath("kv"), pebblekv.Options{Small: p.Role != config.Ground, Wide: p.Role == config.Ground, OnDamage: p.restart, OnFailure: p.stopForDisk})
 	if err != nil {
 		return nil, err
 	}

@@ -36,8 +36,11 @@ func (l *Ledger) controlsKey(site *Site) string {
 
 func controlsIn(report message.Report) message.Controls {
 	controls := message.Controls{Change: report.Controls, Holds: map[string]string{}, Drained: report.Drained, Retired: report.Retired, MayRun: report.MayRun}
-	for _, status := range append([]message.AppStatus{{Hold: report.Hold}}, report.Apps...) {
-		if status.Hold != "" {
+	if report.Hold != "" {
+		controls.Holds[""] = report.Hold
+	}
+	for i := range report.Apps {
+		if status := &report.Apps[i]; status.Hold != "" {
 			controls.Holds[status.App] = status.Hold
 		}
 	}
@@ -102,11 +105,11 @@ func (l *Ledger) revivedHolds(site *Site) map[string]message.Change {
 
 // Holds lists the crew's holds that a cluster has reported, and is not known to have lifted.
 func (l *Ledger) Holds(site *Site) []message.Hold {
-	heard, _ := get[heardControls](l.state, l.controlsKey(site))
+	heard := l.memo.controlsAt(l.state, l.controlsKey(site))
 	if site.Moment != nil {
 		heard.Latest = controlsIn(site.Report)
 	}
-	return append(heard.Gone, heard.Latest.Held()...)
+	return slices.Concat(heard.Gone, heard.Latest.Held())
 }
 
 // HoldsOn is those that stop a pair's rollouts, for its intents.

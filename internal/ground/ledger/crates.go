@@ -133,11 +133,11 @@ func (l *Ledger) Box(cluster string, box message.Box) (Box, bool) {
 
 // Boxes yields those of one cluster, or with "" of all.
 func (l *Ledger) Boxes(cluster string) iter.Seq[Box] {
+	if l.state == nil || cluster != "" && !l.memo.hasBoxes(l.state, cluster) {
+		return slices.Values([]Box{})
+	}
 	if cluster != "" {
 		cluster += "/"
-	}
-	if l.state == nil {
-		return slices.Values([]Box{})
 	}
 	return scan[Box](l.state, boxPrefix+cluster, "")
 }

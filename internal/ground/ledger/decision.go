@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/klauspost/compress/s2"
+
 	"lodestar/internal/content/digest"
 	"lodestar/internal/platform/disk"
 	"lodestar/internal/platform/replica"
@@ -26,6 +28,8 @@ const (
 	partPrefix = "part/"
 	// partBytes leaves a part well within replica.MaxCommand.
 	partBytes = 1 << 20
+	// leastPacked is more than most single submissions write.
+	leastPacked = 16 << 10
 	// A batch takes no further command once it has made mostChanges.
 	mostChanges = 512
 )
@@ -73,6 +77,8 @@ type Part struct {
 	Index    int          `cbor:"2,keyasint,omitempty"`
 	Last     bool         `cbor:"3,keyasint,omitempty"`
 	Data     []byte       `cbor:"4,keyasint"`
+	// Packed is set if the decision is an S2 block. A release to all writes nearly the same for every site.
+	Packed bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Undecided is a command that waits for the leader.
@@ -116,7 +122,7 @@ func (l *Ledger) Decide(commands []Undecided) (entries [][]byte, results []Resul
 		return bytes.Equal(stored, w.Value)
 	})
 	l.takeBack(d)
-	return d.entries(), results
+	return d.entries(packsDecisions(l.Format())), results
 }
 
 // takeBack undoes a trial. A submission changes copies of its pairs, so those need not be read again.
@@ -130,11 +136,15 @@ func (l *Ledger) takeBack(d *decision) {
 	}
 }
 
-func (d *decision) entries() (entries [][]byte) {
+func (d *decision) entries(mayPack bool) (entries [][]byte) {
 	data := wire.Encode(d)
+	packed := mayPack && len(data) > leastPacked
+	if packed {
+		data = s2.Encode(nil, data)
+	}
 	name, parts := digest.Of(data).Short(), slices.Collect(slices.Chunk(data, partBytes))
 	for index, part := range parts {
-		entries = append(entries, Command{Part: &Part{Decision: name, Index: index, Last: index == len(parts)-1, Data: part}}.Encode())
+		entries = append(entries, Command{Part: &Part{Decision: name, Index: index, Last: index == len(parts)-1, Data: part, Packed: packed}}.Encode())
 	}
 	return entries
 }
@@ -162,6 +172,12 @@ func (l *Ledger) takePart(tx replica.Tx, part Part) Result {
 	data = append(data, part.Data...)
 	if digest.Of(data).Short() != part.Decision { // the log has missed a part
 		return Result{Void: true}
+	}
+	if part.Packed {
+		var err error
+		if data, err = s2.Decode(nil, data); err != nil {
+			panic(unreadable{fmt.Errorf("ledger: %w", err)})
+		}
 	}
 	return Result{Void: !l.enact(tx, read[decision](data))}
 }

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"lodestar/internal/ground/ledger"
 	lt "lodestar/internal/ground/ledger/ledgertest"
 	"lodestar/internal/platform/replica"
+	"lodestar/internal/protocol/level"
 	"lodestar/internal/protocol/message"
 )
 
@@ -109,7 +111,9 @@ func TestADecisionIsVoidOnceTheLedgerHasChanged(t *testing.T) {
 func TestALargeDecisionTakesEffectWholeOrNotAtAll(t *testing.T) {
 	t.Parallel()
 	d, large := lt.New(), lt.Deploy(1, "a")
-	large.Message = strings.Repeat("x", replica.MaxCommand/2)
+	noise := make([]byte, replica.MaxCommand/4)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	large.Message = hex.EncodeToString(noise) // which packing does not shrink
 	before, entries := maps.Clone(d.State), decide(d, submitting(large), submitting(large), submitting(large))
 	for _, entry := range entries {
 		equal(t, "whether an entry fits the log", len(entry) <= replica.MaxCommand, true)
@@ -120,4 +124,17 @@ func TestALargeDecisionTakesEffectWholeOrNotAtAll(t *testing.T) {
 	d.Load(d.State)
 	equal(t, "void across a restart", store(d, entries[2:]), false)
 	equal(t, "the newest generation", d.Latest(lt.App), 3)
+}
+
+func TestARepetitiveDecisionIsPackedOnlyForReplicasThatReadThat(t *testing.T) {
+	t.Parallel()
+	for at, packed := range map[level.Level]bool{level.Previous: false, level.Top: true} {
+		d, large := lt.NewAt(at), lt.Deploy(1, "a")
+		large.Message = strings.Repeat("x", replica.MaxCommand/2)
+		entries := decide(d, submitting(large))
+		equal(t, "whether it is one part", len(entries) == 1, packed)
+		equal(t, "void", store(d, entries), false)
+		generation, _ := d.Generation(lt.App, 1)
+		equal(t, "whether its message is whole", generation.Message == large.Message, true)
+	}
 }

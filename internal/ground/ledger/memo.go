@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"lodestar/internal/content/digest"
+	"lodestar/internal/platform/disk"
 )
 
 // A memo that passes one of these bounds is emptied.
@@ -22,19 +23,28 @@ type memo struct {
 	extents         map[string]extent
 	// tallies are by the key of their generation.
 	tallies map[string]*tally
-	// troubles are by app.
-	troubles map[string]*troubles
+	// gists are by app.
+	gists map[string]*gist
+	// controls are decoded, by key. Every change to a site asks for its own, and most have none.
+	controls map[string]heardControls
+	// boxed says whether a cluster has any Box, for the same reason.
+	boxed map[string]bool
 }
 
 func newMemo() *memo {
-	return &memo{generations: map[string]*Generation{}, extents: map[string]extent{}, tallies: map[string]*tally{}, troubles: map[string]*troubles{}}
+	return &memo{
+		generations: map[string]*Generation{}, extents: map[string]extent{}, tallies: map[string]*tally{},
+		gists: map[string]*gist{}, controls: map[string]heardControls{}, boxed: map[string]bool{},
+	}
 }
 
-// inherited is for the next snapshot. It leaves out the tallies and the troubles, which change in place.
+// inherited is for the next snapshot. It leaves out what changes in place, or has an entry for each site.
 func (m *memo) inherited() *memo {
 	m.Lock()
 	defer m.Unlock()
-	return &memo{generations: maps.Clone(m.generations), generationBytes: m.generationBytes, extents: maps.Clone(m.extents), tallies: map[string]*tally{}, troubles: map[string]*troubles{}}
+	next := newMemo()
+	next.generations, next.generationBytes, next.extents = maps.Clone(m.generations), m.generationBytes, maps.Clone(m.extents)
+	return next
 }
 
 // forget must be told of each record that changes, before anything is next asked of the ledger.
@@ -45,6 +55,10 @@ func (m *memo) forget(key string) {
 	case generationPrefix:
 		delete(m.generations, key)
 		delete(m.tallies, key)
+	case controlsPrefix:
+		delete(m.controls, key)
+	case boxPrefix:
+		delete(m.boxed, first)
 	case appPrefix:
 		delete(m.extents, name)
 	case pairPrefix:
@@ -58,11 +72,11 @@ func (m *memo) forget(key string) {
 	}
 }
 
-// recount marks a cluster in the tallies and troubles of one app, or of all.
+// recount marks a cluster in the tallies and gists of one app, or of all.
 func (m *memo) recount(cluster, app string) {
-	for name, t := range m.troubles {
+	for name, g := range m.gists {
 		if app == "" || app == name {
-			t.stale[cluster] = true
+			g.stale[cluster] = true
 		}
 	}
 	for _, t := range m.tallies {
@@ -90,6 +104,31 @@ func (l *Ledger) Generation(app string, number uint64) (Generation, bool) {
 	}
 	m.generations[key] = new(read[Generation](data))
 	return *m.generations[key], true
+}
+
+func (m *memo) controlsAt(state disk.Reader, key string) heardControls {
+	m.Lock()
+	defer m.Unlock()
+	heard, known := m.controls[key]
+	if !known {
+		heard, _ = get[heardControls](state, key)
+		m.controls[key] = heard
+	}
+	return heard
+}
+
+func (m *memo) hasBoxes(state disk.Reader, cluster string) bool {
+	m.Lock()
+	defer m.Unlock()
+	some, known := m.boxed[cluster]
+	if !known {
+		state.Scan(boxPrefix+cluster+"/", func(string, []byte) bool {
+			some = true
+			return false
+		})
+		m.boxed[cluster] = some
+	}
+	return some
 }
 
 // extent is what an app takes of the ground.
@@ -149,6 +188,12 @@ func (l *Ledger) Releases(app *App) []digest.Sum { return l.extentOf(app).releas
 
 // Keeps reports whether a release is among an app's Releases.
 func (l *Ledger) Keeps(app *App, release digest.Sum) bool {
+	switch {
+	case slices.Contains(app.Offered, release), slices.ContainsFunc(app.Parted, func(p Parted) bool { return p.Release == release }):
+		return true
+	case !mayBeHeld(l, app, release):
+		return false
+	}
 	_, found := slices.BinarySearchFunc(l.Releases(app), release, digest.Sum.Compare)
 	return found
 }

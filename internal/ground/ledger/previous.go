@@ -127,3 +127,6 @@ func mostPairs(ground level.Level) (most int, raise string) {
 	}
 	return MaxPairs, ""
 }
+
+// packsDecisions reports whether every replica reads Part.Packed.
+func packsDecisions(format Format) bool { return format >= fifthFormat }

@@ -26,7 +26,7 @@ type Loop interface {
 	// Post calls f soon, after the current callback and earlier posts.
 	Post(f func())
 	// Spare calls f for one slice of bulk work. Slices take turns, and whatever is
-	// posted or due passes them, so it waits for one slice however many kinds there are.
+	// posted or due passes them, for up to two thirds of the loop's time.
 	Spare(f func()) Timer
 	// Each calls work with every number below count, on several cores, and waits.
 	// The calls may read the loop's state, and each writes only what is its own.

@@ -47,6 +47,8 @@ type Options struct {
 	// Small keeps the log, the ballast and the cache to about 1 MB each, for a
 	// node with little storage or little state.
 	Small bool
+	// Wide has the cache grow to 256 MB with the data. Every report of a wide fleet reads its site's records.
+	Wide bool
 	// OnDamage is called once, from any goroutine, when an open KV is found to be
 	// damaged. It must start the process again, and the next Open gives an empty
 	// KV. Whatever found the damage never returns.
@@ -82,6 +84,8 @@ func openDatabase(dir string, options Options, log *slog.Logger) (*database, err
 	memtable, cache, reserve := 8<<20, 32<<20, 16<<20
 	if options.Small {
 		memtable, cache, reserve = 256<<10, 2<<20, 1<<20
+	} else if options.Wide {
+		cache = 256 << 20
 	}
 	d := &database{dir: dir, log: log, onDamage: options.OnDamage, onFailure: options.OnFailure}
 	d.files = &patientFS{FS: vfs.Default, log: log, onFailure: d.onFailure, ballast: ballast.At(filepath.Join(dir, ballastFile), reserve)}

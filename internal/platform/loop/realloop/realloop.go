@@ -35,8 +35,8 @@ type Loop struct {
 	set     uint64 // timers ever set
 	spare   []*slice
 	use     Use
-	// passed is how long posts and timers have run since the slices last could.
-	passed time.Duration
+	// spareDue is the use.Busy from which no post or timer passes a slice.
+	spareDue time.Duration
 
 	wake chan struct{}
 	mu   struct {
@@ -61,7 +61,7 @@ func New(config Config) *Loop {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // it never fails
 	return &Loop{
-		config: config, started: time.Now(),
+		config: config, started: time.Now(), spareDue: 2 * spareRound,
 		rand: rand.New(rand.NewChaCha8(seed)), wake: make(chan struct{}, 1),
 	}
 }
@@ -78,12 +78,7 @@ func (l *Loop) Run(ctx context.Context) {
 		for _, f := range posted {
 			l.pressingTurn(f)
 		}
-		for now := l.Elapsed(); len(l.timers) > 0 && l.timers[0].due <= now; {
-			t := l.timers[0]
-			t.Stop()
-			l.pressingTurn(t.f)
-		}
-		if l.runSpare() {
+		if l.runTimers() || l.runSpare() {
 			continue
 		}
 		sleep.Stop()
@@ -179,28 +174,38 @@ func (l *Loop) Spare(f func()) loop.Timer {
 // spareRound is the wall time after which slices give way. Tiny ones would otherwise each wait for a whole round.
 const spareRound = 2 * time.Millisecond
 
-// pressingRound is how long posts and timers may pass the slices. Datagrams are among those, so a loop
-// whose every round was long would otherwise hear next to nothing, however urgent.
-const pressingRound = 2 * spareRound
+// runTimers gives way after a round. A release to all sites wakes thousands of links at once, and the log's messages must pass them.
+func (l *Loop) runTimers() (more bool) {
+	for now, until := l.Elapsed(), l.use.Busy+spareRound; len(l.timers) > 0 && l.timers[0].due <= now; {
+		if l.use.Busy > until {
+			return true
+		}
+		t := l.timers[0]
+		t.Stop()
+		l.pressingTurn(t.f)
+	}
+	return false
+}
 
+// pressingTurn is for a post or a timer. While slices wait, those take twice as long as the last slices did, and no longer.
+// Datagrams are among the slices, so a loop whose every round was long would otherwise hear next to nothing.
 func (l *Loop) pressingTurn(f func()) {
-	before := l.use.Busy
 	l.turn(f)
-	l.passed += l.use.Busy - before
-	if l.passed > pressingRound && len(l.spare) > 0 {
+	if len(l.spare) > 0 && l.use.Busy > l.spareDue {
 		l.runSpare()
 	}
 }
 
 func (l *Loop) runSpare() (more bool) {
-	l.passed = 0
-	for until, left := l.use.Busy+spareRound, len(l.spare); left > 0 && l.use.Busy < until; left-- {
+	began := l.use.Busy
+	for until, left := began+spareRound, len(l.spare); left > 0 && l.use.Busy < until; left-- {
 		f := l.spare[0].f
 		l.spare[0], l.spare = nil, l.spare[1:]
 		if f != nil {
 			l.turn(f)
 		}
 	}
+	l.spareDue = l.use.Busy + 2*max(l.use.Busy-began, spareRound)
 	return len(l.spare) > 0
 }
 

@@ -1,6 +1,7 @@
 package realloop_test
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"testing"
@@ -95,5 +96,22 @@ func TestALongRoundOfPostsLetsBulkWorkIn(t *testing.T) {
 	l.Await(func() bool { return ran == posts })
 	if ranBySlice != 1 {
 		t.Errorf("the slice waited for %d long posts", ranBySlice)
+	}
+}
+
+func TestAPostPassesALongRoundOfTimers(t *testing.T) {
+	l := looptest.New(t, 1)
+	const timers = 5
+	rang, rangByPost := 0, 0
+	for range timers {
+		l.After(0, func() {
+			time.Sleep(5 * time.Millisecond)
+			rang++
+			l.Post(func() { rangByPost = cmp.Or(rangByPost, rang) })
+		})
+	}
+	l.Await(func() bool { return rang == timers && rangByPost > 0 })
+	if rangByPost != 1 {
+		t.Errorf("the post waited for %d long timers", rangByPost)
 	}
 }

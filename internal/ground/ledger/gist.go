@@ -1,0 +1,75 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"lodestar/internal/content/digest"
+	"lodestar/internal/protocol/message"
+)
+
+// Past mostGists all are forgotten, since each report costs a little for each. So is one that has seen mostSeen releases.
+const mostGists, mostSeen = 64, 1 << 16
+
+// gist is what each deploy asks of all its app's pairs. It follows their changes, so that a deploy to one shop need not look at every shop.
+type gist struct {
+	// troubled are the clusters on which a recent step may have failed.
+	troubled map[string]bool
+	// seen has every release that a pair holds, and perhaps some that none does any more.
+	seen map[digest.Sum]bool
+	// stale are the clusters whose records have changed since.
+	stale map[string]bool
+}
+
+// gistOf is called with the memo locked.
+func gistOf(l *Ledger, app *App) *gist {
+	m := l.memo
+	g := m.gists[app.Name]
+	if g == nil || len(g.seen) > mostSeen {
+		if len(m.gists) == mostGists {
+			clear(m.gists)
+		}
+		g = &gist{troubled: map[string]bool{}, seen: map[digest.Sum]bool{}, stale: map[string]bool{}}
+		maps.Copy(g.stale, app.clusters)
+		m.gists[app.Name] = g
+	}
+	for cluster := range g.stale {
+		g.read(cluster, l.Pair(cluster, app.Name))
+	}
+	if len(g.stale) > 0 {
+		g.stale = map[string]bool{}
+	}
+	return g
+}
+
+func (g *gist) read(cluster string, pair *Pair) {
+	delete(g.troubled, cluster)
+	if pair == nil {
+		return
+	}
+	for _, step := range lastOf(pair.Steps, failureMemory) {
+		if step.Outcome.State == message.Failed || step.Doubt == ailing || pair.reverts(step) {
+			g.troubled[cluster] = true
+		}
+	}
+	for _, holding := range pair.Holdings {
+		g.seen[holding.Release] = true
+	}
+}
+
+// troubledPairs lists those of an app on which a recent step may have failed, in order of cluster.
+func troubledPairs(l *Ledger, app *App) (pairs []*Pair) {
+	l.memo.Lock()
+	defer l.memo.Unlock()
+	for _, cluster := range slices.Sorted(maps.Keys(gistOf(l, app).troubled)) {
+		pairs = append(pairs, l.Pair(cluster, app.Name))
+	}
+	return pairs
+}
+
+// mayBeHeld is false only if none of an app's pairs holds a release.
+func mayBeHeld(l *Ledger, app *App, release digest.Sum) bool {
+	l.memo.Lock()
+	defer l.memo.Unlock()
+	return gistOf(l, app).seen[release]
+}
